@@ -55,6 +55,7 @@ type Identity struct {
 // and returns rpcerror.ErrUnavailable if it cannot.
 type Authorizer struct {
 	replica    *replica
+	lease      *fleetLease
 	shardCount int
 	// derivationKey is masterkey.AccessKeySecrets.
 	derivationKey [32]byte
@@ -72,9 +73,9 @@ func deriveSecret(derivationKey [32]byte, accessKey string) string {
 	return base64.RawURLEncoding.EncodeToString(mac.Sum(nil)[:secretSize])
 }
 
-func newAuthorizer(replica *replica, masterKey [32]byte, shardCount int) *Authorizer {
+func newAuthorizer(replica *replica, lease *fleetLease, masterKey [32]byte, shardCount int) *Authorizer {
 	derivationKey := masterkey.DeriveSubkey(masterKey, masterkey.AccessKeySecrets)
-	return &Authorizer{replica: replica, shardCount: shardCount, derivationKey: derivationKey}
+	return &Authorizer{replica: replica, lease: lease, shardCount: shardCount, derivationKey: derivationKey}
 }
 
 // getSecret returns the secret of key. Secrets are derived, so neither the log, the
@@ -147,6 +148,10 @@ func (authorizer *Authorizer) authorize(ctx context.Context, access Access, chec
 		}
 		return checkPermission(identity)
 	})
+	// Every commit has AccessWrite, also that of an upload.
+	if err == nil && access == AccessWrite {
+		err = authorizer.lease.checkValid()
+	}
 	if err == nil {
 		err = authorizer.countRequest(identity.Account, access)
 	}

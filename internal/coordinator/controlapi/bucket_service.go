@@ -34,7 +34,10 @@ func (service *bucketService) authenticateAtLeader(ctx context.Context) (Identit
 	return service.authorizer.Authenticate(ctx)
 }
 
-func (service *bucketService) checkChangeRate(identity Identity) error {
+func (service *bucketService) admitChange(identity Identity) error {
+	if err := service.CheckFleetLease(); err != nil {
+		return err
+	}
 	if !service.changeRates.takeToken(identity.Account.Id, bucketChangeLimit) {
 		return fmt.Errorf("an account may create or delete %v buckets a second: %w",
 			bucketChangeLimit.perSecond, controlerror.ErrRateLimited)
@@ -68,7 +71,7 @@ func (service *bucketService) CreateBucket(
 		err,
 		control.ValidateBucketName(request.Name),
 		identity.checkAccess(request.Name, AccessWrite),
-		service.checkChangeRate(identity),
+		service.admitChange(identity),
 	)
 	if err != nil {
 		return nil, err
@@ -152,7 +155,7 @@ func (service *bucketService) DeleteBucket(
 	}
 	id := ids.BucketID(request.BucketId)
 	if bucket := service.replica.state.GetBucket(id); bucket != nil {
-		if err = cmp.Or(identity.checkBucket(bucket, AccessWrite), service.checkChangeRate(identity)); err == nil {
+		if err = cmp.Or(identity.checkBucket(bucket, AccessWrite), service.admitChange(identity)); err == nil {
 			err = service.deleter.deleteBucket(ctx, id)
 		}
 	}

@@ -22,11 +22,12 @@ const (
 )
 
 // heartbeatForwarder sends the heartbeats that this coordinator receives to the
-// control leader in batches.
+// control leader in batches. The replies extend its fleet lease, so it also sends empty ones.
 type heartbeatForwarder struct {
 	replica *replica
 	leader  *livenessLeader
 	logger  *slog.Logger
+	lease   *fleetLease
 
 	mutex   sync.Mutex
 	pending *controlpb.ForwardHeartbeatsRequest
@@ -36,9 +37,11 @@ type heartbeatForwarder struct {
 	duplicates map[ids.NodeAlias]uint64
 }
 
-func newHeartbeatForwarder(replica *replica, leader *livenessLeader, logger *slog.Logger) *heartbeatForwarder {
+func newHeartbeatForwarder(
+	replica *replica, leader *livenessLeader, lease *fleetLease, logger *slog.Logger,
+) *heartbeatForwarder {
 	return &heartbeatForwarder{
-		replica: replica, leader: leader, logger: logger,
+		replica: replica, leader: leader, lease: lease, logger: logger,
 		pending: &controlpb.ForwardHeartbeatsRequest{}, duplicates: map[ids.NodeAlias]uint64{},
 	}
 }
@@ -83,10 +86,7 @@ func (forwarder *heartbeatForwarder) forwardBatches(ctx context.Context) {
 		batch, wasFailing := forwarder.pending, forwarder.isFailing
 		forwarder.pending = &controlpb.ForwardHeartbeatsRequest{}
 		forwarder.mutex.Unlock()
-		// After a failure an empty batch tests whether the leader is reachable again.
-		if len(batch.Aliases) == 0 && !wasFailing {
-			return
-		}
+		sentAt := time.Now()
 		response, err := forwarder.sendBatch(ctx, batch)
 		if err != nil && !wasFailing && ctx.Err() == nil {
 			forwarder.logger.Warn("heartbeats do not reach the control leader", "error", err)
@@ -98,6 +98,7 @@ func (forwarder *heartbeatForwarder) forwardBatches(ctx context.Context) {
 		if forwarder.isFailing {
 			return
 		}
+		forwarder.lease.extendUntil(sentAt.Add(getLeaseDuration(response)))
 		for _, alias := range batch.Aliases {
 			delete(forwarder.duplicates, ids.NodeAlias(alias))
 		}
@@ -105,6 +106,13 @@ func (forwarder *heartbeatForwarder) forwardBatches(ctx context.Context) {
 			forwarder.duplicates[ids.NodeAlias(alias)] = instance
 		}
 	})
+}
+
+func getLeaseDuration(response *controlpb.ForwardHeartbeatsResponse) time.Duration {
+	if response.FleetLeaseNanos == nil {
+		return maxStaleness // A leader of an earlier release does not limit writes.
+	}
+	return time.Duration(*response.FleetLeaseNanos)
 }
 
 func (forwarder *heartbeatForwarder) sendBatch(

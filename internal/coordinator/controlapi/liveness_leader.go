@@ -43,6 +43,8 @@ type livenessTerm struct {
 
 	mutex   sync.Mutex
 	tracker liveness.Tracker
+	// leaseExpiresAt is the end of the fleet lease, in the time of tracker.
+	leaseExpiresAt time.Duration
 }
 
 // withTracker calls visit with exclusive access and the current time of the term.
@@ -77,6 +79,7 @@ func (leader *livenessLeader) recordHeartbeats(
 	view, _ := leader.replica.state.GetView()
 	response := &controlpb.ForwardHeartbeatsResponse{DuplicateInstances: map[uint32]uint64{}}
 	term.withTracker(func(tracker *liveness.Tracker, now time.Duration) {
+		response.FleetLeaseNanos = new(int64(max(term.leaseExpiresAt-now, 0)))
 		for index, alias := range batch.Aliases {
 			if view.Nodes.GetNode(ids.NodeAlias(alias)) == nil {
 				continue
@@ -117,6 +120,7 @@ func (leader *livenessLeader) runTerm(ctx context.Context) {
 		var sample []uint32
 		term.withTracker(func(tracker *liveness.Tracker, now time.Duration) {
 			update, sample = tracker.Evaluate(view, now, random)
+			term.leaseExpiresAt = now + tracker.GetFleetLease(view, now)
 			if hasVersion2 {
 				spaces.AddUpdates(update, view, tracker, now)
 			}

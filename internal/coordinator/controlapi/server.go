@@ -100,13 +100,14 @@ func New(config Config) *Server {
 	}
 	local.isOverridePending = config.IsOverridePending
 	leader := &livenessLeader{replica: local, dial: config.Dial, logger: config.Logger}
+	lease := &fleetLease{fleet: config.State}
 	server := &Server{
 		config:     config,
 		replica:    local,
-		authorizer: newAuthorizer(local, config.MasterKey, config.Groups.GetShardCount()),
+		authorizer: newAuthorizer(local, lease, config.MasterKey, config.Groups.GetShardCount()),
 		keyring:    config.State.NewKeyring(config.MasterKey),
 		liveness:   leader,
-		forwarder:  newHeartbeatForwarder(local, leader, config.Logger),
+		forwarder:  newHeartbeatForwarder(local, leader, lease, config.Logger),
 		addresses:  newAddressVerifier(local, config.Dial, config.Resolver),
 		deleter: &bucketDeleter{
 			replica:    local,

@@ -94,8 +94,10 @@ func (fence *Fence) observePeer(peer *clusterpb.Identity) {
 }
 
 // CheckCurrent returns rpcerror.ErrUnavailable while a higher incarnation is known.
-func (fence *Fence) CheckCurrent() error {
-	if highest, local := fence.peers.GetHighest(), fence.config.State.GetIncarnation(); local < highest {
+func (fence *Fence) CheckCurrent() error { return fence.checkNotBelow(fence.peers.GetHighest()) }
+
+func (fence *Fence) checkNotBelow(highest ids.Incarnation) error {
+	if local := fence.config.State.GetIncarnation(); local < highest {
 		return fmt.Errorf("this coordinator has cluster incarnation %d, which %d has superseded: %w",
 			local, highest, rpcerror.ErrUnavailable)
 	}

@@ -5,7 +5,9 @@ import (
 
 	"google.golang.org/grpc"
 
+	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/rpc/incarnation"
+	"github.com/nimbara/nimbara/proto/nodepb"
 )
 
 // InterceptUnary applies CheckRequest, and attaches the incarnation to the reply.
@@ -14,6 +16,12 @@ func (fence *Fence) InterceptUnary(ctx context.Context, request any, info *grpc.
 ) (any, error) {
 	if incarnation.IsExempt(info.FullMethod) {
 		return handler(ctx, request)
+	}
+	// A node that refuses the reply has left this incarnation, and must not extend its fleet lease.
+	if heartbeat, isHeartbeat := request.(*nodepb.HeartbeatRequest); isHeartbeat {
+		if err := fence.checkNotBelow(ids.Incarnation(heartbeat.Incarnation)); err != nil {
+			return nil, err
+		}
 	}
 	if err := fence.CheckRequest(ctx); err != nil {
 		return nil, err

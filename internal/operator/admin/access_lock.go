@@ -2,9 +2,11 @@ package admin
 
 import (
 	"context"
+	"fmt"
 	"time"
 
 	"github.com/nimbara/nimbara/internal/base/poll"
+	"github.com/nimbara/nimbara/internal/model/settings"
 	"github.com/nimbara/nimbara/proto/adminpb"
 	pb "github.com/nimbara/nimbara/proto/securitypb"
 )
@@ -30,13 +32,17 @@ func (client *Client) LockAccess(ctx context.Context, coordinatorNames []string)
 }
 
 // UnlockAccess ends the access lock, if there is one. It first waits until the nodes have the
-// order key that came with the lock, so that the first transfers do not fail.
+// order key that came with the lock, so that the first transfers do not fail, and then until the
+// coordinators that those nodes have left accept no more writes.
 func (client *Client) UnlockAccess(ctx context.Context) error {
 	lock, err := client.FetchAccessLock(ctx)
 	if lock == nil {
 		return err
 	}
 	if err := client.waitForKeyDistribution(ctx, lock); err != nil {
+		return err
+	}
+	if err := client.waitForOldFleetLease(ctx); err != nil {
 		return err
 	}
 	request := &pb.UnlockAccessRequest{LockedAt: lock.LockedAt}
@@ -61,6 +67,25 @@ func (client *Client) waitForKeyDistribution(ctx context.Context, lock *pb.Acces
 			return err
 		}
 	}
+}
+
+// waitForOldFleetLease returns once every fleet lease has ended that rests on a heartbeat from before the call.
+func (client *Client) waitForOldFleetLease(ctx context.Context) error {
+	list, err := callControl(ctx, client, adminpb.NewAdminClient, adminpb.AdminClient.ListNodes,
+		&adminpb.ListNodesRequest{})
+	if err != nil || len(list.Nodes) == 0 {
+		return err
+	}
+	values, err := client.fetchSettings(ctx)
+	if err != nil {
+		return err
+	}
+	leaseDuration := settings.NodeOfflineTimeout.Get(values)
+	if deadline, hasDeadline := ctx.Deadline(); hasDeadline && time.Until(deadline) < leaseDuration {
+		return fmt.Errorf("old coordinators may accept writes for %s (%s): repeat the command with a longer --timeout",
+			leaseDuration, settings.NodeOfflineTimeout.GetName())
+	}
+	return poll.SleepFor(ctx, leaseDuration)
 }
 
 func (status *Status) addAccessLockAlert(lock *pb.AccessLock) {

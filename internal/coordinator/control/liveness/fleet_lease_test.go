@@ -1,0 +1,41 @@
+package liveness
+
+import (
+	"testing"
+	"time"
+
+	"github.com/nimbara/nimbara/internal/model/fleet"
+	"github.com/nimbara/nimbara/internal/model/ids"
+)
+
+func TestFleetLeaseNeedsAsManyNodesAsAnUploadOrAMajority(t *testing.T) {
+	const now = time.Hour
+	for _, test := range []struct {
+		nodeCount, recentCount int
+		facts                  fleet.Facts
+		expected               time.Duration
+	}{
+		{1000, 35, 0, 20 * time.Second},
+		{1000, 34, 0, 0},
+		{1000, 1000, fleet.Full, 20 * time.Second},
+		{40, 21, 0, 20 * time.Second},
+		{40, 20, 0, 0},
+		{40, 0, fleet.Exited, 30 * time.Second},
+	} {
+		var tracker Tracker
+		var view fleet.View
+		var nodes []fleet.Node
+		for index := range test.nodeCount {
+			alias := ids.NodeAlias(index + 1)
+			nodes = append(nodes, fleet.Node{Alias: alias, Facts: test.facts})
+			tracker.RecordHeartbeat(Heartbeat{Alias: alias}, view.Settings, 0)
+			if index >= test.nodeCount-test.recentCount {
+				tracker.RecordHeartbeat(Heartbeat{Alias: alias}, view.Settings, now-10*time.Second)
+			}
+		}
+		view.Nodes = new(fleet.Table).WithChanges(1, nodes)
+		if actual := tracker.GetFleetLease(view, now); actual != test.expected {
+			t.Errorf("the lease of %+v is %s, expected %s", test, actual, test.expected)
+		}
+	}
+}

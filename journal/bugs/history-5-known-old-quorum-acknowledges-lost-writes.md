@@ -1,0 +1,27 @@
+# history-5: an isolated old quorum acknowledged writes that were lost
+
+**Found by** a model that checked recorded histories. The manual stated it as a limit.
+
+**How it showed.** Two coordinators and a gateway were cut off, and the cluster was restored and unlocked beside them. A delete and an empty
+object through that gateway succeeded, and were gone after the partition.
+
+**Cause.** A coordinator stopped only when another told it of a higher incarnation.
+
+**Fix.** The *fleet lease*, which [cluster-incarnation.md](../cluster-incarnation.md) had rejected for its cost. The control leader knows when
+it last heard from 35 distinct nodes, or from a majority of a smaller fleet. Customers' writes are accepted until `node.offline_timeout` after
+that. Followers get the lease in the reply to their forwarded heartbeats, and count it from the request. A new leader or process has no grace.
+The heartbeat of a node that has seen a higher incarnation is refused. `access unlock` waits for the nodes' first heartbeats, and then for one lease.
+
+The lease is checked when a write is authorized. A write that passes began before the unlock, so it is one of those that the restore discards.
+Full, suspended and exiting nodes count, so a full fleet can delete. Repair, audits and reads do not use the lease.
+
+**What remains.** If that many nodes stay with the old coordinators, they keep acknowledging writes. Those processes see exactly what they
+would see if all others had crashed, and uploads are possible then and must succeed. The new side cannot wait for all but 34 nodes either,
+since more than that of 20,000 are always offline. Reads of the old metadata also remain, because reads must work during an outage of the fleet.
+The lease uses the monotonic clock, which a suspended machine may stop.
+
+**Cost.** Deletes, empty objects and bucket changes fail while almost no node sends heartbeats, and so do uploads to nodes that are reachable
+but silent. After a cold start, writes wait for the heartbeats. Without a control leader, shards accept writes for at most
+`node.offline_timeout`. An unlock takes that long, 30 s by default. An idle follower calls the leader ten times a second.
+
+**Tests.** `TestWritesNeedTheHeartbeatsOfTheFleet`, `TestFleetLeaseNeedsAsManyNodesAsAnUploadOrAMajority`.
