@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"strings"
 
@@ -13,6 +14,7 @@ import (
 	"github.com/nimbara/nimbara/internal/auth/revocation"
 	"github.com/nimbara/nimbara/internal/coordinator/control"
 	"github.com/nimbara/nimbara/internal/coordinator/security"
+	"github.com/nimbara/nimbara/internal/model/controlerror"
 	"github.com/nimbara/nimbara/internal/model/feature"
 	"github.com/nimbara/nimbara/internal/model/rpcerror"
 	"github.com/nimbara/nimbara/internal/rpc/incarnation"
@@ -34,6 +36,8 @@ type accessControl struct {
 	changeLog *security.ChangeLog
 	// checkFresh is controlapi.Server.CheckFresh.
 	checkFresh func() error
+	// isAdmittedByPeer is fence.Fence.IsAdmittedByPeer.
+	isAdmittedByPeer func(name string) bool
 }
 
 func getAudience(fullMethod string) audience {
@@ -69,7 +73,12 @@ func (access accessControl) checkCertificate(client peerauth.Peer, fullMethod st
 			return err
 		}
 	}
-	return access.state.CheckCertificate(client.Role, client.Name)
+	err := access.state.CheckCertificate(client.Role, client.Name)
+	isReplication := client.Role == pki.RoleCoordinator && incarnation.IsExempt(fullMethod)
+	if isReplication && errors.Is(err, controlerror.ErrAccessLocked) && access.isAdmittedByPeer(client.Name) {
+		return nil
+	}
+	return err
 }
 
 func (access accessControl) checkRole(ctx context.Context, fullMethod string) error {

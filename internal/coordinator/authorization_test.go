@@ -23,7 +23,11 @@ func newLockedAccess(t *testing.T, lock *securitypb.AccessLock) accessControl {
 	_, err := control.Propose(t.Context(), replicationtest.NewGroup(ids.ControlGroup, state), control.TagSecurity,
 		&securitypb.Command{Operation: &securitypb.Command_LockAccess{LockAccess: lock}})
 	testcheck.RequireNoError(t, err)
-	return accessControl{state: state, checkFresh: func() error { return nil }}
+	return accessControl{
+		state:            state,
+		checkFresh:       func() error { return nil },
+		isAdmittedByPeer: func(name string) bool { return name == "admitted" },
+	}
 }
 
 func TestCertificatesAreRefusedWhileARevocationMayBeMissing(t *testing.T) {
@@ -44,6 +48,10 @@ func TestCertificatesAreRefusedWhileARevocationMayBeMissing(t *testing.T) {
 		{pki.RoleGateway, "a", controlpb.Credentials_GetCredential_FullMethodName, unavailable, lockError},
 		{pki.RoleCoordinator, "a", controlpb.ControlPeer_ForwardCommand_FullMethodName, nil, nil},
 		{pki.RoleCoordinator, "old", controlpb.ControlPeer_ForwardCommand_FullMethodName, nil, lockError},
+		{pki.RoleCoordinator, "old", replicationpb.Replication_Exchange_FullMethodName, nil, lockError},
+		{pki.RoleCoordinator, "admitted", replicationpb.Replication_Exchange_FullMethodName, nil, nil},
+		{pki.RoleCoordinator, "admitted", controlpb.ControlPeer_ForwardCommand_FullMethodName, nil, lockError},
+		{pki.RoleAdmin, "admitted", replicationpb.CoordinatorAdmin_OverrideRecovery_FullMethodName, nil, lockError},
 		{pki.RoleCoordinator, "old", clusterpb.Fencing_ExchangeIdentity_FullMethodName, nil, nil},
 	} {
 		client := peerauth.Peer{Role: call.role, Name: call.name}

@@ -55,6 +55,7 @@ func newControlServer(
 	return controlapi.New(controlapi.Config{
 		State: state, Groups: host, Router: peers, MasterKey: masterKey, Logger: logger,
 		GetCoordinatorAddresses: newAddressCache(host).getAddresses,
+		FlushState:              host.FlushControlState,
 		// From feature.Version2, each term starts with a command, which records the wall time.
 		IsOverridePending: func() bool {
 			return host.GetFeatureVersion(ids.ControlGroup) >= feature.Version2 &&
@@ -149,6 +150,7 @@ func registerComponents(registrar grpc.ServiceRegistrar, with dependencies) []fu
 	clusterpb.RegisterReachabilityServer(registrar, reachabilityService{host: host})
 	clusterpb.RegisterTopologyServer(registrar, topologyService{
 		host: host, state: state, fence: with.fence, masterKeyFingerprint: masterkey.GetFingerprint(with.masterKey),
+		checkFleetLease: controlServer.CheckFleetLease,
 	})
 	for _, component := range []interface{ Register(grpc.ServiceRegistrar) }{
 		host, controlServer, objectServer, auditShards, auditService, auditFallback, repairService, ledger, collector, reconciler,

@@ -52,6 +52,7 @@ func Run(ctx context.Context, settings *config.Coordinator, logger *slog.Logger)
 		TLS:           routerConfig.TLS,
 		GetClusterID:  func() uint64 { return host.GetClusterID() },
 		ListAddresses: func() []string { return listPeerAddresses(settings, host) },
+		ListMembers:   func() []replication.Member { return host.ListMembers() },
 	})
 	if err != nil {
 		return err
@@ -93,6 +94,7 @@ func Run(ctx context.Context, settings *config.Coordinator, logger *slog.Logger)
 	controlServer := newControlServer(machines.control, host, peers, settings.MasterKey, logger)
 	access := accessControl{
 		state: machines.control, guard: guard, changeLog: changeLog, checkFresh: controlServer.CheckFresh,
+		isAdmittedByPeer: incarnationFence.IsAdmittedByPeer,
 	}
 	grpcServer, err := newServer(settings, access, incarnationFence)
 	if err != nil {

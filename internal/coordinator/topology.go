@@ -16,6 +16,8 @@ type topologyService struct {
 	host  *replication.Host
 	state *control.State
 	fence *fence.Fence
+	// checkFleetLease is controlapi.Server.CheckFleetLease.
+	checkFleetLease func() error
 
 	masterKeyFingerprint []byte
 }
@@ -30,6 +32,7 @@ func (service topologyService) GetTopology(
 			service.fence.CheckCurrent() == nil,
 		Incarnation: uint64(service.state.GetIncarnation()),
 		Demoted:     topology.IsDemoted,
+		LacksFleet:  service.checkFleetLease() != nil,
 
 		MasterKeyFingerprint: service.masterKeyFingerprint,
 	}

@@ -19,6 +19,8 @@ func (g *hostedGroup) executeTask(task consensus.ApplyTask) (consensus.ApplyResu
 }
 
 func (g *hostedGroup) applyEntries(entries []*raftpb.Entry) (consensus.ApplyResult, error) {
+	g.applyMutex.Lock()
+	defer g.applyMutex.Unlock()
 	transaction := g.store.Begin()
 	defer transaction.Close()
 	hasCommand := false

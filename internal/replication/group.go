@@ -38,6 +38,8 @@ type hostedGroup struct {
 	proposalPermits *semaphore.Weighted
 	// changeCount increases after each change of the store's rows, before the reads that wait for it return.
 	changeCount atomic.Uint64
+	// applyMutex is held while the memory of stateMachine may be ahead of store.
+	applyMutex sync.Mutex
 
 	readMutex sync.Mutex
 	// openRead is shared by the reads that arrive before it is passed to the node.

@@ -77,5 +77,8 @@ func (server *Server) WaitForAllCoordinators(ctx context.Context) (unconfirmedNa
 func (service peerService) WaitForIndex(
 	ctx context.Context, request *controlpb.WaitForIndexRequest,
 ) (*controlpb.WaitForIndexResponse, error) {
-	return &controlpb.WaitForIndexResponse{}, service.replica.state.WaitForIndex(ctx, request.AppliedIndex)
+	if err := service.replica.state.WaitForIndex(ctx, request.AppliedIndex); err != nil {
+		return nil, err
+	}
+	return &controlpb.WaitForIndexResponse{}, service.flusher.flushChanges()
 }

@@ -34,6 +34,8 @@ type Config struct {
 	GetCoordinatorAddresses func() []string
 	// IsOverridePending, if set, reports whether State has yet to lock access after a recovery override.
 	IsOverridePending func() bool
+	// FlushState, if set, makes State durable.
+	FlushState func() error
 	// Dial defaults to dialback.Dial.
 	Dial dialback.Func
 	// Resolver defaults to net.DefaultResolver.
@@ -74,6 +76,7 @@ type Server struct {
 	deleter    *bucketDeleter
 	counters   *storeCounterGuard
 	profiles   *profileRecorder
+	flusher    *accessFlusher
 
 	reachability *reachabilityChecker
 	gateways     *gatewayService
@@ -119,6 +122,7 @@ func New(config Config) *Server {
 	server.reachability = newReachabilityChecker(server.addresses)
 	server.counters = &storeCounterGuard{replica: local, forwarder: server.forwarder, logger: config.Logger}
 	server.profiles = &profileRecorder{replica: local, logger: config.Logger}
+	server.flusher = &accessFlusher{state: config.State, flushState: config.FlushState}
 	server.gateways = newGatewayService(local)
 	leader.hooks = &server.NodeHooks
 	return server
@@ -164,6 +168,7 @@ func (server *Server) Run(ctx context.Context) error {
 	loops.Go(func() { server.addresses.verifyChanges(ctx) })
 	loops.Go(func() { logStateChanges(ctx, server.replica.state, server.config.Logger) })
 	loops.Go(func() { server.replica.runConfirmations(ctx) })
+	loops.Go(func() { server.flusher.runFlushes(ctx) })
 	loops.Wait()
 	return nil
 }

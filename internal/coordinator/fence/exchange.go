@@ -12,6 +12,7 @@ import (
 
 	"github.com/nimbara/nimbara/internal/base/atomicfile"
 	"github.com/nimbara/nimbara/internal/base/poll"
+	"github.com/nimbara/nimbara/internal/replication"
 	"github.com/nimbara/nimbara/internal/rpc/router"
 	"github.com/nimbara/nimbara/proto/clusterpb"
 )
@@ -95,8 +96,26 @@ func (fence *Fence) runExchanges(ctx context.Context, address string) {
 		callContext, cancel := context.WithTimeout(ctx, exchangeTimeout)
 		defer cancel()
 		if peer, err := client.ExchangeIdentity(callContext, fence.getIdentity()); err == nil {
-			fence.observePeer(peer)
+			fence.observeAnswer(address, peer)
 		}
+	})
+}
+
+// observeAnswer ignores another cluster at an address that this one has left, since that may be a
+// trial restore. A real restore there calls this coordinator itself, once it has taken over the nodes.
+func (fence *Fence) observeAnswer(address string, peer *clusterpb.Identity) {
+	isSameCluster := peer.ClusterId == fence.config.GetClusterID()
+	if isSameCluster {
+		fence.recordAdmission(peer)
+	}
+	if isSameCluster || fence.isMemberAddress(address) {
+		fence.observePeer(peer)
+	}
+}
+
+func (fence *Fence) isMemberAddress(address string) bool {
+	return slices.ContainsFunc(fence.config.ListMembers(), func(member replication.Member) bool {
+		return member.Address == address
 	})
 }
 
@@ -108,5 +127,7 @@ func (fence *Fence) Register(registrar grpc.ServiceRegistrar) {
 // ExchangeIdentity implements clusterpb.FencingServer.
 func (fence *Fence) ExchangeIdentity(_ context.Context, peer *clusterpb.Identity) (*clusterpb.Identity, error) {
 	fence.observePeer(peer)
-	return fence.getIdentity(), nil
+	answer := fence.getIdentity()
+	answer.Admission = fence.newAdmission()
+	return answer, nil
 }

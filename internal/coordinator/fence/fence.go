@@ -17,6 +17,7 @@ import (
 	"github.com/nimbara/nimbara/internal/coordinator/control"
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/model/rpcerror"
+	"github.com/nimbara/nimbara/internal/replication"
 	"github.com/nimbara/nimbara/internal/rpc/incarnation"
 	"github.com/nimbara/nimbara/proto/clusterpb"
 )
@@ -35,6 +36,8 @@ type Config struct {
 	GetClusterID func() uint64
 	// ListAddresses returns the addresses at which other coordinators may run.
 	ListAddresses func() []string
+	// ListMembers returns the present coordinators of this cluster.
+	ListMembers func() []replication.Member
 }
 
 // Fence is safe for concurrent use.
@@ -47,8 +50,10 @@ type Fence struct {
 	// supersession receives the reason for which Run stops the process.
 	supersession chan error
 
-	// mutex guards returnedNodes.
+	// mutex guards the fields below.
 	mutex sync.Mutex
+	// unlockedPeer is the identity with the newest admission, or nil.
+	unlockedPeer *clusterpb.Identity
 	// returnedNodes has the nodes of the previous incarnation that have called this process.
 	returnedNodes map[ids.NodeID]bool
 }

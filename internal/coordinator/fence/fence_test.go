@@ -9,13 +9,17 @@ import (
 	"github.com/nimbara/nimbara/internal/coordinator/control"
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/model/rpcerror"
+	"github.com/nimbara/nimbara/internal/replication"
 	"github.com/nimbara/nimbara/internal/replication/replicationtest"
 	"github.com/nimbara/nimbara/proto/clusterpb"
 	"github.com/nimbara/nimbara/proto/controlpb"
 	"github.com/nimbara/nimbara/proto/restorepb"
 )
 
-const localClusterID = 11
+const (
+	localClusterID = 11
+	memberAddress  = "member.test:7100"
+)
 
 func newTestFence(t *testing.T) (*Fence, *replicationtest.Group) {
 	state := control.NewState()
@@ -24,6 +28,9 @@ func newTestFence(t *testing.T) (*Fence, *replicationtest.Group) {
 		DataDirectory: t.TempDir(),
 		GetClusterID:  func() uint64 { return localClusterID },
 		ListAddresses: func() []string { return nil },
+		ListMembers: func() []replication.Member {
+			return []replication.Member{{Name: "a", Address: memberAddress}, {Name: "b"}, {Name: "c"}}
+		},
 	})
 	testcheck.RequireNoError(t, err)
 	return fence, replicationtest.NewGroup(ids.ControlGroup, state)
@@ -73,5 +80,18 @@ func TestTrialRestoreDoesNotContactTheLiveCoordinators(t *testing.T) {
 	fence.recordNodeCall(nodeID)
 	if addresses := fence.listAddresses(); !slices.Equal(addresses, previousAddresses) {
 		t.Errorf("the addresses are %v, expected %v", addresses, previousAddresses)
+	}
+}
+
+func TestTrialRestoreAtAFormerAddressDoesNotStopTheCluster(t *testing.T) {
+	fence, _ := newTestFence(t)
+	restored := &clusterpb.Identity{ClusterId: localClusterID + 1, Incarnation: 7}
+	fence.observeAnswer("former.test:7100", restored)
+	if err := fence.CheckCurrent(); err != nil || len(fence.supersession) > 0 {
+		t.Errorf("CheckCurrent returned %v with %d reasons to stop, expected neither", err, len(fence.supersession))
+	}
+	fence.observeAnswer(memberAddress, restored)
+	if len(fence.supersession) == 0 {
+		t.Error("a restore at the address of a member gave no reason to stop, expected one")
 	}
 }

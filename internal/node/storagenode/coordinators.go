@@ -3,6 +3,7 @@ package storagenode
 import (
 	"context"
 	"crypto/ed25519"
+	"crypto/sha256"
 	"crypto/tls"
 	"fmt"
 	"math/rand/v2"
@@ -71,11 +72,20 @@ func loadMember(dataDirectory string) (*member, error) {
 
 func (m *member) getPath(name string) string { return filepath.Join(m.dataDirectory, name) }
 
-// listCoordinators returns the addresses of current in random order, then the other
-// addresses of the join token, with which an owner can name new coordinators.
+func (m *member) getTokenDigest() string {
+	return fmt.Sprintf("%x", sha256.Sum256([]byte(m.config.JoinToken)))
+}
+
+// listCoordinators returns the addresses of current in random order, then the other addresses
+// of a new join token, with which an owner can name new coordinators. Those of an older token
+// are former coordinators, at which the node could follow a trial restore and never return.
 func (m *member) listCoordinators(current *session) []string {
+	sources := [][]string{current.CoordinatorAddresses}
+	if current.ReplacedTokenDigest != m.getTokenDigest() {
+		sources = append(sources, m.token.CoordinatorAddresses)
+	}
 	var addresses []string
-	for _, source := range [][]string{current.CoordinatorAddresses, m.token.CoordinatorAddresses} {
+	for _, source := range sources {
 		for _, index := range rand.Perm(len(source)) {
 			if !slices.Contains(addresses, source[index]) {
 				addresses = append(addresses, source[index])

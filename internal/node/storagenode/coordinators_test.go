@@ -84,3 +84,16 @@ func TestExpiredConnectionCostsAtMostOneTimeout(t *testing.T) {
 		}
 	})
 }
+
+func TestOnlyANewTokenAddsCoordinatorAddresses(t *testing.T) {
+	node := &member{config: Config{JoinToken: "first"}}
+	node.token.CoordinatorAddresses = []string{"127.0.0.1:1"}
+	current := &session{CoordinatorAddresses: []string{"127.0.0.1:2"}, ReplacedTokenDigest: node.getTokenDigest()}
+	if addresses := node.listCoordinators(current); len(addresses) != 1 {
+		t.Errorf("the addresses are %v, expected no former coordinator", addresses)
+	}
+	node.config.JoinToken = "second"
+	if addresses := node.listCoordinators(current); len(addresses) != 2 {
+		t.Errorf("the addresses are %v, expected also that of the new token", addresses)
+	}
+}

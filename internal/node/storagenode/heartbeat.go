@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"google.golang.org/grpc/codes"
@@ -124,6 +125,9 @@ func (loop *heartbeatLoop) sendHeartbeat(ctx context.Context) error {
 				return err
 			}
 			next.Incarnation = n.incarnations.GetHighest()
+			if slices.Contains(next.CoordinatorAddresses, loop.client.address) {
+				next.ReplacedTokenDigest = n.getTokenDigest()
+			}
 			n.session.Store(next)
 			n.counter.recordReply(reply)
 			if next.filterGeneration != current.filterGeneration ||

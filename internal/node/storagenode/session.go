@@ -43,6 +43,8 @@ type session struct {
 	ControlTime clustertime.Time `json:"control_time"`
 	// Incarnation is the highest cluster incarnation that the node has seen.
 	Incarnation ids.Incarnation `json:"incarnation,omitempty"`
+	// ReplacedTokenDigest identifies the join token whose addresses CoordinatorAddresses has replaced.
+	ReplacedTokenDigest string `json:"replaced_token_digest,omitempty"`
 
 	// receivedAt is used only for its monotonic reading.
 	receivedAt         time.Time
@@ -104,7 +106,8 @@ func selectInterval(nanos int64, defaultInterval time.Duration) time.Duration {
 // hasSameSettings compares the saved fields other than ControlTime.
 func (s *session) hasSameSettings(other *session) bool {
 	return slices.Equal(s.OrderKeys, other.OrderKeys) && s.OfflineTimeout == other.OfflineTimeout &&
-		slices.Equal(s.CoordinatorAddresses, other.CoordinatorAddresses) && s.Incarnation == other.Incarnation
+		slices.Equal(s.CoordinatorAddresses, other.CoordinatorAddresses) && s.Incarnation == other.Incarnation &&
+		s.ReplacedTokenDigest == other.ReplacedTokenDigest
 }
 
 // checkOrder returns StatusOK for a valid order.

@@ -1,10 +1,12 @@
 package router
 
 import (
+	"errors"
 	"testing"
 	"time"
 
 	"github.com/nimbara/nimbara/internal/base/testcheck"
+	"github.com/nimbara/nimbara/internal/model/ids"
 )
 
 func TestFirstCallWaitsForACoordinatorOfANewerIncarnation(t *testing.T) {
@@ -17,5 +19,26 @@ func TestFirstCallWaitsForACoordinatorOfANewerIncarnation(t *testing.T) {
 	if count := cluster.restoredCallCount.Load(); count != 1 || router.GetIncarnation() != restoredIncarnation {
 		t.Errorf("the restored coordinator got %d calls in incarnation %d, expected 1 in %d",
 			count, router.GetIncarnation(), restoredIncarnation)
+	}
+}
+
+func TestTrialRestoreAtAFormerAddressIsNotFollowed(t *testing.T) {
+	cluster, _ := startFakeCluster(t)
+	cluster.setState("a", "")
+	cluster.mutex.Lock()
+	cluster.restored = "c"
+	cluster.mutex.Unlock()
+	cluster.isTrial.Store(true)
+	trialAddress := cluster.members[2].Address
+	for expected, addresses := range map[ids.Incarnation][]string{
+		0:                   {cluster.members[0].Address, trialAddress},
+		restoredIncarnation: {trialAddress},
+	} {
+		router, err := New(Config{Addresses: addresses, TLS: cluster.clientTLS})
+		testcheck.RequireNoError(t, err)
+		testcheck.RequireNoError(t, errors.Join(callLeader(t.Context(), router, "", time.Minute), router.Close()))
+		if actual := router.GetIncarnation(); actual != expected {
+			t.Errorf("a router for %v follows incarnation %d, expected %d", addresses, actual, expected)
+		}
 	}
 }

@@ -2,6 +2,7 @@ package router
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"net"
@@ -27,6 +28,8 @@ var errTestRejected = rpcerror.Define(codes.NotFound, "ROUTER_TEST_REJECTED", "r
 
 // fakeCluster has coordinators that answer a health check only while they lead.
 type fakeCluster struct {
+	clientTLS *tls.Config
+
 	mutex   sync.Mutex
 	members []*clusterpb.Member
 	leader  string
@@ -35,6 +38,8 @@ type fakeCluster struct {
 	// restored answers late, as the only member of restoredIncarnation.
 	restored          string
 	restoredCallCount atomic.Int32
+	// isTrial makes restored lack its fleet, and removes it from the member list of the others.
+	isTrial atomic.Bool
 	// frozenCalls receives one value for each health check that the frozen coordinator holds.
 	frozenCalls chan struct{}
 }
@@ -76,7 +81,8 @@ func (coordinator *fakeCoordinator) GetTopology(
 		leadership := &clusterpb.Leadership{Leader: coordinator.name}
 		return &clusterpb.GetTopologyResponse{
 			Name: coordinator.name, Current: true, Incarnation: restoredIncarnation,
-			Members: coordinator.cluster.members[2:], Groups: []*clusterpb.Leadership{leadership, leadership},
+			LacksFleet: coordinator.cluster.isTrial.Load(),
+			Members:    coordinator.cluster.members[2:], Groups: []*clusterpb.Leadership{leadership, leadership},
 		}, nil
 	}
 	leadership, isFrozen := coordinator.readState()
@@ -84,10 +90,14 @@ func (coordinator *fakeCoordinator) GetTopology(
 		<-ctx.Done()
 		return nil, ctx.Err()
 	}
+	members := coordinator.cluster.members
+	if coordinator.cluster.isTrial.Load() {
+		members = members[:2]
+	}
 	return &clusterpb.GetTopologyResponse{
 		Name:    coordinator.name,
 		Current: true,
-		Members: coordinator.cluster.members,
+		Members: members,
 		Groups:  []*clusterpb.Leadership{leadership, leadership},
 	}, nil
 }
@@ -136,6 +146,7 @@ func startFakeCluster(t *testing.T) (*fakeCluster, *Router) {
 	}
 	clientTLS, err := pki.NewClientTLS(authority.CertificatePEM, nil)
 	testcheck.RequireNoError(t, err)
+	cluster.clientTLS = clientTLS
 	router, err := New(Config{Addresses: []string{cluster.members[0].GetAddress()}, TLS: clientTLS})
 	testcheck.RequireNoError(t, err)
 	t.Cleanup(func() { testcheck.RequireNoError(t, router.Close()) })

@@ -2,6 +2,7 @@ package router
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -201,12 +202,12 @@ func (router *Router) pollEndpoint(ctx context.Context, target *endpoint) *clust
 	if ctx.Err() != nil || router.ctx.Err() != nil {
 		return nil
 	}
+	target.wasPolled = true
 	if err == nil {
-		err = router.observeIncarnation(answer)
+		err = router.observeIncarnation(target, answer)
 	}
 	target.isCurrent = answer.GetCurrent()
 	target.isDemoted = answer.GetDemoted()
-	target.wasPolled = true
 	if err != nil {
 		router.pollError = fmt.Errorf("coordinator %s: %s", target.address, status.Convert(err).Message())
 	} else {
@@ -221,10 +222,14 @@ func (router *Router) pollEndpoint(ctx context.Context, target *endpoint) *clust
 }
 
 // observeIncarnation requires mutex. It discards the routes if answer starts a new cluster
-// incarnation, and removes the claims from an answer of a superseded one.
-func (router *Router) observeIncarnation(answer *clusterpb.GetTopologyResponse) error {
+// incarnation, and removes the claims from an answer of a superseded one or of a trial restore.
+func (router *Router) observeIncarnation(source *endpoint, answer *clusterpb.GetTopologyResponse) error {
 	answerIncarnation := ids.Incarnation(answer.GetIncarnation())
-	if err := router.incarnations.Observe(answerIncarnation); err != nil {
+	err := errTrialRestore
+	if !router.mayBeTrialRestore(source, answer) {
+		err = router.incarnations.Observe(answerIncarnation)
+	}
+	if err != nil {
 		answer.Current = false
 		answer.Groups = nil
 		return err
@@ -241,6 +246,22 @@ func (router *Router) observeIncarnation(answer *clusterpb.GetTopologyResponse) 
 		target.isCurrent = false
 	}
 	return nil
+}
+
+var errTrialRestore = errors.New("it belongs to a restored cluster to which the nodes have not moved")
+
+// mayBeTrialRestore requires mutex. Config.Addresses may have that of a former coordinator, at which an
+// operator tries a restore. A higher incarnation without nodes therefore counts only at the address of a
+// member, or if no other cluster has answered.
+func (router *Router) mayBeTrialRestore(source *endpoint, answer *clusterpb.GetTopologyResponse) bool {
+	switch {
+	case !answer.GetLacksFleet() || ids.Incarnation(answer.GetIncarnation()) <= router.GetIncarnation():
+		return false
+	case router.members == nil:
+		return !router.isEveryEndpointPolled()
+	default:
+		return !slices.Contains(slices.Collect(maps.Values(router.members)), source.address)
+	}
 }
 
 // isEveryEndpointPolled requires mutex.
