@@ -30,12 +30,13 @@ func (s adminServer) GetReplicationStatus(
 	membership := h.node.GetMembership()
 	fitness := h.getFitnessStatus()
 	status := &pb.ReplicationStatus{
-		Name:           h.config.Name,
-		FeatureVersion: h.config.FeatureVersion,
-		Fitness:        fitness.State,
-		Problems:       fitness.Problems,
-		HighestEpoch:   h.node.GetHighestEpoch(),
-		Membership:     &pb.Membership{Version: membership.GetVersion(), ReplicaCount: membership.GetReplicaCount()},
+		Name:                h.config.Name,
+		FeatureVersion:      h.config.FeatureVersion,
+		Fitness:             fitness.State,
+		Problems:            fitness.Problems,
+		DisconnectedMembers: h.node.ListDisconnectedMembers(),
+		HighestEpoch:        h.node.GetHighestEpoch(),
+		Membership:          &pb.Membership{Version: membership.GetVersion(), ReplicaCount: membership.GetReplicaCount()},
 	}
 	for _, member := range h.listMembers() {
 		status.Membership.Members = append(status.Membership.Members, &pb.Member{

@@ -16,7 +16,8 @@ import (
 )
 
 const (
-	// maxSnapshotSends bounds the disk and network load of concurrent transfers.
+	// maxSnapshotSends bounds the disk and network load of concurrent transfers to one member.
+	// A limit that members shared would let one with a hung disk block the others.
 	maxSnapshotSends = 2
 	// snapshotRetryDelay precedes the report of a failed transfer, after which the
 	// leader retries at once.
@@ -31,9 +32,13 @@ type snapshotSend struct {
 func (h *Host) runSnapshotSends(ctx context.Context) error {
 	var transfers sync.WaitGroup
 	defer transfers.Wait()
-	permits := make(chan struct{}, maxSnapshotSends)
+	memberPermits := map[string]chan struct{}{}
 	return h.snapshotSends.Consume(ctx, func(sends []snapshotSend) error {
 		for _, send := range sends {
+			if memberPermits[send.member] == nil {
+				memberPermits[send.member] = make(chan struct{}, maxSnapshotSends)
+			}
+			permits := memberPermits[send.member]
 			transfers.Go(func() {
 				permits <- struct{}{}
 				err := h.sendSnapshot(ctx, send)

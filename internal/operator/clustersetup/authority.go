@@ -27,8 +27,12 @@ import (
 // AuthorityFileName is the file that holds an Authority.
 const AuthorityFileName = "cluster-secrets.toml"
 
-// maxReplicaCount is the default number of voters per group in a large cluster.
-const maxReplicaCount = 5
+// The default number of voters per group in a small and in a large cluster. A cluster with fewer
+// members has one voter per member, and more as members are added.
+const (
+	minReplicaCount = 3
+	maxReplicaCount = 5
+)
 
 // Authority holds everything from which credentials are issued.
 type Authority struct {
@@ -45,8 +49,7 @@ type Authority struct {
 }
 
 // NewAuthority generates the secrets of a cluster of members, which maps
-// coordinator names to addresses. A replicaCount of 0 selects the largest odd
-// number up to the member count and maxReplicaCount.
+// coordinator names to addresses. A replicaCount of 0 selects the default.
 func NewAuthority(members map[string]string, shardCount, replicaCount int) (*Authority, error) {
 	if len(members) == 0 {
 		return nil, errors.New("the cluster has no coordinator")
@@ -55,7 +58,10 @@ func NewAuthority(members map[string]string, shardCount, replicaCount int) (*Aut
 		return nil, fmt.Errorf("shard count is %d, expected 1 to %d", shardCount, replication.MaxShardCount)
 	}
 	if replicaCount == 0 {
-		replicaCount = min(maxReplicaCount, (len(members)-1)|1)
+		replicaCount = minReplicaCount
+		if len(members) >= maxReplicaCount {
+			replicaCount = maxReplicaCount
+		}
 	}
 	if replicaCount < 1 || replicaCount%2 == 0 {
 		return nil, fmt.Errorf("replica count is %d, expected an odd positive number", replicaCount)

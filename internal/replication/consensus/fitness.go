@@ -97,7 +97,7 @@ func (n *Node) lacksFitPeers() bool {
 // buildFitnessReports returns the report for each peer.
 func (n *Node) buildFitnessReports() map[string]*pb.FitnessReport {
 	delays := n.getLinkDelays()
-	disconnectedMembers := n.listDisconnectedMembers()
+	disconnectedMembers := n.ListDisconnectedMembers()
 	cutOffCallers := n.listCutOffCallers()
 	reports := make(map[string]*pb.FitnessReport, len(n.peerNames))
 	for _, member := range n.peerNames {

@@ -25,9 +25,11 @@ const (
 	// maxUnappliedBytes is the backlog at which a leader refuses proposals and a
 	// follower drops appends. It bounds the memory behind a slow disk.
 	maxUnappliedBytes = 64 << 20
-	// catchUpRetentionFactor extends Config.RetainedLogBytes while a replica catches
-	// up. Otherwise a long snapshot transfer would need another snapshot.
+	// While a replica catches up, its leader retains catchUpRetentionFactor times Config.RetainedLogBytes,
+	// and more until the logs of all groups average sharedRetentionFactor times that value.
+	// Otherwise a long snapshot transfer would need another snapshot.
 	catchUpRetentionFactor = 8
+	sharedRetentionFactor  = 4
 )
 
 // group is the local state of one Raft group, with or without a replica.
@@ -225,6 +227,9 @@ func (g *group) receiveRaft(member string, envelope Message) {
 }
 
 func (g *group) admitMessage(message *raftpb.Message) bool {
+	if g.role != raft.StateLeader && g.getWriteAgeTicks() >= stepDownTicks {
+		return message.GetType() == raftpb.MsgHeartbeat // Every other response would be kept until the sync.
+	}
 	switch message.GetType() {
 	case raftpb.MsgVote, raftpb.MsgPreVote:
 		return g.maySupport(position{message.GetLogTerm(), message.GetIndex()})

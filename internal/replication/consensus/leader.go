@@ -40,6 +40,9 @@ type leadership struct {
 	// usesReadIndex holds if Raft confirms confirmingReads.
 	usesReadIndex bool
 
+	// commitSamples has the commit index at the last two multiples of idleTickPeriod, oldest first.
+	commitSamples [2]uint64
+
 	// restarts is keyed by replica ID.
 	restarts map[uint64]*restart
 }
@@ -70,7 +73,7 @@ func (g *group) recordLeaderProgress() {
 		g.failProposals()
 		g.leadership = &leadership{
 			term: g.term, startTick: g.node.tickCount, startTime: clustertime.Time(g.applied.Time), startElapsed: now,
-			restarts: map[uint64]*restart{},
+			restarts: map[uint64]*restart{}, commitSamples: [2]uint64{g.commitIndex, g.commitIndex},
 		}
 		g.node.isGossipDue = true
 		g.logger.Info("became leader", "term", g.term)
@@ -115,6 +118,7 @@ func (g *group) tickLeader() {
 	g.checkReadQuorum() // The voters may have changed.
 	g.queueTermQueries()
 	if now := g.node.tickCount; now%idleTickPeriod == 0 {
+		g.leadership.commitSamples = [2]uint64{g.leadership.commitSamples[1], g.commitIndex}
 		if version := g.node.getCommonFeatureVersion(); version > g.applied.FeatureVersion {
 			g.propose(encodeFeatureVersionEntry(version), ignoreCompletion)
 		} else if now-g.leadership.lastProposalTick >= idleTicks {

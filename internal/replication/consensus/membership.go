@@ -257,31 +257,48 @@ func (n *Node) ChangeMembership(change MembershipChange, complete Completion) {
 	control.propose(encodeEntry(kindMembership, marshalMessage(next)), complete)
 }
 
+// departureTicks bounds the wait for a removed member to delete its replicas, which a hung disk prevents.
+const departureTicks = 150
+
 // dropDepartedMembers removes a leaving member from the list once it is in no
-// group's configuration and, if it runs, has deleted its replicas.
+// group's configuration and, if it runs, has had the time to delete its replicas.
 func (n *Node) dropDepartedMembers() {
 	if n.groups[ids.ControlGroup].leadership == nil {
+		clear(n.departureDeadlines)
 		return
 	}
 	for _, member := range n.membership.Members {
-		if member.IsLeaving && !slices.ContainsFunc(n.groups, func(g *group) bool {
-			return g.mayInvolve(member.Name)
-		}) {
-			n.ChangeMembership(func(membership *pb.Membership) error {
-				membership.Members = slices.DeleteFunc(membership.Members, func(other *pb.Member) bool {
-					return other.Name == member.Name && other.IsLeaving
-				})
-				return nil
-			}, ignoreCompletion)
-			return
+		if !n.checkDeparture(member) {
+			continue
 		}
+		n.ChangeMembership(func(membership *pb.Membership) error {
+			membership.Members = slices.DeleteFunc(membership.Members, func(other *pb.Member) bool {
+				return other.Name == member.Name && other.IsLeaving
+			})
+			return nil
+		}, ignoreCompletion)
+		return
 	}
+}
+
+// checkDeparture updates the deadline of member, and reports whether it may be dropped.
+func (n *Node) checkDeparture(member *pb.Member) bool {
+	if !member.IsLeaving || slices.ContainsFunc(n.groups, func(g *group) bool { return g.mayInvolve(member.Name) }) {
+		delete(n.departureDeadlines, member.Name)
+		return false
+	}
+	if n.departureDeadlines[member.Name] == 0 {
+		n.departureDeadlines[member.Name] = n.tickCount + departureTicks
+	}
+	hasReplica := slices.ContainsFunc(n.getGossip(member.Name).GetGroups(), func(report *pb.GroupReport) bool {
+		return report.ReplicaId != 0
+	})
+	return !hasReplica || n.tickCount >= n.departureDeadlines[member.Name]
 }
 
 func (g *group) mayInvolve(member string) bool {
 	leader := g.findLeader()
 	isLeaderInformed := leader == g.node.name ||
 		g.node.getGossip(leader).GetMembershipVersion() == g.node.membership.Version
-	return !isLeaderInformed || hasMember(g.getKnownConfiguration(), member) ||
-		g.node.getReport(member, g.id).GetReplicaId() != 0
+	return !isLeaderInformed || hasMember(g.getKnownConfiguration(), member)
 }

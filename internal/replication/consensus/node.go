@@ -52,6 +52,8 @@ type Node struct {
 	// membership is the newest version known, from the control group or from gossip.
 	// It is nil on an empty disk until a peer reports it.
 	membership *pb.Membership
+	// departureDeadlines has the tick at which the control leader drops each member that is in no configuration.
+	departureDeadlines map[string]int64
 	// peerNames is the sorted union of seeds and membership, without name.
 	peerNames      []string
 	peers          map[string]*peer
@@ -83,7 +85,7 @@ func NewNode(config Config) *Node {
 		retainedLogBytes: config.RetainedLogBytes, random: config.Random, environment: config.Environment,
 		logger: config.Logger, seeds: config.Seeds, peers: map[string]*peer{}, isGossipDue: true,
 		judge: fitness.NewJudge(), links: map[string]*link{}, callerReports: map[string]callerReport{},
-		queriedGroups: map[string][]uint32{},
+		queriedGroups: map[string][]uint32{}, departureDeadlines: map[string]int64{},
 	}
 	node.majorityClock = node.getLocalClock()
 	node.setMembership(nil)

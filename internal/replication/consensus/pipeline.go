@@ -102,13 +102,21 @@ func (g *group) finishApply(result ApplyResult) {
 func (g *group) truncateLog() {
 	byteLimit := g.node.retainedLogBytes
 	if g.isServingCatchUp() {
-		byteLimit *= catchUpRetentionFactor
+		byteLimit = max(catchUpRetentionFactor*byteLimit, g.log.byteCount+g.node.getSpareLogBytes())
 	}
 	index := min(g.flushedIndex, g.applied.GetIndex(), max(g.replicatedIndex, g.log.findTruncationIndex(byteLimit)))
 	if g.installation == nil && index > g.log.base.index {
 		g.log.truncateThrough(index)
 		g.writeLog(index, nil)
 	}
+}
+
+// getSpareLogBytes is negative if the logs exceed their shared limit.
+func (n *Node) getSpareLogBytes() (byteCount int) {
+	for _, g := range n.groups {
+		byteCount += sharedRetentionFactor*n.retainedLogBytes - g.log.byteCount
+	}
+	return byteCount
 }
 
 // isServingCatchUp reports whether the replica leads a reachable replica that

@@ -78,7 +78,8 @@ func (n *Node) isConnected(member string) bool {
 	return n.getGossip(member) != nil && len(n.links[member].pendingProbes) <= gossipExpiryTicks
 }
 
-func (n *Node) listDisconnectedMembers() []string {
+// ListDisconnectedMembers returns the peers with which no messages pass, in one direction or both.
+func (n *Node) ListDisconnectedMembers() []string {
 	return slices.DeleteFunc(slices.Clone(n.peerNames), n.isConnected)
 }
 

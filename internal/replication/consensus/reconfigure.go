@@ -27,10 +27,21 @@ func (g *group) getIntendedRole(name string) intendedRole {
 	if slices.Contains(g.node.getAssignedVoters(g.id), name) {
 		return roleVoter
 	}
-	if member := FindMember(g.node.membership, name); g.id == ids.ControlGroup && member != nil && !member.IsLeaving {
+	if g.id != ids.ControlGroup {
+		return roleNone
+	}
+	// A leaving member needs the control state for as long as it may lead a shard.
+	if member := FindMember(g.node.membership, name); member != nil && (!member.IsLeaving || g.node.mayHaveShard(name)) {
 		return roleLearner
 	}
 	return roleNone
+}
+
+func (n *Node) mayHaveShard(member string) bool {
+	return slices.ContainsFunc(n.groups[ids.ControlGroup+1:], func(shard *group) bool {
+		configuration := shard.getKnownConfiguration()
+		return configuration == nil || hasMember(configuration, member)
+	})
 }
 
 // isHealthy reports whether the leader can count on replica to acknowledge entries.

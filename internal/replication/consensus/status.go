@@ -37,7 +37,22 @@ func (n *Node) GetGroupStatus(id ids.GroupID) *pb.GroupStatus {
 		IsSettled: leader != "" && g.isAsIntended(configuration),
 	}
 	status.Voters, status.Learners = listMembers(configuration)
+	if g.role == raft.StateLeader {
+		status.LaggingMembers = g.listLaggingMembers()
+	}
 	return status
+}
+
+// listLaggingMembers returns the members that lack an entry which the leader had committed one to two seconds
+// ago. An idle group also commits an entry each second. Before its first commit, the leader vouches for none.
+func (g *group) listLaggingMembers() (members []string) {
+	progress := g.getProgress()
+	for _, replica := range g.applied.Configuration.Replicas {
+		if g.leadership == nil || progress[replica.Id].Match < g.leadership.commitSamples[0] {
+			members = append(members, replica.Member)
+		}
+	}
+	return members
 }
 
 func (g *group) isAsIntended(configuration *pb.Configuration) bool {

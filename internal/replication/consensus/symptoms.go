@@ -81,7 +81,7 @@ func (n *Node) findTypicalLatency(localLatency time.Duration, peerLatencies []ti
 // hasRecentlyLostMember reports whether every reachable member has lost the same one, whose last
 // gossip is less than failoverLoadTicks old.
 func (n *Node) hasRecentlyLostMember() bool {
-	lostMembers := slices.DeleteFunc(n.listDisconnectedMembers(), func(member string) bool {
+	lostMembers := slices.DeleteFunc(n.ListDisconnectedMembers(), func(member string) bool {
 		known := n.peers[member]
 		return known == nil || n.tickCount-known.lastGossipTick >= failoverLoadTicks || n.IsReachable(member)
 	})
@@ -149,7 +149,7 @@ func (n *Node) describeClockSkew() string {
 
 // listBrokenLinks returns the members that are disconnected from this node but not from one of its peers.
 func (n *Node) listBrokenLinks() []string {
-	return slices.DeleteFunc(n.listDisconnectedMembers(), func(member string) bool {
+	return slices.DeleteFunc(n.ListDisconnectedMembers(), func(member string) bool {
 		for reporter, report := range n.listFitnessReports() {
 			isMember := FindMember(n.membership, member) != nil // A seed may be unknown to the reporter.
 			if isMember && n.isConnected(reporter) && !slices.Contains(report.DisconnectedMembers, member) {

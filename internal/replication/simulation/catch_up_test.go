@@ -4,6 +4,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/nimbara/nimbara/internal/model/ids"
 )
 
 // restartWithRetention restarts the members in turn with another Config.RetainedLogBytes.
@@ -35,5 +37,67 @@ func TestNewLeaderSendsSnapshotBeforeItsFirstCommit(t *testing.T) {
 		s.members[0].crash()
 		clear(s.network.blockedUntil)
 		s.waitUntilAllServed(10 * time.Second)
+	})
+}
+
+func TestLongSnapshotTransferIsNotRepeated(t *testing.T) {
+	const groupCount, busyGroup, retainedLogBytes = 33, 1, 16 << 10
+	runScenarioSeeds(t, 1, 3, 3, groupCount, func(s *simulation) {
+		s.restartWithRetention(retainedLogBytes)
+		s.expectEvenLeaders()
+		leader := s.listLeaders(busyGroup)[0]
+		lagging := s.chooseMemberExcept(leader.member)
+		// The group writes about 20 times retainedLogBytes during each transfer.
+		lagging.degradation.shardSnapshotDelay = 40 * time.Second
+		s.repeat(25*time.Millisecond, func() {
+			for _, leader := range s.listLeaders(busyGroup) {
+				leader.propose(busyGroup, func() {})
+			}
+		})
+		lagging.crash()
+		s.waitUntil("the log is truncated", time.Minute, func() bool {
+			return leader.member.disk.logs[busyGroup].header.BaseIndex > lagging.disk.logs[busyGroup].header.LastIndex
+		})
+		lagging.start()
+		s.waitUntil("the replica is current after one snapshot", time.Minute, func() bool {
+			leaders := s.listLeaders(busyGroup)
+			return len(leaders) == 1 && len(leaders[0].node.GetGroupStatus(busyGroup).LaggingMembers) == 0
+		})
+	})
+}
+
+func TestLeaderReportsFollowerThatAcknowledgesNothing(t *testing.T) {
+	for name, injectFault := range map[string]func(s *simulation, leader, follower *member){
+		"hung disk": func(s *simulation, _, follower *member) { s.injectDiskStall(follower, time.Hour) },
+		"one-way partition": func(s *simulation, leader, follower *member) {
+			s.network.blockedUntil[link{follower, leader}] = s.now + time.Hour
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, 3, 3, 2, func(s *simulation) {
+				leader := s.getControlLeader()
+				follower := s.chooseMemberExcept(leader)
+				injectFault(s, leader, follower)
+				s.advance(3 * time.Second)
+				lagging := leader.process.node.GetGroupStatus(ids.ControlGroup).LaggingMembers
+				if !slices.Equal(lagging, []string{follower.name}) {
+					failf("the lagging members are %v, expected only %s", lagging, follower.name)
+				}
+			})
+		})
+	}
+}
+
+// A follower keeps each response in memory until its sync, and then sends all of them at once.
+func TestHungDiskAccumulatesNoResponses(t *testing.T) {
+	const stallDuration, maxBurstCount = 2 * time.Minute, 1500
+	runScenarioSeeds(t, 1, 3, 3, 2, func(s *simulation) {
+		s.injectDiskStall(s.members[0], stallDuration)
+		s.advance(stallDuration)
+		previousCount := s.eventCount
+		s.advance(50 * time.Millisecond)
+		if burstCount := s.eventCount - previousCount; burstCount > maxBurstCount {
+			failf("the end of the stall caused %d events, expected at most %d", burstCount, maxBurstCount)
+		}
 	})
 }

@@ -18,8 +18,11 @@ type degradation struct {
 	sendDelay  time.Duration
 	packetLoss float64
 	syncDelay  time.Duration
-	// controlSnapshotDelay applies to the snapshots of the control group that the member receives.
+	// applyDelay applies to each entry and each installation.
+	applyDelay time.Duration
+	// These delays apply to the snapshots that the member receives.
 	controlSnapshotDelay time.Duration
+	shardSnapshotDelay   time.Duration
 	clockOffset          time.Duration
 	// cutMember exchanges no messages with the member.
 	cutMember        *member

@@ -44,3 +44,31 @@ func TestDiskOfFormerSoleVoterElectsNoLeader(t *testing.T) {
 		}
 	})
 }
+
+func (s *simulation) replaceMember(old *member, fault degradation) {
+	added := s.addMember()
+	added.degradation = fault
+	added.start()
+	s.changeMembership(consensus.ReplaceMember(old.name, added.name, added.name))
+}
+
+func TestReplacedMembersServeUntilTheirShardsHaveMoved(t *testing.T) {
+	runScenario(t, 3, 3, 3, func(s *simulation) {
+		for _, old := range s.members[:3] {
+			s.replaceMember(old, degradation{shardSnapshotDelay: 30 * time.Second})
+		}
+		s.advance(20 * time.Second)
+		s.measureWrites()
+		s.heal()
+		s.checkLiveness()
+	})
+}
+
+func TestMemberWithHungDiskIsReplaced(t *testing.T) {
+	runScenario(t, 3, 3, 3, func(s *simulation) {
+		s.members[0].degradation = degradation{syncDelay: time.Hour, applyDelay: time.Hour}
+		s.advance(10 * time.Second)
+		s.replaceMember(s.members[0], degradation{})
+		s.checkLiveness()
+	})
+}

@@ -110,6 +110,8 @@ func (p *process) SendSnapshot(name string, header *pb.SnapshotHeader) {
 		delay := s.drawDelay(snapshotLatency)
 		if target != nil && ids.GroupID(header.Group) == ids.ControlGroup {
 			delay += target.degradation.controlSnapshotDelay
+		} else if target != nil {
+			delay += target.degradation.shardSnapshotDelay
 		}
 		s.schedule(delay, func() {
 			receiver := target.process

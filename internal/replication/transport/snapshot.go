@@ -85,11 +85,14 @@ func (t *Transport) SendSnapshot(stream pb.Replication_SendSnapshotServer) error
 	if err := t.checkHello(first.Hello); err != nil {
 		return status.Error(codes.FailedPrecondition, err.Error())
 	}
+	if t.blockedSnapshotCount.Load() > 0 {
+		return status.Error(codes.Unavailable, "an earlier snapshot is blocked on the disk")
+	}
 	// The pipe lets a stall or Close interrupt the handler while Recv blocks.
 	// Returning from this function cancels the stream, which ends the goroutine.
 	reader, writer := io.Pipe()
 	defer reader.Close()
-	watchdog := time.AfterFunc(t.stallTimeout, func() { writer.CloseWithError(errSnapshotStalled) })
+	watchdog := time.NewTimer(t.stallTimeout)
 	defer watchdog.Stop()
 	defer context.AfterFunc(t.ctx, func() { writer.CloseWithError(errClosed) })()
 	go func() {
@@ -105,10 +108,27 @@ func (t *Transport) SendSnapshot(stream pb.Replication_SendSnapshotServer) error
 			}
 		}
 	}()
-	if err := t.config.Handler.ReceiveSnapshot(stream.Context(), first.Hello.From, reader); err != nil {
-		return err
+	result := make(chan error, 1)
+	go func() { result <- t.config.Handler.ReceiveSnapshot(stream.Context(), first.Hello.From, reader) }()
+	select {
+	case err := <-result:
+		if err != nil {
+			return err
+		}
+		return stream.SendAndClose(&pb.Acknowledgement{})
+	case <-watchdog.C:
+		t.abandonSnapshot(result)
+		return errSnapshotStalled
 	}
-	return stream.SendAndClose(&pb.Acknowledgement{})
+}
+
+// abandonSnapshot refuses further snapshots until a handler, which a hung disk may block, has sent its result.
+func (t *Transport) abandonSnapshot(result <-chan error) {
+	t.blockedSnapshotCount.Add(1)
+	go func() {
+		<-result //nolint:errcheck // The transfer has already failed.
+		t.blockedSnapshotCount.Add(-1)
+	}()
 }
 
 // ChunkWriter is an io.Writer that passes its input to a gRPC stream, in chunks

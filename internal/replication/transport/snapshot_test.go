@@ -6,6 +6,7 @@ import (
 	"io"
 	"log/slog"
 	"net"
+	"strings"
 	"testing"
 	"time"
 
@@ -43,8 +44,8 @@ func (slowReceiver) ReceiveSnapshot(ctx context.Context, _ string, dump io.Reade
 	}
 }
 
-// connectToSlowReceiver returns a transport whose peer "receiver" has a window of windowSize bytes.
-func connectToSlowReceiver(t *testing.T, windowSize int32) *Transport {
+// connectToReceiver returns a transport whose peer "receiver" has a window of windowSize bytes.
+func connectToReceiver(t *testing.T, handler Handler, windowSize int32, stallTimeout time.Duration) *Transport {
 	authority, err := pki.NewAuthority(time.Now())
 	testcheck.RequireNoError(t, err)
 	pair, err := pki.IssueCertificate(authority, pki.RoleCoordinator, "coordinator", time.Now())
@@ -54,9 +55,9 @@ func connectToSlowReceiver(t *testing.T, windowSize int32) *Transport {
 	clientTLS, err := pki.NewClientTLS(authority.CertificatePEM, &certificate)
 	testcheck.RequireNoError(t, err)
 	logger := slog.New(slog.DiscardHandler)
-	newTransport := func(name string) *Transport {
-		created := New(Config{Name: name, TLS: clientTLS, Handler: slowReceiver{}, Logger: logger})
-		created.stallTimeout = testStallTimeout
+	newTransport := func(name string, stallTimeout time.Duration) *Transport {
+		created := New(Config{Name: name, TLS: clientTLS, Handler: handler, Logger: logger})
+		created.stallTimeout = stallTimeout
 		t.Cleanup(created.Close)
 		return created
 	}
@@ -64,12 +65,12 @@ func connectToSlowReceiver(t *testing.T, windowSize int32) *Transport {
 	server := grpc.NewServer(grpc.Creds(credentials.NewTLS(pki.NewCoordinatorServerTLS(certificate))),
 		grpc.StaticStreamWindowSize(windowSize), grpc.StaticConnWindowSize(windowSize))
 	t.Cleanup(server.Stop)
-	pb.RegisterReplicationServer(server, newTransport("receiver"))
+	pb.RegisterReplicationServer(server, newTransport("receiver", stallTimeout))
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	testcheck.RequireNoError(t, err)
 	go func() { _ = server.Serve(listener) }() // Serve ends with Stop.
 
-	sender := newTransport("sender")
+	sender := newTransport("sender", testStallTimeout)
 	sender.SetPeers(map[string]string{"receiver": listener.Addr().String()})
 	return sender
 }
@@ -80,7 +81,7 @@ func TestSlowSnapshotOutlastsTheStallTimeout(t *testing.T) {
 		t.Skip("waits for a timeout on real sockets")
 	}
 	const snapshotSize = slowBytesPerSecond * int32(testStallTimeout/time.Second+2)
-	sender := connectToSlowReceiver(t, 2*snapshotSize)
+	sender := connectToReceiver(t, slowReceiver{}, 2*snapshotSize, testStallTimeout)
 	go poll.RunAtEachTick(t.Context(), consensus.TickInterval, func() {
 		sender.Send("receiver", consensus.Message{Signal: &pb.Signal{}})
 		sender.Flush()
@@ -89,4 +90,30 @@ func TestSlowSnapshotOutlastsTheStallTimeout(t *testing.T) {
 		_, err := destination.Write(make([]byte, snapshotSize))
 		return err
 	}))
+}
+
+// hungReceiver ignores its context and its input until diskResumed is closed.
+type hungReceiver struct {
+	slowReceiver
+	diskResumed chan struct{}
+}
+
+func (receiver hungReceiver) ReceiveSnapshot(context.Context, string, io.Reader) error {
+	<-receiver.diskResumed
+	return nil
+}
+
+func TestSnapshotToHungDiskEnds(t *testing.T) {
+	receiver := hungReceiver{diskResumed: make(chan struct{})}
+	sender := connectToReceiver(t, receiver, 1<<20, 100*time.Millisecond)
+	sendSnapshot := func(ctx context.Context) error {
+		return sender.StreamSnapshot(ctx, "receiver", func(io.Writer) error { return nil })
+	}
+	for _, expected := range []string{"desc = " + errSnapshotStalled.Error(), "blocked on the disk"} {
+		if err := sendSnapshot(t.Context()); err == nil || !strings.Contains(err.Error(), expected) {
+			t.Errorf("StreamSnapshot returned %v, expected the receiver's error %q", err, expected)
+		}
+	}
+	close(receiver.diskResumed)
+	testcheck.WaitForSuccess(t, time.Minute, 10*time.Millisecond, sendSnapshot)
 }

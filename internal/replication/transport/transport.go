@@ -11,6 +11,7 @@ import (
 	"log/slog"
 	"net"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -54,6 +55,8 @@ type Transport struct {
 	ctx        context.Context
 	cancel     context.CancelFunc
 	goroutines sync.WaitGroup
+	// blockedSnapshotCount counts the calls of Handler.ReceiveSnapshot that have outlasted their transfers.
+	blockedSnapshotCount atomic.Int32
 
 	mutex    sync.Mutex
 	senders  map[string]*sender

@@ -87,12 +87,28 @@ func (cluster clusterReport) checkMembers(names []string) error {
 	return nil
 }
 
-// listActiveVoters returns the voters of a group that answered and have recovered.
+// listActiveVoters returns the voters of a group that answered and have recovered. If it has a leader,
+// they must also follow a leader by their own account, and be current by the leader's.
 func (cluster clusterReport) listActiveVoters(id int) []string {
-	return slices.DeleteFunc(append([]string{}, cluster.groups[id].Voters...), func(name string) bool {
+	group := cluster.groups[id]
+	return slices.DeleteFunc(append([]string{}, group.Voters...), func(name string) bool {
 		report := cluster.reports[name]
-		return report == nil || !report.Groups[id].IsActiveVoter
+		if report == nil || !report.Groups[id].IsActiveVoter {
+			return true
+		}
+		return group.Leader != "" && (report.Groups[id].WaitReason != "" || slices.Contains(group.LaggingMembers, name))
 	})
+}
+
+// countConnectedVoters returns the highest number of voters that one of them reaches, itself included.
+func (cluster clusterReport) countConnectedVoters(voters []string) (highestCount int) {
+	for _, candidate := range voters {
+		connected := slices.DeleteFunc(slices.Clone(voters), func(name string) bool {
+			return slices.Contains(cluster.reports[candidate].DisconnectedMembers, name)
+		})
+		highestCount = max(highestCount, len(connected))
+	}
+	return highestCount
 }
 
 func (cluster clusterReport) checkLeaders() error {
@@ -113,9 +129,10 @@ func (cluster clusterReport) checkSafeToStop(names []string) error {
 		remaining := slices.DeleteFunc(cluster.listActiveVoters(id), func(name string) bool {
 			return slices.Contains(names, name)
 		})
-		if quorumSize := len(group.Voters)/2 + 1; len(remaining) < quorumSize {
-			return fmt.Errorf("group %s needs %d of its voters (%s), and would keep %d",
-				ids.GroupID(id), quorumSize, strings.Join(group.Voters, ", "), len(remaining))
+		keptCount := cluster.countConnectedVoters(remaining)
+		if quorumSize := len(group.Voters)/2 + 1; keptCount < quorumSize {
+			return fmt.Errorf("group %s needs %d of its voters (%s), and would keep %d that are current and connected",
+				ids.GroupID(id), quorumSize, strings.Join(group.Voters, ", "), keptCount)
 		}
 	}
 	return nil
@@ -142,6 +159,10 @@ func (cluster clusterReport) checkSettled() error {
 		}
 	}
 	for id, group := range cluster.groups {
+		if len(group.LaggingMembers) > 0 {
+			return fmt.Errorf("the replicas of group %s on %s are behind its leader",
+				ids.GroupID(id), strings.Join(group.LaggingMembers, ", "))
+		}
 		if !group.IsSettled || len(cluster.listActiveVoters(id)) != len(group.Voters) {
 			return fmt.Errorf("the replicas of group %s are still moving", ids.GroupID(id))
 		}

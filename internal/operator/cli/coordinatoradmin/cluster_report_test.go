@@ -53,3 +53,45 @@ func TestChecksDependOnEachCoordinatorsOwnReport(t *testing.T) {
 		}
 	}
 }
+
+func TestVoterThatCannotAcknowledgeIsNotCounted(t *testing.T) {
+	const leader, follower = pb.ReplicaState_REPLICA_STATE_LEADER, pb.ReplicaState_REPLICA_STATE_FOLLOWER
+	for name, test := range map[string]struct {
+		injectFault func(clusterReport)
+		isSettled   bool
+	}{
+		"without a leader": {injectFault: func(cluster clusterReport) {
+			cluster.reports["c"].Groups[0].WaitReason = "no leader"
+		}},
+		"behind the leader": {injectFault: func(cluster clusterReport) {
+			cluster.groups[0].LaggingMembers = []string{"c"}
+		}},
+		"cut off from the other follower": {isSettled: true, injectFault: func(cluster clusterReport) {
+			cluster.reports["b"].DisconnectedMembers = []string{"c"}
+			cluster.reports["c"].DisconnectedMembers = []string{"b"}
+		}},
+	} {
+		cluster := newTestClusterReport(map[string]pb.ReplicaState{"a": leader, "b": follower, "c": follower})
+		test.injectFault(cluster)
+		if err := cluster.checkSafeToStop([]string{"a"}); err == nil {
+			t.Errorf("c is %s: it is safe to stop a, expected a refusal", name)
+		}
+		if err := cluster.checkSafeToStop([]string{"c"}); err != nil {
+			t.Errorf("c is %s: its stop is refused with %v, expected no error", name, err)
+		}
+		if err := cluster.checkSettled(); (err == nil) != test.isSettled {
+			t.Errorf("c is %s: checkSettled returned %v, expected settled to be %t", name, err, test.isSettled)
+		}
+	}
+}
+
+func TestUnsafeReplicaCountsAreRefused(t *testing.T) {
+	for argument, isAccepted := range map[string]bool{"0": false, "1": false, "2": false, "3": true, "x": false} {
+		if _, err := parseReplicaCount(argument, false); (err == nil) != isAccepted {
+			t.Errorf("count %q returned %v, expected acceptance to be %t", argument, err, isAccepted)
+		}
+	}
+	if _, err := parseReplicaCount("1", true); err != nil {
+		t.Errorf("a confirmed count of 1 returned %v, expected no error", err)
+	}
+}

@@ -3,6 +3,7 @@ package coordinatoradmin
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"strconv"
 	"strings"
@@ -101,17 +102,31 @@ func newReplicasCommand() *cobra.Command {
 		Short: "Change the number of voting replicas per group",
 		Args:  cobra.ExactArgs(1),
 	}
+	allowsSingleReplica := command.Flags().Bool("allow-single-replica",
+		false, "accept a COUNT of 1, with which the loss of one disk loses data")
 	return adminaction.BindConfirmation(command, func(ctx context.Context, run adminaction.Invocation) (string, error) {
-		count, err := strconv.ParseUint(run.Arguments[0], 10, 32)
+		count, err := parseReplicaCount(run.Arguments[0], *allowsSingleReplica)
 		if err != nil {
-			return "", fmt.Errorf("COUNT is %q, expected a positive integer", run.Arguments[0])
+			return "", err
 		}
 		return changeMembership(
 			ctx,
 			run.Router,
-			&pb.ChangeMembershipRequest{Change: &pb.ChangeMembershipRequest_ReplicaCount{ReplicaCount: uint32(count)}},
+			&pb.ChangeMembershipRequest{Change: &pb.ChangeMembershipRequest_ReplicaCount{ReplicaCount: count}},
 		)
 	})
+}
+
+// parseReplicaCount refuses an even count, which tolerates no more failures than the odd one below it.
+func parseReplicaCount(argument string, allowsSingleReplica bool) (uint32, error) {
+	count, err := strconv.ParseUint(argument, 10, 32)
+	if err != nil || count%2 == 0 {
+		return 0, fmt.Errorf("COUNT is %q, expected an odd positive number", argument)
+	}
+	if count == 1 && !allowsSingleReplica {
+		return 0, errors.New("with 1 replica, the loss of one disk loses data; confirm it with --allow-single-replica")
+	}
+	return uint32(count), nil
 }
 
 func newWaitCommand() *cobra.Command {
