@@ -77,6 +77,56 @@ func (FitnessState) EnumDescriptor() ([]byte, []int) {
 	return file_replicationpb_fitness_proto_rawDescGZIP(), []int{0}
 }
 
+// CallerKind is ordered by the harm that a bad link does.
+type CallerKind int32
+
+const (
+	CallerKind_CALLER_KIND_NONE    CallerKind = 0
+	CallerKind_CALLER_KIND_WORKER  CallerKind = 1
+	CallerKind_CALLER_KIND_GATEWAY CallerKind = 2
+)
+
+// Enum value maps for CallerKind.
+var (
+	CallerKind_name = map[int32]string{
+		0: "CALLER_KIND_NONE",
+		1: "CALLER_KIND_WORKER",
+		2: "CALLER_KIND_GATEWAY",
+	}
+	CallerKind_value = map[string]int32{
+		"CALLER_KIND_NONE":    0,
+		"CALLER_KIND_WORKER":  1,
+		"CALLER_KIND_GATEWAY": 2,
+	}
+)
+
+func (x CallerKind) Enum() *CallerKind {
+	p := new(CallerKind)
+	*p = x
+	return p
+}
+
+func (x CallerKind) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (CallerKind) Descriptor() protoreflect.EnumDescriptor {
+	return file_replicationpb_fitness_proto_enumTypes[1].Descriptor()
+}
+
+func (CallerKind) Type() protoreflect.EnumType {
+	return &file_replicationpb_fitness_proto_enumTypes[1]
+}
+
+func (x CallerKind) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use CallerKind.Descriptor instead.
+func (CallerKind) EnumDescriptor() ([]byte, []int) {
+	return file_replicationpb_fitness_proto_rawDescGZIP(), []int{1}
+}
+
 // FitnessReport is the part of a Gossip against which the receiver judges itself.
 type FitnessReport struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -93,8 +143,13 @@ type FitnessReport struct {
 	// Some of the gateways and workers that report a bad link to the receiver. Empty unless fewer
 	// report one to the median member.
 	CutOffCallers []string `protobuf:"bytes,7,rep,name=cut_off_callers,json=cutOffCallers,proto3" json:"cut_off_callers,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The most important kind of caller with a bad link to the receiver, and to the sender.
+	ReceiverComplaint CallerKind `protobuf:"varint,8,opt,name=receiver_complaint,json=receiverComplaint,proto3,enum=nimbara.replication.v1.CallerKind" json:"receiver_complaint,omitempty"`
+	SenderComplaint   CallerKind `protobuf:"varint,9,opt,name=sender_complaint,json=senderComplaint,proto3,enum=nimbara.replication.v1.CallerKind" json:"sender_complaint,omitempty"`
+	// The time in which the sender applies one entry.
+	ApplyLatencyNanos int64 `protobuf:"varint,10,opt,name=apply_latency_nanos,json=applyLatencyNanos,proto3" json:"apply_latency_nanos,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *FitnessReport) Reset() {
@@ -174,6 +229,27 @@ func (x *FitnessReport) GetCutOffCallers() []string {
 		return x.CutOffCallers
 	}
 	return nil
+}
+
+func (x *FitnessReport) GetReceiverComplaint() CallerKind {
+	if x != nil {
+		return x.ReceiverComplaint
+	}
+	return CallerKind_CALLER_KIND_NONE
+}
+
+func (x *FitnessReport) GetSenderComplaint() CallerKind {
+	if x != nil {
+		return x.SenderComplaint
+	}
+	return CallerKind_CALLER_KIND_NONE
+}
+
+func (x *FitnessReport) GetApplyLatencyNanos() int64 {
+	if x != nil {
+		return x.ApplyLatencyNanos
+	}
+	return 0
 }
 
 // Probe measures the round trip to a coordinator, and reads its wall clock.
@@ -340,7 +416,7 @@ var File_replicationpb_fitness_proto protoreflect.FileDescriptor
 
 const file_replicationpb_fitness_proto_rawDesc = "" +
 	"\n" +
-	"\x1breplicationpb/fitness.proto\x12\x16nimbara.replication.v1\"\xf8\x02\n" +
+	"\x1breplicationpb/fitness.proto\x12\x16nimbara.replication.v1\"\xca\x04\n" +
 	"\rFitnessReport\x12:\n" +
 	"\x05state\x18\x01 \x01(\x0e2$.nimbara.replication.v1.FitnessStateR\x05state\x12!\n" +
 	"\faccepts_load\x18\x02 \x01(\bR\vacceptsLoad\x12'\n" +
@@ -348,7 +424,11 @@ const file_replicationpb_fitness_proto_rawDesc = "" +
 	"\x12sync_latency_nanos\x18\x04 \x01(\x03R\x10syncLatencyNanos\x12:\n" +
 	"\x17other_links_delay_nanos\x18\x05 \x01(\x03H\x00R\x14otherLinksDelayNanos\x88\x01\x01\x121\n" +
 	"\x14disconnected_members\x18\x06 \x03(\tR\x13disconnectedMembers\x12&\n" +
-	"\x0fcut_off_callers\x18\a \x03(\tR\rcutOffCallersB\x1a\n" +
+	"\x0fcut_off_callers\x18\a \x03(\tR\rcutOffCallers\x12Q\n" +
+	"\x12receiver_complaint\x18\b \x01(\x0e2\".nimbara.replication.v1.CallerKindR\x11receiverComplaint\x12M\n" +
+	"\x10sender_complaint\x18\t \x01(\x0e2\".nimbara.replication.v1.CallerKindR\x0fsenderComplaint\x12.\n" +
+	"\x13apply_latency_nanos\x18\n" +
+	" \x01(\x03R\x11applyLatencyNanosB\x1a\n" +
 	"\x18_other_links_delay_nanos\"H\n" +
 	"\x05Probe\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x1d\n" +
@@ -365,7 +445,12 @@ const file_replicationpb_fitness_proto_rawDesc = "" +
 	"\x15FITNESS_STATE_PENDING\x10\x00\x12\x15\n" +
 	"\x11FITNESS_STATE_FIT\x10\x01\x12\x17\n" +
 	"\x13FITNESS_STATE_UNFIT\x10\x02\x12\x1b\n" +
-	"\x17FITNESS_STATE_PROBATION\x10\x03B0Z.github.com/nimbara/nimbara/proto/replicationpbb\x06proto3"
+	"\x17FITNESS_STATE_PROBATION\x10\x03*S\n" +
+	"\n" +
+	"CallerKind\x12\x14\n" +
+	"\x10CALLER_KIND_NONE\x10\x00\x12\x16\n" +
+	"\x12CALLER_KIND_WORKER\x10\x01\x12\x17\n" +
+	"\x13CALLER_KIND_GATEWAY\x10\x02B0Z.github.com/nimbara/nimbara/proto/replicationpbb\x06proto3"
 
 var (
 	file_replicationpb_fitness_proto_rawDescOnce sync.Once
@@ -379,23 +464,26 @@ func file_replicationpb_fitness_proto_rawDescGZIP() []byte {
 	return file_replicationpb_fitness_proto_rawDescData
 }
 
-var file_replicationpb_fitness_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
+var file_replicationpb_fitness_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
 var file_replicationpb_fitness_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
 var file_replicationpb_fitness_proto_goTypes = []any{
 	(FitnessState)(0),     // 0: nimbara.replication.v1.FitnessState
-	(*FitnessReport)(nil), // 1: nimbara.replication.v1.FitnessReport
-	(*Probe)(nil),         // 2: nimbara.replication.v1.Probe
-	(*ProbeReply)(nil),    // 3: nimbara.replication.v1.ProbeReply
-	(*Problem)(nil),       // 4: nimbara.replication.v1.Problem
+	(CallerKind)(0),       // 1: nimbara.replication.v1.CallerKind
+	(*FitnessReport)(nil), // 2: nimbara.replication.v1.FitnessReport
+	(*Probe)(nil),         // 3: nimbara.replication.v1.Probe
+	(*ProbeReply)(nil),    // 4: nimbara.replication.v1.ProbeReply
+	(*Problem)(nil),       // 5: nimbara.replication.v1.Problem
 }
 var file_replicationpb_fitness_proto_depIdxs = []int32{
 	0, // 0: nimbara.replication.v1.FitnessReport.state:type_name -> nimbara.replication.v1.FitnessState
-	2, // 1: nimbara.replication.v1.ProbeReply.probe:type_name -> nimbara.replication.v1.Probe
-	2, // [2:2] is the sub-list for method output_type
-	2, // [2:2] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	1, // 1: nimbara.replication.v1.FitnessReport.receiver_complaint:type_name -> nimbara.replication.v1.CallerKind
+	1, // 2: nimbara.replication.v1.FitnessReport.sender_complaint:type_name -> nimbara.replication.v1.CallerKind
+	3, // 3: nimbara.replication.v1.ProbeReply.probe:type_name -> nimbara.replication.v1.Probe
+	4, // [4:4] is the sub-list for method output_type
+	4, // [4:4] is the sub-list for method input_type
+	4, // [4:4] is the sub-list for extension type_name
+	4, // [4:4] is the sub-list for extension extendee
+	0, // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_replicationpb_fitness_proto_init() }
@@ -409,7 +497,7 @@ func file_replicationpb_fitness_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_replicationpb_fitness_proto_rawDesc), len(file_replicationpb_fitness_proto_rawDesc)),
-			NumEnums:      1,
+			NumEnums:      2,
 			NumMessages:   4,
 			NumExtensions: 0,
 			NumServices:   0,

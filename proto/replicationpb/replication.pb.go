@@ -120,8 +120,10 @@ type Hello struct {
 	From  string                 `protobuf:"bytes,1,opt,name=from,proto3" json:"from,omitempty"`
 	To    string                 `protobuf:"bytes,2,opt,name=to,proto3" json:"to,omitempty"`
 	// Zero while the sender holds no replica.
-	ClusterId     uint64 `protobuf:"fixed64,3,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
-	ShardCount    uint32 `protobuf:"varint,4,opt,name=shard_count,json=shardCount,proto3" json:"shard_count,omitempty"`
+	ClusterId  uint64 `protobuf:"fixed64,3,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	ShardCount uint32 `protobuf:"varint,4,opt,name=shard_count,json=shardCount,proto3" json:"shard_count,omitempty"`
+	// The sender's own address, as it knows it.
+	FromAddress   string `protobuf:"bytes,5,opt,name=from_address,json=fromAddress,proto3" json:"from_address,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -182,6 +184,13 @@ func (x *Hello) GetShardCount() uint32 {
 		return x.ShardCount
 	}
 	return 0
+}
+
+func (x *Hello) GetFromAddress() string {
+	if x != nil {
+		return x.FromAddress
+	}
+	return ""
 }
 
 type MessageBatch struct {
@@ -838,8 +847,10 @@ type GroupReport struct {
 	// The newest configuration that the replica knows to be committed. Set in every state.
 	ConfigurationEpoch uint64 `protobuf:"varint,9,opt,name=configuration_epoch,json=configurationEpoch,proto3" json:"configuration_epoch,omitempty"`
 	ConfigurationIndex uint64 `protobuf:"varint,10,opt,name=configuration_index,json=configurationIndex,proto3" json:"configuration_index,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The leader's GroupStatus.lagging_members.
+	LaggingMembers []string `protobuf:"bytes,11,rep,name=lagging_members,json=laggingMembers,proto3" json:"lagging_members,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *GroupReport) Reset() {
@@ -940,6 +951,13 @@ func (x *GroupReport) GetConfigurationIndex() uint64 {
 		return x.ConfigurationIndex
 	}
 	return 0
+}
+
+func (x *GroupReport) GetLaggingMembers() []string {
+	if x != nil {
+		return x.LaggingMembers
+	}
+	return nil
 }
 
 // Poll is sent by a replica that has restarted.
@@ -2006,14 +2024,15 @@ var File_replicationpb_replication_proto protoreflect.FileDescriptor
 const file_replicationpb_replication_proto_rawDesc = "" +
 	"\n" +
 	"\x1freplicationpb/replication.proto\x12\x16nimbara.replication.v1\x1a\x1breplicationpb/fitness.proto\"\x11\n" +
-	"\x0fAcknowledgement\"k\n" +
+	"\x0fAcknowledgement\"\x8e\x01\n" +
 	"\x05Hello\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\tR\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\tR\x02to\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x03 \x01(\x06R\tclusterId\x12\x1f\n" +
 	"\vshard_count\x18\x04 \x01(\rR\n" +
-	"shardCount\"\xc9\x01\n" +
+	"shardCount\x12!\n" +
+	"\ffrom_address\x18\x05 \x01(\tR\vfromAddress\"\xc9\x01\n" +
 	"\fMessageBatch\x123\n" +
 	"\x05hello\x18\x01 \x01(\v2\x1d.nimbara.replication.v1.HelloR\x05hello\x12>\n" +
 	"\tenvelopes\x18\x02 \x03(\v2 .nimbara.replication.v1.EnvelopeR\tenvelopes\x12\x1a\n" +
@@ -2066,7 +2085,7 @@ const file_replicationpb_replication_proto_rawDesc = "" +
 	"membership\x18\x06 \x01(\v2\".nimbara.replication.v1.MembershipR\n" +
 	"membership\x12;\n" +
 	"\x06groups\x18\a \x03(\v2#.nimbara.replication.v1.GroupReportR\x06groups\x12?\n" +
-	"\afitness\x18\b \x01(\v2%.nimbara.replication.v1.FitnessReportR\afitness\"\xc8\x03\n" +
+	"\afitness\x18\b \x01(\v2%.nimbara.replication.v1.FitnessReportR\afitness\"\xf1\x03\n" +
 	"\vGroupReport\x12\x1d\n" +
 	"\n" +
 	"replica_id\x18\x01 \x01(\x04R\treplicaId\x12:\n" +
@@ -2079,7 +2098,8 @@ const file_replicationpb_replication_proto_rawDesc = "" +
 	"\frequest_rate\x18\b \x01(\x02R\vrequestRate\x12/\n" +
 	"\x13configuration_epoch\x18\t \x01(\x04R\x12configurationEpoch\x12/\n" +
 	"\x13configuration_index\x18\n" +
-	" \x01(\x04R\x12configurationIndex\"\x99\x01\n" +
+	" \x01(\x04R\x12configurationIndex\x12'\n" +
+	"\x0flagging_members\x18\v \x03(\tR\x0elaggingMembers\"\x99\x01\n" +
 	"\x04Poll\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x14\n" +
 	"\x05round\x18\x02 \x01(\x04R\x05round\x12\x1d\n" +
