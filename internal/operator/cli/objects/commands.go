@@ -8,6 +8,7 @@ import (
 	"io"
 	"os"
 	"runtime/debug"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -28,8 +29,12 @@ func NewCommands() []*cobra.Command {
 	}
 }
 
+// cancellationTimeout lets a canceled operation remove its temporary files. One that takes longer
+// is blocked on a pipe or a device, which no context interrupts.
+const cancellationTimeout = 5 * time.Second
+
 // withClient runs operation with the client that $NIMBARA_CONFIG describes.
-func withClient(operation func(*client.Client) error) error {
+func withClient(ctx context.Context, operation func(*client.Client) error) error {
 	options, err := client.LoadOptions()
 	if err != nil {
 		return err
@@ -44,7 +49,12 @@ func withClient(operation func(*client.Client) error) error {
 	if err != nil {
 		return err
 	}
-	return errors.Join(operation(cluster), cluster.Close())
+	results := make(chan error, 2)
+	go func() { results <- operation(cluster) }()
+	defer context.AfterFunc(ctx, func() {
+		time.AfterFunc(cancellationTimeout, func() { results <- ctx.Err() })
+	})()
+	return errors.Join(<-results, cluster.Close())
 }
 
 func newBucketCommand(
@@ -59,7 +69,7 @@ func newBucketCommand(
 			if err != nil {
 				return err
 			}
-			return withClient(func(cluster *client.Client) error {
+			return withClient(command.Context(), func(cluster *client.Client) error {
 				return operation(command.Context(), cluster, bucket)
 			})
 		},
@@ -102,7 +112,7 @@ func newCatCommand() *cobra.Command {
 			if byteRange != (client.Range{}) {
 				options.Range = &byteRange
 			}
-			return withClient(func(cluster *client.Client) error {
+			return withClient(command.Context(), func(cluster *client.Client) error {
 				return writeObject(command.Context(), cluster, path, options, command.OutOrStdout())
 			})
 		},
@@ -140,7 +150,7 @@ func newRemoveCommand() *cobra.Command {
 					"%s has no key; use -r to delete all objects in the bucket, or rb to delete the bucket", path,
 				)
 			}
-			return withClient(func(cluster *client.Client) error {
+			return withClient(command.Context(), func(cluster *client.Client) error {
 				if !isRecursive {
 					return cluster.Delete(command.Context(), path.bucket, path.key, client.Conditions{})
 				}

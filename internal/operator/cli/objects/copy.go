@@ -48,7 +48,7 @@ and objects are replaced atomically.`,
 			if isRecursive && (arguments[0] == standardStream || arguments[1] == standardStream) {
 				return errors.New("-r cannot be combined with standard input or output")
 			}
-			return withClient(func(cluster *client.Client) error {
+			return withClient(command.Context(), func(cluster *client.Client) error {
 				copier := &copier{
 					command:     command,
 					cluster:     cluster,
@@ -135,6 +135,11 @@ func (copier *copier) uploadDirectory(ctx context.Context, directory string, des
 	if _, err := copier.cluster.GetBucket(ctx, destination.bucket); err != nil {
 		return err
 	}
+	// filepath.Join removes "NAME/.." even if NAME is a symbolic link.
+	directory, err := filepath.EvalSymlinks(directory)
+	if err != nil {
+		return err
+	}
 	copier.progress.measureTotal(func(ctx context.Context) (sourceSize, error) {
 		return measureDirectory(ctx, directory)
 	})
@@ -165,7 +170,11 @@ func (copier *copier) copyPrefix(ctx context.Context, source, destination remote
 	if _, err := copier.cluster.GetBucket(ctx, destination.bucket); err != nil {
 		return err
 	}
-	return copier.transferObjects(ctx, source, func(name string, _ client.Object) error {
+	return copier.transferObjects(ctx, source, func(name string, object client.Object) error {
+		if object.Size == 0 && name == "" && destination.key == "" {
+			copier.progress.fileCount.Add(1)
+			return nil // The root of a bucket has no directory marker.
+		}
 		return copier.copyObject(ctx, source.appendName(name), destination.appendName(name))
 	})
 }

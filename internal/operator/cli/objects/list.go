@@ -47,7 +47,7 @@ func newListCommand() *cobra.Command {
 				}
 			}
 			printer := &entryPrinter{output: bufio.NewWriter(command.OutOrStdout()), isJSON: isJSON}
-			return withClient(func(cluster *client.Client) (err error) {
+			return withClient(command.Context(), func(cluster *client.Client) (err error) {
 				if prefix.bucket == "" {
 					err = listBuckets(command.Context(), cluster, printer)
 				} else {

@@ -79,34 +79,34 @@ func (copier *copier) putObject(
 }
 
 // downloadToPath writes to a path that the user chose, so it follows symbolic
-// links, and writes to a device or a pipe directly.
+// links, and writes to a descriptor, a device or a pipe directly.
 func (copier *copier) downloadToPath(ctx context.Context, source remotePath, destination string) error {
 	if destination == standardStream {
 		return writeObject(ctx, copier.cluster, source, client.GetOptions{}, copier.command.OutOrStdout())
 	}
 	info, err := os.Stat(destination)
-	directory, name := destination, source.getBaseName()
 	switch {
 	case err != nil && !errors.Is(err, fs.ErrNotExist):
 		return err
 	case err != nil && strings.HasSuffix(filepath.ToSlash(destination), "/"), err == nil && info.IsDir():
-	case err != nil:
-		directory = filepath.Dir(destination)
-		name = filepath.Base(destination)
-	case info.Mode().IsRegular():
-		if destination, err = filepath.EvalSymlinks(destination); err != nil {
-			return err
-		}
-		directory = filepath.Dir(destination)
-		name = filepath.Base(destination)
-	default:
-		device, err := os.OpenFile(destination, os.O_WRONLY, 0)
-		if err != nil {
-			return err
-		}
-		return errors.Join(writeObject(ctx, copier.cluster, source, client.GetOptions{}, device), device.Close())
+		return copier.downloadObject(ctx, source, destination, source.getBaseName())
 	}
-	return copier.downloadObject(ctx, source, directory, name)
+	directory, name, err := followLinks(destination)
+	var stream *os.File
+	switch {
+	case err != nil:
+		return err
+	case isDescriptorDirectory(directory):
+		stream, err = openDescriptor(directory, name)
+	case info == nil || info.Mode().IsRegular():
+		return copier.downloadObject(ctx, source, directory, name)
+	default:
+		stream, err = os.OpenFile(destination, os.O_WRONLY, 0)
+	}
+	if err != nil {
+		return err
+	}
+	return errors.Join(writeObject(ctx, copier.cluster, source, client.GetOptions{}, stream), stream.Close())
 }
 
 func (copier *copier) downloadPrefix(ctx context.Context, source remotePath, directory string) error {
