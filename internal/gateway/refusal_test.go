@@ -119,7 +119,18 @@ func testKeysAndLimitsOfAccountsAreEnforced(t *testing.T, f *fixture) {
 		_, err = f.cluster.Admin.UpdateAccount(t.Context(), account, step.changes)
 		testcheck.RequireNoError(t, err)
 		limited.waitForPutError(t, step.expectedCode)
+		if step.expectedCode == "QuotaExceeded" {
+			limited.checkOnlyRemovalsSucceed(t)
+		}
 	}
+}
+
+func (f *fixture) checkOnlyRemovalsSucceed(t *testing.T) {
+	tags := []byte("<Tagging><TagSet><Tag><Key>a</Key><Value>b</Value></Tag></TagSet></Tagging>")
+	checkErrorCode(t, f.tryPut(t, "empty", nil), "QuotaExceeded")
+	f.checkStatus(t, f.newRequest(t, http.MethodPost, "/object?uploads", nil), http.StatusForbidden)
+	f.checkStatus(t, f.newRequest(t, http.MethodPut, "/object?tagging", tags), http.StatusForbidden)
+	f.checkStatus(t, f.newRequest(t, http.MethodDelete, "/object?tagging", nil), http.StatusNoContent)
 }
 
 func testStalledClientIsDisconnected(t *testing.T, cluster *devtest.Cluster) {

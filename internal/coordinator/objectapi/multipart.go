@@ -21,7 +21,7 @@ import (
 func (server *Server) CreateUpload(
 	ctx context.Context, request *metadatapb.CreateUploadRequest,
 ) (*metadatapb.CreateUploadResponse, error) {
-	scope, issued, err := server.authorizeMutation(ctx, request)
+	scope, issued, err := server.authorizeMutation(ctx, request, controlapi.AccessUpload)
 	if err != nil {
 		return nil, err
 	}
@@ -115,7 +115,7 @@ func computeMultipartETag(parts []*metadatapb.CompletedPart) string {
 func (server *Server) CompleteUpload(
 	ctx context.Context, request *metadatapb.CompleteUploadRequest,
 ) (*metadatapb.CompleteUploadResponse, error) {
-	scope, issued, err := server.authorizeMutation(ctx, request)
+	scope, issued, err := server.authorizeMutation(ctx, request, controlapi.AccessWrite)
 	if err != nil {
 		return nil, err
 	}
@@ -144,7 +144,7 @@ func (server *Server) CompleteUpload(
 func (server *Server) AbortUpload(
 	ctx context.Context, request *metadatapb.AbortUploadRequest,
 ) (*metadatapb.AbortUploadResponse, error) {
-	scope, issued, err := server.authorizeMutation(ctx, request)
+	scope, issued, err := server.authorizeMutation(ctx, request, controlapi.AccessWrite)
 	if err != nil {
 		return nil, err
 	}

@@ -19,9 +19,9 @@ import (
 // exceeded. A denial would tell the caller that nothing changed, so such a request gets the stored result.
 // The ticket proves that its holder began the write, and nothing is proposed.
 func (server *Server) authorizeCommit(
-	ctx context.Context, bucketID uint64, keys []string, encodedTicket []byte,
+	ctx context.Context, bucketID uint64, keys []string, encodedTicket []byte, access controlapi.Access,
 ) (scope, error) {
-	requested, denial := server.authorizeKeys(ctx, bucketID, keys, controlapi.AccessWrite)
+	requested, denial := server.authorizeKeys(ctx, bucketID, keys, access)
 	if denial == nil || requested.group == nil || errors.Is(denial, rpcerror.ErrUnavailable) || len(encodedTicket) == 0 {
 		return requested, denial
 	}
@@ -55,9 +55,14 @@ type contentRequest interface {
 }
 
 func (server *Server) authorizeContent(ctx context.Context, request contentRequest) (scope, error) {
-	encodedTicket := request.GetContent().GetTicket()
-	if uploaded := request.GetContent().GetSegment(); uploaded != nil {
-		encodedTicket = uploaded.GetTicket()
+	content := request.GetContent()
+	encodedTicket := content.GetTicket()
+	access := controlapi.AccessWrite
+	switch {
+	case content.GetSegment() != nil:
+		encodedTicket = content.GetSegment().GetTicket()
+	case content.GetSize() == 0:
+		access = controlapi.AccessUpload // It adds a row, and no BeginSegment has checked the quota.
 	}
-	return server.authorizeCommit(ctx, request.GetBucketId(), []string{request.GetKey()}, encodedTicket)
+	return server.authorizeCommit(ctx, request.GetBucketId(), []string{request.GetKey()}, encodedTicket, access)
 }

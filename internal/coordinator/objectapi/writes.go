@@ -4,6 +4,9 @@ import (
 	"cmp"
 	"context"
 
+	"google.golang.org/protobuf/proto"
+
+	"github.com/nimbara/nimbara/internal/coordinator/controlapi"
 	"github.com/nimbara/nimbara/internal/coordinator/metadata"
 	"github.com/nimbara/nimbara/internal/model/objectlimit"
 	"github.com/nimbara/nimbara/proto/metadatapb"
@@ -39,8 +42,11 @@ type ticketRequest interface {
 	GetTicket() []byte
 }
 
-func (server *Server) authorizeMutation(ctx context.Context, request ticketRequest) (scope, ticket, error) {
-	scope, err := server.authorizeCommit(ctx, request.GetBucketId(), []string{request.GetKey()}, request.GetTicket())
+func (server *Server) authorizeMutation(
+	ctx context.Context, request ticketRequest, access controlapi.Access,
+) (scope, ticket, error) {
+	keys := []string{request.GetKey()}
+	scope, err := server.authorizeCommit(ctx, request.GetBucketId(), keys, request.GetTicket(), access)
 	if err != nil {
 		return scope, ticket{}, err
 	}
@@ -93,7 +99,7 @@ func (server *Server) DeleteObjects(
 	for index, object := range request.GetObjects() {
 		keys[index] = object.GetKey()
 	}
-	scope, err := server.authorizeCommit(ctx, request.GetBucketId(), keys, request.GetTicket())
+	scope, err := server.authorizeCommit(ctx, request.GetBucketId(), keys, request.GetTicket(), controlapi.AccessWrite)
 	if err != nil {
 		return nil, err
 	}
@@ -126,7 +132,11 @@ func (server *Server) DeleteObjects(
 func (server *Server) UpdateObject(
 	ctx context.Context, request *metadatapb.UpdateObjectRequest,
 ) (*metadatapb.UpdateObjectResponse, error) {
-	scope, issued, err := server.authorizeMutation(ctx, request)
+	access := controlapi.AccessWrite
+	if proto.Size(request.GetAttributes()) > 0 {
+		access = controlapi.AccessUpload
+	}
+	scope, issued, err := server.authorizeMutation(ctx, request, access)
 	if err != nil {
 		return nil, err
 	}
