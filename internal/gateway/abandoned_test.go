@@ -86,6 +86,30 @@ func testAbandonedWritesAreDropped(t *testing.T, cluster *devtest.Cluster) {
 	checkErrorCode(t, err, "NotFound")
 }
 
+// CloseWrite of a TLS connection sends the closing alert, but no FIN.
+func testClosingAlertAbandonsAWrite(t *testing.T, cluster *devtest.Cluster) {
+	f := newFixture(t, cluster, gatewaytest.Start(t, cluster, "https", nil))
+	content := []byte("later")
+	f.put(t, "a", content)
+	testcheck.RequireNoError(t, cluster.Pause("coordinator-0"))
+	defer func() { testcheck.RequireNoError(t, cluster.Resume("coordinator-0")) }()
+	connections := []halfClosable{
+		f.abandonRequest(t, f.newRequest(t, http.MethodPut, "/a", nil), "stale"),
+		f.abandonRequest(t, f.newRequest(t, http.MethodDelete, "/a", nil), ""),
+	}
+	pipelined := f.sendPrefix(t, f.newRequest(t, http.MethodPut, "/b", nil), content, len(content))
+	testcheck.RequireNoError(t, f.newRequest(t, http.MethodGet, "/b", nil, "Connection", "close").Write(pipelined))
+	testcheck.RequireNoError(t, cluster.Resume("coordinator-0"))
+
+	for _, connection := range connections {
+		checkEqual(t, "status", readStatus(t, connection), http.StatusBadRequest)
+	}
+	f.checkContent(t, "a", s3.GetObjectInput{}, content)
+	responses, err := io.ReadAll(pipelined)
+	testcheck.RequireNoError(t, err)
+	checkEqual(t, "count of pipelined successes", strings.Count(string(responses), "HTTP/1.1 200"), 2)
+}
+
 // headerSignaler closes received when the headers of its only response have arrived.
 type headerSignaler struct {
 	client   *http.Client

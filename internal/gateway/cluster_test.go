@@ -75,6 +75,7 @@ func TestGateway(t *testing.T) {
 				"RepeatedCompletionMustBeEqual":         testRepeatedCompletionMustBeEqual,
 				"AttributesDescribeOneVersion":          testAttributesDescribeOneVersion,
 				"MultipartObjectHasInitiationDate":      testMultipartObjectHasInitiationDate,
+				"BatchDeleteErrorsHaveTheirScope":       testBatchDeleteErrorsHaveTheirScope,
 			} {
 				t.Run(name, func(t *testing.T) {
 					t.Parallel()
@@ -85,6 +86,7 @@ func TestGateway(t *testing.T) {
 	}
 	t.Run("SlowClientsAreServed", func(t *testing.T) { testSlowClientsAreServed(t, cluster) })
 	t.Run("AbandonedWritesAreDropped", func(t *testing.T) { testAbandonedWritesAreDropped(t, cluster) })
+	t.Run("ClosingAlertAbandonsAWrite", func(t *testing.T) { testClosingAlertAbandonsAWrite(t, cluster) })
 	t.Run("SlowCopyKeepsItsConnectionAlive", func(t *testing.T) { testSlowCopyKeepsItsConnectionAlive(t, cluster) })
 	t.Run("StalledClientIsDisconnected", func(t *testing.T) { testStalledClientIsDisconnected(t, cluster) })
 	t.Run("AccountsAreIsolated", func(t *testing.T) { testStalledAccountLeavesCapacityForAnother(t, cluster) })

@@ -2,7 +2,6 @@ package gateway
 
 import (
 	"context"
-	"crypto/tls"
 	"errors"
 	"net"
 	"os"
@@ -53,6 +52,8 @@ type clientConnection struct {
 	hasUnreadBody atomic.Bool
 	// isExcess is set for a connection beyond the limit, whose request is refused.
 	isExcess bool
+	// isPolling makes Read time out instead of waiting.
+	isPolling bool
 
 	// mutex orders the changes of the following fields, so that a stop interrupts no read of a body.
 	mutex sync.Mutex
@@ -72,8 +73,8 @@ func getClientConnection(exchange *fasthttp.RequestCtx) *clientConnection {
 }
 
 func unwrapConnection(connection net.Conn) *clientConnection {
-	if secured, isTLS := connection.(*tls.Conn); isTLS {
-		connection = secured.NetConn()
+	if secured, isTLS := connection.(*tlsConnection); isTLS {
+		return secured.transport
 	}
 	return connection.(*clientConnection)
 }
@@ -96,6 +97,9 @@ func (connection *clientConnection) stopWhenIdle() {
 
 // Read marks the end of a response: fasthttp flushes each one before it waits for the next request.
 func (connection *clientConnection) Read(destination []byte) (int, error) {
+	if connection.isPolling {
+		return readAvailableBytes(connection.socket, destination)
+	}
 	connection.deliveries.markFlushed()
 	if connection.isStopping.Load() && !connection.isActive.Load() {
 		return 0, os.ErrDeadlineExceeded

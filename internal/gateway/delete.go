@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"encoding/xml"
 	"errors"
@@ -118,8 +119,34 @@ func (request *request) deleteEntries(entries []deleteEntry) ([]error, error) {
 		}
 	}
 	results, err := request.getClient().DeleteMany(request.ctx, request.target.bucket, deletions)
+	if err = cmp.Or(err, findCommonFailure(results)); err != nil {
+		return nil, err
+	}
 	for index, result := range results {
 		outcomes[entryIndexes[index]] = request.convertDeleteError(result, deletions[index].Conditions)
 	}
-	return outcomes, err
+	return outcomes, nil
+}
+
+// requestFailures do not depend on a key. client.ErrUnavailable is first, because it permits an effect.
+var requestFailures = []error{
+	client.ErrUnavailable, client.ErrResourceExhausted, client.ErrRateLimited, client.ErrUnauthenticated,
+	client.ErrAccountSuspended, client.ErrPermissionDenied, client.ErrBucketNotFound, errClientDisconnected,
+}
+
+// findCommonFailure returns one of results if all are requestFailures. As the status of the
+// response, it reaches callers that check nothing else, and makes the SDKs retry.
+func findCommonFailure(results []error) (failure error) {
+	lowestIndex := len(requestFailures)
+	for _, result := range results {
+		index := slices.IndexFunc(requestFailures, func(cause error) bool { return errors.Is(result, cause) })
+		if index < 0 {
+			return nil
+		}
+		if index < lowestIndex {
+			lowestIndex = index
+			failure = result
+		}
+	}
+	return failure
 }

@@ -30,7 +30,15 @@ func (request *request) cancelOnDisconnect() {
 		defer setAcknowledgementTimeout(socket, 0) // It would also end a download with a full receive window.
 		poll.RunNowAndAtEachTick(ctx, disconnectCheckInterval, func() { _ = checkConnection() })
 	})
-	request.ctx = client.WithCommitCheck(ctx, checkConnection)
+	secured, isTLS := request.http.Conn().(*tlsConnection)
+	request.ctx = client.WithCommitCheck(ctx, func() error {
+		// A commit follows the end of the body, so only here is a closing alert not hidden behind it.
+		if isTLS && secured.hasEnded() {
+			cancel(errClientDisconnected)
+			return errClientDisconnected
+		}
+		return checkConnection()
+	})
 	request.addCleanup(func() {
 		timer.Stop()
 		cancel(nil)

@@ -20,6 +20,8 @@ import (
 	"github.com/nimbara/nimbara/client"
 	"github.com/nimbara/nimbara/internal/base/testcheck"
 	"github.com/nimbara/nimbara/internal/gateway/gatewaytest"
+	"github.com/nimbara/nimbara/internal/operator/admin"
+	"github.com/nimbara/nimbara/internal/operator/devcluster"
 )
 
 // sendEdited sends request with the first occurrence of original in its encoding replaced.
@@ -302,4 +304,14 @@ func testFormsOfOtherSDKsAreAccepted(t *testing.T, f *fixture) {
 
 func testEmptyUploadReceivesContinue(t *testing.T, f *fixture) {
 	checkEqual(t, "first status", readStatus(t, f.sendExpectation(t, nil)), http.StatusContinue)
+}
+
+func testBatchDeleteErrorsHaveTheirScope(t *testing.T, f *fixture) {
+	entries := "<Object><Key>object</Key><ETag>" + strings.Repeat("a", 129) + "</ETag></Object>" +
+		"<Object><Key>object</Key></Object>"
+	f = f.withNewKey(t, devcluster.AccountName, admin.KeyScope{})
+	body := f.checkStatus(t, f.newBatchDelete(t, entries), http.StatusOK)
+	checkEqual(t, "error count", strings.Count(body, "<Error>"), 1)
+	testcheck.RequireNoError(t, f.cluster.Admin.RevokeKey(t.Context(), f.key.AccessKey))
+	f.checkStatus(t, f.newBatchDelete(t, "<Object><Key>object</Key></Object>"), http.StatusForbidden)
 }

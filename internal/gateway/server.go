@@ -149,7 +149,7 @@ func (server *connectionServer) serveConnection(ctx, lifetime context.Context, c
 	defer context.AfterFunc(lifetime, func() { _ = connection.socket.Close() })()
 	var stream net.Conn = connection
 	if server.tls != nil {
-		stream = tls.Server(connection, server.tls)
+		stream = &tlsConnection{Conn: tls.Server(connection, server.tls), transport: connection}
 	}
 	_ = server.http.ServeConn(stream) // The error is the client's, which has been answered if that was possible.
 }

@@ -1,8 +1,11 @@
 package gateway
 
 import (
+	"cmp"
 	"errors"
+	"io"
 	"net"
+	"os"
 
 	"golang.org/x/sys/unix"
 )
@@ -39,4 +42,22 @@ func isPeerClosed(socket *net.TCPConn) bool {
 		isClosed = err != nil || events[0].Revents != 0
 	})
 	return isClosed || err != nil
+}
+
+// readAvailableBytes returns os.ErrDeadlineExceeded if no byte has arrived. It ignores the socket's deadline.
+func readAvailableBytes(socket *net.TCPConn, destination []byte) (readCount int, err error) {
+	var readError error
+	err = controlSocket(socket, func(descriptor uintptr) {
+		readCount, readError = unix.Read(int(descriptor), destination)
+	})
+	switch err = cmp.Or(err, readError); {
+	case errors.Is(err, unix.EAGAIN):
+		return 0, os.ErrDeadlineExceeded
+	case err != nil:
+		return 0, err
+	case readCount == 0:
+		return 0, io.EOF
+	default:
+		return readCount, nil
+	}
 }
