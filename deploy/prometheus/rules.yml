@@ -31,7 +31,7 @@ groups:
           runbook: docs/runbooks.md#segmentsunrecoverable
 
       - alert: SegmentsAtRisk
-        expr: nimbara:minimum_health:min < scalar(max(nimbara_repair_urgent_threshold))
+        expr: nimbara:minimum_health:min < scalar(max(nimbara_repair_urgent_threshold) or max(last_over_time(nimbara_repair_urgent_threshold[1d])))
         for: 5m
         labels: {severity: critical}
         annotations:
@@ -71,7 +71,7 @@ groups:
           runbook: docs/runbooks.md#segmentsinconsistent
 
       - alert: ShardReportMissing
-        expr: (count(count by (shard) (nimbara_shard_segments)) or vector(0)) < scalar(max(nimbara_raft_shards))
+        expr: (count(count by (shard) (nimbara_shard_segments)) or vector(0)) < scalar(max(nimbara_raft_shards) or vector(1))
         for: 10m
         labels: {severity: critical}
         annotations:

@@ -129,3 +129,30 @@ tests:
             exp_annotations:
               summary: Audits do not reach every node that holds pieces.
               runbook: docs/runbooks.md#auditcoveragelow
+
+  - name: a cluster in which no coordinator is scraped raises an alert
+    interval: 1m
+    input_series:
+      - {series: 'up{job="nimbara-coordinator",instance="a"}', values: 0+0x15}
+    alert_rule_test:
+      - eval_time: 12m
+        alertname: ShardReportMissing
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations:
+              summary: Only 0 shards report their health.
+              runbook: docs/runbooks.md#shardreportmissing
+
+  - name: segments are at risk although the control leader is not scraped
+    interval: 1m
+    input_series:
+      - {series: 'nimbara_repair_urgent_threshold{instance="a"}', values: 41 stale}
+      - {series: 'nimbara_shard_minimum_health{instance="b",shard="0"}', values: 33+0x15}
+    alert_rule_test:
+      - eval_time: 12m
+        alertname: SegmentsAtRisk
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations:
+              summary: The lowest segment health is 33, and a segment needs 29 pieces.
+              runbook: docs/runbooks.md#segmentsatrisk

@@ -42,7 +42,7 @@ func (service adminService) ListNodes(
 		Regions: service.replica.state.ListRegions(), ControlTime: int64(service.replica.group.GetTime()),
 	}
 	term.withTracker(func(tracker *liveness.Tracker, now time.Duration) {
-		response.MassSilence = tracker.IsMassTimeoutContradicted()
+		response.MassSilence = tracker.IsMassTimeoutContradicted() || service.hasStagedSilence.Load()
 		for _, record := range records {
 			node := &adminpb.NodeStatus{
 				Record:          record,

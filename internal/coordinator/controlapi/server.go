@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"net"
 	"sync"
+	"sync/atomic"
 
 	"google.golang.org/grpc"
 
@@ -80,6 +81,9 @@ type Server struct {
 
 	reachability *reachabilityChecker
 	gateways     *gatewayService
+
+	// hasStagedSilence is the last result of surveyOfflineNodes.
+	hasStagedSilence atomic.Bool
 }
 
 // New returns a server, which needs both Register and Run.
@@ -158,6 +162,7 @@ func (server *Server) Register(registrar grpc.ServiceRegistrar) {
 func (server *Server) Run(ctx context.Context) error {
 	var loops sync.WaitGroup
 	loops.Go(func() { server.replica.group.RunWhileLeader(ctx, server.liveness.runTerm) })
+	loops.Go(func() { server.replica.group.RunWhileLeader(ctx, server.surveyOfflineNodes) })
 	loops.Go(func() { server.reachability.dialNodes(ctx) })
 	loops.Go(func() { server.replica.group.RunWhileLeader(ctx, server.deleter.resumeDeletions) })
 	loops.Go(func() { server.replica.group.RunWhileLeader(ctx, server.gateways.forgetAfterTerm) })

@@ -4,13 +4,16 @@ import (
 	"context"
 
 	"github.com/nimbara/nimbara/internal/model/fleet"
+	"github.com/nimbara/nimbara/internal/model/ranking"
 	"github.com/nimbara/nimbara/internal/model/settings"
 	"github.com/nimbara/nimbara/proto/adminpb"
 	"github.com/nimbara/nimbara/proto/gcpb"
 )
 
 var (
-	nodeCount     = describeMetric("nimbara_nodes", "Storage nodes by region and state.", "region", "state")
+	nodeCount = describeMetric("nimbara_nodes",
+		"Storage nodes by region and state. An exiting or suspended node that is offline counts as offline.",
+		"region", "state")
 	uploadTargets = describeMetric("nimbara_nodes_upload_targets",
 		"Nodes that accept new pieces, at most one per subnet if placement.distinct_subnets is true.")
 	duplicateNodes = describeMetric("nimbara_nodes_duplicated", "Node identities that run in two processes.")
@@ -90,16 +93,21 @@ func collectNodes(output sink, response *adminpb.ListNodesResponse) {
 		state  fleet.State
 	}
 	counts := map[regionState]int{}
-	var duplicateCount, freeByteCount, usedByteCount, trashByteCount float64
+	var duplicateCount float64
+	var freeByteCounts, usedByteCounts, trashByteCounts []float64
 	for _, node := range response.Nodes {
 		facts := fleet.Facts(node.Record.GetFacts())
-		counts[regionState{node.Record.GetRegion(), facts.Summarize()}]++
+		state := facts.Summarize()
+		if facts.MatchesState(fleet.StateOffline) {
+			state = fleet.StateOffline
+		}
+		counts[regionState{node.Record.GetRegion(), state}]++
 		if facts.IsSelectable() {
-			freeByteCount += float64(node.FreeBytes)
+			freeByteCounts = append(freeByteCounts, float64(min(node.FreeBytes, fleet.MaxNodeBytes)))
 		}
 		if facts.IsEligible() {
-			usedByteCount += float64(node.UsedBytes)
-			trashByteCount += float64(node.TrashBytes)
+			usedByteCounts = append(usedByteCounts, float64(min(node.UsedBytes, fleet.MaxNodeBytes)))
+			trashByteCounts = append(trashByteCounts, float64(min(node.TrashBytes, fleet.MaxNodeBytes)))
 		}
 		if node.DuplicateInstance {
 			duplicateCount++
@@ -111,8 +119,8 @@ func collectNodes(output sink, response *adminpb.ListNodesResponse) {
 		}
 	}
 	output.addGauge(duplicateNodes, duplicateCount)
-	output.addGauge(freeBytes, freeByteCount)
-	output.addGauge(usedBytes, usedByteCount)
-	output.addGauge(trashBytes, trashByteCount)
+	output.addGauge(freeBytes, ranking.SumReports(freeByteCounts))
+	output.addGauge(usedBytes, ranking.SumReports(usedByteCounts))
+	output.addGauge(trashBytes, ranking.SumReports(trashByteCounts))
 	output.addFlag(massSilence, response.MassSilence)
 }

@@ -1,9 +1,7 @@
 package config
 
 import (
-	"bytes"
 	"crypto/x509"
-	"encoding/hex"
 	"errors"
 	"fmt"
 	"maps"
@@ -12,6 +10,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/nimbara/nimbara/internal/auth/masterkey"
 	"github.com/nimbara/nimbara/internal/auth/pki"
 	"github.com/nimbara/nimbara/internal/model/settings"
 )
@@ -106,12 +105,10 @@ func LoadCoordinator(path string) (*Coordinator, error) {
 		if err != nil {
 			return err
 		}
-		key, err := hex.AppendDecode(nil, bytes.TrimSpace(content))
-		if err != nil || len(key) != len(coordinator.MasterKey) {
-			return fmt.Errorf("master_key_file %s is damaged, expected 64 hexadecimal digits",
-				coordinator.MasterKeyFile)
+		coordinator.MasterKey, err = masterkey.ParseKey(string(content))
+		if err != nil {
+			return fmt.Errorf("master_key_file %s: %w", coordinator.MasterKeyFile, err)
 		}
-		coordinator.MasterKey = [32]byte(key)
 		return nil
 	})
 }

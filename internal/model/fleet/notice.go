@@ -17,7 +17,7 @@ var OnlineNotice = Notice{Name: "online", Meaning: "The node is online again.", 
 var notices = []Notice{
 	{
 		Fact: Exited, Name: "exited",
-		Meaning: "The exit is complete, and held pay is released.",
+		Meaning: "The exit is complete, and held pay is released when the period closes.",
 		Action:  "Stop the node and delete its data.",
 	},
 	{

@@ -51,8 +51,12 @@ func (facts Facts) MatchesState(state State) bool {
 
 // DescribeState returns every State that facts match, separated by a comma.
 func (facts Facts) DescribeState() string {
-	state := facts.Summarize()
-	if state != StateOffline && facts.MatchesState(StateOffline) {
+	return facts.Summarize().DescribeWith(facts.HasAny(Offline))
+}
+
+// DescribeWith is Facts.DescribeState for a node in state that may also be offline.
+func (state State) DescribeWith(isOffline bool) string {
+	if isOffline && (state == StateExiting || state == StateSuspended) {
 		return string(state + "," + StateOffline)
 	}
 	return string(state)

@@ -39,13 +39,21 @@ func AssessReadiness(view fleet.View, random *rand.Rand) Readiness {
 }
 
 // findLargestRegion compares the bytes on the healthy nodes of each region that has any such node.
+// It limits each report as SpaceBudget does, so that one node cannot select its own region.
 func findLargestRegion(nodes *fleet.Table) (largest fleet.RegionID, regionCount int) {
+	var reports []float64
+	for node := range nodes.AllNodes() {
+		if !node.Facts.IsFinal() {
+			reports = append(reports, float64(node.Space.UsedBytes))
+		}
+	}
+	nodeLimit := getNodeLimit(reports)
 	usedBytes := map[fleet.RegionID]float64{}
 	for node := range nodes.AllNodes() {
 		if !node.Facts.IsHealthy() {
 			continue
 		}
-		usedBytes[node.Region] += float64(node.Space.UsedBytes)
+		usedBytes[node.Region] += min(float64(node.Space.UsedBytes), nodeLimit)
 		if usedBytes[node.Region] > usedBytes[largest] {
 			largest = node.Region
 		}

@@ -38,3 +38,16 @@ func TestReadinessNamesWhatTheFleetCannotProvide(t *testing.T) {
 		}
 	}
 }
+
+func TestFalseUsageReportDoesNotClearTheSpaceError(t *testing.T) {
+	const smallRegion = 7
+	view := fleettest.ModifyNodes(fleettest.NewView(20, 20, 20, 20, 20, 20, 20, 1), func(node *fleet.Node) {
+		node.Space = fleet.Space{FreeBytes: 120e9, UsedBytes: 880e9}
+		if node.Region == smallRegion {
+			node.Space.UsedBytes = 100e12
+		}
+	})
+	if readiness := AssessReadiness(view, rand.New(rand.NewPCG(1, 1))); readiness.SpaceError == nil {
+		t.Errorf("readiness is %+v, expected a space error", readiness)
+	}
+}

@@ -1,6 +1,7 @@
 package ranking
 
 import (
+	"cmp"
 	"math"
 	"slices"
 
@@ -111,6 +112,13 @@ func (assessor *Assessor) LimitRestoredHealth(limit int) *Assessor {
 	limited := *assessor
 	limited.MaxRestoredHealth = limit
 	return &limited
+}
+
+// SumReports sums the byte counts that nodes report, within the per-node limit of SpaceBudget. If too
+// few are positive for that limit, it returns their plain sum.
+func SumReports(byteCounts []float64) float64 {
+	positiveCounts := slices.DeleteFunc(slices.Clone(byteCounts), func(count float64) bool { return count <= 0 })
+	return sumUpToLimit(positiveCounts, cmp.Or(getNodeLimit(positiveCounts), math.Inf(1)))
 }
 
 // getNodeLimit returns the largest limit that is at most 1/minSpreadNodeCount of

@@ -17,6 +17,7 @@ type NodeAudit struct {
 	NodeID        ids.NodeID    `json:"node_id"`
 	Alias         ids.NodeAlias `json:"alias"`
 	State         fleet.State   `json:"state"`
+	Offline       bool          `json:"offline"`
 	Region        string        `json:"region"`
 	Address       string        `json:"address"`
 	Vetted        bool          `json:"vetted"`
@@ -96,6 +97,7 @@ func convertNodeAudit(node *auditpb.NodeAudit) (NodeAudit, error) {
 		NodeID:        id,
 		Alias:         ids.NodeAlias(node.Alias),
 		State:         facts.Summarize(),
+		Offline:       facts.MatchesState(fleet.StateOffline),
 		Region:        node.Region,
 		Address:       node.Address,
 		Vetted:        record.Vetted,

@@ -3,6 +3,8 @@ package dashboard
 import (
 	"cmp"
 	"context"
+	"errors"
+	"fmt"
 	"net/http"
 	"slices"
 	"time"
@@ -17,6 +19,8 @@ const (
 	// its scan, so that viewers cannot keep the coordinators scanning.
 	minReportLifetime    = 5 * time.Second
 	reportLifetimeFactor = 10
+	// maxReportAge is the age above which a report is marked as outdated.
+	maxReportAge = 30 * time.Second
 )
 
 // riskScan is the immutable result of one call of Config.FindAtRisk.
@@ -29,8 +33,15 @@ type riskScan struct {
 
 func (scan *riskScan) isCurrent() bool { return scan != nil && time.Now().Before(scan.expiresAt) }
 
+func (scan *riskScan) checkAge() error {
+	if age := time.Since(scan.startedAt); age > maxReportAge {
+		return fmt.Errorf("this report may be outdated: its scan started %s ago", admin.FormatSeconds(age.Seconds()))
+	}
+	return nil
+}
+
 type atRiskView struct {
-	// Report is nil while a scan is running.
+	// Report is nil until a scan has succeeded.
 	Report              *admin.RiskReport
 	ShowsOnlyLost       bool
 	OmittedAccountCount int
@@ -51,7 +62,8 @@ func (dashboard *Dashboard) scanOnDemand(ctx context.Context) {
 		scan := &riskScan{startedAt: time.Now()}
 		scan.report, scan.err = dashboard.config.FindAtRisk(ctx, admin.RiskQuery{ObjectLimit: maxListedObjects})
 		lifetime := minReportLifetime
-		if scan.err == nil {
+		// The duration of a scan that waited for a leader is no measure of its cost.
+		if scan.err == nil && dashboard.latest.Load().unavailableAt.Before(scan.startedAt) {
 			lifetime = max(lifetime, reportLifetimeFactor*time.Since(scan.startedAt))
 		}
 		scan.expiresAt = time.Now().Add(lifetime)
@@ -59,23 +71,31 @@ func (dashboard *Dashboard) scanOnDemand(ctx context.Context) {
 	}
 }
 
-// serveAtRisk returns a page that updates itself only until the scan is complete.
+// serveAtRisk returns the last report, and requests a scan if it has expired.
 func (dashboard *Dashboard) serveAtRisk(response http.ResponseWriter, request *http.Request) {
-	view := &atRiskView{ShowsOnlyLost: request.URL.Query().Has("lost")}
-	data := page{Title: "At risk", Content: view}
-	switch scan := dashboard.lastScan.Load(); {
-	case !scan.isCurrent():
+	scan := dashboard.lastScan.Load()
+	if !scan.isCurrent() {
 		select {
 		case dashboard.scanRequests <- struct{}{}:
 		default:
 		}
-		data.RefreshSeconds = 1
-	case scan.err != nil:
-		data.Error = scan.err
-	default:
-		data.ReceivedAt = scan.startedAt
-		view.setReport(scan.report)
 	}
+	view := &atRiskView{ShowsOnlyLost: request.URL.Query().Has("lost")}
+	latest := dashboard.latest.Load()
+	data := latest.newPage("At risk")
+	data.Content = view
+	data.RefreshSeconds = int(pollInterval.Seconds())
+	if data.Error == nil && latest.overview.Segments == nil {
+		data.Error = errors.New("the objects at risk are unknown, because a shard does not report")
+	}
+	if scan != nil {
+		data.ReceivedAt = scan.startedAt
+		data.Error = cmp.Or(data.Error, scan.err, scan.checkAge())
+		if scan.err == nil {
+			view.setReport(scan.report)
+		}
+	}
+	data.IsOutdated = data.Error != nil
 	writePage(response, http.StatusOK, "at_risk.html", data)
 }
 

@@ -52,6 +52,8 @@ type snapshot struct {
 	history    history
 	// pollErr is not nil if the last poll failed, in which case overview is outdated.
 	pollErr error
+	// unavailableAt is the time of the last poll that failed, or lacked the report of a shard.
+	unavailableAt time.Time
 }
 
 // New returns a Dashboard, or an error if config.Password is too short.
@@ -91,6 +93,9 @@ func (dashboard *Dashboard) recordPoll(overview admin.Overview, err error, now t
 	if err == nil {
 		updated.overview = overview
 		updated.receivedAt = now
+	}
+	if err != nil || overview.Segments == nil {
+		updated.unavailableAt = now
 	}
 	dashboard.latest.Store(&updated)
 }

@@ -238,6 +238,7 @@ func TestAtRiskPagesShareOneScan(t *testing.T) {
 				},
 			}, nil
 		}
+		dashboard.recordPoll(newStormOverview(t, 8, 0), nil, time.Now())
 		go dashboard.scanOnDemand(t.Context())
 		checkPage(t, dashboard, "/at-risk", http.StatusOK, "Scanning")
 		synctest.Wait()

@@ -14,7 +14,10 @@ import (
 	"github.com/nimbara/nimbara/internal/operator/admin"
 )
 
-const nodesPerPage = 100
+const (
+	nodesPerPage       = 100
+	nodeRefreshSeconds = 10
+)
 
 // nodeFilter matches every node in its zero value.
 type nodeFilter struct {
@@ -64,6 +67,7 @@ func (dashboard *Dashboard) serveNodeList(response http.ResponseWriter, request 
 	}
 	view.Members = matches[(view.Page-1)*nodesPerPage : min(view.Page*nodesPerPage, len(matches))]
 	data := latest.newPage("Nodes")
+	data.RefreshSeconds = nodeRefreshSeconds
 	if latest.overview.Nodes != nil {
 		data.Content = view
 	} else if data.Error == nil {
@@ -78,7 +82,8 @@ func (dashboard *Dashboard) serveNode(response http.ResponseWriter, request *htt
 	report, err := dashboard.config.GetNodeAudit(ctx, request.PathValue("node"))
 	switch {
 	case err == nil:
-		writePage(response, http.StatusOK, "node.html", page{Title: "Node", ReceivedAt: time.Now(), Content: report})
+		data := page{Title: "Node", ReceivedAt: time.Now(), RefreshSeconds: nodeRefreshSeconds, Content: report}
+		writePage(response, http.StatusOK, "node.html", data)
 	case errors.Is(err, controlerror.ErrNotFound), errors.Is(err, rpcerror.ErrInvalidArgument):
 		writePage(response, http.StatusNotFound, "node.html", page{Title: "Node", Error: err})
 	default:

@@ -112,6 +112,11 @@ func newHealthView(overview admin.Overview, samples history, isOutdated bool) *h
 	if !isOutdated {
 		timeToSafe.Value, timeToSafe.Detail = describeTimeToSafe(overview.Status, samples)
 	}
+	// A new control leader counts every node as online until node.offline_timeout has passed.
+	if count := countUnreportedNodes(overview.Members); !isOutdated && count > 0 && segments.BelowThreshold == 0 {
+		timeToSafe.Value = unknownValue
+		timeToSafe.Detail = formatCount(count) + " nodes have yet to report"
+	}
 	lowest := limits.classifyHealth(segments.MinHealth)
 	lostSeverity := severityNone
 	if segments.Unrecoverable > 0 {
@@ -228,4 +233,13 @@ func listExits(overview admin.Overview) []exitRow {
 		)
 	})
 	return rows[:min(len(rows), maxExitRows)]
+}
+
+func countUnreportedNodes(members []admin.Member) (count int) {
+	for _, member := range members {
+		if member.Heartbeat == nil && member.Facts.IsHealthy() {
+			count++
+		}
+	}
+	return count
 }

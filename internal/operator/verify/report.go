@@ -62,8 +62,9 @@ type DefectCounts struct {
 type NodeReport struct {
 	ID      ids.NodeID `json:"node_id"`
 	Address string     `json:"address"`
-	// State is that at the node's last defect.
-	State fleet.State `json:"state"`
+	// State and Offline are those at the node's last defect.
+	State   fleet.State `json:"state"`
+	Offline bool        `json:"offline"`
 	DefectCounts
 	// Unexpected is as in Report.
 	Unexpected DefectCounts `json:"unexpected"`
@@ -141,6 +142,7 @@ func (run *verifier) addDefect(node *fleet.Node, outcome pieceOutcome, isUnexpec
 	}
 	nodeReport.Address = node.Address
 	nodeReport.State = node.Facts.Summarize()
+	nodeReport.Offline = node.Facts.MatchesState(fleet.StateOffline)
 	nodeReport.addOutcome(outcome)
 	if isUnexpected {
 		run.report.Unexpected.addOutcome(outcome)

@@ -96,7 +96,7 @@ func formatVerification(report verify.Report) []string {
 	}
 	for _, node := range report.Nodes[:min(len(report.Nodes), maxListedNodes)] {
 		line := fmt.Sprintf("node\t%s at %q, %s: %s",
-			node.ID, node.Address, node.State, formatDefects(node.DefectCounts))
+			node.ID, node.Address, node.State.DescribeWith(node.Offline), formatDefects(node.DefectCounts))
 		if node.LastError != "" {
 			line += fmt.Sprintf(" (%q)", node.LastError)
 		}

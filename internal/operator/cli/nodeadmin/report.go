@@ -18,7 +18,8 @@ func writeReport(output io.Writer, report admin.NodeAudit) {
 	cli.WriteRow(output, "Contact", cmp.Or(report.Contact, "none"))
 	cli.WriteRow(output, "Payout address", cmp.Or(report.PayoutAddress, "none"))
 	cli.WriteRow(output, "Join token", cmp.Or(report.TokenID, "unknown"))
-	cli.WriteRow(output, "State", fmt.Sprintf("%s (vetted: %t, paid: %t)", report.State, report.Vetted, report.Paid))
+	cli.WriteRow(output, "State", fmt.Sprintf("%s (vetted: %t, paid: %t)",
+		report.State.DescribeWith(report.Offline), report.Vetted, report.Paid))
 	if verdict := report.Verdict; verdict != nil {
 		// Quoting keeps control characters in an operator's text from reaching the terminal.
 		cli.WriteRow(output, "Last verdict", verdict.Time.Format(time.RFC3339)+" "+strconv.Quote(verdict.Reason))
