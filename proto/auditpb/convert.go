@@ -38,12 +38,13 @@ func (stripe *Stripe) GetChallenge(index int, id reputation.ChallengeID) reputat
 			Segment: ids.SegmentID(stripe.SegmentId),
 			Number:  ids.PieceNumber(stripe.PieceNumbers[index]),
 		},
-		Generation:  stripe.Generations[index],
-		Root:        ids.Hash(stripe.Root),
-		PieceSize:   stripe.PieceSize,
-		ShareSize:   stripe.ShareSize,
-		StripeIndex: stripe.StripeIndex,
-		Directed:    stripe.Directed,
+		Generation:       stripe.Generations[index],
+		Root:             ids.Hash(stripe.Root),
+		PieceSize:        stripe.PieceSize,
+		ShareSize:        stripe.ShareSize,
+		StripeIndex:      stripe.StripeIndex,
+		ExtraStripeCount: stripe.ExtraStripeCount,
+		Directed:         stripe.Directed,
 	}
 }
 
@@ -62,7 +63,7 @@ func (stripe *Stripe) AddHolder(alias, pieceNumber, generation uint32) {
 func (stripe *Stripe) FilterHolders(keep func(index int) bool) *Stripe {
 	result := &Stripe{
 		SegmentId: stripe.SegmentId, Root: stripe.Root, PieceSize: stripe.PieceSize, ShareSize: stripe.ShareSize,
-		StripeIndex: stripe.StripeIndex, Directed: stripe.Directed,
+		StripeIndex: stripe.StripeIndex, ExtraStripeCount: stripe.ExtraStripeCount, Directed: stripe.Directed,
 	}
 	for index, alias := range stripe.Aliases {
 		if keep(index) {
@@ -77,6 +78,7 @@ func NewStripe(alias ids.NodeAlias, challenge reputation.Challenge) *Stripe {
 	stripe := &Stripe{
 		SegmentId: challenge.Piece.Segment[:], Root: challenge.Root[:], PieceSize: challenge.PieceSize,
 		ShareSize: challenge.ShareSize, StripeIndex: challenge.StripeIndex, Directed: challenge.Directed,
+		ExtraStripeCount: challenge.ExtraStripeCount,
 	}
 	stripe.AddHolder(uint32(alias), uint32(challenge.Piece.Number), challenge.Generation)
 	return stripe
@@ -188,18 +190,20 @@ func newChallenge(challenge reputation.Challenge) *Challenge {
 		Id: uint64(challenge.ID), SegmentId: challenge.Piece.Segment[:], PieceNumber: uint32(challenge.Piece.Number),
 		Generation: challenge.Generation, Root: challenge.Root[:], PieceSize: challenge.PieceSize,
 		ShareSize: challenge.ShareSize, StripeIndex: challenge.StripeIndex, Directed: challenge.Directed,
+		ExtraStripeCount: challenge.ExtraStripeCount,
 	}
 }
 
 func (challenge *Challenge) toChallenge() reputation.Challenge {
 	result := reputation.Challenge{
-		ID:          reputation.ChallengeID(challenge.GetId()),
-		Piece:       ids.PieceID{Number: ids.PieceNumber(challenge.GetPieceNumber())},
-		Generation:  challenge.GetGeneration(),
-		PieceSize:   challenge.GetPieceSize(),
-		ShareSize:   challenge.GetShareSize(),
-		StripeIndex: challenge.GetStripeIndex(),
-		Directed:    challenge.GetDirected(),
+		ID:               reputation.ChallengeID(challenge.GetId()),
+		Piece:            ids.PieceID{Number: ids.PieceNumber(challenge.GetPieceNumber())},
+		Generation:       challenge.GetGeneration(),
+		PieceSize:        challenge.GetPieceSize(),
+		ShareSize:        challenge.GetShareSize(),
+		StripeIndex:      challenge.GetStripeIndex(),
+		ExtraStripeCount: challenge.GetExtraStripeCount(),
+		Directed:         challenge.GetDirected(),
 	}
 	copy(result.Piece.Segment[:], challenge.GetSegmentId())
 	copy(result.Root[:], challenge.GetRoot())

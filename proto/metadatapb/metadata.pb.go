@@ -3291,8 +3291,11 @@ type ReportPiecesRequest struct {
 	SegmentId []byte                 `protobuf:"bytes,2,opt,name=segment_id,json=segmentId,proto3" json:"segment_id,omitempty"`
 	// Pieces that were missing or failed verification, and the nodes that were
 	// asked for them.
-	PieceNumbers  []byte   `protobuf:"bytes,3,opt,name=piece_numbers,json=pieceNumbers,proto3" json:"piece_numbers,omitempty"`
-	Aliases       []uint32 `protobuf:"varint,4,rep,packed,name=aliases,proto3" json:"aliases,omitempty"`
+	PieceNumbers []byte   `protobuf:"bytes,3,opt,name=piece_numbers,json=pieceNumbers,proto3" json:"piece_numbers,omitempty"`
+	Aliases      []uint32 `protobuf:"varint,4,rep,packed,name=aliases,proto3" json:"aliases,omitempty"`
+	// The stripes that were requested. A stripe_count of 0 stands for all.
+	FirstStripe   uint32 `protobuf:"varint,5,opt,name=first_stripe,json=firstStripe,proto3" json:"first_stripe,omitempty"`
+	StripeCount   uint32 `protobuf:"varint,6,opt,name=stripe_count,json=stripeCount,proto3" json:"stripe_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3353,6 +3356,20 @@ func (x *ReportPiecesRequest) GetAliases() []uint32 {
 		return x.Aliases
 	}
 	return nil
+}
+
+func (x *ReportPiecesRequest) GetFirstStripe() uint32 {
+	if x != nil {
+		return x.FirstStripe
+	}
+	return 0
+}
+
+func (x *ReportPiecesRequest) GetStripeCount() uint32 {
+	if x != nil {
+		return x.StripeCount
+	}
+	return 0
 }
 
 type ReportPiecesResponse struct {
@@ -3651,13 +3668,15 @@ const file_metadatapb_metadata_proto_rawDesc = "" +
 	"\aaddress\x18\x03 \x01(\tR\aaddress\x12'\n" +
 	"\x0faddress_version\x18\x04 \x01(\rR\x0eaddressVersion\"N\n" +
 	"\x14ResolveNodesResponse\x126\n" +
-	"\x05nodes\x18\x01 \x03(\v2 .nimbara.metadata.v1.NodeAddressR\x05nodes\"\x90\x01\n" +
+	"\x05nodes\x18\x01 \x03(\v2 .nimbara.metadata.v1.NodeAddressR\x05nodes\"\xd6\x01\n" +
 	"\x13ReportPiecesRequest\x12\x1b\n" +
 	"\tbucket_id\x18\x01 \x01(\x04R\bbucketId\x12\x1d\n" +
 	"\n" +
 	"segment_id\x18\x02 \x01(\fR\tsegmentId\x12#\n" +
 	"\rpiece_numbers\x18\x03 \x01(\fR\fpieceNumbers\x12\x18\n" +
-	"\aaliases\x18\x04 \x03(\rR\aaliases\"\x16\n" +
+	"\aaliases\x18\x04 \x03(\rR\aaliases\x12!\n" +
+	"\ffirst_stripe\x18\x05 \x01(\rR\vfirstStripe\x12!\n" +
+	"\fstripe_count\x18\x06 \x01(\rR\vstripeCount\"\x16\n" +
 	"\x14ReportPiecesResponse*{\n" +
 	"\fHolderStatus\x12\x19\n" +
 	"\x15HOLDER_STATUS_HEALTHY\x10\x00\x12\x1d\n" +

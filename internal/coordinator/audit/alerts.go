@@ -22,7 +22,7 @@ func listAlerts(status *auditpb.AuditStatus, sinceLastLease time.Duration) (aler
 			"deadlines and disqualifications have stopped", status.FailingNodes, status.ChallengedNodes)
 	addAlert(status.UnroutedNodes > 0,
 		"nodes answer a coordinator but not the workers (%d); "+
-			"check the workers' route to the contained nodes, which are unpaid meanwhile", status.UnroutedNodes)
+			"check the workers' route to the contained nodes, which are unhealthy meanwhile", status.UnroutedNodes)
 	addAlert(status.WorkersAbsent, "no worker has asked for audits for %s", sinceLastLease.Round(time.Second))
 	addAlert(status.Paused, "audits are paused (audit.paused=true)")
 	addAlert(status.MassUnserving,
@@ -33,7 +33,8 @@ func listAlerts(status *auditpb.AuditStatus, sinceLastLease time.Duration) (aler
 		"%d nodes were suspended or disqualified in the last hour; look for a common cause", status.RecentVerdicts)
 	addAlert(
 		status.CoverageLow,
-		"audit coverage is low: %d online nodes with pieces have not passed a challenge recently",
+		"audit coverage is low: %d online nodes with pieces have not passed a challenge recently, "+
+			"or audit.bandwidth_limit is too low for audit.challenges_per_day",
 		status.UncoveredNodes,
 	)
 	return alerts

@@ -18,14 +18,11 @@ type roundConditions struct {
 }
 
 // findCause returns the first cause that applies to attempt.
-func (conditions *roundConditions) findCause(policy *reputation.Policy, attempt *reportedAttempt) timeoutCause {
+func (conditions *roundConditions) findCause(attempt *reportedAttempt) timeoutCause {
 	otherReachedCount := len(conditions.reachedAliases)
 	if conditions.reachedAliases[attempt.node.Alias] {
 		otherReachedCount--
 	}
-	// Load excuses a challenge for a limited time, or a busy node could withhold a piece for ever.
-	pending := attempt.nodeReputation.FindPending(attempt.challenge.ID)
-	isRecent := pending == nil || attempt.Time.Sub(pending.OpenedAt) < policy.Overdue
 	switch {
 	case !conditions.breaker.AllowsDeadlines():
 		return causeCluster
@@ -35,8 +32,6 @@ func (conditions *roundConditions) findCause(policy *reputation.Policy, attempt 
 		return causeOffline
 	case attempt.confirmation == unconfirmed:
 		return causeRoute
-	case attempt.isNodeLoaded && isRecent:
-		return causeLoad
 	case slices.Contains(conditions.unreachableRegions, attempt.node.Region):
 		return causeRegion
 	default:
@@ -71,7 +66,7 @@ func (service *Service) attributeAttempts(
 	for index := range attempts {
 		attempt := &attempts[index]
 		key := fallbackKey{attempt.node.Alias, attempt.challenge.ID, attempt.kind}
-		known := attempt.collectEvidence(policy, conditions.findCause(policy, attempt), current.fallbackResults[key])
+		known := attempt.collectEvidence(policy, conditions.findCause(attempt), current.fallbackResults[key])
 		result := decideAttempt(known)
 		attempt.Outcome, attempt.Attributable = applyDecision(result, known)
 		if result == decisionNeedsRouteCheck || result == decisionNeedsConfirmation {
@@ -89,7 +84,6 @@ func (service *Service) attributeAttempts(
 // the term's state. It requires current.mutex.
 func (current *term) observeAttempt(worker string, attempt *reportedAttempt) {
 	alias := attempt.node.Alias
-	attempt.isNodeLoaded = current.scores.IsLoaded(attempt.node, attempt.Time)
 	isTimeout := attempt.Outcome == reputation.OutcomeUnanswered
 	if isTimeout && attempt.NodeOnline {
 		attempt.confirmation = current.workers.recordTimeout(worker, attempt.node, attempt.challenge.ID, attempt.Time)
@@ -102,8 +96,8 @@ func (current *term) observeAttempt(worker string, attempt *reportedAttempt) {
 	if attempt.kind == kindPending && attempt.confirmation == newlyConfirmed {
 		hadTimeout = len(attempt.nodeReputation.Pending) > 1 || attempt.node.Facts.HasAny(fleet.Contained)
 	}
-	wasSuspect := hadTimeout || attempt.kind == kindRecheck || attempt.challenge.Directed ||
-		attempt.nodeReputation.Score > 0
+	wasSuspect := hadTimeout || attempt.kind.hasFailed() || attempt.challenge.Directed ||
+		attempt.nodeReputation.Score > 0 || attempt.nodeReputation.IsSuspended()
 	// Repair reports many nodes of a lost region at once, and their probes time out together.
 	isExpectedTimeout := isTimeout && (!attempt.NodeOnline || current.planner.WasReported(alias, attempt.Time))
 	// The challenges that start an exit arrive together, and would dominate the recent results.
@@ -140,11 +134,13 @@ func (attempt *reportedAttempt) collectEvidence(
 ) evidence {
 	timeout := reputation.Attempt{Outcome: reputation.OutcomeUnanswered, NodeOnline: true, Attributable: true}
 	pending := attempt.nodeReputation.FindPending(attempt.challenge.ID)
+	needsEarlyCheck := pending != nil && attempt.node.Facts.HasAny(fleet.PayProtected) &&
+		pending.Age >= policy.Overdue/2
 	return evidence{
 		kind:      attempt.kind,
 		answer:    attempt.Outcome,
 		cause:     cause,
-		isOverdue: pending != nil && pending.Overdue,
+		isOverdue: pending != nil && pending.Overdue || needsEarlyCheck,
 		expiry:    attempt.nodeReputation.ClassifyRetry(policy, attempt.challenge.ID, timeout),
 		fallback:  fallback,
 	}

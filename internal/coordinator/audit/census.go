@@ -3,6 +3,7 @@ package audit
 import (
 	"time"
 
+	"github.com/nimbara/nimbara/internal/coordinator/audit/schedule"
 	"github.com/nimbara/nimbara/internal/model/clustertime"
 	"github.com/nimbara/nimbara/internal/model/feature"
 	"github.com/nimbara/nimbara/internal/model/fleet"
@@ -64,5 +65,7 @@ func (service *Service) countNodes(
 	massCount := max(minimumMassVerdict, memberCount*massVerdictPercent/100)
 	status.MassVerdict = status.RecentVerdicts >= massCount
 	status.MassUnserving = status.UnservingNodes >= massCount
-	status.CoverageLow = 100*status.UncoveredNodes > uncoveredPercent*auditableCount
+	coverageBytesPerSecond := float64(auditableCount) * schedule.ChallengeBytes / policy.CoverageInterval.Seconds()
+	isBudgetShort := policy.BytesPerSecond > 0 && coverageBytesPerSecond > float64(policy.BytesPerSecond)
+	status.CoverageLow = isBudgetShort || 100*status.UncoveredNodes > uncoveredPercent*auditableCount
 }

@@ -9,7 +9,12 @@ const (
 	kindIssued challengeKind = iota
 	kindPending
 	kindRecheck
+	// kindWithdrawable is one of reputation.Record.ListWithdrawableFailures.
+	kindWithdrawable
 )
+
+// hasFailed reports whether the challenge is already recorded as a failure.
+func (kind challengeKind) hasFailed() bool { return kind == kindRecheck || kind == kindWithdrawable }
 
 // timeoutCause is the most likely reason why a worker would receive no answer from a node.
 type timeoutCause int
@@ -25,8 +30,6 @@ const (
 	causeOffline
 	// causeRoute means that another worker has yet to attempt the challenge.
 	causeRoute
-	// causeLoad means that the node delivers at least service.minimum_rate to other readers.
-	causeLoad
 	// causeRegion means that most online nodes of the node's region are contained.
 	causeRegion
 )
@@ -37,7 +40,8 @@ type evidence struct {
 	// answer is the outcome that the worker reported.
 	answer reputation.Outcome
 	cause  timeoutCause
-	// isOverdue is reputation.PendingChallenge.Overdue.
+	// isOverdue is reputation.PendingChallenge.Overdue. For a node with fleet.PayProtected it holds from
+	// half of that age, so that a proof to a coordinator stops the clocks before the node is unpaid.
 	isOverdue bool
 	// expiry is the failure with which an expired pending challenge ends, and otherwise
 	// reputation.OutcomeUnanswered.
@@ -73,7 +77,7 @@ func decideAttempt(known evidence) decision {
 		return decisionAnswered
 	}
 	switch known.cause {
-	case causeCluster, causeWorker, causeRoute, causeLoad:
+	case causeCluster, causeWorker, causeRoute:
 		return decisionExcused
 	case causeOffline:
 		return decisionTimedOut

@@ -2,14 +2,11 @@ package audit
 
 import (
 	"testing"
-	"time"
 
 	"github.com/nimbara/nimbara/internal/coordinator/audit/schedule"
-	"github.com/nimbara/nimbara/internal/model/clustertime"
 	"github.com/nimbara/nimbara/internal/model/fleet"
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/model/reputation"
-	"github.com/nimbara/nimbara/internal/model/settings"
 )
 
 func TestDecideAttempt(t *testing.T) {
@@ -43,7 +40,7 @@ func TestDecideAttempt(t *testing.T) {
 		expectedAttributable bool
 	}{
 		{issued, passed, causeNode, untried, decisionAnswered, passed, true},
-		{issued, notFound, causeLoad, untried, decisionAnswered, notFound, true},
+		{issued, notFound, causeRoute, untried, decisionAnswered, notFound, true},
 		{recheck, notFound, causeRegion, untried, decisionAnswered, notFound, true},
 		{recheck, notFound, causeWorker, untried, decisionAnswered, notFound, false},
 		{recheck, passed, causeCluster, untried, decisionAnswered, passed, false},
@@ -51,7 +48,6 @@ func TestDecideAttempt(t *testing.T) {
 		{issued, timeout, causeNode, untried, decisionTimedOut, timeout, true},
 		{issued, timeout, causeWorker, untried, decisionExcused, timeout, false},
 		{issued, timeout, causeRoute, untried, decisionExcused, timeout, false},
-		{issued, timeout, causeLoad, untried, decisionExcused, timeout, false},
 		{recent, timeout, causeNode, untried, decisionTimedOut, timeout, true},
 
 		{overdue, timeout, causeNode, untried, decisionNeedsRouteCheck, timeout, true},
@@ -101,13 +97,8 @@ func TestFindCause(t *testing.T) {
 		"one worker so far": {causeRoute, func(_ *roundConditions, attempt *reportedAttempt) {
 			attempt.confirmation = unconfirmed
 		}},
-		"node loaded": {causeLoad, func(_ *roundConditions, attempt *reportedAttempt) { attempt.isNodeLoaded = true }},
 		"reached only this node": {causeWorker, func(round *roundConditions, _ *reportedAttempt) {
 			round.reachedAliases = map[ids.NodeAlias]bool{subject: true}
-		}},
-		"node loaded for an hour": {causeNode, func(_ *roundConditions, attempt *reportedAttempt) {
-			attempt.isNodeLoaded = true
-			attempt.Time = clustertime.Time(time.Hour)
 		}},
 		"region unreachable": {causeRegion, func(round *roundConditions, attempt *reportedAttempt) {
 			round.unreachableRegions = []fleet.RegionID{attempt.node.Region}
@@ -123,7 +114,7 @@ func TestFindCause(t *testing.T) {
 			nodeReputation: &reputation.Record{Pending: []reputation.PendingChallenge{{}}},
 		}
 		test.change(conditions, attempt)
-		if actual := conditions.findCause(reputation.NewPolicy(settings.Values{}), attempt); actual != test.expected {
+		if actual := conditions.findCause(attempt); actual != test.expected {
 			t.Errorf("%s: cause is %d, expected %d", name, actual, test.expected)
 		}
 	}

@@ -2,6 +2,7 @@ package audit
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"github.com/nimbara/nimbara/internal/base/poll"
@@ -42,7 +43,7 @@ func (service *Service) AuditBeforeExit(ctx context.Context, alias ids.NodeAlias
 
 // StartExitAudit implements auditpb.AuditSuspectsServer.
 func (service *Service) StartExitAudit(
-	_ context.Context, request *auditpb.StartExitAuditRequest,
+	ctx context.Context, request *auditpb.StartExitAuditRequest,
 ) (*auditpb.StartExitAuditResponse, error) {
 	current, err := service.getTerm()
 	if err != nil {
@@ -53,19 +54,29 @@ func (service *Service) StartExitAudit(
 		return nil, errNoPieceCounts
 	}
 	alias := ids.NodeAlias(request.Alias)
-	if _, isPaused := service.getPolicy(); isPaused || usage.getPieceCount(alias) == 0 {
+	if usage.getPieceCount(alias) == 0 {
 		return &auditpb.StartExitAuditResponse{}, nil
+	}
+	if _, isPaused := service.getPolicy(); isPaused {
+		return &auditpb.StartExitAuditResponse{}, service.deferExitAudit(ctx, current, alias)
 	}
 	current.mutex.Lock()
 	defer current.mutex.Unlock()
-	current.planner.RequestExitAudit(alias)
-	return &auditpb.StartExitAuditResponse{IsStarted: true}, nil
+	isStarted := current.planner.RequestExitAudit(alias, service.getTime(current))
+	return &auditpb.StartExitAuditResponse{IsStarted: isStarted}, nil
+}
+
+// deferExitAudit draws the exit audit while audits are paused, because the exit removes the pieces meanwhile.
+// The challenges stay pending, so the exit ends only after the pause.
+func (service *Service) deferExitAudit(ctx context.Context, current *term, alias ids.NodeAlias) error {
+	stripes, drawErr := service.drawNodeSample(ctx, current, alias, schedule.ExitBurstCount)
+	return errors.Join(drawErr, service.addPendingChallenges(ctx, current, stripes, nil))
 }
 
 // judgeExits suspends the exiting nodes that have run out of pieces with too many failures.
 func (service *Service) judgeExits(ctx context.Context, current *term) error {
 	usage := current.usage.Load()
-	if len(usage.weights) == 0 || !service.AllowsDisqualification() {
+	if !usage.isComplete() || !service.AllowsDisqualification() {
 		return nil
 	}
 	command := &auditpb.JudgeExits{}

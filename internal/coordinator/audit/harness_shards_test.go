@@ -3,6 +3,7 @@ package audit
 import (
 	"context"
 	"errors"
+	"sync/atomic"
 
 	"github.com/nimbara/nimbara/internal/coordinator/audit/auditshard"
 	"github.com/nimbara/nimbara/internal/coordinator/checker"
@@ -38,6 +39,8 @@ type localShards struct {
 	// afterDraw and afterMark, if set, run after the shard has served the call.
 	afterDraw func(*auditpb.DrawStripesResponse)
 	afterMark func() error
+	// isFirstShardDown omits shard 0 from FetchUsage.
+	isFirstShardDown atomic.Bool
 }
 
 func (shards *localShards) DrawStripes(
@@ -89,6 +92,10 @@ func (shards *localShards) FetchUsage(context.Context) ([]*repairpb.NodeUsage, e
 			pass.Complete()
 		}
 		usages = append(usages, usage)
+	}
+	if shards.isFirstShardDown.Load() {
+		usages[0] = nil
+		return usages, errors.New("shard 0 has no leader")
 	}
 	return usages, nil
 }

@@ -50,7 +50,7 @@ func (service *Service) LeaseRound(
 	if round := service.claimExpiredRound(current, policy, now); round != nil {
 		// A node may have been asked already, so a shard that does not answer voids
 		// nothing: the round waits for its next lease.
-		if tasks, err := service.checkRound(ctx, round); err == nil {
+		if tasks, err := service.recheckRound(ctx, current, round); err == nil {
 			response.RoundId, response.Tasks = uint64(round.ID), tasks
 			return response, nil
 		}
@@ -80,6 +80,9 @@ func (service *Service) LeaseRound(
 	if err != nil {
 		service.config.Logger.Debug("challenges are void because their shard did not answer", "error", err)
 	}
+	current.mutex.Lock()
+	current.checkedTasks[round.ID] = tasks
+	current.mutex.Unlock()
 	response.RoundId, response.Tasks = uint64(round.ID), append(response.Tasks, tasks...)
 	return response, nil
 }
@@ -92,6 +95,9 @@ func (service *Service) claimExpiredRound(
 	current.mutex.Lock()
 	defer current.mutex.Unlock()
 	maps.DeleteFunc(current.roundExpiries, func(id auditstate.RoundID, _ clustertime.Time) bool {
+		return service.config.State.GetRound(id) == nil
+	})
+	maps.DeleteFunc(current.checkedTasks, func(id auditstate.RoundID, _ []*auditpb.Task) bool {
 		return service.config.State.GetRound(id) == nil
 	})
 	for _, id := range service.config.State.ListRounds() {
@@ -217,6 +223,23 @@ func (current *term) recordDraws(plan schedule.Round, stripes []*auditpb.Stripe,
 	for alias := range pendingDraws {
 		current.planner.CancelDraw(alias)
 	}
+}
+
+// recheckRound returns the tasks of a round that is leased again. A challenge whose piece was listed
+// when the round was first leased stays due, even if repair has replaced the piece since.
+func (service *Service) recheckRound(
+	ctx context.Context, current *term, round *auditstate.Round,
+) (tasks []*auditpb.Task, err error) {
+	current.mutex.Lock()
+	checked, wasChecked := current.checkedTasks[round.ID]
+	current.mutex.Unlock()
+	if !wasChecked {
+		return service.checkRound(ctx, round)
+	}
+	for _, task := range checked {
+		tasks = append(tasks, service.newTask(task.Stripe, task.ChallengeIds))
+	}
+	return tasks, nil
 }
 
 // checkRound reads the records of an issued round, and returns tasks for the

@@ -32,7 +32,7 @@ func (service *Service) markPieces(
 			ids.SegmentID(segment))
 	}
 	for _, attempt := range attempts {
-		isLost, isRestored := attempt.Outcome.IsFailure() && attempt.kind != kindRecheck, attempt.restoresPiece()
+		isLost, isRestored := attempt.Outcome.IsFailure() && !attempt.kind.hasFailed(), attempt.restoresPiece()
 		// A second mark would keep the proof that closes the pending challenge from clearing the slot.
 		isRepeated := isLost && isBreakerOpen && attempt.hasMarkedLost()
 		if !isLost && !isRestored || isRepeated {
@@ -59,7 +59,7 @@ func (service *Service) markPieces(
 // restoresPiece reports whether the attempt proves the share whose failure marked the
 // slot lost. A proof of another share says nothing about that one.
 func (attempt *reportedAttempt) restoresPiece() bool {
-	return attempt.Outcome == reputation.OutcomePassed && (attempt.kind == kindRecheck || attempt.hasMarkedLost())
+	return attempt.Outcome == reputation.OutcomePassed && (attempt.kind.hasFailed() || attempt.hasMarkedLost())
 }
 
 // hasMarkedLost reports whether an earlier attempt at the same pending challenge failed under an open circuit breaker.

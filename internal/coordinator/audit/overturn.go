@@ -30,7 +30,10 @@ func (service *Service) overturnDisqualification(
 	if node.Facts.HasAny(fleet.Offline) {
 		return fmt.Errorf("node %s is offline: %w", node.ID, errPiecesUnproven)
 	}
-	sampled, err := service.drawOverturnSample(ctx, current, node.Alias)
+	if !current.usage.Load().isComplete() {
+		return errNoPieceCounts
+	}
+	sampled, err := service.drawNodeSample(ctx, current, node.Alias, overturnDrawCount)
 	if err != nil {
 		return fmt.Errorf("draw pieces of node %s: %w: %w", node.ID, rpcerror.ErrUnavailable, err)
 	}
@@ -62,16 +65,14 @@ func (service *Service) overturnDisqualification(
 	return service.proposer.OverturnDisqualification(ctx, command)
 }
 
-func (service *Service) drawOverturnSample(
-	ctx context.Context, current *term, alias ids.NodeAlias,
+// drawNodeSample makes drawCount draws from the pieces of alias.
+func (service *Service) drawNodeSample(
+	ctx context.Context, current *term, alias ids.NodeAlias, drawCount int,
 ) ([]*auditpb.Stripe, error) {
 	usage := current.usage.Load()
-	if len(usage.weights) == 0 {
-		return nil, errNoPieceCounts
-	}
 	requests := drawRequests{}
 	current.mutex.Lock()
-	for index := range overturnDrawCount {
+	for index := range drawCount {
 		weighting := schedule.Weighting(index % int(schedule.WeightingCount))
 		current.addDraw(requests, usage, alias, weighting)
 	}
@@ -103,19 +104,30 @@ func (service *Service) listFailedPieces(
 }
 
 // listProvenPieces returns the challenges of those stripes, each of one holder, for which
-// a coordinator receives a valid proof.
+// a coordinator receives a valid proof. A slow link delivers only some within audit.timeout, so the
+// unanswered ones are attempted again for as long as any passes.
 func (service *Service) listProvenPieces(
 	ctx context.Context, current *term, stripes []*auditpb.Stripe,
 ) (proven []reputation.Challenge) {
-	request := &auditpb.AttemptTasksRequest{ControlTime: int64(service.getTime(current))}
-	for _, stripe := range stripes {
-		task := service.newRepeatTask(ids.NodeAlias(stripe.Aliases[0]), stripe.GetChallenge(0, 0))
-		request.Tasks = append(request.Tasks, task)
-	}
-	for index, outcome := range service.config.Fallback.AttemptTasks(ctx, request) {
-		if outcome == reputation.OutcomePassed {
-			proven = append(proven, stripes[index].GetChallenge(0, 0))
+	for len(stripes) > 0 {
+		request := &auditpb.AttemptTasksRequest{ControlTime: int64(service.getTime(current))}
+		for _, stripe := range stripes {
+			task := service.newRepeatTask(ids.NodeAlias(stripe.Aliases[0]), stripe.GetChallenge(0, 0))
+			request.Tasks = append(request.Tasks, task)
 		}
+		previousCount := len(proven)
+		var unanswered []*auditpb.Stripe
+		for index, outcome := range service.config.Fallback.AttemptTasks(ctx, request) {
+			if outcome == reputation.OutcomePassed {
+				proven = append(proven, stripes[index].GetChallenge(0, 0))
+			} else if !outcome.IsFailure() {
+				unanswered = append(unanswered, stripes[index])
+			}
+		}
+		if len(proven) == previousCount {
+			break
+		}
+		stripes = unanswered
 	}
 	return proven
 }

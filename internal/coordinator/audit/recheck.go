@@ -14,7 +14,7 @@ func (service *Service) rejectRestoredPieces(ctx context.Context, attempts []rep
 	var passed []*reportedAttempt
 	var stripes []*auditpb.Stripe
 	for index := range attempts {
-		if attempt := &attempts[index]; attempt.kind == kindRecheck && attempt.Outcome == reputation.OutcomePassed {
+		if attempt := &attempts[index]; attempt.kind.hasFailed() && attempt.Outcome == reputation.OutcomePassed {
 			passed = append(passed, attempt)
 			stripes = append(stripes, auditpb.NewStripe(attempt.node.Alias, attempt.challenge))
 		}

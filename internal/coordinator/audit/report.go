@@ -26,8 +26,7 @@ type reportedAttempt struct {
 	challenge      reputation.Challenge
 	// isLate is set if the answer took longer than service.response_timeout.
 	isLate bool
-	// observeAttempt sets these. confirmation is 0 unless an online node timed out.
-	isNodeLoaded bool
+	// observeAttempt sets confirmation, which is 0 unless an online node timed out.
 	confirmation confirmation
 }
 
@@ -66,7 +65,7 @@ func (service *Service) ReportRound(
 	for _, attempt := range attempts {
 		var pieceCount int64
 		if attempt.Outcome.IsFailure() {
-			pieceCount = usage.getPieceCount(attempt.node.Alias)
+			pieceCount = usage.estimatePieceCount(attempt.node.Alias)
 		}
 		command.Aliases = append(command.Aliases, uint32(attempt.node.Alias))
 		command.ChallengeIds = append(command.ChallengeIds, uint64(attempt.challenge.ID))
@@ -83,6 +82,7 @@ func (service *Service) ReportRound(
 	for index, id := range request.ChallengeIds {
 		if uint64(auditstate.GetRoundID(reputation.ChallengeID(id))) != request.RoundId {
 			delete(current.repeatExpiries, ids.NodeAlias(request.Aliases[index]))
+			current.planner.SettleRepeat(reputation.Outcome(request.Outcomes[index]))
 		}
 	}
 	current.mutex.Unlock()
@@ -123,7 +123,7 @@ func (service *Service) resolveAttempts(
 		if node == nil || outcome == reputation.OutcomeVoid {
 			continue
 		}
-		// The node must have been online at both ends of the attempt.
+		// The node must have been online at both ends of a first attempt.
 		isOnline := !request.Offline[index] && !node.Facts.HasAny(fleet.Offline)
 		attempt := reportedAttempt{
 			Attempt:        reputation.Attempt{Outcome: outcome, Time: now, NodeOnline: isOnline},
@@ -135,6 +135,8 @@ func (service *Service) resolveAttempts(
 		if uint64(auditstate.GetRoundID(reputation.ChallengeID(id))) == request.RoundId {
 			attempt.challenge, found = round.FindChallenge(node.Alias, reputation.ChallengeID(id))
 		} else {
+			// A node chooses when a repeat ends, and could be offline at just that moment.
+			attempt.NodeOnline = !request.Offline[index]
 			attempt.kind, attempt.challenge, found = findRepeat(
 				policy, attempt.nodeReputation, reputation.ChallengeID(id), now,
 			)
@@ -146,7 +148,7 @@ func (service *Service) resolveAttempts(
 	return attempts
 }
 
-// findRepeat returns the pending challenge or the due recheck with id.
+// findRepeat returns the pending challenge, the due recheck or the withdrawable failure with id.
 func findRepeat(
 	policy *reputation.Policy, nodeReputation *reputation.Record, id reputation.ChallengeID, now clustertime.Time,
 ) (kind challengeKind, challenge reputation.Challenge, found bool) {
@@ -158,6 +160,11 @@ func findRepeat(
 			return kindRecheck, challenge, true
 		}
 	}
+	for _, challenge := range nodeReputation.ListWithdrawableFailures(policy, now) {
+		if challenge.ID == id {
+			return kindWithdrawable, challenge, true
+		}
+	}
 	return 0, reputation.Challenge{}, false
 }
 
@@ -165,7 +172,7 @@ func (service *Service) logOutcomes(attempts []reportedAttempt, changedAliases [
 	view, _ := service.config.Control.GetView()
 	for _, attempt := range attempts {
 		attemptsTotal.WithLabelValues(attempt.Outcome.String()).Inc()
-		if attempt.Outcome.IsFailure() && attempt.kind != kindRecheck {
+		if attempt.Outcome.IsFailure() && !attempt.kind.hasFailed() {
 			service.config.Logger.Info("audit failed", "node", attempt.node.ID,
 				"piece", attempt.challenge.Piece, "stripe", attempt.challenge.StripeIndex, "cause", attempt.Outcome)
 		}

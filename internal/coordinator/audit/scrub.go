@@ -48,7 +48,9 @@ func (service *Service) ReportDamage(
 		return &auditpb.ReportDamageResponse{}, err
 	}
 	acceptedCount, err := service.proposer.AcceptScrubReports(ctx, &auditpb.AcceptScrubReports{
-		Alias: request.Alias, ReportCount: int64(len(listed)), PieceCount: current.usage.Load().getPieceCount(alias),
+		Alias:       request.Alias,
+		ReportCount: int64(len(listed)),
+		PieceCount:  current.usage.Load().estimatePieceCount(alias),
 	})
 	if err != nil {
 		return nil, err

@@ -100,6 +100,8 @@ type term struct {
 	breaker schedule.CircuitBreaker
 	// roundExpiries has the time at which each issued round is leased again.
 	roundExpiries map[auditstate.RoundID]clustertime.Time
+	// checkedTasks has the tasks of the rounds that this term has issued, as they were first leased.
+	checkedTasks map[auditstate.RoundID][]*auditpb.Task
 	// repeatExpiries has the nodes whose retries or rechecks are leased.
 	repeatExpiries  map[ids.NodeAlias]clustertime.Time
 	fallbackResults map[fallbackKey]fallbackResult
@@ -123,6 +125,7 @@ func newTerm(now clustertime.Time) *term {
 		planner:           schedule.NewPlanner(sample.NewSecureRandom(), now),
 		drawer:            shardDrawer{sample.NewSecureRandom()},
 		roundExpiries:     map[auditstate.RoundID]clustertime.Time{},
+		checkedTasks:      map[auditstate.RoundID][]*auditpb.Task{},
 		repeatExpiries:    map[ids.NodeAlias]clustertime.Time{},
 		fallbackResults:   map[fallbackKey]fallbackResult{},
 		lastLeaseAt:       now,
@@ -213,7 +216,9 @@ func (service *Service) getTime(current *term) clustertime.Time {
 
 func (service *Service) getPolicy() (policy *reputation.Policy, isPaused bool) {
 	view, _ := service.config.Control.GetView()
-	return reputation.NewPolicy(view.Settings), settings.AuditPaused.Get(view.Settings)
+	policy = reputation.NewPolicy(view.Settings)
+	policy.FeatureVersion = service.group.GetFeatureVersion()
+	return policy, settings.AuditPaused.Get(view.Settings)
 }
 
 // callShards runs call concurrently for each request and returns the errors by shard.

@@ -4,14 +4,10 @@ import (
 	"context"
 	"fmt"
 	"maps"
-	"slices"
 
-	"github.com/nimbara/nimbara/internal/auth/peerauth"
-	"github.com/nimbara/nimbara/internal/auth/pki"
 	"github.com/nimbara/nimbara/internal/model/clustertime"
 	"github.com/nimbara/nimbara/internal/model/fleet"
 	"github.com/nimbara/nimbara/internal/model/ids"
-	"github.com/nimbara/nimbara/internal/model/reputation"
 	"github.com/nimbara/nimbara/internal/model/rpcerror"
 	"github.com/nimbara/nimbara/internal/rpc/suspect"
 	"github.com/nimbara/nimbara/proto/auditpb"
@@ -66,7 +62,7 @@ func (service *Service) ReportSuspects(
 		return nil, fmt.Errorf("report has %d pieces, expected at most %d: %w",
 			len(request.Pieces), suspect.MaxBatchSize, rpcerror.ErrInvalidArgument)
 	}
-	if err := service.challengeLostPieces(ctx, request.LostPieces); err != nil {
+	if err := service.challengeLostPieces(ctx, current, request.LostPieces); err != nil {
 		return nil, err
 	}
 	view, _ := service.config.Control.GetView()
@@ -91,45 +87,4 @@ func (service *Service) ReportSuspects(
 
 func (service *Service) isKnownShard(piece ids.PieceID) bool {
 	return int(piece.Segment.Shard()) < service.config.Groups.GetShardCount()
-}
-
-// challengeLostPieces makes each of stripes a pending challenge, which does not depend on
-// the slot that repair may have replaced by now. Only the node's answer to it counts.
-func (service *Service) challengeLostPieces(ctx context.Context, stripes []*auditpb.Stripe) error {
-	if _, isPaused := service.getPolicy(); isPaused || peerauth.GetPeer(ctx).Role != pki.RoleCoordinator {
-		return nil
-	}
-	var accepted []*auditpb.Stripe
-	addedCounts := map[ids.NodeAlias]int{}
-	for _, stripe := range stripes {
-		if len(stripe.Aliases) != 1 {
-			return fmt.Errorf("lost piece has %d holders, expected 1: %w",
-				len(stripe.Aliases), rpcerror.ErrInvalidArgument)
-		}
-		alias := ids.NodeAlias(stripe.Aliases[0])
-		nodeReputation := service.config.State.GetReputation(alias)
-		hasRoom := len(nodeReputation.Pending)+addedCounts[alias] < directedPendingLimit
-		if hasRoom && nodeReputation.Status == reputation.StatusGood {
-			addedCounts[alias]++
-			accepted = append(accepted, stripe)
-		}
-	}
-	if len(accepted) == 0 {
-		return nil
-	}
-	round, err := service.proposer.IssueRound(ctx, accepted)
-	if round == nil {
-		return err
-	}
-	count := len(round.Stripes)
-	command := &auditpb.RecordAttempts{
-		RoundId: uint64(round.ID), Outcomes: slices.Repeat([]uint32{uint32(reputation.OutcomeUnanswered)}, count),
-		Online: make([]bool, count), Attributable: make([]bool, count), PieceCounts: make([]int64, count),
-	}
-	for index, stripe := range round.Stripes {
-		command.Aliases = append(command.Aliases, stripe.Aliases[0])
-		command.ChallengeIds = append(command.ChallengeIds, uint64(round.ID.GetChallengeID(index)))
-	}
-	_, err = service.proposer.RecordAttempts(ctx, command)
-	return err
 }

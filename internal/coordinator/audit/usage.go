@@ -24,6 +24,19 @@ type usageTable struct {
 	weights [][schedule.WeightingCount][]uint64
 	// pieceCounts is the sum over the shards, indexed by alias.
 	pieceCounts []int64
+	// unknownShardCount shards have not answered in this term. They have no weights and no pieces.
+	unknownShardCount int
+}
+
+func (table *usageTable) isComplete() bool {
+	return len(table.weights) > 0 && table.unknownShardCount == 0
+}
+
+// estimatePieceCount extrapolates to the unknown shards, because an understated count would tighten
+// the rules for small nodes.
+func (table *usageTable) estimatePieceCount(alias ids.NodeAlias) int64 {
+	knownShardCount := max(1, len(table.weights)-table.unknownShardCount)
+	return table.getPieceCount(alias) * int64(len(table.weights)) / int64(knownShardCount)
 }
 
 func (table *usageTable) getPieceCount(alias ids.NodeAlias) int64 {
@@ -59,8 +72,7 @@ func (service *Service) refreshUsage(ctx context.Context, current *term) {
 }
 
 // fetchUsage reports whether every shard answered. A shard that did not keeps its
-// previous figures. No table is published until each has answered once, because an
-// understated piece count would tighten the rules for small nodes.
+// previous figures, if it has any.
 func (service *Service) fetchUsage(ctx context.Context, current *term) bool {
 	callContext, cancel := context.WithTimeout(ctx, usageTimeout)
 	defer cancel()
@@ -75,10 +87,10 @@ func (service *Service) fetchUsage(ctx context.Context, current *term) bool {
 		case usage != nil:
 			table.weights[shard][schedule.ByCount] = addTotal(usage.PieceCounts)
 			table.weights[shard][schedule.ByBytes] = addTotal(usage.PieceBytes)
-		case shard < len(previous.weights):
+		case shard < len(previous.weights) && previous.weights[shard][schedule.ByCount] != nil:
 			table.weights[shard] = previous.weights[shard]
 		default:
-			return false
+			table.unknownShardCount++
 		}
 		counts := table.weights[shard][schedule.ByCount]
 		table.pieceCounts = append(table.pieceCounts, make([]int64, max(0, len(counts)-len(table.pieceCounts)))...)
@@ -86,7 +98,7 @@ func (service *Service) fetchUsage(ctx context.Context, current *term) bool {
 			table.pieceCounts[alias] += int64(count)
 		}
 	}
-	if len(shards) > 0 {
+	if len(shards) > table.unknownShardCount {
 		current.usage.Store(table)
 	}
 	return err == nil

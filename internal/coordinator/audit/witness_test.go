@@ -87,18 +87,23 @@ func TestSecondWorkerConfirmsATimeout(t *testing.T) {
 	}
 }
 
-func TestLoadExcusesTimeoutsUntilTheyAreOverdue(t *testing.T) {
+func TestLoadExcusesNoPendingChallengeAndNoRecheck(t *testing.T) {
 	h := newHarness(t, 50)
 	worker := &testWorker{name: "only", reads: []*auditpb.NodeReads{{
 		Alias: uint32(subject), ServedCount: 5, BusyCount: 20,
 		ServedBytes: 600_000, UnservedBytes: 2_400_000, OtherBytes: 600_000,
 	}}}
 	h.runWorkers(time.Minute, h.requireEveryNodeEligible, worker)
-	h.behaviors[subject] = dropSegments(40, reputation.OutcomeUnanswered)
-	h.runWorkers(9*time.Minute, h.requireEveryNodeEligible, worker)
+	h.behaviors[subject] = dropSegments(30, reputation.OutcomeUnanswered)
+	h.setSetting("reputation.disqualify_delay", "10m")
+	for !h.hasPending() {
+		h.runWorkers(5*time.Second, func() {}, worker)
+	}
+	h.runWorkers(11*time.Minute, h.waitForFallbackAttempts, worker)
+	h.requireUnhealthy(isSubject)
 	h.runWorkers(time.Hour, h.waitForFallbackAttempts, worker)
-	if actual := h.getReputation(); actual.Failed == 0 {
-		t.Fatalf("reputation is %+v, expected a withheld piece to fail despite the load", actual)
+	if actual := h.getReputation(); actual.Status != reputation.StatusDisqualified {
+		t.Fatalf("reputation is %+v, expected a disqualification despite the load", actual)
 	}
 }
 

@@ -107,13 +107,19 @@ func (workers *workerSet) recordTimeout(
 	return result
 }
 
-// dropOldTimeouts forgets the challenges that have missed several retries, because they
-// are closed or their node is offline.
-func (workers *workerSet) dropOldTimeouts(policy *reputation.Policy, now clustertime.Time) {
+// dropOldTimeouts forgets the challenges that have missed several retries and are closed. A node
+// could otherwise keep every timeout unconfirmed by going offline between its retries.
+func (workers *workerSet) dropOldTimeouts(
+	policy *reputation.Policy, getReputation func(ids.NodeAlias) *reputation.Record, now clustertime.Time,
+) {
 	retention := 3 * (policy.RetryInterval + getLeaseExpiry(policy, now).Sub(now))
 	hasTimeout := map[ids.NodeAlias]bool{}
 	for id, timeout := range workers.timeouts {
-		if now.Sub(timeout.reportedAt) > retention {
+		isOpen := now.Sub(timeout.reportedAt) <= retention
+		if !isOpen {
+			_, _, isOpen = findRepeat(policy, getReputation(timeout.alias), id, now)
+		}
+		if !isOpen {
 			delete(workers.timeouts, id)
 		} else {
 			hasTimeout[timeout.alias] = true
@@ -142,7 +148,7 @@ func (service *Service) recordLease(
 	defer current.mutex.Unlock()
 	current.lastLeaseAt = now
 	current.workers.recordLease(policy, worker, now)
-	current.workers.dropOldTimeouts(policy, now)
+	current.workers.dropOldTimeouts(policy, service.config.State.GetReputation, now)
 	for region := range regions {
 		regions[region] = !current.workers.isExcluded(worker, region)
 	}

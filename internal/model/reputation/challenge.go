@@ -22,6 +22,9 @@ type Challenge struct {
 	PieceSize   uint32
 	ShareSize   uint32
 	StripeIndex uint32
+	// ExtraStripeCount further shares are requested if a repair found the range wrong, because the proof of
+	// a range does not identify the wrong share. It exists from feature.Version3 on.
+	ExtraStripeCount uint32
 	// Directed is set if a report chose the piece. Only randomly drawn challenges
 	// change the score or count toward vetting.
 	Directed bool
@@ -53,6 +56,10 @@ const (
 // IsFailure reports whether the outcome marks the slot lost and counts against
 // the node.
 func (outcome Outcome) IsFailure() bool { return outcome >= OutcomeNotFound }
+
+func (outcome Outcome) isExpiry() bool {
+	return outcome == OutcomeDeadlineExceeded || outcome == OutcomeWithheld
+}
 
 func (outcome Outcome) String() string {
 	names := [...]string{"void", "passed", "unanswered", "not_found", "invalid_proof", "deadline_exceeded", "withheld"}

@@ -85,6 +85,12 @@ func (record *Record) GetFacts() (facts fleet.Facts) {
 	return facts
 }
 
+// IsAudited reports whether the node gets new challenges at featureVersion. A suspended node
+// would otherwise need only the pieces of its recheck, which it knows.
+func (record *Record) IsAudited(featureVersion uint32) bool {
+	return record.Status == StatusGood || record.IsSuspended() && featureVersion >= feature.Version3
+}
+
 // FindPending returns the pending challenge with id, or nil.
 func (record *Record) FindPending(id ChallengeID) *PendingChallenge {
 	for index := range record.Pending {
@@ -121,6 +127,9 @@ func (record *Record) ClassifyRetry(policy *Policy, id ChallengeID, attempt Atte
 		return attempt.Outcome
 	case pending.OnlineAge >= policy.Deadline:
 		return OutcomeDeadlineExceeded
+	case record.IsSuspended(), record.hasFailedPiece(pending.Challenge):
+		// After a disk has hung, neither failures beyond MaxFailures nor a second lost mark could be withdrawn.
+		return OutcomeUnanswered
 	case pending.OnlineAge >= policy.Overdue && pending.SelectiveAttempts >= SelectiveAttemptLimit:
 		return OutcomeWithheld
 	default:
@@ -183,7 +192,7 @@ func (record *Record) closeChallenge(policy *Policy, challenge Challenge, attemp
 	case attempt.Outcome == OutcomePassed:
 		record.recordPass(policy, challenge, attempt.Time)
 	case attempt.Outcome.IsFailure():
-		record.recordFailure(challenge, attempt)
+		record.recordFailure(policy, challenge, attempt)
 	}
 }
 
@@ -196,10 +205,13 @@ func (record *Record) countPass(policy *Policy, now clustertime.Time) {
 
 func (record *Record) recordPass(policy *Policy, challenge Challenge, now clustertime.Time) {
 	record.countPass(policy, now)
-	if challenge.Directed || record.Status != StatusGood {
+	if challenge.Directed || !record.IsAudited(policy.FeatureVersion) {
 		return
 	}
 	record.Score = max(0, record.Score-PassWeight)
+	if record.IsSuspended() {
+		return
+	}
 	if record.RandomPassed == 0 {
 		record.FirstPassAt = now
 	}
@@ -210,16 +222,20 @@ func (record *Record) recordPass(policy *Policy, challenge Challenge, now cluste
 	}
 }
 
-// recordFailure counts a piece once, however many challenges name it.
-func (record *Record) recordFailure(challenge Challenge, attempt Attempt) {
-	if slices.ContainsFunc(record.Failures, func(failure Failure) bool {
+func (record *Record) hasFailedPiece(challenge Challenge) bool {
+	return slices.ContainsFunc(record.Failures, func(failure Failure) bool {
 		return !failure.Cleared && failure.Piece == challenge.Piece && failure.Generation == challenge.Generation
-	}) {
+	})
+}
+
+// recordFailure counts a piece once, however many challenges name it.
+func (record *Record) recordFailure(policy *Policy, challenge Challenge, attempt Attempt) {
+	if record.hasFailedPiece(challenge) {
 		return
 	}
 	record.Failed++
 	if len(record.Failures) == MaxFailures {
-		record.Failures = slices.Delete(record.Failures, 0, 1)
+		record.evictFailure(policy)
 	}
 	record.Failures = append(record.Failures, Failure{
 		Challenge: challenge, Time: attempt.Time, Cause: attempt.Outcome, PieceCount: attempt.PieceCount,

@@ -162,3 +162,33 @@ func TestDisqualificationIsFinal(t *testing.T) {
 		t.Fatalf("status is %d, expected %d", node.Status, StatusDisqualified)
 	}
 }
+
+func TestRecheckOfCanceledFailuresDoesNotOffsetLaterOnes(t *testing.T) {
+	const deliberateCount, pieceCount = 10, 1_000_000
+	var record Record
+	var lastID ChallengeID
+	recordAttempts := func(count int, outcome Outcome) {
+		for range count {
+			lastID++
+			challenge := Challenge{ID: lastID, Generation: uint32(lastID)}
+			record.RecordFirstAttempt(policy, challenge, Attempt{Outcome: outcome, PieceCount: pieceCount})
+		}
+	}
+	for range 2 {
+		recordAttempts(deliberateCount, OutcomeNotFound)
+		recordAttempts(3000, OutcomePassed)
+	}
+	lastDeliberateID := lastID
+	recordAttempts(11, OutcomeNotFound)
+	now := record.StatusChangedAt.Add(policy.DisqualifyDelay)
+	for _, challenge := range record.ListDueRechecks(policy, now) {
+		attempt := Attempt{Outcome: OutcomePassed, Time: now, Attributable: true}
+		if challenge.ID > lastDeliberateID {
+			attempt.Outcome = OutcomeNotFound
+		}
+		record.RecordRepeat(policy, challenge.ID, attempt)
+	}
+	if record.Status != StatusDisqualified {
+		t.Fatalf("status is %d because %s, expected a disqualification", record.Status, record.StatusReason)
+	}
+}

@@ -75,16 +75,23 @@ func (failure *Failure) needsRecheck() bool {
 // recordRecheck records an attempt at the failed challenge id. The last recheck
 // reinstates or disqualifies the node. An attempt that is not attributable is ignored.
 func (record *Record) recordRecheck(policy *Policy, id ChallengeID, attempt Attempt) {
-	if !attempt.Attributable || !record.isRecheckDue(policy, attempt.Time) {
+	if !record.isRecheckDue(policy, attempt.Time) {
+		record.recordLateAnswer(policy, id, attempt)
+		return
+	}
+	if !attempt.Attributable {
 		return
 	}
 	remainingCount := 0
 	for index := range record.Failures {
 		failure := &record.Failures[index]
 		if failure.ID == id && failure.needsRecheck() {
-			record.applyRecheck(policy, failure, attempt)
+			record.applyRecheck(policy, index, attempt)
 		}
-		if failure.needsRecheck() {
+		// A node cannot postpone its verdict by failing further challenges.
+		isLate := policy.FeatureVersion >= feature.Version3 &&
+			failure.Time > record.StatusChangedAt.Add(policy.DisqualifyDelay)
+		if failure.needsRecheck() && !isLate {
 			remainingCount++
 		}
 	}
@@ -137,15 +144,18 @@ func (record *Record) JudgeExit(now clustertime.Time) {
 	}
 }
 
-func (record *Record) applyRecheck(policy *Policy, failure *Failure, attempt Attempt) {
+func (record *Record) applyRecheck(policy *Policy, index int, attempt Attempt) {
+	failure := &record.Failures[index]
 	switch {
 	case attempt.Outcome == OutcomePassed:
+		if policy.FeatureVersion >= feature.Version3 {
+			record.subtractWeight(index)
+		} else if !failure.Directed {
+			record.Score = max(0, record.Score-FailureWeight)
+		}
 		failure.Cleared = true
 		failure.RecheckAttempts++
 		record.countPass(policy, attempt.Time)
-		if !failure.Directed {
-			record.Score = max(0, record.Score-FailureWeight)
-		}
 	case attempt.Outcome.IsFailure():
 		failure.RecheckAttempts = recheckAttemptLimit
 	case attempt.Outcome == OutcomeUnanswered && attempt.NodeOnline:

@@ -3,6 +3,7 @@
 package challenge
 
 import (
+	"bytes"
 	"context"
 	"slices"
 	"time"
@@ -34,6 +35,8 @@ type Stripe struct {
 	Root     ids.Hash
 	Geometry merkle.Geometry
 	Index    int
+	// ExtraCount is reputation.Challenge.ExtraStripeCount.
+	ExtraCount int
 	// Holders have distinct piece numbers.
 	Holders []Holder
 }
@@ -63,7 +66,7 @@ type Auditor struct {
 // downloads use, and waits for the answers until audit.timeout. now is the control
 // time. A holder that this process could not ask has reputation.OutcomeVoid.
 func (auditor *Auditor) AuditStripe(ctx context.Context, stripe *Stripe, now clustertime.Time) Result {
-	stripes := merkle.StripeRange{First: stripe.Index, Count: 1}
+	stripes := merkle.StripeRange{First: stripe.Index, Count: 1 + stripe.ExtraCount}
 	if stripe.Geometry.ValidateRange(stripes) != nil {
 		return Result{Outcomes: make([]reputation.Outcome, len(stripe.Holders))}
 	}
@@ -88,12 +91,7 @@ func (auditor *Auditor) AuditStripe(ctx context.Context, stripe *Stripe, now clu
 			Tag:           &answers[index],
 		})
 	}
-	ctx, cancel := context.WithTimeout(ctx, timeout+maxQueueDelay)
-	defer cancel()
-	for _, read := range auditor.Scheduler.RunReads(ctx, newSessionConfig(timeout), reads...) {
-		defer read.Release()
-		*read.Tag.(*answer) = getAnswer(read)
-	}
+	auditor.collectAnswers(ctx, reads, timeout)
 	result := judgeStripe(stripe, answers)
 	for index, answer := range answers {
 		if answer.nodeTime > settings.ServiceResponseTimeout.Get(view.Settings) {
@@ -101,6 +99,40 @@ func (auditor *Auditor) AuditStripe(ctx context.Context, stripe *Stripe, now clu
 		}
 	}
 	return result
+}
+
+// collectAnswers stores the answer to each of reads in its Tag. Like a download, it asks a busy node
+// again, so that other readers cannot make a challenge pending.
+func (auditor *Auditor) collectAnswers(ctx context.Context, reads []*transfer.Read, timeout time.Duration) {
+	startedAt := time.Now()
+	ctx, cancel := context.WithTimeout(ctx, timeout+maxQueueDelay)
+	defer cancel()
+	session := auditor.Scheduler.NewSession(newSessionConfig(timeout))
+	defer session.Close()
+	session.AddReads(reads...)
+	for pendingCount := len(reads); pendingCount > 0; {
+		events, err := session.Wait(ctx)
+		if err != nil {
+			return
+		}
+		for _, read := range events.Reads {
+			result := read.Tag.(*answer)
+			wasBusy := result.outcome == transfer.OutcomeBusy
+			*result = getAnswer(read)
+			result.data = bytes.Clone(result.data)
+			read.Release()
+			if wasBusy && result.outcome == transfer.OutcomeOK {
+				result.nodeTime = time.Since(startedAt)
+			}
+			if result.outcome != transfer.OutcomeBusy || time.Since(startedAt) >= timeout {
+				pendingCount--
+				continue
+			}
+			session.AddReads(&transfer.Read{
+				Segment: read.Segment, Stripes: read.Stripes, Holders: read.Holders, RequiredCount: 1, Tag: result,
+			})
+		}
+	}
 }
 
 // newSessionConfig puts a challenge ahead of the process's other reads from its node. A node that answers

@@ -46,10 +46,11 @@ func (auditor *Auditor) ExecuteRound(
 // pending challenge without being dialed, so a regional outage causes no burst of dials.
 func (auditor *Auditor) executeTask(ctx context.Context, task *auditpb.Task, now clustertime.Time) Result {
 	stripe := &Stripe{
-		Segment:  ids.SegmentID(task.Stripe.SegmentId),
-		Root:     ids.Hash(task.Stripe.Root),
-		Index:    int(task.Stripe.StripeIndex),
-		Geometry: merkle.Geometry{PieceLength: int(task.Stripe.PieceSize), ShareSize: int(task.Stripe.ShareSize)},
+		Segment:    ids.SegmentID(task.Stripe.SegmentId),
+		Root:       ids.Hash(task.Stripe.Root),
+		Index:      int(task.Stripe.StripeIndex),
+		ExtraCount: int(task.Stripe.ExtraStripeCount),
+		Geometry:   merkle.Geometry{PieceLength: int(task.Stripe.PieceSize), ShareSize: int(task.Stripe.ShareSize)},
 	}
 	outcomes := make([]reputation.Outcome, len(task.Stripe.Aliases))
 	var askedIndexes []int

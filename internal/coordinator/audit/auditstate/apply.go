@@ -168,7 +168,7 @@ func (update *update) issueRound(command *auditpb.Round) (*Round, error) {
 			alias := ids.NodeAlias(stripe.Aliases[index])
 			record, issuedCount := update.state.GetNode(alias)
 			addedCounts[alias]++
-			return update.isMember(alias) && record.Status == reputation.StatusGood &&
+			return update.isMember(alias) && record.IsAudited(update.change.FeatureVersion) &&
 				issuedCount+len(record.Pending)+addedCounts[alias] <= reputation.MaxOpenChallenges
 		})
 		if len(accepted.Aliases) > 0 {

@@ -91,12 +91,31 @@ func (service *Service) AttemptTasks(ctx context.Context, request *auditpb.Attem
 		calls.Go(func() {
 			// A coordinator that does not answer has made no attempt.
 			if connection, err := service.config.Router.GetConnection(ctx, names[index]); err == nil {
-				responses[index], _ = auditpb.NewAuditFallbackClient(connection).AttemptTasks(ctx, request)
+				firstIndex := index * len(request.Tasks) / len(responses)
+				responses[index] = attemptTasksFrom(ctx, auditpb.NewAuditFallbackClient(connection), request, firstIndex)
 			}
 		})
 	}
 	calls.Wait()
 	return mergeOutcomes(len(request.Tasks), responses)
+}
+
+// attemptTasksFrom has a coordinator start with the task at firstIndex, so that the coordinators do not
+// fill a slow link with the same shares. It returns nil after an error.
+func attemptTasksFrom(
+	ctx context.Context, client auditpb.AuditFallbackClient, request *auditpb.AttemptTasksRequest, firstIndex int,
+) *auditpb.AttemptTasksResponse {
+	response, err := client.AttemptTasks(ctx, &auditpb.AttemptTasksRequest{
+		Tasks: rotateSlice(request.Tasks, firstIndex), ControlTime: request.ControlTime,
+	})
+	if err != nil || len(response.Outcomes) != len(request.Tasks) {
+		return nil
+	}
+	return &auditpb.AttemptTasksResponse{Outcomes: rotateSlice(response.Outcomes, len(request.Tasks)-firstIndex)}
+}
+
+func rotateSlice[Element any](elements []Element, firstIndex int) []Element {
+	return slices.Concat(elements[firstIndex:], elements[:firstIndex])
 }
 
 // outcomePrecedence is ascending: a valid proof decides, whatever the others received.

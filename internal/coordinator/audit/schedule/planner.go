@@ -21,6 +21,12 @@ const (
 	controlDrawCount = 3
 	// ExitBurstCount exceeds the 11 consecutive failures that suspend a node.
 	ExitBurstCount = 16
+	// exitRequestInterval limits the exit audits of a node that requests exits and abandons the requests.
+	exitRequestInterval = time.Hour
+	// An exit that starts within exitAuditValidity of an exit audit needs no other.
+	exitAuditValidity = 10 * time.Second
+	// unansweredRepeatCost is the part of ChallengeBytes that a request without an answer takes.
+	unansweredRepeatCost = 0.1
 )
 
 // Draw asks for a random piece of a node.
@@ -52,7 +58,9 @@ type nodeTimer struct {
 	lastRepeatAt   clustertime.Time
 	wasOnline      bool
 	needsExitAudit bool
-	hadExitAudit   bool
+	wasExiting     bool
+	// exitAuditAt is 0 before the first exit audit.
+	exitAuditAt clustertime.Time
 	// probeCount is the number of remaining challenges triggered by a report.
 	probeCount  int
 	nextProbeAt clustertime.Time
@@ -83,8 +91,8 @@ func (planner *Planner) getTimer(alias ids.NodeAlias) *nodeTimer {
 	return &planner.timers[alias]
 }
 
-// PlanRound returns the work due at now. When the budget is short, the coverage
-// floor goes first, then retries, escalation and stripe audits. It increments
+// PlanRound returns the work due at now. When the budget is short, retries get up to half of
+// it. The coverage floor follows, then the other retries, escalation and stripe audits. It increments
 // IssuedCount in nodes for each draw.
 func (planner *Planner) PlanRound(policy *reputation.Policy, nodes []Node, now clustertime.Time) Round {
 	planner.accrueBudget(policy, now)
@@ -100,12 +108,20 @@ func (planner *Planner) PlanRound(policy *reputation.Policy, nodes []Node, now c
 			visit(node, planner.getTimer(node.Alias))
 		}
 	}
+	reservedCredit := planner.challengeCredit / 2
+	visitNodes(func(node *Node, timer *nodeTimer) {
+		if planner.challengeCredit > reservedCredit {
+			planner.repeatIfDue(&round, policy, node, timer, now)
+		}
+	})
 	visitNodes(func(node *Node, timer *nodeTimer) {
 		if timer.jitter == 0 && node.PieceCount > 0 {
 			timer.lastChallengeAt = now
 			timer.jitter = 1 - planner.random.Float64()
 		}
-		if timer.needsExitAudit || node.Facts.HasAny(fleet.Exiting) && !timer.hadExitAudit {
+		startsExit := node.Facts.HasAny(fleet.Exiting) && !timer.wasExiting
+		timer.wasExiting = node.Facts.HasAny(fleet.Exiting)
+		if timer.needsExitAudit || startsExit && !timer.hadExitAuditWithin(exitAuditValidity, now) {
 			planner.startExitAudit(&round, node, now)
 		}
 		planner.drawIfDue(&round, node, policy.CoverageInterval, now)
@@ -129,7 +145,7 @@ func (planner *Planner) PlanRound(policy *reputation.Policy, nodes []Node, now c
 func (planner *Planner) startExitAudit(round *Round, node *Node, now clustertime.Time) {
 	timer := planner.getTimer(node.Alias)
 	timer.needsExitAudit = false
-	timer.hadExitAudit = true
+	timer.exitAuditAt = now
 	timer.probeCount = ProbeChallengeCount
 	for range ExitBurstCount {
 		if node.PieceCount > 0 && node.AcceptsChallenge() {
@@ -138,9 +154,28 @@ func (planner *Planner) startExitAudit(round *Round, node *Node, now clustertime
 	}
 }
 
-// RequestExitAudit starts the exit audit of alias before it has the fact fleet.Exiting.
-func (planner *Planner) RequestExitAudit(alias ids.NodeAlias) {
-	planner.getTimer(alias).needsExitAudit = true
+func (timer *nodeTimer) hadExitAuditWithin(period time.Duration, now clustertime.Time) bool {
+	return timer.exitAuditAt != 0 && now.Sub(timer.exitAuditAt) < period
+}
+
+// RequestExitAudit starts the exit audit of alias before it has the fact fleet.Exiting, and reports
+// whether it has done so. Otherwise that fact starts it.
+func (planner *Planner) RequestExitAudit(alias ids.NodeAlias, now clustertime.Time) bool {
+	timer := planner.getTimer(alias)
+	timer.needsExitAudit = !timer.hadExitAuditWithin(exitRequestInterval, now)
+	return timer.needsExitAudit
+}
+
+// RequestRetries makes the pending challenges of alias due at once, as its return does.
+func (planner *Planner) RequestRetries(alias ids.NodeAlias) {
+	planner.getTimer(alias).wasOnline = false
+}
+
+// SettleRepeat returns to the budget what a repeat that ended with outcome has not used.
+func (planner *Planner) SettleRepeat(outcome reputation.Outcome) {
+	if outcome == reputation.OutcomeUnanswered {
+		planner.challengeCredit += 1 - unansweredRepeatCost
+	}
 }
 
 // ChargeBytes takes the traffic of piece challenges from the budget.
@@ -195,12 +230,17 @@ func (planner *Planner) repeatIfDue(
 		round.Repeats = append(round.Repeats, Repeat{Alias: node.Alias, Challenge: pending.Challenge})
 	}
 	if online {
-		for _, challenge := range node.Reputation.ListDueRechecks(policy, now) {
+		failed := node.Reputation.ListWithdrawableFailures(policy, now)
+		for _, challenge := range append(failed, node.Reputation.ListDueRechecks(policy, now)...) {
 			round.Repeats = append(round.Repeats, Repeat{Alias: node.Alias, Challenge: challenge, IsRecheck: true})
 		}
 	}
 	if addedCount := len(round.Repeats) - previousCount; addedCount > 0 {
 		timer.lastRepeatAt = now
+		if node.Reputation.Status == reputation.StatusSuspended && len(node.Reputation.Pending) == 0 {
+			// A challenge beside the last recheck could mark a slot lost after the verdict, without evidence.
+			timer.lastChallengeAt = now
+		}
 		planner.challengeCredit -= float64(addedCount)
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/nimbara/nimbara/internal/model/feature"
 	"github.com/nimbara/nimbara/internal/model/fleet"
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/model/reputation"
@@ -61,7 +62,7 @@ func (node *Node) IsOnline() bool { return !node.Facts.HasAny(fleet.Offline) }
 
 // AcceptsChallenge reports whether a new challenge may be issued to the node.
 func (node *Node) AcceptsChallenge() bool {
-	return !node.Facts.IsFinal() && node.Reputation.Status == reputation.StatusGood &&
+	return !node.Facts.IsFinal() && node.Reputation.IsAudited(feature.Latest) &&
 		node.IssuedCount+len(node.Reputation.Pending) < reputation.MaxOpenChallenges
 }
 
@@ -70,7 +71,7 @@ func (node *Node) AcceptsChallenge() bool {
 // or a report about it is being probed.
 func (node *Node) IsEscalated(probing bool) bool {
 	pending := node.Reputation.Pending
-	if !node.IsOnline() || len(pending) >= escalationPendingLimit {
+	if !node.IsOnline() || node.Reputation.IsSuspended() || len(pending) >= escalationPendingLimit {
 		return false
 	}
 	for index := range pending {

@@ -1,0 +1,59 @@
+package audit
+
+import (
+	"testing"
+	"time"
+
+	"github.com/nimbara/nimbara/internal/coordinator/audit/schedule"
+	"github.com/nimbara/nimbara/internal/model/reputation"
+)
+
+func TestShortBudgetKeepsRetriesAndRaisesAnAlert(t *testing.T) {
+	h := newHarness(t, 50)
+	h.behaviors[subject] = answerAlways(reputation.OutcomeUnanswered)
+	h.runFor(2 * time.Minute)
+	h.setSetting("audit.bandwidth_limit", "15kB")
+	h.runFor(time.Minute)
+	clear(h.behaviors)
+	h.runUntil("no pending challenge", time.Minute, func() bool { return !h.hasPending() })
+	if !h.hasAlert("audit.bandwidth_limit") {
+		t.Fatalf("alerts are %q, expected one about the limit", h.getStatus().Alerts)
+	}
+}
+
+func TestNewLeaderAuditsWhileAShardHasNoLeader(t *testing.T) {
+	h := newHarness(t, 50)
+	h.shards.isFirstShardDown.Store(true)
+	h.failOver()
+	h.behaviors[subject] = answerAlways(reputation.OutcomeNotFound)
+	h.runUntil("suspended", 10*time.Minute, h.isSuspended)
+	if actual := h.getReputation().Failures[0].PieceCount; actual != 50 {
+		t.Fatalf("the piece count of a failure is %d, expected 50", actual)
+	}
+}
+
+func TestAbandonedExitRequestsGetOneExitAudit(t *testing.T) {
+	const stepCount = 20
+	h := newHarness(t, 50)
+	for range stepCount {
+		h.startExitAudit()
+		h.runFor(stepDuration)
+	}
+	if actual, limit := h.getReputation().Passed, uint64(schedule.ExitBurstCount+stepCount); actual > limit {
+		t.Fatalf("the node passed %d challenges, expected at most %d", actual, limit)
+	}
+}
+
+func TestChallengeOfADeadWorkerOutlastsTheReplacementOfItsPiece(t *testing.T) {
+	h := newHarness(t, 50)
+	h.runFor(time.Minute)
+	_, leased := h.leaseChallenge()
+	h.behaviors[subject] = func(challenge reputation.Challenge) reputation.Outcome {
+		if challenge.ID == leased.ID {
+			return reputation.OutcomeNotFound
+		}
+		return reputation.OutcomePassed
+	}
+	h.replaceSlot(leased.Piece)
+	h.runUntil("a failure", time.Minute, func() bool { return h.getReputation().Failed == 1 })
+}
