@@ -75,15 +75,17 @@ func registerComponents(registrar grpc.ServiceRegistrar, with dependencies) []fu
 	suspects := suspect.NewReporter(peers, logger)
 	keys := state.NewKeyring(with.masterKey)
 	objectServer := objectapi.NewServer(objectapi.Config{
-		Groups:         host,
-		Fleet:          state,
-		Authorizer:     controlServer.GetAuthorizer(),
-		MasterKey:      with.masterKey,
-		Logger:         logger,
-		Keys:           keys,
-		Catalog:        state,
-		GetIncarnation: state.GetIncarnation,
-		ReportSuspect:  suspects.ReportPiece,
+		Groups:             host,
+		Fleet:              state,
+		Authorizer:         controlServer.GetAuthorizer(),
+		MasterKey:          with.masterKey,
+		Logger:             logger,
+		Keys:               keys,
+		Catalog:            state,
+		GetIncarnation:     state.GetIncarnation,
+		ReportSuspect:      suspects.ReportPiece,
+		SynchronizeControl: controlServer.Synchronize,
+		NewLossAssessor:    state.NewLossAssessor,
 	})
 	auditShards := auditshard.NewServer(host)
 	auditFallback := fallback.NewService(fallback.Config{
@@ -118,6 +120,7 @@ func registerComponents(registrar grpc.ServiceRegistrar, with dependencies) []fu
 		Fleet:            state,
 		FetchReports:     fetchReports,
 		HasOpenChallenge: with.machines.audits.HasOpenChallenge,
+		IsUnlisted:       state.IsUnlisted,
 		Logger:           logger,
 	})
 	collector := gc.NewService(gc.Config{

@@ -117,6 +117,12 @@ func TestMassActionsNeedConfirmation(t *testing.T) {
 	cluster.requireSuccess("node drain --subnet 127.0.0.0/8 --yes --dry-run", "drain 70 of 70 nodes")
 	cluster.requireSuccess("region set 127.0.0.0/8 local", "0 nodes moved", "70 nodes keep the region")
 
+	cluster.requireSuccess("node maintenance --region region-0 --for 1h")
+	cluster.requireRefusal("node maintenance --region region-1 --for 1h", "40 become injured", "lowest health 50")
+	cluster.requireSuccess("at-risk --region region-1", "40 objects")
+	cluster.requireSuccess("node maintenance --region region-0 --for 0s")
+	cluster.requireRefusal("set gc.trash_retention=0s", "older backups would lose objects", "--yes")
+
 	for _, node := range cluster.nodes[:7] {
 		cluster.requireSuccess("node suspend "+node.NodeID, "suspended")
 	}
@@ -192,5 +198,37 @@ func TestOnlyPermanentlyLostObjectsCanBeDeleted(t *testing.T) {
 		const expectedCount = operatedObjectCount - 1
 		return status.Objects != nil && *status.Objects == expectedCount &&
 			status.Segments.StoredBytes == expectedCount*operatedObjectSize
+	})
+}
+
+func TestHazardCheckSeesSegmentsThatNoScanHas(t *testing.T) {
+	t.Parallel()
+	cluster := operatedCluster{Cluster: devtest.Start(t, devtest.NewShape(42), nil), t: t}
+	_, err := cluster.Client.CreateBucket(t.Context(), operatedBucket)
+	testcheck.RequireNoError(t, err)
+	cluster.waitForNodeCount(fleet.StateOnline, 42)
+	_, err = cluster.Client.Put(t.Context(), operatedBucket, "object", strings.NewReader("x"), 1, client.PutOptions{})
+	testcheck.RequireNoError(t, err)
+	cluster.requireRefusal("set placement.distinct_subnets=true", "1 segments would fall to a health below 35")
+}
+
+func TestObjectIsDeletedAsLostOnceItsHoldersAnswerWithoutItsPieces(t *testing.T) {
+	t.Parallel()
+	const wipedCount = 14
+	cluster := startOperatedCluster(t, 42, 42, map[string]string{"reputation.disqualify_delay": "2s"})
+	const deletion = "delete-lost --yes " + operatedBucket + "/object-0"
+	cluster.requireRefusal(deletion, "not permanently lost")
+	testcheck.RequireNoError(t, cluster.Kill(formatNodeNames(0, wipedCount)...))
+	for _, node := range cluster.nodes[:wipedCount] {
+		cluster.Run(t, "nimbara-lab", "damage", "--data-dir", node.DataDirectory, "--drop", "1")
+	}
+	testcheck.RequireNoError(t, cluster.Start(formatNodeNames(0, wipedCount)...))
+	// The nodes are online, so they cannot be retired. Repair or audits must first record their loss.
+	devtest.WaitUntil(t, func(context.Context) error {
+		output, err := cluster.NewCommand(t, "nimbara", strings.Fields("admin "+deletion)...).CombinedOutput()
+		if err != nil {
+			return fmt.Errorf("%w: %s", err, output)
+		}
+		return nil
 	})
 }

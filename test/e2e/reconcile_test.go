@@ -156,6 +156,11 @@ func TestUnrecoverableUnfinishedUploadIsNamedAndAborted(t *testing.T) {
 			t.Errorf("at-risk printed %q, expected %q in it", output, expected)
 		}
 	}
+	output = string(cluster.Run(t, "nimbara", "admin", "lost-uploads", "--abort"))
+	if expected := "0 were aborted, and 2 may still recover"; !strings.Contains(output, expected) {
+		t.Errorf("lost-uploads printed %q before the nodes were retired, expected %q in it", output, expected)
+	}
+	cluster.Run(t, "nimbara", "admin", "node", "retire", "--subnet", "127.0.0.0/8", "--yes")
 	cluster.Run(t, "nimbara", "admin", "lost-uploads", "--abort")
 	cluster.WaitForStatus(t, "no segment", func(status admin.Status) bool { return status.Segments.Total == 0 })
 }

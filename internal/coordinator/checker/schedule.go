@@ -49,11 +49,12 @@ func compareAssessors(before, after *ranking.Assessor) fleetChange {
 	}
 	nodeCount, changedCount := 0, 0
 	for node := range before.GetView().Nodes.AllNodes() {
-		if node.Facts.IsFinal() {
+		factsAfter := after.GetView().Nodes.GetFacts(node.Alias)
+		if node.Facts.IsFinal() && factsAfter.IsFinal() {
 			continue
 		}
 		nodeCount++
-		if ranking.AffectsRanking(node.Facts, after.GetView().Nodes.GetFacts(node.Alias)) {
+		if ranking.AffectsRanking(node.Facts, factsAfter) {
 			changedCount++
 		}
 	}

@@ -5,6 +5,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/nimbara/nimbara/internal/model/feature"
 	"github.com/nimbara/nimbara/internal/model/fleet"
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/proto/controlpb"
@@ -61,7 +62,24 @@ func (change *Change) retireNodes(command *controlpb.RetireNodes) error {
 	for _, node := range nodes {
 		change.UpdateFacts(ids.NodeAlias(node.Alias), fleet.Disqualified, 0)
 	}
+	// This includes the nodes that were disqualified before.
+	for _, alias := range command.Aliases {
+		if facts, _ := change.GetFacts(ids.NodeAlias(alias)); !facts.IsReachable() {
+			change.setRetired(ids.NodeAlias(alias), true)
+		}
+	}
 	return nil
+}
+
+// setRetired ignores an unknown alias.
+func (change *Change) setRetired(alias ids.NodeAlias, isRetired bool) {
+	node := change.GetNode(alias)
+	if change.FeatureVersion < feature.Version3 || node == nil || node.IsRetired == isRetired {
+		return
+	}
+	node = proto.CloneOf(node)
+	node.IsRetired = isRetired
+	change.putNode(node)
 }
 
 func (change *Change) setMaintenance(command *controlpb.SetMaintenance) error {

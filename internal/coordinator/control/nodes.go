@@ -121,6 +121,9 @@ func (change *Change) updateLiveness(command *controlpb.UpdateLiveness) {
 		}
 	}
 	updateAll(command.Online, 0, fleet.OfflineBeyondEveryGrace)
+	for _, alias := range command.Online {
+		change.setRetired(ids.NodeAlias(alias), false)
+	}
 	updateAll(command.Offline, fleet.Offline, 0)
 	updateAll(command.Full, fleet.Full, 0)
 	updateAll(command.NotFull, 0, fleet.Full)
@@ -201,6 +204,8 @@ func (change *Change) MarkExited(alias ids.NodeAlias, minScanEpoch fleet.Epoch) 
 		reason = "is " + string(facts.Summarize())
 	case facts.HasAny(fleet.Contained | fleet.ContainmentOverdue):
 		reason = "has a pending challenge"
+	case change.FeatureVersion >= feature.Version3 && change.state.IsUnlisted(alias):
+		reason = "may hold pieces that no slot names"
 	case uint64(minScanEpoch) < node.ExitEpoch:
 		reason = fmt.Sprintf("was scanned at fleet epoch %d, expected at least %d", minScanEpoch, node.ExitEpoch)
 	default:

@@ -13,6 +13,7 @@ func (change *Change) ClearDisqualification(alias ids.NodeAlias) {
 	if facts, _ := change.GetFacts(alias); facts.HasAny(fleet.Disqualified) {
 		node := proto.CloneOf(change.GetNode(alias))
 		node.Facts = uint32(facts &^ fleet.Disqualified)
+		node.IsRetired = false
 		change.putNode(node)
 	}
 }

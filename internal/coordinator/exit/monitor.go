@@ -3,6 +3,7 @@
 package exit
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -38,7 +39,9 @@ type Config struct {
 	// HasOpenChallenge is auditstate.State.HasOpenChallenge. No fact shows an issued
 	// challenge, or a pending challenge from before the exit request that was not attributed to the node.
 	HasOpenChallenge func(ids.NodeAlias) bool
-	Logger           *slog.Logger
+	// IsUnlisted is control.State.IsUnlisted.
+	IsUnlisted func(ids.NodeAlias) bool
+	Logger     *slog.Logger
 }
 
 // Monitor marks nodes as exited on the control leader, and answers GetProgress on any
@@ -60,8 +63,11 @@ func NewMonitor(config Config) *Monitor {
 func (monitor *Monitor) Run(ctx context.Context) error {
 	group := monitor.config.Groups.GetGroup(ids.ControlGroup)
 	group.RunWhileLeader(ctx, func(leaderContext context.Context) {
+		var candidates []candidate
 		poll.RunAtEachTick(leaderContext, checkInterval, func() {
-			if err := monitor.completeExits(leaderContext, group); err != nil && leaderContext.Err() == nil {
+			candidates = monitor.listCandidates(candidates)
+			err := monitor.completeExits(leaderContext, group, candidates)
+			if err != nil && leaderContext.Err() == nil {
 				monitor.config.Logger.Warn("cannot check exits", "error", err)
 			}
 		})
@@ -69,37 +75,57 @@ func (monitor *Monitor) Run(ctx context.Context) error {
 	return nil
 }
 
-func (monitor *Monitor) completeExits(ctx context.Context, group replication.Group) error {
+// candidate is an exiting node that only its slots and its audits can still block.
+type candidate struct {
+	*fleet.Node
+	eligibleSince time.Time
+}
+
+// listCandidates keeps eligibleSince for the nodes of previous.
+func (monitor *Monitor) listCandidates(previous []candidate) (candidates []candidate) {
+	previousTimes := map[ids.NodeAlias]time.Time{}
+	for _, node := range previous {
+		previousTimes[node.Alias] = node.eligibleSince
+	}
 	view, _ := monitor.config.Fleet.GetView()
-	var candidates []*fleet.Node
 	for node := range view.Nodes.AllNodes() {
-		if ranking.IsExitInProgress(node.Facts) && describeFactBlocker(node.Facts) == "" {
-			candidates = append(candidates, node)
+		if ranking.IsExitInProgress(node.Facts) && monitor.describeNodeBlocker(node.Alias, node.Facts) == "" {
+			candidates = append(candidates, candidate{node, cmp.Or(previousTimes[node.Alias], time.Now())})
 		}
 	}
+	return candidates
+}
+
+// completeExits marks a candidate exited only if every shard states that no slot names it.
+func (monitor *Monitor) completeExits(ctx context.Context, group replication.Group, candidates []candidate) error {
 	if len(candidates) == 0 {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, checkTimeout)
 	defer cancel()
+	fetchedAt := time.Now()
 	reports, err := monitor.config.FetchReports(ctx, &repairpb.GetShardReportRequest{})
 	if err != nil {
 		return err
 	}
 	minScanEpoch := uint64(math.MaxUint64)
-	isNamed := map[ids.NodeAlias]bool{}
+	var maxScanAge time.Duration
+	vacatedShardCounts := map[ids.NodeAlias]int{}
 	for _, report := range reports {
 		minScanEpoch = min(minScanEpoch, report.FleetEpoch)
-		for _, backlog := range report.Exits {
-			isNamed[ids.NodeAlias(backlog.NodeAlias)] = true
+		maxScanAge = max(maxScanAge, time.Duration(report.ScanAgeMs+1)*time.Millisecond)
+		for _, alias := range report.VacatedAliases {
+			vacatedShardCounts[ids.NodeAlias(alias)]++
 		}
 	}
 	for _, node := range candidates {
+		// Reconciliation adds slots after the fence, so each scan must also follow the node's listing.
+		isVacated := vacatedShardCounts[node.Alias] == len(reports) && maxScanAge <= fetchedAt.Sub(node.eligibleSince)
 		// A challenge that is issued after these reports finds no slot, and is void.
-		if isNamed[node.Alias] || monitor.config.HasOpenChallenge(node.Alias) {
+		if !isVacated || monitor.config.HasOpenChallenge(node.Alias) {
 			continue
 		}
-		// A scan from before the fence does not list the node. The state machine rejects
+		// An upload can add a slot after a scan from before the fence. The state machine rejects
 		// its epoch, and checks the node's facts again.
 		_, err := control.ProposeCore(ctx, group, &controlpb.Command{Operation: &controlpb.Command_MarkExited{
 			MarkExited: &controlpb.MarkExited{Alias: uint32(node.Alias), MinScanEpoch: minScanEpoch},

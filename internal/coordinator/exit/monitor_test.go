@@ -61,7 +61,7 @@ func TestNodeExitsOnlyWhenNothingBlocksIt(t *testing.T) {
 			}
 		}
 		fenceEpoch := state.GetNode(exitingAlias).ExitEpoch
-		clean := &repairpb.ShardReport{FleetEpoch: fenceEpoch}
+		clean := &repairpb.ShardReport{FleetEpoch: fenceEpoch, VacatedAliases: []uint32{exitingAlias}}
 		newBacklog := func(remaining, blocked uint64) *repairpb.ShardReport {
 			return &repairpb.ShardReport{
 				FleetEpoch: fenceEpoch,
@@ -74,9 +74,10 @@ func TestNodeExitsOnlyWhenNothingBlocksIt(t *testing.T) {
 		// The first shard is always clean. secondReport is nil while the second has no leader.
 		var mutex sync.Mutex
 		var secondReport *repairpb.ShardReport
-		var hasOpenChallenge atomic.Bool
+		var hasOpenChallenge, isUnlisted atomic.Bool
 		monitor := NewMonitor(Config{
 			HasOpenChallenge: func(ids.NodeAlias) bool { return hasOpenChallenge.Load() },
+			IsUnlisted:       func(ids.NodeAlias) bool { return isUnlisted.Load() },
 			Groups:           groups, Fleet: state, Logger: slog.New(slog.DiscardHandler),
 			FetchReports: func(context.Context, *repairpb.GetShardReportRequest) ([]*repairpb.ShardReport, error) {
 				mutex.Lock()
@@ -94,22 +95,30 @@ func TestNodeExitsOnlyWhenNothingBlocksIt(t *testing.T) {
 			report            *repairpb.ShardReport
 			facts             fleet.Facts
 			hasOpenChallenge  bool
+			isUnlisted        bool
 			isExited          bool
 			expectedRemaining uint64
 			expectedReason    string
 		}{
 			{name: "a shard does not answer"},
 			{name: "a scan precedes the fence", expectedRemaining: 9, report: &repairpb.ShardReport{
-				FleetEpoch: fenceEpoch - 1, Nodes: &repairpb.NodeUsage{PieceCounts: []uint64{0, 9}},
+				VacatedAliases: clean.VacatedAliases,
+				FleetEpoch:     fenceEpoch - 1, Nodes: &repairpb.NodeUsage{PieceCounts: []uint64{0, 9}},
 			}},
 			{name: "slots name the node", report: newBacklog(7, 0), expectedRemaining: 7},
 			{name: "no node can take the pieces", report: newBacklog(3, 2), expectedRemaining: 3, expectedReason: "2 pieces cannot be moved"},
 			{name: "a challenge is pending", report: clean, facts: fleet.Contained, expectedReason: "has a pending challenge"},
 			{name: "the node is suspended", report: clean, facts: fleet.Suspended, expectedReason: "suspended"},
 			{name: "a challenge is open without containment", report: clean, hasOpenChallenge: true, expectedReason: "audit of the node is not finished"},
+			{name: "a scan says nothing of the node", report: &repairpb.ShardReport{FleetEpoch: fenceEpoch}},
+			{name: "the node is unlisted", report: clean, isUnlisted: true, expectedReason: "not reconciled"},
+			{name: "a scan precedes the listing", report: &repairpb.ShardReport{
+				FleetEpoch: fenceEpoch, VacatedAliases: clean.VacatedAliases, ScanAgeMs: 5000,
+			}},
 			{name: "nothing blocks", report: clean, isExited: true},
 		} {
 			hasOpenChallenge.Store(step.hasOpenChallenge)
+			isUnlisted.Store(step.isUnlisted)
 			_, err := control.Propose(t.Context(), group, control.TagAudit, wrapperspb.UInt32(uint32(step.facts)))
 			if err != nil {
 				t.Fatal(err)

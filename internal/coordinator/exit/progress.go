@@ -46,7 +46,7 @@ func (monitor *Monitor) GetProgress(ctx context.Context, alias ids.NodeAlias) (P
 			progress.RemainingPieces += pieceCounts[alias]
 		}
 	}
-	progress.BlockingReason = describeFactBlocker(facts)
+	progress.BlockingReason = monitor.describeNodeBlocker(alias, facts)
 	switch {
 	case progress.BlockingReason != "":
 	case progress.BlockedPieces > 0:
@@ -62,8 +62,8 @@ func (monitor *Monitor) GetProgress(ctx context.Context, alias ids.NodeAlias) (P
 	return progress, nil
 }
 
-// describeFactBlocker returns why a node with facts cannot become exited, or "".
-func describeFactBlocker(facts fleet.Facts) string {
+// describeNodeBlocker returns why a node with facts cannot become exited whatever its slots, or "".
+func (monitor *Monitor) describeNodeBlocker(alias ids.NodeAlias, facts fleet.Facts) string {
 	switch {
 	case facts.HasAny(fleet.Disqualified):
 		return "the node is disqualified"
@@ -71,6 +71,8 @@ func describeFactBlocker(facts fleet.Facts) string {
 		return "the node is suspended"
 	case facts.HasAny(fleet.Contained | fleet.ContainmentOverdue):
 		return "the node has a pending challenge"
+	case monitor.config.IsUnlisted(alias):
+		return "the operator has not reconciled the node's pieces since a recovery of the cluster"
 	default:
 		return ""
 	}

@@ -3,6 +3,7 @@ package metadata
 import (
 	"errors"
 
+	"github.com/nimbara/nimbara/internal/model/feature"
 	"github.com/nimbara/nimbara/internal/model/fleet"
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/model/objecterror"
@@ -48,7 +49,10 @@ func (apply *applier) adoptPiece(segment *record.Segment, adoption *shardpb.Adop
 	node := apply.nodes.GetNode(ids.NodeAlias(adoption.GetNewHolder()))
 	isUnchanged := uint32(slot.Alias) == adoption.GetHolder() && uint32(slot.Generation) == adoption.GetGeneration()
 	switch {
-	case node == nil || node.Facts.IsFinal() || node.Facts.HasAny(fleet.Exiting):
+	case node == nil || node.Facts.IsFinal():
+		return SlotNodeIneligible
+	// From version 3 on, an exit waits for the node's reconciliation, so the piece is moved like any other.
+	case node.Facts.HasAny(fleet.Exiting) && apply.featureVersion < feature.Version3:
 		return SlotNodeIneligible
 	case slot.Alias == node.Alias && !slot.Lost:
 		return SlotAlreadyApplied

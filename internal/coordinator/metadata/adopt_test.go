@@ -13,7 +13,8 @@ func TestAdoptionChangesOnlyTheSlotThatItsProposerRead(t *testing.T) {
 	shard := newTestShard(t)
 	put := shard.newPut("key", &shardpb.NewContent{Record: shard.encodeRecord(100, 40)})
 	shard.expectMutation(put, nil)
-	shard.setFacts(101, fleet.Exiting)
+	shard.setFacts(101, fleet.Exiting|fleet.Exited)
+	shard.setFacts(103, fleet.Exiting)
 	for _, step := range []struct {
 		adoption *shardpb.Adoption
 		expected SlotOutcome
@@ -22,6 +23,7 @@ func TestAdoptionChangesOnlyTheSlotThatItsProposerRead(t *testing.T) {
 		{&shardpb.Adoption{PieceNumber: 0, Holder: 1, NewHolder: 100}, SlotAlreadyApplied},
 		{&shardpb.Adoption{PieceNumber: 0, Holder: 1, NewHolder: 102}, SlotChanged},
 		{&shardpb.Adoption{PieceNumber: 50, NewHolder: 101}, SlotNodeIneligible},
+		{&shardpb.Adoption{PieceNumber: 51, NewHolder: 103}, SlotApplied},
 		{&shardpb.Adoption{PieceNumber: 50, NewHolder: 2}, SlotPlacementViolated},
 		{&shardpb.Adoption{PieceNumber: 50, NewHolder: 100, VacatedNumber: new(uint32(0))}, SlotApplied},
 	} {

@@ -32,7 +32,14 @@ func (service *inspectionService) AssessImpact(
 		return nil, err
 	}
 	defer snapshot.Close()
-	view := service.server.getView()
+	// The operator's previous command may not have reached this coordinator yet.
+	if err := service.server.config.SynchronizeControl(ctx); err != nil {
+		return nil, err
+	}
+	view, err := applyAssumption(service.server.getView(), request.GetPendingAssumption())
+	if err != nil {
+		return nil, err
+	}
 	assumedView, err := applyAssumption(view, request.GetAssumption())
 	if err != nil {
 		return nil, err

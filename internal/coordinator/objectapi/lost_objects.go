@@ -1,15 +1,13 @@
 package objectapi
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
 
 	"google.golang.org/grpc/codes"
 
-	"github.com/nimbara/nimbara/internal/coordinator/metadata"
-	"github.com/nimbara/nimbara/internal/model/fleet"
-	"github.com/nimbara/nimbara/internal/model/fleetwait"
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/model/objecterror"
 	"github.com/nimbara/nimbara/internal/model/record"
@@ -44,7 +42,7 @@ func (service *lostObjectService) DeleteLostObject(
 		return nil, err
 	}
 	response := &shardpb.DeleteLostObjectResponse{}
-	err = service.checkObjectLost(ctx, target, request.GetVersion())
+	err = service.checkObjectLost(ctx, target, request)
 	if errors.Is(err, objecterror.ErrObjectChanged) {
 		return response, nil
 	}
@@ -61,23 +59,21 @@ func (service *lostObjectService) DeleteLostObject(
 	return response, err
 }
 
-// checkObjectLost returns errObjectNotLost unless a segment of the object would be unrecoverable
-// even if every node that has not left permanently served its piece.
-func (service *lostObjectService) checkObjectLost(ctx context.Context, target scope, version []byte) error {
+// checkObjectLost returns errObjectNotLost unless control.LossAssessor finds too few pieces of a segment.
+func (service *lostObjectService) checkObjectLost(
+	ctx context.Context, target scope, request *shardpb.DeleteLostObjectRequest,
+) error {
+	config := &service.server.config
+	if err := config.SynchronizeControl(ctx); err != nil {
+		return err
+	}
+	assessor := config.NewLossAssessor()
 	snapshot, err := target.group.OpenSnapshot(ctx)
 	if err != nil {
 		return err
 	}
 	defer snapshot.Close()
-	object, err := readObjectVersion(snapshot, target.bucket, target.keys[0], version)
-	if err != nil {
-		return err
-	}
-	epoch, err := metadata.ReadFleetEpoch(snapshot)
-	if err != nil {
-		return err
-	}
-	view, err := fleetwait.WaitForEpoch(ctx, service.server.config.Fleet, epoch)
+	object, err := readObjectVersion(snapshot, target.bucket, target.keys[0], request.GetVersion())
 	if err != nil {
 		return err
 	}
@@ -85,29 +81,21 @@ func (service *lostObjectService) checkObjectLost(ctx context.Context, target sc
 	err = object.VisitSegments(func(segment record.View) error {
 		var holders record.Holders
 		segment.ReadHolders(&holders)
-		minPieceCount = min(minPieceCount, countRemainingPieces(&holders, view.Nodes))
+		var invalidAliases []uint32
+		if id := segment.GetID(); bytes.Equal(id[:], request.GetInvalidPieces().GetSegmentId()) {
+			invalidAliases = request.GetInvalidPieces().GetAliases()
+		}
+		minPieceCount = min(minPieceCount, assessor.CountRemainingPieces(&holders, invalidAliases))
 		return nil
 	})
-	if err == nil && minPieceCount >= ids.RequiredPieces {
-		return fmt.Errorf("%w: each segment has at least %d pieces on nodes that are not retired or disqualified",
+	switch unlistedCount := assessor.CountUnlistedNodes(); {
+	case err != nil || minPieceCount < ids.RequiredPieces:
+		return err
+	case minPieceCount-unlistedCount < ids.RequiredPieces:
+		return fmt.Errorf("%w: %d nodes that are neither reconciled nor retired may hold pieces of it",
+			errObjectNotLost, unlistedCount)
+	default:
+		return fmt.Errorf("%w: each segment has at least %d pieces that nodes serve, or may serve unless retired",
 			errObjectNotLost, minPieceCount)
 	}
-	return err
-}
-
-// countRemainingPieces includes the lost slots of nodes whose fault may be temporary, because a
-// later proof clears the flag.
-func countRemainingPieces(holders *record.Holders, nodes *fleet.Table) (pieceCount int) {
-	for _, alias := range holders.GetLostAliases() {
-		facts := nodes.GetFacts(alias)
-		if !facts.IsFinal() && facts.HasAny(fleet.Contained|fleet.Offline|fleet.Suspended) {
-			pieceCount++
-		}
-	}
-	for _, alias := range holders.GetAliases() {
-		if !nodes.GetFacts(alias).IsFinal() {
-			pieceCount++
-		}
-	}
-	return pieceCount
 }

@@ -13,6 +13,7 @@ import (
 
 	"github.com/nimbara/nimbara/internal/auth/order"
 	"github.com/nimbara/nimbara/internal/coding/segment"
+	"github.com/nimbara/nimbara/internal/coordinator/control"
 	"github.com/nimbara/nimbara/internal/coordinator/controlapi"
 	"github.com/nimbara/nimbara/internal/coordinator/metadata"
 	"github.com/nimbara/nimbara/internal/model/clustertime"
@@ -52,6 +53,10 @@ type Config struct {
 	Logger     *slog.Logger
 	// GetIncarnation, if not nil, returns the cluster incarnation, to which tickets are bound.
 	GetIncarnation func() ids.Incarnation
+	// SynchronizeControl returns once Fleet has every command that was acknowledged before the call. Only the
+	// calls of administrators use it and NewLossAssessor.
+	SynchronizeControl func(context.Context) error
+	NewLossAssessor    func() *control.LossAssessor
 	// ReportSuspect, if not nil, receives the pieces that customers report, within a
 	// rate limit per account. It must not block.
 	ReportSuspect func(ids.NodeAlias, ids.PieceID)

@@ -25,6 +25,10 @@ func (server *Server) FindLostUploads(ctx context.Context, request *restorepb.Fi
 	if err != nil {
 		return nil, err
 	}
+	if err := server.SynchronizeControl(ctx); err != nil {
+		return nil, err
+	}
+	lossAssessor := server.Control.NewLossAssessor()
 	snapshot, err := group.OpenSnapshot(ctx)
 	if err != nil {
 		return nil, err
@@ -36,10 +40,17 @@ func (server *Server) FindLostUploads(ctx context.Context, request *restorepb.Fi
 	err = metadata.ScanUnfinishedUploads(snapshot, func(upload metadata.UnfinishedUpload) error {
 		lost := &restorepb.LostUpload{Key: upload.Key, RemainingNanos: int64(upload.ExpiresAt.Sub(snapshot.Time()))}
 		var bucketID ids.BucketID
+		isPermanentlyLost := false
 		err := upload.VisitSegments(snapshot, func(segment record.View) error {
 			bucketID = segment.GetBucket()
-			if assessor.AssessRecord(segment).Counts.Retrievable < ids.RequiredPieces {
-				lost.SegmentCount++
+			var holders record.Holders
+			segment.ReadHolders(&holders)
+			if assessor.AssessHolders(&holders, segment.GetFlags()).Counts.Retrievable >= ids.RequiredPieces {
+				return nil
+			}
+			lost.SegmentCount++
+			if lossAssessor.CountRemainingPieces(&holders, nil) < ids.RequiredPieces {
+				isPermanentlyLost = true
 			}
 			return nil
 		})
@@ -53,9 +64,10 @@ func (server *Server) FindLostUploads(ctx context.Context, request *restorepb.Fi
 			lost.Account = server.Control.GetAccount(ids.AccountID(bucket.GetAccountId())).GetName()
 			response.Uploads = append(response.Uploads, lost)
 		}
-		if !request.Aborts {
+		if !request.Aborts || !isPermanentlyLost {
 			return nil
 		}
+		response.AbortedCount++
 		command := newAbortCommand(ids.ShardID(request.Shard), bucketID, upload, group.GetTime())
 		if _, err := metadata.Propose(ctx, group, command); !errors.Is(err, objecterror.ErrUploadNotFound) {
 			return err

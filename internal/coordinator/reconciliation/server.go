@@ -12,6 +12,8 @@ import (
 	"github.com/nimbara/nimbara/internal/coordinator/control"
 	"github.com/nimbara/nimbara/internal/coordinator/metadata"
 	"github.com/nimbara/nimbara/internal/model/controlerror"
+	"github.com/nimbara/nimbara/internal/model/feature"
+	"github.com/nimbara/nimbara/internal/model/fleet"
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/model/record"
 	"github.com/nimbara/nimbara/internal/model/rpcerror"
@@ -54,6 +56,9 @@ func (server *Server) AdoptPieces(ctx context.Context, request *restorepb.AdoptP
 		return nil, fmt.Errorf("request has %d adoptions, expected 1 to %d: %w",
 			count, metadata.MaxAdoptions, rpcerror.ErrInvalidArgument)
 	}
+	if err := server.SynchronizeControl(ctx); err != nil {
+		return nil, err
+	}
 	// A filter from before the adoption could purge the piece, and its node would fail an audit.
 	view, _ := server.Control.GetView()
 	for _, adoption := range adoptions {
@@ -62,7 +67,11 @@ func (server *Server) AdoptPieces(ctx context.Context, request *restorepb.AdoptP
 				adoption.NewHolder, controlerror.ErrConflict)
 		}
 	}
-	command := &shardpb.Command{Command: &shardpb.Command_AdoptPieces{AdoptPieces: request.Command}}
+	selected, err := server.selectAdoptions(adoptions, view.Nodes, group.GetFeatureVersion())
+	if err != nil {
+		return nil, err
+	}
+	command := &shardpb.Command{Command: &shardpb.Command_AdoptPieces{AdoptPieces: selected}}
 	result, err := metadata.Propose(ctx, group, command)
 	response := &restorepb.AdoptPiecesResponse{}
 	for _, outcome := range result.GetOutcomes() {
@@ -71,6 +80,26 @@ func (server *Server) AdoptPieces(ctx context.Context, request *restorepb.AdoptP
 		}
 	}
 	return response, err
+}
+
+// selectAdoptions omits the pieces of an exiting node that has been listed, because its exit may complete at any
+// time. It fails if the shard would ignore those of an unlisted one, which would then count as reconciled.
+func (server *Server) selectAdoptions(adoptions []*shardpb.Adoption, nodes *fleet.Table, featureVersion uint32,
+) (*shardpb.AdoptPieces, error) {
+	selected := &shardpb.AdoptPieces{}
+	for _, adoption := range adoptions {
+		alias := ids.NodeAlias(adoption.NewHolder)
+		isExiting := nodes.GetFacts(alias).HasAny(fleet.Exiting)
+		if isExiting && !server.Control.IsUnlisted(alias) {
+			continue
+		}
+		if isExiting && featureVersion < feature.Version3 {
+			return nil, fmt.Errorf("node %d is exiting, so adoption requires the upgrade of every coordinator: %w",
+				alias, controlerror.ErrConflict)
+		}
+		selected.Adoptions = append(selected.Adoptions, adoption)
+	}
+	return selected, nil
 }
 
 // MarkSlotsLost implements restorepb.ReconciliationServer.

@@ -78,7 +78,12 @@ func convertSummary(summary *checker.Summary, request *repairpb.GetShardReportRe
 	}
 	for node := range summary.Fleet.Nodes.AllNodes() {
 		usage := summary.Nodes[node.Alias]
-		if remaining := usage.PieceCount + usage.LostCount; remaining > 0 && ranking.IsExitInProgress(node.Facts) {
+		remaining := usage.PieceCount + usage.LostCount
+		switch {
+		case !ranking.IsExitInProgress(node.Facts):
+		case remaining == 0:
+			report.VacatedAliases = append(report.VacatedAliases, uint32(node.Alias))
+		default:
 			report.Exits = append(report.Exits, &repairpb.ExitBacklog{
 				NodeAlias: uint32(node.Alias), RemainingPieces: remaining, BlockedPieces: usage.BlockedCount,
 			})

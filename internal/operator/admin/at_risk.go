@@ -65,7 +65,15 @@ func (client *Client) FindAtRisk(ctx context.Context, query RiskQuery) (RiskRepo
 		}
 		report.Threshold = uint32(settings.RepairThreshold.Get(values))
 	}
-	assumption := cmp.Or(query.Change, &Change{}).assumption
+	assumption := &shardpb.Assumption{}
+	if change := query.Change; change != nil {
+		pending, err := change.getPendingAssumption()
+		if err != nil {
+			return RiskReport{}, err
+		}
+		assumption.Nodes = slices.Concat(pending.GetNodes(), change.assumption.Nodes)
+		assumption.Settings = change.assumption.Settings
+	}
 	newRequest := func(shard uint32, cursor []byte) *shardpb.FindAtRiskObjectsRequest {
 		return &shardpb.FindAtRiskObjectsRequest{
 			Shard: shard, Cursor: cursor, Assumption: assumption, HealthThreshold: report.Threshold,

@@ -8,6 +8,7 @@ import (
 
 	"github.com/nimbara/nimbara/internal/coordinator/control"
 	"github.com/nimbara/nimbara/internal/model/fleet"
+	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/proto/controlpb"
 	"github.com/nimbara/nimbara/proto/shardpb"
 )
@@ -16,7 +17,7 @@ import (
 // suspensions count, so that a loop over single nodes stops too.
 const massSuspensionPercent = 10
 
-// Change describes what a command would do, for Client.AssessChange and Client.IsChangeHarmless.
+// Change describes what a command would do, for Client.AssessChange.
 type Change struct {
 	// Action completes the sentence "This would ... N nodes".
 	Action string
@@ -31,11 +32,36 @@ type Change struct {
 
 func (snapshot *Fleet) planFactChange(action string, members []Member, addedFacts fleet.Facts) *Change {
 	change := &Change{Action: action, Members: members, fleet: snapshot, assumption: &shardpb.Assumption{}}
-	for _, member := range members {
-		change.assumption.Nodes = append(change.assumption.Nodes,
-			&shardpb.NodeAssumption{Alias: uint32(member.Alias), AddedFacts: uint32(addedFacts)})
+	change.assumption.Nodes = newFactAssumptions(members, addedFacts)
+	unlisted := FilterMembers(members, func(member Member) bool { return snapshot.isUnlisted[member.Alias] })
+	if len(unlisted) > 0 {
+		change.addHazard("%d of the nodes are not reconciled, so the effect on segments is unknown", len(unlisted))
 	}
 	return change
+}
+
+func newFactAssumptions(members []Member, addedFacts fleet.Facts) (assumptions []*shardpb.NodeAssumption) {
+	for _, member := range members {
+		assumptions = append(assumptions,
+			&shardpb.NodeAssumption{Alias: uint32(member.Alias), AddedFacts: uint32(addedFacts)})
+	}
+	return assumptions
+}
+
+// getPendingAssumption returns the announced outages of other nodes that have not begun, or nil if change cannot
+// add to their effect.
+func (change *Change) getPendingAssumption() (*shardpb.Assumption, error) {
+	if canLowerHealth, err := change.canLowerHealth(); !canLowerHealth {
+		return nil, err
+	}
+	isAnnouncedAgain := map[ids.NodeAlias]bool{}
+	for _, node := range change.assumption.Nodes {
+		isAnnouncedAgain[ids.NodeAlias(node.Alias)] = node.AddedFacts == uint32(fleet.Offline)
+	}
+	announced := FilterMembers(listActiveWithout(change.fleet.Members, fleet.Offline), func(member Member) bool {
+		return member.MaintenanceSeconds > 0 && !isAnnouncedAgain[member.Alias]
+	})
+	return &shardpb.Assumption{Nodes: newFactAssumptions(announced, fleet.Offline)}, nil
 }
 
 func (change *Change) addHazard(format string, arguments ...any) {
@@ -63,11 +89,14 @@ func (snapshot *Fleet) PlanDrain(members []Member) *Change {
 	return change
 }
 
-// PlanRetirement describes Client.RetireNodes for those of members that are offline.
+// PlanRetirement describes Client.RetireNodes for those of members that are offline, disqualified or not.
 func (snapshot *Fleet) PlanRetirement(members []Member) *Change {
-	change := snapshot.planFactChange("retire", listActiveWith(members, fleet.Offline), fleet.Disqualified)
+	members = FilterMembers(members, func(member Member) bool {
+		return member.Offline && !member.isRetired && !member.Facts.HasAny(fleet.Exited)
+	})
+	change := snapshot.planFactChange("retire", members, fleet.Disqualified)
 	if len(change.Members) > 0 {
-		change.addHazard("a retired node is disqualified")
+		change.addHazard("a retired node is disqualified, and its pieces count as permanently lost")
 	}
 	return change
 }

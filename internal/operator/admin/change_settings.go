@@ -1,9 +1,13 @@
 package admin
 
 import (
+	"cmp"
+	"slices"
+	"strings"
 	"time"
 
 	"github.com/nimbara/nimbara/internal/model/fleet"
+	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/model/release"
 	"github.com/nimbara/nimbara/internal/model/settings"
 )
@@ -13,6 +17,19 @@ const reactionTime = 24 * time.Hour
 
 // maxOutdatedPercent of the active nodes may fall below node.minimum_version without confirmation.
 const maxOutdatedPercent = 10
+
+// irreversibleDeadlines need confirmation below reactionTime. Each hazardFormat takes the new value.
+var irreversibleDeadlines = []struct {
+	setting      settings.Setting[time.Duration]
+	hazardFormat string
+}{
+	{settings.NodeOfflineDisqualifyAfter, "every outage of %s would disqualify its nodes"},
+	{settings.ReputationDisqualifyDelay, "a suspension could become a disqualification after %s"},
+	{settings.ContainmentDeadline, "every challenge that is unanswered for %s would fail"},
+	{settings.UploadMultipartTimeout, "every multipart upload that is idle for %s would lose its parts"},
+	{settings.UploadStreamTimeout, "every upload that is idle for %s would lose its segments"},
+	{settings.AccountingPeriod, "every ledger period would close after %s"},
+}
 
 // PlanSettings describes Client.SetSettings. Its Members are the nodes that a shortened
 // deadline can disqualify within reactionTime.
@@ -36,10 +53,16 @@ func (snapshot *Fleet) PlanSettings(overrides map[string]string) (*Change, error
 	if len(members) > 0 {
 		change.addHazard("restoring the setting does not undo a disqualification")
 	}
-	if expiresSoon(settings.NodeOfflineDisqualifyAfter, 0) {
-		change.addHazard("every outage of %s would disqualify its nodes",
-			settings.NodeOfflineDisqualifyAfter.Get(values))
+	for _, deadline := range irreversibleDeadlines {
+		if expiresSoon(deadline.setting, 0) {
+			change.addHazard(deadline.hazardFormat, deadline.setting.Get(values))
+		}
 	}
+	// A smaller fleet has never stored an object, so it is still being set up.
+	if len(snapshot.Members) >= ids.MinimumCommitPieces {
+		change.addDurabilityHazards(snapshot.view.Settings, values)
+	}
+	change.addAccountingHazards(snapshot.view.Settings, values)
 	change.addVersionHazard(settings.NodeMinimumVersion.Get(values))
 	return change, nil
 }
@@ -52,5 +75,71 @@ func (change *Change) addVersionHazard(minimumVersion string) {
 	if len(listActiveWithout(outdated, fleet.Outdated)) > 0 && len(outdated)*100 > activeCount*maxOutdatedPercent {
 		change.addHazard("%d of %d nodes are older than %s and would get no new pieces",
 			len(outdated), activeCount, minimumVersion)
+	}
+}
+
+// addDurabilityHazards covers the settings that change no segment now, but let later faults destroy data.
+func (change *Change) addDurabilityHazards(before, after settings.Values) {
+	if retention := settings.GCTrashRetention.Get(after); retention < settings.GCTrashRetention.Get(before) {
+		change.addHazard("nodes would purge their trash after %s, so older backups would lose objects", retention)
+	}
+	// With fewer subnets, uploads are impossible under the rule.
+	isSubnetRuleUsable := settings.PlacementDistinctSubnets.Get(before) &&
+		change.fleet.countSubnets() >= ids.MinimumCommitPieces
+	if isSubnetRuleUsable && !settings.PlacementDistinctSubnets.Get(after) {
+		change.addHazard("one subnet could hold every piece of a segment")
+	}
+	names := slices.Concat(
+		listLoweredSettings(before, after,
+			settings.RepairThreshold, settings.RepairUrgentThreshold, settings.RepairBackgroundThreshold),
+		listLoweredSettings(before, after, settings.RepairSpaceReserve),
+		listRaisedSettings(before, after, 0, settings.PlacementRegionCap, settings.PlacementOwnerCap),
+		listRaisedSettings(before, after, reactionTime, settings.NodeOfflineTimeout, settings.ContainmentOverdue,
+			settings.RepairOfflineGrace, settings.RepairBackgroundGrace),
+	)
+	if len(names) > 0 {
+		change.addHazard("the new value of %s would let segments survive fewer failures", strings.Join(names, ", "))
+	}
+}
+
+func (snapshot *Fleet) countSubnets() int {
+	subnets := map[fleet.SubnetID]struct{}{}
+	for node := range snapshot.view.Nodes.AllNodes() {
+		subnets[node.Subnet] = struct{}{}
+	}
+	return len(subnets)
+}
+
+// listLoweredSettings names those of candidates that fall below both their previous value and their default.
+func listLoweredSettings[T cmp.Ordered](
+	before, after settings.Values, candidates ...settings.Setting[T],
+) (names []string) {
+	for _, setting := range candidates {
+		if setting.Get(after) < min(setting.Get(before), setting.Get(settings.Values{})) {
+			names = append(names, setting.GetName())
+		}
+	}
+	return names
+}
+
+// listRaisedSettings names those of candidates that rise above their previous value, their default and safeValue.
+func listRaisedSettings[T cmp.Ordered](
+	before, after settings.Values, safeValue T, candidates ...settings.Setting[T],
+) (names []string) {
+	for _, setting := range candidates {
+		if setting.Get(after) > max(setting.Get(before), setting.Get(settings.Values{}), safeValue) {
+			names = append(names, setting.GetName())
+		}
+	}
+	return names
+}
+
+func (change *Change) addAccountingHazards(before, after settings.Values) {
+	isDownloadProfitable := func(values settings.Values) bool {
+		return settings.NodePayPerTBServed.Get(values) > settings.PricePerTBDownload.Get(values)
+	}
+	if isDownloadProfitable(after) && !isDownloadProfitable(before) {
+		change.addHazard("%s would exceed %s, so owners would profit from downloading",
+			settings.NodePayPerTBServed.GetName(), settings.PricePerTBDownload.GetName())
 	}
 }

@@ -4,10 +4,15 @@ import (
 	"context"
 	"fmt"
 
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
 	"github.com/nimbara/nimbara/internal/model/clustertime"
 	"github.com/nimbara/nimbara/internal/model/fleet"
+	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/model/settings"
 	"github.com/nimbara/nimbara/proto/adminpb"
+	"github.com/nimbara/nimbara/proto/restorepb"
 )
 
 // Fleet is the nodes and the settings at one time. Changes are planned against it.
@@ -18,6 +23,8 @@ type Fleet struct {
 	view        fleet.View
 	regionIDs   map[string]uint32
 	controlTime clustertime.Time
+	// isUnlisted has the nodes that await reconciliation.
+	isUnlisted map[ids.NodeAlias]bool
 }
 
 // GetFleet needs only the control group.
@@ -30,6 +37,16 @@ func (client *Client) GetFleet(ctx context.Context) (*Fleet, error) {
 	if err != nil {
 		return nil, fmt.Errorf("get settings: %w", err)
 	}
+	progress, err := callControl(ctx, client, restorepb.NewReconciliationClient,
+		restorepb.ReconciliationClient.GetProgress, &restorepb.GetProgressRequest{})
+	// A leader of feature.Version1 has no reconciliation.
+	if err != nil && status.Code(err) != codes.Unimplemented {
+		return nil, fmt.Errorf("get the progress of reconciliation: %w", err)
+	}
+	isUnlisted := map[ids.NodeAlias]bool{}
+	for _, alias := range progress.GetUnlistedAliases() {
+		isUnlisted[ids.NodeAlias(alias)] = true
+	}
 	regionIDs := map[string]uint32{}
 	for _, region := range response.Regions {
 		regionIDs[region.Name] = region.Id
@@ -38,6 +55,7 @@ func (client *Client) GetFleet(ctx context.Context) (*Fleet, error) {
 		Members:     convertMembers(response),
 		view:        convertView(response, values),
 		regionIDs:   regionIDs,
+		isUnlisted:  isUnlisted,
 		controlTime: clustertime.Time(response.ControlTime),
 	}, nil
 }

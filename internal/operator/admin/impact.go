@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"slices"
 	"sync"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc"
@@ -24,8 +23,6 @@ const (
 	concurrentShardCount = 4
 	// massInjuryPercent of the segments may become injured, or need a repair, without confirmation.
 	massInjuryPercent = 1
-	// reportTimeout covers an election. After it, a change is not known to be harmless.
-	reportTimeout = 5 * time.Second
 )
 
 // Impact is the effect of a Change, computed from the metadata.
@@ -71,55 +68,22 @@ type RepairImpact struct {
 	HasRoom                bool   `json:"has_room"`
 }
 
-// IsChangeHarmless reports whether the last scans prove that change has no hazard. It needs no
-// shard unless the change can lower a segment's health.
-func (client *Client) IsChangeHarmless(ctx context.Context, change *Change) (bool, error) {
-	if len(change.hazards) > 0 {
-		return false, nil
-	}
-	maxHealthLoss, err := change.getMaxHealthLoss()
-	if err != nil || maxHealthLoss == 0 {
-		return err == nil, err
-	}
-	ctx, cancel := context.WithTimeout(ctx, reportTimeout)
-	defer cancel()
-	reports, err := client.fetchReports(ctx, maxReportAge, false)
+// IsHarmless reports whether change has no hazard whatever the segments are. Otherwise only AssessChange can tell:
+// the shards' last scans lack the latest uploads, outages and commands.
+func (change *Change) IsHarmless() (bool, error) {
+	canLowerHealth, err := change.canLowerHealth()
+	return err == nil && !canLowerHealth && len(change.hazards) == 0, err
+}
+
+func (change *Change) canLowerHealth() (bool, error) {
+	assumedView, err := assumedview.ApplyAssumption(change.fleet.view, change.assumption)
 	if err != nil {
 		return false, err
 	}
-	threshold := settings.RepairThreshold.Get(change.fleet.view.Settings)
-	backgroundThreshold := settings.RepairBackgroundThreshold.Get(change.fleet.view.Settings)
-	var upperBound SegmentImpact
-	for _, report := range reports {
-		upperBound.Total += report.SegmentCount
-		for health, segmentCount := range report.HealthHistogram {
-			if health-maxHealthLoss < ids.MinimumCommitPieces {
-				upperBound.Endangered += segmentCount
-			}
-			if health >= threshold && health-maxHealthLoss < threshold {
-				upperBound.Injured += segmentCount
-			}
-			if health-maxHealthLoss < max(threshold, backgroundThreshold) {
-				upperBound.Queued += segmentCount
-			}
-		}
-	}
-	return len(change.listSegmentHazards(&upperBound)) == 0, nil
-}
-
-// getMaxHealthLoss relies on each node holding at most one piece of a segment.
-func (change *Change) getMaxHealthLoss() (int, error) {
-	assumedView, err := assumedview.ApplyAssumption(change.fleet.view, change.assumption)
-	if err != nil {
-		return 0, err
-	}
 	before := placement.NewRules(change.fleet.view)
 	after := placement.NewRules(assumedView)
-	if after.RegionCap < before.RegionCap || after.OwnerCap < before.OwnerCap ||
-		(after.DistinctSubnets && !before.DistinctSubnets) {
-		return ids.TotalPieces, nil
-	}
-	return len(change.assumption.Nodes), nil
+	return len(change.assumption.Nodes) > 0 || after.RegionCap < before.RegionCap ||
+		after.OwnerCap < before.OwnerCap || (after.DistinctSubnets && !before.DistinctSubnets), nil
 }
 
 func (change *Change) listSegmentHazards(segments *SegmentImpact) (hazards []string) {
@@ -160,8 +124,14 @@ func (client *Client) AssessChange(ctx context.Context, change *Change) (Impact,
 		BandwidthLimit: settings.RepairBandwidthLimit.Get(assumedView.Settings),
 		UsableBytes:    uint64(ranking.MeasureSpace(assumedView).UsableBytes),
 	}
+	pending, err := change.getPendingAssumption()
+	if err != nil {
+		return impact, err
+	}
 	newRequest := func(shard uint32, cursor []byte) *shardpb.AssessImpactRequest {
-		return &shardpb.AssessImpactRequest{Shard: shard, Cursor: cursor, Assumption: change.assumption}
+		return &shardpb.AssessImpactRequest{
+			Shard: shard, Cursor: cursor, Assumption: change.assumption, PendingAssumption: pending,
+		}
 	}
 	addPage := func(page *shardpb.AssessImpactResponse) {
 		segments.Total += page.Total

@@ -49,6 +49,7 @@ type Member struct {
 	MaintenanceSeconds int64 `json:"maintenance_seconds"`
 
 	offlineSince clustertime.Time
+	isRetired    bool
 }
 
 // Profile identifies a node's owner and program. The node states Contact, PayoutAddress and Version itself.
@@ -143,6 +144,7 @@ func convertMembers(response *adminpb.ListNodesResponse) []Member {
 			RegionPinned:       status.Record.TokenRegion != "",
 			MaintenanceSeconds: int64(math.Ceil(max(maintenance, 0).Seconds())),
 			offlineSince:       clustertime.Time(status.Record.OfflineSince),
+			isRetired:          status.Record.IsRetired,
 		}
 		if status.HasHeartbeat {
 			members[index].Heartbeat = &Heartbeat{

@@ -98,7 +98,7 @@ func reviewChange(
 		ctx, cancel = context.WithTimeout(ctx, confirmedReviewTimeout)
 		defer cancel()
 	}
-	isHarmless, err := client.IsChangeHarmless(ctx, change)
+	isHarmless, err := change.IsHarmless()
 	if isHarmless {
 		return nil
 	}

@@ -54,7 +54,11 @@ func newAtRiskCommand() *cobra.Command {
 		if report.Impact.NodeCount == 0 {
 			return append(lines, adminaction.FormatRepairImpact(report.Impact.Repair)...)
 		}
-		return append(lines, adminaction.FormatImpact("lose", report.Impact)...)
+		lines = append(lines, adminaction.FormatImpact("lose", report.Impact)...)
+		if hazards := report.Impact.Hazards; len(hazards) > 0 {
+			lines = append(lines, "Hazards:\t"+strings.Join(hazards, "; "))
+		}
+		return lines
 	})
 }
 

@@ -25,6 +25,7 @@ type lostUpload struct {
 type lostUploadReport struct {
 	LostUploadCount int          `json:"lost_upload_count"`
 	LostUploads     []lostUpload `json:"lost_uploads"`
+	AbortedCount    int          `json:"aborted_upload_count"`
 }
 
 func newLostUploadsCommand() *cobra.Command {
@@ -32,22 +33,24 @@ func newLostUploadsCommand() *cobra.Command {
 		Use:   "lost-uploads",
 		Short: "List or abort the unfinished uploads that have an unrecoverable segment",
 		Long: "List or abort the unfinished uploads that have an unrecoverable segment.\n\n" +
-			"They belong to no object, and cannot be completed unless their nodes return.",
+			"They belong to no object, and cannot be completed unless their nodes return.\n" +
+			"--abort leaves those that may still recover, because their nodes are not retired.",
 		Args: cobra.NoArgs,
 	}
-	aborts := command.Flags().Bool("abort", false, "abort them instead of waiting for their expiry")
+	aborts := command.Flags().Bool("abort", false, "abort the permanently lost ones before their expiry")
 	limit := command.Flags().Uint32("limit", defaultObjectLimit, "list at most this many; --abort covers all")
 	return bindAction(command, func(ctx context.Context, cluster cluster, _ []string) (lostUploadReport, error) {
 		return cluster.findLostUploads(ctx, *limit, *aborts)
 	}, func(report lostUploadReport) []string {
 		if *aborts {
-			return report.formatLines("they were aborted")
+			return report.formatLines(fmt.Sprintf("%d were aborted, and %d may still recover",
+				report.AbortedCount, report.LostUploadCount-report.AbortedCount))
 		}
 		return report.formatLines(abortAdvice)
 	})
 }
 
-const abortAdvice = `"nimbara admin lost-uploads --abort" removes them`
+const abortAdvice = `"nimbara admin lost-uploads --abort" removes those that are permanently lost`
 
 func (cluster cluster) findLostUploads(ctx context.Context, limit uint32, aborts bool) (lostUploadReport, error) {
 	report := lostUploadReport{LostUploads: []lostUpload{}}
@@ -61,6 +64,7 @@ func (cluster cluster) findLostUploads(ctx context.Context, limit uint32, aborts
 			return report, fmt.Errorf("scan the uploads of shard %d: %w", shard, err)
 		}
 		report.LostUploadCount += int(response.TotalCount)
+		report.AbortedCount += int(response.AbortedCount)
 		for _, upload := range response.Uploads {
 			report.LostUploads = append(report.LostUploads, lostUpload{
 				Account:          upload.Account,

@@ -72,7 +72,23 @@ func inspectObject(ctx context.Context, cluster cluster, arguments []string) (ob
 		return objectReport{}, err
 	}
 	report := objectReport{Segments: []segmentReport{}}
-	var page *shardpb.GetObjectSegmentsResponse
+	object, err := cluster.visitObjectSegments(ctx, location, func(records []record.View) error {
+		view, _ := cluster.fleet.GetView()
+		assessor := ranking.NewAssessor(view)
+		for _, segment := range records {
+			report.Segments = append(report.Segments,
+				newSegmentReport(segment.ToSegment(), assessor, cluster.fleet.GetRegionName))
+		}
+		return nil
+	})
+	report.Size = object.GetSize()
+	return report, err
+}
+
+// visitObjectSegments calls visit with each page of the segments of one version of an object. It returns the last.
+func (cluster cluster) visitObjectSegments(
+	ctx context.Context, location objectLocation, visit func([]record.View) error,
+) (page *shardpb.GetObjectSegmentsResponse, err error) {
 	for page == nil || page.GetNextOffset() < page.GetSize() {
 		page, err = verify.CallInspection(
 			ctx,
@@ -87,21 +103,17 @@ func inspectObject(ctx context.Context, cluster cluster, arguments []string) (ob
 			},
 		)
 		if err != nil {
-			return objectReport{}, err
+			return nil, err
 		}
 		records, err := verify.ParseRecords(page.GetSegments())
 		if err != nil {
-			return objectReport{}, err
+			return nil, err
 		}
-		view, _ := cluster.fleet.GetView()
-		assessor := ranking.NewAssessor(view)
-		for _, segment := range records {
-			report.Segments = append(report.Segments,
-				newSegmentReport(segment.ToSegment(), assessor, cluster.fleet.GetRegionName))
+		if err := visit(records); err != nil {
+			return nil, err
 		}
-		report.Size = page.GetSize()
 	}
-	return report, nil
+	return page, nil
 }
 
 func newSegmentReport(
