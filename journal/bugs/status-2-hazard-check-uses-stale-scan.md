@@ -6,6 +6,6 @@
 
 **Fix.** Every change that can lower health is assessed on a current snapshot of each shard, after its leader has caught up with the control group.
 
-**Test.** `TestHazardCheckSeesSegmentsThatNoScanHas`.
+**Test.** `TestHazardCheckSeesSegmentsThatNoScanHas` fails without the fix.
 
 **Cost.** Suspending even one node scans all metadata, unless the command has `--yes`, which limits the scan to 3 s.
