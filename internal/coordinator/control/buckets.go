@@ -5,6 +5,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/nimbara/nimbara/internal/model/clustertime"
 	"github.com/nimbara/nimbara/internal/model/controlerror"
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/model/objecterror"
@@ -14,6 +15,11 @@ import (
 // MaxBucketsPerAccount bounds the memory that one account uses on every coordinator.
 const MaxBucketsPerAccount = 1000
 
+// IsDeadlineExceeded reports whether now follows applyDeadline, which is 0 for no deadline.
+func IsDeadlineExceeded(applyDeadline int64, now clustertime.Time) bool {
+	return applyDeadline != 0 && int64(now) > applyDeadline
+}
+
 func (change *Change) createBucket(command *controlpb.CreateBucket) (uint64, error) {
 	state := change.state
 	accountID := ids.AccountID(command.AccountId)
@@ -21,7 +27,7 @@ func (change *Change) createBucket(command *controlpb.CreateBucket) (uint64, err
 		return 0, err
 	}
 	switch existing := state.FindBucket(command.Name); {
-	case command.ApplyDeadline != 0 && int64(change.Time) > command.ApplyDeadline:
+	case IsDeadlineExceeded(command.ApplyDeadline, change.Time):
 		return 0, fmt.Errorf("create bucket %q: %w", command.Name, objecterror.ErrApplyDeadlineExceeded)
 	case !IsAccountActive(state.GetAccount(accountID)):
 		return 0, fmt.Errorf("account %d: %w", accountID, controlerror.ErrNotFound)
@@ -64,10 +70,18 @@ func (change *Change) advanceBucketDeletion(command *controlpb.AdvanceBucketDele
 	}
 	switch step := command.Step; {
 	case step == controlpb.DeletionStep_DELETION_STEP_BEGIN && isAt(active):
+		if IsDeadlineExceeded(command.ApplyDeadline, change.Time) {
+			return fmt.Errorf("delete bucket %q: %w", bucket.Name, objecterror.ErrApplyDeadlineExceeded)
+		}
 		bucket.Phase = sealing
 		bucket.DeletionAttempt++
+		bucket.DeletionDeadline = command.ApplyDeadline
 	case step == controlpb.DeletionStep_DELETION_STEP_COMMIT && isAt(sealing):
+		// This step makes the deletion take effect, so a late one undoes the attempt instead.
 		bucket.Phase = purging
+		if IsDeadlineExceeded(bucket.DeletionDeadline, change.Time) {
+			bucket.Phase = unsealing
+		}
 	case step == controlpb.DeletionStep_DELETION_STEP_REMOVE && (isAt(purging) || isAt(removing)):
 		change.state.buckets.remove(change.Store, bucket)
 		change.finishAccountDeletion(ids.AccountID(bucket.AccountId))

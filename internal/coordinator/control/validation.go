@@ -39,6 +39,22 @@ func ValidateBucketName(name string) error {
 	return nil
 }
 
+// ValidateNewBucketName also refuses a name that is no host name. Existing buckets may have such names.
+func ValidateNewBucketName(name string) error {
+	if strings.Contains(name, ".-") || strings.Contains(name, "-.") || strings.HasPrefix(name, "xn--") {
+		return fmt.Errorf("bucket name is %.80q, expected no hyphen beside a dot and no prefix xn--: %w",
+			name, controlerror.ErrInvalidBucketName)
+	}
+	// The AWS SDKs send the requests for some of these to other services.
+	for _, suffix := range []string{"-s3alias", "--ol-s3", "--op-s3", "--x-s3", "--xa-s3", "--table-s3", ".mrap"} {
+		if strings.HasSuffix(name, suffix) {
+			return fmt.Errorf("bucket name %.80q has the reserved suffix %s: %w",
+				name, suffix, controlerror.ErrInvalidBucketName)
+		}
+	}
+	return ValidateBucketName(name)
+}
+
 func validateDuration(description string, nanoseconds int64) error {
 	if duration := time.Duration(nanoseconds); duration < 0 || duration > maxLifetime {
 		return newInvalidArgument("%s is %s, expected 0 to %s", description, duration, maxLifetime)

@@ -1,10 +1,12 @@
 package controlapi
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"log/slog"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -12,8 +14,10 @@ import (
 	"github.com/nimbara/nimbara/internal/base/poll"
 	"github.com/nimbara/nimbara/internal/coordinator/control"
 	"github.com/nimbara/nimbara/internal/model/controlerror"
+	"github.com/nimbara/nimbara/internal/model/feature"
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/model/objecterror"
+	"github.com/nimbara/nimbara/internal/model/objectlimit"
 	"github.com/nimbara/nimbara/internal/rpc/router"
 	"github.com/nimbara/nimbara/proto/controlpb"
 	"github.com/nimbara/nimbara/proto/shardpb"
@@ -56,22 +60,39 @@ type bucketDeleter struct {
 	logger     *slog.Logger
 }
 
-// deleteBucket returns nil once id is deleted, or controlerror.ErrBucketNotEmpty once
-// an attempt that began during the call has been undone.
-func (deleter *bucketDeleter) deleteBucket(ctx context.Context, id ids.BucketID) error {
+// deleteBucket returns nil once id is deleted. Once an attempt that began during the call has been
+// undone, it returns objecterror.ErrApplyDeadlineExceeded or controlerror.ErrBucketNotEmpty.
+// An applyDeadline of 0 counts from now.
+func (deleter *bucketDeleter) deleteBucket(ctx context.Context, id ids.BucketID, applyDeadline int64) error {
+	group := deleter.replica.group
+	applyDeadline = cmp.Or(applyDeadline, int64(group.GetTime().Add(objectlimit.ApplyTimeout)))
 	firstAttempt := deleter.replica.state.GetBucket(id).GetDeletionAttempt() + 1
 	for {
-		bucket := deleter.replica.state.GetBucket(id)
-		if bucket == nil {
+		var err error
+		switch bucket := deleter.replica.state.GetBucket(id); {
+		case bucket == nil:
 			return nil
+		case bucket.Phase != controlpb.BucketPhase_BUCKET_PHASE_ACTIVE:
+			err = deleter.advanceDeletion(ctx, bucket)
+		case control.IsDeadlineExceeded(applyDeadline, group.GetTime()):
+			err = fmt.Errorf("delete bucket %q: %w", bucket.Name, objecterror.ErrApplyDeadlineExceeded)
+		case bucket.DeletionAttempt >= firstAttempt && !deleter.isAttemptExpired(bucket):
+			err = fmt.Errorf("delete bucket %q: %w", bucket.Name, controlerror.ErrBucketNotEmpty)
+		default:
+			begin := &controlpb.AdvanceBucketDeletion{Step: controlpb.DeletionStep_DELETION_STEP_BEGIN}
+			if group.GetFeatureVersion() >= feature.Version3 {
+				begin.ApplyDeadline = applyDeadline
+			}
+			err = deleter.proposeStep(ctx, bucket, begin)
 		}
-		if bucket.Phase == controlpb.BucketPhase_BUCKET_PHASE_ACTIVE && bucket.DeletionAttempt >= firstAttempt {
-			return fmt.Errorf("delete bucket %q: %w", bucket.Name, controlerror.ErrBucketNotEmpty)
-		}
-		if err := deleter.advanceDeletion(ctx, bucket); err != nil {
+		if err != nil {
 			return err
 		}
 	}
+}
+
+func (deleter *bucketDeleter) isAttemptExpired(bucket *controlpb.Bucket) bool {
+	return control.IsDeadlineExceeded(bucket.DeletionDeadline, deleter.replica.group.GetTime())
 }
 
 // advanceDeletion performs the shard calls of the bucket's phase and then records the
@@ -81,8 +102,12 @@ func (deleter *bucketDeleter) advanceDeletion(ctx context.Context, bucket *contr
 	var err error
 	switch bucket.Phase {
 	case controlpb.BucketPhase_BUCKET_PHASE_ACTIVE:
-		step = controlpb.DeletionStep_DELETION_STEP_BEGIN
+		return nil // Only a request begins a deletion.
 	case controlpb.BucketPhase_BUCKET_PHASE_SEALING:
+		if deleter.isAttemptExpired(bucket) {
+			step = controlpb.DeletionStep_DELETION_STEP_ABORT
+			break
+		}
 		step = controlpb.DeletionStep_DELETION_STEP_COMMIT
 		err = deleter.setSeals(ctx, bucket, shardpb.SetSeal_ACTION_SEAL)
 		// One refusal decides, even if another shard is unreachable.
@@ -103,17 +128,17 @@ func (deleter *bucketDeleter) advanceDeletion(ctx context.Context, bucket *contr
 	if err != nil {
 		return fmt.Errorf("delete bucket %q: %w", bucket.Name, err)
 	}
-	_, err = control.ProposeCore(
-		ctx,
-		deleter.replica.group,
-		&controlpb.Command{Operation: &controlpb.Command_AdvanceBucketDeletion{
-			AdvanceBucketDeletion: &controlpb.AdvanceBucketDeletion{
-				BucketId:        bucket.Id,
-				ExpectedAttempt: bucket.DeletionAttempt,
-				Step:            step,
-			},
-		}},
-	)
+	return deleter.proposeStep(ctx, bucket, &controlpb.AdvanceBucketDeletion{Step: step})
+}
+
+// proposeStep makes advance conditional on the attempt of bucket, and replicates it.
+func (deleter *bucketDeleter) proposeStep(
+	ctx context.Context, bucket *controlpb.Bucket, advance *controlpb.AdvanceBucketDeletion,
+) error {
+	advance.BucketId = bucket.Id
+	advance.ExpectedAttempt = bucket.DeletionAttempt
+	_, err := control.ProposeCore(ctx, deleter.replica.group,
+		&controlpb.Command{Operation: &controlpb.Command_AdvanceBucketDeletion{AdvanceBucketDeletion: advance}})
 	if errors.Is(err, controlerror.ErrConflict) || errors.Is(err, controlerror.ErrBucketNotFound) {
 		return nil // Another driver has made this step.
 	}
@@ -138,24 +163,45 @@ func (deleter *bucketDeleter) setSeals(
 	return calls.Wait()
 }
 
-// resumeDeletions completes the deletions whose request or leader has ended.
+// resumeDeletions completes or undoes the deletions whose request or leader has ended. Each account
+// has its own round, because the purge of one can take minutes.
 func (deleter *bucketDeleter) resumeDeletions(ctx context.Context) {
+	var rounds sync.WaitGroup
+	defer rounds.Wait()
+	var activeAccounts sync.Map
 	poll.RunNowAndAtEachTick(ctx, resumeInterval, func() {
-		var resumes errgroup.Group
-		resumes.SetLimit(maxConcurrentResumes)
+		bucketsByAccount := map[uint64][]ids.BucketID{}
 		for _, bucket := range deleter.replica.state.ListBucketsInDeletion() {
-			resumes.Go(func() error {
-				for bucket.GetPhase() != controlpb.BucketPhase_BUCKET_PHASE_ACTIVE {
-					if err := deleter.advanceDeletion(ctx, bucket); err != nil {
-						return err
-					}
-					bucket = deleter.replica.state.GetBucket(ids.BucketID(bucket.Id))
-				}
-				return nil
-			})
+			bucketsByAccount[bucket.AccountId] = append(bucketsByAccount[bucket.AccountId], ids.BucketID(bucket.Id))
 		}
-		if err := resumes.Wait(); err != nil && ctx.Err() == nil {
-			deleter.logger.Warn("a bucket deletion is waiting for a shard", "error", err)
+		for account, buckets := range bucketsByAccount {
+			if _, isActive := activeAccounts.LoadOrStore(account, true); !isActive {
+				rounds.Go(func() {
+					defer activeAccounts.Delete(account)
+					deleter.resumeBuckets(ctx, buckets)
+				})
+			}
 		}
 	})
+}
+
+func (deleter *bucketDeleter) resumeBuckets(ctx context.Context, buckets []ids.BucketID) {
+	var resumes errgroup.Group
+	resumes.SetLimit(maxConcurrentResumes)
+	for _, id := range buckets {
+		resumes.Go(func() error {
+			for {
+				bucket := deleter.replica.state.GetBucket(id)
+				if bucket.GetPhase() == controlpb.BucketPhase_BUCKET_PHASE_ACTIVE {
+					return nil
+				}
+				if err := deleter.advanceDeletion(ctx, bucket); err != nil {
+					return err
+				}
+			}
+		})
+	}
+	if err := resumes.Wait(); err != nil && ctx.Err() == nil {
+		deleter.logger.Warn("a bucket deletion is waiting for a shard", "error", err)
+	}
 }

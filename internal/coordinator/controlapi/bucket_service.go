@@ -69,7 +69,7 @@ func (service *bucketService) CreateBucket(
 	requestID, err := scopeRequestID(identity.Account.Id, request.RequestId)
 	err = cmp.Or(
 		err,
-		control.ValidateBucketName(request.Name),
+		control.ValidateNewBucketName(request.Name),
 		identity.checkAccess(request.Name, AccessWrite),
 		service.admitChange(identity),
 	)
@@ -156,7 +156,7 @@ func (service *bucketService) DeleteBucket(
 	id := ids.BucketID(request.BucketId)
 	if bucket := service.replica.state.GetBucket(id); bucket != nil {
 		if err = cmp.Or(identity.checkBucket(bucket, AccessWrite), service.admitChange(identity)); err == nil {
-			err = service.deleter.deleteBucket(ctx, id)
+			err = service.deleter.deleteBucket(ctx, id, request.ApplyDeadline)
 		}
 	}
 	return &controlpb.DeleteBucketResponse{}, err
