@@ -11,6 +11,7 @@ import (
 
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/model/objecterror"
+	"github.com/nimbara/nimbara/internal/rpc/admission"
 	"github.com/nimbara/nimbara/proto/controlpb"
 )
 
@@ -30,6 +31,7 @@ type Bucket struct {
 
 // CreateBucket creates a bucket. Names follow the S3 rules and are unique in the cluster.
 func (client *Client) CreateBucket(ctx context.Context, name string) (Bucket, error) {
+	ctx = admission.WithOperation(ctx)
 	if !utf8.ValidString(name) {
 		return Bucket{}, wrapError("create bucket", name, "", ErrInvalidBucketName)
 	}
@@ -62,6 +64,7 @@ func (client *Client) ListBuckets(ctx context.Context) ([]Bucket, error) {
 
 // DeleteBucket deletes an empty bucket.
 func (client *Client) DeleteBucket(ctx context.Context, name string) error {
+	ctx = admission.WithOperation(ctx)
 	info, err := client.fetchBucket(ctx, name)
 	if err == nil {
 		_, err = commitBucketChange(ctx, client, controlpb.BucketsClient.DeleteBucket,

@@ -177,6 +177,8 @@ func New(options Options) (*Client, error) {
 	// At the default limit the unit is 16 MiB, and the budgets hold two segments
 	// of plaintext, the pieces of two segments, and about 35 download windows.
 	unit := options.MemoryLimit / 64
+	// One slow segment that cannot be spilled must leave a quarter to the other accounts.
+	plaintextSize := max(8*unit, int64(options.SegmentSize)*4/3)
 	root := Client{shared: &sharedState{
 		options:         options,
 		router:          coordinators,
@@ -185,9 +187,9 @@ func New(options Options) (*Client, error) {
 		scheduler:       scheduler,
 		recorder:        recorder,
 		subsetSeed:      rand.Uint32(),
-		plaintextMemory: membudget.New(1*unit, 8*unit),
+		plaintextMemory: membudget.New(1*unit, plaintextSize),
 		pieceMemory:     membudget.New(2*unit, 24*unit),
-		downloadMemory:  membudget.New(2*unit, 10*unit),
+		downloadMemory:  membudget.New(2*unit, 18*unit-plaintextSize),
 		reportSlots:     make(chan struct{}, maxConcurrentReports),
 	}}
 	root.shared.reporter = root.shared.newServiceReporter()

@@ -5,21 +5,17 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"time"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"github.com/nimbara/nimbara/internal/base/poll"
 	"github.com/nimbara/nimbara/internal/model/objecterror"
+	"github.com/nimbara/nimbara/internal/rpc/admission"
 	"github.com/nimbara/nimbara/internal/rpc/router"
 	"github.com/nimbara/nimbara/proto/controlpb"
 	"github.com/nimbara/nimbara/proto/metadatapb"
 )
-
-// renewalRetryDelay gives an account with the lowest useful rate limit the two calls of a renewal.
-const renewalRetryDelay = time.Second
 
 type commitCheckKey struct{}
 
@@ -154,25 +150,19 @@ func (client *Client) sendWithRenewals(ctx context.Context, applyDeadline int64,
 	}
 	ctx, cancel := context.WithTimeout(router.MarkContinuation(ctx), client.shared.options.MetadataTimeout)
 	defer cancel()
-	for {
-		applyDeadline, err := getDeadline(ctx)
+	for errors.Is(err, objecterror.ErrApplyDeadlineExceeded) {
+		applyDeadline, err = getDeadline(ctx)
 		if err == nil {
 			err = send(ctx, applyDeadline)
 		}
-		switch {
-		case errors.Is(err, ErrRateLimited):
-			if err := poll.SleepFor(ctx, renewalRetryDelay); err != nil {
-				return errors.Join(ErrUnavailable, err)
-			}
-		case !errors.Is(err, objecterror.ErrApplyDeadlineExceeded):
-			return err
-		}
 	}
+	return err
 }
 
 // CheckUpload returns the error that the access key, the quota or the bucket would now
 // give to an upload of key. It transfers no data.
 func (client *Client) CheckUpload(ctx context.Context, bucket, key string) error {
+	ctx = admission.WithOperation(ctx)
 	_, err := withKey(ctx, client, bucket, key, func(target location) (*metadatapb.BeginMutationResponse, error) {
 		return callShard(ctx, client, target.shard, metadatapb.MetadataClient.BeginMutation,
 			&metadatapb.BeginMutationRequest{BucketId: target.bucketID, Keys: []string{key}, ChecksQuota: true})

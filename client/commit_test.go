@@ -8,7 +8,6 @@ import (
 	"slices"
 	"testing"
 	"testing/iotest"
-	"time"
 
 	"github.com/nimbara/nimbara/internal/model/objecterror"
 	pb "github.com/nimbara/nimbara/proto/metadatapb"
@@ -53,9 +52,8 @@ func TestEachRenewalOfTheApplyDeadlineRepeatsTheCommitCheck(t *testing.T) {
 }
 
 func TestRefusalAfterAnUnansweredAttemptIsUnavailable(t *testing.T) {
-	for _, refusal := range []error{ErrRateLimited, ErrUnauthenticated, ErrAccountSuspended, ErrBucketNotFound} {
+	for _, refusal := range []error{ErrResourceExhausted, ErrUnauthenticated, ErrAccountSuspended, ErrBucketNotFound} {
 		cluster := startFakeCluster(t, 0)
-		cluster.options.MetadataTimeout = 2 * time.Second
 		cluster.runLocked(func() {
 			cluster.afterDelete = func() error {
 				cluster.admitRequest = func(any) error { return refusal }

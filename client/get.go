@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/nimbara/nimbara/internal/rpc/admission"
 	"github.com/nimbara/nimbara/proto/metadatapb"
 )
 
@@ -38,6 +39,7 @@ const maxGetAttempts = 3
 // fetched and verified, so most failures are reported here and not by Read. ctx
 // also governs the reader, which the caller must close.
 func (client *Client) Get(ctx context.Context, bucket, key string, options GetOptions) (*Reader, error) {
+	ctx = admission.WithOperation(ctx)
 	version, err := decodeIdentifier("version", options.Version, ErrInvalidArgument)
 	if err = errors.Join(err, options.validate()); err != nil {
 		return nil, wrapError("get", bucket, key, err)

@@ -9,6 +9,7 @@ import (
 
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/model/objectlimit"
+	"github.com/nimbara/nimbara/internal/rpc/admission"
 	"github.com/nimbara/nimbara/proto/metadatapb"
 )
 
@@ -48,6 +49,7 @@ type UploadPage struct {
 // List returns one page of objects. It reflects every write that was
 // acknowledged before the call.
 func (client *Client) List(ctx context.Context, bucket string, options ListOptions) (ObjectPage, error) {
+	ctx = admission.WithOperation(ctx)
 	if err := options.validate(); err != nil {
 		return ObjectPage{}, wrapError("list", bucket, "", err)
 	}
@@ -91,6 +93,7 @@ func (client *Client) List(ctx context.Context, bucket string, options ListOptio
 
 // ListPages iterates over all pages of List. It stops after an error.
 func (client *Client) ListPages(ctx context.Context, bucket string, options ListOptions) iter.Seq2[ObjectPage, error] {
+	ctx = admission.WithOperation(ctx)
 	return func(yield func(ObjectPage, error) bool) {
 		for options := options; ; {
 			page, err := client.List(ctx, bucket, options)
@@ -108,6 +111,7 @@ func (client *Client) ListPages(ctx context.Context, bucket string, options List
 func (client *Client) ListUploads(
 	ctx context.Context, bucket string, options ListOptions, startAfterUploadID string,
 ) (UploadPage, error) {
+	ctx = admission.WithOperation(ctx)
 	uploadID, err := decodeIdentifier("upload ID", startAfterUploadID, ErrInvalidArgument)
 	if err = errors.Join(err, options.validate()); err != nil {
 		return UploadPage{}, wrapError("list uploads in", bucket, "", err)

@@ -84,8 +84,6 @@ func mergeShards[Item any](
 		unmerged[shard].isTruncated = true
 	}
 	merged := listPage[Item]{entries: make([]listEntry[Item], 0, limit)}
-	// Only the first round fails at the rate limit, since the later ones continue an admitted listing.
-	laterContext := withRateLimitRetries(ctx)
 	for after := start; len(merged.entries) < limit; {
 		if slices.ContainsFunc(unmerged, listPage[Item].needsRefill) {
 			err := refillShards(ctx, unmerged, after, min(shardLimit, limit-len(merged.entries)), listShard)
@@ -93,7 +91,6 @@ func mergeShards[Item any](
 				return merged, err
 			}
 			shardLimit = min(4*shardLimit, limit)
-			ctx = laterContext
 		}
 		entry, exists := popLowestEntry(unmerged)
 		if !exists {

@@ -8,6 +8,7 @@ import (
 	"io"
 
 	"github.com/nimbara/nimbara/internal/model/objectlimit"
+	"github.com/nimbara/nimbara/internal/rpc/admission"
 	"github.com/nimbara/nimbara/proto/metadatapb"
 )
 
@@ -16,6 +17,7 @@ import (
 func (client *Client) CreateUpload(
 	ctx context.Context, bucket, key string, attributes Attributes, checksum Checksum,
 ) (uploadID string, err error) {
+	ctx = admission.WithOperation(ctx)
 	if err := attributes.validate(); err != nil {
 		return "", wrapError("create upload of", bucket, key, err)
 	}
@@ -111,6 +113,7 @@ func (client *Client) ListObjectParts(
 func (client *Client) listParts(
 	ctx context.Context, bucket, key string, uploadID []byte, startAfterNumber, limit int,
 ) (PartPage, error) {
+	ctx = admission.WithOperation(ctx)
 	options := ListOptions{Limit: limit}
 	if err := options.validate(); err != nil {
 		return PartPage{}, wrapError("list parts of", bucket, key, err)
@@ -154,6 +157,7 @@ type CompleteOptions struct {
 func (client *Client) CompleteUpload(
 	ctx context.Context, bucket, key, uploadID string, parts []CompletedPart, options CompleteOptions,
 ) (Object, error) {
+	ctx = admission.WithOperation(ctx)
 	request, err := newCompleteRequest(key, uploadID, parts, options)
 	if err != nil {
 		return Object{}, wrapError("complete upload of", bucket, key, err)
@@ -207,6 +211,7 @@ func newCompleteRequest(
 
 // AbortUpload discards a multipart upload and its parts.
 func (client *Client) AbortUpload(ctx context.Context, bucket, key, uploadID string) error {
+	ctx = admission.WithOperation(ctx)
 	decodedID, err := decodeUploadID(uploadID)
 	if err == nil {
 		_, err = withTicket(

@@ -10,6 +10,7 @@ import (
 
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/model/objectlimit"
+	"github.com/nimbara/nimbara/internal/rpc/admission"
 	"github.com/nimbara/nimbara/proto/metadatapb"
 )
 
@@ -22,6 +23,7 @@ func (client *Client) Head(ctx context.Context, bucket, key string) (Object, err
 // HeadPart is Head that also describes one part, unless partNumber is 0. Part 1
 // of an object without parts is the whole object.
 func (client *Client) HeadPart(ctx context.Context, bucket, key string, partNumber int) (Object, Part, error) {
+	ctx = admission.WithOperation(ctx)
 	response, err := withKey(ctx, client, bucket, key, func(target location) (*metadatapb.HeadObjectResponse, error) {
 		if err := validatePartNumber(partNumber, 0); err != nil {
 			return nil, err
@@ -50,6 +52,7 @@ type UpdateOptions struct {
 
 // Update changes the attributes of an object without rewriting its content.
 func (client *Client) Update(ctx context.Context, bucket, key string, options UpdateOptions) (Object, error) {
+	ctx = admission.WithOperation(ctx)
 	conditions, err := options.Conditions.toProto()
 	if err = errors.Join(err, options.Attributes.validate()); err != nil {
 		return Object{}, wrapError("update", bucket, key, err)
@@ -100,6 +103,7 @@ func (client *Client) Delete(ctx context.Context, bucket, key string, conditions
 // DeleteMany deletes any number of objects, each atomically by itself. It returns
 // the result of Delete for each, or an error if the bucket cannot be resolved.
 func (client *Client) DeleteMany(ctx context.Context, bucket string, deletions []Deletion) ([]error, error) {
+	ctx = admission.WithOperation(ctx)
 	results := make([]error, len(deletions))
 	objects := make([]*metadatapb.ObjectToDelete, len(deletions))
 	var pendingIndexes []int
@@ -113,7 +117,7 @@ func (client *Client) DeleteMany(ctx context.Context, bucket string, deletions [
 	}
 	validCount := len(pendingIndexes)
 	if validCount > 1 {
-		ctx = withRateLimitRetries(ctx)
+		ctx = admission.WithAdmittedOperation(ctx)
 	}
 	_, err := withBucket(ctx, client, bucket, func(resolved resolvedBucket) (struct{}, error) {
 		client.deleteByShard(ctx, resolved, objects, pendingIndexes, results)
@@ -147,6 +151,7 @@ func (client *Client) deleteByShard(
 		shard := bucket.locate(objects[index].GetKey()).shard
 		indexesByShard[shard] = append(indexesByShard[shard], index)
 	}
+	client = client.withShardCount(len(indexesByShard))
 	var group errgroup.Group
 	group.SetLimit(maxConcurrentShardCalls)
 	for _, shardIndexes := range indexesByShard {

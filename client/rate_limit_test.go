@@ -5,15 +5,15 @@ import (
 	"testing"
 
 	"github.com/nimbara/nimbara/internal/base/testcheck"
-	"github.com/nimbara/nimbara/internal/model/ids"
 	pb "github.com/nimbara/nimbara/proto/metadatapb"
 )
 
-func (cluster *fakeCluster) rateLimitNextDeletion() {
+// rateLimitNextCall refuses the next call whose request has the type Request.
+func rateLimitNextCall[Request any](cluster *fakeCluster) {
 	hasRefused := false
 	cluster.runLocked(func() {
 		cluster.admitRequest = func(request any) error {
-			if _, isDeletion := request.(*pb.DeleteObjectsRequest); !isDeletion || hasRefused {
+			if _, isMatch := request.(Request); !isMatch || hasRefused {
 				return nil
 			}
 			hasRefused = true
@@ -22,17 +22,17 @@ func (cluster *fakeCluster) rateLimitNextDeletion() {
 	})
 }
 
-func TestOnlyABulkDeletionWaitsForTheRateLimit(t *testing.T) {
-	cluster := startFakeCluster(t, ids.TotalPieces)
+func TestOnlyTheFirstCallOfADeletionFailsAtTheRateLimit(t *testing.T) {
+	cluster := startFakeCluster(t, 0)
 	client := cluster.newClient(t)
-	putContent(t, client, "first", makeContent(10))
-	putContent(t, client, "second", makeContent(10))
+	rateLimitNextCall[*pb.DeleteObjectsRequest](cluster)
+	testcheck.RequireNoError(t, client.Delete(t.Context(), testBucket, "first", Conditions{}))
 
-	cluster.rateLimitNextDeletion()
+	rateLimitNextCall[*pb.BeginMutationRequest](cluster)
 	if err := client.Delete(t.Context(), testBucket, "first", Conditions{}); !errors.Is(err, ErrRateLimited) {
 		t.Fatalf("Delete returned %v, expected %v", err, ErrRateLimited)
 	}
-	cluster.rateLimitNextDeletion()
+	rateLimitNextCall[*pb.BeginMutationRequest](cluster)
 	results := requireValue(client.DeleteMany(t.Context(), testBucket, []Deletion{{Key: "first"}, {Key: "second"}}))
 	testcheck.RequireNoError(t, errors.Join(results...))
 }

@@ -11,6 +11,7 @@ import (
 
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/model/objectlimit"
+	"github.com/nimbara/nimbara/internal/rpc/admission"
 	"github.com/nimbara/nimbara/internal/rpc/router"
 	"github.com/nimbara/nimbara/proto/controlpb"
 	"github.com/nimbara/nimbara/proto/metadatapb"
@@ -35,38 +36,29 @@ func (client *Client) newCallContext(ctx context.Context) (context.Context, cont
 func callShard[Request, Response any](ctx context.Context, client *Client, shard ids.ShardID,
 	call method[metadatapb.MetadataClient, Request, Response], request Request,
 ) (Response, error) {
-	ctx, cancel := client.newCallContext(ctx)
-	defer cancel()
-	for {
-		response, err := router.CallMethod(ctx, client.shared.router, shard.Group(),
-			metadatapb.NewMetadataClient, call, request)
-		if !waitForRateLimit(ctx, err) {
-			return response, err
-		}
-	}
+	return callWithinRateLimit(ctx, client, func(ctx context.Context) (Response, error) {
+		return router.CallMethod(ctx, client.shared.router, shard.Group(), metadatapb.NewMetadataClient, call, request)
+	})
 }
 
 func callControl[Request, Response any](ctx context.Context, client *Client,
 	call method[controlpb.BucketsClient, Request, Response], request Request,
 ) (Response, error) {
-	ctx, cancel := client.newCallContext(ctx)
-	defer cancel()
-	return router.CallMethod(ctx, client.shared.router, ids.ControlGroup, controlpb.NewBucketsClient, call, request)
+	return callWithinRateLimit(ctx, client, func(ctx context.Context) (Response, error) {
+		return router.CallMethod(ctx, client.shared.router, ids.ControlGroup, controlpb.NewBucketsClient, call, request)
+	})
 }
 
 func (client *Client) resolveNodes(ctx context.Context, aliases []uint32) ([]*metadatapb.NodeAddress, error) {
-	ctx, cancel := client.newCallContext(ctx)
-	defer cancel()
-	response, err := router.CallAny(
-		ctx,
-		client.shared.router,
-		func(ctx context.Context, connection grpc.ClientConnInterface) (*metadatapb.ResolveNodesResponse, error) {
-			return metadatapb.NewMetadataClient(connection).ResolveNodes(
-				ctx, &metadatapb.ResolveNodesRequest{Aliases: aliases},
-			)
-		},
-	)
-	return response.GetNodes(), err
+	resolve := func(ctx context.Context, connection grpc.ClientConnInterface) ([]*metadatapb.NodeAddress, error) {
+		request := &metadatapb.ResolveNodesRequest{Aliases: aliases}
+		response, err := metadatapb.NewMetadataClient(connection).ResolveNodes(ctx, request)
+		return response.GetNodes(), err
+	}
+	ctx = admission.WithAdmittedOperation(ctx)
+	return callWithinRateLimit(ctx, client, func(ctx context.Context) ([]*metadatapb.NodeAddress, error) {
+		return router.CallAny(ctx, client.shared.router, resolve)
+	})
 }
 
 // withKey is withBucket for an operation on one key.

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/nimbara/nimbara/internal/base/bufferpool"
+	"github.com/nimbara/nimbara/internal/rpc/admission"
 	"github.com/nimbara/nimbara/internal/rpc/router"
 	"github.com/nimbara/nimbara/proto/metadatapb"
 )
@@ -59,6 +60,7 @@ type upload struct {
 
 // uploadContent stores and commits the content, and returns the lowest piece count of its segments.
 func (client *Client) uploadContent(ctx context.Context, request uploadRequest) (pieceCount int, err error) {
+	ctx = admission.WithOperation(ctx)
 	if request.size < UnknownSize {
 		return 0, fmt.Errorf("size is %d, expected at least 0 or UnknownSize: %w", request.size, ErrInvalidArgument)
 	}

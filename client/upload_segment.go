@@ -9,6 +9,7 @@ import (
 	"github.com/nimbara/nimbara/internal/base/membudget"
 	"github.com/nimbara/nimbara/internal/coding/segment"
 	"github.com/nimbara/nimbara/internal/model/objecterror"
+	"github.com/nimbara/nimbara/internal/rpc/admission"
 	"github.com/nimbara/nimbara/internal/rpc/transfer"
 	"github.com/nimbara/nimbara/proto/metadatapb"
 )
@@ -132,7 +133,8 @@ func (client *Client) addLateReceipts(target location, store *transfer.Store, re
 		if late == nil {
 			return nil
 		}
-		_, err := callShard(ctx, client, target.shard, metadatapb.MetadataClient.AddReceipts,
+		_, err := callShard(admission.WithAdmittedOperation(ctx), client, target.shard,
+			metadatapb.MetadataClient.AddReceipts,
 			&metadatapb.AddReceiptsRequest{BucketId: target.bucketID, Key: key, Segment: late})
 		if errors.Is(err, objecterror.ErrSegmentNotFound) {
 			return nil // The object has been overwritten or deleted since the commit.

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/nimbara/nimbara/internal/base/fairshare"
+	"github.com/nimbara/nimbara/internal/rpc/admission"
 	"github.com/nimbara/nimbara/internal/rpc/overload"
 )
 
@@ -27,7 +28,7 @@ func (request *request) admitAccount() (err error) {
 	// This context is separate from the request's, whose first grant is to be that of memory.
 	accountID := uint64(request.account.UserID)
 	admissionContext := fairshare.WithAccount(request.ctx, accountID)
-	request.ctx = fairshare.WithAccount(request.ctx, accountID)
+	request.ctx = admission.WithOperation(fairshare.WithAccount(request.ctx, accountID))
 
 	connection := request.filter.busyConnections.TryAcquire(admissionContext, 1)
 	if connection == nil {

@@ -140,7 +140,12 @@ func (body *responseBody) Read(destination []byte) (int, error) {
 
 // WriteTo replaces fasthttp's 4 KiB copy loop.
 func (body *responseBody) WriteTo(destination io.Writer) (int64, error) {
-	chunk := bufferpool.Get(int(max(1, min(body.reader.Length, responseChunkSize))))
+	chunkSize := max(1, min(body.reader.Length, responseChunkSize))
+	copyBuffers := body.request.filter.responseMemory.copyBuffers
+	if chunkSize > smallResponseSize && !body.request.tryReserve(copyBuffers, chunkSize) {
+		chunkSize = smallResponseSize
+	}
+	chunk := bufferpool.Get(int(chunkSize))
 	defer chunk.Release()
 	// The wrappers hide WriteTo and ReadFrom, so that the copy uses chunk.
 	return io.CopyBuffer(struct{ io.Writer }{destination}, struct{ io.Reader }{body}, chunk.Bytes)

@@ -76,6 +76,7 @@ func TestGateway(t *testing.T) {
 				"AttributesDescribeOneVersion":          testAttributesDescribeOneVersion,
 				"MultipartObjectHasInitiationDate":      testMultipartObjectHasInitiationDate,
 				"BatchDeleteErrorsHaveTheirScope":       testBatchDeleteErrorsHaveTheirScope,
+				"RateLimitSlowsAdmittedRequests":        testRateLimitSlowsAdmittedRequests,
 			} {
 				t.Run(name, func(t *testing.T) {
 					t.Parallel()
@@ -93,6 +94,7 @@ func TestGateway(t *testing.T) {
 	t.Run("SaturatedGatewayAnswersSlowDown", func(t *testing.T) { testSaturatedGatewayAnswersSlowDown(t, cluster) })
 	t.Run("ExcessConnectionBlocksNoOther", func(t *testing.T) { testSilentExcessConnectionBlocksNoOther(t, cluster) })
 	t.Run("UnreadResponsesDoNotDelayTheStop", func(t *testing.T) { testUnreadResponsesDoNotDelayTheStop(t, cluster) })
+	t.Run("UnreadListingsHaveAMemoryLimit", func(t *testing.T) { testUnreadListingsHaveAMemoryLimit(t, cluster) })
 	t.Run("UnreachableDataIsUnavailable", func(t *testing.T) {
 		testUnreachableDataIsUnavailable(
 			t, newFixture(t, cluster, gatewaytest.Start(t, cluster, "http", useSmallSegments)),

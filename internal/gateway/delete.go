@@ -6,6 +6,7 @@ import (
 	"encoding/xml"
 	"errors"
 	"slices"
+	"strings"
 	"unicode/utf8"
 
 	"github.com/aws/aws-sdk-go-v2/service/s3"
@@ -79,9 +80,24 @@ func (entry deleteEntry) getConditions() (client.Conditions, error) {
 	}
 }
 
+// estimateResultSize allows an error for each entry, and a character reference for each byte that may need one.
+func estimateResultSize(body []byte, entryCount int) int {
+	const errorSize, referenceSize = 256, 6
+	size := len(body) + entryCount*errorSize
+	for _, value := range body {
+		if value < ' ' || strings.IndexByte(`"&'<>`, value) >= 0 {
+			size += referenceSize
+		}
+	}
+	return size
+}
+
 func handleDeleteObjects(_ controller, ctx fiber.Ctx) (*controllers.Response, error) {
 	request := getRequest(ctx.RequestCtx())
 	document, err := parseDeleteDocument(ctx.BodyRaw())
+	if err == nil {
+		err = request.reserveResponseMemory(estimateResultSize(ctx.BodyRaw(), len(document.Entries)))
+	}
 	if err != nil {
 		return &controllers.Response{}, err
 	}

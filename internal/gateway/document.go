@@ -6,8 +6,6 @@ import (
 	"time"
 
 	"github.com/versity/versitygw/s3err"
-
-	"github.com/nimbara/nimbara/internal/base/fairshare"
 )
 
 const (
@@ -23,14 +21,10 @@ const (
 	documentTimeoutFactor = 2
 )
 
-// reserveDocumentMemory charges size bytes to the verified account until the response is complete.
 func (request *request) reserveDocumentMemory(size int64) error {
-	ctx := fairshare.WithAccount(request.ctx, uint64(request.account.UserID))
-	grant := request.filter.documentMemory.TryAcquire(ctx, size)
-	if grant == nil {
+	if !request.tryReserve(request.filter.documentMemory, size) {
 		return errSlowDown
 	}
-	request.addCleanup(grant.Release)
 	return nil
 }
 

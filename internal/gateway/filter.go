@@ -31,6 +31,7 @@ type requestFilter struct {
 	domain         string
 	stallTimeout   time.Duration
 	documentMemory *fairshare.Semaphore
+	responseMemory responseMemory
 	// busyConnections counts the connections that have an authenticated request in progress.
 	busyConnections *fairshare.Semaphore
 	gate            *overload.Gate
@@ -49,6 +50,7 @@ func newRequestFilter(ctx context.Context, cluster *client.Client, credentials *
 		domain:          settings.Domain,
 		stallTimeout:    settings.StallTimeout,
 		documentMemory:  fairshare.NewSemaphore(documentMemoryLimit),
+		responseMemory:  newResponseMemory(settings.Client.GetRuntimeMemoryLimit()),
 		busyConnections: fairshare.NewSemaphore(int64(settings.MaxConnections)),
 		gate:            newGate(settings.MaxActiveRequests),
 		logger:          settings.Logger,
@@ -105,9 +107,6 @@ func (request *request) completeResponse() {
 	response := &request.http.Response
 	if response.StatusCode() < http.StatusMultipleChoices && request.target.key != "" && !request.http.IsDelete() {
 		response.Header.Set(encryptionHeader, encryptionAlgorithm)
-	}
-	if request.hasReferences {
-		response.SetBodyRaw(completeReferences(response.Body()))
 	}
 	if request.slowResponse != nil {
 		response.Header.SetContentType(fiber.MIMEApplicationXML)

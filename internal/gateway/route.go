@@ -3,6 +3,7 @@ package gateway
 import (
 	"errors"
 	"net/http"
+	"slices"
 
 	"github.com/gofiber/fiber/v3"
 	"github.com/valyala/fasthttp"
@@ -156,12 +157,34 @@ func newDispatcher(credentials *credentialCache, domain string) fiber.Handler {
 				return &controllers.Response{}, err
 			}
 		}
-		request.hideCopySource()
-		response, err := request.route.handle(frontEnd, ctx)
+		response, err := request.runOperation(frontEnd, ctx)
 		if _, isS3Error := errors.AsType[s3err.S3Error](err); !isS3Error {
 			err = request.convertError(err) // versitygw would write it to standard error, which can block.
 		}
 		return response, err
 	}
 	return controllers.ProcessHandlers(execute, "", &controllers.Services{})
+}
+
+// bucketListings merge the pages of all shards.
+var bucketListings = []string{
+	metrics.ActionListObjects, metrics.ActionListObjectsV2, metrics.ActionListObjectVersions,
+	metrics.ActionListMultipartUploads,
+}
+
+func (request *request) runOperation(frontEnd controller, ctx fiber.Ctx) (*controllers.Response, error) {
+	if slices.Contains(bucketListings, request.route.operation) {
+		slot, err := request.filter.responseMemory.listingSlots.Acquire(request.ctx, 1)
+		if err != nil {
+			return &controllers.Response{}, err
+		}
+		defer slot.Release()
+	}
+	request.hideCopySource()
+	response, err := request.route.handle(frontEnd, ctx)
+	if err == nil && response.Data != nil {
+		err = request.setDocument(response.Data)
+		response.Data = nil
+	}
+	return response, err
 }

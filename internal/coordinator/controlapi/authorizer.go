@@ -8,6 +8,7 @@ import (
 	"encoding/base64"
 	"fmt"
 	"slices"
+	"strconv"
 
 	"golang.org/x/time/rate"
 	"google.golang.org/grpc/metadata"
@@ -17,6 +18,7 @@ import (
 	"github.com/nimbara/nimbara/internal/model/controlerror"
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/model/rpcerror"
+	"github.com/nimbara/nimbara/internal/rpc/admission"
 	"github.com/nimbara/nimbara/proto/controlpb"
 )
 
@@ -42,6 +44,8 @@ const (
 	AccessUpload
 	// AccessList is AccessRead for one shard's part of a listing, which asks all shards at once.
 	AccessList
+	// AccessAddition is AccessUpload for a commit that adds a row or attributes, but no segment.
+	AccessAddition
 )
 
 // Identity is an authenticated customer. Its records must not be modified.
@@ -148,12 +152,12 @@ func (authorizer *Authorizer) authorize(ctx context.Context, access Access, chec
 		}
 		return checkPermission(identity)
 	})
-	// Every commit has AccessWrite, also that of an upload.
-	if err == nil && access == AccessWrite {
+	// Every commit has one of these, also that of an upload.
+	if err == nil && (access == AccessWrite || access == AccessAddition) {
 		err = authorizer.lease.checkValid()
 	}
 	if err == nil {
-		err = authorizer.countRequest(identity.Account, access)
+		err = authorizer.countRequest(ctx, identity.Account, access)
 	}
 	if err != nil {
 		return Identity{}, err
@@ -161,26 +165,41 @@ func (authorizer *Authorizer) authorize(ctx context.Context, access Access, chec
 	return identity, nil
 }
 
-// countRequest applies the rate limit of account. A whole listing counts as at most the
-// requests of one second, because it could otherwise never succeed.
-func (authorizer *Authorizer) countRequest(account *controlpb.Account, access Access) error {
+// countRequest applies the rate limit of account. The calls of a listing or a bulk deletion to all
+// of its shards count as at most the requests of one second, because it could otherwise never succeed.
+func (authorizer *Authorizer) countRequest(ctx context.Context, account *controlpb.Account, access Access) error {
 	limit := int(account.RequestsPerSecond)
 	if limit == 0 {
 		return nil
 	}
 	tokensPerRequest := authorizer.shardCount
-	tokenCount := tokensPerRequest
-	if access == AccessList {
-		tokenCount = min(tokenCount, limit)
-	}
 	tokensPerSecond := limit * tokensPerRequest
-	if !authorizer.requestRates.takeTokens(
-		account.Id, rateLimit{rate.Limit(tokensPerSecond), tokensPerSecond}, tokenCount,
-	) {
+	tokenCount := min(tokensPerRequest, tokensPerSecond/authorizer.getCalledShardCount(ctx, access))
+	bucket := rateLimit{rate.Limit(tokensPerSecond), tokensPerSecond}
+	// No new operation is admitted while the balance is negative, so admitted ones finish first.
+	// A client that marks every call gains one burst, but no higher rate.
+	minBalance := 0
+	if len(metadata.ValueFromIncomingContext(ctx, admission.ContinuationHeader)) > 0 {
+		minBalance = -tokensPerSecond
+	}
+	if !authorizer.requestRates.takeTokens(account.Id, bucket, tokenCount, minBalance) {
 		return fmt.Errorf("account %q is limited to %d requests a second: %w",
 			account.Name, limit, controlerror.ErrRateLimited)
 	}
 	return nil
+}
+
+// getCalledShardCount returns the number of shards to which the operation of ctx sends its call.
+func (authorizer *Authorizer) getCalledShardCount(ctx context.Context, access Access) int {
+	if access == AccessList {
+		return authorizer.shardCount
+	}
+	values := metadata.ValueFromIncomingContext(ctx, admission.ShardCountHeader)
+	if access != AccessWrite || len(values) == 0 {
+		return 1
+	}
+	shardCount, _ := strconv.Atoi(values[0]) // An invalid value counts as 1.
+	return min(max(shardCount, 1), authorizer.shardCount)
 }
 
 func (identity Identity) checkBucket(bucket *controlpb.Bucket, access Access) error {
@@ -192,17 +211,18 @@ func (identity Identity) checkBucket(bucket *controlpb.Bucket, access Access) er
 
 // checkAccess applies the limits of the key and the account, but not ownership.
 func (identity Identity) checkAccess(bucketName string, access Access) error {
+	needsQuota := access == AccessUpload || access == AccessAddition
 	switch key, account := identity.Key, identity.Account; {
 	case len(key.BucketNames) > 0 && !slices.Contains(key.BucketNames, bucketName):
 		return fmt.Errorf("access key %s does not cover bucket %q: %w",
 			key.Id, bucketName, rpcerror.ErrPermissionDenied)
 	case access != AccessRead && access != AccessList && key.ReadOnly:
 		return fmt.Errorf("access key %s is read-only: %w", key.Id, rpcerror.ErrPermissionDenied)
-	case access == AccessUpload && account.QuotaBytes != 0 && account.UsedBytes >= account.QuotaBytes:
+	case needsQuota && account.QuotaBytes != 0 && account.UsedBytes >= account.QuotaBytes:
 		return fmt.Errorf("account %q stores %d bytes, and its quota is %d: %w",
 			account.Name, account.UsedBytes, account.QuotaBytes, controlerror.ErrQuotaExceeded)
 	// Trash up to the size of the quota is free, so that a full account can replace all of its data.
-	case access == AccessUpload && account.QuotaBytes != 0 &&
+	case needsQuota && account.QuotaBytes != 0 &&
 		account.TrashBytes-account.QuotaBytes >= account.QuotaBytes-account.UsedBytes:
 		return fmt.Errorf("account %q stores %d bytes and has recently deleted %d, which is twice its quota of %d: %w",
 			account.Name, account.UsedBytes, account.TrashBytes, account.QuotaBytes, controlerror.ErrQuotaExceeded)

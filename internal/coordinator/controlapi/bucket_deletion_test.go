@@ -48,6 +48,9 @@ func TestLateBucketDeletionHasNoEffect(t *testing.T) {
 	deleteBucket(0, objecterror.ErrApplyDeadlineExceeded)
 	areSealsSlow.Store(false)
 
+	shards.setConditions(true, false)
+	deleteBucket(0, controlerror.ErrBucketNotEmpty)
+
 	shards.setConditions(false, true)
 	deleteBucket(0, rpcerror.ErrUnavailable)
 	f.Group.AdvanceTime(2 * objectlimit.ApplyTimeout)

@@ -27,11 +27,11 @@ type rateLimit struct {
 
 // takeToken reports whether the bucket of key had a token.
 func (keyed *keyedLimiter[Key]) takeToken(key Key, limit rateLimit) bool {
-	return keyed.takeTokens(key, limit, 1)
+	return keyed.takeTokens(key, limit, 1, 0)
 }
 
-// takeTokens reports whether the bucket of key had tokenCount tokens.
-func (keyed *keyedLimiter[Key]) takeTokens(key Key, limit rateLimit, tokenCount int) bool {
+// takeTokens reports whether the bucket of key had tokenCount tokens above minBalance, which may be negative.
+func (keyed *keyedLimiter[Key]) takeTokens(key Key, limit rateLimit, tokenCount, minBalance int) bool {
 	keyed.mutex.Lock()
 	defer keyed.mutex.Unlock()
 	now := time.Now()
@@ -43,7 +43,7 @@ func (keyed *keyedLimiter[Key]) takeTokens(key Key, limit rateLimit, tokenCount 
 		limiter = rate.NewLimiter(limit.perSecond, limit.burst)
 		keyed.limiters[key] = limiter
 	}
-	return limiter.AllowN(now, tokenCount)
+	return limiter.TokensAt(now) >= float64(minBalance+tokenCount) && limiter.ReserveN(now, tokenCount).OK()
 }
 
 // hasToken reports whether takeToken would succeed.

@@ -21,7 +21,7 @@ import (
 func (server *Server) CreateUpload(
 	ctx context.Context, request *metadatapb.CreateUploadRequest,
 ) (*metadatapb.CreateUploadResponse, error) {
-	scope, issued, err := server.authorizeMutation(ctx, request, controlapi.AccessUpload)
+	scope, issued, err := server.authorizeMutation(ctx, request, controlapi.AccessAddition)
 	if err != nil {
 		return nil, err
 	}

@@ -62,7 +62,7 @@ func (server *Server) authorizeContent(ctx context.Context, request contentReque
 	case content.GetSegment() != nil:
 		encodedTicket = content.GetSegment().GetTicket()
 	case content.GetSize() == 0:
-		access = controlapi.AccessUpload // It adds a row, and no BeginSegment has checked the quota.
+		access = controlapi.AccessAddition // It adds a row, and no BeginSegment has checked the quota.
 	}
 	return server.authorizeCommit(ctx, request.GetBucketId(), []string{request.GetKey()}, encodedTicket, access)
 }

@@ -134,7 +134,7 @@ func (server *Server) UpdateObject(
 ) (*metadatapb.UpdateObjectResponse, error) {
 	access := controlapi.AccessWrite
 	if proto.Size(request.GetAttributes()) > 0 {
-		access = controlapi.AccessUpload
+		access = controlapi.AccessAddition
 	}
 	scope, issued, err := server.authorizeMutation(ctx, request, access)
 	if err != nil {

@@ -1,0 +1,46 @@
+// Package admission lets an account's rate limit refuse an operation only at its first call.
+// The later calls wait for the limit, and precede the calls of new operations.
+package admission
+
+import (
+	"context"
+	"sync/atomic"
+)
+
+// The gRPC metadata keys with which a client describes a call.
+const (
+	// ContinuationHeader is present on a later call of an operation.
+	ContinuationHeader = "nimbara-continuation"
+	// ShardCountHeader is the number of shards to which the operation sends this kind of call.
+	ShardCountHeader = "nimbara-shard-count"
+)
+
+type operationKey struct{}
+
+// WithOperation returns a context whose calls form one operation, unless those of ctx already do.
+func WithOperation(ctx context.Context) context.Context {
+	if ctx.Value(operationKey{}) != nil {
+		return ctx
+	}
+	return context.WithValue(ctx, operationKey{}, new(atomic.Bool))
+}
+
+// WithAdmittedOperation is WithOperation for calls that all wait for the limit.
+func WithAdmittedOperation(ctx context.Context) context.Context {
+	ctx = WithOperation(ctx)
+	MarkAdmitted(ctx)
+	return ctx
+}
+
+// MarkAdmitted records that a call of the operation of ctx, if it has one, has passed the limit.
+func MarkAdmitted(ctx context.Context) {
+	if isAdmitted, found := ctx.Value(operationKey{}).(*atomic.Bool); found {
+		isAdmitted.Store(true)
+	}
+}
+
+// IsAdmitted reports whether MarkAdmitted has been called for the operation of ctx.
+func IsAdmitted(ctx context.Context) bool {
+	isAdmitted, found := ctx.Value(operationKey{}).(*atomic.Bool)
+	return found && isAdmitted.Load()
+}
