@@ -64,6 +64,7 @@ type Permit struct {
 	clientID     uint64
 	arrivalIndex uint64
 	isUrgent     bool
+	usesReserve  bool
 	granted      chan struct{}
 
 	// The limiter's mutex guards these fields.
@@ -79,7 +80,17 @@ func (limiter *Limiter) Acquire(ctx context.Context, isUrgent bool) (*Permit, er
 
 // AcquireForClient is Acquire for a link that several clients share.
 func (limiter *Limiter) AcquireForClient(ctx context.Context, clientID uint64, isUrgent bool) (*Permit, error) {
-	permit := &Permit{limiter: limiter, clientID: clientID, isUrgent: isUrgent, granted: make(chan struct{})}
+	return limiter.waitForPermit(ctx, &Permit{clientID: clientID, isUrgent: isUrgent, usesReserve: isUrgent})
+}
+
+// AcquireWithoutReserve is AcquireForClient, except that an urgent transfer gets none of the reserved permits.
+func (limiter *Limiter) AcquireWithoutReserve(ctx context.Context, clientID uint64, isUrgent bool) (*Permit, error) {
+	return limiter.waitForPermit(ctx, &Permit{clientID: clientID, isUrgent: isUrgent})
+}
+
+func (limiter *Limiter) waitForPermit(ctx context.Context, permit *Permit) (*Permit, error) {
+	permit.limiter = limiter
+	permit.granted = make(chan struct{})
 	limiter.addWaiter(permit)
 	for {
 		select {
@@ -197,7 +208,7 @@ func (limiter *Limiter) admitWaiters(now time.Time) {
 
 func (limiter *Limiter) isWithinLimit(permit *Permit) bool {
 	limit := limiter.getLimit()
-	if permit.isUrgent {
+	if permit.usesReserve {
 		limit *= urgentLimitFactor
 	}
 	if limiter.activeCounts[permit.clientID] == 0 {

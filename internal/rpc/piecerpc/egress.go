@@ -3,12 +3,10 @@ package piecerpc
 import (
 	"cmp"
 	"context"
-	"sync"
 	"time"
 
 	"golang.org/x/sync/semaphore"
 
-	"github.com/nimbara/nimbara/internal/base/poll"
 	"github.com/nimbara/nimbara/internal/rpc/linkshare"
 )
 
@@ -32,14 +30,8 @@ var maxEgressDelays = [...]time.Duration{Foreground: 1250 * time.Millisecond, Ba
 type egress struct {
 	transfers linkshare.Limiter
 	witnesses witnessShare
-	// bytesPerSecond is the owner's limit, or 0.
-	bytesPerSecond int64
-
-	mutex sync.Mutex
-	// idleAt is the monotonic time at which all responses so far fit the limit. smallIdleAt counts only small
-	// ones, which thus cannot be starved by a large one, and cannot exceed the limit by themselves.
-	idleAt      time.Duration
-	smallIdleAt time.Duration
+	// limiter applies the owner's limit, and is nil without one.
+	limiter *sendLimiter
 }
 
 // estimateResponseSize returns the piece bytes that items request.
@@ -68,8 +60,18 @@ func newTransferSlots() (slots transferSlots) {
 type admission struct {
 	// transfer is nil for a response that holds nothing.
 	transfer     *egressTransfer
+	connection   *serverConnection
 	maxDelay     time.Duration
 	isUnreported bool
+}
+
+func (admitted *admission) newSendRequest(size int64) sendRequest {
+	return sendRequest{
+		connection: admitted.connection,
+		class:      classifyResponse(size, admitted.isUnreported),
+		size:       size,
+		maxDelay:   admitted.maxDelay,
+	}
 }
 
 // admitResponse precedes the reading of the response to items.
@@ -78,7 +80,9 @@ func (egress *egress) admitResponse(
 ) (admitted admission, isAdmitted bool) {
 	size := estimateResponseSize(items)
 	needsPermit := size > maxFramePayload
-	admitted = admission{maxDelay: maxEgressDelays[priority], isUnreported: hasUnreportedRead(items)}
+	admitted = admission{
+		connection: connection, maxDelay: maxEgressDelays[priority], isUnreported: hasUnreportedRead(items),
+	}
 	switch {
 	case admitted.isUnreported:
 		if !egress.admitUnreported(size) {
@@ -88,9 +92,9 @@ func (egress *egress) admitResponse(
 		admitted.maxDelay = maxWitnessLag
 		needsPermit = false
 	}
-	_, isAdmitted = egress.scheduleSend(admitted.maxDelay, size, false)
+	isAdmitted = egress.limiter.hasRoom(admitted.newSendRequest(size))
 	if isAdmitted && needsPermit {
-		admitted.transfer, isAdmitted = egress.acquireTransfer(ctx, connection, priority)
+		admitted.transfer, isAdmitted = egress.acquireTransfer(ctx, &admitted, priority)
 	}
 	return admitted, isAdmitted
 }
@@ -101,7 +105,7 @@ func (egress *egress) admitUnreported(size int64) bool {
 
 // startResponse waits until the owner's limit allows a response of size bytes that has been read.
 func (egress *egress) startResponse(ctx context.Context, admitted *admission, size int64) (isAdmitted bool) {
-	delay, isAdmitted := egress.scheduleSend(admitted.maxDelay, size, true)
+	isAdmitted = egress.limiter.waitForGrant(ctx, admitted.newSendRequest(size))
 	if !isAdmitted {
 		return false
 	}
@@ -110,54 +114,31 @@ func (egress *egress) startResponse(ctx context.Context, admitted *admission, si
 		admitted.transfer = cmp.Or(admitted.transfer, &egressTransfer{})
 		admitted.transfer.witnesses = &egress.witnesses
 	}
-	return delay == 0 || poll.SleepFor(ctx, delay) == nil
+	return true
 }
 
 // acquireTransfer waits for a slot and a permit. The wait for slots has no timeout, because it depends on the
 // client's own earlier requests.
 func (egress *egress) acquireTransfer(
-	ctx context.Context, connection *serverConnection, priority Priority,
+	ctx context.Context, admitted *admission, priority Priority,
 ) (_ *egressTransfer, isAdmitted bool) {
-	slots := connection.transferSlots
+	slots := admitted.connection.transferSlots
 	if slots[priority].Acquire(ctx, 1) != nil {
 		return nil, false
 	}
 	ctx, cancel := context.WithTimeout(ctx, maxEgressDelays[priority])
 	defer cancel()
-	permit, err := egress.transfers.AcquireForClient(ctx, connection.clientID, priority == Foreground)
+	acquirePermit := egress.transfers.AcquireForClient
+	if admitted.isUnreported {
+		// Transfers in progress cannot yield. Beyond the limit they would make a witness miss its first deadline.
+		acquirePermit = egress.transfers.AcquireWithoutReserve
+	}
+	permit, err := acquirePermit(ctx, admitted.connection.clientID, priority == Foreground)
 	if err != nil {
 		slots[priority].Release(1)
 		return nil, false
 	}
 	return &egressTransfer{slot: slots[priority], permit: permit}, true
-}
-
-// scheduleSend returns the time for which a response of size bytes must wait under the owner's limit. If it is
-// admitted and isFinal is set, the bytes are charged.
-func (egress *egress) scheduleSend(
-	maxDelay time.Duration, size int64, isFinal bool,
-) (delay time.Duration, isAdmitted bool) {
-	if egress.bytesPerSecond == 0 {
-		return 0, true
-	}
-	egress.mutex.Lock()
-	defer egress.mutex.Unlock()
-	now := getMonotonicTime()
-	isSmall := size <= maxSmallTransferSize
-	if isSmall {
-		isAdmitted = egress.smallIdleAt-now <= maxEgressDelays[Foreground]
-	} else {
-		delay = max(0, egress.idleAt-now)
-		isAdmitted = delay <= maxDelay
-	}
-	if isAdmitted && isFinal {
-		duration := time.Duration(size * int64(time.Second) / egress.bytesPerSecond)
-		egress.idleAt = max(egress.idleAt, now) + duration
-		if isSmall {
-			egress.smallIdleAt = max(egress.smallIdleAt, now) + duration
-		}
-	}
-	return delay, isAdmitted
 }
 
 // egressTransfer is what a response holds until its bytes have left the socket. Its owner

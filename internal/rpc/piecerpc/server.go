@@ -82,7 +82,7 @@ func NewServer(config ServerConfig) *Server {
 	return &Server{
 		config:             config,
 		inline:             inline,
-		egress:             egress{bytesPerSecond: config.SendBytesPerSecond},
+		egress:             egress{limiter: newSendLimiter(config.SendBytesPerSecond)},
 		smallRequestBudget: fairshare.NewSemaphore(config.MemoryLimit / 8),
 		largeRequestBudget: fairshare.NewSemaphore(config.MemoryLimit * 3 / 8),
 		responseBudget:     fairshare.NewSemaphore(config.MemoryLimit / 2),

@@ -184,7 +184,7 @@ func (call *serverCall) serveGets(ctx context.Context, priority Priority, items 
 func (call *serverCall) tryServeInline(item *GetItem) bool {
 	handler := call.connection.server.inline
 	egress := &call.connection.server.egress
-	if handler == nil || !isSmallGet(item) || egress.bytesPerSecond != 0 {
+	if handler == nil || !isSmallGet(item) || egress.limiter != nil {
 		return false
 	}
 	if item.Order.IsUnreported() && !egress.admitUnreported(maxShareSize) {

@@ -1,0 +1,217 @@
+package piecerpc
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+)
+
+// sendClass separates the responses that must not wait for each other under the owner's limit.
+type sendClass uint8
+
+const (
+	classReportedSmall sendClass = iota
+	classReportedLarge
+	classUnreportedSmall
+	classUnreportedLarge
+	sendClassCount
+)
+
+// sendWeights divide the limit between the classes that have a backlog. At the lowest limit, 250 kB/s,
+// large reads of witnesses keep 150 kB/s, which is over twice the default of service.minimum_rate.
+var sendWeights = [sendClassCount]float64{
+	classReportedSmall: 2, classReportedLarge: 6, classUnreportedSmall: 1, classUnreportedLarge: 1,
+}
+
+const (
+	// maxBurstSize bytes of unused limit accumulate, and at most those of a second.
+	maxBurstSize = 1 << 20
+	// maxTurnSize covers the calls of a transfer.Scheduler. A larger response then goes to the end of its queue.
+	maxTurnSize = 272 << 10
+)
+
+func classifyResponse(size int64, isUnreported bool) sendClass {
+	switch isSmall := size <= maxSmallTransferSize; {
+	case isUnreported && isSmall:
+		return classUnreportedSmall
+	case isUnreported:
+		return classUnreportedLarge
+	case isSmall:
+		return classReportedSmall
+	default:
+		return classReportedLarge
+	}
+}
+
+// sendRequest is one response under the owner's limit.
+type sendRequest struct {
+	connection *serverConnection
+	class      sendClass
+	size       int64
+	// maxDelay is the expected wait for earlier responses beyond which it is refused.
+	maxDelay time.Duration
+
+	// grantedSize is guarded by the limiter's mutex. granted is closed when it reaches size.
+	grantedSize int64
+	granted     chan struct{}
+}
+
+type sendQueue struct {
+	requests []*sendRequest
+	// virtualTime advances by the granted bytes divided by the weight of the class.
+	virtualTime float64
+}
+
+// sendLimiter is a token bucket with weighted fair queuing. A response starts once all its bytes are
+// granted, so one that is canceled before returns them, and leaves no debt to other readers.
+// It is safe for concurrent use. A nil sendLimiter admits everything at once.
+type sendLimiter struct {
+	bytesPerSecond float64
+
+	mutex  sync.Mutex
+	queues [sendClassCount]sendQueue
+	// virtualTime is that of the last grant.
+	virtualTime float64
+	// tokens is the unused limit in bytes at the monotonic time refilledAt. A grant can make it negative.
+	tokens     float64
+	refilledAt time.Duration
+	isTimerSet bool
+}
+
+// newSendLimiter returns nil if bytesPerSecond is 0.
+func newSendLimiter(bytesPerSecond int64) *sendLimiter {
+	if bytesPerSecond == 0 {
+		return nil
+	}
+	return &sendLimiter{bytesPerSecond: float64(bytesPerSecond), refilledAt: getMonotonicTime()}
+}
+
+// hasRoom reports whether waitForGrant would queue request now.
+func (limiter *sendLimiter) hasRoom(request sendRequest) bool {
+	if limiter == nil {
+		return true
+	}
+	limiter.mutex.Lock()
+	defer limiter.mutex.Unlock()
+	return limiter.admitsRequest(&request)
+}
+
+func (limiter *sendLimiter) admitsRequest(request *sendRequest) bool {
+	var backlogSize int64
+	isFirstOfConnection := true
+	for _, queued := range limiter.queues[request.class].requests {
+		backlogSize += min(queued.size-queued.grantedSize, maxTurnSize)
+		isFirstOfConnection = isFirstOfConnection && queued.connection != request.connection
+	}
+	// A gateway's small reads thus cannot keep a worker's audit out. Only those two roles have such orders.
+	if request.class == classReportedSmall && isFirstOfConnection {
+		return true
+	}
+	var totalWeight float64
+	for class := range sendClassCount {
+		if class == request.class || len(limiter.queues[class].requests) > 0 {
+			totalWeight += sendWeights[class]
+		}
+	}
+	classRate := limiter.bytesPerSecond * sendWeights[request.class] / totalWeight
+	// "Busy" lets the reader turn to another holder, which a long silence would delay.
+	endsInTime := float64(min(request.size, maxTurnSize)) <= classRate*maxWitnessLag.Seconds()
+	return endsInTime && float64(backlogSize) <= classRate*request.maxDelay.Seconds()
+}
+
+// waitForGrant reports whether the response may be sent. It returns false at once for a full queue.
+func (limiter *sendLimiter) waitForGrant(ctx context.Context, parameters sendRequest) bool {
+	if limiter == nil {
+		return true
+	}
+	request := limiter.enqueueRequest(parameters)
+	if request == nil {
+		return false
+	}
+	select {
+	case <-request.granted:
+		return true
+	case <-ctx.Done():
+		limiter.cancelRequest(request)
+		return false
+	}
+}
+
+func (limiter *sendLimiter) enqueueRequest(request sendRequest) *sendRequest {
+	limiter.mutex.Lock()
+	defer limiter.mutex.Unlock()
+	if !limiter.admitsRequest(&request) {
+		return nil
+	}
+	request.granted = make(chan struct{})
+	queue := &limiter.queues[request.class]
+	queue.virtualTime = max(queue.virtualTime, limiter.virtualTime)
+	queue.requests = append(queue.requests, &request)
+	limiter.grantTokens()
+	return &request
+}
+
+func (limiter *sendLimiter) cancelRequest(request *sendRequest) {
+	limiter.mutex.Lock()
+	defer limiter.mutex.Unlock()
+	queue := &limiter.queues[request.class]
+	queue.requests = slices.DeleteFunc(queue.requests, func(queued *sendRequest) bool { return queued == request })
+	limiter.tokens += float64(request.grantedSize)
+	limiter.grantTokens()
+}
+
+// grantTokens serves the queues while tokens remain, and sets a timer for the rest. The mutex is held.
+func (limiter *sendLimiter) grantTokens() {
+	now := getMonotonicTime()
+	accrued := limiter.bytesPerSecond * (now - limiter.refilledAt).Seconds()
+	limiter.tokens = min(limiter.tokens+accrued, limiter.bytesPerSecond, maxBurstSize)
+	limiter.refilledAt = now
+	queue, weight := limiter.selectQueue()
+	for queue != nil && limiter.tokens >= 0 {
+		grantedSize := float64(queue.grantBytes())
+		limiter.tokens -= grantedSize
+		limiter.virtualTime = queue.virtualTime
+		queue.virtualTime += grantedSize / weight
+		queue, weight = limiter.selectQueue()
+	}
+	if queue != nil && !limiter.isTimerSet {
+		limiter.isTimerSet = true
+		delay := time.Duration(-limiter.tokens / limiter.bytesPerSecond * float64(time.Second))
+		time.AfterFunc(max(delay, time.Millisecond), limiter.handleTimer)
+	}
+}
+
+func (limiter *sendLimiter) handleTimer() {
+	limiter.mutex.Lock()
+	defer limiter.mutex.Unlock()
+	limiter.isTimerSet = false
+	limiter.grantTokens()
+}
+
+// selectQueue returns the queue with a backlog and the lowest virtual time, or nil.
+func (limiter *sendLimiter) selectQueue() (selected *sendQueue, weight float64) {
+	for class := range sendClassCount {
+		queue := &limiter.queues[class]
+		if len(queue.requests) > 0 && (selected == nil || queue.virtualTime < selected.virtualTime) {
+			selected = queue
+			weight = sendWeights[class]
+		}
+	}
+	return selected, weight
+}
+
+// grantBytes grants up to one share to the first request, and returns that size.
+func (queue *sendQueue) grantBytes() int64 {
+	request := queue.requests[0]
+	size := min(request.size-request.grantedSize, maxShareSize)
+	request.grantedSize += size
+	switch {
+	case request.grantedSize == request.size:
+		close(request.granted)
+		queue.requests = slices.Delete(queue.requests, 0, 1)
+	case request.grantedSize%maxTurnSize == 0:
+		queue.requests = append(slices.Delete(queue.requests, 0, 1), request)
+	}
+	return size
+}
