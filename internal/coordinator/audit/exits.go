@@ -62,8 +62,8 @@ func (service *Service) StartExitAudit(
 	}
 	current.mutex.Lock()
 	defer current.mutex.Unlock()
-	isStarted := current.planner.RequestExitAudit(alias, service.getTime(current))
-	return &auditpb.StartExitAuditResponse{IsStarted: isStarted}, nil
+	current.planner.RequestExitAudit(alias, service.getTime(current))
+	return &auditpb.StartExitAuditResponse{IsStarted: true}, nil
 }
 
 // deferExitAudit draws the exit audit while audits are paused, because the exit removes the pieces meanwhile.

@@ -201,10 +201,13 @@ func (limiter *sendLimiter) selectQueue() (selected *sendQueue, weight float64) 
 	return selected, weight
 }
 
-// grantBytes grants up to one share to the first request, and returns that size.
+// grantBytes grants the first request, or one share of it if it is large, and returns that size.
 func (queue *sendQueue) grantBytes() int64 {
 	request := queue.requests[0]
 	size := min(request.size-request.grantedSize, maxShareSize)
+	if request.size <= maxSmallTransferSize {
+		size = request.size
+	}
 	request.grantedSize += size
 	switch {
 	case request.grantedSize == request.size:

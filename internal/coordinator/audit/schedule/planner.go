@@ -158,12 +158,11 @@ func (timer *nodeTimer) hadExitAuditWithin(period time.Duration, now clustertime
 	return timer.exitAuditAt != 0 && now.Sub(timer.exitAuditAt) < period
 }
 
-// RequestExitAudit starts the exit audit of alias before it has the fact fleet.Exiting, and reports
-// whether it has done so. Otherwise that fact starts it.
-func (planner *Planner) RequestExitAudit(alias ids.NodeAlias, now clustertime.Time) bool {
+// RequestExitAudit starts the exit audit of alias before it has the fact fleet.Exiting. Within
+// exitRequestInterval of the last one, only that fact starts it.
+func (planner *Planner) RequestExitAudit(alias ids.NodeAlias, now clustertime.Time) {
 	timer := planner.getTimer(alias)
 	timer.needsExitAudit = !timer.hadExitAuditWithin(exitRequestInterval, now)
-	return timer.needsExitAudit
 }
 
 // RequestRetries makes the pending challenges of alias due at once, as its return does.
