@@ -928,9 +928,9 @@ type AssessImpactResponse struct {
 	Total      uint64 `protobuf:"varint,2,opt,name=total,proto3" json:"total,omitempty"`
 	// They have a piece on a node of the assumption, or their health falls.
 	Affected uint64 `protobuf:"varint,3,opt,name=affected,proto3" json:"affected,omitempty"`
-	// Their health falls, and they newly need a repair of any priority.
+	// They newly need a repair of any priority.
 	Queued uint64 `protobuf:"varint,12,opt,name=queued,proto3" json:"queued,omitempty"`
-	// Their health falls from at least repair.threshold to below it.
+	// They are newly below repair.threshold.
 	Injured uint64 `protobuf:"varint,4,opt,name=injured,proto3" json:"injured,omitempty"`
 	// Their health falls, and ends below 35.
 	Endangered uint64 `protobuf:"varint,5,opt,name=endangered,proto3" json:"endangered,omitempty"`

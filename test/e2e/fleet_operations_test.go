@@ -121,6 +121,9 @@ func TestMassActionsNeedConfirmation(t *testing.T) {
 	cluster.requireRefusal("node maintenance --region region-1 --for 1h", "40 become injured", "lowest health 50")
 	cluster.requireSuccess("at-risk --region region-1", "40 objects")
 	cluster.requireSuccess("node maintenance --region region-0 --for 0s")
+	cluster.requireRefusal("set repair.threshold=75", "40 become injured", "--yes")
+	cluster.requireSuccess("set repair.threshold=53")
+	cluster.requireSuccess("set repair.threshold=52")
 	cluster.requireRefusal("set gc.trash_retention=0s", "older backups would lose objects", "--yes")
 
 	for _, node := range cluster.nodes[:7] {

@@ -61,7 +61,10 @@ func (service *inspectionService) AssessImpact(
 		if after.Counts.Health < before.Counts.Health || slices.ContainsFunc(holders.GetAliases(), isAssumedHolder) {
 			response.Affected++
 		}
-		countSegmentChange(response, &before, &after, assumedAssessor.Threshold)
+		countSegmentChange(response, &before, &after)
+		if after.Counts.Health < assumedAssessor.Threshold && before.Counts.Health >= assessor.Threshold {
+			response.Injured++
+		}
 		workload.AddSegment(&assumedAssessor.Policy, &after, segment.GetFlags(), segment.GetPieceSize())
 		return true
 	})
@@ -72,22 +75,16 @@ func (service *inspectionService) AssessImpact(
 	return response, err
 }
 
-func countSegmentChange(response *shardpb.AssessImpactResponse, before, after *ranking.Assessment, threshold int) {
+func countSegmentChange(response *shardpb.AssessImpactResponse, before, after *ranking.Assessment) {
 	response.Total++
 	response.MinHealth = min(response.MinHealth, uint32(after.Counts.Health))
 	if after.Counts.IsUnrecoverable() && !before.Counts.IsUnrecoverable() {
 		response.Lost++
 	}
-	if after.Counts.Health >= before.Counts.Health {
-		return
-	}
 	if after.Action == ranking.ActionRepair && before.Action != ranking.ActionRepair {
 		response.Queued++
 	}
-	if after.Counts.Health < threshold && before.Counts.Health >= threshold {
-		response.Injured++
-	}
-	if after.Counts.Health < ids.MinimumCommitPieces {
+	if after.Counts.Health < min(before.Counts.Health, ids.MinimumCommitPieces) {
 		response.Endangered++
 	}
 }

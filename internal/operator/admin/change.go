@@ -51,7 +51,7 @@ func newFactAssumptions(members []Member, addedFacts fleet.Facts) (assumptions [
 // getPendingAssumption returns the announced outages of other nodes that have not begun, or nil if change cannot
 // add to their effect.
 func (change *Change) getPendingAssumption() (*shardpb.Assumption, error) {
-	if canLowerHealth, err := change.canLowerHealth(); !canLowerHealth {
+	if canInjureSegments, err := change.canInjureSegments(); !canInjureSegments {
 		return nil, err
 	}
 	isAnnouncedAgain := map[ids.NodeAlias]bool{}

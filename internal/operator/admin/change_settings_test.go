@@ -19,7 +19,7 @@ func TestSettingsThatEndangerDataNeedConfirmation(t *testing.T) {
 		"containment.deadline=24s":               false,
 		"reputation.disqualify_delay=24s":        false,
 		"repair.threshold=45":                    false,
-		"repair.threshold=55":                    true,
+		"repair.threshold=52":                    true,
 		"repair.urgent_threshold=35":             false,
 		"repair.background_threshold=0":          false,
 		"repair.space_reserve=0":                 false,

@@ -40,9 +40,8 @@ type Impact struct {
 // SegmentImpact counts the segments that a Change makes worse.
 type SegmentImpact struct {
 	Total uint64 `json:"total"`
-	// Affected segments have a piece on a changed node, or lose health. The next three counts
-	// are of segments that lose health: Queued ones newly need a repair, Injured ones fall below
-	// repair.threshold, and Endangered ones end below ids.MinimumCommitPieces.
+	// Affected segments have a piece on a changed node, or lose health. Queued ones newly need a repair, Injured
+	// ones are newly below repair.threshold, and Endangered ones lose health and end below ids.MinimumCommitPieces.
 	Affected   uint64 `json:"affected"`
 	Queued     uint64 `json:"queued"`
 	Injured    uint64 `json:"injured"`
@@ -71,18 +70,23 @@ type RepairImpact struct {
 // IsHarmless reports whether change has no hazard whatever the segments are. Otherwise only AssessChange can tell:
 // the shards' last scans lack the latest uploads, outages and commands.
 func (change *Change) IsHarmless() (bool, error) {
-	canLowerHealth, err := change.canLowerHealth()
-	return err == nil && !canLowerHealth && len(change.hazards) == 0, err
+	canInjureSegments, err := change.canInjureSegments()
+	return err == nil && !canInjureSegments && len(change.hazards) == 0, err
 }
 
-func (change *Change) canLowerHealth() (bool, error) {
+func (change *Change) canInjureSegments() (bool, error) {
 	assumedView, err := assumedview.ApplyAssumption(change.fleet.view, change.assumption)
 	if err != nil {
 		return false, err
 	}
 	before := placement.NewRules(change.fleet.view)
 	after := placement.NewRules(assumedView)
-	return len(change.assumption.Nodes) > 0 || after.RegionCap < before.RegionCap ||
+	raisesThreshold := slices.ContainsFunc(
+		[]settings.Setting[int]{settings.RepairThreshold, settings.RepairBackgroundThreshold},
+		func(threshold settings.Setting[int]) bool {
+			return threshold.Get(assumedView.Settings) > threshold.Get(change.fleet.view.Settings)
+		})
+	return len(change.assumption.Nodes) > 0 || raisesThreshold || after.RegionCap < before.RegionCap ||
 		after.OwnerCap < before.OwnerCap || (after.DistinctSubnets && !before.DistinctSubnets), nil
 }
 
