@@ -19,7 +19,7 @@ const (
 	addressProbeTimeout  = 3 * time.Second
 )
 
-// addressResolver gives each member with two addresses the one at which it answers.
+// addressResolver gives each member with several addresses the one at which it answers.
 type addressResolver struct {
 	host      *replication.Host
 	clientTLS *tls.Config
@@ -30,11 +30,11 @@ func (resolver addressResolver) resolveConflicts(ctx context.Context) error {
 		var probes sync.WaitGroup
 		for _, conflict := range resolver.host.ListAddressConflicts() {
 			probes.Go(func() {
-				switch conflict.Name {
-				case resolver.fetchName(ctx, conflict.Replicated):
-					resolver.host.ResolveAddressConflict(conflict, false)
-				case resolver.fetchName(ctx, conflict.Configured):
-					resolver.host.ResolveAddressConflict(conflict, true)
+				for _, address := range conflict.ListAddresses() {
+					if resolver.fetchName(ctx, address) == conflict.Name {
+						resolver.host.ResolveAddressConflict(conflict, address)
+						return
+					}
 				}
 			})
 		}

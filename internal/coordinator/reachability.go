@@ -5,10 +5,12 @@ import (
 	"fmt"
 
 	"github.com/nimbara/nimbara/internal/auth/peerauth"
+	"github.com/nimbara/nimbara/internal/auth/pki"
 	"github.com/nimbara/nimbara/internal/model/rpcerror"
 	"github.com/nimbara/nimbara/internal/replication"
 	"github.com/nimbara/nimbara/internal/replication/consensus"
 	"github.com/nimbara/nimbara/proto/clusterpb"
+	"github.com/nimbara/nimbara/proto/replicationpb"
 )
 
 // reachabilityService passes the link reports of gateways and workers to replication.
@@ -26,6 +28,10 @@ func (service reachabilityService) ReportLinks(ctx context.Context, request *clu
 	// The address distinguishes the processes that share a certificate.
 	peer := peerauth.GetPeer(ctx)
 	caller := fmt.Sprintf("%s %s (%s)", peer.Role, peer.Name, peer.Address)
-	service.host.RecordCallerReport(caller, request.UnreachableCoordinators)
+	kind := replicationpb.CallerKind_CALLER_KIND_WORKER
+	if peer.Role == pki.RoleGateway {
+		kind = replicationpb.CallerKind_CALLER_KIND_GATEWAY
+	}
+	service.host.RecordCallerReport(caller, kind, request.UnreachableCoordinators)
 	return &clusterpb.ReportLinksResponse{}, nil
 }

@@ -46,6 +46,10 @@ func (a hostAdapter) ReceiveMessages(member string, messages []consensus.Message
 	})
 }
 
+func (a hostAdapter) RecordAddress(member, address string) {
+	a.host.recordAnnouncedAddress(member, address)
+}
+
 func (a hostAdapter) ReportRefusal(member string) {
 	a.host.updateNode(func(node *consensus.Node) { node.SuspectMember(member) })
 }

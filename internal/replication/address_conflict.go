@@ -1,30 +1,94 @@
 package replication
 
-import "github.com/nimbara/nimbara/internal/replication/consensus"
+import (
+	"cmp"
+	"slices"
 
-// AddressConflict is a member whose address from an operator's command differs from the one
-// in Config.Members. Either may be the newer. The host uses Replicated until it is told otherwise.
+	"github.com/nimbara/nimbara/internal/replication/consensus"
+	pb "github.com/nimbara/nimbara/proto/replicationpb"
+)
+
+// AddressConflict has the addresses of one member, of which any may be the newest. The host
+// uses the first of ListAddresses until it is told otherwise.
 type AddressConflict struct {
-	Name, Replicated, Configured string
+	Name string
+	// Replicated is the address from an operator's command, if any.
+	Replicated string
+	// Configured is the address in Config.Members, or else that of the replicated member list.
+	Configured string
+	// Announced is the member's own statement. It is empty if Config.Members was edited for that member.
+	Announced string
 }
 
-// ListAddressConflicts includes the local member.
-func (h *Host) ListAddressConflicts() (conflicts []AddressConflict) {
-	h.mutex.Lock()
-	defer h.mutex.Unlock()
+// ListAddresses returns the addresses in the order of preference.
+func (conflict AddressConflict) ListAddresses() []string {
+	addresses := []string{conflict.Replicated, conflict.Configured, conflict.Announced}
+	return slices.Compact(slices.DeleteFunc(addresses, func(address string) bool { return address == "" }))
+}
+
+// listMemberAddresses covers the replicated member list, or the configured one while that
+// is unknown. It requires h.mutex.
+func (h *Host) listMemberAddresses() (members []AddressConflict) {
+	if membership := h.node.GetMembership(); membership != nil {
+		for _, member := range membership.Members {
+			members = append(members, h.getMemberAddresses(member))
+		}
+		return members
+	}
+	for _, member := range h.config.Members {
+		members = append(members, h.getMemberAddresses(&pb.Member{Name: member.Name, Address: member.Address}))
+	}
+	return members
+}
+
+func (h *Host) getMemberAddresses(member *pb.Member) AddressConflict {
+	addresses := AddressConflict{Name: member.Name, Configured: member.Address}
+	if member.OverridesConfiguredAddress {
+		addresses.Replicated = member.Address
+	}
 	for _, configured := range h.config.Members {
-		member := consensus.FindMember(h.node.GetMembership(), configured.Name)
-		if member.GetOverridesConfiguredAddress() && member.Address != configured.Address {
-			conflicts = append(conflicts, AddressConflict{member.Name, member.Address, configured.Address})
+		if configured.Name == member.Name {
+			addresses.Configured = configured.Address
 		}
 	}
-	return conflicts
+	if addresses.Configured == member.Address {
+		addresses.Announced = h.announcedAddresses[member.Name]
+	}
+	return addresses
+}
+
+// listMembers requires h.mutex.
+func (h *Host) listMembers() (members []Member) {
+	for _, addresses := range h.listMemberAddresses() {
+		address := cmp.Or(h.resolvedAddresses[addresses], addresses.Replicated, addresses.Configured)
+		members = append(members, Member{Name: addresses.Name, Address: address})
+	}
+	return members
+}
+
+// ListAddressConflicts returns the members with several addresses. It includes the local member.
+func (h *Host) ListAddressConflicts() []AddressConflict {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	return slices.DeleteFunc(h.listMemberAddresses(), func(addresses AddressConflict) bool {
+		return len(addresses.ListAddresses()) == 1
+	})
 }
 
 // ResolveAddressConflict selects the address to use while conflict lasts.
-func (h *Host) ResolveAddressConflict(conflict AddressConflict, usesConfigured bool) {
+func (h *Host) ResolveAddressConflict(conflict AddressConflict, address string) {
 	h.updateNode(func(*consensus.Node) {
-		h.usesConfiguredAddress[conflict] = usesConfigured
+		h.resolvedAddresses[conflict] = address
 		h.updatePeers()
 	})
+}
+
+// recordAnnouncedAddress lets a host whose file predates the move of member reach it.
+func (h *Host) recordAnnouncedAddress(member, address string) {
+	if checkMembers([]Member{{member, address}}) != nil {
+		return
+	}
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	h.announcedAddresses[member] = address
 }

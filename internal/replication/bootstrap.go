@@ -66,5 +66,5 @@ func foundCluster(
 			)
 		}
 	}
-	return install(disk.state, replicas)
+	return disk.runUntilFailure(func() error { return install(disk.state, replicas) })
 }

@@ -70,7 +70,13 @@ func claimDirectory(directory, owner string) error {
 	return nil
 }
 
-func (d *disk) close() error { return errors.Join(d.state.Close(), d.log.Close()) }
+// close leaves a failed database open, because closing it may block.
+func (d *disk) close() error {
+	if d.hasFailed() {
+		return nil
+	}
+	return d.runUntilFailure(func() error { return errors.Join(d.state.Close(), d.log.Close()) })
+}
 
 // runUntilFailure returns the result of task, or ErrStorageFailed as soon as a database has failed.
 // It then abandons task, which may be blocked in that database.

@@ -62,8 +62,8 @@ func (h *Host) tickNode(node *consensus.Node) {
 
 // RecordCallerReport replaces the list of members to which caller, a gateway or a worker, has a bad
 // link. Those members give up their leaderships while the report is repeated.
-func (h *Host) RecordCallerReport(caller string, unreachableMembers []string) {
-	h.updateNode(func(node *consensus.Node) { node.RecordCallerReport(caller, unreachableMembers) })
+func (h *Host) RecordCallerReport(caller string, kind pb.CallerKind, unreachableMembers []string) {
+	h.updateNode(func(node *consensus.Node) { node.RecordCallerReport(caller, kind, unreachableMembers) })
 }
 
 // GetWallTime implements Group.

@@ -70,8 +70,10 @@ type Host struct {
 	diskSpace  DiskSpace
 	// membership is the version that the transport's peers were taken from.
 	membership *pb.Membership
-	// usesConfiguredAddress has the arguments of ResolveAddressConflict.
-	usesConfiguredAddress map[AddressConflict]bool
+	// resolvedAddresses has the arguments of ResolveAddressConflict.
+	resolvedAddresses map[AddressConflict]string
+	// announcedAddresses is keyed by member name.
+	announcedAddresses map[string]string
 }
 
 // Open loads the local replicas. Call Register, serve gRPC, call Run, and call
@@ -95,7 +97,7 @@ func Open(config Config) (*Host, error) {
 		followerApplies: batchqueue.NewPaced[consensus.ApplyTask](followerApplyInterval),
 		snapshotSends:   batchqueue.New[snapshotSend](),
 		flushRequests:   make(chan struct{}, 1), stopped: make(chan struct{}),
-		usesConfiguredAddress: map[AddressConflict]bool{},
+		resolvedAddresses: map[AddressConflict]string{}, announcedAddresses: map[string]string{},
 	}
 	h.transport = transport.New(transport.Config{
 		Name:        config.Name,

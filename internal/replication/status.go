@@ -1,8 +1,6 @@
 package replication
 
 import (
-	"slices"
-
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/replication/consensus"
 	"github.com/nimbara/nimbara/internal/replication/fitness"
@@ -59,6 +57,8 @@ type GroupStatus struct {
 	// Voters and Learners are member names.
 	Voters   []string `json:"voters"`
 	Learners []string `json:"learners,omitempty"`
+	// CurrentVoters are the Voters that can acknowledge an entry.
+	CurrentVoters []string `json:"current_voters"`
 }
 
 var replicaStates = map[pb.ReplicaState]ReplicaState{
@@ -86,6 +86,7 @@ func (h *Host) GetStatus() Status {
 		status.Groups = append(status.Groups, GroupStatus{
 			ID: id, Leader: group.Leader, State: replicaStates[group.State], WaitReason: group.WaitReason,
 			Term: group.Term, AppliedIndex: group.AppliedIndex, Voters: group.Voters, Learners: group.Learners,
+			CurrentVoters: h.node.ListCurrentVoters(id),
 		})
 	}
 	return status
@@ -126,26 +127,4 @@ func (h *Host) ListMembers() []Member {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	return h.listMembers()
-}
-
-// listMembers returns the replicated member list, or the configured one while that
-// is unknown. It requires h.mutex.
-func (h *Host) listMembers() []Member {
-	membership := h.node.GetMembership()
-	if membership == nil {
-		return slices.Clone(h.config.Members)
-	}
-	members := make([]Member, len(membership.Members))
-	for index, member := range membership.Members {
-		members[index] = Member{Name: member.Name, Address: member.Address}
-		configured := slices.IndexFunc(h.config.Members, func(other Member) bool { return other.Name == member.Name })
-		if configured < 0 {
-			continue
-		}
-		conflict := AddressConflict{member.Name, member.Address, h.config.Members[configured].Address}
-		if !member.OverridesConfiguredAddress || h.usesConfiguredAddress[conflict] {
-			members[index] = h.config.Members[configured]
-		}
-	}
-	return members
 }

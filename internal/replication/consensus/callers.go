@@ -1,10 +1,12 @@
 package consensus
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 
 	"github.com/nimbara/nimbara/internal/base/latency"
+	pb "github.com/nimbara/nimbara/proto/replicationpb"
 )
 
 const (
@@ -16,13 +18,14 @@ const (
 
 // callerReport is the latest report of one gateway or worker.
 type callerReport struct {
+	kind               pb.CallerKind
 	unreachableMembers []string
 	expiryTick         int64
 }
 
 // RecordCallerReport replaces the list of members to which caller, a gateway or a worker, has a bad link.
-func (n *Node) RecordCallerReport(caller string, unreachableMembers []string) {
-	n.callerReports[caller] = callerReport{unreachableMembers, n.tickCount + callerReportTicks}
+func (n *Node) RecordCallerReport(caller string, kind pb.CallerKind, unreachableMembers []string) {
+	n.callerReports[caller] = callerReport{kind, unreachableMembers, n.tickCount + callerReportTicks}
 }
 
 func (n *Node) expireCallerReports() {
@@ -32,8 +35,7 @@ func (n *Node) expireCallerReports() {
 }
 
 // listCutOffCallers returns, for each member that more callers fail to reach than the median member,
-// some of those callers. So callers make at most half of the members unfit, and a caller that
-// reaches only a minority makes none unfit.
+// some of those callers, gateways first. So a caller that reaches only a minority makes none unfit.
 func (n *Node) listCutOffCallers() map[string][]string {
 	callers := map[string][]string{}
 	for caller, report := range n.callerReports {
@@ -51,8 +53,37 @@ func (n *Node) listCutOffCallers() map[string][]string {
 			delete(callers, member)
 			continue
 		}
-		slices.Sort(names)
+		slices.SortFunc(names, func(left, right string) int {
+			kindOrder := cmp.Compare(n.callerReports[right].kind, n.callerReports[left].kind)
+			return cmp.Or(kindOrder, cmp.Compare(left, right))
+		})
 		callers[member] = names[:min(len(names), maxNamedCallers)]
 	}
 	return callers
+}
+
+// findComplaint returns the most important kind of caller that is cut off from the node, and some of those callers.
+func (n *Node) findComplaint() (kind pb.CallerKind, callers []string) {
+	for _, report := range n.listFitnessReports() {
+		reportedKind := max(report.ReceiverComplaint, pb.CallerKind_CALLER_KIND_WORKER) // An older program sets none.
+		if len(report.CutOffCallers) > 0 && reportedKind > kind {
+			kind = reportedKind
+			callers = report.CutOffCallers
+		}
+	}
+	return kind, callers
+}
+
+// mayYieldToComplaint lets complaints demote a minority of the members, and at most half of the running ones.
+// Each member hears other callers, so the limit needs a common order: by the kind of caller, then by name.
+func (n *Node) mayYieldToComplaint(kind pb.CallerKind) bool {
+	runningCount := 1
+	precedingCount := 0
+	for member, report := range n.listFitnessReports() {
+		runningCount++
+		if report.SenderComplaint > kind || report.SenderComplaint == kind && member < n.name {
+			precedingCount++
+		}
+	}
+	return precedingCount < min(runningCount, len(n.membership.GetMembers())-1)/2
 }

@@ -3,6 +3,7 @@ package consensus
 import (
 	"iter"
 	"slices"
+	"time"
 
 	"github.com/nimbara/nimbara/internal/replication/fitness"
 	pb "github.com/nimbara/nimbara/proto/replicationpb"
@@ -14,6 +15,7 @@ func (n *Node) tickFitness() {
 		n.sendProbe(member)
 	}
 	n.sampleSyncLatency()
+	n.sampleApplyLatency()
 	n.expireCallerReports()
 	n.updateMajorityClock()
 
@@ -46,6 +48,23 @@ func (n *Node) sampleSyncLatency() {
 		}
 	}
 	n.syncLatency.TakeSample(now, now-oldestStart)
+}
+
+func (n *Node) sampleApplyLatency() {
+	var longest time.Duration
+	for _, g := range n.groups {
+		longest = max(longest, g.getApplyDurationPerEntry())
+	}
+	n.applyLatency.TakeSample(n.environment.GetElapsed(), longest)
+}
+
+// getApplyDurationPerEntry describes the ApplyTask in progress. It is zero for an Install.
+func (g *group) getApplyDurationPerEntry() time.Duration {
+	if len(g.pendingApplies) == 0 || g.pendingApplies[0].task.Install != nil {
+		return 0
+	}
+	duration := g.node.environment.GetElapsed() - g.applyStartElapsed
+	return duration / time.Duration(len(g.pendingApplies[0].task.Entries))
 }
 
 func (g *group) isCatchingUp() bool {
@@ -99,6 +118,7 @@ func (n *Node) buildFitnessReports() map[string]*pb.FitnessReport {
 	delays := n.getLinkDelays()
 	disconnectedMembers := n.ListDisconnectedMembers()
 	cutOffCallers := n.listCutOffCallers()
+	complaint, _ := n.findComplaint()
 	reports := make(map[string]*pb.FitnessReport, len(n.peerNames))
 	for _, member := range n.peerNames {
 		reports[member] = &pb.FitnessReport{
@@ -108,6 +128,11 @@ func (n *Node) buildFitnessReports() map[string]*pb.FitnessReport {
 			SyncLatencyNanos:    int64(n.syncLatency.GetLatency()),
 			DisconnectedMembers: disconnectedMembers,
 			CutOffCallers:       cutOffCallers[member],
+			SenderComplaint:     complaint,
+			ApplyLatencyNanos:   int64(n.applyLatency.GetLatency()),
+		}
+		if callers := cutOffCallers[member]; len(callers) > 0 {
+			reports[member].ReceiverComplaint = n.callerReports[callers[0]].kind
 		}
 		if delay, found := delays.findTypicalDelay(member); found {
 			reports[member].OtherLinksDelayNanos = new(int64(delay))

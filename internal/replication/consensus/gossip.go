@@ -94,6 +94,7 @@ func (g *group) buildReport() *pb.GroupReport {
 			g.replicatedIndex = min(g.replicatedIndex, max(progress.Match, progress.PendingSnapshot))
 		}
 		report.Term = g.term
+		report.LaggingMembers = g.listLaggingMembers()
 		report.CommitIndex = g.commitIndex
 		report.ReplicatedIndex = g.replicatedIndex
 		report.Configuration = g.applied.Configuration

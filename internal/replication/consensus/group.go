@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"math"
 	"slices"
+	"time"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
@@ -68,9 +69,10 @@ type group struct {
 	role     raft.StateType
 	leaderID uint64
 
-	pendingWrites  []pendingWrite
-	pendingApplies []pendingApply
-	installation   *installation
+	pendingWrites     []pendingWrite
+	pendingApplies    []pendingApply
+	applyStartElapsed time.Duration
+	installation      *installation
 	// recovery is nil once the replica may vote, campaign and answer.
 	recovery *recovery
 	election electionTimer

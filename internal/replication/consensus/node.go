@@ -69,6 +69,7 @@ type Node struct {
 	links         map[string]*link
 	callerReports map[string]callerReport
 	syncLatency   latency.Monitor
+	applyLatency  latency.Monitor
 	majorityClock fitness.ClockOrigin
 	// acceptsLoadTick ends the pause of loadPauseTicks.
 	acceptsLoadTick int64

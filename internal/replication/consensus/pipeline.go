@@ -59,16 +59,22 @@ func (g *group) queueApply(next pendingApply) {
 	next.task.Entries = slices.Clip(next.task.Entries)
 	g.pendingApplies = append(g.pendingApplies, next)
 	if len(g.pendingApplies) == 1 {
-		g.node.environment.Apply(next.task)
+		g.startApply()
 	}
 }
 
+func (g *group) startApply() {
+	g.applyStartElapsed = g.node.environment.GetElapsed()
+	g.node.environment.Apply(g.pendingApplies[0].task)
+}
+
 func (g *group) finishApply(result ApplyResult) {
+	g.node.applyLatency.RecordOperation(g.getApplyDurationPerEntry())
 	finished := g.pendingApplies[0]
 	g.pendingApplies[0] = pendingApply{}
 	g.pendingApplies = g.pendingApplies[1:]
 	if len(g.pendingApplies) > 0 {
-		g.node.environment.Apply(g.pendingApplies[0].task)
+		g.startApply()
 	}
 	g.markChanged()
 	if finished.task.Install != nil {

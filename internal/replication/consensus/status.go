@@ -43,6 +43,23 @@ func (n *Node) GetGroupStatus(id ids.GroupID) *pb.GroupStatus {
 	return status
 }
 
+// ListCurrentVoters returns the voters of group id that have recovered and that its leader sees as current.
+// If another member leads, the result is as old as that member's gossip.
+func (n *Node) ListCurrentVoters(id ids.GroupID) (members []string) {
+	g := n.groups[id]
+	lagging := g.announcement.report.GetLaggingMembers()
+	if g.leadership != nil {
+		lagging = g.listLaggingMembers()
+	}
+	for _, replica := range g.getKnownConfiguration().GetReplicas() {
+		isSuspected := n.peers[replica.Member] != nil && n.peers[replica.Member].isSuspected
+		if replica.IsVoter && g.isActive(replica) && !isSuspected && !slices.Contains(lagging, replica.Member) {
+			members = append(members, replica.Member)
+		}
+	}
+	return members
+}
+
 // listLaggingMembers returns the members that lack an entry which the leader had committed one to two seconds
 // ago. An idle group also commits an entry each second. Before its first commit, the leader vouches for none.
 func (g *group) listLaggingMembers() (members []string) {

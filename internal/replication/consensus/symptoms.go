@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -18,8 +19,9 @@ const (
 	maxControlLag = 2500 * time.Millisecond
 	// The tolerances are passed to latency.IsOutlier. They exceed the scheduling delays of a busy
 	// machine, and are below the mean cost of a retransmission timeout in every fifth probe.
-	linkDelayTolerance   = 30 * time.Millisecond
-	syncLatencyTolerance = 50 * time.Millisecond
+	linkDelayTolerance    = 30 * time.Millisecond
+	syncLatencyTolerance  = 50 * time.Millisecond
+	applyLatencyTolerance = 200 * time.Millisecond
 	// demotedToleranceDivisor narrows the tolerances of a demoted node, whose load is lower.
 	demotedToleranceDivisor = 3
 	// failoverLoadTicks is how long the scans of a lost member's groups and the reconnection of its
@@ -32,9 +34,15 @@ func (n *Node) findSymptoms() fitness.Symptoms {
 	symptoms := fitness.Symptoms{
 		fitness.CauseControlLag:  n.describeControlLag(),
 		fitness.CauseSlowNetwork: n.describeSlowNetwork(),
-		fitness.CauseSlowDisk:    n.describeSlowDisk(),
-		fitness.CauseCallerLink:  n.describeCutOffCallers(),
+		fitness.CauseSlowDisk:    cmp.Or(n.describeSlowDisk(), n.describeSlowApply()),
 		fitness.CauseClockSkew:   n.describeClockSkew(),
+	}
+	if kind, callers := n.findComplaint(); len(callers) > 0 {
+		cause := fitness.CauseBrokenLink
+		if n.mayYieldToComplaint(kind) {
+			cause = fitness.CauseCallerLink
+		}
+		symptoms[cause] = "it is unreachable or slow from " + strings.Join(callers, ", ")
 	}
 	// Either end may be the cause of a single broken link. Several have this node in common.
 	if members := n.listBrokenLinks(); len(members) > 0 {
@@ -126,13 +134,19 @@ func (n *Node) describeSlowDisk() string {
 		localLatency.Milliseconds(), typical.Milliseconds())
 }
 
-func (n *Node) describeCutOffCallers() string {
+// describeSlowApply reveals a disk that syncs quickly but is slow to read the rows.
+func (n *Node) describeSlowApply() string {
+	var peerLatencies []time.Duration
 	for _, report := range n.listFitnessReports() {
-		if len(report.CutOffCallers) > 0 {
-			return "it is unreachable or slow from " + strings.Join(report.CutOffCallers, ", ")
-		}
+		peerLatencies = append(peerLatencies, time.Duration(report.ApplyLatencyNanos))
 	}
-	return ""
+	localLatency := n.applyLatency.GetLatency()
+	typical, isOutlier := n.findTypicalLatency(localLatency, peerLatencies, applyLatencyTolerance)
+	if !isOutlier || n.hasRecentlyLostMember() {
+		return ""
+	}
+	return fmt.Sprintf("it applies an entry in %d ms, and its peers in %d ms",
+		localLatency.Milliseconds(), typical.Milliseconds())
 }
 
 func (n *Node) describeClockSkew() string {

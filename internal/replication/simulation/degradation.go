@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/nimbara/nimbara/internal/model/ids"
+	pb "github.com/nimbara/nimbara/proto/replicationpb"
 )
 
 const (
@@ -18,8 +19,8 @@ type degradation struct {
 	sendDelay  time.Duration
 	packetLoss float64
 	syncDelay  time.Duration
-	// applyDelay applies to each entry and each installation.
-	applyDelay time.Duration
+	// shardApplyDelay applies to each entry and each installation of a shard.
+	shardApplyDelay time.Duration
 	// These delays apply to the snapshots that the member receives.
 	controlSnapshotDelay time.Duration
 	shardSnapshotDelay   time.Duration
@@ -77,7 +78,9 @@ func (s *simulation) reportGatewayLinks() {
 	}
 	for _, p := range s.listProcesses() {
 		if !p.member.degradation.isCutFromGateway {
-			p.run(func() { p.node.RecordCallerReport("gateway-0", unreachableMembers) })
+			p.run(func() {
+				p.node.RecordCallerReport("gateway-0", pb.CallerKind_CALLER_KIND_GATEWAY, unreachableMembers)
+			})
 		}
 	}
 	s.schedule(callerReportInterval, s.reportGatewayLinks)

@@ -354,3 +354,17 @@ func TestSurvivorThatIsSlowAfterAFailoverKeepsItsGroupsAtFirst(t *testing.T) {
 			2*adaptationTimeout, func() bool { return survivor.countLedGroups() == 0 })
 	})
 }
+
+func TestMemberThatReadsItsRowsSlowlyLeadsNothing(t *testing.T) {
+	runFitnessScenario(t, 3, 3, func(s *simulation) {
+		target := s.chooseMemberExcept(s.getControlLeader())
+		target.degradation.shardApplyDelay = 400 * time.Millisecond
+		s.advance(adaptationTimeout)
+		if count := target.countLedGroups(); count > 0 {
+			failf("%s leads %d groups, expected none", target.name, count)
+		}
+		s.waitUntil("the problem is reported", alertTimeout, func() bool {
+			return target.hasProblem(fitness.CauseSlowDisk)
+		})
+	})
+}

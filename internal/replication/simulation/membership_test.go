@@ -66,7 +66,7 @@ func TestReplacedMembersServeUntilTheirShardsHaveMoved(t *testing.T) {
 
 func TestMemberWithHungDiskIsReplaced(t *testing.T) {
 	runScenario(t, 3, 3, 3, func(s *simulation) {
-		s.members[0].degradation = degradation{syncDelay: time.Hour, applyDelay: time.Hour}
+		s.members[0].degradation = degradation{syncDelay: time.Hour, shardApplyDelay: time.Hour}
 		s.advance(10 * time.Second)
 		s.replaceMember(s.members[0], degradation{})
 		s.checkLiveness()

@@ -25,6 +25,8 @@ type network struct {
 	lossProbability, duplicateProbability, stragglerProbability float64
 	// blockedUntil holds one-way partitions.
 	blockedUntil map[link]time.Duration
+	// admitMessage, if it is not nil, sees every message and may drop it.
+	admitMessage func(sender *process, message consensus.Message) bool
 }
 
 func newNetwork(random *rand.Rand) network {
@@ -50,10 +52,10 @@ func (p *process) hasAddress(name string) bool {
 
 // Send implements consensus.Environment.
 func (p *process) Send(name string, message consensus.Message) {
-	if !p.hasAddress(name) {
+	s := p.simulation
+	if !p.hasAddress(name) || s.network.admitMessage != nil && !s.network.admitMessage(p, message) {
 		return
 	}
-	s := p.simulation
 	target := s.findMember(name)
 	for isPending := s.isDelivered(link{p.member, target}); isPending; isPending = s.random.Float64() < s.network.duplicateProbability {
 		latency := s.network.latency

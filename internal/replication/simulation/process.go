@@ -168,7 +168,10 @@ func (p *process) flushStores() {
 // Apply separates the effect of task from its report to the node.
 func (p *process) Apply(task consensus.ApplyTask) {
 	s := p.simulation
-	faultDelay := time.Duration(max(len(task.Entries), 1)) * p.member.degradation.applyDelay
+	var faultDelay time.Duration
+	if task.Group != ids.ControlGroup {
+		faultDelay = time.Duration(max(len(task.Entries), 1)) * p.member.degradation.shardApplyDelay
+	}
 	p.schedule(faultDelay+s.drawDelay(s.parameters.applyLatency), func() {
 		result := p.executeTask(task)
 		p.schedule(s.drawDelay(s.parameters.applyLatency/4), func() { p.node.FinishApply(task.Group, result) })

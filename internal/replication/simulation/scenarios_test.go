@@ -6,8 +6,11 @@ import (
 	"testing"
 	"time"
 
+	"go.etcd.io/raft/v3/raftpb"
+
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/replication/consensus"
+	"github.com/nimbara/nimbara/internal/replication/fitness"
 )
 
 // runScenario runs scenario on a settled cluster with a reliable network.
@@ -19,23 +22,28 @@ func runScenarioSeeds(t *testing.T, seedCount uint64, memberCount, replicaCount,
 	scenario func(*simulation),
 ) Report {
 	return runSeeds(t, seedCount, func(config Config) (Report, error) {
-		s := newSimulation(config)
-		s.parameters = parameters{
-			replicaCount:     replicaCount,
-			groupCount:       groupCount,
-			retainedLogBytes: 1 << 20,
-			requestInterval:  20 * time.Millisecond,
-			syncLatency:      2 * time.Millisecond,
-			applyLatency:     time.Millisecond,
-			flushInterval:    5 * time.Second,
-		}
-		s.network = network{latency: time.Millisecond, blockedUntil: s.network.blockedUntil}
-		return s.execute(func() {
-			s.foundCluster(memberCount)
-			s.checkLiveness()
-			s.advance(s.drawDelay(time.Second))
-			scenario(s)
-		})
+		return executeScenario(config, memberCount, replicaCount, groupCount, scenario)
+	})
+}
+
+func executeScenario(config Config, memberCount, replicaCount, groupCount int, scenario func(*simulation),
+) (Report, error) {
+	s := newSimulation(config)
+	s.parameters = parameters{
+		replicaCount:     replicaCount,
+		groupCount:       groupCount,
+		retainedLogBytes: 1 << 20,
+		requestInterval:  20 * time.Millisecond,
+		syncLatency:      2 * time.Millisecond,
+		applyLatency:     time.Millisecond,
+		flushInterval:    5 * time.Second,
+	}
+	s.network = network{latency: time.Millisecond, blockedUntil: s.network.blockedUntil}
+	return s.execute(func() {
+		s.foundCluster(memberCount)
+		s.checkLiveness()
+		s.advance(s.drawDelay(time.Second))
+		scenario(s)
 	})
 }
 
@@ -102,8 +110,18 @@ func TestWritesResumeWithinTwoSecondsOfLeaderFreeze(t *testing.T) {
 	})
 }
 
+// A member that is drawn several times in a row is paused for most of the time, and so is unfit.
+// Its leaderships, and those that return to it, move by a transfer and not by a timeout.
 func TestShortPausesCauseNoElection(t *testing.T) {
 	runScenario(t, 3, 3, 3, func(s *simulation) {
+		transferredTerms := map[[2]uint64]bool{}
+		s.network.admitMessage = func(sender *process, message consensus.Message) bool {
+			isTransfer := message.Raft.GetType() == raftpb.MsgTimeoutNow
+			if isTransfer && (len(transferredTerms) > 0 || fitness.IsDemoted(sender.node.GetFitnessStatus().State)) {
+				transferredTerms[[2]uint64{uint64(message.Group), message.Raft.GetTerm()}] = true
+			}
+			return true
+		}
 		termCount := s.report["leader_terms"]
 		for range 30 {
 			s.injectPause(choose(s.random, s.members...), 600*time.Millisecond)
@@ -113,7 +131,7 @@ func TestShortPausesCauseNoElection(t *testing.T) {
 			s.injectPause(member, 10*time.Second)
 		}
 		s.advance(15 * time.Second)
-		if added := s.report["leader_terms"] - termCount; added != 0 {
+		if added := s.report["leader_terms"] - termCount - len(transferredTerms); added > 0 {
 			failf("there were %d elections, expected none", added)
 		}
 	})
@@ -199,6 +217,19 @@ func TestColdStartWithDeadMemberWaitsForOverride(t *testing.T) {
 		s.expectNoLeaderFor(20*time.Second, "waiting for a poll reply from member-2")
 		s.overrideRecovery("member-2")
 		s.waitUntilAllServed(5 * time.Second)
+		s.heal()
+		s.checkLiveness()
+	})
+}
+
+// A member may answer the first round, and then acknowledge an entry that its leader commits and loses.
+func TestColdStartNeedsASecondPollRound(t *testing.T) {
+	runScenario(t, 3, 3, 2, func(s *simulation) {
+		s.network.admitMessage = func(_ *process, message consensus.Message) bool {
+			return message.Signal.GetPollReply().GetRound() == 0
+		}
+		s.injectTotalCrash(nil, 0)
+		s.expectNoLeaderFor(10*time.Second, "waiting for a poll reply")
 		s.heal()
 		s.checkLiveness()
 	})

@@ -36,3 +36,23 @@ func (s *failureSignal) WatchFailure() <-chan struct{} { return s.ctx.Done() }
 
 // GetFailure returns the first failure, which wraps ErrFailed, or nil.
 func (s *failureSignal) GetFailure() error { return context.Cause(s.ctx) }
+
+// runUntilFailure returns the result of task, or the first failure without waiting for task.
+// Pebble reports some failed writes with a panic.
+func (s *failureSignal) runUntilFailure(task func() error) error {
+	result := make(chan error, 1)
+	go func() {
+		defer func() {
+			if cause := recover(); cause != nil {
+				s.reportFailure(fmt.Errorf("%v", cause))
+			}
+		}()
+		result <- task()
+	}()
+	select {
+	case err := <-result:
+		return err
+	case <-s.WatchFailure():
+		return s.GetFailure()
+	}
+}

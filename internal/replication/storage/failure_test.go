@@ -110,3 +110,43 @@ func TestScanOfUnreadableBlockReportsFailure(t *testing.T) {
 	expectScanError(t, state)
 	expectFailure(t, state.GetFailure(), "input/output error")
 }
+
+// newFullFileSystem fails one write to a file whose path contains pathPart, after isFull is set.
+// Later ones block, so that Pebble's endless retries use no processor.
+func newFullFileSystem(pathPart string) (fileSystem vfs.FS, isFull *atomic.Bool) {
+	isFull = &atomic.Bool{}
+	var hasFailed atomic.Bool
+	return errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if operation.Kind != errorfs.OpFileWrite || !strings.Contains(operation.Path, pathPart) || !isFull.Load() {
+			return nil
+		}
+		if hasFailed.Swap(true) {
+			select {}
+		}
+		return syscall.ENOSPC
+	})), isFull
+}
+
+func TestOpenWithoutSpaceForTheReplayedLogReturnsFailure(t *testing.T) {
+	fileSystem, isFull := newFullFileSystem(".sst")
+	log, err := OpenLog(fileSystem, "log", discardLogger)
+	testcheck.RequireNoError(t, err)
+	testcheck.RequireNoError(t, log.Write([]consensus.LogWrite{{Header: &pb.LogHeader{Term: 1}}}))
+	testcheck.RequireNoError(t, log.Close())
+
+	isFull.Store(true)
+	_, err = OpenLog(fileSystem, "log", discardLogger)
+	expectFailure(t, err, "no space left on device")
+}
+
+func TestFailedManifestWriteReturnsFailure(t *testing.T) {
+	fileSystem, isFull := newFullFileSystem("MANIFEST")
+	state, err := OpenState(fileSystem, "state", 2, 1<<20, discardLogger)
+	testcheck.RequireNoError(t, err)
+	createReplicas(t, state)
+	commitRow(t, state.GetGroup(0), 2, "key", "value")
+
+	isFull.Store(true)
+	_, err = state.Flush()
+	expectFailure(t, err, "no space left on device")
+}

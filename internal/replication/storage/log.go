@@ -46,7 +46,7 @@ func OpenLog(fileSystem vfs.FS, directory string, logger *slog.Logger) (*Log, er
 	// compaction would rewrite them.
 	options.L0CompactionThreshold = 16
 	options.L0StopWritesThreshold = 1000
-	database, err := pebble.Open(directory, options)
+	database, err := openDatabase(options, failure)
 	if err != nil {
 		return nil, fmt.Errorf("open log database %s: %w", directory, err)
 	}
@@ -82,16 +82,9 @@ func (l *Log) Write(writes []consensus.LogWrite) error {
 	return l.commitBatch(batch)
 }
 
-// commitBatch converts the panic with which Pebble reports a failed write or sync into ErrFailed.
-// Pebble may still refer to batch after a failure, so only a success closes it.
-func (l *Log) commitBatch(batch *pebble.Batch) (err error) {
-	defer func() {
-		if cause := recover(); cause != nil {
-			l.reportFailure(fmt.Errorf("sync log: %v", cause))
-			err = l.GetFailure()
-		}
-	}()
-	if err := batch.Commit(pebble.Sync); err != nil {
+// commitBatch closes batch only after a success, because Pebble may still refer to it after a failure.
+func (l *Log) commitBatch(batch *pebble.Batch) error {
+	if err := l.runUntilFailure(func() error { return batch.Commit(pebble.Sync) }); err != nil {
 		return fmt.Errorf("sync log: %w", err)
 	}
 	return batch.Close()

@@ -19,7 +19,8 @@ const formatVersion = pebble.FormatTableFormatV6
 // newOptions disables compression, because most stored bytes are hashes, keys and
 // node aliases, and scans are bound by the CPU.
 func newOptions(fileSystem vfs.FS, failure *failureSignal, logger *slog.Logger) *pebble.Options {
-	options := &pebble.Options{FS: fileSystem, FormatMajorVersion: formatVersion, Logger: pebbleLogger{logger}}
+	options := &pebble.Options{FS: fileSystem, FormatMajorVersion: formatVersion}
+	options.Logger = pebbleLogger{logger, failure}
 	options.Levels[0].Compression = func() *sstable.CompressionProfile { return sstable.NoCompression }
 	options.EventListener = &pebble.EventListener{
 		BackgroundError: failure.reportFailure,
@@ -30,7 +31,23 @@ func newOptions(fileSystem vfs.FS, failure *failureSignal, logger *slog.Logger) 
 	return options
 }
 
-type pebbleLogger struct{ logger *slog.Logger }
+// openDatabase does not wait for the flush of the replayed write-ahead log once that has failed.
+func openDatabase(options *pebble.Options, failure *failureSignal) (*pebble.DB, error) {
+	var database *pebble.DB
+	err := failure.runUntilFailure(func() (err error) {
+		database, err = pebble.Open(failure.directory, options)
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	return database, nil
+}
+
+type pebbleLogger struct {
+	logger  *slog.Logger
+	failure *failureSignal
+}
 
 func (l pebbleLogger) Infof(format string, values ...any) {
 	l.logger.Debug("pebble", "detail", fmt.Sprintf(format, values...))
@@ -40,7 +57,9 @@ func (l pebbleLogger) Errorf(format string, values ...any) {
 	l.logger.Error("pebble", "detail", fmt.Sprintf(format, values...))
 }
 
-// Fatalf is called after a failed sync, when continuing could lose data.
+// Fatalf is called after a failed sync, when continuing could lose data, so it never returns.
+// A panic in one of Pebble's goroutines would end the process before it reports the cause.
 func (l pebbleLogger) Fatalf(format string, values ...any) {
-	panic("pebble: " + fmt.Sprintf(format, values...))
+	l.failure.reportFailure(fmt.Errorf(format, values...))
+	select {}
 }

@@ -75,7 +75,7 @@ func OpenState(
 	options.Levels[0].IndexBlockSize = indexBlockSize
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
 	options.EnsureDefaults()
-	database, err := pebble.Open(directory, options)
+	database, err := openDatabase(options, failure)
 	if err != nil {
 		return nil, fmt.Errorf("open state database %s: %w", directory, err)
 	}

@@ -71,6 +71,7 @@ func (t *Transport) receiveBatches(stream pb.Replication_ExchangeServer) error {
 	if err := t.checkHello(hello); err != nil {
 		return status.Error(codes.FailedPrecondition, err.Error())
 	}
+	t.config.Handler.RecordAddress(hello.From, hello.FromAddress)
 	source, streamNumber := t.openInbound(hello.From)
 	var lastAcknowledged time.Time
 	var decoder batchDecoder

@@ -30,6 +30,7 @@ type slowReceiver struct{}
 
 func (slowReceiver) GetClusterID() uint64                        { return 0 }
 func (slowReceiver) ReceiveMessages(string, []consensus.Message) {}
+func (slowReceiver) RecordAddress(string, string)                {}
 func (slowReceiver) ReportRefusal(string)                        {}
 
 func (slowReceiver) ReceiveSnapshot(ctx context.Context, _ string, dump io.Reader) error {

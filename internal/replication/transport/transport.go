@@ -30,6 +30,8 @@ type Handler interface {
 	// connection follows one of a later connection.
 	ReceiveMessages(member string, messages []consensus.Message)
 	ReceiveSnapshot(ctx context.Context, member string, dump io.Reader) error
+	// RecordAddress is called with the unchecked address that member states for itself on each connection.
+	RecordAddress(member, address string)
 	// ReportRefusal is called each time that the address of member refuses a connection.
 	ReportRefusal(member string)
 }
@@ -58,9 +60,10 @@ type Transport struct {
 	// blockedSnapshotCount counts the calls of Handler.ReceiveSnapshot that have outlasted their transfers.
 	blockedSnapshotCount atomic.Int32
 
-	mutex    sync.Mutex
-	senders  map[string]*sender
-	inbounds map[string]*inbound
+	mutex        sync.Mutex
+	localAddress string
+	senders      map[string]*sender
+	inbounds     map[string]*inbound
 }
 
 // New returns a Transport without peers.
@@ -76,6 +79,7 @@ func New(config Config) *Transport {
 func (t *Transport) SetPeers(addresses map[string]string) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
+	t.localAddress = addresses[t.config.Name]
 	for name, existing := range t.senders {
 		if addresses[name] != existing.address {
 			existing.cancel()
@@ -123,11 +127,14 @@ func (t *Transport) Close() {
 }
 
 func (t *Transport) newHello(member string) *pb.Hello {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
 	return &pb.Hello{
-		From:       t.config.Name,
-		To:         member,
-		ClusterId:  t.config.Handler.GetClusterID(),
-		ShardCount: uint32(t.config.ShardCount),
+		FromAddress: t.localAddress,
+		From:        t.config.Name,
+		To:          member,
+		ClusterId:   t.config.Handler.GetClusterID(),
+		ShardCount:  uint32(t.config.ShardCount),
 	}
 }
 

@@ -24,6 +24,8 @@ type recordingHandler struct {
 	refusals chan string
 }
 
+func (recordingHandler) RecordAddress(string, string) {}
+
 func (h recordingHandler) ReportRefusal(member string) {
 	select {
 	case h.refusals <- member:

@@ -66,6 +66,9 @@ type Router struct {
 	endpoints map[string]*endpoint
 	// members maps coordinator names to addresses.
 	members map[string]string
+	// hasCurrentMembers holds if members came from a current coordinator.
+	hasCurrentMembers bool
+	lastRefreshTime   time.Time
 	// leaders is indexed by group ID, and empty before the first answer.
 	leaders []*route
 	// anyRoute serves CallAny.
@@ -95,6 +98,8 @@ type endpoint struct {
 	rank      uint64
 	isPolling bool
 	wasPolled bool
+	// answeredName is the coordinator that answered the last poll, or empty.
+	answeredName string
 	// isCurrent holds if the last poll succeeded and the coordinator was current.
 	isCurrent bool
 	// isDemoted holds if the coordinator last reported that it is unfit to lead.

@@ -35,6 +35,8 @@ type fakeCluster struct {
 	leader  string
 	term    uint64
 	frozen  string
+	// memberLists replaces members in the answers of the coordinators that are its keys.
+	memberLists map[string][]*clusterpb.Member
 	// restored answers late, as the only member of restoredIncarnation.
 	restored          string
 	restoredCallCount atomic.Int32
@@ -90,7 +92,7 @@ func (coordinator *fakeCoordinator) GetTopology(
 		<-ctx.Done()
 		return nil, ctx.Err()
 	}
-	members := coordinator.cluster.members
+	members := coordinator.listMembers()
 	if coordinator.cluster.isTrial.Load() {
 		members = members[:2]
 	}

@@ -169,6 +169,7 @@ func (router *Router) runRefreshLoop() {
 			interval = minRefreshInterval
 		}
 		router.mutex.Lock()
+		router.lastRefreshTime = time.Now()
 		for _, target := range router.endpoints {
 			if !target.isPolling {
 				target.isPolling = true
@@ -206,6 +207,7 @@ func (router *Router) pollEndpoint(ctx context.Context, target *endpoint) *clust
 	if err == nil {
 		err = router.observeIncarnation(target, answer)
 	}
+	target.answeredName = answer.GetName()
 	target.isCurrent = answer.GetCurrent()
 	target.isDemoted = answer.GetDemoted()
 	if err != nil {
@@ -279,22 +281,35 @@ func (router *Router) updateMembers(answer *clusterpb.GetTopologyResponse) {
 	if len(answer.GetMembers()) == 0 || (router.members != nil && !answer.GetCurrent()) {
 		return
 	}
-	router.members = map[string]string{}
+	members := map[string]string{}
 	addresses := slices.Clone(router.seedAddresses)
 	for _, member := range answer.GetMembers() {
-		if err := router.openEndpoint(member.GetAddress()); err != nil {
+		address := router.selectAddress(member)
+		if err := router.openEndpoint(address); err != nil {
 			router.pollError = err
 			continue
 		}
-		router.members[member.GetName()] = member.GetAddress()
-		addresses = append(addresses, member.GetAddress())
+		members[member.GetName()] = address
+		addresses = append(addresses, address)
 	}
+	router.members = members
+	router.hasCurrentMembers = answer.GetCurrent()
 	for address, target := range router.endpoints {
 		if !slices.Contains(addresses, address) {
 			delete(router.endpoints, address)
 			_ = target.connection.Close() // Calls in progress are canceled and retried.
 		}
 	}
+}
+
+// selectAddress requires mutex. It keeps the known address of member until a poll fails there. Coordinators
+// may have different addresses for one member, and each change cancels the calls in progress.
+func (router *Router) selectAddress(member *clusterpb.Member) string {
+	known := router.endpoints[router.members[member.GetName()]]
+	if known != nil && (known.answeredName == member.GetName() || !known.wasPolled && router.hasCurrentMembers) {
+		return known.address
+	}
+	return member.GetAddress()
 }
 
 // updateLeaders requires mutex. A claim replaces a route if its term is at least as

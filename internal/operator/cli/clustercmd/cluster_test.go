@@ -142,3 +142,13 @@ func TestRenewalReplacesAnUnusableCertificate(t *testing.T) {
 	_, err := config.LoadWorker(configPath)
 	requireNoError(t, err)
 }
+
+func TestNewCoordinatorTakesTheAddressOfAFormerOne(t *testing.T) {
+	createCluster(t)
+	requireNoError(t, runCluster("join --dir cluster --role coordinator --name b --address host-a:7100"))
+	coordinator, err := config.LoadCoordinator("cluster/b/nimbara.toml")
+	requireNoError(t, err)
+	if len(coordinator.Members) != 1 || coordinator.Members["b"] != "host-a:7100" {
+		t.Errorf("the members are %v, expected only b at host-a:7100", coordinator.Members)
+	}
+}

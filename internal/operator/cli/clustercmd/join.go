@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"maps"
 	"os"
 	"path/filepath"
 
@@ -83,6 +84,8 @@ func (options joinOptions) planBundle(authority *clustersetup.Authority) (cluste
 		err = fmt.Errorf("--listen, --domain and --tls-certificate apply only to a gateway, and --role is %q",
 			options.role)
 	case options.role == pki.RoleCoordinator:
+		// A new coordinator may take the host of one that it replaces.
+		maps.DeleteFunc(authority.Members, func(_, address string) bool { return address == options.address })
 		if memberErr := authority.SetMember(options.name, options.address); memberErr != nil {
 			err = fmt.Errorf("--address: %w", memberErr)
 		}

@@ -1,0 +1,48 @@
+package simulation
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/nimbara/nimbara/internal/replication/fitness"
+	pb "github.com/nimbara/nimbara/proto/replicationpb"
+)
+
+// cutWorker makes a worker report unreachableMembers to all other members, until the run ends.
+func (s *simulation) cutWorker(name string, unreachableMembers ...string) {
+	for _, p := range s.listProcesses() {
+		if !slices.Contains(unreachableMembers, p.member.name) {
+			p.run(func() { p.node.RecordCallerReport(name, pb.CallerKind_CALLER_KIND_WORKER, unreachableMembers) })
+		}
+	}
+	s.schedule(callerReportInterval, func() { s.cutWorker(name, unreachableMembers...) })
+}
+
+func (s *simulation) listDemotedMembers() (names []string) {
+	for _, p := range s.listProcesses() {
+		if fitness.IsDemoted(p.node.GetFitnessStatus().State) {
+			names = append(names, p.member.name)
+		}
+	}
+	return names
+}
+
+func TestComplaintsDemoteOnlyAMinority(t *testing.T) {
+	runFitnessScenario(t, 5, 5, func(s *simulation) {
+		expectDemoted := func(expected ...string) {
+			s.advance(40 * time.Second)
+			if actual := s.listDemotedMembers(); !slices.Equal(actual, expected) {
+				failf("the demoted members are %v, expected %v", actual, expected)
+			}
+		}
+		s.cutWorker("worker-0", "member-0", "member-1")
+		s.cutWorker("worker-1", "member-2", "member-3")
+		expectDemoted("member-0", "member-1")
+		if !s.members[3].hasProblem(fitness.CauseBrokenLink) {
+			failf("member-3 reports no problem, expected %s", fitness.CauseBrokenLink)
+		}
+		s.members[3].degradation.isCutFromGateway = true
+		expectDemoted("member-0", "member-3")
+	})
+}
