@@ -133,7 +133,7 @@ func registerComponents(registrar grpc.ServiceRegistrar, with dependencies) []fu
 	}
 	securityService := &security.Service{
 		State: state, Group: host.GetGroup(ids.ControlGroup), Logger: logger,
-		ListVoters:             func() [][]string { return listVoters(host) },
+		ListGroups:             func() []replication.GroupStatus { return host.GetStatus().Groups },
 		ListConnectedNames:     with.guard.ListConnectedNames,
 		ListNodes:              controlServer.ListNodes,
 		WaitForAllCoordinators: controlServer.WaitForAllCoordinators,
@@ -193,13 +193,6 @@ func setNodeHooks(
 			machines.events.FillNodeStatus(alias, status)
 			return nil
 		})
-}
-
-func listVoters(host *replication.Host) (votersByGroup [][]string) {
-	for _, group := range host.GetStatus().Groups {
-		votersByGroup = append(votersByGroup, group.Voters)
-	}
-	return votersByGroup
 }
 
 func listReachableMembers(host *replication.Host) (names []string) {

@@ -81,6 +81,7 @@ func Run(ctx context.Context, settings *config.Coordinator, logger *slog.Logger)
 		Logger:          logger,
 		FeatureVersion:  feature.Latest,
 		DialOptions:     []grpc.DialOption{guardOption},
+		IsRevoked:       func(name string) bool { return machines.control.IsRevoked(pki.RoleCoordinator, name) },
 	})
 	if err != nil {
 		return err

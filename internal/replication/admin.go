@@ -79,6 +79,11 @@ func (s adminServer) ChangeMembership(
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", rpcerror.ErrInvalidArgument, err)
 	}
+	addedName := cmp.Or(request.GetAdd().GetName(), request.GetReplace().GetNewName())
+	if isRevoked := s.host.config.IsRevoked; isRevoked != nil && isRevoked(addedName) {
+		return nil, fmt.Errorf("%w: the certificate of coordinator %q is revoked; use another name",
+			rpcerror.ErrInvalidArgument, addedName)
+	}
 	control := s.host.groups[ids.ControlGroup]
 	for {
 		result, err := control.submitWrite(ctx, func(node *consensus.Node, complete consensus.Completion) {

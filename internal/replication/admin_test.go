@@ -91,7 +91,10 @@ func TestInvalidMembershipChangesAreRefused(t *testing.T) {
 		"use replace":                newAddRequest(first.Name, second.Address),
 		"is not a member":            newRemoveRequest("unknown"),
 		"would leave 2 coordinators": newRemoveRequest(first.Name),
-		"replica count is 4":         {Change: &pb.ChangeMembershipRequest_ReplicaCount{ReplicaCount: 4}},
+		"is revoked": {Change: &pb.ChangeMembershipRequest_Add_{
+			Add: &pb.ChangeMembershipRequest_Add{Name: "stolen", Address: "127.0.0.1:1"},
+		}},
+		"replica count is 4": {Change: &pb.ChangeMembershipRequest_ReplicaCount{ReplicaCount: 4}},
 	} {
 		if err := cluster.changeMembership(request); err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("ChangeMembership(%v) returned %v, expected an error with %q", request, err, expected)

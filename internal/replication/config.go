@@ -80,6 +80,8 @@ type Config struct {
 	TLS *tls.Config
 	// DialOptions override the defaults of those connections.
 	DialOptions []grpc.DialOption
+	// IsRevoked, if it is not nil, reports a coordinator that may not become a member.
+	IsRevoked func(name string) bool
 	// NewStateMachine is called once per group by Open, also for groups without a
 	// local replica. Such a state machine is loaded from an empty store.
 	NewStateMachine func(ids.GroupID) StateMachine

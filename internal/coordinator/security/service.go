@@ -38,8 +38,8 @@ type Service struct {
 	// State is the state machine of Group, the control group.
 	State *control.State
 	Group replication.Group
-	// ListVoters returns the names of the voters of each Raft group.
-	ListVoters func() [][]string
+	// ListGroups returns replication.Status.Groups.
+	ListGroups func() []replication.GroupStatus
 	// ListConnectedNames is revocation.Guard.ListConnectedNames.
 	ListConnectedNames func(pki.Role) []string
 	// ListNodes and WaitForAllCoordinators are those of controlapi.Server.
@@ -146,13 +146,14 @@ func (service *Service) checkRevocation(caller peerauth.Peer, role pki.Role, nam
 	if role != pki.RoleCoordinator {
 		return nil
 	}
-	for _, voters := range service.ListVoters() {
-		remaining := slices.DeleteFunc(slices.Clone(voters), func(voter string) bool {
+	for _, group := range service.ListGroups() {
+		remaining := slices.DeleteFunc(slices.Clone(group.CurrentVoters), func(voter string) bool {
 			return voter == name || service.State.IsRevoked(role, voter)
 		})
-		if slices.Contains(voters, name) && 2*len(remaining) <= len(voters) {
-			return fmt.Errorf("only %d of the voters %v would remain, expected a majority; "+
-				"remove or replace coordinator %s first", len(remaining), voters, name)
+		if slices.Contains(group.Voters, name) && 2*len(remaining) <= len(group.Voters) {
+			return fmt.Errorf("only %d of the voters %v of group %s would remain current, expected a majority; "+
+				"recover the others, or remove or replace coordinator %s first",
+				len(remaining), group.Voters, group.ID, name)
 		}
 	}
 	return nil

@@ -5,10 +5,12 @@ import (
 	"errors"
 	"testing"
 
+	"github.com/nimbara/nimbara/internal/auth/peerauth"
 	"github.com/nimbara/nimbara/internal/auth/pki"
 	"github.com/nimbara/nimbara/internal/coordinator/control"
 	"github.com/nimbara/nimbara/internal/model/controlerror"
 	"github.com/nimbara/nimbara/internal/model/ids"
+	"github.com/nimbara/nimbara/internal/replication"
 	"github.com/nimbara/nimbara/internal/replication/replicationtest"
 	pb "github.com/nimbara/nimbara/proto/securitypb"
 )
@@ -29,6 +31,19 @@ func TestOnlyAnAdminsRevocationNeedsEveryCoordinator(t *testing.T) {
 		}
 		if !state.IsRevoked(role, "stolen") {
 			t.Errorf("role %s is not revoked, expected a committed revocation", role)
+		}
+	}
+}
+
+func TestCoordinatorsRevocationNeedsACurrentMajority(t *testing.T) {
+	group := replication.GroupStatus{Voters: []string{"a", "b", "stopped"}, CurrentVoters: []string{"a", "b"}}
+	service := &Service{
+		State:      control.NewState(),
+		ListGroups: func() []replication.GroupStatus { return []replication.GroupStatus{group} },
+	}
+	for name, isAccepted := range map[string]bool{"a": false, "stopped": true} {
+		if err := service.checkRevocation(peerauth.Peer{}, pki.RoleCoordinator, name); (err == nil) != isAccepted {
+			t.Errorf("the revocation of %s returned %v, expected acceptance to be %t", name, err, isAccepted)
 		}
 	}
 }

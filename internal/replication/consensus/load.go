@@ -66,7 +66,7 @@ func (n *Node) planLoadTransfer() (best *group, bestSuccessor *pb.Replica) {
 			continue
 		}
 		successor := g.chooseSuccessor(peerLoads, n.acceptsLoad)
-		if successor == nil {
+		if successor == nil || g.isSendingSnapshot() {
 			continue
 		}
 		margin := idleGroupLoad / 2

@@ -125,17 +125,10 @@ func (n *Node) getSpareLogBytes() (byteCount int) {
 	return byteCount
 }
 
-// isServingCatchUp reports whether the replica leads a reachable replica that
-// needs entries beyond the retention limit.
+// isServingCatchUp reports whether another, reachable replica lags. A follower also keeps
+// that replica's entries, because it may become the leader.
 func (g *group) isServingCatchUp() bool {
-	if g.role != raft.StateLeader {
-		return false
-	}
-	limitIndex := g.log.findTruncationIndex(g.node.retainedLogBytes)
-	for id, progress := range g.getProgress() {
-		if progress.Match < limitIndex && g.node.IsReachable(g.findMember(id)) {
-			return true
-		}
-	}
-	return false
+	return slices.ContainsFunc(g.listLaggingMembers(), func(member string) bool {
+		return g.node.getGossip(member) != nil
+	})
 }

@@ -23,6 +23,16 @@ func (g *group) sendSnapshot(message *raftpb.Message) {
 	})
 }
 
+// isSendingSnapshot reports a transfer that a new term would restart.
+func (g *group) isSendingSnapshot() bool {
+	for _, progress := range g.getProgress() {
+		if progress.PendingSnapshot != 0 {
+			return true
+		}
+	}
+	return false
+}
+
 // IsSnapshotRequested reports whether the replica that requested the snapshot of header still leads in that
 // term. It need not have committed an entry, since its quorum may depend on the receiver.
 func (n *Node) IsSnapshotRequested(header *pb.SnapshotHeader) bool {

@@ -47,10 +47,7 @@ func (n *Node) GetGroupStatus(id ids.GroupID) *pb.GroupStatus {
 // If another member leads, the result is as old as that member's gossip.
 func (n *Node) ListCurrentVoters(id ids.GroupID) (members []string) {
 	g := n.groups[id]
-	lagging := g.announcement.report.GetLaggingMembers()
-	if g.leadership != nil {
-		lagging = g.listLaggingMembers()
-	}
+	lagging := g.listLaggingMembers()
 	for _, replica := range g.getKnownConfiguration().GetReplicas() {
 		isSuspected := n.peers[replica.Member] != nil && n.peers[replica.Member].isSuspected
 		if replica.IsVoter && g.isActive(replica) && !isSuspected && !slices.Contains(lagging, replica.Member) {
@@ -63,6 +60,9 @@ func (n *Node) ListCurrentVoters(id ids.GroupID) (members []string) {
 // listLaggingMembers returns the members that lack an entry which the leader had committed one to two seconds
 // ago. An idle group also commits an entry each second. Before its first commit, the leader vouches for none.
 func (g *group) listLaggingMembers() (members []string) {
+	if g.role != raft.StateLeader {
+		return g.announcement.report.GetLaggingMembers()
+	}
 	progress := g.getProgress()
 	for _, replica := range g.applied.Configuration.Replicas {
 		if g.leadership == nil || progress[replica.Id].Match < g.leadership.commitSamples[0] {

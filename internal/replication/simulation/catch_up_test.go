@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/nimbara/nimbara/internal/model/ids"
+	"github.com/nimbara/nimbara/internal/replication/consensus"
 )
 
 // restartWithRetention restarts the members in turn with another Config.RetainedLogBytes.
@@ -55,14 +56,22 @@ func TestLongSnapshotTransferIsNotRepeated(t *testing.T) {
 			}
 		})
 		lagging.crash()
+		lastIndex := lagging.disk.logs[busyGroup].header.LastIndex
 		s.waitUntil("the log is truncated", time.Minute, func() bool {
-			return leader.member.disk.logs[busyGroup].header.BaseIndex > lagging.disk.logs[busyGroup].header.LastIndex
+			return leader.member.disk.logs[busyGroup].header.BaseIndex > lastIndex
 		})
 		lagging.start()
-		s.waitUntil("the replica is current after one snapshot", time.Minute, func() bool {
-			leaders := s.listLeaders(busyGroup)
-			return len(leaders) == 1 && len(leaders[0].node.GetGroupStatus(busyGroup).LaggingMembers) == 0
+		s.waitUntil("the transfer begins", time.Minute, func() bool { return s.report["snapshots_sent"] > 0 })
+		// The entries after the snapshot must come from the log of the next leader.
+		s.network.admitMessage = func(sender *process, message consensus.Message) bool {
+			isToLagging := message.Raft.GetTo() == lagging.disk.stores[busyGroup].replicaID
+			return sender != leader || message.Group != busyGroup || !isToLagging || len(message.Raft.Entries) == 0
+		}
+		s.waitUntil("the snapshot is installed", time.Minute, func() bool {
+			return lagging.disk.stores[busyGroup].state.Index > lastIndex
 		})
+		leader.member.crash()
+		s.waitUntilServed(busyGroup, 10*time.Second, (*process).propose)
 	})
 }
 
