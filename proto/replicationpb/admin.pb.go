@@ -180,6 +180,8 @@ type GroupStatus struct {
 	IsSettled bool `protobuf:"varint,10,opt,name=is_settled,json=isSettled,proto3" json:"is_settled,omitempty"`
 	// Set by the leader: the members whose replicas have not acknowledged its recent entries.
 	LaggingMembers []string `protobuf:"bytes,11,rep,name=lagging_members,json=laggingMembers,proto3" json:"lagging_members,omitempty"`
+	// The feature version at applied_index.
+	FeatureVersion uint32 `protobuf:"varint,12,opt,name=feature_version,json=featureVersion,proto3" json:"feature_version,omitempty"`
 	// The time of the entry at applied_index.
 	AppliedTime   int64 `protobuf:"varint,20,opt,name=applied_time,json=appliedTime,proto3" json:"applied_time,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -291,6 +293,13 @@ func (x *GroupStatus) GetLaggingMembers() []string {
 		return x.LaggingMembers
 	}
 	return nil
+}
+
+func (x *GroupStatus) GetFeatureVersion() uint32 {
+	if x != nil {
+		return x.FeatureVersion
+	}
+	return 0
 }
 
 func (x *GroupStatus) GetAppliedTime() int64 {
@@ -1072,7 +1081,7 @@ const file_replicationpb_admin_proto_rawDesc = "" +
 	"\afitness\x18\x05 \x01(\x0e2$.nimbara.replication.v1.FitnessStateR\afitness\x12;\n" +
 	"\bproblems\x18\x06 \x03(\v2\x1f.nimbara.replication.v1.ProblemR\bproblems\x121\n" +
 	"\x14disconnected_members\x18\a \x03(\tR\x13disconnectedMembers\x12#\n" +
-	"\rhighest_epoch\x18\b \x01(\x04R\fhighestEpoch\"\xa1\x03\n" +
+	"\rhighest_epoch\x18\b \x01(\x04R\fhighestEpoch\"\xca\x03\n" +
 	"\vGroupStatus\x12\x16\n" +
 	"\x06leader\x18\x01 \x01(\tR\x06leader\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12:\n" +
@@ -1088,7 +1097,8 @@ const file_replicationpb_admin_proto_rawDesc = "" +
 	"\n" +
 	"is_settled\x18\n" +
 	" \x01(\bR\tisSettled\x12'\n" +
-	"\x0flagging_members\x18\v \x03(\tR\x0elaggingMembers\x12!\n" +
+	"\x0flagging_members\x18\v \x03(\tR\x0elaggingMembers\x12'\n" +
+	"\x0ffeature_version\x18\f \x01(\rR\x0efeatureVersion\x12!\n" +
 	"\fapplied_time\x18\x14 \x01(\x03R\vappliedTime\"\x9a\x04\n" +
 	"\x17ChangeMembershipRequest\x12G\n" +
 	"\x03add\x18\x01 \x01(\v23.nimbara.replication.v1.ChangeMembershipRequest.AddH\x00R\x03add\x12P\n" +
