@@ -16,6 +16,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/nimbara/nimbara/internal/auth/pki"
+	"github.com/nimbara/nimbara/internal/base/tcpsegment"
 	"github.com/nimbara/nimbara/internal/node/piecestore"
 	"github.com/nimbara/nimbara/internal/rpc/piecerpc"
 )
@@ -96,7 +97,9 @@ func (n *node) serveRequests(ctx context.Context) error {
 	}
 	// The listener precedes the first heartbeat, because coordinators dial back.
 	// The piece server closes idle connections itself, so it needs no TCP keep-alive.
-	listener, err := (&net.ListenConfig{KeepAlive: -1}).Listen(
+	listenConfig := tcpsegment.NewListenConfig()
+	listenConfig.KeepAlive = -1
+	listener, err := listenConfig.Listen(
 		context.WithoutCancel(ctx), "tcp", n.config.getListenAddress(),
 	)
 	if err != nil {

@@ -1,4 +1,4 @@
-package grpcserver
+package tcpsegment
 
 import (
 	"net"
@@ -9,7 +9,7 @@ import (
 )
 
 func TestSegmentSizeIsLimitedInBothDirections(t *testing.T) {
-	listener, err := Listen(t.Context(), "127.0.0.1:0")
+	listener, err := NewListenConfig().Listen(t.Context(), "tcp", "127.0.0.1:0")
 	testcheck.RequireNoError(t, err)
 	defer listener.Close()
 	dialed, err := net.Dial("tcp", listener.Addr().String())

@@ -1,9 +1,7 @@
-package grpcserver
+package tcpsegment
 
 import (
-	"context"
 	"errors"
-	"net"
 	"syscall"
 )
 
@@ -12,13 +10,6 @@ import (
 // from the peer restarts. So with an MTU near 64 KiB, as on loopback, one direction of a busy
 // connection could stall indefinitely; see journal/call-stream-stalls.md.
 const maxTCPSegmentSize = 17 << 10
-
-// Listen returns the listener for Server.Serve.
-func Listen(ctx context.Context, address string) (net.Listener, error) {
-	config := net.ListenConfig{Control: limitSegmentSize}
-	config.SetMultipathTCP(false) // Older kernels refuse TCP_MAXSEG on such a socket.
-	return config.Listen(ctx, "tcp", address)
-}
 
 func limitSegmentSize(_, _ string, socket syscall.RawConn) error {
 	var optionError error

@@ -1,13 +1,13 @@
-//go:build !linux
-
 package grpcserver
 
 import (
 	"context"
 	"net"
+
+	"github.com/nimbara/nimbara/internal/base/tcpsegment"
 )
 
 // Listen returns the listener for Server.Serve.
 func Listen(ctx context.Context, address string) (net.Listener, error) {
-	return new(net.ListenConfig).Listen(ctx, "tcp", address)
+	return tcpsegment.NewListenConfig().Listen(ctx, "tcp", address)
 }
