@@ -4,7 +4,10 @@ import (
 	"cmp"
 	"maps"
 	"slices"
+	"strconv"
 	"strings"
+
+	"golang.org/x/net/http/httpguts"
 
 	"github.com/nimbara/nimbara/client"
 )
@@ -61,8 +64,24 @@ func removeTransferEncoding(contentEncoding string) string {
 
 func getContentHeader(object client.Object, name string) *string {
 	value := object.Attributes.ContentHeaders[name]
+	if !httpguts.ValidHeaderFieldValue(value) {
+		value = ""
+	}
 	if name == "Content-Type" {
 		value = cmp.Or(value, defaultContentType)
 	}
 	return &value
+}
+
+// filterMetadata deletes the entries that the Go client can store but no header can carry. As in S3, it
+// reports their number.
+func (request *request) filterMetadata(metadata map[string]string) map[string]string {
+	storedCount := len(metadata)
+	maps.DeleteFunc(metadata, func(name, value string) bool {
+		return !httpguts.ValidHeaderFieldName(metadataPrefix+name) || !httpguts.ValidHeaderFieldValue(value)
+	})
+	if len(metadata) < storedCount {
+		request.http.Response.Header.Set("X-Amz-Missing-Meta", strconv.Itoa(storedCount-len(metadata)))
+	}
+	return metadata
 }

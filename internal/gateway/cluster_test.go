@@ -77,6 +77,7 @@ func TestGateway(t *testing.T) {
 				"MultipartObjectHasInitiationDate":      testMultipartObjectHasInitiationDate,
 				"BatchDeleteErrorsHaveTheirScope":       testBatchDeleteErrorsHaveTheirScope,
 				"RateLimitSlowsAdmittedRequests":        testRateLimitSlowsAdmittedRequests,
+				"ResponseHeadersAreValidForCaches":      testResponseHeadersAreValidForCaches,
 			} {
 				t.Run(name, func(t *testing.T) {
 					t.Parallel()

@@ -37,8 +37,21 @@ func TestClientThatAcknowledgesNothingCountsAsClosed(t *testing.T) {
 		err := unix.SetsockoptSockFprog(int(descriptor), unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, &dropAll)
 		testcheck.RequireNoError(t, err)
 	}))
-	setAcknowledgementTimeout(connection.server.socket, 100*time.Millisecond)
+	const maxIdleTime = 100 * time.Millisecond
+	socket := connection.server.socket
+	testcheck.WaitUntil(t, "a disconnection", func() bool { return !isPeerConnected(socket, maxIdleTime) })
 	_, err := connection.server.Write([]byte(" "))
 	testcheck.RequireNoError(t, err)
-	testcheck.WaitUntil(t, "a closed socket", func() bool { return isPeerClosed(connection.server.socket) })
+	if isPeerConnected(socket, maxIdleTime) {
+		t.Error("the client counts as connected after a write, expected the timeout not to restart")
+	}
+}
+
+func TestKeepAliveResetsTheIdleTimeOfAWaitingClient(t *testing.T) {
+	socket := newMeteredConnection(t, time.Minute).server.socket
+	testcheck.RequireNoError(t, socket.SetKeepAliveConfig(net.KeepAliveConfig{Enable: true, Idle: time.Second}))
+	start := time.Now()
+	testcheck.WaitUntil(t, "an answered probe", func() bool {
+		return time.Since(start)-getPeerIdleTime(socket) > 500*time.Millisecond
+	})
 }

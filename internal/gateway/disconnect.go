@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"net"
 	"time"
 
 	"github.com/nimbara/nimbara/client"
@@ -17,7 +18,7 @@ func (request *request) cancelOnDisconnect() {
 	socket := getClientConnection(request.http).socket
 	ctx, cancel := context.WithCancelCause(request.ctx)
 	checkConnection := func() error {
-		if !isPeerClosed(socket) {
+		if isPeerConnected(socket, peerTimeout) {
 			return nil
 		}
 		cancel(errClientDisconnected)
@@ -25,9 +26,6 @@ func (request *request) cancelOnDisconnect() {
 	}
 	// A request that ends within the first interval starts no goroutine.
 	timer := time.AfterFunc(disconnectCheckInterval, func() {
-		// TCP sends no keep-alive while bytes, such as the spaces of a slow copy, are unacknowledged.
-		setAcknowledgementTimeout(socket, peerTimeout)
-		defer setAcknowledgementTimeout(socket, 0) // It would also end a download with a full receive window.
 		poll.RunNowAndAtEachTick(ctx, disconnectCheckInterval, func() { _ = checkConnection() })
 	})
 	secured, isTLS := request.http.Conn().(*tlsConnection)
@@ -43,4 +41,10 @@ func (request *request) cancelOnDisconnect() {
 		timer.Stop()
 		cancel(nil)
 	})
+}
+
+// isPeerConnected does not rely on the keep-alive timeout, which stops while bytes, such as
+// the spaces of a slow copy, are unacknowledged.
+func isPeerConnected(socket *net.TCPConn, maxIdleTime time.Duration) bool {
+	return !isPeerClosed(socket) && getPeerIdleTime(socket) < maxIdleTime
 }

@@ -8,6 +8,7 @@ import (
 	"net"
 	"net/http"
 	"os"
+	"strings"
 
 	"github.com/gofiber/fiber/v3"
 	"github.com/valyala/fasthttp"
@@ -117,6 +118,10 @@ func (request *request) convertError(err error) error {
 func findS3Error(err error) s3err.S3Error {
 	if converted, found := errors.AsType[s3err.S3Error](err); found {
 		return converted
+	}
+	// Only the text tells a denial of this gateway's certificate from one of the customer's key.
+	if errors.Is(err, client.ErrPermissionDenied) && strings.HasSuffix(err.Error(), " is revoked: permission denied") {
+		return errServiceUnavailable
 	}
 	for _, mapping := range errorMappings {
 		if errors.Is(err, mapping.cause) {

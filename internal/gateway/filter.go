@@ -108,6 +108,11 @@ func (request *request) completeResponse() {
 	if response.StatusCode() < http.StatusMultipleChoices && request.target.key != "" && !request.http.IsDelete() {
 		response.Header.Set(encryptionHeader, encryptionAlgorithm)
 	}
+	if response.StatusCode() == http.StatusNotModified {
+		// A cache would give the object the type of versitygw's error document.
+		response.Header.SetNoDefaultContentType(true)
+		response.Header.SetContentType("")
+	}
 	if request.slowResponse != nil {
 		response.Header.SetContentType(fiber.MIMEApplicationXML)
 		response.SetBodyStream(request.slowResponse, chunkedContentLength)

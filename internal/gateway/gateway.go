@@ -162,6 +162,9 @@ func monitorReadiness(ctx context.Context, coordinators *router.Router, cluster 
 	if settings.Certificate != nil {
 		monitorConfig.Certificate = settings.Certificate.Leaf
 	}
+	if role := settings.Client.Certificate; role != nil && role.Leaf != nil {
+		monitorConfig.RoleExpiry = role.Leaf.NotAfter
+	}
 	readiness.RunMonitor(ctx, monitorConfig)
 }
 

@@ -34,6 +34,11 @@ func (request *request) selectBytes(object client.Object, rangeHeader string) (s
 	if errors.Is(err, errNotModified) {
 		request.http.Response.Header.Set("ETag", *quoteETag(object.ETag))
 		request.http.Response.Header.Set("Last-Modified", object.ModifiedAt.Format(http.TimeFormat))
+		for _, name := range []string{"Cache-Control", "Expires"} {
+			if value := *getContentHeader(object, name); value != "" {
+				request.http.Response.Header.Set(name, value)
+			}
+		}
 	}
 	if err == nil {
 		selected.offset, selected.length, selected.isRange, err = backend.ParseObjectRange(object.Size, rangeHeader)
@@ -125,7 +130,7 @@ func (*clusterBackend) GetObject(ctx context.Context, input *s3.GetObjectInput) 
 		LastModified:       &object.ModifiedAt,
 		ChecksumType:       types.ChecksumType(checksum.Type),
 		StorageClass:       storageClass,
-		Metadata:           object.Attributes.UserMetadata,
+		Metadata:           request.filterMetadata(object.Attributes.UserMetadata),
 		TagCount:           convertCount(len(object.Attributes.Tags)),
 		CacheControl:       getContentHeader(object, "Cache-Control"),
 		ContentDisposition: getContentHeader(object, "Content-Disposition"),
@@ -207,7 +212,7 @@ func (*clusterBackend) HeadObject(ctx context.Context, input *s3.HeadObjectInput
 		LastModified:       &object.ModifiedAt,
 		ChecksumType:       types.ChecksumType(checksum.Type),
 		StorageClass:       storageClass,
-		Metadata:           object.Attributes.UserMetadata,
+		Metadata:           request.filterMetadata(object.Attributes.UserMetadata),
 		TagCount:           convertCount(len(object.Attributes.Tags)),
 		CacheControl:       getContentHeader(object, "Cache-Control"),
 		ContentDisposition: getContentHeader(object, "Content-Disposition"),

@@ -315,3 +315,23 @@ func testBatchDeleteErrorsHaveTheirScope(t *testing.T, f *fixture) {
 	testcheck.RequireNoError(t, f.cluster.Admin.RevokeKey(t.Context(), f.key.AccessKey))
 	f.checkStatus(t, f.newBatchDelete(t, "<Object><Key>object</Key></Object>"), http.StatusForbidden)
 }
+
+func testResponseHeadersAreValidForCaches(t *testing.T, f *fixture) {
+	objects, err := f.cluster.NewClient()
+	testcheck.RequireNoError(t, err)
+	defer objects.Close()
+	_, err = objects.Put(t.Context(), *f.bucket, "object", http.NoBody, 0, client.PutOptions{Attributes: client.Attributes{
+		ContentHeaders: map[string]string{"Cache-Control": "max-age=60"},
+		UserMetadata:   map[string]string{"camera model": "a", "control": "\x00", "valid": "b"},
+	}})
+	testcheck.RequireNoError(t, err)
+	response, err := f.HTTP.Do(f.newRequest(t, http.MethodGet, "/object", nil, "If-None-Match", "*"))
+	testcheck.RequireNoError(t, err)
+	defer response.Body.Close()
+	checkEqual(t, "Content-Type of a 304", response.Header.Get("Content-Type"), "")
+	checkEqual(t, "Cache-Control of a 304", response.Header.Get("Cache-Control"), "max-age=60")
+
+	output := f.checkContent(t, "object", s3.GetObjectInput{}, nil)
+	checkEqual(t, "metadata", output.Metadata, map[string]string{"valid": "b"})
+	checkEqual(t, "count of omitted metadata", aws.ToInt32(output.MissingMeta), 2)
+}

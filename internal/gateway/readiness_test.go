@@ -6,10 +6,13 @@ import (
 	"fmt"
 	"net"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"time"
 
+	"github.com/nimbara/nimbara/internal/auth/pki"
 	"github.com/nimbara/nimbara/internal/base/testcheck"
 	"github.com/nimbara/nimbara/internal/gateway"
 	"github.com/nimbara/nimbara/internal/gateway/gatewaytest"
@@ -68,4 +71,45 @@ func TestGatewayWithoutNodesIsReadyOnlyIfNoOtherServes(t *testing.T) {
 	testcheck.RequireNoError(t, err)
 	_, err = gateways[0].FetchPage(t.Context(), "/ready")
 	testcheck.RequireNoError(t, err)
+}
+
+func TestGatewayReportsItsInvalidRoleCertificate(t *testing.T) {
+	t.Parallel()
+	shape := devtest.NewShape(42)
+	shape.CoordinatorCount = 1
+	cluster := devtest.Start(t, shape, nil)
+	testcheck.RequireNoError(t, cluster.Kill("gateway-0"))
+	var results sync.Map
+	recordResults := func(config *gateway.Config) {
+		config.MetricsListen = ""
+		config.OnReadiness = func(err error) { results.Store(fmt.Sprint(err), true) }
+	}
+	waitForResult := func(expectedText string) {
+		t.Helper()
+		devtest.WaitUntil(t, func(context.Context) error {
+			for text := range results.Range {
+				if strings.Contains(text.(string), expectedText) {
+					return nil
+				}
+			}
+			return fmt.Errorf("no readiness result contains %q", expectedText)
+		})
+	}
+	authority, err := pki.NewAuthority(time.Now())
+	testcheck.RequireNoError(t, err)
+	issued, err := pki.IssueCertificate(authority, pki.RoleGateway, "old", time.Now().Add(-2*pki.CertificateLifetime))
+	testcheck.RequireNoError(t, err)
+	expired, err := issued.Parse()
+	testcheck.RequireNoError(t, err)
+	gatewaytest.Start(t, cluster, "http", func(config *gateway.Config) {
+		recordResults(config)
+		config.Client.Certificate = &expired
+	})
+
+	f := newFixture(t, cluster, gatewaytest.Start(t, cluster, "http", recordResults))
+	waitForResult("<nil>")
+	cluster.Run(t, "nimbara", "admin", "certificate", "revoke", "--role", "gateway", "--name", "gateway-0")
+	checkErrorCode(t, f.tryPut(t, "object", nil), "ServiceUnavailable")
+	waitForResult("is revoked")
+	waitForResult("its role certificate expired at")
 }

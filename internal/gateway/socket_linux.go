@@ -15,11 +15,14 @@ func getUnacknowledgedSize(descriptor uintptr) (int, error) {
 	return unix.IoctlGetInt(int(descriptor), unix.SIOCOUTQ)
 }
 
-// setAcknowledgementTimeout closes socket once sent bytes stay unacknowledged for timeout. 0 is the kernel's default.
-func setAcknowledgementTimeout(socket *net.TCPConn, timeout time.Duration) {
+// getPeerIdleTime returns the time since the last packet of the peer, which answers each keep-alive probe.
+func getPeerIdleTime(socket *net.TCPConn) (idleTime time.Duration) {
 	_ = controlSocket(socket, func(descriptor uintptr) { // Both calls fail only for a closed socket.
-		_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(timeout.Milliseconds()))
+		if info, err := unix.GetsockoptTCPInfo(int(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
+			idleTime = time.Duration(min(info.Last_ack_recv, info.Last_data_recv)) * time.Millisecond
+		}
 	})
+	return idleTime
 }
 
 // setKeepAlive applies keepAliveConfig to a listening socket.

@@ -11,6 +11,7 @@ import (
 	"github.com/nimbara/nimbara/internal/model/rpcerror"
 	"github.com/nimbara/nimbara/proto/controlpb"
 	pb "github.com/nimbara/nimbara/proto/metadatapb"
+	"github.com/nimbara/nimbara/proto/shardpb"
 )
 
 // ownerCatalog gives bucket N to account N, unless areBucketsDeleted.
@@ -69,4 +70,33 @@ func TestDeniedRepetitionGetsTheFirstResult(t *testing.T) {
 		_, err = f.HeadObject(t.Context(), &pb.HeadObjectRequest{BucketId: 1, Key: "key"})
 		f.expectError(err, objecterror.ErrObjectNotFound)
 	}
+}
+
+// unsealingCatalog ends an attempt to delete its bucket at its third call.
+type unsealingCatalog struct {
+	Catalog
+	callCount int
+	unseal    func()
+}
+
+func (catalog *unsealingCatalog) GetBucket(ids.BucketID) *controlpb.Bucket {
+	catalog.callCount++
+	if catalog.callCount < 3 {
+		return &controlpb.Bucket{Phase: controlpb.BucketPhase_BUCKET_PHASE_UNSEALING}
+	}
+	catalog.unseal()
+	return &controlpb.Bucket{}
+}
+
+func TestCommitWaitsForARefusedBucketDeletion(t *testing.T) {
+	f := newFixture(t, 140)
+	commit := newCommit(f.storePieces(f.beginSegment(), 0, 80))
+	setSeal := func(action shardpb.SetSeal_Action) {
+		_, err := (&shardService{server: f.Server}).SetBucketSeal(t.Context(),
+			&shardpb.SetBucketSealRequest{Seal: &shardpb.SetSeal{BucketId: 1, Attempt: 1, Action: action}})
+		f.expectError(err, nil)
+	}
+	setSeal(shardpb.SetSeal_ACTION_SEAL)
+	f.config.Catalog = &unsealingCatalog{unseal: func() { setSeal(shardpb.SetSeal_ACTION_UNSEAL) }}
+	f.commitObject(commit)
 }

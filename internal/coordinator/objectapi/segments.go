@@ -186,7 +186,8 @@ func (server *Server) verifyContent(
 func (server *Server) CommitSegment(
 	ctx context.Context, request *metadatapb.CommitSegmentRequest,
 ) (*metadatapb.CommitSegmentResponse, error) {
-	scope, err := server.authorizeKey(ctx, request, controlapi.AccessWrite)
+	scope, err := server.authorizeCommit(ctx, request.GetBucketId(), []string{request.GetKey()},
+		request.GetSegment().GetTicket(), controlapi.AccessWrite)
 	if err != nil {
 		return nil, err
 	}

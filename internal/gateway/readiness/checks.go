@@ -63,3 +63,17 @@ func (monitor *monitor) checkLocalState(now time.Time) error {
 		return nil
 	}
 }
+
+// isRefused reports whether the role certificate is revoked, which no other gateway's state excuses.
+func (monitor *monitor) isRefused() bool {
+	return errors.Is(monitor.reportError, rpcerror.ErrPermissionDenied)
+}
+
+// explainByExpiry names an expired role certificate in leaderError, which may be nil. A coordinator
+// closes a new connection with such a certificate without giving a reason.
+func (monitor *monitor) explainByExpiry(leaderError error, now time.Time) error {
+	if leaderError == nil || monitor.RoleExpiry.IsZero() || now.Before(monitor.RoleExpiry) {
+		return leaderError
+	}
+	return fmt.Errorf("its role certificate expired at %s, so %w", monitor.RoleExpiry.Format(time.RFC3339), leaderError)
+}

@@ -44,6 +44,8 @@ type Config struct {
 	NodeDialer *net.Dialer
 	// Certificate is that of HTTPS, or nil.
 	Certificate *x509.Certificate
+	// RoleExpiry is the end of the role certificate, or zero if that is unknown.
+	RoleExpiry time.Time
 	// IsIsolated reports whether most nodes fail this gateway's reads.
 	IsIsolated func() bool
 	// OnResult receives, after each self-test, nil or the reason why the gateway is not ready.
@@ -80,6 +82,7 @@ func (monitor *monitor) updateReadiness(ctx context.Context) {
 	if ctx.Err() != nil {
 		return
 	}
+	leaderError = monitor.explainByExpiry(leaderError, time.Now())
 	previousProblem := monitor.history.problem
 	monitor.history.recordResult(errors.Join(leaderError, nodeError, monitor.checkLocalState(time.Now())))
 	problem := monitor.history.problem
@@ -90,7 +93,7 @@ func (monitor *monitor) updateReadiness(ctx context.Context) {
 	// The problem is published before the peers are read. So when all gateways fail
 	// together, the last one to publish finds no serving peer and stays ready.
 	monitor.publishProblem(ctx, problem)
-	if problem != nil && isFaultShared(monitor.findPeerState(ctx), nodeError == nil) {
+	if problem != nil && !monitor.isRefused() && isFaultShared(monitor.findPeerState(ctx), nodeError == nil) {
 		problem = nil
 	}
 	monitor.OnResult(problem)

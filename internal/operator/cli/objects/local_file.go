@@ -7,6 +7,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"syscall"
 )
 
 // The process's umask applies to these modes.
@@ -40,7 +41,7 @@ func writeFile(directory, name string, content io.Reader) error {
 		return err
 	}
 	if _, err = io.Copy(file, content); err == nil && isReplacement {
-		err = file.Chmod(mode)
+		err = copyPermissions(file, existing)
 	}
 	if err == nil {
 		err = file.Sync()
@@ -51,6 +52,18 @@ func writeFile(directory, name string, content io.Reader) error {
 	if err != nil {
 		return errors.Join(err, root.Remove(temporaryName))
 	}
+	return nil
+}
+
+// copyPermissions gives file the mode of original, and its owner and group as far as the process may.
+func copyPermissions(file *os.File, original os.FileInfo) error {
+	if err := file.Chmod(original.Mode().Perm()); err != nil {
+		return err
+	}
+	// A process without privileges can set only a group of its own, and no owner.
+	status := original.Sys().(*syscall.Stat_t)
+	_ = file.Chown(-1, int(status.Gid))
+	_ = file.Chown(int(status.Uid), -1)
 	return nil
 }
 

@@ -6,8 +6,11 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"syscall"
 	"testing"
 	"testing/iotest"
+
+	"github.com/nimbara/nimbara/internal/base/testcheck"
 )
 
 func requireEntryCount(t *testing.T, directory string, expected int) {
@@ -60,5 +63,21 @@ func TestWriteFileReplacesAtomically(t *testing.T) {
 	}
 	if info, err := os.Stat(path); err != nil || info.Mode().Perm() != 0o600 || info.Size() != int64(len("second")) {
 		t.Fatalf("replaced file is %v (error %v), expected mode 0600 and the new content", info, err)
+	}
+}
+
+func TestReplacedFileKeepsItsOwner(t *testing.T) {
+	const otherID = 65534
+	directory := t.TempDir()
+	path := filepath.Join(directory, "file")
+	testcheck.RequireNoError(t, os.WriteFile(path, nil, 0o600))
+	if err := os.Chown(path, otherID, otherID); err != nil {
+		t.Skipf("the process cannot change an owner: %v", err)
+	}
+	testcheck.RequireNoError(t, writeFile(directory, "file", strings.NewReader("content")))
+	var status syscall.Stat_t
+	testcheck.RequireNoError(t, syscall.Stat(path, &status))
+	if status.Uid != otherID || status.Gid != otherID {
+		t.Errorf("owner is %d:%d, expected %d for both", status.Uid, status.Gid, otherID)
 	}
 }
