@@ -1,0 +1,13 @@
+# reports-54: a rate limit truncated downloads
+
+A model that tested the product found it. A GET answered 200 and ended after a quarter of the object.
+
+**Cause.** Each call of an operation could be refused, also after its first.
+
+**Fix.** Only the first can. A later one waits for up to 5 minutes, with a new timeout for each attempt. It may overdraw the
+account's allowance by one second's worth, which keeps new operations out until the admitted ones have passed. Waiting alone would
+starve it under a flood, and not counting it would let a client evade the limit.
+
+**Test.** `TestGateway/*/RateLimitSlowsAdmittedRequests`, `TestOnlyTheFirstCallOfADeletionFailsAtTheRateLimit`.
+
+**Cost.** A burst can be twice the rate.

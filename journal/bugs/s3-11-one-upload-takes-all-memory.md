@@ -1,0 +1,13 @@
+# s3-11: one slow upload took all upload memory
+
+A model that tested the product found it. At 512 MiB and without a temporary directory, another account's PUT got `SlowDown`.
+
+**Cause.** The plaintext budget equaled one segment.
+
+**Fix.** It is at least four thirds of a segment. I rejected failing a slow upload when another account waits: under load the
+uploads would keep failing each other. So while the directory is unusable, another account's segment that exceeds the remaining
+quarter still waits.
+
+**Test.** `TestOneSegmentLeavesPlaintextMemoryToOtherAccounts`.
+
+**Cost.** At 512 MiB, downloads have 21 MiB less.
