@@ -28,6 +28,10 @@ import (
 )
 
 const (
+	// catchUpTimeout is how long the revocation of a coordinator waits for voters that lag briefly.
+	catchUpTimeout      = 5 * time.Second
+	catchUpPollInterval = 100 * time.Millisecond
+
 	rotationCheckInterval = 500 * time.Millisecond
 	changePageSize        = 256
 )
@@ -127,8 +131,15 @@ func (service *Service) commitRevocation(ctx context.Context, request *pb.Revoca
 	if err := service.confirmLeadership(ctx); err != nil {
 		return err
 	}
-	if err := service.checkRevocation(peerauth.GetPeer(ctx), pki.Role(request.Role), request.Name); err != nil {
-		return fmt.Errorf("%w: %w", err, rpcerror.ErrInvalidArgument)
+	for deadline := time.Now().Add(catchUpTimeout); ; {
+		err := service.checkRevocation(peerauth.GetPeer(ctx), pki.Role(request.Role), request.Name)
+		if err == nil {
+			break
+		}
+		mayBeTransient := pki.Role(request.Role) == pki.RoleCoordinator && time.Now().Before(deadline)
+		if !mayBeTransient || poll.SleepFor(ctx, catchUpPollInterval) != nil {
+			return fmt.Errorf("%w: %w", err, rpcerror.ErrInvalidArgument)
+		}
 	}
 	return service.proposeCommand(
 		ctx, &pb.Command{Operation: &pb.Command_RevokeCertificate{RevokeCertificate: request}},

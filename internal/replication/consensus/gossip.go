@@ -149,7 +149,7 @@ func (n *Node) getCommonFeatureVersion() uint32 {
 	}
 	version := n.featureVersion
 	for _, member := range n.membership.Members {
-		if member.Name != n.name {
+		if member.Name != n.name && !n.isExcluded(member.Name) {
 			version = min(version, n.getGossip(member.Name).GetFeatureVersion())
 		}
 	}

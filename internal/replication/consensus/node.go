@@ -45,8 +45,8 @@ type Node struct {
 	changedGroups []*group
 	tickCount     int64
 	isDraining    bool
-	// lastOverrideEpoch is that of the last OverrideRequest that this process accepted.
-	lastOverrideEpoch uint64
+	// lastOverride is the last one that this process accepted.
+	lastOverride override
 
 	seeds []string
 	// membership is the newest version known, from the control group or from gossip.

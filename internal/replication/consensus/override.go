@@ -57,8 +57,8 @@ func (n *Node) Override(request OverrideRequest) (affected []ids.GroupID, err er
 	if err := n.checkOverride(request); err != nil {
 		return nil, err
 	}
-	n.lastOverrideEpoch = request.Epoch
 	requested := &override{request, n.tickCount + overrideTicks}
+	n.lastOverride = *requested
 	for _, g := range n.groups {
 		if g.replicaID == 0 || g.installation != nil || request.IsControlOnly && g.id != ids.ControlGroup {
 			continue
@@ -93,9 +93,13 @@ func (n *Node) checkOverride(request OverrideRequest) error {
 	return nil
 }
 
+func (n *Node) isExcluded(member string) bool {
+	return n.tickCount < n.lastOverride.expiryTick && slices.Contains(n.lastOverride.ExcludedMembers, member)
+}
+
 // GetHighestEpoch returns the highest epoch of any history or override that the node knows of.
 func (n *Node) GetHighestEpoch() uint64 {
-	highest := n.lastOverrideEpoch
+	highest := n.lastOverride.Epoch
 	for _, g := range n.groups {
 		highest = max(highest, g.epoch, g.tombstone.GetEpoch(), g.getKnownConfiguration().GetEpoch())
 	}

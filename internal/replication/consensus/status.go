@@ -34,7 +34,8 @@ func (n *Node) GetGroupStatus(id ids.GroupID) *pb.GroupStatus {
 	status := &pb.GroupStatus{
 		Leader: leader, Term: term, State: g.getState(), WaitReason: g.explainWait(leader), ReplicaId: g.replicaID,
 		AppliedIndex: g.applied.GetIndex(), IsActiveVoter: local.GetIsVoter() && g.isActive(local),
-		IsSettled: leader != "" && g.isAsIntended(configuration),
+		FeatureVersion: g.applied.GetFeatureVersion(),
+		IsSettled:      leader != "" && g.isAsIntended(configuration),
 	}
 	status.Voters, status.Learners = listMembers(configuration)
 	if g.role == raft.StateLeader {

@@ -8,16 +8,16 @@ import (
 	"github.com/nimbara/nimbara/internal/base/testcheck"
 )
 
-func expectKnownBug(t *testing.T, bug testcheck.KnownBug, scenario func(*simulation)) {
+func expectKnownBug(t *testing.T, bug testcheck.KnownBug, memberCount int, scenario func(*simulation)) {
 	testcheck.ExpectFailure(t, bug, func() error {
-		_, err := executeScenario(Config{Seed: 1, Workload: ChecksumWorkload{}}, 3, 3, 2, scenario)
+		_, err := executeScenario(Config{Seed: 1, Workload: ChecksumWorkload{}}, memberCount, 3, 2, scenario)
 		return err
 	})
 }
 
 func TestRunningMajorityServesAfterARestart(t *testing.T) {
 	bug := testcheck.KnownBug{Name: "history-6", Symptom: errors.New("two of three replicas elect no leader")}
-	expectKnownBug(t, bug, func(s *simulation) {
+	expectKnownBug(t, bug, 3, func(s *simulation) {
 		s.members[0].crash()
 		s.injectCrash(s.members[1], 0)
 		s.advance(45 * time.Second)
@@ -29,7 +29,7 @@ func TestRunningMajorityServesAfterARestart(t *testing.T) {
 
 func TestOverrideKeepsAcknowledgedWrite(t *testing.T) {
 	bug := testcheck.KnownBug{Name: "history-7", Symptom: errors.New("the override lost an acknowledged write")}
-	expectKnownBug(t, bug, func(s *simulation) {
+	expectKnownBug(t, bug, 3, func(s *simulation) {
 		const shard = 1
 		s.members[0].crash()
 		s.waitUntilAllServed(5 * time.Second)
@@ -40,6 +40,27 @@ func TestOverrideKeepsAcknowledgedWrite(t *testing.T) {
 		s.continueWith(s.members[0])
 		if s.histories[shard].commands[serial] != commandApplied {
 			failf("%w", bug.Symptom)
+		}
+	})
+}
+
+func TestIsolatedDiskOfSingleMemberClusterElectsNoLeader(t *testing.T) {
+	bug := testcheck.KnownBug{Name: "raft-6", Symptom: errors.New("the old disk of a sole member is trusted")}
+	expectKnownBug(t, bug, 1, func(s *simulation) {
+		founder := s.members[0]
+		oldDisk := founder.disk.clone()
+		s.joinMember()
+		s.joinMember()
+		s.checkLiveness()
+		s.stopAllExcept()
+		founder.disk = oldDisk.clone()
+		s.stopAllExcept(founder)
+		for end := s.now + 10*time.Second; s.now < end; s.advance(100 * time.Microsecond) {
+			for group, log := range founder.disk.logs {
+				if log.header.Term > oldDisk.logs[group].header.Term {
+					failf("%w", bug.Symptom)
+				}
+			}
 		}
 	})
 }

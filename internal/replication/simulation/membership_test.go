@@ -45,6 +45,29 @@ func TestDiskOfFormerSoleVoterElectsNoLeader(t *testing.T) {
 	})
 }
 
+func TestSoleVoterThatContinuedAloneIsReplaced(t *testing.T) {
+	runScenario(t, 1, 3, 3, func(s *simulation) {
+		// A second run produces a disk with a higher term and a longer log than those of the group.
+		var divergedDisk disk
+		_, err := executeScenario(s.config, 1, 3, 3, func(isolated *simulation) {
+			for range 5 {
+				isolated.injectTotalCrash(nil, 0)
+				isolated.advance(10 * time.Second)
+			}
+			divergedDisk = isolated.members[0].disk
+		})
+		if err != nil {
+			failf("%w", err)
+		}
+		s.joinMember()
+		s.joinMember()
+		s.checkLiveness()
+		s.injectTotalCrash(nil, 0)
+		s.members[0].disk = divergedDisk
+		s.checkLiveness()
+	})
+}
+
 func (s *simulation) replaceMember(old *member, fault degradation) {
 	added := s.addMember()
 	added.degradation = fault

@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/nimbara/nimbara/internal/base/testcheck"
+	"github.com/nimbara/nimbara/internal/model/feature"
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/replication/consensus"
 )
@@ -193,4 +195,24 @@ func TestCrashAfterOverrideKeepsItsTime(t *testing.T) {
 			failf("the time of the shard is %d, expected at least %d", shardTime, expectedTime)
 		}
 	})
+}
+
+func TestOverrideEndsAnUpgradeWithoutTheExcludedMember(t *testing.T) {
+	const version1Seed = 4
+	_, err := executeScenario(Config{Seed: version1Seed, Workload: ChecksumWorkload{}}, 5, 5, 2, func(s *simulation) {
+		excluded := s.stopAllExcept(s.members[1:]...)
+		s.isUpgraded = true
+		for _, survivor := range s.members[1:] {
+			s.injectCrash(survivor, 0)
+			s.advance(5 * time.Second)
+		}
+		s.waitUntilAllServed(time.Second)
+		s.overrideRecovery(excluded...)
+		s.waitUntil("every group has the latest feature version", 5*time.Second, func() bool {
+			return !slices.ContainsFunc(s.histories, func(h *history) bool {
+				return h.current.state.FeatureVersion != feature.Latest
+			})
+		})
+	})
+	testcheck.RequireNoError(t, err)
 }

@@ -77,6 +77,8 @@ type simulation struct {
 	// overrideTimes has the time of the override of each epoch.
 	overrideTimes map[uint64]clustertime.Time
 	commandCount  uint64
+	// isUpgraded makes every process that starts afterwards support feature.Latest.
+	isUpgraded bool
 }
 
 // parameters vary between seeds, so that each run stresses a different mixture.
@@ -127,7 +129,7 @@ func newSimulation(config Config) *simulation {
 // getFeatureVersion returns the version that the members support. Every group starts at
 // feature.Version1, and stays there in a quarter of the seeds.
 func (s *simulation) getFeatureVersion() uint32 {
-	if s.config.Seed%4 == 0 {
+	if s.config.Seed%4 == 0 && !s.isUpgraded {
 		return feature.Version1
 	}
 	return feature.Latest

@@ -72,12 +72,16 @@ func overrideRecovery(ctx context.Context, run adminaction.Invocation) (string, 
 	confirmation := "Every group has a leader again.\n"
 	// Epochs and incarnations come from one sequence, so the groups and the fleet prefer the same history.
 	controlEpoch := max(run.Router.GetIncarnation(), current.getHighestEpoch()).GetNext(time.Now())
-	if current.groups[ids.ControlGroup].Leader == "" {
+	controlGroup := current.groups[ids.ControlGroup]
+	// A group with a leader only ends an unfinished upgrade, without the excluded coordinators.
+	if controlGroup.Leader == "" || controlGroup.FeatureVersion < feature.Latest {
 		if err := current.sendOverride(ctx, run.Router, &pb.OverrideRecoveryRequest{
 			ExcludedMembers: run.Arguments, Epoch: uint64(controlEpoch), IsControlOnly: true,
 		}); err != nil {
 			return "", err
 		}
+	}
+	if controlGroup.Leader == "" {
 		// The call waits for the control group's leader.
 		if err := run.Client.LockAccess(ctx, slices.Sorted(maps.Keys(current.reports))); err != nil {
 			return "", fmt.Errorf("no shard was overridden, because access could not be locked: %w", err)
@@ -85,6 +89,9 @@ func overrideRecovery(ctx context.Context, run adminaction.Invocation) (string, 
 		confirmation += unlockInstructions
 	} else if isAccessLocked(ctx, run) {
 		confirmation += unlockInstructions
+	}
+	if err := waitForReport(ctx, run.Router, clusterReport.checkControlVersion); err != nil {
+		return "", fmt.Errorf("no shard was overridden: %w", err)
 	}
 	if err := run.Client.SetSettings(ctx, control.NewFreezeOverrides()); err != nil {
 		return "", fmt.Errorf(
@@ -132,6 +139,13 @@ func (cluster clusterReport) getHighestEpoch() (highest ids.Incarnation) {
 		highest = max(highest, ids.Incarnation(report.HighestEpoch))
 	}
 	return highest
+}
+
+func (cluster clusterReport) checkControlVersion() error {
+	if version := cluster.groups[ids.ControlGroup].FeatureVersion; version != feature.Latest {
+		return fmt.Errorf("the control group's leader has feature version %d, expected %d", version, feature.Latest)
+	}
+	return nil
 }
 
 // checkPrograms refuses an older release, which would continue a history without a new epoch.
