@@ -78,6 +78,7 @@ func TestGateway(t *testing.T) {
 				"BatchDeleteErrorsHaveTheirScope":       testBatchDeleteErrorsHaveTheirScope,
 				"RateLimitSlowsAdmittedRequests":        testRateLimitSlowsAdmittedRequests,
 				"ResponseHeadersAreValidForCaches":      testResponseHeadersAreValidForCaches,
+				"SignatureVersion2InAHeaderIsExplained": testSignatureVersion2InAHeaderIsExplained,
 			} {
 				t.Run(name, func(t *testing.T) {
 					t.Parallel()

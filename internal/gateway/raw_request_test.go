@@ -335,3 +335,13 @@ func testResponseHeadersAreValidForCaches(t *testing.T, f *fixture) {
 	checkEqual(t, "metadata", output.Metadata, map[string]string{"valid": "b"})
 	checkEqual(t, "count of omitted metadata", aws.ToInt32(output.MissingMeta), 2)
 }
+
+func testSignatureVersion2InAHeaderIsExplained(t *testing.T, f *fixture) {
+	request := f.newRequest(t, http.MethodGet, "", nil)
+	request.Header = http.Header{
+		"Authorization": {"AWS " + f.key.AccessKey + ":signature"}, "Date": {time.Now().UTC().Format(http.TimeFormat)},
+	}
+	if body := f.checkStatus(t, request, http.StatusBadRequest); !strings.Contains(body, "AWS4-HMAC-SHA256") {
+		t.Errorf("the response is %s, expected it to name signature version 4", body)
+	}
+}
