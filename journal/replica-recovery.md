@@ -1,7 +1,8 @@
 # Replica recovery
 
 **Decision.** A restarted replica neither votes nor answers until a leader has committed an entry without it, or every other member has
-reported its log. An override now also starts a [cluster incarnation](cluster-incarnation.md).
+reported its log. An override now also starts a [cluster incarnation](cluster-incarnation.md). What this page says of an override's
+epoch, time and tests was later replaced by [one order of histories](bugs/operator-5-excluded-coordinator-overwrites-override.md).
 
 ## Problem
 

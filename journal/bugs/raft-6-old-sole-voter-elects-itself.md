@@ -1,0 +1,21 @@
+# raft-6: the old disk of a sole voter elected itself
+
+**Found by** a model that tested the product. A founder returned with its disk from before b and c were added, and 12 to 32 of 400 objects gave 404, also after a restart.
+
+**Cause.** Its poll needed no reply. It committed entries alone under a replica ID that was still a voter, and Raft took the diverged logs for equal.
+
+**Fix.**
+
+- A sole voter proposed every configuration that follows its own. If a peer reports one that its log lacks, it acts as an empty replica and is
+  replaced, whatever it has committed since.
+- A sole voter polls every member of the cluster. That covers a disk from a period of `set-replicas 1` or from just after an override.
+- A node that knows no other member waits 2.5 s for one to contact it.
+- Announcements are ordered by configuration before term, so the term of a diverged replica hides no leader.
+
+**What remains.** A disk from a cluster of one coordinator, started where no other coordinator reaches it, leads until one does. Its disk and its
+messages equal those of a real cluster of one, which must start. `TestIsolatedDiskOfSingleMemberClusterElectsNoLeader` is an expected failure.
+
+**Test.** `TestDiskOfFormerSoleVoterElectsNoLeader` fails in 20 of 20 seeds on the previous code. `TestSoleVoterThatContinuedAloneIsReplaced`
+fails without the first rule.
+
+**Cost.** A cluster of one starts 2.5 s later. With one replica, a restart waits for all coordinators.
