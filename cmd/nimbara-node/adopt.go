@@ -11,12 +11,12 @@ import (
 	"github.com/nimbara/nimbara/internal/node/storagenode"
 )
 
-const adoptHelp = `Run the node from a piece directory that it refuses as empty or outdated.
+const adoptHelp = `Run the node from a piece directory that it refuses as empty, incomplete or outdated.
 
 Use this only if the current piece directory is lost. Otherwise mount the node's disk,
-or start the current copy. Each missing piece can fail an audit, so a node that lacks
-many is disqualified. Pieces that the network does not list are erased. Every other copy
-of the directory becomes outdated.
+complete the copy, or start the current copy. Each missing piece can fail an audit, so a
+node that lacks many is disqualified. Pieces that the network does not list are erased.
+Every other copy of the directory becomes outdated.
 
 The node must be stopped. Without --yes the command only compares the piece counts.
 If pieces/store.manifest is damaged, remove it first.`
@@ -42,7 +42,7 @@ func newAdoptCommand() *cobra.Command {
 		_, err = fmt.Fprintln(output, "Adopted. The node can be started.")
 		return err
 	}
-	command := newNodeCommand("adopt", "Accept an empty or outdated piece directory after a loss", adoptStore)
+	command := newNodeCommand("adopt", "Accept an incomplete or outdated piece directory after a loss", adoptStore)
 	command.Long = adoptHelp
 	command.Flags().BoolVar(&isConfirmed, "yes", false, "adopt the directory")
 	return command

@@ -2,6 +2,7 @@ package faults
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"os"
 	"path/filepath"
@@ -33,8 +34,8 @@ func (r *run) getDiskCopyPath(name string) string {
 	return filepath.Join(r.environment.directory, name+".disk")
 }
 
-// replaceDisk removes the disk of name and calls create. A node keeps its store's manifest,
-// as a cheater would: without it the node refuses to run, and no audit is needed.
+// replaceDisk removes the disk of name and calls create. A node keeps its store's manifest
+// without the inventory, as a cheater would: otherwise the node refuses to run, and no audit is needed.
 func (r *run) replaceDisk(name string, create func(path string) error) error {
 	path := r.getDiskPath(name)
 	manifestPath := filepath.Join(path, piecestore.ManifestFileName)
@@ -43,6 +44,15 @@ func (r *run) replaceDisk(name string, create func(path string) error) error {
 		return err
 	}
 	if err := errors.Join(os.RemoveAll(path), create(path)); err != nil || manifest == nil {
+		return err
+	}
+	var parsed piecestore.Manifest
+	if err := json.Unmarshal(manifest, &parsed); err != nil {
+		return err
+	}
+	parsed.Logs = nil
+	manifest, err = json.Marshal(parsed)
+	if err != nil {
 		return err
 	}
 	return os.WriteFile(manifestPath, manifest, 0o600)

@@ -4,12 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
-	"io/fs"
 	"slices"
-	"time"
-
-	"github.com/nimbara/nimbara/internal/base/poll"
 )
 
 const (
@@ -21,13 +16,11 @@ const (
 	// compactionBatchBytes bounds the memory of a compaction, and the delay that it
 	// adds to a put.
 	compactionBatchBytes = 1 << 20
-	// readerTimeout bounds the wait for a moment at which a log has no reader.
-	readerTimeout = 10 * time.Second
 )
 
 // Compact replaces the logs that hold much garbage by copies of their live and
-// trashed records, and writes the missing derived files. A log that cannot be
-// compacted is kept and does not stop the others. A filter waits for one log at most.
+// trashed records, and writes the missing derived files and the inventory. A log that cannot
+// be compacted is kept and does not stop the others. A filter waits for one log at most.
 func (store *Store) Compact(ctx context.Context) error {
 	if store.recoveryFault != nil {
 		return store.recoveryFault
@@ -45,7 +38,7 @@ func (store *Store) Compact(ctx context.Context) error {
 		return log != store.activeLog && log.indexFileSize == 0 && !log.isRetained
 	})
 	indexError := store.maintainLogs(ctx, "index", unindexedLogs, store.writeIndexFile)
-	return errors.Join(compactionError, trashError, indexError)
+	return errors.Join(compactionError, trashError, indexError, store.removeTombstones())
 }
 
 // compactLogs makes further passes on a full disk, for as long as each frees space.
@@ -122,6 +115,9 @@ func (store *Store) copyLogRecords(ctx context.Context, log *logFile) ([]damaged
 			return nil, err
 		}
 		if size := getRequiredSize(log, remaining, damaged); size < log.fileSize {
+			if err := store.removeIndexFile(log); err != nil {
+				return nil, err
+			}
 			if err := store.truncateLog(ctx, log, size); err != nil {
 				return nil, err
 			}
@@ -178,33 +174,6 @@ func getRequiredSize(log *logFile, remaining []entry, damaged []damagedRecord) i
 	return size
 }
 
-// truncateLog frees the end of a sealed log, which has no current record from size on.
-// The log's index file stays valid, because its rows beyond size are superseded or purged.
-func (store *Store) truncateLog(ctx context.Context, log *logFile, size int64) error {
-	log.truncatedSize.Store(&size)
-	ctx, cancel := context.WithTimeout(ctx, readerTimeout)
-	defer cancel()
-	for store.files.hasUsers(log) {
-		if err := poll.SleepFor(ctx, time.Millisecond); err != nil {
-			return fmt.Errorf("wait for readers before a truncation: %w", err)
-		}
-	}
-	handle, err := store.files.acquireFile(log, true)
-	if err != nil {
-		return err
-	}
-	defer store.files.releaseFile(log)
-	if err := handle.Truncate(size); err != nil {
-		return err
-	}
-	store.mutex.Lock()
-	log.size = min(log.size, size)
-	store.resizeFile(&log.fileSize, size)
-	store.mutex.Unlock()
-	// Some file systems reuse the blocks only after a journal commit.
-	return handle.SyncData()
-}
-
 // sealLog starts a new log if log is the active one.
 func (store *Store) sealLog(log *logFile) error {
 	store.commitToken <- struct{}{}
@@ -236,28 +205,4 @@ func (store *Store) commitCopies(records []pendingRecord) error {
 		}
 	}
 	return nil
-}
-
-func (store *Store) removeLog(log *logFile) error {
-	store.mutex.RLock()
-	liveBytes := log.liveBytes
-	store.mutex.RUnlock()
-	if liveBytes != 0 {
-		panic(
-			fmt.Sprintf("log %s has %d live bytes after compaction, expected 0", log.getFileName(logSuffix), liveBytes),
-		)
-	}
-	store.files.markRemoved(log)
-	// The index file is first, because recovery takes one without a log for a lost log.
-	for _, suffix := range []string{indexSuffix, logSuffix} {
-		if err := store.directory.Remove(log.getFileName(suffix)); err != nil && !errors.Is(err, fs.ErrNotExist) {
-			return err
-		}
-	}
-	store.mutex.Lock()
-	store.resizeFile(&log.fileSize, 0)
-	store.resizeFile(&log.indexFileSize, 0)
-	delete(store.logs, log.number)
-	store.mutex.Unlock()
-	return store.directory.Sync()
 }

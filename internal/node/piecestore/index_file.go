@@ -71,7 +71,10 @@ func (store *Store) loadIndexRows(log *logFile, content []byte) {
 		at := location{log: log.number, offset: binary.LittleEndian.Uint32(fields)}
 		size := binary.LittleEndian.Uint32(fields[4:])
 		deadline := clustertime.Time(binary.LittleEndian.Uint64(fields[8:]))
-		store.setEntry(newEntry(parsePieceID(row), at, int(size), deadline))
+		previous, isReplaced := store.setEntry(newEntry(parsePieceID(row), at, int(size), deadline))
+		if isReplaced {
+			store.recordSupersession(previous, log)
+		}
 	}
 	store.resizeFile(&log.indexFileSize, int64(len(content)+checksumSize))
 }

@@ -28,6 +28,8 @@ type logFile struct {
 	// isRetained is set if recovery could not read the log, or not parse much of it. The
 	// log is not appended to, indexed or compacted, and the next start reads it again.
 	isRetained bool
+	// isIncomplete is set if recovery found that the log lacks current records of its index file.
+	isIncomplete bool
 	// truncatedSize is set before a truncation. No readable record starts at or after it, but
 	// the entry of a purged piece does if a restart has revived it after an earlier truncation.
 	truncatedSize atomic.Pointer[int64]

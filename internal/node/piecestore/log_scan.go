@@ -91,9 +91,13 @@ func (scanner *logScanner) scanRecord(h *header) error {
 	if isIntact {
 		scanner.intactCount++
 	}
+	previous := store.findEntry(h.ID)
+	if isIntact && previous != nil {
+		store.recordSupersession(*previous, scanner.log)
+	}
 	// A damaged record is kept for its intact shares and for the scrub's report, but it
 	// may be a torn write, so it never supersedes another record.
-	if isIntact || store.findEntry(h.ID) == nil {
+	if isIntact || previous == nil {
 		store.addUnindexedEntry(newEntry(h.ID, at, h.getRecordSize(), h.CommitDeadline))
 	} else {
 		store.queueDamagedPiece(h.ID) // The other record may have been purged.

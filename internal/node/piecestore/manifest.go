@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"reflect"
 
 	"github.com/nimbara/nimbara/internal/model/ids"
 )
@@ -12,7 +13,7 @@ import (
 const (
 	// ManifestFileName is the file of a store that holds its Manifest.
 	ManifestFileName = "store.manifest"
-	maxManifestSize  = 64 << 10
+	maxManifestSize  = 16 << 20
 	// formatVersion is the version in the manifest and in recordMagic.
 	formatVersion = 1
 )
@@ -39,6 +40,8 @@ type Manifest struct {
 	Owner
 	// Counter is issued by the coordinators. An outdated copy of the store has a lower one.
 	Counter int64 `json:"counter"`
+	// Logs is nil in the manifest of a program without inventories.
+	Logs *LogInventory `json:"logs,omitempty"`
 }
 
 // RequiredContent is what Open must find in a directory.
@@ -125,9 +128,34 @@ func (store *Store) GetManifest() (manifest Manifest, found bool) {
 	return *store.manifest, true
 }
 
-// SaveManifest durably records Options.Owner and counter. Calls must not overlap.
+// SaveManifest durably records Options.Owner, counter and the current LogInventory.
 func (store *Store) SaveManifest(counter int64) error {
-	manifest := &Manifest{Format: formatVersion, Owner: store.owner, Counter: counter}
+	store.manifestMutex.Lock()
+	defer store.manifestMutex.Unlock()
+	return store.writeManifest(counter)
+}
+
+// SaveInventory updates the LogInventory of the manifest, if the store has a manifest.
+func (store *Store) SaveInventory() error {
+	store.manifestMutex.Lock()
+	defer store.manifestMutex.Unlock()
+	saved, found := store.GetManifest()
+	if !found {
+		return nil
+	}
+	return store.writeManifest(saved.Counter)
+}
+
+// writeManifest requires that the caller holds manifestMutex.
+func (store *Store) writeManifest(counter int64) error {
+	saved, _ := store.GetManifest()
+	manifest := &Manifest{Format: formatVersion, Owner: store.owner, Counter: counter, Logs: saved.Logs}
+	if store.recoveryFault == nil {
+		manifest.Logs = store.takeInventory()
+	}
+	if reflect.DeepEqual(*manifest, saved) {
+		return nil
+	}
 	content, err := json.Marshal(manifest)
 	if err != nil {
 		return err

@@ -139,6 +139,9 @@ func (d *memoryDirectory) ListFiles() (map[string]int64, error) {
 
 func (d *memoryDirectory) Rename(oldName, newName string) error {
 	return d.runOperation("rename", func() error {
+		if d.files[oldName] == nil {
+			return fs.ErrNotExist
+		}
 		d.files[newName] = d.files[oldName]
 		delete(d.files, oldName)
 		return nil

@@ -208,6 +208,10 @@ func (store *Store) ReadPiece(id ids.PieceID) (Piece, error) {
 		return Piece{}, err
 	}
 	defer reader.Close()
+	return reader.readPiece()
+}
+
+func (reader *Reader) readPiece() (Piece, error) {
 	body, err := reader.readBody()
 	if err != nil {
 		return Piece{}, err

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"io/fs"
 	"maps"
 	"slices"
 	"strings"
@@ -37,7 +36,8 @@ func (store *Store) recoverState(options Options) error {
 	for _, name := range slices.Sorted(maps.Keys(fileSizes)) {
 		store.recoverOtherFile(name, fileSizes[name])
 	}
-	if err := store.checkMissingLogs(logs); err != nil {
+	store.markIncompleteLogs()
+	if err := store.checkCompleteness(logs); err != nil && !options.AcceptsLoss {
 		return err
 	}
 	// A process crash may have preceded the sync of a directory entry.
@@ -125,7 +125,7 @@ func (store *Store) recoverLog(log *logFile, fileSize int64, readIndex indexRead
 	// Without the list of this log's pieces, compaction would copy records that it supersedes.
 	handle, err := store.files.acquireFile(log, true)
 	if isReadFault(err) {
-		return fmt.Errorf("%w; repair the file system, or move the log's files away to run without its pieces", err)
+		return fmt.Errorf("%w; repair the file system, or move the log's files away and adopt the store", err)
 	}
 	if err != nil {
 		return err
@@ -147,10 +147,14 @@ func (store *Store) recordRecoverySync(err error) {
 	}
 }
 
-// recoverOtherFile loads a trash file, counts an unparsed file, or removes a temporary one.
+// recoverOtherFile loads a trash file, counts an unparsed file or a tombstone, or removes a temporary one.
 func (store *Store) recoverOtherFile(name string, size int64) {
 	shard, isTrashFile := parseTrashFileName(name)
+	tombstone := parseLogName(name, tombstoneSuffix)
 	switch {
+	case tombstone != nil:
+		store.resizeFile(&tombstone.indexFileSize, max(size, 0))
+		store.tombstones = append(store.tombstones, tombstone)
 	case isTrashFile:
 		if err := store.loadTrashFile(shard, size); err != nil {
 			store.logger.Warn("ignoring a damaged trash file; its pieces are live again", "error", err)
@@ -173,23 +177,6 @@ func isTemporaryFile(name string) bool {
 	_, isTrashFile := parseTrashFileName(target)
 	return isTrashFile || parseLogName(target, indexSuffix) != nil || target == ManifestFileName ||
 		name == probeFileName
-}
-
-// checkMissingLogs leaves the pieces of a few missing logs to the scrub's report. If most
-// logs are missing, an incomplete copy or an unmounted disk is likelier than their loss.
-func (store *Store) checkMissingLogs(logs []*logFile) error {
-	missingCount := 0
-	for _, log := range logs {
-		if log.fileSize == 0 && log.liveBytes > 0 {
-			missingCount++
-			store.faults.read = fmt.Errorf("content of log %s: %w", log.getFileName(logSuffix), fs.ErrNotExist)
-		}
-	}
-	if missingCount > 1 && 2*missingCount > len(logs) {
-		return fmt.Errorf("%d of %d logs are missing or empty; restore them, or remove their index files: %w",
-			missingCount, len(logs), store.faults.read)
-	}
-	return nil
 }
 
 // resumeActiveLog continues the last log if it ends with a record or with preallocated

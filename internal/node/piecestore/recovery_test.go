@@ -69,7 +69,8 @@ func TestAcknowledgedPiecesSurviveCrashes(t *testing.T) {
 			t.Parallel()
 			model := crashModel{random: rand.New(rand.NewPCG(seed, 0)), listed: map[int]Piece{}}
 			root := newMemoryDirectory()
-			for range 15 {
+			// The last round must leave a piece to verify, whatever the store's count of operations.
+			for round := 0; round < 15 || (len(model.listed) == 0 && round < 20); round++ {
 				remainingCount := model.random.IntN(300)
 				root.injectFault = func(operation string) error {
 					if remainingCount--; remainingCount < 0 {

@@ -1,8 +1,12 @@
 package piecestore
 
 import (
+	"bytes"
+	"cmp"
 	"context"
 	"errors"
+	"maps"
+	"slices"
 
 	"github.com/nimbara/nimbara/internal/model/ids"
 )
@@ -73,7 +77,7 @@ func (store *Store) recordDamage(stored *entry, cause error) {
 // queueDamagedPiece adds id to the result of TakeDamagedPieces. The caller holds mutex.
 func (store *Store) queueDamagedPiece(id ids.PieceID) {
 	if len(store.damagedPieces) < maxDamagedPieces {
-		store.damagedPieces = append(store.damagedPieces, id)
+		store.damagedPieces[id] = struct{}{}
 	}
 }
 
@@ -82,7 +86,9 @@ func (store *Store) queueDamagedPiece(id ids.PieceID) {
 func (store *Store) TakeDamagedPieces() []ids.PieceID {
 	store.mutex.Lock()
 	defer store.mutex.Unlock()
-	pieces := store.damagedPieces
-	store.damagedPieces = nil
+	pieces := slices.SortedFunc(maps.Keys(store.damagedPieces), func(left, right ids.PieceID) int {
+		return cmp.Or(bytes.Compare(left.Segment[:], right.Segment[:]), cmp.Compare(left.Number, right.Number))
+	})
+	store.damagedPieces = map[ids.PieceID]struct{}{}
 	return pieces
 }

@@ -54,6 +54,8 @@ type Options struct {
 	Owner Owner
 	// RequiredContent tells a new store from a directory that lacks the expected one.
 	RequiredContent RequiredContent
+	// AcceptsLoss prevents ErrIncomplete. The next saved manifest lists only what the store has.
+	AcceptsLoss bool
 	// ReportProgress, if set, is called every progressInterval while Open reads the logs.
 	ReportProgress func(completedLogCount, logCount int)
 
@@ -84,7 +86,7 @@ type shardState struct {
 
 // Store is a directory of pieces. Its methods are safe for concurrent use.
 //
-// The lock order is compactionMutex, maintenanceMutex, commitToken, mutex.
+// The lock order is compactionMutex, maintenanceMutex, manifestMutex, commitToken, mutex.
 type Store struct {
 	directory    directory
 	files        fileCache
@@ -95,9 +97,15 @@ type Store struct {
 	// recoveryFault is set if Open could not sync what it recovered. The index may then
 	// name records that are not durable, so no log is written or removed.
 	recoveryFault error
+	// supersededEntries awaits restoreSupersededRecords during Open.
+	supersededEntries []entry
 
 	// compactionMutex serializes Compact, the only operation that removes logs.
 	compactionMutex sync.Mutex
+	// tombstones is guarded by compactionMutex. The size of each is its indexFileSize.
+	tombstones []*logFile
+	// manifestMutex serializes the writes of the manifest, so none saves an older inventory.
+	manifestMutex sync.Mutex
 	// maintenanceMutex serializes the operations that remove index entries or logs,
 	// or write derived files.
 	maintenanceMutex  sync.Mutex
@@ -123,7 +131,7 @@ type Store struct {
 	manifest         *Manifest
 	manifestFileSize int64
 	// damagedPieces awaits TakeDamagedPieces.
-	damagedPieces []ids.PieceID
+	damagedPieces map[ids.PieceID]struct{}
 	// availableBytes estimates the file system's free space between calls of GetUsage.
 	availableBytes int64
 	// unsignaledBytes counts the appends since the last growth signal.
@@ -175,6 +183,7 @@ func openDirectory(root directory, options Options) (*Store, error) {
 		commitToken:       make(chan struct{}, 1),
 		shards:            map[ids.ShardID]*shardState{},
 		logs:              map[logNumber]*logFile{},
+		damagedPieces:     map[ids.PieceID]struct{}{},
 	}
 	err := store.recoverState(options)
 	if err == nil {
@@ -183,6 +192,7 @@ func openDirectory(root directory, options Options) (*Store, error) {
 	if err != nil {
 		return nil, errors.Join(err, store.Close())
 	}
+	store.restoreSupersededRecords()
 	store.requestMaintenance()
 	return store, nil
 }
@@ -266,12 +276,14 @@ func (store *Store) getShard(id ids.ShardID) *shardState {
 	return store.shards[id]
 }
 
-// setEntry inserts or replaces an entry. The caller holds mutex.
-func (store *Store) setEntry(value entry) {
-	if previous, replaced := store.getShard(value.segment.Shard()).index.setEntry(value); replaced {
+// setEntry inserts or replaces an entry, and returns the replaced one. The caller holds mutex.
+func (store *Store) setEntry(value entry) (previous entry, isReplaced bool) {
+	previous, isReplaced = store.getShard(value.segment.Shard()).index.setEntry(value)
+	if isReplaced {
 		store.countEntry(&previous, -1)
 	}
 	store.countEntry(&value, 1)
+	return previous, isReplaced
 }
 
 // removeEntry removes an entry of the index. The caller holds mutex.

@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
+	"os"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -20,14 +22,18 @@ type Adoption struct {
 }
 
 // AdoptStore makes the piece directory of the stopped node in dataDirectory its current
-// store, if confirm returns nil. It overrides a missing manifest and an outdated counter,
+// store, if confirm returns nil. It overrides missing files and an outdated counter,
 // but not the manifest of another node, cluster or format.
 func AdoptStore(ctx context.Context, dataDirectory string, confirm func(Adoption) error) (err error) {
 	loaded, err := loadMember(dataDirectory)
 	if err != nil {
 		return err
 	}
-	store, err := loaded.openStore(piecestore.Options{RequiredContent: piecestore.RequireNothing})
+	// A symbolic link into an unmounted disk exists, so openStore refuses it.
+	if err := os.Mkdir(GetPieceDirectory(dataDirectory), 0o700); err != nil && !errors.Is(err, fs.ErrExist) {
+		return err
+	}
+	store, err := loaded.openStore(piecestore.Options{RequiredContent: piecestore.RequireNothing, AcceptsLoss: true})
 	if err != nil {
 		return err
 	}
@@ -47,5 +53,5 @@ func AdoptStore(ctx context.Context, dataDirectory string, confirm func(Adoption
 	if err := confirm(adoption); err != nil {
 		return err
 	}
-	return loaded.bindStore(store, record.GetNextStoreCounter())
+	return errors.Join(loaded.bindStore(store, record.GetNextStoreCounter()), store.SaveInventory())
 }

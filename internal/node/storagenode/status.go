@@ -105,7 +105,9 @@ func GetStatus(ctx context.Context, dataDirectory string) (Status, error) {
 	saved, _ := loadSession(loaded.getPath(sessionFileName))
 	local := loaded.loadSnapshot()
 	isRunning, err := piecestore.IsLocked(GetPieceDirectory(dataDirectory))
-	if err != nil {
+	if errors.Is(err, fs.ErrNotExist) {
+		local.HeartbeatProblem = addStoreRemedy(err).Error()
+	} else if err != nil {
 		return Status{}, err
 	}
 	// A node cannot record a fault of the disk that holds its snapshot.

@@ -40,10 +40,19 @@ func (m *member) openStore(options piecestore.Options) (*piecestore.Store, error
 		return nil, err
 	}
 	store, err := piecestore.Open(GetPieceDirectory(m.dataDirectory), options)
-	if errors.Is(err, piecestore.ErrUnidentified) {
-		return nil, fmt.Errorf(`%w; mount the node's disk, or see "nimbara-node adopt --help" if it is lost`, err)
+	return store, addStoreRemedy(err)
+}
+
+// addStoreRemedy adds what the owner should do to an error from opening the store.
+func addStoreRemedy(err error) error {
+	switch {
+	case errors.Is(err, piecestore.ErrIncomplete):
+		return fmt.Errorf(`%w; complete the copy, or see "nimbara-node adopt --help" if the files are lost`, err)
+	case errors.Is(err, piecestore.ErrUnidentified), errors.Is(err, fs.ErrNotExist):
+		return fmt.Errorf(`%w; mount the node's disk, or see "nimbara-node adopt --help" if it is lost`, err)
+	default:
+		return err
 	}
-	return store, err
 }
 
 // openStoreWithStatus shows the progress of the start, or why it failed, in the status.

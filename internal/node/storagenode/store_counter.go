@@ -71,6 +71,9 @@ func (counter *storeCounter) runSaves(ctx context.Context) {
 	for {
 		select {
 		case <-ctx.Done():
+			if err := n.store.SaveInventory(); err != nil {
+				n.logger.Warn("cannot save the piece store's manifest", "error", err)
+			}
 			return
 		case <-counter.accepted:
 		}

@@ -1,6 +1,7 @@
 package storagenode_test
 
 import (
+	"context"
 	"errors"
 	"os"
 	"path/filepath"
@@ -135,4 +136,31 @@ func TestQuicklyFillingStoreSendsEarlyHeartbeat(t *testing.T) {
 	node.Network.WaitForState(t, "a heartbeat with the piece", func(state *nodetest.State) bool {
 		return state.LastHeartbeat.GetPieceCount() == 1
 	})
+}
+
+func TestLostFilesAreShownAndCanBeAdopted(t *testing.T) {
+	t.Parallel()
+	for pattern, remedy := range map[string]string{"pieces": "mount the node's disk", "pieces/0*": "complete the copy"} {
+		node, stop := startJoinedNode(t, 1)
+		waitForBinding(t, node)
+		node.StorePieces(t, node.NewPut(t, 1000))
+		stop()
+		paths, err := filepath.Glob(filepath.Join(node.DataDirectory, pattern))
+		testcheck.RequireNoError(t, err)
+		for _, path := range paths {
+			testcheck.RequireNoError(t, os.RemoveAll(path))
+		}
+		ctx, cancel := context.WithCancel(t.Context())
+		cancel()
+		if storagenode.Run(ctx, node.DataDirectory, storagenode.Options{}) == nil {
+			t.Fatalf("Run without %s returned nil, expected a refusal", pattern)
+		}
+		waitForOwnerStatus(t, node, "the remedy is shown", func(actual storagenode.Status) bool {
+			return strings.Contains(actual.String(), remedy)
+		})
+		confirmAdoption := func(storagenode.Adoption) error { return nil }
+		testcheck.RequireNoError(t, storagenode.AdoptStore(t.Context(), node.DataDirectory, confirmAdoption))
+		node.Start(t, storagenode.Options{})
+		node.StorePieces(t, node.NewPut(t, 1000))
+	}
 }

@@ -1,0 +1,133 @@
+package piecestore
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"time"
+
+	"github.com/nimbara/nimbara/internal/base/poll"
+	"github.com/nimbara/nimbara/internal/model/ids"
+)
+
+const (
+	// A tombstone stands for a compacted log that the manifest may still list. Its content is ignored.
+	tombstoneSuffix = ".removed"
+	// readerTimeout bounds the wait for a moment at which a log has no reader.
+	readerTimeout = 10 * time.Second
+)
+
+// removeFile removes name if it exists, and sets recordedSize to 0.
+func (store *Store) removeFile(name string, recordedSize *int64) error {
+	if err := store.directory.Remove(name); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	store.mutex.Lock()
+	defer store.mutex.Unlock()
+	store.resizeFile(recordedSize, 0)
+	return nil
+}
+
+// removeIndexFile must precede the removal of any record of a sealed log, because recovery
+// takes a listed record that the log lacks for a loss. The caller holds maintenanceMutex.
+func (store *Store) removeIndexFile(log *logFile) error {
+	var pieces []ids.PieceID
+	for _, stored := range store.listLogEntries(log) {
+		pieces = append(pieces, stored.getID())
+	}
+	store.mutex.Lock()
+	log.unindexedPieces = pieces
+	store.mutex.Unlock()
+	if err := store.removeFile(log.getFileName(indexSuffix), &log.indexFileSize); err != nil {
+		return err
+	}
+	return store.directory.Sync()
+}
+
+// truncateLog frees the end of a sealed log, which has no current record from size on.
+func (store *Store) truncateLog(ctx context.Context, log *logFile, size int64) error {
+	log.truncatedSize.Store(&size)
+	ctx, cancel := context.WithTimeout(ctx, readerTimeout)
+	defer cancel()
+	for store.files.hasUsers(log) {
+		if err := poll.SleepFor(ctx, time.Millisecond); err != nil {
+			return fmt.Errorf("wait for readers before a truncation: %w", err)
+		}
+	}
+	handle, err := store.files.acquireFile(log, true)
+	if err != nil {
+		return err
+	}
+	defer store.files.releaseFile(log)
+	if err := handle.Truncate(size); err != nil {
+		return err
+	}
+	store.mutex.Lock()
+	log.size = min(log.size, size)
+	store.resizeFile(&log.fileSize, size)
+	store.mutex.Unlock()
+	// Some file systems reuse the blocks only after a journal commit.
+	return handle.SyncData()
+}
+
+// removeLog replaces a log without current records by a tombstone.
+func (store *Store) removeLog(log *logFile) error {
+	store.mutex.RLock()
+	liveBytes := log.liveBytes
+	store.mutex.RUnlock()
+	if liveBytes != 0 {
+		panic(
+			fmt.Sprintf("log %s has %d live bytes after compaction, expected 0", log.getFileName(logSuffix), liveBytes),
+		)
+	}
+	if err := store.createTombstone(log); err != nil {
+		return err
+	}
+	store.files.markRemoved(log)
+	if err := store.removeFile(log.getFileName(logSuffix), &log.fileSize); err != nil {
+		return err
+	}
+	store.mutex.Lock()
+	delete(store.logs, log.number)
+	store.mutex.Unlock()
+	store.tombstones = append(store.tombstones, log)
+	return store.directory.Sync()
+}
+
+// createTombstone renames the index file of log if it has one, because a full disk may have
+// no space for a manifest or any other new file until the log is removed.
+func (store *Store) createTombstone(log *logFile) error {
+	name := log.getFileName(tombstoneSuffix)
+	err := store.directory.Rename(log.getFileName(indexSuffix), name)
+	if errors.Is(err, fs.ErrNotExist) {
+		var handle File
+		handle, err = store.directory.OpenFile(name, true)
+		if err == nil {
+			err = handle.Close()
+		}
+	}
+	if err != nil {
+		return err
+	}
+	return store.directory.Sync()
+}
+
+// removeTombstones saves the inventory, and then removes the tombstones. The caller holds
+// compactionMutex.
+func (store *Store) removeTombstones() error {
+	err := classifyWriteError(store.SaveInventory())
+	if err != nil || len(store.tombstones) == 0 {
+		return err
+	}
+	var remaining []*logFile
+	for _, log := range store.tombstones {
+		removalError := store.removeFile(log.getFileName(tombstoneSuffix), &log.indexFileSize)
+		if removalError != nil {
+			err = removalError
+			remaining = append(remaining, log)
+		}
+	}
+	store.tombstones = remaining
+	return errors.Join(err, store.directory.Sync())
+}
