@@ -85,14 +85,19 @@ func (remote *remoteSegment) reloadRecord(ctx context.Context) error {
 	return nil
 }
 
-func (remote *remoteSegment) reportPieces(id ids.SegmentID, badPieces []transfer.BadPiece) {
+func (remote *remoteSegment) reportPieces(id ids.SegmentID, stripes merkle.StripeRange, badPieces []transfer.BadPiece) {
 	client := remote.client
 	select {
 	case client.shared.reportSlots <- struct{}{}:
 	default:
 		return
 	}
-	request := &metadatapb.ReportPiecesRequest{BucketId: remote.bucketID, SegmentId: id[:]}
+	request := &metadatapb.ReportPiecesRequest{
+		BucketId:    remote.bucketID,
+		SegmentId:   id[:],
+		FirstStripe: uint32(stripes.First),
+		StripeCount: uint32(stripes.Count),
+	}
 	for _, piece := range badPieces {
 		request.PieceNumbers = append(request.PieceNumbers, byte(piece.Number))
 		request.Aliases = append(request.Aliases, piece.Alias)
@@ -192,7 +197,7 @@ func (window *window) decodeOnce(ctx context.Context, fetch *transfer.Fetch) ([]
 	})
 	window.nodes = fetch.Nodes
 	if len(badPieces) > 0 {
-		window.segment.reportPieces(window.segment.source.Load().ID, badPieces)
+		window.segment.reportPieces(window.segment.source.Load().ID, window.stripes, badPieces)
 	}
 	return plaintext, err
 }

@@ -83,7 +83,7 @@ func registerComponents(registrar grpc.ServiceRegistrar, with dependencies) []fu
 		Keys:               keys,
 		Catalog:            state,
 		GetIncarnation:     state.GetIncarnation,
-		ReportSuspect:      suspects.ReportPiece,
+		ReportSuspect:      suspects.ReportStripes,
 		SynchronizeControl: controlServer.Synchronize,
 		NewLossAssessor:    state.NewLossAssessor,
 	})
@@ -112,7 +112,7 @@ func registerComponents(registrar grpc.ServiceRegistrar, with dependencies) []fu
 	)
 	with.machines.checker.Store(segmentChecker)
 	repairService := repair.NewService(repair.Config{
-		Groups: host, Fleet: state, Checker: segmentChecker, Keys: keys, ReportLoss: suspects.ReportLoss,
+		Groups: host, Fleet: state, Checker: segmentChecker, Keys: keys, Losses: suspects,
 		SyncFleet: objectServer.SyncFleet, ReportQueue: repair.NewQueueReporter(peers), Logger: logger,
 	})
 	exits := exit.NewMonitor(exit.Config{

@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -130,4 +131,28 @@ func TestExitAuditOfAPauseFollowsThePause(t *testing.T) {
 	}
 	h.setSetting("audit.paused", "false")
 	h.runUntil("suspended", time.Minute, h.isSuspended)
+}
+
+func TestEveryShareOfAReportedRangeIsChallenged(t *testing.T) {
+	h := newHarness(t, 1000)
+	_, held := h.listPieces(subject)
+	h.behaviors[subject] = func(challenge reputation.Challenge) reputation.Outcome {
+		if challenge.Directed && challenge.StripeIndex == 7 {
+			return reputation.OutcomeInvalidProof
+		}
+		return reputation.OutcomePassed
+	}
+	request := &auditpb.ReportSuspectsRequest{}
+	for _, piece := range held[:3] {
+		report := auditpb.NewPiece(subject, piece, 0)
+		report.FirstStripe = 3
+		report.StripeCount = 6
+		request.Pieces = append(request.Pieces, report)
+	}
+	_, err := h.service.ReportSuspects(t.Context(), request)
+	testcheck.RequireNoError(t, err)
+	h.runFor(4 * stepDuration)
+	if lost, _ := h.listPieces(subject); !slices.Equal(lost, held[:3]) {
+		t.Fatalf("lost pieces are %v, expected %v", lost, held[:3])
+	}
 }

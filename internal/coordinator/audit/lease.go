@@ -175,9 +175,9 @@ func (service *Service) planRound(
 	for _, weighting := range plan.Stripes {
 		current.addDraw(requests, usage, sample.AnyNode, weighting)
 	}
-	for alias, piece := range current.suspects.takePieces(now) {
-		request := requests.getRequest(piece.Segment.Shard())
-		request.Directed = append(request.Directed, auditpb.NewPiece(alias, piece, 0))
+	for _, share := range current.suspects.takeShares(service.countOpenChallenges, now) {
+		request := requests.getRequest(ids.SegmentID(share.SegmentId).Shard())
+		request.Directed = append(request.Directed, share)
 	}
 	return plan, requests
 }

@@ -1,53 +1,105 @@
 package audit
 
 import (
+	"bytes"
 	"context"
 	"fmt"
-	"maps"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
 
 	"github.com/nimbara/nimbara/internal/model/clustertime"
 	"github.com/nimbara/nimbara/internal/model/fleet"
 	"github.com/nimbara/nimbara/internal/model/ids"
+	"github.com/nimbara/nimbara/internal/model/reputation"
 	"github.com/nimbara/nimbara/internal/model/rpcerror"
 	"github.com/nimbara/nimbara/internal/rpc/suspect"
 	"github.com/nimbara/nimbara/proto/auditpb"
 )
 
 const (
-	// maxDirectedPerRound keeps reports, which are untrusted, to a small part of the
+	// maxDirectedPerSecond keeps reports, which are untrusted, to a small part of the
 	// audit traffic.
-	maxDirectedPerRound = 32
-	// directedPendingLimit keeps reports from filling a node's limit of open challenges.
-	directedPendingLimit = 8
+	maxDirectedPerSecond = 32
+	// directedOpenLimit keeps reports from filling a node's limit of open challenges.
+	directedOpenLimit = 8
+	// maxReportsPerNode bounds the queue of one node. A further report replaces a random one.
+	maxReportsPerNode = 8
 )
 
-// suspectQueue has at most one reported piece per node. The zero value is empty.
+// suspectQueue has the reported stripes that have yet to be challenged. The proof of a range does not
+// identify its wrong share, so each is challenged in turn. The zero value is empty.
 type suspectQueue struct {
-	pieces map[ids.NodeAlias]ids.PieceID
-	// blockedUntil limits the rate of directed challenges per node.
-	blockedUntil map[ids.NodeAlias]clustertime.Time
+	reports    map[ids.NodeAlias][]*auditpb.Piece
+	nextTakeAt clustertime.Time
 }
 
-func (queue *suspectQueue) addPiece(alias ids.NodeAlias, piece ids.PieceID, blockedUntil clustertime.Time) {
-	if queue.pieces == nil {
-		queue.pieces, queue.blockedUntil = map[ids.NodeAlias]ids.PieceID{}, map[ids.NodeAlias]clustertime.Time{}
+// addReport takes the ownership of report.
+func (queue *suspectQueue) addReport(report *auditpb.Piece) {
+	if queue.reports == nil {
+		queue.reports = map[ids.NodeAlias][]*auditpb.Piece{}
 	}
-	if _, isBlocked := queue.blockedUntil[alias]; !isBlocked {
-		queue.pieces[alias], queue.blockedUntil[alias] = piece, blockedUntil
+	alias := ids.NodeAlias(report.Alias)
+	reports := queue.reports[alias]
+	isQueued := slices.ContainsFunc(reports, func(queued *auditpb.Piece) bool {
+		return bytes.Equal(queued.SegmentId, report.SegmentId) &&
+			queued.FirstStripe+queued.StripeCount == report.FirstStripe+report.StripeCount
+	})
+	switch {
+	case isQueued:
+	case len(reports) < maxReportsPerNode:
+		queue.reports[alias] = append(reports, report)
+	default:
+		reports[rand.N(len(reports))] = report
 	}
 }
 
-func (queue *suspectQueue) takePieces(now clustertime.Time) map[ids.NodeAlias]ids.PieceID {
-	maps.DeleteFunc(queue.blockedUntil, func(_ ids.NodeAlias, until clustertime.Time) bool { return now >= until })
-	taken := map[ids.NodeAlias]ids.PieceID{}
-	for alias, piece := range queue.pieces {
-		if len(taken) == maxDirectedPerRound {
-			break
+// takeShares returns the next shares to challenge, from the nodes in turn. countOpen returns the
+// number of a node's open challenges.
+func (queue *suspectQueue) takeShares(
+	countOpen func(ids.NodeAlias) int, now clustertime.Time,
+) (shares []*auditpb.Piece) {
+	if now < queue.nextTakeAt {
+		return nil
+	}
+	for takenCount := range directedOpenLimit {
+		for alias := range queue.reports {
+			if len(shares) == maxDirectedPerSecond {
+				break
+			}
+			if countOpen(alias)+takenCount < directedOpenLimit {
+				shares = append(shares, queue.takeShare(alias))
+			}
 		}
-		taken[alias] = piece
-		delete(queue.pieces, alias)
 	}
-	return taken
+	queue.nextTakeAt = now.Add(time.Duration(len(shares)) * time.Second / maxDirectedPerSecond)
+	return shares
+}
+
+// takeShare moves the first report of alias to the end of its queue, or removes it with its last share.
+func (queue *suspectQueue) takeShare(alias ids.NodeAlias) *auditpb.Piece {
+	report := queue.reports[alias][0]
+	share := proto.CloneOf(report)
+	share.StripeCount = min(report.StripeCount, 1)
+	queue.reports[alias] = queue.reports[alias][1:]
+	if report.StripeCount > 1 {
+		report.FirstStripe++
+		report.StripeCount--
+		queue.reports[alias] = append(queue.reports[alias], report)
+	}
+	if len(queue.reports[alias]) == 0 {
+		delete(queue.reports, alias)
+	}
+	return share
+}
+
+// countOpenChallenges counts the pending challenges of alias, and the issued ones beyond half of
+// reputation.MaxOpenChallenges. Slow rounds can keep that many issued to a node that answers at once.
+func (service *Service) countOpenChallenges(alias ids.NodeAlias) int {
+	nodeReputation, issuedCount := service.config.State.GetNode(alias)
+	return len(nodeReputation.Pending) + max(0, issuedCount-reputation.MaxOpenChallenges/2)
 }
 
 // ReportSuspects implements auditpb.AuditSuspectsServer.
@@ -78,9 +130,7 @@ func (service *Service) ReportSuspects(
 			continue
 		}
 		current.planner.StartProbe(policy, alias, now)
-		if len(service.config.State.GetReputation(alias).Pending) < directedPendingLimit {
-			current.suspects.addPiece(alias, piece, now.Add(policy.RetryInterval))
-		}
+		current.suspects.addReport(reported)
 	}
 	return &auditpb.ReportSuspectsResponse{}, nil
 }

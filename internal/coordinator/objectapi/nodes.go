@@ -7,6 +7,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/nimbara/nimbara/internal/coding/merkle"
 	"github.com/nimbara/nimbara/internal/model/fleet"
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/model/objectlimit"
@@ -91,11 +92,19 @@ func (server *Server) ReportPieces(
 	if err != nil {
 		return nil, err
 	}
+	geometry := merkle.Geometry{PieceLength: int(view.GetPieceSize()), ShareSize: int(view.GetShareSize())}
+	stripes := merkle.StripeRange{First: int(request.GetFirstStripe()), Count: int(request.GetStripeCount())}
+	if stripes.Count == 0 {
+		stripes = merkle.StripeRange{Count: geometry.GetStripeCount()}
+	}
+	if err := geometry.ValidateRange(stripes); err != nil {
+		return nil, newArgumentError("report of segment %s: %v", id, err)
+	}
 	for index, number := range numbers {
 		piece := ids.PieceID{Segment: id, Number: ids.PieceNumber(number)}
 		slot := view.GetSlot(piece.Number)
 		if !slot.IsEmpty() && slot.Alias == ids.NodeAlias(aliases[index]) && server.config.ReportSuspect != nil {
-			server.config.ReportSuspect(slot.Alias, piece)
+			server.config.ReportSuspect(slot.Alias, piece, stripes)
 		}
 	}
 	return &metadatapb.ReportPiecesResponse{}, nil

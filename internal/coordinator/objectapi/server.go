@@ -12,6 +12,7 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/nimbara/nimbara/internal/auth/order"
+	"github.com/nimbara/nimbara/internal/coding/merkle"
 	"github.com/nimbara/nimbara/internal/coding/segment"
 	"github.com/nimbara/nimbara/internal/coordinator/control"
 	"github.com/nimbara/nimbara/internal/coordinator/controlapi"
@@ -59,7 +60,7 @@ type Config struct {
 	NewLossAssessor    func() *control.LossAssessor
 	// ReportSuspect, if not nil, receives the pieces that customers report, within a
 	// rate limit per account. It must not block.
-	ReportSuspect func(ids.NodeAlias, ids.PieceID)
+	ReportSuspect func(ids.NodeAlias, ids.PieceID, merkle.StripeRange)
 }
 
 // Server implements metadatapb.MetadataServer.

@@ -16,6 +16,7 @@ import (
 	"github.com/nimbara/nimbara/internal/auth/order"
 	"github.com/nimbara/nimbara/internal/auth/peerauth"
 	"github.com/nimbara/nimbara/internal/auth/pki"
+	"github.com/nimbara/nimbara/internal/coding/merkle"
 	"github.com/nimbara/nimbara/internal/coding/segment"
 	"github.com/nimbara/nimbara/internal/coordinator/controlapi"
 	"github.com/nimbara/nimbara/internal/coordinator/metadata"
@@ -62,7 +63,7 @@ func newFixture(t testing.TB, nodeCount int) *fixture {
 			Authorizer: f,
 			Catalog:    ownerCatalog{},
 			Logger:     slog.Default(),
-			ReportSuspect: func(alias ids.NodeAlias, _ ids.PieceID) {
+			ReportSuspect: func(alias ids.NodeAlias, _ ids.PieceID, _ merkle.StripeRange) {
 				f.suspects = append(f.suspects, alias)
 			},
 			Keys: order.NewKeyring(order.RootKey{1}),

@@ -63,6 +63,7 @@ type testCluster struct {
 	// beforeCommit, if set, runs before each CommitResults of a worker.
 	beforeCommit atomic.Pointer[func(context.Context, *repairpb.CommitResultsRequest) error]
 	suspects     sync.Map
+	losses       lossRecorder
 	// reportedShardMask has a bit for each shard of whose work the scheduler has learned.
 	reportedShardMask atomic.Uint32
 	// workerMemoryBudget is rebuild.Config.MemoryBudget.
@@ -108,6 +109,7 @@ func startCluster(t testing.TB, nodeCount, queueCapacity int) *testCluster {
 		Fleet:     cluster,
 		Checker:   scanner,
 		Keys:      cluster.keys,
+		Losses:    &cluster.losses,
 		SyncFleet: cluster.maintainer.SyncFleet,
 		Logger:    logger,
 		ReportQueue: func(ctx context.Context, request *repairpb.ReportQueueRequest) (*repairpb.ReportQueueResponse, error) {

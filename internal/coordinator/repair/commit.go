@@ -14,7 +14,6 @@ import (
 	"github.com/nimbara/nimbara/internal/model/fleetwait"
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/model/record"
-	"github.com/nimbara/nimbara/internal/model/reputation"
 	"github.com/nimbara/nimbara/internal/model/rpcerror"
 	"github.com/nimbara/nimbara/internal/rpc/workwire"
 	"github.com/nimbara/nimbara/proto/repairpb"
@@ -118,29 +117,13 @@ func (entry *commitEntry) commit(ctx context.Context) error {
 			return err
 		}
 		for index, outcome := range outcomes {
-			hasProgressed[batch.Segments[index].Segment] = outcome.CountReplaced() > 0
-			entry.reportLosses(segments, batch.Segments[index], outcome.MarkLost)
+			// The next job may store a newly lost piece on its holder again.
+			hasProgressed[batch.Segments[index].Segment] =
+				outcome.CountReplaced() > 0 || slices.Contains(outcome.MarkLost, metadata.SlotApplied)
 		}
+		entry.reportLosses(ctx, segments, batch.Segments, outcomes)
 	}
 	return entry.updateQueue(ctx, hasProgressed)
-}
-
-// reportLosses has the holders of the newly lost slots of change challenged. Otherwise repair
-// would remove the evidence against a small node faster than audits collect it.
-func (entry *commitEntry) reportLosses(
-	segments []*record.Segment, change metadata.SegmentChange, outcomes []metadata.SlotOutcome,
-) {
-	reportLoss := entry.service.config.ReportLoss
-	for index, slot := range change.MarkLost {
-		if reportLoss == nil || outcomes[index] != metadata.SlotApplied {
-			continue
-		}
-		segment := segments[slices.Index(entry.segmentIDs, change.Segment)]
-		reportLoss(slot.Holder, reputation.Challenge{
-			Piece: ids.PieceID{Segment: segment.ID, Number: slot.Number}, Generation: uint32(slot.Generation),
-			Root: segment.Root, PieceSize: segment.PieceSize, ShareSize: segment.ShareSize, Directed: true,
-		})
-	}
 }
 
 // verifyResult omits the replacements whose receipts are invalid.

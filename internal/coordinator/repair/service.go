@@ -21,7 +21,6 @@ import (
 	"github.com/nimbara/nimbara/internal/coordinator/repair/schedule"
 	"github.com/nimbara/nimbara/internal/model/fleet"
 	"github.com/nimbara/nimbara/internal/model/ids"
-	"github.com/nimbara/nimbara/internal/model/reputation"
 	"github.com/nimbara/nimbara/internal/model/rpcerror"
 	"github.com/nimbara/nimbara/internal/replication"
 	"github.com/nimbara/nimbara/internal/rpc/router"
@@ -43,9 +42,9 @@ type Config struct {
 	// ReportQueue calls ScheduleService.ReportQueue on the control leader. See
 	// NewQueueReporter.
 	ReportQueue func(context.Context, *repairpb.ReportQueueRequest) (*repairpb.ReportQueueResponse, error)
-	// ReportLoss, if set, is suspect.Reporter.ReportLoss.
-	ReportLoss func(ids.NodeAlias, reputation.Challenge)
-	Logger     *slog.Logger
+	// Losses may be nil.
+	Losses LossReporter
+	Logger *slog.Logger
 }
 
 // NewQueueReporter returns the Config.ReportQueue that uses coordinators.

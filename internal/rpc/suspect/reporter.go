@@ -4,11 +4,17 @@ package suspect
 
 import (
 	"context"
+	"errors"
 	"log/slog"
+	"maps"
+	"slices"
 	"sync"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/nimbara/nimbara/internal/base/poll"
+	"github.com/nimbara/nimbara/internal/coding/merkle"
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/model/reputation"
 	"github.com/nimbara/nimbara/internal/rpc/router"
@@ -16,7 +22,7 @@ import (
 )
 
 const (
-	// MaxBatchSize is the number of nodes in one request. Further reports are
+	// MaxBatchSize is the number of pieces in one request. Further reports are
 	// dropped until the next; random audits reach those nodes regardless.
 	MaxBatchSize  = 4096
 	flushInterval = 500 * time.Millisecond
@@ -29,26 +35,46 @@ type Reporter struct {
 	router *router.Router
 	logger *slog.Logger
 
-	mutex sync.Mutex
-	// pending keeps one piece per node.
-	pending    map[ids.NodeAlias]ids.PieceID
+	// flushing admits one Flush at a time.
+	flushing *semaphore.Weighted
+
+	mutex      sync.Mutex
+	pending    map[heldPiece]*auditpb.Piece
 	lostPieces []*auditpb.Stripe
+}
+
+type heldPiece struct {
+	alias ids.NodeAlias
+	id    ids.PieceID
 }
 
 // NewReporter returns a reporter for a worker or a coordinator. It sends nothing
 // until Run is called.
 func NewReporter(coordinators *router.Router, logger *slog.Logger) *Reporter {
-	return &Reporter{router: coordinators, logger: logger, pending: map[ids.NodeAlias]ids.PieceID{}}
+	return &Reporter{
+		router:   coordinators,
+		logger:   logger,
+		flushing: semaphore.NewWeighted(1),
+		pending:  map[heldPiece]*auditpb.Piece{},
+	}
 }
 
 // ReportPiece records that the node alias did not deliver piece, for any reason. It
 // does not block. The node gets extra random challenges, and one for piece unless
 // its slot is already marked lost.
 func (reporter *Reporter) ReportPiece(alias ids.NodeAlias, piece ids.PieceID) {
+	reporter.ReportStripes(alias, piece, merkle.StripeRange{})
+}
+
+// ReportStripes is ReportPiece for a read of stripes. Each of its shares is challenged.
+func (reporter *Reporter) ReportStripes(alias ids.NodeAlias, piece ids.PieceID, stripes merkle.StripeRange) {
+	report := auditpb.NewPiece(alias, piece, 0)
+	report.FirstStripe = uint32(stripes.First)
+	report.StripeCount = uint32(stripes.Count)
 	reporter.mutex.Lock()
 	defer reporter.mutex.Unlock()
 	if len(reporter.pending) < MaxBatchSize {
-		reporter.pending[alias] = piece
+		reporter.pending[heldPiece{alias, piece}] = report
 	}
 }
 
@@ -64,20 +90,26 @@ func (reporter *Reporter) ReportLoss(alias ids.NodeAlias, challenge reputation.C
 
 // Run sends reports until ctx ends.
 func (reporter *Reporter) Run(ctx context.Context) error {
-	poll.RunAtEachTick(ctx, flushInterval, func() {
-		if err := reporter.sendPending(ctx); err != nil && ctx.Err() == nil {
-			reporter.logger.Warn("reports of suspect pieces were dropped", "error", err)
-		}
-	})
+	poll.RunAtEachTick(ctx, flushInterval, func() { reporter.Flush(ctx) })
 	return nil
+}
+
+// Flush returns when the control leader has received all earlier reports, when they have been dropped, or
+// when ctx ends.
+func (reporter *Reporter) Flush(ctx context.Context) {
+	if reporter.flushing.Acquire(ctx, 1) != nil {
+		return
+	}
+	defer reporter.flushing.Release(1)
+	if err := reporter.sendPending(ctx); err != nil && !errors.Is(ctx.Err(), context.Canceled) {
+		reporter.logger.Warn("reports of suspect pieces were dropped", "error", err)
+	}
 }
 
 func (reporter *Reporter) sendPending(ctx context.Context) error {
 	request := &auditpb.ReportSuspectsRequest{}
 	reporter.mutex.Lock()
-	for alias, piece := range reporter.pending {
-		request.Pieces = append(request.Pieces, auditpb.NewPiece(alias, piece, 0))
-	}
+	request.Pieces = slices.Collect(maps.Values(reporter.pending))
 	clear(reporter.pending)
 	request.LostPieces = reporter.lostPieces
 	reporter.lostPieces = nil

@@ -94,14 +94,16 @@ func buildCommitRequests(jobs []*job, epoch fleet.Epoch) map[commitKey]*repairpb
 		isPartial := job.phase != phaseFinished || job.hasFallback()
 		job.lease.isCommitted[job.indexInLease].Store(!isPartial)
 		requests[key].Results = append(requests[key].Results, &repairpb.SegmentResult{
-			SegmentId:      id[:],
-			LostSlots:      job.lostSlots,
-			Replacements:   job.replacements,
-			IsInconsistent: job.failure == resultInconsistent,
-			IsPartial:      isPartial,
+			SegmentId:        id[:],
+			LostSlots:        job.lostSlots,
+			LostFirstStripes: job.lostFirstStripes,
+			Replacements:     job.replacements,
+			IsInconsistent:   job.failure == resultInconsistent,
+			IsPartial:        isPartial,
 		})
 		job.hasProgressed = job.hasProgressed || len(job.replacements) > 0
 		job.lostSlots = nil
+		job.lostFirstStripes = nil
 		job.replacements = nil
 	}
 	return requests

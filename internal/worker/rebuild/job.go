@@ -105,6 +105,7 @@ type job struct {
 
 	// The changes that have not been committed, encoded by workwire.
 	lostSlots, replacements []byte
+	lostFirstStripes        []uint32
 	// hasProgressed is set once replacements have been committed.
 	hasProgressed bool
 }

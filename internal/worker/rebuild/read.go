@@ -108,7 +108,7 @@ func (group *jobGroup) handleReads(reads []*transfer.Read) (jobs []*job) {
 }
 
 func (group *jobGroup) handleRead(reader *job, read *transfer.Read) {
-	group.recordFailures(reader, read.Failures)
+	group.recordFailures(reader, read)
 	switch {
 	case reader.phase == phaseCopying:
 		group.handleCopiedRange(reader, read)
@@ -132,8 +132,8 @@ func (group *jobGroup) handleRead(reader *job, read *transfer.Read) {
 
 // recordFailures marks the pieces that are missing or corrupt as lost, and reports suspects. A
 // timeout alone marks nothing.
-func (group *jobGroup) recordFailures(job *job, failures []transfer.Failure) {
-	for _, failure := range failures {
+func (group *jobGroup) recordFailures(job *job, read *transfer.Read) {
+	for _, failure := range read.Failures {
 		holder := failure.Holder
 		if job.getSlot(holder.Number).Lost {
 			continue // It has been accounted for.
@@ -142,6 +142,7 @@ func (group *jobGroup) recordFailures(job *job, failures []transfer.Failure) {
 		case transfer.OutcomeMissing, transfer.OutcomeCorrupt:
 			job.isFoundLost[holder.Number] = true
 			job.lostSlots = workwire.AppendSlot(job.lostSlots, job.getExpectedSlot(holder.Number))
+			job.lostFirstStripes = append(job.lostFirstStripes, uint32(read.Stripes.First))
 		case transfer.OutcomeRejected, transfer.OutcomeUnanswered:
 		default:
 			continue

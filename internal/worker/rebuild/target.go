@@ -156,11 +156,13 @@ func (job *job) selectTargets(selector *placement.Selector) {
 }
 
 // targetLostHolders lets the holder of a lost slot store the piece again, which is the
-// last resort of a fleet without spare nodes.
+// last resort of a fleet without spare nodes. A loss that this job has found is left to
+// the next, because its holder has yet to be challenged.
 func (job *job) targetLostHolders(nodes *fleet.Table) {
 	for output := range job.allOutputs {
 		slot := job.getSlot(output.number)
-		if !output.needsTarget() || !slot.Lost || !nodes.GetFacts(slot.Alias).IsSelectable() {
+		wasLost := slot.Lost && !job.isFoundLost[output.number]
+		if !output.needsTarget() || !wasLost || !nodes.GetFacts(slot.Alias).IsSelectable() {
 			continue
 		}
 		if !slices.ContainsFunc(job.writes, func(write *transfer.Write) bool {

@@ -136,10 +136,15 @@ func (shard *sampler) drawDirectedStripe(store kv.Reader, piece *auditpb.Piece) 
 	stripe, err := shard.newStripe(store, id.Segment, func(number int, holder ids.NodeAlias) bool {
 		return number == int(id.Number) && holder == ids.NodeAlias(piece.Alias)
 	})
-	if stripe != nil {
-		stripe.Directed = true
+	if stripe == nil {
+		return nil, err
 	}
-	return stripe, err
+	stripe.Directed = true
+	geometry := merkle.Geometry{PieceLength: int(stripe.PieceSize), ShareSize: int(stripe.ShareSize)}
+	if piece.StripeCount > 0 && int(piece.FirstStripe) < geometry.GetStripeCount() {
+		stripe.StripeIndex = piece.FirstStripe
+	}
+	return stripe, nil
 }
 
 // newStripe returns a uniformly drawn stripe of segment id with those holders of slots

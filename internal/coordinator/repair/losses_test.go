@@ -1,0 +1,69 @@
+package repair_test
+
+import (
+	"bytes"
+	"context"
+	"sync"
+	"testing"
+
+	"github.com/nimbara/nimbara/internal/model/ids"
+	"github.com/nimbara/nimbara/internal/model/reputation"
+	"github.com/nimbara/nimbara/internal/rpc/transfer"
+)
+
+// lossRecorder implements repair.LossReporter.
+type lossRecorder struct {
+	mutex      sync.Mutex
+	challenges []reputation.Challenge
+	// onFlush, if not nil, is set before a worker starts.
+	onFlush func([]reputation.Challenge)
+}
+
+func (recorder *lossRecorder) ReportLoss(_ ids.NodeAlias, challenge reputation.Challenge) {
+	recorder.mutex.Lock()
+	defer recorder.mutex.Unlock()
+	recorder.challenges = append(recorder.challenges, challenge)
+}
+
+func (recorder *lossRecorder) Flush(context.Context) {
+	recorder.mutex.Lock()
+	defer recorder.mutex.Unlock()
+	if recorder.onFlush != nil {
+		recorder.onFlush(recorder.challenges)
+	}
+	recorder.challenges = nil
+}
+
+func TestWrongRangeIsReportedBeforeItsPieceIsStoredAgain(t *testing.T) {
+	const holderCount, corruptCount = 35, 6
+	cluster := startCluster(t, holderCount+1, 0)
+	cluster.addSegments(1, 5<<20, holderCount)
+	uploaded := cluster.uploads[0]
+	stored := cluster.readSegment(uploaded.id)
+	for alias := range ids.NodeAlias(corruptCount) {
+		number, _ := stored.FindSlot(alias + 1)
+		piece, _ := cluster.nodes[alias+1].LoadPiece(ids.PieceID{Segment: stored.ID, Number: number})
+		piece.Data[len(piece.Data)-1] ^= 1
+	}
+	reported := make(chan reputation.Challenge, ids.TotalPieces)
+	cluster.losses.onFlush = func(challenges []reputation.Challenge) {
+		for _, challenge := range challenges {
+			piece, _ := cluster.nodes[stored.Slots[challenge.Piece.Number].Alias].LoadPiece(challenge.Piece)
+			if bytes.Equal(piece.Data, uploaded.encoded.Pieces[challenge.Piece.Number].Data) {
+				t.Errorf("piece %s is intact at its report, expected it to be corrupt", challenge.Piece)
+			}
+			reported <- challenge
+		}
+	}
+	cluster.startWorker()
+	cluster.waitUntil("a loss is reported", func(totals) bool { return len(reported) > 0 })
+	challenge := <-reported
+	lastStripe := uint32(uploaded.encoded.Layout.GetStripeCount() - 1)
+	if challenge.StripeIndex != transfer.RangeStripeCount ||
+		challenge.StripeIndex+challenge.ExtraStripeCount != lastStripe {
+		t.Errorf("challenge is %+v, expected stripes %d to %d", challenge, transfer.RangeStripeCount, lastStripe)
+	}
+	cluster.waitUntil("the piece is stored again", func(totals) bool {
+		return !cluster.readSegment(uploaded.id).Slots[challenge.Piece.Number].Lost
+	})
+}
