@@ -421,8 +421,10 @@ type HeartbeatResponse struct {
 	Facts uint32 `protobuf:"varint,9,opt,name=facts,proto3" json:"facts,omitempty"`
 	// If not 0, the node saves this as its store counter, and reports it afterwards.
 	NextStoreCounter int64 `protobuf:"varint,20,opt,name=next_store_counter,json=nextStoreCounter,proto3" json:"next_store_counter,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The free_bytes below which the node receives no upload.
+	ReservedBytes int64 `protobuf:"varint,30,opt,name=reserved_bytes,json=reservedBytes,proto3" json:"reserved_bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *HeartbeatResponse) Reset() {
@@ -521,6 +523,13 @@ func (x *HeartbeatResponse) GetFacts() uint32 {
 func (x *HeartbeatResponse) GetNextStoreCounter() int64 {
 	if x != nil {
 		return x.NextStoreCounter
+	}
+	return 0
+}
+
+func (x *HeartbeatResponse) GetReservedBytes() int64 {
+	if x != nil {
+		return x.ReservedBytes
 	}
 	return 0
 }
@@ -1332,7 +1341,7 @@ const file_nodepb_node_proto_rawDesc = "" +
 	"\x10requests_advance\x18\x02 \x01(\bR\x0frequestsAdvance\"6\n" +
 	"\bOrderKey\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x10\n" +
-	"\x03key\x18\x02 \x01(\fR\x03key\"\xe6\x03\n" +
+	"\x03key\x18\x02 \x01(\fR\x03key\"\x8d\x04\n" +
 	"\x11HeartbeatResponse\x12!\n" +
 	"\fcontrol_time\x18\x01 \x01(\x03R\vcontrolTime\x128\n" +
 	"\x18heartbeat_interval_nanos\x18\x02 \x01(\x03R\x16heartbeatIntervalNanos\x122\n" +
@@ -1344,7 +1353,8 @@ const file_nodepb_node_proto_rawDesc = "" +
 	"\x1afilter_poll_interval_nanos\x18\a \x01(\x03R\x17filterPollIntervalNanos\x12#\n" +
 	"\raddress_error\x18\b \x01(\tR\faddressError\x12\x14\n" +
 	"\x05facts\x18\t \x01(\rR\x05facts\x12,\n" +
-	"\x12next_store_counter\x18\x14 \x01(\x03R\x10nextStoreCounter\"\x14\n" +
+	"\x12next_store_counter\x18\x14 \x01(\x03R\x10nextStoreCounter\x12%\n" +
+	"\x0ereserved_bytes\x18\x1e \x01(\x03R\rreservedBytes\"\x14\n" +
 	"\x12RequestExitRequest\"\x15\n" +
 	"\x13RequestExitResponse\"\x12\n" +
 	"\x10GetStatusRequest\"\x9c\x01\n" +
