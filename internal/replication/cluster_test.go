@@ -71,6 +71,8 @@ type testMember struct {
 	// listener stays open across restarts, so that no other process takes the port.
 	listener    net.Listener
 	connections atomic.Pointer[channelListener]
+	// interceptStream may be nil.
+	interceptStream grpc.StreamServerInterceptor
 	// host and stop are nil while the member is stopped.
 	host *replication.Host
 	stop func()
@@ -204,6 +206,7 @@ func (c *testCluster) start(members ...*testMember) {
 			grpc.MaxRecvMsgSize(replication.MaxMessageSize),
 			grpc.StaticStreamWindowSize(4<<20),
 			grpc.StaticConnWindowSize(16<<20),
+			grpc.StreamInterceptor(member.interceptStream),
 		)
 		host.Register(server)
 		ctx, cancel := context.WithCancel(context.Background())
