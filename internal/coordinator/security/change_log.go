@@ -22,6 +22,7 @@ import (
 	"github.com/nimbara/nimbara/internal/replication"
 	"github.com/nimbara/nimbara/internal/rpc/router"
 	"github.com/nimbara/nimbara/proto/eventpb"
+	"github.com/nimbara/nimbara/proto/ledgerpb"
 	"github.com/nimbara/nimbara/proto/replicationpb"
 	"github.com/nimbara/nimbara/proto/restorepb"
 	pb "github.com/nimbara/nimbara/proto/securitypb"
@@ -102,9 +103,13 @@ func formatRequest(request proto.Message) string {
 	switch request.(type) {
 	case *restorepb.AdoptPiecesRequest, *restorepb.MarkSlotsLostRequest:
 		return truncateText(text)
-	default:
-		return text
+	case *ledgerpb.CloseInterruptedPeriodRequest:
+		// It carries a whole statement and cannot be split, so a refusal would keep the ledger paused.
+		if len(text) > maxLoggedRequestSize {
+			return truncateText(text)
+		}
 	}
+	return text
 }
 
 // redactRequest returns request without its secrets. Only the scheme and host of a webhook's URL
