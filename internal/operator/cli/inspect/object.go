@@ -31,11 +31,12 @@ type segmentReport struct {
 }
 
 type pieceReport struct {
-	Number ids.PieceNumber `json:"number"`
-	NodeID ids.NodeID      `json:"node_id"`
-	Lost   bool            `json:"lost"`
-	State  fleet.State     `json:"state"`
-	Region string          `json:"region"`
+	Number  ids.PieceNumber `json:"number"`
+	NodeID  ids.NodeID      `json:"node_id"`
+	Lost    bool            `json:"lost"`
+	State   fleet.State     `json:"state"`
+	Offline bool            `json:"offline"`
+	Region  string          `json:"region"`
 }
 
 func newObjectCommand() *cobra.Command {
@@ -131,11 +132,12 @@ func newSegmentReport(
 	for number, slot := range segment.Slots {
 		if node := nodes.GetNode(slot.Alias); node != nil {
 			report.Pieces = append(report.Pieces, pieceReport{
-				Number: ids.PieceNumber(number),
-				NodeID: node.ID,
-				Lost:   slot.Lost,
-				State:  node.Facts.Summarize(),
-				Region: getRegionName(node.Region),
+				Number:  ids.PieceNumber(number),
+				NodeID:  node.ID,
+				Lost:    slot.Lost,
+				State:   node.Facts.Summarize(),
+				Offline: node.Facts.MatchesState(fleet.StateOffline),
+				Region:  getRegionName(node.Region),
 			})
 		}
 	}
@@ -154,7 +156,8 @@ func formatObject(report objectReport) []string {
 		for _, piece := range segment.Pieces {
 			lines = append(
 				lines,
-				fmt.Sprintf("%d\t%s\t%s\t%s\t%t", piece.Number, piece.NodeID, piece.Region, piece.State, piece.Lost),
+				fmt.Sprintf("%d\t%s\t%s\t%s\t%t",
+					piece.Number, piece.NodeID, piece.Region, piece.State.DescribeWith(piece.Offline), piece.Lost),
 			)
 		}
 	}
