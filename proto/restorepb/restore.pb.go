@@ -358,10 +358,12 @@ func (x *AdoptPiecesRequest) GetCommand() *shardpb.AdoptPieces {
 }
 
 type AdoptPiecesResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	AdoptedCount  uint32                 `protobuf:"varint,1,opt,name=adopted_count,json=adoptedCount,proto3" json:"adopted_count,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	AdoptedCount uint32                 `protobuf:"varint,1,opt,name=adopted_count,json=adoptedCount,proto3" json:"adopted_count,omitempty"`
+	// The new holders whose adoption the shard has refused, and may accept in a later run.
+	RefusedHolders []uint32 `protobuf:"varint,2,rep,packed,name=refused_holders,json=refusedHolders,proto3" json:"refused_holders,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *AdoptPiecesResponse) Reset() {
@@ -399,6 +401,13 @@ func (x *AdoptPiecesResponse) GetAdoptedCount() uint32 {
 		return x.AdoptedCount
 	}
 	return 0
+}
+
+func (x *AdoptPiecesResponse) GetRefusedHolders() []uint32 {
+	if x != nil {
+		return x.RefusedHolders
+	}
+	return nil
 }
 
 type FindLostUploadsRequest struct {
@@ -624,9 +633,10 @@ const file_restorepb_restore_proto_rawDesc = "" +
 	"\x15MarkSlotsLostResponse\"c\n" +
 	"\x12AdoptPiecesRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x127\n" +
-	"\acommand\x18\x02 \x01(\v2\x1d.nimbara.shard.v1.AdoptPiecesR\acommand\":\n" +
+	"\acommand\x18\x02 \x01(\v2\x1d.nimbara.shard.v1.AdoptPiecesR\acommand\"c\n" +
 	"\x13AdoptPiecesResponse\x12#\n" +
-	"\radopted_count\x18\x01 \x01(\rR\fadoptedCount\"\\\n" +
+	"\radopted_count\x18\x01 \x01(\rR\fadoptedCount\x12'\n" +
+	"\x0frefused_holders\x18\x02 \x03(\rR\x0erefusedHolders\"\\\n" +
 	"\x16FindLostUploadsRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\x12\x16\n" +

@@ -164,3 +164,28 @@ func TestOverrideRevivesNoRevokedCredential(t *testing.T) {
 	cluster.checkLockAndUnlock()
 	cluster.startCoordinators(map[string]string{"c": cluster.hosts["c"]})
 }
+
+func TestUnlockAndRevocationSurviveACrash(t *testing.T) {
+	t.Parallel()
+	cluster := startRevocationSite(t, "a", "b", "c")
+	cluster.runCommand("nimbara admin backup backup")
+	cluster.restoreBackup(cluster.hosts)
+	cluster.runCommand("nimbara admin access unlock --yes")
+	cluster.runCommand("nimbara admin certificate revoke --role admin --name revoked")
+	for name := range cluster.hosts {
+		testcheck.RequireNoError(t, cluster.processes[name].Process.Kill())
+		_ = cluster.processes[name].Wait() // It reports the signal.
+	}
+
+	// Without a quorum, the coordinator cannot apply its log.
+	cluster.startService("coordinator", "a", cluster.hosts["a"])
+	devtest.WaitUntil(t, func(context.Context) error {
+		output, err := cluster.newCommandAs("lost/admin", "nimbara admin coordinator list").CombinedOutput()
+		if strings.Contains(string(output), "access is locked") {
+			t.Fatalf("an admin that the lock did not name got %q, expected no lock", output)
+		}
+		return err
+	})
+	override := cluster.newCommandAs("revoked", "nimbara admin coordinator override-recovery b c --accept-data-loss")
+	requireRefusal(t, override, "is revoked")
+}

@@ -37,22 +37,27 @@ type adopter struct {
 	listErrors   map[ids.NodeAlias]error
 	adoptedCount atomic.Int64
 
-	// mutex guards hasUnreadOffer during adoptAll.
-	mutex          sync.Mutex
-	hasUnreadOffer map[ids.NodeAlias]bool
+	// mayBeMarkedUnread has the nodes whose pieces an earlier run may have marked lost without reading them.
+	mayBeMarkedUnread map[ids.NodeAlias]bool
+
+	mutex sync.Mutex
+	// isDeferred has the nodes with a piece that could not be read or adopted. They stay unlisted.
+	isDeferred map[ids.NodeAlias]bool
 }
 
 // newAdopter asks the unlisted nodes, and the others too while they get no filters.
 func newAdopter(coordinators *router.Router, config verify.Config, progress *restorepb.Progress) *adopter {
 	run := &adopter{
-		coordinators:   coordinators,
-		config:         config,
-		lostSince:      clustertime.Time(progress.GetIncarnation().GetLostSince()),
-		listErrors:     map[ids.NodeAlias]error{},
-		hasUnreadOffer: map[ids.NodeAlias]bool{},
+		coordinators:      coordinators,
+		config:            config,
+		lostSince:         clustertime.Time(progress.GetIncarnation().GetLostSince()),
+		listErrors:        map[ids.NodeAlias]error{},
+		mayBeMarkedUnread: map[ids.NodeAlias]bool{},
+		isDeferred:        map[ids.NodeAlias]bool{},
 	}
 	for _, alias := range progress.UnlistedAliases {
 		run.listErrors[ids.NodeAlias(alias)] = nil
+		run.mayBeMarkedUnread[ids.NodeAlias(alias)] = progress.GetIncarnation().GetAllowsAudits()
 	}
 	view, _ := config.Cluster.GetView()
 	if progress.Incarnation != nil && settings.GCPaused.Get(view.Settings) {
@@ -63,6 +68,12 @@ func newAdopter(coordinators *router.Router, config verify.Config, progress *res
 		}
 	}
 	return run
+}
+
+func (run *adopter) deferNode(alias ids.NodeAlias) {
+	run.mutex.Lock()
+	defer run.mutex.Unlock()
+	run.isDeferred[alias] = true
 }
 
 // adoptAll is one verification, so that an unresponsive node costs its timeouts once.
@@ -87,7 +98,12 @@ func (run *adopter) scanOffers(ctx context.Context, shard ids.ShardID, visit fun
 	var listings []*listing
 	for alias, err := range run.listErrors {
 		if err == nil {
-			listings = append(listings, &listing{config: &run.config, alias: alias, minDeadline: run.lostSince})
+			listings = append(listings, &listing{
+				config:           &run.config,
+				alias:            alias,
+				minDeadline:      run.lostSince,
+				offersLostPieces: run.mayBeMarkedUnread[alias],
+			})
 		}
 	}
 	err := verify.ScanShard(ctx, run.coordinators, shard, verify.Scope{}, func(page []record.View) error {
@@ -119,11 +135,18 @@ func collectOffers(ctx context.Context, page []record.View, listings []*listing)
 		}
 	}
 	_ = fetches.Wait() // Each listing keeps its own error.
+	returnedNodes := map[ids.NodeAlias]bool{}
 	for listingIndex, list := range listings {
+		if list.err == nil && list.offersLostPieces {
+			returnedNodes[list.alias] = true
+		}
 		for _, entry := range entries[listingIndex] {
 			index, _ := slices.BinarySearchFunc(segmentIDs, entry.Segment, piecelist.CompareSegments)
 			segments[index].addOffers(list.alias, entry.ListNumbers())
 		}
+	}
+	for index := range segments {
+		segments[index].offerLostPieces(returnedNodes)
 	}
 	return slices.DeleteFunc(segments, func(segment segmentOffers) bool { return len(segment.offers) == 0 })
 }
@@ -135,9 +158,7 @@ func (run *adopter) adoptBatch(ctx context.Context, batch []segmentOffers, defec
 	for _, segment := range batch {
 		for _, offer := range segment.offers {
 			if defects[offer] == defectUnread {
-				run.mutex.Lock()
-				run.hasUnreadOffer[offer.alias] = true
-				run.mutex.Unlock()
+				run.deferNode(offer.alias)
 			}
 		}
 		adoptions = append(adoptions, segment.selectAdoptions(defects, view.Nodes)...)
@@ -151,6 +172,9 @@ func (run *adopter) adoptBatch(ctx context.Context, batch []segmentOffers, defec
 			return fmt.Errorf("adopt pieces in shard %d: %w", shard, err)
 		}
 		run.adoptedCount.Add(int64(response.AdoptedCount))
+		for _, alias := range response.RefusedHolders {
+			run.deferNode(ids.NodeAlias(alias))
+		}
 	}
 	return nil
 }

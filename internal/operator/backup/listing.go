@@ -32,6 +32,8 @@ type listing struct {
 	config      *verify.Config
 	alias       ids.NodeAlias
 	minDeadline clustertime.Time
+	// offersLostPieces adds the pieces of any age that the metadata marks as lost on the node.
+	offersLostPieces bool
 
 	// unread is the rest of the last page.
 	unread    []piecelist.Entry

@@ -2,13 +2,12 @@ package backup
 
 import (
 	"context"
+	"slices"
 	"sync"
 
-	"github.com/nimbara/nimbara/internal/model/fleet"
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/model/record"
 	"github.com/nimbara/nimbara/internal/operator/verify"
-	"github.com/nimbara/nimbara/proto/shardpb"
 )
 
 // heldPiece is one node's copy of a piece.
@@ -39,9 +38,19 @@ type segmentOffers struct {
 
 func (segment *segmentOffers) addOffers(alias ids.NodeAlias, numbers []ids.PieceNumber) {
 	for _, number := range numbers[:min(len(numbers), maxOffersPerNode)] {
-		if slot := segment.stored.GetSlot(number); slot.Alias != alias || slot.Lost {
-			piece := ids.PieceID{Segment: segment.stored.GetID(), Number: number}
-			segment.offers = append(segment.offers, heldPiece{piece, alias})
+		slot := segment.stored.GetSlot(number)
+		offer := heldPiece{ids.PieceID{Segment: segment.stored.GetID(), Number: number}, alias}
+		if (slot.Alias != alias || slot.Lost) && !slices.Contains(segment.offers, offer) {
+			segment.offers = append(segment.offers, offer)
+		}
+	}
+}
+
+// offerLostPieces adds an offer for each lost slot of a node in holders.
+func (segment *segmentOffers) offerLostPieces(holders map[ids.NodeAlias]bool) {
+	for number := range ids.PieceNumber(ids.TotalPieces) {
+		if slot := segment.stored.GetSlot(number); slot.Lost && holders[slot.Alias] {
+			segment.addOffers(slot.Alias, []ids.PieceNumber{number})
 		}
 	}
 }
@@ -126,48 +135,4 @@ func indexDefects(segments []verify.Defects) map[heldPiece]defect {
 		}
 	}
 	return defects
-}
-
-// selectAdoptions gives each slot at most one verified offer, and each node at most one slot.
-// It displaces a verified piece only if that is unhealthy and the offer is healthy.
-func (segment *segmentOffers) selectAdoptions(defects map[heldPiece]defect, nodes *fleet.Table) []*shardpb.Adoption {
-	stored := segment.stored
-	heldNumbers := map[ids.NodeAlias]ids.PieceNumber{}
-	isVerified := map[ids.PieceNumber]bool{}
-	for number := range ids.PieceNumber(ids.TotalPieces) {
-		if piece := getHeldPiece(stored, number); piece.alias != 0 {
-			heldNumbers[piece.alias] = number
-			isVerified[number] = defects[piece] == defectNone
-		}
-	}
-	var adoptions []*shardpb.Adoption
-	filledNumbers := map[ids.PieceNumber]bool{}
-	newHolders := map[ids.NodeAlias]bool{}
-	for _, offer := range segment.offers {
-		if defects[offer] != defectNone || filledNumbers[offer.Number] || newHolders[offer.alias] {
-			continue
-		}
-		slot := stored.GetSlot(offer.Number)
-		isHealthy := !slot.Lost && nodes.GetFacts(slot.Alias).IsHealthy()
-		if isVerified[offer.Number] && (isHealthy || !nodes.GetFacts(offer.alias).IsHealthy()) {
-			continue
-		}
-		adoption := &shardpb.Adoption{
-			SegmentId:   offer.Segment[:],
-			PieceNumber: uint32(offer.Number),
-			Holder:      uint32(slot.Alias),
-			Generation:  uint32(slot.Generation),
-			NewHolder:   uint32(offer.alias),
-		}
-		if heldNumber, isHolder := heldNumbers[offer.alias]; isHolder && heldNumber != offer.Number {
-			if defects[getHeldPiece(stored, heldNumber)] != defectInvalid {
-				continue
-			}
-			adoption.VacatedNumber = new(uint32(heldNumber))
-		}
-		filledNumbers[offer.Number] = true
-		newHolders[offer.alias] = true
-		adoptions = append(adoptions, adoption)
-	}
-	return adoptions
 }

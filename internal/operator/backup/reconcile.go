@@ -27,7 +27,7 @@ const callTimeout = time.Minute
 // Reconciliation is the result of Reconcile.
 type Reconciliation struct {
 	Segments int `json:"segments"`
-	// UnrecoverableSegments have too few pieces that were read.
+	// UnrecoverableSegments have too few pieces that were read or, while audits run, that are retrievable.
 	UnrecoverableSegments int `json:"unrecoverable_segments"`
 	// AdoptedPieces were stored by the lost history, and are listed again since this run.
 	AdoptedPieces int `json:"adopted_pieces"`
@@ -75,9 +75,12 @@ func Reconcile(ctx context.Context, coordinators *router.Router, config verify.C
 		return result, err
 	}
 	if isAuditPaused {
-		if result, err = markAbsentPieces(ctx, coordinators, config, marksUnread); err != nil {
-			return result, err
-		}
+		result, err = run.markAbsentPieces(ctx, marksUnread)
+	} else {
+		result, err = run.countSegments(ctx)
+	}
+	if err != nil {
+		return result, err
 	}
 	result.AdoptedPieces = int(run.adoptedCount.Load())
 
@@ -87,7 +90,7 @@ func Reconcile(ctx context.Context, coordinators *router.Router, config verify.C
 	}
 	for _, alias := range progress.UnlistedAliases {
 		// A node of release a299222 cannot list, and may hold the last pieces of a segment. It waits for its upgrade.
-		if run.listErrors[ids.NodeAlias(alias)] == nil && !run.hasUnreadOffer[ids.NodeAlias(alias)] {
+		if run.listErrors[ids.NodeAlias(alias)] == nil && !run.isDeferred[ids.NodeAlias(alias)] {
 			listed.Aliases = append(listed.Aliases, alias)
 		}
 	}
@@ -99,12 +102,34 @@ func Reconcile(ctx context.Context, coordinators *router.Router, config verify.C
 	return result, err
 }
 
+// countSegments reads only the metadata.
+func (run *adopter) countSegments(ctx context.Context) (result Reconciliation, err error) {
+	err = verify.NewClusterSource(run.coordinators, verify.Scope{})(ctx, func(page []record.View) error {
+		view, _ := run.config.Cluster.GetView()
+		for _, segment := range page {
+			retrievableCount := 0
+			for number := range ids.PieceNumber(ids.TotalPieces) {
+				slot := segment.GetSlot(number)
+				if !slot.IsEmpty() && !slot.Lost && view.Nodes.GetFacts(slot.Alias).IsRetrievable() {
+					retrievableCount++
+				}
+			}
+			result.Segments++
+			if retrievableCount < ids.RequiredPieces {
+				result.UnrecoverableSegments++
+			}
+		}
+		return nil
+	})
+	return result, err
+}
+
 // markAbsentPieces reads every listed piece and marks the absent ones lost, without
 // a penalty. A node has rightly collected a piece that was deleted or replaced after
 // the backup, and audits skip lost slots. marksUnread also marks the pieces that could
 // not be read.
-func markAbsentPieces(ctx context.Context, coordinators *router.Router, config verify.Config, marksUnread bool,
-) (result Reconciliation, err error) {
+func (run *adopter) markAbsentPieces(ctx context.Context, marksUnread bool) (result Reconciliation, err error) {
+	config := run.config
 	var resultMutex sync.Mutex
 	config.ReportDefects = func(ctx context.Context, _ []record.View, defects []verify.Defects) error {
 		view, _ := config.Cluster.GetView()
@@ -118,7 +143,11 @@ func markAbsentPieces(ctx context.Context, coordinators *router.Router, config v
 				case slot.Lost || view.Nodes.GetFacts(slot.Alias).IsFinal():
 				case isUnread && !marksUnread:
 					uncheckedCount++
+					run.deferNode(slot.Alias)
 				default:
+					if isUnread {
+						run.deferNode(slot.Alias) // A later run lists the piece again.
+					}
 					slots.PieceNumbers = append(slots.PieceNumbers, uint32(number))
 					slots.Aliases = append(slots.Aliases, uint32(slot.Alias))
 					slots.Generations = append(slots.Generations, uint32(slot.Generation))
@@ -133,9 +162,9 @@ func markAbsentPieces(ctx context.Context, coordinators *router.Router, config v
 		result.MarkedPieces += markedCount
 		result.UncheckedPieces += uncheckedCount
 		resultMutex.Unlock()
-		return markSlotsLost(ctx, coordinators, segments)
+		return markSlotsLost(ctx, run.coordinators, segments)
 	}
-	report, err := verify.VerifySegments(ctx, config, verify.NewClusterSource(coordinators, verify.Scope{}))
+	report, err := verify.VerifySegments(ctx, config, verify.NewClusterSource(run.coordinators, verify.Scope{}))
 	result.Segments = report.Segments
 	result.UnrecoverableSegments = report.Unrecoverable
 	return result, err

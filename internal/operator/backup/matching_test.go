@@ -1,0 +1,51 @@
+package backup
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/nimbara/nimbara/internal/base/testcheck"
+	"github.com/nimbara/nimbara/internal/model/fleet"
+	"github.com/nimbara/nimbara/internal/model/ids"
+	"github.com/nimbara/nimbara/internal/model/record"
+)
+
+func newStoredSegment(t *testing.T, slots ...record.Slot) record.View {
+	segment := record.Segment{ShareSize: 4, PlaintextSize: 100, PieceSize: 4}
+	copy(segment.Slots[:], slots)
+	encoded, err := segment.Encode()
+	testcheck.RequireNoError(t, err)
+	stored, err := record.NewView(segment.ID, encoded)
+	testcheck.RequireNoError(t, err)
+	return stored
+}
+
+func TestAdoptionsMoveHoldersToTheirSecondPieces(t *testing.T) {
+	segment := segmentOffers{stored: newStoredSegment(t, record.Slot{Alias: 1}, record.Slot{Alias: 2})}
+	segment.addOffers(3, []ids.PieceNumber{0})
+	segment.addOffers(1, []ids.PieceNumber{1})
+	segment.addOffers(2, []ids.PieceNumber{2})
+	type move struct{ holder, number, vacatedNumber uint32 }
+	var actual []move
+	for _, adoption := range segment.selectAdoptions(nil, &fleet.Table{}) {
+		actual = append(actual, move{adoption.NewHolder, adoption.PieceNumber, adoption.GetVacatedNumber()})
+	}
+	if expected := []move{{2, 2, 1}, {1, 1, 0}, {3, 0, 0}}; !slices.Equal(actual, expected) {
+		t.Errorf("the adoptions are %+v, expected %+v", actual, expected)
+	}
+}
+
+func TestReturnedNodeOffersThePiecesThatWereMarkedUnread(t *testing.T) {
+	stored := newStoredSegment(t, record.Slot{Alias: 1, Lost: true}, record.Slot{Alias: 2, Lost: true})
+	// Neither node has a recent piece.
+	listings := []*listing{{alias: 1, offersLostPieces: true, hasEnded: true}, {alias: 2, hasEnded: true}}
+	var holders []uint32
+	for _, segment := range collectOffers(t.Context(), []record.View{stored}, listings) {
+		for _, adoption := range segment.selectAdoptions(nil, &fleet.Table{}) {
+			holders = append(holders, adoption.NewHolder)
+		}
+	}
+	if !slices.Equal(holders, []uint32{1}) {
+		t.Errorf("the pieces of the nodes %v are listed again, expected that of node 1", holders)
+	}
+}
