@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"encoding/hex"
 	"fmt"
+	"time"
 
 	"github.com/nimbara/nimbara/internal/model/clustertime"
 	"github.com/nimbara/nimbara/internal/model/controlerror"
@@ -15,6 +16,20 @@ import (
 func DigestJoinSecret(secret []byte) string {
 	digest := sha256.Sum256(secret)
 	return hex.EncodeToString(digest[:])
+}
+
+// rejoinPeriod is the time after a restore or an override in which a node may rejoin with an expired
+// token. Anyone with the token can claim to be such a node, so it is the default lifetime of a token.
+const rejoinPeriod = 7 * 24 * time.Hour
+
+// GetTokenCheckTime returns the time at which the token of a join at now must have been valid. A node
+// whose join was among the lost entries used its token at some time since their start.
+func (state *State) GetTokenCheckTime(now clustertime.Time, isRejoin bool) clustertime.Time {
+	incarnation := state.GetIncarnationRecord()
+	if !isRejoin || incarnation == nil || now.Sub(clustertime.Time(incarnation.StartedAt)) > rejoinPeriod {
+		return now
+	}
+	return min(now, clustertime.Time(incarnation.LostSince))
 }
 
 // CheckJoinToken returns nil if token, which may be nil, admits another node at now.

@@ -103,8 +103,13 @@ func (service *nodeService) Join(ctx context.Context, request *nodepb.JoinReques
 		if err := state.CheckUnlocked(); err != nil {
 			return err
 		}
-		return control.CheckJoinToken(state.GetJoinToken(digest), service.replica.group.GetTime())
+		checkTime := state.GetTokenCheckTime(service.replica.group.GetTime(), service.isRejoin(ctx, request))
+		return control.CheckJoinToken(state.GetJoinToken(digest), checkTime)
 	})
+	if errors.Is(err, rpcerror.ErrPermissionDenied) && request.HasPieces && state.GetIncarnation() != 0 {
+		service.config.Logger.Warn("node with pieces needs a new join token",
+			"node", caller.NodeID, "source", caller.Address, "error", err)
+	}
 	if err == nil && state.FindNode(caller.NodeID) == nil {
 		err = service.admitNode(ctx, caller, digest, request)
 	}
@@ -116,6 +121,17 @@ func (service *nodeService) Join(ctx context.Context, request *nodepb.JoinReques
 	}
 	node := state.FindNode(caller.NodeID)
 	return &nodepb.JoinResponse{Alias: node.Alias, Region: state.GetRegionName(fleet.RegionID(node.Region))}, nil
+}
+
+// mayHavePieces holds for every node of feature.Version1, which does not state whether it has any.
+func mayHavePieces(ctx context.Context, request *nodepb.JoinRequest) bool {
+	return request.HasPieces || feature.GetCallerVersion(ctx) < feature.Version2
+}
+
+// isRejoin returns the value of controlpb.JoinNode.IsRejoin.
+func (service *nodeService) isRejoin(ctx context.Context, request *nodepb.JoinRequest) bool {
+	return (request.HasJoined || mayHavePieces(ctx, request)) &&
+		service.replica.group.GetFeatureVersion() >= feature.Version3
 }
 
 func isCallerFault(err error) bool {
@@ -134,8 +150,6 @@ func (service *nodeService) admitNode(
 	if service.replica.group.GetFeatureVersion() >= feature.Version2 {
 		profile = newNodeProfile(&nodepb.HeartbeatRequest{Version: request.Version})
 	}
-	// A node of feature.Version1 does not state whether it has pieces.
-	mayHavePieces := request.HasPieces || feature.GetCallerVersion(ctx) < feature.Version2
 	return service.replica.proposeCommand(
 		ctx,
 		&controlpb.Command{Operation: &controlpb.Command_JoinNode{JoinNode: &controlpb.JoinNode{
@@ -143,7 +157,8 @@ func (service *nodeService) admitNode(
 			NodeId:  caller.NodeID[:], TokenDigest: digest, ObservedIp: caller.Address.String(),
 			Address: verified, AdvertisedAddress: encodeAdvertisedAddress(request.Address, verified),
 			Full:         clampByteCount(request.FreeBytes) < settings.NodeMinimumFreeSpace.Get(view.Settings),
-			NeedsListing: mayHavePieces && service.replica.state.GetIncarnation() != 0,
+			NeedsListing: mayHavePieces(ctx, request) && service.replica.state.GetIncarnation() != 0,
+			IsRejoin:     service.isRejoin(ctx, request),
 		}}},
 	)
 }

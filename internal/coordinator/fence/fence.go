@@ -56,6 +56,8 @@ type Fence struct {
 	unlockedPeer *clusterpb.Identity
 	// returnedNodes has the nodes of the previous incarnation that have called this process.
 	returnedNodes map[ids.NodeID]bool
+	// nodeClaims has the incarnation of each refused heartbeat.
+	nodeClaims map[ids.NodeID]ids.Incarnation
 }
 
 // New fails if an earlier process has marked config.DataDirectory as superseded.
@@ -68,7 +70,12 @@ func New(config Config) (*Fence, error) {
 	if !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}
-	return &Fence{config: config, supersession: make(chan error, 1), returnedNodes: map[ids.NodeID]bool{}}, nil
+	return &Fence{
+		config:        config,
+		supersession:  make(chan error, 1),
+		returnedNodes: map[ids.NodeID]bool{},
+		nodeClaims:    map[ids.NodeID]ids.Incarnation{},
+	}, nil
 }
 
 // getIdentity returns what this coordinator states to others.

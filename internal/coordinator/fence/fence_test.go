@@ -53,22 +53,43 @@ func TestCoordinatorThatMissedAnOverrideServesOnceItCatchesUp(t *testing.T) {
 	testcheck.RequireNoError(t, fence.CheckRequest(t.Context()))
 }
 
+func joinNodes(t *testing.T, group *replicationtest.Group, nodeCount byte) (nodeIDs []ids.NodeID) {
+	proposeCommand := func(command *controlpb.Command) {
+		_, err := control.ProposeCore(t.Context(), group, command)
+		testcheck.RequireNoError(t, err)
+	}
+	digest := control.DigestJoinSecret(nil)
+	token := &controlpb.OperatorCommand_CreateJoinToken{CreateJoinToken: &controlpb.CreateJoinToken{Digest: digest}}
+	proposeCommand(&controlpb.Command{
+		Operation: &controlpb.Command_Operator{Operator: &controlpb.OperatorCommand{Operation: token}},
+	})
+	for index := range nodeCount {
+		id := ids.NodeID{index + 1}
+		join := &controlpb.JoinNode{NodeId: id[:], TokenDigest: digest, Address: "127.0.0.1:1", ObservedIp: "127.0.0.1"}
+		proposeCommand(&controlpb.Command{Operation: &controlpb.Command_JoinNode{JoinNode: join}})
+		nodeIDs = append(nodeIDs, id)
+	}
+	return nodeIDs
+}
+
+func TestHigherIncarnationOfMostNodesIsReported(t *testing.T) {
+	fence, group := newTestFence(t)
+	nodeIDs := joinNodes(t, group, 3)
+	startIncarnation(t, group, &restorepb.Incarnation{Number: 7})
+	for index, step := range []struct{ claimed, expected ids.Incarnation }{{1000, 0}, {9, 9}} {
+		if err := fence.checkNodeClaim(nodeIDs[index], step.claimed); !errors.Is(err, rpcerror.ErrUnavailable) {
+			t.Errorf("a heartbeat of incarnation %d returned %v, expected a refusal", step.claimed, err)
+		}
+		if actual := fence.GetSupersedingIncarnation(); actual != step.expected {
+			t.Errorf("the superseding incarnation is %d after %d claims, expected %d", actual, index+1, step.expected)
+		}
+	}
+	testcheck.RequireNoError(t, errors.Join(fence.checkNodeClaim(nodeIDs[2], 7), fence.CheckCurrent()))
+}
+
 func TestTrialRestoreDoesNotContactTheLiveCoordinators(t *testing.T) {
 	fence, group := newTestFence(t)
-	digest, nodeID := control.DigestJoinSecret(nil), ids.NodeID{1}
-	token := &controlpb.OperatorCommand_CreateJoinToken{CreateJoinToken: &controlpb.CreateJoinToken{Digest: digest}}
-	_, tokenError := control.ProposeCore(
-		t.Context(),
-		group,
-		&controlpb.Command{
-			Operation: &controlpb.Command_Operator{Operator: &controlpb.OperatorCommand{Operation: token}},
-		},
-	)
-	join := &controlpb.JoinNode{NodeId: nodeID[:], TokenDigest: digest, Address: "127.0.0.1:1", ObservedIp: "127.0.0.1"}
-	_, joinError := control.ProposeCore(
-		t.Context(), group, &controlpb.Command{Operation: &controlpb.Command_JoinNode{JoinNode: join}},
-	)
-	testcheck.RequireNoError(t, errors.Join(tokenError, joinError))
+	nodeID := joinNodes(t, group, 1)[0]
 	group.AdvanceTime(1)
 	previousAddresses := []string{"live.test:7100"}
 	startIncarnation(t, group, &restorepb.Incarnation{Number: 7, PreviousAddresses: previousAddresses})

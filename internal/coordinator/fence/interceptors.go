@@ -5,6 +5,7 @@ import (
 
 	"google.golang.org/grpc"
 
+	"github.com/nimbara/nimbara/internal/auth/peerauth"
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/rpc/incarnation"
 	"github.com/nimbara/nimbara/proto/nodepb"
@@ -17,9 +18,8 @@ func (fence *Fence) InterceptUnary(ctx context.Context, request any, info *grpc.
 	if incarnation.IsExempt(info.FullMethod) {
 		return handler(ctx, request)
 	}
-	// A node that refuses the reply has left this incarnation, and must not extend its fleet lease.
 	if heartbeat, isHeartbeat := request.(*nodepb.HeartbeatRequest); isHeartbeat {
-		if err := fence.checkNotBelow(ids.Incarnation(heartbeat.Incarnation)); err != nil {
+		if err := fence.checkNodeClaim(peerauth.GetPeer(ctx).NodeID, ids.Incarnation(heartbeat.Incarnation)); err != nil {
 			return nil, err
 		}
 	}

@@ -156,6 +156,7 @@ func (loop *heartbeatLoop) joinNetwork(ctx context.Context) error {
 		Version:     n.options.Version,
 	}
 	request.HasPieces = n.store.GetUsage().PieceCount > 0
+	request.HasJoined = len(n.session.Load().OrderKeys) > 0
 	err := loop.client.callAny(
 		ctx,
 		n.session.Load(),

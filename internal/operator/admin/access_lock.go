@@ -42,6 +42,9 @@ func (client *Client) UnlockAccess(ctx context.Context) error {
 	if err := client.waitForKeyDistribution(ctx, lock); err != nil {
 		return err
 	}
+	if err := checkIncarnation(client.fetchReconciliation(ctx)); err != nil {
+		return err
+	}
 	if err := client.waitForOldFleetLease(ctx); err != nil {
 		return err
 	}

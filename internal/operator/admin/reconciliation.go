@@ -2,6 +2,7 @@ package admin
 
 import (
 	"context"
+	"fmt"
 	"slices"
 
 	"github.com/nimbara/nimbara/internal/model/fleet"
@@ -16,8 +17,21 @@ func (client *Client) fetchReconciliation(ctx context.Context) *restorepb.Progre
 	return progress
 }
 
+// checkIncarnation fails if the nodes refuse the cluster. progress may be nil.
+func checkIncarnation(progress *restorepb.Progress) error {
+	superseding := progress.GetSupersedingIncarnation()
+	if superseding == 0 {
+		return nil
+	}
+	return fmt.Errorf("most nodes refuse cluster incarnation %d, because they have seen %d: "+
+		"repeat the restore with --after-incarnation %[2]d", progress.GetIncarnation().GetNumber(), superseding)
+}
+
 // addReconciliationAlert ignores offline nodes, which no command can reach.
 func (status *Status) addReconciliationAlert(progress *restorepb.Progress, nodes *adminpb.ListNodesResponse) {
+	if err := checkIncarnation(progress); err != nil {
+		status.addAlertWithSeverity(SeverityCritical, "incarnation_superseded", "%v", err)
+	}
 	unlistedAliases := slices.Sorted(slices.Values(progress.GetUnlistedAliases()))
 	nodeCount := 0
 	for _, node := range nodes.GetNodes() {
