@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"sync"
 	"sync/atomic"
 
 	"google.golang.org/protobuf/proto"
@@ -52,6 +53,10 @@ type State struct {
 	view          broadcast[fleet.View]
 	appliedIndex  broadcast[uint64]
 	recoveryEpoch atomic.Uint64
+
+	// loadMutex is held during Load, and guards loadCount.
+	loadMutex sync.Mutex
+	loadCount uint64
 }
 
 // NewState returns an empty state with the core module.
@@ -96,6 +101,9 @@ func NewState() *State {
 
 // Load implements replication.StateMachine.
 func (state *State) Load(store kv.Reader) error {
+	state.loadMutex.Lock()
+	defer state.loadMutex.Unlock()
+	state.loadCount++
 	encoded, _, err := store.Get(countersKey)
 	if err == nil {
 		err = proto.Unmarshal(encoded, state.counters)
@@ -111,6 +119,14 @@ func (state *State) Load(store kv.Reader) error {
 	state.recoveryEpoch.Store(state.counters.RecoveryEpoch)
 	state.appliedIndex.publish(state.counters.AppliedIndex)
 	return nil
+}
+
+// GetLoadCount returns the number of calls of Load, which empties the state when the local replica
+// is deleted. Between two equal results, only commands have changed the state.
+func (state *State) GetLoadCount() uint64 {
+	state.loadMutex.Lock()
+	defer state.loadMutex.Unlock()
+	return state.loadCount
 }
 
 // loadRecords loads the core tables and publishes their view.

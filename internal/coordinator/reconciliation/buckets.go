@@ -2,6 +2,7 @@ package reconciliation
 
 import (
 	"context"
+	"errors"
 	"maps"
 	"time"
 
@@ -124,15 +125,24 @@ func (server *Server) correctBuckets(ctx context.Context, group replication.Grou
 	if len(buckets) == 0 {
 		return nil
 	}
+	loadCount := server.Control.GetLoadCount()
 	// The control state must be newer than the shard's, or a new bucket would seem deleted.
 	if err := server.SynchronizeControl(ctx); err != nil {
 		return err
 	}
+	var commands []*shardpb.Command
 	for bucket, seal := range buckets {
 		if command := server.planCorrection(bucket, seal); command != nil {
-			if _, err := metadata.Propose(ctx, group, command); err != nil {
-				return err
-			}
+			commands = append(commands, command)
+		}
+	}
+	// In the empty state of a deleted replica, every bucket would seem deleted.
+	if server.Control.GetLoadCount() != loadCount {
+		return errors.New("the local control replica was replaced or deleted during the pass")
+	}
+	for _, command := range commands {
+		if _, err := metadata.Propose(ctx, group, command); err != nil {
+			return err
 		}
 	}
 	return nil

@@ -14,6 +14,7 @@ import (
 	"github.com/nimbara/nimbara/internal/coordinator/metadata"
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/replication"
+	"github.com/nimbara/nimbara/internal/replication/kv"
 	"github.com/nimbara/nimbara/internal/replication/replicationtest"
 	"github.com/nimbara/nimbara/proto/controlpb"
 	"github.com/nimbara/nimbara/proto/restorepb"
@@ -151,4 +152,16 @@ func TestObjectPassRunsOncePerIncarnation(t *testing.T) {
 		testcheck.RequireNoError(t, err)
 		checkTerm(7, 8, 9)
 	})
+}
+
+func TestDeletionOfTheControlReplicaRemovesNoBucket(t *testing.T) {
+	f := newFixture(t)
+	f.createUpload(f.createBucket("existing"))
+	f.SynchronizeControl = func(context.Context) error {
+		return f.Control.Load(kv.NewMemory()) // The replica is deleted directly after it has caught up.
+	}
+	err := f.reconcileObjects(t.Context(), f.shard, 0)
+	if seals := f.readSeals(); err == nil || len(seals) > 0 {
+		t.Errorf("the pass returned %v and left the seals %v, expected an error and no removal", err, seals)
+	}
 }
