@@ -1383,10 +1383,12 @@ func (x *AbortStream) GetStreamId() []byte {
 
 // Sweep runs the timers that are due.
 type Sweep struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	RowLimit      uint32                 `protobuf:"varint,1,opt,name=row_limit,json=rowLimit,proto3" json:"row_limit,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	RowLimit uint32                 `protobuf:"varint,1,opt,name=row_limit,json=rowLimit,proto3" json:"row_limit,omitempty"`
+	// No multipart upload expires within this time after a restore or an override.
+	UploadGraceNanos int64 `protobuf:"varint,2,opt,name=upload_grace_nanos,json=uploadGraceNanos,proto3" json:"upload_grace_nanos,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Sweep) Reset() {
@@ -1422,6 +1424,13 @@ func (*Sweep) Descriptor() ([]byte, []int) {
 func (x *Sweep) GetRowLimit() uint32 {
 	if x != nil {
 		return x.RowLimit
+	}
+	return 0
+}
+
+func (x *Sweep) GetUploadGraceNanos() int64 {
+	if x != nil {
+		return x.UploadGraceNanos
 	}
 	return 0
 }
@@ -1912,9 +1921,10 @@ const file_shardpb_commands_proto_rawDesc = "" +
 	"\fACTION_PURGE\x10\x02\x12\x11\n" +
 	"\rACTION_REMOVE\x10\x03\"*\n" +
 	"\vAbortStream\x12\x1b\n" +
-	"\tstream_id\x18\x01 \x01(\fR\bstreamId\"$\n" +
+	"\tstream_id\x18\x01 \x01(\fR\bstreamId\"R\n" +
 	"\x05Sweep\x12\x1b\n" +
-	"\trow_limit\x18\x01 \x01(\rR\browLimit\"G\n" +
+	"\trow_limit\x18\x01 \x01(\rR\browLimit\x12,\n" +
+	"\x12upload_grace_nanos\x18\x02 \x01(\x03R\x10uploadGraceNanos\"G\n" +
 	"\vAdoptPieces\x128\n" +
 	"\tadoptions\x18\x01 \x03(\v2\x1a.nimbara.shard.v1.AdoptionR\tadoptions\"\xe2\x01\n" +
 	"\bAdoption\x12\x1d\n" +

@@ -805,6 +805,60 @@ func (x *Result) GetFleetEpoch() uint64 {
 	return 0
 }
 
+// HistoryRow records the last restore or override of the shard.
+type HistoryRow struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	RecoveryEpoch uint64                 `protobuf:"varint,1,opt,name=recovery_epoch,json=recoveryEpoch,proto3" json:"recovery_epoch,omitempty"`
+	// Shard time.
+	StartedAt     int64 `protobuf:"varint,2,opt,name=started_at,json=startedAt,proto3" json:"started_at,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HistoryRow) Reset() {
+	*x = HistoryRow{}
+	mi := &file_shardpb_rows_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HistoryRow) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HistoryRow) ProtoMessage() {}
+
+func (x *HistoryRow) ProtoReflect() protoreflect.Message {
+	mi := &file_shardpb_rows_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HistoryRow.ProtoReflect.Descriptor instead.
+func (*HistoryRow) Descriptor() ([]byte, []int) {
+	return file_shardpb_rows_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *HistoryRow) GetRecoveryEpoch() uint64 {
+	if x != nil {
+		return x.RecoveryEpoch
+	}
+	return 0
+}
+
+func (x *HistoryRow) GetStartedAt() int64 {
+	if x != nil {
+		return x.StartedAt
+	}
+	return 0
+}
+
 var File_shardpb_rows_proto protoreflect.FileDescriptor
 
 const file_shardpb_rows_proto_rawDesc = "" +
@@ -869,7 +923,12 @@ const file_shardpb_rows_proto_rawDesc = "" +
 	"\boutcomes\x18\a \x01(\fR\boutcomes\x12\x19\n" +
 	"\bhas_more\x18\b \x01(\bR\ahasMore\x12\x1f\n" +
 	"\vfleet_epoch\x18\t \x01(\x04R\n" +
-	"fleetEpoch*\x8a\x04\n" +
+	"fleetEpoch\"R\n" +
+	"\n" +
+	"HistoryRow\x12%\n" +
+	"\x0erecovery_epoch\x18\x01 \x01(\x04R\rrecoveryEpoch\x12\x1d\n" +
+	"\n" +
+	"started_at\x18\x02 \x01(\x03R\tstartedAt*\x8a\x04\n" +
 	"\tRejection\x12\x12\n" +
 	"\x0eREJECTION_NONE\x10\x00\x12\x17\n" +
 	"\x13REJECTION_MALFORMED\x10\x01\x12\x1c\n" +
@@ -903,7 +962,7 @@ func file_shardpb_rows_proto_rawDescGZIP() []byte {
 }
 
 var file_shardpb_rows_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_shardpb_rows_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_shardpb_rows_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_shardpb_rows_proto_goTypes = []any{
 	(Rejection)(0),            // 0: nimbara.shard.v1.Rejection
 	(*ContentRef)(nil),        // 1: nimbara.shard.v1.ContentRef
@@ -916,19 +975,20 @@ var file_shardpb_rows_proto_goTypes = []any{
 	(*TrashRow)(nil),          // 8: nimbara.shard.v1.TrashRow
 	(*RepairCountersRow)(nil), // 9: nimbara.shard.v1.RepairCountersRow
 	(*Result)(nil),            // 10: nimbara.shard.v1.Result
-	(*metadatapb.Object)(nil), // 11: nimbara.metadata.v1.Object
-	(*metadatapb.Part)(nil),   // 12: nimbara.metadata.v1.Part
-	(*metadatapb.Upload)(nil), // 13: nimbara.metadata.v1.Upload
+	(*HistoryRow)(nil),        // 11: nimbara.shard.v1.HistoryRow
+	(*metadatapb.Object)(nil), // 12: nimbara.metadata.v1.Object
+	(*metadatapb.Part)(nil),   // 13: nimbara.metadata.v1.Part
+	(*metadatapb.Upload)(nil), // 14: nimbara.metadata.v1.Upload
 }
 var file_shardpb_rows_proto_depIdxs = []int32{
-	11, // 0: nimbara.shard.v1.ObjectRow.object:type_name -> nimbara.metadata.v1.Object
+	12, // 0: nimbara.shard.v1.ObjectRow.object:type_name -> nimbara.metadata.v1.Object
 	1,  // 1: nimbara.shard.v1.ObjectRow.content:type_name -> nimbara.shard.v1.ContentRef
-	12, // 2: nimbara.shard.v1.PartRow.part:type_name -> nimbara.metadata.v1.Part
+	13, // 2: nimbara.shard.v1.PartRow.part:type_name -> nimbara.metadata.v1.Part
 	1,  // 3: nimbara.shard.v1.PartRow.content:type_name -> nimbara.shard.v1.ContentRef
-	13, // 4: nimbara.shard.v1.UploadRow.upload:type_name -> nimbara.metadata.v1.Upload
+	14, // 4: nimbara.shard.v1.UploadRow.upload:type_name -> nimbara.metadata.v1.Upload
 	0,  // 5: nimbara.shard.v1.Result.rejection:type_name -> nimbara.shard.v1.Rejection
-	11, // 6: nimbara.shard.v1.Result.object:type_name -> nimbara.metadata.v1.Object
-	12, // 7: nimbara.shard.v1.Result.part:type_name -> nimbara.metadata.v1.Part
+	12, // 6: nimbara.shard.v1.Result.object:type_name -> nimbara.metadata.v1.Object
+	13, // 7: nimbara.shard.v1.Result.part:type_name -> nimbara.metadata.v1.Part
 	8,  // [8:8] is the sub-list for method output_type
 	8,  // [8:8] is the sub-list for method input_type
 	8,  // [8:8] is the sub-list for extension type_name
@@ -947,7 +1007,7 @@ func file_shardpb_rows_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_shardpb_rows_proto_rawDesc), len(file_shardpb_rows_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   10,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -11,6 +11,7 @@ import (
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/model/placement"
 	"github.com/nimbara/nimbara/internal/model/record"
+	"github.com/nimbara/nimbara/internal/model/settings"
 	"github.com/nimbara/nimbara/internal/replication/kv"
 	"github.com/nimbara/nimbara/internal/replication/replicationtest"
 	"github.com/nimbara/nimbara/proto/metadatapb"
@@ -204,7 +205,7 @@ func (shard *testShard) sweepAfter(duration time.Duration) {
 	shard.AdvanceTime(duration)
 	for range 4 {
 		shard.AdvanceTime(time.Nanosecond)
-		shard.expectError(proposeSweeps(context.Background(), shard), nil)
+		shard.expectError(proposeSweeps(context.Background(), shard, settings.Values{}), nil)
 	}
 }
 

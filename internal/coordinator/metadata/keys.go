@@ -37,6 +37,7 @@ const (
 
 var (
 	fleetKey          = []byte{tableSingleton, 'f'}
+	historyKey        = []byte{tableSingleton, 'h'}
 	reconciliationKey = []byte{tableSingleton, 'i'}
 	repairCountersKey = []byte{tableSingleton, 'r'}
 	timerCursorKey    = []byte{tableSingleton, 't'}

@@ -10,6 +10,7 @@ import (
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/model/objecterror"
 	"github.com/nimbara/nimbara/internal/model/objectlimit"
+	"github.com/nimbara/nimbara/internal/model/settings"
 	"github.com/nimbara/nimbara/internal/replication"
 	"github.com/nimbara/nimbara/proto/shardpb"
 )
@@ -20,7 +21,7 @@ func TestReplayAtTheDeadlineDoesNotReviveAnObject(t *testing.T) {
 	shard.expectMutation(put, nil)
 	shard.expectMutation(shard.newDelete("key"), nil)
 	shard.AdvanceTime(ticketTTL)
-	shard.expectError(proposeSweeps(t.Context(), shard), nil)
+	shard.expectError(proposeSweeps(t.Context(), shard, settings.Values{}), nil)
 	shard.expectMutation(put, nil)
 	shard.sweepAfter(0)
 	shard.expectMutation(put, objecterror.ErrTicketExpired)

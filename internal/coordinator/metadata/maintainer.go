@@ -12,9 +12,11 @@ import (
 
 	"github.com/nimbara/nimbara/internal/base/poll"
 	"github.com/nimbara/nimbara/internal/model/clustertime"
+	"github.com/nimbara/nimbara/internal/model/feature"
 	"github.com/nimbara/nimbara/internal/model/fleet"
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/model/placement"
+	"github.com/nimbara/nimbara/internal/model/settings"
 	"github.com/nimbara/nimbara/internal/replication"
 	"github.com/nimbara/nimbara/internal/replication/kv"
 	"github.com/nimbara/nimbara/proto/shardpb"
@@ -132,7 +134,9 @@ func (maintainer *Maintainer) feedFleet(ctx context.Context, shard ids.ShardID) 
 
 func (maintainer *Maintainer) sweepShard(ctx context.Context, shard ids.ShardID) {
 	for poll.SleepFor(ctx, sweepInterval) == nil {
-		if err := proposeSweeps(ctx, maintainer.groups.GetGroup(shard.Group())); err != nil && ctx.Err() == nil {
+		view, _ := maintainer.fleet.GetView()
+		err := proposeSweeps(ctx, maintainer.groups.GetGroup(shard.Group()), view.Settings)
+		if err != nil && ctx.Err() == nil {
 			maintainer.logger.Warn("failed to sweep a shard", "shard", shard, "error", err)
 		}
 	}
@@ -140,7 +144,11 @@ func (maintainer *Maintainer) sweepShard(ctx context.Context, shard ids.ShardID)
 
 // proposeSweeps runs the due timers of a shard's group in entries of bounded size. It
 // proposes nothing if none is due.
-func proposeSweeps(ctx context.Context, group replication.Group) error {
+func proposeSweeps(ctx context.Context, group replication.Group, values settings.Values) error {
+	sweep := &shardpb.Sweep{RowLimit: sweepRowLimit}
+	if group.GetFeatureVersion() >= feature.Version3 {
+		sweep.UploadGraceNanos = int64(settings.UploadMultipartTimeout.Get(values))
+	}
 	var hasMore bool
 	err := group.Read(ctx, func(store kv.Reader, now clustertime.Time) (err error) {
 		_, hasMore, err = readDueTimers(store, now, 0)
@@ -148,11 +156,7 @@ func proposeSweeps(ctx context.Context, group replication.Group) error {
 	})
 	for err == nil && hasMore {
 		var result *shardpb.Result
-		result, err = Propose(
-			ctx,
-			group,
-			&shardpb.Command{Command: &shardpb.Command_Sweep{Sweep: &shardpb.Sweep{RowLimit: sweepRowLimit}}},
-		)
+		result, err = Propose(ctx, group, &shardpb.Command{Command: &shardpb.Command_Sweep{Sweep: sweep}})
 		hasMore = result.GetHasMore()
 	}
 	return err

@@ -78,6 +78,9 @@ type applier struct {
 	now   clustertime.Time
 	// featureVersion is the group's feature version at the entry.
 	featureVersion uint32
+	recoveryEpoch  uint64
+	// uploadGraceEnd is the earliest time at which a sweep expires a multipart upload.
+	uploadGraceEnd clustertime.Time
 	// healthCheckedAt is that of the entry's mutation, or 0.
 	healthCheckedAt clustertime.Time
 	// deleteBudget is the number of unreferenced rows that the entry may still delete.
@@ -91,6 +94,7 @@ func (machine *StateMachine) Apply(transaction kv.Transaction, entry replication
 		store:          transaction,
 		now:            entry.Time,
 		featureVersion: entry.FeatureVersion,
+		recoveryEpoch:  entry.RecoveryEpoch,
 		deleteBudget:   inlineDeleteRows,
 	}
 	result, err := convertRejection(apply.applyCommand(entry.Command))
@@ -123,6 +127,9 @@ func (apply *applier) applyCommand(encoded []byte) (*shardpb.Result, error) {
 	case *shardpb.Command_RecordReconciliation:
 		return &shardpb.Result{}, writeRow(apply.store, reconciliationKey, command.RecordReconciliation)
 	case *shardpb.Command_Sweep:
+		if err := apply.loadUploadGrace(time.Duration(command.Sweep.GetUploadGraceNanos())); err != nil {
+			return nil, err
+		}
 		return apply.sweepTimers(int(command.Sweep.GetRowLimit()))
 	default:
 		return nil, reject(shardpb.Rejection_REJECTION_MALFORMED, "the command is empty")

@@ -102,7 +102,8 @@ func (apply *applier) runTimer(timer rawRow) (isDone bool, err error) {
 		return true, apply.abortStream(id)
 	case timerUploadExpiry:
 		upload, err := readRow[shardpb.UploadRow](apply.store, timer.value)
-		if err != nil || upload == nil || apply.postponeTimer(timer, upload.GetExpiresAt()) {
+		expiresAt := max(upload.GetExpiresAt(), int64(apply.uploadGraceEnd))
+		if err != nil || upload == nil || apply.postponeTimer(timer, expiresAt) {
 			return true, err
 		}
 		return true, apply.deleteUpload(timer.value)

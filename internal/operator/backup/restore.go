@@ -14,6 +14,7 @@ import (
 	"github.com/nimbara/nimbara/internal/coordinator/accounting"
 	"github.com/nimbara/nimbara/internal/coordinator/audit/auditstate"
 	"github.com/nimbara/nimbara/internal/coordinator/control"
+	"github.com/nimbara/nimbara/internal/coordinator/metadata"
 	"github.com/nimbara/nimbara/internal/model/clustertime"
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/operator/clustersetup"
@@ -153,7 +154,8 @@ func (restorer *Restorer) RestoreCoordinator(ctx context.Context, dataDirectory,
 		},
 		Amend: func(group ids.GroupID, store kv.Transaction, now clustertime.Time) error {
 			if group != ids.ControlGroup {
-				return nil // Each shard's leader reconciles its buckets, as after an override.
+				// Each shard's leader reconciles its buckets, as after an override.
+				return metadata.ApplyRestoration(store, now)
 			}
 			return restorer.amendControl(store, now)
 		},
