@@ -1490,9 +1490,10 @@ func (x *AddAdjustmentRequest) GetAdjustment() *Adjustment {
 
 // AdjustmentRecord is stored under the ID of its request.
 type AdjustmentRecord struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Request       *AddAdjustmentRequest  `protobuf:"bytes,1,opt,name=request,proto3" json:"request,omitempty"`
-	PeriodNumber  uint64                 `protobuf:"varint,2,opt,name=period_number,json=periodNumber,proto3" json:"period_number,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Absent if the adjustment was paid in a history that a restore has lost.
+	Request       *AddAdjustmentRequest `protobuf:"bytes,1,opt,name=request,proto3" json:"request,omitempty"`
+	PeriodNumber  uint64                `protobuf:"varint,2,opt,name=period_number,json=periodNumber,proto3" json:"period_number,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1696,9 +1697,11 @@ type GetStatementResponse struct {
 	Period *Period                      `protobuf:"bytes,1,opt,name=period,proto3" json:"period,omitempty"`
 	Lines  []*GetStatementResponse_Line `protobuf:"bytes,2,rep,name=lines,proto3" json:"lines,omitempty"`
 	// first_id of the next page, or 0 after the last page.
-	NextId        uint64 `protobuf:"varint,3,opt,name=next_id,json=nextId,proto3" json:"next_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	NextId uint64 `protobuf:"varint,3,opt,name=next_id,json=nextId,proto3" json:"next_id,omitempty"`
+	// On the last page of a closed period's nodes: the period of each recent adjustment up to it, by ID.
+	AdjustmentPeriods map[string]uint64 `protobuf:"bytes,4,rep,name=adjustment_periods,json=adjustmentPeriods,proto3" json:"adjustment_periods,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *GetStatementResponse) Reset() {
@@ -1752,6 +1755,13 @@ func (x *GetStatementResponse) GetNextId() uint64 {
 	return 0
 }
 
+func (x *GetStatementResponse) GetAdjustmentPeriods() map[string]uint64 {
+	if x != nil {
+		return x.AdjustmentPeriods
+	}
+	return nil
+}
+
 type ClosePeriodRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	PeriodNumber  uint64                 `protobuf:"varint,1,opt,name=period_number,json=periodNumber,proto3" json:"period_number,omitempty"`
@@ -1802,9 +1812,11 @@ type CloseInterruptedPeriodRequest struct {
 	// The last period whose statements were paid, or 0.
 	LastPaidPeriod uint64 `protobuf:"varint,2,opt,name=last_paid_period,json=lastPaidPeriod,proto3" json:"last_paid_period,omitempty"`
 	// The result of last_paid_period. It is ignored if that precedes period_number.
-	Nodes         []*CloseInterruptedPeriodRequest_NodeBalance `protobuf:"bytes,3,rep,name=nodes,proto3" json:"nodes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Nodes []*CloseInterruptedPeriodRequest_NodeBalance `protobuf:"bytes,3,rep,name=nodes,proto3" json:"nodes,omitempty"`
+	// That of the statement of last_paid_period.
+	AdjustmentPeriods map[string]uint64 `protobuf:"bytes,4,rep,name=adjustment_periods,json=adjustmentPeriods,proto3" json:"adjustment_periods,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *CloseInterruptedPeriodRequest) Reset() {
@@ -1854,6 +1866,13 @@ func (x *CloseInterruptedPeriodRequest) GetLastPaidPeriod() uint64 {
 func (x *CloseInterruptedPeriodRequest) GetNodes() []*CloseInterruptedPeriodRequest_NodeBalance {
 	if x != nil {
 		return x.Nodes
+	}
+	return nil
+}
+
+func (x *CloseInterruptedPeriodRequest) GetAdjustmentPeriods() map[string]uint64 {
+	if x != nil {
+		return x.AdjustmentPeriods
 	}
 	return nil
 }
@@ -1931,7 +1950,7 @@ type CloseInterruptedPeriodRequest_NodeBalance struct {
 
 func (x *CloseInterruptedPeriodRequest_NodeBalance) Reset() {
 	*x = CloseInterruptedPeriodRequest_NodeBalance{}
-	mi := &file_ledgerpb_ledger_proto_msgTypes[27]
+	mi := &file_ledgerpb_ledger_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1943,7 +1962,7 @@ func (x *CloseInterruptedPeriodRequest_NodeBalance) String() string {
 func (*CloseInterruptedPeriodRequest_NodeBalance) ProtoMessage() {}
 
 func (x *CloseInterruptedPeriodRequest_NodeBalance) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerpb_ledger_proto_msgTypes[27]
+	mi := &file_ledgerpb_ledger_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2123,25 +2142,33 @@ const file_ledgerpb_ledger_proto_rawDesc = "" +
 	"\x13GetStatementRequest\x12#\n" +
 	"\rperiod_number\x18\x01 \x01(\x04R\fperiodNumber\x120\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x1c.nimbara.ledger.v1.PartyKindR\x04kind\x12\x19\n" +
-	"\bfirst_id\x18\x03 \x01(\x04R\afirstId\"\x82\x02\n" +
+	"\bfirst_id\x18\x03 \x01(\x04R\afirstId\"\xb7\x03\n" +
 	"\x14GetStatementResponse\x121\n" +
 	"\x06period\x18\x01 \x01(\v2\x19.nimbara.ledger.v1.PeriodR\x06period\x12B\n" +
 	"\x05lines\x18\x02 \x03(\v2,.nimbara.ledger.v1.GetStatementResponse.LineR\x05lines\x12\x17\n" +
-	"\anext_id\x18\x03 \x01(\x04R\x06nextId\x1aZ\n" +
+	"\anext_id\x18\x03 \x01(\x04R\x06nextId\x12m\n" +
+	"\x12adjustment_periods\x18\x04 \x03(\v2>.nimbara.ledger.v1.GetStatementResponse.AdjustmentPeriodsEntryR\x11adjustmentPeriods\x1aZ\n" +
 	"\x04Line\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12.\n" +
-	"\x05entry\x18\x03 \x01(\v2\x18.nimbara.ledger.v1.EntryR\x05entry\"9\n" +
+	"\x05entry\x18\x03 \x01(\v2\x18.nimbara.ledger.v1.EntryR\x05entry\x1aD\n" +
+	"\x16AdjustmentPeriodsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"9\n" +
 	"\x12ClosePeriodRequest\x12#\n" +
-	"\rperiod_number\x18\x01 \x01(\x04R\fperiodNumber\"\x98\x02\n" +
+	"\rperiod_number\x18\x01 \x01(\x04R\fperiodNumber\"\xd6\x03\n" +
 	"\x1dCloseInterruptedPeriodRequest\x12#\n" +
 	"\rperiod_number\x18\x01 \x01(\x04R\fperiodNumber\x12(\n" +
 	"\x10last_paid_period\x18\x02 \x01(\x04R\x0elastPaidPeriod\x12R\n" +
-	"\x05nodes\x18\x03 \x03(\v2<.nimbara.ledger.v1.CloseInterruptedPeriodRequest.NodeBalanceR\x05nodes\x1aT\n" +
+	"\x05nodes\x18\x03 \x03(\v2<.nimbara.ledger.v1.CloseInterruptedPeriodRequest.NodeBalanceR\x05nodes\x12v\n" +
+	"\x12adjustment_periods\x18\x04 \x03(\v2G.nimbara.ledger.v1.CloseInterruptedPeriodRequest.AdjustmentPeriodsEntryR\x11adjustmentPeriods\x1aT\n" +
 	"\vNodeBalance\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\fR\x06nodeId\x12\x12\n" +
 	"\x04held\x18\x02 \x01(\x04R\x04held\x12\x18\n" +
-	"\abalance\x18\x03 \x01(\x12R\abalance*T\n" +
+	"\abalance\x18\x03 \x01(\x12R\abalance\x1aD\n" +
+	"\x16AdjustmentPeriodsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01*T\n" +
 	"\tPartyKind\x12\x1a\n" +
 	"\x16PARTY_KIND_UNSPECIFIED\x10\x00\x12\x13\n" +
 	"\x0fPARTY_KIND_NODE\x10\x01\x12\x16\n" +
@@ -2166,7 +2193,7 @@ func file_ledgerpb_ledger_proto_rawDescGZIP() []byte {
 }
 
 var file_ledgerpb_ledger_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_ledgerpb_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
+var file_ledgerpb_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
 var file_ledgerpb_ledger_proto_goTypes = []any{
 	(PartyKind)(0),                        // 0: nimbara.ledger.v1.PartyKind
 	(*Period)(nil),                        // 1: nimbara.ledger.v1.Period
@@ -2196,7 +2223,9 @@ var file_ledgerpb_ledger_proto_goTypes = []any{
 	(*CloseInterruptedPeriodRequest)(nil), // 25: nimbara.ledger.v1.CloseInterruptedPeriodRequest
 	nil,                                   // 26: nimbara.ledger.v1.AccruePage.TrashBytesEntry
 	(*GetStatementResponse_Line)(nil),     // 27: nimbara.ledger.v1.GetStatementResponse.Line
-	(*CloseInterruptedPeriodRequest_NodeBalance)(nil), // 28: nimbara.ledger.v1.CloseInterruptedPeriodRequest.NodeBalance
+	nil,                                   // 28: nimbara.ledger.v1.GetStatementResponse.AdjustmentPeriodsEntry
+	(*CloseInterruptedPeriodRequest_NodeBalance)(nil), // 29: nimbara.ledger.v1.CloseInterruptedPeriodRequest.NodeBalance
+	nil, // 30: nimbara.ledger.v1.CloseInterruptedPeriodRequest.AdjustmentPeriodsEntry
 }
 var file_ledgerpb_ledger_proto_depIdxs = []int32{
 	2,  // 0: nimbara.ledger.v1.Period.pending:type_name -> nimbara.ledger.v1.PendingInterval
@@ -2230,23 +2259,25 @@ var file_ledgerpb_ledger_proto_depIdxs = []int32{
 	0,  // 28: nimbara.ledger.v1.GetStatementRequest.kind:type_name -> nimbara.ledger.v1.PartyKind
 	1,  // 29: nimbara.ledger.v1.GetStatementResponse.period:type_name -> nimbara.ledger.v1.Period
 	27, // 30: nimbara.ledger.v1.GetStatementResponse.lines:type_name -> nimbara.ledger.v1.GetStatementResponse.Line
-	28, // 31: nimbara.ledger.v1.CloseInterruptedPeriodRequest.nodes:type_name -> nimbara.ledger.v1.CloseInterruptedPeriodRequest.NodeBalance
-	5,  // 32: nimbara.ledger.v1.GetStatementResponse.Line.entry:type_name -> nimbara.ledger.v1.Entry
-	20, // 33: nimbara.ledger.v1.Ledger.ListPeriods:input_type -> nimbara.ledger.v1.ListPeriodsRequest
-	22, // 34: nimbara.ledger.v1.Ledger.GetStatement:input_type -> nimbara.ledger.v1.GetStatementRequest
-	24, // 35: nimbara.ledger.v1.Ledger.ClosePeriod:input_type -> nimbara.ledger.v1.ClosePeriodRequest
-	18, // 36: nimbara.ledger.v1.Ledger.AddAdjustment:input_type -> nimbara.ledger.v1.AddAdjustmentRequest
-	25, // 37: nimbara.ledger.v1.Ledger.CloseInterruptedPeriod:input_type -> nimbara.ledger.v1.CloseInterruptedPeriodRequest
-	21, // 38: nimbara.ledger.v1.Ledger.ListPeriods:output_type -> nimbara.ledger.v1.ListPeriodsResponse
-	23, // 39: nimbara.ledger.v1.Ledger.GetStatement:output_type -> nimbara.ledger.v1.GetStatementResponse
-	1,  // 40: nimbara.ledger.v1.Ledger.ClosePeriod:output_type -> nimbara.ledger.v1.Period
-	1,  // 41: nimbara.ledger.v1.Ledger.AddAdjustment:output_type -> nimbara.ledger.v1.Period
-	1,  // 42: nimbara.ledger.v1.Ledger.CloseInterruptedPeriod:output_type -> nimbara.ledger.v1.Period
-	38, // [38:43] is the sub-list for method output_type
-	33, // [33:38] is the sub-list for method input_type
-	33, // [33:33] is the sub-list for extension type_name
-	33, // [33:33] is the sub-list for extension extendee
-	0,  // [0:33] is the sub-list for field type_name
+	28, // 31: nimbara.ledger.v1.GetStatementResponse.adjustment_periods:type_name -> nimbara.ledger.v1.GetStatementResponse.AdjustmentPeriodsEntry
+	29, // 32: nimbara.ledger.v1.CloseInterruptedPeriodRequest.nodes:type_name -> nimbara.ledger.v1.CloseInterruptedPeriodRequest.NodeBalance
+	30, // 33: nimbara.ledger.v1.CloseInterruptedPeriodRequest.adjustment_periods:type_name -> nimbara.ledger.v1.CloseInterruptedPeriodRequest.AdjustmentPeriodsEntry
+	5,  // 34: nimbara.ledger.v1.GetStatementResponse.Line.entry:type_name -> nimbara.ledger.v1.Entry
+	20, // 35: nimbara.ledger.v1.Ledger.ListPeriods:input_type -> nimbara.ledger.v1.ListPeriodsRequest
+	22, // 36: nimbara.ledger.v1.Ledger.GetStatement:input_type -> nimbara.ledger.v1.GetStatementRequest
+	24, // 37: nimbara.ledger.v1.Ledger.ClosePeriod:input_type -> nimbara.ledger.v1.ClosePeriodRequest
+	18, // 38: nimbara.ledger.v1.Ledger.AddAdjustment:input_type -> nimbara.ledger.v1.AddAdjustmentRequest
+	25, // 39: nimbara.ledger.v1.Ledger.CloseInterruptedPeriod:input_type -> nimbara.ledger.v1.CloseInterruptedPeriodRequest
+	21, // 40: nimbara.ledger.v1.Ledger.ListPeriods:output_type -> nimbara.ledger.v1.ListPeriodsResponse
+	23, // 41: nimbara.ledger.v1.Ledger.GetStatement:output_type -> nimbara.ledger.v1.GetStatementResponse
+	1,  // 42: nimbara.ledger.v1.Ledger.ClosePeriod:output_type -> nimbara.ledger.v1.Period
+	1,  // 43: nimbara.ledger.v1.Ledger.AddAdjustment:output_type -> nimbara.ledger.v1.Period
+	1,  // 44: nimbara.ledger.v1.Ledger.CloseInterruptedPeriod:output_type -> nimbara.ledger.v1.Period
+	40, // [40:45] is the sub-list for method output_type
+	35, // [35:40] is the sub-list for method input_type
+	35, // [35:35] is the sub-list for extension type_name
+	35, // [35:35] is the sub-list for extension extendee
+	0,  // [0:35] is the sub-list for field type_name
 }
 
 func init() { file_ledgerpb_ledger_proto_init() }
@@ -2269,7 +2300,7 @@ func file_ledgerpb_ledger_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ledgerpb_ledger_proto_rawDesc), len(file_ledgerpb_ledger_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   28,
+			NumMessages:   30,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

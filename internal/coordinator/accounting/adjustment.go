@@ -1,14 +1,20 @@
 package accounting
 
 import (
+	"cmp"
 	"context"
 	"encoding/hex"
+	"maps"
+	"slices"
 	"strings"
 	"unicode"
+
+	"google.golang.org/protobuf/proto"
 
 	"github.com/nimbara/nimbara/internal/auth/peerauth"
 	"github.com/nimbara/nimbara/internal/coordinator/control"
 	"github.com/nimbara/nimbara/internal/model/ids"
+	"github.com/nimbara/nimbara/internal/replication/kv"
 	"github.com/nimbara/nimbara/proto/ledgerpb"
 )
 
@@ -16,6 +22,8 @@ const (
 	maxAdjustmentTextSize = 256
 	// maxAdjustmentCount bounds an entry, which every interval writes again.
 	maxAdjustmentCount = 100
+	// maxExportedAdjustmentCount keeps the IDs in a statement near 1 MiB.
+	maxExportedAdjustmentCount = 4000
 )
 
 // AddAdjustment implements ledgerpb.LedgerServer.
@@ -74,7 +82,7 @@ func acceptsAdjustments(period *ledgerpb.Period) bool {
 func (state *State) addAdjustment(
 	change *control.Change, request *ledgerpb.AddAdjustmentRequest,
 ) (result any, err error) {
-	key := append(encodeKey(keyAdjustment), request.Id...)
+	key := makeAdjustmentKey(request.Id)
 	earlier := &ledgerpb.AdjustmentRecord{}
 	isRepeated, err := readRow(change.Store, key, earlier)
 	if err != nil {
@@ -82,7 +90,7 @@ func (state *State) addAdjustment(
 	}
 	owner := state.findParty(request.Kind, request.Name)
 	switch {
-	case isRepeated && isSameAdjustment(earlier.Request, request):
+	case isRepeated && (earlier.Request == nil || isSameAdjustment(earlier.Request, request)):
 		return earlier.PeriodNumber, nil
 	case isRepeated:
 		return newArgumentError("id %q belongs to another adjustment, in period %d",
@@ -100,6 +108,43 @@ func (state *State) addAdjustment(
 	state.putEntry(change, owner, entry)
 	putRow(change.Store, key, &ledgerpb.AdjustmentRecord{Request: request, PeriodNumber: state.period.Number})
 	return state.period.Number, nil
+}
+
+func makeAdjustmentKey(id string) []byte { return append(encodeKey(keyAdjustment), id...) }
+
+// readAdjustmentPeriods returns the period of each of the newest adjustments up to lastPeriod, by ID.
+func readAdjustmentPeriods(store kv.Reader, lastPeriod uint64) (map[string]uint64, error) {
+	periods := map[string]uint64{}
+	prefix := makeAdjustmentKey("")
+	err := kv.ScanPrefix(store, prefix, func(key, value []byte) error {
+		record := &ledgerpb.AdjustmentRecord{}
+		err := proto.Unmarshal(value, record)
+		if record.PeriodNumber <= lastPeriod {
+			periods[string(key[len(prefix):])] = record.PeriodNumber
+		}
+		return err
+	})
+	newestIDs := slices.SortedFunc(maps.Keys(periods), func(left, right string) int {
+		return cmp.Or(cmp.Compare(periods[right], periods[left]), cmp.Compare(left, right))
+	})
+	for _, id := range newestIDs[min(len(newestIDs), maxExportedAdjustmentCount):] {
+		delete(periods, id)
+	}
+	return periods, err
+}
+
+// recordPaidAdjustments makes a repetition of the adjustments in periods change nothing.
+func recordPaidAdjustments(store kv.Transaction, periods map[string]uint64) error {
+	for _, id := range slices.Sorted(maps.Keys(periods)) {
+		_, isRecorded, err := store.Get(makeAdjustmentKey(id))
+		if err != nil {
+			return err
+		}
+		if !isRecorded {
+			putRow(store, makeAdjustmentKey(id), &ledgerpb.AdjustmentRecord{PeriodNumber: periods[id]})
+		}
+	}
+	return nil
 }
 
 func isSameAdjustment(left, right *ledgerpb.AddAdjustmentRequest) bool {

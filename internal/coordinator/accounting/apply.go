@@ -26,7 +26,7 @@ func (state *State) Apply(change *control.Change, command *ledgerpb.RecordInterv
 	case *ledgerpb.RecordInterval_AddAdjustment:
 		return state.addAdjustment(change, operation.AddAdjustment)
 	case *ledgerpb.RecordInterval_CloseInterruptedPeriod:
-		return state.closeInterruptedPeriod(change, operation.CloseInterruptedPeriod), nil
+		return state.closeInterruptedPeriod(change, operation.CloseInterruptedPeriod)
 	default:
 		return state.advanceInterval(change, command), nil
 	}

@@ -2,11 +2,13 @@ package accounting
 
 import (
 	"context"
+	"math"
 	"math/big"
 
 	"google.golang.org/protobuf/proto"
 
 	"github.com/nimbara/nimbara/internal/coordinator/control"
+	"github.com/nimbara/nimbara/internal/model/feature"
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/model/settings"
 	"github.com/nimbara/nimbara/proto/ledgerpb"
@@ -68,20 +70,20 @@ func (service *Service) CloseInterruptedPeriod(
 // closeInterruptedPeriod opens a period at the time of the interruption, with a number that was not paid.
 func (state *State) closeInterruptedPeriod(
 	change *control.Change, request *ledgerpb.CloseInterruptedPeriodRequest,
-) error {
+) (result any, err error) {
 	interruptedAt := state.period.GetInterruptedAt()
 	if interruptedAt == 0 || request.PeriodNumber != state.period.Number {
-		return nil
+		return nil, nil
 	}
 	if limit := request.PeriodNumber + maxLostPeriodCount; request.LastPaidPeriod > limit {
-		return newArgumentError("the last paid period is %d, expected at most %d", request.LastPaidPeriod, limit)
+		return newArgumentError("the last paid period is %d, expected at most %d", request.LastPaidPeriod, limit), nil
 	}
 	for _, node := range state.core.ListNodes() {
 		state.settleNode(change, node)
 	}
 	if request.LastPaidPeriod < request.PeriodNumber {
 		state.closePeriod(change, interruptedAt, 0)
-		return nil
+		return nil, nil
 	}
 	state.replaceBalances(change, request.Nodes)
 	for state.period.Number <= request.LastPaidPeriod {
@@ -90,7 +92,7 @@ func (state *State) closeInterruptedPeriod(
 		state.putPeriod(change, period)
 		state.closePeriod(change, interruptedAt, 0)
 	}
-	return nil
+	return nil, recordPaidAdjustments(change.Store, request.AdjustmentPeriods)
 }
 
 // replaceBalances sets the held pay and the balance of every node. A statement omits a node only if both are 0.
@@ -106,6 +108,27 @@ func (state *State) replaceBalances(
 		state.updateMeter(change, ids.NodeAlias(node.Alias), func(meter *ledgerpb.NodeMeter) {
 			meter.HeldMicrounits = new(big.Int).SetUint64(paid.GetHeld()).Bytes()
 			meter.Balance = encodeSignedInteger(big.NewInt(paid.GetBalance()))
+			if change.FeatureVersion >= feature.Version3 {
+				meter.PeakBytes = max(meter.PeakBytes, inferPeakBytes(paid.GetHeld(), change.GetSettings()))
+			}
 		})
 	}
+}
+
+// inferPeakBytes returns the least peak holdings whose limit of held pay is heldMicrounits. With the
+// lower peak of the backup, the next settlement would release the excess.
+func inferPeakBytes(heldMicrounits uint64, values settings.Values) uint64 {
+	price := new(big.Int).SetUint64(settings.HeldPayPerTB.Get(values))
+	if heldMicrounits == 0 || price.Sign() == 0 {
+		return 0
+	}
+	scaled := scaleInteger(new(big.Int).SetUint64(heldMicrounits), bytesPerTerabyte, 1)
+	peakBytes, remainder := new(big.Int).QuoRem(scaled, price, new(big.Int))
+	if remainder.Sign() > 0 {
+		peakBytes.Add(peakBytes, big.NewInt(1))
+	}
+	if !peakBytes.IsUint64() {
+		return math.MaxUint64
+	}
+	return peakBytes.Uint64()
 }

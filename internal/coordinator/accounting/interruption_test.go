@@ -98,3 +98,41 @@ func TestRestoreDuringAClosingIntervalSettlesEachNodeOnce(t *testing.T) {
 		}
 	}
 }
+
+func TestHeldPayOfALostPeakIsNotReleased(t *testing.T) {
+	f := newFixture(t, 1, 0)
+	f.restoreBackup()
+	f.resumeLedger(&ledgerpb.CloseInterruptedPeriodRequest{
+		LastPaidPeriod: 1,
+		Nodes: []*ledgerpb.CloseInterruptedPeriodRequest_NodeBalance{
+			{NodeId: make([]byte, len(ids.NodeID{})), Held: 10_000_000},
+		},
+	})
+	f.closeAfter(month, settlementAmounts{held: 1000})
+}
+
+func TestPaidAdjustmentIsNotRepeatedAfterARestore(t *testing.T) {
+	addAdjustment := func(f *fixture) {
+		f.requireNoError(f.AddAdjustment(t.Context(), &ledgerpb.AddAdjustmentRequest{
+			Id:         "ticket",
+			Kind:       kindNode,
+			Name:       ids.NodeID{}.String(),
+			Adjustment: &ledgerpb.Adjustment{Microunits: 1, Reason: "bonus"},
+		}))
+	}
+	lost := newFixture(t, 1, 0)
+	addAdjustment(lost)
+	lost.requireNoError(lost.ClosePeriod(t.Context(), &ledgerpb.ClosePeriodRequest{}))
+	paid, err := lost.GetStatement(t.Context(), &ledgerpb.GetStatementRequest{PeriodNumber: 1, Kind: kindNode})
+	lost.requireNoError(paid, err)
+
+	restored := newFixture(t, 1, 0)
+	restored.restoreBackup()
+	restored.resumeLedger(
+		&ledgerpb.CloseInterruptedPeriodRequest{LastPaidPeriod: 1, AdjustmentPeriods: paid.AdjustmentPeriods},
+	)
+	addAdjustment(restored)
+	if adjustments := restored.config.State.entries[getNodeParty(1)].GetAdjustments(); len(adjustments) > 0 {
+		t.Errorf("period 2 has the adjustments %v, expected none", adjustments)
+	}
+}

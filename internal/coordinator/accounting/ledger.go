@@ -76,10 +76,16 @@ func (service *Service) GetStatement(
 			pageBytes += proto.Size(line)
 			return true
 		})
-		if err != nil || request.Kind != kindNode || response.Period.IsClosed {
+		if err != nil || request.Kind != kindNode {
 			return err
 		}
-		return service.previewSettlements(store, response.Lines)
+		if !response.Period.IsClosed {
+			return service.previewSettlements(store, response.Lines)
+		}
+		if response.NextId == 0 {
+			response.AdjustmentPeriods, err = readAdjustmentPeriods(store, response.Period.Number)
+		}
+		return err
 	})
 }
 

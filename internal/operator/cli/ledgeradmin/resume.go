@@ -56,8 +56,9 @@ type paidStatement struct {
 		Number uint64 `json:"number"`
 		Closed bool   `json:"closed"`
 	} `json:"period"`
-	Lines       []paidLine  `json:"lines"`
-	TotalPayout json.Number `json:"total_payout"`
+	Lines             []paidLine        `json:"lines"`
+	TotalPayout       json.Number       `json:"total_payout"`
+	AdjustmentPeriods map[string]uint64 `json:"adjustment_periods"`
 }
 
 type paidLine struct {
@@ -75,7 +76,10 @@ func parsePaidStatement(content []byte) (*ledgerpb.CloseInterruptedPeriodRequest
 	if !statement.Period.Closed || statement.TotalPayout == "" || statement.Lines == nil {
 		return nil, errors.New(`expected the output of "ledger nodes --json" for a closed period`)
 	}
-	request := &ledgerpb.CloseInterruptedPeriodRequest{LastPaidPeriod: statement.Period.Number}
+	request := &ledgerpb.CloseInterruptedPeriodRequest{
+		LastPaidPeriod:    statement.Period.Number,
+		AdjustmentPeriods: statement.AdjustmentPeriods,
+	}
 	for _, line := range statement.Lines {
 		balance, err := parseNodeBalance(line)
 		if err != nil {

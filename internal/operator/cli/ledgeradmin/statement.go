@@ -18,6 +18,8 @@ type Statement struct {
 	TotalAmount json.Number `json:"total_amount"`
 	// TotalPayout is set for nodes.
 	TotalPayout json.Number `json:"total_payout,omitempty"`
+	// AdjustmentPeriods lets "ledger resume" recognize the adjustments that a backup lacks.
+	AdjustmentPeriods map[string]uint64 `json:"adjustment_periods,omitempty"`
 }
 
 // Line is the total of one node or account. Items are pieces or segments.
@@ -93,7 +95,9 @@ func fetchStatement(
 		}
 		lines = append(lines, page.Lines...)
 		if page.NextId == 0 {
-			return newStatement(period, kind, lines), nil
+			statement := newStatement(period, kind, lines)
+			statement.AdjustmentPeriods = page.AdjustmentPeriods
+			return statement, nil
 		}
 		request.PeriodNumber = page.Period.Number
 		request.FirstId = page.NextId
