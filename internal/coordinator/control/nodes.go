@@ -30,7 +30,7 @@ func (change *Change) joinNode(command *controlpb.JoinNode) (uint64, error) {
 		return uint64(existing.Alias), nil
 	}
 	token := state.GetJoinToken(command.TokenDigest)
-	if err := CheckJoinToken(token, change.Time); err != nil {
+	if err := CheckJoinToken(token, state.GetTokenCheckTime(change.Time, command.IsRejoin)); err != nil {
 		return 0, err
 	}
 	node := &controlpb.NodeRecord{

@@ -74,9 +74,11 @@ func (server *Server) AdoptPieces(ctx context.Context, request *restorepb.AdoptP
 	command := &shardpb.Command{Command: &shardpb.Command_AdoptPieces{AdoptPieces: selected}}
 	result, err := metadata.Propose(ctx, group, command)
 	response := &restorepb.AdoptPiecesResponse{}
-	for _, outcome := range result.GetOutcomes() {
-		if metadata.SlotOutcome(outcome).IsApplied() {
+	for index, encoded := range result.GetOutcomes() {
+		if outcome := metadata.SlotOutcome(encoded); outcome.IsApplied() {
 			response.AdoptedCount++
+		} else if outcome != metadata.SlotSegmentNotFound && outcome != metadata.SlotGenerationExhausted {
+			response.RefusedHolders = append(response.RefusedHolders, selected.Adoptions[index].NewHolder)
 		}
 	}
 	return response, err
