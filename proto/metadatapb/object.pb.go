@@ -163,7 +163,7 @@ type Object struct {
 	Attributes *Attributes `protobuf:"bytes,7,opt,name=attributes,proto3" json:"attributes,omitempty"`
 	// 0 unless a multipart upload created the object.
 	PartCount uint32 `protobuf:"varint,8,opt,name=part_count,json=partCount,proto3" json:"part_count,omitempty"`
-	// If not 0, the wall-clock time of the multipart completion, and modified_unix_nanos is that of the initiation.
+	// If not 0, the wall-clock time of the commit, and modified_unix_nanos is that of the upload's start.
 	CompletedUnixNanos int64 `protobuf:"varint,9,opt,name=completed_unix_nanos,json=completedUnixNanos,proto3" json:"completed_unix_nanos,omitempty"`
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
