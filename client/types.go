@@ -35,10 +35,9 @@ type Object struct {
 	Size    int64
 	// ETag has no quotes.
 	ETag string
-	// ModifiedAt is the time of the write, or for a multipart upload that of its creation.
+	// ModifiedAt is the creation of a multipart upload, PutOptions.StartedAt, or else the time of the commit.
 	ModifiedAt time.Time
-	// CompletedAt is the time of the multipart completion, or zero if that is not after ModifiedAt.
-	// It is not set in listings.
+	// CompletedAt is the time of the commit, or zero if that is not after ModifiedAt.
 	CompletedAt time.Time
 	Checksum    Checksum
 	// Attributes is set only by Head and Get.

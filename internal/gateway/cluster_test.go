@@ -79,6 +79,7 @@ func TestGateway(t *testing.T) {
 				"RateLimitSlowsAdmittedRequests":        testRateLimitSlowsAdmittedRequests,
 				"ResponseHeadersAreValidForCaches":      testResponseHeadersAreValidForCaches,
 				"SignatureVersion2InAHeaderIsExplained": testSignatureVersion2InAHeaderIsExplained,
+				"ObjectHasTheDateOfItsRequest":          testObjectHasTheDateOfItsRequest,
 			} {
 				t.Run(name, func(t *testing.T) {
 					t.Parallel()

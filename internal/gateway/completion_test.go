@@ -2,6 +2,7 @@ package gateway_test
 
 import (
 	"bytes"
+	"net/http"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -109,4 +110,17 @@ func testMultipartObjectHasInitiationDate(t *testing.T, f *fixture) {
 	f.checkGetError(t, "object", s3.GetObjectInput{IfUnmodifiedSince: &duringUpload}, "PreconditionFailed")
 	f.checkGetError(t, "object", s3.GetObjectInput{IfModifiedSince: date}, "NotModified")
 	f.checkContent(t, "object", s3.GetObjectInput{IfUnmodifiedSince: date}, content)
+}
+
+func testObjectHasTheDateOfItsRequest(t *testing.T, f *fixture) {
+	content := []byte("content")
+	connection := f.sendExpectation(t, content)
+	checkEqual(t, "interim status", readStatus(t, connection), http.StatusContinue)
+	duringUpload := waitForNextSecond(t)
+	_, err := connection.Write(content)
+	testcheck.RequireNoError(t, err)
+	checkEqual(t, "final status", readStatus(t, connection), http.StatusOK)
+	if date := f.checkContent(t, "object", s3.GetObjectInput{}, content).LastModified; !date.Before(duringUpload) {
+		t.Errorf("Last-Modified is %s, expected the start of the request before %s", date, duringUpload)
+	}
 }

@@ -55,7 +55,7 @@ func (conditions readConditions) evaluate(object client.Object) error {
 	return nil
 }
 
-// isModifiedSince has a resolution of one second. A multipart object has the date of its initiation, but
+// isModifiedSince has a resolution of one second. An object has the date of its upload's start, but
 // may have replaced a version with a later one. So only its own date counts as unmodified before its completion.
 func isModifiedSince(object client.Object, date time.Time) bool {
 	modifiedAt := object.ModifiedAt.Unix()

@@ -75,14 +75,19 @@ func (apply *applier) commitObject(mutation *shardpb.Mutation, commit *shardpb.C
 	if err := apply.deleteContent(previous.GetContent()); err != nil {
 		return nil, err
 	}
-	result, err := apply.writeObject(rowKey, &shardpb.ObjectRow{Content: content.reference, Object: &metadatapb.Object{
+	object := &metadatapb.Object{
 		Version:           mutation.GetId(),
 		Size:              content.size,
 		Etag:              commit.GetEtag(),
 		ModifiedUnixNanos: mutation.GetWallUnixNanos(),
 		Checksum:          commit.GetChecksum(),
 		Attributes:        commit.GetAttributes(),
-	}})
+	}
+	if commit.GetStartedUnixNanos() != 0 {
+		object.ModifiedUnixNanos = commit.GetStartedUnixNanos()
+		object.CompletedUnixNanos = mutation.GetWallUnixNanos()
+	}
+	result, err := apply.writeObject(rowKey, &shardpb.ObjectRow{Content: content.reference, Object: object})
 	if err != nil {
 		return nil, err
 	}
