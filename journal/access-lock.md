@@ -46,5 +46,5 @@ that statement explicit. To support it, the `admin change` line of the process l
 ## What remains
 
 - A restore that reuses the name of a coordinator stolen after the backup admits the stolen certificate. That thief has the master key anyway.
-- A replica that stops between the lock and the unlock refuses a later leader that the lock does not name. An empty data directory ends that.
-- At feature version 1 the log has no such command, so an override in the middle of an upgrade behaves as in a299222.
+- Two further limits were fixed later: [a replica that misses the unlock](bugs/operator-8-crash-after-unlock-restores-lock.md), and
+  [an override in the middle of an upgrade](bugs/known-13-override-revives-revoked-key.md).

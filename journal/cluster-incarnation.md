@@ -49,7 +49,7 @@ The rest cannot be closed. Processes that receive no message from the new incarn
 had only crashed, and must serve in that case. That covers reads of metadata, writes that need no node (deletes, empty objects, bucket
 changes, completions), and uploads while 35 nodes stay with them. An a299222 node also returns to them whenever it reaches no new one.
 A lease from the nodes would bound the time, but would stop all metadata requests during an outage of the fleet, on the word of untrusted
-parties. It was not built.
+parties. It was [built later](bugs/history-5-known-old-quorum-acknowledges-lost-writes.md), for writes only.
 
 ## Cost and limits
 
