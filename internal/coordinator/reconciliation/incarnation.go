@@ -19,7 +19,7 @@ func (server *Server) ExecuteCommand(ctx context.Context, command *restorepb.Com
 
 // GetProgress implements restorepb.ReconciliationServer.
 func (server *Server) GetProgress(ctx context.Context, _ *restorepb.GetProgressRequest) (*restorepb.Progress, error) {
-	progress := &restorepb.Progress{}
+	progress := &restorepb.Progress{SupersedingIncarnation: uint64(server.GetSupersedingIncarnation())}
 	err := server.Groups.GetGroup(ids.ControlGroup).Read(ctx, func(kv.Reader, clustertime.Time) error {
 		progress.Incarnation = server.Control.GetIncarnationRecord()
 		for _, alias := range server.Control.ListUnlistedNodes() {

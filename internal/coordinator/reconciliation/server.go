@@ -36,7 +36,9 @@ type Server struct {
 	Control *control.State
 	// SynchronizeControl returns once Control has every command that was acknowledged before the call.
 	SynchronizeControl func(ctx context.Context) error
-	Logger             *slog.Logger
+	// GetSupersedingIncarnation is that of fence.Fence.
+	GetSupersedingIncarnation func() ids.Incarnation
+	Logger                    *slog.Logger
 }
 
 // Register adds the Reconciliation service.
