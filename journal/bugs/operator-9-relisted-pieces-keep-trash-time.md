@@ -7,13 +7,14 @@ first filter afterwards purged all 420 pieces, although the backup was 16 s old 
 
 **Cause.** Only a filter that contains a piece takes it out of the trash, and none was sent while the piece was listed.
 
-**Fix.** Each cycle records the shard time of the incarnation's first pass. A node states the time of its last filter in every fetch. If that
-is earlier, it first gets a filter that contains everything. It restores its whole trash, and the real filter starts a full retention.
+**Fix.** The low 20 bits of a filter's time, in nanoseconds, are those of its incarnation. A node states the time of its last filter in every
+fetch. If that is of another incarnation, it first gets a filter that contains everything. It restores its whole trash, and the real filter starts a full retention.
 This covers overrides and their hour of skipped time, pieces that repair moved, and nodes that miss the first cycles. A piece that a later
 reconciliation may adopt leaves the trash when the node lists it.
 
 **Rejected.** The first design kept the history ID in the node's trash file. It changes a format, and protects only the nodes whose owners
-upgrade. Counting the retention from the restore fails if collection stays paused for longer.
+upgrade. Counting the retention from the restore fails if collection stays paused for longer. Comparing with the time of the incarnation's
+first pass was built and replaced: after an override, a restore of an older backup starts below the nodes' last filters.
 
 **Cost.** After a restore or an override, trash stays for up to one more retention. That also happens once after the upgrade of a cluster
 that was ever restored, on the nodes that have had no filter since or have restarted. A node of 7556186 does not restore what it lists.

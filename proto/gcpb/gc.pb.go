@@ -149,10 +149,8 @@ type Pass struct {
 	// The number of alias ranges, each of which took one scan.
 	RangeCount    uint32 `protobuf:"varint,6,opt,name=range_count,json=rangeCount,proto3" json:"range_count,omitempty"`
 	DurationNanos int64  `protobuf:"varint,7,opt,name=duration_nanos,json=durationNanos,proto3" json:"duration_nanos,omitempty"`
-	// Set if the pass failed. The only other field is then history.
-	Error string `protobuf:"bytes,8,opt,name=error,proto3" json:"error,omitempty"`
-	// Absent in cluster incarnation 0.
-	History       *History `protobuf:"bytes,9,opt,name=history,proto3" json:"history,omitempty"`
+	// Set, alone, if the pass failed.
+	Error         string `protobuf:"bytes,8,opt,name=error,proto3" json:"error,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -243,67 +241,6 @@ func (x *Pass) GetError() string {
 	return ""
 }
 
-func (x *Pass) GetHistory() *History {
-	if x != nil {
-		return x.History
-	}
-	return nil
-}
-
-// History is a cluster incarnation, as one shard's filters show it.
-type History struct {
-	state       protoimpl.MessageState `protogen:"open.v1"`
-	Incarnation uint64                 `protobuf:"varint,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
-	// The shard time of its first pass. Every filter of an earlier incarnation has a lower time.
-	StartedAt     int64 `protobuf:"varint,2,opt,name=started_at,json=startedAt,proto3" json:"started_at,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *History) Reset() {
-	*x = History{}
-	mi := &file_gcpb_gc_proto_msgTypes[4]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *History) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*History) ProtoMessage() {}
-
-func (x *History) ProtoReflect() protoreflect.Message {
-	mi := &file_gcpb_gc_proto_msgTypes[4]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use History.ProtoReflect.Descriptor instead.
-func (*History) Descriptor() ([]byte, []int) {
-	return file_gcpb_gc_proto_rawDescGZIP(), []int{4}
-}
-
-func (x *History) GetIncarnation() uint64 {
-	if x != nil {
-		return x.Incarnation
-	}
-	return 0
-}
-
-func (x *History) GetStartedAt() int64 {
-	if x != nil {
-		return x.StartedAt
-	}
-	return 0
-}
-
 // Cycle is one pass of every shard. It is both the command and the stored row of the
 // control module, which assigns generation and completed_at.
 type Cycle struct {
@@ -319,7 +256,7 @@ type Cycle struct {
 
 func (x *Cycle) Reset() {
 	*x = Cycle{}
-	mi := &file_gcpb_gc_proto_msgTypes[5]
+	mi := &file_gcpb_gc_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -331,7 +268,7 @@ func (x *Cycle) String() string {
 func (*Cycle) ProtoMessage() {}
 
 func (x *Cycle) ProtoReflect() protoreflect.Message {
-	mi := &file_gcpb_gc_proto_msgTypes[5]
+	mi := &file_gcpb_gc_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -344,7 +281,7 @@ func (x *Cycle) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cycle.ProtoReflect.Descriptor instead.
 func (*Cycle) Descriptor() ([]byte, []int) {
-	return file_gcpb_gc_proto_rawDescGZIP(), []int{5}
+	return file_gcpb_gc_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Cycle) GetGeneration() uint64 {
@@ -383,7 +320,7 @@ type Status struct {
 
 func (x *Status) Reset() {
 	*x = Status{}
-	mi := &file_gcpb_gc_proto_msgTypes[6]
+	mi := &file_gcpb_gc_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -395,7 +332,7 @@ func (x *Status) String() string {
 func (*Status) ProtoMessage() {}
 
 func (x *Status) ProtoReflect() protoreflect.Message {
-	mi := &file_gcpb_gc_proto_msgTypes[6]
+	mi := &file_gcpb_gc_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -408,7 +345,7 @@ func (x *Status) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Status.ProtoReflect.Descriptor instead.
 func (*Status) Descriptor() ([]byte, []int) {
-	return file_gcpb_gc_proto_rawDescGZIP(), []int{6}
+	return file_gcpb_gc_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Status) GetLastCycle() *Cycle {
@@ -454,7 +391,7 @@ const file_gcpb_gc_proto_rawDesc = "" +
 	"\x13BuildFiltersRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\"\x11\n" +
 	"\x0fRunCycleRequest\"\x12\n" +
-	"\x10GetStatusRequest\"\xc1\x02\n" +
+	"\x10GetStatusRequest\"\x8f\x02\n" +
 	"\x04Pass\x12\x1d\n" +
 	"\n" +
 	"shard_time\x18\x01 \x01(\x03R\tshardTime\x12#\n" +
@@ -466,12 +403,7 @@ const file_gcpb_gc_proto_rawDesc = "" +
 	"\vrange_count\x18\x06 \x01(\rR\n" +
 	"rangeCount\x12%\n" +
 	"\x0eduration_nanos\x18\a \x01(\x03R\rdurationNanos\x12\x14\n" +
-	"\x05error\x18\b \x01(\tR\x05error\x120\n" +
-	"\ahistory\x18\t \x01(\v2\x16.nimbara.gc.v1.HistoryR\ahistory\"J\n" +
-	"\aHistory\x12 \n" +
-	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x12\x1d\n" +
-	"\n" +
-	"started_at\x18\x02 \x01(\x03R\tstartedAt\"w\n" +
+	"\x05error\x18\b \x01(\tR\x05error\"w\n" +
 	"\x05Cycle\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
@@ -504,31 +436,29 @@ func file_gcpb_gc_proto_rawDescGZIP() []byte {
 	return file_gcpb_gc_proto_rawDescData
 }
 
-var file_gcpb_gc_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_gcpb_gc_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_gcpb_gc_proto_goTypes = []any{
 	(*BuildFiltersRequest)(nil), // 0: nimbara.gc.v1.BuildFiltersRequest
 	(*RunCycleRequest)(nil),     // 1: nimbara.gc.v1.RunCycleRequest
 	(*GetStatusRequest)(nil),    // 2: nimbara.gc.v1.GetStatusRequest
 	(*Pass)(nil),                // 3: nimbara.gc.v1.Pass
-	(*History)(nil),             // 4: nimbara.gc.v1.History
-	(*Cycle)(nil),               // 5: nimbara.gc.v1.Cycle
-	(*Status)(nil),              // 6: nimbara.gc.v1.Status
+	(*Cycle)(nil),               // 4: nimbara.gc.v1.Cycle
+	(*Status)(nil),              // 5: nimbara.gc.v1.Status
 }
 var file_gcpb_gc_proto_depIdxs = []int32{
-	4, // 0: nimbara.gc.v1.Pass.history:type_name -> nimbara.gc.v1.History
-	3, // 1: nimbara.gc.v1.Cycle.passes:type_name -> nimbara.gc.v1.Pass
-	5, // 2: nimbara.gc.v1.Status.last_cycle:type_name -> nimbara.gc.v1.Cycle
-	0, // 3: nimbara.gc.v1.FilterBuilder.BuildFilters:input_type -> nimbara.gc.v1.BuildFiltersRequest
-	1, // 4: nimbara.gc.v1.GarbageAdmin.RunCycle:input_type -> nimbara.gc.v1.RunCycleRequest
-	2, // 5: nimbara.gc.v1.GarbageAdmin.GetStatus:input_type -> nimbara.gc.v1.GetStatusRequest
-	3, // 6: nimbara.gc.v1.FilterBuilder.BuildFilters:output_type -> nimbara.gc.v1.Pass
-	6, // 7: nimbara.gc.v1.GarbageAdmin.RunCycle:output_type -> nimbara.gc.v1.Status
-	6, // 8: nimbara.gc.v1.GarbageAdmin.GetStatus:output_type -> nimbara.gc.v1.Status
-	6, // [6:9] is the sub-list for method output_type
-	3, // [3:6] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	3, // 0: nimbara.gc.v1.Cycle.passes:type_name -> nimbara.gc.v1.Pass
+	4, // 1: nimbara.gc.v1.Status.last_cycle:type_name -> nimbara.gc.v1.Cycle
+	0, // 2: nimbara.gc.v1.FilterBuilder.BuildFilters:input_type -> nimbara.gc.v1.BuildFiltersRequest
+	1, // 3: nimbara.gc.v1.GarbageAdmin.RunCycle:input_type -> nimbara.gc.v1.RunCycleRequest
+	2, // 4: nimbara.gc.v1.GarbageAdmin.GetStatus:input_type -> nimbara.gc.v1.GetStatusRequest
+	3, // 5: nimbara.gc.v1.FilterBuilder.BuildFilters:output_type -> nimbara.gc.v1.Pass
+	5, // 6: nimbara.gc.v1.GarbageAdmin.RunCycle:output_type -> nimbara.gc.v1.Status
+	5, // 7: nimbara.gc.v1.GarbageAdmin.GetStatus:output_type -> nimbara.gc.v1.Status
+	5, // [5:8] is the sub-list for method output_type
+	2, // [2:5] is the sub-list for method input_type
+	2, // [2:2] is the sub-list for extension type_name
+	2, // [2:2] is the sub-list for extension extendee
+	0, // [0:2] is the sub-list for field type_name
 }
 
 func init() { file_gcpb_gc_proto_init() }
@@ -542,7 +472,7 @@ func file_gcpb_gc_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_gcpb_gc_proto_rawDesc), len(file_gcpb_gc_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   7,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

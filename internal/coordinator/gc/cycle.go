@@ -74,7 +74,6 @@ func (service *Service) runPasses(ctx context.Context) error {
 			service.config.Logger.Error("garbage collection pass failed and sends no filter",
 				"shard", index, "error", err)
 			pass = &gcpb.Pass{Error: strings.ToValidUTF8(err.Error(), "?")}
-			pass.History = service.config.State.getHistory(ids.ShardID(index))
 		}
 		cycle.Passes = append(cycle.Passes, pass)
 	}

@@ -4,37 +4,28 @@ import (
 	"math"
 
 	"github.com/nimbara/nimbara/internal/model/clustertime"
-	"github.com/nimbara/nimbara/internal/model/feature"
 	"github.com/nimbara/nimbara/internal/model/ids"
-	"github.com/nimbara/nimbara/proto/gcpb"
 	"github.com/nimbara/nimbara/proto/nodepb"
 )
 
-// getHistory returns the history of shard in the last cycle, or nil.
-func (state *State) getHistory(shard ids.ShardID) *gcpb.History {
-	passes := state.lastCycle.Load().GetPasses()
-	if int(shard) >= len(passes) {
-		return nil
-	}
-	return passes[shard].History
-}
+// timeTagModulus is about a millisecond. The remainder of a filter's time identifies its incarnation, because
+// that time is all that a node of any release stores and reports. Its order does not, since an override
+// advances the time beyond that of a later restore.
+const timeTagModulus = 1 << 20
 
-// findHistory returns the history to which built belongs. If the cycle of its first pass was not
-// recorded, a later pass starts it again, which only keeps the trash for longer.
-func (service *Service) findHistory(built *spool) *gcpb.History {
-	if built.incarnation == 0 || service.getControlGroup().GetFeatureVersion() < feature.Version3 {
-		return nil
+// tagFilterTime returns the last time up to snapshotTime with the tag of incarnation. An earlier
+// time only makes a filter keep more.
+func tagFilterTime(snapshotTime clustertime.Time, incarnation ids.Incarnation) clustertime.Time {
+	if incarnation == 0 {
+		return snapshotTime
 	}
-	if recorded := service.config.State.getHistory(built.shard); recorded.GetIncarnation() == uint64(built.incarnation) {
-		return recorded
-	}
-	return &gcpb.History{Incarnation: uint64(built.incarnation), StartedAt: int64(built.shardTime)}
+	return snapshotTime - (snapshotTime-clustertime.Time(incarnation))%timeTagModulus
 }
 
 // followsOtherHistory reports whether a node's last filter, of appliedTime, preceded a restore or an override.
 // The metadata may have listed its trash again since then, and a backup may still do so.
 func (s *spool) followsOtherHistory(appliedTime clustertime.Time) bool {
-	return appliedTime != 0 && int64(appliedTime) < s.history.GetStartedAt()
+	return appliedTime != 0 && tagFilterTime(appliedTime, s.incarnation) != appliedTime
 }
 
 // newRestoringFilter returns a filter that contains every piece and directly precedes those of s. It makes a

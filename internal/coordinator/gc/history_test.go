@@ -52,11 +52,8 @@ func TestFirstFilterOfAnIncarnationRestoresTheTrash(t *testing.T) {
 	runCycle()
 	requireRestoration(1, true)
 
-	// Node 2 has missed the first cycle, and the shard's pass fails in the second.
-	shard := f.groups.GetTestGroup(ids.ShardID(1).Group())
-	shard.SetLeader(false)
-	runCycle()
-	shard.SetLeader(true)
+	// Node 2 has missed the first cycle, and an earlier override had advanced its last filter beyond that.
+	appliedTimes[2][1] = appliedTimes[1][1] + int64(time.Hour)
 	runCycle()
 	requireRestoration(1, false)
 	requireRestoration(2, true)

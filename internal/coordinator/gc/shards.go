@@ -60,12 +60,11 @@ func (service *Service) BuildFilters(ctx context.Context, request *gcpb.BuildFil
 	}
 
 	startedAt := time.Now()
-	built, err := newSpool(service.config.SpoolDirectory, shard, snapshot.Time())
+	built, err := newSpool(service.config.SpoolDirectory, shard, tagFilterTime(snapshot.Time(), incarnation))
 	if err != nil {
 		return nil, err
 	}
 	built.incarnation = incarnation
-	built.history = service.findHistory(built)
 	// The second list adds the nodes whose join the local replica had not applied before.
 	built.unlistedAliases = slices.Concat(unlistedAliases, service.config.Control.ListUnlistedNodes())
 	slices.Sort(built.unlistedAliases)
@@ -83,8 +82,7 @@ func (service *Service) BuildFilters(ctx context.Context, request *gcpb.BuildFil
 	for range view.Nodes.AllNodes() {
 		pass.FilterCount++
 	}
-	pass.ShardTime = int64(snapshot.Time())
-	pass.History = built.history
+	pass.ShardTime = int64(built.shardTime)
 	pass.DurationNanos = int64(time.Since(startedAt))
 	return pass, nil
 }

@@ -11,7 +11,6 @@ import (
 	"github.com/nimbara/nimbara/internal/coding/bloom"
 	"github.com/nimbara/nimbara/internal/model/clustertime"
 	"github.com/nimbara/nimbara/internal/model/ids"
-	"github.com/nimbara/nimbara/proto/gcpb"
 	"github.com/nimbara/nimbara/proto/nodepb"
 )
 
@@ -27,11 +26,9 @@ type spool struct {
 	shardTime clustertime.Time
 	// incarnation is not later than that of the snapshot.
 	incarnation ids.Incarnation
-	// history is nil unless nodes may have applied the filters of an earlier incarnation.
-	history *gcpb.History
-	file    *os.File
-	writer  *bufio.Writer
-	size    int64
+	file        *os.File
+	writer      *bufio.Writer
+	size        int64
 	// unlistedAliases has, in order, the nodes whose pieces may be adopted after the snapshot.
 	unlistedAliases []ids.NodeAlias
 	// filters is indexed by alias.
