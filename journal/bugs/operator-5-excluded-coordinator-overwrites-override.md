@@ -21,6 +21,9 @@ share no coordinator, so no counter can order them.
 member, would leave one copy of each shard until all were copied again. Electing a leader first and then changing the epoch: a crash between
 the two leaves a forked log under the old epoch.
 
+**Failed attempt.** An override first kept its lifetime of 60 s. In seed 202705, a restart interrupted one, and the replicas that had joined
+stayed silent although all members were back. It now expires after 15 s.
+
 **Test.** The simulation keeps one reference history per epoch. It fails if replicas of one epoch differ, an epoch is started twice, an
 earlier one leads after a later one, or the groups do not settle after the faults. `TestGuaranteesHoldAcrossOverrides` mixes the random
 faults with overrides on random survivors, with rollbacks and interruptions. It omits membership changes. The previous code failed 11 of its 40 seeds, and

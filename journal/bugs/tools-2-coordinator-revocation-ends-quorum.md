@@ -4,7 +4,7 @@
 
 **Cause.** The check counted every voter that was not revoked.
 
-**Fix.** It counts the voters that are current, as in [raft-2](raft-2-safe-to-stop-counts-cut-off-voter.md), and waits up to 5 s for them.
+**Fix.** It counts the voters that are current, as in [raft-2](raft-2-safe-to-stop-counts-cut-off-voter.md), and waits up to 10 s for them.
 `add` and `replace` refuse a revoked name. A revoked member still counts as a dead one in a cold start; see
 [history-6](history-6-known-running-majority-stalls.md).
 

@@ -29,7 +29,7 @@ import (
 
 const (
 	// catchUpTimeout is how long the revocation of a coordinator waits for voters that lag briefly.
-	catchUpTimeout      = 5 * time.Second
+	catchUpTimeout      = 10 * time.Second
 	catchUpPollInterval = 100 * time.Millisecond
 
 	rotationCheckInterval = 500 * time.Millisecond

@@ -16,9 +16,9 @@ import (
 )
 
 const (
-	// overrideTicks is the lifetime of an override that has not produced a history, so
-	// that it cannot affect a later, unrelated failure.
-	overrideTicks = 600
+	// overrideTicks is the lifetime of an override that has not produced a history, so that it cannot
+	// affect a later, unrelated failure. An interrupted one keeps its replicas silent for that long.
+	overrideTicks = 150
 	// overrideTimeMargin exceeds the lifetime of a write's ticket, up to three times the
 	// default of upload.commit_timeout.
 	overrideTimeMargin = time.Hour

@@ -186,10 +186,12 @@ func (g *group) listPolledMembers(configuration *pb.Configuration) []string {
 }
 
 // listUnanswered returns the polled members that have not answered, or that still
-// lead: such a leader may count acknowledgements that were lost.
+// lead: such a leader may count acknowledgements that were lost. A replica that has joined
+// an override may be about to end the history.
 func (g *group) listUnanswered(configuration *pb.Configuration, replies map[string]*pb.PollReply) []string {
 	return slices.DeleteFunc(g.listPolledMembers(configuration), func(member string) bool {
-		return replies[member] != nil && !replies[member].IsLeader
+		reply := replies[member]
+		return reply != nil && !reply.IsLeader && reply.OverrideEpoch == 0
 	})
 }
 

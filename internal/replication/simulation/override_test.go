@@ -129,6 +129,8 @@ func TestExcludedMemberYieldsToLaterOverride(t *testing.T) {
 			runScenario(t, 3, 3, 3, func(s *simulation) {
 				s.continueWith(s.members[0])
 				s.continueWith(s.members[1 : 1+survivorCount]...)
+				s.stopAllExcept()
+				s.advance(time.Second) // The messages in transit are lost.
 				s.stopAllExcept(s.members[0])
 				s.expectNoLeaderFor(10*time.Second, "waiting for a poll reply from member-1, member-2")
 				s.startAll()
