@@ -458,8 +458,10 @@ type LeaseSegmentsResponse struct {
 	CommitWindowMs uint64 `protobuf:"varint,6,opt,name=commit_window_ms,json=commitWindowMs,proto3" json:"commit_window_ms,omitempty"`
 	// The health beyond which a repair writes nothing, because space is scarce. 0 is no limit.
 	MaxRestoredHealth uint32 `protobuf:"varint,7,opt,name=max_restored_health,json=maxRestoredHealth,proto3" json:"max_restored_health,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The time after which the worker abandons a takeover that has stored no piece.
+	TrialDurationMs uint64 `protobuf:"varint,8,opt,name=trial_duration_ms,json=trialDurationMs,proto3" json:"trial_duration_ms,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *LeaseSegmentsResponse) Reset() {
@@ -537,6 +539,13 @@ func (x *LeaseSegmentsResponse) GetCommitWindowMs() uint64 {
 func (x *LeaseSegmentsResponse) GetMaxRestoredHealth() uint32 {
 	if x != nil {
 		return x.MaxRestoredHealth
+	}
+	return 0
+}
+
+func (x *LeaseSegmentsResponse) GetTrialDurationMs() uint64 {
+	if x != nil {
+		return x.TrialDurationMs
 	}
 	return 0
 }
@@ -1055,7 +1064,7 @@ const file_repairpb_work_proto_rawDesc = "" +
 	"\fmax_segments\x18\x03 \x01(\rR\vmaxSegments\x12\x1b\n" +
 	"\tmax_bytes\x18\x04 \x01(\x04R\bmaxBytes\x12\x1b\n" +
 	"\tworker_id\x18\x05 \x01(\x06R\bworkerId\x12&\n" +
-	"\x0ftakeover_age_ms\x18\x06 \x01(\x04R\rtakeoverAgeMs\"\x91\x02\n" +
+	"\x0ftakeover_age_ms\x18\x06 \x01(\x04R\rtakeoverAgeMs\"\xbd\x02\n" +
 	"\x15LeaseSegmentsResponse\x12\x19\n" +
 	"\blease_id\x18\x01 \x01(\x04R\aleaseId\x12'\n" +
 	"\x0fcommit_deadline\x18\x02 \x01(\x03R\x0ecommitDeadline\x12\x1f\n" +
@@ -1065,7 +1074,8 @@ const file_repairpb_work_proto_rawDesc = "" +
 	"segmentIds\x12\x18\n" +
 	"\arecords\x18\x05 \x03(\fR\arecords\x12(\n" +
 	"\x10commit_window_ms\x18\x06 \x01(\x04R\x0ecommitWindowMs\x12.\n" +
-	"\x13max_restored_health\x18\a \x01(\rR\x11maxRestoredHealth\"h\n" +
+	"\x13max_restored_health\x18\a \x01(\rR\x11maxRestoredHealth\x12*\n" +
+	"\x11trial_duration_ms\x18\b \x01(\x04R\x0ftrialDurationMs\"h\n" +
 	"\aTraffic\x12\x19\n" +
 	"\blease_id\x18\x01 \x01(\x04R\aleaseId\x12\x1d\n" +
 	"\n" +

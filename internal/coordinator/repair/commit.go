@@ -187,7 +187,8 @@ func (entry *commitEntry) updateQueue(ctx context.Context, hasProgressed map[ids
 		id := entry.segmentIDs[index]
 		if !result.IsPartial {
 			finished = append(finished, id)
-		} else if hasProgressed[id] {
+		}
+		if hasProgressed[id] {
 			entry.queue.RecordProgress(leaseID, id, entry.request.IsRepair)
 		}
 	}

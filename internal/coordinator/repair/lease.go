@@ -70,7 +70,9 @@ func (service *Service) LeaseSegments(
 	isTakeover := request.TakeoverAgeMs != 0
 	if isTakeover {
 		minAge := time.Duration(request.TakeoverAgeMs) * time.Millisecond
-		segmentIDs = repairQueue.TakeOver(leaseID, limit, minAge, time.Now())
+		var trialDuration time.Duration
+		segmentIDs, trialDuration = repairQueue.TakeOver(leaseID, limit, minAge, time.Now())
+		response.TrialDurationMs = uint64(trialDuration.Milliseconds())
 	} else {
 		segmentIDs = repairQueue.Lease(leaseID, limit, time.Now())
 	}

@@ -38,7 +38,10 @@ type lease struct {
 	maxRank        ranking.Rank
 	commitDeadline clustertime.Time
 	// expiresAt is commitDeadline on the worker's clock. Later transfers would be wasted.
-	expiresAt               time.Time
+	expiresAt time.Time
+	// trialEndsAt is zero unless the lease is a takeover.
+	trialEndsAt             time.Time
+	hasStoredPiece          atomic.Bool
 	bytesRead, bytesWritten atomic.Uint64
 	// segmentIDs has the concatenated IDs, and isCommitted an element for each. That is set once the
 	// segment's final result is sent.
@@ -123,6 +126,9 @@ func (worker *Worker) abandonIfObsolete(lease *lease) {
 	case time.Now().After(lease.expiresAt):
 		worker.Logger.Warn("repair batch is unfinished at its commit deadline", "shard", lease.shard)
 		lease.batch.cancel()
+	case !lease.trialEndsAt.IsZero() && time.Now().After(lease.trialEndsAt) && !lease.hasStoredPiece.Load():
+		// This worker is not much faster than the one that still holds the segments.
+		lease.batch.cancel()
 	case worker.Fitness.GetWorkShare() == 0, lease.batch.divisibleBytes/oversizeFactor > worker.getBatchByteLimit():
 		lease.batch.cancel()
 	}
@@ -163,6 +169,9 @@ func (batch *batch) leaseJobs(assignment *repairpb.LeaseSegmentsRequest, lease *
 	lease.maxRank = ranking.Rank(assignment.MaxRank)
 	lease.commitDeadline = clustertime.Time(response.CommitDeadline)
 	lease.expiresAt = time.Now().Add(time.Duration(response.CommitWindowMs) * time.Millisecond)
+	if response.TrialDurationMs != 0 {
+		lease.trialEndsAt = time.Now().Add(time.Duration(response.TrialDurationMs) * time.Millisecond)
+	}
 	lease.segmentIDs = response.SegmentIds
 	lease.isCommitted = make([]atomic.Bool, len(response.Records))
 	lease.isRevoked = make([]atomic.Bool, len(response.Records))

@@ -65,12 +65,15 @@ func (worker *Worker) getTakeoverAge(now time.Time) time.Duration {
 	return max(ranking.MinTakeoverAge, takeoverSpeedup*ownLeaseAge)
 }
 
-// waitForBatches reports whether all of batches end within timeout.
+// waitForBatches reports whether all of batches, which have one lease each, store a piece and end within timeout.
 func waitForBatches(batches []*batch, timeout time.Duration) bool {
 	expired := time.After(timeout)
 	for _, batch := range batches {
 		select {
 		case <-batch.ctx.Done():
+			if !batch.leases[0].hasStoredPiece.Load() {
+				return false
+			}
 		case <-expired:
 			return false
 		}

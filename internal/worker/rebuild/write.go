@@ -111,6 +111,7 @@ func (group *jobGroup) recordReceipt(job *job, output *output, write *transfer.W
 	output.state = outputStored
 	output.target = write.Node
 	if job.replacements == nil {
+		job.lease.hasStoredPiece.Store(true)
 		job.replacements = make([]byte, 0, len(job.outputs)*workwire.ReplacementSize)
 		job.storedTargets = slices.Grow(job.storedTargets, len(job.outputs))
 	}

@@ -30,6 +30,8 @@ type lease struct {
 	// segments and byteCount include the segments that have since left the lease.
 	segments  []ids.SegmentID
 	byteCount int64
+	// isTakeover is set if the lease acquires each of its segments only by storing a piece of it.
+	isTakeover bool
 	// revoked has the segments that the lease has lost since the last Renew.
 	revoked []ids.SegmentID
 }
@@ -37,6 +39,11 @@ type lease struct {
 func (held *lease) hasRoom(item Item, limit ranking.Load) bool {
 	return int64(len(held.segments)) < limit.SegmentCount &&
 		(len(held.segments) == 0 || held.byteCount+int64(item.ByteCount) <= limit.ByteCount)
+}
+
+func (held *lease) addItem(item Item) {
+	held.segments = append(held.segments, item.ID)
+	held.byteCount += int64(item.ByteCount)
 }
 
 // Limit bounds a lease.
@@ -87,10 +94,8 @@ func (queue *Queue) leaseEntry(id LeaseID, index entryIndex, item Item) {
 	leased := &queue.arena.entries[index]
 	leased.lease = id
 	leased.leasedRank = item.Rank
-	leased.resetLeaseAge()
-	held := queue.leases[id]
-	held.segments = append(held.segments, item.ID)
-	held.byteCount += int64(item.ByteCount)
+	leased.leaseAge = 0
+	queue.leases[id].addItem(item)
 }
 
 // Renew extends the lease, and returns the segments that it has lost since the last call. isKnown is false if

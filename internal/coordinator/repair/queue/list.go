@@ -22,7 +22,8 @@ type entryIndex int32
 type entry struct {
 	id ids.SegmentID
 	// lease and leaseAge are set in stateLeased. Invariant: Queue.leases has lease.
-	lease    LeaseID
+	lease LeaseID
+	// leaseAge is negative while it postpones the next takeover.
 	leaseAge time.Duration
 	// deferredAt is set in stateDeferred, as an offset from Queue.origin.
 	deferredAt     int64
@@ -33,7 +34,7 @@ type entry struct {
 	state          state
 	// leasedRank is set in stateLeased, to the rank for which the worker has planned.
 	leasedRank ranking.Rank
-	// takeoverCount is the number of times that a worker has taken the segment from another.
+	// takeoverCount is the number of times that a worker has tried to take the segment from another.
 	takeoverCount uint8
 	// failureCount is the number of consecutive attempts without progress.
 	failureCount uint8

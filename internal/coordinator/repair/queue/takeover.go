@@ -13,7 +13,12 @@ const (
 	// Under a bandwidth limit, a lease does not age for limitSharingFactor times its transfer time at the
 	// limit. It shares the limit with other leases, and another worker would wait for it as long.
 	limitSharingFactor = 16
-	// maxTakeoverCount keeps the doubling of the lease age inside a time.Duration.
+	// The trial of a takeover lasts minTrialDuration, which doubles with each takeover of a segment.
+	minTrialDuration = ranking.MinTakeoverAge / 2
+	// A segment's next trial starts after trialPeriodFactor times the duration of the last. That bounds what
+	// trials take from the holder of the lease if both use the same slow link.
+	trialPeriodFactor = 4
+	// maxTakeoverCount keeps the doubling inside a time.Duration.
 	maxTakeoverCount = 16
 )
 
@@ -45,9 +50,12 @@ func (held *lease) isThrottled(bandwidthLimit int64, now time.Time) bool {
 	return bandwidthLimit != 0 && permittedBytes < float64(held.byteCount)
 }
 
-// TakeOver is Lease for the segments that other workers have held for a lease age of at least minAge. It ignores
-// limit.MaxRank.
-func (queue *Queue) TakeOver(id LeaseID, limit Limit, minAge time.Duration, now time.Time) []ids.SegmentID {
+// TakeOver starts a trial of the segments that other workers have held for a lease age of at least minAge, lowest
+// rank first. Nothing shows yet that limit.Worker is faster, so their holders keep them until RecordProgress.
+// It ignores limit.MaxRank.
+func (queue *Queue) TakeOver(
+	id LeaseID, limit Limit, minAge time.Duration, now time.Time,
+) (segments []ids.SegmentID, trialDuration time.Duration) {
 	queue.mutex.Lock()
 	defer queue.mutex.Unlock()
 	minAge = max(minAge, ranking.MinTakeoverAge)
@@ -59,45 +67,52 @@ func (queue *Queue) TakeOver(id LeaseID, limit Limit, minAge time.Duration, now 
 		}
 	}
 	if len(overdueIndexes) == 0 {
-		return nil
+		return nil, 0
 	}
 	slices.SortStableFunc(overdueIndexes, func(left, right entryIndex) int {
 		return cmp.Compare(entries[left].rank, entries[right].rank)
 	})
 	created := queue.createLease(id, limit.Worker, now)
+	created.isTakeover = true
+	// minAge is a multiple of the duration of the worker's own jobs.
+	trialDuration = minAge / 2
 	for _, index := range overdueIndexes {
 		item := queue.getItem(index)
 		if !created.hasRoom(item, limit.Load) {
 			break
 		}
-		queue.revokeEntry(index)
-		entries[index].takeoverCount = min(entries[index].takeoverCount+1, maxTakeoverCount)
-		queue.leaseEntry(id, index, item)
+		created.addItem(item)
+		trialDuration = max(trialDuration, minTrialDuration<<entries[index].takeoverCount)
 	}
-	return created.segments
+	for _, index := range overdueIndexes[:len(created.segments)] {
+		entries[index].takeoverCount = min(entries[index].takeoverCount+1, maxTakeoverCount)
+		entries[index].leaseAge = ranking.MinTakeoverAge - trialPeriodFactor*trialDuration
+	}
+	return created.segments, trialDuration
 }
 
-// RecordProgress restarts the lease age of a segment that has gained a piece from lease id. isRepair is false for
-// the copy of an exiting node's piece.
+// RecordProgress restarts the lease age of a segment that has gained a piece from lease id, and completes its
+// takeover. isRepair is false for the copy of an exiting node's piece.
 func (queue *Queue) RecordProgress(id LeaseID, segment ids.SegmentID, isRepair bool) {
 	queue.mutex.Lock()
 	defer queue.mutex.Unlock()
-	index, found := queue.findLeased(id, segment)
-	if !found {
+	index, found := queue.indexes[segment]
+	if !found || queue.arena.entries[index].state != stateLeased || queue.leases[id] == nil {
 		return
 	}
 	leased := &queue.arena.entries[index]
-	leased.resetLeaseAge()
+	if leased.lease != id {
+		if !queue.leases[id].isTakeover {
+			return
+		}
+		queue.revokeEntry(index)
+		leased.lease = id
+	}
+	leased.leaseAge = min(leased.leaseAge, 0)
 	if isRepair {
 		// A salvage attempt that stores pieces is a repair, and must not lose its lease by succeeding.
 		leased.leasedRank = min(leased.leasedRank, ranking.RankSalvage-1)
 	}
-}
-
-// resetLeaseAge doubles the time until ranking.MinTakeoverAge with each takeover. So if every worker is slow, one
-// soon keeps the segment until it has finished.
-func (leased *entry) resetLeaseAge() {
-	leased.leaseAge = ranking.MinTakeoverAge - ranking.MinTakeoverAge<<leased.takeoverCount
 }
 
 // revokeEntry records for Renew that a leased entry leaves its lease.

@@ -23,7 +23,8 @@ func countSecondsUntilTakeover(queue *Queue, worker ranking.WorkerID, bandwidthL
 	for second := 1; second <= 3600; second++ {
 		now := origin.Add(time.Duration(second) * time.Second)
 		queue.AgeLeases(time.Second, policy, bandwidthLimit, now)
-		if len(queue.TakeOver(LeaseID(worker), Limit{Worker: worker, Load: allRepairs.Load}, 0, now)) > 0 {
+		segments, _ := queue.TakeOver(LeaseID(worker), Limit{Worker: worker, Load: allRepairs.Load}, 0, now)
+		if len(segments) > 0 {
 			return second
 		}
 	}
@@ -54,7 +55,7 @@ func TestTakeoverFollowsRankAndBandwidthLimit(t *testing.T) {
 	}
 }
 
-func TestEachTakeoverDoublesTheTimeUntilTheNext(t *testing.T) {
+func TestHolderKeepsItsLeaseUntilATakeoverStoresAPiece(t *testing.T) {
 	queue := New(10, origin)
 	item := newItem(0, 30)
 	queue.Offer(item)
@@ -63,8 +64,12 @@ func TestEachTakeoverDoublesTheTimeUntilTheNext(t *testing.T) {
 		if seconds := countSecondsUntilTakeover(queue, ranking.WorkerID(index+2), 0); seconds != expectedSeconds {
 			t.Fatalf("takeover %d after %d s, expected %d", index+1, seconds, expectedSeconds)
 		}
-		checkRevoked(t, queue, LeaseID(index+1), item.ID)
+		checkRevoked(t, queue, 1)
 	}
+	queue.RecordProgress(5, item.ID, true)
+	checkRevoked(t, queue, 1, item.ID)
+	queue.RecordProgress(1, item.ID, true)
+	checkRevoked(t, queue, 5)
 }
 
 func TestMoveLosesItsLeaseWhenTheSegmentNeedsRepair(t *testing.T) {

@@ -1,0 +1,12 @@
+# core-4: an exiting node that was offline in maintenance blocked background repair
+
+**Found by** a model that tested the product. Segments stayed at a health of 52 to 59 beside idle workers, and the loss of two regions then destroyed
+17 of 60 objects.
+
+**Cause.** Background repair waited for the move of every exiting holder. One that is offline within its grace is not moved, and maintenance extends
+that grace to 7 days.
+
+**Fix.** Background repair waits only for slots that can be moved. It still follows the move of a segment, however slow the exit is: the opposite order
+would make exits wait for all background work.
+
+**Test.** The case "background with an offline exit" of `TestWorkOfASegment` fails without the fix. **Cost:** none.
