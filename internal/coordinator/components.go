@@ -125,7 +125,8 @@ func registerComponents(registrar grpc.ServiceRegistrar, with dependencies) []fu
 	})
 	collector := gc.NewService(gc.Config{
 		Groups: host, Control: state, State: with.machines.garbage, SynchronizeControl: controlServer.Synchronize,
-		AllowsCollection: with.machines.allowsGarbageCollection, Build: gc.NewRoutedBuildFunc(peers),
+		WaitForOpenRounds: with.machines.audits.WaitForOpenRounds,
+		AllowsCollection:  with.machines.allowsGarbageCollection, Build: gc.NewRoutedBuildFunc(peers),
 		ClusterID: with.clusterID, SpoolDirectory: with.dataDirectory, Logger: logger,
 	})
 	reconciler := &reconciliation.Server{

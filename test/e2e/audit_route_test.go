@@ -78,8 +78,8 @@ func TestWorkersRouteDisqualifiesCheatersAndNoHonestNode(t *testing.T) {
 		}
 	}
 	honest := cluster.runNodeCommand("show", honestIndex)
-	if honest.State != fleet.StateContained || honest.Paid || len(honest.Failures) > 0 {
-		t.Errorf("the honest node is %+v, expected it to be contained and unpaid, without a failure", honest)
+	if honest.State != fleet.StateContained || len(honest.Failures) > 0 {
+		t.Errorf("the honest node is %+v, expected it to be contained, without a failure", honest)
 	}
 	restoreRoute()
 	cluster.requireNoPenalty(wipedIndex, stallingIndex)

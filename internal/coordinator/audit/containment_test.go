@@ -249,7 +249,7 @@ func TestUnreportedRoundIsLeasedAgain(t *testing.T) {
 	h := newHarness(t, 50)
 	lease, challenge := h.leaseChallenge()
 	h.failOver()
-	if h.state.AllowsGarbageCollection(subject) {
+	if !h.state.HasChallengeBefore(subject, h.state.GetBarrier()) {
 		t.Fatal("garbage collection is allowed, expected the issued challenge to prevent it")
 	}
 	for range 10 {

@@ -17,6 +17,8 @@ type testWorker struct {
 	name string
 	// isCoordinator makes it a coordinator instead, which executes only cross-checks.
 	isCoordinator bool
+	// isGateway makes it a gateway instead, which executes only piece challenges.
+	isGateway bool
 	// isUnrouted and refusesPieces, if set, select the nodes that answer it nothing, and
 	// those that serve it only single shares.
 	isUnrouted    func(ids.NodeAlias) bool
@@ -50,6 +52,11 @@ func (h *harness) runWorkers(duration time.Duration, afterTurn func(), workers .
 func (h *harness) runWorkerTurn(worker *testWorker) {
 	if worker.isCoordinator {
 		h.reportService(peerauth.WithPeer(h.t.Context(), peerauth.Peer{Role: pki.RoleCoordinator}), worker)
+		return
+	}
+	if worker.isGateway {
+		gateway := peerauth.Peer{Role: pki.RoleGateway, Name: worker.name}
+		h.reportService(peerauth.WithPeer(h.t.Context(), gateway), worker)
 		return
 	}
 	ctx := peerauth.WithPeer(h.t.Context(), peerauth.Peer{Role: pki.RoleWorker, Name: worker.name})

@@ -22,8 +22,7 @@ var errPiecesUnproven = rpcerror.Define(codes.FailedPrecondition, "PIECES_UNPROV
 	"the node has not proven its pieces")
 
 // overturnDisqualification has the coordinators challenge the disqualified node, and makes
-// it a member again if it proves every random piece and most of its failed pieces that
-// are still listed.
+// it a member again if it proves every random piece and most of its failed pieces.
 func (service *Service) overturnDisqualification(
 	ctx context.Context, current *term, node *fleet.Node, reason string,
 ) error {
@@ -80,7 +79,8 @@ func (service *Service) drawNodeSample(
 	return service.drawStripes(ctx, requests)
 }
 
-// listFailedPieces returns the uncleared failures of alias whose slots still name it.
+// listFailedPieces returns the uncleared failures of alias, also those that repair has replaced. It
+// omits a piece that repair may have given to the node again.
 func (service *Service) listFailedPieces(
 	ctx context.Context, alias ids.NodeAlias,
 ) (listed []*auditpb.Stripe, err error) {
@@ -96,7 +96,7 @@ func (service *Service) listFailedPieces(
 	}
 	checks, err := service.checkStripes(ctx, stripes)
 	for index, stripe := range stripes {
-		if checks[index][0] == slotListed {
+		if checks[index][0] != slotStoredAgain {
 			listed = append(listed, stripe)
 		}
 	}

@@ -179,3 +179,38 @@ func TestPiecesThatRepairFoundMissingCountAfterTheirReplacement(t *testing.T) {
 	h.runUntil("suspended", time.Minute, func() bool { return h.getReputation().IsSuspended() })
 	h.requireNoPenalty(subject)
 }
+
+func TestDisqualificationIsNotOverturnedBecauseRepairReplacedThePieces(t *testing.T) {
+	h := newSuspendedHarness(t)
+	h.requireDisqualificationByRecheck()
+	for _, id := range h.segments {
+		segment := h.getSegment(id)
+		number, _ := segment.FindSlot(subject)
+		segment.Slots[number].Alias = 0
+		segment.Slots[number].Lost = false
+		h.putSegment(segment)
+	}
+	h.failOver()
+	request := &auditpb.ChangeSuspension{Alias: uint32(subject)}
+	if _, err := h.service.SetSuspension(t.Context(), request); !errors.Is(err, errPiecesUnproven) {
+		t.Fatalf("reinstating a wiped node returned %v, expected %v", err, errPiecesUnproven)
+	}
+	clear(h.behaviors)
+	_, err := h.service.SetSuspension(t.Context(), request)
+	testcheck.RequireNoError(t, err)
+}
+
+func TestDisqualificationOfANodeOnASlowLinkIsOverturned(t *testing.T) {
+	h := newSuspendedHarness(t)
+	h.requireDisqualificationByRecheck()
+	requestCount := 0
+	h.behaviors[subject] = func(reputation.Challenge) reputation.Outcome {
+		requestCount++
+		if requestCount > 100 && requestCount <= 200 {
+			return reputation.OutcomeVoid
+		}
+		return reputation.OutcomePassed
+	}
+	_, err := h.service.SetSuspension(t.Context(), &auditpb.ChangeSuspension{Alias: uint32(subject)})
+	testcheck.RequireNoError(t, err)
+}

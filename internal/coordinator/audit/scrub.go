@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/nimbara/nimbara/internal/base/poll"
+	"github.com/nimbara/nimbara/internal/model/feature"
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/model/rpcerror"
 	"github.com/nimbara/nimbara/internal/rpc/router"
@@ -15,6 +17,7 @@ const (
 	// maxScrubReportPieces bounds one report of a node.
 	maxScrubReportPieces = 1024
 	scrubTimeout         = 30 * time.Second
+	scrubPollInterval    = 50 * time.Millisecond
 )
 
 // ReportDamagedPieces marks pieces that the node alias found damaged as lost, without
@@ -42,15 +45,19 @@ func (service *Service) ReportDamage(
 		return nil, err
 	}
 	alias := ids.NodeAlias(request.Alias)
+	if err := service.waitForEarlierChallenges(ctx, alias); err != nil {
+		return nil, err
+	}
 	// Pieces that are deleted, replaced or already lost do not use the allowance.
 	listed, err := service.findListedPieces(ctx, alias, request.Pieces)
 	if err != nil || len(listed) == 0 {
 		return &auditpb.ReportDamageResponse{}, err
 	}
 	acceptedCount, err := service.proposer.AcceptScrubReports(ctx, &auditpb.AcceptScrubReports{
-		Alias:       request.Alias,
-		ReportCount: int64(len(listed)),
-		PieceCount:  current.usage.Load().estimatePieceCount(alias),
+		Alias:                request.Alias,
+		ReportCount:          int64(len(listed)),
+		PieceCount:           current.usage.Load().estimatePieceCount(alias),
+		FollowsEarlierRounds: service.group.GetFeatureVersion() >= feature.Version3,
 	})
 	if err != nil {
 		return nil, err
@@ -75,6 +82,21 @@ func (service *Service) ReportDamage(
 		"%d of %d damaged pieces are deferred, because audits of the node are in progress or its daily allowance is used: %w",
 		len(listed)-int(acceptedCount), len(listed), rpcerror.ErrResourceExhausted,
 	)
+}
+
+// waitForEarlierChallenges returns once the answers to the challenges that may have prompted a report of
+// alias are recorded.
+func (service *Service) waitForEarlierChallenges(ctx context.Context, alias ids.NodeAlias) error {
+	policy, _ := service.getPolicy()
+	ctx, cancel := context.WithTimeout(ctx, policy.Timeout+leaseMargin)
+	defer cancel()
+	barrier := service.config.State.GetBarrier()
+	for service.config.State.HasChallengeBefore(alias, barrier) {
+		if poll.SleepFor(ctx, scrubPollInterval) != nil {
+			return fmt.Errorf("node %d has an issued challenge: %w", alias, rpcerror.ErrUnavailable)
+		}
+	}
+	return nil
 }
 
 // findListedPieces returns a stripe for each distinct piece that alias holds and that

@@ -1,9 +1,13 @@
 package audit
 
 import (
+	"context"
+	"errors"
 	"testing"
 	"time"
 
+	"github.com/nimbara/nimbara/internal/base/poll"
+	"github.com/nimbara/nimbara/internal/base/testcheck"
 	"github.com/nimbara/nimbara/internal/coordinator/audit/schedule"
 	"github.com/nimbara/nimbara/internal/model/reputation"
 )
@@ -56,4 +60,31 @@ func TestChallengeOfADeadWorkerOutlastsTheReplacementOfItsPiece(t *testing.T) {
 	}
 	h.replaceSlot(leased.Piece)
 	h.runUntil("a failure", time.Minute, func() bool { return h.getReputation().Failed == 1 })
+}
+
+func TestOverlappingRoundsBlockNeitherFiltersNorDamageReports(t *testing.T) {
+	h := newHarness(t, 50)
+	_, held := h.listPieces(subject)
+	openLease, _ := h.leaseChallenge()
+	ended, cancel := context.WithCancel(t.Context())
+	cancel()
+	hasChallenge := h.state.WaitForOpenRounds(ended)
+	if !hasChallenge(subject) {
+		t.Fatal("a filter may be sent, expected it to wait for the open round")
+	}
+	reportErr := make(chan error, 1)
+	go func() { reportErr <- h.reportDamage(held[:1]) }()
+	testcheck.RequireNoError(t, poll.WaitUntil(t.Context(), 10*time.Millisecond, func() error {
+		nextLease, _ := h.leaseChallenge()
+		h.reportRound(h.answerRound(openLease))
+		openLease = nextLease
+		if len(reportErr) == 0 {
+			return errors.New("the report is waiting")
+		}
+		return nil
+	}))
+	testcheck.RequireNoError(t, <-reportErr)
+	if hasChallenge(subject) || !h.state.AllowsGarbageCollection(subject) {
+		t.Fatal("a later round blocks the filter, expected it to be sent")
+	}
 }

@@ -228,6 +228,7 @@ func TestScrubReportDoesNotCancelAChallenge(t *testing.T) {
 	h := newHarness(t, 100)
 	h.behaviors[subject] = answerAlways(reputation.OutcomeNotFound)
 	lease, challenge := h.leaseChallenge()
+	h.setSetting("audit.timeout", "1s") // The report waits that long, in real time.
 	if err := h.reportDamage([]ids.PieceID{challenge.Piece}); !errors.Is(err, rpcerror.ErrUnavailable) {
 		t.Fatalf("a report during a challenge returned %v, expected %v", err, rpcerror.ErrUnavailable)
 	}

@@ -146,3 +146,21 @@ func TestRepeatedServiceReportCountsOnce(t *testing.T) {
 		}
 	}
 }
+
+func TestNodeThatNoWorkerReachesIsPaidWhileItServesTheGateways(t *testing.T) {
+	h := newHarness(t, 50)
+	worker := &testWorker{name: "worker"}
+	gateway := &testWorker{name: "gateway", isGateway: true}
+	h.runWorkers(time.Minute, h.requireEveryNodeEligible, worker, gateway)
+	worker.isUnrouted = isSubject
+	h.runWorkers(30*time.Minute, func() {
+		h.waitForFallbackAttempts()
+		h.requireEveryNodePaid()
+	}, worker, gateway)
+	h.requireUnhealthy(isSubject)
+	gateway.isUnrouted = isSubject
+	h.runWorkers(10*time.Minute, h.waitForFallbackAttempts, worker, gateway)
+	if facts := h.getFacts(subject); facts.IsPaid() {
+		t.Fatalf("facts are %b, expected a node that serves nobody to be unpaid", facts)
+	}
+}

@@ -196,7 +196,8 @@ func (service *nodeService) Heartbeat(
 	response.NextStoreCounter = nextStoreCounter
 	isReachable, addressErr := service.addresses.checkLocation(node, request.Address, peerauth.GetPeer(ctx).Address)
 	answersNoAudit := service.NodeHooks.AnswersNoAudit
-	if isReachable && answersNoAudit != nil && answersNoAudit(alias) {
+	needsDial := node.GetProfile().GetUnreachable() || answersNoAudit != nil && answersNoAudit(alias)
+	if isReachable && needsDial {
 		if err := service.reachability.checkNode(node); err != nil {
 			isReachable = false
 			addressErr = err

@@ -46,7 +46,8 @@ func newReachabilityChecker(addresses *addressVerifier) *reachabilityChecker {
 }
 
 // checkNode returns why the last recent dial of node failed, or nil. It schedules at most
-// one dial per heartbeat interval, and does not wait for it.
+// one dial per heartbeat interval, and does not wait for it. Without a recent dial, a node that is
+// recorded as unreachable stays so, since another coordinator may have found that.
 func (checker *reachabilityChecker) checkNode(node *controlpb.NodeRecord) error {
 	values := checker.addresses.getSettings()
 	checker.mutex.Lock()
@@ -61,7 +62,11 @@ func (checker *reachabilityChecker) checkNode(node *controlpb.NodeRecord) error 
 		}
 	}
 	maxAge := 2*settings.NodeOfflineTimeout.Get(values) + dialBackTimeout
-	if dial.err == nil || dial.addressVersion != node.AddressVersion || time.Since(dial.endedAt) > maxAge {
+	isRecent := dial.addressVersion == node.AddressVersion && time.Since(dial.endedAt) <= maxAge
+	if !isRecent && node.GetProfile().GetUnreachable() {
+		return errVerificationPending
+	}
+	if !isRecent || dial.err == nil {
 		return nil
 	}
 	return fmt.Errorf("the node counts as offline, because the cluster cannot connect to it at %s; "+

@@ -58,7 +58,9 @@ type Config struct {
 	SynchronizeControl func(ctx context.Context) error
 	// AllowsCollection is auditstate.State.AllowsGarbageCollection.
 	AllowsCollection func(alias ids.NodeAlias) bool
-	Build            BuildFunc
+	// WaitForOpenRounds is auditstate.State.WaitForOpenRounds.
+	WaitForOpenRounds func(context.Context) (hasChallenge func(ids.NodeAlias) bool)
+	Build             BuildFunc
 	// SpoolDirectory is on a disk with room for the filters of the shards that this coordinator leads.
 	SpoolDirectory string
 	Logger         *slog.Logger

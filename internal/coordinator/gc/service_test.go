@@ -81,6 +81,9 @@ func newFixture(t *testing.T) *fixture {
 		AllowsCollection: func(ids.NodeAlias) bool {
 			return true
 		},
+		WaitForOpenRounds: func(context.Context) func(ids.NodeAlias) bool {
+			return func(ids.NodeAlias) bool { return false }
+		},
 		Build: func(ctx context.Context, shard ids.ShardID) (*gcpb.Pass, error) {
 			return f.BuildFilters(ctx, &gcpb.BuildFiltersRequest{Shard: uint32(shard)})
 		},
@@ -264,6 +267,18 @@ func (f *fixture) setSetting(name, value string) {
 	f.proposeOperatorCommand(&controlpb.OperatorCommand{Operation: &controlpb.OperatorCommand_SetSettings{
 		SetSettings: &controlpb.SetSettings{Overrides: map[string]string{name: value}},
 	}})
+}
+
+func TestFetchIsRefusedWhileAnEarlierChallengeIsIssued(t *testing.T) {
+	f := newFixture(t)
+	f.config.WaitForOpenRounds = func(context.Context) func(ids.NodeAlias) bool {
+		return func(alias ids.NodeAlias) bool { return alias == 1 }
+	}
+	f.requireNoError(f.RunCycle(t.Context(), nil))
+	if filters, err := f.fetchFilters(1, nil); len(filters) > 0 || !errors.Is(err, rpcerror.ErrUnavailable) {
+		t.Errorf("node 1 received %d filters and %v, expected none and %v", len(filters), err, rpcerror.ErrUnavailable)
+	}
+	f.requireFilterCount(2, nil, 2)
 }
 
 func TestFiltersAreWithheld(t *testing.T) {

@@ -59,12 +59,14 @@ func (service *Service) BuildFilters(ctx context.Context, request *gcpb.BuildFil
 		return nil, ErrPaused
 	}
 
+	hasEarlierChallenge := service.config.WaitForOpenRounds(ctx)
 	startedAt := time.Now()
 	built, err := newSpool(service.config.SpoolDirectory, shard, tagFilterTime(snapshot.Time(), incarnation))
 	if err != nil {
 		return nil, err
 	}
 	built.incarnation = incarnation
+	built.hasEarlierChallenge = hasEarlierChallenge
 	// The second list adds the nodes whose join the local replica had not applied before.
 	built.unlistedAliases = slices.Concat(unlistedAliases, service.config.Control.ListUnlistedNodes())
 	slices.Sort(built.unlistedAliases)
@@ -126,7 +128,11 @@ func (service *Service) FetchFilters(
 		if held.incarnation != service.config.Control.GetIncarnation() {
 			continue
 		}
-		// This check must follow the load of the spool, and so its control read.
+		// These checks must follow the load of the spool, and so its control read. An issued challenge
+		// can become pending, so it is checked first.
+		if held.hasEarlierChallenge(alias) {
+			return fmt.Errorf("node %d has an issued challenge: %w", alias, rpcerror.ErrUnavailable)
+		}
 		view, _ := service.config.Control.GetView()
 		if settings.GCPaused.Get(view.Settings) || !service.config.AllowsCollection(alias) {
 			return nil

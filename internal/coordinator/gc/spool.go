@@ -31,6 +31,8 @@ type spool struct {
 	size        int64
 	// unlistedAliases has, in order, the nodes whose pieces may be adopted after the snapshot.
 	unlistedAliases []ids.NodeAlias
+	// hasEarlierChallenge reports whether a node has an issued challenge that may name a piece which its filter lacks.
+	hasEarlierChallenge func(ids.NodeAlias) bool
 	// filters is indexed by alias.
 	filters []spooledFilter
 }

@@ -49,7 +49,7 @@ func (proposer Proposer) RecordAttempts(
 	return aliases, err
 }
 
-// AcceptScrubReports returns the number of reports that may be marked lost. It
+// AcceptScrubReports returns the number of reports that may be marked lost. Without FollowsEarlierRounds it
 // returns rpcerror.ErrUnavailable while the node has an issued challenge, so that
 // the answer to a challenge is recorded before a report that it prompted.
 func (proposer Proposer) AcceptScrubReports(ctx context.Context, reports *auditpb.AcceptScrubReports) (int64, error) {
@@ -239,7 +239,7 @@ func (update *update) acceptScrubReports(command *auditpb.AcceptScrubReports) (i
 		return 0, nil
 	}
 	record, issuedCount := update.state.GetNode(alias)
-	if issuedCount > 0 && record.Score == 0 && len(record.Pending) == 0 {
+	if issuedCount > 0 && !command.FollowsEarlierRounds && record.Score == 0 && len(record.Pending) == 0 {
 		return 0, fmt.Errorf("node %d has %d issued challenges: %w", alias, issuedCount, rpcerror.ErrUnavailable)
 	}
 	return update.editReputation(alias).AcceptScrubReports(

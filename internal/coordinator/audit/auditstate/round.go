@@ -2,6 +2,7 @@ package auditstate
 
 import (
 	"fmt"
+	"time"
 
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/model/reputation"
@@ -28,6 +29,8 @@ type Round struct {
 	ID         RoundID
 	Stripes    []*auditpb.Stripe
 	challenges []issuedChallenge
+	// addedAt is local to this replica, and no apply reads it.
+	addedAt time.Time
 }
 
 type issuedChallenge struct {

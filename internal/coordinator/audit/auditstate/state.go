@@ -11,6 +11,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -41,8 +42,8 @@ type State struct {
 	mutex       sync.RWMutex
 	reputations map[ids.NodeAlias]*reputation.Record
 	rounds      map[RoundID]*Round
-	// issuedCounts has the number of each node's challenges in rounds.
-	issuedCounts map[ids.NodeAlias]int
+	// issuingRounds has the round of each of a node's issued challenges.
+	issuingRounds map[ids.NodeAlias][]RoundID
 	// serviceScores and witnesses are the parts of the service checkpoint.
 	serviceScores map[ids.NodeAlias]*auditpb.NodeCheckpoint
 	witnesses     *auditpb.WitnessCheckpoints
@@ -53,7 +54,7 @@ func Register(core *control.State) *State {
 	state := &State{
 		reputations:   map[ids.NodeAlias]*reputation.Record{},
 		rounds:        map[RoundID]*Round{},
-		issuedCounts:  map[ids.NodeAlias]int{},
+		issuingRounds: map[ids.NodeAlias][]RoundID{},
 		serviceScores: map[ids.NodeAlias]*auditpb.NodeCheckpoint{},
 	}
 	control.AddModule(core, control.TagAudit, state)
@@ -70,7 +71,7 @@ func (state *State) Load(store kv.Reader) error {
 	defer state.mutex.Unlock()
 	clear(state.reputations)
 	clear(state.rounds)
-	clear(state.issuedCounts)
+	clear(state.issuingRounds)
 	clear(state.serviceScores)
 	state.witnesses = nil
 	return kv.ScanPrefix(store, []byte{byte(control.TagAudit)}, func(key, value []byte) error {
@@ -126,19 +127,18 @@ func (state *State) loadRow(key, value []byte) error {
 }
 
 func (state *State) addRound(round *Round) {
+	round.addedAt = time.Now()
 	state.rounds[round.ID] = round
 	for _, issued := range round.challenges {
-		state.issuedCounts[issued.alias]++
+		state.issuingRounds[issued.alias] = append(state.issuingRounds[issued.alias], round.ID)
 	}
 }
 
 func (state *State) removeRound(round *Round) {
 	delete(state.rounds, round.ID)
 	for _, issued := range round.challenges {
-		state.issuedCounts[issued.alias]--
-		if state.issuedCounts[issued.alias] == 0 {
-			delete(state.issuedCounts, issued.alias)
-		}
+		state.issuingRounds[issued.alias] = slices.DeleteFunc(state.issuingRounds[issued.alias],
+			func(id RoundID) bool { return id == round.ID })
 	}
 }
 
@@ -156,7 +156,7 @@ func (state *State) GetNode(alias ids.NodeAlias) (record *reputation.Record, iss
 	if record == nil {
 		record = newReputation
 	}
-	return record, state.issuedCounts[alias]
+	return record, len(state.issuingRounds[alias])
 }
 
 // HasOpenChallenge reports whether a challenge of alias is issued or pending, or its
@@ -166,13 +166,16 @@ func (state *State) HasOpenChallenge(alias ids.NodeAlias) bool {
 	return issuedCount > 0 || len(record.Pending) > 0 || record.NeedsExitVerdict()
 }
 
-// AllowsGarbageCollection reports whether alias may be sent a filter: no challenge
-// is issued or pending, and no recheck is pending. Call it after a linearizable read of
-// the control group that follows the filter's snapshot. Any later challenge then
-// finds a piece that the filter lacks to be unlisted, and is void.
+// AllowsGarbageCollection reports whether alias may be sent a filter: no challenge is pending, and
+// no recheck or reinstatement needs its failed pieces.
+//
+// The filter's snapshot must be followed by a linearizable read of the control group and then by
+// WaitForOpenRounds, whose result is checked before this. Any later challenge then finds a piece
+// that the filter lacks to be unlisted, and is void.
 func (state *State) AllowsGarbageCollection(alias ids.NodeAlias) bool {
-	record, issuedCount := state.GetNode(alias)
-	return issuedCount == 0 && len(record.Pending) == 0 && !record.IsSuspended()
+	record := state.GetReputation(alias)
+	needsProofs := record.Status == reputation.StatusDisqualified && len(record.Failures) > 0
+	return len(record.Pending) == 0 && !record.IsSuspended() && !needsProofs
 }
 
 // GetServiceCheckpoint returns the stored service scores, in no particular order.

@@ -79,13 +79,15 @@ func (tracker *Tracker) PlanChallenges(
 	tracker.accrueCredit(policy, now)
 	challenges = tracker.planRouteChecks(policy, reporter, members, now)
 	expectedBytes = float64(len(challenges)) * schedule.ChallengeBytes
-	candidates := tracker.listCandidates(policy, reporter, members, now)
-	for _, node := range candidates[:min(len(candidates), maxPieceChallenges)] {
-		if policy.ChallengeBytesPerSecond > 0 && expectedBytes >= tracker.challengeCredit {
+	candidates, reservedCount := tracker.listCandidates(policy, reporter, members, now)
+	for index, node := range candidates[:min(len(candidates), maxPieceChallenges)] {
+		// Otherwise a witness that always reports just after another could find no credit at any report.
+		isReserved := index < reservedCount
+		if policy.ChallengeBytesPerSecond > 0 && expectedBytes >= tracker.challengeCredit && !isReserved {
 			break
 		}
 		challenges = append(challenges, tracker.startChallenge(policy, witness.Role, node, now))
-		expectedBytes += tracker.getNode(node).chargedBytes
+		expectedBytes += tracker.getNode(node).scores[witness.Role].chargedBytes
 	}
 	tracker.challengeCredit -= expectedBytes
 	if tracker.crossChecks.areDelegated && reporter.isIsolated() {
@@ -101,17 +103,17 @@ func (tracker *Tracker) startChallenge(policy *Policy, role Role, node *fleet.No
 	score := &state.scores[role]
 	challenge := Challenge{Alias: node.Alias, IsExtended: score.hasExcusedRead || state.isExcused(role, now)}
 	timeout := policy.ResponseTimeout
-	state.chargedBytes = tracker.meanPieceBytes
+	score.chargedBytes = tracker.meanPieceBytes
 	if challenge.IsExtended {
 		timeout = policy.GetExtendedTimeout()
-		state.chargedBytes = min(state.chargedBytes, rangeBytes)
+		score.chargedBytes = min(score.chargedBytes, rangeBytes)
 		score.excusedUntil = now.Add(excusedIntervalCount * policy.Interval)
 	}
-	state.challengedAt = now
+	score.challengedAt = now
 	// The result ends this wait. It runs out only if the witness stops.
-	state.challengedUntil = now.Add(timeout + policy.GetTransferTime(uint64(state.chargedBytes)) + policy.Interval)
+	score.challengedUntil = now.Add(timeout + policy.GetTransferTime(uint64(score.chargedBytes)) + policy.Interval)
 	if score.expectsNoBytes {
-		state.chargedBytes = schedule.ChallengeBytes
+		score.chargedBytes = schedule.ChallengeBytes
 	}
 	return challenge
 }
@@ -127,10 +129,10 @@ func (tracker *Tracker) accrueCredit(policy *Policy, now clustertime.Time) {
 }
 
 // listCandidates returns the nodes whose piece challenge is due, by challengeOrder and
-// otherwise in random order.
+// otherwise in random order. The first reservedCount have orderOutage.
 func (tracker *Tracker) listCandidates(
 	policy *Policy, witness *witnessState, members Fleet, now clustertime.Time,
-) []*fleet.Node {
+) (due []*fleet.Node, reservedCount int) {
 	var candidates [challengeOrderCount][]*fleet.Node
 	for node := range members.Nodes.AllNodes() {
 		if !isComparable(node.Facts&^fleet.Unserving) || members.GetPieceCount(node.Alias) == 0 {
@@ -157,19 +159,23 @@ func (tracker *Tracker) listCandidates(
 	}
 	outageCount := maxOutageChallenges
 	if policy.ChallengeBytesPerSecond > 0 {
-		outageCount = min(outageCount, max(1, int(tracker.challengeCredit/2/schedule.ChallengeBytes)))
+		reportBytes := policy.ChallengeBytesPerSecond * policy.GetReportInterval().Seconds() /
+			float64(len(tracker.witnesses))
+		outageCount = min(outageCount, max(1, int(reportBytes/2/schedule.ChallengeBytes)))
 	}
 	if failed := candidates[orderOutage]; len(failed) > outageCount {
 		candidates[orderOutage] = failed[:outageCount]
 		candidates[orderUnserving] = append(candidates[orderUnserving], failed[outageCount:]...)
 	}
-	return slices.Concat(candidates[:]...)
+	return slices.Concat(candidates[:]...), len(candidates[orderOutage])
 }
 
 func (state *nodeState) isChallengeDue(role Role, now clustertime.Time) bool {
 	score := &state.scores[role]
+	// Two challenges do not compete for the node's link.
+	usesLink := func(other *roleScore) bool { return now < other.challengedUntil && !other.expectsNoBytes }
 	switch {
-	case now < state.challengedUntil:
+	case now < score.challengedUntil, state.hasScore(usesLink):
 		return false
 	case score.hasExcusedRead && (now >= score.excusedUntil || !state.isExcused(role, now)):
 		return true
@@ -182,7 +188,7 @@ func (score *roleScore) getChallengeOrder(facts fleet.Facts) challengeOrder {
 	switch {
 	case score.isRecovering():
 		return orderRecovering
-	case score.servedStreak > 0 || !score.needsFollowUp():
+	case !score.needsFollowUp(), score.servedStreak > 0 && !score.isUnserving:
 		return orderRoutine
 	case score.isUnserving && (score.expectsNoBytes || facts.HasAny(fleet.PayProtected)):
 		return orderOutage
@@ -234,101 +240,4 @@ func (tracker *Tracker) planRouteChecks(
 
 func (tracker *Tracker) shuffleNodes(nodes []*fleet.Node) {
 	tracker.random.Shuffle(len(nodes), func(left, right int) { nodes[left], nodes[right] = nodes[right], nodes[left] })
-}
-
-// RecordChallenge records the result of a challenge that witness has executed. Its bytes
-// are not load: a node cannot excuse unserved reads by serving challenges.
-func (tracker *Tracker) RecordChallenge(
-	policy *Policy, witness Witness, node *fleet.Node, result ChallengeResult, now clustertime.Time,
-) {
-	isServed := result.VerifiedBytes == result.RequestedBytes
-	read := NewSingleRead(result.RequestedBytes, isServed)
-	if result.IsRefused {
-		read = read.MarkRefused()
-	}
-	source := sourceChallenge
-	if result.IsExtended {
-		source = sourceExtendedChallenge
-	}
-	tracker.recordDelegatedCrossCheck(policy, witness, node, result, now)
-	score := tracker.addReads(policy, witness, node, read, source, now)
-	if result.IsRouteCheck {
-		return
-	}
-	state := tracker.getNode(node)
-	tracker.settleBudget(state, result)
-	state.challengedUntil = now
-	state.scores[witness.Role].expectsNoBytes =
-		result.VerifiedBytes < max(1, state.scores[witness.Role].unservedChallengeBytes)
-	isUnservedUnderLoad := !isServed && !result.IsRefused && state.isExcused(witness.Role, now)
-	state.scores[witness.Role].hasExcusedRead = isUnservedUnderLoad
-	// The next report gets the next challenge, whose result then falls into the next interval.
-	state.scores[witness.Role].earliestChallengeAt = now.Add(policy.GetReportInterval() / 2)
-	switch {
-	case score == nil && !isServed && state.scores[witness.Role].isRecovering():
-		// A failure that is too uncertain to raise the score still pauses a recovery.
-		state.scores[witness.Role].unservedChallengeBytes = min(result.RequestedBytes, largeReadBytes)
-		state.scores[witness.Role].lastAccuser = witness.Name
-	case score == nil:
-	case isServed:
-		tracker.recordLargeRead(score, tracker.getRoutineDelay(policy, result), now)
-		if result.RequestedBytes >= score.unservedChallengeBytes {
-			score.unservedChallengeBytes = 0
-		}
-	default:
-		score.recordUnservedChallenge(result, isUnservedUnderLoad)
-		if result.IsRefused {
-			tracker.recordRefusal(witness.Role, score, now)
-		}
-		if !score.isUnserving {
-			// A node that fails slowly does not delay its next challenge by that.
-			score.earliestChallengeAt = state.challengedAt.Add(policy.Interval * 3 / 4)
-		}
-	}
-}
-
-// getRoutineDelay returns the time from a served challenge to the next. It is proportional to the size
-// of the piece, because a small one arrives within Policy.ResponseTimeout at any rate.
-func (tracker *Tracker) getRoutineDelay(policy *Policy, served ChallengeResult) time.Duration {
-	const minFraction = 0.1
-	if served.IsExtended {
-		return policy.ChallengeInterval
-	}
-	pieceBytes := max(float64(served.RequestedBytes), schedule.ChallengeBytes)
-	fraction := min(max(pieceBytes/tracker.meanPieceBytes, minFraction), 1)
-	return time.Duration(fraction * float64(policy.ChallengeInterval))
-}
-
-func (score *roleScore) recordUnservedChallenge(result ChallengeResult, isUnderLoad bool) {
-	score.hasUnservedChallenge = true
-	score.hasUnservedExtendedChallenge = result.IsExtended && !result.IsRefused
-	score.hasFailedUnderLoad = isUnderLoad
-	score.unservedChallengeBytes = max(score.unservedChallengeBytes, min(result.RequestedBytes, largeReadBytes))
-	score.excusedUntil = 0
-	// awaitsSecondWitness has kept the challenge from the previous accuser.
-	score.isCorroborated = true
-}
-
-// settleBudget returns the bytes that a challenge was charged and cannot have received, and updates meanPieceBytes.
-func (tracker *Tracker) settleBudget(state *nodeState, result ChallengeResult) {
-	if result.VerifiedBytes < result.RequestedBytes {
-		unusedBytes := max(0, state.chargedBytes-float64(result.VerifiedBytes+rangeBytes))
-		tracker.challengeCredit += unusedBytes
-		tracker.refundedBytes += unusedBytes
-	}
-	state.chargedBytes = 0
-	if !result.IsExtended {
-		const smoothingFactor = 0.25
-		pieceBytes := max(float64(result.RequestedBytes), schedule.ChallengeBytes)
-		tracker.meanPieceBytes += smoothingFactor * (pieceBytes - tracker.meanPieceBytes)
-	}
-}
-
-func (tracker *Tracker) recordRefusal(role Role, score *roleScore, now clustertime.Time) {
-	if score.refusedStreak == 0 {
-		for range surveyNodeCount {
-			tracker.nodes[tracker.random.IntN(len(tracker.nodes))].scores[role].routineChallengeAt = now
-		}
-	}
-	score.refusedStreak = min(score.refusedStreak+1, refusalLimit)
 }

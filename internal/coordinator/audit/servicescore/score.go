@@ -161,6 +161,9 @@ type roleScore struct {
 	earliestChallengeAt clustertime.Time
 	// While the node is loaded, hasExcusedRead causes no challenge before excusedUntil.
 	excusedUntil clustertime.Time
+	// The last piece challenge runs from challengedAt to challengedUntil, and chargedBytes is its expected traffic.
+	challengedAt, challengedUntil clustertime.Time
+	chargedBytes                  float64
 }
 
 func (score *roleScore) addAccuser(name string) {

@@ -33,11 +33,9 @@ type nodeState struct {
 	loadedUntil clustertime.Time
 	// gatewayServedAt is the time of the last bytes that a gateway received.
 	gatewayServedAt clustertime.Time
-	// challengedUntil keeps two piece challenges from competing for the node's link.
-	challengedUntil clustertime.Time
-	// challengedAt and chargedBytes are the start and the expected traffic of the last piece challenge.
-	challengedAt clustertime.Time
-	chargedBytes float64
+	// verifiedAt is the end of the last interval in which the node served a gateway a large read
+	// while it failed the workers.
+	verifiedAt clustertime.Time
 }
 
 // Tracker holds the service scores and the state of the witnesses. A new leader

@@ -2,6 +2,7 @@ package servicescore
 
 import (
 	"slices"
+	"time"
 
 	"github.com/nimbara/nimbara/internal/model/clustertime"
 	"github.com/nimbara/nimbara/internal/model/fleet"
@@ -35,8 +36,14 @@ func (tracker *Tracker) CloseInterval(policy *Policy, members Fleet, now cluster
 		// The cause may be the cluster's, or the load that it puts on the node.
 		isCauseUnknown := isMassFailure ||
 			tracker.getNode(node).hasScore(func(score *roleScore) bool { return score.hasFailedUnderLoad })
-		tracker.closeNodeInterval(node, members, isCauseUnknown, now)
-		switch tracker.getNode(node).decideFacts(node, members, isCauseUnknown) {
+		tracker.getNode(node).updateVerification(policy, node, now)
+		lacksOnlyRoute := tracker.getNode(node).lacksOnlyWorkersRoute(policy, node, now)
+		tracker.closeNodeInterval(node, members, isCauseUnknown || lacksOnlyRoute, now)
+		facts := tracker.getNode(node).decideFacts(node, members, isCauseUnknown)
+		if facts != 0 && lacksOnlyRoute {
+			facts = verdictFacts
+		}
+		switch facts {
 		case node.Facts & verdictFacts:
 		case fleet.Unserving:
 			changes.Unserving = append(changes.Unserving, node.Alias)
@@ -48,6 +55,35 @@ func (tracker *Tracker) CloseInterval(policy *Policy, members Fleet, now cluster
 		}
 	}
 	return changes
+}
+
+// isUnreachedByWorkers reports whether the workers' challenges of both shares and pieces time out.
+func (state *nodeState) isUnreachedByWorkers(node *fleet.Node) bool {
+	score := &state.scores[RoleWorker]
+	return node.Facts.HasAny(fleet.Contained) && score.unservedChallengeBytes > 0 && score.refusedStreak == 0
+}
+
+// updateVerification has the gateways challenge a node that no worker reaches, and records their success.
+func (state *nodeState) updateVerification(policy *Policy, node *fleet.Node, now clustertime.Time) {
+	score := &state.scores[RoleGateway]
+	switch {
+	case !state.isUnreachedByWorkers(node):
+	case score.hasLargeRead:
+		state.verifiedAt = now
+	case !state.isVerifiedWithin(excusedIntervalCount*policy.Interval, now):
+		score.hasExcusedRead = true
+	}
+}
+
+func (state *nodeState) isVerifiedWithin(period time.Duration, now clustertime.Time) bool {
+	return state.verifiedAt != 0 && now.Sub(state.verifiedAt) < period
+}
+
+// lacksOnlyWorkersRoute reports whether no worker reaches node, while the gateways verify its service.
+func (state *nodeState) lacksOnlyWorkersRoute(policy *Policy, node *fleet.Node, now clustertime.Time) bool {
+	score := &state.scores[RoleGateway]
+	return state.isUnreachedByWorkers(node) && !score.isUnserving && score.unservedChallengeBytes == 0 &&
+		state.isVerifiedWithin(2*excusedIntervalCount*policy.Interval, now)
 }
 
 // lowerScoresAfterMassFailure covers a role whose score the failure has left just below ScoreLimit.
@@ -128,7 +164,7 @@ func (tracker *Tracker) closeNodeInterval(node *fleet.Node, members Fleet, isCau
 		}
 		isFailing := score.closeInterval(intervalConditions{
 			witnessCount:       routedCounts[role],
-			isChallengeRunning: now < state.challengedUntil,
+			isChallengeRunning: now < score.challengedUntil,
 			acceptsChallenges:  isComparable(node.Facts&^fleet.Unserving) && !members.IsPaused,
 		})
 		if isCauseUnknown || !score.isUnserving {

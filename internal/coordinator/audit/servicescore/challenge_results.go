@@ -1,0 +1,107 @@
+package servicescore
+
+import (
+	"time"
+
+	"github.com/nimbara/nimbara/internal/coordinator/audit/schedule"
+	"github.com/nimbara/nimbara/internal/model/clustertime"
+	"github.com/nimbara/nimbara/internal/model/fleet"
+)
+
+// RecordChallenge records the result of a challenge that witness has executed. Its bytes
+// are not load: a node cannot excuse unserved reads by serving challenges.
+func (tracker *Tracker) RecordChallenge(
+	policy *Policy, witness Witness, node *fleet.Node, result ChallengeResult, now clustertime.Time,
+) {
+	isServed := result.VerifiedBytes == result.RequestedBytes
+	read := NewSingleRead(result.RequestedBytes, isServed)
+	if result.IsRefused {
+		read = read.MarkRefused()
+	}
+	source := sourceChallenge
+	if result.IsExtended {
+		source = sourceExtendedChallenge
+	}
+	tracker.recordDelegatedCrossCheck(policy, witness, node, result, now)
+	isCounted := tracker.addReads(policy, witness, node, read, source, now) != nil
+	if result.IsRouteCheck {
+		return
+	}
+	state := tracker.getNode(node)
+	score := &state.scores[witness.Role]
+	tracker.settleBudget(score, result)
+	score.challengedUntil = now
+	score.expectsNoBytes =
+		result.VerifiedBytes < max(1, score.unservedChallengeBytes)
+	isUnservedUnderLoad := !isServed && !result.IsRefused && state.isExcused(witness.Role, now)
+	score.hasExcusedRead = isUnservedUnderLoad
+	// The next report gets the next challenge, whose result then falls into the next interval.
+	score.earliestChallengeAt = now.Add(policy.GetReportInterval() / 2)
+	switch {
+	case !isCounted && !isServed && score.isRecovering():
+		// A failure that is too uncertain to raise the score still pauses a recovery.
+		score.unservedChallengeBytes = min(result.RequestedBytes, largeReadBytes)
+		score.lastAccuser = witness.Name
+	case !isCounted:
+	case isServed:
+		tracker.recordLargeRead(score, tracker.getRoutineDelay(policy, result), now)
+		if result.RequestedBytes >= score.unservedChallengeBytes {
+			score.unservedChallengeBytes = 0
+		}
+	default:
+		score.recordUnservedChallenge(result, isUnservedUnderLoad)
+		if result.IsRefused {
+			tracker.recordRefusal(witness.Role, score, now)
+		}
+		if !score.isUnserving {
+			// A node that fails slowly does not delay its next challenge by that.
+			score.earliestChallengeAt = score.challengedAt.Add(policy.Interval * 3 / 4)
+		}
+	}
+}
+
+// getRoutineDelay returns the time from a served challenge to the next. It is proportional to the size
+// of the piece, because a small one arrives within Policy.ResponseTimeout at any rate.
+func (tracker *Tracker) getRoutineDelay(policy *Policy, served ChallengeResult) time.Duration {
+	const minFraction = 0.1
+	if served.IsExtended {
+		return policy.ChallengeInterval
+	}
+	pieceBytes := max(float64(served.RequestedBytes), schedule.ChallengeBytes)
+	fraction := min(max(pieceBytes/tracker.meanPieceBytes, minFraction), 1)
+	return time.Duration(fraction * float64(policy.ChallengeInterval))
+}
+
+func (score *roleScore) recordUnservedChallenge(result ChallengeResult, isUnderLoad bool) {
+	score.hasUnservedChallenge = true
+	score.hasUnservedExtendedChallenge = result.IsExtended && !result.IsRefused
+	score.hasFailedUnderLoad = isUnderLoad
+	score.unservedChallengeBytes = max(score.unservedChallengeBytes, min(result.RequestedBytes, largeReadBytes))
+	score.excusedUntil = 0
+	// awaitsSecondWitness has kept the challenge from the previous accuser.
+	score.isCorroborated = true
+}
+
+// settleBudget returns the bytes that a challenge was charged and cannot have received, and updates meanPieceBytes.
+func (tracker *Tracker) settleBudget(score *roleScore, result ChallengeResult) {
+	if result.VerifiedBytes < result.RequestedBytes {
+		unusedBytes := max(0, score.chargedBytes-float64(result.VerifiedBytes+rangeBytes))
+		tracker.challengeCredit += unusedBytes
+		tracker.refundedBytes += unusedBytes
+	}
+	score.chargedBytes = 0
+	if !result.IsExtended {
+		const smoothingFactor = 0.25
+		pieceBytes := max(float64(result.RequestedBytes), schedule.ChallengeBytes)
+		tracker.meanPieceBytes += smoothingFactor * (pieceBytes - tracker.meanPieceBytes)
+	}
+}
+
+func (tracker *Tracker) recordRefusal(role Role, score *roleScore, now clustertime.Time) {
+	if score.refusedStreak == 0 {
+		for range surveyNodeCount {
+			tracker.nodes[tracker.random.IntN(len(tracker.nodes))].scores[role].routineChallengeAt = now
+		}
+	}
+	score.refusedStreak = min(score.refusedStreak+1, refusalLimit)
+}
