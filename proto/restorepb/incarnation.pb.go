@@ -26,15 +26,19 @@ type Incarnation struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Number uint64                 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
 	// Every piece that only the lost entries listed has a commit deadline at or after this shard time.
+	// The stored value also covers the earlier incarnations.
 	LostSince int64 `protobuf:"varint,2,opt,name=lost_since,json=lostSince,proto3" json:"lost_since,omitempty"`
 	// The addresses that the coordinators of the previous incarnation may have.
 	PreviousAddresses []string `protobuf:"bytes,3,rep,name=previous_addresses,json=previousAddresses,proto3" json:"previous_addresses,omitempty"`
 	// Control time. The state machine sets it.
 	StartedAt int64 `protobuf:"varint,4,opt,name=started_at,json=startedAt,proto3" json:"started_at,omitempty"`
 	// Set by RecordListedNodes.has_marked_absent_pieces. Audits cannot resume without it.
-	AllowsAudits  bool `protobuf:"varint,5,opt,name=allows_audits,json=allowsAudits,proto3" json:"allows_audits,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	AllowsAudits bool `protobuf:"varint,5,opt,name=allows_audits,json=allowsAudits,proto3" json:"allows_audits,omitempty"`
+	// The time at which the token of a rejoining node must have been valid, or 0 for lost_since.
+	// The state machine sets it.
+	TokenCheckTime int64 `protobuf:"varint,6,opt,name=token_check_time,json=tokenCheckTime,proto3" json:"token_check_time,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Incarnation) Reset() {
@@ -100,6 +104,13 @@ func (x *Incarnation) GetAllowsAudits() bool {
 		return x.AllowsAudits
 	}
 	return false
+}
+
+func (x *Incarnation) GetTokenCheckTime() int64 {
+	if x != nil {
+		return x.TokenCheckTime
+	}
+	return 0
 }
 
 // Command is a log entry of the control group's incarnation module.
@@ -251,7 +262,7 @@ var File_restorepb_incarnation_proto protoreflect.FileDescriptor
 
 const file_restorepb_incarnation_proto_rawDesc = "" +
 	"\n" +
-	"\x1brestorepb/incarnation.proto\x12\x12nimbara.restore.v1\"\xb7\x01\n" +
+	"\x1brestorepb/incarnation.proto\x12\x12nimbara.restore.v1\"\xe1\x01\n" +
 	"\vIncarnation\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x1d\n" +
 	"\n" +
@@ -259,7 +270,8 @@ const file_restorepb_incarnation_proto_rawDesc = "" +
 	"\x12previous_addresses\x18\x03 \x03(\tR\x11previousAddresses\x12\x1d\n" +
 	"\n" +
 	"started_at\x18\x04 \x01(\x03R\tstartedAt\x12#\n" +
-	"\rallows_audits\x18\x05 \x01(\bR\fallowsAudits\"\xbf\x01\n" +
+	"\rallows_audits\x18\x05 \x01(\bR\fallowsAudits\x12(\n" +
+	"\x10token_check_time\x18\x06 \x01(\x03R\x0etokenCheckTime\"\xbf\x01\n" +
 	"\aCommand\x12N\n" +
 	"\x11start_incarnation\x18\x01 \x01(\v2\x1f.nimbara.restore.v1.IncarnationH\x00R\x10startIncarnation\x12W\n" +
 	"\x13record_listed_nodes\x18\x02 \x01(\v2%.nimbara.restore.v1.RecordListedNodesH\x00R\x11recordListedNodesB\v\n" +

@@ -7,7 +7,9 @@ import (
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/wrapperspb"
 
+	"github.com/nimbara/nimbara/internal/model/clustertime"
 	"github.com/nimbara/nimbara/internal/model/controlerror"
+	"github.com/nimbara/nimbara/internal/model/feature"
 	"github.com/nimbara/nimbara/internal/model/fleet"
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/model/settings"
@@ -84,7 +86,13 @@ func (module *incarnationModule) requireListing(change *Change, alias ids.NodeAl
 func (module *incarnationModule) replaceRecord(change *Change, record *restorepb.Incarnation) {
 	record = proto.CloneOf(record)
 	record.StartedAt = int64(change.Time)
-	if len(change.state.ListUnlistedNodes()) > 0 {
+	keepsEarlierLoss := len(change.state.ListUnlistedNodes()) > 0
+	if change.FeatureVersion >= feature.Version3 {
+		record.TokenCheckTime = int64(change.state.GetTokenCheckTime(clustertime.Time(record.LostSince), true))
+		// A node that this state lacks or has disqualified may still return with the pieces of an earlier loss.
+		keepsEarlierLoss = module.record.Load() != nil
+	}
+	if keepsEarlierLoss {
 		record.LostSince = min(record.LostSince, module.record.Load().GetLostSince())
 	}
 	for _, node := range change.state.ListNodes() {

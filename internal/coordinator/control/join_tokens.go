@@ -1,6 +1,7 @@
 package control
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"encoding/hex"
 	"fmt"
@@ -29,7 +30,7 @@ func (state *State) GetTokenCheckTime(now clustertime.Time, isRejoin bool) clust
 	if !isRejoin || incarnation == nil || now.Sub(clustertime.Time(incarnation.StartedAt)) > rejoinPeriod {
 		return now
 	}
-	return min(now, clustertime.Time(incarnation.LostSince))
+	return min(now, clustertime.Time(cmp.Or(incarnation.TokenCheckTime, incarnation.LostSince)))
 }
 
 // CheckJoinToken returns nil if token, which may be nil, admits another node at now.
