@@ -42,7 +42,8 @@ func (topology *topology) deriveRules(values settings.Values) Rules {
 	regionCap := topology.findRegionCap(values)
 	reachablePieceCount := topology.countPieces(regionCap)
 	ownerCap := settings.PlacementOwnerCap.Get(values)
-	for topology.countPiecesWithOwnerCap(regionCap, ownerCap) < reachablePieceCount {
+	for topology.countPiecesWithOwnerCap(regionCap, ownerCap) < reachablePieceCount ||
+		topology.displacesVettedNodes(Rules{RegionCap: regionCap, OwnerCap: ownerCap}) {
 		ownerCap = getNextCap(ownerCap)
 	}
 	rules := Rules{
@@ -63,6 +64,9 @@ func (topology *topology) findRegionCap(values settings.Values) int {
 	completeCount := topology.countPieces(ids.TotalPieces)
 	usableRegionCount := topology.countUsableRegions()
 	for regionCap := settings.PlacementRegionCap.Get(values); ; regionCap = getNextCap(regionCap) {
+		if topology.displacesVettedNodes(Rules{RegionCap: regionCap}) {
+			continue
+		}
 		requiredCount := completeCount
 		if usableRegionCount*regionCap >= ids.TotalPieces {
 			requiredCount = min(completeCount, settings.GetMinRestoredHealth(values))
@@ -91,8 +95,12 @@ const GuaranteedPieceCount = ids.RequiredPieces + 2
 func CheckTwoRegionGuarantee(view fleet.View) error {
 	topology := newTopology(view)
 	regionCap := topology.findRegionCap(view.Settings)
-	isRelaxed := regionCap > settings.PlacementRegionCap.Get(view.Settings)
+	configuredCap := settings.PlacementRegionCap.Get(view.Settings)
+	isRelaxed := regionCap > configuredCap
 	if isRelaxed && settings.GetSettledHealth(view.Settings)-2*regionCap < GuaranteedPieceCount {
+		if topology.displacesVettedNodes(Rules{RegionCap: configuredCap}) {
+			return fmt.Errorf("too few regions have vetted nodes, so one may hold %d pieces", regionCap)
+		}
 		return fmt.Errorf("with %d usable regions, one may hold %d pieces", topology.countUsableRegions(), regionCap)
 	}
 	if pieceCount := topology.countPiecesWithoutLargest(2, regionCap); pieceCount < GuaranteedPieceCount {

@@ -110,8 +110,14 @@ func TestUploadMustSurviveItsUnvettedHoldersOnlyIfVettedNodesHaveRoom(t *testing
 		"vetted nodes are full": {
 			fleettest.NewEvenView(7, 20), func(node *fleet.Node) bool { return node.Alias <= 40 }, fleet.Full, false,
 		},
+		"vetted nodes share one owner": {
+			fleettest.ModifyNodes(fleettest.NewEvenView(7, 30), func(node *fleet.Node) {
+				node.Owner = fleet.OwnerID(node.Alias % 2)
+			}),
+			func(node *fleet.Node) bool { return node.Owner == fleet.NoOwner }, 0, true,
+		},
 		"vetted nodes share one region": {
-			fleettest.NewView(80, 20, 20), func(node *fleet.Node) bool { return node.Region > 0 }, 0, false,
+			fleettest.NewView(80, 20, 20), func(node *fleet.Node) bool { return node.Region > 0 }, 0, true,
 		},
 	} {
 		selector := NewSelector(fleettest.ModifyNodes(test.view, func(node *fleet.Node) {

@@ -26,7 +26,7 @@ type topology struct {
 	nodeCounts    []int
 	unownedCounts []int
 	ownedNodes    []*fleet.Node
-	vettedCount   int
+	vettedNodes   []*fleet.Node
 	// vettedTargets has every vetted node that can take an upload.
 	vettedTargets []*fleet.Node
 	// unitsPerPiece expresses fractions of a piece in integers, so that every process derives
@@ -72,7 +72,7 @@ func (topology *topology) addNode(node *fleet.Node) {
 		topology.ownedNodes = append(topology.ownedNodes, node)
 	}
 	if !node.Facts.HasAny(fleet.Unvetted) {
-		topology.vettedCount++
+		topology.vettedNodes = append(topology.vettedNodes, node)
 	}
 }
 
@@ -111,13 +111,23 @@ func (topology *topology) canSurviveRegion(regionCap int) bool {
 // canSurviveUnvetted reports whether the fleet has enough vetted nodes, and room for an upload on them under rules.
 // Without that room, refusing uploads would never end: a node is vetted only after it has received pieces.
 func (topology *topology) canSurviveUnvetted(rules Rules) bool {
+	return len(topology.vettedNodes) >= ids.TotalPieces && hasRoomForUpload(topology.vettedTargets, rules)
+}
+
+// displacesVettedNodes reports whether the fleet has enough vetted nodes, but rules let them hold too few pieces.
+// Repair would then replace their intact pieces until segments depend on unvetted nodes.
+func (topology *topology) displacesVettedNodes(rules Rules) bool {
+	return len(topology.vettedNodes) >= ids.TotalPieces && !hasRoomForUpload(topology.vettedNodes, rules)
+}
+
+func hasRoomForUpload(nodes []*fleet.Node, rules Rules) bool {
 	occupancy := rules.NewOccupancy()
-	for _, node := range topology.vettedTargets {
+	for _, node := range nodes {
 		if occupancy.CheckRoom(node) == nil {
 			occupancy.AddHolder(node)
 		}
 		if occupancy.healthyCount == ids.MinimumCommitPieces {
-			return topology.vettedCount >= ids.TotalPieces
+			return true
 		}
 	}
 	return false

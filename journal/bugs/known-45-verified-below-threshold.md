@@ -1,0 +1,12 @@
+# known-45: verification found segments below the threshold after the cluster reported that it was safe
+
+**Found by** benchmarks of earlier builds: 434 segments in one run, and 1 and 2 in two storms of a299222. No object was lost.
+
+**Not reproduced.** None of 15 completed storms on 140 nodes, with and without a bandwidth limit and slow links, verified a segment below the threshold.
+
+**Likely cause.** The verifier of those builds skipped an online node after two failed calls; see [the analysis](../fleet-scale.md#the-verifications-shortfall).
+The two storms kept no evidence. Three things in the code prevent or expose each explanation:
+
+- The verifier gives an online node five attempts, and counts unread pieces apart from missing ones (`verify.Causes`).
+- A slot is listed only with the node's receipt, which the shard's leader verifies (`commitEntry.verifyResult`).
+- `storm` accepts "safe" only from scans at the current fleet epoch, and fails if a segment then verifies below the threshold.
