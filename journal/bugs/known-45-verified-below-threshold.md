@@ -2,7 +2,7 @@
 
 **Found by** benchmarks of earlier builds: 434 segments in one run, and 1 and 2 in two storms of a299222. No object was lost.
 
-**Not reproduced.** None of 15 completed storms on 140 nodes, with and without a bandwidth limit and slow links, verified a segment below the threshold.
+**Not reproduced.** None of 16 completed storms on 140 nodes, with and without a bandwidth limit and slow links, verified a segment below the threshold.
 
 **Likely cause.** The verifier of those builds skipped an online node after two failed calls; see [the analysis](../fleet-scale.md#the-verifications-shortfall).
 The two storms kept no evidence. Three things in the code prevent or expose each explanation:

@@ -46,3 +46,31 @@ func TestLongOutagePassesEveryGraceAndAReturnClearsThem(t *testing.T) {
 	f.expectResult(nil, &pb.UpdateLiveness{Online: aliases})
 	f.expectFacts(1, 0)
 }
+
+func TestNodesShareASubnetByEitherOfTheirAddresses(t *testing.T) {
+	f := newFixture(t, 0)
+	for index, addresses := range [][2]string{
+		{"192.0.2.1:1", "10.0.1.1"}, {"192.0.2.2:1", "10.0.2.1"}, {"198.51.100.1:1", "10.0.3.1"}, {"203.0.113.1:1", "10.0.3.2"},
+	} {
+		join := newJoin(index+1, testDigest)
+		join.Address = addresses[0]
+		join.ObservedIp = addresses[1]
+		f.expectResult(nil, join)
+	}
+	checkSubnets := func(description string, expectedShared bool) {
+		t.Helper()
+		nodes := f.getView().Nodes
+		if isShared := nodes.GetNode(1).Subnet == nodes.GetNode(2).Subnet; isShared != expectedShared {
+			t.Errorf("%s: aliases 1 and 2 share a subnet: %t, expected %t", description, isShared, expectedShared)
+		}
+		if nodes.GetNode(3).Subnet != nodes.GetNode(4).Subnet {
+			t.Errorf("%s: the nodes that connect from one subnet have two", description)
+		}
+	}
+	checkSubnets("after the joins", true)
+	f.expectResult(nil, &pb.AssignNodes{Aliases: []uint32{1}, Region: new("north")})
+	checkSubnets("after an assignment", true)
+	f.expectResult(nil,
+		&pb.ChangeNodeAddress{Alias: 1, ExpectedVersion: 1, Address: "10.0.1.1:1", ObservedIp: "10.0.1.1"})
+	checkSubnets("after a change of address", false)
+}

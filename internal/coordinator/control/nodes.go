@@ -62,6 +62,7 @@ func (change *Change) joinNode(command *controlpb.JoinNode) (uint64, error) {
 	state.counters.LastAlias++
 	change.putNode(node)
 	change.updateProfileFacts(node)
+	change.updateSubnets(node)
 	if command.NeedsListing {
 		state.incarnation.requireListing(change, ids.NodeAlias(node.Alias))
 	}
@@ -86,6 +87,7 @@ func (change *Change) changeNodeAddress(command *controlpb.ChangeNodeAddress) er
 		return fmt.Errorf("change address of node %d: address version is %d, expected %d: %w",
 			node.Alias, node.AddressVersion, command.ExpectedVersion, controlerror.ErrConflict)
 	}
+	previous := node
 	node = proto.CloneOf(node)
 	node.Address = command.Address
 	node.AdvertisedAddress = command.AdvertisedAddress
@@ -94,6 +96,7 @@ func (change *Change) changeNodeAddress(command *controlpb.ChangeNodeAddress) er
 		return err
 	}
 	change.putNode(node)
+	change.updateSubnets(previous, node)
 	return nil
 }
 

@@ -121,7 +121,9 @@ func hasAdvertisedAddress(node *controlpb.NodeRecord, address string) bool {
 }
 
 func hasLocation(node *controlpb.NodeRecord, address string, observedIP netip.Addr) bool {
-	return hasAdvertisedAddress(node, address) && uint64(fleet.GetSubnet(observedIP)) == node.Subnet
+	recordedIP, err := netip.ParseAddr(node.ObservedIp)
+	return err == nil && hasAdvertisedAddress(node, address) &&
+		fleet.GetSubnet(observedIP) == fleet.GetSubnet(recordedIP)
 }
 
 // checkLocation returns nil if the record of node has address and the subnet of
