@@ -64,17 +64,29 @@ func (receiver *receiver) setDeadline(deadline time.Duration) {
 	}
 }
 
-func (receiver *receiver) readFrame() (message incomingMessage, isComplete bool, err error) {
-	isInProgress := receiver.incomplete.header.size > 0
+// readHeader applies serverIdleTimeout only until the first byte of a message.
+func (receiver *receiver) readHeader(isInProgress bool) (frameHeader, error) {
 	if isInProgress {
 		receiver.setDeadline(min(getMonotonicTime()+frameTimeout, receiver.messageDeadline))
 	} else {
 		receiver.setDeadline(getMonotonicTime() + serverIdleTimeout)
 	}
-	if _, err := io.ReadFull(receiver.stream, receiver.encodedHeader[:]); err != nil {
-		return message, false, err
+	size, err := io.ReadAtLeast(receiver.stream, receiver.encodedHeader[:], 1)
+	if err != nil {
+		return frameHeader{}, err
 	}
-	header, err := parseFrameHeader(&receiver.encodedHeader)
+	if size < frameHeaderSize && !isInProgress {
+		receiver.setDeadline(getMonotonicTime() + frameTimeout)
+	}
+	if _, err := io.ReadFull(receiver.stream, receiver.encodedHeader[size:]); err != nil {
+		return frameHeader{}, err
+	}
+	return parseFrameHeader(&receiver.encodedHeader)
+}
+
+func (receiver *receiver) readFrame() (message incomingMessage, isComplete bool, err error) {
+	isInProgress := receiver.incomplete.header.size > 0
+	header, err := receiver.readHeader(isInProgress)
 	if err != nil {
 		return message, false, err
 	}

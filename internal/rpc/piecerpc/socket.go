@@ -89,6 +89,10 @@ func (socket *socket) Read(destination []byte) (int, error) {
 	if size > 0 {
 		socket.reportProgress()
 	}
+	// TLS hides the start of a frame from the receiver until its record is complete.
+	if size > 0 && socket.readDeadline != 0 {
+		socket.readDeadline = min(socket.readDeadline, getMonotonicTime()+frameTimeout)
+	}
 	return size, err
 }
 
