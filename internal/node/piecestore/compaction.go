@@ -9,8 +9,8 @@ import (
 
 const (
 	// A log is compacted once 1/garbageDivisor of it is garbage, which copies at most
-	// 3 bytes for each byte reclaimed. A store with less free space than one log
-	// accepts 15 bytes.
+	// 3 bytes for each byte reclaimed. A store within one log of the free space at
+	// which uploads stop accepts 15 bytes.
 	garbageDivisor     = 4
 	fullGarbageDivisor = 16
 	// compactionBatchBytes bounds the memory of a compaction, and the delay that it
@@ -54,13 +54,29 @@ func (store *Store) compactLogs(ctx context.Context) error {
 	}
 }
 
+// SetReservedBytes sets the Usage.FreeBytes below which the node receives no upload.
+func (store *Store) SetReservedBytes(reservedBytes int64) {
+	store.mutex.Lock()
+	defer store.mutex.Unlock()
+	wasShortOfSpace := store.isShortOfSpace()
+	store.reservedBytes = reservedBytes
+	if !wasShortOfSpace && store.isShortOfSpace() {
+		store.requestMaintenance()
+	}
+}
+
+// isShortOfSpace requires that the caller holds mutex.
+func (store *Store) isShortOfSpace() bool {
+	return store.getFreeBytes()-store.reservedBytes < store.logSizeLimit
+}
+
 // listCompactionCandidates returns the cheapest logs first, so that a full disk
 // gains space before it needs any.
 func (store *Store) listCompactionCandidates() []*logFile {
 	liveBytes := map[*logFile]int64{}
 	candidates := store.listLogs(func(log *logFile) bool {
 		divisor := int64(garbageDivisor)
-		if store.getFreeBytes() < store.logSizeLimit {
+		if store.isShortOfSpace() {
 			divisor = fullGarbageDivisor
 		}
 		liveBytes[log] = log.liveBytes
@@ -96,12 +112,14 @@ func (store *Store) compactLog(ctx context.Context, log *logFile) error {
 }
 
 // copyLogRecords copies the readable records of log, and returns the others. It starts at
-// the end, so that on a full disk a truncation of log makes room for the next batch.
+// the end, so that on a full disk a truncation of log makes room for the next batch. If
+// not even the last record fits, it frees the garbage between the records.
 func (store *Store) copyLogRecords(ctx context.Context, log *logFile) ([]damagedRecord, error) {
 	maxBatchBytes := min(compactionBatchBytes, store.logSizeLimit)
 	batchBytes := maxBatchBytes
 	remaining := store.listLogEntries(log)
 	var damaged []damagedRecord
+	hasHoles := false
 	for len(remaining) > 0 && ctx.Err() == nil {
 		batch := selectLastEntries(remaining, batchBytes)
 		damagedInBatch, err := store.copyRecords(log, batch)
@@ -114,19 +132,26 @@ func (store *Store) copyLogRecords(ctx context.Context, log *logFile) ([]damaged
 		if !errors.Is(err, ErrFull) {
 			return nil, err
 		}
-		if size := getRequiredSize(log, remaining, damaged); size < log.fileSize {
-			if err := store.removeIndexFile(log); err != nil {
+		required := listRequiredRanges(log, remaining, damaged)
+		requiredSize := required[len(required)-1].end
+		switch {
+		case requiredSize < log.fileSize:
+			if err := store.removePieceLists(log); err != nil {
 				return nil, err
 			}
-			if err := store.truncateLog(ctx, log, size); err != nil {
+			if err := store.truncateLog(ctx, log, requiredSize); err != nil {
 				return nil, err
 			}
-			continue
-		}
-		if len(batch) == 1 {
+		case len(batch) > 1:
+			batchBytes /= 2
+		case !hasHoles:
+			if punchError := store.punchHoles(ctx, log, required); punchError != nil {
+				return nil, errors.Join(err, punchError)
+			}
+			hasHoles = true
+		default:
 			return nil, err
 		}
-		batchBytes /= 2
 	}
 	return damaged, ctx.Err()
 }
@@ -165,13 +190,14 @@ func (store *Store) copyRecords(log *logFile, batch []entry) ([]damagedRecord, e
 	return damaged, store.commitCopies(copies)
 }
 
-// getRequiredSize returns the end of the last bytes of log that have no copy.
-func getRequiredSize(log *logFile, remaining []entry, damaged []damagedRecord) int64 {
-	size := remaining[len(remaining)-1].getRange().end
-	for _, unparsed := range listUnparsedRanges(log, damaged) {
-		size = max(size, unparsed.end)
+// listRequiredRanges returns the parts of log that have no copy, in ascending order.
+func listRequiredRanges(log *logFile, remaining []entry, damaged []damagedRecord) []byteRange {
+	ranges := listUnparsedRanges(log, damaged)
+	for _, stored := range remaining {
+		ranges = append(ranges, stored.getRange())
 	}
-	return size
+	slices.SortFunc(ranges, func(left, right byteRange) int { return cmp.Compare(left.start, right.start) })
+	return ranges
 }
 
 // sealLog starts a new log if log is the active one.
@@ -184,7 +210,8 @@ func (store *Store) sealLog(log *logFile) error {
 	return store.startLog()
 }
 
-// readForCopy keeps the body's checksum, so the scrub still finds a damaged body.
+// readForCopy keeps the body's checksum, so a damaged body stays detectable. It also verifies
+// that checksum, because the copy lies beyond the end of the current scrub pass.
 func (store *Store) readForCopy(stored *entry, log *logFile) (pendingRecord, error) {
 	reader, err := store.openRecord(stored, log, true)
 	if err != nil {
@@ -192,6 +219,9 @@ func (store *Store) readForCopy(stored *entry, log *logFile) (pendingRecord, err
 	}
 	defer reader.Close()
 	body, err := reader.readBody()
+	if err == nil && stored.trashEpoch == 0 && !reader.header.matchesBody(body) {
+		store.recordDamage(stored, reader.wrapError(ErrCorrupt))
+	}
 	return pendingRecord{header: reader.header, body: [3][]byte{body}, source: &stored.location}, err
 }
 

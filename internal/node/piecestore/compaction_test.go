@@ -268,3 +268,52 @@ func TestRepeatedCrashesOnADiskThatStaysFullLoseNoPiece(t *testing.T) {
 		requireStored(t, restartAfterPowerLoss(t, store), kept...)
 	}
 }
+
+func TestStoreAtTheUploadReserveReclaimsLittleGarbage(t *testing.T) {
+	store := openTestStore(t, newMemoryDirectory(), smallAllocation)
+	pieces := newPieces(500, 4000)
+	putEachPiece(t, store, pieces...)
+	reservedBytes := store.GetUsage().FreeBytes
+	store.SetReservedBytes(reservedBytes)
+	for serial := 0; serial < len(pieces); serial += 10 {
+		testcheck.RequireNoError(t, store.Purge(listPieceIDs(pieces[serial])))
+	}
+	testcheck.RequireNoError(t, store.Compact(t.Context()))
+	if freedBytes := store.GetUsage().FreeBytes - reservedBytes; freedBytes < 40*4000 {
+		t.Fatalf("compaction freed %d bytes, expected at least %d", freedBytes, 40*4000)
+	}
+}
+
+func TestFullDiskFreesLogThatEndsWithLiveRecord(t *testing.T) {
+	for operationLimit, isFinished := 0, false; !isFinished; operationLimit++ {
+		root := newMemoryDirectory()
+		root.supportsHoles = true
+		store := openTestStore(t, root, smallAllocation)
+		pieces := newPieces(20, 5000)
+		putEachPiece(t, store, pieces...)
+		testcheck.RequireNoError(t, store.SaveManifest(1))
+		log := store.activeLog
+		testcheck.RequireNoError(t, store.sealLog(log))
+		testcheck.RequireNoError(t, store.truncateLog(t.Context(), log, log.size))
+		testcheck.RequireNoError(t, store.Compact(t.Context()))
+		root.capacity = root.getUsedBytes()
+		_ = store.Purge(append(listPieceIDs(pieces[:9]...), listPieceIDs(pieces[10:19]...)...))
+		remainingCount := operationLimit
+		root.injectFault = func(string) error {
+			remainingCount--
+			if remainingCount < 0 {
+				return errPowerLoss
+			}
+			return nil
+		}
+		err := store.Compact(t.Context())
+		isFinished = remainingCount >= 0
+		if isFinished && (err != nil || root.getUsedBytes() > root.capacity/4) {
+			t.Fatalf("compaction returned %v and left %d of %d bytes, expected at most a quarter",
+				err, root.getUsedBytes(), root.capacity)
+		}
+		random := rand.New(rand.NewPCG(uint64(operationLimit), 0))
+		store = openTestStore(t, root.cloneAfterPowerLoss(random), smallAllocation)
+		requireStored(t, store, pieces[9], pieces[19])
+	}
+}

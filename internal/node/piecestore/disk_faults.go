@@ -31,6 +31,11 @@ func isReadFault(err error) bool {
 	return slices.ContainsFunc(readFaults, func(fault error) bool { return errors.Is(err, fault) })
 }
 
+// isResourceShortage reports whether err concerns the process or its host instead of one file.
+func isResourceShortage(err error) bool {
+	return errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE) || errors.Is(err, syscall.ENOMEM)
+}
+
 // isDamage reports whether err, from reading a record, means that the record is damaged.
 func isDamage(err error) bool { return errors.Is(err, ErrCorrupt) || isReadFault(err) }
 
@@ -48,7 +53,9 @@ type diskFaults struct {
 	// write is set from a failed write until an append or a probe succeeds.
 	write error
 	// read is the last read fault since Open.
-	read       error
+	read error
+	// damage is the last checksum mismatch of a piece since Open.
+	damage     error
 	probeDelay time.Duration
 }
 
@@ -61,6 +68,8 @@ func (store *Store) GetDiskFault() error {
 		return fmt.Errorf("the disk fails writes, so the node takes no new pieces: %w", store.faults.write)
 	case store.faults.read != nil:
 		return fmt.Errorf("stored pieces are unreadable, check the disk: %w", store.faults.read)
+	case store.faults.damage != nil:
+		return fmt.Errorf("stored pieces are damaged, check the disk: %w", store.faults.damage)
 	default:
 		return nil
 	}

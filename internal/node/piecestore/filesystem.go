@@ -35,6 +35,8 @@ type File interface {
 	// TryReadAt reports whether it filled buffer without waiting for the disk.
 	TryReadAt(buffer []byte, offset int64) bool
 	Truncate(size int64) error
+	// PunchHole frees size bytes at offset, which then read as zeros. Some file systems cannot.
+	PunchHole(offset, size int64) error
 	// SyncData makes the content and the size durable.
 	SyncData() error
 }

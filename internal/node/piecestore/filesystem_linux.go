@@ -17,6 +17,11 @@ func (f osFile) SyncData() error {
 	}
 }
 
+func (f osFile) PunchHole(offset, size int64) error {
+	const mode = unix.FALLOC_FL_PUNCH_HOLE | unix.FALLOC_FL_KEEP_SIZE
+	return os.NewSyscallError("fallocate", unix.Fallocate(int(f.Fd()), mode, offset, size))
+}
+
 // TryReadAt does not notify the scheduler, which would wake its monitor thread:
 // with RWF_NOWAIT the call cannot block.
 func (f osFile) TryReadAt(buffer []byte, offset int64) bool {

@@ -39,6 +39,10 @@ func (store *Store) writeIndexFile(log *logFile) error {
 		content = binary.LittleEndian.AppendUint32(content, uint32(stored.getRecordSize()))
 		content = binary.LittleEndian.AppendUint64(content, uint64(stored.commitDeadline))
 	}
+	// After a crash, no later step would remove the ID file of an indexed log.
+	if err := store.removeIDFile(log); err != nil {
+		return err
+	}
 	if err := store.writeDerivedFile(log.getFileName(indexSuffix), content, &log.indexFileSize); err != nil {
 		return err
 	}

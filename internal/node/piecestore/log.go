@@ -14,8 +14,9 @@ import (
 const (
 	logSuffix   = ".log"
 	indexSuffix = ".index"
-	// maxCachedFiles bounds the descriptors of logs without a user.
+	// maxCachedFiles bounds the descriptors of logs without a user and of the active log's ID file.
 	maxCachedFiles = 64
+	maxCachedLogs  = maxCachedFiles - 1
 )
 
 // errRecordMoved means that compaction moved the record: look the piece up again.
@@ -30,8 +31,8 @@ type logFile struct {
 	isRetained bool
 	// isIncomplete is set if recovery found that the log lacks current records of its index file.
 	isIncomplete bool
-	// truncatedSize is set before a truncation. No readable record starts at or after it, but
-	// the entry of a purged piece does if a restart has revived it after an earlier truncation.
+	// truncatedSize is the lowest offset at which bytes may have been freed. A reader of a
+	// record at or after it must check that the record is current.
 	truncatedSize atomic.Pointer[int64]
 
 	// These fields are guarded by Store.maintenanceMutex.
@@ -44,6 +45,7 @@ type logFile struct {
 	fileSize      int64 // size plus preallocated space.
 	liveBytes     int64 // The records that the index names.
 	indexFileSize int64 // 0 if the log has no valid index file.
+	idFileSize    int64
 	// unindexedPieces includes every piece of the log while indexFileSize is 0.
 	unindexedPieces []ids.PieceID
 
@@ -98,7 +100,7 @@ func (cache *fileCache) acquireFile(log *logFile, mayBlock bool) (File, error) {
 		case log.handle != nil:
 			_ = handle.Close() // Another caller opened the log meanwhile.
 		default:
-			cache.evictFiles(maxCachedFiles - 1)
+			cache.evictFiles(maxCachedLogs - 1)
 			log.handle = handle
 			cache.openLogs = append(cache.openLogs, log)
 		}
@@ -112,7 +114,7 @@ func (cache *fileCache) releaseFile(log *logFile) {
 	defer cache.mutex.Unlock()
 	log.userCount--
 	if log.removed {
-		cache.evictFiles(maxCachedFiles)
+		cache.evictFiles(maxCachedLogs)
 	}
 }
 
@@ -127,7 +129,7 @@ func (cache *fileCache) markRemoved(log *logFile) {
 	cache.mutex.Lock()
 	defer cache.mutex.Unlock()
 	log.removed = true
-	cache.evictFiles(maxCachedFiles)
+	cache.evictFiles(maxCachedLogs)
 }
 
 func (cache *fileCache) closeUnusedFiles() {

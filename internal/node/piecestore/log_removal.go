@@ -29,9 +29,9 @@ func (store *Store) removeFile(name string, recordedSize *int64) error {
 	return nil
 }
 
-// removeIndexFile must precede the removal of any record of a sealed log, because recovery
+// removePieceLists must precede the removal of any record of a sealed log, because recovery
 // takes a listed record that the log lacks for a loss. The caller holds maintenanceMutex.
-func (store *Store) removeIndexFile(log *logFile) error {
+func (store *Store) removePieceLists(log *logFile) error {
 	var pieces []ids.PieceID
 	for _, stored := range store.listLogEntries(log) {
 		pieces = append(pieces, stored.getID())
@@ -39,23 +39,59 @@ func (store *Store) removeIndexFile(log *logFile) error {
 	store.mutex.Lock()
 	log.unindexedPieces = pieces
 	store.mutex.Unlock()
+	if err := store.removeIDFile(log); err != nil {
+		return err
+	}
 	if err := store.removeFile(log.getFileName(indexSuffix), &log.indexFileSize); err != nil {
 		return err
 	}
 	return store.directory.Sync()
 }
 
-// truncateLog frees the end of a sealed log, which has no current record from size on.
-func (store *Store) truncateLog(ctx context.Context, log *logFile, size int64) error {
-	log.truncatedSize.Store(&size)
+// acquireUnusedFile waits for the readers that may use a former record of a sealed log from offset on.
+func (store *Store) acquireUnusedFile(ctx context.Context, log *logFile, offset int64) (File, error) {
+	if !log.isTruncatedAt(uint32(offset)) {
+		log.truncatedSize.Store(&offset)
+	}
 	ctx, cancel := context.WithTimeout(ctx, readerTimeout)
 	defer cancel()
 	for store.files.hasUsers(log) {
 		if err := poll.SleepFor(ctx, time.Millisecond); err != nil {
-			return fmt.Errorf("wait for readers before a truncation: %w", err)
+			return nil, fmt.Errorf("wait for the log's readers: %w", err)
 		}
 	}
-	handle, err := store.files.acquireFile(log, true)
+	return store.files.acquireFile(log, true)
+}
+
+// punchHoles frees the bytes of a sealed log before and between required, which is in ascending order.
+func (store *Store) punchHoles(ctx context.Context, log *logFile, required []byteRange) error {
+	handle, err := store.acquireUnusedFile(ctx, log, 0)
+	if err != nil {
+		return err
+	}
+	defer store.files.releaseFile(log)
+	// A hole beyond the end changes nothing, and keeps the index file on a file system without holes.
+	if err := handle.PunchHole(log.fileSize, pageSize); err != nil {
+		return err
+	}
+	if err := store.removePieceLists(log); err != nil {
+		return err
+	}
+	var offset int64
+	for _, part := range required {
+		if part.start > offset {
+			if err := handle.PunchHole(offset, part.start-offset); err != nil {
+				return err
+			}
+		}
+		offset = max(offset, part.end)
+	}
+	return handle.SyncData()
+}
+
+// truncateLog frees the end of a sealed log, which has no current record from size on.
+func (store *Store) truncateLog(ctx context.Context, log *logFile, size int64) error {
+	handle, err := store.acquireUnusedFile(ctx, log, size)
 	if err != nil {
 		return err
 	}
@@ -80,6 +116,9 @@ func (store *Store) removeLog(log *logFile) error {
 		panic(
 			fmt.Sprintf("log %s has %d live bytes after compaction, expected 0", log.getFileName(logSuffix), liveBytes),
 		)
+	}
+	if err := store.removeIDFile(log); err != nil {
+		return err
 	}
 	if err := store.createTombstone(log); err != nil {
 		return err

@@ -25,6 +25,7 @@ type memoryDirectory struct {
 	// reportedFreeBytes is independent of capacity, as when another program fills
 	// the disk between two measurements.
 	reportedFreeBytes int64
+	supportsHoles     bool
 	// injectFault runs before each operation, with mutex held.
 	injectFault func(operation string) error
 
@@ -37,6 +38,7 @@ type memoryFile struct {
 	syncedContent  []byte
 	unreadableByte int64
 	openError      error
+	holes          []byteRange
 }
 
 func newMemoryDirectory() *memoryDirectory {
@@ -94,7 +96,11 @@ func (d *memoryDirectory) runOperation(operation string, run func() error) error
 
 func (d *memoryDirectory) getUsedBytes() (size int64) {
 	for _, stored := range d.files {
-		size += int64(len(stored.content))
+		fileSize := int64(len(stored.content))
+		size += fileSize
+		for _, hole := range stored.holes {
+			size -= max(min(hole.end, fileSize)-hole.start, 0)
+		}
 	}
 	return size
 }
@@ -194,6 +200,18 @@ func (f *memoryFile) WriteAt(buffer []byte, offset int64) (count int, err error)
 func (f *memoryFile) Truncate(size int64) error {
 	return f.directory.runOperation("truncate", func() error {
 		f.content = f.content[:size]
+		return nil
+	})
+}
+
+// PunchHole requires that the holes of a file do not overlap.
+func (f *memoryFile) PunchHole(offset, size int64) error {
+	return f.directory.runOperation("punch hole", func() error {
+		if !f.directory.supportsHoles {
+			return syscall.ENOTSUP
+		}
+		clear(f.content[offset:min(offset+size, int64(len(f.content)))])
+		f.holes = append(f.holes, byteRange{start: offset, end: offset + size})
 		return nil
 	})
 }

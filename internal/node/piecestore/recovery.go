@@ -81,6 +81,7 @@ func (store *Store) recoverLogs(logs []*logFile, fileSizes map[string]int64, opt
 		for _, log := range batch {
 			reportProgress(len(store.logs))
 			name := log.getFileName(logSuffix)
+			store.resizeFile(&log.idFileSize, max(fileSizes[log.getFileName(idFileSuffix)], 0))
 			if err := store.recoverLog(log, fileSizes[name], indexReaders[log]); err != nil {
 				return fmt.Errorf("recover log %s: %w", name, err)
 			}
@@ -136,7 +137,13 @@ func (store *Store) recoverLog(log *logFile, fileSize int64, readIndex indexRead
 	}
 	// After a process crash, complete records may exist only in the page cache.
 	store.recordRecoverySync(handle.SyncData())
-	return store.scanLog(log, handle)
+	if err := store.scanLog(log, handle); err != nil {
+		return err
+	}
+	if err := store.checkIDFile(log); err != nil {
+		store.logger.Warn("ignoring an unreadable ID file", "error", err)
+	}
+	return nil
 }
 
 // recordRecoverySync makes the store read-only if err, the result of a sync, is not nil.

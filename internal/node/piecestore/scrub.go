@@ -20,23 +20,30 @@ const maxDamagedPieces = 1 << 16
 type ScrubPosition struct {
 	Log    uint32 `json:"log"`
 	Offset uint32 `json:"offset"`
+	// LastLog was the active log at the start of the pass, which later logs do not extend.
+	LastLog uint32 `json:"last_log"`
 }
 
 // Scrub verifies the checksums of the live pieces from position on, until it has
 // read byteLimit bytes or finished a log. It returns the next position, which is the
-// zero value after the last log, and the bytes read. Damaged pieces are queued for
+// zero value at the end of the pass, and the bytes read. Damaged pieces are queued for
 // TakeDamagedPieces and stay in the store, because their other shares are usable.
 // Before each piece, Scrub calls pace with its size and holds no lock.
 func (store *Store) Scrub(
 	ctx context.Context, position ScrubPosition, byteLimit int64, pace func(byteCount int64),
 ) (next ScrubPosition, byteCount int64, err error) {
-	logs := store.listLogs(func(log *logFile) bool { return uint32(log.number) >= position.Log })
+	logs := store.listLogs(func(log *logFile) bool {
+		number := uint32(log.number)
+		return number >= position.Log && (position.LastLog == 0 || number <= position.LastLog)
+	})
 	if len(logs) == 0 {
 		return ScrubPosition{}, 0, nil
 	}
+	position.LastLog = uint32(logs[len(logs)-1].number)
 	log := logs[0]
 	if uint32(log.number) != position.Log {
-		position = ScrubPosition{Log: uint32(log.number)}
+		position.Log = uint32(log.number)
+		position.Offset = 0
 	}
 	store.maintenanceMutex.Lock()
 	entries := store.listLogEntries(log)
@@ -52,23 +59,25 @@ func (store *Store) Scrub(
 		byteCount += stored.getRecordSize()
 		pace(stored.getRecordSize())
 		switch _, err := store.ReadPiece(stored.getID()); {
-		case isDamage(err):
-			store.recordDamage(&stored, err)
-		case err != nil && !errors.Is(err, ErrNotFound):
+		case isResourceShortage(err):
 			return position, byteCount, err
+		case err != nil && !errors.Is(err, ErrNotFound):
+			store.recordDamage(&stored, err)
 		}
 	}
 	if len(logs) == 1 {
 		return ScrubPosition{}, byteCount, nil
 	}
-	return ScrubPosition{Log: uint32(logs[1].number)}, byteCount, nil
+	return ScrubPosition{Log: uint32(logs[1].number), LastLog: position.LastLog}, byteCount, nil
 }
 
 func (store *Store) recordDamage(stored *entry, cause error) {
 	store.logger.Warn("piece is damaged", "piece", stored.getID(), "error", cause)
 	store.mutex.Lock()
 	defer store.mutex.Unlock()
-	if isReadFault(cause) {
+	if errors.Is(cause, ErrCorrupt) {
+		store.faults.damage = cause
+	} else {
 		store.faults.read = cause
 	}
 	store.queueDamagedPiece(stored.getID())

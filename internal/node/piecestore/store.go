@@ -134,6 +134,8 @@ type Store struct {
 	damagedPieces map[ids.PieceID]struct{}
 	// availableBytes estimates the file system's free space between calls of GetUsage.
 	availableBytes int64
+	// reservedBytes is from SetReservedBytes.
+	reservedBytes int64
 	// unsignaledBytes counts the appends since the last growth signal.
 	unsignaledBytes int64
 }

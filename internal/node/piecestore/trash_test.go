@@ -148,9 +148,7 @@ func TestCompactionReportsPieceWithDamagedHeader(t *testing.T) {
 	flipRecordByte(store, pieces[1].ID, 1000)
 	testcheck.RequireNoError(t, store.Purge([]ids.PieceID{pieces[2].ID}))
 	testcheck.RequireNoError(t, store.Compact(t.Context()))
-	if actual := store.TakeDamagedPieces(); !slices.Equal(actual, []ids.PieceID{pieces[0].ID}) {
-		t.Fatalf("damaged pieces are %v, expected %s", actual, pieces[0].ID)
-	}
+	requireDamagedPieces(t, store, pieces[:2]...)
 	requireReadError(t, store, ErrCorrupt, pieces[1])
 	requireStored(t, store, pieces[3])
 }

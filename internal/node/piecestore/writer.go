@@ -38,6 +38,9 @@ type logWriter struct {
 	// log and handle are nil if the next append must start a new log.
 	log    *logFile
 	handle File
+	// idFile is nil until the first append.
+	idFile   File
+	idBuffer []byte
 	// smallAppendBytes counts the appends since the last large one, if hasLargeAppend.
 	smallAppendBytes int64
 	hasLargeAppend   bool
@@ -52,6 +55,9 @@ func (store *Store) attachWriter(log *logFile) error {
 }
 
 func (store *Store) detachWriter() {
+	if store.writer.idFile != nil {
+		_ = store.writer.idFile.Close() // The file is optional.
+	}
 	if store.writer.log != nil {
 		store.files.releaseFile(store.writer.log)
 		store.writer = logWriter{}
@@ -100,7 +106,9 @@ func (store *Store) appendRecords(records []*pendingRecord, size int64) error {
 	storage := bufferpool.Get(getGatherBufferSize(size))
 	defer storage.Release()
 	unwritten, err := writeRecords(handle, log, records, storage.Bytes[:0])
-	if step := store.writer.recordAppend(size, end); step > 0 && err == nil && end > log.fileSize {
+	// Zeros after a copy would take the space that compaction has just freed on a full disk.
+	isCopy := records[0].source != nil
+	if step := store.writer.recordAppend(size, end); step > 0 && !isCopy && err == nil && end > log.fileSize {
 		target := min((end+step+pageSize-1)/pageSize*pageSize, max(store.logSizeLimit, end))
 		// Preallocation is optional, so a full disk must not fail the put here.
 		count, _ := handle.WriteAt(zeroBytes[:target-end], end)
@@ -112,6 +120,9 @@ func (store *Store) appendRecords(records []*pendingRecord, size int64) error {
 	if err != nil {
 		store.abortAppend()
 		return fmt.Errorf("append %d bytes to log %s: %w", size, log.getFileName(logSuffix), err)
+	}
+	if err := store.appendPieceIDs(records); err != nil {
+		store.logger.Debug("cannot extend the ID file", "error", err)
 	}
 	store.mutex.Lock()
 	defer store.mutex.Unlock()

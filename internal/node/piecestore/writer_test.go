@@ -9,7 +9,7 @@ func TestPreallocationIsSmallBetweenLargeAppends(t *testing.T) {
 		serial++
 		putEachPiece(t, store, newPiece(serial, dataSize))
 		usage := store.GetUsage()
-		return usage.DiskBytes - usage.PieceBytes
+		return usage.DiskBytes - usage.PieceBytes - usage.PieceCount*int64(pieceIDSize)
 	}
 	for range 2 {
 		if zeroCount := putAndCountZeros(1 << 20); zeroCount != 0 {

@@ -157,10 +157,10 @@ func TestFiltersFromAnyCoordinatorTrashAndThenPurge(t *testing.T) {
 	testcheck.RequireNoError(t, node.VerifyStripes(t, live, merkle.StripeRange{}))
 }
 
-func TestScrubReportsDamageUntilAccepted(t *testing.T) {
-	t.Parallel()
-	node, stop := startJoinedNode(t, 1)
-	damaged := node.NewPut(t, 30_000)
+// startNodeWithDeferredReport returns a node whose report of one damaged piece was refused.
+func startNodeWithDeferredReport(t *testing.T) (node *nodetest.Node, damaged piecerpc.PutItem, stop func()) {
+	node, stop = startJoinedNode(t, 1)
+	damaged = node.NewPut(t, 30_000)
 	node.StorePieces(t, damaged, node.NewPut(t, 30_000))
 	stop()
 	logs, err := filepath.Glob(filepath.Join(storagenode.GetPieceDirectory(node.DataDirectory), "*.log"))
@@ -173,8 +173,33 @@ func TestScrubReportsDamageUntilAccepted(t *testing.T) {
 	node.Network.AccessState(func(state *nodetest.State) {
 		state.ReportError = status.Error(codes.ResourceExhausted, "deferred")
 	})
-	node.Start(t, storagenode.Options{ScrubInterval: 10 * time.Millisecond})
+	stop = node.Start(t, storagenode.Options{ScrubInterval: 10 * time.Millisecond})
 	node.Network.WaitForState(t, "a refused report", func(state *nodetest.State) bool { return state.ReportCount > 0 })
+	return node, damaged, stop
+}
+
+func TestScrubReportsDamageUntilAccepted(t *testing.T) {
+	t.Parallel()
+	node, damaged, _ := startNodeWithDeferredReport(t)
+	acceptDamageReport(t, node, damaged)
+}
+
+func TestDeferredReportSurvivesRestart(t *testing.T) {
+	t.Parallel()
+	node, damaged, stop := startNodeWithDeferredReport(t)
+	stop()
+	// The pass continues behind the piece, and the next one starts after the test's timeout.
+	path := filepath.Join(node.DataDirectory, "scrub.json")
+	content, err := os.ReadFile(path)
+	testcheck.RequireNoError(t, err)
+	content = bytes.Replace(content, []byte(`"log":0`), []byte(`"log":9`), 1)
+	testcheck.RequireNoError(t, os.WriteFile(path, content, 0o600))
+	node.Start(t, storagenode.Options{ScrubInterval: 200 * time.Millisecond})
+	acceptDamageReport(t, node, damaged)
+}
+
+func acceptDamageReport(t *testing.T, node *nodetest.Node, damaged piecerpc.PutItem) {
+	t.Helper()
 	node.Network.AccessState(func(state *nodetest.State) { state.ReportError = nil })
 	expected := append(damaged.Order.Piece.Segment[:], byte(damaged.Order.Piece.Number))
 	node.Network.WaitForState(t, "a report of only the damaged piece", func(state *nodetest.State) bool {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/nimbara/nimbara/internal/base/poll"
@@ -23,17 +24,40 @@ const (
 	scrubBurstBytes = 128 << 10
 	// maxReportedPieces is the limit of one ReportDamagedPiecesRequest.
 	maxReportedPieces   = 1024
+	maxUnreportedPieces = 1 << 16
 	maxReportRetrySteps = 60
 	reportTimeout       = 30 * time.Second
 )
 
+// scrubState is the content of the scrub's file.
+type scrubState struct {
+	piecestore.ScrubPosition
+	// UnreportedPieces are behind the position, so only the next pass would find them again.
+	UnreportedPieces []ids.PieceID `json:"unreported_pieces,omitempty"`
+}
+
 // runScrub verifies the store in small steps and reports damage, until ctx ends.
 func (n *node) runScrub(ctx context.Context) {
-	var position piecestore.ScrubPosition
-	if err := readJSONFile(n.getPath(scrubFileName), &position); err != nil {
+	var saved scrubState
+	if err := readJSONFile(n.getPath(scrubFileName), &saved); err != nil {
 		n.logger.Warn("restarting the scrub", "error", err)
 	}
-	reporter := damageReporter{node: n}
+	position := saved.ScrubPosition
+	reporter := damageReporter{node: n, unreported: saved.UnreportedPieces}
+	saveState := func() {
+		reporter.collectPieces()
+		state := scrubState{ScrubPosition: position, UnreportedPieces: reporter.unreported}
+		if position == saved.ScrubPosition && slices.Equal(state.UnreportedPieces, saved.UnreportedPieces) {
+			return
+		}
+		if err := writeJSONFile(n.getPath(scrubFileName), state); err != nil {
+			n.logger.Warn("cannot save the scrub's state", "error", err)
+			return
+		}
+		saved = state
+	}
+	saveState()
+	defer saveState()
 	idleSteps := 0
 	interval := cmp.Or(n.options.ScrubInterval, defaultScrubInterval)
 	// The nodes of one host start together, and share its cores and disk.
@@ -50,6 +74,7 @@ func (n *node) runScrub(ctx context.Context) {
 		} else if position == (piecestore.ScrubPosition{}) {
 			idleSteps = scrubStepsBetweenPasses
 		}
+		saveState()
 		reporter.reportStep(ctx)
 	})
 }
@@ -68,9 +93,8 @@ func newScrubPacer(ctx context.Context, stepBytes int64, duration time.Duration)
 	}
 }
 
-// scrubStep advances and saves position, with pauses that total about duration.
+// scrubStep advances position, with pauses that total about duration.
 func (n *node) scrubStep(ctx context.Context, position *piecestore.ScrubPosition, duration time.Duration) error {
-	start := *position
 	stepBytes := max(n.store.GetUsage().PieceBytes/scrubStepsPerPass, minScrubStepBytes)
 	pace := newScrubPacer(ctx, stepBytes, duration)
 	for remainingBytes := stepBytes; remainingBytes > 0; {
@@ -84,10 +108,7 @@ func (n *node) scrubStep(ctx context.Context, position *piecestore.ScrubPosition
 			break
 		}
 	}
-	if *position == start {
-		return nil
-	}
-	return writeJSONFile(n.getPath(scrubFileName), position)
+	return nil
 }
 
 // damageReporter keeps damaged pieces until a coordinator has accepted their report.
@@ -98,15 +119,28 @@ type damageReporter struct {
 	retrySteps, remainingSteps int
 }
 
+// collectPieces takes the store's new findings, unless maxUnreportedPieces are waiting.
+func (reporter *damageReporter) collectPieces() {
+	if len(reporter.unreported) >= maxUnreportedPieces {
+		return
+	}
+	isCollected := map[ids.PieceID]bool{}
+	for _, piece := range reporter.unreported {
+		isCollected[piece] = true
+	}
+	for _, piece := range reporter.node.store.TakeDamagedPieces() {
+		if !isCollected[piece] {
+			reporter.unreported = append(reporter.unreported, piece)
+		}
+	}
+}
+
 // reportStep sends at most one request.
 func (reporter *damageReporter) reportStep(ctx context.Context) {
 	n := reporter.node
 	if reporter.remainingSteps > 0 {
 		reporter.remainingSteps--
 		return
-	}
-	if len(reporter.unreported) == 0 {
-		reporter.unreported = n.store.TakeDamagedPieces()
 	}
 	batch := reporter.unreported[:min(len(reporter.unreported), maxReportedPieces)]
 	request := &nodepb.ReportDamagedPiecesRequest{}
