@@ -194,6 +194,7 @@ func (service *nodeService) Heartbeat(
 	}
 	response := service.newHeartbeatResponse(node)
 	response.NextStoreCounter = nextStoreCounter
+	response.ReservedBytes = service.getReservedBytes(heartbeat)
 	isReachable, addressErr := service.addresses.checkLocation(node, request.Address, peerauth.GetPeer(ctx).Address)
 	answersNoAudit := service.NodeHooks.AnswersNoAudit
 	needsDial := node.GetProfile().GetUnreachable() || answersNoAudit != nil && answersNoAudit(alias)
@@ -217,6 +218,16 @@ func (service *nodeService) Heartbeat(
 		}
 	}
 	return response, nil
+}
+
+// getReservedBytes returns the free space below which the sender of heartbeat receives no upload.
+func (service *nodeService) getReservedBytes(heartbeat liveness.Heartbeat) int64 {
+	view, _ := service.replica.state.GetView()
+	space := fleet.Space{
+		FreeBytes: min(heartbeat.FreeBytes, fleet.MaxNodeBytes),
+		UsedBytes: min(heartbeat.UsedBytes, fleet.MaxNodeBytes),
+	}
+	return settings.NodeMinimumFreeSpace.Get(view.Settings) + fleet.NewReserve(view.Settings).GetReservedBytes(space)
 }
 
 func (service *nodeService) newHeartbeatResponse(node *controlpb.NodeRecord) *nodepb.HeartbeatResponse {

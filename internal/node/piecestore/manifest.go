@@ -128,27 +128,13 @@ func (store *Store) GetManifest() (manifest Manifest, found bool) {
 	return *store.manifest, true
 }
 
-// SaveManifest durably records Options.Owner, counter and the current LogInventory.
+// SaveManifest durably records Options.Owner, the current LogInventory, and counter unless
+// the saved one is higher.
 func (store *Store) SaveManifest(counter int64) error {
 	store.manifestMutex.Lock()
 	defer store.manifestMutex.Unlock()
-	return store.writeManifest(counter)
-}
-
-// SaveInventory updates the LogInventory of the manifest, if the store has a manifest.
-func (store *Store) SaveInventory() error {
-	store.manifestMutex.Lock()
-	defer store.manifestMutex.Unlock()
-	saved, found := store.GetManifest()
-	if !found {
-		return nil
-	}
-	return store.writeManifest(saved.Counter)
-}
-
-// writeManifest requires that the caller holds manifestMutex.
-func (store *Store) writeManifest(counter int64) error {
 	saved, _ := store.GetManifest()
+	counter = max(counter, saved.Counter)
 	manifest := &Manifest{Format: formatVersion, Owner: store.owner, Counter: counter, Logs: saved.Logs}
 	if store.recoveryFault == nil {
 		manifest.Logs = store.takeInventory()
@@ -167,6 +153,14 @@ func (store *Store) writeManifest(counter int64) error {
 	defer store.mutex.Unlock()
 	store.manifest = manifest
 	return nil
+}
+
+// SaveInventory updates the LogInventory of the manifest, if the store has a manifest.
+func (store *Store) SaveInventory() error {
+	if _, found := store.GetManifest(); !found {
+		return nil
+	}
+	return store.SaveManifest(0)
 }
 
 // GetPutCount returns the number of pieces that Put has stored since Open.

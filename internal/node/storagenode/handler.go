@@ -24,6 +24,7 @@ const storeErrorLogInterval = 10 * time.Second
 type handler struct {
 	nodeID        ids.NodeID
 	store         *piecestore.Store
+	counter       *storeCounter
 	session       *atomic.Pointer[session]
 	logger        *slog.Logger
 	proofs        merkle.ProofCache

@@ -47,6 +47,18 @@ type heartbeatLoop struct {
 func (n *node) runHeartbeats(ctx context.Context) error {
 	loop := heartbeatLoop{node: n, client: coordinatorClient{member: n.member}, instanceID: rand.Uint64()}
 	defer loop.client.closeConnection()
+	if err := loop.sendUntilStopped(ctx); !errors.Is(err, ctx.Err()) {
+		return err
+	}
+	if err := n.counter.advanceAtStop(ctx, loop.sendHeartbeat); err != nil {
+		n.logger.Info("stopping without a new store counter", "error", err)
+	}
+	return nil
+}
+
+// sendUntilStopped returns the error of ctx or a refusal.
+func (loop *heartbeatLoop) sendUntilStopped(ctx context.Context) error {
+	n := loop.node
 	retryDelay, refusalCount := minRetryDelay, 0
 	for {
 		startedAt := time.Now()
@@ -57,7 +69,7 @@ func (n *node) runHeartbeats(ctx context.Context) error {
 			}
 		}
 		if ctx.Err() != nil {
-			return nil
+			return ctx.Err()
 		}
 		if refusal := getStoreRefusal(err); refusal != nil {
 			n.heartbeatProblem.Store(new(refusal.Error()))
@@ -79,8 +91,8 @@ func (n *node) runHeartbeats(ctx context.Context) error {
 			delay = retryDelay/2 + rand.N(retryDelay/2)
 			retryDelay = min(2*retryDelay, current.heartbeatInterval)
 		}
-		if n.waitForNextHeartbeat(ctx, delay) != nil {
-			return nil
+		if err := n.waitForNextHeartbeat(ctx, delay); err != nil {
+			return err
 		}
 	}
 }
@@ -96,6 +108,7 @@ func (n *node) waitForNextHeartbeat(ctx context.Context, delay time.Duration) er
 	case <-ctx.Done():
 	case <-timeout:
 	case <-n.store.GetGrowthSignal():
+	case <-n.counter.heartbeatNeeded:
 	}
 	return ctx.Err()
 }
@@ -130,6 +143,7 @@ func (loop *heartbeatLoop) sendHeartbeat(ctx context.Context) error {
 			}
 			n.session.Store(next)
 			n.counter.recordReply(reply)
+			n.store.SetReservedBytes(reply.GetReservedBytes())
 			if next.filterGeneration != current.filterGeneration ||
 				next.filterPollInterval != current.filterPollInterval {
 				signalChannel(n.filtersChanged)

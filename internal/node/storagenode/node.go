@@ -83,6 +83,7 @@ func Run(ctx context.Context, dataDirectory string, options Options) (err error)
 	n.handler = &handler{
 		nodeID:        n.id,
 		store:         n.store,
+		counter:       n.counter,
 		session:       &n.session,
 		logger:        n.logger,
 		storeErrorLog: rate.Sometimes{Interval: storeErrorLogInterval},

@@ -32,6 +32,12 @@ func (h *handler) Put(
 	if len(pieces) == 0 {
 		return
 	}
+	if !h.counter.waitUntilAccepted(ctx) {
+		for index := range results {
+			results[index] = piecerpc.PutResult{Status: piecerpc.StatusUnavailable}
+		}
+		return
+	}
 	// A result is sent only after Put returns, so no receipt precedes the sync.
 	storeErrors := h.store.Put(pieces)
 	for index := range items {

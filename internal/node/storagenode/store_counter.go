@@ -13,6 +13,13 @@ import (
 	"github.com/nimbara/nimbara/proto/nodepb"
 )
 
+const (
+	// acceptanceTimeout bounds the wait of a put for the first accepted heartbeat.
+	acceptanceTimeout = 2 * time.Second
+	// finalAdvanceTimeout bounds each heartbeat of a stop.
+	finalAdvanceTimeout = 2 * time.Second
+)
+
 // ErrUnknownPieces is returned by Run if the store has pieces but no manifest, and the
 // cluster does not know the node. Its garbage collection would erase those pieces.
 var ErrUnknownPieces = errors.New("the node holds pieces, but this cluster does not know it")
@@ -23,6 +30,12 @@ type storeCounter struct {
 	node *node
 	// accepted is signaled by each accepted heartbeat.
 	accepted chan struct{}
+	// firstAccepted is closed by the first accepted heartbeat.
+	firstAccepted chan struct{}
+	// heartbeatNeeded is signaled by a put that waits for firstAccepted.
+	heartbeatNeeded chan struct{}
+	// movedAt is the start of a process whose address differs from that of the previous one.
+	movedAt time.Time
 
 	mutex sync.Mutex
 	// issued is the highest counter that a reply has carried.
@@ -33,11 +46,16 @@ type storeCounter struct {
 }
 
 func newStoreCounter(n *node) *storeCounter {
-	counter := &storeCounter{node: n, accepted: make(chan struct{}, 1)}
+	counter := &storeCounter{
+		node:            n,
+		accepted:        make(chan struct{}, 1),
+		firstAccepted:   make(chan struct{}),
+		heartbeatNeeded: make(chan struct{}, 1),
+	}
 	// A process at a new address may be a copy beside the running original. It must not
 	// advance before the coordinators have had the time to identify it as the second one.
 	if previous := n.loadSnapshot().Address; previous != "" && previous != n.config.Address {
-		counter.advancedAt = time.Now()
+		counter.movedAt = time.Now()
 	}
 	return counter
 }
@@ -48,7 +66,8 @@ func (counter *storeCounter) newReport(interval time.Duration) *nodepb.StoreCoun
 	manifest, _ := store.GetManifest()
 	counter.mutex.Lock()
 	defer counter.mutex.Unlock()
-	isDue := store.GetPutCount() > counter.advancedPutCount && time.Since(counter.advancedAt) >= interval
+	isDue := store.GetPutCount() > counter.advancedPutCount &&
+		time.Since(counter.advancedAt) >= interval && time.Since(counter.movedAt) >= interval
 	return &nodepb.StoreCounter{Value: manifest.Counter, RequestsAdvance: isDue}
 }
 
@@ -60,7 +79,65 @@ func (counter *storeCounter) recordReply(reply *nodepb.HeartbeatResponse) {
 		counter.advancedAt = time.Now()
 		counter.advancedPutCount = counter.node.store.GetPutCount()
 	}
+	if !counter.isAccepted() {
+		close(counter.firstAccepted)
+	}
 	signalChannel(counter.accepted)
+}
+
+func (counter *storeCounter) isAccepted() bool {
+	select {
+	case <-counter.firstAccepted:
+		return true
+	default:
+		return false
+	}
+}
+
+// waitUntilAccepted reports whether a coordinator has accepted the store as current. A piece
+// that an outdated copy confirmed would be lost when its owner returns to the original.
+func (counter *storeCounter) waitUntilAccepted(ctx context.Context) bool {
+	if counter.isAccepted() {
+		return true
+	}
+	signalChannel(counter.heartbeatNeeded)
+	select {
+	case <-counter.firstAccepted:
+	case <-time.After(acceptanceTimeout):
+	case <-ctx.Done():
+	}
+	return counter.isAccepted()
+}
+
+// saveIssuedCounter makes the highest issued counter durable.
+func (counter *storeCounter) saveIssuedCounter() error {
+	counter.mutex.Lock()
+	issued := counter.issued
+	counter.mutex.Unlock()
+	return counter.node.bindStore(counter.node.store, issued)
+}
+
+// advanceAtStop makes every copy outdated that lacks the last pieces of this run. The first
+// heartbeat obtains a counter, and the second reports it as durable.
+func (counter *storeCounter) advanceAtStop(ctx context.Context, sendHeartbeat func(context.Context) error) error {
+	if counter.node.store.GetPutCount() == 0 {
+		return nil
+	}
+	sendWithTimeout := func() error {
+		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), finalAdvanceTimeout)
+		defer cancel()
+		return sendHeartbeat(ctx)
+	}
+	counter.mutex.Lock()
+	counter.advancedAt = time.Time{}
+	counter.mutex.Unlock()
+	if err := sendWithTimeout(); err != nil {
+		return err
+	}
+	if err := counter.saveIssuedCounter(); err != nil {
+		return err
+	}
+	return sendWithTimeout()
 }
 
 // runSaves keeps the manifest current until ctx ends. It has its own goroutine, so that a
@@ -77,10 +154,7 @@ func (counter *storeCounter) runSaves(ctx context.Context) {
 			return
 		case <-counter.accepted:
 		}
-		counter.mutex.Lock()
-		issued := counter.issued
-		counter.mutex.Unlock()
-		err := n.bindStore(n.store, issued)
+		err := counter.saveIssuedCounter()
 		if err != nil && !hasFailed {
 			n.logger.Warn("cannot save the piece store's manifest", "error", err)
 		}

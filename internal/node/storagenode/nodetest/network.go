@@ -47,6 +47,8 @@ type State struct {
 	// JoinError and ReportError, if set, fail those calls.
 	JoinError, ReportError error
 
+	// StoreCounters, if not nil, has the highest counter that each node has reported.
+	StoreCounters   map[ids.NodeID]int64
 	Members         map[ids.NodeID]bool
 	LastHeartbeat   *nodepb.HeartbeatRequest
 	ExitRequested   bool
@@ -161,12 +163,23 @@ func (c *Coordinator) Heartbeat(
 			err = status.Error(codes.NotFound, "unknown node")
 			return
 		}
+		counter := request.GetStoreCounter()
+		if counter.GetValue() < state.StoreCounters[caller] {
+			err = status.Error(codes.OutOfRange, "outdated copy")
+			return
+		}
+		if state.StoreCounters != nil {
+			state.StoreCounters[caller] = counter.GetValue()
+		}
 		c.HeartbeatCount.Add(1)
 		incarnation.SetReplyValue(ctx, state.Incarnation)
 		state.LastHeartbeat = request
 		reply = &nodepb.HeartbeatResponse{
 			ControlTime: int64(state.ControlTime), FilterGeneration: state.FilterGeneration,
 			HeartbeatIntervalNanos: int64(state.HeartbeatInterval), OfflineTimeoutNanos: int64(state.OfflineTimeout),
+		}
+		if counter.GetRequestsAdvance() {
+			reply.NextStoreCounter = counter.GetValue() + 1
 		}
 		for _, version := range state.KeyVersions {
 			key := c.network.Keyring.GetKey(caller, version)

@@ -1,0 +1,22 @@
+# known-42: a copy that lacks the last pieces is accepted as current (partly fixed)
+
+The journal recorded it from reading the code, and a model reproduced it in a test. A copy of a running node was accepted after
+the original had stored another piece and stopped. Any outdated copy also confirmed puts until its first heartbeat was refused,
+and the original lacked those pieces.
+
+**Cause.** The counter advanced at most once per `node.offline_timeout`, and puts did not depend on its check.
+
+**Fix.** A node that has stored pieces obtains, saves and reports a counter when it stops. A put waits up to 2 s for the first
+accepted heartbeat of the process, and is otherwise refused as unavailable. Reads do not wait. A copy whose logs are older than
+its manifest is refused by the [inventory](node-1-incomplete-copy-runs.md).
+
+**Open.** After a crash, a stop without a reachable coordinator, or a stop within one timeout of an address change, a copy that
+lacks only the pieces since the last reported counter is accepted. It equals what the original was at that time, so only a record
+outside the node can tell them apart. That takes a replicated write before each receipt, or a comparison with every shard at each
+start; neither was built. A program of a299222 has no counter and stays accepted, because an upgrade must be reversible.
+
+**Tests.** `TestStopMakesRecentCopyOutdated`, `TestNodeConfirmsNoPieceBeforeItsStoreIsAccepted`, and
+`TestRecentCopyIsRefusedAfterUnreportedStop`, which is expected to fail.
+
+**Cost.** A stop takes two heartbeats and a manifest write, or 2 s without a coordinator. A restarted node takes no piece until it
+reaches a coordinator.
