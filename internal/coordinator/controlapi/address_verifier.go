@@ -219,8 +219,11 @@ func (verifier *addressVerifier) attemptChange(
 ) (isOldAddressAlive bool, err error) {
 	id := ids.NodeID(change.node.Id)
 	candidates, err := verifier.resolveAddress(ctx, change.address)
-	if hasLocation(change.node, change.address, change.observedIP) &&
-		(err != nil || slices.Contains(candidates, change.node.Address)) {
+	isLocationRecorded := hasLocation(change.node, change.address, change.observedIP)
+	// A host name may still list the address that has failed, beside one that works.
+	needsAlternative := len(candidates) > 1 &&
+		verifier.replica.state.GetNode(ids.NodeAlias(change.node.Alias)).GetProfile().GetUnreachable()
+	if isLocationRecorded && (err != nil || slices.Contains(candidates, change.node.Address) && !needsAlternative) {
 		return true, err
 	}
 	var oldDial sync.WaitGroup
@@ -233,7 +236,7 @@ func (verifier *addressVerifier) attemptChange(
 		verified, err = verifier.dialNode(ctx, id, candidates...)
 	}
 	oldDial.Wait()
-	if err != nil {
+	if err != nil || isLocationRecorded && verified == change.node.Address {
 		return isOldAddressAlive, err
 	}
 	timeout := settings.NodeOfflineTimeout.Get(verifier.getSettings())

@@ -92,3 +92,31 @@ func TestFleetTableHasOnlyVerifiedAddressesOfAHostName(t *testing.T) {
 		t.Fatalf("record is %v, expected address version 2 and the advertised address %s", record, advertised)
 	}
 }
+
+// twoAddressResolver resolves every name to the same two IP addresses.
+type twoAddressResolver struct{}
+
+func (twoAddressResolver) LookupNetIP(context.Context, string, string) ([]netip.Addr, error) {
+	return []netip.Addr{netip.MustParseAddr("203.0.113.1"), netip.MustParseAddr("203.0.113.2")}, nil
+}
+
+func TestUnreachableNodeMovesToAnotherAddressOfItsHostName(t *testing.T) {
+	const advertised = "node.test:7777"
+	network := &fakeNetwork{}
+	network.setAddresses("203.0.113.1", "203.0.113.1")
+	options := controltest.Options{Dial: network.dial, Resolver: twoAddressResolver{}}
+	options.NodeHooks.AnswersNoAudit = func(ids.NodeAlias) bool { return true }
+	f := newFixture(t, options)
+	f.allowLoopbackNodes("1s")
+	node := f.newNode()
+	request := f.newJoinRequest(f.startListener(node))
+	request.Address = advertised
+	controltest.Must(node.Join(t.Context(), request))
+
+	network.setAddresses("203.0.113.1", "203.0.113.2")
+	testcheck.WaitUntil(t, "the second address is recorded", func() bool {
+		time.Sleep(heartbeatSpacing)
+		response, err := node.Heartbeat(t.Context(), &nodepb.HeartbeatRequest{Address: advertised, InstanceId: 1})
+		return err == nil && response.AddressError == "" && f.Leader.State.GetNode(1).Address == "203.0.113.2:7777"
+	})
+}

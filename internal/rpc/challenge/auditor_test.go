@@ -152,3 +152,16 @@ func TestOnlyDefiniteAnswersAreFailures(t *testing.T) {
 		}
 	}
 }
+
+func TestChallengeOfARangeIsPassedOnlyByItsHolders(t *testing.T) {
+	const storedCount = 20
+	cluster := startFleet(t)
+	stripe := cluster.uploadPieces(encodePieces(1), storedCount)
+	stripe.ExtraCount = 1
+	expected := slices.Concat(
+		slices.Repeat([]reputation.Outcome{reputation.OutcomePassed}, storedCount),
+		slices.Repeat([]reputation.Outcome{reputation.OutcomeNotFound}, ids.TotalPieces-storedCount))
+	if actual := cluster.auditStripe(t, stripe).Outcomes; !slices.Equal(actual, expected) {
+		t.Errorf("outcomes are %v, expected %v", actual, expected)
+	}
+}

@@ -80,3 +80,22 @@ func FuzzParsePieceChallenge(f *testing.F) {
 		}
 	})
 }
+
+func TestOnlyAnExtendedChallengeRepeatsAnUnservedRequest(t *testing.T) {
+	node, challenge := startHolder(t)
+	pool := piecerpc.NewPool(piecerpc.PoolConfig{})
+	defer pool.Close()
+	reader := PieceReader{Scheduler: transfer.NewScheduler(transfer.SchedulerConfig{Pool: pool})}
+	challenge.FirstStripe = transfer.RangeStripeCount
+	challenge.StripeCount = transfer.RangeStripeCount
+	for _, isExtended := range []bool{false, true} {
+		node.UnavailableCount.Store(2)
+		challenge.IsExtended = isExtended
+		result, err := reader.ReadPiece(t.Context(), challenge)
+		testcheck.RequireNoError(t, err)
+		isServed := result.VerifiedBytes == transfer.RangeStripeCount*merkle.MaxShareSize
+		if isServed != isExtended || result.IsExtended != isExtended {
+			t.Errorf("result is %v, expected served and is_extended to be %t", result, isExtended)
+		}
+	}
+}

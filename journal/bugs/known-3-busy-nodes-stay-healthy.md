@@ -1,0 +1,21 @@
+# known-3: load excuses a node that serves no large read
+
+The journal listed it as open, and a model reproduced it: 16 of 35 nodes answered "busy" to every large read, and kept their health while a
+small object was downloaded.
+
+**Cause.** Load excused every timeout and "busy", also of piece challenges, without a limit. A download's retries also kept the challenge
+from being sent, and most nodes could time out for every witness as long as they served the coordinators.
+
+**Fix.** A loaded node gets an *extended* challenge: one range of a random piece, requested again for 65 s. Load does not excuse it, and two
+failures make the node unserving but paid. Until it serves one, reads that its owner can choose replace no challenge. If most nodes fail
+every worker and every gateway, the witnesses' own challenges replace the cross-checks. Rejected by reasoning: counting ordinary challenges
+after some time. An honest node with 30 readers fails those, and the repair of its pieces would add load.
+
+**Test.** `TestLoadDoesNotExcuseANodeThatServesNoOtherPiece` and `TestMajorityThatServesOnlyTheCoordinatorsLosesOnlyHealth`.
+`TestHonestSlowNodesNeverBecomeUnserving` passes unchanged.
+
+**Cost.** A cluster whose workers and gateways all lose their route reports its nodes as unhealthy until it returns. Piece challenges have
+new fields, which an older witness ignores.
+
+**What remains.** Most nodes can time out for one role and serve the other role and the coordinators. That is also what the broken route of
+a single gateway looks like, and the pieces are readable, so it only raises an alert.
