@@ -34,8 +34,9 @@ const (
 	// Unreachable holds while the node's last heartbeat named an address at which it does not
 	// answer. It only explains Offline, which follows.
 	Unreachable
-	// PayProtected holds, with Unserving, if most nodes failed together. The cause may then
-	// be the cluster's, so the node loses health but not pay.
+	// PayProtected holds, with Unserving, if most nodes failed together, if the node failed under load,
+	// or if only the workers cannot reach it. The cause may then be the cluster's,
+	// so the node loses health but not pay.
 	PayProtected
 	// OfflineBeyondRetention holds, with Offline, after repair.slot_retention.
 	OfflineBeyondRetention
