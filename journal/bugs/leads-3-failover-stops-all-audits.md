@@ -9,4 +9,8 @@ verdicts and reinstatements still need all shards.
 
 **Test.** `TestNewLeaderAuditsWhileAShardHasNoLeader`.
 
+**Siblings.** A retry that needed such a shard failed its whole report, and now is only repeated
+(`TestRetryInAShardWithoutALeaderDoesNotDiscardOtherRetries`). Garbage collection waited an hour for each such shard, and now waits 10 s
+(`TestPassOfAShardWithoutALeaderEndsBeforeItsTimeout`).
+
 **Cost.** None.

@@ -3,11 +3,15 @@ package audit
 import (
 	"context"
 	"sync"
+	"time"
 
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/model/reputation"
 	"github.com/nimbara/nimbara/proto/auditpb"
 )
+
+// markTimeout covers a change of a shard's leader.
+const markTimeout = 10 * time.Second
 
 type markRequests map[ids.ShardID]*auditpb.MarkPiecesRequest
 
@@ -46,14 +50,24 @@ func (service *Service) markPieces(
 			request.Restored = append(request.Restored, piece)
 		}
 	}
-	deletedSegments, err := service.sendMarks(ctx, requests)
+	ctx, cancel := context.WithTimeout(ctx, markTimeout)
+	defer cancel()
+	deletedSegments, failures := service.sendMarks(ctx, requests)
 	for index := range attempts {
-		if attempt := &attempts[index]; attempt.kind == kindIssued && attempt.Outcome.IsFailure() &&
-			deletedSegments[attempt.challenge.Piece.Segment] {
+		attempt := &attempts[index]
+		shardErr := failures[attempt.challenge.Piece.Segment.Shard()]
+		switch {
+		case attempt.kind != kindIssued && shardErr != nil:
+			// It is repeated anyway. An error would also discard the other nodes' repeats, at every retry.
+			attempt.Outcome = reputation.OutcomeVoid
+		case attempt.kind != kindIssued || !attempt.Outcome.IsFailure():
+		case shardErr != nil:
+			return shardErr
+		case deletedSegments[attempt.challenge.Piece.Segment]:
 			attempt.Outcome = reputation.OutcomeVoid
 		}
 	}
-	return err
+	return nil
 }
 
 // restoresPiece reports whether the attempt proves the share whose failure marked the
@@ -69,10 +83,10 @@ func (attempt *reportedAttempt) hasMarkedLost() bool {
 
 func (service *Service) sendMarks(
 	ctx context.Context, requests markRequests,
-) (deletedSegments map[ids.SegmentID]bool, err error) {
+) (deletedSegments map[ids.SegmentID]bool, failures map[ids.ShardID]error) {
 	var mutex sync.Mutex
 	deletedSegments = map[ids.SegmentID]bool{}
-	failures := callShards(requests, func(request *auditpb.MarkPiecesRequest) error {
+	failures = callShards(requests, func(request *auditpb.MarkPiecesRequest) error {
 		response, err := service.config.Shards.MarkPieces(ctx, request)
 		mutex.Lock()
 		defer mutex.Unlock()
@@ -81,5 +95,5 @@ func (service *Service) sendMarks(
 		}
 		return err
 	})
-	return deletedSegments, joinFailures(failures)
+	return deletedSegments, failures
 }

@@ -57,8 +57,9 @@ func (service *Service) overturnDisqualification(
 		request := marks.getRequest(challenge.Piece.Segment)
 		request.Restored = append(request.Restored, auditpb.NewPiece(node.Alias, challenge.Piece, challenge.Generation))
 	}
-	if _, err := service.sendMarks(ctx, marks); err != nil {
-		return fmt.Errorf("clear the lost flags of proven pieces: %w: %w", rpcerror.ErrUnavailable, err)
+	if _, failures := service.sendMarks(ctx, marks); len(failures) > 0 {
+		return fmt.Errorf("clear the lost flags of proven pieces: %w: %w",
+			rpcerror.ErrUnavailable, joinFailures(failures))
 	}
 	command := &auditpb.OverturnDisqualification{Alias: uint32(node.Alias), Reason: reason}
 	return service.proposer.OverturnDisqualification(ctx, command)

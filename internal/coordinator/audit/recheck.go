@@ -9,8 +9,9 @@ import (
 )
 
 // rejectRestoredPieces fails each passed recheck of a piece that repair may have given
-// back to the node. Only a piece that it has held since before the failure clears it.
-func (service *Service) rejectRestoredPieces(ctx context.Context, attempts []reportedAttempt) error {
+// back to the node. Only a piece that it has held since before the failure clears it. If a shard
+// does not answer, the passes are void, and the rechecks are repeated.
+func (service *Service) rejectRestoredPieces(ctx context.Context, attempts []reportedAttempt) {
 	var passed []*reportedAttempt
 	var stripes []*auditpb.Stripe
 	for index := range attempts {
@@ -20,13 +21,11 @@ func (service *Service) rejectRestoredPieces(ctx context.Context, attempts []rep
 		}
 	}
 	checks, err := service.checkStripes(ctx, stripes)
-	if err != nil {
-		return err
-	}
 	for index, attempt := range passed {
-		if slices.Contains(checks[index], slotStoredAgain) {
+		if err != nil {
+			attempt.Outcome = reputation.OutcomeVoid
+		} else if slices.Contains(checks[index], slotStoredAgain) {
 			attempt.Outcome = reputation.OutcomeNotFound
 		}
 	}
-	return nil
 }

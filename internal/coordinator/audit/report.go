@@ -54,9 +54,7 @@ func (service *Service) ReportRound(
 		RoundId:     request.RoundId,
 		BreakerOpen: service.attributeAttempts(current, policy, peerauth.GetPeer(ctx).Name, attempts),
 	}
-	if err := service.rejectRestoredPieces(ctx, attempts); err != nil {
-		return nil, fmt.Errorf("read the slots of rechecked pieces: %w: %w", rpcerror.ErrUnavailable, err)
-	}
+	service.rejectRestoredPieces(ctx, attempts)
 	// A crash after this step leaves the challenge open and the slot lost. The next
 	// attempt fails again, and closes the challenge.
 	if err := service.markPieces(ctx, attempts, request.InconsistentSegments, command.BreakerOpen); err != nil {

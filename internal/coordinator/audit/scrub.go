@@ -68,8 +68,8 @@ func (service *Service) ReportDamage(
 		mark := marks.getRequest(challenge.Piece.Segment)
 		mark.Lost = append(mark.Lost, auditpb.NewPiece(alias, challenge.Piece, challenge.Generation))
 	}
-	if _, err := service.sendMarks(ctx, marks); err != nil {
-		return nil, fmt.Errorf("mark damaged pieces lost: %w: %w", rpcerror.ErrUnavailable, err)
+	if _, failures := service.sendMarks(ctx, marks); len(failures) > 0 {
+		return nil, fmt.Errorf("mark damaged pieces lost: %w: %w", rpcerror.ErrUnavailable, joinFailures(failures))
 	}
 	if int(acceptedCount) == len(listed) {
 		return &auditpb.ReportDamageResponse{}, nil

@@ -88,3 +88,25 @@ func TestOverlappingRoundsBlockNeitherFiltersNorDamageReports(t *testing.T) {
 		t.Fatal("a later round blocks the filter, expected it to be sent")
 	}
 }
+
+func TestRetryInAShardWithoutALeaderDoesNotDiscardOtherRetries(t *testing.T) {
+	const cheater = subject + 1
+	h := newHarness(t, 50)
+	h.runFor(time.Minute)
+	h.behaviors[subject] = answerAlways(reputation.OutcomeUnanswered)
+	h.behaviors[cheater] = answerAlways(reputation.OutcomeUnanswered)
+	h.runFor(time.Minute)
+	pendingID := h.state.GetReputation(cheater).Pending[0].ID
+	clear(h.behaviors)
+	h.behaviors[cheater] = func(challenge reputation.Challenge) reputation.Outcome {
+		if challenge.ID == pendingID {
+			return reputation.OutcomeNotFound
+		}
+		return reputation.OutcomePassed
+	}
+	h.shards.afterMark = func() error { return errors.New("the shard has no leader") }
+	h.runUntil("no pending challenge", time.Minute, func() bool { return !h.hasPending() })
+	if h.state.GetReputation(cheater).FindPending(pendingID) == nil {
+		t.Fatalf("challenge %d is closed, expected it to be pending until its slot is marked", pendingID)
+	}
+}

@@ -17,7 +17,9 @@ import (
 )
 
 const (
-	// passTimeout ends the wait for a shard without a leader. It allows for a shard
+	// leaderTimeout ends the wait for a shard without a leader, which delays the filters of all others.
+	leaderTimeout = 10 * time.Second
+	// passTimeout allows for a shard
 	// of ten times the design size.
 	passTimeout = time.Hour
 	// failureRetryInterval replaces a longer gc.interval after a failed pass.

@@ -35,6 +35,12 @@ type BuildFunc func(ctx context.Context, shard ids.ShardID) (*gcpb.Pass, error)
 // NewRoutedBuildFunc returns the BuildFunc that reaches shard leaders through peers.
 func NewRoutedBuildFunc(peers *router.Router) BuildFunc {
 	return func(ctx context.Context, shard ids.ShardID) (*gcpb.Pass, error) {
+		leaderContext, cancel := context.WithTimeout(ctx, leaderTimeout)
+		defer cancel()
+		acceptRoute := func(context.Context, grpc.ClientConnInterface) (struct{}, error) { return struct{}{}, nil }
+		if _, err := router.Call(leaderContext, peers, shard.Group(), acceptRoute); err != nil {
+			return nil, err
+		}
 		return router.CallMethod(
 			ctx,
 			peers,
