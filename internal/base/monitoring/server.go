@@ -13,7 +13,11 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 )
 
-const readHeaderTimeout = 10 * time.Second
+const (
+	readHeaderTimeout = 10 * time.Second
+	// readyTimeout covers an election, during which a check that calls a coordinator waits.
+	readyTimeout = 3 * time.Second
+)
 
 // Serve answers /metrics and /ready on address until ctx ends. /ready gives 503 with
 // the error of checkReady. On a loopback address it also serves /debug/pprof. An
@@ -28,13 +32,7 @@ func Serve(ctx context.Context, address string, checkReady func(context.Context)
 	}
 	mux := http.NewServeMux()
 	mux.Handle("GET /metrics", promhttp.Handler())
-	mux.HandleFunc("GET /ready", func(response http.ResponseWriter, request *http.Request) {
-		if err := checkReady(request.Context()); err != nil {
-			http.Error(response, err.Error(), http.StatusServiceUnavailable)
-			return
-		}
-		_, _ = fmt.Fprintln(response, "ready")
-	})
+	mux.HandleFunc("GET /ready", newReadyHandler(checkReady))
 	if listener.Addr().(*net.TCPAddr).IP.IsLoopback() {
 		mux.HandleFunc("GET /debug/pprof/", pprof.Index)
 		mux.HandleFunc("GET /debug/pprof/profile", pprof.Profile)
@@ -46,4 +44,16 @@ func Serve(ctx context.Context, address string, checkReady func(context.Context)
 		return fmt.Errorf("serve metrics on %s: %w", address, err)
 	}
 	return nil
+}
+
+func newReadyHandler(checkReady func(context.Context) error) http.HandlerFunc {
+	return func(response http.ResponseWriter, request *http.Request) {
+		ctx, cancel := context.WithTimeout(request.Context(), readyTimeout)
+		defer cancel()
+		if err := checkReady(ctx); err != nil {
+			http.Error(response, err.Error(), http.StatusServiceUnavailable)
+			return
+		}
+		_, _ = fmt.Fprintln(response, "ready")
+	}
 }
