@@ -21,7 +21,8 @@ type commitCheckKey struct{}
 
 // WithCommitCheck returns a context whose writes call check before each attempt to commit,
 // and fail with its error. A write takes effect within 5 s of a successful check or not at
-// all, however long the process or the network delays it. A server uses it to drop the
+// all, however long the process or the network delays it. Time in which the shard has no
+// leader does not count, since no other write commits then. A server uses it to drop the
 // writes of a caller that has disconnected. check must be safe for concurrent use.
 // The error also matches ErrUnavailable if an earlier attempt may have taken effect.
 func WithCommitCheck(ctx context.Context, check func() error) context.Context {

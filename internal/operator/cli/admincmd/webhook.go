@@ -29,7 +29,7 @@ func newWebhookCommand() *cobra.Command {
 	adminaction.Bind(remove, func(ctx context.Context, run adminaction.Invocation) (admin.Webhook, error) {
 		return run.Client.SetWebhook(ctx, "")
 	}, writeWebhook)
-	return cli.NewGroup("webhook", "Send the events of storage nodes to an HTTP endpoint", set, show, remove)
+	return cli.NewGroup("webhook", "Send the events of storage nodes to an HTTPS endpoint", set, show, remove)
 }
 
 func writeWebhook(output io.Writer, webhook admin.Webhook) {

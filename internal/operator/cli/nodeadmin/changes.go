@@ -81,7 +81,8 @@ func newRetireCommand() *cobra.Command {
 
 func newMaintenanceCommand() *cobra.Command {
 	command := newChangeCommand("maintenance", "Announce an outage, so that repair waits for the nodes",
-		"Until the announcement expires, their pieces are replaced only for segments below repair.urgent_threshold.")
+		"Until the announcement expires, their pieces are replaced only for segments below repair.urgent_threshold,\n"+
+			"or below repair.threshold even with those pieces.")
 	durationText := command.Flags().String("for", "", "`DURATION` from now, such as 6h, at most 7d; 0s ends it")
 	cobra.CheckErr(command.MarkFlagRequired("for"))
 	return bindSelection(command, func(_ context.Context, selected selection) (adminaction.Proposal, error) {

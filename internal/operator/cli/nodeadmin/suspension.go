@@ -21,7 +21,7 @@ func addReasonFlag(command *cobra.Command) *string {
 }
 
 func newSuspendCommand() *cobra.Command {
-	command := newChangeCommand("suspend", "Stop the uploads and pay of nodes, and repair their pieces",
+	command := newChangeCommand("suspend", "Stop the uploads and storage pay of nodes, and repair their pieces",
 		"The suspension lasts until \"node reinstate\".")
 	return bindSuspension(command, true)
 }
