@@ -12,6 +12,9 @@ it last heard from 35 distinct nodes, or from a majority of a smaller fleet. Cus
 that. Followers get the lease in the reply to their forwarded heartbeats, and count it from the request. A new leader or process has no grace.
 The heartbeat of a node that has seen a higher incarnation is refused. `access unlock` waits for the nodes' first heartbeats, and then for one lease.
 
+The first version counted only heartbeats, and so stopped the uploads to nodes that are reachable but silent. While the lease runs low, the leader
+therefore sends a signed order to 160 nodes. One that accepts it counts too: a node that has moved has dropped the old order key.
+
 The lease is checked when a write is authorized. A write that passes began before the unlock, so it is one of those that the restore discards.
 Full, suspended and exiting nodes count, so a full fleet can delete. Repair, audits and reads do not use the lease.
 
@@ -20,8 +23,9 @@ would see if all others had crashed, and uploads are possible then and must succ
 since more than that of 20,000 are always offline. Reads of the old metadata also remain, because reads must work during an outage of the fleet.
 The lease uses the monotonic clock, which a suspended machine may stop.
 
-**Cost.** Deletes, empty objects and bucket changes fail while almost no node sends heartbeats, and so do uploads to nodes that are reachable
-but silent. After a cold start, writes wait for the heartbeats. Without a control leader, shards accept writes for at most
+**Cost.** Deletes, empty objects and bucket changes fail while the coordinators are cut off from almost all nodes in both directions, and so
+do uploads. After a cold start, writes wait for the heartbeats. Without a control leader, shards accept writes for at most
 `node.offline_timeout`. An unlock takes that long, 30 s by default. An idle follower calls the leader ten times a second.
 
-**Tests.** `TestWritesNeedTheHeartbeatsOfTheFleet`, `TestFleetLeaseNeedsAsManyNodesAsAnUploadOrAMajority`.
+**Tests.** `TestWritesNeedTheHeartbeatsOfTheFleet`, `TestFleetLeaseNeedsAsManyNodesAsAnUploadOrAMajority` and
+`TestSilentNodeKeepsTheLeaseWhileItAcceptsOrders`.

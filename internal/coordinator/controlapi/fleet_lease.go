@@ -9,7 +9,7 @@ import (
 	"github.com/nimbara/nimbara/internal/model/rpcerror"
 )
 
-var errFleetLeaseExpired = fmt.Errorf("writes are refused, because too few nodes have sent a heartbeat "+
+var errFleetLeaseExpired = fmt.Errorf("writes are refused, because too few nodes have been in contact "+
 	"within node.offline_timeout and a restored cluster may have replaced this one: %w", rpcerror.ErrUnavailable)
 
 // fleetLease is this coordinator's copy of the result of liveness.Tracker.GetFleetLease. It stops the

@@ -16,15 +16,15 @@ import (
 // whose unlock waits for that long.
 func (tracker *Tracker) GetFleetLease(view fleet.View, now time.Duration) time.Duration {
 	nodeCount := 0
-	// ages has the lowest heartbeat ages, in ascending order.
+	// ages has the lowest confirmation ages, in ascending order.
 	var ages []time.Duration
 	for node := range view.Nodes.AllNodes() {
 		if node.Facts.IsFinal() {
 			continue
 		}
 		nodeCount++
-		if status := tracker.GetNodeStatus(node.Alias); status.HasHeartbeat {
-			age := now - status.LastContactAt
+		if confirmedAt, isConfirmed := tracker.getNode(node.Alias, now).getConfirmationTime(); isConfirmed {
+			age := now - confirmedAt
 			index, _ := slices.BinarySearch(ages, age)
 			ages = slices.Insert(ages, index, age)
 			ages = ages[:min(len(ages), ids.MinimumCommitPieces)]
@@ -39,4 +39,17 @@ func (tracker *Tracker) GetFleetLease(view fleet.View, now time.Duration) time.D
 	default:
 		return max(timeout-ages[requiredCount-1], 0)
 	}
+}
+
+// RecordAcceptedOrder records that a node has accepted an order of this cluster, sent at sentAt.
+func (tracker *Tracker) RecordAcceptedOrder(alias ids.NodeAlias, sentAt, now time.Duration) {
+	tracker.getNode(alias, now).orderAcceptedAt = sentAt
+}
+
+// getConfirmationTime returns the last time at which the node is known to have followed this cluster.
+func (node *nodeState) getConfirmationTime() (confirmedAt time.Duration, isConfirmed bool) {
+	if node.HasHeartbeat {
+		return max(node.LastContactAt, node.orderAcceptedAt), true
+	}
+	return node.orderAcceptedAt, node.orderAcceptedAt != 0
 }

@@ -57,6 +57,8 @@ type nodeState struct {
 	// failedProbe holds if no prober has reached the node since its last heartbeat.
 	failedProbe bool
 	reversals   uint8
+	// orderAcceptedAt is the start of the last call in which the node accepted an order, or 0.
+	orderAcceptedAt time.Duration
 	// fullAt is the last time at which the node reported too little space.
 	fullAt time.Duration
 	// olderInstance and newerInstance are the last two instance IDs, in order of appearance.
