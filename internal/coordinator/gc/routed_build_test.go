@@ -2,16 +2,24 @@ package gc
 
 import (
 	"context"
+	"crypto/tls"
+	"net"
 	"testing"
 	"time"
 
-	"github.com/nimbara/nimbara/internal/auth/pki"
-	"github.com/nimbara/nimbara/internal/coordinator/control/controltest"
+	"github.com/nimbara/nimbara/internal/base/testcheck"
+	"github.com/nimbara/nimbara/internal/rpc/router"
 )
 
 func TestPassOfAShardWithoutALeaderEndsBeforeItsTimeout(t *testing.T) {
 	t.Parallel()
-	peers := controltest.NewCluster(t, controltest.Options{}).NewRouter(pki.RoleCoordinator)
+	// The listener accepts no connection, so the router learns of no leader.
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	testcheck.RequireNoError(t, err)
+	defer listener.Close()
+	peers, err := router.New(router.Config{Addresses: []string{listener.Addr().String()}, TLS: &tls.Config{}})
+	testcheck.RequireNoError(t, err)
+	defer peers.Close()
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
 	if _, err := NewRoutedBuildFunc(peers)(ctx, 0); err == nil || ctx.Err() != nil {
