@@ -133,6 +133,13 @@ func (limiter *Limiter) admitProbe() {
 	}
 }
 
+// IsIdle reports whether no transfer has a permit.
+func (limiter *Limiter) IsIdle() bool {
+	limiter.mutex.Lock()
+	defer limiter.mutex.Unlock()
+	return limiter.activeCount == 0
+}
+
 // GetRate returns the bytes per second that the link is known to have. A fast link may have far more.
 func (limiter *Limiter) GetRate() float64 {
 	limiter.mutex.Lock()

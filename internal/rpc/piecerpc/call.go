@@ -76,6 +76,23 @@ var (
 // It does not block on the node. The call is still sent to its done channel once.
 func (call *Call) Cancel() { call.fail(context.Canceled) }
 
+// WasRetried reports whether the pool has repeated the call after the loss of its connection.
+func (call *Call) WasRetried() bool {
+	call.mutex.Lock()
+	defer call.mutex.Unlock()
+	return call.isRetried
+}
+
+// Reset lets a call that has failed be started again. It discards an earlier Cancel.
+func (call *Call) Reset() {
+	call.mutex.Lock()
+	defer call.mutex.Unlock()
+	call.Err = nil
+	call.isComplete = false
+	call.isRetried = false
+	call.done = nil
+}
+
 // Release recycles the memory of the results. It is optional, and allowed only
 // after the call has completed.
 func (call *Call) Release() {

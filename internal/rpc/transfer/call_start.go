@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/nimbara/nimbara/internal/base/poll"
+	"github.com/nimbara/nimbara/internal/rpc/linkshare"
 	"github.com/nimbara/nimbara/internal/rpc/piecerpc"
 )
 
@@ -24,6 +25,17 @@ func (call *call) start() {
 }
 
 func (call *call) execute() error {
+	err := call.sendRequest()
+	if err == nil || !call.mayHaveFailedInUplinkQueue() {
+		return err
+	}
+	if err := call.waitForDrainedUplink(); err != nil {
+		return fmt.Errorf("%w: %w", piecerpc.ErrLocal, err)
+	}
+	return call.sendRequest()
+}
+
+func (call *call) sendRequest() error {
 	if err := call.connectNode(); err != nil {
 		return err
 	}
@@ -85,12 +97,9 @@ func (call *call) connectNode() error {
 func (call *call) waitForAdmission() error {
 	session := call.session
 	if call.lane == laneBulk {
-		ownLink := &session.scheduler.directions[call.direction].ownLink
-		permit, err := ownLink.Acquire(call.ctx, session.getPriority() == piecerpc.Foreground)
-		if err != nil {
+		if err := call.acquirePermit(); err != nil {
 			return err
 		}
-		call.permit = permit
 	}
 	if session.config.Admit != nil {
 		if err := session.config.Admit(call.ctx, int64(call.size-len(call.requests)*requestOverhead)); err != nil {
@@ -98,6 +107,15 @@ func (call *call) waitForAdmission() error {
 		}
 	}
 	return call.ctx.Err()
+}
+
+func (call *call) getOwnLink() *linkshare.Limiter {
+	return &call.session.scheduler.directions[call.direction].ownLink
+}
+
+func (call *call) acquirePermit() (err error) {
+	call.permit, err = call.getOwnLink().Acquire(call.ctx, call.session.getPriority() == piecerpc.Foreground)
+	return err
 }
 
 func (call *call) prepareSend() {

@@ -60,7 +60,7 @@ var unobservedSizes = [directionCount]int{directionRead: 16 << 10, directionWrit
 
 // getUnobservedTime returns twice the time for which call may progress without any sign of it.
 func (call *call) getUnobservedTime(forecast callForecast) time.Duration {
-	rate := min(forecast.bytesPerSecond, call.session.scheduler.directions[call.direction].ownLink.GetShare())
+	rate := min(forecast.bytesPerSecond, call.getOwnLink().GetShare())
 	return min(2*getTransferTime(min(call.size, unobservedSizes[call.direction]), rate), maxUnobservedTime)
 }
 
