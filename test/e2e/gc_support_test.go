@@ -59,7 +59,7 @@ func decodeAdminOutput[Result any](t *testing.T, cluster *devtest.Cluster, argum
 
 func applyAssignments(t *testing.T, cluster *devtest.Cluster, assignments ...string) {
 	t.Helper()
-	cluster.Run(t, "nimbara", append([]string{"admin", "set"}, assignments...)...)
+	cluster.Run(t, "nimbara", append([]string{"admin", "set", "--yes"}, assignments...)...)
 }
 
 func generateSeededBytes(seed, size int) []byte {
