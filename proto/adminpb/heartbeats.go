@@ -18,3 +18,18 @@ func (x *ListNodesResponse) HasAllHeartbeatsSince(controlTime int64) bool {
 		return !isCurrent && fleet.Facts(node.Record.GetFacts()).IsReachable()
 	})
 }
+
+// HasMassOutage reports whether over a third of the nodes that have not left are offline.
+func (x *ListNodesResponse) HasMassOutage() bool {
+	var nodeCount, offlineCount int
+	for _, node := range x.Nodes {
+		facts := fleet.Facts(node.Record.GetFacts())
+		if !facts.IsFinal() {
+			nodeCount++
+		}
+		if facts.MatchesState(fleet.StateOffline) {
+			offlineCount++
+		}
+	}
+	return 3*offlineCount > nodeCount
+}

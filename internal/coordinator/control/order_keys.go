@@ -23,6 +23,8 @@ const (
 	// distributionTimeoutCount is the number of offline timeouts between the creation and the
 	// first use of a key. Every online node has a heartbeat in one; the other covers a failover.
 	distributionTimeoutCount = 2
+	// maxDistributionTime suffices for any offline timeout, because the heartbeat interval is bounded.
+	maxDistributionTime = time.Minute
 )
 
 var orderKeysKey = []byte{byte(TagSecurity), 'k'}
@@ -99,7 +101,11 @@ func (change *Change) startRotation(command *securitypb.StartRotation) error {
 	keys.Expiring = slices.DeleteFunc(keys.Expiring, func(expiring *securitypb.ExpiringOrderKey) bool {
 		return expiring.Key.Generation == keys.Next.Generation
 	})
-	keys.Deadline = int64(change.Time.Add(distributionTimeoutCount * settings.NodeOfflineTimeout.Get(change.settings)))
+	distributionTime := distributionTimeoutCount * settings.NodeOfflineTimeout.Get(change.settings)
+	if change.FeatureVersion >= feature.Version3 {
+		distributionTime = min(distributionTime, maxDistributionTime)
+	}
+	keys.Deadline = int64(change.Time.Add(distributionTime))
 	change.putOrderKeys(keys)
 	return nil
 }

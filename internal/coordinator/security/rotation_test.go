@@ -11,9 +11,11 @@ import (
 	"github.com/nimbara/nimbara/internal/auth/order"
 	"github.com/nimbara/nimbara/internal/base/testcheck"
 	"github.com/nimbara/nimbara/internal/coordinator/control"
+	"github.com/nimbara/nimbara/internal/model/fleet"
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/replication/replicationtest"
 	"github.com/nimbara/nimbara/proto/adminpb"
+	"github.com/nimbara/nimbara/proto/controlpb"
 	pb "github.com/nimbara/nimbara/proto/securitypb"
 )
 
@@ -79,4 +81,24 @@ func TestSecondRotationKeepsTheGraceOfTheFirst(t *testing.T) {
 	f.rotateKey(0)
 	f.expectKeysAfter(time.Minute, 4, 2, 3, 4)
 	f.expectKeysAfter(time.Second, 4, 4)
+}
+
+func TestRotationWaitsWhileManyNodesAreOffline(t *testing.T) {
+	f := newRotationFixture(t)
+	f.rotateKey(time.Hour)
+	f.node.Record = &controlpb.NodeRecord{Facts: uint32(fleet.Offline)}
+	f.expectKeysAfter(10*time.Minute, 0, 0, 1)
+	f.node.Record.Facts |= uint32(fleet.Disqualified)
+	f.expectKeysAfter(time.Second, 1, 0, 1)
+}
+
+func TestLongOfflineTimeoutDoesNotDelayARotation(t *testing.T) {
+	f := newRotationFixture(t)
+	overrides := &controlpb.SetSettings{Overrides: map[string]string{"node.offline_timeout": "12h"}}
+	command := &controlpb.OperatorCommand{Operation: &controlpb.OperatorCommand_SetSettings{SetSettings: overrides}}
+	_, err := control.ProposeCore(t.Context(), f.group,
+		&controlpb.Command{Operation: &controlpb.Command_Operator{Operator: command}})
+	testcheck.RequireNoError(t, err)
+	f.rotateKey(time.Hour)
+	f.expectKeysAfter(time.Minute, 1, 0, 1)
 }

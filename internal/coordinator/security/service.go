@@ -93,7 +93,8 @@ func (service *Service) isDistributed(ctx context.Context, keys *pb.OrderKeys) b
 	// After half of the distribution, every coordinator that answers heartbeats has the key.
 	replicatedAt := keys.Next.CreatedAt + (keys.Deadline-keys.Next.CreatedAt)/2
 	nodes, err := service.ListNodes(ctx)
-	return err == nil && nodes.HasAllHeartbeatsSince(replicatedAt)
+	// Offline nodes may still serve reads, which would be needed if many are offline.
+	return err == nil && !nodes.HasMassOutage() && nodes.HasAllHeartbeatsSince(replicatedAt)
 }
 
 func (service *Service) proposeCommand(ctx context.Context, command *pb.Command) error {
