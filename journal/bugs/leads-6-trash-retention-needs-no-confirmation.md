@@ -10,7 +10,7 @@
 |---|---|
 | Any lower `gc.trash_retention` | Backups lose objects |
 | `upload.multipart_timeout`, `upload.stream_timeout`, `containment.deadline`, `reputation.disqualify_delay` or `accounting.period` falls below a day | Parts are deleted, nodes are disqualified, or ledger periods close |
-| A repair threshold or `repair.space_reserve` falls below its default, a placement cap rises above it, or the subnet rule is turned off | Segments survive fewer failures |
+| A repair threshold, a vetting requirement or `repair.space_reserve` falls below its default, a placement limit rises above it, or the subnet rule is turned off | Segments survive fewer failures |
 | `node.offline_timeout`, `containment.overdue` or a repair grace rises above a day | Missing pieces count as present |
 | The pay for serving exceeds the price of a download | Owners profit from downloading |
 

@@ -4,6 +4,6 @@
 
 **Cause.** The hazard check counted nodes with an announced outage as healthy until they stopped.
 
-**Fix.** A change that can lower health is assessed as if those nodes were offline, before and after it. So is `at-risk` with a selection of nodes.
+**Fix.** A change that can lower health is also assessed as if those nodes were offline, before and after it. So is `at-risk` with a selection of nodes.
 
 **Test.** `TestMassActionsNeedConfirmation` fails without the fix. **Cost:** none.

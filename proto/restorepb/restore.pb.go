@@ -425,9 +425,11 @@ type FindLostUploadsRequest struct {
 	// The maximum length of the response's list.
 	Limit uint32 `protobuf:"varint,2,opt,name=limit,proto3" json:"limit,omitempty"`
 	// Aborts those of the uploads that no returning node can make recoverable.
-	Aborts        bool `protobuf:"varint,3,opt,name=aborts,proto3" json:"aborts,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Aborts bool `protobuf:"varint,3,opt,name=aborts,proto3" json:"aborts,omitempty"`
+	// Nodes that have just answered the caller, although they are offline.
+	AnsweringAliases []uint32 `protobuf:"varint,4,rep,packed,name=answering_aliases,json=answeringAliases,proto3" json:"answering_aliases,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *FindLostUploadsRequest) Reset() {
@@ -479,6 +481,13 @@ func (x *FindLostUploadsRequest) GetAborts() bool {
 		return x.Aborts
 	}
 	return false
+}
+
+func (x *FindLostUploadsRequest) GetAnsweringAliases() []uint32 {
+	if x != nil {
+		return x.AnsweringAliases
+	}
+	return nil
 }
 
 type FindLostUploadsResponse struct {
@@ -646,11 +655,12 @@ const file_restorepb_restore_proto_rawDesc = "" +
 	"\acommand\x18\x02 \x01(\v2\x1d.nimbara.shard.v1.AdoptPiecesR\acommand\"c\n" +
 	"\x13AdoptPiecesResponse\x12#\n" +
 	"\radopted_count\x18\x01 \x01(\rR\fadoptedCount\x12'\n" +
-	"\x0frefused_holders\x18\x02 \x03(\rR\x0erefusedHolders\"\\\n" +
+	"\x0frefused_holders\x18\x02 \x03(\rR\x0erefusedHolders\"\x89\x01\n" +
 	"\x16FindLostUploadsRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\x12\x16\n" +
-	"\x06aborts\x18\x03 \x01(\bR\x06aborts\"\x99\x01\n" +
+	"\x06aborts\x18\x03 \x01(\bR\x06aborts\x12+\n" +
+	"\x11answering_aliases\x18\x04 \x03(\rR\x10answeringAliases\"\x99\x01\n" +
 	"\x17FindLostUploadsResponse\x12\x1f\n" +
 	"\vtotal_count\x18\x01 \x01(\x04R\n" +
 	"totalCount\x128\n" +

@@ -1161,8 +1161,10 @@ type DeleteLostObjectRequest struct {
 	IsDryRun bool `protobuf:"varint,4,opt,name=is_dry_run,json=isDryRun,proto3" json:"is_dry_run,omitempty"`
 	// The result of reading the segment that the caller has found the most damaged, if any.
 	InvalidPieces *InvalidPieces `protobuf:"bytes,5,opt,name=invalid_pieces,json=invalidPieces,proto3" json:"invalid_pieces,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Nodes that have just answered the caller, although they are offline.
+	AnsweringAliases []uint32 `protobuf:"varint,6,rep,packed,name=answering_aliases,json=answeringAliases,proto3" json:"answering_aliases,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *DeleteLostObjectRequest) Reset() {
@@ -1226,6 +1228,13 @@ func (x *DeleteLostObjectRequest) GetIsDryRun() bool {
 func (x *DeleteLostObjectRequest) GetInvalidPieces() *InvalidPieces {
 	if x != nil {
 		return x.InvalidPieces
+	}
+	return nil
+}
+
+func (x *DeleteLostObjectRequest) GetAnsweringAliases() []uint32 {
+	if x != nil {
+		return x.AnsweringAliases
 	}
 	return nil
 }
@@ -1420,14 +1429,15 @@ const file_shardpb_services_proto_rawDesc = "" +
 	"\x13CountObjectsRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\"9\n" +
 	"\x14CountObjectsResponse\x12!\n" +
-	"\fobject_count\x18\x01 \x01(\x04R\vobjectCount\"\xc8\x01\n" +
+	"\fobject_count\x18\x01 \x01(\x04R\vobjectCount\"\xf5\x01\n" +
 	"\x17DeleteLostObjectRequest\x12\x1b\n" +
 	"\tbucket_id\x18\x01 \x01(\x04R\bbucketId\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x18\n" +
 	"\aversion\x18\x03 \x01(\fR\aversion\x12\x1c\n" +
 	"\n" +
 	"is_dry_run\x18\x04 \x01(\bR\bisDryRun\x12F\n" +
-	"\x0einvalid_pieces\x18\x05 \x01(\v2\x1f.nimbara.shard.v1.InvalidPiecesR\rinvalidPieces\"H\n" +
+	"\x0einvalid_pieces\x18\x05 \x01(\v2\x1f.nimbara.shard.v1.InvalidPiecesR\rinvalidPieces\x12+\n" +
+	"\x11answering_aliases\x18\x06 \x03(\rR\x10answeringAliases\"H\n" +
 	"\rInvalidPieces\x12\x1d\n" +
 	"\n" +
 	"segment_id\x18\x01 \x01(\fR\tsegmentId\x12\x18\n" +

@@ -13,21 +13,21 @@ import (
 // decides deletions, so a piece counts unless there is positive evidence of its loss.
 type LossAssessor struct {
 	state *State
+	// answeringAliases have just answered a call. Offline nodes may have lost only their route to the coordinators.
+	answeringAliases []uint32
 	// isUnlisted has the nodes that may hold a piece of any segment, whatever its slots say.
 	isUnlisted map[ids.NodeAlias]bool
 }
 
 // NewLossAssessor reads the local replica, which the caller has synchronized. The caller reads the segments after
 // this call, so that they have the pieces that were adopted from every listed node.
-func (state *State) NewLossAssessor() *LossAssessor {
-	assessor := &LossAssessor{state: state, isUnlisted: map[ids.NodeAlias]bool{}}
-	lostSince := state.GetIncarnationRecord().GetLostSince()
+func (state *State) NewLossAssessor(answeringAliases []uint32) *LossAssessor {
+	assessor := &LossAssessor{state: state, answeringAliases: answeringAliases, isUnlisted: map[ids.NodeAlias]bool{}}
+	// Unlike State.IsUnlisted, this includes disqualified nodes, which are listed once they are reinstated.
 	for _, row := range state.incarnation.unlistedNodes.listAll() {
 		alias := ids.NodeAlias(row.Value)
 		node := state.GetNode(alias)
-		// A node that was disqualified for an outage that began after the backup is listed once it is reinstated.
-		isAbsentSinceBackup := fleet.Facts(node.GetFacts()).HasAny(fleet.Offline) && node.OfflineSince >= lostSince
-		if state.IsUnlisted(alias) || (isAbsentSinceBackup && !isPermanentlyAbsent(node)) {
+		if !fleet.Facts(node.GetFacts()).HasAny(fleet.Exited) && !assessor.isPermanentlyAbsent(node) {
 			assessor.isUnlisted[alias] = true
 		}
 	}
@@ -48,7 +48,7 @@ func (assessor *LossAssessor) CountRemainingPieces(holders *record.Holders, inva
 			// One failed read can have a temporary cause, so the metadata must agree with it.
 			isLossRecorded := facts.IsFinal() || (isMarkedLost && !facts.HasAny(fleet.Contained|fleet.Suspended))
 			isLossProven := isLossRecorded && slices.Contains(invalidAliases, uint32(alias))
-			if !assessor.isUnlisted[alias] && !isLossProven && !isPermanentlyAbsent(node) {
+			if !assessor.isUnlisted[alias] && !isLossProven && !assessor.isPermanentlyAbsent(node) {
 				pieceCount++
 			}
 		}
@@ -59,7 +59,8 @@ func (assessor *LossAssessor) CountRemainingPieces(holders *record.Holders, inva
 }
 
 // isPermanentlyAbsent does not hold for a node that is merely disqualified, which serves its pieces if it returns.
-func isPermanentlyAbsent(node *controlpb.NodeRecord) bool {
+func (assessor *LossAssessor) isPermanentlyAbsent(node *controlpb.NodeRecord) bool {
 	facts := fleet.Facts(node.GetFacts())
-	return facts.HasAny(fleet.Offline) && (node.GetIsRetired() || facts.HasAny(fleet.Exited))
+	return facts.HasAny(fleet.Offline) && (node.GetIsRetired() || facts.HasAny(fleet.Exited)) &&
+		!slices.Contains(assessor.answeringAliases, node.GetAlias())
 }

@@ -15,7 +15,7 @@ func (f *fixture) checkRemainingPieces(description string, slot record.Slot, inv
 	f.t.Helper()
 	var holders record.Holders
 	(&record.Slots{slot}).ReadHolders(&holders)
-	if actual := f.state.NewLossAssessor().CountRemainingPieces(&holders, invalidAliases); actual != expected {
+	if actual := f.state.NewLossAssessor(nil).CountRemainingPieces(&holders, invalidAliases); actual != expected {
 		f.t.Errorf("%s: %d pieces remain, expected %d", description, actual, expected)
 	}
 }
@@ -57,6 +57,11 @@ func TestOnlyARetirementDeclaresThatANodeWillNotReturn(t *testing.T) {
 	f.checkRemainingPieces("disqualified", slot, nil, 1)
 	f.expectResult(nil, &pb.RetireNodes{Aliases: aliases})
 	f.checkRemainingPieces("retired", slot, nil, 0)
+	var holders record.Holders
+	(&record.Slots{slot}).ReadHolders(&holders)
+	if pieceCount := f.state.NewLossAssessor(aliases).CountRemainingPieces(&holders, nil); pieceCount != 1 {
+		t.Errorf("%d pieces remain on a retired node that answers, expected 1", pieceCount)
+	}
 	f.expectResult(nil, &pb.UpdateLiveness{Online: aliases})
 	f.checkRemainingPieces("returned", slot, nil, 1)
 	f.expectResult(nil, &pb.UpdateLiveness{Offline: aliases})
@@ -73,6 +78,11 @@ func TestUnlistedNodeMayHoldAPieceOfAnySegment(t *testing.T) {
 	f.expectResult(nil, &pb.UpdateLiveness{Offline: []uint32{3}})
 	f.expectResult(nil, &pb.RetireNodes{Aliases: []uint32{3}})
 	f.checkRemainingPieces("the unlisted node is retired", slot, nil, 1)
+	if unlistedCount := f.state.NewLossAssessor([]uint32{3}).CountUnlistedNodes(); unlistedCount != 1 {
+		t.Errorf("%d nodes are unlisted while the retired one answers, expected 1", unlistedCount)
+	}
+	f.expectResult(nil, &pb.UpdateLiveness{Online: []uint32{3}})
+	f.checkRemainingPieces("the unlisted node has returned disqualified", slot, nil, 2)
 }
 
 func TestUnlistedNodeDoesNotExit(t *testing.T) {

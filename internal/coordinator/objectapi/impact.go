@@ -36,16 +36,12 @@ func (service *inspectionService) AssessImpact(
 	if err := service.server.config.SynchronizeControl(ctx); err != nil {
 		return nil, err
 	}
-	view, err := applyAssumption(service.server.getView(), request.GetPendingAssumption())
+	view := service.server.getView()
+	comparisons, err := newViewComparisons(view, request)
 	if err != nil {
 		return nil, err
 	}
-	assumedView, err := applyAssumption(view, request.GetAssumption())
-	if err != nil {
-		return nil, err
-	}
-	assessor := ranking.NewAssessor(view)
-	assumedAssessor := ranking.NewAssessor(assumedView)
+	finalPolicy := &comparisons[len(comparisons)-1].after.Policy
 	response := &shardpb.AssessImpactResponse{MinHealth: ids.TotalPieces}
 	var workload ranking.Workload
 	var holders record.Holders
@@ -56,16 +52,14 @@ func (service *inspectionService) AssessImpact(
 	isAssumedHolder := func(alias ids.NodeAlias) bool { return int(alias) < len(isAssumed) && isAssumed[alias] }
 	response.NextCursor, err = scanSegmentPage(ctx, snapshot, request.GetCursor(), func(segment record.View) bool {
 		segment.ReadHolders(&holders)
-		before := assessor.AssessHolders(&holders, segment.GetFlags())
-		after := assumedAssessor.AssessHolders(&holders, segment.GetFlags())
-		if after.Counts.Health < before.Counts.Health || slices.ContainsFunc(holders.GetAliases(), isAssumedHolder) {
-			response.Affected++
+		var after ranking.Assessment
+		effect := segmentEffect{isAffected: slices.ContainsFunc(holders.GetAliases(), isAssumedHolder)}
+		for _, comparison := range comparisons {
+			after = comparison.addEffect(&effect, &holders, segment.GetFlags())
+			response.MinHealth = min(response.MinHealth, uint32(after.Counts.Health))
 		}
-		countSegmentChange(response, &before, &after)
-		if after.Counts.Health < assumedAssessor.Threshold && before.Counts.Health >= assessor.Threshold {
-			response.Injured++
-		}
-		workload.AddSegment(&assumedAssessor.Policy, &after, segment.GetFlags(), segment.GetPieceSize())
+		effect.addToResponse(response)
+		workload.AddSegment(finalPolicy, &after, segment.GetFlags(), segment.GetPieceSize())
 		return true
 	})
 	response.WithoutTargets = workload.WithoutTargetsCount
@@ -75,16 +69,68 @@ func (service *inspectionService) AssessImpact(
 	return response, err
 }
 
-func countSegmentChange(response *shardpb.AssessImpactResponse, before, after *ranking.Assessment) {
-	response.Total++
-	response.MinHealth = min(response.MinHealth, uint32(after.Counts.Health))
-	if after.Counts.IsUnrecoverable() && !before.Counts.IsUnrecoverable() {
-		response.Lost++
+// viewComparison is a view without and with the assumption of a request.
+type viewComparison struct{ before, after *ranking.Assessor }
+
+// newViewComparisons returns that of view, and then that with the pending commands of request, if it has any. The
+// second alone would miss the segments that those commands already injure.
+func newViewComparisons(view fleet.View, request *shardpb.AssessImpactRequest) ([]viewComparison, error) {
+	views := []fleet.View{view}
+	if pending := request.GetPendingAssumption(); len(pending.GetNodes()) > 0 {
+		pendingView, err := applyAssumption(view, pending)
+		if err != nil {
+			return nil, err
+		}
+		views = append(views, pendingView)
+	}
+	var comparisons []viewComparison
+	for _, before := range views {
+		after, err := applyAssumption(before, request.GetAssumption())
+		if err != nil {
+			return nil, err
+		}
+		comparisons = append(comparisons, viewComparison{ranking.NewAssessor(before), ranking.NewAssessor(after)})
+	}
+	return comparisons, nil
+}
+
+// segmentEffect has the independent ways in which a change makes one segment worse.
+type segmentEffect struct{ isAffected, isQueued, isInjured, isEndangered, isLost bool }
+
+// addEffect returns the segment's assessment after the change.
+func (comparison viewComparison) addEffect(
+	effect *segmentEffect, holders *record.Holders, flags record.Flags,
+) ranking.Assessment {
+	before := comparison.before.AssessHolders(holders, flags)
+	after := comparison.after.AssessHolders(holders, flags)
+	if after.Counts.Health < before.Counts.Health {
+		effect.isAffected = true
 	}
 	if after.Action == ranking.ActionRepair && before.Action != ranking.ActionRepair {
-		response.Queued++
+		effect.isQueued = true
+	}
+	if after.Counts.Health < comparison.after.Threshold && before.Counts.Health >= comparison.before.Threshold {
+		effect.isInjured = true
 	}
 	if after.Counts.Health < min(before.Counts.Health, ids.MinimumCommitPieces) {
-		response.Endangered++
+		effect.isEndangered = true
 	}
+	if after.Counts.IsUnrecoverable() && !before.Counts.IsUnrecoverable() {
+		effect.isLost = true
+	}
+	return after
+}
+
+func (effect *segmentEffect) addToResponse(response *shardpb.AssessImpactResponse) {
+	incrementIf := func(count *uint64, holds bool) {
+		if holds {
+			*count++
+		}
+	}
+	response.Total++
+	incrementIf(&response.Affected, effect.isAffected)
+	incrementIf(&response.Queued, effect.isQueued)
+	incrementIf(&response.Injured, effect.isInjured)
+	incrementIf(&response.Endangered, effect.isEndangered)
+	incrementIf(&response.Lost, effect.isLost)
 }

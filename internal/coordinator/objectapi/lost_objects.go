@@ -67,7 +67,7 @@ func (service *lostObjectService) checkObjectLost(
 	if err := config.SynchronizeControl(ctx); err != nil {
 		return err
 	}
-	assessor := config.NewLossAssessor()
+	assessor := config.NewLossAssessor(request.GetAnsweringAliases())
 	snapshot, err := target.group.OpenSnapshot(ctx)
 	if err != nil {
 		return err

@@ -57,7 +57,7 @@ type Config struct {
 	// SynchronizeControl returns once Fleet has every command that was acknowledged before the call. Only the
 	// calls of administrators use it and NewLossAssessor.
 	SynchronizeControl func(context.Context) error
-	NewLossAssessor    func() *control.LossAssessor
+	NewLossAssessor    func(answeringAliases []uint32) *control.LossAssessor
 	// ReportSuspect, if not nil, receives the pieces that customers report, within a
 	// rate limit per account. It must not block.
 	ReportSuspect func(ids.NodeAlias, ids.PieceID, merkle.StripeRange)

@@ -28,7 +28,7 @@ func (server *Server) FindLostUploads(ctx context.Context, request *restorepb.Fi
 	if err := server.SynchronizeControl(ctx); err != nil {
 		return nil, err
 	}
-	lossAssessor := server.Control.NewLossAssessor()
+	lossAssessor := server.Control.NewLossAssessor(request.AnsweringAliases)
 	snapshot, err := group.OpenSnapshot(ctx)
 	if err != nil {
 		return nil, err

@@ -51,13 +51,17 @@ func (cluster cluster) deleteLostObject(ctx context.Context, name string, isConf
 	if err != nil {
 		return deletedObject{}, err
 	}
+	answeringAliases, err := cluster.findAnsweringNodes(ctx)
+	if err != nil {
+		return deletedObject{}, err
+	}
 	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
 	defer cancel()
 	_, err = router.CallMethod(ctx, cluster.coordinators, location.group,
 		shardpb.NewLostObjectsClient, shardpb.LostObjectsClient.DeleteLostObject,
 		&shardpb.DeleteLostObjectRequest{
 			BucketId: uint64(location.bucket), Key: location.key, Version: object.Version, IsDryRun: !isConfirmed,
-			InvalidPieces: invalidPieces,
+			InvalidPieces: invalidPieces, AnsweringAliases: answeringAliases,
 		})
 	if err == nil && !isConfirmed {
 		err = adminaction.NewUnconfirmedError(

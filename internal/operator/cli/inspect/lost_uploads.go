@@ -54,11 +54,20 @@ const abortAdvice = `"nimbara admin lost-uploads --abort" removes those that are
 
 func (cluster cluster) findLostUploads(ctx context.Context, limit uint32, aborts bool) (lostUploadReport, error) {
 	report := lostUploadReport{LostUploads: []lostUpload{}}
+	var answeringAliases []uint32
+	if aborts {
+		var err error
+		answeringAliases, err = cluster.findAnsweringNodes(ctx)
+		if err != nil {
+			return report, err
+		}
+	}
 	for shard := range ids.ShardID(cluster.shardCount) {
 		response, err := backup.CallReconciliation(ctx, cluster.coordinators, shard.Group(),
 			restorepb.ReconciliationClient.FindLostUploads,
 			&restorepb.FindLostUploadsRequest{
 				Shard: uint32(shard), Limit: limit - uint32(len(report.LostUploads)), Aborts: aborts,
+				AnsweringAliases: answeringAliases,
 			})
 		if err != nil {
 			return report, fmt.Errorf("scan the uploads of shard %d: %w", shard, err)
