@@ -14,3 +14,5 @@ leadership moved for balance to a follower that had truncated its log.
 **Test.** `TestLongSnapshotTransferIsNotRepeated` fails without the larger limit, and without the followers' part.
 
 **Cost and limit.** Followers use that memory too while a replica lags. A transfer during which the groups write over 1.5 GB is still repeated.
+The log is in memory, so avoiding that would mean slowing the writes or reading old entries from the disk; neither was tried.
+`TestTransferThatOutlastsAllRetentionIsNotRepeated` is an expected failure.

@@ -27,7 +27,8 @@ stayed silent although all members were back. It now expires after 15 s.
 **Test.** The simulation keeps one reference history per epoch. It fails if replicas of one epoch differ, an epoch is started twice, an
 earlier one leads after a later one, or the groups do not settle after the faults. `TestGuaranteesHoldAcrossOverrides` mixes the random
 faults with overrides on random survivors, with rollbacks and interruptions. It omits membership changes. The previous code failed 11 of its 40 seeds, and
-every seed of `TestExcludedMemberYieldsToLaterOverride`.
+every seed of `TestExcludedMemberYieldsToLaterOverride`. With the fix, the 5,000 fresh seeds from 300000 pass in
+`TestGuaranteesHoldAcrossOverrides` and in `TestGuaranteesHoldUnderFaults`.
 
 **Cost.** An excluded coordinator copies its replicas again, also after an override with a quorum. Until it is back or removed, a restart of
 all survivors needs another override. The survivors must run this release. The log header and the messages have new fields.
