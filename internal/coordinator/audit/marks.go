@@ -57,10 +57,11 @@ func (service *Service) markPieces(
 		attempt := &attempts[index]
 		shardErr := failures[attempt.challenge.Piece.Segment.Shard()]
 		switch {
+		case !attempt.Outcome.IsFailure() && !attempt.restoresPiece():
 		case attempt.kind != kindIssued && shardErr != nil:
 			// It is repeated anyway. An error would also discard the other nodes' repeats, at every retry.
 			attempt.Outcome = reputation.OutcomeVoid
-		case attempt.kind != kindIssued || !attempt.Outcome.IsFailure():
+		case attempt.kind != kindIssued:
 		case shardErr != nil:
 			return shardErr
 		case deletedSegments[attempt.challenge.Piece.Segment]:

@@ -248,7 +248,8 @@ func (planner *Planner) addControlDraws(round *Round, nodes []Node, now clustert
 	firstIndex := planner.random.IntN(len(nodes))
 	for offset, addedCount := 0, 0; offset < len(nodes) && addedCount < controlDrawCount; offset++ {
 		node := &nodes[(firstIndex+offset)%len(nodes)]
-		if node.PieceCount > 0 && node.IsOnline() && len(node.Reputation.Pending) == 0 && node.AcceptsChallenge() {
+		isExpectedToPass := node.IsOnline() && len(node.Reputation.Pending) == 0 && !node.Reputation.IsSuspended()
+		if node.PieceCount > 0 && isExpectedToPass && node.AcceptsChallenge() {
 			planner.addDraw(round, node, now)
 			addedCount++
 		}
