@@ -76,6 +76,8 @@ func (attempts *commitAttempts) explainFailure(err error) error {
 		return callerError{fmt.Errorf("%w: an earlier attempt was not answered: %w", ErrUnavailable, attempts.checkError)}
 	case attempts.checkError != nil:
 		return callerError{attempts.checkError}
+	case attempts.mayHaveApplied && isMatch(router.ErrClosed):
+		return fmt.Errorf("client is %w: %w: an earlier attempt was not answered", ErrClosed, ErrUnavailable)
 	case err == nil, !attempts.mayHaveApplied, isMatch(ErrUnavailable),
 		slices.ContainsFunc(conclusiveErrors, isMatch), slices.ContainsFunc(transientErrors, isMatch):
 		return err

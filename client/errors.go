@@ -74,13 +74,27 @@ var (
 	ErrSizeMismatch = objecterror.ErrSizeMismatch
 )
 
-// ErrClosed is returned after Client.Close or Reader.Close.
+// ErrClosed is returned after Client.Close or Reader.Close. The error of a call that Client.Close
+// interrupts can match ErrUnavailable too, and does if it is a write that may have taken effect.
 var ErrClosed = errors.New("closed")
 
 var transientErrors = []error{
 	ErrTooFewNodes, ErrTooFewPieces, ErrObjectChanged,
 	objecterror.ErrTicketExpired, objecterror.ErrInvalidStream, objecterror.ErrBucketSealed,
 	objecterror.ErrApplyDeadlineExceeded, controlerror.ErrAccessLocked,
+}
+
+// explainClosure makes a transfer that has failed with the connections of a closed client match ErrClosed.
+func (shared *sharedState) explainClosure(err error) error {
+	if !errors.Is(err, ErrUnavailable) && !errors.Is(err, ErrTooFewPieces) {
+		return err
+	}
+	shared.mutex.RLock()
+	defer shared.mutex.RUnlock()
+	if !shared.isClosed || errors.Is(err, ErrClosed) {
+		return err
+	}
+	return fmt.Errorf("client is %w: %w", ErrClosed, err)
 }
 
 // wrapError names the operation in err, and makes transient failures match ErrUnavailable.

@@ -47,7 +47,7 @@ func (client *Client) Get(ctx context.Context, bucket, key string, options GetOp
 	for attempt := 1; ; attempt++ {
 		reader, err := client.openReader(ctx, bucket, key, version, options)
 		if !errors.Is(err, ErrObjectChanged) || version != nil || attempt == maxGetAttempts {
-			return reader, wrapError("get", bucket, key, err)
+			return reader, wrapError("get", bucket, key, client.shared.explainClosure(err))
 		}
 	}
 }

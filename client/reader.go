@@ -109,7 +109,7 @@ func (reader *Reader) Read(destination []byte) (int, error) {
 	}
 	head, err := reader.waitForHead()
 	if err != nil {
-		reader.fail(wrapError("read", reader.bucket, reader.target.key, err))
+		reader.fail(wrapError("read", reader.bucket, reader.target.key, reader.client.shared.explainClosure(err)))
 		return 0, reader.err
 	}
 	length := copy(destination, head.plaintext[reader.position-head.start:])

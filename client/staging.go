@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"fmt"
 	"time"
 
 	"github.com/nimbara/nimbara/internal/base/bufferpool"
@@ -15,6 +16,10 @@ const (
 	maxFillTime = 2 * time.Second
 	// minRateSampleSize is the number of bytes from which a segment can count as fast.
 	minRateSampleSize = 1 << 20
+	// maxBlockingTime bounds the time for which a segment that receives no data and cannot be spilled keeps other
+	// uploads waiting. Their bodies may have the same producer, which would never continue. It is below the time
+	// for which a gateway's request waits for memory.
+	maxBlockingTime = 15 * time.Second
 )
 
 // stagedSegment is plaintext that has not been encoded yet. It is either in memory or in a spill file, so that
@@ -32,8 +37,10 @@ type stagedSegment struct {
 	buffer      *bufferpool.Buffer
 	reservation *membudget.Reservation
 	spill       *spillfile.File
-	// hasSpillFailed keeps the segment in memory.
-	hasSpillFailed bool
+	// spillError is the last failure of a spill file. It keeps the segment in memory for up to maxBlockingTime.
+	spillError error
+	// blockingSince is zero unless others have waited for the memory since then, and no data has arrived.
+	blockingSince time.Time
 }
 
 // newStagedSegment starts in a spill file if no memory is free, unless the segment is small.
@@ -73,12 +80,13 @@ func (staged *stagedSegment) createSpill(ctx context.Context, content []byte) *s
 }
 
 func (staged *stagedSegment) recordSpillFailure(err error) {
-	staged.hasSpillFailed = true
+	staged.spillError = err
 	staged.shared.options.Logger.Warn("cannot write a temporary file, so a slow upload occupies memory", "error", err)
 }
 
 // appendData takes at most the remaining capacity.
 func (staged *stagedSegment) appendData(ctx context.Context, data []byte) error {
+	staged.blockingSince = time.Time{}
 	if staged.spill != nil && (staged.size < minRateSampleSize || staged.isSlow()) {
 		err := staged.spill.Append(ctx, data)
 		if err == nil {
@@ -121,15 +129,31 @@ func (staged *stagedSegment) moveToMemory(ctx context.Context, capacity int) err
 	return err
 }
 
-// spillIfSlow releases the memory of a slow segment while others wait for it.
-func (staged *stagedSegment) spillIfSlow(ctx context.Context) {
-	if staged.buffer == nil || staged.hasSpillFailed || !staged.isSlow() || !staged.reservation.IsContended() {
-		return
+// spillIfSlow releases the memory of a slow segment while others wait for it. After an error, the caller must
+// release the segment and fail its upload.
+func (staged *stagedSegment) spillIfSlow(ctx context.Context) error {
+	if staged.buffer == nil || !staged.isSlow() || !staged.reservation.IsContended() {
+		staged.blockingSince = time.Time{}
+		return nil
 	}
-	if spill := staged.createSpill(ctx, staged.buffer.Bytes); spill != nil {
+	if staged.blockingSince.IsZero() {
+		staged.blockingSince = time.Now()
+	}
+	isOverdue := time.Since(staged.blockingSince) >= maxBlockingTime
+	if staged.spillError != nil && !isOverdue {
+		return nil
+	}
+	spill := staged.createSpill(ctx, staged.buffer.Bytes)
+	switch {
+	case spill != nil:
 		staged.release()
 		staged.spill = spill
+		staged.spillError = nil
+	case isOverdue:
+		return fmt.Errorf("%w: the body was idle for %s while other uploads waited for its memory, "+
+			"and no temporary file can be written: %w", ErrResourceExhausted, maxBlockingTime, staged.spillError)
 	}
+	return nil
 }
 
 // release is idempotent.

@@ -88,7 +88,7 @@ func (client *Client) uploadContent(ctx context.Context, request uploadRequest) 
 	if cause := context.Cause(upload.ctx); cause != nil && ctx.Err() == nil {
 		err = cause
 	}
-	return 0, upload.explainRefusedBucket(ctx, err)
+	return 0, client.shared.explainClosure(upload.explainRefusedBucket(ctx, err))
 }
 
 func (upload *upload) readBody() error {
@@ -125,6 +125,8 @@ func (upload *upload) write(data []byte, isEnd bool) error {
 	declaredSize := upload.request.size
 	totalSize := upload.readSize + int64(len(data))
 	switch {
+	case upload.ctx.Err() != nil:
+		return upload.ctx.Err()
 	case declaredSize != UnknownSize && (totalSize > declaredSize || (isEnd && totalSize < declaredSize)):
 		return fmt.Errorf("read %d bytes, expected %d: %w", totalSize, declaredSize, ErrBodySize)
 	case totalSize > upload.request.maxSize:
@@ -173,10 +175,16 @@ func (upload *upload) startSegment(totalSize int64) error {
 func (upload *upload) spillIfSlow() {
 	upload.mutex.Lock()
 	defer upload.mutex.Unlock()
-	if upload.staged != nil {
-		upload.staged.spillIfSlow(upload.ctx)
-		upload.spillTimer.Reset(evictionInterval)
+	if upload.staged == nil {
+		return
 	}
+	if err := upload.staged.spillIfSlow(upload.ctx); err != nil {
+		// write and commit check ctx, so the content is never committed without this segment.
+		upload.cancel(err)
+		upload.takeStaged().release()
+		return
+	}
+	upload.spillTimer.Reset(evictionInterval)
 }
 
 // takeStaged is called with mutex held. It returns nil if no segment is staged.

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -67,8 +68,14 @@ func (upload *upload) storeSegment(
 
 	uploaded, err := store.Send(upload.ctx)
 	var pieceCount uint32
-	if err == nil {
+	// All commits have one ticket, so at most one takes effect.
+	for uploaded != nil {
 		pieceCount, err = commit(write, uploaded)
+		if !errors.Is(err, ErrTooFewPieces) {
+			break
+		}
+		uploaded = store.SendRemaining(upload.ctx, uploaded)
+		err = cmp.Or(upload.ctx.Err(), err)
 	}
 	if err == nil && store.HasPendingPieces() {
 		upload.client.addLateReceipts(write.location, store, reservation)

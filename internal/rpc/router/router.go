@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
+	"net"
 	"slices"
 	"sync"
 	"time"
@@ -35,6 +36,10 @@ const (
 	// KeepaliveInterval is the idle time after which a connection with calls in
 	// progress is pinged, and the time that the answer may take.
 	KeepaliveInterval = 10 * time.Second
+	// tcpDialTimeout keeps TCP's backoff from delaying a connection after a partition. connectTimeout also
+	// covers the round trips of TLS and HTTP/2.
+	tcpDialTimeout = 5 * time.Second
+	connectTimeout = 3 * tcpDialTimeout
 )
 
 // Config describes how to reach a cluster.
@@ -98,6 +103,8 @@ type endpoint struct {
 	rank      uint64
 	isPolling bool
 	wasPolled bool
+	// pollLatency is the duration of the last poll.
+	pollLatency time.Duration
 	// answeredName is the coordinator that answered the last poll, or empty.
 	answeredName string
 	// isCurrent holds if the last poll succeeded and the coordinator was current.
@@ -154,7 +161,10 @@ func NewDialOptions(config *tls.Config) []grpc.DialOption {
 				Jitter:     0.2,
 				MaxDelay:   time.Second,
 			},
-			MinConnectTimeout: 5 * time.Second,
+			MinConnectTimeout: connectTimeout,
+		}),
+		grpc.WithContextDialer(func(ctx context.Context, address string) (net.Conn, error) {
+			return (&net.Dialer{Timeout: tcpDialTimeout}).DialContext(ctx, "tcp", address)
 		}),
 		grpc.WithKeepaliveParams(keepalive.ClientParameters{Time: KeepaliveInterval, Timeout: KeepaliveInterval}),
 		grpc.WithStaticStreamWindowSize(FlowControlWindow),

@@ -42,6 +42,8 @@ type fakeCluster struct {
 	restoredCallCount atomic.Int32
 	// isTrial makes restored lack its fleet, and removes it from the member list of the others.
 	isTrial atomic.Bool
+	// pollDelay is the time.Duration by which every coordinator delays its topology.
+	pollDelay atomic.Int64
 	// frozenCalls receives one value for each health check that the frozen coordinator holds.
 	frozenCalls chan struct{}
 }
@@ -78,6 +80,7 @@ func (coordinator *fakeCoordinator) isRestored() bool {
 func (coordinator *fakeCoordinator) GetTopology(
 	ctx context.Context, _ *clusterpb.GetTopologyRequest,
 ) (*clusterpb.GetTopologyResponse, error) {
+	time.Sleep(time.Duration(coordinator.cluster.pollDelay.Load()))
 	if coordinator.isRestored() {
 		time.Sleep(pollTimeout / 20)
 		leadership := &clusterpb.Leadership{Leader: coordinator.name}

@@ -24,7 +24,10 @@ const (
 	minRefreshInterval = 8 * time.Millisecond
 	refreshInterval    = 50 * time.Millisecond
 	// pollTimeout is the time without a response after which a coordinator counts as unreachable.
-	pollTimeout = 2 * time.Second
+	// On a slow link it grows to pollLatencyFactor times the latency, up to maxPollTimeout.
+	pollTimeout       = 2 * time.Second
+	pollLatencyFactor = 3
+	maxPollTimeout    = 15 * time.Second
 )
 
 // CoordinatorState is the result of polling one coordinator.
@@ -81,7 +84,7 @@ func (router *Router) GetShardCount(ctx context.Context) (int, error) {
 	}
 }
 
-// GetTopology polls every coordinator. It takes at most pollTimeout once one has answered.
+// GetTopology polls every coordinator. It takes at most one poll timeout once one has answered.
 func (router *Router) GetTopology(ctx context.Context) (Topology, error) {
 	shardCount, err := router.GetShardCount(ctx)
 	if err != nil {
@@ -91,6 +94,7 @@ func (router *Router) GetTopology(ctx context.Context) (Topology, error) {
 	var answers []*clusterpb.GetTopologyResponse
 	var polls sync.WaitGroup
 	router.mutex.RLock()
+	timeout := router.getPollTimeout(pollTimeout)
 	answers = make([]*clusterpb.GetTopologyResponse, len(router.members))
 	for index, name := range slices.Sorted(maps.Keys(router.members)) {
 		address := router.members[name]
@@ -98,7 +102,7 @@ func (router *Router) GetTopology(ctx context.Context) (Topology, error) {
 			topology.Coordinators, Coordinator{Name: name, Address: address, State: StateUnreachable},
 		)
 		if target, found := router.endpoints[address]; found {
-			polls.Go(func() { answers[index] = router.pollEndpoint(ctx, target) })
+			polls.Go(func() { answers[index] = router.pollEndpoint(ctx, target, timeout) })
 		}
 	}
 	router.mutex.RUnlock()
@@ -173,8 +177,12 @@ func (router *Router) runRefreshLoop() {
 		for _, target := range router.endpoints {
 			if !target.isPolling {
 				target.isPolling = true
+				timeout := pollTimeout // Calls wait for the first poll of every coordinator.
+				if target.wasPolled {
+					timeout = router.getPollTimeout(maxPollTimeout)
+				}
 				router.goroutines.Go(func() {
-					router.pollEndpoint(router.ctx, target)
+					router.pollEndpoint(router.ctx, target, timeout)
 					router.mutex.Lock()
 					target.isPolling = false
 					router.mutex.Unlock()
@@ -190,9 +198,27 @@ func (router *Router) runRefreshLoop() {
 	}
 }
 
+// getPollTimeout requires mutex. It follows the fastest coordinator, because only a delay of all shows a slow
+// link. It returns fallback if none has answered its last poll.
+func (router *Router) getPollTimeout(fallback time.Duration) time.Duration {
+	var latencies []time.Duration
+	for _, target := range router.endpoints {
+		if target.answeredName != "" {
+			latencies = append(latencies, target.pollLatency)
+		}
+	}
+	if len(latencies) == 0 {
+		return fallback
+	}
+	return min(max(pollLatencyFactor*slices.Min(latencies), pollTimeout), maxPollTimeout)
+}
+
 // pollEndpoint updates the routes from the answer of target, which is nil after a failure.
-func (router *Router) pollEndpoint(ctx context.Context, target *endpoint) *clusterpb.GetTopologyResponse {
-	pollContext, cancel := context.WithTimeout(ctx, pollTimeout)
+func (router *Router) pollEndpoint(
+	ctx context.Context, target *endpoint, timeout time.Duration,
+) *clusterpb.GetTopologyResponse {
+	startedAt := time.Now()
+	pollContext, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	answer, err := clusterpb.NewTopologyClient(target.connection).GetTopology(
 		pollContext, &clusterpb.GetTopologyRequest{},
@@ -204,6 +230,7 @@ func (router *Router) pollEndpoint(ctx context.Context, target *endpoint) *clust
 		return nil
 	}
 	target.wasPolled = true
+	target.pollLatency = time.Since(startedAt)
 	if err == nil {
 		err = router.observeIncarnation(target, answer)
 	}

@@ -6,6 +6,8 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/nimbara/nimbara/internal/auth/order"
 	"github.com/nimbara/nimbara/internal/coding/segment"
 	"github.com/nimbara/nimbara/internal/model/ids"
@@ -70,8 +72,8 @@ type StoreRequest struct {
 	ReportMemory func(size int)
 }
 
-// Store is the upload of one segment. Its methods are called in this order, not
-// concurrently: Send, then CollectLateReceipts if the commit succeeded, then Close.
+// Store is the upload of one segment. Its methods are called in this order, not concurrently: Send, then
+// SendRemaining after each refused commit, then CollectLateReceipts if a commit succeeded, then Close.
 type Store struct {
 	engine    *Engine
 	request   StoreRequest
@@ -173,6 +175,25 @@ func (store *Store) Send(ctx context.Context) (*metadatapb.UploadedSegment, erro
 		)
 	}
 	return store.takeReceipts(), nil
+}
+
+// SendRemaining follows a commit of refused that had too few valid receipts, which only a coordinator can tell.
+// It returns the receipts of refused with at least one more, or nil if no further put succeeds.
+func (store *Store) SendRemaining(ctx context.Context, refused *metadatapb.UploadedSegment) *metadatapb.UploadedSegment {
+	store.receipts = proto.CloneOf(refused.GetReceipts())
+	store.quorum = len(store.numbers)
+	refusedCount := store.confirmedCount
+	for {
+		store.waitForQuorum(ctx)
+		switch {
+		case ctx.Err() != nil:
+			return nil
+		case store.confirmedCount > refusedCount:
+			return store.takeReceipts()
+		case !store.HasPendingPieces(), !time.Now().Before(store.sendDeadline):
+			return nil
+		}
+	}
 }
 
 func (store *Store) parseTargets(ctx context.Context, orders *metadatapb.Orders) ([]Holder, error) {
