@@ -1367,6 +1367,8 @@ type Configuration struct {
 	Term          uint64     `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`
 	NextReplicaId uint64     `protobuf:"varint,4,opt,name=next_replica_id,json=nextReplicaId,proto3" json:"next_replica_id,omitempty"`
 	Replicas      []*Replica `protobuf:"bytes,5,rep,name=replicas,proto3" json:"replicas,omitempty"`
+	// The members that have had no replica since the override that started the epoch.
+	AbsentMembers []string `protobuf:"bytes,6,rep,name=absent_members,json=absentMembers,proto3" json:"absent_members,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1432,6 +1434,13 @@ func (x *Configuration) GetNextReplicaId() uint64 {
 func (x *Configuration) GetReplicas() []*Replica {
 	if x != nil {
 		return x.Replicas
+	}
+	return nil
+}
+
+func (x *Configuration) GetAbsentMembers() []string {
+	if x != nil {
+		return x.AbsentMembers
 	}
 	return nil
 }
@@ -2137,13 +2146,14 @@ const file_replicationpb_replication_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
 	"\x06member\x18\x02 \x01(\tR\x06member\x12\x19\n" +
 	"\bis_voter\x18\x03 \x01(\bR\aisVoter\x12 \n" +
-	"\vincarnation\x18\x04 \x01(\x06R\vincarnation\"\xb4\x01\n" +
+	"\vincarnation\x18\x04 \x01(\x06R\vincarnation\"\xdb\x01\n" +
 	"\rConfiguration\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x03 \x01(\x04R\x04term\x12&\n" +
 	"\x0fnext_replica_id\x18\x04 \x01(\x04R\rnextReplicaId\x12;\n" +
-	"\breplicas\x18\x05 \x03(\v2\x1f.nimbara.replication.v1.ReplicaR\breplicas\"\x97\x01\n" +
+	"\breplicas\x18\x05 \x03(\v2\x1f.nimbara.replication.v1.ReplicaR\breplicas\x12%\n" +
+	"\x0eabsent_members\x18\x06 \x03(\tR\rabsentMembers\"\x97\x01\n" +
 	"\x06Member\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12@\n" +
