@@ -29,3 +29,4 @@ do uploads. After a cold start, writes wait for the heartbeats. Without a contro
 
 **Tests.** `TestWritesNeedTheHeartbeatsOfTheFleet`, `TestFleetLeaseNeedsAsManyNodesAsAnUploadOrAMajority` and
 `TestSilentNodeKeepsTheLeaseWhileItAcceptsOrders`.
+`TestOnlyOneSideOfAPartitionedFleetHasALease` is expected to fail, and shows what remains.

@@ -17,3 +17,4 @@ token, like the nodes whose token is newer than the backup. `delete-lost` does n
 **Cost.** For those 7 days, a false statement lets anyone use such a token. The operator can revoke it.
 
 **Test.** `TestNodeRejoinsWithATokenThatExpiredAfterTheBackup`.
+`TestNodeRejoinsAfterTheRevocationOfItsTokenIsRepeated` is expected to fail, and shows what remains.

@@ -58,3 +58,16 @@ func TestNodeRejoinsWithATokenThatExpiredAfterTheBackup(t *testing.T) {
 	f.group.AdvanceTime(rejoinPeriod + time.Second)
 	f.expectResult(rpcerror.ErrPermissionDenied, newRejoin(2, expiredAfter))
 }
+
+func TestNodeRejoinsAfterTheRevocationOfItsTokenIsRepeated(t *testing.T) {
+	f := newFixture(t, 0)
+	f.loseHistory(time.Hour)
+	f.expectResult(nil, &pb.RevokeJoinToken{Digest: testDigest})
+	bug := testcheck.KnownBug{Name: "operator-4", Symptom: rpcerror.ErrPermissionDenied}
+	testcheck.ExpectFailure(t, bug, func() error {
+		join := newJoin(1, testDigest)
+		join.IsRejoin = true
+		_, err := ProposeCore(t.Context(), f.group, wrapOperation(join))
+		return err
+	})
+}

@@ -1,9 +1,11 @@
 package liveness
 
 import (
+	"errors"
 	"testing"
 	"time"
 
+	"github.com/nimbara/nimbara/internal/base/testcheck"
 	"github.com/nimbara/nimbara/internal/model/fleet"
 	"github.com/nimbara/nimbara/internal/model/ids"
 )
@@ -38,4 +40,23 @@ func TestFleetLeaseNeedsAsManyNodesAsAnUploadOrAMajority(t *testing.T) {
 			t.Errorf("the lease of %+v is %s, expected %s", test, actual, test.expected)
 		}
 	}
+}
+
+func TestOnlyOneSideOfAPartitionedFleetHasALease(t *testing.T) {
+	errTwoLeases := errors.New("the old and the restored coordinators both accept writes")
+	testcheck.ExpectFailure(t, testcheck.KnownBug{Name: "history-5", Symptom: errTwoLeases}, func() error {
+		var sides [2]Tracker
+		var view fleet.View
+		var nodes []fleet.Node
+		for index := range 2 * ids.MinimumCommitPieces {
+			alias := ids.NodeAlias(index + 1)
+			nodes = append(nodes, fleet.Node{Alias: alias})
+			sides[index%2].RecordHeartbeat(Heartbeat{Alias: alias}, view.Settings, 0)
+		}
+		view.Nodes = new(fleet.Table).WithChanges(1, nodes)
+		if sides[0].GetFleetLease(view, 0) > 0 && sides[1].GetFleetLease(view, 0) > 0 {
+			return errTwoLeases
+		}
+		return nil
+	})
 }
