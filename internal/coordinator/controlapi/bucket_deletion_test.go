@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/nimbara/nimbara/internal/base/testcheck"
+	"github.com/nimbara/nimbara/internal/coordinator/control"
 	"github.com/nimbara/nimbara/internal/coordinator/control/controltest"
 	"github.com/nimbara/nimbara/internal/model/controlerror"
 	"github.com/nimbara/nimbara/internal/model/ids"
@@ -101,4 +102,14 @@ func TestNewBucketNameMustBeAHostName(t *testing.T) {
 	for _, name := range []string{"logs.-2027", "logs-.2027", "xn--logs", "logs-s3alias"} {
 		f.createBucket(key, name, controlerror.ErrInvalidBucketName)
 	}
+}
+
+func TestCreationOfAnExistingBucketIgnoresTheRulesForNewNames(t *testing.T) {
+	f := newFixture(t, controltest.Options{})
+	key := f.createCustomer("acme")
+	account := controltest.Must(f.operator.GetAccount(t.Context(), "acme"))
+	creation := &controlpb.CreateBucket{AccountId: account.ID, Name: "xn--logs"}
+	controltest.Must(control.ProposeCore(t.Context(), f.Group,
+		&controlpb.Command{Operation: &controlpb.Command_CreateBucket{CreateBucket: creation}}))
+	f.createBucket(key, creation.Name, controlerror.ErrBucketAlreadyOwned)
 }

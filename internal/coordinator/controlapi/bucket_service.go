@@ -69,7 +69,7 @@ func (service *bucketService) CreateBucket(
 	requestID, err := scopeRequestID(identity.Account.Id, request.RequestId)
 	err = cmp.Or(
 		err,
-		control.ValidateNewBucketName(request.Name),
+		service.validateCreatedName(request.Name),
 		identity.checkAccess(request.Name, AccessWrite),
 		service.admitChange(identity),
 	)
@@ -93,6 +93,15 @@ func (service *bucketService) CreateBucket(
 	// The record is absent if the bucket was deleted before this retry.
 	createdAt := service.replica.state.GetBucket(ids.BucketID(id)).GetCreatedAt()
 	return service.newBucketInfo(&controlpb.Bucket{Id: id, Name: request.Name, CreatedAt: createdAt}), nil
+}
+
+// validateCreatedName accepts the name of any existing bucket, so that its creation reports
+// that it exists. rclone requires that before each upload.
+func (service *bucketService) validateCreatedName(name string) error {
+	if service.replica.state.FindBucket(name) != nil {
+		return nil
+	}
+	return control.ValidateNewBucketName(name)
 }
 
 func (service *bucketService) ListBuckets(
