@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"io"
-	"time"
 
 	"github.com/nimbara/nimbara/internal/model/objectlimit"
 	"github.com/nimbara/nimbara/proto/metadatapb"
@@ -20,9 +19,6 @@ type PutOptions struct {
 	Checksum   Checksum
 	Attributes Attributes
 	Conditions Conditions
-	// StartedAt, unless it is zero, dates the object instead of the time of its commit. If it precedes
-	// the reading of the source, a tool that compares dates detects a change during the upload.
-	StartedAt time.Time
 	// Finalize, if set, is called once on the calling goroutine, after the body
 	// has returned io.EOF and before the commit. It may change the fields above.
 	// Its error aborts the upload and is returned wrapped.
@@ -60,17 +56,12 @@ func (client *Client) Put(
 			return errors.Join(err, options.Attributes.validate())
 		},
 		commit: func(ctx context.Context, write pendingWrite, content *metadatapb.Content) (_ uint32, err error) {
-			var startedUnixNanos int64
-			if !options.StartedAt.IsZero() {
-				startedUnixNanos = options.StartedAt.UnixNano()
-			}
 			response, err = commitWrite(ctx, client, write, metadatapb.MetadataClient.CommitObject,
 				func(applyDeadline int64) *metadatapb.CommitObjectRequest {
 					return &metadatapb.CommitObjectRequest{
 						BucketId: write.bucketID, Key: key, Content: content, ApplyDeadline: applyDeadline,
 						Etag: options.ETag, Checksum: options.Checksum.toProto(),
 						Attributes: options.Attributes.toProto(), Conditions: conditions,
-						StartedUnixNanos: startedUnixNanos,
 					}
 				})
 			return response.GetPieceCount(), err

@@ -35,11 +35,12 @@ type Object struct {
 	Size    int64
 	// ETag has no quotes.
 	ETag string
-	// ModifiedAt is the creation of a multipart upload, PutOptions.StartedAt, or else the time of the commit.
+	// ModifiedAt is the time of the commit.
 	ModifiedAt time.Time
-	// CompletedAt is the time of the commit, or zero if that is not after ModifiedAt.
-	CompletedAt time.Time
-	Checksum    Checksum
+	// MultipartDate, unless it is zero, is the earlier date that S3 reports: the initiation of the
+	// multipart upload, or if that is later, the second after the commit of the replaced version.
+	MultipartDate time.Time
+	Checksum      Checksum
 	// Attributes is set only by Head and Get.
 	Attributes Attributes
 	// PartCount is 0 unless a multipart upload created the object.
@@ -143,20 +144,20 @@ func convertObject(message *metadatapb.Object) Object {
 	if message == nil {
 		return Object{}
 	}
-	var completedAt time.Time
-	if message.GetCompletedUnixNanos() > message.GetModifiedUnixNanos() {
-		completedAt = convertTime(message.GetCompletedUnixNanos())
+	var multipartDate time.Time
+	if message.GetMultipartDateUnixNanos() != 0 {
+		multipartDate = convertTime(message.GetMultipartDateUnixNanos())
 	}
 	return Object{
-		Key:         message.GetKey(),
-		Version:     hex.EncodeToString(message.GetVersion()),
-		Size:        int64(message.GetSize()),
-		ETag:        message.GetEtag(),
-		ModifiedAt:  convertTime(message.GetModifiedUnixNanos()),
-		Checksum:    convertChecksum(message.GetChecksum()),
-		Attributes:  convertAttributes(message.GetAttributes()),
-		PartCount:   int(message.GetPartCount()),
-		CompletedAt: completedAt,
+		Key:           message.GetKey(),
+		Version:       hex.EncodeToString(message.GetVersion()),
+		Size:          int64(message.GetSize()),
+		ETag:          message.GetEtag(),
+		ModifiedAt:    convertTime(message.GetModifiedUnixNanos()),
+		Checksum:      convertChecksum(message.GetChecksum()),
+		Attributes:    convertAttributes(message.GetAttributes()),
+		PartCount:     int(message.GetPartCount()),
+		MultipartDate: multipartDate,
 	}
 }
 

@@ -79,7 +79,13 @@ func TestGateway(t *testing.T) {
 				"RateLimitSlowsAdmittedRequests":        testRateLimitSlowsAdmittedRequests,
 				"ResponseHeadersAreValidForCaches":      testResponseHeadersAreValidForCaches,
 				"SignatureVersion2InAHeaderIsExplained": testSignatureVersion2InAHeaderIsExplained,
-				"ObjectHasTheDateOfItsRequest":          testObjectHasTheDateOfItsRequest,
+				"DateOfASlowPutShowsTheOverwrite":       testDateOfASlowPutShowsTheOverwrite,
+				"MultipartDateFollowsTheReplacedOne":    testDateOfAMultipartObjectFollowsTheReplacedOne,
+				"SyncDetectsAChangeDuringAPut":          testSyncDetectsAChangeDuringAPut,
+				"SyncDetectsAMultipartOverwrite":        testSyncDetectsAMultipartOverwrite,
+				"DateDiffersFromThatOfADeletedVersion":  testDateDiffersFromThatOfADeletedVersion,
+				"ModifiedAtIsTheTimeOfTheCompletion":    testModifiedAtIsTheTimeOfTheCompletion,
+				"EmptyOptionsAreUnset":                  testEmptyOptionsAreUnset,
 			} {
 				t.Run(name, func(t *testing.T) {
 					t.Parallel()

@@ -2,12 +2,10 @@ package gateway_test
 
 import (
 	"bytes"
-	"net/http"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
-	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
@@ -89,38 +87,4 @@ func testAttributesDescribeOneVersion(t *testing.T, f *fixture) {
 	output, err := f.s3.GetObjectAttributes(t.Context(), new(input))
 	testcheck.RequireNoError(t, err)
 	checkEqual(t, "part count", aws.ToInt32(output.ObjectParts.TotalPartsCount), 1)
-}
-
-func waitForNextSecond(t *testing.T) time.Time {
-	second := time.Now().Unix()
-	testcheck.WaitUntil(t, "the next second", func() bool { return time.Now().Unix() > second })
-	return time.Unix(second+1, 0)
-}
-
-func testMultipartObjectHasInitiationDate(t *testing.T, f *fixture) {
-	content := []byte("content")
-	completion := f.uploadOnePart(t, content)
-	duringUpload := waitForNextSecond(t)
-	waitForNextSecond(t)
-	f.completeUpload(t, completion)
-	date := f.checkContent(t, "object", s3.GetObjectInput{IfModifiedSince: &duringUpload}, content).LastModified
-	if !date.Before(duringUpload) {
-		t.Errorf("Last-Modified is %s, expected the initiation before %s", date, duringUpload)
-	}
-	f.checkGetError(t, "object", s3.GetObjectInput{IfUnmodifiedSince: &duringUpload}, "PreconditionFailed")
-	f.checkGetError(t, "object", s3.GetObjectInput{IfModifiedSince: date}, "NotModified")
-	f.checkContent(t, "object", s3.GetObjectInput{IfUnmodifiedSince: date}, content)
-}
-
-func testObjectHasTheDateOfItsRequest(t *testing.T, f *fixture) {
-	content := []byte("content")
-	connection := f.sendExpectation(t, content)
-	checkEqual(t, "interim status", readStatus(t, connection), http.StatusContinue)
-	duringUpload := waitForNextSecond(t)
-	_, err := connection.Write(content)
-	testcheck.RequireNoError(t, err)
-	checkEqual(t, "final status", readStatus(t, connection), http.StatusOK)
-	if date := f.checkContent(t, "object", s3.GetObjectInput{}, content).LastModified; !date.Before(duringUpload) {
-		t.Errorf("Last-Modified is %s, expected the start of the request before %s", date, duringUpload)
-	}
 }

@@ -55,11 +55,17 @@ func (conditions readConditions) evaluate(object client.Object) error {
 	return nil
 }
 
-// isModifiedSince has a resolution of one second. An object has the date of its upload's start, but
-// may have replaced a version with a later one. So only its own date counts as unmodified before its completion.
+func getLastModified(object client.Object) time.Time {
+	if object.MultipartDate.IsZero() {
+		return object.ModifiedAt
+	}
+	return object.MultipartDate
+}
+
+// isModifiedSince has a resolution of one second. A multipart object's date precedes its commit, until
+// which another version was readable. So only its own date counts as unmodified before the commit.
 func isModifiedSince(object client.Object, date time.Time) bool {
-	modifiedAt := object.ModifiedAt.Unix()
-	return date.Unix() != modifiedAt && date.Unix() < max(modifiedAt, object.CompletedAt.Unix())
+	return date.Unix() != getLastModified(object).Unix() && date.Unix() < object.ModifiedAt.Unix()
 }
 
 func containsETag(list, etag string) bool {

@@ -136,7 +136,7 @@ func (cluster *clusterBackend) CopyObject(
 func newCopyResult(object client.Object, err error) (s3response.CopyObjectResult, error) {
 	result := s3response.CopyObjectResult{
 		ETag:         quoteETag(object.ETag),
-		LastModified: &object.ModifiedAt,
+		LastModified: new(getLastModified(object)),
 		ChecksumType: types.ChecksumType(object.Checksum.Type),
 	}
 	setChecksumField(&result, object.Checksum)

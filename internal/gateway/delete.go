@@ -71,7 +71,8 @@ func (entry deleteEntry) getConditions() (client.Conditions, error) {
 		return client.Conditions{}, newNotImplementedError("A deletion with %.64q", entry.Others[0].XMLName.Local)
 	case len(entry.VersionIDs) > 1 || len(entry.ETags) > 1:
 		return client.Conditions{}, newArgumentError("VersionId or ETag is repeated.")
-	case len(entry.VersionIDs) == 1 && entry.VersionIDs[0] != nullVersionID:
+	// minio-js sends an empty element for an entry without a version.
+	case len(entry.VersionIDs) == 1 && entry.VersionIDs[0] != "" && entry.VersionIDs[0] != nullVersionID:
 		return client.Conditions{}, s3err.GetInvalidArgumentErr(s3err.InvalidArgVersionId, entry.VersionIDs[0])
 	case len(entry.ETags) == 1:
 		return newETagCondition(entry.ETags[0])

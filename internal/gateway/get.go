@@ -33,7 +33,7 @@ func (request *request) selectBytes(object client.Object, rangeHeader string) (s
 	err := conditions.evaluate(object)
 	if errors.Is(err, errNotModified) {
 		request.http.Response.Header.Set("ETag", *quoteETag(object.ETag))
-		request.http.Response.Header.Set("Last-Modified", object.ModifiedAt.Format(http.TimeFormat))
+		request.http.Response.Header.Set("Last-Modified", getLastModified(object).Format(http.TimeFormat))
 		for _, name := range []string{"Cache-Control", "Expires"} {
 			if value := *getContentHeader(object, name); value != "" {
 				request.http.Response.Header.Set(name, value)
@@ -127,7 +127,7 @@ func (*clusterBackend) GetObject(ctx context.Context, input *s3.GetObjectInput) 
 		ContentRange:       selected.getContentRange(),
 		PartsCount:         selected.getPartCount(),
 		ETag:               quoteETag(object.ETag),
-		LastModified:       &object.ModifiedAt,
+		LastModified:       new(getLastModified(object)),
 		ChecksumType:       types.ChecksumType(checksum.Type),
 		StorageClass:       storageClass,
 		Metadata:           request.filterMetadata(object.Attributes.UserMetadata),
@@ -182,7 +182,8 @@ func (request *request) openObject(input *s3.GetObjectInput) (reader *client.Rea
 
 // isRangeCurrent evaluates If-Range, which keeps a resumed download from joining two versions.
 func isRangeCurrent(ifRange string, object client.Object) bool {
-	return ifRange == "" || unquoteETag(ifRange) == object.ETag || ifRange == object.ModifiedAt.Format(http.TimeFormat)
+	return ifRange == "" || unquoteETag(ifRange) == object.ETag ||
+		ifRange == getLastModified(object).Format(http.TimeFormat)
 }
 
 func (*clusterBackend) HeadObject(ctx context.Context, input *s3.HeadObjectInput) (*s3.HeadObjectOutput, error) {
@@ -209,7 +210,7 @@ func (*clusterBackend) HeadObject(ctx context.Context, input *s3.HeadObjectInput
 		ContentRange:       selected.getContentRange(),
 		PartsCount:         selected.getPartCount(),
 		ETag:               quoteETag(object.ETag),
-		LastModified:       &object.ModifiedAt,
+		LastModified:       new(getLastModified(object)),
 		ChecksumType:       types.ChecksumType(checksum.Type),
 		StorageClass:       storageClass,
 		Metadata:           request.filterMetadata(object.Attributes.UserMetadata),

@@ -74,7 +74,7 @@ func (request *request) listObjects(
 			Key:          new(listing.encoding.encode(object.Key)),
 			ETag:         quoteETag(object.ETag),
 			Size:         &object.Size,
-			LastModified: &object.ModifiedAt,
+			LastModified: new(getLastModified(*object)),
 			StorageClass: storageClass,
 			Owner:        owner,
 			ChecksumType: types.ChecksumType(object.Checksum.Type),

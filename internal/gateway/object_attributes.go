@@ -56,7 +56,7 @@ func handleGetObjectAttributes(_ controller, ctx fiber.Ctx) (*controllers.Respon
 		setChecksumField(attributes.Checksum, object.Checksum)
 	}
 	document.GetObjectAttributesResponse = utils.FilterObjectAttributes(selectedNames, attributes)
-	headers := map[string]*string{"Last-Modified": new(object.ModifiedAt.Format(http.TimeFormat))}
+	headers := map[string]*string{"Last-Modified": new(getLastModified(object).Format(http.TimeFormat))}
 	return &controllers.Response{Headers: headers, Data: document}, nil
 }
 

@@ -111,12 +111,14 @@ func testAmbiguousWritesChangeNothing(t *testing.T, f *fixture) {
 		{"X-Amz-Trailer", "x-amz-checksum-crc32"},
 		{"X-Amz-Mp-Object-Size", "4", "X-Amz-Mp-Object-Size", "5"},
 		{"Content-Range", "bytes 3-5/6"},
+		{"X-Amz-Server-Side-Encryption-Customer-Key", "", "X-Amz-Server-Side-Encryption-Customer-Algorithm", "AES256"},
+		{"X-Amz-Object-Lock-Mode", "", "X-Amz-Object-Lock-Retain-Until-Date", "2100-01-01T00:00:00Z"},
 	}
 	for _, name := range []string{
 		"If-Match", "If-None-Match", "If-Unmodified-Since", "X-Amz-If-Match-Size", "X-Amz-Copy-Source",
 		"X-Amz-Copy-Source-Range", "X-Amz-Copy-Source-If-Match", "X-Amz-Metadata-Directive", "X-Amz-Tagging-Directive",
 		"X-Amz-Expected-Bucket-Owner", "X-Amz-Mp-Object-Size", "X-Amz-Checksum-Crc32", "Content-Md5",
-		"X-Amz-Server-Side-Encryption-Customer-Key", "X-Amz-Object-Lock-Mode", "X-Amz-Write-Offset-Bytes",
+		"X-Amz-Write-Offset-Bytes",
 	} {
 		additions = append(additions, []string{name, ""})
 	}
@@ -161,13 +163,27 @@ func testBatchDeleteRefusesAmbiguousConditions(t *testing.T, f *fixture) {
 	content := []byte("content")
 	f.put(t, "object", content)
 	for _, condition := range []string{
-		"<ETag/>", `<ETag>""</ETag>`, "<VersionId/>", "<ETag>other</ETag><ETag>*</ETag>", "<Etag>other</Etag>",
-		"<LastModifiedTime>Wed, 01 Jan 2020 00:00:00 GMT</LastModifiedTime>",
+		"<ETag/>", `<ETag>""</ETag>`, "<ETag>other</ETag><ETag>*</ETag>", "<Etag>other</Etag>",
+		"<LastModifiedTime>Wed, 01 Jan 2020 00:00:00 GMT</LastModifiedTime>", "<VersionId>other</VersionId>",
+		"<VersionId/><VersionId>other</VersionId>",
 	} {
 		body := f.checkStatus(t, f.newBatchDelete(t, "<Object><Key>object</Key>"+condition+"</Object>"), http.StatusOK)
 		checkEqual(t, "error count for "+condition, strings.Count(body, "<Error>"), 1)
 		f.checkContent(t, "object", s3.GetObjectInput{}, content)
 	}
+}
+
+func testEmptyOptionsAreUnset(t *testing.T, f *fixture) {
+	for _, name := range []string{
+		"X-Amz-Server-Side-Encryption-Aws-Kms-Key-Id", "X-Amz-Server-Side-Encryption-Customer-Algorithm",
+		"X-Amz-Grant-Read", "X-Amz-Request-Payer", "X-Amz-Object-Lock-Mode", "X-Amz-Object-Lock-Legal-Hold",
+		"X-Amz-Copy-Source-Server-Side-Encryption-Customer-Algorithm", "X-Amz-Bypass-Governance-Retention",
+		"X-Amz-Mfa", "X-Amz-Acl", "X-Amz-Storage-Class",
+	} {
+		f.checkStatus(t, f.newRequest(t, http.MethodPut, "/object", nil, name, ""), http.StatusOK)
+	}
+	f.checkStatus(t, f.newBatchDelete(t, "<Object><Key>object</Key><VersionId/></Object>"), http.StatusOK)
+	f.checkAbsent(t, "object")
 }
 
 func testUploadWithoutLengthIsRefused(t *testing.T, f *fixture) {

@@ -32,7 +32,8 @@ var (
 	copies          = []string{metrics.ActionCopyObject, metrics.ActionUploadPartCopy}
 )
 
-// writeHeaders is searched in order, so specific prefixes precede general ones.
+// writeHeaders is searched in order, so specific prefixes precede general ones. Some SDKs send an
+// unset option as an empty header. checkHeaders refuses any other value for an unsupported feature.
 var writeHeaders = []writeHeader{
 	{prefix: "if-match", operations: append([]string{metrics.ActionDeleteObject}, objectCreations...)},
 	{prefix: "if-none-match", operations: objectCreations},
@@ -40,6 +41,7 @@ var writeHeaders = []writeHeader{
 	{prefix: "x-amz-if-"},
 	{prefix: "content-range"},
 	{prefix: "x-amz-rename-"},
+	{prefix: "x-amz-copy-source-server-side-encryption-", isAlwaysAccepted: true, mayBeEmpty: true},
 	{prefix: "x-amz-copy-source-range", operations: []string{metrics.ActionUploadPartCopy}},
 	{prefix: "x-amz-copy-source-", operations: copies},
 	// A client may name the source of a multipart copy when it creates the upload. Each part names it again.
@@ -49,9 +51,13 @@ var writeHeaders = []writeHeader{
 	{prefix: "x-amz-checksum-mode", isAlwaysAccepted: true},
 	{prefix: "x-amz-checksum-type", isAlwaysAccepted: true},
 	{prefix: "x-amz-checksum-", operations: slices.Collect(maps.Keys(checksumVerifiers)), mayBeEmpty: true},
-	{prefix: "x-amz-server-side-encryption-"},
 	{prefix: "x-amz-tagging-directive", isAlwaysAccepted: true},
 	{prefix: "x-amz-acl", isAlwaysAccepted: true, mayBeEmpty: true},
+	{prefix: "x-amz-bypass-governance-retention", isAlwaysAccepted: true, mayBeEmpty: true},
+	{prefix: "x-amz-grant-", isAlwaysAccepted: true, mayBeEmpty: true},
+	{prefix: "x-amz-mfa", isAlwaysAccepted: true, mayBeEmpty: true},
+	{prefix: "x-amz-object-lock-", isAlwaysAccepted: true, mayBeEmpty: true},
+	{prefix: "x-amz-request-payer", isAlwaysAccepted: true, mayBeEmpty: true},
 	{prefix: "x-amz-security-token", isAlwaysAccepted: true, mayBeEmpty: true},
 	{prefix: "x-amz-server-side-encryption", isAlwaysAccepted: true, mayBeEmpty: true},
 	{prefix: "x-amz-storage-class", isAlwaysAccepted: true, mayBeEmpty: true},

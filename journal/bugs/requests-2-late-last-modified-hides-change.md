@@ -1,11 +1,17 @@
-# requests-2: a sync missed a change during a PutObject or a copy
+# requests-2: a sync misses a change during a PutObject or a copy
 
-A model that tested the product found it. The destination kept the old bytes under a later date.
+**Open.** A model that tested the product found it. If the source changes during the upload and keeps its size, the destination
+keeps the old bytes under a later date.
 
-**Cause and fix.** As in [reports-52](reports-52-multipart-last-modified-hides-change.md). Gateways and `nimbara cp` send the
-start of the upload, which dates the object if it is in an earlier second than the commit. A duration would not depend on the
-sender's clock, but would miss the delay of the commit itself.
+**Cause.** The date is that of the commit.
 
-**Test.** `TestGateway/*/ObjectHasTheDateOfItsRequest`.
+**Failed attempt.** Gateways and `nimbara cp` sent the start of the upload as the date. That caused
+[parsing-1](parsing-1-start-date-hides-overwrite.md), and I undid it.
 
-**Cost.** A sender whose clock is behind dates its objects too early. Go programs must set `PutOptions.StartedAt`.
+**Why no date is right.** A sync transfers if the source's date follows the destination's, and reads both from listings. Let an upload
+read its source at time R and commit at C. As a destination, the object needs a date of at most R, because its source can change
+just after R. As a source it needs one of at least C, because the old version can be copied until C. R precedes C, and a listing does
+not show in which role it is read. The commit is the safer choice: the start hides an acknowledged overwrite, which breaks a
+guarantee, while no guarantee covers a source that changes during its upload.
+
+**Test.** `TestGateway/*/SyncDetectsAChangeDuringAPut`, an expected failure.

@@ -646,16 +646,14 @@ func (x *CommitSegment) GetIdleTimeoutNanos() int64 {
 }
 
 type CommitObject struct {
-	state      protoimpl.MessageState `protogen:"open.v1"`
-	Content    *NewContent            `protobuf:"bytes,1,opt,name=content,proto3" json:"content,omitempty"`
-	Etag       string                 `protobuf:"bytes,2,opt,name=etag,proto3" json:"etag,omitempty"`
-	Checksum   *metadatapb.Checksum   `protobuf:"bytes,3,opt,name=checksum,proto3" json:"checksum,omitempty"`
-	Attributes *metadatapb.Attributes `protobuf:"bytes,4,opt,name=attributes,proto3" json:"attributes,omitempty"`
-	Conditions *metadatapb.Conditions `protobuf:"bytes,5,opt,name=conditions,proto3" json:"conditions,omitempty"`
-	// If not 0, the object's date, which precedes the mutation's wall time.
-	StartedUnixNanos int64 `protobuf:"varint,6,opt,name=started_unix_nanos,json=startedUnixNanos,proto3" json:"started_unix_nanos,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Content       *NewContent            `protobuf:"bytes,1,opt,name=content,proto3" json:"content,omitempty"`
+	Etag          string                 `protobuf:"bytes,2,opt,name=etag,proto3" json:"etag,omitempty"`
+	Checksum      *metadatapb.Checksum   `protobuf:"bytes,3,opt,name=checksum,proto3" json:"checksum,omitempty"`
+	Attributes    *metadatapb.Attributes `protobuf:"bytes,4,opt,name=attributes,proto3" json:"attributes,omitempty"`
+	Conditions    *metadatapb.Conditions `protobuf:"bytes,5,opt,name=conditions,proto3" json:"conditions,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CommitObject) Reset() {
@@ -721,13 +719,6 @@ func (x *CommitObject) GetConditions() *metadatapb.Conditions {
 		return x.Conditions
 	}
 	return nil
-}
-
-func (x *CommitObject) GetStartedUnixNanos() int64 {
-	if x != nil {
-		return x.StartedUnixNanos
-	}
-	return 0
 }
 
 type DeleteObjects struct {
@@ -1843,7 +1834,7 @@ const file_shardpb_commands_proto_rawDesc = "" +
 	"\x06record\x18\x01 \x01(\fR\x06record\x12\x1b\n" +
 	"\tstream_id\x18\x02 \x01(\fR\bstreamId\x12\x16\n" +
 	"\x06offset\x18\x03 \x01(\x04R\x06offset\x12,\n" +
-	"\x12idle_timeout_nanos\x18\x04 \x01(\x03R\x10idleTimeoutNanos\"\xc5\x02\n" +
+	"\x12idle_timeout_nanos\x18\x04 \x01(\x03R\x10idleTimeoutNanos\"\x97\x02\n" +
 	"\fCommitObject\x126\n" +
 	"\acontent\x18\x01 \x01(\v2\x1c.nimbara.shard.v1.NewContentR\acontent\x12\x12\n" +
 	"\x04etag\x18\x02 \x01(\tR\x04etag\x129\n" +
@@ -1853,8 +1844,7 @@ const file_shardpb_commands_proto_rawDesc = "" +
 	"attributes\x12?\n" +
 	"\n" +
 	"conditions\x18\x05 \x01(\v2\x1f.nimbara.metadata.v1.ConditionsR\n" +
-	"conditions\x12,\n" +
-	"\x12started_unix_nanos\x18\x06 \x01(\x03R\x10startedUnixNanos\"\xae\x01\n" +
+	"conditions\"\xae\x01\n" +
 	"\rDeleteObjects\x12@\n" +
 	"\atargets\x18\x01 \x03(\v2&.nimbara.shard.v1.DeleteObjects.TargetR\atargets\x1a[\n" +
 	"\x06Target\x12\x10\n" +

@@ -146,12 +146,23 @@ func (apply *applier) completeUpload(
 		PartCount:         uint32(len(parts)),
 	}}
 	if apply.featureVersion >= feature.Version3 {
-		// As in S3, the date precedes the reading of the source, so a sync sees a change during the upload.
-		row.Object.ModifiedUnixNanos = upload.GetUpload().GetCreatedUnixNanos()
-		row.Object.CompletedUnixNanos = mutation.GetWallUnixNanos()
+		row.Object.MultipartDateUnixNanos = computeMultipartDate(
+			upload.GetUpload(), previous.GetObject(), mutation.GetWallUnixNanos())
 		row.CompletionDigest = computeCompletionDigest(complete)
 	}
 	return apply.writeObject(objectKey, row)
+}
+
+// computeMultipartDate returns the date of upload's object in S3, or 0 if that is commitUnixNanos.
+// As at Amazon it is the initiation, so that a sync detects a source that changed during the upload.
+// But date conditions compare seconds, so it must be in a later one than replaced, which may be nil.
+func computeMultipartDate(upload *metadatapb.Upload, replaced *metadatapb.Object, commitUnixNanos int64) int64 {
+	earliestDate := time.Unix(0, replaced.GetModifiedUnixNanos()).Truncate(time.Second).Add(time.Second)
+	dateUnixNanos := max(upload.GetCreatedUnixNanos(), earliestDate.UnixNano())
+	if dateUnixNanos >= commitUnixNanos {
+		return 0
+	}
+	return dateUnixNanos
 }
 
 // computeCompletionDigest covers the parameters of complete that the stored object does not show.

@@ -75,19 +75,14 @@ func (apply *applier) commitObject(mutation *shardpb.Mutation, commit *shardpb.C
 	if err := apply.deleteContent(previous.GetContent()); err != nil {
 		return nil, err
 	}
-	object := &metadatapb.Object{
+	result, err := apply.writeObject(rowKey, &shardpb.ObjectRow{Content: content.reference, Object: &metadatapb.Object{
 		Version:           mutation.GetId(),
 		Size:              content.size,
 		Etag:              commit.GetEtag(),
 		ModifiedUnixNanos: mutation.GetWallUnixNanos(),
 		Checksum:          commit.GetChecksum(),
 		Attributes:        commit.GetAttributes(),
-	}
-	if commit.GetStartedUnixNanos() != 0 {
-		object.ModifiedUnixNanos = commit.GetStartedUnixNanos()
-		object.CompletedUnixNanos = mutation.GetWallUnixNanos()
-	}
-	result, err := apply.writeObject(rowKey, &shardpb.ObjectRow{Content: content.reference, Object: object})
+	}})
 	if err != nil {
 		return nil, err
 	}
@@ -136,7 +131,7 @@ func (apply *applier) updateObject(mutation *shardpb.Mutation, update *shardpb.U
 		attributes.ContentHeaders = update.GetAttributes().GetContentHeaders()
 		attributes.UserMetadata = update.GetAttributes().GetUserMetadata()
 		row.Object.ModifiedUnixNanos = mutation.GetWallUnixNanos()
-		row.Object.CompletedUnixNanos = 0
+		row.Object.MultipartDateUnixNanos = 0
 	}
 	if update.GetReplaceTags() {
 		attributes.Tags = update.GetAttributes().GetTags()

@@ -3,13 +3,11 @@ package objectapi
 import (
 	"cmp"
 	"context"
-	"time"
 
 	"google.golang.org/protobuf/proto"
 
 	"github.com/nimbara/nimbara/internal/coordinator/controlapi"
 	"github.com/nimbara/nimbara/internal/coordinator/metadata"
-	"github.com/nimbara/nimbara/internal/model/feature"
 	"github.com/nimbara/nimbara/internal/model/objectlimit"
 	"github.com/nimbara/nimbara/proto/metadatapb"
 	"github.com/nimbara/nimbara/proto/shardpb"
@@ -84,11 +82,6 @@ func (server *Server) CommitObject(
 		Attributes: request.GetAttributes(),
 		Conditions: request.GetConditions(),
 	}}
-	// S3's dates are in seconds, so an upload within one second needs no second date.
-	startedAt := time.Unix(0, request.GetStartedUnixNanos())
-	if startedAt.Unix() < scope.group.GetWallTime().Unix() && scope.group.GetFeatureVersion() >= feature.Version3 {
-		operation.CommitObject.StartedUnixNanos = request.GetStartedUnixNanos()
-	}
 	mutation := &shardpb.Mutation{Operation: operation}
 	metadata.PrecheckHealth(ctx, scope.group, server.getView().Nodes, mutation)
 	result, err := proposeBeforeDeadline(ctx, scope, issued, request, mutation)

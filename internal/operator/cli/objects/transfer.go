@@ -13,7 +13,6 @@ import (
 	"path"
 	"path/filepath"
 	"strings"
-	"time"
 
 	"github.com/nimbara/nimbara/client"
 	"github.com/nimbara/nimbara/internal/base/asynchash"
@@ -67,7 +66,6 @@ func (copier *copier) putObject(
 		size,
 		client.PutOptions{
 			Attributes: attributes,
-			StartedAt:  time.Now(),
 			Finalize: func(options *client.PutOptions) error {
 				options.ETag = hex.EncodeToString(digest.GetDigest())
 				return nil

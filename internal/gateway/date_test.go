@@ -1,0 +1,149 @@
+package gateway_test
+
+import (
+	"errors"
+	"fmt"
+	"net/http"
+	"testing"
+	"time"
+
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+
+	"github.com/nimbara/nimbara/internal/base/testcheck"
+)
+
+func waitForNextSecond(t *testing.T) time.Time {
+	second := time.Now().Unix()
+	testcheck.WaitUntil(t, "the next second", func() bool { return time.Now().Unix() > second })
+	return time.Unix(second+1, 0)
+}
+
+func testMultipartObjectHasInitiationDate(t *testing.T, f *fixture) {
+	content := []byte("content")
+	completion := f.uploadOnePart(t, content)
+	duringUpload := waitForNextSecond(t)
+	waitForNextSecond(t)
+	f.completeUpload(t, completion)
+	date := f.checkContent(t, "object", s3.GetObjectInput{IfModifiedSince: &duringUpload}, content).LastModified
+	if !date.Before(duringUpload) {
+		t.Errorf("Last-Modified is %s, expected the initiation before %s", date, duringUpload)
+	}
+	f.checkGetError(t, "object", s3.GetObjectInput{IfUnmodifiedSince: &duringUpload}, "PreconditionFailed")
+	f.checkGetError(t, "object", s3.GetObjectInput{IfModifiedSince: date}, "NotModified")
+	f.checkContent(t, "object", s3.GetObjectInput{IfUnmodifiedSince: date}, content)
+}
+
+// Go programs, and gateways that know no other date, detect an overwrite by ModifiedAt.
+func testModifiedAtIsTheTimeOfTheCompletion(t *testing.T, f *fixture) {
+	completion := f.uploadOnePart(t, []byte("content"))
+	duringUpload := waitForNextSecond(t)
+	f.completeUpload(t, completion)
+	object, err := f.cluster.Client.Head(t.Context(), *f.bucket, "object")
+	testcheck.RequireNoError(t, err)
+	if object.ModifiedAt.Before(duringUpload) {
+		t.Errorf("ModifiedAt is %s, expected the completion after %s", object.ModifiedAt, duringUpload)
+	}
+}
+
+func (f *fixture) getListedDate(t *testing.T, key string) time.Time {
+	listing, err := f.s3.ListObjectsV2(t.Context(), &s3.ListObjectsV2Input{Bucket: f.bucket, Prefix: &key})
+	testcheck.RequireNoError(t, err)
+	return *listing.Contents[0].LastModified
+}
+
+// startPut sends the headers of a PutObject of "object".
+func (f *fixture) startPut(t *testing.T, content []byte) (finishUpload func()) {
+	connection := f.sendExpectation(t, content)
+	checkEqual(t, "interim status", readStatus(t, connection), http.StatusContinue)
+	return func() {
+		_, err := connection.Write(content)
+		testcheck.RequireNoError(t, err)
+		checkEqual(t, "final status", readStatus(t, connection), http.StatusOK)
+	}
+}
+
+func testDateOfASlowPutShowsTheOverwrite(t *testing.T, f *fixture) {
+	content := []byte("new")
+	finishUpload := f.startPut(t, content)
+	f.put(t, "object", nil)
+	replacedDate := f.getListedDate(t, "object")
+	duringUpload := waitForNextSecond(t)
+	finishUpload()
+	if date := f.getListedDate(t, "object"); date.Before(duringUpload) {
+		t.Errorf("the date is %s, expected none before that of a copy from %s", date, duringUpload)
+	}
+	f.checkModifiedSince(t, replacedDate, content)
+}
+
+func testDateOfAMultipartObjectFollowsTheReplacedOne(t *testing.T, f *fixture) {
+	content := []byte("new")
+	completion := f.uploadOnePart(t, content)
+	f.put(t, "object", nil)
+	replacedDate := f.getListedDate(t, "object")
+	waitForNextSecond(t)
+	f.completeUpload(t, completion)
+	f.checkModifiedSince(t, replacedDate, content)
+}
+
+// checkModifiedSince requires that listings and date conditions distinguish "object" from a version with replacedDate.
+func (f *fixture) checkModifiedSince(t *testing.T, replacedDate time.Time, content []byte) {
+	t.Helper()
+	if date := f.getListedDate(t, "object"); date.Unix() <= replacedDate.Unix() {
+		t.Errorf("the date is %s, expected a later second than %s", date, replacedDate)
+	}
+	f.checkContent(t, "object", s3.GetObjectInput{IfModifiedSince: &replacedDate}, content)
+	f.checkGetError(t, "object", s3.GetObjectInput{IfUnmodifiedSince: &replacedDate}, "PreconditionFailed")
+	f.checkStatus(t, f.newRequest(t, http.MethodGet, "/object", nil,
+		"Range", "bytes=1-", "If-Range", replacedDate.UTC().Format(http.TimeFormat)), http.StatusOK)
+}
+
+var errChangeUndetected = errors.New("the dates do not show the change")
+
+// checkSyncTransfers applies the rule of `aws s3 sync` for a source and a destination of equal size.
+func checkSyncTransfers(sourceDate, destinationDate time.Time) error {
+	if sourceDate.After(destinationDate) {
+		return nil
+	}
+	return fmt.Errorf("source date %s, destination date %s: %w", sourceDate, destinationDate, errChangeUndetected)
+}
+
+func testSyncDetectsAChangeDuringAPut(t *testing.T, f *fixture) {
+	testcheck.ExpectFailure(t, testcheck.KnownBug{Name: "requests-2", Symptom: errChangeUndetected}, func() error {
+		finishUpload := f.startPut(t, []byte("old"))
+		sourceDate := waitForNextSecond(t)
+		finishUpload()
+		return checkSyncTransfers(sourceDate, f.getListedDate(t, "object"))
+	})
+}
+
+func testSyncDetectsAMultipartOverwrite(t *testing.T, f *fixture) {
+	testcheck.ExpectFailure(t, testcheck.KnownBug{Name: "parsing-1", Symptom: errChangeUndetected}, func() error {
+		f.put(t, "object", []byte("old"))
+		completion := f.uploadOnePart(t, []byte("new"))
+		waitForNextSecond(t)
+		copyRequest := f.newRequest(t, http.MethodPut, "/copy", nil, "X-Amz-Copy-Source", *f.bucket+"/object")
+		f.checkStatus(t, copyRequest, http.StatusOK)
+		waitForNextSecond(t)
+		f.completeUpload(t, completion)
+		return checkSyncTransfers(f.getListedDate(t, "object"), f.getListedDate(t, "copy"))
+	})
+}
+
+func testDateDiffersFromThatOfADeletedVersion(t *testing.T, f *fixture) {
+	// The bug needs the initiation and the put in one second.
+	bug := testcheck.KnownBug{Name: "parsing-1", Symptom: errChangeUndetected, IsIntermittent: true}
+	testcheck.ExpectFailure(t, bug, func() error {
+		waitForNextSecond(t)
+		completion := f.uploadOnePart(t, []byte("new"))
+		f.put(t, "object", nil)
+		deletedDate := f.getListedDate(t, "object")
+		f.checkStatus(t, f.newRequest(t, http.MethodDelete, "/object", nil), http.StatusNoContent)
+		waitForNextSecond(t)
+		f.completeUpload(t, completion)
+		_, _, err := f.tryGet(t, "object", s3.GetObjectInput{IfModifiedSince: &deletedDate})
+		if getErrorCode(err) == "NotModified" {
+			return fmt.Errorf("If-Modified-Since %s returned status 304: %w", deletedDate, errChangeUndetected)
+		}
+		return err
+	})
+}
