@@ -76,6 +76,15 @@ func (m *member) getTokenDigest() string {
 	return fmt.Sprintf("%x", sha256.Sum256([]byte(m.config.JoinToken)))
 }
 
+// isTokenReplaced reports whether the coordinators that the join token names have sent their members, with
+// memberAddresses or earlier. Those from before a restore at new addresses share none with its tokens.
+func (m *member) isTokenReplaced(current *session, memberAddresses []string) bool {
+	return current.ReplacedTokenDigest == m.getTokenDigest() ||
+		slices.ContainsFunc(memberAddresses, func(address string) bool {
+			return slices.Contains(m.token.CoordinatorAddresses, address)
+		})
+}
+
 // listCoordinators returns the addresses of current in random order, then the other addresses
 // of a new join token, with which an owner can name new coordinators. Those of an older token
 // are former coordinators, at which the node could follow a trial restore and never return.

@@ -97,3 +97,23 @@ func TestOnlyANewTokenAddsCoordinatorAddresses(t *testing.T) {
 		t.Errorf("the addresses are %v, expected also that of the new token", addresses)
 	}
 }
+
+func TestReplyOfAnOldCoordinatorDoesNotReplaceANewToken(t *testing.T) {
+	oldAddresses := []string{"127.0.0.1:1"}
+	node := &member{config: Config{JoinToken: "new"}}
+	node.token.CoordinatorAddresses = []string{"127.0.0.1:2", "127.0.0.1:3"}
+	for _, test := range []struct {
+		replacedTokenDigest string
+		memberAddresses     []string
+		isExpected          bool
+	}{
+		{"old", oldAddresses, false},
+		{"old", []string{"127.0.0.1:3", "127.0.0.1:4"}, true},
+		{node.getTokenDigest(), oldAddresses, true},
+	} {
+		current := &session{ReplacedTokenDigest: test.replacedTokenDigest}
+		if actual := node.isTokenReplaced(current, test.memberAddresses); actual != test.isExpected {
+			t.Errorf("isTokenReplaced is %t for %+v, expected %t", actual, test, test.isExpected)
+		}
+	}
+}

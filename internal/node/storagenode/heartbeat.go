@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"slices"
 	"time"
 
 	"google.golang.org/grpc/codes"
@@ -138,7 +137,7 @@ func (loop *heartbeatLoop) sendHeartbeat(ctx context.Context) error {
 				return err
 			}
 			next.Incarnation = n.incarnations.GetHighest()
-			if slices.Contains(next.CoordinatorAddresses, loop.client.address) {
+			if n.isTokenReplaced(current, next.CoordinatorAddresses) {
 				next.ReplacedTokenDigest = n.getTokenDigest()
 			}
 			n.session.Store(next)
