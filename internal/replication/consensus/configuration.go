@@ -26,6 +26,12 @@ func hasMember(configuration *pb.Configuration, member string) bool {
 	})
 }
 
+func updateAbsentMembers(configuration *pb.Configuration) {
+	configuration.AbsentMembers = slices.DeleteFunc(configuration.AbsentMembers, func(member string) bool {
+		return hasMember(configuration, member)
+	})
+}
+
 func compareConfigurations(left, right *pb.Configuration) int {
 	return cmp.Or(cmp.Compare(left.GetEpoch(), right.GetEpoch()), cmp.Compare(left.GetIndex(), right.GetIndex()))
 }

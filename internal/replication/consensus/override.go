@@ -183,9 +183,12 @@ func (g *group) forceConfiguration(replies map[string]*pb.PollReply) {
 	request := g.recovery.override.OverrideRequest
 	versionEntry := &raftpb.Entry{Data: encodeFeatureVersionEntry(g.node.featureVersion)}
 	stampEntry(versionEntry.Data, g.getTimeAfterOverride(request.WallTime), 0)
-	entries := []*raftpb.Entry{versionEntry, encodeConfigurationEntry(&pb.Configuration{
+	forced := &pb.Configuration{
 		Epoch: request.Epoch, NextReplicaId: request.Epoch << epochShift, Replicas: g.listKeptReplicas(replies),
-	})}
+		AbsentMembers: g.node.listMemberNames(),
+	}
+	updateAbsentMembers(forced)
+	entries := []*raftpb.Entry{versionEntry, encodeConfigurationEntry(forced)}
 	for _, reply := range replies {
 		g.term = max(g.term, reply.Term+1)
 	}

@@ -102,6 +102,7 @@ func (g *group) planConfiguration() *pb.Configuration {
 				&pb.Replica{Id: next.NextReplicaId, Member: member.Name, Incarnation: gossip.Incarnation},
 			)
 			next.NextReplicaId++
+			updateAbsentMembers(next)
 			return next
 		}
 	}

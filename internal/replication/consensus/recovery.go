@@ -176,12 +176,12 @@ func (g *group) listPolledMembers(configuration *pb.Configuration) []string {
 	switch {
 	case slices.ContainsFunc(configuration.Replicas, g.isActive):
 		return g.listOtherMembers(configuration, nil)
-	case g.isSoleVoter(configuration) || g.id == ids.ControlGroup && configuration.Epoch != 0:
+	case g.isSoleVoter(configuration):
 		return g.listOtherMembers(configuration, g.node.listMemberNames())
-	case configuration.Epoch != 0:
-		return g.listOtherMembers(configuration, g.node.getAssignedVoters(g.id))
 	default:
-		return g.listOtherMembers(configuration, nil)
+		isUnneeded := func(member string) bool { return g.getIntendedRole(member) == roleNone }
+		absentMembers := slices.DeleteFunc(slices.Clone(configuration.AbsentMembers), isUnneeded)
+		return g.listOtherMembers(configuration, absentMembers)
 	}
 }
 

@@ -218,3 +218,15 @@ func TestOverrideEndsAnUpgradeWithoutTheExcludedMember(t *testing.T) {
 	})
 	testcheck.RequireNoError(t, err)
 }
+
+func TestColdStartAfterCompletedOverrideIgnoresUnstartedMember(t *testing.T) {
+	runScenario(t, 3, 3, 5, func(s *simulation) {
+		s.continueWith(s.members[0])
+		s.startAll()
+		s.checkLiveness()
+		s.changeMembership(consensus.AddMember("unstarted", "unstarted"))
+		s.advance(time.Second)
+		s.injectTotalCrash(nil, 0)
+		s.waitUntilAllServed(10 * time.Second)
+	})
+}
