@@ -30,6 +30,8 @@ type clientConnection struct {
 	// lastProgress is the monotonic time of the last received bytes, of the last
 	// accepted fragment, or at which calls became non-empty.
 	lastProgress atomic.Int64
+	// busySince is the monotonic time at which calls last became non-empty, or 0 after a keep-alive frame.
+	busySince atomic.Int64
 	// hasUnansweredCalls is set while calls is not empty.
 	hasUnansweredCalls atomic.Bool
 	// probedProgress is the value of lastProgress at the last probe.
@@ -70,6 +72,7 @@ func (connection *clientConnection) enqueue(call *Call) (callCount int, err erro
 		return 0, fmt.Errorf("%d calls are unanswered: %w", len(connection.calls), ErrBusy)
 	case len(connection.calls) == 0:
 		connection.recordProgress(getMonotonicTime())
+		connection.busySince.Store(connection.lastProgress.Load())
 		connection.hasUnansweredCalls.Store(true)
 	}
 	for isUsed := true; isUsed; {
@@ -119,6 +122,7 @@ func (connection *clientConnection) sendKeepAlive() {
 	connection.mutex.Lock()
 	if len(connection.calls) == 0 {
 		connection.sender.enqueueCancel(connection.lastCallID)
+		connection.busySince.Store(0)
 		connection.recordProgress(getMonotonicTime())
 	}
 	connection.mutex.Unlock()

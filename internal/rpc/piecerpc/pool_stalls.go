@@ -42,6 +42,29 @@ func (pool *Pool) handleStalledConnection(ctx context.Context, connection *clien
 	}
 }
 
+// ProbeNode returns the error of a new handshake with node. It returns nil if a long transfer of the pool has
+// recently made progress, because the handshake may then have timed out in the queue of this process's link.
+func (pool *Pool) ProbeNode(ctx context.Context, node Node) error {
+	since := getMonotonicTime() - pool.config.StallTimeout
+	socket, _, err := pool.dialer.dial(ctx, node, nil)
+	if err == nil {
+		_ = socket.Close()
+		return nil
+	}
+	for _, connection := range pool.listConnections() {
+		if connection.hasSustainedProgress(since) {
+			return nil
+		}
+	}
+	return &callError{address: node.Address, cause: err}
+}
+
+// hasSustainedProgress takes a monotonic time. It ignores the start of a transfer, which only fills buffers.
+func (connection *clientConnection) hasSustainedProgress(since time.Duration) bool {
+	busySince := time.Duration(connection.busySince.Load())
+	return busySince != 0 && time.Duration(connection.lastProgress.Load()) > max(since, busySince+probeIdleTime)
+}
+
 // probeConnection replaces a silent connection if its node completes a handshake on another, as after a NAT
 // router has forgotten the first. The calls are then repeated. A node that is frozen or cut off fails the probe
 // and keeps its whole StallTimeout, and so does one whose replacement is silent too.

@@ -55,7 +55,8 @@ type call struct {
 	// size counts piece bytes and requestOverhead.
 	size      int
 	createdAt time.Time
-	// ctx and cancel are nil for a call that needs no goroutine: a small one on an open connection.
+	// ctx and cancel are nil for a call that needs no goroutine: a small one on an open connection, which the
+	// process's own link admits at once. start may set them, with mutex held.
 	ctx    context.Context
 	cancel context.CancelFunc
 
@@ -78,6 +79,7 @@ type call struct {
 	phaseStartedAt time.Time
 	dialDuration   time.Duration
 	abortCause     error
+	lease          linkshare.Lease
 
 	// These fields belong to the goroutine that runs the call, until the call is delivered.
 	rpc               piecerpc.Call
@@ -205,6 +207,7 @@ func (call *call) abort(cause error) {
 	if isFirst {
 		call.abortCause = cause
 	}
+	cancel := call.cancel
 	call.mutex.Unlock()
 	if !isFirst {
 		return
@@ -213,8 +216,8 @@ func (call *call) abort(cause error) {
 		call.endUnsent(cause)
 		return
 	}
-	if call.cancel != nil {
-		call.cancel()
+	if cancel != nil {
+		cancel()
 	}
 	call.rpc.Cancel()
 }
@@ -246,6 +249,7 @@ func (call *call) finish(err error) {
 	call.items.release()
 	call.summarizeOutcomes()
 	call.returnPermit()
+	call.returnLease()
 	call.countTraffic()
 	call.link.completeCall(call)
 	if call.direction == directionRead {
@@ -281,6 +285,15 @@ func (call *call) summarizeOutcomes() {
 	}
 	if call.servedSize > 0 {
 		call.outcome = OutcomeOK
+	}
+}
+
+func (call *call) returnLease() {
+	lease := call.takeLease()
+	if call.outcome == OutcomeOK {
+		lease.Complete()
+	} else {
+		lease.Release()
 	}
 }
 

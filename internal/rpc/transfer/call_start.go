@@ -11,12 +11,20 @@ import (
 	"github.com/nimbara/nimbara/internal/rpc/piecerpc"
 )
 
+// maxWindowedCallSize is the largest call that counts against directionState.ownWindow.
+const maxWindowedCallSize = 2 * maxSmallCallSize
+
 // start does not block. The session's goroutine finishes a call that has no goroutine of its own.
 func (call *call) start() {
 	if call.ctx == nil {
-		call.prepareSend()
-		call.session.scheduler.config.Pool.Start(context.Background(), &call.rpc, call.session.completions)
-		return
+		lease, isGranted := call.getWindow().TryAcquire(call.size)
+		if isGranted {
+			call.setLease(lease)
+			call.prepareSend()
+			call.session.scheduler.config.Pool.Start(context.Background(), &call.rpc, call.session.completions)
+			return
+		}
+		call.createContext()
 	}
 	go func() {
 		call.finish(call.execute())
@@ -24,7 +32,23 @@ func (call *call) start() {
 	}()
 }
 
+// createContext lets abort end the wait of a call that was expected to need none.
+func (call *call) createContext() {
+	call.mutex.Lock()
+	defer call.mutex.Unlock()
+	call.ctx, call.cancel = context.WithCancel(context.Background())
+	if call.abortCause != nil {
+		call.cancel()
+	}
+}
+
+func (call *call) isLargePut() bool { return call.direction == directionWrite && call.lane == laneBulk }
+
 func (call *call) execute() error {
+	if call.isLargePut() {
+		stopWatching := call.watchNode()
+		defer stopWatching()
+	}
 	err := call.sendRequest()
 	if err == nil || !call.mayHaveFailedInUplinkQueue() {
 		return err
@@ -42,7 +66,7 @@ func (call *call) sendRequest() error {
 	if err := call.waitForAdmission(); err != nil {
 		return fmt.Errorf("%w: %w", piecerpc.ErrLocal, err)
 	}
-	if call.direction == directionWrite && call.lane == laneBulk {
+	if call.isLargePut() {
 		call.rpc.ExpectedIdleTime = call.getUnobservedTime(call.link.getCallForecast(call, time.Now()))
 	}
 	call.prepareSend()
@@ -106,7 +130,33 @@ func (call *call) waitForAdmission() error {
 			return err
 		}
 	}
+	if call.size <= maxWindowedCallSize {
+		lease, err := call.getWindow().Acquire(call.ctx, call.size)
+		if err != nil {
+			return err
+		}
+		call.setLease(lease)
+	}
 	return call.ctx.Err()
+}
+
+func (call *call) getWindow() *linkshare.Window {
+	return &call.session.scheduler.directions[call.direction].ownWindow
+}
+
+func (call *call) setLease(lease linkshare.Lease) {
+	call.mutex.Lock()
+	defer call.mutex.Unlock()
+	call.lease = lease
+}
+
+// takeLease passes the lease, if the call still has one, to the caller.
+func (call *call) takeLease() linkshare.Lease {
+	call.mutex.Lock()
+	defer call.mutex.Unlock()
+	lease := call.lease
+	call.lease = linkshare.Lease{}
+	return lease
 }
 
 func (call *call) getOwnLink() *linkshare.Limiter {
@@ -119,6 +169,7 @@ func (call *call) acquirePermit() (err error) {
 }
 
 func (call *call) prepareSend() {
+	call.rpc.ExpectedIdleTime = max(call.rpc.ExpectedIdleTime, call.getRetransmissionTime())
 	call.rpc.Priority = call.session.getPriority()
 	if call.direction == directionRead {
 		call.buildGets()

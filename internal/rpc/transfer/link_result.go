@@ -14,7 +14,7 @@ const (
 
 // completeCall updates the estimates with an active call that has ended, and frees its part of the window.
 func (link *link) completeCall(completed *call) {
-	var dropped []*call
+	var dropped, waiting []*call
 	link.updateLink(func() {
 		lane := &link.lanes[completed.lane]
 		switch completed.outcome {
@@ -30,6 +30,7 @@ func (link *link) completeCall(completed *call) {
 				// Each queued call would wait for the same timeout in turn.
 				dropped = lane.queued
 				lane.queued = nil
+				waiting = lane.retainWaitingCalls()
 			}
 		case OutcomeCanceled:
 			link.recordCancellation(completed)
@@ -44,6 +45,21 @@ func (link *link) completeCall(completed *call) {
 	for _, call := range dropped {
 		call.endUnsent(completed.err)
 	}
+	for _, call := range waiting {
+		call.abort(completed.err)
+		call.removeReference()
+	}
+}
+
+// retainWaitingCalls returns the small calls that wait for the process's own link, each with a reference.
+func (lane *lane) retainWaitingCalls() (waiting []*call) {
+	for _, call := range lane.active {
+		if phase, _ := call.getPhase(); phase == phaseWaiting && call.lane == laneSmall {
+			call.referenceCount.Add(1)
+			waiting = append(waiting, call)
+		}
+	}
+	return waiting
 }
 
 func (peer *peer) recordTimeout(now time.Time) {

@@ -69,6 +69,7 @@ func (call *call) observeOrCancel() {
 		return
 	}
 	call.permit.Release()
+	call.takeLease().Release()
 	call.session.neededCalls.Done()
 }
 

@@ -14,7 +14,7 @@ const minCongestedPutAge = 10 * time.Second
 // They can fill a deep queue in the middle of it. The node then closes the stalled connection, and the pool's
 // immediate retry fails, because a handshake through that queue exceeds the node's timeout.
 func (call *call) mayHaveFailedInUplinkQueue() bool {
-	return call.direction == directionWrite && call.permit != nil && call.rpc.WasRetried() &&
+	return call.isLargePut() && call.rpc.WasRetried() &&
 		call.getAge(time.Now()) >= minCongestedPutAge &&
 		call.getOwnLink().GetShare() < linkshare.TargetBytesPerSecond
 }
@@ -23,6 +23,7 @@ func (call *call) mayHaveFailedInUplinkQueue() bool {
 // returns once they have ended, or maxUnobservedTime after the start of the last.
 func (call *call) waitForDrainedUplink() error {
 	call.permit.Release()
+	call.takeLease().Release()
 	call.items.release()
 	// An abort that precedes Reset has canceled ctx, which waitForAdmission checks.
 	call.rpc.Reset()

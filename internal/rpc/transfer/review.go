@@ -64,6 +64,11 @@ func (call *call) getUnobservedTime(forecast callForecast) time.Duration {
 	return min(2*getTransferTime(min(call.size, unobservedSizes[call.direction]), rate), maxUnobservedTime)
 }
 
+// getRetransmissionTime returns the time for which TCP may back off while small calls congest the process's link.
+func (call *call) getRetransmissionTime() time.Duration {
+	return min(stallLatencyFactor*call.getWindow().GetCongestedDuration(), maxUnobservedTime)
+}
+
 // latencySummary describes the calls of one session in one direction.
 type latencySummary struct {
 	pendingCount int
@@ -162,9 +167,13 @@ func (session *Session) detectStall(call *call, forecast callForecast, now time.
 	}
 	threshold = max(threshold, stallLatencyFactor*meanLatency) + 3*forecast.roundTrip
 	if idleTime > threshold {
-		threshold += call.getUnobservedTime(forecast)
+		threshold += max(call.getUnobservedTime(forecast), call.getRetransmissionTime())
 	}
 	call.isStalled.Store(idleTime > threshold)
+	if idleTime > threshold {
+		// A silent node uses none of the link, and must not delay the calls to others.
+		call.takeLease().Release()
+	}
 }
 
 // isOldEnoughToDuplicate compares the time since the creation of call with the session's other calls.

@@ -47,10 +47,10 @@ type Scheduler struct {
 	directions [directionCount]directionState
 	// failedTargets maps to its alias each *peer whose write link may still be failing.
 	failedTargets sync.Map
-	// uploadBacklogSize is the total size of every UploadAdmission.
-	uploadBacklogSize atomic.Int64
-	spareDials        *rate.Limiter
-	observations      *semaphore.Weighted
+	// uploadBacklogSizes has the total size of every UploadAdmission, by the lane of its pieces.
+	uploadBacklogSizes [laneCount]atomic.Int64
+	spareDials         *rate.Limiter
+	observations       *semaphore.Weighted
 }
 
 type direction uint8
@@ -63,8 +63,10 @@ const (
 
 // directionState is common to the links of one direction.
 type directionState struct {
-	typical    typicalSpeed
+	typical typicalSpeed
+	// ownLink admits the calls of the bulk lanes, and ownWindow those of up to maxWindowedCallSize.
 	ownLink    linkshare.Limiter
+	ownWindow  linkshare.Window
 	duplicates duplicateBudget
 }
 

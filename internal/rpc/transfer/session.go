@@ -63,6 +63,10 @@ type Session struct {
 	ready       chan struct{}
 	// neededCalls counts the calls that are neither delivered nor observed.
 	neededCalls sync.WaitGroup
+	// probeTrigger ends when startProbes is called. Both are set before the first large put starts.
+	probeTrigger   context.Context
+	startProbes    context.CancelFunc
+	hasStoredPiece atomic.Bool
 
 	// mutex guards the following fields, and the unexported fields of the session's reads and writes.
 	mutex         sync.Mutex
@@ -192,6 +196,9 @@ func (session *Session) submitPlan(plan *plan) {
 		if call.lane == laneBulk || !planned.isConnected || session.config.Admit != nil {
 			call.ctx, call.cancel = context.WithCancel(context.Background())
 		}
+		if call.isLargePut() && session.probeTrigger == nil {
+			session.probeTrigger, session.startProbes = context.WithCancel(context.Background())
+		}
 		session.lastTag++
 		call.rpc.Tag = session.lastTag
 		session.calls[session.lastTag] = call
@@ -245,6 +252,9 @@ func (session *Session) handleCompletion(call *call, plan *plan) {
 		call.cancel()
 	}
 	session.latencies[call.direction].addCall(call)
+	if call.isLargePut() {
+		session.recordPutResult(call)
+	}
 	if call.direction == directionRead {
 		session.applyReadResults(call, plan)
 	} else {

@@ -2,6 +2,7 @@ package transfer
 
 import (
 	"context"
+	"sync/atomic"
 	"time"
 
 	"github.com/nimbara/nimbara/internal/base/poll"
@@ -19,26 +20,30 @@ const (
 // UploadAdmission counts the pieces of one segment against the process's uplink. It is not safe for
 // concurrent use.
 type UploadAdmission struct {
-	scheduler *Scheduler
-	size      int
+	backlogSize *atomic.Int64
+	size        int
 }
 
 // AdmitUpload waits until the uplink is known to carry size more bytes in time. It precedes the request for a
 // ticket, which would otherwise expire while many segments share a slow link. The only error is that of ctx.
 func (scheduler *Scheduler) AdmitUpload(ctx context.Context, size int) (*UploadAdmission, error) {
-	if size <= ids.TotalPieces*maxSmallCallSize {
-		return &UploadAdmission{scheduler: scheduler}, nil
+	// Small segments have a backlog of their own, so that they never wait for large ones.
+	lane := selectLane(size / ids.TotalPieces)
+	totalSize := &scheduler.uploadBacklogSizes[lane]
+	getRate := scheduler.directions[directionWrite].ownLink.GetRate
+	if lane == laneSmall {
+		getRate = scheduler.directions[directionWrite].ownWindow.GetRate
 	}
 	for {
-		backlogSize := scheduler.uploadBacklogSize.Load()
-		rate := scheduler.directions[directionWrite].ownLink.GetRate()
+		backlogSize := totalSize.Load()
+		rate := getRate()
 		backlog := getTransferTime(int(backlogSize), rate)
 		if backlog > minUploadBacklog && backlog+getTransferTime(size, rate) > maxUploadBacklog {
 			if err := poll.SleepFor(ctx, admissionPollInterval); err != nil {
 				return nil, err
 			}
-		} else if scheduler.uploadBacklogSize.CompareAndSwap(backlogSize, backlogSize+int64(size)) {
-			return &UploadAdmission{scheduler: scheduler, size: size}, nil
+		} else if totalSize.CompareAndSwap(backlogSize, backlogSize+int64(size)) {
+			return &UploadAdmission{backlogSize: totalSize, size: size}, nil
 		}
 	}
 }
@@ -46,7 +51,7 @@ func (scheduler *Scheduler) AdmitUpload(ctx context.Context, size int) (*UploadA
 // Shrink states that at most size bytes remain to be sent. The last call has a size of 0.
 func (admission *UploadAdmission) Shrink(size int) {
 	if size < admission.size {
-		admission.scheduler.uploadBacklogSize.Add(int64(size - admission.size))
+		admission.backlogSize.Add(int64(size - admission.size))
 		admission.size = size
 	}
 }

@@ -1,0 +1,170 @@
+package linkshare
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// targetDuration is the transfer time that a Window keeps in flight. A transfer that takes more than
+	// slowDuration is evidence of congestion.
+	targetDuration = time.Second
+	slowDuration   = 2 * targetDuration
+	// initialWindowSize suits a link of 2 Mbit/s. The first fast transfers raise it.
+	initialWindowSize = initialLimit * TargetBytesPerSecond
+	minWindowSize     = TargetBytesPerSecond
+	// A transfer raises the size by at most growthFactor times its own, and to at most maxGrowthFactor times the
+	// bytes in flight.
+	growthFactor    = 4
+	maxGrowthFactor = 8
+)
+
+// Window bounds the bytes in flight of small transfers. Their durations are mostly latency, so the rate of one
+// says nothing about the link, as a Limiter requires. The size follows the rate at which all of them complete.
+// As in a Limiter, a slow transfer lowers it only if no transfer was fast in the meantime.
+//
+// The zero value is ready for use. It is safe for concurrent use, and takes no mutex unless a transfer waits.
+type Window struct {
+	// size is 0 until it first changes.
+	size       atomic.Int64
+	activeSize atomic.Int64
+	// completedSize and fastCount are totals of the completed transfers.
+	completedSize atomic.Int64
+	fastCount     atomic.Int64
+	// congestedDuration is the duration of the last transfer that showed congestion, or 0 after a fast one.
+	congestedDuration atomic.Int64
+
+	mutex   sync.Mutex
+	waiters []*windowWaiter
+	// hasWaiters is stored before activeSize is read, and read after that has decreased. So no wakeup is lost.
+	hasWaiters atomic.Bool
+}
+
+type windowWaiter struct {
+	size    int
+	granted chan Lease
+}
+
+// Lease is a part of a Window. It is returned once, with Release or Complete. The zero value has no effect.
+type Lease struct {
+	window    *Window
+	size      int64
+	grantedAt time.Time
+	// These are the values of the window's fields at the grant.
+	completedSize int64
+	fastCount     int64
+}
+
+// TryAcquire is Acquire for a transfer that need not wait.
+func (window *Window) TryAcquire(size int) (lease Lease, isGranted bool) {
+	if window.hasWaiters.Load() || !window.hasCapacity() {
+		return Lease{}, false
+	}
+	return window.grantLease(size), true
+}
+
+// Acquire waits for a lease of size bytes until ctx ends. Waiters are admitted in the order of their arrival.
+func (window *Window) Acquire(ctx context.Context, size int) (Lease, error) {
+	if lease, isGranted := window.TryAcquire(size); isGranted {
+		return lease, nil
+	}
+	waiter := &windowWaiter{size: size, granted: make(chan Lease, 1)}
+	window.updateWaiters(func() { window.waiters = append(window.waiters, waiter) })
+	select {
+	case lease := <-waiter.granted:
+		return lease, nil
+	case <-ctx.Done():
+	}
+	window.updateWaiters(func() {
+		window.waiters = slices.DeleteFunc(window.waiters, func(other *windowWaiter) bool { return other == waiter })
+		close(waiter.granted)
+	})
+	unusedLease := <-waiter.granted
+	unusedLease.Release()
+	return Lease{}, ctx.Err()
+}
+
+// GetRate returns the bytes per second that the link is known to have.
+func (window *Window) GetRate() float64 { return float64(window.getSize()) / targetDuration.Seconds() }
+
+// GetCongestedDuration returns the time that a transfer takes while the link is congested, and otherwise 0.
+func (window *Window) GetCongestedDuration() time.Duration {
+	duration := time.Duration(window.congestedDuration.Load())
+	if window.hasWaiters.Load() {
+		return max(duration, targetDuration)
+	}
+	return duration
+}
+
+func (window *Window) getSize() int64 { return cmp.Or(window.size.Load(), initialWindowSize) }
+
+func (window *Window) hasCapacity() bool { return window.activeSize.Load() < window.getSize() }
+
+func (window *Window) grantLease(size int) Lease {
+	window.activeSize.Add(int64(size))
+	return Lease{
+		window:        window,
+		size:          int64(size),
+		grantedAt:     time.Now(),
+		completedSize: window.completedSize.Load(),
+		fastCount:     window.fastCount.Load(),
+	}
+}
+
+// updateWaiters runs change with the mutex held, and then admits the waiters that fit.
+func (window *Window) updateWaiters(change func()) {
+	window.mutex.Lock()
+	defer window.mutex.Unlock()
+	change()
+	window.hasWaiters.Store(len(window.waiters) > 0)
+	for len(window.waiters) > 0 && window.hasCapacity() {
+		waiter := window.waiters[0]
+		window.waiters = window.waiters[1:]
+		waiter.granted <- window.grantLease(waiter.size)
+	}
+	window.hasWaiters.Store(len(window.waiters) > 0)
+}
+
+// Release ends a transfer that says nothing about the link.
+func (lease Lease) Release() {
+	window := lease.window
+	if window == nil {
+		return
+	}
+	window.activeSize.Add(-lease.size)
+	if window.hasWaiters.Load() {
+		window.updateWaiters(func() {})
+	}
+}
+
+// Complete ends a transfer that has crossed the link. Concurrent calls may overwrite each other's estimate.
+func (lease Lease) Complete() {
+	window := lease.window
+	if window == nil {
+		return
+	}
+	defer lease.Release()
+	duration := max(time.Since(lease.grantedAt), time.Millisecond)
+	deliveredSize := window.completedSize.Add(lease.size) - lease.completedSize
+	supportedSize := int64(float64(deliveredSize) * targetDuration.Seconds() / duration.Seconds())
+	size := window.getSize()
+	switch {
+	case duration <= targetDuration:
+		window.fastCount.Add(1)
+		window.congestedDuration.Store(0)
+	case duration <= slowDuration:
+		window.congestedDuration.Store(0)
+	case window.fastCount.Load() == lease.fastCount && window.activeSize.Load() >= min(size, initialWindowSize):
+		window.congestedDuration.Store(int64(duration))
+		window.size.Store(max(supportedSize, minWindowSize))
+	}
+	// The growth is bounded, because a traffic shaper passes the first transfers at once.
+	grownSize := min(supportedSize, size+growthFactor*lease.size, maxGrowthFactor*window.activeSize.Load())
+	if grownSize > size {
+		window.size.Store(grownSize)
+	}
+}

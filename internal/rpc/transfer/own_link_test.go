@@ -1,0 +1,73 @@
+package transfer_test
+
+import (
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/nimbara/nimbara/internal/model/ids"
+	"github.com/nimbara/nimbara/internal/rpc/transfer"
+)
+
+const (
+	smallSegmentSize  = 400_000
+	smallSegmentCount = 16
+)
+
+func TestSmallWritesSucceedOverASlowUplink(t *testing.T) {
+	runWithFleet(t, 80, []nodeProfile{fastProfile}, func(t *testing.T, cluster *testFleet) {
+		scheduler := cluster.newScheduler(nil)
+		runWrites(t, scheduler, newSegment(t, smallSegmentCount, 1).newWrites(cluster.holders))
+		cluster.network.extraQueueDelay.Store(int64(time.Minute))
+		cluster.network.clientUplink.bytesPerSecond.Store(2 * megabit)
+		var uploads sync.WaitGroup
+		var allWrites []*transfer.Write
+		for index := range smallSegmentCount {
+			writes := newSegment(t, index, smallSegmentSize).newWrites(cluster.holders)
+			allWrites = append(allWrites, writes...)
+			uploads.Go(func() { runWrites(t, scheduler, writes) })
+		}
+		uploads.Wait()
+		requireOutcome(t, allWrites, transfer.OutcomeOK)
+	})
+}
+
+func TestSmallReadsAreNotRepeatedOverASlowDownlink(t *testing.T) {
+	runWithFleet(t, 80, []nodeProfile{fastProfile}, func(t *testing.T, cluster *testFleet) {
+		stored := cluster.storeSegment(smallSegmentSize)
+		scheduler := cluster.newScheduler(nil)
+		runWrites(t, scheduler, newSegment(t, 1, 1).newWrites(cluster.holders))
+		cluster.network.extraQueueDelay.Store(int64(time.Minute))
+		cluster.network.clientDownlink.bytesPerSecond.Store(megabit / 2)
+		var downloads sync.WaitGroup
+		for range smallSegmentCount {
+			reads := stored.newReads(cluster.holders, ids.RequiredPieces)
+			downloads.Go(func() { timeReads(t, scheduler, transfer.SessionConfig{}, reads...) })
+		}
+		downloads.Wait()
+		checkAtMost(t, "the received size", cluster.getReceivedSize(), smallSegmentCount*smallSegmentSize*5/4)
+	})
+}
+
+func TestPutsToSilentNodesTimeOutConcurrently(t *testing.T) {
+	runWithFleet(t, 80, []nodeProfile{fastProfile}, func(t *testing.T, cluster *testFleet) {
+		scheduler := cluster.newScheduler(nil)
+		runWrites(t, scheduler, newSegment(t, 1, 1).newWrites(cluster.holders))
+		for _, link := range cluster.links {
+			link.epoch.Add(1)
+			link.dropsDials.Store(true)
+		}
+		writes := newSegment(t, 0, segmentSize).newWrites(cluster.holders)
+		session := scheduler.NewSession(transfer.SessionConfig{})
+		defer session.Close()
+		startedAt := time.Now()
+		session.AddWrites(writes...)
+		for endedCount := 0; endedCount < len(writes); {
+			<-session.Ready()
+			endedCount += len(session.TakeEvents().Writes)
+		}
+		requireOutcome(t, writes, transfer.OutcomeUnanswered)
+		// The first put may be in the buffers of a slow uplink for 40 s. Its timeout and one dial follow.
+		checkAtMost(t, "the duration", time.Since(startedAt), time.Minute)
+	})
+}
