@@ -151,8 +151,26 @@ func (server *Server) encodeNewSegment(
 		return ticket{}, nil, fmt.Errorf("%d receipts name nodes that this coordinator does not know: %w",
 			verified.unknownCount, rpcerror.ErrUnavailable)
 	}
+	receiptCount := len(uploaded.GetReceipts().GetPieceNumbers())
+	if verified.validCount < receiptCount && verified.unknownCount == 0 && scope.storedResult == nil {
+		if err := server.checkSurvival(verified.record); err != nil {
+			return ticket{}, nil, fmt.Errorf("%d of %d receipts are valid, and %w: %w",
+				verified.validCount, receiptCount, err, objecterror.ErrTooFewPieces)
+		}
+	}
 	encoded, err := verified.record.Encode()
 	return verified.ticket, encoded, err
+}
+
+// checkSurvival precedes the shard's own check, whose rejection would be final for the ticket. After this
+// refusal, an uploader that has counted invalid receipts can commit again with more.
+func (server *Server) checkSurvival(segment *record.Segment) error {
+	nodes := server.holders.getTable().nodes
+	occupancy := server.selectors.wholeFleet.GetSelector().GetRules().NewOccupancy()
+	for _, slot := range segment.Slots {
+		occupancy.AddSlot(nodes, slot.Alias, false)
+	}
+	return occupancy.CheckSurvival()
 }
 
 // verifyContent verifies the content of an object or a part of at most maxSize bytes.

@@ -47,6 +47,10 @@ func (plan *plan) rankHolders(storage []candidate, read *Read) []candidate {
 			tier = TierLastResort
 		}
 		completion := node.forecast.predictCompletion(node.plannedSize + read.rangeSize)
+		if busyCount := read.holderStates[index].busyCount; busyCount > 0 {
+			// Near holders look fastest again after each pause, so a read would rotate among busy ones.
+			completion += min(minBusyPause<<busyCount, maxBusyPause)
+		}
 		// Up to 6%, fixed per session and node, spreads the sessions over equally fast nodes.
 		jitter := (uint32(holder.Node.Alias) ^ plan.session.seed) * 0x9e3779b1 >> 24
 		completion += completion >> 12 * time.Duration(jitter)
