@@ -8,6 +8,7 @@
 times out (`internal/rpc/transfer/node_probe.go`). A failed dial does not count while a long transfer makes progress, because it
 may have waited in the process's own queue, as in [flaky-1](flaky-1-put-fails-in-deep-uplink-queue.md).
 
-**Test.** `TestPutsToSilentNodesTimeOutConcurrently`: 47 s of virtual time instead of 346 s.
+**Test.** `TestPutsToSilentNodesTimeOutConcurrently`: 47 s of virtual time instead of 346 s. On separate processes the `Put`
+failed after 26 s.
 
 **Cost.** One more handshake for each put of such a session.

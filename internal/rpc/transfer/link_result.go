@@ -52,9 +52,11 @@ func (link *link) completeCall(completed *call) {
 }
 
 // retainWaitingCalls returns the small calls that wait for the process's own link, each with a reference.
+// It omits those by which the node is judged, for which the failure of another call does not stand in.
 func (lane *lane) retainWaitingCalls() (waiting []*call) {
 	for _, call := range lane.active {
-		if phase, _ := call.getPhase(); phase == phaseWaiting && call.lane == laneSmall {
+		phase, _ := call.getPhase()
+		if phase == phaseWaiting && call.lane == laneSmall && call.session.config.CallTimeout == 0 {
 			call.referenceCount.Add(1)
 			waiting = append(waiting, call)
 		}
