@@ -30,8 +30,6 @@ type clientConnection struct {
 	// lastProgress is the monotonic time of the last received bytes, of the last
 	// accepted fragment, or at which calls became non-empty.
 	lastProgress atomic.Int64
-	// busySince is the monotonic time at which calls last became non-empty, or 0 after a keep-alive frame.
-	busySince atomic.Int64
 	// hasUnansweredCalls is set while calls is not empty.
 	hasUnansweredCalls atomic.Bool
 	// probedProgress is the value of lastProgress at the last probe.
@@ -56,6 +54,9 @@ type clientConnection struct {
 	// maps to nil, and activeCount counts the others.
 	calls       map[uint32]*Call
 	activeCount int
+	// busySince is the monotonic time at which calls last became non-empty or one was abandoned, so that bytes
+	// entered the buffers of the path. It is 0 after a keep-alive frame.
+	busySince time.Duration
 }
 
 var errConnectionClosed = errors.New("connection closed")
@@ -72,7 +73,7 @@ func (connection *clientConnection) enqueue(call *Call) (callCount int, err erro
 		return 0, fmt.Errorf("%d calls are unanswered: %w", len(connection.calls), ErrBusy)
 	case len(connection.calls) == 0:
 		connection.recordProgress(getMonotonicTime())
-		connection.busySince.Store(connection.lastProgress.Load())
+		connection.busySince = getMonotonicTime()
 		connection.hasUnansweredCalls.Store(true)
 	}
 	for isUsed := true; isUsed; {
@@ -102,6 +103,7 @@ func (connection *clientConnection) abandon(call *Call) {
 	}
 	connection.activeCount--
 	connection.calls[callID] = nil
+	connection.busySince = getMonotonicTime()
 	switch withdrawn {
 	case withdrawnUnsent:
 		connection.deleteCall(callID)
@@ -122,7 +124,7 @@ func (connection *clientConnection) sendKeepAlive() {
 	connection.mutex.Lock()
 	if len(connection.calls) == 0 {
 		connection.sender.enqueueCancel(connection.lastCallID)
-		connection.busySince.Store(0)
+		connection.busySince = 0
 		connection.recordProgress(getMonotonicTime())
 	}
 	connection.mutex.Unlock()

@@ -61,7 +61,9 @@ func (pool *Pool) ProbeNode(ctx context.Context, node Node) error {
 
 // hasSustainedProgress takes a monotonic time. It ignores the start of a transfer, which only fills buffers.
 func (connection *clientConnection) hasSustainedProgress(since time.Duration) bool {
-	busySince := time.Duration(connection.busySince.Load())
+	connection.mutex.Lock()
+	defer connection.mutex.Unlock()
+	busySince := connection.busySince
 	return busySince != 0 && time.Duration(connection.lastProgress.Load()) > max(since, busySince+probeIdleTime)
 }
 
