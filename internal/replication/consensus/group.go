@@ -26,8 +26,8 @@ const (
 	// maxUnappliedBytes is the backlog at which a leader refuses proposals and a
 	// follower drops appends. It bounds the memory behind a slow disk.
 	maxUnappliedBytes = 64 << 20
-	// While a replica catches up, the others retain catchUpRetentionFactor times Config.RetainedLogBytes,
-	// and more until the logs of all groups average sharedRetentionFactor times that value.
+	// While a replica catches up, its leader retains catchUpRetentionFactor times Config.RetainedLogBytes,
+	// and every replica more until the logs of all groups average sharedRetentionFactor times that value.
 	// Otherwise a long snapshot transfer would need another snapshot.
 	catchUpRetentionFactor = 8
 	sharedRetentionFactor  = 4

@@ -108,7 +108,10 @@ func (g *group) finishApply(result ApplyResult) {
 func (g *group) truncateLog() {
 	byteLimit := g.node.retainedLogBytes
 	if g.isServingCatchUp() {
-		byteLimit = max(catchUpRetentionFactor*byteLimit, g.log.byteCount+g.node.getSpareLogBytes())
+		if g.role == raft.StateLeader {
+			byteLimit *= catchUpRetentionFactor
+		}
+		byteLimit = max(byteLimit, g.log.byteCount+g.node.getSpareLogBytes())
 	}
 	index := min(g.flushedIndex, g.applied.GetIndex(), max(g.replicatedIndex, g.log.findTruncationIndex(byteLimit)))
 	if g.installation == nil && index > g.log.base.index {

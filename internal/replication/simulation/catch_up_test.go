@@ -110,3 +110,20 @@ func TestHungDiskAccumulatesNoResponses(t *testing.T) {
 		}
 	})
 }
+
+func TestLaggingMemberBoundsTheLogsOfTheOthers(t *testing.T) {
+	const groupCount, retainedLogBytes = 6, 8 << 10
+	runScenarioSeeds(t, 1, 3, 3, groupCount, func(s *simulation) {
+		s.parameters.flushInterval = 200 * time.Millisecond
+		s.restartWithRetention(retainedLogBytes)
+		s.injectDiskStall(s.members[2], time.Hour)
+		s.advance(90 * time.Second)
+		byteCount := 0
+		for _, replica := range s.members[0].disk.loadReplicas() {
+			byteCount += consensus.SumEntrySizes(replica.Entries)
+		}
+		if limit := 5 * groupCount * retainedLogBytes; byteCount > limit {
+			failf("the logs have %d bytes, expected at most %d", byteCount, limit)
+		}
+	})
+}
