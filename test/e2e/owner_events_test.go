@@ -121,7 +121,7 @@ func TestOwnersLearnOfChangesAcrossAFailover(t *testing.T) {
 	cluster.Run(t, "nimbara-node", "exit", "--data-dir", exiting.DataDirectory)
 	receiver.waitForEvent(t, unreachable, "node.unreachable")
 	receiver.waitForEvent(t, unreachable, "node.offline")
-	cluster.reconfigureNode(unreachable, "--address", unreachable.Address)
+	cluster.reconfigureNode(unreachable, "--listen-address", unreachable.Address, "--address", unreachable.Address)
 	receiver.waitForEvent(t, unreachable, "node.online")
 	receiver.waitForEvent(t, exiting, "node.exited")
 
