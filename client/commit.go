@@ -147,16 +147,16 @@ func commitBucketChange[Request, Response any](ctx context.Context, client *Clie
 func (client *Client) sendWithRenewals(ctx context.Context, applyDeadline int64,
 	send func(ctx context.Context, applyDeadline int64) error, getDeadline func(context.Context) (int64, error),
 ) error {
-	err := send(ctx, applyDeadline)
+	err := send(admission.WithCommitPhase(ctx), applyDeadline)
 	if !errors.Is(err, objecterror.ErrApplyDeadlineExceeded) {
 		return err
 	}
-	ctx, cancel := context.WithTimeout(router.MarkContinuation(ctx), client.shared.options.MetadataTimeout)
+	ctx, cancel := withSharedTimeout(router.MarkContinuation(ctx), client.shared.options.MetadataTimeout)
 	defer cancel()
 	for errors.Is(err, objecterror.ErrApplyDeadlineExceeded) {
 		applyDeadline, err = getDeadline(ctx)
 		if err == nil {
-			err = send(ctx, applyDeadline)
+			err = send(admission.WithCommitPhase(ctx), applyDeadline)
 		}
 	}
 	return err

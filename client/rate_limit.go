@@ -21,6 +21,34 @@ const (
 	rateLimitTimeout = 5 * time.Minute
 )
 
+// remainingTimeKey is the context key of a *time.Duration.
+type remainingTimeKey struct{}
+
+// withSharedTimeout returns a context for sequential calls that together may take timeout,
+// and in addition wait for the rate limit for rateLimitTimeout.
+func withSharedTimeout(ctx context.Context, timeout time.Duration) (context.Context, context.CancelFunc) {
+	deadline := time.Now().Add(timeout).Add(rateLimitTimeout)
+	return context.WithDeadline(context.WithValue(ctx, remainingTimeKey{}, &timeout), deadline)
+}
+
+// callWithinSharedTimeout deducts the duration of call from the shared timeout of ctx, if it has one.
+func callWithinSharedTimeout[Response any](
+	ctx context.Context, call func(context.Context) (Response, error),
+) (Response, error) {
+	remainingTime, hasSharedTimeout := ctx.Value(remainingTimeKey{}).(*time.Duration)
+	if !hasSharedTimeout {
+		return call(ctx)
+	}
+	deadline := time.Now().Add(*remainingTime)
+	ctx, cancel := context.WithDeadline(ctx, deadline)
+	defer cancel()
+	response, err := call(ctx)
+	if !errors.Is(err, ErrRateLimited) {
+		*remainingTime = time.Until(deadline)
+	}
+	return response, err
+}
+
 // callWithinRateLimit runs call with the credentials and MetadataTimeout. If the operation of ctx
 // has been admitted, it repeats call after ErrRateLimited, each time with a new timeout.
 func callWithinRateLimit[Response any](
@@ -29,7 +57,7 @@ func callWithinRateLimit[Response any](
 	attempt := func(caller *Client) (Response, error) {
 		ctx, cancel := caller.newCallContext(ctx)
 		defer cancel()
-		return call(ctx)
+		return callWithinSharedTimeout(ctx, call)
 	}
 	response, err := attempt(client)
 	if !errors.Is(err, ErrRateLimited) {
@@ -39,7 +67,7 @@ func callWithinRateLimit[Response any](
 	if !admission.IsAdmitted(ctx) {
 		return response, err
 	}
-	continuation := client.withHeader(admission.ContinuationHeader, "true")
+	continuation := client.withHeader(admission.ContinuationHeader, string(admission.GetPhase(ctx)))
 	for deadline := time.Now().Add(rateLimitTimeout); ; {
 		response, err = attempt(continuation)
 		if !errors.Is(err, ErrRateLimited) || time.Now().After(deadline) {

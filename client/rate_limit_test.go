@@ -3,8 +3,11 @@ package client
 import (
 	"errors"
 	"testing"
+	"time"
 
 	"github.com/nimbara/nimbara/internal/base/testcheck"
+	"github.com/nimbara/nimbara/internal/model/ids"
+	"github.com/nimbara/nimbara/internal/model/objecterror"
 	pb "github.com/nimbara/nimbara/proto/metadatapb"
 )
 
@@ -32,7 +35,41 @@ func TestOnlyTheFirstCallOfADeletionFailsAtTheRateLimit(t *testing.T) {
 	if err := client.Delete(t.Context(), testBucket, "first", Conditions{}); !errors.Is(err, ErrRateLimited) {
 		t.Fatalf("Delete returned %v, expected %v", err, ErrRateLimited)
 	}
-	rateLimitNextCall[*pb.BeginMutationRequest](cluster)
-	results := requireValue(client.DeleteMany(t.Context(), testBucket, []Deletion{{Key: "first"}, {Key: "second"}}))
-	testcheck.RequireNoError(t, errors.Join(results...))
+}
+
+func TestBulkDeletionWaitsForTheRateLimitInBothRounds(t *testing.T) {
+	cluster := startFakeCluster(t, ids.TotalPieces)
+	client := cluster.newClient(t)
+	deletions := []Deletion{{Key: "first"}, {Key: "second"}}
+	for _, refuseNextCall := range []func(*fakeCluster){
+		rateLimitNextCall[*pb.BeginMutationRequest], rateLimitNextCall[*pb.DeleteObjectsRequest],
+	} {
+		for _, deletion := range deletions {
+			putContent(t, client, deletion.Key, makeContent(10))
+		}
+		refuseNextCall(cluster)
+		results := requireValue(client.DeleteMany(t.Context(), testBucket, deletions))
+		testcheck.RequireNoError(t, errors.Join(results...))
+	}
+}
+
+func TestRenewalWaitsForTheRateLimitBeyondTheMetadataTimeout(t *testing.T) {
+	cluster := startFakeCluster(t, 0)
+	cluster.options.MetadataTimeout = 3 * time.Second
+	var limitedUntil time.Time
+	cluster.runLocked(func() {
+		cluster.admitRequest = func(request any) error {
+			_, isCommit := request.(*pb.DeleteObjectsRequest)
+			switch {
+			case isCommit && limitedUntil.IsZero():
+				limitedUntil = time.Now().Add(cluster.options.MetadataTimeout + time.Second)
+				return objecterror.ErrApplyDeadlineExceeded
+			case time.Now().Before(limitedUntil):
+				return ErrRateLimited
+			default:
+				return nil
+			}
+		}
+	})
+	testcheck.RequireNoError(t, cluster.newClient(t).Delete(t.Context(), testBucket, "key", Conditions{}))
 }

@@ -10,4 +10,4 @@ starve it under a flood, and not counting it would let a client evade the limit.
 
 **Test.** `TestGateway/*/RateLimitSlowsAdmittedRequests`, `TestOnlyTheFirstCallOfADeletionFailsAtTheRateLimit`.
 
-**Cost.** A burst can be twice the rate.
+**Cost.** A burst can be twice the rate, and three times with [parsing-3](parsing-3-concurrent-bulk-deletes-fail.md).

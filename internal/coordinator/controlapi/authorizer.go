@@ -176,17 +176,26 @@ func (authorizer *Authorizer) countRequest(ctx context.Context, account *control
 	tokensPerSecond := limit * tokensPerRequest
 	tokenCount := min(tokensPerRequest, tokensPerSecond/authorizer.getCalledShardCount(ctx, access))
 	bucket := rateLimit{rate.Limit(tokensPerSecond), tokensPerSecond}
-	// No new operation is admitted while the balance is negative, so admitted ones finish first.
-	// A client that marks every call gains one burst, but no higher rate.
-	minBalance := 0
-	if len(metadata.ValueFromIncomingContext(ctx, admission.ContinuationHeader)) > 0 {
-		minBalance = -tokensPerSecond
-	}
+	minBalance := -getOverdraftSeconds(ctx) * tokensPerSecond
 	if !authorizer.requestRates.takeTokens(account.Id, bucket, tokenCount, minBalance) {
 		return fmt.Errorf("account %q is limited to %d requests a second: %w",
 			account.Name, limit, controlerror.ErrRateLimited)
 	}
 	return nil
+}
+
+// getOverdraftSeconds returns by how many seconds of its rate the call of ctx may overdraw an account's
+// balance. So admitted operations precede new ones, and no write begins while commits wait.
+// A client that marks every call gains one burst, but no higher rate.
+func getOverdraftSeconds(ctx context.Context) int {
+	switch phases := metadata.ValueFromIncomingContext(ctx, admission.ContinuationHeader); {
+	case len(phases) == 0:
+		return 0
+	case admission.Phase(phases[0]) == admission.PhaseCommit:
+		return 2
+	default:
+		return 1
+	}
 }
 
 // getCalledShardCount returns the number of shards to which the operation of ctx sends its call.

@@ -15,24 +15,41 @@ import (
 	"github.com/nimbara/nimbara/internal/rpc/admission"
 )
 
-func TestBothRoundsOfABulkDeletionFitTheLowestRateLimit(t *testing.T) {
+// newLimitedDeletion returns a function that authorizes one call of a bulk deletion at the lowest rate limit.
+func newLimitedDeletion(t *testing.T) func(admission.Phase) error {
 	f := newFixture(t, controltest.Options{})
 	key := f.createCustomer("acme")
 	bucket := ids.BucketID(f.createBucket(key, "photos", nil))
 	changes := admin.AccountChanges{RequestsPerSecond: new(uint32(1))}
 	controltest.Must(f.operator.UpdateAccount(t.Context(), "acme", changes))
-	ctx := metadata.NewIncomingContext(t.Context(), metadata.Pairs(
-		controlapi.AccessKeyHeader, key.AccessKey, controlapi.SecretKeyHeader, key.SecretKey,
-		admission.ContinuationHeader, "true", admission.ShardCountHeader, "1000000",
-	))
-	authorizeCall := func() error {
+	return func(phase admission.Phase) error {
+		ctx := metadata.NewIncomingContext(t.Context(), metadata.Pairs(
+			controlapi.AccessKeyHeader, key.AccessKey, controlapi.SecretKeyHeader, key.SecretKey,
+			admission.ContinuationHeader, string(phase), admission.ShardCountHeader, "1000000",
+		))
 		_, err := f.Leader.Server.GetAuthorizer().AuthorizeBucket(ctx, bucket, controlapi.AccessWrite)
 		return err
 	}
+}
+
+func TestBothRoundsOfABulkDeletionFitTheLowestRateLimit(t *testing.T) {
+	authorizeCall := newLimitedDeletion(t)
 	for range 2 * controltest.ShardCount {
-		testcheck.RequireNoError(t, authorizeCall())
+		testcheck.RequireNoError(t, authorizeCall(admission.PhaseDefault))
 	}
 	testcheck.WaitUntil(t, "continuations are rate limited", func() bool {
-		return errors.Is(authorizeCall(), controlerror.ErrRateLimited)
+		return errors.Is(authorizeCall(admission.PhaseDefault), controlerror.ErrRateLimited)
 	})
+}
+
+func TestCommitsPrecedeOtherCallsAtTheRateLimit(t *testing.T) {
+	authorizeCall := newLimitedDeletion(t)
+	for _, phase := range []admission.Phase{admission.PhaseDefault, admission.PhaseCommit} {
+		for range controltest.ShardCount {
+			testcheck.RequireNoError(t, authorizeCall(phase))
+		}
+		testcheck.WaitUntil(t, "the rate limit in phase "+string(phase), func() bool {
+			return errors.Is(authorizeCall(phase), controlerror.ErrRateLimited)
+		})
+	}
 }

@@ -9,11 +9,36 @@ import (
 
 // The gRPC metadata keys with which a client describes a call.
 const (
-	// ContinuationHeader is present on a later call of an operation.
+	// ContinuationHeader is present on a later call of an operation, and has its Phase.
 	ContinuationHeader = "nimbara-continuation"
 	// ShardCountHeader is the number of shards to which the operation sends this kind of call.
 	ShardCountHeader = "nimbara-shard-count"
 )
+
+// Phase orders the calls that wait for the limit.
+type Phase string
+
+const (
+	// PhaseDefault is that of every call except a commit.
+	PhaseDefault Phase = "default"
+	// PhaseCommit has priority, because a commit that waits past its apply deadline must begin again.
+	PhaseCommit Phase = "commit"
+)
+
+type commitKey struct{}
+
+// WithCommitPhase returns a context whose calls have PhaseCommit.
+func WithCommitPhase(ctx context.Context) context.Context {
+	return context.WithValue(ctx, commitKey{}, true)
+}
+
+// GetPhase returns the phase of the calls of ctx.
+func GetPhase(ctx context.Context) Phase {
+	if ctx.Value(commitKey{}) != nil {
+		return PhaseCommit
+	}
+	return PhaseDefault
+}
 
 type operationKey struct{}
 
