@@ -85,6 +85,8 @@ func TestGateway(t *testing.T) {
 				"SyncDetectsAMultipartOverwrite":        testSyncDetectsAMultipartOverwrite,
 				"DateDiffersFromThatOfADeletedVersion":  testDateDiffersFromThatOfADeletedVersion,
 				"ModifiedAtIsTheTimeOfTheCompletion":    testModifiedAtIsTheTimeOfTheCompletion,
+				"DotIsAValidKey":                        testDotIsAValidKey,
+				"MetadataCountsTowardTheQuota":          testMetadataCountsTowardTheQuota,
 				"EmptyOptionsAreUnset":                  testEmptyOptionsAreUnset,
 			} {
 				t.Run(name, func(t *testing.T) {

@@ -32,6 +32,9 @@ func TestPauseOfTheGatewayIsNotAStallOfItsClient(t *testing.T) {
 
 func TestClientThatAcknowledgesNothingCountsAsClosed(t *testing.T) {
 	connection := newMeteredConnection(t, time.Minute)
+	if !isPeerConnected(connection.server.socket, peerTimeout) {
+		t.Fatal("a live, waiting client counts as closed, expected it to be connected")
+	}
 	dropAll := unix.SockFprog{Len: 1, Filter: &unix.SockFilter{Code: unix.BPF_RET | unix.BPF_K}}
 	testcheck.RequireNoError(t, controlSocket(connection.client, func(descriptor uintptr) {
 		err := unix.SetsockoptSockFprog(int(descriptor), unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, &dropAll)
@@ -53,5 +56,9 @@ func TestKeepAliveResetsTheIdleTimeOfAWaitingClient(t *testing.T) {
 	start := time.Now()
 	testcheck.WaitUntil(t, "an answered probe", func() bool {
 		return time.Since(start)-getPeerIdleTime(socket) > 500*time.Millisecond
+	})
+	// The client has sent no data since start, so only its answers to probes keep it within this limit.
+	testcheck.WaitUntil(t, "a waiting client that counts as connected", func() bool {
+		return isPeerConnected(socket, time.Since(start)-250*time.Millisecond)
 	})
 }

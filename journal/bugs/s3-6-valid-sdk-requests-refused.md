@@ -8,9 +8,10 @@ non-ASCII tags, a copy source that begins with `?versionId=`, and a bulk deletio
 **Fix.** The gateway parses tags, copy sources and bulk deletions itself, and normalizes the other two. GetObjectAttributes sends
 an HTTP date.
 
-I also accepted the key `.`, and undid that: three tests of versitygw's suite require its refusal, and a proxy that normalizes the
-path would turn its deletion into DeleteBucket. The manual states the rule.
+**Open.** A key that names the bucket as a path, such as `.`, `./` or `a/..`, is refused, although the manual does not exclude it.
+I accepted `.`, and undid that: three tests of versitygw's suite require its refusal, and a proxy that normalizes the
+path would turn its deletion into DeleteBucket.
 
-**Test.** `TestGateway/*/FormsOfOtherSDKsAreAccepted`.
+**Test.** `TestGateway/*/FormsOfOtherSDKsAreAccepted`. Expected failure: `TestGateway/*/DotIsAValidKey`.
 
 **Cost.** None known.

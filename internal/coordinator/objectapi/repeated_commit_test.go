@@ -4,6 +4,7 @@ import (
 	"context"
 	"testing"
 
+	"github.com/nimbara/nimbara/internal/base/testcheck"
 	"github.com/nimbara/nimbara/internal/coordinator/controlapi"
 	"github.com/nimbara/nimbara/internal/model/controlerror"
 	"github.com/nimbara/nimbara/internal/model/ids"
@@ -88,15 +89,31 @@ func (catalog *unsealingCatalog) GetBucket(ids.BucketID) *controlpb.Bucket {
 	return &controlpb.Bucket{}
 }
 
+func (f *fixture) setSeal(action shardpb.SetSeal_Action) {
+	_, err := (&shardService{server: f.Server}).SetBucketSeal(f.t.Context(),
+		&shardpb.SetBucketSealRequest{Seal: &shardpb.SetSeal{BucketId: 1, Attempt: 1, Action: action}})
+	f.expectError(err, nil)
+}
+
 func TestCommitWaitsForARefusedBucketDeletion(t *testing.T) {
 	f := newFixture(t, 140)
 	commit := newCommit(f.storePieces(f.beginSegment(), 0, 80))
-	setSeal := func(action shardpb.SetSeal_Action) {
-		_, err := (&shardService{server: f.Server}).SetBucketSeal(t.Context(),
-			&shardpb.SetBucketSealRequest{Seal: &shardpb.SetSeal{BucketId: 1, Attempt: 1, Action: action}})
-		f.expectError(err, nil)
-	}
-	setSeal(shardpb.SetSeal_ACTION_SEAL)
-	f.config.Catalog = &unsealingCatalog{unseal: func() { setSeal(shardpb.SetSeal_ACTION_UNSEAL) }}
+	f.setSeal(shardpb.SetSeal_ACTION_SEAL)
+	f.config.Catalog = &unsealingCatalog{unseal: func() { f.setSeal(shardpb.SetSeal_ACTION_UNSEAL) }}
 	f.commitObject(commit)
+}
+
+// The fixture's catalog shows no deletion, like a control replica that is behind the shard.
+func TestCommitSurvivesASealThatItsCoordinatorDoesNotExpect(t *testing.T) {
+	f := newFixture(t, 140)
+	commit := newCommit(f.storePieces(f.beginSegment(), 0, 80))
+	f.setSeal(shardpb.SetSeal_ACTION_SEAL)
+	bug := testcheck.KnownBug{Name: "requests-4", Symptom: objecterror.ErrBucketSealed}
+	testcheck.ExpectFailure(t, bug, func() error {
+		_, err := f.CommitObject(t.Context(), commit)
+		f.expectError(err, objecterror.ErrBucketSealed)
+		f.setSeal(shardpb.SetSeal_ACTION_UNSEAL)
+		_, err = f.CommitObject(t.Context(), commit)
+		return err
+	})
 }
