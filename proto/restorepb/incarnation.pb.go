@@ -37,8 +37,10 @@ type Incarnation struct {
 	// The time at which the token of a rejoining node must have been valid, or 0 for lost_since.
 	// The state machine sets it.
 	TokenCheckTime int64 `protobuf:"varint,6,opt,name=token_check_time,json=tokenCheckTime,proto3" json:"token_check_time,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Set by a restore that keeps no coordinator's address, until a join token is created. Nodes are refused meanwhile.
+	AwaitsJoinToken bool `protobuf:"varint,7,opt,name=awaits_join_token,json=awaitsJoinToken,proto3" json:"awaits_join_token,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Incarnation) Reset() {
@@ -111,6 +113,13 @@ func (x *Incarnation) GetTokenCheckTime() int64 {
 		return x.TokenCheckTime
 	}
 	return 0
+}
+
+func (x *Incarnation) GetAwaitsJoinToken() bool {
+	if x != nil {
+		return x.AwaitsJoinToken
+	}
+	return false
 }
 
 // Command is a log entry of the control group's incarnation module.
@@ -262,7 +271,7 @@ var File_restorepb_incarnation_proto protoreflect.FileDescriptor
 
 const file_restorepb_incarnation_proto_rawDesc = "" +
 	"\n" +
-	"\x1brestorepb/incarnation.proto\x12\x12nimbara.restore.v1\"\xe1\x01\n" +
+	"\x1brestorepb/incarnation.proto\x12\x12nimbara.restore.v1\"\x8d\x02\n" +
 	"\vIncarnation\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x1d\n" +
 	"\n" +
@@ -271,7 +280,8 @@ const file_restorepb_incarnation_proto_rawDesc = "" +
 	"\n" +
 	"started_at\x18\x04 \x01(\x03R\tstartedAt\x12#\n" +
 	"\rallows_audits\x18\x05 \x01(\bR\fallowsAudits\x12(\n" +
-	"\x10token_check_time\x18\x06 \x01(\x03R\x0etokenCheckTime\"\xbf\x01\n" +
+	"\x10token_check_time\x18\x06 \x01(\x03R\x0etokenCheckTime\x12*\n" +
+	"\x11awaits_join_token\x18\a \x01(\bR\x0fawaitsJoinToken\"\xbf\x01\n" +
 	"\aCommand\x12N\n" +
 	"\x11start_incarnation\x18\x01 \x01(\v2\x1f.nimbara.restore.v1.IncarnationH\x00R\x10startIncarnation\x12W\n" +
 	"\x13record_listed_nodes\x18\x02 \x01(\v2%.nimbara.restore.v1.RecordListedNodesH\x00R\x11recordListedNodesB\v\n" +

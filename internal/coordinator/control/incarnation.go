@@ -101,6 +101,15 @@ func (module *incarnationModule) replaceRecord(change *Change, record *restorepb
 	module.storeRecord(change, record)
 }
 
+// observeNewToken needs no check of the feature version, because only a restore at feature.Version3 sets the field.
+func (module *incarnationModule) observeNewToken(change *Change) {
+	if record := module.record.Load(); record.GetAwaitsJoinToken() {
+		record = proto.CloneOf(record)
+		record.AwaitsJoinToken = false
+		module.storeRecord(change, record)
+	}
+}
+
 func (module *incarnationModule) storeRecord(change *Change, record *restorepb.Incarnation) {
 	change.Store.Set(incarnationKey, encodeRecord(record))
 	module.record.Store(record)

@@ -73,6 +73,7 @@ func (change *Change) createJoinToken(command *controlpb.CreateJoinToken) error 
 		token.ExpiresAt = int64(change.Time) + command.Lifetime
 	}
 	change.state.joinTokens.put(change.Store, token)
+	change.state.incarnation.observeNewToken(change)
 	return nil
 }
 

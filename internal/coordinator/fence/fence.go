@@ -124,6 +124,12 @@ func (fence *Fence) CheckRequest(ctx context.Context) error {
 	}
 	caller := peerauth.GetPeer(ctx)
 	if caller.IsNode {
+		// Without a new token, a node knows this address only as that of a former coordinator. This may
+		// be a trial restore, and the refusal does not show the node its incarnation.
+		if fence.config.State.GetIncarnationRecord().GetAwaitsJoinToken() {
+			return fmt.Errorf("this cluster was restored at new addresses, and has created no join token yet: %w",
+				rpcerror.ErrUnavailable)
+		}
 		fence.recordNodeCall(caller.NodeID)
 	}
 	if caller.Role != pki.RoleCoordinator {

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/nimbara/nimbara/internal/auth/peerauth"
 	"github.com/nimbara/nimbara/internal/base/testcheck"
 	"github.com/nimbara/nimbara/internal/coordinator/control"
 	"github.com/nimbara/nimbara/internal/model/ids"
@@ -115,4 +116,15 @@ func TestTrialRestoreAtAFormerAddressDoesNotStopTheCluster(t *testing.T) {
 	if len(fence.supersession) == 0 {
 		t.Error("a restore at the address of a member gave no reason to stop, expected one")
 	}
+}
+
+func TestRestoreAtNewAddressesRefusesNodesUntilItCreatesAToken(t *testing.T) {
+	fence, group := newTestFence(t)
+	startIncarnation(t, group, &restorepb.Incarnation{Number: 7, AwaitsJoinToken: true})
+	ctx := peerauth.WithPeer(t.Context(), peerauth.Peer{IsNode: true, NodeID: ids.NodeID{1}})
+	if err := fence.CheckRequest(ctx); !errors.Is(err, rpcerror.ErrUnavailable) {
+		t.Errorf("the request of a node returned %v, expected %v", err, rpcerror.ErrUnavailable)
+	}
+	joinNodes(t, group, 1)
+	testcheck.RequireNoError(t, fence.CheckRequest(ctx))
 }

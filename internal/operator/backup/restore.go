@@ -83,7 +83,9 @@ func NewRestorer(directory string, authority *clustersetup.Authority, options Re
 	members := summary.listMembers(manifest, authority.Members)
 	previousAddresses := slices.AppendSeq(slices.Collect(maps.Values(members)), maps.Values(authority.Members))
 	slices.Sort(previousAddresses)
+	keepsAddress := true
 	if len(options.Members) > 0 {
+		keepsAddress = hasCommonAddress(members, options.Members)
 		members = options.Members
 	}
 	authority.Members = map[string]string{}
@@ -110,9 +112,23 @@ func NewRestorer(directory string, authority *clustersetup.Authority, options Re
 			Number:            uint64(authority.Incarnation),
 			LostSince:         int64(slices.MinFunc(manifest.Dumps, compareDumpTimes).Time),
 			PreviousAddresses: slices.Compact(previousAddresses),
+			AwaitsJoinToken:   !keepsAddress,
 		},
 	}, nil
 }
+
+func hasCommonAddress(left, right map[string]string) bool {
+	leftAddresses := slices.Collect(maps.Values(left))
+	for _, address := range right {
+		if slices.Contains(leftAddresses, address) {
+			return true
+		}
+	}
+	return false
+}
+
+// AwaitsJoinToken reports whether the restored cluster refuses nodes until a join token is created.
+func (restorer *Restorer) AwaitsJoinToken() bool { return restorer.incarnation.AwaitsJoinToken }
 
 func isCoordinatorRevoked(revocations []*securitypb.Revocation, name string) bool {
 	return slices.ContainsFunc(revocations, func(revocation *securitypb.Revocation) bool {

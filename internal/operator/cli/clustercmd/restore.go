@@ -100,6 +100,9 @@ func (options *restoreOptions) restoreCluster(command *cobra.Command, directory 
 		}
 		command.Printf("Move %s to the host of %s.\n", bundleDirectory, member.Address)
 	}
+	if restorer.AwaitsJoinToken() {
+		command.Println(`No address of the backup remains, so nodes are refused until "nimbara admin token create".`)
+	}
 	command.Printf(restoreInstructions, adminDirectory, restorer.GetBackupTime().Format(time.RFC3339))
 	return authority.Save(options.outputDirectory)
 }
