@@ -4,6 +4,8 @@ Each entry records one design decision: the problem, the options with their meas
 decision, and links to any entry that supersedes it. The rest is history, so its figures, package names and defaults are those of its
 time. [The manual](../README.md#documentation) describes today's product.
 
+[bugs/](bugs) has one file for each bug that models found by testing the product: its cause, the fix, failed attempts and the cost.
+
 Older entries say *debt* for a pending challenge, *silence* for a timeout and *brake* for the circuit breaker.
 
 | Topic | Entry | Question |
@@ -72,3 +74,4 @@ Older entries say *debt* for a pending challenge, *silence* for a timeout and *b
 | | [Fleet scale](fleet-scale.md) | What breaks at 20,000 nodes? |
 | | [Review of the guarantees](promise-review.md), [design review](design-review.md) | What did the reviews find? |
 | | [Baseline](baseline.md), [speed comparison](speed-comparison.md) | What did the speed work up to a299222 gain? |
+| | [Cost of the fixes](cost-of-fixes.md), [intermittent tests](intermittent-tests.md) | What did the fixes after 7556186 cost, and why did tests fail at random? |

@@ -1,0 +1,19 @@
+# What the fixes after 7556186 cost on the hot paths
+
+Several fixes add work to every request: the gateway's own parsing and commit check, the check of each encoding, a limit on the client's small
+calls, the fleet lease, a semaphore per proposal, a goroutine per log sync, and one more write per commit of a node. They were measured
+together, not one by one.
+
+7556186 and 0e33b34 ran alternately, three times each, on an idle 32-core virtual machine:
+
+```sh
+nimbara-lab load --nodes 100 --interface s3 --dir /dev/shm --operation OPERATION --size SIZE --warm-up 2s --duration 5s
+```
+
+| Requests a second | 7556186 | 0e33b34 | Change of the median |
+|---|---|---|---|
+| Upload, 29 KiB | 2,288, 2,602, 2,726 | 2,654, 2,705, 2,687 | +3% |
+| Download, 29 KiB | 6,083, 6,351, 6,358 | 6,301, 6,215, 6,056 | -2% |
+| Upload, 32 MiB | 18.6, 30.6, 34.0 | 29.1, 31.3, 30.7 | 0% |
+
+The ranges overlap, so no cost is shown. The stores were in memory, which hides any cost on a real disk.
