@@ -9,3 +9,11 @@ A model ran the tests repeatedly on a loaded machine, and found these errors in 
 | `TestEachConcurrentCallGetsItsOwnReply` | Its burst outlasted a real-time stall timeout on slow cores | The same burst runs in virtual time |
 | `FuzzApply` | It applied settings that no leader proposes | It makes the proposer's check |
 | `FuzzRecovery` | It rejected the intended error for a newer format | It accepts that error |
+
+One more arose from a fix. The lab resolved a connection that had its own dialer to a refusing address while its target was down, because
+only Raft's single-use connections had one. The fix of client-6 gave routers a dialer. A coordinator that started before the control leader
+could then never call it, and `TestPromisesHoldUnderAShortFaultSchedule` failed its liveness check. The lab resolves such a connection again
+after each failed attempt (`TestRefusedConnectionRecoversOnceItsTargetListens`).
+
+That run also showed a cost of accounts-2 and history-5. A coordinator whose Raft connections work, but whose calls to the control leader do
+not, refuses all requests and keeps leading its shards. Both kinds of connection use one address and port, and no real fault has shown it.

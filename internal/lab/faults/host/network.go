@@ -6,6 +6,7 @@ import (
 	"errors"
 	"net"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -206,15 +207,36 @@ func (builder proxyResolverBuilder) Build(
 	if err != nil {
 		return nil, err
 	}
+	built := &proxyResolver{
+		network: builder.network, connection: connection, targetAddress: target.Endpoint(), proxyAddress: address,
+	}
 	// A proxy accepts every connection, which would hide the refusals that start an early
-	// election. Only the Raft transport has its own dialer, and it resolves once per attempt.
+	// election. The Raft transport has its own dialer, and it resolves once per attempt.
 	if options.Dialer != nil && builder.network.isRefused(target.Endpoint()) {
+		built.isRefusing.Store(true)
 		address = refusingAddress
 	}
-	return staticResolver{}, connection.UpdateState(resolver.State{Addresses: []resolver.Address{{Addr: address}}})
+	return built, built.publishAddress(address)
 }
 
-type staticResolver struct{}
+// proxyResolver resolves to refusingAddress at most until its target first accepts a connection.
+type proxyResolver struct {
+	network                     *network
+	connection                  resolver.ClientConn
+	targetAddress, proxyAddress string
+	isRefusing                  atomic.Bool
+}
 
-func (staticResolver) ResolveNow(resolver.ResolveNowOptions) {}
-func (staticResolver) Close()                                {}
+func (r *proxyResolver) publishAddress(address string) error {
+	return r.connection.UpdateState(resolver.State{Addresses: []resolver.Address{{Addr: address}}})
+}
+
+// ResolveNow is called by gRPC after each failed attempt to connect.
+func (r *proxyResolver) ResolveNow(resolver.ResolveNowOptions) {
+	if r.isRefusing.Load() && !r.network.isRefused(r.targetAddress) {
+		r.isRefusing.Store(false)
+		_ = r.publishAddress(r.proxyAddress) // gRPC rejects only an empty address list.
+	}
+}
+
+func (*proxyResolver) Close() {}
