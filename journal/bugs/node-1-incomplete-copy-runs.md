@@ -23,6 +23,7 @@ unsynced rename. A count of logs was rejected by argument: compacted logs that a
 inventory, as a cheater would.
 
 **Cost.** One manifest write for each new log or compaction pass, and one more directory sync for each removed log. A node that
-has really lost such files stays stopped until its owner runs `adopt`. The format stays 1. By reading, an older program that
-compacts without saving a manifest leaves a false inventory, which needs `adopt` after the next upgrade; and 7556186 cannot read a
-manifest above 64 KiB, which takes about 16,000 gaps between log numbers.
+has really lost such files stays stopped until its owner runs `adopt`. The format stays 1.
+
+**Revised** by [restore-2](restore-2-node-refuses-store-after-rollback.md), [restore-3](restore-3-truncated-copy-runs.md), which
+has the current format and limits, and [restore-4](restore-4-zeroed-sector-blocks-node-start.md).

@@ -38,7 +38,7 @@ func (store *Store) Compact(ctx context.Context) error {
 		return log != store.activeLog && log.indexFileSize == 0 && !log.isRetained
 	})
 	indexError := store.maintainLogs(ctx, "index", unindexedLogs, store.writeIndexFile)
-	return errors.Join(compactionError, trashError, indexError, store.removeTombstones())
+	return errors.Join(compactionError, trashError, indexError, store.removeObsoleteFiles())
 }
 
 // compactLogs makes further passes on a full disk, for as long as each frees space.

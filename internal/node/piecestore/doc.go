@@ -18,7 +18,7 @@
 //   - Bytes of a log are removed only after every readable record that the index
 //     names in them has a synced copy in a later log, and every range that could not
 //     be parsed has one in an unparsed file.
-//   - Every log of the manifest's inventory exists, or its tombstone does.
+//   - Every log has at least its size in the saved inventory, or a tombstone.
 //   - Open changes no file before it has accepted the manifest and every log's format.
 //
 // The store does not verify Merkle trees; its caller does. docs/formats.md specifies

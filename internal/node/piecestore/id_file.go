@@ -36,26 +36,33 @@ func (store *Store) appendPieceIDs(records []*pendingRecord) error {
 
 // checkIDFile queues the pieces of the ID file of log that its scan has not found. Only recovery
 // calls it, before it applies the trash files.
-func (store *Store) checkIDFile(log *logFile) error {
-	if log.idFileSize == 0 {
-		return nil
-	}
-	handle, err := store.directory.OpenFile(log.getFileName(idFileSuffix), false)
+func (store *Store) checkIDFile(log *logFile) {
+	content, err := store.readIDFile(log)
 	if err != nil {
-		return err
+		store.logger.Warn("ignoring an unreadable ID file", "error", err)
 	}
-	defer handle.Close()
-	content, err := io.ReadAll(io.NewSectionReader(handle, 0, log.idFileSize))
 	for row := range slices.Chunk(content, pieceIDSize) {
 		if len(row) == pieceIDSize && !isZero(row) && store.findEntry(parsePieceID(row)) == nil {
 			store.queueDamagedPiece(parsePieceID(row))
+			log.missingIDCount++
 			// A power loss can tear a row, so the log must confirm the damage.
 			if len(log.unparsedRanges) > 0 {
 				store.faults.damage = fmt.Errorf("read log %s: %w", log.getFileName(logSuffix), ErrCorrupt)
 			}
 		}
 	}
-	return err
+}
+
+func (store *Store) readIDFile(log *logFile) ([]byte, error) {
+	if log.idFileSize == 0 {
+		return nil, nil
+	}
+	handle, err := store.directory.OpenFile(log.getFileName(idFileSuffix), false)
+	if err != nil {
+		return nil, err
+	}
+	defer handle.Close()
+	return io.ReadAll(io.NewSectionReader(handle, 0, log.idFileSize))
 }
 
 // removeIDFile requires that log is sealed.

@@ -44,6 +44,20 @@ func TestIncompleteCopyIsRefusedUntilItsLossIsAccepted(t *testing.T) {
 				root.files[name].content = root.files[name].content[:pageSize]
 			}
 		},
+		"empty sealed logs and index files": func(root *memoryDirectory, logNames []string) {
+			for _, name := range append(listFileNames(root, indexSuffix), logNames[:9]...) {
+				root.files[name].content = nil
+			}
+		},
+		"one empty log": func(root *memoryDirectory, logNames []string) { root.files[logNames[0]].content = nil },
+		"one truncated log without an index file": func(root *memoryDirectory, logNames []string) {
+			delete(root.files, listFileNames(root, indexSuffix)[0])
+			root.files[logNames[0]].content = root.files[logNames[0]].content[:100_000]
+		},
+		"no inventory file and no middle log": func(root *memoryDirectory, logNames []string) {
+			delete(root.files, inventoryFileName)
+			removeLogFiles(root, logNames[4])
+		},
 		"last log older than the manifest": func(root *memoryDirectory, logNames []string) {
 			content := root.files[logNames[9]].content
 			clear(content[len(content)/3:])
@@ -69,15 +83,110 @@ func TestCompactedLogsDoNotSubstituteForMissingOnes(t *testing.T) {
 	testcheck.RequireNoError(t, store.Compact(t.Context()))
 	copied.files[ManifestFileName].content = root.files[ManifestFileName].content
 	requireRefusal(t, copied, Options{}, ErrIncomplete)
+	copied.files[inventoryFileName].content = root.files[inventoryFileName].content
+	requireRefusal(t, copied, Options{}, ErrIncomplete)
+}
+
+// newStoreWithSmallPieces returns a store with a saved inventory and several logs.
+func newStoreWithSmallPieces(t *testing.T) (*Store, *memoryDirectory, []Piece) {
+	root := newMemoryDirectory()
+	store := openTestStore(t, root, smallAllocation)
+	testcheck.RequireNoError(t, store.SaveManifest(1))
+	pieces := newPieces(250, 2000)
+	putEachPiece(t, store, pieces[:248]...)
+	testcheck.RequireNoError(t, store.sealLog(store.activeLog))
+	putEachPiece(t, store, pieces[248:]...)
+	testcheck.RequireNoError(t, store.Compact(t.Context()))
+	return store, root, pieces
 }
 
 func TestOneTruncatedLogIsReportedAtOpen(t *testing.T) {
-	store, root, pieces := newStoreWithInventory(t)
-	file, offset := findRecord(store, pieces[1].ID)
+	store, root, pieces := newStoreWithSmallPieces(t)
+	file, offset := findRecord(store, pieces[246].ID)
 	file.content = file.content[:offset+1]
 	store = openTestStore(t, root, smallAllocation)
-	requireDamagedPieces(t, store, pieces[1:3]...)
+	requireDamagedPieces(t, store, pieces[246:248]...)
 	requireDiskFault(t, store, fs.ErrNotExist)
+
+	// A third piece exceeds 1% of 250.
+	file.content = file.content[:offset-1]
+	requireRefusal(t, root, Options{}, ErrIncomplete)
+}
+
+func TestSmallLossInTheLastLogIsReportedAtOpen(t *testing.T) {
+	for name, damageLog := range map[string]func(root *memoryDirectory, name string){
+		"zeroed":    func(root *memoryDirectory, name string) { clear(root.files[name].content) },
+		"truncated": func(root *memoryDirectory, name string) { root.files[name].content = nil },
+		"missing":   func(root *memoryDirectory, name string) { delete(root.files, name) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			store, root, pieces := newStoreWithSmallPieces(t)
+			damageLog(root, store.activeLog.getFileName(logSuffix))
+			store = openTestStore(t, root, smallAllocation)
+			requireDamagedPieces(t, store, pieces[248:]...)
+			requireDiskFault(t, store, fs.ErrNotExist)
+			testcheck.RequireNoError(t, store.Compact(t.Context()))
+			requireStored(t, restartAfterPowerLoss(t, store), pieces[:248]...)
+		})
+	}
+}
+
+func TestZeroedLastSectorDoesNotStopSmallStore(t *testing.T) {
+	store := openTestStore(t, newMemoryDirectory(), smallAllocation)
+	pieces := newPieces(10, 100)
+	putEachPiece(t, store, pieces...)
+	testcheck.RequireNoError(t, store.SaveManifest(1))
+	file, offset := findRecord(store, pieces[6].ID)
+	clear(file.content[offset:])
+	requireDamagedPieces(t, openTestStore(t, store.directory, smallAllocation), pieces[6:]...)
+}
+
+func TestDamagedInventoryFileIsRebuilt(t *testing.T) {
+	_, root, pieces := newStoreWithInventory(t)
+	expected := string(root.files[inventoryFileName].content)
+	clear(root.files[inventoryFileName].content)
+	store := openTestStore(t, root, smallAllocation)
+	requireStored(t, store, pieces...)
+	testcheck.RequireNoError(t, store.Compact(t.Context()))
+	if actual := string(root.files[inventoryFileName].content); actual != expected {
+		t.Fatalf("inventory file is %x, expected %x", actual, expected)
+	}
+}
+
+func TestManifestSizeIsIndependentOfTheLogCount(t *testing.T) {
+	store, root, _ := newStoreWithInventory(t)
+	for number := logNumber(12); number < 100_000; number += 2 {
+		store.logs[number] = &logFile{number: number, size: maxLogSizeLimit, fileSize: maxLogSizeLimit}
+	}
+	testcheck.RequireNoError(t, store.SaveInventory())
+	if size := len(root.files[ManifestFileName].content); size > 512 {
+		t.Fatalf("manifest has %d bytes, expected at most 512", size)
+	}
+}
+
+func TestCrashAfterTruncationOnFullDiskIsNoLoss(t *testing.T) {
+	hasTruncated := false
+	for operationCount, hasCrashed := 0, true; hasCrashed; operationCount++ {
+		store, root, pieces := newStoreWithInventory(t)
+		testcheck.RequireNoError(t, store.Purge(listPieceIDs(pieces[1:3]...)))
+		root.capacity = root.getUsedBytes()
+		remainingCount := operationCount
+		root.injectFault = func(string) error {
+			remainingCount--
+			if remainingCount < 0 {
+				return errPowerLoss
+			}
+			return nil
+		}
+		firstLog := store.logs[1]
+		_ = store.Compact(t.Context())
+		hasCrashed = remainingCount < 0
+		hasTruncated = hasTruncated || firstLog.truncatedSize.Load() != nil
+		requireStored(t, restartAfterPowerLoss(t, store), pieces[0])
+	}
+	if !hasTruncated {
+		t.Fatal("compaction has not truncated the first log")
+	}
 }
 
 func TestManifestWithoutInventoryGetsOne(t *testing.T) {

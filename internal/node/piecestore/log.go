@@ -29,8 +29,8 @@ type logFile struct {
 	// isRetained is set if recovery could not read the log, or not parse much of it. The
 	// log is not appended to, indexed or compacted, and the next start reads it again.
 	isRetained bool
-	// isIncomplete is set if recovery found that the log lacks current records of its index file.
-	isIncomplete bool
+	// missingIDCount counts the pieces of the log's ID file that recovery has not found.
+	missingIDCount int64
 	// truncatedSize is the lowest offset at which bytes may have been freed. A reader of a
 	// record at or after it must check that the record is current.
 	truncatedSize atomic.Pointer[int64]

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
+	"slices"
 	"time"
 
 	"github.com/nimbara/nimbara/internal/base/poll"
@@ -12,7 +14,7 @@ import (
 )
 
 const (
-	// A tombstone stands for a compacted log that the manifest may still list. Its content is ignored.
+	// A tombstone marks a log that compaction may have shortened or removed. Its content is ignored.
 	tombstoneSuffix = ".removed"
 	// readerTimeout bounds the wait for a moment at which a log has no reader.
 	readerTimeout = 10 * time.Second
@@ -29,8 +31,9 @@ func (store *Store) removeFile(name string, recordedSize *int64) error {
 	return nil
 }
 
-// removePieceLists must precede the removal of any record of a sealed log, because recovery
-// takes a listed record that the log lacks for a loss. The caller holds maintenanceMutex.
+// removePieceLists replaces the ID and index files of a sealed log by a tombstone. It must precede
+// the removal of any record, which recovery would take for a loss. The caller holds
+// compactionMutex and maintenanceMutex.
 func (store *Store) removePieceLists(log *logFile) error {
 	var pieces []ids.PieceID
 	for _, stored := range store.listLogEntries(log) {
@@ -42,10 +45,7 @@ func (store *Store) removePieceLists(log *logFile) error {
 	if err := store.removeIDFile(log); err != nil {
 		return err
 	}
-	if err := store.removeFile(log.getFileName(indexSuffix), &log.indexFileSize); err != nil {
-		return err
-	}
-	return store.directory.Sync()
+	return store.createTombstone(log)
 }
 
 // acquireUnusedFile waits for the readers that may use a former record of a sealed log from offset on.
@@ -117,10 +117,7 @@ func (store *Store) removeLog(log *logFile) error {
 			fmt.Sprintf("log %s has %d live bytes after compaction, expected 0", log.getFileName(logSuffix), liveBytes),
 		)
 	}
-	if err := store.removeIDFile(log); err != nil {
-		return err
-	}
-	if err := store.createTombstone(log); err != nil {
+	if err := store.removePieceLists(log); err != nil {
 		return err
 	}
 	store.files.markRemoved(log)
@@ -130,7 +127,6 @@ func (store *Store) removeLog(log *logFile) error {
 	store.mutex.Lock()
 	delete(store.logs, log.number)
 	store.mutex.Unlock()
-	store.tombstones = append(store.tombstones, log)
 	return store.directory.Sync()
 }
 
@@ -139,34 +135,45 @@ func (store *Store) removeLog(log *logFile) error {
 func (store *Store) createTombstone(log *logFile) error {
 	name := log.getFileName(tombstoneSuffix)
 	err := store.directory.Rename(log.getFileName(indexSuffix), name)
-	if errors.Is(err, fs.ErrNotExist) {
-		var handle File
-		handle, err = store.directory.OpenFile(name, true)
-		if err == nil {
-			err = handle.Close()
-		}
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
 	}
+	store.mutex.Lock()
+	store.resizeFile(&log.indexFileSize, 0)
+	store.resizeFile(new(store.obsoleteFiles[name]), 0)
+	store.mutex.Unlock()
+	store.obsoleteFiles[name] = 0
+	// This creates the file, or frees the content of the renamed one.
+	handle, err := store.directory.OpenFile(name, true)
 	if err != nil {
 		return err
 	}
-	return store.directory.Sync()
+	return errors.Join(handle.Close(), store.directory.Sync())
 }
 
-// removeTombstones saves the inventory, and then removes the tombstones. The caller holds
-// compactionMutex.
-func (store *Store) removeTombstones() error {
-	err := classifyWriteError(store.SaveInventory())
-	if err != nil || len(store.tombstones) == 0 {
-		return err
-	}
-	var remaining []*logFile
-	for _, log := range store.tombstones {
-		removalError := store.removeFile(log.getFileName(tombstoneSuffix), &log.indexFileSize)
-		if removalError != nil {
-			err = removalError
-			remaining = append(remaining, log)
+// findObsoleteFiles returns the logs that have an obsolete file with suffix.
+func (store *Store) findObsoleteFiles(suffix string) map[logNumber]*logFile {
+	logs := map[logNumber]*logFile{}
+	for name := range store.obsoleteFiles {
+		if log := parseLogName(name, suffix); log != nil {
+			logs[log.number] = log
 		}
 	}
-	store.tombstones = remaining
+	return logs
+}
+
+// removeObsoleteFiles first saves the inventory. The caller holds compactionMutex.
+func (store *Store) removeObsoleteFiles() error {
+	err := classifyWriteError(store.SaveInventory())
+	if err != nil || len(store.obsoleteFiles) == 0 {
+		return err
+	}
+	for _, name := range slices.Sorted(maps.Keys(store.obsoleteFiles)) {
+		if removalError := store.removeFile(name, new(store.obsoleteFiles[name])); removalError != nil {
+			err = removalError
+		} else {
+			delete(store.obsoleteFiles, name)
+		}
+	}
 	return errors.Join(err, store.directory.Sync())
 }

@@ -13,7 +13,7 @@ import (
 const (
 	// ManifestFileName is the file of a store that holds its Manifest.
 	ManifestFileName = "store.manifest"
-	maxManifestSize  = 16 << 20
+	maxManifestSize  = 64 << 10
 	// formatVersion is the version in the manifest and in recordMagic.
 	formatVersion = 1
 )
@@ -41,7 +41,7 @@ type Manifest struct {
 	// Counter is issued by the coordinators. An outdated copy of the store has a lower one.
 	Counter int64 `json:"counter"`
 	// Logs is nil in the manifest of a program without inventories.
-	Logs *LogInventory `json:"logs,omitempty"`
+	Logs *LogSummary `json:"logs,omitempty"`
 }
 
 // RequiredContent is what Open must find in a directory.
@@ -128,7 +128,7 @@ func (store *Store) GetManifest() (manifest Manifest, found bool) {
 	return *store.manifest, true
 }
 
-// SaveManifest durably records Options.Owner, the current LogInventory, and counter unless
+// SaveManifest durably records Options.Owner, the current inventory, and counter unless
 // the saved one is higher.
 func (store *Store) SaveManifest(counter int64) error {
 	store.manifestMutex.Lock()
@@ -137,7 +137,11 @@ func (store *Store) SaveManifest(counter int64) error {
 	counter = max(counter, saved.Counter)
 	manifest := &Manifest{Format: formatVersion, Owner: store.owner, Counter: counter, Logs: saved.Logs}
 	if store.recoveryFault == nil {
-		manifest.Logs = store.takeInventory()
+		summary, err := store.saveInventoryFile()
+		if err != nil {
+			return err
+		}
+		manifest.Logs = summary
 	}
 	if reflect.DeepEqual(*manifest, saved) {
 		return nil
@@ -152,10 +156,11 @@ func (store *Store) SaveManifest(counter int64) error {
 	store.mutex.Lock()
 	defer store.mutex.Unlock()
 	store.manifest = manifest
+	store.hasStaleInventory = false
 	return nil
 }
 
-// SaveInventory updates the LogInventory of the manifest, if the store has a manifest.
+// SaveInventory updates the inventory, if the store has a manifest.
 func (store *Store) SaveInventory() error {
 	if _, found := store.GetManifest(); !found {
 		return nil

@@ -30,14 +30,17 @@ func (store *Store) recoverState(options Options) error {
 	if err := store.checkIdentity(fileSizes, len(logs), options.RequiredContent); err != nil {
 		return err
 	}
+	if options.HasStaleInventory && store.manifest != nil && store.manifest.Logs != nil {
+		store.manifest.Logs = nil
+		store.hasStaleInventory = true
+	}
 	if err := store.recoverLogs(logs, fileSizes, options); err != nil {
 		return err
 	}
 	for _, name := range slices.Sorted(maps.Keys(fileSizes)) {
 		store.recoverOtherFile(name, fileSizes[name])
 	}
-	store.markIncompleteLogs()
-	if err := store.checkCompleteness(logs); err != nil && !options.AcceptsLoss {
+	if err := store.checkCompleteness(); err != nil && !options.AcceptsLoss {
 		return err
 	}
 	// A process crash may have preceded the sync of a directory entry.
@@ -140,9 +143,7 @@ func (store *Store) recoverLog(log *logFile, fileSize int64, readIndex indexRead
 	if err := store.scanLog(log, handle); err != nil {
 		return err
 	}
-	if err := store.checkIDFile(log); err != nil {
-		store.logger.Warn("ignoring an unreadable ID file", "error", err)
-	}
+	store.checkIDFile(log)
 	return nil
 }
 
@@ -154,14 +155,17 @@ func (store *Store) recordRecoverySync(err error) {
 	}
 }
 
-// recoverOtherFile loads a trash file, counts an unparsed file or a tombstone, or removes a temporary one.
+// recoverOtherFile loads a trash file, removes a temporary file, or records the size of another one.
 func (store *Store) recoverOtherFile(name string, size int64) {
 	shard, isTrashFile := parseTrashFileName(name)
-	tombstone := parseLogName(name, tombstoneSuffix)
+	idFileLog := parseLogName(name, idFileSuffix)
+	isOrphanedIDFile := idFileLog != nil && store.logs[idFileLog.number] == nil
 	switch {
-	case tombstone != nil:
-		store.resizeFile(&tombstone.indexFileSize, max(size, 0))
-		store.tombstones = append(store.tombstones, tombstone)
+	case parseLogName(name, tombstoneSuffix) != nil, isOrphanedIDFile:
+		store.obsoleteFiles[name] = max(size, 0)
+		store.resizeFile(new(int64), max(size, 0))
+	case name == inventoryFileName:
+		store.resizeFile(&store.inventoryFileSize, max(size, 0))
 	case isTrashFile:
 		if err := store.loadTrashFile(shard, size); err != nil {
 			store.logger.Warn("ignoring a damaged trash file; its pieces are live again", "error", err)
@@ -183,7 +187,7 @@ func isTemporaryFile(name string) bool {
 	}
 	_, isTrashFile := parseTrashFileName(target)
 	return isTrashFile || parseLogName(target, indexSuffix) != nil || target == ManifestFileName ||
-		name == probeFileName
+		target == inventoryFileName || name == probeFileName
 }
 
 // resumeActiveLog continues the last log if it ends with a record or with preallocated

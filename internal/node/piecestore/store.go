@@ -56,6 +56,9 @@ type Options struct {
 	RequiredContent RequiredContent
 	// AcceptsLoss prevents ErrIncomplete. The next saved manifest lists only what the store has.
 	AcceptsLoss bool
+	// HasStaleInventory makes Open ignore the saved inventory. It must be set if a release without
+	// inventories has run since it was saved, because such a release compacts without tombstones.
+	HasStaleInventory bool
 	// ReportProgress, if set, is called every progressInterval while Open reads the logs.
 	ReportProgress func(completedLogCount, logCount int)
 
@@ -102,10 +105,13 @@ type Store struct {
 
 	// compactionMutex serializes Compact, the only operation that removes logs.
 	compactionMutex sync.Mutex
-	// tombstones is guarded by compactionMutex. The size of each is its indexFileSize.
-	tombstones []*logFile
+	// obsoleteFiles is guarded by compactionMutex. It has the sizes of the tombstones and of the
+	// ID files without a log, which Open needs until the next inventory is durable.
+	obsoleteFiles map[string]int64
 	// manifestMutex serializes the writes of the manifest, so none saves an older inventory.
 	manifestMutex sync.Mutex
+	// savedInventory is the content of the inventory file, guarded by manifestMutex.
+	savedInventory []byte
 	// maintenanceMutex serializes the operations that remove index entries or logs,
 	// or write derived files.
 	maintenanceMutex  sync.Mutex
@@ -128,8 +134,11 @@ type Store struct {
 	usage     Usage
 	faults    diskFaults
 	// manifest is nil until the store has one.
-	manifest         *Manifest
-	manifestFileSize int64
+	manifest          *Manifest
+	manifestFileSize  int64
+	inventoryFileSize int64
+	// hasStaleInventory is set while the saved manifest has a LogSummary that Open has ignored.
+	hasStaleInventory bool
 	// damagedPieces awaits TakeDamagedPieces.
 	damagedPieces map[ids.PieceID]struct{}
 	// availableBytes estimates the file system's free space between calls of GetUsage.
@@ -185,6 +194,7 @@ func openDirectory(root directory, options Options) (*Store, error) {
 		commitToken:       make(chan struct{}, 1),
 		shards:            map[ids.ShardID]*shardState{},
 		logs:              map[logNumber]*logFile{},
+		obsoleteFiles:     map[string]int64{},
 		damagedPieces:     map[ids.PieceID]struct{}{},
 	}
 	err := store.recoverState(options)

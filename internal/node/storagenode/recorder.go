@@ -27,12 +27,16 @@ type snapshot struct {
 	HeartbeatProblem string           `json:"heartbeat_problem"`
 	DiskProblem      string           `json:"disk_problem"`
 	Address          string           `json:"address"`
+	// MaintainsInventory is false from the start of a release without inventories, which rewrites
+	// the file without this field, until the store has replaced its stale inventory.
+	MaintainsInventory bool `json:"maintains_inventory"`
 }
 
 func (n *node) takeSnapshot() snapshot {
 	taken := snapshot{
 		UpdatedAt: time.Now().UTC(), Usage: n.store.GetUsage(),
 		HeartbeatProblem: *n.heartbeatProblem.Load(), Address: n.config.Address,
+		MaintainsInventory: !n.store.HasStaleInventory(),
 	}
 	if fault := n.store.GetDiskFault(); fault != nil {
 		taken.DiskProblem = fault.Error()

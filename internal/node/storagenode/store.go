@@ -39,6 +39,9 @@ func (m *member) openStore(options piecestore.Options) (*piecestore.Store, error
 	if err != nil {
 		return nil, err
 	}
+	// A missing snapshot is no evidence of an earlier release: an incomplete copy may lack it.
+	saved := m.loadSnapshot()
+	options.HasStaleInventory = !saved.UpdatedAt.IsZero() && !saved.MaintainsInventory
 	store, err := piecestore.Open(GetPieceDirectory(m.dataDirectory), options)
 	return store, addStoreRemedy(err)
 }

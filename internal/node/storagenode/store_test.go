@@ -164,3 +164,47 @@ func TestLostFilesAreShownAndCanBeAdopted(t *testing.T) {
 		node.StorePieces(t, node.NewPut(t, 1000))
 	}
 }
+
+func TestStoreThatAnEarlierReleaseCompactedIsAccepted(t *testing.T) {
+	t.Parallel()
+	node, stop := startJoinedNode(t, 1)
+	waitForBinding(t, node)
+	statusPath := filepath.Join(node.DataDirectory, "status.json")
+	removeLogs := func() {
+		paths, err := filepath.Glob(filepath.Join(storagenode.GetPieceDirectory(node.DataDirectory), "*.log"))
+		testcheck.RequireNoError(t, err)
+		for _, path := range paths {
+			testcheck.RequireNoError(t, os.Remove(path))
+		}
+	}
+	requireRefusal := func() {
+		t.Helper()
+		if _, err := storagenode.OpenStore(node.DataDirectory, nil); !errors.Is(err, piecestore.ErrIncomplete) {
+			t.Fatalf("OpenStore returned %v, expected %v", err, piecestore.ErrIncomplete)
+		}
+	}
+	node.StorePieces(t, node.NewPut(t, 1000))
+	stop()
+
+	// An earlier release rewrites the status file, and removes a log of garbage without a tombstone.
+	testcheck.RequireNoError(t, os.WriteFile(statusPath, []byte(`{"updated_at":"2027-01-01T00:00:00Z"}`), 0o600))
+	removeLogs()
+	store, err := storagenode.OpenStore(node.DataDirectory, nil)
+	testcheck.RequireNoError(t, err)
+	testcheck.RequireNoError(t, store.Close())
+
+	// A run that cannot replace the inventory must not make the next one trust it.
+	stop = node.Start(t, storagenode.Options{
+		WrapFile: func(_ string, opened piecestore.File) piecestore.File { return readOnlyFile{opened} },
+	})
+	stop()
+	stop = node.Start(t, storagenode.Options{})
+	node.StorePieces(t, node.NewPut(t, 1000))
+	stop()
+
+	removeLogs()
+	testcheck.RequireNoError(t, os.Rename(statusPath, statusPath+".saved"))
+	requireRefusal()
+	testcheck.RequireNoError(t, os.Rename(statusPath+".saved", statusPath))
+	requireRefusal()
+}
