@@ -14,6 +14,10 @@ On separate processes 0 of 40 uploads failed.
 
 **Cost.** An upload that the placement rules refuse fails only after its remaining puts have ended.
 
+The coordinator logs the nodes and the account of such an upload, at most once a minute
+(`TestNodeWithInvalidReceiptIsLoggedOncePerInterval`).
+
 **What remains.** Such nodes are not penalized: an uploader can invent an invalid receipt for any node, so one is no evidence.
 Their pieces are not sent to other nodes, so segments start with fewer pieces. An upload fails if its honest targets alone
-cannot meet the survival rules.
+cannot meet the survival rules. `TestNodeWithOnlyInvalidReceiptsStopsReceivingUploads` shows, as an expected failure, that they
+stay upload targets. A safe fix needs a test put by a trusted process, which was not attempted.

@@ -1,11 +1,17 @@
 package objectapi
 
 import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+	"strings"
 	"testing"
 
 	"google.golang.org/protobuf/proto"
 
 	"github.com/nimbara/nimbara/internal/auth/order"
+	"github.com/nimbara/nimbara/internal/base/testcheck"
 	"github.com/nimbara/nimbara/internal/model/fleet"
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/model/objecterror"
@@ -36,4 +42,44 @@ func TestInvalidReceiptsThatBreakTheRegionRuleLeaveTheTicketUsable(t *testing.T)
 	if pieceCount := f.commitObject(newCommit(complete)).GetPieceCount(); pieceCount != ids.TotalPieces {
 		t.Errorf("the second commit kept %d pieces, expected %d", pieceCount, ids.TotalPieces)
 	}
+}
+
+func TestNodeWithInvalidReceiptIsLoggedOncePerInterval(t *testing.T) {
+	f := newFixture(t, 140)
+	var output strings.Builder
+	f.config.Logger = slog.New(slog.NewTextHandler(&output, nil))
+	f.commitObject(newCommit(f.storePieces(f.beginSegment(), 0, 60)))
+	var faultyAliases []uint32
+	for range 2 {
+		uploaded := f.storePieces(f.beginSegment(), 0, 60)
+		uploaded.Receipts.Macs[0] ^= 1
+		faultyAliases = append(faultyAliases, uploaded.Receipts.Aliases[0])
+		f.commitObject(newCommit(uploaded))
+	}
+	expected := fmt.Sprintf("node_ids=[%s] account=1", f.nodes.GetNode(ids.NodeAlias(faultyAliases[0])).ID)
+	if actual := output.String(); strings.Count(actual, "\n") != 1 || !strings.Contains(actual, expected) {
+		t.Fatalf("log is %q, expected one line with %q", actual, expected)
+	}
+}
+
+func TestNodeWithOnlyInvalidReceiptsStopsReceivingUploads(t *testing.T) {
+	const invalidReceiptLimit, uploadCount = 100, 1000
+	errStillSelected := errors.New("the node is still an upload target")
+	testcheck.ExpectFailure(t, testcheck.KnownBug{Name: "datapath-3", Symptom: errStillSelected}, func() error {
+		f := newFixture(t, 140)
+		faultyAlias := f.beginSegment().GetOrders().GetAliases()[0]
+		invalidCount := 0
+		for range uploadCount {
+			uploaded := f.storePieces(f.beginSegment(), 0, ids.TotalPieces)
+			if index := slices.Index(uploaded.Receipts.Aliases, faultyAlias); index >= 0 {
+				if invalidCount == invalidReceiptLimit {
+					return fmt.Errorf("after %d invalid receipts: %w", invalidCount, errStillSelected)
+				}
+				uploaded.Receipts.Macs[index*order.MACSize] ^= 1
+				invalidCount++
+			}
+			f.commitObject(newCommit(uploaded))
+		}
+		return nil
+	})
 }

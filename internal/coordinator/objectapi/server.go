@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"log/slog"
 
+	"golang.org/x/time/rate"
 	"google.golang.org/grpc"
 
 	"github.com/nimbara/nimbara/internal/auth/order"
@@ -74,6 +75,8 @@ type Server struct {
 	tickets      ticketSigner
 	selectors    *selectorCache
 	reportLimits *reportLimiter
+
+	invalidReceiptLog rate.Sometimes
 }
 
 // NewServer returns the server of one coordinator.
@@ -86,6 +89,8 @@ func NewServer(config Config) *Server {
 		tickets:      newTicketSigner(config.MasterKey, config.GetIncarnation),
 		selectors:    newSelectorCache(config.Fleet),
 		reportLimits: newReportLimiter(),
+
+		invalidReceiptLog: rate.Sometimes{Interval: invalidReceiptLogInterval},
 	}
 }
 
