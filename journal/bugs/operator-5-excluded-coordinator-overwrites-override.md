@@ -31,7 +31,9 @@ every seed of `TestExcludedMemberYieldsToLaterOverride`. With the fix, the 5,000
 `TestGuaranteesHoldAcrossOverrides` and in `TestGuaranteesHoldUnderFaults`.
 
 **Cost.** An excluded coordinator copies its replicas again, also after an override with a quorum. Until it is back or removed, a restart of
-all survivors needs another override. The survivors must run this release. The log header and the messages have new fields.
+all of a group's surviving replicas needs another override. With 5 coordinators, 3 replicas and two excluded, one restart made 42 of 100 keys
+unavailable, against 17 at 7556186. Another running coordinator is no evidence against a later history, because it keeps no epoch of a
+group without a local replica. The survivors must run this release. The log header and the messages have new fields.
 
 **Limit.** If the admin's clock is behind the time of an earlier override that no remaining coordinator knows, the order is wrong. Nodes that
 saw the earlier one refuse the later incarnation.

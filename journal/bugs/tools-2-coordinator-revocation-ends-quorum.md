@@ -10,4 +10,5 @@
 
 **Test.** `TestCoordinatorsRevocationNeedsACurrentMajority`.
 
-**Cost.** A stolen coordinator on which a quorum depends can be revoked only once another voter is back.
+**Cost.** A stolen coordinator on which a quorum depends can be revoked only once another voter is back. By reading, a voter behind
+one broken link also counts as absent.

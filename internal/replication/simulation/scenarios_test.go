@@ -115,10 +115,24 @@ func TestWritesResumeWithinTwoSecondsOfLeaderFreeze(t *testing.T) {
 func TestShortPausesCauseNoElection(t *testing.T) {
 	runScenario(t, 3, 3, 3, func(s *simulation) {
 		transferredTerms := map[[2]uint64]bool{}
+		returnableCounts := map[*member]int{}
 		s.network.admitMessage = func(sender *process, message consensus.Message) bool {
-			isTransfer := message.Raft.GetType() == raftpb.MsgTimeoutNow
-			if isTransfer && (len(transferredTerms) > 0 || fitness.IsDemoted(sender.node.GetFitnessStatus().State)) {
-				transferredTerms[[2]uint64{uint64(message.Group), message.Raft.GetTerm()}] = true
+			term := [2]uint64{uint64(message.Group), message.Raft.GetTerm()}
+			// Raft marks the vote requests of a transfer with a context.
+			if message.Raft.GetType() == raftpb.MsgVote && len(message.Raft.Context) == 0 {
+				failf("%s requests votes in group %s after a timeout", sender.member.name, message.Group)
+			}
+			if message.Raft.GetType() != raftpb.MsgTimeoutNow || transferredTerms[term] {
+				return true
+			}
+			transferredTerms[term] = true
+			switch receiver := s.members[message.Raft.GetTo()-1]; {
+			case fitness.IsDemoted(sender.node.GetFitnessStatus().State):
+				returnableCounts[sender.member]++
+			case returnableCounts[receiver] > 0:
+				returnableCounts[receiver]--
+			default:
+				failf("%s is fit and transfers group %s to %s", sender.member.name, message.Group, receiver.name)
 			}
 			return true
 		}

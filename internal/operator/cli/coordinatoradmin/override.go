@@ -25,7 +25,7 @@ const (
 	unlockInstructions = `Access is locked. With this admin bundle, repeat each revocation, key rotation, suspension and
 account deletion that only the excluded coordinators may have had, and run "nimbara admin access unlock --yes".
 `
-	resumeInstructions = `Restart, replace or remove the excluded coordinators. Until then, a restart of all others needs
+	resumeInstructions = `Restart, replace or remove the excluded coordinators. Until then, the restart of any other may need
 another override.
 Audits, garbage collection and accounting are paused. When the nodes are online, run "nimbara admin reconcile",
 "nimbara admin set audit.paused=false gc.paused=false" and "nimbara admin ledger resume --last-paid FILE".`
