@@ -263,7 +263,8 @@ func FuzzRecovery(f *testing.F) {
 		)
 
 		store, err := openDirectory(root, Options{Allocation: largeAllocation})
-		if errors.Is(err, ErrNewerFormat) {
+		versionBytes, hasMagic := bytes.CutPrefix(logContent, []byte(recordMagic[:len(recordMagic)-1]))
+		if errors.Is(err, ErrNewerFormat) && hasMagic && versionBytes[0] > formatVersion {
 			return
 		}
 		testcheck.RequireNoError(t, err)

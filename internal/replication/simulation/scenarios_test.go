@@ -112,7 +112,9 @@ func TestWritesResumeWithinTwoSecondsOfLeaderFreeze(t *testing.T) {
 
 // A member that is drawn several times in a row is paused for most of the time, and so is unfit.
 // Its leaderships, and those that return to it, move by a transfer and not by a timeout.
+// That never happens in the seeds up to lastSeedWithoutTransfer, which therefore allow no new term.
 func TestShortPausesCauseNoElection(t *testing.T) {
+	const lastSeedWithoutTransfer = 5
 	runScenario(t, 3, 3, 3, func(s *simulation) {
 		transferredTerms := map[[2]uint64]bool{}
 		returnableCounts := map[*member]int{}
@@ -127,6 +129,8 @@ func TestShortPausesCauseNoElection(t *testing.T) {
 			}
 			transferredTerms[term] = true
 			switch receiver := s.members[message.Raft.GetTo()-1]; {
+			case s.config.Seed <= lastSeedWithoutTransfer:
+				failf("%s transfers group %s, expected no transfer", sender.member.name, message.Group)
 			case fitness.IsDemoted(sender.node.GetFitnessStatus().State):
 				returnableCounts[sender.member]++
 			case returnableCounts[receiver] > 0:
@@ -233,7 +237,21 @@ func TestColdStartWithDeadMemberWaitsForOverride(t *testing.T) {
 		s.waitUntilAllServed(5 * time.Second)
 		s.heal()
 		s.checkLiveness()
+		s.expectUnchangedOutcomes()
 	})
+}
+
+// expectUnchangedOutcomes requires that the overrides lost no applied command, and applied no refused one.
+func (s *simulation) expectUnchangedOutcomes() {
+	for _, earlier := range s.allHistories {
+		for serial, expected := range earlier.commands {
+			actual := s.histories[earlier.group].commands[serial]
+			if (actual == commandApplied) != (expected == commandApplied) {
+				failf("command %d of group %s has state %d, expected %d as in epoch %d",
+					serial, earlier.group, actual, expected, earlier.epoch)
+			}
+		}
+	}
 }
 
 // A member may answer the first round, and then acknowledge an entry that its leader commits and loses.
@@ -275,6 +293,7 @@ func TestOverrideRecoversFromLostMajority(t *testing.T) {
 		}
 		s.heal() // The returning majority of the old configuration must not elect a leader.
 		s.checkLiveness()
+		s.expectUnchangedOutcomes()
 	})
 }
 
@@ -288,6 +307,7 @@ func TestOverrideRecoversFromTwoEmptyDisks(t *testing.T) {
 		s.expectNoLeaderFor(5*time.Second, "an election needs 2 voters")
 		s.overrideRecovery()
 		s.checkLiveness()
+		s.expectUnchangedOutcomes()
 	})
 }
 
