@@ -62,6 +62,7 @@ func TestVersion1NodesFollowARestore(t *testing.T) {
 	site.runCommand("nimbara admin access unlock --yes")
 	content := make([]byte, 100_000)
 	testcheck.RequireNoError(t, store.Put(t.Context(), "bucket", "restored", content))
+	site.runCommand("nimbara admin reconcile")
 	site.runCommand("nimbara admin reconcile --mark-unread")
 	site.runCommand("nimbara admin set gc.paused=false")
 

@@ -13,6 +13,7 @@ import (
 
 	"github.com/nimbara/nimbara/internal/base/testcheck"
 	"github.com/nimbara/nimbara/internal/lab/s3client"
+	"github.com/nimbara/nimbara/internal/model/fleet"
 	"github.com/nimbara/nimbara/internal/operator/admin"
 	"github.com/nimbara/nimbara/internal/operator/devcluster/devtest"
 	"github.com/nimbara/nimbara/internal/operator/verify"
@@ -90,6 +91,11 @@ func (site *site) waitForEveryPiece() int {
 		}
 		if report.BelowThreshold != 0 || report.MissingPieces+report.CorruptPieces != 0 {
 			return fmt.Errorf("verify reported %s, expected no missing or corrupt piece and no injured segment", output)
+		}
+		for _, node := range report.Nodes {
+			if node.State != fleet.StateDisqualified && node.State != fleet.StateExited {
+				return fmt.Errorf("verify reported %+v, expected every piece of a running node to be read", node)
+			}
 		}
 		return nil
 	})
