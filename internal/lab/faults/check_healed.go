@@ -52,13 +52,18 @@ func (r *run) checkHealth(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	// The next loop ends at the first node that has not recovered, so it may not reach a cheater.
+	for _, node := range nodes {
+		if name := r.nodes[node.Alias].Name; slices.Contains(r.schedule.Cheaters, name) {
+			r.recordCheater(name, node.Facts, node.PieceCount)
+		}
+	}
 	exitingNodes := r.schedule.ListTargets(schedule.KindExit)
 	for _, node := range nodes {
 		name := r.nodes[node.Alias].Name
 		isRecovered := node.State == fleet.StateOnline && node.AuditsPending == 0
 		switch {
 		case slices.Contains(r.schedule.Cheaters, name):
-			r.recordCheater(name, node.Facts, node.PieceCount)
 			isRecovered = r.isCaught(name, node.Facts)
 		case r.isDamaged[node.Alias]:
 			isRecovered = true
