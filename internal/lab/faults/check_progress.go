@@ -1,12 +1,9 @@
 package faults
 
 import (
-	"slices"
-
 	"github.com/nimbara/nimbara/internal/model/fleet"
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/model/record"
-	"github.com/nimbara/nimbara/internal/model/settings"
 )
 
 // repairProgress sums the repairs of one shard between consecutive scans.
@@ -60,14 +57,4 @@ func checkRepairProgress(report *report, shards []*shardObserver) {
 		report.expect(CheckRepairProgress, 2*usefulBytes > movedBytes,
 			"%d of %d repair bytes raised the health of a segment, expected most", usefulBytes, movedBytes)
 	}
-}
-
-// mayHoldExcess reports whether the region of alias has more slots of segment than the lowest
-// region cap. The cap relaxes during an outage, and repair may replace the excess afterwards.
-func mayHoldExcess(segment *record.Segment, alias ids.NodeAlias, nodes *fleet.Table) bool {
-	regionSlots := slices.DeleteFunc(slices.Clone(segment.Slots[:]), func(slot record.Slot) bool {
-		holder := nodes.GetNode(slot.Alias)
-		return holder == nil || slot.Lost || holder.Region != nodes.GetNode(alias).Region
-	})
-	return len(regionSlots) > settings.PlacementRegionCap.Get(settings.Values{})
 }

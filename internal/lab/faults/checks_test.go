@@ -71,6 +71,29 @@ func TestShardObserverJudgesEachSlotChange(t *testing.T) {
 	}
 }
 
+func TestRepairMayReplaceOnlyTheExcessOfARegion(t *testing.T) {
+	const slotCount, excessCount = 16, 2
+	var rows []fleet.Node
+	var original record.Segment
+	for number := range ids.NodeAlias(slotCount) {
+		rows = append(rows, fleet.Node{Alias: 1 + number}, fleet.Node{Alias: 1 + slotCount + number, Region: 1})
+		original.Slots[number] = record.Slot{Alias: 1 + number}
+	}
+	nodes := (&fleet.Table{}).WithChanges(1, rows)
+	for replacedCount, expected := range map[int][]Check{excessCount: nil, excessCount + 1: {CheckGoodPieceKept}} {
+		repaired := original
+		for number := range replacedCount {
+			repaired.Slots[number] = record.Slot{Alias: original.Slots[number].Alias + slotCount, Generation: 1}
+		}
+		observer := shardObserver{report: newReport(t.Logf), sizes: map[ids.SegmentID]int{}}
+		for _, segment := range []*record.Segment{&original, &repaired} {
+			segments := map[ids.SegmentID]*record.Segment{{}: segment}
+			observer.checkScan(shardScan{fleetEpoch: 1, nodesBefore: nodes, nodesAfter: nodes, segments: segments})
+		}
+		expectViolations(t, strconv.Itoa(replacedCount)+" replacements", observer.report, expected...)
+	}
+}
+
 func TestDurabilityCountsOnlyPiecesSyncedBeforeTheAcknowledgement(t *testing.T) {
 	const size, acknowledgedAt = 1000, time.Second
 	for name, test := range map[string]struct {

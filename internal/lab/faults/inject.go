@@ -127,6 +127,9 @@ func (r *run) injectFault(ctx context.Context, fault schedule.Fault) error {
 	case schedule.KindMissingMount:
 		return errors.Join(r.startWithoutMount(ctx, fault.Targets[0]), wait())
 	case schedule.KindClockJump:
+		for _, name := range fault.Targets {
+			r.jumpedEndpoints.Store("http://"+r.environment.processes[name].Address, true)
+		}
 		return runSteps(update(func(conditions *host.Conditions) { conditions.ClockOffset = fault.ClockOffset }), wait,
 			update(func(conditions *host.Conditions) { conditions.ClockOffset = 0 }))
 	case schedule.KindMembership:

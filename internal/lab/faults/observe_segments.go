@@ -9,6 +9,7 @@ import (
 	"github.com/nimbara/nimbara/internal/model/fleet"
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/model/record"
+	"github.com/nimbara/nimbara/internal/model/settings"
 	"github.com/nimbara/nimbara/internal/operator/verify"
 	"github.com/nimbara/nimbara/internal/rpc/router"
 	"github.com/nimbara/nimbara/proto/repairpb"
@@ -124,10 +125,11 @@ func (observer *shardObserver) checkScan(scan shardScan) {
 		if before == nil {
 			before = &record.Segment{}
 		}
+		excessCounts := countExcessSlots(before, segment, scan.nodesAfter)
 		for number, slot := range segment.Slots {
 			if previous := before.Slots[number]; slot != previous {
 				observer.checkSlotChange(
-					scan, ids.PieceID{Segment: id, Number: ids.PieceNumber(number)}, previous, slot,
+					scan, ids.PieceID{Segment: id, Number: ids.PieceNumber(number)}, previous, slot, excessCounts,
 				)
 			}
 		}
@@ -148,7 +150,34 @@ func (observer *shardObserver) getConstantFacts(
 	return node.Facts, node.ChangedAt <= observer.previous.fleetEpoch
 }
 
-func (observer *shardObserver) checkSlotChange(scan shardScan, piece ids.PieceID, before, after record.Slot) {
+// countExcessSlots returns, for each region in which before exceeds the lowest region cap, that excess plus the
+// slots that the region gained in after. The cap relaxes during an outage, and repair may replace the excess afterwards.
+func countExcessSlots(before, after *record.Segment, nodes *fleet.Table) map[fleet.RegionID]int {
+	slotCounts := map[fleet.RegionID]int{}
+	gainedCounts := map[fleet.RegionID]int{}
+	for number, slot := range before.Slots {
+		if holder := nodes.GetNode(slot.Alias); holder != nil && !slot.Lost {
+			slotCounts[holder.Region]++
+		}
+		laterSlot := after.Slots[number]
+		if holder := nodes.GetNode(laterSlot.Alias); holder != nil && laterSlot.Generation > slot.Generation {
+			gainedCounts[holder.Region]++
+		}
+	}
+	regionCap := settings.PlacementRegionCap.Get(settings.Values{})
+	excessCounts := map[fleet.RegionID]int{}
+	for region, slotCount := range slotCounts {
+		if slotCount > regionCap {
+			excessCounts[region] = slotCount - regionCap + gainedCounts[region]
+		}
+	}
+	return excessCounts
+}
+
+// checkSlotChange takes each replacement of a healthy holder from excessCounts.
+func (observer *shardObserver) checkSlotChange(
+	scan shardScan, piece ids.PieceID, before, after record.Slot, excessCounts map[fleet.RegionID]int,
+) {
 	report := observer.report
 	if after.Lost && !observer.isDamaged[after.Alias] {
 		report.expect(
@@ -172,8 +201,11 @@ func (observer *shardObserver) checkSlotChange(scan shardScan, piece ids.PieceID
 		return
 	}
 	facts, isConstant := observer.getConstantFacts(scan, before.Alias)
-	wasGood := isConstant && facts.IsHealthy() && !before.Lost && !observer.isDamaged[before.Alias] &&
-		!mayHoldExcess(observer.previous.segments[piece.Segment], before.Alias, scan.nodesAfter)
+	wasGood := isConstant && facts.IsHealthy() && !before.Lost && !observer.isDamaged[before.Alias]
+	if holder := scan.nodesAfter.GetNode(before.Alias); wasGood && excessCounts[holder.Region] > 0 {
+		excessCounts[holder.Region]--
+		wasGood = false
+	}
 	report.expect(
 		CheckGoodPieceKept,
 		!wasGood && !after.IsEmpty() && after.Generation > before.Generation,

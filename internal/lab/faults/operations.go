@@ -57,6 +57,8 @@ type customer struct {
 	// isOrdinary is set for the clients that count toward CheckAvailability. Stale writers
 	// and direct readers are meant to be refused.
 	isOrdinary bool
+	// endpoint is set for an S3 client that is active during the faults.
+	endpoint string
 	store
 }
 
@@ -71,7 +73,8 @@ func (c customer) recordCall(
 	operation.ReturnedAt = trace.GetTime()
 	if err != nil {
 		operation.Error = err.Error()
-		c.run.report.expect(CheckNoWrongRefusal, isTransient(err), "%s of %s failed with %v", method, c.name, err)
+		isExplained := isTransient(err) || c.isClockRefusal(err)
+		c.run.report.expect(CheckNoWrongRefusal, isExplained, "%s of %s failed with %v", method, c.name, err)
 	}
 	for operation.Key, operation.Value = range values {
 		c.run.history.AddOperation(operation)

@@ -29,15 +29,23 @@ func isTransient(err error) bool {
 			return true
 		}
 	}
-	if refusal, found := errors.AsType[smithy.APIError](err); found {
-		// A gateway with a wrong clock refuses signatures, and the answer to HEAD has no error code.
-		if code := refusal.ErrorCode(); code == "RequestTimeTooSkewed" || code == "Forbidden" {
-			return true
-		}
+	if _, isRefusal := errors.AsType[smithy.APIError](err); isRefusal {
 		response, found := errors.AsType[*smithyhttp.ResponseError](err)
 		return found && response.HTTPStatusCode() == http.StatusServiceUnavailable
 	}
 	_, isNetworkError := errors.AsType[net.Error](err)
 	_, isSendError := errors.AsType[*smithyhttp.RequestSendError](err)
 	return isNetworkError || isSendError
+}
+
+// isClockRefusal reports whether a clock jump of the customer's gateway explains err. That holds
+// after the jump too, because the SDK signs with the clock offset that it saw last.
+func (c customer) isClockRefusal(err error) bool {
+	refusal, isRefusal := errors.AsType[smithy.APIError](err)
+	_, hasClockJumped := c.run.jumpedEndpoints.Load(c.endpoint)
+	if !isRefusal || !hasClockJumped {
+		return false
+	}
+	// The answer to HEAD has no error code.
+	return refusal.ErrorCode() == "RequestTimeTooSkewed" || refusal.ErrorCode() == "Forbidden"
 }

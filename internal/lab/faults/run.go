@@ -148,6 +148,8 @@ type run struct {
 	wasEmptyWhileUnserving map[string]bool
 	// faultsStartedAt and capRemovedAt are trace.GetTime values.
 	faultsStartedAt, capRemovedAt time.Duration
+	// jumpedEndpoints has, as keys, the URL of each process whose clock has jumped.
+	jumpedEndpoints sync.Map
 
 	// mutex guards the remaining fields.
 	mutex            sync.Mutex

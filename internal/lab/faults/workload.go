@@ -125,6 +125,7 @@ func (r *run) runCustomers(ctx context.Context) {
 					run:        r,
 					name:       name,
 					isOrdinary: true,
+					endpoint:   gateway,
 					store:      newS3Store(gateway, r.GetCredentials()),
 				}.runRandomCall,
 			)
