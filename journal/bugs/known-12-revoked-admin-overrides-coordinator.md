@@ -13,3 +13,6 @@ quorum it could not apply its log. So it lacked a revocation that had been ackno
 from an operator who has lost the majority. The manual says to stop it and revoke its certificate, after which the others close its connections.
 
 **Test.** `TestUnlockAndRevocationSurviveACrash`, on separate processes.
+
+**Expected failure.** `TestRevokedAdminCannotOverrideAPartitionedCoordinator` shows that a coordinator that lacks a committed revocation
+authorizes the call. It does not run the override.

@@ -19,3 +19,6 @@ new fields, which an older witness ignores.
 
 **What remains.** Most nodes can time out for one role and serve the other role and the coordinators. That is also what the broken route of
 a single gateway looks like, and the pieces are readable, so it only raises an alert.
+
+**Expected failure.** In `TestMajorityThatStallsOneRoleLosesHealth`, 70 of 84 simulated nodes fail every read of one role. All are healthy after
+15 minutes.

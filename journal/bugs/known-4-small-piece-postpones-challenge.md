@@ -13,3 +13,5 @@ count](audit-4-stalled-reads-never-count.md) wherever customers read.
 **Cost.** None.
 
 **What remains.** A node that nobody reads is found only by its routine challenge, every 10 hours. The budget of 3 MB/s allows no more.
+
+**Expected failure.** In `TestUnreadNodeThatStallsLargeReadsLosesHealthInMinutes`, such a node stays healthy for over 8 simulated hours.

@@ -23,3 +23,6 @@ addresses when no member answers.
 
 **Tests.** `TestTrialRestoreAtAFormerAddressDoesNotStopTheCluster`, `TestTrialRestoreAtAFormerAddressIsNotFollowed` and
 `TestOnlyANewTokenAddsCoordinatorAddresses`.
+
+**Expected failure.** A gateway or worker that starts while no live coordinator answers follows a trial at a former address in its file.
+`TestTrialRestoreIsNotFollowedWhileNoLiveCoordinatorAnswers` shows this for their router, with fake coordinators.

@@ -1,0 +1,70 @@
+package detection
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/nimbara/nimbara/internal/base/testcheck"
+	"github.com/nimbara/nimbara/internal/coordinator/audit/servicescore"
+	"github.com/nimbara/nimbara/internal/model/ids"
+)
+
+// stallDetectionLimit is the time within which a node that fails a real read must lose its health.
+const stallDetectionLimit = 15 * time.Minute
+
+var errStalledNodeHealthy = errors.New("a node that stalls reads is healthy")
+
+func TestMajorityThatStallsOneRoleLosesHealth(t *testing.T) {
+	const stalledCount = 70
+	bug := testcheck.KnownBug{Name: "known-3", Symptom: errStalledNodeHealthy}
+	for _, role := range []servicescore.Role{servicescore.RoleWorker, servicescore.RoleGateway} {
+		t.Run(role.String(), func(t *testing.T) {
+			nodes := newTestServiceFleet()
+			nodes.stallReads(func(alias ids.NodeAlias, witness servicescore.Witness, _ uint64) bool {
+				return alias <= stalledCount && witness.Role == role && witness.Name != coordinatorName
+			})
+			nodes.runFor(stallDetectionLimit, 20)
+			testcheck.ExpectFailure(t, bug, func() error {
+				healthyCount := 0
+				for node := range nodes.members.Nodes.AllNodes() {
+					if node.Alias <= stalledCount && node.Facts.IsHealthy() {
+						healthyCount++
+					}
+				}
+				if healthyCount > 0 {
+					return fmt.Errorf("%w: %d of %d after %s, expected 0",
+						errStalledNodeHealthy, healthyCount, stalledCount, stallDetectionLimit)
+				}
+				return nil
+			})
+		})
+	}
+}
+
+func TestUnreadNodeThatStallsLargeReadsLosesHealthInMinutes(t *testing.T) {
+	const stalledAlias = 1
+	const routineDetectionLimit = 12 * time.Hour
+	nodes := newTestServiceFleet()
+	// Served reads just before the fault postpone the routine challenges.
+	for _, witness := range nodes.witnesses {
+		nodes.readPiece(stalledAlias, witness.Witness, rangeBytes)
+	}
+	nodes.stallReads(func(alias ids.NodeAlias, _ servicescore.Witness, byteCount uint64) bool {
+		return alias == stalledAlias && byteCount > shareBytes
+	})
+	testcheck.ExpectFailure(t, testcheck.KnownBug{Name: "known-4", Symptom: errStalledNodeHealthy}, func() error {
+		startTime := nodes.now
+		for nodes.members.Nodes.GetFacts(stalledAlias).IsHealthy() {
+			if nodes.now.Sub(startTime) > routineDetectionLimit {
+				return fmt.Errorf("no routine challenge detected the node within %s", routineDetectionLimit)
+			}
+			nodes.runStep()
+		}
+		if elapsed := nodes.now.Sub(startTime); elapsed > stallDetectionLimit {
+			return fmt.Errorf("%w for %s, expected at most %s", errStalledNodeHealthy, elapsed, stallDetectionLimit)
+		}
+		return nil
+	})
+}
