@@ -4,11 +4,12 @@
 
 **Cause.** A node's subnet came only from the source address of its heartbeats.
 
-**Fix.** From feature version 3, nodes that serve in one subnet get that subnet. Using only the serving address would instead let one machine
+**Fix.** From feature version 3, nodes that serve in one subnet count as one subnet; [service-1](service-1-paired-relays-multiply-subnets.md)
+corrects the first attempt. Using only the serving address would instead let one machine
 with many relays pass for many subnets.
 
 **Not covered.** A machine with a separate subnet for both directions of each node cannot be recognized. Region rules and `--subnet` use the source address.
-Nodes that joined before the upgrade are corrected by the next join or change of address in their subnet, or by any `node assign`.
+Nodes that joined before the upgrade are corrected by the next join or change of address, or by any `node assign`.
 
 **Test.** `TestNodesShareASubnetByEitherOfTheirAddresses` fails without the fix.
 

@@ -1,11 +1,8 @@
 package control
 
 import (
-	"net/netip"
-
 	"google.golang.org/protobuf/proto"
 
-	"github.com/nimbara/nimbara/internal/model/feature"
 	"github.com/nimbara/nimbara/internal/model/fleet"
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/proto/controlpb"
@@ -69,51 +66,4 @@ func (change *Change) assignNodes(command *controlpb.AssignNodes) error {
 	}
 	change.updateSubnets(change.state.ListNodes()...)
 	return nil
-}
-
-// updateSubnets visits the nodes that serve in the subnet of one of changed. Each gets that subnet if another node
-// serves there too, and otherwise that from which it connects. So neither proxies for its heartbeats nor relays for
-// its pieces let one machine pass for many subnets.
-func (change *Change) updateSubnets(changed ...*controlpb.NodeRecord) {
-	if change.FeatureVersion < feature.Version3 {
-		return
-	}
-	servingCounts := map[fleet.SubnetID]int{}
-	for _, node := range changed {
-		if subnet, found := getServingSubnet(node); found {
-			servingCounts[subnet] = 0
-		}
-	}
-	if len(servingCounts) == 0 {
-		return
-	}
-	nodes := change.state.nodes.listMatching(func(node *controlpb.NodeRecord) bool {
-		subnet, found := getServingSubnet(node)
-		_, isAffected := servingCounts[subnet]
-		return found && isAffected
-	})
-	for _, node := range nodes {
-		subnet, _ := getServingSubnet(node)
-		servingCounts[subnet]++
-	}
-	for _, node := range nodes {
-		subnet, _ := getServingSubnet(node)
-		if servingCounts[subnet] == 1 {
-			subnet = fleet.GetSubnet(netip.MustParseAddr(node.ObservedIp)) // Validated by locateNode.
-		}
-		if node.Subnet != uint64(subnet) {
-			node = proto.CloneOf(node)
-			node.Subnet = uint64(subnet)
-			change.putNode(node)
-		}
-	}
-}
-
-// getServingSubnet finds none in a record of feature.Version1 that has a host name.
-func getServingSubnet(node *controlpb.NodeRecord) (subnet fleet.SubnetID, found bool) {
-	address, err := netip.ParseAddrPort(node.Address)
-	if err != nil {
-		return 0, false
-	}
-	return fleet.GetSubnet(address.Addr()), true
 }

@@ -74,3 +74,19 @@ func TestNodesShareASubnetByEitherOfTheirAddresses(t *testing.T) {
 		&pb.ChangeNodeAddress{Alias: 1, ExpectedVersion: 1, Address: "10.0.1.1:1", ObservedIp: "10.0.1.1"})
 	checkSubnets("after a change of address", false)
 }
+
+func TestSharedServingSubnetsDoNotHideASharedSource(t *testing.T) {
+	f := newFixture(t, 0)
+	for index, address := range []string{"192.0.2.1:1", "192.0.2.2:1", "203.0.113.1:1", "203.0.113.2:1"} {
+		join := newJoin(index+1, testDigest)
+		join.Address = address
+		join.ObservedIp = "10.0.1.1"
+		f.expectResult(nil, join)
+	}
+	nodes := f.getView().Nodes
+	for node := range nodes.AllNodes() {
+		if expected := nodes.GetNode(1).Subnet; node.Subnet != expected {
+			t.Errorf("alias %d has subnet %x, expected %x", node.Alias, node.Subnet, expected)
+		}
+	}
+}
