@@ -175,7 +175,7 @@ Every process is the production component, run by `nimbara-lab` on a wrapped net
 | `restore` | After the recovery, for every third seed: a backup, an outage of 12 nodes with repair and garbage collection, a restore, and `reconcile` under load. All checks but those of the repair cap and order then apply again. | Writes between the backup and the restore. |
 | `clock-jump` | The wall clock moves by 5 hours or 30 days, either way, and back. Only on linux/amd64. | Drift of the monotonic clock. A gateway with a wrong clock refuses signed requests, as S3 requires. |
 
-Recovery overrides and overload are not part of the schedule. The fleet is smaller
+Overload is not part of the schedule, and recovery overrides occur only in [scenarios](#scenarios). The fleet is smaller
 than a repair batch's subset of targets, and few reads are of large segments.
 
 ### Partial faults
@@ -201,3 +201,29 @@ as a load balancer would. `partial_faults` in the result has the figures.
 `checked` in the result counts the cases that each check examined. The evidence is the clients' history, scans
 of all segment records five times a second, the pending challenges, and a trace that each node writes of the requests
 it answered.
+
+## Scenarios
+
+The random schedule missed bugs that need several conditions at once. `--scenario` builds each, with the same clients, cheaters and checks.
+A run takes one to two minutes, so CI has none. Each passed three seeds, with 3 and with 5 coordinators. The last column is one run of seed 2
+with `--binaries` of 7556186.
+
+| Scenario | Added check | At 7556186 |
+| --- | --- | --- |
+| `log-lag` | `lagging_quorum` | The majority accepted no write in 30 s. |
+| `quorum-override` | `discarded_history` | `liveness` failed: the excluded coordinator did not catch up in 60 s. |
+| `second-override` | `discarded_history` | After the rejoin, reads were refused for a superseded incarnation until the run was stopped. |
+| `six-holders` | `six_holders` | Not run; no bug is known. |
+| `slow-exit` | `urgent_repair` | 107 segments were still urgent after 20 s. |
+| `slow-worker` | `urgent_repair` | 552 segments were still urgent after 40 s. |
+
+`discarded_history` and `six_holders` have not been seen to fail. Earlier versions of the scenarios failed for these reasons:
+
+| Failure | Cause | Change |
+| --- | --- | --- |
+| `cheater_caught` in `slow-exit` | A health poll ended before it recorded the emptied cheater. | Each poll records every cheater. |
+| `cheater_caught` after an override | The emptied cheater recovered during the rejoin, before any poll. | The cheaters start after the rejoin. |
+| `cheater_caught` in `six-holders` | The wiped selective cheater was disqualified, not unserving. | A verdict counts for a wiped cheater. |
+| `liveness` in `six-holders` | The hosted processes' resolver kept a refusing address. | It resolves again. |
+| `repair_order` in `slow-worker` | An urgent threshold of 41 hid the preload's repairs from the traces. | The threshold rises after that check's interval. |
+| Reconciliation exceeded 2 minutes | The cheaters ran, and one of them stalls. The delay was not analyzed. | They are stopped, as for a restore. |

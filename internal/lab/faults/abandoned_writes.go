@@ -27,7 +27,7 @@ type laterWrite struct {
 	size int
 }
 
-// keyRequest sends a write of key.
+// keyRequest sends a request for key.
 type keyRequest func(ctx context.Context, key string) error
 
 func (r *run) pauseGatewayWithAbandonedWrites(ctx context.Context, fault schedule.Fault) error {

@@ -28,6 +28,10 @@ func (r *run) recordCheater(name string, facts fleet.Facts, pieceCount uint64) {
 
 // isCaught reports whether facts show the consequence that the cheater name deserves.
 func (r *run) isCaught(name string, facts fleet.Facts) bool {
+	// Only a scenario wipes a cheater's disk. That node fails audits, whatever its cheat.
+	if facts.HasAny(verdictFacts) && slices.Contains(r.schedule.ListTargets(schedule.KindWipe), name) {
+		return true
+	}
 	if slices.Contains(serviceCheats, r.listCheats()[slices.Index(r.schedule.Cheaters, name)]) {
 		return facts.HasAny(fleet.Unserving) || r.wasEmptyWhileUnserving[name]
 	}

@@ -53,6 +53,8 @@ func NewCommand() *cobra.Command {
 	flags.StringSliceVar(&kinds, "only", nil, fmt.Sprintf("kinds of fault to use, of %v", schedule.ListKinds()))
 	flags.BoolVar(&options.IsPartial, "partial", false, fmt.Sprintf(
 		"degrade one process or link at a time, for --duration each; --only then selects from %v", ListPartialKinds()))
+	flags.StringVar((*string)(&options.Scenario), "scenario", "",
+		fmt.Sprintf("run a fixed sequence of faults, one of %v", listScenarios()))
 	flags.IntVar(&seedCount, "count", 1, "number of consecutive seeds to run")
 	flags.IntVar(&parallelCount, "parallel", 1, "number of seeds to run at once; each needs 2 to 3 cores")
 	command.AddCommand(host.NewCommand())

@@ -55,12 +55,15 @@ func (r *run) runRestore(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	r.isRestored = true
 	r.report.countFault(fault)
 	return r.checkRestoredCluster(ctx)
 }
 
-func (r *run) checkRestoredCluster(ctx context.Context) error {
+// checkRestoredCluster follows a restore or an override. It runs furtherSteps on the reconciled
+// cluster, with the clients and the observers. The cheaters start afterwards: one without pieces
+// would otherwise recover before waitForHealth has seen it.
+func (r *run) checkRestoredCluster(ctx context.Context, furtherSteps ...step) error {
+	r.isRestored = true
 	stopCustomers := startTasks(ctx, r.runCustomers)
 	defer stopCustomers()
 	if err := r.reconcileSegments(ctx); err != nil {
@@ -73,6 +76,7 @@ func (r *run) checkRestoredCluster(ctx context.Context) error {
 	defer stopObservers()
 	err := runSteps(
 		func() error { return r.resumeFrozenTasks(ctx) },
+		func() error { return runSteps(furtherSteps...) },
 		func() error { return r.Start(r.schedule.Cheaters...) },
 		func() error { return poll.SleepFor(ctx, restoreStepDuration) },
 	)

@@ -4,6 +4,7 @@
 package faults
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -72,6 +73,8 @@ type Options struct {
 	Kinds []schedule.Kind
 	// IsPartial replaces the schedule with the partial faults, which run in turn for Duration each.
 	IsPartial bool
+	// Scenario, unless it is empty, selects a fixed sequence of faults.
+	Scenario Scenario
 }
 
 // NewOptions returns the defaults.
@@ -120,7 +123,7 @@ func (options Options) validate() error {
 			return fmt.Errorf("fault kind is %q, expected one of %v", kind, validKinds)
 		}
 	}
-	return nil
+	return options.validateScenario()
 }
 
 // maxDuration keeps the write count below the distance between two size classes.
@@ -130,6 +133,7 @@ const maxDuration = 20 * time.Minute
 type run struct {
 	*testbed.Testbed
 	options     Options
+	plan        plan
 	schedule    schedule.Schedule
 	environment *environment
 	report      *report
@@ -167,6 +171,8 @@ func Run(ctx context.Context, options Options) (Result, error) {
 		options.CoordinatorCount = 3 + 2*int(options.Seed%2)
 	}
 	options.ReplicaCount = options.CoordinatorCount
+	selectedPlan := options.getPlan()
+	options.NodeCount = max(options.NodeCount, selectedPlan.minNodeCount)
 	if err := options.validate(); err != nil {
 		return Result{}, err
 	}
@@ -185,6 +191,7 @@ func Run(ctx context.Context, options Options) (Result, error) {
 	}
 	r := &run{
 		options:         options,
+		plan:            selectedPlan,
 		preloadedHealth: map[int]int{},
 		schedule: schedule.Generate(
 			schedule.Options{
@@ -196,7 +203,7 @@ func Run(ctx context.Context, options Options) (Result, error) {
 		),
 		environment: newEnvironment(filepath.Join(directory, "hosts")),
 	}
-	if options.IsPartial {
+	if !r.plan.usesSchedule {
 		r.schedule.Lanes = nil
 		r.schedule.Restore = nil
 	}
@@ -250,6 +257,7 @@ func (r *run) runInDirectory(ctx context.Context, directory string) error {
 		return host.GetCommandLine(r.environment.directory, process)
 	}
 	options.Settings = maps.Clone(clusterSettings)
+	maps.Copy(options.Settings, r.plan.settings)
 	maps.Copy(options.Settings, r.options.Settings)
 	return testbed.Run(ctx, options, func(bed *testbed.Testbed) error {
 		r.Testbed = bed
@@ -269,14 +277,13 @@ func (r *run) indexProcesses() error {
 			r.gateways = append(r.gateways, "http://"+process.Address)
 		}
 	}
-	damagedNames := r.schedule.ListDamagedNodes()
 	r.nodes = map[ids.NodeAlias]devcluster.Process{}
 	r.isDamaged = map[ids.NodeAlias]bool{}
 	view, _ := r.Fleet.GetView()
 	for node := range view.Nodes.AllNodes() {
 		r.nodes[node.Alias] = byNodeID[node.ID.String()]
-		r.isDamaged[node.Alias] = slices.Contains(damagedNames, r.nodes[node.Alias].Name)
 	}
+	r.markDamagedNodes()
 	for range r.options.ShardCount {
 		r.shards = append(
 			r.shards, &shardObserver{report: r.report, isDamaged: r.isDamaged, sizes: map[ids.SegmentID]int{}},
@@ -284,6 +291,14 @@ func (r *run) indexProcesses() error {
 	}
 	r.audits = &auditObserver{run: r, challengedNodes: map[ids.NodeAlias]*auditpb.NodeAudit{}}
 	return err
+}
+
+// markDamagedNodes must not run concurrently with the shard observers.
+func (r *run) markDamagedNodes() {
+	damagedNames := r.schedule.ListDamagedNodes()
+	for alias, node := range r.nodes {
+		r.isDamaged[alias] = slices.Contains(damagedNames, node.Name)
+	}
 }
 
 // startTasks runs tasks concurrently until the returned function, which waits for them.
@@ -302,6 +317,12 @@ func (r *run) setSetting(ctx context.Context, name, value string) error {
 	return r.Admin.SetSettings(ctx, map[string]string{name: value})
 }
 
+// removeRepairCap ends the interval that CheckRepairCap covers. Only its first call records the time.
+func (r *run) removeRepairCap(ctx context.Context) error {
+	r.capRemovedAt = cmp.Or(r.capRemovedAt, trace.GetTime())
+	return r.setSetting(ctx, "repair.bandwidth_limit", "0")
+}
+
 func (r *run) startObservers(ctx context.Context) (stop func()) {
 	observers := []func(context.Context){r.audits.observePendingChallenges}
 	for shard := range ids.ShardID(len(r.shards)) {
@@ -313,6 +334,9 @@ func (r *run) startObservers(ctx context.Context) (stop func()) {
 func (r *run) runPhases(ctx context.Context) error {
 	stopServiceObserver := startTasks(ctx, r.observeService)
 	defer stopServiceObserver()
+	if err := r.runPhase(ctx, r.plan.beforePreload); err != nil {
+		return err
+	}
 	stopObservers := r.startObservers(ctx)
 	defer stopObservers()
 
@@ -326,21 +350,19 @@ func (r *run) runPhases(ctx context.Context) error {
 	stopCustomers := startTasks(ctx, r.runCustomers)
 	err := poll.SleepFor(ctx, calmDuration)
 	r.faultsStartedAt = trace.GetTime()
-	inject := r.injectFaults
-	if r.options.IsPartial {
-		inject = r.injectPartialFaults
-	}
-	err = errors.Join(err, inject(ctx))
+	err = errors.Join(err, r.runPhase(ctx, r.plan.duringWorkload))
 	stopCustomers()
 	if err != nil {
 		return err
 	}
 
 	r.Logf("All faults have ended")
-	r.capRemovedAt = trace.GetTime()
 	err = r.checkHealed(ctx)
+	stopObservers() // Their checks assume one history.
+	if err == nil {
+		err = r.runPhase(ctx, r.plan.afterHealing)
+	}
 	if err == nil && r.schedule.Restore != nil {
-		stopObservers() // Their checks assume one history.
 		err = r.runRestore(ctx)
 	}
 	r.report.expect(CheckLiveness, err == nil, "an operator's call failed after healing: %v", err)
@@ -350,7 +372,7 @@ func (r *run) runPhases(ctx context.Context) error {
 func (r *run) checkHealed(ctx context.Context) error {
 	return runSteps(
 		func() error { return r.checkRunning(slices.Collect(maps.Keys(r.environment.processes))...) },
-		func() error { return r.setSetting(ctx, "repair.bandwidth_limit", "0") },
+		func() error { return r.removeRepairCap(ctx) },
 		func() error { r.waitForHealth(ctx); r.checkAvailability(ctx); return r.checkPieces(ctx) },
 		func() error { return r.checkLaterWrites(ctx) },
 		func() error { return r.checkVerdicts(ctx) },

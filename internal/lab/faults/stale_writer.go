@@ -45,7 +45,7 @@ type staleStore struct {
 	report     *report
 }
 
-func (r *run) newStaleStore(ctx context.Context) (*staleStore, error) {
+func (r *run) resolveBucket(ctx context.Context) (ids.BucketID, error) {
 	bucket, err := verify.CallInspection(
 		ctx,
 		r.Router,
@@ -53,6 +53,11 @@ func (r *run) newStaleStore(ctx context.Context) (*staleStore, error) {
 		shardpb.InspectionClient.ResolveBucket,
 		&shardpb.ResolveBucketRequest{Name: testbed.Bucket},
 	)
+	return ids.BucketID(bucket.GetBucketId()), err
+}
+
+func (r *run) newStaleStore(ctx context.Context) (*staleStore, error) {
+	bucket, err := r.resolveBucket(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -69,7 +74,7 @@ func (r *run) newStaleStore(ctx context.Context) (*staleStore, error) {
 		headers: metadata.Pairs(
 			controlapi.AccessKeyHeader, credentials.AccessKey, controlapi.SecretKeyHeader, credentials.SecretKey,
 		),
-		bucket:     ids.BucketID(bucket.GetBucketId()),
+		bucket:     bucket,
 		shardCount: r.options.ShardCount,
 	}, nil
 }

@@ -75,6 +75,17 @@ func (r *run) preloadSegments(ctx context.Context) error {
 	return group.Wait()
 }
 
+// preloadGroup stores each key of keys with pieceCount pieces and a size above minSize.
+func (r *run) preloadGroup(ctx context.Context, keys keyGroup, minSize, pieceCount int) error {
+	var puts errgroup.Group
+	puts.SetLimit(bulkConcurrency)
+	for index := range keys.keyCount {
+		size := r.allocateSize(minSize)
+		puts.Go(func() error { return r.preloadSegment(ctx, keys.getKey(index), size, pieceCount) })
+	}
+	return puts.Wait()
+}
+
 // preloadSegment draws other holders if all pieceCount puts succeeded and a placement rule refused
 // the commit. About one in 2,000 random sets of lowHealth holders would not survive a region.
 func (r *run) preloadSegment(ctx context.Context, key string, size, pieceCount int) (err error) {

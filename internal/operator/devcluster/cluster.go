@@ -243,3 +243,8 @@ func (cluster *Cluster) writeJSON(fileName string, value any) error {
 	}
 	return atomicfile.Write(filepath.Join(cluster.Directory, fileName), append(content, '\n'))
 }
+
+// GetProgramPath returns the file from which the cluster runs program, such as "nimbara".
+func (cluster *Cluster) GetProgramPath(program string) string {
+	return filepath.Join(cluster.binaryDirectory, program)
+}

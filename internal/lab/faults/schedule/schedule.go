@@ -65,6 +65,8 @@ const (
 	KindUnreadableDisk Kind = "unreadable-disk"
 	// KindMissingMount starts a node once with an empty piece directory.
 	KindMissingMount Kind = "missing-mount"
+	// KindBitFlips changes stored bytes of a node. Generate does not use it.
+	KindBitFlips Kind = "bit-flips"
 	// KindExit requests a node's graceful exit.
 	KindExit Kind = "exit"
 )
@@ -113,13 +115,17 @@ type Schedule struct {
 	// or damage the same process.
 	Lanes    [][]Fault `json:"lanes"`
 	Cheaters []string  `json:"cheaters"`
+	// DamageableNodes are the only other nodes that may lose pieces.
+	DamageableNodes []string `json:"damageable_nodes"`
+	// ScenarioFaults has the faults of nodes that occurred outside the lanes. Generate leaves it empty.
+	ScenarioFaults []Fault `json:"scenario_faults,omitempty"`
 	// Restore, if not nil, follows the lanes.
 	Restore *Fault `json:"restore,omitempty"`
 }
 
 // ListTargets returns the nodes that faults of one of kinds target.
 func (schedule Schedule) ListTargets(kinds ...Kind) (names []string) {
-	for _, fault := range slices.Concat(schedule.Lanes...) {
+	for _, fault := range append(slices.Concat(schedule.Lanes...), schedule.ScenarioFaults...) {
 		if fault.Role == devcluster.RoleNode && slices.Contains(kinds, fault.Kind) {
 			names = append(names, fault.Targets...)
 		}
@@ -129,7 +135,7 @@ func (schedule Schedule) ListTargets(kinds ...Kind) (names []string) {
 
 // ListDamagedNodes returns the nodes that lose or withhold pieces.
 func (schedule Schedule) ListDamagedNodes() []string {
-	return append(schedule.ListTargets(KindWipe, KindRollBack, KindUnreadableDisk), schedule.Cheaters...)
+	return append(schedule.ListTargets(KindWipe, KindRollBack, KindUnreadableDisk, KindBitFlips), schedule.Cheaters...)
 }
 
 // CountNodeOutages returns, by node name, the number of faults that stop the node's process.
@@ -211,7 +217,8 @@ func Generate(options Options) (schedule Schedule) {
 		devcluster.RoleNode, g.Shape.NodeCount,
 	)
 	schedule.Cheaters = g.nodes[:CheaterCount]
-	g.damageableNodes = g.nodes[CheaterCount:MaxDamagedNodes]
+	schedule.DamageableNodes = g.nodes[CheaterCount:MaxDamagedNodes]
+	g.damageableNodes = schedule.DamageableNodes
 	schedule.Lanes = [][]Fault{
 		g.generateLane(devcluster.RoleCoordinator, g.coordinators),
 		g.generateLane(devcluster.RoleWorker, g.shuffleNames(devcluster.RoleWorker, g.Shape.WorkerCount)),
