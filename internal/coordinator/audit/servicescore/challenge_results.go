@@ -44,6 +44,9 @@ func (tracker *Tracker) RecordChallenge(
 		score.lastAccuser = witness.Name
 	case !isCounted:
 	case isServed:
+		if witness.Role == RoleGateway {
+			state.verifiedAt = now
+		}
 		tracker.recordLargeRead(score, tracker.getRoutineDelay(policy, result), now)
 		if result.RequestedBytes >= score.unservedChallengeBytes {
 			score.unservedChallengeBytes = 0

@@ -33,8 +33,8 @@ type nodeState struct {
 	loadedUntil clustertime.Time
 	// gatewayServedAt is the time of the last bytes that a gateway received.
 	gatewayServedAt clustertime.Time
-	// verifiedAt is the end of the last interval in which the node served a gateway a large read
-	// while it failed the workers.
+	// verifiedAt is the time of the last piece challenge that the node served to a gateway. Real reads
+	// verify nothing, because the node's owner can choose them.
 	verifiedAt clustertime.Time
 }
 

@@ -36,7 +36,7 @@ func (tracker *Tracker) CloseInterval(policy *Policy, members Fleet, now cluster
 		// The cause may be the cluster's, or the load that it puts on the node.
 		isCauseUnknown := isMassFailure ||
 			tracker.getNode(node).hasScore(func(score *roleScore) bool { return score.hasFailedUnderLoad })
-		tracker.getNode(node).updateVerification(policy, node, now)
+		tracker.getNode(node).requestVerification(policy, node, now)
 		lacksOnlyRoute := tracker.getNode(node).lacksOnlyWorkersRoute(policy, node, now)
 		tracker.closeNodeInterval(node, members, isCauseUnknown || lacksOnlyRoute, now)
 		facts := tracker.getNode(node).decideFacts(node, members, isCauseUnknown)
@@ -63,15 +63,10 @@ func (state *nodeState) isUnreachedByWorkers(node *fleet.Node) bool {
 	return node.Facts.HasAny(fleet.Contained) && score.unservedChallengeBytes > 0 && score.refusedStreak == 0
 }
 
-// updateVerification has the gateways challenge a node that no worker reaches, and records their success.
-func (state *nodeState) updateVerification(policy *Policy, node *fleet.Node, now clustertime.Time) {
-	score := &state.scores[RoleGateway]
-	switch {
-	case !state.isUnreachedByWorkers(node):
-	case score.hasLargeRead:
-		state.verifiedAt = now
-	case !state.isVerifiedWithin(excusedIntervalCount*policy.Interval, now):
-		score.hasExcusedRead = true
+// requestVerification has the gateways challenge a node that no worker reaches.
+func (state *nodeState) requestVerification(policy *Policy, node *fleet.Node, now clustertime.Time) {
+	if state.isUnreachedByWorkers(node) && !state.isVerifiedWithin(excusedIntervalCount*policy.Interval, now) {
+		state.scores[RoleGateway].hasExcusedRead = true
 	}
 }
 
