@@ -7,6 +7,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/nimbara/nimbara/internal/coding/merkle"
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/proto/auditpb"
 )
@@ -37,6 +38,7 @@ type Read struct {
 	IsRetry bool
 	// IsCustomer is set for a customer's download.
 	IsCustomer bool
+	Stripes    merkle.StripeRange
 	// RequestedBytes and VerifiedBytes count whole shares, without proofs.
 	RequestedBytes int
 	VerifiedBytes  int
@@ -56,6 +58,8 @@ type Recorder struct {
 type partition struct {
 	mutex sync.Mutex
 	nodes map[ids.NodeAlias]*auditpb.NodeReads
+	// unservedRanges has one range of each node, from a timeout or "busy" until a challenge has read it.
+	unservedRanges map[ids.NodeAlias]merkle.StripeRange
 }
 
 // RecordRead adds a read of the node alias that has ended. It performs no I/O.
@@ -78,6 +82,9 @@ func (recorder *Recorder) RecordRead(alias ids.NodeAlias, read Read) {
 	}
 	if isScored {
 		addFirstAttempt(sums, read)
+	}
+	if isScored && (read.Result == Unserved || read.Result == Busy) {
+		partition.recordUnservedRange(alias, read.Stripes)
 	}
 }
 

@@ -143,7 +143,7 @@ func (reporter *Reporter) sendFinalReports(ctx context.Context) {
 }
 
 func (reporter *Reporter) executeChallenge(ctx context.Context, challenge *auditpb.PieceChallenge) {
-	result, err := reporter.config.ReadPiece(ctx, challenge)
+	result, err := reporter.readChallengedRanges(ctx, challenge)
 	if err != nil {
 		reporter.config.Logger.Debug("a piece challenge is void", "error", err)
 		return

@@ -38,6 +38,7 @@ func (call *call) recordService() {
 			Result:         call.getServiceResult(index),
 			IsRetry:        request.isRetry,
 			IsCustomer:     call.session.config.IsCustomer,
+			Stripes:        request.read.Stripes,
 			RequestedBytes: request.getPieceSize(),
 		}
 		if request.outcome == OutcomeOK {
