@@ -214,7 +214,7 @@ func TestRestoreFromOldBackup(t *testing.T) {
 		}
 	}
 
-	// Most listed pieces are now in the trash, and audits of them must pass. Node 0 and
+	// Most listed pieces have been in the trash, and audits of them must pass. Node 0 and
 	// the late node have no piece to be audited on until the next uploads.
 	applyAssignments(t, cluster.Cluster, "audit.paused=false")
 	cluster.Run(t, "nimbara", "admin", "ledger", "resume", "--none-paid")
