@@ -100,7 +100,8 @@ func StartNode(t testing.TB, config Config) *Node {
 	server := piecerpc.NewServer(config.Server)
 	var serving sync.WaitGroup
 	serving.Go(func() {
-		if err := server.Serve(t.Context(), config.Listener); err != nil {
+	ctx := t.Context() // In another goroutine, this call would race with testing.F.Fuzz.
+		if err := server.Serve(ctx, config.Listener); err != nil {
 			t.Errorf("Serve returned %v", err)
 		}
 	})
