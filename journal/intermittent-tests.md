@@ -17,3 +17,6 @@ after each failed attempt (`TestRefusedConnectionRecoversOnceItsTargetListens`).
 
 That run also showed a cost of accounts-2 and history-5. A coordinator whose Raft connections work, but whose calls to the control leader do
 not, refuses all requests and keeps leading its shards. Both kinds of connection use one address and port, and no real fault has shown it.
+
+`FuzzParsePieceChallenge` failed once under the race detector: a fixture called `Context` in its server's goroutine, which races with
+`testing.F.Fuzz`. The server fixtures call it before that goroutine starts.

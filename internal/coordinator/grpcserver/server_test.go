@@ -77,7 +77,8 @@ func startServer(t testing.TB, adjustLimits func(*Limits)) *fixture {
 	testcheck.RequireNoError(t, err)
 	f.address = listener.Addr().String()
 	var serving errgroup.Group
-	serving.Go(func() error { return f.Serve(t.Context(), listener) })
+	serverContext := t.Context()
+	serving.Go(func() error { return f.Serve(serverContext, listener) })
 	t.Cleanup(func() {
 		testcheck.RequireNoError(t, serving.Wait())
 		for _, checked := range []*pool{f.handshakes, f.publicConnections, f.nodeConnections, f.requestMemory} {

@@ -160,7 +160,8 @@ func startNode(t testing.TB, config ServerConfig) *testNode {
 	config.TLS, config.Handler = tlsConfig, handler
 	node.server = NewServer(config)
 	served := make(chan error, 1)
-	go func() { served <- node.server.Serve(t.Context(), listener) }()
+	serverContext := t.Context()
+	go func() { served <- node.server.Serve(serverContext, listener) }()
 	t.Cleanup(func() {
 		if err := <-served; err != nil && !errors.Is(err, net.ErrClosed) {
 			t.Errorf("Serve returned %v", err)

@@ -118,7 +118,8 @@ func (cluster *Cluster) startCoordinator(
 	}
 	var tasks sync.WaitGroup
 	tasks.Go(func() { _ = server.Serve(listener) })
-	tasks.Go(func() { _ = coordinator.Server.Run(cluster.t.Context()) })
+	serverContext := cluster.t.Context()
+	tasks.Go(func() { _ = coordinator.Server.Run(serverContext) })
 	cluster.t.Cleanup(func() {
 		server.Stop()
 		tasks.Wait()

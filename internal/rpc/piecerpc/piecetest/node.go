@@ -99,8 +99,8 @@ func StartNode(t testing.TB, config Config) *Node {
 	config.Server.Handler = node
 	server := piecerpc.NewServer(config.Server)
 	var serving sync.WaitGroup
-	serving.Go(func() {
 	ctx := t.Context() // In another goroutine, this call would race with testing.F.Fuzz.
+	serving.Go(func() {
 		if err := server.Serve(ctx, config.Listener); err != nil {
 			t.Errorf("Serve returned %v", err)
 		}
