@@ -771,7 +771,9 @@ type Account struct {
 	UsedBytes int64 `protobuf:"varint,6,opt,name=used_bytes,json=usedBytes,proto3" json:"used_bytes,omitempty"`
 	CreatedAt int64 `protobuf:"varint,7,opt,name=created_at,json=createdAt,proto3" json:"created_at,omitempty"`
 	// Deleted or overwritten bytes that nodes still hold, as of the same scan.
-	TrashBytes    int64        `protobuf:"varint,30,opt,name=trash_bytes,json=trashBytes,proto3" json:"trash_bytes,omitempty"`
+	TrashBytes int64 `protobuf:"varint,30,opt,name=trash_bytes,json=trashBytes,proto3" json:"trash_bytes,omitempty"`
+	// The size of the rows of its objects and unfinished uploads, as of the same scan. 0 without a quota.
+	MetadataBytes int64        `protobuf:"varint,31,opt,name=metadata_bytes,json=metadataBytes,proto3" json:"metadata_bytes,omitempty"`
 	Phase         AccountPhase `protobuf:"varint,50,opt,name=phase,proto3,enum=nimbara.control.v1.AccountPhase" json:"phase,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -859,6 +861,13 @@ func (x *Account) GetCreatedAt() int64 {
 func (x *Account) GetTrashBytes() int64 {
 	if x != nil {
 		return x.TrashBytes
+	}
+	return 0
+}
+
+func (x *Account) GetMetadataBytes() int64 {
+	if x != nil {
+		return x.MetadataBytes
 	}
 	return 0
 }
@@ -1378,7 +1387,7 @@ const file_controlpb_records_proto_rawDesc = "" +
 	"expires_at\x18\x05 \x01(\x03R\texpiresAt\x12\x1d\n" +
 	"\n" +
 	"created_at\x18\x06 \x01(\x03R\tcreatedAt\x12\x14\n" +
-	"\x05owner\x18\a \x01(\tR\x05owner\"\xb3\x02\n" +
+	"\x05owner\x18\a \x01(\tR\x05owner\"\xda\x02\n" +
 	"\aAccount\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1c\n" +
@@ -1391,7 +1400,8 @@ const file_controlpb_records_proto_rawDesc = "" +
 	"\n" +
 	"created_at\x18\a \x01(\x03R\tcreatedAt\x12\x1f\n" +
 	"\vtrash_bytes\x18\x1e \x01(\x03R\n" +
-	"trashBytes\x126\n" +
+	"trashBytes\x12%\n" +
+	"\x0emetadata_bytes\x18\x1f \x01(\x03R\rmetadataBytes\x126\n" +
 	"\x05phase\x182 \x01(\x0e2 .nimbara.control.v1.AccountPhaseR\x05phase\"\xd2\x01\n" +
 	"\tAccessKey\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1d\n" +

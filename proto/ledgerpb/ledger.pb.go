@@ -1138,7 +1138,9 @@ type AccruePage struct {
 	Page     *PageID                `protobuf:"bytes,1,opt,name=page,proto3" json:"page,omitempty"`
 	Holdings *Holdings              `protobuf:"bytes,2,opt,name=holdings,proto3" json:"holdings,omitempty"`
 	// The plaintext bytes of recently deleted segments, by account ID. They are not charged.
-	TrashBytes    map[uint64]uint64 `protobuf:"bytes,3,rep,name=trash_bytes,json=trashBytes,proto3" json:"trash_bytes,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	TrashBytes map[uint64]uint64 `protobuf:"bytes,3,rep,name=trash_bytes,json=trashBytes,proto3" json:"trash_bytes,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	// The size of the metadata of accounts with a quota, by account ID. It is not charged.
+	MetadataBytes map[uint64]uint64 `protobuf:"bytes,4,rep,name=metadata_bytes,json=metadataBytes,proto3" json:"metadata_bytes,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1190,6 +1192,13 @@ func (x *AccruePage) GetHoldings() *Holdings {
 func (x *AccruePage) GetTrashBytes() map[uint64]uint64 {
 	if x != nil {
 		return x.TrashBytes
+	}
+	return nil
+}
+
+func (x *AccruePage) GetMetadataBytes() map[uint64]uint64 {
+	if x != nil {
+		return x.MetadataBytes
 	}
 	return nil
 }
@@ -1889,7 +1898,7 @@ type GetStatementResponse_Line struct {
 
 func (x *GetStatementResponse_Line) Reset() {
 	*x = GetStatementResponse_Line{}
-	mi := &file_ledgerpb_ledger_proto_msgTypes[26]
+	mi := &file_ledgerpb_ledger_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1901,7 +1910,7 @@ func (x *GetStatementResponse_Line) String() string {
 func (*GetStatementResponse_Line) ProtoMessage() {}
 
 func (x *GetStatementResponse_Line) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerpb_ledger_proto_msgTypes[26]
+	mi := &file_ledgerpb_ledger_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1950,7 +1959,7 @@ type CloseInterruptedPeriodRequest_NodeBalance struct {
 
 func (x *CloseInterruptedPeriodRequest_NodeBalance) Reset() {
 	*x = CloseInterruptedPeriodRequest_NodeBalance{}
-	mi := &file_ledgerpb_ledger_proto_msgTypes[28]
+	mi := &file_ledgerpb_ledger_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1962,7 +1971,7 @@ func (x *CloseInterruptedPeriodRequest_NodeBalance) String() string {
 func (*CloseInterruptedPeriodRequest_NodeBalance) ProtoMessage() {}
 
 func (x *CloseInterruptedPeriodRequest_NodeBalance) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerpb_ledger_proto_msgTypes[28]
+	mi := &file_ledgerpb_ledger_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2100,14 +2109,18 @@ const file_ledgerpb_ledger_proto_rawDesc = "" +
 	"\x18close_interrupted_period\x18\f \x01(\v20.nimbara.ledger.v1.CloseInterruptedPeriodRequestH\x00R\x16closeInterruptedPeriodB\v\n" +
 	"\toperation\",\n" +
 	"\rBeginInterval\x12\x1b\n" +
-	"\twall_time\x18\x01 \x01(\x03R\bwallTime\"\x83\x02\n" +
+	"\twall_time\x18\x01 \x01(\x03R\bwallTime\"\x9e\x03\n" +
 	"\n" +
 	"AccruePage\x12-\n" +
 	"\x04page\x18\x01 \x01(\v2\x19.nimbara.ledger.v1.PageIDR\x04page\x127\n" +
 	"\bholdings\x18\x02 \x01(\v2\x1b.nimbara.ledger.v1.HoldingsR\bholdings\x12N\n" +
 	"\vtrash_bytes\x18\x03 \x03(\v2-.nimbara.ledger.v1.AccruePage.TrashBytesEntryR\n" +
-	"trashBytes\x1a=\n" +
+	"trashBytes\x12W\n" +
+	"\x0emetadata_bytes\x18\x04 \x03(\v20.nimbara.ledger.v1.AccruePage.MetadataBytesEntryR\rmetadataBytes\x1a=\n" +
 	"\x0fTrashBytesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1a@\n" +
+	"\x12MetadataBytesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\x10\n" +
 	"\x0eFinishInterval\"?\n" +
@@ -2193,7 +2206,7 @@ func file_ledgerpb_ledger_proto_rawDescGZIP() []byte {
 }
 
 var file_ledgerpb_ledger_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_ledgerpb_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
+var file_ledgerpb_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
 var file_ledgerpb_ledger_proto_goTypes = []any{
 	(PartyKind)(0),                        // 0: nimbara.ledger.v1.PartyKind
 	(*Period)(nil),                        // 1: nimbara.ledger.v1.Period
@@ -2222,10 +2235,11 @@ var file_ledgerpb_ledger_proto_goTypes = []any{
 	(*ClosePeriodRequest)(nil),            // 24: nimbara.ledger.v1.ClosePeriodRequest
 	(*CloseInterruptedPeriodRequest)(nil), // 25: nimbara.ledger.v1.CloseInterruptedPeriodRequest
 	nil,                                   // 26: nimbara.ledger.v1.AccruePage.TrashBytesEntry
-	(*GetStatementResponse_Line)(nil),     // 27: nimbara.ledger.v1.GetStatementResponse.Line
-	nil,                                   // 28: nimbara.ledger.v1.GetStatementResponse.AdjustmentPeriodsEntry
-	(*CloseInterruptedPeriodRequest_NodeBalance)(nil), // 29: nimbara.ledger.v1.CloseInterruptedPeriodRequest.NodeBalance
-	nil, // 30: nimbara.ledger.v1.CloseInterruptedPeriodRequest.AdjustmentPeriodsEntry
+	nil,                                   // 27: nimbara.ledger.v1.AccruePage.MetadataBytesEntry
+	(*GetStatementResponse_Line)(nil),     // 28: nimbara.ledger.v1.GetStatementResponse.Line
+	nil,                                   // 29: nimbara.ledger.v1.GetStatementResponse.AdjustmentPeriodsEntry
+	(*CloseInterruptedPeriodRequest_NodeBalance)(nil), // 30: nimbara.ledger.v1.CloseInterruptedPeriodRequest.NodeBalance
+	nil, // 31: nimbara.ledger.v1.CloseInterruptedPeriodRequest.AdjustmentPeriodsEntry
 }
 var file_ledgerpb_ledger_proto_depIdxs = []int32{
 	2,  // 0: nimbara.ledger.v1.Period.pending:type_name -> nimbara.ledger.v1.PendingInterval
@@ -2247,37 +2261,38 @@ var file_ledgerpb_ledger_proto_depIdxs = []int32{
 	3,  // 16: nimbara.ledger.v1.AccruePage.page:type_name -> nimbara.ledger.v1.PageID
 	10, // 17: nimbara.ledger.v1.AccruePage.holdings:type_name -> nimbara.ledger.v1.Holdings
 	26, // 18: nimbara.ledger.v1.AccruePage.trash_bytes:type_name -> nimbara.ledger.v1.AccruePage.TrashBytesEntry
-	15, // 19: nimbara.ledger.v1.Downloads.served:type_name -> nimbara.ledger.v1.ByteCounts
-	15, // 20: nimbara.ledger.v1.Downloads.delivered:type_name -> nimbara.ledger.v1.ByteCounts
-	15, // 21: nimbara.ledger.v1.Downloads.charged:type_name -> nimbara.ledger.v1.ByteCounts
-	16, // 22: nimbara.ledger.v1.RecordTraffic.downloads:type_name -> nimbara.ledger.v1.Downloads
-	15, // 23: nimbara.ledger.v1.RecordTraffic.repair_reads:type_name -> nimbara.ledger.v1.ByteCounts
-	0,  // 24: nimbara.ledger.v1.AddAdjustmentRequest.kind:type_name -> nimbara.ledger.v1.PartyKind
-	6,  // 25: nimbara.ledger.v1.AddAdjustmentRequest.adjustment:type_name -> nimbara.ledger.v1.Adjustment
-	18, // 26: nimbara.ledger.v1.AdjustmentRecord.request:type_name -> nimbara.ledger.v1.AddAdjustmentRequest
-	1,  // 27: nimbara.ledger.v1.ListPeriodsResponse.periods:type_name -> nimbara.ledger.v1.Period
-	0,  // 28: nimbara.ledger.v1.GetStatementRequest.kind:type_name -> nimbara.ledger.v1.PartyKind
-	1,  // 29: nimbara.ledger.v1.GetStatementResponse.period:type_name -> nimbara.ledger.v1.Period
-	27, // 30: nimbara.ledger.v1.GetStatementResponse.lines:type_name -> nimbara.ledger.v1.GetStatementResponse.Line
-	28, // 31: nimbara.ledger.v1.GetStatementResponse.adjustment_periods:type_name -> nimbara.ledger.v1.GetStatementResponse.AdjustmentPeriodsEntry
-	29, // 32: nimbara.ledger.v1.CloseInterruptedPeriodRequest.nodes:type_name -> nimbara.ledger.v1.CloseInterruptedPeriodRequest.NodeBalance
-	30, // 33: nimbara.ledger.v1.CloseInterruptedPeriodRequest.adjustment_periods:type_name -> nimbara.ledger.v1.CloseInterruptedPeriodRequest.AdjustmentPeriodsEntry
-	5,  // 34: nimbara.ledger.v1.GetStatementResponse.Line.entry:type_name -> nimbara.ledger.v1.Entry
-	20, // 35: nimbara.ledger.v1.Ledger.ListPeriods:input_type -> nimbara.ledger.v1.ListPeriodsRequest
-	22, // 36: nimbara.ledger.v1.Ledger.GetStatement:input_type -> nimbara.ledger.v1.GetStatementRequest
-	24, // 37: nimbara.ledger.v1.Ledger.ClosePeriod:input_type -> nimbara.ledger.v1.ClosePeriodRequest
-	18, // 38: nimbara.ledger.v1.Ledger.AddAdjustment:input_type -> nimbara.ledger.v1.AddAdjustmentRequest
-	25, // 39: nimbara.ledger.v1.Ledger.CloseInterruptedPeriod:input_type -> nimbara.ledger.v1.CloseInterruptedPeriodRequest
-	21, // 40: nimbara.ledger.v1.Ledger.ListPeriods:output_type -> nimbara.ledger.v1.ListPeriodsResponse
-	23, // 41: nimbara.ledger.v1.Ledger.GetStatement:output_type -> nimbara.ledger.v1.GetStatementResponse
-	1,  // 42: nimbara.ledger.v1.Ledger.ClosePeriod:output_type -> nimbara.ledger.v1.Period
-	1,  // 43: nimbara.ledger.v1.Ledger.AddAdjustment:output_type -> nimbara.ledger.v1.Period
-	1,  // 44: nimbara.ledger.v1.Ledger.CloseInterruptedPeriod:output_type -> nimbara.ledger.v1.Period
-	40, // [40:45] is the sub-list for method output_type
-	35, // [35:40] is the sub-list for method input_type
-	35, // [35:35] is the sub-list for extension type_name
-	35, // [35:35] is the sub-list for extension extendee
-	0,  // [0:35] is the sub-list for field type_name
+	27, // 19: nimbara.ledger.v1.AccruePage.metadata_bytes:type_name -> nimbara.ledger.v1.AccruePage.MetadataBytesEntry
+	15, // 20: nimbara.ledger.v1.Downloads.served:type_name -> nimbara.ledger.v1.ByteCounts
+	15, // 21: nimbara.ledger.v1.Downloads.delivered:type_name -> nimbara.ledger.v1.ByteCounts
+	15, // 22: nimbara.ledger.v1.Downloads.charged:type_name -> nimbara.ledger.v1.ByteCounts
+	16, // 23: nimbara.ledger.v1.RecordTraffic.downloads:type_name -> nimbara.ledger.v1.Downloads
+	15, // 24: nimbara.ledger.v1.RecordTraffic.repair_reads:type_name -> nimbara.ledger.v1.ByteCounts
+	0,  // 25: nimbara.ledger.v1.AddAdjustmentRequest.kind:type_name -> nimbara.ledger.v1.PartyKind
+	6,  // 26: nimbara.ledger.v1.AddAdjustmentRequest.adjustment:type_name -> nimbara.ledger.v1.Adjustment
+	18, // 27: nimbara.ledger.v1.AdjustmentRecord.request:type_name -> nimbara.ledger.v1.AddAdjustmentRequest
+	1,  // 28: nimbara.ledger.v1.ListPeriodsResponse.periods:type_name -> nimbara.ledger.v1.Period
+	0,  // 29: nimbara.ledger.v1.GetStatementRequest.kind:type_name -> nimbara.ledger.v1.PartyKind
+	1,  // 30: nimbara.ledger.v1.GetStatementResponse.period:type_name -> nimbara.ledger.v1.Period
+	28, // 31: nimbara.ledger.v1.GetStatementResponse.lines:type_name -> nimbara.ledger.v1.GetStatementResponse.Line
+	29, // 32: nimbara.ledger.v1.GetStatementResponse.adjustment_periods:type_name -> nimbara.ledger.v1.GetStatementResponse.AdjustmentPeriodsEntry
+	30, // 33: nimbara.ledger.v1.CloseInterruptedPeriodRequest.nodes:type_name -> nimbara.ledger.v1.CloseInterruptedPeriodRequest.NodeBalance
+	31, // 34: nimbara.ledger.v1.CloseInterruptedPeriodRequest.adjustment_periods:type_name -> nimbara.ledger.v1.CloseInterruptedPeriodRequest.AdjustmentPeriodsEntry
+	5,  // 35: nimbara.ledger.v1.GetStatementResponse.Line.entry:type_name -> nimbara.ledger.v1.Entry
+	20, // 36: nimbara.ledger.v1.Ledger.ListPeriods:input_type -> nimbara.ledger.v1.ListPeriodsRequest
+	22, // 37: nimbara.ledger.v1.Ledger.GetStatement:input_type -> nimbara.ledger.v1.GetStatementRequest
+	24, // 38: nimbara.ledger.v1.Ledger.ClosePeriod:input_type -> nimbara.ledger.v1.ClosePeriodRequest
+	18, // 39: nimbara.ledger.v1.Ledger.AddAdjustment:input_type -> nimbara.ledger.v1.AddAdjustmentRequest
+	25, // 40: nimbara.ledger.v1.Ledger.CloseInterruptedPeriod:input_type -> nimbara.ledger.v1.CloseInterruptedPeriodRequest
+	21, // 41: nimbara.ledger.v1.Ledger.ListPeriods:output_type -> nimbara.ledger.v1.ListPeriodsResponse
+	23, // 42: nimbara.ledger.v1.Ledger.GetStatement:output_type -> nimbara.ledger.v1.GetStatementResponse
+	1,  // 43: nimbara.ledger.v1.Ledger.ClosePeriod:output_type -> nimbara.ledger.v1.Period
+	1,  // 44: nimbara.ledger.v1.Ledger.AddAdjustment:output_type -> nimbara.ledger.v1.Period
+	1,  // 45: nimbara.ledger.v1.Ledger.CloseInterruptedPeriod:output_type -> nimbara.ledger.v1.Period
+	41, // [41:46] is the sub-list for method output_type
+	36, // [36:41] is the sub-list for method input_type
+	36, // [36:36] is the sub-list for extension type_name
+	36, // [36:36] is the sub-list for extension extendee
+	0,  // [0:36] is the sub-list for field type_name
 }
 
 func init() { file_ledgerpb_ledger_proto_init() }
@@ -2300,7 +2315,7 @@ func file_ledgerpb_ledger_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ledgerpb_ledger_proto_rawDesc), len(file_ledgerpb_ledger_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   30,
+			NumMessages:   31,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

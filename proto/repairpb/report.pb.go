@@ -31,8 +31,10 @@ type GetShardReportRequest struct {
 	MaxAgeMs        uint32 `protobuf:"varint,3,opt,name=max_age_ms,json=maxAgeMs,proto3" json:"max_age_ms,omitempty"`
 	IncludeNodes    bool   `protobuf:"varint,4,opt,name=include_nodes,json=includeNodes,proto3" json:"include_nodes,omitempty"`
 	IncludeAccounts bool   `protobuf:"varint,5,opt,name=include_accounts,json=includeAccounts,proto3" json:"include_accounts,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// With include_accounts, the buckets whose metadata is measured.
+	MeasuredBucketIds []uint64 `protobuf:"varint,6,rep,packed,name=measured_bucket_ids,json=measuredBucketIds,proto3" json:"measured_bucket_ids,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *GetShardReportRequest) Reset() {
@@ -98,6 +100,13 @@ func (x *GetShardReportRequest) GetIncludeAccounts() bool {
 		return x.IncludeAccounts
 	}
 	return false
+}
+
+func (x *GetShardReportRequest) GetMeasuredBucketIds() []uint64 {
+	if x != nil {
+		return x.MeasuredBucketIds
+	}
+	return nil
 }
 
 // ShardReport is the last complete scan of a shard and the live state of its repair queue.
@@ -522,7 +531,9 @@ type AccountUsage struct {
 	SegmentCounts  []uint64               `protobuf:"varint,2,rep,packed,name=segment_counts,json=segmentCounts,proto3" json:"segment_counts,omitempty"`
 	PlaintextBytes []uint64               `protobuf:"varint,3,rep,packed,name=plaintext_bytes,json=plaintextBytes,proto3" json:"plaintext_bytes,omitempty"`
 	// The plaintext bytes of recently deleted segments, by account ID.
-	TrashBytes    map[uint64]uint64 `protobuf:"bytes,4,rep,name=trash_bytes,json=trashBytes,proto3" json:"trash_bytes,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	TrashBytes map[uint64]uint64 `protobuf:"bytes,4,rep,name=trash_bytes,json=trashBytes,proto3" json:"trash_bytes,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	// The size of the rows of objects and unfinished uploads, by bucket ID.
+	MetadataBytes map[uint64]uint64 `protobuf:"bytes,5,rep,name=metadata_bytes,json=metadataBytes,proto3" json:"metadata_bytes,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -585,18 +596,26 @@ func (x *AccountUsage) GetTrashBytes() map[uint64]uint64 {
 	return nil
 }
 
+func (x *AccountUsage) GetMetadataBytes() map[uint64]uint64 {
+	if x != nil {
+		return x.MetadataBytes
+	}
+	return nil
+}
+
 var File_repairpb_report_proto protoreflect.FileDescriptor
 
 const file_repairpb_report_proto_rawDesc = "" +
 	"\n" +
-	"\x15repairpb/report.proto\x12\x11nimbara.repair.v1\"\xb1\x01\n" +
+	"\x15repairpb/report.proto\x12\x11nimbara.repair.v1\"\xe1\x01\n" +
 	"\x15GetShardReportRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05fresh\x18\x02 \x01(\bR\x05fresh\x12\x1c\n" +
 	"\n" +
 	"max_age_ms\x18\x03 \x01(\rR\bmaxAgeMs\x12#\n" +
 	"\rinclude_nodes\x18\x04 \x01(\bR\fincludeNodes\x12)\n" +
-	"\x10include_accounts\x18\x05 \x01(\bR\x0fincludeAccounts\"\xaa\x06\n" +
+	"\x10include_accounts\x18\x05 \x01(\bR\x0fincludeAccounts\x12.\n" +
+	"\x13measured_bucket_ids\x18\x06 \x03(\x04R\x11measuredBucketIds\"\xaa\x06\n" +
 	"\vShardReport\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1b\n" +
 	"\tscan_time\x18\x02 \x01(\x03R\bscanTime\x12\x1f\n" +
@@ -636,15 +655,19 @@ const file_repairpb_report_proto_rawDesc = "" +
 	"\tNodeUsage\x12!\n" +
 	"\fpiece_counts\x18\x01 \x03(\x04R\vpieceCounts\x12\x1f\n" +
 	"\vpiece_bytes\x18\x02 \x03(\x04R\n" +
-	"pieceBytes\"\x90\x02\n" +
+	"pieceBytes\"\xad\x03\n" +
 	"\fAccountUsage\x12\x1f\n" +
 	"\vaccount_ids\x18\x01 \x03(\x04R\n" +
 	"accountIds\x12%\n" +
 	"\x0esegment_counts\x18\x02 \x03(\x04R\rsegmentCounts\x12'\n" +
 	"\x0fplaintext_bytes\x18\x03 \x03(\x04R\x0eplaintextBytes\x12P\n" +
 	"\vtrash_bytes\x18\x04 \x03(\v2/.nimbara.repair.v1.AccountUsage.TrashBytesEntryR\n" +
-	"trashBytes\x1a=\n" +
+	"trashBytes\x12Y\n" +
+	"\x0emetadata_bytes\x18\x05 \x03(\v22.nimbara.repair.v1.AccountUsage.MetadataBytesEntryR\rmetadataBytes\x1a=\n" +
 	"\x0fTrashBytesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1a@\n" +
+	"\x12MetadataBytesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x012k\n" +
 	"\rReportService\x12Z\n" +
@@ -662,7 +685,7 @@ func file_repairpb_report_proto_rawDescGZIP() []byte {
 	return file_repairpb_report_proto_rawDescData
 }
 
-var file_repairpb_report_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_repairpb_report_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_repairpb_report_proto_goTypes = []any{
 	(*GetShardReportRequest)(nil), // 0: nimbara.repair.v1.GetShardReportRequest
 	(*ShardReport)(nil),           // 1: nimbara.repair.v1.ShardReport
@@ -671,6 +694,7 @@ var file_repairpb_report_proto_goTypes = []any{
 	(*NodeUsage)(nil),             // 4: nimbara.repair.v1.NodeUsage
 	(*AccountUsage)(nil),          // 5: nimbara.repair.v1.AccountUsage
 	nil,                           // 6: nimbara.repair.v1.AccountUsage.TrashBytesEntry
+	nil,                           // 7: nimbara.repair.v1.AccountUsage.MetadataBytesEntry
 }
 var file_repairpb_report_proto_depIdxs = []int32{
 	2, // 0: nimbara.repair.v1.ShardReport.repair:type_name -> nimbara.repair.v1.RepairStatus
@@ -678,13 +702,14 @@ var file_repairpb_report_proto_depIdxs = []int32{
 	4, // 2: nimbara.repair.v1.ShardReport.nodes:type_name -> nimbara.repair.v1.NodeUsage
 	5, // 3: nimbara.repair.v1.ShardReport.accounts:type_name -> nimbara.repair.v1.AccountUsage
 	6, // 4: nimbara.repair.v1.AccountUsage.trash_bytes:type_name -> nimbara.repair.v1.AccountUsage.TrashBytesEntry
-	0, // 5: nimbara.repair.v1.ReportService.GetShardReport:input_type -> nimbara.repair.v1.GetShardReportRequest
-	1, // 6: nimbara.repair.v1.ReportService.GetShardReport:output_type -> nimbara.repair.v1.ShardReport
-	6, // [6:7] is the sub-list for method output_type
-	5, // [5:6] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	7, // 5: nimbara.repair.v1.AccountUsage.metadata_bytes:type_name -> nimbara.repair.v1.AccountUsage.MetadataBytesEntry
+	0, // 6: nimbara.repair.v1.ReportService.GetShardReport:input_type -> nimbara.repair.v1.GetShardReportRequest
+	1, // 7: nimbara.repair.v1.ReportService.GetShardReport:output_type -> nimbara.repair.v1.ShardReport
+	7, // [7:8] is the sub-list for method output_type
+	6, // [6:7] is the sub-list for method input_type
+	6, // [6:6] is the sub-list for extension type_name
+	6, // [6:6] is the sub-list for extension extendee
+	0, // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_repairpb_report_proto_init() }
@@ -698,7 +723,7 @@ func file_repairpb_report_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_repairpb_report_proto_rawDesc), len(file_repairpb_report_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   7,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
