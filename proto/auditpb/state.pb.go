@@ -143,8 +143,12 @@ func (x *Stripe) GetExtraStripeCount() uint32 {
 // Round is a batch of issued challenges. Its ID is the log index of the entry that
 // issued it. A challenge's ID is that index * 65536 plus its index in the round.
 type Round struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Stripes       []*Stripe              `protobuf:"bytes,1,rep,name=stripes,proto3" json:"stripes,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Stripes []*Stripe              `protobuf:"bytes,1,rep,name=stripes,proto3" json:"stripes,omitempty"`
+	// Set only in a command. It raises the limit of open challenges by reputation.MaxUnsentChallenges.
+	IsUnsent bool `protobuf:"varint,2,opt,name=is_unsent,json=isUnsent,proto3" json:"is_unsent,omitempty"`
+	// Set only in a stored round.
+	Confirmation  *ConfirmRound `protobuf:"bytes,3,opt,name=confirmation,proto3" json:"confirmation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -186,6 +190,75 @@ func (x *Round) GetStripes() []*Stripe {
 	return nil
 }
 
+func (x *Round) GetIsUnsent() bool {
+	if x != nil {
+		return x.IsUnsent
+	}
+	return false
+}
+
+func (x *Round) GetConfirmation() *ConfirmRound {
+	if x != nil {
+		return x.Confirmation
+	}
+	return nil
+}
+
+// ConfirmRound records that the pieces of a round were listed after it was issued, except those
+// of void_challenge_ids. It precedes the first lease of the round.
+type ConfirmRound struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	RoundId uint64                 `protobuf:"varint,1,opt,name=round_id,json=roundId,proto3" json:"round_id,omitempty"`
+	// In ascending order.
+	VoidChallengeIds []uint64 `protobuf:"varint,2,rep,packed,name=void_challenge_ids,json=voidChallengeIds,proto3" json:"void_challenge_ids,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *ConfirmRound) Reset() {
+	*x = ConfirmRound{}
+	mi := &file_auditpb_state_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ConfirmRound) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ConfirmRound) ProtoMessage() {}
+
+func (x *ConfirmRound) ProtoReflect() protoreflect.Message {
+	mi := &file_auditpb_state_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ConfirmRound.ProtoReflect.Descriptor instead.
+func (*ConfirmRound) Descriptor() ([]byte, []int) {
+	return file_auditpb_state_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *ConfirmRound) GetRoundId() uint64 {
+	if x != nil {
+		return x.RoundId
+	}
+	return 0
+}
+
+func (x *ConfirmRound) GetVoidChallengeIds() []uint64 {
+	if x != nil {
+		return x.VoidChallengeIds
+	}
+	return nil
+}
+
 // Command is an entry of the audit module of the control group.
 type Command struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -198,6 +271,7 @@ type Command struct {
 	//	*Command_UpdateService
 	//	*Command_JudgeExits
 	//	*Command_OverturnDisqualification
+	//	*Command_ConfirmRound
 	Operation     isCommand_Operation `protobuf_oneof:"operation"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -205,7 +279,7 @@ type Command struct {
 
 func (x *Command) Reset() {
 	*x = Command{}
-	mi := &file_auditpb_state_proto_msgTypes[2]
+	mi := &file_auditpb_state_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -217,7 +291,7 @@ func (x *Command) String() string {
 func (*Command) ProtoMessage() {}
 
 func (x *Command) ProtoReflect() protoreflect.Message {
-	mi := &file_auditpb_state_proto_msgTypes[2]
+	mi := &file_auditpb_state_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -230,7 +304,7 @@ func (x *Command) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Command.ProtoReflect.Descriptor instead.
 func (*Command) Descriptor() ([]byte, []int) {
-	return file_auditpb_state_proto_rawDescGZIP(), []int{2}
+	return file_auditpb_state_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Command) GetOperation() isCommand_Operation {
@@ -303,6 +377,15 @@ func (x *Command) GetOverturnDisqualification() *OverturnDisqualification {
 	return nil
 }
 
+func (x *Command) GetConfirmRound() *ConfirmRound {
+	if x != nil {
+		if x, ok := x.Operation.(*Command_ConfirmRound); ok {
+			return x.ConfirmRound
+		}
+	}
+	return nil
+}
+
 type isCommand_Operation interface {
 	isCommand_Operation()
 }
@@ -335,6 +418,10 @@ type Command_OverturnDisqualification struct {
 	OverturnDisqualification *OverturnDisqualification `protobuf:"bytes,7,opt,name=overturn_disqualification,json=overturnDisqualification,proto3,oneof"`
 }
 
+type Command_ConfirmRound struct {
+	ConfirmRound *ConfirmRound `protobuf:"bytes,8,opt,name=confirm_round,json=confirmRound,proto3,oneof"`
+}
+
 func (*Command_IssueRound) isCommand_Operation() {}
 
 func (*Command_RecordAttempts) isCommand_Operation() {}
@@ -348,6 +435,8 @@ func (*Command_UpdateService) isCommand_Operation() {}
 func (*Command_JudgeExits) isCommand_Operation() {}
 
 func (*Command_OverturnDisqualification) isCommand_Operation() {}
+
+func (*Command_ConfirmRound) isCommand_Operation() {}
 
 // RecordAttempts closes a round, and records retries and rechecks. The lists are
 // parallel. A challenge of the round that is not listed is void.
@@ -369,7 +458,7 @@ type RecordAttempts struct {
 
 func (x *RecordAttempts) Reset() {
 	*x = RecordAttempts{}
-	mi := &file_auditpb_state_proto_msgTypes[3]
+	mi := &file_auditpb_state_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -381,7 +470,7 @@ func (x *RecordAttempts) String() string {
 func (*RecordAttempts) ProtoMessage() {}
 
 func (x *RecordAttempts) ProtoReflect() protoreflect.Message {
-	mi := &file_auditpb_state_proto_msgTypes[3]
+	mi := &file_auditpb_state_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -394,7 +483,7 @@ func (x *RecordAttempts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordAttempts.ProtoReflect.Descriptor instead.
 func (*RecordAttempts) Descriptor() ([]byte, []int) {
-	return file_auditpb_state_proto_rawDescGZIP(), []int{3}
+	return file_auditpb_state_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *RecordAttempts) GetRoundId() uint64 {
@@ -466,7 +555,7 @@ type AcceptScrubReports struct {
 
 func (x *AcceptScrubReports) Reset() {
 	*x = AcceptScrubReports{}
-	mi := &file_auditpb_state_proto_msgTypes[4]
+	mi := &file_auditpb_state_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -478,7 +567,7 @@ func (x *AcceptScrubReports) String() string {
 func (*AcceptScrubReports) ProtoMessage() {}
 
 func (x *AcceptScrubReports) ProtoReflect() protoreflect.Message {
-	mi := &file_auditpb_state_proto_msgTypes[4]
+	mi := &file_auditpb_state_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -491,7 +580,7 @@ func (x *AcceptScrubReports) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcceptScrubReports.ProtoReflect.Descriptor instead.
 func (*AcceptScrubReports) Descriptor() ([]byte, []int) {
-	return file_auditpb_state_proto_rawDescGZIP(), []int{4}
+	return file_auditpb_state_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *AcceptScrubReports) GetAlias() uint32 {
@@ -534,7 +623,7 @@ type ChangeSuspension struct {
 
 func (x *ChangeSuspension) Reset() {
 	*x = ChangeSuspension{}
-	mi := &file_auditpb_state_proto_msgTypes[5]
+	mi := &file_auditpb_state_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -546,7 +635,7 @@ func (x *ChangeSuspension) String() string {
 func (*ChangeSuspension) ProtoMessage() {}
 
 func (x *ChangeSuspension) ProtoReflect() protoreflect.Message {
-	mi := &file_auditpb_state_proto_msgTypes[5]
+	mi := &file_auditpb_state_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -559,7 +648,7 @@ func (x *ChangeSuspension) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeSuspension.ProtoReflect.Descriptor instead.
 func (*ChangeSuspension) Descriptor() ([]byte, []int) {
-	return file_auditpb_state_proto_rawDescGZIP(), []int{5}
+	return file_auditpb_state_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ChangeSuspension) GetAlias() uint32 {
@@ -597,7 +686,7 @@ type UpdateService struct {
 
 func (x *UpdateService) Reset() {
 	*x = UpdateService{}
-	mi := &file_auditpb_state_proto_msgTypes[6]
+	mi := &file_auditpb_state_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -609,7 +698,7 @@ func (x *UpdateService) String() string {
 func (*UpdateService) ProtoMessage() {}
 
 func (x *UpdateService) ProtoReflect() protoreflect.Message {
-	mi := &file_auditpb_state_proto_msgTypes[6]
+	mi := &file_auditpb_state_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -622,7 +711,7 @@ func (x *UpdateService) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateService.ProtoReflect.Descriptor instead.
 func (*UpdateService) Descriptor() ([]byte, []int) {
-	return file_auditpb_state_proto_rawDescGZIP(), []int{6}
+	return file_auditpb_state_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *UpdateService) GetUnserving() []uint32 {
@@ -665,7 +754,7 @@ type ServiceCheckpoint struct {
 
 func (x *ServiceCheckpoint) Reset() {
 	*x = ServiceCheckpoint{}
-	mi := &file_auditpb_state_proto_msgTypes[7]
+	mi := &file_auditpb_state_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -677,7 +766,7 @@ func (x *ServiceCheckpoint) String() string {
 func (*ServiceCheckpoint) ProtoMessage() {}
 
 func (x *ServiceCheckpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_auditpb_state_proto_msgTypes[7]
+	mi := &file_auditpb_state_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -690,7 +779,7 @@ func (x *ServiceCheckpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServiceCheckpoint.ProtoReflect.Descriptor instead.
 func (*ServiceCheckpoint) Descriptor() ([]byte, []int) {
-	return file_auditpb_state_proto_rawDescGZIP(), []int{7}
+	return file_auditpb_state_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ServiceCheckpoint) GetNodes() []*NodeCheckpoint {
@@ -718,7 +807,7 @@ type NodeCheckpoint struct {
 
 func (x *NodeCheckpoint) Reset() {
 	*x = NodeCheckpoint{}
-	mi := &file_auditpb_state_proto_msgTypes[8]
+	mi := &file_auditpb_state_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -730,7 +819,7 @@ func (x *NodeCheckpoint) String() string {
 func (*NodeCheckpoint) ProtoMessage() {}
 
 func (x *NodeCheckpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_auditpb_state_proto_msgTypes[8]
+	mi := &file_auditpb_state_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -743,7 +832,7 @@ func (x *NodeCheckpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeCheckpoint.ProtoReflect.Descriptor instead.
 func (*NodeCheckpoint) Descriptor() ([]byte, []int) {
-	return file_auditpb_state_proto_rawDescGZIP(), []int{8}
+	return file_auditpb_state_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *NodeCheckpoint) GetAlias() uint32 {
@@ -782,7 +871,7 @@ type ScoreCheckpoint struct {
 
 func (x *ScoreCheckpoint) Reset() {
 	*x = ScoreCheckpoint{}
-	mi := &file_auditpb_state_proto_msgTypes[9]
+	mi := &file_auditpb_state_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -794,7 +883,7 @@ func (x *ScoreCheckpoint) String() string {
 func (*ScoreCheckpoint) ProtoMessage() {}
 
 func (x *ScoreCheckpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_auditpb_state_proto_msgTypes[9]
+	mi := &file_auditpb_state_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -807,7 +896,7 @@ func (x *ScoreCheckpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScoreCheckpoint.ProtoReflect.Descriptor instead.
 func (*ScoreCheckpoint) Descriptor() ([]byte, []int) {
-	return file_auditpb_state_proto_rawDescGZIP(), []int{9}
+	return file_auditpb_state_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ScoreCheckpoint) GetAllReads() float64 {
@@ -903,7 +992,7 @@ type WitnessCheckpoints struct {
 
 func (x *WitnessCheckpoints) Reset() {
 	*x = WitnessCheckpoints{}
-	mi := &file_auditpb_state_proto_msgTypes[10]
+	mi := &file_auditpb_state_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -915,7 +1004,7 @@ func (x *WitnessCheckpoints) String() string {
 func (*WitnessCheckpoints) ProtoMessage() {}
 
 func (x *WitnessCheckpoints) ProtoReflect() protoreflect.Message {
-	mi := &file_auditpb_state_proto_msgTypes[10]
+	mi := &file_auditpb_state_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -928,7 +1017,7 @@ func (x *WitnessCheckpoints) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WitnessCheckpoints.ProtoReflect.Descriptor instead.
 func (*WitnessCheckpoints) Descriptor() ([]byte, []int) {
-	return file_auditpb_state_proto_rawDescGZIP(), []int{10}
+	return file_auditpb_state_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *WitnessCheckpoints) GetEntries() []*WitnessCheckpoint {
@@ -953,7 +1042,7 @@ type WitnessCheckpoint struct {
 
 func (x *WitnessCheckpoint) Reset() {
 	*x = WitnessCheckpoint{}
-	mi := &file_auditpb_state_proto_msgTypes[11]
+	mi := &file_auditpb_state_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -965,7 +1054,7 @@ func (x *WitnessCheckpoint) String() string {
 func (*WitnessCheckpoint) ProtoMessage() {}
 
 func (x *WitnessCheckpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_auditpb_state_proto_msgTypes[11]
+	mi := &file_auditpb_state_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -978,7 +1067,7 @@ func (x *WitnessCheckpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WitnessCheckpoint.ProtoReflect.Descriptor instead.
 func (*WitnessCheckpoint) Descriptor() ([]byte, []int) {
-	return file_auditpb_state_proto_rawDescGZIP(), []int{11}
+	return file_auditpb_state_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *WitnessCheckpoint) GetRole() uint32 {
@@ -1033,7 +1122,7 @@ type JudgeExits struct {
 
 func (x *JudgeExits) Reset() {
 	*x = JudgeExits{}
-	mi := &file_auditpb_state_proto_msgTypes[12]
+	mi := &file_auditpb_state_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1045,7 +1134,7 @@ func (x *JudgeExits) String() string {
 func (*JudgeExits) ProtoMessage() {}
 
 func (x *JudgeExits) ProtoReflect() protoreflect.Message {
-	mi := &file_auditpb_state_proto_msgTypes[12]
+	mi := &file_auditpb_state_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1058,7 +1147,7 @@ func (x *JudgeExits) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JudgeExits.ProtoReflect.Descriptor instead.
 func (*JudgeExits) Descriptor() ([]byte, []int) {
-	return file_auditpb_state_proto_rawDescGZIP(), []int{12}
+	return file_auditpb_state_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *JudgeExits) GetAliases() []uint32 {
@@ -1079,7 +1168,7 @@ type OverturnDisqualification struct {
 
 func (x *OverturnDisqualification) Reset() {
 	*x = OverturnDisqualification{}
-	mi := &file_auditpb_state_proto_msgTypes[13]
+	mi := &file_auditpb_state_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1091,7 +1180,7 @@ func (x *OverturnDisqualification) String() string {
 func (*OverturnDisqualification) ProtoMessage() {}
 
 func (x *OverturnDisqualification) ProtoReflect() protoreflect.Message {
-	mi := &file_auditpb_state_proto_msgTypes[13]
+	mi := &file_auditpb_state_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1104,7 +1193,7 @@ func (x *OverturnDisqualification) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OverturnDisqualification.ProtoReflect.Descriptor instead.
 func (*OverturnDisqualification) Descriptor() ([]byte, []int) {
-	return file_auditpb_state_proto_rawDescGZIP(), []int{13}
+	return file_auditpb_state_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *OverturnDisqualification) GetAlias() uint32 {
@@ -1136,7 +1225,7 @@ type Counters struct {
 
 func (x *Counters) Reset() {
 	*x = Counters{}
-	mi := &file_auditpb_state_proto_msgTypes[14]
+	mi := &file_auditpb_state_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1148,7 +1237,7 @@ func (x *Counters) String() string {
 func (*Counters) ProtoMessage() {}
 
 func (x *Counters) ProtoReflect() protoreflect.Message {
-	mi := &file_auditpb_state_proto_msgTypes[14]
+	mi := &file_auditpb_state_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1161,7 +1250,7 @@ func (x *Counters) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Counters.ProtoReflect.Descriptor instead.
 func (*Counters) Descriptor() ([]byte, []int) {
-	return file_auditpb_state_proto_rawDescGZIP(), []int{14}
+	return file_auditpb_state_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Counters) GetScore() int64 {
@@ -1223,7 +1312,7 @@ type History struct {
 
 func (x *History) Reset() {
 	*x = History{}
-	mi := &file_auditpb_state_proto_msgTypes[15]
+	mi := &file_auditpb_state_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1235,7 +1324,7 @@ func (x *History) String() string {
 func (*History) ProtoMessage() {}
 
 func (x *History) ProtoReflect() protoreflect.Message {
-	mi := &file_auditpb_state_proto_msgTypes[15]
+	mi := &file_auditpb_state_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1248,7 +1337,7 @@ func (x *History) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use History.ProtoReflect.Descriptor instead.
 func (*History) Descriptor() ([]byte, []int) {
-	return file_auditpb_state_proto_rawDescGZIP(), []int{15}
+	return file_auditpb_state_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *History) GetFailed() uint64 {
@@ -1325,7 +1414,7 @@ type Challenge struct {
 
 func (x *Challenge) Reset() {
 	*x = Challenge{}
-	mi := &file_auditpb_state_proto_msgTypes[16]
+	mi := &file_auditpb_state_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1337,7 +1426,7 @@ func (x *Challenge) String() string {
 func (*Challenge) ProtoMessage() {}
 
 func (x *Challenge) ProtoReflect() protoreflect.Message {
-	mi := &file_auditpb_state_proto_msgTypes[16]
+	mi := &file_auditpb_state_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1350,7 +1439,7 @@ func (x *Challenge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Challenge.ProtoReflect.Descriptor instead.
 func (*Challenge) Descriptor() ([]byte, []int) {
-	return file_auditpb_state_proto_rawDescGZIP(), []int{16}
+	return file_auditpb_state_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Challenge) GetId() uint64 {
@@ -1442,7 +1531,7 @@ type PendingChallenge struct {
 
 func (x *PendingChallenge) Reset() {
 	*x = PendingChallenge{}
-	mi := &file_auditpb_state_proto_msgTypes[17]
+	mi := &file_auditpb_state_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1454,7 +1543,7 @@ func (x *PendingChallenge) String() string {
 func (*PendingChallenge) ProtoMessage() {}
 
 func (x *PendingChallenge) ProtoReflect() protoreflect.Message {
-	mi := &file_auditpb_state_proto_msgTypes[17]
+	mi := &file_auditpb_state_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1467,7 +1556,7 @@ func (x *PendingChallenge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PendingChallenge.ProtoReflect.Descriptor instead.
 func (*PendingChallenge) Descriptor() ([]byte, []int) {
-	return file_auditpb_state_proto_rawDescGZIP(), []int{17}
+	return file_auditpb_state_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *PendingChallenge) GetChallenge() *Challenge {
@@ -1554,7 +1643,7 @@ type Failure struct {
 
 func (x *Failure) Reset() {
 	*x = Failure{}
-	mi := &file_auditpb_state_proto_msgTypes[18]
+	mi := &file_auditpb_state_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1566,7 +1655,7 @@ func (x *Failure) String() string {
 func (*Failure) ProtoMessage() {}
 
 func (x *Failure) ProtoReflect() protoreflect.Message {
-	mi := &file_auditpb_state_proto_msgTypes[18]
+	mi := &file_auditpb_state_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1579,7 +1668,7 @@ func (x *Failure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Failure.ProtoReflect.Descriptor instead.
 func (*Failure) Descriptor() ([]byte, []int) {
-	return file_auditpb_state_proto_rawDescGZIP(), []int{18}
+	return file_auditpb_state_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Failure) GetChallenge() *Challenge {
@@ -1643,9 +1732,14 @@ const file_auditpb_state_proto_rawDesc = "" +
 	"\rpiece_numbers\x18\b \x03(\rR\fpieceNumbers\x12 \n" +
 	"\vgenerations\x18\t \x03(\rR\vgenerations\x12,\n" +
 	"\x12extra_stripe_count\x18\n" +
-	" \x01(\rR\x10extraStripeCount\";\n" +
+	" \x01(\rR\x10extraStripeCount\"\x9c\x01\n" +
 	"\x05Round\x122\n" +
-	"\astripes\x18\x01 \x03(\v2\x18.nimbara.audit.v1.StripeR\astripes\"\xc2\x04\n" +
+	"\astripes\x18\x01 \x03(\v2\x18.nimbara.audit.v1.StripeR\astripes\x12\x1b\n" +
+	"\tis_unsent\x18\x02 \x01(\bR\bisUnsent\x12B\n" +
+	"\fconfirmation\x18\x03 \x01(\v2\x1e.nimbara.audit.v1.ConfirmRoundR\fconfirmation\"W\n" +
+	"\fConfirmRound\x12\x19\n" +
+	"\bround_id\x18\x01 \x01(\x04R\aroundId\x12,\n" +
+	"\x12void_challenge_ids\x18\x02 \x03(\x04R\x10voidChallengeIds\"\x89\x05\n" +
 	"\aCommand\x12:\n" +
 	"\vissue_round\x18\x01 \x01(\v2\x17.nimbara.audit.v1.RoundH\x00R\n" +
 	"issueRound\x12K\n" +
@@ -1655,7 +1749,8 @@ const file_auditpb_state_proto_rawDesc = "" +
 	"\x0eupdate_service\x18\x05 \x01(\v2\x1f.nimbara.audit.v1.UpdateServiceH\x00R\rupdateService\x12?\n" +
 	"\vjudge_exits\x18\x06 \x01(\v2\x1c.nimbara.audit.v1.JudgeExitsH\x00R\n" +
 	"judgeExits\x12i\n" +
-	"\x19overturn_disqualification\x18\a \x01(\v2*.nimbara.audit.v1.OverturnDisqualificationH\x00R\x18overturnDisqualificationB\v\n" +
+	"\x19overturn_disqualification\x18\a \x01(\v2*.nimbara.audit.v1.OverturnDisqualificationH\x00R\x18overturnDisqualification\x12E\n" +
+	"\rconfirm_round\x18\b \x01(\v2\x1e.nimbara.audit.v1.ConfirmRoundH\x00R\fconfirmRoundB\v\n" +
 	"\toperation\"\x88\x02\n" +
 	"\x0eRecordAttempts\x12\x19\n" +
 	"\bround_id\x18\x01 \x01(\x04R\aroundId\x12!\n" +
@@ -1794,53 +1889,56 @@ func file_auditpb_state_proto_rawDescGZIP() []byte {
 	return file_auditpb_state_proto_rawDescData
 }
 
-var file_auditpb_state_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_auditpb_state_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_auditpb_state_proto_goTypes = []any{
 	(*Stripe)(nil),                   // 0: nimbara.audit.v1.Stripe
 	(*Round)(nil),                    // 1: nimbara.audit.v1.Round
-	(*Command)(nil),                  // 2: nimbara.audit.v1.Command
-	(*RecordAttempts)(nil),           // 3: nimbara.audit.v1.RecordAttempts
-	(*AcceptScrubReports)(nil),       // 4: nimbara.audit.v1.AcceptScrubReports
-	(*ChangeSuspension)(nil),         // 5: nimbara.audit.v1.ChangeSuspension
-	(*UpdateService)(nil),            // 6: nimbara.audit.v1.UpdateService
-	(*ServiceCheckpoint)(nil),        // 7: nimbara.audit.v1.ServiceCheckpoint
-	(*NodeCheckpoint)(nil),           // 8: nimbara.audit.v1.NodeCheckpoint
-	(*ScoreCheckpoint)(nil),          // 9: nimbara.audit.v1.ScoreCheckpoint
-	(*WitnessCheckpoints)(nil),       // 10: nimbara.audit.v1.WitnessCheckpoints
-	(*WitnessCheckpoint)(nil),        // 11: nimbara.audit.v1.WitnessCheckpoint
-	(*JudgeExits)(nil),               // 12: nimbara.audit.v1.JudgeExits
-	(*OverturnDisqualification)(nil), // 13: nimbara.audit.v1.OverturnDisqualification
-	(*Counters)(nil),                 // 14: nimbara.audit.v1.Counters
-	(*History)(nil),                  // 15: nimbara.audit.v1.History
-	(*Challenge)(nil),                // 16: nimbara.audit.v1.Challenge
-	(*PendingChallenge)(nil),         // 17: nimbara.audit.v1.PendingChallenge
-	(*Failure)(nil),                  // 18: nimbara.audit.v1.Failure
-	nil,                              // 19: nimbara.audit.v1.WitnessCheckpoint.RouteSamplesEntry
+	(*ConfirmRound)(nil),             // 2: nimbara.audit.v1.ConfirmRound
+	(*Command)(nil),                  // 3: nimbara.audit.v1.Command
+	(*RecordAttempts)(nil),           // 4: nimbara.audit.v1.RecordAttempts
+	(*AcceptScrubReports)(nil),       // 5: nimbara.audit.v1.AcceptScrubReports
+	(*ChangeSuspension)(nil),         // 6: nimbara.audit.v1.ChangeSuspension
+	(*UpdateService)(nil),            // 7: nimbara.audit.v1.UpdateService
+	(*ServiceCheckpoint)(nil),        // 8: nimbara.audit.v1.ServiceCheckpoint
+	(*NodeCheckpoint)(nil),           // 9: nimbara.audit.v1.NodeCheckpoint
+	(*ScoreCheckpoint)(nil),          // 10: nimbara.audit.v1.ScoreCheckpoint
+	(*WitnessCheckpoints)(nil),       // 11: nimbara.audit.v1.WitnessCheckpoints
+	(*WitnessCheckpoint)(nil),        // 12: nimbara.audit.v1.WitnessCheckpoint
+	(*JudgeExits)(nil),               // 13: nimbara.audit.v1.JudgeExits
+	(*OverturnDisqualification)(nil), // 14: nimbara.audit.v1.OverturnDisqualification
+	(*Counters)(nil),                 // 15: nimbara.audit.v1.Counters
+	(*History)(nil),                  // 16: nimbara.audit.v1.History
+	(*Challenge)(nil),                // 17: nimbara.audit.v1.Challenge
+	(*PendingChallenge)(nil),         // 18: nimbara.audit.v1.PendingChallenge
+	(*Failure)(nil),                  // 19: nimbara.audit.v1.Failure
+	nil,                              // 20: nimbara.audit.v1.WitnessCheckpoint.RouteSamplesEntry
 }
 var file_auditpb_state_proto_depIdxs = []int32{
 	0,  // 0: nimbara.audit.v1.Round.stripes:type_name -> nimbara.audit.v1.Stripe
-	1,  // 1: nimbara.audit.v1.Command.issue_round:type_name -> nimbara.audit.v1.Round
-	3,  // 2: nimbara.audit.v1.Command.record_attempts:type_name -> nimbara.audit.v1.RecordAttempts
-	4,  // 3: nimbara.audit.v1.Command.accept_scrub_reports:type_name -> nimbara.audit.v1.AcceptScrubReports
-	5,  // 4: nimbara.audit.v1.Command.change_suspension:type_name -> nimbara.audit.v1.ChangeSuspension
-	6,  // 5: nimbara.audit.v1.Command.update_service:type_name -> nimbara.audit.v1.UpdateService
-	12, // 6: nimbara.audit.v1.Command.judge_exits:type_name -> nimbara.audit.v1.JudgeExits
-	13, // 7: nimbara.audit.v1.Command.overturn_disqualification:type_name -> nimbara.audit.v1.OverturnDisqualification
-	7,  // 8: nimbara.audit.v1.UpdateService.checkpoint:type_name -> nimbara.audit.v1.ServiceCheckpoint
-	8,  // 9: nimbara.audit.v1.ServiceCheckpoint.nodes:type_name -> nimbara.audit.v1.NodeCheckpoint
-	10, // 10: nimbara.audit.v1.ServiceCheckpoint.witnesses:type_name -> nimbara.audit.v1.WitnessCheckpoints
-	9,  // 11: nimbara.audit.v1.NodeCheckpoint.scores:type_name -> nimbara.audit.v1.ScoreCheckpoint
-	11, // 12: nimbara.audit.v1.WitnessCheckpoints.entries:type_name -> nimbara.audit.v1.WitnessCheckpoint
-	19, // 13: nimbara.audit.v1.WitnessCheckpoint.route_samples:type_name -> nimbara.audit.v1.WitnessCheckpoint.RouteSamplesEntry
-	17, // 14: nimbara.audit.v1.History.pending_challenges:type_name -> nimbara.audit.v1.PendingChallenge
-	18, // 15: nimbara.audit.v1.History.failures:type_name -> nimbara.audit.v1.Failure
-	16, // 16: nimbara.audit.v1.PendingChallenge.challenge:type_name -> nimbara.audit.v1.Challenge
-	16, // 17: nimbara.audit.v1.Failure.challenge:type_name -> nimbara.audit.v1.Challenge
-	18, // [18:18] is the sub-list for method output_type
-	18, // [18:18] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	2,  // 1: nimbara.audit.v1.Round.confirmation:type_name -> nimbara.audit.v1.ConfirmRound
+	1,  // 2: nimbara.audit.v1.Command.issue_round:type_name -> nimbara.audit.v1.Round
+	4,  // 3: nimbara.audit.v1.Command.record_attempts:type_name -> nimbara.audit.v1.RecordAttempts
+	5,  // 4: nimbara.audit.v1.Command.accept_scrub_reports:type_name -> nimbara.audit.v1.AcceptScrubReports
+	6,  // 5: nimbara.audit.v1.Command.change_suspension:type_name -> nimbara.audit.v1.ChangeSuspension
+	7,  // 6: nimbara.audit.v1.Command.update_service:type_name -> nimbara.audit.v1.UpdateService
+	13, // 7: nimbara.audit.v1.Command.judge_exits:type_name -> nimbara.audit.v1.JudgeExits
+	14, // 8: nimbara.audit.v1.Command.overturn_disqualification:type_name -> nimbara.audit.v1.OverturnDisqualification
+	2,  // 9: nimbara.audit.v1.Command.confirm_round:type_name -> nimbara.audit.v1.ConfirmRound
+	8,  // 10: nimbara.audit.v1.UpdateService.checkpoint:type_name -> nimbara.audit.v1.ServiceCheckpoint
+	9,  // 11: nimbara.audit.v1.ServiceCheckpoint.nodes:type_name -> nimbara.audit.v1.NodeCheckpoint
+	11, // 12: nimbara.audit.v1.ServiceCheckpoint.witnesses:type_name -> nimbara.audit.v1.WitnessCheckpoints
+	10, // 13: nimbara.audit.v1.NodeCheckpoint.scores:type_name -> nimbara.audit.v1.ScoreCheckpoint
+	12, // 14: nimbara.audit.v1.WitnessCheckpoints.entries:type_name -> nimbara.audit.v1.WitnessCheckpoint
+	20, // 15: nimbara.audit.v1.WitnessCheckpoint.route_samples:type_name -> nimbara.audit.v1.WitnessCheckpoint.RouteSamplesEntry
+	18, // 16: nimbara.audit.v1.History.pending_challenges:type_name -> nimbara.audit.v1.PendingChallenge
+	19, // 17: nimbara.audit.v1.History.failures:type_name -> nimbara.audit.v1.Failure
+	17, // 18: nimbara.audit.v1.PendingChallenge.challenge:type_name -> nimbara.audit.v1.Challenge
+	17, // 19: nimbara.audit.v1.Failure.challenge:type_name -> nimbara.audit.v1.Challenge
+	20, // [20:20] is the sub-list for method output_type
+	20, // [20:20] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_auditpb_state_proto_init() }
@@ -1848,7 +1946,7 @@ func file_auditpb_state_proto_init() {
 	if File_auditpb_state_proto != nil {
 		return
 	}
-	file_auditpb_state_proto_msgTypes[2].OneofWrappers = []any{
+	file_auditpb_state_proto_msgTypes[3].OneofWrappers = []any{
 		(*Command_IssueRound)(nil),
 		(*Command_RecordAttempts)(nil),
 		(*Command_AcceptScrubReports)(nil),
@@ -1856,6 +1954,7 @@ func file_auditpb_state_proto_init() {
 		(*Command_UpdateService)(nil),
 		(*Command_JudgeExits)(nil),
 		(*Command_OverturnDisqualification)(nil),
+		(*Command_ConfirmRound)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1863,7 +1962,7 @@ func file_auditpb_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_auditpb_state_proto_rawDesc), len(file_auditpb_state_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   20,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
