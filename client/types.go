@@ -37,10 +37,10 @@ type Object struct {
 	ETag string
 	// ModifiedAt is the time of the commit.
 	ModifiedAt time.Time
-	// MultipartDate, unless it is zero, is the earlier date that S3 reports: the initiation of the
+	// UploadDate, unless it is zero, is the earlier date that S3 reports: the initiation of the
 	// multipart upload, or if that is later, the second after the commit of the replaced version.
-	MultipartDate time.Time
-	Checksum      Checksum
+	UploadDate time.Time
+	Checksum   Checksum
 	// Attributes is set only by Head and Get.
 	Attributes Attributes
 	// PartCount is 0 unless a multipart upload created the object.
@@ -144,20 +144,20 @@ func convertObject(message *metadatapb.Object) Object {
 	if message == nil {
 		return Object{}
 	}
-	var multipartDate time.Time
-	if message.GetMultipartDateUnixNanos() != 0 {
-		multipartDate = convertTime(message.GetMultipartDateUnixNanos())
+	var uploadDate time.Time
+	if message.GetUploadDateUnixNanos() != 0 {
+		uploadDate = convertTime(message.GetUploadDateUnixNanos())
 	}
 	return Object{
-		Key:           message.GetKey(),
-		Version:       hex.EncodeToString(message.GetVersion()),
-		Size:          int64(message.GetSize()),
-		ETag:          message.GetEtag(),
-		ModifiedAt:    convertTime(message.GetModifiedUnixNanos()),
-		Checksum:      convertChecksum(message.GetChecksum()),
-		Attributes:    convertAttributes(message.GetAttributes()),
-		PartCount:     int(message.GetPartCount()),
-		MultipartDate: multipartDate,
+		Key:        message.GetKey(),
+		Version:    hex.EncodeToString(message.GetVersion()),
+		Size:       int64(message.GetSize()),
+		ETag:       message.GetEtag(),
+		ModifiedAt: convertTime(message.GetModifiedUnixNanos()),
+		Checksum:   convertChecksum(message.GetChecksum()),
+		Attributes: convertAttributes(message.GetAttributes()),
+		PartCount:  int(message.GetPartCount()),
+		UploadDate: uploadDate,
 	}
 }
 

@@ -56,10 +56,10 @@ func (conditions readConditions) evaluate(object client.Object) error {
 }
 
 func getLastModified(object client.Object) time.Time {
-	if object.MultipartDate.IsZero() {
+	if object.UploadDate.IsZero() {
 		return object.ModifiedAt
 	}
-	return object.MultipartDate
+	return object.UploadDate
 }
 
 // isModifiedSince has a resolution of one second. A multipart object's date precedes its commit, until

@@ -1100,8 +1100,10 @@ type CommitObjectRequest struct {
 	Attributes    *Attributes `protobuf:"bytes,6,opt,name=attributes,proto3" json:"attributes,omitempty"`
 	Conditions    *Conditions `protobuf:"bytes,7,opt,name=conditions,proto3" json:"conditions,omitempty"`
 	ApplyDeadline int64       `protobuf:"varint,8,opt,name=apply_deadline,json=applyDeadline,proto3" json:"apply_deadline,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// If not 0, the caller's wall clock at the start of the upload, from which upload_date_unix_nanos is derived.
+	StartedUnixNanos int64 `protobuf:"varint,9,opt,name=started_unix_nanos,json=startedUnixNanos,proto3" json:"started_unix_nanos,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *CommitObjectRequest) Reset() {
@@ -1186,6 +1188,13 @@ func (x *CommitObjectRequest) GetConditions() *Conditions {
 func (x *CommitObjectRequest) GetApplyDeadline() int64 {
 	if x != nil {
 		return x.ApplyDeadline
+	}
+	return 0
+}
+
+func (x *CommitObjectRequest) GetStartedUnixNanos() int64 {
+	if x != nil {
+		return x.StartedUnixNanos
 	}
 	return 0
 }
@@ -3485,7 +3494,7 @@ const file_metadatapb_metadata_proto_rawDesc = "" +
 	"\tbucket_id\x18\x01 \x01(\x04R\bbucketId\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x1b\n" +
 	"\tstream_id\x18\x03 \x01(\fR\bstreamId\"\x15\n" +
-	"\x13AbortStreamResponse\"\xf4\x02\n" +
+	"\x13AbortStreamResponse\"\xa2\x03\n" +
 	"\x13CommitObjectRequest\x12\x1b\n" +
 	"\tbucket_id\x18\x01 \x01(\x04R\bbucketId\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x126\n" +
@@ -3498,7 +3507,8 @@ const file_metadatapb_metadata_proto_rawDesc = "" +
 	"\n" +
 	"conditions\x18\a \x01(\v2\x1f.nimbara.metadata.v1.ConditionsR\n" +
 	"conditions\x12%\n" +
-	"\x0eapply_deadline\x18\b \x01(\x03R\rapplyDeadline\"l\n" +
+	"\x0eapply_deadline\x18\b \x01(\x03R\rapplyDeadline\x12,\n" +
+	"\x12started_unix_nanos\x18\t \x01(\x03R\x10startedUnixNanos\"l\n" +
 	"\x14CommitObjectResponse\x123\n" +
 	"\x06object\x18\x01 \x01(\v2\x1b.nimbara.metadata.v1.ObjectR\x06object\x12\x1f\n" +
 	"\vpiece_count\x18\x02 \x01(\rR\n" +

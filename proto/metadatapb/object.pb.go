@@ -163,10 +163,10 @@ type Object struct {
 	Attributes *Attributes `protobuf:"bytes,7,opt,name=attributes,proto3" json:"attributes,omitempty"`
 	// 0 unless a multipart upload created the object.
 	PartCount uint32 `protobuf:"varint,8,opt,name=part_count,json=partCount,proto3" json:"part_count,omitempty"`
-	// If not 0, the Last-Modified of a multipart object in S3, which precedes modified_unix_nanos.
-	MultipartDateUnixNanos int64 `protobuf:"varint,9,opt,name=multipart_date_unix_nanos,json=multipartDateUnixNanos,proto3" json:"multipart_date_unix_nanos,omitempty"`
-	unknownFields          protoimpl.UnknownFields
-	sizeCache              protoimpl.SizeCache
+	// If not 0, the Last-Modified in S3, which precedes modified_unix_nanos.
+	UploadDateUnixNanos int64 `protobuf:"varint,9,opt,name=upload_date_unix_nanos,json=uploadDateUnixNanos,proto3" json:"upload_date_unix_nanos,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *Object) Reset() {
@@ -255,9 +255,9 @@ func (x *Object) GetPartCount() uint32 {
 	return 0
 }
 
-func (x *Object) GetMultipartDateUnixNanos() int64 {
+func (x *Object) GetUploadDateUnixNanos() int64 {
 	if x != nil {
-		return x.MultipartDateUnixNanos
+		return x.UploadDateUnixNanos
 	}
 	return 0
 }
@@ -575,7 +575,7 @@ const file_metadatapb_object_proto_rawDesc = "" +
 	"\bChecksum\x12\x1c\n" +
 	"\talgorithm\x18\x01 \x01(\tR\talgorithm\x12\x12\n" +
 	"\x04type\x18\x02 \x01(\tR\x04type\x12\x14\n" +
-	"\x05value\x18\x03 \x01(\tR\x05value\"\xe2\x02\n" +
+	"\x05value\x18\x03 \x01(\tR\x05value\"\xdc\x02\n" +
 	"\x06Object\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\fR\aversion\x12\x12\n" +
@@ -587,8 +587,8 @@ const file_metadatapb_object_proto_rawDesc = "" +
 	"attributes\x18\a \x01(\v2\x1f.nimbara.metadata.v1.AttributesR\n" +
 	"attributes\x12\x1d\n" +
 	"\n" +
-	"part_count\x18\b \x01(\rR\tpartCount\x129\n" +
-	"\x19multipart_date_unix_nanos\x18\t \x01(\x03R\x16multipartDateUnixNanos\"\xc9\x01\n" +
+	"part_count\x18\b \x01(\rR\tpartCount\x123\n" +
+	"\x16upload_date_unix_nanos\x18\t \x01(\x03R\x13uploadDateUnixNanos\"\xc9\x01\n" +
 	"\x04Part\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x04R\x04size\x12\x12\n" +

@@ -299,8 +299,10 @@ type Mutation struct {
 	// If not 0, the shard time at which the proposer found every segment of the content
 	// healthy enough. An entry soon after that does not repeat the check.
 	HealthCheckedAt int64 `protobuf:"varint,15,opt,name=health_checked_at,json=healthCheckedAt,proto3" json:"health_checked_at,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// If set, a seal rejects the entry without storing a result.
+	IsRepeatedAfterSeal bool `protobuf:"varint,16,opt,name=is_repeated_after_seal,json=isRepeatedAfterSeal,proto3" json:"is_repeated_after_seal,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *Mutation) Reset() {
@@ -459,6 +461,13 @@ func (x *Mutation) GetHealthCheckedAt() int64 {
 		return x.HealthCheckedAt
 	}
 	return 0
+}
+
+func (x *Mutation) GetIsRepeatedAfterSeal() bool {
+	if x != nil {
+		return x.IsRepeatedAfterSeal
+	}
+	return false
 }
 
 type isMutation_Operation interface {
@@ -646,14 +655,16 @@ func (x *CommitSegment) GetIdleTimeoutNanos() int64 {
 }
 
 type CommitObject struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Content       *NewContent            `protobuf:"bytes,1,opt,name=content,proto3" json:"content,omitempty"`
-	Etag          string                 `protobuf:"bytes,2,opt,name=etag,proto3" json:"etag,omitempty"`
-	Checksum      *metadatapb.Checksum   `protobuf:"bytes,3,opt,name=checksum,proto3" json:"checksum,omitempty"`
-	Attributes    *metadatapb.Attributes `protobuf:"bytes,4,opt,name=attributes,proto3" json:"attributes,omitempty"`
-	Conditions    *metadatapb.Conditions `protobuf:"bytes,5,opt,name=conditions,proto3" json:"conditions,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Content    *NewContent            `protobuf:"bytes,1,opt,name=content,proto3" json:"content,omitempty"`
+	Etag       string                 `protobuf:"bytes,2,opt,name=etag,proto3" json:"etag,omitempty"`
+	Checksum   *metadatapb.Checksum   `protobuf:"bytes,3,opt,name=checksum,proto3" json:"checksum,omitempty"`
+	Attributes *metadatapb.Attributes `protobuf:"bytes,4,opt,name=attributes,proto3" json:"attributes,omitempty"`
+	Conditions *metadatapb.Conditions `protobuf:"bytes,5,opt,name=conditions,proto3" json:"conditions,omitempty"`
+	// If not 0, the uploader's wall clock at the start of the upload.
+	StartedUnixNanos int64 `protobuf:"varint,6,opt,name=started_unix_nanos,json=startedUnixNanos,proto3" json:"started_unix_nanos,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *CommitObject) Reset() {
@@ -719,6 +730,13 @@ func (x *CommitObject) GetConditions() *metadatapb.Conditions {
 		return x.Conditions
 	}
 	return nil
+}
+
+func (x *CommitObject) GetStartedUnixNanos() int64 {
+	if x != nil {
+		return x.StartedUnixNanos
+	}
+	return 0
 }
 
 type DeleteObjects struct {
@@ -1804,7 +1822,7 @@ const file_shardpb_commands_proto_rawDesc = "" +
 	"\fadopt_pieces\x18\x14 \x01(\v2\x1d.nimbara.shard.v1.AdoptPiecesH\x00R\vadoptPieces\x12E\n" +
 	"\rremove_bucket\x18\x15 \x01(\v2\x1e.nimbara.shard.v1.RemoveBucketH\x00R\fremoveBucket\x12]\n" +
 	"\x15record_reconciliation\x18\x16 \x01(\v2&.nimbara.shard.v1.RecordReconciliationH\x00R\x14recordReconciliationB\t\n" +
-	"\acommand\"\xa8\x06\n" +
+	"\acommand\"\xdd\x06\n" +
 	"\bMutation\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x1a\n" +
 	"\bdeadline\x18\x02 \x01(\x03R\bdeadline\x12\x1b\n" +
@@ -1822,7 +1840,8 @@ const file_shardpb_commands_proto_rawDesc = "" +
 	"\x0fcomplete_upload\x18\f \x01(\v2 .nimbara.shard.v1.CompleteUploadH\x00R\x0ecompleteUpload\x12B\n" +
 	"\fabort_upload\x18\r \x01(\v2\x1d.nimbara.shard.v1.AbortUploadH\x00R\vabortUpload\x12%\n" +
 	"\x0eapply_deadline\x18\x0e \x01(\x03R\rapplyDeadline\x12*\n" +
-	"\x11health_checked_at\x18\x0f \x01(\x03R\x0fhealthCheckedAtB\v\n" +
+	"\x11health_checked_at\x18\x0f \x01(\x03R\x0fhealthCheckedAt\x123\n" +
+	"\x16is_repeated_after_seal\x18\x10 \x01(\bR\x13isRepeatedAfterSealB\v\n" +
 	"\toperation\"b\n" +
 	"\n" +
 	"NewContent\x12\x16\n" +
@@ -1834,7 +1853,7 @@ const file_shardpb_commands_proto_rawDesc = "" +
 	"\x06record\x18\x01 \x01(\fR\x06record\x12\x1b\n" +
 	"\tstream_id\x18\x02 \x01(\fR\bstreamId\x12\x16\n" +
 	"\x06offset\x18\x03 \x01(\x04R\x06offset\x12,\n" +
-	"\x12idle_timeout_nanos\x18\x04 \x01(\x03R\x10idleTimeoutNanos\"\x97\x02\n" +
+	"\x12idle_timeout_nanos\x18\x04 \x01(\x03R\x10idleTimeoutNanos\"\xc5\x02\n" +
 	"\fCommitObject\x126\n" +
 	"\acontent\x18\x01 \x01(\v2\x1c.nimbara.shard.v1.NewContentR\acontent\x12\x12\n" +
 	"\x04etag\x18\x02 \x01(\tR\x04etag\x129\n" +
@@ -1844,7 +1863,8 @@ const file_shardpb_commands_proto_rawDesc = "" +
 	"attributes\x12?\n" +
 	"\n" +
 	"conditions\x18\x05 \x01(\v2\x1f.nimbara.metadata.v1.ConditionsR\n" +
-	"conditions\"\xae\x01\n" +
+	"conditions\x12,\n" +
+	"\x12started_unix_nanos\x18\x06 \x01(\x03R\x10startedUnixNanos\"\xae\x01\n" +
 	"\rDeleteObjects\x12@\n" +
 	"\atargets\x18\x01 \x03(\v2&.nimbara.shard.v1.DeleteObjects.TargetR\atargets\x1a[\n" +
 	"\x06Target\x12\x10\n" +

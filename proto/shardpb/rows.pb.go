@@ -239,6 +239,61 @@ func (x *ObjectRow) GetCompletionDigest() []byte {
 	return nil
 }
 
+// TombstoneRow is left by the deletion of an object, from feature version 3.
+type TombstoneRow struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The lower bound of upload_date_unix_nanos for the next object with the key.
+	EarliestDateUnixNanos int64 `protobuf:"varint,1,opt,name=earliest_date_unix_nanos,json=earliestDateUnixNanos,proto3" json:"earliest_date_unix_nanos,omitempty"`
+	// Shard time.
+	ExpiresAt     int64 `protobuf:"varint,2,opt,name=expires_at,json=expiresAt,proto3" json:"expires_at,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TombstoneRow) Reset() {
+	*x = TombstoneRow{}
+	mi := &file_shardpb_rows_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TombstoneRow) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TombstoneRow) ProtoMessage() {}
+
+func (x *TombstoneRow) ProtoReflect() protoreflect.Message {
+	mi := &file_shardpb_rows_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TombstoneRow.ProtoReflect.Descriptor instead.
+func (*TombstoneRow) Descriptor() ([]byte, []int) {
+	return file_shardpb_rows_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *TombstoneRow) GetEarliestDateUnixNanos() int64 {
+	if x != nil {
+		return x.EarliestDateUnixNanos
+	}
+	return 0
+}
+
+func (x *TombstoneRow) GetExpiresAt() int64 {
+	if x != nil {
+		return x.ExpiresAt
+	}
+	return 0
+}
+
 type PartRow struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Part          *metadatapb.Part       `protobuf:"bytes,1,opt,name=part,proto3" json:"part,omitempty"`
@@ -249,7 +304,7 @@ type PartRow struct {
 
 func (x *PartRow) Reset() {
 	*x = PartRow{}
-	mi := &file_shardpb_rows_proto_msgTypes[2]
+	mi := &file_shardpb_rows_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -261,7 +316,7 @@ func (x *PartRow) String() string {
 func (*PartRow) ProtoMessage() {}
 
 func (x *PartRow) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_rows_proto_msgTypes[2]
+	mi := &file_shardpb_rows_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -274,7 +329,7 @@ func (x *PartRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartRow.ProtoReflect.Descriptor instead.
 func (*PartRow) Descriptor() ([]byte, []int) {
-	return file_shardpb_rows_proto_rawDescGZIP(), []int{2}
+	return file_shardpb_rows_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *PartRow) GetPart() *metadatapb.Part {
@@ -301,7 +356,7 @@ type UploadRow struct {
 
 func (x *UploadRow) Reset() {
 	*x = UploadRow{}
-	mi := &file_shardpb_rows_proto_msgTypes[3]
+	mi := &file_shardpb_rows_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -313,7 +368,7 @@ func (x *UploadRow) String() string {
 func (*UploadRow) ProtoMessage() {}
 
 func (x *UploadRow) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_rows_proto_msgTypes[3]
+	mi := &file_shardpb_rows_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -326,7 +381,7 @@ func (x *UploadRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UploadRow.ProtoReflect.Descriptor instead.
 func (*UploadRow) Descriptor() ([]byte, []int) {
-	return file_shardpb_rows_proto_rawDescGZIP(), []int{3}
+	return file_shardpb_rows_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *UploadRow) GetUpload() *metadatapb.Upload {
@@ -359,7 +414,7 @@ type StreamRow struct {
 
 func (x *StreamRow) Reset() {
 	*x = StreamRow{}
-	mi := &file_shardpb_rows_proto_msgTypes[4]
+	mi := &file_shardpb_rows_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -371,7 +426,7 @@ func (x *StreamRow) String() string {
 func (*StreamRow) ProtoMessage() {}
 
 func (x *StreamRow) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_rows_proto_msgTypes[4]
+	mi := &file_shardpb_rows_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -384,7 +439,7 @@ func (x *StreamRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamRow.ProtoReflect.Descriptor instead.
 func (*StreamRow) Descriptor() ([]byte, []int) {
-	return file_shardpb_rows_proto_rawDescGZIP(), []int{4}
+	return file_shardpb_rows_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *StreamRow) GetIsClosed() bool {
@@ -432,7 +487,7 @@ type SealRow struct {
 
 func (x *SealRow) Reset() {
 	*x = SealRow{}
-	mi := &file_shardpb_rows_proto_msgTypes[5]
+	mi := &file_shardpb_rows_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -444,7 +499,7 @@ func (x *SealRow) String() string {
 func (*SealRow) ProtoMessage() {}
 
 func (x *SealRow) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_rows_proto_msgTypes[5]
+	mi := &file_shardpb_rows_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -457,7 +512,7 @@ func (x *SealRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SealRow.ProtoReflect.Descriptor instead.
 func (*SealRow) Descriptor() ([]byte, []int) {
-	return file_shardpb_rows_proto_rawDescGZIP(), []int{5}
+	return file_shardpb_rows_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *SealRow) GetAttempt() uint64 {
@@ -494,7 +549,7 @@ type FleetRow struct {
 
 func (x *FleetRow) Reset() {
 	*x = FleetRow{}
-	mi := &file_shardpb_rows_proto_msgTypes[6]
+	mi := &file_shardpb_rows_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -506,7 +561,7 @@ func (x *FleetRow) String() string {
 func (*FleetRow) ProtoMessage() {}
 
 func (x *FleetRow) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_rows_proto_msgTypes[6]
+	mi := &file_shardpb_rows_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -519,7 +574,7 @@ func (x *FleetRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FleetRow.ProtoReflect.Descriptor instead.
 func (*FleetRow) Descriptor() ([]byte, []int) {
-	return file_shardpb_rows_proto_rawDescGZIP(), []int{6}
+	return file_shardpb_rows_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *FleetRow) GetEpoch() uint64 {
@@ -595,7 +650,7 @@ type TrashRow struct {
 
 func (x *TrashRow) Reset() {
 	*x = TrashRow{}
-	mi := &file_shardpb_rows_proto_msgTypes[7]
+	mi := &file_shardpb_rows_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -607,7 +662,7 @@ func (x *TrashRow) String() string {
 func (*TrashRow) ProtoMessage() {}
 
 func (x *TrashRow) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_rows_proto_msgTypes[7]
+	mi := &file_shardpb_rows_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -620,7 +675,7 @@ func (x *TrashRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrashRow.ProtoReflect.Descriptor instead.
 func (*TrashRow) Descriptor() ([]byte, []int) {
-	return file_shardpb_rows_proto_rawDescGZIP(), []int{7}
+	return file_shardpb_rows_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *TrashRow) GetByteCount() uint64 {
@@ -641,7 +696,7 @@ type RepairCountersRow struct {
 
 func (x *RepairCountersRow) Reset() {
 	*x = RepairCountersRow{}
-	mi := &file_shardpb_rows_proto_msgTypes[8]
+	mi := &file_shardpb_rows_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -653,7 +708,7 @@ func (x *RepairCountersRow) String() string {
 func (*RepairCountersRow) ProtoMessage() {}
 
 func (x *RepairCountersRow) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_rows_proto_msgTypes[8]
+	mi := &file_shardpb_rows_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -666,7 +721,7 @@ func (x *RepairCountersRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RepairCountersRow.ProtoReflect.Descriptor instead.
 func (*RepairCountersRow) Descriptor() ([]byte, []int) {
-	return file_shardpb_rows_proto_rawDescGZIP(), []int{8}
+	return file_shardpb_rows_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *RepairCountersRow) GetSegmentsRepaired() uint64 {
@@ -714,7 +769,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_shardpb_rows_proto_msgTypes[9]
+	mi := &file_shardpb_rows_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -726,7 +781,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_rows_proto_msgTypes[9]
+	mi := &file_shardpb_rows_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -739,7 +794,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_shardpb_rows_proto_rawDescGZIP(), []int{9}
+	return file_shardpb_rows_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Result) GetRejection() Rejection {
@@ -817,7 +872,7 @@ type HistoryRow struct {
 
 func (x *HistoryRow) Reset() {
 	*x = HistoryRow{}
-	mi := &file_shardpb_rows_proto_msgTypes[10]
+	mi := &file_shardpb_rows_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -829,7 +884,7 @@ func (x *HistoryRow) String() string {
 func (*HistoryRow) ProtoMessage() {}
 
 func (x *HistoryRow) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_rows_proto_msgTypes[10]
+	mi := &file_shardpb_rows_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -842,7 +897,7 @@ func (x *HistoryRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryRow.ProtoReflect.Descriptor instead.
 func (*HistoryRow) Descriptor() ([]byte, []int) {
-	return file_shardpb_rows_proto_rawDescGZIP(), []int{10}
+	return file_shardpb_rows_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *HistoryRow) GetRecoveryEpoch() uint64 {
@@ -873,7 +928,11 @@ const file_shardpb_rows_proto_rawDesc = "" +
 	"\tObjectRow\x123\n" +
 	"\x06object\x18\x01 \x01(\v2\x1b.nimbara.metadata.v1.ObjectR\x06object\x126\n" +
 	"\acontent\x18\x02 \x01(\v2\x1c.nimbara.shard.v1.ContentRefR\acontent\x12+\n" +
-	"\x11completion_digest\x18\x03 \x01(\fR\x10completionDigest\"p\n" +
+	"\x11completion_digest\x18\x03 \x01(\fR\x10completionDigest\"f\n" +
+	"\fTombstoneRow\x127\n" +
+	"\x18earliest_date_unix_nanos\x18\x01 \x01(\x03R\x15earliestDateUnixNanos\x12\x1d\n" +
+	"\n" +
+	"expires_at\x18\x02 \x01(\x03R\texpiresAt\"p\n" +
 	"\aPartRow\x12-\n" +
 	"\x04part\x18\x01 \x01(\v2\x19.nimbara.metadata.v1.PartR\x04part\x126\n" +
 	"\acontent\x18\x02 \x01(\v2\x1c.nimbara.shard.v1.ContentRefR\acontent\"_\n" +
@@ -962,33 +1021,34 @@ func file_shardpb_rows_proto_rawDescGZIP() []byte {
 }
 
 var file_shardpb_rows_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_shardpb_rows_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_shardpb_rows_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_shardpb_rows_proto_goTypes = []any{
 	(Rejection)(0),            // 0: nimbara.shard.v1.Rejection
 	(*ContentRef)(nil),        // 1: nimbara.shard.v1.ContentRef
 	(*ObjectRow)(nil),         // 2: nimbara.shard.v1.ObjectRow
-	(*PartRow)(nil),           // 3: nimbara.shard.v1.PartRow
-	(*UploadRow)(nil),         // 4: nimbara.shard.v1.UploadRow
-	(*StreamRow)(nil),         // 5: nimbara.shard.v1.StreamRow
-	(*SealRow)(nil),           // 6: nimbara.shard.v1.SealRow
-	(*FleetRow)(nil),          // 7: nimbara.shard.v1.FleetRow
-	(*TrashRow)(nil),          // 8: nimbara.shard.v1.TrashRow
-	(*RepairCountersRow)(nil), // 9: nimbara.shard.v1.RepairCountersRow
-	(*Result)(nil),            // 10: nimbara.shard.v1.Result
-	(*HistoryRow)(nil),        // 11: nimbara.shard.v1.HistoryRow
-	(*metadatapb.Object)(nil), // 12: nimbara.metadata.v1.Object
-	(*metadatapb.Part)(nil),   // 13: nimbara.metadata.v1.Part
-	(*metadatapb.Upload)(nil), // 14: nimbara.metadata.v1.Upload
+	(*TombstoneRow)(nil),      // 3: nimbara.shard.v1.TombstoneRow
+	(*PartRow)(nil),           // 4: nimbara.shard.v1.PartRow
+	(*UploadRow)(nil),         // 5: nimbara.shard.v1.UploadRow
+	(*StreamRow)(nil),         // 6: nimbara.shard.v1.StreamRow
+	(*SealRow)(nil),           // 7: nimbara.shard.v1.SealRow
+	(*FleetRow)(nil),          // 8: nimbara.shard.v1.FleetRow
+	(*TrashRow)(nil),          // 9: nimbara.shard.v1.TrashRow
+	(*RepairCountersRow)(nil), // 10: nimbara.shard.v1.RepairCountersRow
+	(*Result)(nil),            // 11: nimbara.shard.v1.Result
+	(*HistoryRow)(nil),        // 12: nimbara.shard.v1.HistoryRow
+	(*metadatapb.Object)(nil), // 13: nimbara.metadata.v1.Object
+	(*metadatapb.Part)(nil),   // 14: nimbara.metadata.v1.Part
+	(*metadatapb.Upload)(nil), // 15: nimbara.metadata.v1.Upload
 }
 var file_shardpb_rows_proto_depIdxs = []int32{
-	12, // 0: nimbara.shard.v1.ObjectRow.object:type_name -> nimbara.metadata.v1.Object
+	13, // 0: nimbara.shard.v1.ObjectRow.object:type_name -> nimbara.metadata.v1.Object
 	1,  // 1: nimbara.shard.v1.ObjectRow.content:type_name -> nimbara.shard.v1.ContentRef
-	13, // 2: nimbara.shard.v1.PartRow.part:type_name -> nimbara.metadata.v1.Part
+	14, // 2: nimbara.shard.v1.PartRow.part:type_name -> nimbara.metadata.v1.Part
 	1,  // 3: nimbara.shard.v1.PartRow.content:type_name -> nimbara.shard.v1.ContentRef
-	14, // 4: nimbara.shard.v1.UploadRow.upload:type_name -> nimbara.metadata.v1.Upload
+	15, // 4: nimbara.shard.v1.UploadRow.upload:type_name -> nimbara.metadata.v1.Upload
 	0,  // 5: nimbara.shard.v1.Result.rejection:type_name -> nimbara.shard.v1.Rejection
-	12, // 6: nimbara.shard.v1.Result.object:type_name -> nimbara.metadata.v1.Object
-	13, // 7: nimbara.shard.v1.Result.part:type_name -> nimbara.metadata.v1.Part
+	13, // 6: nimbara.shard.v1.Result.object:type_name -> nimbara.metadata.v1.Object
+	14, // 7: nimbara.shard.v1.Result.part:type_name -> nimbara.metadata.v1.Part
 	8,  // [8:8] is the sub-list for method output_type
 	8,  // [8:8] is the sub-list for method input_type
 	8,  // [8:8] is the sub-list for extension type_name
@@ -1007,7 +1067,7 @@ func file_shardpb_rows_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_shardpb_rows_proto_rawDesc), len(file_shardpb_rows_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   11,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

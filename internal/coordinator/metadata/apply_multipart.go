@@ -146,7 +146,7 @@ func (apply *applier) completeUpload(
 		PartCount:         uint32(len(parts)),
 	}}
 	if apply.featureVersion >= feature.Version3 {
-		row.Object.MultipartDateUnixNanos = computeMultipartDate(
+		row.Object.UploadDateUnixNanos = computeMultipartDate(
 			upload.GetUpload(), previous.GetObject(), mutation.GetWallUnixNanos())
 		row.CompletionDigest = computeCompletionDigest(complete)
 	}

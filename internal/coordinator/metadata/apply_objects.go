@@ -131,7 +131,7 @@ func (apply *applier) updateObject(mutation *shardpb.Mutation, update *shardpb.U
 		attributes.ContentHeaders = update.GetAttributes().GetContentHeaders()
 		attributes.UserMetadata = update.GetAttributes().GetUserMetadata()
 		row.Object.ModifiedUnixNanos = mutation.GetWallUnixNanos()
-		row.Object.MultipartDateUnixNanos = 0
+		row.Object.UploadDateUnixNanos = 0
 	}
 	if update.GetReplaceTags() {
 		attributes.Tags = update.GetAttributes().GetTags()
