@@ -190,9 +190,11 @@ type GetTopologyResponse struct {
 	// Equal for coordinators with the same master key. It reveals nothing of that key.
 	MasterKeyFingerprint []byte `protobuf:"bytes,20,opt,name=master_key_fingerprint,json=masterKeyFingerprint,proto3" json:"master_key_fingerprint,omitempty"`
 	// Whether too few of its nodes send heartbeats to this cluster, as after a trial restore.
-	LacksFleet    bool `protobuf:"varint,11,opt,name=lacks_fleet,json=lacksFleet,proto3" json:"lacks_fleet,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	LacksFleet bool `protobuf:"varint,11,opt,name=lacks_fleet,json=lacksFleet,proto3" json:"lacks_fleet,omitempty"`
+	// Whether the cluster was restored at new addresses and has created no join token, as in a trial.
+	AwaitsJoinToken bool `protobuf:"varint,12,opt,name=awaits_join_token,json=awaitsJoinToken,proto3" json:"awaits_join_token,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *GetTopologyResponse) Reset() {
@@ -277,6 +279,13 @@ func (x *GetTopologyResponse) GetMasterKeyFingerprint() []byte {
 func (x *GetTopologyResponse) GetLacksFleet() bool {
 	if x != nil {
 		return x.LacksFleet
+	}
+	return false
+}
+
+func (x *GetTopologyResponse) GetAwaitsJoinToken() bool {
+	if x != nil {
+		return x.AwaitsJoinToken
 	}
 	return false
 }
@@ -399,7 +408,7 @@ const file_clusterpb_cluster_proto_rawDesc = "" +
 	"\tAdmission\x12#\n" +
 	"\rcontrol_index\x18\x01 \x01(\x04R\fcontrolIndex\x12+\n" +
 	"\x11coordinator_names\x18\x02 \x03(\tR\x10coordinatorNames\"\x14\n" +
-	"\x12GetTopologyRequest\"\xc4\x02\n" +
+	"\x12GetTopologyRequest\"\xf0\x02\n" +
 	"\x13GetTopologyResponse\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\acurrent\x18\x02 \x01(\bR\acurrent\x124\n" +
@@ -410,7 +419,8 @@ const file_clusterpb_cluster_proto_rawDesc = "" +
 	"\ademoted\x18\x06 \x01(\bR\ademoted\x124\n" +
 	"\x16master_key_fingerprint\x18\x14 \x01(\fR\x14masterKeyFingerprint\x12\x1f\n" +
 	"\vlacks_fleet\x18\v \x01(\bR\n" +
-	"lacksFleet\"6\n" +
+	"lacksFleet\x12*\n" +
+	"\x11awaits_join_token\x18\f \x01(\bR\x0fawaitsJoinToken\"6\n" +
 	"\x06Member\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\"8\n" +

@@ -1414,7 +1414,9 @@ type JoinNode struct {
 	// The node has pieces that only lost entries listed. It gets no filter until it is reconciled.
 	NeedsListing bool `protobuf:"varint,21,opt,name=needs_listing,json=needsListing,proto3" json:"needs_listing,omitempty"`
 	// The node states that lost entries have admitted it, so its token may have expired since the loss.
-	IsRejoin      bool `protobuf:"varint,22,opt,name=is_rejoin,json=isRejoin,proto3" json:"is_rejoin,omitempty"`
+	IsRejoin bool `protobuf:"varint,22,opt,name=is_rejoin,json=isRejoin,proto3" json:"is_rejoin,omitempty"`
+	// The content of the node's verified rejoin ticket. It admits the node if token_digest does not.
+	Admission     *NodeAdmission `protobuf:"bytes,23,opt,name=admission,proto3" json:"admission,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1512,6 +1514,74 @@ func (x *JoinNode) GetIsRejoin() bool {
 	return false
 }
 
+func (x *JoinNode) GetAdmission() *NodeAdmission {
+	if x != nil {
+		return x.Admission
+	}
+	return nil
+}
+
+// NodeAdmission has the fields of a NodeRecord that its join token determines.
+type NodeAdmission struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	TokenDigest   string                 `protobuf:"bytes,1,opt,name=token_digest,json=tokenDigest,proto3" json:"token_digest,omitempty"`
+	TokenRegion   string                 `protobuf:"bytes,2,opt,name=token_region,json=tokenRegion,proto3" json:"token_region,omitempty"`
+	Owner         string                 `protobuf:"bytes,3,opt,name=owner,proto3" json:"owner,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *NodeAdmission) Reset() {
+	*x = NodeAdmission{}
+	mi := &file_controlpb_commands_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NodeAdmission) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NodeAdmission) ProtoMessage() {}
+
+func (x *NodeAdmission) ProtoReflect() protoreflect.Message {
+	mi := &file_controlpb_commands_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NodeAdmission.ProtoReflect.Descriptor instead.
+func (*NodeAdmission) Descriptor() ([]byte, []int) {
+	return file_controlpb_commands_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *NodeAdmission) GetTokenDigest() string {
+	if x != nil {
+		return x.TokenDigest
+	}
+	return ""
+}
+
+func (x *NodeAdmission) GetTokenRegion() string {
+	if x != nil {
+		return x.TokenRegion
+	}
+	return ""
+}
+
+func (x *NodeAdmission) GetOwner() string {
+	if x != nil {
+		return x.Owner
+	}
+	return ""
+}
+
 type ChangeNodeAddress struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Alias uint32                 `protobuf:"varint,1,opt,name=alias,proto3" json:"alias,omitempty"`
@@ -1527,7 +1597,7 @@ type ChangeNodeAddress struct {
 
 func (x *ChangeNodeAddress) Reset() {
 	*x = ChangeNodeAddress{}
-	mi := &file_controlpb_commands_proto_msgTypes[17]
+	mi := &file_controlpb_commands_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1539,7 +1609,7 @@ func (x *ChangeNodeAddress) String() string {
 func (*ChangeNodeAddress) ProtoMessage() {}
 
 func (x *ChangeNodeAddress) ProtoReflect() protoreflect.Message {
-	mi := &file_controlpb_commands_proto_msgTypes[17]
+	mi := &file_controlpb_commands_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1552,7 +1622,7 @@ func (x *ChangeNodeAddress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeNodeAddress.ProtoReflect.Descriptor instead.
 func (*ChangeNodeAddress) Descriptor() ([]byte, []int) {
-	return file_controlpb_commands_proto_rawDescGZIP(), []int{17}
+	return file_controlpb_commands_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ChangeNodeAddress) GetAlias() uint32 {
@@ -1611,7 +1681,7 @@ type UpdateLiveness struct {
 
 func (x *UpdateLiveness) Reset() {
 	*x = UpdateLiveness{}
-	mi := &file_controlpb_commands_proto_msgTypes[18]
+	mi := &file_controlpb_commands_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1623,7 +1693,7 @@ func (x *UpdateLiveness) String() string {
 func (*UpdateLiveness) ProtoMessage() {}
 
 func (x *UpdateLiveness) ProtoReflect() protoreflect.Message {
-	mi := &file_controlpb_commands_proto_msgTypes[18]
+	mi := &file_controlpb_commands_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1636,7 +1706,7 @@ func (x *UpdateLiveness) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateLiveness.ProtoReflect.Descriptor instead.
 func (*UpdateLiveness) Descriptor() ([]byte, []int) {
-	return file_controlpb_commands_proto_rawDescGZIP(), []int{18}
+	return file_controlpb_commands_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *UpdateLiveness) GetOnline() []uint32 {
@@ -1713,7 +1783,7 @@ type NodeSpace struct {
 
 func (x *NodeSpace) Reset() {
 	*x = NodeSpace{}
-	mi := &file_controlpb_commands_proto_msgTypes[19]
+	mi := &file_controlpb_commands_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1725,7 +1795,7 @@ func (x *NodeSpace) String() string {
 func (*NodeSpace) ProtoMessage() {}
 
 func (x *NodeSpace) ProtoReflect() protoreflect.Message {
-	mi := &file_controlpb_commands_proto_msgTypes[19]
+	mi := &file_controlpb_commands_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1738,7 +1808,7 @@ func (x *NodeSpace) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeSpace.ProtoReflect.Descriptor instead.
 func (*NodeSpace) Descriptor() ([]byte, []int) {
-	return file_controlpb_commands_proto_rawDescGZIP(), []int{19}
+	return file_controlpb_commands_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *NodeSpace) GetAlias() uint32 {
@@ -1772,7 +1842,7 @@ type RaiseStoreCounters struct {
 
 func (x *RaiseStoreCounters) Reset() {
 	*x = RaiseStoreCounters{}
-	mi := &file_controlpb_commands_proto_msgTypes[20]
+	mi := &file_controlpb_commands_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1784,7 +1854,7 @@ func (x *RaiseStoreCounters) String() string {
 func (*RaiseStoreCounters) ProtoMessage() {}
 
 func (x *RaiseStoreCounters) ProtoReflect() protoreflect.Message {
-	mi := &file_controlpb_commands_proto_msgTypes[20]
+	mi := &file_controlpb_commands_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1797,7 +1867,7 @@ func (x *RaiseStoreCounters) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaiseStoreCounters.ProtoReflect.Descriptor instead.
 func (*RaiseStoreCounters) Descriptor() ([]byte, []int) {
-	return file_controlpb_commands_proto_rawDescGZIP(), []int{20}
+	return file_controlpb_commands_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *RaiseStoreCounters) GetCounters() []*StoreCounter {
@@ -1817,7 +1887,7 @@ type SetNodeProfiles struct {
 
 func (x *SetNodeProfiles) Reset() {
 	*x = SetNodeProfiles{}
-	mi := &file_controlpb_commands_proto_msgTypes[21]
+	mi := &file_controlpb_commands_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1829,7 +1899,7 @@ func (x *SetNodeProfiles) String() string {
 func (*SetNodeProfiles) ProtoMessage() {}
 
 func (x *SetNodeProfiles) ProtoReflect() protoreflect.Message {
-	mi := &file_controlpb_commands_proto_msgTypes[21]
+	mi := &file_controlpb_commands_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1842,7 +1912,7 @@ func (x *SetNodeProfiles) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetNodeProfiles.ProtoReflect.Descriptor instead.
 func (*SetNodeProfiles) Descriptor() ([]byte, []int) {
-	return file_controlpb_commands_proto_rawDescGZIP(), []int{21}
+	return file_controlpb_commands_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *SetNodeProfiles) GetProfiles() map[uint32]*NodeProfile {
@@ -1864,7 +1934,7 @@ type RecordWallTime struct {
 
 func (x *RecordWallTime) Reset() {
 	*x = RecordWallTime{}
-	mi := &file_controlpb_commands_proto_msgTypes[22]
+	mi := &file_controlpb_commands_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1876,7 +1946,7 @@ func (x *RecordWallTime) String() string {
 func (*RecordWallTime) ProtoMessage() {}
 
 func (x *RecordWallTime) ProtoReflect() protoreflect.Message {
-	mi := &file_controlpb_commands_proto_msgTypes[22]
+	mi := &file_controlpb_commands_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1889,7 +1959,7 @@ func (x *RecordWallTime) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordWallTime.ProtoReflect.Descriptor instead.
 func (*RecordWallTime) Descriptor() ([]byte, []int) {
-	return file_controlpb_commands_proto_rawDescGZIP(), []int{22}
+	return file_controlpb_commands_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *RecordWallTime) GetWallUnixNanos() int64 {
@@ -1915,7 +1985,7 @@ type RequestExit struct {
 
 func (x *RequestExit) Reset() {
 	*x = RequestExit{}
-	mi := &file_controlpb_commands_proto_msgTypes[23]
+	mi := &file_controlpb_commands_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1927,7 +1997,7 @@ func (x *RequestExit) String() string {
 func (*RequestExit) ProtoMessage() {}
 
 func (x *RequestExit) ProtoReflect() protoreflect.Message {
-	mi := &file_controlpb_commands_proto_msgTypes[23]
+	mi := &file_controlpb_commands_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1940,7 +2010,7 @@ func (x *RequestExit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RequestExit.ProtoReflect.Descriptor instead.
 func (*RequestExit) Descriptor() ([]byte, []int) {
-	return file_controlpb_commands_proto_rawDescGZIP(), []int{23}
+	return file_controlpb_commands_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *RequestExit) GetAlias() uint32 {
@@ -1962,7 +2032,7 @@ type MarkExited struct {
 
 func (x *MarkExited) Reset() {
 	*x = MarkExited{}
-	mi := &file_controlpb_commands_proto_msgTypes[24]
+	mi := &file_controlpb_commands_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1974,7 +2044,7 @@ func (x *MarkExited) String() string {
 func (*MarkExited) ProtoMessage() {}
 
 func (x *MarkExited) ProtoReflect() protoreflect.Message {
-	mi := &file_controlpb_commands_proto_msgTypes[24]
+	mi := &file_controlpb_commands_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1987,7 +2057,7 @@ func (x *MarkExited) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MarkExited.ProtoReflect.Descriptor instead.
 func (*MarkExited) Descriptor() ([]byte, []int) {
-	return file_controlpb_commands_proto_rawDescGZIP(), []int{24}
+	return file_controlpb_commands_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *MarkExited) GetAlias() uint32 {
@@ -2016,7 +2086,7 @@ type CreateBucket struct {
 
 func (x *CreateBucket) Reset() {
 	*x = CreateBucket{}
-	mi := &file_controlpb_commands_proto_msgTypes[25]
+	mi := &file_controlpb_commands_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2028,7 +2098,7 @@ func (x *CreateBucket) String() string {
 func (*CreateBucket) ProtoMessage() {}
 
 func (x *CreateBucket) ProtoReflect() protoreflect.Message {
-	mi := &file_controlpb_commands_proto_msgTypes[25]
+	mi := &file_controlpb_commands_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2041,7 +2111,7 @@ func (x *CreateBucket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateBucket.ProtoReflect.Descriptor instead.
 func (*CreateBucket) Descriptor() ([]byte, []int) {
-	return file_controlpb_commands_proto_rawDescGZIP(), []int{25}
+	return file_controlpb_commands_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *CreateBucket) GetAccountId() uint64 {
@@ -2079,7 +2149,7 @@ type AdvanceBucketDeletion struct {
 
 func (x *AdvanceBucketDeletion) Reset() {
 	*x = AdvanceBucketDeletion{}
-	mi := &file_controlpb_commands_proto_msgTypes[26]
+	mi := &file_controlpb_commands_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2091,7 +2161,7 @@ func (x *AdvanceBucketDeletion) String() string {
 func (*AdvanceBucketDeletion) ProtoMessage() {}
 
 func (x *AdvanceBucketDeletion) ProtoReflect() protoreflect.Message {
-	mi := &file_controlpb_commands_proto_msgTypes[26]
+	mi := &file_controlpb_commands_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2104,7 +2174,7 @@ func (x *AdvanceBucketDeletion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdvanceBucketDeletion.ProtoReflect.Descriptor instead.
 func (*AdvanceBucketDeletion) Descriptor() ([]byte, []int) {
-	return file_controlpb_commands_proto_rawDescGZIP(), []int{26}
+	return file_controlpb_commands_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *AdvanceBucketDeletion) GetBucketId() uint64 {
@@ -2237,7 +2307,7 @@ const file_controlpb_commands_proto_rawDesc = "" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\"F\n" +
 	"\x0eSetMaintenance\x12\x18\n" +
 	"\aaliases\x18\x01 \x03(\rR\aaliases\x12\x1a\n" +
-	"\bduration\x18\x02 \x01(\x03R\bduration\"\xc1\x02\n" +
+	"\bduration\x18\x02 \x01(\x03R\bduration\"\x82\x03\n" +
 	"\bJoinNode\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\fR\x06nodeId\x12!\n" +
 	"\ftoken_digest\x18\x02 \x01(\tR\vtokenDigest\x12\x18\n" +
@@ -2248,7 +2318,12 @@ const file_controlpb_commands_proto_rawDesc = "" +
 	"\x12advertised_address\x18\x06 \x01(\tR\x11advertisedAddress\x129\n" +
 	"\aprofile\x18< \x01(\v2\x1f.nimbara.control.v1.NodeProfileR\aprofile\x12#\n" +
 	"\rneeds_listing\x18\x15 \x01(\bR\fneedsListing\x12\x1b\n" +
-	"\tis_rejoin\x18\x16 \x01(\bR\bisRejoin\"\xbe\x01\n" +
+	"\tis_rejoin\x18\x16 \x01(\bR\bisRejoin\x12?\n" +
+	"\tadmission\x18\x17 \x01(\v2!.nimbara.control.v1.NodeAdmissionR\tadmission\"k\n" +
+	"\rNodeAdmission\x12!\n" +
+	"\ftoken_digest\x18\x01 \x01(\tR\vtokenDigest\x12!\n" +
+	"\ftoken_region\x18\x02 \x01(\tR\vtokenRegion\x12\x14\n" +
+	"\x05owner\x18\x03 \x01(\tR\x05owner\"\xbe\x01\n" +
 	"\x11ChangeNodeAddress\x12\x14\n" +
 	"\x05alias\x18\x01 \x01(\rR\x05alias\x12)\n" +
 	"\x10expected_version\x18\x02 \x01(\rR\x0fexpectedVersion\x12\x18\n" +
@@ -2319,7 +2394,7 @@ func file_controlpb_commands_proto_rawDescGZIP() []byte {
 }
 
 var file_controlpb_commands_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_controlpb_commands_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
+var file_controlpb_commands_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
 var file_controlpb_commands_proto_goTypes = []any{
 	(DeletionStep)(0),             // 0: nimbara.control.v1.DeletionStep
 	(*Command)(nil),               // 1: nimbara.control.v1.Command
@@ -2339,34 +2414,35 @@ var file_controlpb_commands_proto_goTypes = []any{
 	(*RetireNodes)(nil),           // 15: nimbara.control.v1.RetireNodes
 	(*SetMaintenance)(nil),        // 16: nimbara.control.v1.SetMaintenance
 	(*JoinNode)(nil),              // 17: nimbara.control.v1.JoinNode
-	(*ChangeNodeAddress)(nil),     // 18: nimbara.control.v1.ChangeNodeAddress
-	(*UpdateLiveness)(nil),        // 19: nimbara.control.v1.UpdateLiveness
-	(*NodeSpace)(nil),             // 20: nimbara.control.v1.NodeSpace
-	(*RaiseStoreCounters)(nil),    // 21: nimbara.control.v1.RaiseStoreCounters
-	(*SetNodeProfiles)(nil),       // 22: nimbara.control.v1.SetNodeProfiles
-	(*RecordWallTime)(nil),        // 23: nimbara.control.v1.RecordWallTime
-	(*RequestExit)(nil),           // 24: nimbara.control.v1.RequestExit
-	(*MarkExited)(nil),            // 25: nimbara.control.v1.MarkExited
-	(*CreateBucket)(nil),          // 26: nimbara.control.v1.CreateBucket
-	(*AdvanceBucketDeletion)(nil), // 27: nimbara.control.v1.AdvanceBucketDeletion
-	nil,                           // 28: nimbara.control.v1.SetSettings.OverridesEntry
-	nil,                           // 29: nimbara.control.v1.SetNodeProfiles.ProfilesEntry
-	(*RegionRule)(nil),            // 30: nimbara.control.v1.RegionRule
-	(*NodeProfile)(nil),           // 31: nimbara.control.v1.NodeProfile
-	(*StoreCounter)(nil),          // 32: nimbara.control.v1.StoreCounter
+	(*NodeAdmission)(nil),         // 18: nimbara.control.v1.NodeAdmission
+	(*ChangeNodeAddress)(nil),     // 19: nimbara.control.v1.ChangeNodeAddress
+	(*UpdateLiveness)(nil),        // 20: nimbara.control.v1.UpdateLiveness
+	(*NodeSpace)(nil),             // 21: nimbara.control.v1.NodeSpace
+	(*RaiseStoreCounters)(nil),    // 22: nimbara.control.v1.RaiseStoreCounters
+	(*SetNodeProfiles)(nil),       // 23: nimbara.control.v1.SetNodeProfiles
+	(*RecordWallTime)(nil),        // 24: nimbara.control.v1.RecordWallTime
+	(*RequestExit)(nil),           // 25: nimbara.control.v1.RequestExit
+	(*MarkExited)(nil),            // 26: nimbara.control.v1.MarkExited
+	(*CreateBucket)(nil),          // 27: nimbara.control.v1.CreateBucket
+	(*AdvanceBucketDeletion)(nil), // 28: nimbara.control.v1.AdvanceBucketDeletion
+	nil,                           // 29: nimbara.control.v1.SetSettings.OverridesEntry
+	nil,                           // 30: nimbara.control.v1.SetNodeProfiles.ProfilesEntry
+	(*RegionRule)(nil),            // 31: nimbara.control.v1.RegionRule
+	(*NodeProfile)(nil),           // 32: nimbara.control.v1.NodeProfile
+	(*StoreCounter)(nil),          // 33: nimbara.control.v1.StoreCounter
 }
 var file_controlpb_commands_proto_depIdxs = []int32{
 	2,  // 0: nimbara.control.v1.Command.operator:type_name -> nimbara.control.v1.OperatorCommand
 	17, // 1: nimbara.control.v1.Command.join_node:type_name -> nimbara.control.v1.JoinNode
-	18, // 2: nimbara.control.v1.Command.change_node_address:type_name -> nimbara.control.v1.ChangeNodeAddress
-	19, // 3: nimbara.control.v1.Command.update_liveness:type_name -> nimbara.control.v1.UpdateLiveness
-	24, // 4: nimbara.control.v1.Command.request_exit:type_name -> nimbara.control.v1.RequestExit
-	25, // 5: nimbara.control.v1.Command.mark_exited:type_name -> nimbara.control.v1.MarkExited
-	26, // 6: nimbara.control.v1.Command.create_bucket:type_name -> nimbara.control.v1.CreateBucket
-	27, // 7: nimbara.control.v1.Command.advance_bucket_deletion:type_name -> nimbara.control.v1.AdvanceBucketDeletion
-	21, // 8: nimbara.control.v1.Command.raise_store_counters:type_name -> nimbara.control.v1.RaiseStoreCounters
-	22, // 9: nimbara.control.v1.Command.set_node_profiles:type_name -> nimbara.control.v1.SetNodeProfiles
-	23, // 10: nimbara.control.v1.Command.record_wall_time:type_name -> nimbara.control.v1.RecordWallTime
+	19, // 2: nimbara.control.v1.Command.change_node_address:type_name -> nimbara.control.v1.ChangeNodeAddress
+	20, // 3: nimbara.control.v1.Command.update_liveness:type_name -> nimbara.control.v1.UpdateLiveness
+	25, // 4: nimbara.control.v1.Command.request_exit:type_name -> nimbara.control.v1.RequestExit
+	26, // 5: nimbara.control.v1.Command.mark_exited:type_name -> nimbara.control.v1.MarkExited
+	27, // 6: nimbara.control.v1.Command.create_bucket:type_name -> nimbara.control.v1.CreateBucket
+	28, // 7: nimbara.control.v1.Command.advance_bucket_deletion:type_name -> nimbara.control.v1.AdvanceBucketDeletion
+	22, // 8: nimbara.control.v1.Command.raise_store_counters:type_name -> nimbara.control.v1.RaiseStoreCounters
+	23, // 9: nimbara.control.v1.Command.set_node_profiles:type_name -> nimbara.control.v1.SetNodeProfiles
+	24, // 10: nimbara.control.v1.Command.record_wall_time:type_name -> nimbara.control.v1.RecordWallTime
 	3,  // 11: nimbara.control.v1.OperatorCommand.set_settings:type_name -> nimbara.control.v1.SetSettings
 	4,  // 12: nimbara.control.v1.OperatorCommand.create_account:type_name -> nimbara.control.v1.CreateAccount
 	5,  // 13: nimbara.control.v1.OperatorCommand.update_account:type_name -> nimbara.control.v1.UpdateAccount
@@ -2375,25 +2451,26 @@ var file_controlpb_commands_proto_depIdxs = []int32{
 	9,  // 16: nimbara.control.v1.OperatorCommand.revoke_key:type_name -> nimbara.control.v1.RevokeKey
 	10, // 17: nimbara.control.v1.OperatorCommand.create_join_token:type_name -> nimbara.control.v1.CreateJoinToken
 	11, // 18: nimbara.control.v1.OperatorCommand.revoke_join_token:type_name -> nimbara.control.v1.RevokeJoinToken
-	30, // 19: nimbara.control.v1.OperatorCommand.set_region_rule:type_name -> nimbara.control.v1.RegionRule
+	31, // 19: nimbara.control.v1.OperatorCommand.set_region_rule:type_name -> nimbara.control.v1.RegionRule
 	12, // 20: nimbara.control.v1.OperatorCommand.rotate_node_key:type_name -> nimbara.control.v1.RotateNodeKey
 	13, // 21: nimbara.control.v1.OperatorCommand.assign_nodes:type_name -> nimbara.control.v1.AssignNodes
 	14, // 22: nimbara.control.v1.OperatorCommand.drain_nodes:type_name -> nimbara.control.v1.DrainNodes
 	15, // 23: nimbara.control.v1.OperatorCommand.retire_nodes:type_name -> nimbara.control.v1.RetireNodes
 	16, // 24: nimbara.control.v1.OperatorCommand.set_maintenance:type_name -> nimbara.control.v1.SetMaintenance
 	6,  // 25: nimbara.control.v1.OperatorCommand.delete_account:type_name -> nimbara.control.v1.DeleteAccount
-	28, // 26: nimbara.control.v1.SetSettings.overrides:type_name -> nimbara.control.v1.SetSettings.OverridesEntry
-	31, // 27: nimbara.control.v1.JoinNode.profile:type_name -> nimbara.control.v1.NodeProfile
-	20, // 28: nimbara.control.v1.UpdateLiveness.spaces:type_name -> nimbara.control.v1.NodeSpace
-	32, // 29: nimbara.control.v1.RaiseStoreCounters.counters:type_name -> nimbara.control.v1.StoreCounter
-	29, // 30: nimbara.control.v1.SetNodeProfiles.profiles:type_name -> nimbara.control.v1.SetNodeProfiles.ProfilesEntry
-	0,  // 31: nimbara.control.v1.AdvanceBucketDeletion.step:type_name -> nimbara.control.v1.DeletionStep
-	31, // 32: nimbara.control.v1.SetNodeProfiles.ProfilesEntry.value:type_name -> nimbara.control.v1.NodeProfile
-	33, // [33:33] is the sub-list for method output_type
-	33, // [33:33] is the sub-list for method input_type
-	33, // [33:33] is the sub-list for extension type_name
-	33, // [33:33] is the sub-list for extension extendee
-	0,  // [0:33] is the sub-list for field type_name
+	29, // 26: nimbara.control.v1.SetSettings.overrides:type_name -> nimbara.control.v1.SetSettings.OverridesEntry
+	32, // 27: nimbara.control.v1.JoinNode.profile:type_name -> nimbara.control.v1.NodeProfile
+	18, // 28: nimbara.control.v1.JoinNode.admission:type_name -> nimbara.control.v1.NodeAdmission
+	21, // 29: nimbara.control.v1.UpdateLiveness.spaces:type_name -> nimbara.control.v1.NodeSpace
+	33, // 30: nimbara.control.v1.RaiseStoreCounters.counters:type_name -> nimbara.control.v1.StoreCounter
+	30, // 31: nimbara.control.v1.SetNodeProfiles.profiles:type_name -> nimbara.control.v1.SetNodeProfiles.ProfilesEntry
+	0,  // 32: nimbara.control.v1.AdvanceBucketDeletion.step:type_name -> nimbara.control.v1.DeletionStep
+	32, // 33: nimbara.control.v1.SetNodeProfiles.ProfilesEntry.value:type_name -> nimbara.control.v1.NodeProfile
+	34, // [34:34] is the sub-list for method output_type
+	34, // [34:34] is the sub-list for method input_type
+	34, // [34:34] is the sub-list for extension type_name
+	34, // [34:34] is the sub-list for extension extendee
+	0,  // [0:34] is the sub-list for field type_name
 }
 
 func init() { file_controlpb_commands_proto_init() }
@@ -2440,7 +2517,7 @@ func file_controlpb_commands_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_controlpb_commands_proto_rawDesc), len(file_controlpb_commands_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   29,
+			NumMessages:   30,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -32,7 +32,9 @@ type JoinRequest struct {
 	// Set by a node whose record a restore or an override has lost.
 	HasPieces bool `protobuf:"varint,21,opt,name=has_pieces,json=hasPieces,proto3" json:"has_pieces,omitempty"`
 	// Set by a node that has had a heartbeat answered, with or without pieces.
-	HasJoined     bool `protobuf:"varint,22,opt,name=has_joined,json=hasJoined,proto3" json:"has_joined,omitempty"`
+	HasJoined bool `protobuf:"varint,22,opt,name=has_joined,json=hasJoined,proto3" json:"has_joined,omitempty"`
+	// The last HeartbeatResponse.rejoin_ticket.
+	RejoinTicket  []byte `protobuf:"bytes,23,opt,name=rejoin_ticket,json=rejoinTicket,proto3" json:"rejoin_ticket,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -107,6 +109,13 @@ func (x *JoinRequest) GetHasJoined() bool {
 		return x.HasJoined
 	}
 	return false
+}
+
+func (x *JoinRequest) GetRejoinTicket() []byte {
+	if x != nil {
+		return x.RejoinTicket
+	}
+	return nil
 }
 
 type JoinResponse struct {
@@ -423,6 +432,8 @@ type HeartbeatResponse struct {
 	NextStoreCounter int64 `protobuf:"varint,20,opt,name=next_store_counter,json=nextStoreCounter,proto3" json:"next_store_counter,omitempty"`
 	// The free_bytes below which the node receives no upload.
 	ReservedBytes int64 `protobuf:"varint,30,opt,name=reserved_bytes,json=reservedBytes,proto3" json:"reserved_bytes,omitempty"`
+	// Opaque proof that this cluster has admitted the node. An empty value leaves the saved one unchanged.
+	RejoinTicket  []byte `protobuf:"bytes,31,opt,name=rejoin_ticket,json=rejoinTicket,proto3" json:"rejoin_ticket,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -532,6 +543,13 @@ func (x *HeartbeatResponse) GetReservedBytes() int64 {
 		return x.ReservedBytes
 	}
 	return 0
+}
+
+func (x *HeartbeatResponse) GetRejoinTicket() []byte {
+	if x != nil {
+		return x.RejoinTicket
+	}
+	return nil
 }
 
 type RequestExitRequest struct {
@@ -1305,7 +1323,7 @@ var File_nodepb_node_proto protoreflect.FileDescriptor
 
 const file_nodepb_node_proto_rawDesc = "" +
 	"\n" +
-	"\x11nodepb/node.proto\x12\x0fnimbara.node.v1\"\xc1\x01\n" +
+	"\x11nodepb/node.proto\x12\x0fnimbara.node.v1\"\xe6\x01\n" +
 	"\vJoinRequest\x12!\n" +
 	"\ftoken_secret\x18\x01 \x01(\fR\vtokenSecret\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x1d\n" +
@@ -1315,7 +1333,8 @@ const file_nodepb_node_proto_rawDesc = "" +
 	"\n" +
 	"has_pieces\x18\x15 \x01(\bR\thasPieces\x12\x1d\n" +
 	"\n" +
-	"has_joined\x18\x16 \x01(\bR\thasJoined\"<\n" +
+	"has_joined\x18\x16 \x01(\bR\thasJoined\x12#\n" +
+	"\rrejoin_ticket\x18\x17 \x01(\fR\frejoinTicket\"<\n" +
 	"\fJoinResponse\x12\x14\n" +
 	"\x05alias\x18\x01 \x01(\rR\x05alias\x12\x16\n" +
 	"\x06region\x18\x02 \x01(\tR\x06region\"\x8e\x03\n" +
@@ -1341,7 +1360,7 @@ const file_nodepb_node_proto_rawDesc = "" +
 	"\x10requests_advance\x18\x02 \x01(\bR\x0frequestsAdvance\"6\n" +
 	"\bOrderKey\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x10\n" +
-	"\x03key\x18\x02 \x01(\fR\x03key\"\x8d\x04\n" +
+	"\x03key\x18\x02 \x01(\fR\x03key\"\xb2\x04\n" +
 	"\x11HeartbeatResponse\x12!\n" +
 	"\fcontrol_time\x18\x01 \x01(\x03R\vcontrolTime\x128\n" +
 	"\x18heartbeat_interval_nanos\x18\x02 \x01(\x03R\x16heartbeatIntervalNanos\x122\n" +
@@ -1354,7 +1373,8 @@ const file_nodepb_node_proto_rawDesc = "" +
 	"\raddress_error\x18\b \x01(\tR\faddressError\x12\x14\n" +
 	"\x05facts\x18\t \x01(\rR\x05facts\x12,\n" +
 	"\x12next_store_counter\x18\x14 \x01(\x03R\x10nextStoreCounter\x12%\n" +
-	"\x0ereserved_bytes\x18\x1e \x01(\x03R\rreservedBytes\"\x14\n" +
+	"\x0ereserved_bytes\x18\x1e \x01(\x03R\rreservedBytes\x12#\n" +
+	"\rrejoin_ticket\x18\x1f \x01(\fR\frejoinTicket\"\x14\n" +
 	"\x12RequestExitRequest\"\x15\n" +
 	"\x13RequestExitResponse\"\x12\n" +
 	"\x10GetStatusRequest\"\x9c\x01\n" +

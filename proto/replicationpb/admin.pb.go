@@ -994,7 +994,9 @@ func (x *SnapshotStep_Select) GetGroups() []uint32 {
 }
 
 type SnapshotStep_Pause struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The longest duration of the pause. The coordinator clamps it to its own limits.
+	TimeoutNanos  int64 `protobuf:"varint,1,opt,name=timeout_nanos,json=timeoutNanos,proto3" json:"timeout_nanos,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1027,6 +1029,13 @@ func (x *SnapshotStep_Pause) ProtoReflect() protoreflect.Message {
 // Deprecated: Use SnapshotStep_Pause.ProtoReflect.Descriptor instead.
 func (*SnapshotStep_Pause) Descriptor() ([]byte, []int) {
 	return file_replicationpb_admin_proto_rawDescGZIP(), []int{9, 1}
+}
+
+func (x *SnapshotStep_Pause) GetTimeoutNanos() int64 {
+	if x != nil {
+		return x.TimeoutNanos
+	}
+	return 0
 }
 
 type SnapshotStep_Resume struct {
@@ -1127,7 +1136,7 @@ const file_replicationpb_admin_proto_rawDesc = "" +
 	"\x10DumpGroupRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\"\x1f\n" +
 	"\tDumpChunk\x12\x12\n" +
-	"\x04data\x18\x01 \x01(\fR\x04data\"\xbe\x02\n" +
+	"\x04data\x18\x01 \x01(\fR\x04data\"\xe3\x02\n" +
 	"\fSnapshotStep\x12E\n" +
 	"\x06select\x18\x01 \x01(\v2+.nimbara.replication.v1.SnapshotStep.SelectH\x00R\x06select\x12B\n" +
 	"\x05pause\x18\x02 \x01(\v2*.nimbara.replication.v1.SnapshotStep.PauseH\x00R\x05pause\x12E\n" +
@@ -1135,8 +1144,9 @@ const file_replicationpb_admin_proto_rawDesc = "" +
 	"\n" +
 	"dump_group\x18\x04 \x01(\rH\x00R\tdumpGroup\x1a \n" +
 	"\x06Select\x12\x16\n" +
-	"\x06groups\x18\x01 \x03(\rR\x06groups\x1a\a\n" +
-	"\x05Pause\x1a\b\n" +
+	"\x06groups\x18\x01 \x03(\rR\x06groups\x1a,\n" +
+	"\x05Pause\x12#\n" +
+	"\rtimeout_nanos\x18\x01 \x01(\x03R\ftimeoutNanos\x1a\b\n" +
 	"\x06ResumeB\x06\n" +
 	"\x04step2\xb3\x04\n" +
 	"\x10CoordinatorAdmin\x12v\n" +
