@@ -6,6 +6,8 @@
 
 **Fix.** From feature version 3, the resumption raises each peak to the least value that explains the held pay.
 
+**Sibling.** A lower `accounting.held_pay_per_tb` released the difference to a disqualified node. From feature version 3 all of it is forfeited.
+
 **Cost.** None.
 
-**Test.** `TestHeldPayOfALostPeakIsNotReleased`.
+**Test.** `TestHeldPayOfALostPeakIsNotReleased` and `TestLowerLimitReleasesNothingToADisqualifiedNode`.

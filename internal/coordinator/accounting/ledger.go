@@ -102,7 +102,7 @@ func (service *Service) previewSettlements(store kv.Reader, lines []*ledgerpb.Ge
 			return err
 		}
 		line.Entry.Settlement = computeSettlement(
-			core.GetNode(ids.NodeAlias(line.Id)), meter, line.Entry, view.Settings,
+			core.GetNode(ids.NodeAlias(line.Id)), meter, line.Entry, view.Settings, service.group.GetFeatureVersion(),
 		)
 	}
 	return nil

@@ -142,13 +142,17 @@ func TestFinishedExitReleasesHeldPay(t *testing.T) {
 	}
 }
 
-func TestDisqualificationForfeitsHeldPayOfPeakHoldings(t *testing.T) {
-	f := newEmptiedNode(t)
+func (f *fixture) retireNode() {
 	f.setOnline(false)
 	retirement := &controlpb.RetireNodes{Aliases: []uint32{1}, Reason: "disk failure"}
 	f.proposeOperatorCommand(&controlpb.OperatorCommand{
 		Operation: &controlpb.OperatorCommand_RetireNodes{RetireNodes: retirement},
 	})
+}
+
+func TestDisqualificationForfeitsHeldPayOfPeakHoldings(t *testing.T) {
+	f := newEmptiedNode(t)
+	f.retireNode()
 	f.closeAfter(time.Hour, settlementAmounts{forfeited: 300})
 }
 
@@ -230,4 +234,11 @@ func TestClockStepIntoThePreviousMonthClosesNoPeriod(t *testing.T) {
 	if period := f.config.State.getOpenPeriod(); period.Number != 2 {
 		t.Errorf("period %d is open, expected 2", period.Number)
 	}
+}
+
+func TestLowerLimitReleasesNothingToADisqualifiedNode(t *testing.T) {
+	f := newEmptiedNode(t)
+	f.retireNode()
+	f.setSetting("accounting.held_pay_per_tb", "1")
+	f.closeAfter(time.Hour, settlementAmounts{forfeited: 300})
 }

@@ -4,6 +4,7 @@ import (
 	"math/big"
 
 	"github.com/nimbara/nimbara/internal/coordinator/control"
+	"github.com/nimbara/nimbara/internal/model/feature"
 	"github.com/nimbara/nimbara/internal/model/fleet"
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/model/settings"
@@ -19,6 +20,7 @@ func getPeakBytes(meter *ledgerpb.NodeMeter) uint64 {
 // The limit follows the peak holdings, because repair empties a failing node before its verdict.
 func computeSettlement(
 	node *controlpb.NodeRecord, meter *ledgerpb.NodeMeter, entry *ledgerpb.Entry, values settings.Values,
+	version uint32,
 ) *ledgerpb.Settlement {
 	facts := fleet.Facts(node.GetFacts())
 	limit := new(big.Int)
@@ -28,6 +30,10 @@ func computeSettlement(
 		)
 	}
 	previous := DecodeInteger(meter.GetHeldMicrounits())
+	// A limit that the operator has lowered releases nothing to a disqualified node.
+	if version >= feature.Version3 && facts.HasAny(fleet.Disqualified) && previous.Cmp(limit) > 0 {
+		limit = previous
+	}
 	held := scaleInteger(GetMicrounits(entry), uint64(settings.HeldPayPercent.Get(values)), 100)
 	held.Add(held, previous)
 	if held.Cmp(limit) > 0 {
@@ -72,7 +78,7 @@ func (state *State) settleNode(change *control.Change, node *controlpb.NodeRecor
 		return
 	}
 	entry = copyEntry(entry)
-	entry.Settlement = computeSettlement(node, state.meters[alias], entry, change.GetSettings())
+	entry.Settlement = computeSettlement(node, state.meters[alias], entry, change.GetSettings(), change.FeatureVersion)
 	state.putEntry(change, getNodeParty(alias), entry)
 	state.updateMeter(change, alias, func(meter *ledgerpb.NodeMeter) {
 		meter.ClosedMicrounits = addInteger(meter.ClosedMicrounits, GetMicrounits(entry))
