@@ -6,9 +6,12 @@ A model that tested the product found it. An account at its quota stored 2,000 o
 
 **Fix.** The commit of an empty object or part, the creation of an upload, and an update with attributes check it too.
 
-**Open.** Usage and charges count only content, so rows do not bring an account to its quota. The measurement scans only segment
-records; counting rows needs a scan of the objects too and a price for them, which I did not try.
+Usage counted only content, so an account below its quota could still add rows without a limit. From feature version 3, each
+measurement also sums the rows of objects, uploads and pending parts in the buckets of accounts with a quota. That sum has a limit of its
+own, equal to the quota. Adding it to the content would have refused accounts that fill their quota exactly. Rows are not charged,
+because that needs a new price.
 
-**Test.** `TestGateway/*/KeysAndLimitsOfAccountsAreEnforced`. Expected failure: `TestGateway/*/MetadataCountsTowardTheQuota`.
+**Test.** `TestGateway/*/KeysAndLimitsOfAccountsAreEnforced` and `TestGateway/*/MetadataCountsTowardTheQuota`.
 
-**Cost.** At its quota an account can remove tags, but not set them.
+**Cost.** At its quota an account can remove tags, but not set them. Every 15 minutes, the shard leaders read the object rows of accounts
+with a quota, at a low priority; not measured.

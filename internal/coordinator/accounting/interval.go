@@ -105,7 +105,7 @@ func (state *State) accruePage(change *control.Change, command *ledgerpb.AccrueP
 			}
 		default:
 			state.accrueAccount(change, state.core.GetAccount(ids.AccountID(id)), holdings[id], pending.EndTime)
-			setAccountUsage(change, id, holdings[id].byteCount, command.TrashBytes[id])
+			setAccountUsage(change, id, holdings[id].byteCount, command.TrashBytes[id], command.MetadataBytes[id])
 		}
 	}
 	period := proto.CloneOf(state.period)

@@ -4,18 +4,34 @@ import (
 	"slices"
 
 	"github.com/nimbara/nimbara/internal/coordinator/control"
+	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/proto/ledgerpb"
 	"github.com/nimbara/nimbara/proto/repairpb"
 )
 
 // sample is the sum of the reports of all shards.
 type sample struct {
-	holdings   map[party]holding
-	trashBytes map[party]uint64
+	holdings      map[party]holding
+	trashBytes    map[party]uint64
+	metadataBytes map[party]uint64
 }
 
-func sumReports(reports []*repairpb.ShardReport) sample {
-	sums := sample{holdings: map[party]holding{}, trashBytes: map[party]uint64{}}
+// getQuotaOwners returns the account of each bucket whose account has a quota, by bucket ID.
+func getQuotaOwners(core *control.State) map[uint64]party {
+	owners := map[uint64]party{}
+	for _, account := range core.ListAccounts() {
+		if account.QuotaBytes == 0 {
+			continue
+		}
+		for _, bucket := range core.ListBuckets(ids.AccountID(account.Id)) {
+			owners[bucket.Id] = party{kindAccount, account.Id}
+		}
+	}
+	return owners
+}
+
+func sumReports(reports []*repairpb.ShardReport, quotaOwners map[uint64]party) sample {
+	sums := sample{holdings: map[party]holding{}, trashBytes: map[party]uint64{}, metadataBytes: map[party]uint64{}}
 	for _, report := range reports {
 		for alias, pieceCount := range report.Nodes.GetPieceCounts() {
 			sums.addHolding(party{kindNode, uint64(alias)}, pieceCount, report.Nodes.PieceBytes[alias])
@@ -26,6 +42,9 @@ func sumReports(reports []*repairpb.ShardReport) sample {
 		}
 		for id, byteCount := range accounts.GetTrashBytes() {
 			sums.trashBytes[party{kindAccount, id}] += byteCount
+		}
+		for bucketID, byteCount := range accounts.GetMetadataBytes() {
+			sums.metadataBytes[quotaOwners[bucketID]] += byteCount
 		}
 	}
 	return sums
@@ -46,9 +65,10 @@ func appendHolding(holdings *ledgerpb.Holdings, id uint64, held holding) {
 
 func (sums sample) newPageCommand(page pageID) *ledgerpb.RecordInterval {
 	command := &ledgerpb.AccruePage{
-		Page:       &ledgerpb.PageID{Kind: page.kind, Index: page.index},
-		Holdings:   &ledgerpb.Holdings{},
-		TrashBytes: map[uint64]uint64{},
+		Page:          &ledgerpb.PageID{Kind: page.kind, Index: page.index},
+		Holdings:      &ledgerpb.Holdings{},
+		TrashBytes:    map[uint64]uint64{},
+		MetadataBytes: map[uint64]uint64{},
 	}
 	for id := page.index * pageSize; id < (page.index+1)*pageSize; id++ {
 		if held, found := sums.holdings[party{page.kind, id}]; found {
@@ -56,6 +76,9 @@ func (sums sample) newPageCommand(page pageID) *ledgerpb.RecordInterval {
 		}
 		if byteCount := sums.trashBytes[party{page.kind, id}]; byteCount > 0 {
 			command.TrashBytes[id] = byteCount
+		}
+		if byteCount := sums.metadataBytes[party{page.kind, id}]; byteCount > 0 {
+			command.MetadataBytes[id] = byteCount
 		}
 	}
 	return &ledgerpb.RecordInterval{Operation: &ledgerpb.RecordInterval_AccruePage{AccruePage: command}}

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"maps"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -105,12 +107,19 @@ func (service *Service) isIntervalDue(period *ledgerpb.Period, values settings.V
 func (service *Service) recordInterval(ctx context.Context, period *ledgerpb.Period, closesPeriod bool) error {
 	ctx, cancel := context.WithTimeout(ctx, sampleTimeout)
 	defer cancel()
-	request := &repairpb.GetShardReportRequest{IncludeNodes: true, IncludeAccounts: true, Fresh: closesPeriod}
+	var quotaOwners map[uint64]party
+	if service.group.GetFeatureVersion() >= feature.Version3 {
+		quotaOwners = getQuotaOwners(service.config.State.core)
+	}
+	request := &repairpb.GetShardReportRequest{
+		IncludeNodes: true, IncludeAccounts: true, Fresh: closesPeriod,
+		MeasuredBucketIds: slices.Sorted(maps.Keys(quotaOwners)),
+	}
 	reports, err := service.config.FetchReports(ctx, request)
 	if err != nil {
 		return fmt.Errorf("sample the shards: %w", err)
 	}
-	sampled := sumReports(reports)
+	sampled := sumReports(reports, quotaOwners)
 	if service.group.GetFeatureVersion() < feature.Version2 {
 		return service.proposeStep(ctx, period, sampled.newVersion1Command(closesPeriod))
 	}

@@ -88,10 +88,12 @@ func (state *State) accrueAccount(change *control.Change, account *controlpb.Acc
 	state.accrueParty(change, party{kindAccount, account.Id}, held, endTime-chargedFrom, rate)
 }
 
-func setAccountUsage(change *control.Change, id, usedBytes, trashBytes uint64) {
-	change.SetAccountUsage(
-		ids.AccountID(id), int64(min(usedBytes, math.MaxInt64)), int64(min(trashBytes, math.MaxInt64)),
-	)
+func setAccountUsage(change *control.Change, id, usedBytes, trashBytes, metadataBytes uint64) {
+	change.SetAccountUsage(ids.AccountID(id), control.AccountUsage{
+		UsedBytes:     int64(min(usedBytes, math.MaxInt64)),
+		TrashBytes:    int64(min(trashBytes, math.MaxInt64)),
+		MetadataBytes: int64(min(metadataBytes, math.MaxInt64)),
+	})
 }
 
 func (state *State) accrueParty(change *control.Change, owner party, held holding, milliseconds int64, rate prices) {

@@ -31,7 +31,7 @@ func (state *State) recordVersion1Interval(change *control.Change, command *ledg
 	}
 	for _, account := range state.core.ListAccounts() {
 		state.accrueAccount(change, account, accountHoldings[account.Id], now)
-		setAccountUsage(change, account.Id, accountHoldings[account.Id].byteCount, 0)
+		setAccountUsage(change, account.Id, accountHoldings[account.Id].byteCount, 0, 0)
 	}
 	period := proto.CloneOf(state.period)
 	period.EndTime = now

@@ -188,14 +188,17 @@ func (change *Change) UpdateFacts(alias ids.NodeAlias, add, remove fleet.Facts) 
 	return true
 }
 
-// SetAccountUsage records the bytes that the account's quota is compared
-// with. It ignores an unknown account.
-func (change *Change) SetAccountUsage(id ids.AccountID, usedBytes, trashBytes int64) {
+// AccountUsage has the sizes that an account's quota is compared with.
+type AccountUsage struct{ UsedBytes, TrashBytes, MetadataBytes int64 }
+
+// SetAccountUsage ignores an unknown account.
+func (change *Change) SetAccountUsage(id ids.AccountID, usage AccountUsage) {
 	account := change.state.GetAccount(id)
-	if account != nil && (account.UsedBytes != usedBytes || account.TrashBytes != trashBytes) {
+	if account != nil && usage != (AccountUsage{account.UsedBytes, account.TrashBytes, account.MetadataBytes}) {
 		account = proto.CloneOf(account)
-		account.UsedBytes = usedBytes
-		account.TrashBytes = trashBytes
+		account.UsedBytes = usage.UsedBytes
+		account.TrashBytes = usage.TrashBytes
+		account.MetadataBytes = usage.MetadataBytes
 		change.state.accounts.put(change.Store, account)
 	}
 }

@@ -230,6 +230,10 @@ func (identity Identity) checkAccess(bucketName string, access Access) error {
 	case needsQuota && account.QuotaBytes != 0 && account.UsedBytes >= account.QuotaBytes:
 		return fmt.Errorf("account %q stores %d bytes, and its quota is %d: %w",
 			account.Name, account.UsedBytes, account.QuotaBytes, controlerror.ErrQuotaExceeded)
+	// Metadata has a limit of its own, so that an account can store content of the full size of its quota.
+	case needsQuota && account.QuotaBytes != 0 && account.MetadataBytes >= account.QuotaBytes:
+		return fmt.Errorf("account %q stores %d bytes of object metadata, and its quota is %d: %w",
+			account.Name, account.MetadataBytes, account.QuotaBytes, controlerror.ErrQuotaExceeded)
 	// Trash up to the size of the quota is free, so that a full account can replace all of its data.
 	case needsQuota && account.QuotaBytes != 0 &&
 		account.TrashBytes-account.QuotaBytes >= account.QuotaBytes-account.UsedBytes:

@@ -7,9 +7,8 @@ import (
 
 	"github.com/nimbara/nimbara/internal/coordinator/checker"
 	"github.com/nimbara/nimbara/internal/coordinator/metadata"
-	"github.com/nimbara/nimbara/internal/model/clustertime"
 	"github.com/nimbara/nimbara/internal/model/ranking"
-	"github.com/nimbara/nimbara/internal/replication/kv"
+	"github.com/nimbara/nimbara/internal/replication"
 	"github.com/nimbara/nimbara/proto/repairpb"
 )
 
@@ -37,11 +36,7 @@ func (service *Service) GetShardReport(
 	traffic := term.traffic.getTotal()
 	report := convertSummary(summary, request)
 	if request.IncludeAccounts {
-		err := term.group.Read(ctx, func(store kv.Reader, _ clustertime.Time) (err error) {
-			report.Accounts.TrashBytes, err = metadata.ReadTrash(store)
-			return err
-		})
-		if err != nil {
+		if err := addQuotaUsage(ctx, term.group, request.MeasuredBucketIds, report.Accounts); err != nil {
 			return nil, err
 		}
 	}
@@ -55,6 +50,22 @@ func (service *Service) GetShardReport(
 		report.Repair.QueuedBytes += uint64(load.ByteCount)
 	}
 	return report, nil
+}
+
+// addQuotaUsage sets the sizes in usage that only quotas depend on.
+func addQuotaUsage(
+	ctx context.Context, group replication.Group, bucketIDs []uint64, usage *repairpb.AccountUsage,
+) error {
+	snapshot, err := group.OpenSnapshot(ctx)
+	if err != nil {
+		return err
+	}
+	defer snapshot.Close()
+	if usage.TrashBytes, err = metadata.ReadTrash(snapshot); err != nil {
+		return err
+	}
+	usage.MetadataBytes, err = metadata.MeasureBuckets(ctx, snapshot, bucketIDs)
+	return err
 }
 
 func convertSummary(summary *checker.Summary, request *repairpb.GetShardReportRequest) *repairpb.ShardReport {

@@ -31,8 +31,10 @@ type Account struct {
 	// UsedBytes is the result of the last accounting scan.
 	UsedBytes int64 `json:"used_bytes"`
 	// TrashBytes is the deleted or overwritten data that nodes still held in that scan.
-	TrashBytes int64     `json:"trash_bytes"`
-	CreatedAt  time.Time `json:"created_at"`
+	TrashBytes int64 `json:"trash_bytes"`
+	// MetadataBytes is the size of the records of its objects and uploads in that scan. It is 0 without a quota.
+	MetadataBytes int64     `json:"metadata_bytes"`
+	CreatedAt     time.Time `json:"created_at"`
 }
 
 // AccountDetails is an account with its keys and buckets.
@@ -85,10 +87,11 @@ func convertAccount(record *controlpb.Account) Account {
 			QuotaBytes:        record.GetQuotaBytes(),
 			RequestsPerSecond: record.GetRequestsPerSecond(),
 		},
-		UsedBytes:  record.GetUsedBytes(),
-		TrashBytes: record.GetTrashBytes(),
-		CreatedAt:  convertTime(record.GetCreatedAt()),
-		Deleting:   record.GetPhase() == controlpb.AccountPhase_ACCOUNT_PHASE_DELETING,
+		UsedBytes:     record.GetUsedBytes(),
+		TrashBytes:    record.GetTrashBytes(),
+		MetadataBytes: record.GetMetadataBytes(),
+		CreatedAt:     convertTime(record.GetCreatedAt()),
+		Deleting:      record.GetPhase() == controlpb.AccountPhase_ACCOUNT_PHASE_DELETING,
 	}
 }
 
