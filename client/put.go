@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"time"
 
 	"github.com/nimbara/nimbara/internal/model/objectlimit"
 	"github.com/nimbara/nimbara/proto/metadatapb"
@@ -19,6 +20,8 @@ type PutOptions struct {
 	Checksum   Checksum
 	Attributes Attributes
 	Conditions Conditions
+	// StartedAt is the time at which the source was opened, for Object.UploadDate. The default is that of the call.
+	StartedAt time.Time
 	// Finalize, if set, is called once on the calling goroutine, after the body
 	// has returned io.EOF and before the commit. It may change the fields above.
 	// Its error aborts the upload and is returned wrapped.
@@ -42,6 +45,9 @@ type PutResult struct {
 func (client *Client) Put(
 	ctx context.Context, bucket, key string, body io.Reader, size int64, options PutOptions,
 ) (PutResult, error) {
+	if options.StartedAt.IsZero() {
+		options.StartedAt = time.Now()
+	}
 	var conditions *metadatapb.Conditions
 	var response *metadatapb.CommitObjectResponse
 	pieceCount, err := client.uploadContent(ctx, uploadRequest{
@@ -62,6 +68,7 @@ func (client *Client) Put(
 						BucketId: write.bucketID, Key: key, Content: content, ApplyDeadline: applyDeadline,
 						Etag: options.ETag, Checksum: options.Checksum.toProto(),
 						Attributes: options.Attributes.toProto(), Conditions: conditions,
+						StartedUnixNanos: options.StartedAt.UnixNano(),
 					}
 				})
 			return response.GetPieceCount(), err

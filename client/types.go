@@ -37,8 +37,8 @@ type Object struct {
 	ETag string
 	// ModifiedAt is the time of the commit.
 	ModifiedAt time.Time
-	// UploadDate, unless it is zero, is the earlier date that S3 reports: the initiation of the
-	// multipart upload, or if that is later, the second after the commit of the replaced version.
+	// UploadDate, unless it is zero, is the earlier date that S3 reports for a multipart object or a new key:
+	// the start of the upload, or a later time that distinguishes it from the key's previous version.
 	UploadDate time.Time
 	Checksum   Checksum
 	// Attributes is set only by Head and Get.

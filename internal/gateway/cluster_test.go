@@ -82,6 +82,7 @@ func TestGateway(t *testing.T) {
 				"DateOfASlowPutShowsTheOverwrite":       testDateOfASlowPutShowsTheOverwrite,
 				"MultipartDateFollowsTheReplacedOne":    testDateOfAMultipartObjectFollowsTheReplacedOne,
 				"SyncDetectsAChangeDuringAPut":          testSyncDetectsAChangeDuringAPut,
+				"SyncDetectsAChangeDuringAnOverwrite":   testSyncDetectsAChangeDuringAnOverwrite,
 				"SyncDetectsAMultipartOverwrite":        testSyncDetectsAMultipartOverwrite,
 				"DateDiffersFromThatOfADeletedVersion":  testDateDiffersFromThatOfADeletedVersion,
 				"ModifiedAtIsTheTimeOfTheCompletion":    testModifiedAtIsTheTimeOfTheCompletion,

@@ -107,12 +107,21 @@ func checkSyncTransfers(sourceDate, destinationDate time.Time) error {
 	return fmt.Errorf("source date %s, destination date %s: %w", sourceDate, destinationDate, errChangeUndetected)
 }
 
+func (f *fixture) checkSyncDetectsAChangeDuringAPut(t *testing.T) error {
+	finishUpload := f.startPut(t, []byte("old"))
+	sourceDate := waitForNextSecond(t)
+	finishUpload()
+	return checkSyncTransfers(sourceDate, f.getListedDate(t, "object"))
+}
+
 func testSyncDetectsAChangeDuringAPut(t *testing.T, f *fixture) {
+	testcheck.RequireNoError(t, f.checkSyncDetectsAChangeDuringAPut(t))
+}
+
+func testSyncDetectsAChangeDuringAnOverwrite(t *testing.T, f *fixture) {
+	f.put(t, "object", nil)
 	testcheck.ExpectFailure(t, testcheck.KnownBug{Name: "requests-2", Symptom: errChangeUndetected}, func() error {
-		finishUpload := f.startPut(t, []byte("old"))
-		sourceDate := waitForNextSecond(t)
-		finishUpload()
-		return checkSyncTransfers(sourceDate, f.getListedDate(t, "object"))
+		return f.checkSyncDetectsAChangeDuringAPut(t)
 	})
 }
 
@@ -130,20 +139,13 @@ func testSyncDetectsAMultipartOverwrite(t *testing.T, f *fixture) {
 }
 
 func testDateDiffersFromThatOfADeletedVersion(t *testing.T, f *fixture) {
-	// The bug needs the initiation and the put in one second.
-	bug := testcheck.KnownBug{Name: "parsing-1", Symptom: errChangeUndetected, IsIntermittent: true}
-	testcheck.ExpectFailure(t, bug, func() error {
-		waitForNextSecond(t)
-		completion := f.uploadOnePart(t, []byte("new"))
-		f.put(t, "object", nil)
-		deletedDate := f.getListedDate(t, "object")
-		f.checkStatus(t, f.newRequest(t, http.MethodDelete, "/object", nil), http.StatusNoContent)
-		waitForNextSecond(t)
-		f.completeUpload(t, completion)
-		_, _, err := f.tryGet(t, "object", s3.GetObjectInput{IfModifiedSince: &deletedDate})
-		if getErrorCode(err) == "NotModified" {
-			return fmt.Errorf("If-Modified-Since %s returned status 304: %w", deletedDate, errChangeUndetected)
-		}
-		return err
-	})
+	content := []byte("new")
+	waitForNextSecond(t)
+	completion := f.uploadOnePart(t, content)
+	f.put(t, "object", nil)
+	deletedDate := f.getListedDate(t, "object")
+	f.checkStatus(t, f.newRequest(t, http.MethodDelete, "/object", nil), http.StatusNoContent)
+	waitForNextSecond(t)
+	f.completeUpload(t, completion)
+	f.checkModifiedSince(t, deletedDate, content)
 }

@@ -66,7 +66,7 @@ func (filter *requestFilter) wrapHandler(next fasthttp.RequestHandler) fasthttp.
 		connection := getClientConnection(exchange)
 		connection.setActive(true)
 		body := newWireBody(exchange, filter.stallTimeout)
-		request := &request{ctx: filter.ctx, http: exchange, body: body, filter: filter}
+		request := &request{ctx: filter.ctx, http: exchange, body: body, filter: filter, startedAt: time.Now()}
 		exchange.SetUserValue(requestKey{}, request)
 		if request.isWrite() {
 			request.cancelOnDisconnect()
@@ -86,7 +86,6 @@ func (filter *requestFilter) wrapHandler(next fasthttp.RequestHandler) fasthttp.
 }
 
 func (filter *requestFilter) handle(ctx fiber.Ctx) error {
-	start := time.Now()
 	request := getRequest(ctx.RequestCtx())
 	var hostID string
 	request.id, hostID = utils.EnsureRequestIDs(ctx)
@@ -99,7 +98,7 @@ func (filter *requestFilter) handle(ctx fiber.Ctx) error {
 	}
 	request.body.discardRemainder()
 	request.completeResponse()
-	filter.recordOutcome(request, time.Since(start))
+	filter.recordOutcome(request, time.Since(request.startedAt))
 	return err
 }
 

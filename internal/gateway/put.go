@@ -79,6 +79,7 @@ func (request *request) putObject(
 	result, err := request.getClient().Put(request.ctx, name.bucket, name.key, body, size, client.PutOptions{
 		Attributes: attributes,
 		Conditions: conditions,
+		StartedAt:  request.startedAt,
 		Finalize: func(options *client.PutOptions) error {
 			options.ETag, options.Checksum = body.getDigests()
 			return nil

@@ -5,6 +5,7 @@ import (
 	"context"
 	"slices"
 	"strconv"
+	"time"
 
 	"github.com/valyala/fasthttp"
 	"github.com/versity/versitygw/auth"
@@ -17,13 +18,14 @@ type requestKey struct{}
 // request is the state of one S3 request. It is valid until its response has been written.
 type request struct {
 	// ctx does not end with the handler, because a response body is read later.
-	ctx    context.Context
-	id     string
-	http   *fasthttp.RequestCtx
-	body   *wireBody
-	filter *requestFilter
-	target requestTarget
-	route  route
+	ctx       context.Context
+	startedAt time.Time
+	id        string
+	http      *fasthttp.RequestCtx
+	body      *wireBody
+	filter    *requestFilter
+	target    requestTarget
+	route     route
 	// account is set once the signature is verified.
 	account     auth.Account
 	isPresigned bool

@@ -6,21 +6,17 @@ upload never copied the new bytes, because its copy of the old ones had a later 
 
 **Cause.** Those fixes dated an object by the start of its upload, although the old version is readable until the commit.
 
-**Fix.** A PutObject, a copy and `nimbara cp` have the date of their commit again, which reopens
-[requests-2](requests-2-late-last-modified-hides-change.md). A multipart object has that of its initiation, but at least the second
-after the commit of the version that it replaces, and at most that of its own commit.
+**Fix.** The key's previous version bounds the date; [requests-2](requests-2-late-last-modified-hides-change.md) has the rule. A deletion
+leaves that bound in a tombstone, which lasts an hour, and longer while the key has a multipart upload. I rejected one bound for a
+whole shard: deletions of other keys would raise every date to its commit, and so undo
+[reports-52](reports-52-multipart-last-modified-hides-change.md) in a busy cluster.
 
-**Open, for multipart uploads only.**
+**Open.** A sync from the bucket that copies the old version during a multipart overwrite misses a new one of the same size.
+requests-2 shows that no date prevents both this and reports-52. Date conditions detect that overwrite.
 
-- A sync from the bucket that copies the old version during the upload misses a new one of the same size. No date prevents both
-  this and [reports-52](reports-52-multipart-last-modified-hides-change.md); requests-2 has the argument. I kept that fix: its bug can
-  leave a mixture of two states of a file as the only backup, and the initiation is the date that Amazon documents.
-- A version with the upload's date that is *deleted* before the completion leaves no row, so date conditions take the new object
-  for it. Marking the key's uploads at each deletion would be unbounded work in one log entry, and miss a deletion just before the
-  initiation. It needs a tombstone for each deleted key, which I did not try.
+**Test.** In `TestGateway/*`: `DateOfASlowPutShowsTheOverwrite`, `MultipartDateFollowsTheReplacedOne` and
+`DateDiffersFromThatOfADeletedVersion`. `TestTombstoneLastsUntilTheCompletionOfAnUpload`.
+Expected failure: `TestGateway/*/SyncDetectsAMultipartOverwrite`.
 
-**Test.** In `TestGateway/*`: `DateOfASlowPutShowsTheOverwrite` and `MultipartDateFollowsTheReplacedOne`. Expected failures:
-`SyncDetectsAMultipartOverwrite` and `DateDiffersFromThatOfADeletedVersion`.
-
-**Cost.** If the key was written in or after the second of the initiation, a sync misses a change of the upload's source that
-precedes the end of that write's second.
+**Cost.** From feature version 3, each deleted object leaves two rows with its key for an hour. The effect on the rate of deletions was
+not measured. A sync misses a change of the upload's source that precedes the bound.

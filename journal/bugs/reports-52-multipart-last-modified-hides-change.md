@@ -10,5 +10,5 @@ object's own date counts as unmodified.
 
 **Test.** `TestGateway/*/MultipartObjectHasInitiationDate`.
 
-**Cost.** 10 bytes for each multipart object, and the open cases of [parsing-1](parsing-1-start-date-hides-overwrite.md), which also
+**Cost.** 10 bytes for each multipart object, and the open case of [parsing-1](parsing-1-start-date-hides-overwrite.md), which also
 bounds the date by that of the replaced version.

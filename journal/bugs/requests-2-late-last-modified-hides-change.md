@@ -1,17 +1,38 @@
-# requests-2: a sync misses a change during a PutObject or a copy
+# requests-2: a sync missed a change during a PutObject or a copy
 
-**Open.** A model that tested the product found it. If the source changes during the upload and keeps its size, the destination
-keeps the old bytes under a later date.
+A model that tested the product found it. If the source changed during the upload and kept its size, the destination kept the old
+bytes under a later date.
 
-**Cause.** The date is that of the commit.
+**Cause.** The date was that of the commit.
 
-**Failed attempt.** Gateways and `nimbara cp` sent the start of the upload as the date. That caused
-[parsing-1](parsing-1-start-date-hides-overwrite.md), and I undid it.
+**Failed attempt.** Dating every object by the start of its upload hid overwrites: [parsing-1](parsing-1-start-date-hides-overwrite.md).
 
-**Why no date is right.** A sync transfers if the source's date follows the destination's, and reads both from listings. Let an upload
-read its source at time R and commit at C. As a destination, the object needs a date of at most R, because its source can change
-just after R. As a source it needs one of at least C, because the old version can be copied until C. R precedes C, and a listing does
-not show in which role it is read. The commit is the safer choice: the start hides an acknowledged overwrite, which breaks a
-guarantee, while no guarantee covers a source that changes during its upload.
+**Fix.** The date is the start of the upload, raised to a bound from the key's previous version, and at most the commit.
 
-**Test.** `TestGateway/*/SyncDetectsAChangeDuringAPut`, an expected failure.
+| Previous version | Bound of a put or a copy | Bound of a multipart upload |
+|---|---|---|
+| None | An hour before the commit | None |
+| Deleted | That, its deletion, and the second after its commit | Its deletion, and the second after its commit |
+| Replaced | The commit | The second after its commit |
+
+**Open for overwrites, where no date is right.** For equal sizes, a sync transfers if the source's date follows the destination's.
+Let an upload from file F replace key K. It reads F at time 0, and commits at time 9. At time 5, another client downloads the old K
+and uploads it as key B.
+
+1. B's date is at least 5. The gateway sees the same requests if B is the upload of an unrelated file that was written at 5, and with an
+   earlier date every sync would upload that file again.
+2. A sync from K to B must transfer, so K's date follows 5.
+3. F may have changed at time 1, which no request shows. A sync from F to K must then transfer, so K's date precedes 1.
+
+Both syncs send the same listing request, so no rule meets 2 and 3. A put meets 2: an acknowledged overwrite is covered by a guarantee,
+and a source that changes during its upload is not. A multipart upload meets 3, which is Amazon's documented rule and the fix of
+[reports-52](reports-52-multipart-last-modified-hides-change.md). If K has no readable version during the upload, there is no B, and the start meets both.
+
+I rejected choosing by whether the old version was read during the upload. That would make each download a replicated write, and any
+reader would still hide a change of F.
+
+**Test.** `TestGateway/*/SyncDetectsAChangeDuringAPut`, `TestPutDateIsItsStartUnlessAnotherVersionWasReadableLater`.
+Expected failure: `TestGateway/*/SyncDetectsAChangeDuringAnOverwrite`.
+
+**Cost.** It needs feature version 3. A put of a new key that spans two seconds reads one more row and stores 10 more bytes. A program
+that polls for new keys by their dates needs a margin of an upload's duration, as it does for multipart uploads.

@@ -146,23 +146,14 @@ func (apply *applier) completeUpload(
 		PartCount:         uint32(len(parts)),
 	}}
 	if apply.featureVersion >= feature.Version3 {
-		row.Object.UploadDateUnixNanos = computeMultipartDate(
-			upload.GetUpload(), previous.GetObject(), mutation.GetWallUnixNanos())
+		row.Object.UploadDateUnixNanos, err = apply.computeMultipartDate(
+			mutation, upload.GetUpload(), previous.GetObject())
+		if err != nil {
+			return nil, err
+		}
 		row.CompletionDigest = computeCompletionDigest(complete)
 	}
 	return apply.writeObject(objectKey, row)
-}
-
-// computeMultipartDate returns the date of upload's object in S3, or 0 if that is commitUnixNanos.
-// As at Amazon it is the initiation, so that a sync detects a source that changed during the upload.
-// But date conditions compare seconds, so it must be in a later one than replaced, which may be nil.
-func computeMultipartDate(upload *metadatapb.Upload, replaced *metadatapb.Object, commitUnixNanos int64) int64 {
-	earliestDate := time.Unix(0, replaced.GetModifiedUnixNanos()).Truncate(time.Second).Add(time.Second)
-	dateUnixNanos := max(upload.GetCreatedUnixNanos(), earliestDate.UnixNano())
-	if dateUnixNanos >= commitUnixNanos {
-		return 0
-	}
-	return dateUnixNanos
 }
 
 // computeCompletionDigest covers the parameters of complete that the stored object does not show.

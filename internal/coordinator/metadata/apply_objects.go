@@ -5,6 +5,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/nimbara/nimbara/internal/model/feature"
 	"github.com/nimbara/nimbara/proto/metadatapb"
 	"github.com/nimbara/nimbara/proto/shardpb"
 )
@@ -75,13 +76,18 @@ func (apply *applier) commitObject(mutation *shardpb.Mutation, commit *shardpb.C
 	if err := apply.deleteContent(previous.GetContent()); err != nil {
 		return nil, err
 	}
+	dateUnixNanos, err := apply.computePutDate(mutation, previous.GetObject())
+	if err != nil {
+		return nil, err
+	}
 	result, err := apply.writeObject(rowKey, &shardpb.ObjectRow{Content: content.reference, Object: &metadatapb.Object{
-		Version:           mutation.GetId(),
-		Size:              content.size,
-		Etag:              commit.GetEtag(),
-		ModifiedUnixNanos: mutation.GetWallUnixNanos(),
-		Checksum:          commit.GetChecksum(),
-		Attributes:        commit.GetAttributes(),
+		Version:             mutation.GetId(),
+		Size:                content.size,
+		Etag:                commit.GetEtag(),
+		ModifiedUnixNanos:   mutation.GetWallUnixNanos(),
+		UploadDateUnixNanos: dateUnixNanos,
+		Checksum:            commit.GetChecksum(),
+		Attributes:          commit.GetAttributes(),
 	}})
 	if err != nil {
 		return nil, err
@@ -95,7 +101,7 @@ func (apply *applier) deleteObjects(
 ) (*shardpb.Result, error) {
 	outcomes := make([]byte, len(command.GetTargets()))
 	for index, target := range command.GetTargets() {
-		outcome, err := apply.deleteObject(makeObjectKey(getBucket(mutation), target.GetKey()), target.GetConditions())
+		outcome, err := apply.deleteObject(mutation, target)
 		if err != nil {
 			return nil, err
 		}
@@ -104,16 +110,27 @@ func (apply *applier) deleteObjects(
 	return &shardpb.Result{Outcomes: outcomes}, nil
 }
 
-func (apply *applier) deleteObject(rowKey []byte, conditions *metadatapb.Conditions) (metadatapb.DeleteOutcome, error) {
+func (apply *applier) deleteObject(
+	mutation *shardpb.Mutation, target *shardpb.DeleteObjects_Target,
+) (metadatapb.DeleteOutcome, error) {
+	rowKey := makeObjectKey(getBucket(mutation), target.GetKey())
 	row, err := readRow[shardpb.ObjectRow](apply.store, rowKey)
 	if err != nil || row == nil {
 		return metadatapb.DeleteOutcome_DELETE_OUTCOME_NOT_FOUND, err
 	}
-	if checkConditions(conditions, row.GetObject()) != nil {
+	if checkConditions(target.GetConditions(), row.GetObject()) != nil {
 		return metadatapb.DeleteOutcome_DELETE_OUTCOME_PRECONDITION_FAILED, nil //nolint:nilerr // The rejection is this key's outcome.
 	}
+	err = apply.deleteObjectRow(rowKey, row)
+	if err == nil && apply.featureVersion >= feature.Version3 {
+		err = apply.writeTombstone(mutation, target.GetKey(), row.GetObject())
+	}
+	return metadatapb.DeleteOutcome_DELETE_OUTCOME_DELETED, err
+}
+
+func (apply *applier) deleteObjectRow(rowKey []byte, row *shardpb.ObjectRow) error {
 	apply.store.Delete(rowKey)
-	return metadatapb.DeleteOutcome_DELETE_OUTCOME_DELETED, apply.deleteContent(row.GetContent())
+	return apply.deleteContent(row.GetContent())
 }
 
 func (apply *applier) updateObject(mutation *shardpb.Mutation, update *shardpb.UpdateObject) (*shardpb.Result, error) {

@@ -38,8 +38,11 @@ func (apply *applier) deleteBucketObjects(bucket ids.BucketID) (isDone bool, err
 		return true, nil // An override has revived the bucket, which may have new objects.
 	}
 	return apply.deleteRows(makeNamePrefix(tableObject, bucket, ""), func(row rawRow) error {
-		_, err := apply.deleteObject(row.key, nil)
-		return err
+		object, err := decodeRow[shardpb.ObjectRow](row.key, row.value)
+		if err != nil {
+			return err
+		}
+		return apply.deleteObjectRow(row.key, object)
 	})
 }
 

@@ -226,7 +226,8 @@ func (shard *testShard) expectNoDataRows() {
 			shard.t.Fatalf("table %c has %d rows, expected 0", table, count)
 		}
 	}
-	if timerCount, trashCount := shard.countRows(tableTimer), shard.countRows(tableTrash); timerCount != trashCount {
-		shard.t.Fatalf("the shard has %d timers, expected only those of its %d trash rows", timerCount, trashCount)
+	expectedCount := shard.countRows(tableTrash, tableTombstone)
+	if timerCount := shard.countRows(tableTimer); timerCount != expectedCount {
+		shard.t.Fatalf("the shard has %d timers, expected %d for its trash and tombstones", timerCount, expectedCount)
 	}
 }

@@ -16,6 +16,7 @@ const (
 	tableCompletedPart table = 'c'
 	tableTrash         table = 'd'
 	tableExtent        table = 'e'
+	tableTombstone     table = 'g'
 	tableSingleton     table = 'm'
 	tableNode          table = 'n'
 	tableObject        table = 'o'
@@ -82,11 +83,15 @@ func makeObjectKey(bucket ids.BucketID, key string) []byte {
 	return append(makeNamePrefix(tableObject, bucket, key), nameTerminator)
 }
 
+func makeTombstoneKey(bucket ids.BucketID, key string) []byte {
+	return append(makeNamePrefix(tableTombstone, bucket, key), nameTerminator)
+}
+
 func makeUploadKey(bucket ids.BucketID, key string, uploadID []byte) []byte {
 	return append(append(makeNamePrefix(tableUpload, bucket, key), nameTerminator), uploadID...)
 }
 
-// parseName returns the bucket and the object key in the key of an object or upload row.
+// parseName returns the bucket and the object key in the key of an object, tombstone or upload row.
 func parseName(rowKey []byte) (ids.BucketID, string) {
 	name := make([]byte, 0, len(rowKey)-bucketPrefixSize)
 	for _, encoded := range rowKey[bucketPrefixSize:] {

@@ -32,6 +32,8 @@ const (
 	timerTrashExpiry
 	timerDeleteObjects
 	timerDeleteSeal
+	// timerTombstoneExpiry has the key of a tombstone as its ID.
+	timerTombstoneExpiry
 )
 
 // addTimeout returns the time at which timeout ends. Overflow and negative values
@@ -94,6 +96,8 @@ func (apply *applier) runTimer(timer rawRow) (isDone bool, err error) {
 	case timerTrashExpiry:
 		apply.store.Delete(id)
 		return true, nil
+	case timerTombstoneExpiry:
+		return true, apply.expireTombstone(timer, id)
 	case timerStreamExpiry:
 		stream, err := readRow[shardpb.StreamRow](apply.store, makeIDKey(tableStream, id))
 		if err != nil || stream == nil || stream.GetIsClosed() || apply.postponeTimer(timer, stream.GetExpiresAt()) {

@@ -3,11 +3,13 @@ package objectapi
 import (
 	"cmp"
 	"context"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
 	"github.com/nimbara/nimbara/internal/coordinator/controlapi"
 	"github.com/nimbara/nimbara/internal/coordinator/metadata"
+	"github.com/nimbara/nimbara/internal/model/feature"
 	"github.com/nimbara/nimbara/internal/model/objectlimit"
 	"github.com/nimbara/nimbara/proto/metadatapb"
 	"github.com/nimbara/nimbara/proto/shardpb"
@@ -81,6 +83,8 @@ func (server *Server) CommitObject(
 		Checksum:   request.GetChecksum(),
 		Attributes: request.GetAttributes(),
 		Conditions: request.GetConditions(),
+
+		StartedUnixNanos: getUploadStart(request, scope),
 	}}
 	mutation := &shardpb.Mutation{Operation: operation}
 	metadata.PrecheckHealth(ctx, scope.group, server.getView().Nodes, mutation)
@@ -89,6 +93,16 @@ func (server *Server) CommitObject(
 		return nil, err
 	}
 	return &metadatapb.CommitObjectResponse{Object: result.GetObject(), PieceCount: result.GetPieceCount()}, nil
+}
+
+// getUploadStart returns 0 for an upload that began in the current second. S3's dates are in seconds,
+// so its commit needs neither a second date nor the lookup of a tombstone.
+func getUploadStart(request *metadatapb.CommitObjectRequest, scope scope) (unixNanos int64) {
+	startedAt := time.Unix(0, request.GetStartedUnixNanos())
+	if startedAt.Unix() >= scope.group.GetWallTime().Unix() || scope.group.GetFeatureVersion() < feature.Version3 {
+		return 0
+	}
+	return request.GetStartedUnixNanos()
 }
 
 // DeleteObjects implements metadatapb.MetadataServer.

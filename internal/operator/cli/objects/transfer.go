@@ -13,6 +13,7 @@ import (
 	"path"
 	"path/filepath"
 	"strings"
+	"time"
 
 	"github.com/nimbara/nimbara/client"
 	"github.com/nimbara/nimbara/internal/base/asynchash"
@@ -40,38 +41,32 @@ func (copier *copier) uploadStream(ctx context.Context, body io.Reader, size int
 	if contentType := mime.TypeByExtension(path.Ext(destination.key)); contentType != "" {
 		attributes.ContentHeaders = map[string]string{"Content-Type": contentType}
 	}
-	return copier.putObject(ctx, body, size, destination, attributes)
+	return copier.putObject(ctx, body, size, destination, client.PutOptions{Attributes: attributes})
 }
 
 func (copier *copier) copyObject(ctx context.Context, source, destination remotePath) error {
+	startedAt := time.Now()
 	reader, err := copier.cluster.Get(ctx, source.bucket, source.key, client.GetOptions{})
 	if err != nil {
 		return err
 	}
 	defer reader.Close()
-	return copier.putObject(ctx, reader, reader.Length, destination, reader.Object.Attributes)
+	options := client.PutOptions{Attributes: reader.Object.Attributes, StartedAt: startedAt}
+	return copier.putObject(ctx, reader, reader.Length, destination, options)
 }
 
 // putObject sets the ETag to the MD5 of body, which S3 tools compare with local files.
 func (copier *copier) putObject(
-	ctx context.Context, body io.Reader, size int64, destination remotePath, attributes client.Attributes,
+	ctx context.Context, body io.Reader, size int64, destination remotePath, options client.PutOptions,
 ) error {
 	copier.setSingleFileSize(size)
 	digest := asynchash.NewWriter(md5.New())
-	_, err := copier.cluster.Put(
-		ctx,
-		destination.bucket,
-		destination.key,
-		io.TeeReader(body, io.MultiWriter(digest, copier.progress)),
-		size,
-		client.PutOptions{
-			Attributes: attributes,
-			Finalize: func(options *client.PutOptions) error {
-				options.ETag = hex.EncodeToString(digest.GetDigest())
-				return nil
-			},
-		},
-	)
+	options.Finalize = func(options *client.PutOptions) error {
+		options.ETag = hex.EncodeToString(digest.GetDigest())
+		return nil
+	}
+	body = io.TeeReader(body, io.MultiWriter(digest, copier.progress))
+	_, err := copier.cluster.Put(ctx, destination.bucket, destination.key, body, size, options)
 	if err == nil {
 		copier.progress.fileCount.Add(1)
 	}
