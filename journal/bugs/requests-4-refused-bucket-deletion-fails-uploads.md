@@ -4,12 +4,12 @@ A model that tested the product found it. About 10 of 100 failed as unavailable.
 
 **Cause.** The attempt seals the shards without objects, and a seal consumes a commit's ticket.
 
-**Fix.** A commit waits up to 1 s while the deletion of its bucket is undecided.
+**Failed attempt.** A commit waited while its coordinator knew of an undecided deletion. One that overtook the control entry still met the seal.
 
-**Open.** A commit that overtakes the control entry on its coordinator, or outlasts that wait, still meets the seal and fails as
-unavailable. Keeping its ticket usable is not safe by itself: the client repeats a sealed write with a new ticket, so a delayed
-attempt with the old one could apply it twice.
+**Fix.** From feature version 3, the coordinator marks a proposal so that a seal rejects it without storing a result. It repeats the
+proposal, and its authorization, until the deletion is decided. After 10 s it proposes without the mark. So a client is told of a seal
+only once that is stored, and its repetition with a new ticket cannot apply a write twice.
 
-**Test.** `TestCommitWaitsForARefusedBucketDeletion`. Expected failure: `TestCommitSurvivesASealThatItsCoordinatorDoesNotExpect`.
+**Test.** `TestSealedCommitWaitsForTheOutcomeOfTheDeletion`, `TestCommitThatWasRefusedAsSealedNeverTakesEffect`.
 
-**Cost.** One lookup in memory for each commit.
+**Cost.** 3 bytes in each write's log entry, and up to 10 entries a second for each commit that waits.

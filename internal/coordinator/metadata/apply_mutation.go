@@ -45,6 +45,10 @@ func (apply *applier) applyMutation(mutation *shardpb.Mutation) (*shardpb.Result
 		delay := apply.now.Sub(applyDeadline)
 		return nil, reject(shardpb.Rejection_REJECTION_APPLY_DEADLINE_EXCEEDED, "the entry is %s late", delay)
 	}
+	// Neither is this one, because its proposer does not return it to the caller.
+	if err := apply.checkSeal(mutation); err != nil && mutation.GetIsRepeatedAfterSeal() {
+		return nil, err
+	}
 	// Other rejections are stored: otherwise a delayed duplicate could take effect
 	// after the caller has been told that the write failed.
 	if result, err = convertRejection(apply.runOperation(mutation)); err != nil {
@@ -65,8 +69,8 @@ func (apply *applier) readStoredResult(mutationID ids.SegmentID, resultKey []byt
 
 func (apply *applier) runOperation(mutation *shardpb.Mutation) (*shardpb.Result, error) {
 	apply.healthCheckedAt = clustertime.Time(mutation.GetHealthCheckedAt())
-	if apply.sealedBuckets[getBucket(mutation)] {
-		return nil, reject(shardpb.Rejection_REJECTION_BUCKET_SEALED, "bucket ID %d", mutation.GetBucketId())
+	if err := apply.checkSeal(mutation); err != nil {
+		return nil, err
 	}
 	switch operation := mutation.GetOperation().(type) {
 	case *shardpb.Mutation_CommitSegment:
@@ -88,6 +92,13 @@ func (apply *applier) runOperation(mutation *shardpb.Mutation) (*shardpb.Result,
 	default:
 		return nil, reject(shardpb.Rejection_REJECTION_MALFORMED, "unknown operation")
 	}
+}
+
+func (apply *applier) checkSeal(mutation *shardpb.Mutation) error {
+	if apply.sealedBuckets[getBucket(mutation)] {
+		return reject(shardpb.Rejection_REJECTION_BUCKET_SEALED, "bucket ID %d", mutation.GetBucketId())
+	}
+	return nil
 }
 
 func getBucket(mutation *shardpb.Mutation) ids.BucketID { return ids.BucketID(mutation.GetBucketId()) }

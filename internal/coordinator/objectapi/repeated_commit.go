@@ -22,9 +22,6 @@ func (server *Server) authorizeCommit(
 	ctx context.Context, bucketID uint64, keys []string, encodedTicket []byte, access controlapi.Access,
 ) (scope, error) {
 	requested, denial := server.authorizeKeys(ctx, bucketID, keys, access)
-	if denial == nil && server.waitForDeletionOutcome(ctx, requested.bucket) {
-		requested, denial = server.authorizeKeys(ctx, bucketID, keys, access)
-	}
 	if denial == nil || requested.group == nil || errors.Is(denial, rpcerror.ErrUnavailable) || len(encodedTicket) == 0 {
 		return requested, denial
 	}

@@ -3,8 +3,8 @@ package objectapi
 import (
 	"context"
 	"testing"
+	"testing/synctest"
 
-	"github.com/nimbara/nimbara/internal/base/testcheck"
 	"github.com/nimbara/nimbara/internal/coordinator/controlapi"
 	"github.com/nimbara/nimbara/internal/model/controlerror"
 	"github.com/nimbara/nimbara/internal/model/ids"
@@ -73,20 +73,23 @@ func TestDeniedRepetitionGetsTheFirstResult(t *testing.T) {
 	}
 }
 
-// unsealingCatalog ends an attempt to delete its bucket at its third call.
-type unsealingCatalog struct {
-	Catalog
-	callCount int
-	unseal    func()
+// decidingAuthorizer decides a bucket's deletion in the second authorization, which follows the first proposal.
+type decidingAuthorizer struct {
+	Authorizer
+	callCount      int
+	decideDeletion func() (denial error)
 }
 
-func (catalog *unsealingCatalog) GetBucket(ids.BucketID) *controlpb.Bucket {
-	catalog.callCount++
-	if catalog.callCount < 3 {
-		return &controlpb.Bucket{Phase: controlpb.BucketPhase_BUCKET_PHASE_UNSEALING}
+func (authorizer *decidingAuthorizer) AuthorizeBucket(
+	ctx context.Context, bucket ids.BucketID, access controlapi.Access,
+) (ids.AccountID, error) {
+	authorizer.callCount++
+	if authorizer.callCount == 2 {
+		if denial := authorizer.decideDeletion(); denial != nil {
+			return 0, denial
+		}
 	}
-	catalog.unseal()
-	return &controlpb.Bucket{}
+	return authorizer.Authorizer.AuthorizeBucket(ctx, bucket, access)
 }
 
 func (f *fixture) setSeal(action shardpb.SetSeal_Action) {
@@ -95,25 +98,34 @@ func (f *fixture) setSeal(action shardpb.SetSeal_Action) {
 	f.expectError(err, nil)
 }
 
-func TestCommitWaitsForARefusedBucketDeletion(t *testing.T) {
-	f := newFixture(t, 140)
-	commit := newCommit(f.storePieces(f.beginSegment(), 0, 80))
-	f.setSeal(shardpb.SetSeal_ACTION_SEAL)
-	f.config.Catalog = &unsealingCatalog{unseal: func() { f.setSeal(shardpb.SetSeal_ACTION_UNSEAL) }}
-	f.commitObject(commit)
+func TestSealedCommitWaitsForTheOutcomeOfTheDeletion(t *testing.T) {
+	for denial, expectedError := range map[error]error{
+		nil:                            nil,
+		controlerror.ErrRateLimited:    nil,
+		controlerror.ErrBucketNotFound: controlerror.ErrBucketNotFound,
+		rpcerror.ErrUnauthenticated:    rpcerror.ErrUnauthenticated,
+	} {
+		f := newFixture(t, 140)
+		commit := newCommit(f.storePieces(f.beginSegment(), 0, 80))
+		f.setSeal(shardpb.SetSeal_ACTION_SEAL)
+		f.config.Authorizer = &decidingAuthorizer{Authorizer: f, decideDeletion: func() error {
+			f.setSeal(shardpb.SetSeal_ACTION_UNSEAL)
+			return denial
+		}}
+		_, err := f.CommitObject(t.Context(), commit)
+		f.expectError(err, expectedError)
+	}
 }
 
-// The fixture's catalog shows no deletion, like a control replica that is behind the shard.
-func TestCommitSurvivesASealThatItsCoordinatorDoesNotExpect(t *testing.T) {
-	f := newFixture(t, 140)
-	commit := newCommit(f.storePieces(f.beginSegment(), 0, 80))
-	f.setSeal(shardpb.SetSeal_ACTION_SEAL)
-	bug := testcheck.KnownBug{Name: "requests-4", Symptom: objecterror.ErrBucketSealed}
-	testcheck.ExpectFailure(t, bug, func() error {
+func TestCommitThatWasRefusedAsSealedNeverTakesEffect(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t, 140)
+		commit := newCommit(f.storePieces(f.beginSegment(), 0, 80))
+		f.setSeal(shardpb.SetSeal_ACTION_SEAL)
 		_, err := f.CommitObject(t.Context(), commit)
 		f.expectError(err, objecterror.ErrBucketSealed)
 		f.setSeal(shardpb.SetSeal_ACTION_UNSEAL)
 		_, err = f.CommitObject(t.Context(), commit)
-		return err
+		f.expectError(err, objecterror.ErrBucketSealed)
 	})
 }

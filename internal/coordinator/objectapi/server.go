@@ -121,6 +121,8 @@ type scope struct {
 	keys  []string
 	shard ids.ShardID
 	group replication.Group
+	// authorizer is set for a customer's request on keys.
+	authorizer Authorizer
 	// storedResult is set for a repeated commit that is no longer authorized. It is only told that result.
 	storedResult *shardpb.Result
 }
@@ -166,6 +168,7 @@ func (server *Server) authorizeKeys(
 	}
 	authorized, err := server.authorizeShard(ctx, bucketID, uint32(shard), access)
 	authorized.keys = keys
+	authorized.authorizer = server.config.Authorizer
 	return authorized, err
 }
 

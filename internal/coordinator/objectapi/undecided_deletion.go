@@ -2,30 +2,48 @@ package objectapi
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"github.com/nimbara/nimbara/internal/base/poll"
-	"github.com/nimbara/nimbara/internal/model/ids"
-	"github.com/nimbara/nimbara/proto/controlpb"
+	"github.com/nimbara/nimbara/internal/coordinator/controlapi"
+	"github.com/nimbara/nimbara/internal/coordinator/metadata"
+	"github.com/nimbara/nimbara/internal/model/controlerror"
+	"github.com/nimbara/nimbara/internal/model/feature"
+	"github.com/nimbara/nimbara/internal/model/objecterror"
+	"github.com/nimbara/nimbara/proto/shardpb"
 )
 
 const (
-	// deletionOutcomeTimeout leaves a commit most of objectlimit.ApplyTimeout.
-	deletionOutcomeTimeout  = time.Second
-	deletionOutcomeInterval = 2 * time.Millisecond
+	// deletionOutcomeTimeout covers a failover of the control group, and is below a client's timeout.
+	deletionOutcomeTimeout = 10 * time.Second
+	// The delay between the proposals of a commit doubles from minSealRetryDelay to maxSealRetryDelay.
+	minSealRetryDelay = 2 * time.Millisecond
+	maxSealRetryDelay = 100 * time.Millisecond
 )
 
-// waitForDeletionOutcome delays a commit while an attempt to delete bucket may have sealed its shard. A seal
-// would consume the commit's ticket, and so fail its upload, even if the attempt is then refused.
-func (server *Server) waitForDeletionOutcome(ctx context.Context, bucket ids.BucketID) (hasWaited bool) {
-	for range deletionOutcomeTimeout / deletionOutcomeInterval {
-		phase := server.config.Catalog.GetBucket(bucket).GetPhase()
-		isUndecided := phase == controlpb.BucketPhase_BUCKET_PHASE_SEALING ||
-			phase == controlpb.BucketPhase_BUCKET_PHASE_UNSEALING
-		if !isUndecided || poll.SleepFor(ctx, deletionOutcomeInterval) != nil {
-			break
+// proposeUntilUnsealed repeats mutation while an attempt to delete its bucket has sealed the shard. A stored
+// rejection would consume the ticket, and so fail the upload, even if the attempt is then refused.
+//
+// It returns ErrBucketSealed only from a proposal that stores it. The caller then repeats the write with
+// a new ticket, and a delayed request with the old one must not apply it a second time.
+func proposeUntilUnsealed(ctx context.Context, scope scope, mutation *shardpb.Mutation) (*shardpb.Result, error) {
+	command := &shardpb.Command{Command: &shardpb.Command_Mutation{Mutation: mutation}}
+	mutation.IsRepeatedAfterSeal = scope.authorizer != nil && scope.group.GetFeatureVersion() >= feature.Version3
+	deadline := time.Now().Add(deletionOutcomeTimeout)
+	for delay := minSealRetryDelay; ; delay = min(2*delay, maxSealRetryDelay) {
+		result, err := metadata.Propose(ctx, scope.group, command)
+		if !mutation.GetIsRepeatedAfterSeal() || !errors.Is(err, objecterror.ErrBucketSealed) {
+			return result, err
 		}
-		hasWaited = true
+		if err := poll.SleepFor(ctx, delay); err != nil {
+			return nil, err
+		}
+		// The bucket may have been deleted, or the access key revoked. The rate limit has admitted this request.
+		_, err = scope.authorizer.AuthorizeBucket(ctx, scope.bucket, controlapi.AccessWrite)
+		if err != nil && !errors.Is(err, controlerror.ErrRateLimited) {
+			return nil, err
+		}
+		mutation.IsRepeatedAfterSeal = time.Now().Before(deadline)
 	}
-	return hasWaited
 }

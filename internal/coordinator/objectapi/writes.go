@@ -29,8 +29,7 @@ func proposeMutation(
 	if scope.storedResult != nil {
 		result, err = metadata.RepeatResult(mutation, scope.storedResult)
 	} else {
-		command := &shardpb.Command{Command: &shardpb.Command_Mutation{Mutation: mutation}}
-		result, err = metadata.Propose(ctx, scope.group, command)
+		result, err = proposeUntilUnsealed(ctx, scope, mutation)
 	}
 	if result.GetObject() != nil {
 		result.Object.Key = mutation.GetKey()
