@@ -1501,8 +1501,10 @@ func (x *AddAdjustmentRequest) GetAdjustment() *Adjustment {
 type AdjustmentRecord struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Absent if the adjustment was paid in a history that a restore has lost.
-	Request       *AddAdjustmentRequest `protobuf:"bytes,1,opt,name=request,proto3" json:"request,omitempty"`
-	PeriodNumber  uint64                `protobuf:"varint,2,opt,name=period_number,json=periodNumber,proto3" json:"period_number,omitempty"`
+	Request      *AddAdjustmentRequest `protobuf:"bytes,1,opt,name=request,proto3" json:"request,omitempty"`
+	PeriodNumber uint64                `protobuf:"varint,2,opt,name=period_number,json=periodNumber,proto3" json:"period_number,omitempty"`
+	// Identifies the party and the amount if request is absent.
+	Digest        []byte `protobuf:"bytes,3,opt,name=digest,proto3" json:"digest,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1549,6 +1551,13 @@ func (x *AdjustmentRecord) GetPeriodNumber() uint64 {
 		return x.PeriodNumber
 	}
 	return 0
+}
+
+func (x *AdjustmentRecord) GetDigest() []byte {
+	if x != nil {
+		return x.Digest
+	}
+	return nil
 }
 
 type ListPeriodsRequest struct {
@@ -1707,10 +1716,10 @@ type GetStatementResponse struct {
 	Lines  []*GetStatementResponse_Line `protobuf:"bytes,2,rep,name=lines,proto3" json:"lines,omitempty"`
 	// first_id of the next page, or 0 after the last page.
 	NextId uint64 `protobuf:"varint,3,opt,name=next_id,json=nextId,proto3" json:"next_id,omitempty"`
-	// On the last page of a closed period's nodes: the period of each recent adjustment up to it, by ID.
-	AdjustmentPeriods map[string]uint64 `protobuf:"bytes,4,rep,name=adjustment_periods,json=adjustmentPeriods,proto3" json:"adjustment_periods,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// On the last page of a closed period's nodes: the period and digest of each recent adjustment up to it, by ID.
+	Adjustments   map[string]*AdjustmentRecord `protobuf:"bytes,4,rep,name=adjustments,proto3" json:"adjustments,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetStatementResponse) Reset() {
@@ -1764,9 +1773,9 @@ func (x *GetStatementResponse) GetNextId() uint64 {
 	return 0
 }
 
-func (x *GetStatementResponse) GetAdjustmentPeriods() map[string]uint64 {
+func (x *GetStatementResponse) GetAdjustments() map[string]*AdjustmentRecord {
 	if x != nil {
-		return x.AdjustmentPeriods
+		return x.Adjustments
 	}
 	return nil
 }
@@ -1822,10 +1831,10 @@ type CloseInterruptedPeriodRequest struct {
 	LastPaidPeriod uint64 `protobuf:"varint,2,opt,name=last_paid_period,json=lastPaidPeriod,proto3" json:"last_paid_period,omitempty"`
 	// The result of last_paid_period. It is ignored if that precedes period_number.
 	Nodes []*CloseInterruptedPeriodRequest_NodeBalance `protobuf:"bytes,3,rep,name=nodes,proto3" json:"nodes,omitempty"`
-	// That of the statement of last_paid_period.
-	AdjustmentPeriods map[string]uint64 `protobuf:"bytes,4,rep,name=adjustment_periods,json=adjustmentPeriods,proto3" json:"adjustment_periods,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Those of the statement of last_paid_period.
+	Adjustments   map[string]*AdjustmentRecord `protobuf:"bytes,4,rep,name=adjustments,proto3" json:"adjustments,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CloseInterruptedPeriodRequest) Reset() {
@@ -1879,9 +1888,9 @@ func (x *CloseInterruptedPeriodRequest) GetNodes() []*CloseInterruptedPeriodRequ
 	return nil
 }
 
-func (x *CloseInterruptedPeriodRequest) GetAdjustmentPeriods() map[string]uint64 {
+func (x *CloseInterruptedPeriodRequest) GetAdjustments() map[string]*AdjustmentRecord {
 	if x != nil {
-		return x.AdjustmentPeriods
+		return x.Adjustments
 	}
 	return nil
 }
@@ -2144,10 +2153,11 @@ const file_ledgerpb_ledger_proto_rawDesc = "" +
 	"\x04name\x18\x03 \x01(\tR\x04name\x12=\n" +
 	"\n" +
 	"adjustment\x18\x04 \x01(\v2\x1d.nimbara.ledger.v1.AdjustmentR\n" +
-	"adjustment\"z\n" +
+	"adjustment\"\x92\x01\n" +
 	"\x10AdjustmentRecord\x12A\n" +
 	"\arequest\x18\x01 \x01(\v2'.nimbara.ledger.v1.AddAdjustmentRequestR\arequest\x12#\n" +
-	"\rperiod_number\x18\x02 \x01(\x04R\fperiodNumber\"\x14\n" +
+	"\rperiod_number\x18\x02 \x01(\x04R\fperiodNumber\x12\x16\n" +
+	"\x06digest\x18\x03 \x01(\fR\x06digest\"\x14\n" +
 	"\x12ListPeriodsRequest\"g\n" +
 	"\x13ListPeriodsResponse\x123\n" +
 	"\aperiods\x18\x01 \x03(\v2\x19.nimbara.ledger.v1.PeriodR\aperiods\x12\x1b\n" +
@@ -2155,33 +2165,33 @@ const file_ledgerpb_ledger_proto_rawDesc = "" +
 	"\x13GetStatementRequest\x12#\n" +
 	"\rperiod_number\x18\x01 \x01(\x04R\fperiodNumber\x120\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x1c.nimbara.ledger.v1.PartyKindR\x04kind\x12\x19\n" +
-	"\bfirst_id\x18\x03 \x01(\x04R\afirstId\"\xb7\x03\n" +
+	"\bfirst_id\x18\x03 \x01(\x04R\afirstId\"\xc3\x03\n" +
 	"\x14GetStatementResponse\x121\n" +
 	"\x06period\x18\x01 \x01(\v2\x19.nimbara.ledger.v1.PeriodR\x06period\x12B\n" +
 	"\x05lines\x18\x02 \x03(\v2,.nimbara.ledger.v1.GetStatementResponse.LineR\x05lines\x12\x17\n" +
-	"\anext_id\x18\x03 \x01(\x04R\x06nextId\x12m\n" +
-	"\x12adjustment_periods\x18\x04 \x03(\v2>.nimbara.ledger.v1.GetStatementResponse.AdjustmentPeriodsEntryR\x11adjustmentPeriods\x1aZ\n" +
+	"\anext_id\x18\x03 \x01(\x04R\x06nextId\x12Z\n" +
+	"\vadjustments\x18\x04 \x03(\v28.nimbara.ledger.v1.GetStatementResponse.AdjustmentsEntryR\vadjustments\x1aZ\n" +
 	"\x04Line\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12.\n" +
-	"\x05entry\x18\x03 \x01(\v2\x18.nimbara.ledger.v1.EntryR\x05entry\x1aD\n" +
-	"\x16AdjustmentPeriodsEntry\x12\x10\n" +
-	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"9\n" +
+	"\x05entry\x18\x03 \x01(\v2\x18.nimbara.ledger.v1.EntryR\x05entry\x1ac\n" +
+	"\x10AdjustmentsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x129\n" +
+	"\x05value\x18\x02 \x01(\v2#.nimbara.ledger.v1.AdjustmentRecordR\x05value:\x028\x01\"9\n" +
 	"\x12ClosePeriodRequest\x12#\n" +
-	"\rperiod_number\x18\x01 \x01(\x04R\fperiodNumber\"\xd6\x03\n" +
+	"\rperiod_number\x18\x01 \x01(\x04R\fperiodNumber\"\xe2\x03\n" +
 	"\x1dCloseInterruptedPeriodRequest\x12#\n" +
 	"\rperiod_number\x18\x01 \x01(\x04R\fperiodNumber\x12(\n" +
 	"\x10last_paid_period\x18\x02 \x01(\x04R\x0elastPaidPeriod\x12R\n" +
-	"\x05nodes\x18\x03 \x03(\v2<.nimbara.ledger.v1.CloseInterruptedPeriodRequest.NodeBalanceR\x05nodes\x12v\n" +
-	"\x12adjustment_periods\x18\x04 \x03(\v2G.nimbara.ledger.v1.CloseInterruptedPeriodRequest.AdjustmentPeriodsEntryR\x11adjustmentPeriods\x1aT\n" +
+	"\x05nodes\x18\x03 \x03(\v2<.nimbara.ledger.v1.CloseInterruptedPeriodRequest.NodeBalanceR\x05nodes\x12c\n" +
+	"\vadjustments\x18\x04 \x03(\v2A.nimbara.ledger.v1.CloseInterruptedPeriodRequest.AdjustmentsEntryR\vadjustments\x1aT\n" +
 	"\vNodeBalance\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\fR\x06nodeId\x12\x12\n" +
 	"\x04held\x18\x02 \x01(\x04R\x04held\x12\x18\n" +
-	"\abalance\x18\x03 \x01(\x12R\abalance\x1aD\n" +
-	"\x16AdjustmentPeriodsEntry\x12\x10\n" +
-	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01*T\n" +
+	"\abalance\x18\x03 \x01(\x12R\abalance\x1ac\n" +
+	"\x10AdjustmentsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x129\n" +
+	"\x05value\x18\x02 \x01(\v2#.nimbara.ledger.v1.AdjustmentRecordR\x05value:\x028\x01*T\n" +
 	"\tPartyKind\x12\x1a\n" +
 	"\x16PARTY_KIND_UNSPECIFIED\x10\x00\x12\x13\n" +
 	"\x0fPARTY_KIND_NODE\x10\x01\x12\x16\n" +
@@ -2237,9 +2247,9 @@ var file_ledgerpb_ledger_proto_goTypes = []any{
 	nil,                                   // 26: nimbara.ledger.v1.AccruePage.TrashBytesEntry
 	nil,                                   // 27: nimbara.ledger.v1.AccruePage.MetadataBytesEntry
 	(*GetStatementResponse_Line)(nil),     // 28: nimbara.ledger.v1.GetStatementResponse.Line
-	nil,                                   // 29: nimbara.ledger.v1.GetStatementResponse.AdjustmentPeriodsEntry
+	nil,                                   // 29: nimbara.ledger.v1.GetStatementResponse.AdjustmentsEntry
 	(*CloseInterruptedPeriodRequest_NodeBalance)(nil), // 30: nimbara.ledger.v1.CloseInterruptedPeriodRequest.NodeBalance
-	nil, // 31: nimbara.ledger.v1.CloseInterruptedPeriodRequest.AdjustmentPeriodsEntry
+	nil, // 31: nimbara.ledger.v1.CloseInterruptedPeriodRequest.AdjustmentsEntry
 }
 var file_ledgerpb_ledger_proto_depIdxs = []int32{
 	2,  // 0: nimbara.ledger.v1.Period.pending:type_name -> nimbara.ledger.v1.PendingInterval
@@ -2274,25 +2284,27 @@ var file_ledgerpb_ledger_proto_depIdxs = []int32{
 	0,  // 29: nimbara.ledger.v1.GetStatementRequest.kind:type_name -> nimbara.ledger.v1.PartyKind
 	1,  // 30: nimbara.ledger.v1.GetStatementResponse.period:type_name -> nimbara.ledger.v1.Period
 	28, // 31: nimbara.ledger.v1.GetStatementResponse.lines:type_name -> nimbara.ledger.v1.GetStatementResponse.Line
-	29, // 32: nimbara.ledger.v1.GetStatementResponse.adjustment_periods:type_name -> nimbara.ledger.v1.GetStatementResponse.AdjustmentPeriodsEntry
+	29, // 32: nimbara.ledger.v1.GetStatementResponse.adjustments:type_name -> nimbara.ledger.v1.GetStatementResponse.AdjustmentsEntry
 	30, // 33: nimbara.ledger.v1.CloseInterruptedPeriodRequest.nodes:type_name -> nimbara.ledger.v1.CloseInterruptedPeriodRequest.NodeBalance
-	31, // 34: nimbara.ledger.v1.CloseInterruptedPeriodRequest.adjustment_periods:type_name -> nimbara.ledger.v1.CloseInterruptedPeriodRequest.AdjustmentPeriodsEntry
+	31, // 34: nimbara.ledger.v1.CloseInterruptedPeriodRequest.adjustments:type_name -> nimbara.ledger.v1.CloseInterruptedPeriodRequest.AdjustmentsEntry
 	5,  // 35: nimbara.ledger.v1.GetStatementResponse.Line.entry:type_name -> nimbara.ledger.v1.Entry
-	20, // 36: nimbara.ledger.v1.Ledger.ListPeriods:input_type -> nimbara.ledger.v1.ListPeriodsRequest
-	22, // 37: nimbara.ledger.v1.Ledger.GetStatement:input_type -> nimbara.ledger.v1.GetStatementRequest
-	24, // 38: nimbara.ledger.v1.Ledger.ClosePeriod:input_type -> nimbara.ledger.v1.ClosePeriodRequest
-	18, // 39: nimbara.ledger.v1.Ledger.AddAdjustment:input_type -> nimbara.ledger.v1.AddAdjustmentRequest
-	25, // 40: nimbara.ledger.v1.Ledger.CloseInterruptedPeriod:input_type -> nimbara.ledger.v1.CloseInterruptedPeriodRequest
-	21, // 41: nimbara.ledger.v1.Ledger.ListPeriods:output_type -> nimbara.ledger.v1.ListPeriodsResponse
-	23, // 42: nimbara.ledger.v1.Ledger.GetStatement:output_type -> nimbara.ledger.v1.GetStatementResponse
-	1,  // 43: nimbara.ledger.v1.Ledger.ClosePeriod:output_type -> nimbara.ledger.v1.Period
-	1,  // 44: nimbara.ledger.v1.Ledger.AddAdjustment:output_type -> nimbara.ledger.v1.Period
-	1,  // 45: nimbara.ledger.v1.Ledger.CloseInterruptedPeriod:output_type -> nimbara.ledger.v1.Period
-	41, // [41:46] is the sub-list for method output_type
-	36, // [36:41] is the sub-list for method input_type
-	36, // [36:36] is the sub-list for extension type_name
-	36, // [36:36] is the sub-list for extension extendee
-	0,  // [0:36] is the sub-list for field type_name
+	19, // 36: nimbara.ledger.v1.GetStatementResponse.AdjustmentsEntry.value:type_name -> nimbara.ledger.v1.AdjustmentRecord
+	19, // 37: nimbara.ledger.v1.CloseInterruptedPeriodRequest.AdjustmentsEntry.value:type_name -> nimbara.ledger.v1.AdjustmentRecord
+	20, // 38: nimbara.ledger.v1.Ledger.ListPeriods:input_type -> nimbara.ledger.v1.ListPeriodsRequest
+	22, // 39: nimbara.ledger.v1.Ledger.GetStatement:input_type -> nimbara.ledger.v1.GetStatementRequest
+	24, // 40: nimbara.ledger.v1.Ledger.ClosePeriod:input_type -> nimbara.ledger.v1.ClosePeriodRequest
+	18, // 41: nimbara.ledger.v1.Ledger.AddAdjustment:input_type -> nimbara.ledger.v1.AddAdjustmentRequest
+	25, // 42: nimbara.ledger.v1.Ledger.CloseInterruptedPeriod:input_type -> nimbara.ledger.v1.CloseInterruptedPeriodRequest
+	21, // 43: nimbara.ledger.v1.Ledger.ListPeriods:output_type -> nimbara.ledger.v1.ListPeriodsResponse
+	23, // 44: nimbara.ledger.v1.Ledger.GetStatement:output_type -> nimbara.ledger.v1.GetStatementResponse
+	1,  // 45: nimbara.ledger.v1.Ledger.ClosePeriod:output_type -> nimbara.ledger.v1.Period
+	1,  // 46: nimbara.ledger.v1.Ledger.AddAdjustment:output_type -> nimbara.ledger.v1.Period
+	1,  // 47: nimbara.ledger.v1.Ledger.CloseInterruptedPeriod:output_type -> nimbara.ledger.v1.Period
+	43, // [43:48] is the sub-list for method output_type
+	38, // [38:43] is the sub-list for method input_type
+	38, // [38:38] is the sub-list for extension type_name
+	38, // [38:38] is the sub-list for extension extendee
+	0,  // [0:38] is the sub-list for field type_name
 }
 
 func init() { file_ledgerpb_ledger_proto_init() }

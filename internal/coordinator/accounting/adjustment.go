@@ -1,9 +1,12 @@
 package accounting
 
 import (
+	"bytes"
 	"cmp"
 	"context"
+	"crypto/sha256"
 	"encoding/hex"
+	"fmt"
 	"maps"
 	"slices"
 	"strings"
@@ -24,6 +27,7 @@ const (
 	maxAdjustmentCount = 100
 	// maxExportedAdjustmentCount keeps the IDs in a statement near 1 MiB.
 	maxExportedAdjustmentCount = 4000
+	adjustmentDigestSize       = 12
 )
 
 // AddAdjustment implements ledgerpb.LedgerServer.
@@ -90,7 +94,7 @@ func (state *State) addAdjustment(
 	}
 	owner := state.findParty(request.Kind, request.Name)
 	switch {
-	case isRepeated && (earlier.Request == nil || isSameAdjustment(earlier.Request, request)):
+	case isRepeated && bytes.Equal(getRecordDigest(earlier), computeAdjustmentDigest(request)):
 		return earlier.PeriodNumber, nil
 	case isRepeated:
 		return newArgumentError("id %q belongs to another adjustment, in period %d",
@@ -112,44 +116,54 @@ func (state *State) addAdjustment(
 
 func makeAdjustmentKey(id string) []byte { return append(encodeKey(keyAdjustment), id...) }
 
-// readAdjustmentPeriods returns the period of each of the newest adjustments up to lastPeriod, by ID.
-func readAdjustmentPeriods(store kv.Reader, lastPeriod uint64) (map[string]uint64, error) {
-	periods := map[string]uint64{}
+// readAdjustmentDigests returns the period and digest of each of the newest adjustments up to lastPeriod, by ID.
+func readAdjustmentDigests(store kv.Reader, lastPeriod uint64) (map[string]*ledgerpb.AdjustmentRecord, error) {
+	records := map[string]*ledgerpb.AdjustmentRecord{}
 	prefix := makeAdjustmentKey("")
 	err := kv.ScanPrefix(store, prefix, func(key, value []byte) error {
 		record := &ledgerpb.AdjustmentRecord{}
 		err := proto.Unmarshal(value, record)
 		if record.PeriodNumber <= lastPeriod {
-			periods[string(key[len(prefix):])] = record.PeriodNumber
+			records[string(key[len(prefix):])] = &ledgerpb.AdjustmentRecord{
+				PeriodNumber: record.PeriodNumber, Digest: getRecordDigest(record),
+			}
 		}
 		return err
 	})
-	newestIDs := slices.SortedFunc(maps.Keys(periods), func(left, right string) int {
-		return cmp.Or(cmp.Compare(periods[right], periods[left]), cmp.Compare(left, right))
+	newestIDs := slices.SortedFunc(maps.Keys(records), func(left, right string) int {
+		return cmp.Or(cmp.Compare(records[right].PeriodNumber, records[left].PeriodNumber), cmp.Compare(left, right))
 	})
 	for _, id := range newestIDs[min(len(newestIDs), maxExportedAdjustmentCount):] {
-		delete(periods, id)
+		delete(records, id)
 	}
-	return periods, err
+	return records, err
 }
 
-// recordPaidAdjustments makes a repetition of the adjustments in periods change nothing.
-func recordPaidAdjustments(store kv.Transaction, periods map[string]uint64) error {
-	for _, id := range slices.Sorted(maps.Keys(periods)) {
+// recordPaidAdjustments makes a repetition of the adjustments in records change nothing.
+func recordPaidAdjustments(store kv.Transaction, records map[string]*ledgerpb.AdjustmentRecord) error {
+	for _, id := range slices.Sorted(maps.Keys(records)) {
 		_, isRecorded, err := store.Get(makeAdjustmentKey(id))
 		if err != nil {
 			return err
 		}
 		if !isRecorded {
-			putRow(store, makeAdjustmentKey(id), &ledgerpb.AdjustmentRecord{PeriodNumber: periods[id]})
+			putRow(store, makeAdjustmentKey(id), records[id])
 		}
 	}
 	return nil
 }
 
-func isSameAdjustment(left, right *ledgerpb.AddAdjustmentRequest) bool {
-	isSameParty := left.GetKind() == right.GetKind() && left.GetName() == right.GetName()
-	return isSameParty && left.GetAdjustment().GetMicrounits() == right.GetAdjustment().GetMicrounits()
+func getRecordDigest(record *ledgerpb.AdjustmentRecord) []byte {
+	if record.Request == nil {
+		return record.Digest
+	}
+	return computeAdjustmentDigest(record.Request)
+}
+
+// computeAdjustmentDigest identifies the party and the amount of request. Statements store the result.
+func computeAdjustmentDigest(request *ledgerpb.AddAdjustmentRequest) []byte {
+	digest := sha256.Sum256(fmt.Appendf(nil, "%d %d %s", request.Kind, request.Adjustment.GetMicrounits(), request.Name))
+	return digest[:adjustmentDigestSize]
 }
 
 // findParty returns the ID 0 for an unknown name.

@@ -79,6 +79,10 @@ func (state *State) closeInterruptedPeriod(
 		return newArgumentError("the last paid period is %d, expected at most %d", request.LastPaidPeriod, limit), nil
 	}
 	for _, node := range state.core.ListNodes() {
+		// The period may have had no interval that reached the node.
+		if change.FeatureVersion >= feature.Version3 {
+			state.addBalanceLine(change, ids.NodeAlias(node.Alias))
+		}
 		state.settleNode(change, node)
 	}
 	if request.LastPaidPeriod < request.PeriodNumber {
@@ -92,7 +96,7 @@ func (state *State) closeInterruptedPeriod(
 		state.putPeriod(change, period)
 		state.closePeriod(change, interruptedAt, 0)
 	}
-	return nil, recordPaidAdjustments(change.Store, request.AdjustmentPeriods)
+	return nil, recordPaidAdjustments(change.Store, request.Adjustments)
 }
 
 // replaceBalances sets the held pay and the balance of every node. A statement omits a node only if both are 0.

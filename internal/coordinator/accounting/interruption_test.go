@@ -112,16 +112,16 @@ func TestHeldPayOfALostPeakIsNotReleased(t *testing.T) {
 }
 
 func TestPaidAdjustmentIsNotRepeatedAfterARestore(t *testing.T) {
-	addAdjustment := func(f *fixture) {
-		f.requireNoError(f.AddAdjustment(t.Context(), &ledgerpb.AddAdjustmentRequest{
+	addAdjustment := func(f *fixture, microunits int64) (*ledgerpb.Period, error) {
+		return f.AddAdjustment(t.Context(), &ledgerpb.AddAdjustmentRequest{
 			Id:         "ticket",
 			Kind:       kindNode,
 			Name:       ids.NodeID{}.String(),
-			Adjustment: &ledgerpb.Adjustment{Microunits: 1, Reason: "bonus"},
-		}))
+			Adjustment: &ledgerpb.Adjustment{Microunits: microunits, Reason: "bonus"},
+		})
 	}
 	lost := newFixture(t, 1, 0)
-	addAdjustment(lost)
+	lost.requireNoError(addAdjustment(lost, 1))
 	lost.requireNoError(lost.ClosePeriod(t.Context(), &ledgerpb.ClosePeriodRequest{}))
 	paid, err := lost.GetStatement(t.Context(), &ledgerpb.GetStatementRequest{PeriodNumber: 1, Kind: kindNode})
 	lost.requireNoError(paid, err)
@@ -129,10 +129,25 @@ func TestPaidAdjustmentIsNotRepeatedAfterARestore(t *testing.T) {
 	restored := newFixture(t, 1, 0)
 	restored.restoreBackup()
 	restored.resumeLedger(
-		&ledgerpb.CloseInterruptedPeriodRequest{LastPaidPeriod: 1, AdjustmentPeriods: paid.AdjustmentPeriods},
+		&ledgerpb.CloseInterruptedPeriodRequest{LastPaidPeriod: 1, Adjustments: paid.Adjustments},
 	)
-	addAdjustment(restored)
+	restored.requireNoError(addAdjustment(restored, 1))
+	if _, err := addAdjustment(restored, 2); err == nil {
+		t.Error("another amount with the paid ID is confirmed, expected a refusal")
+	}
 	if adjustments := restored.config.State.entries[getNodeParty(1)].GetAdjustments(); len(adjustments) > 0 {
 		t.Errorf("period 2 has the adjustments %v, expected none", adjustments)
+	}
+}
+
+func TestInterruptedPeriodWithoutAnIntervalListsHeldPay(t *testing.T) {
+	f := newFixture(t, 1, 0)
+	f.closeAfter(month, settlementAmounts{withheld: 75, held: 75})
+	f.restoreBackup()
+	f.resumeLedger(&ledgerpb.CloseInterruptedPeriodRequest{})
+	statement, err := f.GetStatement(t.Context(), &ledgerpb.GetStatementRequest{PeriodNumber: 2, Kind: kindNode})
+	f.requireNoError(statement, err)
+	if len(statement.Lines) != 1 || DecodeInteger(statement.Lines[0].Entry.Settlement.Held).Int64() != 750_000 {
+		t.Errorf("period 2 has the lines %v, expected one with 750000 microunits of held pay", statement.Lines)
 	}
 }

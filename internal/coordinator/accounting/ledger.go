@@ -83,7 +83,7 @@ func (service *Service) GetStatement(
 			return service.previewSettlements(store, response.Lines)
 		}
 		if response.NextId == 0 {
-			response.AdjustmentPeriods, err = readAdjustmentPeriods(store, response.Period.Number)
+			response.Adjustments, err = readAdjustmentDigests(store, response.Period.Number)
 		}
 		return err
 	})

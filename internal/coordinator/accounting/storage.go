@@ -53,11 +53,8 @@ func (state *State) accrueNode(change *control.Change, node *controlpb.NodeRecor
 	paidMilliseconds := state.getPaidMilliseconds(node, fleet.Facts(node.Facts), endTime)
 	state.accrueParty(change, getNodeParty(alias), held, paidMilliseconds, rate)
 
+	state.addBalanceLine(change, alias)
 	meter := state.meters[alias]
-	needsStatementLine := len(meter.GetHeldMicrounits()) > 0 || meter.GetBalance() != nil
-	if needsStatementLine && state.entries[getNodeParty(alias)] == nil {
-		state.putEntry(change, getNodeParty(alias), &ledgerpb.Entry{})
-	}
 	isSampleUnchanged := held == holding{meter.GetPieceCount(), meter.GetPieceBytes()}
 	if isSampleUnchanged && meter.GetUnpaidMilliseconds() == 0 && !hasPendingPaidTime(meter) {
 		return
@@ -74,6 +71,15 @@ func (state *State) accrueNode(change *control.Change, node *controlpb.NodeRecor
 		}
 		meter.PendingPaidMilliseconds = nil
 	})
+}
+
+// addBalanceLine gives the node alias a line in the open period if it has held pay or a balance.
+func (state *State) addBalanceLine(change *control.Change, alias ids.NodeAlias) {
+	meter := state.meters[alias]
+	needsStatementLine := len(meter.GetHeldMicrounits()) > 0 || meter.GetBalance() != nil
+	if needsStatementLine && state.entries[getNodeParty(alias)] == nil {
+		state.putEntry(change, getNodeParty(alias), &ledgerpb.Entry{})
+	}
 }
 
 func (state *State) accrueAccount(change *control.Change, account *controlpb.Account, held holding, endTime int64) {

@@ -56,9 +56,9 @@ type paidStatement struct {
 		Number uint64 `json:"number"`
 		Closed bool   `json:"closed"`
 	} `json:"period"`
-	Lines             []paidLine        `json:"lines"`
-	TotalPayout       json.Number       `json:"total_payout"`
-	AdjustmentPeriods map[string]uint64 `json:"adjustment_periods"`
+	Lines       []paidLine                            `json:"lines"`
+	TotalPayout json.Number                           `json:"total_payout"`
+	Adjustments map[string]*ledgerpb.AdjustmentRecord `json:"recent_adjustments"`
 }
 
 type paidLine struct {
@@ -77,8 +77,8 @@ func parsePaidStatement(content []byte) (*ledgerpb.CloseInterruptedPeriodRequest
 		return nil, errors.New(`expected the output of "ledger nodes --json" for a closed period`)
 	}
 	request := &ledgerpb.CloseInterruptedPeriodRequest{
-		LastPaidPeriod:    statement.Period.Number,
-		AdjustmentPeriods: statement.AdjustmentPeriods,
+		LastPaidPeriod: statement.Period.Number,
+		Adjustments:    statement.Adjustments,
 	}
 	for _, line := range statement.Lines {
 		balance, err := parseNodeBalance(line)

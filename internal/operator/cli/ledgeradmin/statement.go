@@ -18,8 +18,8 @@ type Statement struct {
 	TotalAmount json.Number `json:"total_amount"`
 	// TotalPayout is set for nodes.
 	TotalPayout json.Number `json:"total_payout,omitempty"`
-	// AdjustmentPeriods lets "ledger resume" recognize the adjustments that a backup lacks.
-	AdjustmentPeriods map[string]uint64 `json:"adjustment_periods,omitempty"`
+	// Adjustments lets "ledger resume" recognize the adjustments that a backup lacks.
+	Adjustments map[string]*ledgerpb.AdjustmentRecord `json:"recent_adjustments,omitempty"`
 }
 
 // Line is the total of one node or account. Items are pieces or segments.
@@ -96,7 +96,7 @@ func fetchStatement(
 		lines = append(lines, page.Lines...)
 		if page.NextId == 0 {
 			statement := newStatement(period, kind, lines)
-			statement.AdjustmentPeriods = page.AdjustmentPeriods
+			statement.Adjustments = page.Adjustments
 			return statement, nil
 		}
 		request.PeriodNumber = page.Period.Number
