@@ -2,13 +2,15 @@
 
 The journal listed it as a gap. A model showed it in a test.
 
-**Cause.** A round that was leased again read the records again.
+**Cause.** A round that was leased again read the records again. A first fix kept the first reading in the leader's memory, which a
+failover lost.
 
-**Fix.** The control leader leases the tasks of the first reading again.
+**Fix.** The entry `ConfirmRound` replicates that reading before the first lease. A round without one has reached no node, so reading its
+records again voids no audit that a node has seen. Rejected by reasoning: treating every issued round as confirmed. Its piece may have been
+deleted and collected before the round was issued.
 
-**Test.** `TestChallengeOfADeadWorkerOutlastsTheReplacementOfItsPiece`.
+**Tests.** `TestChallengeOfADeadWorkerOutlastsTheReplacementOfItsPiece` and `TestVoidChallengeStaysVoidAtANewLeader`.
 
-**Cost.** The leader keeps the tasks of the open rounds in memory.
+**Cost.** A round takes three log entries instead of two, and its row is written twice; not measured. It needs feature version 3.
 
-**What remains.** The audit is still void if the control leader changes too. A restore drops pending challenges, because the node may have
-answered them in the lost entries. A node can cause neither.
+**What remains.** [A restore drops pending challenges](known-38-restore-drops-challenges.md).

@@ -14,5 +14,4 @@ that remains of a failure.
 
 **Cost.** It needs feature version 3. Failed pieces beyond the 64 that are kept stay marked lost after a reinstatement.
 
-**What remains.** A node with 32 pending challenges gets no more. It is unpaid while repair replaces its pieces, but can answer those 32
-within 24 hours and then complete an exit. An honest node with a hung disk does the same.
+**Sibling.** [The limit of 32 pending challenges](audit-limit-shelters-exiting-node.md) had the same effect.

@@ -3,15 +3,20 @@
 A model that tested the product found it. Four nodes that no worker reached lost 200 of 201 objects, and stayed paid while their owner
 downloaded the remaining one.
 
-**Cause.** Any large read by a gateway verified such a node, so it got no challenge of a random piece.
+**Causes.** Any large read by a gateway verified such a node, so it got no challenge of a random piece. Once only challenges verified it,
+3 of 4 nodes were still paid: its pay ended only after 28 failing intervals, and each served challenge restarted that count. The owner's
+object had 7% of the bytes.
 
-**Partial fix.** Only a piece challenge that the node serves to a gateway verifies it.
+**Fix.** The gateways' challenges of such a node have their own cumulative sum, which real reads do not lower. A failure adds 9 and a
+served challenge subtracts 1. Above 0 the node is challenged in each interval, and from 27 until 0 it is unpaid. A mass failure resets the sum.
 
-**Test.** `TestOnlyAPieceChallengeVerifiesANodeThatNoWorkerReaches`.
+**The honest side.** The tests found two ways in which such a node lost its pay until a worker reached it. Its pending challenges became
+overdue while it was briefly unpaid, and they aged at each failover until the new leader had asked the node. The coordinators therefore ask every
+unserving node early, and a paid one's challenges do not age while they wait for that.
 
-**Cost.** A node that no worker reaches gets an extended challenge every 5 minutes, also while customers read from it.
+**Tests.** `TestNodeThatNoWorkerReachesIsUnpaidWhileItFailsTheGatewaysChallenges`, `TestNodeThatNoWorkerReachesStaysPaidAcrossFailovers` and
+`TestOnlyAPieceChallengeVerifiesANodeThatNoWorkerReaches`.
 
-**What remains.** The bug is open. With timers 5 times shorter, 70 reads named a lost piece in the 2 minutes after the loss, but 3 of 4 nodes
-were still paid. By reading, a paid verdict ends only after the score reaches its limit and 14 more intervals fail.
-`TestNodeThatNoWorkerReachesIsUnpaidAfterRefusedChallenges` shows that delay as an expected failure.
-The challenge rate finds the loss of a small part of the pieces slowly. 7556186 also paid these nodes in one run, which is not explained.
+**Cost.** A node that no worker reaches gets an extended challenge every 5 minutes, and 9 more after each failure. A new leader starts the sum at 0.
+
+**Limit.** As in the service score, a failure rate below 10% is tolerated. The node's pieces are unhealthy and repaired in any case.

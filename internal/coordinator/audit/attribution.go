@@ -134,8 +134,7 @@ func (attempt *reportedAttempt) collectEvidence(
 ) evidence {
 	timeout := reputation.Attempt{Outcome: reputation.OutcomeUnanswered, NodeOnline: true, Attributable: true}
 	pending := attempt.nodeReputation.FindPending(attempt.challenge.ID)
-	needsEarlyCheck := pending != nil && attempt.node.Facts.HasAny(fleet.PayProtected) &&
-		pending.Age >= policy.Overdue/2
+	needsEarlyCheck := pending != nil && attempt.node.Facts.HasAny(fleet.Unserving) && pending.Age >= policy.Overdue/2
 	return evidence{
 		kind:      attempt.kind,
 		answer:    attempt.Outcome,
@@ -143,5 +142,7 @@ func (attempt *reportedAttempt) collectEvidence(
 		isOverdue: pending != nil && pending.Overdue || needsEarlyCheck,
 		expiry:    attempt.nodeReputation.ClassifyRetry(policy, attempt.challenge.ID, timeout),
 		fallback:  fallback,
+
+		isPayProtected: attempt.node.Facts.HasAny(fleet.PayProtected),
 	}
 }

@@ -40,9 +40,10 @@ type evidence struct {
 	// answer is the outcome that the worker reported.
 	answer reputation.Outcome
 	cause  timeoutCause
-	// isOverdue is reputation.PendingChallenge.Overdue. For a node with fleet.PayProtected it holds from
+	// isOverdue is reputation.PendingChallenge.Overdue. For a node with fleet.Unserving it holds from
 	// half of that age, so that a proof to a coordinator stops the clocks before the node is unpaid.
-	isOverdue bool
+	isOverdue      bool
+	isPayProtected bool
 	// expiry is the failure with which an expired pending challenge ends, and otherwise
 	// reputation.OutcomeUnanswered.
 	expiry   reputation.Outcome
@@ -115,8 +116,11 @@ func applyDecision(result decision, known evidence) (outcome reputation.Outcome,
 		// A recheck leads to a verdict, so it counts only if the worker's results are plausible.
 		return known.answer, known.cause != causeCluster && known.cause != causeWorker
 	case decisionTimedOut, decisionNeedsRouteCheck, decisionNeedsConfirmation:
+		// Each new leader repeats the route check, so the waits for it would add up to containment.overdue.
+		awaitsRouteCheck := known.isPayProtected && known.isOverdue && known.cause != causeOffline &&
+			!known.fallback.hasAttempted
 		// A recheck has no clock to advance.
-		return reputation.OutcomeUnanswered, known.kind != kindRecheck
+		return reputation.OutcomeUnanswered, known.kind != kindRecheck && !awaitsRouteCheck
 	case decisionAnsweredToCoordinator:
 		return known.fallback.answer, true
 	case decisionExpired:

@@ -10,8 +10,11 @@ import (
 	"github.com/nimbara/nimbara/internal/base/testcheck"
 	"github.com/nimbara/nimbara/internal/model/fleet"
 	"github.com/nimbara/nimbara/internal/model/ids"
+	"github.com/nimbara/nimbara/internal/model/record"
 	"github.com/nimbara/nimbara/internal/model/reputation"
 	"github.com/nimbara/nimbara/proto/auditpb"
+	"github.com/nimbara/nimbara/proto/controlpb"
+	"github.com/nimbara/nimbara/proto/nodepb"
 )
 
 func (h *harness) isSuspended() bool { return h.getReputation().IsSuspended() }
@@ -131,6 +134,50 @@ func TestExitAuditOfAPauseFollowsThePause(t *testing.T) {
 	}
 	h.setSetting("audit.paused", "false")
 	h.runUntil("suspended", time.Minute, h.isSuspended)
+}
+
+// The node answers nothing until repair has replaced all its pieces.
+func TestExitingNodeAtTheChallengeLimitNeedsSharesThatItWasNotAskedFor(t *testing.T) {
+	for name, hasDroppedPieces := range map[string]bool{"cheater": true, "hung disk": false} {
+		t.Run(name, func(t *testing.T) {
+			h := newHarness(t, 300)
+			worker := &testWorker{name: "only"}
+			h.runWorkers(time.Minute, func() {}, worker)
+			h.proposeCore(&controlpb.Command{
+				Operation: &controlpb.Command_RequestExit{RequestExit: &controlpb.RequestExit{Alias: uint32(subject)}},
+			})
+			wasReceived := map[reputation.ChallengeID]bool{}
+			h.fallbackBehaviors[subject] = answerAlways(reputation.OutcomeUnanswered)
+			h.behaviors[subject] = func(challenge reputation.Challenge) reputation.Outcome {
+				wasReceived[challenge.ID] = true
+				return reputation.OutcomeUnanswered
+			}
+			h.runWorkers(15*time.Minute, h.waitForFallbackAttempts, worker)
+			h.failOver()
+			status := &nodepb.GetStatusResponse{}
+			h.service.FillNodeStatus(subject, status)
+			if len(status.OwedAudits) != len(wasReceived) {
+				t.Fatalf("the node's status names %d challenges, expected %d", len(status.OwedAudits), len(wasReceived))
+			}
+			_, held := h.listPieces(subject)
+			for _, piece := range held {
+				segment := h.getSegment(piece.Segment)
+				segment.Slots[piece.Number] = record.Slot{}
+				h.putSegment(segment)
+			}
+			h.behaviors[subject] = func(challenge reputation.Challenge) reputation.Outcome {
+				if hasDroppedPieces && !wasReceived[challenge.ID] {
+					return reputation.OutcomeNotFound
+				}
+				return reputation.OutcomePassed
+			}
+			h.runWorkers(2*time.Minute, h.waitForFallbackAttempts, worker)
+			if h.hasPending() || h.isSuspended() != hasDroppedPieces {
+				t.Fatalf("%d challenges are pending and suspended is %t, expected 0 and %t",
+					len(h.getReputation().Pending), h.isSuspended(), hasDroppedPieces)
+			}
+		})
+	}
 }
 
 func TestEveryShareOfAReportedRangeIsChallenged(t *testing.T) {

@@ -7,8 +7,10 @@ import (
 
 	"github.com/nimbara/nimbara/internal/base/poll"
 	"github.com/nimbara/nimbara/internal/coordinator/audit/schedule"
+	"github.com/nimbara/nimbara/internal/model/feature"
 	"github.com/nimbara/nimbara/internal/model/fleet"
 	"github.com/nimbara/nimbara/internal/model/ids"
+	"github.com/nimbara/nimbara/internal/model/reputation"
 	"github.com/nimbara/nimbara/internal/rpc/router"
 	"github.com/nimbara/nimbara/proto/auditpb"
 )
@@ -57,6 +59,9 @@ func (service *Service) StartExitAudit(
 	if usage.getPieceCount(alias) == 0 {
 		return &auditpb.StartExitAuditResponse{}, nil
 	}
+	if err := service.addUnsentChallenges(ctx, current, alias); err != nil {
+		return nil, err
+	}
 	if _, isPaused := service.getPolicy(); isPaused {
 		return &auditpb.StartExitAuditResponse{}, service.deferExitAudit(ctx, current, alias)
 	}
@@ -70,21 +75,49 @@ func (service *Service) StartExitAudit(
 // The challenges stay pending, so the exit ends only after the pause.
 func (service *Service) deferExitAudit(ctx context.Context, current *term, alias ids.NodeAlias) error {
 	stripes, drawErr := service.drawNodeSample(ctx, current, alias, schedule.ExitBurstCount)
-	return errors.Join(drawErr, service.addPendingChallenges(ctx, current, stripes, nil))
+	return errors.Join(drawErr, service.addPendingChallenges(ctx, current, &auditpb.Round{Stripes: stripes}, nil))
+}
+
+// addUnsentChallenges draws reputation.MaxUnsentChallenges for those of aliases that are at the limit of open
+// challenges. Such a node knows every share that it must prove, and could drop all others while its exit
+// replaces its pieces.
+func (service *Service) addUnsentChallenges(ctx context.Context, current *term, aliases ...ids.NodeAlias) error {
+	usage := current.usage.Load()
+	requests := drawRequests{}
+	drawCount := 0
+	current.mutex.Lock()
+	for _, alias := range aliases {
+		unsentCount := len(service.config.State.GetReputation(alias).Pending) - reputation.MaxOpenChallenges
+		if unsentCount >= 0 && usage.getPieceCount(alias) > 0 && drawCount < schedule.MaxRoundChallenges {
+			current.addSample(requests, usage, alias, reputation.MaxUnsentChallenges-unsentCount)
+			drawCount += reputation.MaxUnsentChallenges - unsentCount
+		}
+	}
+	current.mutex.Unlock()
+	stripes, drawErr := service.drawStripes(ctx, requests)
+	drawn := &auditpb.Round{Stripes: stripes, IsUnsent: service.group.GetFeatureVersion() >= feature.Version3}
+	return errors.Join(drawErr, service.addPendingChallenges(ctx, current, drawn, nil))
+}
+
+func listExitingNodes(nodes *fleet.Table) (aliases []ids.NodeAlias) {
+	for node := range nodes.AllNodes() {
+		if node.Facts.HasAny(fleet.Exiting) && !node.Facts.IsFinal() {
+			aliases = append(aliases, node.Alias)
+		}
+	}
+	return aliases
 }
 
 // judgeExits suspends the exiting nodes that have run out of pieces with too many failures.
-func (service *Service) judgeExits(ctx context.Context, current *term) error {
+func (service *Service) judgeExits(ctx context.Context, current *term, exiting []ids.NodeAlias) error {
 	usage := current.usage.Load()
 	if !usage.isComplete() || !service.AllowsDisqualification() {
 		return nil
 	}
 	command := &auditpb.JudgeExits{}
-	view, _ := service.config.Control.GetView()
-	for node := range view.Nodes.AllNodes() {
-		isEmptied := node.Facts.HasAny(fleet.Exiting) && !node.Facts.IsFinal() && usage.getPieceCount(node.Alias) == 0
-		if isEmptied && service.config.State.GetReputation(node.Alias).NeedsExitVerdict() {
-			command.Aliases = append(command.Aliases, uint32(node.Alias))
+	for _, alias := range exiting {
+		if usage.getPieceCount(alias) == 0 && service.config.State.GetReputation(alias).NeedsExitVerdict() {
+			command.Aliases = append(command.Aliases, uint32(alias))
 		}
 	}
 	if len(command.Aliases) == 0 {

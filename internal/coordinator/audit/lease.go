@@ -13,6 +13,7 @@ import (
 	"github.com/nimbara/nimbara/internal/coordinator/audit/sample"
 	"github.com/nimbara/nimbara/internal/coordinator/audit/schedule"
 	"github.com/nimbara/nimbara/internal/model/clustertime"
+	"github.com/nimbara/nimbara/internal/model/feature"
 	"github.com/nimbara/nimbara/internal/model/fleet"
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/model/reputation"
@@ -48,9 +49,7 @@ func (service *Service) LeaseRound(
 		return response, nil
 	}
 	if round := service.claimExpiredRound(current, policy, now); round != nil {
-		// A node may have been asked already, so a shard that does not answer voids
-		// nothing: the round waits for its next lease.
-		if tasks, err := service.recheckRound(ctx, current, round); err == nil {
+		if tasks, err := service.recheckRound(ctx, round); err == nil {
 			response.RoundId, response.Tasks = uint64(round.ID), tasks
 			return response, nil
 		}
@@ -69,21 +68,22 @@ func (service *Service) LeaseRound(
 	if len(stripes) == 0 {
 		return response, nil
 	}
-	round, err := service.proposer.IssueRound(ctx, stripes)
+	round, err := service.proposer.IssueRound(ctx, &auditpb.Round{Stripes: stripes})
 	if round == nil {
 		return response, err
 	}
 	current.mutex.Lock()
 	current.roundExpiries[round.ID] = getLeaseExpiry(policy, now)
 	current.mutex.Unlock()
-	tasks, err := service.checkRound(ctx, round)
+	confirmation, err := service.checkRound(ctx, round)
 	if err != nil {
 		service.config.Logger.Debug("challenges are void because their shard did not answer", "error", err)
 	}
-	current.mutex.Lock()
-	current.checkedTasks[round.ID] = tasks
-	current.mutex.Unlock()
-	response.RoundId, response.Tasks = uint64(round.ID), append(response.Tasks, tasks...)
+	if err := service.confirmRound(ctx, confirmation); err != nil {
+		return nil, err
+	}
+	response.RoundId = uint64(round.ID)
+	response.Tasks = append(response.Tasks, service.listTasks(round, confirmation)...)
 	return response, nil
 }
 
@@ -95,9 +95,6 @@ func (service *Service) claimExpiredRound(
 	current.mutex.Lock()
 	defer current.mutex.Unlock()
 	maps.DeleteFunc(current.roundExpiries, func(id auditstate.RoundID, _ clustertime.Time) bool {
-		return service.config.State.GetRound(id) == nil
-	})
-	maps.DeleteFunc(current.checkedTasks, func(id auditstate.RoundID, _ []*auditpb.Task) bool {
 		return service.config.State.GetRound(id) == nil
 	})
 	for _, id := range service.config.State.ListRounds() {
@@ -130,6 +127,13 @@ func (current *term) addDraw(
 	if shard, found := current.drawer.drawShard(usage, alias, weighting); found {
 		request := requests.getRequest(shard)
 		request.Draws = append(request.Draws, &auditpb.Draw{Alias: uint32(alias), Weighting: uint32(weighting)})
+	}
+}
+
+// addSample adds drawCount draws with alternating weightings. It requires current.mutex.
+func (current *term) addSample(requests drawRequests, usage *usageTable, alias ids.NodeAlias, drawCount int) {
+	for index := range drawCount {
+		current.addDraw(requests, usage, alias, schedule.Weighting(index%int(schedule.WeightingCount)))
 	}
 }
 
@@ -227,41 +231,59 @@ func (current *term) recordDraws(plan schedule.Round, stripes []*auditpb.Stripe,
 
 // recheckRound returns the tasks of a round that is leased again. A challenge whose piece was listed
 // when the round was first leased stays due, even if repair has replaced the piece since.
-func (service *Service) recheckRound(
-	ctx context.Context, current *term, round *auditstate.Round,
-) (tasks []*auditpb.Task, err error) {
-	current.mutex.Lock()
-	checked, wasChecked := current.checkedTasks[round.ID]
-	current.mutex.Unlock()
-	if !wasChecked {
-		return service.checkRound(ctx, round)
+func (service *Service) recheckRound(ctx context.Context, round *auditstate.Round) ([]*auditpb.Task, error) {
+	if round.Confirmation != nil {
+		return service.listTasks(round, round.Confirmation), nil
 	}
-	for _, task := range checked {
-		tasks = append(tasks, service.newTask(task.Stripe, task.ChallengeIds))
+	// Before feature.Version3 a node may have been asked already, so a shard that does not answer
+	// voids nothing: the round waits for its next lease.
+	confirmation, err := service.checkRound(ctx, round)
+	if err != nil {
+		return nil, err
 	}
-	return tasks, nil
+	return service.listTasks(round, confirmation), service.confirmRound(ctx, confirmation)
 }
 
-// checkRound reads the records of an issued round, and returns tasks for the
-// challenges whose pieces are still listed in a shard that answered.
-func (service *Service) checkRound(ctx context.Context, round *auditstate.Round) (tasks []*auditpb.Task, err error) {
+// checkRound reads the records of an issued round. Its result, which is valid with an error too,
+// voids each challenge whose piece is not listed in a shard that answered.
+func (service *Service) checkRound(ctx context.Context, round *auditstate.Round) (*auditpb.ConfirmRound, error) {
 	checks, err := service.checkStripes(ctx, round.Stripes)
+	confirmation := &auditpb.ConfirmRound{RoundId: uint64(round.ID)}
+	for index, check := range slices.Concat(checks...) {
+		if check != slotListed {
+			id := round.ID.GetChallengeID(index)
+			confirmation.VoidChallengeIds = append(confirmation.VoidChallengeIds, uint64(id))
+		}
+	}
+	return confirmation, err
+}
+
+func (service *Service) confirmRound(ctx context.Context, confirmation *auditpb.ConfirmRound) error {
+	if service.group.GetFeatureVersion() < feature.Version3 {
+		return nil
+	}
+	return service.proposer.ConfirmRound(ctx, confirmation)
+}
+
+// listTasks returns tasks for the challenges of round that confirmation does not void.
+func (service *Service) listTasks(round *auditstate.Round, confirmation *auditpb.ConfirmRound) (tasks []*auditpb.Task) {
 	firstIndex := 0
-	for stripeIndex, stripe := range round.Stripes {
+	for _, stripe := range round.Stripes {
 		var challengeIDs []uint64
 		kept := stripe.FilterHolders(func(index int) bool {
-			isListed := checks[stripeIndex][index] == slotListed
-			if isListed {
-				challengeIDs = append(challengeIDs, uint64(round.ID.GetChallengeID(firstIndex+index)))
+			id := uint64(round.ID.GetChallengeID(firstIndex + index))
+			_, isVoid := slices.BinarySearch(confirmation.VoidChallengeIds, id)
+			if !isVoid {
+				challengeIDs = append(challengeIDs, id)
 			}
-			return isListed
+			return !isVoid
 		})
 		firstIndex += len(stripe.Aliases)
 		if len(challengeIDs) > 0 {
 			tasks = append(tasks, service.newTask(kept, challengeIDs))
 		}
 	}
-	return tasks, err
+	return tasks
 }
 
 func (service *Service) newRepeatTask(alias ids.NodeAlias, challenge reputation.Challenge) *auditpb.Task {

@@ -44,18 +44,18 @@ func (service *Service) challengeLostPieces(ctx context.Context, current *term, 
 			}
 		}
 	}
-	return service.addPendingChallenges(ctx, current, stripes, isContained)
+	return service.addPendingChallenges(ctx, current, &auditpb.Round{Stripes: stripes}, isContained)
 }
 
-// addPendingChallenges makes stripes, each of one holder, pending without a first attempt.
+// addPendingChallenges makes the stripes of drawn, each of one holder, pending without a first attempt.
 func (service *Service) addPendingChallenges(
-	ctx context.Context, current *term, stripes []*auditpb.Stripe, isContained map[ids.NodeAlias]bool,
+	ctx context.Context, current *term, drawn *auditpb.Round, isContained map[ids.NodeAlias]bool,
 ) error {
-	accepted := service.selectPendingStripes(stripes)
+	accepted := service.selectPendingStripes(drawn)
 	if len(accepted) == 0 {
 		return nil
 	}
-	round, err := service.proposer.IssueRound(ctx, accepted)
+	round, err := service.proposer.IssueRound(ctx, &auditpb.Round{Stripes: accepted, IsUnsent: drawn.IsUnsent})
 	if round == nil {
 		return err
 	}
@@ -80,16 +80,16 @@ func (service *Service) addPendingChallenges(
 	return nil
 }
 
-// selectPendingStripes omits the nodes at addedPendingLimit. While audits are paused, it also omits those
-// that await reconciliation, because restored metadata lists pieces that they have rightly deleted.
-func (service *Service) selectPendingStripes(stripes []*auditpb.Stripe) (selected []*auditpb.Stripe) {
+// selectPendingStripes omits the nodes at addedPendingLimit, unless drawn.IsUnsent. While audits are paused, it also
+// omits those that await reconciliation, because restored metadata lists pieces that they have rightly deleted.
+func (service *Service) selectPendingStripes(drawn *auditpb.Round) (selected []*auditpb.Stripe) {
 	_, isPaused := service.getPolicy()
 	addedCounts := map[ids.NodeAlias]int{}
-	for _, stripe := range stripes {
+	for _, stripe := range drawn.Stripes {
 		alias := ids.NodeAlias(stripe.Aliases[0])
 		hasRoom := len(service.config.State.GetReputation(alias).Pending)+addedCounts[alias] < addedPendingLimit
 		isExempt := isPaused && service.config.Control.IsUnlisted(alias)
-		if hasRoom && !isExempt {
+		if (hasRoom || drawn.IsUnsent) && !isExempt {
 			addedCounts[alias]++
 			selected = append(selected, stripe)
 		}

@@ -6,7 +6,6 @@ import (
 
 	"google.golang.org/grpc/codes"
 
-	"github.com/nimbara/nimbara/internal/coordinator/audit/schedule"
 	"github.com/nimbara/nimbara/internal/model/fleet"
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/model/reputation"
@@ -72,10 +71,7 @@ func (service *Service) drawNodeSample(
 	usage := current.usage.Load()
 	requests := drawRequests{}
 	current.mutex.Lock()
-	for index := range drawCount {
-		weighting := schedule.Weighting(index % int(schedule.WeightingCount))
-		current.addDraw(requests, usage, alias, weighting)
-	}
+	current.addSample(requests, usage, alias, drawCount)
 	current.mutex.Unlock()
 	return service.drawStripes(ctx, requests)
 }

@@ -6,12 +6,12 @@
 //
 //  1. A shard draws a piece from its sample (package auditshard).
 //  2. The challenge is committed as issued (package auditstate).
-//  3. The record is read linearizably; an unlisted piece makes the challenge void.
+//  3. The record is read linearizably; an unlisted piece makes the challenge void. That result is committed.
 //  4. A worker asks the node (package auditor).
 //  5. On a failure the slot is marked lost.
 //  6. One entry closes the challenge or turns it into a pending challenge.
 //
-// A round that does not reach step 6 is leased again from step 3.
+// A round that does not reach step 6 is leased again, from step 4 if step 3 was committed.
 package audit
 
 import (
@@ -100,8 +100,6 @@ type term struct {
 	breaker schedule.CircuitBreaker
 	// roundExpiries has the time at which each issued round is leased again.
 	roundExpiries map[auditstate.RoundID]clustertime.Time
-	// checkedTasks has the tasks of the rounds that this term has issued, as they were first leased.
-	checkedTasks map[auditstate.RoundID][]*auditpb.Task
 	// repeatExpiries has the nodes whose retries or rechecks are leased.
 	repeatExpiries  map[ids.NodeAlias]clustertime.Time
 	fallbackResults map[fallbackKey]fallbackResult
@@ -125,7 +123,6 @@ func newTerm(now clustertime.Time) *term {
 		planner:           schedule.NewPlanner(sample.NewSecureRandom(), now),
 		drawer:            shardDrawer{sample.NewSecureRandom()},
 		roundExpiries:     map[auditstate.RoundID]clustertime.Time{},
-		checkedTasks:      map[auditstate.RoundID][]*auditpb.Task{},
 		repeatExpiries:    map[ids.NodeAlias]clustertime.Time{},
 		fallbackResults:   map[fallbackKey]fallbackResult{},
 		lastLeaseAt:       now,

@@ -25,7 +25,12 @@ func (service *Service) closeInterval(ctx context.Context, current *term) error 
 	if checkpoint == nil || service.group.GetFeatureVersion() < feature.Version2 {
 		return nil
 	}
-	return errors.Join(service.updateService(ctx, view, changes, checkpoint), service.judgeExits(ctx, current))
+	exiting := listExitingNodes(view.Nodes)
+	return errors.Join(
+		service.updateService(ctx, view, changes, checkpoint),
+		service.judgeExits(ctx, current, exiting),
+		service.addUnsentChallenges(ctx, current, exiting...),
+	)
 }
 
 func (service *Service) updateService(

@@ -10,6 +10,7 @@ import (
 	"github.com/nimbara/nimbara/internal/base/testcheck"
 	"github.com/nimbara/nimbara/internal/coordinator/audit/schedule"
 	"github.com/nimbara/nimbara/internal/model/reputation"
+	"github.com/nimbara/nimbara/proto/auditpb"
 )
 
 func TestShortBudgetKeepsRetriesAndRaisesAnAlert(t *testing.T) {
@@ -49,17 +50,51 @@ func TestAbandonedExitRequestsGetOneExitAudit(t *testing.T) {
 }
 
 func TestChallengeOfADeadWorkerOutlastsTheReplacementOfItsPiece(t *testing.T) {
+	for name, failsOver := range map[string]bool{"same leader": false, "new leader": true} {
+		t.Run(name, func(t *testing.T) {
+			h := newHarness(t, 50)
+			h.runFor(time.Minute)
+			_, leased := h.leaseChallenge()
+			h.behaviors[subject] = func(challenge reputation.Challenge) reputation.Outcome {
+				if challenge.ID == leased.ID {
+					return reputation.OutcomeNotFound
+				}
+				return reputation.OutcomePassed
+			}
+			h.replaceSlot(leased.Piece)
+			if failsOver {
+				h.failOver()
+			}
+			h.runUntil("a failure", time.Minute, func() bool { return h.getReputation().Failed == 1 })
+		})
+	}
+}
+
+func TestVoidChallengeStaysVoidAtANewLeader(t *testing.T) {
 	h := newHarness(t, 50)
 	h.runFor(time.Minute)
-	_, leased := h.leaseChallenge()
-	h.behaviors[subject] = func(challenge reputation.Challenge) reputation.Outcome {
-		if challenge.ID == leased.ID {
-			return reputation.OutcomeNotFound
+	h.shards.afterDraw = func(response *auditpb.DrawStripesResponse) {
+		for _, stripe := range response.Stripes {
+			h.replaceSlot(stripe.GetChallenge(0, 0).Piece)
 		}
-		return reputation.OutcomePassed
 	}
-	h.replaceSlot(leased.Piece)
-	h.runUntil("a failure", time.Minute, func() bool { return h.getReputation().Failed == 1 })
+	lease := h.leaseRound()
+	for lease.RoundId == 0 {
+		lease = h.leaseRound()
+	}
+	h.shards.afterDraw = nil
+	h.failOver()
+	for range 10 {
+		next := h.leaseRound()
+		if next.RoundId == lease.RoundId {
+			if len(next.Tasks) > 0 {
+				t.Fatalf("the new lease has %d tasks, expected 0", len(next.Tasks))
+			}
+			return
+		}
+		h.reportRound(h.answerRound(next))
+	}
+	t.Fatalf("round %d was not leased again", lease.RoundId)
 }
 
 func TestOverlappingRoundsBlockNeitherFiltersNorDamageReports(t *testing.T) {

@@ -107,7 +107,7 @@ func (service *Service) FillNodeStatus(alias ids.NodeAlias, response *nodepb.Get
 			Cause:       cause.String(),
 		}
 	}
-	for _, pending := range nodeReputation.Pending {
+	for _, pending := range nodeReputation.ListDisclosedChallenges() {
 		response.OwedAudits = append(response.OwedAudits,
 			newRecord(pending.Challenge, int64(pending.OpenedAt), reputation.OutcomeUnanswered))
 	}

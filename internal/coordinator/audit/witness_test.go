@@ -164,3 +164,69 @@ func TestNodeThatNoWorkerReachesIsPaidWhileItServesTheGateways(t *testing.T) {
 		t.Fatalf("facts are %b, expected a node that serves nobody to be unpaid", facts)
 	}
 }
+
+func TestNodeThatNoWorkerReachesStaysPaidAcrossFailovers(t *testing.T) {
+	h := newHarness(t, 50)
+	worker := &testWorker{name: "worker"}
+	gateway := &testWorker{name: "gateway", isGateway: true}
+	requirePay := func() {
+		h.waitForFallbackAttempts()
+		h.requireEveryNodePaid()
+	}
+	h.runWorkers(time.Minute, h.requireEveryNodeEligible, worker, gateway)
+	worker.isUnrouted = isSubject
+	h.runWorkers(10*time.Minute, requirePay, worker, gateway)
+	for range 12 {
+		h.failOver()
+		h.runWorkers(2*time.Minute, requirePay, worker, gateway)
+	}
+}
+
+func TestNodeThatNoWorkerReachesIsUnpaidWhileItFailsTheGatewaysChallenges(t *testing.T) {
+	for name, test := range map[string]struct {
+		failedPercent  int
+		hasErrorStatus bool
+		expectsPay     bool
+	}{
+		"refuses 90%": {failedPercent: 90, hasErrorStatus: true},
+		"refuses 50%": {failedPercent: 50, hasErrorStatus: true},
+		"stalls 50%":  {failedPercent: 50},
+		"refuses 2%":  {failedPercent: 2, hasErrorStatus: true, expectsPay: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := newHarness(t, 50)
+			worker := &testWorker{name: "worker"}
+			gateway := &testWorker{name: "gateway", isGateway: true, hasErrorStatus: test.hasErrorStatus}
+			requirePay := func(expected bool) {
+				h.waitForFallbackAttempts()
+				if facts := h.getFacts(subject); facts.IsPaid() != expected {
+					t.Fatalf("facts are %b, expected paid to be %t", facts, expected)
+				}
+			}
+			h.runWorkers(time.Minute, h.requireEveryNodeEligible, worker, gateway)
+			worker.isUnrouted = isSubject
+			// The node's owner downloads an object that the node keeps.
+			gateway.reads = []*auditpb.NodeReads{
+				{Alias: uint32(subject), ServedCount: 1, ServedBytes: 100_000, CustomerBytes: 100_000},
+			}
+			h.runWorkers(12*time.Minute, func() { requirePay(true) }, worker, gateway)
+
+			challengeIndex := -1
+			gateway.refusesPieces = func(alias ids.NodeAlias) bool {
+				if alias != subject {
+					return false
+				}
+				challengeIndex++
+				return challengeIndex*test.failedPercent%100 < test.failedPercent
+			}
+			if !test.expectsPay {
+				h.runWorkers(8*time.Minute, h.waitForFallbackAttempts, worker, gateway)
+			}
+			h.runWorkers(10*time.Minute, func() { requirePay(test.expectsPay) }, worker, gateway)
+
+			gateway.refusesPieces = nil
+			h.runWorkers(10*time.Minute, h.waitForFallbackAttempts, worker, gateway)
+			requirePay(true)
+		})
+	}
+}

@@ -29,8 +29,11 @@ const (
 
 const (
 	// MaxOpenChallenges bounds a node's issued and pending challenges together. A node
-	// at the limit gets no new challenge.
+	// at the limit is sent no new challenge.
 	MaxOpenChallenges = 32
+	// MaxUnsentChallenges more are pending for an exiting node at that limit. They are sent only as it
+	// answers earlier ones, and exceed the 11 consecutive failures that suspend it.
+	MaxUnsentChallenges = 16
 	// MaxFailures is the number of most recent failures kept as evidence.
 	MaxFailures = 64
 	// SelectiveAttemptLimit is the number of unanswered attempts, each after the

@@ -91,6 +91,11 @@ func (record *Record) IsAudited(featureVersion uint32) bool {
 	return record.Status == StatusGood || record.IsSuspended() && featureVersion >= feature.Version3
 }
 
+// ListDisclosedChallenges returns the pending challenges that the node may learn. See MaxUnsentChallenges.
+func (record *Record) ListDisclosedChallenges() []PendingChallenge {
+	return record.Pending[:min(len(record.Pending), MaxOpenChallenges)]
+}
+
 // FindPending returns the pending challenge with id, or nil.
 func (record *Record) FindPending(id ChallengeID) *PendingChallenge {
 	for index := range record.Pending {

@@ -3,6 +3,7 @@ package backup
 import (
 	"bytes"
 	"encoding/json"
+	"errors"
 	"os"
 	"path/filepath"
 	"strings"
@@ -107,13 +108,13 @@ func TestRestoreVoidsOpenChallengesAndFreezesVerdicts(t *testing.T) {
 	proposer := auditstate.Proposer{Group: group}
 	var rounds []*auditstate.Round
 	for range 2 {
-		round, err := proposer.IssueRound(t.Context(), []*auditpb.Stripe{{
+		round, err := proposer.IssueRound(t.Context(), &auditpb.Round{Stripes: []*auditpb.Stripe{{
 			SegmentId:    make([]byte, len(ids.SegmentID{})),
 			Root:         make([]byte, len(ids.Hash{})),
 			Aliases:      []uint32{1},
 			PieceNumbers: []uint32{0},
 			Generations:  []uint32{0},
-		}})
+		}}})
 		testcheck.RequireNoError(t, err)
 		rounds = append(rounds, round)
 	}
@@ -152,4 +153,11 @@ func TestRestoreVoidsOpenChallengesAndFreezesVerdicts(t *testing.T) {
 			t.Errorf("%s is false after a restore, expected true", setting.GetName())
 		}
 	}
+	bug := testcheck.KnownBug{Name: "known-38", Symptom: errors.New("an unanswered challenge is not pending")}
+	testcheck.ExpectFailure(t, bug, func() error {
+		if audits.GetReputation(1).FindPending(rounds[0].ID.GetChallengeID(0)) == nil {
+			return bug.Symptom
+		}
+		return nil
+	})
 }

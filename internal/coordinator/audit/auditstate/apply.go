@@ -29,13 +29,18 @@ func (proposer Proposer) propose(ctx context.Context, command *auditpb.Command) 
 	return control.Propose(ctx, proposer.Group, control.TagAudit, command)
 }
 
-// IssueRound issues the challenges of stripes, except those for nodes that are at
-// reputation.MaxOpenChallenges or no longer audited. It returns nil if none is left.
-func (proposer Proposer) IssueRound(ctx context.Context, stripes []*auditpb.Stripe) (*Round, error) {
-	result, err := proposer.propose(ctx,
-		&auditpb.Command{Operation: &auditpb.Command_IssueRound{IssueRound: &auditpb.Round{Stripes: stripes}}})
+// IssueRound issues the challenges of command, except those for nodes that are at their limit
+// of open challenges or no longer audited. It returns nil if none is left.
+func (proposer Proposer) IssueRound(ctx context.Context, command *auditpb.Round) (*Round, error) {
+	result, err := proposer.propose(ctx, &auditpb.Command{Operation: &auditpb.Command_IssueRound{IssueRound: command}})
 	round, _ := result.(*Round)
 	return round, err
+}
+
+// ConfirmRound sets Round.Confirmation, unless the round is closed or has one.
+func (proposer Proposer) ConfirmRound(ctx context.Context, command *auditpb.ConfirmRound) error {
+	_, err := proposer.propose(ctx, &auditpb.Command{Operation: &auditpb.Command_ConfirmRound{ConfirmRound: command}})
+	return err
 }
 
 // RecordAttempts closes a round and records attempts. It returns the nodes whose
@@ -74,6 +79,7 @@ type update struct {
 	// historyChanged has the nodes for which more than the counters may have changed.
 	historyChanged           map[ids.NodeAlias]bool
 	issuedRound, closedRound *Round
+	confirmedRound           *Round
 	checkpoint               *auditpb.ServiceCheckpoint
 }
 
@@ -118,6 +124,9 @@ func (update *update) executeCommand(command *auditpb.Command) (any, error) {
 	switch operation := command.Operation.(type) {
 	case *auditpb.Command_IssueRound:
 		return update.issueRound(operation.IssueRound)
+	case *auditpb.Command_ConfirmRound:
+		update.confirmRound(operation.ConfirmRound)
+		return nil, nil
 	case *auditpb.Command_RecordAttempts:
 		return update.recordAttempts(operation.RecordAttempts)
 	case *auditpb.Command_AcceptScrubReports:
@@ -161,6 +170,10 @@ func (update *update) issueRound(command *auditpb.Round) (*Round, error) {
 	if _, err := newRound(0, command.GetStripes()); err != nil {
 		return nil, fmt.Errorf("issue round: %w: %w", err, rpcerror.ErrInvalidArgument)
 	}
+	openLimit := reputation.MaxOpenChallenges
+	if command.GetIsUnsent() {
+		openLimit += reputation.MaxUnsentChallenges
+	}
 	addedCounts := map[ids.NodeAlias]int{}
 	var stripes []*auditpb.Stripe
 	for _, stripe := range command.GetStripes() {
@@ -169,7 +182,7 @@ func (update *update) issueRound(command *auditpb.Round) (*Round, error) {
 			record, issuedCount := update.state.GetNode(alias)
 			addedCounts[alias]++
 			return update.isMember(alias) && record.IsAudited(update.change.FeatureVersion) &&
-				issuedCount+len(record.Pending)+addedCounts[alias] <= reputation.MaxOpenChallenges
+				issuedCount+len(record.Pending)+addedCounts[alias] <= openLimit
 		})
 		if len(accepted.Aliases) > 0 {
 			stripes = append(stripes, accepted)
@@ -180,6 +193,14 @@ func (update *update) issueRound(command *auditpb.Round) (*Round, error) {
 		update.issuedRound, err = newRound(RoundID(update.change.Index), stripes)
 	}
 	return update.issuedRound, err
+}
+
+func (update *update) confirmRound(command *auditpb.ConfirmRound) {
+	round := update.state.GetRound(RoundID(command.GetRoundId()))
+	if round != nil && round.Confirmation == nil {
+		update.confirmedRound = new(*round)
+		update.confirmedRound.Confirmation = command
+	}
 }
 
 func (update *update) recordAttempts(command *auditpb.RecordAttempts) (changedAliases []ids.NodeAlias, err error) {
@@ -292,6 +313,10 @@ func (update *update) commit() (err error) {
 	if round := update.issuedRound; round != nil {
 		putRow(keyRound, uint64(round.ID), &auditpb.Round{Stripes: round.Stripes})
 		state.addRound(round)
+	}
+	if round := update.confirmedRound; round != nil {
+		putRow(keyRound, uint64(round.ID), &auditpb.Round{Stripes: round.Stripes, Confirmation: round.Confirmation})
+		state.rounds[round.ID] = round
 	}
 	if round := update.closedRound; round != nil {
 		store.Delete(encodeKey(keyRound, uint64(round.ID)))

@@ -47,7 +47,7 @@ func TestIssueRoundEnforcesTheLimitOfOpenChallenges(t *testing.T) {
 	group, state := newTestGroup(t)
 	for range 3 {
 		_, err := (Proposer{group}).IssueRound(
-			t.Context(), append(newStripes(testAlias, 20), newStripes(testAlias+1, 1)...),
+			t.Context(), &auditpb.Round{Stripes: append(newStripes(testAlias, 20), newStripes(testAlias+1, 1)...)},
 		)
 		if err != nil {
 			t.Fatal(err)
@@ -87,7 +87,8 @@ func FuzzApply(f *testing.F) {
 			return // No leader proposes it.
 		}
 		group, state := newTestGroup(t)
-		if round, err := (Proposer{group}).IssueRound(t.Context(), newStripes(testAlias, 2)); err != nil ||
+		drawn := &auditpb.Round{Stripes: newStripes(testAlias, 2)}
+		if round, err := (Proposer{group}).IssueRound(t.Context(), drawn); err != nil ||
 			round.ID != roundID {
 			t.Fatalf("IssueRound returned %v and %v, expected round %d", round, err, roundID)
 		}

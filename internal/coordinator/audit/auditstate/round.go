@@ -26,9 +26,11 @@ func GetRoundID(id reputation.ChallengeID) RoundID { return RoundID(id >> challe
 
 // Round is a batch of issued challenges.
 type Round struct {
-	ID         RoundID
-	Stripes    []*auditpb.Stripe
-	challenges []issuedChallenge
+	ID      RoundID
+	Stripes []*auditpb.Stripe
+	// Confirmation is nil until the records of Stripes have been read, and always before feature.Version3.
+	Confirmation *auditpb.ConfirmRound
+	challenges   []issuedChallenge
 	// addedAt is local to this replica, and no apply reads it.
 	addedAt time.Time
 }

@@ -110,6 +110,7 @@ func (state *State) loadRow(key, value []byte) error {
 		}
 		round, err := newRound(RoundID(id), message.Stripes)
 		if err == nil {
+			round.Confirmation = message.Confirmation
 			state.addRound(round)
 		}
 		return err

@@ -35,6 +35,9 @@ func (tracker *Tracker) RecordChallenge(
 		result.VerifiedBytes < max(1, score.unservedChallengeBytes)
 	isUnservedUnderLoad := !isServed && !result.IsRefused && state.isExcused(witness.Role, now)
 	score.hasExcusedRead = isUnservedUnderLoad
+	if witness.Role == RoleGateway && isCounted && !isUnservedUnderLoad {
+		state.recordVerification(node, isServed, now)
+	}
 	// The next report gets the next challenge, whose result then falls into the next interval.
 	score.earliestChallengeAt = now.Add(policy.GetReportInterval() / 2)
 	switch {
@@ -44,9 +47,6 @@ func (tracker *Tracker) RecordChallenge(
 		score.lastAccuser = witness.Name
 	case !isCounted:
 	case isServed:
-		if witness.Role == RoleGateway {
-			state.verifiedAt = now
-		}
 		tracker.recordLargeRead(score, tracker.getRoutineDelay(policy, result), now)
 		if result.RequestedBytes >= score.unservedChallengeBytes {
 			score.unservedChallengeBytes = 0

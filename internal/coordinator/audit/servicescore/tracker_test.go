@@ -1,12 +1,10 @@
 package servicescore
 
 import (
-	"errors"
 	"math/rand/v2"
 	"slices"
 	"testing"
 
-	"github.com/nimbara/nimbara/internal/base/testcheck"
 	"github.com/nimbara/nimbara/internal/model/clustertime"
 	"github.com/nimbara/nimbara/internal/model/fleet"
 	"github.com/nimbara/nimbara/internal/model/ids"
@@ -146,28 +144,4 @@ func TestOnlyAPieceChallengeVerifiesANodeThatNoWorkerReaches(t *testing.T) {
 	if !tracker.getNode(node).lacksOnlyWorkersRoute(policy, node, now) {
 		t.Error("lacksOnlyWorkersRoute is false after a served challenge, expected true")
 	}
-}
-
-func TestNodeThatNoWorkerReachesIsUnpaidAfterRefusedChallenges(t *testing.T) {
-	bug := testcheck.KnownBug{Name: "service-3", Symptom: errors.New("the node is paid after refusalLimit refusals")}
-	testcheck.ExpectFailure(t, bug, func() error {
-		policy := NewPolicy(settings.Values{})
-		members := newTestFleet(1, fleet.Contained|verdictFacts)
-		node := members.Nodes.GetNode(1)
-		tracker := NewTracker(rand.New(rand.NewPCG(1, 2)), 0)
-		tracker.getNode(node).scores[RoleWorker].unservedChallengeBytes = largeReadBytes
-		gateway := Witness{RoleGateway, "only"}
-		refused := ChallengeResult{RequestedBytes: rangeBytes, IsRefused: true}
-		var now clustertime.Time
-		for range refusalLimit {
-			now = now.Add(policy.Interval)
-			tracker.RecordReport(Witness{RoleWorker, "only"}, now)
-			tracker.RecordReport(gateway, now)
-			tracker.RecordChallenge(policy, gateway, node, refused, now)
-			if len(tracker.CloseInterval(policy, members, now).Unserving) > 0 {
-				return nil
-			}
-		}
-		return bug.Symptom
-	})
 }

@@ -2,7 +2,6 @@ package servicescore
 
 import (
 	"slices"
-	"time"
 
 	"github.com/nimbara/nimbara/internal/model/clustertime"
 	"github.com/nimbara/nimbara/internal/model/fleet"
@@ -36,6 +35,9 @@ func (tracker *Tracker) CloseInterval(policy *Policy, members Fleet, now cluster
 		// The cause may be the cluster's, or the load that it puts on the node.
 		isCauseUnknown := isMassFailure ||
 			tracker.getNode(node).hasScore(func(score *roleScore) bool { return score.hasFailedUnderLoad })
+		if isMassFailure || !node.Facts.HasAny(fleet.Contained) {
+			tracker.getNode(node).setVerificationScore(0)
+		}
 		tracker.getNode(node).requestVerification(policy, node, now)
 		lacksOnlyRoute := tracker.getNode(node).lacksOnlyWorkersRoute(policy, node, now)
 		tracker.closeNodeInterval(node, members, isCauseUnknown || lacksOnlyRoute, now)
@@ -55,30 +57,6 @@ func (tracker *Tracker) CloseInterval(policy *Policy, members Fleet, now cluster
 		}
 	}
 	return changes
-}
-
-// isUnreachedByWorkers reports whether the workers' challenges of both shares and pieces time out.
-func (state *nodeState) isUnreachedByWorkers(node *fleet.Node) bool {
-	score := &state.scores[RoleWorker]
-	return node.Facts.HasAny(fleet.Contained) && score.unservedChallengeBytes > 0 && score.refusedStreak == 0
-}
-
-// requestVerification has the gateways challenge a node that no worker reaches.
-func (state *nodeState) requestVerification(policy *Policy, node *fleet.Node, now clustertime.Time) {
-	if state.isUnreachedByWorkers(node) && !state.isVerifiedWithin(excusedIntervalCount*policy.Interval, now) {
-		state.scores[RoleGateway].hasExcusedRead = true
-	}
-}
-
-func (state *nodeState) isVerifiedWithin(period time.Duration, now clustertime.Time) bool {
-	return state.verifiedAt != 0 && now.Sub(state.verifiedAt) < period
-}
-
-// lacksOnlyWorkersRoute reports whether no worker reaches node, while the gateways verify its service.
-func (state *nodeState) lacksOnlyWorkersRoute(policy *Policy, node *fleet.Node, now clustertime.Time) bool {
-	score := &state.scores[RoleGateway]
-	return state.isUnreachedByWorkers(node) && !score.isUnserving && score.unservedChallengeBytes == 0 &&
-		state.isVerifiedWithin(2*excusedIntervalCount*policy.Interval, now)
 }
 
 // lowerScoresAfterMassFailure covers a role whose score the failure has left just below ScoreLimit.
@@ -121,7 +99,7 @@ func (state *nodeState) decideFacts(node *fleet.Node, members Fleet, isCauseUnkn
 	switch {
 	case !isUnserving && !hasLostPieces:
 		return 0
-	case failsAlone:
+	case failsAlone, state.hasFailedVerification:
 		return fleet.Unserving
 	case previous != 0:
 		return previous
