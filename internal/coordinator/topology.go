@@ -23,8 +23,11 @@ type topologyService struct {
 }
 
 func (service topologyService) GetTopology(
-	context.Context, *clusterpb.GetTopologyRequest,
+	ctx context.Context, _ *clusterpb.GetTopologyRequest,
 ) (*clusterpb.GetTopologyResponse, error) {
+	if err := service.fence.CheckTopologyRequest(ctx); err != nil {
+		return nil, err
+	}
 	topology := service.host.GetTopology()
 	response := &clusterpb.GetTopologyResponse{
 		Name: topology.Name,
@@ -34,6 +37,7 @@ func (service topologyService) GetTopology(
 		Demoted:     topology.IsDemoted,
 		LacksFleet:  service.checkFleetLease() != nil,
 
+		AwaitsJoinToken:      service.state.GetIncarnationRecord().GetAwaitsJoinToken(),
 		MasterKeyFingerprint: service.masterKeyFingerprint,
 	}
 	for _, member := range topology.Members {

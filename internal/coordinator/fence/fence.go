@@ -15,6 +15,7 @@ import (
 	"github.com/nimbara/nimbara/internal/auth/peerauth"
 	"github.com/nimbara/nimbara/internal/auth/pki"
 	"github.com/nimbara/nimbara/internal/coordinator/control"
+	"github.com/nimbara/nimbara/internal/model/feature"
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/model/rpcerror"
 	"github.com/nimbara/nimbara/internal/replication"
@@ -126,9 +127,8 @@ func (fence *Fence) CheckRequest(ctx context.Context) error {
 	if caller.IsNode {
 		// Without a new token, a node knows this address only as that of a former coordinator. This may
 		// be a trial restore, and the refusal does not show the node its incarnation.
-		if fence.config.State.GetIncarnationRecord().GetAwaitsJoinToken() {
-			return fmt.Errorf("this cluster was restored at new addresses, and has created no join token yet: %w",
-				rpcerror.ErrUnavailable)
+		if err := fence.checkNotTrial(); err != nil {
+			return err
 		}
 		fence.recordNodeCall(caller.NodeID)
 	}
@@ -138,6 +138,23 @@ func (fence *Fence) CheckRequest(ctx context.Context) error {
 	if stated := incarnation.GetRequestValue(ctx); stated < local {
 		return fmt.Errorf("the caller has cluster incarnation %d, which %d has superseded: %w",
 			stated, local, rpcerror.ErrUnavailable)
+	}
+	return nil
+}
+
+// CheckTopologyRequest hides a possible trial restore from the routers of earlier releases, which follow
+// every higher incarnation.
+func (fence *Fence) CheckTopologyRequest(ctx context.Context) error {
+	if feature.GetCallerVersion(ctx) >= feature.Version3 {
+		return nil
+	}
+	return fence.checkNotTrial()
+}
+
+func (fence *Fence) checkNotTrial() error {
+	if fence.config.State.GetIncarnationRecord().GetAwaitsJoinToken() {
+		return fmt.Errorf("this cluster was restored at new addresses, and has created no join token yet: %w",
+			rpcerror.ErrUnavailable)
 	}
 	return nil
 }

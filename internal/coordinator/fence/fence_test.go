@@ -5,6 +5,8 @@ import (
 	"slices"
 	"testing"
 
+	"google.golang.org/grpc/metadata"
+
 	"github.com/nimbara/nimbara/internal/auth/peerauth"
 	"github.com/nimbara/nimbara/internal/base/testcheck"
 	"github.com/nimbara/nimbara/internal/coordinator/control"
@@ -127,4 +129,16 @@ func TestRestoreAtNewAddressesRefusesNodesUntilItCreatesAToken(t *testing.T) {
 	}
 	joinNodes(t, group, 1)
 	testcheck.RequireNoError(t, fence.CheckRequest(ctx))
+}
+
+func TestRestoreAtNewAddressesIsHiddenFromEarlierRouters(t *testing.T) {
+	fence, group := newTestFence(t)
+	startIncarnation(t, group, &restorepb.Incarnation{Number: 7, AwaitsJoinToken: true})
+	testcheck.RequireNoError(t, fence.CheckTopologyRequest(t.Context()))
+	ctx := metadata.NewIncomingContext(t.Context(), metadata.Pairs("user-agent", "nimbara/2"))
+	if err := fence.CheckTopologyRequest(ctx); !errors.Is(err, rpcerror.ErrUnavailable) {
+		t.Errorf("the request of feature version 2 returned %v, expected %v", err, rpcerror.ErrUnavailable)
+	}
+	joinNodes(t, group, 1)
+	testcheck.RequireNoError(t, fence.CheckTopologyRequest(ctx))
 }

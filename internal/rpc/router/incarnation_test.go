@@ -7,6 +7,7 @@ import (
 
 	"github.com/nimbara/nimbara/internal/base/testcheck"
 	"github.com/nimbara/nimbara/internal/model/ids"
+	"github.com/nimbara/nimbara/internal/model/rpcerror"
 )
 
 func TestFirstCallWaitsForACoordinatorOfANewerIncarnation(t *testing.T) {
@@ -41,4 +42,29 @@ func TestTrialRestoreAtAFormerAddressIsNotFollowed(t *testing.T) {
 			t.Errorf("a router for %v follows incarnation %d, expected %d", addresses, actual, expected)
 		}
 	}
+}
+
+func TestTrialRestoreIsNotFollowedWhileNoLiveCoordinatorAnswers(t *testing.T) {
+	cluster, _ := startFakeCluster(t)
+	cluster.setState("a", "a")
+	cluster.mutex.Lock()
+	cluster.restored = "c"
+	cluster.mutex.Unlock()
+	cluster.isTrial.Store(true)
+	frozenAddress := cluster.members[0].Address
+	trialAddress := cluster.members[2].Address
+	router, err := New(Config{Addresses: []string{frozenAddress, trialAddress}, TLS: cluster.clientTLS})
+	testcheck.RequireNoError(t, err)
+	t.Cleanup(func() { testcheck.RequireNoError(t, router.Close()) })
+
+	err = callLeader(t.Context(), router, "", 2*pollTimeout)
+	if !errors.Is(err, rpcerror.ErrUnavailable) {
+		t.Errorf("the call returned %v, expected %v", err, rpcerror.ErrUnavailable)
+	}
+	if actual := router.GetIncarnation(); actual != 0 {
+		t.Errorf("the router follows incarnation %d, expected 0", actual)
+	}
+
+	cluster.isTrial.Store(false)
+	testcheck.RequireNoError(t, callLeader(t.Context(), router, "", time.Minute))
 }

@@ -86,8 +86,8 @@ func (coordinator *fakeCoordinator) GetTopology(
 		leadership := &clusterpb.Leadership{Leader: coordinator.name}
 		return &clusterpb.GetTopologyResponse{
 			Name: coordinator.name, Current: true, Incarnation: restoredIncarnation,
-			LacksFleet: coordinator.cluster.isTrial.Load(),
-			Members:    coordinator.cluster.members[2:], Groups: []*clusterpb.Leadership{leadership, leadership},
+			LacksFleet: coordinator.cluster.isTrial.Load(), AwaitsJoinToken: coordinator.cluster.isTrial.Load(),
+			Members: coordinator.cluster.members[2:], Groups: []*clusterpb.Leadership{leadership, leadership},
 		}, nil
 	}
 	leadership, isFrozen := coordinator.readState()

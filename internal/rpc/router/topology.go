@@ -281,16 +281,28 @@ var errTrialRestore = errors.New("it belongs to a restored cluster to which the 
 
 // mayBeTrialRestore requires mutex. Config.Addresses may have that of a former coordinator, at which an
 // operator tries a restore. A higher incarnation without nodes therefore counts only at the address of a
-// member, or if no other cluster has answered.
+// member, or if no other cluster has answered. The live one may be at a silent address, unless the operator
+// has declared the restore real by a join token or by keeping an address.
 func (router *Router) mayBeTrialRestore(source *endpoint, answer *clusterpb.GetTopologyResponse) bool {
 	switch {
 	case !answer.GetLacksFleet() || ids.Incarnation(answer.GetIncarnation()) <= router.GetIncarnation():
 		return false
 	case router.members == nil:
-		return !router.isEveryEndpointPolled()
+		return !router.isEveryEndpointPolled() || answer.GetAwaitsJoinToken() && router.hasSilentNonMember(answer)
 	default:
 		return !slices.Contains(slices.Collect(maps.Values(router.members)), source.address)
 	}
+}
+
+// hasSilentNonMember requires mutex. It reports whether an address outside the members of answer has not answered.
+func (router *Router) hasSilentNonMember(answer *clusterpb.GetTopologyResponse) bool {
+	for address, target := range router.endpoints {
+		hasAddress := func(member *clusterpb.Member) bool { return member.GetAddress() == address }
+		if target.answeredName == "" && !slices.ContainsFunc(answer.GetMembers(), hasAddress) {
+			return true
+		}
+	}
+	return false
 }
 
 // isEveryEndpointPolled requires mutex.
