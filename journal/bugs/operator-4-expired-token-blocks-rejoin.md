@@ -10,11 +10,20 @@ expired", and all 10 objects were reported as lost.
 **Fix.** A node states that it has joined before, or that it has pieces. For 7 days after a restore or an override, its token must only have been
 valid at the start of the lost history. The limit of uses and revocations still apply. Coordinators log each node with pieces that they refuse.
 
-**What remains.** A token that is revoked again before its nodes have rejoined admits none of them. The restored cluster cannot tell them from
-a thief of that token, nor know which of them the operator had suspended, and a restore must revive no revoked credential. They need a new
-token, like the nodes whose token is newer than the backup. `delete-lost` does not wait for them, because any stranger could make their claim.
+That left the nodes whose token is newer than the backup, or is revoked again before they rejoin. A token cannot tell them from its thief.
+So each heartbeat reply has a *rejoin ticket*: the node's token digest, region and owner, with a MAC over those and the node ID under a
+subkey of the master key. A valid ticket admits the node if its token does not. The order key was considered as that proof, and rejected:
+workers can derive it, a rotation after the backup invalidates it, and it names no owner.
 
-**Cost.** For those 7 days, a false statement lets anyone use such a token. The operator can revoke it.
+A node that stays offline after the restore is in no record, so no check can wait for it. After any restore or override, `delete-lost` and
+`lost-uploads --abort` therefore need the operator's statement `--ignore-unknown-nodes`.
 
-**Test.** `TestNodeRejoinsWithATokenThatExpiredAfterTheBackup`.
-`TestNodeRejoinsAfterTheRevocationOfItsTokenIsRepeated` is expected to fail, and shows what remains.
+**Limit.** A node of 7556186 or earlier saves no ticket, and still needs a new token in those cases.
+
+**Cost.** For the 7 days, a false statement lets anyone use an expired token, until the operator revokes it. A heartbeat costs one HMAC and
+about 120 bytes more. A node that was suspended after the backup rejoins unsuspended, as it did with a valid token. Scripts that delete lost
+objects in a restored cluster need the flag.
+
+**Tests.** `TestNodeRejoinsWithATokenThatExpiredAfterTheBackup`, `TestNodeRejoinsAfterTheRevocationOfItsTokenIsRepeated` and
+`TestRejoinTicketIsBoundToItsNodeAndCluster`. On separate processes, `TestNodeRejoinsWithATokenThatTheBackupLacks` and
+`TestDeletionAfterARestoreNeedsAStatementOnUnknownNodes` fail without their fixes.

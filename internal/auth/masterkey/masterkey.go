@@ -16,6 +16,7 @@ type Purpose string
 const (
 	AccessKeySecrets   Purpose = "nimbara access key secrets v1"
 	OrderRootKey       Purpose = "nimbara order root key v1"
+	RejoinTickets      Purpose = "nimbara rejoin tickets v1"
 	SegmentKeyWrapping Purpose = "nimbara segment key wrapping v1"
 	Tickets            Purpose = "nimbara tickets v1"
 	WebhookSecrets     Purpose = "nimbara webhook secrets v1"

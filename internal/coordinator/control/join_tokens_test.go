@@ -63,11 +63,14 @@ func TestNodeRejoinsAfterTheRevocationOfItsTokenIsRepeated(t *testing.T) {
 	f := newFixture(t, 0)
 	f.loseHistory(time.Hour)
 	f.expectResult(nil, &pb.RevokeJoinToken{Digest: testDigest})
-	bug := testcheck.KnownBug{Name: "operator-4", Symptom: rpcerror.ErrPermissionDenied}
-	testcheck.ExpectFailure(t, bug, func() error {
-		join := newJoin(1, testDigest)
-		join.IsRejoin = true
-		_, err := ProposeCore(t.Context(), f.group, wrapOperation(join))
-		return err
-	})
+	join := newJoin(1, testDigest)
+	join.IsRejoin = true
+	f.expectResult(rpcerror.ErrPermissionDenied, join)
+	join.Admission = &pb.NodeAdmission{TokenDigest: testDigest, TokenRegion: "south", Owner: "owner"}
+	f.expectResult(nil, join)
+	node := f.state.ListNodes()[0]
+	if node.TokenDigest != testDigest || node.TokenRegion != "south" || node.Owner != "owner" {
+		t.Errorf("the node is %v, expected the fields of %v", node, join.Admission)
+	}
+	f.expectResult(rpcerror.ErrPermissionDenied, newJoin(2, testDigest))
 }

@@ -30,8 +30,13 @@ func (change *Change) joinNode(command *controlpb.JoinNode) (uint64, error) {
 		return uint64(existing.Alias), nil
 	}
 	token := state.GetJoinToken(command.TokenDigest)
-	if err := CheckJoinToken(token, state.GetTokenCheckTime(change.Time, command.IsRejoin)); err != nil {
-		return 0, err
+	tokenError := CheckJoinToken(token, state.GetTokenCheckTime(change.Time, command.IsRejoin))
+	admission := command.Admission
+	if tokenError == nil {
+		admission = &controlpb.NodeAdmission{TokenDigest: token.Digest, TokenRegion: token.Region, Owner: token.Owner}
+	}
+	if admission == nil {
+		return 0, tokenError
 	}
 	node := &controlpb.NodeRecord{
 		Alias:             state.counters.LastAlias + 1,
@@ -41,13 +46,13 @@ func (change *Change) joinNode(command *controlpb.JoinNode) (uint64, error) {
 		AddressVersion:    1,
 		Facts:             uint32(fleet.Unvetted),
 		JoinedAt:          int64(change.Time),
-		TokenRegion:       token.Region,
+		TokenRegion:       admission.TokenRegion,
 	}
 	generation := order.Generation(state.GetOrderKeys().GetCurrent().GetGeneration())
 	node.KeyVersion = uint32(order.WithGeneration(1, generation))
-	setOwner(node, token.Owner)
+	setOwner(node, admission.Owner)
 	if change.FeatureVersion >= feature.Version2 {
-		node.TokenDigest = token.Digest
+		node.TokenDigest = admission.TokenDigest
 		node.Profile = command.Profile
 	}
 	if command.Full {
@@ -56,9 +61,11 @@ func (change *Change) joinNode(command *controlpb.JoinNode) (uint64, error) {
 	if err := change.locateNode(node, command.ObservedIp); err != nil {
 		return 0, err
 	}
-	token = proto.CloneOf(token)
-	token.UseCount++
-	state.joinTokens.put(change.Store, token)
+	if tokenError == nil {
+		token = proto.CloneOf(token)
+		token.UseCount++
+		state.joinTokens.put(change.Store, token)
+	}
 	state.counters.LastAlias++
 	change.putNode(node)
 	change.updateProfileFacts(node)

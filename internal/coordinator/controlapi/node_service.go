@@ -103,6 +103,9 @@ func (service *nodeService) Join(ctx context.Context, request *nodepb.JoinReques
 		if err := state.CheckUnlocked(); err != nil {
 			return err
 		}
+		if service.getAdmission(caller.NodeID, request) != nil {
+			return nil
+		}
 		checkTime := state.GetTokenCheckTime(service.replica.group.GetTime(), service.isRejoin(ctx, request))
 		return control.CheckJoinToken(state.GetJoinToken(digest), checkTime)
 	})
@@ -134,6 +137,14 @@ func (service *nodeService) isRejoin(ctx context.Context, request *nodepb.JoinRe
 		service.replica.group.GetFeatureVersion() >= feature.Version3
 }
 
+// getAdmission returns the value of controlpb.JoinNode.Admission.
+func (service *nodeService) getAdmission(id ids.NodeID, request *nodepb.JoinRequest) *controlpb.NodeAdmission {
+	if service.replica.group.GetFeatureVersion() < feature.Version3 {
+		return nil
+	}
+	return service.rejoinKey.verifyTicket(id, request.RejoinTicket)
+}
+
 func isCallerFault(err error) bool {
 	return errors.Is(err, errDialBackFailed) || errors.Is(err, rpcerror.ErrPermissionDenied)
 }
@@ -159,6 +170,7 @@ func (service *nodeService) admitNode(
 			Full:         clampByteCount(request.FreeBytes) < settings.NodeMinimumFreeSpace.Get(view.Settings),
 			NeedsListing: mayHavePieces(ctx, request) && service.replica.state.GetIncarnation() != 0,
 			IsRejoin:     service.isRejoin(ctx, request),
+			Admission:    service.getAdmission(caller.NodeID, request),
 		}}},
 	)
 }
@@ -239,6 +251,7 @@ func (service *nodeService) newHeartbeatResponse(node *controlpb.NodeRecord) *no
 		OfflineTimeoutNanos:    int64(settings.NodeOfflineTimeout.Get(view.Settings)),
 		Facts:                  node.Facts,
 		OrderKeys:              service.listOrderKeys(node, now),
+		RejoinTicket:           service.rejoinKey.issueTicket(node),
 	}
 	if getAddresses := service.config.GetCoordinatorAddresses; getAddresses != nil {
 		response.CoordinatorAddresses = getAddresses()

@@ -12,6 +12,7 @@ import (
 
 	"google.golang.org/grpc"
 
+	"github.com/nimbara/nimbara/internal/auth/masterkey"
 	"github.com/nimbara/nimbara/internal/auth/order"
 	"github.com/nimbara/nimbara/internal/coordinator/control"
 	"github.com/nimbara/nimbara/internal/model/ids"
@@ -81,6 +82,7 @@ type Server struct {
 
 	reachability *reachabilityChecker
 	gateways     *gatewayService
+	rejoinKey    rejoinTicketKey
 
 	// hasStagedSilence is the last result of surveyOfflineNodes.
 	hasStagedSilence atomic.Bool
@@ -128,6 +130,7 @@ func New(config Config) *Server {
 	server.profiles = &profileRecorder{replica: local, logger: config.Logger}
 	server.flusher = &accessFlusher{state: config.State, flushState: config.FlushState}
 	server.gateways = newGatewayService(local)
+	server.rejoinKey = masterkey.DeriveSubkey(config.MasterKey, masterkey.RejoinTickets)
 	leader.hooks = &server.NodeHooks
 	return server
 }

@@ -170,6 +170,7 @@ func (loop *heartbeatLoop) joinNetwork(ctx context.Context) error {
 	}
 	request.HasPieces = n.store.GetUsage().PieceCount > 0
 	request.HasJoined = len(n.session.Load().OrderKeys) > 0
+	request.RejoinTicket = n.session.Load().RejoinTicket
 	err := loop.client.callAny(
 		ctx,
 		n.session.Load(),

@@ -45,6 +45,8 @@ type session struct {
 	Incarnation ids.Incarnation `json:"incarnation,omitempty"`
 	// ReplacedTokenDigest identifies the join token whose addresses CoordinatorAddresses has replaced.
 	ReplacedTokenDigest string `json:"replaced_token_digest,omitempty"`
+	// RejoinTicket admits the node again if a restore or an override loses its join.
+	RejoinTicket []byte `json:"rejoin_ticket,omitempty"`
 
 	// receivedAt is used only for its monotonic reading.
 	receivedAt         time.Time
@@ -71,6 +73,7 @@ func loadSession(path string) (*session, error) {
 func (s *session) applyReply(reply *nodepb.HeartbeatResponse) (*session, error) {
 	next := &session{
 		CoordinatorAddresses: s.CoordinatorAddresses,
+		RejoinTicket:         s.RejoinTicket,
 		OfflineTimeout:       selectInterval(reply.GetOfflineTimeoutNanos(), defaultOfflineTimeout),
 		ControlTime:          clustertime.Time(reply.GetControlTime()),
 		receivedAt:           time.Now(),
@@ -80,6 +83,9 @@ func (s *session) applyReply(reply *nodepb.HeartbeatResponse) (*session, error) 
 	next.heartbeatInterval = selectInterval(reply.GetHeartbeatIntervalNanos(), next.OfflineTimeout/3)
 	if addresses := reply.GetCoordinatorAddresses(); len(addresses) > 0 {
 		next.CoordinatorAddresses = slices.Sorted(slices.Values(addresses))
+	}
+	if ticket := reply.GetRejoinTicket(); len(ticket) > 0 {
+		next.RejoinTicket = ticket
 	}
 	for _, key := range reply.GetOrderKeys() {
 		if len(key.GetKey()) != len(order.Key{}) || key.GetVersion() > math.MaxUint16 {
@@ -107,7 +113,7 @@ func selectInterval(nanos int64, defaultInterval time.Duration) time.Duration {
 func (s *session) hasSameSettings(other *session) bool {
 	return slices.Equal(s.OrderKeys, other.OrderKeys) && s.OfflineTimeout == other.OfflineTimeout &&
 		slices.Equal(s.CoordinatorAddresses, other.CoordinatorAddresses) && s.Incarnation == other.Incarnation &&
-		s.ReplacedTokenDigest == other.ReplacedTokenDigest
+		s.ReplacedTokenDigest == other.ReplacedTokenDigest && slices.Equal(s.RejoinTicket, other.RejoinTicket)
 }
 
 // checkOrder returns StatusOK for a valid order.

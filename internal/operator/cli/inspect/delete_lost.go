@@ -1,6 +1,7 @@
 package inspect
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math"
@@ -35,14 +36,16 @@ func newDeleteLostCommand() *cobra.Command {
 		Args: cobra.ExactArgs(1),
 	}
 	isConfirmed := command.Flags().Bool("yes", false, "delete the object")
+	ignoresUnknownNodes := addUnknownNodesFlag(command)
 	return bindAction(command, func(ctx context.Context, cluster cluster, arguments []string) (deletedObject, error) {
-		return cluster.deleteLostObject(ctx, arguments[0], *isConfirmed)
+		return cluster.deleteLostObject(ctx, arguments[0], *isConfirmed, *ignoresUnknownNodes)
 	}, func(deleted deletedObject) []string {
 		return []string{fmt.Sprintf("Deleted %q (%s).", deleted.Object, humanize.Bytes(deleted.Size))}
 	})
 }
 
-func (cluster cluster) deleteLostObject(ctx context.Context, name string, isConfirmed bool) (deletedObject, error) {
+func (cluster cluster) deleteLostObject(ctx context.Context, name string, isConfirmed, ignoresUnknownNodes bool,
+) (deletedObject, error) {
 	location, err := cluster.locateObject(ctx, name)
 	if err != nil {
 		return deletedObject{}, err
@@ -55,14 +58,17 @@ func (cluster cluster) deleteLostObject(ctx context.Context, name string, isConf
 	if err != nil {
 		return deletedObject{}, err
 	}
+	unknownNodesError := cluster.checkUnknownNodes(ctx, ignoresUnknownNodes)
+	isDryRun := !isConfirmed || unknownNodesError != nil
 	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
 	defer cancel()
 	_, err = router.CallMethod(ctx, cluster.coordinators, location.group,
 		shardpb.NewLostObjectsClient, shardpb.LostObjectsClient.DeleteLostObject,
 		&shardpb.DeleteLostObjectRequest{
-			BucketId: uint64(location.bucket), Key: location.key, Version: object.Version, IsDryRun: !isConfirmed,
+			BucketId: uint64(location.bucket), Key: location.key, Version: object.Version, IsDryRun: isDryRun,
 			InvalidPieces: invalidPieces, AnsweringAliases: answeringAliases,
 		})
+	err = cmp.Or(err, unknownNodesError)
 	if err == nil && !isConfirmed {
 		err = adminaction.NewUnconfirmedError(
 			fmt.Sprintf("this would delete all %s of %q, also its readable segments",

@@ -39,7 +39,11 @@ func newLostUploadsCommand() *cobra.Command {
 	}
 	aborts := command.Flags().Bool("abort", false, "abort the permanently lost ones before their expiry")
 	limit := command.Flags().Uint32("limit", defaultObjectLimit, "list at most this many; --abort covers all")
+	ignoresUnknownNodes := addUnknownNodesFlag(command)
 	return bindAction(command, func(ctx context.Context, cluster cluster, _ []string) (lostUploadReport, error) {
+		if err := cluster.checkUnknownNodes(ctx, *ignoresUnknownNodes || !*aborts); err != nil {
+			return lostUploadReport{}, err
+		}
 		return cluster.findLostUploads(ctx, *limit, *aborts)
 	}, func(report lostUploadReport) []string {
 		if *aborts {
