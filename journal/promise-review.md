@@ -57,6 +57,8 @@ No run found any of the five bugs; all came from reading. The invariant test was
   during repair.
 - Every `Forbidden` answer to a HEAD counts as transient, because it has no body that names the cause.
 - Urgent repair is not counted against the cap, because nodes cannot tell it from customer traffic.
+  `TestUrgentRepairStaysUnderTheLimitAndIsCounted` measures it at the worker's sockets, and compares the coordinators' counters with those
+  (27.9 of 28.4 MB). It fails with a limit twice as high.
 - The command does not fail when a check examined no case. The end-to-end test does.
 - Cheaters never go offline on purpose, and there is no membership change or restore. Other tests cover each, without
   concurrent faults.

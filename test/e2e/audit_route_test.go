@@ -15,18 +15,27 @@ import (
 	"github.com/nimbara/nimbara/internal/model/fleet"
 	"github.com/nimbara/nimbara/internal/operator/admin"
 	"github.com/nimbara/nimbara/internal/operator/clustersetup"
+	"github.com/nimbara/nimbara/internal/operator/devcluster/devtest"
 	"github.com/nimbara/nimbara/internal/rpc/piecerpc"
 	"github.com/nimbara/nimbara/internal/worker"
 )
 
-// replaceWorker runs the only worker in this process, without a route to the nodes at
-// indexes until the result is called.
-func (cluster *auditCluster) replaceWorker(indexes ...int) (restoreRoute func()) {
-	t := cluster.t
+// runWorkerWithDialer replaces worker-0 with a worker in this process that connects to nodes through dial.
+func runWorkerWithDialer(t *testing.T, cluster *devtest.Cluster, dial piecerpc.DialFunc) {
 	testcheck.RequireNoError(t, cluster.Kill("worker-0"))
 	settings, err := config.LoadWorker(filepath.Join(cluster.Directory, "worker-0", clustersetup.ConfigFileName))
 	testcheck.RequireNoError(t, err)
 	settings.MetricsListen = ""
+	stopped := make(chan error)
+	go func() {
+		stopped <- worker.RunWithPool(t.Context(), settings, piecerpc.PoolConfig{Dial: dial}, slog.New(slog.DiscardHandler))
+	}()
+	t.Cleanup(func() { testcheck.RequireNoError(t, <-stopped) })
+}
+
+// replaceWorker runs the only worker in this process, without a route to the nodes at
+// indexes until the result is called.
+func (cluster *auditCluster) replaceWorker(indexes ...int) (restoreRoute func()) {
 	var unrouted []string
 	for _, index := range indexes {
 		unrouted = append(unrouted, cluster.runNodeCommand("show", index).Address)
@@ -38,11 +47,7 @@ func (cluster *auditCluster) replaceWorker(indexes ...int) (restoreRoute func())
 		}
 		return (&net.Dialer{}).DialContext(ctx, network, address)
 	}
-	stopped := make(chan error)
-	go func() {
-		stopped <- worker.RunWithPool(t.Context(), settings, piecerpc.PoolConfig{Dial: dial}, slog.New(slog.DiscardHandler))
-	}()
-	t.Cleanup(func() { testcheck.RequireNoError(t, <-stopped) })
+	runWorkerWithDialer(cluster.t, cluster.Cluster, dial)
 	return func() { isRestored.Store(true) }
 }
 
