@@ -39,7 +39,3 @@ Such a gateway returned only when the leader's record of its failed reads expire
 blame, so it stays. The gateway now judges its own route checks, which go to random nodes: it returns when three quarters of a round are served,
 and leaves again below one half. Customers' reads would be biased, since they avoid failing nodes. With 91 nodes, the default
 `service.interval` and a cut of 60 s, `/ready` returned after 23 s instead of 132 s (one run each). The alert still lasts for the ten intervals.
-
-## What remains
-
-A new control leader starts with no reports. A failing gateway that reports first finds no peer, and is ready until its next self-test.

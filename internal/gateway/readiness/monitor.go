@@ -111,7 +111,7 @@ func (monitor *monitor) publishProblem(ctx context.Context, problem error) {
 	monitor.reportError = err
 	if err == nil {
 		monitor.hasReported = true
-		monitor.peers = list.Gateways
+		monitor.peers = mergePeers(monitor.peers, list)
 		monitor.clockOffset = time.Since(time.Unix(0, list.WallUnixNanos))
 	}
 }

@@ -13,6 +13,19 @@ import (
 // peerTransport uses no proxy, follows no redirect and keeps no connection.
 var peerTransport = &http.Transport{DisableKeepAlives: true}
 
+// mergePeers keeps the known state of the peers that have yet to report to a new control leader.
+func mergePeers(known []*controlpb.GatewayStatus, list *controlpb.GatewayList) []*controlpb.GatewayStatus {
+	if !list.IsIncomplete {
+		return list.Gateways
+	}
+	unreported := slices.DeleteFunc(slices.Clone(known), func(peer *controlpb.GatewayStatus) bool {
+		return slices.ContainsFunc(list.Gateways, func(listed *controlpb.GatewayStatus) bool {
+			return listed.Name == peer.Name && listed.MetricsAddress == peer.MetricsAddress
+		})
+	})
+	return append(unreported, list.Gateways...)
+}
+
 // findPeerState uses the control leader's list. Without the leader, it asks the last known peers.
 func (monitor *monitor) findPeerState(ctx context.Context) peerState {
 	canServe := func(peer *controlpb.GatewayStatus) bool { return peer.Problem == "" }

@@ -67,3 +67,21 @@ func TestLocalProblemsAreNamed(t *testing.T) {
 		}
 	}
 }
+
+func TestNewLeaderDoesNotHideAServingPeer(t *testing.T) {
+	serving := []*controlpb.GatewayStatus{{Name: "peer"}}
+	failing := []*controlpb.GatewayStatus{{Name: "peer", Problem: "no route"}}
+	for name, test := range map[string]struct {
+		list     *controlpb.GatewayList
+		expected peerState
+	}{
+		"the peer has yet to report": {&controlpb.GatewayList{IsIncomplete: true}, peerServes},
+		"the peer reports a problem": {&controlpb.GatewayList{IsIncomplete: true, Gateways: failing}, noPeerServes},
+		"the peer never reports":     {&controlpb.GatewayList{}, noPeerServes},
+	} {
+		monitor := monitor{hasReported: true, peers: mergePeers(serving, test.list)}
+		if state := monitor.findPeerState(t.Context()); state != test.expected {
+			t.Errorf("%s: the peer state is %v, expected %v", name, state, test.expected)
+		}
+	}
+}
