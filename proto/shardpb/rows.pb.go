@@ -543,8 +543,10 @@ type FleetRow struct {
 	TrashLifetime int64 `protobuf:"varint,8,opt,name=trash_lifetime,json=trashLifetime,proto3" json:"trash_lifetime,omitempty"`
 	// The shard time at which a survival rule last came into force. Apply sets it.
 	SurvivalRulesSince int64 `protobuf:"varint,9,opt,name=survival_rules_since,json=survivalRulesSince,proto3" json:"survival_rules_since,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// placement.Rules.VettingSlotCount, from feature version 3 on.
+	VettingSlotCount uint32 `protobuf:"varint,10,opt,name=vetting_slot_count,json=vettingSlotCount,proto3" json:"vetting_slot_count,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *FleetRow) Reset() {
@@ -636,6 +638,13 @@ func (x *FleetRow) GetTrashLifetime() int64 {
 func (x *FleetRow) GetSurvivalRulesSince() int64 {
 	if x != nil {
 		return x.SurvivalRulesSince
+	}
+	return 0
+}
+
+func (x *FleetRow) GetVettingSlotCount() uint32 {
+	if x != nil {
+		return x.VettingSlotCount
 	}
 	return 0
 }
@@ -951,7 +960,7 @@ const file_shardpb_rows_proto_rawDesc = "" +
 	"expires_at\x18\x05 \x01(\x03R\texpiresAt\"@\n" +
 	"\aSealRow\x12\x18\n" +
 	"\aattempt\x18\x01 \x01(\x04R\aattempt\x12\x1b\n" +
-	"\tis_sealed\x18\x02 \x01(\bR\bisSealed\"\xf6\x02\n" +
+	"\tis_sealed\x18\x02 \x01(\bR\bisSealed\"\xa4\x03\n" +
 	"\bFleetRow\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1d\n" +
 	"\n" +
@@ -962,7 +971,9 @@ const file_shardpb_rows_proto_rawDesc = "" +
 	"\x13must_survive_region\x18\x06 \x01(\bR\x11mustSurviveRegion\x122\n" +
 	"\x15must_survive_unvetted\x18\a \x01(\bR\x13mustSurviveUnvetted\x12%\n" +
 	"\x0etrash_lifetime\x18\b \x01(\x03R\rtrashLifetime\x120\n" +
-	"\x14survival_rules_since\x18\t \x01(\x03R\x12survivalRulesSince\")\n" +
+	"\x14survival_rules_since\x18\t \x01(\x03R\x12survivalRulesSince\x12,\n" +
+	"\x12vetting_slot_count\x18\n" +
+	" \x01(\rR\x10vettingSlotCount\")\n" +
 	"\bTrashRow\x12\x1d\n" +
 	"\n" +
 	"byte_count\x18\x01 \x01(\x04R\tbyteCount\"\x84\x01\n" +
