@@ -163,7 +163,7 @@ func (editor *slotEditor) replaceHolder(change Replacement) SlotOutcome {
 		return SlotAlreadyApplied
 	case change.SlotRef != NewSlotRef(editor.segment, change.Number):
 		return SlotChanged
-	case editor.isSlotHealthy(change.Number):
+	case editor.isSlotHealthy(change.Number) && !editor.isVettingMove(change):
 		return SlotHealthy
 	case editor.apply.now > editor.deadline:
 		return SlotDeadlinePassed
@@ -194,6 +194,20 @@ func (editor *slotEditor) isSlotHealthy(number ids.PieceNumber) bool {
 		state = occupancy.AddSlot(editor.apply.nodes, slot.Alias, slot.Lost)
 	}
 	return state == placement.SlotHealthy
+}
+
+// isVettingMove reports whether change moves a piece from a vetted to an unvetted node within
+// placement.Rules.VettingSlotCount. It lowers no health, because reserveRoom waives no cap for a healthy slot.
+func (editor *slotEditor) isVettingMove(change Replacement) bool {
+	nodes := editor.apply.nodes
+	if nodes.GetFacts(change.Holder).HasAny(fleet.Unvetted) || !nodes.GetFacts(change.NewHolder).HasAny(fleet.Unvetted) {
+		return false
+	}
+	occupancy := editor.apply.rules.NewOccupancy()
+	for _, slot := range editor.segment.Slots {
+		occupancy.AddSlot(nodes, slot.Alias, slot.Lost)
+	}
+	return occupancy.HasRoomForVetting()
 }
 
 // reserveRoom reports whether node may replace the holder of slot number, and if so updates

@@ -3,9 +3,11 @@ package metadata
 import (
 	"time"
 
+	"github.com/nimbara/nimbara/internal/model/feature"
 	"github.com/nimbara/nimbara/internal/model/fleet"
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/model/objectlimit"
+	"github.com/nimbara/nimbara/internal/model/placement"
 	"github.com/nimbara/nimbara/internal/model/record"
 	"github.com/nimbara/nimbara/proto/shardpb"
 )
@@ -57,7 +59,8 @@ func (apply *applier) admitSegment(
 	}
 	occupancy := apply.rules.NewOccupancy()
 	receiptCount := 0
-	for number, slot := range segment.Slots {
+	proposed := segment.Slots
+	for number, slot := range &proposed {
 		if slot.IsEmpty() {
 			continue
 		}
@@ -69,6 +72,9 @@ func (apply *applier) admitSegment(
 			segment.Slots[number].Alias = slot.Alias
 			pieceCount++
 		}
+	}
+	if apply.featureVersion >= feature.Version3 {
+		pieceCount += apply.admitVettedExcess(segment, &proposed, &occupancy)
 	}
 	if pieceCount < ids.MinimumCommitPieces {
 		return nil, 0, reject(
@@ -85,6 +91,23 @@ func (apply *applier) admitSegment(
 		return nil, 0, reject(shardpb.Rejection_REJECTION_TOO_FEW_PIECES, "%v", err)
 	}
 	return segment, pieceCount, nil
+}
+
+// admitVettedExcess gives segment the proposed slots beyond the caps that it needs to survive its unvetted holders.
+func (apply *applier) admitVettedExcess(
+	segment *record.Segment, proposed *record.Slots, occupancy *placement.Occupancy,
+) (admittedCount uint32) {
+	waivedCount := uint32(occupancy.CountWaivedVettedPieces())
+	for number := 0; number < len(proposed) && admittedCount < waivedCount; number++ {
+		node := apply.nodes.GetNode(proposed[number].Alias)
+		isEligible := node != nil && node.Facts.IsEligible() && !node.Facts.HasAny(fleet.Unvetted)
+		if isEligible && occupancy.HasRoomBeyondCaps(node) {
+			occupancy.AddHolderBeyondCaps(node)
+			segment.Slots[number].Alias = node.Alias
+			admittedCount++
+		}
+	}
+	return admittedCount
 }
 
 // writeSegment stores segment. mayNeedRepair calls OnSegmentChanged.

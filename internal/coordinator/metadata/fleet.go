@@ -54,6 +54,9 @@ func newFleetDelta(selector *placement.Selector, since fleet.Epoch, featureVersi
 		retention := settings.GCTrashRetention.Get(view.Settings)
 		delta.Fleet.TrashLifetime = int64(settings.GCInterval.Get(view.Settings) + retention)
 	}
+	if featureVersion >= feature.Version3 {
+		delta.Fleet.VettingSlotCount = uint32(rules.VettingSlotCount)
+	}
 	changes := view.Nodes.ListChanges(since)
 	hasOwners := slices.ContainsFunc(changes, func(node fleet.Node) bool { return node.Owner != fleet.NoOwner })
 	for _, node := range changes {
@@ -131,6 +134,7 @@ func (machine *StateMachine) setFleet(base *fleet.Table, row *shardpb.FleetRow, 
 		CapWaiverThreshold:  int(row.GetCapWaiverThreshold()),
 		MustSurviveRegion:   row.GetMustSurviveRegion(),
 		MustSurviveUnvetted: row.GetMustSurviveUnvetted(),
+		VettingSlotCount:    int(row.GetVettingSlotCount()),
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 
 	"github.com/nimbara/nimbara/internal/model/fleet"
 	"github.com/nimbara/nimbara/internal/model/fleet/fleettest"
+	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/model/objecterror"
 	"github.com/nimbara/nimbara/proto/shardpb"
 )
@@ -30,6 +31,53 @@ func TestCommitMustSurviveItsLargestRegionAndItsUnvettedHolders(t *testing.T) {
 		for pieceCount, expected := range expectedErrors {
 			content := &shardpb.NewContent{Record: shard.encodeRecord(1, pieceCount)}
 			shard.expectMutation(shard.newPut("key", content), expected)
+		}
+	}
+}
+
+// newShardWithNodes returns a shard with 150 nodes, to each of which modifyNode was applied.
+func newShardWithNodes(t *testing.T, modifyNode func(node *fleet.Node)) *testShard {
+	nodes := make([]fleet.Node, 150)
+	for index := range nodes {
+		nodes[index] = fleet.Node{Alias: ids.NodeAlias(index + 1), Subnet: fleet.SubnetID(index + 1)}
+		modifyNode(&nodes[index])
+	}
+	shard := newTestShard(t)
+	shard.changeNodes(nodes...)
+	return shard
+}
+
+func TestCommitKeepsVettedPiecesBeyondTheRegionCap(t *testing.T) {
+	shard := newShardWithNodes(t, func(node *fleet.Node) {
+		if node.Alias <= 46 || node.Alias > 126 {
+			node.Facts = fleet.Unvetted
+			node.Region = fleet.RegionID(1 + node.Alias%5)
+		}
+	})
+	for number, slot := range shard.createSegment(ids.TotalPieces).Slots {
+		if slot.IsEmpty() {
+			t.Errorf("slot %d is empty, expected all 46 unvetted and 34 vetted holders", number)
+		}
+	}
+}
+
+func TestHealthySlotsMoveToUnvettedNodesOnlyWhileVettedNodesAreFull(t *testing.T) {
+	for vettedFacts, expectedCount := range map[fleet.Facts]int{0: 0, fleet.Full: 4} {
+		shard := newShardWithNodes(t, func(node *fleet.Node) {
+			node.Facts = vettedFacts
+			if node.Alias > ids.TotalPieces {
+				node.Facts = fleet.Unvetted
+			}
+		})
+		segment := shard.createSegment(ids.TotalPieces)
+		change := SegmentChange{Segment: segment.ID, Deadline: shard.GetTime()}
+		for number := range ids.PieceNumber(10) {
+			replacement := Replacement{NewSlotRef(segment, number), 100 + ids.NodeAlias(number)}
+			change.Replacements = append(change.Replacements, replacement)
+		}
+		outcomes, err := ChangeSegments(t.Context(), shard, ChangeBatch{Segments: []SegmentChange{change}})
+		if err != nil || outcomes[0].CountReplaced() != expectedCount {
+			t.Errorf("facts %d: outcomes are %v with error %v, expected %d moves", vettedFacts, outcomes, err, expectedCount)
 		}
 	}
 }

@@ -8,6 +8,10 @@ import (
 	"github.com/nimbara/nimbara/internal/model/ids"
 )
 
+// vettedUploadPieceCount is the number of pieces that an upload gives to vetted nodes if the caps admit fewer than
+// ids.RequiredPieces. With 14 of them healthy, the other 46 slots still give the default settled health of 60.
+const vettedUploadPieceCount = 34
+
 // The errors of Occupancy.CheckRoom.
 var (
 	ErrAlreadyHolder  = errors.New("node already holds a slot of the segment")
@@ -31,6 +35,7 @@ type Occupancy struct {
 
 	healthyCount       int
 	excessCount        int
+	vettedExcessCount  int
 	unvettedCount      int
 	largestRegionCount int
 }
@@ -83,7 +88,34 @@ func (occupancy *Occupancy) CountWaivedPieces() int {
 	return max(occupancy.rules.CapWaiverThreshold-occupancy.healthyCount-occupancy.excessCount, 0)
 }
 
-// CheckSurvival returns an error if the rules refuse an upload with the healthy slots of
+// CountWaivedVettedPieces returns the number of further pieces on vetted nodes for which an upload may exceed the
+// caps, after it has all those within them.
+func (occupancy *Occupancy) CountWaivedVettedPieces() int {
+	vettedCount := occupancy.countVettedPieces()
+	if !occupancy.rules.MustSurviveUnvetted || vettedCount >= ids.RequiredPieces {
+		return 0
+	}
+	return vettedUploadPieceCount - vettedCount
+}
+
+// AddHolderBeyondCaps records a slot on node, for which HasRoomBeyondCaps holds.
+func (occupancy *Occupancy) AddHolderBeyondCaps(node *fleet.Node) {
+	if occupancy.addPiece(getLocation(node)) == SlotExcess {
+		occupancy.subnets.add(uint64(node.Subnet))
+	}
+}
+
+// HasRoomForVetting reports whether another healthy slot may move from a vetted node to an unvetted one.
+func (occupancy *Occupancy) HasRoomForVetting() bool {
+	return occupancy.unvettedCount < occupancy.rules.VettingSlotCount &&
+		occupancy.countVettedPieces() > ids.MinimumCommitPieces
+}
+
+func (occupancy *Occupancy) countVettedPieces() int {
+	return occupancy.healthyCount - occupancy.unvettedCount + occupancy.vettedExcessCount
+}
+
+// CheckSurvival returns an error if the rules refuse an upload with the slots of
 // occupancy, because one correlated failure would destroy it.
 func (occupancy *Occupancy) CheckSurvival() error {
 	outsideCount := occupancy.healthyCount - occupancy.largestRegionCount
@@ -91,7 +123,7 @@ func (occupancy *Occupancy) CheckSurvival() error {
 		return fmt.Errorf("%d of %d pieces are outside the largest region, expected at least %d",
 			outsideCount, occupancy.healthyCount, ids.RequiredPieces)
 	}
-	vettedCount := occupancy.healthyCount - occupancy.unvettedCount
+	vettedCount := occupancy.countVettedPieces()
 	if occupancy.rules.MustSurviveUnvetted && vettedCount < ids.RequiredPieces {
 		return fmt.Errorf("%d of %d pieces are on vetted nodes, expected at least %d",
 			vettedCount, occupancy.healthyCount, ids.RequiredPieces)
@@ -99,11 +131,11 @@ func (occupancy *Occupancy) CheckSurvival() error {
 	return nil
 }
 
-// countSufficientPieces returns the size from which every subset of the healthy slots passes CheckSurvival.
+// countSufficientPieces returns the size from which every subset of the slots passes CheckSurvival.
 func (occupancy *Occupancy) countSufficientPieces() int {
 	correlatedCount := 0
 	if occupancy.rules.MustSurviveRegion {
-		correlatedCount = occupancy.largestRegionCount
+		correlatedCount = occupancy.largestRegionCount + occupancy.excessCount
 	}
 	if occupancy.rules.MustSurviveUnvetted {
 		correlatedCount = max(correlatedCount, occupancy.unvettedCount)
@@ -132,6 +164,9 @@ func (occupancy *Occupancy) addPiece(holder location) SlotState {
 	if occupancy.isSubnetOccupied(holder) || occupancy.checkCaps(holder) != nil {
 		occupancy.nodes.add(uint64(holder.alias))
 		occupancy.excessCount++
+		if !holder.isUnvetted {
+			occupancy.vettedExcessCount++
+		}
 		return SlotExcess
 	}
 	occupancy.addHealthyPiece(holder)

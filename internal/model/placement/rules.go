@@ -5,6 +5,7 @@ package placement
 
 import (
 	"fmt"
+	"math"
 
 	"github.com/nimbara/nimbara/internal/model/fleet"
 	"github.com/nimbara/nimbara/internal/model/ids"
@@ -32,6 +33,9 @@ type Rules struct {
 	MustSurviveRegion bool
 	// MustSurviveUnvetted refuses an upload that would be lost with its unvetted holders.
 	MustSurviveUnvetted bool
+	// VettingSlotCount is the number of slots on unvetted nodes up to which a healthy slot may move to one. It is 0
+	// unless uploads wait for vetting, which itself needs pieces.
+	VettingSlotCount int
 }
 
 // NewRules derives the rules from view. It is deterministic and visits every
@@ -43,17 +47,21 @@ func (topology *topology) deriveRules(values settings.Values) Rules {
 	reachablePieceCount := topology.countPieces(regionCap)
 	ownerCap := settings.PlacementOwnerCap.Get(values)
 	for topology.countPiecesWithOwnerCap(regionCap, ownerCap) < reachablePieceCount ||
-		topology.displacesVettedNodes(Rules{RegionCap: regionCap, OwnerCap: ownerCap}) {
+		topology.displacesVettedNodes(ownerCap) {
 		ownerCap = getNextCap(ownerCap)
 	}
 	rules := Rules{
-		RegionCap:          regionCap,
-		OwnerCap:           ownerCap,
-		DistinctSubnets:    settings.PlacementDistinctSubnets.Get(values),
-		CapWaiverThreshold: settings.RepairThreshold.Get(values),
-		MustSurviveRegion:  topology.canSurviveRegion(regionCap),
+		RegionCap:           regionCap,
+		OwnerCap:            ownerCap,
+		DistinctSubnets:     settings.PlacementDistinctSubnets.Get(values),
+		CapWaiverThreshold:  settings.RepairThreshold.Get(values),
+		MustSurviveRegion:   topology.canSurviveRegion(),
+		MustSurviveUnvetted: topology.vettedCount >= ids.TotalPieces,
 	}
-	rules.MustSurviveUnvetted = topology.canSurviveUnvetted(rules)
+	uncapped := Rules{RegionCap: ids.TotalPieces, DistinctSubnets: rules.DistinctSubnets}
+	if rules.MustSurviveUnvetted && !hasRoomForUpload(topology.vettedTargets, uncapped) {
+		rules.VettingSlotCount = int(math.Ceil(settings.PlacementUnvettedShare.Get(values) * ids.TotalPieces))
+	}
 	return rules
 }
 
@@ -64,15 +72,13 @@ func (topology *topology) findRegionCap(values settings.Values) int {
 	completeCount := topology.countPieces(ids.TotalPieces)
 	usableRegionCount := topology.countUsableRegions()
 	for regionCap := settings.PlacementRegionCap.Get(values); ; regionCap = getNextCap(regionCap) {
-		if topology.displacesVettedNodes(Rules{RegionCap: regionCap}) {
-			continue
-		}
 		requiredCount := completeCount
 		if usableRegionCount*regionCap >= ids.TotalPieces {
 			requiredCount = min(completeCount, settings.GetMinRestoredHealth(values))
 		}
 		// Without a cap, the largest region could take the pieces that a segment needs to survive it.
-		isLastSurvivableCap := getNextCap(regionCap) == ids.TotalPieces && topology.canSurviveRegion(regionCap)
+		isLastSurvivableCap := getNextCap(regionCap) == ids.TotalPieces && topology.canSurviveRegion() &&
+			topology.countPiecesWithoutLargest(1, regionCap) >= ids.MinimumCommitPieces
 		if topology.countPieces(regionCap) >= requiredCount || isLastSurvivableCap {
 			return regionCap
 		}
@@ -95,12 +101,8 @@ const GuaranteedPieceCount = ids.RequiredPieces + 2
 func CheckTwoRegionGuarantee(view fleet.View) error {
 	topology := newTopology(view)
 	regionCap := topology.findRegionCap(view.Settings)
-	configuredCap := settings.PlacementRegionCap.Get(view.Settings)
-	isRelaxed := regionCap > configuredCap
+	isRelaxed := regionCap > settings.PlacementRegionCap.Get(view.Settings)
 	if isRelaxed && settings.GetSettledHealth(view.Settings)-2*regionCap < GuaranteedPieceCount {
-		if topology.displacesVettedNodes(Rules{RegionCap: configuredCap}) {
-			return fmt.Errorf("too few regions have vetted nodes, so one may hold %d pieces", regionCap)
-		}
 		return fmt.Errorf("with %d usable regions, one may hold %d pieces", topology.countUsableRegions(), regionCap)
 	}
 	if pieceCount := topology.countPiecesWithoutLargest(2, regionCap); pieceCount < GuaranteedPieceCount {

@@ -96,29 +96,26 @@ func TestSmallFleetsAcceptUploads(t *testing.T) {
 	}
 }
 
-func TestUploadMustSurviveItsUnvettedHoldersOnlyIfVettedNodesHaveRoom(t *testing.T) {
+func TestUploadMustSurviveItsUnvettedHolders(t *testing.T) {
+	isInNewRegion := func(node *fleet.Node) bool { return node.Region > 0 }
+	hasLowAlias := func(node *fleet.Node) bool { return node.Alias <= 40 }
 	for name, test := range map[string]struct {
 		view       fleet.View
 		isUnvetted func(node *fleet.Node) bool
 		// vettedFacts are those of the other nodes.
-		vettedFacts  fleet.Facts
-		expectedRule bool
+		vettedFacts     fleet.Facts
+		expectedRefusal bool
 	}{
-		"vetted nodes have room": {
-			fleettest.NewEvenView(7, 20), func(node *fleet.Node) bool { return node.Alias <= 40 }, 0, true,
-		},
-		"vetted nodes are full": {
-			fleettest.NewEvenView(7, 20), func(node *fleet.Node) bool { return node.Alias <= 40 }, fleet.Full, false,
-		},
+		"vetted nodes have room": {fleettest.NewEvenView(7, 20), hasLowAlias, 0, false},
+		"vetted nodes are full":  {fleettest.NewEvenView(7, 20), hasLowAlias, fleet.Full, true},
 		"vetted nodes share one owner": {
 			fleettest.ModifyNodes(fleettest.NewEvenView(7, 30), func(node *fleet.Node) {
 				node.Owner = fleet.OwnerID(node.Alias % 2)
 			}),
-			func(node *fleet.Node) bool { return node.Owner == fleet.NoOwner }, 0, true,
+			func(node *fleet.Node) bool { return node.Owner == fleet.NoOwner }, 0, false,
 		},
-		"vetted nodes share one region": {
-			fleettest.NewView(80, 20, 20), func(node *fleet.Node) bool { return node.Region > 0 }, 0, true,
-		},
+		"one of three regions is vetted": {fleettest.NewView(80, 20, 20), isInNewRegion, 0, false},
+		"one of six regions is vetted":   {fleettest.NewEvenView(6, 80), isInNewRegion, 0, false},
 	} {
 		selector := NewSelector(fleettest.ModifyNodes(test.view, func(node *fleet.Node) {
 			node.Facts = test.vettedFacts
@@ -126,20 +123,24 @@ func TestUploadMustSurviveItsUnvettedHoldersOnlyIfVettedNodesHaveRoom(t *testing
 				node.Facts = fleet.Unvetted
 			}
 		}))
-		_, err := selector.SelectForUpload(newRandom())
-		if hasRule := selector.GetRules().MustSurviveUnvetted; err != nil || hasRule != test.expectedRule {
-			t.Errorf("%s: the rule is %t and an upload returns %v, expected %t and nil",
-				name, hasRule, err, test.expectedRule)
+		upload, err := selector.SelectForUpload(newRandom())
+		if rules := selector.GetRules(); !rules.MustSurviveUnvetted || (err != nil) != test.expectedRefusal {
+			t.Errorf("%s: an upload under %+v returns %v, expected a refusal: %t", name, rules, err, test.expectedRefusal)
+		}
+		if vetted := slices.DeleteFunc(upload.Nodes, test.isUnvetted); err == nil && len(vetted) < ids.RequiredPieces {
+			t.Errorf("%s: %d nodes are vetted, expected at least %d", name, len(vetted), ids.RequiredPieces)
 		}
 	}
 }
 
 func TestUploadSurvivesALargeRegionBesideManySmallOnes(t *testing.T) {
-	selector := NewSelector(fleettest.NewView(84, 4, 4, 4, 4, 4, 4, 4, 4, 4))
-	upload, err := selector.SelectForUpload(newRandom())
-	outside := slices.DeleteFunc(upload.Nodes, func(node *fleet.Node) bool { return node.Region == 0 })
-	if err != nil || len(outside) < ids.RequiredPieces || !selector.GetRules().MustSurviveRegion {
-		t.Errorf("%d pieces are outside the largest region, with rules %+v and error %v",
-			len(outside), selector.GetRules(), err)
+	for _, regionSizes := range [][]int{{84, 4, 4, 4, 4, 4, 4, 4, 4, 4}, {2000, 20, 15}, {17200, 1400, 1400}} {
+		selector := NewSelector(fleettest.NewView(regionSizes...))
+		upload, err := selector.SelectForUpload(newRandom())
+		outside := slices.DeleteFunc(upload.Nodes, func(node *fleet.Node) bool { return node.Region == 0 })
+		if err != nil || len(outside) < ids.MinimumCommitPieces || !selector.GetRules().MustSurviveRegion {
+			t.Errorf("%v: %d pieces are outside the largest region, with rules %+v and error %v",
+				regionSizes, len(outside), selector.GetRules(), err)
+		}
 	}
 }

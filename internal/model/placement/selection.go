@@ -22,6 +22,7 @@ type selection struct {
 	occupancy     Occupancy
 	nodes         []*fleet.Node
 	areCapsWaived bool
+	isNewSegment  bool
 }
 
 func (selection *selection) selectNodes(request Request) {
@@ -34,6 +35,10 @@ func (selection *selection) selectNodes(request Request) {
 	}
 	count := min(max(request.Count, 0), ids.TotalPieces)
 	selection.nodes = make([]*fleet.Node, 0, count)
+	if request.Purpose == ForVetting {
+		selection.addVettingTargets(count)
+		return
+	}
 
 	// Randomized rounding keeps the share exact for small counts.
 	for range min(int(float64(count)*selector.unvettedShare+selection.random.Float64()), count) {
@@ -47,6 +52,9 @@ func (selection *selection) selectNodes(request Request) {
 	}
 	for _, poolTier := range tiers {
 		selection.addProportionally(poolTier, count)
+		if selection.isNewSegment && poolTier == tierVetted {
+			selection.addVettedBeyondCaps(count)
+		}
 	}
 	nodes := selection.nodes
 	selection.random.Shuffle(len(nodes), func(left, right int) {
@@ -54,7 +62,7 @@ func (selection *selection) selectNodes(request Request) {
 	})
 
 	switch request.Purpose {
-	case ForUpload, ForRepair:
+	case ForUpload, ForRepair, ForVetting:
 		return
 	case ForUrgentRepair:
 		count = min(count, len(nodes)+selection.occupancy.CountWaivedPieces())
@@ -64,6 +72,21 @@ func (selection *selection) selectNodes(request Request) {
 	for _, poolTier := range tiers {
 		selection.addProportionally(poolTier, count)
 	}
+}
+
+func (selection *selection) addVettingTargets(targetLength int) {
+	for source := selection.selector; source != nil && len(selection.nodes) < targetLength; {
+		if !selection.addFromPool(&source.vettingTargets) {
+			source = source.parent
+		}
+	}
+}
+
+func (selection *selection) addVettedBeyondCaps(maxLength int) {
+	targetLength := min(len(selection.nodes)+selection.occupancy.CountWaivedVettedPieces(), maxLength)
+	selection.areCapsWaived = true
+	selection.addProportionally(tierVetted, targetLength)
+	selection.areCapsWaived = false
 }
 
 // regionCursor is the progress of addProportionally in one region.
@@ -106,7 +129,7 @@ func (selection *selection) addProportionally(poolTier tier, targetLength int) {
 func (selection *selection) addFromRegion(cursor *regionCursor, poolTier tier) bool {
 	for ; cursor.source != nil; cursor.source = cursor.source.parent {
 		region := &cursor.source.regions[cursor.regionIndex]
-		isAtCap := selection.occupancy.countRegionPieces(region.id) >= selection.selector.rules.RegionCap
+		isAtCap := selection.occupancy.countRegionPieces(region.id) >= selection.occupancy.rules.RegionCap
 		if isAtCap && !selection.areCapsWaived {
 			return false
 		}
@@ -147,7 +170,7 @@ func (selection *selection) addIfRoom(member *candidate) bool {
 	case occupancy.checkRoom(member.location) == nil:
 		occupancy.addHealthyPiece(member.location)
 	case selection.areCapsWaived && occupancy.checkDistinct(member.location) == nil:
-		occupancy.addPiece(member.location)
+		occupancy.AddHolderBeyondCaps(member.node)
 	default:
 		return false
 	}

@@ -21,7 +21,18 @@ const (
 	ForUrgentRepair
 	// ForExit also exceeds the caps, because an exit that no region has room for never ends.
 	ForExit
+	// ForVetting selects only the nodes of IsVettingTarget.
+	ForVetting
 )
+
+// vettingSpaceDivisor ends the moves to an unvetted node at 1% of its allocation, the resolution of fleet.Space.
+const vettingSpaceDivisor = 100
+
+// IsVettingTarget reports whether node is unvetted, can take a piece, and may have none that audits could challenge.
+func IsVettingTarget(node *fleet.Node) bool {
+	return node.Facts.IsSelectable() && node.Facts.HasAny(fleet.Unvetted) &&
+		node.Space.UsedBytes <= node.Space.GetCapacity()/vettingSpaceDivisor
+}
 
 // Request describes the nodes that one segment needs.
 type Request struct {
@@ -79,7 +90,8 @@ type Selector struct {
 	// regions has the regions with a selectable node. A subset has those of its parent.
 	regions []regionPools
 	// unvetted has tierUnvetted of all regions.
-	unvetted pool
+	unvetted       pool
+	vettingTargets pool
 	// unvettedShare is the expected fraction of unvetted nodes in a selection.
 	unvettedShare float64
 	// parent is the selector of the whole fleet if this one is a subset.
@@ -121,6 +133,9 @@ func (selector *Selector) buildPools() {
 		regionsByID[node.Region].pools[nodeTier].addNode(node)
 		if nodeTier == tierUnvetted {
 			selector.unvetted.addNode(node)
+		}
+		if IsVettingTarget(node) {
+			selector.vettingTargets.addNode(node)
 		}
 	}
 	if selector.rules.DistinctSubnets {
@@ -167,7 +182,12 @@ type Upload struct {
 // SelectForUpload returns the nodes of a new segment, or the reason why its commit would be
 // refused even if every put succeeded.
 func (selector *Selector) SelectForUpload(random *rand.Rand) (Upload, error) {
-	selection := selection{selector: selector, random: random, occupancy: Occupancy{rules: selector.rules}}
+	rules := selector.rules
+	if rules.MustSurviveRegion {
+		// The proportional share of a dominant region would leave too few pieces outside it.
+		rules.RegionCap = min(rules.RegionCap, ids.TotalPieces-ids.MinimumCommitPieces)
+	}
+	selection := selection{selector: selector, random: random, occupancy: Occupancy{rules: rules}, isNewSegment: true}
 	selection.selectNodes(Request{Count: ids.TotalPieces})
 	if len(selection.nodes) < ids.MinimumCommitPieces {
 		return Upload{}, fmt.Errorf("%d nodes can take a piece, expected at least %d",

@@ -22,11 +22,14 @@ const (
 // topology counts the healthy nodes of a fleet, full or not, by failure domain. Under the
 // subnet rule, it has one node of each subnet.
 type topology struct {
+	nodeCount int
 	// nodeCounts and unownedCounts are indexed by region.
 	nodeCounts    []int
 	unownedCounts []int
 	ownedNodes    []*fleet.Node
-	vettedNodes   []*fleet.Node
+	vettedCount   int
+	// vettedNodes has every vetted node that has not left permanently, so that an outage lowers no cap.
+	vettedNodes []*fleet.Node
 	// vettedTargets has every vetted node that can take an upload.
 	vettedTargets []*fleet.Node
 	// unitsPerPiece expresses fractions of a piece in integers, so that every process derives
@@ -41,9 +44,11 @@ func newTopology(view fleet.View) *topology {
 	if settings.PlacementDistinctSubnets.Get(view.Settings) {
 		seenSubnets = make(map[fleet.SubnetID]bool, view.Nodes.GetAliasLimit())
 	}
-	nodeCount := 0
 	reserve := fleet.NewReserve(view.Settings)
 	for node := range view.Nodes.AllNodes() {
+		if !node.Facts.IsFinal() && !node.Facts.HasAny(fleet.Unvetted) {
+			result.vettedNodes = append(result.vettedNodes, node)
+		}
 		if node.Facts.IsSelectable() && getTier(node, reserve) == tierVetted {
 			result.vettedTargets = append(result.vettedTargets, node)
 		}
@@ -54,9 +59,8 @@ func newTopology(view fleet.View) *topology {
 			seenSubnets[node.Subnet] = true
 		}
 		result.addNode(node)
-		nodeCount++
 	}
-	result.unitsPerPiece = max(nodeCount, unitsPerNode)
+	result.unitsPerPiece = max(result.nodeCount, unitsPerNode)
 	return result
 }
 
@@ -65,6 +69,7 @@ func (topology *topology) addNode(node *fleet.Node) {
 		topology.nodeCounts = append(topology.nodeCounts, 0)
 		topology.unownedCounts = append(topology.unownedCounts, 0)
 	}
+	topology.nodeCount++
 	topology.nodeCounts[node.Region]++
 	if node.Owner == fleet.NoOwner {
 		topology.unownedCounts[node.Region]++
@@ -72,7 +77,7 @@ func (topology *topology) addNode(node *fleet.Node) {
 		topology.ownedNodes = append(topology.ownedNodes, node)
 	}
 	if !node.Facts.HasAny(fleet.Unvetted) {
-		topology.vettedNodes = append(topology.vettedNodes, node)
+		topology.vettedCount++
 	}
 }
 
@@ -102,21 +107,16 @@ func (topology *topology) countRegions() (regionCount int) {
 	return regionCount
 }
 
-// canSurviveRegion reports whether the fleet has enough regions, and room for an upload outside the largest.
-func (topology *topology) canSurviveRegion(regionCap int) bool {
-	return topology.countRegions() >= minRegionCountForSurvival &&
-		topology.countPiecesWithoutLargest(1, regionCap) >= ids.MinimumCommitPieces
+// canSurviveRegion reports whether the fleet has enough regions, and the nodes of an upload outside the largest.
+func (topology *topology) canSurviveRegion() bool {
+	outsideCount := topology.nodeCount - slices.Max(topology.nodeCounts)
+	return topology.countRegions() >= minRegionCountForSurvival && outsideCount >= ids.MinimumCommitPieces
 }
 
-// canSurviveUnvetted reports whether the fleet has enough vetted nodes, and room for an upload on them under rules.
-// Without that room, refusing uploads would never end: a node is vetted only after it has received pieces.
-func (topology *topology) canSurviveUnvetted(rules Rules) bool {
-	return len(topology.vettedNodes) >= ids.TotalPieces && hasRoomForUpload(topology.vettedTargets, rules)
-}
-
-// displacesVettedNodes reports whether the fleet has enough vetted nodes, but rules let them hold too few pieces.
-// Repair would then replace their intact pieces until segments depend on unvetted nodes.
-func (topology *topology) displacesVettedNodes(rules Rules) bool {
+// displacesVettedNodes reports whether the fleet has enough vetted nodes, but ownerCap lets them hold too few pieces.
+// As excess slots, those pieces would leave a segment too few others to reach the settled health.
+func (topology *topology) displacesVettedNodes(ownerCap int) bool {
+	rules := Rules{RegionCap: ids.TotalPieces, OwnerCap: ownerCap}
 	return len(topology.vettedNodes) >= ids.TotalPieces && !hasRoomForUpload(topology.vettedNodes, rules)
 }
 

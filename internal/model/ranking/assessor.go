@@ -4,6 +4,7 @@ import (
 	"sync"
 
 	"github.com/nimbara/nimbara/internal/model/fleet"
+	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/model/placement"
 	"github.com/nimbara/nimbara/internal/model/record"
 )
@@ -17,6 +18,9 @@ type Assessor struct {
 	classes *nodeClasses
 	// backgroundTargets excludes the nodes that have only their repair reserve free.
 	repairTargets, backgroundTargets targetSet
+	// hasVettedRoom holds if vetted nodes can take enough pieces within the caps to replace every excess slot.
+	hasVettedRoom  bool
+	vettingTargets []*fleet.Node
 	// counters holds values of type *counter.
 	counters *sync.Pool
 }
@@ -26,6 +30,9 @@ func NewAssessor(view fleet.View) *Assessor {
 	rules := placement.NewRules(view)
 	classes := newNodeClasses(view.Nodes, rules)
 	reserve := fleet.NewReserve(view.Settings)
+	isBackgroundTarget := func(node *fleet.Node) bool {
+		return node.Facts.IsSelectable() && !reserve.IsReached(node.Space)
+	}
 	space := MeasureSpace(view)
 	return &Assessor{
 		Policy:  newPolicy(view.Settings, space),
@@ -36,10 +43,12 @@ func NewAssessor(view fleet.View) *Assessor {
 		repairTargets: newTargetSet(classes, view.Nodes, rules, func(node *fleet.Node) bool {
 			return node.Facts.IsSelectable()
 		}),
-		backgroundTargets: newTargetSet(classes, view.Nodes, rules, func(node *fleet.Node) bool {
-			return node.Facts.IsSelectable() && !reserve.IsReached(node.Space)
-		}),
-		counters: &sync.Pool{New: func() any { return newCounter(classes, view.Nodes, rules) }},
+		backgroundTargets: newTargetSet(classes, view.Nodes, rules, isBackgroundTarget),
+		hasVettedRoom: countRoom(view.Nodes, rules, func(node *fleet.Node) bool {
+			return isBackgroundTarget(node) && !node.Facts.HasAny(fleet.Unvetted)
+		}) >= ids.MinimumCommitPieces,
+		vettingTargets: listVettingTargets(view.Nodes, rules),
+		counters:       &sync.Pool{New: func() any { return newCounter(classes, view.Nodes, rules) }},
 	}
 }
 
@@ -71,7 +80,13 @@ func (assessor *Assessor) AssessHolders(holders *record.Holders, flags record.Fl
 	assessment := Assessment{Counts: slotCounter.countSlots(holders)}
 	assessment.Priority = assessor.getPriority(&assessment.Counts)
 	if assessment.Priority == PriorityNone && assessment.Counts.Movable == 0 {
+		if len(assessor.vettingTargets) > 0 {
+			assessment.setVettingMove(assessor.findVettingSource(holders.GetAliases()))
+		}
 		return assessment
+	}
+	if assessment.Counts.Excess > 0 && !assessor.hasVettedRoom {
+		assessment.Counts.Retained = assessor.countRetainedSlots(holders.GetAliases())
 	}
 	targets := &assessor.repairTargets
 	if assessment.Priority == PriorityBackground {

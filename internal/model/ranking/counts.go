@@ -13,6 +13,8 @@ type Counts struct {
 	Health int
 	// Excess counts the other slots on healthy nodes.
 	Excess int
+	// Retained counts the slots of Excess that a repair leaves listed. See Assessor.countRetainedSlots.
+	Retained int
 	// WithoutTwoRegions is Health less the slots of the two regions that have the most.
 	WithoutTwoRegions int
 	// WithinGrace is the health that returns with the nodes that have been offline for less

@@ -1,6 +1,8 @@
 package ranking
 
 import (
+	"slices"
+
 	"github.com/nimbara/nimbara/internal/model/fleet"
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/model/placement"
@@ -51,6 +53,10 @@ func (assessor *Assessor) PlanSlots(slots *record.Slots, flags record.Flags) Pla
 	plan := Plan{Assessment: assessor.AssessSlots(slots, flags)}
 	switch {
 	case !plan.Action.IsQueued():
+	case plan.vettingSource != 0:
+		plan.Purpose = placement.ForVetting
+		number := slices.IndexFunc(slots[:], func(slot record.Slot) bool { return slot.Alias == plan.vettingSource })
+		plan.Slots = []ids.PieceNumber{ids.PieceNumber(number)}
 	case plan.Action == ActionMove:
 		plan.Purpose = placement.ForExit
 		plan.Slots = assessor.listMovedSlots(slots, IsRebuildable(plan.Counts, flags))
@@ -92,16 +98,22 @@ func (assessor *Assessor) listMovedSlots(slots *record.Slots, isRebuildable bool
 func (assessor *Assessor) listRepairedSlots(slots *record.Slots, assessment *Assessment) []ids.PieceNumber {
 	var orders [ids.TotalPieces]replacementOrder
 	occupancy := assessor.rules.NewOccupancy()
+	retainedCount := 0
 	for number, slot := range slots {
 		state := occupancy.AddSlot(assessor.view.Nodes, slot.Alias, slot.Lost)
 		orders[number] = assessor.getReplacementOrder(slot, state)
+		isRetainable := state == placement.SlotExcess && !assessor.view.Nodes.GetFacts(slot.Alias).HasAny(fleet.Unvetted)
+		if isRetainable && retainedCount < assessment.Counts.Retained {
+			orders[number] = replaceNever
+			retainedCount++
+		}
 	}
 	numbers := make([]ids.PieceNumber, 0, assessment.WriteCount)
 	for order := range replaceNever {
 		maxLength := assessment.WriteCount
 		if order == replaceKeptForRegion || order == replaceKept {
 			// A kept slot is replaced only if the excess slots do not suffice.
-			maxLength -= assessment.Counts.Excess
+			maxLength -= assessment.Counts.Excess - assessment.Counts.Retained
 		}
 		for number := 0; number < len(orders) && len(numbers) < maxLength; number++ {
 			if orders[number] == order {

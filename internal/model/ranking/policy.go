@@ -15,7 +15,7 @@ const (
 	ActionNone Action = iota
 	// ActionRepair rebuilds slots that are not healthy.
 	ActionRepair
-	// ActionMove replaces only the slots of exiting nodes.
+	// ActionMove replaces only the slots of exiting nodes, or one slot to start the vetting of its target.
 	ActionMove
 	// ActionWait means that work is needed, but too few holders are reachable or too few nodes
 	// can take a piece.
@@ -66,6 +66,11 @@ func newPolicy(values settings.Values, space SpaceBudget) Policy {
 	}
 }
 
+// getSettledHealth is settings.GetSettledHealth.
+func (policy *Policy) getSettledHealth() int {
+	return max(policy.Threshold, policy.BackgroundThreshold)
+}
+
 func (policy *Policy) getPriority(counts *Counts) Priority {
 	switch {
 	case policy.AreNodesReturning && counts.Health+counts.Offline >= policy.Threshold:
@@ -96,6 +101,8 @@ type Assessment struct {
 	MinTargetCount int
 	// WriteCount is the number of slots to fill if targets exist for all.
 	WriteCount int
+	// vettingSource is the holder whose piece moves to an unvetted node, or 0.
+	vettingSource ids.NodeAlias
 }
 
 // CountTransfers returns the number of pieces that the work reads plus writes.
@@ -103,7 +110,8 @@ func (assessment *Assessment) CountTransfers() int {
 	switch {
 	case !assessment.Action.IsQueued():
 		return 0
-	case assessment.Action == ActionMove && assessment.WriteCount == assessment.Counts.Copyable:
+	case assessment.vettingSource != 0,
+		assessment.Action == ActionMove && assessment.WriteCount == assessment.Counts.Copyable:
 		return 2 * assessment.WriteCount
 	default:
 		return ids.RequiredPieces + assessment.WriteCount
@@ -151,6 +159,25 @@ func (assessment *Assessment) setWork(action Action, rank Rank, writeCount int) 
 	assessment.MinTargetCount = 1
 }
 
+// setVettingMove ignores a source of 0.
+func (assessment *Assessment) setVettingMove(source ids.NodeAlias) {
+	if source != 0 {
+		assessment.setWork(ActionMove, RankMove, 1)
+		assessment.TargetCount = 1
+		assessment.vettingSource = source
+	}
+}
+
+// getHealthLimit returns the health of a segment in which only the slots that must stay listed are not healthy. Those
+// within repair.slot_retention are among them, unless the segment would then still need a repair.
+func (policy *Policy) getHealthLimit(counts *Counts) int {
+	healthLimit := ids.TotalPieces - counts.Retained
+	if healthLimit-counts.Kept >= policy.getSettledHealth() {
+		return healthLimit - counts.Kept
+	}
+	return healthLimit
+}
+
 // getMinTargetCount returns the number of writes that justify the reads of a repair.
 func (policy *Policy) getMinTargetCount(priority Priority, counts *Counts) int {
 	switch priority {
@@ -160,17 +187,18 @@ func (policy *Policy) getMinTargetCount(priority Priority, counts *Counts) int {
 		// Fewer writes suffice if they make the segment safe.
 		return min(settings.MinRepairWrites, policy.Threshold-counts.Health)
 	default:
-		return min(settings.MinRepairWrites, ids.TotalPieces-counts.Health)
+		return min(settings.MinRepairWrites, policy.getHealthLimit(counts)-counts.Health)
 	}
 }
 
 func (policy *Policy) countRepairWrites(priority Priority, counts *Counts) int {
 	// Slots of exiting nodes within the offline grace also stay listed.
-	keptCount := counts.Kept + counts.Exiting - counts.Movable
+	keptCount := counts.Retained + counts.Kept + counts.Exiting - counts.Movable
 	if priority != PriorityBackground {
 		keptCount += counts.KeptForRegion
 	}
-	restoredHealth := min(max(ids.TotalPieces-keptCount, policy.MinRestoredHealth), policy.MaxRestoredHealth)
+	preferredHealth := max(ids.TotalPieces-keptCount, policy.MinRestoredHealth)
+	restoredHealth := min(preferredHealth, policy.getHealthLimit(counts), policy.MaxRestoredHealth)
 	return max(restoredHealth-counts.Health, counts.Movable)
 }
 

@@ -55,6 +55,7 @@ type work struct {
 
 func TestWorkOfASegment(t *testing.T) {
 	const exitingOffline = fleet.Exiting | fleet.Offline
+	const onlyKept = vanished &^ fleet.OfflineBeyondRetention
 	const inconsistent = record.InconsistentCoding
 	none, wait := work{}, work{action: ActionWait}
 	moveOne := work{ActionMove, RankMove, 1}
@@ -69,7 +70,9 @@ func TestWorkOfASegment(t *testing.T) {
 		"injured, with kept slots":       {segmentState{60, 9, offlineBeyondGrace, 0, 0, 0}, work{ActionRepair, 51, 20}},
 		"too many slots to keep":         {segmentState{80, 30, offlineBeyondGrace, 0, 0, 0}, work{ActionRepair, 50, 16}},
 		"grace covers the deficit":       {segmentState{60, 19, fleet.Offline, 0, 0, 0}, none},
-		"urgent ignores the grace":       {segmentState{60, 20, fleet.Offline, 0, 0, 0}, work{ActionRepair, 40, 26}},
+		"urgent ignores the grace":       {segmentState{60, 20, fleet.Offline, 0, 0, 0}, work{ActionRepair, 40, 20}},
+		"kept slots leave one to fill":   {segmentState{79, 20, onlyKept, 0, 0, 0}, work{ActionRepair, 59, 1}},
+		"kept slots leave too few":       {segmentState{80, 21, onlyKept, 0, 0, 0}, work{ActionRepair, 59, 7}},
 
 		"too few reachable holders": {segmentState{60, 32, fleet.Offline, 0, 0, 0}, wait},
 		"a lost slot":               {segmentState{29, 0, 0, 1, 0, 0}, work{ActionSalvage, RankSalvage, 52}},

@@ -26,24 +26,33 @@ func newTargetSet(
 	classes *nodeClasses, nodes *fleet.Table, rules placement.Rules, includes func(*fleet.Node) bool,
 ) targetSet {
 	set := targetSet{isMember: make([]bool, len(classes.classes)), regionSizes: make([]int, classes.regionCount)}
-	occupancy := rules.NewOccupancy()
-	pieceCount := 0
 	for node := range nodes.AllNodes() {
 		if !includes(node) {
 			continue
 		}
 		set.isMember[node.Alias] = true
 		set.regionSizes[classes.classes[node.Alias].getRegionIndex()]++
-		if pieceCount < ids.TotalPieces && occupancy.CheckRoom(node) == nil {
-			occupancy.AddHolder(node)
-			pieceCount++
-		}
 	}
-	set.isAmple = pieceCount == ids.TotalPieces
+	set.isAmple = countRoom(nodes, rules, includes) == ids.TotalPieces
 	if !set.isAmple && classes.hasSharedDomains() {
 		set.listCandidates(classes, nodes, rules)
 	}
 	return set
+}
+
+// countRoom returns a number of healthy pieces of one segment that the included nodes can hold.
+func countRoom(nodes *fleet.Table, rules placement.Rules, includes func(*fleet.Node) bool) (pieceCount int) {
+	occupancy := rules.NewOccupancy()
+	for node := range nodes.AllNodes() {
+		if pieceCount == ids.TotalPieces {
+			break
+		}
+		if includes(node) && occupancy.CheckRoom(node) == nil {
+			occupancy.AddHolder(node)
+			pieceCount++
+		}
+	}
+	return pieceCount
 }
 
 // listCandidates sets regionCandidates. It omits members that are interchangeable with enough others, so that the

@@ -122,7 +122,9 @@ func (job *job) newPlacementRequest() placement.Request {
 		Purpose: job.plan.Purpose,
 	}
 	for number := range ids.PieceNumber(ids.TotalPieces) {
-		if slot := job.getSlot(number); slot.Lost {
+		slot := job.getSlot(number)
+		isVacated := job.plan.Purpose == placement.ForVetting && slices.Contains(job.plan.Slots, number)
+		if slot.Lost || isVacated {
 			request.Excluded = append(request.Excluded, slot.Alias)
 		} else {
 			request.Holders = append(request.Holders, slot.Alias)

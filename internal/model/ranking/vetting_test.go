@@ -1,0 +1,72 @@
+package ranking
+
+import (
+	"math/rand/v2"
+	"testing"
+
+	"github.com/nimbara/nimbara/internal/model/fleet"
+	"github.com/nimbara/nimbara/internal/model/fleet/fleettest"
+	"github.com/nimbara/nimbara/internal/model/ids"
+	"github.com/nimbara/nimbara/internal/model/placement"
+)
+
+func TestRepairAfterGrowthSurvivesTwoRegionsAndTheUnvettedNodes(t *testing.T) {
+	for _, firstNodeFacts := range []fleet.Facts{0, fleet.Offline, fleet.Disqualified} {
+		view := fleettest.ModifyNodes(fleettest.NewEvenView(1, 150), func(node *fleet.Node) {
+			if node.Alias > ids.TotalPieces {
+				node.Region = fleet.RegionID(1 + node.Alias%5)
+				node.Facts = fleet.Unvetted
+			}
+		})
+		view = fleettest.SetFacts(view, 1, 1, firstNodeFacts)
+		assessor := NewAssessor(view)
+		slots := newSlots(ids.TotalPieces)
+		executePlan(view, slots, assessor.PlanSlots(slots, 0), rand.New(rand.NewPCG(1, 1)))
+		vettedCount := 0
+		for _, slot := range slots {
+			if view.Nodes.GetFacts(slot.Alias) == 0 {
+				vettedCount++
+			}
+		}
+		after := assessor.AssessSlots(slots, 0)
+		if min(vettedCount, after.Counts.WithoutTwoRegions) < placement.GuaranteedPieceCount || after.Action != ActionNone {
+			t.Errorf("facts %d: the repair left %d vetted pieces and %+v, expected %d after either loss and no work",
+				firstNodeFacts, vettedCount, after, placement.GuaranteedPieceCount)
+		}
+	}
+}
+
+func TestPiecesMoveToNewNodesOnlyWhileUploadsWaitForVetting(t *testing.T) {
+	for name, test := range map[string]struct {
+		vettedFacts       fleet.Facts
+		newNodeSpace      fleet.Space
+		expectedMoveCount int
+	}{
+		"vetted nodes are full":  {fleet.Full, fleet.Space{FreeBytes: 1e12}, 4},
+		"vetted nodes have room": {0, fleet.Space{FreeBytes: 1e12}, 0},
+		"new nodes have pieces":  {fleet.Full, fleet.Space{FreeBytes: 1e12, UsedBytes: 2e10}, 0},
+	} {
+		// Each of the five regions is at its cap, so a piece can move only within its region.
+		view := fleettest.ModifyNodes(fleettest.NewEvenView(5, 24), func(node *fleet.Node) {
+			node.Facts = test.vettedFacts
+			if node.Alias > ids.TotalPieces {
+				node.Facts = fleet.Unvetted
+				node.Space = test.newNodeSpace
+			}
+		})
+		assessor := NewAssessor(view)
+		slots := newSlots(ids.TotalPieces)
+		moveCount := 0
+		for range 10 {
+			plan := assessor.PlanSlots(slots, 0)
+			for _, number := range plan.Slots {
+				slots[number].Lost = true // A worker excludes the source in the same way.
+			}
+			moveCount += executePlan(view, slots, plan, rand.New(rand.NewPCG(1, 1)))
+		}
+		health := assessor.AssessSlots(slots, 0).Counts.Health
+		if moveCount != test.expectedMoveCount || health != ids.TotalPieces {
+			t.Errorf("%s: %d moves left health %d, expected %d and 80", name, moveCount, health, test.expectedMoveCount)
+		}
+	}
+}
