@@ -270,7 +270,9 @@ type ListNodesResponse struct {
 	// Whether offline transitions are waiting for a probe of silent nodes.
 	MassSilence bool `protobuf:"varint,3,opt,name=mass_silence,json=massSilence,proto3" json:"mass_silence,omitempty"`
 	// 0 from a coordinator of feature version 1.
-	ControlTime   int64 `protobuf:"varint,4,opt,name=control_time,json=controlTime,proto3" json:"control_time,omitempty"`
+	ControlTime int64 `protobuf:"varint,4,opt,name=control_time,json=controlTime,proto3" json:"control_time,omitempty"`
+	// For a FleetPrecondition. It is absent below feature version 3.
+	FleetRevision *uint64 `protobuf:"fixed64,5,opt,name=fleet_revision,json=fleetRevision,proto3,oneof" json:"fleet_revision,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -329,6 +331,13 @@ func (x *ListNodesResponse) GetMassSilence() bool {
 func (x *ListNodesResponse) GetControlTime() int64 {
 	if x != nil {
 		return x.ControlTime
+	}
+	return 0
+}
+
+func (x *ListNodesResponse) GetFleetRevision() uint64 {
+	if x != nil && x.FleetRevision != nil {
+		return *x.FleetRevision
 	}
 	return 0
 }
@@ -811,12 +820,14 @@ const file_adminpb_admin_proto_rawDesc = "" +
 	"\x0eOverridesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x12\n" +
-	"\x10ListNodesRequest\"\xc3\x01\n" +
+	"\x10ListNodesRequest\"\x82\x02\n" +
 	"\x11ListNodesResponse\x122\n" +
 	"\x05nodes\x18\x01 \x03(\v2\x1c.nimbara.admin.v1.NodeStatusR\x05nodes\x124\n" +
 	"\aregions\x18\x02 \x03(\v2\x1a.nimbara.control.v1.RegionR\aregions\x12!\n" +
 	"\fmass_silence\x18\x03 \x01(\bR\vmassSilence\x12!\n" +
-	"\fcontrol_time\x18\x04 \x01(\x03R\vcontrolTime\"\xc8\x02\n" +
+	"\fcontrol_time\x18\x04 \x01(\x03R\vcontrolTime\x12*\n" +
+	"\x0efleet_revision\x18\x05 \x01(\x06H\x00R\rfleetRevision\x88\x01\x01B\x11\n" +
+	"\x0f_fleet_revision\"\xc8\x02\n" +
 	"\n" +
 	"NodeStatus\x126\n" +
 	"\x06record\x18\x01 \x01(\v2\x1e.nimbara.control.v1.NodeRecordR\x06record\x12*\n" +
@@ -936,6 +947,7 @@ func file_adminpb_admin_proto_init() {
 	if File_adminpb_admin_proto != nil {
 		return
 	}
+	file_adminpb_admin_proto_msgTypes[5].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -7,6 +7,7 @@
 package auditpb
 
 import (
+	controlpb "github.com/nimbara/nimbara/proto/controlpb"
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
@@ -615,8 +616,9 @@ type ChangeSuspension struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Alias uint32                 `protobuf:"varint,1,opt,name=alias,proto3" json:"alias,omitempty"`
 	// false reinstates the node.
-	Suspend       bool   `protobuf:"varint,2,opt,name=suspend,proto3" json:"suspend,omitempty"`
-	Reason        string `protobuf:"bytes,3,opt,name=reason,proto3" json:"reason,omitempty"`
+	Suspend       bool                         `protobuf:"varint,2,opt,name=suspend,proto3" json:"suspend,omitempty"`
+	Reason        string                       `protobuf:"bytes,3,opt,name=reason,proto3" json:"reason,omitempty"`
+	Precondition  *controlpb.FleetPrecondition `protobuf:"bytes,4,opt,name=precondition,proto3" json:"precondition,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -670,6 +672,13 @@ func (x *ChangeSuspension) GetReason() string {
 		return x.Reason
 	}
 	return ""
+}
+
+func (x *ChangeSuspension) GetPrecondition() *controlpb.FleetPrecondition {
+	if x != nil {
+		return x.Precondition
+	}
+	return nil
 }
 
 // UpdateService sets and clears the facts Unserving and PayProtected, and stores service scores.
@@ -1717,7 +1726,7 @@ var File_auditpb_state_proto protoreflect.FileDescriptor
 
 const file_auditpb_state_proto_rawDesc = "" +
 	"\n" +
-	"\x13auditpb/state.proto\x12\x10nimbara.audit.v1\"\xc7\x02\n" +
+	"\x13auditpb/state.proto\x12\x10nimbara.audit.v1\x1a\x17controlpb/records.proto\"\xc7\x02\n" +
 	"\x06Stripe\x12\x1d\n" +
 	"\n" +
 	"segment_id\x18\x01 \x01(\fR\tsegmentId\x12\x12\n" +
@@ -1766,11 +1775,12 @@ const file_auditpb_state_proto_rawDesc = "" +
 	"\freport_count\x18\x02 \x01(\x03R\vreportCount\x12\x1f\n" +
 	"\vpiece_count\x18\x03 \x01(\x03R\n" +
 	"pieceCount\x124\n" +
-	"\x16follows_earlier_rounds\x18\x04 \x01(\bR\x14followsEarlierRounds\"Z\n" +
+	"\x16follows_earlier_rounds\x18\x04 \x01(\bR\x14followsEarlierRounds\"\xa5\x01\n" +
 	"\x10ChangeSuspension\x12\x14\n" +
 	"\x05alias\x18\x01 \x01(\rR\x05alias\x12\x18\n" +
 	"\asuspend\x18\x02 \x01(\bR\asuspend\x12\x16\n" +
-	"\x06reason\x18\x03 \x01(\tR\x06reason\"\xb1\x01\n" +
+	"\x06reason\x18\x03 \x01(\tR\x06reason\x12I\n" +
+	"\fprecondition\x18\x04 \x01(\v2%.nimbara.control.v1.FleetPreconditionR\fprecondition\"\xb1\x01\n" +
 	"\rUpdateService\x12\x1c\n" +
 	"\tunserving\x18\x01 \x03(\rR\tunserving\x12\x18\n" +
 	"\aserving\x18\x02 \x03(\rR\aserving\x12#\n" +
@@ -1891,27 +1901,28 @@ func file_auditpb_state_proto_rawDescGZIP() []byte {
 
 var file_auditpb_state_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_auditpb_state_proto_goTypes = []any{
-	(*Stripe)(nil),                   // 0: nimbara.audit.v1.Stripe
-	(*Round)(nil),                    // 1: nimbara.audit.v1.Round
-	(*ConfirmRound)(nil),             // 2: nimbara.audit.v1.ConfirmRound
-	(*Command)(nil),                  // 3: nimbara.audit.v1.Command
-	(*RecordAttempts)(nil),           // 4: nimbara.audit.v1.RecordAttempts
-	(*AcceptScrubReports)(nil),       // 5: nimbara.audit.v1.AcceptScrubReports
-	(*ChangeSuspension)(nil),         // 6: nimbara.audit.v1.ChangeSuspension
-	(*UpdateService)(nil),            // 7: nimbara.audit.v1.UpdateService
-	(*ServiceCheckpoint)(nil),        // 8: nimbara.audit.v1.ServiceCheckpoint
-	(*NodeCheckpoint)(nil),           // 9: nimbara.audit.v1.NodeCheckpoint
-	(*ScoreCheckpoint)(nil),          // 10: nimbara.audit.v1.ScoreCheckpoint
-	(*WitnessCheckpoints)(nil),       // 11: nimbara.audit.v1.WitnessCheckpoints
-	(*WitnessCheckpoint)(nil),        // 12: nimbara.audit.v1.WitnessCheckpoint
-	(*JudgeExits)(nil),               // 13: nimbara.audit.v1.JudgeExits
-	(*OverturnDisqualification)(nil), // 14: nimbara.audit.v1.OverturnDisqualification
-	(*Counters)(nil),                 // 15: nimbara.audit.v1.Counters
-	(*History)(nil),                  // 16: nimbara.audit.v1.History
-	(*Challenge)(nil),                // 17: nimbara.audit.v1.Challenge
-	(*PendingChallenge)(nil),         // 18: nimbara.audit.v1.PendingChallenge
-	(*Failure)(nil),                  // 19: nimbara.audit.v1.Failure
-	nil,                              // 20: nimbara.audit.v1.WitnessCheckpoint.RouteSamplesEntry
+	(*Stripe)(nil),                      // 0: nimbara.audit.v1.Stripe
+	(*Round)(nil),                       // 1: nimbara.audit.v1.Round
+	(*ConfirmRound)(nil),                // 2: nimbara.audit.v1.ConfirmRound
+	(*Command)(nil),                     // 3: nimbara.audit.v1.Command
+	(*RecordAttempts)(nil),              // 4: nimbara.audit.v1.RecordAttempts
+	(*AcceptScrubReports)(nil),          // 5: nimbara.audit.v1.AcceptScrubReports
+	(*ChangeSuspension)(nil),            // 6: nimbara.audit.v1.ChangeSuspension
+	(*UpdateService)(nil),               // 7: nimbara.audit.v1.UpdateService
+	(*ServiceCheckpoint)(nil),           // 8: nimbara.audit.v1.ServiceCheckpoint
+	(*NodeCheckpoint)(nil),              // 9: nimbara.audit.v1.NodeCheckpoint
+	(*ScoreCheckpoint)(nil),             // 10: nimbara.audit.v1.ScoreCheckpoint
+	(*WitnessCheckpoints)(nil),          // 11: nimbara.audit.v1.WitnessCheckpoints
+	(*WitnessCheckpoint)(nil),           // 12: nimbara.audit.v1.WitnessCheckpoint
+	(*JudgeExits)(nil),                  // 13: nimbara.audit.v1.JudgeExits
+	(*OverturnDisqualification)(nil),    // 14: nimbara.audit.v1.OverturnDisqualification
+	(*Counters)(nil),                    // 15: nimbara.audit.v1.Counters
+	(*History)(nil),                     // 16: nimbara.audit.v1.History
+	(*Challenge)(nil),                   // 17: nimbara.audit.v1.Challenge
+	(*PendingChallenge)(nil),            // 18: nimbara.audit.v1.PendingChallenge
+	(*Failure)(nil),                     // 19: nimbara.audit.v1.Failure
+	nil,                                 // 20: nimbara.audit.v1.WitnessCheckpoint.RouteSamplesEntry
+	(*controlpb.FleetPrecondition)(nil), // 21: nimbara.control.v1.FleetPrecondition
 }
 var file_auditpb_state_proto_depIdxs = []int32{
 	0,  // 0: nimbara.audit.v1.Round.stripes:type_name -> nimbara.audit.v1.Stripe
@@ -1924,21 +1935,22 @@ var file_auditpb_state_proto_depIdxs = []int32{
 	13, // 7: nimbara.audit.v1.Command.judge_exits:type_name -> nimbara.audit.v1.JudgeExits
 	14, // 8: nimbara.audit.v1.Command.overturn_disqualification:type_name -> nimbara.audit.v1.OverturnDisqualification
 	2,  // 9: nimbara.audit.v1.Command.confirm_round:type_name -> nimbara.audit.v1.ConfirmRound
-	8,  // 10: nimbara.audit.v1.UpdateService.checkpoint:type_name -> nimbara.audit.v1.ServiceCheckpoint
-	9,  // 11: nimbara.audit.v1.ServiceCheckpoint.nodes:type_name -> nimbara.audit.v1.NodeCheckpoint
-	11, // 12: nimbara.audit.v1.ServiceCheckpoint.witnesses:type_name -> nimbara.audit.v1.WitnessCheckpoints
-	10, // 13: nimbara.audit.v1.NodeCheckpoint.scores:type_name -> nimbara.audit.v1.ScoreCheckpoint
-	12, // 14: nimbara.audit.v1.WitnessCheckpoints.entries:type_name -> nimbara.audit.v1.WitnessCheckpoint
-	20, // 15: nimbara.audit.v1.WitnessCheckpoint.route_samples:type_name -> nimbara.audit.v1.WitnessCheckpoint.RouteSamplesEntry
-	18, // 16: nimbara.audit.v1.History.pending_challenges:type_name -> nimbara.audit.v1.PendingChallenge
-	19, // 17: nimbara.audit.v1.History.failures:type_name -> nimbara.audit.v1.Failure
-	17, // 18: nimbara.audit.v1.PendingChallenge.challenge:type_name -> nimbara.audit.v1.Challenge
-	17, // 19: nimbara.audit.v1.Failure.challenge:type_name -> nimbara.audit.v1.Challenge
-	20, // [20:20] is the sub-list for method output_type
-	20, // [20:20] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	21, // 10: nimbara.audit.v1.ChangeSuspension.precondition:type_name -> nimbara.control.v1.FleetPrecondition
+	8,  // 11: nimbara.audit.v1.UpdateService.checkpoint:type_name -> nimbara.audit.v1.ServiceCheckpoint
+	9,  // 12: nimbara.audit.v1.ServiceCheckpoint.nodes:type_name -> nimbara.audit.v1.NodeCheckpoint
+	11, // 13: nimbara.audit.v1.ServiceCheckpoint.witnesses:type_name -> nimbara.audit.v1.WitnessCheckpoints
+	10, // 14: nimbara.audit.v1.NodeCheckpoint.scores:type_name -> nimbara.audit.v1.ScoreCheckpoint
+	12, // 15: nimbara.audit.v1.WitnessCheckpoints.entries:type_name -> nimbara.audit.v1.WitnessCheckpoint
+	20, // 16: nimbara.audit.v1.WitnessCheckpoint.route_samples:type_name -> nimbara.audit.v1.WitnessCheckpoint.RouteSamplesEntry
+	18, // 17: nimbara.audit.v1.History.pending_challenges:type_name -> nimbara.audit.v1.PendingChallenge
+	19, // 18: nimbara.audit.v1.History.failures:type_name -> nimbara.audit.v1.Failure
+	17, // 19: nimbara.audit.v1.PendingChallenge.challenge:type_name -> nimbara.audit.v1.Challenge
+	17, // 20: nimbara.audit.v1.Failure.challenge:type_name -> nimbara.audit.v1.Challenge
+	21, // [21:21] is the sub-list for method output_type
+	21, // [21:21] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_auditpb_state_proto_init() }

@@ -351,6 +351,7 @@ type OperatorCommand struct {
 	//	*OperatorCommand_SetMaintenance
 	//	*OperatorCommand_DeleteAccount
 	Operation     isOperatorCommand_Operation `protobuf_oneof:"operation"`
+	Precondition  *FleetPrecondition          `protobuf:"bytes,60,opt,name=precondition,proto3" json:"precondition,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -523,6 +524,13 @@ func (x *OperatorCommand) GetDeleteAccount() *DeleteAccount {
 		if x, ok := x.Operation.(*OperatorCommand_DeleteAccount); ok {
 			return x.DeleteAccount
 		}
+	}
+	return nil
+}
+
+func (x *OperatorCommand) GetPrecondition() *FleetPrecondition {
+	if x != nil {
+		return x.Precondition
 	}
 	return nil
 }
@@ -2226,7 +2234,7 @@ const file_controlpb_commands_proto_rawDesc = "" +
 	"\x14raise_store_counters\x18\x14 \x01(\v2&.nimbara.control.v1.RaiseStoreCountersH\x00R\x12raiseStoreCounters\x12Q\n" +
 	"\x11set_node_profiles\x182 \x01(\v2#.nimbara.control.v1.SetNodeProfilesH\x00R\x0fsetNodeProfiles\x12N\n" +
 	"\x10record_wall_time\x183 \x01(\v2\".nimbara.control.v1.RecordWallTimeH\x00R\x0erecordWallTimeB\v\n" +
-	"\toperation\"\xe3\b\n" +
+	"\toperation\"\xae\t\n" +
 	"\x0fOperatorCommand\x12D\n" +
 	"\fset_settings\x18\x01 \x01(\v2\x1f.nimbara.control.v1.SetSettingsH\x00R\vsetSettings\x12J\n" +
 	"\x0ecreate_account\x18\x02 \x01(\v2!.nimbara.control.v1.CreateAccountH\x00R\rcreateAccount\x12J\n" +
@@ -2247,7 +2255,8 @@ const file_controlpb_commands_proto_rawDesc = "" +
 	"drainNodes\x12D\n" +
 	"\fretire_nodes\x18) \x01(\v2\x1f.nimbara.control.v1.RetireNodesH\x00R\vretireNodes\x12M\n" +
 	"\x0fset_maintenance\x18* \x01(\v2\".nimbara.control.v1.SetMaintenanceH\x00R\x0esetMaintenance\x12J\n" +
-	"\x0edelete_account\x182 \x01(\v2!.nimbara.control.v1.DeleteAccountH\x00R\rdeleteAccountB\v\n" +
+	"\x0edelete_account\x182 \x01(\v2!.nimbara.control.v1.DeleteAccountH\x00R\rdeleteAccount\x12I\n" +
+	"\fprecondition\x18< \x01(\v2%.nimbara.control.v1.FleetPreconditionR\fpreconditionB\v\n" +
 	"\toperation\"\x99\x01\n" +
 	"\vSetSettings\x12L\n" +
 	"\toverrides\x18\x01 \x03(\v2..nimbara.control.v1.SetSettings.OverridesEntryR\toverrides\x1a<\n" +
@@ -2428,8 +2437,9 @@ var file_controlpb_commands_proto_goTypes = []any{
 	nil,                           // 29: nimbara.control.v1.SetSettings.OverridesEntry
 	nil,                           // 30: nimbara.control.v1.SetNodeProfiles.ProfilesEntry
 	(*RegionRule)(nil),            // 31: nimbara.control.v1.RegionRule
-	(*NodeProfile)(nil),           // 32: nimbara.control.v1.NodeProfile
-	(*StoreCounter)(nil),          // 33: nimbara.control.v1.StoreCounter
+	(*FleetPrecondition)(nil),     // 32: nimbara.control.v1.FleetPrecondition
+	(*NodeProfile)(nil),           // 33: nimbara.control.v1.NodeProfile
+	(*StoreCounter)(nil),          // 34: nimbara.control.v1.StoreCounter
 }
 var file_controlpb_commands_proto_depIdxs = []int32{
 	2,  // 0: nimbara.control.v1.Command.operator:type_name -> nimbara.control.v1.OperatorCommand
@@ -2458,19 +2468,20 @@ var file_controlpb_commands_proto_depIdxs = []int32{
 	15, // 23: nimbara.control.v1.OperatorCommand.retire_nodes:type_name -> nimbara.control.v1.RetireNodes
 	16, // 24: nimbara.control.v1.OperatorCommand.set_maintenance:type_name -> nimbara.control.v1.SetMaintenance
 	6,  // 25: nimbara.control.v1.OperatorCommand.delete_account:type_name -> nimbara.control.v1.DeleteAccount
-	29, // 26: nimbara.control.v1.SetSettings.overrides:type_name -> nimbara.control.v1.SetSettings.OverridesEntry
-	32, // 27: nimbara.control.v1.JoinNode.profile:type_name -> nimbara.control.v1.NodeProfile
-	18, // 28: nimbara.control.v1.JoinNode.admission:type_name -> nimbara.control.v1.NodeAdmission
-	21, // 29: nimbara.control.v1.UpdateLiveness.spaces:type_name -> nimbara.control.v1.NodeSpace
-	33, // 30: nimbara.control.v1.RaiseStoreCounters.counters:type_name -> nimbara.control.v1.StoreCounter
-	30, // 31: nimbara.control.v1.SetNodeProfiles.profiles:type_name -> nimbara.control.v1.SetNodeProfiles.ProfilesEntry
-	0,  // 32: nimbara.control.v1.AdvanceBucketDeletion.step:type_name -> nimbara.control.v1.DeletionStep
-	32, // 33: nimbara.control.v1.SetNodeProfiles.ProfilesEntry.value:type_name -> nimbara.control.v1.NodeProfile
-	34, // [34:34] is the sub-list for method output_type
-	34, // [34:34] is the sub-list for method input_type
-	34, // [34:34] is the sub-list for extension type_name
-	34, // [34:34] is the sub-list for extension extendee
-	0,  // [0:34] is the sub-list for field type_name
+	32, // 26: nimbara.control.v1.OperatorCommand.precondition:type_name -> nimbara.control.v1.FleetPrecondition
+	29, // 27: nimbara.control.v1.SetSettings.overrides:type_name -> nimbara.control.v1.SetSettings.OverridesEntry
+	33, // 28: nimbara.control.v1.JoinNode.profile:type_name -> nimbara.control.v1.NodeProfile
+	18, // 29: nimbara.control.v1.JoinNode.admission:type_name -> nimbara.control.v1.NodeAdmission
+	21, // 30: nimbara.control.v1.UpdateLiveness.spaces:type_name -> nimbara.control.v1.NodeSpace
+	34, // 31: nimbara.control.v1.RaiseStoreCounters.counters:type_name -> nimbara.control.v1.StoreCounter
+	30, // 32: nimbara.control.v1.SetNodeProfiles.profiles:type_name -> nimbara.control.v1.SetNodeProfiles.ProfilesEntry
+	0,  // 33: nimbara.control.v1.AdvanceBucketDeletion.step:type_name -> nimbara.control.v1.DeletionStep
+	33, // 34: nimbara.control.v1.SetNodeProfiles.ProfilesEntry.value:type_name -> nimbara.control.v1.NodeProfile
+	35, // [35:35] is the sub-list for method output_type
+	35, // [35:35] is the sub-list for method input_type
+	35, // [35:35] is the sub-list for extension type_name
+	35, // [35:35] is the sub-list for extension extendee
+	0,  // [0:35] is the sub-list for field type_name
 }
 
 func init() { file_controlpb_commands_proto_init() }

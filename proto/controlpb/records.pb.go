@@ -1320,6 +1320,60 @@ func (x *RequestResult) GetJoinToken() *JoinToken {
 	return nil
 }
 
+// FleetPrecondition refuses an operator's change of nodes or settings if another has followed its review.
+type FleetPrecondition struct {
+	state            protoimpl.MessageState `protogen:"open.v1"`
+	ReviewedRevision uint64                 `protobuf:"fixed64,1,opt,name=reviewed_revision,json=reviewedRevision,proto3" json:"reviewed_revision,omitempty"`
+	// The revision after the change. It is random, and is accepted too, so that a change can have several calls.
+	NewRevision   uint64 `protobuf:"fixed64,2,opt,name=new_revision,json=newRevision,proto3" json:"new_revision,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FleetPrecondition) Reset() {
+	*x = FleetPrecondition{}
+	mi := &file_controlpb_records_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FleetPrecondition) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FleetPrecondition) ProtoMessage() {}
+
+func (x *FleetPrecondition) ProtoReflect() protoreflect.Message {
+	mi := &file_controlpb_records_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FleetPrecondition.ProtoReflect.Descriptor instead.
+func (*FleetPrecondition) Descriptor() ([]byte, []int) {
+	return file_controlpb_records_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *FleetPrecondition) GetReviewedRevision() uint64 {
+	if x != nil {
+		return x.ReviewedRevision
+	}
+	return 0
+}
+
+func (x *FleetPrecondition) GetNewRevision() uint64 {
+	if x != nil {
+		return x.NewRevision
+	}
+	return 0
+}
+
 var File_controlpb_records_proto protoreflect.FileDescriptor
 
 const file_controlpb_records_proto_rawDesc = "" +
@@ -1448,7 +1502,10 @@ const file_controlpb_records_proto_rawDesc = "" +
 	"\aaccount\x18\r \x01(\v2\x1b.nimbara.control.v1.AccountR\aaccount\x12/\n" +
 	"\x03key\x18\x0e \x01(\v2\x1d.nimbara.control.v1.AccessKeyR\x03key\x12<\n" +
 	"\n" +
-	"join_token\x18\x0f \x01(\v2\x1d.nimbara.control.v1.JoinTokenR\tjoinToken*_\n" +
+	"join_token\x18\x0f \x01(\v2\x1d.nimbara.control.v1.JoinTokenR\tjoinToken\"c\n" +
+	"\x11FleetPrecondition\x12+\n" +
+	"\x11reviewed_revision\x18\x01 \x01(\x06R\x10reviewedRevision\x12!\n" +
+	"\fnew_revision\x18\x02 \x01(\x06R\vnewRevision*_\n" +
 	"\fAccountPhase\x12\x18\n" +
 	"\x14ACCOUNT_PHASE_ACTIVE\x10\x00\x12\x1a\n" +
 	"\x16ACCOUNT_PHASE_DELETING\x10\x01\x12\x19\n" +
@@ -1473,23 +1530,24 @@ func file_controlpb_records_proto_rawDescGZIP() []byte {
 }
 
 var file_controlpb_records_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_controlpb_records_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_controlpb_records_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_controlpb_records_proto_goTypes = []any{
-	(AccountPhase)(0),       // 0: nimbara.control.v1.AccountPhase
-	(BucketPhase)(0),        // 1: nimbara.control.v1.BucketPhase
-	(*NodeRecord)(nil),      // 2: nimbara.control.v1.NodeRecord
-	(*NodeProfile)(nil),     // 3: nimbara.control.v1.NodeProfile
-	(*ClockOffset)(nil),     // 4: nimbara.control.v1.ClockOffset
-	(*StoreCounter)(nil),    // 5: nimbara.control.v1.StoreCounter
-	(*Region)(nil),          // 6: nimbara.control.v1.Region
-	(*RegionRule)(nil),      // 7: nimbara.control.v1.RegionRule
-	(*JoinToken)(nil),       // 8: nimbara.control.v1.JoinToken
-	(*Account)(nil),         // 9: nimbara.control.v1.Account
-	(*AccessKey)(nil),       // 10: nimbara.control.v1.AccessKey
-	(*Bucket)(nil),          // 11: nimbara.control.v1.Bucket
-	(*Counters)(nil),        // 12: nimbara.control.v1.Counters
-	(*SettingOverride)(nil), // 13: nimbara.control.v1.SettingOverride
-	(*RequestResult)(nil),   // 14: nimbara.control.v1.RequestResult
+	(AccountPhase)(0),         // 0: nimbara.control.v1.AccountPhase
+	(BucketPhase)(0),          // 1: nimbara.control.v1.BucketPhase
+	(*NodeRecord)(nil),        // 2: nimbara.control.v1.NodeRecord
+	(*NodeProfile)(nil),       // 3: nimbara.control.v1.NodeProfile
+	(*ClockOffset)(nil),       // 4: nimbara.control.v1.ClockOffset
+	(*StoreCounter)(nil),      // 5: nimbara.control.v1.StoreCounter
+	(*Region)(nil),            // 6: nimbara.control.v1.Region
+	(*RegionRule)(nil),        // 7: nimbara.control.v1.RegionRule
+	(*JoinToken)(nil),         // 8: nimbara.control.v1.JoinToken
+	(*Account)(nil),           // 9: nimbara.control.v1.Account
+	(*AccessKey)(nil),         // 10: nimbara.control.v1.AccessKey
+	(*Bucket)(nil),            // 11: nimbara.control.v1.Bucket
+	(*Counters)(nil),          // 12: nimbara.control.v1.Counters
+	(*SettingOverride)(nil),   // 13: nimbara.control.v1.SettingOverride
+	(*RequestResult)(nil),     // 14: nimbara.control.v1.RequestResult
+	(*FleetPrecondition)(nil), // 15: nimbara.control.v1.FleetPrecondition
 }
 var file_controlpb_records_proto_depIdxs = []int32{
 	3,  // 0: nimbara.control.v1.NodeRecord.profile:type_name -> nimbara.control.v1.NodeProfile
@@ -1516,7 +1574,7 @@ func file_controlpb_records_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_controlpb_records_proto_rawDesc), len(file_controlpb_records_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   13,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -620,6 +620,8 @@ type RenewLeasesRequest struct {
 	SegmentId []byte `protobuf:"bytes,3,opt,name=segment_id,json=segmentId,proto3" json:"segment_id,omitempty"`
 	// The answer to RenewLeasesResponse.unknown_lease_ids.
 	RestoredLease *RestoredLease `protobuf:"bytes,4,opt,name=restored_lease,json=restoredLease,proto3" json:"restored_lease,omitempty"`
+	// No transfer of the worker waits for repair.bandwidth_limit.
+	IsUnthrottled bool `protobuf:"varint,5,opt,name=is_unthrottled,json=isUnthrottled,proto3" json:"is_unthrottled,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -680,6 +682,13 @@ func (x *RenewLeasesRequest) GetRestoredLease() *RestoredLease {
 		return x.RestoredLease
 	}
 	return nil
+}
+
+func (x *RenewLeasesRequest) GetIsUnthrottled() bool {
+	if x != nil {
+		return x.IsUnthrottled
+	}
+	return false
 }
 
 // RestoredLease tells a new leader which segments a worker is still repairing.
@@ -1080,13 +1089,14 @@ const file_repairpb_work_proto_rawDesc = "" +
 	"\blease_id\x18\x01 \x01(\x04R\aleaseId\x12\x1d\n" +
 	"\n" +
 	"bytes_read\x18\x02 \x01(\x04R\tbytesRead\x12#\n" +
-	"\rbytes_written\x18\x03 \x01(\x04R\fbytesWritten\"\xc6\x01\n" +
+	"\rbytes_written\x18\x03 \x01(\x04R\fbytesWritten\"\xed\x01\n" +
 	"\x12RenewLeasesRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x122\n" +
 	"\x06leases\x18\x02 \x03(\v2\x1a.nimbara.repair.v1.TrafficR\x06leases\x12\x1d\n" +
 	"\n" +
 	"segment_id\x18\x03 \x01(\fR\tsegmentId\x12G\n" +
-	"\x0erestored_lease\x18\x04 \x01(\v2 .nimbara.repair.v1.RestoredLeaseR\rrestoredLease\"\x83\x01\n" +
+	"\x0erestored_lease\x18\x04 \x01(\v2 .nimbara.repair.v1.RestoredLeaseR\rrestoredLease\x12%\n" +
+	"\x0eis_unthrottled\x18\x05 \x01(\bR\risUnthrottled\"\x83\x01\n" +
 	"\rRestoredLease\x12\x19\n" +
 	"\blease_id\x18\x01 \x01(\x04R\aleaseId\x12\x1f\n" +
 	"\vsegment_ids\x18\x02 \x01(\fR\n" +
