@@ -5,8 +5,8 @@ under a timeout of 12 h lasted a day, and blocked another.
 
 **Cause.** The distribution lasted twice the offline timeout.
 
-**Fix.** From feature version 3, its deadline is at most a minute away.
+**Fix.** From feature version 3, its deadline is at most a minute away, and a lower timeout shortens a rotation in progress.
 
-**Test.** `TestLongOfflineTimeoutDoesNotDelayARotation`.
+**Test.** `TestLongOfflineTimeoutDoesNotDelayARotation` and `TestLowerOfflineTimeoutShortensARotationInProgress`.
 
 **Cost.** None.

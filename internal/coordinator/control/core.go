@@ -113,8 +113,6 @@ func (change *Change) executeCommand(command *controlpb.Command) (uint64, error)
 
 func (change *Change) executeOperatorCommand(command *controlpb.OperatorCommand) (uint64, error) {
 	switch operation := command.Operation.(type) {
-	case *controlpb.OperatorCommand_SetSettings:
-		return 0, change.setSettings(operation.SetSettings.Overrides)
 	case *controlpb.OperatorCommand_CreateAccount:
 		return change.createAccount(operation.CreateAccount)
 	case *controlpb.OperatorCommand_UpdateAccount:
@@ -131,20 +129,10 @@ func (change *Change) executeOperatorCommand(command *controlpb.OperatorCommand)
 		return 0, change.createJoinToken(operation.CreateJoinToken)
 	case *controlpb.OperatorCommand_RevokeJoinToken:
 		return 0, change.revokeJoinToken(operation.RevokeJoinToken)
-	case *controlpb.OperatorCommand_SetRegionRule:
-		return 0, change.setRegionRule(operation.SetRegionRule)
 	case *controlpb.OperatorCommand_RotateNodeKey:
 		return 0, change.rotateNodeKey(operation.RotateNodeKey)
-	case *controlpb.OperatorCommand_AssignNodes:
-		return 0, change.assignNodes(operation.AssignNodes)
-	case *controlpb.OperatorCommand_DrainNodes:
-		return 0, change.drainNodes(operation.DrainNodes)
-	case *controlpb.OperatorCommand_RetireNodes:
-		return 0, change.retireNodes(operation.RetireNodes)
-	case *controlpb.OperatorCommand_SetMaintenance:
-		return 0, change.setMaintenance(operation.SetMaintenance)
 	default:
-		return 0, newInvalidArgument("operator command has no known operation")
+		return 0, change.ReviseFleet(command.Precondition, func() error { return change.executeFleetCommand(command) })
 	}
 }
 
@@ -165,6 +153,7 @@ func (change *Change) setSettings(overrides map[string]string) error {
 	}
 	change.settings = values
 	change.settingsChanged = true
+	change.shortenKeyDistribution()
 	if _, found := overrides[settings.NodeMinimumVersion.GetName()]; found {
 		for _, node := range change.state.ListNodes() {
 			change.updateProfileFacts(node)

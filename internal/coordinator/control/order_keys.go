@@ -110,6 +110,17 @@ func (change *Change) startRotation(command *securitypb.StartRotation) error {
 	return nil
 }
 
+// shortenKeyDistribution applies a lower node.offline_timeout to a rotation in progress.
+func (change *Change) shortenKeyDistribution() {
+	keys := proto.CloneOf(change.state.GetOrderKeys())
+	offlineTimeout := min(settings.NodeOfflineTimeout.Get(change.settings), maxDistributionTime)
+	deadline := int64(change.Time.Add(distributionTimeoutCount * offlineTimeout))
+	if change.FeatureVersion >= feature.Version3 && keys.Next != nil && deadline < keys.Deadline {
+		keys.Deadline = deadline
+		change.putOrderKeys(keys)
+	}
+}
+
 func (change *Change) advanceRotation(command *securitypb.AdvanceRotation) {
 	keys := proto.CloneOf(change.state.GetOrderKeys())
 	if len(keys.Expiring) > 0 {

@@ -43,6 +43,8 @@ type State struct {
 	overrides   recordTable[string, *controlpb.SettingOverride]
 
 	storeCounters recordTable[uint32, *controlpb.StoreCounter]
+	// fleetRevision has at most one record, with an empty key.
+	fleetRevision recordTable[string, *wrapperspb.UInt64Value]
 	// requestResults is loaded and changed by coreModule.
 	requestResults recordTable[string, *controlpb.RequestResult]
 
@@ -86,6 +88,8 @@ func NewState() *State {
 	state.overrides.getKey = (*controlpb.SettingOverride).GetName
 	state.storeCounters.keyType = 'o'
 	state.storeCounters.getKey = (*controlpb.StoreCounter).GetAlias
+	state.fleetRevision.keyType = 'f'
+	state.fleetRevision.getKey = func(*wrapperspb.UInt64Value) string { return "" }
 	state.requestResults.keyType = 'q'
 	state.requestResults.getKey = (*controlpb.RequestResult).GetRequestId
 	state.view.publish(fleet.View{Nodes: &fleet.Table{}})
@@ -134,7 +138,7 @@ func (state *State) loadRecords(store kv.Reader) error {
 	for _, load := range []func(kv.Reader) error{
 		state.nodes.load, state.regions.load, state.regionRules.load, state.joinTokens.load,
 		state.accounts.load, state.keys.load, state.buckets.load, state.overrides.load, state.storeCounters.load,
-		state.wallClock.load,
+		state.wallClock.load, state.fleetRevision.load,
 	} {
 		if err := load(store); err != nil {
 			return err

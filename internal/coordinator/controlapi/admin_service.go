@@ -7,6 +7,7 @@ import (
 
 	"github.com/nimbara/nimbara/internal/coordinator/control/liveness"
 	"github.com/nimbara/nimbara/internal/model/controlerror"
+	"github.com/nimbara/nimbara/internal/model/feature"
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/proto/adminpb"
 	"github.com/nimbara/nimbara/proto/controlpb"
@@ -37,10 +38,13 @@ func (service adminService) ListNodes(
 	if err != nil {
 		return nil, err
 	}
-	records := service.replica.state.ListNodes()
-	response := &adminpb.ListNodesResponse{
-		Regions: service.replica.state.ListRegions(), ControlTime: int64(service.replica.group.GetTime()),
+	response := &adminpb.ListNodesResponse{ControlTime: int64(service.replica.group.GetTime())}
+	// The revision is read first, so the records include every change up to it.
+	if service.replica.group.GetFeatureVersion() >= feature.Version3 {
+		response.FleetRevision = new(service.replica.state.GetFleetRevision())
 	}
+	records := service.replica.state.ListNodes()
+	response.Regions = service.replica.state.ListRegions()
 	term.withTracker(func(tracker *liveness.Tracker, now time.Duration) {
 		response.MassSilence = tracker.IsMassTimeoutContradicted() || service.hasStagedSilence.Load()
 		for _, record := range records {

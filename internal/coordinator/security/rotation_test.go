@@ -92,13 +92,26 @@ func TestRotationWaitsWhileManyNodesAreOffline(t *testing.T) {
 	f.expectKeysAfter(time.Second, 1, 0, 1)
 }
 
+func (f rotationFixture) setOfflineTimeout(timeout string) {
+	overrides := &controlpb.SetSettings{Overrides: map[string]string{"node.offline_timeout": timeout}}
+	command := &controlpb.OperatorCommand{Operation: &controlpb.OperatorCommand_SetSettings{SetSettings: overrides}}
+	_, err := control.ProposeCore(f.t.Context(), f.group,
+		&controlpb.Command{Operation: &controlpb.Command_Operator{Operator: command}})
+	testcheck.RequireNoError(f.t, err)
+}
+
+func TestLowerOfflineTimeoutShortensARotationInProgress(t *testing.T) {
+	f := newRotationFixture(t)
+	f.setOfflineTimeout("12h")
+	f.rotateKey(time.Hour)
+	f.setOfflineTimeout("10s")
+	f.expectKeysAfter(19*time.Second, 0, 0, 1)
+	f.expectKeysAfter(time.Second, 1, 0, 1)
+}
+
 func TestLongOfflineTimeoutDoesNotDelayARotation(t *testing.T) {
 	f := newRotationFixture(t)
-	overrides := &controlpb.SetSettings{Overrides: map[string]string{"node.offline_timeout": "12h"}}
-	command := &controlpb.OperatorCommand{Operation: &controlpb.OperatorCommand_SetSettings{SetSettings: overrides}}
-	_, err := control.ProposeCore(t.Context(), f.group,
-		&controlpb.Command{Operation: &controlpb.Command_Operator{Operator: command}})
-	testcheck.RequireNoError(t, err)
+	f.setOfflineTimeout("12h")
 	f.rotateKey(time.Hour)
 	f.expectKeysAfter(time.Minute, 1, 0, 1)
 }

@@ -40,6 +40,9 @@ var (
 	ErrAlreadyExists = rpcerror.Define(codes.AlreadyExists, "CONTROL_RECORD_EXISTS", "already exists")
 	// ErrConflict reports that the record changed after the proposer read it.
 	ErrConflict = rpcerror.Define(codes.Aborted, "CONTROL_RECORD_CHANGED", "the record changed concurrently")
+	// ErrFleetChanged reports that a controlpb.FleetPrecondition does not hold.
+	ErrFleetChanged = rpcerror.Define(codes.FailedPrecondition, "FLEET_CHANGED",
+		"another command has changed nodes or settings")
 	// ErrExitBlocked reports that a condition for starting or completing an exit does not hold.
 	ErrExitBlocked = rpcerror.Define(codes.FailedPrecondition, "EXIT_BLOCKED", "the exit is blocked")
 	// ErrRevocationIncomplete reports a committed revocation that some coordinators have not confirmed.

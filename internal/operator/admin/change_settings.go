@@ -38,15 +38,19 @@ func (snapshot *Fleet) PlanSettings(overrides map[string]string) (*Change, error
 	if err != nil {
 		return nil, err
 	}
-	expiresSoon := func(deadline settings.Setting[time.Duration], elapsed time.Duration) bool {
-		return deadline.Get(values) < deadline.Get(snapshot.view.Settings) &&
-			deadline.Get(values)-elapsed < reactionTime
+	isShortened := func(deadline settings.Setting[time.Duration]) bool {
+		return deadline.Get(values) < deadline.Get(snapshot.view.Settings)
 	}
+	expiresSoon := func(deadline settings.Setting[time.Duration], elapsed time.Duration) bool {
+		return isShortened(deadline) && deadline.Get(values)-elapsed < reactionTime
+	}
+	// The snapshot lacks the age of a suspension or a pending challenge, so any shorter deadline may have passed.
+	shortensContainment := isShortened(settings.ContainmentDeadline) || isShortened(settings.NodeOfflineDisqualifyAfter)
 	members := FilterMembers(listActiveWithout(snapshot.Members, 0), func(member Member) bool {
 		outageDuration := max(snapshot.controlTime.Sub(member.offlineSince), 0)
 		return (member.Facts.HasAny(fleet.Offline) && expiresSoon(settings.NodeOfflineDisqualifyAfter, outageDuration)) ||
-			(member.Facts.HasAny(fleet.Suspended) && expiresSoon(settings.ReputationDisqualifyDelay, 0)) ||
-			(member.Facts.HasAny(fleet.Contained) && expiresSoon(settings.ContainmentDeadline, 0))
+			(member.Facts.HasAny(fleet.Suspended) && isShortened(settings.ReputationDisqualifyDelay)) ||
+			(member.Facts.HasAny(fleet.Contained) && shortensContainment)
 	})
 	change := snapshot.planFactChange("allow the disqualification of", members, fleet.Disqualified)
 	change.assumption.Settings = overrides

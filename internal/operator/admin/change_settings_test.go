@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/nimbara/nimbara/internal/base/testcheck"
+	"github.com/nimbara/nimbara/internal/model/fleet"
 	"github.com/nimbara/nimbara/internal/model/fleet/fleettest"
 	"github.com/nimbara/nimbara/internal/model/settings"
 )
@@ -40,6 +41,25 @@ func TestSettingsThatEndangerDataNeedConfirmation(t *testing.T) {
 		testcheck.RequireNoError(t, err)
 		if isHarmless, err := change.IsHarmless(); err != nil || isHarmless != expectedHarmless {
 			t.Errorf("%s: harmless is %t with error %v, expected %t", assignment, isHarmless, err, expectedHarmless)
+		}
+	}
+}
+
+func TestShorterDeadlineNeedsConfirmationWhileItRunsForANode(t *testing.T) {
+	for name, facts := range map[string]fleet.Facts{
+		"reputation.disqualify_delay":   fleet.Suspended,
+		"containment.deadline":          fleet.Contained,
+		"node.offline_disqualify_after": fleet.Contained,
+	} {
+		snapshot := &Fleet{Members: make([]Member, 1), view: fleettest.NewView(1)}
+		snapshot.Members[0].Facts = facts
+		var err error
+		snapshot.view.Settings, err = settings.Values{}.WithOverrides(map[string]string{name: "7d"})
+		testcheck.RequireNoError(t, err)
+		change, err := snapshot.PlanSettings(map[string]string{name: "2d"})
+		testcheck.RequireNoError(t, err)
+		if impact := change.GetNodeImpact(); impact.NodeCount != 1 || len(impact.Hazards) == 0 {
+			t.Errorf("%s: the impact is %+v, expected a hazard for 1 node", name, impact)
 		}
 	}
 }

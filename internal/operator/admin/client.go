@@ -47,6 +47,7 @@ func callControl[Stub, Request, Response any](
 func (client *Client) executeCommand(
 	ctx context.Context, command *controlpb.OperatorCommand,
 ) (*adminpb.ExecuteCommandResponse, error) {
+	command.Precondition = getPrecondition(ctx)
 	request := &adminpb.ExecuteCommandRequest{RequestId: generateBytes(16), Command: command}
 	return callControl(ctx, client, adminpb.NewAdminClient, adminpb.AdminClient.ExecuteCommand, request)
 }

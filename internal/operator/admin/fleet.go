@@ -23,6 +23,8 @@ type Fleet struct {
 	view        fleet.View
 	regionIDs   map[string]uint32
 	controlTime clustertime.Time
+	// revision is nil if the cluster cannot check a precondition.
+	revision *uint64
 	// isUnlisted has the nodes that await reconciliation.
 	isUnlisted map[ids.NodeAlias]bool
 }
@@ -56,6 +58,7 @@ func (client *Client) GetFleet(ctx context.Context) (*Fleet, error) {
 		view:        convertView(response, values),
 		regionIDs:   regionIDs,
 		isUnlisted:  isUnlisted,
+		revision:    response.FleetRevision,
 		controlTime: clustertime.Time(response.ControlTime),
 	}, nil
 }

@@ -163,6 +163,7 @@ func (client *Client) SetNodeSuspension(
 	ctx context.Context, alias ids.NodeAlias, suspend bool, reason string,
 ) (NodeAudit, error) {
 	request := &auditpb.ChangeSuspension{Alias: uint32(alias), Suspend: suspend, Reason: reason}
+	request.Precondition = getPrecondition(ctx)
 	node, err := router.CallMethod(ctx, client.router, ids.ControlGroup, auditpb.NewAuditAdminClient,
 		auditpb.AuditAdminClient.SetSuspension, request)
 	if err != nil {

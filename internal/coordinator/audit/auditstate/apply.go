@@ -132,7 +132,9 @@ func (update *update) executeCommand(command *auditpb.Command) (any, error) {
 	case *auditpb.Command_AcceptScrubReports:
 		return update.acceptScrubReports(operation.AcceptScrubReports)
 	case *auditpb.Command_ChangeSuspension:
-		return nil, update.changeSuspension(operation.ChangeSuspension)
+		return nil, update.change.ReviseFleet(operation.ChangeSuspension.GetPrecondition(), func() error {
+			return update.changeSuspension(operation.ChangeSuspension)
+		})
 	case *auditpb.Command_UpdateService:
 		update.updateService(operation.UpdateService)
 		return nil, nil

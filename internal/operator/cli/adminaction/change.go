@@ -3,6 +3,7 @@ package adminaction
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"strings"
@@ -10,12 +11,16 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/nimbara/nimbara/internal/model/controlerror"
 	"github.com/nimbara/nimbara/internal/operator/admin"
 	"github.com/nimbara/nimbara/internal/operator/cli"
 )
 
 // confirmedReviewTimeout bounds the review of a change that has --yes, whose result only informs.
 const confirmedReviewTimeout = 3 * time.Second
+
+// maxReviewCount bounds the reviews of one change. Each repetition means that a concurrent command has succeeded.
+const maxReviewCount = 100
 
 // Proposal is a change that has been planned but not made.
 type Proposal struct {
@@ -62,7 +67,7 @@ func BindChange(
 		}
 		return plan(ctx, run, current)
 	}
-	return BindWithoutTimeout(command, func(ctx context.Context, run Invocation) (Output, error) {
+	attemptChange := func(ctx context.Context, run Invocation) (Output, error) {
 		proposal, err := planChange(ctx, run)
 		if err != nil {
 			return Output{}, err
@@ -75,7 +80,19 @@ func BindChange(
 		}
 		ctx, cancel := context.WithTimeout(ctx, *timeout)
 		defer cancel()
+		if isHarmless, _ := proposal.Change.IsHarmless(); !isHarmless && !*isConfirmed {
+			ctx = proposal.Change.WithPrecondition(ctx)
+		}
 		return proposal.Apply(ctx)
+	}
+	return BindWithoutTimeout(command, func(ctx context.Context, run Invocation) (Output, error) {
+		for attemptCount := 1; ; attemptCount++ {
+			output, err := attemptChange(ctx, run)
+			if !errors.Is(err, controlerror.ErrFleetChanged) || attemptCount == maxReviewCount {
+				return output, err
+			}
+			cli.WriteRow(command.ErrOrStderr(), fmt.Sprintf("Checking the effect again: %v", err))
+		}
 	}, func(writer io.Writer, output Output) { output.WriteText(writer) })
 }
 
