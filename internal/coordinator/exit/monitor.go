@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"log/slog"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/nimbara/nimbara/internal/base/poll"
@@ -75,7 +76,8 @@ func (monitor *Monitor) Run(ctx context.Context) error {
 	return nil
 }
 
-// candidate is an exiting node that only its slots and its audits can still block.
+// candidate is an exiting node that has listed its pieces. It stays one during a containment, because an
+// exit would never end if containments were more frequent than scans.
 type candidate struct {
 	*fleet.Node
 	eligibleSince time.Time
@@ -89,7 +91,7 @@ func (monitor *Monitor) listCandidates(previous []candidate) (candidates []candi
 	}
 	view, _ := monitor.config.Fleet.GetView()
 	for node := range view.Nodes.AllNodes() {
-		if ranking.IsExitInProgress(node.Facts) && monitor.describeNodeBlocker(node.Alias, node.Facts) == "" {
+		if ranking.IsExitInProgress(node.Facts) && !monitor.config.IsUnlisted(node.Alias) {
 			candidates = append(candidates, candidate{node, cmp.Or(previousTimes[node.Alias], time.Now())})
 		}
 	}
@@ -98,6 +100,9 @@ func (monitor *Monitor) listCandidates(previous []candidate) (candidates []candi
 
 // completeExits marks a candidate exited only if every shard states that no slot names it.
 func (monitor *Monitor) completeExits(ctx context.Context, group replication.Group, candidates []candidate) error {
+	candidates = slices.DeleteFunc(slices.Clone(candidates), func(node candidate) bool {
+		return monitor.describeNodeBlocker(node.Alias, node.Facts) != ""
+	})
 	if len(candidates) == 0 {
 		return nil
 	}

@@ -62,6 +62,7 @@ func TestNodeExitsOnlyWhenNothingBlocksIt(t *testing.T) {
 		}
 		fenceEpoch := state.GetNode(exitingAlias).ExitEpoch
 		clean := &repairpb.ShardReport{FleetEpoch: fenceEpoch, VacatedAliases: []uint32{exitingAlias}}
+		old := &repairpb.ShardReport{FleetEpoch: fenceEpoch, VacatedAliases: clean.VacatedAliases, ScanAgeMs: 5000}
 		newBacklog := func(remaining, blocked uint64) *repairpb.ShardReport {
 			return &repairpb.ShardReport{
 				FleetEpoch: fenceEpoch,
@@ -112,10 +113,9 @@ func TestNodeExitsOnlyWhenNothingBlocksIt(t *testing.T) {
 			{name: "a challenge is open without containment", report: clean, hasOpenChallenge: true, expectedReason: "audit of the node is not finished"},
 			{name: "a scan says nothing of the node", report: &repairpb.ShardReport{FleetEpoch: fenceEpoch}},
 			{name: "the node is unlisted", report: clean, isUnlisted: true, expectedReason: "not reconciled"},
-			{name: "a scan precedes the listing", report: &repairpb.ShardReport{
-				FleetEpoch: fenceEpoch, VacatedAliases: clean.VacatedAliases, ScanAgeMs: 5000,
-			}},
-			{name: "nothing blocks", report: clean, isExited: true},
+			{name: "a scan precedes the listing", report: old},
+			{name: "the node is briefly contained", report: old, facts: fleet.Contained, expectedReason: "pending"},
+			{name: "a scan precedes only the containment", report: old, isExited: true},
 		} {
 			hasOpenChallenge.Store(step.hasOpenChallenge)
 			isUnlisted.Store(step.isUnlisted)
