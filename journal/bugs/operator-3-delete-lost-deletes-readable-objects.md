@@ -17,5 +17,7 @@ unfinished uploads expire by themselves.
 
 **Tests.** `control/permanent_loss_test.go` has the rules. `TestUnrecoverableUnfinishedUploadIsNamedAndAborted` fails without the fix, and
 `TestObjectIsDeletedAsLostOnceItsHoldersAnswerWithoutItsPieces` shows that real losses can still be deleted.
+`TestPiecesThatWereMarkedUnreadCountAgainWhenTheirNodesReturn` runs the original scenario, with the counts of a reconciliation while audits run.
+`TestAdoptionNamesTheHoldersThatTheShardRefused` and `TestNodeWithARefusedAdoptionStaysUnlisted` cover refused adoptions. Each fails without its part of the fix.
 
 **Cost.** A node's record has a new field from feature version 3. Nodes that were retired before must be retired again for `delete-lost`.

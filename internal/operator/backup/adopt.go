@@ -171,10 +171,14 @@ func (run *adopter) adoptBatch(ctx context.Context, batch []segmentOffers, defec
 		if err != nil {
 			return fmt.Errorf("adopt pieces in shard %d: %w", shard, err)
 		}
-		run.adoptedCount.Add(int64(response.AdoptedCount))
-		for _, alias := range response.RefusedHolders {
-			run.deferNode(ids.NodeAlias(alias))
-		}
+		run.recordAdoptions(response)
 	}
 	return nil
+}
+
+func (run *adopter) recordAdoptions(response *restorepb.AdoptPiecesResponse) {
+	run.adoptedCount.Add(int64(response.AdoptedCount))
+	for _, alias := range response.RefusedHolders {
+		run.deferNode(ids.NodeAlias(alias))
+	}
 }
