@@ -4,9 +4,13 @@
 
 **Cause.** The survival rule counted only regions of at least 5 nodes, and the region cap rose to 80 because 40 could not fill a segment.
 
-**Fix.** The rule counts every region with a healthy node, and the cap stays at 40 if the rule can then be met. Above 240 nodes it needs 15% of the
-fleet outside the largest region, which the manual states: fewer nodes would each get over three times the mean load.
+**Fix.** The rule counts every region with a healthy node, and the cap stays at 40 if the rule can then be met. The rule needs 35 nodes
+outside the largest region in a fleet of any size, and an upload gives that region at most 45 pieces. As everywhere in placement, the nodes of one subnet count
+as one; otherwise one machine could stop all uploads.
 
-**Test.** `TestUploadSurvivesALargeRegionBesideManySmallOnes` fails without the fix.
+**Failed attempt.** The first fix kept the condition of 15% of the nodes outside the largest region, and added it to the manual.
 
-**Cost.** In such a fleet, stored pieces beyond 40 in one region stop counting as healthy, which can start repair.
+**Test.** `TestUploadSurvivesALargeRegionBesideManySmallOnes` fails without either part of the fix.
+
+**Cost.** With at least 15% outside, stored pieces beyond 40 in one region stop counting as healthy, which can start repair. With fewer, health is unchanged,
+but those nodes get 35 pieces of every upload, and uploads are refused when they are full or the owner cap leaves them fewer than 29.

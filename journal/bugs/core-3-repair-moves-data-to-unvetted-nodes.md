@@ -5,8 +5,13 @@ destroyed 20 of 20 objects.
 
 **Cause.** The caps followed from all healthy nodes. They fell at once, and repair replaced the intact pieces beyond them.
 
-**Fix.** In a fleet with 80 vetted nodes, the region cap and the owner cap stay high enough for those to hold 35 pieces.
+**Fix.** The caps still fall. While vetted nodes cannot take 35 pieces within them, repair leaves excess vetted slots listed until a segment has 31 vetted
+pieces. With 14 of those healthy, the other 49 slots give a health of 63, so the two-region guarantee holds too. The owner cap stays high enough for 35
+vetted pieces, as [core-1](core-1-new-regions-block-uploads.md) explains; offline nodes count for that.
 
-**Test.** `TestUploadMustSurviveItsUnvettedHoldersOnlyIfVettedNodesHaveRoom` fails without the fix.
+**Failed attempt.** The first fix raised the region cap in a fleet with 80 healthy vetted nodes. That postponed the two-region guarantee until the new nodes
+were vetted, and with one of exactly 80 offline, repair left 14 vetted pieces.
 
-**Cost.** A fleet that grows from one or two regions gets the two-region guarantee only when new nodes are vetted. Its alert says so meanwhile.
+**Test.** `TestRepairAfterGrowthSurvivesTwoRegionsAndTheUnvettedNodes` fails without the fix. The original scenario leaves 31 vetted pieces, and loses no object.
+
+**Cost.** Such a repair ends at a health of 63 instead of 80.

@@ -6,7 +6,6 @@
 **Cause.** Background repair waited for the move of every exiting holder. One that is offline within its grace is not moved, and maintenance extends
 that grace to 7 days.
 
-**Fix.** Background repair waits only for slots that can be moved. It still follows the move of a segment, however slow the exit is: the opposite order
-would make exits wait for all background work.
+**Fix.** Background repair waits only for slots that can be moved. For those, see [repair-9](repair-9-slow-exit-delays-background-repair.md).
 
 **Test.** The case "background with an offline exit" of `TestWorkOfASegment` fails without the fix. **Cost:** none.

@@ -8,6 +8,15 @@
 - A worker that needs over 0.4 s to find a new shard leader causes duplicate jobs.
 - One early run counted 14,107 repairs for 9,912 segments, which is unexplained.
 
-**Open, and not reproduced.** 219fb33 and c81b946 narrowed it. Four runs of `faults --links slow` had useful fractions of 0.90 to 0.97.
+**Fix of the third case.** If a lease is restored in the first 3 s of a new leader, it takes its segments back, and the duplicate job stops reading at its next
+renewal. That does not count against the duplicate's worker. `TestLateRestorationEndsTheDuplicateJobOnlyJustAfterAFailover` fails without the fix. After 3 s the
+lease would have expired under the old leader too.
 
-**Test.** None.
+**The other cases** break no promise, because every transfer needs a byte lease (`bandwidth.Pacer`), and none affects data.
+
+- The 38 MB were read while 80 nodes went offline. A job selects its targets before it reads (`jobGroup.placeJobs`), so only an undetected failure can waste
+  the reads, and `Queue.Defer` doubles the delay after each such attempt.
+- The counter counts jobs that replace a piece, so a segment that needs two jobs counts twice.
+- The 0.62 was not reproduced. Four runs of `faults --links slow` had useful fractions of 0.90 to 0.97.
+
+**Cost.** None.

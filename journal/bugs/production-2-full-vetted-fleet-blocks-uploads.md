@@ -5,12 +5,16 @@
 **Cause.** With 80 vetted nodes, an upload needed 29 pieces on them, even if they could take none. A node is vetted by audits of its pieces, so the
 new ones never were.
 
-**Fix.** The rule applies while the vetted nodes that accept uploads have room for 35 pieces within the caps. Otherwise they still get every piece
-that they can take. The region rule still counts full nodes: an upload into one region is unsafe, and the operator can end that refusal by
-admitting nodes elsewhere.
+**Fix.** The rule stays. While the vetted nodes cannot take 35 pieces, workers move healthy pieces to unvetted nodes: up to 4 of a segment, which is
+`placement.unvetted_share`, and until a node reports 1% of its allocation used. Audits then vet those nodes. From feature version 3, a shard accepts the
+replacement of a healthy slot in this one case, within the caps and with at least 35 pieces left on vetted nodes. In the original scenario, whose vetting
+is short, the 15th upload after the admission succeeded. An earlier run of it failed in its set-up, before the admission.
 
-**Not built.** Keeping the rule and vetting new nodes with copied pieces would refuse every upload for the 7 days of vetting.
+**Failed attempt.** The first fix suspended the rule while the vetted nodes had no room. Uploads resumed at once, but depended on nodes that were seconds
+old, which the manual had promised they would not.
 
-**Test.** `TestUploadMustSurviveItsUnvettedHoldersOnlyIfVettedNodesHaveRoom` fails without the fix. It replaces a case that required the refusal.
+**Tests.** `TestUploadMustSurviveItsUnvettedHolders`, `TestPiecesMoveToNewNodesOnlyWhileUploadsWaitForVetting` and
+`TestHealthySlotsMoveToUnvettedNodesOnlyWhileVettedNodesAreFull` fail without the fix. `TestNewNodesOfAFullFleetReceivePiecesForVetting` runs a worker.
 
-**Cost.** In that state an upload depends on unvetted nodes, as in a new cluster. The limits per subnet, owner and region still hold.
+**Cost.** Uploads are refused for the 7 days of vetting, unless the operator confirms a shorter one or vetted nodes get more space. The moves share the
+bandwidth of exits, need an upgraded worker, and make scans slower while they are due.

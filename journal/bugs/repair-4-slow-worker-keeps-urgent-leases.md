@@ -14,11 +14,14 @@ failed job, so a slow worker is suspended. Otherwise the trial ends, and the hol
 | Risk | Bound |
 |---|---|
 | Work repeats when all links are slow | A busy worker's own jobs are slow too, so it starts no trial. An idle one tries one batch, and more only after that was fast. A segment's trials last 5 s, 10 s, 20 s and so on, and take a quarter of the time. |
-| The bandwidth limit looks like a slow worker | A lease does not age for 16 times its transfer time at the limit. Takeovers use the same byte leases as other work. |
+| The bandwidth limit looks like a slow worker | While its worker waits for the limit, a lease does not age for 16 times its transfer time at the limit. Takeovers use the same byte leases as other work. |
 | Two workers write one segment | Each slot change is conditional on its holder and generation, as after an expired lease. |
 
 **Failed attempt.** The first version moved the lease at once, and doubled the time until the next takeover. With four workers behind one link of
 30 Mbit/s, two urgent segments of 64 MiB were unrepaired after 240 s, against 88 s at 7556186. Each idle worker discarded the progress of the last.
+
+The second version exempted every lease under a limit. At 10 MB/s, an urgent segment of 24 MiB then stayed with the slow worker for over a minute, although
+the limit was unused. Each renewal therefore states whether a transfer waits for it; `TestFastWorkerTakesOverUnderAnUnusedBandwidthLimit` fails without that.
 
 **Not built.** Comparing the workers' rates fails here, because the healthy worker is idle and has none. A fixed timeout repeats every job on slow links.
 

@@ -135,6 +135,7 @@ func (aggregator *aggregator) completeSummary() *Summary {
 func NewItem(segment record.View, assessment *ranking.Assessment) queue.Item {
 	return queue.Item{
 		ID: segment.GetID(), Rank: assessment.Rank,
-		ByteCount: uint32(assessment.CountTransfers()) * segment.GetPieceSize(),
+		ByteCount:   uint32(assessment.CountTransfers()) * segment.GetPieceSize(),
+		IsExpedited: assessment.Rank == ranking.RankMove && assessment.Action == ranking.ActionRepair,
 	}
 }

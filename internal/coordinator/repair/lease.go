@@ -160,6 +160,7 @@ func (service *Service) RenewLeases(
 	for _, traffic := range request.Leases {
 		leaseID := traffic.GetLeaseId()
 		revoked, isKnown := repairQueue.Renew(queue.LeaseID(leaseID), now)
+		repairQueue.SetUnthrottled(queue.LeaseID(leaseID), request.IsUnthrottled)
 		if !isKnown {
 			response.UnknownLeaseIds = append(response.UnknownLeaseIds, leaseID)
 		}

@@ -42,6 +42,19 @@ func TestFastWorkerTakesOverUrgentRepairsFromASlowOne(t *testing.T) {
 	const segmentCount = 24
 	cluster := startCluster(t, 100, 0)
 	cluster.addSegments(segmentCount, mediumSize, 36)
+	checkTakeover(t, cluster, segmentCount)
+}
+
+func TestFastWorkerTakesOverUnderAnUnusedBandwidthLimit(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, 100, 0)
+	// The job takes 6 s at this limit, which exempts a throttled lease from takeovers for longer than waitTimeout.
+	cluster.publishView(nil, map[string]string{"repair.bandwidth_limit": "10MB"})
+	cluster.addSegments(1, 24*mediumSize, 36)
+	checkTakeover(t, cluster, 1)
+}
+
+func checkTakeover(t *testing.T, cluster *testCluster, segmentCount uint64) {
 	// The reads of the slow worker take twice waitTimeout.
 	slowLinks := links.New(links.Config{Profile: links.Unlimited})
 	t.Cleanup(func() { testcheck.RequireNoError(t, slowLinks.Close()) })
@@ -65,6 +78,43 @@ func TestFastWorkerTakesOverUrgentRepairsFromASlowOne(t *testing.T) {
 		_, err := cluster.verifySegment(added)
 		testcheck.RequireNoError(t, err)
 	}
+}
+
+func TestSlowExitDoesNotDelayBackgroundRepair(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, 140, 0)
+	cluster.addSegments(24, mediumSize, 56)
+	// Copies would take twice waitTimeout.
+	cluster.links.GetLink(0).SetSpec(links.Spec{FromNodeBytesPerSecond: 7000})
+	cluster.publishView(nil, map[string]string{"node.offline_timeout": "1h"})
+	cluster.setFacts(1, fleet.Exiting)
+	cluster.startWorker()
+	cluster.waitUntilRepaired()
+	for _, added := range cluster.uploads {
+		if health, err := cluster.verifySegment(added); err != nil || health < 60 {
+			t.Errorf("segment %s has health %d and error %v, expected at least 60", added.id, health, err)
+		}
+	}
+}
+
+func TestNewNodesOfAFullFleetReceivePiecesForVetting(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, 120, 0)
+	cluster.addSegments(1, smallSize, ids.TotalPieces)
+	cluster.setRangeFacts(ids.TotalPieces+1, 120, fleet.Unvetted)
+	cluster.setFacts(ids.TotalPieces, fleet.Full)
+	cluster.startWorker()
+	cluster.waitUntil("4 pieces are on new nodes", func(totals) bool {
+		movedCount := 0
+		for _, slot := range cluster.readSegment(cluster.uploads[0].id).Slots {
+			if slot.Alias > ids.TotalPieces {
+				movedCount++
+			}
+		}
+		return movedCount == 4
+	})
+	cluster.waitUntilRepaired()
+	cluster.checkPieces(ids.TotalPieces)
 }
 
 func TestFailingExitDoesNotBlockSalvage(t *testing.T) {

@@ -35,6 +35,13 @@ func (service *Service) GetShardReport(
 	}
 	traffic := term.traffic.getTotal()
 	report := convertSummary(summary, request)
+	if !request.Fresh && report.BelowThreshold == 0 {
+		// Commits and the scan in progress queue injured segments that the last complete scan lacks.
+		injured := repairQueue.SumLoadBelow(ranking.Rank(summary.Assessor.Threshold))
+		report.BelowThreshold = uint64(injured.SegmentCount)
+		report.WaitReasonCounts[ranking.WaitForWorker] = report.BelowThreshold
+		report.InjuredBytes = uint64(injured.ByteCount)
+	}
 	if request.IncludeAccounts {
 		if err := addQuotaUsage(ctx, term.group, request.MeasuredBucketIds, report.Accounts); err != nil {
 			return nil, err

@@ -94,6 +94,12 @@ func (assessor *Assessor) AssessHolders(holders *record.Holders, flags record.Fl
 	}
 	targetCount, withinCapCount := targets.countTargets(slotCounter, holders.GetAliases())
 	assessor.chooseWork(&assessment, flags, targetCount, withinCapCount)
+	if assessment.Priority == PriorityBackground && assessment.Counts.Movable > 0 && assessment.Action != ActionRepair {
+		// Unlike the background repair, the move may use the repair reserve.
+		assessment = Assessment{Counts: assessment.Counts}
+		targetCount, withinCapCount = assessor.repairTargets.countTargets(slotCounter, holders.GetAliases())
+		assessor.chooseWork(&assessment, flags, targetCount, withinCapCount)
+	}
 	return assessment
 }
 

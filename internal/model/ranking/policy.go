@@ -80,8 +80,7 @@ func (policy *Policy) getPriority(counts *Counts) Priority {
 		return PriorityUrgent
 	case counts.Health+counts.WithinGrace < policy.Threshold:
 		return PriorityNormal
-	// Moves come first, because an exit must not wait for background work.
-	case counts.Health+counts.WithinBackgroundGrace < policy.BackgroundThreshold && counts.Movable == 0:
+	case counts.Health+counts.WithinBackgroundGrace+counts.Movable < policy.BackgroundThreshold:
 		return PriorityBackground
 	default:
 		return PriorityNone
@@ -137,6 +136,9 @@ func (policy *Policy) chooseWork(assessment *Assessment, flags record.Flags, tar
 		assessment.TargetCount = max(withinCapCount, min(targetCount, policy.Threshold-counts.Health))
 	}
 	switch {
+	// One job does both, so that neither the exit waits for background work nor the repair for a slow exiting node.
+	case isRebuildable && assessment.Priority == PriorityBackground && hasRepairTargets && counts.Movable > 0:
+		assessment.setWork(ActionRepair, RankMove, repairWriteCount)
 	case isRebuildable && assessment.Priority != PriorityNone && hasRepairTargets:
 		assessment.setWork(ActionRepair, policy.getRank(assessment.Priority, counts), repairWriteCount)
 		assessment.MinTargetCount = minTargetCount

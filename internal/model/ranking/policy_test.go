@@ -86,7 +86,9 @@ func TestWorkOfASegment(t *testing.T) {
 		"background with five targets": {segmentState{55, 0, 0, 0, 80, 0}, none},
 
 		"exit at full health":             {segmentState{80, 1, fleet.Exiting, 0, 0, 0}, moveOne},
-		"exit before background repair":   {segmentState{55, 1, fleet.Exiting, 0, 0, 0}, moveOne},
+		"exit with background repair":     {segmentState{55, 1, fleet.Exiting, 0, 0, 0}, work{ActionRepair, RankMove, 26}},
+		"exit that restores health 60":    {segmentState{60, 1, fleet.Exiting, 0, 0, 0}, moveOne},
+		"exit with five targets":          {segmentState{55, 1, fleet.Exiting, 0, 80, 0}, moveOne},
 		"exit of an injured segment":      {segmentState{52, 1, fleet.Exiting, 0, 0, 0}, work{ActionRepair, 51, 29}},
 		"exit with one target":            {segmentState{45, 1, fleet.Exiting, 0, 94, 0}, moveOne},
 		"exit within the grace":           {segmentState{80, 1, exitingOffline, 0, 0, 0}, none},

@@ -21,7 +21,7 @@ const (
 
 func classifyWork(assessment *ranking.Assessment) workClass {
 	switch {
-	case assessment.Action == ranking.ActionMove:
+	case assessment.Rank == ranking.RankMove:
 		return classMove
 	case assessment.Action == ranking.ActionRepair && assessment.Priority == ranking.PriorityUrgent:
 		return classUrgent

@@ -4,6 +4,7 @@ import (
 	"context"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/nimbara/nimbara/proto/repairpb"
 )
@@ -13,9 +14,10 @@ const minLargePieceLength = 128 << 10
 
 // batch is the jobs of one plan.
 type batch struct {
-	worker *Worker
-	ctx    context.Context
-	cancel context.CancelFunc
+	worker    *Worker
+	ctx       context.Context
+	cancel    context.CancelFunc
+	startedAt time.Time
 	// leases has an entry for each assignment of the plan.
 	leases []lease
 	jobs   []*job
@@ -26,7 +28,7 @@ type batch struct {
 }
 
 func newBatch(ctx context.Context, worker *Worker, assignments []*repairpb.LeaseSegmentsRequest) *batch {
-	batch := &batch{worker: worker, leases: make([]lease, len(assignments))}
+	batch := &batch{worker: worker, startedAt: time.Now(), leases: make([]lease, len(assignments))}
 	batch.ctx, batch.cancel = context.WithCancel(ctx)
 	if len(assignments) > 1 || assignments[0].MaxSegments > 1 {
 		for _, assignment := range assignments {

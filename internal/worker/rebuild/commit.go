@@ -2,6 +2,7 @@ package rebuild
 
 import (
 	"github.com/nimbara/nimbara/internal/model/fleet"
+	"github.com/nimbara/nimbara/internal/model/ranking"
 	"github.com/nimbara/nimbara/proto/repairpb"
 )
 
@@ -80,7 +81,8 @@ type commitKey struct {
 func buildCommitRequests(jobs []*job, epoch fleet.Epoch) map[commitKey]*repairpb.CommitResultsRequest {
 	requests := map[commitKey]*repairpb.CommitResultsRequest{}
 	for _, job := range jobs {
-		key := commitKey{lease: job.lease, isRepair: job.class != classMove && !job.hasProgressed}
+		isRepair := job.class != classMove || job.plan.Action == ranking.ActionRepair
+		key := commitKey{lease: job.lease, isRepair: isRepair && !job.hasProgressed}
 		if requests[key] == nil {
 			requests[key] = &repairpb.CommitResultsRequest{
 				Shard:          uint32(job.lease.shard),

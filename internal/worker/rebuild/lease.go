@@ -84,7 +84,7 @@ func (worker *Worker) renewLeases(ctx context.Context) {
 
 // renewShardLeases also restores the leases that the shard's leader does not know.
 func (worker *Worker) renewShardLeases(ctx context.Context, shard ids.ShardID, leases []*lease) error {
-	request := &repairpb.RenewLeasesRequest{Shard: uint32(shard)}
+	request := &repairpb.RenewLeasesRequest{Shard: uint32(shard), IsUnthrottled: worker.pacer.GetBacklog(false) == 0}
 	for _, lease := range leases {
 		request.Leases = append(request.Leases, lease.getTraffic())
 	}

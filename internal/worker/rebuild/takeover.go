@@ -92,8 +92,8 @@ func (worker *Worker) revokeSegments(lease *lease, revokedIDs []byte) {
 			lease.isRevoked[index].Store(true)
 		}
 	}
-	// Only a takeover revokes a repair. Other work is also revoked by a change of health.
-	if lease.maxRank < ranking.RankSalvage {
+	// Only a takeover revokes a repair of that age. Other work is also revoked by a change of health.
+	if lease.maxRank < ranking.RankSalvage && time.Since(lease.batch.startedAt) >= 2*ranking.LeaseDuration {
 		worker.Fitness.RecordJobs(0, len(isRevoked))
 	}
 }

@@ -32,6 +32,8 @@ type lease struct {
 	byteCount int64
 	// isTakeover is set if the lease acquires each of its segments only by storing a piece of it.
 	isTakeover bool
+	// isUnthrottled is the worker's last statement that none of its transfers waits for the bandwidth limit.
+	isUnthrottled bool
 	// revoked has the segments that the lease has lost since the last Renew.
 	revoked []ids.SegmentID
 }
@@ -113,7 +115,8 @@ func (queue *Queue) Renew(id LeaseID, now time.Time) (revoked []ids.SegmentID, i
 	return revoked, true
 }
 
-// RestoreLease recreates an unknown lease with those of items that no other lease holds. It ignores limit.Load.
+// RestoreLease recreates an unknown lease with those of items that no other lease holds, or with all of them just
+// after a failover. It ignores limit.Load.
 func (queue *Queue) RestoreLease(id LeaseID, limit Limit, items []Item, now time.Time) {
 	queue.mutex.Lock()
 	defer queue.mutex.Unlock()
@@ -128,6 +131,10 @@ func (queue *Queue) RestoreLease(id LeaseID, limit Limit, items []Item, now time
 		case limit.MaxRank.IsSupersededBy(item.Rank):
 			restored.revoked = append(restored.revoked, item.ID)
 		case found && queue.arena.entries[index].state != stateLeased:
+			queue.leaseEntry(id, index, item)
+		// The previous leader's lease would not have expired yet, and its job is ahead of the duplicate.
+		case found && queue.arena.entries[index].lease != id && now.Sub(queue.origin) < ranking.LeaseDuration:
+			queue.revokeEntry(index)
 			queue.leaseEntry(id, index, item)
 		}
 	}

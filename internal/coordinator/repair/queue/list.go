@@ -38,6 +38,8 @@ type entry struct {
 	takeoverCount uint8
 	// failureCount is the number of consecutive attempts without progress.
 	failureCount uint8
+	// isExpedited is Item.IsExpedited.
+	isExpedited bool
 	// isRetryEarly is set in stateDeferred once the fleet has improved.
 	isRetryEarly bool
 	// wasInconsistent is set once an attempt has found the segment's pieces inconsistent.
@@ -75,16 +77,22 @@ func (arena *arena) releaseEntry(index entryIndex) {
 	arena.freeIndexes = append(arena.freeIndexes, index)
 }
 
-func (arena *arena) appendEntry(target *list, index entryIndex) {
+// insertEntry links index after previous, or at the head if previous is 0.
+func (arena *arena) insertEntry(target *list, index, previous entryIndex) {
 	added := &arena.entries[index]
-	added.previous = target.tail
-	added.next = 0
-	if target.tail == 0 {
+	added.previous = previous
+	if previous == 0 {
+		added.next = target.head
 		target.head = index
 	} else {
-		arena.entries[target.tail].next = index
+		added.next = arena.entries[previous].next
+		arena.entries[previous].next = index
 	}
-	target.tail = index
+	if added.next == 0 {
+		target.tail = index
+	} else {
+		arena.entries[added.next].previous = index
+	}
 	target.load.SegmentCount++
 	target.load.ByteCount += int64(added.byteCount)
 }

@@ -17,6 +17,8 @@ type Item struct {
 	Rank ranking.Rank
 	// ByteCount estimates the bytes to read plus write.
 	ByteCount uint32
+	// IsExpedited is set for a move that includes a repair. It precedes the other moves, which may all be slow.
+	IsExpedited bool
 }
 
 // Queue is safe for concurrent use. A segment is in at most one of the states
@@ -71,14 +73,15 @@ func (queue *Queue) offerItem(item Item) (isDeferred bool) {
 			queue.revokeEntry(index)
 			nextState = stateWaiting
 		}
-		if offered.rank != item.Rank || offered.byteCount != item.ByteCount {
+		if queue.getItem(index) != item {
 			queue.updateEntry(index, item, nextState)
 		}
 		return nextState == stateDeferred
 	}
-	if queue.makeRoom(item.Rank) {
+	if queue.makeRoom(item) {
 		index := queue.arena.allocateEntry(entry{
 			id: item.ID, rank: item.Rank, byteCount: item.ByteCount, scanGeneration: queue.scanGeneration,
+			isExpedited: item.IsExpedited,
 		})
 		queue.indexes[item.ID] = index
 		queue.linkEntry(index, stateWaiting)
@@ -147,13 +150,37 @@ func (queue *Queue) GetStatus() Status {
 	return status
 }
 
-// makeRoom reports whether a segment of rank may wait, and discards the
-// highest-ranked repair if that is necessary.
-func (queue *Queue) makeRoom(rank ranking.Rank) bool {
+// SumLoadBelow returns the waiting and leased work with a rank below end.
+func (queue *Queue) SumLoadBelow(end ranking.Rank) (sum ranking.Load) {
+	queue.mutex.Lock()
+	defer queue.mutex.Unlock()
+	for _, waiting := range queue.waiting[:end] {
+		sum.SegmentCount += waiting.load.SegmentCount
+		sum.ByteCount += waiting.load.ByteCount
+	}
+	for index := queue.leased.head; index != 0; index = queue.arena.entries[index].next {
+		if leased := &queue.arena.entries[index]; leased.rank < end {
+			sum.SegmentCount++
+			sum.ByteCount += int64(leased.byteCount)
+		}
+	}
+	return sum
+}
+
+// makeRoom reports whether item may wait, and discards the highest-ranked repair, or a move that is not
+// expedited, if that is necessary.
+func (queue *Queue) makeRoom(item Item) bool {
+	rank := item.Rank
 	if rank >= ranking.RankSalvage {
 		hasRoom := queue.waiting[rank].load.SegmentCount < queue.capacity
 		queue.hasDiscardedMove = queue.hasDiscardedMove || (!hasRoom && rank == ranking.RankMove)
-		return hasRoom
+		last := queue.waiting[rank].tail
+		if hasRoom || !item.IsExpedited || queue.arena.entries[last].isExpedited {
+			return hasRoom
+		}
+		queue.unlinkEntry(last)
+		queue.deleteEntry(last)
+		return true
 	}
 	if queue.waitingRepairCount < queue.capacity {
 		return true
@@ -179,7 +206,8 @@ func (queue *Queue) updateEntry(index entryIndex, item Item, next state) {
 	}
 	entry.rank = item.Rank
 	entry.byteCount = item.ByteCount
-	if (next == stateWaiting && !queue.makeRoom(item.Rank)) ||
+	entry.isExpedited = item.IsExpedited
+	if (next == stateWaiting && !queue.makeRoom(item)) ||
 		(next == stateDeferred && queue.deferred.load.SegmentCount >= queue.capacity) {
 		queue.deleteEntry(index)
 		return
@@ -189,7 +217,7 @@ func (queue *Queue) updateEntry(index entryIndex, item Item, next state) {
 
 func (queue *Queue) getItem(index entryIndex) Item {
 	entry := &queue.arena.entries[index]
-	return Item{ID: entry.id, Rank: entry.rank, ByteCount: entry.byteCount}
+	return Item{ID: entry.id, Rank: entry.rank, ByteCount: entry.byteCount, IsExpedited: entry.isExpedited}
 }
 
 func (queue *Queue) getList(member *entry) *list {
@@ -206,7 +234,12 @@ func (queue *Queue) getList(member *entry) *list {
 func (queue *Queue) linkEntry(index entryIndex, next state) {
 	entry := &queue.arena.entries[index]
 	entry.state = next
-	queue.arena.appendEntry(queue.getList(entry), index)
+	target := queue.getList(entry)
+	previous := target.tail
+	if entry.isExpedited {
+		previous = 0
+	}
+	queue.arena.insertEntry(target, index, previous)
 	if next == stateWaiting && entry.rank < ranking.RankSalvage {
 		queue.waitingRepairCount++
 	}

@@ -43,7 +43,7 @@ func TestRestoredLeaseTakesOnlyUnleasedSegmentsAndExpires(t *testing.T) {
 	leased := newItem(0, 1)
 	waiting := newItem(1, 2)
 	unscanned := newItem(2, 3)
-	queue := New(10, origin)
+	queue := New(10, origin.Add(-ranking.LeaseDuration))
 	queue.Offer(leased)
 	checkLease(t, queue, otherLease, allRepairs, origin, leased)
 	queue.Offer(waiting)

@@ -10,8 +10,8 @@ import (
 )
 
 const (
-	// Under a bandwidth limit, a lease does not age for limitSharingFactor times its transfer time at the
-	// limit. It shares the limit with other leases, and another worker would wait for it as long.
+	// Under a bandwidth limit, a lease whose worker waits for it does not age for limitSharingFactor times its
+	// transfer time at the limit. It shares the limit with other leases, and another worker would wait as long.
 	limitSharingFactor = 16
 	// The trial of a takeover lasts minTrialDuration, which doubles with each takeover of a segment.
 	minTrialDuration = ranking.MinTakeoverAge / 2
@@ -44,10 +44,19 @@ func (queue *Queue) AgeLeases(
 	return highestAges
 }
 
+// SetUnthrottled records whether the worker of lease id has no transfer that waits for the bandwidth limit.
+func (queue *Queue) SetUnthrottled(id LeaseID, isUnthrottled bool) {
+	queue.mutex.Lock()
+	defer queue.mutex.Unlock()
+	if held := queue.leases[id]; held != nil {
+		held.isUnthrottled = isUnthrottled
+	}
+}
+
 // isThrottled reports whether bandwidthLimit explains that the lease is unfinished.
 func (held *lease) isThrottled(bandwidthLimit int64, now time.Time) bool {
 	permittedBytes := now.Sub(held.startedAt).Seconds() * float64(bandwidthLimit) / limitSharingFactor
-	return bandwidthLimit != 0 && permittedBytes < float64(held.byteCount)
+	return bandwidthLimit != 0 && !held.isUnthrottled && permittedBytes < float64(held.byteCount)
 }
 
 // TakeOver starts a trial of the segments that other workers have held for a lease age of at least minAge, lowest

@@ -97,3 +97,39 @@ func TestSalvageThatStoresPiecesKeepsItsLease(t *testing.T) {
 	queue.Offer(newItem(0, 35))
 	checkRevoked(t, queue, 1)
 }
+
+func TestUnusedBandwidthLimitDoesNotDelayATakeover(t *testing.T) {
+	queue := New(10, origin)
+	queue.Offer(newItem(0, 40))
+	queue.Lease(1, allRepairs, origin)
+	queue.SetUnthrottled(1, true)
+	if seconds := countSecondsUntilTakeover(queue, 2, 10); seconds != 10 {
+		t.Errorf("takeover after %d s, expected 10", seconds)
+	}
+}
+
+func TestMoveThatIncludesARepairPrecedesOtherMoves(t *testing.T) {
+	queue := New(3, origin)
+	var moves []Item
+	for index := range 4 {
+		moves = append(moves, newItem(index, ranking.RankMove))
+		queue.Offer(moves[index])
+	}
+	// The queue has the first of these, and has discarded the second.
+	for _, index := range []int{1, 3} {
+		moves[index].IsExpedited = true
+		queue.Offer(moves[index])
+	}
+	checkLease(t, queue, 1, allMoves, origin, moves[3], moves[1], moves[0])
+}
+
+func TestLateRestorationEndsTheDuplicateJobOnlyJustAfterAFailover(t *testing.T) {
+	item := newItem(0, 40)
+	for delay, expected := range map[time.Duration][]ids.SegmentID{time.Second: {item.ID}, ranking.LeaseDuration: nil} {
+		queue := New(10, origin)
+		queue.Offer(item)
+		checkLease(t, queue, 2, allRepairs, origin, item)
+		queue.RestoreLease(1, allRepairs, []Item{item}, origin.Add(delay))
+		checkRevoked(t, queue, 2, expected...)
+	}
+}
