@@ -1,12 +1,17 @@
 package control
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/types/known/wrapperspb"
+
 	"github.com/nimbara/nimbara/internal/model/controlerror"
 	"github.com/nimbara/nimbara/internal/model/fleet"
+	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/model/rpcerror"
+	"github.com/nimbara/nimbara/internal/replication/kv"
 	pb "github.com/nimbara/nimbara/proto/controlpb"
 )
 
@@ -89,4 +94,36 @@ func TestSharedServingSubnetsDoNotHideASharedSource(t *testing.T) {
 			t.Errorf("alias %d has subnet %x, expected %x", node.Alias, node.Subnet, expected)
 		}
 	}
+}
+
+func TestSubnetsFollowADisqualificationAndItsReversal(t *testing.T) {
+	f := newFixture(t, 0)
+	f.state = NewState()
+	AddModule(f.state, TagAudit, reinstatementModule{})
+	f.group.Reload(f.state)
+	for index, sourceIP := range []string{"10.0.1.1", "10.0.2.1"} {
+		join := newJoin(index+1, testDigest)
+		join.Address = fmt.Sprint("192.0.2.1:", index+1)
+		join.ObservedIp = sourceIP
+		f.expectResult(nil, join)
+	}
+	isShared := func() bool { return f.getView().Nodes.GetNode(1).Subnet == f.getView().Nodes.GetNode(2).Subnet }
+	f.expectResult(nil, &pb.UpdateLiveness{Offline: []uint32{1}})
+	f.expectResult(nil, &pb.RetireNodes{Aliases: []uint32{1}})
+	if isShared() {
+		t.Error("a retired node still connects two subnets")
+	}
+	if _, err := Propose(t.Context(), f.group, TagAudit, wrapperspb.UInt32(1)); err != nil || !isShared() {
+		t.Errorf("the reinstatement returned %v, expected nil and one subnet for both nodes", err)
+	}
+}
+
+// reinstatementModule ends the disqualification of the alias in its command.
+type reinstatementModule struct{}
+
+func (reinstatementModule) Load(kv.Reader) error { return nil }
+
+func (reinstatementModule) Apply(change *Change, command *wrapperspb.UInt32Value) (any, error) {
+	change.ClearDisqualification(ids.NodeAlias(command.Value))
+	return nil, nil
 }

@@ -183,6 +183,7 @@ func (state *State) Apply(transaction kv.Transaction, entry replication.Entry) (
 	}
 	result, err := module.apply(change, entry.Command[1:])
 	if err == nil && (len(change.factsBefore) > 0 || change.settingsChanged) {
+		change.updateSubnetsAfterVerdicts()
 		err = state.advanceEpoch(change, view.Nodes)
 	}
 	if err != nil {

@@ -58,6 +58,18 @@ func (change *Change) updateSubnets(changed ...*controlpb.NodeRecord) {
 	}
 }
 
+// updateSubnetsAfterVerdicts follows the nodes that the entry has made final or reinstated. It runs once per entry,
+// because updateSubnets visits every node.
+func (change *Change) updateSubnetsAfterVerdicts() {
+	var changed []*controlpb.NodeRecord
+	for alias, factsBefore := range change.factsBefore {
+		if node := change.GetNode(alias); fleet.Facts(node.Facts).IsFinal() != factsBefore.IsFinal() {
+			changed = append(changed, node)
+		}
+	}
+	change.updateSubnets(changed...) // Its effect does not depend on their order.
+}
+
 func connectsTwoSubnets(node *controlpb.NodeRecord) bool {
 	servingSubnet, found := getServingSubnet(node)
 	return found && servingSubnet != getSourceSubnet(node) && !fleet.Facts(node.Facts).IsFinal()
