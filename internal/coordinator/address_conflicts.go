@@ -9,6 +9,8 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/nimbara/nimbara/internal/base/poll"
+	"github.com/nimbara/nimbara/internal/coordinator/control"
+	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/replication"
 	"github.com/nimbara/nimbara/internal/rpc/router"
 	"github.com/nimbara/nimbara/proto/clusterpb"
@@ -22,6 +24,7 @@ const (
 // addressResolver gives each member with several addresses the one at which it answers.
 type addressResolver struct {
 	host      *replication.Host
+	state     *control.State
 	clientTLS *tls.Config
 }
 
@@ -53,8 +56,16 @@ func (resolver addressResolver) fetchName(ctx context.Context, address string) s
 	ctx, cancel := context.WithTimeout(ctx, addressProbeTimeout)
 	defer cancel()
 	topology, err := clusterpb.NewTopologyClient(connection).GetTopology(ctx, &clusterpb.GetTopologyRequest{})
-	if err != nil {
+	if err != nil || resolver.isOtherCluster(topology) {
 		return ""
 	}
 	return topology.GetName()
+}
+
+// isOtherCluster recognizes a trial restore, which may use a member's name at its former address. A higher
+// incarnation can also be that of an override which this coordinator has missed.
+func (resolver addressResolver) isOtherCluster(topology *clusterpb.GetTopologyResponse) bool {
+	isCurrent := resolver.host.GetGroup(ids.ControlGroup).CheckCurrent() == nil
+	return ids.Incarnation(topology.Incarnation) > resolver.state.GetIncarnation() &&
+		(topology.AwaitsJoinToken || topology.LacksFleet && isCurrent)
 }

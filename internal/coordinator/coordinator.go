@@ -116,7 +116,7 @@ func Run(ctx context.Context, settings *config.Coordinator, logger *slog.Logger)
 	})
 
 	loops = append(loops, guard.Run, changeLog.Run, keyVerifier.runUntilVerified)
-	loops = append(loops, incarnationFence.Run, addressResolver{host, routerConfig.TLS}.resolveConflicts)
+	loops = append(loops, incarnationFence.Run, addressResolver{host, machines.control, routerConfig.TLS}.resolveConflicts)
 
 	// The loops outlive ctx, because draining needs replication and the server.
 	runContext, stop := context.WithCancel(context.WithoutCancel(ctx))

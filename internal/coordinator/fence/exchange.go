@@ -113,7 +113,11 @@ func (fence *Fence) observeAnswer(address string, peer *clusterpb.Identity) {
 	}
 }
 
+// isMemberAddress is false while the data directory is empty, because the configured members may be former ones.
 func (fence *Fence) isMemberAddress(address string) bool {
+	if fence.config.GetClusterID() == 0 {
+		return false
+	}
 	return slices.ContainsFunc(fence.config.ListMembers(), func(member replication.Member) bool {
 		return member.Address == address
 	})
@@ -128,6 +132,10 @@ func (fence *Fence) Register(registrar grpc.ServiceRegistrar) {
 func (fence *Fence) ExchangeIdentity(_ context.Context, peer *clusterpb.Identity) (*clusterpb.Identity, error) {
 	fence.observePeer(peer)
 	answer := fence.getIdentity()
+	// The live cluster may still take the address of a trial restore for that of a member.
+	if err := fence.checkNotTrial(); err != nil && peer.ClusterId != answer.ClusterId {
+		return nil, err
+	}
 	answer.Admission = fence.newAdmission()
 	return answer, nil
 }

@@ -142,3 +142,21 @@ func TestRestoreAtNewAddressesIsHiddenFromEarlierRouters(t *testing.T) {
 	joinNodes(t, group, 1)
 	testcheck.RequireNoError(t, fence.CheckTopologyRequest(ctx))
 }
+
+func TestRestoreAtNewAddressesShowsItsIdentityOnlyToItsMembers(t *testing.T) {
+	fence, group := newTestFence(t)
+	startIncarnation(t, group, &restorepb.Incarnation{Number: 7, AwaitsJoinToken: true})
+	for clusterID, expected := range map[uint64]error{localClusterID: nil, localClusterID + 1: rpcerror.ErrUnavailable} {
+		_, err := fence.ExchangeIdentity(t.Context(), &clusterpb.Identity{ClusterId: clusterID})
+		if !errors.Is(err, expected) {
+			t.Errorf("the call of cluster %d returned %v, expected %v", clusterID, err, expected)
+		}
+	}
+}
+
+func TestEmptyCoordinatorIgnoresAnotherClusterAtAConfiguredAddress(t *testing.T) {
+	fence, _ := newTestFence(t)
+	fence.config.GetClusterID = func() uint64 { return 0 }
+	fence.observeAnswer(memberAddress, &clusterpb.Identity{ClusterId: localClusterID + 1, Incarnation: 7})
+	testcheck.RequireNoError(t, fence.CheckCurrent())
+}

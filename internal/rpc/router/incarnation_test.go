@@ -8,6 +8,7 @@ import (
 	"github.com/nimbara/nimbara/internal/base/testcheck"
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/model/rpcerror"
+	"github.com/nimbara/nimbara/proto/clusterpb"
 )
 
 func TestFirstCallWaitsForACoordinatorOfANewerIncarnation(t *testing.T) {
@@ -67,4 +68,17 @@ func TestTrialRestoreIsNotFollowedWhileNoLiveCoordinatorAnswers(t *testing.T) {
 
 	cluster.isTrial.Store(false)
 	testcheck.RequireNoError(t, callLeader(t.Context(), router, "", time.Minute))
+}
+
+func TestIdleRouterIgnoresATrialRestoreAtTheAddressOfARemovedMember(t *testing.T) {
+	cluster, router := startFakeCluster(t)
+	cluster.setState("a", "")
+	testcheck.RequireNoError(t, callLeader(t.Context(), router, "", time.Minute))
+	answer := &clusterpb.GetTopologyResponse{Incarnation: restoredIncarnation, LacksFleet: true, AwaitsJoinToken: true}
+	router.mutex.Lock()
+	defer router.mutex.Unlock()
+	err := router.observeIncarnation(router.endpoints[router.members["c"]], answer)
+	if !errors.Is(err, errTrialRestore) {
+		t.Errorf("the answer gave error %v, expected %v", err, errTrialRestore)
+	}
 }

@@ -289,6 +289,8 @@ func (router *Router) mayBeTrialRestore(source *endpoint, answer *clusterpb.GetT
 		return false
 	case router.members == nil:
 		return !router.isEveryEndpointPolled() || answer.GetAwaitsJoinToken() && router.hasSilentNonMember(answer)
+	case answer.GetAwaitsJoinToken() && router.hasCurrentMembers: // An idle router's members may be former ones.
+		return true
 	default:
 		return !slices.Contains(slices.Collect(maps.Values(router.members)), source.address)
 	}

@@ -77,6 +77,9 @@ func (options *restoreOptions) restoreCluster(command *cobra.Command, directory 
 	if err != nil {
 		return err
 	}
+	if err := restorer.CompareWithLiveCluster(command.Context(), []byte(authority.CertificatePEM)); err != nil {
+		return err
+	}
 	if err := clustersetup.CreateEmptyDirectory(options.outputDirectory); err != nil {
 		return err
 	}
@@ -101,7 +104,7 @@ func (options *restoreOptions) restoreCluster(command *cobra.Command, directory 
 		command.Printf("Move %s to the host of %s.\n", bundleDirectory, member.Address)
 	}
 	if restorer.AwaitsJoinToken() {
-		command.Println(`No address of the backup remains, so nodes are refused until "nimbara admin token create".`)
+		command.Println(`No coordinator keeps its address, so nodes are refused until "nimbara admin token create".`)
 	}
 	command.Printf(restoreInstructions, adminDirectory, restorer.GetBackupTime().Format(time.RFC3339))
 	return authority.Save(options.outputDirectory)

@@ -1,0 +1,46 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/nimbara/nimbara/internal/auth/pki"
+	"github.com/nimbara/nimbara/internal/model/rpcerror"
+	"github.com/nimbara/nimbara/internal/replication"
+	"github.com/nimbara/nimbara/internal/rpc/router"
+)
+
+// liveClusterTimeout is the delay of a restore whose previous coordinators do not answer.
+const liveClusterTimeout = 2 * time.Second
+
+// CompareWithLiveCluster sets AwaitsJoinToken if the previous cluster answers and has no member at a restored
+// address. It may have left those addresses since the backup, which nodes that were offline do not know.
+func (restorer *Restorer) CompareWithLiveCluster(ctx context.Context, authorityPEM []byte) error {
+	clientTLS, err := pki.NewClientTLS(authorityPEM, nil)
+	if err != nil {
+		return err
+	}
+	coordinators, err := router.New(router.Config{Addresses: restorer.incarnation.PreviousAddresses, TLS: clientTLS})
+	if err != nil {
+		return err
+	}
+	defer coordinators.Close()
+	callContext, cancel := context.WithTimeout(ctx, liveClusterTimeout)
+	defer cancel()
+	topology, err := coordinators.GetTopology(callContext)
+	if errors.Is(err, rpcerror.ErrUnavailable) {
+		return ctx.Err()
+	}
+	if err == nil && !slices.ContainsFunc(topology.Coordinators, restorer.usesAddressOf) {
+		restorer.incarnation.AwaitsJoinToken = true
+	}
+	return err
+}
+
+func (restorer *Restorer) usesAddressOf(coordinator router.Coordinator) bool {
+	return slices.ContainsFunc(restorer.bootstrap.Members, func(member replication.Member) bool {
+		return member.Address == coordinator.Address
+	})
+}
