@@ -61,7 +61,8 @@ type testCluster struct {
 	serverTLS, clientTLS *tls.Config
 	members              []*testMember
 	// stateMachine is shared by all replicas.
-	stateMachine replication.StateMachine
+	stateMachine     replication.StateMachine
+	retainedLogBytes int
 }
 
 type testMember struct {
@@ -191,7 +192,7 @@ func (c *testCluster) newConfig(member *testMember) replication.Config {
 	}
 	return replication.Config{
 		Directory: member.directory, Name: member.Name, Members: c.config.Members, ShardCount: c.config.ShardCount,
-		TLS: c.clientTLS, Logger: logger, FeatureVersion: member.featureVersion,
+		TLS: c.clientTLS, Logger: logger, FeatureVersion: member.featureVersion, RetainedLogBytes: c.retainedLogBytes,
 		IsRevoked:       func(name string) bool { return name == "stolen" },
 		NewStateMachine: func(ids.GroupID) replication.StateMachine { return c.stateMachine },
 	}

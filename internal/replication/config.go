@@ -88,6 +88,8 @@ type Config struct {
 	Logger          *slog.Logger
 	// CacheSize is the size of the block cache in bytes; 0 selects DefaultCacheSize.
 	CacheSize int64
+	// RetainedLogBytes bounds the log that all groups keep for lagging replicas; 0 selects retainedLogBytes.
+	RetainedLogBytes int
 	// FeatureVersion is the highest feature version that the state machines
 	// implement; 0 means 1. A group adopts it once every member supports it.
 	FeatureVersion uint32

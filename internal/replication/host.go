@@ -142,8 +142,8 @@ func (h *Host) loadNode() error {
 	_, _ = cryptorand.Read(seed[:]) // crypto/rand.Read never returns an error.
 	h.node = consensus.NewNode(consensus.Config{
 		Name: h.config.Name, Seeds: seeds, Replicas: replicas, FeatureVersion: h.config.FeatureVersion,
-		RetainedLogBytes: retainedLogBytes / len(replicas), Random: rand.New(rand.NewChaCha8(seed)),
-		Environment: hostAdapter{h}, Logger: h.config.Logger,
+		RetainedLogBytes: cmp.Or(h.config.RetainedLogBytes, retainedLogBytes) / len(replicas),
+		Random:           rand.New(rand.NewChaCha8(seed)), Environment: hostAdapter{h}, Logger: h.config.Logger,
 	})
 	h.majorityClock.Store(int64(h.node.GetMajorityClock()))
 	return nil

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"sync"
 	"time"
 
@@ -55,19 +56,65 @@ func (h *Host) runSnapshotSends(ctx context.Context) error {
 	})
 }
 
+// openSnapshotView sets header.State. The view is of the history in which the snapshot was requested, because
+// the replica still leads in that term afterwards.
+func (g *hostedGroup) openSnapshotView(header *pb.SnapshotHeader) (*storage.View, error) {
+	view := g.store.OpenView()
+	isRequested := false
+	g.host.updateNode(func(node *consensus.Node) { isRequested = node.IsSnapshotRequested(header) })
+	if !isRequested || view.Record.ReplicaId != header.FromReplicaId {
+		return nil, errors.Join(errors.New("the replica does not lead in the term of the request"), view.Close())
+	}
+	header.State = view.Record.State
+	return view, nil
+}
+
 func (h *Host) sendSnapshot(ctx context.Context, send snapshotSend) error {
 	group := h.groups[send.header.Group]
-	view := group.store.OpenView()
-	defer view.Close()
-	isRequested := false
-	h.updateNode(func(node *consensus.Node) { isRequested = node.IsSnapshotRequested(send.header) })
-	if !isRequested || view.Record.ReplicaId != send.header.FromReplicaId {
-		return errors.New("the replica does not lead in the term of the request")
+	view, err := group.openSnapshotView(send.header)
+	if err != nil {
+		return err
 	}
-	send.header.State = view.Record.State
+	defer view.Close()
 	return h.transport.StreamSnapshot(ctx, send.member, func(destination io.Writer) error {
-		return storage.WriteDump(destination, send.header, view)
+		return group.writeSnapshot(destination, send.header, view)
 	})
+}
+
+// writeSnapshot writes view, and then deltas until the log continues the last one. If the link is faster
+// than the writes, each is smaller than the one before. Otherwise it stops, so that other groups get the link.
+func (g *hostedGroup) writeSnapshot(destination io.Writer, header *pb.SnapshotHeader, view *storage.View) error {
+	err := storage.WriteDump(destination, header, view)
+	previousByteCount := math.MaxInt
+	for err == nil && g.host.needsSnapshotDelta(header) {
+		previous := view
+		view, err = g.openSnapshotView(header)
+		if err != nil {
+			return errors.Join(err, previous.Close())
+		}
+		counter := &countingWriter{Writer: destination}
+		err = errors.Join(storage.WriteDelta(counter, header, previous, view), previous.Close())
+		if counter.byteCount >= previousByteCount {
+			break
+		}
+		previousByteCount = counter.byteCount
+	}
+	return errors.Join(err, view.Close())
+}
+
+type countingWriter struct {
+	io.Writer
+	byteCount int
+}
+
+func (w *countingWriter) Write(data []byte) (int, error) {
+	w.byteCount += len(data)
+	return w.Writer.Write(data)
+}
+
+func (h *Host) needsSnapshotDelta(header *pb.SnapshotHeader) (needsDelta bool) {
+	h.updateNode(func(node *consensus.Node) { needsDelta = node.NeedsSnapshotDelta(header) })
+	return needsDelta
 }
 
 func (h *Host) receiveSnapshot(ctx context.Context, member string, source io.Reader) error {
@@ -82,6 +129,11 @@ func (h *Host) receiveSnapshot(ctx context.Context, member string, source io.Rea
 	if err != nil {
 		return err
 	}
+	header, err := rows.ApplyDeltas(dump)
+	if err != nil {
+		return errors.Join(err, rows.Discard())
+	}
+	dump.Header.State = header.State
 	isAccepted := false
 	h.updateNode(func(node *consensus.Node) { isAccepted = node.ReceiveSnapshot(member, dump.Header, rows) })
 	if !isAccepted {

@@ -11,8 +11,15 @@ leadership moves for balance during a snapshot.
 **Failed attempt.** With the larger limit on the leader only, the script still saw two snapshots. Three seconds after the first, the
 leadership moved for balance to a follower that had truncated its log.
 
-**Test.** `TestLongSnapshotTransferIsNotRepeated` fails without the larger limit, and without the followers' part.
+**Beyond any retention.** That still repeated a transfer during which the groups wrote over 1.5 GB. Slowing the writes would let one slow follower
+stop a shard, and reading old entries from the disk would make Raft wait for it. Instead, a sender whose log is about to drop the entries after
+its snapshot opens a new view, and appends a *delta*: the rows in which the two views differ. It repeats that until the log suffices. If the link
+is faster than the writes, each delta is smaller than the last. Otherwise no method can catch up, and the sender stops so that other groups get the
+link. The receiver installs only the last state, so Raft sees one ordinary, later snapshot.
 
-**Cost and limit.** Followers use that memory too while a replica lags. A transfer during which the groups write over 1.5 GB is still repeated.
-The log is in memory, so avoiding that would mean slowing the writes or reading old entries from the disk; neither was tried.
-`TestTransferThatOutlastsAllRetentionIsNotRepeated` is an expected failure.
+**Tests.** `TestLongSnapshotTransferIsNotRepeated` fails without the larger limit, and without the followers' part.
+`TestTransferThatOutlastsAllRetentionIsNotRepeated` (simulated) and `TestSnapshotIncludesTheWritesThatTheLogDropsDuringItsTransfer` (hosts with real
+disks and connections, and a tiny retention) fail without deltas. `TestDeltasProduceTheLastView` covers their content. No run wrote 1.5 GB.
+
+**Cost.** Followers use that memory too while a replica lags. Each delta reads its shard twice on the sender. Deltas extend the snapshot stream,
+so they need feature version 3.

@@ -45,6 +45,7 @@ type Environment interface {
 	Apply(task ApplyTask)
 	// SendSnapshot sets header.State from a view of the group's store, transfers
 	// that view to Node.ReceiveSnapshot on member, and calls Node.FinishSnapshotSend.
+	// It may advance to a later view while Node.NeedsSnapshotDelta holds.
 	SendSnapshot(member string, header *pb.SnapshotHeader)
 	// Publish announces a change of a group's View.
 	Publish(group ids.GroupID, view View)

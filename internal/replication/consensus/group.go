@@ -28,7 +28,7 @@ const (
 	maxUnappliedBytes = 64 << 20
 	// While a replica catches up, its leader retains catchUpRetentionFactor times Config.RetainedLogBytes,
 	// and every replica more until the logs of all groups average sharedRetentionFactor times that value.
-	// Otherwise a long snapshot transfer would need another snapshot.
+	// Otherwise a long snapshot transfer would need a delta.
 	catchUpRetentionFactor = 8
 	sharedRetentionFactor  = 4
 )

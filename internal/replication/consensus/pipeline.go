@@ -103,17 +103,22 @@ func (g *group) finishApply(result ApplyResult) {
 	}
 }
 
+func (g *group) getRetentionLimit() (byteLimit int) {
+	byteLimit = g.node.retainedLogBytes
+	if !g.isServingCatchUp() {
+		return byteLimit
+	}
+	if g.role == raft.StateLeader {
+		byteLimit *= catchUpRetentionFactor
+	}
+	return max(byteLimit, g.log.byteCount+g.node.getSpareLogBytes())
+}
+
 // truncateLog drops the flushed entries that no replica needs, and those beyond
 // the retention limit.
 func (g *group) truncateLog() {
-	byteLimit := g.node.retainedLogBytes
-	if g.isServingCatchUp() {
-		if g.role == raft.StateLeader {
-			byteLimit *= catchUpRetentionFactor
-		}
-		byteLimit = max(byteLimit, g.log.byteCount+g.node.getSpareLogBytes())
-	}
-	index := min(g.flushedIndex, g.applied.GetIndex(), max(g.replicatedIndex, g.log.findTruncationIndex(byteLimit)))
+	limitIndex := g.log.findTruncationIndex(g.getRetentionLimit())
+	index := min(g.flushedIndex, g.applied.GetIndex(), max(g.replicatedIndex, limitIndex))
 	if g.installation == nil && index > g.log.base.index {
 		g.log.truncateThrough(index)
 		g.writeLog(index, nil)

@@ -4,6 +4,7 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/nimbara/nimbara/internal/model/feature"
 	"github.com/nimbara/nimbara/internal/model/ids"
 	pb "github.com/nimbara/nimbara/proto/replicationpb"
 )
@@ -38,6 +39,17 @@ func (g *group) isSendingSnapshot() bool {
 func (n *Node) IsSnapshotRequested(header *pb.SnapshotHeader) bool {
 	g := n.groups[header.Group]
 	return g.role == raft.StateLeader && g.replicaID == header.FromReplicaId && g.term == header.Term
+}
+
+// NeedsSnapshotDelta reports whether the log may drop the entries after header.State before the receiver has them.
+// The sender then appends the rows that have changed since, or else the receiver would need another snapshot.
+func (n *Node) NeedsSnapshotDelta(header *pb.SnapshotHeader) bool {
+	if !n.IsSnapshotRequested(header) || header.State.FeatureVersion < feature.Version3 {
+		return false
+	}
+	// Half of the retention remains for the entries that are written during the installation.
+	g := n.groups[header.Group]
+	return header.State.Index < min(g.flushedIndex, g.log.findTruncationIndex(g.getRetentionLimit()/2))
 }
 
 // FinishSnapshotSend reports the end of an Environment.SendSnapshot.

@@ -75,6 +75,23 @@ func TestLongSnapshotTransferIsNotRepeated(t *testing.T) {
 	})
 }
 
+func TestTransferThatOutlastsAllRetentionIsNotRepeated(t *testing.T) {
+	runScenario(t, 3, 3, 2, func(s *simulation) {
+		const shard = 1
+		s.isUpgraded = true
+		s.restartWithRetention(1 << 10)
+		lagging := s.members[2]
+		lagging.degradation.shardSnapshotDelay = 40 * time.Second
+		lagging.crash()
+		s.waitUntilSnapshotsAreNeeded(lagging)
+		lagging.start()
+		s.advance(90 * time.Second) // The deltas together take as long as the dump.
+		if members := s.listLeaders(shard)[0].node.GetGroupStatus(shard).LaggingMembers; len(members) > 0 {
+			failf("the lagging members are %v, expected none", members)
+		}
+	})
+}
+
 func TestLeaderReportsFollowerThatAcknowledgesNothing(t *testing.T) {
 	for name, injectFault := range map[string]func(s *simulation, leader, follower *member){
 		"hung disk": func(s *simulation, _, follower *member) { s.injectDiskStall(follower, time.Hour) },

@@ -64,20 +64,3 @@ func TestIsolatedDiskOfSingleMemberClusterElectsNoLeader(t *testing.T) {
 		}
 	})
 }
-
-func TestTransferThatOutlastsAllRetentionIsNotRepeated(t *testing.T) {
-	bug := testcheck.KnownBug{Name: "known-21", Symptom: errors.New("the replica needs another snapshot")}
-	expectKnownBug(t, bug, 3, func(s *simulation) {
-		const shard = 1
-		s.restartWithRetention(1 << 10)
-		lagging := s.members[2]
-		lagging.degradation.shardSnapshotDelay = 40 * time.Second
-		lagging.crash()
-		s.waitUntilSnapshotsAreNeeded(lagging)
-		lagging.start()
-		s.advance(time.Minute)
-		if len(s.listLeaders(shard)[0].node.GetGroupStatus(shard).LaggingMembers) > 0 {
-			failf("%w", bug.Symptom)
-		}
-	})
-}

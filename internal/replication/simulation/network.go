@@ -106,23 +106,35 @@ func (p *process) SendSnapshot(name string, header *pb.SnapshotHeader) {
 	target := s.findMember(name)
 	s.report["snapshots_sent"]++
 	p.schedule(s.drawDelay(s.parameters.applyLatency), func() {
-		source := p.stores[header.Group].clone()
-		header.State = source.state
-		isSent := p.hasAddress(name) && p.node.IsSnapshotRequested(header) && source.replicaID == header.FromReplicaId
 		delay := s.drawDelay(snapshotLatency)
 		if target != nil && ids.GroupID(header.Group) == ids.ControlGroup {
 			delay += target.degradation.controlSnapshotDelay
 		} else if target != nil {
 			delay += target.degradation.shardSnapshotDelay
 		}
-		s.schedule(delay, func() {
-			receiver := target.process
-			isDelivered := isSent && receiver != nil && s.isDelivered(link{p.member, target})
-			if isDelivered {
-				receiver.run(func() { receiver.node.ReceiveSnapshot(p.member.name, header, source.rows) })
-			}
-			isDelivered = isDelivered && s.isDelivered(link{target, p.member})
-			p.schedule(s.drawDelay(s.network.latency), func() { p.node.FinishSnapshotSend(header, isDelivered) })
-		})
+		p.transferView(name, header, delay)
+	})
+}
+
+// transferView delivers the present store after delay. A delta takes half as long as its predecessor.
+func (p *process) transferView(name string, header *pb.SnapshotHeader, delay time.Duration) {
+	s := p.simulation
+	target := s.findMember(name)
+	source := p.stores[header.Group].clone()
+	header.State = source.state
+	isSent := p.hasAddress(name) && p.node.IsSnapshotRequested(header) && source.replicaID == header.FromReplicaId
+	s.schedule(delay, func() {
+		if isSent && p.member.process == p && p.node.NeedsSnapshotDelta(header) {
+			s.report["snapshot_deltas_sent"]++
+			p.run(func() { p.transferView(name, header, delay/2) })
+			return
+		}
+		receiver := target.process
+		isDelivered := isSent && receiver != nil && s.isDelivered(link{p.member, target})
+		if isDelivered {
+			receiver.run(func() { receiver.node.ReceiveSnapshot(p.member.name, header, source.rows) })
+		}
+		isDelivered = isDelivered && s.isDelivered(link{target, p.member})
+		p.schedule(s.drawDelay(s.network.latency), func() { p.node.FinishSnapshotSend(header, isDelivered) })
 	})
 }

@@ -42,13 +42,19 @@ var castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
 
 // WriteDump writes header and every row of store to destination.
 func WriteDump(destination io.Writer, header *pb.SnapshotHeader, store kv.Reader) error {
+	return writeRows(destination, header, func(visit rowVisitor) error { return kv.ScanPrefix(store, nil, visit) })
+}
+
+type rowVisitor func(key, value []byte) error
+
+func writeRows(destination io.Writer, header *pb.SnapshotHeader, scanRows func(rowVisitor) error) error {
 	encodedHeader, err := proto.Marshal(header)
 	if err != nil {
 		return fmt.Errorf("encode dump header: %w", err)
 	}
 	var checksum uint32
 	buffer := appendRecord([]byte(dumpMagic), tagHeader, nil, encodedHeader)
-	err = kv.ScanPrefix(store, nil, func(key, value []byte) error {
+	err = scanRows(func(key, value []byte) error {
 		buffer = appendRecord(buffer, tagRow, key, value)
 		if len(buffer) < dumpBufferSize {
 			return nil
@@ -91,7 +97,11 @@ type DumpReader struct {
 
 // NewDumpReader reads the header of the dump in source.
 func NewDumpReader(source io.Reader) (*DumpReader, error) {
-	reader := &DumpReader{Header: &pb.SnapshotHeader{}, source: bufio.NewReaderSize(source, dumpBufferSize)}
+	return newDumpReader(bufio.NewReaderSize(source, dumpBufferSize))
+}
+
+func newDumpReader(source *bufio.Reader) (*DumpReader, error) {
+	reader := &DumpReader{Header: &pb.SnapshotHeader{}, source: source}
 	if err := reader.readBytes(len(dumpMagic)); err != nil {
 		return nil, err
 	}
