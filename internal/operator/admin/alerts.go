@@ -53,8 +53,8 @@ func (status *Status) sortAlerts() {
 	})
 }
 
-func (status *Status) addQuorumAlerts() {
-	if !hasQuorum(status.Coordinators) {
+func (status *Status) addQuorumAlerts(topology router.Topology) {
+	if !hasQuorum(topology) {
 		status.addCriticalAlert("quorum_lost", "only %d of %d coordinators answer, expected a majority",
 			countReachable(status.Coordinators), len(status.Coordinators))
 	}

@@ -3,6 +3,7 @@ package admin
 import (
 	"cmp"
 	"context"
+	"slices"
 	"time"
 
 	"github.com/nimbara/nimbara/internal/rpc/router"
@@ -20,12 +21,14 @@ func countReachable(coordinators []router.Coordinator) (reachableCount int) {
 	return reachableCount
 }
 
-func hasQuorum(coordinators []router.Coordinator) bool {
-	return 2*countReachable(coordinators) > len(coordinators)
+// hasQuorum also holds for a minority of the members that leads every group, as it does after a recovery override.
+func hasQuorum(topology router.Topology) bool {
+	return 2*countReachable(topology.Coordinators) > len(topology.Coordinators) ||
+		!slices.Contains(topology.Leaders, "")
 }
 
-// watchTopology polls the coordinators until done is closed, or until most of them have been
-// unreachable for quorumTimeout. It returns the last topology, which is therefore never older
+// watchTopology polls the coordinators until done is closed, or until they have had no
+// quorum for quorumTimeout. It returns the last topology, which is therefore never older
 // than the other parts of a status.
 func (client *Client) watchTopology(
 	ctx context.Context, done <-chan struct{}, quorumTimeout time.Duration,
@@ -42,7 +45,7 @@ func (client *Client) watchTopology(
 			return router.Topology{}, err
 		}
 		topology = polled
-		if hasQuorum(topology.Coordinators) {
+		if hasQuorum(topology) {
 			lastQuorumAt = time.Now()
 		} else if time.Since(lastQuorumAt) >= quorumTimeout {
 			return topology, nil

@@ -136,7 +136,7 @@ func (client *Client) fetchStatusSources(
 	}
 	sources.topology = topology
 	sources.coordinatorAlerts = client.fetchCoordinatorAlerts(ctx, topology)
-	if !hasQuorum(topology.Coordinators) {
+	if !hasQuorum(topology) {
 		// The errors of the canceled calls do not name the cause.
 		for _, callErr := range []*error{&sources.nodesErr, &sources.reportsErr, &sources.auditErr} {
 			if *callErr != nil {
@@ -184,7 +184,7 @@ func (status *Status) IsComplete() bool { return status.Segments != nil && statu
 
 func composeStatus(sources statusSources) Status {
 	status := Status{Coordinators: sources.topology.Coordinators, Alerts: []Alert{}, Objects: sources.objectCount}
-	status.addQuorumAlerts()
+	status.addQuorumAlerts(sources.topology)
 	if sources.reportsErr != nil || len(sources.reports) == 0 || slices.Contains(sources.reports, nil) {
 		status.addCriticalAlert("shard_report_missing",
 			"segment health is unknown, because not every shard has reported: %v", sources.reportsErr)
