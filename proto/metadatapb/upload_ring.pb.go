@@ -75,10 +75,12 @@ func (x *ListRingNodesRequest) GetSubsetSeed() uint32 {
 }
 
 type ListRingNodesResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Nodes         []*NodeAddress         `protobuf:"bytes,1,rep,name=nodes,proto3" json:"nodes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Nodes []*NodeAddress         `protobuf:"bytes,1,rep,name=nodes,proto3" json:"nodes,omitempty"`
+	// So many nodes are offline that no segment can be read.
+	HasTooFewOnlineNodes bool `protobuf:"varint,2,opt,name=has_too_few_online_nodes,json=hasTooFewOnlineNodes,proto3" json:"has_too_few_online_nodes,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *ListRingNodesResponse) Reset() {
@@ -118,6 +120,13 @@ func (x *ListRingNodesResponse) GetNodes() []*NodeAddress {
 	return nil
 }
 
+func (x *ListRingNodesResponse) GetHasTooFewOnlineNodes() bool {
+	if x != nil {
+		return x.HasTooFewOnlineNodes
+	}
+	return false
+}
+
 var File_metadatapb_upload_ring_proto protoreflect.FileDescriptor
 
 const file_metadatapb_upload_ring_proto_rawDesc = "" +
@@ -126,9 +135,10 @@ const file_metadatapb_upload_ring_proto_rawDesc = "" +
 	"\x14ListRingNodesRequest\x12\x14\n" +
 	"\x05count\x18\x01 \x01(\rR\x05count\x12\x1f\n" +
 	"\vsubset_seed\x18\x02 \x01(\rR\n" +
-	"subsetSeed\"O\n" +
+	"subsetSeed\"\x87\x01\n" +
 	"\x15ListRingNodesResponse\x126\n" +
-	"\x05nodes\x18\x01 \x03(\v2 .nimbara.metadata.v1.NodeAddressR\x05nodes2t\n" +
+	"\x05nodes\x18\x01 \x03(\v2 .nimbara.metadata.v1.NodeAddressR\x05nodes\x126\n" +
+	"\x18has_too_few_online_nodes\x18\x02 \x01(\bR\x14hasTooFewOnlineNodes2t\n" +
 	"\n" +
 	"UploadRing\x12f\n" +
 	"\rListRingNodes\x12).nimbara.metadata.v1.ListRingNodesRequest\x1a*.nimbara.metadata.v1.ListRingNodesResponseB-Z+github.com/nimbara/nimbara/proto/metadatapbb\x06proto3"

@@ -1403,8 +1403,10 @@ func (x *AbortStream) GetStreamId() []byte {
 type Sweep struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	RowLimit uint32                 `protobuf:"varint,1,opt,name=row_limit,json=rowLimit,proto3" json:"row_limit,omitempty"`
-	// No multipart upload expires within this time after a restore or an override.
+	// No multipart upload expires within this time after its last part, a restore or an override.
 	UploadGraceNanos int64 `protobuf:"varint,2,opt,name=upload_grace_nanos,json=uploadGraceNanos,proto3" json:"upload_grace_nanos,omitempty"`
+	// No stream expires within this time after its last segment.
+	StreamGraceNanos int64 `protobuf:"varint,3,opt,name=stream_grace_nanos,json=streamGraceNanos,proto3" json:"stream_grace_nanos,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -1449,6 +1451,13 @@ func (x *Sweep) GetRowLimit() uint32 {
 func (x *Sweep) GetUploadGraceNanos() int64 {
 	if x != nil {
 		return x.UploadGraceNanos
+	}
+	return 0
+}
+
+func (x *Sweep) GetStreamGraceNanos() int64 {
+	if x != nil {
+		return x.StreamGraceNanos
 	}
 	return 0
 }
@@ -1941,10 +1950,11 @@ const file_shardpb_commands_proto_rawDesc = "" +
 	"\fACTION_PURGE\x10\x02\x12\x11\n" +
 	"\rACTION_REMOVE\x10\x03\"*\n" +
 	"\vAbortStream\x12\x1b\n" +
-	"\tstream_id\x18\x01 \x01(\fR\bstreamId\"R\n" +
+	"\tstream_id\x18\x01 \x01(\fR\bstreamId\"\x80\x01\n" +
 	"\x05Sweep\x12\x1b\n" +
 	"\trow_limit\x18\x01 \x01(\rR\browLimit\x12,\n" +
-	"\x12upload_grace_nanos\x18\x02 \x01(\x03R\x10uploadGraceNanos\"G\n" +
+	"\x12upload_grace_nanos\x18\x02 \x01(\x03R\x10uploadGraceNanos\x12,\n" +
+	"\x12stream_grace_nanos\x18\x03 \x01(\x03R\x10streamGraceNanos\"G\n" +
 	"\vAdoptPieces\x128\n" +
 	"\tadoptions\x18\x01 \x03(\v2\x1a.nimbara.shard.v1.AdoptionR\tadoptions\"\xe2\x01\n" +
 	"\bAdoption\x12\x1d\n" +

@@ -347,9 +347,11 @@ func (x *PartRow) GetContent() *ContentRef {
 }
 
 type UploadRow struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Upload        *metadatapb.Upload     `protobuf:"bytes,1,opt,name=upload,proto3" json:"upload,omitempty"`
-	ExpiresAt     int64                  `protobuf:"varint,2,opt,name=expires_at,json=expiresAt,proto3" json:"expires_at,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Upload    *metadatapb.Upload     `protobuf:"bytes,1,opt,name=upload,proto3" json:"upload,omitempty"`
+	ExpiresAt int64                  `protobuf:"varint,2,opt,name=expires_at,json=expiresAt,proto3" json:"expires_at,omitempty"`
+	// The shard time of its creation or last part. Absent before feature version 3.
+	ActiveAt      int64 `protobuf:"varint,10,opt,name=active_at,json=activeAt,proto3" json:"active_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -398,16 +400,25 @@ func (x *UploadRow) GetExpiresAt() int64 {
 	return 0
 }
 
+func (x *UploadRow) GetActiveAt() int64 {
+	if x != nil {
+		return x.ActiveAt
+	}
+	return 0
+}
+
 // StreamRow summarizes the extents of a stream. Extents never overlap, so they
 // cover [0, end_offset) exactly if byte_count equals end_offset.
 type StreamRow struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A closed stream belongs to an object or a part, or is being deleted.
-	IsClosed      bool   `protobuf:"varint,1,opt,name=is_closed,json=isClosed,proto3" json:"is_closed,omitempty"`
-	SegmentCount  uint32 `protobuf:"varint,2,opt,name=segment_count,json=segmentCount,proto3" json:"segment_count,omitempty"`
-	ByteCount     uint64 `protobuf:"varint,3,opt,name=byte_count,json=byteCount,proto3" json:"byte_count,omitempty"`
-	EndOffset     uint64 `protobuf:"varint,4,opt,name=end_offset,json=endOffset,proto3" json:"end_offset,omitempty"`
-	ExpiresAt     int64  `protobuf:"varint,5,opt,name=expires_at,json=expiresAt,proto3" json:"expires_at,omitempty"`
+	IsClosed     bool   `protobuf:"varint,1,opt,name=is_closed,json=isClosed,proto3" json:"is_closed,omitempty"`
+	SegmentCount uint32 `protobuf:"varint,2,opt,name=segment_count,json=segmentCount,proto3" json:"segment_count,omitempty"`
+	ByteCount    uint64 `protobuf:"varint,3,opt,name=byte_count,json=byteCount,proto3" json:"byte_count,omitempty"`
+	EndOffset    uint64 `protobuf:"varint,4,opt,name=end_offset,json=endOffset,proto3" json:"end_offset,omitempty"`
+	ExpiresAt    int64  `protobuf:"varint,5,opt,name=expires_at,json=expiresAt,proto3" json:"expires_at,omitempty"`
+	// The shard time of its last segment. Absent before feature version 3.
+	ActiveAt      int64 `protobuf:"varint,6,opt,name=active_at,json=activeAt,proto3" json:"active_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -473,6 +484,13 @@ func (x *StreamRow) GetEndOffset() uint64 {
 func (x *StreamRow) GetExpiresAt() int64 {
 	if x != nil {
 		return x.ExpiresAt
+	}
+	return 0
+}
+
+func (x *StreamRow) GetActiveAt() int64 {
+	if x != nil {
+		return x.ActiveAt
 	}
 	return 0
 }
@@ -944,11 +962,13 @@ const file_shardpb_rows_proto_rawDesc = "" +
 	"expires_at\x18\x02 \x01(\x03R\texpiresAt\"p\n" +
 	"\aPartRow\x12-\n" +
 	"\x04part\x18\x01 \x01(\v2\x19.nimbara.metadata.v1.PartR\x04part\x126\n" +
-	"\acontent\x18\x02 \x01(\v2\x1c.nimbara.shard.v1.ContentRefR\acontent\"_\n" +
+	"\acontent\x18\x02 \x01(\v2\x1c.nimbara.shard.v1.ContentRefR\acontent\"|\n" +
 	"\tUploadRow\x123\n" +
 	"\x06upload\x18\x01 \x01(\v2\x1b.nimbara.metadata.v1.UploadR\x06upload\x12\x1d\n" +
 	"\n" +
-	"expires_at\x18\x02 \x01(\x03R\texpiresAt\"\xaa\x01\n" +
+	"expires_at\x18\x02 \x01(\x03R\texpiresAt\x12\x1b\n" +
+	"\tactive_at\x18\n" +
+	" \x01(\x03R\bactiveAt\"\xc7\x01\n" +
 	"\tStreamRow\x12\x1b\n" +
 	"\tis_closed\x18\x01 \x01(\bR\bisClosed\x12#\n" +
 	"\rsegment_count\x18\x02 \x01(\rR\fsegmentCount\x12\x1d\n" +
@@ -957,7 +977,8 @@ const file_shardpb_rows_proto_rawDesc = "" +
 	"\n" +
 	"end_offset\x18\x04 \x01(\x04R\tendOffset\x12\x1d\n" +
 	"\n" +
-	"expires_at\x18\x05 \x01(\x03R\texpiresAt\"@\n" +
+	"expires_at\x18\x05 \x01(\x03R\texpiresAt\x12\x1b\n" +
+	"\tactive_at\x18\x06 \x01(\x03R\bactiveAt\"@\n" +
 	"\aSealRow\x12\x18\n" +
 	"\aattempt\x18\x01 \x01(\x04R\aattempt\x12\x1b\n" +
 	"\tis_sealed\x18\x02 \x01(\bR\bisSealed\"\xa4\x03\n" +
