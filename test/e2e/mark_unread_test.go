@@ -30,7 +30,7 @@ func TestPiecesThatWereMarkedUnreadCountAgainWhenTheirNodesReturn(t *testing.T) 
 	testcheck.RequireNoError(t, cluster.Start(absentNames...))
 	operated := operatedCluster{Cluster: cluster, t: t}
 	operated.waitForNodeCount(fleet.StateOnline, smallClusterNodeCount)
-	operated.requireRefusal("delete-lost --yes "+auditBucket+"/key", "not permanently lost")
+	operated.requireRefusal("delete-lost --yes --ignore-unknown-nodes "+auditBucket+"/key", "not permanently lost")
 	result = decodeAdminOutput[backup.Reconciliation](t, cluster, "reconcile")
 	if result.AdoptedPieces < marking.MarkedPieces || result.Segments != 1 || result.UnrecoverableSegments != 0 {
 		t.Errorf("reconcile returned %+v, expected %d adoptions and a recoverable segment", result, marking.MarkedPieces)
