@@ -167,13 +167,18 @@ func New(options Options) (*Client, error) {
 	if err != nil {
 		return nil, fmt.Errorf("create client: %w", err)
 	}
+	var receivedSize *atomic.Int64
+	if options.Certificate == nil {
+		receivedSize = new(atomic.Int64)
+	}
 	pool := piecerpc.NewPool(piecerpc.PoolConfig{
 		MaxConnections: options.MaxNodeConnections,
 		DialTimeout:    options.NodeTimeout,
 		StallTimeout:   options.NodeTimeout,
+		ReceivedSize:   receivedSize,
 	})
 	recorder := &servicereport.Recorder{}
-	scheduler := transfer.NewScheduler(transfer.SchedulerConfig{Pool: pool, Recorder: recorder})
+	scheduler := transfer.NewScheduler(transfer.SchedulerConfig{Pool: pool, Recorder: recorder, ReceivedSize: receivedSize})
 	// At the default limit the unit is 16 MiB, and the budgets hold two segments
 	// of plaintext, the pieces of two segments, and about 35 download windows.
 	unit := options.MemoryLimit / 64

@@ -54,12 +54,7 @@ func callWithinSharedTimeout[Response any](
 func callWithinRateLimit[Response any](
 	ctx context.Context, client *Client, call func(context.Context) (Response, error),
 ) (Response, error) {
-	attempt := func(caller *Client) (Response, error) {
-		ctx, cancel := caller.newCallContext(ctx)
-		defer cancel()
-		return callWithinSharedTimeout(ctx, call)
-	}
-	response, err := attempt(client)
+	response, err := callWithTimeout(ctx, client, call)
 	if !errors.Is(err, ErrRateLimited) {
 		admission.MarkAdmitted(ctx)
 		return response, err
@@ -69,7 +64,7 @@ func callWithinRateLimit[Response any](
 	}
 	continuation := client.withHeader(admission.ContinuationHeader, string(admission.GetPhase(ctx)))
 	for deadline := time.Now().Add(rateLimitTimeout); ; {
-		response, err = attempt(continuation)
+		response, err = callWithTimeout(ctx, continuation, call)
 		if !errors.Is(err, ErrRateLimited) || time.Now().After(deadline) {
 			return response, err
 		}

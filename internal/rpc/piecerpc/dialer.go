@@ -27,6 +27,8 @@ type dialer struct {
 	dialTCP DialFunc
 	timeout time.Duration
 	permits chan struct{}
+	// receivedSize is PoolConfig.ReceivedSize.
+	receivedSize *atomic.Int64
 }
 
 // dial returns a connection whose handshake has pinned node.ID.
@@ -52,6 +54,7 @@ func (dialer *dialer) dial(
 	config := configureTLS(pki.NewNodeDialTLS(node.ID))
 	config.ClientSessionCache = sessions
 	socket := newSocket(connection)
+	socket.receivedSize = dialer.receivedSize
 	stream := tls.Client(socket, config)
 	handshakeStartedAt := time.Now()
 	if err := stream.HandshakeContext(ctx); err != nil {

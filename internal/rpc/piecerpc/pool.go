@@ -55,6 +55,8 @@ type PoolConfig struct {
 	StallTimeout time.Duration
 	// Dial defaults to net.Dialer.DialContext.
 	Dial DialFunc
+	// ReceivedSize, if not nil, is increased by the bytes that arrive, including those of handshakes.
+	ReceivedSize *atomic.Int64
 }
 
 // Pool sends calls over at most one connection per node. It is safe for
@@ -110,6 +112,8 @@ func NewPool(config PoolConfig) *Pool {
 			dialTCP: config.Dial,
 			timeout: config.DialTimeout,
 			permits: make(chan struct{}, config.MaxConcurrentDials),
+
+			receivedSize: config.ReceivedSize,
 		},
 		stopped:   make(chan struct{}),
 		peers:     make(map[ids.NodeID]*peer),

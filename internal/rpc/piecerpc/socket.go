@@ -6,6 +6,7 @@ import (
 	"net"
 	"os"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/nimbara/nimbara/internal/base/bufferpool"
@@ -40,6 +41,8 @@ type socket struct {
 	// onProgress, if not nil, is called when bytes arrive, and when the peer accepts bytes that had to wait. It
 	// is set before the first read or write after the handshake.
 	onProgress func()
+	// receivedSize is PoolConfig.ReceivedSize.
+	receivedSize *atomic.Int64
 
 	// These fields belong to the reading goroutine.
 	readDeadline    time.Duration // in monotonic time; 0 is none
@@ -88,6 +91,9 @@ func (socket *socket) Read(destination []byte) (int, error) {
 	size, err := socket.direct.read(destination)
 	if size > 0 {
 		socket.reportProgress()
+	}
+	if socket.receivedSize != nil {
+		socket.receivedSize.Add(int64(max(size, 0)))
 	}
 	// TLS hides the start of a frame from the receiver until its record is complete.
 	if size > 0 && socket.readDeadline != 0 {

@@ -70,6 +70,9 @@ type call struct {
 	hasSpareDial bool
 	// isObserved is set once the call continues only for the recorder. The session's mutex guards it.
 	isObserved bool
+	// The session's mutex guards these two fields.
+	downlinkSample  downlinkSample
+	downlinkVerdict downlinkVerdict
 	// isStalled is set while the node is silent for far longer than the session's other nodes.
 	isStalled atomic.Bool
 
@@ -80,6 +83,7 @@ type call struct {
 	dialDuration   time.Duration
 	abortCause     error
 	lease          linkshare.Lease
+	throttleLease  linkshare.Lease
 
 	// These fields belong to the goroutine that runs the call, until the call is delivered.
 	rpc               piecerpc.Call
@@ -250,6 +254,7 @@ func (call *call) finish(err error) {
 	call.summarizeOutcomes()
 	call.returnPermit()
 	call.returnLease()
+	call.releaseThrottle()
 	call.countTraffic()
 	call.link.completeCall(call)
 	if call.direction == directionRead {

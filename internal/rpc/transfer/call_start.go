@@ -16,6 +16,9 @@ const maxWindowedCallSize = 2 * maxSmallCallSize
 
 // start does not block. The session's goroutine finishes a call that has no goroutine of its own.
 func (call *call) start() {
+	if call.ctx == nil && call.isThrottled() {
+		call.createContext()
+	}
 	if call.ctx == nil {
 		lease, isGranted := call.getWindow().TryAcquire(call.size)
 		if isGranted {
@@ -48,6 +51,9 @@ func (call *call) execute() error {
 	if call.isLargePut() {
 		stopWatching := call.watchNode()
 		defer stopWatching()
+	}
+	if err := call.waitForThrottle(); err != nil {
+		return err
 	}
 	err := call.sendRequest()
 	if err == nil || !call.mayHaveFailedInUplinkQueue() {

@@ -127,6 +127,8 @@ type holderState struct {
 	// isTaken is set while the holder has a request, and after it has served or failed one.
 	isTaken   bool
 	busyCount uint8
+	// hasTimedOut is set once a request has gone unanswered on a congested downlink.
+	hasTimedOut bool
 }
 
 // SplitStripes divides stripes at the multiples of RangeStripeCount, where proofs are shortest.
@@ -223,6 +225,9 @@ func (request *request) getHolder() *Holder { return &request.read.Holders[reque
 func (session *Session) applyReadResults(call *call, plan *plan) {
 	plan.lane = call.lane
 	nodeTime := call.getNodeTime(call.endedAt)
+	if call.outcome == OutcomeOK {
+		call.recordDownlinkVerdict(downlinkUncongested)
+	}
 	for index := range call.requests {
 		request := &call.requests[index]
 		read := request.read
@@ -248,14 +253,14 @@ func (session *Session) applyReadResults(call *call, plan *plan) {
 				call:      call,
 			})
 		} else {
-			read.addFailure(request, result.Data, session.config.CallTimeout == 0)
+			read.addFailure(request, result.Data, session.config.CallTimeout == 0, call.isThrottled())
 		}
 		session.advanceRead(read, plan)
 	}
 }
 
 // addFailure lists the holder of a failed request in Failures, or makes it a candidate again.
-func (read *Read) addFailure(request *request, data []byte, retriesBusy bool) {
+func (read *Read) addFailure(request *request, data []byte, retriesBusy, retriesTimeout bool) {
 	state := &read.holderStates[request.holderIndex]
 	failure := Failure{
 		Holder: *request.getHolder(), Outcome: request.outcome, Err: request.err, IsRefused: request.isRefused,
@@ -270,12 +275,18 @@ func (read *Read) addFailure(request *request, data []byte, retriesBusy bool) {
 			state.isTaken = false
 			return
 		}
+	case OutcomeUnanswered:
+		if retriesTimeout && !state.hasTimedOut {
+			state.hasTimedOut = true
+			state.isTaken = false
+			return
+		}
 	case OutcomeMissing, OutcomeCorrupt:
 		read.Segment.markInvalid(failure.Holder.Number)
 		if read.Stripes.Count == 1 && len(data) == read.rangeSize {
 			failure.Data = bytes.Clone(data)
 		}
-	case OutcomeOK, OutcomeRejected, OutcomeUnanswered, OutcomeLocal:
+	case OutcomeOK, OutcomeRejected, OutcomeLocal:
 	}
 	read.Failures = append(read.Failures, failure)
 }

@@ -66,7 +66,11 @@ func (call *call) getUnobservedTime(forecast callForecast) time.Duration {
 
 // getRetransmissionTime returns the time for which TCP may back off while small calls congest the process's link.
 func (call *call) getRetransmissionTime() time.Duration {
-	return min(stallLatencyFactor*call.getWindow().GetCongestedDuration(), maxUnobservedTime)
+	duration := call.getWindow().GetCongestedDuration()
+	if call.isThrottled() {
+		duration = max(duration, minLateAge)
+	}
+	return min(stallLatencyFactor*duration, maxUnobservedTime)
 }
 
 // latencySummary describes the calls of one session in one direction.
@@ -129,6 +133,7 @@ func (session *Session) reviewCall(call *call, plan *plan) {
 		return
 	}
 	forecast := call.link.getCallForecast(call, plan.now)
+	call.reviewDownlink(forecast, plan.now)
 	session.detectStall(call, forecast, plan.now)
 	switch {
 	case call.isReplaced:
@@ -173,6 +178,7 @@ func (session *Session) detectStall(call *call, forecast callForecast, now time.
 	if idleTime > threshold {
 		// A silent node uses none of the link, and must not delay the calls to others.
 		call.takeLease().Release()
+		call.releaseThrottle()
 	}
 }
 
@@ -243,7 +249,7 @@ func (session *Session) approveSubstitute(call *call, remaining time.Duration, b
 	case phase == phaseDialing, session.isTrickling(call, now):
 		return true
 	default:
-		return session.scheduler.directions[directionRead].duplicates.tryCharge(call, now)
+		return !call.isThrottled() && session.scheduler.directions[directionRead].duplicates.tryCharge(call, now)
 	}
 }
 

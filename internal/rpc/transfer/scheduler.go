@@ -36,6 +36,9 @@ type SchedulerConfig struct {
 	Recorder *servicereport.Recorder
 	// IsUnreported gives order.UnreportedRead to the get orders that Keys signs.
 	IsUnreported bool
+	// ReceivedSize, if not nil, is that of Pool's configuration. It enables the throttle for downlinks below about
+	// 1.5 Mbit/s. Gateways and workers have none, so that slow nodes can never limit their concurrency.
+	ReceivedSize *atomic.Int64
 }
 
 // Scheduler holds the speed estimates and the queues of every node that the process has used. It is safe
@@ -51,6 +54,7 @@ type Scheduler struct {
 	uploadBacklogSizes [laneCount]atomic.Int64
 	spareDials         *rate.Limiter
 	observations       *semaphore.Weighted
+	readThrottle       linkshare.Throttle
 }
 
 type direction uint8

@@ -18,7 +18,7 @@ const (
 // is nearly always distant, and a substitute gains nothing if it needs a dial too (journal/transfer-tails.md).
 func (session *Session) dialSpareHolder(call *call, plan *plan) {
 	phase, since := call.getPhase()
-	if !session.config.IsCustomer || phase != phaseDialing || call.hasSpareDial ||
+	if !session.config.IsCustomer || phase != phaseDialing || call.hasSpareDial || call.isThrottled() ||
 		plan.now.Sub(since) < minSpareDialAge {
 		return
 	}

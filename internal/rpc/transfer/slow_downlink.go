@@ -1,0 +1,106 @@
+package transfer
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/nimbara/nimbara/internal/rpc/linkshare"
+	"github.com/nimbara/nimbara/internal/rpc/piecerpc"
+)
+
+const (
+	// A dial or a read is late after minLateAge, three round trips, and its size at timelyBytesPerSecond.
+	minLateAge           = time.Second
+	timelyBytesPerSecond = 16 << 10
+	// The downlink explains a late read only if its rate is between these two. Below them the nodes are silent,
+	// and above them it has enough packets for every connection.
+	minSlowDownlinkRate = 2 << 10
+	maxSlowDownlinkRate = 192 << 10
+	// downlinkSampleInterval has several packets at minSlowDownlinkRate.
+	downlinkSampleInterval = minLateAge / 2
+)
+
+// downlinkVerdict is what a read has shown about the process's downlink.
+type downlinkVerdict uint8
+
+const (
+	downlinkUnjudged downlinkVerdict = iota
+	downlinkCongested
+	downlinkUncongested
+)
+
+// downlinkSample is the value of SchedulerConfig.ReceivedSize at one time.
+type downlinkSample struct {
+	takenAt      time.Time
+	receivedSize int64
+}
+
+// GetCongestedReadCount returns the number of reads that were late while the downlink was congested.
+func (scheduler *Scheduler) GetCongestedReadCount() int64 {
+	return scheduler.readThrottle.GetLateCount()
+}
+
+func (call *call) isThrottled() bool {
+	return call.direction == directionRead && call.session.scheduler.readThrottle.IsLimiting()
+}
+
+// waitForThrottle precedes the dial, whose packets cross the downlink too.
+func (call *call) waitForThrottle() error {
+	if call.direction != directionRead {
+		return nil
+	}
+	lease, err := call.session.scheduler.readThrottle.Acquire(call.ctx)
+	if err != nil {
+		return fmt.Errorf("%w: %w", piecerpc.ErrLocal, err)
+	}
+	call.mutex.Lock()
+	defer call.mutex.Unlock()
+	call.throttleLease = lease
+	return nil
+}
+
+func (call *call) releaseThrottle() {
+	call.mutex.Lock()
+	lease := call.throttleLease
+	call.throttleLease = linkshare.Lease{}
+	call.mutex.Unlock()
+	lease.Release()
+}
+
+// reviewDownlink judges the downlink by its rate during a late read. The session's mutex is held.
+func (call *call) reviewDownlink(forecast callForecast, now time.Time) {
+	counter := call.session.scheduler.config.ReceivedSize
+	previous := call.downlinkSample
+	elapsed := now.Sub(previous.takenAt)
+	if counter == nil || call.direction != directionRead || elapsed < downlinkSampleInterval {
+		return
+	}
+	call.downlinkSample = downlinkSample{takenAt: now, receivedSize: counter.Load()}
+	lateAge := minLateAge + 3*forecast.roundTrip
+	if phase, _ := call.getPhase(); phase == phaseSent {
+		lateAge += getTransferTime(call.size, timelyBytesPerSecond)
+	}
+	if previous.takenAt.IsZero() || call.getAge(now) < lateAge {
+		return
+	}
+	rate := float64(call.downlinkSample.receivedSize-previous.receivedSize) / elapsed.Seconds()
+	if rate >= minSlowDownlinkRate && rate <= maxSlowDownlinkRate {
+		call.recordDownlinkVerdict(downlinkCongested)
+	} else {
+		call.recordDownlinkVerdict(downlinkUncongested)
+		call.releaseThrottle()
+	}
+}
+
+// recordDownlinkVerdict counts only the first verdict of a read. The session's mutex is held.
+func (call *call) recordDownlinkVerdict(verdict downlinkVerdict) {
+	if call.downlinkVerdict != downlinkUnjudged {
+		return
+	}
+	call.downlinkVerdict = verdict
+	if verdict == downlinkCongested {
+		call.session.scheduler.readThrottle.LowerLimit()
+	} else {
+		call.session.scheduler.readThrottle.RaiseLimit()
+	}
+}
