@@ -88,8 +88,10 @@ func (window *Window) Acquire(ctx context.Context, size int) (Lease, error) {
 	return Lease{}, ctx.Err()
 }
 
-// GetRate returns the bytes per second that the link is known to have.
-func (window *Window) GetRate() float64 { return float64(window.getSize()) / targetDuration.Seconds() }
+// GetRate returns the bytes per second that the link is known to have. latency is that of Lease.Complete.
+func (window *Window) GetRate(latency time.Duration) float64 {
+	return float64(window.getSize()) / (targetDuration + latency).Seconds()
+}
 
 // GetCongestedDuration returns the time that a transfer takes while the link is congested, and otherwise 0.
 func (window *Window) GetCongestedDuration() time.Duration {
@@ -142,7 +144,8 @@ func (lease Lease) Release() {
 }
 
 // Complete ends a transfer that has crossed the link. Concurrent calls may overwrite each other's estimate.
-func (lease Lease) Complete() {
+// latency is the time that any transfer takes on the idle link.
+func (lease Lease) Complete(latency time.Duration) {
 	window := lease.window
 	if window == nil {
 		return
@@ -150,13 +153,13 @@ func (lease Lease) Complete() {
 	defer lease.Release()
 	duration := max(time.Since(lease.grantedAt), time.Millisecond)
 	deliveredSize := window.completedSize.Add(lease.size) - lease.completedSize
-	supportedSize := int64(float64(deliveredSize) * targetDuration.Seconds() / duration.Seconds())
+	supportedSize := int64(float64(deliveredSize) * (targetDuration + latency).Seconds() / duration.Seconds())
 	size := window.getSize()
 	switch {
-	case duration <= targetDuration:
+	case duration <= targetDuration+latency:
 		window.fastCount.Add(1)
 		window.congestedDuration.Store(0)
-	case duration <= slowDuration:
+	case duration <= slowDuration+latency:
 		window.congestedDuration.Store(0)
 	case window.fastCount.Load() == lease.fastCount && window.activeSize.Load() >= min(size, initialWindowSize):
 		window.congestedDuration.Store(int64(duration))

@@ -252,6 +252,7 @@ func (call *call) finish(err error) {
 	}
 	call.items.release()
 	call.summarizeOutcomes()
+	call.recordLinkLatency()
 	call.returnPermit()
 	call.returnLease()
 	call.releaseThrottle()
@@ -296,7 +297,7 @@ func (call *call) summarizeOutcomes() {
 func (call *call) returnLease() {
 	lease := call.takeLease()
 	if call.outcome == OutcomeOK {
-		lease.Complete()
+		lease.Complete(call.session.scheduler.getLinkLatency(call.size))
 	} else {
 		lease.Release()
 	}
@@ -311,7 +312,7 @@ func (call *call) returnPermit() {
 	isSlow := duration > getTransferTime(call.size, linkshare.TargetBytesPerSecond)
 	switch {
 	case call.outcome == OutcomeOK:
-		permit.Complete(call.servedSize, max(duration-call.handshakeDuration, duration/4))
+		permit.Complete(call.servedSize, call.getOccupancy(duration))
 	case errors.Is(call.err, piecerpc.ErrConnectionLost) && isSlow:
 		// A node closes the connection of a transfer that is too slow.
 		permit.Complete(call.size, duration)

@@ -20,6 +20,9 @@ const (
 type transmitter struct {
 	bytesPerSecond atomic.Int64
 	byteCount      atomic.Int64
+	// dropsChunks makes a queue above linkQueueDelay drop chunks, which TCP's backoff then delays.
+	dropsChunks atomic.Bool
+	dropCount   atomic.Int64
 
 	mutex  sync.Mutex
 	idleAt time.Time
@@ -36,6 +39,16 @@ func (transmitter *transmitter) enqueueBytes(size int) (sentAt time.Time) {
 		transmitter.idleAt = transmitter.idleAt.Add(time.Duration(int64(size) * int64(time.Second) / rate))
 	}
 	return transmitter.idleAt
+}
+
+func (transmitter *transmitter) waitForRetransmissions() {
+	for timeout := 2 * linkQueueDelay; transmitter.dropsChunks.Load(); timeout *= 2 {
+		if time.Until(transmitter.enqueueBytes(0)) <= linkQueueDelay {
+			return
+		}
+		// Real connections differ in their timeouts. Equal ones would collide again, and leave the link idle.
+		time.Sleep(timeout + timeout*time.Duration(transmitter.dropCount.Add(1)%64)/64)
+	}
 }
 
 // simulatedLink is the net.Listener of one node. Unlike a socket, it works in the virtual time of synctest.
@@ -131,6 +144,7 @@ func (network *simulatedNetwork) forwardStream(
 			if err != nil {
 				return
 			}
+			clientSide.waitForRetransmissions()
 			delay := max(time.Until(nodeSide.enqueueBytes(size)), time.Until(clientSide.enqueueBytes(size)))
 			chunks <- chunk{data: bytes.Clone(buffer[:size]), deliverAt: time.Now().Add(delay + link.roundTrip/2)}
 			time.Sleep(delay - linkQueueDelay - time.Duration(network.extraQueueDelay.Load()))

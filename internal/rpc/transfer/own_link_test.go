@@ -49,6 +49,16 @@ func TestSmallReadsAreNotRepeatedOverASlowDownlink(t *testing.T) {
 	})
 }
 
+func runWritesWithoutCancellation(scheduler *transfer.Scheduler, writes []*transfer.Write) {
+	session := scheduler.NewSession(transfer.SessionConfig{})
+	defer session.Close()
+	session.AddWrites(writes...)
+	for endedCount := 0; endedCount < len(writes); {
+		<-session.Ready()
+		endedCount += len(session.TakeEvents().Writes)
+	}
+}
+
 func TestPutsToSilentNodesTimeOutConcurrently(t *testing.T) {
 	runWithFleet(t, 80, []nodeProfile{fastProfile}, func(t *testing.T, cluster *testFleet) {
 		scheduler := cluster.newScheduler(nil)
@@ -58,16 +68,32 @@ func TestPutsToSilentNodesTimeOutConcurrently(t *testing.T) {
 			link.dropsDials.Store(true)
 		}
 		writes := newSegment(t, 0, segmentSize).newWrites(cluster.holders)
-		session := scheduler.NewSession(transfer.SessionConfig{})
-		defer session.Close()
 		startedAt := time.Now()
-		session.AddWrites(writes...)
-		for endedCount := 0; endedCount < len(writes); {
-			<-session.Ready()
-			endedCount += len(session.TakeEvents().Writes)
-		}
+		runWritesWithoutCancellation(scheduler, writes)
 		requireOutcome(t, writes, transfer.OutcomeUnanswered)
 		// The first put may be in the buffers of a slow uplink for 40 s. Its timeout and one dial follow.
 		checkAtMost(t, "the duration", time.Since(startedAt), time.Minute)
 	})
+}
+
+func TestLongRoundTripIsNotTakenForCongestion(t *testing.T) {
+	const roundTrip = 2100 * time.Millisecond
+	profiles := []nodeProfile{{bytesPerSecond: 200 * megabit, roundTrip: roundTrip}}
+	// The pieces of the first size use only the window, and those of the second a permit too.
+	for _, size := range []int{smallSegmentSize, 500_000} {
+		runWithFleet(t, 80, profiles, func(t *testing.T, cluster *testFleet) {
+			scheduler := cluster.newScheduler(nil)
+			startedAt := time.Now()
+			var uploads sync.WaitGroup
+			var allWrites []*transfer.Write
+			for index := range smallSegmentCount {
+				writes := newSegment(t, index, size).newWrites(cluster.holders)
+				allWrites = append(allWrites, writes...)
+				uploads.Go(func() { runWritesWithoutCancellation(scheduler, writes) })
+			}
+			uploads.Wait()
+			requireOutcome(t, allWrites, transfer.OutcomeOK)
+			checkAtMost(t, "the duration", time.Since(startedAt), 15*roundTrip)
+		})
+	}
 }

@@ -54,6 +54,7 @@ type Scheduler struct {
 	uploadBacklogSizes [laneCount]atomic.Int64
 	spareDials         *rate.Limiter
 	observations       *semaphore.Weighted
+	minRoundTrip       atomic.Int64
 	readThrottle       linkshare.Throttle
 }
 

@@ -7,6 +7,7 @@ import (
 
 	"github.com/nimbara/nimbara/internal/base/poll"
 	"github.com/nimbara/nimbara/internal/model/ids"
+	"github.com/nimbara/nimbara/internal/rpc/linkshare"
 )
 
 const (
@@ -28,15 +29,11 @@ type UploadAdmission struct {
 // ticket, which would otherwise expire while many segments share a slow link. The only error is that of ctx.
 func (scheduler *Scheduler) AdmitUpload(ctx context.Context, size int) (*UploadAdmission, error) {
 	// Small segments have a backlog of their own, so that they never wait for large ones.
-	lane := selectLane(size / ids.TotalPieces)
-	totalSize := &scheduler.uploadBacklogSizes[lane]
-	getRate := scheduler.directions[directionWrite].ownLink.GetRate
-	if lane == laneSmall {
-		getRate = scheduler.directions[directionWrite].ownWindow.GetRate
-	}
+	pieceSize := size / ids.TotalPieces
+	totalSize := &scheduler.uploadBacklogSizes[selectLane(pieceSize)]
 	for {
 		backlogSize := totalSize.Load()
-		rate := getRate()
+		rate := scheduler.getUplinkRate(pieceSize)
 		backlog := getTransferTime(int(backlogSize), rate)
 		if backlog > minUploadBacklog && backlog+getTransferTime(size, rate) > maxUploadBacklog {
 			if err := poll.SleepFor(ctx, admissionPollInterval); err != nil {
@@ -46,6 +43,18 @@ func (scheduler *Scheduler) AdmitUpload(ctx context.Context, size int) (*UploadA
 			return &UploadAdmission{backlogSize: totalSize, size: size}, nil
 		}
 	}
+}
+
+// getUplinkRate returns the bytes per second at which pieces of pieceSize bytes are known to be sent.
+func (scheduler *Scheduler) getUplinkRate(pieceSize int) float64 {
+	uplink := &scheduler.directions[directionWrite]
+	latency := scheduler.getLinkLatency(pieceSize)
+	if selectLane(pieceSize) == laneSmall {
+		return uplink.ownWindow.GetRate(latency)
+	}
+	// A permit carries no bytes during the round trip of its put.
+	sendTime := getTransferTime(pieceSize, linkshare.TargetBytesPerSecond)
+	return uplink.ownLink.GetRate() * sendTime.Seconds() / (sendTime + latency).Seconds()
 }
 
 // Shrink states that at most size bytes remain to be sent. The last call has a size of 0.
