@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -71,6 +72,17 @@ func TestGatewayWithoutNodesIsReadyOnlyIfNoOtherServes(t *testing.T) {
 	testcheck.RequireNoError(t, err)
 	_, err = gateways[0].FetchPage(t.Context(), "/ready")
 	testcheck.RequireNoError(t, err)
+}
+
+func TestSelfTestFailsWhileTooFewNodesAreOnline(t *testing.T) {
+	t.Parallel()
+	shape := devtest.NewShape(30)
+	shape.CoordinatorCount = 1
+	cluster := devtest.Start(t, shape, nil)
+	testcheck.RequireNoError(t, cluster.Kill("node-0", "node-1"))
+	cluster.WaitForStatus(t, "the alert no_gateway", func(status admin.Status) bool {
+		return slices.ContainsFunc(status.Alerts, func(alert admin.Alert) bool { return alert.Name == "no_gateway" })
+	})
 }
 
 func TestGatewayReportsItsInvalidRoleCertificate(t *testing.T) {

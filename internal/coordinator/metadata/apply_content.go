@@ -158,6 +158,7 @@ func (apply *applier) commitSegment(
 	stream.ByteCount += uint64(added.size)
 	stream.EndOffset = max(stream.GetEndOffset(), added.getEndOffset())
 	stream.ExpiresAt = int64(expiresAt)
+	stream.ActiveAt = apply.getActivityTime()
 	apply.store.Set(makeExtentKey(streamID, added.getEndOffset()), added.encode())
 	if err := writeRow(apply.store, streamKey, stream); err != nil {
 		return nil, err

@@ -18,12 +18,14 @@ func (apply *applier) createUpload(mutation *shardpb.Mutation, create *shardpb.C
 	rowKey := makeUploadKey(getBucket(mutation), mutation.GetKey(), mutation.GetId())
 	expiresAt := apply.addTimeout(time.Duration(create.GetIdleTimeoutNanos()))
 	apply.store.Set(makeTimerKey(expiresAt, timerUploadExpiry, mutation.GetId()), rowKey)
-	return writeRow(apply.store, rowKey, &shardpb.UploadRow{ExpiresAt: int64(expiresAt), Upload: &metadatapb.Upload{
+	upload := &metadatapb.Upload{
 		UploadId:         mutation.GetId(),
 		CreatedUnixNanos: mutation.GetWallUnixNanos(),
 		Attributes:       create.GetAttributes(),
 		Checksum:         create.GetChecksum(),
-	}})
+	}
+	row := &shardpb.UploadRow{Upload: upload, ExpiresAt: int64(expiresAt), ActiveAt: apply.getActivityTime()}
+	return writeRow(apply.store, rowKey, row)
 }
 
 // readUpload returns an upload of the mutation's key, or a rejection.
@@ -55,6 +57,7 @@ func (apply *applier) commitPart(mutation *shardpb.Mutation, commit *shardpb.Com
 		return nil, err
 	}
 	upload.ExpiresAt = int64(apply.addTimeout(time.Duration(commit.GetIdleTimeoutNanos())))
+	upload.ActiveAt = apply.getActivityTime()
 	if err := writeRow(apply.store, uploadKey, upload); err != nil {
 		return nil, err
 	}

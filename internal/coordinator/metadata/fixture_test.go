@@ -202,10 +202,19 @@ func (shard *testShard) newCompletion(key string, uploadID []byte, numbers ...ui
 
 // sweepAfter runs the timers that are due after duration, and those that they create.
 func (shard *testShard) sweepAfter(duration time.Duration) {
+	shard.sweepWithTimeoutAfter(idleTimeout, duration)
+}
+
+// sweepWithTimeoutAfter is sweepAfter with timeout as the setting for idle streams and uploads.
+func (shard *testShard) sweepWithTimeoutAfter(timeout, duration time.Duration) {
+	values, err := settings.Values{}.WithOverrides(map[string]string{
+		"upload.multipart_timeout": timeout.String(), "upload.stream_timeout": timeout.String(),
+	})
+	shard.expectError(err, nil)
 	shard.AdvanceTime(duration)
 	for range 4 {
 		shard.AdvanceTime(time.Nanosecond)
-		shard.expectError(proposeSweeps(context.Background(), shard, settings.Values{}), nil)
+		shard.expectError(proposeSweeps(context.Background(), shard, values), nil)
 	}
 }
 

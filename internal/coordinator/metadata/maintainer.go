@@ -148,6 +148,7 @@ func proposeSweeps(ctx context.Context, group replication.Group, values settings
 	sweep := &shardpb.Sweep{RowLimit: sweepRowLimit}
 	if group.GetFeatureVersion() >= feature.Version3 {
 		sweep.UploadGraceNanos = int64(settings.UploadMultipartTimeout.Get(values))
+		sweep.StreamGraceNanos = int64(settings.UploadStreamTimeout.Get(values))
 	}
 	var hasMore bool
 	err := group.Read(ctx, func(store kv.Reader, now clustertime.Time) (err error) {

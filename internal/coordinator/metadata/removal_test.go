@@ -48,6 +48,18 @@ func TestActivityPostponesTheExpiryOfStreamsAndUploads(t *testing.T) {
 	shard.expectNoDataRows()
 }
 
+func TestRaisedTimeoutAppliesToIdleStreamsAndUploads(t *testing.T) {
+	shard := newTestShard(t)
+	shard.AdvanceTime(10 * idleTimeout)
+	shard.createStream(1, 10)
+	shard.createUpload("key")
+	shard.sweepWithTimeoutAfter(3*idleTimeout, 2*idleTimeout)
+	shard.expectRowCount(tableStream, 1)
+	shard.expectRowCount(tableUpload, 1)
+	shard.sweepWithTimeoutAfter(3*idleTimeout, idleTimeout)
+	shard.expectNoDataRows()
+}
+
 func TestDelayedPurgeKeepsTheUploadsOfALiveBucket(t *testing.T) {
 	shard := newTestShard(t)
 	shard.createUpload("key")

@@ -81,6 +81,8 @@ type applier struct {
 	recoveryEpoch  uint64
 	// uploadGraceEnd is the earliest time at which a sweep expires a multipart upload.
 	uploadGraceEnd clustertime.Time
+	// sweep is the command of the entry, if it is a sweep.
+	sweep *shardpb.Sweep
 	// healthCheckedAt is that of the entry's mutation, or 0.
 	healthCheckedAt clustertime.Time
 	// deleteBudget is the number of unreferenced rows that the entry may still delete.
@@ -127,6 +129,7 @@ func (apply *applier) applyCommand(encoded []byte) (*shardpb.Result, error) {
 	case *shardpb.Command_RecordReconciliation:
 		return &shardpb.Result{}, writeRow(apply.store, reconciliationKey, command.RecordReconciliation)
 	case *shardpb.Command_Sweep:
+		apply.sweep = command.Sweep
 		if err := apply.loadUploadGrace(time.Duration(command.Sweep.GetUploadGraceNanos())); err != nil {
 			return nil, err
 		}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/nimbara/nimbara/internal/model/clustertime"
+	"github.com/nimbara/nimbara/internal/model/feature"
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/replication/kv"
 	"github.com/nimbara/nimbara/proto/shardpb"
@@ -100,13 +101,15 @@ func (apply *applier) runTimer(timer rawRow) (isDone bool, err error) {
 		return true, apply.expireTombstone(timer, id)
 	case timerStreamExpiry:
 		stream, err := readRow[shardpb.StreamRow](apply.store, makeIDKey(tableStream, id))
-		if err != nil || stream == nil || stream.GetIsClosed() || apply.postponeTimer(timer, stream.GetExpiresAt()) {
+		expiresAt := extendExpiry(stream.GetExpiresAt(), stream.GetActiveAt(), apply.sweep.GetStreamGraceNanos())
+		if err != nil || stream == nil || stream.GetIsClosed() || apply.postponeTimer(timer, expiresAt) {
 			return true, err
 		}
 		return true, apply.abortStream(id)
 	case timerUploadExpiry:
 		upload, err := readRow[shardpb.UploadRow](apply.store, timer.value)
-		expiresAt := max(upload.GetExpiresAt(), int64(apply.uploadGraceEnd))
+		expiresAt := extendExpiry(upload.GetExpiresAt(), upload.GetActiveAt(), apply.sweep.GetUploadGraceNanos())
+		expiresAt = max(expiresAt, int64(apply.uploadGraceEnd))
 		if err != nil || upload == nil || apply.postponeTimer(timer, expiresAt) {
 			return true, err
 		}
@@ -114,6 +117,19 @@ func (apply *applier) runTimer(timer rawRow) (isDone bool, err error) {
 	default:
 		return apply.continueDeletion(kind, id)
 	}
+}
+
+// getActivityTime returns the active_at of a stream or an upload that the entry extends.
+func (apply *applier) getActivityTime() int64 {
+	if apply.featureVersion < feature.Version3 {
+		return 0
+	}
+	return int64(apply.now)
+}
+
+// extendExpiry applies a timeout that was raised after activeAt. A lowered one deletes nothing early.
+func extendExpiry(expiresAt, activeAt, timeoutNanos int64) int64 {
+	return max(expiresAt, activeAt+timeoutNanos)
 }
 
 // postponeTimer copies timer to expiresAt and returns true, unless that has passed.

@@ -3,6 +3,8 @@ package objectapi
 import (
 	"context"
 
+	"github.com/nimbara/nimbara/internal/model/fleet"
+	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/proto/metadatapb"
 )
 
@@ -19,9 +21,22 @@ func (service *ringService) ListRingNodes(
 	_ context.Context, request *metadatapb.ListRingNodesRequest,
 ) (*metadatapb.ListRingNodesResponse, error) {
 	nodes := service.server.selectors.listRing(request.GetSubsetSeed(), service.server.getControlTime())
-	response := &metadatapb.ListRingNodesResponse{}
+	view, _ := service.server.config.Fleet.GetView()
+	response := &metadatapb.ListRingNodesResponse{HasTooFewOnlineNodes: hasTooFewOnlineNodes(view.Nodes)}
 	for _, node := range nodes[:min(len(nodes), int(min(request.GetCount(), maxRingNodes)))] {
 		response.Nodes = append(response.Nodes, newNodeAddress(node))
 	}
 	return response, nil
+}
+
+// hasTooFewOnlineNodes is false for a fleet that is too small to have stored a segment.
+func hasTooFewOnlineNodes(nodes *fleet.Table) bool {
+	var nodeCount, onlineCount int
+	for node := range nodes.AllNodes() {
+		nodeCount++
+		if !node.Facts.HasAny(fleet.Offline) && !node.Facts.IsFinal() {
+			onlineCount++
+		}
+	}
+	return nodeCount >= ids.RequiredPieces && onlineCount < ids.RequiredPieces
 }

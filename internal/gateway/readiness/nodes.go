@@ -31,11 +31,16 @@ type nodeSampler struct {
 	dialer *net.Dialer
 	// candidates is the last list of healthy nodes that a coordinator returned.
 	candidates []*metadatapb.NodeAddress
+	// hasTooFewOnlineNodes is from the same response.
+	hasTooFewOnlineNodes bool
 }
 
-// checkNodes fails if the share of reachable nodes is too small for an upload.
+// checkNodes fails if too few nodes are online for a read, or the share of reachable ones is too small for an upload.
 func (sampler *nodeSampler) checkNodes(ctx context.Context, coordinators *router.Router) error {
 	sampler.refreshCandidates(ctx, coordinators)
+	if sampler.hasTooFewOnlineNodes {
+		return fmt.Errorf("fewer than %d nodes are online", ids.RequiredPieces)
+	}
 	if _, err := sampler.dialNodes(ctx, sampler.drawSample(smallSampleSize)); err == nil {
 		return nil
 	}
@@ -58,6 +63,7 @@ func (sampler *nodeSampler) refreshCandidates(ctx context.Context, coordinators 
 		})
 	if err == nil {
 		sampler.candidates = response.GetNodes()
+		sampler.hasTooFewOnlineNodes = response.GetHasTooFewOnlineNodes()
 	}
 }
 
