@@ -144,3 +144,16 @@ func TestUploadSurvivesALargeRegionBesideManySmallOnes(t *testing.T) {
 		}
 	}
 }
+
+func TestOwnersDoNotReachTheirCapInARegionThatOthersCanFill(t *testing.T) {
+	selector := NewSelector(fleettest.ModifyNodes(fleettest.NewView(60, 20, 20), func(node *fleet.Node) {
+		if node.Alias <= 60 {
+			node.Owner = fleet.OwnerID(1 + node.Alias%5)
+		} else {
+			node.Facts = fleet.Unvetted
+		}
+	}))
+	if upload, err := selector.SelectForUpload(newRandom()); err != nil || len(upload.Nodes) != 67 {
+		t.Errorf("the upload has %d nodes and error %v, expected 67", len(upload.Nodes), err)
+	}
+}

@@ -2,6 +2,7 @@ package placement
 
 import (
 	"math/rand/v2"
+	"slices"
 
 	"github.com/nimbara/nimbara/internal/model/fleet"
 	"github.com/nimbara/nimbara/internal/model/ids"
@@ -23,6 +24,8 @@ type selection struct {
 	nodes         []*fleet.Node
 	areCapsWaived bool
 	isNewSegment  bool
+	// skippedRegions get no node from addProportionally.
+	skippedRegions map[fleet.RegionID]bool
 }
 
 func (selection *selection) selectNodes(request Request) {
@@ -34,7 +37,7 @@ func (selection *selection) selectNodes(request Request) {
 		selection.occupancy.AddSlot(selector.view.Nodes, alias, true)
 	}
 	count := min(max(request.Count, 0), ids.TotalPieces)
-	selection.nodes = make([]*fleet.Node, 0, count)
+	selection.nodes = slices.Grow(selection.nodes, count)
 	if request.Purpose == ForVetting {
 		selection.addVettingTargets(count)
 		return
@@ -74,6 +77,20 @@ func (selection *selection) selectNodes(request Request) {
 	}
 }
 
+// addOutsideLargestRegions starts a selection in the regions that did not get the most pieces of refused. An owner
+// with nodes everywhere can otherwise reach its cap where other nodes could have taken the pieces.
+func (selection *selection) addOutsideLargestRegions(refused *Occupancy) {
+	selection.skippedRegions = map[fleet.RegionID]bool{}
+	for index := range selection.selector.regions {
+		region := selection.selector.regions[index].id
+		selection.skippedRegions[region] = refused.countRegionPieces(region) == refused.largestRegionCount
+	}
+	for _, poolTier := range uploadTiers {
+		selection.addProportionally(poolTier, ids.TotalPieces-vettedUploadPieceCount)
+	}
+	selection.skippedRegions = nil
+}
+
 func (selection *selection) addVettingTargets(targetLength int) {
 	for source := selection.selector; source != nil && len(selection.nodes) < targetLength; {
 		if !selection.addFromPool(&source.vettingTargets) {
@@ -108,6 +125,9 @@ func (selection *selection) addProportionally(poolTier tier, targetLength int) {
 	cursors := make([]regionCursor, 0, inlineRegionCount)
 	for index := range selection.selector.regions {
 		region := &selection.selector.regions[index]
+		if selection.skippedRegions[region.id] {
+			continue
+		}
 		pieceCount := float64(selection.occupancy.countRegionPieces(region.id)) + selection.random.Float64()
 		cursors = append(cursors, regionCursor{selection.selector, index, pieceCount * region.pieceCost})
 	}

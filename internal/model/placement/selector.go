@@ -187,7 +187,17 @@ func (selector *Selector) SelectForUpload(random *rand.Rand) (Upload, error) {
 		// The proportional share of a dominant region would leave too few pieces outside it.
 		rules.RegionCap = min(rules.RegionCap, ids.TotalPieces-ids.MinimumCommitPieces)
 	}
-	selection := selection{selector: selector, random: random, occupancy: Occupancy{rules: rules}, isNewSegment: true}
+	first := selection{selector: selector, random: random, occupancy: Occupancy{rules: rules}}
+	if upload, err := first.completeUpload(); err == nil {
+		return upload, nil
+	}
+	second := selection{selector: selector, random: random, occupancy: Occupancy{rules: rules}}
+	second.addOutsideLargestRegions(&first.occupancy)
+	return second.completeUpload()
+}
+
+func (selection *selection) completeUpload() (Upload, error) {
+	selection.isNewSegment = true
 	selection.selectNodes(Request{Count: ids.TotalPieces})
 	if len(selection.nodes) < ids.MinimumCommitPieces {
 		return Upload{}, fmt.Errorf("%d nodes can take a piece, expected at least %d",
