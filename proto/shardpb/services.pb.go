@@ -788,6 +788,7 @@ type NodeAssumption struct {
 	AddedFacts    uint32  `protobuf:"varint,2,opt,name=added_facts,json=addedFacts,proto3" json:"added_facts,omitempty"`
 	Region        *uint32 `protobuf:"varint,3,opt,name=region,proto3,oneof" json:"region,omitempty"`
 	OwnerId       *uint64 `protobuf:"fixed64,4,opt,name=owner_id,json=ownerId,proto3,oneof" json:"owner_id,omitempty"`
+	Subnet        *uint64 `protobuf:"fixed64,5,opt,name=subnet,proto3,oneof" json:"subnet,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -846,6 +847,13 @@ func (x *NodeAssumption) GetRegion() uint32 {
 func (x *NodeAssumption) GetOwnerId() uint64 {
 	if x != nil && x.OwnerId != nil {
 		return *x.OwnerId
+	}
+	return 0
+}
+
+func (x *NodeAssumption) GetSubnet() uint64 {
+	if x != nil && x.Subnet != nil {
+		return *x.Subnet
 	}
 	return 0
 }
@@ -1391,15 +1399,17 @@ const file_shardpb_services_proto_rawDesc = "" +
 	"\bsettings\x18\x02 \x03(\v2*.nimbara.shard.v1.Assumption.SettingsEntryR\bsettings\x1a;\n" +
 	"\rSettingsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x9c\x01\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xc4\x01\n" +
 	"\x0eNodeAssumption\x12\x14\n" +
 	"\x05alias\x18\x01 \x01(\rR\x05alias\x12\x1f\n" +
 	"\vadded_facts\x18\x02 \x01(\rR\n" +
 	"addedFacts\x12\x1b\n" +
 	"\x06region\x18\x03 \x01(\rH\x00R\x06region\x88\x01\x01\x12\x1e\n" +
-	"\bowner_id\x18\x04 \x01(\x06H\x01R\aownerId\x88\x01\x01B\t\n" +
+	"\bowner_id\x18\x04 \x01(\x06H\x01R\aownerId\x88\x01\x01\x12\x1b\n" +
+	"\x06subnet\x18\x05 \x01(\x06H\x02R\x06subnet\x88\x01\x01B\t\n" +
 	"\a_regionB\v\n" +
-	"\t_owner_id\"\xce\x01\n" +
+	"\t_owner_idB\t\n" +
+	"\a_subnet\"\xce\x01\n" +
 	"\x13AssessImpactRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\fR\x06cursor\x12<\n" +

@@ -44,18 +44,25 @@ func (change *Change) updateSubnets(changed ...*controlpb.NodeRecord) {
 	if change.FeatureVersion < feature.Version3 || !slices.ContainsFunc(changed, hasServingSubnet) {
 		return
 	}
-	forest := subnetForest{}
-	for _, node := range change.state.nodes.listMatching(connectsTwoSubnets) {
-		servingSubnet, _ := getServingSubnet(node)
-		forest.mergeSets(getSourceSubnet(node), servingSubnet)
-	}
-	getSubnetID := func(node *controlpb.NodeRecord) uint64 { return uint64(forest.findRoot(getSourceSubnet(node))) }
+	getSubnetID := NewSubnetResolver(change.state.nodes.listMatching(connectsTwoSubnets))
 	isOutdated := func(node *controlpb.NodeRecord) bool { return node.Subnet != getSubnetID(node) }
 	for _, node := range change.state.nodes.listMatching(isOutdated) {
 		node = proto.CloneOf(node)
 		node.Subnet = getSubnetID(node)
 		change.putNode(node)
 	}
+}
+
+// NewSubnetResolver returns the function that gives a record its subnet ID in a fleet of nodes.
+func NewSubnetResolver(nodes []*controlpb.NodeRecord) func(*controlpb.NodeRecord) uint64 {
+	forest := subnetForest{}
+	for _, node := range nodes {
+		if connectsTwoSubnets(node) {
+			servingSubnet, _ := getServingSubnet(node)
+			forest.mergeSets(getSourceSubnet(node), servingSubnet)
+		}
+	}
+	return func(node *controlpb.NodeRecord) uint64 { return uint64(forest.findRoot(getSourceSubnet(node))) }
 }
 
 // updateSubnetsAfterVerdicts follows the nodes that the entry has made final or reinstated. It runs once per entry,

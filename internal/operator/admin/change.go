@@ -6,6 +6,8 @@ import (
 	"net/netip"
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/nimbara/nimbara/internal/coordinator/control"
 	"github.com/nimbara/nimbara/internal/model/fleet"
 	"github.com/nimbara/nimbara/internal/model/ids"
@@ -120,13 +122,16 @@ func (snapshot *Fleet) PlanReinstatement(members []Member) *Change {
 	change.Members = FilterMembers(members, func(member Member) bool {
 		return member.Facts.HasAny(fleet.Suspended | fleet.Disqualified)
 	})
+	if slices.ContainsFunc(members, func(member Member) bool { return member.Facts.HasAny(fleet.Disqualified) }) {
+		change.assumeSubnetUpdate(listAliases(change.Members))
+	}
 	return change
 }
 
 // PlanAssignment describes Client.AssignNodes under the CIDR map rules.
 func (snapshot *Fleet) PlanAssignment(members []Member, assignment Assignment, rules []RegionRule) *Change {
 	matchRegion := newRegionMatcher(rules)
-	return snapshot.planDomainChange(members, func(member *Member) {
+	change := snapshot.planDomainChange(members, func(member *Member) {
 		if assignment.Owner != nil {
 			member.Owner = *assignment.Owner
 		}
@@ -137,6 +142,41 @@ func (snapshot *Fleet) PlanAssignment(members []Member, assignment Assignment, r
 			member.Region = matchRegion(member.ObservedIP)
 		}
 	})
+	change.assumeSubnetUpdate(nil)
+	return change
+}
+
+// assumeSubnetUpdate adds the recomputation of every node's subnet, which follows an assignment or the end of a
+// disqualification.
+func (change *Change) assumeSubnetUpdate(reinstatedAliases []uint32) {
+	if change.fleet.revision == nil {
+		return
+	}
+	var records []*controlpb.NodeRecord
+	for _, node := range change.fleet.nodes {
+		record := proto.CloneOf(node.Record)
+		if slices.Contains(reinstatedAliases, record.Alias) {
+			record.Facts &^= uint32(fleet.Disqualified)
+		}
+		records = append(records, record)
+	}
+	assumptions := map[uint32]*shardpb.NodeAssumption{}
+	for _, assumed := range change.assumption.Nodes {
+		assumptions[assumed.Alias] = assumed
+	}
+	getSubnetID := control.NewSubnetResolver(records)
+	for _, record := range records {
+		subnet := getSubnetID(record)
+		if subnet == record.Subnet {
+			continue
+		}
+		assumed := assumptions[record.Alias]
+		if assumed == nil {
+			assumed = &shardpb.NodeAssumption{Alias: record.Alias}
+			change.assumption.Nodes = append(change.assumption.Nodes, assumed)
+		}
+		assumed.Subnet = &subnet
+	}
 }
 
 // PlanRegionRule describes Client.SetRegionRule, given the present rules. skippedCount nodes of

@@ -23,7 +23,8 @@ type Fleet struct {
 	view        fleet.View
 	regionIDs   map[string]uint32
 	controlTime clustertime.Time
-	// revision is nil if the cluster cannot check a precondition.
+	nodes       []*adminpb.NodeStatus
+	// revision is nil below feature.Version3.
 	revision *uint64
 	// isUnlisted has the nodes that await reconciliation.
 	isUnlisted map[ids.NodeAlias]bool
@@ -58,6 +59,7 @@ func (client *Client) GetFleet(ctx context.Context) (*Fleet, error) {
 		view:        convertView(response, values),
 		regionIDs:   regionIDs,
 		isUnlisted:  isUnlisted,
+		nodes:       response.Nodes,
 		revision:    response.FleetRevision,
 		controlTime: clustertime.Time(response.ControlTime),
 	}, nil

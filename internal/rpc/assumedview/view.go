@@ -25,6 +25,9 @@ func ApplyAssumption(view fleet.View, assumption *shardpb.Assumption) (fleet.Vie
 		if assumed.OwnerId != nil {
 			changed.Owner = fleet.OwnerID(assumed.GetOwnerId())
 		}
+		if assumed.Subnet != nil {
+			changed.Subnet = fleet.SubnetID(assumed.GetSubnet())
+		}
 		changes = append(changes, changed)
 	}
 	values, err := view.Settings.WithOverrides(assumption.GetSettings())
