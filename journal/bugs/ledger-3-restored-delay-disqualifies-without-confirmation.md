@@ -4,8 +4,10 @@
 
 **Cause.** The check assumed that each suspension and pending challenge had just begun.
 
-**Fix.** Any shorter `reputation.disqualify_delay` needs confirmation while a node is suspended. So does any shorter `containment.deadline` or
-`node.offline_disqualify_after` while one is contained.
+**Fix.** Any shorter `reputation.disqualify_delay` needs confirmation while a node is suspended. So does any shorter `containment.deadline`
+while one is contained. The check of `node.offline_disqualify_after` uses the age of each node's oldest pending challenge.
+
+**Failed attempt.** Without that age, lowering the limit from 30 to 20 days needed confirmation during any outage.
 
 **Test.** `TestShorterDeadlineNeedsConfirmationWhileItRunsForANode` fails without the fix.
 

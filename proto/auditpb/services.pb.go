@@ -1634,8 +1634,10 @@ type ListNodeAuditsResponse_Node struct {
 	Passed uint64                 `protobuf:"varint,2,opt,name=passed,proto3" json:"passed,omitempty"`
 	Failed uint64                 `protobuf:"varint,3,opt,name=failed,proto3" json:"failed,omitempty"`
 	// The number of owed challenges.
-	Pending       uint32 `protobuf:"varint,4,opt,name=pending,proto3" json:"pending,omitempty"`
-	LastPassAt    int64  `protobuf:"varint,5,opt,name=last_pass_at,json=lastPassAt,proto3" json:"last_pass_at,omitempty"`
+	Pending    uint32 `protobuf:"varint,4,opt,name=pending,proto3" json:"pending,omitempty"`
+	LastPassAt int64  `protobuf:"varint,5,opt,name=last_pass_at,json=lastPassAt,proto3" json:"last_pass_at,omitempty"`
+	// The highest PendingChallenge.age.
+	PendingAge    int64 `protobuf:"varint,6,opt,name=pending_age,json=pendingAge,proto3" json:"pending_age,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1701,6 +1703,13 @@ func (x *ListNodeAuditsResponse_Node) GetPending() uint32 {
 func (x *ListNodeAuditsResponse_Node) GetLastPassAt() int64 {
 	if x != nil {
 		return x.LastPassAt
+	}
+	return 0
+}
+
+func (x *ListNodeAuditsResponse_Node) GetPendingAge() int64 {
+	if x != nil {
+		return x.PendingAge
 	}
 	return 0
 }
@@ -1801,16 +1810,18 @@ const file_auditpb_services_proto_rawDesc = "" +
 	"\fcoverage_low\x18\x0f \x01(\bR\vcoverageLow\x12/\n" +
 	"\x13unreachable_regions\x18\x10 \x01(\rR\x12unreachableRegions\x12%\n" +
 	"\x0emass_unserving\x18\x11 \x01(\bR\rmassUnserving\"\x17\n" +
-	"\x15ListNodeAuditsRequest\"\xe8\x01\n" +
+	"\x15ListNodeAuditsRequest\"\x89\x02\n" +
 	"\x16ListNodeAuditsResponse\x12C\n" +
-	"\x05nodes\x18\x01 \x03(\v2-.nimbara.audit.v1.ListNodeAuditsResponse.NodeR\x05nodes\x1a\x88\x01\n" +
+	"\x05nodes\x18\x01 \x03(\v2-.nimbara.audit.v1.ListNodeAuditsResponse.NodeR\x05nodes\x1a\xa9\x01\n" +
 	"\x04Node\x12\x14\n" +
 	"\x05alias\x18\x01 \x01(\rR\x05alias\x12\x16\n" +
 	"\x06passed\x18\x02 \x01(\x04R\x06passed\x12\x16\n" +
 	"\x06failed\x18\x03 \x01(\x04R\x06failed\x12\x18\n" +
 	"\apending\x18\x04 \x01(\rR\apending\x12 \n" +
 	"\flast_pass_at\x18\x05 \x01(\x03R\n" +
-	"lastPassAt\")\n" +
+	"lastPassAt\x12\x1f\n" +
+	"\vpending_age\x18\x06 \x01(\x03R\n" +
+	"pendingAge\")\n" +
 	"\x13GetNodeAuditRequest\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\"\x9d\x03\n" +
 	"\tNodeAudit\x12\x17\n" +

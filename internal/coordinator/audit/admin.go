@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"strings"
+	"time"
 
 	"github.com/nimbara/nimbara/internal/coordinator/audit/servicescore"
 	"github.com/nimbara/nimbara/internal/model/clustertime"
@@ -53,11 +54,16 @@ func (service *Service) ListNodeAudits(
 	for node := range view.Nodes.AllNodes() {
 		nodeReputation := service.config.State.GetReputation(node.Alias)
 		if nodeReputation.Passed+nodeReputation.Failed > 0 || len(nodeReputation.Pending) > 0 {
+			var pendingAge time.Duration
+			for _, pending := range nodeReputation.Pending {
+				pendingAge = max(pendingAge, pending.Age)
+			}
 			response.Nodes = append(response.Nodes, &auditpb.ListNodeAuditsResponse_Node{
 				Alias:      uint32(node.Alias),
 				Passed:     nodeReputation.Passed,
 				Failed:     nodeReputation.Failed,
 				Pending:    uint32(len(nodeReputation.Pending)),
+				PendingAge: int64(pendingAge),
 				LastPassAt: service.config.Control.ToWallTime(int64(nodeReputation.LastPassAt)),
 			})
 		}

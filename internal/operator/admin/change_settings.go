@@ -2,6 +2,8 @@ package admin
 
 import (
 	"cmp"
+	"context"
+	"fmt"
 	"slices"
 	"strings"
 	"time"
@@ -10,6 +12,7 @@ import (
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/model/release"
 	"github.com/nimbara/nimbara/internal/model/settings"
+	"github.com/nimbara/nimbara/proto/auditpb"
 )
 
 // reactionTime is the time that an operator needs to notice a wrong deadline.
@@ -33,7 +36,25 @@ var irreversibleDeadlines = []struct {
 
 // PlanSettings describes Client.SetSettings. Its Members are the nodes that a shortened
 // deadline can disqualify within reactionTime.
-func (snapshot *Fleet) PlanSettings(overrides map[string]string) (*Change, error) {
+func (client *Client) PlanSettings(ctx context.Context, snapshot *Fleet, overrides map[string]string) (*Change, error) {
+	pendingAges := map[ids.NodeAlias]time.Duration{}
+	if _, found := overrides[settings.NodeOfflineDisqualifyAfter.GetName()]; found {
+		audits, err := callControl(ctx, client, auditpb.NewAuditAdminClient, auditpb.AuditAdminClient.ListNodeAudits,
+			&auditpb.ListNodeAuditsRequest{})
+		if err != nil {
+			return nil, fmt.Errorf("list pending challenges: %w", err)
+		}
+		for _, node := range audits.Nodes {
+			pendingAges[ids.NodeAlias(node.Alias)] = time.Duration(node.PendingAge)
+		}
+	}
+	return snapshot.planSettings(overrides, pendingAges)
+}
+
+// planSettings takes the age of each node's oldest pending challenge.
+func (snapshot *Fleet) planSettings(
+	overrides map[string]string, pendingAges map[ids.NodeAlias]time.Duration,
+) (*Change, error) {
 	values, err := snapshot.view.Settings.WithOverrides(overrides)
 	if err != nil {
 		return nil, err
@@ -44,13 +65,16 @@ func (snapshot *Fleet) PlanSettings(overrides map[string]string) (*Change, error
 	expiresSoon := func(deadline settings.Setting[time.Duration], elapsed time.Duration) bool {
 		return isShortened(deadline) && deadline.Get(values)-elapsed < reactionTime
 	}
-	// The snapshot lacks the age of a suspension or a pending challenge, so any shorter deadline may have passed.
-	shortensContainment := isShortened(settings.ContainmentDeadline) || isShortened(settings.NodeOfflineDisqualifyAfter)
 	members := FilterMembers(listActiveWithout(snapshot.Members, 0), func(member Member) bool {
-		outageDuration := max(snapshot.controlTime.Sub(member.offlineSince), 0)
-		return (member.Facts.HasAny(fleet.Offline) && expiresSoon(settings.NodeOfflineDisqualifyAfter, outageDuration)) ||
+		absence := pendingAges[member.Alias]
+		if member.Facts.HasAny(fleet.Offline) {
+			absence = max(absence, snapshot.controlTime.Sub(member.offlineSince))
+		}
+		isAbsent := member.Facts.HasAny(fleet.Offline | fleet.Contained)
+		// The progress of the other two deadlines is unknown here, so any shorter one may have passed.
+		return (isAbsent && expiresSoon(settings.NodeOfflineDisqualifyAfter, absence)) ||
 			(member.Facts.HasAny(fleet.Suspended) && isShortened(settings.ReputationDisqualifyDelay)) ||
-			(member.Facts.HasAny(fleet.Contained) && shortensContainment)
+			(member.Facts.HasAny(fleet.Contained) && isShortened(settings.ContainmentDeadline))
 	})
 	change := snapshot.planFactChange("allow the disqualification of", members, fleet.Disqualified)
 	change.assumption.Settings = overrides

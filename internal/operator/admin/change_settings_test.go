@@ -2,10 +2,12 @@ package admin
 
 import (
 	"testing"
+	"time"
 
 	"github.com/nimbara/nimbara/internal/base/testcheck"
 	"github.com/nimbara/nimbara/internal/model/fleet"
 	"github.com/nimbara/nimbara/internal/model/fleet/fleettest"
+	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/model/settings"
 )
 
@@ -37,7 +39,7 @@ func TestSettingsThatEndangerDataNeedConfirmation(t *testing.T) {
 	} {
 		overrides, err := settings.ParseAssignments([]string{assignment})
 		testcheck.RequireNoError(t, err)
-		change, err := snapshot.PlanSettings(overrides)
+		change, err := snapshot.planSettings(overrides, nil)
 		testcheck.RequireNoError(t, err)
 		if isHarmless, err := change.IsHarmless(); err != nil || isHarmless != expectedHarmless {
 			t.Errorf("%s: harmless is %t with error %v, expected %t", assignment, isHarmless, err, expectedHarmless)
@@ -56,7 +58,8 @@ func TestShorterDeadlineNeedsConfirmationWhileItRunsForANode(t *testing.T) {
 		var err error
 		snapshot.view.Settings, err = settings.Values{}.WithOverrides(map[string]string{name: "7d"})
 		testcheck.RequireNoError(t, err)
-		change, err := snapshot.PlanSettings(map[string]string{name: "2d"})
+		pendingAges := map[ids.NodeAlias]time.Duration{snapshot.Members[0].Alias: 25 * time.Hour}
+		change, err := snapshot.planSettings(map[string]string{name: "2d"}, pendingAges)
 		testcheck.RequireNoError(t, err)
 		if impact := change.GetNodeImpact(); impact.NodeCount != 1 || len(impact.Hazards) == 0 {
 			t.Errorf("%s: the impact is %+v, expected a hazard for 1 node", name, impact)

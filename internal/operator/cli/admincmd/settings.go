@@ -29,7 +29,7 @@ func newSetCommand() *cobra.Command {
 	}, planSettings)
 }
 
-func planSettings(_ context.Context, run adminaction.Invocation, current *admin.Fleet) (adminaction.Proposal, error) {
+func planSettings(ctx context.Context, run adminaction.Invocation, current *admin.Fleet) (adminaction.Proposal, error) {
 	overrides, err := settings.ParseAssignments(run.Arguments)
 	if err != nil {
 		return adminaction.Proposal{}, err
@@ -39,7 +39,7 @@ func planSettings(_ context.Context, run adminaction.Invocation, current *admin.
 			cli.WriteRow(output, name+"="+overrides[name])
 		}
 	}}
-	change, err := current.PlanSettings(overrides)
+	change, err := run.Client.PlanSettings(ctx, current, overrides)
 	return adminaction.Proposal{Change: change, Apply: func(ctx context.Context) (adminaction.Output, error) {
 		return result, run.Client.SetSettings(ctx, overrides)
 	}}, err
