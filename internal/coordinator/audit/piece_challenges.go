@@ -92,7 +92,11 @@ func (service *Service) drawPieces(
 			pieceChallenge.IsRouteCheck = true
 			pieceChallenge.StripeCount = 1
 		case plan.IsExtended:
-			extendChallenge(policy, pieceChallenge, int(stripe.StripeIndex))
+			selectRange(pieceChallenge, int(stripe.StripeIndex))
+			pieceChallenge.IsExtended = true
+			pieceChallenge.ResponseTimeoutNanos = int64(policy.GetExtendedTimeout())
+		case plan.IsRange:
+			selectRange(pieceChallenge, int(stripe.StripeIndex))
 		}
 		delete(nodeChallenges, node.Alias)
 		challenges = append(challenges, pieceChallenge)
@@ -100,18 +104,16 @@ func (service *Service) drawPieces(
 	return challenges
 }
 
-// extendChallenge limits the challenge of a whole piece to a range that a download would request: its first
+// selectRange limits the challenge of a whole piece to a range that a download would request: its first
 // one, or the one that contains the random stripeIndex.
-func extendChallenge(policy *servicescore.Policy, pieceChallenge *auditpb.PieceChallenge, stripeIndex int) {
+func selectRange(pieceChallenge *auditpb.PieceChallenge, stripeIndex int) {
 	ranges := transfer.SplitStripes(merkle.StripeRange{Count: int(pieceChallenge.StripeCount)})
 	stripes := ranges[stripeIndex/transfer.RangeStripeCount]
 	if stripeIndex%2 == 1 {
 		stripes = merkle.StripeRange{Count: min(ranges[0].Count, transfer.RangeStripeCount/2)}
 	}
-	pieceChallenge.IsExtended = true
 	pieceChallenge.FirstStripe = uint32(stripes.First)
 	pieceChallenge.StripeCount = uint32(stripes.Count)
-	pieceChallenge.ResponseTimeoutNanos = int64(policy.GetExtendedTimeout())
 }
 
 func (service *Service) newPieceChallenge(

@@ -47,7 +47,10 @@ func (tracker *Tracker) RecordChallenge(
 		score.lastAccuser = witness.Name
 	case !isCounted:
 	case isServed:
-		tracker.recordLargeRead(score, tracker.getRoutineDelay(policy, result), now)
+		tracker.recordLargeRead(policy, score, now)
+		if !score.isRangeChallenge {
+			score.routineChallengeAt = tracker.drawChallengeTime(tracker.getRoutineDelay(policy, result), now)
+		}
 		if result.RequestedBytes >= score.unservedChallengeBytes {
 			score.unservedChallengeBytes = 0
 		}
@@ -55,6 +58,8 @@ func (tracker *Tracker) RecordChallenge(
 		score.recordUnservedChallenge(result, isUnservedUnderLoad)
 		if result.IsRefused {
 			tracker.recordRefusal(witness.Role, score, now)
+		} else if result.IsExtended {
+			score.unservedExtendedWeight = state.getExtendedFailureWeight(node, score.challengedAt)
 		}
 		if !score.isUnserving {
 			// A node that fails slowly does not delay its next challenge by that.
@@ -75,9 +80,15 @@ func (tracker *Tracker) getRoutineDelay(policy *Policy, served ChallengeResult) 
 	return time.Duration(fraction * float64(policy.ChallengeInterval))
 }
 
+func (state *nodeState) getExtendedFailureWeight(node *fleet.Node, challengedAt clustertime.Time) float64 {
+	if node.Facts.HasAny(fleet.Offline) || state.offlineAt > challengedAt {
+		return outageFailureWeight
+	}
+	return extendedFailureWeight
+}
+
 func (score *roleScore) recordUnservedChallenge(result ChallengeResult, isUnderLoad bool) {
 	score.hasUnservedChallenge = true
-	score.hasUnservedExtendedChallenge = result.IsExtended && !result.IsRefused
 	score.hasFailedUnderLoad = isUnderLoad
 	score.unservedChallengeBytes = max(score.unservedChallengeBytes, min(result.RequestedBytes, largeReadBytes))
 	score.excusedUntil = 0
@@ -92,8 +103,10 @@ func (tracker *Tracker) settleBudget(score *roleScore, result ChallengeResult) {
 		tracker.challengeCredit += unusedBytes
 		tracker.refundedBytes += unusedBytes
 	}
+	// The kind of a challenge that an earlier leader has charged is unknown.
+	isWholePiece := score.chargedBytes > 0 && !score.isRangeChallenge && !result.IsExtended
 	score.chargedBytes = 0
-	if !result.IsExtended {
+	if isWholePiece {
 		const smoothingFactor = 0.25
 		pieceBytes := max(float64(result.RequestedBytes), schedule.ChallengeBytes)
 		tracker.meanPieceBytes += smoothingFactor * (pieceBytes - tracker.meanPieceBytes)

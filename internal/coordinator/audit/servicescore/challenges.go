@@ -26,6 +26,8 @@ const (
 	excusedIntervalCount = 30
 	// rangeBytes is the most that one request of a challenge reads.
 	rangeBytes = 128 << 10
+	// rangeIntervalCount intervals without a large read make a range challenge due.
+	rangeIntervalCount = 60
 	// surveyNodeCount random nodes are challenged after a node's first refusal. If over a quarter
 	// refuse, this reaches nearly all before the first verdict, which depends on their number.
 	surveyNodeCount = 4
@@ -45,6 +47,8 @@ const (
 	orderRecovering
 	// orderUnserving is an unserving node that still fails. A few dozen can use the whole budget.
 	orderUnserving
+	// orderRange is a node that is due only for a range challenge.
+	orderRange
 	challengeOrderCount
 )
 
@@ -57,6 +61,8 @@ type Challenge struct {
 	// IsExtended is set if load would excuse an ordinary challenge. The witness then reads one range, and
 	// repeats its request for Policy.GetExtendedTimeout. An honest node serves that on a full link.
 	IsExtended bool
+	// IsRange limits the challenge to one range. Such challenges use spare budget, and postpone no other.
+	IsRange bool
 }
 
 // ChallengeResult is how a node served a Challenge.
@@ -83,10 +89,15 @@ func (tracker *Tracker) PlanChallenges(
 	for index, node := range candidates[:min(len(candidates), maxPieceChallenges)] {
 		// Otherwise a witness that always reports just after another could find no credit at any report.
 		isReserved := index < reservedCount
-		if policy.ChallengeBytesPerSecond > 0 && expectedBytes >= tracker.challengeCredit && !isReserved {
+		isRange := !tracker.getNode(node).isChallengeDue(witness.Role, now)
+		credit := tracker.challengeCredit
+		if isRange {
+			credit -= policy.getCreditLimit() / 2 // The next witness may have more urgent challenges.
+		}
+		if policy.ChallengeBytesPerSecond > 0 && expectedBytes >= credit && !isReserved {
 			break
 		}
-		challenges = append(challenges, tracker.startChallenge(policy, witness.Role, node, now))
+		challenges = append(challenges, tracker.startChallenge(policy, witness.Role, node, isRange, now))
 		expectedBytes += tracker.getNode(node).scores[witness.Role].chargedBytes
 	}
 	tracker.challengeCredit -= expectedBytes
@@ -98,15 +109,21 @@ func (tracker *Tracker) PlanChallenges(
 	return challenges, expectedBytes - deductedBytes
 }
 
-func (tracker *Tracker) startChallenge(policy *Policy, role Role, node *fleet.Node, now clustertime.Time) Challenge {
+func (tracker *Tracker) startChallenge(
+	policy *Policy, role Role, node *fleet.Node, isRange bool, now clustertime.Time,
+) Challenge {
 	state := tracker.getNode(node)
 	score := &state.scores[role]
-	challenge := Challenge{Alias: node.Alias, IsExtended: score.hasExcusedRead || state.isExcused(role, now)}
+	challenge := Challenge{Alias: node.Alias, IsRange: isRange}
+	challenge.IsExtended = score.hasExcusedRead || state.isExcused(role, now)
+	score.isRangeChallenge = isRange
 	timeout := policy.ResponseTimeout
 	score.chargedBytes = tracker.meanPieceBytes
+	if challenge.IsExtended || isRange {
+		score.chargedBytes = min(score.chargedBytes, rangeBytes)
+	}
 	if challenge.IsExtended {
 		timeout = policy.GetExtendedTimeout()
-		score.chargedBytes = min(score.chargedBytes, rangeBytes)
 		score.excusedUntil = now.Add(excusedIntervalCount * policy.Interval)
 	}
 	score.challengedAt = now
@@ -120,8 +137,7 @@ func (tracker *Tracker) startChallenge(policy *Policy, role Role, node *fleet.No
 
 func (tracker *Tracker) accrueCredit(policy *Policy, now clustertime.Time) {
 	accrued := policy.ChallengeBytesPerSecond * max(0, now.Sub(tracker.creditedAt)).Seconds()
-	limit := policy.ChallengeBytesPerSecond * policy.GetReportInterval().Seconds()
-	tracker.challengeCredit = min(tracker.challengeCredit+accrued, limit)
+	tracker.challengeCredit = min(tracker.challengeCredit+accrued, policy.getCreditLimit())
 	if policy.ChallengeBytesPerSecond == 0 {
 		tracker.challengeCredit = 0
 	}
@@ -145,12 +161,22 @@ func (tracker *Tracker) listCandidates(
 				time.Duration(tracker.random.Float64() * float64(policy.ChallengeInterval)),
 			)
 		}
-		if !state.isChallengeDue(witness.Role, now) {
+		if score.rangeChallengeAt == 0 {
+			score.rangeChallengeAt = now.Add(time.Duration(tracker.random.IntN(rangeIntervalCount)) * policy.Interval)
+		}
+		var order challengeOrder
+		switch {
+		case state.awaitsChallengeResult(witness.Role, now):
+			continue
+		case state.isChallengeDue(witness.Role, now):
+			order = score.getChallengeOrder(node.Facts)
+		case now >= score.rangeChallengeAt && !score.needsFollowUp():
+			order = orderRange
+		default:
 			continue
 		}
 		isReachable := witness.hasRouteTo(node.Region) || witness.canEndVerdict(policy, node, now)
 		if isReachable && !tracker.awaitsSecondWitness(witness, node, score) {
-			order := score.getChallengeOrder(node.Facts)
 			candidates[order] = append(candidates[order], node)
 		}
 	}
@@ -159,8 +185,7 @@ func (tracker *Tracker) listCandidates(
 	}
 	outageCount := maxOutageChallenges
 	if policy.ChallengeBytesPerSecond > 0 {
-		reportBytes := policy.ChallengeBytesPerSecond * policy.GetReportInterval().Seconds() /
-			float64(len(tracker.witnesses))
+		reportBytes := policy.getCreditLimit() / float64(len(tracker.witnesses))
 		outageCount = min(outageCount, max(1, int(reportBytes/2/schedule.ChallengeBytes)))
 	}
 	if failed := candidates[orderOutage]; len(failed) > outageCount {
@@ -170,18 +195,19 @@ func (tracker *Tracker) listCandidates(
 	return slices.Concat(candidates[:]...), len(candidates[orderOutage])
 }
 
+// awaitsChallengeResult keeps two challenges from competing for the node's link.
+func (state *nodeState) awaitsChallengeResult(role Role, now clustertime.Time) bool {
+	usesLink := func(score *roleScore) bool { return now < score.challengedUntil && !score.expectsNoBytes }
+	return now < state.scores[role].challengedUntil || state.hasScore(usesLink)
+}
+
+// isChallengeDue ignores range challenges.
 func (state *nodeState) isChallengeDue(role Role, now clustertime.Time) bool {
 	score := &state.scores[role]
-	// Two challenges do not compete for the node's link.
-	usesLink := func(other *roleScore) bool { return now < other.challengedUntil && !other.expectsNoBytes }
-	switch {
-	case now < score.challengedUntil, state.hasScore(usesLink):
-		return false
-	case score.hasExcusedRead && (now >= score.excusedUntil || !state.isExcused(role, now)):
+	if score.hasExcusedRead && (now >= score.excusedUntil || !state.isExcused(role, now)) {
 		return true
-	default:
-		return now >= score.earliestChallengeAt && (score.needsFollowUp() || now >= score.routineChallengeAt)
 	}
+	return now >= score.earliestChallengeAt && (score.needsFollowUp() || now >= score.routineChallengeAt)
 }
 
 func (score *roleScore) getChallengeOrder(facts fleet.Facts) challengeOrder {

@@ -46,6 +46,11 @@ func (policy *Policy) GetReportInterval() time.Duration {
 	return min(policy.Interval/2, maxReportInterval)
 }
 
+// getCreditLimit returns the most bytes of unspent challenge budget that accumulate.
+func (policy *Policy) getCreditLimit() float64 {
+	return policy.ChallengeBytesPerSecond * policy.GetReportInterval().Seconds()
+}
+
 // GetExtendedTimeout returns the response timeout of an extended challenge.
 func (policy *Policy) GetExtendedTimeout() time.Duration {
 	return policy.ResponseTimeout + extendedIntervalCount*policy.Interval

@@ -31,6 +31,9 @@ const (
 	// An unserved extended challenge counts for the intervals that it and its report take, so
 	// the second one reaches ScoreLimit.
 	extendedFailureWeight = extendedIntervalCount + 2
+	// outageFailureWeight applies instead if the node was offline during that challenge. With the 4 intervals
+	// before that, two crashes stay below ScoreLimit. It is positive because a node can time its outages.
+	outageFailureWeight = 2
 )
 
 // Reads sums first attempts, and the bytes that they requested.
@@ -144,9 +147,10 @@ type roleScore struct {
 
 	// These flags and baseline describe the current interval. A large read is a served piece
 	// challenge, or served reads of largeReadBytes.
-	hasLargeRead                 bool
-	hasUnservedChallenge         bool
-	hasUnservedExtendedChallenge bool
+	hasLargeRead         bool
+	hasUnservedChallenge bool
+	// unservedExtendedWeight is 0 without an unserved extended challenge.
+	unservedExtendedWeight float64
 	// hasFailedUnderLoad is set if the node was loaded when that extended challenge ended.
 	hasFailedUnderLoad bool
 	// isCorroborated is set by a failure that the route of lastAccuser does not explain.
@@ -155,8 +159,8 @@ type roleScore struct {
 	// other nodes. It is not held against this one.
 	baseline float64
 
-	// routineChallengeAt is 0 until the node is first seen with a piece.
-	routineChallengeAt clustertime.Time
+	// routineChallengeAt and rangeChallengeAt are 0 until the node is first seen with a piece.
+	routineChallengeAt, rangeChallengeAt clustertime.Time
 	// No piece challenge is sent before earliestChallengeAt.
 	earliestChallengeAt clustertime.Time
 	// While the node is loaded, hasExcusedRead causes no challenge before excusedUntil.
@@ -164,6 +168,7 @@ type roleScore struct {
 	// The last piece challenge runs from challengedAt to challengedUntil, and chargedBytes is its expected traffic.
 	challengedAt, challengedUntil clustertime.Time
 	chargedBytes                  float64
+	isRangeChallenge              bool
 }
 
 func (score *roleScore) addAccuser(name string) {
@@ -203,9 +208,9 @@ func (score *roleScore) closeInterval(conditions intervalConditions) (isFailing 
 	}
 	weight := 1.0
 	switch {
-	case score.hasUnservedExtendedChallenge:
+	case score.unservedExtendedWeight > 0:
 		score.allReads.reads = Reads{UnservedCount: 1}
-		weight = extendedFailureWeight
+		weight = score.unservedExtendedWeight
 		score.servedStreak = 0
 		isFailing = true
 	case score.hasUnservedChallenge && !score.hasLargeRead:
@@ -231,7 +236,7 @@ func (score *roleScore) closeInterval(conditions intervalConditions) (isFailing 
 	score.baseline = 0
 	score.hasLargeRead = false
 	score.hasUnservedChallenge = false
-	score.hasUnservedExtendedChallenge = false
+	score.unservedExtendedWeight = 0
 	score.hasFailedUnderLoad = false
 	score.isCorroborated = false
 	score.updateVerdict()

@@ -31,6 +31,8 @@ type nodeState struct {
 	// loadedUntil is the time until which the bytes of the node's real reads would have
 	// occupied a link of the minimum rate.
 	loadedUntil clustertime.Time
+	// offlineAt is the end of the last interval at which the node was offline.
+	offlineAt clustertime.Time
 	// gatewayServedAt is the time of the last bytes that a gateway received.
 	gatewayServedAt clustertime.Time
 	// verifiedAt is the time of the last piece challenge that the node served to a gateway. Real reads
@@ -138,7 +140,8 @@ func (tracker *Tracker) RecordReads(
 	isLarge := reads.ServedCount > 0 && reads.ServedBytes/reads.ServedCount >= largeReadBytes
 	score := tracker.addReads(policy, witness, node, reads, sourceRealRead, now)
 	if score != nil && isLarge && score.unservedChallengeBytes == 0 {
-		tracker.recordLargeRead(score, policy.ChallengeInterval, now)
+		tracker.recordLargeRead(policy, score, now)
+		score.routineChallengeAt = tracker.drawChallengeTime(policy.ChallengeInterval, now)
 		score.earliestChallengeAt = max(score.earliestChallengeAt, now.Add(policy.Interval))
 	}
 }
@@ -199,12 +202,16 @@ func (tracker *Tracker) addReads(
 	return score
 }
 
-func (tracker *Tracker) recordLargeRead(score *roleScore, routineDelay time.Duration, now clustertime.Time) {
+func (tracker *Tracker) recordLargeRead(policy *Policy, score *roleScore, now clustertime.Time) {
 	score.hasLargeRead = true
 	score.refusedStreak = 0
-	// The jitter keeps a node from predicting its next challenge.
+	score.rangeChallengeAt = tracker.drawChallengeTime(rangeIntervalCount*policy.Interval, now)
+}
+
+// drawChallengeTime has a jitter, which keeps a node from predicting its next challenge.
+func (tracker *Tracker) drawChallengeTime(maxDelay time.Duration, now clustertime.Time) clustertime.Time {
 	jitter := 0.8 + 0.2*tracker.random.Float64()
-	score.routineChallengeAt = now.Add(time.Duration(jitter * float64(routineDelay)))
+	return now.Add(time.Duration(jitter * float64(maxDelay)))
 }
 
 // GetScore returns the higher of the node's scores with workers and with gateways.

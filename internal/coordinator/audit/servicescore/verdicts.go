@@ -119,6 +119,9 @@ func (tracker *Tracker) closeNodeInterval(node *fleet.Node, members Fleet, isCau
 		}
 	}
 	state := tracker.getNode(node)
+	if node.Facts.HasAny(fleet.Offline) {
+		state.offlineAt = now
+	}
 	for role := range roleCount {
 		score := &state.scores[role]
 		if members.IsPaused && !score.isUnserving {

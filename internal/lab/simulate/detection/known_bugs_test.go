@@ -3,12 +3,14 @@ package detection
 import (
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"testing"
 	"time"
 
 	"github.com/nimbara/nimbara/internal/base/testcheck"
 	"github.com/nimbara/nimbara/internal/coordinator/audit/servicescore"
 	"github.com/nimbara/nimbara/internal/model/ids"
+	"github.com/nimbara/nimbara/internal/model/settings"
 )
 
 // stallDetectionLimit is the time within which a node that fails a real read must lose its health.
@@ -43,28 +45,41 @@ func TestMajorityThatStallsOneRoleLosesHealth(t *testing.T) {
 	}
 }
 
-func TestUnreadNodeThatStallsLargeReadsLosesHealthInMinutes(t *testing.T) {
+// detectUnreadStall returns nil if a node that nobody reads loses its health within stallDetectionLimit
+// of stalling the reads of over maxServedBytes.
+func detectUnreadStall(nodeCount int, maxServedBytes uint64) error {
 	const stalledAlias = 1
 	const routineDetectionLimit = 12 * time.Hour
-	nodes := newTestServiceFleet()
-	// Served reads just before the fault postpone the routine challenges.
+	nodes := newServiceFleet(rand.New(rand.NewPCG(1, 2)), settings.Values{}, nodeCount)
+	nodes.runFor(time.Minute, 0)
+	// Served reads just before the fault postpone the challenges.
 	for _, witness := range nodes.witnesses {
 		nodes.readPiece(stalledAlias, witness.Witness, rangeBytes)
 	}
 	nodes.stallReads(func(alias ids.NodeAlias, _ servicescore.Witness, byteCount uint64) bool {
-		return alias == stalledAlias && byteCount > shareBytes
+		return alias == stalledAlias && byteCount > maxServedBytes
 	})
+	startTime := nodes.now
+	for nodes.members.Nodes.GetFacts(stalledAlias).IsHealthy() {
+		if nodes.now.Sub(startTime) > routineDetectionLimit {
+			return fmt.Errorf("no routine challenge detected the node within %s", routineDetectionLimit)
+		}
+		nodes.runStep()
+	}
+	if elapsed := nodes.now.Sub(startTime); elapsed > stallDetectionLimit {
+		return fmt.Errorf("%w for %s, expected at most %s", errStalledNodeHealthy, elapsed, stallDetectionLimit)
+	}
+	return nil
+}
+
+func TestUnreadNodeThatStallsLargeReadsLosesHealthInMinutes(t *testing.T) {
+	for _, nodeCount := range []int{serviceTestNodeCount, 4000} {
+		testcheck.RequireNoError(t, detectUnreadStall(nodeCount, shareBytes))
+	}
+}
+
+func TestUnreadNodeThatStallsOnlyWholePiecesLosesHealthInMinutes(t *testing.T) {
 	testcheck.ExpectFailure(t, testcheck.KnownBug{Name: "known-4", Symptom: errStalledNodeHealthy}, func() error {
-		startTime := nodes.now
-		for nodes.members.Nodes.GetFacts(stalledAlias).IsHealthy() {
-			if nodes.now.Sub(startTime) > routineDetectionLimit {
-				return fmt.Errorf("no routine challenge detected the node within %s", routineDetectionLimit)
-			}
-			nodes.runStep()
-		}
-		if elapsed := nodes.now.Sub(startTime); elapsed > stallDetectionLimit {
-			return fmt.Errorf("%w for %s, expected at most %s", errStalledNodeHealthy, elapsed, stallDetectionLimit)
-		}
-		return nil
+		return detectUnreadStall(serviceTestNodeCount, rangeBytes)
 	})
 }

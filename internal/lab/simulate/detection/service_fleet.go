@@ -199,8 +199,10 @@ func (model *serviceFleet) startChallenge(
 		byteCount = uint64(population.SizeClasses[classIndex].SegmentBytes / ids.RequiredPieces)
 	}
 	responseTimeout := model.policy.ResponseTimeout
-	if challenge.IsExtended {
+	if challenge.IsExtended || challenge.IsRange {
 		byteCount = min(byteCount, rangeBytes)
+	}
+	if challenge.IsExtended {
 		responseTimeout = model.policy.GetExtendedTimeout()
 	}
 	answer := model.deliver(challenge.Alias, witness, byteCount)

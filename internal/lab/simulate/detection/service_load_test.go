@@ -65,3 +65,53 @@ func TestUnservingNodesDoNotStarveOtherChallenges(t *testing.T) {
 		t, func(node *fleet.Node) bool { return node.Alias <= slowCount || node.Alias == lateCheater },
 	)
 }
+
+// runWithOverload fills the link of alias for duration.
+func (model *serviceFleet) runWithOverload(alias ids.NodeAlias, duration time.Duration) {
+	for range duration / model.getStep() {
+		model.runFor(model.getStep(), 1)
+		witness := model.witnesses[model.random.IntN(len(model.witnesses))]
+		model.reportOverload(alias, witness.Witness, slowestBytesPerSecond)
+	}
+}
+
+func TestTwoOutagesDoNotMakeALoadedNodeUnserving(t *testing.T) {
+	const honest = 1
+	offlineTimeout := settings.NodeOfflineTimeout.Get(settings.Values{})
+	for _, outageDuration := range []time.Duration{70 * time.Second, 5 * time.Minute} {
+		for offset := time.Duration(0); offset < 5*time.Minute; offset += 23 * time.Second {
+			nodes := newTestServiceFleet()
+			nodes.runWithOverload(honest, time.Minute+offset)
+			for range 2 {
+				endOutage := nodes.stallReads(func(alias ids.NodeAlias, _ servicescore.Witness, _ uint64) bool {
+					return alias == honest
+				})
+				nodes.runFor(offlineTimeout, 20)
+				nodes.setFact(honest, fleet.Offline, true)
+				nodes.runFor(outageDuration-offlineTimeout, 1)
+				nodes.setFact(honest, fleet.Offline, false)
+				endOutage()
+				nodes.runWithOverload(honest, time.Minute)
+			}
+			if nodes.unservingCount > 0 {
+				t.Fatalf("outages of %s at offset %s caused %d verdicts, expected 0",
+					outageDuration, offset, nodes.unservingCount)
+			}
+		}
+	}
+}
+
+func TestOutagesDoNotExcuseExtendedChallenges(t *testing.T) {
+	const cheater = 1
+	nodes := newTestServiceFleet()
+	nodes.stallReads(func(alias ids.NodeAlias, _ servicescore.Witness, byteCount uint64) bool {
+		return alias == cheater && byteCount > shareBytes
+	})
+	for startTime := nodes.now; nodes.now.Sub(startTime) < stallDetectionLimit; {
+		nodes.runWithOverload(cheater, 30*time.Second)
+		nodes.setFact(cheater, fleet.Offline, true)
+		nodes.runWithOverload(cheater, nodes.policy.Interval)
+		nodes.setFact(cheater, fleet.Offline, false)
+	}
+	nodes.requireUnserving(t, func(node *fleet.Node) bool { return node.Alias == cheater })
+}
