@@ -178,6 +178,7 @@ func setNodeHooks(
 	hooks.AnswersNoAudit = auditService.AnswersNoAudit
 	hooks.AuditBeforeExit = auditService.AuditBeforeExit
 	hooks.GetFilterGeneration = machines.garbage.GetFilterGeneration
+	hooks.HasUnexpiredAbsence = auditService.HasUnexpiredAbsence
 	hooks.MarkPiecesLost = auditService.ReportDamagedPieces
 	hooks.StatusProviders = append(hooks.StatusProviders,
 		func(ctx context.Context, alias ids.NodeAlias, status *nodepb.GetStatusResponse) error {

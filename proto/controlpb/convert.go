@@ -1,6 +1,7 @@
 package controlpb
 
 import (
+	"github.com/nimbara/nimbara/internal/model/clustertime"
 	"github.com/nimbara/nimbara/internal/model/fleet"
 	"github.com/nimbara/nimbara/internal/model/ids"
 )
@@ -12,6 +13,7 @@ func (record *NodeRecord) ToFleetNode() fleet.Node {
 		Address:        record.Address,
 		AddressVersion: record.AddressVersion,
 		KeyVersion:     uint16(record.KeyVersion),
+		KeyRotatedAt:   clustertime.Time(record.KeyRotatedAt),
 		Region:         fleet.RegionID(record.Region),
 		Subnet:         fleet.SubnetID(record.Subnet),
 		Owner:          fleet.OwnerID(record.OwnerId),
@@ -32,6 +34,7 @@ func NewNodeRecord(node *fleet.Node) *NodeRecord {
 		Address:        node.Address,
 		AddressVersion: node.AddressVersion,
 		KeyVersion:     uint32(node.KeyVersion),
+		KeyRotatedAt:   int64(node.KeyRotatedAt),
 		Region:         uint32(node.Region),
 		Subnet:         uint64(node.Subnet),
 		OwnerId:        uint64(node.Owner),

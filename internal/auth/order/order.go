@@ -24,6 +24,8 @@ const (
 	// TransferLifetime is the same for downloads, audits and repair, so that a node cannot
 	// distinguish them by it. It lets a 64 MiB segment be read at 20 KB/s.
 	TransferLifetime = time.Hour
+	// PreviousKeyLifetime exceeds the life of every order signed before the rotation of a node's key.
+	PreviousKeyLifetime = 24 * time.Hour
 
 	orderFieldsSize = 1 + 16 + 1 + 4 + 8 + 8 + 2
 )

@@ -72,6 +72,23 @@ func TestNodeThatNeverAnswersAPendingChallengeIsDisqualified(t *testing.T) {
 	h.runUntil("disqualified", 30*time.Minute, func() bool { return h.getFacts(subject).HasAny(fleet.Disqualified) })
 }
 
+func TestOutageOfMostNodesDoesNotCountTowardTheAbsenceLimit(t *testing.T) {
+	h := newHarness(t, 50)
+	h.setSetting("node.offline_disqualify_after", "40m")
+	h.runFor(time.Minute)
+	h.setOffline(true)
+	for alias := ids.NodeAlias(1); alias <= testNodeCount; alias++ {
+		h.behaviors[alias] = answerAlways(reputation.OutcomeUnanswered)
+	}
+	h.runFor(45 * time.Minute)
+	clear(h.behaviors)
+	h.runFor(25 * time.Minute)
+	if !h.service.HasUnexpiredAbsence(subject) {
+		t.Fatal("HasUnexpiredAbsence is false 25 minutes after the outage, expected true")
+	}
+	h.runUntil("the absence limit", 16*time.Minute, func() bool { return !h.service.HasUnexpiredAbsence(subject) })
+}
+
 // Challenges for a held piece and for a lost piece both time out, in either order.
 func TestAnsweringOnePendingChallengeDoesNotExcuseAnother(t *testing.T) {
 	for name, lostIndex := range map[string]int{"lost piece first": 0, "held piece first": 1} {

@@ -84,6 +84,17 @@ func (service *Service) AnswersNoAudit(alias ids.NodeAlias) bool {
 	return service.group.GetTime().Sub(nodeReputation.LastPassAt) > settings.NodeOfflineTimeout.Get(view.Settings)
 }
 
+// HasUnexpiredAbsence reports whether the oldest pending challenge of alias is younger than
+// node.offline_disqualify_after. Unlike the time of an outage, its age omits the faults of the cluster.
+func (service *Service) HasUnexpiredAbsence(alias ids.NodeAlias) bool {
+	pending := service.config.State.GetReputation(alias).Pending
+	if len(pending) == 0 {
+		return false
+	}
+	policy, _ := service.getPolicy()
+	return pending[0].GetAge(policy, service.group.GetTime()) < policy.AbsenceLimit
+}
+
 // FillNodeStatus sets the audit fields of response from the local replica.
 func (service *Service) FillNodeStatus(alias ids.NodeAlias, response *nodepb.GetStatusResponse) {
 	nodeReputation := service.config.State.GetReputation(alias)

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -138,6 +139,11 @@ func (leader *livenessLeader) runTerm(ctx context.Context) {
 		}
 		if isAllowed := leader.hooks.AllowsDisqualification; isAllowed != nil && !isAllowed() {
 			update.Disqualified = nil
+		}
+		if isUnexpired := leader.hooks.HasUnexpiredAbsence; isUnexpired != nil {
+			update.Disqualified = slices.DeleteFunc(update.Disqualified, func(alias uint32) bool {
+				return isUnexpired(ids.NodeAlias(alias))
+			})
 		}
 		if proto.Size(update) > 0 {
 			leader.proposeUpdate(ctx, update)

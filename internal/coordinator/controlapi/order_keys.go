@@ -4,7 +4,6 @@ import (
 	"context"
 	"maps"
 	"slices"
-	"time"
 
 	"github.com/nimbara/nimbara/internal/auth/order"
 	"github.com/nimbara/nimbara/internal/auth/peerauth"
@@ -14,9 +13,6 @@ import (
 	"github.com/nimbara/nimbara/proto/nodepb"
 )
 
-// previousKeyLifetime exceeds the life of every order signed before the rotation of a node's key.
-const previousKeyLifetime = 24 * time.Hour
-
 // listOrderKeys returns the keys that node must accept, the current one first.
 func (server *Server) listOrderKeys(node *controlpb.NodeRecord, now clustertime.Time) []*nodepb.OrderKey {
 	newKey := func(version uint16) *nodepb.OrderKey {
@@ -25,7 +21,7 @@ func (server *Server) listOrderKeys(node *controlpb.NodeRecord, now clustertime.
 	}
 	currentVersion := uint16(node.KeyVersion)
 	nodeVersions := []uint16{currentVersion}
-	if uint8(currentVersion) > 1 && now.Sub(clustertime.Time(node.KeyRotatedAt)) < previousKeyLifetime {
+	if uint8(currentVersion) > 1 && now.Sub(clustertime.Time(node.KeyRotatedAt)) < order.PreviousKeyLifetime {
 		nodeVersions = append(nodeVersions, currentVersion-1)
 	}
 	keys := []*nodepb.OrderKey{newKey(currentVersion)}

@@ -54,6 +54,8 @@ type NodeHooks struct {
 	MarkPiecesLost func(ctx context.Context, alias ids.NodeAlias, pieces []ids.PieceID) error
 	// AllowsDisqualification suspends the disqualification of offline nodes while it is false.
 	AllowsDisqualification func() bool
+	// HasUnexpiredAbsence postpones the disqualification of one offline node.
+	HasUnexpiredAbsence func(alias ids.NodeAlias) bool
 	// AnswersNoAudit reports whether the node has pending challenges and has passed none recently.
 	AnswersNoAudit func(alias ids.NodeAlias) bool
 	// AuditBeforeExit challenges a node whose exit is about to start.

@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"github.com/nimbara/nimbara/internal/auth/order"
+	"github.com/nimbara/nimbara/internal/model/clustertime"
 	"github.com/nimbara/nimbara/internal/model/fleet"
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/model/record"
@@ -25,9 +26,12 @@ func NewExpectedReceipt(segment *record.Segment, number ids.PieceNumber, node *f
 	}
 }
 
-// VerifyReceipt returns nil if node issued receipt for a piece of segment, under
-// its current or its previous key. The state machine checks the commit deadline.
-func VerifyReceipt(keys *order.Keyring, segment *record.Segment, node *fleet.Node, receipt *order.Receipt) error {
+// VerifyReceipt returns nil if node issued receipt for a piece of segment, under its current key or,
+// within order.PreviousKeyLifetime, its previous one. The state machine checks the commit deadline.
+func VerifyReceipt(
+	keys *order.Keyring, segment *record.Segment, node *fleet.Node, receipt *order.Receipt,
+	controlTime clustertime.Time,
+) error {
 	expected := NewExpectedReceipt(segment, receipt.Piece.Number, node)
 	expected.CommitDeadline = receipt.CommitDeadline
 	expected.KeyVersion = receipt.KeyVersion
@@ -41,6 +45,9 @@ func VerifyReceipt(keys *order.Keyring, segment *record.Segment, node *fleet.Nod
 			receipt.Piece, segment.ID, node.ID, ErrInvalidReceipt)
 	case versionDistance < -1 || versionDistance > 1:
 		return fmt.Errorf("receipt for piece %s has key version %d, expected %d: %w",
+			receipt.Piece, receipt.KeyVersion, node.KeyVersion, ErrInvalidReceipt)
+	case versionDistance < 0 && controlTime.Sub(node.KeyRotatedAt) >= order.PreviousKeyLifetime:
+		return fmt.Errorf("receipt for piece %s has the expired key version %d, expected %d: %w",
 			receipt.Piece, receipt.KeyVersion, node.KeyVersion, ErrInvalidReceipt)
 	case !keys.VerifyReceipt(receipt):
 		return fmt.Errorf("receipt for piece %s has an incorrect MAC: %w", receipt.Piece, ErrInvalidReceipt)

@@ -2,6 +2,7 @@ package objectapi
 
 import (
 	"testing"
+	"time"
 
 	"github.com/nimbara/nimbara/internal/auth/order"
 	"github.com/nimbara/nimbara/internal/model/clustertime"
@@ -9,6 +10,21 @@ import (
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/proto/metadatapb"
 )
+
+func TestReceiptUnderThePreviousKeyExpiresWithThatKey(t *testing.T) {
+	for rotationAge, expectedCount := range map[time.Duration]uint32{23 * time.Hour: 80, 24 * time.Hour: 79} {
+		f := newFixture(t, 140)
+		uploaded := f.storePieces(f.beginSegment(), 0, ids.TotalPieces)
+		node := *f.nodes.GetNode(ids.NodeAlias(uploaded.Receipts.Aliases[0]))
+		node.KeyVersion++
+		node.KeyRotatedAt = f.getControlTime().Add(-rotationAge)
+		node.ChangedAt = 2
+		f.nodes = f.nodes.WithChanges(2, []fleet.Node{node})
+		if count := f.commitObject(newCommit(uploaded)).GetPieceCount(); count != expectedCount {
+			t.Errorf("a commit %s after the rotation kept %d pieces, expected %d", rotationAge, count, expectedCount)
+		}
+	}
+}
 
 func TestKeyRotationDuringAnUploadKeepsReceiptsAndRenewsOrders(t *testing.T) {
 	f := newFixture(t, 140)
@@ -18,6 +34,7 @@ func TestKeyRotationDuringAnUploadKeepsReceiptsAndRenewsOrders(t *testing.T) {
 	for index, keyVersion := range map[int]uint16{3: 1, 20: 1, 21: 1, 40: 2} { // Version 2 no longer accepts version 0.
 		node := *f.nodes.GetNode(ids.NodeAlias(uploaded.Receipts.Aliases[index]))
 		node.KeyVersion, node.ChangedAt = keyVersion, 2
+		node.KeyRotatedAt = f.getControlTime()
 		rotated = append(rotated, node)
 	}
 	f.nodes = f.nodes.WithChanges(2, rotated)

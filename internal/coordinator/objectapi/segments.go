@@ -139,7 +139,8 @@ func (server *Server) fillSlots(verified *verifiedSegment, receipts *metadatapb.
 			receipt := getExpected(index)
 			receipt.MAC = order.MAC(mac)
 			node := table.nodes.GetNode(holder.alias)
-			if metadata.VerifyReceipt(server.config.Keys, verified.record, node, receipt) == nil {
+			err := metadata.VerifyReceipt(server.config.Keys, verified.record, node, receipt, server.getControlTime())
+			if err == nil {
 				fillSlot(index)
 			}
 		}

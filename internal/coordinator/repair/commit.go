@@ -150,6 +150,7 @@ func (entry *commitEntry) verifyResult(
 		return change, err
 	}
 	change.Replacements = make([]metadata.Replacement, 0, len(entry.replacements))
+	controlTime := entry.service.config.Groups.GetGroup(ids.ControlGroup).GetTime()
 	for _, replacement := range entry.replacements {
 		target := entry.nodes.GetNode(replacement.Target)
 		if target == nil {
@@ -160,7 +161,8 @@ func (entry *commitEntry) verifyResult(
 		receipt.CommitDeadline = change.Deadline
 		receipt.KeyVersion = replacement.KeyVersion
 		receipt.MAC = replacement.MAC
-		if err := metadata.VerifyReceipt(entry.service.config.Keys, segment, target, &receipt); err != nil {
+		err := metadata.VerifyReceipt(entry.service.config.Keys, segment, target, &receipt, controlTime)
+		if err != nil {
 			entry.service.config.Logger.Warn("repair receipt rejected",
 				"node", target.ID, "piece", receipt.Piece, "error", err)
 			continue

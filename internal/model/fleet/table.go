@@ -6,6 +6,7 @@ import (
 	"iter"
 	"slices"
 
+	"github.com/nimbara/nimbara/internal/model/clustertime"
 	"github.com/nimbara/nimbara/internal/model/ids"
 )
 
@@ -38,6 +39,8 @@ type Node struct {
 	Address   string
 	// Space is within about 1% of the allocation of the node's last report.
 	Space Space
+	// KeyRotatedAt is the control time of the last rotation of the node's own key, or 0.
+	KeyRotatedAt clustertime.Time
 }
 
 // pageSize balances the two parts of a table that a change copies: one page, and the

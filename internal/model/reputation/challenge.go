@@ -112,6 +112,11 @@ type PendingChallenge struct {
 	MarkedLost bool
 }
 
+// GetAge returns the Age that an attributable attempt at now would leave for an offline node.
+func (pending *PendingChallenge) GetAge(policy *Policy, now clustertime.Time) time.Duration {
+	return pending.Age + policy.limitClockStep(now.Sub(pending.LastAttemptAt), false)
+}
+
 // Failure is the evidence of one failed piece.
 type Failure struct {
 	Challenge
