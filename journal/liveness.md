@@ -61,7 +61,6 @@ coordinators, 70 nodes, timeout 5 s, shared machine, one run each), timed by pol
 
 ## Known limits
 
-- The 30 days of an outage include time during which most of the fleet was offline; only the disqualification itself is delayed.
 - After a key rotation the node refuses new orders until its next heartbeat.
 
 ## Node addresses

@@ -20,5 +20,13 @@ new fields, which an older witness ignores.
 **What remains.** Most nodes can time out for one role and serve the other role and the coordinators. That is also what the broken route of
 a single gateway looks like, and the pieces are readable, so it only raises an alert.
 
+**Failed attempt.** The witnesses' challenges replaced the cross-checks as soon as most nodes failed every witness of one role. The 70 cheaters
+below then lost their health. So did 76 honest nodes of 84 in `TestFaultOfAWitnessMakesNoNodeUnserving`, whose workers or gateways had lost a
+shared route, and the alert that names those witnesses ended. That would stop all uploads for a fault of the workers' network.
+
+**Why no rule separates them.** A node that drops a role's packets and a router that drops them produce the same observations in every
+process of the cluster. A rule can only choose between the two errors. Lower health would gain little if the workers are the role, since
+under 40% of 80 pieces is at most 31, and they need 29. If it is the gateways, it would start to rebuild over 60% of all data on the other nodes.
+
 **Expected failure.** In `TestMajorityThatStallsOneRoleLosesHealth`, 70 of 84 simulated nodes fail every read of one role. All are healthy after
 15 minutes.

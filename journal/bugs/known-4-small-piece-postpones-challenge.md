@@ -12,6 +12,24 @@ count](audit-4-stalled-reads-never-count.md) wherever customers read.
 
 **Cost.** None.
 
-**What remains.** A node that nobody reads is found only by its routine challenge, every 10 hours. The budget of 3 MB/s allows no more.
+## Nodes that nobody reads
 
-**Expected failure.** In `TestUnreadNodeThatStallsLargeReadsLosesHealthInMinutes`, such a node stays healthy for over 8 simulated hours.
+Such a node was found only by its routine challenge, every 10 hours, although a small or busy fleet left the budget of 3 MB/s unused.
+
+**Fix.** A node without a large read for 60 intervals gets a *range challenge*. Those come last, use only the upper half of the accumulated
+budget, and do not postpone the whole piece. In one simulation of each size, 20 unread nodes stalled everything but shares:
+
+| Unread nodes | Median time to unserving | Longest | Challenge traffic |
+|---|---|---|---|
+| 84 | 6 min | 10 min | 0.04 MB/s |
+| 2,000 | 6 min | 10 min | 1.2 MB/s |
+| 5,000 | 5 min | 10 min | 2.9 MB/s |
+| 20,000 | 66 min | 4.4 h | 3.0 MB/s |
+
+**Test.** `TestUnreadNodeThatStallsLargeReadsLosesHealthInMinutes`.
+
+**Cost.** An unread node sends about 40 MB more a day. The simulated audit traffic of 20,000 unread nodes is 9.5 MB/s instead of 8.9.
+
+**What remains.** A node that serves single ranges and stalls whole pieces still takes 10 hours. A whole piece from 20,000 nodes to both
+roles every 15 minutes would need about 100 MB/s, ten times `audit.bandwidth_limit`.
+`TestUnreadNodeThatStallsOnlyWholePiecesLosesHealthInMinutes` is the expected failure.

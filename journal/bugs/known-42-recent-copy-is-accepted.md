@@ -15,6 +15,11 @@ lacks only the pieces since the last reported counter is accepted. It equals wha
 outside the node can tell them apart. That takes a replicated write before each receipt, or a comparison with every shard at each
 start; neither was built. A program of a299222 has no counter and stays accepted, because an upgrade must be reversible.
 
+**Why no check at the start suffices.** Compare a node that crashes at time t and is then moved, with one that is copied at t, confirms a piece
+and crashes. The first must start. Both directories are equal, and while the uploader has not committed, so is the state of every group. A
+comparison with the shards therefore misses it too. A write before each receipt would be 320,000 a second at the peak load. Inode numbers would
+refuse the first node as well, and miss a file system snapshot. The missing pieces are at most one of each segment.
+
 **Tests.** `TestStopMakesRecentCopyOutdated`, `TestNodeConfirmsNoPieceBeforeItsStoreIsAccepted`, and
 `TestRecentCopyIsRefusedAfterUnreportedStop`, which is expected to fail.
 

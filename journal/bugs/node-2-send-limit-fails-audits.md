@@ -16,3 +16,9 @@ in the queue is always admitted. A first version granted a share in two parts, w
 `TestUnreportedReadersLeaveTheMinimumRateToAWitness` failed in 17 of 597 runs. Unreported transfers used the reserved permits too, and a
 transfer in progress cannot yield, so a witness's first range took 6.8 s of its 7 s. They no longer get those permits. In 100 runs, the
 smallest margin was 2.5 s. Throttling them from the start also passed, but would leave Go clients a quarter of every link.
+
+## Old node programs
+
+Go clients report nothing, so only the node knows their load, and only its program can limit them. Older programs stay affected until they are
+upgraded. `TestNodeThatIgnoresTheUnreportedMarkLeavesTheMinimumRateToAWitness` is the expected failure. It models a node of a299222 with today's
+server and unmarked readers, and runs no old program.

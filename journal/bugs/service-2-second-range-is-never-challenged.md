@@ -13,5 +13,12 @@ challenged piece with the same timeout, and reports a failure as the challenge's
 **Cost.** An extended challenge can take twice as long, and read 128 KiB more than the challenge budget was charged. An older witness
 reads only the drawn range.
 
-**What remains,** by reading. An owner who causes unserved reads of another range that is as large can displace the kept one. A piece that
-is too short for the range does not test it. A loaded node that serves just within the 65 s passes.
+**What remains.** An owner who causes unserved reads of another range that is as large can displace the kept one, which
+`TestOwnersUnservedReadDoesNotDisplaceACustomersRange` shows as an expected failure. By reading, a piece that is too short for the range does not
+test it, and a loaded node that serves just within the 65 s passes.
+
+These alternatives were rejected by reasoning, and not built:
+
+- Keeping the first range, a random one or several. The owner can cause any number of decoys, and before any customer's read.
+- Repeating every range. That adds up to a whole piece to each honest node that is overloaded, and a node can recognize a repetition.
+- A shorter timeout. An honest link of 1 Mbit/s with 60 readers also takes a minute, and a cheater can serve just within any timeout.

@@ -2,9 +2,11 @@ package servicereport
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"testing"
 
+	"github.com/nimbara/nimbara/internal/base/testcheck"
 	"github.com/nimbara/nimbara/internal/coding/merkle"
 	"github.com/nimbara/nimbara/proto/auditpb"
 )
@@ -52,4 +54,30 @@ func TestExtendedChallengeRepeatsAnUnservedRangeUntilItIsServed(t *testing.T) {
 				index, ranges, isFailure, step.expectedRanges, step.expectsFailure)
 		}
 	}
+}
+
+func TestOwnersUnservedReadDoesNotDisplaceACustomersRange(t *testing.T) {
+	const alias = 7
+	customerRange := merkle.StripeRange{First: 16, Count: 16}
+	recorder := &Recorder{}
+	recorder.RecordRead(alias, Read{Result: Busy, Stripes: customerRange})
+	recorder.RecordRead(alias, Read{Result: Busy, Stripes: merkle.StripeRange{First: 32, Count: 32}})
+	readPiece := func(_ context.Context, challenge *auditpb.PieceChallenge) (*auditpb.PieceChallengeResult, error) {
+		if int(challenge.FirstStripe) == customerRange.First {
+			return &auditpb.PieceChallengeResult{RequestedBytes: 1}, nil
+		}
+		return &auditpb.PieceChallengeResult{RequestedBytes: 1, VerifiedBytes: 1}, nil
+	}
+	reporter := NewReporter(Config{Recorder: recorder, ReadPiece: readPiece})
+	bug := testcheck.KnownBug{Name: "service-2", Symptom: errors.New("the extended challenge is served")}
+	testcheck.ExpectFailure(t, bug, func() error {
+		result, err := reporter.readChallengedRanges(t.Context(), &auditpb.PieceChallenge{
+			Alias: alias, IsExtended: true, StripeCount: 16,
+			PieceSize: 70 * merkle.MaxShareSize, ShareSize: merkle.MaxShareSize,
+		})
+		if err == nil && result.VerifiedBytes == result.RequestedBytes {
+			return bug.Symptom
+		}
+		return err
+	})
 }
