@@ -51,6 +51,22 @@ func (record *Record) selectEvictedFailure() int {
 	return selectedIndex
 }
 
+// hasUnprovenSample reports whether the failures since the suspension are a sample, of which several have failed
+// their recheck. Each stands for many evicted ones, since deliberate failures dilute the sample. One may be bit rot.
+func (record *Record) hasUnprovenSample() bool {
+	var sampledCount, unprovenCount int
+	for _, failure := range record.Failures {
+		if failure.Time <= record.StatusChangedAt {
+			continue
+		}
+		sampledCount++
+		if !failure.Cleared && !failure.needsRecheck() {
+			unprovenCount++
+		}
+	}
+	return len(record.Failures) == MaxFailures && sampledCount >= MaxFailures/2 && unprovenCount > 1
+}
+
 // getHash is Fibonacci hashing.
 func (id ChallengeID) getHash() uint64 { return uint64(id) * 0x9e3779b97f4a7c15 }
 

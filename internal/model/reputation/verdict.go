@@ -104,8 +104,11 @@ func (record *Record) recordRecheck(policy *Policy, id ChallengeID, attempt Atte
 		return failure.Cleared && failure.RecheckAttempts > 0
 	}):
 		record.Disqualify(attempt.Time, record.StatusReason+", and no piece passed the recheck")
-	case policy.FeatureVersion >= feature.Version2 && !record.hasClearedMostFailures():
+	case policy.FeatureVersion >= feature.Version2 && !record.hasClearedMostFailures(attempt.Time),
+		policy.FeatureVersion >= feature.Version3 && !record.hasClearedMostFailures(record.StatusChangedAt):
 		record.Disqualify(attempt.Time, record.StatusReason+", and at most half of them passed the recheck")
+	case policy.FeatureVersion >= feature.Version3 && record.hasUnprovenSample():
+		record.Disqualify(attempt.Time, record.StatusReason+", and a sample of its later failures failed the recheck")
 	case reason != "":
 		record.Disqualify(attempt.Time, reason+" after the recheck")
 	default:
@@ -113,13 +116,14 @@ func (record *Record) recordRecheck(policy *Policy, id ChallengeID, attempt Atte
 	}
 }
 
-// hasClearedMostFailures reports whether over half of the failures that led to the
-// suspension have passed their recheck. Otherwise one piece, such as that of a repair that
+// hasClearedMostFailures reports whether over half of the failures of the suspension, up to
+// endTime, have passed their recheck. Otherwise one piece, such as that of a repair that
 // was not committed, would take a node from 6 failures to 5 and clear it.
-func (record *Record) hasClearedMostFailures() bool {
+func (record *Record) hasClearedMostFailures(endTime clustertime.Time) bool {
 	var recheckedCount, clearedCount int
 	for _, failure := range record.Failures {
-		if failure.RecheckAttempts == 0 || record.StatusChangedAt.Sub(failure.Time) > FailureWindow {
+		isInWindow := record.StatusChangedAt.Sub(failure.Time) <= FailureWindow && failure.Time <= endTime
+		if failure.RecheckAttempts == 0 || !isInWindow {
 			continue
 		}
 		recheckedCount++
