@@ -17,8 +17,10 @@ func TestOfflineNodeWithAnUnexpiredAbsenceIsNotDisqualified(t *testing.T) {
 		HasUnexpiredAbsence: func(alias ids.NodeAlias) bool { return alias == excusedAlias },
 	}})
 	f.allowLoopbackNodes("1s")
-	f.joinNode()
-	f.joinNode()
+	for range 2 {
+		_, listener := f.joinNode()
+		testcheck.RequireNoError(t, listener.Close())
+	}
 	onlineNodes := map[*testNode]*testListener{}
 	for range 2 {
 		node, listener := f.joinNode()
@@ -30,12 +32,12 @@ func TestOfflineNodeWithAnUnexpiredAbsenceIsNotDisqualified(t *testing.T) {
 				controltest.Must(node.sendHeartbeat(t, listener, 1))
 			}
 			f.Group.AdvanceTime(timeStep)
-			return fleet.Facts(f.State.GetNode(alias).Facts).HasAny(fact)
+			return fleet.Facts(f.Leader.State.GetNode(alias).Facts).HasAny(fact)
 		})
 	}
 	waitForFact(excusedAlias, fleet.Offline, 0)
 	waitForFact(expiredAlias, fleet.Disqualified, 31*24*time.Hour)
-	if facts := fleet.Facts(f.State.GetNode(excusedAlias).Facts); facts.IsFinal() {
+	if facts := fleet.Facts(f.Leader.State.GetNode(excusedAlias).Facts); facts.IsFinal() {
 		t.Fatalf("facts are %b, expected no disqualification", facts)
 	}
 }

@@ -76,7 +76,7 @@ func (model *serviceFleet) runWithOverload(alias ids.NodeAlias, duration time.Du
 }
 
 func TestTwoOutagesDoNotMakeALoadedNodeUnserving(t *testing.T) {
-	const honest = 1
+	const honest = 2
 	offlineTimeout := settings.NodeOfflineTimeout.Get(settings.Values{})
 	for _, outageDuration := range []time.Duration{70 * time.Second, 5 * time.Minute} {
 		for offset := time.Duration(0); offset < 5*time.Minute; offset += 23 * time.Second {
