@@ -89,6 +89,8 @@ type group struct {
 	lastCreatedID uint64
 	// admittedReplicaID is the newest replica whose snapshot the node has requested.
 	admittedReplicaID uint64
+	// installationDeadlines has the tick until which the leader awaits the acknowledgement of each replica ID.
+	installationDeadlines map[uint64]int64
 	gossipState
 
 	view          View
@@ -97,6 +99,7 @@ type group struct {
 
 func newGroup(node *Node, id ids.GroupID, stored StoredReplica) *group {
 	g := &group{node: node, id: id, logger: node.logger.With("group", id.String()), tombstone: stored.Tombstone}
+	g.installationDeadlines = map[uint64]int64{}
 	g.markChanged()
 	if stored.State == nil {
 		return g
@@ -204,6 +207,7 @@ func (g *group) tick() {
 		g.becomePassive()
 	case g.role == raft.StateLeader:
 		g.raft.Tick()
+		g.expireInstallations()
 		g.tickLeader()
 	default:
 		g.tickElection()

@@ -9,6 +9,9 @@ import (
 	pb "github.com/nimbara/nimbara/proto/replicationpb"
 )
 
+// installationTicks is how long a leader may wait for the acknowledgement of a delivered snapshot.
+const installationTicks = 100
+
 // installation is an Install in progress. The group ignores messages meanwhile.
 // header is nil if the replica is being deleted.
 type installation struct {
@@ -18,6 +21,7 @@ type installation struct {
 
 func (g *group) sendSnapshot(message *raftpb.Message) {
 	member := g.findMember(message.GetTo())
+	delete(g.installationDeadlines, message.GetTo())
 	g.logger.Info("sending snapshot", "member", member)
 	g.node.environment.SendSnapshot(member, &pb.SnapshotHeader{
 		Group: uint32(g.id), FromReplicaId: g.replicaID, ToReplicaId: message.GetTo(), Term: message.GetTerm(),
@@ -58,12 +62,27 @@ func (n *Node) FinishSnapshotSend(header *pb.SnapshotHeader, isDelivered bool) {
 		return
 	}
 	g := n.groups[header.Group]
-	status := raft.SnapshotFailure
-	if isDelivered {
-		status = raft.SnapshotFinish
-	}
-	g.raft.ReportSnapshot(header.ToReplicaId, status)
 	g.markChanged()
+	requestedIndex := g.getProgress()[header.ToReplicaId].PendingSnapshot
+	switch {
+	case !isDelivered:
+		g.raft.ReportSnapshot(header.ToReplicaId, raft.SnapshotFailure)
+	case requestedIndex < g.log.base.index && g.log.base.index <= header.State.Index:
+		// Raft would continue from requestedIndex, and so request another snapshot unless the acknowledgement is first.
+		g.installationDeadlines[header.ToReplicaId] = n.tickCount + installationTicks
+	default:
+		g.raft.ReportSnapshot(header.ToReplicaId, raft.SnapshotFinish)
+	}
+}
+
+// expireInstallations has no effect on a replica that has acknowledged its snapshot.
+func (g *group) expireInstallations() {
+	for replicaID, deadline := range g.installationDeadlines {
+		if g.node.tickCount >= deadline {
+			delete(g.installationDeadlines, replicaID)
+			g.raft.ReportSnapshot(replicaID, raft.SnapshotFinish)
+		}
+	}
 }
 
 // mayCreate reports whether this process may create the replica. An ID is bound to
