@@ -69,8 +69,8 @@ func (g *group) recordResponse(message *raftpb.Message) {
 	case message.GetReject():
 	case kind == raftpb.MsgVoteResp:
 		g.awaitElection()
-	case kind == raftpb.MsgPreVoteResp:
-		// Competing with the candidate would split the vote.
+	case kind == raftpb.MsgPreVoteResp && !g.node.ignoresProbes(g.findMember(message.GetTo())):
+		// Competing with the candidate would split the vote. One that receives nothing asks again and again.
 		g.election.remainingTicks = max(
 			g.election.remainingTicks, campaignRetryTicks+g.node.random.IntN(electionJitterTicks),
 		)

@@ -75,7 +75,12 @@ func (n *Node) receiveProbeReply(member string, reply *pb.ProbeReply) {
 
 // isConnected reports whether messages pass to and from member.
 func (n *Node) isConnected(member string) bool {
-	return n.getGossip(member) != nil && len(n.links[member].pendingProbes) <= gossipExpiryTicks
+	return n.getGossip(member) != nil && !n.ignoresProbes(member)
+}
+
+func (n *Node) ignoresProbes(member string) bool {
+	probed := n.links[member]
+	return probed != nil && len(probed.pendingProbes) > gossipExpiryTicks
 }
 
 // ListDisconnectedMembers returns the peers with which no messages pass, in one direction or both.

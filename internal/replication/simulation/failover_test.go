@@ -106,3 +106,31 @@ func TestGroupsOfAKilledLeaderSpreadOverItsFollowers(t *testing.T) {
 		}
 	})
 }
+
+// The followers still hear the leader, so they campaign only after its quorum check has failed.
+func TestLeaderThatReceivesNothingIsReplaced(t *testing.T) {
+	runScenario(t, 3, 3, 3, func(s *simulation) {
+		leader := s.getControlLeader()
+		for _, sender := range s.members {
+			s.network.blockedUntil[link{sender, leader}] = s.now + time.Hour
+		}
+		s.waitUntilServed(ids.ControlGroup, 4500*time.Millisecond, (*process).propose)
+	})
+}
+
+// The revocation of a coordinator needs a majority of current voters without it.
+func TestStoppingOneEndOfABrokenLinkMakesTheOtherCurrent(t *testing.T) {
+	runScenario(t, 3, 3, 6, func(s *simulation) {
+		stopped := s.getControlLeader()
+		other := s.chooseMemberExcept(stopped)
+		other.degradation.cutMember = stopped
+		s.advance(30 * time.Second)
+		stopped.crash()
+		s.waitUntil("every group has two current voters", 10*time.Second, func() bool {
+			return !slices.ContainsFunc(s.histories, func(h *history) bool {
+				voters := other.process.node.ListCurrentVoters(h.group)
+				return len(s.listLeaders(h.group)) == 0 || len(voters) != 2 || slices.Contains(voters, stopped.name)
+			})
+		})
+	})
+}
