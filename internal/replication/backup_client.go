@@ -2,6 +2,7 @@ package replication
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"time"
@@ -14,8 +15,8 @@ import (
 	pb "github.com/nimbara/nimbara/proto/replicationpb"
 )
 
-// clusterSnapshotTimeout bounds OpenClusterSnapshot, in case a leader is frozen.
-const clusterSnapshotTimeout = 10 * time.Second
+// attemptTimeoutFactor times the timeout of the pause bounds an attempt, in case a leader is frozen.
+const attemptTimeoutFactor = 5
 
 // ClusterSnapshot is the state that all groups had at one instant. Their leaders hold it until Close.
 //
@@ -38,6 +39,16 @@ type snapshotCall struct {
 // OpenClusterSnapshot takes a snapshot that lasts until ctx ends. leaders is indexed by group, and has
 // connections with the admin role. The caller may retry after rpcerror.ErrUnavailable.
 func OpenClusterSnapshot(ctx context.Context, leaders []grpc.ClientConnInterface) (*ClusterSnapshot, error) {
+	for pauseTimeout := minPauseTimeout; ; pauseTimeout *= 2 {
+		snapshot, err := attemptClusterSnapshot(ctx, leaders, pauseTimeout)
+		if !errors.Is(err, errPauseExpired) || pauseTimeout >= maxPauseTimeout {
+			return snapshot, err
+		}
+	}
+}
+
+func attemptClusterSnapshot(ctx context.Context, leaders []grpc.ClientConnInterface, pauseTimeout time.Duration,
+) (*ClusterSnapshot, error) {
 	calls := map[grpc.ClientConnInterface]*snapshotCall{}
 	for group, connection := range leaders {
 		if calls[connection] == nil {
@@ -47,13 +58,15 @@ func OpenClusterSnapshot(ctx context.Context, leaders []grpc.ClientConnInterface
 	}
 	ctx, cancel := context.WithCancelCause(ctx)
 	snapshot := &ClusterSnapshot{cancel: cancel}
-	timeout := time.AfterFunc(clusterSnapshotTimeout, func() {
-		cancel(fmt.Errorf("a leader did not answer within %s: %w", clusterSnapshotTimeout, rpcerror.ErrUnavailable))
+	attemptTimeout := attemptTimeoutFactor * pauseTimeout
+	timeout := time.AfterFunc(attemptTimeout, func() {
+		cancel(fmt.Errorf("a leader did not answer within %s: %w", attemptTimeout, rpcerror.ErrUnavailable))
 	})
 	defer timeout.Stop()
+	pause := &pb.SnapshotStep_Pause_{Pause: &pb.SnapshotStep_Pause{TimeoutNanos: int64(pauseTimeout)}}
 	for _, runStep := range []func(*snapshotCall) error{
 		func(call *snapshotCall) error { return call.selectGroups(ctx) },
-		func(call *snapshotCall) error { return call.runStep(&pb.SnapshotStep{Step: &pb.SnapshotStep_Pause_{}}) },
+		func(call *snapshotCall) error { return call.runStep(&pb.SnapshotStep{Step: pause}) },
 		func(call *snapshotCall) error {
 			return call.runStep(&pb.SnapshotStep{Step: &pb.SnapshotStep_Resume_{}})
 		},

@@ -2,11 +2,13 @@ package replication
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math"
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc/codes"
 
 	"github.com/nimbara/nimbara/internal/model/rpcerror"
 	"github.com/nimbara/nimbara/internal/replication/storage"
@@ -15,11 +17,16 @@ import (
 )
 
 const (
-	// maxProposalPause bounds the delay of writes if the caller of SnapshotGroups stalls. The usual
-	// pause is one commit and one round trip to the caller.
-	maxProposalPause = 2 * time.Second
+	// The timeout of a pause bounds the delay of writes if the caller of SnapshotGroups stalls. The usual
+	// pause is one commit and one round trip to the caller, which raises the timeout only after it has expired.
+	minPauseTimeout = 2 * time.Second
+	maxPauseTimeout = 8 * time.Second
 	// proposalPermitCount is the size of hostedGroup.proposalPermits. A pause takes all of them.
 	proposalPermitCount = math.MaxInt32
+)
+
+var errPauseExpired = rpcerror.Define(
+	codes.Aborted, "PAUSE_EXPIRED", "commits or the link to the caller are too slow for the pause of a snapshot",
 )
 
 // snapshotSession is one call of SnapshotGroups. ClusterSnapshot has the safety argument.
@@ -100,11 +107,21 @@ func (s *snapshotSession) selectGroups() error {
 
 // openViews executes the steps pause and resume. The pause ends when it returns.
 func (s *snapshotSession) openViews() error {
-	if _, err := receiveStep[*pb.SnapshotStep_Pause_](s.stream); err != nil {
+	step, err := receiveStep[*pb.SnapshotStep_Pause_](s.stream)
+	if err != nil {
 		return err
 	}
-	pauseContext, endPause := context.WithTimeout(s.stream.Context(), maxProposalPause)
+	timeout := min(max(time.Duration(step.Pause.GetTimeoutNanos()), minPauseTimeout), maxPauseTimeout)
+	pauseContext, endPause := context.WithTimeout(s.stream.Context(), timeout)
 	defer endPause()
+	err = s.executePause(pauseContext)
+	if err != nil && errors.Is(pauseContext.Err(), context.DeadlineExceeded) {
+		return rpcerror.ToStatus(fmt.Errorf("%w, whose timeout is %s: %s", errPauseExpired, timeout, err.Error()))
+	}
+	return err
+}
+
+func (s *snapshotSession) executePause(pauseContext context.Context) error {
 	err := s.executeStep(pauseContext, func(snapshot *groupSnapshot, ctx context.Context) (err error) {
 		permits := snapshot.group.proposalPermits
 		if err := permits.Acquire(ctx, proposalPermitCount); err != nil {
@@ -130,7 +147,7 @@ func (snapshot *groupSnapshot) checkUnchanged(ctx context.Context) error {
 		return err
 	}
 	if snapshot.group.changeCount.Load() != snapshot.changeCount {
-		return fmt.Errorf("it has changed since its view was opened; a pause lasts at most %s", maxProposalPause)
+		return errors.New("it has changed since its view was opened")
 	}
 	return nil
 }

@@ -10,12 +10,15 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"google.golang.org/grpc"
 
 	"github.com/nimbara/nimbara/internal/base/testcheck"
+	"github.com/nimbara/nimbara/internal/model/feature"
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/replication"
+	"github.com/nimbara/nimbara/internal/replication/kv"
 	pb "github.com/nimbara/nimbara/proto/replicationpb"
 )
 
@@ -96,4 +99,31 @@ func TestStalledSnapshotEndsItsPauseAndFails(t *testing.T) {
 	if err == nil || !strings.Contains(err.Error(), "has changed since") {
 		t.Errorf("resume returned %v after a write, expected a refusal", err)
 	}
+}
+
+// sleepingMachine takes longer for each command than the first pause of a snapshot lasts.
+type sleepingMachine struct {
+	mapMachine
+	signalStart func()
+}
+
+func (machine sleepingMachine) Apply(transaction kv.Transaction, entry replication.Entry) (any, error) {
+	machine.signalStart()
+	time.Sleep(2500 * time.Millisecond)
+	return machine.mapMachine.Apply(transaction, entry)
+}
+
+func TestClusterSnapshotSucceedsWhileCommitsAreSlow(t *testing.T) {
+	t.Parallel()
+	cluster := newEmptyCluster(t, 1, 1, 1)
+	firstApply, signalStart := context.WithCancel(t.Context())
+	cluster.stateMachine = sleepingMachine{signalStart: signalStart}
+	cluster.bootstrapMembers(feature.Latest)
+	var writer sync.WaitGroup
+	defer writer.Wait()
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	writer.Go(func() { cluster.writeSequence(ctx) })
+	<-firstApply.Done()
+	cluster.openClusterSnapshot().Close()
 }
