@@ -2,6 +2,7 @@ package backup
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -40,6 +41,9 @@ type adopter struct {
 	// mayBeMarkedUnread has the nodes whose pieces an earlier run may have marked lost without reading them.
 	mayBeMarkedUnread map[ids.NodeAlias]bool
 
+	// failedNodes has the alias of each node that has left a listing or a read unanswered in all attempts.
+	failedNodes sync.Map
+
 	mutex sync.Mutex
 	// isDeferred has the nodes with a piece that could not be read or adopted. They stay unlisted.
 	isDeferred map[ids.NodeAlias]bool
@@ -55,6 +59,7 @@ func newAdopter(coordinators *router.Router, config verify.Config, progress *res
 		mayBeMarkedUnread: map[ids.NodeAlias]bool{},
 		isDeferred:        map[ids.NodeAlias]bool{},
 	}
+	run.config.HasFailed = run.hasFailed
 	for _, alias := range progress.UnlistedAliases {
 		run.listErrors[ids.NodeAlias(alias)] = nil
 		run.mayBeMarkedUnread[ids.NodeAlias(alias)] = progress.GetIncarnation().GetAllowsAudits()
@@ -74,6 +79,12 @@ func (run *adopter) deferNode(alias ids.NodeAlias) {
 	run.mutex.Lock()
 	defer run.mutex.Unlock()
 	run.isDeferred[alias] = true
+}
+
+// hasFailed implements verify.Config.HasFailed.
+func (run *adopter) hasFailed(alias ids.NodeAlias) bool {
+	_, hasFailed := run.failedNodes.Load(alias)
+	return hasFailed
 }
 
 // adoptAll is one verification, so that an unresponsive node costs its timeouts once.
@@ -107,7 +118,13 @@ func (run *adopter) scanOffers(ctx context.Context, shard ids.ShardID, visit fun
 		}
 	}
 	err := verify.ScanShard(ctx, run.coordinators, shard, verify.Scope{}, func(page []record.View) error {
-		return visit(collectOffers(ctx, page, listings))
+		offers := collectOffers(ctx, page, listings)
+		for _, list := range listings {
+			if list.err != nil && !errors.Is(list.err, errListingUnsupported) {
+				run.failedNodes.Store(list.alias, true)
+			}
+		}
+		return visit(offers)
 	})
 	for _, list := range listings {
 		run.listErrors[list.alias] = list.err
@@ -154,6 +171,11 @@ func collectOffers(ctx context.Context, page []record.View, listings []*listing)
 // adoptBatch requires that the segments of batch are in one shard.
 func (run *adopter) adoptBatch(ctx context.Context, batch []segmentOffers, defects map[heldPiece]defect) error {
 	view, _ := run.config.Cluster.GetView()
+	for piece, found := range defects {
+		if found == defectUnread {
+			run.failedNodes.Store(piece.alias, true)
+		}
+	}
 	var adoptions []*shardpb.Adoption
 	for _, segment := range batch {
 		for _, offer := range segment.offers {

@@ -58,7 +58,7 @@ func (run *verifier) getNodeState(alias ids.NodeAlias) *nodeState {
 	run.mutex.Lock()
 	defer run.mutex.Unlock()
 	if run.nodes[alias] == nil {
-		run.nodes[alias] = &nodeState{}
+		run.nodes[alias] = &nodeState{isFailing: run.config.HasFailed != nil && run.config.HasFailed(alias)}
 	}
 	return run.nodes[alias]
 }

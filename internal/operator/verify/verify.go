@@ -58,6 +58,9 @@ type Config struct {
 	// FirstShareOnly reads one share of each piece, which shows that the node holds it.
 	// It is off by default because it does not detect damage to the other shares.
 	FirstShareOnly bool
+	// HasFailed, if set, reports a node that has used up its attempts in an earlier pass. Until it succeeds, each
+	// of its batches gets one attempt.
+	HasFailed func(ids.NodeAlias) bool
 	// ReportDefects, if set, is called concurrently, once per page, with the segments
 	// that have a listed piece that did not verify. Its error ends the run.
 	ReportDefects func(ctx context.Context, page []record.View, defects []Defects) error

@@ -202,6 +202,18 @@ func TestOnlineNodeIsRetried(t *testing.T) {
 	}
 }
 
+func TestNodeThatFailedInAnEarlierPassGetsOneAttempt(t *testing.T) {
+	config := startCluster(t)
+	config.HasFailed = func(alias ids.NodeAlias) bool { return alias == getHolder(config, refusedPiece).Alias }
+	remainingRefusals := &config.Cluster.(*testCluster).servers[refusedPiece].UnavailableCount
+	remainingRefusals.Store(2)
+	source := newRepeatingSource([]record.View{newRecord(t, config, ids.TotalPieces)}, 1)
+	_, err := verify.VerifySegments(t.Context(), config, source)
+	if attemptCount := 2 - remainingRefusals.Load(); err != nil || attemptCount != 1 {
+		t.Errorf("the node had %d attempts with error %v, expected 1", attemptCount, err)
+	}
+}
+
 func TestSkippedOnlineNodeIsReadAgain(t *testing.T) {
 	config := startCluster(t)
 	config.NodeTimeout = time.Second
