@@ -58,6 +58,9 @@ func TestVersion1NodesFollowARestore(t *testing.T) {
 	token := runAdminJSON[admin.JoinToken](site, "token create")
 	site.runCommand("nimbara admin backup backup")
 	site.binaryDirectory = currentBinaries
+	// Only this upgraded node can list its pieces.
+	site.stopService("node-0-0")
+	site.startProcess("node-0-0", "nimbara-node run --data-dir node-0-0")
 	site.restoreBackup(map[string]string{"a": hosts["a"]})
 	site.runCommand("nimbara admin access unlock --yes")
 	content := make([]byte, 100_000)
@@ -71,8 +74,8 @@ func TestVersion1NodesFollowARestore(t *testing.T) {
 	site.startNode("late", token)
 	site.binaryDirectory = currentBinaries
 	site.waitForNodeCount(nodeCount + 1)
-	if status := runAdminJSON[gcadmin.Status](site, "gc status"); status.WithheldNodes != nodeCount+1 {
-		t.Errorf("garbage collection is %+v, expected no filter for a node that has not listed its pieces", status)
+	if status := runAdminJSON[gcadmin.Status](site, "gc status"); status.WithheldNodes != nodeCount {
+		t.Errorf("garbage collection is %+v, expected a filter only for the node that has listed its pieces", status)
 	}
 
 	// The old coordinator and gateway reach the nodes, and not the restored coordinator.

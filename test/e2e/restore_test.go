@@ -133,6 +133,13 @@ func TestRestoreFromOldBackup(t *testing.T) {
 	cluster := startAuditCluster(
 		t, getFastGCSettings(map[string]string{"gc.false_positive_rate": "0.0001", "accounting.interval": "500ms"}),
 	)
+	// Reconciliation takes a piece out of the trash if its commit deadline follows the backup. A filter trashes
+	// a piece only after that deadline, so this waits for the deadlines of all earlier uploads.
+	testcheck.RequireNoError(t, cluster.putObject(t.Context(), auditObjectCount))
+	markerPieceCount := deleteAndCountPieces(t, cluster.Cluster, auditObjectCount, auditObjectCount+1)
+	waitForFilterResults(t, cluster, "its pieces to be purged", func(sum piecestore.FilterResult) bool {
+		return sum.PurgedCount >= markerPieceCount
+	})
 	backupDirectory := filepath.Join(t.TempDir(), "backup")
 	cluster.Run(t, "nimbara", "admin", "backup", backupDirectory)
 
@@ -143,7 +150,7 @@ func TestRestoreFromOldBackup(t *testing.T) {
 	})].PieceCount)
 	requestNodeExit(t, cluster.Cluster, cluster.nodes[0])
 	cluster.waitForState(0, fleet.StateExited)
-	purgedCount := exitedPieceCount + deleteAndCountPieces(t, cluster.Cluster, 0, purgedEnd)
+	purgedCount := markerPieceCount + exitedPieceCount + deleteAndCountPieces(t, cluster.Cluster, 0, purgedEnd)
 	purged := waitForFilterResults(
 		t,
 		cluster,
@@ -180,7 +187,6 @@ func TestRestoreFromOldBackup(t *testing.T) {
 	}
 	requireAuditObjects(t, cluster.Cluster, purgedEnd, auditObjectCount)
 	requireAuditsCannotResume(t, cluster.Cluster)
-	restoredBefore := sumFilterResults(t, cluster.Cluster, cluster.nodes).RestoredCount
 	result := decodeAdminOutput[backup.Reconciliation](t, cluster.Cluster, "reconcile")
 	if result.Segments != auditObjectCount || result.UnrecoverableSegments != purgedEnd {
 		t.Fatalf("reconcile returned %+v, expected %d segments of which %d are unrecoverable",
@@ -214,7 +220,7 @@ func TestRestoreFromOldBackup(t *testing.T) {
 		}
 	}
 
-	// Most listed pieces have been in the trash, and audits of them must pass. Node 0 and
+	// Most listed pieces are now in the trash, and audits of them must pass. Node 0 and
 	// the late node have no piece to be audited on until the next uploads.
 	applyAssignments(t, cluster.Cluster, "audit.paused=false")
 	cluster.Run(t, "nimbara", "admin", "ledger", "resume", "--none-paid")
@@ -226,6 +232,7 @@ func TestRestoreFromOldBackup(t *testing.T) {
 	}
 	cluster.requireNoPenalty()
 	waitForLedgerIntervals(t, cluster.Cluster, 1)
+	restoredBefore := sumFilterResults(t, cluster.Cluster, cluster.nodes).RestoredCount
 	applyAssignments(t, cluster.Cluster, "gc.paused=false", "gc.trash_retention=0s")
 	// Some of the trashed pieces are replacements of node 0's, which only reconciliation has listed.
 	waitForFilterResults(t, cluster, "the listed pieces to leave the trash", func(sum piecestore.FilterResult) bool {

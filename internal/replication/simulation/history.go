@@ -3,6 +3,7 @@ package simulation
 import (
 	"bytes"
 	"encoding/binary"
+	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -73,6 +74,8 @@ type history struct {
 	leaders  map[uint64]string
 	// minLeaderTime is the time that the group must have reached before a replica leads.
 	minLeaderTime clustertime.Time
+	// maxTimeLead is how far the overrides among the entries may have moved the time past the clock.
+	maxTimeLead time.Duration
 }
 
 func (s *simulation) addHistory(id historyID, state *pb.AppliedState) *history {
@@ -99,24 +102,42 @@ func (p *process) forkHistory(group ids.GroupID, epoch uint64) {
 	parent := p.getHistory(group)
 	log := p.member.disk.logs[group]
 	fork := s.addHistory(historyID{group, epoch}, parent.initialState)
+	fork.maxTimeLead = parent.maxTimeLead
+	request := s.overrides[epoch]
 	for index := parent.initialState.Index + 1; index <= log.header.LastIndex; index++ {
 		entry := log.entries[index]
 		if index <= p.stores[group].state.Index {
 			entry = parent.entries[index]
 		}
-		fork.appendEntry(entry, s.getMaxTime(group))
+		fork.appendEntry(entry, startTime.Add(s.now))
 	}
 	if group != ids.ControlGroup {
-		fork.minLeaderTime = s.overrideTimes[epoch].Add(time.Hour)
+		fork.maxTimeLead += time.Hour
+		fork.minLeaderTime = request.WallTime.Add(time.Hour)
+	}
+	for _, other := range s.listProcesses() {
+		if other.getHistory(group) == parent && !slices.Contains(request.ExcludedMembers, other.member.name) {
+			other.expectEntriesIn(fork)
+		}
 	}
 }
 
-// getMaxTime bounds the time of group. Each override may move that of a shard by an hour.
-func (s *simulation) getMaxTime(group ids.GroupID) clustertime.Time {
-	if group == ids.ControlGroup {
-		return startTime.Add(s.now)
+// expectEntriesIn requires that fork has every committed entry that the process has applied or synced.
+func (p *process) expectEntriesIn(fork *history) {
+	parent := p.getHistory(fork.group)
+	for index := parent.initialState.Index + 1; index <= parent.current.state.Index; index++ {
+		committed := parent.entries[index]
+		isHeld := index <= p.stores[fork.group].state.GetIndex() ||
+			isSameEntry(p.member.disk.logs[fork.group].entries[index], committed)
+		if isHeld && !isSameEntry(fork.entries[index], committed) {
+			failf("epoch %d of group %s lacks committed entry %d, which %s has and was not excluded",
+				fork.epoch, fork.group, index, p.member.name)
+		}
 	}
-	return startTime.Add(s.now + time.Duration(len(s.overrideTimes))*time.Hour)
+}
+
+func isSameEntry(left, right *raftpb.Entry) bool {
+	return left.GetTerm() == right.GetTerm() && bytes.Equal(left.GetData(), right.GetData())
 }
 
 // recordLeader makes h the group's current history. No earlier one may have a leader afterwards.
@@ -140,7 +161,7 @@ func (h *history) recordEntries(name string, entries []*raftpb.Entry, clock clus
 		known := h.entries[entry.GetIndex()]
 		if known == nil {
 			h.appendEntry(entry, clock)
-		} else if known.GetTerm() != entry.GetTerm() || !bytes.Equal(known.Data, entry.Data) {
+		} else if !isSameEntry(known, entry) {
 			failf("group %s lost committed entry %d of term %d: %s applied one of term %d",
 				h.group, entry.GetIndex(), known.GetTerm(), name, entry.GetTerm())
 		}
@@ -149,6 +170,7 @@ func (h *history) recordEntries(name string, entries []*raftpb.Entry, clock clus
 
 func (h *history) appendEntry(entry *raftpb.Entry, clock clustertime.Time) {
 	previousTime := h.current.state.Time
+	clock = clock.Add(h.maxTimeLead)
 	result := applyEntries(h.stateMachine, h.current.rows, h.current.state, []*raftpb.Entry{entry})
 	h.current.state = result.State
 	h.entries[entry.GetIndex()] = entry

@@ -20,7 +20,7 @@ func (s *simulation) requestOverride(excluded []string, meanDelay time.Duration,
 	for _, process := range s.listProcesses() {
 		request.Epoch = max(request.Epoch, process.node.GetHighestEpoch()+1)
 	}
-	s.overrideTimes[request.Epoch] = request.WallTime
+	s.overrides[request.Epoch] = request
 	for _, process := range s.listProcesses() {
 		process.schedule(s.drawDelay(meanDelay), func() {
 			if _, err := process.node.Override(request); err != nil {
@@ -228,5 +228,20 @@ func TestColdStartAfterCompletedOverrideIgnoresUnstartedMember(t *testing.T) {
 		s.advance(time.Second)
 		s.injectTotalCrash(nil, 0)
 		s.waitUntilAllServed(10 * time.Second)
+	})
+}
+
+func TestSurvivorsRestartInTurnOnceTheExcludedMembersAreRemoved(t *testing.T) {
+	runScenario(t, 5, 3, 10, func(s *simulation) {
+		s.continueWith(s.members[2:]...)
+		for _, excluded := range s.members[:2] {
+			s.changeMembership(consensus.RemoveMember(excluded.name, false))
+			s.advance(5 * time.Second)
+		}
+		for _, survivor := range s.members[2:] {
+			s.advance(5 * time.Second)
+			s.injectCrash(survivor, 0)
+			s.waitUntilAllServed(10 * time.Second)
+		}
 	})
 }

@@ -198,7 +198,7 @@ func (p *process) executeTask(task consensus.ApplyTask) (result consensus.ApplyR
 		return result
 	}
 	history := p.getHistory(task.Group)
-	history.recordEntries(p.member.name, task.Entries, s.getMaxTime(task.Group))
+	history.recordEntries(p.member.name, task.Entries, startTime.Add(s.now))
 	result = applyEntries(p.stateMachines[task.Group], current.rows, current.state, task.Entries)
 	current.state = result.State
 	if s.random.IntN(16) == 0 {

@@ -110,12 +110,32 @@ func TestWritesResumeWithinTwoSecondsOfLeaderFreeze(t *testing.T) {
 	})
 }
 
-// A member that is drawn several times in a row is paused for most of the time, and so is unfit.
-// Its leaderships, and those that return to it, move by a transfer and not by a timeout.
-// That never happens in the seeds up to lastSeedWithoutTransfer, which therefore allow no new term.
+// runShortPauses returns the number of terms that began meanwhile.
+func (s *simulation) runShortPauses() int {
+	termCount := s.report["leader_terms"]
+	for range 30 {
+		s.injectPause(choose(s.random, s.members...), 600*time.Millisecond)
+		s.advance(800 * time.Millisecond)
+	}
+	for _, member := range s.members {
+		s.injectPause(member, 10*time.Second)
+	}
+	s.advance(15 * time.Second)
+	return s.report["leader_terms"] - termCount
+}
+
 func TestShortPausesCauseNoElection(t *testing.T) {
-	const lastSeedWithoutTransfer = 5
 	runScenario(t, 3, 3, 3, func(s *simulation) {
+		if added := s.runShortPauses(); added != 0 {
+			failf("there were %d elections, expected none", added)
+		}
+	})
+}
+
+// In some seeds, one member is paused so often that it is unfit. Its leaderships, and those that return to it,
+// must move by a transfer and not by a timeout.
+func TestShortPausesMoveOnlyTheLeadershipsOfAnUnfitMember(t *testing.T) {
+	runScenarioSeeds(t, 40, 3, 3, 3, func(s *simulation) {
 		transferredTerms := map[[2]uint64]bool{}
 		returnableCounts := map[*member]int{}
 		s.network.admitMessage = func(sender *process, message consensus.Message) bool {
@@ -129,8 +149,6 @@ func TestShortPausesCauseNoElection(t *testing.T) {
 			}
 			transferredTerms[term] = true
 			switch receiver := s.members[message.Raft.GetTo()-1]; {
-			case s.config.Seed <= lastSeedWithoutTransfer:
-				failf("%s transfers group %s, expected no transfer", sender.member.name, message.Group)
 			case fitness.IsDemoted(sender.node.GetFitnessStatus().State):
 				returnableCounts[sender.member]++
 			case returnableCounts[receiver] > 0:
@@ -140,16 +158,7 @@ func TestShortPausesCauseNoElection(t *testing.T) {
 			}
 			return true
 		}
-		termCount := s.report["leader_terms"]
-		for range 30 {
-			s.injectPause(choose(s.random, s.members...), 600*time.Millisecond)
-			s.advance(800 * time.Millisecond)
-		}
-		for _, member := range s.members {
-			s.injectPause(member, 10*time.Second)
-		}
-		s.advance(15 * time.Second)
-		if added := s.report["leader_terms"] - termCount - len(transferredTerms); added > 0 {
+		if added := s.runShortPauses() - len(transferredTerms); added > 0 {
 			failf("there were %d elections, expected none", added)
 		}
 	})

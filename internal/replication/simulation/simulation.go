@@ -74,9 +74,9 @@ type simulation struct {
 	// histories is indexed by group, and has the element of allHistories that had a leader last.
 	histories    []*history
 	allHistories map[historyID]*history
-	// overrideTimes has the time of the override of each epoch.
-	overrideTimes map[uint64]clustertime.Time
-	commandCount  uint64
+	// overrides has the request of each epoch.
+	overrides    map[uint64]consensus.OverrideRequest
+	commandCount uint64
 	// isUpgraded makes every process that starts afterwards support feature.Latest.
 	isUpgraded bool
 }
@@ -98,7 +98,7 @@ func newSimulation(config Config) *simulation {
 	random := rand.New(rand.NewPCG(config.Seed, 0))
 	s := &simulation{
 		config: config, random: random, logger: slog.New(slog.DiscardHandler), report: Report{},
-		allHistories: map[historyID]*history{}, overrideTimes: map[uint64]clustertime.Time{},
+		allHistories: map[historyID]*history{}, overrides: map[uint64]consensus.OverrideRequest{},
 	}
 	if config.Trace != nil {
 		s.logger = slog.New(
