@@ -163,12 +163,15 @@ func New(options Options) (*Client, error) {
 	if err != nil {
 		return nil, fmt.Errorf("create client: %w", err)
 	}
-	coordinators, err := router.New(router.Config{Addresses: options.Coordinators, TLS: clientTLS})
+	mayHaveSlowLink := options.Certificate == nil
+	coordinators, err := router.New(router.Config{
+		Addresses: options.Coordinators, TLS: clientTLS, PausesPolls: mayHaveSlowLink,
+	})
 	if err != nil {
 		return nil, fmt.Errorf("create client: %w", err)
 	}
 	var receivedSize *atomic.Int64
-	if options.Certificate == nil {
+	if mayHaveSlowLink {
 		receivedSize = new(atomic.Int64)
 	}
 	pool := piecerpc.NewPool(piecerpc.PoolConfig{

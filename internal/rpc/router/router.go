@@ -49,6 +49,8 @@ type Config struct {
 	TLS       *tls.Config
 	// DialOptions are added to those of NewDialOptions.
 	DialOptions []grpc.DialOption
+	// PausesPolls is for a customer, whose link may be slow. In other processes, slow polls show load.
+	PausesPolls bool
 }
 
 // Router is safe for concurrent use.
@@ -57,6 +59,7 @@ type Router struct {
 	dialOptions   []grpc.DialOption
 	// usesCallStream holds for a gateway, the only client that may open a call stream.
 	usesCallStream bool
+	pausesPolls    bool
 
 	ctx             context.Context
 	cancel          context.CancelFunc
@@ -130,6 +133,7 @@ func New(config Config) (*Router, error) {
 	router := &Router{
 		seedAddresses:   config.Addresses,
 		usesCallStream:  pki.GetClientRole(config.TLS) == pki.RoleGateway,
+		pausesPolls:     config.PausesPolls,
 		refreshRequests: make(chan struct{}, 1),
 		endpoints:       map[string]*endpoint{},
 		updated:         make(chan struct{}),

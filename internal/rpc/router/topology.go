@@ -13,6 +13,7 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/status"
 
+	"github.com/nimbara/nimbara/internal/base/poll"
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/model/rpcerror"
 	"github.com/nimbara/nimbara/proto/clusterpb"
@@ -28,6 +29,9 @@ const (
 	pollTimeout       = 2 * time.Second
 	pollLatencyFactor = 3
 	maxPollTimeout    = 15 * time.Second
+	// On a slow link, the polls that stalled calls request would displace those calls. So a poll is followed by a
+	// pause of pollPauseFactor times its latency above refreshInterval, up to pollTimeout.
+	pollPauseFactor = 8
 )
 
 // CoordinatorState is the result of polling one coordinator.
@@ -183,6 +187,7 @@ func (router *Router) runRefreshLoop() {
 				}
 				router.goroutines.Go(func() {
 					router.pollEndpoint(router.ctx, target, timeout)
+					_ = poll.SleepFor(router.ctx, router.getPollPause()) // It fails only after Close.
 					router.mutex.Lock()
 					target.isPolling = false
 					router.mutex.Unlock()
@@ -198,19 +203,36 @@ func (router *Router) runRefreshLoop() {
 	}
 }
 
-// getPollTimeout requires mutex. It follows the fastest coordinator, because only a delay of all shows a slow
-// link. It returns fallback if none has answered its last poll.
-func (router *Router) getPollTimeout(fallback time.Duration) time.Duration {
-	var latencies []time.Duration
+// findLinkLatency requires mutex. It follows the fastest coordinator, because only a delay of all shows a slow
+// link. The latency is unknown if none has answered its last poll.
+func (router *Router) findLinkLatency() (latency time.Duration, isKnown bool) {
 	for _, target := range router.endpoints {
-		if target.answeredName != "" {
-			latencies = append(latencies, target.pollLatency)
+		if target.answeredName != "" && (!isKnown || target.pollLatency < latency) {
+			latency = target.pollLatency
+			isKnown = true
 		}
 	}
-	if len(latencies) == 0 {
+	return latency, isKnown
+}
+
+// getPollTimeout requires mutex. It returns fallback if the link's latency is unknown.
+func (router *Router) getPollTimeout(fallback time.Duration) time.Duration {
+	latency, isKnown := router.findLinkLatency()
+	if !isKnown {
 		return fallback
 	}
-	return min(max(pollLatencyFactor*slices.Min(latencies), pollTimeout), maxPollTimeout)
+	return min(max(pollLatencyFactor*latency, pollTimeout), maxPollTimeout)
+}
+
+// getPollPause returns the time between the end of a poll and the next poll of the same coordinator.
+func (router *Router) getPollPause() time.Duration {
+	if !router.pausesPolls {
+		return 0
+	}
+	router.mutex.RLock()
+	defer router.mutex.RUnlock()
+	latency, _ := router.findLinkLatency()
+	return min(pollPauseFactor*max(latency-refreshInterval, 0), pollTimeout)
 }
 
 // pollEndpoint updates the routes from the answer of target, which is nil after a failure.

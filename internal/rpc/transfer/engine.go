@@ -3,7 +3,10 @@ package transfer
 import (
 	"context"
 	"fmt"
+	"math"
 	"sync"
+
+	"golang.org/x/sync/semaphore"
 
 	"github.com/nimbara/nimbara/internal/auth/order"
 	"github.com/nimbara/nimbara/internal/model/clustertime"
@@ -13,13 +16,18 @@ import (
 	"github.com/nimbara/nimbara/proto/metadatapb"
 )
 
+// maxPendingAliases bounds the addresses in flight to about 20 kB in a process whose downlink may be slow. More
+// would delay the coordinator's topology poll beyond its timeout, and then all be requested again from another.
+const maxPendingAliases = 4 * ids.TotalPieces
+
 // Resolver returns the addresses of aliases, in the same order.
 type Resolver func(ctx context.Context, aliases []uint32) ([]*metadatapb.NodeAddress, error)
 
 // Engine runs the downloads and uploads of a client, whose orders come from the coordinators. It caches the
 // address of every node that it has used. It is safe for concurrent use.
 type Engine struct {
-	scheduler *Scheduler
+	scheduler      *Scheduler
+	pendingAliases *semaphore.Weighted
 
 	// mutex guards nodes, whose values are immutable and have only an alias, an ID and an address.
 	mutex sync.RWMutex
@@ -28,7 +36,13 @@ type Engine struct {
 
 // NewEngine returns an engine that transfers pieces through scheduler.
 func NewEngine(scheduler *Scheduler) *Engine {
-	return &Engine{scheduler: scheduler, nodes: make(map[uint32]*fleet.Node)}
+	aliasLimit := int64(math.MaxInt64)
+	if scheduler.config.ReceivedSize != nil {
+		aliasLimit = maxPendingAliases
+	}
+	return &Engine{
+		scheduler: scheduler, pendingAliases: semaphore.NewWeighted(aliasLimit), nodes: make(map[uint32]*fleet.Node),
+	}
 }
 
 // parseOrders expands orders, resolving the aliases whose address is unknown or outdated.
@@ -53,18 +67,35 @@ func (engine *Engine) parseOrders(
 		holders[index] = Holder{Order: &expanded[index], Number: ids.PieceNumber(number)}
 	}
 	if outdated := engine.attachNodes(holders, orders); len(outdated) > 0 {
-		addresses, err := resolve(ctx, outdated)
-		if err == nil {
-			err = engine.storeAddresses(outdated, addresses)
-		}
-		if err != nil {
+		if err := engine.resolveHolders(ctx, resolve, holders, orders, len(outdated)); err != nil {
 			return nil, fmt.Errorf("resolve the nodes of segment %s: %w", id, err)
 		}
-		// An address from a lagging coordinator may still be outdated. It is then
-		// used this once and resolved again by the next transfer.
-		engine.attachNodes(holders, orders)
 	}
 	return holders, nil
+}
+
+func (engine *Engine) resolveHolders(
+	ctx context.Context, resolve Resolver, holders []Holder, orders *metadatapb.Orders, outdatedCount int,
+) error {
+	if err := engine.pendingAliases.Acquire(ctx, int64(outdatedCount)); err != nil {
+		return err
+	}
+	defer engine.pendingAliases.Release(int64(outdatedCount))
+	outdated := engine.attachNodes(holders, orders) // Other transfers may have resolved some during the wait.
+	if len(outdated) == 0 {
+		return nil
+	}
+	addresses, err := resolve(ctx, outdated)
+	if err != nil {
+		return err
+	}
+	if err := engine.storeAddresses(outdated, addresses); err != nil {
+		return err
+	}
+	// An address from a lagging coordinator may still be outdated. It is then
+	// used this once and resolved again by the next transfer.
+	engine.attachNodes(holders, orders)
+	return nil
 }
 
 func validateOrders(orders *metadatapb.Orders) error {
