@@ -182,26 +182,38 @@ func New(options Options) (*Client, error) {
 	})
 	recorder := &servicereport.Recorder{}
 	scheduler := transfer.NewScheduler(transfer.SchedulerConfig{Pool: pool, Recorder: recorder, ReceivedSize: receivedSize})
-	// At the default limit the unit is 16 MiB, and the budgets hold two segments
-	// of plaintext, the pieces of two segments, and about 35 download windows.
-	unit := options.MemoryLimit / 64
-	// One slow segment that cannot be spilled must leave a quarter to the other accounts.
-	plaintextSize := max(8*unit, int64(options.SegmentSize)*4/3)
 	root := Client{shared: &sharedState{
-		options:         options,
-		router:          coordinators,
-		pool:            pool,
-		engine:          transfer.NewEngine(scheduler),
-		scheduler:       scheduler,
-		recorder:        recorder,
-		subsetSeed:      rand.Uint32(),
-		plaintextMemory: membudget.New(1*unit, plaintextSize),
-		pieceMemory:     membudget.New(2*unit, 24*unit),
-		downloadMemory:  membudget.New(2*unit, 18*unit-plaintextSize),
-		reportSlots:     make(chan struct{}, maxConcurrentReports),
+		options:     options,
+		router:      coordinators,
+		pool:        pool,
+		engine:      transfer.NewEngine(scheduler),
+		scheduler:   scheduler,
+		recorder:    recorder,
+		subsetSeed:  rand.Uint32(),
+		reportSlots: make(chan struct{}, maxConcurrentReports),
 	}}
+	root.shared.createMemoryBudgets()
 	root.shared.reporter = root.shared.newServiceReporter()
 	return root.WithCredentials(options.Credentials), nil
+}
+
+func (shared *sharedState) createMemoryBudgets() {
+	// At the default limit the unit is 16 MiB, and the budgets hold two segments
+	// of plaintext, the pieces of two segments, and about 35 download windows.
+	unit := shared.options.MemoryLimit / 64
+	// In a gateway, whose segments have the largest size, an account's slow segments must leave room for another
+	// account's even if they cannot be spilled. At 512 MiB, the pieces of one segment and 6 windows remain.
+	hasLargestSegments := shared.options.SegmentSize == ids.MaxSegmentSize
+	var shortfall int64
+	if hasLargestSegments {
+		shortfall = max(2*ids.MaxSegmentSize-8*unit, 0)
+	}
+	shared.plaintextMemory = membudget.New(1*unit, 8*unit+shortfall)
+	shared.pieceMemory = membudget.New(2*unit, 24*unit-shortfall/8)
+	shared.downloadMemory = membudget.New(2*unit, 10*unit-shortfall*3/4)
+	if hasLargestSegments {
+		shared.plaintextMemory.SetHeadroom(ids.MaxSegmentSize)
+	}
 }
 
 func (options *Options) applyDefaults() error {

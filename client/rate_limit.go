@@ -68,10 +68,28 @@ func callWithinRateLimit[Response any](
 		if !errors.Is(err, ErrRateLimited) || time.Now().After(deadline) {
 			return response, err
 		}
-		if interruption := poll.SleepFor(ctx, rand.N(maxRateLimitDelay)); interruption != nil {
+		if interruption := pauseForRateLimit(ctx); interruption != nil {
 			return response, fmt.Errorf("%w; last attempt: %w", interruption, err)
 		}
 	}
+}
+
+// pauseRunner runs one pause of a call that waits for the rate limit.
+type pauseRunner func(ctx context.Context, pause func() error) error
+
+type pauseRunnerKey struct{}
+
+// withRateLimitPause returns a context whose calls, which must be sequential, pause through runPause.
+func withRateLimitPause(ctx context.Context, runPause pauseRunner) context.Context {
+	return context.WithValue(ctx, pauseRunnerKey{}, runPause)
+}
+
+func pauseForRateLimit(ctx context.Context) error {
+	pause := func() error { return poll.SleepFor(ctx, rand.N(maxRateLimitDelay)) }
+	if runPause, hasRunner := ctx.Value(pauseRunnerKey{}).(pauseRunner); hasRunner {
+		return runPause(ctx, pause)
+	}
+	return pause()
 }
 
 // withShardCount returns a client for writes that are sent to shardCount shards at once. Like

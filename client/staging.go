@@ -143,17 +143,23 @@ func (staged *stagedSegment) spillIfSlow(ctx context.Context) error {
 	if staged.spillError != nil && !isOverdue {
 		return nil
 	}
-	spill := staged.createSpill(ctx, staged.buffer.Bytes)
-	switch {
-	case spill != nil:
-		staged.release()
-		staged.spill = spill
-		staged.spillError = nil
-	case isOverdue:
+	if !staged.moveToSpillFile(ctx) && isOverdue {
 		return fmt.Errorf("%w: the body was idle for %s while other uploads waited for its memory, "+
 			"and no temporary file can be written: %w", ErrResourceExhausted, maxBlockingTime, staged.spillError)
 	}
 	return nil
+}
+
+// moveToSpillFile reports whether it has released the segment's memory.
+func (staged *stagedSegment) moveToSpillFile(ctx context.Context) bool {
+	spill := staged.createSpill(ctx, staged.buffer.Bytes)
+	if spill == nil {
+		return false
+	}
+	staged.release()
+	staged.spill = spill
+	staged.spillError = nil
+	return true
 }
 
 // release is idempotent.

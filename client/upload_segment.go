@@ -7,39 +7,11 @@ import (
 	"fmt"
 	"strings"
 
-	"github.com/nimbara/nimbara/internal/base/membudget"
-	"github.com/nimbara/nimbara/internal/coding/segment"
 	"github.com/nimbara/nimbara/internal/model/objecterror"
 	"github.com/nimbara/nimbara/internal/rpc/admission"
 	"github.com/nimbara/nimbara/internal/rpc/transfer"
 	"github.com/nimbara/nimbara/proto/metadatapb"
 )
-
-// pieceReservation is the memory and the uplink of the pieces of one segment.
-type pieceReservation struct {
-	memory *membudget.Reservation
-	uplink *transfer.UploadAdmission
-}
-
-func (shared *sharedState) reservePieces(ctx context.Context, size int) (pieceReservation, error) {
-	memory, err := shared.pieceMemory.Reserve(ctx, size)
-	if err != nil {
-		return pieceReservation{}, err
-	}
-	uplink, err := shared.scheduler.AdmitUpload(ctx, size)
-	if err != nil {
-		memory.Release()
-		return pieceReservation{}, err
-	}
-	return pieceReservation{memory: memory, uplink: uplink}, nil
-}
-
-func (reservation pieceReservation) shrink(size int) {
-	reservation.memory.Shrink(size)
-	reservation.uplink.Shrink(size)
-}
-
-func (reservation pieceReservation) release() { reservation.shrink(0) }
 
 // storeSegment encodes staged, whose ownership it takes, puts its pieces and
 // passes their receipts to commit.
@@ -47,23 +19,17 @@ func (upload *upload) storeSegment(
 	staged *stagedSegment, commit func(pendingWrite, *metadatapb.UploadedSegment) (pieceCount uint32, err error),
 ) error {
 	defer staged.release()
-	if err := staged.moveToMemory(upload.ctx, staged.size); err != nil {
-		return err
-	}
-	layout, err := segment.NewLayout(staged.size)
-	if err != nil {
-		return err
-	}
 	// The reservation comes first, so that waiting does not consume the ticket's lifetime.
-	reservation, err := upload.client.shared.reservePieces(upload.ctx, layout.GetEncodedSize())
-	if err != nil {
+	memory := segmentMemory{staged: staged}
+	if err := memory.reserveMemory(upload.ctx); err != nil {
 		return err
 	}
-	write, store, err := upload.beginSegment(upload.getCallContext(staged.offset), staged.buffer.Bytes, reservation)
+	write, store, err := upload.beginSegment(upload.getCallContext(staged.offset), &memory)
 	if err != nil {
-		reservation.release()
+		memory.releasePieces()
 		return err
 	}
+	reservation := *memory.pieces
 	staged.release()
 
 	uploaded, err := store.Send(upload.ctx)
@@ -88,10 +54,11 @@ func (upload *upload) storeSegment(
 }
 
 func (upload *upload) beginSegment(
-	ctx context.Context, plaintext []byte, reservation pieceReservation,
+	ctx context.Context, memory *segmentMemory,
 ) (write pendingWrite, store *transfer.Store, err error) {
 	var target location
 	client, key := upload.client, upload.request.key
+	ctx = withRateLimitPause(ctx, memory.yieldMemory)
 	begin, err := withKey(
 		ctx,
 		client,
@@ -105,7 +72,7 @@ func (upload *upload) beginSegment(
 				target.shard,
 				metadatapb.MetadataClient.BeginSegment,
 				&metadatapb.BeginSegmentRequest{
-					BucketId: target.bucketID, Key: key, MaxSize: uint32(len(plaintext)),
+					BucketId: target.bucketID, Key: key, MaxSize: uint32(memory.staged.size),
 					ConnectionLimit: client.shared.getUploadNodeLimit(), SubsetSeed: client.shared.subsetSeed,
 				},
 			)
@@ -118,7 +85,8 @@ func (upload *upload) beginSegment(
 		return write, nil, err
 	}
 	store, err = client.shared.engine.NewStore(transfer.StoreRequest{
-		Begin: begin, Plaintext: plaintext, ReportMemory: reservation.shrink, Resolve: client.resolveNodes,
+		Begin: begin, Plaintext: memory.staged.buffer.Bytes, ReportMemory: memory.pieces.shrink,
+		Resolve: client.resolveNodes,
 		SelectNodes: func(ctx context.Context, request *metadatapb.SelectMoreNodesRequest) (*metadatapb.Orders, error) {
 			request.BucketId = target.bucketID
 			request.Key = key

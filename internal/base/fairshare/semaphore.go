@@ -27,6 +27,9 @@ const (
 //
 // It is safe for concurrent use.
 type Semaphore struct {
+	// AccountLimit, if not 0, bounds the units of an account with several grants. It is set before the first use.
+	AccountLimit int64
+
 	capacity int64
 
 	// mutex guards the following fields, and those of every account and waiter.
@@ -163,6 +166,9 @@ func (semaphore *Semaphore) removeIfIdle(holder *account) {
 func (semaphore *Semaphore) isWithinShare(holder *account, size int64) bool {
 	if holder.id == noAccountID {
 		return size <= semaphore.freeSize
+	}
+	if semaphore.AccountLimit != 0 && holder.heldSize > 0 && holder.heldSize+size > semaphore.AccountLimit {
+		return false
 	}
 	freeFraction := float64(semaphore.freeSize) / float64(max(semaphore.capacity, 1))
 	heldPerFreeUnit := maxHeldPerFreeUnit * min(1, freeFraction/scarceFraction)

@@ -29,6 +29,12 @@ func New(smallCapacity, largeCapacity int64) *Budget {
 	}
 }
 
+// SetHeadroom makes each account leave size bytes of the large capacity to the others, unless it has only one
+// reservation. It is called before the first use.
+func (budget *Budget) SetHeadroom(size int64) {
+	budget.large.AccountLimit = budget.largeCapacity - size
+}
+
 // TryReserve returns a reservation of size bytes, or nil if it would have to wait.
 func (budget *Budget) TryReserve(ctx context.Context, size int) *Reservation {
 	return budget.selectSemaphore(size).TryAcquire(ctx, int64(size))
