@@ -76,6 +76,7 @@ type Options struct {
 	// MaxNodeConnections defaults to three quarters of the descriptor limit.
 	MaxNodeConnections int
 	// MetadataTimeout bounds each coordinator call with its retries. The default is 15 s.
+	// It starts again, up to 7 times, if the client's own downloads have congested a slow link meanwhile.
 	MetadataTimeout time.Duration
 	// NodeTimeout is how long a node may make no progress. The default is 10 s.
 	// Transfers usually switch to other nodes much earlier.

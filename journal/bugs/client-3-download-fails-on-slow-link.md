@@ -6,5 +6,4 @@ The cause, the fix and its cost are those of [client-1](client-1-small-files-fai
 
 **Test.** `TestSmallReadsAreNotRepeatedOverASlowDownlink`. Over real TCP, all 16 files were copied.
 
-**What remains.** Ranges above 32 KiB still start with 58 permits. One download of 2 MB had failed at 128 kbit/s; there was no
-time to repeat that case.
+Slower links needed the fix of [service-4](service-4-downloads-fail-on-slow-link.md).

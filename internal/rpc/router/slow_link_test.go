@@ -2,6 +2,7 @@ package router
 
 import (
 	"context"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -18,4 +19,34 @@ func TestRouteIsLearnedWithLatencyAbovePollTimeout(t *testing.T) {
 	defer cancel()
 	_, err := CallAny(ctx, router, func(context.Context, grpc.ClientConnInterface) (bool, error) { return true, nil })
 	testcheck.RequireNoError(t, err)
+}
+
+func TestSlowPollIsFollowedByAPause(t *testing.T) {
+	t.Parallel()
+	const latency = 2 * refreshInterval
+	cluster, _ := startFakeCluster(t)
+	cluster.pollDelay.Store(int64(latency))
+	var pollCount atomic.Int64
+	countPoll := func(ctx context.Context, method string, request, reply any, connection *grpc.ClientConn,
+		invoke grpc.UnaryInvoker, options ...grpc.CallOption,
+	) error {
+		pollCount.Add(1)
+		return invoke(ctx, method, request, reply, connection, options...)
+	}
+	router, err := New(Config{
+		Addresses: []string{cluster.members[0].GetAddress()}, TLS: cluster.clientTLS, PausesPolls: true,
+		DialOptions: []grpc.DialOption{grpc.WithChainUnaryInterceptor(countPoll)},
+	})
+	testcheck.RequireNoError(t, err)
+	startedAt := time.Now()
+	// No coordinator leads, so the call only requests polls.
+	if err := callLeader(t.Context(), router, "", 20*latency); err == nil {
+		t.Fatal("the call succeeded, expected no leader")
+	}
+	testcheck.RequireNoError(t, router.Close())
+	minInterval := latency + pollPauseFactor*(latency-refreshInterval)
+	maxCount := int64(len(cluster.members)) * int64(1+time.Since(startedAt)/minInterval)
+	if count := pollCount.Load(); count > maxCount {
+		t.Errorf("the router sent %d polls, expected at most %d", count, maxCount)
+	}
 }
