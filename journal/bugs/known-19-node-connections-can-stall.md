@@ -7,6 +7,6 @@ streams](../call-stream-stalls.md).
 node. A gateway's listener needs no limit: the stall lasts only while the receiver keeps sending, and HTTP/1.1 sends in one
 direction at a time.
 
-**Test.** `TestSegmentSizeIsLimitedInBothDirections`. It covers the shared configuration, not the node's use of it.
+**Test.** `TestSegmentSizeIsLimitedInBothDirections`, `TestNodeLimitsItsTCPSegmentSize`.
 
 **Cost.** More segments on loopback; not measured.

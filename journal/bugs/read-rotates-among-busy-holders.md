@@ -7,6 +7,6 @@ out of its pause, so the last range of a read never went to a farther node.
 
 **Fix.** Each "busy" answer to a read adds a doubling delay, up to 2 s, to that holder's forecast for that read.
 
-**Test.** The same one, unchanged, passed 962 of 962 runs.
+**Test.** `TestHolderThatWasBusyRanksLastAfterItsPause` always fails without the fix. The test above, unchanged, passed 962 of 962 runs.
 
 **Cost.** A read may prefer a slower holder to one that was briefly busy.

@@ -6,6 +6,7 @@ A model that tested the product found it. An abandoned slow copy replaced a PUT 
 
 **Fix.** The check reads the age of the peer's last packet from `TCP_INFO`, which replaces `TCP_USER_TIMEOUT`.
 
-**Test.** `TestClientThatAcknowledgesNothingCountsAsClosed`, `TestKeepAliveResetsTheIdleTimeOfAWaitingClient`.
+**Test.** `TestClientThatAcknowledgesNothingCountsAsClosed`, `TestKeepAliveResetsTheIdleTimeOfAWaitingClient`. The first fails
+without the check, and also if a write restarts its idle time.
 
 **Cost.** One system call for each check.
