@@ -88,3 +88,21 @@ func testAttributesDescribeOneVersion(t *testing.T, f *fixture) {
 	testcheck.RequireNoError(t, err)
 	checkEqual(t, "part count", aws.ToInt32(output.ObjectParts.TotalPartsCount), 1)
 }
+
+// Each copy races with one overwrite, so it needs at most two attempts. A new checksum makes it read the content.
+func testSelfCopySurvivesAnOverwrite(t *testing.T, f *fixture) {
+	content := newContent(1000)
+	for range 20 {
+		f.put(t, "object", content)
+		result := make(chan error, 1)
+		go func() {
+			_, err := f.s3.CopyObject(t.Context(), &s3.CopyObjectInput{
+				Bucket: f.bucket, Key: new("object"), CopySource: new(*f.bucket + "/object"),
+				ChecksumAlgorithm: types.ChecksumAlgorithmSha256,
+			}, func(options *s3.Options) { options.Retryer = aws.NopRetryer{} })
+			result <- err
+		}()
+		f.put(t, "object", nil)
+		testcheck.RequireNoError(t, <-result)
+	}
+}

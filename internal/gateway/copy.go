@@ -57,7 +57,7 @@ func (request *request) parseCopySource() (source copySource, err error) {
 		return source, s3err.GetInvalidArgumentErr(s3err.InvalidArgCopySourceEncoding, header)
 	case !utils.IsValidBucketName(source.bucket):
 		return source, s3err.GetInvalidArgumentErr(s3err.InvalidArgCopySourceBucket, header)
-	case !utils.IsObjectNameValid(source.key):
+	case !isValidKey(source.key):
 		return source, s3err.GetInvalidArgumentErr(s3err.InvalidArgCopySourceObject, source.key)
 	case hasVersion && versionID != nullVersionID:
 		return source, s3err.GetInvalidArgumentErr(s3err.InvalidArgVersionId, versionID)

@@ -9,14 +9,15 @@ import (
 	"github.com/nimbara/nimbara/internal/base/testcheck"
 )
 
-func testDotIsAValidKey(t *testing.T, f *fixture) {
-	bug := testcheck.KnownBug{Name: "s3-6", Symptom: errors.New("the key is refused")}
+func testPresignedEmptyBodyIsEnforced(t *testing.T, f *fixture) {
+	const path = "/object?x-amz-sdk-checksum-algorithm=CRC32&x-amz-checksum-crc32=AAAAAA%3D%3D"
+	bug := testcheck.KnownBug{Name: "known-51", Symptom: errors.New("a body with another checksum was stored")}
 	testcheck.ExpectFailure(t, bug, func() error {
-		switch status, body := f.send(t, f.newRequest(t, http.MethodPut, "/.", []byte("content"))); status {
-		case http.StatusOK:
-			return nil
+		switch status, body := f.send(t, f.newPresignedPut(t, path, []byte("content"))); status {
 		case http.StatusBadRequest:
-			return fmt.Errorf("%w: %s", bug.Symptom, body)
+			return nil
+		case http.StatusOK:
+			return bug.Symptom
 		default:
 			return fmt.Errorf("PUT returned status %d: %s", status, body)
 		}

@@ -56,10 +56,16 @@ func parseTarget(request *fasthttp.Request, domain string) (target requestTarget
 		return target, s3err.GetAPIError(s3err.ErrInvalidURI)
 	case !utils.IsValidBucketName(target.bucket):
 		return target, s3err.GetBucketErr(s3err.ErrInvalidBucketName, target.bucket)
-	case target.key != "" && !utils.IsObjectNameValid(target.key):
+	case target.key != "" && !isValidKey(target.key):
 		return target, s3err.GetAPIError(s3err.ErrBadRequest)
 	}
 	return target, nil
+}
+
+// isValidKey refuses a key of only slashes, and one whose ".." elements lead above the bucket.
+func isValidKey(key string) bool {
+	// Without a further element, versitygw also refuses a key that is the bucket as a path, such as ".".
+	return strings.Trim(key, "/") != "" && utils.IsObjectNameValid(key+"/element")
 }
 
 // getHostBucket returns the labels of host before domain, which is in lower case or empty.

@@ -8,6 +8,6 @@ A model that tested the product found it. During overwrites, the size was of one
 before and after it, and answers 503 if they differ. A copy onto its own key starts again after an overwrite, instead of answering
 412.
 
-**Test.** `TestGateway/*/AttributesDescribeOneVersion`.
+**Test.** `TestGateway/*/AttributesDescribeOneVersion`, `TestGateway/*/SelfCopySurvivesAnOverwrite`.
 
 **Cost.** A new response field.

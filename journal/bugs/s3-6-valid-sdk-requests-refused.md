@@ -8,10 +8,9 @@ non-ASCII tags, a copy source that begins with `?versionId=`, and a bulk deletio
 **Fix.** The gateway parses tags, copy sources and bulk deletions itself, and normalizes the other two. GetObjectAttributes sends
 an HTTP date.
 
-**Open.** A key that names the bucket as a path, such as `.`, `./` or `a/..`, is refused, although the manual does not exclude it.
-I accepted `.`, and undid that: three tests of versitygw's suite require its refusal, and a proxy that normalizes the
-path would turn its deletion into DeleteBucket.
+A key that is the bucket as a path, such as `.`, `./` or `a/..`, is accepted too. A first attempt was undone because a proxy that
+normalizes the path might turn its deletion into DeleteBucket. But the signature covers the path, so the gateway refuses that request.
 
-**Test.** `TestGateway/*/FormsOfOtherSDKsAreAccepted`. Expected failure: `TestGateway/*/DotIsAValidKey`.
+**Test.** In `TestGateway/*`: `FormsOfOtherSDKsAreAccepted` and `DotIsAValidKey`.
 
-**Cost.** None known.
+**Cost.** Three tests of versitygw's suite require the refusal of `.`, and are excluded. `InvalidKeysAndSourcesAreRefused` replaces them.
