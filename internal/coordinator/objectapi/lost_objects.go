@@ -5,9 +5,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"google.golang.org/grpc/codes"
 
+	"github.com/nimbara/nimbara/internal/coordinator/metadata"
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/model/objecterror"
 	"github.com/nimbara/nimbara/internal/model/record"
@@ -18,6 +20,8 @@ import (
 
 var errObjectNotLost = rpcerror.Define(codes.FailedPrecondition, "OBJECT_NOT_LOST",
 	"the object is not permanently lost")
+
+var errObjectReplaced = fmt.Errorf("%w: it has just been overwritten", errObjectNotLost)
 
 // lostObjectService implements shardpb.LostObjectsServer.
 type lostObjectService struct {
@@ -43,8 +47,8 @@ func (service *lostObjectService) DeleteLostObject(
 	}
 	response := &shardpb.DeleteLostObjectResponse{}
 	err = service.checkObjectLost(ctx, target, request)
-	if errors.Is(err, objecterror.ErrObjectChanged) {
-		return response, nil
+	if errors.Is(err, objecterror.ErrObjectNotFound) {
+		return response, nil // An earlier attempt of this call may have deleted it.
 	}
 	if err != nil || request.GetIsDryRun() {
 		return response, err
@@ -55,7 +59,10 @@ func (service *lostObjectService) DeleteLostObject(
 	}}
 	issued, _ := service.server.newTicket(mutationTicket, 0, target)
 	mutation := &shardpb.Mutation{Operation: &shardpb.Mutation_DeleteObjects{DeleteObjects: deletion}}
-	_, err = proposeMutation(ctx, target, issued, mutation)
+	result, err := proposeMutation(ctx, target, issued, mutation)
+	if slices.Contains(result.GetOutcomes(), byte(metadatapb.DeleteOutcome_DELETE_OUTCOME_PRECONDITION_FAILED)) {
+		return nil, errObjectReplaced
+	}
 	return response, err
 }
 
@@ -73,9 +80,12 @@ func (service *lostObjectService) checkObjectLost(
 		return err
 	}
 	defer snapshot.Close()
-	object, err := readObjectVersion(snapshot, target.bucket, target.keys[0], request.GetVersion())
+	object, err := metadata.ReadObject(snapshot, target.bucket, target.keys[0])
 	if err != nil {
 		return err
+	}
+	if !bytes.Equal(object.Info.GetVersion(), request.GetVersion()) {
+		return errObjectReplaced
 	}
 	minPieceCount := ids.TotalPieces
 	err = object.VisitSegments(func(segment record.View) error {

@@ -2,6 +2,7 @@ package nodeadmin
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"sync/atomic"
@@ -77,8 +78,18 @@ func (selected selection) setSuspensions(
 		})
 	}
 	if err := calls.Wait(); err != nil {
-		return adminaction.Output{}, fmt.Errorf("%d of %d nodes were changed, and the command is safe to repeat: %w",
-			changedCount.Load(), len(members), err)
+		return adminaction.Output{}, describeFailedSuspensions(int(changedCount.Load()), len(members), err)
 	}
 	return adminaction.FormatOutput("%s %d nodes.", verb, len(members)), nil
+}
+
+// describeFailedSuspensions wraps cause only if no node was changed. After controlerror.ErrFleetChanged the command
+// is reviewed again, and a refusal then states that nothing was changed.
+func describeFailedSuspensions(changedCount, memberCount int, cause error) error {
+	err := fmt.Errorf("%d of %d nodes were changed, and the command is safe to repeat: %w",
+		changedCount, memberCount, cause)
+	if changedCount > 0 {
+		return errors.New(err.Error())
+	}
+	return err
 }
