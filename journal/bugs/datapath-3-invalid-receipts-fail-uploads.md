@@ -17,7 +17,11 @@ On separate processes 0 of 40 uploads failed.
 The coordinator logs the nodes and the account of such an upload, at most once a minute
 (`TestNodeWithInvalidReceiptIsLoggedOncePerInterval`).
 
-**What remains.** Such nodes are not penalized: an uploader can invent an invalid receipt for any node, so one is no evidence.
-Their pieces are not sent to other nodes, so segments start with fewer pieces. An upload fails if its honest targets alone
-cannot meet the survival rules. `TestNodeWithOnlyInvalidReceiptsStopsReceivingUploads` shows, as an expected failure, that they
-stay upload targets. A safe fix needs a test put by a trusted process, which was not attempted.
+If a gateway passes on an invalid receipt under the node's current key, that coordinator offers the node to no upload for 10 minutes
+(`TestNodeThatGivesAGatewayAnInvalidReceiptStopsReceivingUploads`). A faulty gateway can so exclude at most a third of the nodes, and
+cannot make a coordinator refuse uploads (`TestExclusionsAreBoundedInNumberAndTime` covers the bound).
+
+**What remains.** A node that gives invalid receipts only to Go clients stays a target, so their segments start with fewer pieces. An
+uploader can invent an invalid receipt for any node, and the coordinator sees the same commit, so acting on it would penalize honest
+nodes. A test put is no evidence either, because that node answers trusted processes correctly. Expected failure:
+`TestNodeThatGivesOnlyCustomersInvalidReceiptsStopsReceivingUploads`.

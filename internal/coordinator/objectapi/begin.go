@@ -67,7 +67,7 @@ func (server *Server) BeginSegment(
 	selector := server.selectors.getSelector(
 		request.GetConnectionLimit(), request.GetSubsetSeed(), server.getControlTime(),
 	)
-	upload, err := selector.SelectForUpload(placement.SharedRandom)
+	upload, err := server.selectUploadTargets(selector)
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", err, objecterror.ErrTooFewNodes)
 	}
@@ -116,7 +116,8 @@ func (server *Server) SelectMoreNodes(
 		Holders:  convertAliases(holders),
 		Excluded: convertAliases(excluded),
 	}
-	nodes := server.selectors.wholeFleet.GetSelector().SelectNodes(selection, placement.SharedRandom)
+	selector := server.excludedTargets.restrictSelector(server.selectors.wholeFleet.GetSelector())
+	nodes := selector.SelectNodes(selection, placement.SharedRandom)
 	return &metadatapb.SelectMoreNodesResponse{Orders: server.signPutOrders(template, numbers, nodes)}, nil
 }
 

@@ -1,16 +1,21 @@
 package objectapi
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"log/slog"
 	"slices"
 	"strings"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
 	"github.com/nimbara/nimbara/internal/auth/order"
+	"github.com/nimbara/nimbara/internal/auth/peerauth"
+	"github.com/nimbara/nimbara/internal/auth/pki"
 	"github.com/nimbara/nimbara/internal/base/testcheck"
 	"github.com/nimbara/nimbara/internal/model/fleet"
 	"github.com/nimbara/nimbara/internal/model/ids"
@@ -62,24 +67,63 @@ func TestNodeWithInvalidReceiptIsLoggedOncePerInterval(t *testing.T) {
 	}
 }
 
-func TestNodeWithOnlyInvalidReceiptsStopsReceivingUploads(t *testing.T) {
-	const invalidReceiptLimit, uploadCount = 100, 1000
-	errStillSelected := errors.New("the node is still an upload target")
-	testcheck.ExpectFailure(t, testcheck.KnownBug{Name: "datapath-3", Symptom: errStillSelected}, func() error {
-		f := newFixture(t, 140)
-		faultyAlias := f.beginSegment().GetOrders().GetAliases()[0]
-		invalidCount := 0
-		for range uploadCount {
-			uploaded := f.storePieces(f.beginSegment(), 0, ids.TotalPieces)
-			if index := slices.Index(uploaded.Receipts.Aliases, faultyAlias); index >= 0 {
-				if invalidCount == invalidReceiptLimit {
-					return fmt.Errorf("after %d invalid receipts: %w", invalidCount, errStillSelected)
-				}
-				uploaded.Receipts.Macs[index*order.MACSize] ^= 1
-				invalidCount++
+var errStillSelected = errors.New("the node is still an upload target")
+
+// commitWithFaultyNode commits uploads in which one node returns only invalid receipts.
+func (f *fixture) commitWithFaultyNode(ctx context.Context, invalidReceiptLimit int) error {
+	faultyAlias := f.beginSegment().GetOrders().GetAliases()[0]
+	invalidCount := 0
+	for range 1000 {
+		uploaded := f.storePieces(f.beginSegment(), 0, ids.TotalPieces)
+		if index := slices.Index(uploaded.Receipts.Aliases, faultyAlias); index >= 0 {
+			if invalidCount == invalidReceiptLimit {
+				return fmt.Errorf("after %d invalid receipts: %w", invalidCount, errStillSelected)
 			}
-			f.commitObject(newCommit(uploaded))
+			uploaded.Receipts.Macs[index*order.MACSize] ^= 1
+			invalidCount++
 		}
-		return nil
+		if _, err := f.CommitObject(ctx, newCommit(uploaded)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func newGatewayContext(t *testing.T) context.Context {
+	var gateway peerauth.Peer
+	gateway.Role = pki.RoleGateway
+	return peerauth.WithPeer(t.Context(), gateway)
+}
+
+func TestNodeThatGivesAGatewayAnInvalidReceiptStopsReceivingUploads(t *testing.T) {
+	testcheck.RequireNoError(t, newFixture(t, 140).commitWithFaultyNode(newGatewayContext(t), 1))
+}
+
+func TestNodeThatGivesOnlyCustomersInvalidReceiptsStopsReceivingUploads(t *testing.T) {
+	testcheck.ExpectFailure(t, testcheck.KnownBug{Name: "datapath-3", Symptom: errStillSelected}, func() error {
+		return newFixture(t, 140).commitWithFaultyNode(t.Context(), 100)
+	})
+}
+
+func TestExclusionsAreBoundedInNumberAndTime(t *testing.T) {
+	const nodeCount = 140
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t, nodeCount)
+		uploaded := f.storePieces(f.beginSegment(), 0, ids.TotalPieces)
+		clear(uploaded.Receipts.Macs)
+		_, err := f.CommitObject(newGatewayContext(t), newCommit(uploaded))
+		f.expectError(err, objecterror.ErrTooFewPieces)
+		for _, expectedCount := range []int{nodeCount - nodeCount/maxExcludedShareDivisor, nodeCount} {
+			targets := map[uint32]bool{}
+			for range 100 {
+				for _, alias := range f.beginSegment().GetOrders().GetAliases() {
+					targets[alias] = true
+				}
+			}
+			if len(targets) != expectedCount {
+				t.Errorf("%d nodes are upload targets, expected %d", len(targets), expectedCount)
+			}
+			time.Sleep(exclusionDuration)
+		}
 	})
 }

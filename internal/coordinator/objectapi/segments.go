@@ -3,7 +3,6 @@ package objectapi
 import (
 	"context"
 	"fmt"
-	"time"
 
 	"github.com/nimbara/nimbara/internal/auth/order"
 	"github.com/nimbara/nimbara/internal/coding/segment"
@@ -19,9 +18,6 @@ import (
 	"github.com/nimbara/nimbara/proto/metadatapb"
 	"github.com/nimbara/nimbara/proto/shardpb"
 )
-
-// invalidReceiptLogInterval bounds the log lines that uploaders can cause.
-const invalidReceiptLogInterval = time.Minute
 
 // verifiedSegment is an uploaded segment with a slot for each valid receipt.
 type verifiedSegment struct {
@@ -83,26 +79,9 @@ func (server *Server) verifySegment(
 	}
 	requiredEpoch := server.fillSlots(&verified, receipts)
 	if verified.validCount+verified.unknownCount < len(receipts.GetPieceNumbers()) {
-		server.logInvalidReceipts(verified.record, receipts)
+		server.handleInvalidReceipts(ctx, verified.record, receipts)
 	}
 	return verified, server.maintainer.SyncFleet(ctx, scope.shard, requiredEpoch)
-}
-
-// logInvalidReceipts names the known nodes whose receipts have filled no slot of segment. They get no
-// penalty, because the account's uploader may have invented those receipts.
-func (server *Server) logInvalidReceipts(segment *record.Segment, receipts *metadatapb.Receipts) {
-	server.invalidReceiptLog.Do(func() {
-		nodes := server.holders.getTable().nodes
-		var nodeIDs []ids.NodeID
-		for index, number := range receipts.GetPieceNumbers() {
-			node := nodes.GetNode(ids.NodeAlias(receipts.GetAliases()[index]))
-			if node != nil && segment.Slots[number].IsEmpty() {
-				nodeIDs = append(nodeIDs, node.ID)
-			}
-		}
-		server.config.Logger.Warn("an upload has invalid receipts; these nodes or the uploader are faulty",
-			"node_ids", nodeIDs, "account", segment.Account)
-	})
 }
 
 // fillSlots gives each valid receipt its slot, and returns the fleet epoch that has their nodes.

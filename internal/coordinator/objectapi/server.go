@@ -77,6 +77,7 @@ type Server struct {
 	reportLimits *reportLimiter
 
 	invalidReceiptLog rate.Sometimes
+	excludedTargets   excludedTargets
 }
 
 // NewServer returns the server of one coordinator.

@@ -187,6 +187,8 @@ func (selection *selection) addFromPool(pool *pool) bool {
 
 func (selection *selection) addIfRoom(member *candidate) bool {
 	switch occupancy := &selection.occupancy; {
+	case selection.selector.isExcluded != nil && selection.selector.isExcluded(member.node.Alias):
+		return false
 	case occupancy.checkRoom(member.location) == nil:
 		occupancy.addHealthyPiece(member.location)
 	case selection.areCapsWaived && occupancy.checkDistinct(member.location) == nil:

@@ -96,6 +96,8 @@ type Selector struct {
 	unvettedShare float64
 	// parent is the selector of the whole fleet if this one is a subset.
 	parent *Selector
+	// isExcluded is nil except in a result of WithoutNodes.
+	isExcluded func(ids.NodeAlias) bool
 }
 
 // NewSelector returns a selector over all selectable nodes of view.
@@ -153,6 +155,13 @@ func (selector *Selector) buildPools() {
 	}
 	unvettedFraction := float64(unvettedCount) / float64(max(groupCount, 1))
 	selector.unvettedShare = min(settings.PlacementUnvettedShare.Get(selector.view.Settings), unvettedFraction)
+}
+
+// WithoutNodes returns a selector with the same rules that selects no node for which isExcluded holds.
+func (selector *Selector) WithoutNodes(isExcluded func(ids.NodeAlias) bool) *Selector {
+	restricted := *selector
+	restricted.isExcluded = isExcluded
+	return &restricted
 }
 
 // GetView returns the view that the selector was built from.
