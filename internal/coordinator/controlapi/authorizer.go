@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"slices"
 	"strconv"
+	"time"
 
 	"golang.org/x/time/rate"
 	"google.golang.org/grpc/metadata"
@@ -174,9 +175,14 @@ func (authorizer *Authorizer) countRequest(ctx context.Context, account *control
 	}
 	tokensPerRequest := authorizer.shardCount
 	tokensPerSecond := limit * tokensPerRequest
-	tokenCount := min(tokensPerRequest, tokensPerSecond/authorizer.getCalledShardCount(ctx, access))
+	calledShardCount := authorizer.getCalledShardCount(ctx, access)
+	tokenCount := min(tokensPerRequest, tokensPerSecond/calledShardCount)
 	bucket := rateLimit{rate.Limit(tokensPerSecond), tokensPerSecond}
-	minBalance := -getOverdraftSeconds(ctx) * tokensPerSecond
+	minBalance := 0
+	if phases := metadata.ValueFromIncomingContext(ctx, admission.ContinuationHeader); len(phases) > 0 {
+		// The call's own tokens do not count, or cheaper calls would always take the balance first.
+		minBalance = -getOverdraftSeconds(admission.Phase(phases[0]), calledShardCount)*tokensPerSecond - tokenCount
+	}
 	if !authorizer.requestRates.takeTokens(account.Id, bucket, tokenCount, minBalance) {
 		return fmt.Errorf("account %q is limited to %d requests a second: %w",
 			account.Name, limit, controlerror.ErrRateLimited)
@@ -184,15 +190,17 @@ func (authorizer *Authorizer) countRequest(ctx context.Context, account *control
 	return nil
 }
 
-// getOverdraftSeconds returns by how many seconds of its rate the call of ctx may overdraw an account's
-// balance. So admitted operations precede new ones, and no write begins while commits wait.
+// getOverdraftSeconds returns the overdraft, in seconds of an account's rate, up to which a later call of an
+// operation passes. So admitted operations precede new ones, and no write begins while commits wait.
 // A client that marks every call gains one burst, but no higher rate.
-func getOverdraftSeconds(ctx context.Context) int {
-	switch phases := metadata.ValueFromIncomingContext(ctx, admission.ContinuationHeader); {
-	case len(phases) == 0:
-		return 0
-	case admission.Phase(phases[0]) == admission.PhaseCommit:
+func getOverdraftSeconds(phase admission.Phase, calledShardCount int) int {
+	// The calls of listings and bulk deletions outnumber all others, so they yield in every second period.
+	const periodSeconds = 2
+	switch {
+	case phase == admission.PhaseCommit:
 		return 2
+	case calledShardCount > 1 && time.Now().Unix()/periodSeconds%2 == 0:
+		return 0
 	default:
 		return 1
 	}

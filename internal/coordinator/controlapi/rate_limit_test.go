@@ -17,15 +17,21 @@ import (
 
 // newLimitedDeletion returns a function that authorizes one call of a bulk deletion at the lowest rate limit.
 func newLimitedDeletion(t *testing.T) func(admission.Phase) error {
+	authorizeCall := newLimitedAccount(t)
+	return func(phase admission.Phase) error { return authorizeCall(phase, "1000000") }
+}
+
+// newLimitedAccount returns a function that authorizes a later call of an operation on shardCount shards.
+func newLimitedAccount(t *testing.T) func(phase admission.Phase, shardCount string) error {
 	f := newFixture(t, controltest.Options{})
 	key := f.createCustomer("acme")
 	bucket := ids.BucketID(f.createBucket(key, "photos", nil))
 	changes := admin.AccountChanges{RequestsPerSecond: new(uint32(1))}
 	controltest.Must(f.operator.UpdateAccount(t.Context(), "acme", changes))
-	return func(phase admission.Phase) error {
+	return func(phase admission.Phase, shardCount string) error {
 		ctx := metadata.NewIncomingContext(t.Context(), metadata.Pairs(
 			controlapi.AccessKeyHeader, key.AccessKey, controlapi.SecretKeyHeader, key.SecretKey,
-			admission.ContinuationHeader, string(phase), admission.ShardCountHeader, "1000000",
+			admission.ContinuationHeader, string(phase), admission.ShardCountHeader, shardCount,
 		))
 		_, err := f.Leader.Server.GetAuthorizer().AuthorizeBucket(ctx, bucket, controlapi.AccessWrite)
 		return err
@@ -52,4 +58,14 @@ func TestCommitsPrecedeOtherCallsAtTheRateLimit(t *testing.T) {
 			return errors.Is(authorizeCall(phase), controlerror.ErrRateLimited)
 		})
 	}
+}
+
+func TestBulkDeletionsDoNotStarveAnAdmittedTransfer(t *testing.T) {
+	authorizeCall := newLimitedAccount(t)
+	testcheck.WaitUntil(t, "an accepted call of the transfer", func() bool {
+		for authorizeCall(admission.PhaseDefault, "1000000") == nil {
+			testcheck.RequireNoError(t, authorizeCall(admission.PhaseCommit, "1000000"))
+		}
+		return authorizeCall(admission.PhaseDefault, "1") == nil
+	})
 }
