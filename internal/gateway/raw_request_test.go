@@ -184,6 +184,10 @@ func testEmptyOptionsAreUnset(t *testing.T, f *fixture) {
 	}
 	f.checkStatus(t, f.newBatchDelete(t, "<Object><Key>object</Key><VersionId/></Object>"), http.StatusOK)
 	f.checkAbsent(t, "object")
+	for _, name := range []string{"X-Amz-Bucket-Object-Lock-Enabled", "X-Amz-Object-Ownership"} {
+		f.checkStatus(t, f.newRequest(t, http.MethodDelete, "", nil), http.StatusNoContent)
+		f.checkStatus(t, f.newRequest(t, http.MethodPut, "", nil, name, ""), http.StatusOK)
+	}
 }
 
 func testUploadWithoutLengthIsRefused(t *testing.T, f *fixture) {
