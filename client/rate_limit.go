@@ -50,7 +50,7 @@ func callWithinSharedTimeout[Response any](
 }
 
 // callWithinRateLimit runs call with the credentials and MetadataTimeout. If the operation of ctx
-// has been admitted, it repeats call after ErrRateLimited, each time with a new timeout.
+// has been admitted or has retries, it repeats call after ErrRateLimited, each time with a new timeout.
 func callWithinRateLimit[Response any](
 	ctx context.Context, client *Client, call func(context.Context) (Response, error),
 ) (Response, error) {
@@ -59,12 +59,14 @@ func callWithinRateLimit[Response any](
 		admission.MarkAdmitted(ctx)
 		return response, err
 	}
-	if !admission.IsAdmitted(ctx) {
+	caller := client
+	if admission.IsAdmitted(ctx) {
+		caller = client.withHeader(admission.ContinuationHeader, string(admission.GetPhase(ctx)))
+	} else if !admission.HasRetries(ctx) {
 		return response, err
 	}
-	continuation := client.withHeader(admission.ContinuationHeader, string(admission.GetPhase(ctx)))
 	for deadline := time.Now().Add(rateLimitTimeout); ; {
-		response, err = callWithTimeout(ctx, continuation, call)
+		response, err = callWithTimeout(ctx, caller, call)
 		if !errors.Is(err, ErrRateLimited) || time.Now().After(deadline) {
 			return response, err
 		}

@@ -8,6 +8,8 @@ import (
 	"github.com/nimbara/nimbara/internal/base/testcheck"
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/model/objecterror"
+	"github.com/nimbara/nimbara/internal/rpc/admission"
+	"github.com/nimbara/nimbara/proto/controlpb"
 	pb "github.com/nimbara/nimbara/proto/metadatapb"
 )
 
@@ -72,4 +74,11 @@ func TestRenewalWaitsForTheRateLimitBeyondTheMetadataTimeout(t *testing.T) {
 		}
 	})
 	testcheck.RequireNoError(t, cluster.newClient(t).Delete(t.Context(), testBucket, "key", Conditions{}))
+}
+
+func TestFirstCallWaitsForTheRateLimitWithRetries(t *testing.T) {
+	cluster := startFakeCluster(t, 0)
+	rateLimitNextCall[*controlpb.ResolveBucketRequest](cluster)
+	ctx := admission.WithRetries(t.Context())
+	testcheck.RequireNoError(t, cluster.newClient(t).Delete(ctx, testBucket, "key", Conditions{}))
 }

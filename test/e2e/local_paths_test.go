@@ -37,6 +37,14 @@ func TestCopyWithUnusualPaths(t *testing.T) {
 		cluster.Run(t, "nimbara", "mb", "nimbara://destination")
 		cluster.Run(t, "nimbara", "cp", "-r", "nimbara://paths/marked", "nimbara://destination")
 	})
+	t.Run("FilesWaitForTheRateLimit", func(t *testing.T) {
+		directory := t.TempDir()
+		for _, name := range "abcdefghijklmnopqrst" {
+			testcheck.RequireNoError(t, os.WriteFile(directory+"/"+string(name), nil, 0o600))
+		}
+		cluster.Run(t, "nimbara", "admin", "account", "limit", "dev", "--rate", "10")
+		cluster.Run(t, "nimbara", "cp", "-r", "--parallel=2", directory, "nimbara://paths/limited")
+	})
 }
 
 func checkFileTree(t *testing.T, directory string, expected map[string]string) {

@@ -69,3 +69,14 @@ func IsAdmitted(ctx context.Context) bool {
 	isAdmitted, found := ctx.Value(operationKey{}).(*atomic.Bool)
 	return found && isAdmitted.Load()
 }
+
+type retryKey struct{}
+
+// WithRetries returns a context whose operations repeat a refused first call. Unlike the calls of an admitted
+// operation, that call does not precede the account's other new operations.
+func WithRetries(ctx context.Context) context.Context {
+	return context.WithValue(ctx, retryKey{}, true)
+}
+
+// HasRetries reports whether ctx derives from WithRetries.
+func HasRetries(ctx context.Context) bool { return ctx.Value(retryKey{}) != nil }

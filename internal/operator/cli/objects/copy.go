@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/nimbara/nimbara/client"
+	"github.com/nimbara/nimbara/internal/rpc/admission"
 )
 
 const (
@@ -57,7 +58,7 @@ and objects are replaced atomically.`,
 				}
 				defer copier.progress.stop()
 				copier.transfers.SetLimit(parallelism)
-				return copier.copyPaths(command.Context(), arguments[0], arguments[1])
+				return copier.copyPaths(admission.WithRetries(command.Context()), arguments[0], arguments[1])
 			})
 		},
 	}
