@@ -4,9 +4,9 @@ A model that tested the product found it. A connection that had sent 5 bytes of 
 
 **Cause.** The whole header was read under the idle timeout.
 
-**Fix.** The frame's timeout starts with the first byte of the header, or of its TLS record. An incomplete record that arrives in
-one read with the end of the previous frame still counts as idle, because the TLS library does not expose its buffer.
+**Fix.** The frame's timeout starts with the first byte of the header, or of its TLS record. A first fix missed an incomplete record that
+arrived in one read with the end of the previous frame. The socket therefore follows the record boundaries itself.
 
 **Test.** `TestFrameTimeoutStartsWithTheFirstByte`.
 
-**Cost.** One clock read for each read of a node's socket; not measured.
+**Cost.** Each TLS record's header is parsed twice, and a node reads the clock within a record; not measured.

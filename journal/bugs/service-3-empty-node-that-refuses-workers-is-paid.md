@@ -9,6 +9,7 @@ object had 7% of the bytes.
 
 **Fix.** The gateways' challenges of such a node have their own cumulative sum, which real reads do not lower. A failure adds 9 and a
 served challenge subtracts 1. Above 0 the node is challenged in each interval, and from 27 until 0 it is unpaid. A mass failure resets the sum.
+With default timers, 1 of 4 real nodes was still paid 5 minutes after the loss, so spare budget shortens the pause between challenges to a minute.
 
 **The honest side.** The tests found two ways in which such a node lost its pay until a worker reached it. Its pending challenges became
 overdue while it was briefly unpaid, and they aged at each failover until the new leader had asked the node. The coordinators therefore ask every
@@ -17,6 +18,6 @@ unserving node early, and a paid one's challenges do not age while they wait for
 **Tests.** `TestNodeThatNoWorkerReachesIsUnpaidWhileItFailsTheGatewaysChallenges`, `TestNodeThatNoWorkerReachesStaysPaidAcrossFailovers` and
 `TestOnlyAPieceChallengeVerifiesANodeThatNoWorkerReaches`.
 
-**Cost.** A node that no worker reaches gets an extended challenge every 5 minutes, and 9 more after each failure. A new leader starts the sum at 0.
+**Cost.** A node that no worker reaches gets a challenge every 1 to 5 minutes, and 9 more after each failure. A new leader starts the sum at 0.
 
 **Limit.** As in the service score, a failure rate below 10% is tolerated. The node's pieces are unhealthy and repaired in any case.

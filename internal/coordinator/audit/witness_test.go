@@ -220,7 +220,7 @@ func TestNodeThatNoWorkerReachesIsUnpaidWhileItFailsTheGatewaysChallenges(t *tes
 				return challengeIndex*test.failedPercent%100 < test.failedPercent
 			}
 			if !test.expectsPay {
-				h.runWorkers(8*time.Minute, h.waitForFallbackAttempts, worker, gateway)
+				h.runWorkers(3*time.Minute, h.waitForFallbackAttempts, worker, gateway)
 			}
 			h.runWorkers(10*time.Minute, func() { requirePay(test.expectsPay) }, worker, gateway)
 

@@ -26,16 +26,24 @@ func TestFrameTimeoutStartsWithTheFirstByte(t *testing.T) {
 		"partial header":               {plaintext: cancelFrame[:5], expectedTimeout: frameTimeout},
 		"partial header after a frame": {plaintext: append(cancelFrame, 1), expectedTimeout: frameTimeout},
 		"partial TLS record":           {rawBytes: []byte{23, 3, 3, 1, 0, 0}, expectedTimeout: frameTimeout},
+		"partial TLS record after a frame": {
+			plaintext: cancelFrame, rawBytes: []byte{23, 3, 3, 1, 0, 0}, expectedTimeout: frameTimeout,
+		},
+		"partial TLS header after a frame": {plaintext: cancelFrame, rawBytes: []byte{23}, expectedTimeout: frameTimeout},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			clientEnd, serverEnd := net.Pipe()
 			defer serverEnd.Close()
 			go func() {
-				client := tls.Client(clientEnd, pki.NewNodeDialTLS(node.ID))
-				go func() { _, _ = io.Copy(io.Discard, client) }()
+				clientSocket := newSocket(clientEnd)
+				client := tls.Client(clientSocket, pki.NewNodeDialTLS(node.ID))
 				// A failed write shows as another timeout than the expected one.
+				_ = client.Handshake()
+				go func() { _, _ = io.Copy(io.Discard, client) }()
+				clientSocket.startBuffering()
 				_, _ = client.Write(testCase.plaintext)
-				_, _ = clientEnd.Write(testCase.rawBytes)
+				_, _ = clientSocket.Write(testCase.rawBytes)
+				_, _ = clientEnd.Write(clientSocket.pending.Bytes)
 			}()
 			serverSocket := newSocket(serverEnd)
 			stream := tls.Server(serverSocket, serverTLS)

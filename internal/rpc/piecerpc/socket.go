@@ -48,6 +48,7 @@ type socket struct {
 	readDeadline    time.Duration // in monotonic time; 0 is none
 	appliedDeadline time.Duration
 	beforeRead      func()
+	records         tlsRecordTracker
 
 	mutex       sync.Mutex
 	isBuffering bool
@@ -77,6 +78,10 @@ func (socket *socket) Read(destination []byte) (int, error) {
 	if socket.beforeRead != nil {
 		socket.beforeRead()
 	}
+	// TLS hides the start of a frame from the receiver until its record is complete.
+	if socket.readDeadline != 0 && socket.records.hasIncompleteRecord() {
+		socket.readDeadline = min(socket.readDeadline, getMonotonicTime()+frameTimeout)
+	}
 	if deadline := socket.readDeadline; deadline != socket.appliedDeadline &&
 		(deadline == 0 || (deadline-socket.appliedDeadline).Abs() > (deadline-getMonotonicTime())/8) {
 		var expiry time.Time
@@ -95,10 +100,7 @@ func (socket *socket) Read(destination []byte) (int, error) {
 	if socket.receivedSize != nil {
 		socket.receivedSize.Add(int64(max(size, 0)))
 	}
-	// TLS hides the start of a frame from the receiver until its record is complete.
-	if size > 0 && socket.readDeadline != 0 {
-		socket.readDeadline = min(socket.readDeadline, getMonotonicTime()+frameTimeout)
-	}
+	socket.records.addBytes(destination[:max(size, 0)])
 	return size, err
 }
 

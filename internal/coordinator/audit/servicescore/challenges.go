@@ -170,7 +170,8 @@ func (tracker *Tracker) listCandidates(
 			continue
 		case state.isChallengeDue(witness.Role, now):
 			order = score.getChallengeOrder(node.Facts)
-		case now >= score.rangeChallengeAt && !score.needsFollowUp():
+		case now >= score.rangeChallengeAt && !score.needsFollowUp(),
+			witness.Role == RoleGateway && state.needsVerification(node, spareIntervalCount*policy.Interval, now):
 			order = orderRange
 		default:
 			continue

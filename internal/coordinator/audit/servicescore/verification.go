@@ -12,6 +12,8 @@ const (
 	// verificationFailureWeight served challenges cancel an unserved one, which tolerates toleratedFraction.
 	verificationFailureWeight = 9
 	verificationScoreLimit    = refusalLimit * verificationFailureWeight
+	// spareIntervalCount intervals separate those challenges while there is spare budget.
+	spareIntervalCount = 6
 )
 
 // isUnreachedByWorkers reports whether the workers' challenges of both shares and pieces time out.
@@ -27,9 +29,13 @@ func (state *nodeState) requestVerification(policy *Policy, node *fleet.Node, no
 	case state.verificationScore > 0:
 		score.hasExcusedRead = true
 		score.excusedUntil = 0
-	case state.isUnreachedByWorkers(node) && !state.isVerifiedWithin(excusedIntervalCount*policy.Interval, now):
+	case state.needsVerification(node, excusedIntervalCount*policy.Interval, now):
 		score.hasExcusedRead = true
 	}
+}
+
+func (state *nodeState) needsVerification(node *fleet.Node, period time.Duration, now clustertime.Time) bool {
+	return state.isUnreachedByWorkers(node) && !state.isVerifiedWithin(period, now)
 }
 
 func (state *nodeState) isVerifiedWithin(period time.Duration, now clustertime.Time) bool {
