@@ -152,7 +152,9 @@ func registerComponents(registrar grpc.ServiceRegistrar, with dependencies) []fu
 		ListNodes: controlServer.ListNodes, GetGarbageStatus: collector.GetStatus,
 		ListUnlistedNodes: state.ListUnlistedNodes,
 	})
-	clusterpb.RegisterReachabilityServer(registrar, reachabilityService{host: host})
+	clusterpb.RegisterReachabilityServer(registrar, reachabilityService{
+		host: host, checkLeaderCalls: controlServer.CheckLeaderCalls,
+	})
 	clusterpb.RegisterTopologyServer(registrar, topologyService{
 		host: host, state: state, fence: with.fence, masterKeyFingerprint: masterkey.GetFingerprint(with.masterKey),
 		checkFleetLease: controlServer.CheckFleetLease,

@@ -17,6 +17,8 @@ import (
 type reachabilityService struct {
 	clusterpb.UnimplementedReachabilityServer
 	host *replication.Host
+	// checkLeaderCalls is controlapi.Server.CheckLeaderCalls. Callers report its failure as a bad link.
+	checkLeaderCalls func() error
 }
 
 func (service reachabilityService) ReportLinks(ctx context.Context, request *clusterpb.ReportLinksRequest,
@@ -33,5 +35,5 @@ func (service reachabilityService) ReportLinks(ctx context.Context, request *clu
 		kind = replicationpb.CallerKind_CALLER_KIND_GATEWAY
 	}
 	service.host.RecordCallerReport(caller, kind, request.UnreachableCoordinators)
-	return &clusterpb.ReportLinksResponse{}, nil
+	return &clusterpb.ReportLinksResponse{}, service.checkLeaderCalls()
 }

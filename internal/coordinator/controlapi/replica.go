@@ -32,7 +32,8 @@ type replica struct {
 
 	// confirmedAt is the start of the last successful round, or nil. The state has every command
 	// that was committed before it.
-	confirmedAt atomic.Pointer[time.Time]
+	confirmedAt        atomic.Pointer[time.Time]
+	hasLastRoundFailed atomic.Bool
 
 	// roundMutex is held while a round runs; mutex guards nextRound.
 	roundMutex sync.Mutex
@@ -81,6 +82,7 @@ func (replica *replica) runRound(round *synchronizeRound) {
 
 	startedAt := time.Now()
 	round.err = replica.catchUpWithLeader()
+	replica.hasLastRoundFailed.Store(round.err != nil)
 	if round.err == nil && replica.checkFollowsLeader() == nil {
 		replica.confirmedAt.Store(&startedAt)
 	}

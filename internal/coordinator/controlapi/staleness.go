@@ -71,6 +71,15 @@ func (replica *replica) checkCurrent(ctx context.Context) error {
 	return replica.limitStaleness(ctx, maxReplyStaleness)
 }
 
+// CheckLeaderCalls fails if the replica follows a leader but cannot confirm its state there. Replication
+// has its own connections, so it does not notice that this coordinator is about to refuse every request.
+func (server *Server) CheckLeaderCalls() error {
+	if server.replica.hasLastRoundFailed.Load() && server.replica.checkFollowsLeader() == nil {
+		return fmt.Errorf("calls from this coordinator to the control leader fail: %w", rpcerror.ErrUnavailable)
+	}
+	return nil
+}
+
 // runConfirmations keeps the state fresh until ctx is canceled.
 func (replica *replica) runConfirmations(ctx context.Context) {
 	poll.RunNowAndAtEachTick(ctx, confirmationPollInterval, func() {
