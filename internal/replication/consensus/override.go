@@ -60,7 +60,8 @@ func (n *Node) Override(request OverrideRequest) (affected []ids.GroupID, err er
 	requested := &override{request, n.tickCount + overrideTicks}
 	n.lastOverride = *requested
 	for _, g := range n.groups {
-		if g.replicaID == 0 || g.installation != nil || request.IsControlOnly && g.id != ids.ControlGroup {
+		hasEarlierHistory := g.replicaID != 0 && g.installation == nil && g.epoch < request.Epoch
+		if !hasEarlierHistory || request.IsControlOnly && g.id != ids.ControlGroup {
 			continue
 		}
 		g.requestedOverride = requested
@@ -82,7 +83,9 @@ func (n *Node) checkOverride(request OverrideRequest) error {
 			return fmt.Errorf("coordinator %q runs an older release than %q; upgrade it first", member, n.name)
 		}
 	}
-	if highest := n.GetHighestEpoch(); request.Epoch <= highest || request.Epoch > math.MaxUint64>>epochShift {
+	// The others need no member without a replica, so this one may know the epoch before its request arrives.
+	highest := n.GetHighestEpoch()
+	if request.Epoch < highest || request.Epoch == n.lastOverride.Epoch || request.Epoch > math.MaxUint64>>epochShift {
 		return fmt.Errorf("epoch is %d, expected a 32-bit value above %d", request.Epoch, highest)
 	}
 	clockLead := time.Unix(0, int64(request.WallTime)).Sub(time.Unix(int64(request.Epoch), 0))

@@ -245,3 +245,16 @@ func TestSurvivorsRestartInTurnOnceTheExcludedMembersAreRemoved(t *testing.T) {
 		}
 	})
 }
+
+func TestEmptyMemberAcceptsAnOverrideThatHasAlreadyFinished(t *testing.T) {
+	runScenario(t, 3, 3, 3, func(s *simulation) {
+		for _, member := range s.members[1:] {
+			s.injectCrash(member, 0)
+			member.disk = newDisk(len(s.histories))
+		}
+		s.advance(5 * time.Second)
+		s.requestOverride(nil, time.Second, func(err error) { failf("%w", err) })
+		s.advance(20 * time.Second)
+		s.checkLiveness()
+	})
+}
