@@ -49,7 +49,12 @@ func (list *listing) isExhausted() bool { return list.hasEnded && len(list.unrea
 func (list *listing) takeEntries(ctx context.Context, segments []ids.SegmentID) (entries []piecelist.Entry) {
 	for len(segments) > 0 && !list.isExhausted() {
 		if len(list.unread) == 0 {
-			list.unread, list.err = list.fetchPageWithRetries(ctx, segments[0])
+			isAdmitted := list.config.DelayBudget.RunCall(list.alias, func() {
+				list.unread, list.err = list.fetchPageWithRetries(ctx, segments[0])
+			})
+			if !isAdmitted {
+				list.err = fmt.Errorf("node %d has exceeded its delay budget", list.alias)
+			}
 			list.hasEnded = len(list.unread) < piecelist.PageLength
 			continue
 		}

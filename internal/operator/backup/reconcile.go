@@ -70,6 +70,10 @@ func Reconcile(ctx context.Context, coordinators *router.Router, config verify.C
 		return result, reconciliation.ErrAuditsRunning
 	}
 	config.FirstShareOnly = true
+	// A slow node must not keep audits paused. It stays unlisted, and a run after they have resumed waits for it.
+	if marksUnread && isAuditPaused {
+		config.DelayBudget = &verify.DelayBudget{}
+	}
 	run := newAdopter(coordinators, config, progress)
 	if err := run.adoptAll(ctx); err != nil {
 		return result, err

@@ -78,7 +78,13 @@ func (run *verifier) readNode(ctx context.Context, alias ids.NodeAlias, reads []
 			attemptLimit = 1
 		}
 		count, byteCount := run.measureBatch(reads)
-		err := run.readWithRetries(ctx, node, reads[:count], byteCount, attemptLimit)
+		var err error
+		isAdmitted := run.config.DelayBudget.RunCall(alias, func() {
+			err = run.readWithRetries(ctx, node, reads[:count], byteCount, attemptLimit)
+		})
+		if !isAdmitted {
+			return nil
+		}
 		if ctx.Err() != nil {
 			return ctx.Err()
 		}

@@ -61,6 +61,8 @@ type Config struct {
 	// HasFailed, if set, reports a node that has used up its attempts in an earlier pass. Until it succeeds, each
 	// of its batches gets one attempt.
 	HasFailed func(ids.NodeAlias) bool
+	// DelayBudget, if set, leaves the pieces of a much slower node unread.
+	DelayBudget *DelayBudget
 	// ReportDefects, if set, is called concurrently, once per page, with the segments
 	// that have a listed piece that did not verify. Its error ends the run.
 	ReportDefects func(ctx context.Context, page []record.View, defects []Defects) error
