@@ -76,9 +76,14 @@ func (service *Service) Run(ctx context.Context) error {
 	return nil
 }
 
+// mayDeliver is false while access is locked, because the webhook may be one that the lost entries
+// replaced, and in a possible trial restore, whose webhook is that of the live cluster.
+func (service *Service) mayDeliver() bool {
+	return service.Control.GetAccessLock() == nil && !service.Control.GetIncarnationRecord().GetAwaitsJoinToken()
+}
+
 func (service *Service) deliverQueue(ctx context.Context) error {
-	// While access is locked, the webhook may be one that the lost entries replaced.
-	for service.State.CountPendingEvents() > 0 && service.Control.GetAccessLock() == nil {
+	for service.State.CountPendingEvents() > 0 && service.mayDeliver() {
 		var events []*pb.Event
 		start := encodeSequence(service.State.outbox.Load().FirstSequence)
 		err := service.Group.Read(ctx, func(store kv.Reader, _ clustertime.Time) (err error) {
