@@ -33,11 +33,14 @@ func newAddressCache(host *replication.Host) *addressCache {
 }
 
 func (cache *addressCache) refreshAddresses() {
-	list := &addressList{readAt: time.Now()}
-	for _, member := range cache.host.ListMembers() {
-		list.addresses = append(list.addresses, member.Address)
+	cache.current.Store(&addressList{readAt: time.Now(), addresses: listMemberAddresses(cache.host)})
+}
+
+func listMemberAddresses(host *replication.Host) (addresses []string) {
+	for _, member := range host.ListMembers() {
+		addresses = append(addresses, member.Address)
 	}
-	cache.current.Store(list)
+	return addresses
 }
 
 // getAddresses returns a slice that the caller must not modify.

@@ -53,6 +53,8 @@ func Run(ctx context.Context, settings *config.Coordinator, logger *slog.Logger)
 		GetClusterID:  func() uint64 { return host.GetClusterID() },
 		ListAddresses: func() []string { return listPeerAddresses(settings, host) },
 		ListMembers:   func() []replication.Member { return host.ListMembers() },
+
+		SetOutdatedMembers: func(names []string) { host.SetOutdatedMembers(names) },
 	})
 	if err != nil {
 		return err
@@ -60,6 +62,7 @@ func Run(ctx context.Context, settings *config.Coordinator, logger *slog.Logger)
 	guard := revocation.NewGuard(machines.control)
 	guardOption := grpc.WithTransportCredentials(guard.WrapCredentials(credentials.NewTLS(routerConfig.TLS)))
 	routerConfig.DialOptions = append(routerConfig.DialOptions, incarnationFence.NewDialOption(), guardOption)
+	routerConfig.ListAddresses = func() []string { return listMemberAddresses(host) }
 	peers, err := router.New(routerConfig)
 	if err != nil {
 		return err

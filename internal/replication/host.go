@@ -283,6 +283,11 @@ func (h *Host) Drain(ctx context.Context) error {
 	}
 }
 
+// SetOutdatedMembers is that of consensus.Node.
+func (h *Host) SetOutdatedMembers(names []string) {
+	h.updateNode(func(node *consensus.Node) { node.SetOutdatedMembers(names) })
+}
+
 // GetGroup implements Groups.
 func (h *Host) GetGroup(id ids.GroupID) Group {
 	if int(id) >= len(h.groups) {

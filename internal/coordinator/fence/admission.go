@@ -2,9 +2,11 @@ package fence
 
 import (
 	"cmp"
+	"errors"
 	"slices"
 
 	"github.com/nimbara/nimbara/internal/auth/pki"
+	"github.com/nimbara/nimbara/internal/model/controlerror"
 	"github.com/nimbara/nimbara/proto/clusterpb"
 )
 
@@ -48,4 +50,27 @@ func (fence *Fence) IsAdmittedByPeer(name string) bool {
 	return peer.GetIncarnation() >= uint64(state.GetIncarnation()) &&
 		peer.GetAdmission().GetControlIndex() > state.GetAppliedIndex() &&
 		slices.Contains(peer.Admission.CoordinatorNames, name)
+}
+
+func (fence *Fence) recordIncarnation(address string, peer *clusterpb.Identity) {
+	fence.mutex.Lock()
+	defer fence.mutex.Unlock()
+	fence.isOutdated[address] = peer.Incarnation < uint64(fence.config.State.GetIncarnation())
+}
+
+// listOutdatedMembers returns the members whose poll replies the access lock refuses, and that have told this
+// process of a lower incarnation. They hold no later history with a customer's write: an override starts a
+// higher incarnation first, and its unlock makes that durable. If the local disk is itself an old image, the
+// lock still keeps it from answering customers.
+func (fence *Fence) listOutdatedMembers() (names []string) {
+	members := fence.config.ListMembers()
+	fence.mutex.Lock()
+	defer fence.mutex.Unlock()
+	for _, member := range members {
+		err := fence.config.State.CheckCertificate(pki.RoleCoordinator, member.Name)
+		if errors.Is(err, controlerror.ErrAccessLocked) && fence.isOutdated[member.Address] {
+			names = append(names, member.Name)
+		}
+	}
+	return names
 }

@@ -36,6 +36,7 @@ func (fence *Fence) Run(ctx context.Context) error {
 	defer cancel()
 	cancelByAddress := map[string]context.CancelFunc{}
 	for {
+		fence.config.SetOutdatedMembers(fence.listOutdatedMembers())
 		addresses := fence.listAddresses()
 		for _, address := range addresses {
 			if cancelByAddress[address] == nil {
@@ -104,6 +105,7 @@ func (fence *Fence) runExchanges(ctx context.Context, address string) {
 // observeAnswer ignores another cluster at an address that this one has left, since that may be a
 // trial restore. A real restore there calls this coordinator itself, once it has taken over the nodes.
 func (fence *Fence) observeAnswer(address string, peer *clusterpb.Identity) {
+	fence.recordIncarnation(address, peer)
 	isSameCluster := peer.ClusterId == fence.config.GetClusterID()
 	if isSameCluster {
 		fence.recordAdmission(peer)

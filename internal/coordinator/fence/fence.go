@@ -39,6 +39,8 @@ type Config struct {
 	ListAddresses func() []string
 	// ListMembers returns the present coordinators of this cluster.
 	ListMembers func() []replication.Member
+	// SetOutdatedMembers is that of replication.Host.
+	SetOutdatedMembers func(names []string)
 }
 
 // Fence is safe for concurrent use.
@@ -55,6 +57,8 @@ type Fence struct {
 	mutex sync.Mutex
 	// unlockedPeer is the identity with the newest admission, or nil.
 	unlockedPeer *clusterpb.Identity
+	// isOutdated has the addresses whose last answer had a lower incarnation.
+	isOutdated map[string]bool
 	// returnedNodes has the nodes of the previous incarnation that have called this process.
 	returnedNodes map[ids.NodeID]bool
 	// nodeClaims has the incarnation of each refused heartbeat.
@@ -74,6 +78,7 @@ func New(config Config) (*Fence, error) {
 	return &Fence{
 		config:        config,
 		supersession:  make(chan error, 1),
+		isOutdated:    map[string]bool{},
 		returnedNodes: map[ids.NodeID]bool{},
 		nodeClaims:    map[ids.NodeID]ids.Incarnation{},
 	}, nil

@@ -46,7 +46,8 @@ type Node struct {
 	tickCount     int64
 	isDraining    bool
 	// lastOverride is the last one that this process accepted.
-	lastOverride override
+	lastOverride    override
+	outdatedMembers []string
 
 	seeds []string
 	// membership is the newest version known, from the control group or from gossip.

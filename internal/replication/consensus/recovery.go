@@ -177,13 +177,19 @@ func (g *group) listPolledMembers(configuration *pb.Configuration) []string {
 	case slices.ContainsFunc(configuration.Replicas, g.isActive):
 		return g.listOtherMembers(configuration, nil)
 	case g.isSoleVoter(configuration):
-		return g.listOtherMembers(configuration, g.node.listMemberNames())
+		return g.listOtherMembers(configuration, slices.DeleteFunc(g.node.listMemberNames(), g.node.isOutdated))
 	default:
-		isUnneeded := func(member string) bool { return g.getIntendedRole(member) == roleNone }
+		isUnneeded := func(member string) bool { return g.getIntendedRole(member) == roleNone || g.node.isOutdated(member) }
 		absentMembers := slices.DeleteFunc(slices.Clone(configuration.AbsentMembers), isUnneeded)
 		return g.listOtherMembers(configuration, absentMembers)
 	}
 }
+
+// SetOutdatedMembers replaces the members that cannot answer polls, but have shown otherwise since the node's start
+// that they have no later history. A poll waits for them only if they are in the group's configuration.
+func (n *Node) SetOutdatedMembers(members []string) { n.outdatedMembers = members }
+
+func (n *Node) isOutdated(member string) bool { return slices.Contains(n.outdatedMembers, member) }
 
 // listUnanswered returns the polled members that have not answered, or that still
 // lead: such a leader may count acknowledgements that were lost. A replica that has joined

@@ -19,3 +19,18 @@ func (router *Router) ListMembers() []string {
 	}
 	return slices.Sorted(maps.Keys(router.members))
 }
+
+func (router *Router) openListedEndpoints() {
+	if router.listAddresses == nil {
+		return
+	}
+	addresses := router.listAddresses()
+	router.mutex.Lock()
+	defer router.mutex.Unlock()
+	router.listedAddresses = addresses
+	for _, address := range addresses {
+		if err := router.openEndpoint(address); err != nil {
+			router.pollError = err
+		}
+	}
+}

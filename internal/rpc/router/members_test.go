@@ -66,3 +66,16 @@ func TestMemberListFollowsAMoveWithoutAnyCall(t *testing.T) {
 		return nil
 	})
 }
+
+func TestListedAddressesReplaceSilentSeeds(t *testing.T) {
+	cluster, _ := startFakeCluster(t)
+	cluster.setState("b", "a")
+	router, err := New(Config{
+		Addresses:     []string{cluster.members[0].Address},
+		ListAddresses: func() []string { return []string{cluster.members[2].Address} },
+		TLS:           cluster.clientTLS,
+	})
+	testcheck.RequireNoError(t, err)
+	defer router.Close()
+	testcheck.RequireNoError(t, callLeader(t.Context(), router, "", 20*time.Second))
+}

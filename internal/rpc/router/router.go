@@ -46,7 +46,9 @@ const (
 type Config struct {
 	// Addresses lists at least one coordinator. The others are discovered.
 	Addresses []string
-	TLS       *tls.Config
+	// ListAddresses, if set, provides further addresses before each topology poll.
+	ListAddresses func() []string
+	TLS           *tls.Config
 	// DialOptions are added to those of NewDialOptions.
 	DialOptions []grpc.DialOption
 	// PausesPolls is for a customer, whose link may be slow. In other processes, slow polls show load.
@@ -56,6 +58,7 @@ type Config struct {
 // Router is safe for concurrent use.
 type Router struct {
 	seedAddresses []string
+	listAddresses func() []string
 	dialOptions   []grpc.DialOption
 	// usesCallStream holds for a gateway, the only client that may open a call stream.
 	usesCallStream bool
@@ -72,6 +75,8 @@ type Router struct {
 	mutex sync.RWMutex
 	// endpoints is keyed by address.
 	endpoints map[string]*endpoint
+	// listedAddresses is the last result of listAddresses.
+	listedAddresses []string
 	// members maps coordinator names to addresses.
 	members map[string]string
 	// hasCurrentMembers holds if members came from a current coordinator.
@@ -132,6 +137,7 @@ func New(config Config) (*Router, error) {
 	}
 	router := &Router{
 		seedAddresses:   config.Addresses,
+		listAddresses:   config.ListAddresses,
 		usesCallStream:  pki.GetClientRole(config.TLS) == pki.RoleGateway,
 		pausesPolls:     config.PausesPolls,
 		refreshRequests: make(chan struct{}, 1),

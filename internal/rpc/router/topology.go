@@ -176,6 +176,7 @@ func (router *Router) runRefreshLoop() {
 		if time.Since(idleSince) > maxRetryDelay {
 			interval = minRefreshInterval
 		}
+		router.openListedEndpoints()
 		router.mutex.Lock()
 		router.lastRefreshTime = time.Now()
 		for _, target := range router.endpoints {
@@ -345,7 +346,7 @@ func (router *Router) updateMembers(answer *clusterpb.GetTopologyResponse) {
 		return
 	}
 	members := map[string]string{}
-	addresses := slices.Clone(router.seedAddresses)
+	addresses := slices.Concat(router.seedAddresses, router.listedAddresses)
 	for _, member := range answer.GetMembers() {
 		address := router.selectAddress(member)
 		if err := router.openEndpoint(address); err != nil {
