@@ -71,11 +71,14 @@ func newFleetDelta(selector *placement.Selector, since fleet.Epoch, featureVersi
 	return &shardpb.Command{Command: &shardpb.Command_FleetDelta{FleetDelta: delta}}
 }
 
-// applyFleetDelta ignores a delta that is not newer than the shard's epoch or that
-// would leave a gap. The result always has the shard's epoch.
+// applyFleetDelta ignores a delta that is stale or that would leave a gap. The result always has the shard's epoch.
 func (apply *applier) applyFleetDelta(delta *shardpb.FleetDelta) (*shardpb.Result, error) {
 	epoch := uint64(apply.nodes.GetEpoch())
-	if delta.GetSinceEpoch() > epoch || delta.GetFleet().GetEpoch() <= epoch {
+	minEpoch := epoch + 1
+	if apply.featureVersion >= feature.Version3 && delta.GetSinceEpoch() == epoch {
+		minEpoch = epoch // An upgrade changes the rules without an epoch.
+	}
+	if delta.GetSinceEpoch() > epoch || delta.GetFleet().GetEpoch() < minEpoch {
 		return &shardpb.Result{FleetEpoch: epoch}, nil
 	}
 	count := len(delta.GetAliases())

@@ -69,6 +69,7 @@ func (maintainer *Maintainer) Run(ctx context.Context) error {
 	var loops sync.WaitGroup
 	loops.Go(func() { replication.RunWhileShardLeader(ctx, maintainer.groups, maintainer.feedFleet) })
 	loops.Go(func() { replication.RunWhileShardLeader(ctx, maintainer.groups, maintainer.sweepShard) })
+	loops.Go(func() { replication.RunWhileShardLeader(ctx, maintainer.groups, maintainer.upgradeRules) })
 	loops.Wait()
 	return nil
 }

@@ -1,0 +1,39 @@
+package metadata
+
+import (
+	"log/slog"
+	"testing"
+	"testing/synctest"
+
+	"github.com/nimbara/nimbara/internal/base/testcheck"
+	"github.com/nimbara/nimbara/internal/model/feature"
+	"github.com/nimbara/nimbara/internal/model/fleet"
+	"github.com/nimbara/nimbara/internal/model/ids"
+	"github.com/nimbara/nimbara/internal/model/placement"
+	"github.com/nimbara/nimbara/internal/replication"
+	"github.com/nimbara/nimbara/internal/replication/replicationtest"
+	"github.com/nimbara/nimbara/proto/shardpb"
+)
+
+type constantFleet fleet.View
+
+func (source constantFleet) GetView() (fleet.View, <-chan struct{}) { return fleet.View(source), nil }
+
+func TestUpgradedShardGetsItsRulesWithoutANewEpoch(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		groups := replicationtest.NewGroups(1, func(ids.GroupID) replication.StateMachine {
+			return NewStateMachine(StateMachineConfig{})
+		})
+		shard := groups.GetTestGroup(1)
+		view := fleet.View{Nodes: new(fleet.Table).WithChanges(1, []fleet.Node{{Alias: 1, ChangedAt: 1}})}
+		_, err := Propose(t.Context(), shard, newFleetDelta(placement.NewSelector(view), 0, feature.Version1))
+		testcheck.RequireNoError(t, err)
+		maintainer := NewMaintainer(groups, constantFleet(view), slog.New(slog.DiscardHandler))
+		go func() { _ = maintainer.Run(t.Context()) }() // It returns nil when the test ends.
+		synctest.Wait()
+		row, err := readRow[shardpb.FleetRow](shard.CloneStore(), fleetKey)
+		if err != nil || row.GetEpoch() != 1 || row.GetTrashLifetime() == 0 {
+			t.Errorf("the rules are %v with error %v, expected a trash lifetime at epoch 1", row, err)
+		}
+	})
+}
