@@ -55,8 +55,14 @@ func (module *incarnationModule) Apply(change *Change, command *restorepb.Comman
 			return newInvalidArgument("incarnation is %d, expected %d to %d",
 				number, currentNumber, MaxIncarnation), nil
 		}
+		record := proto.CloneOf(operation.StartIncarnation)
+		if previous := module.record.Load(); previous != nil && change.FeatureVersion >= feature.Version3 {
+			// An override does not change the relation to the cluster from before the last restore.
+			record.AwaitsJoinToken = previous.AwaitsJoinToken
+			record.PreviousAddresses = previous.PreviousAddresses
+		}
 		// A control group that has lost entries has already skipped aliases.
-		return nil, change.startIncarnation(operation.StartIncarnation)
+		return nil, change.startIncarnation(record)
 	case *restorepb.Command_RecordListedNodes:
 		if number := operation.RecordListedNodes.GetIncarnation(); number != currentNumber {
 			return fmt.Errorf("the nodes were listed in incarnation %d, expected %d: %w",

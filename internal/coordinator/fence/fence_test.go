@@ -160,3 +160,14 @@ func TestEmptyCoordinatorIgnoresAnotherClusterAtAConfiguredAddress(t *testing.T)
 	fence.observeAnswer(memberAddress, &clusterpb.Identity{ClusterId: localClusterID + 1, Incarnation: 7})
 	testcheck.RequireNoError(t, fence.CheckCurrent())
 }
+
+func TestOverrideKeepsTheFencingOfARestore(t *testing.T) {
+	fence, group := newTestFence(t)
+	addresses := []string{"live.test:7100"}
+	startIncarnation(t, group, &restorepb.Incarnation{Number: 7, AwaitsJoinToken: true, PreviousAddresses: addresses})
+	startIncarnation(t, group, &restorepb.Incarnation{Number: 8})
+	record := fence.config.State.GetIncarnationRecord()
+	if fence.checkNotTrial() == nil || !slices.Equal(record.PreviousAddresses, addresses) {
+		t.Errorf("the record is %v, expected awaits_join_token and the addresses %v", record, addresses)
+	}
+}
