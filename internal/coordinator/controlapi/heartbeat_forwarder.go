@@ -61,6 +61,7 @@ func (forwarder *heartbeatForwarder) enqueueHeartbeat(heartbeat liveness.Heartbe
 	batch.FreeBytes = append(batch.FreeBytes, heartbeat.FreeBytes)
 	batch.UsedBytes = append(batch.UsedBytes, heartbeat.UsedBytes)
 	batch.TrashBytes = append(batch.TrashBytes, heartbeat.TrashBytes)
+	batch.OmitsIncarnation = append(batch.OmitsIncarnation, heartbeat.OmitsIncarnation)
 	return nil
 }
 

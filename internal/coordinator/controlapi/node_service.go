@@ -199,6 +199,8 @@ func (service *nodeService) Heartbeat(
 		FreeBytes:  clampByteCount(request.FreeBytes),
 		UsedBytes:  clampByteCount(request.UsedBytes),
 		TrashBytes: clampByteCount(request.TrashBytes),
+
+		OmitsIncarnation: feature.GetCallerVersion(ctx) < feature.Version3,
 	}
 	if service.forwarder.isDuplicate(alias, request.InstanceId) {
 		// The leader must still see this instance, to admit it once the other stops.

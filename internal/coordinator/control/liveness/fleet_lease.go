@@ -48,7 +48,7 @@ func (tracker *Tracker) RecordAcceptedOrder(alias ids.NodeAlias, sentAt, now tim
 
 // getConfirmationTime returns the last time at which the node is known to have followed this cluster.
 func (node *nodeState) getConfirmationTime() (confirmedAt time.Duration, isConfirmed bool) {
-	if node.HasHeartbeat {
+	if node.HasHeartbeat && !node.omitsIncarnation {
 		return max(node.LastContactAt, node.orderAcceptedAt), true
 	}
 	return node.orderAcceptedAt, node.orderAcceptedAt != 0

@@ -42,6 +42,20 @@ func TestFleetLeaseNeedsAsManyNodesAsAnUploadOrAMajority(t *testing.T) {
 	}
 }
 
+func TestNodeThatOmitsItsIncarnationExtendsTheLeaseOnlyByAnOrder(t *testing.T) {
+	const now = time.Hour
+	var tracker Tracker
+	view := fleet.View{Nodes: new(fleet.Table).WithChanges(1, []fleet.Node{{Alias: 1}})}
+	tracker.RecordHeartbeat(Heartbeat{Alias: 1, OmitsIncarnation: true}, view.Settings, now)
+	if actual := tracker.GetFleetLease(view, now); actual != 0 {
+		t.Errorf("the lease is %s after a heartbeat, expected 0s", actual)
+	}
+	tracker.RecordAcceptedOrder(1, now, now)
+	if actual := tracker.GetFleetLease(view, now); actual != 30*time.Second {
+		t.Errorf("the lease is %s after an order, expected 30s", actual)
+	}
+}
+
 func TestOnlyOneSideOfAPartitionedFleetHasALease(t *testing.T) {
 	errTwoLeases := errors.New("the old and the restored coordinators both accept writes")
 	testcheck.ExpectFailure(t, testcheck.KnownBug{Name: "history-5", Symptom: errTwoLeases}, func() error {

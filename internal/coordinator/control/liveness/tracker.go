@@ -36,6 +36,8 @@ type Heartbeat struct {
 	FreeBytes  int64
 	UsedBytes  int64
 	TrashBytes int64
+	// OmitsIncarnation holds if the node may follow another cluster incarnation without saying so.
+	OmitsIncarnation bool
 }
 
 // NodeStatus is the soft state of one node. Times are those passed to the Tracker.
@@ -57,6 +59,8 @@ type nodeState struct {
 	// failedProbe holds if no prober has reached the node since its last heartbeat.
 	failedProbe bool
 	reversals   uint8
+	// omitsIncarnation is that of the last heartbeat.
+	omitsIncarnation bool
 	// orderAcceptedAt is the start of the last call in which the node accepted an order, or 0.
 	orderAcceptedAt time.Duration
 	// fullAt is the last time at which the node reported too little space.
@@ -125,6 +129,7 @@ func (tracker *Tracker) RecordHeartbeat(
 		node.switchedAt = now
 	}
 	node.HasHeartbeat, node.LastContactAt, node.failedProbe = true, now, false
+	node.omitsIncarnation = heartbeat.OmitsIncarnation
 	node.IsDuplicated = node.reversals >= duplicateReversals
 	if !node.IsDuplicated || heartbeat.InstanceID == node.olderInstance {
 		node.FreeBytes, node.UsedBytes = heartbeat.FreeBytes, heartbeat.UsedBytes
