@@ -15,6 +15,10 @@ The heartbeat of a node that has seen a higher incarnation is refused. `access u
 The first version counted only heartbeats, and so stopped the uploads to nodes that are reachable but silent. While the lease runs low, the leader
 therefore sends a signed order to 160 nodes. One that accepts it counts too: a node that has moved has dropped the old order key.
 
+Nodes of 7556186 state no incarnation. During an outage of the restored cluster they called the old quorum, ignored its replies, and still renewed
+its lease: on separate processes it acknowledged a delete. Such nodes therefore count only by the probe, and that delete gives 503. While fewer than
+35 nodes are upgraded, that costs 160 probes about every 10 s. `TestNodeThatOmitsItsIncarnationExtendsTheLeaseOnlyByAnOrder` covers it.
+
 The lease is checked when a write is authorized. A write that passes began before the unlock, so it is one of those that the restore discards.
 Full, suspended and exiting nodes count, so a full fleet can delete. Repair, audits and reads do not use the lease.
 

@@ -17,6 +17,9 @@ its snapshot opens a new view, and appends a *delta*: the rows in which the two 
 is faster than the writes, each delta is smaller than the last. Otherwise no method can catch up, and the sender stops so that other groups get the
 link. The receiver installs only the last state, so Raft sees one ordinary, later snapshot.
 
+The first version sometimes sent a second, useless snapshot, because Raft continues from the index that it requested if a heartbeat response
+precedes the acknowledgement. A leader whose log lacks that index waits up to 10 s for the acknowledgement.
+
 **Tests.** `TestLongSnapshotTransferIsNotRepeated` fails without the larger limit, and without the followers' part.
 `TestTransferThatOutlastsAllRetentionIsNotRepeated` (simulated) and `TestSnapshotIncludesTheWritesThatTheLogDropsDuringItsTransfer` (hosts with real
 disks and connections, and a tiny retention) fail without deltas. `TestDeltasProduceTheLastView` covers their content. No run wrote 1.5 GB.

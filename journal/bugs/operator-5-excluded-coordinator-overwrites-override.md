@@ -25,7 +25,8 @@ the two leaves a forked log under the old epoch.
 stayed silent although all members were back. It now expires after 15 s.
 
 **Test.** The simulation keeps one reference history per epoch. It fails if replicas of one epoch differ, an epoch is started twice, an
-earlier one leads after a later one, or the groups do not settle after the faults. `TestGuaranteesHoldAcrossOverrides` mixes the random
+earlier one leads after a later one, an override loses a committed entry of a remaining member,
+or the groups do not settle after the faults. `TestGuaranteesHoldAcrossOverrides` mixes the random
 faults with overrides on random survivors, with rollbacks and interruptions. It omits membership changes. The previous code failed 11 of its 40 seeds, and
 every seed of `TestExcludedMemberYieldsToLaterOverride`. With the fix, the 5,000 fresh seeds from 300000 pass in
 `TestGuaranteesHoldAcrossOverrides` and in `TestGuaranteesHoldUnderFaults`.
@@ -34,6 +35,9 @@ every seed of `TestExcludedMemberYieldsToLaterOverride`. With the fix, the 5,000
 all of a group's surviving replicas needs another override. With 5 coordinators, 3 replicas and two excluded, one restart made 42 of 100 keys
 unavailable, against 17 at 7556186. Another running coordinator is no evidence against a later history, because it keeps no epoch of a
 group without a local replica. The survivors must run this release. The log header and the messages have new fields.
+
+That wait stays. The group's only replica has restarted, so continuing would trust a disk that may be an image from before the excluded members
+returned. Removing them ends it, as `TestSurvivorsRestartInTurnOnceTheExcludedMembersAreRemoved` shows.
 
 **Limit.** If the admin's clock is behind the time of an earlier override that no remaining coordinator knows, the order is wrong. Nodes that
 saw the earlier one refuse the later incarnation.
