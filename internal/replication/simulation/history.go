@@ -125,10 +125,13 @@ func (p *process) forkHistory(group ids.GroupID, epoch uint64) {
 // expectEntriesIn requires that fork has every committed entry that the process has applied or synced.
 func (p *process) expectEntriesIn(fork *history) {
 	parent := p.getHistory(fork.group)
+	replica := p.stores[fork.group]
+	log := p.member.disk.logs[fork.group]
+	// A rollback of the store alone can leave the log of another replica, to which no state belongs.
+	isLogUsable := log.header.GetReplicaId() == replica.replicaID
 	for index := parent.initialState.Index + 1; index <= parent.current.state.Index; index++ {
 		committed := parent.entries[index]
-		isHeld := index <= p.stores[fork.group].state.GetIndex() ||
-			isSameEntry(p.member.disk.logs[fork.group].entries[index], committed)
+		isHeld := index <= replica.state.GetIndex() || isLogUsable && isSameEntry(log.entries[index], committed)
 		if isHeld && !isSameEntry(fork.entries[index], committed) {
 			failf("epoch %d of group %s lacks committed entry %d, which %s has and was not excluded",
 				fork.epoch, fork.group, index, p.member.name)
