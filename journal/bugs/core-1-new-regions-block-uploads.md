@@ -7,7 +7,7 @@
 uploads. All vetted nodes are in one region, and 29 > 27. The cap yields, because its purpose survives: the upload still needs 29 pieces outside that region.
 With up to four vetted owners, 29 > 4 x 6 gives the same result for the owner cap.
 
-**Fix.** If the caps admit fewer than 29 vetted nodes, an upload takes 34. From feature version 3 the commit lists them. Those beyond the cap are excess, so
+**Fix.** If the caps admit fewer than 34 vetted nodes, an upload still takes 34. From feature version 3 the commit lists them. Those beyond the cap are excess, so
 health and the two-region guarantee keep their meaning. The owner cap rises instead, because 6 healthy and 28 excess slots would limit health to 52.
 [core-3](core-3-repair-moves-data-to-unvetted-nodes.md) has the failed attempt.
 

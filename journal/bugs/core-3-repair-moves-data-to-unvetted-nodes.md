@@ -7,7 +7,7 @@ destroyed 20 of 20 objects.
 
 **Fix.** The caps still fall. While vetted nodes cannot take 35 pieces within them, repair leaves excess vetted slots listed until a segment has 31 vetted
 pieces. With 14 of those healthy, the other 49 slots give a health of 63, so the two-region guarantee holds too. The owner cap stays high enough for 35
-vetted pieces, as [core-1](core-1-new-regions-block-uploads.md) explains; offline nodes count for that.
+vetted pieces, as [core-1](core-1-new-regions-block-uploads.md) explains.
 
 **Failed attempt.** The first fix raised the region cap in a fleet with 80 healthy vetted nodes. That postponed the two-region guarantee until the new nodes
 were vetted, and with one of exactly 80 offline, repair left 14 vetted pieces.

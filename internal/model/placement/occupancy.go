@@ -8,8 +8,8 @@ import (
 	"github.com/nimbara/nimbara/internal/model/ids"
 )
 
-// vettedUploadPieceCount is the number of pieces that an upload gives to vetted nodes if the caps admit fewer than
-// ids.RequiredPieces. With 14 of them healthy, the other 46 slots still give the default settled health of 60.
+// vettedUploadPieceCount is the number of pieces that an upload gives to vetted nodes if the caps admit fewer, so that
+// some puts may fail. With 14 of them healthy, the other 46 slots still give the default settled health of 60.
 const vettedUploadPieceCount = 34
 
 // The errors of Occupancy.CheckRoom.
@@ -91,11 +91,10 @@ func (occupancy *Occupancy) CountWaivedPieces() int {
 // CountWaivedVettedPieces returns the number of further pieces on vetted nodes for which an upload may exceed the
 // caps, after it has all those within them.
 func (occupancy *Occupancy) CountWaivedVettedPieces() int {
-	vettedCount := occupancy.countVettedPieces()
-	if !occupancy.rules.MustSurviveUnvetted || vettedCount >= ids.RequiredPieces {
+	if !occupancy.rules.MustSurviveUnvetted {
 		return 0
 	}
-	return vettedUploadPieceCount - vettedCount
+	return max(vettedUploadPieceCount-occupancy.countVettedPieces(), 0)
 }
 
 // AddHolderBeyondCaps records a slot on node, for which HasRoomBeyondCaps holds.

@@ -157,3 +157,34 @@ func TestOwnersDoNotReachTheirCapInARegionThatOthersCanFill(t *testing.T) {
 		t.Errorf("the upload has %d nodes and error %v, expected 67", len(upload.Nodes), err)
 	}
 }
+
+func TestUnavailableVettedNodesDoNotKeepTheOwnerCapLow(t *testing.T) {
+	for _, facts := range []fleet.Facts{fleet.Offline, fleet.Full, fleet.Suspended, fleet.Exiting} {
+		view := fleettest.ModifyNodes(fleettest.NewEvenView(7, 30), func(node *fleet.Node) {
+			switch {
+			case node.Alias <= 80:
+				node.Owner = 1
+			case node.Alias <= 110:
+				node.Facts = facts
+			default:
+				node.Facts = fleet.Unvetted
+			}
+		})
+		if ownerCap := NewRules(view).OwnerCap; ownerCap != 40 {
+			t.Errorf("facts %d: the owner cap is %d, expected 40", facts, ownerCap)
+		}
+	}
+}
+
+func TestUploadHasSpareVettedNodesIfTheCapsAdmitExactly29(t *testing.T) {
+	isUnvetted := func(node *fleet.Node) bool { return node.Region > 1 && node.Alias != 3 }
+	selector := NewSelector(fleettest.ModifyNodes(fleettest.NewEvenView(7, 40), func(node *fleet.Node) {
+		if isUnvetted(node) {
+			node.Facts = fleet.Unvetted
+		}
+	}))
+	upload, err := selector.SelectForUpload(newRandom())
+	if vetted := slices.DeleteFunc(upload.Nodes, isUnvetted); err != nil || len(vetted) != 34 {
+		t.Errorf("the upload has %d vetted nodes and error %v, expected 34", len(vetted), err)
+	}
+}

@@ -55,8 +55,8 @@ func (selection *selection) selectNodes(request Request) {
 	}
 	for _, poolTier := range tiers {
 		selection.addProportionally(poolTier, count)
-		if selection.isNewSegment && poolTier == tierVetted {
-			selection.addVettedBeyondCaps(count)
+		if poolTier == tierVetted {
+			selection.addVettedBeyondCaps(request.Purpose, count)
 		}
 	}
 	nodes := selection.nodes
@@ -99,8 +99,19 @@ func (selection *selection) addVettingTargets(targetLength int) {
 	}
 }
 
-func (selection *selection) addVettedBeyondCaps(maxLength int) {
-	targetLength := min(len(selection.nodes)+selection.occupancy.CountWaivedVettedPieces(), maxLength)
+func (selection *selection) addVettedBeyondCaps(purpose Purpose, maxLength int) {
+	occupancy := &selection.occupancy
+	vettedCount := occupancy.countVettedPieces()
+	canSurviveUnvetted := vettedCount+maxLength-len(selection.nodes) >= ids.RequiredPieces
+	var waivedCount int
+	switch {
+	case selection.isNewSegment:
+		waivedCount = occupancy.CountWaivedVettedPieces()
+	// Otherwise each exit of a vetted holder would bring the segment closer to depending on unvetted nodes.
+	case purpose == ForExit && (canSurviveUnvetted || occupancy.rules.MustSurviveUnvetted):
+		waivedCount = GuaranteedPieceCount - vettedCount
+	}
+	targetLength := min(len(selection.nodes)+waivedCount, maxLength)
 	selection.areCapsWaived = true
 	selection.addProportionally(tierVetted, targetLength)
 	selection.areCapsWaived = false

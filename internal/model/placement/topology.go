@@ -117,7 +117,11 @@ func (topology *topology) canSurviveRegion() bool {
 // As excess slots, those pieces would leave a segment too few others to reach the settled health.
 func (topology *topology) displacesVettedNodes(ownerCap int) bool {
 	rules := Rules{RegionCap: ids.TotalPieces, OwnerCap: ownerCap}
-	return len(topology.vettedNodes) >= ids.TotalPieces && !hasRoomForUpload(topology.vettedNodes, rules)
+	isDisplaced := func(nodes []*fleet.Node) bool {
+		return len(nodes) >= ids.MinimumCommitPieces && !hasRoomForUpload(nodes, rules)
+	}
+	return len(topology.vettedNodes) >= ids.TotalPieces &&
+		(isDisplaced(topology.vettedNodes) || isDisplaced(topology.vettedTargets))
 }
 
 func hasRoomForUpload(nodes []*fleet.Node, rules Rules) bool {

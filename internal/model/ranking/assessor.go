@@ -18,9 +18,9 @@ type Assessor struct {
 	classes *nodeClasses
 	// backgroundTargets excludes the nodes that have only their repair reserve free.
 	repairTargets, backgroundTargets targetSet
-	// hasVettedRoom holds if vetted nodes can take enough pieces within the caps to replace every excess slot.
-	hasVettedRoom  bool
-	vettingTargets []*fleet.Node
+	// needsUnvettedTargets holds if unvetted nodes would replace excess slots, since too few vetted ones have room.
+	needsUnvettedTargets bool
+	vettingTargets       []*fleet.Node
 	// counters holds values of type *counter.
 	counters *sync.Pool
 }
@@ -33,6 +33,11 @@ func NewAssessor(view fleet.View) *Assessor {
 	isBackgroundTarget := func(node *fleet.Node) bool {
 		return node.Facts.IsSelectable() && !reserve.IsReached(node.Space)
 	}
+	countTargetRoom := func(vettingFacts fleet.Facts) int {
+		return countRoom(view.Nodes, rules, func(node *fleet.Node) bool {
+			return node.Facts&fleet.Unvetted == vettingFacts && isBackgroundTarget(node)
+		})
+	}
 	space := MeasureSpace(view)
 	return &Assessor{
 		Policy:  newPolicy(view.Settings, space),
@@ -43,12 +48,10 @@ func NewAssessor(view fleet.View) *Assessor {
 		repairTargets: newTargetSet(classes, view.Nodes, rules, func(node *fleet.Node) bool {
 			return node.Facts.IsSelectable()
 		}),
-		backgroundTargets: newTargetSet(classes, view.Nodes, rules, isBackgroundTarget),
-		hasVettedRoom: countRoom(view.Nodes, rules, func(node *fleet.Node) bool {
-			return isBackgroundTarget(node) && !node.Facts.HasAny(fleet.Unvetted)
-		}) >= ids.MinimumCommitPieces,
-		vettingTargets: listVettingTargets(view.Nodes, rules),
-		counters:       &sync.Pool{New: func() any { return newCounter(classes, view.Nodes, rules) }},
+		backgroundTargets:    newTargetSet(classes, view.Nodes, rules, isBackgroundTarget),
+		needsUnvettedTargets: countTargetRoom(0) < ids.MinimumCommitPieces && countTargetRoom(fleet.Unvetted) > 0,
+		vettingTargets:       listVettingTargets(view.Nodes, rules),
+		counters:             &sync.Pool{New: func() any { return newCounter(classes, view.Nodes, rules) }},
 	}
 }
 
@@ -85,7 +88,7 @@ func (assessor *Assessor) AssessHolders(holders *record.Holders, flags record.Fl
 		}
 		return assessment
 	}
-	if assessment.Counts.Excess > 0 && !assessor.hasVettedRoom {
+	if assessment.Counts.Excess > 0 && assessor.needsUnvettedTargets {
 		assessment.Counts.Retained = assessor.countRetainedSlots(holders.GetAliases())
 	}
 	targets := &assessor.repairTargets

@@ -126,7 +126,8 @@ func (policy *Policy) chooseWork(assessment *Assessment, flags record.Flags, tar
 	isRebuildable := IsRebuildable(*counts, flags)
 	minTargetCount := policy.getMinTargetCount(assessment.Priority, counts)
 	repairWriteCount := policy.countRepairWrites(assessment.Priority, counts)
-	hasRepairTargets := min(withinCapCount, policy.MaxRestoredHealth-counts.Health) >= minTargetCount
+	maxHealth := min(policy.MaxRestoredHealth, policy.getHealthLimit(counts))
+	hasRepairTargets := min(withinCapCount, maxHealth-counts.Health) >= minTargetCount
 	if assessment.Priority == PriorityUrgent {
 		hasRepairTargets = targetCount > 0
 	}
@@ -189,7 +190,7 @@ func (policy *Policy) getMinTargetCount(priority Priority, counts *Counts) int {
 		// Fewer writes suffice if they make the segment safe.
 		return min(settings.MinRepairWrites, policy.Threshold-counts.Health)
 	default:
-		return min(settings.MinRepairWrites, policy.getHealthLimit(counts)-counts.Health)
+		return min(settings.MinRepairWrites, max(policy.getHealthLimit(counts)-counts.Health, 1))
 	}
 }
 

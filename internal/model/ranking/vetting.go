@@ -10,7 +10,7 @@ import (
 
 // countRetainedSlots returns the number of excess slots on vetted nodes that a repair leaves listed, because only
 // unvetted nodes could replace them and the segment would then depend on those. It leaves enough other slots to reach
-// the settled health, so the two-region guarantee holds too.
+// the settled health, so the two-region guarantee holds too, or else Policy.Threshold.
 func (assessor *Assessor) countRetainedSlots(holders []ids.NodeAlias) int {
 	occupancy := assessor.rules.NewOccupancy()
 	var listedCount, healthyCount, excessCount int
@@ -30,8 +30,10 @@ func (assessor *Assessor) countRetainedSlots(holders []ids.NodeAlias) int {
 	}
 	missingCount := max(placement.GuaranteedPieceCount-healthyCount, 0)
 	retainedCount := min(excessCount, missingCount, ids.TotalPieces-assessor.getSettledHealth())
-	if listedCount-excessCount+retainedCount < ids.RequiredPieces {
-		return 0 // The segment depends on unvetted nodes in any case.
+	maxRetainedCount := min(excessCount, missingCount, ids.TotalPieces-assessor.Threshold)
+	requiredCount := ids.RequiredPieces - (listedCount - excessCount)
+	if retainedCount < requiredCount && requiredCount <= maxRetainedCount {
+		return maxRetainedCount
 	}
 	return retainedCount
 }

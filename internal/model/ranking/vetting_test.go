@@ -8,6 +8,7 @@ import (
 	"github.com/nimbara/nimbara/internal/model/fleet/fleettest"
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/model/placement"
+	"github.com/nimbara/nimbara/internal/model/record"
 )
 
 func TestRepairAfterGrowthSurvivesTwoRegionsAndTheUnvettedNodes(t *testing.T) {
@@ -22,12 +23,7 @@ func TestRepairAfterGrowthSurvivesTwoRegionsAndTheUnvettedNodes(t *testing.T) {
 		assessor := NewAssessor(view)
 		slots := newSlots(ids.TotalPieces)
 		executePlan(view, slots, assessor.PlanSlots(slots, 0), rand.New(rand.NewPCG(1, 1)))
-		vettedCount := 0
-		for _, slot := range slots {
-			if view.Nodes.GetFacts(slot.Alias) == 0 {
-				vettedCount++
-			}
-		}
+		vettedCount := countVettedSlots(view, slots)
 		after := assessor.AssessSlots(slots, 0)
 		if min(vettedCount, after.Counts.WithoutTwoRegions) < placement.GuaranteedPieceCount || after.Action != ActionNone {
 			t.Errorf("facts %d: the repair left %d vetted pieces and %+v, expected %d after either loss and no work",
@@ -69,4 +65,42 @@ func TestPiecesMoveToNewNodesOnlyWhileUploadsWaitForVetting(t *testing.T) {
 			t.Errorf("%s: %d moves left health %d, expected %d and 80", name, moveCount, health, test.expectedMoveCount)
 		}
 	}
+}
+
+func TestExitsAndALowOwnerCapLeaveEnoughVettedPieces(t *testing.T) {
+	for name, test := range map[string]struct {
+		joinDomain      func(node *fleet.Node)
+		vettedNodeCount ids.NodeAlias
+	}{
+		"one region": {func(node *fleet.Node) { node.Region = 0 }, 90},
+		"one owner":  {func(node *fleet.Node) { node.Owner = 1 }, 79},
+	} {
+		view := fleettest.ModifyNodes(fleettest.NewEvenView(7, 30), func(node *fleet.Node) {
+			if node.Alias <= test.vettedNodeCount {
+				test.joinDomain(node)
+			} else {
+				node.Facts = fleet.Unvetted
+			}
+		})
+		slots := newSlots(ids.TotalPieces)
+		for step, stepView := range []fleet.View{view, fleettest.SetFacts(view, 1, 10, fleet.Exiting)} {
+			assessor := NewAssessor(stepView)
+			executePlan(stepView, slots, assessor.PlanSlots(slots, 0), rand.New(rand.NewPCG(1, 1)))
+			after := assessor.AssessSlots(slots, 0)
+			vettedCount := countVettedSlots(stepView, slots)
+			if vettedCount < placement.GuaranteedPieceCount || after.Action != ActionNone {
+				t.Errorf("%s: step %d left %d vetted pieces and %+v, expected %d and no work",
+					name, step, vettedCount, after, placement.GuaranteedPieceCount)
+			}
+		}
+	}
+}
+
+func countVettedSlots(view fleet.View, slots *record.Slots) (vettedCount int) {
+	for _, slot := range slots {
+		if view.Nodes.GetFacts(slot.Alias) == 0 {
+			vettedCount++
+		}
+	}
+	return vettedCount
 }

@@ -1,0 +1,9 @@
+# placement-3: one unreachable node failed every upload if the caps admitted exactly 29 vetted pieces
+
+**Found by** a model that tested the second fix of [core-3](core-3-repair-moves-data-to-unvetted-nodes.md).
+
+**Cause.** An upload exceeded the caps only below 29 vetted nodes, so it could need every one of their puts.
+
+**Fix.** It exceeds them below 34.
+
+**Test.** `TestUploadHasSpareVettedNodesIfTheCapsAdmitExactly29` fails without the fix. **Cost:** up to 5 more pieces of such an upload are excess.
