@@ -9,6 +9,6 @@ flow finds 29 pieces outside their largest region, and none does now. Another 19
 [core-2](core-2-small-regions-disable-survival-rule.md). Raising the cap there would let one large owner hold half of each segment.
 
 **What remains.** The lower cap makes stored pieces excess, and repair never moves a healthy piece to free its owner's room. So such segments can count as
-injured until nodes join other regions. They keep all their pieces.
+injured until nodes join other regions. They keep all their pieces. No fix was tried, and `TestRepairFreesAnOwnersRoomForOtherRegions` is an expected failure.
 
 **Test.** `TestOwnersDoNotReachTheirCapInARegionThatOthersCanFill` fails without the fix. **Cost:** two selections for an upload in such a fleet.

@@ -8,5 +8,6 @@ of the objects.
 **Fix.** A move exceeds the caps to leave 31 pieces on vetted nodes. Repair retains vetted excess slots also if fewer than 29 remain.
 
 **What remains.** A repair places within the caps, so in such a fleet an unvetted node replaces a vetted piece that is lost, or exiting while the segment needs repair.
+There was no time for the cap waiver at apply that a fix needs. `TestRepairReplacesLostVettedPiecesOnVettedNodes` is an expected failure.
 
 **Test.** `TestExitsAndALowOwnerCapLeaveEnoughVettedPieces` fails without the fix. **Cost:** such a move adds no health.

@@ -98,7 +98,7 @@ func TestExitsAndALowOwnerCapLeaveEnoughVettedPieces(t *testing.T) {
 
 func countVettedSlots(view fleet.View, slots *record.Slots) (vettedCount int) {
 	for _, slot := range slots {
-		if view.Nodes.GetFacts(slot.Alias) == 0 {
+		if !slot.IsEmpty() && view.Nodes.GetFacts(slot.Alias) == 0 {
 			vettedCount++
 		}
 	}
