@@ -13,7 +13,6 @@ import (
 	"github.com/nimbara/nimbara/internal/model/record"
 	"github.com/nimbara/nimbara/internal/model/reputation"
 	"github.com/nimbara/nimbara/proto/auditpb"
-	"github.com/nimbara/nimbara/proto/controlpb"
 	"github.com/nimbara/nimbara/proto/nodepb"
 )
 
@@ -136,6 +135,17 @@ func TestExitAuditOfAPauseFollowsThePause(t *testing.T) {
 	h.runUntil("suspended", time.Minute, h.isSuspended)
 }
 
+func TestDrainDuringAPauseGetsAnExitAudit(t *testing.T) {
+	h := newHarness(t, 50)
+	h.runFor(time.Minute)
+	h.setSetting("audit.paused", "true")
+	h.requestExit()
+	testcheck.WaitUntil(t, "a pending challenge", h.hasPending)
+	h.setSetting("audit.paused", "false")
+	h.runUntil("no pending challenge", time.Minute, func() bool { return !h.hasPending() })
+	h.requireNoPenalty()
+}
+
 // The node answers nothing until repair has replaced all its pieces.
 func TestExitingNodeAtTheChallengeLimitNeedsSharesThatItWasNotAskedFor(t *testing.T) {
 	for name, hasDroppedPieces := range map[string]bool{"cheater": true, "hung disk": false} {
@@ -143,9 +153,7 @@ func TestExitingNodeAtTheChallengeLimitNeedsSharesThatItWasNotAskedFor(t *testin
 			h := newHarness(t, 300)
 			worker := &testWorker{name: "only"}
 			h.runWorkers(time.Minute, func() {}, worker)
-			h.proposeCore(&controlpb.Command{
-				Operation: &controlpb.Command_RequestExit{RequestExit: &controlpb.RequestExit{Alias: uint32(subject)}},
-			})
+			h.requestExit()
 			wasReceived := map[reputation.ChallengeID]bool{}
 			h.fallbackBehaviors[subject] = answerAlways(reputation.OutcomeUnanswered)
 			h.behaviors[subject] = func(challenge reputation.Challenge) reputation.Outcome {

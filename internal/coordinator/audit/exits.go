@@ -63,7 +63,7 @@ func (service *Service) StartExitAudit(
 		return nil, err
 	}
 	if _, isPaused := service.getPolicy(); isPaused {
-		return &auditpb.StartExitAuditResponse{}, service.deferExitAudit(ctx, current, alias)
+		return &auditpb.StartExitAuditResponse{}, service.deferExitAudits(ctx, current, alias)
 	}
 	current.mutex.Lock()
 	defer current.mutex.Unlock()
@@ -71,30 +71,39 @@ func (service *Service) StartExitAudit(
 	return &auditpb.StartExitAuditResponse{IsStarted: true}, nil
 }
 
-// deferExitAudit draws the exit audit while audits are paused, because the exit removes the pieces meanwhile.
-// The challenges stay pending, so the exit ends only after the pause.
-func (service *Service) deferExitAudit(ctx context.Context, current *term, alias ids.NodeAlias) error {
-	stripes, drawErr := service.drawNodeSample(ctx, current, alias, schedule.ExitBurstCount)
+// deferExitAudits draws exit audits while audits are paused, because the exits remove the pieces meanwhile.
+// The challenges stay pending, so the exits end only after the pause.
+func (service *Service) deferExitAudits(ctx context.Context, current *term, aliases ...ids.NodeAlias) error {
+	stripes, drawErr := service.drawSamples(ctx, current, aliases, func(alias ids.NodeAlias) int {
+		if service.config.Control.IsUnlisted(alias) {
+			return 0
+		}
+		return schedule.ExitBurstCount - len(service.config.State.GetReputation(alias).Pending)
+	})
 	return errors.Join(drawErr, service.addPendingChallenges(ctx, current, &auditpb.Round{Stripes: stripes}, nil))
+}
+
+// auditPausedExits covers the exits that StartExitAudit has not preceded, such as a drain. Without a pause, the
+// planner does.
+func (service *Service) auditPausedExits(ctx context.Context, current *term) error {
+	if _, isPaused := service.getPolicy(); !isPaused {
+		return nil
+	}
+	view, _ := service.config.Control.GetView()
+	return service.deferExitAudits(ctx, current, listExitingNodes(view.Nodes)...)
 }
 
 // addUnsentChallenges draws reputation.MaxUnsentChallenges for those of aliases that are at the limit of open
 // challenges. Such a node knows every share that it must prove, and could drop all others while its exit
 // replaces its pieces.
 func (service *Service) addUnsentChallenges(ctx context.Context, current *term, aliases ...ids.NodeAlias) error {
-	usage := current.usage.Load()
-	requests := drawRequests{}
-	drawCount := 0
-	current.mutex.Lock()
-	for _, alias := range aliases {
+	stripes, drawErr := service.drawSamples(ctx, current, aliases, func(alias ids.NodeAlias) int {
 		unsentCount := len(service.config.State.GetReputation(alias).Pending) - reputation.MaxOpenChallenges
-		if unsentCount >= 0 && usage.getPieceCount(alias) > 0 && drawCount < schedule.MaxRoundChallenges {
-			current.addSample(requests, usage, alias, reputation.MaxUnsentChallenges-unsentCount)
-			drawCount += reputation.MaxUnsentChallenges - unsentCount
+		if unsentCount < 0 {
+			return 0
 		}
-	}
-	current.mutex.Unlock()
-	stripes, drawErr := service.drawStripes(ctx, requests)
+		return reputation.MaxUnsentChallenges - unsentCount
+	})
 	drawn := &auditpb.Round{Stripes: stripes, IsUnsent: service.group.GetFeatureVersion() >= feature.Version3}
 	return errors.Join(drawErr, service.addPendingChallenges(ctx, current, drawn, nil))
 }

@@ -130,11 +130,25 @@ func (current *term) addDraw(
 	}
 }
 
-// addSample adds drawCount draws with alternating weightings. It requires current.mutex.
-func (current *term) addSample(requests drawRequests, usage *usageTable, alias ids.NodeAlias, drawCount int) {
-	for index := range drawCount {
-		current.addDraw(requests, usage, alias, schedule.Weighting(index%int(schedule.WeightingCount)))
+// drawSamples draws getDrawCount random pieces of each of aliases, until they fill a round.
+func (service *Service) drawSamples(
+	ctx context.Context, current *term, aliases []ids.NodeAlias, getDrawCount func(ids.NodeAlias) int,
+) ([]*auditpb.Stripe, error) {
+	usage := current.usage.Load()
+	requests := drawRequests{}
+	totalCount := 0
+	current.mutex.Lock()
+	for _, alias := range aliases {
+		if usage.getPieceCount(alias) == 0 || totalCount >= schedule.MaxRoundChallenges {
+			continue
+		}
+		for index := range getDrawCount(alias) {
+			current.addDraw(requests, usage, alias, schedule.Weighting(index%int(schedule.WeightingCount)))
+			totalCount++
+		}
 	}
+	current.mutex.Unlock()
+	return service.drawStripes(ctx, requests)
 }
 
 func (service *Service) planRound(

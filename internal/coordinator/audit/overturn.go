@@ -68,12 +68,7 @@ func (service *Service) overturnDisqualification(
 func (service *Service) drawNodeSample(
 	ctx context.Context, current *term, alias ids.NodeAlias, drawCount int,
 ) ([]*auditpb.Stripe, error) {
-	usage := current.usage.Load()
-	requests := drawRequests{}
-	current.mutex.Lock()
-	current.addSample(requests, usage, alias, drawCount)
-	current.mutex.Unlock()
-	return service.drawStripes(ctx, requests)
+	return service.drawSamples(ctx, current, []ids.NodeAlias{alias}, func(ids.NodeAlias) int { return drawCount })
 }
 
 // listFailedPieces returns the uncleared failures of alias, also those that repair has replaced. It

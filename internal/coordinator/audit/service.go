@@ -16,6 +16,7 @@ package audit
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"sync"
@@ -178,7 +179,8 @@ func (service *Service) runVerdicts(ctx context.Context, current *term) {
 	// This is the smallest service.interval.
 	const tickInterval = 100 * time.Millisecond
 	poll.RunAtEachTick(ctx, tickInterval, func() {
-		if err := service.closeInterval(ctx, current); err != nil && ctx.Err() == nil {
+		err := errors.Join(service.auditPausedExits(ctx, current), service.closeInterval(ctx, current))
+		if err != nil && ctx.Err() == nil {
 			service.config.Logger.Warn("verdicts were not replicated", "error", err)
 		}
 	})
