@@ -83,3 +83,36 @@ func TestUnreadNodeThatStallsOnlyWholePiecesLosesHealthInMinutes(t *testing.T) {
 		return detectUnreadStall(serviceTestNodeCount, rangeBytes)
 	})
 }
+
+// On a full downlink, about 3% of a witness's connections are stalled, each for a minute on average.
+func TestStalledConnectionsOfCongestedWitnessesMakeNoNodeUnserving(t *testing.T) {
+	const stallProbability, resumeProbability = 0.005, 0.16
+	type connection struct {
+		alias   ids.NodeAlias
+		witness servicescore.Witness
+	}
+	random := rand.New(rand.NewPCG(3, 4))
+	nodes := newTestServiceFleet()
+	isStalled := map[connection]bool{}
+	nodes.stallReads(func(alias ids.NodeAlias, witness servicescore.Witness, byteCount uint64) bool {
+		// A third of the whole pieces miss the minimum rate.
+		return isStalled[connection{alias, witness}] || byteCount > rangeBytes && random.IntN(3) == 0
+	})
+	for range 2 * time.Hour / nodes.policy.Interval {
+		for node := range nodes.members.Nodes.AllNodes() {
+			for _, witness := range nodes.witnesses {
+				key := connection{node.Alias, witness.Witness}
+				draw := random.Float64()
+				isStalled[key] = draw < stallProbability || isStalled[key] && draw < 1-resumeProbability
+			}
+		}
+		nodes.runFor(nodes.policy.Interval, 5)
+	}
+	bug := testcheck.KnownBug{Name: "fleet-7", Symptom: errors.New("honest nodes became unserving")}
+	testcheck.ExpectFailure(t, bug, func() error {
+		if nodes.unservingCount > 0 {
+			return fmt.Errorf("%w %d times, expected 0", bug.Symptom, nodes.unservingCount)
+		}
+		return nil
+	})
+}

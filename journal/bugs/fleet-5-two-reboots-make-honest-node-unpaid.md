@@ -1,6 +1,6 @@
-# audit-outages: two outages cost a loaded honest node its pay
+# fleet-5: two outages cost a loaded honest node its pay
 
-A model that tested the product suspected it, and another reproduced it in the simulation. With two outages of 70 s a minute apart, a node that
+A model that tested the product found it, and another reproduced it in the simulation. With two outages of 70 s a minute apart, a node that
 delivered 70 kB/s was unserving and unpaid in 21 of 30 runs.
 
 **Cause.** A loaded node gets extended challenges. One that an outage failed counted as 8 intervals, in addition to the reads that failed
