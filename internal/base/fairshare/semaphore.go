@@ -126,6 +126,10 @@ func (semaphore *Semaphore) addWaiter(accountID uint64, queued *waiter) (*accoun
 	element := holder.waiters.PushBack(queued)
 	semaphore.waitingAccounts[accountID] = holder
 	semaphore.serveWaiters()
+	if contended := semaphore.watchers[holder]; contended != nil && holder.waiters.Len() > 0 {
+		close(contended)
+		delete(semaphore.watchers, holder)
+	}
 	return holder, element
 }
 
@@ -167,12 +171,17 @@ func (semaphore *Semaphore) isWithinShare(holder *account, size int64) bool {
 	if holder.id == noAccountID {
 		return size <= semaphore.freeSize
 	}
-	if semaphore.AccountLimit != 0 && holder.heldSize > 0 && holder.heldSize+size > semaphore.AccountLimit {
+	if semaphore.exceedsAccountLimit(holder, size) {
 		return false
 	}
 	freeFraction := float64(semaphore.freeSize) / float64(max(semaphore.capacity, 1))
 	heldPerFreeUnit := maxHeldPerFreeUnit * min(1, freeFraction/scarceFraction)
 	return size <= semaphore.freeSize && float64(holder.heldSize) <= heldPerFreeUnit*float64(semaphore.freeSize-size)
+}
+
+func (semaphore *Semaphore) exceedsAccountLimit(holder *account, size int64) bool {
+	hasLimit := semaphore.AccountLimit != 0 && holder.id != noAccountID && holder.heldSize > 0
+	return hasLimit && holder.heldSize+size > semaphore.AccountLimit
 }
 
 func (semaphore *Semaphore) newGrant(holder *account, size int64) *Grant {
@@ -191,6 +200,9 @@ func (semaphore *Semaphore) releaseUnits(holder *account, size int64) {
 // selectAccount returns the waiting account to serve next, or nil if none waits.
 func (semaphore *Semaphore) selectAccount() (selected *account) {
 	for _, candidate := range semaphore.waitingAccounts {
+		if semaphore.exceedsAccountLimit(candidate, candidate.getFirstWaiter().size) {
+			continue // No release by another account can admit it.
+		}
 		if selected == nil || compareAccounts(candidate, selected) < 0 {
 			selected = candidate
 		}
@@ -229,5 +241,5 @@ func (semaphore *Semaphore) notifyWatchers(minHeldSize int64) {
 
 func (semaphore *Semaphore) isContended(holder *account) bool {
 	first := semaphore.selectAccount()
-	return first != nil && first.heldSize <= holder.heldSize
+	return holder.waiters.Len() > 0 || first != nil && first.heldSize <= holder.heldSize
 }

@@ -124,3 +124,23 @@ func TestRandomUseKeepsTheCapacityAndLeaksNothing(t *testing.T) {
 		}
 	})
 }
+
+func TestWaiterAtItsAccountLimitContendsOnlyWithItsAccount(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		semaphore := NewSemaphore(128)
+		semaphore.AccountLimit = 64
+		own := semaphore.TryAcquire(WithAccount(t.Context(), 1), 4)
+		other := semaphore.TryAcquire(WithAccount(t.Context(), 2), 8)
+		contended := own.WatchContention()
+		granted := startWaiter(t, semaphore, 1, 64)
+		<-contended
+		if !own.IsContended() || other.IsContended() || semaphore.TryAcquire(WithAccount(t.Context(), 2), 2) == nil {
+			t.Errorf("contention is %t for the waiter's account and %t for another, expected only the first",
+				own.IsContended(), other.IsContended())
+		}
+		own.Release()
+		if <-granted == nil {
+			t.Error("the waiter timed out, expected a grant after its account's release")
+		}
+	})
+}
