@@ -18,6 +18,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
 	"google.golang.org/grpc/metadata"
 
 	"github.com/nimbara/nimbara/internal/auth/pki"
@@ -148,6 +149,8 @@ type sharedState struct {
 
 	// reportSlots bounds the concurrent reports of bad pieces.
 	reportSlots chan struct{}
+	// listingCalls is nil in a gateway, which limits its requests by account.
+	listingCalls *semaphore.Weighted
 
 	// mutex guards isClosed, and orders it with additions to background.
 	mutex      sync.RWMutex
@@ -193,6 +196,9 @@ func New(options Options) (*Client, error) {
 		subsetSeed:  rand.Uint32(),
 		reportSlots: make(chan struct{}, maxConcurrentReports),
 	}}
+	if options.Certificate == nil {
+		root.shared.listingCalls = semaphore.NewWeighted(maxListingCalls)
+	}
 	root.shared.createMemoryBudgets()
 	root.shared.reporter = root.shared.newServiceReporter()
 	return root.WithCredentials(options.Credentials), nil

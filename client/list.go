@@ -53,13 +53,14 @@ func (client *Client) List(ctx context.Context, bucket string, options ListOptio
 	if err := options.validate(); err != nil {
 		return ObjectPage{}, wrapError("list", bucket, "", err)
 	}
-	merged, err := withBucket(ctx, client, bucket, func(resolved resolvedBucket) (listPage[*metadatapb.Object], error) {
+	type page = listPage[*metadatapb.Object]
+	merged, err := withListedBucket(ctx, client, bucket, func(resolved resolvedBucket) (page, error) {
 		return mergeShards(
 			ctx,
 			resolved.shardCount,
 			listPosition{key: options.StartAfter},
 			options.getLimit(),
-			func(ctx context.Context, shard ids.ShardID, after listPosition, limit int) (listPage[*metadatapb.Object], error) {
+			func(ctx context.Context, shard ids.ShardID, after listPosition, limit int) (page, error) {
 				response, err := callShard(
 					ctx,
 					client,
@@ -116,13 +117,14 @@ func (client *Client) ListUploads(
 	if err = errors.Join(err, options.validate()); err != nil {
 		return UploadPage{}, wrapError("list uploads in", bucket, "", err)
 	}
-	merged, err := withBucket(ctx, client, bucket, func(resolved resolvedBucket) (listPage[*metadatapb.Upload], error) {
+	type page = listPage[*metadatapb.Upload]
+	merged, err := withListedBucket(ctx, client, bucket, func(resolved resolvedBucket) (page, error) {
 		return mergeShards(
 			ctx,
 			resolved.shardCount,
 			listPosition{key: options.StartAfter, uploadID: string(uploadID)},
 			options.getLimit(),
-			func(ctx context.Context, shard ids.ShardID, after listPosition, limit int) (listPage[*metadatapb.Upload], error) {
+			func(ctx context.Context, shard ids.ShardID, after listPosition, limit int) (page, error) {
 				response, err := callShard(
 					ctx,
 					client,
