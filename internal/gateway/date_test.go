@@ -108,6 +108,11 @@ func checkSyncTransfers(sourceDate, destinationDate time.Time) error {
 }
 
 func (f *fixture) checkSyncDetectsAChangeDuringAPut(t *testing.T) error {
+	bucket, err := f.cluster.Client.GetBucket(t.Context(), *f.bucket)
+	testcheck.RequireNoError(t, err)
+	testcheck.WaitUntil(t, "the bucket's earliest upload date", func() bool {
+		return time.Since(bucket.CreatedAt) > 2*time.Second
+	})
 	finishUpload := f.startPut(t, []byte("old"))
 	sourceDate := waitForNextSecond(t)
 	finishUpload()

@@ -4,6 +4,7 @@ import (
 	"context"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/nimbara/nimbara/internal/coordinator/controlapi"
 	"github.com/nimbara/nimbara/internal/model/controlerror"
@@ -19,7 +20,10 @@ import (
 type ownerCatalog struct {
 	Catalog
 	areBucketsDeleted bool
+	createdAt         time.Time
 }
+
+func (catalog ownerCatalog) ToWallTime(int64) int64 { return catalog.createdAt.UnixNano() }
 
 func (catalog ownerCatalog) GetBucket(id ids.BucketID) *controlpb.Bucket {
 	if catalog.areBucketsDeleted {

@@ -35,12 +35,13 @@ type Authorizer interface {
 	AuthorizeBucket(ctx context.Context, bucket ids.BucketID, access controlapi.Access) (ids.AccountID, error)
 }
 
-// Catalog is the part of control.State that gives administrators names. Its methods
+// Catalog is the part of control.State that describes buckets and accounts. Its methods
 // return nil for an unknown record.
 type Catalog interface {
 	FindBucket(name string) *controlpb.Bucket
 	GetBucket(id ids.BucketID) *controlpb.Bucket
 	GetAccount(id ids.AccountID) *controlpb.Account
+	ToWallTime(controlTime int64) (unixNanos int64)
 }
 
 // Config holds the dependencies of a Server.

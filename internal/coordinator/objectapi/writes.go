@@ -83,7 +83,7 @@ func (server *Server) CommitObject(
 		Attributes: request.GetAttributes(),
 		Conditions: request.GetConditions(),
 
-		StartedUnixNanos: getUploadStart(request, scope),
+		StartedUnixNanos: server.getUploadStart(request, scope),
 	}}
 	mutation := &shardpb.Mutation{Operation: operation}
 	metadata.PrecheckHealth(ctx, scope.group, server.getView().Nodes, mutation)
@@ -96,12 +96,18 @@ func (server *Server) CommitObject(
 
 // getUploadStart returns 0 for an upload that began in the current second. S3's dates are in seconds,
 // so its commit needs neither a second date nor the lookup of a tombstone.
-func getUploadStart(request *metadatapb.CommitObjectRequest, scope scope) (unixNanos int64) {
-	startedAt := time.Unix(0, request.GetStartedUnixNanos())
-	if startedAt.Unix() >= scope.group.GetWallTime().Unix() || scope.group.GetFeatureVersion() < feature.Version3 {
+func (server *Server) getUploadStart(request *metadatapb.CommitObjectRequest, scope scope) (unixNanos int64) {
+	startedUnixNanos := request.GetStartedUnixNanos()
+	isEarlier := startedUnixNanos != 0 && time.Unix(0, startedUnixNanos).Unix() < scope.group.GetWallTime().Unix()
+	if !isEarlier || scope.group.GetFeatureVersion() < feature.Version3 {
 		return 0
 	}
-	return request.GetStartedUnixNanos()
+	// Tombstones do not cover the objects of an earlier bucket with the same name. creationMargin is the
+	// resolution of dates plus the error of ToWallTime.
+	const creationMargin = 2 * time.Second
+	catalog := server.config.Catalog
+	createdUnixNanos := catalog.ToWallTime(catalog.GetBucket(scope.bucket).GetCreatedAt())
+	return max(startedUnixNanos, createdUnixNanos+int64(creationMargin))
 }
 
 // DeleteObjects implements metadatapb.MetadataServer.
