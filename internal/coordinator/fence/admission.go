@@ -7,6 +7,7 @@ import (
 
 	"github.com/nimbara/nimbara/internal/auth/pki"
 	"github.com/nimbara/nimbara/internal/model/controlerror"
+	"github.com/nimbara/nimbara/internal/replication"
 	"github.com/nimbara/nimbara/proto/clusterpb"
 )
 
@@ -55,15 +56,16 @@ func (fence *Fence) IsAdmittedByPeer(name string) bool {
 func (fence *Fence) recordIncarnation(address string, peer *clusterpb.Identity) {
 	fence.mutex.Lock()
 	defer fence.mutex.Unlock()
-	fence.isOutdated[address] = peer.Incarnation < uint64(fence.config.State.GetIncarnation())
+	fence.isOutdated[address] = peer.Incarnation <= uint64(fence.config.State.GetIncarnation())
 }
 
 // listOutdatedMembers returns the members whose poll replies the access lock refuses, and that have told this
-// process of a lower incarnation. They hold no later history with a customer's write: an override starts a
+// process of no higher incarnation. They hold no later history with a customer's write: an override starts a
 // higher incarnation first, and its unlock makes that durable. If the local disk is itself an old image, the
 // lock still keeps it from answering customers.
 func (fence *Fence) listOutdatedMembers() (names []string) {
-	members := fence.config.ListMembers()
+	isAdmitted := func(member replication.Member) bool { return fence.IsAdmittedByPeer(member.Name) }
+	members := slices.DeleteFunc(fence.config.ListMembers(), isAdmitted)
 	fence.mutex.Lock()
 	defer fence.mutex.Unlock()
 	for _, member := range members {

@@ -1,12 +1,14 @@
 package fence
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/nimbara/nimbara/internal/auth/pki"
 	"github.com/nimbara/nimbara/internal/base/testcheck"
 	"github.com/nimbara/nimbara/internal/coordinator/control"
 	"github.com/nimbara/nimbara/internal/replication"
+	"github.com/nimbara/nimbara/proto/clusterpb"
 	"github.com/nimbara/nimbara/proto/securitypb"
 )
 
@@ -41,4 +43,25 @@ func TestLockedReplicaLearnsOfTheUnlockFromAnAnswer(t *testing.T) {
 	}})
 	expectAdmission("b", true)
 	expectAdmission("c", false)
+}
+
+func TestLockedOutMemberIsOutdatedUnlessItIsAhead(t *testing.T) {
+	fence, group := newTestFence(t)
+	lock := &securitypb.Command_LockAccess{LockAccess: &securitypb.AccessLock{AdminName: "admin"}}
+	_, err := control.Propose(t.Context(), group, control.TagSecurity, &securitypb.Command{Operation: lock})
+	testcheck.RequireNoError(t, err)
+	for _, step := range []struct {
+		answer   *clusterpb.Identity
+		expected []string
+	}{
+		{&clusterpb.Identity{}, []string{"a"}},
+		{&clusterpb.Identity{Incarnation: 7}, nil},
+		{&clusterpb.Identity{Admission: &clusterpb.Admission{ControlIndex: 9, CoordinatorNames: []string{"a"}}}, nil},
+	} {
+		step.answer.ClusterId = localClusterID
+		fence.observeAnswer(memberAddress, step.answer)
+		if actual := fence.listOutdatedMembers(); !slices.Equal(actual, step.expected) {
+			t.Errorf("the outdated members are %v after %v, expected %v", actual, step.answer, step.expected)
+		}
+	}
 }

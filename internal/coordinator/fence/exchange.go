@@ -105,11 +105,11 @@ func (fence *Fence) runExchanges(ctx context.Context, address string) {
 // observeAnswer ignores another cluster at an address that this one has left, since that may be a
 // trial restore. A real restore there calls this coordinator itself, once it has taken over the nodes.
 func (fence *Fence) observeAnswer(address string, peer *clusterpb.Identity) {
-	fence.recordIncarnation(address, peer)
 	isSameCluster := peer.ClusterId == fence.config.GetClusterID()
 	if isSameCluster {
 		fence.recordAdmission(peer)
 	}
+	fence.recordIncarnation(address, peer)
 	if isSameCluster || fence.isMemberAddress(address) {
 		fence.observePeer(peer)
 	}

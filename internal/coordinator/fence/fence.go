@@ -57,7 +57,7 @@ type Fence struct {
 	mutex sync.Mutex
 	// unlockedPeer is the identity with the newest admission, or nil.
 	unlockedPeer *clusterpb.Identity
-	// isOutdated has the addresses whose last answer had a lower incarnation.
+	// isOutdated has the addresses whose last answer had no higher incarnation.
 	isOutdated map[string]bool
 	// returnedNodes has the nodes of the previous incarnation that have called this process.
 	returnedNodes map[ids.NodeID]bool
