@@ -1060,8 +1060,10 @@ type ForwardHeartbeatsRequest struct {
 	TrashBytes []int64 `protobuf:"varint,30,rep,packed,name=trash_bytes,json=trashBytes,proto3" json:"trash_bytes,omitempty"`
 	// Whether the node's release does not state the cluster incarnation that it follows. Empty below feature version 3.
 	OmitsIncarnation []bool `protobuf:"varint,31,rep,packed,name=omits_incarnation,json=omitsIncarnation,proto3" json:"omits_incarnation,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The nodes that have just accepted an order of the sender. It is independent of the other lists.
+	AcceptedOrderAliases []uint32 `protobuf:"varint,32,rep,packed,name=accepted_order_aliases,json=acceptedOrderAliases,proto3" json:"accepted_order_aliases,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *ForwardHeartbeatsRequest) Reset() {
@@ -1132,6 +1134,13 @@ func (x *ForwardHeartbeatsRequest) GetTrashBytes() []int64 {
 func (x *ForwardHeartbeatsRequest) GetOmitsIncarnation() []bool {
 	if x != nil {
 		return x.OmitsIncarnation
+	}
+	return nil
+}
+
+func (x *ForwardHeartbeatsRequest) GetAcceptedOrderAliases() []uint32 {
+	if x != nil {
+		return x.AcceptedOrderAliases
 	}
 	return nil
 }
@@ -1263,7 +1272,7 @@ const file_controlpb_services_proto_rawDesc = "" +
 	"\rapplied_index\x18\x01 \x01(\x04R\fappliedIndex\"\x16\n" +
 	"\x14WaitForIndexResponse\"=\n" +
 	"\x16ForwardCommandResponse\x12#\n" +
-	"\rapplied_index\x18\x01 \x01(\x04R\fappliedIndex\"\xe3\x01\n" +
+	"\rapplied_index\x18\x01 \x01(\x04R\fappliedIndex\"\x99\x02\n" +
 	"\x18ForwardHeartbeatsRequest\x12\x18\n" +
 	"\aaliases\x18\x01 \x03(\rR\aaliases\x12\x1d\n" +
 	"\n" +
@@ -1273,7 +1282,8 @@ const file_controlpb_services_proto_rawDesc = "" +
 	"\finstance_ids\x18\x04 \x03(\x06R\vinstanceIds\x12\x1f\n" +
 	"\vtrash_bytes\x18\x1e \x03(\x03R\n" +
 	"trashBytes\x12+\n" +
-	"\x11omits_incarnation\x18\x1f \x03(\bR\x10omitsIncarnation\"\xa1\x02\n" +
+	"\x11omits_incarnation\x18\x1f \x03(\bR\x10omitsIncarnation\x124\n" +
+	"\x16accepted_order_aliases\x18  \x03(\rR\x14acceptedOrderAliases\"\xa1\x02\n" +
 	"\x19ForwardHeartbeatsResponse\x12v\n" +
 	"\x13duplicate_instances\x18\x01 \x03(\v2E.nimbara.control.v1.ForwardHeartbeatsResponse.DuplicateInstancesEntryR\x12duplicateInstances\x12/\n" +
 	"\x11fleet_lease_nanos\x18\x02 \x01(\x03H\x00R\x0ffleetLeaseNanos\x88\x01\x01\x1aE\n" +

@@ -27,8 +27,15 @@ func (lease *fleetLease) extendUntil(expiresAt time.Time) {
 	}
 }
 
+func (lease *fleetLease) getRemaining() time.Duration {
+	if expiresAt := lease.expiresAt.Load(); expiresAt != nil {
+		return time.Until(*expiresAt)
+	}
+	return 0
+}
+
 func (lease *fleetLease) checkValid() error {
-	if expiresAt := lease.expiresAt.Load(); expiresAt != nil && time.Until(*expiresAt) > 0 {
+	if lease.getRemaining() > 0 {
 		return nil
 	}
 	if view, _ := lease.fleet.GetView(); view.Nodes.GetAliasLimit() == 0 {

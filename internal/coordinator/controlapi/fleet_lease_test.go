@@ -16,6 +16,8 @@ import (
 	"github.com/nimbara/nimbara/internal/model/rpcerror"
 	"github.com/nimbara/nimbara/internal/operator/admin"
 	"github.com/nimbara/nimbara/internal/rpc/piecerpc"
+	"github.com/nimbara/nimbara/internal/rpc/router"
+	"github.com/nimbara/nimbara/proto/controlpb"
 )
 
 func (f *fixture) authorizeWrite(coordinator controltest.Coordinator, key admin.Key, bucket uint64) error {
@@ -81,5 +83,22 @@ func TestSilentNodeKeepsTheLeaseWhileItAcceptsOrders(t *testing.T) {
 	handler.key.Store(new(state.NewKeyring(f.MasterKey).GetKey(node.id, keyVersion)))
 	testcheck.WaitUntil(t, "an accepted order allows writes", func() bool {
 		return f.authorizeWrite(f.Follower, key, bucket) == nil
+	})
+}
+
+func TestOrderThatAFollowerSentExtendsTheLease(t *testing.T) {
+	f := newFixture(t, controltest.Options{})
+	f.allowLoopbackNodes("3s")
+	key := f.createCustomer("owner")
+	bucket := f.createBucket(key, "photos", nil)
+	node, _ := f.joinNode()
+	f.waitForRefusedWrites(key, bucket)
+
+	coordinators := f.NewRouter(pki.RoleCoordinator)
+	batch := &controlpb.ForwardHeartbeatsRequest{AcceptedOrderAliases: []uint32{f.Leader.State.FindNode(node.id).Alias}}
+	testcheck.WaitUntil(t, "a forwarded order allows writes", func() bool {
+		_, err := router.CallMethod(t.Context(), coordinators, ids.ControlGroup,
+			controlpb.NewControlPeerClient, controlpb.ControlPeerClient.ForwardHeartbeats, batch)
+		return err == nil && f.authorizeWrite(f.Leader, key, bucket) == nil
 	})
 }

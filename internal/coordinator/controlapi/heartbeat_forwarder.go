@@ -65,6 +65,12 @@ func (forwarder *heartbeatForwarder) enqueueHeartbeat(heartbeat liveness.Heartbe
 	return nil
 }
 
+func (forwarder *heartbeatForwarder) enqueueAcceptedOrder(alias ids.NodeAlias) {
+	forwarder.mutex.Lock()
+	defer forwarder.mutex.Unlock()
+	forwarder.pending.AcceptedOrderAliases = append(forwarder.pending.AcceptedOrderAliases, uint32(alias))
+}
+
 // isDuplicate reports whether the leader has identified instance as a second process.
 func (forwarder *heartbeatForwarder) isDuplicate(alias ids.NodeAlias, instance uint64) bool {
 	forwarder.mutex.Lock()

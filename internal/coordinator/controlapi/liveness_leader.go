@@ -81,6 +81,11 @@ func (leader *livenessLeader) recordHeartbeats(
 	response := &controlpb.ForwardHeartbeatsResponse{DuplicateInstances: map[uint32]uint64{}}
 	term.withTracker(func(tracker *liveness.Tracker, now time.Duration) {
 		response.FleetLeaseNanos = new(int64(max(term.leaseExpiresAt-now, 0)))
+		for _, alias := range batch.AcceptedOrderAliases {
+			if view.Nodes.GetNode(ids.NodeAlias(alias)) != nil {
+				tracker.RecordAcceptedOrder(ids.NodeAlias(alias), now-getProbeTimeout(view.Settings), now)
+			}
+		}
 		for index, alias := range batch.Aliases {
 			if view.Nodes.GetNode(ids.NodeAlias(alias)) == nil {
 				continue

@@ -30,21 +30,23 @@ func (server *Server) runOrderProbes(ctx context.Context) {
 		if poll.SleepFor(ctx, min(timeout, maxStaleness)/10) != nil {
 			return
 		}
-		term := server.liveness.term.Load()
-		if term == nil {
-			continue
+		minRemaining := timeout / 2 // A follower probes only if the leader's probes have failed.
+		if server.replica.group.CheckLeader() == nil {
+			minRemaining = timeout * 2 / 3
 		}
-		var remaining time.Duration
-		term.withTracker(func(_ *liveness.Tracker, now time.Duration) { remaining = term.leaseExpiresAt - now })
-		if remaining < timeout*2/3 {
-			probeContext, cancel := context.WithTimeout(ctx, timeout/3)
-			server.probeWithOrders(probeContext, term)
+		if server.forwarder.lease.getRemaining() < minRemaining && server.replica.checkFollowsLeader() == nil {
+			probeContext, cancel := context.WithTimeout(ctx, getProbeTimeout(view.Settings))
+			server.probeWithOrders(probeContext)
 			cancel()
 		}
 	}
 }
 
-func (server *Server) probeWithOrders(ctx context.Context, term *livenessTerm) {
+func getProbeTimeout(values settings.Values) time.Duration {
+	return settings.NodeOfflineTimeout.Get(values) / 3
+}
+
+func (server *Server) probeWithOrders(ctx context.Context) {
 	view, _ := server.replica.state.GetView()
 	var nodes []*fleet.Node
 	for node := range view.Nodes.AllNodes() {
@@ -54,18 +56,27 @@ func (server *Server) probeWithOrders(ctx context.Context, term *livenessTerm) {
 	}
 	pool := piecerpc.NewPool(piecerpc.PoolConfig{MaxConnections: orderProbeCount})
 	defer pool.Close()
-	sentAt := time.Since(term.startedAt)
+	sentAt := time.Now()
 	var probes sync.WaitGroup
 	for _, index := range rand.Perm(len(nodes))[:min(len(nodes), orderProbeCount)] {
 		probes.Go(func() {
 			if server.acceptsOrder(ctx, pool, nodes[index]) {
-				term.withTracker(func(tracker *liveness.Tracker, now time.Duration) {
-					tracker.RecordAcceptedOrder(nodes[index].Alias, sentAt, now)
-				})
+				server.recordAcceptedOrder(nodes[index].Alias, sentAt)
 			}
 		})
 	}
 	probes.Wait()
+}
+
+func (server *Server) recordAcceptedOrder(alias ids.NodeAlias, sentAt time.Time) {
+	term := server.liveness.term.Load()
+	if term == nil {
+		server.forwarder.enqueueAcceptedOrder(alias)
+		return
+	}
+	term.withTracker(func(tracker *liveness.Tracker, now time.Duration) {
+		tracker.RecordAcceptedOrder(alias, sentAt.Sub(term.startedAt), now)
+	})
 }
 
 // acceptsOrder asks node for a piece that does not exist. A node looks it up only after it has verified the order.

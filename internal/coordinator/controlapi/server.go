@@ -168,7 +168,7 @@ func (server *Server) Run(ctx context.Context) error {
 	var loops sync.WaitGroup
 	loops.Go(func() { server.replica.group.RunWhileLeader(ctx, server.liveness.runTerm) })
 	loops.Go(func() { server.replica.group.RunWhileLeader(ctx, server.surveyOfflineNodes) })
-	loops.Go(func() { server.replica.group.RunWhileLeader(ctx, server.runOrderProbes) })
+	loops.Go(func() { server.runOrderProbes(ctx) })
 	loops.Go(func() { server.reachability.dialNodes(ctx) })
 	loops.Go(func() { server.replica.group.RunWhileLeader(ctx, server.deleter.resumeDeletions) })
 	loops.Go(func() { server.replica.group.RunWhileLeader(ctx, server.gateways.forgetAfterTerm) })

@@ -43,7 +43,9 @@ func (tracker *Tracker) GetFleetLease(view fleet.View, now time.Duration) time.D
 
 // RecordAcceptedOrder records that a node has accepted an order of this cluster, sent at sentAt.
 func (tracker *Tracker) RecordAcceptedOrder(alias ids.NodeAlias, sentAt, now time.Duration) {
-	tracker.getNode(alias, now).orderAcceptedAt = sentAt
+	if node := tracker.getNode(alias, now); node.orderAcceptedAt == 0 || sentAt > node.orderAcceptedAt {
+		node.orderAcceptedAt = sentAt
+	}
 }
 
 // getConfirmationTime returns the last time at which the node is known to have followed this cluster.
