@@ -228,15 +228,16 @@ func (planner *Planner) repeatIfDue(
 	for _, pending := range node.ListRetries() {
 		round.Repeats = append(round.Repeats, Repeat{Alias: node.Alias, Challenge: pending.Challenge})
 	}
+	dueRechecks := node.Reputation.ListDueRechecks(policy, now)
 	if online {
 		failed := node.Reputation.ListWithdrawableFailures(policy, now)
-		for _, challenge := range append(failed, node.Reputation.ListDueRechecks(policy, now)...) {
+		for _, challenge := range append(failed, dueRechecks...) {
 			round.Repeats = append(round.Repeats, Repeat{Alias: node.Alias, Challenge: challenge, IsRecheck: true})
 		}
 	}
 	if addedCount := len(round.Repeats) - previousCount; addedCount > 0 {
 		timer.lastRepeatAt = now
-		if node.Reputation.Status == reputation.StatusSuspended && len(node.Reputation.Pending) == 0 {
+		if len(dueRechecks) > 0 && len(node.Reputation.Pending) == 0 {
 			// A challenge beside the last recheck could mark a slot lost after the verdict, without evidence.
 			timer.lastChallengeAt = now
 		}

@@ -97,3 +97,19 @@ func BenchmarkPlanRound(b *testing.B) {
 		}
 	}
 }
+
+func TestRepeatsOfWithdrawableFailuresDoNotLowerTheCoverage(t *testing.T) {
+	policy := reputation.NewPolicy(settings.Values{})
+	planner := NewPlanner(rand.New(rand.NewPCG(1, 2)), 0)
+	record := &reputation.Record{
+		Status: reputation.StatusSuspended, Failures: []reputation.Failure{{Cause: reputation.OutcomeWithheld}},
+	}
+	drawCount := 0
+	for elapsed := time.Second; elapsed <= time.Hour; elapsed += time.Second {
+		nodes := []Node{{Alias: 1, Reputation: record, PieceCount: 1000}}
+		drawCount += len(planner.PlanRound(policy, nodes, clustertime.Time(elapsed)).Draws)
+	}
+	if expected := int(time.Hour / policy.CoverageInterval); drawCount < expected {
+		t.Fatalf("the node got %d challenges in an hour, expected at least %d", drawCount, expected)
+	}
+}
