@@ -40,7 +40,7 @@ func drawSegment(random *rand.Rand) (fleet.View, *record.Slots) {
 	return view, slots
 }
 
-// countSlotBySlot is the reference for counter.countSlots, except for the kept and the retained slots.
+// countSlotBySlot is the reference for counter.countSlots, except for the kept slots.
 func countSlotBySlot(view fleet.View, slots *record.Slots) (counts Counts) {
 	add := func(field *int, holds bool) {
 		if holds {
@@ -92,7 +92,6 @@ func TestCountsMatchTheOccupancy(t *testing.T) {
 		view, slots := drawSegment(rand.New(rand.NewPCG(seed, 0)))
 		actual := NewAssessor(view).AssessSlots(slots, 0).Counts
 		expected := countSlotBySlot(view, slots)
-		expected.Retained = actual.Retained
 		expected.Kept = actual.Kept
 		expected.KeptForRegion = actual.KeptForRegion
 		if actual != expected {
