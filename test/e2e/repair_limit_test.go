@@ -2,7 +2,6 @@ package e2e
 
 import (
 	"context"
-	"math"
 	"net"
 	"strconv"
 	"sync/atomic"
@@ -63,11 +62,12 @@ func TestUrgentRepairStaysUnderTheLimitAndIsCounted(t *testing.T) {
 	elapsed := time.Since(startedAt)
 	t.Logf("the sockets moved %d bytes in %s, and repair is %+v", socketBytes.Load(), elapsed, status.Repair)
 
-	windowBytes := bytesPerSecond * bandwidth.Window.Seconds()
-	windowCount := math.Ceil(elapsed.Seconds() / bandwidth.Window.Seconds())
-	if minPieceBytes < 2*windowBytes || minPieceBytes > windowCount*windowBytes {
+	// The worker paces its transfers, so it is never a second ahead of the limit.
+	minBytes := 2 * bytesPerSecond * bandwidth.Window.Seconds()
+	maxBytes := bytesPerSecond * (elapsed + time.Second).Seconds()
+	if minPieceBytes < minBytes || minPieceBytes > maxBytes {
 		t.Errorf("repair moved at least %.0f piece bytes in %s, expected %.0f to %.0f",
-			minPieceBytes, elapsed, 2*windowBytes, windowCount*windowBytes)
+			minPieceBytes, elapsed, minBytes, maxBytes)
 	}
 	cluster.WaitForStatus(t, "counters that cover the sockets' traffic", func(status admin.Status) bool {
 		return float64(status.Repair.BytesRead+status.Repair.BytesWritten) >= minPieceBytes

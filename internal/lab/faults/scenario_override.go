@@ -69,8 +69,8 @@ func (r *run) overrideRecovery(ctx context.Context, excludedNames []string) erro
 func (r *run) overrideAndRejoin(ctx context.Context, excludedNames []string) error {
 	rejoin := func() error { return r.rejoinCoordinators(ctx, excludedNames) }
 	return runSteps(
-		// A stalling cheater would cost reconciliation minutes of timeouts.
-		func() error { return r.killProcesses(r.schedule.Cheaters...) },
+		// The cheaters that drop, stall and corrupt pieces take part in the reconciliation.
+		func() error { return r.killProcesses(r.schedule.Cheaters[len(r.schedule.Cheaters)-1]) },
 		func() error { return r.overrideRecovery(ctx, excludedNames) },
 		func() error { return r.checkRestoredCluster(ctx, rejoin) },
 	)
