@@ -7,4 +7,4 @@
 **Fix.** An equal incarnation suffices, since a later history with writes has a higher one. A member that an unlocked, newer peer admits can answer
 polls, and is still awaited. There is no cost.
 
-**Test.** `TestLockedOutMemberIsOutdatedUnlessItIsAhead`. The reproduction passes, but one run without the fix passed too.
+**Test.** `TestLockedOutMemberIsOutdatedUnlessItIsAhead`. The reproduction passes, but two runs without the fix passed too.
