@@ -12,5 +12,4 @@ the sample of 64 as well, until the real ones in it were below the score that pr
 
 **Cost.** It needs feature version 3. By calculation for a sample of 53, a node with 0.01% bit rot that restores its disk is disqualified once in 70,000 cases.
 
-**Limit.** A node that lacks 2%, causes its own suspension and then fails everything is disqualified at 29% of its rechecks, by the same
-calculation. It is unpaid for the day before each.
+**What remains.** A node can [cause its own suspension too](verdicts-1-early-deliberate-failures-reinstate-cheater.md).

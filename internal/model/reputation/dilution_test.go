@@ -1,9 +1,12 @@
 package reputation
 
 import (
+	"errors"
+	"slices"
 	"testing"
 	"time"
 
+	"github.com/nimbara/nimbara/internal/base/testcheck"
 	"github.com/nimbara/nimbara/internal/model/clustertime"
 	"github.com/nimbara/nimbara/internal/model/feature"
 )
@@ -50,4 +53,18 @@ func TestDeliberateFailuresDuringASuspensionDoNotConcealALoss(t *testing.T) {
 				name, record.Status, record.StatusReason, test.expected)
 		}
 	}
+}
+
+func TestLossOutsideTheSampleOfFailuresPreventsAReinstatement(t *testing.T) {
+	sample := runSuspension(func(ChallengeID) bool { return false }).Failures
+	record := runSuspension(func(id ChallengeID) bool {
+		return id%50 == 0 && !slices.ContainsFunc(sample, func(failure Failure) bool { return failure.ID == id })
+	})
+	bug := testcheck.KnownBug{Name: "verdicts-1", Symptom: errors.New("a node without 2% of its pieces is reinstated")}
+	testcheck.ExpectFailure(t, bug, func() error {
+		if record.Status == StatusGood {
+			return bug.Symptom
+		}
+		return nil
+	})
 }
