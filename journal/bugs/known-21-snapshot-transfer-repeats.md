@@ -23,6 +23,7 @@ precedes the acknowledgement. A leader whose log lacks that index waits up to 10
 **Tests.** `TestLongSnapshotTransferIsNotRepeated` fails without the larger limit, and without the followers' part.
 `TestTransferThatOutlastsAllRetentionIsNotRepeated` (simulated) and `TestSnapshotIncludesTheWritesThatTheLogDropsDuringItsTransfer` (hosts with real
 disks and connections, and a tiny retention) fail without deltas. `TestDeltasProduceTheLastView` covers their content. No run wrote 1.5 GB.
+Seeds 400000 to 404999 pass in both random simulations, with about 8,000 deltas in each.
 
 **Cost.** Followers use that memory too while a replica lags. Each delta reads its shard twice on the sender. Deltas extend the snapshot stream,
 so they need feature version 3.
