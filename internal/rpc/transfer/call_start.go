@@ -176,6 +176,9 @@ func (call *call) acquirePermit() (err error) {
 
 func (call *call) prepareSend() {
 	call.rpc.ExpectedIdleTime = max(call.rpc.ExpectedIdleTime, call.getRetransmissionTime())
+	if call.isThrottled() {
+		call.rpc.ExpectedIdleTime = max(call.rpc.ExpectedIdleTime, throttledBackoffTime)
+	}
 	call.rpc.Priority = call.session.getPriority()
 	if call.direction == directionRead {
 		call.buildGets()

@@ -15,6 +15,9 @@ const (
 	maxCandidateMicroseconds = 1<<(candidateTierShift-candidateCompletionShift) - 1
 )
 
+// stallPenalty exceeds the predicted completion at any holder that answers.
+const stallPenalty = time.Hour
+
 func newCandidate(tier Tier, completion time.Duration, holderIndex int) candidate {
 	microseconds := min(max(completion.Microseconds(), 0), maxCandidateMicroseconds)
 	return candidate(tier)<<candidateTierShift |
@@ -51,6 +54,8 @@ func (plan *plan) rankHolders(storage []candidate, read *Read) []candidate {
 			// Near holders look fastest again after each pause, so a read would rotate among busy ones.
 			completion += min(minBusyPause<<busyCount, maxBusyPause)
 		}
+		// A silent holder has no rate sample, so it would look faster than any that served over a slow link.
+		completion += time.Duration(read.holderStates[index].stallCount) * stallPenalty
 		// Up to 6%, fixed per session and node, spreads the sessions over equally fast nodes.
 		jitter := (uint32(holder.Node.Alias) ^ plan.session.seed) * 0x9e3779b1 >> 24
 		completion += completion >> 12 * time.Duration(jitter)

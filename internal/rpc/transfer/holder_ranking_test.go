@@ -9,6 +9,14 @@ import (
 )
 
 func TestHolderThatWasBusyRanksLastAfterItsPause(t *testing.T) {
+	checkHolderRanksLast(t, holderState{busyCount: 1})
+}
+
+func TestHolderThatHasStalledRanksLastAfterItsFailurePeriod(t *testing.T) {
+	checkHolderRanksLast(t, holderState{stallCount: 1})
+}
+
+func checkHolderRanksLast(t *testing.T, state holderState) {
 	pool := piecerpc.NewPool(piecerpc.PoolConfig{})
 	defer pool.Close()
 	plan := NewScheduler(SchedulerConfig{Pool: pool}).NewSession(SessionConfig{}).newPlan(directionRead)
@@ -17,11 +25,11 @@ func TestHolderThatWasBusyRanksLastAfterItsPause(t *testing.T) {
 		{Node: &fleet.Node{Alias: 2, ID: ids.NodeID{2}}, Number: 2},
 	}
 	// The session's jitter prefers the same holder in both rounds.
-	for busyIndex := range holders {
+	for holderIndex := range holders {
 		read := &Read{Segment: &Segment{}, Holders: holders, holderStates: make([]holderState, len(holders))}
-		read.holderStates[busyIndex].busyCount = 1
-		if bestIndex := int(plan.rankHolders(nil, read)[0].getHolderIndex()); bestIndex == busyIndex {
-			t.Errorf("busy holder %d ranks first, expected the other", busyIndex)
+		read.holderStates[holderIndex] = state
+		if bestIndex := int(plan.rankHolders(nil, read)[0].getHolderIndex()); bestIndex == holderIndex {
+			t.Errorf("holder %d with state %+v ranks first, expected the other", holderIndex, state)
 		}
 	}
 }

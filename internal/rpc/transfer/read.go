@@ -127,6 +127,8 @@ type holderState struct {
 	// isTaken is set while the holder has a request, and after it has served or failed one.
 	isTaken   bool
 	busyCount uint8
+	// stallCount counts the requests that ended while the holder was silent.
+	stallCount uint8
 	// hasTimedOut is set once a request has gone unanswered on a congested downlink.
 	hasTimedOut bool
 }
@@ -253,6 +255,9 @@ func (session *Session) applyReadResults(call *call, plan *plan) {
 				call:      call,
 			})
 		} else {
+			if call.isStalled.Load() {
+				read.holderStates[request.holderIndex].stallCount++
+			}
 			read.addFailure(request, result.Data, session.config.CallTimeout == 0, call.isThrottled())
 		}
 		session.advanceRead(read, plan)

@@ -66,11 +66,7 @@ func (call *call) getUnobservedTime(forecast callForecast) time.Duration {
 
 // getRetransmissionTime returns the time for which TCP may back off while small calls congest the process's link.
 func (call *call) getRetransmissionTime() time.Duration {
-	duration := call.getWindow().GetCongestedDuration()
-	if call.isThrottled() {
-		duration = max(duration, minLateAge)
-	}
-	return min(stallLatencyFactor*duration, maxUnobservedTime)
+	return min(stallLatencyFactor*call.getWindow().GetCongestedDuration(), maxUnobservedTime)
 }
 
 // latencySummary describes the calls of one session in one direction.
@@ -174,6 +170,9 @@ func (session *Session) detectStall(call *call, forecast callForecast, now time.
 	if idleTime > threshold {
 		threshold += max(call.getUnobservedTime(forecast), call.getRetransmissionTime())
 	}
+	if call.isThrottled() {
+		threshold = call.adjustStallThreshold(threshold, forecast)
+	}
 	call.isStalled.Store(idleTime > threshold)
 	if idleTime > threshold {
 		// A silent node uses none of the link, and must not delay the calls to others.
@@ -225,7 +224,7 @@ func (session *Session) replaceSlowRead(call *call, remaining time.Duration, pla
 		isApproved = true
 		request.isSuperseded = true
 		request.read.expectedCount--
-		plan.requestRange(request.read, candidates[0].getHolderIndex())
+		plan.requestRange(request.read, plan.selectSubstitute(call, request.read, candidates).getHolderIndex())
 	}
 	call.isReplaced = isReplaced
 	if isReplaced && phase != phaseSent {

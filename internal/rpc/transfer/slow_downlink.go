@@ -18,6 +18,8 @@ const (
 	maxSlowDownlinkRate = 192 << 10
 	// downlinkSampleInterval has several packets at minSlowDownlinkRate.
 	downlinkSampleInterval = minLateAge / 2
+	// throttledBackoffTime is the time for which TCP may back off on a congested downlink.
+	throttledBackoffTime = stallLatencyFactor * minLateAge
 )
 
 // downlinkVerdict is what a read has shown about the process's downlink.
@@ -42,6 +44,15 @@ func (scheduler *Scheduler) GetCongestedReadCount() int64 {
 
 func (call *call) isThrottled() bool {
 	return call.direction == directionRead && call.session.scheduler.readThrottle.IsLimiting()
+}
+
+// adjustStallThreshold takes a throttled call. The session's mutex is held.
+func (call *call) adjustStallThreshold(threshold time.Duration, forecast callForecast) time.Duration {
+	if phase, _ := call.getPhase(); phase == phaseDialing && call.downlinkVerdict == downlinkUncongested {
+		// The latencies of a congested link do not explain a silent dial on an idle one.
+		return min(threshold, uncomparedStallTimeout+3*forecast.roundTrip)
+	}
+	return max(threshold, uncomparedStallTimeout+throttledBackoffTime)
 }
 
 // waitForThrottle precedes the dial, whose packets cross the downlink too.
@@ -103,4 +114,19 @@ func (call *call) recordDownlinkVerdict(verdict downlinkVerdict) {
 	} else {
 		call.session.scheduler.readThrottle.RaiseLimit()
 	}
+}
+
+// selectSubstitute returns one of the ranked candidates. After congestion, every holder that has served looks
+// slower than one that never answered. So a stalled call goes to a connected holder if the best tier has one.
+func (plan *plan) selectSubstitute(replaced *call, read *Read, candidates []candidate) candidate {
+	best := candidates[0]
+	if !replaced.isStalled.Load() || plan.session.scheduler.GetCongestedReadCount() == 0 {
+		return best
+	}
+	for _, other := range candidates {
+		if other.getTier() == best.getTier() && plan.getNode(read.Holders[other.getHolderIndex()].Node).isConnected {
+			return other
+		}
+	}
+	return best
 }
