@@ -10,6 +10,7 @@ A model that tested the product found it. About 10 of 100 failed as unavailable.
 proposal, and its authorization, until the deletion is decided. After 10 s it proposes without the mark. So a client is told of a seal
 only once that is stored, and its repetition with a new ticket cannot apply a write twice.
 
-**Test.** `TestSealedCommitWaitsForTheOutcomeOfTheDeletion`, `TestCommitThatWasRefusedAsSealedNeverTakesEffect`.
+**Test.** `TestSealedCommitWaitsForTheOutcomeOfTheDeletion`, `TestCommitThatWasRefusedAsSealedNeverTakesEffect`,
+`TestSealedCommitHasTheDateOfItsLastProposal`.
 
 **Cost.** 3 bytes in each write's log entry, and up to 10 entries a second for each commit that waits.

@@ -133,3 +133,19 @@ func TestCommitThatWasRefusedAsSealedNeverTakesEffect(t *testing.T) {
 		f.expectError(err, objecterror.ErrBucketSealed)
 	})
 }
+
+func TestSealedCommitHasTheDateOfItsLastProposal(t *testing.T) {
+	f := newFixture(t, 140)
+	commit := newCommit(f.storePieces(f.beginSegment(), 0, 80))
+	f.setSeal(shardpb.SetSeal_ACTION_SEAL)
+	var replacedUnixNanos int64
+	f.config.Authorizer = &decidingAuthorizer{Authorizer: f, decideDeletion: func() error {
+		f.setSeal(shardpb.SetSeal_ACTION_UNSEAL)
+		replaced := f.commitObject(newCommit(f.storePieces(f.beginSegment(), 0, 80)))
+		replacedUnixNanos = replaced.GetObject().GetModifiedUnixNanos()
+		return nil
+	}}
+	if unixNanos := f.commitObject(commit).GetObject().GetModifiedUnixNanos(); unixNanos < replacedUnixNanos {
+		t.Errorf("the date is %d, expected at least that of the replaced version, %d", unixNanos, replacedUnixNanos)
+	}
+}

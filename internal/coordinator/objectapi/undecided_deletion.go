@@ -44,6 +44,7 @@ func proposeUntilUnsealed(ctx context.Context, scope scope, mutation *shardpb.Mu
 		if err != nil && !errors.Is(err, controlerror.ErrRateLimited) {
 			return nil, err
 		}
+		mutation.WallUnixNanos = scope.group.GetWallTime().UnixNano() // It may replace a write from the pause.
 		mutation.IsRepeatedAfterSeal = time.Now().Before(deadline)
 	}
 }
