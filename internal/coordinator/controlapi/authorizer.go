@@ -9,7 +9,6 @@ import (
 	"fmt"
 	"slices"
 	"strconv"
-	"time"
 
 	"golang.org/x/time/rate"
 	"google.golang.org/grpc/metadata"
@@ -65,6 +64,8 @@ type Authorizer struct {
 	// derivationKey is masterkey.AccessKeySecrets.
 	derivationKey [32]byte
 	requestRates  keyedLimiter[uint64]
+	// yieldCycles has a yieldCycle bucket for each account.
+	yieldCycles keyedLimiter[uint64]
 }
 
 // DeriveSecretKey returns the secret of accessKey in the cluster with masterKey.
@@ -179,27 +180,34 @@ func (authorizer *Authorizer) countRequest(ctx context.Context, account *control
 	tokenCount := min(tokensPerRequest, tokensPerSecond/calledShardCount)
 	bucket := rateLimit{rate.Limit(tokensPerSecond), tokensPerSecond}
 	minBalance := 0
-	if phases := metadata.ValueFromIncomingContext(ctx, admission.ContinuationHeader); len(phases) > 0 {
+	phases := metadata.ValueFromIncomingContext(ctx, admission.ContinuationHeader)
+	if len(phases) > 0 {
+		mustYield := calledShardCount > 1 && !authorizer.yieldCycles.hasToken(account.Id)
 		// The call's own tokens do not count, or cheaper calls would always take the balance first.
-		minBalance = -getOverdraftSeconds(admission.Phase(phases[0]), calledShardCount)*tokensPerSecond - tokenCount
+		minBalance = -getOverdraftSeconds(admission.Phase(phases[0]), mustYield)*tokensPerSecond - tokenCount
 	}
 	if !authorizer.requestRates.takeTokens(account.Id, bucket, tokenCount, minBalance) {
+		if len(phases) > 0 && calledShardCount == 1 {
+			authorizer.yieldCycles.takeTokens(account.Id, yieldCycle, yieldCycle.burst, 0)
+		}
 		return fmt.Errorf("account %q is limited to %d requests a second: %w",
 			account.Name, limit, controlerror.ErrRateLimited)
 	}
 	return nil
 }
 
+// yieldCycle alternates priority, because the calls of listings and bulk deletions outnumber all others. A refused
+// call of a transfer empties the bucket if it is full, which takes 4 s. Bulk calls yield for the 2 s without a token.
+var yieldCycle = rateLimit{perSecond: 0.5, burst: 2}
+
 // getOverdraftSeconds returns the overdraft, in seconds of an account's rate, up to which a later call of an
 // operation passes. So admitted operations precede new ones, and no write begins while commits wait.
 // A client that marks every call gains one burst, but no higher rate.
-func getOverdraftSeconds(phase admission.Phase, calledShardCount int) int {
-	// The calls of listings and bulk deletions outnumber all others, so they yield in every second period.
-	const periodSeconds = 2
+func getOverdraftSeconds(phase admission.Phase, mustYield bool) int {
 	switch {
 	case phase == admission.PhaseCommit:
 		return 2
-	case calledShardCount > 1 && time.Now().Unix()/periodSeconds%2 == 0:
+	case mustYield:
 		return 0
 	default:
 		return 1
