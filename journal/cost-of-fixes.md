@@ -17,3 +17,15 @@ nimbara-lab load --nodes 100 --interface s3 --dir /dev/shm --operation OPERATION
 | Upload, 32 MiB | 18.6, 30.6, 34.0 | 29.1, 31.3, 30.7 | 0% |
 
 The ranges overlap, so no cost is shown. The stores were in memory, which hides any cost on a real disk.
+
+Later fixes added work to placement, to each piece call, to the node's reading of TLS records and to the gateway's memory accounting. The same
+command then gave:
+
+| Requests a second | 7556186 | a4a6a1c | Change of the median |
+|---|---|---|---|
+| Upload, 29 KiB | 2,109, 2,592, 2,602 | 2,619, 2,699, 2,364 | +1% |
+| Download, 29 KiB | 6,064, 6,260, 6,307 | 5,712, 6,301, 5,726 | -9% |
+| Upload, 32 MiB | 19.0, 33.7, 33.4 | 29.8, 29.4, 31.0 | -11% |
+| Download, 32 MiB | 62.9, 64.4, 61.9 | 58.9, 57.4, 58.0 | -8% |
+
+Only the ranges of the last row do not overlap. It is not known which fix causes that.
