@@ -74,12 +74,12 @@ func TestSuspendedNodeThatKeepsOnlyItsFailedPiecesIsDisqualified(t *testing.T) {
 }
 
 func TestNodeThatRestoresItsPiecesAfterManyFailuresIsReinstated(t *testing.T) {
-	h := newHarness(t, 300)
-	h.setSetting("reputation.disqualify_delay", "90m")
+	h := newHarness(t, 800)
+	h.setSetting("reputation.disqualify_delay", "4h")
 	h.behaviors[subject] = answerAlways(reputation.OutcomeNotFound)
-	h.runUntil("more failures than are kept", 80*time.Minute, func() bool {
+	h.runUntil("more failures than are kept", 230*time.Minute, func() bool {
 		h.service.fetchUsage(t.Context(), h.service.term.Load()) // This also refreshes the samples.
-		return h.getReputation().Failed > 2*reputation.MaxFailures
+		return h.getReputation().Failed > reputation.RandomSampleSize+reputation.MaxFailures
 	})
 	clear(h.behaviors)
 	h.runUntil("reinstated", 2*time.Hour, func() bool { return h.getReputation().Status == reputation.StatusGood })

@@ -122,7 +122,8 @@ func (service *Service) FillNodeStatus(alias ids.NodeAlias, response *nodepb.Get
 		response.OwedAudits = append(response.OwedAudits,
 			newRecord(pending.Challenge, int64(pending.OpenedAt), reputation.OutcomeUnanswered))
 	}
-	for _, failure := range nodeReputation.Failures {
+	omittedCount := max(0, len(nodeReputation.Failures)-reputation.MaxFailures)
+	for _, failure := range nodeReputation.Failures[omittedCount:] {
 		response.FailedAudits = append(response.FailedAudits,
 			newRecord(failure.Challenge, int64(failure.Time), failure.Cause))
 	}

@@ -1,6 +1,7 @@
 package reputation
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/nimbara/nimbara/internal/model/clustertime"
@@ -24,47 +25,66 @@ func (record *Record) subtractWeight(index int) {
 	record.Score -= min(max(remainder, 0), FailureWeight)
 }
 
-// evictFailure removes one of MaxFailures failures. A suspended node keeps the last half of those that
-// preceded its suspension, and a uniform sample of the later ones, so deliberate failures cannot displace
-// real ones. The evicted one leaves its score, because no recheck can clear it.
-func (record *Record) evictFailure(policy *Policy) {
-	evictedIndex := 0
-	if record.IsSuspended() && policy.FeatureVersion >= feature.Version3 {
-		evictedIndex = record.selectEvictedFailure()
-		record.subtractWeight(evictedIndex)
+// evictFailure makes room for a failure whose Challenge.Directed is isDirected. A suspended node keeps the
+// failures that preceded its suspension, and a uniform sample of the later ones. One that leaves the sample
+// also leaves the score, because no recheck can clear it.
+func (record *Record) evictFailure(policy *Policy, isDirected bool) {
+	if !record.IsSuspended() || policy.FeatureVersion < feature.Version3 {
+		record.keepLatestFailures(MaxFailures - 1)
+		return
 	}
+	sampleSize := RandomSampleSize
+	if isDirected {
+		sampleSize = MaxFailures
+	}
+	indexes := record.listSampledIndexes(isDirected)
+	if len(indexes) < sampleSize {
+		return
+	}
+	evictedIndex := slices.MaxFunc(indexes, func(left, right int) int {
+		return cmp.Compare(record.Failures[left].ID.getHash(), record.Failures[right].ID.getHash())
+	})
+	record.subtractWeight(evictedIndex)
 	record.Failures = slices.Delete(record.Failures, evictedIndex, evictedIndex+1)
 }
 
-func (record *Record) selectEvictedFailure() int {
-	selectedIndex := slices.IndexFunc(record.Failures, func(failure Failure) bool {
-		return failure.Time > record.StatusChangedAt
-	})
-	if selectedIndex < 0 || selectedIndex > MaxFailures/2 {
-		return 0
-	}
-	for index := selectedIndex; index < len(record.Failures); index++ {
-		if record.Failures[index].ID.getHash() > record.Failures[selectedIndex].ID.getHash() {
-			selectedIndex = index
+// listSampledIndexes returns the indexes of the directed, or of the random, failures since the suspension.
+// The samples are separate, because a node's owner can cause directed challenges of the pieces that it has.
+func (record *Record) listSampledIndexes(isDirected bool) (indexes []int) {
+	for index := range record.Failures {
+		if failure := &record.Failures[index]; failure.Time > record.StatusChangedAt && failure.Directed == isDirected {
+			indexes = append(indexes, index)
 		}
 	}
-	return selectedIndex
+	return indexes
 }
 
-// hasUnprovenSample reports whether the failures since the suspension are a sample, of which several have failed
-// their recheck. Each stands for many evicted ones, since deliberate failures dilute the sample. One may be bit rot.
+// hasUnprovenSample reports whether the random failures since the suspension are a sample, of which over
+// maxUnprovenCount have failed their recheck. Every random challenge of a lost piece fails, so deliberate
+// failures cannot dilute the lost pieces in that sample below their fraction of the node's pieces.
 func (record *Record) hasUnprovenSample() bool {
-	var sampledCount, unprovenCount int
-	for _, failure := range record.Failures {
-		if failure.Time <= record.StatusChangedAt {
-			continue
-		}
-		sampledCount++
-		if !failure.Cleared && !failure.needsRecheck() {
+	indexes := record.listSampledIndexes(false)
+	unprovenCount := 0
+	for _, index := range indexes {
+		if failure := &record.Failures[index]; !failure.Cleared && !failure.needsRecheck() {
 			unprovenCount++
 		}
 	}
-	return len(record.Failures) == MaxFailures && sampledCount >= MaxFailures/2 && unprovenCount > 1
+	return len(indexes) >= RandomSampleSize && unprovenCount > maxUnprovenCount
+}
+
+// discardSamples reduces the failures of a suspension that has ended to at most MaxFailures.
+func (record *Record) discardSamples() {
+	if len(record.Failures) > MaxFailures {
+		record.Failures = slices.DeleteFunc(record.Failures, func(failure Failure) bool { return failure.Cleared })
+		record.keepLatestFailures(MaxFailures)
+	}
+}
+
+func (record *Record) keepLatestFailures(count int) {
+	if excessCount := len(record.Failures) - count; excessCount > 0 {
+		record.Failures = slices.Clone(record.Failures[excessCount:])
+	}
 }
 
 // getHash is Fibonacci hashing.

@@ -34,8 +34,15 @@ const (
 	// MaxUnsentChallenges more are pending for an exiting node at that limit. They are sent only as it
 	// answers earlier ones, and exceed the 11 consecutive failures that suspend it.
 	MaxUnsentChallenges = 16
-	// MaxFailures is the number of most recent failures kept as evidence.
+	// MaxFailures is the number of most recent failures kept as evidence outside a suspension.
 	MaxFailures = 64
+	// RandomSampleSize random failures of a suspension are kept for its recheck, and maxUnprovenCount of a
+	// full sample may fail it. That is the 0.39% which the score tolerates. A node that lacks 2% of its pieces
+	// passes once in 500 times, and one with 0.01% bit rot fails once in 47,000.
+	RandomSampleSize = 512
+	maxUnprovenCount = 2
+	// recheckBatchSize rechecks are sent per retry interval. They take 3 s of audit.timeout at 1 Mbit/s.
+	recheckBatchSize = MaxFailures
 	// SelectiveAttemptLimit is the number of unanswered attempts, each after the
 	// node passed another challenge, that fails an overdue pending challenge.
 	SelectiveAttemptLimit = 10

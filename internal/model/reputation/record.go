@@ -239,9 +239,7 @@ func (record *Record) recordFailure(policy *Policy, challenge Challenge, attempt
 		return
 	}
 	record.Failed++
-	if len(record.Failures) == MaxFailures {
-		record.evictFailure(policy)
-	}
+	record.evictFailure(policy, challenge.Directed)
 	record.Failures = append(record.Failures, Failure{
 		Challenge: challenge, Time: attempt.Time, Cause: attempt.Outcome, PieceCount: attempt.PieceCount,
 	})

@@ -45,19 +45,20 @@ func (record *Record) setStatus(status Status, now clustertime.Time, reason stri
 	record.Status = status
 	record.StatusChangedAt = now
 	record.StatusReason = reason
+	record.discardSamples()
 	for index := range record.Failures {
 		record.Failures[index].RecheckAttempts = 0
 	}
 }
 
-// ListDueRechecks returns the failed challenges that a suspended node is to be
+// ListDueRechecks returns the next recheckBatchSize failed challenges that a suspended node is to be
 // asked once more.
 func (record *Record) ListDueRechecks(policy *Policy, now clustertime.Time) (due []Challenge) {
 	if !record.isRecheckDue(policy, now) {
 		return nil
 	}
 	for index := range record.Failures {
-		if failure := &record.Failures[index]; failure.needsRecheck() {
+		if failure := &record.Failures[index]; failure.needsRecheck() && len(due) < recheckBatchSize {
 			due = append(due, failure.Challenge)
 		}
 	}
