@@ -10,7 +10,6 @@ import (
 	"github.com/nimbara/nimbara/internal/base/testcheck"
 	"github.com/nimbara/nimbara/internal/model/fleet"
 	"github.com/nimbara/nimbara/internal/model/ids"
-	"github.com/nimbara/nimbara/internal/model/record"
 	"github.com/nimbara/nimbara/internal/model/reputation"
 	"github.com/nimbara/nimbara/proto/auditpb"
 	"github.com/nimbara/nimbara/proto/nodepb"
@@ -167,12 +166,7 @@ func TestExitingNodeAtTheChallengeLimitNeedsSharesThatItWasNotAskedFor(t *testin
 			if len(status.OwedAudits) != len(wasReceived) {
 				t.Fatalf("the node's status names %d challenges, expected %d", len(status.OwedAudits), len(wasReceived))
 			}
-			_, held := h.listPieces(subject)
-			for _, piece := range held {
-				segment := h.getSegment(piece.Segment)
-				segment.Slots[piece.Number] = record.Slot{}
-				h.putSegment(segment)
-			}
+			h.removePieces()
 			h.behaviors[subject] = func(challenge reputation.Challenge) reputation.Outcome {
 				if hasDroppedPieces && !wasReceived[challenge.ID] {
 					return reputation.OutcomeNotFound

@@ -3,6 +3,8 @@ package audit
 import (
 	"context"
 	"errors"
+	"maps"
+	"slices"
 	"time"
 
 	"github.com/nimbara/nimbara/internal/base/poll"
@@ -63,7 +65,9 @@ func (service *Service) StartExitAudit(
 		return nil, err
 	}
 	if _, isPaused := service.getPolicy(); isPaused {
-		return &auditpb.StartExitAuditResponse{}, service.deferExitAudits(ctx, current, alias)
+		getDrawCount := func(ids.NodeAlias) int { return schedule.ExitBurstCount }
+		err := service.drawPendingChallenges(ctx, current, []ids.NodeAlias{alias}, getDrawCount)
+		return &auditpb.StartExitAuditResponse{}, err
 	}
 	current.mutex.Lock()
 	defer current.mutex.Unlock()
@@ -71,40 +75,66 @@ func (service *Service) StartExitAudit(
 	return &auditpb.StartExitAuditResponse{IsStarted: true}, nil
 }
 
-// deferExitAudits draws exit audits while audits are paused, because the exits remove the pieces meanwhile.
-// The challenges stay pending, so the exits end only after the pause.
-func (service *Service) deferExitAudits(ctx context.Context, current *term, aliases ...ids.NodeAlias) error {
-	stripes, drawErr := service.drawSamples(ctx, current, aliases, func(alias ids.NodeAlias) int {
-		if service.config.Control.IsUnlisted(alias) {
-			return 0
-		}
-		return schedule.ExitBurstCount - len(service.config.State.GetReputation(alias).Pending)
+// completeExitAudits draws the unsentCounts of a schedule.Round.
+func (service *Service) completeExitAudits(ctx context.Context, current *term, unsentCounts map[ids.NodeAlias]int) {
+	aliases := slices.Collect(maps.Keys(unsentCounts))
+	err := service.drawPendingChallenges(ctx, current, aliases, func(alias ids.NodeAlias) int {
+		return unsentCounts[alias]
 	})
-	return errors.Join(drawErr, service.addPendingChallenges(ctx, current, &auditpb.Round{Stripes: stripes}, nil))
+	if err != nil {
+		service.config.Logger.Warn("exit audits are incomplete", "aliases", aliases, "error", err)
+	}
 }
 
-// auditPausedExits covers the exits that StartExitAudit has not preceded, such as a drain. Without a pause, the
-// planner does.
+// auditPausedExits draws exit audits while audits are paused, because the exits remove the pieces meanwhile.
+// The challenges stay pending, so the exits end only after the pause. Those that were pending before do not
+// count, because the node may know them.
 func (service *Service) auditPausedExits(ctx context.Context, current *term) error {
+	targetCounts := current.pausedExitTargetCounts
 	if _, isPaused := service.getPolicy(); !isPaused {
+		clear(targetCounts)
 		return nil
 	}
 	view, _ := service.config.Control.GetView()
-	return service.deferExitAudits(ctx, current, listExitingNodes(view.Nodes)...)
+	return service.drawPendingChallenges(ctx, current, listExitingNodes(view.Nodes), func(alias ids.NodeAlias) int {
+		pendingCount := len(service.config.State.GetReputation(alias).Pending)
+		if targetCounts[alias] == 0 {
+			targetCounts[alias] = pendingCount + schedule.ExitBurstCount
+		}
+		return targetCounts[alias] - pendingCount
+	})
 }
 
 // addUnsentChallenges draws reputation.MaxUnsentChallenges for those of aliases that are at the limit of open
 // challenges. Such a node knows every share that it must prove, and could drop all others while its exit
 // replaces its pieces.
 func (service *Service) addUnsentChallenges(ctx context.Context, current *term, aliases ...ids.NodeAlias) error {
-	stripes, drawErr := service.drawSamples(ctx, current, aliases, func(alias ids.NodeAlias) int {
-		unsentCount := len(service.config.State.GetReputation(alias).Pending) - reputation.MaxOpenChallenges
-		if unsentCount < 0 {
+	return service.drawPendingChallenges(ctx, current, aliases, func(alias ids.NodeAlias) int {
+		if len(service.config.State.GetReputation(alias).Pending) < reputation.MaxOpenChallenges {
 			return 0
 		}
-		return reputation.MaxUnsentChallenges - unsentCount
+		return reputation.MaxUnsentChallenges
 	})
-	drawn := &auditpb.Round{Stripes: stripes, IsUnsent: service.group.GetFeatureVersion() >= feature.Version3}
+}
+
+// drawPendingChallenges adds getDrawCount random pending challenges to each of aliases, as far as it has room.
+func (service *Service) drawPendingChallenges(
+	ctx context.Context, current *term, aliases []ids.NodeAlias, getDrawCount func(ids.NodeAlias) int,
+) error {
+	_, isPaused := service.getPolicy()
+	isUnsent := service.group.GetFeatureVersion() >= feature.Version3
+	openLimit := addedPendingLimit
+	if isUnsent {
+		openLimit = reputation.MaxOpenChallenges + reputation.MaxUnsentChallenges
+	}
+	stripes, drawErr := service.drawSamples(ctx, current, aliases, func(alias ids.NodeAlias) int {
+		if isPaused && service.config.Control.IsUnlisted(alias) {
+			return 0
+		}
+		nodeReputation, issuedCount := service.config.State.GetNode(alias)
+		return min(getDrawCount(alias), openLimit-issuedCount-len(nodeReputation.Pending))
+	})
+	drawn := &auditpb.Round{Stripes: stripes, IsUnsent: isUnsent}
 	return errors.Join(drawErr, service.addPendingChallenges(ctx, current, drawn, nil))
 }
 

@@ -56,6 +56,8 @@ func (service *Service) LeaseRound(
 	}
 
 	plan, requests := service.planRound(current, policy, worker, regions, now)
+	// The unsent challenges follow the round, which has a lower limit of open challenges.
+	defer service.completeExitAudits(ctx, current, plan.UnsentCounts)
 	for _, repeat := range plan.Repeats {
 		response.Tasks = append(response.Tasks, service.newRepeatTask(repeat.Alias, repeat.Challenge))
 	}
@@ -180,8 +182,10 @@ func (service *Service) planRound(
 	for _, repeat := range plan.Repeats {
 		current.repeatExpiries[repeat.Alias] = getLeaseExpiry(policy, now)
 	}
+	drawCounts := map[ids.NodeAlias]int{}
 	for _, draw := range plan.Draws {
 		current.addDraw(requests, usage, draw.Alias, draw.Weighting)
+		drawCounts[draw.Alias]++
 	}
 	for _, request := range requests {
 		for _, draw := range request.Draws {
@@ -193,7 +197,8 @@ func (service *Service) planRound(
 	for _, weighting := range plan.Stripes {
 		current.addDraw(requests, usage, sample.AnyNode, weighting)
 	}
-	for _, share := range current.suspects.takeShares(service.countOpenChallenges, now) {
+	countOpen := func(alias ids.NodeAlias) int { return service.countOpenChallenges(alias, drawCounts[alias]) }
+	for _, share := range current.suspects.takeShares(countOpen, now) {
 		request := requests.getRequest(ids.SegmentID(share.SegmentId).Shard())
 		request.Directed = append(request.Directed, share)
 	}

@@ -93,6 +93,9 @@ type term struct {
 	startMonotonic time.Time
 	usage          atomic.Pointer[usageTable]
 	fallbackQueue  chan []fallbackAttempt
+	// pausedExitTargetCounts has the number of pending challenges that completes each exit audit of the
+	// current pause. Only runVerdicts uses it.
+	pausedExitTargetCounts map[ids.NodeAlias]int
 
 	// mutex guards the remaining fields. It is not held during I/O.
 	mutex   sync.Mutex
@@ -132,6 +135,8 @@ func newTerm(now clustertime.Time) *term {
 		scores:            scores,
 		intervalStartedAt: now,
 		lastReports:       map[reporterID]lastReport{},
+
+		pausedExitTargetCounts: map[ids.NodeAlias]int{},
 	}
 	current.usage.Store(&usageTable{})
 	return current

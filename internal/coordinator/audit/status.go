@@ -97,7 +97,7 @@ func (service *Service) HasUnexpiredAbsence(alias ids.NodeAlias) bool {
 
 // FillNodeStatus sets the audit fields of response from the local replica.
 func (service *Service) FillNodeStatus(alias ids.NodeAlias, response *nodepb.GetStatusResponse) {
-	nodeReputation := service.config.State.GetReputation(alias)
+	nodeReputation, issuedCount := service.config.State.GetNode(alias)
 	policy, _ := service.getPolicy()
 	remaining := policy.VettingPeriod
 	if nodeReputation.RandomPassed > 0 {
@@ -118,7 +118,7 @@ func (service *Service) FillNodeStatus(alias ids.NodeAlias, response *nodepb.Get
 			Cause:       cause.String(),
 		}
 	}
-	for _, pending := range nodeReputation.ListDisclosedChallenges() {
+	for _, pending := range nodeReputation.ListDisclosedChallenges(issuedCount) {
 		response.OwedAudits = append(response.OwedAudits,
 			newRecord(pending.Challenge, int64(pending.OpenedAt), reputation.OutcomeUnanswered))
 	}

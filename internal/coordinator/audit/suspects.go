@@ -97,9 +97,10 @@ func (queue *suspectQueue) takeShare(alias ids.NodeAlias) *auditpb.Piece {
 
 // countOpenChallenges counts the pending challenges of alias, and the issued ones beyond half of
 // reputation.MaxOpenChallenges. Slow rounds can keep that many issued to a node that answers at once.
-func (service *Service) countOpenChallenges(alias ids.NodeAlias) int {
+// The drawCount random challenges of the same round count as issued, so directed ones cannot displace them.
+func (service *Service) countOpenChallenges(alias ids.NodeAlias, drawCount int) int {
 	nodeReputation, issuedCount := service.config.State.GetNode(alias)
-	return len(nodeReputation.Pending) + max(0, issuedCount-reputation.MaxOpenChallenges/2)
+	return len(nodeReputation.Pending) + max(0, issuedCount+drawCount-reputation.MaxOpenChallenges/2)
 }
 
 // ReportSuspects implements auditpb.AuditSuspectsServer.

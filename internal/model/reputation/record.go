@@ -91,9 +91,10 @@ func (record *Record) IsAudited(featureVersion uint32) bool {
 	return record.Status == StatusGood || record.IsSuspended() && featureVersion >= feature.Version3
 }
 
-// ListDisclosedChallenges returns the pending challenges that the node may learn. See MaxUnsentChallenges.
-func (record *Record) ListDisclosedChallenges() []PendingChallenge {
-	return record.Pending[:min(len(record.Pending), MaxOpenChallenges)]
+// ListDisclosedChallenges returns the pending challenges that the node may learn beside its issuedCount issued
+// ones. See MaxUnsentChallenges.
+func (record *Record) ListDisclosedChallenges(issuedCount int) []PendingChallenge {
+	return record.Pending[:min(len(record.Pending), max(0, MaxOpenChallenges-issuedCount))]
 }
 
 // FindPending returns the pending challenge with id, or nil.
@@ -116,7 +117,12 @@ func (record *Record) RecordFirstAttempt(policy *Policy, challenge Challenge, at
 		record.closeChallenge(policy, challenge, attempt)
 		return
 	}
-	record.Pending = append(record.Pending, PendingChallenge{
+	index := len(record.Pending)
+	// A challenge that the node knows must not take the position of a later one that is still unsent.
+	for policy.FeatureVersion >= feature.Version3 && index > 0 && record.Pending[index-1].ID > challenge.ID {
+		index--
+	}
+	record.Pending = slices.Insert(record.Pending, index, PendingChallenge{
 		Challenge: challenge, OpenedAt: attempt.Time, LastAttemptAt: attempt.Time,
 		PassedAtLastAttempt: record.Passed, Attributed: attempt.Attributable, MarkedLost: attempt.Outcome.IsFailure(),
 	})

@@ -46,6 +46,8 @@ type Repeat struct {
 type Round struct {
 	Draws   []Draw
 	Repeats []Repeat
+	// UnsentCounts has, by node, the draws of an exit audit that exceed reputation.MaxOpenChallenges.
+	UnsentCounts map[ids.NodeAlias]int
 	// Stripes has one element per stripe audit.
 	Stripes []Weighting
 }
@@ -147,11 +149,21 @@ func (planner *Planner) startExitAudit(round *Round, node *Node, now clustertime
 	timer.needsExitAudit = false
 	timer.exitAuditAt = now
 	timer.probeCount = ProbeChallengeCount
-	for range ExitBurstCount {
-		if node.PieceCount > 0 && node.AcceptsChallenge() {
-			planner.addDraw(round, node, now)
-		}
+	if node.PieceCount == 0 {
+		return
 	}
+	unsentCount := ExitBurstCount
+	for unsentCount > 0 && node.AcceptsChallenge() {
+		planner.addDraw(round, node, now)
+		unsentCount--
+	}
+	if unsentCount == 0 {
+		return
+	}
+	if round.UnsentCounts == nil {
+		round.UnsentCounts = map[ids.NodeAlias]int{}
+	}
+	round.UnsentCounts[node.Alias] = unsentCount
 }
 
 func (timer *nodeTimer) hadExitAuditWithin(period time.Duration, now clustertime.Time) bool {

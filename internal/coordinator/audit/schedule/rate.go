@@ -101,7 +101,7 @@ func DrawJitter(random *rand.Rand) float64 { return 0.8 + 0.2*random.Float64() }
 // ListRetries returns the pending challenges that one retry round attempts. An offline node is
 // asked only for its oldest, which is the first to reach the absence limit.
 func (node *Node) ListRetries() []reputation.PendingChallenge {
-	if pending := node.Reputation.ListDisclosedChallenges(); node.IsOnline() || len(pending) == 0 {
+	if pending := node.Reputation.ListDisclosedChallenges(node.IssuedCount); node.IsOnline() || len(pending) == 0 {
 		return pending
 	}
 	return node.Reputation.Pending[:1]
