@@ -67,6 +67,8 @@ func (service *Service) attributeAttempts(
 		attempt := &attempts[index]
 		key := fallbackKey{attempt.node.Alias, attempt.challenge.ID, attempt.kind}
 		known := attempt.collectEvidence(policy, conditions.findCause(attempt), current.fallbackResults[key])
+		known.servesGateways = current.scores.LacksOnlyWorkersRoute(servicePolicy, attempt.node, attempt.Time)
+		attempt.LacksOnlyWorkersRoute = known.servesGateways && known.fallback.answer == reputation.OutcomePassed
 		result := decideAttempt(known)
 		attempt.Outcome, attempt.Attributable = applyDecision(result, known)
 		if result == decisionNeedsRouteCheck || result == decisionNeedsConfirmation {

@@ -44,6 +44,8 @@ type evidence struct {
 	// half of that age, so that a proof to a coordinator stops the clocks before the node is unpaid.
 	isOverdue      bool
 	isPayProtected bool
+	// servesGateways is servicescore.Tracker.LacksOnlyWorkersRoute.
+	servesGateways bool
 	// expiry is the failure with which an expired pending challenge ends, and otherwise
 	// reputation.OutcomeUnanswered.
 	expiry   reputation.Outcome
@@ -102,7 +104,8 @@ func decideAttempt(known evidence) decision {
 		return decisionTimedOut
 	case canFail:
 		return decisionNeedsConfirmation
-	case !known.fallback.hasAttempted:
+	case !known.fallback.hasAttempted, known.servesGateways:
+		// The pay of a node that serves the gateways depends on this proof, and an attempt can meet a restart.
 		return decisionNeedsRouteCheck
 	default:
 		return decisionTimedOut

@@ -25,6 +25,8 @@ type testWorker struct {
 	refusesPieces func(ids.NodeAlias) bool
 	// hasErrorStatus is set if the nodes of refusesPieces answer with an error, and not "busy".
 	hasErrorStatus bool
+	// droppedPieceSize, if set, is the size of the pieces for which subject answers it with an error.
+	droppedPieceSize uint32
 	// reads is part of every report.
 	reads []*auditpb.NodeReads
 
@@ -88,10 +90,11 @@ func (h *harness) reportService(ctx context.Context, worker *testWorker) {
 		}
 		isRefused := challenge.StripeCount > 1 && worker.refusesPieces != nil &&
 			worker.refusesPieces(ids.NodeAlias(challenge.Alias))
-		if worker.reachesNode(challenge.Alias) && !isRefused {
+		isDropped := challenge.Alias == uint32(subject) && challenge.PieceSize == worker.droppedPieceSize
+		if worker.reachesNode(challenge.Alias) && !isRefused && !isDropped {
 			result.VerifiedBytes = result.RequestedBytes
 		}
-		result.IsRefused = isRefused && worker.hasErrorStatus
+		result.IsRefused = isRefused && worker.hasErrorStatus || isDropped
 		worker.results = append(worker.results, result)
 	}
 	testcheck.RequireNoError(h.t, h.service.closeInterval(ctx, h.service.term.Load()))

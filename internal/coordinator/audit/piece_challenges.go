@@ -73,7 +73,11 @@ func (service *Service) drawPieces(
 	nodeChallenges := map[ids.NodeAlias]servicescore.Challenge{}
 	current.mutex.Lock()
 	for _, plan := range planned {
-		current.addDraw(requests, usage, plan.Alias, schedule.ByBytes)
+		weighting := schedule.ByBytes
+		if plan.IsDrawnByCount {
+			weighting = schedule.ByCount
+		}
+		current.addDraw(requests, usage, plan.Alias, weighting)
 		if !plan.IsRouteCheck {
 			nodeChallenges[plan.Alias] = plan
 		}

@@ -8,6 +8,7 @@ import (
 	"github.com/nimbara/nimbara/internal/auth/peerauth"
 	"github.com/nimbara/nimbara/internal/coordinator/audit/auditstate"
 	"github.com/nimbara/nimbara/internal/model/clustertime"
+	"github.com/nimbara/nimbara/internal/model/feature"
 	"github.com/nimbara/nimbara/internal/model/fleet"
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/model/reputation"
@@ -71,6 +72,9 @@ func (service *Service) ReportRound(
 		command.Online = append(command.Online, attempt.NodeOnline)
 		command.Attributable = append(command.Attributable, attempt.Attributable)
 		command.PieceCounts = append(command.PieceCounts, pieceCount)
+		if attempt.LacksOnlyWorkersRoute && policy.FeatureVersion >= feature.Version3 {
+			command.UnroutedChallengeIds = append(command.UnroutedChallengeIds, uint64(attempt.challenge.ID))
+		}
 	}
 	changedAliases, err := service.proposer.RecordAttempts(ctx, command)
 	if err != nil {

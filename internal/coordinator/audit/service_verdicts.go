@@ -48,6 +48,11 @@ func (service *Service) updateService(
 		command.Unserving = logAliases("node leaves too many reads unserved", changes.Unserving)
 		command.PayProtected = logAliases("node fails together with most others, and stays paid", changes.PayProtected)
 	}
+	if service.group.GetFeatureVersion() < feature.Version3 {
+		for _, node := range checkpoint.Nodes {
+			node.Verification = nil
+		}
+	}
 	if proto.Size(checkpoint) > 0 {
 		command.Checkpoint = checkpoint
 	}

@@ -181,6 +181,9 @@ func (record *Record) advancePending(policy *Policy, pending *PendingChallenge, 
 	pending.LastAttemptAt = attempt.Time
 	pending.PassedAtLastAttempt = record.Passed
 	pending.MarkedLost = pending.MarkedLost || attempt.Outcome.IsFailure()
+	if attempt.LacksOnlyWorkersRoute {
+		pending.Overdue = false
+	}
 	if !attempt.Attributable {
 		return
 	}

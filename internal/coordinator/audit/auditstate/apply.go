@@ -233,6 +233,8 @@ func (update *update) recordAttempts(command *auditpb.RecordAttempts) (changedAl
 			Attributable: command.Attributable[index],
 			BreakerOpen:  command.BreakerOpen,
 			PieceCount:   command.PieceCounts[index],
+
+			LacksOnlyWorkersRoute: slices.Contains(command.UnroutedChallengeIds, uint64(id)),
 		}
 		if recorded[id] || attempt.Outcome == reputation.OutcomeVoid || !update.isMember(alias) {
 			continue

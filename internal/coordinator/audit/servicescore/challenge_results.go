@@ -43,7 +43,7 @@ func (tracker *Tracker) RecordChallenge(
 	switch {
 	case !isCounted && !isServed && score.isRecovering():
 		// A failure that is too uncertain to raise the score still pauses a recovery.
-		score.unservedChallengeBytes = min(result.RequestedBytes, largeReadBytes)
+		score.unservedChallengeBytes = score.getRequiredBytes(result)
 		score.lastAccuser = witness.Name
 	case !isCounted:
 	case isServed:
@@ -87,10 +87,18 @@ func (state *nodeState) getExtendedFailureWeight(node *fleet.Node, challengedAt 
 	return extendedFailureWeight
 }
 
+// getRequiredBytes returns the size of the challenge that the node must serve after the unserved one.
+func (score *roleScore) getRequiredBytes(unserved ChallengeResult) uint64 {
+	if score.isDrawnByCount {
+		return 1 // The follow-ups are drawn by count too, and may include no piece as large.
+	}
+	return min(unserved.RequestedBytes, largeReadBytes)
+}
+
 func (score *roleScore) recordUnservedChallenge(result ChallengeResult, isUnderLoad bool) {
 	score.hasUnservedChallenge = true
 	score.hasFailedUnderLoad = isUnderLoad
-	score.unservedChallengeBytes = max(score.unservedChallengeBytes, min(result.RequestedBytes, largeReadBytes))
+	score.unservedChallengeBytes = max(score.unservedChallengeBytes, score.getRequiredBytes(result))
 	score.excusedUntil = 0
 	// awaitsSecondWitness has kept the challenge from the previous accuser.
 	score.isCorroborated = true

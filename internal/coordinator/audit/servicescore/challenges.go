@@ -63,6 +63,8 @@ type Challenge struct {
 	IsExtended bool
 	// IsRange limits the challenge to one range. Such challenges use spare budget, and postpone no other.
 	IsRange bool
+	// IsDrawnByCount gives every piece the same probability, instead of every byte.
+	IsDrawnByCount bool
 }
 
 // ChallengeResult is how a node served a Challenge.
@@ -116,7 +118,12 @@ func (tracker *Tracker) startChallenge(
 	score := &state.scores[role]
 	challenge := Challenge{Alias: node.Alias, IsRange: isRange}
 	challenge.IsExtended = score.hasExcusedRead || state.isExcused(role, now)
+	if role == RoleGateway {
+		challenge.IsExtended = challenge.IsExtended || state.verification.score > 0
+		challenge.IsDrawnByCount = (challenge.IsExtended || isRange) && tracker.isNextDrawByCount(node)
+	}
 	score.isRangeChallenge = isRange
+	score.isDrawnByCount = challenge.IsDrawnByCount
 	timeout := policy.ResponseTimeout
 	score.chargedBytes = tracker.meanPieceBytes
 	if challenge.IsExtended || isRange {

@@ -26,7 +26,7 @@ func (tracker *Tracker) DiffCheckpoint(policy *Policy, stored *auditpb.ServiceCh
 		if !state.isKnown || len(changed.Nodes) == maxCheckpointNodes || state.isStored(policy, storedNodes[alias]) {
 			continue
 		}
-		node := &auditpb.NodeCheckpoint{Alias: uint32(alias)}
+		node := &auditpb.NodeCheckpoint{Alias: uint32(alias), Verification: encodeVerification(state.verification)}
 		for role := range state.scores {
 			node.Scores = append(node.Scores, encodeScore(&state.scores[role]))
 		}
@@ -55,7 +55,7 @@ func (state *nodeState) isStored(policy *Policy, stored *auditpb.NodeCheckpoint)
 			return false
 		}
 	}
-	return true
+	return state.verification == decodeVerification(stored)
 }
 
 // LoadCheckpoint makes a new tracker continue from stored.
@@ -71,6 +71,7 @@ func (tracker *Tracker) LoadCheckpoint(stored *auditpb.ServiceCheckpoint, nodes 
 			continue
 		}
 		loaded := nodeState{isKnown: true, scores: decodeScores(storedNode)}
+		loaded.verification = decodeVerification(storedNode)
 		isUnserving := loaded.hasScore(func(score *roleScore) bool { return score.isUnserving })
 		// A verdict precedes its checkpoint if over maxCheckpointNodes scores have changed.
 		if node.Facts.HasAny(fleet.Unserving) != isUnserving {
@@ -142,6 +143,22 @@ func decodeScores(stored *auditpb.NodeCheckpoint) (scores [roleCount]roleScore) 
 		scores[role] = decodeScore(stored.GetScores()[role])
 	}
 	return scores
+}
+
+func encodeVerification(sum verification) *auditpb.VerificationCheckpoint {
+	if sum.score == 0 {
+		return nil
+	}
+	return &auditpb.VerificationCheckpoint{
+		Score: uint32(sum.score), HasFailed: sum.hasFailed, DrawsByCount: sum.drawsByCount,
+	}
+}
+
+func decodeVerification(node *auditpb.NodeCheckpoint) verification {
+	stored := node.GetVerification()
+	return verification{
+		score: int(stored.GetScore()), hasFailed: stored.GetHasFailed(), drawsByCount: stored.GetDrawsByCount(),
+	}
 }
 
 func encodeWitness(witness *witnessState) *auditpb.WitnessCheckpoint {

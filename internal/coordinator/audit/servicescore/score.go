@@ -169,6 +169,7 @@ type roleScore struct {
 	challengedAt, challengedUntil clustertime.Time
 	chargedBytes                  float64
 	isRangeChallenge              bool
+	isDrawnByCount                bool
 }
 
 func (score *roleScore) addAccuser(name string) {

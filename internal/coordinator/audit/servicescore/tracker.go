@@ -37,11 +37,8 @@ type nodeState struct {
 	gatewayServedAt clustertime.Time
 	// verifiedAt is the time of the last piece challenge that the node served to a gateway. Real reads
 	// verify nothing, because the node's owner can choose them.
-	verifiedAt clustertime.Time
-	// verificationScore is a cumulative sum over the gateways' piece challenges while no worker reaches the node.
-	// hasFailedVerification holds from verificationScoreLimit until it is 0.
-	verificationScore     int
-	hasFailedVerification bool
+	verifiedAt   clustertime.Time
+	verification verification
 }
 
 // Tracker holds the service scores and the state of the witnesses. A new leader

@@ -133,15 +133,15 @@ func TestOnlyAPieceChallengeVerifiesANodeThatNoWorkerReaches(t *testing.T) {
 	tracker.RecordReport(gateway, now)
 	tracker.RecordReads(policy, gateway, node, NewSingleRead(rangeBytes, true), now)
 	tracker.CloseInterval(policy, members, now)
-	if tracker.getNode(node).lacksOnlyWorkersRoute(policy, node, now) {
-		t.Error("lacksOnlyWorkersRoute is true after a real read, expected false")
+	if tracker.LacksOnlyWorkersRoute(policy, node, now) {
+		t.Error("LacksOnlyWorkersRoute is true after a real read, expected false")
 	}
 	if challenges, _ := tracker.PlanChallenges(policy, gateway, members, now); len(challenges) != 1 {
 		t.Fatalf("PlanChallenges returned %v, expected one challenge", challenges)
 	}
 	served := ChallengeResult{IsExtended: true, RequestedBytes: rangeBytes, VerifiedBytes: rangeBytes}
 	tracker.RecordChallenge(policy, gateway, node, served, now)
-	if !tracker.getNode(node).lacksOnlyWorkersRoute(policy, node, now) {
-		t.Error("lacksOnlyWorkersRoute is false after a served challenge, expected true")
+	if !tracker.LacksOnlyWorkersRoute(policy, node, now) {
+		t.Error("LacksOnlyWorkersRoute is false after a served challenge, expected true")
 	}
 }

@@ -36,10 +36,10 @@ func (tracker *Tracker) CloseInterval(policy *Policy, members Fleet, now cluster
 		isCauseUnknown := isMassFailure ||
 			tracker.getNode(node).hasScore(func(score *roleScore) bool { return score.hasFailedUnderLoad })
 		if isMassFailure || !node.Facts.HasAny(fleet.Contained) {
-			tracker.getNode(node).setVerificationScore(0)
+			tracker.getNode(node).verification = verification{}
 		}
 		tracker.getNode(node).requestVerification(policy, node, now)
-		lacksOnlyRoute := tracker.getNode(node).lacksOnlyWorkersRoute(policy, node, now)
+		lacksOnlyRoute := tracker.LacksOnlyWorkersRoute(policy, node, now)
 		tracker.closeNodeInterval(node, members, isCauseUnknown || lacksOnlyRoute, now)
 		facts := tracker.getNode(node).decideFacts(node, members, isCauseUnknown)
 		if facts != 0 && lacksOnlyRoute {
@@ -99,7 +99,7 @@ func (state *nodeState) decideFacts(node *fleet.Node, members Fleet, isCauseUnkn
 	switch {
 	case !isUnserving && !hasLostPieces:
 		return 0
-	case failsAlone, state.hasFailedVerification:
+	case failsAlone, state.verification.hasFailed:
 		return fleet.Unserving
 	case previous != 0:
 		return previous
