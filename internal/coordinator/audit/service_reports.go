@@ -92,6 +92,9 @@ func (current *term) recordServiceReport(
 		return
 	}
 	current.lastReports[reporter] = lastReport{request.Sequence, now}
+	if request.IsCongested {
+		current.scores.RecordCongestion(policy, witness, now)
+	}
 	for _, sums := range request.Nodes {
 		node := nodes.GetNode(ids.NodeAlias(sums.Alias))
 		if node == nil {

@@ -46,7 +46,7 @@ func (service *Service) updateService(
 	command := &auditpb.UpdateService{Serving: logAliases("node serves reads again", changes.Serving)}
 	if !settings.AuditPaused.Get(view.Settings) {
 		command.Unserving = logAliases("node leaves too many reads unserved", changes.Unserving)
-		command.PayProtected = logAliases("node fails together with most others, and stays paid", changes.PayProtected)
+		command.PayProtected = logAliases("node fails reads for an unknown cause, and stays paid", changes.PayProtected)
 	}
 	if service.group.GetFeatureVersion() < feature.Version3 {
 		for _, node := range checkpoint.Nodes {

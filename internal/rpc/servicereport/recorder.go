@@ -36,6 +36,8 @@ type Read struct {
 	// IsRetry is set if the same operation has asked the node for the range before. Only
 	// the verified bytes of a retry are counted, so it does not cancel an unserved read.
 	IsRetry bool
+	// IsSlow is the result of Recorder.IsSlow.
+	IsSlow bool
 	// IsCustomer is set for a customer's download.
 	IsCustomer bool
 	Stripes    merkle.StripeRange
@@ -52,12 +54,15 @@ const partitionCount = 64
 type Recorder struct {
 	partitions [partitionCount]partition
 	downloads  downloadSums
+	congestion congestionEstimate
 	deadline   atomic.Pointer[ReadDeadline]
 }
 
 type partition struct {
 	mutex sync.Mutex
 	nodes map[ids.NodeAlias]*auditpb.NodeReads
+	// slowBytes has the part of each node's verified bytes that arrived in slow reads.
+	slowBytes map[ids.NodeAlias]uint64
 	// unservedRanges has one range of each node, from a timeout or "busy" until a challenge has read it.
 	unservedRanges map[ids.NodeAlias]merkle.StripeRange
 }
@@ -80,6 +85,9 @@ func (recorder *Recorder) RecordRead(alias ids.NodeAlias, read Read) {
 	} else {
 		sums.OtherBytes += uint64(read.VerifiedBytes)
 	}
+	if read.IsSlow {
+		partition.slowBytes[alias] += uint64(read.VerifiedBytes)
+	}
 	if isScored {
 		addFirstAttempt(sums, read)
 	}
@@ -91,6 +99,7 @@ func (recorder *Recorder) RecordRead(alias ids.NodeAlias, read Read) {
 func (partition *partition) getSums(alias ids.NodeAlias) *auditpb.NodeReads {
 	if partition.nodes == nil {
 		partition.nodes = map[ids.NodeAlias]*auditpb.NodeReads{}
+		partition.slowBytes = map[ids.NodeAlias]uint64{}
 	}
 	sums := partition.nodes[alias]
 	if sums == nil {
@@ -126,9 +135,11 @@ func (recorder *Recorder) TakeSums() []*auditpb.NodeReads {
 	for index := range recorder.partitions {
 		partition := &recorder.partitions[index]
 		partition.mutex.Lock()
-		for _, sums := range partition.nodes {
+		for alias, sums := range partition.nodes {
 			taken = append(taken, sums)
+			recorder.congestion.addSample(sums.CustomerBytes+sums.OtherBytes, partition.slowBytes[alias])
 		}
+		clear(partition.slowBytes)
 		clear(partition.nodes)
 		partition.mutex.Unlock()
 	}

@@ -115,6 +115,7 @@ func (reporter *Reporter) sendReport(ctx context.Context) (*auditpb.ReportServic
 			Downloads:        reporter.config.Recorder.TakeDownloads(),
 			ChallengeResults: reporter.takeResults(),
 		}
+		reporter.unacknowledged.IsCongested = reporter.config.Recorder.TakeCongestion()
 	}
 	ctx, cancel := context.WithTimeout(ctx, reportTimeout)
 	defer cancel()

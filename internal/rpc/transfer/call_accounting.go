@@ -32,11 +32,13 @@ func (call *call) recordService() {
 			call.observeDial()
 		}
 	}
+	isSlow := recorder.IsSlow(call.size, call.getAge(call.endedAt))
 	for index := range call.requests {
 		request := &call.requests[index]
 		read := servicereport.Read{
 			Result:         call.getServiceResult(index),
 			IsRetry:        request.isRetry,
+			IsSlow:         isSlow,
 			IsCustomer:     call.session.config.IsCustomer,
 			Stripes:        request.read.Stripes,
 			RequestedBytes: request.getPieceSize(),

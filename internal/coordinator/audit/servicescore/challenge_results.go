@@ -35,7 +35,8 @@ func (tracker *Tracker) RecordChallenge(
 		result.VerifiedBytes < max(1, score.unservedChallengeBytes)
 	isUnservedUnderLoad := !isServed && !result.IsRefused && state.isExcused(witness.Role, now)
 	score.hasExcusedRead = isUnservedUnderLoad
-	if witness.Role == RoleGateway && isCounted && !isUnservedUnderLoad {
+	mayBeCongestion := isCounted && tracker.findWitness(witness).findFailureCause(read, now) == causeCongestion
+	if witness.Role == RoleGateway && isCounted && !isUnservedUnderLoad && !mayBeCongestion {
 		state.recordVerification(node, isServed, now)
 	}
 	// The next report gets the next challenge, whose result then falls into the next interval.

@@ -144,6 +144,8 @@ type roleScore struct {
 	// hasSecondAccuser is set once another has had some.
 	lastAccuser      string
 	hasSecondAccuser bool
+	// includesCongestion is set if an interval has had causeCongestion since the score was 0.
+	includesCongestion bool
 
 	// These flags and baseline describe the current interval. A large read is a served piece
 	// challenge, or served reads of largeReadBytes.
@@ -155,6 +157,7 @@ type roleScore struct {
 	hasFailedUnderLoad bool
 	// isCorroborated is set by a failure that the route of lastAccuser does not explain.
 	isCorroborated bool
+	failureCause   failureCause
 	// baseline is the highest fraction that a witness of these reads fails to read from
 	// other nodes. It is not held against this one.
 	baseline float64
@@ -240,6 +243,8 @@ func (score *roleScore) closeInterval(conditions intervalConditions) (isFailing 
 	score.unservedExtendedWeight = 0
 	score.hasFailedUnderLoad = false
 	score.isCorroborated = false
+	score.includesCongestion = score.includesCongestion || score.failureCause == causeCongestion
+	score.failureCause = causeNone
 	score.updateVerdict()
 	return isFailing
 }
@@ -293,6 +298,7 @@ func (score *roleScore) updateVerdict() {
 	case score.getValue() == 0:
 		score.lastAccuser = ""
 		score.hasSecondAccuser = false
+		score.includesCongestion = false
 		score.relapseCount = 0
 	}
 }

@@ -191,6 +191,7 @@ func (tracker *Tracker) addReads(
 		score.realReads.reads.addReads(reads)
 	}
 	score.baseline = max(score.baseline, reporter.baseline)
+	score.failureCause = max(score.failureCause, reporter.findFailureCause(reads, now))
 	if reads.isFailing() {
 		score.addAccuser(witness.Name)
 		// A refusal proves the route.

@@ -96,6 +96,9 @@ func (state *nodeState) decideFacts(node *fleet.Node, members Fleet, isCauseUnkn
 	failsAlone := state.hasScore(func(score *roleScore) bool {
 		return score.isolatedFailureCount >= isolatedFailureLimit
 	})
+	mayBeCongestion := state.hasScore(func(score *roleScore) bool {
+		return score.isUnserving && score.includesCongestion
+	})
 	switch {
 	case !isUnserving && !hasLostPieces:
 		return 0
@@ -103,7 +106,7 @@ func (state *nodeState) decideFacts(node *fleet.Node, members Fleet, isCauseUnkn
 		return fleet.Unserving
 	case previous != 0:
 		return previous
-	case hasLostPieces || isCauseUnknown:
+	case hasLostPieces || isCauseUnknown || mayBeCongestion:
 		return verdictFacts
 	default:
 		return fleet.Unserving
@@ -138,6 +141,7 @@ func (tracker *Tracker) closeNodeInterval(node *fleet.Node, members Fleet, isCau
 		if score.hasLargeRead && score.unservedChallengeBytes == 0 && node.Facts.HasAny(fleet.PayProtected) {
 			score.shortenRecovery()
 		}
+		cause := score.failureCause
 		isFailing := score.closeInterval(intervalConditions{
 			witnessCount:       routedCounts[role],
 			isChallengeRunning: now < score.challengedUntil,
@@ -145,7 +149,7 @@ func (tracker *Tracker) closeNodeInterval(node *fleet.Node, members Fleet, isCau
 		})
 		if isCauseUnknown || !score.isUnserving {
 			score.isolatedFailureCount = 0
-		} else if isFailing {
+		} else if isFailing && cause != causeCongestion {
 			score.isolatedFailureCount = min(score.isolatedFailureCount+1, isolatedFailureLimit)
 		}
 	}

@@ -72,7 +72,7 @@ func (tracker *Tracker) isNextDrawByCount(node *fleet.Node) bool {
 	return state.isUnreachedByWorkers(node) && schedule.DrawWeighting(tracker.random) == schedule.ByCount
 }
 
-// recordVerification records a gateway's piece challenge that load does not explain.
+// recordVerification records a gateway's piece challenge that neither load nor congestion explains.
 func (state *nodeState) recordVerification(node *fleet.Node, isServed bool, now clustertime.Time) {
 	switch {
 	case isServed:

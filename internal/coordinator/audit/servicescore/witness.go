@@ -74,6 +74,7 @@ type witnessState struct {
 	// faultyIntervalCount is the number of consecutive intervals with any fault.
 	faultyIntervalCount int
 	nextRouteCheckAt    clustertime.Time
+	congestedUntil      clustertime.Time
 }
 
 func (policy *Policy) isRecent(eventTime, now clustertime.Time) bool {

@@ -84,34 +84,27 @@ func TestUnreadNodeThatStallsOnlyWholePiecesLosesHealthInMinutes(t *testing.T) {
 	})
 }
 
-// On a full downlink, about 3% of a witness's connections are stalled, each for a minute on average.
-func TestStalledConnectionsOfCongestedWitnessesMakeNoNodeUnserving(t *testing.T) {
-	const stallProbability, resumeProbability = 0.005, 0.16
-	type connection struct {
-		alias   ids.NodeAlias
-		witness servicescore.Witness
-	}
-	random := rand.New(rand.NewPCG(3, 4))
+// The node's owner keeps it loaded. It delays every other read beyond its deadline, but within the timeout
+// of an extended challenge.
+func TestLoadedNodeThatDelaysEveryRangeByAMinuteLosesHealth(t *testing.T) {
+	const cheater, bytesPerStep = 1, 1 << 20
 	nodes := newTestServiceFleet()
-	isStalled := map[connection]bool{}
-	nodes.stallReads(func(alias ids.NodeAlias, witness servicescore.Witness, byteCount uint64) bool {
-		// A third of the whole pieces miss the minimum rate.
-		return isStalled[connection{alias, witness}] || byteCount > rangeBytes && random.IntN(3) == 0
-	})
-	for range 2 * time.Hour / nodes.policy.Interval {
-		for node := range nodes.members.Nodes.AllNodes() {
-			for _, witness := range nodes.witnesses {
-				key := connection{node.Alias, witness.Witness}
-				draw := random.Float64()
-				isStalled[key] = draw < stallProbability || isStalled[key] && draw < 1-resumeProbability
-			}
+	deliverHonestly := nodes.deliver
+	nodes.deliver = func(alias ids.NodeAlias, witness servicescore.Witness, byteCount uint64) delivery {
+		answer := deliverHonestly(alias, witness, byteCount)
+		if alias == cheater && byteCount > shareBytes {
+			answer.delay = nodes.policy.GetExtendedTimeout() - time.Second
 		}
-		nodes.runFor(nodes.policy.Interval, 5)
+		return answer
 	}
-	bug := testcheck.KnownBug{Name: "fleet-7", Symptom: errors.New("honest nodes became unserving")}
-	testcheck.ExpectFailure(t, bug, func() error {
-		if nodes.unservingCount > 0 {
-			return fmt.Errorf("%w %d times, expected 0", bug.Symptom, nodes.unservingCount)
+	for range stallDetectionLimit / nodes.getStep() {
+		node := nodes.members.Nodes.GetNode(cheater)
+		nodes.tracker.RecordLoad(nodes.policy, servicescore.RoleGateway, node, bytesPerStep, nodes.now)
+		nodes.runFor(nodes.getStep(), 20)
+	}
+	testcheck.ExpectFailure(t, testcheck.KnownBug{Name: "service-2", Symptom: errStalledNodeHealthy}, func() error {
+		if nodes.members.Nodes.GetFacts(cheater).IsHealthy() {
+			return fmt.Errorf("%w after %s", errStalledNodeHealthy, stallDetectionLimit)
 		}
 		return nil
 	})

@@ -1,0 +1,86 @@
+package detection
+
+import (
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/nimbara/nimbara/internal/coordinator/audit/servicescore"
+	"github.com/nimbara/nimbara/internal/model/ids"
+)
+
+// runWithCongestedWitnesses has each of congested report a full downlink in every interval.
+func (model *serviceFleet) runWithCongestedWitnesses(duration time.Duration, congested []*modelWitness) {
+	for range duration / model.policy.Interval {
+		for _, witness := range congested {
+			model.tracker.RecordCongestion(model.policy, witness.Witness, model.now)
+		}
+		model.runFor(model.policy.Interval, 5)
+	}
+}
+
+// On a full downlink, about 3% of a witness's connections are stalled, each for a minute on average.
+func TestStalledConnectionsOfCongestedWitnessesCostNoNodeItsPay(t *testing.T) {
+	const stallProbability, resumeProbability = 0.005, 0.16
+	type connection struct {
+		alias   ids.NodeAlias
+		witness servicescore.Witness
+	}
+	random := rand.New(rand.NewPCG(3, 4))
+	nodes := newTestServiceFleet()
+	isStalled := map[connection]bool{}
+	endCongestion := nodes.stallReads(func(alias ids.NodeAlias, witness servicescore.Witness, byteCount uint64) bool {
+		// A third of the whole pieces miss the minimum rate.
+		return isStalled[connection{alias, witness}] || byteCount > rangeBytes && random.IntN(3) == 0
+	})
+	for range 2 * time.Hour / nodes.policy.Interval {
+		for node := range nodes.members.Nodes.AllNodes() {
+			for _, witness := range nodes.witnesses {
+				key := connection{node.Alias, witness.Witness}
+				draw := random.Float64()
+				isStalled[key] = draw < stallProbability || isStalled[key] && draw < 1-resumeProbability
+			}
+		}
+		nodes.runWithCongestedWitnesses(nodes.policy.Interval, nodes.witnesses)
+		for node := range nodes.members.Nodes.AllNodes() {
+			if !node.Facts.IsPaid() {
+				t.Fatalf("node %d has the facts %b, expected it to be paid", node.Alias, node.Facts)
+			}
+		}
+	}
+	endCongestion()
+	recoveryTime := nodes.runUntilUnserving(t, 0, time.Hour)
+	t.Logf("there were %d verdicts, and the last ended %s after the congestion", nodes.unservingCount, recoveryTime)
+}
+
+func TestCongestionProtectsOnlyThePayAndOnlyForItsOwnTimeouts(t *testing.T) {
+	const cheater = 1
+	for name, test := range map[string]struct {
+		answer         delivery
+		congestedCount int
+		expectsPay     bool
+	}{
+		"stalls congested witnesses":  {delivery{}, 4, true},
+		"stalls an idle gateway too":  {delivery{}, 3, false},
+		"refuses congested witnesses": {delivery{isRefused: true}, 4, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			nodes := newTestServiceFleet()
+			deliverHonestly := nodes.deliver
+			nodes.deliver = func(alias ids.NodeAlias, witness servicescore.Witness, byteCount uint64) delivery {
+				if alias == cheater && byteCount > shareBytes {
+					return test.answer
+				}
+				return deliverHonestly(alias, witness, byteCount)
+			}
+			nodes.runWithCongestedWitnesses(stallDetectionLimit, nodes.witnesses[:test.congestedCount])
+			if facts := nodes.members.Nodes.GetFacts(cheater); facts.IsHealthy() || facts.IsPaid() != test.expectsPay {
+				t.Fatalf("facts are %b, expected an unhealthy node and paid to be %t", facts, test.expectsPay)
+			}
+			nodes.runFor(5*time.Minute, 5)
+			if facts := nodes.members.Nodes.GetFacts(cheater); facts.IsPaid() {
+				t.Fatalf("facts are %b after the congestion, expected an unpaid node", facts)
+			}
+		})
+	}
+}
