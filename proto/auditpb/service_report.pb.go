@@ -31,6 +31,8 @@ type ReportServiceRequest struct {
 	// The reads that ended since the previous report.
 	Nodes            []*NodeReads            `protobuf:"bytes,3,rep,name=nodes,proto3" json:"nodes,omitempty"`
 	ChallengeResults []*PieceChallengeResult `protobuf:"bytes,4,rep,name=challenge_results,json=challengeResults,proto3" json:"challenge_results,omitempty"`
+	// Set if most nodes have recently served the reporter slowly, as they do while its downlink is full.
+	IsCongested bool `protobuf:"varint,5,opt,name=is_congested,json=isCongested,proto3" json:"is_congested,omitempty"`
 	// The downloads since the previous report. Only a gateway has any.
 	Downloads     *ledgerpb.Downloads `protobuf:"bytes,50,opt,name=downloads,proto3" json:"downloads,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -93,6 +95,13 @@ func (x *ReportServiceRequest) GetChallengeResults() []*PieceChallengeResult {
 		return x.ChallengeResults
 	}
 	return nil
+}
+
+func (x *ReportServiceRequest) GetIsCongested() bool {
+	if x != nil {
+		return x.IsCongested
+	}
+	return false
 }
 
 func (x *ReportServiceRequest) GetDownloads() *ledgerpb.Downloads {
@@ -569,12 +578,13 @@ var File_auditpb_service_report_proto protoreflect.FileDescriptor
 
 const file_auditpb_service_report_proto_rawDesc = "" +
 	"\n" +
-	"\x1cauditpb/service_report.proto\x12\x10nimbara.audit.v1\x1a\x15ledgerpb/ledger.proto\"\x98\x02\n" +
+	"\x1cauditpb/service_report.proto\x12\x10nimbara.audit.v1\x1a\x15ledgerpb/ledger.proto\"\xbb\x02\n" +
 	"\x14ReportServiceRequest\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x121\n" +
 	"\x05nodes\x18\x03 \x03(\v2\x1b.nimbara.audit.v1.NodeReadsR\x05nodes\x12S\n" +
-	"\x11challenge_results\x18\x04 \x03(\v2&.nimbara.audit.v1.PieceChallengeResultR\x10challengeResults\x12:\n" +
+	"\x11challenge_results\x18\x04 \x03(\v2&.nimbara.audit.v1.PieceChallengeResultR\x10challengeResults\x12!\n" +
+	"\fis_congested\x18\x05 \x01(\bR\visCongested\x12:\n" +
 	"\tdownloads\x182 \x01(\v2\x1c.nimbara.ledger.v1.DownloadsR\tdownloads\"\xe6\x02\n" +
 	"\tNodeReads\x12\x14\n" +
 	"\x05alias\x18\x01 \x01(\rR\x05alias\x12!\n" +

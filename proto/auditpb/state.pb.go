@@ -452,9 +452,11 @@ type RecordAttempts struct {
 	Online       []bool   `protobuf:"varint,6,rep,packed,name=online,proto3" json:"online,omitempty"`
 	Attributable []bool   `protobuf:"varint,7,rep,packed,name=attributable,proto3" json:"attributable,omitempty"`
 	// 0 unless the outcome is a failure.
-	PieceCounts   []int64 `protobuf:"varint,8,rep,packed,name=piece_counts,json=pieceCounts,proto3" json:"piece_counts,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	PieceCounts []int64 `protobuf:"varint,8,rep,packed,name=piece_counts,json=pieceCounts,proto3" json:"piece_counts,omitempty"`
+	// Those of challenge_ids whose attempt has reputation.Attempt.LacksOnlyWorkersRoute.
+	UnroutedChallengeIds []uint64 `protobuf:"varint,9,rep,packed,name=unrouted_challenge_ids,json=unroutedChallengeIds,proto3" json:"unrouted_challenge_ids,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *RecordAttempts) Reset() {
@@ -539,6 +541,13 @@ func (x *RecordAttempts) GetAttributable() []bool {
 func (x *RecordAttempts) GetPieceCounts() []int64 {
 	if x != nil {
 		return x.PieceCounts
+	}
+	return nil
+}
+
+func (x *RecordAttempts) GetUnroutedChallengeIds() []uint64 {
+	if x != nil {
+		return x.UnroutedChallengeIds
 	}
 	return nil
 }
@@ -809,7 +818,9 @@ type NodeCheckpoint struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Alias uint32                 `protobuf:"varint,1,opt,name=alias,proto3" json:"alias,omitempty"`
 	// Indexed by servicescore.Role.
-	Scores        []*ScoreCheckpoint `protobuf:"bytes,2,rep,name=scores,proto3" json:"scores,omitempty"`
+	Scores []*ScoreCheckpoint `protobuf:"bytes,2,rep,name=scores,proto3" json:"scores,omitempty"`
+	// Absent while its score is 0.
+	Verification  *VerificationCheckpoint `protobuf:"bytes,3,opt,name=verification,proto3" json:"verification,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -858,6 +869,74 @@ func (x *NodeCheckpoint) GetScores() []*ScoreCheckpoint {
 	return nil
 }
 
+func (x *NodeCheckpoint) GetVerification() *VerificationCheckpoint {
+	if x != nil {
+		return x.Verification
+	}
+	return nil
+}
+
+// VerificationCheckpoint has the fields of servicescore's verification.
+type VerificationCheckpoint struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Score         uint32                 `protobuf:"varint,1,opt,name=score,proto3" json:"score,omitempty"`
+	HasFailed     bool                   `protobuf:"varint,2,opt,name=has_failed,json=hasFailed,proto3" json:"has_failed,omitempty"`
+	DrawsByCount  bool                   `protobuf:"varint,3,opt,name=draws_by_count,json=drawsByCount,proto3" json:"draws_by_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *VerificationCheckpoint) Reset() {
+	*x = VerificationCheckpoint{}
+	mi := &file_auditpb_state_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *VerificationCheckpoint) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*VerificationCheckpoint) ProtoMessage() {}
+
+func (x *VerificationCheckpoint) ProtoReflect() protoreflect.Message {
+	mi := &file_auditpb_state_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use VerificationCheckpoint.ProtoReflect.Descriptor instead.
+func (*VerificationCheckpoint) Descriptor() ([]byte, []int) {
+	return file_auditpb_state_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *VerificationCheckpoint) GetScore() uint32 {
+	if x != nil {
+		return x.Score
+	}
+	return 0
+}
+
+func (x *VerificationCheckpoint) GetHasFailed() bool {
+	if x != nil {
+		return x.HasFailed
+	}
+	return false
+}
+
+func (x *VerificationCheckpoint) GetDrawsByCount() bool {
+	if x != nil {
+		return x.DrawsByCount
+	}
+	return false
+}
+
 // ScoreCheckpoint has the fields of servicescore's roleScore that outlast an interval.
 type ScoreCheckpoint struct {
 	state                protoimpl.MessageState `protogen:"open.v1"`
@@ -880,7 +959,7 @@ type ScoreCheckpoint struct {
 
 func (x *ScoreCheckpoint) Reset() {
 	*x = ScoreCheckpoint{}
-	mi := &file_auditpb_state_proto_msgTypes[10]
+	mi := &file_auditpb_state_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -892,7 +971,7 @@ func (x *ScoreCheckpoint) String() string {
 func (*ScoreCheckpoint) ProtoMessage() {}
 
 func (x *ScoreCheckpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_auditpb_state_proto_msgTypes[10]
+	mi := &file_auditpb_state_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -905,7 +984,7 @@ func (x *ScoreCheckpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScoreCheckpoint.ProtoReflect.Descriptor instead.
 func (*ScoreCheckpoint) Descriptor() ([]byte, []int) {
-	return file_auditpb_state_proto_rawDescGZIP(), []int{10}
+	return file_auditpb_state_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ScoreCheckpoint) GetAllReads() float64 {
@@ -1001,7 +1080,7 @@ type WitnessCheckpoints struct {
 
 func (x *WitnessCheckpoints) Reset() {
 	*x = WitnessCheckpoints{}
-	mi := &file_auditpb_state_proto_msgTypes[11]
+	mi := &file_auditpb_state_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1013,7 +1092,7 @@ func (x *WitnessCheckpoints) String() string {
 func (*WitnessCheckpoints) ProtoMessage() {}
 
 func (x *WitnessCheckpoints) ProtoReflect() protoreflect.Message {
-	mi := &file_auditpb_state_proto_msgTypes[11]
+	mi := &file_auditpb_state_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1026,7 +1105,7 @@ func (x *WitnessCheckpoints) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WitnessCheckpoints.ProtoReflect.Descriptor instead.
 func (*WitnessCheckpoints) Descriptor() ([]byte, []int) {
-	return file_auditpb_state_proto_rawDescGZIP(), []int{11}
+	return file_auditpb_state_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *WitnessCheckpoints) GetEntries() []*WitnessCheckpoint {
@@ -1051,7 +1130,7 @@ type WitnessCheckpoint struct {
 
 func (x *WitnessCheckpoint) Reset() {
 	*x = WitnessCheckpoint{}
-	mi := &file_auditpb_state_proto_msgTypes[12]
+	mi := &file_auditpb_state_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1063,7 +1142,7 @@ func (x *WitnessCheckpoint) String() string {
 func (*WitnessCheckpoint) ProtoMessage() {}
 
 func (x *WitnessCheckpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_auditpb_state_proto_msgTypes[12]
+	mi := &file_auditpb_state_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1076,7 +1155,7 @@ func (x *WitnessCheckpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WitnessCheckpoint.ProtoReflect.Descriptor instead.
 func (*WitnessCheckpoint) Descriptor() ([]byte, []int) {
-	return file_auditpb_state_proto_rawDescGZIP(), []int{12}
+	return file_auditpb_state_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *WitnessCheckpoint) GetRole() uint32 {
@@ -1131,7 +1210,7 @@ type JudgeExits struct {
 
 func (x *JudgeExits) Reset() {
 	*x = JudgeExits{}
-	mi := &file_auditpb_state_proto_msgTypes[13]
+	mi := &file_auditpb_state_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1143,7 +1222,7 @@ func (x *JudgeExits) String() string {
 func (*JudgeExits) ProtoMessage() {}
 
 func (x *JudgeExits) ProtoReflect() protoreflect.Message {
-	mi := &file_auditpb_state_proto_msgTypes[13]
+	mi := &file_auditpb_state_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1156,7 +1235,7 @@ func (x *JudgeExits) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JudgeExits.ProtoReflect.Descriptor instead.
 func (*JudgeExits) Descriptor() ([]byte, []int) {
-	return file_auditpb_state_proto_rawDescGZIP(), []int{13}
+	return file_auditpb_state_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *JudgeExits) GetAliases() []uint32 {
@@ -1177,7 +1256,7 @@ type OverturnDisqualification struct {
 
 func (x *OverturnDisqualification) Reset() {
 	*x = OverturnDisqualification{}
-	mi := &file_auditpb_state_proto_msgTypes[14]
+	mi := &file_auditpb_state_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1189,7 +1268,7 @@ func (x *OverturnDisqualification) String() string {
 func (*OverturnDisqualification) ProtoMessage() {}
 
 func (x *OverturnDisqualification) ProtoReflect() protoreflect.Message {
-	mi := &file_auditpb_state_proto_msgTypes[14]
+	mi := &file_auditpb_state_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1202,7 +1281,7 @@ func (x *OverturnDisqualification) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OverturnDisqualification.ProtoReflect.Descriptor instead.
 func (*OverturnDisqualification) Descriptor() ([]byte, []int) {
-	return file_auditpb_state_proto_rawDescGZIP(), []int{14}
+	return file_auditpb_state_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *OverturnDisqualification) GetAlias() uint32 {
@@ -1234,7 +1313,7 @@ type Counters struct {
 
 func (x *Counters) Reset() {
 	*x = Counters{}
-	mi := &file_auditpb_state_proto_msgTypes[15]
+	mi := &file_auditpb_state_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1246,7 +1325,7 @@ func (x *Counters) String() string {
 func (*Counters) ProtoMessage() {}
 
 func (x *Counters) ProtoReflect() protoreflect.Message {
-	mi := &file_auditpb_state_proto_msgTypes[15]
+	mi := &file_auditpb_state_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1259,7 +1338,7 @@ func (x *Counters) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Counters.ProtoReflect.Descriptor instead.
 func (*Counters) Descriptor() ([]byte, []int) {
-	return file_auditpb_state_proto_rawDescGZIP(), []int{15}
+	return file_auditpb_state_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Counters) GetScore() int64 {
@@ -1321,7 +1400,7 @@ type History struct {
 
 func (x *History) Reset() {
 	*x = History{}
-	mi := &file_auditpb_state_proto_msgTypes[16]
+	mi := &file_auditpb_state_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1333,7 +1412,7 @@ func (x *History) String() string {
 func (*History) ProtoMessage() {}
 
 func (x *History) ProtoReflect() protoreflect.Message {
-	mi := &file_auditpb_state_proto_msgTypes[16]
+	mi := &file_auditpb_state_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1346,7 +1425,7 @@ func (x *History) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use History.ProtoReflect.Descriptor instead.
 func (*History) Descriptor() ([]byte, []int) {
-	return file_auditpb_state_proto_rawDescGZIP(), []int{16}
+	return file_auditpb_state_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *History) GetFailed() uint64 {
@@ -1423,7 +1502,7 @@ type Challenge struct {
 
 func (x *Challenge) Reset() {
 	*x = Challenge{}
-	mi := &file_auditpb_state_proto_msgTypes[17]
+	mi := &file_auditpb_state_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1435,7 +1514,7 @@ func (x *Challenge) String() string {
 func (*Challenge) ProtoMessage() {}
 
 func (x *Challenge) ProtoReflect() protoreflect.Message {
-	mi := &file_auditpb_state_proto_msgTypes[17]
+	mi := &file_auditpb_state_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1448,7 +1527,7 @@ func (x *Challenge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Challenge.ProtoReflect.Descriptor instead.
 func (*Challenge) Descriptor() ([]byte, []int) {
-	return file_auditpb_state_proto_rawDescGZIP(), []int{17}
+	return file_auditpb_state_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Challenge) GetId() uint64 {
@@ -1540,7 +1619,7 @@ type PendingChallenge struct {
 
 func (x *PendingChallenge) Reset() {
 	*x = PendingChallenge{}
-	mi := &file_auditpb_state_proto_msgTypes[18]
+	mi := &file_auditpb_state_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1552,7 +1631,7 @@ func (x *PendingChallenge) String() string {
 func (*PendingChallenge) ProtoMessage() {}
 
 func (x *PendingChallenge) ProtoReflect() protoreflect.Message {
-	mi := &file_auditpb_state_proto_msgTypes[18]
+	mi := &file_auditpb_state_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1565,7 +1644,7 @@ func (x *PendingChallenge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PendingChallenge.ProtoReflect.Descriptor instead.
 func (*PendingChallenge) Descriptor() ([]byte, []int) {
-	return file_auditpb_state_proto_rawDescGZIP(), []int{18}
+	return file_auditpb_state_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *PendingChallenge) GetChallenge() *Challenge {
@@ -1652,7 +1731,7 @@ type Failure struct {
 
 func (x *Failure) Reset() {
 	*x = Failure{}
-	mi := &file_auditpb_state_proto_msgTypes[19]
+	mi := &file_auditpb_state_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1664,7 +1743,7 @@ func (x *Failure) String() string {
 func (*Failure) ProtoMessage() {}
 
 func (x *Failure) ProtoReflect() protoreflect.Message {
-	mi := &file_auditpb_state_proto_msgTypes[19]
+	mi := &file_auditpb_state_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1677,7 +1756,7 @@ func (x *Failure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Failure.ProtoReflect.Descriptor instead.
 func (*Failure) Descriptor() ([]byte, []int) {
-	return file_auditpb_state_proto_rawDescGZIP(), []int{19}
+	return file_auditpb_state_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Failure) GetChallenge() *Challenge {
@@ -1760,7 +1839,7 @@ const file_auditpb_state_proto_rawDesc = "" +
 	"judgeExits\x12i\n" +
 	"\x19overturn_disqualification\x18\a \x01(\v2*.nimbara.audit.v1.OverturnDisqualificationH\x00R\x18overturnDisqualification\x12E\n" +
 	"\rconfirm_round\x18\b \x01(\v2\x1e.nimbara.audit.v1.ConfirmRoundH\x00R\fconfirmRoundB\v\n" +
-	"\toperation\"\x88\x02\n" +
+	"\toperation\"\xbe\x02\n" +
 	"\x0eRecordAttempts\x12\x19\n" +
 	"\bround_id\x18\x01 \x01(\x04R\aroundId\x12!\n" +
 	"\fbreaker_open\x18\x02 \x01(\bR\vbreakerOpen\x12\x18\n" +
@@ -1769,7 +1848,8 @@ const file_auditpb_state_proto_rawDesc = "" +
 	"\boutcomes\x18\x05 \x03(\rR\boutcomes\x12\x16\n" +
 	"\x06online\x18\x06 \x03(\bR\x06online\x12\"\n" +
 	"\fattributable\x18\a \x03(\bR\fattributable\x12!\n" +
-	"\fpiece_counts\x18\b \x03(\x03R\vpieceCounts\"\xa4\x01\n" +
+	"\fpiece_counts\x18\b \x03(\x03R\vpieceCounts\x124\n" +
+	"\x16unrouted_challenge_ids\x18\t \x03(\x04R\x14unroutedChallengeIds\"\xa4\x01\n" +
 	"\x12AcceptScrubReports\x12\x14\n" +
 	"\x05alias\x18\x01 \x01(\rR\x05alias\x12!\n" +
 	"\freport_count\x18\x02 \x01(\x03R\vreportCount\x12\x1f\n" +
@@ -1790,10 +1870,16 @@ const file_auditpb_state_proto_rawDesc = "" +
 	"checkpoint\"\x8f\x01\n" +
 	"\x11ServiceCheckpoint\x126\n" +
 	"\x05nodes\x18\x01 \x03(\v2 .nimbara.audit.v1.NodeCheckpointR\x05nodes\x12B\n" +
-	"\twitnesses\x18\x02 \x01(\v2$.nimbara.audit.v1.WitnessCheckpointsR\twitnesses\"a\n" +
+	"\twitnesses\x18\x02 \x01(\v2$.nimbara.audit.v1.WitnessCheckpointsR\twitnesses\"\xaf\x01\n" +
 	"\x0eNodeCheckpoint\x12\x14\n" +
 	"\x05alias\x18\x01 \x01(\rR\x05alias\x129\n" +
-	"\x06scores\x18\x02 \x03(\v2!.nimbara.audit.v1.ScoreCheckpointR\x06scores\"\xfc\x03\n" +
+	"\x06scores\x18\x02 \x03(\v2!.nimbara.audit.v1.ScoreCheckpointR\x06scores\x12L\n" +
+	"\fverification\x18\x03 \x01(\v2(.nimbara.audit.v1.VerificationCheckpointR\fverification\"s\n" +
+	"\x16VerificationCheckpoint\x12\x14\n" +
+	"\x05score\x18\x01 \x01(\rR\x05score\x12\x1d\n" +
+	"\n" +
+	"has_failed\x18\x02 \x01(\bR\thasFailed\x12$\n" +
+	"\x0edraws_by_count\x18\x03 \x01(\bR\fdrawsByCount\"\xfc\x03\n" +
 	"\x0fScoreCheckpoint\x12\x1b\n" +
 	"\tall_reads\x18\x01 \x01(\x01R\ballReads\x12\x1d\n" +
 	"\n" +
@@ -1899,7 +1985,7 @@ func file_auditpb_state_proto_rawDescGZIP() []byte {
 	return file_auditpb_state_proto_rawDescData
 }
 
-var file_auditpb_state_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_auditpb_state_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_auditpb_state_proto_goTypes = []any{
 	(*Stripe)(nil),                      // 0: nimbara.audit.v1.Stripe
 	(*Round)(nil),                       // 1: nimbara.audit.v1.Round
@@ -1911,18 +1997,19 @@ var file_auditpb_state_proto_goTypes = []any{
 	(*UpdateService)(nil),               // 7: nimbara.audit.v1.UpdateService
 	(*ServiceCheckpoint)(nil),           // 8: nimbara.audit.v1.ServiceCheckpoint
 	(*NodeCheckpoint)(nil),              // 9: nimbara.audit.v1.NodeCheckpoint
-	(*ScoreCheckpoint)(nil),             // 10: nimbara.audit.v1.ScoreCheckpoint
-	(*WitnessCheckpoints)(nil),          // 11: nimbara.audit.v1.WitnessCheckpoints
-	(*WitnessCheckpoint)(nil),           // 12: nimbara.audit.v1.WitnessCheckpoint
-	(*JudgeExits)(nil),                  // 13: nimbara.audit.v1.JudgeExits
-	(*OverturnDisqualification)(nil),    // 14: nimbara.audit.v1.OverturnDisqualification
-	(*Counters)(nil),                    // 15: nimbara.audit.v1.Counters
-	(*History)(nil),                     // 16: nimbara.audit.v1.History
-	(*Challenge)(nil),                   // 17: nimbara.audit.v1.Challenge
-	(*PendingChallenge)(nil),            // 18: nimbara.audit.v1.PendingChallenge
-	(*Failure)(nil),                     // 19: nimbara.audit.v1.Failure
-	nil,                                 // 20: nimbara.audit.v1.WitnessCheckpoint.RouteSamplesEntry
-	(*controlpb.FleetPrecondition)(nil), // 21: nimbara.control.v1.FleetPrecondition
+	(*VerificationCheckpoint)(nil),      // 10: nimbara.audit.v1.VerificationCheckpoint
+	(*ScoreCheckpoint)(nil),             // 11: nimbara.audit.v1.ScoreCheckpoint
+	(*WitnessCheckpoints)(nil),          // 12: nimbara.audit.v1.WitnessCheckpoints
+	(*WitnessCheckpoint)(nil),           // 13: nimbara.audit.v1.WitnessCheckpoint
+	(*JudgeExits)(nil),                  // 14: nimbara.audit.v1.JudgeExits
+	(*OverturnDisqualification)(nil),    // 15: nimbara.audit.v1.OverturnDisqualification
+	(*Counters)(nil),                    // 16: nimbara.audit.v1.Counters
+	(*History)(nil),                     // 17: nimbara.audit.v1.History
+	(*Challenge)(nil),                   // 18: nimbara.audit.v1.Challenge
+	(*PendingChallenge)(nil),            // 19: nimbara.audit.v1.PendingChallenge
+	(*Failure)(nil),                     // 20: nimbara.audit.v1.Failure
+	nil,                                 // 21: nimbara.audit.v1.WitnessCheckpoint.RouteSamplesEntry
+	(*controlpb.FleetPrecondition)(nil), // 22: nimbara.control.v1.FleetPrecondition
 }
 var file_auditpb_state_proto_depIdxs = []int32{
 	0,  // 0: nimbara.audit.v1.Round.stripes:type_name -> nimbara.audit.v1.Stripe
@@ -1932,25 +2019,26 @@ var file_auditpb_state_proto_depIdxs = []int32{
 	5,  // 4: nimbara.audit.v1.Command.accept_scrub_reports:type_name -> nimbara.audit.v1.AcceptScrubReports
 	6,  // 5: nimbara.audit.v1.Command.change_suspension:type_name -> nimbara.audit.v1.ChangeSuspension
 	7,  // 6: nimbara.audit.v1.Command.update_service:type_name -> nimbara.audit.v1.UpdateService
-	13, // 7: nimbara.audit.v1.Command.judge_exits:type_name -> nimbara.audit.v1.JudgeExits
-	14, // 8: nimbara.audit.v1.Command.overturn_disqualification:type_name -> nimbara.audit.v1.OverturnDisqualification
+	14, // 7: nimbara.audit.v1.Command.judge_exits:type_name -> nimbara.audit.v1.JudgeExits
+	15, // 8: nimbara.audit.v1.Command.overturn_disqualification:type_name -> nimbara.audit.v1.OverturnDisqualification
 	2,  // 9: nimbara.audit.v1.Command.confirm_round:type_name -> nimbara.audit.v1.ConfirmRound
-	21, // 10: nimbara.audit.v1.ChangeSuspension.precondition:type_name -> nimbara.control.v1.FleetPrecondition
+	22, // 10: nimbara.audit.v1.ChangeSuspension.precondition:type_name -> nimbara.control.v1.FleetPrecondition
 	8,  // 11: nimbara.audit.v1.UpdateService.checkpoint:type_name -> nimbara.audit.v1.ServiceCheckpoint
 	9,  // 12: nimbara.audit.v1.ServiceCheckpoint.nodes:type_name -> nimbara.audit.v1.NodeCheckpoint
-	11, // 13: nimbara.audit.v1.ServiceCheckpoint.witnesses:type_name -> nimbara.audit.v1.WitnessCheckpoints
-	10, // 14: nimbara.audit.v1.NodeCheckpoint.scores:type_name -> nimbara.audit.v1.ScoreCheckpoint
-	12, // 15: nimbara.audit.v1.WitnessCheckpoints.entries:type_name -> nimbara.audit.v1.WitnessCheckpoint
-	20, // 16: nimbara.audit.v1.WitnessCheckpoint.route_samples:type_name -> nimbara.audit.v1.WitnessCheckpoint.RouteSamplesEntry
-	18, // 17: nimbara.audit.v1.History.pending_challenges:type_name -> nimbara.audit.v1.PendingChallenge
-	19, // 18: nimbara.audit.v1.History.failures:type_name -> nimbara.audit.v1.Failure
-	17, // 19: nimbara.audit.v1.PendingChallenge.challenge:type_name -> nimbara.audit.v1.Challenge
-	17, // 20: nimbara.audit.v1.Failure.challenge:type_name -> nimbara.audit.v1.Challenge
-	21, // [21:21] is the sub-list for method output_type
-	21, // [21:21] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	12, // 13: nimbara.audit.v1.ServiceCheckpoint.witnesses:type_name -> nimbara.audit.v1.WitnessCheckpoints
+	11, // 14: nimbara.audit.v1.NodeCheckpoint.scores:type_name -> nimbara.audit.v1.ScoreCheckpoint
+	10, // 15: nimbara.audit.v1.NodeCheckpoint.verification:type_name -> nimbara.audit.v1.VerificationCheckpoint
+	13, // 16: nimbara.audit.v1.WitnessCheckpoints.entries:type_name -> nimbara.audit.v1.WitnessCheckpoint
+	21, // 17: nimbara.audit.v1.WitnessCheckpoint.route_samples:type_name -> nimbara.audit.v1.WitnessCheckpoint.RouteSamplesEntry
+	19, // 18: nimbara.audit.v1.History.pending_challenges:type_name -> nimbara.audit.v1.PendingChallenge
+	20, // 19: nimbara.audit.v1.History.failures:type_name -> nimbara.audit.v1.Failure
+	18, // 20: nimbara.audit.v1.PendingChallenge.challenge:type_name -> nimbara.audit.v1.Challenge
+	18, // 21: nimbara.audit.v1.Failure.challenge:type_name -> nimbara.audit.v1.Challenge
+	22, // [22:22] is the sub-list for method output_type
+	22, // [22:22] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_auditpb_state_proto_init() }
@@ -1974,7 +2062,7 @@ func file_auditpb_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_auditpb_state_proto_rawDesc), len(file_auditpb_state_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   21,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
