@@ -1,4 +1,4 @@
-# fleet-7: full downlinks of the witnesses make an honest node unserving and unpaid (open)
+# fleet-7: full downlinks of the witnesses make an honest node unserving and unpaid
 
 A model that tested the product found it, also in 7556186. With two gateways and the workers behind full links of 6 Mbit/s, the first of 48
 honest nodes was unserving after 4 to 6 minutes.
@@ -10,7 +10,13 @@ no packets were captured. Too few nodes fail to put the witness at fault, and tw
 **Failed attempt.** Including the nodes that were already failing in the witness's baseline lowered the verdicts of the test below from 96 to
 17. Intermittent cheaters then failed `TestManySelectiveNodesAreFoundAndRecover`, so it was undone.
 
-**Not built.** A witness could report that its link is full, for example from the round trips of its sockets. Discarding its timeouts would then
-keep stalling nodes healthy during every uncapped repair, and an extended challenge may not outlast these stalls.
+**Fix.** A witness reports that it is congested if over 60% of the nodes that served it took over a fifth of their timeout. Unserved reads are no
+samples, so stalling nodes cannot cause that report. For 100 s its timeouts then cost health but not pay, because nobody can tell whose
+stall it is. Refusals, and timeouts at any other witness, end the pay as before. Discarding the timeouts instead would keep stalling nodes
+healthy during every uncapped repair.
 
-**Expected failure.** `TestStalledConnectionsOfCongestedWitnessesMakeNoNodeUnserving`, whose stalls are modelled.
+**Tests.** `TestStalledConnectionsOfCongestedWitnessesCostNoNodeItsPay`, whose stalls are modelled,
+`TestCongestionProtectsOnlyThePayAndOnlyForItsOwnTimeouts` and `TestOnlyAFullDownlinkIsReportedAsCongestion`.
+
+**Cost.** An honest node can still be unserving during the congestion. A node that stalls only congested witnesses is paid until about
+4 minutes after it. A witness of 7556186, or one without real reads, reports no congestion.

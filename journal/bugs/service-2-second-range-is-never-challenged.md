@@ -15,7 +15,8 @@ reads only the drawn range.
 
 **What remains.** An owner who causes unserved reads of another range that is as large can displace the kept one, which
 `TestOwnersUnservedReadDoesNotDisplaceACustomersRange` shows as an expected failure. By reading, a piece that is too short for the range does not
-test it, and a loaded node that serves just within the 65 s passes.
+test it. A loaded node that serves just within the 65 s passes, which `TestLoadedNodeThatDelaysEveryRangeByAMinuteLosesHealth` shows as an
+expected failure.
 
 These alternatives were rejected by reasoning, and not built:
 

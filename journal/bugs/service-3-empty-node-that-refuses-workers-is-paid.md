@@ -18,6 +18,6 @@ unserving node early, and a paid one's challenges do not age while they wait for
 **Tests.** `TestNodeThatNoWorkerReachesIsUnpaidWhileItFailsTheGatewaysChallenges`, `TestNodeThatNoWorkerReachesStaysPaidAcrossFailovers` and
 `TestOnlyAPieceChallengeVerifiesANodeThatNoWorkerReaches`.
 
-**Cost.** A node that no worker reaches gets a challenge every 1 to 5 minutes, and 9 more after each failure. A new leader starts the sum at 0.
+**Cost.** A node that no worker reaches gets a challenge every 1 to 5 minutes, and 9 more after each failure.
 
 **Limit.** As in the service score, a failure rate below 10% is tolerated. The node's pieces are unhealthy and repaired in any case.

@@ -1,0 +1,15 @@
+# verdicts-3: one restart ends the pay of an honest node that no worker reaches
+
+A model that tested the fix of [service-3](service-3-empty-node-that-refuses-workers-is-paid.md) found it. After a restart of 25 s, 16 of 21
+such nodes were unpaid.
+
+**Causes.** The coordinators asked for each pending share once. If the node was down then, the challenge became overdue, and only an answer to
+a worker ended that. Also, three ordinary challenges of a gateway could fail on refused connections within the restart.
+
+**Fix.** While the gateways verify the node, the coordinators ask at each retry until it answers, and its proof clears the overdue flag. So its
+pay returns after an outage of any length. After a failed verification every challenge of a gateway is extended, and outlasts a restart.
+
+**Tests.** `TestNodeThatNoWorkerReachesStaysPaidIfARouteCheckMeetsItsRestart`, `TestChallengesAfterAFailedVerificationAreExtended`, and
+`TestNodeThatNoWorkerReachesIsUnpaidUntilItProvesItsOverdueShares`, which also covers a node that withholds the shares.
+
+**Cost.** A cheater that stalls needs over two minutes for its three failures. Clearing the flag needs feature version 3.
