@@ -10,7 +10,7 @@ no packets were captured. Too few nodes fail to put the witness at fault, and tw
 **Failed attempt.** Including the nodes that were already failing in the witness's baseline lowered the verdicts of the test below from 96 to
 17. Intermittent cheaters then failed `TestManySelectiveNodesAreFoundAndRecover`, so it was undone.
 
-**Fix.** A witness reports that it is congested if over 60% of the nodes that served it took over a fifth of their timeout. Unserved reads are no
+**Fix.** A witness reports that it is congested if over 60% of the nodes that served it took over a tenth of their timeout. Unserved reads are no
 samples, so stalling nodes cannot cause that report. For 100 s its timeouts then cost health but not pay, because nobody can tell whose
 stall it is. Refusals, and timeouts at any other witness, end the pay as before. Discarding the timeouts instead would keep stalling nodes
 healthy during every uncapped repair.

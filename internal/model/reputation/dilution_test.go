@@ -41,7 +41,11 @@ func runRechecks(record *Record, isLost func(ChallengeID) bool) {
 }
 
 func TestDeliberateFailuresDuringASuspensionDoNotConcealALoss(t *testing.T) {
-	sampledID := runSuspension(func(ChallengeID) bool { return false }).Failures[MaxFailures-1].ID
+	var sampledID ChallengeID
+	runSuspension(func(id ChallengeID) bool {
+		sampledID = id
+		return false
+	})
 	for name, test := range map[string]struct {
 		isLost   func(ChallengeID) bool
 		expected Status

@@ -8,8 +8,9 @@ import (
 )
 
 const (
-	// A served read is slow after 1/slowTimeoutDivisor of its timeout, which is at least 1 s by default.
-	slowTimeoutDivisor = 5
+	// A served read is slow after 1/slowTimeoutDivisor of its timeout, which is 0.6 s for 64 KiB by default.
+	// On a full link, linkshare.Limiter leaves such a read about 1 s.
+	slowTimeoutDivisor = 10
 	// The downlink is congested if over congestedFraction of at least minCongestionSampleCount nodes are slow.
 	// Unserved reads are no samples, so nodes that stall cannot make a process appear congested.
 	congestedFraction        = 0.6

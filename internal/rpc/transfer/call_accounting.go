@@ -32,7 +32,7 @@ func (call *call) recordService() {
 			call.observeDial()
 		}
 	}
-	isSlow := recorder.IsSlow(call.size, call.getAge(call.endedAt))
+	isSlow := recorder.IsSlow(call.size, call.getOccupancy(call.getAge(call.endedAt)))
 	for index := range call.requests {
 		request := &call.requests[index]
 		read := servicereport.Read{
