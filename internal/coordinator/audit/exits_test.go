@@ -42,11 +42,16 @@ func TestPendingChallengesDoNotShortenAnExitAudit(t *testing.T) {
 			before := h.getReputation()
 			h.setSetting("audit.paused", fmt.Sprint(test.isPaused))
 			h.requestExit()
-			h.runFor(stepDuration)
-			testcheck.WaitUntil(t, "a whole exit audit is pending", func() bool {
-				return len(h.getReputation().Pending) >= len(before.Pending)+schedule.ExitBurstCount
+			delayedReport := h.answerRound(h.leaseRound())
+			testcheck.WaitUntil(t, "a whole exit audit is open", func() bool {
+				actual, issuedCount := h.state.GetNode(subject)
+				if test.isPaused {
+					issuedCount = 0 // These are about to become pending.
+				}
+				return len(actual.Pending)+issuedCount >= len(before.Pending)+schedule.ExitBurstCount
 			})
 			h.removePieces()
+			h.reportRound(delayedReport)
 			h.behaviors[subject] = func(challenge reputation.Challenge) reputation.Outcome {
 				if test.hasDroppedPieces && before.FindPending(challenge.ID) == nil {
 					return reputation.OutcomeNotFound
