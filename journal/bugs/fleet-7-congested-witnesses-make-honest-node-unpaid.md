@@ -12,7 +12,8 @@ no packets were captured. Too few nodes fail to put the witness at fault, and tw
 
 **Fix.** A witness reports that it is congested if over 60% of the nodes that served it took over a tenth of their timeout. Unserved reads are no
 samples, so stalling nodes cannot cause that report. For 100 s its timeouts then cost health but not pay, because nobody can tell whose
-stall it is. Refusals, and timeouts at any other witness, end the pay as before. Discarding the timeouts instead would keep stalling nodes
+stall it is. Refusals, and timeouts at any other witness, end the pay once their intervals outnumber the others by 14.
+Discarding the timeouts instead would keep stalling nodes
 healthy during every uncapped repair.
 
 **Tests.** `TestStalledConnectionsOfCongestedWitnessesCostNoNodeItsPay`, whose stalls are modelled,

@@ -33,7 +33,7 @@ func TestPendingChallengesDoNotShortenAnExitAudit(t *testing.T) {
 		pendingCount               int
 		isPaused, hasDroppedPieces bool
 	}{
-		{24, false, true}, {30, false, true}, {32, false, true}, {30, false, false},
+		{24, false, true}, {30, false, true}, {31, false, true}, {30, false, false},
 		{14, true, true}, {16, true, true}, {31, true, true}, {31, true, false},
 	} {
 		t.Run(fmt.Sprintf("%+v", test), func(t *testing.T) {
@@ -78,6 +78,7 @@ func TestLastChallengesOfAnExitAuditStayUnsentWhileEarlierOnesTimeOut(t *testing
 	}
 	h.requestExit()
 	delayedReport := h.answerRound(h.leaseRound())
+	h.removePieces()
 	h.runFor(2 * stepDuration)
 	h.reportRound(delayedReport)
 	h.runFor(time.Minute)

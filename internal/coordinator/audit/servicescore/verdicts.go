@@ -147,9 +147,13 @@ func (tracker *Tracker) closeNodeInterval(node *fleet.Node, members Fleet, isCau
 			isChallengeRunning: now < score.challengedUntil,
 			acceptsChallenges:  isComparable(node.Facts&^fleet.Unserving) && !members.IsPaused,
 		})
-		if isCauseUnknown || !score.isUnserving {
+		switch {
+		case isCauseUnknown || !score.isUnserving:
 			score.isolatedFailureCount = 0
-		} else if isFailing && cause != causeCongestion {
+		case cause == causeCongestion:
+			// Another witness may share that link, and have too few reads to notice.
+			score.isolatedFailureCount = max(score.isolatedFailureCount-1, 0)
+		case isFailing:
 			score.isolatedFailureCount = min(score.isolatedFailureCount+1, isolatedFailureLimit)
 		}
 	}
