@@ -13,4 +13,5 @@ as one; otherwise one machine could stop all uploads.
 **Test.** `TestUploadSurvivesALargeRegionBesideManySmallOnes` fails without either part of the fix.
 
 **Cost.** With at least 15% outside, stored pieces beyond 40 in one region stop counting as healthy, which can start repair. With fewer, health is unchanged,
-but those nodes get 35 pieces of every upload, and uploads are refused when they are full or the owner cap leaves them fewer than 29.
+but those nodes get 35 pieces of every upload, and uploads are refused when they are full. The owner cap refused them too, until the second fix of
+[fleet-4](fleet-4-new-nodes-lower-owner-cap-and-block-uploads.md).

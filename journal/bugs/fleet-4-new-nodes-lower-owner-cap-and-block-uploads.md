@@ -4,11 +4,16 @@
 
 **Cause.** The owner cap assumes that nodes without an owner fill their region. Selection spent half of the owners' pieces there, which left 20 for the others.
 
-**Fix.** A refused selection is repeated, starting outside the regions that got the most pieces. Of 30,000 random fleets, 160 refused uploads although a maximum
-flow finds 29 pieces outside their largest region, and none does now. Another 197 have no such placement under the owner cap, and are refused by
-[core-2](core-2-small-regions-disable-survival-rule.md). Raising the cap there would let one large owner hold half of each segment.
+Stored segments stayed injured for the same reason, since repair moves no healthy piece to free its owner's room.
 
-**What remains.** The lower cap makes stored pieces excess, and repair never moves a healthy piece to free its owner's room. So such segments can count as
-injured until nodes join other regions. They keep all their pieces. No fix was tried, and `TestRepairFreesAnOwnersRoomForOtherRegions` is an expected failure.
+**Fix.** The owner cap rises until the worst placement suffices, not only the best: for a health of 60 on the healthy nodes, and for an upload on the nodes with free
+space. `placement/census.go` has the bound. Workers select under the shards' rules, which their own failing targets no longer change.
 
-**Test.** `TestOwnersDoNotReachTheirCapInARegionThatOthersCanFill` fails without the fix. **Cost:** two selections for an upload in such a fleet.
+**Failed attempt.** The first fix repeated a refused selection in another order. It left the stored segments injured, and 197 of 30,000 random fleets still refused every
+upload, because the rule of [core-2](core-2-small-regions-disable-survival-rule.md) had no placement under their owner cap. None of them does now.
+
+**Tests.** `TestOwnersDoNotReachTheirCapInARegionThatOthersCanFill`, `TestOwnerCapRisesUntilAnUploadSurvivesItsLargestRegion`, `TestRepairSettlesAfterNewNodesLowerTheOwnerCap` and
+`TestFailingNodesDoNotChangeTheRulesOfAWorker` fail without the fix.
+
+**Cost.** The owner cap is higher in 2,921 of those fleets, all of which have at most 10 owners. If one owner has all free space outside a dominant region, any owner may hold
+40 pieces or more.

@@ -20,4 +20,6 @@ unfinished uploads expire by themselves.
 `TestPiecesThatWereMarkedUnreadCountAgainWhenTheirNodesReturn` runs the original scenario, with the counts of a reconciliation while audits run.
 `TestAdoptionNamesTheHoldersThatTheShardRefused` and `TestNodeWithARefusedAdoptionStaysUnlisted` cover refused adoptions. Each fails without its part of the fix.
 
+After a restore, the command refuses everything without `--ignore-unknown-nodes`. The scenarios of operator-3, operator-7 and leases-3 also delete nothing with it.
+
 **Cost.** A node's record has a new field from feature version 3. Nodes that were retired before must be retired again for `delete-lost`.

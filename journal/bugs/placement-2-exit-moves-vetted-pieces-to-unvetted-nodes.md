@@ -7,7 +7,18 @@ of the objects.
 
 **Fix.** A move exceeds the caps to leave 31 pieces on vetted nodes. Repair retains vetted excess slots also if fewer than 29 remain.
 
-**What remains.** A repair places within the caps, so in such a fleet an unvetted node replaces a vetted piece that is lost, or exiting while the segment needs repair.
-There was no time for the cap waiver at apply that a fix needs. `TestRepairReplacesLostVettedPiecesOnVettedNodes` is an expected failure.
+**Sibling.** Repair placed only within the caps, so an unvetted node replaced each lost vetted piece. While an excess slot took over, no repair even started.
+A repair now gives vetted nodes beyond the caps the pieces that it does not need for a health of 60, until they have 31. A segment with excess slots, free slots and
+at most 29 vetted pieces gets a background repair. From feature version 3, a shard accepts such replacements up to 34 vetted pieces.
+[Outages](placement-5-outage-replaces-vetted-pieces.md) are a further sibling.
 
-**Test.** `TestExitsAndALowOwnerCapLeaveEnoughVettedPieces` fails without the fix. **Cost:** such a move adds no health.
+**Failed attempt.** Any vetted node could be such a target. In [random fleets](placement-random-fleets.md), one beyond both caps made two later slots excess, and so
+lowered the health. A repair takes no such node, and a move only if it has no other.
+
+**Rejected.** Repairing every segment with few vetted pieces, with or without excess slots. When the first 80 nodes of a large new cluster become vetted, that would move
+over a third of its data to them.
+
+**Tests.** `TestExitsAndALowOwnerCapLeaveEnoughVettedPieces`, `TestRepairReplacesLostVettedPiecesOnVettedNodes` and `TestVettedReplacementsExceedTheCapsFromVersion3` fail
+without the fixes. On 150 node processes, the loss of 10 vetted ones left a mean of 30.95 vetted pieces, and all 20 objects readable without the unvetted nodes.
+
+**Cost.** Such a piece adds no health, and its repair may read 29 pieces to write 2. Until an upgrade has finished, shards refuse it, and the background repair can repeat.

@@ -6,4 +6,7 @@
 
 **Fix.** It exceeds them below 34.
 
+**Sibling.** The replacements of failed puts ignored both survival rules, so they could go to unvetted nodes or to a dominant region, and the commit was refused. They follow
+the rules of the first selection, which `TestReplacementsOfFailedPutsKeepTheSurvivalRules` checks.
+
 **Test.** `TestUploadHasSpareVettedNodesIfTheCapsAdmitExactly29` fails without the fix. **Cost:** up to 5 more pieces of such an upload are excess.

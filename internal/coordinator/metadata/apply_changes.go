@@ -220,21 +220,27 @@ func (editor *slotEditor) reserveRoom(number ids.PieceNumber, node *fleet.Node) 
 		editor.rebuildOccupancy(number)
 		if editor.occupancy.CheckRoom(node) != nil {
 			editor.hasOccupancy = false // It omits a slot that has a holder.
-			return editor.areCapsWaived(number) && editor.occupancy.HasRoomBeyondCaps(node)
+			return editor.areCapsWaived(number, node) && editor.occupancy.HasRoomBeyondCaps(node)
 		}
 	}
 	editor.occupancy.AddHolder(node)
 	return true
 }
 
-// areCapsWaived reports whether slot number may become excess: for an exit, or for a segment
-// with few pieces.
-func (editor *slotEditor) areCapsWaived(number ids.PieceNumber) bool {
+// areCapsWaived reports whether slot number may become excess on node: for an exit, for a segment
+// with few pieces, or to add a vetted piece to a segment with few of those.
+func (editor *slotEditor) areCapsWaived(number ids.PieceNumber, node *fleet.Node) bool {
+	nodes := editor.apply.nodes
 	slot := editor.segment.Slots[number]
-	if editor.apply.featureVersion < feature.Version2 || slot.IsOnHealthyNode(editor.apply.nodes) {
+	hasVettedPiece := slot.IsOnHealthyNode(nodes) && !nodes.GetFacts(slot.Alias).HasAny(fleet.Unvetted)
+	addsVettedPiece := !hasVettedPiece && !node.Facts.HasAny(fleet.Unvetted)
+	if editor.apply.featureVersion >= feature.Version3 && addsVettedPiece && editor.occupancy.NeedsVettedPieces() {
+		return true
+	}
+	if editor.apply.featureVersion < feature.Version2 || slot.IsOnHealthyNode(nodes) {
 		return false
 	}
-	return editor.apply.nodes.GetFacts(slot.Alias).HasAny(fleet.Exiting) || editor.occupancy.CountWaivedPieces() > 0
+	return nodes.GetFacts(slot.Alias).HasAny(fleet.Exiting) || editor.occupancy.CountWaivedPieces() > 0
 }
 
 // rebuildOccupancy records every slot except the one that is being replaced.

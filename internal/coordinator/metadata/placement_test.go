@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/nimbara/nimbara/internal/model/feature"
 	"github.com/nimbara/nimbara/internal/model/fleet"
 	"github.com/nimbara/nimbara/internal/model/fleet/fleettest"
 	"github.com/nimbara/nimbara/internal/model/ids"
@@ -78,6 +79,32 @@ func TestHealthySlotsMoveToUnvettedNodesOnlyWhileVettedNodesAreFull(t *testing.T
 		outcomes, err := ChangeSegments(t.Context(), shard, ChangeBatch{Segments: []SegmentChange{change}})
 		if err != nil || outcomes[0].CountReplaced() != expectedCount {
 			t.Errorf("facts %d: outcomes are %v with error %v, expected %d moves", vettedFacts, outcomes, err, expectedCount)
+		}
+	}
+}
+
+func TestVettedReplacementsExceedTheCapsFromVersion3(t *testing.T) {
+	for version, expectedCount := range map[uint32]int{feature.Version2: 0, feature.Version3: 10} {
+		shard := newShardWithNodes(t, func(node *fleet.Node) {
+			if node.Alias <= 46 || node.Alias > 126 {
+				node.Facts = fleet.Unvetted
+				node.Region = fleet.RegionID(1 + node.Alias%5)
+			}
+		})
+		segment := shard.createSegment(ids.TotalPieces)
+		machine := NewStateMachine(StateMachineConfig{})
+		shard.Reload(machine)
+		editor := slotEditor{apply: &applier{StateMachine: machine, featureVersion: version}, segment: segment}
+		// These are the slots of 6 unvetted and 10 vetted holders.
+		clear(segment.Slots[40:56])
+		replacedCount := 0
+		for number := ids.PieceNumber(40); number < 56; number++ {
+			if editor.replaceHolder(Replacement{NewSlotRef(segment, number), 60 + ids.NodeAlias(number)}) == SlotApplied {
+				replacedCount++
+			}
+		}
+		if replacedCount != expectedCount {
+			t.Errorf("version %d accepts %d replacements, expected %d", version, replacedCount, expectedCount)
 		}
 	}
 }

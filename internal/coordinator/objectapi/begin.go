@@ -112,9 +112,10 @@ func (server *Server) SelectMoreNodes(
 		return nil, err
 	}
 	selection := placement.Request{
-		Count:    len(numbers),
-		Holders:  convertAliases(holders),
-		Excluded: convertAliases(excluded),
+		Count:        len(numbers),
+		Holders:      convertAliases(holders),
+		Excluded:     convertAliases(excluded),
+		IsNewSegment: true,
 	}
 	selector := server.excludedTargets.restrictSelector(server.selectors.wholeFleet.GetSelector())
 	nodes := selector.SelectNodes(selection, placement.SharedRandom)

@@ -32,6 +32,8 @@ type Occupancy struct {
 	subnets keySet
 	regions keySet
 	owners  keySet
+	// waivedHolders has the excess slots of AddHolderBeyondCaps.
+	waivedHolders []*fleet.Node
 
 	healthyCount       int
 	excessCount        int
@@ -97,10 +99,16 @@ func (occupancy *Occupancy) CountWaivedVettedPieces() int {
 	return max(vettedUploadPieceCount-occupancy.countVettedPieces(), 0)
 }
 
+// NeedsVettedPieces reports whether a replacement on a vetted node may exceed the caps.
+func (occupancy *Occupancy) NeedsVettedPieces() bool {
+	return occupancy.countVettedPieces() < vettedUploadPieceCount
+}
+
 // AddHolderBeyondCaps records a slot on node, for which HasRoomBeyondCaps holds.
 func (occupancy *Occupancy) AddHolderBeyondCaps(node *fleet.Node) {
 	if occupancy.addPiece(getLocation(node)) == SlotExcess {
 		occupancy.subnets.add(uint64(node.Subnet))
+		occupancy.waivedHolders = append(occupancy.waivedHolders, node)
 	}
 }
 
@@ -212,6 +220,23 @@ func (occupancy *Occupancy) checkDistinct(candidate location) error {
 	default:
 		return nil
 	}
+}
+
+// ExceedsBothCaps reports whether node's region and owner are both full, with the waivedHolders included. A piece on
+// it can lower the health, by making a later slot of each excess.
+func (occupancy *Occupancy) ExceedsBothCaps(node *fleet.Node) bool {
+	regionCount := occupancy.countRegionPieces(node.Region)
+	ownerCount := occupancy.owners.getCount(uint64(node.Owner))
+	for _, holder := range occupancy.waivedHolders {
+		if holder.Region == node.Region {
+			regionCount++
+		}
+		if holder.Owner == node.Owner {
+			ownerCount++
+		}
+	}
+	rules := &occupancy.rules
+	return node.Owner != fleet.NoOwner && regionCount >= rules.RegionCap && ownerCount >= rules.OwnerCap
 }
 
 func (occupancy *Occupancy) checkCaps(candidate location) error {

@@ -16,6 +16,10 @@ import (
 // survive the loss of one.
 const minRegionCountForSurvival = 3
 
+// maxUploadRegionCap applies under Rules.MustSurviveRegion. The proportional share of a dominant region would leave
+// too few pieces outside it.
+const maxUploadRegionCap = ids.TotalPieces - ids.MinimumCommitPieces
+
 // Rules are the limits of the failure domains at one fleet epoch. A piece beyond a limit is
 // excess: retrievable, but not healthy. The zero value of a field other than RegionCap turns
 // its rule off, as in feature version 1.
@@ -44,15 +48,9 @@ func NewRules(view fleet.View) Rules { return newTopology(view).deriveRules(view
 
 func (topology *topology) deriveRules(values settings.Values) Rules {
 	regionCap := topology.findRegionCap(values)
-	reachablePieceCount := topology.countPieces(regionCap)
-	ownerCap := settings.PlacementOwnerCap.Get(values)
-	for topology.countPiecesWithOwnerCap(regionCap, ownerCap) < reachablePieceCount ||
-		topology.displacesVettedNodes(ownerCap) {
-		ownerCap = getNextCap(ownerCap)
-	}
 	rules := Rules{
 		RegionCap:           regionCap,
-		OwnerCap:            ownerCap,
+		OwnerCap:            topology.findOwnerCap(values, regionCap),
 		DistinctSubnets:     settings.PlacementDistinctSubnets.Get(values),
 		CapWaiverThreshold:  settings.RepairThreshold.Get(values),
 		MustSurviveRegion:   topology.canSurviveRegion(),
@@ -83,6 +81,47 @@ func (topology *topology) findRegionCap(values settings.Values) int {
 			return regionCap
 		}
 	}
+}
+
+// findOwnerCap returns the lowest cap, from placement.owner_cap on, under which the best placement is as complete as
+// regionCap allows, and every maximal one settles a repair and suffices for an upload.
+func (topology *topology) findOwnerCap(values settings.Values, regionCap int) int {
+	ownerCap := settings.PlacementOwnerCap.Get(values)
+	if len(topology.ownedNodes) == 0 {
+		return ownerCap
+	}
+	reachableCount := topology.countPieces(regionCap)
+	healthy := newCensus(topology.healthyNodes)
+	settledCount := min(settings.GetSettledHealth(values), reachableCount)
+	isTooLow := func(ownerCap int) bool {
+		return topology.countPiecesWithOwnerCap(regionCap, ownerCap) < reachableCount ||
+			topology.displacesVettedNodes(ownerCap) ||
+			healthy.countMinPieces(regionCap, ownerCap) < settledCount
+	}
+	ownerCap = topology.raiseOwnerCapForUploads(regionCap, ownerCap)
+	for ownerCap < ids.TotalPieces && isTooLow(ownerCap) {
+		ownerCap = getNextCap(ownerCap)
+	}
+	return ownerCap
+}
+
+// raiseOwnerCapForUploads returns the lowest cap, from ownerCap on, under which the nodes with free space take
+// ids.MinimumCommitPieces of an upload, outside its largest region if it must survive that. It returns ownerCap if no
+// cap makes an upload possible.
+func (topology *topology) raiseOwnerCapForUploads(regionCap, ownerCap int) int {
+	targets := newCensus(topology.uploadTargets)
+	countPieces := targets.countMinPieces
+	requiredCount := ids.MinimumCommitPieces
+	if topology.canSurviveRegion() {
+		countPieces = targets.countMinSurvivingPieces
+		requiredCount = ids.RequiredPieces
+		regionCap = min(regionCap, maxUploadRegionCap)
+	}
+	reachableCount := min(countPieces(regionCap, ids.TotalPieces), ids.MinimumCommitPieces)
+	for reachableCount >= requiredCount && countPieces(regionCap, ownerCap) < reachableCount {
+		ownerCap = getNextCap(ownerCap)
+	}
+	return ownerCap
 }
 
 // getNextCap returns the lowest even split of a segment that exceeds domainCap. Caps relax in

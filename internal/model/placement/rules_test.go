@@ -188,3 +188,55 @@ func TestUploadHasSpareVettedNodesIfTheCapsAdmitExactly29(t *testing.T) {
 		t.Errorf("the upload has %d vetted nodes and error %v, expected 34", len(vetted), err)
 	}
 }
+
+func TestOwnerCapRisesUntilAnUploadSurvivesItsLargestRegion(t *testing.T) {
+	for name, test := range map[string]struct {
+		view        fleet.View
+		expectedCap int
+	}{
+		"two owners are outside":      {fleettest.NewView(1000, 20, 20), 20},
+		"other nodes are outside too": {fleettest.NewView(1000, 20, 20, 30), 6},
+		"the other outside ones are full": {
+			fleettest.ModifyNodes(fleettest.NewView(1000, 20, 20, 30), func(node *fleet.Node) {
+				if node.Region == 3 {
+					node.Facts = fleet.Full
+				}
+			}), 20,
+		},
+	} {
+		selector := NewSelector(fleettest.ModifyNodes(test.view, func(node *fleet.Node) {
+			node.Owner = fleet.OwnerID(node.Region % 3)
+		}))
+		_, err := selector.SelectForUpload(newRandom())
+		if ownerCap := selector.GetRules().OwnerCap; err != nil || ownerCap != test.expectedCap {
+			t.Errorf("%s: the cap is %d and an upload returns %v, expected %d and nil",
+				name, ownerCap, err, test.expectedCap)
+		}
+	}
+}
+
+func TestReplacementsOfFailedPutsKeepTheSurvivalRules(t *testing.T) {
+	for name, view := range map[string]fleet.View{
+		"one dominant region": fleettest.NewView(2000, 40, 40),
+		"one vetted region": fleettest.ModifyNodes(fleettest.NewEvenView(7, 80), func(node *fleet.Node) {
+			if node.Region != 1 {
+				node.Facts = fleet.Unvetted
+			}
+		}),
+	} {
+		selector := NewSelector(view)
+		upload, err := selector.SelectForUpload(newRandom())
+		if err != nil {
+			t.Fatal(err)
+		}
+		holders := slices.DeleteFunc(upload.Nodes, func(node *fleet.Node) bool { return node.Region == 1 })
+		request := Request{Count: ids.TotalPieces - len(holders), Holders: listAliases(holders), IsNewSegment: true}
+		occupancy := selector.GetRules().NewOccupancy()
+		for _, node := range append(holders, selector.SelectNodes(request, newRandom())...) {
+			occupancy.AddHolderBeyondCaps(node)
+		}
+		if err := occupancy.CheckSurvival(); err != nil {
+			t.Errorf("%s: CheckSurvival returned %v after the replacements, expected nil", name, err)
+		}
+	}
+}

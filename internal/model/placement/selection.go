@@ -6,6 +6,7 @@ import (
 
 	"github.com/nimbara/nimbara/internal/model/fleet"
 	"github.com/nimbara/nimbara/internal/model/ids"
+	"github.com/nimbara/nimbara/internal/model/settings"
 )
 
 // inlineRegionCount is the number of regions up to which a selection allocates only its result.
@@ -16,20 +17,29 @@ var (
 	repairTiers = []tier{tierVetted, tierVettedReserve, tierUnvetted, tierUnvettedReserve}
 )
 
+// capWaiver is the number of caps, of the region and of the owner, that a selected node may exceed.
+type capWaiver uint8
+
+const (
+	noCapWaived capWaiver = iota
+	oneCapWaived
+	bothCapsWaived
+)
+
 // selection is the state of one call of Selector.SelectNodes.
 type selection struct {
-	selector      *Selector
-	random        *rand.Rand
-	occupancy     Occupancy
-	nodes         []*fleet.Node
-	areCapsWaived bool
-	isNewSegment  bool
-	// skippedRegions get no node from addProportionally.
-	skippedRegions map[fleet.RegionID]bool
+	selector  *Selector
+	random    *rand.Rand
+	occupancy Occupancy
+	nodes     []*fleet.Node
+	waiver    capWaiver
 }
 
 func (selection *selection) selectNodes(request Request) {
 	selector := selection.selector
+	if request.IsNewSegment && selector.rules.MustSurviveRegion {
+		selection.occupancy.rules.RegionCap = min(selector.rules.RegionCap, maxUploadRegionCap)
+	}
 	for _, alias := range request.Holders {
 		selection.occupancy.AddSlot(selector.view.Nodes, alias, false)
 	}
@@ -43,21 +53,16 @@ func (selection *selection) selectNodes(request Request) {
 		return
 	}
 
-	// Randomized rounding keeps the share exact for small counts.
-	for range min(int(float64(count)*selector.unvettedShare+selection.random.Float64()), count) {
-		if !selection.addFromPool(&selector.unvetted) {
-			break
-		}
-	}
+	selection.addUnvettedShare(count)
 	tiers := repairTiers
 	if request.Purpose == ForUpload {
 		tiers = uploadTiers
 	}
 	for _, poolTier := range tiers {
-		selection.addProportionally(poolTier, count)
-		if poolTier == tierVetted {
-			selection.addVettedBeyondCaps(request.Purpose, count)
+		if poolTier == tierUnvetted {
+			selection.addVettedBeyondCaps(request, count)
 		}
+		selection.addProportionally(poolTier, count)
 	}
 	nodes := selection.nodes
 	selection.random.Shuffle(len(nodes), func(left, right int) {
@@ -71,24 +76,23 @@ func (selection *selection) selectNodes(request Request) {
 		count = min(count, len(nodes)+selection.occupancy.CountWaivedPieces())
 	case ForExit:
 	}
-	selection.areCapsWaived = true
 	for _, poolTier := range tiers {
-		selection.addProportionally(poolTier, count)
+		selection.addBeyondCaps(poolTier, count, bothCapsWaived)
 	}
 }
 
-// addOutsideLargestRegions starts a selection in the regions that did not get the most pieces of refused. An owner
-// with nodes everywhere can otherwise reach its cap where other nodes could have taken the pieces.
-func (selection *selection) addOutsideLargestRegions(refused *Occupancy) {
-	selection.skippedRegions = map[fleet.RegionID]bool{}
-	for index := range selection.selector.regions {
-		region := selection.selector.regions[index].id
-		selection.skippedRegions[region] = refused.countRegionPieces(region) == refused.largestRegionCount
+// addUnvettedShare adds the unvetted part of count nodes, unless the segment is about to depend on such holders.
+func (selection *selection) addUnvettedShare(count int) {
+	// Randomized rounding keeps the share exact for small counts.
+	shareCount := min(int(float64(count)*selection.selector.unvettedShare+selection.random.Float64()), count)
+	if selection.occupancy.unvettedCount > 0 && selection.occupancy.countVettedPieces() < GuaranteedPieceCount {
+		return
 	}
-	for _, poolTier := range uploadTiers {
-		selection.addProportionally(poolTier, ids.TotalPieces-vettedUploadPieceCount)
+	for range shareCount {
+		if !selection.addFromPool(&selection.selector.unvetted) {
+			return
+		}
 	}
-	selection.skippedRegions = nil
 }
 
 func (selection *selection) addVettingTargets(targetLength int) {
@@ -99,22 +103,47 @@ func (selection *selection) addVettingTargets(targetLength int) {
 	}
 }
 
-func (selection *selection) addVettedBeyondCaps(purpose Purpose, maxLength int) {
+// countWaivedVettedPieces returns how many of freeCount further pieces go to vetted nodes beyond the caps. Otherwise
+// each vetted holder that leaves would bring the segment closer to depending on unvetted nodes.
+func (selection *selection) countWaivedVettedPieces(request Request, freeCount int) int {
 	occupancy := &selection.occupancy
 	vettedCount := occupancy.countVettedPieces()
-	canSurviveUnvetted := vettedCount+maxLength-len(selection.nodes) >= ids.RequiredPieces
-	var waivedCount int
 	switch {
-	case selection.isNewSegment:
-		waivedCount = occupancy.CountWaivedVettedPieces()
-	// Otherwise each exit of a vetted holder would bring the segment closer to depending on unvetted nodes.
-	case purpose == ForExit && (canSurviveUnvetted || occupancy.rules.MustSurviveUnvetted):
-		waivedCount = GuaranteedPieceCount - vettedCount
+	case request.IsNewSegment:
+		return min(occupancy.CountWaivedVettedPieces(), freeCount)
+	case request.Purpose == ForExit:
+	case selection.selector.vettedCount < ids.RequiredPieces:
+		return 0
+	default:
+		// A repair first reserves the pieces that restore the segment's health.
+		values := selection.selector.view.Settings
+		healthBesideOneRegion := ids.TotalPieces - GuaranteedPieceCount + occupancy.rules.RegionCap
+		minHealth := min(settings.GetSettledHealth(values), healthBesideOneRegion)
+		minHealth = max(minHealth, occupancy.rules.CapWaiverThreshold)
+		freeCount = min(freeCount, occupancy.healthyCount+freeCount-minHealth)
 	}
-	targetLength := min(len(selection.nodes)+waivedCount, maxLength)
-	selection.areCapsWaived = true
-	selection.addProportionally(tierVetted, targetLength)
-	selection.areCapsWaived = false
+	if vettedCount+freeCount < ids.RequiredPieces && !occupancy.rules.MustSurviveUnvetted {
+		return 0
+	}
+	return max(min(GuaranteedPieceCount-vettedCount, freeCount), 0)
+}
+
+func (selection *selection) addVettedBeyondCaps(request Request, maxLength int) {
+	targetLength := len(selection.nodes) + selection.countWaivedVettedPieces(request, maxLength-len(selection.nodes))
+	maxWaiver := oneCapWaived // A repair must not lower the health.
+	if request.IsNewSegment || request.Purpose == ForExit {
+		maxWaiver = bothCapsWaived
+	}
+	selection.addBeyondCaps(tierVetted, targetLength, maxWaiver)
+}
+
+// addBeyondCaps is addProportionally with each waiver up to maxWaiver in turn.
+func (selection *selection) addBeyondCaps(poolTier tier, targetLength int, maxWaiver capWaiver) {
+	for waiver := oneCapWaived; waiver <= maxWaiver; waiver++ {
+		selection.waiver = waiver
+		selection.addProportionally(poolTier, targetLength)
+	}
+	selection.waiver = noCapWaived
 }
 
 // regionCursor is the progress of addProportionally in one region.
@@ -136,9 +165,6 @@ func (selection *selection) addProportionally(poolTier tier, targetLength int) {
 	cursors := make([]regionCursor, 0, inlineRegionCount)
 	for index := range selection.selector.regions {
 		region := &selection.selector.regions[index]
-		if selection.skippedRegions[region.id] {
-			continue
-		}
 		pieceCount := float64(selection.occupancy.countRegionPieces(region.id)) + selection.random.Float64()
 		cursors = append(cursors, regionCursor{selection.selector, index, pieceCount * region.pieceCost})
 	}
@@ -161,7 +187,7 @@ func (selection *selection) addFromRegion(cursor *regionCursor, poolTier tier) b
 	for ; cursor.source != nil; cursor.source = cursor.source.parent {
 		region := &cursor.source.regions[cursor.regionIndex]
 		isAtCap := selection.occupancy.countRegionPieces(region.id) >= selection.occupancy.rules.RegionCap
-		if isAtCap && !selection.areCapsWaived {
+		if isAtCap && selection.waiver == noCapWaived {
 			return false
 		}
 		if selection.addFromPool(&region.pools[poolTier]) {
@@ -202,7 +228,9 @@ func (selection *selection) addIfRoom(member *candidate) bool {
 		return false
 	case occupancy.checkRoom(member.location) == nil:
 		occupancy.addHealthyPiece(member.location)
-	case selection.areCapsWaived && occupancy.checkDistinct(member.location) == nil:
+	case selection.waiver == oneCapWaived && occupancy.ExceedsBothCaps(member.node):
+		return false
+	case selection.waiver != noCapWaived && occupancy.checkDistinct(member.location) == nil:
 		occupancy.AddHolderBeyondCaps(member.node)
 	default:
 		return false

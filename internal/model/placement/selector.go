@@ -45,6 +45,8 @@ type Request struct {
 	// slots, and nodes that failed an earlier attempt.
 	Excluded []ids.NodeAlias
 	Purpose  Purpose
+	// IsNewSegment holds before the segment's commit, which applies Occupancy.CheckSurvival.
+	IsNewSegment bool
 }
 
 // tier orders the selectable nodes. A tier is used only when no node of an earlier one has room.
@@ -94,6 +96,8 @@ type Selector struct {
 	vettingTargets pool
 	// unvettedShare is the expected fraction of unvetted nodes in a selection.
 	unvettedShare float64
+	// vettedCount is the number of healthy vetted nodes of the whole fleet.
+	vettedCount int
 	// parent is the selector of the whole fleet if this one is a subset.
 	parent *Selector
 	// isExcluded is nil except in a result of WithoutNodes.
@@ -103,7 +107,7 @@ type Selector struct {
 // NewSelector returns a selector over all selectable nodes of view.
 func NewSelector(view fleet.View) *Selector {
 	topology := newTopology(view)
-	selector := &Selector{view: view, rules: topology.deriveRules(view.Settings)}
+	selector := &Selector{view: view, rules: topology.deriveRules(view.Settings), vettedCount: topology.vettedCount}
 	selector.nodes = make([]*fleet.Node, 0, view.Nodes.GetAliasLimit())
 	seenRegions := map[fleet.RegionID]bool{}
 	for node := range view.Nodes.AllNodes() {
@@ -164,6 +168,13 @@ func (selector *Selector) WithoutNodes(isExcluded func(ids.NodeAlias) bool) *Sel
 	return &restricted
 }
 
+// WithRules returns a selector of the same nodes that applies rules, which must have the same DistinctSubnets.
+func (selector *Selector) WithRules(rules Rules) *Selector {
+	modified := *selector
+	modified.rules = rules
+	return &modified
+}
+
 // GetView returns the view that the selector was built from.
 func (selector *Selector) GetView() fleet.View { return selector.view }
 
@@ -174,7 +185,8 @@ func (selector *Selector) GetRules() Rules { return selector.rules }
 func (selector *Selector) GetNodeCount() int { return len(selector.nodes) }
 
 // SelectNodes returns request.Count nodes, or fewer if no other node of the fleet has room.
-// The nodes within the caps come first, in random order. The caller must not modify the nodes.
+// The nodes that exceed the caps for lack of any other come last, and the others are in random order. The caller
+// must not modify the nodes.
 func (selector *Selector) SelectNodes(request Request, random *rand.Rand) []*fleet.Node {
 	selection := selection{selector: selector, random: random, occupancy: Occupancy{rules: selector.rules}}
 	selection.selectNodes(request)
@@ -191,23 +203,8 @@ type Upload struct {
 // SelectForUpload returns the nodes of a new segment, or the reason why its commit would be
 // refused even if every put succeeded.
 func (selector *Selector) SelectForUpload(random *rand.Rand) (Upload, error) {
-	rules := selector.rules
-	if rules.MustSurviveRegion {
-		// The proportional share of a dominant region would leave too few pieces outside it.
-		rules.RegionCap = min(rules.RegionCap, ids.TotalPieces-ids.MinimumCommitPieces)
-	}
-	first := selection{selector: selector, random: random, occupancy: Occupancy{rules: rules}}
-	if upload, err := first.completeUpload(); err == nil {
-		return upload, nil
-	}
-	second := selection{selector: selector, random: random, occupancy: Occupancy{rules: rules}}
-	second.addOutsideLargestRegions(&first.occupancy)
-	return second.completeUpload()
-}
-
-func (selection *selection) completeUpload() (Upload, error) {
-	selection.isNewSegment = true
-	selection.selectNodes(Request{Count: ids.TotalPieces})
+	selection := selection{selector: selector, random: random, occupancy: Occupancy{rules: selector.rules}}
+	selection.selectNodes(Request{Count: ids.TotalPieces, IsNewSegment: true})
 	if len(selection.nodes) < ids.MinimumCommitPieces {
 		return Upload{}, fmt.Errorf("%d nodes can take a piece, expected at least %d",
 			len(selection.nodes), ids.MinimumCommitPieces)

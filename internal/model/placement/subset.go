@@ -45,7 +45,9 @@ func (selector *Selector) NewRandomSubset(size int, seed uint64) *Selector {
 }
 
 func (selector *Selector) restrictTo(nodes []*fleet.Node) *Selector {
-	subset := &Selector{view: selector.view, rules: selector.rules, nodes: nodes, parent: selector}
+	subset := &Selector{
+		view: selector.view, rules: selector.rules, nodes: nodes, vettedCount: selector.vettedCount, parent: selector,
+	}
 	for index := range selector.regions {
 		region := &selector.regions[index]
 		subset.regions = append(subset.regions, regionPools{id: region.id, pieceCost: region.pieceCost})

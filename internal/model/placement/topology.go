@@ -32,17 +32,22 @@ type topology struct {
 	vettedNodes []*fleet.Node
 	// vettedTargets has every vetted node that can take an upload.
 	vettedTargets []*fleet.Node
+	// healthyNodes has the nodes of nodeCount, and uploadTargets one node of each subnet that can take an upload.
+	healthyNodes, uploadTargets []*fleet.Node
 	// unitsPerPiece expresses fractions of a piece in integers, so that every process derives
 	// the same rules. It is unitsPerNode in a small fleet, where each node can hold a piece of
 	// every segment.
 	unitsPerPiece int
 }
 
+// subnetUse records which lists of a topology have a node of one subnet.
+type subnetUse struct{ hasHealthyNode, hasUploadTarget bool }
+
 func newTopology(view fleet.View) *topology {
 	result := &topology{nodeCounts: []int{0}, unownedCounts: []int{0}}
-	var seenSubnets map[fleet.SubnetID]bool
+	var seenSubnets map[fleet.SubnetID]subnetUse
 	if settings.PlacementDistinctSubnets.Get(view.Settings) {
-		seenSubnets = make(map[fleet.SubnetID]bool, view.Nodes.GetAliasLimit())
+		seenSubnets = make(map[fleet.SubnetID]subnetUse, view.Nodes.GetAliasLimit())
 	}
 	reserve := fleet.NewReserve(view.Settings)
 	for node := range view.Nodes.AllNodes() {
@@ -52,13 +57,18 @@ func newTopology(view fleet.View) *topology {
 		if node.Facts.IsSelectable() && getTier(node, reserve) == tierVetted {
 			result.vettedTargets = append(result.vettedTargets, node)
 		}
-		if !node.Facts.IsHealthy() || seenSubnets[node.Subnet] {
-			continue
+		use := seenSubnets[node.Subnet]
+		if !use.hasHealthyNode && node.Facts.IsHealthy() {
+			use.hasHealthyNode = true
+			result.addNode(node)
+		}
+		if !use.hasUploadTarget && node.Facts.IsSelectable() && !reserve.IsReached(node.Space) {
+			use.hasUploadTarget = true
+			result.uploadTargets = append(result.uploadTargets, node)
 		}
 		if seenSubnets != nil {
-			seenSubnets[node.Subnet] = true
+			seenSubnets[node.Subnet] = use
 		}
-		result.addNode(node)
 	}
 	result.unitsPerPiece = max(result.nodeCount, unitsPerNode)
 	return result
@@ -70,6 +80,7 @@ func (topology *topology) addNode(node *fleet.Node) {
 		topology.unownedCounts = append(topology.unownedCounts, 0)
 	}
 	topology.nodeCount++
+	topology.healthyNodes = append(topology.healthyNodes, node)
 	topology.nodeCounts[node.Region]++
 	if node.Owner == fleet.NoOwner {
 		topology.unownedCounts[node.Region]++

@@ -18,9 +18,13 @@ type Assessor struct {
 	classes *nodeClasses
 	// backgroundTargets excludes the nodes that have only their repair reserve free.
 	repairTargets, backgroundTargets targetSet
-	// needsUnvettedTargets holds if unvetted nodes would replace excess slots, since too few vetted ones have room.
+	// vettedRoom is the number of healthy pieces of a segment that vetted nodes can take. needsUnvettedTargets holds if
+	// that is below ids.TotalPieces, and unvetted nodes can take others.
+	vettedRoom           int
 	needsUnvettedTargets bool
-	vettingTargets       []*fleet.Node
+	// vettingTargets are unvetted nodes that need pieces, and vettedTargets may replace a lost vetted piece.
+	// Both are truncated, which bounds the cost of a segment.
+	vettingTargets, vettedTargets []*fleet.Node
 	// counters holds values of type *counter.
 	counters *sync.Pool
 }
@@ -33,11 +37,14 @@ func NewAssessor(view fleet.View) *Assessor {
 	isBackgroundTarget := func(node *fleet.Node) bool {
 		return node.Facts.IsSelectable() && !reserve.IsReached(node.Space)
 	}
-	countTargetRoom := func(vettingFacts fleet.Facts) int {
-		return countRoom(view.Nodes, rules, func(node *fleet.Node) bool {
-			return node.Facts&fleet.Unvetted == vettingFacts && isBackgroundTarget(node)
-		})
+	unvettedRoom := countRoom(view.Nodes, rules, func(node *fleet.Node) bool {
+		return node.Facts.HasAny(fleet.Unvetted) && isBackgroundTarget(node)
+	})
+	var vettedTargets []*fleet.Node
+	if unvettedRoom > 0 {
+		vettedTargets = listVettedTargets(view.Nodes, rules, isBackgroundTarget)
 	}
+	vettedRoom := rules.CountMinHealth(vettedTargets)
 	space := MeasureSpace(view)
 	return &Assessor{
 		Policy:  newPolicy(view.Settings, space),
@@ -49,8 +56,10 @@ func NewAssessor(view fleet.View) *Assessor {
 			return node.Facts.IsSelectable()
 		}),
 		backgroundTargets:    newTargetSet(classes, view.Nodes, rules, isBackgroundTarget),
-		needsUnvettedTargets: countTargetRoom(0) < ids.MinimumCommitPieces && countTargetRoom(fleet.Unvetted) > 0,
+		vettedRoom:           vettedRoom,
+		needsUnvettedTargets: vettedRoom < ids.TotalPieces && unvettedRoom > 0,
 		vettingTargets:       listVettingTargets(view.Nodes, rules),
+		vettedTargets:        vettedTargets[:min(len(vettedTargets), 2*ids.TotalPieces)],
 		counters:             &sync.Pool{New: func() any { return newCounter(classes, view.Nodes, rules) }},
 	}
 }
@@ -83,13 +92,18 @@ func (assessor *Assessor) AssessHolders(holders *record.Holders, flags record.Fl
 	assessment := Assessment{Counts: slotCounter.countSlots(holders)}
 	assessment.Priority = assessor.getPriority(&assessment.Counts)
 	if assessment.Priority == PriorityNone && assessment.Counts.Movable == 0 {
-		if len(assessor.vettingTargets) > 0 {
+		writeCount := assessor.countVettedReplacements(holders, &assessment.Counts)
+		if writeCount > 0 && IsRebuildable(assessment.Counts, flags) {
+			assessment.Priority = PriorityBackground
+			assessment.TargetCount = writeCount
+			assessment.setWork(ActionRepair, assessor.getRank(PriorityBackground, &assessment.Counts), writeCount)
+		} else if len(assessor.vettingTargets) > 0 {
 			assessment.setVettingMove(assessor.findVettingSource(holders.GetAliases()))
 		}
 		return assessment
 	}
-	if assessment.Counts.Excess > 0 && assessor.needsUnvettedTargets {
-		assessment.Counts.Retained = assessor.countRetainedSlots(holders.GetAliases())
+	if counts := &assessment.Counts; counts.Excess+counts.Kept > 0 && assessor.needsUnvettedTargets {
+		counts.Retained, counts.RetainedOffline = assessor.countRetainedSlots(holders.GetAliases())
 	}
 	targets := &assessor.repairTargets
 	if assessment.Priority == PriorityBackground {

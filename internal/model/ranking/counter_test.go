@@ -134,3 +134,19 @@ func TestEveryWriteOfAPlanAddsAPiece(t *testing.T) {
 		}
 	}
 }
+
+func TestRepairSettlesAfterNewNodesLowerTheOwnerCap(t *testing.T) {
+	const ownedCount = 60
+	view := fleettest.ModifyNodes(fleettest.NewView(100), func(node *fleet.Node) {
+		if node.Alias <= ownedCount {
+			node.Region = fleet.RegionID((node.Alias - 1) / 20)
+			node.Owner = fleet.OwnerID(1 + node.Alias%5)
+		}
+	})
+	assessor := NewAssessor(view)
+	slots := newSlots(ownedCount)
+	executePlan(view, slots, assessor.PlanSlots(slots, 0), rand.New(rand.NewPCG(1, 1)))
+	if health := assessor.AssessSlots(slots, 0).Counts.Health; health < assessor.BackgroundThreshold {
+		t.Errorf("the repair left health %d under %+v, expected at least 60", health, assessor.GetRules())
+	}
+}

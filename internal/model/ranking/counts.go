@@ -15,6 +15,8 @@ type Counts struct {
 	Excess int
 	// Retained counts the slots of Excess that a repair leaves listed. See Assessor.countRetainedSlots.
 	Retained int
+	// RetainedOffline counts the slots of Kept that no repair replaces. See Assessor.countRetainedSlots.
+	RetainedOffline int
 	// WithoutTwoRegions is Health less the slots of the two regions that have the most.
 	WithoutTwoRegions int
 	// WithinGrace is the health that returns with the nodes that have been offline for less

@@ -98,14 +98,18 @@ func (assessor *Assessor) listMovedSlots(slots *record.Slots, isRebuildable bool
 func (assessor *Assessor) listRepairedSlots(slots *record.Slots, assessment *Assessment) []ids.PieceNumber {
 	var orders [ids.TotalPieces]replacementOrder
 	occupancy := assessor.rules.NewOccupancy()
-	retainedCount := 0
+	var retainedCount, retainedOfflineCount int
 	for number, slot := range slots {
 		state := occupancy.AddSlot(assessor.view.Nodes, slot.Alias, slot.Lost)
 		orders[number] = assessor.getReplacementOrder(slot, state)
-		isRetainable := state == placement.SlotExcess && !assessor.view.Nodes.GetFacts(slot.Alias).HasAny(fleet.Unvetted)
-		if isRetainable && retainedCount < assessment.Counts.Retained {
+		switch facts := assessor.view.Nodes.GetFacts(slot.Alias); {
+		case slot.Lost || facts.HasAny(fleet.Unvetted):
+		case state == placement.SlotExcess && retainedCount < assessment.Counts.Retained:
 			orders[number] = replaceNever
 			retainedCount++
+		case facts.IsWithinGrace() && retainedOfflineCount < assessment.Counts.RetainedOffline:
+			orders[number] = replaceNever
+			retainedOfflineCount++
 		}
 	}
 	numbers := make([]ids.PieceNumber, 0, assessment.WriteCount)

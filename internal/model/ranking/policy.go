@@ -142,7 +142,8 @@ func (policy *Policy) chooseWork(assessment *Assessment, flags record.Flags, tar
 		assessment.setWork(ActionRepair, RankMove, repairWriteCount)
 	case isRebuildable && assessment.Priority != PriorityNone && hasRepairTargets:
 		assessment.setWork(ActionRepair, policy.getRank(assessment.Priority, counts), repairWriteCount)
-		assessment.MinTargetCount = minTargetCount
+		// A worker may always find fewer targets than withinCapCount. It must then still settle the segment.
+		assessment.MinTargetCount = min(minTargetCount, policy.getSettledHealth()-counts.Health)
 	case isRebuildable && counts.Movable > 0 && targetCount > 0:
 		assessment.setWork(ActionMove, RankMove, counts.Movable)
 	// Salvage precedes a copy, which may fail for as long as its one source stays online. See Plan.FallbackSlots.
@@ -178,7 +179,7 @@ func (policy *Policy) getHealthLimit(counts *Counts) int {
 	if healthLimit-counts.Kept >= policy.getSettledHealth() {
 		return healthLimit - counts.Kept
 	}
-	return healthLimit
+	return healthLimit - counts.RetainedOffline
 }
 
 // getMinTargetCount returns the number of writes that justify the reads of a repair.

@@ -96,6 +96,59 @@ func TestExitsAndALowOwnerCapLeaveEnoughVettedPieces(t *testing.T) {
 	}
 }
 
+// newViewWithOneVettedRegion has 80 vetted nodes in region 0, and 130 unvetted ones in 6 others.
+func newViewWithOneVettedRegion() fleet.View {
+	return fleettest.ModifyNodes(fleettest.NewView(210), func(node *fleet.Node) {
+		if node.Alias > ids.TotalPieces {
+			node.Region = fleet.RegionID(1 + node.Alias%6)
+			node.Facts = fleet.Unvetted
+		}
+	})
+}
+
+// newMixedSlots returns slots on the first vettedCount aliases, and on unvettedCount aliases above 80.
+func newMixedSlots(vettedCount, unvettedCount int) *record.Slots {
+	slots := newSlots(vettedCount)
+	for index := range unvettedCount {
+		slots[vettedCount+index].Alias = ids.NodeAlias(ids.TotalPieces + 1 + index)
+	}
+	return slots
+}
+
+func TestRepairReplacesLostVettedPiecesOnVettedNodes(t *testing.T) {
+	view := newViewWithOneVettedRegion()
+	assessor := NewAssessor(view)
+	// These need an urgent, a normal, a background and no other repair.
+	for _, unvettedCount := range []int{1, 30, 42, 49} {
+		slots := newMixedSlots(ids.RequiredPieces-1, unvettedCount)
+		executePlan(view, slots, assessor.PlanSlots(slots, 0), rand.New(rand.NewPCG(1, 1)))
+		after := assessor.AssessSlots(slots, 0)
+		vettedCount := countVettedSlots(view, slots)
+		if vettedCount != placement.GuaranteedPieceCount || after.Counts.Health != 63 || after.Action != ActionNone {
+			t.Errorf("%d unvetted pieces: the repair left %d vetted pieces and %+v, expected 31, health 63 and no work",
+				unvettedCount, vettedCount, after)
+		}
+	}
+}
+
+func TestUrgentRepairKeepsVettedSlotsOnlyWithinTheOfflineGrace(t *testing.T) {
+	online := newViewWithOneVettedRegion()
+	for facts, expected := range map[fleet.Facts]struct{ health, vettedCount int }{
+		fleet.Offline: {49, 31}, offlineBeyondGrace: {66, 14},
+	} {
+		view := fleettest.SetFacts(online, 1, ids.TotalPieces, facts)
+		assessor := NewAssessor(view)
+		slots := newMixedSlots(40, 40)
+		executePlan(view, slots, assessor.PlanSlots(slots, 0), rand.New(rand.NewPCG(1, 1)))
+		after := assessor.AssessSlots(slots, 0)
+		vettedCount := countVettedSlots(online, slots)
+		if after.Counts.Health != expected.health || vettedCount != expected.vettedCount || after.Action != ActionNone {
+			t.Errorf("facts %d: the repair left %d vetted pieces and %+v, expected %+v and no work",
+				facts, vettedCount, after, expected)
+		}
+	}
+}
+
 func countVettedSlots(view fleet.View, slots *record.Slots) (vettedCount int) {
 	for _, slot := range slots {
 		if !slot.IsEmpty() && view.Nodes.GetFacts(slot.Alias) == 0 {

@@ -29,7 +29,8 @@ type policyCache struct {
 type targetPolicy struct {
 	view      fleet.View
 	expiresAt time.Time
-	// responsive omits the nodes whose transfers fail, and getFallback includes them.
+	// responsive omits the nodes whose transfers fail, and getFallback includes them. Both have the rules of view,
+	// which the shards enforce.
 	responsive  *placement.Selector
 	getFallback func() *placement.Selector
 }
@@ -68,7 +69,7 @@ func newTargetPolicy(view fleet.View, failingNodes []ids.NodeAlias) *targetPolic
 	return &targetPolicy{
 		view:        view,
 		expiresAt:   time.Now().Add(lifetime),
-		responsive:  placement.NewSelector(responsiveView),
+		responsive:  placement.NewSelector(responsiveView).WithRules(placement.NewRules(view)),
 		getFallback: sync.OnceValue(func() *placement.Selector { return placement.NewSelector(view) }),
 	}
 }

@@ -1,0 +1,25 @@
+package rebuild
+
+import (
+	"testing"
+
+	"github.com/nimbara/nimbara/internal/model/fleet"
+	"github.com/nimbara/nimbara/internal/model/fleet/fleettest"
+	"github.com/nimbara/nimbara/internal/model/ids"
+	"github.com/nimbara/nimbara/internal/model/placement"
+)
+
+func TestFailingNodesDoNotChangeTheRulesOfAWorker(t *testing.T) {
+	var failingNodes []ids.NodeAlias
+	view := fleettest.ModifyNodes(fleettest.NewEvenView(7, 20), func(node *fleet.Node) {
+		if node.Alias <= 49 {
+			node.Owner = 1
+		} else {
+			failingNodes = append(failingNodes, node.Alias)
+		}
+	})
+	actual := newTargetPolicy(view, failingNodes).responsive.GetRules()
+	if expected := placement.NewRules(view); actual != expected {
+		t.Errorf("the worker selects under %+v, expected the shards' rules %+v", actual, expected)
+	}
+}
