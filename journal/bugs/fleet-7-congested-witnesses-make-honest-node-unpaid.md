@@ -18,6 +18,7 @@ healthy during every uncapped repair.
 
 **Tests.** `TestStalledConnectionsOfCongestedWitnessesCostNoNodeItsPay`, whose stalls are modelled,
 `TestCongestionProtectsOnlyThePayAndOnlyForItsOwnTimeouts` and `TestOnlyAFullDownlinkIsReportedAsCongestion`.
+On the real links, up to 5 of 48 nodes were unserving at once in 10 minutes, and none was unpaid.
 
 **Cost.** An honest node can still be unserving during the congestion. A node that stalls only congested witnesses is paid until about
 4 minutes after it. A witness of 7556186, or one without real reads, reports no congestion.

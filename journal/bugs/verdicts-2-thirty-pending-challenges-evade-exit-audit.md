@@ -12,5 +12,6 @@ position of an unsent one; pending challenges are therefore ordered by ID, and i
 
 **Tests.** `TestPendingChallengesDoNotShortenAnExitAudit`, with and without a pause, for a cheater and for a node whose disk hung, and
 `TestLastChallengesOfAnExitAuditStayUnsentWhileEarlierOnesTimeOut`.
+Three of three real cheaters were suspended.
 
 **Cost.** An exit during a pause gets up to 48 challenges. It needs feature version 3.

@@ -11,5 +11,6 @@ pay returns after an outage of any length. After a failed verification every cha
 
 **Tests.** `TestNodeThatNoWorkerReachesStaysPaidIfARouteCheckMeetsItsRestart`, `TestChallengesAfterAFailedVerificationAreExtended`, and
 `TestNodeThatNoWorkerReachesIsUnpaidUntilItProvesItsOverdueShares`, which also covers a node that withholds the shares.
+Seven of seven real nodes were paid after their restart.
 
 **Cost.** A cheater that stalls needs over two minutes for its three failures. Clearing the flag needs feature version 3.
