@@ -273,8 +273,10 @@ type ListNodesResponse struct {
 	ControlTime int64 `protobuf:"varint,4,opt,name=control_time,json=controlTime,proto3" json:"control_time,omitempty"`
 	// For a FleetPrecondition. It is absent below feature version 3.
 	FleetRevision *uint64 `protobuf:"fixed64,5,opt,name=fleet_revision,json=fleetRevision,proto3,oneof" json:"fleet_revision,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Whether the control leader refuses writes, because too few nodes have been in contact.
+	IsFleetLeaseExpired bool `protobuf:"varint,6,opt,name=is_fleet_lease_expired,json=isFleetLeaseExpired,proto3" json:"is_fleet_lease_expired,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *ListNodesResponse) Reset() {
@@ -340,6 +342,13 @@ func (x *ListNodesResponse) GetFleetRevision() uint64 {
 		return *x.FleetRevision
 	}
 	return 0
+}
+
+func (x *ListNodesResponse) GetIsFleetLeaseExpired() bool {
+	if x != nil {
+		return x.IsFleetLeaseExpired
+	}
+	return false
 }
 
 type NodeStatus struct {
@@ -820,13 +829,14 @@ const file_adminpb_admin_proto_rawDesc = "" +
 	"\x0eOverridesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x12\n" +
-	"\x10ListNodesRequest\"\x82\x02\n" +
+	"\x10ListNodesRequest\"\xb7\x02\n" +
 	"\x11ListNodesResponse\x122\n" +
 	"\x05nodes\x18\x01 \x03(\v2\x1c.nimbara.admin.v1.NodeStatusR\x05nodes\x124\n" +
 	"\aregions\x18\x02 \x03(\v2\x1a.nimbara.control.v1.RegionR\aregions\x12!\n" +
 	"\fmass_silence\x18\x03 \x01(\bR\vmassSilence\x12!\n" +
 	"\fcontrol_time\x18\x04 \x01(\x03R\vcontrolTime\x12*\n" +
-	"\x0efleet_revision\x18\x05 \x01(\x06H\x00R\rfleetRevision\x88\x01\x01B\x11\n" +
+	"\x0efleet_revision\x18\x05 \x01(\x06H\x00R\rfleetRevision\x88\x01\x01\x123\n" +
+	"\x16is_fleet_lease_expired\x18\x06 \x01(\bR\x13isFleetLeaseExpiredB\x11\n" +
 	"\x0f_fleet_revision\"\xc8\x02\n" +
 	"\n" +
 	"NodeStatus\x126\n" +

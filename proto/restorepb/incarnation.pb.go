@@ -39,8 +39,10 @@ type Incarnation struct {
 	TokenCheckTime int64 `protobuf:"varint,6,opt,name=token_check_time,json=tokenCheckTime,proto3" json:"token_check_time,omitempty"`
 	// Set by a restore that keeps no coordinator's address, until a join token is created. Nodes are refused meanwhile.
 	AwaitsJoinToken bool `protobuf:"varint,7,opt,name=awaits_join_token,json=awaitsJoinToken,proto3" json:"awaits_join_token,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The nodes of RecordUnreadNodes that have not been listed since, in ascending order. The state machine sets it.
+	UnreadAliases []uint32 `protobuf:"varint,8,rep,packed,name=unread_aliases,json=unreadAliases,proto3" json:"unread_aliases,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Incarnation) Reset() {
@@ -122,6 +124,13 @@ func (x *Incarnation) GetAwaitsJoinToken() bool {
 	return false
 }
 
+func (x *Incarnation) GetUnreadAliases() []uint32 {
+	if x != nil {
+		return x.UnreadAliases
+	}
+	return nil
+}
+
 // Command is a log entry of the control group's incarnation module.
 type Command struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -129,6 +138,7 @@ type Command struct {
 	//
 	//	*Command_StartIncarnation
 	//	*Command_RecordListedNodes
+	//	*Command_RecordUnreadNodes
 	Operation     isCommand_Operation `protobuf_oneof:"operation"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -189,6 +199,15 @@ func (x *Command) GetRecordListedNodes() *RecordListedNodes {
 	return nil
 }
 
+func (x *Command) GetRecordUnreadNodes() *RecordUnreadNodes {
+	if x != nil {
+		if x, ok := x.Operation.(*Command_RecordUnreadNodes); ok {
+			return x.RecordUnreadNodes
+		}
+	}
+	return nil
+}
+
 type isCommand_Operation interface {
 	isCommand_Operation()
 }
@@ -201,9 +220,15 @@ type Command_RecordListedNodes struct {
 	RecordListedNodes *RecordListedNodes `protobuf:"bytes,2,opt,name=record_listed_nodes,json=recordListedNodes,proto3,oneof"`
 }
 
+type Command_RecordUnreadNodes struct {
+	RecordUnreadNodes *RecordUnreadNodes `protobuf:"bytes,3,opt,name=record_unread_nodes,json=recordUnreadNodes,proto3,oneof"`
+}
+
 func (*Command_StartIncarnation) isCommand_Operation() {}
 
 func (*Command_RecordListedNodes) isCommand_Operation() {}
+
+func (*Command_RecordUnreadNodes) isCommand_Operation() {}
 
 // RecordListedNodes admits nodes to garbage collection, once their pieces have been adopted.
 type RecordListedNodes struct {
@@ -267,11 +292,56 @@ func (x *RecordListedNodes) GetHasMarkedAbsentPieces() bool {
 	return false
 }
 
+// RecordUnreadNodes makes nodes unlisted, before pieces are marked lost that could not be read from them.
+type RecordUnreadNodes struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Aliases       []uint32               `protobuf:"varint,1,rep,packed,name=aliases,proto3" json:"aliases,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RecordUnreadNodes) Reset() {
+	*x = RecordUnreadNodes{}
+	mi := &file_restorepb_incarnation_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RecordUnreadNodes) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RecordUnreadNodes) ProtoMessage() {}
+
+func (x *RecordUnreadNodes) ProtoReflect() protoreflect.Message {
+	mi := &file_restorepb_incarnation_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RecordUnreadNodes.ProtoReflect.Descriptor instead.
+func (*RecordUnreadNodes) Descriptor() ([]byte, []int) {
+	return file_restorepb_incarnation_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *RecordUnreadNodes) GetAliases() []uint32 {
+	if x != nil {
+		return x.Aliases
+	}
+	return nil
+}
+
 var File_restorepb_incarnation_proto protoreflect.FileDescriptor
 
 const file_restorepb_incarnation_proto_rawDesc = "" +
 	"\n" +
-	"\x1brestorepb/incarnation.proto\x12\x12nimbara.restore.v1\"\x8d\x02\n" +
+	"\x1brestorepb/incarnation.proto\x12\x12nimbara.restore.v1\"\xb4\x02\n" +
 	"\vIncarnation\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x1d\n" +
 	"\n" +
@@ -281,15 +351,19 @@ const file_restorepb_incarnation_proto_rawDesc = "" +
 	"started_at\x18\x04 \x01(\x03R\tstartedAt\x12#\n" +
 	"\rallows_audits\x18\x05 \x01(\bR\fallowsAudits\x12(\n" +
 	"\x10token_check_time\x18\x06 \x01(\x03R\x0etokenCheckTime\x12*\n" +
-	"\x11awaits_join_token\x18\a \x01(\bR\x0fawaitsJoinToken\"\xbf\x01\n" +
+	"\x11awaits_join_token\x18\a \x01(\bR\x0fawaitsJoinToken\x12%\n" +
+	"\x0eunread_aliases\x18\b \x03(\rR\runreadAliases\"\x98\x02\n" +
 	"\aCommand\x12N\n" +
 	"\x11start_incarnation\x18\x01 \x01(\v2\x1f.nimbara.restore.v1.IncarnationH\x00R\x10startIncarnation\x12W\n" +
-	"\x13record_listed_nodes\x18\x02 \x01(\v2%.nimbara.restore.v1.RecordListedNodesH\x00R\x11recordListedNodesB\v\n" +
+	"\x13record_listed_nodes\x18\x02 \x01(\v2%.nimbara.restore.v1.RecordListedNodesH\x00R\x11recordListedNodes\x12W\n" +
+	"\x13record_unread_nodes\x18\x03 \x01(\v2%.nimbara.restore.v1.RecordUnreadNodesH\x00R\x11recordUnreadNodesB\v\n" +
 	"\toperation\"\x88\x01\n" +
 	"\x11RecordListedNodes\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x12\x18\n" +
 	"\aaliases\x18\x02 \x03(\rR\aaliases\x127\n" +
-	"\x18has_marked_absent_pieces\x18\x03 \x01(\bR\x15hasMarkedAbsentPiecesB,Z*github.com/nimbara/nimbara/proto/restorepbb\x06proto3"
+	"\x18has_marked_absent_pieces\x18\x03 \x01(\bR\x15hasMarkedAbsentPieces\"-\n" +
+	"\x11RecordUnreadNodes\x12\x18\n" +
+	"\aaliases\x18\x01 \x03(\rR\aaliasesB,Z*github.com/nimbara/nimbara/proto/restorepbb\x06proto3"
 
 var (
 	file_restorepb_incarnation_proto_rawDescOnce sync.Once
@@ -303,20 +377,22 @@ func file_restorepb_incarnation_proto_rawDescGZIP() []byte {
 	return file_restorepb_incarnation_proto_rawDescData
 }
 
-var file_restorepb_incarnation_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
+var file_restorepb_incarnation_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
 var file_restorepb_incarnation_proto_goTypes = []any{
 	(*Incarnation)(nil),       // 0: nimbara.restore.v1.Incarnation
 	(*Command)(nil),           // 1: nimbara.restore.v1.Command
 	(*RecordListedNodes)(nil), // 2: nimbara.restore.v1.RecordListedNodes
+	(*RecordUnreadNodes)(nil), // 3: nimbara.restore.v1.RecordUnreadNodes
 }
 var file_restorepb_incarnation_proto_depIdxs = []int32{
 	0, // 0: nimbara.restore.v1.Command.start_incarnation:type_name -> nimbara.restore.v1.Incarnation
 	2, // 1: nimbara.restore.v1.Command.record_listed_nodes:type_name -> nimbara.restore.v1.RecordListedNodes
-	2, // [2:2] is the sub-list for method output_type
-	2, // [2:2] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	3, // 2: nimbara.restore.v1.Command.record_unread_nodes:type_name -> nimbara.restore.v1.RecordUnreadNodes
+	3, // [3:3] is the sub-list for method output_type
+	3, // [3:3] is the sub-list for method input_type
+	3, // [3:3] is the sub-list for extension type_name
+	3, // [3:3] is the sub-list for extension extendee
+	0, // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_restorepb_incarnation_proto_init() }
@@ -327,6 +403,7 @@ func file_restorepb_incarnation_proto_init() {
 	file_restorepb_incarnation_proto_msgTypes[1].OneofWrappers = []any{
 		(*Command_StartIncarnation)(nil),
 		(*Command_RecordListedNodes)(nil),
+		(*Command_RecordUnreadNodes)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -334,7 +411,7 @@ func file_restorepb_incarnation_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_restorepb_incarnation_proto_rawDesc), len(file_restorepb_incarnation_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   3,
+			NumMessages:   4,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
