@@ -114,6 +114,7 @@ func registerComponents(registrar grpc.ServiceRegistrar, with dependencies) []fu
 	repairService := repair.NewService(repair.Config{
 		Groups: host, Fleet: state, Checker: segmentChecker, Keys: keys, Losses: suspects,
 		SyncFleet: objectServer.SyncFleet, ReportQueue: repair.NewQueueReporter(peers), Logger: logger,
+		GetIncarnation: state.GetIncarnation,
 	})
 	exits := exit.NewMonitor(exit.Config{
 		Groups:           host,

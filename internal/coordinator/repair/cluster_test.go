@@ -68,6 +68,7 @@ type testCluster struct {
 	reportedShardMask atomic.Uint32
 	// workerMemoryBudget is rebuild.Config.MemoryBudget.
 	workerMemoryBudget int64
+	incarnation        atomic.Uint64
 
 	mutex       sync.Mutex
 	view        fleet.View
@@ -119,6 +120,7 @@ func startCluster(t testing.TB, nodeCount, queueCapacity int) *testCluster {
 			}
 			return response, err
 		},
+		GetIncarnation: func() ids.Incarnation { return ids.Incarnation(cluster.incarnation.Load()) },
 	})
 	cluster.Register(cluster)
 	cluster.addNodes(nodeCount)

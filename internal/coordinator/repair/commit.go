@@ -44,6 +44,9 @@ func (service *Service) CommitResults(
 	if err := service.config.SyncFleet(ctx, term.shard, fleet.Epoch(request.FleetEpoch)); err != nil {
 		return nil, err
 	}
+	if leaseID := request.Lease.GetLeaseId(); service.isLeaseSuperseded(leaseID) {
+		return nil, fmt.Errorf("lease %d is from another cluster incarnation: %w", leaseID, rpcerror.ErrInvalidArgument)
+	}
 	for start := 0; start < len(segmentIDs); start += segmentsPerEntry {
 		end := min(start+segmentsPerEntry, len(segmentIDs))
 		entry := commitEntry{

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -52,7 +51,7 @@ func (service *Service) LeaseSegments(
 	defer term.isReportStale.Store(true)
 	assessor := service.config.Checker.GetShardAssessor(term.shard)
 	view := assessor.GetView()
-	response := &repairpb.LeaseSegmentsResponse{LeaseId: rand.Uint64(), FleetEpoch: uint64(view.Nodes.GetEpoch())}
+	response := &repairpb.LeaseSegmentsResponse{LeaseId: service.newLeaseID(), FleetEpoch: uint64(view.Nodes.GetEpoch())}
 	response.MaxRestoredHealth = uint32(assessor.MaxRestoredHealth)
 	if settings.RepairPaused.Get(view.Settings) {
 		return response, nil
@@ -150,7 +149,7 @@ func (service *Service) RenewLeases(
 		return nil, fmt.Errorf("request has %d leases, expected at most %d: %w",
 			len(request.Leases), maxRenewedLeases, rpcerror.ErrInvalidArgument)
 	}
-	if request.RestoredLease != nil {
+	if request.RestoredLease != nil && !service.isLeaseSuperseded(request.RestoredLease.LeaseId) {
 		if err := service.restoreLease(ctx, term, repairQueue, request.RestoredLease); err != nil {
 			return nil, err
 		}

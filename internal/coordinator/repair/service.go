@@ -36,6 +36,8 @@ type Config struct {
 	Fleet   fleet.Source
 	Checker *checker.Checker
 	Keys    *order.Keyring
+	// GetIncarnation returns the cluster incarnation, to which leases are bound.
+	GetIncarnation func() ids.Incarnation
 	// SyncFleet returns once a shard has applied at least epoch. It is
 	// (*metadata.Maintainer).SyncFleet.
 	SyncFleet func(ctx context.Context, shard ids.ShardID, epoch fleet.Epoch) error
