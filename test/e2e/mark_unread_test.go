@@ -36,3 +36,28 @@ func TestPiecesThatWereMarkedUnreadCountAgainWhenTheirNodesReturn(t *testing.T) 
 		t.Errorf("reconcile returned %+v, expected %d adoptions and a recoverable segment", result, marking.MarkedPieces)
 	}
 }
+
+func TestMarkingUnreadPiecesMakesAListedNodeUnlisted(t *testing.T) {
+	t.Parallel()
+	cluster := startSmallCluster(t, map[string]string{"repair.paused": "true"}).Cluster
+	operated := operatedCluster{Cluster: cluster, t: t}
+	testcheck.RequireNoError(t, putText(t.Context(), cluster.Client, auditBucket, "key", "text", client.Conditions{}))
+	restoreCoordinators(t, cluster, createBackup(t, cluster))
+	operated.waitForNodeCount(fleet.StateOnline, smallClusterNodeCount)
+	operated.requireSuccess("reconcile")
+	absentNames := formatNodeNames(ids.RequiredPieces-1, smallClusterNodeCount)
+	testcheck.RequireNoError(t, cluster.Kill(absentNames...))
+	marking := decodeAdminOutput[backup.Reconciliation](t, cluster, "reconcile", "--mark-unread")
+	if marking.MarkedPieces == 0 || marking.UnlistedNodes != marking.MarkedPieces {
+		t.Errorf("reconcile returned %+v, expected an unlisted node for each marked piece", marking)
+	}
+	resumeAfterRestore(t, cluster)
+	waitForOfflineCount(t, cluster, len(absentNames))
+
+	testcheck.RequireNoError(t, cluster.Start(absentNames...))
+	operated.waitForNodeCount(fleet.StateOnline, smallClusterNodeCount)
+	result := decodeAdminOutput[backup.Reconciliation](t, cluster, "reconcile")
+	if result.AdoptedPieces < marking.MarkedPieces || result.UnlistedNodes != 0 || result.UnrecoverableSegments != 0 {
+		t.Errorf("reconcile returned %+v, expected %d adoptions and a recoverable segment", result, marking.MarkedPieces)
+	}
+}

@@ -2,6 +2,7 @@ package control
 
 import (
 	"fmt"
+	"slices"
 	"sync/atomic"
 
 	"google.golang.org/protobuf/proto"
@@ -73,11 +74,24 @@ func (module *incarnationModule) Apply(change *Change, command *restorepb.Comman
 				module.unlistedNodes.remove(change.Store, row)
 			}
 		}
+		module.updateUnreadNodes(change, nil)
 		if record := module.record.Load(); record != nil && operation.RecordListedNodes.GetHasMarkedAbsentPieces() {
 			record = proto.CloneOf(record)
 			record.AllowsAudits = true
 			module.storeRecord(change, record)
 		}
+		return nil, nil
+	case *restorepb.Command_RecordUnreadNodes:
+		aliases := operation.RecordUnreadNodes.GetAliases()
+		isUnknown := func(alias uint32) bool { return change.state.GetNode(ids.NodeAlias(alias)) == nil }
+		if currentNumber == 0 || slices.ContainsFunc(aliases, isUnknown) {
+			return newInvalidArgument("aliases are %v in incarnation %d, expected known nodes and an incarnation above 0",
+				aliases, currentNumber), nil
+		}
+		for _, alias := range aliases {
+			module.requireListing(change, ids.NodeAlias(alias))
+		}
+		module.updateUnreadNodes(change, aliases)
 		return nil, nil
 	default:
 		return newInvalidArgument("incarnation command has no operation"), nil
@@ -88,6 +102,20 @@ func (module *incarnationModule) requireListing(change *Change, alias ids.NodeAl
 	module.unlistedNodes.put(change.Store, wrapperspb.UInt32(uint32(alias)))
 }
 
+// updateUnreadNodes adds addedAliases to the record's UnreadAliases, and removes the listed nodes.
+// It writes nothing below feature.Version3, where both lists are empty.
+func (module *incarnationModule) updateUnreadNodes(change *Change, addedAliases []uint32) {
+	aliases := slices.Concat(module.record.Load().GetUnreadAliases(), addedAliases)
+	if len(aliases) == 0 {
+		return
+	}
+	aliases = slices.DeleteFunc(aliases, func(alias uint32) bool { return module.unlistedNodes.get(alias) == nil })
+	slices.Sort(aliases)
+	record := proto.CloneOf(module.record.Load())
+	record.UnreadAliases = slices.Compact(aliases)
+	module.storeRecord(change, record)
+}
+
 // replaceRecord stores record and requires a new listing from every node.
 func (module *incarnationModule) replaceRecord(change *Change, record *restorepb.Incarnation) {
 	record = proto.CloneOf(record)
@@ -95,6 +123,7 @@ func (module *incarnationModule) replaceRecord(change *Change, record *restorepb
 	keepsEarlierLoss := len(change.state.ListUnlistedNodes()) > 0
 	if change.FeatureVersion >= feature.Version3 {
 		record.TokenCheckTime = int64(change.state.GetTokenCheckTime(clustertime.Time(record.LostSince), true))
+		record.UnreadAliases = module.record.Load().GetUnreadAliases()
 		// A node that this state lacks or has disqualified may still return with the pieces of an earlier loss.
 		keepsEarlierLoss = module.record.Load() != nil
 	}

@@ -20,7 +20,9 @@ func (server *Server) ExecuteCommand(ctx context.Context, command *restorepb.Com
 // GetProgress implements restorepb.ReconciliationServer.
 func (server *Server) GetProgress(ctx context.Context, _ *restorepb.GetProgressRequest) (*restorepb.Progress, error) {
 	progress := &restorepb.Progress{SupersedingIncarnation: uint64(server.GetSupersedingIncarnation())}
-	err := server.Groups.GetGroup(ids.ControlGroup).Read(ctx, func(kv.Reader, clustertime.Time) error {
+	group := server.Groups.GetGroup(ids.ControlGroup)
+	err := group.Read(ctx, func(kv.Reader, clustertime.Time) error {
+		progress.FeatureVersion = group.GetFeatureVersion()
 		progress.Incarnation = server.Control.GetIncarnationRecord()
 		for _, alias := range server.Control.ListUnlistedNodes() {
 			progress.UnlistedAliases = append(progress.UnlistedAliases, uint32(alias))

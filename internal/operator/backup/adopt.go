@@ -12,6 +12,7 @@ import (
 
 	"github.com/nimbara/nimbara/internal/coordinator/metadata"
 	"github.com/nimbara/nimbara/internal/model/clustertime"
+	"github.com/nimbara/nimbara/internal/model/feature"
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/model/record"
 	"github.com/nimbara/nimbara/internal/model/settings"
@@ -40,6 +41,10 @@ type adopter struct {
 
 	// mayBeMarkedUnread has the nodes whose pieces an earlier run may have marked lost without reading them.
 	mayBeMarkedUnread map[ids.NodeAlias]bool
+	// canRecordUnreadNodes is set if the control group accepts restorepb.RecordUnreadNodes.
+	canRecordUnreadNodes bool
+	// recordedUnreadNodes has each uint32 alias for which this run has committed that command.
+	recordedUnreadNodes sync.Map
 
 	// failedNodes has the alias of each node that has left a listing or a read unanswered in all attempts.
 	failedNodes sync.Map
@@ -60,9 +65,13 @@ func newAdopter(coordinators *router.Router, config verify.Config, progress *res
 		isDeferred:        map[ids.NodeAlias]bool{},
 	}
 	run.config.HasFailed = run.hasFailed
+	run.canRecordUnreadNodes = progress.Incarnation != nil && progress.FeatureVersion >= feature.Version3
 	for _, alias := range progress.UnlistedAliases {
 		run.listErrors[ids.NodeAlias(alias)] = nil
 		run.mayBeMarkedUnread[ids.NodeAlias(alias)] = progress.GetIncarnation().GetAllowsAudits()
+	}
+	for _, alias := range progress.GetIncarnation().GetUnreadAliases() {
+		run.mayBeMarkedUnread[ids.NodeAlias(alias)] = true
 	}
 	view, _ := config.Cluster.GetView()
 	if progress.Incarnation != nil && settings.GCPaused.Get(view.Settings) {

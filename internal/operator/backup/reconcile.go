@@ -99,6 +99,12 @@ func Reconcile(ctx context.Context, coordinators *router.Router, config verify.C
 		}
 	}
 	result.UnlistedNodes = len(progress.UnlistedAliases) - len(listed.Aliases)
+	for node := range view.Nodes.AllNodes() {
+		_, isRecorded := run.recordedUnreadNodes.Load(uint32(node.Alias))
+		if isRecorded && !slices.Contains(progress.UnlistedAliases, uint32(node.Alias)) {
+			result.UnlistedNodes++
+		}
+	}
 	if len(listed.Aliases) > 0 || listed.HasMarkedAbsentPieces {
 		_, err = CallReconciliation(ctx, coordinators, ids.ControlGroup, restorepb.ReconciliationClient.ExecuteCommand,
 			&restorepb.Command{Operation: &restorepb.Command_RecordListedNodes{RecordListedNodes: listed}})
@@ -138,6 +144,7 @@ func (run *adopter) markAbsentPieces(ctx context.Context, marksUnread bool) (res
 	config.ReportDefects = func(ctx context.Context, _ []record.View, defects []verify.Defects) error {
 		view, _ := config.Cluster.GetView()
 		var segments []*restorepb.SegmentSlots
+		var unreadAliases []uint32
 		markedCount, uncheckedCount := 0, 0
 		for _, defect := range defects {
 			id := defect.Segment.GetID()
@@ -151,6 +158,7 @@ func (run *adopter) markAbsentPieces(ctx context.Context, marksUnread bool) (res
 				default:
 					if isUnread {
 						run.deferNode(slot.Alias) // A later run lists the piece again.
+						unreadAliases = append(unreadAliases, uint32(slot.Alias))
 					}
 					slots.PieceNumbers = append(slots.PieceNumbers, uint32(number))
 					slots.Aliases = append(slots.Aliases, uint32(slot.Alias))
@@ -166,12 +174,38 @@ func (run *adopter) markAbsentPieces(ctx context.Context, marksUnread bool) (res
 		result.MarkedPieces += markedCount
 		result.UncheckedPieces += uncheckedCount
 		resultMutex.Unlock()
+		if err := run.recordUnreadNodes(ctx, unreadAliases); err != nil {
+			return err
+		}
 		return markSlotsLost(ctx, run.coordinators, segments)
 	}
 	report, err := verify.VerifySegments(ctx, config, verify.NewClusterSource(run.coordinators, verify.Scope{}))
 	result.Segments = report.Segments
 	result.UnrecoverableSegments = report.Unrecoverable
 	return result, err
+}
+
+// recordUnreadNodes makes aliases unlisted, also if an earlier run has listed them. It precedes the marks,
+// so an interrupted run leaves none that no later run would check.
+func (run *adopter) recordUnreadNodes(ctx context.Context, aliases []uint32) error {
+	aliases = slices.DeleteFunc(aliases, func(alias uint32) bool {
+		_, isRecorded := run.recordedUnreadNodes.Load(alias)
+		return isRecorded
+	})
+	if len(aliases) == 0 || !run.canRecordUnreadNodes {
+		return nil
+	}
+	slices.Sort(aliases)
+	unread := &restorepb.RecordUnreadNodes{Aliases: slices.Compact(aliases)}
+	_, err := CallReconciliation(ctx, run.coordinators, ids.ControlGroup, restorepb.ReconciliationClient.ExecuteCommand,
+		&restorepb.Command{Operation: &restorepb.Command_RecordUnreadNodes{RecordUnreadNodes: unread}})
+	if err != nil {
+		return fmt.Errorf("record %d nodes with unread pieces: %w", len(unread.Aliases), err)
+	}
+	for _, alias := range unread.Aliases {
+		run.recordedUnreadNodes.Store(alias, true)
+	}
+	return nil
 }
 
 // markSlotsLost requires that segments are in one shard, as those of one page are.
