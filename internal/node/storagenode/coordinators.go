@@ -9,6 +9,7 @@ import (
 	"math/rand/v2"
 	"path/filepath"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc"
@@ -42,6 +43,8 @@ type member struct {
 	clientTLS     *tls.Config
 	// incarnations refuses superseded coordinators, whose filters lack the newer pieces.
 	incarnations incarnation.Tracker
+	// announcedAddresses is from the last address notice. It is nil after each accepted heartbeat.
+	announcedAddresses atomic.Pointer[[]string]
 }
 
 func loadMember(dataDirectory string) (*member, error) {
@@ -88,10 +91,14 @@ func (m *member) isTokenReplaced(current *session, memberAddresses []string) boo
 // listCoordinators returns the addresses of current in random order, then the other addresses
 // of a new join token, with which an owner can name new coordinators. Those of an older token
 // are former coordinators, at which the node could follow a trial restore and never return.
+// The addresses of a notice are last.
 func (m *member) listCoordinators(current *session) []string {
 	sources := [][]string{current.CoordinatorAddresses}
 	if current.ReplacedTokenDigest != m.getTokenDigest() {
 		sources = append(sources, m.token.CoordinatorAddresses)
+	}
+	if announced := m.announcedAddresses.Load(); announced != nil {
+		sources = append(sources, *announced)
 	}
 	var addresses []string
 	for _, source := range sources {

@@ -32,6 +32,8 @@ type handler struct {
 	storeErrorLog rate.Sometimes
 	// hasServed is set by every request, and cleared by the memory release.
 	hasServed atomic.Bool
+	// announcedAddresses is that of member.
+	announcedAddresses *atomic.Pointer[[]string]
 }
 
 func (h *handler) Get(

@@ -141,6 +141,7 @@ func (loop *heartbeatLoop) sendHeartbeat(ctx context.Context) error {
 				next.ReplacedTokenDigest = n.getTokenDigest()
 			}
 			n.session.Store(next)
+			n.announcedAddresses.Store(nil)
 			n.counter.recordReply(reply)
 			n.store.SetReservedBytes(reply.GetReservedBytes())
 			if next.filterGeneration != current.filterGeneration ||

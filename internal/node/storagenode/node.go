@@ -87,6 +87,8 @@ func Run(ctx context.Context, dataDirectory string, options Options) (err error)
 		session:       &n.session,
 		logger:        n.logger,
 		storeErrorLog: rate.Sometimes{Interval: storeErrorLogInterval},
+
+		announcedAddresses: &n.announcedAddresses,
 	}
 	return n.serveRequests(ctx)
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/nimbara/nimbara/internal/base/bufferpool"
 	"github.com/nimbara/nimbara/internal/coding/merkle"
 	"github.com/nimbara/nimbara/internal/node/piecestore"
+	"github.com/nimbara/nimbara/internal/rpc/addressnotice"
 	"github.com/nimbara/nimbara/internal/rpc/piecerpc"
 )
 
@@ -25,6 +26,12 @@ func (h *handler) Put(
 			end++
 		}
 		h.authorizePuts(items[start:end], results[start:end])
+	}
+	// A notice is no valid piece, so it gets no receipt below.
+	if len(items) == 1 && results[0].Status == piecerpc.StatusOK {
+		if addresses := addressnotice.ParseItem(&items[0]); addresses != nil {
+			h.announcedAddresses.Store(new(addresses))
+		}
 	}
 	storage := pieceSlices.Get(len(items))
 	defer storage.Release()

@@ -73,6 +73,18 @@ func CheckSyntax(address string) error {
 	return nil
 }
 
+// NewDialer returns a dialer that applies CheckIP to each resolved address.
+func NewDialer(allowPrivate bool) *net.Dialer {
+	checkDestination := func(_, resolved string, _ syscall.RawConn) error {
+		destination, err := netip.ParseAddrPort(resolved)
+		if err != nil {
+			return err
+		}
+		return CheckIP(destination.Addr(), allowPrivate)
+	}
+	return &net.Dialer{Control: checkDestination}
+}
+
 // Func is the signature of Dial.
 type Func func(ctx context.Context, id ids.NodeID, address string, allowPrivate bool) error
 
@@ -82,14 +94,7 @@ func Dial(ctx context.Context, id ids.NodeID, address string, allowPrivate bool)
 	if err := CheckSyntax(address); err != nil {
 		return err
 	}
-	checkDestination := func(_, resolved string, _ syscall.RawConn) error {
-		destination, err := netip.ParseAddrPort(resolved)
-		if err != nil {
-			return err
-		}
-		return CheckIP(destination.Addr(), allowPrivate)
-	}
-	dialer := tls.Dialer{NetDialer: &net.Dialer{Control: checkDestination}, Config: pki.NewNodeDialTLS(id)}
+	dialer := tls.Dialer{NetDialer: NewDialer(allowPrivate), Config: pki.NewNodeDialTLS(id)}
 	connection, err := dialer.DialContext(ctx, "tcp", address)
 	if err != nil {
 		return fmt.Errorf("dial back %s: %w", address, err)
