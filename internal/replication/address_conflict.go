@@ -60,10 +60,30 @@ func (h *Host) getMemberAddresses(member *pb.Member) AddressConflict {
 // listMembers requires h.mutex.
 func (h *Host) listMembers() (members []Member) {
 	for _, addresses := range h.listMemberAddresses() {
-		address := cmp.Or(h.resolvedAddresses[addresses], addresses.Replicated, addresses.Configured)
-		members = append(members, Member{Name: addresses.Name, Address: address})
+		members = append(members, Member{Name: addresses.Name, Address: h.selectAddress(addresses)})
 	}
 	return members
+}
+
+// selectAddress requires h.mutex.
+func (h *Host) selectAddress(addresses AddressConflict) string {
+	return cmp.Or(h.resolvedAddresses[addresses], addresses.Replicated, addresses.Configured)
+}
+
+// prependAddressUpdates returns change, preceded by the update of each member that has left or taken the
+// address of added by an edit of the configuration files. The result requires h.mutex.
+func (h *Host) prependAddressUpdates(change consensus.MembershipChange, added Member) consensus.MembershipChange {
+	return func(membership *pb.Membership) error {
+		for _, member := range membership.Members {
+			address := h.selectAddress(h.getMemberAddresses(member))
+			isAffected := address == added.Address || member.Address == added.Address && member.Name != added.Name
+			if isAffected && address != member.Address {
+				member.Address = address
+				member.OverridesConfiguredAddress = true
+			}
+		}
+		return change(membership)
+	}
 }
 
 // ListAddressConflicts returns the members with several addresses. It includes the local member.

@@ -3,6 +3,7 @@ package replication_test
 import (
 	"os"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/nimbara/nimbara/internal/base/testcheck"
@@ -34,4 +35,23 @@ func TestEmptyMemberWithFormerAddressesRejoins(t *testing.T) {
 	}
 	cluster.waitUntilRecovered()
 	cluster.expectAllOn(empty, "value")
+}
+
+func TestAddChecksTheAddressesOfTheConfigurationFiles(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, 3, 1, 3)
+	founder := cluster.members[0]
+	cluster.stop(cluster.members...)
+	moved := cluster.newMember()
+	moved.Name = founder.Name
+	moved.directory = founder.directory
+	cluster.config.Members = slices.Clone(cluster.config.Members)
+	cluster.config.Members[0] = moved.Member
+	cluster.start(cluster.members[1:]...)
+
+	err := cluster.changeMembership(newAddRequest("duplicate", moved.Address))
+	if err == nil || !strings.Contains(err.Error(), "belongs to coordinator") {
+		t.Errorf("adding a member at the new address of %s returned %v, expected a refusal", moved.Name, err)
+	}
+	testcheck.RequireNoError(t, cluster.changeMembership(newAddRequest("added", founder.Address)))
 }

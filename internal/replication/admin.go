@@ -84,6 +84,9 @@ func (s adminServer) ChangeMembership(
 		return nil, fmt.Errorf("%w: the certificate of coordinator %q is revoked; use another name",
 			rpcerror.ErrInvalidArgument, addedName)
 	}
+	if address := cmp.Or(request.GetAdd().GetAddress(), request.GetReplace().GetAddress()); address != "" {
+		change = s.host.prependAddressUpdates(change, Member{Name: addedName, Address: address})
+	}
 	control := s.host.groups[ids.ControlGroup]
 	for {
 		result, err := control.submitWrite(ctx, func(node *consensus.Node, complete consensus.Completion) {
