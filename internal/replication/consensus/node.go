@@ -53,6 +53,8 @@ type Node struct {
 	// membership is the newest version known, from the control group or from gossip.
 	// It is nil on an empty disk until a peer reports it.
 	membership *pb.Membership
+	// storedMembership is the last version on the local disk at the node's start, or nil.
+	storedMembership *pb.Membership
 	// departureDeadlines has the tick at which the control leader drops each member that is in no configuration.
 	departureDeadlines map[string]int64
 	// peerNames is the sorted union of seeds and membership, without name.
@@ -93,6 +95,9 @@ func NewNode(config Config) *Node {
 	node.setMembership(nil)
 	for id, stored := range config.Replicas {
 		node.groups = append(node.groups, newGroup(node, ids.GroupID(id), stored))
+	}
+	if control := node.groups[ids.ControlGroup]; control.applied != nil {
+		node.storedMembership = control.previewState(control.log.getLast().index).Membership
 	}
 	return node
 }

@@ -172,14 +172,20 @@ func (g *group) listOtherMembers(configuration *pb.Configuration, additional []s
 // A member outside configuration may have a later history: one that an override excluded can have
 // continued by another override, and the disk of a sole voter can predate the group's growth. Neither has
 // happened if a replica is still active, because that has run since the last complete poll.
+//
+// An excluded member whose removal the local disk has recorded has not become a voter after that disk's state.
 func (g *group) listPolledMembers(configuration *pb.Configuration) []string {
+	isIgnored := func(member string) bool {
+		return g.node.isOutdated(member) ||
+			slices.Contains(configuration.AbsentMembers, member) && g.node.isLeavingSinceStart(member)
+	}
 	switch {
 	case slices.ContainsFunc(configuration.Replicas, g.isActive):
 		return g.listOtherMembers(configuration, nil)
 	case g.isSoleVoter(configuration):
-		return g.listOtherMembers(configuration, slices.DeleteFunc(g.node.listMemberNames(), g.node.isOutdated))
+		return g.listOtherMembers(configuration, slices.DeleteFunc(g.node.listMemberNames(), isIgnored))
 	default:
-		isUnneeded := func(member string) bool { return g.getIntendedRole(member) == roleNone || g.node.isOutdated(member) }
+		isUnneeded := func(member string) bool { return g.getIntendedRole(member) == roleNone || isIgnored(member) }
 		absentMembers := slices.DeleteFunc(slices.Clone(configuration.AbsentMembers), isUnneeded)
 		return g.listOtherMembers(configuration, absentMembers)
 	}
@@ -190,6 +196,10 @@ func (g *group) listPolledMembers(configuration *pb.Configuration) []string {
 func (n *Node) SetOutdatedMembers(members []string) { n.outdatedMembers = members }
 
 func (n *Node) isOutdated(member string) bool { return slices.Contains(n.outdatedMembers, member) }
+
+func (n *Node) isLeavingSinceStart(member string) bool {
+	return FindMember(n.storedMembership, member).GetIsLeaving() && FindMember(n.membership, member).GetIsLeaving()
+}
 
 // listUnanswered returns the polled members that have not answered, or that still
 // lead: such a leader may count acknowledgements that were lost. A replica that has joined

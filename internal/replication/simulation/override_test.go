@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"time"
@@ -9,6 +10,7 @@ import (
 	"github.com/nimbara/nimbara/internal/model/feature"
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/replication/consensus"
+	pb "github.com/nimbara/nimbara/proto/replicationpb"
 )
 
 // requestOverride sends one override to every process, as the operator's command does. Each
@@ -257,4 +259,31 @@ func TestEmptyMemberAcceptsAnOverrideThatHasAlreadyFinished(t *testing.T) {
 		s.advance(20 * time.Second)
 		s.checkLiveness()
 	})
+}
+
+func TestSurvivorsRestartWithoutAnExcludedMemberThatIsBeingReplaced(t *testing.T) {
+	for name, survivorCount := range map[string]int{"sole voter": 1, "two voters": 2} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, 3, 3, 5, func(s *simulation) {
+				survivors := s.members[:survivorCount]
+				s.stopAllExcept()
+				s.continueWith(survivors...)
+				s.advance(2 * time.Second)
+				// One change, so that the crash precedes the departure of at least one member.
+				s.changeMembership(func(membership *pb.Membership) (err error) {
+					for _, excluded := range s.members[survivorCount:] {
+						newName := "new-" + excluded.name
+						err = errors.Join(err, consensus.ReplaceMember(excluded.name, newName, newName)(membership))
+					}
+					return err
+				})
+				s.stopAllExcept()
+				s.stopAllExcept(survivors...)
+				for _, process := range s.listProcesses() {
+					process.node.SetOutdatedMembers([]string{"new-member-1", "new-member-2"})
+				}
+				s.waitUntilAllServed(15 * time.Second)
+			})
+		})
+	}
 }
