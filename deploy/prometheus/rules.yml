@@ -134,6 +134,14 @@ groups:
           summary: "Over a third of the nodes send no heartbeats but answer probes."
           runbook: docs/runbooks.md#masssilence
 
+      - alert: FleetLeaseExpired
+        expr: max(nimbara_fleet_lease_expired) == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "Writes are refused, because too few nodes are in contact with the coordinators."
+          runbook: docs/runbooks.md#fleetleaseexpired
+
       - alert: DuplicateNodes
         expr: max(nimbara_nodes_duplicated) > 0
         for: 30m

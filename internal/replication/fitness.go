@@ -56,6 +56,7 @@ func (h *Host) tickNode(node *consensus.Node) {
 	for _, group := range h.groups {
 		node.RecordRequests(group.id, int(group.requestCount.Swap(0)))
 	}
+	node.SetLockedOut(h.transport.IsLockedOut())
 	node.Tick()
 	h.majorityClock.Store(int64(node.GetMajorityClock()))
 }

@@ -45,6 +45,7 @@ func (service adminService) ListNodes(
 	}
 	records := service.replica.state.ListNodes()
 	response.Regions = service.replica.state.ListRegions()
+	response.IsFleetLeaseExpired = service.CheckFleetLease() != nil
 	term.withTracker(func(tracker *liveness.Tracker, now time.Duration) {
 		response.MassSilence = tracker.IsMassTimeoutContradicted() || service.hasStagedSilence.Load()
 		for _, record := range records {

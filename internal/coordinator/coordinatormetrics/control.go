@@ -23,6 +23,8 @@ var (
 	trashBytes  = describeMetric("nimbara_nodes_trash_bytes", "The part of the used space that is trash.")
 	massSilence = describeMetric("nimbara_nodes_mass_silence",
 		"1 while over a third of the nodes send no heartbeats but answer probes.")
+	fleetLeaseExpired = describeMetric("nimbara_fleet_lease_expired",
+		"1 while writes are refused, because too few nodes are in contact.")
 
 	repairThreshold = describeMetric("nimbara_repair_threshold", "The setting repair.threshold.")
 	urgentThreshold = describeMetric("nimbara_repair_urgent_threshold", "The setting repair.urgent_threshold.")
@@ -123,4 +125,5 @@ func collectNodes(output sink, response *adminpb.ListNodesResponse) {
 	output.addGauge(usedBytes, ranking.SumReports(usedByteCounts))
 	output.addGauge(trashBytes, ranking.SumReports(trashByteCounts))
 	output.addFlag(massSilence, response.MassSilence)
+	output.addFlag(fleetLeaseExpired, response.IsFleetLeaseExpired)
 }

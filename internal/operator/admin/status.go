@@ -196,6 +196,7 @@ func composeStatus(sources statusSources) Status {
 		status.addCriticalAlert("control_unavailable", "node states are unknown: %v", sources.nodesErr)
 	} else {
 		status.addNodes(sources.nodes)
+		status.addNodeContactAlerts(sources.nodes, sources.reconciliation.GetIncarnation())
 		if sources.settings != nil {
 			status.addReadinessAlerts(sources.nodes, *sources.settings)
 		}
@@ -283,12 +284,6 @@ func (status *Status) addNodes(response *adminpb.ListNodesResponse) {
 	status.OfflineNodes = new(len(listActiveWith(members, fleet.Offline)))
 	status.Capacity = sumCapacity(response.Nodes)
 	status.addOutageAlerts(members)
-	if response.MassSilence {
-		status.addCriticalAlert(
-			"mass_silence",
-			"over a third of the nodes send no heartbeats but answer probes: check the network path to the coordinators",
-		)
-	}
 	if duplicateCount > 0 {
 		status.addAlert("duplicate_nodes", "%d node identities each run in two processes", duplicateCount)
 	}

@@ -68,6 +68,8 @@ type Node struct {
 	querySequence uint64
 
 	judge *fitness.Judge
+	// isLockedOut is set by SetLockedOut.
+	isLockedOut bool
 	// links has an element for each key of peers.
 	links         map[string]*link
 	callerReports map[string]callerReport

@@ -34,6 +34,20 @@ func (n *Node) reopenLink(member string, hasRestarted bool) {
 	n.sendProbe(member)
 }
 
+// SetLockedOut states whether a peer refuses this node because of the access lock. It has no effect on a node
+// that follows the control leader, since that peer only lags. The probes of the lock's duration are discarded.
+func (n *Node) SetLockedOut(isRefused bool) {
+	wasLockedOut := n.isLockedOut
+	n.isLockedOut = isRefused && !n.followsControl()
+	if !wasLockedOut || n.isLockedOut {
+		return
+	}
+	for _, probed := range n.links {
+		probed.DiscardSamples()
+		probed.pendingProbes = nil
+	}
+}
+
 // sendProbe skips an unreachable member, and one whose program does not answer probes.
 func (n *Node) sendProbe(member string) {
 	if n.getGossip(member).GetFitness() == nil {

@@ -31,6 +31,10 @@ const (
 
 // findSymptoms compares the node with its peers, so a fault that all of them share is no symptom.
 func (n *Node) findSymptoms() fitness.Symptoms {
+	if n.isLockedOut {
+		// The lock makes every comparison invalid.
+		return fitness.Symptoms{fitness.CauseLockedOut: `its peers refuse it until "nimbara admin access unlock"`}
+	}
 	symptoms := fitness.Symptoms{
 		fitness.CauseControlLag:  n.describeControlLag(),
 		fitness.CauseSlowNetwork: n.describeSlowNetwork(),

@@ -20,6 +20,7 @@ const (
 	CauseSlowNetwork Cause = "slow_network"
 	CauseSlowDisk    Cause = "slow_disk"
 	CauseCallerLink  Cause = "caller_link"
+	CauseLockedOut   Cause = "locked_out"
 )
 
 // These causes are only reported.
@@ -29,7 +30,9 @@ const (
 	CauseDiskSpace  Cause = "disk_space"
 )
 
-var unfitCauses = []Cause{CauseControlLag, CausePartitioned, CauseSlowNetwork, CauseSlowDisk, CauseCallerLink}
+var unfitCauses = []Cause{
+	CauseControlLag, CausePartitioned, CauseSlowNetwork, CauseSlowDisk, CauseCallerLink, CauseLockedOut,
+}
 
 // Causes lists every Cause.
 var Causes = append(slices.Clip(unfitCauses), CauseBrokenLink, CauseClockSkew, CauseDiskSpace)

@@ -11,6 +11,8 @@ import (
 	pb "github.com/nimbara/nimbara/proto/replicationpb"
 
 	"github.com/nimbara/nimbara/internal/base/poll"
+	"github.com/nimbara/nimbara/internal/model/controlerror"
+	"github.com/nimbara/nimbara/internal/model/rpcerror"
 )
 
 const (
@@ -34,6 +36,8 @@ type sender struct {
 	cancel               context.CancelFunc
 	outbox               *outbox
 	acknowledgementCount atomic.Uint64
+	// isLockedOut is set while the member's access lock refuses the stream.
+	isLockedOut atomic.Bool
 }
 
 func newSender(transport *Transport, name, address string) *sender {
@@ -50,6 +54,7 @@ func (s *sender) run() {
 		if s.ctx.Err() != nil {
 			return
 		}
+		s.isLockedOut.Store(errors.Is(rpcerror.FromStatus(err), controlerror.ErrAccessLocked))
 		if wasConnected || time.Since(lastLogged) > time.Minute {
 			logger.Warn("cannot reach coordinator", "error", err)
 			lastLogged = time.Now()
@@ -91,6 +96,7 @@ func (s *sender) runConnection() (wasConnected bool, err error) {
 			return wasConnected, context.Cause(ctx)
 		}
 		wasConnected = true
+		s.isLockedOut.Store(false)
 		s.acknowledgementCount.Add(1)
 		watchdog.Reset(acknowledgementTimeout)
 	}

@@ -118,6 +118,18 @@ func (t *Transport) Flush() {
 	}
 }
 
+// IsLockedOut reports whether the access lock of some member refuses this coordinator.
+func (t *Transport) IsLockedOut() bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for _, target := range t.senders {
+		if target.isLockedOut.Load() {
+			return true
+		}
+	}
+	return false
+}
+
 // Close stops sending and ends the inbound streams.
 func (t *Transport) Close() {
 	t.mutex.Lock()

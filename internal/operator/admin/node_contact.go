@@ -1,0 +1,23 @@
+package admin
+
+import (
+	"github.com/nimbara/nimbara/internal/model/settings"
+	"github.com/nimbara/nimbara/proto/adminpb"
+	"github.com/nimbara/nimbara/proto/restorepb"
+)
+
+// addNodeContactAlerts reports that many nodes are not in contact with the coordinators. incarnation may be nil.
+func (status *Status) addNodeContactAlerts(nodes *adminpb.ListNodesResponse, incarnation *restorepb.Incarnation) {
+	if incarnation.GetAwaitsJoinToken() {
+		status.addCriticalAlert("join_token_needed", "the cluster was restored at new addresses, and refuses every node: "+
+			`unless it is a trial, run "nimbara admin token create" and give the nodes that token`)
+	} else if nodes.MassSilence {
+		status.addCriticalAlert("mass_silence",
+			"over a third of the nodes send no heartbeats but answer probes: check the network path to the coordinators")
+	}
+	if nodes.IsFleetLeaseExpired {
+		status.addCriticalAlert("fleet_lease_expired",
+			"writes are refused, because too few nodes have been in contact within %s",
+			settings.NodeOfflineTimeout.GetName())
+	}
+}
