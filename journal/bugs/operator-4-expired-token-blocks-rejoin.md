@@ -27,3 +27,4 @@ objects in a restored cluster need the flag.
 **Tests.** `TestNodeRejoinsWithATokenThatExpiredAfterTheBackup`, `TestNodeRejoinsAfterTheRevocationOfItsTokenIsRepeated` and
 `TestRejoinTicketIsBoundToItsNodeAndCluster`. On separate processes, `TestNodeRejoinsWithATokenThatTheBackupLacks` and
 `TestDeletionAfterARestoreNeedsAStatementOnUnknownNodes` fail without their fixes.
+`TestVersion2NodeNeedsNoNewToken` shows the limit as an expected failure.

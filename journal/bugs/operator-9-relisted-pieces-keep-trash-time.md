@@ -20,3 +20,4 @@ first pass was built and replaced: after an override, a restore of an older back
 that was ever restored, on the nodes that have had no filter since or have restarted. A node of 7556186 does not restore what it lists.
 
 **Tests.** `TestFirstFilterOfAnIncarnationRestoresTheTrash` and `TestListingRestartsTheRetention`.
+`TestReconcileRestoresRecentPiecesFromTheTrash` covers the listing on separate processes.

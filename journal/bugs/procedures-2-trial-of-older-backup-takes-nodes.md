@@ -12,3 +12,4 @@ awaits a join token.
 **Cost.** A restore takes 2 s longer if no old coordinator answers.
 
 **Test.** `TestRestoreAtAnAddressThatTheLiveClusterHasLeftRefusesNodes`, on separate processes.
+`TestTrialThatReachedNoLiveCoordinatorTakesNoNode` shows the limit as an expected failure.

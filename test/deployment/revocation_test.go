@@ -193,15 +193,7 @@ func TestUnlockAndRevocationSurviveACrash(t *testing.T) {
 func TestSurvivorRestartsWhileTheLockRefusesTheOthers(t *testing.T) {
 	t.Parallel()
 	cluster := startRevocationSite(t, "a", "b", "c")
-	cluster.stopService("b")
-	cluster.stopService("c")
-	devtest.WaitUntil(t, func(context.Context) error {
-		output, err := cluster.newCommand("nimbara admin coordinator override-recovery b c --accept-data-loss").Output()
-		if err == nil && !strings.Contains(string(output), "Access is locked") {
-			return fmt.Errorf("the override printed %q, expected a lock", output)
-		}
-		return err
-	})
+	cluster.overrideWithoutBAndC()
 	cluster.stopService("a")
 	for name, host := range cluster.hosts {
 		cluster.startService("coordinator", name, host)

@@ -1,0 +1,75 @@
+package deployment
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"os"
+	"path/filepath"
+	"regexp"
+	"testing"
+
+	"github.com/nimbara/nimbara/internal/base/testcheck"
+	"github.com/nimbara/nimbara/internal/operator/admin"
+	"github.com/nimbara/nimbara/internal/operator/devcluster/devtest"
+)
+
+// checkFileContent returns nil if a file that matches pathPattern contains a match of contentPattern.
+func (site *site) checkFileContent(pathPattern, contentPattern string) error {
+	paths, err := filepath.Glob(filepath.Join(site.directory, pathPattern))
+	testcheck.RequireNoError(site.t, err)
+	for _, path := range paths {
+		content, err := os.ReadFile(path)
+		if err != nil || regexp.MustCompile(contentPattern).Match(content) {
+			return err
+		}
+	}
+	return fmt.Errorf("no file %s contains %q", pathPattern, contentPattern)
+}
+
+// checkSession returns nil if the node has saved a heartbeat reply with the present address of coordinator a.
+func (cluster revocationSite) checkSession(nodeName string) error {
+	return cluster.checkFileContent(nodeName+"/session.json", regexp.QuoteMeta(cluster.hosts["a"]+":"))
+}
+
+func (cluster revocationSite) waitForSession(nodeName string) {
+	devtest.WaitUntil(cluster.t, func(context.Context) error { return cluster.checkSession(nodeName) })
+}
+
+// moveOnlyCoordinator restarts coordinator a at a new address, by editing the configuration files.
+func (cluster revocationSite) moveOnlyCoordinator() {
+	cluster.stopService("a")
+	oldHost := cluster.hosts["a"]
+	cluster.hosts["a"] = cluster.allocateHost()
+	for _, name := range []string{"a", "admin"} {
+		path := filepath.Join(cluster.directory, "cluster", name, "nimbara.toml")
+		content, err := os.ReadFile(path)
+		testcheck.RequireNoError(cluster.t, err)
+		content = bytes.ReplaceAll(content, []byte(oldHost+":"), []byte(cluster.hosts["a"]+":"))
+		testcheck.RequireNoError(cluster.t, os.WriteFile(path, content, 0o600))
+	}
+	cluster.startCoordinators(cluster.hosts)
+}
+
+// joinNode runs a node from binaryDirectory with a new token, until it has saved its session.
+func (cluster revocationSite) joinNode(name, binaryDirectory string) {
+	token := runAdminJSON[admin.JoinToken](cluster.site, "token create")
+	currentDirectory := cluster.binaryDirectory
+	cluster.binaryDirectory = binaryDirectory
+	cluster.startNode(name, token)
+	cluster.binaryDirectory = currentDirectory
+	cluster.waitForSession(name)
+}
+
+func TestNodesFollowAMoveOfAllCoordinators(t *testing.T) {
+	t.Parallel()
+	cluster := startRevocationSite(t, "a")
+	cluster.runCommand("nimbara admin set node.offline_timeout=3s --yes")
+	cluster.joinNode("running", cluster.binaryDirectory)
+	cluster.joinNode("stopped", cluster.binaryDirectory)
+	cluster.stopService("stopped")
+	cluster.moveOnlyCoordinator()
+	cluster.waitForSession("running")
+	cluster.startProcess("stopped", "nimbara-node run --data-dir stopped")
+	cluster.waitForSession("stopped")
+}
