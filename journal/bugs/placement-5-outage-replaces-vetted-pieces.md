@@ -11,5 +11,6 @@ longer outage, a segment depends on the new nodes until they are vetted. Moving 
 segment looks like [one of a new cluster](placement-2-exit-moves-vetted-pieces-to-unvetted-nodes.md).
 
 **Test.** `TestUrgentRepairKeepsVettedSlotsOnlyWithinTheOfflineGrace` fails without the fix. On 150 node processes, an outage of a minute left 31 vetted pieces.
+`TestVettedPiecesAreRestoredAfterAnOutageBeyondTheGrace` is an expected failure.
 
 **Cost.** If that region is really lost, segments stay at 49 for 10 minutes, and need a second repair.
