@@ -179,7 +179,8 @@ func (authorizer *Authorizer) countRequest(ctx context.Context, account *control
 	calledShardCount := authorizer.getCalledShardCount(ctx, access)
 	tokenCount := min(tokensPerRequest, tokensPerSecond/calledShardCount)
 	bucket := rateLimit{rate.Limit(tokensPerSecond), tokensPerSecond}
-	minBalance := 0
+	// A first call needs only the balance of a listing's call, or listings would keep out all other operations.
+	minBalance := min(tokensPerRequest, limit) - tokenCount
 	phases := metadata.ValueFromIncomingContext(ctx, admission.ContinuationHeader)
 	if len(phases) > 0 {
 		mustYield := calledShardCount > 1 && !authorizer.yieldCycles.hasToken(account.Id)

@@ -69,3 +69,17 @@ func TestBulkDeletionsDoNotStarveAnAdmittedTransfer(t *testing.T) {
 		return authorizeCall(admission.PhaseDefault, "1") == nil
 	})
 }
+
+func TestNewTransferNeedsOnlyTheBalanceOfAListingCall(t *testing.T) {
+	f := newFixture(t, controltest.Options{})
+	key := f.createCustomer("acme")
+	bucket := f.createBucket(key, "photos", nil)
+	changes := admin.AccountChanges{RequestsPerSecond: new(uint32(1))}
+	controltest.Must(f.operator.UpdateAccount(t.Context(), "acme", changes))
+	// The follower must catch up to know this key, and then knows the limit too.
+	key = controltest.Must(f.operator.CreateKey(t.Context(), "acme", admin.KeyScope{}))
+	for range controltest.ShardCount - 1 {
+		f.expectAccess(key, bucket, controlapi.AccessList, nil)
+	}
+	f.expectAccess(key, bucket, controlapi.AccessRead, nil)
+}
