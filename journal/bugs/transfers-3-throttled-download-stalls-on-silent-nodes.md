@@ -11,7 +11,8 @@ A dial gets no additional time while the link is idle.
 
 **Failed attempt.** Without the preference for connected holders, a read still tried each silent one, and 1 of 6 downloads exceeded 90 s.
 
-**Test.** `TestHolderThatHasStalledRanksLastAfterItsFailurePeriod` covers only the ranking. On separate processes, six downloads took
+**Test.** `TestHolderThatHasStalledRanksLastAfterItsFailurePeriod`, `TestStalledReadMovesToAConnectedHolderOnlyAfterCongestion`.
+On separate processes, six downloads took
 33 to 55 s with 28 paused nodes, and 33 to 47 s with 40.
 
 **Cost.** A read may prefer a slower holder to one that stalled once.

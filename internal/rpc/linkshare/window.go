@@ -124,11 +124,33 @@ func (window *Window) updateWaiters(change func()) {
 	change()
 	window.hasWaiters.Store(len(window.waiters) > 0)
 	for len(window.waiters) > 0 && window.hasCapacity() {
-		waiter := window.waiters[0]
-		window.waiters = window.waiters[1:]
-		waiter.granted <- window.grantLease(waiter.size)
+		window.admitFirstWaiter()
 	}
 	window.hasWaiters.Store(len(window.waiters) > 0)
+}
+
+// admitFirstWaiter is called with the mutex held.
+func (window *Window) admitFirstWaiter() {
+	waiter := window.waiters[0]
+	window.waiters = window.waiters[1:]
+	waiter.granted <- window.grantLease(waiter.size)
+}
+
+// GetCompletedSize returns the total bytes of the completed transfers.
+func (window *Window) GetCompletedSize() int64 { return window.completedSize.Load() }
+
+// HasWaiters reports whether any transfer waits in Acquire.
+func (window *Window) HasWaiters() bool { return window.hasWaiters.Load() }
+
+// AdmitAllWaiters grants the lease of every transfer that waits, also beyond the size.
+func (window *Window) AdmitAllWaiters() {
+	window.updateWaiters(func() {
+		// The admitted transfers must not take each other for congestion.
+		window.hasWaiters.Store(false)
+		for len(window.waiters) > 0 {
+			window.admitFirstWaiter()
+		}
+	})
 }
 
 // Release ends a transfer that says nothing about the link.

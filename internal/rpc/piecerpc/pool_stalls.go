@@ -51,12 +51,24 @@ func (pool *Pool) ProbeNode(ctx context.Context, node Node) error {
 		_ = socket.Close()
 		return nil
 	}
-	for _, connection := range pool.listConnections() {
-		if connection.hasSustainedProgress(since) {
-			return nil
-		}
+	if pool.hasSustainedProgress(since) {
+		return nil
 	}
 	return &callError{address: node.Address, cause: err}
+}
+
+// HasRecentProgress reports whether a long transfer has made progress within StallTimeout.
+func (pool *Pool) HasRecentProgress() bool {
+	return pool.hasSustainedProgress(getMonotonicTime() - pool.config.StallTimeout)
+}
+
+func (pool *Pool) hasSustainedProgress(since time.Duration) bool {
+	for _, connection := range pool.listConnections() {
+		if connection.hasSustainedProgress(since) {
+			return true
+		}
+	}
+	return false
 }
 
 // hasSustainedProgress takes a monotonic time. It ignores the start of a transfer, which only fills buffers.

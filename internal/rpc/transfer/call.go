@@ -95,6 +95,8 @@ type call struct {
 	// outcome is OutcomeOK if that of any request is, and servedSize is the size of those requests.
 	outcome    Outcome
 	servedSize int
+	// completedSizeAtSend is the completed size of the call's window when the call was sent.
+	completedSizeAtSend int64
 
 	// referenceCount counts the session, until it has handled the call, and each Range of the results.
 	referenceCount atomic.Int32
@@ -255,6 +257,7 @@ func (call *call) finish(err error) {
 	call.recordLinkLatency()
 	call.returnPermit()
 	call.returnLease()
+	call.admitWaitersAfterOutage()
 	call.releaseThrottle()
 	call.countTraffic()
 	call.link.completeCall(call)

@@ -165,6 +165,20 @@ func (call *call) takeLease() linkshare.Lease {
 	return lease
 }
 
+// admitWaitersAfterOutage takes a call that has ended. If nothing crossed the link during its whole timeout, the
+// window prevents no congestion, and the calls that wait for it would time out in batches.
+func (call *call) admitWaitersAfterOutage() {
+	if !errors.Is(call.err, piecerpc.ErrTimeout) || call.isThrottled() {
+		return
+	}
+	window := call.getWindow()
+	phase, _ := call.getPhase()
+	isBlocked := phase == phaseSent && window.HasWaiters() && window.GetCompletedSize() == call.completedSizeAtSend
+	if isBlocked && call.hasConnectionFailed() && !call.session.scheduler.config.Pool.HasRecentProgress() {
+		window.AdmitAllWaiters()
+	}
+}
+
 func (call *call) getOwnLink() *linkshare.Limiter {
 	return &call.session.scheduler.directions[call.direction].ownLink
 }
@@ -179,6 +193,7 @@ func (call *call) prepareSend() {
 	if call.isThrottled() {
 		call.rpc.ExpectedIdleTime = max(call.rpc.ExpectedIdleTime, throttledBackoffTime)
 	}
+	call.completedSizeAtSend = call.getWindow().GetCompletedSize()
 	call.rpc.Priority = call.session.getPriority()
 	if call.direction == directionRead {
 		call.buildGets()

@@ -2,6 +2,7 @@ package transfer
 
 import (
 	"testing"
+	"time"
 
 	"github.com/nimbara/nimbara/internal/model/fleet"
 	"github.com/nimbara/nimbara/internal/model/ids"
@@ -30,6 +31,35 @@ func checkHolderRanksLast(t *testing.T, state holderState) {
 		read.holderStates[holderIndex] = state
 		if bestIndex := int(plan.rankHolders(nil, read)[0].getHolderIndex()); bestIndex == holderIndex {
 			t.Errorf("holder %d with state %+v ranks first, expected the other", holderIndex, state)
+		}
+	}
+}
+
+func TestStalledReadMovesToAConnectedHolderOnlyAfterCongestion(t *testing.T) {
+	const unconnectedIndex, connectedIndex = 0, 1
+	pool := piecerpc.NewPool(piecerpc.PoolConfig{})
+	defer pool.Close()
+	holders := []Holder{
+		{Node: &fleet.Node{Alias: 1, ID: ids.NodeID{1}}, Number: 1},
+		{Node: &fleet.Node{Alias: 2, ID: ids.NodeID{2}}, Number: 2},
+	}
+	for wasCongested, expectedIndex := range map[bool]int{false: unconnectedIndex, true: connectedIndex} {
+		scheduler := NewScheduler(SchedulerConfig{Pool: pool})
+		for wasCongested && scheduler.GetCongestedReadCount() == 0 {
+			scheduler.readThrottle.LowerLimit()
+		}
+		session := scheduler.NewSession(SessionConfig{})
+		plan := session.newPlan(directionRead)
+		connected := plan.getNode(holders[connectedIndex].Node)
+		connected.isConnected = true
+		connected.forecast.startDelay = time.Minute
+		read := &Read{Segment: &Segment{}, Holders: holders, holderStates: make([]holderState, len(holders))}
+		stalled := &call{session: session, phase: phaseSent, requests: []request{{read: read}}}
+		stalled.isStalled.Store(true)
+		session.replaceSlowRead(stalled, 0, plan)
+		if !read.holderStates[expectedIndex].isTaken {
+			t.Errorf("with congestion %t, the holder states are %+v, expected a request to holder %d",
+				wasCongested, read.holderStates, expectedIndex)
 		}
 	}
 }

@@ -76,6 +76,28 @@ func TestPutsToSilentNodesTimeOutConcurrently(t *testing.T) {
 	})
 }
 
+func TestSmallCallsToSilentNodesTimeOutConcurrently(t *testing.T) {
+	for _, isRead := range []bool{false, true} {
+		runWithFleet(t, 80, []nodeProfile{fastProfile}, func(t *testing.T, cluster *testFleet) {
+			stored := cluster.storeSegment(450_000)
+			scheduler := cluster.newScheduler(nil)
+			runWrites(t, scheduler, newSegment(t, 1, 1).newWrites(cluster.holders))
+			for _, link := range cluster.links {
+				link.epoch.Add(1)
+				link.dropsDials.Store(true)
+			}
+			startedAt := time.Now()
+			if isRead {
+				scheduler.RunReads(t.Context(), foreground, stored.newReads(cluster.holders, ids.RequiredPieces)...)
+			} else {
+				runWritesWithoutCancellation(scheduler, stored.newWrites(cluster.holders))
+			}
+			// The first calls have the pool's StallTimeout and 4 s for retransmissions. One more timeout follows.
+			checkAtMost(t, "the duration", time.Since(startedAt), 26*time.Second)
+		})
+	}
+}
+
 func TestLongRoundTripIsNotTakenForCongestion(t *testing.T) {
 	const roundTrip = 2100 * time.Millisecond
 	profiles := []nodeProfile{{bytesPerSecond: 200 * megabit, roundTrip: roundTrip}}

@@ -228,7 +228,7 @@ func (session *Session) applyReadResults(call *call, plan *plan) {
 	plan.lane = call.lane
 	nodeTime := call.getNodeTime(call.endedAt)
 	if call.outcome == OutcomeOK {
-		call.recordDownlinkVerdict(downlinkUncongested)
+		call.recordServedRead()
 	}
 	for index := range call.requests {
 		request := &call.requests[index]

@@ -248,7 +248,8 @@ func (session *Session) approveSubstitute(call *call, remaining time.Duration, b
 	case phase == phaseDialing, session.isTrickling(call, now):
 		return true
 	default:
-		return !call.isThrottled() && session.scheduler.directions[directionRead].duplicates.tryCharge(call, now)
+		hasBandwidth := !call.isThrottled() || session.isDownlinkIdle
+		return hasBandwidth && session.scheduler.directions[directionRead].duplicates.tryCharge(call, now)
 	}
 }
 

@@ -81,6 +81,10 @@ type Session struct {
 	events    Events
 	// hasObsoleteRequests is set when a read ends before all of its requests have.
 	hasObsoleteRequests bool
+	// isDownlinkFast is set once a read has exceeded maxSlowDownlinkRate by itself.
+	isDownlinkFast bool
+	// isDownlinkIdle is set if the last sample during a late read was below minSlowDownlinkRate.
+	isDownlinkIdle bool
 }
 
 // NewSession returns an empty session, which the caller must close.

@@ -52,6 +52,9 @@ func (call *call) adjustStallThreshold(threshold time.Duration, forecast callFor
 		// The latencies of a congested link do not explain a silent dial on an idle one.
 		return min(threshold, uncomparedStallTimeout+3*forecast.roundTrip)
 	}
+	if call.session.isDownlinkIdle {
+		return threshold
+	}
 	return max(threshold, uncomparedStallTimeout+throttledBackoffTime)
 }
 
@@ -95,12 +98,22 @@ func (call *call) reviewDownlink(forecast callForecast, now time.Time) {
 		return
 	}
 	rate := float64(call.downlinkSample.receivedSize-previous.receivedSize) / elapsed.Seconds()
-	if rate >= minSlowDownlinkRate && rate <= maxSlowDownlinkRate {
+	call.session.isDownlinkIdle = rate < minSlowDownlinkRate
+	if rate >= minSlowDownlinkRate && rate <= maxSlowDownlinkRate && !call.session.isDownlinkFast {
 		call.recordDownlinkVerdict(downlinkCongested)
 	} else {
 		call.recordDownlinkVerdict(downlinkUncongested)
 		call.releaseThrottle()
 	}
+}
+
+// recordServedRead takes a call with OutcomeOK. The answers of the holders that replace silent ones arrive at the
+// mean rate of a slow downlink, but each is faster than such a link permits. The session's mutex is held.
+func (call *call) recordServedRead() {
+	if call.getAge(call.endedAt) < getTransferTime(call.servedSize, maxSlowDownlinkRate) {
+		call.session.isDownlinkFast = true
+	}
+	call.recordDownlinkVerdict(downlinkUncongested)
 }
 
 // recordDownlinkVerdict counts only the first verdict of a read. The session's mutex is held.

@@ -8,6 +8,7 @@ import (
 
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/rpc/piecerpc"
+	"github.com/nimbara/nimbara/internal/rpc/piecerpc/piecetest"
 	"github.com/nimbara/nimbara/internal/rpc/transfer"
 )
 
@@ -55,4 +56,18 @@ func TestSilentNodesDoNotThrottleReads(t *testing.T) {
 		duration := timeReads(t, cluster.newThrottledScheduler(), transfer.SessionConfig{IsCustomer: true}, reads...)
 		checkAtMost(t, "the duration", duration, 6*time.Second)
 	})
+}
+
+func TestFrozenNodesDoNotThrottleAFastDownlink(t *testing.T) {
+	// The round trip of mediumProfile hides the rate of the link, so only its idle periods show that it is free.
+	maxDurations := map[nodeProfile]time.Duration{nearProfile: 8 * time.Second, mediumProfile: 16 * time.Second}
+	for profile, maxDuration := range maxDurations {
+		runWithFleet(t, 80, []nodeProfile{profile}, func(t *testing.T, cluster *testFleet) {
+			reads := cluster.storeSegment(200_000).newReads(cluster.holders, ids.RequiredPieces)
+			cluster.setBehavior(ids.RequiredPieces, 80-ids.RequiredPieces, piecetest.Frozen)
+			scheduler := cluster.newThrottledScheduler()
+			duration := timeReads(t, scheduler, transfer.SessionConfig{IsCustomer: true}, reads...)
+			checkAtMost(t, "the duration at a round trip of "+profile.roundTrip.String(), duration, maxDuration)
+		})
+	}
 }
