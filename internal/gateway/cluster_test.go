@@ -92,6 +92,7 @@ func TestGateway(t *testing.T) {
 				"DotIsAValidKey":                        testDotIsAValidKey,
 				"MetadataCountsTowardTheQuota":          testMetadataCountsTowardTheQuota,
 				"EmptyOptionsAreUnset":                  testEmptyOptionsAreUnset,
+				"UploadSizeLimitIsExact":                testUploadSizeLimitIsExact,
 			} {
 				t.Run(name, func(t *testing.T) {
 					t.Parallel()
