@@ -22,10 +22,13 @@ import (
 	"google.golang.org/grpc/metadata"
 
 	"github.com/nimbara/nimbara/internal/auth/pki"
+	"github.com/nimbara/nimbara/internal/base/fairshare"
 	"github.com/nimbara/nimbara/internal/base/membudget"
 	"github.com/nimbara/nimbara/internal/base/processlimit"
 	"github.com/nimbara/nimbara/internal/model/config"
 	"github.com/nimbara/nimbara/internal/model/ids"
+	"github.com/nimbara/nimbara/internal/rpc/admission"
+	"github.com/nimbara/nimbara/internal/rpc/overload"
 	"github.com/nimbara/nimbara/internal/rpc/piecerpc"
 	"github.com/nimbara/nimbara/internal/rpc/router"
 	"github.com/nimbara/nimbara/internal/rpc/servicereport"
@@ -149,12 +152,19 @@ type sharedState struct {
 
 	// reportSlots bounds the concurrent reports of bad pieces.
 	reportSlots chan struct{}
-	// listingCalls is nil in a gateway, which limits its requests by account.
-	listingCalls *semaphore.Weighted
+	// listingCalls and keyCalls are nil in a gateway, which limits its requests by account.
+	listingCalls, keyCalls *semaphore.Weighted
+	// deletionBatches keeps a burst of bulk deletions from filling the queues to the coordinators.
+	deletionBatches *overload.Gate
+	// pollingPermits has a semaphore for each phase, so that no commit queues behind the start of a write.
+	pollingPermits map[admission.Phase]*fairshare.Semaphore
+	// getCongestedReadCount is that of scheduler, except in tests.
+	getCongestedReadCount func() int64
 
-	// mutex guards isClosed, and orders it with additions to background.
+	// mutex guards isClosed and closedAt, and orders them with additions to background.
 	mutex      sync.RWMutex
 	isClosed   bool
+	closedAt   time.Time
 	background sync.WaitGroup
 }
 
@@ -195,9 +205,16 @@ func New(options Options) (*Client, error) {
 		recorder:    recorder,
 		subsetSeed:  rand.Uint32(),
 		reportSlots: make(chan struct{}, maxConcurrentReports),
+		pollingPermits: map[admission.Phase]*fairshare.Semaphore{
+			admission.PhaseDefault: fairshare.NewSemaphore(maxPollingBulkCalls),
+			admission.PhaseCommit:  fairshare.NewSemaphore(maxPollingBulkCalls),
+		},
+		deletionBatches:       overload.NewGate(overload.Limits{PermitCount: maxDeletionBatches}),
+		getCongestedReadCount: scheduler.GetCongestedReadCount,
 	}}
 	if options.Certificate == nil {
 		root.shared.listingCalls = semaphore.NewWeighted(maxListingCalls)
+		root.shared.keyCalls = semaphore.NewWeighted(maxKeyCalls)
 	}
 	root.shared.createMemoryBudgets()
 	root.shared.reporter = root.shared.newServiceReporter()
@@ -251,12 +268,14 @@ func (client *Client) WithCredentials(credentials Credentials) *Client {
 }
 
 // Close waits for late pieces of acknowledged uploads, then closes the
-// connections of this client and of all that share them.
+// connections of this client and of all that share them. The receipts of those
+// pieces wait for the account's rate limit for up to Options.MetadataTimeout.
 func (client *Client) Close() error {
 	shared := client.shared
 	shared.mutex.Lock()
 	wasClosed := shared.isClosed
 	shared.isClosed = true
+	shared.closedAt = cmp.Or(shared.closedAt, time.Now())
 	shared.mutex.Unlock()
 	if wasClosed {
 		return nil
@@ -278,8 +297,20 @@ func (shared *sharedState) runInBackground(name string, task func(ctx context.Co
 		return
 	}
 	shared.background.Go(func() {
-		if err := task(context.Background()); err != nil {
+		if err := task(withRateLimitPause(context.Background(), shared.pauseBackgroundCall)); err != nil {
 			shared.options.Logger.Warn("background call failed", "call", name, "error", err)
 		}
 	})
+}
+
+// pauseBackgroundCall ends a wait for the rate limit MetadataTimeout after Close. No background call is needed
+// for durability: repair replaces the pieces of dropped receipts like any that were never stored.
+func (shared *sharedState) pauseBackgroundCall(_ context.Context, pause func() error) error {
+	shared.mutex.RLock()
+	hasTimedOut := shared.isClosed && time.Since(shared.closedAt) >= shared.options.MetadataTimeout
+	shared.mutex.RUnlock()
+	if hasTimedOut {
+		return fmt.Errorf("client is %w", ErrClosed)
+	}
+	return pause()
 }

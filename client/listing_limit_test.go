@@ -16,3 +16,36 @@ func TestExcessListingIsRefusedAsOverload(t *testing.T) {
 		t.Errorf("List returned %v, expected %v", err, ErrResourceExhausted)
 	}
 }
+
+func TestExcessDeletionsAndReadsAreRefusedAsOverload(t *testing.T) {
+	cluster := startFakeCluster(t, 0)
+	cluster.options.MetadataTimeout = 100 * time.Millisecond
+	client := cluster.newClient(t)
+	client.shared.buckets.put(resolvedBucket{name: testBucket, id: cluster.bucketID, shardCount: 1})
+	results := map[string]error{}
+	client.shared.listingCalls.TryAcquire(maxListingCalls)
+	_, results["DeleteMany"] = client.DeleteMany(t.Context(), testBucket, []Deletion{{Key: "first"}, {Key: "second"}})
+	client.shared.listingCalls.Release(maxListingCalls)
+
+	client.shared.keyCalls.TryAcquire(maxKeyCalls)
+	_, results["Head"] = client.Head(t.Context(), testBucket, "key")
+	results["Delete"] = client.Delete(t.Context(), testBucket, "key", Conditions{})
+	for name, err := range results {
+		if !errors.Is(err, ErrResourceExhausted) || errors.Is(err, ErrUnavailable) {
+			t.Errorf("%s returned %v, expected only %v", name, err, ErrResourceExhausted)
+		}
+	}
+}
+
+func TestBulkDeletionWaitsForEarlierBatches(t *testing.T) {
+	client := startFakeCluster(t, 0).newClient(t)
+	startedAt := time.Now()
+	for range maxDeletionBatches {
+		requireValue(client.shared.deletionBatches.AcquirePermit(t.Context(), false))
+	}
+	results := requireValue(client.DeleteMany(t.Context(), testBucket, []Deletion{{Key: "first"}, {Key: "second"}}))
+	if err := errors.Join(results...); err != nil || time.Since(startedAt) < time.Second {
+		t.Errorf("DeleteMany returned %v after %s, expected success after the permits' lease of 1s",
+			err, time.Since(startedAt))
+	}
+}

@@ -80,3 +80,26 @@ func TestUploadThatWaitsForTheRateLimitYieldsItsMemory(t *testing.T) {
 		t.Error("the object differs from the uploaded content")
 	}
 }
+
+func TestDownloadWaitsForTheRateLimitWithoutMemory(t *testing.T) {
+	cluster, client := startOverloadCluster(t)
+	content := makeContent(2 * overloadSegmentSize)
+	putContent(t, client, "key", content)
+	reader := requireValue(client.Get(t.Context(), testBucket, "key", GetOptions{}))
+	defer reader.Close()
+	refusalCount := rateLimitAllCalls[*pb.GetObjectRequest](cluster)
+	var actual bytes.Buffer
+	result := make(chan error, 1)
+	go func() {
+		_, err := actual.ReadFrom(reader)
+		result <- err
+	}()
+	testcheck.WaitUntil(t, "a repeatedly refused reader without memory", func() bool {
+		return refusalCount.Load() >= 4 && client.shared.downloadMemory.GetReservedSize() == 0
+	})
+	cluster.runLocked(func() { cluster.admitRequest = nil })
+	testcheck.RequireNoError(t, <-result)
+	if !bytes.Equal(actual.Bytes(), content) {
+		t.Errorf("the reader returned %d bytes that differ from the %d uploaded", actual.Len(), len(content))
+	}
+}

@@ -14,6 +14,9 @@ import (
 	"github.com/nimbara/nimbara/proto/metadatapb"
 )
 
+// maxDeletionBatches in their first second leave most of a gateway's call stream to other requests.
+const maxDeletionBatches = 16 * maxConcurrentShardCalls
+
 // Head describes the current version of an object.
 func (client *Client) Head(ctx context.Context, bucket, key string) (Object, error) {
 	object, _, err := client.HeadPart(ctx, bucket, key, 0)
@@ -119,7 +122,8 @@ func (client *Client) DeleteMany(ctx context.Context, bucket string, deletions [
 	if validCount > 1 {
 		ctx = admission.WithAdmittedOperation(ctx)
 	}
-	_, err := withBucket(ctx, client, bucket, func(resolved resolvedBucket) (struct{}, error) {
+	maxShardCount := min(validCount, maxConcurrentShardCalls)
+	_, err := withCallPermits(ctx, client, bucket, maxShardCount, func(resolved resolvedBucket) (struct{}, error) {
 		client.deleteByShard(ctx, resolved, objects, pendingIndexes, results)
 		// Only refused deletions are repeated, so that none is applied twice.
 		pendingIndexes = slices.DeleteFunc(pendingIndexes, func(index int) bool {
@@ -156,7 +160,9 @@ func (client *Client) deleteByShard(
 	group.SetLimit(maxConcurrentShardCalls)
 	for _, shardIndexes := range indexesByShard {
 		for batch := range slices.Chunk(shardIndexes, objectlimit.MaxDeleteKeys) {
+			releasePermit := client.shared.acquireBatchPermit(ctx, len(indexes))
 			group.Go(func() error {
+				defer releasePermit()
 				outcomes, err := client.deleteBatch(
 					ctx,
 					bucket,
@@ -175,6 +181,16 @@ func (client *Client) deleteByShard(
 		}
 	}
 	_ = group.Wait() // The tasks report through results.
+}
+
+// acquireBatchPermit delays a batch of a deletion of several keys, but never fails it.
+func (shared *sharedState) acquireBatchPermit(ctx context.Context, keyCount int) (release func()) {
+	if keyCount > 1 {
+		if release, err := shared.deletionBatches.AcquirePermit(ctx, false); err == nil {
+			return release
+		}
+	}
+	return func() {}
 }
 
 // deleteBatch deletes objects of one shard.

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -10,6 +11,7 @@ import (
 
 	"google.golang.org/grpc/metadata"
 
+	"github.com/nimbara/nimbara/internal/base/fairshare"
 	"github.com/nimbara/nimbara/internal/base/poll"
 	"github.com/nimbara/nimbara/internal/rpc/admission"
 )
@@ -19,6 +21,8 @@ const (
 	maxRateLimitDelay = time.Second
 	// rateLimitTimeout lets 300 waiting calls pass the lowest limit.
 	rateLimitTimeout = 5 * time.Minute
+	// maxPollingBulkCalls in each admission.Phase cost the coordinators about 500 refusals a second.
+	maxPollingBulkCalls = 2 * maxConcurrentShardCalls
 )
 
 // remainingTimeKey is the context key of a *time.Duration.
@@ -65,7 +69,15 @@ func callWithinRateLimit[Response any](
 	} else if !admission.HasRetries(ctx) {
 		return response, err
 	}
-	for deadline := time.Now().Add(rateLimitTimeout); ; {
+	deadline := time.Now().Add(rateLimitTimeout)
+	if isBulkCall := len(client.credentials.Get(admission.ShardCountHeader)) > 0; isBulkCall {
+		permit, interruption := client.shared.acquirePollingPermit(ctx, deadline)
+		if interruption != nil {
+			return response, fmt.Errorf("%w; last attempt: %w", interruption, err)
+		}
+		defer permit.Release()
+	}
+	for {
 		response, err = callWithTimeout(ctx, caller, call)
 		if !errors.Is(err, ErrRateLimited) || time.Now().After(deadline) {
 			return response, err
@@ -76,6 +88,20 @@ func callWithinRateLimit[Response any](
 	}
 }
 
+// acquirePollingPermit queues a refused call of a bulk deletion until deadline. A deletion has a call for
+// each shard, so the polls of a few hundred deletions would saturate the coordinators.
+func (shared *sharedState) acquirePollingPermit(ctx context.Context, deadline time.Time) (*fairshare.Grant, error) {
+	waitContext, cancel := context.WithDeadline(ctx, deadline)
+	defer cancel()
+	// The semaphore's own timeout can be shorter than rateLimitTimeout.
+	for waitContext.Err() == nil {
+		if permit, err := shared.pollingPermits[admission.GetPhase(ctx)].Acquire(waitContext, 1); err == nil {
+			return permit, nil
+		}
+	}
+	return nil, cmp.Or(ctx.Err(), fmt.Errorf("waited %s for other bulk deletions", rateLimitTimeout))
+}
+
 // pauseRunner runs one pause of a call that waits for the rate limit.
 type pauseRunner func(ctx context.Context, pause func() error) error
 
@@ -84,6 +110,11 @@ type pauseRunnerKey struct{}
 // withRateLimitPause returns a context whose calls, which must be sequential, pause through runPause.
 func withRateLimitPause(ctx context.Context, runPause pauseRunner) context.Context {
 	return context.WithValue(ctx, pauseRunnerKey{}, runPause)
+}
+
+// withoutRateLimitWait returns a context whose calls fail with ErrRateLimited instead of pausing.
+func withoutRateLimitWait(ctx context.Context) context.Context {
+	return withRateLimitPause(ctx, func(context.Context, func() error) error { return ErrRateLimited })
 }
 
 func pauseForRateLimit(ctx context.Context) error {

@@ -155,7 +155,7 @@ func (reader *Reader) discardWindows() {
 // memory only while the reader holds none.
 func (reader *Reader) waitForHead() (*window, error) {
 	if len(reader.windows) == 0 {
-		head, err := reader.planWindow(reader.position)
+		head, err := reader.planWindow(reader.ctx, reader.position)
 		if err != nil {
 			return nil, err
 		}
@@ -207,7 +207,8 @@ func (reader *Reader) startReadAhead() {
 			}
 			mayLookUp = !reader.windows[0].isLoaded()
 		}
-		next, err := reader.planWindow(start)
+		// A wait for the rate limit would keep the loaded windows from both the caller and evictIfSlow.
+		next, err := reader.planWindow(withoutRateLimitWait(reader.ctx), start)
 		if err != nil {
 			// waitForHead reports the error if it persists.
 			reader.readAhead = 0
@@ -224,10 +225,10 @@ func (reader *Reader) startReadAhead() {
 }
 
 // planWindow returns the unloaded window that begins at start.
-func (reader *Reader) planWindow(start int64) (*window, error) {
+func (reader *Reader) planWindow(ctx context.Context, start int64) (*window, error) {
 	if !reader.segment.contains(start) {
 		response, err := callShard(
-			router.MarkContinuation(reader.ctx),
+			router.MarkContinuation(ctx),
 			reader.client,
 			reader.target.shard,
 			metadatapb.MetadataClient.GetObject,
@@ -241,7 +242,7 @@ func (reader *Reader) planWindow(start int64) (*window, error) {
 		if err != nil {
 			return nil, err
 		}
-		located, err := reader.client.newRemoteSegment(reader.ctx, reader.target.bucketID, response, start)
+		located, err := reader.client.newRemoteSegment(ctx, reader.target.bucketID, response, start)
 		if err != nil {
 			return nil, err
 		}

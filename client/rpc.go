@@ -69,9 +69,11 @@ func withKey[Result any](
 		var zero Result
 		return zero, err
 	}
-	return withBucket(ctx, client, bucket, func(resolved resolvedBucket) (Result, error) {
-		return operation(resolved.locate(key))
-	})
+	runOperation := func(resolved resolvedBucket) (Result, error) { return operation(resolved.locate(key)) }
+	if admission.IsAdmitted(ctx) { // A refusal would waste the earlier segments of an upload.
+		return withBucket(ctx, client, bucket, runOperation)
+	}
+	return withCallPermits(ctx, client, bucket, 1, runOperation)
 }
 
 // withTicket is withKey for a write that stores no segment.

@@ -13,14 +13,14 @@ const maxCongestedAttempts = 8
 func callWithTimeout[Response any](
 	ctx context.Context, client *Client, call func(context.Context) (Response, error),
 ) (Response, error) {
-	scheduler := client.shared.scheduler
+	shared := client.shared
 	for attemptCount := 1; ; attemptCount++ {
-		lateCount := scheduler.GetCongestedReadCount()
+		lateCount := shared.getCongestedReadCount()
 		callContext, cancel := client.newCallContext(ctx)
 		response, err := callWithinSharedTimeout(callContext, call)
 		cancel()
 		hasTimedOut := errors.Is(err, context.DeadlineExceeded) && ctx.Err() == nil
-		if !hasTimedOut || scheduler.GetCongestedReadCount() == lateCount || attemptCount == maxCongestedAttempts {
+		if !hasTimedOut || shared.getCongestedReadCount() == lateCount || attemptCount == maxCongestedAttempts {
 			return response, err
 		}
 	}

@@ -20,7 +20,8 @@ A model that tested the fix of client-3 found it. At 256 kbit/s, 10 and 11 of 16
 **Failed attempt.** The throttle alone fixed single downloads, but 4 of 6 copies of many small files still failed.
 
 **Test.** `TestReadsSucceedOverAVerySlowDownlinkThatDropsPackets`, `TestSilentNodesDoNotThrottleReads`,
-`TestConcurrentTransfersShareTheirAddressLookups`, `TestSlowPollIsFollowedByAPause`.
+`TestConcurrentTransfersShareTheirAddressLookups`, `TestSlowPollIsFollowedByAPause`,
+`TestTimedOutCallIsRepeatedOnlyWhileTheDownlinkIsCongested`.
 
 On separate processes, I ran eight copies of 1 to 64 files at 64 to 512 kbit/s. Before, 5 of 8 failed. After, 0 of 24 did, with queues of
 0.2 and 2 s. They took 1.1 to 1.8 times the time of their content on the link, so the first reads are still partly repeated.
