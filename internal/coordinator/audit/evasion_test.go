@@ -76,8 +76,12 @@ func TestNodeThatRestoresItsPiecesAfterManyFailuresIsReinstated(t *testing.T) {
 	h := newHarness(t, 800)
 	h.setSetting("reputation.disqualify_delay", "4h")
 	h.behaviors[subject] = answerAlways(reputation.OutcomeNotFound)
+	stepCount := 0
 	h.runUntil("more failures than are kept", 230*time.Minute, func() bool {
-		h.service.fetchUsage(t.Context(), h.service.term.Load()) // This also refreshes the samples.
+		stepCount++
+		if stepCount%12 == 0 {
+			h.service.fetchUsage(t.Context(), h.service.term.Load()) // This also refreshes the samples.
+		}
 		return h.getReputation().Failed > reputation.RandomSampleSize+reputation.MaxFailures
 	})
 	clear(h.behaviors)

@@ -27,6 +27,9 @@ const (
 	exitAuditValidity = 10 * time.Second
 	// unansweredRepeatCost is the part of ChallengeBytes that a request without an answer takes.
 	unansweredRepeatCost = 0.1
+	// maxChargedFraction of the budget that accrues goes to ChargeBytes. It exceeds the mean traffic of piece
+	// challenges and cross-checks, and leaves the 60% that the coverage floor of 20,000 nodes needs by default.
+	maxChargedFraction = 0.4
 )
 
 // Draw asks for a random piece of a node.
@@ -79,6 +82,8 @@ type Planner struct {
 	// a stripe audit can make it negative.
 	challengeCredit float64
 	stripeCredit    float64
+	// deferredCharge is the traffic of ChargeBytes, in challenges, that is yet to be taken from the budget.
+	deferredCharge float64
 }
 
 // NewPlanner returns a planner whose budget starts to accumulate at now.
@@ -189,9 +194,10 @@ func (planner *Planner) SettleRepeat(outcome reputation.Outcome) {
 	}
 }
 
-// ChargeBytes takes the traffic of piece challenges from the budget.
+// ChargeBytes takes the traffic of piece challenges from the budget. It does so gradually, because one
+// piece can be minutes of a low budget, in which no node would be audited.
 func (planner *Planner) ChargeBytes(byteCount float64) {
-	planner.challengeCredit -= byteCount / ChallengeBytes
+	planner.deferredCharge += byteCount / ChallengeBytes
 }
 
 func (planner *Planner) accrueBudget(policy *reputation.Policy, now clustertime.Time) {
@@ -199,9 +205,13 @@ func (planner *Planner) accrueBudget(policy *reputation.Policy, now clustertime.
 	planner.plannedAt = now
 	if policy.BytesPerSecond == 0 {
 		planner.challengeCredit = MaxRoundChallenges
+		planner.deferredCharge = 0
 	} else {
 		rate := float64(policy.BytesPerSecond) / ChallengeBytes
-		planner.challengeCredit = min(planner.challengeCredit+rate*elapsed.Seconds(), rate*burstPeriod.Seconds(),
+		accrued := rate * elapsed.Seconds()
+		charge := min(planner.deferredCharge, maxChargedFraction*accrued)
+		planner.deferredCharge -= charge
+		planner.challengeCredit = min(planner.challengeCredit+accrued-charge, rate*burstPeriod.Seconds(),
 			MaxRoundChallenges)
 	}
 	stripeRate := float64(policy.StripesPerMinute)
