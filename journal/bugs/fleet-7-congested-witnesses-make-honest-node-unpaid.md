@@ -12,7 +12,7 @@ no packets were captured. Too few nodes fail to put the witness at fault, and tw
 
 **Fix.** A witness reports that it is congested if over 60% of the nodes that served it took over a tenth of their timeout. Unserved reads are no
 samples, so stalling nodes cannot cause that report. For 100 s its timeouts then cost health but not pay, because nobody can tell whose
-stall it is. Refusals, and timeouts at any other witness, end the pay once their intervals outnumber the others by 14.
+stall it is. Refusals, and timeouts at any other witness, end the pay after 14 more intervals.
 Discarding the timeouts instead would keep stalling nodes
 healthy during every uncapped repair.
 
@@ -21,4 +21,5 @@ healthy during every uncapped repair.
 On the real links, up to 5 of 48 nodes were unserving at once in 10 minutes, and none was unpaid.
 
 **Cost.** An honest node can still be unserving during the congestion. A node that stalls only congested witnesses is paid until about
-4 minutes after it. A witness of 7556186, or one without real reads, reports no congestion.
+4 minutes after it. A witness of 7556186, or one without real reads, reports no congestion, so
+[its timeouts count](rechecks-1-one-congested-gateway-keeps-unserving-node-paid.md) even if it shares the full link.

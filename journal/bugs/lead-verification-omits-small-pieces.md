@@ -5,8 +5,8 @@ A model that tested the product suspected it, and another showed it in a test wi
 **Causes.** The gateways' challenges, which decide the pay of [such a node](service-3-empty-node-that-refuses-workers-is-paid.md), were drawn only
 by bytes. Their sum was not in the checkpoint either, so each failover restored the pay.
 
-**Fix.** Half of its range challenges are drawn by piece. The follow-ups of a failure keep its weighting, so the tolerance is 10% by each measure.
-The checkpoint has the sum and that weighting.
+**Fix.** Half of its range challenges are drawn by piece. Each weighting has
+[its own sum](rechecks-2-deliberate-failures-conceal-loss-of-large-pieces.md), so the tolerance is 10% by each measure. The checkpoint has both.
 
 **Tests.** `TestNodeThatNoWorkerReachesIsUnpaidWithoutItsSmallPieces` and `TestCheckpointKeepsTheVerification`.
 

@@ -819,8 +819,8 @@ type NodeCheckpoint struct {
 	Alias uint32                 `protobuf:"varint,1,opt,name=alias,proto3" json:"alias,omitempty"`
 	// Indexed by servicescore.Role.
 	Scores []*ScoreCheckpoint `protobuf:"bytes,2,rep,name=scores,proto3" json:"scores,omitempty"`
-	// Absent while its score is 0.
-	Verification  *VerificationCheckpoint `protobuf:"bytes,3,opt,name=verification,proto3" json:"verification,omitempty"`
+	// Indexed by schedule.Weighting, and empty while every score is 0.
+	Verification  []*VerificationCheckpoint `protobuf:"bytes,3,rep,name=verification,proto3" json:"verification,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -869,19 +869,18 @@ func (x *NodeCheckpoint) GetScores() []*ScoreCheckpoint {
 	return nil
 }
 
-func (x *NodeCheckpoint) GetVerification() *VerificationCheckpoint {
+func (x *NodeCheckpoint) GetVerification() []*VerificationCheckpoint {
 	if x != nil {
 		return x.Verification
 	}
 	return nil
 }
 
-// VerificationCheckpoint has the fields of servicescore's verification.
+// VerificationCheckpoint has the fields of servicescore's verificationSum.
 type VerificationCheckpoint struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Score         uint32                 `protobuf:"varint,1,opt,name=score,proto3" json:"score,omitempty"`
 	HasFailed     bool                   `protobuf:"varint,2,opt,name=has_failed,json=hasFailed,proto3" json:"has_failed,omitempty"`
-	DrawsByCount  bool                   `protobuf:"varint,3,opt,name=draws_by_count,json=drawsByCount,proto3" json:"draws_by_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -926,13 +925,6 @@ func (x *VerificationCheckpoint) GetScore() uint32 {
 func (x *VerificationCheckpoint) GetHasFailed() bool {
 	if x != nil {
 		return x.HasFailed
-	}
-	return false
-}
-
-func (x *VerificationCheckpoint) GetDrawsByCount() bool {
-	if x != nil {
-		return x.DrawsByCount
 	}
 	return false
 }
@@ -1874,12 +1866,11 @@ const file_auditpb_state_proto_rawDesc = "" +
 	"\x0eNodeCheckpoint\x12\x14\n" +
 	"\x05alias\x18\x01 \x01(\rR\x05alias\x129\n" +
 	"\x06scores\x18\x02 \x03(\v2!.nimbara.audit.v1.ScoreCheckpointR\x06scores\x12L\n" +
-	"\fverification\x18\x03 \x01(\v2(.nimbara.audit.v1.VerificationCheckpointR\fverification\"s\n" +
+	"\fverification\x18\x03 \x03(\v2(.nimbara.audit.v1.VerificationCheckpointR\fverification\"M\n" +
 	"\x16VerificationCheckpoint\x12\x14\n" +
 	"\x05score\x18\x01 \x01(\rR\x05score\x12\x1d\n" +
 	"\n" +
-	"has_failed\x18\x02 \x01(\bR\thasFailed\x12$\n" +
-	"\x0edraws_by_count\x18\x03 \x01(\bR\fdrawsByCount\"\xfc\x03\n" +
+	"has_failed\x18\x02 \x01(\bR\thasFailed\"\xfc\x03\n" +
 	"\x0fScoreCheckpoint\x12\x1b\n" +
 	"\tall_reads\x18\x01 \x01(\x01R\ballReads\x12\x1d\n" +
 	"\n" +

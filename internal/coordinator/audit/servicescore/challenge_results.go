@@ -91,7 +91,7 @@ func (state *nodeState) getExtendedFailureWeight(node *fleet.Node, challengedAt 
 // getRequiredBytes returns the size of the challenge that the node must serve after the unserved one.
 func (score *roleScore) getRequiredBytes(unserved ChallengeResult) uint64 {
 	if score.isDrawnByCount {
-		return 1 // The follow-ups are drawn by count too, and may include no piece as large.
+		return 1 // The follow-ups can be drawn by count too, and may include no piece as large.
 	}
 	return min(unserved.RequestedBytes, largeReadBytes)
 }

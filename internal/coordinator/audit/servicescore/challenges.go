@@ -119,8 +119,8 @@ func (tracker *Tracker) startChallenge(
 	challenge := Challenge{Alias: node.Alias, IsRange: isRange}
 	challenge.IsExtended = score.hasExcusedRead || state.isExcused(role, now)
 	if role == RoleGateway {
-		challenge.IsExtended = challenge.IsExtended || state.verification.score > 0
-		challenge.IsDrawnByCount = (challenge.IsExtended || isRange) && tracker.isNextDrawByCount(node)
+		challenge.IsExtended = challenge.IsExtended || state.verification.hasScore()
+		challenge.IsDrawnByCount = (challenge.IsExtended || isRange) && state.isNextDrawByCount(node)
 	}
 	score.isRangeChallenge = isRange
 	score.isDrawnByCount = challenge.IsDrawnByCount

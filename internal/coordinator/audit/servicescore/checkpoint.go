@@ -145,20 +145,22 @@ func decodeScores(stored *auditpb.NodeCheckpoint) (scores [roleCount]roleScore) 
 	return scores
 }
 
-func encodeVerification(sum verification) *auditpb.VerificationCheckpoint {
-	if sum.score == 0 {
+func encodeVerification(sums verification) (encoded []*auditpb.VerificationCheckpoint) {
+	if !sums.hasScore() {
 		return nil
 	}
-	return &auditpb.VerificationCheckpoint{
-		Score: uint32(sum.score), HasFailed: sum.hasFailed, DrawsByCount: sum.drawsByCount,
+	for _, sum := range sums {
+		encoded = append(encoded, &auditpb.VerificationCheckpoint{Score: uint32(sum.score), HasFailed: sum.hasFailed})
 	}
+	return encoded
 }
 
-func decodeVerification(node *auditpb.NodeCheckpoint) verification {
-	stored := node.GetVerification()
-	return verification{
-		score: int(stored.GetScore()), hasFailed: stored.GetHasFailed(), drawsByCount: stored.GetDrawsByCount(),
+func decodeVerification(node *auditpb.NodeCheckpoint) (sums verification) {
+	for weighting := range min(len(sums), len(node.GetVerification())) {
+		stored := node.GetVerification()[weighting]
+		sums[weighting] = verificationSum{score: int(stored.GetScore()), hasFailed: stored.GetHasFailed()}
 	}
+	return sums
 }
 
 func encodeWitness(witness *witnessState) *auditpb.WitnessCheckpoint {

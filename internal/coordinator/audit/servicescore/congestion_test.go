@@ -9,7 +9,7 @@ import (
 	"github.com/nimbara/nimbara/internal/model/settings"
 )
 
-func TestNodeStaysPaidIfOnlyTheBusierOfTwoWorkersReportsCongestion(t *testing.T) {
+func TestTimeoutsAtACongestedWitnessDoNotOffsetThoseAtAnother(t *testing.T) {
 	const nodeCount = 20
 	policy := NewPolicy(settings.Values{})
 	members := newTestFleet(nodeCount, 0)
@@ -28,11 +28,8 @@ func TestNodeStaysPaidIfOnlyTheBusierOfTwoWorkersReportsCongestion(t *testing.T)
 		}
 		tracker.RecordReads(policy, accuser, members.Nodes.GetNode(1), NewSingleRead(rangeBytes, false), now)
 		changes = tracker.CloseInterval(policy, members, now)
-		if len(changes.Unserving) > 0 {
-			t.Fatalf("changes are %+v in interval %d, expected no unpaid node", changes, index)
-		}
 	}
-	if len(changes.PayProtected) != 1 {
-		t.Fatalf("changes are %+v, expected one node that is unserving and paid", changes)
+	if len(changes.Unserving) != 1 {
+		t.Fatalf("changes are %+v, expected one node that is unserving and unpaid", changes)
 	}
 }

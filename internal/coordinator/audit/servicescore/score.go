@@ -128,7 +128,7 @@ type roleScore struct {
 	// refusedStreak counts the refused piece challenges since the last large read, up to refusalLimit.
 	refusedStreak int
 	// isolatedFailureCount counts the failing intervals of an unserving node since most nodes
-	// last failed, up to isolatedFailureLimit. One with causeCongestion is subtracted instead.
+	// last failed, up to isolatedFailureLimit. It omits those with causeCongestion.
 	isolatedFailureCount int
 	// hasExcusedRead holds from an unserved read that did not count until a piece challenge is served or refused.
 	hasExcusedRead bool

@@ -39,6 +39,8 @@ type nodeState struct {
 	// verify nothing, because the node's owner can choose them.
 	verifiedAt   clustertime.Time
 	verification verification
+	// remainingRepeatCount is what remains of weightingRepeatCount.
+	remainingRepeatCount int
 }
 
 // Tracker holds the service scores and the state of the witnesses. A new leader

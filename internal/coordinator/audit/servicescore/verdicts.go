@@ -102,7 +102,7 @@ func (state *nodeState) decideFacts(node *fleet.Node, members Fleet, isCauseUnkn
 	switch {
 	case !isUnserving && !hasLostPieces:
 		return 0
-	case failsAlone, state.verification.hasFailed:
+	case failsAlone, state.verification.hasFailed():
 		return fleet.Unserving
 	case previous != 0:
 		return previous
@@ -147,13 +147,9 @@ func (tracker *Tracker) closeNodeInterval(node *fleet.Node, members Fleet, isCau
 			isChallengeRunning: now < score.challengedUntil,
 			acceptsChallenges:  isComparable(node.Facts&^fleet.Unserving) && !members.IsPaused,
 		})
-		switch {
-		case isCauseUnknown || !score.isUnserving:
+		if isCauseUnknown || !score.isUnserving {
 			score.isolatedFailureCount = 0
-		case cause == causeCongestion:
-			// Another witness may share that link, and have too few reads to notice.
-			score.isolatedFailureCount = max(score.isolatedFailureCount-1, 0)
-		case isFailing:
+		} else if isFailing && cause != causeCongestion {
 			score.isolatedFailureCount = min(score.isolatedFailureCount+1, isolatedFailureLimit)
 		}
 	}

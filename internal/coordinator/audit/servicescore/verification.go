@@ -15,17 +15,25 @@ const (
 	verificationScoreLimit    = refusalLimit * verificationFailureWeight
 	// spareIntervalCount intervals separate those challenges while there is spare budget.
 	spareIntervalCount = 6
+	// After a failure, the draws keep its weighting until weightingRepeatCount in a row are served.
+	weightingRepeatCount = 2
 )
 
-// verification is a cumulative sum over the gateways' piece challenges while no worker reaches the node.
-type verification struct {
-	// While score is positive, each challenge is extended, so one outage fails at most two.
+// verificationSum is a cumulative sum over the gateways' piece challenges while no worker reaches the node.
+type verificationSum struct {
 	score int
 	// hasFailed holds from verificationScoreLimit until score is 0.
 	hasFailed bool
-	// drawsByCount is the weighting of the first failure. The follow-ups have it too, so that
-	// pieces of another size do not cancel the failures.
-	drawsByCount bool
+}
+
+// verification has one sum for each weighting, so that pieces of another size do not cancel the failures.
+type verification [schedule.WeightingCount]verificationSum
+
+// hasScore makes each challenge of a gateway extended, so one outage fails at most two.
+func (sums verification) hasScore() bool { return sums != verification{} }
+
+func (sums verification) hasFailed() bool {
+	return sums[schedule.ByCount].hasFailed || sums[schedule.ByBytes].hasFailed
 }
 
 // isUnreachedByWorkers reports whether the workers' challenges of both shares and pieces time out.
@@ -38,7 +46,7 @@ func (state *nodeState) isUnreachedByWorkers(node *fleet.Node) bool {
 func (state *nodeState) requestVerification(policy *Policy, node *fleet.Node, now clustertime.Time) {
 	score := &state.scores[RoleGateway]
 	switch {
-	case state.verification.score > 0:
+	case state.verification.hasScore():
 		score.hasExcusedRead = true
 		score.excusedUntil = 0
 	case state.needsVerification(node, excusedIntervalCount*policy.Interval, now):
@@ -59,37 +67,45 @@ func (tracker *Tracker) LacksOnlyWorkersRoute(policy *Policy, node *fleet.Node, 
 	state := tracker.getNode(node)
 	score := &state.scores[RoleGateway]
 	return state.isUnreachedByWorkers(node) && !score.isUnserving && score.unservedChallengeBytes == 0 &&
-		!state.verification.hasFailed && state.isVerifiedWithin(2*excusedIntervalCount*policy.Interval, now)
+		!state.verification.hasFailed() && state.isVerifiedWithin(2*excusedIntervalCount*policy.Interval, now)
 }
 
-// isNextDrawByCount selects the weighting of a gateway's challenge of one range. Draws by bytes
-// alone would let a node that no worker reaches drop its small pieces.
-func (tracker *Tracker) isNextDrawByCount(node *fleet.Node) bool {
-	state := tracker.getNode(node)
-	if state.verification.score > 0 {
-		return state.verification.drawsByCount
+// getLastDrawnSum returns the sum for the weighting of the gateways' last challenge.
+func (state *nodeState) getLastDrawnSum() *verificationSum {
+	if state.scores[RoleGateway].isDrawnByCount {
+		return &state.verification[schedule.ByCount]
 	}
-	return state.isUnreachedByWorkers(node) && schedule.DrawWeighting(tracker.random) == schedule.ByCount
+	return &state.verification[schedule.ByBytes]
+}
+
+// isNextDrawByCount selects the weighting of a gateway's challenge of one range. Draws by bytes alone would let a
+// node that no worker reaches drop its small pieces, so they alternate. A node can prevent that only while it
+// is unpaid, or by failing at a rate that ends its pay.
+func (state *nodeState) isNextDrawByCount(node *fleet.Node) bool {
+	wasDrawnByCount := state.scores[RoleGateway].isDrawnByCount
+	switch {
+	case !state.verification.hasScore() && !state.isUnreachedByWorkers(node):
+		return false
+	case state.remainingRepeatCount > 0, state.getLastDrawnSum().hasFailed:
+		return wasDrawnByCount
+	default:
+		return !wasDrawnByCount
+	}
 }
 
 // recordVerification records a gateway's piece challenge that neither load nor congestion explains.
 func (state *nodeState) recordVerification(node *fleet.Node, isServed bool, now clustertime.Time) {
-	switch {
-	case isServed:
+	if isServed {
 		state.verifiedAt = now
-		state.verification.addWeight(-1)
-	case state.verification.score > 0:
-		state.verification.addWeight(verificationFailureWeight)
-	case state.isUnreachedByWorkers(node):
-		state.verification.drawsByCount = state.scores[RoleGateway].isDrawnByCount
-		state.verification.addWeight(verificationFailureWeight)
+		state.remainingRepeatCount = max(state.remainingRepeatCount-1, 0)
+		state.getLastDrawnSum().addWeight(-1)
+	} else if state.verification.hasScore() || state.isUnreachedByWorkers(node) {
+		state.remainingRepeatCount = weightingRepeatCount
+		state.getLastDrawnSum().addWeight(verificationFailureWeight)
 	}
 }
 
-func (sum *verification) addWeight(weight int) {
-	sum.score = min(sum.score+weight, verificationScoreLimit)
-	sum.hasFailed = sum.hasFailed || sum.score == verificationScoreLimit
-	if sum.score <= 0 {
-		*sum = verification{}
-	}
+func (sum *verificationSum) addWeight(weight int) {
+	sum.score = min(max(sum.score+weight, 0), verificationScoreLimit)
+	sum.hasFailed = sum.score == verificationScoreLimit || sum.hasFailed && sum.score > 0
 }
