@@ -9,4 +9,5 @@
 **What remains.** The followers hear that leader until its quorum check fails, after 1.5 to 3 s, and elect another a second later. A shorter check would
 depose leaders during short pauses of their followers.
 
-**Test.** `TestLeaderThatReceivesNothingIsReplaced`. It was not run on separate processes.
+**Test.** `TestLeaderThatReceivesNothingIsReplaced`. In one run on separate processes, with the packets to the leader's port dropped, its 3 groups had
+new leaders after 2.85 s. No PUT failed, and the slowest took 2.9 s. One run cannot show the rare postponement.

@@ -11,3 +11,5 @@ That costs one read per term.
 a299222 neither send nor apply.
 
 **Test.** `TestUpgradedShardGetsItsRulesWithoutANewEpoch`.
+On separate processes, after a rolling upgrade from a299222, 10 deleted objects counted as 200,000 bytes of trash. So did they after an upgrade
+to 7556186, so that run did not reproduce the bug, and only the test shows the effect of the fix.

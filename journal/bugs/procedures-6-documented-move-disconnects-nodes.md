@@ -16,3 +16,4 @@ restored cluster has another order key, so a trial takes no node that way.
 
 **Tests.** `TestNodesFollowAMoveOfAllCoordinators`, on separate processes, and `TestOnlyAnAuthenticNoticeAddsCoordinators`.
 `TestVersion2NodeNeedsNoNewToken` shows the limit as an expected failure.
+The reproduction passes on separate processes.

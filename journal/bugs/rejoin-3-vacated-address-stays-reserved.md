@@ -11,3 +11,4 @@ may spell their addresses differently from other files. There is no cost.
 **Failed attempt.** The first change only named a workaround in the manual.
 
 **Test.** `TestAddChecksTheAddressesOfTheConfigurationFiles`.
+The reproduction passes on separate processes.
