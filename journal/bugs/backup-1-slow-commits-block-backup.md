@@ -15,5 +15,5 @@
 | Delay | Before the fix | After |
 |---|---|---|
 | 1.3 s | 6 of 6 backups succeeded. | 6 of 6 |
-| 1.8 s | The first timed out after 20 s, and the second took 12 s. | 4 of 4, in 3.6 to 5.4 s; no PUT failed. |
+| 1.8 s | One timed out after 20 s, and three took 7 to 20 s. | 4 of 4, in 3.6 to 5.4 s; no PUT failed. |
 | 2.2 s | A group had no leader. | 0 of 3: groups lost their leaders, and 32 PUTs failed too. No acknowledged object was lost. |

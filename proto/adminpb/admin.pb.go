@@ -807,6 +807,87 @@ func (x *ListRegionRulesResponse) GetRules() []*controlpb.RegionRule {
 	return nil
 }
 
+type AnnounceAddressesRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AnnounceAddressesRequest) Reset() {
+	*x = AnnounceAddressesRequest{}
+	mi := &file_adminpb_admin_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AnnounceAddressesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AnnounceAddressesRequest) ProtoMessage() {}
+
+func (x *AnnounceAddressesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_adminpb_admin_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AnnounceAddressesRequest.ProtoReflect.Descriptor instead.
+func (*AnnounceAddressesRequest) Descriptor() ([]byte, []int) {
+	return file_adminpb_admin_proto_rawDescGZIP(), []int{15}
+}
+
+type AnnounceAddressesResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The nodes to which a notice was sent, whether or not they received it.
+	NodeCount     uint32 `protobuf:"varint,1,opt,name=node_count,json=nodeCount,proto3" json:"node_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AnnounceAddressesResponse) Reset() {
+	*x = AnnounceAddressesResponse{}
+	mi := &file_adminpb_admin_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AnnounceAddressesResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AnnounceAddressesResponse) ProtoMessage() {}
+
+func (x *AnnounceAddressesResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_adminpb_admin_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AnnounceAddressesResponse.ProtoReflect.Descriptor instead.
+func (*AnnounceAddressesResponse) Descriptor() ([]byte, []int) {
+	return file_adminpb_admin_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *AnnounceAddressesResponse) GetNodeCount() uint32 {
+	if x != nil {
+		return x.NodeCount
+	}
+	return 0
+}
+
 var File_adminpb_admin_proto protoreflect.FileDescriptor
 
 const file_adminpb_admin_proto_rawDesc = "" +
@@ -866,7 +947,11 @@ const file_adminpb_admin_proto_rawDesc = "" +
 	"\x06tokens\x18\x01 \x03(\v2\x1d.nimbara.control.v1.JoinTokenR\x06tokens\"\x18\n" +
 	"\x16ListRegionRulesRequest\"O\n" +
 	"\x17ListRegionRulesResponse\x124\n" +
-	"\x05rules\x18\x01 \x03(\v2\x1e.nimbara.control.v1.RegionRuleR\x05rules2\xa3\x05\n" +
+	"\x05rules\x18\x01 \x03(\v2\x1e.nimbara.control.v1.RegionRuleR\x05rules\"\x1a\n" +
+	"\x18AnnounceAddressesRequest\":\n" +
+	"\x19AnnounceAddressesResponse\x12\x1d\n" +
+	"\n" +
+	"node_count\x18\x01 \x01(\rR\tnodeCount2\x91\x06\n" +
 	"\x05Admin\x12c\n" +
 	"\x0eExecuteCommand\x12'.nimbara.admin.v1.ExecuteCommandRequest\x1a(.nimbara.admin.v1.ExecuteCommandResponse\x12Z\n" +
 	"\vGetSettings\x12$.nimbara.admin.v1.GetSettingsRequest\x1a%.nimbara.admin.v1.GetSettingsResponse\x12T\n" +
@@ -875,7 +960,8 @@ const file_adminpb_admin_proto_rawDesc = "" +
 	"\n" +
 	"GetAccount\x12#.nimbara.admin.v1.GetAccountRequest\x1a$.nimbara.admin.v1.GetAccountResponse\x12c\n" +
 	"\x0eListJoinTokens\x12'.nimbara.admin.v1.ListJoinTokensRequest\x1a(.nimbara.admin.v1.ListJoinTokensResponse\x12f\n" +
-	"\x0fListRegionRules\x12(.nimbara.admin.v1.ListRegionRulesRequest\x1a).nimbara.admin.v1.ListRegionRulesResponseB*Z(github.com/nimbara/nimbara/proto/adminpbb\x06proto3"
+	"\x0fListRegionRules\x12(.nimbara.admin.v1.ListRegionRulesRequest\x1a).nimbara.admin.v1.ListRegionRulesResponse\x12l\n" +
+	"\x11AnnounceAddresses\x12*.nimbara.admin.v1.AnnounceAddressesRequest\x1a+.nimbara.admin.v1.AnnounceAddressesResponseB*Z(github.com/nimbara/nimbara/proto/adminpbb\x06proto3"
 
 var (
 	file_adminpb_admin_proto_rawDescOnce sync.Once
@@ -889,7 +975,7 @@ func file_adminpb_admin_proto_rawDescGZIP() []byte {
 	return file_adminpb_admin_proto_rawDescData
 }
 
-var file_adminpb_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_adminpb_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_adminpb_admin_proto_goTypes = []any{
 	(*ExecuteCommandRequest)(nil),     // 0: nimbara.admin.v1.ExecuteCommandRequest
 	(*ExecuteCommandResponse)(nil),    // 1: nimbara.admin.v1.ExecuteCommandResponse
@@ -906,31 +992,33 @@ var file_adminpb_admin_proto_goTypes = []any{
 	(*ListJoinTokensResponse)(nil),    // 12: nimbara.admin.v1.ListJoinTokensResponse
 	(*ListRegionRulesRequest)(nil),    // 13: nimbara.admin.v1.ListRegionRulesRequest
 	(*ListRegionRulesResponse)(nil),   // 14: nimbara.admin.v1.ListRegionRulesResponse
-	nil,                               // 15: nimbara.admin.v1.GetSettingsResponse.OverridesEntry
-	(*controlpb.OperatorCommand)(nil), // 16: nimbara.control.v1.OperatorCommand
-	(*controlpb.Account)(nil),         // 17: nimbara.control.v1.Account
-	(*controlpb.AccessKey)(nil),       // 18: nimbara.control.v1.AccessKey
-	(*controlpb.JoinToken)(nil),       // 19: nimbara.control.v1.JoinToken
-	(*controlpb.Region)(nil),          // 20: nimbara.control.v1.Region
-	(*controlpb.NodeRecord)(nil),      // 21: nimbara.control.v1.NodeRecord
-	(*controlpb.Bucket)(nil),          // 22: nimbara.control.v1.Bucket
-	(*controlpb.RegionRule)(nil),      // 23: nimbara.control.v1.RegionRule
+	(*AnnounceAddressesRequest)(nil),  // 15: nimbara.admin.v1.AnnounceAddressesRequest
+	(*AnnounceAddressesResponse)(nil), // 16: nimbara.admin.v1.AnnounceAddressesResponse
+	nil,                               // 17: nimbara.admin.v1.GetSettingsResponse.OverridesEntry
+	(*controlpb.OperatorCommand)(nil), // 18: nimbara.control.v1.OperatorCommand
+	(*controlpb.Account)(nil),         // 19: nimbara.control.v1.Account
+	(*controlpb.AccessKey)(nil),       // 20: nimbara.control.v1.AccessKey
+	(*controlpb.JoinToken)(nil),       // 21: nimbara.control.v1.JoinToken
+	(*controlpb.Region)(nil),          // 22: nimbara.control.v1.Region
+	(*controlpb.NodeRecord)(nil),      // 23: nimbara.control.v1.NodeRecord
+	(*controlpb.Bucket)(nil),          // 24: nimbara.control.v1.Bucket
+	(*controlpb.RegionRule)(nil),      // 25: nimbara.control.v1.RegionRule
 }
 var file_adminpb_admin_proto_depIdxs = []int32{
-	16, // 0: nimbara.admin.v1.ExecuteCommandRequest.command:type_name -> nimbara.control.v1.OperatorCommand
-	17, // 1: nimbara.admin.v1.ExecuteCommandResponse.account:type_name -> nimbara.control.v1.Account
-	18, // 2: nimbara.admin.v1.ExecuteCommandResponse.key:type_name -> nimbara.control.v1.AccessKey
-	19, // 3: nimbara.admin.v1.ExecuteCommandResponse.join_token:type_name -> nimbara.control.v1.JoinToken
-	15, // 4: nimbara.admin.v1.GetSettingsResponse.overrides:type_name -> nimbara.admin.v1.GetSettingsResponse.OverridesEntry
+	18, // 0: nimbara.admin.v1.ExecuteCommandRequest.command:type_name -> nimbara.control.v1.OperatorCommand
+	19, // 1: nimbara.admin.v1.ExecuteCommandResponse.account:type_name -> nimbara.control.v1.Account
+	20, // 2: nimbara.admin.v1.ExecuteCommandResponse.key:type_name -> nimbara.control.v1.AccessKey
+	21, // 3: nimbara.admin.v1.ExecuteCommandResponse.join_token:type_name -> nimbara.control.v1.JoinToken
+	17, // 4: nimbara.admin.v1.GetSettingsResponse.overrides:type_name -> nimbara.admin.v1.GetSettingsResponse.OverridesEntry
 	6,  // 5: nimbara.admin.v1.ListNodesResponse.nodes:type_name -> nimbara.admin.v1.NodeStatus
-	20, // 6: nimbara.admin.v1.ListNodesResponse.regions:type_name -> nimbara.control.v1.Region
-	21, // 7: nimbara.admin.v1.NodeStatus.record:type_name -> nimbara.control.v1.NodeRecord
-	17, // 8: nimbara.admin.v1.ListAccountsResponse.accounts:type_name -> nimbara.control.v1.Account
-	17, // 9: nimbara.admin.v1.GetAccountResponse.account:type_name -> nimbara.control.v1.Account
-	18, // 10: nimbara.admin.v1.GetAccountResponse.keys:type_name -> nimbara.control.v1.AccessKey
-	22, // 11: nimbara.admin.v1.GetAccountResponse.buckets:type_name -> nimbara.control.v1.Bucket
-	19, // 12: nimbara.admin.v1.ListJoinTokensResponse.tokens:type_name -> nimbara.control.v1.JoinToken
-	23, // 13: nimbara.admin.v1.ListRegionRulesResponse.rules:type_name -> nimbara.control.v1.RegionRule
+	22, // 6: nimbara.admin.v1.ListNodesResponse.regions:type_name -> nimbara.control.v1.Region
+	23, // 7: nimbara.admin.v1.NodeStatus.record:type_name -> nimbara.control.v1.NodeRecord
+	19, // 8: nimbara.admin.v1.ListAccountsResponse.accounts:type_name -> nimbara.control.v1.Account
+	19, // 9: nimbara.admin.v1.GetAccountResponse.account:type_name -> nimbara.control.v1.Account
+	20, // 10: nimbara.admin.v1.GetAccountResponse.keys:type_name -> nimbara.control.v1.AccessKey
+	24, // 11: nimbara.admin.v1.GetAccountResponse.buckets:type_name -> nimbara.control.v1.Bucket
+	21, // 12: nimbara.admin.v1.ListJoinTokensResponse.tokens:type_name -> nimbara.control.v1.JoinToken
+	25, // 13: nimbara.admin.v1.ListRegionRulesResponse.rules:type_name -> nimbara.control.v1.RegionRule
 	0,  // 14: nimbara.admin.v1.Admin.ExecuteCommand:input_type -> nimbara.admin.v1.ExecuteCommandRequest
 	2,  // 15: nimbara.admin.v1.Admin.GetSettings:input_type -> nimbara.admin.v1.GetSettingsRequest
 	4,  // 16: nimbara.admin.v1.Admin.ListNodes:input_type -> nimbara.admin.v1.ListNodesRequest
@@ -938,15 +1026,17 @@ var file_adminpb_admin_proto_depIdxs = []int32{
 	9,  // 18: nimbara.admin.v1.Admin.GetAccount:input_type -> nimbara.admin.v1.GetAccountRequest
 	11, // 19: nimbara.admin.v1.Admin.ListJoinTokens:input_type -> nimbara.admin.v1.ListJoinTokensRequest
 	13, // 20: nimbara.admin.v1.Admin.ListRegionRules:input_type -> nimbara.admin.v1.ListRegionRulesRequest
-	1,  // 21: nimbara.admin.v1.Admin.ExecuteCommand:output_type -> nimbara.admin.v1.ExecuteCommandResponse
-	3,  // 22: nimbara.admin.v1.Admin.GetSettings:output_type -> nimbara.admin.v1.GetSettingsResponse
-	5,  // 23: nimbara.admin.v1.Admin.ListNodes:output_type -> nimbara.admin.v1.ListNodesResponse
-	8,  // 24: nimbara.admin.v1.Admin.ListAccounts:output_type -> nimbara.admin.v1.ListAccountsResponse
-	10, // 25: nimbara.admin.v1.Admin.GetAccount:output_type -> nimbara.admin.v1.GetAccountResponse
-	12, // 26: nimbara.admin.v1.Admin.ListJoinTokens:output_type -> nimbara.admin.v1.ListJoinTokensResponse
-	14, // 27: nimbara.admin.v1.Admin.ListRegionRules:output_type -> nimbara.admin.v1.ListRegionRulesResponse
-	21, // [21:28] is the sub-list for method output_type
-	14, // [14:21] is the sub-list for method input_type
+	15, // 21: nimbara.admin.v1.Admin.AnnounceAddresses:input_type -> nimbara.admin.v1.AnnounceAddressesRequest
+	1,  // 22: nimbara.admin.v1.Admin.ExecuteCommand:output_type -> nimbara.admin.v1.ExecuteCommandResponse
+	3,  // 23: nimbara.admin.v1.Admin.GetSettings:output_type -> nimbara.admin.v1.GetSettingsResponse
+	5,  // 24: nimbara.admin.v1.Admin.ListNodes:output_type -> nimbara.admin.v1.ListNodesResponse
+	8,  // 25: nimbara.admin.v1.Admin.ListAccounts:output_type -> nimbara.admin.v1.ListAccountsResponse
+	10, // 26: nimbara.admin.v1.Admin.GetAccount:output_type -> nimbara.admin.v1.GetAccountResponse
+	12, // 27: nimbara.admin.v1.Admin.ListJoinTokens:output_type -> nimbara.admin.v1.ListJoinTokensResponse
+	14, // 28: nimbara.admin.v1.Admin.ListRegionRules:output_type -> nimbara.admin.v1.ListRegionRulesResponse
+	16, // 29: nimbara.admin.v1.Admin.AnnounceAddresses:output_type -> nimbara.admin.v1.AnnounceAddressesResponse
+	22, // [22:30] is the sub-list for method output_type
+	14, // [14:22] is the sub-list for method input_type
 	14, // [14:14] is the sub-list for extension type_name
 	14, // [14:14] is the sub-list for extension extendee
 	0,  // [0:14] is the sub-list for field type_name
@@ -964,7 +1054,7 @@ func file_adminpb_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_adminpb_admin_proto_rawDesc), len(file_adminpb_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   16,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -19,13 +19,14 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Admin_ExecuteCommand_FullMethodName  = "/nimbara.admin.v1.Admin/ExecuteCommand"
-	Admin_GetSettings_FullMethodName     = "/nimbara.admin.v1.Admin/GetSettings"
-	Admin_ListNodes_FullMethodName       = "/nimbara.admin.v1.Admin/ListNodes"
-	Admin_ListAccounts_FullMethodName    = "/nimbara.admin.v1.Admin/ListAccounts"
-	Admin_GetAccount_FullMethodName      = "/nimbara.admin.v1.Admin/GetAccount"
-	Admin_ListJoinTokens_FullMethodName  = "/nimbara.admin.v1.Admin/ListJoinTokens"
-	Admin_ListRegionRules_FullMethodName = "/nimbara.admin.v1.Admin/ListRegionRules"
+	Admin_ExecuteCommand_FullMethodName    = "/nimbara.admin.v1.Admin/ExecuteCommand"
+	Admin_GetSettings_FullMethodName       = "/nimbara.admin.v1.Admin/GetSettings"
+	Admin_ListNodes_FullMethodName         = "/nimbara.admin.v1.Admin/ListNodes"
+	Admin_ListAccounts_FullMethodName      = "/nimbara.admin.v1.Admin/ListAccounts"
+	Admin_GetAccount_FullMethodName        = "/nimbara.admin.v1.Admin/GetAccount"
+	Admin_ListJoinTokens_FullMethodName    = "/nimbara.admin.v1.Admin/ListJoinTokens"
+	Admin_ListRegionRules_FullMethodName   = "/nimbara.admin.v1.Admin/ListRegionRules"
+	Admin_AnnounceAddresses_FullMethodName = "/nimbara.admin.v1.Admin/AnnounceAddresses"
 )
 
 // AdminClient is the client API for Admin service.
@@ -42,6 +43,8 @@ type AdminClient interface {
 	GetAccount(ctx context.Context, in *GetAccountRequest, opts ...grpc.CallOption) (*GetAccountResponse, error)
 	ListJoinTokens(ctx context.Context, in *ListJoinTokensRequest, opts ...grpc.CallOption) (*ListJoinTokensResponse, error)
 	ListRegionRules(ctx context.Context, in *ListRegionRulesRequest, opts ...grpc.CallOption) (*ListRegionRulesResponse, error)
+	// AnnounceAddresses sends the coordinators' addresses once to each node without a recent heartbeat.
+	AnnounceAddresses(ctx context.Context, in *AnnounceAddressesRequest, opts ...grpc.CallOption) (*AnnounceAddressesResponse, error)
 }
 
 type adminClient struct {
@@ -122,6 +125,16 @@ func (c *adminClient) ListRegionRules(ctx context.Context, in *ListRegionRulesRe
 	return out, nil
 }
 
+func (c *adminClient) AnnounceAddresses(ctx context.Context, in *AnnounceAddressesRequest, opts ...grpc.CallOption) (*AnnounceAddressesResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(AnnounceAddressesResponse)
+	err := c.cc.Invoke(ctx, Admin_AnnounceAddresses_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // AdminServer is the server API for Admin service.
 // All implementations must embed UnimplementedAdminServer
 // for forward compatibility.
@@ -136,6 +149,8 @@ type AdminServer interface {
 	GetAccount(context.Context, *GetAccountRequest) (*GetAccountResponse, error)
 	ListJoinTokens(context.Context, *ListJoinTokensRequest) (*ListJoinTokensResponse, error)
 	ListRegionRules(context.Context, *ListRegionRulesRequest) (*ListRegionRulesResponse, error)
+	// AnnounceAddresses sends the coordinators' addresses once to each node without a recent heartbeat.
+	AnnounceAddresses(context.Context, *AnnounceAddressesRequest) (*AnnounceAddressesResponse, error)
 	mustEmbedUnimplementedAdminServer()
 }
 
@@ -166,6 +181,9 @@ func (UnimplementedAdminServer) ListJoinTokens(context.Context, *ListJoinTokensR
 }
 func (UnimplementedAdminServer) ListRegionRules(context.Context, *ListRegionRulesRequest) (*ListRegionRulesResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ListRegionRules not implemented")
+}
+func (UnimplementedAdminServer) AnnounceAddresses(context.Context, *AnnounceAddressesRequest) (*AnnounceAddressesResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method AnnounceAddresses not implemented")
 }
 func (UnimplementedAdminServer) mustEmbedUnimplementedAdminServer() {}
 func (UnimplementedAdminServer) testEmbeddedByValue()               {}
@@ -314,6 +332,24 @@ func _Admin_ListRegionRules_Handler(srv interface{}, ctx context.Context, dec fu
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Admin_AnnounceAddresses_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(AnnounceAddressesRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServer).AnnounceAddresses(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Admin_AnnounceAddresses_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServer).AnnounceAddresses(ctx, req.(*AnnounceAddressesRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Admin_ServiceDesc is the grpc.ServiceDesc for Admin service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -348,6 +384,10 @@ var Admin_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "ListRegionRules",
 			Handler:    _Admin_ListRegionRules_Handler,
+		},
+		{
+			MethodName: "AnnounceAddresses",
+			Handler:    _Admin_AnnounceAddresses_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

@@ -8,7 +8,9 @@ import (
 	"path/filepath"
 	"regexp"
 	"testing"
+	"time"
 
+	"github.com/nimbara/nimbara/internal/base/poll"
 	"github.com/nimbara/nimbara/internal/base/testcheck"
 	"github.com/nimbara/nimbara/internal/operator/admin"
 	"github.com/nimbara/nimbara/internal/operator/devcluster/devtest"
@@ -34,6 +36,20 @@ func (cluster revocationSite) checkSession(nodeName string) error {
 
 func (cluster revocationSite) waitForSession(nodeName string) {
 	devtest.WaitUntil(cluster.t, func(context.Context) error { return cluster.checkSession(nodeName) })
+}
+
+// checkSessionWithinTimeout repeats checkSession for five heartbeat intervals of these tests.
+func (cluster revocationSite) checkSessionWithinTimeout(nodeName string) error {
+	ctx, cancel := context.WithTimeout(cluster.t.Context(), 5*time.Second)
+	defer cancel()
+	return poll.WaitUntil(ctx, 100*time.Millisecond, func() error { return cluster.checkSession(nodeName) })
+}
+
+func (cluster revocationSite) announceUntilFollowed(nodeName string) {
+	devtest.WaitUntil(cluster.t, func(context.Context) error {
+		cluster.runCommand("nimbara admin coordinator announce-addresses")
+		return cluster.checkSession(nodeName)
+	})
 }
 
 // moveOnlyCoordinator restarts coordinator a at a new address, by editing the configuration files.
@@ -69,7 +85,11 @@ func TestNodesFollowAMoveOfAllCoordinators(t *testing.T) {
 	cluster.joinNode("stopped", cluster.binaryDirectory)
 	cluster.stopService("stopped")
 	cluster.moveOnlyCoordinator()
-	cluster.waitForSession("running")
+	// The coordinator may be an outdated copy, until the operator states otherwise.
+	if cluster.checkSessionWithinTimeout("running") == nil {
+		t.Error("the node has followed the coordinator, expected it to do so only after announce-addresses")
+	}
+	cluster.announceUntilFollowed("running")
 	cluster.startProcess("stopped", "nimbara-node run --data-dir stopped")
-	cluster.waitForSession("stopped")
+	cluster.announceUntilFollowed("stopped")
 }

@@ -4,9 +4,7 @@ import (
 	"context"
 	"errors"
 	"testing"
-	"time"
 
-	"github.com/nimbara/nimbara/internal/base/poll"
 	"github.com/nimbara/nimbara/internal/base/testcheck"
 	"github.com/nimbara/nimbara/internal/model/feature"
 	"github.com/nimbara/nimbara/internal/operator/admin"
@@ -40,16 +38,8 @@ func TestVersion2NodeNeedsNoNewToken(t *testing.T) {
 		cluster.joinNode("previous", previousBinaries)
 		cluster.joinNode("current", cluster.binaryDirectory)
 		cluster.moveOnlyCoordinator()
-		cluster.waitForSession("current")
-		errDisconnected := errors.New("the node has not learned the new address")
-		testcheck.ExpectFailure(t, testcheck.KnownBug{Name: "procedures-6", Symptom: errDisconnected}, func() error {
-			ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second) // It covers two more notices.
-			defer cancel()
-			if poll.WaitUntil(ctx, 100*time.Millisecond, func() error { return cluster.checkSession("previous") }) != nil {
-				return errDisconnected
-			}
-			return nil
-		})
+		cluster.announceUntilFollowed("current")
+		cluster.expectDisconnectedNode("procedures-6", "previous")
 		cluster.stopService("previous") // The notices have not crashed it.
 	})
 	t.Run("after a restore that lacks its token", func(t *testing.T) {
@@ -94,4 +84,28 @@ func TestTrialThatReachedNoLiveCoordinatorTakesNoNode(t *testing.T) {
 		}
 		return cluster.checkFileContent("returning-*.log", "has created no join token")
 	})
+}
+
+func (cluster revocationSite) expectDisconnectedNode(bugName, nodeName string) {
+	errDisconnected := errors.New("the node has not learned the new address")
+	testcheck.ExpectFailure(cluster.t, testcheck.KnownBug{Name: bugName, Symptom: errDisconnected}, func() error {
+		cluster.runCommand("nimbara admin coordinator announce-addresses")
+		if cluster.checkSessionWithinTimeout(nodeName) != nil {
+			return errDisconnected
+		}
+		return nil
+	})
+}
+
+func TestNodeThatMissedAKeyRotationFollowsAMove(t *testing.T) {
+	t.Parallel()
+	cluster := startRevocationSite(t, "a")
+	cluster.runCommand("nimbara admin set node.offline_timeout=3s --yes")
+	cluster.joinNode("node", cluster.binaryDirectory)
+	cluster.stopService("node")
+	cluster.runCommand("nimbara admin node rotate-key %s", cluster.waitForNodeCount(1)[0].NodeID)
+	cluster.moveOnlyCoordinator()
+	cluster.startProcess("restarted", "nimbara-node run --data-dir node")
+	devtest.WaitUntil(t, func(context.Context) error { return cluster.checkFileContent("restarted-*.log", "node started") })
+	cluster.expectDisconnectedNode("moves-2", "node")
 }

@@ -6,13 +6,13 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/nimbara/nimbara/internal/base/poll"
 	"github.com/nimbara/nimbara/internal/coordinator/control/liveness"
 	"github.com/nimbara/nimbara/internal/model/fleet"
 	"github.com/nimbara/nimbara/internal/model/settings"
 	"github.com/nimbara/nimbara/internal/rpc/addressnotice"
 	"github.com/nimbara/nimbara/internal/rpc/dialback"
 	"github.com/nimbara/nimbara/internal/rpc/piecerpc"
+	"github.com/nimbara/nimbara/proto/adminpb"
 )
 
 const (
@@ -23,28 +23,26 @@ const (
 	addressNoticeLifetime = 365 * 24 * time.Hour
 )
 
-// runAddressNotices lets the nodes find coordinators that have all changed their addresses. No node
-// follows a trial restore that way, because every recovery replaces the order key.
-func (server *Server) runAddressNotices(ctx context.Context) {
-	lastRoundAt := time.Now()
-	poll.RunAtEachTick(ctx, evaluationInterval, func() {
-		view, _ := server.replica.state.GetView()
-		interval := 2 * liveness.GetHeartbeatInterval(view.Settings)
-		if time.Since(lastRoundAt) < interval || server.replica.state.GetIncarnationRecord().GetAwaitsJoinToken() {
-			return
-		}
-		if nodes := server.listNodesWithoutHeartbeat(view, interval); len(nodes) > 0 {
-			server.sendAddressNotices(ctx, nodes, view.Settings)
-		}
-		lastRoundAt = time.Now()
-	})
+// AnnounceAddresses lets the nodes find coordinators that have all changed their addresses. Only the operator
+// may start it: outdated copies of the data directories cannot tell that they are not the moved cluster.
+func (service adminService) AnnounceAddresses(
+	ctx context.Context, _ *adminpb.AnnounceAddressesRequest,
+) (*adminpb.AnnounceAddressesResponse, error) {
+	if err := service.replica.readAtLeader(ctx); err != nil {
+		return nil, err
+	}
+	term, err := service.liveness.getTerm()
+	if err != nil {
+		return nil, err
+	}
+	view, _ := service.replica.state.GetView()
+	nodes := term.listNodesWithoutHeartbeat(view)
+	service.sendAddressNotices(ctx, nodes, view.Settings)
+	return &adminpb.AnnounceAddressesResponse{NodeCount: uint32(len(nodes))}, ctx.Err()
 }
 
-func (server *Server) listNodesWithoutHeartbeat(view fleet.View, minAge time.Duration) (nodes []*fleet.Node) {
-	term := server.liveness.term.Load()
-	if term == nil {
-		return nil
-	}
+func (term *livenessTerm) listNodesWithoutHeartbeat(view fleet.View) (nodes []*fleet.Node) {
+	minAge := liveness.GetHeartbeatInterval(view.Settings)
 	term.withTracker(func(tracker *liveness.Tracker, now time.Duration) {
 		for node := range view.Nodes.AllNodes() {
 			status := tracker.GetNodeStatus(node.Alias)
@@ -68,7 +66,7 @@ func (server *Server) sendAddressNotices(ctx context.Context, nodes []*fleet.Nod
 	for _, node := range nodes {
 		calls.Go(func() error { return server.sendAddressNotice(ctx, pool, node, notice) })
 	}
-	_ = calls.Wait() // The next round repeats the notice for each node that still sends no heartbeat.
+	_ = calls.Wait() // Some nodes are always down. The status shows which have not followed.
 }
 
 func (server *Server) sendAddressNotice(

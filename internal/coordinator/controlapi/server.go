@@ -169,9 +169,6 @@ func (server *Server) Run(ctx context.Context) error {
 	loops.Go(func() { server.replica.group.RunWhileLeader(ctx, server.liveness.runTerm) })
 	loops.Go(func() { server.replica.group.RunWhileLeader(ctx, server.surveyOfflineNodes) })
 	loops.Go(func() { server.runOrderProbes(ctx) })
-	if server.config.GetCoordinatorAddresses != nil {
-		loops.Go(func() { server.replica.group.RunWhileLeader(ctx, server.runAddressNotices) })
-	}
 	loops.Go(func() { server.reachability.dialNodes(ctx) })
 	loops.Go(func() { server.replica.group.RunWhileLeader(ctx, server.deleter.resumeDeletions) })
 	loops.Go(func() { server.replica.group.RunWhileLeader(ctx, server.gateways.forgetAfterTerm) })

@@ -16,6 +16,7 @@ import (
 	"github.com/nimbara/nimbara/internal/operator/cli"
 	"github.com/nimbara/nimbara/internal/operator/cli/adminaction"
 	"github.com/nimbara/nimbara/internal/rpc/router"
+	"github.com/nimbara/nimbara/proto/adminpb"
 	pb "github.com/nimbara/nimbara/proto/replicationpb"
 )
 
@@ -23,7 +24,7 @@ import (
 func NewCommand() *cobra.Command {
 	return cli.NewGroup("coordinator", "List, add, remove and recover coordinators",
 		newListCommand(), newAddCommand(), newRemoveCommand(), newReplaceCommand(), newReplicasCommand(),
-		newWaitCommand(), newSafeToStopCommand(), newOverrideCommand())
+		newWaitCommand(), newSafeToStopCommand(), newOverrideCommand(), newAnnounceCommand())
 }
 
 func changeMembership(
@@ -93,6 +94,20 @@ func newReplaceCommand() *cobra.Command {
 				},
 			}},
 		)
+	})
+}
+
+func newAnnounceCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "announce-addresses",
+		Short: "Send the addresses of moved coordinators to the nodes; never run it on a copy of a cluster",
+		Args:  cobra.NoArgs,
+	}
+	return adminaction.BindConfirmation(command, func(ctx context.Context, run adminaction.Invocation) (string, error) {
+		response, err := router.CallMethod(ctx, run.Router, ids.ControlGroup,
+			adminpb.NewAdminClient, adminpb.AdminClient.AnnounceAddresses, &adminpb.AnnounceAddressesRequest{})
+		return fmt.Sprintf("Sent the addresses to %d nodes without heartbeats. Repeat the command for those that are down.",
+			response.GetNodeCount()), err
 	})
 }
 
