@@ -16,4 +16,4 @@ upload, because the rule of [core-2](core-2-small-regions-disable-survival-rule.
 `TestFailingNodesDoNotChangeTheRulesOfAWorker` fail without the fix.
 
 **Cost.** The owner cap is higher in 2,921 of those fleets, all of which have at most 10 owners. If one owner has all free space outside a dominant region, any owner may hold
-40 pieces or more.
+40 pieces or more. In one run on a loaded machine, deriving the rules of 20,000 nodes took 9 to 33 ms instead of 5 to 10, depending on their owners.
