@@ -6,8 +6,8 @@
 
 Stored segments stayed injured for the same reason, since repair moves no healthy piece to free its owner's room.
 
-**Fix.** The owner cap rises until the worst placement suffices, not only the best: for a health of 60 on the healthy nodes, and for an upload on the nodes with free
-space. `placement/census.go` has the bound. Workers select under the shards' rules, which their own failing targets no longer change.
+**Fix.** The owner cap rises until the worst placement suffices, not only the best: for a health of 60 and for an upload.
+[caps-1](caps-1-full-nodes-remove-owner-cap.md) limits the effect of full nodes. `placement/census.go` has the bound. Workers select under the shards' rules, which their own failing targets no longer change.
 
 **Failed attempt.** The first fix repeated a refused selection in another order. It left the stored segments injured, and 197 of 30,000 random fleets still refused every
 upload, because the rule of [core-2](core-2-small-regions-disable-survival-rule.md) had no placement under their owner cap. None of them does now.

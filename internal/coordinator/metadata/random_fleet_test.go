@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/nimbara/nimbara/internal/model/fleet"
+	"github.com/nimbara/nimbara/internal/model/fleet/fleettest"
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/model/placement"
 	"github.com/nimbara/nimbara/internal/model/ranking"
@@ -174,7 +175,7 @@ func (cluster *randomFleet) checkFleet() {
 	}
 }
 
-// checkUpload derives from docs/repair.md whether the fleet must take an upload. No owner cap may prevent one.
+// checkUpload derives from docs/repair.md whether the fleet must take an upload.
 func (cluster *randomFleet) checkUpload() {
 	rules := cluster.selector.GetRules()
 	healthy := cluster.listNodes(fleet.Facts.IsHealthy)
@@ -188,13 +189,15 @@ func (cluster *randomFleet) checkUpload() {
 	}
 	upload, err := cluster.selector.SelectForUpload(cluster.random)
 	if err != nil {
-		// Only full nodes can leave too little room under the region cap.
+		// Only full nodes can leave too little room under the caps.
 		hasFullNodes := len(targets) < len(healthy)
-		if isSufficient(targets, rules.RegionCap) || (!hasFullNodes && isSufficient(targets, len(targets))) {
+		unowned := slices.DeleteFunc(targets, func(node *fleet.Node) bool { return node.Owner != fleet.NoOwner })
+		if isSufficient(unowned, rules.RegionCap) || (!hasFullNodes && isSufficient(healthy, len(healthy))) {
 			cluster.t.Fatalf("SelectForUpload returned %v, expected an upload", err)
 		}
 		return
 	}
+	cluster.checkOwnerRoom(targets)
 	slots := cluster.commitUpload(upload.Nodes)
 	if holders := cluster.listHolders(slots, fleet.Facts.IsHealthy); !isSufficient(holders, ids.TotalPieces) {
 		cluster.t.Fatalf("the upload has the slots %v, expected it to survive its region and its unvetted holders", slots)
@@ -202,6 +205,25 @@ func (cluster *randomFleet) checkUpload() {
 	excessCount := cluster.assessor.AssessSlots(slots, 0).Counts.Excess
 	if excessCount > 0 && (!rules.MustSurviveUnvetted || countVettedNodes(upload.Nodes) > 34) {
 		cluster.t.Fatalf("the upload has %d pieces beyond the caps, expected 0", excessCount)
+	}
+}
+
+// checkOwnerRoom requires that the targets of an accepted upload hold one under the owner cap of the empty fleet.
+func (cluster *randomFleet) checkOwnerRoom(targets []*fleet.Node) {
+	emptyFleet := fleettest.ModifyNodes(cluster.selector.GetView(), func(node *fleet.Node) {
+		node.Facts &^= fleet.Full
+	})
+	ownerCap := placement.NewRules(emptyFleet).OwnerCap
+	nodeCounts := map[fleet.OwnerID]int{}
+	pieceCount := 0
+	for _, node := range targets {
+		nodeCounts[node.Owner]++
+		if node.Owner == fleet.NoOwner || nodeCounts[node.Owner] <= ownerCap {
+			pieceCount++
+		}
+	}
+	if pieceCount < ids.MinimumCommitPieces {
+		cluster.t.Fatalf("an owner cap of %d admits %d pieces, expected a refusal of the upload", ownerCap, pieceCount)
 	}
 }
 

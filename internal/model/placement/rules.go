@@ -98,27 +98,30 @@ func (topology *topology) findOwnerCap(values settings.Values, regionCap int) in
 			topology.displacesVettedNodes(ownerCap) ||
 			healthy.countMinPieces(regionCap, ownerCap) < settledCount
 	}
-	ownerCap = topology.raiseOwnerCapForUploads(regionCap, ownerCap)
+	if topology.canSurviveRegion() {
+		ownerCap = healthy.raiseOwnerCapForSurvival(regionCap, ownerCap)
+	}
 	for ownerCap < ids.TotalPieces && isTooLow(ownerCap) {
 		ownerCap = getNextCap(ownerCap)
+	}
+	// Full nodes must not raise the cap until the last owner with free space holds whole segments. They raise it only
+	// where the region rule fills the small regions first, and nothing but that rule refuses an upload.
+	if topology.canSurviveRegion() && topology.hasDominantRegion(regionCap) {
+		targets := newCensus(topology.uploadTargets)
+		if targets.countMinPieces(regionCap, ownerCap) >= ids.MinimumCommitPieces {
+			return targets.raiseOwnerCapForSurvival(regionCap, ownerCap)
+		}
 	}
 	return ownerCap
 }
 
-// raiseOwnerCapForUploads returns the lowest cap, from ownerCap on, under which the nodes with free space take
-// ids.MinimumCommitPieces of an upload, outside its largest region if it must survive that. It returns ownerCap if no
-// cap makes an upload possible.
-func (topology *topology) raiseOwnerCapForUploads(regionCap, ownerCap int) int {
-	targets := newCensus(topology.uploadTargets)
-	countPieces := targets.countMinPieces
-	requiredCount := ids.MinimumCommitPieces
-	if topology.canSurviveRegion() {
-		countPieces = targets.countMinSurvivingPieces
-		requiredCount = ids.RequiredPieces
-		regionCap = min(regionCap, maxUploadRegionCap)
-	}
-	reachableCount := min(countPieces(regionCap, ids.TotalPieces), ids.MinimumCommitPieces)
-	for reachableCount >= requiredCount && countPieces(regionCap, ownerCap) < reachableCount {
+// raiseOwnerCapForSurvival returns the lowest cap, from ownerCap on, under which the nodes take
+// ids.MinimumCommitPieces of an upload outside its largest region, or as many as without a cap. It returns ownerCap
+// if those are fewer than ids.RequiredPieces.
+func (census *census) raiseOwnerCapForSurvival(regionCap, ownerCap int) int {
+	regionCap = min(regionCap, maxUploadRegionCap)
+	reachableCount := min(census.countMinSurvivingPieces(regionCap, ids.TotalPieces), ids.MinimumCommitPieces)
+	for reachableCount >= ids.RequiredPieces && census.countMinSurvivingPieces(regionCap, ownerCap) < reachableCount {
 		ownerCap = getNextCap(ownerCap)
 	}
 	return ownerCap

@@ -240,3 +240,21 @@ func TestReplacementsOfFailedPutsKeepTheSurvivalRules(t *testing.T) {
 		}
 	}
 }
+
+func TestFullNodesDoNotGiveUploadsToTheLastOwner(t *testing.T) {
+	for _, vettingFacts := range []fleet.Facts{0, fleet.Unvetted} {
+		selector := NewSelector(fleettest.ModifyNodes(fleettest.NewEvenView(7, 20), func(node *fleet.Node) {
+			node.Facts = vettingFacts
+			node.Owner = 20
+			if node.Alias <= 95 {
+				node.Facts |= fleet.Full
+				node.Owner = fleet.OwnerID(1 + node.Alias%19)
+			}
+		}))
+		_, err := selector.SelectForUpload(newRandom())
+		if ownerCap := selector.GetRules().OwnerCap; err == nil || ownerCap != 6 {
+			t.Errorf("facts %d: the cap is %d and an upload returns %v, expected 6 and a refusal",
+				vettingFacts, ownerCap, err)
+		}
+	}
+}

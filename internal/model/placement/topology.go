@@ -124,6 +124,13 @@ func (topology *topology) canSurviveRegion() bool {
 	return topology.countRegions() >= minRegionCountForSurvival && outsideCount >= ids.MinimumCommitPieces
 }
 
+// hasDominantRegion reports whether the other regions are too small to let every segment survive the largest within
+// maxLoadFactor.
+func (topology *topology) hasDominantRegion(regionCap int) bool {
+	return topology.countUsableRegions() < minRegionCountForSurvival ||
+		topology.countPiecesWithoutLargest(1, regionCap) < ids.MinimumCommitPieces
+}
+
 // displacesVettedNodes reports whether the fleet has enough vetted nodes, but ownerCap lets them hold too few pieces.
 // As excess slots, those pieces would leave a segment too few others to reach the settled health.
 func (topology *topology) displacesVettedNodes(ownerCap int) bool {
@@ -131,8 +138,9 @@ func (topology *topology) displacesVettedNodes(ownerCap int) bool {
 	isDisplaced := func(nodes []*fleet.Node) bool {
 		return len(nodes) >= ids.MinimumCommitPieces && !hasRoomForUpload(nodes, rules)
 	}
-	return len(topology.vettedNodes) >= ids.TotalPieces &&
-		(isDisplaced(topology.vettedNodes) || isDisplaced(topology.vettedTargets))
+	// Without room on other nodes, a higher cap would give whole segments to the last owner with free space.
+	areTargetsDisplaced := isDisplaced(topology.vettedTargets) && hasRoomForUpload(topology.uploadTargets, rules)
+	return len(topology.vettedNodes) >= ids.TotalPieces && (isDisplaced(topology.vettedNodes) || areTargetsDisplaced)
 }
 
 func hasRoomForUpload(nodes []*fleet.Node, rules Rules) bool {

@@ -12,10 +12,13 @@ import (
 func TestFailingNodesDoNotChangeTheRulesOfAWorker(t *testing.T) {
 	var failingNodes []ids.NodeAlias
 	view := fleettest.ModifyNodes(fleettest.NewEvenView(7, 20), func(node *fleet.Node) {
-		if node.Alias <= 49 {
+		switch {
+		case node.Alias <= 49:
 			node.Owner = 1
-		} else {
+		case node.Alias <= 98:
 			failingNodes = append(failingNodes, node.Alias)
+		default:
+			node.Facts = fleet.Unvetted
 		}
 	})
 	actual := newTargetPolicy(view, failingNodes).responsive.GetRules()
