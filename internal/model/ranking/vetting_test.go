@@ -157,3 +157,16 @@ func countVettedSlots(view fleet.View, slots *record.Slots) (vettedCount int) {
 	}
 	return vettedCount
 }
+
+func TestLostVettedPiecesAreReplacedWithoutAnExcessSlot(t *testing.T) {
+	view := fleettest.ModifyNodes(newViewWithOneVettedRegion(), func(node *fleet.Node) {
+		if node.Region == 0 && node.Alias%2 == 0 {
+			node.Region = 7
+		}
+	})
+	slots := newMixedSlots(24, 46)
+	executePlan(view, slots, NewAssessor(view).PlanSlots(slots, 0), rand.New(rand.NewPCG(1, 1)))
+	if vettedCount := countVettedSlots(view, slots); vettedCount != placement.GuaranteedPieceCount {
+		t.Errorf("the segment has %d vetted pieces, expected %d", vettedCount, placement.GuaranteedPieceCount)
+	}
+}
