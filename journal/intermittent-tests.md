@@ -9,6 +9,7 @@ A model ran the tests repeatedly on a loaded machine, and found these errors in 
 | `TestEachConcurrentCallGetsItsOwnReply` | Its burst outlasted a real-time stall timeout on slow cores | The same burst runs in virtual time |
 | `FuzzApply` | It applied settings that no leader proposes | It makes the proposer's check |
 | `FuzzRecovery` | It rejected the intended error for a newer format | It accepts that error |
+| `TestClientThatStopsReadingLeavesMemoryForOthers` | At the lowest memory limit, its 896 stalled requests filled the request memory of the subnet, which the second client shares. It failed in about 6% of runs under the race detector | It stalls 640. It passed 160 of 160 runs, and still fails without the limit on one connection's responses |
 
 One more arose from a fix. The lab resolved a connection that had its own dialer to a refusing address while its target was down, because
 only Raft's single-use connections had one. The fix of client-6 gave routers a dialer. A coordinator that started before the control leader
@@ -16,7 +17,7 @@ could then never call it, and `TestPromisesHoldUnderAShortFaultSchedule` failed 
 after each failed attempt (`TestRefusedConnectionRecoversOnceItsTargetListens`).
 
 That run also showed a cost of accounts-2 and history-5. A coordinator whose Raft connections work, but whose calls to the control leader do
-not, refuses all requests and keeps leading its shards. Both kinds of connection use one address and port, and no real fault has shown it.
+not, refuses all requests. It kept leading its shards until the fix of [procedures-4](bugs/procedures-4-moved-coordinator-leads-and-refuses.md).
 
 `FuzzParsePieceChallenge` failed once under the race detector: a fixture called `Context` in its server's goroutine, which races with
 `testing.F.Fuzz`. The server fixtures call it before that goroutine starts.

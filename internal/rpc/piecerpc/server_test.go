@@ -88,7 +88,8 @@ func TestClientThatStopsReadingLeavesMemoryForOthers(t *testing.T) {
 	smallItem := newPutItem(2, maxFramePayload-1<<10)
 	testcheck.RequireNoError(t, putAndGet(t.Context(), pool, node.Node, Foreground, smallItem))
 	var wire []byte
-	for callID := range MaxCallsPerConnection * 7 / 8 {
+	// Both clients are in one subnet. The responses exceed its share of their budget, and the requests do not.
+	for callID := range MaxCallsPerConnection * 5 / 8 {
 		wire = appendGetFrame(wire, callID, GetItem{Order: smallItem.Order})
 	}
 	_, err := dialRaw(t, node.Node).Write(wire)
