@@ -1,10 +1,12 @@
 package detection
 
 import (
+	"errors"
 	"math/rand/v2"
 	"testing"
 	"time"
 
+	"github.com/nimbara/nimbara/internal/base/testcheck"
 	"github.com/nimbara/nimbara/internal/coordinator/audit/servicescore"
 	"github.com/nimbara/nimbara/internal/model/ids"
 )
@@ -51,6 +53,14 @@ func TestStalledConnectionsOfCongestedWitnessesCostNoNodeItsPay(t *testing.T) {
 	endCongestion()
 	recoveryTime := nodes.runUntilUnserving(t, 0, time.Hour)
 	t.Logf("there were %d verdicts, and the last ended %s after the congestion", nodes.unservingCount, recoveryTime)
+
+	bug := testcheck.KnownBug{Name: "fleet-7", Symptom: errors.New("honest nodes became unserving")}
+	testcheck.ExpectFailure(t, bug, func() error {
+		if nodes.unservingCount > 0 {
+			return bug.Symptom
+		}
+		return nil
+	})
 }
 
 func TestCongestionProtectsOnlyThePayAndOnlyForItsOwnTimeouts(t *testing.T) {
