@@ -86,6 +86,9 @@ func TestWorkersRouteDisqualifiesCheatersAndNoHonestNode(t *testing.T) {
 	if honest.State != fleet.StateContained || len(honest.Failures) > 0 {
 		t.Errorf("the honest node is %+v, expected it to be contained, without a failure", honest)
 	}
+	cluster.waitForNode(honestIndex, "pay while it serves the gateway but no worker", func(report admin.NodeAudit) bool {
+		return report.State == fleet.StateContained && report.Paid
+	})
 	restoreRoute()
 	cluster.requireNoPenalty(wipedIndex, stallingIndex)
 }
