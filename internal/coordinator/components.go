@@ -107,9 +107,9 @@ func registerComponents(registrar grpc.ServiceRegistrar, with dependencies) []fu
 		Groups: host, Control: state, State: with.machines.audits, Shards: auditshard.Client{Router: peers},
 		Fallback: auditFallback, Keys: keys, RecordTraffic: ledger.RecordTraffic, Router: peers, Logger: logger,
 	})
-	segmentChecker := checker.New(
-		checker.Config{Groups: host, Fleet: state, Observers: []checker.Observer{auditShards}, Logger: logger},
-	)
+	segmentChecker := checker.New(checker.Config{
+		Groups: host, Fleet: state, Observers: []checker.Observer{auditShards, &auditShards.Comparator}, Logger: logger,
+	})
 	with.machines.checker.Store(segmentChecker)
 	repairService := repair.NewService(repair.Config{
 		Groups: host, Fleet: state, Checker: segmentChecker, Keys: keys, Losses: suspects,
@@ -147,6 +147,7 @@ func registerComponents(registrar grpc.ServiceRegistrar, with dependencies) []fu
 	}
 	prometheus.MustRegister(webhooks.NewCollector())
 	setNodeHooks(&controlServer.NodeHooks, with.machines, auditService, exits)
+	controlServer.NodeHooks.FindMissingPieces = auditshard.Client{Router: peers}.FindMissingPieces
 
 	prometheus.MustRegister(&coordinatormetrics.Collector{
 		GetReplicationStatus: host.GetStatus, Fleet: state, GetShardReport: repairService.GetShardReport,

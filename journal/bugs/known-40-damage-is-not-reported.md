@@ -5,7 +5,8 @@ The manual stated it, and a model reproduced it on separate processes: 3 missing
 **Cause.** A log without an index file had no other source for a record's piece ID.
 
 **Fix.** After each sync, the IDs are appended to an unsynced ID file, which the index file later replaces. Recovery reports each
-listed piece that the scan does not find. A power loss can drop the last IDs, and older programs wrote none.
+listed piece that the scan does not find. A power loss can drop the last IDs, and older programs wrote none. The
+[comparison with the records](known-42-recent-copy-is-accepted.md) finds those pieces.
 
 The limits on reports stay: 1% a day, and none during a pending challenge or with a score. Without them a node could report what
 it dropped once it is challenged. Audits of damage beyond them still count.

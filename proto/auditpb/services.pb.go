@@ -8,6 +8,7 @@ package auditpb
 
 import (
 	controlpb "github.com/nimbara/nimbara/proto/controlpb"
+	nodepb "github.com/nimbara/nimbara/proto/nodepb"
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
@@ -684,6 +685,58 @@ func (*ReportSuspectsResponse) Descriptor() ([]byte, []int) {
 	return file_auditpb_services_proto_rawDescGZIP(), []int{11}
 }
 
+type ComparePiecesRequest struct {
+	state         protoimpl.MessageState           `protogen:"open.v1"`
+	Alias         uint32                           `protobuf:"varint,1,opt,name=alias,proto3" json:"alias,omitempty"`
+	Filter        *nodepb.FindMissingPiecesRequest `protobuf:"bytes,2,opt,name=filter,proto3" json:"filter,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ComparePiecesRequest) Reset() {
+	*x = ComparePiecesRequest{}
+	mi := &file_auditpb_services_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ComparePiecesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ComparePiecesRequest) ProtoMessage() {}
+
+func (x *ComparePiecesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_auditpb_services_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ComparePiecesRequest.ProtoReflect.Descriptor instead.
+func (*ComparePiecesRequest) Descriptor() ([]byte, []int) {
+	return file_auditpb_services_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *ComparePiecesRequest) GetAlias() uint32 {
+	if x != nil {
+		return x.Alias
+	}
+	return 0
+}
+
+func (x *ComparePiecesRequest) GetFilter() *nodepb.FindMissingPiecesRequest {
+	if x != nil {
+		return x.Filter
+	}
+	return nil
+}
+
 type Draw struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// 0 draws a segment, with all its holders.
@@ -696,7 +749,7 @@ type Draw struct {
 
 func (x *Draw) Reset() {
 	*x = Draw{}
-	mi := &file_auditpb_services_proto_msgTypes[12]
+	mi := &file_auditpb_services_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -708,7 +761,7 @@ func (x *Draw) String() string {
 func (*Draw) ProtoMessage() {}
 
 func (x *Draw) ProtoReflect() protoreflect.Message {
-	mi := &file_auditpb_services_proto_msgTypes[12]
+	mi := &file_auditpb_services_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -721,7 +774,7 @@ func (x *Draw) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Draw.ProtoReflect.Descriptor instead.
 func (*Draw) Descriptor() ([]byte, []int) {
-	return file_auditpb_services_proto_rawDescGZIP(), []int{12}
+	return file_auditpb_services_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Draw) GetAlias() uint32 {
@@ -752,7 +805,7 @@ type DrawStripesRequest struct {
 
 func (x *DrawStripesRequest) Reset() {
 	*x = DrawStripesRequest{}
-	mi := &file_auditpb_services_proto_msgTypes[13]
+	mi := &file_auditpb_services_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -764,7 +817,7 @@ func (x *DrawStripesRequest) String() string {
 func (*DrawStripesRequest) ProtoMessage() {}
 
 func (x *DrawStripesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_auditpb_services_proto_msgTypes[13]
+	mi := &file_auditpb_services_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -777,7 +830,7 @@ func (x *DrawStripesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrawStripesRequest.ProtoReflect.Descriptor instead.
 func (*DrawStripesRequest) Descriptor() ([]byte, []int) {
-	return file_auditpb_services_proto_rawDescGZIP(), []int{13}
+	return file_auditpb_services_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *DrawStripesRequest) GetShard() uint32 {
@@ -817,7 +870,7 @@ type DrawStripesResponse struct {
 
 func (x *DrawStripesResponse) Reset() {
 	*x = DrawStripesResponse{}
-	mi := &file_auditpb_services_proto_msgTypes[14]
+	mi := &file_auditpb_services_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -829,7 +882,7 @@ func (x *DrawStripesResponse) String() string {
 func (*DrawStripesResponse) ProtoMessage() {}
 
 func (x *DrawStripesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_auditpb_services_proto_msgTypes[14]
+	mi := &file_auditpb_services_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -842,7 +895,7 @@ func (x *DrawStripesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrawStripesResponse.ProtoReflect.Descriptor instead.
 func (*DrawStripesResponse) Descriptor() ([]byte, []int) {
-	return file_auditpb_services_proto_rawDescGZIP(), []int{14}
+	return file_auditpb_services_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *DrawStripesResponse) GetStripes() []*Stripe {
@@ -862,7 +915,7 @@ type CheckPiecesRequest struct {
 
 func (x *CheckPiecesRequest) Reset() {
 	*x = CheckPiecesRequest{}
-	mi := &file_auditpb_services_proto_msgTypes[15]
+	mi := &file_auditpb_services_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -874,7 +927,7 @@ func (x *CheckPiecesRequest) String() string {
 func (*CheckPiecesRequest) ProtoMessage() {}
 
 func (x *CheckPiecesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_auditpb_services_proto_msgTypes[15]
+	mi := &file_auditpb_services_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -887,7 +940,7 @@ func (x *CheckPiecesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckPiecesRequest.ProtoReflect.Descriptor instead.
 func (*CheckPiecesRequest) Descriptor() ([]byte, []int) {
-	return file_auditpb_services_proto_rawDescGZIP(), []int{15}
+	return file_auditpb_services_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *CheckPiecesRequest) GetShard() uint32 {
@@ -917,7 +970,7 @@ type CheckPiecesResponse struct {
 
 func (x *CheckPiecesResponse) Reset() {
 	*x = CheckPiecesResponse{}
-	mi := &file_auditpb_services_proto_msgTypes[16]
+	mi := &file_auditpb_services_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -929,7 +982,7 @@ func (x *CheckPiecesResponse) String() string {
 func (*CheckPiecesResponse) ProtoMessage() {}
 
 func (x *CheckPiecesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_auditpb_services_proto_msgTypes[16]
+	mi := &file_auditpb_services_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -942,7 +995,7 @@ func (x *CheckPiecesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckPiecesResponse.ProtoReflect.Descriptor instead.
 func (*CheckPiecesResponse) Descriptor() ([]byte, []int) {
-	return file_auditpb_services_proto_rawDescGZIP(), []int{16}
+	return file_auditpb_services_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *CheckPiecesResponse) GetListed() []bool {
@@ -972,7 +1025,7 @@ type MarkPiecesRequest struct {
 
 func (x *MarkPiecesRequest) Reset() {
 	*x = MarkPiecesRequest{}
-	mi := &file_auditpb_services_proto_msgTypes[17]
+	mi := &file_auditpb_services_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -984,7 +1037,7 @@ func (x *MarkPiecesRequest) String() string {
 func (*MarkPiecesRequest) ProtoMessage() {}
 
 func (x *MarkPiecesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_auditpb_services_proto_msgTypes[17]
+	mi := &file_auditpb_services_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -997,7 +1050,7 @@ func (x *MarkPiecesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MarkPiecesRequest.ProtoReflect.Descriptor instead.
 func (*MarkPiecesRequest) Descriptor() ([]byte, []int) {
-	return file_auditpb_services_proto_rawDescGZIP(), []int{17}
+	return file_auditpb_services_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *MarkPiecesRequest) GetShard() uint32 {
@@ -1038,7 +1091,7 @@ type MarkPiecesResponse struct {
 
 func (x *MarkPiecesResponse) Reset() {
 	*x = MarkPiecesResponse{}
-	mi := &file_auditpb_services_proto_msgTypes[18]
+	mi := &file_auditpb_services_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1050,7 +1103,7 @@ func (x *MarkPiecesResponse) String() string {
 func (*MarkPiecesResponse) ProtoMessage() {}
 
 func (x *MarkPiecesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_auditpb_services_proto_msgTypes[18]
+	mi := &file_auditpb_services_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1063,7 +1116,7 @@ func (x *MarkPiecesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MarkPiecesResponse.ProtoReflect.Descriptor instead.
 func (*MarkPiecesResponse) Descriptor() ([]byte, []int) {
-	return file_auditpb_services_proto_rawDescGZIP(), []int{18}
+	return file_auditpb_services_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *MarkPiecesResponse) GetDeletedSegments() [][]byte {
@@ -1083,7 +1136,7 @@ type ReportDamageRequest struct {
 
 func (x *ReportDamageRequest) Reset() {
 	*x = ReportDamageRequest{}
-	mi := &file_auditpb_services_proto_msgTypes[19]
+	mi := &file_auditpb_services_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1095,7 +1148,7 @@ func (x *ReportDamageRequest) String() string {
 func (*ReportDamageRequest) ProtoMessage() {}
 
 func (x *ReportDamageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_auditpb_services_proto_msgTypes[19]
+	mi := &file_auditpb_services_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1108,7 +1161,7 @@ func (x *ReportDamageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportDamageRequest.ProtoReflect.Descriptor instead.
 func (*ReportDamageRequest) Descriptor() ([]byte, []int) {
-	return file_auditpb_services_proto_rawDescGZIP(), []int{19}
+	return file_auditpb_services_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ReportDamageRequest) GetAlias() uint32 {
@@ -1133,7 +1186,7 @@ type ReportDamageResponse struct {
 
 func (x *ReportDamageResponse) Reset() {
 	*x = ReportDamageResponse{}
-	mi := &file_auditpb_services_proto_msgTypes[20]
+	mi := &file_auditpb_services_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1145,7 +1198,7 @@ func (x *ReportDamageResponse) String() string {
 func (*ReportDamageResponse) ProtoMessage() {}
 
 func (x *ReportDamageResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_auditpb_services_proto_msgTypes[20]
+	mi := &file_auditpb_services_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1158,7 +1211,7 @@ func (x *ReportDamageResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportDamageResponse.ProtoReflect.Descriptor instead.
 func (*ReportDamageResponse) Descriptor() ([]byte, []int) {
-	return file_auditpb_services_proto_rawDescGZIP(), []int{20}
+	return file_auditpb_services_proto_rawDescGZIP(), []int{21}
 }
 
 type GetAuditStatusRequest struct {
@@ -1169,7 +1222,7 @@ type GetAuditStatusRequest struct {
 
 func (x *GetAuditStatusRequest) Reset() {
 	*x = GetAuditStatusRequest{}
-	mi := &file_auditpb_services_proto_msgTypes[21]
+	mi := &file_auditpb_services_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1181,7 +1234,7 @@ func (x *GetAuditStatusRequest) String() string {
 func (*GetAuditStatusRequest) ProtoMessage() {}
 
 func (x *GetAuditStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_auditpb_services_proto_msgTypes[21]
+	mi := &file_auditpb_services_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1194,7 +1247,7 @@ func (x *GetAuditStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetAuditStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetAuditStatusRequest) Descriptor() ([]byte, []int) {
-	return file_auditpb_services_proto_rawDescGZIP(), []int{21}
+	return file_auditpb_services_proto_rawDescGZIP(), []int{22}
 }
 
 type AuditStatus struct {
@@ -1231,7 +1284,7 @@ type AuditStatus struct {
 
 func (x *AuditStatus) Reset() {
 	*x = AuditStatus{}
-	mi := &file_auditpb_services_proto_msgTypes[22]
+	mi := &file_auditpb_services_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1243,7 +1296,7 @@ func (x *AuditStatus) String() string {
 func (*AuditStatus) ProtoMessage() {}
 
 func (x *AuditStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_auditpb_services_proto_msgTypes[22]
+	mi := &file_auditpb_services_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1256,7 +1309,7 @@ func (x *AuditStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditStatus.ProtoReflect.Descriptor instead.
 func (*AuditStatus) Descriptor() ([]byte, []int) {
-	return file_auditpb_services_proto_rawDescGZIP(), []int{22}
+	return file_auditpb_services_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *AuditStatus) GetBreakerOpen() bool {
@@ -1386,7 +1439,7 @@ type ListNodeAuditsRequest struct {
 
 func (x *ListNodeAuditsRequest) Reset() {
 	*x = ListNodeAuditsRequest{}
-	mi := &file_auditpb_services_proto_msgTypes[23]
+	mi := &file_auditpb_services_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1398,7 +1451,7 @@ func (x *ListNodeAuditsRequest) String() string {
 func (*ListNodeAuditsRequest) ProtoMessage() {}
 
 func (x *ListNodeAuditsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_auditpb_services_proto_msgTypes[23]
+	mi := &file_auditpb_services_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1411,7 +1464,7 @@ func (x *ListNodeAuditsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListNodeAuditsRequest.ProtoReflect.Descriptor instead.
 func (*ListNodeAuditsRequest) Descriptor() ([]byte, []int) {
-	return file_auditpb_services_proto_rawDescGZIP(), []int{23}
+	return file_auditpb_services_proto_rawDescGZIP(), []int{24}
 }
 
 type ListNodeAuditsResponse struct {
@@ -1423,7 +1476,7 @@ type ListNodeAuditsResponse struct {
 
 func (x *ListNodeAuditsResponse) Reset() {
 	*x = ListNodeAuditsResponse{}
-	mi := &file_auditpb_services_proto_msgTypes[24]
+	mi := &file_auditpb_services_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1435,7 +1488,7 @@ func (x *ListNodeAuditsResponse) String() string {
 func (*ListNodeAuditsResponse) ProtoMessage() {}
 
 func (x *ListNodeAuditsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_auditpb_services_proto_msgTypes[24]
+	mi := &file_auditpb_services_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1448,7 +1501,7 @@ func (x *ListNodeAuditsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListNodeAuditsResponse.ProtoReflect.Descriptor instead.
 func (*ListNodeAuditsResponse) Descriptor() ([]byte, []int) {
-	return file_auditpb_services_proto_rawDescGZIP(), []int{24}
+	return file_auditpb_services_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ListNodeAuditsResponse) GetNodes() []*ListNodeAuditsResponse_Node {
@@ -1468,7 +1521,7 @@ type GetNodeAuditRequest struct {
 
 func (x *GetNodeAuditRequest) Reset() {
 	*x = GetNodeAuditRequest{}
-	mi := &file_auditpb_services_proto_msgTypes[25]
+	mi := &file_auditpb_services_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1480,7 +1533,7 @@ func (x *GetNodeAuditRequest) String() string {
 func (*GetNodeAuditRequest) ProtoMessage() {}
 
 func (x *GetNodeAuditRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_auditpb_services_proto_msgTypes[25]
+	mi := &file_auditpb_services_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1493,7 +1546,7 @@ func (x *GetNodeAuditRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetNodeAuditRequest.ProtoReflect.Descriptor instead.
 func (*GetNodeAuditRequest) Descriptor() ([]byte, []int) {
-	return file_auditpb_services_proto_rawDescGZIP(), []int{25}
+	return file_auditpb_services_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *GetNodeAuditRequest) GetNode() string {
@@ -1523,7 +1576,7 @@ type NodeAudit struct {
 
 func (x *NodeAudit) Reset() {
 	*x = NodeAudit{}
-	mi := &file_auditpb_services_proto_msgTypes[26]
+	mi := &file_auditpb_services_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1535,7 +1588,7 @@ func (x *NodeAudit) String() string {
 func (*NodeAudit) ProtoMessage() {}
 
 func (x *NodeAudit) ProtoReflect() protoreflect.Message {
-	mi := &file_auditpb_services_proto_msgTypes[26]
+	mi := &file_auditpb_services_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1548,7 +1601,7 @@ func (x *NodeAudit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeAudit.ProtoReflect.Descriptor instead.
 func (*NodeAudit) Descriptor() ([]byte, []int) {
-	return file_auditpb_services_proto_rawDescGZIP(), []int{26}
+	return file_auditpb_services_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *NodeAudit) GetNodeId() []byte {
@@ -1644,7 +1697,7 @@ type ListNodeAuditsResponse_Node struct {
 
 func (x *ListNodeAuditsResponse_Node) Reset() {
 	*x = ListNodeAuditsResponse_Node{}
-	mi := &file_auditpb_services_proto_msgTypes[27]
+	mi := &file_auditpb_services_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1656,7 +1709,7 @@ func (x *ListNodeAuditsResponse_Node) String() string {
 func (*ListNodeAuditsResponse_Node) ProtoMessage() {}
 
 func (x *ListNodeAuditsResponse_Node) ProtoReflect() protoreflect.Message {
-	mi := &file_auditpb_services_proto_msgTypes[27]
+	mi := &file_auditpb_services_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1669,7 +1722,7 @@ func (x *ListNodeAuditsResponse_Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListNodeAuditsResponse_Node.ProtoReflect.Descriptor instead.
 func (*ListNodeAuditsResponse_Node) Descriptor() ([]byte, []int) {
-	return file_auditpb_services_proto_rawDescGZIP(), []int{24, 0}
+	return file_auditpb_services_proto_rawDescGZIP(), []int{25, 0}
 }
 
 func (x *ListNodeAuditsResponse_Node) GetAlias() uint32 {
@@ -1718,7 +1771,7 @@ var File_auditpb_services_proto protoreflect.FileDescriptor
 
 const file_auditpb_services_proto_rawDesc = "" +
 	"\n" +
-	"\x16auditpb/services.proto\x12\x10nimbara.audit.v1\x1a\x13auditpb/state.proto\x1a\x17controlpb/records.proto\"\x13\n" +
+	"\x16auditpb/services.proto\x12\x10nimbara.audit.v1\x1a\x13auditpb/state.proto\x1a\x17controlpb/records.proto\x1a\x11nodepb/node.proto\"\x13\n" +
 	"\x11LeaseRoundRequest\"\x94\x01\n" +
 	"\x04Task\x120\n" +
 	"\x06stripe\x18\x01 \x01(\v2\x18.nimbara.audit.v1.StripeR\x06stripe\x12#\n" +
@@ -1762,7 +1815,10 @@ const file_auditpb_services_proto_rawDesc = "" +
 	"\x06pieces\x18\x01 \x03(\v2\x17.nimbara.audit.v1.PieceR\x06pieces\x129\n" +
 	"\vlost_pieces\x18\x02 \x03(\v2\x18.nimbara.audit.v1.StripeR\n" +
 	"lostPieces\"\x18\n" +
-	"\x16ReportSuspectsResponse\":\n" +
+	"\x16ReportSuspectsResponse\"o\n" +
+	"\x14ComparePiecesRequest\x12\x14\n" +
+	"\x05alias\x18\x01 \x01(\rR\x05alias\x12A\n" +
+	"\x06filter\x18\x02 \x01(\v2).nimbara.node.v1.FindMissingPiecesRequestR\x06filter\":\n" +
 	"\x04Draw\x12\x14\n" +
 	"\x05alias\x18\x01 \x01(\rR\x05alias\x12\x1c\n" +
 	"\tweighting\x18\x02 \x01(\rR\tweighting\"\xba\x01\n" +
@@ -1846,13 +1902,14 @@ const file_auditpb_services_proto_rawDesc = "" +
 	"\fAttemptTasks\x12%.nimbara.audit.v1.AttemptTasksRequest\x1a&.nimbara.audit.v1.AttemptTasksResponse2\xd9\x01\n" +
 	"\rAuditSuspects\x12c\n" +
 	"\x0eReportSuspects\x12'.nimbara.audit.v1.ReportSuspectsRequest\x1a(.nimbara.audit.v1.ReportSuspectsResponse\x12c\n" +
-	"\x0eStartExitAudit\x12'.nimbara.audit.v1.StartExitAuditRequest\x1a(.nimbara.audit.v1.StartExitAuditResponse2\x9d\x02\n" +
+	"\x0eStartExitAudit\x12'.nimbara.audit.v1.StartExitAuditRequest\x1a(.nimbara.audit.v1.StartExitAuditResponse2\x82\x03\n" +
 	"\n" +
 	"AuditShard\x12Z\n" +
 	"\vDrawStripes\x12$.nimbara.audit.v1.DrawStripesRequest\x1a%.nimbara.audit.v1.DrawStripesResponse\x12Z\n" +
 	"\vCheckPieces\x12$.nimbara.audit.v1.CheckPiecesRequest\x1a%.nimbara.audit.v1.CheckPiecesResponse\x12W\n" +
 	"\n" +
-	"MarkPieces\x12#.nimbara.audit.v1.MarkPiecesRequest\x1a$.nimbara.audit.v1.MarkPiecesResponse2k\n" +
+	"MarkPieces\x12#.nimbara.audit.v1.MarkPiecesRequest\x1a$.nimbara.audit.v1.MarkPiecesResponse\x12c\n" +
+	"\rComparePieces\x12&.nimbara.audit.v1.ComparePiecesRequest\x1a*.nimbara.node.v1.FindMissingPiecesResponse2k\n" +
 	"\n" +
 	"AuditScrub\x12]\n" +
 	"\fReportDamage\x12%.nimbara.audit.v1.ReportDamageRequest\x1a&.nimbara.audit.v1.ReportDamageResponse2\xf1\x02\n" +
@@ -1875,90 +1932,96 @@ func file_auditpb_services_proto_rawDescGZIP() []byte {
 	return file_auditpb_services_proto_rawDescData
 }
 
-var file_auditpb_services_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
+var file_auditpb_services_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
 var file_auditpb_services_proto_goTypes = []any{
-	(*LeaseRoundRequest)(nil),           // 0: nimbara.audit.v1.LeaseRoundRequest
-	(*Task)(nil),                        // 1: nimbara.audit.v1.Task
-	(*LeaseRoundResponse)(nil),          // 2: nimbara.audit.v1.LeaseRoundResponse
-	(*ReportRoundRequest)(nil),          // 3: nimbara.audit.v1.ReportRoundRequest
-	(*ReportRoundResponse)(nil),         // 4: nimbara.audit.v1.ReportRoundResponse
-	(*AttemptTasksRequest)(nil),         // 5: nimbara.audit.v1.AttemptTasksRequest
-	(*AttemptTasksResponse)(nil),        // 6: nimbara.audit.v1.AttemptTasksResponse
-	(*StartExitAuditRequest)(nil),       // 7: nimbara.audit.v1.StartExitAuditRequest
-	(*StartExitAuditResponse)(nil),      // 8: nimbara.audit.v1.StartExitAuditResponse
-	(*Piece)(nil),                       // 9: nimbara.audit.v1.Piece
-	(*ReportSuspectsRequest)(nil),       // 10: nimbara.audit.v1.ReportSuspectsRequest
-	(*ReportSuspectsResponse)(nil),      // 11: nimbara.audit.v1.ReportSuspectsResponse
-	(*Draw)(nil),                        // 12: nimbara.audit.v1.Draw
-	(*DrawStripesRequest)(nil),          // 13: nimbara.audit.v1.DrawStripesRequest
-	(*DrawStripesResponse)(nil),         // 14: nimbara.audit.v1.DrawStripesResponse
-	(*CheckPiecesRequest)(nil),          // 15: nimbara.audit.v1.CheckPiecesRequest
-	(*CheckPiecesResponse)(nil),         // 16: nimbara.audit.v1.CheckPiecesResponse
-	(*MarkPiecesRequest)(nil),           // 17: nimbara.audit.v1.MarkPiecesRequest
-	(*MarkPiecesResponse)(nil),          // 18: nimbara.audit.v1.MarkPiecesResponse
-	(*ReportDamageRequest)(nil),         // 19: nimbara.audit.v1.ReportDamageRequest
-	(*ReportDamageResponse)(nil),        // 20: nimbara.audit.v1.ReportDamageResponse
-	(*GetAuditStatusRequest)(nil),       // 21: nimbara.audit.v1.GetAuditStatusRequest
-	(*AuditStatus)(nil),                 // 22: nimbara.audit.v1.AuditStatus
-	(*ListNodeAuditsRequest)(nil),       // 23: nimbara.audit.v1.ListNodeAuditsRequest
-	(*ListNodeAuditsResponse)(nil),      // 24: nimbara.audit.v1.ListNodeAuditsResponse
-	(*GetNodeAuditRequest)(nil),         // 25: nimbara.audit.v1.GetNodeAuditRequest
-	(*NodeAudit)(nil),                   // 26: nimbara.audit.v1.NodeAudit
-	(*ListNodeAuditsResponse_Node)(nil), // 27: nimbara.audit.v1.ListNodeAuditsResponse.Node
-	(*Stripe)(nil),                      // 28: nimbara.audit.v1.Stripe
-	(*Counters)(nil),                    // 29: nimbara.audit.v1.Counters
-	(*History)(nil),                     // 30: nimbara.audit.v1.History
-	(*controlpb.NodeRecord)(nil),        // 31: nimbara.control.v1.NodeRecord
-	(*ChangeSuspension)(nil),            // 32: nimbara.audit.v1.ChangeSuspension
+	(*LeaseRoundRequest)(nil),                // 0: nimbara.audit.v1.LeaseRoundRequest
+	(*Task)(nil),                             // 1: nimbara.audit.v1.Task
+	(*LeaseRoundResponse)(nil),               // 2: nimbara.audit.v1.LeaseRoundResponse
+	(*ReportRoundRequest)(nil),               // 3: nimbara.audit.v1.ReportRoundRequest
+	(*ReportRoundResponse)(nil),              // 4: nimbara.audit.v1.ReportRoundResponse
+	(*AttemptTasksRequest)(nil),              // 5: nimbara.audit.v1.AttemptTasksRequest
+	(*AttemptTasksResponse)(nil),             // 6: nimbara.audit.v1.AttemptTasksResponse
+	(*StartExitAuditRequest)(nil),            // 7: nimbara.audit.v1.StartExitAuditRequest
+	(*StartExitAuditResponse)(nil),           // 8: nimbara.audit.v1.StartExitAuditResponse
+	(*Piece)(nil),                            // 9: nimbara.audit.v1.Piece
+	(*ReportSuspectsRequest)(nil),            // 10: nimbara.audit.v1.ReportSuspectsRequest
+	(*ReportSuspectsResponse)(nil),           // 11: nimbara.audit.v1.ReportSuspectsResponse
+	(*ComparePiecesRequest)(nil),             // 12: nimbara.audit.v1.ComparePiecesRequest
+	(*Draw)(nil),                             // 13: nimbara.audit.v1.Draw
+	(*DrawStripesRequest)(nil),               // 14: nimbara.audit.v1.DrawStripesRequest
+	(*DrawStripesResponse)(nil),              // 15: nimbara.audit.v1.DrawStripesResponse
+	(*CheckPiecesRequest)(nil),               // 16: nimbara.audit.v1.CheckPiecesRequest
+	(*CheckPiecesResponse)(nil),              // 17: nimbara.audit.v1.CheckPiecesResponse
+	(*MarkPiecesRequest)(nil),                // 18: nimbara.audit.v1.MarkPiecesRequest
+	(*MarkPiecesResponse)(nil),               // 19: nimbara.audit.v1.MarkPiecesResponse
+	(*ReportDamageRequest)(nil),              // 20: nimbara.audit.v1.ReportDamageRequest
+	(*ReportDamageResponse)(nil),             // 21: nimbara.audit.v1.ReportDamageResponse
+	(*GetAuditStatusRequest)(nil),            // 22: nimbara.audit.v1.GetAuditStatusRequest
+	(*AuditStatus)(nil),                      // 23: nimbara.audit.v1.AuditStatus
+	(*ListNodeAuditsRequest)(nil),            // 24: nimbara.audit.v1.ListNodeAuditsRequest
+	(*ListNodeAuditsResponse)(nil),           // 25: nimbara.audit.v1.ListNodeAuditsResponse
+	(*GetNodeAuditRequest)(nil),              // 26: nimbara.audit.v1.GetNodeAuditRequest
+	(*NodeAudit)(nil),                        // 27: nimbara.audit.v1.NodeAudit
+	(*ListNodeAuditsResponse_Node)(nil),      // 28: nimbara.audit.v1.ListNodeAuditsResponse.Node
+	(*Stripe)(nil),                           // 29: nimbara.audit.v1.Stripe
+	(*nodepb.FindMissingPiecesRequest)(nil),  // 30: nimbara.node.v1.FindMissingPiecesRequest
+	(*Counters)(nil),                         // 31: nimbara.audit.v1.Counters
+	(*History)(nil),                          // 32: nimbara.audit.v1.History
+	(*controlpb.NodeRecord)(nil),             // 33: nimbara.control.v1.NodeRecord
+	(*ChangeSuspension)(nil),                 // 34: nimbara.audit.v1.ChangeSuspension
+	(*nodepb.FindMissingPiecesResponse)(nil), // 35: nimbara.node.v1.FindMissingPiecesResponse
 }
 var file_auditpb_services_proto_depIdxs = []int32{
-	28, // 0: nimbara.audit.v1.Task.stripe:type_name -> nimbara.audit.v1.Stripe
+	29, // 0: nimbara.audit.v1.Task.stripe:type_name -> nimbara.audit.v1.Stripe
 	1,  // 1: nimbara.audit.v1.LeaseRoundResponse.tasks:type_name -> nimbara.audit.v1.Task
 	1,  // 2: nimbara.audit.v1.AttemptTasksRequest.tasks:type_name -> nimbara.audit.v1.Task
 	9,  // 3: nimbara.audit.v1.ReportSuspectsRequest.pieces:type_name -> nimbara.audit.v1.Piece
-	28, // 4: nimbara.audit.v1.ReportSuspectsRequest.lost_pieces:type_name -> nimbara.audit.v1.Stripe
-	12, // 5: nimbara.audit.v1.DrawStripesRequest.draws:type_name -> nimbara.audit.v1.Draw
-	9,  // 6: nimbara.audit.v1.DrawStripesRequest.directed:type_name -> nimbara.audit.v1.Piece
-	28, // 7: nimbara.audit.v1.DrawStripesResponse.stripes:type_name -> nimbara.audit.v1.Stripe
-	28, // 8: nimbara.audit.v1.CheckPiecesRequest.stripes:type_name -> nimbara.audit.v1.Stripe
-	9,  // 9: nimbara.audit.v1.MarkPiecesRequest.lost:type_name -> nimbara.audit.v1.Piece
-	9,  // 10: nimbara.audit.v1.MarkPiecesRequest.restored:type_name -> nimbara.audit.v1.Piece
-	9,  // 11: nimbara.audit.v1.ReportDamageRequest.pieces:type_name -> nimbara.audit.v1.Piece
-	27, // 12: nimbara.audit.v1.ListNodeAuditsResponse.nodes:type_name -> nimbara.audit.v1.ListNodeAuditsResponse.Node
-	29, // 13: nimbara.audit.v1.NodeAudit.counters:type_name -> nimbara.audit.v1.Counters
-	30, // 14: nimbara.audit.v1.NodeAudit.history:type_name -> nimbara.audit.v1.History
-	31, // 15: nimbara.audit.v1.NodeAudit.record:type_name -> nimbara.control.v1.NodeRecord
-	0,  // 16: nimbara.audit.v1.AuditWork.LeaseRound:input_type -> nimbara.audit.v1.LeaseRoundRequest
-	3,  // 17: nimbara.audit.v1.AuditWork.ReportRound:input_type -> nimbara.audit.v1.ReportRoundRequest
-	5,  // 18: nimbara.audit.v1.AuditFallback.AttemptTasks:input_type -> nimbara.audit.v1.AttemptTasksRequest
-	10, // 19: nimbara.audit.v1.AuditSuspects.ReportSuspects:input_type -> nimbara.audit.v1.ReportSuspectsRequest
-	7,  // 20: nimbara.audit.v1.AuditSuspects.StartExitAudit:input_type -> nimbara.audit.v1.StartExitAuditRequest
-	13, // 21: nimbara.audit.v1.AuditShard.DrawStripes:input_type -> nimbara.audit.v1.DrawStripesRequest
-	15, // 22: nimbara.audit.v1.AuditShard.CheckPieces:input_type -> nimbara.audit.v1.CheckPiecesRequest
-	17, // 23: nimbara.audit.v1.AuditShard.MarkPieces:input_type -> nimbara.audit.v1.MarkPiecesRequest
-	19, // 24: nimbara.audit.v1.AuditScrub.ReportDamage:input_type -> nimbara.audit.v1.ReportDamageRequest
-	21, // 25: nimbara.audit.v1.AuditAdmin.GetAuditStatus:input_type -> nimbara.audit.v1.GetAuditStatusRequest
-	23, // 26: nimbara.audit.v1.AuditAdmin.ListNodeAudits:input_type -> nimbara.audit.v1.ListNodeAuditsRequest
-	25, // 27: nimbara.audit.v1.AuditAdmin.GetNodeAudit:input_type -> nimbara.audit.v1.GetNodeAuditRequest
-	32, // 28: nimbara.audit.v1.AuditAdmin.SetSuspension:input_type -> nimbara.audit.v1.ChangeSuspension
-	2,  // 29: nimbara.audit.v1.AuditWork.LeaseRound:output_type -> nimbara.audit.v1.LeaseRoundResponse
-	4,  // 30: nimbara.audit.v1.AuditWork.ReportRound:output_type -> nimbara.audit.v1.ReportRoundResponse
-	6,  // 31: nimbara.audit.v1.AuditFallback.AttemptTasks:output_type -> nimbara.audit.v1.AttemptTasksResponse
-	11, // 32: nimbara.audit.v1.AuditSuspects.ReportSuspects:output_type -> nimbara.audit.v1.ReportSuspectsResponse
-	8,  // 33: nimbara.audit.v1.AuditSuspects.StartExitAudit:output_type -> nimbara.audit.v1.StartExitAuditResponse
-	14, // 34: nimbara.audit.v1.AuditShard.DrawStripes:output_type -> nimbara.audit.v1.DrawStripesResponse
-	16, // 35: nimbara.audit.v1.AuditShard.CheckPieces:output_type -> nimbara.audit.v1.CheckPiecesResponse
-	18, // 36: nimbara.audit.v1.AuditShard.MarkPieces:output_type -> nimbara.audit.v1.MarkPiecesResponse
-	20, // 37: nimbara.audit.v1.AuditScrub.ReportDamage:output_type -> nimbara.audit.v1.ReportDamageResponse
-	22, // 38: nimbara.audit.v1.AuditAdmin.GetAuditStatus:output_type -> nimbara.audit.v1.AuditStatus
-	24, // 39: nimbara.audit.v1.AuditAdmin.ListNodeAudits:output_type -> nimbara.audit.v1.ListNodeAuditsResponse
-	26, // 40: nimbara.audit.v1.AuditAdmin.GetNodeAudit:output_type -> nimbara.audit.v1.NodeAudit
-	26, // 41: nimbara.audit.v1.AuditAdmin.SetSuspension:output_type -> nimbara.audit.v1.NodeAudit
-	29, // [29:42] is the sub-list for method output_type
-	16, // [16:29] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	29, // 4: nimbara.audit.v1.ReportSuspectsRequest.lost_pieces:type_name -> nimbara.audit.v1.Stripe
+	30, // 5: nimbara.audit.v1.ComparePiecesRequest.filter:type_name -> nimbara.node.v1.FindMissingPiecesRequest
+	13, // 6: nimbara.audit.v1.DrawStripesRequest.draws:type_name -> nimbara.audit.v1.Draw
+	9,  // 7: nimbara.audit.v1.DrawStripesRequest.directed:type_name -> nimbara.audit.v1.Piece
+	29, // 8: nimbara.audit.v1.DrawStripesResponse.stripes:type_name -> nimbara.audit.v1.Stripe
+	29, // 9: nimbara.audit.v1.CheckPiecesRequest.stripes:type_name -> nimbara.audit.v1.Stripe
+	9,  // 10: nimbara.audit.v1.MarkPiecesRequest.lost:type_name -> nimbara.audit.v1.Piece
+	9,  // 11: nimbara.audit.v1.MarkPiecesRequest.restored:type_name -> nimbara.audit.v1.Piece
+	9,  // 12: nimbara.audit.v1.ReportDamageRequest.pieces:type_name -> nimbara.audit.v1.Piece
+	28, // 13: nimbara.audit.v1.ListNodeAuditsResponse.nodes:type_name -> nimbara.audit.v1.ListNodeAuditsResponse.Node
+	31, // 14: nimbara.audit.v1.NodeAudit.counters:type_name -> nimbara.audit.v1.Counters
+	32, // 15: nimbara.audit.v1.NodeAudit.history:type_name -> nimbara.audit.v1.History
+	33, // 16: nimbara.audit.v1.NodeAudit.record:type_name -> nimbara.control.v1.NodeRecord
+	0,  // 17: nimbara.audit.v1.AuditWork.LeaseRound:input_type -> nimbara.audit.v1.LeaseRoundRequest
+	3,  // 18: nimbara.audit.v1.AuditWork.ReportRound:input_type -> nimbara.audit.v1.ReportRoundRequest
+	5,  // 19: nimbara.audit.v1.AuditFallback.AttemptTasks:input_type -> nimbara.audit.v1.AttemptTasksRequest
+	10, // 20: nimbara.audit.v1.AuditSuspects.ReportSuspects:input_type -> nimbara.audit.v1.ReportSuspectsRequest
+	7,  // 21: nimbara.audit.v1.AuditSuspects.StartExitAudit:input_type -> nimbara.audit.v1.StartExitAuditRequest
+	14, // 22: nimbara.audit.v1.AuditShard.DrawStripes:input_type -> nimbara.audit.v1.DrawStripesRequest
+	16, // 23: nimbara.audit.v1.AuditShard.CheckPieces:input_type -> nimbara.audit.v1.CheckPiecesRequest
+	18, // 24: nimbara.audit.v1.AuditShard.MarkPieces:input_type -> nimbara.audit.v1.MarkPiecesRequest
+	12, // 25: nimbara.audit.v1.AuditShard.ComparePieces:input_type -> nimbara.audit.v1.ComparePiecesRequest
+	20, // 26: nimbara.audit.v1.AuditScrub.ReportDamage:input_type -> nimbara.audit.v1.ReportDamageRequest
+	22, // 27: nimbara.audit.v1.AuditAdmin.GetAuditStatus:input_type -> nimbara.audit.v1.GetAuditStatusRequest
+	24, // 28: nimbara.audit.v1.AuditAdmin.ListNodeAudits:input_type -> nimbara.audit.v1.ListNodeAuditsRequest
+	26, // 29: nimbara.audit.v1.AuditAdmin.GetNodeAudit:input_type -> nimbara.audit.v1.GetNodeAuditRequest
+	34, // 30: nimbara.audit.v1.AuditAdmin.SetSuspension:input_type -> nimbara.audit.v1.ChangeSuspension
+	2,  // 31: nimbara.audit.v1.AuditWork.LeaseRound:output_type -> nimbara.audit.v1.LeaseRoundResponse
+	4,  // 32: nimbara.audit.v1.AuditWork.ReportRound:output_type -> nimbara.audit.v1.ReportRoundResponse
+	6,  // 33: nimbara.audit.v1.AuditFallback.AttemptTasks:output_type -> nimbara.audit.v1.AttemptTasksResponse
+	11, // 34: nimbara.audit.v1.AuditSuspects.ReportSuspects:output_type -> nimbara.audit.v1.ReportSuspectsResponse
+	8,  // 35: nimbara.audit.v1.AuditSuspects.StartExitAudit:output_type -> nimbara.audit.v1.StartExitAuditResponse
+	15, // 36: nimbara.audit.v1.AuditShard.DrawStripes:output_type -> nimbara.audit.v1.DrawStripesResponse
+	17, // 37: nimbara.audit.v1.AuditShard.CheckPieces:output_type -> nimbara.audit.v1.CheckPiecesResponse
+	19, // 38: nimbara.audit.v1.AuditShard.MarkPieces:output_type -> nimbara.audit.v1.MarkPiecesResponse
+	35, // 39: nimbara.audit.v1.AuditShard.ComparePieces:output_type -> nimbara.node.v1.FindMissingPiecesResponse
+	21, // 40: nimbara.audit.v1.AuditScrub.ReportDamage:output_type -> nimbara.audit.v1.ReportDamageResponse
+	23, // 41: nimbara.audit.v1.AuditAdmin.GetAuditStatus:output_type -> nimbara.audit.v1.AuditStatus
+	25, // 42: nimbara.audit.v1.AuditAdmin.ListNodeAudits:output_type -> nimbara.audit.v1.ListNodeAuditsResponse
+	27, // 43: nimbara.audit.v1.AuditAdmin.GetNodeAudit:output_type -> nimbara.audit.v1.NodeAudit
+	27, // 44: nimbara.audit.v1.AuditAdmin.SetSuspension:output_type -> nimbara.audit.v1.NodeAudit
+	31, // [31:45] is the sub-list for method output_type
+	17, // [17:31] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_auditpb_services_proto_init() }
@@ -1973,7 +2036,7 @@ func file_auditpb_services_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_auditpb_services_proto_rawDesc), len(file_auditpb_services_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   28,
+			NumMessages:   29,
 			NumExtensions: 0,
 			NumServices:   6,
 		},

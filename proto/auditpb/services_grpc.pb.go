@@ -8,6 +8,7 @@ package auditpb
 
 import (
 	context "context"
+	nodepb "github.com/nimbara/nimbara/proto/nodepb"
 	grpc "google.golang.org/grpc"
 	codes "google.golang.org/grpc/codes"
 	status "google.golang.org/grpc/status"
@@ -425,9 +426,10 @@ var AuditSuspects_ServiceDesc = grpc.ServiceDesc{
 }
 
 const (
-	AuditShard_DrawStripes_FullMethodName = "/nimbara.audit.v1.AuditShard/DrawStripes"
-	AuditShard_CheckPieces_FullMethodName = "/nimbara.audit.v1.AuditShard/CheckPieces"
-	AuditShard_MarkPieces_FullMethodName  = "/nimbara.audit.v1.AuditShard/MarkPieces"
+	AuditShard_DrawStripes_FullMethodName   = "/nimbara.audit.v1.AuditShard/DrawStripes"
+	AuditShard_CheckPieces_FullMethodName   = "/nimbara.audit.v1.AuditShard/CheckPieces"
+	AuditShard_MarkPieces_FullMethodName    = "/nimbara.audit.v1.AuditShard/MarkPieces"
+	AuditShard_ComparePieces_FullMethodName = "/nimbara.audit.v1.AuditShard/ComparePieces"
 )
 
 // AuditShardClient is the client API for AuditShard service.
@@ -443,6 +445,8 @@ type AuditShardClient interface {
 	CheckPieces(ctx context.Context, in *CheckPiecesRequest, opts ...grpc.CallOption) (*CheckPiecesResponse, error)
 	// MarkPieces sets and clears lost flags and flags inconsistent segments.
 	MarkPieces(ctx context.Context, in *MarkPiecesRequest, opts ...grpc.CallOption) (*MarkPiecesResponse, error)
+	// ComparePieces serves NodeService.FindMissingPieces.
+	ComparePieces(ctx context.Context, in *ComparePiecesRequest, opts ...grpc.CallOption) (*nodepb.FindMissingPiecesResponse, error)
 }
 
 type auditShardClient struct {
@@ -483,6 +487,16 @@ func (c *auditShardClient) MarkPieces(ctx context.Context, in *MarkPiecesRequest
 	return out, nil
 }
 
+func (c *auditShardClient) ComparePieces(ctx context.Context, in *ComparePiecesRequest, opts ...grpc.CallOption) (*nodepb.FindMissingPiecesResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(nodepb.FindMissingPiecesResponse)
+	err := c.cc.Invoke(ctx, AuditShard_ComparePieces_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // AuditShardServer is the server API for AuditShard service.
 // All implementations must embed UnimplementedAuditShardServer
 // for forward compatibility.
@@ -496,6 +510,8 @@ type AuditShardServer interface {
 	CheckPieces(context.Context, *CheckPiecesRequest) (*CheckPiecesResponse, error)
 	// MarkPieces sets and clears lost flags and flags inconsistent segments.
 	MarkPieces(context.Context, *MarkPiecesRequest) (*MarkPiecesResponse, error)
+	// ComparePieces serves NodeService.FindMissingPieces.
+	ComparePieces(context.Context, *ComparePiecesRequest) (*nodepb.FindMissingPiecesResponse, error)
 	mustEmbedUnimplementedAuditShardServer()
 }
 
@@ -514,6 +530,9 @@ func (UnimplementedAuditShardServer) CheckPieces(context.Context, *CheckPiecesRe
 }
 func (UnimplementedAuditShardServer) MarkPieces(context.Context, *MarkPiecesRequest) (*MarkPiecesResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method MarkPieces not implemented")
+}
+func (UnimplementedAuditShardServer) ComparePieces(context.Context, *ComparePiecesRequest) (*nodepb.FindMissingPiecesResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method ComparePieces not implemented")
 }
 func (UnimplementedAuditShardServer) mustEmbedUnimplementedAuditShardServer() {}
 func (UnimplementedAuditShardServer) testEmbeddedByValue()                    {}
@@ -590,6 +609,24 @@ func _AuditShard_MarkPieces_Handler(srv interface{}, ctx context.Context, dec fu
 	return interceptor(ctx, in, info, handler)
 }
 
+func _AuditShard_ComparePieces_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ComparePiecesRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AuditShardServer).ComparePieces(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: AuditShard_ComparePieces_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AuditShardServer).ComparePieces(ctx, req.(*ComparePiecesRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // AuditShard_ServiceDesc is the grpc.ServiceDesc for AuditShard service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -608,6 +645,10 @@ var AuditShard_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "MarkPieces",
 			Handler:    _AuditShard_MarkPieces_Handler,
+		},
+		{
+			MethodName: "ComparePieces",
+			Handler:    _AuditShard_ComparePieces_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

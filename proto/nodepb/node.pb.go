@@ -1319,6 +1319,137 @@ func (*ReportDamagedPiecesResponse) Descriptor() ([]byte, []int) {
 	return file_nodepb_node_proto_rawDescGZIP(), []int{16}
 }
 
+type FindMissingPiecesRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Shard uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	// A bloom.Filter of the node's pieces in the shard, of at most 32 KiB. The seed identifies the comparison.
+	Seed          uint64 `protobuf:"fixed64,2,opt,name=seed,proto3" json:"seed,omitempty"`
+	HashCount     uint32 `protobuf:"varint,3,opt,name=hash_count,json=hashCount,proto3" json:"hash_count,omitempty"`
+	Bits          []byte `protobuf:"bytes,4,opt,name=bits,proto3" json:"bits,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FindMissingPiecesRequest) Reset() {
+	*x = FindMissingPiecesRequest{}
+	mi := &file_nodepb_node_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FindMissingPiecesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FindMissingPiecesRequest) ProtoMessage() {}
+
+func (x *FindMissingPiecesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_nodepb_node_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FindMissingPiecesRequest.ProtoReflect.Descriptor instead.
+func (*FindMissingPiecesRequest) Descriptor() ([]byte, []int) {
+	return file_nodepb_node_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *FindMissingPiecesRequest) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *FindMissingPiecesRequest) GetSeed() uint64 {
+	if x != nil {
+		return x.Seed
+	}
+	return 0
+}
+
+func (x *FindMissingPiecesRequest) GetHashCount() uint32 {
+	if x != nil {
+		return x.HashCount
+	}
+	return 0
+}
+
+func (x *FindMissingPiecesRequest) GetBits() []byte {
+	if x != nil {
+		return x.Bits
+	}
+	return nil
+}
+
+type FindMissingPiecesResponse struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	IsComplete bool                   `protobuf:"varint,1,opt,name=is_complete,json=isComplete,proto3" json:"is_complete,omitempty"`
+	// Up to 256 pieces that the shard lists for the node and that the first filter with this seed
+	// lacked, encoded as in ReportDamagedPiecesRequest. The node may have stored them since.
+	PieceIds      []byte `protobuf:"bytes,2,opt,name=piece_ids,json=pieceIds,proto3" json:"piece_ids,omitempty"`
+	ShardCount    uint32 `protobuf:"varint,3,opt,name=shard_count,json=shardCount,proto3" json:"shard_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FindMissingPiecesResponse) Reset() {
+	*x = FindMissingPiecesResponse{}
+	mi := &file_nodepb_node_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FindMissingPiecesResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FindMissingPiecesResponse) ProtoMessage() {}
+
+func (x *FindMissingPiecesResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_nodepb_node_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FindMissingPiecesResponse.ProtoReflect.Descriptor instead.
+func (*FindMissingPiecesResponse) Descriptor() ([]byte, []int) {
+	return file_nodepb_node_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *FindMissingPiecesResponse) GetIsComplete() bool {
+	if x != nil {
+		return x.IsComplete
+	}
+	return false
+}
+
+func (x *FindMissingPiecesResponse) GetPieceIds() []byte {
+	if x != nil {
+		return x.PieceIds
+	}
+	return nil
+}
+
+func (x *FindMissingPiecesResponse) GetShardCount() uint32 {
+	if x != nil {
+		return x.ShardCount
+	}
+	return 0
+}
+
 var File_nodepb_node_proto protoreflect.FileDescriptor
 
 const file_nodepb_node_proto_rawDesc = "" +
@@ -1433,13 +1564,26 @@ const file_nodepb_node_proto_rawDesc = "" +
 	"\x06action\x18\x04 \x01(\tR\x06action\"9\n" +
 	"\x1aReportDamagedPiecesRequest\x12\x1b\n" +
 	"\tpiece_ids\x18\x01 \x01(\fR\bpieceIds\"\x1d\n" +
-	"\x1bReportDamagedPiecesResponse2\xc6\x03\n" +
+	"\x1bReportDamagedPiecesResponse\"w\n" +
+	"\x18FindMissingPiecesRequest\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
+	"\x04seed\x18\x02 \x01(\x06R\x04seed\x12\x1d\n" +
+	"\n" +
+	"hash_count\x18\x03 \x01(\rR\thashCount\x12\x12\n" +
+	"\x04bits\x18\x04 \x01(\fR\x04bits\"z\n" +
+	"\x19FindMissingPiecesResponse\x12\x1f\n" +
+	"\vis_complete\x18\x01 \x01(\bR\n" +
+	"isComplete\x12\x1b\n" +
+	"\tpiece_ids\x18\x02 \x01(\fR\bpieceIds\x12\x1f\n" +
+	"\vshard_count\x18\x03 \x01(\rR\n" +
+	"shardCount2\xb2\x04\n" +
 	"\vNodeService\x12C\n" +
 	"\x04Join\x12\x1c.nimbara.node.v1.JoinRequest\x1a\x1d.nimbara.node.v1.JoinResponse\x12R\n" +
 	"\tHeartbeat\x12!.nimbara.node.v1.HeartbeatRequest\x1a\".nimbara.node.v1.HeartbeatResponse\x12X\n" +
 	"\vRequestExit\x12#.nimbara.node.v1.RequestExitRequest\x1a$.nimbara.node.v1.RequestExitResponse\x12R\n" +
 	"\tGetStatus\x12!.nimbara.node.v1.GetStatusRequest\x1a\".nimbara.node.v1.GetStatusResponse\x12p\n" +
-	"\x13ReportDamagedPieces\x12+.nimbara.node.v1.ReportDamagedPiecesRequest\x1a,.nimbara.node.v1.ReportDamagedPiecesResponseB)Z'github.com/nimbara/nimbara/proto/nodepbb\x06proto3"
+	"\x13ReportDamagedPieces\x12+.nimbara.node.v1.ReportDamagedPiecesRequest\x1a,.nimbara.node.v1.ReportDamagedPiecesResponse\x12j\n" +
+	"\x11FindMissingPieces\x12).nimbara.node.v1.FindMissingPiecesRequest\x1a*.nimbara.node.v1.FindMissingPiecesResponseB)Z'github.com/nimbara/nimbara/proto/nodepbb\x06proto3"
 
 var (
 	file_nodepb_node_proto_rawDescOnce sync.Once
@@ -1453,7 +1597,7 @@ func file_nodepb_node_proto_rawDescGZIP() []byte {
 	return file_nodepb_node_proto_rawDescData
 }
 
-var file_nodepb_node_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_nodepb_node_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_nodepb_node_proto_goTypes = []any{
 	(*JoinRequest)(nil),                 // 0: nimbara.node.v1.JoinRequest
 	(*JoinResponse)(nil),                // 1: nimbara.node.v1.JoinResponse
@@ -1472,6 +1616,8 @@ var file_nodepb_node_proto_goTypes = []any{
 	(*Notice)(nil),                      // 14: nimbara.node.v1.Notice
 	(*ReportDamagedPiecesRequest)(nil),  // 15: nimbara.node.v1.ReportDamagedPiecesRequest
 	(*ReportDamagedPiecesResponse)(nil), // 16: nimbara.node.v1.ReportDamagedPiecesResponse
+	(*FindMissingPiecesRequest)(nil),    // 17: nimbara.node.v1.FindMissingPiecesRequest
+	(*FindMissingPiecesResponse)(nil),   // 18: nimbara.node.v1.FindMissingPiecesResponse
 }
 var file_nodepb_node_proto_depIdxs = []int32{
 	3,  // 0: nimbara.node.v1.HeartbeatRequest.store_counter:type_name -> nimbara.node.v1.StoreCounter
@@ -1487,13 +1633,15 @@ var file_nodepb_node_proto_depIdxs = []int32{
 	6,  // 10: nimbara.node.v1.NodeService.RequestExit:input_type -> nimbara.node.v1.RequestExitRequest
 	8,  // 11: nimbara.node.v1.NodeService.GetStatus:input_type -> nimbara.node.v1.GetStatusRequest
 	15, // 12: nimbara.node.v1.NodeService.ReportDamagedPieces:input_type -> nimbara.node.v1.ReportDamagedPiecesRequest
-	1,  // 13: nimbara.node.v1.NodeService.Join:output_type -> nimbara.node.v1.JoinResponse
-	5,  // 14: nimbara.node.v1.NodeService.Heartbeat:output_type -> nimbara.node.v1.HeartbeatResponse
-	7,  // 15: nimbara.node.v1.NodeService.RequestExit:output_type -> nimbara.node.v1.RequestExitResponse
-	13, // 16: nimbara.node.v1.NodeService.GetStatus:output_type -> nimbara.node.v1.GetStatusResponse
-	16, // 17: nimbara.node.v1.NodeService.ReportDamagedPieces:output_type -> nimbara.node.v1.ReportDamagedPiecesResponse
-	13, // [13:18] is the sub-list for method output_type
-	8,  // [8:13] is the sub-list for method input_type
+	17, // 13: nimbara.node.v1.NodeService.FindMissingPieces:input_type -> nimbara.node.v1.FindMissingPiecesRequest
+	1,  // 14: nimbara.node.v1.NodeService.Join:output_type -> nimbara.node.v1.JoinResponse
+	5,  // 15: nimbara.node.v1.NodeService.Heartbeat:output_type -> nimbara.node.v1.HeartbeatResponse
+	7,  // 16: nimbara.node.v1.NodeService.RequestExit:output_type -> nimbara.node.v1.RequestExitResponse
+	13, // 17: nimbara.node.v1.NodeService.GetStatus:output_type -> nimbara.node.v1.GetStatusResponse
+	16, // 18: nimbara.node.v1.NodeService.ReportDamagedPieces:output_type -> nimbara.node.v1.ReportDamagedPiecesResponse
+	18, // 19: nimbara.node.v1.NodeService.FindMissingPieces:output_type -> nimbara.node.v1.FindMissingPiecesResponse
+	14, // [14:20] is the sub-list for method output_type
+	8,  // [8:14] is the sub-list for method input_type
 	8,  // [8:8] is the sub-list for extension type_name
 	8,  // [8:8] is the sub-list for extension extendee
 	0,  // [0:8] is the sub-list for field type_name
@@ -1510,7 +1658,7 @@ func file_nodepb_node_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_nodepb_node_proto_rawDesc), len(file_nodepb_node_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   17,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -24,6 +24,7 @@ const (
 	NodeService_RequestExit_FullMethodName         = "/nimbara.node.v1.NodeService/RequestExit"
 	NodeService_GetStatus_FullMethodName           = "/nimbara.node.v1.NodeService/GetStatus"
 	NodeService_ReportDamagedPieces_FullMethodName = "/nimbara.node.v1.NodeService/ReportDamagedPieces"
+	NodeService_FindMissingPieces_FullMethodName   = "/nimbara.node.v1.NodeService/FindMissingPieces"
 )
 
 // NodeServiceClient is the client API for NodeService service.
@@ -57,6 +58,9 @@ type NodeServiceClient interface {
 	GetStatus(ctx context.Context, in *GetStatusRequest, opts ...grpc.CallOption) (*GetStatusResponse, error)
 	// ReportDamagedPieces has pieces marked lost and repaired without a penalty.
 	ReportDamagedPieces(ctx context.Context, in *ReportDamagedPiecesRequest, opts ...grpc.CallOption) (*ReportDamagedPiecesResponse, error)
+	// FindMissingPieces has the next scan of a shard compare its records with the node's pieces.
+	// It changes no record, and returns at once. The node repeats it until the response is complete.
+	FindMissingPieces(ctx context.Context, in *FindMissingPiecesRequest, opts ...grpc.CallOption) (*FindMissingPiecesResponse, error)
 }
 
 type nodeServiceClient struct {
@@ -117,6 +121,16 @@ func (c *nodeServiceClient) ReportDamagedPieces(ctx context.Context, in *ReportD
 	return out, nil
 }
 
+func (c *nodeServiceClient) FindMissingPieces(ctx context.Context, in *FindMissingPiecesRequest, opts ...grpc.CallOption) (*FindMissingPiecesResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(FindMissingPiecesResponse)
+	err := c.cc.Invoke(ctx, NodeService_FindMissingPieces_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // NodeServiceServer is the server API for NodeService service.
 // All implementations must embed UnimplementedNodeServiceServer
 // for forward compatibility.
@@ -148,6 +162,9 @@ type NodeServiceServer interface {
 	GetStatus(context.Context, *GetStatusRequest) (*GetStatusResponse, error)
 	// ReportDamagedPieces has pieces marked lost and repaired without a penalty.
 	ReportDamagedPieces(context.Context, *ReportDamagedPiecesRequest) (*ReportDamagedPiecesResponse, error)
+	// FindMissingPieces has the next scan of a shard compare its records with the node's pieces.
+	// It changes no record, and returns at once. The node repeats it until the response is complete.
+	FindMissingPieces(context.Context, *FindMissingPiecesRequest) (*FindMissingPiecesResponse, error)
 	mustEmbedUnimplementedNodeServiceServer()
 }
 
@@ -172,6 +189,9 @@ func (UnimplementedNodeServiceServer) GetStatus(context.Context, *GetStatusReque
 }
 func (UnimplementedNodeServiceServer) ReportDamagedPieces(context.Context, *ReportDamagedPiecesRequest) (*ReportDamagedPiecesResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ReportDamagedPieces not implemented")
+}
+func (UnimplementedNodeServiceServer) FindMissingPieces(context.Context, *FindMissingPiecesRequest) (*FindMissingPiecesResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method FindMissingPieces not implemented")
 }
 func (UnimplementedNodeServiceServer) mustEmbedUnimplementedNodeServiceServer() {}
 func (UnimplementedNodeServiceServer) testEmbeddedByValue()                     {}
@@ -284,6 +304,24 @@ func _NodeService_ReportDamagedPieces_Handler(srv interface{}, ctx context.Conte
 	return interceptor(ctx, in, info, handler)
 }
 
+func _NodeService_FindMissingPieces_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(FindMissingPiecesRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(NodeServiceServer).FindMissingPieces(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: NodeService_FindMissingPieces_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(NodeServiceServer).FindMissingPieces(ctx, req.(*FindMissingPiecesRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // NodeService_ServiceDesc is the grpc.ServiceDesc for NodeService service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -310,6 +348,10 @@ var NodeService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "ReportDamagedPieces",
 			Handler:    _NodeService_ReportDamagedPieces_Handler,
+		},
+		{
+			MethodName: "FindMissingPieces",
+			Handler:    _NodeService_FindMissingPieces_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

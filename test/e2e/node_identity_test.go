@@ -1,8 +1,12 @@
 package e2e
 
 import (
+	"bytes"
 	"context"
+	"errors"
 	"fmt"
+	"log/slog"
+	"math"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -16,6 +20,7 @@ import (
 	"github.com/nimbara/nimbara/internal/node/storagenode"
 	"github.com/nimbara/nimbara/internal/node/storagenode/nodetest"
 	"github.com/nimbara/nimbara/internal/operator/devcluster/devtest"
+	"github.com/nimbara/nimbara/proto/metadatapb"
 )
 
 // requireRunRefusal runs the node in dataDirectory until it exits with the expected reason.
@@ -110,4 +115,48 @@ func TestCopyOfNodeIsOutdatedByLaterUploads(t *testing.T) {
 	manifestPath := filepath.Join(storagenode.GetPieceDirectory(copyDirectory), piecestore.ManifestFileName)
 	testcheck.RequireNoError(t, os.Remove(manifestPath))
 	requireRunRefusal(t, cluster.Cluster, copyDirectory, "mount the node's disk")
+}
+
+func TestAcceptedCopyOfNodeHasItsMissingPiecesMarkedLostWithoutPenalty(t *testing.T) {
+	t.Parallel()
+	const objectCount = 4
+	// As at a node of production size, no challenge reaches these few pieces.
+	cluster := startSmallCluster(t, map[string]string{
+		"audit.challenges_per_day": "1", "audit.stripes_per_minute": "0", "repair.paused": "true",
+		"service.interval": "10m", "service.challenge_interval": "30d", "node.offline_timeout": "30s",
+	})
+	copyDirectory := copyFirstNode(t, cluster)
+	for index := range objectCount {
+		devtest.WaitUntil(t, func(ctx context.Context) error { return cluster.putObject(ctx, index) })
+	}
+	testcheck.RequireNoError(t, cluster.Kill(cluster.nodes[0].Name))
+	// The copy is accepted as if the original had crashed before it reported a new counter.
+	store, err := storagenode.OpenStore(copyDirectory, slog.New(slog.DiscardHandler))
+	testcheck.RequireNoError(t, err)
+	testcheck.RequireNoError(t, errors.Join(store.SaveManifest(math.MaxInt64/2), store.Close()))
+
+	result := make(chan error, 1)
+	options := storagenode.Options{ScrubInterval: 500 * time.Millisecond}
+	go func() { result <- storagenode.Run(t.Context(), copyDirectory, options) }()
+	t.Cleanup(func() { testcheck.RequireNoError(t, <-result) })
+	devtest.WaitUntil(t, func(context.Context) error {
+		lostCount := 0
+		for index := range objectCount {
+			request := &metadatapb.GetObjectRequest{BucketId: cluster.bucketID, Key: fmt.Sprint("object-", index)}
+			object, err := cluster.metadata.GetObject(cluster.newOwnerContext(t), request)
+			if err != nil {
+				return err
+			}
+			lostStatus := []byte{byte(metadatapb.HolderStatus_HOLDER_STATUS_LOST)}
+			lostCount += bytes.Count(object.GetSegment().GetHolderStatuses(), lostStatus)
+		}
+		// An upload can omit the node.
+		if lostCount == 0 || lostCount > objectCount {
+			return fmt.Errorf("%d pieces are lost, expected 1 to %d", lostCount, objectCount)
+		}
+		return nil
+	})
+	if node := cluster.runNodeCommand("show", 0); node.AuditsFailed > 0 {
+		t.Fatalf("the node has failed %d audits, expected 0", node.AuditsFailed)
+	}
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/nimbara/nimbara/internal/model/controlerror"
 	"github.com/nimbara/nimbara/internal/model/ids"
+	"github.com/nimbara/nimbara/internal/rpc/piecelist"
 	"github.com/nimbara/nimbara/proto/controlpb"
 )
 
@@ -35,11 +36,11 @@ func TestKeyedLimiterDeletesIdleKeys(t *testing.T) {
 }
 
 func FuzzParsePieceIDs(f *testing.F) {
-	f.Add(make([]byte, 2*encodedPieceIDSize))
+	f.Add(make([]byte, 2*piecelist.PieceIDSize))
 	f.Add([]byte("0123456789abcdefg"))
 	f.Fuzz(func(t *testing.T, encoded []byte) {
 		pieces, err := parsePieceIDs(encoded, 16)
-		if err == nil && len(pieces)*encodedPieceIDSize != len(encoded) {
+		if err == nil && len(pieces)*piecelist.PieceIDSize != len(encoded) {
 			t.Fatalf("%d bytes gave %d pieces", len(encoded), len(pieces))
 		}
 		for _, piece := range pieces {

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"slices"
 	"time"
 
 	"google.golang.org/grpc/codes"
@@ -19,6 +18,7 @@ import (
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/model/rpcerror"
 	"github.com/nimbara/nimbara/internal/model/settings"
+	"github.com/nimbara/nimbara/internal/rpc/piecelist"
 	"github.com/nimbara/nimbara/proto/controlpb"
 	"github.com/nimbara/nimbara/proto/nodepb"
 )
@@ -35,8 +35,7 @@ var (
 )
 
 const (
-	maxDamagedPieces   = 1024
-	encodedPieceIDSize = len(ids.SegmentID{}) + 1
+	maxDamagedPieces = 1024
 	// maxHeartbeatInterval is that of the default settings. A node learns of new keys, and of a
 	// shorter node.offline_timeout, only from its next heartbeat.
 	maxHeartbeatInterval = 6 * time.Second
@@ -331,19 +330,34 @@ func (service *nodeService) ReportDamagedPieces(
 	)
 }
 
-func parsePieceIDs(encoded []byte, shardCount int) ([]ids.PieceID, error) {
-	if len(encoded)%encodedPieceIDSize != 0 || len(encoded) > maxDamagedPieces*encodedPieceIDSize {
-		return nil, fmt.Errorf("piece_ids has %d bytes, expected at most %d entries of %d bytes: %w",
-			len(encoded), maxDamagedPieces, encodedPieceIDSize, rpcerror.ErrInvalidArgument)
+func (service *nodeService) FindMissingPieces(
+	ctx context.Context, request *nodepb.FindMissingPiecesRequest,
+) (*nodepb.FindMissingPiecesResponse, error) {
+	node, err := service.findCaller(ctx, &service.requestRates, nodeRequestLimit)
+	if err != nil {
+		return nil, err
 	}
-	var pieces []ids.PieceID
-	for entry := range slices.Chunk(encoded, encodedPieceIDSize) {
-		piece := ids.PieceID{Segment: ids.SegmentID(entry), Number: ids.PieceNumber(entry[encodedPieceIDSize-1])}
+	if service.NodeHooks.FindMissingPieces == nil {
+		return service.UnimplementedNodeServiceServer.FindMissingPieces(ctx, request)
+	}
+	if shardCount := uint32(service.config.Groups.GetShardCount()); request.Shard >= shardCount {
+		return nil, fmt.Errorf("shard is %d, expected less than %d: %w",
+			request.Shard, shardCount, rpcerror.ErrInvalidArgument)
+	}
+	return service.NodeHooks.FindMissingPieces(ctx, ids.NodeAlias(node.Alias), request)
+}
+
+func parsePieceIDs(encoded []byte, shardCount int) ([]ids.PieceID, error) {
+	if len(encoded)%piecelist.PieceIDSize != 0 || len(encoded) > maxDamagedPieces*piecelist.PieceIDSize {
+		return nil, fmt.Errorf("piece_ids has %d bytes, expected at most %d entries of %d bytes: %w",
+			len(encoded), maxDamagedPieces, piecelist.PieceIDSize, rpcerror.ErrInvalidArgument)
+	}
+	pieces := piecelist.ParsePieceIDs(encoded)
+	for _, piece := range pieces {
 		if piece.Number >= ids.TotalPieces || int(piece.Segment.Shard()) >= shardCount {
 			return nil, fmt.Errorf("piece %s is outside %d pieces and %d shards: %w",
 				piece, ids.TotalPieces, shardCount, rpcerror.ErrInvalidArgument)
 		}
-		pieces = append(pieces, piece)
 	}
 	return pieces, nil
 }

@@ -52,6 +52,10 @@ type NodeHooks struct {
 	StatusProviders []func(ctx context.Context, alias ids.NodeAlias, status *nodepb.GetStatusResponse) error
 	// MarkPiecesLost marks the slots of pieces lost where they name alias.
 	MarkPiecesLost func(ctx context.Context, alias ids.NodeAlias, pieces []ids.PieceID) error
+	// FindMissingPieces calls the leader of request.Shard, which exists.
+	FindMissingPieces func(
+		ctx context.Context, alias ids.NodeAlias, request *nodepb.FindMissingPiecesRequest,
+	) (*nodepb.FindMissingPiecesResponse, error)
 	// AllowsDisqualification suspends the disqualification of offline nodes while it is false.
 	AllowsDisqualification func() bool
 	// HasUnexpiredAbsence postpones the disqualification of one offline node.

@@ -38,3 +38,27 @@ func (store *Store) ListRecentPieces(firstSegment ids.SegmentID, minDeadline clu
 	}
 	return pieces, restoredCount, err
 }
+
+// ListShardPieces returns the live and trashed pieces of the shard id, in any order.
+func (store *Store) ListShardPieces(id ids.ShardID) (pieces []ids.PieceID) {
+	store.maintenanceMutex.Lock()
+	defer store.maintenanceMutex.Unlock()
+	store.mutex.RLock()
+	shard := store.shards[id]
+	store.mutex.RUnlock()
+	if shard != nil {
+		store.visitShard(shard, func(stored *entry) { pieces = append(pieces, stored.getID()) })
+	}
+	return pieces
+}
+
+// QueueIfMissing adds id to the result of TakeDamagedPieces if the store lacks it, and reports whether it does.
+func (store *Store) QueueIfMissing(id ids.PieceID) bool {
+	store.mutex.Lock()
+	defer store.mutex.Unlock()
+	isMissing := store.findEntry(id) == nil
+	if isMissing {
+		store.queueDamagedPiece(id)
+	}
+	return isMissing
+}

@@ -150,7 +150,7 @@ func (n *node) serveRequests(ctx context.Context) error {
 		n.counter.runSaves,
 	}
 	if n.options.ScrubInterval >= 0 {
-		loops = append(loops, n.runScrub)
+		loops = append(loops, n.runScrub, n.runComparisons)
 	}
 	if n.options.TuneRuntime {
 		loops = append(loops, n.runTuning)

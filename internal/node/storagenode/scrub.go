@@ -10,6 +10,7 @@ import (
 	"github.com/nimbara/nimbara/internal/base/poll"
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/node/piecestore"
+	"github.com/nimbara/nimbara/internal/rpc/piecelist"
 	"github.com/nimbara/nimbara/proto/nodepb"
 )
 
@@ -147,7 +148,7 @@ func (reporter *damageReporter) reportStep(ctx context.Context) {
 	for _, piece := range batch {
 		// A repair may have rewritten the piece since the scrub.
 		if _, err := n.store.ReadPiece(piece); err != nil {
-			request.PieceIds = append(append(request.PieceIds, piece.Segment[:]...), byte(piece.Number))
+			request.PieceIds = piecelist.AppendPieceID(request.PieceIds, piece)
 		}
 	}
 	if len(request.PieceIds) > 0 {

@@ -2,8 +2,8 @@ package storagenode_test
 
 import (
 	"context"
-	"errors"
 	"os"
+	"slices"
 	"testing"
 	"time"
 
@@ -14,23 +14,23 @@ import (
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/node/storagenode"
 	"github.com/nimbara/nimbara/internal/node/storagenode/nodetest"
+	"github.com/nimbara/nimbara/internal/rpc/piecelist"
 	"github.com/nimbara/nimbara/internal/rpc/piecerpc"
 )
 
-var errCopyAccepted = errors.New("a copy that lacks a confirmed piece was accepted")
-
-// runRecentCopy runs a copy that lacks one piece from after the last periodic advance of the
-// counter. It returns nil if the copy is refused.
-func runRecentCopy(t *testing.T, canReportAtStop bool) error {
+// createRecentCopy returns a copy of a stopped node that lacks the second of two listed pieces. The node
+// has stored that piece after the last periodic advance of its counter.
+func createRecentCopy(t *testing.T, canReportAtStop bool) (copied *nodetest.Node, missingPiece ids.PieceID) {
 	node := nodetest.NewNetwork(t, 1).InitNode(t)
 	coordinator := node.Network.Coordinators[0]
+	firstPut, secondPut := node.NewPut(t, 1000), node.NewPut(t, 1000)
 	node.Network.AccessState(func(state *nodetest.State) {
 		state.OfflineTimeout = time.Hour
 		state.StoreCounters = map[ids.NodeID]int64{}
 	})
 	stop := node.Start(t, storagenode.Options{})
 	node.WaitForKeys(t)
-	node.StorePieces(t, node.NewPut(t, 1000))
+	node.StorePieces(t, firstPut)
 	node.Network.WaitForState(t, "an advance", func(state *nodetest.State) bool {
 		return state.StoreCounters[node.ID] > 0
 	})
@@ -39,39 +39,45 @@ func runRecentCopy(t *testing.T, canReportAtStop bool) error {
 		copyDirectory = t.TempDir()
 		return os.CopyFS(copyDirectory, os.DirFS(node.DataDirectory)) == nil
 	})
-	node.StorePieces(t, node.NewPut(t, 1000))
+	node.StorePieces(t, secondPut)
 	coordinator.IsFrozen.Store(!canReportAtStop)
 	stop()
 	coordinator.IsFrozen.Store(false)
-
-	expectedCount := coordinator.HeartbeatCount.Load() + 3
-	ctx, cancel := context.WithCancel(t.Context())
-	result := make(chan error, 1)
-	go func() { result <- storagenode.Run(ctx, copyDirectory, storagenode.Options{}) }()
-	testcheck.WaitUntil(t, "the copy is accepted or refused", func() bool {
-		return len(result) > 0 || coordinator.HeartbeatCount.Load() >= expectedCount
+	node.Network.AccessState(func(state *nodetest.State) {
+		state.ListedPieces = []ids.PieceID{firstPut.Order.Piece, secondPut.Order.Piece}
 	})
-	cancel()
-	switch err := <-result; status.Code(err) {
-	case codes.OK:
-		return errCopyAccepted
-	case codes.OutOfRange:
-		return nil
-	default:
-		return err
-	}
+	return node.Network.LoadNode(t, copyDirectory), secondPut.Order.Piece
 }
 
 func TestStopMakesRecentCopyOutdated(t *testing.T) {
 	t.Parallel()
-	testcheck.RequireNoError(t, runRecentCopy(t, true))
+	copied, _ := createRecentCopy(t, true)
+	coordinator := copied.Network.Coordinators[0]
+	expectedCount := coordinator.HeartbeatCount.Load() + 3
+	ctx, cancel := context.WithCancel(t.Context())
+	result := make(chan error, 1)
+	go func() { result <- storagenode.Run(ctx, copied.DataDirectory, storagenode.Options{}) }()
+	testcheck.WaitUntil(t, "the copy is accepted or refused", func() bool {
+		return len(result) > 0 || coordinator.HeartbeatCount.Load() >= expectedCount
+	})
+	cancel()
+	if err := <-result; status.Code(err) != codes.OutOfRange {
+		t.Fatalf("Run returned %v, expected code %s", err, codes.OutOfRange)
+	}
 }
 
-func TestRecentCopyIsRefusedAfterUnreportedStop(t *testing.T) {
+func TestRecentCopyReportsItsMissingPieceAfterUnreportedStop(t *testing.T) {
 	t.Parallel()
-	testcheck.ExpectFailure(t, testcheck.KnownBug{Name: "known-42", Symptom: errCopyAccepted}, func() error {
-		return runRecentCopy(t, false)
+	copied, missingPiece := createRecentCopy(t, false)
+	copied.Start(t, storagenode.Options{ScrubInterval: 10 * time.Millisecond})
+	var reported []ids.PieceID
+	copied.Network.WaitForState(t, "a report", func(state *nodetest.State) bool {
+		reported = piecelist.ParsePieceIDs(state.DamagedPieceIDs)
+		return len(reported) > 0
 	})
+	if !slices.Equal(reported, []ids.PieceID{missingPiece}) {
+		t.Fatalf("reported pieces are %v, expected only %s", reported, missingPiece)
+	}
 }
 
 func TestNodeConfirmsNoPieceBeforeItsStoreIsAccepted(t *testing.T) {

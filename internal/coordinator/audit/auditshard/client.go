@@ -9,6 +9,7 @@ import (
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/rpc/router"
 	"github.com/nimbara/nimbara/proto/auditpb"
+	"github.com/nimbara/nimbara/proto/nodepb"
 	"github.com/nimbara/nimbara/proto/repairpb"
 )
 
@@ -44,6 +45,17 @@ func (client Client) MarkPieces(
 	ctx context.Context, request *auditpb.MarkPiecesRequest,
 ) (*auditpb.MarkPiecesResponse, error) {
 	return callShard(ctx, client, request, auditpb.AuditShardClient.MarkPieces)
+}
+
+// FindMissingPieces calls Server.ComparePieces.
+func (client Client) FindMissingPieces(
+	ctx context.Context, alias ids.NodeAlias, filter *nodepb.FindMissingPiecesRequest,
+) (*nodepb.FindMissingPiecesResponse, error) {
+	ctx, cancel := context.WithTimeout(ctx, comparisonCallTimeout)
+	defer cancel()
+	request := &auditpb.ComparePiecesRequest{Alias: uint32(alias), Filter: filter}
+	return router.CallMethod(ctx, client.Router, ids.ShardID(filter.Shard).Group(), auditpb.NewAuditShardClient,
+		auditpb.AuditShardClient.ComparePieces, request)
 }
 
 // FetchUsage returns the piece counts of each shard's last scan.

@@ -33,7 +33,9 @@ const maxDrawAttempts = 8
 // Server implements auditpb.AuditShardServer and checker.Observer.
 type Server struct {
 	auditpb.UnimplementedAuditShardServer
-	groups replication.Groups
+	// Comparator is a second checker.Observer.
+	Comparator Comparator
+	groups     replication.Groups
 
 	mutex    sync.Mutex
 	samplers map[ids.ShardID]*sampler

@@ -20,9 +20,11 @@ import (
 	"github.com/nimbara/nimbara/internal/auth/order"
 	"github.com/nimbara/nimbara/internal/auth/pki"
 	"github.com/nimbara/nimbara/internal/base/testcheck"
+	"github.com/nimbara/nimbara/internal/coding/bloom"
 	"github.com/nimbara/nimbara/internal/model/clustertime"
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/rpc/incarnation"
+	"github.com/nimbara/nimbara/internal/rpc/piecelist"
 	"github.com/nimbara/nimbara/proto/nodepb"
 )
 
@@ -46,6 +48,9 @@ type State struct {
 	Status           *nodepb.GetStatusResponse
 	// JoinError and ReportError, if set, fail those calls.
 	JoinError, ReportError error
+
+	// ListedPieces are those of shard 0, the only one, that FindMissingPieces compares.
+	ListedPieces []ids.PieceID
 
 	// StoreCounters, if not nil, has the highest counter that each node has reported.
 	StoreCounters   map[ids.NodeID]int64
@@ -215,6 +220,25 @@ func (c *Coordinator) ReportDamagedPieces(
 		}
 	})
 	return &nodepb.ReportDamagedPiecesResponse{}, err
+}
+
+// FindMissingPieces implements nodepb.NodeServiceServer.
+func (c *Coordinator) FindMissingPieces(
+	_ context.Context, request *nodepb.FindMissingPiecesRequest,
+) (*nodepb.FindMissingPiecesResponse, error) {
+	filter, err := bloom.Decode(request.GetSeed(), request.GetHashCount(), request.GetBits())
+	if err != nil {
+		return nil, err
+	}
+	response := &nodepb.FindMissingPiecesResponse{IsComplete: true, ShardCount: 1}
+	c.network.AccessState(func(state *State) {
+		for _, piece := range state.ListedPieces {
+			if !filter.Contains(piece) {
+				response.PieceIds = piecelist.AppendPieceID(response.PieceIds, piece)
+			}
+		}
+	})
+	return response, nil
 }
 
 // FetchFilters implements nodepb.FilterServiceServer.
