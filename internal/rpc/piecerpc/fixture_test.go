@@ -35,6 +35,8 @@ type memoryHandler struct {
 	pieces sync.Map // ids.PieceID to PutItem
 	// blockedCount is the number of handlers that wait on blockingPiece.
 	blockedCount atomic.Int64
+	// answeredCount is the number of gets that have their memory, or have stopped waiting for it.
+	answeredCount atomic.Int64
 	// beforeServe, if not nil, runs at the start of Get and Put.
 	beforeServe func()
 }
@@ -51,6 +53,7 @@ func (handler *memoryHandler) waitIfBlocking(ctx context.Context, piece ids.Piec
 }
 
 func (handler *memoryHandler) Get(ctx context.Context, _ Priority, item *GetItem, output Output) Status {
+	defer handler.answeredCount.Add(1)
 	handler.waitIfBlocking(ctx, item.Order.Piece)
 	return handler.readPiece(item, output)
 }
@@ -59,7 +62,11 @@ func (handler *memoryHandler) TryGet(item *GetItem, output Output) (Status, bool
 	if item.Order.Piece.Number == blockingPiece || handler.beforeServe != nil {
 		return 0, false
 	}
-	return handler.readPiece(item, output), true
+	status := handler.readPiece(item, output)
+	if status != StatusUnavailable { // Without free memory, the server calls Get.
+		handler.answeredCount.Add(1)
+	}
+	return status, true
 }
 
 func (handler *memoryHandler) readPiece(item *GetItem, output Output) Status {

@@ -89,14 +89,19 @@ func TestClientThatStopsReadingLeavesMemoryForOthers(t *testing.T) {
 	testcheck.RequireNoError(t, putAndGet(t.Context(), pool, node.Node, Foreground, smallItem))
 	var wire []byte
 	// Both clients are in one subnet. The responses exceed its share of their budget, and the requests do not.
-	for callID := range MaxCallsPerConnection * 5 / 8 {
+	const stalledCount = MaxCallsPerConnection * 5 / 8
+	for callID := range stalledCount {
 		wire = appendGetFrame(wire, callID, GetItem{Order: smallItem.Order})
 	}
+	node.answeredCount.Store(0)
 	_, err := dialRaw(t, node.Node).Write(wire)
 	testcheck.RequireNoError(t, err)
-	testcheck.WaitUntil(t, "responses hold memory", func() bool {
-		return node.server.responseBudget.GetHeldSize() > MinMemoryLimit/8
+	testcheck.WaitUntil(t, "all stalled requests have a result", func() bool {
+		return node.answeredCount.Load() == stalledCount
 	})
+	if heldSize := node.server.responseBudget.GetHeldSize(); heldSize <= MinMemoryLimit/8 {
+		t.Fatalf("the stalled responses hold %d bytes, expected more than %d", heldSize, MinMemoryLimit/8)
+	}
 	testcheck.RequireNoError(t, putAndGet(t.Context(), pool, node.Node, Foreground, item))
 }
 
