@@ -6,7 +6,10 @@ A model that tested the product found it. It is [datapath-4](datapath-4-silent-n
 **Cause.** The window admitted about 16 pieces of a 450 kB object, and the next 16 only after those had stalled for 5.5 s.
 
 **Fix.** If a connection times out, no small call has completed since its call was sent, and no long transfer progresses, the window
-admits all waiting calls. I rejected an earlier release, because a full queue on a slow uplink looks the same for the first seconds.
+admits all waiting calls.
+
+**Failed attempt.** Admitting them at the first stall, after 5.5 s, lowered the time from 20 s to 16 s on the simulated network. But a
+short outage of a slow uplink looks the same. After one of 7 s at 2 Mbit/s, 1,073 of 1,280 puts failed, against none without that change.
 
 **Test.** `TestSmallCallsToSilentNodesTimeOutConcurrently`. On separate processes with 84 paused nodes, in one run each:
 
@@ -17,6 +20,7 @@ admits all waiting calls. I rejected an earlier release, because a full queue on
 | 1 Get | 37 s | 32 s |
 | 16 Gets | 78 s | 36 s |
 
-The finder measured 13 to 20 s on 7556186, which has no window. So the window still costs about one `NodeTimeout`.
+**Open.** The finder measured 13 to 20 s on 7556186, which has no window. So the window still costs about one `NodeTimeout`.
+Expected failure: `TestSmallCallsToSilentNodesNeedOnlyOneTimeout`. A fix must also pass `TestSmallWritesSurviveAShortOutageOfASlowUplink`.
 
 **Cost.** One atomic load for each call. A slow link that returns just after such a timeout receives all waiting calls at once.
