@@ -16,6 +16,9 @@ const (
 	maxPause = 20 * time.Millisecond
 	// rowsPerYield is about 0.5 ms of a scan.
 	rowsPerYield = 512
+	// maxStepDuration is a hundred times the work between two yields. In a longer step, the process
+	// was paused or its disk hung.
+	maxStepDuration = 50 * time.Millisecond
 )
 
 // Yielder gives a long computation a lower priority than the other goroutines of the process.
@@ -26,8 +29,9 @@ type Yielder struct {
 	rowCount    int
 	resumedAt   time.Time
 	// pauseBudget is negative after a sleep that took longer than requested.
-	pauseBudget    time.Duration
-	pausedDuration time.Duration
+	pauseBudget time.Duration
+	// workDuration is the sum of the steps before resumedAt.
+	workDuration time.Duration
 }
 
 // NewYielder returns the Yielder of a computation that starts now.
@@ -49,19 +53,25 @@ func (yielder *Yielder) CountRow(ctx context.Context) error {
 // yieldProcessor pauses while goroutines wait for a processor.
 func (yielder *Yielder) yieldProcessor() {
 	pausedAt := time.Now()
-	workDuration := pausedAt.Sub(yielder.resumedAt)
-	yielder.pauseBudget = min(yielder.pauseBudget+maxPauseFactor*workDuration, maxPause)
+	stepDuration := yielder.getStepDuration(pausedAt)
+	yielder.workDuration += stepDuration
+	yielder.pauseBudget = min(yielder.pauseBudget+maxPauseFactor*stepDuration, maxPause)
 	for time.Since(pausedAt) < yielder.pauseBudget && yielder.isSaturated() {
 		time.Sleep(yieldInterval)
 	}
 	yielder.resumedAt = time.Now()
-	pause := yielder.resumedAt.Sub(pausedAt)
-	yielder.pauseBudget -= pause
-	yielder.pausedDuration += pause
+	yielder.pauseBudget -= yielder.resumedAt.Sub(pausedAt)
 }
 
-// GetPausedDuration returns the total time of the pauses.
-func (yielder *Yielder) GetPausedDuration() time.Duration { return yielder.pausedDuration }
+func (yielder *Yielder) getStepDuration(now time.Time) time.Duration {
+	return min(now.Sub(yielder.resumedAt), maxStepDuration)
+}
+
+// GetWorkDuration returns the cost of the computation so far. A stall of any length adds at most
+// maxStepDuration, so a caller may postpone its next run by a multiple of the result.
+func (yielder *Yielder) GetWorkDuration() time.Duration {
+	return yielder.workDuration + yielder.getStepDuration(time.Now())
+}
 
 func areProcessorsSaturated() bool {
 	samples := [...]metrics.Sample{

@@ -20,11 +20,15 @@ func TestYielderPausesOnlyUnderSaturationAndWithinItsBound(t *testing.T) {
 			yielder := NewYielder()
 			yielder.isSaturated = func() bool { return isSaturated }
 			const stepDuration = yieldInterval / 10
+			startedAt := time.Now()
 			for range workDuration / stepDuration {
 				time.Sleep(stepDuration)
 				yielder.yieldProcessor()
 			}
-			if actual := yielder.GetPausedDuration(); (actual - expected).Abs() > yieldInterval {
+			if actual := yielder.GetWorkDuration(); actual != workDuration {
+				t.Errorf("isSaturated=%t: the work took %s, expected %s", isSaturated, actual, workDuration)
+			}
+			if actual := time.Since(startedAt) - workDuration; (actual - expected).Abs() > yieldInterval {
 				t.Errorf("isSaturated=%t: pauses took %s, expected %s", isSaturated, actual, expected)
 			}
 		})

@@ -27,7 +27,7 @@ type Summary struct {
 	Assessor *ranking.Assessor
 	// StartedAt precedes the snapshot.
 	StartedAt time.Time
-	// Duration excludes the pauses in favor of requests.
+	// Duration excludes the pauses in favor of requests, and stalls of the process or its disk.
 	Duration time.Duration
 
 	SegmentCount    uint64

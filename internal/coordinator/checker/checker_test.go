@@ -195,6 +195,8 @@ type fixture struct {
 	view                                  fleet.View
 	viewChanged                           chan struct{}
 	rowCount, completedCount, failedCount int
+	// pauseDuration delays the next row.
+	pauseDuration time.Duration
 }
 
 func startFixture(t *testing.T) *fixture {
@@ -222,10 +224,19 @@ func (f *fixture) GetView() (view fleet.View, changed <-chan struct{}) {
 	return view, changed
 }
 
-func (f *fixture) BeginScan(Scan) Pass                         { f.update(func() { f.rowCount = 0 }); return f }
-func (f *fixture) ObserveSegment(record.View, []ids.NodeAlias) { f.update(func() { f.rowCount++ }) }
-func (f *fixture) Complete()                                   { f.update(func() { f.completedCount++ }) }
-func (f *fixture) Fail(error)                                  { f.update(func() { f.failedCount++ }) }
+func (f *fixture) BeginScan(Scan) Pass { f.update(func() { f.rowCount = 0 }); return f }
+func (f *fixture) Complete()           { f.update(func() { f.completedCount++ }) }
+func (f *fixture) Fail(error)          { f.update(func() { f.failedCount++ }) }
+
+func (f *fixture) ObserveSegment(record.View, []ids.NodeAlias) {
+	var pauseDuration time.Duration
+	f.update(func() {
+		f.rowCount++
+		pauseDuration = f.pauseDuration
+		f.pauseDuration = 0
+	})
+	time.Sleep(pauseDuration)
+}
 
 func (f *fixture) setOfflineCount(count int) {
 	f.update(func() {
@@ -311,6 +322,31 @@ func TestGetSummaryHonorsFreshness(t *testing.T) {
 			t.Fatalf("GetSummary on a follower returned %v, expected NotLeaderError", err)
 		}
 	})
+}
+
+func TestPauseDuringAScanDoesNotPostponeLaterScans(t *testing.T) {
+	for _, test := range []struct {
+		freshness Freshness
+		delay     time.Duration
+	}{
+		{Freshness{MaxAge: time.Hour}, 2 * minScanPeriod},
+		{Freshness{MaxAge: time.Second}, 0},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			f := startFixture(t)
+			f.writeSegment(60)
+			f.update(func() { f.pauseDuration = time.Minute })
+			time.Sleep(minScanPeriod + time.Minute/2)
+			f.writeSegment(60)
+			time.Sleep(time.Minute/2 + test.delay)
+			synctest.Wait()
+			summary, err := f.GetSummary(t.Context(), 0, test.freshness)
+			testcheck.RequireNoError(t, err)
+			if summary.SegmentCount != 2 {
+				t.Errorf("the summary for %+v has %d segments, expected 2", test.freshness, summary.SegmentCount)
+			}
+		})
+	}
 }
 
 func TestFailedScanKeepsTheQueueAndPublishesNothing(t *testing.T) {

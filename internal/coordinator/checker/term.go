@@ -195,7 +195,7 @@ func (term *term) scanShard(ctx context.Context) (*Summary, error) {
 	assessor := term.checker.GetAssessor()
 	scan.Fleet = assessor.GetView()
 
-	startedAt := time.Now()
+	yielder := processlimit.NewYielder()
 	counter := newAggregator(scan, assessor, term.queue)
 	var passes []Pass
 	for _, observer := range term.checker.config.Observers {
@@ -203,7 +203,6 @@ func (term *term) scanShard(ctx context.Context) (*Summary, error) {
 			passes = append(passes, pass)
 		}
 	}
-	yielder := processlimit.NewYielder()
 	err = metadata.ScanSegments(snapshot, func(segment record.View) error {
 		counter.observeSegment(segment)
 		for _, pass := range passes {
@@ -222,6 +221,6 @@ func (term *term) scanShard(ctx context.Context) (*Summary, error) {
 	}
 	term.queue.CompleteScan()
 	summary := counter.completeSummary()
-	summary.Duration = time.Since(startedAt) - yielder.GetPausedDuration()
+	summary.Duration = yielder.GetWorkDuration()
 	return summary, nil
 }

@@ -8,13 +8,12 @@ import (
 	"github.com/nimbara/nimbara/internal/replication/kv"
 )
 
-// CountObjects visits the key of every object, at a lower priority than requests.
-func CountObjects(ctx context.Context, store kv.Reader) (objectCount uint64, err error) {
+// CountObjects visits the key of every object, at the priority of yielder.
+func CountObjects(ctx context.Context, store kv.Reader, yielder *processlimit.Yielder) (objectCount uint64, err error) {
 	iterator, err := store.NewIterator([]byte{tableObject}, []byte{tableObject + 1})
 	if err != nil {
 		return 0, err
 	}
-	yielder := processlimit.NewYielder()
 	for isValid := iterator.First(); isValid && err == nil; isValid = iterator.Next() {
 		objectCount++
 		err = yielder.CountRow(ctx)

@@ -5,11 +5,12 @@ import (
 	"sync"
 	"time"
 
+	"github.com/nimbara/nimbara/internal/base/processlimit"
 	"github.com/nimbara/nimbara/internal/coordinator/metadata"
 	"github.com/nimbara/nimbara/proto/shardpb"
 )
 
-// countLifetimeFactor times the duration of a count is its lifetime. It limits the counting
+// countLifetimeFactor times the work duration of a count is its lifetime. It limits the counting
 // of a shard to 0.2% of a core.
 const countLifetimeFactor = 500
 
@@ -39,13 +40,13 @@ func (service *inspectionService) CountObjects(
 			return nil, err
 		}
 		defer snapshot.Close()
-		startedAt := time.Now()
-		objectCount, err := metadata.CountObjects(context.WithoutCancel(ctx), snapshot)
+		yielder := processlimit.NewYielder()
+		objectCount, err := metadata.CountObjects(context.WithoutCancel(ctx), snapshot, yielder)
 		if err != nil {
 			return nil, err
 		}
 		counter.objectCount = objectCount
-		counter.expiresAt = startedAt.Add(countLifetimeFactor * time.Since(startedAt))
+		counter.expiresAt = time.Now().Add(countLifetimeFactor * yielder.GetWorkDuration())
 	}
 	return &shardpb.CountObjectsResponse{ObjectCount: counter.objectCount}, nil
 }

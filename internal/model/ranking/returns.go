@@ -57,7 +57,8 @@ func (monitor *ReturnMonitor) ObserveView(view fleet.View, now time.Time) (areNo
 	switch {
 	case wasReturning && (!isFalling || duration > maxReturnTimeouts*timeout):
 		monitor.returningSince = time.Time{}
-		monitor.cooldownEnd = now.Add(returnCooldownFactor * duration)
+		// After a pause of the process, duration can exceed its bound.
+		monitor.cooldownEnd = now.Add(returnCooldownFactor * min(duration, maxReturnTimeouts*timeout))
 	case !wasReturning && isFalling && !now.Before(monitor.cooldownEnd):
 		monitor.returningSince = now
 	}

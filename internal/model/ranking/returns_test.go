@@ -51,3 +51,19 @@ func TestOfflineNodesThatAreRemovedDoNotCountAsReturning(t *testing.T) {
 		}
 	}
 }
+
+func TestPauseDuringAPostponementDoesNotExtendTheCooldown(t *testing.T) {
+	var monitor ReturnMonitor
+	online := fleettest.NewEvenView(7, 20)
+	observeReturn := func(now time.Time) bool {
+		monitor.ObserveView(fleettest.SetFacts(online, 1, 80, fleet.Offline), now)
+		return monitor.ObserveView(fleettest.SetFacts(online, 1, 40, fleet.Offline), now.Add(time.Second))
+	}
+	resumedAt := time.Unix(0, 0).Add(time.Hour)
+	if !observeReturn(time.Unix(0, 0)) || monitor.ObserveView(online, resumedAt) {
+		t.Fatal("the postponement did not start, or did not end after the pause")
+	}
+	if !observeReturn(resumedAt.Add(time.Hour)) {
+		t.Error("a return at 1 h after the pause does not postpone repair")
+	}
+}

@@ -16,8 +16,10 @@ const (
 	maxListedObjects  = 200
 	maxListedAccounts = 200
 	// A report is reused for minReportLifetime, or for reportLifetimeFactor times the duration of
-	// its scan, so that viewers cannot keep the coordinators scanning.
+	// its scan, so that viewers cannot keep the coordinators scanning. maxReportLifetime bounds the
+	// effect of a pause of this process during a scan.
 	minReportLifetime    = 5 * time.Second
+	maxReportLifetime    = 10 * time.Minute
 	reportLifetimeFactor = 10
 	// maxReportAge is the age above which a report is marked as outdated.
 	maxReportAge = 30 * time.Second
@@ -64,7 +66,7 @@ func (dashboard *Dashboard) scanOnDemand(ctx context.Context) {
 		lifetime := minReportLifetime
 		// The duration of a scan that waited for a leader is no measure of its cost.
 		if scan.err == nil && dashboard.latest.Load().unavailableAt.Before(scan.startedAt) {
-			lifetime = max(lifetime, reportLifetimeFactor*time.Since(scan.startedAt))
+			lifetime = min(max(lifetime, reportLifetimeFactor*time.Since(scan.startedAt)), maxReportLifetime)
 		}
 		scan.expiresAt = time.Now().Add(lifetime)
 		dashboard.lastScan.Store(scan)

@@ -54,3 +54,20 @@ func TestOverviewIsNotSafeBeforeTheNodesHaveReported(t *testing.T) {
 	dashboard.recordPoll(overview, nil, time.Now())
 	checkPage(t, dashboard, "/", http.StatusOK, "6 nodes have yet to report")
 }
+
+func TestPauseDuringAScanDoesNotFreezeTheAtRiskPage(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		dashboard := newEmptyDashboard(t)
+		dashboard.config.FindAtRisk = func(context.Context, admin.RiskQuery) (admin.RiskReport, error) {
+			time.Sleep(time.Hour)
+			return admin.RiskReport{}, nil
+		}
+		dashboard.recordPoll(newStormOverview(t, 8, 0), nil, time.Now())
+		go dashboard.scanOnDemand(t.Context())
+		checkPage(t, dashboard, "/at-risk", http.StatusOK, "Scanning")
+		time.Sleep(time.Hour + 11*time.Minute)
+		if scan := dashboard.lastScan.Load(); scan.isCurrent() {
+			t.Errorf("the report is reused for another %s, expected its expiry", time.Until(scan.expiresAt))
+		}
+	})
+}
