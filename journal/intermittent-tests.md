@@ -9,7 +9,7 @@ A model ran the tests repeatedly on a loaded machine, and found these errors in 
 | `TestEachConcurrentCallGetsItsOwnReply` | Its burst outlasted a real-time stall timeout on slow cores | The same burst runs in virtual time |
 | `FuzzApply` | It applied settings that no leader proposes | It makes the proposer's check |
 | `FuzzRecovery` | It rejected the intended error for a newer format | It accepts that error |
-| `TestClientThatStopsReadingLeavesMemoryForOthers` | At the lowest memory limit, its 896 stalled requests filled the request memory of the subnet, which the second client shares. It failed in about 6% of runs under the race detector | It stalls 640. It passed 160 of 160 runs, and still fails without the limit on one connection's responses |
+| `TestClientThatStopsReadingLeavesMemoryForOthers` | At the lowest memory limit, its 896 stalled requests filled the request memory of the subnet, which the second client shares. It failed in about 6% of runs under the race detector | It stalls 640, and waits until each has a result. Under the race detector it passed 50 of 50 runs, and failed 50 of 50 without the limit on one connection's responses |
 
 One more arose from a fix. The lab resolved a connection that had its own dialer to a refusing address while its target was down, because
 only Raft's single-use connections had one. The fix of client-6 gave routers a dialer. A coordinator that started before the control leader

@@ -11,6 +11,9 @@ measurement also sums the rows of objects, uploads and pending parts in the buck
 own, equal to the quota. Adding it to the content would have refused accounts that fill their quota exactly. Rows are not charged,
 because that needs a new price.
 
+The tombstones of deleted keys do not count, because a deletion must free the quota at the next measurement. Each replaces an accepted
+object, so an account at its quota cannot add to those rows. It lasts an hour, or as long as a multipart upload of its key, which counts.
+
 **Test.** `TestGateway/*/KeysAndLimitsOfAccountsAreEnforced` and `TestGateway/*/MetadataCountsTowardTheQuota`.
 
 **Cost.** At its quota an account can remove tags, but not set them. Every 15 minutes, the shard leaders read the object rows of accounts

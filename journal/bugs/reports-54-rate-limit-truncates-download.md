@@ -11,3 +11,7 @@ starve it under a flood, and not counting it would let a client evade the limit.
 **Test.** `TestGateway/*/RateLimitSlowsAdmittedRequests`, `TestOnlyTheFirstCallOfADeletionFailsAtTheRateLimit`.
 
 **Cost.** A burst can be twice the rate, and three times with [parsing-3](parsing-3-concurrent-bulk-deletes-fail.md).
+
+The 5 minutes bound a backlog. Of 260 concurrent bulk deletions at a rate of 1, 149 finished in that time, and the others reported
+`SlowDown` for exactly the keys that remained. Without the bound, the requests that their clients had abandoned would keep the account's
+new operations out for longer.

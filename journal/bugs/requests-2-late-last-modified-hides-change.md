@@ -28,6 +28,9 @@ Both syncs send the same listing request, so no rule meets 2 and 3. A put meets 
 and a source that changes during its upload is not. A multipart upload meets 3, which is Amazon's documented rule and the fix of
 [reports-52](reports-52-multipart-last-modified-hides-change.md). If K has no readable version during the upload, there is no B, and the start meets both.
 
+If B is made by CopyObject, the gateway knows its source and could give it an earlier date. That only moves the conflict. Let key C be
+written at time 3. A sync from B to C must transfer, so B's date follows 3, and K's date still follows 1.
+
 I rejected choosing by whether the old version was read during the upload. That would make each download a replicated write, and any
 reader would still hide a change of F.
 

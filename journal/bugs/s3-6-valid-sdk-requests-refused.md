@@ -14,3 +14,4 @@ normalizes the path might turn its deletion into DeleteBucket. But the signature
 **Test.** In `TestGateway/*`: `FormsOfOtherSDKsAreAccepted` and `DotIsAValidKey`.
 
 **Cost.** Three tests of versitygw's suite require the refusal of `.`, and are excluded. `InvalidKeysAndSourcesAreRefused` replaces them.
+Like them, it compares each code and message. It also requires that the refused requests store nothing.
