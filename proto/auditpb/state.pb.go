@@ -945,8 +945,10 @@ type ScoreCheckpoint struct {
 	HasExcusedRead       bool   `protobuf:"varint,10,opt,name=has_excused_read,json=hasExcusedRead,proto3" json:"has_excused_read,omitempty"`
 	RoutineChallengeAt   int64  `protobuf:"varint,11,opt,name=routine_challenge_at,json=routineChallengeAt,proto3" json:"routine_challenge_at,omitempty"`
 	IsolatedFailureCount uint32 `protobuf:"varint,12,opt,name=isolated_failure_count,json=isolatedFailureCount,proto3" json:"isolated_failure_count,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// From feature version 3.
+	IncludesCongestion bool `protobuf:"varint,13,opt,name=includes_congestion,json=includesCongestion,proto3" json:"includes_congestion,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *ScoreCheckpoint) Reset() {
@@ -1063,6 +1065,13 @@ func (x *ScoreCheckpoint) GetIsolatedFailureCount() uint32 {
 	return 0
 }
 
+func (x *ScoreCheckpoint) GetIncludesCongestion() bool {
+	if x != nil {
+		return x.IncludesCongestion
+	}
+	return false
+}
+
 type WitnessCheckpoints struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Entries       []*WitnessCheckpoint   `protobuf:"bytes,1,rep,name=entries,proto3" json:"entries,omitempty"`
@@ -1116,8 +1125,10 @@ type WitnessCheckpoint struct {
 	RouteSamples  map[uint32]uint32 `protobuf:"bytes,4,rep,name=route_samples,json=routeSamples,proto3" json:"route_samples,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	IsIsolated    bool              `protobuf:"varint,5,opt,name=is_isolated,json=isIsolated,proto3" json:"is_isolated,omitempty"`
 	FaultyRegions []uint32          `protobuf:"varint,6,rep,packed,name=faulty_regions,json=faultyRegions,proto3" json:"faulty_regions,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// From feature version 3.
+	CongestedUntil int64 `protobuf:"varint,7,opt,name=congested_until,json=congestedUntil,proto3" json:"congested_until,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *WitnessCheckpoint) Reset() {
@@ -1190,6 +1201,13 @@ func (x *WitnessCheckpoint) GetFaultyRegions() []uint32 {
 		return x.FaultyRegions
 	}
 	return nil
+}
+
+func (x *WitnessCheckpoint) GetCongestedUntil() int64 {
+	if x != nil {
+		return x.CongestedUntil
+	}
+	return 0
 }
 
 // JudgeExits suspends those of the exiting nodes whose failures need a verdict.
@@ -1870,7 +1888,7 @@ const file_auditpb_state_proto_rawDesc = "" +
 	"\x16VerificationCheckpoint\x12\x14\n" +
 	"\x05score\x18\x01 \x01(\rR\x05score\x12\x1d\n" +
 	"\n" +
-	"has_failed\x18\x02 \x01(\bR\thasFailed\"\xfc\x03\n" +
+	"has_failed\x18\x02 \x01(\bR\thasFailed\"\xad\x04\n" +
 	"\x0fScoreCheckpoint\x12\x1b\n" +
 	"\tall_reads\x18\x01 \x01(\x01R\ballReads\x12\x1d\n" +
 	"\n" +
@@ -1885,9 +1903,10 @@ const file_auditpb_state_proto_rawDesc = "" +
 	"\x10has_excused_read\x18\n" +
 	" \x01(\bR\x0ehasExcusedRead\x120\n" +
 	"\x14routine_challenge_at\x18\v \x01(\x03R\x12routineChallengeAt\x124\n" +
-	"\x16isolated_failure_count\x18\f \x01(\rR\x14isolatedFailureCount\"S\n" +
+	"\x16isolated_failure_count\x18\f \x01(\rR\x14isolatedFailureCount\x12/\n" +
+	"\x13includes_congestion\x18\r \x01(\bR\x12includesCongestion\"S\n" +
 	"\x12WitnessCheckpoints\x12=\n" +
-	"\aentries\x18\x01 \x03(\v2#.nimbara.audit.v1.WitnessCheckpointR\aentries\"\xcb\x02\n" +
+	"\aentries\x18\x01 \x03(\v2#.nimbara.audit.v1.WitnessCheckpointR\aentries\"\xf4\x02\n" +
 	"\x11WitnessCheckpoint\x12\x12\n" +
 	"\x04role\x18\x01 \x01(\rR\x04role\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12)\n" +
@@ -1895,7 +1914,8 @@ const file_auditpb_state_proto_rawDesc = "" +
 	"\rroute_samples\x18\x04 \x03(\v25.nimbara.audit.v1.WitnessCheckpoint.RouteSamplesEntryR\frouteSamples\x12\x1f\n" +
 	"\vis_isolated\x18\x05 \x01(\bR\n" +
 	"isIsolated\x12%\n" +
-	"\x0efaulty_regions\x18\x06 \x03(\rR\rfaultyRegions\x1a?\n" +
+	"\x0efaulty_regions\x18\x06 \x03(\rR\rfaultyRegions\x12'\n" +
+	"\x0fcongested_until\x18\a \x01(\x03R\x0econgestedUntil\x1a?\n" +
 	"\x11RouteSamplesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"&\n" +

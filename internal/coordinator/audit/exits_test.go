@@ -2,13 +2,16 @@ package audit
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/nimbara/nimbara/internal/base/testcheck"
 	"github.com/nimbara/nimbara/internal/coordinator/audit/schedule"
+	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/model/record"
 	"github.com/nimbara/nimbara/internal/model/reputation"
+	"github.com/nimbara/nimbara/proto/auditpb"
 )
 
 // stallChallenges makes subject answer nothing until it has pendingCount pending challenges.
@@ -84,5 +87,44 @@ func TestLastChallengesOfAnExitAuditStayUnsentWhileEarlierOnesTimeOut(t *testing
 	h.runFor(time.Minute)
 	if len(wasReceived) != reputation.MaxOpenChallenges {
 		t.Fatalf("the node has received %d challenges, expected %d", len(wasReceived), reputation.MaxOpenChallenges)
+	}
+}
+
+// The node's owner can cause reports of the pieces that it has kept.
+func TestDirectedChallengesDoNotDisplaceThoseOfAnExitAudit(t *testing.T) {
+	h := newHarness(t, 300)
+	h.runFor(time.Minute)
+	_, held := h.listPieces(subject)
+	reportPieces := func(pieces []ids.PieceID) {
+		request := &auditpb.ReportSuspectsRequest{}
+		for _, piece := range pieces {
+			request.Pieces = append(request.Pieces, auditpb.NewPiece(subject, piece, 0))
+		}
+		_, err := h.service.ReportSuspects(t.Context(), request)
+		testcheck.RequireNoError(t, err)
+	}
+	// The node delays its answers, so these challenges stay issued.
+	for index := 0; ; index += maxReportsPerNode {
+		if _, issuedCount := h.state.GetNode(subject); issuedCount >= reputation.MaxOpenChallenges/2 {
+			break
+		}
+		reportPieces(held[index:][:maxReportsPerNode])
+		h.leaseRound()
+	}
+	reportPieces(held[len(held)-maxReportsPerNode:])
+	h.requestExit()
+	directedCount, randomCount := 0, 0
+	for _, task := range h.leaseRound().Tasks {
+		switch {
+		case !slices.Contains(task.Stripe.Aliases, uint32(subject)):
+		case task.Stripe.Directed:
+			directedCount++
+		default:
+			randomCount++
+		}
+	}
+	if directedCount > 0 || randomCount == 0 {
+		t.Fatalf("the round of the exit audit has %d directed and %d random challenges, expected only random ones",
+			directedCount, randomCount)
 	}
 }

@@ -49,9 +49,7 @@ func (service *Service) updateService(
 		command.PayProtected = logAliases("node fails reads for an unknown cause, and stays paid", changes.PayProtected)
 	}
 	if service.group.GetFeatureVersion() < feature.Version3 {
-		for _, node := range checkpoint.Nodes {
-			node.Verification = nil
-		}
+		clearVersion3Fields(checkpoint)
 	}
 	if proto.Size(checkpoint) > 0 {
 		command.Checkpoint = checkpoint
@@ -60,6 +58,18 @@ func (service *Service) updateService(
 		return nil
 	}
 	return service.proposer.UpdateService(ctx, command)
+}
+
+func clearVersion3Fields(checkpoint *auditpb.ServiceCheckpoint) {
+	for _, node := range checkpoint.Nodes {
+		node.Verification = nil
+		for _, score := range node.Scores {
+			score.IncludesCongestion = false
+		}
+	}
+	for _, witness := range checkpoint.GetWitnesses().GetEntries() {
+		witness.CongestedUntil = 0
+	}
 }
 
 // closeServiceInterval returns a nil checkpoint if the interval has not ended.

@@ -110,6 +110,7 @@ func encodeScore(score *roleScore) *auditpb.ScoreCheckpoint {
 		IsolatedFailureCount: uint32(score.isolatedFailureCount),
 		FirstAccuser:         score.lastAccuser,
 		HasSecondAccuser:     score.hasSecondAccuser,
+		IncludesCongestion:   score.includesCongestion,
 		HasExcusedRead:       score.hasExcusedRead,
 		RoutineChallengeAt:   int64(score.routineChallengeAt),
 	}
@@ -133,6 +134,7 @@ func decodeScore(stored *auditpb.ScoreCheckpoint) roleScore {
 		isolatedFailureCount: int(stored.GetIsolatedFailureCount()),
 		lastAccuser:          stored.GetFirstAccuser(),
 		hasSecondAccuser:     stored.GetHasSecondAccuser(),
+		includesCongestion:   stored.GetIncludesCongestion(),
 		hasExcusedRead:       stored.GetHasExcusedRead(),
 		routineChallengeAt:   clustertime.Time(stored.GetRoutineChallengeAt()),
 	}
@@ -170,6 +172,7 @@ func encodeWitness(witness *witnessState) *auditpb.WitnessCheckpoint {
 		BaselinePercent: uint32(math.Round(100 * witness.baseline)),
 		RouteSamples:    map[uint32]uint32{},
 		IsIsolated:      witness.failsOnMostNodes,
+		CongestedUntil:  int64(witness.congestedUntil),
 	}
 	for region, route := range witness.routes {
 		if route.samples != 0 {
@@ -188,6 +191,7 @@ func (tracker *Tracker) loadWitness(stored *auditpb.WitnessCheckpoint, now clust
 	witness := tracker.findWitness(identity)
 	witness.baseline = float64(stored.GetBaselinePercent()) / 100
 	witness.failsOnMostNodes = stored.GetIsIsolated()
+	witness.congestedUntil = clustertime.Time(stored.GetCongestedUntil())
 	for region, samples := range stored.GetRouteSamples() {
 		witness.getRoute(fleet.RegionID(region)).samples = uint8(samples)
 	}

@@ -33,3 +33,35 @@ func TestTimeoutsAtACongestedWitnessDoNotOffsetThoseAtAnother(t *testing.T) {
 		t.Fatalf("changes are %+v, expected one node that is unserving and unpaid", changes)
 	}
 }
+
+// The witness reports its congestion only once, because it has too few reads for another estimate.
+func TestNewLeaderKeepsThePayOfANodeThatTimesOutUnderCongestion(t *testing.T) {
+	const nodeCount = 20
+	policy := NewPolicy(settings.Values{})
+	witness := Witness{RoleWorker, "only"}
+	for name, failoverIndex := range map[string]int{"before the first timeout": 0, "after the congestion": 11} {
+		members := newTestFleet(nodeCount, 0)
+		random := rand.New(rand.NewPCG(1, 2))
+		tracker := NewTracker(random, 0)
+		now := clustertime.Time(1)
+		tracker.RecordReport(witness, now)
+		tracker.RecordCongestion(policy, witness, now)
+		var changes Changes
+		for index := 0; index < 30 && len(changes.Unserving)+len(changes.PayProtected) == 0; index++ {
+			if index == failoverIndex {
+				stored := tracker.DiffCheckpoint(policy, nil)
+				tracker = NewTracker(random, now)
+				tracker.LoadCheckpoint(stored, members.Nodes, now)
+			}
+			now = now.Add(policy.Interval)
+			tracker.RecordReport(witness, now)
+			for alias := ids.NodeAlias(nodeCount); alias >= 1; alias-- {
+				tracker.RecordReads(policy, witness, members.Nodes.GetNode(alias), NewSingleRead(1, alias != 1), now)
+			}
+			changes = tracker.CloseInterval(policy, members, now)
+		}
+		if len(changes.PayProtected) != 1 {
+			t.Errorf("with a failover %s, changes are %+v, expected one node that stays paid", name, changes)
+		}
+	}
+}

@@ -198,6 +198,9 @@ func (tracker *Tracker) compareWitnesses(
 	})
 	for _, witness := range tracker.witnesses {
 		witness.estimateFailures(policy, nodes, nodeCounts, now)
+		if now >= witness.congestedUntil {
+			witness.congestedUntil = 0 // Below feature.Version3, any other value differs from the checkpoint.
+		}
 	}
 	tracker.applyCrossChecks(policy, now)
 	isReached := map[roleRegion]bool{}
