@@ -20,6 +20,10 @@ healthy during every uncapped repair.
 `TestCongestionProtectsOnlyThePayAndOnlyForItsOwnTimeouts` and `TestOnlyAFullDownlinkIsReportedAsCongestion`.
 On the real links, up to 5 of 48 nodes were unserving at once in 10 minutes, and none was unpaid.
 
+**Distance.** A model suspected that distant nodes make a witness report congestion for ever, which would keep stalling nodes paid. On simulated links
+of 2 to 50 Mbit/s with round trips of 40 to 500 ms, with and without a few near nodes, none of 128 estimates did. Those links have no TCP slow start,
+so the case is untested on real ones.
+
 **Cost.** An honest node can still be unserving during the congestion. A node that stalls only congested witnesses is paid until about
 4 minutes after it. A witness of 7556186, or one without real reads, reports no congestion, so
 [its timeouts count](rechecks-1-one-congested-gateway-keeps-unserving-node-paid.md) even if it shares the full link.

@@ -14,7 +14,8 @@ A model compared each with the promises. None of these was changed.
 
 ## "A loss below 0.4% is never penalised"
 
-The manual of 7556186 said so, as a limit of detection. No sampling rule can make it a guarantee: 11 failures in a row must suspend a node, and
+The manual of 7556186 said so, as a limit of detection. That release has the same weights and limit, so it was not true there either.
+No sampling rule can make it a guarantee: 11 failures in a row must suspend a node, and
 any loss of 11 pieces can produce them. Certainty would need 1,440 failures from a node of 360,000 pieces, which is 144,000 challenges at a loss
 of 1%. The manual therefore gives the frequencies. Each row has 100 simulated nodes of that size, whose failed pieces leave the sample.
 

@@ -18,6 +18,9 @@ so a slow link has the same load as before.
 
 Rejected by reasoning: a probation of fresh challenges. Each failure marks its piece lost, so a small or an exiting node can leave none to draw.
 
+An operator's suspension reduces the sample to 64. No recheck follows that suspension, and its reinstatement clears all failures, so no verdict
+uses the smaller sample.
+
 **Tests.** `TestFailingEveryChallengeDoesNotConcealALoss`, with cheaters and a node that restores its disk, and
 `TestRechecksOfALongSuspensionAreSentInBatches`.
 Six of six real cheaters were disqualified.

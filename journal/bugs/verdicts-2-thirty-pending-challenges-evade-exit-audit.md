@@ -10,8 +10,8 @@ counted toward its 16, so a node with 16 to 31 got none.
 remained, and both are closed. Directed challenges of the same round could displace the new ones. An issued challenge that timed out took the
 position of an unsent one; pending challenges are therefore ordered by ID, and issued ones count toward the 32 that the node may learn.
 
-**Tests.** `TestPendingChallengesDoNotShortenAnExitAudit`, with and without a pause, for a cheater and for a node whose disk hung, and
-`TestLastChallengesOfAnExitAuditStayUnsentWhileEarlierOnesTimeOut`.
+**Tests.** `TestPendingChallengesDoNotShortenAnExitAudit`, with and without a pause, for a cheater and for a node whose disk hung,
+`TestDirectedChallengesDoNotDisplaceThoseOfAnExitAudit` and `TestLastChallengesOfAnExitAuditStayUnsentWhileEarlierOnesTimeOut`.
 Three of three real cheaters were suspended.
 
 **Cost.** An exit during a pause gets up to 48 challenges. It needs feature version 3.
