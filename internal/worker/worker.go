@@ -68,7 +68,7 @@ func RunWithPool(
 		return err
 	}
 	defer coordinators.Close()
-	watcher, err := fleetwatch.New(ctx, coordinators, logger)
+	watcher, err := fleetwatch.WaitForFleet(ctx, coordinators, logger)
 	if err != nil {
 		return err
 	}

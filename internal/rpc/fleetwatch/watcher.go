@@ -51,8 +51,8 @@ type Watcher struct {
 	receivedAt  time.Time
 }
 
-// New returns a watcher with the current fleet. It retries until ctx ends. The router
-// needs role worker or admin. The view advances only during Run and Refresh.
+// New returns a watcher with the current fleet. It retries rpcerror.ErrUnavailable until ctx ends.
+// The router needs role worker or admin. The view advances only during Run and Refresh.
 func New(ctx context.Context, coordinators *router.Router, logger *slog.Logger) (*Watcher, error) {
 	if logger == nil {
 		logger = slog.Default()
@@ -68,6 +68,23 @@ func New(ctx context.Context, coordinators *router.Router, logger *slog.Logger) 
 	}
 	watcher.keyring = order.NewRotatingKeyring(func() order.RootKeys { return *watcher.rootKeys.Load() })
 	return watcher, nil
+}
+
+// WaitForFleet is New for a service. Like Run, it also outlasts the access lock and an overload, and
+// fails only if the certificate is refused permanently or ctx ends.
+func WaitForFleet(ctx context.Context, coordinators *router.Router, logger *slog.Logger) (*Watcher, error) {
+	for {
+		watcher, err := New(ctx, coordinators, logger)
+		if err == nil || errors.Is(err, rpcerror.ErrPermissionDenied) {
+			return watcher, err
+		}
+		if ctx.Err() == nil {
+			logger.Warn("waiting for the coordinators", "error", err)
+		}
+		if err := poll.SleepFor(ctx, retryInterval); err != nil {
+			return nil, err
+		}
+	}
 }
 
 // GetView implements fleet.Source.
