@@ -88,6 +88,25 @@ func (g *group) isLogStalled(ageTicks int64) bool {
 	return g.getWriteAgeTicks() >= ageTicks && g.commitIndex > g.synced.index
 }
 
+// countQuorumLead advances pendingWrite.quorumLeadTicks by one tick.
+func (g *group) countQuorumLead() {
+	previousIndex := g.synced.index
+	for index := range g.pendingWrites {
+		if g.role != raft.StateLeader || g.commitIndex <= previousIndex {
+			return
+		}
+		g.pendingWrites[index].quorumLeadTicks++
+		previousIndex = g.pendingWrites[index].last.index
+	}
+}
+
+// mustStepDown reports whether the log is stalled, and a write has taken three times as long as on a quorum.
+// Equal disks differ by a factor of at most two, because a write waits for the sync in progress and then
+// for its own. No successor would be faster then, and each election would need several of those syncs.
+func (g *group) mustStepDown() bool {
+	return g.isLogStalled(stepDownTicks) && 3*g.pendingWrites[0].quorumLeadTicks >= 2*g.getWriteAgeTicks()
+}
+
 // isDiskBehind reports whether the replica would be slow to start a term as leader.
 func (g *group) isDiskBehind() bool {
 	return g.getWriteAgeTicks() >= slowWriteTicks || g.unappliedBytes > maxUnappliedBytes/2

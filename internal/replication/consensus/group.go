@@ -200,9 +200,10 @@ func (g *group) stopRaft() {
 func (g *group) tick() {
 	g.markChanged()
 	g.tickRecovery()
+	g.countQuorumLead()
 	switch {
 	case g.raft == nil:
-	case g.role == raft.StateLeader && g.isLogStalled(stepDownTicks):
+	case g.role == raft.StateLeader && g.mustStepDown():
 		g.logger.Warn("giving up the leadership because the log is not being synced")
 		g.becomePassive()
 	case g.role == raft.StateLeader:

@@ -14,6 +14,8 @@ type pendingWrite struct {
 	last         position
 	startTick    int64
 	startElapsed time.Duration
+	// quorumLeadTicks is how long a quorum has had an entry of this write or a later one. Only a leader counts it.
+	quorumLeadTicks int64
 	// responses are released when the write is durable.
 	responses []*raftpb.Message
 }

@@ -195,6 +195,24 @@ func TestSlownessOfEveryMemberMovesNoLeader(t *testing.T) {
 	}
 }
 
+// The syncs are out of phase, so each leader's own is sometimes the last, and a write then waits over 4 s.
+func TestLeadersKeepLeadingWhileEveryDiskIsEquallySlow(t *testing.T) {
+	runFitnessScenario(t, 5, 5, func(s *simulation) {
+		for index, member := range s.members {
+			member.degradation.syncDelay = 2200*time.Millisecond + time.Duration(index)*20*time.Millisecond
+		}
+		termCount := s.report["leader_terms"]
+		for range 90 {
+			s.advance(time.Second)
+			for group := range ids.GroupID(fitnessGroupCount) {
+				if len(s.listLeaders(group)) == 0 || s.report["leader_terms"] != termCount {
+					failf("group %s has lost its leader, expected no election", group)
+				}
+			}
+		}
+	})
+}
+
 func TestGatewayThatReachesAMinorityMovesNoLeader(t *testing.T) {
 	runFitnessScenario(t, 5, 5, func(s *simulation) {
 		for _, member := range s.members[:3] {
