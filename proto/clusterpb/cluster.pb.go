@@ -27,9 +27,11 @@ type Identity struct {
 	ClusterId   uint64 `protobuf:"fixed64,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	Incarnation uint64 `protobuf:"varint,2,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	// Present in an answer unless access is locked.
-	Admission     *Admission `protobuf:"bytes,3,opt,name=admission,proto3" json:"admission,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Admission *Admission `protobuf:"bytes,3,opt,name=admission,proto3" json:"admission,omitempty"`
+	// In a request, the unconfirmed_addresses of the caller's incarnation record.
+	UnconfirmedAddresses []string `protobuf:"bytes,4,rep,name=unconfirmed_addresses,json=unconfirmedAddresses,proto3" json:"unconfirmed_addresses,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *Identity) Reset() {
@@ -79,6 +81,13 @@ func (x *Identity) GetIncarnation() uint64 {
 func (x *Identity) GetAdmission() *Admission {
 	if x != nil {
 		return x.Admission
+	}
+	return nil
+}
+
+func (x *Identity) GetUnconfirmedAddresses() []string {
+	if x != nil {
+		return x.UnconfirmedAddresses
 	}
 	return nil
 }
@@ -399,12 +408,13 @@ var File_clusterpb_cluster_proto protoreflect.FileDescriptor
 
 const file_clusterpb_cluster_proto_rawDesc = "" +
 	"\n" +
-	"\x17clusterpb/cluster.proto\x12\x12nimbara.cluster.v1\"\x88\x01\n" +
+	"\x17clusterpb/cluster.proto\x12\x12nimbara.cluster.v1\"\xbd\x01\n" +
 	"\bIdentity\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12;\n" +
-	"\tadmission\x18\x03 \x01(\v2\x1d.nimbara.cluster.v1.AdmissionR\tadmission\"]\n" +
+	"\tadmission\x18\x03 \x01(\v2\x1d.nimbara.cluster.v1.AdmissionR\tadmission\x123\n" +
+	"\x15unconfirmed_addresses\x18\x04 \x03(\tR\x14unconfirmedAddresses\"]\n" +
 	"\tAdmission\x12#\n" +
 	"\rcontrol_index\x18\x01 \x01(\x04R\fcontrolIndex\x12+\n" +
 	"\x11coordinator_names\x18\x02 \x03(\tR\x10coordinatorNames\"\x14\n" +

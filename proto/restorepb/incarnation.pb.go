@@ -41,8 +41,11 @@ type Incarnation struct {
 	AwaitsJoinToken bool `protobuf:"varint,7,opt,name=awaits_join_token,json=awaitsJoinToken,proto3" json:"awaits_join_token,omitempty"`
 	// The nodes of RecordUnreadNodes that have not been listed since, in ascending order. The state machine sets it.
 	UnreadAliases []uint32 `protobuf:"varint,8,rep,packed,name=unread_aliases,json=unreadAliases,proto3" json:"unread_aliases,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The addresses of the coordinators of a restore that could not compare them with those of the previous cluster,
+	// until a join token is created.
+	UnconfirmedAddresses []string `protobuf:"bytes,9,rep,name=unconfirmed_addresses,json=unconfirmedAddresses,proto3" json:"unconfirmed_addresses,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *Incarnation) Reset() {
@@ -127,6 +130,13 @@ func (x *Incarnation) GetAwaitsJoinToken() bool {
 func (x *Incarnation) GetUnreadAliases() []uint32 {
 	if x != nil {
 		return x.UnreadAliases
+	}
+	return nil
+}
+
+func (x *Incarnation) GetUnconfirmedAddresses() []string {
+	if x != nil {
+		return x.UnconfirmedAddresses
 	}
 	return nil
 }
@@ -341,7 +351,7 @@ var File_restorepb_incarnation_proto protoreflect.FileDescriptor
 
 const file_restorepb_incarnation_proto_rawDesc = "" +
 	"\n" +
-	"\x1brestorepb/incarnation.proto\x12\x12nimbara.restore.v1\"\xb4\x02\n" +
+	"\x1brestorepb/incarnation.proto\x12\x12nimbara.restore.v1\"\xe9\x02\n" +
 	"\vIncarnation\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x1d\n" +
 	"\n" +
@@ -352,7 +362,8 @@ const file_restorepb_incarnation_proto_rawDesc = "" +
 	"\rallows_audits\x18\x05 \x01(\bR\fallowsAudits\x12(\n" +
 	"\x10token_check_time\x18\x06 \x01(\x03R\x0etokenCheckTime\x12*\n" +
 	"\x11awaits_join_token\x18\a \x01(\bR\x0fawaitsJoinToken\x12%\n" +
-	"\x0eunread_aliases\x18\b \x03(\rR\runreadAliases\"\x98\x02\n" +
+	"\x0eunread_aliases\x18\b \x03(\rR\runreadAliases\x123\n" +
+	"\x15unconfirmed_addresses\x18\t \x03(\tR\x14unconfirmedAddresses\"\x98\x02\n" +
 	"\aCommand\x12N\n" +
 	"\x11start_incarnation\x18\x01 \x01(\v2\x1f.nimbara.restore.v1.IncarnationH\x00R\x10startIncarnation\x12W\n" +
 	"\x13record_listed_nodes\x18\x02 \x01(\v2%.nimbara.restore.v1.RecordListedNodesH\x00R\x11recordListedNodes\x12W\n" +

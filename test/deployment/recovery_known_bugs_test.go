@@ -65,18 +65,7 @@ func TestVersion2NodeNeedsNoNewToken(t *testing.T) {
 func TestTrialThatReachedNoLiveCoordinatorTakesNoNode(t *testing.T) {
 	t.Parallel()
 	cluster := startRevocationSite(t, "a", "b", "c")
-	cluster.joinNode("returning", cluster.binaryDirectory)
-	cluster.stopService("returning")
-	cluster.runCommand("nimbara admin backup backup")
-	cluster.runCommand("nimbara admin coordinator remove c --allow-fewer-replicas")
-	cluster.startCoordinators(nil)
-	for name := range cluster.hosts {
-		cluster.stopService(name)
-	}
-	cluster.runCommand("nimbara cluster restore --dir cluster --backup backup --output trial --coordinator trial=%s:7100",
-		cluster.hosts["c"])
-	cluster.startTrialCoordinator(cluster.hosts["c"])
-	cluster.startProcess("returning", "nimbara-node run --data-dir returning")
+	cluster.startTrialAtRemovedAddress()
 	errFollowsTrial := errors.New("the node has saved the incarnation of the trial")
 	expectSymptom(t, "procedures-2", errFollowsTrial, func() error {
 		if cluster.checkFileContent("returning/session.json", `"incarnation"`) == nil {

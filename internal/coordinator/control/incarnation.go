@@ -61,6 +61,7 @@ func (module *incarnationModule) Apply(change *Change, command *restorepb.Comman
 			// An override does not change the relation to the cluster from before the last restore.
 			record.AwaitsJoinToken = previous.AwaitsJoinToken
 			record.PreviousAddresses = previous.PreviousAddresses
+			record.UnconfirmedAddresses = previous.UnconfirmedAddresses
 		}
 		// A control group that has lost entries has already skipped aliases.
 		return nil, change.startIncarnation(record)
@@ -136,11 +137,12 @@ func (module *incarnationModule) replaceRecord(change *Change, record *restorepb
 	module.storeRecord(change, record)
 }
 
-// observeNewToken needs no check of the feature version, because only a restore at feature.Version3 sets the field.
+// observeNewToken needs no check of the feature version, because only a restore at feature.Version3 sets the fields.
 func (module *incarnationModule) observeNewToken(change *Change) {
-	if record := module.record.Load(); record.GetAwaitsJoinToken() {
+	if record := module.record.Load(); record.GetAwaitsJoinToken() || len(record.GetUnconfirmedAddresses()) > 0 {
 		record = proto.CloneOf(record)
 		record.AwaitsJoinToken = false
+		record.UnconfirmedAddresses = nil
 		module.storeRecord(change, record)
 	}
 }

@@ -96,7 +96,9 @@ func (fence *Fence) runExchanges(ctx context.Context, address string) {
 	poll.RunNowAndAtEachTick(ctx, exchangeInterval, func() {
 		callContext, cancel := context.WithTimeout(ctx, exchangeTimeout)
 		defer cancel()
-		if peer, err := client.ExchangeIdentity(callContext, fence.getIdentity()); err == nil {
+		request := fence.getIdentity()
+		request.UnconfirmedAddresses = fence.config.State.GetIncarnationRecord().GetUnconfirmedAddresses()
+		if peer, err := client.ExchangeIdentity(callContext, request); err == nil {
 			fence.observeAnswer(address, peer)
 		}
 	})
@@ -125,6 +127,14 @@ func (fence *Fence) isMemberAddress(address string) bool {
 	})
 }
 
+// isTrialRestore reports whether caller is a restore that has kept no address of this cluster and created no
+// join token. Only nodes with outdated addresses can have moved to it, so it cannot replace this cluster.
+func (fence *Fence) isTrialRestore(caller *clusterpb.Identity) bool {
+	addresses := caller.GetUnconfirmedAddresses()
+	return len(addresses) > 0 && caller.ClusterId != fence.config.GetClusterID() &&
+		!slices.ContainsFunc(addresses, fence.isMemberAddress)
+}
+
 // Register adds the Fencing service.
 func (fence *Fence) Register(registrar grpc.ServiceRegistrar) {
 	clusterpb.RegisterFencingServer(registrar, fence)
@@ -132,7 +142,9 @@ func (fence *Fence) Register(registrar grpc.ServiceRegistrar) {
 
 // ExchangeIdentity implements clusterpb.FencingServer.
 func (fence *Fence) ExchangeIdentity(_ context.Context, peer *clusterpb.Identity) (*clusterpb.Identity, error) {
-	fence.observePeer(peer)
+	if !fence.isTrialRestore(peer) {
+		fence.observePeer(peer)
+	}
 	answer := fence.getIdentity()
 	// The live cluster may still take the address of a trial restore for that of a member.
 	if err := fence.checkNotTrial(); err != nil && peer.ClusterId != answer.ClusterId {

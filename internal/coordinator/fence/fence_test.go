@@ -161,6 +161,34 @@ func TestEmptyCoordinatorIgnoresAnotherClusterAtAConfiguredAddress(t *testing.T)
 	testcheck.RequireNoError(t, fence.CheckCurrent())
 }
 
+func TestUnconfirmedRestoreSupersedesOnlyAClusterWithOneOfItsAddresses(t *testing.T) {
+	for address, expectedCount := range map[string]int{"former.test:7100": 0, memberAddress: 1} {
+		fence, _ := newTestFence(t)
+		_, err := fence.ExchangeIdentity(t.Context(), &clusterpb.Identity{
+			ClusterId: localClusterID + 1, Incarnation: 7, UnconfirmedAddresses: []string{"new.test:7100", address},
+		})
+		testcheck.RequireNoError(t, err)
+		if err := fence.CheckCurrent(); len(fence.supersession) != expectedCount || (err == nil) != (expectedCount == 0) {
+			t.Errorf("a restore at %s gave %d reasons to stop and the error %v, expected %d",
+				address, len(fence.supersession), err, expectedCount)
+		}
+	}
+}
+
+func TestOverrideKeepsTheUnconfirmedAddressesUntilAJoinToken(t *testing.T) {
+	fence, group := newTestFence(t)
+	addresses := []string{memberAddress}
+	startIncarnation(t, group, &restorepb.Incarnation{Number: 7, UnconfirmedAddresses: addresses})
+	startIncarnation(t, group, &restorepb.Incarnation{Number: 8})
+	if actual := fence.config.State.GetIncarnationRecord().UnconfirmedAddresses; !slices.Equal(actual, addresses) {
+		t.Errorf("the unconfirmed addresses are %v after an override, expected %v", actual, addresses)
+	}
+	joinNodes(t, group, 1)
+	if actual := fence.config.State.GetIncarnationRecord().UnconfirmedAddresses; len(actual) > 0 {
+		t.Errorf("the unconfirmed addresses are %v after a join token, expected none", actual)
+	}
+}
+
 func TestOverrideKeepsTheFencingOfARestore(t *testing.T) {
 	fence, group := newTestFence(t)
 	addresses := []string{"live.test:7100"}

@@ -17,6 +17,7 @@ const liveClusterTimeout = 2 * time.Second
 
 // CompareWithLiveCluster sets AwaitsJoinToken if the previous cluster answers and has no member at a restored
 // address. It may have left those addresses since the backup, which nodes that were offline do not know.
+// Without an answer it sets UnconfirmedAddresses, with which the previous coordinators make that comparison later.
 func (restorer *Restorer) CompareWithLiveCluster(ctx context.Context, authorityPEM []byte) error {
 	clientTLS, err := pki.NewClientTLS(authorityPEM, nil)
 	if err != nil {
@@ -31,6 +32,9 @@ func (restorer *Restorer) CompareWithLiveCluster(ctx context.Context, authorityP
 	defer cancel()
 	topology, err := coordinators.GetTopology(callContext)
 	if errors.Is(err, rpcerror.ErrUnavailable) {
+		for _, member := range restorer.bootstrap.Members {
+			restorer.incarnation.UnconfirmedAddresses = append(restorer.incarnation.UnconfirmedAddresses, member.Address)
+		}
 		return ctx.Err()
 	}
 	if err == nil && !slices.ContainsFunc(topology.Coordinators, restorer.usesAddressOf) {
