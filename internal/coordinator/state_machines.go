@@ -58,7 +58,7 @@ func (machines *stateMachines) recordSegmentChange(segment record.View) {
 
 // allowsGarbageCollection reports whether the node alias may get filters.
 func (machines *stateMachines) allowsGarbageCollection(alias ids.NodeAlias) bool {
-	return machines.audits.AllowsGarbageCollection(alias) && !machines.control.IsUnlisted(alias)
+	return machines.audits.AllowsGarbageCollection(alias) && !machines.control.MayHoldUnlistedPieces(alias)
 }
 
 // NewStateMachineFactory returns the replication.Config.NewStateMachine of a coordinator

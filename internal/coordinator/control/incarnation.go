@@ -172,19 +172,31 @@ func (state *State) GetIncarnationRecord() *restorepb.Incarnation {
 	return state.incarnation.record.Load()
 }
 
-// IsUnlisted reports whether reconciliation has yet to list the pieces of alias. Such a
-// node must get no filter. The pieces of a node with a final fact are never adopted.
-func (state *State) IsUnlisted(alias ids.NodeAlias) bool {
-	isFinal := fleet.Facts(state.GetNode(alias).GetFacts()).IsFinal()
-	return !isFinal && state.incarnation.unlistedNodes.get(uint32(alias)) != nil
+// MayHoldUnlistedPieces reports whether reconciliation has yet to list the pieces of alias. Such a node must
+// get no filter, even if it is disqualified: its pieces are adopted once it is reinstated.
+func (state *State) MayHoldUnlistedPieces(alias ids.NodeAlias) bool {
+	hasExited := fleet.Facts(state.GetNode(alias).GetFacts()).HasAny(fleet.Exited)
+	return !hasExited && state.incarnation.unlistedNodes.get(uint32(alias)) != nil
 }
 
-// ListUnlistedNodes returns the aliases for which IsUnlisted holds.
-func (state *State) ListUnlistedNodes() (aliases []ids.NodeAlias) {
+// ListHoldersOfUnlistedPieces returns the aliases for which MayHoldUnlistedPieces holds.
+func (state *State) ListHoldersOfUnlistedPieces() (aliases []ids.NodeAlias) {
 	for _, row := range state.incarnation.unlistedNodes.listAll() {
-		if alias := ids.NodeAlias(row.Value); state.IsUnlisted(alias) {
+		if alias := ids.NodeAlias(row.Value); state.MayHoldUnlistedPieces(alias) {
 			aliases = append(aliases, alias)
 		}
 	}
 	return aliases
+}
+
+// IsUnlisted is MayHoldUnlistedPieces for the nodes that reconciliation can list now, which have no final fact.
+func (state *State) IsUnlisted(alias ids.NodeAlias) bool {
+	return !fleet.Facts(state.GetNode(alias).GetFacts()).IsFinal() && state.MayHoldUnlistedPieces(alias)
+}
+
+// ListUnlistedNodes returns the aliases for which IsUnlisted holds.
+func (state *State) ListUnlistedNodes() []ids.NodeAlias {
+	return slices.DeleteFunc(state.ListHoldersOfUnlistedPieces(), func(alias ids.NodeAlias) bool {
+		return !state.IsUnlisted(alias)
+	})
 }

@@ -23,11 +23,8 @@ type LossAssessor struct {
 // this call, so that they have the pieces that were adopted from every listed node.
 func (state *State) NewLossAssessor(answeringAliases []uint32) *LossAssessor {
 	assessor := &LossAssessor{state: state, answeringAliases: answeringAliases, isUnlisted: map[ids.NodeAlias]bool{}}
-	// Unlike State.IsUnlisted, this includes disqualified nodes, which are listed once they are reinstated.
-	for _, row := range state.incarnation.unlistedNodes.listAll() {
-		alias := ids.NodeAlias(row.Value)
-		node := state.GetNode(alias)
-		if !fleet.Facts(node.GetFacts()).HasAny(fleet.Exited) && !assessor.isPermanentlyAbsent(node) {
+	for _, alias := range state.ListHoldersOfUnlistedPieces() {
+		if !assessor.isPermanentlyAbsent(state.GetNode(alias)) {
 			assessor.isUnlisted[alias] = true
 		}
 	}

@@ -10,9 +10,11 @@ import (
 	"time"
 
 	"google.golang.org/grpc"
+	"google.golang.org/protobuf/types/known/wrapperspb"
 
 	"github.com/nimbara/nimbara/internal/auth/peerauth"
 	"github.com/nimbara/nimbara/internal/coordinator/control"
+	"github.com/nimbara/nimbara/internal/model/fleet"
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/model/rpcerror"
 	"github.com/nimbara/nimbara/internal/model/settings"
@@ -40,6 +42,16 @@ func (rowWriter) Apply(store kv.Transaction, entry replication.Entry) (any, erro
 	return nil, nil
 }
 
+// disqualifyingModule disqualifies the node whose alias is its command.
+type disqualifyingModule struct{}
+
+func (disqualifyingModule) Load(kv.Reader) error { return nil }
+
+func (disqualifyingModule) Apply(change *control.Change, alias *wrapperspb.UInt32Value) (any, error) {
+	change.UpdateFacts(ids.NodeAlias(alias.Value), fleet.Disqualified, 0)
+	return nil, nil
+}
+
 type filterRecorder struct {
 	grpc.ServerStream
 	ctx     context.Context
@@ -63,6 +75,7 @@ type fixture struct {
 func newFixture(t *testing.T) *fixture {
 	core := control.NewState()
 	state := Register(core)
+	control.AddModule(core, control.TagAudit, disqualifyingModule{})
 	f := &fixture{t: t, groups: replicationtest.NewGroups(2, func(group ids.GroupID) replication.StateMachine {
 		if group == ids.ControlGroup {
 			return core
@@ -333,6 +346,25 @@ func TestFilterFromBeforeAnAdoptionIsNeverSent(t *testing.T) {
 
 	f.requireNoError(f.RunCycle(t.Context(), nil))
 	f.requireFilterCount(2, nil, 2)
+}
+
+// Its pieces are adopted once it is reinstated.
+func TestDisqualifiedNodeGetsNoFilterBeforeItsReconciliation(t *testing.T) {
+	const incarnation = 1000
+	f := newFixture(t)
+	f.proposeIncarnationCommand(&restorepb.Command{Operation: &restorepb.Command_StartIncarnation{
+		StartIncarnation: &restorepb.Incarnation{Number: incarnation},
+	}})
+	f.proposeIncarnationCommand(&restorepb.Command{Operation: &restorepb.Command_RecordListedNodes{
+		RecordListedNodes: &restorepb.RecordListedNodes{Incarnation: incarnation, Aliases: []uint32{1}},
+	}})
+	for _, alias := range []uint32{1, 2} {
+		f.requireNoError(control.Propose(t.Context(), f.getControlGroup(), control.TagAudit, wrapperspb.UInt32(alias)))
+	}
+	f.setSetting("gc.paused", "false")
+	f.requireNoError(f.RunCycle(t.Context(), nil))
+	f.requireFilterCount(1, nil, 2)
+	f.requireFilterCount(2, nil, 0)
 }
 
 func TestScheduleKeepsToTheCPUBudget(t *testing.T) {

@@ -43,7 +43,7 @@ func (service *Service) BuildFilters(ctx context.Context, request *gcpb.BuildFil
 	defer service.buildLock.Release(1)
 	shard := ids.ShardID(request.Shard)
 	incarnation := service.config.Control.GetIncarnation()
-	unlistedAliases := service.config.Control.ListUnlistedNodes()
+	unlistedAliases := service.config.Control.ListHoldersOfUnlistedPieces()
 	snapshot, err := group.OpenSnapshot(ctx)
 	if err != nil {
 		return nil, err
@@ -68,7 +68,7 @@ func (service *Service) BuildFilters(ctx context.Context, request *gcpb.BuildFil
 	built.incarnation = incarnation
 	built.hasEarlierChallenge = hasEarlierChallenge
 	// The second list adds the nodes whose join the local replica had not applied before.
-	built.unlistedAliases = slices.Concat(unlistedAliases, service.config.Control.ListUnlistedNodes())
+	built.unlistedAliases = slices.Concat(unlistedAliases, service.config.Control.ListHoldersOfUnlistedPieces())
 	slices.Sort(built.unlistedAliases)
 	pass, err := buildFilters(ctx, snapshot, buildPlan{
 		aliasLimit:        max(view.Nodes.GetAliasLimit(), 1),
