@@ -55,6 +55,7 @@ func newControlServer(
 	return controlapi.New(controlapi.Config{
 		State: state, Groups: host, Router: peers, MasterKey: masterKey, Logger: logger,
 		GetCoordinatorAddresses: newAddressCache(host).getAddresses,
+		GetClusterID:            host.GetClusterID,
 		FlushState:              host.FlushControlState,
 		// From feature.Version2, each term starts with a command, which records the wall time.
 		IsOverridePending: func() bool {

@@ -433,7 +433,9 @@ type HeartbeatResponse struct {
 	// The free_bytes below which the node receives no upload.
 	ReservedBytes int64 `protobuf:"varint,30,opt,name=reserved_bytes,json=reservedBytes,proto3" json:"reserved_bytes,omitempty"`
 	// Opaque proof that this cluster has admitted the node. An empty value leaves the saved one unchanged.
-	RejoinTicket  []byte `protobuf:"bytes,31,opt,name=rejoin_ticket,json=rejoinTicket,proto3" json:"rejoin_ticket,omitempty"`
+	RejoinTicket []byte `protobuf:"bytes,31,opt,name=rejoin_ticket,json=rejoinTicket,proto3" json:"rejoin_ticket,omitempty"`
+	// Authenticates address notices, and no order. Only a restore changes it. An empty value leaves the saved one unchanged.
+	NoticeKey     []byte `protobuf:"bytes,32,opt,name=notice_key,json=noticeKey,proto3" json:"notice_key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -548,6 +550,13 @@ func (x *HeartbeatResponse) GetReservedBytes() int64 {
 func (x *HeartbeatResponse) GetRejoinTicket() []byte {
 	if x != nil {
 		return x.RejoinTicket
+	}
+	return nil
+}
+
+func (x *HeartbeatResponse) GetNoticeKey() []byte {
+	if x != nil {
+		return x.NoticeKey
 	}
 	return nil
 }
@@ -1491,7 +1500,7 @@ const file_nodepb_node_proto_rawDesc = "" +
 	"\x10requests_advance\x18\x02 \x01(\bR\x0frequestsAdvance\"6\n" +
 	"\bOrderKey\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x10\n" +
-	"\x03key\x18\x02 \x01(\fR\x03key\"\xb2\x04\n" +
+	"\x03key\x18\x02 \x01(\fR\x03key\"\xd1\x04\n" +
 	"\x11HeartbeatResponse\x12!\n" +
 	"\fcontrol_time\x18\x01 \x01(\x03R\vcontrolTime\x128\n" +
 	"\x18heartbeat_interval_nanos\x18\x02 \x01(\x03R\x16heartbeatIntervalNanos\x122\n" +
@@ -1505,7 +1514,9 @@ const file_nodepb_node_proto_rawDesc = "" +
 	"\x05facts\x18\t \x01(\rR\x05facts\x12,\n" +
 	"\x12next_store_counter\x18\x14 \x01(\x03R\x10nextStoreCounter\x12%\n" +
 	"\x0ereserved_bytes\x18\x1e \x01(\x03R\rreservedBytes\x12#\n" +
-	"\rrejoin_ticket\x18\x1f \x01(\fR\frejoinTicket\"\x14\n" +
+	"\rrejoin_ticket\x18\x1f \x01(\fR\frejoinTicket\x12\x1d\n" +
+	"\n" +
+	"notice_key\x18  \x01(\fR\tnoticeKey\"\x14\n" +
 	"\x12RequestExitRequest\"\x15\n" +
 	"\x13RequestExitResponse\"\x12\n" +
 	"\x10GetStatusRequest\"\x9c\x01\n" +

@@ -12,6 +12,7 @@ import (
 
 	"github.com/nimbara/nimbara/internal/base/poll"
 	"github.com/nimbara/nimbara/internal/base/testcheck"
+	"github.com/nimbara/nimbara/internal/model/fleet"
 	"github.com/nimbara/nimbara/internal/operator/admin"
 	"github.com/nimbara/nimbara/internal/operator/devcluster/devtest"
 )
@@ -92,4 +93,58 @@ func TestNodesFollowAMoveOfAllCoordinators(t *testing.T) {
 	cluster.announceUntilFollowed("running")
 	cluster.startProcess("stopped", "nimbara-node run --data-dir stopped")
 	cluster.announceUntilFollowed("stopped")
+}
+
+func TestNodeThatMissedAKeyRotationFollowsAMove(t *testing.T) {
+	t.Parallel()
+	cluster := startRevocationSite(t, "a")
+	cluster.runCommand("nimbara admin set node.offline_timeout=3s --yes")
+	cluster.joinNode("node", cluster.binaryDirectory)
+	cluster.stopService("node")
+	cluster.runCommand("nimbara admin node rotate-key %s", cluster.waitForNodeCount(1)[0].NodeID)
+	cluster.moveOnlyCoordinator()
+	cluster.startProcess("restarted", "nimbara-node run --data-dir node")
+	cluster.announceUntilFollowed("node")
+}
+
+// retireOnlyNode stops the node name, and disqualifies it.
+func (cluster revocationSite) retireOnlyNode(name string) {
+	cluster.stopService(name)
+	nodeID := fmt.Sprint(cluster.waitForNodeCount(1)[0].NodeID)
+	devtest.WaitUntil(cluster.t, func(context.Context) error {
+		_ = cluster.newCommand("nimbara admin node retire --yes " + nodeID).Run() // It refuses an online node.
+		if state := cluster.waitForNodeCount(1)[0].State; state != fleet.StateDisqualified {
+			return fmt.Errorf("the node is %s, expected %s", state, fleet.StateDisqualified)
+		}
+		return nil
+	})
+}
+
+func TestRetiredNodeFollowsAMove(t *testing.T) {
+	t.Parallel()
+	cluster := startRevocationSite(t, "a")
+	cluster.runCommand("nimbara admin set node.offline_timeout=3s --yes")
+	cluster.joinNode("node", cluster.binaryDirectory)
+	cluster.retireOnlyNode("node")
+	cluster.moveOnlyCoordinator()
+	cluster.startProcess("restarted", "nimbara-node run --data-dir node")
+	cluster.announceUntilFollowed("node")
+}
+
+func TestNoticeOfARestoredClusterReachesNoNode(t *testing.T) {
+	t.Parallel()
+	cluster := startRevocationSite(t, "a")
+	cluster.runCommand("nimbara admin set node.offline_timeout=3s --yes")
+	cluster.joinNode("node", cluster.binaryDirectory)
+	cluster.runCommand("nimbara admin backup backup")
+	cluster.stopService("a")
+	cluster.hosts["a"] = cluster.allocateHost()
+	cluster.runCommand("nimbara cluster restore --dir cluster --backup backup --output trial --coordinator trial=%s:7100",
+		cluster.hosts["a"])
+	cluster.startTrialCoordinator(cluster.hosts["a"])
+	cluster.runCommand("nimbara admin token create")
+	cluster.runCommand("nimbara admin coordinator announce-addresses")
+	if cluster.checkSessionWithinTimeout("node") == nil {
+		t.Error("the node has followed the restored cluster, expected it to refuse the notice")
+	}
 }

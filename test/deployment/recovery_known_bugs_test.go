@@ -85,16 +85,3 @@ func (cluster revocationSite) expectDisconnectedNode(bugName, nodeName string) {
 		return nil
 	})
 }
-
-func TestNodeThatMissedAKeyRotationFollowsAMove(t *testing.T) {
-	t.Parallel()
-	cluster := startRevocationSite(t, "a")
-	cluster.runCommand("nimbara admin set node.offline_timeout=3s --yes")
-	cluster.joinNode("node", cluster.binaryDirectory)
-	cluster.stopService("node")
-	cluster.runCommand("nimbara admin node rotate-key %s", cluster.waitForNodeCount(1)[0].NodeID)
-	cluster.moveOnlyCoordinator()
-	cluster.startProcess("restarted", "nimbara-node run --data-dir node")
-	devtest.WaitUntil(t, func(context.Context) error { return cluster.checkFileContent("restarted-*.log", "node started") })
-	cluster.expectDisconnectedNode("moves-2", "node")
-}

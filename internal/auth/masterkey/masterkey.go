@@ -15,6 +15,7 @@ type Purpose string
 // The purposes of all subkeys. No two may be equal.
 const (
 	AccessKeySecrets   Purpose = "nimbara access key secrets v1"
+	AddressNotices     Purpose = "nimbara address notices v1"
 	OrderRootKey       Purpose = "nimbara order root key v1"
 	RejoinTickets      Purpose = "nimbara rejoin tickets v1"
 	SegmentKeyWrapping Purpose = "nimbara segment key wrapping v1"

@@ -2,12 +2,17 @@ package controlapi
 
 import (
 	"context"
+	"crypto/hmac"
+	"crypto/sha256"
+	"encoding/binary"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/nimbara/nimbara/internal/auth/order"
 	"github.com/nimbara/nimbara/internal/coordinator/control/liveness"
 	"github.com/nimbara/nimbara/internal/model/fleet"
+	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/model/settings"
 	"github.com/nimbara/nimbara/internal/rpc/addressnotice"
 	"github.com/nimbara/nimbara/internal/rpc/dialback"
@@ -16,7 +21,7 @@ import (
 )
 
 const (
-	// maxConcurrentAddressNotices covers 20,000 nodes at a round trip of 100 ms in about 25 s.
+	// maxConcurrentAddressNotices covers 20,000 nodes at a round trip of 100 ms in about 35 s.
 	maxConcurrentAddressNotices = 256
 	// addressNoticeLifetime exceeds the downtime of a move. Control time stops meanwhile, and a
 	// node's estimate of it does not.
@@ -46,7 +51,8 @@ func (term *livenessTerm) listNodesWithoutHeartbeat(view fleet.View) (nodes []*f
 	term.withTracker(func(tracker *liveness.Tracker, now time.Duration) {
 		for node := range view.Nodes.AllNodes() {
 			status := tracker.GetNodeStatus(node.Alias)
-			if !node.Facts.IsFinal() && (!status.HasHeartbeat || now-status.LastContactAt >= minAge) {
+			// A disqualified node can be reinstated only while it is online.
+			if !node.Facts.HasAny(fleet.Exited) && (!status.HasHeartbeat || now-status.LastContactAt >= minAge) {
 				nodes = append(nodes, node)
 			}
 		}
@@ -69,18 +75,34 @@ func (server *Server) sendAddressNotices(ctx context.Context, nodes []*fleet.Nod
 	_ = calls.Wait() // Some nodes are always down. The status shows which have not followed.
 }
 
+// deriveNoticeKey returns a key that survives the rotations and overrides that the node id may have missed.
+// A restore changes the cluster ID, so the notices of a trial reach no node.
+func (server *Server) deriveNoticeKey(id ids.NodeID) *order.Key {
+	var clusterID uint64
+	if server.config.GetClusterID != nil {
+		clusterID = server.config.GetClusterID()
+	}
+	mac := hmac.New(sha256.New, server.noticeRoot[:])
+	mac.Write(binary.BigEndian.AppendUint64(id[:], clusterID))
+	return (*order.Key)(mac.Sum(nil))
+}
+
+// sendAddressNotice also uses the order key, because a node that was upgraded after its last heartbeat has no other.
 func (server *Server) sendAddressNotice(
 	ctx context.Context, pool *piecerpc.Pool, node *fleet.Node, notice piecerpc.PutItem,
 ) error {
 	notice.Order.Expiry = server.replica.group.GetTime().Add(addressNoticeLifetime)
 	notice.Order.KeyVersion = node.KeyVersion
-	server.keyring.SignOrder(node.ID, &notice.Order)
+	orderKey := server.keyring.GetKey(node.ID, node.KeyVersion)
 	ctx, cancel := context.WithTimeout(ctx, dialBackTimeout)
 	defer cancel()
-	call := &piecerpc.Call{Node: piecerpc.Node{ID: node.ID, Address: node.Address}, Puts: []piecerpc.PutItem{notice}}
-	if err := pool.Do(ctx, call); err != nil {
-		return err
+	for _, key := range []*order.Key{server.deriveNoticeKey(node.ID), &orderKey} {
+		key.SignOrder(&notice.Order)
+		call := &piecerpc.Call{Node: piecerpc.Node{ID: node.ID, Address: node.Address}, Puts: []piecerpc.PutItem{notice}}
+		if err := pool.Do(ctx, call); err != nil {
+			return err
+		}
+		call.Release()
 	}
-	call.Release()
 	return nil
 }

@@ -253,6 +253,7 @@ func (service *nodeService) newHeartbeatResponse(node *controlpb.NodeRecord) *no
 		Facts:                  node.Facts,
 		OrderKeys:              service.listOrderKeys(node, now),
 		RejoinTicket:           service.rejoinKey.issueTicket(node),
+		NoticeKey:              service.deriveNoticeKey(ids.NodeID(node.Id))[:],
 	}
 	if getAddresses := service.config.GetCoordinatorAddresses; getAddresses != nil {
 		response.CoordinatorAddresses = getAddresses()

@@ -34,6 +34,8 @@ type Config struct {
 	Logger    *slog.Logger
 	// GetCoordinatorAddresses, if set, provides the list in heartbeat replies.
 	GetCoordinatorAddresses func() []string
+	// GetClusterID, if set, is that of replication.Host.
+	GetClusterID func() uint64
 	// IsOverridePending, if set, reports whether State has yet to lock access after a recovery override.
 	IsOverridePending func() bool
 	// FlushState, if set, makes State durable.
@@ -89,6 +91,7 @@ type Server struct {
 	reachability *reachabilityChecker
 	gateways     *gatewayService
 	rejoinKey    rejoinTicketKey
+	noticeRoot   [32]byte
 
 	// hasStagedSilence is the last result of surveyOfflineNodes.
 	hasStagedSilence atomic.Bool
@@ -137,6 +140,7 @@ func New(config Config) *Server {
 	server.flusher = &accessFlusher{state: config.State, flushState: config.FlushState}
 	server.gateways = newGatewayService(local)
 	server.rejoinKey = masterkey.DeriveSubkey(config.MasterKey, masterkey.RejoinTickets)
+	server.noticeRoot = masterkey.DeriveSubkey(config.MasterKey, masterkey.AddressNotices)
 	leader.hooks = &server.NodeHooks
 	return server
 }

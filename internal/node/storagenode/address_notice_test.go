@@ -14,14 +14,21 @@ import (
 
 func TestOnlyAnAuthenticNoticeAddsCoordinators(t *testing.T) {
 	key := order.Key{1}
+	noticeKey := order.Key{2}
 	current := &session{
 		OrderKeys: []orderKey{{Key: key}}, CoordinatorAddresses: []string{"known:1"}, receivedAt: time.Now(),
+		NoticeKey: noticeKey[:],
 	}
 	for name, testCase := range map[string]struct {
 		changeItem func(*piecerpc.PutItem)
 		expected   []string
 	}{
-		"authentic":    {func(*piecerpc.PutItem) {}, []string{"known:1", "moved:1"}},
+		"authentic": {func(*piecerpc.PutItem) {}, []string{"known:1", "moved:1"}},
+		"notice key": {func(item *piecerpc.PutItem) {
+			item.Order.KeyVersion++
+			noticeKey.SignOrder(&item.Order)
+		}, []string{"known:1", "moved:1"}},
+		"zero key":     {func(item *piecerpc.PutItem) { new(order.Key).SignOrder(&item.Order) }, []string{"known:1"}},
 		"changed MAC":  {func(item *piecerpc.PutItem) { item.Order.MAC[0]++ }, []string{"known:1"}},
 		"changed data": {func(item *piecerpc.PutItem) { item.Data[0]++ }, []string{"known:1"}},
 	} {

@@ -28,7 +28,7 @@ func (h *handler) Put(
 		h.authorizePuts(items[start:end], results[start:end])
 	}
 	// A notice is no valid piece, so it gets no receipt below.
-	if len(items) == 1 && results[0].Status == piecerpc.StatusOK {
+	if len(items) == 1 && (results[0].Status == piecerpc.StatusOK || h.getSession().isSignedWithNoticeKey(&items[0].Order)) {
 		if addresses := addressnotice.ParseItem(&items[0]); addresses != nil {
 			h.announcedAddresses.Store(new(addresses))
 		}

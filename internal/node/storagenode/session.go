@@ -47,6 +47,8 @@ type session struct {
 	ReplacedTokenDigest string `json:"replaced_token_digest,omitempty"`
 	// RejoinTicket admits the node again if a restore or an override loses its join.
 	RejoinTicket []byte `json:"rejoin_ticket,omitempty"`
+	// NoticeKey authenticates address notices, whatever order keys the node has missed. It may be empty.
+	NoticeKey []byte `json:"notice_key,omitempty"`
 
 	// receivedAt is used only for its monotonic reading.
 	receivedAt         time.Time
@@ -74,6 +76,7 @@ func (s *session) applyReply(reply *nodepb.HeartbeatResponse) (*session, error) 
 	next := &session{
 		CoordinatorAddresses: s.CoordinatorAddresses,
 		RejoinTicket:         s.RejoinTicket,
+		NoticeKey:            s.NoticeKey,
 		OfflineTimeout:       selectInterval(reply.GetOfflineTimeoutNanos(), defaultOfflineTimeout),
 		ControlTime:          clustertime.Time(reply.GetControlTime()),
 		receivedAt:           time.Now(),
@@ -86,6 +89,9 @@ func (s *session) applyReply(reply *nodepb.HeartbeatResponse) (*session, error) 
 	}
 	if ticket := reply.GetRejoinTicket(); len(ticket) > 0 {
 		next.RejoinTicket = ticket
+	}
+	if key := reply.GetNoticeKey(); len(key) > 0 {
+		next.NoticeKey = key
 	}
 	for _, key := range reply.GetOrderKeys() {
 		if len(key.GetKey()) != len(order.Key{}) || key.GetVersion() > math.MaxUint16 {
@@ -113,7 +119,13 @@ func selectInterval(nanos int64, defaultInterval time.Duration) time.Duration {
 func (s *session) hasSameSettings(other *session) bool {
 	return slices.Equal(s.OrderKeys, other.OrderKeys) && s.OfflineTimeout == other.OfflineTimeout &&
 		slices.Equal(s.CoordinatorAddresses, other.CoordinatorAddresses) && s.Incarnation == other.Incarnation &&
-		s.ReplacedTokenDigest == other.ReplacedTokenDigest && slices.Equal(s.RejoinTicket, other.RejoinTicket)
+		s.ReplacedTokenDigest == other.ReplacedTokenDigest && slices.Equal(s.RejoinTicket, other.RejoinTicket) &&
+		slices.Equal(s.NoticeKey, other.NoticeKey)
+}
+
+func (s *session) isSignedWithNoticeKey(request *order.Order) bool {
+	return len(s.NoticeKey) == len(order.Key{}) &&
+		(*order.Key)(s.NoticeKey).CheckOrder(request, order.ActionPut, s.getControlTime()) == nil
 }
 
 // checkOrder returns StatusOK for a valid order.
