@@ -1,9 +1,17 @@
-# moves-2: a node that has missed both a key change and a move needs a new token
+# moves-2: a node that had missed both a key change and a move needed a new token
 
 **Found by** a model that tested the fix of [procedures-6](procedures-6-documented-move-disconnects-nodes.md).
 
-**Cause.** An address notice is signed with the current order key, which a node gets only from a heartbeat reply.
+**Cause.** An address notice was signed with the current order key, which a node gets only from a heartbeat reply.
 
-**Open.** There was no time for a fix. It needs another proof than the order key, such as the coordinator's certificate.
+**Fix.** Heartbeat replies also carry a *notice key*, which is derived from the master key, the node ID and the replication cluster ID. Rotations
+and overrides keep it, and it authorizes no transfer. Only the operator's command sends notices, so [moves-1](moves-1-former-hosts-take-nodes.md)
+stays fixed. A restore changes the cluster ID, so a trial's notices are refused. A second notice has the order key, for a node that was upgraded
+after its last heartbeat.
 
-**Test.** `TestNodeThatMissedAKeyRotationFollowsAMove`, an expected failure.
+**Rejected.** Expired order keys are not stored. A coordinator's certificate would also authenticate a trial restore.
+
+**Cost.** 35 bytes and one HMAC for each heartbeat, and a second round trip for each notice.
+
+**Tests.** `TestNodeThatMissedAKeyRotationFollowsAMove` and `TestNoticeOfARestoredClusterReachesNoNode`, on separate processes, and
+`TestOnlyAnAuthenticNoticeAddsCoordinators`.
