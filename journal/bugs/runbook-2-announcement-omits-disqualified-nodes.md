@@ -6,6 +6,6 @@
 
 **Fix.** It omits only exited nodes.
 
-**Cost.** The command also waits for the addresses of disqualified nodes, 256 at a time.
+**Cost.** Disqualified nodes are called last. Each 256 of them that do not answer add 5 s, so the command may need a longer `--timeout`.
 
 **Test.** `TestRetiredNodeFollowsAMove`, on separate processes.

@@ -46,18 +46,24 @@ func (service adminService) AnnounceAddresses(
 	return &adminpb.AnnounceAddressesResponse{NodeCount: uint32(len(nodes))}, ctx.Err()
 }
 
-func (term *livenessTerm) listNodesWithoutHeartbeat(view fleet.View) (nodes []*fleet.Node) {
+// listNodesWithoutHeartbeat includes disqualified nodes, which can be reinstated only while they are online.
+// They are last, because most of them are gone and cost a timeout each.
+func (term *livenessTerm) listNodesWithoutHeartbeat(view fleet.View) []*fleet.Node {
+	var activeNodes, disqualifiedNodes []*fleet.Node
 	minAge := liveness.GetHeartbeatInterval(view.Settings)
 	term.withTracker(func(tracker *liveness.Tracker, now time.Duration) {
 		for node := range view.Nodes.AllNodes() {
 			status := tracker.GetNodeStatus(node.Alias)
-			// A disqualified node can be reinstated only while it is online.
-			if !node.Facts.HasAny(fleet.Exited) && (!status.HasHeartbeat || now-status.LastContactAt >= minAge) {
-				nodes = append(nodes, node)
+			switch {
+			case node.Facts.HasAny(fleet.Exited) || status.HasHeartbeat && now-status.LastContactAt < minAge:
+			case node.Facts.HasAny(fleet.Disqualified):
+				disqualifiedNodes = append(disqualifiedNodes, node)
+			default:
+				activeNodes = append(activeNodes, node)
 			}
 		}
 	})
-	return nodes
+	return append(activeNodes, disqualifiedNodes...)
 }
 
 func (server *Server) sendAddressNotices(ctx context.Context, nodes []*fleet.Node, values settings.Values) {
