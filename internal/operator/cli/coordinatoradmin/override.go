@@ -19,6 +19,7 @@ import (
 	"github.com/nimbara/nimbara/internal/rpc/router"
 	pb "github.com/nimbara/nimbara/proto/replicationpb"
 	"github.com/nimbara/nimbara/proto/restorepb"
+	"github.com/nimbara/nimbara/proto/securitypb"
 )
 
 const (
@@ -63,7 +64,7 @@ func overrideRecovery(ctx context.Context, run adminaction.Invocation) (string, 
 	if err := current.checkOverride(run.Arguments); err != nil {
 		return "", err
 	}
-	if current.checkLeaders() == nil && !isAccessLocked(ctx, run) {
+	if current.checkLeaders() == nil && findAccessLock(ctx, run) == nil {
 		return "Every group has a leader; nothing was overridden.", nil
 	}
 	if err := current.checkPrograms(); err != nil {
@@ -81,13 +82,18 @@ func overrideRecovery(ctx context.Context, run adminaction.Invocation) (string, 
 			return "", err
 		}
 	}
-	if controlGroup.Leader == "" {
+	var lock *securitypb.AccessLock
+	if controlGroup.Leader != "" {
+		lock = findAccessLock(ctx, run)
+	}
+	// An interrupted run leaves a lock without an admin, which admits every admin and coordinator.
+	if controlGroup.Leader == "" || lock != nil && lock.AdminName == "" {
 		// The call waits for the control group's leader.
 		if err := run.Client.LockAccess(ctx, slices.Sorted(maps.Keys(current.reports))); err != nil {
 			return "", fmt.Errorf("no shard was overridden, because access could not be locked: %w", err)
 		}
 		confirmation += unlockInstructions
-	} else if isAccessLocked(ctx, run) {
+	} else if lock != nil {
 		confirmation += unlockInstructions
 	}
 	if err := waitForReport(ctx, run.Router, clusterReport.checkControlVersion); err != nil {
@@ -110,10 +116,10 @@ func overrideRecovery(ctx context.Context, run adminaction.Invocation) (string, 
 	return confirmation + resumeInstructions, waitForReport(ctx, run.Router, clusterReport.checkLeaders)
 }
 
-// isAccessLocked detects the lock of an interrupted run. A cluster at feature.Version1 may fail the call.
-func isAccessLocked(ctx context.Context, run adminaction.Invocation) bool {
+// findAccessLock returns the lock of an interrupted run, or nil. A cluster at feature.Version1 may fail the call.
+func findAccessLock(ctx context.Context, run adminaction.Invocation) *securitypb.AccessLock {
 	lock, _ := run.Client.FetchAccessLock(ctx)
-	return lock != nil
+	return lock
 }
 
 // startIncarnation fences the excluded coordinators, as a restore does.
