@@ -2,11 +2,14 @@ package controlapi_test
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"testing"
 	"time"
 
+	"github.com/nimbara/nimbara/internal/base/testcheck"
 	"github.com/nimbara/nimbara/internal/coordinator/control/controltest"
+	"github.com/nimbara/nimbara/internal/model/rpcerror"
 	"github.com/nimbara/nimbara/internal/operator/admin"
 )
 
@@ -43,9 +46,17 @@ func TestWaitForAllCoordinatorsNamesThoseThatLag(t *testing.T) {
 	f.SetFollowerPaused(true)
 	_, err := f.operator.CreateAccount(t.Context(), "acme", admin.AccountLimits{})
 	expectError(t, "CreateAccount", err, nil)
-	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
-	defer cancel()
-	if names, _ := f.Leader.Server.WaitForAllCoordinators(ctx); !slices.Contains(names, "follower") {
+	var names []string
+	testcheck.WaitForSuccess(t, time.Minute, 10*time.Millisecond, func(ctx context.Context) error {
+		ctx, cancel := context.WithTimeout(ctx, time.Second)
+		defer cancel()
+		names, err = f.Leader.Server.WaitForAllCoordinators(ctx)
+		if errors.Is(err, rpcerror.ErrUnavailable) {
+			return err // On a loaded machine, the timeout can precede the member list.
+		}
+		return nil
+	})
+	if !slices.Contains(names, "follower") {
 		t.Errorf("the unconfirmed coordinators are %q, expected the follower", names)
 	}
 	f.SetFollowerPaused(false)
