@@ -2,6 +2,8 @@
 
 **Found by** a model that tested the fix of [procedures-6](procedures-6-documented-move-disconnects-nodes.md).
 
+Another model found that an override during the move, which replaces the order key, disconnected all 38 running nodes (runbook-4).
+
 **Cause.** An address notice was signed with the current order key, which a node gets only from a heartbeat reply.
 
 **Fix.** Heartbeat replies also carry a *notice key*, which is derived from the master key, the node ID and the replication cluster ID. Rotations

@@ -3,6 +3,7 @@ package router
 import (
 	"context"
 	"fmt"
+	"net"
 	"slices"
 	"strings"
 	"testing"
@@ -78,4 +79,27 @@ func TestListedAddressesReplaceSilentSeeds(t *testing.T) {
 	testcheck.RequireNoError(t, err)
 	defer router.Close()
 	testcheck.RequireNoError(t, callLeader(t.Context(), router, "", 20*time.Second))
+}
+
+func TestRepeatedTopologyFollowsAMoveOfAllMembers(t *testing.T) {
+	cluster, router := startFakeCluster(t)
+	var formerMembers []*clusterpb.Member
+	for _, member := range cluster.members {
+		listener, err := net.Listen("tcp", "127.0.0.1:0")
+		testcheck.RequireNoError(t, err)
+		defer listener.Close() // It never answers.
+		formerMembers = append(formerMembers, &clusterpb.Member{Name: member.Name, Address: listener.Addr().String()})
+	}
+	cluster.setMemberList(formerMembers, "a")
+	_, err := router.GetTopology(t.Context())
+	testcheck.RequireNoError(t, err)
+
+	cluster.setMemberList(nil)
+	testcheck.WaitForSuccess(t, 30*time.Second, 10*time.Millisecond, func(ctx context.Context) error {
+		topology, err := router.GetTopology(ctx)
+		if slices.ContainsFunc(topology.Coordinators, func(row Coordinator) bool { return row.State != StateOnline }) {
+			return fmt.Errorf("the coordinators are %v, expected all to be online", topology.Coordinators)
+		}
+		return err
+	})
 }

@@ -111,6 +111,9 @@ func (router *Router) GetTopology(ctx context.Context) (Topology, error) {
 	}
 	router.mutex.RUnlock()
 	polls.Wait()
+	if slices.Contains(answers, nil) {
+		router.requestRefresh() // The members may have moved, which only a seed address can tell the next call.
+	}
 
 	topology.Leaders = make([]string, shardCount+1)
 	terms := make([]uint64, shardCount+1)
