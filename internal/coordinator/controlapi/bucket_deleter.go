@@ -18,6 +18,7 @@ import (
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/model/objecterror"
 	"github.com/nimbara/nimbara/internal/model/objectlimit"
+	"github.com/nimbara/nimbara/internal/model/rpcerror"
 	"github.com/nimbara/nimbara/internal/rpc/router"
 	"github.com/nimbara/nimbara/proto/controlpb"
 	"github.com/nimbara/nimbara/proto/shardpb"
@@ -125,10 +126,17 @@ func (deleter *bucketDeleter) advanceDeletion(ctx context.Context, bucket *contr
 		step = controlpb.DeletionStep_DELETION_STEP_REMOVE
 		err = deleter.setSeals(ctx, bucket, shardpb.SetSeal_ACTION_REMOVE)
 	}
-	if err != nil {
-		return fmt.Errorf("delete bucket %q: %w", bucket.Name, err)
+	if err == nil {
+		return deleter.proposeStep(ctx, bucket, &controlpb.AdvanceBucketDeletion{Step: step})
 	}
-	return deleter.proposeStep(ctx, bucket, &controlpb.AdvanceBucketDeletion{Step: step})
+	latest := deleter.replica.state.GetBucket(ids.BucketID(bucket.Id))
+	if latest.GetPhase() != bucket.Phase || latest.GetDeletionAttempt() != bucket.DeletionAttempt {
+		return nil // Another driver has made this step, so the shards may refuse its calls.
+	}
+	if errors.Is(err, objecterror.ErrStaleSealAttempt) {
+		err = fmt.Errorf("%w: %s", rpcerror.ErrUnavailable, err.Error()) // This replica lacks a new leader's step.
+	}
+	return fmt.Errorf("delete bucket %q: %w", bucket.Name, err)
 }
 
 // proposeStep makes advance conditional on the attempt of bucket, and replicates it.

@@ -1,10 +1,14 @@
 package controlapi_test
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"sync/atomic"
 	"testing"
+	"time"
 
+	"github.com/nimbara/nimbara/internal/base/poll"
 	"github.com/nimbara/nimbara/internal/base/testcheck"
 	"github.com/nimbara/nimbara/internal/coordinator/control"
 	"github.com/nimbara/nimbara/internal/coordinator/control/controltest"
@@ -112,4 +116,27 @@ func TestCreationOfAnExistingBucketIgnoresTheRulesForNewNames(t *testing.T) {
 	controltest.Must(control.ProposeCore(t.Context(), f.Group,
 		&controlpb.Command{Operation: &controlpb.Command_CreateBucket{CreateBucket: creation}}))
 	f.createBucket(key, creation.Name, controlerror.ErrBucketAlreadyOwned)
+}
+
+func TestDeletionThatAnotherDriverHasFinishedSucceeds(t *testing.T) {
+	var f *fixture
+	var hasDelayedPurge atomic.Bool
+	setSeal := func(ctx context.Context, _ ids.ShardID, seal *shardpb.SetSeal) error {
+		if seal.Action != shardpb.SetSeal_ACTION_PURGE || hasDelayedPurge.Swap(true) {
+			return nil
+		}
+		// The resume loop is the other driver.
+		err := poll.WaitUntil(ctx, time.Millisecond, func() error {
+			if f.Leader.State.GetBucket(ids.BucketID(seal.BucketId)) != nil {
+				return errors.New("the bucket still exists")
+			}
+			return nil
+		})
+		return cmp.Or(err, objecterror.ErrStaleSealAttempt)
+	}
+	f = newFixture(t, controltest.Options{SetSeal: setSeal})
+	key := f.createCustomer("acme")
+	request := &controlpb.DeleteBucketRequest{BucketId: f.createBucket(key, "photos", nil)}
+	_, err := f.buckets.DeleteBucket(f.newContext(key), request)
+	expectError(t, "DeleteBucket", err, nil)
 }
