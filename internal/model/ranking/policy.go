@@ -173,13 +173,10 @@ func (assessment *Assessment) setVettingMove(source ids.NodeAlias) {
 }
 
 // getHealthLimit returns the health of a segment in which only the slots that must stay listed are not healthy. Those
-// within repair.slot_retention are among them, unless the segment would then still need a repair.
+// within repair.slot_retention are among them, except as many as the settled health needs.
 func (policy *Policy) getHealthLimit(counts *Counts) int {
 	healthLimit := ids.TotalPieces - counts.Retained
-	if healthLimit-counts.Kept >= policy.getSettledHealth() {
-		return healthLimit - counts.Kept
-	}
-	return healthLimit - counts.RetainedOffline
+	return max(healthLimit-counts.Kept, min(policy.getSettledHealth(), healthLimit-counts.RetainedOffline))
 }
 
 // getMinTargetCount returns the number of writes that justify the reads of a repair.

@@ -68,11 +68,11 @@ func TestWorkOfASegment(t *testing.T) {
 		"within the background grace":    {segmentState{60, 8, offlineBeyondGrace, 0, 0, 0}, none},
 		"beyond the background grace":    {segmentState{60, 8, vanished, 0, 0, 0}, work{ActionRepair, 52, 28}},
 		"injured, with kept slots":       {segmentState{60, 9, offlineBeyondGrace, 0, 0, 0}, work{ActionRepair, 51, 20}},
-		"too many slots to keep":         {segmentState{80, 30, offlineBeyondGrace, 0, 0, 0}, work{ActionRepair, 50, 16}},
+		"too many slots to keep":         {segmentState{80, 30, offlineBeyondGrace, 0, 0, 0}, work{ActionRepair, 50, 10}},
 		"grace covers the deficit":       {segmentState{60, 19, fleet.Offline, 0, 0, 0}, none},
 		"urgent ignores the grace":       {segmentState{60, 20, fleet.Offline, 0, 0, 0}, work{ActionRepair, 40, 20}},
 		"kept slots leave one to fill":   {segmentState{79, 20, onlyKept, 0, 0, 0}, work{ActionRepair, 59, 1}},
-		"kept slots leave too few":       {segmentState{80, 21, onlyKept, 0, 0, 0}, work{ActionRepair, 59, 7}},
+		"kept slots leave too few":       {segmentState{80, 21, onlyKept, 0, 0, 0}, work{ActionRepair, 59, 1}},
 
 		"too few reachable holders": {segmentState{60, 32, fleet.Offline, 0, 0, 0}, wait},
 		"a lost slot":               {segmentState{29, 0, 0, 1, 0, 0}, work{ActionSalvage, RankSalvage, 52}},

@@ -134,7 +134,7 @@ func TestRepairReplacesLostVettedPiecesOnVettedNodes(t *testing.T) {
 func TestUrgentRepairKeepsVettedSlotsOnlyWithinTheOfflineGrace(t *testing.T) {
 	online := newViewWithOneVettedRegion()
 	for facts, expected := range map[fleet.Facts]struct{ health, vettedCount int }{
-		fleet.Offline: {49, 31}, offlineBeyondGrace: {66, 14},
+		fleet.Offline: {49, 31}, offlineBeyondGrace: {60, 20},
 	} {
 		view := fleettest.SetFacts(online, 1, ids.TotalPieces, facts)
 		assessor := NewAssessor(view)
