@@ -37,8 +37,9 @@ func NewAssessor(view fleet.View) *Assessor {
 	isBackgroundTarget := func(node *fleet.Node) bool {
 		return node.Facts.IsSelectable() && !reserve.IsReached(node.Space)
 	}
+	// The reserve counts, because a repair that may use it would replace vetted slots there.
 	unvettedRoom := countRoom(view.Nodes, rules, func(node *fleet.Node) bool {
-		return node.Facts.HasAny(fleet.Unvetted) && isBackgroundTarget(node)
+		return node.Facts.HasAny(fleet.Unvetted) && node.Facts.IsSelectable()
 	})
 	var vettedTargets []*fleet.Node
 	if unvettedRoom > 0 {

@@ -170,3 +170,19 @@ func TestLostVettedPiecesAreReplacedWithoutAnExcessSlot(t *testing.T) {
 		t.Errorf("the segment has %d vetted pieces, expected %d", vettedCount, placement.GuaranteedPieceCount)
 	}
 }
+
+func TestRepairIntoTheReserveOfUnvettedNodesKeepsVettedPieces(t *testing.T) {
+	view := fleettest.ModifyNodes(newViewWithOneVettedRegion(), func(node *fleet.Node) {
+		if node.Facts.HasAny(fleet.Unvetted) {
+			node.Space = fleet.Space{FreeBytes: 50e9, UsedBytes: 950e9}
+		}
+	})
+	view = fleettest.SetFacts(view, ids.TotalPieces+1, ids.TotalPieces+10, offlineBeyondGrace)
+	assessor := NewAssessor(view)
+	slots := newMixedSlots(34, 46)
+	executePlan(view, slots, assessor.PlanSlots(slots, 0), rand.New(rand.NewPCG(1, 1)))
+	health := assessor.AssessSlots(slots, 0).Counts.Health
+	if vettedCount := countVettedSlots(view, slots); vettedCount < placement.GuaranteedPieceCount || health < 60 {
+		t.Errorf("the repair left %d vetted pieces and health %d, expected at least 31 and 60", vettedCount, health)
+	}
+}
