@@ -7,4 +7,4 @@
 
 **Fix.** An entry that makes a node final or reinstates it recomputes them too.
 
-**Test.** `TestSubnetsFollowADisqualificationAndItsReversal` fails without the fix. **Cost:** such an entry visits all node records once.
+**Test.** `TestSubnetsFollowADisqualificationAndItsReversal` fails without the fix, and `TestSubnetsSeparateWhenTheConnectingNodeHasExited` covers an exit. **Cost:** such an entry visits all node records once.

@@ -13,7 +13,8 @@ Stored segments stayed injured for the same reason, since repair moves no health
 upload, because the rule of [core-2](core-2-small-regions-disable-survival-rule.md) had no placement under their owner cap. None of them does now.
 
 **Tests.** `TestOwnersDoNotReachTheirCapInARegionThatOthersCanFill`, `TestOwnerCapRisesUntilAnUploadSurvivesItsLargestRegion`, `TestRepairSettlesAfterNewNodesLowerTheOwnerCap` and
-`TestFailingNodesDoNotChangeTheRulesOfAWorker` fail without the fix.
+`TestFailingNodesDoNotChangeTheRulesOfAWorker` fail without the fix. On 100 node processes, 4 of 20 segments stayed injured without it, the lowest at 47. With it, all kept a
+health of at least 60.
 
 **Cost.** The owner cap is higher in 2,921 of those fleets, all of which have at most 10 owners. If one owner has all free space outside a dominant region, any owner may hold
 40 pieces or more. In one run on a loaded machine, deriving the rules of 20,000 nodes took 9 to 33 ms instead of 5 to 10, depending on their owners.

@@ -10,6 +10,6 @@ That costs one read per term.
 **Unchanged.** The other parts of this limit end with the upgrade: an exit that waits for feature version 2, and the apply deadline, which programs of
 a299222 neither send nor apply.
 
-**Test.** `TestUpgradedShardGetsItsRulesWithoutANewEpoch`.
-On separate processes, after a rolling upgrade from a299222, 10 deleted objects counted as 200,000 bytes of trash. So did they after an upgrade
-to 7556186, so that run did not reproduce the bug, and only the test shows the effect of the fix.
+**Test.** `TestUpgradedShardGetsItsRulesWithoutANewEpoch` fails without the fix. On separate processes, a cluster of 7556186 with 80 full vetted nodes and 40 new ones
+was upgraded. Without the fix, no piece moved for vetting in 60 s, and uploads stayed refused. With it, 40 moved and uploads succeeded. Two upgrades from a299222
+did not reproduce the missing trash quota, probably because a fleet epoch followed.

@@ -118,6 +118,27 @@ func TestSubnetsFollowADisqualificationAndItsReversal(t *testing.T) {
 	}
 }
 
+func TestSubnetsSeparateWhenTheConnectingNodeHasExited(t *testing.T) {
+	f := newFixture(t, 0)
+	for index, addresses := range [][2]string{
+		{"10.0.1.1:1", "10.0.1.1"}, {"10.0.2.1:1", "10.0.2.1"}, {"10.0.1.2:1", "10.0.2.2"},
+	} {
+		join := newJoin(index+1, testDigest)
+		join.Address = addresses[0]
+		join.ObservedIp = addresses[1]
+		f.expectResult(nil, join)
+	}
+	isShared := func() bool { return f.getView().Nodes.GetNode(1).Subnet == f.getView().Nodes.GetNode(2).Subnet }
+	f.expectResult(nil, &pb.RequestExit{Alias: 3})
+	if !isShared() {
+		t.Error("aliases 1 and 2 have two subnets while alias 3 connects them, expected one")
+	}
+	f.expectResult(nil, &pb.MarkExited{Alias: 3, MinScanEpoch: f.state.GetNode(3).ExitEpoch})
+	if isShared() {
+		t.Error("aliases 1 and 2 share a subnet after the exit of alias 3, expected two")
+	}
+}
+
 // reinstatementModule ends the disqualification of the alias in its command.
 type reinstatementModule struct{}
 
