@@ -11,6 +11,12 @@ With up to four vetted owners, 29 > 4 x 6 gives the same result for the owner ca
 health and the two-region guarantee keep their meaning. The owner cap rises instead, because 6 healthy and 28 excess slots would limit health to 52.
 [core-3](core-3-repair-moves-data-to-unvetted-nodes.md) has the failed attempt.
 
+**Where the caps yield.** Let the caps admit r vetted pieces. For r < 29 the contradiction is certain. For r from 29 to 33 it arises as soon as r - 28 puts fail, which selection cannot
+know beforehand; [placement-3](placement-3-one-vetted-node-fails-every-upload.md) shows what a limit of 29 did. An upload exceeds no cap for r >= 34, or with fewer than 80 vetted nodes, which
+[random fleets](placement-random-fleets.md) check. Two deviations are choices, not contradictions: repair and exits keep 31 vetted pieces beyond the caps, and the owner cap rises for the
+[worst placement](fleet-4-new-nodes-lower-owner-cap-and-block-uploads.md). Without the first, acknowledged objects were lost with the new nodes, and without the second, segments stayed injured.
+Neither weakens [the survival of an owner](holders-1-new-nodes-remove-owner-cap.md) by an upload.
+
 **Tests.** `TestCommitKeepsVettedPiecesBeyondTheRegionCap` fails without the fix. `TestUploadMustSurviveItsUnvettedHolders` covers the selection.
 
 **Cost.** Until the new nodes are vetted, an upload has a health as low as 60, and waits for up to 75 of its 80 puts.

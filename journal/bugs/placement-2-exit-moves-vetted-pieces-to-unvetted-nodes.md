@@ -13,7 +13,7 @@ at most 29 vetted pieces gets a background repair. From feature version 3, a sha
 [Outages](placement-5-outage-replaces-vetted-pieces.md) are a further sibling.
 
 **Failed attempt.** Any vetted node could be such a target. In [random fleets](placement-random-fleets.md), one beyond both caps made two later slots excess, and so
-lowered the health. A repair takes no such node, and a move only if it has no other.
+lowered the health. A repair takes such a node only if its other writes compensate for that, and a move only if it has no other.
 
 **Rejected.** Repairing every segment with few vetted pieces, with or without excess slots. When the first 80 nodes of a large new cluster become vetted, that would move
 over a third of its data to them.

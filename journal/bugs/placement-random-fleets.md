@@ -8,7 +8,14 @@ state machine through six random changes of a fleet. `-fleets N` runs more seeds
 | A segment at a health of 58 or 59 stayed queued, in 2 of 12,000 fleets. | The checker counted 6 targets in one order, and the worker always found fewer in another. | The worker also accepts fewer if they reach 60. |
 | Repair left 26 to 28 vetted pieces. | Retention assumed the best placement on vetted nodes, and that no unvetted holder uses their room. | It assumes the worst, less the segment's unvetted holders. |
 | A job lowered the health by 1 or 2. | See [placement-2](placement-2-exit-moves-vetted-pieces-to-unvetted-nodes.md). | Targets beyond one cap precede those beyond both. A move that has only the latter still lowers it, but loses no piece. |
+| A repair stopped at 27 vetted pieces in seed 25831, where every further vetted node exceeds both caps. | Such a piece can lower the health by 1, so repair took none. | It takes them up to 29 if its other writes compensate for that and still reach 60. |
 
-**What remains.** Of 30,000 seeds, 25831 fails. A repair stops at 27 vetted pieces there, because every further vetted node exceeds both caps.
+**What remains.** Six of 50,000 seeds fail. None loses a piece or a survival rule.
+
+- 9917, 33618: full nodes leave a segment at 58 no target, but the checker queues it. Its jobs read nothing. Counting the targets in the checker's order could instead skip possible repairs.
+- 8418, 39551, 47907: one owner has most vetted nodes, and the rule of [holders-1](holders-1-new-nodes-remove-owner-cap.md) refuses an upload although the fleet has room.
+- 42618: a repair that replaces offline slots ends at 61 instead of 60.
+
+With 90% of the nodes full, a shard refused 3 uploads in 1,500 fleets that selection had accepted, because the two count excess slots in different orders.
 
 **Not covered.** Shared subnets, other settings than the defaults, and moves for vetting.

@@ -563,8 +563,10 @@ type FleetRow struct {
 	SurvivalRulesSince int64 `protobuf:"varint,9,opt,name=survival_rules_since,json=survivalRulesSince,proto3" json:"survival_rules_since,omitempty"`
 	// placement.Rules.VettingSlotCount, from feature version 3 on.
 	VettingSlotCount uint32 `protobuf:"varint,10,opt,name=vetting_slot_count,json=vettingSlotCount,proto3" json:"vetting_slot_count,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// placement.Rules.CommitOwnerCap, from feature version 3 on.
+	CommitOwnerCap uint32 `protobuf:"varint,11,opt,name=commit_owner_cap,json=commitOwnerCap,proto3" json:"commit_owner_cap,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *FleetRow) Reset() {
@@ -663,6 +665,13 @@ func (x *FleetRow) GetSurvivalRulesSince() int64 {
 func (x *FleetRow) GetVettingSlotCount() uint32 {
 	if x != nil {
 		return x.VettingSlotCount
+	}
+	return 0
+}
+
+func (x *FleetRow) GetCommitOwnerCap() uint32 {
+	if x != nil {
+		return x.CommitOwnerCap
 	}
 	return 0
 }
@@ -981,7 +990,7 @@ const file_shardpb_rows_proto_rawDesc = "" +
 	"\tactive_at\x18\x06 \x01(\x03R\bactiveAt\"@\n" +
 	"\aSealRow\x12\x18\n" +
 	"\aattempt\x18\x01 \x01(\x04R\aattempt\x12\x1b\n" +
-	"\tis_sealed\x18\x02 \x01(\bR\bisSealed\"\xa4\x03\n" +
+	"\tis_sealed\x18\x02 \x01(\bR\bisSealed\"\xce\x03\n" +
 	"\bFleetRow\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1d\n" +
 	"\n" +
@@ -994,7 +1003,8 @@ const file_shardpb_rows_proto_rawDesc = "" +
 	"\x0etrash_lifetime\x18\b \x01(\x03R\rtrashLifetime\x120\n" +
 	"\x14survival_rules_since\x18\t \x01(\x03R\x12survivalRulesSince\x12,\n" +
 	"\x12vetting_slot_count\x18\n" +
-	" \x01(\rR\x10vettingSlotCount\")\n" +
+	" \x01(\rR\x10vettingSlotCount\x12(\n" +
+	"\x10commit_owner_cap\x18\v \x01(\rR\x0ecommitOwnerCap\")\n" +
 	"\bTrashRow\x12\x1d\n" +
 	"\n" +
 	"byte_count\x18\x01 \x01(\x04R\tbyteCount\"\x84\x01\n" +

@@ -56,6 +56,7 @@ func newFleetDelta(selector *placement.Selector, since fleet.Epoch, featureVersi
 	}
 	if featureVersion >= feature.Version3 {
 		delta.Fleet.VettingSlotCount = uint32(rules.VettingSlotCount)
+		delta.Fleet.CommitOwnerCap = uint32(rules.CommitOwnerCap)
 	}
 	changes := view.Nodes.ListChanges(since)
 	hasOwners := slices.ContainsFunc(changes, func(node fleet.Node) bool { return node.Owner != fleet.NoOwner })
@@ -133,6 +134,7 @@ func (machine *StateMachine) setFleet(base *fleet.Table, row *shardpb.FleetRow, 
 	machine.rules = placement.Rules{
 		RegionCap:           int(row.GetRegionCap()),
 		OwnerCap:            int(row.GetOwnerCap()),
+		CommitOwnerCap:      int(row.GetCommitOwnerCap()),
 		DistinctSubnets:     row.GetDistinctSubnets(),
 		CapWaiverThreshold:  int(row.GetCapWaiverThreshold()),
 		MustSurviveRegion:   row.GetMustSurviveRegion(),

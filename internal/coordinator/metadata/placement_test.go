@@ -108,3 +108,18 @@ func TestVettedReplacementsExceedTheCapsFromVersion3(t *testing.T) {
 		}
 	}
 }
+
+func TestCommitIsRefusedIfItDependsOnTheOwnerOfItsVettedPieces(t *testing.T) {
+	shard := newShardWithNodes(t, func(node *fleet.Node) {
+		if node.Alias <= 34 || node.Alias > 104 {
+			node.Owner = 1
+		} else {
+			node.Facts = fleet.Unvetted
+		}
+	})
+	// The 70 other nodes complete a segment at an owner cap of 10, so 10 of the owner's 34 pieces count.
+	const minPieceCount = 34 + ids.MinimumCommitPieces - 10
+	put := shard.newPut("refused", &shardpb.NewContent{Record: shard.encodeRecord(1, minPieceCount-1)})
+	shard.expectMutation(put, objecterror.ErrTooFewPieces)
+	shard.createSegment(minPieceCount)
+}

@@ -33,7 +33,7 @@ type randomFleet struct {
 
 func TestUploadsAndRepairsInRandomFleets(t *testing.T) {
 	// These seeds have shown failures that are rarer than 1 in 300.
-	seeds := []uint64{1829, 2390, 2581, 2976, 3651, 4606, 4867, 6331, 10371}
+	seeds := []uint64{1829, 2390, 2581, 2976, 3175, 3651, 4606, 4867, 6331, 7124, 8181, 10371, 11408, 25831}
 	for seed := range *randomFleetCount {
 		seeds = append(seeds, seed)
 	}
@@ -51,6 +51,7 @@ func TestUploadsAndRepairsInRandomFleets(t *testing.T) {
 				cluster.changeFleet()
 			}
 			cluster.checkFleet()
+			cluster.checkLastOwners()
 		})
 	}
 }
@@ -197,7 +198,7 @@ func (cluster *randomFleet) checkUpload() {
 		}
 		return
 	}
-	cluster.checkOwnerRoom(targets)
+	cluster.checkOwnerRoom(upload.Nodes)
 	slots := cluster.commitUpload(upload.Nodes)
 	if holders := cluster.listHolders(slots, fleet.Facts.IsHealthy); !isSufficient(holders, ids.TotalPieces) {
 		cluster.t.Fatalf("the upload has the slots %v, expected it to survive its region and its unvetted holders", slots)
@@ -208,18 +209,29 @@ func (cluster *randomFleet) checkUpload() {
 	}
 }
 
-// checkOwnerRoom requires that the targets of an accepted upload hold one under the owner cap of the empty fleet.
-func (cluster *randomFleet) checkOwnerRoom(targets []*fleet.Node) {
+// checkLastOwners fills most nodes except those of the owners 1 and 11, and selects one more upload.
+func (cluster *randomFleet) checkLastOwners() {
+	cluster.changeFacts(fleet.Full, 0, func(node *fleet.Node) bool {
+		return node.Owner%10 != 1 && cluster.random.IntN(100) < 90
+	})
+	cluster.selector = placement.NewSelector(fleet.View{Nodes: cluster.nodes})
+	if upload, err := cluster.selector.SelectForUpload(cluster.random); err == nil {
+		cluster.checkOwnerRoom(upload.Nodes)
+	}
+}
+
+// checkOwnerRoom requires that the nodes of an accepted upload suffice under an owner cap that ignores full nodes.
+func (cluster *randomFleet) checkOwnerRoom(nodes []*fleet.Node) {
 	emptyFleet := fleettest.ModifyNodes(cluster.selector.GetView(), func(node *fleet.Node) {
 		node.Facts &^= fleet.Full
 	})
-	ownerCap := placement.NewRules(emptyFleet).OwnerCap
+	ownerCap := placement.NewRules(emptyFleet).CommitOwnerCap
 	nodeCounts := map[fleet.OwnerID]int{}
-	pieceCount := 0
-	for _, node := range targets {
-		nodeCounts[node.Owner]++
-		if node.Owner == fleet.NoOwner || nodeCounts[node.Owner] <= ownerCap {
-			pieceCount++
+	pieceCount := len(nodes)
+	for _, node := range nodes {
+		if node.Owner != fleet.NoOwner {
+			nodeCounts[node.Owner]++
+			pieceCount = min(pieceCount, len(nodes)-nodeCounts[node.Owner]+ownerCap)
 		}
 	}
 	if pieceCount < ids.MinimumCommitPieces {
@@ -266,6 +278,44 @@ func (cluster *randomFleet) checkRepair(id []byte) {
 	}
 	cluster.checkFinalHealth(&segment.Slots, plan.Assessment)
 	cluster.checkVettedPieces(&before.Slots, &segment.Slots)
+	cluster.checkDominantRegion(&before.Slots, &segment.Slots)
+	keptCount := cluster.assessor.AssessSlots(&before.Slots, 0).Counts.Kept
+	if plan.Counts.Kept < keptCount && plan.Counts.Health > cluster.assessor.BackgroundThreshold {
+		cluster.t.Fatalf("jobs replaced some of %d kept slots and left %+v, expected a health of at most 60",
+			keptCount, plan.Counts)
+	}
+}
+
+// checkDominantRegion requires that no job takes a region beyond the 45 pieces of an upload, unless the segment needs
+// vetted pieces, cannot survive that region anyway, or has no room elsewhere.
+func (cluster *randomFleet) checkDominantRegion(before, after *record.Slots) {
+	rules := cluster.selector.GetRules()
+	holders := cluster.listHolders(after, fleet.Facts.IsHealthy)
+	if !rules.MustSurviveRegion || rules.RegionCap < ids.TotalPieces ||
+		countVettedNodes(holders) <= placement.GuaranteedPieceCount {
+		return
+	}
+	occupancy := rules.NewOccupancy()
+	addedCounts := map[fleet.RegionID]int{}
+	pieceCounts := map[fleet.RegionID]int{}
+	previousHolders := cluster.listHolders(before, fleet.Facts.IsHealthy)
+	for _, node := range holders {
+		if occupancy.AddSlot(cluster.nodes, node.Alias, false) != placement.SlotHealthy {
+			continue
+		}
+		pieceCounts[node.Region]++
+		if !slices.Contains(previousHolders, node) {
+			addedCounts[node.Region]++
+		}
+	}
+	for region, addedCount := range addedCounts {
+		hasRoom := func(node *fleet.Node) bool { return node.Region != region && occupancy.CheckRoom(node) == nil }
+		canSurvive := ids.TotalPieces-(pieceCounts[region]-addedCount) >= ids.RequiredPieces
+		if canSurvive && pieceCounts[region] > 45 && slices.ContainsFunc(cluster.listNodes(fleet.Facts.IsSelectable), hasRoom) {
+			cluster.t.Fatalf("%d new pieces gave region %d %d, expected at most 45 while other regions have room",
+				addedCount, region, pieceCounts[region])
+		}
+	}
 }
 
 // runJob selects and commits as a worker does, whose pieces are stored in any order.

@@ -40,6 +40,7 @@ type Occupancy struct {
 	vettedExcessCount  int
 	unvettedCount      int
 	largestRegionCount int
+	largestOwnerCount  int
 }
 
 // SlotState is the contribution of a slot to its segment.
@@ -135,7 +136,43 @@ func (occupancy *Occupancy) CheckSurvival() error {
 		return fmt.Errorf("%d of %d pieces are on vetted nodes, expected at least %d",
 			vettedCount, occupancy.healthyCount, ids.RequiredPieces)
 	}
+	if occupancy.healthyCount < ids.MinimumCommitPieces {
+		return fmt.Errorf("%d pieces are within the caps, expected at least %d",
+			occupancy.healthyCount, ids.MinimumCommitPieces)
+	}
+	surplusCount := occupancy.countOwnerSurplus()
+	countedPieces := occupancy.healthyCount + len(occupancy.waivedHolders) - surplusCount
+	if countedPieces < ids.MinimumCommitPieces {
+		return fmt.Errorf("%d pieces remain if at most %d of the largest owner count, expected at least %d",
+			countedPieces, occupancy.rules.CommitOwnerCap, ids.MinimumCommitPieces)
+	}
 	return nil
+}
+
+// countOwnerSurplus returns the number of the largest owner's healthy slots and waivedHolders beyond
+// Rules.CommitOwnerCap.
+func (occupancy *Occupancy) countOwnerSurplus() int {
+	if occupancy.rules.CommitOwnerCap == 0 {
+		return 0
+	}
+	largestCount := occupancy.largestOwnerCount
+	for _, holder := range occupancy.waivedHolders {
+		if holder.Owner != fleet.NoOwner {
+			largestCount = max(largestCount, occupancy.countOwnerPieces(holder.Owner))
+		}
+	}
+	return max(largestCount-occupancy.rules.CommitOwnerCap, 0)
+}
+
+// countOwnerPieces includes the waivedHolders.
+func (occupancy *Occupancy) countOwnerPieces(owner fleet.OwnerID) int {
+	pieceCount := occupancy.owners.getCount(uint64(owner))
+	for _, holder := range occupancy.waivedHolders {
+		if holder.Owner == owner {
+			pieceCount++
+		}
+	}
+	return pieceCount
 }
 
 // countSufficientPieces returns the size from which every subset of the slots passes CheckSurvival.
@@ -147,7 +184,8 @@ func (occupancy *Occupancy) countSufficientPieces() int {
 	if occupancy.rules.MustSurviveUnvetted {
 		correlatedCount = max(correlatedCount, occupancy.unvettedCount)
 	}
-	return max(correlatedCount+ids.RequiredPieces, ids.MinimumCommitPieces)
+	uncountedCount := max(occupancy.countOwnerSurplus(), len(occupancy.waivedHolders))
+	return max(correlatedCount+ids.RequiredPieces, uncountedCount+ids.MinimumCommitPieces)
 }
 
 // location holds the fields of a node that the rules read.
@@ -188,6 +226,7 @@ func (occupancy *Occupancy) addHealthyPiece(holder location) {
 	}
 	if holder.owner != fleet.NoOwner {
 		occupancy.owners.add(uint64(holder.owner))
+		occupancy.largestOwnerCount = max(occupancy.largestOwnerCount, occupancy.owners.getCount(uint64(holder.owner)))
 	}
 	occupancy.healthyCount++
 	occupancy.largestRegionCount = max(occupancy.largestRegionCount, occupancy.countRegionPieces(holder.region))
@@ -226,17 +265,14 @@ func (occupancy *Occupancy) checkDistinct(candidate location) error {
 // it can lower the health, by making a later slot of each excess.
 func (occupancy *Occupancy) ExceedsBothCaps(node *fleet.Node) bool {
 	regionCount := occupancy.countRegionPieces(node.Region)
-	ownerCount := occupancy.owners.getCount(uint64(node.Owner))
 	for _, holder := range occupancy.waivedHolders {
 		if holder.Region == node.Region {
 			regionCount++
 		}
-		if holder.Owner == node.Owner {
-			ownerCount++
-		}
 	}
 	rules := &occupancy.rules
-	return node.Owner != fleet.NoOwner && regionCount >= rules.RegionCap && ownerCount >= rules.OwnerCap
+	return node.Owner != fleet.NoOwner && regionCount >= rules.RegionCap &&
+		occupancy.countOwnerPieces(node.Owner) >= rules.OwnerCap
 }
 
 func (occupancy *Occupancy) checkCaps(candidate location) error {

@@ -17,7 +17,7 @@ import (
 const minRegionCountForSurvival = 3
 
 // maxUploadRegionCap applies under Rules.MustSurviveRegion. The proportional share of a dominant region would leave
-// too few pieces outside it.
+// too few pieces outside it. For a stored segment it is only a preference; see selection.getRegionLimit.
 const maxUploadRegionCap = ids.TotalPieces - ids.MinimumCommitPieces
 
 // Rules are the limits of the failure domains at one fleet epoch. A piece beyond a limit is
@@ -28,6 +28,10 @@ type Rules struct {
 	RegionCap int
 	// OwnerCap is the largest number of healthy slots of one owner.
 	OwnerCap int
+	// CommitOwnerCap bounds the pieces of an upload's largest owner that count toward ids.MinimumCommitPieces. It
+	// rises only if the healthy nodes cannot complete a segment, so neither a higher OwnerCap nor a waiver lets an
+	// upload depend on the last owner with free space.
+	CommitOwnerCap int
 	// DistinctSubnets limits each subnet to one healthy slot.
 	DistinctSubnets bool
 	// CapWaiverThreshold is the number of healthy plus excess slots up to which repair may
@@ -48,9 +52,11 @@ func NewRules(view fleet.View) Rules { return newTopology(view).deriveRules(view
 
 func (topology *topology) deriveRules(values settings.Values) Rules {
 	regionCap := topology.findRegionCap(values)
+	commitOwnerCap := topology.findCommitOwnerCap(values, regionCap)
 	rules := Rules{
 		RegionCap:           regionCap,
-		OwnerCap:            topology.findOwnerCap(values, regionCap),
+		OwnerCap:            topology.findOwnerCap(values, regionCap, commitOwnerCap),
+		CommitOwnerCap:      commitOwnerCap,
 		DistinctSubnets:     settings.PlacementDistinctSubnets.Get(values),
 		CapWaiverThreshold:  settings.RepairThreshold.Get(values),
 		MustSurviveRegion:   topology.canSurviveRegion(),
@@ -83,10 +89,20 @@ func (topology *topology) findRegionCap(values settings.Values) int {
 	}
 }
 
-// findOwnerCap returns the lowest cap, from placement.owner_cap on, under which the best placement is as complete as
-// regionCap allows, and every maximal one settles a repair and suffices for an upload.
-func (topology *topology) findOwnerCap(values settings.Values, regionCap int) int {
+// findCommitOwnerCap returns the lowest cap, from placement.owner_cap on, under which the best placement is as complete
+// as regionCap allows.
+func (topology *topology) findCommitOwnerCap(values settings.Values, regionCap int) int {
 	ownerCap := settings.PlacementOwnerCap.Get(values)
+	reachableCount := topology.countPieces(regionCap)
+	for ownerCap < ids.TotalPieces && topology.countPiecesWithOwnerCap(regionCap, ownerCap) < reachableCount {
+		ownerCap = getNextCap(ownerCap)
+	}
+	return ownerCap
+}
+
+// findOwnerCap returns the lowest cap, from ownerCap on, under which the best placement is as complete as
+// regionCap allows, and every maximal one settles a repair and suffices for an upload.
+func (topology *topology) findOwnerCap(values settings.Values, regionCap, ownerCap int) int {
 	if len(topology.ownedNodes) == 0 {
 		return ownerCap
 	}

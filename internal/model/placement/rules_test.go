@@ -258,3 +258,52 @@ func TestFullNodesDoNotGiveUploadsToTheLastOwner(t *testing.T) {
 		}
 	}
 }
+
+func TestNewNodesDoNotLetAnUploadDependOnTheLastVettedOwner(t *testing.T) {
+	for name, test := range map[string]struct {
+		newNodeCount, newRegionCount int
+		expectedAccepted             bool
+	}{
+		"the owner cap rises": {30, 1, false},
+		"others have room":    {60, 7, true},
+	} {
+		selector := NewSelector(fleettest.ModifyNodes(fleettest.NewView(116+test.newNodeCount), func(node *fleet.Node) {
+			node.Region = fleet.RegionID(node.Alias % 7)
+			switch {
+			case node.Alias <= 76:
+				node.Facts = fleet.Full
+				node.Owner = fleet.OwnerID(1 + node.Alias%19)
+			case node.Alias <= 116:
+				node.Owner = 20
+			default:
+				node.Facts = fleet.Unvetted
+				node.Region = fleet.RegionID(int(node.Alias) % test.newRegionCount)
+			}
+		}))
+		upload, err := selector.SelectForUpload(newRandom())
+		ownedCount := len(slices.DeleteFunc(upload.Nodes, func(node *fleet.Node) bool { return node.Owner != 20 }))
+		if (err == nil) != test.expectedAccepted || (err == nil && upload.SufficientCount < ownedCount+ids.RequiredPieces) {
+			t.Errorf("%s: the error is %v and %d receipts suffice with %d of one owner, expected acceptance %t and 29 others",
+				name, err, upload.SufficientCount, ownedCount, test.expectedAccepted)
+		}
+	}
+}
+
+func TestVettedPiecesBeyondTheCapsDoNotCompleteAnUpload(t *testing.T) {
+	for _, lastOwnerCount := range []ids.NodeAlias{1, 5} {
+		selector := NewSelector(fleettest.ModifyNodes(fleettest.NewView(57, 56), func(node *fleet.Node) {
+			switch {
+			case node.Alias <= 76:
+				node.Facts = fleet.Full
+				node.Owner = fleet.OwnerID(1 + node.Alias%19)
+			case node.Alias <= 110:
+				node.Owner = fleet.OwnerID(20 + node.Alias%lastOwnerCount)
+			default:
+				node.Facts = fleet.Unvetted
+			}
+		}))
+		if upload, err := selector.SelectForUpload(newRandom()); err == nil {
+			t.Errorf("%d owners: an upload has %d nodes, expected a refusal", lastOwnerCount, len(upload.Nodes))
+		}
+	}
+}

@@ -12,6 +12,10 @@ import (
 // inlineRegionCount is the number of regions up to which a selection allocates only its result.
 const inlineRegionCount = 32
 
+// diversePieceCount is the number of pieces that an upload should have under Rules.CommitOwnerCap, so that 6 puts may
+// fail.
+const diversePieceCount = ids.MinimumCommitPieces + 6
+
 var (
 	uploadTiers = []tier{tierVetted, tierUnvetted}
 	repairTiers = []tier{tierVetted, tierVettedReserve, tierUnvetted, tierUnvettedReserve}
@@ -33,6 +37,10 @@ type selection struct {
 	occupancy Occupancy
 	nodes     []*fleet.Node
 	waiver    capWaiver
+	// regionLimit is the number of healthy pieces from which a region needs a waiver. It is at most Rules.RegionCap.
+	regionLimit int
+	// prefersOwnerDiversity selects the first diversePieceCount nodes under Rules.CommitOwnerCap.
+	prefersOwnerDiversity bool
 }
 
 func (selection *selection) selectNodes(request Request) {
@@ -46,6 +54,7 @@ func (selection *selection) selectNodes(request Request) {
 	for _, alias := range request.Excluded {
 		selection.occupancy.AddSlot(selector.view.Nodes, alias, true)
 	}
+	selection.regionLimit = selection.getRegionLimit(request.Purpose)
 	count := min(max(request.Count, 0), ids.TotalPieces)
 	selection.nodes = slices.Grow(selection.nodes, count)
 	if request.Purpose == ForVetting {
@@ -53,6 +62,13 @@ func (selection *selection) selectNodes(request Request) {
 		return
 	}
 
+	if selection.prefersOwnerDiversity {
+		selection.occupancy.rules.OwnerCap = selector.rules.CommitOwnerCap
+		for _, poolTier := range uploadTiers {
+			selection.addProportionally(poolTier, diversePieceCount)
+		}
+		selection.occupancy.rules.OwnerCap = selector.rules.OwnerCap
+	}
 	selection.addUnvettedShare(count)
 	tiers := repairTiers
 	if request.Purpose == ForUpload {
@@ -63,6 +79,14 @@ func (selection *selection) selectNodes(request Request) {
 			selection.addVettedBeyondCaps(request, count)
 		}
 		selection.addProportionally(poolTier, count)
+	}
+	// Health takes precedence over the survival of a dominant region, so a stored segment gets as many targets as
+	// Rules.RegionCap admits. The checker counts those.
+	if selection.regionLimit < selection.occupancy.rules.RegionCap {
+		selection.regionLimit = selection.occupancy.rules.RegionCap
+		for _, poolTier := range tiers {
+			selection.addProportionally(poolTier, count)
+		}
 	}
 	nodes := selection.nodes
 	selection.random.Shuffle(len(nodes), func(left, right int) {
@@ -79,6 +103,17 @@ func (selection *selection) selectNodes(request Request) {
 	for _, poolTier := range tiers {
 		selection.addBeyondCaps(poolTier, count, bothCapsWaived)
 	}
+}
+
+// getRegionLimit returns the limit of an upload if the segment can survive its largest region. One that cannot would
+// only fill the small regions, without which uploads are refused.
+func (selection *selection) getRegionLimit(purpose Purpose) int {
+	occupancy := &selection.occupancy
+	canSurvive := ids.TotalPieces-occupancy.largestRegionCount >= ids.RequiredPieces
+	if occupancy.rules.MustSurviveRegion && canSurvive && purpose != ForVetting {
+		return min(occupancy.rules.RegionCap, maxUploadRegionCap)
+	}
+	return occupancy.rules.RegionCap
 }
 
 // addUnvettedShare adds the unvetted part of count nodes, unless the segment is about to depend on such holders.
@@ -130,11 +165,18 @@ func (selection *selection) countWaivedVettedPieces(request Request, freeCount i
 
 func (selection *selection) addVettedBeyondCaps(request Request, maxLength int) {
 	targetLength := len(selection.nodes) + selection.countWaivedVettedPieces(request, maxLength-len(selection.nodes))
-	maxWaiver := oneCapWaived // A repair must not lower the health.
 	if request.IsNewSegment || request.Purpose == ForExit {
-		maxWaiver = bothCapsWaived
+		selection.addBeyondCaps(tierVetted, targetLength, bothCapsWaived)
+		return
 	}
-	selection.addBeyondCaps(tierVetted, targetLength, maxWaiver)
+	selection.addBeyondCaps(tierVetted, targetLength, oneCapWaived)
+	// A piece beyond both caps takes a free slot and can lower the health by 1. The other free slots must compensate
+	// for that, and still settle the segment.
+	missingCount := ids.RequiredPieces - selection.occupancy.countVettedPieces()
+	healthDeficit := max(settings.GetSettledHealth(selection.selector.view.Settings)-selection.occupancy.healthyCount, 0)
+	if length := len(selection.nodes); length+2*missingCount+healthDeficit <= maxLength {
+		selection.addBeyondCaps(tierVetted, min(length+missingCount, targetLength), bothCapsWaived)
+	}
 }
 
 // addBeyondCaps is addProportionally with each waiver up to maxWaiver in turn.
@@ -182,12 +224,16 @@ func (selection *selection) addProportionally(poolTier tier, targetLength int) {
 	}
 }
 
+// isRegionClosed reports whether region is at regionLimit, and no cap is waived.
+func (selection *selection) isRegionClosed(region fleet.RegionID) bool {
+	return selection.waiver == noCapWaived && selection.occupancy.countRegionPieces(region) >= selection.regionLimit
+}
+
 // addFromRegion reports whether it found a node with room.
 func (selection *selection) addFromRegion(cursor *regionCursor, poolTier tier) bool {
 	for ; cursor.source != nil; cursor.source = cursor.source.parent {
 		region := &cursor.source.regions[cursor.regionIndex]
-		isAtCap := selection.occupancy.countRegionPieces(region.id) >= selection.occupancy.rules.RegionCap
-		if isAtCap && selection.waiver == noCapWaived {
+		if selection.isRegionClosed(region.id) {
 			return false
 		}
 		if selection.addFromPool(&region.pools[poolTier]) {
@@ -225,6 +271,8 @@ func (selection *selection) addFromPool(pool *pool) bool {
 func (selection *selection) addIfRoom(member *candidate) bool {
 	switch occupancy := &selection.occupancy; {
 	case selection.selector.isExcluded != nil && selection.selector.isExcluded(member.node.Alias):
+		return false
+	case selection.isRegionClosed(member.region):
 		return false
 	case occupancy.checkRoom(member.location) == nil:
 		occupancy.addHealthyPiece(member.location)

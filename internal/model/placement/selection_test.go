@@ -82,3 +82,47 @@ func TestOnlyUrgentRepairAndExitsExceedTheCaps(t *testing.T) {
 		}
 	}
 }
+
+func TestRepairAndExitsKeepTheUploadLimitOfADominantRegion(t *testing.T) {
+	for name, test := range map[string]struct {
+		outsideFacts                      fleet.Facts
+		dominantCount, expectedAddedCount int
+	}{
+		"other regions have room":    {0, 45, 0},
+		"other regions are full":     {fleet.Full, 45, 5},
+		"the segment cannot survive": {0, 52, 5},
+	} {
+		// The unvetted share must obey the limit too.
+		view := fleettest.ModifyNodes(fleettest.NewView(900, 25, 25), func(node *fleet.Node) {
+			if node.Region != 0 {
+				node.Facts = test.outsideFacts
+			} else if node.Alias%4 == 0 {
+				node.Facts = fleet.Unvetted
+			}
+		})
+		request := Request{Count: 5}
+		missingCounts := map[bool]int{true: test.dominantCount, false: 20}
+		for node := range view.Nodes.AllNodes() {
+			if isDominant := node.Region == 0; missingCounts[isDominant] > 0 {
+				missingCounts[isDominant]--
+				request.Holders = append(request.Holders, node.Alias)
+			}
+		}
+		selector := NewSelector(view)
+		random := newRandom()
+		for _, purpose := range slices.Repeat([]Purpose{ForUpload, ForRepair, ForUrgentRepair, ForExit}, 10) {
+			request.Purpose = purpose
+			targets := selector.SelectNodes(request, random)
+			addedCount := 0
+			for _, node := range targets {
+				if node.Region == 0 {
+					addedCount++
+				}
+			}
+			if len(targets) != request.Count || addedCount != test.expectedAddedCount {
+				t.Fatalf("%s: purpose %d has %d of %d targets in region 0, expected %d of %d",
+					name, purpose, addedCount, len(targets), test.expectedAddedCount, request.Count)
+			}
+		}
+	}
+}

@@ -203,7 +203,24 @@ type Upload struct {
 // SelectForUpload returns the nodes of a new segment, or the reason why its commit would be
 // refused even if every put succeeded.
 func (selector *Selector) SelectForUpload(random *rand.Rand) (Upload, error) {
-	selection := selection{selector: selector, random: random, occupancy: Occupancy{rules: selector.rules}}
+	selection := selection{selector: selector, random: random}
+	upload, err := selection.selectUpload()
+	surplusCount := selection.occupancy.countOwnerSurplus()
+	if surplusCount == 0 || len(selection.nodes)-surplusCount >= diversePieceCount {
+		return upload, err
+	}
+	// Vetted nodes go first, so their owner may have filled the regions of all other owners.
+	selection.prefersOwnerDiversity = true
+	if diverseUpload, diverseError := selection.selectUpload(); diverseError == nil {
+		return diverseUpload, nil
+	}
+	return upload, err
+}
+
+// selectUpload discards any earlier result of selection.
+func (selection *selection) selectUpload() (Upload, error) {
+	selection.nodes = nil
+	selection.occupancy = selection.selector.rules.NewOccupancy()
 	selection.selectNodes(Request{Count: ids.TotalPieces, IsNewSegment: true})
 	if len(selection.nodes) < ids.MinimumCommitPieces {
 		return Upload{}, fmt.Errorf("%d nodes can take a piece, expected at least %d",
