@@ -158,18 +158,17 @@ func (client *Client) deleteByShard(
 	client = client.withShardCount(len(indexesByShard))
 	var group errgroup.Group
 	group.SetLimit(maxConcurrentShardCalls)
+	sizeLimit := client.shared.newBatchSizeLimit(ctx, len(indexes))
+	defer sizeLimit.removeLimit()
 	for _, shardIndexes := range indexesByShard {
 		for batch := range slices.Chunk(shardIndexes, objectlimit.MaxDeleteKeys) {
+			batchObjects := convertAll(batch, func(index int) *metadatapb.ObjectToDelete { return objects[index] })
+			finishBatch := sizeLimit.admitBatch(batchObjects)
 			releasePermit := client.shared.acquireBatchPermit(ctx, len(indexes))
 			group.Go(func() error {
 				defer releasePermit()
-				outcomes, err := client.deleteBatch(
-					ctx,
-					bucket,
-					convertAll(batch, func(index int) *metadatapb.ObjectToDelete {
-						return objects[index]
-					}),
-				)
+				outcomes, err := client.deleteBatch(ctx, bucket, batchObjects)
+				finishBatch(err)
 				for batchIndex, index := range batch {
 					results[index] = err
 					if err == nil {
