@@ -33,18 +33,44 @@ func withCallPermits[Result any](
 	if permits == nil {
 		return withBucket(ctx, client, name, operation)
 	}
+	if err := client.cacheBucket(ctx, name, permits); err != nil {
+		var zero Result
+		return zero, err
+	}
 	return withBucket(ctx, client, name, func(resolved resolvedBucket) (result Result, err error) {
-		timeout := client.shared.options.MetadataTimeout
-		waitContext, cancel := context.WithTimeout(ctx, timeout)
-		defer cancel()
 		callCount := int64(min(resolved.shardCount, maxShardCount))
-		if permits.Acquire(waitContext, callCount) != nil {
-			refusal := fmt.Errorf("%w: waited %s for the client's other calls", ErrResourceExhausted, timeout)
-			return result, cmp.Or(ctx.Err(), refusal)
+		if err := client.shared.acquireCallPermits(ctx, permits, callCount); err != nil {
+			return result, err
 		}
 		defer permits.Release(callCount)
 		return operation(resolved)
 	})
+}
+
+// cacheBucket resolves an uncached bucket with one of permits, so that the first burst of a client is limited too.
+func (client *Client) cacheBucket(ctx context.Context, name string, permits *semaphore.Weighted) error {
+	if _, isCached := client.shared.buckets.get(name); isCached {
+		return nil
+	}
+	if err := client.shared.acquireCallPermits(ctx, permits, 1); err != nil {
+		return err
+	}
+	defer permits.Release(1)
+	if _, isCached := client.shared.buckets.get(name); isCached {
+		return nil // Another operation has resolved it during the wait.
+	}
+	_, err := client.resolveBucket(ctx, name)
+	return err
+}
+
+func (shared *sharedState) acquireCallPermits(ctx context.Context, permits *semaphore.Weighted, callCount int64) error {
+	timeout := shared.options.MetadataTimeout
+	waitContext, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	if permits.Acquire(waitContext, callCount) != nil {
+		return cmp.Or(ctx.Err(), fmt.Errorf("%w: waited %s for the client's other calls", ErrResourceExhausted, timeout))
+	}
+	return nil
 }
 
 func (shared *sharedState) selectCallPermits(maxShardCount int) *semaphore.Weighted {

@@ -4,6 +4,8 @@ import (
 	"errors"
 	"testing"
 	"time"
+
+	"github.com/nimbara/nimbara/proto/controlpb"
 )
 
 func TestExcessListingIsRefusedAsOverload(t *testing.T) {
@@ -47,5 +49,17 @@ func TestBulkDeletionWaitsForEarlierBatches(t *testing.T) {
 	if err := errors.Join(results...); err != nil || time.Since(startedAt) < time.Second {
 		t.Errorf("DeleteMany returned %v after %s, expected success after the permits' lease of 1s",
 			err, time.Since(startedAt))
+	}
+}
+
+func TestResolutionOfABucketNeedsAPermit(t *testing.T) {
+	cluster := startFakeCluster(t, 0)
+	cluster.options.MetadataTimeout = time.Second
+	client := cluster.newClient(t)
+	callCount := rateLimitAllCalls[*controlpb.ResolveBucketRequest](cluster)
+	client.shared.keyCalls.TryAcquire(maxKeyCalls)
+	_, err := client.Head(t.Context(), testBucket, "key")
+	if !errors.Is(err, ErrResourceExhausted) || callCount.Load() != 0 {
+		t.Errorf("Head returned %v after %d calls, expected %v and no call", err, callCount.Load(), ErrResourceExhausted)
 	}
 }
