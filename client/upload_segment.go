@@ -44,6 +44,7 @@ func (upload *upload) storeSegment(
 		err = cmp.Or(upload.ctx.Err(), err)
 	}
 	if err == nil && store.HasPendingPieces() {
+		reservation.uplink.RecordCommit()
 		upload.client.addLateReceipts(write.location, store, reservation)
 	} else {
 		store.Close()

@@ -16,6 +16,9 @@ const (
 	// Below minUploadBacklog any segment starts, so that the uplink does not idle during the last puts.
 	minUploadBacklog      = 10 * time.Second
 	admissionPollInterval = 20 * time.Millisecond
+	// minSegmentCharge admits about 50 tiny segments on an uplink of 2 Mbit/s. Their commits share that link
+	// with the puts, and must cross it within seconds. Those of 128 segments time out.
+	minSegmentCharge = 640 << 10
 )
 
 // UploadAdmission counts the pieces of one segment against the process's uplink. It is not safe for
@@ -23,6 +26,8 @@ const (
 type UploadAdmission struct {
 	backlogSize *atomic.Int64
 	size        int
+	// commitCharge is counted in addition to size until the commit.
+	commitCharge int
 }
 
 // AdmitUpload waits until the uplink is known to carry size more bytes in time. It precedes the request for a
@@ -31,6 +36,12 @@ func (scheduler *Scheduler) AdmitUpload(ctx context.Context, size int) (*UploadA
 	// Small segments have a backlog of their own, so that they never wait for large ones.
 	pieceSize := size / ids.TotalPieces
 	totalSize := &scheduler.uploadBacklogSizes[selectLane(pieceSize)]
+	admission := &UploadAdmission{backlogSize: totalSize, size: size}
+	// A gateway has no slow link, and its accounts must not wait for each other's segments.
+	if mayHaveSlowLink := scheduler.config.ReceivedSize != nil; mayHaveSlowLink {
+		admission.commitCharge = max(minSegmentCharge-size, 0)
+	}
+	size += admission.commitCharge
 	for {
 		backlogSize := totalSize.Load()
 		rate := scheduler.getUplinkRate(pieceSize)
@@ -40,7 +51,7 @@ func (scheduler *Scheduler) AdmitUpload(ctx context.Context, size int) (*UploadA
 				return nil, err
 			}
 		} else if totalSize.CompareAndSwap(backlogSize, backlogSize+int64(size)) {
-			return &UploadAdmission{backlogSize: totalSize, size: size}, nil
+			return admission, nil
 		}
 	}
 }
@@ -57,8 +68,17 @@ func (scheduler *Scheduler) getUplinkRate(pieceSize int) float64 {
 	return uplink.ownLink.GetRate() * sendTime.Seconds() / (sendTime + latency).Seconds()
 }
 
+// RecordCommit states that only late pieces remain, so that their silent nodes delay no other segment.
+func (admission *UploadAdmission) RecordCommit() {
+	admission.backlogSize.Add(int64(-admission.commitCharge))
+	admission.commitCharge = 0
+}
+
 // Shrink states that at most size bytes remain to be sent. The last call has a size of 0.
 func (admission *UploadAdmission) Shrink(size int) {
+	if size == 0 {
+		admission.RecordCommit()
+	}
 	if size < admission.size {
 		admission.backlogSize.Add(int64(size - admission.size))
 		admission.size = size
