@@ -161,6 +161,7 @@ type sharedState struct {
 	// getCongestedReadCount is that of scheduler, except in tests.
 	getCongestedReadCount func() int64
 
+	closeOnce sync.Once
 	// mutex guards isClosed and closedAt, and orders them with additions to background.
 	mutex      sync.RWMutex
 	isClosed   bool
@@ -270,16 +271,17 @@ func (client *Client) WithCredentials(credentials Credentials) *Client {
 // Close waits for late pieces of acknowledged uploads, then closes the
 // connections of this client and of all that share them. The receipts of those
 // pieces wait for the account's rate limit for up to Options.MetadataTimeout.
-func (client *Client) Close() error {
-	shared := client.shared
+// Concurrent calls wait too, and return nil.
+func (client *Client) Close() (err error) {
+	client.shared.closeOnce.Do(func() { err = client.shared.closeConnections() })
+	return err
+}
+
+func (shared *sharedState) closeConnections() error {
 	shared.mutex.Lock()
-	wasClosed := shared.isClosed
 	shared.isClosed = true
-	shared.closedAt = cmp.Or(shared.closedAt, time.Now())
+	shared.closedAt = time.Now()
 	shared.mutex.Unlock()
-	if wasClosed {
-		return nil
-	}
 	shared.background.Wait()
 	shared.pool.Close()
 	return shared.router.Close()
