@@ -97,7 +97,17 @@ func (shared *sharedState) explainClosure(err error) error {
 	return fmt.Errorf("client is %w: %w", ErrClosed, err)
 }
 
-// wrapError names the operation in err, and makes transient failures match ErrUnavailable.
+// explainDeletedBucket takes the error of a later lookup of a download. A bucket is deleted only after its
+// objects, and its name may now belong to another one.
+func explainDeletedBucket(err error) error {
+	if errors.Is(err, ErrBucketNotFound) {
+		return fmt.Errorf("the object's bucket was deleted: %w", ErrObjectChanged)
+	}
+	return err
+}
+
+// wrapError names the operation in err. It makes transient failures match ErrUnavailable, and a rate limit
+// ErrResourceExhausted.
 func wrapError(operation, bucket, key string, err error) error {
 	if err == nil {
 		return nil
@@ -109,6 +119,9 @@ func wrapError(operation, bucket, key string, err error) error {
 		if errors.Is(err, transient) && !errors.Is(err, ErrUnavailable) {
 			err = fmt.Errorf("%w: %w", ErrUnavailable, err)
 		}
+	}
+	if errors.Is(err, ErrRateLimited) && !errors.Is(err, ErrResourceExhausted) {
+		err = fmt.Errorf("%w: %w", ErrResourceExhausted, err)
 	}
 	if key != "" {
 		operation = fmt.Sprintf("%s %q", operation, bucket+"/"+key)

@@ -180,3 +180,21 @@ func TestIdleReadersDoNotBlockOthers(t *testing.T) {
 	}
 	requireMemoryReleased(t, client)
 }
+
+func TestReaderReportsADeletedBucketAsAChangedObject(t *testing.T) {
+	cluster, client := startOverloadCluster(t)
+	putContent(t, client, "key", makeContent(2*overloadSegmentSize))
+	reader := requireValue(client.Get(t.Context(), testBucket, "key", GetOptions{}))
+	defer reader.Close()
+	cluster.runLocked(func() {
+		cluster.bucketID++
+		cluster.outdatedIDError = ErrBucketNotFound
+	})
+	results := map[string]error{"reloadRecord": reader.segment.reloadRecord(t.Context())}
+	_, results["Read"] = io.ReadAll(reader)
+	for name, err := range results {
+		if !errors.Is(err, ErrObjectChanged) || errors.Is(err, ErrBucketNotFound) {
+			t.Errorf("%s returned %v, expected only %v", name, err, ErrObjectChanged)
+		}
+	}
+}

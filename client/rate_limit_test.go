@@ -152,3 +152,12 @@ func TestWaitingBulkDeletionsPollAtABoundedRate(t *testing.T) {
 		}
 	})
 }
+
+func TestRateLimitMatchesResourceExhausted(t *testing.T) {
+	cluster := startFakeCluster(t, 0)
+	rateLimitAllCalls[*controlpb.ResolveBucketRequest](cluster)
+	_, err := cluster.newClient(t).Head(t.Context(), testBucket, "key")
+	if !errors.Is(err, ErrRateLimited) || !errors.Is(err, ErrResourceExhausted) {
+		t.Errorf("Head returned %v, expected both %v and %v", err, ErrRateLimited, ErrResourceExhausted)
+	}
+}

@@ -240,7 +240,7 @@ func (reader *Reader) planWindow(ctx context.Context, start int64) (*window, err
 			},
 		)
 		if err != nil {
-			return nil, err
+			return nil, explainDeletedBucket(err)
 		}
 		located, err := reader.client.newRemoteSegment(ctx, reader.target.bucketID, response, start)
 		if err != nil {

@@ -70,7 +70,7 @@ func (remote *remoteSegment) reloadRecord(ctx context.Context) error {
 	if errors.Is(err, objecterror.ErrSegmentNotFound) {
 		return fmt.Errorf("segment %s no longer exists: %w", id, ErrObjectChanged)
 	} else if err != nil {
-		return err
+		return explainDeletedBucket(err)
 	}
 	source, err := client.shared.engine.NewSource(ctx, client.resolveNodes, response.GetSegment())
 	if err != nil {
