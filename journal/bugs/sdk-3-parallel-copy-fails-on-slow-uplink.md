@@ -12,3 +12,7 @@ puts have been fast. Late pieces count with their own size, so that silent nodes
 
 **Cost.** A new client starts about 50 small uploads at once, and those that wait for a rate limit count too. On loopback, 2,000
 files took 1.4 to 1.8 s instead of 1.3 to 1.6 s.
+
+**Open for downloads.** With 1 Mbit/s up and 2 down, `--parallel 1024` failed 0, 4 and 105 of 600 files in three runs, because their lookups
+timed out. The client's limit on calls does not follow its link. There was no time for an attempt.
+Expected failure: `TestConcurrentDownloadsSucceedOverASlowLink`.
