@@ -9,3 +9,5 @@
 **Not covered.** While every unvetted node is full, no repair starts only to replace lost vetted pieces.
 
 **Test.** `TestRepairIntoTheReserveOfUnvettedNodesKeepsVettedPieces` fails without the fix. **Cost:** that of core-3.
+
+In two runs of the original scenario, repair after the loss took no object below 31 vetted pieces. In one of them, 1 of 314 objects had only 14 before that loss, which is unexplained.
