@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/nimbara/nimbara/internal/replication/fitness"
 	pb "github.com/nimbara/nimbara/proto/replicationpb"
@@ -23,7 +24,7 @@ const (
 	// stalledWriteTicks is the age of an unsynced log write at which a leader hands
 	// over to a follower whose disk is ahead.
 	stalledWriteTicks = 20
-	// stepDownTicks is the age at which a leader that could not hand over becomes passive.
+	// stepDownTicks is the age at which a leader that could not hand over steps down.
 	stepDownTicks = 2 * stalledWriteTicks
 	// slowWriteTicks is the age at which a node declines transfers.
 	slowWriteTicks = 5
@@ -105,6 +106,16 @@ func (g *group) countQuorumLead() {
 // for its own. No successor would be faster then, and each election would need several of those syncs.
 func (g *group) mustStepDown() bool {
 	return g.isLogStalled(stepDownTicks) && 3*g.pendingWrites[0].quorumLeadTicks >= 2*g.getWriteAgeTicks()
+}
+
+// stepDown makes the leader a follower in its term, as the loss of its quorum does. The process has lost
+// no vote or entry, so the replica needs no recovery. Its responses still wait for their sync.
+func (g *group) stepDown() {
+	// Raft has no call for this. The first check marks every follower inactive, so the second fails.
+	for range 2 {
+		g.step(&raftpb.Message{Type: raftpb.MsgCheckQuorum.Enum(), From: new(raft.LocalAppendThread)})
+	}
+	g.processReady()
 }
 
 // isDiskBehind reports whether the replica would be slow to start a term as leader.

@@ -205,7 +205,7 @@ func (g *group) tick() {
 	case g.raft == nil:
 	case g.role == raft.StateLeader && g.mustStepDown():
 		g.logger.Warn("giving up the leadership because the log is not being synced")
-		g.becomePassive()
+		g.stepDown()
 	case g.role == raft.StateLeader:
 		g.raft.Tick()
 		g.expireInstallations()

@@ -171,6 +171,28 @@ func TestLeaderWithStalledDiskHandsOver(t *testing.T) {
 	})
 }
 
+func TestLeaderThatStepsDownForItsDiskStillVotes(t *testing.T) {
+	runScenario(t, 5, 5, 10, func(s *simulation) {
+		s.advance(adaptationTimeout)
+		s.injectKill(s.members[4], time.Hour)
+		s.advance(5 * time.Second)
+		hung := s.members[0]
+		if hung.countLedGroups() == 0 {
+			failf("%s leads no group before its disk hangs, expected some", hung.name)
+		}
+		for _, member := range s.members[1:4] {
+			member.degradation.syncDelay = time.Second // It declines a transfer.
+		}
+		s.injectDiskStall(hung, 12*time.Second)
+		s.waitUntil("the hung member leads nothing", 11*time.Second, func() bool { return hung.countLedGroups() == 0 })
+		s.injectKill(s.members[3], time.Hour)
+		for _, member := range s.members {
+			member.degradation = degradation{}
+		}
+		s.waitUntilAllServed(30 * time.Second)
+	})
+}
+
 func TestDrainMovesLeadersWithoutElectionTimeout(t *testing.T) {
 	runScenario(t, 3, 3, 17, func(s *simulation) {
 		draining := s.members[0].process
