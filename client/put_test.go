@@ -168,8 +168,9 @@ func TestPutPieceCountWithFaultyNodes(t *testing.T) {
 		{"fleet of 35", 35, 0, piecetest.Honest, 0, 35, 35},
 		{"exact count", 100, 10, piecetest.Failing, 53, 53, 53},
 	} {
+		// The cases run in turn. An upload waits for frozen nodes 10 times as long as its first 35 puts took, and
+		// the concurrent handshakes of all cases can extend that beyond testTimeout.
 		t.Run(test.name, func(t *testing.T) {
-			t.Parallel()
 			cluster, content := startFakeCluster(t, test.nodeCount), makeContent(5000)
 			cluster.setBehavior(0, test.faultyCount, test.fault)
 			client := cluster.newClient(t)
