@@ -244,4 +244,15 @@ func checkRollingUpgrade(t *testing.T, version uint32) {
 			t.Errorf("node %s failed %d audits, expected none", node.NodeID, node.AuditsFailed)
 		}
 	}
+	cluster.binaryDirectory = previousBinaries
+	cluster.checkRollbackIsRefused(upgradeCoordinators[0])
+}
+
+// checkRollbackIsRefused proves that the cluster has moved to feature.Latest.
+func (cluster upgrade) checkRollbackIsRefused(name string) {
+	cluster.stopService(name)
+	cluster.startService("coordinator", name, cluster.hosts[name])
+	devtest.WaitUntil(cluster.t, func(context.Context) error {
+		return cluster.checkFileContent(name+"-*.log", fmt.Sprintf("uses feature version %d", feature.Latest))
+	})
 }
