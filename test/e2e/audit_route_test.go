@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/nimbara/nimbara/internal/base/testcheck"
 	"github.com/nimbara/nimbara/internal/model/config"
@@ -56,13 +57,14 @@ func (cluster *auditCluster) replaceWorker(indexes ...int) (restoreRoute func())
 func TestWorkersRouteDisqualifiesCheatersAndNoHonestNode(t *testing.T) {
 	t.Parallel()
 	const honestIndex, wipedIndex, stallingIndex = 0, 1, 2
+	const serviceInterval = 300 * time.Millisecond
 	cluster := startAuditCluster(t, map[string]string{
 		"containment.overdue":         "2s",
 		"containment.deadline":        "4s",
 		"reputation.disqualify_delay": "2s",
 		"audit.timeout":               "2s",
 		"repair.paused":               "true",
-		"service.interval":            "300ms",
+		"service.interval":            serviceInterval.String(),
 	})
 	restoreRoute := cluster.replaceWorker(honestIndex, wipedIndex, stallingIndex)
 	cluster.waitForNode(honestIndex, "a pending challenge", func(report admin.NodeAudit) bool {
@@ -86,8 +88,12 @@ func TestWorkersRouteDisqualifiesCheatersAndNoHonestNode(t *testing.T) {
 	if honest.State != fleet.StateContained || len(honest.Failures) > 0 {
 		t.Errorf("the honest node is %+v, expected it to be contained, without a failure", honest)
 	}
-	cluster.waitForNode(honestIndex, "pay while it serves the gateway but no worker", func(report admin.NodeAudit) bool {
-		return report.State == fleet.StateContained && report.Paid
+	var unpaidAt time.Time
+	cluster.waitForNode(honestIndex, "pay for 10 consecutive service intervals", func(report admin.NodeAudit) bool {
+		if unpaidAt.IsZero() || report.State != fleet.StateContained || !report.Paid {
+			unpaidAt = time.Now()
+		}
+		return time.Since(unpaidAt) > 10*serviceInterval
 	})
 	restoreRoute()
 	cluster.requireNoPenalty(wipedIndex, stallingIndex)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"net"
 	"strconv"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -14,21 +15,21 @@ import (
 	"github.com/nimbara/nimbara/internal/operator/devcluster/devtest"
 )
 
-// meteredConnection adds the bytes of both directions to byteCount.
+// meteredConnection passes the bytes of both directions to countBytes.
 type meteredConnection struct {
 	net.Conn
-	byteCount *atomic.Int64
+	countBytes func(size int)
 }
 
 func (connection meteredConnection) Read(buffer []byte) (int, error) {
 	size, err := connection.Conn.Read(buffer)
-	connection.byteCount.Add(int64(size))
+	connection.countBytes(size)
 	return size, err
 }
 
 func (connection meteredConnection) Write(buffer []byte) (int, error) {
 	size, err := connection.Conn.Write(buffer)
-	connection.byteCount.Add(int64(size))
+	connection.countBytes(size)
 	return size, err
 }
 
@@ -45,31 +46,42 @@ func TestUrgentRepairStaysUnderTheLimitAndIsCounted(t *testing.T) {
 	})
 	newAgedBucket(t, cluster, 29<<16, 8, workload.HealthRange{Min: 38, Max: 40})
 	var socketBytes atomic.Int64
+	var startedAt atomic.Pointer[time.Time]
+	var excessReport sync.Once
+	// The worker paces its transfers, so it is at no moment a second ahead of the limit. A bound on each
+	// window would not hold, because a loaded machine delays bytes past the start of their transfer.
+	countBytes := func(size int) {
+		minPieceBytes := minPayloadFraction * float64(socketBytes.Add(int64(size)))
+		if start := startedAt.Load(); start != nil {
+			elapsed := time.Since(*start)
+			if maxBytes := bytesPerSecond * (elapsed + time.Second).Seconds(); minPieceBytes > maxBytes {
+				excessReport.Do(func() {
+					t.Errorf("repair moved %.0f piece bytes in %s, expected at most %.0f", minPieceBytes, elapsed, maxBytes)
+				})
+			}
+		}
+	}
 	runWorkerWithDialer(t, cluster, func(ctx context.Context, network, address string) (net.Conn, error) {
 		connection, err := (&net.Dialer{}).DialContext(ctx, network, address)
 		if err != nil {
 			return nil, err
 		}
-		return meteredConnection{Conn: connection, byteCount: &socketBytes}, nil
+		return meteredConnection{Conn: connection, countBytes: countBytes}, nil
 	})
 
-	startedAt := time.Now()
+	startedAt.Store(new(time.Now()))
 	applyAssignments(t, cluster, "repair.paused=false")
 	status := waitForScannedStatus(t, cluster, "no injured segment", func(status admin.Status) bool {
 		return status.Segments.BelowThreshold == 0 && isRepairIdle(status)
 	})
 	minPieceBytes := minPayloadFraction * float64(socketBytes.Load())
-	elapsed := time.Since(startedAt)
-	t.Logf("the sockets moved %d bytes in %s, and repair is %+v", socketBytes.Load(), elapsed, status.Repair)
+	t.Logf("the sockets moved %d bytes, and repair is %+v", socketBytes.Load(), status.Repair)
 
-	// The worker paces its transfers, so it is never a second ahead of the limit.
-	minBytes := 2 * bytesPerSecond * bandwidth.Window.Seconds()
-	maxBytes := bytesPerSecond * (elapsed + time.Second).Seconds()
-	if minPieceBytes < minBytes || minPieceBytes > maxBytes {
-		t.Errorf("repair moved at least %.0f piece bytes in %s, expected %.0f to %.0f",
-			minPieceBytes, elapsed, minBytes, maxBytes)
+	if minBytes := 2 * bytesPerSecond * bandwidth.Window.Seconds(); minPieceBytes < minBytes {
+		t.Errorf("repair moved %.0f piece bytes, expected at least %.0f", minPieceBytes, minBytes)
 	}
-	cluster.WaitForStatus(t, "counters that cover the sockets' traffic", func(status admin.Status) bool {
-		return float64(status.Repair.BytesRead+status.Repair.BytesWritten) >= minPieceBytes
+	cluster.WaitForStatus(t, "counters that match the sockets' traffic", func(status admin.Status) bool {
+		countedBytes := float64(status.Repair.BytesRead + status.Repair.BytesWritten)
+		return minPieceBytes <= countedBytes && minPayloadFraction*countedBytes <= float64(socketBytes.Load())
 	})
 }
