@@ -222,8 +222,8 @@ with `--binaries` of 7556186.
 | Failure | Cause | Change |
 | --- | --- | --- |
 | `cheater_caught` in `slow-exit` | A health poll ended before it recorded the emptied cheater. | Each poll records every cheater. |
-| `cheater_caught` after an override | The emptied cheater recovered during the rejoin, before any poll. | The cheaters start after the rejoin. |
+| `cheater_caught` after an override | The emptied cheater recovered during the rejoin, before any poll. | The cheaters started after the rejoin. All but one now run throughout. |
 | `cheater_caught` in `six-holders` | The wiped selective cheater was disqualified, not unserving. | A verdict counts for a wiped cheater. |
 | `liveness` in `six-holders` | The hosted processes' resolver kept a refusing address. | It resolves again. |
 | `repair_order` in `slow-worker` | An urgent threshold of 41 hid the preload's repairs from the traces. | The threshold rises after that check's interval. |
-| Reconciliation exceeded 2 minutes | The cheaters ran, and one of them stalls. The delay was not analyzed. | They are stopped, as for a restore. |
+| Reconciliation exceeded 2 minutes | The cheaters ran, and one of them stalls. The delay was not analyzed. | They were stopped, as for a restore. Now only the one that refuses downloads is. |

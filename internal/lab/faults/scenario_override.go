@@ -9,6 +9,7 @@ import (
 	"github.com/nimbara/nimbara/internal/base/poll"
 	"github.com/nimbara/nimbara/internal/lab/faults/history"
 	"github.com/nimbara/nimbara/internal/operator/devcluster"
+	"github.com/nimbara/nimbara/internal/rpc/router"
 )
 
 // CheckDiscardedHistory requires that no write that an override discarded returns with its coordinator.
@@ -83,15 +84,28 @@ func (r *run) rejoinCoordinators(ctx context.Context, excludedNames []string) er
 		func() error { return r.Start(excludedNames...) },
 		func() error { return r.waitForReplicas(ctx) },
 	}
+	hasLed := false
+	recordLeaders := func() error {
+		topology, err := r.Router.GetTopology(ctx)
+		hasLed = hasLed || slices.ContainsFunc(topology.Coordinators, func(coordinator router.Coordinator) bool {
+			return coordinator.ShardsLed > 0 && slices.Contains(excludedNames, coordinator.Name)
+		})
+		return err
+	}
 	for _, name := range excludeNames(r.listNames(devcluster.RoleCoordinator), excludedNames) {
 		steps = append(steps,
 			func() error { return r.Pause(name) },
 			func() error { return poll.SleepFor(ctx, electionDuration) },
 			func() error { return r.checkDiscardedKeys(ctx) },
+			recordLeaders,
 			func() error { return r.Resume(name) },
 		)
 	}
-	return runSteps(steps...)
+	if err := runSteps(steps...); err != nil {
+		return err
+	}
+	r.report.expect(CheckDiscardedHistory, hasLed, "none of %v led a shard, so no read tested its state", excludedNames)
+	return nil
 }
 
 func (r *run) putDiscardedKeys(ctx context.Context) error {

@@ -14,7 +14,7 @@ import (
 	"github.com/nimbara/nimbara/internal/operator/devcluster"
 )
 
-// CheckSixHolders requires that a segment of 35 pieces can be read, before any repair, when 6 of its holders are damaged.
+// CheckSixHolders requires that a segment of 35 pieces can be read, before and after repair, when 6 of its holders are damaged.
 const CheckSixHolders Check = "six_holders"
 
 // bitFlipDistance is in bytes. It is below the size of a piece of minimalKeys, so each piece is damaged.
@@ -36,7 +36,7 @@ func (r *run) damageSixHolders(ctx context.Context) error {
 		func() error { return r.damageHolders(damagedNames) },
 		func() error { return r.Start(stoppedNames...) },
 		func() error { return r.waitForOfflineNodes(ctx, nil) },
-		func() error { r.checkMinimalKeys(ctx); return nil },
+		func() error { return r.checkMinimalKeys(ctx) },
 		func() error { return r.setSetting(ctx, "audit.paused", "false") },
 	)
 }
@@ -95,10 +95,11 @@ func (r *run) flipBits(name string) error {
 	return nil
 }
 
-func (r *run) checkMinimalKeys(ctx context.Context) {
+func (r *run) checkMinimalKeys(ctx context.Context) error {
 	for index := range minimalKeys.keyCount {
 		key := minimalKeys.getKey(index)
 		err := r.newGoCustomer("minimal").runGet(ctx, key, nil)
 		r.report.expect(CheckSixHolders, err == nil, "the read of %s failed: %v", key, err)
 	}
+	return ctx.Err()
 }

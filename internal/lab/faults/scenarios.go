@@ -45,6 +45,7 @@ var scenarioPlans = map[Scenario]plan{
 		usesSchedule:   true,
 		beforePreload:  (*run).damageSixHolders,
 		duringWorkload: (*run).injectFaults,
+		afterHealing:   (*run).checkMinimalKeys,
 	},
 	"slow-exit": {
 		minNodeCount:   regionalOutageFleetSize,
