@@ -50,11 +50,13 @@ func newFleetDelta(selector *placement.Selector, since fleet.Epoch, featureVersi
 		delta.Fleet.OwnerCap = uint32(rules.OwnerCap)
 		delta.Fleet.CapWaiverThreshold = uint32(rules.CapWaiverThreshold)
 		delta.Fleet.MustSurviveRegion = rules.MustSurviveRegion
-		delta.Fleet.MustSurviveUnvetted = rules.MustSurviveUnvetted
+		// Version 2 admits no vetted piece beyond the caps, so the rule must apply to no more fleets than in its release.
+		delta.Fleet.MustSurviveUnvetted = selector.GetVettedCount() >= ids.TotalPieces
 		retention := settings.GCTrashRetention.Get(view.Settings)
 		delta.Fleet.TrashLifetime = int64(settings.GCInterval.Get(view.Settings) + retention)
 	}
 	if featureVersion >= feature.Version3 {
+		delta.Fleet.MustSurviveUnvetted = rules.MustSurviveUnvetted
 		delta.Fleet.VettingSlotCount = uint32(rules.VettingSlotCount)
 		delta.Fleet.CommitOwnerCap = uint32(rules.CommitOwnerCap)
 	}

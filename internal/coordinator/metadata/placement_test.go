@@ -1,6 +1,7 @@
 package metadata
 
 import (
+	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -9,6 +10,7 @@ import (
 	"github.com/nimbara/nimbara/internal/model/fleet/fleettest"
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/model/objecterror"
+	"github.com/nimbara/nimbara/internal/model/placement"
 	"github.com/nimbara/nimbara/proto/shardpb"
 )
 
@@ -122,4 +124,28 @@ func TestCommitIsRefusedIfItDependsOnTheOwnerOfItsVettedPieces(t *testing.T) {
 	put := shard.newPut("refused", &shardpb.NewContent{Record: shard.encodeRecord(1, minPieceCount-1)})
 	shard.expectMutation(put, objecterror.ErrTooFewPieces)
 	shard.createSegment(minPieceCount)
+}
+
+func TestUploadSurvivesItsUnvettedHoldersWhileVettedNodesAreOffline(t *testing.T) {
+	for offlineCount, expectedCount := range map[ids.NodeAlias]int{1: 34, 45: 34, 46: 14, 80: 0} {
+		shard := newShardWithNodes(t, func(node *fleet.Node) {
+			if node.Alias <= offlineCount {
+				node.Facts = fleet.Offline
+			} else if node.Alias > ids.TotalPieces {
+				node.Facts = fleet.Unvetted
+				node.Region = fleet.RegionID(1 + node.Alias%6)
+			}
+		})
+		selector := placement.NewSelector(fleet.View{Nodes: shard.nodes})
+		upload, err := selector.SelectForUpload(rand.New(rand.NewPCG(1, 1)))
+		shard.expectError(err, nil)
+		cluster := randomFleet{testShard: shard}
+		vettedCount := countVettedNodes(cluster.listHolders(cluster.commitUpload(upload.Nodes), fleet.Facts.IsHealthy))
+		if vettedCount != expectedCount {
+			t.Errorf("%d offline nodes leave %d vetted pieces, expected %d", offlineCount, vettedCount, expectedCount)
+		}
+		if newFleetDelta(selector, 0, feature.Version2).GetFleetDelta().GetFleet().GetMustSurviveUnvetted() {
+			t.Errorf("MustSurviveUnvetted holds at version 2 with %d offline nodes, expected false", offlineCount)
+		}
+	}
 }

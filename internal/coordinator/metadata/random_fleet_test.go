@@ -183,10 +183,13 @@ func (cluster *randomFleet) checkUpload() {
 	targets := cluster.listNodes(fleet.Facts.IsSelectable)
 	hasRegionRule := countOutsideLargest(healthy, 2, len(healthy)) > 0 &&
 		countOutsideLargest(healthy, 1, len(healthy)) >= ids.MinimumCommitPieces
+	registered := cluster.listNodes(func(facts fleet.Facts) bool { return !facts.IsFinal() })
+	hasVettedRule := countVettedNodes(registered) >= ids.TotalPieces &&
+		countVettedNodes(healthy) >= ids.MinimumCommitPieces
 	isSufficient := func(nodes []*fleet.Node, regionCap int) bool {
 		return countOutsideLargest(nodes, 0, regionCap) >= ids.MinimumCommitPieces &&
 			(!hasRegionRule || countOutsideLargest(nodes, 1, regionCap) >= ids.RequiredPieces) &&
-			(countVettedNodes(healthy) < ids.TotalPieces || countVettedNodes(nodes) >= ids.RequiredPieces)
+			(!hasVettedRule || countVettedNodes(nodes) >= ids.RequiredPieces)
 	}
 	upload, err := cluster.selector.SelectForUpload(cluster.random)
 	if err != nil {

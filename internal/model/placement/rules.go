@@ -60,7 +60,7 @@ func (topology *topology) deriveRules(values settings.Values) Rules {
 		DistinctSubnets:     settings.PlacementDistinctSubnets.Get(values),
 		CapWaiverThreshold:  settings.RepairThreshold.Get(values),
 		MustSurviveRegion:   topology.canSurviveRegion(),
-		MustSurviveUnvetted: topology.vettedCount >= ids.TotalPieces,
+		MustSurviveUnvetted: topology.canSurviveUnvetted(),
 	}
 	uncapped := Rules{RegionCap: ids.TotalPieces, DistinctSubnets: rules.DistinctSubnets}
 	if rules.MustSurviveUnvetted && !hasRoomForUpload(topology.vettedTargets, uncapped) {

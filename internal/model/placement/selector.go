@@ -181,6 +181,9 @@ func (selector *Selector) GetView() fleet.View { return selector.view }
 // GetRules returns the rules of the view.
 func (selector *Selector) GetRules() Rules { return selector.rules }
 
+// GetVettedCount returns the number of healthy vetted nodes of the whole fleet.
+func (selector *Selector) GetVettedCount() int { return selector.vettedCount }
+
 // GetNodeCount returns the number of selectable nodes, or the size of a subset.
 func (selector *Selector) GetNodeCount() int { return len(selector.nodes) }
 

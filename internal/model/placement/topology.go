@@ -28,6 +28,8 @@ type topology struct {
 	unownedCounts []int
 	ownedNodes    []*fleet.Node
 	vettedCount   int
+	// registeredVettedCount is vettedCount with the nodes that are unhealthy, but have not left permanently.
+	registeredVettedCount int
 	// vettedNodes has every vetted node that has not left permanently, so that an outage lowers no cap.
 	vettedNodes []*fleet.Node
 	// vettedTargets has every vetted node that can take an upload.
@@ -41,7 +43,7 @@ type topology struct {
 }
 
 // subnetUse records which lists of a topology have a node of one subnet.
-type subnetUse struct{ hasHealthyNode, hasUploadTarget bool }
+type subnetUse struct{ hasHealthyNode, hasUploadTarget, hasVettedNode bool }
 
 func newTopology(view fleet.View) *topology {
 	result := &topology{nodeCounts: []int{0}, unownedCounts: []int{0}}
@@ -51,13 +53,17 @@ func newTopology(view fleet.View) *topology {
 	}
 	reserve := fleet.NewReserve(view.Settings)
 	for node := range view.Nodes.AllNodes() {
+		use := seenSubnets[node.Subnet]
 		if !node.Facts.IsFinal() && !node.Facts.HasAny(fleet.Unvetted) {
 			result.vettedNodes = append(result.vettedNodes, node)
+			if !use.hasVettedNode {
+				use.hasVettedNode = true
+				result.registeredVettedCount++
+			}
 		}
 		if node.Facts.IsSelectable() && getTier(node, reserve) == tierVetted {
 			result.vettedTargets = append(result.vettedTargets, node)
 		}
-		use := seenSubnets[node.Subnet]
 		if !use.hasHealthyNode && node.Facts.IsHealthy() {
 			use.hasHealthyNode = true
 			result.addNode(node)
@@ -122,6 +128,12 @@ func (topology *topology) countRegions() (regionCount int) {
 func (topology *topology) canSurviveRegion() bool {
 	outsideCount := topology.nodeCount - slices.Max(topology.nodeCounts)
 	return topology.countRegions() >= minRegionCountForSurvival && outsideCount >= ids.MinimumCommitPieces
+}
+
+// canSurviveUnvetted reports whether the fleet has enough vetted nodes, and the nodes of an upload among them. An
+// outage of a few must not end the rule, because no repair adds vetted pieces to a segment that has no free slot.
+func (topology *topology) canSurviveUnvetted() bool {
+	return topology.registeredVettedCount >= ids.TotalPieces && topology.vettedCount >= ids.MinimumCommitPieces
 }
 
 // hasDominantRegion reports whether the other regions are too small to let every segment survive the largest within
