@@ -33,7 +33,9 @@ type randomFleet struct {
 
 func TestUploadsAndRepairsInRandomFleets(t *testing.T) {
 	// These seeds have shown failures that are rarer than 1 in 300.
-	seeds := []uint64{1829, 2390, 2581, 2976, 3175, 3651, 4606, 4867, 6331, 7124, 8181, 10371, 11408, 25831}
+	seeds := []uint64{
+		559, 1363, 1829, 2390, 2581, 2976, 3175, 3651, 4606, 4867, 6331, 7124, 8181, 8418, 10371, 11408, 25831, 39551,
+	}
 	for seed := range *randomFleetCount {
 		seeds = append(seeds, seed)
 	}
@@ -212,7 +214,7 @@ func (cluster *randomFleet) checkUpload() {
 	}
 }
 
-// checkLastOwners fills most nodes except those of the owners 1 and 11, and selects one more upload.
+// checkLastOwners fills most nodes except those of the owners 1 and 11, and commits one more upload.
 func (cluster *randomFleet) checkLastOwners() {
 	cluster.changeFacts(fleet.Full, 0, func(node *fleet.Node) bool {
 		return node.Owner%10 != 1 && cluster.random.IntN(100) < 90
@@ -220,6 +222,8 @@ func (cluster *randomFleet) checkLastOwners() {
 	cluster.selector = placement.NewSelector(fleet.View{Nodes: cluster.nodes})
 	if upload, err := cluster.selector.SelectForUpload(cluster.random); err == nil {
 		cluster.checkOwnerRoom(upload.Nodes)
+		cluster.AdvanceTime(time.Millisecond)
+		cluster.commitUpload(upload.Nodes)
 	}
 }
 

@@ -3,6 +3,7 @@ package placement
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 
 	"github.com/nimbara/nimbara/internal/model/fleet"
 	"github.com/nimbara/nimbara/internal/model/ids"
@@ -232,5 +233,19 @@ func (selection *selection) selectUpload() (Upload, error) {
 	if err := selection.occupancy.CheckSurvival(); err != nil {
 		return Upload{}, err
 	}
+	if len(selection.nodes) < ids.TotalPieces || selection.prefersOwnerDiversity {
+		selection.moveWaivedNodesLast()
+	}
 	return Upload{Nodes: selection.nodes, SufficientCount: selection.occupancy.countSufficientPieces()}, nil
+}
+
+// moveWaivedNodesLast is for an upload that may have no spare piece. A commit fills the caps in order of piece number,
+// so an earlier node beyond them would take the room of one that CheckSurvival has counted. Other uploads keep the
+// random order, in which the puts that finish last are not all on vetted nodes.
+func (selection *selection) moveWaivedNodesLast() {
+	waivedNodes := selection.occupancy.waivedHolders
+	otherNodes := slices.DeleteFunc(selection.nodes, func(node *fleet.Node) bool {
+		return slices.Contains(waivedNodes, node)
+	})
+	selection.nodes = append(otherNodes, waivedNodes...)
 }
