@@ -17,7 +17,7 @@ import (
 const minRegionCountForSurvival = 3
 
 // maxUploadRegionCap applies under Rules.MustSurviveRegion. The proportional share of a dominant region would leave
-// too few pieces outside it. For a stored segment it is only a preference; see selection.getRegionLimit.
+// too few pieces outside it. For a stored segment it is only a preference; see selection.isRegionClosed.
 const maxUploadRegionCap = ids.TotalPieces - ids.MinimumCommitPieces
 
 // Rules are the limits of the failure domains at one fleet epoch. A piece beyond a limit is

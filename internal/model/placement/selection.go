@@ -37,8 +37,10 @@ type selection struct {
 	occupancy Occupancy
 	nodes     []*fleet.Node
 	waiver    capWaiver
-	// regionLimit is the number of healthy pieces from which a region needs a waiver. It is at most Rules.RegionCap.
-	regionLimit int
+	// prefersRegionSurvival closes a region before Rules.RegionCap. See isRegionClosed.
+	prefersRegionSurvival bool
+	// unhealthyRegions counts the request's holders that are not healthy, by region.
+	unhealthyRegions keySet
 	// prefersOwnerDiversity selects the first diversePieceCount nodes under Rules.CommitOwnerCap.
 	prefersOwnerDiversity bool
 }
@@ -49,12 +51,15 @@ func (selection *selection) selectNodes(request Request) {
 		selection.occupancy.rules.RegionCap = min(selector.rules.RegionCap, maxUploadRegionCap)
 	}
 	for _, alias := range request.Holders {
-		selection.occupancy.AddSlot(selector.view.Nodes, alias, false)
+		state := selection.occupancy.AddSlot(selector.view.Nodes, alias, false)
+		if node := selector.view.Nodes.GetNode(alias); node != nil && state == SlotUnhealthy {
+			selection.unhealthyRegions.add(uint64(node.Region))
+		}
 	}
 	for _, alias := range request.Excluded {
 		selection.occupancy.AddSlot(selector.view.Nodes, alias, true)
 	}
-	selection.regionLimit = selection.getRegionLimit(request.Purpose)
+	selection.prefersRegionSurvival = selection.canSurviveRegion(request)
 	count := min(max(request.Count, 0), ids.TotalPieces)
 	selection.nodes = slices.Grow(selection.nodes, count)
 	if request.Purpose == ForVetting {
@@ -82,8 +87,8 @@ func (selection *selection) selectNodes(request Request) {
 	}
 	// Health takes precedence over the survival of a dominant region, so a stored segment gets as many targets as
 	// Rules.RegionCap admits. The checker counts those.
-	if selection.regionLimit < selection.occupancy.rules.RegionCap {
-		selection.regionLimit = selection.occupancy.rules.RegionCap
+	if selection.prefersRegionSurvival {
+		selection.prefersRegionSurvival = false
 		for _, poolTier := range tiers {
 			selection.addProportionally(poolTier, count)
 		}
@@ -105,15 +110,12 @@ func (selection *selection) selectNodes(request Request) {
 	}
 }
 
-// getRegionLimit returns the limit of an upload if the segment can survive its largest region. One that cannot would
+// canSurviveRegion reports whether a stored segment can survive its largest region. One that cannot would
 // only fill the small regions, without which uploads are refused.
-func (selection *selection) getRegionLimit(purpose Purpose) int {
+func (selection *selection) canSurviveRegion(request Request) bool {
 	occupancy := &selection.occupancy
 	canSurvive := ids.TotalPieces-occupancy.largestRegionCount >= ids.RequiredPieces
-	if occupancy.rules.MustSurviveRegion && canSurvive && purpose != ForVetting {
-		return min(occupancy.rules.RegionCap, maxUploadRegionCap)
-	}
-	return occupancy.rules.RegionCap
+	return occupancy.rules.MustSurviveRegion && canSurvive && !request.IsNewSegment && request.Purpose != ForVetting
 }
 
 // addUnvettedShare adds the unvetted part of count nodes, unless the segment is about to depend on such holders.
@@ -210,12 +212,10 @@ func (selection *selection) addProportionally(poolTier tier, targetLength int) {
 		pieceCount := float64(selection.occupancy.countRegionPieces(region.id)) + selection.random.Float64()
 		cursors = append(cursors, regionCursor{selection.selector, index, pieceCount * region.pieceCost})
 	}
-	for len(selection.nodes) < targetLength && len(cursors) > 0 {
-		lowest := &cursors[0]
-		for index := range cursors {
-			if cursors[index].load < lowest.load {
-				lowest = &cursors[index]
-			}
+	for len(selection.nodes) < targetLength {
+		lowest := selection.findLowestCursor(cursors)
+		if lowest == nil {
+			return
 		}
 		if !selection.addFromRegion(lowest, poolTier) {
 			*lowest = cursors[len(cursors)-1]
@@ -224,9 +224,39 @@ func (selection *selection) addProportionally(poolTier tier, targetLength int) {
 	}
 }
 
-// isRegionClosed reports whether region is at regionLimit, and no cap is waived.
+// findLowestCursor returns the cursor with the lowest load, or nil. Under prefersRegionSurvival it skips the closed
+// regions, whose cursors must remain because pieces in other regions can reopen them.
+func (selection *selection) findLowestCursor(cursors []regionCursor) (lowest *regionCursor) {
+	for index := range cursors {
+		cursor := &cursors[index]
+		if lowest != nil && cursor.load >= lowest.load {
+			continue
+		}
+		if !selection.prefersRegionSurvival || !selection.isRegionClosed(cursor.source.regions[cursor.regionIndex].id) {
+			lowest = cursor
+		}
+	}
+	return lowest
+}
+
+// isRegionClosed reports whether region is at its limit, and no cap is waived. Its unhealthy slots may stay listed and
+// become healthy again, so they count toward maxUploadRegionCap until the other regions have the rest of a segment.
 func (selection *selection) isRegionClosed(region fleet.RegionID) bool {
-	return selection.waiver == noCapWaived && selection.occupancy.countRegionPieces(region) >= selection.regionLimit
+	if selection.waiver != noCapWaived {
+		return false
+	}
+	occupancy := &selection.occupancy
+	pieceCount := occupancy.countRegionPieces(region)
+	if pieceCount >= occupancy.rules.RegionCap {
+		return true
+	}
+	if !selection.prefersRegionSurvival {
+		return false
+	}
+	if occupancy.healthyCount-pieceCount < ids.TotalPieces-maxUploadRegionCap {
+		pieceCount += selection.unhealthyRegions.getCount(uint64(region))
+	}
+	return pieceCount >= maxUploadRegionCap
 }
 
 // addFromRegion reports whether it found a node with room.

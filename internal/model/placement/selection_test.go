@@ -126,3 +126,28 @@ func TestRepairAndExitsKeepTheUploadLimitOfADominantRegion(t *testing.T) {
 		}
 	}
 }
+
+func TestOfflineHoldersCountTowardTheLimitOfADominantRegion(t *testing.T) {
+	view := fleettest.NewView(900, 25, 25)
+	holders := map[bool][]ids.NodeAlias{}
+	for node := range view.Nodes.AllNodes() {
+		holders[node.Region == 0] = append(holders[node.Region == 0], node.Alias)
+	}
+	selector := NewSelector(fleettest.ModifyNodes(view, func(node *fleet.Node) {
+		if slices.Contains(holders[true][:10], node.Alias) {
+			node.Facts = fleet.Offline
+		}
+	}))
+	// With 35 pieces outside the region, the job replaces offline slots.
+	for outsideCount, expectedAddedCount := range map[int]int{27: 0, 32: 5, 35: 8} {
+		request := Request{Count: 8, Holders: slices.Concat(holders[true][:45], holders[false][:outsideCount])}
+		for _, request.Purpose = range []Purpose{ForUpload, ForRepair, ForUrgentRepair, ForExit} {
+			targets := selector.SelectNodes(request, newRandom())
+			addedCount := len(slices.DeleteFunc(targets, func(node *fleet.Node) bool { return node.Region != 0 }))
+			if len(targets) != request.Count || addedCount != expectedAddedCount {
+				t.Errorf("%d pieces outside: purpose %d has %d of %d targets in region 0, expected %d of %d",
+					outsideCount, request.Purpose, addedCount, len(targets), expectedAddedCount, request.Count)
+			}
+		}
+	}
+}
