@@ -33,6 +33,8 @@ const (
 	replaceUnhealthy
 	// replaceKeptForRegion is a slot that is kept only because its region is offline.
 	replaceKeptForRegion
+	// replaceKeptUnvetted precedes replaceKept, because a repair may have only unvetted targets.
+	replaceKeptUnvetted
 	replaceKept
 	// replaceExcess is last, so that it never receives a target beyond the caps.
 	replaceExcess
@@ -115,7 +117,7 @@ func (assessor *Assessor) listRepairedSlots(slots *record.Slots, assessment *Ass
 	numbers := make([]ids.PieceNumber, 0, assessment.WriteCount)
 	for order := range replaceNever {
 		maxLength := assessment.WriteCount
-		if order == replaceKeptForRegion || order == replaceKept {
+		if order >= replaceKeptForRegion && order <= replaceKept {
 			// A kept slot is replaced only if the excess slots do not suffice.
 			maxLength -= assessment.Counts.Excess - assessment.Counts.Retained
 		}
@@ -142,6 +144,9 @@ func (assessor *Assessor) getReplacementOrder(slot record.Slot, state placement.
 	case slot.Lost:
 		return replaceLost
 	case node.Facts.HasAny(fleet.Exiting) || isWithinRetention(node.Facts):
+		if node.Facts.HasAny(fleet.Unvetted) {
+			return replaceKeptUnvetted
+		}
 		return replaceKept
 	case assessor.classes.isKeptForRegion(slot.Alias):
 		return replaceKeptForRegion

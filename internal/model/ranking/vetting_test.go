@@ -186,3 +186,16 @@ func TestRepairIntoTheReserveOfUnvettedNodesKeepsVettedPieces(t *testing.T) {
 		t.Errorf("the repair left %d vetted pieces and health %d, expected at least 31 and 60", vettedCount, health)
 	}
 }
+
+func TestRepairReplacesOfflineUnvettedSlotsBeforeVettedOnes(t *testing.T) {
+	online := newViewWithOneVettedRegion()
+	view := fleettest.SetFacts(online, 1, 8, offlineBeyondGrace)
+	view = fleettest.SetFacts(view, ids.TotalPieces+1, ids.TotalPieces+10, offlineBeyondGrace|fleet.Unvetted)
+	assessor := NewAssessor(view)
+	slots := newMixedSlots(34, 46)
+	executePlan(view, slots, assessor.PlanSlots(slots, 0), rand.New(rand.NewPCG(1, 1)))
+	health := assessor.AssessSlots(slots, 0).Counts.Health
+	if vettedCount := countVettedSlots(online, slots); vettedCount < placement.GuaranteedPieceCount || health < 60 {
+		t.Errorf("the repair left %d vetted pieces and health %d, expected at least 31 and 60", vettedCount, health)
+	}
+}
