@@ -26,6 +26,7 @@ type addressResolver struct {
 	host      *replication.Host
 	state     *control.State
 	clientTLS *tls.Config
+	file      *addressFile
 }
 
 func (resolver addressResolver) resolveConflicts(ctx context.Context) error {
@@ -42,6 +43,7 @@ func (resolver addressResolver) resolveConflicts(ctx context.Context) error {
 			})
 		}
 		probes.Wait()
+		resolver.file.saveResolutions(resolver.host.ListAddressResolutions())
 	})
 	return nil
 }
@@ -66,6 +68,8 @@ func (resolver addressResolver) fetchName(ctx context.Context, address string) s
 // incarnation can also be that of an override which this coordinator has missed.
 func (resolver addressResolver) isOtherCluster(topology *clusterpb.GetTopologyResponse) bool {
 	isCurrent := resolver.host.GetGroup(ids.ControlGroup).CheckCurrent() == nil
+	clusterID := resolver.host.GetClusterID()
+	isRestore := clusterID != 0 && topology.ClusterId != 0 && topology.ClusterId != clusterID
 	return ids.Incarnation(topology.Incarnation) > resolver.state.GetIncarnation() &&
-		(topology.AwaitsJoinToken || topology.LacksFleet && isCurrent)
+		(topology.AwaitsJoinToken || topology.LacksFleet && (isCurrent || isRestore))
 }

@@ -54,7 +54,8 @@ func Run(ctx context.Context, settings *config.Coordinator, logger *slog.Logger)
 		ListAddresses: func() []string { return listPeerAddresses(settings, host) },
 		ListMembers:   func() []replication.Member { return host.ListMembers() },
 
-		SetOutdatedMembers: func(names []string) { host.SetOutdatedMembers(names) },
+		HasUnresolvedAddress: func(name string) bool { return host.HasUnresolvedAddress(name) },
+		SetOutdatedMembers:   func(names []string) { host.SetOutdatedMembers(names) },
 	})
 	if err != nil {
 		return err
@@ -90,6 +91,8 @@ func Run(ctx context.Context, settings *config.Coordinator, logger *slog.Logger)
 		return err
 	}
 	defer func() { err = errors.Join(err, host.Close()) }()
+	resolver := addressResolver{host, machines.control, routerConfig.TLS, loadAddressFile(settings.DataDirectory, logger)}
+	host.RestoreAddressResolutions(resolver.file.resolutions)
 	keyVerifier := masterKeyVerifier{settings: settings, host: host, peers: peers}
 	if _, err := keyVerifier.checkStoredSegments(); err != nil {
 		return err
@@ -119,7 +122,7 @@ func Run(ctx context.Context, settings *config.Coordinator, logger *slog.Logger)
 	})
 
 	loops = append(loops, guard.Run, changeLog.Run, keyVerifier.runUntilVerified)
-	loops = append(loops, incarnationFence.Run, addressResolver{host, machines.control, routerConfig.TLS}.resolveConflicts)
+	loops = append(loops, incarnationFence.Run, resolver.resolveConflicts)
 
 	// The loops outlive ctx, because draining needs replication and the server.
 	runContext, stop := context.WithCancel(context.WithoutCancel(ctx))

@@ -37,8 +37,10 @@ func (service topologyService) GetTopology(
 		Demoted:     topology.IsDemoted,
 		LacksFleet:  service.checkFleetLease() != nil,
 
-		AwaitsJoinToken:      service.state.GetIncarnationRecord().GetAwaitsJoinToken(),
-		MasterKeyFingerprint: service.masterKeyFingerprint,
+		AwaitsJoinToken:         service.state.GetIncarnationRecord().GetAwaitsJoinToken(),
+		HasUnconfirmedAddresses: len(service.state.GetIncarnationRecord().GetUnconfirmedAddresses()) > 0,
+		ClusterId:               service.host.GetClusterID(),
+		MasterKeyFingerprint:    service.masterKeyFingerprint,
 	}
 	for _, member := range topology.Members {
 		response.Members = append(response.Members, &clusterpb.Member{Name: member.Name, Address: member.Address})

@@ -11,13 +11,19 @@ import (
 // AddressConflict has the addresses of one member, of which any may be the newest. The host
 // uses the first of ListAddresses until it is told otherwise.
 type AddressConflict struct {
-	Name string
+	Name string `json:"name"`
 	// Replicated is the address from an operator's command, if any.
-	Replicated string
+	Replicated string `json:"replicated"`
 	// Configured is the address in Config.Members, or else that of the replicated member list.
-	Configured string
+	Configured string `json:"configured"`
 	// Announced is the member's own statement. It is empty if Config.Members was edited for that member.
-	Announced string
+	Announced string `json:"announced"`
+}
+
+// AddressResolution has the arguments of a call of Host.ResolveAddressConflict.
+type AddressResolution struct {
+	Conflict AddressConflict `json:"conflict"`
+	Address  string          `json:"address"`
 }
 
 // ListAddresses returns the addresses in the order of preference.
@@ -95,12 +101,45 @@ func (h *Host) ListAddressConflicts() []AddressConflict {
 	})
 }
 
+// HasUnresolvedAddress reports whether the member name has several addresses, and has answered at none yet.
+func (h *Host) HasUnresolvedAddress(name string) bool {
+	conflicts := h.ListAddressConflicts()
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	return slices.ContainsFunc(conflicts, func(conflict AddressConflict) bool {
+		return conflict.Name == name && h.resolvedAddresses[conflict] == ""
+	})
+}
+
 // ResolveAddressConflict selects the address to use while conflict lasts.
 func (h *Host) ResolveAddressConflict(conflict AddressConflict, address string) {
 	h.updateNode(func(*consensus.Node) {
 		h.resolvedAddresses[conflict] = address
 		h.updatePeers()
 	})
+}
+
+// ListAddressResolutions returns the resolutions of the present conflicts.
+func (h *Host) ListAddressResolutions() (resolutions []AddressResolution) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	for _, conflict := range h.listMemberAddresses() {
+		if address := h.resolvedAddresses[conflict]; address != "" {
+			resolutions = append(resolutions, AddressResolution{conflict, address})
+		}
+	}
+	return resolutions
+}
+
+// RestoreAddressResolutions repeats the resolutions of an earlier process. Each applies only while its conflict
+// is unchanged, so a later command, announcement or edit of Config.Members takes precedence.
+func (h *Host) RestoreAddressResolutions(resolutions []AddressResolution) {
+	for _, resolution := range resolutions {
+		if slices.Contains(resolution.Conflict.ListAddresses(), resolution.Address) {
+			h.recordAnnouncedAddress(resolution.Conflict.Name, resolution.Conflict.Announced)
+			h.ResolveAddressConflict(resolution.Conflict, resolution.Address)
+		}
+	}
 }
 
 // recordAnnouncedAddress lets a host whose file predates the move of member reach it.

@@ -202,8 +202,12 @@ type GetTopologyResponse struct {
 	LacksFleet bool `protobuf:"varint,11,opt,name=lacks_fleet,json=lacksFleet,proto3" json:"lacks_fleet,omitempty"`
 	// Whether the cluster was restored at new addresses and has created no join token, as in a trial.
 	AwaitsJoinToken bool `protobuf:"varint,12,opt,name=awaits_join_token,json=awaitsJoinToken,proto3" json:"awaits_join_token,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Whether the cluster's restore reached no earlier coordinator, and it has created no join token.
+	HasUnconfirmedAddresses bool `protobuf:"varint,13,opt,name=has_unconfirmed_addresses,json=hasUnconfirmedAddresses,proto3" json:"has_unconfirmed_addresses,omitempty"`
+	// The replication cluster ID, which a restore changes and an override keeps, or 0 if it is unknown.
+	ClusterId     uint64 `protobuf:"varint,14,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetTopologyResponse) Reset() {
@@ -297,6 +301,20 @@ func (x *GetTopologyResponse) GetAwaitsJoinToken() bool {
 		return x.AwaitsJoinToken
 	}
 	return false
+}
+
+func (x *GetTopologyResponse) GetHasUnconfirmedAddresses() bool {
+	if x != nil {
+		return x.HasUnconfirmedAddresses
+	}
+	return false
+}
+
+func (x *GetTopologyResponse) GetClusterId() uint64 {
+	if x != nil {
+		return x.ClusterId
+	}
+	return 0
 }
 
 type Member struct {
@@ -418,7 +436,7 @@ const file_clusterpb_cluster_proto_rawDesc = "" +
 	"\tAdmission\x12#\n" +
 	"\rcontrol_index\x18\x01 \x01(\x04R\fcontrolIndex\x12+\n" +
 	"\x11coordinator_names\x18\x02 \x03(\tR\x10coordinatorNames\"\x14\n" +
-	"\x12GetTopologyRequest\"\xf0\x02\n" +
+	"\x12GetTopologyRequest\"\xcb\x03\n" +
 	"\x13GetTopologyResponse\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\acurrent\x18\x02 \x01(\bR\acurrent\x124\n" +
@@ -430,7 +448,10 @@ const file_clusterpb_cluster_proto_rawDesc = "" +
 	"\x16master_key_fingerprint\x18\x14 \x01(\fR\x14masterKeyFingerprint\x12\x1f\n" +
 	"\vlacks_fleet\x18\v \x01(\bR\n" +
 	"lacksFleet\x12*\n" +
-	"\x11awaits_join_token\x18\f \x01(\bR\x0fawaitsJoinToken\"6\n" +
+	"\x11awaits_join_token\x18\f \x01(\bR\x0fawaitsJoinToken\x12:\n" +
+	"\x19has_unconfirmed_addresses\x18\r \x01(\bR\x17hasUnconfirmedAddresses\x12\x1d\n" +
+	"\n" +
+	"cluster_id\x18\x0e \x01(\x04R\tclusterId\"6\n" +
 	"\x06Member\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\"8\n" +

@@ -4,6 +4,7 @@ import (
 	"context"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -31,6 +32,19 @@ func (cluster revocationSite) startTrialAtRemovedAddress() {
 	cluster.startProcess("returning", "nimbara-node run --data-dir returning")
 }
 
+func (cluster revocationSite) checkSuperseded() error {
+	return cluster.checkFileContent("cluster/[ab]/data/SUPERSEDED", "restored")
+}
+
+func (cluster revocationSite) requireNoSupersession() {
+	// The trial reconnects within a second, and then calls twice a second.
+	ctx, cancel := context.WithTimeout(cluster.t.Context(), 4*time.Second)
+	defer cancel()
+	if poll.WaitUntil(ctx, 100*time.Millisecond, cluster.checkSuperseded) == nil {
+		cluster.t.Fatal("the trial has superseded a live coordinator, expected that only after a join token")
+	}
+}
+
 func TestTrialThatReachedNoLiveCoordinatorStopsNone(t *testing.T) {
 	t.Parallel()
 	cluster := startRevocationSite(t, "a", "b", "c")
@@ -45,17 +59,84 @@ func TestTrialThatReachedNoLiveCoordinatorStopsNone(t *testing.T) {
 	for _, name := range []string{"a", "b"} {
 		cluster.startService("coordinator", name, cluster.hosts[name])
 	}
-	checkSuperseded := func() error { return cluster.checkFileContent("cluster/[ab]/data/SUPERSEDED", "restored") }
-	// The trial reconnects within a second, and then calls twice a second.
-	ctx, cancel := context.WithTimeout(t.Context(), 4*time.Second)
-	defer cancel()
-	if poll.WaitUntil(ctx, 100*time.Millisecond, checkSuperseded) == nil {
-		t.Fatal("the trial has superseded a live coordinator, expected that only after a join token")
-	}
+	cluster.requireNoSupersession()
 	devtest.WaitUntil(t, func(context.Context) error {
 		return cluster.newCommandAs("live", "nimbara admin account show customer").Run()
 	})
 
 	cluster.runCommand("nimbara admin token create")
-	devtest.WaitUntil(t, func(context.Context) error { return checkSuperseded() })
+	devtest.WaitUntil(t, func(context.Context) error { return cluster.checkSuperseded() })
+}
+
+func TestRestoreDoesNotTakeATrialForTheLiveCluster(t *testing.T) {
+	t.Parallel()
+	cluster := startRevocationSite(t, "a", "b", "c")
+	for _, name := range []string{"first", "second"} { // The trial gets only a minority of the fleet.
+		cluster.joinNode(name, cluster.binaryDirectory)
+		cluster.stopService(name)
+	}
+	cluster.startTrialAtRemovedAddress()
+	output := cluster.runCommand(
+		"nimbara cluster restore --dir cluster --backup backup --output real --coordinator a=%s:7100", cluster.hosts["a"])
+	if strings.Contains(string(output), "nodes are refused") {
+		t.Errorf("the restore at the address of a member printed %q, expected no refusal of nodes", output)
+	}
+}
+
+// moveCoordinatorByFile gives the stopped coordinator name a new address in every configuration file.
+func (cluster revocationSite) moveCoordinatorByFile(name string) {
+	oldHost := cluster.hosts[name]
+	cluster.hosts[name] = cluster.allocateHost()
+	paths, err := filepath.Glob(filepath.Join(cluster.directory, "cluster/*/nimbara.toml"))
+	testcheck.RequireNoError(cluster.t, err)
+	for _, path := range paths {
+		content, err := os.ReadFile(path)
+		testcheck.RequireNoError(cluster.t, err)
+		content = []byte(strings.ReplaceAll(string(content), oldHost+":", cluster.hosts[name]+":"))
+		testcheck.RequireNoError(cluster.t, os.WriteFile(path, content, 0o600))
+	}
+}
+
+func TestTrialAtTheReplicatedAddressOfAMovedMemberDoesNotAffectAColdStart(t *testing.T) {
+	t.Parallel()
+	cluster := startRevocationSite(t, "a", "b", "c")
+	cluster.joinNode("node", cluster.binaryDirectory)
+	cluster.stopService("node")
+	cluster.stopService("c")
+	cluster.moveCoordinatorByFile("c")
+	trialHost := cluster.hosts["c"]
+	cluster.startService("coordinator", "c", trialHost)
+	cluster.runCommand("nimbara admin coordinator replace c c %s:7100", trialHost)
+	cluster.startCoordinators(nil)
+	cluster.runCommand("nimbara admin backup backup")
+	stopCoordinators := func() {
+		for name := range cluster.hosts {
+			cluster.stopService(name)
+		}
+	}
+	stopCoordinators()
+	cluster.moveCoordinatorByFile("c")
+	cluster.startCoordinators(cluster.hosts)
+	for _, name := range []string{"a", "b"} {
+		devtest.WaitUntil(t, func(context.Context) error {
+			return cluster.checkFileContent("cluster/"+name+"/data/member-addresses.json", cluster.hosts["c"])
+		})
+	}
+	stopCoordinators()
+
+	cluster.runCommand(
+		"nimbara cluster restore --dir cluster --backup backup --output trial --coordinator c=%s:7100", trialHost)
+	err := os.Rename(filepath.Join(cluster.directory, "trial/c"), filepath.Join(cluster.directory, "cluster/trial"))
+	testcheck.RequireNoError(t, err)
+	cluster.startService("coordinator", "trial", trialHost)
+	devtest.WaitUntil(t, func(context.Context) error {
+		return cluster.newCommandAs("trial/admin", "nimbara admin account show customer").Run()
+	})
+	for _, name := range []string{"a", "b"} {
+		cluster.startService("coordinator", name, cluster.hosts[name])
+	}
+	cluster.requireNoSupersession()
+	cluster.startCoordinators(map[string]string{"c": cluster.hosts["c"]})
+	// A revocation returns once every coordinator has it.
+	cluster.runCommand("nimbara admin certificate revoke --role viewer --name other")
 }

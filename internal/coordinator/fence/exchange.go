@@ -118,12 +118,13 @@ func (fence *Fence) observeAnswer(address string, peer *clusterpb.Identity) {
 }
 
 // isMemberAddress is false while the data directory is empty, because the configured members may be former ones.
+// A member with several addresses may have left any of them, so none counts before it has answered at one.
 func (fence *Fence) isMemberAddress(address string) bool {
 	if fence.config.GetClusterID() == 0 {
 		return false
 	}
 	return slices.ContainsFunc(fence.config.ListMembers(), func(member replication.Member) bool {
-		return member.Address == address
+		return member.Address == address && !fence.config.HasUnresolvedAddress(member.Name)
 	})
 }
 

@@ -39,6 +39,8 @@ type Config struct {
 	ListAddresses func() []string
 	// ListMembers returns the present coordinators of this cluster.
 	ListMembers func() []replication.Member
+	// HasUnresolvedAddress is that of replication.Host.
+	HasUnresolvedAddress func(name string) bool
 	// SetOutdatedMembers is that of replication.Host.
 	SetOutdatedMembers func(names []string)
 }

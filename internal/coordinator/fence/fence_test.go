@@ -27,10 +27,11 @@ const (
 func newTestFence(t *testing.T) (*Fence, *replicationtest.Group) {
 	state := control.NewState()
 	fence, err := New(Config{
-		State:         state,
-		DataDirectory: t.TempDir(),
-		GetClusterID:  func() uint64 { return localClusterID },
-		ListAddresses: func() []string { return nil },
+		State:                state,
+		DataDirectory:        t.TempDir(),
+		GetClusterID:         func() uint64 { return localClusterID },
+		ListAddresses:        func() []string { return nil },
+		HasUnresolvedAddress: func(string) bool { return false },
 		ListMembers: func() []replication.Member {
 			return []replication.Member{{Name: "a", Address: memberAddress}, {Name: "b"}, {Name: "c"}}
 		},
@@ -186,6 +187,20 @@ func TestOverrideKeepsTheUnconfirmedAddressesUntilAJoinToken(t *testing.T) {
 	joinNodes(t, group, 1)
 	if actual := fence.config.State.GetIncarnationRecord().UnconfirmedAddresses; len(actual) > 0 {
 		t.Errorf("the unconfirmed addresses are %v after a join token, expected none", actual)
+	}
+}
+
+func TestRestoreAtAnUnresolvedAddressStopsNothing(t *testing.T) {
+	fence, _ := newTestFence(t)
+	fence.config.HasUnresolvedAddress = func(name string) bool { return name == "a" }
+	trial := &clusterpb.Identity{
+		ClusterId: localClusterID + 1, Incarnation: 7, UnconfirmedAddresses: []string{memberAddress},
+	}
+	fence.observeAnswer(memberAddress, trial)
+	_, err := fence.ExchangeIdentity(t.Context(), trial)
+	testcheck.RequireNoError(t, err)
+	if err := fence.CheckCurrent(); err != nil || len(fence.supersession) > 0 {
+		t.Errorf("CheckCurrent returned %v with %d reasons to stop, expected neither", err, len(fence.supersession))
 	}
 }
 

@@ -31,7 +31,10 @@ func (restorer *Restorer) CompareWithLiveCluster(ctx context.Context, authorityP
 	callContext, cancel := context.WithTimeout(ctx, liveClusterTimeout)
 	defer cancel()
 	topology, err := coordinators.GetTopology(callContext)
-	if errors.Is(err, rpcerror.ErrUnavailable) {
+	// A later restore without the fleet may be another trial, whose members prove nothing.
+	mayBeTrial := err == nil && topology.IsUnconfirmedRestore && !topology.HasFleet &&
+		coordinators.GetIncarnation() > restorer.knownIncarnation
+	if errors.Is(err, rpcerror.ErrUnavailable) || mayBeTrial {
 		for _, member := range restorer.bootstrap.Members {
 			restorer.incarnation.UnconfirmedAddresses = append(restorer.incarnation.UnconfirmedAddresses, member.Address)
 		}

@@ -39,6 +39,8 @@ type Restorer struct {
 	incarnation *restorepb.Incarnation
 	accessLock  *securitypb.AccessLock
 	backupTime  time.Time
+	// knownIncarnation is the highest that the backup and the secrets have.
+	knownIncarnation ids.Incarnation
 }
 
 // RestoreOptions configures NewRestorer.
@@ -73,7 +75,8 @@ func NewRestorer(directory string, authority *clustersetup.Authority, options Re
 	if err != nil {
 		return nil, err
 	}
-	authority.Incarnation = max(authority.Incarnation, summary.incarnation, options.PreviousIncarnation)
+	knownIncarnation := max(authority.Incarnation, summary.incarnation)
+	authority.Incarnation = max(knownIncarnation, options.PreviousIncarnation)
 	if max(authority.Incarnation, authority.Incarnation.GetNext(options.WallTime)) > control.MaxIncarnation {
 		return nil, fmt.Errorf("the incarnation after %d would exceed %d",
 			authority.Incarnation, control.MaxIncarnation)
@@ -99,10 +102,11 @@ func NewRestorer(directory string, authority *clustersetup.Authority, options Re
 	}
 	authority.ReplicaCount = int(summary.membership.GetReplicaCount())
 	return &Restorer{
-		directory:  directory,
-		bootstrap:  authority.GetBootstrapConfig(),
-		aliasGap:   options.AliasGap,
-		backupTime: manifest.CreatedAt,
+		directory:        directory,
+		bootstrap:        authority.GetBootstrapConfig(),
+		aliasGap:         options.AliasGap,
+		backupTime:       manifest.CreatedAt,
+		knownIncarnation: knownIncarnation,
 		accessLock: &securitypb.AccessLock{
 			// No earlier certificate has this name, so no lost entry has revoked it.
 			AdminName:        fmt.Sprintf("%s-%d", pki.RoleAdmin, authority.Incarnation),

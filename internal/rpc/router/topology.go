@@ -62,6 +62,10 @@ type Topology struct {
 	Coordinators []Coordinator
 	// Leaders is indexed by group ID, and has "" for a group without a reachable leader.
 	Leaders []string
+	// HasFleet holds if some coordinator has answered without LacksFleet.
+	HasFleet bool
+	// IsUnconfirmedRestore holds if some coordinator has answered with AwaitsJoinToken or HasUnconfirmedAddresses.
+	IsUnconfirmedRestore bool
 }
 
 // GetShardCount returns the number of shards, which never changes.
@@ -127,6 +131,10 @@ func (router *Router) GetTopology(ctx context.Context) (Topology, error) {
 		}
 	}
 	for index, answer := range answers {
+		topology.HasFleet = topology.HasFleet || answer != nil && !answer.GetLacksFleet()
+		if answer.GetAwaitsJoinToken() || answer.GetHasUnconfirmedAddresses() {
+			topology.IsUnconfirmedRestore = true
+		}
 		coordinator := &topology.Coordinators[index]
 		if answer.GetCurrent() {
 			coordinator.State = StateOnline
