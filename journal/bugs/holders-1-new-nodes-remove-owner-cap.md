@@ -13,5 +13,6 @@ to about 45 pieces, instead of the second selection, refused them in 14 of 40,00
 
 **Tests.** `TestNewNodesDoNotLetAnUploadDependOnTheLastVettedOwner` and `TestCommitIsRefusedIfItDependsOnTheOwnerOfItsVettedPieces` fail without the fix. The original scenario now refuses the uploads.
 
-**Cost.** An upload that gives one owner 40 pieces instead of 6 waits for 69 receipts. Three of 50,000 random fleets refuse an upload that they have room for.
-There was no time for that; `TestUploadSucceedsIfOneOwnerHasTheVettedNodesAndTheSmallRegions` is an expected failure.
+**Cost.** An upload that gives one owner 40 pieces instead of 6 waits for 69 receipts. One of 50,000 random fleets refuses uploads although no node is full.
+No selection can avoid that: one owner has all vetted nodes, which are in the largest region, and all nodes outside it. So the two survival rules give that owner 58 pieces,
+of which 12 count, and the other 22 slots make 34. `TestUploadSucceedsIfOneOwnerHasTheVettedNodesAndTheSmallRegions` is an expected failure.

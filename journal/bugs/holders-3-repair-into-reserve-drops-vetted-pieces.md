@@ -10,4 +10,4 @@
 
 **Test.** `TestRepairIntoTheReserveOfUnvettedNodesKeepsVettedPieces` fails without the fix. **Cost:** that of core-3.
 
-In two runs of the original scenario, repair after the loss took no object below 31 vetted pieces. In one of them, 1 of 314 objects had only 14 before that loss, which is unexplained.
+In two runs of the original scenario, repair after the loss took no object below 31 vetted pieces. In one of them, 1 of 314 objects had only 14 before that loss, probably because of [holders-4](holders-4-offline-node-ends-vetted-rule.md).

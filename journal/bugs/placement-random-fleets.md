@@ -10,12 +10,11 @@ state machine through six random changes of a fleet. `-fleets N` runs more seeds
 | A job lowered the health by 1 or 2. | See [placement-2](placement-2-exit-moves-vetted-pieces-to-unvetted-nodes.md). | Targets beyond one cap precede those beyond both. A move that has only the latter still lowers it, but loses no piece. |
 | A repair stopped at 27 vetted pieces in seed 25831, where every further vetted node exceeds both caps. | Such a piece can lower the health by 1, so repair took none. | It takes them up to 29 if its other writes compensate for that and still reach 60. |
 
-**What remains.** Six of 50,000 seeds fail. None loses a piece or a survival rule.
+**What remains.** Four of 50,000 seeds fail. None loses a piece. Any change of the selection changes which seeds show a case.
 
-- 9917, 33618: full nodes leave a segment at 58 no target, but the checker queues it. Its jobs read nothing. Counting the targets in the checker's order could instead skip possible repairs.
-- 8418, 39551, 47907: one owner has most vetted nodes, and the rule of [holders-1](holders-1-new-nodes-remove-owner-cap.md) refuses an upload although the fleet has room.
+- 6997: after the loss of one of two vetted regions, a repair raises 11 vetted pieces only to 25, because the others would exceed both caps and a health of 60 takes precedence.
+- 9917: both caps leave a segment at 58 no target, but the checker queues it, because the nodes could hold a new segment. Its jobs read nothing. Counting the targets in the checker's order could instead skip possible repairs.
+- 47907: one owner has all vetted nodes, and the rule of [holders-1](holders-1-new-nodes-remove-owner-cap.md) refuses an upload although no node is full.
 - 42618: a repair that replaces offline slots ends at 61 instead of 60.
-
-With 90% of the nodes full, a shard refused 3 uploads in 1,500 fleets that selection had accepted, because the two count excess slots in different orders.
 
 **Not covered.** Shared subnets, other settings than the defaults, and moves for vetting.

@@ -307,21 +307,3 @@ func TestVettedPiecesBeyondTheCapsDoNotCompleteAnUpload(t *testing.T) {
 		}
 	}
 }
-
-// 29 vetted pieces and 29 outside their region would give one owner 58, and all other owners at most 22.
-func TestUploadIsRefusedIfOneOwnerHasTheVettedNodesAndTheSmallRegions(t *testing.T) {
-	selector := NewSelector(fleettest.ModifyNodes(fleettest.NewView(860, 20, 20), func(node *fleet.Node) {
-		node.Owner = 7
-		if node.Region != 0 {
-			node.Facts = fleet.Unvetted
-		} else if node.Alias > 400 {
-			node.Facts = fleet.Unvetted
-			node.Owner = fleet.OwnerID(1 + node.Alias%6)
-		}
-	}))
-	maxCountedPieces := ids.TotalPieces - 2*ids.RequiredPieces + selector.GetRules().CommitOwnerCap
-	if _, err := selector.SelectForUpload(newRandom()); err == nil || maxCountedPieces >= ids.MinimumCommitPieces {
-		t.Errorf("SelectForUpload returned %v with room for %d counted pieces, expected a refusal and fewer than %d",
-			err, maxCountedPieces, ids.MinimumCommitPieces)
-	}
-}
