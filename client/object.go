@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -51,6 +53,9 @@ type UpdateOptions struct {
 	// Checksum replaces the object's checksum unless it is zero.
 	Checksum   Checksum
 	Conditions Conditions
+	// IfDate, unless it is zero, must be in the same second as Object.UploadDate, or without one Object.ModifiedAt.
+	// Otherwise Update fails with ErrPreconditionFailed. A cluster below feature version 3 ignores it.
+	IfDate time.Time
 }
 
 // Update changes the attributes of an object without rewriting its content.
@@ -59,6 +64,10 @@ func (client *Client) Update(ctx context.Context, bucket, key string, options Up
 	conditions, err := options.Conditions.toProto()
 	if err = errors.Join(err, options.Attributes.validate()); err != nil {
 		return Object{}, wrapError("update", bucket, key, err)
+	}
+	var ifDateUnixSeconds int64
+	if !options.IfDate.IsZero() {
+		ifDateUnixSeconds = options.IfDate.Unix()
 	}
 	response, err := withTicket(
 		ctx,
@@ -69,15 +78,16 @@ func (client *Client) Update(ctx context.Context, bucket, key string, options Up
 			return commitWrite(ctx, client, write, metadatapb.MetadataClient.UpdateObject,
 				func(applyDeadline int64) *metadatapb.UpdateObjectRequest {
 					return &metadatapb.UpdateObjectRequest{
-						BucketId:        write.bucketID,
-						Key:             key,
-						Ticket:          write.ticket,
-						ApplyDeadline:   applyDeadline,
-						Attributes:      options.Attributes.toProto(),
-						Checksum:        options.Checksum.toProto(),
-						ReplaceMetadata: options.ReplaceMetadata,
-						ReplaceTags:     options.ReplaceTags,
-						Conditions:      conditions,
+						BucketId:          write.bucketID,
+						Key:               key,
+						Ticket:            write.ticket,
+						ApplyDeadline:     applyDeadline,
+						Attributes:        options.Attributes.toProto(),
+						Checksum:          options.Checksum.toProto(),
+						ReplaceMetadata:   options.ReplaceMetadata,
+						ReplaceTags:       options.ReplaceTags,
+						Conditions:        conditions,
+						IfDateUnixSeconds: ifDateUnixSeconds,
 					}
 				})
 		},
@@ -160,14 +170,23 @@ func (client *Client) deleteByShard(
 	group.SetLimit(maxConcurrentShardCalls)
 	sizeLimit := client.shared.newBatchSizeLimit(ctx, len(indexes))
 	defer sizeLimit.removeLimit()
-	for _, shardIndexes := range indexesByShard {
+	var startMutex sync.Mutex // Only one batch holds a permit while it waits for group.
+	startBatches := func(shardIndexes []int) {
+		shardLimit := sizeLimit.newShardLimit()
 		for batch := range slices.Chunk(shardIndexes, objectlimit.MaxDeleteKeys) {
 			batchObjects := convertAll(batch, func(index int) *metadatapb.ObjectToDelete { return objects[index] })
-			finishBatch := sizeLimit.admitBatch(batchObjects)
+			batchContext, finishBatch, err := shardLimit.admitBatch(ctx, batchObjects)
+			if err != nil {
+				for _, index := range batch {
+					results[index] = err
+				}
+				continue
+			}
+			startMutex.Lock()
 			releasePermit := client.shared.acquireBatchPermit(ctx, len(indexes))
 			group.Go(func() error {
 				defer releasePermit()
-				outcomes, err := client.deleteBatch(ctx, bucket, batchObjects)
+				outcomes, err := client.deleteBatch(batchContext, bucket, batchObjects)
 				finishBatch(err)
 				for batchIndex, index := range batch {
 					results[index] = err
@@ -177,8 +196,14 @@ func (client *Client) deleteByShard(
 				}
 				return nil
 			})
+			startMutex.Unlock()
 		}
 	}
+	var shardTasks sync.WaitGroup
+	for _, shardIndexes := range indexesByShard {
+		shardTasks.Go(func() { startBatches(shardIndexes) })
+	}
+	shardTasks.Wait()
 	_ = group.Wait() // The tasks report through results.
 }
 

@@ -78,3 +78,9 @@ func (memory *segmentMemory) releasePieces() {
 		memory.pieces = nil
 	}
 }
+
+func (memory *segmentMemory) suspendUplinkCharge() {
+	if memory.pieces != nil {
+		memory.pieces.uplink.SuspendCharge()
+	}
+}

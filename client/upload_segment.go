@@ -9,6 +9,7 @@ import (
 
 	"github.com/nimbara/nimbara/internal/model/objecterror"
 	"github.com/nimbara/nimbara/internal/rpc/admission"
+	"github.com/nimbara/nimbara/internal/rpc/router"
 	"github.com/nimbara/nimbara/internal/rpc/transfer"
 	"github.com/nimbara/nimbara/proto/metadatapb"
 )
@@ -60,6 +61,7 @@ func (upload *upload) beginSegment(
 	var target location
 	client, key := upload.client, upload.request.key
 	ctx = withRateLimitPause(ctx, memory.yieldMemory)
+	ctx = router.WithOutageObserver(ctx, memory.suspendUplinkCharge)
 	begin, err := withKey(
 		ctx,
 		client,
@@ -81,6 +83,9 @@ func (upload *upload) beginSegment(
 	)
 	if err == nil {
 		err = upload.pinTarget(target)
+	}
+	if err == nil {
+		err = memory.pieces.uplink.ResumeCharge(ctx)
 	}
 	if err != nil {
 		return write, nil, err

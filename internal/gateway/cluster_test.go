@@ -88,6 +88,7 @@ func TestGateway(t *testing.T) {
 				"ModifiedAtIsTheTimeOfTheCompletion":    testModifiedAtIsTheTimeOfTheCompletion,
 				"InvalidKeysAndSourcesAreRefused":       testInvalidKeysAndSourcesAreRefused,
 				"PresignedEmptyBodyIsEnforced":          testPresignedEmptyBodyIsEnforced,
+				"SelfCopyChecksTheDateAtomically":       testSelfCopyChecksTheDateAtomically,
 				"SelfCopySurvivesAnOverwrite":           testSelfCopySurvivesAnOverwrite,
 				"DotIsAValidKey":                        testDotIsAValidKey,
 				"MetadataCountsTowardTheQuota":          testMetadataCountsTowardTheQuota,

@@ -170,8 +170,8 @@ func (cluster *clusterBackend) copyToOtherKey(
 	return object, err
 }
 
-// updateInPlace stores no piece. It starts again if the version that it has read is overwritten,
-// which is no failure of a condition that the request has.
+// updateInPlace stores no piece. It starts again if the version that it has read is overwritten
+// or gets another date, which need not fail a condition that the request has.
 func (cluster *clusterBackend) updateInPlace(
 	request *request, source copySource, changes client.UpdateOptions,
 ) (object client.Object, err error) {
@@ -211,6 +211,9 @@ func (cluster *clusterBackend) updateCurrentVersion(
 		return client.Object{}, err
 	}
 	changes.Conditions.IfVersion = object.Version
+	if source.conditions.ifUnmodifiedSince != nil || source.conditions.ifModifiedSince != nil {
+		changes.IfDate = getLastModified(object) // Another update changes the date and keeps the version.
+	}
 	updated, err := request.getClient().Update(request.ctx, source.bucket, source.key, changes)
 	if errors.Is(err, client.ErrPreconditionFailed) && object.Version != "" &&
 		meetsWriteConditions(object, changes.Conditions) {

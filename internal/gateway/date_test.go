@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 
 	"github.com/nimbara/nimbara/internal/base/testcheck"
 )
@@ -153,4 +154,30 @@ func testDateDiffersFromThatOfADeletedVersion(t *testing.T, f *fixture) {
 	waitForNextSecond(t)
 	f.completeUpload(t, completion)
 	f.checkModifiedSince(t, deletedDate, content)
+}
+
+func testSelfCopyChecksTheDateAtomically(t *testing.T, f *fixture) {
+	const copyCount = 8
+	f.put(t, "object", nil)
+	date := f.getListedDate(t, "object")
+	waitForNextSecond(t)
+	results := make(chan error, copyCount)
+	for range copyCount {
+		go func() {
+			_, err := f.s3.CopyObject(t.Context(), &s3.CopyObjectInput{
+				Bucket: f.bucket, Key: new("object"), CopySource: new(*f.bucket + "/object"),
+				MetadataDirective: types.MetadataDirectiveReplace, CopySourceIfUnmodifiedSince: &date,
+			})
+			results <- err
+		}()
+	}
+	successCount := 0
+	for range copyCount {
+		if err := <-results; err == nil {
+			successCount++
+		} else {
+			checkErrorCode(t, err, "PreconditionFailed")
+		}
+	}
+	checkEqual(t, "count of successful copies", successCount, 1)
 }

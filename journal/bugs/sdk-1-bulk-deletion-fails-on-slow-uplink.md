@@ -12,4 +12,5 @@ for its rate limit would then block those of other credentials.
 50,000 keys were answered in 33 s.
 
 **Cost.** A call deletes at most 256 KiB of keys in two round trips and a commit, and needs one more timeout to fail in an outage.
-A program that runs many large calls at once must limit them itself.
+A program that runs many large calls at once must limit them itself. The handling of an outage caused
+[permits-3](permits-3-unavailable-shard-fails-other-deletions.md), whose fix changed it.

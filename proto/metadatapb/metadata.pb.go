@@ -2146,8 +2146,11 @@ type UpdateObjectRequest struct {
 	// If set, replaces the checksum.
 	Checksum      *Checksum `protobuf:"bytes,8,opt,name=checksum,proto3" json:"checksum,omitempty"`
 	ApplyDeadline int64     `protobuf:"varint,9,opt,name=apply_deadline,json=applyDeadline,proto3" json:"apply_deadline,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Unless 0, a condition on the second of the object's upload date, or without one of its
+	// modification time. It is ignored below feature version 3.
+	IfDateUnixSeconds int64 `protobuf:"varint,10,opt,name=if_date_unix_seconds,json=ifDateUnixSeconds,proto3" json:"if_date_unix_seconds,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *UpdateObjectRequest) Reset() {
@@ -2239,6 +2242,13 @@ func (x *UpdateObjectRequest) GetChecksum() *Checksum {
 func (x *UpdateObjectRequest) GetApplyDeadline() int64 {
 	if x != nil {
 		return x.ApplyDeadline
+	}
+	return 0
+}
+
+func (x *UpdateObjectRequest) GetIfDateUnixSeconds() int64 {
+	if x != nil {
+		return x.IfDateUnixSeconds
 	}
 	return 0
 }
@@ -3582,7 +3592,7 @@ const file_metadatapb_metadata_proto_rawDesc = "" +
 	"\aobjects\x18\x03 \x03(\v2#.nimbara.metadata.v1.ObjectToDeleteR\aobjects\x12%\n" +
 	"\x0eapply_deadline\x18\x04 \x01(\x03R\rapplyDeadline\"W\n" +
 	"\x15DeleteObjectsResponse\x12>\n" +
-	"\boutcomes\x18\x01 \x03(\x0e2\".nimbara.metadata.v1.DeleteOutcomeR\boutcomes\"\x8e\x03\n" +
+	"\boutcomes\x18\x01 \x03(\x0e2\".nimbara.metadata.v1.DeleteOutcomeR\boutcomes\"\xbf\x03\n" +
 	"\x13UpdateObjectRequest\x12\x1b\n" +
 	"\tbucket_id\x18\x01 \x01(\x04R\bbucketId\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x16\n" +
@@ -3596,7 +3606,9 @@ const file_metadatapb_metadata_proto_rawDesc = "" +
 	"conditions\x18\a \x01(\v2\x1f.nimbara.metadata.v1.ConditionsR\n" +
 	"conditions\x129\n" +
 	"\bchecksum\x18\b \x01(\v2\x1d.nimbara.metadata.v1.ChecksumR\bchecksum\x12%\n" +
-	"\x0eapply_deadline\x18\t \x01(\x03R\rapplyDeadline\"K\n" +
+	"\x0eapply_deadline\x18\t \x01(\x03R\rapplyDeadline\x12/\n" +
+	"\x14if_date_unix_seconds\x18\n" +
+	" \x01(\x03R\x11ifDateUnixSeconds\"K\n" +
 	"\x14UpdateObjectResponse\x123\n" +
 	"\x06object\x18\x01 \x01(\v2\x1b.nimbara.metadata.v1.ObjectR\x06object\"\xff\x01\n" +
 	"\x13CreateUploadRequest\x12\x1b\n" +

@@ -790,8 +790,10 @@ type UpdateObject struct {
 	ReplaceTags     bool                   `protobuf:"varint,3,opt,name=replace_tags,json=replaceTags,proto3" json:"replace_tags,omitempty"`
 	Conditions      *metadatapb.Conditions `protobuf:"bytes,4,opt,name=conditions,proto3" json:"conditions,omitempty"`
 	Checksum        *metadatapb.Checksum   `protobuf:"bytes,5,opt,name=checksum,proto3" json:"checksum,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// As in UpdateObjectRequest.
+	IfDateUnixSeconds int64 `protobuf:"varint,6,opt,name=if_date_unix_seconds,json=ifDateUnixSeconds,proto3" json:"if_date_unix_seconds,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *UpdateObject) Reset() {
@@ -857,6 +859,13 @@ func (x *UpdateObject) GetChecksum() *metadatapb.Checksum {
 		return x.Checksum
 	}
 	return nil
+}
+
+func (x *UpdateObject) GetIfDateUnixSeconds() int64 {
+	if x != nil {
+		return x.IfDateUnixSeconds
+	}
+	return 0
 }
 
 // The upload's ID is that of the mutation.
@@ -1880,7 +1889,7 @@ const file_shardpb_commands_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12?\n" +
 	"\n" +
 	"conditions\x18\x02 \x01(\v2\x1f.nimbara.metadata.v1.ConditionsR\n" +
-	"conditions\"\x99\x02\n" +
+	"conditions\"\xca\x02\n" +
 	"\fUpdateObject\x12?\n" +
 	"\n" +
 	"attributes\x18\x01 \x01(\v2\x1f.nimbara.metadata.v1.AttributesR\n" +
@@ -1890,7 +1899,8 @@ const file_shardpb_commands_proto_rawDesc = "" +
 	"\n" +
 	"conditions\x18\x04 \x01(\v2\x1f.nimbara.metadata.v1.ConditionsR\n" +
 	"conditions\x129\n" +
-	"\bchecksum\x18\x05 \x01(\v2\x1d.nimbara.metadata.v1.ChecksumR\bchecksum\"\xb8\x01\n" +
+	"\bchecksum\x18\x05 \x01(\v2\x1d.nimbara.metadata.v1.ChecksumR\bchecksum\x12/\n" +
+	"\x14if_date_unix_seconds\x18\x06 \x01(\x03R\x11ifDateUnixSeconds\"\xb8\x01\n" +
 	"\fCreateUpload\x12?\n" +
 	"\n" +
 	"attributes\x18\x01 \x01(\v2\x1f.nimbara.metadata.v1.AttributesR\n" +

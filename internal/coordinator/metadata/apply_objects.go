@@ -2,6 +2,8 @@ package metadata
 
 import (
 	"bytes"
+	"cmp"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -141,6 +143,10 @@ func (apply *applier) updateObject(mutation *shardpb.Mutation, update *shardpb.U
 	}
 	if row == nil {
 		return nil, reject(shardpb.Rejection_REJECTION_OBJECT_NOT_FOUND, "no object to update")
+	}
+	date := time.Unix(0, cmp.Or(row.GetObject().GetUploadDateUnixNanos(), row.GetObject().GetModifiedUnixNanos()))
+	if expected := update.GetIfDateUnixSeconds(); expected != 0 && expected != date.Unix() {
+		return nil, reject(shardpb.Rejection_REJECTION_PRECONDITION_FAILED, "date is %d, expected %d", date.Unix(), expected)
 	}
 	attributes := &metadatapb.Attributes{}
 	proto.Merge(attributes, row.GetObject().GetAttributes())

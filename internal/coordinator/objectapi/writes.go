@@ -174,6 +174,9 @@ func (server *Server) UpdateObject(
 		Conditions:      request.GetConditions(),
 		Checksum:        request.GetChecksum(),
 	}}
+	if scope.group.GetFeatureVersion() >= feature.Version3 {
+		operation.UpdateObject.IfDateUnixSeconds = request.GetIfDateUnixSeconds()
+	}
 	result, err := proposeBeforeDeadline(ctx, scope, issued, request, &shardpb.Mutation{Operation: operation})
 	if err != nil {
 		return nil, err

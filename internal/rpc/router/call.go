@@ -27,6 +27,14 @@ const (
 // ErrClosed is returned after Close.
 var ErrClosed = errors.New("the router is closed")
 
+type outageObserverKey struct{}
+
+// WithOutageObserver returns a context whose calls run reportOutage, in their own goroutine, before each retry
+// at maxRetryDelay. Their attempts have then failed repeatedly, so they wait for a leader and not for the link.
+func WithOutageObserver(ctx context.Context, reportOutage func()) context.Context {
+	return context.WithValue(ctx, outageObserverKey{}, reportOutage)
+}
+
 // Call runs call against the leader of group until it succeeds, fails with an
 // error other than rpcerror.ErrUnavailable, or ctx ends. call must be idempotent.
 // ErrOverloaded is retried a limited number of times.
@@ -77,7 +85,8 @@ func callWithRetry[R any](ctx context.Context, router *Router,
 			err = fmt.Errorf("%w (%s)", err, router.pollError.Error())
 		}
 		var replaced <-chan struct{}
-		if !router.hasPolledAll {
+		hasPolledAll := router.hasPolledAll
+		if !hasPolledAll {
 			err = cmp.Or(err, errors.New("not every coordinator has been asked for its cluster incarnation yet"))
 			replaced = router.updated
 		}
@@ -99,6 +108,10 @@ func callWithRetry[R any](ctx context.Context, router *Router,
 			if !isTransient(err) {
 				return zero, err
 			}
+		}
+		reportOutage, hasObserver := ctx.Value(outageObserverKey{}).(func())
+		if hasObserver && hasPolledAll && delay == maxRetryDelay {
+			reportOutage()
 		}
 		router.requestRefresh()
 		select {
