@@ -29,3 +29,12 @@ command then gave:
 | Download, 32 MiB | 62.9, 64.4, 61.9 | 58.9, 57.4, 58.0 | -8% |
 
 Only the ranges of the last row do not overlap. It is not known which fix causes that.
+
+## Repair
+
+[holders-4](bugs/holders-4-offline-node-ends-vetted-rule.md) to holders-7 change the selection of targets. One run before them and one after, on a
+shared machine, repaired 169.3 and 169.5 segments a second. The limit sets that rate, so this shows only that they waste no bandwidth.
+
+```sh
+nimbara-lab storm --nodes 140 --segments 3000 --calm 3s --uploads 20 --downloads 60 --bandwidth-limit 10MB
+```
