@@ -7,6 +7,7 @@ import (
 
 	"github.com/nimbara/nimbara/internal/model/fleet"
 	"github.com/nimbara/nimbara/internal/model/rpcerror"
+	"github.com/nimbara/nimbara/internal/model/settings"
 )
 
 var errFleetLeaseExpired = fmt.Errorf("writes are refused, because too few nodes have been in contact "+
@@ -16,20 +17,31 @@ var errFleetLeaseExpired = fmt.Errorf("writes are refused, because too few nodes
 // writes of coordinators that a restore or an override has superseded without reaching them.
 type fleetLease struct {
 	fleet fleet.Source
-	// expiresAt is nil before the first extension.
-	expiresAt atomic.Pointer[time.Time]
+	// grant is nil before the first extension.
+	grant atomic.Pointer[leaseGrant]
 }
 
-// extendUntil must not be called concurrently.
-func (lease *fleetLease) extendUntil(expiresAt time.Time) {
-	if previous := lease.expiresAt.Load(); previous == nil || expiresAt.After(*previous) {
-		lease.expiresAt.Store(&expiresAt)
+type leaseGrant struct {
+	requestedAt time.Time
+	duration    time.Duration
+}
+
+// getExpiry limits grant to the current node.offline_timeout, because an unlock waits only for that long.
+func (lease *fleetLease) getExpiry(grant leaseGrant) time.Time {
+	view, _ := lease.fleet.GetView()
+	return grant.requestedAt.Add(min(grant.duration, settings.NodeOfflineTimeout.Get(view.Settings)))
+}
+
+// recordGrant must not be called concurrently.
+func (lease *fleetLease) recordGrant(grant leaseGrant) {
+	if previous := lease.grant.Load(); previous == nil || lease.getExpiry(grant).After(lease.getExpiry(*previous)) {
+		lease.grant.Store(&grant)
 	}
 }
 
 func (lease *fleetLease) getRemaining() time.Duration {
-	if expiresAt := lease.expiresAt.Load(); expiresAt != nil {
-		return time.Until(*expiresAt)
+	if grant := lease.grant.Load(); grant != nil {
+		return time.Until(lease.getExpiry(*grant))
 	}
 	return 0
 }

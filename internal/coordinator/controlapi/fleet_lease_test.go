@@ -50,6 +50,26 @@ func TestWritesNeedTheHeartbeatsOfTheFleet(t *testing.T) {
 	})
 }
 
+func TestLowerOfflineTimeoutShortensTheLease(t *testing.T) {
+	f := newFixture(t, controltest.Options{})
+	f.allowLoopbackNodes("1s")
+	key := f.createCustomer("owner")
+	bucket := f.createBucket(key, "photos", nil)
+	node, listener := f.joinNode()
+	testcheck.WaitUntil(t, "a heartbeat is accepted", func() bool {
+		_, err := node.sendHeartbeat(t, listener, 1)
+		return err == nil
+	})
+	f.waitForRefusedWrites(key, bucket)
+
+	f.allowLoopbackNodes("12h")
+	testcheck.WaitUntil(t, "the old heartbeat allows writes under the higher timeout", func() bool {
+		return errors.Join(f.authorizeWrite(f.Leader, key, bucket), f.authorizeWrite(f.Follower, key, bucket)) == nil
+	})
+	f.allowLoopbackNodes("1s")
+	f.waitForRefusedWrites(key, bucket)
+}
+
 // emptyNode has no piece, and verifies the orders of gets with key.
 type emptyNode struct {
 	piecerpc.Handler

@@ -105,7 +105,7 @@ func (forwarder *heartbeatForwarder) forwardBatches(ctx context.Context) {
 		if forwarder.isFailing {
 			return
 		}
-		forwarder.lease.extendUntil(sentAt.Add(getLeaseDuration(response)))
+		forwarder.lease.recordGrant(leaseGrant{requestedAt: sentAt, duration: getLeaseDuration(response)})
 		for _, alias := range batch.Aliases {
 			delete(forwarder.duplicates, ids.NodeAlias(alias))
 		}
