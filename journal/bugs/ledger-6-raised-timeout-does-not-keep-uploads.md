@@ -7,8 +7,6 @@ A model that tested the product found it. An upload lost its parts after the old
 **Fix.** From feature version 3, the rows have the time of the last activity, and a sweep applies the present timeout if it ends
 later. A lowered timeout applies from the next part, so that a mistyped one deletes nothing at once.
 
-The time for which deleted data counts toward a quota is still fixed at the deletion. It is an estimate, and deletes nothing.
-
 **Test.** `TestRaisedTimeoutAppliesToIdleStreamsAndUploads`.
 
 **Cost.** Up to 10 bytes in the row of each stream and upload.

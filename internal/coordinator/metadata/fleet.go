@@ -115,7 +115,13 @@ func (apply *applier) applyFleetDelta(delta *shardpb.FleetDelta) (*shardpb.Resul
 		(row.MustSurviveUnvetted && !apply.rules.MustSurviveUnvetted) {
 		row.SurvivalRulesSince = int64(apply.now)
 	}
+	previousTrashLifetime := apply.trashLifetime
 	apply.setFleet(apply.nodes, row, nodes)
+	if apply.featureVersion >= feature.Version3 && apply.trashLifetime < previousTrashLifetime {
+		if err := apply.shortenTrashExpiries(); err != nil {
+			return nil, err
+		}
+	}
 	return &shardpb.Result{FleetEpoch: row.GetEpoch()}, writeRow(apply.store, fleetKey, row)
 }
 

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"math"
 	"time"
 
 	"github.com/nimbara/nimbara/internal/model/clustertime"
@@ -47,7 +48,7 @@ func (apply *applier) deleteSegment(id ids.SegmentID) error {
 		if err != nil {
 			return err
 		}
-		if err := apply.addTrash(deleted.GetAccount(), deleted.GetPlaintextSize()); err != nil {
+		if err := apply.addTrash(deleted.GetAccount(), uint64(deleted.GetPlaintextSize())); err != nil {
 			return err
 		}
 	}
@@ -55,9 +56,39 @@ func (apply *applier) deleteSegment(id ids.SegmentID) error {
 	return nil
 }
 
-func (apply *applier) addTrash(account ids.AccountID, byteCount uint32) error {
+// getTrashExpiry returns the expiry of a segment that the entry deletes.
+func (apply *applier) getTrashExpiry() clustertime.Time {
 	interval := clustertime.Time(max(apply.trashLifetime/trashRowsPerAccount, time.Nanosecond))
-	expiresAt := (apply.addTimeout(apply.trashLifetime)/interval + 1) * interval
+	return (apply.addTimeout(apply.trashLifetime)/interval + 1) * interval
+}
+
+// shortenTrashExpiries applies a lowered trashLifetime to the existing rows. Nodes collect and purge by the
+// current settings, so the pieces of an earlier deletion last no longer than those of a deletion now.
+func (apply *applier) shortenTrashExpiries() error {
+	rows, _, err := readPrefix(apply.store, []byte{tableTrash}, math.MaxInt)
+	if err != nil {
+		return err
+	}
+	for _, row := range rows {
+		expiresAt := clustertime.Time(binary.BigEndian.Uint64(row.key[trashKeySize-8:]))
+		if expiresAt <= apply.getTrashExpiry() {
+			continue
+		}
+		trash, err := decodeRow[shardpb.TrashRow](row.key, row.value)
+		if err != nil {
+			return err
+		}
+		apply.store.Delete(row.key)
+		apply.store.Delete(makeTimerKey(expiresAt, timerTrashExpiry, row.key))
+		if err := apply.addTrash(ids.AccountID(binary.BigEndian.Uint64(row.key[1:])), trash.GetByteCount()); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (apply *applier) addTrash(account ids.AccountID, byteCount uint64) error {
+	expiresAt := apply.getTrashExpiry()
 	key := binary.BigEndian.AppendUint64([]byte{tableTrash}, uint64(account))
 	key = binary.BigEndian.AppendUint64(key, uint64(expiresAt))
 	row, err := readRow[shardpb.TrashRow](apply.store, key)
@@ -67,5 +98,5 @@ func (apply *applier) addTrash(account ids.AccountID, byteCount uint32) error {
 	if row == nil {
 		apply.store.Set(makeTimerKey(expiresAt, timerTrashExpiry, key), nil)
 	}
-	return writeRow(apply.store, key, &shardpb.TrashRow{ByteCount: row.GetByteCount() + uint64(byteCount)})
+	return writeRow(apply.store, key, &shardpb.TrashRow{ByteCount: row.GetByteCount() + byteCount})
 }
