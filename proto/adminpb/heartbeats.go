@@ -12,11 +12,15 @@ const maxForwardingDelay = time.Second
 
 // HasAllHeartbeatsSince reports whether each reachable node has had a heartbeat answered after controlTime.
 func (x *ListNodesResponse) HasAllHeartbeatsSince(controlTime int64) bool {
-	maxAge := time.Duration(x.ControlTime-controlTime) - maxForwardingDelay
 	return !slices.ContainsFunc(x.Nodes, func(node *NodeStatus) bool {
-		isCurrent := node.HasHeartbeat && time.Duration(node.HeartbeatAge) < maxAge
-		return !isCurrent && fleet.Facts(node.Record.GetFacts()).IsReachable()
+		return !x.HasHeartbeatSince(node, controlTime) && fleet.Facts(node.Record.GetFacts()).IsReachable()
 	})
+}
+
+// HasHeartbeatSince reports whether node, one of x.Nodes, has had a heartbeat answered after controlTime.
+func (x *ListNodesResponse) HasHeartbeatSince(node *NodeStatus, controlTime int64) bool {
+	maxAge := time.Duration(x.ControlTime-controlTime) - maxForwardingDelay
+	return node.HasHeartbeat && time.Duration(node.HeartbeatAge) < maxAge
 }
 
 // HasMassOutage reports whether over a third of the nodes that have not left are offline.

@@ -170,9 +170,13 @@ type NodeRecord struct {
 	IsRetired bool         `protobuf:"varint,41,opt,name=is_retired,json=isRetired,proto3" json:"is_retired,omitempty"`
 	Profile   *NodeProfile `protobuf:"bytes,50,opt,name=profile,proto3" json:"profile,omitempty"`
 	// The JoinToken.digest that admitted the node. Empty if it joined at feature version 1.
-	TokenDigest   string `protobuf:"bytes,60,opt,name=token_digest,json=tokenDigest,proto3" json:"token_digest,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	TokenDigest string `protobuf:"bytes,60,opt,name=token_digest,json=tokenDigest,proto3" json:"token_digest,omitempty"`
+	// From feature version 3: the rotations of the node's key that key_version does not include yet,
+	// and the time since which heartbeat replies carry the next key.
+	PendingKeyCount  uint32 `protobuf:"varint,70,opt,name=pending_key_count,json=pendingKeyCount,proto3" json:"pending_key_count,omitempty"`
+	NextKeyCreatedAt int64  `protobuf:"varint,71,opt,name=next_key_created_at,json=nextKeyCreatedAt,proto3" json:"next_key_created_at,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *NodeRecord) Reset() {
@@ -378,6 +382,20 @@ func (x *NodeRecord) GetTokenDigest() string {
 		return x.TokenDigest
 	}
 	return ""
+}
+
+func (x *NodeRecord) GetPendingKeyCount() uint32 {
+	if x != nil {
+		return x.PendingKeyCount
+	}
+	return 0
+}
+
+func (x *NodeRecord) GetNextKeyCreatedAt() int64 {
+	if x != nil {
+		return x.NextKeyCreatedAt
+	}
+	return 0
 }
 
 // What a node's heartbeats show about it.
@@ -1378,7 +1396,7 @@ var File_controlpb_records_proto protoreflect.FileDescriptor
 
 const file_controlpb_records_proto_rawDesc = "" +
 	"\n" +
-	"\x17controlpb/records.proto\x12\x12nimbara.control.v1\"\xba\x06\n" +
+	"\x17controlpb/records.proto\x12\x12nimbara.control.v1\"\x95\a\n" +
 	"\n" +
 	"NodeRecord\x12\x14\n" +
 	"\x05alias\x18\x01 \x01(\rR\x05alias\x12\x0e\n" +
@@ -1413,7 +1431,9 @@ const file_controlpb_records_proto_rawDesc = "" +
 	"\n" +
 	"is_retired\x18) \x01(\bR\tisRetired\x129\n" +
 	"\aprofile\x182 \x01(\v2\x1f.nimbara.control.v1.NodeProfileR\aprofile\x12!\n" +
-	"\ftoken_digest\x18< \x01(\tR\vtokenDigest\"\x8a\x01\n" +
+	"\ftoken_digest\x18< \x01(\tR\vtokenDigest\x12*\n" +
+	"\x11pending_key_count\x18F \x01(\rR\x0fpendingKeyCount\x12-\n" +
+	"\x13next_key_created_at\x18G \x01(\x03R\x10nextKeyCreatedAt\"\x8a\x01\n" +
 	"\vNodeProfile\x12%\n" +
 	"\x0epayout_address\x18\x01 \x01(\tR\rpayoutAddress\x12\x18\n" +
 	"\acontact\x18\x02 \x01(\tR\acontact\x12\x18\n" +

@@ -33,6 +33,7 @@ type Command struct {
 	//	*Command_RecordChange
 	//	*Command_LockAccess
 	//	*Command_UnlockAccess
+	//	*Command_ActivateNodeKeys
 	Operation     isCommand_Operation `protobuf_oneof:"operation"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -129,6 +130,15 @@ func (x *Command) GetUnlockAccess() *UnlockAccessRequest {
 	return nil
 }
 
+func (x *Command) GetActivateNodeKeys() *ActivateNodeKeys {
+	if x != nil {
+		if x, ok := x.Operation.(*Command_ActivateNodeKeys); ok {
+			return x.ActivateNodeKeys
+		}
+	}
+	return nil
+}
+
 type isCommand_Operation interface {
 	isCommand_Operation()
 }
@@ -157,6 +167,10 @@ type Command_UnlockAccess struct {
 	UnlockAccess *UnlockAccessRequest `protobuf:"bytes,6,opt,name=unlock_access,json=unlockAccess,proto3,oneof"`
 }
 
+type Command_ActivateNodeKeys struct {
+	ActivateNodeKeys *ActivateNodeKeys `protobuf:"bytes,7,opt,name=activate_node_keys,json=activateNodeKeys,proto3,oneof"`
+}
+
 func (*Command_RevokeCertificate) isCommand_Operation() {}
 
 func (*Command_StartRotation) isCommand_Operation() {}
@@ -168,6 +182,8 @@ func (*Command_RecordChange) isCommand_Operation() {}
 func (*Command_LockAccess) isCommand_Operation() {}
 
 func (*Command_UnlockAccess) isCommand_Operation() {}
+
+func (*Command_ActivateNodeKeys) isCommand_Operation() {}
 
 // Applies to every past and future certificate with this role and name.
 type Revocation struct {
@@ -805,6 +821,104 @@ func (x *AdvanceRotation) GetDefersActivation() bool {
 	return false
 }
 
+// Makes the next key of each node current.
+type ActivateNodeKeys struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Keys          []*NextNodeKey         `protobuf:"bytes,1,rep,name=keys,proto3" json:"keys,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ActivateNodeKeys) Reset() {
+	*x = ActivateNodeKeys{}
+	mi := &file_securitypb_security_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ActivateNodeKeys) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ActivateNodeKeys) ProtoMessage() {}
+
+func (x *ActivateNodeKeys) ProtoReflect() protoreflect.Message {
+	mi := &file_securitypb_security_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ActivateNodeKeys.ProtoReflect.Descriptor instead.
+func (*ActivateNodeKeys) Descriptor() ([]byte, []int) {
+	return file_securitypb_security_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *ActivateNodeKeys) GetKeys() []*NextNodeKey {
+	if x != nil {
+		return x.Keys
+	}
+	return nil
+}
+
+type NextNodeKey struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Alias uint32                 `protobuf:"varint,1,opt,name=alias,proto3" json:"alias,omitempty"`
+	// NodeRecord.next_key_created_at. A key with another one is unchanged.
+	CreatedAt     int64 `protobuf:"varint,2,opt,name=created_at,json=createdAt,proto3" json:"created_at,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *NextNodeKey) Reset() {
+	*x = NextNodeKey{}
+	mi := &file_securitypb_security_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NextNodeKey) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NextNodeKey) ProtoMessage() {}
+
+func (x *NextNodeKey) ProtoReflect() protoreflect.Message {
+	mi := &file_securitypb_security_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NextNodeKey.ProtoReflect.Descriptor instead.
+func (*NextNodeKey) Descriptor() ([]byte, []int) {
+	return file_securitypb_security_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *NextNodeKey) GetAlias() uint32 {
+	if x != nil {
+		return x.Alias
+	}
+	return 0
+}
+
+func (x *NextNodeKey) GetCreatedAt() int64 {
+	if x != nil {
+		return x.CreatedAt
+	}
+	return 0
+}
+
 type GetOrderKeysRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -813,7 +927,7 @@ type GetOrderKeysRequest struct {
 
 func (x *GetOrderKeysRequest) Reset() {
 	*x = GetOrderKeysRequest{}
-	mi := &file_securitypb_security_proto_msgTypes[13]
+	mi := &file_securitypb_security_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -825,7 +939,7 @@ func (x *GetOrderKeysRequest) String() string {
 func (*GetOrderKeysRequest) ProtoMessage() {}
 
 func (x *GetOrderKeysRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_securitypb_security_proto_msgTypes[13]
+	mi := &file_securitypb_security_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -838,7 +952,7 @@ func (x *GetOrderKeysRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetOrderKeysRequest.ProtoReflect.Descriptor instead.
 func (*GetOrderKeysRequest) Descriptor() ([]byte, []int) {
-	return file_securitypb_security_proto_rawDescGZIP(), []int{13}
+	return file_securitypb_security_proto_rawDescGZIP(), []int{15}
 }
 
 // One call by role admin that may have changed the cluster.
@@ -859,7 +973,7 @@ type AdminChange struct {
 
 func (x *AdminChange) Reset() {
 	*x = AdminChange{}
-	mi := &file_securitypb_security_proto_msgTypes[14]
+	mi := &file_securitypb_security_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -871,7 +985,7 @@ func (x *AdminChange) String() string {
 func (*AdminChange) ProtoMessage() {}
 
 func (x *AdminChange) ProtoReflect() protoreflect.Message {
-	mi := &file_securitypb_security_proto_msgTypes[14]
+	mi := &file_securitypb_security_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -884,7 +998,7 @@ func (x *AdminChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdminChange.ProtoReflect.Descriptor instead.
 func (*AdminChange) Descriptor() ([]byte, []int) {
-	return file_securitypb_security_proto_rawDescGZIP(), []int{14}
+	return file_securitypb_security_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *AdminChange) GetId() []byte {
@@ -937,7 +1051,7 @@ type RecordChangeResponse struct {
 
 func (x *RecordChangeResponse) Reset() {
 	*x = RecordChangeResponse{}
-	mi := &file_securitypb_security_proto_msgTypes[15]
+	mi := &file_securitypb_security_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -949,7 +1063,7 @@ func (x *RecordChangeResponse) String() string {
 func (*RecordChangeResponse) ProtoMessage() {}
 
 func (x *RecordChangeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_securitypb_security_proto_msgTypes[15]
+	mi := &file_securitypb_security_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -962,7 +1076,7 @@ func (x *RecordChangeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordChangeResponse.ProtoReflect.Descriptor instead.
 func (*RecordChangeResponse) Descriptor() ([]byte, []int) {
-	return file_securitypb_security_proto_rawDescGZIP(), []int{15}
+	return file_securitypb_security_proto_rawDescGZIP(), []int{17}
 }
 
 type ListChangesRequest struct {
@@ -974,7 +1088,7 @@ type ListChangesRequest struct {
 
 func (x *ListChangesRequest) Reset() {
 	*x = ListChangesRequest{}
-	mi := &file_securitypb_security_proto_msgTypes[16]
+	mi := &file_securitypb_security_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -986,7 +1100,7 @@ func (x *ListChangesRequest) String() string {
 func (*ListChangesRequest) ProtoMessage() {}
 
 func (x *ListChangesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_securitypb_security_proto_msgTypes[16]
+	mi := &file_securitypb_security_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -999,7 +1113,7 @@ func (x *ListChangesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListChangesRequest.ProtoReflect.Descriptor instead.
 func (*ListChangesRequest) Descriptor() ([]byte, []int) {
-	return file_securitypb_security_proto_rawDescGZIP(), []int{16}
+	return file_securitypb_security_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ListChangesRequest) GetAfterId() []byte {
@@ -1019,7 +1133,7 @@ type ListChangesResponse struct {
 
 func (x *ListChangesResponse) Reset() {
 	*x = ListChangesResponse{}
-	mi := &file_securitypb_security_proto_msgTypes[17]
+	mi := &file_securitypb_security_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1031,7 +1145,7 @@ func (x *ListChangesResponse) String() string {
 func (*ListChangesResponse) ProtoMessage() {}
 
 func (x *ListChangesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_securitypb_security_proto_msgTypes[17]
+	mi := &file_securitypb_security_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1044,7 +1158,7 @@ func (x *ListChangesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListChangesResponse.ProtoReflect.Descriptor instead.
 func (*ListChangesResponse) Descriptor() ([]byte, []int) {
-	return file_securitypb_security_proto_rawDescGZIP(), []int{17}
+	return file_securitypb_security_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ListChangesResponse) GetChanges() []*AdminChange {
@@ -1058,7 +1172,7 @@ var File_securitypb_security_proto protoreflect.FileDescriptor
 
 const file_securitypb_security_proto_rawDesc = "" +
 	"\n" +
-	"\x19securitypb/security.proto\x12\x13nimbara.security.v1\"\xe6\x03\n" +
+	"\x19securitypb/security.proto\x12\x13nimbara.security.v1\"\xbd\x04\n" +
 	"\aCommand\x12P\n" +
 	"\x12revoke_certificate\x18\x01 \x01(\v2\x1f.nimbara.security.v1.RevocationH\x00R\x11revokeCertificate\x12K\n" +
 	"\x0estart_rotation\x18\x02 \x01(\v2\".nimbara.security.v1.StartRotationH\x00R\rstartRotation\x12Q\n" +
@@ -1066,7 +1180,8 @@ const file_securitypb_security_proto_rawDesc = "" +
 	"\rrecord_change\x18\x04 \x01(\v2 .nimbara.security.v1.AdminChangeH\x00R\frecordChange\x12B\n" +
 	"\vlock_access\x18\x05 \x01(\v2\x1f.nimbara.security.v1.AccessLockH\x00R\n" +
 	"lockAccess\x12O\n" +
-	"\runlock_access\x18\x06 \x01(\v2(.nimbara.security.v1.UnlockAccessRequestH\x00R\funlockAccessB\v\n" +
+	"\runlock_access\x18\x06 \x01(\v2(.nimbara.security.v1.UnlockAccessRequestH\x00R\funlockAccess\x12U\n" +
+	"\x12activate_node_keys\x18\a \x01(\v2%.nimbara.security.v1.ActivateNodeKeysH\x00R\x10activateNodeKeysB\v\n" +
 	"\toperation\"S\n" +
 	"\n" +
 	"Revocation\x12\x12\n" +
@@ -1111,7 +1226,13 @@ const file_securitypb_security_proto_rawDesc = "" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x12\x14\n" +
 	"\x05grace\x18\x02 \x01(\x03R\x05grace\">\n" +
 	"\x0fAdvanceRotation\x12+\n" +
-	"\x11defers_activation\x18\x01 \x01(\bR\x10defersActivation\"\x15\n" +
+	"\x11defers_activation\x18\x01 \x01(\bR\x10defersActivation\"H\n" +
+	"\x10ActivateNodeKeys\x124\n" +
+	"\x04keys\x18\x01 \x03(\v2 .nimbara.security.v1.NextNodeKeyR\x04keys\"B\n" +
+	"\vNextNodeKey\x12\x14\n" +
+	"\x05alias\x18\x01 \x01(\rR\x05alias\x12\x1d\n" +
+	"\n" +
+	"created_at\x18\x02 \x01(\x03R\tcreatedAt\"\x15\n" +
 	"\x13GetOrderKeysRequest\"\xb1\x01\n" +
 	"\vAdminChange\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x1f\n" +
@@ -1151,7 +1272,7 @@ func file_securitypb_security_proto_rawDescGZIP() []byte {
 	return file_securitypb_security_proto_rawDescData
 }
 
-var file_securitypb_security_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_securitypb_security_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_securitypb_security_proto_goTypes = []any{
 	(*Command)(nil),                // 0: nimbara.security.v1.Command
 	(*Revocation)(nil),             // 1: nimbara.security.v1.Revocation
@@ -1166,51 +1287,55 @@ var file_securitypb_security_proto_goTypes = []any{
 	(*ExpiringOrderKey)(nil),       // 10: nimbara.security.v1.ExpiringOrderKey
 	(*StartRotation)(nil),          // 11: nimbara.security.v1.StartRotation
 	(*AdvanceRotation)(nil),        // 12: nimbara.security.v1.AdvanceRotation
-	(*GetOrderKeysRequest)(nil),    // 13: nimbara.security.v1.GetOrderKeysRequest
-	(*AdminChange)(nil),            // 14: nimbara.security.v1.AdminChange
-	(*RecordChangeResponse)(nil),   // 15: nimbara.security.v1.RecordChangeResponse
-	(*ListChangesRequest)(nil),     // 16: nimbara.security.v1.ListChangesRequest
-	(*ListChangesResponse)(nil),    // 17: nimbara.security.v1.ListChangesResponse
+	(*ActivateNodeKeys)(nil),       // 13: nimbara.security.v1.ActivateNodeKeys
+	(*NextNodeKey)(nil),            // 14: nimbara.security.v1.NextNodeKey
+	(*GetOrderKeysRequest)(nil),    // 15: nimbara.security.v1.GetOrderKeysRequest
+	(*AdminChange)(nil),            // 16: nimbara.security.v1.AdminChange
+	(*RecordChangeResponse)(nil),   // 17: nimbara.security.v1.RecordChangeResponse
+	(*ListChangesRequest)(nil),     // 18: nimbara.security.v1.ListChangesRequest
+	(*ListChangesResponse)(nil),    // 19: nimbara.security.v1.ListChangesResponse
 }
 var file_securitypb_security_proto_depIdxs = []int32{
 	1,  // 0: nimbara.security.v1.Command.revoke_certificate:type_name -> nimbara.security.v1.Revocation
 	11, // 1: nimbara.security.v1.Command.start_rotation:type_name -> nimbara.security.v1.StartRotation
 	12, // 2: nimbara.security.v1.Command.advance_rotation:type_name -> nimbara.security.v1.AdvanceRotation
-	14, // 3: nimbara.security.v1.Command.record_change:type_name -> nimbara.security.v1.AdminChange
+	16, // 3: nimbara.security.v1.Command.record_change:type_name -> nimbara.security.v1.AdminChange
 	4,  // 4: nimbara.security.v1.Command.lock_access:type_name -> nimbara.security.v1.AccessLock
 	5,  // 5: nimbara.security.v1.Command.unlock_access:type_name -> nimbara.security.v1.UnlockAccessRequest
-	1,  // 6: nimbara.security.v1.RevocationList.revocations:type_name -> nimbara.security.v1.Revocation
-	4,  // 7: nimbara.security.v1.AccessLockResponse.lock:type_name -> nimbara.security.v1.AccessLock
-	8,  // 8: nimbara.security.v1.OrderKeys.current:type_name -> nimbara.security.v1.OrderKey
-	8,  // 9: nimbara.security.v1.OrderKeys.next:type_name -> nimbara.security.v1.OrderKey
-	8,  // 10: nimbara.security.v1.OrderKeys.previous:type_name -> nimbara.security.v1.OrderKey
-	11, // 11: nimbara.security.v1.OrderKeys.rotation:type_name -> nimbara.security.v1.StartRotation
-	10, // 12: nimbara.security.v1.OrderKeys.expiring:type_name -> nimbara.security.v1.ExpiringOrderKey
-	8,  // 13: nimbara.security.v1.ExpiringOrderKey.key:type_name -> nimbara.security.v1.OrderKey
-	14, // 14: nimbara.security.v1.ListChangesResponse.changes:type_name -> nimbara.security.v1.AdminChange
-	1,  // 15: nimbara.security.v1.Security.RevokeCertificate:input_type -> nimbara.security.v1.Revocation
-	2,  // 16: nimbara.security.v1.Security.ListRevocations:input_type -> nimbara.security.v1.ListRevocationsRequest
-	11, // 17: nimbara.security.v1.Security.RotateOrderKey:input_type -> nimbara.security.v1.StartRotation
-	13, // 18: nimbara.security.v1.Security.GetOrderKeys:input_type -> nimbara.security.v1.GetOrderKeysRequest
-	16, // 19: nimbara.security.v1.Security.ListChanges:input_type -> nimbara.security.v1.ListChangesRequest
-	4,  // 20: nimbara.security.v1.Security.LockAccess:input_type -> nimbara.security.v1.AccessLock
-	5,  // 21: nimbara.security.v1.Security.UnlockAccess:input_type -> nimbara.security.v1.UnlockAccessRequest
-	6,  // 22: nimbara.security.v1.Security.GetAccessLock:input_type -> nimbara.security.v1.GetAccessLockRequest
-	14, // 23: nimbara.security.v1.ChangeLog.RecordChange:input_type -> nimbara.security.v1.AdminChange
-	3,  // 24: nimbara.security.v1.Security.RevokeCertificate:output_type -> nimbara.security.v1.RevocationList
-	3,  // 25: nimbara.security.v1.Security.ListRevocations:output_type -> nimbara.security.v1.RevocationList
-	9,  // 26: nimbara.security.v1.Security.RotateOrderKey:output_type -> nimbara.security.v1.OrderKeys
-	9,  // 27: nimbara.security.v1.Security.GetOrderKeys:output_type -> nimbara.security.v1.OrderKeys
-	17, // 28: nimbara.security.v1.Security.ListChanges:output_type -> nimbara.security.v1.ListChangesResponse
-	7,  // 29: nimbara.security.v1.Security.LockAccess:output_type -> nimbara.security.v1.AccessLockResponse
-	7,  // 30: nimbara.security.v1.Security.UnlockAccess:output_type -> nimbara.security.v1.AccessLockResponse
-	7,  // 31: nimbara.security.v1.Security.GetAccessLock:output_type -> nimbara.security.v1.AccessLockResponse
-	15, // 32: nimbara.security.v1.ChangeLog.RecordChange:output_type -> nimbara.security.v1.RecordChangeResponse
-	24, // [24:33] is the sub-list for method output_type
-	15, // [15:24] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	13, // 6: nimbara.security.v1.Command.activate_node_keys:type_name -> nimbara.security.v1.ActivateNodeKeys
+	1,  // 7: nimbara.security.v1.RevocationList.revocations:type_name -> nimbara.security.v1.Revocation
+	4,  // 8: nimbara.security.v1.AccessLockResponse.lock:type_name -> nimbara.security.v1.AccessLock
+	8,  // 9: nimbara.security.v1.OrderKeys.current:type_name -> nimbara.security.v1.OrderKey
+	8,  // 10: nimbara.security.v1.OrderKeys.next:type_name -> nimbara.security.v1.OrderKey
+	8,  // 11: nimbara.security.v1.OrderKeys.previous:type_name -> nimbara.security.v1.OrderKey
+	11, // 12: nimbara.security.v1.OrderKeys.rotation:type_name -> nimbara.security.v1.StartRotation
+	10, // 13: nimbara.security.v1.OrderKeys.expiring:type_name -> nimbara.security.v1.ExpiringOrderKey
+	8,  // 14: nimbara.security.v1.ExpiringOrderKey.key:type_name -> nimbara.security.v1.OrderKey
+	14, // 15: nimbara.security.v1.ActivateNodeKeys.keys:type_name -> nimbara.security.v1.NextNodeKey
+	16, // 16: nimbara.security.v1.ListChangesResponse.changes:type_name -> nimbara.security.v1.AdminChange
+	1,  // 17: nimbara.security.v1.Security.RevokeCertificate:input_type -> nimbara.security.v1.Revocation
+	2,  // 18: nimbara.security.v1.Security.ListRevocations:input_type -> nimbara.security.v1.ListRevocationsRequest
+	11, // 19: nimbara.security.v1.Security.RotateOrderKey:input_type -> nimbara.security.v1.StartRotation
+	15, // 20: nimbara.security.v1.Security.GetOrderKeys:input_type -> nimbara.security.v1.GetOrderKeysRequest
+	18, // 21: nimbara.security.v1.Security.ListChanges:input_type -> nimbara.security.v1.ListChangesRequest
+	4,  // 22: nimbara.security.v1.Security.LockAccess:input_type -> nimbara.security.v1.AccessLock
+	5,  // 23: nimbara.security.v1.Security.UnlockAccess:input_type -> nimbara.security.v1.UnlockAccessRequest
+	6,  // 24: nimbara.security.v1.Security.GetAccessLock:input_type -> nimbara.security.v1.GetAccessLockRequest
+	16, // 25: nimbara.security.v1.ChangeLog.RecordChange:input_type -> nimbara.security.v1.AdminChange
+	3,  // 26: nimbara.security.v1.Security.RevokeCertificate:output_type -> nimbara.security.v1.RevocationList
+	3,  // 27: nimbara.security.v1.Security.ListRevocations:output_type -> nimbara.security.v1.RevocationList
+	9,  // 28: nimbara.security.v1.Security.RotateOrderKey:output_type -> nimbara.security.v1.OrderKeys
+	9,  // 29: nimbara.security.v1.Security.GetOrderKeys:output_type -> nimbara.security.v1.OrderKeys
+	19, // 30: nimbara.security.v1.Security.ListChanges:output_type -> nimbara.security.v1.ListChangesResponse
+	7,  // 31: nimbara.security.v1.Security.LockAccess:output_type -> nimbara.security.v1.AccessLockResponse
+	7,  // 32: nimbara.security.v1.Security.UnlockAccess:output_type -> nimbara.security.v1.AccessLockResponse
+	7,  // 33: nimbara.security.v1.Security.GetAccessLock:output_type -> nimbara.security.v1.AccessLockResponse
+	17, // 34: nimbara.security.v1.ChangeLog.RecordChange:output_type -> nimbara.security.v1.RecordChangeResponse
+	26, // [26:35] is the sub-list for method output_type
+	17, // [17:26] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_securitypb_security_proto_init() }
@@ -1225,6 +1350,7 @@ func file_securitypb_security_proto_init() {
 		(*Command_RecordChange)(nil),
 		(*Command_LockAccess)(nil),
 		(*Command_UnlockAccess)(nil),
+		(*Command_ActivateNodeKeys)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1232,7 +1358,7 @@ func file_securitypb_security_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_securitypb_security_proto_rawDesc), len(file_securitypb_security_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   18,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

@@ -101,7 +101,20 @@ func TestNodeThatMissedAKeyRotationFollowsAMove(t *testing.T) {
 	cluster.runCommand("nimbara admin set node.offline_timeout=3s --yes")
 	cluster.joinNode("node", cluster.binaryDirectory)
 	cluster.stopService("node")
-	cluster.runCommand("nimbara admin node rotate-key %s", cluster.waitForNodeCount(1)[0].NodeID)
+	stoppedID := cluster.waitForNodeCount(1)[0].NodeID
+	// With two other nodes the outage is no mass outage, which would defer the rotation.
+	cluster.joinNode("second", cluster.binaryDirectory)
+	cluster.joinNode("third", cluster.binaryDirectory)
+	cluster.runCommand("nimbara admin node rotate-key %s", stoppedID)
+	// The key of the stopped node changes no later than those whose rotation starts after it.
+	for _, node := range cluster.waitForNodeCount(3) {
+		if node.NodeID != stoppedID {
+			cluster.runCommand("nimbara admin node rotate-key %s", node.NodeID)
+		}
+	}
+	devtest.WaitUntil(t, func(context.Context) error {
+		return cluster.checkFileContent("second/session.json", `"order_keys":\[\{"version":2,`)
+	})
 	cluster.moveOnlyCoordinator()
 	cluster.startProcess("restarted", "nimbara-node run --data-dir node")
 	cluster.announceUntilFollowed("node")

@@ -48,7 +48,7 @@ func TestAuditsDisqualifyCheatersAndNoHonestNode(t *testing.T) {
 		cluster.restartNode(index, cheater.behavior, cheater.damage...)
 		cheaterIndexes = append(cheaterIndexes, index)
 	}
-	// Orders under a new key are rejected until the node's next heartbeat.
+	// A change of an honest node's key must cause no penalty.
 	for _, node := range cluster.nodes[10:20] {
 		var id ids.NodeID
 		testcheck.RequireNoError(t, id.UnmarshalText([]byte(node.NodeID)))

@@ -112,14 +112,23 @@ func (change *Change) rotateNodeKey(command *controlpb.RotateNodeKey) error {
 	if node == nil {
 		return fmt.Errorf("node %x: %w", command.NodeId, controlerror.ErrNotFound)
 	}
-	isLastOfGeneration := change.FeatureVersion >= feature.Version2 && uint8(node.KeyVersion) == math.MaxUint8
-	if node.KeyVersion == math.MaxUint16 || isLastOfGeneration {
+	lastVersion := node.KeyVersion + node.PendingKeyCount
+	isLastOfGeneration := change.FeatureVersion >= feature.Version2 && uint8(lastVersion) == math.MaxUint8
+	if lastVersion == math.MaxUint16 || isLastOfGeneration {
 		return fmt.Errorf("node %x is at the last key version, %d: %w",
-			node.Id, node.KeyVersion, rpcerror.ErrResourceExhausted)
+			node.Id, lastVersion, rpcerror.ErrResourceExhausted)
 	}
 	node = proto.CloneOf(node)
-	node.KeyVersion++
-	node.KeyRotatedAt = int64(change.Time)
+	if change.FeatureVersion < feature.Version3 {
+		node.KeyVersion++
+		node.KeyRotatedAt = int64(change.Time)
+	} else {
+		// The node would refuse orders under a key that it lacks, so activateNodeKeys follows a heartbeat.
+		if node.PendingKeyCount == 0 {
+			node.NextKeyCreatedAt = int64(change.Time)
+		}
+		node.PendingKeyCount++
+	}
 	change.putNode(node)
 	return nil
 }

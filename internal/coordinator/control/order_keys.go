@@ -14,7 +14,9 @@ import (
 	"github.com/nimbara/nimbara/internal/model/clustertime"
 	"github.com/nimbara/nimbara/internal/model/controlerror"
 	"github.com/nimbara/nimbara/internal/model/feature"
+	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/model/settings"
+	"github.com/nimbara/nimbara/proto/controlpb"
 	"github.com/nimbara/nimbara/proto/securitypb"
 )
 
@@ -103,11 +105,17 @@ func (change *Change) startRotation(command *securitypb.StartRotation) error {
 	})
 	distributionTime := distributionTimeoutCount * settings.NodeOfflineTimeout.Get(change.settings)
 	if change.FeatureVersion >= feature.Version3 {
-		distributionTime = min(distributionTime, maxDistributionTime)
+		distributionTime = GetKeyDistributionTime(change.settings)
 	}
 	keys.Deadline = int64(change.Time.Add(distributionTime))
 	change.putOrderKeys(keys)
 	return nil
+}
+
+// GetKeyDistributionTime returns the least time from the creation of a key to its first use.
+func GetKeyDistributionTime(values settings.Values) time.Duration {
+	return distributionTimeoutCount *
+		min(settings.NodeOfflineTimeout.Get(values), maxDistributionTime/distributionTimeoutCount)
 }
 
 // shortenKeyDistribution applies a lower node.offline_timeout to a rotation in progress.
@@ -156,6 +164,27 @@ func (change *Change) activateOrderKeys(keys *securitypb.OrderKeys) {
 	for _, node := range change.state.ListNodes() {
 		node = proto.CloneOf(node)
 		node.KeyVersion = uint32(order.WithGeneration(uint16(node.KeyVersion), generation))
+		change.putNode(node)
+	}
+}
+
+// HasPendingNodeKeys reports whether the rotation of any node's own key is in progress.
+func (state *State) HasPendingNodeKeys() bool {
+	return len(state.nodes.listMatching(func(node *controlpb.NodeRecord) bool { return node.PendingKeyCount > 0 })) > 0
+}
+
+// activateNodeKeys completes one rotation of each node, so that orders in use remain under an accepted key.
+func (change *Change) activateNodeKeys(command *securitypb.ActivateNodeKeys) {
+	for _, key := range command.Keys {
+		node := change.GetNode(ids.NodeAlias(key.Alias))
+		if node.GetPendingKeyCount() == 0 || node.NextKeyCreatedAt != key.CreatedAt {
+			continue
+		}
+		node = proto.CloneOf(node)
+		node.KeyVersion++
+		node.KeyRotatedAt = int64(change.Time)
+		node.PendingKeyCount--
+		node.NextKeyCreatedAt = int64(change.Time)
 		change.putNode(node)
 	}
 }

@@ -73,6 +73,9 @@ func (module *securityModule) Apply(change *Change, command *securitypb.Command)
 	case *securitypb.Command_AdvanceRotation:
 		change.advanceRotation(operation.AdvanceRotation)
 		return nil, nil
+	case *securitypb.Command_ActivateNodeKeys:
+		change.activateNodeKeys(operation.ActivateNodeKeys)
+		return nil, nil
 	case *securitypb.Command_LockAccess:
 		change.lockAccess(operation.LockAccess)
 		return nil, nil

@@ -18,6 +18,7 @@ import (
 	"github.com/nimbara/nimbara/internal/auth/order"
 	"github.com/nimbara/nimbara/internal/auth/pki"
 	"github.com/nimbara/nimbara/internal/base/testcheck"
+	"github.com/nimbara/nimbara/internal/coordinator/control"
 	"github.com/nimbara/nimbara/internal/coordinator/control/controltest"
 	"github.com/nimbara/nimbara/internal/coordinator/controlapi"
 	"github.com/nimbara/nimbara/internal/model/fleet"
@@ -25,6 +26,7 @@ import (
 	"github.com/nimbara/nimbara/internal/operator/admin"
 	"github.com/nimbara/nimbara/internal/rpc/fleetwatch"
 	"github.com/nimbara/nimbara/proto/nodepb"
+	"github.com/nimbara/nimbara/proto/securitypb"
 )
 
 // testNode is an identity that calls the follower, so every request is forwarded.
@@ -185,6 +187,10 @@ func TestWatcherFollowsOutageRotationAndExit(t *testing.T) {
 
 	f.allowLoopbackNodes("1h")
 	expectError(t, "RotateNodeKey", f.operator.RotateNodeKey(t.Context(), node.id), nil)
+	nextKey := &securitypb.NextNodeKey{Alias: 1, CreatedAt: f.Leader.State.GetNode(1).NextKeyCreatedAt}
+	activation := &securitypb.ActivateNodeKeys{Keys: []*securitypb.NextNodeKey{nextKey}}
+	controltest.Must(control.Propose(t.Context(), f.Group, control.TagSecurity,
+		&securitypb.Command{Operation: &securitypb.Command_ActivateNodeKeys{ActivateNodeKeys: activation}}))
 	var keys []*nodepb.OrderKey
 	testcheck.WaitUntil(t, "a heartbeat is accepted", func() bool {
 		response, err := node.sendHeartbeat(t, listener, 1)

@@ -24,6 +24,9 @@ func (server *Server) listOrderKeys(node *controlpb.NodeRecord, now clustertime.
 	if uint8(currentVersion) > 1 && now.Sub(clustertime.Time(node.KeyRotatedAt)) < order.PreviousKeyLifetime {
 		nodeVersions = append(nodeVersions, currentVersion-1)
 	}
+	if node.PendingKeyCount > 0 {
+		nodeVersions = append(nodeVersions, currentVersion+1)
+	}
 	keys := []*nodepb.OrderKey{newKey(currentVersion)}
 	for _, generation := range slices.Sorted(maps.Keys(server.keyring.GetRootKeys())) {
 		for _, nodeVersion := range nodeVersions {

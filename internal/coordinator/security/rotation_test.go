@@ -8,6 +8,8 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/nimbara/nimbara/internal/auth/order"
 	"github.com/nimbara/nimbara/internal/base/testcheck"
 	"github.com/nimbara/nimbara/internal/coordinator/control"
@@ -94,10 +96,9 @@ func TestRotationWaitsWhileManyNodesAreOffline(t *testing.T) {
 
 func (f rotationFixture) setOfflineTimeout(timeout string) {
 	overrides := &controlpb.SetSettings{Overrides: map[string]string{"node.offline_timeout": timeout}}
-	command := &controlpb.OperatorCommand{Operation: &controlpb.OperatorCommand_SetSettings{SetSettings: overrides}}
-	_, err := control.ProposeCore(f.t.Context(), f.group,
-		&controlpb.Command{Operation: &controlpb.Command_Operator{Operator: command}})
-	testcheck.RequireNoError(f.t, err)
+	f.applyOperatorCommand(
+		&controlpb.OperatorCommand{Operation: &controlpb.OperatorCommand_SetSettings{SetSettings: overrides}},
+	)
 }
 
 func TestLowerOfflineTimeoutShortensARotationInProgress(t *testing.T) {
@@ -114,4 +115,54 @@ func TestLongOfflineTimeoutDoesNotDelayARotation(t *testing.T) {
 	f.setOfflineTimeout("12h")
 	f.rotateKey(time.Hour)
 	f.expectKeysAfter(time.Minute, 1, 0, 1)
+}
+
+func (f rotationFixture) applyOperatorCommand(command *controlpb.OperatorCommand) {
+	_, err := control.ProposeCore(f.t.Context(), f.group,
+		&controlpb.Command{Operation: &controlpb.Command_Operator{Operator: command}})
+	testcheck.RequireNoError(f.t, err)
+}
+
+// joinNode creates the record of f.node, and starts rotationCount rotations of its key.
+func (f rotationFixture) joinNode(rotationCount int) {
+	digest := control.DigestJoinSecret([]byte("secret"))
+	f.applyOperatorCommand(&controlpb.OperatorCommand{Operation: &controlpb.OperatorCommand_CreateJoinToken{
+		CreateJoinToken: &controlpb.CreateJoinToken{Digest: digest},
+	}})
+	id := ids.NodeID{1}
+	join := &controlpb.JoinNode{NodeId: id[:], TokenDigest: digest, Address: "node.test:1", ObservedIp: "10.0.0.1"}
+	_, err := control.ProposeCore(f.t.Context(), f.group,
+		&controlpb.Command{Operation: &controlpb.Command_JoinNode{JoinNode: join}})
+	testcheck.RequireNoError(f.t, err)
+	for range rotationCount {
+		f.applyOperatorCommand(&controlpb.OperatorCommand{Operation: &controlpb.OperatorCommand_RotateNodeKey{
+			RotateNodeKey: &controlpb.RotateNodeKey{NodeId: id[:]},
+		}})
+	}
+}
+
+func (f rotationFixture) expectNodeKeyAfter(delay time.Duration, facts fleet.Facts, expectedVersion uint32) {
+	f.t.Helper()
+	f.group.AdvanceTime(delay)
+	f.node.Record = proto.CloneOf(f.service.State.GetNode(1))
+	f.node.Record.Facts = uint32(facts)
+	// The second call lists an outdated record, and must change nothing.
+	f.service.activateNodeKeys(f.t.Context())
+	f.service.activateNodeKeys(f.t.Context())
+	if actual := f.service.State.GetNode(1).KeyVersion; actual != expectedVersion {
+		f.t.Fatalf("the key version is %d, expected %d", actual, expectedVersion)
+	}
+}
+
+func TestNodeKeyIsActivatedOnlyOnceTheNodeHasIt(t *testing.T) {
+	f := newRotationFixture(t)
+	f.joinNode(2)
+	f.expectNodeKeyAfter(59*time.Second, 0, 1)
+	f.expectNodeKeyAfter(time.Second, 0, 2)
+	f.node.HeartbeatAge = int64(time.Minute)
+	f.expectNodeKeyAfter(time.Minute, 0, 2)
+	// The outage of the only node is a mass outage.
+	f.expectNodeKeyAfter(time.Second, fleet.Offline, 2)
+	f.expectNodeKeyAfter(time.Second, fleet.Offline|fleet.Disqualified, 3)
+	f.expectNodeKeyAfter(time.Hour, 0, 3)
 }

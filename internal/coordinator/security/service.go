@@ -20,6 +20,7 @@ import (
 	"github.com/nimbara/nimbara/internal/coordinator/control"
 	"github.com/nimbara/nimbara/internal/model/clustertime"
 	"github.com/nimbara/nimbara/internal/model/controlerror"
+	"github.com/nimbara/nimbara/internal/model/fleet"
 	"github.com/nimbara/nimbara/internal/model/rpcerror"
 	"github.com/nimbara/nimbara/internal/replication"
 	"github.com/nimbara/nimbara/internal/replication/kv"
@@ -63,7 +64,10 @@ func (service *Service) Register(registrar grpc.ServiceRegistrar) {
 // Run advances rotations while this coordinator leads, until ctx is canceled.
 func (service *Service) Run(ctx context.Context) error {
 	service.Group.RunWhileLeader(ctx, func(ctx context.Context) {
-		poll.RunAtEachTick(ctx, rotationCheckInterval, func() { service.advanceRotation(ctx) })
+		poll.RunAtEachTick(ctx, rotationCheckInterval, func() {
+			service.advanceRotation(ctx)
+			service.activateNodeKeys(ctx)
+		})
 	})
 	return nil
 }
@@ -95,6 +99,38 @@ func (service *Service) isDistributed(ctx context.Context, keys *pb.OrderKeys) b
 	nodes, err := service.ListNodes(ctx)
 	// Offline nodes may still serve reads, which would be needed if many are offline.
 	return err == nil && !nodes.HasMassOutage() && nodes.HasAllHeartbeatsSince(replicatedAt)
+}
+
+// activateNodeKeys applies the conditions of isDistributed to each node whose own key is being rotated.
+func (service *Service) activateNodeKeys(ctx context.Context) {
+	if !service.State.HasPendingNodeKeys() {
+		return
+	}
+	nodes, err := service.ListNodes(ctx)
+	if err != nil {
+		return
+	}
+	view, _ := service.State.GetView()
+	distributionTime := int64(control.GetKeyDistributionTime(view.Settings))
+	hasMassOutage := nodes.HasMassOutage()
+	activation := &pb.ActivateNodeKeys{}
+	for _, node := range nodes.Nodes {
+		createdAt := node.Record.GetNextKeyCreatedAt()
+		if node.Record.GetPendingKeyCount() == 0 || nodes.ControlTime < createdAt+distributionTime {
+			continue
+		}
+		isIsolatedOutage := !fleet.Facts(node.Record.Facts).IsReachable() && !hasMassOutage
+		if isIsolatedOutage || nodes.HasHeartbeatSince(node, createdAt+distributionTime/2) {
+			activation.Keys = append(activation.Keys, &pb.NextNodeKey{Alias: node.Record.Alias, CreatedAt: createdAt})
+		}
+	}
+	if len(activation.Keys) == 0 {
+		return
+	}
+	command := &pb.Command{Operation: &pb.Command_ActivateNodeKeys{ActivateNodeKeys: activation}}
+	if err := service.proposeCommand(ctx, command); err != nil {
+		service.Logger.Warn("the rotation of node keys did not advance", "error", err)
+	}
 }
 
 func (service *Service) proposeCommand(ctx context.Context, command *pb.Command) error {

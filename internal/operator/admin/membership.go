@@ -124,8 +124,8 @@ func (client *Client) ListRegionRules(ctx context.Context) ([]RegionRule, error)
 	return rules, err
 }
 
-// RotateNodeKey replaces the order key of the node id. The node receives the new key
-// with its next heartbeat.
+// RotateNodeKey starts to replace the order key of the node id. The new key becomes
+// current once the node has received it.
 func (client *Client) RotateNodeKey(ctx context.Context, id ids.NodeID) error {
 	_, err := client.executeCommand(ctx, &controlpb.OperatorCommand{Operation: &controlpb.OperatorCommand_RotateNodeKey{
 		RotateNodeKey: &controlpb.RotateNodeKey{NodeId: id[:]},

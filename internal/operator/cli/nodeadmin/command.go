@@ -45,7 +45,8 @@ func newRotateKeyCommand() *cobra.Command {
 			return report, invocation.Client.RotateNodeKey(ctx, report.NodeID)
 		},
 		func(output io.Writer, report admin.NodeAudit) {
-			cli.WriteRow(output, "Rotated the order key of node "+report.NodeID.String()+".")
+			cli.WriteRow(output, "Started to rotate the order key of node "+report.NodeID.String()+
+				". A rotation takes about a minute.")
 		},
 	)
 }
