@@ -27,6 +27,10 @@ import (
 // to 5 fleet epochs a second, and is below a third of the smallest offline timeout.
 const evaluationInterval = 200 * time.Millisecond
 
+// maxProbeDialTimeout bounds the delay that a round under a long node.offline_timeout causes
+// after the timeout is lowered. It is twice the value at default settings.
+const maxProbeDialTimeout = 12 * time.Second
+
 // livenessLeader turns heartbeats into replicated facts while this coordinator leads.
 type livenessLeader struct {
 	replica *replica
@@ -178,7 +182,7 @@ func (leader *livenessLeader) proposeUpdate(ctx context.Context, update *control
 // probeSample has the workers and this coordinator dial sample. The coordinator's own
 // result decides alone if no worker reports within the round.
 func (leader *livenessLeader) probeSample(ctx context.Context, term *livenessTerm, view fleet.View, sample []uint32) {
-	dialTimeout := liveness.GetHeartbeatInterval(view.Settings)
+	dialTimeout := min(liveness.GetHeartbeatInterval(view.Settings), maxProbeDialTimeout)
 	roundContext, cancelRound := context.WithTimeout(ctx, dialTimeout*3/2)
 	defer cancelRound()
 	dialContext, cancelDials := context.WithTimeout(ctx, dialTimeout)

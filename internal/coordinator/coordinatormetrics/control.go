@@ -104,11 +104,16 @@ func collectNodes(output sink, response *adminpb.ListNodesResponse) {
 			state = fleet.StateOffline
 		}
 		counts[regionState{node.Record.GetRegion(), state}]++
+		// A new leader has only the replicated figures until the node's next heartbeat.
+		space := fleet.Space{FreeBytes: node.Record.GetFreeBytes(), UsedBytes: node.Record.GetUsedBytes()}
+		if node.HasHeartbeat {
+			space = fleet.Space{FreeBytes: node.FreeBytes, UsedBytes: node.UsedBytes}
+		}
 		if facts.IsSelectable() {
-			freeByteCounts = append(freeByteCounts, float64(min(node.FreeBytes, fleet.MaxNodeBytes)))
+			freeByteCounts = append(freeByteCounts, float64(min(space.FreeBytes, fleet.MaxNodeBytes)))
 		}
 		if facts.IsEligible() {
-			usedByteCounts = append(usedByteCounts, float64(min(node.UsedBytes, fleet.MaxNodeBytes)))
+			usedByteCounts = append(usedByteCounts, float64(min(space.UsedBytes, fleet.MaxNodeBytes)))
 			trashByteCounts = append(trashByteCounts, float64(min(node.TrashBytes, fleet.MaxNodeBytes)))
 		}
 		if node.DuplicateInstance {

@@ -17,7 +17,7 @@ import (
 func gatherNodeMetrics(t *testing.T, modifyFirst func(*adminpb.NodeStatus)) map[string]float64 {
 	response := &adminpb.ListNodesResponse{Regions: []*controlpb.Region{{Name: "north"}}}
 	for range 100 {
-		node := &adminpb.NodeStatus{Record: &controlpb.NodeRecord{}, FreeBytes: 1e9, UsedBytes: 9e9}
+		node := &adminpb.NodeStatus{Record: &controlpb.NodeRecord{}, HasHeartbeat: true, FreeBytes: 1e9, UsedBytes: 9e9}
 		response.Nodes = append(response.Nodes, node)
 	}
 	modifyFirst(response.Nodes[0])
@@ -53,5 +53,16 @@ func TestOneReportCannotHideLowCapacity(t *testing.T) {
 	values := gatherNodeMetrics(t, func(node *adminpb.NodeStatus) { node.FreeBytes = 1e15 })
 	if actual := values["nimbara_nodes_free_bytes"]; actual < 100e9 || actual > 103e9 {
 		t.Errorf("%v bytes are free, expected 100 to 103 GB", actual)
+	}
+}
+
+func TestNodeWithoutAHeartbeatAtANewLeaderHasItsReplicatedSpace(t *testing.T) {
+	values := gatherNodeMetrics(t, func(node *adminpb.NodeStatus) {
+		*node = adminpb.NodeStatus{Record: &controlpb.NodeRecord{FreeBytes: 1e9, UsedBytes: 9e9}}
+	})
+	for name, expected := range map[string]float64{"nimbara_nodes_free_bytes": 100e9, "nimbara_nodes_used_bytes": 900e9} {
+		if values[name] != expected {
+			t.Errorf("%s is %v, expected %v", name, values[name], expected)
+		}
 	}
 }

@@ -66,7 +66,8 @@ func loadSession(path string) (*session, error) {
 		saved = session{OfflineTimeout: defaultOfflineTimeout}
 	}
 	saved.receivedAt = time.Now()
-	saved.heartbeatInterval = saved.OfflineTimeout / 3
+	// The timeout may have been lowered since the save.
+	saved.heartbeatInterval = min(saved.OfflineTimeout, defaultOfflineTimeout) / 3
 	saved.filterPollInterval = defaultFilterPollInterval
 	return &saved, err
 }

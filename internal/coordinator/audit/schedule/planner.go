@@ -103,6 +103,10 @@ func (planner *Planner) getTimer(alias ids.NodeAlias) *nodeTimer {
 // IssuedCount in nodes for each draw.
 func (planner *Planner) PlanRound(policy *reputation.Policy, nodes []Node, now clustertime.Time) Round {
 	planner.accrueBudget(policy, now)
+	for index := range planner.timers {
+		timer := &planner.timers[index]
+		timer.nextProbeAt = min(timer.nextProbeAt, getNextProbeTime(policy, now)) // The interval may have been lowered.
+	}
 	var round Round
 	if len(nodes) == 0 {
 		return round
@@ -298,8 +302,12 @@ func (planner *Planner) CancelDraw(alias ids.NodeAlias) { planner.getTimer(alias
 func (planner *Planner) StartProbe(policy *reputation.Policy, alias ids.NodeAlias, now clustertime.Time) {
 	if timer := planner.getTimer(alias); now >= timer.nextProbeAt {
 		timer.probeCount = ProbeChallengeCount
-		timer.nextProbeAt = now.Add(10 * policy.CoverageInterval)
+		timer.nextProbeAt = getNextProbeTime(policy, now)
 	}
+}
+
+func getNextProbeTime(policy *reputation.Policy, now clustertime.Time) clustertime.Time {
+	return now.Add(10 * policy.CoverageInterval)
 }
 
 // WasReported reports whether StartProbe has started a probe of the node in the ten

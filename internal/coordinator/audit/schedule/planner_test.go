@@ -113,3 +113,15 @@ func TestRepeatsOfWithdrawableFailuresDoNotLowerTheCoverage(t *testing.T) {
 		t.Fatalf("the node got %d challenges in an hour, expected at least %d", drawCount, expected)
 	}
 }
+
+func TestRevertedCoverageIntervalPostponesNoProbe(t *testing.T) {
+	policy := reputation.NewPolicy(settings.Values{})
+	raised := *policy
+	raised.CoverageInterval = 24 * time.Hour
+	planner := NewPlanner(rand.New(rand.NewPCG(1, 2)), 0)
+	planner.StartProbe(&raised, 1, 0)
+	planner.PlanRound(policy, newNodes(1, &reputation.Record{}), 0)
+	if planner.WasReported(1, clustertime.Time(10*policy.CoverageInterval)) {
+		t.Error("WasReported is true after ten current coverage intervals, expected false")
+	}
+}

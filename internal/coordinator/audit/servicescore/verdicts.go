@@ -19,6 +19,7 @@ type Changes struct {
 // CloseInterval updates the scores and the faults of the witnesses. The caller calls it
 // once per Policy.Interval.
 func (tracker *Tracker) CloseInterval(policy *Policy, members Fleet, now clustertime.Time) (changes Changes) {
+	tracker.limitDeadlines(policy, now)
 	nodeCounts := map[fleet.RegionID]int{}
 	for node := range members.Nodes.AllNodes() {
 		if isComparable(node.Facts) && members.GetPieceCount(node.Alias) > 0 {

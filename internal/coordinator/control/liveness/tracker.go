@@ -158,6 +158,7 @@ func (tracker *Tracker) Evaluate(
 		tracker.confirmedUntil = 0
 	}
 	tracker.evaluatedAt = now
+	tracker.confirmedUntil = min(tracker.confirmedUntil, now+timeout) // The timeout may have been lowered.
 
 	update = &controlpb.UpdateLiveness{}
 	var suspects []uint32

@@ -142,6 +142,22 @@ func TestSilentButReachableNodesStayOnline(t *testing.T) {
 	}
 }
 
+func TestProbeUnderARevertedTimeoutConfirmsNoLaterOutage(t *testing.T) {
+	s := newSimulation(400)
+	s.advanceTime(timeout)
+	s.lastSilent = 140
+	s.advanceTime(timeout/2 + interval)
+	raised, err := s.view.Settings.WithOverrides(map[string]string{"node.offline_timeout": "12h"})
+	if err != nil {
+		t.Fatal(err)
+	}
+	s.tracker.RecordProbe([]uint32{1}, nil, raised, s.now)
+	s.advanceTime(tick)
+	if remaining := s.tracker.confirmedUntil - s.now; remaining <= 0 || remaining > timeout {
+		t.Fatalf("the probe confirms the outage for %s, expected up to %s", remaining, timeout)
+	}
+}
+
 func TestDuplicateInstanceDetection(t *testing.T) {
 	for instances, expected := range map[string]bool{"aaabbb": false, "abcdefg": false, "aababbb": false, "ababab": true, "aabbaabbaa": true} {
 		var tracker Tracker
