@@ -4,19 +4,23 @@
 
 **Cause.** An urgent repair went on to a health of 66 at once, and replaced the offline slots on unvetted nodes.
 
-**Fix.** Within `repair.offline_grace`, a repair keeps 31 vetted slots listed if only unvetted nodes could replace them. A health of 49 ends the urgency.
+**First fix.** Within `repair.offline_grace`, a repair keeps 31 vetted slots listed if only unvetted nodes could replace them. A health of 49 ends the urgency.
 
-**What cannot be kept.** With one or two vetted regions, no policy leaves 29 vetted pieces without lowering health:
+**Second fix.** After the grace, repair must reach a health of 60, which [leaves 20](repair-8-offline-slots-are-replaced-early.md) offline slots. So when the vetted nodes
+return, background work moves pieces back until they have 31. From feature version 3, a shard lets such a move replace a healthy unvetted slot. It checks on the current
+record that a health of 60 remains, and 31 pieces outside the target's region and owner, so a stale writer stays harmless.
 
-- During the outage, 29 listed offline slots limit health to 51. After the grace, repair must reach 52, and later 60, which [leaves 20](repair-8-offline-slots-are-replaced-early.md).
-- After the return, the other 60 slots are healthy. So each further vetted piece replaces a healthy one, and beyond 14 in a region it adds no health. With one region,
-  9 such moves lower the health from 74 to 65. With two, the last one lowers it from 80 to 79.
+The move is queued only if the segment has a replaced slot (generation above 0) on an unvetted node for each missing piece. That tells it from
+[a segment of a new cluster](placement-2-exit-moves-vetted-pieces-to-unvetted-nodes.md), whose first 80 vetted nodes would otherwise get over a third of all data.
 
-Moving pieces back was not tried. Shards would have to accept the replacement of a healthy slot by an excess one, and their refusal is what keeps a stale writer harmless. With three
-or more vetted regions offline at once, the moves would lower no health. But the record then looks like [one of a new cluster](placement-2-exit-moves-vetted-pieces-to-unvetted-nodes.md), whose first 80 vetted nodes would
-get over a third of all data. The manual promises 29 vetted pieces only for an upload.
+**Failed attempt.** Only the replaced slots were sources. In 7 of 2,000 [random fleets](placement-random-fleets.md), that left too few vetted pieces, because the moves would have
+concentrated the segment on one owner or region.
 
-**Test.** `TestUrgentRepairKeepsVettedSlotsOnlyWithinTheOfflineGrace` fails without the fix. On 150 node processes, an outage of a minute left 31 vetted pieces.
-`TestVettedPiecesAreRestoredAfterAnOutageBeyondTheGrace` is an expected failure.
+**What cannot be kept.** During an outage beyond the grace, a repaired segment depends on unvetted nodes. After it, a health of 60 and the survival of a region or an owner take precedence.
 
-**Cost.** If that region is really lost, segments stay at 49 for 10 minutes, and need a second repair.
+**Tests.** `TestUrgentRepairKeepsVettedSlotsOnlyWithinTheOfflineGrace` fails without the first fix. `TestVettedPiecesAreRestoredAfterAnOutageBeyondTheGrace`,
+`TestHealthySlotsMoveToVettedNodesWithinTheRules` and `TestPiecesReturnToVettedNodesAfterTheirOutage` fail without the second. On 150 node processes, all 20 segments
+had 31 vetted pieces after an outage beyond the grace, against 20 before, and were readable without the unvetted nodes.
+
+**Cost.** If that region is really lost, segments stay at 49 for 10 minutes, and need a second repair. The moves copy up to 31 pieces, and with one vetted region lower
+the health from 74 to 63. Until an upgrade has finished, shards refuse them, and they can repeat.

@@ -9,12 +9,14 @@ state machine through six random changes of a fleet. `-fleets N` runs more seeds
 | Repair left 26 to 28 vetted pieces. | Retention assumed the best placement on vetted nodes, and that no unvetted holder uses their room. | It assumes the worst, less the segment's unvetted holders. |
 | A job lowered the health by 1 or 2. | See [placement-2](placement-2-exit-moves-vetted-pieces-to-unvetted-nodes.md). | Targets beyond one cap precede those beyond both. A move that has only the latter still lowers it, but loses no piece. |
 | A repair stopped at 27 vetted pieces in seed 25831, where every further vetted node exceeds both caps. | Such a piece can lower the health by 1, so repair took none. | It takes them up to 29 if its other writes compensate for that and still reach 60. |
+| Seed 6997 ended with 25 vetted pieces. | Every further vetted node exceeded both caps, and a repair assumes that each such piece lowers the health. | The moves of [placement-5](placement-5-outage-replaces-vetted-pieces.md) compute the exact health, and add the rest. |
+| Seed 9917 stayed queued at a health of 58. | The checker assumed targets because the nodes could hold a new segment, but both caps left this one none. | Where owners can block a segment, the checker counts its targets. Without one it queues nothing, and with under 6 the worker accepts any number. |
 
-**What remains.** Four of 50,000 seeds fail. None loses a piece. Any change of the selection changes which seeds show a case.
+**What remains.** Two of the first 50,000 seeds failed with these cases. None loses a piece. Any change of the selection changes which seeds show a case.
 
-- 6997: after the loss of one of two vetted regions, a repair raises 11 vetted pieces only to 25, because the others would exceed both caps and a health of 60 takes precedence.
-- 9917: both caps leave a segment at 58 no target, but the checker queues it, because the nodes could hold a new segment. Its jobs read nothing. Counting the targets in the checker's order could instead skip possible repairs.
 - 47907: one owner has all vetted nodes, and the rule of [holders-1](holders-1-new-nodes-remove-owner-cap.md) refuses an upload although no node is full.
-- 42618: a repair that replaces offline slots ends at 61 instead of 60.
+- 42618: a repair replaces 7 offline slots early, because it retains excess vetted slots although its targets turn out to be vetted. The next ends at 61 instead of 60.
+
+The segment of seed 9917 stays at 58. Its only nodes within the caps are offline or full, and [full nodes raise no owner cap](caps-1-full-nodes-remove-owner-cap.md).
 
 **Not covered.** Shared subnets, other settings than the defaults, and moves for vetting.

@@ -565,8 +565,10 @@ type FleetRow struct {
 	VettingSlotCount uint32 `protobuf:"varint,10,opt,name=vetting_slot_count,json=vettingSlotCount,proto3" json:"vetting_slot_count,omitempty"`
 	// placement.Rules.CommitOwnerCap, from feature version 3 on.
 	CommitOwnerCap uint32 `protobuf:"varint,11,opt,name=commit_owner_cap,json=commitOwnerCap,proto3" json:"commit_owner_cap,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// placement.Rules.SettledHealth, from feature version 3 on.
+	SettledHealth uint32 `protobuf:"varint,12,opt,name=settled_health,json=settledHealth,proto3" json:"settled_health,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *FleetRow) Reset() {
@@ -672,6 +674,13 @@ func (x *FleetRow) GetVettingSlotCount() uint32 {
 func (x *FleetRow) GetCommitOwnerCap() uint32 {
 	if x != nil {
 		return x.CommitOwnerCap
+	}
+	return 0
+}
+
+func (x *FleetRow) GetSettledHealth() uint32 {
+	if x != nil {
+		return x.SettledHealth
 	}
 	return 0
 }
@@ -990,7 +999,7 @@ const file_shardpb_rows_proto_rawDesc = "" +
 	"\tactive_at\x18\x06 \x01(\x03R\bactiveAt\"@\n" +
 	"\aSealRow\x12\x18\n" +
 	"\aattempt\x18\x01 \x01(\x04R\aattempt\x12\x1b\n" +
-	"\tis_sealed\x18\x02 \x01(\bR\bisSealed\"\xce\x03\n" +
+	"\tis_sealed\x18\x02 \x01(\bR\bisSealed\"\xf5\x03\n" +
 	"\bFleetRow\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1d\n" +
 	"\n" +
@@ -1004,7 +1013,8 @@ const file_shardpb_rows_proto_rawDesc = "" +
 	"\x14survival_rules_since\x18\t \x01(\x03R\x12survivalRulesSince\x12,\n" +
 	"\x12vetting_slot_count\x18\n" +
 	" \x01(\rR\x10vettingSlotCount\x12(\n" +
-	"\x10commit_owner_cap\x18\v \x01(\rR\x0ecommitOwnerCap\")\n" +
+	"\x10commit_owner_cap\x18\v \x01(\rR\x0ecommitOwnerCap\x12%\n" +
+	"\x0esettled_health\x18\f \x01(\rR\rsettledHealth\")\n" +
 	"\bTrashRow\x12\x1d\n" +
 	"\n" +
 	"byte_count\x18\x01 \x01(\x04R\tbyteCount\"\x84\x01\n" +

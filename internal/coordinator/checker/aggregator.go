@@ -75,7 +75,7 @@ func (aggregator *aggregator) observeSegment(segment record.View) {
 	aggregator.nodes.countSlots(segment.GetPieceSize(), &aggregator.holders)
 	summary := &aggregator.summary
 	flags := segment.GetFlags()
-	assessment := summary.Assessor.AssessHolders(&aggregator.holders, flags)
+	assessment := summary.Assessor.AssessRecordWithHolders(segment, &aggregator.holders)
 	counts := &assessment.Counts
 	summary.HealthHistogram[counts.Health]++
 	if counts.WithoutTwoRegions < placement.GuaranteedPieceCount {

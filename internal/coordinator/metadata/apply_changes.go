@@ -157,13 +157,14 @@ func (editor *slotEditor) setLost(reference SlotRef, isLost bool) SlotOutcome {
 func (editor *slotEditor) replaceHolder(change Replacement) SlotOutcome {
 	slot := &editor.segment.Slots[change.Number]
 	node := editor.apply.nodes.GetNode(change.NewHolder)
+	isVettedMove := node != nil && editor.isVettedMove(change.Number, node)
 	switch {
 	case !slot.IsEmpty() && slot.Alias == change.NewHolder && int(slot.Generation) == int(change.Generation)+1:
 		editor.isRepetition = true
 		return SlotAlreadyApplied
 	case change.SlotRef != NewSlotRef(editor.segment, change.Number):
 		return SlotChanged
-	case editor.isSlotHealthy(change.Number) && !editor.isVettingMove(change):
+	case !isVettedMove && editor.isSlotHealthy(change.Number) && !editor.isVettingMove(change):
 		return SlotHealthy
 	case editor.apply.now > editor.deadline:
 		return SlotDeadlinePassed
@@ -172,7 +173,9 @@ func (editor *slotEditor) replaceHolder(change Replacement) SlotOutcome {
 	case slot.Generation == record.MaxGeneration:
 		return SlotGenerationExhausted
 	}
-	if !editor.reserveRoom(change.Number, node) {
+	if isVettedMove {
+		editor.hasOccupancy = false
+	} else if !editor.reserveRoom(change.Number, node) {
 		return SlotPlacementViolated
 	}
 	*slot = record.Slot{Alias: node.Alias, Generation: slot.Generation + 1}
@@ -208,6 +211,12 @@ func (editor *slotEditor) isVettingMove(change Replacement) bool {
 		occupancy.AddSlot(nodes, slot.Alias, slot.Lost)
 	}
 	return occupancy.HasRoomForVetting()
+}
+
+// isVettedMove is placement.Rules.CheckVettedMove, which is off until feature.Version3 has set its SettledHealth.
+func (editor *slotEditor) isVettedMove(number ids.PieceNumber, node *fleet.Node) bool {
+	_, isAllowed := editor.apply.rules.CheckVettedMove(editor.apply.nodes, &editor.segment.Slots, number, node)
+	return isAllowed
 }
 
 // reserveRoom reports whether node may replace the holder of slot number, and if so updates

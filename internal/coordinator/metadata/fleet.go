@@ -59,6 +59,7 @@ func newFleetDelta(selector *placement.Selector, since fleet.Epoch, featureVersi
 		delta.Fleet.MustSurviveUnvetted = rules.MustSurviveUnvetted
 		delta.Fleet.VettingSlotCount = uint32(rules.VettingSlotCount)
 		delta.Fleet.CommitOwnerCap = uint32(rules.CommitOwnerCap)
+		delta.Fleet.SettledHealth = uint32(rules.SettledHealth)
 	}
 	changes := view.Nodes.ListChanges(since)
 	hasOwners := slices.ContainsFunc(changes, func(node fleet.Node) bool { return node.Owner != fleet.NoOwner })
@@ -148,6 +149,7 @@ func (machine *StateMachine) setFleet(base *fleet.Table, row *shardpb.FleetRow, 
 		MustSurviveRegion:   row.GetMustSurviveRegion(),
 		MustSurviveUnvetted: row.GetMustSurviveUnvetted(),
 		VettingSlotCount:    int(row.GetVettingSlotCount()),
+		SettledHealth:       int(row.GetSettledHealth()),
 	}
 }
 

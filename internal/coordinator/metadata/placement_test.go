@@ -11,6 +11,7 @@ import (
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/model/objecterror"
 	"github.com/nimbara/nimbara/internal/model/placement"
+	"github.com/nimbara/nimbara/internal/model/record"
 	"github.com/nimbara/nimbara/proto/shardpb"
 )
 
@@ -146,6 +147,44 @@ func TestUploadSurvivesItsUnvettedHoldersWhileVettedNodesAreOffline(t *testing.T
 		}
 		if newFleetDelta(selector, 0, feature.Version2).GetFleetDelta().GetFleet().GetMustSurviveUnvetted() {
 			t.Errorf("MustSurviveUnvetted holds at version 2 with %d offline nodes, expected false", offlineCount)
+		}
+	}
+}
+
+func TestHealthySlotsMoveToVettedNodesWithinTheRules(t *testing.T) {
+	for name, test := range map[string]struct {
+		version       uint32
+		pieceCount    int
+		expectedCount int
+	}{
+		"up to 31 vetted pieces": {feature.Version3, 80, 21},
+		"down to a health of 60": {feature.Version3, 65, 9},
+		"version 2":              {feature.Version2, 80, 0},
+	} {
+		shard := newShardWithNodes(t, func(node *fleet.Node) {
+			if node.Alias <= 70 {
+				node.Facts = fleet.Unvetted
+				node.Region = fleet.RegionID(1 + node.Alias%5)
+			}
+		})
+		machine := NewStateMachine(StateMachineConfig{})
+		shard.Reload(machine)
+		selector := placement.NewSelector(fleet.View{Nodes: shard.nodes})
+		machine.setFleet(machine.nodes, newFleetDelta(selector, 0, test.version).GetFleetDelta().GetFleet(), nil)
+		// The first 10 slots are on vetted nodes.
+		segment := &record.Segment{}
+		for number := range test.pieceCount {
+			segment.Slots[number].Alias = ids.NodeAlias(ids.TotalPieces - number)
+		}
+		editor := slotEditor{apply: &applier{StateMachine: machine, featureVersion: test.version}, segment: segment}
+		replacedCount := 0
+		for number := ids.PieceNumber(10); number < 50; number++ {
+			if editor.replaceHolder(Replacement{NewSlotRef(segment, number), 100 + ids.NodeAlias(number)}) == SlotApplied {
+				replacedCount++
+			}
+		}
+		if replacedCount != test.expectedCount {
+			t.Errorf("%s: the shard accepts %d replacements, expected %d", name, replacedCount, test.expectedCount)
 		}
 	}
 }

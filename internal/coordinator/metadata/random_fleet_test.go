@@ -34,7 +34,8 @@ type randomFleet struct {
 func TestUploadsAndRepairsInRandomFleets(t *testing.T) {
 	// These seeds have shown failures that are rarer than 1 in 300.
 	seeds := []uint64{
-		559, 1363, 1829, 2390, 2581, 2976, 3175, 3651, 4606, 4867, 6331, 7124, 8181, 8418, 10371, 11408, 25831, 39551,
+		559, 1363, 1829, 2390, 2581, 2976, 3153, 3175, 3651, 4606, 4867, 6331, 6997, 7124, 8181, 8418, 9917, 10371,
+		11408, 25831, 39551,
 	}
 	for seed := range *randomFleetCount {
 		seeds = append(seeds, seed)
@@ -54,6 +55,7 @@ func TestUploadsAndRepairsInRandomFleets(t *testing.T) {
 			}
 			cluster.checkFleet()
 			cluster.checkLastOwners()
+			cluster.checkVettedOutage()
 		})
 	}
 }
@@ -227,6 +229,39 @@ func (cluster *randomFleet) checkLastOwners() {
 	}
 }
 
+// checkVettedOutage takes all vetted nodes offline beyond every grace. After their return, each segment that had 29
+// vetted pieces must have 29 again, unless only a health of 60, or 31 pieces outside its largest region, remain.
+func (cluster *randomFleet) checkVettedOutage() {
+	isRegistered := func(node *fleet.Node) bool { return !node.Facts.IsFinal() }
+	isVetted := func(node *fleet.Node) bool { return isRegistered(node) && !node.Facts.HasAny(fleet.Unvetted) }
+	repairSegments := func() (isIndependent []bool) {
+		cluster.selector = placement.NewSelector(fleet.View{Nodes: cluster.nodes})
+		cluster.assessor = ranking.NewAssessor(fleet.View{Nodes: cluster.nodes})
+		for _, id := range cluster.segmentIDs {
+			cluster.checkRepair(id)
+			holders := cluster.listHolders(&cluster.readSegment(id).Slots, fleet.Facts.IsHealthy)
+			isIndependent = append(isIndependent, countVettedNodes(holders) >= ids.RequiredPieces)
+		}
+		return isIndependent
+	}
+	cluster.changeFacts(0, fleet.Full|fleet.OfflineBeyondEveryGrace, isRegistered)
+	wasIndependent := repairSegments()
+	cluster.changeFacts(fleet.OfflineBeyondEveryGrace, 0, isVetted)
+	repairSegments()
+	cluster.changeFacts(0, fleet.OfflineBeyondEveryGrace, isVetted)
+	for index, isIndependent := range repairSegments() {
+		segment := cluster.readSegment(cluster.segmentIDs[index])
+		counts := cluster.assessor.CountSlots(segment)
+		holders := cluster.listHolders(&segment.Slots, fleet.Facts.IsHealthy)
+		isAtLimit := counts.Health <= cluster.assessor.BackgroundThreshold ||
+			countOutsideLargest(holders, 1, ids.TotalPieces) == placement.GuaranteedPieceCount
+		if cluster.selector.GetRules().MustSurviveUnvetted && wasIndependent[index] && !isIndependent && !isAtLimit {
+			cluster.t.Fatalf("the segment has %d vetted pieces after the outage, expected at least 29: %+v",
+				countVettedNodes(holders), counts)
+		}
+	}
+}
+
 // checkOwnerRoom requires that the nodes of an accepted upload suffice under an owner cap that ignores full nodes.
 func (cluster *randomFleet) checkOwnerRoom(nodes []*fleet.Node) {
 	emptyFleet := fleettest.ModifyNodes(cluster.selector.GetView(), func(node *fleet.Node) {
@@ -330,7 +365,10 @@ func (cluster *randomFleet) runJob(segment *record.Segment, plan ranking.Plan) {
 	var holders record.Holders
 	segment.Slots.ReadHolders(&holders)
 	request := placement.Request{Count: len(plan.Slots), Holders: holders.GetAliases(), Purpose: plan.Purpose}
-	targets := cluster.selector.SelectNodes(request, cluster.random)
+	targets := plan.Targets
+	if targets == nil {
+		targets = cluster.selector.SelectNodes(request, cluster.random)
+	}
 	if len(targets) < plan.MinTargetCount {
 		return
 	}

@@ -117,6 +117,41 @@ func TestNewNodesOfAFullFleetReceivePiecesForVetting(t *testing.T) {
 	cluster.checkPieces(ids.TotalPieces)
 }
 
+func TestPiecesReturnToVettedNodesAfterTheirOutage(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, 150, 0)
+	// The aliases from 50 to 129 are vetted, and have 31 of the pieces.
+	cluster.addSegments(2, smallSize, ids.TotalPieces)
+	cluster.setFacts(49, fleet.Unvetted)
+	cluster.setRangeFacts(130, 150, fleet.Unvetted)
+	cluster.setRangeFacts(50, 129, fleet.OfflineBeyondEveryGrace)
+	cluster.startWorker()
+	waitForVettedPieces := func(description string, isExpected func(vettedCount int) bool) {
+		cluster.waitUntil(description, func(totals) bool {
+			for _, added := range cluster.uploads {
+				vettedCount := 0
+				for _, slot := range cluster.readSegment(added.id).Slots {
+					if slot.Alias >= 50 && slot.Alias <= 129 {
+						vettedCount++
+					}
+				}
+				if !isExpected(vettedCount) {
+					return false
+				}
+			}
+			return true
+		})
+	}
+	waitForVettedPieces("at most 20 vetted slots remain", func(vettedCount int) bool { return vettedCount <= 20 })
+	cluster.waitUntilRepaired()
+	cluster.setRangeFacts(50, 129, 0)
+	waitForVettedPieces("at least 29 pieces are on vetted nodes", func(vettedCount int) bool {
+		return vettedCount >= ids.RequiredPieces
+	})
+	cluster.waitUntilRepaired()
+	cluster.checkPieces(ids.TotalPieces)
+}
+
 func TestFailingExitDoesNotBlockSalvage(t *testing.T) {
 	t.Parallel()
 	cluster := startCluster(t, 140, 0)

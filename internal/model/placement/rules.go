@@ -44,6 +44,8 @@ type Rules struct {
 	// VettingSlotCount is the number of slots on unvetted nodes up to which a healthy slot may move to one. It is 0
 	// unless uploads wait for vetting, which itself needs pieces.
 	VettingSlotCount int
+	// SettledHealth is the health that a move from an unvetted to a vetted node must leave. See CheckVettedMove.
+	SettledHealth int
 }
 
 // NewRules derives the rules from view. It is deterministic and visits every
@@ -61,6 +63,7 @@ func (topology *topology) deriveRules(values settings.Values) Rules {
 		CapWaiverThreshold:  settings.RepairThreshold.Get(values),
 		MustSurviveRegion:   topology.canSurviveRegion(),
 		MustSurviveUnvetted: topology.canSurviveUnvetted(),
+		SettledHealth:       settings.GetSettledHealth(values),
 	}
 	uncapped := Rules{RegionCap: ids.TotalPieces, DistinctSubnets: rules.DistinctSubnets}
 	if rules.MustSurviveUnvetted && !hasRoomForUpload(topology.vettedTargets, uncapped) {

@@ -66,6 +66,11 @@ func (selection *selection) selectNodes(request Request) {
 		selection.addVettingTargets(count)
 		return
 	}
+	if request.Purpose == ForVettedMove {
+		selection.addProportionally(tierVetted, count)
+		selection.addBeyondCaps(tierVetted, count, bothCapsWaived)
+		return
+	}
 
 	if selection.prefersOwnerDiversity {
 		selection.occupancy.rules.OwnerCap = selector.rules.CommitOwnerCap
@@ -99,7 +104,7 @@ func (selection *selection) selectNodes(request Request) {
 	})
 
 	switch request.Purpose {
-	case ForUpload, ForRepair, ForVetting:
+	case ForUpload, ForRepair, ForVetting, ForVettedMove:
 		return
 	case ForUrgentRepair:
 		count = min(count, len(nodes)+selection.occupancy.CountWaivedPieces())

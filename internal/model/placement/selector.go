@@ -24,6 +24,8 @@ const (
 	ForExit
 	// ForVetting selects only the nodes of IsVettingTarget.
 	ForVetting
+	// ForVettedMove selects only vetted nodes, also beyond the caps. Shards judge each by Rules.CheckVettedMove.
+	ForVettedMove
 )
 
 // vettingSpaceDivisor ends the moves to an unvetted node at 1% of its allocation, the resolution of fleet.Space.

@@ -25,6 +25,7 @@ type Assessor struct {
 	// vettingTargets are unvetted nodes that need pieces, and vettedTargets may replace a lost vetted piece.
 	// Both are truncated, which bounds the cost of a segment.
 	vettingTargets, vettedTargets []*fleet.Node
+	vettedMoveTargets             vettedMoveTargets
 	// counters holds values of type *counter.
 	counters *sync.Pool
 }
@@ -61,6 +62,7 @@ func NewAssessor(view fleet.View) *Assessor {
 		needsUnvettedTargets: vettedRoom < ids.TotalPieces && unvettedRoom > 0,
 		vettingTargets:       listVettingTargets(view.Nodes, rules),
 		vettedTargets:        vettedTargets[:min(len(vettedTargets), 2*ids.TotalPieces)],
+		vettedMoveTargets:    newVettedMoveTargets(view.Nodes, rules, isBackgroundTarget),
 		counters:             &sync.Pool{New: func() any { return newCounter(classes, view.Nodes, rules) }},
 	}
 }
@@ -86,7 +88,8 @@ func (assessor *Assessor) GetView() fleet.View { return assessor.view }
 // GetRules returns the limits of the failure domains in the view.
 func (assessor *Assessor) GetRules() placement.Rules { return assessor.rules }
 
-// AssessHolders counts the slots of a segment and returns the work that it needs.
+// AssessHolders counts the slots of a segment and returns the work that it needs. It omits vetted moves, which depend
+// on the generations of the slots.
 func (assessor *Assessor) AssessHolders(holders *record.Holders, flags record.Flags) Assessment {
 	slotCounter := assessor.counters.Get().(*counter)
 	defer assessor.counters.Put(slotCounter)
@@ -110,29 +113,41 @@ func (assessor *Assessor) AssessHolders(holders *record.Holders, flags record.Fl
 	if assessment.Priority == PriorityBackground {
 		targets = &assessor.backgroundTargets
 	}
-	targetCount, withinCapCount := targets.countTargets(slotCounter, holders.GetAliases())
-	assessor.chooseWork(&assessment, flags, targetCount, withinCapCount)
+	assessor.chooseWork(&assessment, flags, targets.countTargets(slotCounter, holders.GetAliases()))
 	if assessment.Priority == PriorityBackground && assessment.Counts.Movable > 0 && assessment.Action != ActionRepair {
 		// Unlike the background repair, the move may use the repair reserve.
 		assessment = Assessment{Counts: assessment.Counts}
-		targetCount, withinCapCount = assessor.repairTargets.countTargets(slotCounter, holders.GetAliases())
-		assessor.chooseWork(&assessment, flags, targetCount, withinCapCount)
+		assessor.chooseWork(&assessment, flags, assessor.repairTargets.countTargets(slotCounter, holders.GetAliases()))
 	}
 	return assessment
 }
 
-// AssessRecord is AssessHolders for a stored record.
+// AssessRecord is AssessHolders for a stored record, with vetted moves.
 func (assessor *Assessor) AssessRecord(stored record.View) Assessment {
 	var holders record.Holders
 	stored.ReadHolders(&holders)
-	return assessor.AssessHolders(&holders, stored.GetFlags())
+	return assessor.AssessRecordWithHolders(stored, &holders)
 }
 
-// AssessSlots is AssessHolders for decoded slots.
+// AssessRecordWithHolders is AssessRecord for a caller that has read the holders of stored.
+func (assessor *Assessor) AssessRecordWithHolders(stored record.View, holders *record.Holders) Assessment {
+	assessment := assessor.AssessHolders(holders, stored.GetFlags())
+	if assessor.mayNeedVettedMoves(&assessment, holders) {
+		slots := decodeSlots(stored)
+		assessor.assessVettedMoves(&assessment, holders, &slots)
+	}
+	return assessment
+}
+
+// AssessSlots is AssessRecord for decoded slots.
 func (assessor *Assessor) AssessSlots(slots *record.Slots, flags record.Flags) Assessment {
 	var holders record.Holders
 	slots.ReadHolders(&holders)
-	return assessor.AssessHolders(&holders, flags)
+	assessment := assessor.AssessHolders(&holders, flags)
+	if assessor.mayNeedVettedMoves(&assessment, &holders) {
+		assessor.assessVettedMoves(&assessment, &holders, slots)
+	}
+	return assessment
 }
 
 // CountSlots classifies the slots of a decoded record.

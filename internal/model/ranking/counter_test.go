@@ -104,12 +104,16 @@ func TestCountsMatchTheOccupancy(t *testing.T) {
 func executePlan(view fleet.View, slots *record.Slots, plan Plan, random *rand.Rand) int {
 	var holders record.Holders
 	slots.ReadHolders(&holders)
-	targets := placement.NewSelector(view).SelectNodes(placement.Request{
-		Count: len(plan.Slots), Purpose: plan.Purpose,
-		Holders: holders.GetAliases(), Excluded: holders.GetLostAliases(),
-	}, random)
+	targets := plan.Targets
+	if targets == nil {
+		targets = placement.NewSelector(view).SelectNodes(placement.Request{
+			Count: len(plan.Slots), Purpose: plan.Purpose,
+			Holders: holders.GetAliases(), Excluded: holders.GetLostAliases(),
+		}, random)
+	}
 	for index, target := range targets {
-		slots[plan.Slots[index]] = record.Slot{Alias: target.Alias}
+		slot := &slots[plan.Slots[index]]
+		*slot = record.Slot{Alias: target.Alias, Generation: slot.Generation + 1}
 	}
 	return len(targets)
 }

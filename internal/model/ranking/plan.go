@@ -15,6 +15,8 @@ type Plan struct {
 	// Slots has the WriteCount slots to fill, the most important first. They receive the targets
 	// in the order of placement.Selector.SelectNodes.
 	Slots []ids.PieceNumber
+	// Targets is nil unless the plan depends on the nodes that receive Slots. It then has their first choices.
+	Targets []*fleet.Node
 	// FallbackSlots are copied from their exiting holders if an ActionSalvage stores no piece.
 	FallbackSlots []ids.PieceNumber
 	// Purpose is that of the job's placement.Request.
@@ -43,11 +45,15 @@ const (
 
 // PlanJob returns the work that stored needs.
 func (assessor *Assessor) PlanJob(stored record.View) Plan {
-	var slots record.Slots
+	slots := decodeSlots(stored)
+	return assessor.PlanSlots(&slots, stored.GetFlags())
+}
+
+func decodeSlots(stored record.View) (slots record.Slots) {
 	for number := range slots {
 		slots[number] = stored.GetSlot(ids.PieceNumber(number))
 	}
-	return assessor.PlanSlots(&slots, stored.GetFlags())
+	return slots
 }
 
 // PlanSlots is PlanJob for decoded slots.
@@ -55,6 +61,10 @@ func (assessor *Assessor) PlanSlots(slots *record.Slots, flags record.Flags) Pla
 	plan := Plan{Assessment: assessor.AssessSlots(slots, flags)}
 	switch {
 	case !plan.Action.IsQueued():
+	case plan.isVettedMove:
+		plan.Purpose = placement.ForVettedMove
+		assessor.planVettedMoves(&plan, *slots)
+		return plan
 	case plan.vettingSource != 0:
 		plan.Purpose = placement.ForVetting
 		number := slices.IndexFunc(slots[:], func(slot record.Slot) bool { return slot.Alias == plan.vettingSource })

@@ -15,7 +15,8 @@ const (
 	ActionNone Action = iota
 	// ActionRepair rebuilds slots that are not healthy.
 	ActionRepair
-	// ActionMove replaces only the slots of exiting nodes, or one slot to start the vetting of its target.
+	// ActionMove replaces only the slots of exiting nodes, one slot to start the vetting of its target, or slots of
+	// the unvetted nodes on which the segment depends.
 	ActionMove
 	// ActionWait means that work is needed, but too few holders are reachable or too few nodes
 	// can take a piece.
@@ -102,6 +103,8 @@ type Assessment struct {
 	WriteCount int
 	// vettingSource is the holder whose piece moves to an unvetted node, or 0.
 	vettingSource ids.NodeAlias
+	// isVettedMove is set if pieces move from unvetted to vetted nodes. WriteCount is then an estimate, except in a Plan.
+	isVettedMove bool
 }
 
 // CountTransfers returns the number of pieces that the work reads plus writes.
@@ -109,7 +112,7 @@ func (assessment *Assessment) CountTransfers() int {
 	switch {
 	case !assessment.Action.IsQueued():
 		return 0
-	case assessment.vettingSource != 0,
+	case assessment.vettingSource != 0, assessment.isVettedMove,
 		assessment.Action == ActionMove && assessment.WriteCount == assessment.Counts.Copyable:
 		return 2 * assessment.WriteCount
 	default:
@@ -117,9 +120,10 @@ func (assessment *Assessment) CountTransfers() int {
 	}
 }
 
-// chooseWork completes an assessment that has a Priority or movable slots. targetCount nodes
-// can take a piece, withinCapCount of them without exceeding a cap.
-func (policy *Policy) chooseWork(assessment *Assessment, flags record.Flags, targetCount, withinCapCount int) {
+// chooseWork completes an assessment that has a Priority or movable slots.
+func (policy *Policy) chooseWork(assessment *Assessment, flags record.Flags, targets targetCounts) {
+	targetCount := targets.all
+	withinCapCount := targets.withinCaps
 	counts := &assessment.Counts
 	// The pieces of an inconsistently coded segment can be copied, but not rebuilt.
 	isConsistent := flags&record.InconsistentCoding == 0
@@ -144,6 +148,9 @@ func (policy *Policy) chooseWork(assessment *Assessment, flags record.Flags, tar
 		assessment.setWork(ActionRepair, policy.getRank(assessment.Priority, counts), repairWriteCount)
 		// A worker may always find fewer targets than withinCapCount. It must then still settle the segment.
 		assessment.MinTargetCount = min(minTargetCount, policy.getSettledHealth()-counts.Health)
+		if targets.areUncertain {
+			assessment.MinTargetCount = 1 // Otherwise the segment could stay queued forever.
+		}
 	case isRebuildable && counts.Movable > 0 && targetCount > 0:
 		assessment.setWork(ActionMove, RankMove, counts.Movable)
 	// Salvage precedes a copy, which may fail for as long as its one source stays online. See Plan.FallbackSlots.

@@ -7,6 +7,7 @@ import (
 	"github.com/nimbara/nimbara/internal/model/fleet"
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/model/placement"
+	"github.com/nimbara/nimbara/internal/model/settings"
 )
 
 // targetSet is the nodes that one kind of work may write to. Where subnets or owners span regions, the number of
@@ -16,9 +17,10 @@ type targetSet struct {
 	// isMember is indexed by alias, and regionSizes by nodeClass.getRegionIndex.
 	isMember    []bool
 	regionSizes []int
-	// regionCandidates is indexed like regionSizes. It is nil unless a subnet or an owner can exceed its limit.
+	// regionCandidates is indexed like regionSizes. It is nil unless a subnet or an owner can limit the targets.
 	regionCandidates [][]*fleet.Node
-	// isAmple holds if the set can complete every segment, whichever nodes hold it.
+	// isAmple holds if the set can hold a new segment. The holders of a stored one may still have filled the regions
+	// of some owners, and reached the cap of all others.
 	isAmple bool
 }
 
@@ -26,15 +28,17 @@ func newTargetSet(
 	classes *nodeClasses, nodes *fleet.Table, rules placement.Rules, includes func(*fleet.Node) bool,
 ) targetSet {
 	set := targetSet{isMember: make([]bool, len(classes.classes)), regionSizes: make([]int, classes.regionCount)}
+	var members []*fleet.Node
 	for node := range nodes.AllNodes() {
 		if !includes(node) {
 			continue
 		}
+		members = append(members, node)
 		set.isMember[node.Alias] = true
 		set.regionSizes[classes.classes[node.Alias].getRegionIndex()]++
 	}
 	set.isAmple = countRoom(nodes, rules, includes) == ids.TotalPieces
-	if !set.isAmple && classes.hasSharedDomains() {
+	if classes.hasSharedDomains() && (!set.isAmple || rules.CountMinHealth(members) < ids.TotalPieces) {
 		set.listCandidates(classes, nodes, rules)
 	}
 	return set
@@ -82,15 +86,27 @@ func (set *targetSet) listCandidates(classes *nodeClasses, nodes *fleet.Table, r
 	}
 }
 
-// countTargets returns the number of members that can take a piece of the segment that
-// counter has counted last, and the number of those that exceed no cap. Neither
-// is below the number of slots that are not healthy if the set is ample.
-func (set *targetSet) countTargets(counter *counter, holders []ids.NodeAlias) (targetCount, withinCapCount int) {
-	if set.isAmple {
-		return ids.TotalPieces, ids.TotalPieces
-	}
+// targetCounts are the members of a targetSet that can take a piece of one segment.
+type targetCounts struct {
+	all, withinCaps int
+	// areUncertain is set if another order of selection may find enough targets, or only one.
+	areUncertain bool
+}
+
+// countTargets returns the targets of the segment that counter has counted last. An ample set that has one target
+// within the caps counts as enough for all slots, so that the order of this count postpones no possible repair.
+func (set *targetSet) countTargets(counter *counter, holders []ids.NodeAlias) (targets targetCounts) {
 	if set.regionCandidates != nil {
-		return set.countSharedTargets(counter, holders)
+		targets.all, targets.withinCaps = set.countSharedTargets(counter, holders)
+		if !set.isAmple || targets.withinCaps == 0 {
+			return targets
+		}
+		targets.areUncertain = targets.withinCaps < settings.MinRepairWrites
+	}
+	if set.isAmple {
+		targets.all = ids.TotalPieces
+		targets.withinCaps = ids.TotalPieces
+		return targets
 	}
 	freeCounts := slices.Clone(set.regionSizes)
 	for _, alias := range holders {
@@ -100,10 +116,10 @@ func (set *targetSet) countTargets(counter *counter, holders []ids.NodeAlias) (t
 	}
 	for regionIndex, freeCount := range freeCounts {
 		room := max(counter.rules.RegionCap-int(counter.getRegionCounts(regionIndex)[availableNow]), 0)
-		targetCount += freeCount
-		withinCapCount += min(freeCount, room)
+		targets.all += freeCount
+		targets.withinCaps += min(freeCount, room)
 	}
-	return targetCount, withinCapCount
+	return targets
 }
 
 // countSharedTargets is countTargets for a fleet with shared subnets or owners. Like placement.Selector.SelectNodes,

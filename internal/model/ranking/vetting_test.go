@@ -199,3 +199,38 @@ func TestRepairReplacesOfflineUnvettedSlotsBeforeVettedOnes(t *testing.T) {
 		t.Errorf("the repair left %d vetted pieces and health %d, expected at least 31 and 60", vettedCount, health)
 	}
 }
+
+func TestVettedPiecesAreRestoredAfterAnOutageBeyondTheGrace(t *testing.T) {
+	for regionCount, expectedHealth := range map[ids.NodeAlias]int{1: 63, 2: 77, 3: 80, 7: 80} {
+		online := fleettest.ModifyNodes(newViewWithOneVettedRegion(), func(node *fleet.Node) {
+			if node.Alias <= ids.TotalPieces {
+				node.Region = fleet.RegionID(10 + node.Alias%regionCount)
+			}
+		})
+		for _, facts := range []fleet.Facts{offlineBeyondGrace, fleet.OfflineBeyondEveryGrace} {
+			slots := newMixedSlots(31, 49)
+			offline := fleettest.SetFacts(online, 1, ids.TotalPieces, facts)
+			for _, view := range []fleet.View{offline, offline, online} {
+				executePlan(view, slots, NewAssessor(view).PlanSlots(slots, 0), rand.New(rand.NewPCG(1, 1)))
+			}
+			after := NewAssessor(online).AssessSlots(slots, 0)
+			vettedCount := countVettedSlots(online, slots)
+			if vettedCount != placement.GuaranteedPieceCount || after.Counts.Health != expectedHealth ||
+				after.Action != ActionNone {
+				t.Errorf("%d vetted regions with facts %d: %d vetted pieces and %+v remain, expected 31, health %d and no work",
+					regionCount, facts, vettedCount, after, expectedHealth)
+			}
+		}
+	}
+}
+
+func TestUploadedPiecesDoNotMoveToTheFirstVettedNodes(t *testing.T) {
+	slots := newMixedSlots(5, 75)
+	// Too few of the pieces come from repairs to reach 29 vetted ones.
+	for number := 57; number < ids.TotalPieces; number++ {
+		slots[number].Generation = 1
+	}
+	if plan := NewAssessor(newViewWithOneVettedRegion()).PlanSlots(slots, 0); plan.Action != ActionNone {
+		t.Errorf("the plan is %+v, expected no work", plan)
+	}
+}

@@ -26,11 +26,14 @@ const (
 func (job *job) planCopies(nodes *fleet.Table) {
 	job.phase = phaseCopying
 	isRebuildable := job.isRebuildable()
-	for _, number := range job.plan.Slots {
+	for index, number := range job.plan.Slots {
 		slot := job.record.GetSlot(number)
-		if isRebuildable && (slot.Lost || !nodes.GetFacts(slot.Alias).IsRetrievable()) {
+		switch {
+		case job.plan.Targets != nil:
+			job.outputs = append(job.outputs, output{number: number, target: job.plan.Targets[index]})
+		case isRebuildable && (slot.Lost || !nodes.GetFacts(slot.Alias).IsRetrievable()):
 			job.uncopiedSlots = append(job.uncopiedSlots, number)
-		} else {
+		default:
 			job.outputs = append(job.outputs, output{number: number})
 		}
 	}

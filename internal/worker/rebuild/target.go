@@ -75,7 +75,7 @@ func (group *jobGroup) confirmTargets(jobs []*job) {
 	}
 	group.selectTargets(jobs, policy)
 	for _, job := range jobs {
-		if job.isLarge() {
+		if job.isLarge() && job.plan.Targets == nil {
 			job.balanceTargets(&group.worker.balancer, policy)
 		}
 	}
