@@ -18,7 +18,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/semaphore"
 	"google.golang.org/grpc/metadata"
 
 	"github.com/nimbara/nimbara/internal/auth/pki"
@@ -44,6 +43,8 @@ const (
 
 	defaultMetadataTimeout = 15 * time.Second
 	defaultNodeTimeout     = 10 * time.Second
+
+	accessKeyHeader = "nimbara-access-key"
 )
 
 // Credentials is an access key of a customer account.
@@ -152,8 +153,10 @@ type sharedState struct {
 
 	// reportSlots bounds the concurrent reports of bad pieces.
 	reportSlots chan struct{}
-	// listingCalls and keyCalls are nil in a gateway, which limits its requests by account.
-	listingCalls, keyCalls *semaphore.Weighted
+	// listingCalls, keyCalls and lookups are nil in a gateway, which limits its requests by account.
+	listingCalls *callLimit[bulkClass]
+	keyCalls     *callLimit[ids.GroupID]
+	lookups      *lookupLimit
 	// deletionBatches keeps a burst of bulk deletions from filling the queues to the coordinators.
 	deletionBatches *overload.Gate
 	// pollingPermits has a semaphore for each phase, so that no commit queues behind the start of a write.
@@ -214,8 +217,9 @@ func New(options Options) (*Client, error) {
 		getCongestedReadCount: scheduler.GetCongestedReadCount,
 	}}
 	if options.Certificate == nil {
-		root.shared.listingCalls = semaphore.NewWeighted(maxListingCalls)
-		root.shared.keyCalls = semaphore.NewWeighted(maxKeyCalls)
+		root.shared.listingCalls = newCallLimit[bulkClass](maxListingCalls)
+		root.shared.keyCalls = newCallLimit[ids.GroupID](maxKeyCalls)
+		root.shared.lookups = newLookupLimit()
 	}
 	root.shared.createMemoryBudgets()
 	root.shared.reporter = root.shared.newServiceReporter()
@@ -263,7 +267,7 @@ func (options *Options) applyDefaults() error {
 // connections, caches and memory with this one. It is cheap enough to call per request.
 func (client *Client) WithCredentials(credentials Credentials) *Client {
 	return &Client{shared: client.shared, credentials: metadata.MD{
-		"nimbara-access-key": {credentials.AccessKey},
+		accessKeyHeader:      {credentials.AccessKey},
 		"nimbara-secret-key": {credentials.SecretKey},
 	}}
 }

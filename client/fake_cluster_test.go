@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"crypto/tls"
 	"maps"
 	"net"
 	"slices"
@@ -41,8 +42,9 @@ type fakeCluster struct {
 	pb.UnimplementedUploadRingServer
 	controlpb.UnimplementedBucketsServer
 	clusterpb.UnimplementedTopologyServer
-	options Options
-	nodes   []*piecetest.Node
+	options   Options
+	nodes     []*piecetest.Node
+	serverTLS *tls.Config
 
 	// mutex is held during every call.
 	mutex           sync.Mutex
@@ -51,6 +53,9 @@ type fakeCluster struct {
 	streams         map[string]map[uint64]*pb.UploadedSegment
 	objects         map[string]fakeObject
 	reportedAliases map[uint32]bool
+	// otherMembers and otherGroups are appended to the topology.
+	otherMembers []*clusterpb.Member
+	otherGroups  []*clusterpb.Leadership
 	// outdatedIDError is the answer to a request with an ID other than bucketID.
 	outdatedIDError error
 	// afterDelete, if set, runs after the next deletion and replaces its reply.
@@ -80,6 +85,7 @@ func startFakeCluster(t testing.TB, nodeCount int) *fakeCluster {
 			AuthorityPEM: authority.CertificatePEM,
 			NodeTimeout:  time.Minute,
 		},
+		serverTLS:       pki.NewCoordinatorServerTLS(certificate),
 		bucketID:        1,
 		segments:        map[string]*pb.UploadedSegment{},
 		streams:         map[string]map[uint64]*pb.UploadedSegment{},
@@ -91,7 +97,7 @@ func startFakeCluster(t testing.TB, nodeCount int) *fakeCluster {
 		cluster.nodes = append(cluster.nodes, piecetest.StartNode(t, piecetest.Config{}))
 	}
 	server := grpc.NewServer(
-		grpc.Creds(credentials.NewTLS(pki.NewCoordinatorServerTLS(certificate))),
+		grpc.Creds(credentials.NewTLS(cluster.serverTLS)),
 		grpc.UnaryInterceptor(cluster.interceptCall),
 	)
 	pb.RegisterMetadataServer(server, cluster)
@@ -147,8 +153,11 @@ func (cluster *fakeCluster) GetTopology(
 ) (*clusterpb.GetTopologyResponse, error) {
 	leadership := &clusterpb.Leadership{Leader: "coordinator", Term: 1}
 	return &clusterpb.GetTopologyResponse{
-		Name: "coordinator", Current: true, Groups: []*clusterpb.Leadership{leadership, leadership},
-		Members: []*clusterpb.Member{{Name: "coordinator", Address: cluster.options.Coordinators[0]}},
+		Name: "coordinator", Current: true,
+		Groups: append([]*clusterpb.Leadership{leadership, leadership}, cluster.otherGroups...),
+		Members: append(
+			[]*clusterpb.Member{{Name: "coordinator", Address: cluster.options.Coordinators[0]}}, cluster.otherMembers...,
+		),
 	}, nil
 }
 

@@ -71,7 +71,7 @@ func (client *Client) openReader(
 	response, err := withKey(ctx, client, bucket, key, func(resolved location) (*metadatapb.GetObjectResponse, error) {
 		target = resolved
 		request.BucketId = resolved.bucketID
-		return callShard(ctx, client, target.shard, metadatapb.MetadataClient.GetObject, request)
+		return client.lookUpObject(ctx, target.shard, request)
 	})
 	if err != nil {
 		return nil, err

@@ -1,19 +1,32 @@
 package client
 
 import (
+	"context"
 	"errors"
 	"testing"
 	"time"
 
+	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/proto/controlpb"
 )
+
+// fillLimit takes every permit that class can get, and returns their number.
+func fillLimit[Class comparable](t *testing.T, limit *callLimit[Class], class Class) (permitCount int) {
+	t.Helper()
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel() // A call that would wait fails instead.
+	for limit.acquire(ctx, class, 1) == nil {
+		permitCount++
+	}
+	return permitCount
+}
 
 func TestExcessListingIsRefusedAsOverload(t *testing.T) {
 	cluster := startFakeCluster(t, 0)
 	cluster.options.MetadataTimeout = 100 * time.Millisecond
 	client := cluster.newClient(t)
 	client.shared.buckets.put(resolvedBucket{name: testBucket, id: cluster.bucketID, shardCount: 1})
-	client.shared.listingCalls.TryAcquire(maxListingCalls)
+	fillLimit(t, client.shared.listingCalls, client.getBulkClass(false))
 	if _, err := client.List(t.Context(), testBucket, ListOptions{}); !errors.Is(err, ErrResourceExhausted) {
 		t.Errorf("List returned %v, expected %v", err, ErrResourceExhausted)
 	}
@@ -25,11 +38,10 @@ func TestExcessDeletionsAndReadsAreRefusedAsOverload(t *testing.T) {
 	client := cluster.newClient(t)
 	client.shared.buckets.put(resolvedBucket{name: testBucket, id: cluster.bucketID, shardCount: 1})
 	results := map[string]error{}
-	client.shared.listingCalls.TryAcquire(maxListingCalls)
+	fillLimit(t, client.shared.listingCalls, client.getBulkClass(true))
 	_, results["DeleteMany"] = client.DeleteMany(t.Context(), testBucket, []Deletion{{Key: "first"}, {Key: "second"}})
-	client.shared.listingCalls.Release(maxListingCalls)
 
-	client.shared.keyCalls.TryAcquire(maxKeyCalls)
+	fillLimit(t, client.shared.keyCalls, ids.ShardID(0).Group())
 	_, results["Head"] = client.Head(t.Context(), testBucket, "key")
 	results["Delete"] = client.Delete(t.Context(), testBucket, "key", Conditions{})
 	for name, err := range results {
@@ -57,7 +69,7 @@ func TestResolutionOfABucketNeedsAPermit(t *testing.T) {
 	cluster.options.MetadataTimeout = time.Second
 	client := cluster.newClient(t)
 	callCount := rateLimitAllCalls[*controlpb.ResolveBucketRequest](cluster)
-	client.shared.keyCalls.TryAcquire(maxKeyCalls)
+	fillLimit(t, client.shared.keyCalls, ids.ControlGroup)
 	_, err := client.Head(t.Context(), testBucket, "key")
 	if !errors.Is(err, ErrResourceExhausted) || callCount.Load() != 0 {
 		t.Errorf("Head returned %v after %d calls, expected %v and no call", err, callCount.Load(), ErrResourceExhausted)

@@ -8,11 +8,10 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/model/objectlimit"
 	"github.com/nimbara/nimbara/internal/rpc/admission"
+	"github.com/nimbara/nimbara/internal/rpc/router"
 	"github.com/nimbara/nimbara/proto/metadatapb"
 )
 
@@ -132,8 +131,14 @@ func (client *Client) DeleteMany(ctx context.Context, bucket string, deletions [
 	if validCount > 1 {
 		ctx = admission.WithAdmittedOperation(ctx)
 	}
-	maxShardCount := min(validCount, maxConcurrentShardCalls)
-	_, err := withCallPermits(ctx, client, bucket, maxShardCount, func(resolved resolvedBucket) (struct{}, error) {
+	acquirePermits := func(resolved resolvedBucket) (func(), error) {
+		if validCount == 1 {
+			return client.acquireKeyPermit(ctx, resolved.locate(deletions[pendingIndexes[0]].Key).shard.Group())
+		}
+		callCount := min(validCount, resolved.shardCount, maxConcurrentShardCalls)
+		return acquireCallPermits(ctx, client, client.shared.listingCalls, client.getBulkClass(true), callCount)
+	}
+	_, err := withCallPermits(ctx, client, bucket, acquirePermits, func(resolved resolvedBucket) (struct{}, error) {
 		client.deleteByShard(ctx, resolved, objects, pendingIndexes, results)
 		// Only refused deletions are repeated, so that none is applied twice.
 		pendingIndexes = slices.DeleteFunc(pendingIndexes, func(index int) bool {
@@ -166,66 +171,70 @@ func (client *Client) deleteByShard(
 		indexesByShard[shard] = append(indexesByShard[shard], index)
 	}
 	client = client.withShardCount(len(indexesByShard))
-	var group errgroup.Group
-	group.SetLimit(maxConcurrentShardCalls)
 	sizeLimit := client.shared.newBatchSizeLimit(ctx, len(indexes))
 	defer sizeLimit.removeLimit()
-	var startMutex sync.Mutex // Only one batch holds a permit while it waits for group.
+	var tasks sync.WaitGroup
 	startBatches := func(shardIndexes []int) {
 		shardLimit := sizeLimit.newShardLimit()
 		for batch := range slices.Chunk(shardIndexes, objectlimit.MaxDeleteKeys) {
 			batchObjects := convertAll(batch, func(index int) *metadatapb.ObjectToDelete { return objects[index] })
-			batchContext, finishBatch, err := shardLimit.admitBatch(ctx, batchObjects)
-			if err != nil {
-				for _, index := range batch {
-					results[index] = err
-				}
-				continue
-			}
-			startMutex.Lock()
-			releasePermit := client.shared.acquireBatchPermit(ctx, len(indexes))
-			group.Go(func() error {
-				defer releasePermit()
-				outcomes, err := client.deleteBatch(batchContext, bucket, batchObjects)
-				finishBatch(err)
+			permit := shardLimit.admitBatch(ctx, batchObjects)
+			tasks.Go(func() {
+				outcomes, err := client.deleteBatch(ctx, bucket, batchObjects, permit)
+				permit.finishBatch(err)
 				for batchIndex, index := range batch {
 					results[index] = err
 					if err == nil {
 						results[index] = convertDeleteOutcome(outcomes[batchIndex])
 					}
 				}
-				return nil
 			})
-			startMutex.Unlock()
 		}
 	}
-	var shardTasks sync.WaitGroup
 	for _, shardIndexes := range indexesByShard {
-		shardTasks.Go(func() { startBatches(shardIndexes) })
+		tasks.Go(func() { startBatches(shardIndexes) })
 	}
-	shardTasks.Wait()
-	_ = group.Wait() // The tasks report through results.
+	tasks.Wait()
 }
 
-// acquireBatchPermit delays a batch of a deletion of several keys, but never fails it.
-func (shared *sharedState) acquireBatchPermit(ctx context.Context, keyCount int) (release func()) {
-	if keyCount > 1 {
-		if release, err := shared.deletionBatches.AcquirePermit(ctx, false); err == nil {
-			return release
+// beginBatch begins the deletion of keys, and holds the shared part of permit when it succeeds. In an outage it
+// cancels the call, which has no effect, and waits for the shard with a call for one key and without that part.
+// So it delays no other shard, and neither its retries nor its return exceed the limit for the uplink.
+func (client *Client) beginBatch(
+	ctx context.Context, target location, keys []string, permit *batchPermit,
+) (pendingWrite, error) {
+	for restartCount := 0; ; restartCount++ {
+		if err := permit.acquireShared(ctx); err != nil {
+			return pendingWrite{}, err
+		}
+		if len(keys) == 1 || restartCount == maxOutageRestarts {
+			return client.beginWrite(router.WithOutageObserver(ctx, permit.returnShared), target, keys...)
+		}
+		beginContext, cancel := context.WithCancel(ctx)
+		write, err := client.beginWrite(router.WithOutageObserver(beginContext, cancel), target, keys...)
+		isInterrupted := err != nil && beginContext.Err() != nil && ctx.Err() == nil
+		cancel()
+		if !isInterrupted {
+			return write, err
+		}
+		permit.returnShared()
+		// Any other error may concern only the first key.
+		if _, err := client.beginWrite(ctx, target, keys[0]); errors.Is(err, ErrUnavailable) {
+			return pendingWrite{}, err
 		}
 	}
-	return func() {}
 }
 
 // deleteBatch deletes objects of one shard.
 func (client *Client) deleteBatch(
-	ctx context.Context, bucket resolvedBucket, objects []*metadatapb.ObjectToDelete,
+	ctx context.Context, bucket resolvedBucket, objects []*metadatapb.ObjectToDelete, permit *batchPermit,
 ) ([]metadatapb.DeleteOutcome, error) {
 	keys := convertAll(objects, (*metadatapb.ObjectToDelete).GetKey)
-	write, err := client.beginWrite(ctx, bucket.locate(keys[0]), keys...)
+	write, err := client.beginBatch(ctx, bucket.locate(keys[0]), keys, permit)
 	if err != nil {
 		return nil, err
 	}
+	ctx = router.WithOutageObserver(ctx, permit.returnShared)
 	response, err := commitWrite(ctx, client, write, metadatapb.MetadataClient.DeleteObjects,
 		func(applyDeadline int64) *metadatapb.DeleteObjectsRequest {
 			return &metadatapb.DeleteObjectsRequest{

@@ -58,7 +58,16 @@ func callWithinSharedTimeout[Response any](
 func callWithinRateLimit[Response any](
 	ctx context.Context, client *Client, call func(context.Context) (Response, error),
 ) (Response, error) {
-	response, err := callWithTimeout(ctx, client, call)
+	return repeatWithinRateLimit(ctx, client, func(caller *Client) (Response, error) {
+		return callWithTimeout(ctx, caller, call)
+	})
+}
+
+// repeatWithinRateLimit is callWithinRateLimit for a call that applies the credentials of caller and the timeout itself.
+func repeatWithinRateLimit[Response any](
+	ctx context.Context, client *Client, call func(caller *Client) (Response, error),
+) (Response, error) {
+	response, err := call(client)
 	if !errors.Is(err, ErrRateLimited) {
 		admission.MarkAdmitted(ctx)
 		return response, err
@@ -78,7 +87,7 @@ func callWithinRateLimit[Response any](
 		defer permit.Release()
 	}
 	for {
-		response, err = callWithTimeout(ctx, caller, call)
+		response, err = call(caller)
 		if !errors.Is(err, ErrRateLimited) || time.Now().After(deadline) {
 			return response, err
 		}

@@ -73,7 +73,9 @@ func withKey[Result any](
 	if admission.IsAdmitted(ctx) { // A refusal would waste the earlier segments of an upload.
 		return withBucket(ctx, client, bucket, runOperation)
 	}
-	return withCallPermits(ctx, client, bucket, 1, runOperation)
+	return withCallPermits(ctx, client, bucket, func(resolved resolvedBucket) (func(), error) {
+		return client.acquireKeyPermit(ctx, resolved.locate(key).shard.Group())
+	}, runOperation)
 }
 
 // withTicket is withKey for a write that stores no segment.

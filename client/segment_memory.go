@@ -61,9 +61,9 @@ func (memory *segmentMemory) reserveMemory(ctx context.Context) error {
 // yieldMemory runs pause without the memory for which other uploads wait.
 func (memory *segmentMemory) yieldMemory(ctx context.Context, pause func() error) error {
 	staged := memory.staged
-	isSpilled := staged.reservation.IsContended() && staged.moveToSpillFile(ctx)
+	isSpilled := staged.buffer != nil && staged.reservation.IsContended() && staged.moveToSpillFile(ctx)
 	// Memory for pieces is never held during a wait for that of the plaintext.
-	if isSpilled || memory.pieces.memory.IsContended() {
+	if isSpilled || memory.pieces != nil && memory.pieces.memory.IsContended() {
 		memory.releasePieces()
 	}
 	if err := pause(); err != nil {
@@ -79,8 +79,10 @@ func (memory *segmentMemory) releasePieces() {
 	}
 }
 
-func (memory *segmentMemory) suspendUplinkCharge() {
-	if memory.pieces != nil {
-		memory.pieces.uplink.SuspendCharge()
+// releaseForOutage releases what other uploads need while this one waits for an unavailable shard.
+func (memory *segmentMemory) releaseForOutage(ctx context.Context) {
+	memory.releasePieces()
+	if staged := memory.staged; staged.buffer != nil && staged.reservation.IsContended() {
+		staged.moveToSpillFile(ctx)
 	}
 }

@@ -210,9 +210,9 @@ func (upload *upload) flush() error {
 	upload.stores.Go(func() {
 		err := upload.storeSegment(
 			staged,
-			func(target pendingWrite, uploaded *metadatapb.UploadedSegment) (uint32, error) {
+			func(ctx context.Context, target pendingWrite, uploaded *metadatapb.UploadedSegment) (uint32, error) {
 				response, err := callShard(
-					upload.ctx,
+					ctx,
 					upload.client,
 					target.shard,
 					metadatapb.MetadataClient.CommitSegment,
@@ -250,8 +250,8 @@ func (upload *upload) commit() error {
 	if onlySegment != nil {
 		return upload.storeSegment(
 			onlySegment,
-			func(write pendingWrite, uploaded *metadatapb.UploadedSegment) (uint32, error) {
-				return upload.request.commit(upload.ctx, write, &metadatapb.Content{Segment: uploaded})
+			func(ctx context.Context, write pendingWrite, uploaded *metadatapb.UploadedSegment) (uint32, error) {
+				return upload.request.commit(ctx, write, &metadatapb.Content{Segment: uploaded})
 			},
 		)
 	}

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+	"time"
 
 	"github.com/nimbara/nimbara/internal/model/objecterror"
 	"github.com/nimbara/nimbara/internal/rpc/admission"
@@ -14,10 +15,19 @@ import (
 	"github.com/nimbara/nimbara/proto/metadatapb"
 )
 
+const (
+	// maxOutageRestarts bounds how often a segment or a batch of deletions returns its reservation during an
+	// outage and begins again. After that it keeps the reservation, so a flapping shard cannot starve it.
+	maxOutageRestarts = 3
+	// maxTicketDelay is negligible against the lifetime of a ticket.
+	maxTicketDelay = time.Second
+)
+
 // storeSegment encodes staged, whose ownership it takes, puts its pieces and
 // passes their receipts to commit.
 func (upload *upload) storeSegment(
-	staged *stagedSegment, commit func(pendingWrite, *metadatapb.UploadedSegment) (pieceCount uint32, err error),
+	staged *stagedSegment,
+	commit func(context.Context, pendingWrite, *metadatapb.UploadedSegment) (pieceCount uint32, err error),
 ) error {
 	defer staged.release()
 	// The reservation comes first, so that waiting does not consume the ticket's lifetime.
@@ -34,10 +44,12 @@ func (upload *upload) storeSegment(
 	staged.release()
 
 	uploaded, err := store.Send(upload.ctx)
+	// A commit that waits for an unavailable shard does not use the uplink.
+	commitContext := router.WithOutageObserver(upload.ctx, reservation.uplink.RecordCommit)
 	var pieceCount uint32
 	// All commits have one ticket, so at most one takes effect.
 	for uploaded != nil {
-		pieceCount, err = commit(write, uploaded)
+		pieceCount, err = commit(commitContext, write, uploaded)
 		if !errors.Is(err, ErrTooFewPieces) {
 			break
 		}
@@ -55,37 +67,45 @@ func (upload *upload) storeSegment(
 	return err
 }
 
+// requestTicket holds none of memory while it waits for an unavailable shard, and all of it when it succeeds.
+// A ticket that has aged during the new reservation is replaced, because it could expire during the puts.
+func (upload *upload) requestTicket(
+	ctx context.Context, memory *segmentMemory,
+) (target location, begin *metadatapb.BeginSegmentResponse, err error) {
+	client := upload.client
+	ctx = withRateLimitPause(ctx, memory.yieldMemory)
+	callBegin := func(ctx context.Context) (*metadatapb.BeginSegmentResponse, error) {
+		return withKey(ctx, client, upload.request.bucket, upload.request.key,
+			func(resolved location) (*metadatapb.BeginSegmentResponse, error) {
+				target = resolved
+				return callShard(ctx, client, target.shard, metadatapb.MetadataClient.BeginSegment,
+					&metadatapb.BeginSegmentRequest{
+						BucketId: target.bucketID, Key: target.key, MaxSize: uint32(memory.staged.size),
+						ConnectionLimit: client.shared.getUploadNodeLimit(), SubsetSeed: client.shared.subsetSeed,
+					})
+			})
+	}
+	for range maxOutageRestarts {
+		begin, err = callBegin(router.WithOutageObserver(ctx, func() { memory.releaseForOutage(ctx) }))
+		if err != nil || memory.pieces != nil {
+			return target, begin, err
+		}
+		issuedAt := time.Now()
+		if err = memory.reserveMemory(ctx); err != nil || time.Since(issuedAt) < maxTicketDelay {
+			return target, begin, err
+		}
+	}
+	begin, err = callBegin(ctx)
+	return target, begin, err
+}
+
 func (upload *upload) beginSegment(
 	ctx context.Context, memory *segmentMemory,
 ) (write pendingWrite, store *transfer.Store, err error) {
-	var target location
 	client, key := upload.client, upload.request.key
-	ctx = withRateLimitPause(ctx, memory.yieldMemory)
-	ctx = router.WithOutageObserver(ctx, memory.suspendUplinkCharge)
-	begin, err := withKey(
-		ctx,
-		client,
-		upload.request.bucket,
-		key,
-		func(resolved location) (*metadatapb.BeginSegmentResponse, error) {
-			target = resolved
-			return callShard(
-				ctx,
-				client,
-				target.shard,
-				metadatapb.MetadataClient.BeginSegment,
-				&metadatapb.BeginSegmentRequest{
-					BucketId: target.bucketID, Key: key, MaxSize: uint32(memory.staged.size),
-					ConnectionLimit: client.shared.getUploadNodeLimit(), SubsetSeed: client.shared.subsetSeed,
-				},
-			)
-		},
-	)
+	target, begin, err := upload.requestTicket(ctx, memory)
 	if err == nil {
 		err = upload.pinTarget(target)
-	}
-	if err == nil {
-		err = memory.pieces.uplink.ResumeCharge(ctx)
 	}
 	if err != nil {
 		return write, nil, err

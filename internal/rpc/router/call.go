@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync"
 	"time"
 
 	"google.golang.org/grpc"
@@ -29,10 +30,18 @@ var ErrClosed = errors.New("the router is closed")
 
 type outageObserverKey struct{}
 
-// WithOutageObserver returns a context whose calls run reportOutage, in their own goroutine, before each retry
-// at maxRetryDelay. Their attempts have then failed repeatedly, so they wait for a leader and not for the link.
+// WithOutageObserver returns a context whose calls run reportOutage repeatedly while they wait for a coordinator
+// and not for the link: their attempts have failed repeatedly, or the routed coordinator has failed its last poll.
+// reportOutage may run in another goroutine, but not concurrently for one call, and not after that call returns.
 func WithOutageObserver(ctx context.Context, reportOutage func()) context.Context {
 	return context.WithValue(ctx, outageObserverKey{}, reportOutage)
+}
+
+// ReportOutage runs the observer of ctx, if it has one.
+func ReportOutage(ctx context.Context) {
+	if reportOutage, hasObserver := ctx.Value(outageObserverKey{}).(func()); hasObserver {
+		reportOutage()
+	}
 }
 
 // Call runs call against the leader of group until it succeeds, fails with an
@@ -109,9 +118,8 @@ func callWithRetry[R any](ctx context.Context, router *Router,
 				return zero, err
 			}
 		}
-		reportOutage, hasObserver := ctx.Value(outageObserverKey{}).(func())
-		if hasObserver && hasPolledAll && delay == maxRetryDelay {
-			reportOutage()
+		if hasPolledAll && delay == maxRetryDelay {
+			ReportOutage(ctx)
 		}
 		router.requestRefresh()
 		select {
@@ -139,14 +147,25 @@ func isTransient(err error) bool {
 func callOnce[R any](ctx context.Context, router *Router, selected *route,
 	call func(context.Context, grpc.ClientConnInterface) (R, error),
 ) (R, error) {
+	router.reportSilentEndpoint(ctx, selected.endpoint)
 	attemptContext, cancel := context.WithCancel(ctx)
-	defer cancel()
+	var observerMutex sync.Mutex
+	defer func() {
+		observerMutex.Lock()
+		defer observerMutex.Unlock()
+		cancel()
+	}()
 	// A call that is answered within stallInterval costs only this timer.
 	watchdog := time.AfterFunc(stallInterval, func() {
 		ticker := time.NewTicker(stallInterval)
 		defer ticker.Stop()
 		for {
 			router.requestRefresh()
+			observerMutex.Lock()
+			if attemptContext.Err() == nil {
+				router.reportSilentEndpoint(ctx, selected.endpoint)
+			}
+			observerMutex.Unlock()
 			select {
 			case <-ticker.C:
 			case <-selected.ctx.Done():
@@ -159,4 +178,19 @@ func callOnce[R any](ctx context.Context, router *Router, selected *route,
 	})
 	defer watchdog.Stop()
 	return call(attemptContext, selected.endpoint.connection)
+}
+
+// reportSilentEndpoint reports an outage if target has failed its last poll. A paused or disconnected
+// coordinator fails no attempt, so only the polls show it.
+func (router *Router) reportSilentEndpoint(ctx context.Context, target *endpoint) {
+	if ctx.Value(outageObserverKey{}) == nil {
+		return
+	}
+	router.mutex.RLock()
+	isSilent := target.wasPolled && target.answeredName == ""
+	router.mutex.RUnlock()
+	if isSilent {
+		router.requestRefresh() // Otherwise calls that succeed would never correct an outdated poll.
+		ReportOutage(ctx)
+	}
 }

@@ -50,12 +50,12 @@ type Scheduler struct {
 	directions [directionCount]directionState
 	// failedTargets maps to its alias each *peer whose write link may still be failing.
 	failedTargets sync.Map
-	// uploadBacklogs has the total size of every UploadAdmission, by the lane of its pieces.
-	uploadBacklogs [laneCount]uploadBacklog
-	spareDials     *rate.Limiter
-	observations   *semaphore.Weighted
-	minRoundTrip   atomic.Int64
-	readThrottle   linkshare.Throttle
+	// uploadBacklogSizes has the total size of every UploadAdmission, by the lane of its pieces.
+	uploadBacklogSizes [laneCount]atomic.Int64
+	spareDials         *rate.Limiter
+	observations       *semaphore.Weighted
+	minRoundTrip       atomic.Int64
+	readThrottle       linkshare.Throttle
 }
 
 type direction uint8

@@ -52,29 +52,3 @@ func TestTinyUploadsAreLimitedUntilTheUplinkIsKnownToBeFast(t *testing.T) {
 		}
 	})
 }
-
-func TestSuspendedUploadsResumeWithinTheLimit(t *testing.T) {
-	runWithFleet(t, 80, []nodeProfile{fastProfile}, func(t *testing.T, cluster *testFleet) {
-		config := cluster.newSchedulerConfig(nil)
-		config.ReceivedSize = new(atomic.Int64)
-		scheduler := transfer.NewScheduler(config)
-		ctx, cancel := context.WithCancel(t.Context())
-		cancel() // A call that would wait fails instead.
-		var admissions []*transfer.UploadAdmission
-		for {
-			admission, err := scheduler.AdmitUpload(ctx, 10<<10)
-			if err != nil {
-				break
-			}
-			admission.SuspendCharge()
-			admissions = append(admissions, admission)
-		}
-		resumedCount := 0
-		for resumedCount < len(admissions) && admissions[resumedCount].ResumeCharge(ctx) == nil {
-			resumedCount++
-		}
-		if len(admissions) < 1000 || resumedCount < 16 || resumedCount > 64 {
-			t.Errorf("%d of %d uploads resumed, expected 16 to 64 of at least 1000", resumedCount, len(admissions))
-		}
-	})
-}
