@@ -97,6 +97,11 @@ func (h *harness) waitForFallbackAttempts() {
 
 func newHarness(t *testing.T, segmentCount int) *harness {
 	t.Parallel()
+	return newSerialHarness(t, segmentCount)
+}
+
+// newSerialHarness also works in synctest.Test, which forbids t.Parallel.
+func newSerialHarness(t *testing.T, segmentCount int) *harness {
 	h := &harness{
 		t:                 t,
 		core:              control.NewState(),

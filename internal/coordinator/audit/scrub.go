@@ -3,6 +3,7 @@ package audit
 import (
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/nimbara/nimbara/internal/base/poll"
@@ -45,11 +46,7 @@ func (service *Service) ReportDamage(
 		return nil, err
 	}
 	alias := ids.NodeAlias(request.Alias)
-	if err := service.waitForEarlierChallenges(ctx, alias); err != nil {
-		return nil, err
-	}
-	// Pieces that are deleted, replaced or already lost do not use the allowance.
-	listed, err := service.findListedPieces(ctx, alias, request.Pieces)
+	listed, err := service.findReportedPieces(ctx, alias, request.Pieces)
 	if err != nil || len(listed) == 0 {
 		return &auditpb.ReportDamageResponse{}, err
 	}
@@ -82,6 +79,31 @@ func (service *Service) ReportDamage(
 		"%d of %d damaged pieces are deferred, because audits of the node are in progress or its daily allowance is used: %w",
 		len(listed)-int(acceptedCount), len(listed), rpcerror.ErrResourceExhausted,
 	)
+}
+
+// findReportedPieces calls waitForEarlierChallenges, and returns the pieces that are listed in one generation before
+// and after it. The others use no allowance. One that repair has stored on alias again meanwhile is intact.
+func (service *Service) findReportedPieces(
+	ctx context.Context, alias ids.NodeAlias, pieces []*auditpb.Piece,
+) ([]*auditpb.Stripe, error) {
+	reported, err := service.findListedPieces(ctx, alias, pieces)
+	if err != nil {
+		return nil, err
+	}
+	generations := map[ids.PieceID]uint32{}
+	for _, stripe := range reported {
+		challenge := stripe.GetChallenge(0, 0)
+		generations[challenge.Piece] = challenge.Generation
+	}
+	if err := service.waitForEarlierChallenges(ctx, alias); err != nil {
+		return nil, err
+	}
+	listed, err := service.findListedPieces(ctx, alias, pieces)
+	return slices.DeleteFunc(listed, func(stripe *auditpb.Stripe) bool {
+		challenge := stripe.GetChallenge(0, 0)
+		generation, wasListed := generations[challenge.Piece]
+		return !wasListed || generation != challenge.Generation
+	}), err
 }
 
 // waitForEarlierChallenges returns once the answers to the challenges that may have prompted a report of

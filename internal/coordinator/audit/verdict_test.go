@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/nimbara/nimbara/internal/base/poll"
@@ -239,6 +240,24 @@ func TestScrubReportDoesNotCancelAChallenge(t *testing.T) {
 		t.Fatalf("a report after a failure returned %v with %d failures, expected %v and 1",
 			err, h.getReputation().Failed, rpcerror.ErrResourceExhausted)
 	}
+}
+
+func TestWaitingScrubReportDoesNotMarkAPieceThatRepairHasStoredAgain(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		h := newSerialHarness(t, 100)
+		_, held := h.listPieces(subject)
+		lease, _ := h.leaseChallenge()
+		result := make(chan error, 1)
+		go func() { result <- h.reportDamage(held[:2]) }()
+		synctest.Wait()
+		h.replaceSlot(held[0])
+		h.reportRound(h.answerRound(lease))
+		testcheck.RequireNoError(t, <-result)
+		if lost, _ := h.listPieces(subject); !slices.Equal(lost, held[1:2]) {
+			t.Fatalf("the lost pieces are %v, expected %v", lost, held[1:2])
+		}
+	})
 }
 
 func TestReportedPieceIsChallengedWithoutChangingTheScore(t *testing.T) {

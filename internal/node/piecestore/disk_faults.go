@@ -31,8 +31,8 @@ func isReadFault(err error) bool {
 	return slices.ContainsFunc(readFaults, func(fault error) bool { return errors.Is(err, fault) })
 }
 
-// isResourceShortage reports whether err concerns the process or its host instead of one file.
-func isResourceShortage(err error) bool {
+// IsResourceShortage reports whether err concerns the process or its host instead of one file.
+func IsResourceShortage(err error) bool {
 	return errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE) || errors.Is(err, syscall.ENOMEM)
 }
 

@@ -59,7 +59,7 @@ func (store *Store) Scrub(
 		byteCount += stored.getRecordSize()
 		pace(stored.getRecordSize())
 		switch _, err := store.ReadPiece(stored.getID()); {
-		case isResourceShortage(err):
+		case IsResourceShortage(err):
 			return position, byteCount, err
 		case err != nil && !errors.Is(err, ErrNotFound):
 			store.recordDamage(&stored, err)

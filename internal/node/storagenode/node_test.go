@@ -8,6 +8,8 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -18,6 +20,7 @@ import (
 	"github.com/nimbara/nimbara/internal/base/testcheck"
 	"github.com/nimbara/nimbara/internal/coding/bloom"
 	"github.com/nimbara/nimbara/internal/coding/merkle"
+	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/node/piecestore"
 	"github.com/nimbara/nimbara/internal/node/storagenode"
 	"github.com/nimbara/nimbara/internal/node/storagenode/nodetest"
@@ -196,6 +199,60 @@ func TestDeferredReportSurvivesRestart(t *testing.T) {
 	testcheck.RequireNoError(t, os.WriteFile(path, content, 0o600))
 	node.Start(t, storagenode.Options{ScrubInterval: 200 * time.Millisecond})
 	acceptDamageReport(t, node, damaged)
+}
+
+// failingReadFile fails each read for which getReadError returns an error.
+type failingReadFile struct {
+	piecestore.File
+	getReadError func() error
+}
+
+func (failingReadFile) TryReadAt([]byte, int64) bool { return false }
+
+func (file failingReadFile) ReadAt(buffer []byte, offset int64) (int, error) {
+	if err := file.getReadError(); err != nil {
+		return 0, err
+	}
+	return file.File.ReadAt(buffer, offset)
+}
+
+func TestResourceShortageDoesNotConfirmDamage(t *testing.T) {
+	t.Parallel()
+	node, stop := startJoinedNode(t, 1)
+	stop()
+	put := node.NewPut(t, 1000)
+	node.Network.AccessState(func(state *nodetest.State) {
+		state.ListedPieces = []ids.PieceID{put.Order.Piece}
+		state.ReportError = status.Error(codes.ResourceExhausted, "deferred")
+	})
+	var lacksMemory atomic.Bool
+	var failedReadCount atomic.Int64
+	getReadError := func() error {
+		if !lacksMemory.Load() {
+			return nil
+		}
+		failedReadCount.Add(1)
+		return syscall.ENOMEM
+	}
+	node.Start(t, storagenode.Options{
+		ScrubInterval: 50 * time.Millisecond,
+		WrapFile: func(_ string, opened piecestore.File) piecestore.File {
+			return failingReadFile{File: opened, getReadError: getReadError}
+		},
+	})
+	node.Network.WaitForState(t, "a refused report", func(state *nodetest.State) bool { return state.ReportCount > 0 })
+	node.WaitForKeys(t)
+	lacksMemory.Store(true)
+	node.StorePieces(t, put)
+	getReportCountAfterReads := func(readCount int64) (reportCount int) {
+		testcheck.WaitUntil(t, "reads of the stored piece", func() bool { return failedReadCount.Load() >= readCount })
+		node.Network.AccessState(func(state *nodetest.State) { reportCount = state.ReportCount })
+		return reportCount
+	}
+	expectedCount := getReportCountAfterReads(1)
+	if actualCount := getReportCountAfterReads(3); actualCount != expectedCount {
+		t.Fatalf("the node sent %d reports of an intact piece, expected none", actualCount-expectedCount)
+	}
 }
 
 func acceptDamageReport(t *testing.T, node *nodetest.Node, damaged piecerpc.PutItem) {

@@ -147,7 +147,11 @@ func (reporter *damageReporter) reportStep(ctx context.Context) {
 	request := &nodepb.ReportDamagedPiecesRequest{}
 	for _, piece := range batch {
 		// A repair may have rewritten the piece since the scrub.
-		if _, err := n.store.ReadPiece(piece); err != nil {
+		switch _, err := n.store.ReadPiece(piece); {
+		case piecestore.IsResourceShortage(err):
+			n.logger.Warn("cannot verify a piece before its report; retrying", "piece", piece, "error", err)
+			return
+		case err != nil:
 			request.PieceIds = piecelist.AppendPieceID(request.PieceIds, piece)
 		}
 	}

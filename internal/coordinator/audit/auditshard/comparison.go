@@ -15,6 +15,7 @@ import (
 	"github.com/nimbara/nimbara/internal/model/rpcerror"
 	"github.com/nimbara/nimbara/internal/model/settings"
 	"github.com/nimbara/nimbara/internal/replication"
+	"github.com/nimbara/nimbara/internal/replication/kv"
 	"github.com/nimbara/nimbara/internal/rpc/piecelist"
 	"github.com/nimbara/nimbara/proto/auditpb"
 	"github.com/nimbara/nimbara/proto/nodepb"
@@ -22,7 +23,7 @@ import (
 
 const (
 	// maxComparisonsPerShard bounds the memory of a shard's filters to 2 MiB, and its lookups to one
-	// in four rows at 20,000 nodes. The request of a further node stays incomplete.
+	// in four rows at 20,000 nodes. Further nodes wait in a queue, without their filters.
 	maxComparisonsPerShard = 64
 	// maxMissingPieces bounds the result of one comparison. The node's next one finds the others.
 	maxMissingPieces = 256
@@ -38,7 +39,19 @@ const (
 type Comparator struct {
 	// mutex guards shards, and the fields of each comparison.
 	mutex  sync.Mutex
-	shards map[ids.ShardID]map[ids.NodeAlias]*comparison
+	shards map[ids.ShardID]*shardComparisons
+}
+
+// shardComparisons has each node at most once, in admitted or in queue.
+type shardComparisons struct {
+	admitted map[ids.NodeAlias]*comparison
+	// queue is in the order of the first refused requests.
+	queue []queuedNode
+}
+
+type queuedNode struct {
+	alias       ids.NodeAlias
+	requestedAt time.Time
 }
 
 type comparison struct {
@@ -51,7 +64,7 @@ type comparison struct {
 
 // ComparePieces implements auditpb.AuditShardServer.
 func (server *Server) ComparePieces(
-	_ context.Context, request *auditpb.ComparePiecesRequest,
+	ctx context.Context, request *auditpb.ComparePiecesRequest,
 ) (*nodepb.FindMissingPiecesResponse, error) {
 	encoded := request.GetFilter()
 	group, err := replication.GetShardGroup(server.groups, encoded.GetShard())
@@ -69,9 +82,33 @@ func (server *Server) ComparePieces(
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", err, rpcerror.ErrInvalidArgument)
 	}
-	response := server.Comparator.requestComparison(ids.ShardID(encoded.Shard), ids.NodeAlias(request.Alias), filter)
+	alias := ids.NodeAlias(request.Alias)
+	response := server.Comparator.requestComparison(ids.ShardID(encoded.Shard), alias, filter)
 	response.ShardCount = uint32(server.groups.GetShardCount())
-	return response, nil
+	if len(response.PieceIds) == 0 {
+		return response, nil
+	}
+	// Minutes can have passed since the scan, in which the node has rightly purged deleted pieces.
+	candidates := piecelist.ParsePieceIDs(response.PieceIds)
+	err = server.readShard(ctx, encoded.Shard, func(store kv.Reader) (err error) {
+		response.PieceIds, err = encodeListedPieces(store, alias, candidates)
+		return err
+	})
+	return response, err
+}
+
+// encodeListedPieces returns those of pieces whose slots have alias and are not lost.
+func encodeListedPieces(store kv.Reader, alias ids.NodeAlias, pieces []ids.PieceID) (encoded []byte, err error) {
+	for _, piece := range pieces {
+		segment, err := readSegment(store, piece.Segment)
+		if err != nil {
+			return nil, err
+		}
+		if segment != nil && segment.Slots[piece.Number].Alias == alias && !segment.Slots[piece.Number].Lost {
+			encoded = piecelist.AppendPieceID(encoded, piece)
+		}
+	}
+	return encoded, nil
 }
 
 // requestComparison takes the result for the seed of filter, or adds filter to the next scan.
@@ -82,32 +119,54 @@ func (comparator *Comparator) requestComparison(
 	comparator.mutex.Lock()
 	defer comparator.mutex.Unlock()
 	comparisons := comparator.getComparisons(shard)
-	existing := comparisons[alias]
+	existing := comparisons.admitted[alias]
 	switch {
-	case existing == nil && len(comparisons) == maxComparisonsPerShard:
 	case existing == nil || existing.seed != seed:
-		comparisons[alias] = &comparison{seed: seed, requestedAt: time.Now(), filter: filter}
+		delete(comparisons.admitted, alias)
+		comparisons.admitOrEnqueue(alias, &comparison{seed: seed, requestedAt: time.Now(), filter: filter})
 	case existing.filter != nil:
 		existing.requestedAt = time.Now()
 	default:
-		delete(comparisons, alias)
+		delete(comparisons.admitted, alias)
 		return &nodepb.FindMissingPiecesResponse{IsComplete: true, PieceIds: existing.missingIDs}
 	}
 	return &nodepb.FindMissingPiecesResponse{}
 }
 
-// getComparisons first removes those of shard that have expired. It requires mutex.
-func (comparator *Comparator) getComparisons(shard ids.ShardID) map[ids.NodeAlias]*comparison {
+// admitOrEnqueue admits requested if that leaves capacity for all nodes before alias in the queue.
+//
+// No node starves: each new seed starts at the end of the queue, and no request extends a completed
+// comparison or a reservation, so both end within comparisonRetention.
+func (comparisons *shardComparisons) admitOrEnqueue(alias ids.NodeAlias, requested *comparison) {
+	index := slices.IndexFunc(comparisons.queue, func(queued queuedNode) bool { return queued.alias == alias })
+	if index < 0 {
+		index = len(comparisons.queue)
+		comparisons.queue = append(comparisons.queue, queuedNode{alias: alias})
+	}
+	comparisons.queue[index].requestedAt = requested.requestedAt
+	if len(comparisons.admitted)+index < maxComparisonsPerShard {
+		comparisons.queue = slices.Delete(comparisons.queue, index, index+1)
+		comparisons.admitted[alias] = requested
+	}
+}
+
+// getComparisons first removes the requests for shard that have expired. It requires mutex.
+func (comparator *Comparator) getComparisons(shard ids.ShardID) *shardComparisons {
 	if comparator.shards == nil {
-		comparator.shards = map[ids.ShardID]map[ids.NodeAlias]*comparison{}
+		comparator.shards = map[ids.ShardID]*shardComparisons{}
 	}
 	if comparator.shards[shard] == nil {
-		comparator.shards[shard] = map[ids.NodeAlias]*comparison{}
+		comparator.shards[shard] = &shardComparisons{admitted: map[ids.NodeAlias]*comparison{}}
 	}
-	maps.DeleteFunc(comparator.shards[shard], func(_ ids.NodeAlias, existing *comparison) bool {
-		return time.Since(existing.requestedAt) > comparisonRetention
+	comparisons := comparator.shards[shard]
+	minRequestTime := time.Now().Add(-comparisonRetention)
+	maps.DeleteFunc(comparisons.admitted, func(_ ids.NodeAlias, existing *comparison) bool {
+		return existing.requestedAt.Before(minRequestTime)
 	})
-	return comparator.shards[shard]
+	comparisons.queue = slices.DeleteFunc(comparisons.queue, func(queued queuedNode) bool {
+		return queued.requestedAt.Before(minRequestTime)
+	})
+	return comparisons
 }
 
 // BeginScan implements checker.Observer.
@@ -119,7 +178,7 @@ func (comparator *Comparator) BeginScan(scan checker.Scan) checker.Pass {
 	comparator.mutex.Lock()
 	defer comparator.mutex.Unlock()
 	pass := &comparisonPass{comparator: comparator}
-	for alias, existing := range comparator.getComparisons(scan.Shard) {
+	for alias, existing := range comparator.getComparisons(scan.Shard).admitted {
 		if existing.filter != nil {
 			pass.aliases = append(pass.aliases, alias)
 			pass.comparisons = append(pass.comparisons, existing)

@@ -68,7 +68,8 @@ func TestComparisonReturnsOnlyHealthySlotsThatTheFilterLacks(t *testing.T) {
 func TestComparisonsAreBoundedAndExpire(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var comparator Comparator
-		for alias := range ids.NodeAlias(maxComparisonsPerShard) {
+		// The second half of these nodes waits in the queue.
+		for alias := range ids.NodeAlias(2 * maxComparisonsPerShard) {
 			comparator.requestComparison(0, 100+alias, newTestFilter(1))
 		}
 		for _, expectedCount := range []int{0, maxMissingPieces} {
@@ -81,4 +82,27 @@ func TestComparisonsAreBoundedAndExpire(t *testing.T) {
 			time.Sleep(comparisonRetention + time.Second)
 		}
 	})
+}
+
+func TestRepeatedComparisonsDoNotStarveAnotherNode(t *testing.T) {
+	for _, takesResult := range []bool{false, true} {
+		var comparator Comparator
+		isComplete := false
+		// testAlias is refused in the first round, admitted in the second and answered in the third.
+		for seed := range uint64(3) {
+			for alias := range ids.NodeAlias(maxComparisonsPerShard) {
+				if takesResult && seed > 0 {
+					comparator.requestComparison(0, 100+alias, newTestFilter(seed-1))
+				}
+				comparator.requestComparison(0, 100+alias, newTestFilter(seed))
+			}
+			isComplete = comparator.requestComparison(0, testAlias, newTestFilter(1)).IsComplete
+			if !isComplete {
+				scanTestSegments(t, &comparator, 1)
+			}
+		}
+		if !isComplete {
+			t.Errorf("with takesResult %t, the comparison of node %d is incomplete after 3 rounds", takesResult, testAlias)
+		}
+	}
 }
