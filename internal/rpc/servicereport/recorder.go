@@ -41,6 +41,8 @@ type Read struct {
 	// IsCustomer is set for a customer's download.
 	IsCustomer bool
 	Stripes    merkle.StripeRange
+	// EndsPiece is set if Stripes includes the last stripe of the piece.
+	EndsPiece bool
 	// RequestedBytes and VerifiedBytes count whole shares, without proofs.
 	RequestedBytes int
 	VerifiedBytes  int
@@ -63,8 +65,8 @@ type partition struct {
 	nodes map[ids.NodeAlias]*auditpb.NodeReads
 	// slowBytes has the part of each node's verified bytes that arrived in slow reads.
 	slowBytes map[ids.NodeAlias]uint64
-	// unservedRanges has one range of each node, from a timeout or "busy" until a challenge has read it.
-	unservedRanges map[ids.NodeAlias]merkle.StripeRange
+	// unservedRanges has a queue for each node. A range is in it from a timeout or "busy" until a challenge has read it.
+	unservedRanges map[ids.NodeAlias][]unservedRange
 }
 
 // RecordRead adds a read of the node alias that has ended. It performs no I/O.
@@ -92,7 +94,7 @@ func (recorder *Recorder) RecordRead(alias ids.NodeAlias, read Read) {
 		addFirstAttempt(sums, read)
 	}
 	if isScored && (read.Result == Unserved || read.Result == Busy) {
-		partition.recordUnservedRange(alias, read.Stripes)
+		partition.recordUnservedRead(alias, read)
 	}
 }
 

@@ -26,7 +26,7 @@ func TestExtendedChallengeRepeatsAnUnservedRangeUntilItIsServed(t *testing.T) {
 		expectsFailure     bool
 	}{
 		{70, false, true, []merkle.StripeRange{firstRange}, false},
-		{16, true, true, []merkle.StripeRange{firstRange}, false},
+		{16, true, true, []merkle.StripeRange{firstRange, {Count: 1}}, false},
 		{20, true, true, []merkle.StripeRange{firstRange, {First: 16, Count: 4}}, true},
 		{70, true, true, []merkle.StripeRange{firstRange, secondRange}, true},
 		{70, true, false, []merkle.StripeRange{firstRange, secondRange}, false},
@@ -56,28 +56,90 @@ func TestExtendedChallengeRepeatsAnUnservedRangeUntilItIsServed(t *testing.T) {
 	}
 }
 
-func TestOwnersUnservedReadDoesNotDisplaceACustomersRange(t *testing.T) {
-	const alias = 7
-	customerRange := merkle.StripeRange{First: 16, Count: 16}
-	recorder := &Recorder{}
-	recorder.RecordRead(alias, Read{Result: Busy, Stripes: customerRange})
-	recorder.RecordRead(alias, Read{Result: Busy, Stripes: merkle.StripeRange{First: 32, Count: 32}})
+const testAlias = 7
+
+// runExtendedChallenge challenges a piece of merkle.MaxStripeCount stripes, whose holder stalls only stalledRange.
+func runExtendedChallenge(t *testing.T, recorder *Recorder, stalledRange merkle.StripeRange) (isServed bool, readCount int) {
 	readPiece := func(_ context.Context, challenge *auditpb.PieceChallenge) (*auditpb.PieceChallengeResult, error) {
-		if int(challenge.FirstStripe) == customerRange.First {
+		readCount++
+		if stalledRange == (merkle.StripeRange{First: int(challenge.FirstStripe), Count: int(challenge.StripeCount)}) {
 			return &auditpb.PieceChallengeResult{RequestedBytes: 1}, nil
 		}
 		return &auditpb.PieceChallengeResult{RequestedBytes: 1, VerifiedBytes: 1}, nil
 	}
 	reporter := NewReporter(Config{Recorder: recorder, ReadPiece: readPiece})
-	bug := testcheck.KnownBug{Name: "service-2", Symptom: errors.New("the extended challenge is served")}
+	result, err := reporter.readChallengedRanges(t.Context(), &auditpb.PieceChallenge{
+		Alias: testAlias, IsExtended: true, StripeCount: 16, PieceSize: merkle.MaxPieceLength, ShareSize: merkle.MaxShareSize,
+	})
+	testcheck.RequireNoError(t, err)
+	return result.VerifiedBytes == result.RequestedBytes, readCount
+}
+
+func recordBusyRead(recorder *Recorder, stripes merkle.StripeRange) {
+	recorder.RecordRead(testAlias, Read{Result: Busy, Stripes: stripes, EndsPiece: stripes.GetEnd() == merkle.MaxStripeCount})
+}
+
+// recordEveryBusyRead records each range that a download can request, except omittedRange.
+func recordEveryBusyRead(recorder *Recorder, omittedRange merkle.StripeRange) {
+	for first := range merkle.MaxStripeCount {
+		for count := 1; count <= min(32, merkle.MaxStripeCount-first); count++ {
+			if stripes := (merkle.StripeRange{First: first, Count: count}); stripes != omittedRange {
+				recordBusyRead(recorder, stripes)
+			}
+		}
+	}
+}
+
+// maxQueueLength is that of a node that has left every range unserved.
+const maxQueueLength = 21
+
+// countFailuresAmongDecoys runs maxQueueLength+1 challenges, each after the customer's and the owner's unserved reads.
+func countFailuresAmongDecoys(t *testing.T, customerRange merkle.StripeRange) (failureCount int) {
+	recorder := &Recorder{}
+	recordEveryBusyRead(recorder, customerRange)
+	for range maxQueueLength + 1 {
+		recordBusyRead(recorder, customerRange)
+		recordEveryBusyRead(recorder, customerRange)
+		if isServed, _ := runExtendedChallenge(t, recorder, customerRange); !isServed {
+			failureCount++
+		}
+	}
+	return failureCount
+}
+
+func TestOwnersUnservedReadsDoNotConcealARangeOfAWholeDownload(t *testing.T) {
+	customerRanges := []merkle.StripeRange{{First: 16, Count: 16}}
+	for first := 0; first < merkle.MaxStripeCount; first += 32 {
+		customerRanges = append(customerRanges, merkle.StripeRange{First: first, Count: min(32, merkle.MaxStripeCount-first)})
+	}
+	for _, customerRange := range customerRanges {
+		if failureCount := countFailuresAmongDecoys(t, customerRange); failureCount < 2 {
+			t.Errorf("with the stalled range %v, %d challenges failed, expected at least 2", customerRange, failureCount)
+		}
+	}
+}
+
+func TestOwnersUnservedReadsDoNotConcealTheEdgeOfAPartialDownload(t *testing.T) {
+	bug := testcheck.KnownBug{Name: "service-2", Symptom: errors.New("every extended challenge is served")}
 	testcheck.ExpectFailure(t, bug, func() error {
-		result, err := reporter.readChallengedRanges(t.Context(), &auditpb.PieceChallenge{
-			Alias: alias, IsExtended: true, StripeCount: 16,
-			PieceSize: 70 * merkle.MaxShareSize, ShareSize: merkle.MaxShareSize,
-		})
-		if err == nil && result.VerifiedBytes == result.RequestedBytes {
+		if countFailuresAmongDecoys(t, merkle.StripeRange{First: 70, Count: 10}) == 0 {
 			return bug.Symptom
 		}
-		return err
+		return nil
 	})
+}
+
+func TestOverloadedNodeGetsOneRepetitionPerChallengeUntilItsQueueIsEmpty(t *testing.T) {
+	recorder := &Recorder{}
+	recordEveryBusyRead(recorder, merkle.StripeRange{})
+	for index := range maxQueueLength + 1 {
+		maxReadCount := 2
+		if index == maxQueueLength {
+			maxReadCount = 1
+		}
+		if isServed, readCount := runExtendedChallenge(t, recorder, merkle.StripeRange{}); !isServed || readCount > maxReadCount {
+			t.Fatalf("challenge %d made %d reads and served is %t, expected at most %d and true",
+				index, readCount, isServed, maxReadCount)
+		}
+	}
 }

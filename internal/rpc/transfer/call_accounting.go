@@ -41,6 +41,7 @@ func (call *call) recordService() {
 			IsSlow:         isSlow,
 			IsCustomer:     call.session.config.IsCustomer,
 			Stripes:        request.read.Stripes,
+			EndsPiece:      request.read.Stripes.GetEnd() == request.read.Segment.Geometry.GetStripeCount(),
 			RequestedBytes: request.getPieceSize(),
 		}
 		if request.outcome == OutcomeOK {
