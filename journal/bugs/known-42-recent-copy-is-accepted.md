@@ -34,4 +34,5 @@ alternating runs uploaded 400 objects of 5 kB to 44 nodes, on a machine with a l
 
 **Cost.** A stop takes two heartbeats and a manifest write, or 2 s without a coordinator. A restarted node takes no piece until it
 reaches a coordinator. By calculation, a comparison sends 2.4 bytes a piece about three times, and a shard holds at most 64 filters of 32 KiB. If
-20,000 nodes start together, their comparisons therefore take about a day. That was not measured.
+20,000 nodes start together, their comparisons therefore take about a day,
+or two with the [queue](inventory-1-comparisons-starve-and-reports-include-intact-pieces.md). That was not measured.

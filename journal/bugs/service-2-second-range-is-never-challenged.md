@@ -13,13 +13,22 @@ challenged piece with the same timeout, and reports a failure as the challenge's
 **Cost.** An extended challenge can take twice as long, and read 128 KiB more than the challenge budget was charged. An older witness
 reads only the drawn range.
 
-**What remains.** An owner who causes unserved reads of another range that is as large can displace the kept one, which
-`TestOwnersUnservedReadDoesNotDisplaceACustomersRange` shows as an expected failure. By reading, a piece that is too short for the range does not
-test it. A loaded node that serves just within the 65 s passes, which `TestLoadedNodeThatDelaysEveryRangeByAMinuteLosesHealth` shows as an
-expected failure.
+**Second fix.** An owner who caused unserved reads of another range displaced the kept one. A witness now keeps a queue for each node, and each
+extended challenge repeats its oldest range. A whole download or a repair requests one of 19 ranges or the last of a piece, and each of those has
+its own element. All other ranges share one. So decoys delay the repetition by at most 20 challenges of that witness, which are 5 minutes apart.
+
+On separate processes with intervals of 1 s, 16 of 35 loaded nodes refused the second range while their owner caused one decoy. All were unserving
+after 160 s. Without the fix, 6 were still serving after 280 s. Nodes that were busy only for the decoy kept their health.
+A challenge still reads at most two ranges. The tests are `TestOwnersUnservedReadsDoNotConcealARangeOfAWholeDownload` and
+`TestOverloadedNodeGetsOneRepetitionPerChallengeUntilItsQueueIsEmpty`.
+
+**What remains.** Decoys can still displace the edge of a partial download, which `TestOwnersUnservedReadsDoNotConcealTheEdgeOfAPartialDownload`
+shows as an expected failure. A loaded node that serves just within the 65 s passes, which
+`TestLoadedNodeThatDelaysEveryRangeByAMinuteLosesHealth` shows as one. By reading, so does a node that recognizes a repetition, or that stalls a
+range only after those before it. An extended challenge of a whole piece would find the last kind, and has not been tried.
 
 These alternatives were rejected by reasoning, and not built:
 
-- Keeping the first range, a random one or several. The owner can cause any number of decoys, and before any customer's read.
+- Keeping only the first range or a random one. The owner can cause any number of decoys, and before any customer's read.
 - Repeating every range. That adds up to a whole piece to each honest node that is overloaded, and a node can recognize a repetition.
 - A shorter timeout. An honest link of 1 Mbit/s with 60 readers also takes a minute, and a cheater can serve just within any timeout.
