@@ -15,7 +15,7 @@ state machine through six random changes of a fleet. `-fleets N` runs more seeds
 **What remains.** Two of the first 50,000 seeds failed with these cases. None loses a piece. Any change of the selection changes which seeds show a case.
 
 - 47907: one owner has all vetted nodes, and the rule of [holders-1](holders-1-new-nodes-remove-owner-cap.md) refuses an upload although no node is full.
-- 42618: a repair replaces 7 offline slots early, because it retains excess vetted slots although its targets turn out to be vetted. The next ends at 61 instead of 60.
+- 42618: [placement-6](placement-6-retention-replaces-offline-slots.md).
 
 The segment of seed 9917 stays at 58. Its only nodes within the caps are offline or full, and [full nodes raise no owner cap](caps-1-full-nodes-remove-owner-cap.md).
 

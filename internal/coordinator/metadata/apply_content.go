@@ -1,13 +1,13 @@
 package metadata
 
 import (
+	"slices"
 	"time"
 
 	"github.com/nimbara/nimbara/internal/model/feature"
 	"github.com/nimbara/nimbara/internal/model/fleet"
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/model/objectlimit"
-	"github.com/nimbara/nimbara/internal/model/placement"
 	"github.com/nimbara/nimbara/internal/model/record"
 	"github.com/nimbara/nimbara/proto/shardpb"
 )
@@ -60,6 +60,7 @@ func (apply *applier) admitSegment(
 	occupancy := apply.rules.NewOccupancy()
 	receiptCount := 0
 	proposed := segment.Slots
+	var excessNodes []*fleet.Node
 	for number, slot := range &proposed {
 		if slot.IsEmpty() {
 			continue
@@ -67,14 +68,22 @@ func (apply *applier) admitSegment(
 		receiptCount++
 		segment.Slots[number] = record.Slot{}
 		node := apply.nodes.GetNode(slot.Alias)
-		if node != nil && facts[number].IsEligible() && occupancy.CheckRoom(node) == nil {
+		switch {
+		case node == nil || !facts[number].IsEligible():
+		case occupancy.CheckRoom(node) != nil:
+			excessNodes = append(excessNodes, node)
+		default:
 			occupancy.AddHolder(node)
 			segment.Slots[number].Alias = slot.Alias
 			pieceCount++
 		}
 	}
 	if apply.featureVersion >= feature.Version3 {
-		pieceCount += apply.admitVettedExcess(segment, &proposed, &occupancy)
+		for _, node := range occupancy.AddWaivedHolders(excessNodes) {
+			number := slices.IndexFunc(proposed[:], func(slot record.Slot) bool { return slot.Alias == node.Alias })
+			segment.Slots[number].Alias = node.Alias
+			pieceCount++
+		}
 	}
 	if pieceCount < ids.MinimumCommitPieces {
 		return nil, 0, reject(
@@ -91,23 +100,6 @@ func (apply *applier) admitSegment(
 		return nil, 0, reject(shardpb.Rejection_REJECTION_TOO_FEW_PIECES, "%v", err)
 	}
 	return segment, pieceCount, nil
-}
-
-// admitVettedExcess gives segment the proposed slots beyond the caps that it needs to survive its unvetted holders.
-func (apply *applier) admitVettedExcess(
-	segment *record.Segment, proposed *record.Slots, occupancy *placement.Occupancy,
-) (admittedCount uint32) {
-	waivedCount := uint32(occupancy.CountWaivedVettedPieces())
-	for number := 0; number < len(proposed) && admittedCount < waivedCount; number++ {
-		node := apply.nodes.GetNode(proposed[number].Alias)
-		isEligible := node != nil && node.Facts.IsEligible() && !node.Facts.HasAny(fleet.Unvetted)
-		if isEligible && occupancy.HasRoomBeyondCaps(node) {
-			occupancy.AddHolderBeyondCaps(node)
-			segment.Slots[number].Alias = node.Alias
-			admittedCount++
-		}
-	}
-	return admittedCount
 }
 
 // writeSegment stores segment. mayNeedRepair calls OnSegmentChanged.

@@ -2,6 +2,7 @@ package metadata
 
 import (
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -185,6 +186,55 @@ func TestHealthySlotsMoveToVettedNodesWithinTheRules(t *testing.T) {
 		}
 		if replacedCount != test.expectedCount {
 			t.Errorf("%s: the shard accepts %d replacements, expected %d", name, replacedCount, test.expectedCount)
+		}
+	}
+}
+
+func TestUploadExceedsTheRegionCapToSurviveItsLargestRegion(t *testing.T) {
+	for name, test := range map[string]struct {
+		regionCount, usableCount fleet.RegionID
+		// areFull is false if the puts to the other regions fail although their nodes are online.
+		areFull            bool
+		expectedPieceCount int
+	}{
+		"1 of 3 is full":  {3, 2, true, 70},
+		"2 of 4 are full": {4, 2, true, 70},
+		"4 of 7 are full": {7, 3, true, 53},
+		"1 of 3 is down":  {3, 2, false, 70},
+	} {
+		var nodes []fleet.Node
+		for node := range fleettest.NewEvenView(int(test.regionCount), 200).Nodes.AllNodes() {
+			nodes = append(nodes, *node)
+			if test.areFull && node.Region >= test.usableCount {
+				nodes[len(nodes)-1].Facts = fleet.Full
+			}
+		}
+		cluster := &randomFleet{testShard: newTestShard(t)}
+		cluster.changeNodes(nodes...)
+		cluster.AdvanceTime(time.Millisecond)
+		random := rand.New(rand.NewPCG(1, 1))
+		selector := placement.NewSelector(fleet.View{Nodes: cluster.nodes})
+		upload, err := selector.SelectForUpload(random)
+		if err != nil {
+			t.Errorf("%s: SelectForUpload returned %v, expected an upload", name, err)
+			continue
+		}
+		isDown := func(node *fleet.Node) bool { return node.Region >= test.usableCount }
+		request := placement.Request{IsNewSegment: true}
+		for _, node := range upload.Nodes {
+			if isDown(node) {
+				request.Excluded = append(request.Excluded, node.Alias)
+				request.Count++
+			} else {
+				request.Holders = append(request.Holders, node.Alias)
+			}
+		}
+		targets := slices.DeleteFunc(append(upload.Nodes, selector.SelectNodes(request, random)...), isDown)
+		holders := cluster.listHolders(cluster.commitUpload(targets), fleet.Facts.IsHealthy)
+		outsideCount := countOutsideLargest(holders, 1, ids.TotalPieces)
+		if len(holders) != test.expectedPieceCount || outsideCount != ids.MinimumCommitPieces {
+			t.Errorf("%s: %d of %d pieces are outside the largest region, expected 35 of %d",
+				name, outsideCount, len(holders), test.expectedPieceCount)
 		}
 	}
 }

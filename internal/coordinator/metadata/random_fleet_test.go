@@ -192,7 +192,7 @@ func (cluster *randomFleet) checkUpload() {
 		countVettedNodes(healthy) >= ids.MinimumCommitPieces
 	isSufficient := func(nodes []*fleet.Node, regionCap int) bool {
 		return countOutsideLargest(nodes, 0, regionCap) >= ids.MinimumCommitPieces &&
-			(!hasRegionRule || countOutsideLargest(nodes, 1, regionCap) >= ids.RequiredPieces) &&
+			(!hasRegionRule || countOutsideLargest(nodes, 1, max(regionCap, ids.RequiredPieces)) >= ids.RequiredPieces) &&
 			(!hasVettedRule || countVettedNodes(nodes) >= ids.RequiredPieces)
 	}
 	upload, err := cluster.selector.SelectForUpload(cluster.random)
@@ -211,7 +211,8 @@ func (cluster *randomFleet) checkUpload() {
 		cluster.t.Fatalf("the upload has the slots %v, expected it to survive its region and its unvetted holders", slots)
 	}
 	excessCount := cluster.assessor.AssessSlots(slots, 0).Counts.Excess
-	if excessCount > 0 && (!rules.MustSurviveUnvetted || countVettedNodes(upload.Nodes) > 34) {
+	needsRegionWaiver := hasRegionRule && countOutsideLargest(upload.Nodes, 1, rules.RegionCap) < ids.RequiredPieces
+	if excessCount > 0 && !needsRegionWaiver && (!rules.MustSurviveUnvetted || countVettedNodes(upload.Nodes) > 34) {
 		cluster.t.Fatalf("the upload has %d pieces beyond the caps, expected 0", excessCount)
 	}
 }

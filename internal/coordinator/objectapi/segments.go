@@ -172,9 +172,17 @@ func (server *Server) encodeNewSegment(
 func (server *Server) checkSurvival(segment *record.Segment) error {
 	nodes := server.holders.getTable().nodes
 	occupancy := server.selectors.wholeFleet.GetSelector().GetRules().NewOccupancy()
+	var excessNodes []*fleet.Node
 	for _, slot := range segment.Slots {
-		occupancy.AddSlot(nodes, slot.Alias, false)
+		switch node := nodes.GetNode(slot.Alias); {
+		case node == nil || !node.Facts.IsHealthy():
+		case occupancy.CheckRoom(node) != nil:
+			excessNodes = append(excessNodes, node)
+		default:
+			occupancy.AddHolder(node)
+		}
 	}
+	occupancy.AddWaivedHolders(excessNodes)
 	return occupancy.CheckSurvival()
 }
 

@@ -113,6 +113,26 @@ func (occupancy *Occupancy) AddHolderBeyondCaps(node *fleet.Node) {
 	}
 }
 
+// NeedsRegionWaiver reports whether an upload may exceed the caps, because it cannot survive its largest region within
+// them. The caps themselves stay, and with them the health and the guarantees of all stored segments.
+func (occupancy *Occupancy) NeedsRegionWaiver() bool {
+	return occupancy.rules.MustSurviveRegion && occupancy.healthyCount-occupancy.largestRegionCount < ids.RequiredPieces
+}
+
+// AddWaivedHolders adds those of an upload's nodes beyond the caps that it needs to survive its unvetted holders or
+// its largest region, and returns them. CheckSurvival still limits their owners.
+func (occupancy *Occupancy) AddWaivedHolders(nodes []*fleet.Node) []*fleet.Node {
+	previousCount := len(occupancy.waivedHolders)
+	for _, node := range nodes {
+		isNeeded := occupancy.NeedsRegionWaiver() ||
+			(!node.Facts.HasAny(fleet.Unvetted) && occupancy.CountWaivedVettedPieces() > 0)
+		if isNeeded && occupancy.HasRoomBeyondCaps(node) {
+			occupancy.AddHolderBeyondCaps(node)
+		}
+	}
+	return occupancy.waivedHolders[previousCount:]
+}
+
 // HasRoomForVetting reports whether another healthy slot may move from a vetted node to an unvetted one.
 func (occupancy *Occupancy) HasRoomForVetting() bool {
 	return occupancy.unvettedCount < occupancy.rules.VettingSlotCount &&
@@ -126,10 +146,11 @@ func (occupancy *Occupancy) countVettedPieces() int {
 // CheckSurvival returns an error if the rules refuse an upload with the slots of
 // occupancy, because one correlated failure would destroy it.
 func (occupancy *Occupancy) CheckSurvival() error {
-	outsideCount := occupancy.healthyCount - occupancy.largestRegionCount
+	pieceCount := occupancy.healthyCount + len(occupancy.waivedHolders)
+	outsideCount := pieceCount - occupancy.countLargestRegionPieces()
 	if occupancy.rules.MustSurviveRegion && outsideCount < ids.RequiredPieces {
 		return fmt.Errorf("%d of %d pieces are outside the largest region, expected at least %d",
-			outsideCount, occupancy.healthyCount, ids.RequiredPieces)
+			outsideCount, pieceCount, ids.RequiredPieces)
 	}
 	vettedCount := occupancy.countVettedPieces()
 	if occupancy.rules.MustSurviveUnvetted && vettedCount < ids.RequiredPieces {
@@ -141,7 +162,7 @@ func (occupancy *Occupancy) CheckSurvival() error {
 			occupancy.healthyCount, ids.MinimumCommitPieces)
 	}
 	surplusCount := occupancy.countOwnerSurplus()
-	countedPieces := occupancy.healthyCount + len(occupancy.waivedHolders) - surplusCount
+	countedPieces := pieceCount - surplusCount
 	if countedPieces < ids.MinimumCommitPieces {
 		return fmt.Errorf("%d pieces remain if at most %d of the largest owner count, expected at least %d",
 			countedPieces, occupancy.rules.CommitOwnerCap, ids.MinimumCommitPieces)
@@ -175,11 +196,31 @@ func (occupancy *Occupancy) countOwnerPieces(owner fleet.OwnerID) int {
 	return pieceCount
 }
 
+// countListedRegionPieces is countRegionPieces with the waivedHolders.
+func (occupancy *Occupancy) countListedRegionPieces(region fleet.RegionID) int {
+	pieceCount := occupancy.countRegionPieces(region)
+	for _, holder := range occupancy.waivedHolders {
+		if holder.Region == region {
+			pieceCount++
+		}
+	}
+	return pieceCount
+}
+
+// countLargestRegionPieces includes the waivedHolders.
+func (occupancy *Occupancy) countLargestRegionPieces() int {
+	largestCount := occupancy.largestRegionCount
+	for _, holder := range occupancy.waivedHolders {
+		largestCount = max(largestCount, occupancy.countListedRegionPieces(holder.Region))
+	}
+	return largestCount
+}
+
 // countSufficientPieces returns the size from which every subset of the slots passes CheckSurvival.
 func (occupancy *Occupancy) countSufficientPieces() int {
 	correlatedCount := 0
 	if occupancy.rules.MustSurviveRegion {
-		correlatedCount = occupancy.largestRegionCount + occupancy.excessCount
+		correlatedCount = occupancy.countLargestRegionPieces()
 	}
 	if occupancy.rules.MustSurviveUnvetted {
 		correlatedCount = max(correlatedCount, occupancy.unvettedCount)
@@ -264,14 +305,8 @@ func (occupancy *Occupancy) checkDistinct(candidate location) error {
 // ExceedsBothCaps reports whether node's region and owner are both full, with the waivedHolders included. A piece on
 // it can lower the health, by making a later slot of each excess.
 func (occupancy *Occupancy) ExceedsBothCaps(node *fleet.Node) bool {
-	regionCount := occupancy.countRegionPieces(node.Region)
-	for _, holder := range occupancy.waivedHolders {
-		if holder.Region == node.Region {
-			regionCount++
-		}
-	}
 	rules := &occupancy.rules
-	return node.Owner != fleet.NoOwner && regionCount >= rules.RegionCap &&
+	return node.Owner != fleet.NoOwner && occupancy.countListedRegionPieces(node.Region) >= rules.RegionCap &&
 		occupancy.countOwnerPieces(node.Owner) >= rules.OwnerCap
 }
 

@@ -65,13 +65,20 @@ func TestOwnerCapRelaxesOnlyIfTheFleetNeedsIt(t *testing.T) {
 }
 
 func TestUploadMustSurviveItsLargestRegion(t *testing.T) {
+	otherCount := 0
+	hasSpaceBesideOneRegion := func(node *fleet.Node) bool {
+		if node.Region == 1 {
+			otherCount++
+		}
+		return node.Region == 0 || (node.Region == 1 && otherCount < ids.RequiredPieces)
+	}
 	for expectedError, test := range map[string]struct {
 		regionCount int
 		hasSpace    func(node *fleet.Node) bool
 		facts       fleet.Facts
 	}{
 		"14 nodes can take a piece":  {7, func(node *fleet.Node) bool { return node.Region == 0 }, fleet.Unvetted},
-		"outside the largest region": {3, func(node *fleet.Node) bool { return node.Region < 2 }, 0},
+		"outside the largest region": {3, hasSpaceBesideOneRegion, 0},
 	} {
 		view := fleettest.ModifyNodes(fleettest.NewEvenView(test.regionCount, 60), func(node *fleet.Node) {
 			node.Facts = fleet.Full

@@ -28,6 +28,8 @@ const (
 	noCapWaived capWaiver = iota
 	oneCapWaived
 	bothCapsWaived
+	// regionCapWaived keeps the owner cap.
+	regionCapWaived
 )
 
 // selection is the state of one call of Selector.SelectNodes.
@@ -51,8 +53,10 @@ func (selection *selection) selectNodes(request Request) {
 		selection.occupancy.rules.RegionCap = min(selector.rules.RegionCap, maxUploadRegionCap)
 	}
 	for _, alias := range request.Holders {
-		state := selection.occupancy.AddSlot(selector.view.Nodes, alias, false)
-		if node := selector.view.Nodes.GetNode(alias); node != nil && state == SlotUnhealthy {
+		node := selector.view.Nodes.GetNode(alias)
+		if request.IsNewSegment && node != nil && node.Facts.IsHealthy() && selection.occupancy.HasRoomBeyondCaps(node) {
+			selection.occupancy.AddHolderBeyondCaps(node)
+		} else if selection.occupancy.AddSlot(selector.view.Nodes, alias, false) == SlotUnhealthy && node != nil {
 			selection.unhealthyRegions.add(uint64(node.Region))
 		}
 	}
@@ -80,6 +84,10 @@ func (selection *selection) selectNodes(request Request) {
 		selection.occupancy.rules.OwnerCap = selector.rules.OwnerCap
 	}
 	selection.addUnvettedShare(count)
+	if request.IsNewSegment && len(request.Excluded) > 0 {
+		// A region in which no put has succeeded may be down, although its nodes are not yet offline.
+		selection.addForRegionSurvival(count)
+	}
 	tiers := repairTiers
 	if request.Purpose == ForUpload {
 		tiers = uploadTiers
@@ -97,6 +105,9 @@ func (selection *selection) selectNodes(request Request) {
 		for _, poolTier := range tiers {
 			selection.addProportionally(poolTier, count)
 		}
+	}
+	if request.IsNewSegment {
+		selection.addForRegionSurvival(count)
 	}
 	nodes := selection.nodes
 	selection.random.Shuffle(len(nodes), func(left, right int) {
@@ -121,6 +132,40 @@ func (selection *selection) canSurviveRegion(request Request) bool {
 	occupancy := &selection.occupancy
 	canSurvive := ids.TotalPieces-occupancy.largestRegionCount >= ids.RequiredPieces
 	return occupancy.rules.MustSurviveRegion && canSurvive && !request.IsNewSegment && request.Purpose != ForVetting
+}
+
+// addForRegionSurvival adds nodes in the regions that have a piece, if Occupancy.NeedsRegionWaiver holds. It ends at
+// ids.MinimumCommitPieces outside the largest region, so that some puts may fail.
+func (selection *selection) addForRegionSurvival(maxLength int) {
+	occupancy := &selection.occupancy
+	if !occupancy.NeedsRegionWaiver() {
+		return
+	}
+	var cursors []regionCursor
+	for index := range selection.selector.regions {
+		if pieceCount := occupancy.countListedRegionPieces(selection.selector.regions[index].id); pieceCount > 0 {
+			cursors = append(cursors, regionCursor{regionIndex: index, load: float64(pieceCount)})
+		}
+	}
+	selection.waiver = regionCapWaived
+	for len(cursors) > 0 && len(selection.nodes) < maxLength {
+		largestCount := occupancy.countLargestRegionPieces()
+		lowest := selection.findLowestCursor(cursors)
+		pieceCount := int(lowest.load)
+		if occupancy.healthyCount+len(occupancy.waivedHolders)-largestCount >= ids.MinimumCommitPieces ||
+			(len(cursors) == 1 && pieceCount == largestCount) {
+			break
+		}
+		isAdded := slices.ContainsFunc(uploadTiers, func(poolTier tier) bool {
+			return selection.addFromRegion(&regionCursor{source: selection.selector, regionIndex: lowest.regionIndex}, poolTier)
+		})
+		lowest.load++
+		if !isAdded {
+			*lowest = cursors[len(cursors)-1]
+			cursors = cursors[:len(cursors)-1]
+		}
+	}
+	selection.waiver = noCapWaived
 }
 
 // addUnvettedShare adds the unvetted part of count nodes, unless the segment is about to depend on such holders.
@@ -312,6 +357,9 @@ func (selection *selection) addIfRoom(member *candidate) bool {
 	case occupancy.checkRoom(member.location) == nil:
 		occupancy.addHealthyPiece(member.location)
 	case selection.waiver == oneCapWaived && occupancy.ExceedsBothCaps(member.node):
+		return false
+	case selection.waiver == regionCapWaived && member.owner != fleet.NoOwner &&
+		occupancy.countOwnerPieces(member.owner) >= occupancy.rules.OwnerCap:
 		return false
 	case selection.waiver != noCapWaived && occupancy.checkDistinct(member.location) == nil:
 		occupancy.AddHolderBeyondCaps(member.node)

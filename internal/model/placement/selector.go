@@ -235,7 +235,7 @@ func (selection *selection) selectUpload() (Upload, error) {
 	if err := selection.occupancy.CheckSurvival(); err != nil {
 		return Upload{}, err
 	}
-	if len(selection.nodes) < ids.TotalPieces || selection.prefersOwnerDiversity {
+	if len(selection.nodes) < ids.TotalPieces || selection.prefersOwnerDiversity || selection.occupancy.NeedsRegionWaiver() {
 		selection.moveWaivedNodesLast()
 	}
 	return Upload{Nodes: selection.nodes, SufficientCount: selection.occupancy.countSufficientPieces()}, nil

@@ -1,0 +1,12 @@
+# placement-6: repair replaces offline slots early while it retains excess vetted ones
+
+**Found by** [random fleets](placement-random-fleets.md), in seeds 42618 and 52564. It was not repeated on processes. Repair replaced 7 and 10 slots of briefly offline nodes, although
+moving excess slots would have reached a health of 60. No segment had fewer retrievable pieces afterwards.
+
+**Cause.** If vetted nodes may have room for fewer than 35 pieces, repair retains excess vetted slots, because their targets could be unvetted. It then needs the offline slots for its health.
+Here the targets were vetted, so the next repair replaced the excess slots too.
+
+**Open.** No fix was tried. Repair could retain fewer slots by counting the vetted targets. But a failed put goes to an unvetted node, and a retention that assumed the best placement
+[left 26 to 28 vetted pieces](placement-random-fleets.md).
+
+**Test.** `TestRepairMovesExcessVettedSlotsBeforeItReplacesOfflineOnes` is an expected failure.
