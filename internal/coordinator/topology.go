@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"context"
+	"slices"
 
 	"github.com/nimbara/nimbara/internal/coordinator/control"
 	"github.com/nimbara/nimbara/internal/coordinator/fence"
@@ -37,13 +38,16 @@ func (service topologyService) GetTopology(
 		Demoted:     topology.IsDemoted,
 		LacksFleet:  service.checkFleetLease() != nil,
 
-		AwaitsJoinToken:         service.state.GetIncarnationRecord().GetAwaitsJoinToken(),
+		AwaitsJoinToken:         service.fence.AwaitsJoinToken(),
 		HasUnconfirmedAddresses: len(service.state.GetIncarnationRecord().GetUnconfirmedAddresses()) > 0,
 		ClusterId:               service.host.GetClusterID(),
 		MasterKeyFingerprint:    service.masterKeyFingerprint,
 	}
+	unresolvedNames := listUnresolvedMembers(service.host)
 	for _, member := range topology.Members {
-		response.Members = append(response.Members, &clusterpb.Member{Name: member.Name, Address: member.Address})
+		response.Members = append(response.Members, &clusterpb.Member{
+			Name: member.Name, Address: member.Address, IsAddressUnresolved: slices.Contains(unresolvedNames, member.Name),
+		})
 	}
 	for _, group := range topology.Groups {
 		response.Groups = append(response.Groups, &clusterpb.Leadership{Leader: group.Leader, Term: group.Term})

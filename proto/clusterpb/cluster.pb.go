@@ -318,11 +318,13 @@ func (x *GetTopologyResponse) GetClusterId() uint64 {
 }
 
 type Member struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	Address       string                 `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Name    string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Address string                 `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
+	// Whether the member has several addresses and has answered at none, so that address may be a former one.
+	IsAddressUnresolved bool `protobuf:"varint,3,opt,name=is_address_unresolved,json=isAddressUnresolved,proto3" json:"is_address_unresolved,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *Member) Reset() {
@@ -367,6 +369,13 @@ func (x *Member) GetAddress() string {
 		return x.Address
 	}
 	return ""
+}
+
+func (x *Member) GetIsAddressUnresolved() bool {
+	if x != nil {
+		return x.IsAddressUnresolved
+	}
+	return false
 }
 
 type Leadership struct {
@@ -451,10 +460,11 @@ const file_clusterpb_cluster_proto_rawDesc = "" +
 	"\x11awaits_join_token\x18\f \x01(\bR\x0fawaitsJoinToken\x12:\n" +
 	"\x19has_unconfirmed_addresses\x18\r \x01(\bR\x17hasUnconfirmedAddresses\x12\x1d\n" +
 	"\n" +
-	"cluster_id\x18\x0e \x01(\x04R\tclusterId\"6\n" +
+	"cluster_id\x18\x0e \x01(\x04R\tclusterId\"j\n" +
 	"\x06Member\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
-	"\aaddress\x18\x02 \x01(\tR\aaddress\"8\n" +
+	"\aaddress\x18\x02 \x01(\tR\aaddress\x122\n" +
+	"\x15is_address_unresolved\x18\x03 \x01(\bR\x13isAddressUnresolved\"8\n" +
 	"\n" +
 	"Leadership\x12\x16\n" +
 	"\x06leader\x18\x01 \x01(\tR\x06leader\x12\x12\n" +

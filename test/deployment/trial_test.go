@@ -2,8 +2,10 @@ package deployment
 
 import (
 	"context"
+	"net"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 	"time"
@@ -13,21 +15,24 @@ import (
 	"github.com/nimbara/nimbara/internal/operator/devcluster/devtest"
 )
 
-// startTrialAtRemovedAddress removes coordinator c after a backup, stops a and b, and restores that backup at the
-// address of c. It then starts the node "returning", which has missed the removal. The bundle "live" is an admin's.
-func (cluster revocationSite) startTrialAtRemovedAddress() {
+// restoreTrialAtRemovedAddress removes coordinator c after a backup, stops a and b, and restores that backup for the
+// address of c. The stopped node "returning" has missed the removal. The bundle "live" is an admin's.
+func (cluster revocationSite) restoreTrialAtRemovedAddress() {
 	cluster.joinNode("returning", cluster.binaryDirectory)
 	cluster.stopService("returning")
 	cluster.runCommand("nimbara admin backup backup")
 	cluster.runCommand("nimbara admin coordinator remove c --allow-fewer-replicas")
 	cluster.startCoordinators(nil)
-	for name := range cluster.hosts {
-		cluster.stopService(name)
-	}
+	cluster.stopCoordinators()
 	adminBundle := os.DirFS(filepath.Join(cluster.directory, "cluster/admin"))
 	testcheck.RequireNoError(cluster.t, os.CopyFS(filepath.Join(cluster.directory, "live"), adminBundle))
 	cluster.runCommand("nimbara cluster restore --dir cluster --backup backup --output trial --coordinator trial=%s:7100",
 		cluster.hosts["c"])
+}
+
+// startTrialAtRemovedAddress also starts the trial and the node "returning".
+func (cluster revocationSite) startTrialAtRemovedAddress() {
+	cluster.restoreTrialAtRemovedAddress()
 	cluster.startTrialCoordinator(cluster.hosts["c"])
 	cluster.startProcess("returning", "nimbara-node run --data-dir returning")
 }
@@ -97,46 +102,150 @@ func (cluster revocationSite) moveCoordinatorByFile(name string) {
 	}
 }
 
-func TestTrialAtTheReplicatedAddressOfAMovedMemberDoesNotAffectAColdStart(t *testing.T) {
-	t.Parallel()
-	cluster := startRevocationSite(t, "a", "b", "c")
+func (cluster revocationSite) stopCoordinators() {
+	for name := range cluster.hosts {
+		cluster.stopService(name)
+	}
+}
+
+// moveCoordinatorTwice moves coordinator c to replicatedHost by a command and writes a backup. It then stops all
+// coordinators, and gives c another address in the files. The fleet is one stopped node.
+func (cluster revocationSite) moveCoordinatorTwice() (replicatedHost string) {
 	cluster.joinNode("node", cluster.binaryDirectory)
 	cluster.stopService("node")
 	cluster.stopService("c")
 	cluster.moveCoordinatorByFile("c")
-	trialHost := cluster.hosts["c"]
-	cluster.startService("coordinator", "c", trialHost)
-	cluster.runCommand("nimbara admin coordinator replace c c %s:7100", trialHost)
+	replicatedHost = cluster.hosts["c"]
+	cluster.startService("coordinator", "c", replicatedHost)
+	cluster.runCommand("nimbara admin coordinator replace c c %s:7100", replicatedHost)
 	cluster.startCoordinators(nil)
 	cluster.runCommand("nimbara admin backup backup")
-	stopCoordinators := func() {
-		for name := range cluster.hosts {
-			cluster.stopService(name)
-		}
-	}
-	stopCoordinators()
+	cluster.stopCoordinators()
 	cluster.moveCoordinatorByFile("c")
+	return replicatedHost
+}
+
+// startTrialAsMember restores the backup under the name c at host, and returns the output of the restore.
+func (cluster revocationSite) startTrialAsMember(host string) string {
+	output := cluster.runCommand(
+		"nimbara cluster restore --dir cluster --backup backup --output trial --coordinator c=%s:7100", host)
+	err := os.Rename(filepath.Join(cluster.directory, "trial/c"), filepath.Join(cluster.directory, "cluster/trial"))
+	testcheck.RequireNoError(cluster.t, err)
+	cluster.startService("coordinator", "trial", host)
+	devtest.WaitUntil(cluster.t, func(context.Context) error {
+		return cluster.newCommandAs("trial/admin", "nimbara admin account show customer").Run()
+	})
+	return string(output)
+}
+
+// startTwoLiveCoordinators returns once a and b answer. Their groups then wait for c.
+func (cluster revocationSite) startTwoLiveCoordinators() {
+	for _, name := range []string{"a", "b"} {
+		cluster.startService("coordinator", name, cluster.hosts[name])
+		devtest.WaitUntil(cluster.t, func(ctx context.Context) error {
+			connection, err := new(net.Dialer).DialContext(ctx, "tcp", cluster.hosts[name]+":7100")
+			if err != nil {
+				return err
+			}
+			return connection.Close()
+		})
+	}
+}
+
+func (cluster revocationSite) requireLiveClusterToRecover() {
+	cluster.requireNoSupersession()
+	cluster.startCoordinators(map[string]string{"c": cluster.hosts["c"]})
+	// A revocation returns once every coordinator has it.
+	cluster.runCommand("nimbara admin certificate revoke --role viewer --name other")
+}
+
+func TestTrialAtTheReplicatedAddressOfAMemberThatWasNeverReached(t *testing.T) {
+	t.Parallel()
+	t.Run("before the live coordinators start", func(t *testing.T) {
+		t.Parallel()
+		cluster := startRevocationSite(t, "a", "b", "c")
+		cluster.startTrialAsMember(cluster.moveCoordinatorTwice())
+		cluster.startTwoLiveCoordinators()
+		cluster.requireLiveClusterToRecover()
+	})
+	t.Run("while they wait for the member", func(t *testing.T) {
+		t.Parallel()
+		cluster := startRevocationSite(t, "a", "b", "c")
+		trialHost := cluster.moveCoordinatorTwice()
+		cluster.startTwoLiveCoordinators()
+		if output := cluster.startTrialAsMember(trialHost); !strings.Contains(output, "nodes are refused") {
+			t.Fatalf("the restore printed %q, expected a refusal of nodes", output)
+		}
+		cluster.requireLiveClusterToRecover()
+	})
+}
+
+func TestNodesGetNoAddressAtWhichAMovedMemberHasNotAnswered(t *testing.T) {
+	t.Parallel()
+	cluster := startRevocationSite(t, "a", "b", "c")
+	cluster.runCommand("nimbara admin set node.offline_timeout=3s --yes")
+	cluster.stopService("c")
+	movedHost := cluster.allocateHost()
+	cluster.runCommand("nimbara admin coordinator replace c c %s:7100", movedHost)
+	cluster.joinNode("node", cluster.binaryDirectory)
+	checkListed := func(context.Context) error {
+		return cluster.checkFileContent("node/session.json", regexp.QuoteMeta(movedHost+":"))
+	}
+	if checkListed(t.Context()) == nil {
+		t.Fatalf("the node has saved the address %s, expected that only after c has answered there", movedHost)
+	}
+	path := filepath.Join(cluster.directory, "cluster/c/nimbara.toml")
+	content, err := os.ReadFile(path)
+	testcheck.RequireNoError(t, err)
+	content = []byte(strings.ReplaceAll(string(content), cluster.hosts["c"]+":", movedHost+":"))
+	testcheck.RequireNoError(t, os.WriteFile(path, content, 0o600))
+	cluster.startService("coordinator", "c", movedHost)
+	devtest.WaitUntil(t, checkListed)
+}
+
+func TestTrialRefusesNodesOnceItReachesTheLiveCluster(t *testing.T) {
+	t.Parallel()
+	cluster := startRevocationSite(t, "a", "b", "c")
+	cluster.runCommand("nimbara admin set node.offline_timeout=3s --yes")
+	for _, name := range []string{"first", "second"} { // The live cluster keeps a majority of the fleet.
+		cluster.joinNode(name, cluster.binaryDirectory)
+	}
+	cluster.restoreTrialAtRemovedAddress()
+	cluster.startCoordinators(map[string]string{"a": cluster.hosts["a"], "b": cluster.hosts["b"]})
+	cluster.waitForAlert("fleet_lease_expired", false)
+	cluster.startTrialCoordinator(cluster.hosts["c"])
+	// The node can reach only the trial, as if its links to the live coordinators had failed.
+	path := filepath.Join(cluster.directory, "returning/session.json")
+	content, err := os.ReadFile(path)
+	testcheck.RequireNoError(t, err)
+	toTrial := strings.NewReplacer(cluster.hosts["a"]+":", cluster.hosts["c"]+":", cluster.hosts["b"]+":", cluster.hosts["c"]+":")
+	testcheck.RequireNoError(t, os.WriteFile(path, []byte(toTrial.Replace(string(content))), 0o600))
+	cluster.startProcess("returning", "nimbara-node run --data-dir returning")
+	devtest.WaitUntil(t, func(context.Context) error {
+		if cluster.checkFileContent("returning/session.json", `"incarnation"`) == nil {
+			t.Fatal("the node has saved the incarnation of the trial, expected a refusal")
+		}
+		return cluster.checkFileContent("returning-*.log", "has created no join token")
+	})
+
+	cluster.runCommand("nimbara admin token create") // The operator declares the restore real.
+	devtest.WaitUntil(t, func(context.Context) error {
+		return cluster.checkFileContent("returning/session.json", `"incarnation"`)
+	})
+}
+
+func TestTrialAtTheReplicatedAddressOfAMovedMemberDoesNotAffectAColdStart(t *testing.T) {
+	t.Parallel()
+	cluster := startRevocationSite(t, "a", "b", "c")
+	trialHost := cluster.moveCoordinatorTwice()
 	cluster.startCoordinators(cluster.hosts)
 	for _, name := range []string{"a", "b"} {
 		devtest.WaitUntil(t, func(context.Context) error {
 			return cluster.checkFileContent("cluster/"+name+"/data/member-addresses.json", cluster.hosts["c"])
 		})
 	}
-	stopCoordinators()
-
-	cluster.runCommand(
-		"nimbara cluster restore --dir cluster --backup backup --output trial --coordinator c=%s:7100", trialHost)
-	err := os.Rename(filepath.Join(cluster.directory, "trial/c"), filepath.Join(cluster.directory, "cluster/trial"))
-	testcheck.RequireNoError(t, err)
-	cluster.startService("coordinator", "trial", trialHost)
-	devtest.WaitUntil(t, func(context.Context) error {
-		return cluster.newCommandAs("trial/admin", "nimbara admin account show customer").Run()
-	})
-	for _, name := range []string{"a", "b"} {
-		cluster.startService("coordinator", name, cluster.hosts[name])
-	}
-	cluster.requireNoSupersession()
-	cluster.startCoordinators(map[string]string{"c": cluster.hosts["c"]})
-	// A revocation returns once every coordinator has it.
-	cluster.runCommand("nimbara admin certificate revoke --role viewer --name other")
+	cluster.stopCoordinators()
+	cluster.startTrialAsMember(trialHost)
+	cluster.startTwoLiveCoordinators()
+	cluster.requireLiveClusterToRecover()
 }

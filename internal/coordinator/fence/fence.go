@@ -11,6 +11,7 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 
 	"github.com/nimbara/nimbara/internal/auth/peerauth"
 	"github.com/nimbara/nimbara/internal/auth/pki"
@@ -54,6 +55,9 @@ type Fence struct {
 	peers incarnation.Tracker
 	// supersession receives the reason for which Run stops the process.
 	supersession chan error
+
+	// restoreVerdict is a restoreVerdict. It applies only while the incarnation has unconfirmed addresses.
+	restoreVerdict atomic.Int32
 
 	// mutex guards the fields below.
 	mutex sync.Mutex
@@ -137,6 +141,9 @@ func (fence *Fence) CheckRequest(ctx context.Context) error {
 		if err := fence.checkNotTrial(); err != nil {
 			return err
 		}
+		if fence.getRestoreVerdict() == verdictPending {
+			return errVerdictPending
+		}
 		fence.recordNodeCall(caller.NodeID)
 	}
 	if caller.Role != pki.RoleCoordinator {
@@ -159,7 +166,7 @@ func (fence *Fence) CheckTopologyRequest(ctx context.Context) error {
 }
 
 func (fence *Fence) checkNotTrial() error {
-	if fence.config.State.GetIncarnationRecord().GetAwaitsJoinToken() {
+	if fence.AwaitsJoinToken() {
 		return fmt.Errorf("this cluster was restored at new addresses, and has created no join token yet: %w",
 			rpcerror.ErrUnavailable)
 	}

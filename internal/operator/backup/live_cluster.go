@@ -40,7 +40,10 @@ func (restorer *Restorer) CompareWithLiveCluster(ctx context.Context, authorityP
 		}
 		return ctx.Err()
 	}
-	if err == nil && !slices.ContainsFunc(topology.Coordinators, restorer.usesAddressOf) {
+	keepsAddress := slices.ContainsFunc(topology.Coordinators, func(coordinator router.Coordinator) bool {
+		return restorer.usesAddressOf(coordinator) && !slices.Contains(topology.UnresolvedAddresses, coordinator.Address)
+	})
+	if err == nil && !keepsAddress {
 		restorer.incarnation.AwaitsJoinToken = true
 	}
 	return err

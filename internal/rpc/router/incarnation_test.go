@@ -74,11 +74,74 @@ func TestIdleRouterIgnoresATrialRestoreAtTheAddressOfARemovedMember(t *testing.T
 	cluster, router := startFakeCluster(t)
 	cluster.setState("a", "")
 	testcheck.RequireNoError(t, callLeader(t.Context(), router, "", time.Minute))
-	answer := &clusterpb.GetTopologyResponse{Incarnation: restoredIncarnation, LacksFleet: true, AwaitsJoinToken: true}
+	answer := &clusterpb.GetTopologyResponse{
+		Incarnation: restoredIncarnation, ClusterId: restoredClusterID, LacksFleet: true, AwaitsJoinToken: true,
+	}
 	router.mutex.Lock()
 	defer router.mutex.Unlock()
 	err := router.observeIncarnation(router.endpoints[router.members["c"]], answer)
 	if !errors.Is(err, errTrialRestore) {
 		t.Errorf("the answer gave error %v, expected %v", err, errTrialRestore)
 	}
+}
+
+func (cluster *fakeCluster) startTrial(isUnconfirmed bool) {
+	cluster.isTrial.Store(true)
+	cluster.isUnconfirmed.Store(isUnconfirmed)
+	cluster.mutex.Lock()
+	defer cluster.mutex.Unlock()
+	cluster.restored = "c"
+}
+
+func TestIdleRouterLeavesATrialRestoreAtTheAddressOfItsLastLeader(t *testing.T) {
+	for _, isUnconfirmed := range []bool{false, true} {
+		cluster, router := startFakeCluster(t)
+		cluster.setState("c", "")
+		testcheck.RequireNoError(t, callLeader(t.Context(), router, "", time.Minute))
+		cluster.startTrial(isUnconfirmed)
+		cluster.setState("a", "")
+		// Only the live leader rejects this service.
+		err := callLeader(t.Context(), router, "unknown", time.Minute)
+		if !errors.Is(err, errTestRejected) || router.GetIncarnation() != 0 {
+			t.Errorf("with isUnconfirmed %t, the call returned %v in incarnation %d, expected %v in 0",
+				isUnconfirmed, err, router.GetIncarnation(), errTestRejected)
+		}
+	}
+}
+
+func TestRouterFollowsAnUnconfirmedRestoreOnceItHasTheFleet(t *testing.T) {
+	for _, hasKnownMembers := range []bool{false, true} {
+		cluster, _ := startFakeCluster(t)
+		addresses := []string{cluster.members[0].Address, cluster.members[2].Address}
+		router, err := New(Config{Addresses: addresses, TLS: cluster.clientTLS, PausesPolls: true})
+		testcheck.RequireNoError(t, err)
+		t.Cleanup(func() { testcheck.RequireNoError(t, router.Close()) })
+		if hasKnownMembers {
+			cluster.setMemberList([]*clusterpb.Member{cluster.members[0], cluster.members[2]}, "a")
+			cluster.setState("a", "")
+			testcheck.RequireNoError(t, callLeader(t.Context(), router, "", time.Minute))
+		}
+		cluster.setState("a", "a")
+		cluster.startTrial(true)
+		err = callLeader(t.Context(), router, "", 2*pollTimeout)
+		if !errors.Is(err, rpcerror.ErrUnavailable) || router.GetIncarnation() != 0 {
+			t.Errorf("with hasKnownMembers %t, the call returned %v in incarnation %d, expected %v in 0",
+				hasKnownMembers, err, router.GetIncarnation(), rpcerror.ErrUnavailable)
+		}
+		cluster.isTrial.Store(false)
+		testcheck.RequireNoError(t, callLeader(t.Context(), router, "", time.Minute))
+	}
+}
+
+func TestRouterFollowsAnOverrideOfAnUnconfirmedRestore(t *testing.T) {
+	cluster, router := startFakeCluster(t)
+	cluster.setState("a", "")
+	testcheck.RequireNoError(t, callLeader(t.Context(), router, "", time.Minute))
+	router.mutex.Lock()
+	defer router.mutex.Unlock()
+	router.routedClusterID = restoredClusterID
+	answer := &clusterpb.GetTopologyResponse{
+		Incarnation: restoredIncarnation, ClusterId: restoredClusterID, LacksFleet: true, AwaitsJoinToken: true,
+	}
+	testcheck.RequireNoError(t, router.observeIncarnation(router.endpoints[router.members["c"]], answer))
 }

@@ -42,6 +42,8 @@ type fakeCluster struct {
 	restoredCallCount atomic.Int32
 	// isTrial makes restored lack its fleet, and removes it from the member list of the others.
 	isTrial atomic.Bool
+	// isUnconfirmed makes a trial state HasUnconfirmedAddresses instead of AwaitsJoinToken.
+	isUnconfirmed atomic.Bool
 	// pollDelay is the time.Duration by which every coordinator delays its topology.
 	pollDelay atomic.Int64
 	// frozenCalls receives one value for each health check that the frozen coordinator holds.
@@ -69,7 +71,10 @@ func (coordinator *fakeCoordinator) readState() (leadership *clusterpb.Leadershi
 	return &clusterpb.Leadership{Leader: cluster.leader, Term: cluster.term}, cluster.frozen == coordinator.name
 }
 
-const restoredIncarnation = 7
+const (
+	restoredIncarnation = 7
+	restoredClusterID   = 12
+)
 
 func (coordinator *fakeCoordinator) isRestored() bool {
 	coordinator.cluster.mutex.Lock()
@@ -83,11 +88,14 @@ func (coordinator *fakeCoordinator) GetTopology(
 	time.Sleep(time.Duration(coordinator.cluster.pollDelay.Load()))
 	if coordinator.isRestored() {
 		time.Sleep(pollTimeout / 20)
+		isTrial := coordinator.cluster.isTrial.Load()
+		isUnconfirmed := coordinator.cluster.isUnconfirmed.Load()
 		leadership := &clusterpb.Leadership{Leader: coordinator.name}
 		return &clusterpb.GetTopologyResponse{
 			Name: coordinator.name, Current: true, Incarnation: restoredIncarnation,
-			LacksFleet: coordinator.cluster.isTrial.Load(), AwaitsJoinToken: coordinator.cluster.isTrial.Load(),
-			Members: coordinator.cluster.members[2:], Groups: []*clusterpb.Leadership{leadership, leadership},
+			LacksFleet: isTrial, AwaitsJoinToken: isTrial && !isUnconfirmed, HasUnconfirmedAddresses: isUnconfirmed,
+			ClusterId: restoredClusterID,
+			Members:   coordinator.cluster.members[2:], Groups: []*clusterpb.Leadership{leadership, leadership},
 		}, nil
 	}
 	leadership, isFrozen := coordinator.readState()

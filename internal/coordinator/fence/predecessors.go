@@ -1,0 +1,118 @@
+package fence
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/grpc"
+
+	"github.com/nimbara/nimbara/internal/base/poll"
+	"github.com/nimbara/nimbara/internal/model/rpcerror"
+	"github.com/nimbara/nimbara/internal/replication"
+	"github.com/nimbara/nimbara/internal/rpc/router"
+	"github.com/nimbara/nimbara/proto/clusterpb"
+)
+
+// probeTimeout is the longest time for which a starting coordinator of an unconfirmed restore refuses nodes.
+const probeTimeout = 2 * time.Second
+
+// restoreVerdict is the result of the comparison that "cluster restore" could not make, because no
+// previous coordinator answered it.
+type restoreVerdict int32
+
+const (
+	// verdictPending holds until the first probes have ended.
+	verdictPending restoreVerdict = iota
+	// verdictAccepted holds while no live cluster has contradicted the restore.
+	verdictAccepted
+	// verdictTrial holds until a join token is created or the process ends, so also in an outage of the live cluster.
+	verdictTrial
+)
+
+var errVerdictPending = fmt.Errorf("this restored coordinator has not yet asked the previous ones for their members: %w",
+	rpcerror.ErrUnavailable)
+
+func (fence *Fence) getRestoreVerdict() restoreVerdict {
+	if len(fence.config.State.GetIncarnationRecord().GetUnconfirmedAddresses()) == 0 {
+		return verdictAccepted
+	}
+	return restoreVerdict(fence.restoreVerdict.Load())
+}
+
+// AwaitsJoinToken reports whether this cluster may be a trial restore, and refuses nodes for that reason.
+func (fence *Fence) AwaitsJoinToken() bool {
+	return fence.config.State.GetIncarnationRecord().GetAwaitsJoinToken() || fence.getRestoreVerdict() == verdictTrial
+}
+
+// ProbePredecessors determines the restoreVerdict until ctx is canceled. It asks only for the
+// topology, which shows no coordinator the local incarnation.
+func (fence *Fence) ProbePredecessors(ctx context.Context, logger *slog.Logger) error {
+	poll.RunNowAndAtEachTick(ctx, exchangeInterval, func() {
+		if len(fence.config.State.GetIncarnationRecord().GetUnconfirmedAddresses()) == 0 || fence.AwaitsJoinToken() {
+			return
+		}
+		verdict := verdictAccepted
+		if fence.findLiveCluster(ctx) {
+			verdict = verdictTrial
+			logger.Warn("refusing nodes until a join token is created, because the previous cluster " +
+				"still has its nodes and has no member at a restored address")
+		}
+		fence.restoreVerdict.Store(int32(verdict))
+	})
+	return nil
+}
+
+// findLiveCluster reports whether isLiveElsewhere holds for a previous address that is not a member's.
+func (fence *Fence) findLiveCluster(ctx context.Context) bool {
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	defer cancel()
+	members := fence.config.ListMembers()
+	var isFound atomic.Bool
+	var probes sync.WaitGroup
+	for _, address := range fence.config.State.GetIncarnationRecord().GetPreviousAddresses() {
+		if slices.ContainsFunc(members, func(member replication.Member) bool { return member.Address == address }) {
+			continue
+		}
+		probes.Go(func() {
+			if fence.isLiveElsewhere(fence.fetchTopology(ctx, address)) {
+				isFound.Store(true)
+				cancel()
+			}
+		})
+	}
+	probes.Wait()
+	return isFound.Load()
+}
+
+// fetchTopology returns nil if no coordinator answers at address.
+func (fence *Fence) fetchTopology(ctx context.Context, address string) *clusterpb.GetTopologyResponse {
+	anonymousTLS := fence.config.TLS.Clone() // The live cluster may have revoked the local name.
+	anonymousTLS.Certificates = nil
+	connection, err := grpc.NewClient("passthrough:///"+address, router.NewDialOptions(anonymousTLS)...)
+	if err != nil {
+		return nil
+	}
+	defer connection.Close()
+	topology, _ := clusterpb.NewTopologyClient(connection).GetTopology(ctx, &clusterpb.GetTopologyRequest{})
+	return topology
+}
+
+// isLiveElsewhere reports whether topology is that of an earlier cluster that has a leader and the fleet, and no
+// member at a restored address. The survivors of a real restore lose the fleet for ever, because a node
+// never returns to a lower incarnation. So they cannot make a restored cluster refuse its nodes later.
+// An answer without a cluster ID is of a release that does not state whether it has the fleet.
+func (fence *Fence) isLiveElsewhere(topology *clusterpb.GetTopologyResponse) bool {
+	local := fence.getIdentity()
+	isPredecessor := topology.GetClusterId() != 0 && topology.GetClusterId() != local.ClusterId &&
+		topology.GetIncarnation() < local.Incarnation
+	addresses := fence.config.State.GetIncarnationRecord().GetUnconfirmedAddresses()
+	hasRestoredAddress := slices.ContainsFunc(topology.GetMembers(), func(member *clusterpb.Member) bool {
+		return slices.Contains(addresses, member.GetAddress()) && !member.GetIsAddressUnresolved()
+	})
+	return isPredecessor && topology.GetCurrent() && !topology.GetLacksFleet() && !hasRestoredAddress
+}

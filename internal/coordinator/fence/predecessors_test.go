@@ -1,0 +1,35 @@
+package fence
+
+import (
+	"testing"
+
+	"github.com/nimbara/nimbara/proto/clusterpb"
+	"github.com/nimbara/nimbara/proto/restorepb"
+)
+
+func TestOnlyAPredecessorWithTheFleetAndOtherAddressesShowsATrial(t *testing.T) {
+	type topology = clusterpb.GetTopologyResponse
+	fence, group := newTestFence(t)
+	startIncarnation(t, group, &restorepb.Incarnation{Number: 7, UnconfirmedAddresses: []string{memberAddress}})
+	for name, testCase := range map[string]struct {
+		changeAnswer func(*topology)
+		expected     bool
+	}{
+		"live cluster":       {func(*topology) {}, true},
+		"unresolved address": {func(answer *topology) { answer.Members[1].Address = memberAddress }, true},
+		"restored address":   {func(answer *topology) { answer.Members[0].Address = memberAddress }, false},
+		"no fleet":           {func(answer *topology) { answer.LacksFleet = true }, false},
+		"no leader":          {func(answer *topology) { answer.Current = false }, false},
+		"later restore":      {func(answer *topology) { answer.Incarnation = 8 }, false},
+		"same cluster":       {func(answer *topology) { answer.ClusterId = localClusterID }, false},
+		"earlier release":    {func(answer *topology) { answer.ClusterId = 0 }, false},
+	} {
+		answer := &topology{ClusterId: localClusterID + 1, Current: true, Members: []*clusterpb.Member{
+			{Name: "a", Address: "a.test:7100"}, {Name: "b", Address: "b.test:7100", IsAddressUnresolved: true},
+		}}
+		testCase.changeAnswer(answer)
+		if actual := fence.isLiveElsewhere(answer); actual != testCase.expected {
+			t.Errorf("%s: isLiveElsewhere returned %t, expected %t", name, actual, testCase.expected)
+		}
+	}
+}
