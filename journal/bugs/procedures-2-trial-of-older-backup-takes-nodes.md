@@ -8,8 +8,12 @@
 awaits a join token. If none answers, the restored coordinators state their addresses when they call their predecessors, until a join token is
 created. A coordinator whose cluster has no member at any of them keeps running: its online nodes cannot have moved there.
 
-**Open.** Such a trial still takes the nodes that were offline since the removal, and they then refuse the live cluster. If those are 35 or most of
-the fleet, a process whose file lists the trial's address follows it too. Coordinators of 7556186 or earlier still stop.
+The restored coordinators also repeat the command's question twice a second, and admit no node before the first attempt. Once a previous cluster
+with the fleet answers and has no member at a restored address, they refuse nodes until a join token is created or they restart.
+
+**Open.** While it has reached no such cluster, the trial still takes the nodes that were offline since the removal, and they then refuse the live
+cluster. If those are 35 or most of the fleet, a process whose file lists the trial's address follows it too. Coordinators of 7556186 or earlier
+still stop, and their answers do not count, because they do not state whether they have the fleet.
 
 **Why no fix exists.** Take two histories with one backup. In the first, the cluster is destroyed and restored at one member's address. In the
 second, that member is removed, the same command starts a trial there, and the live cluster is unreachable. In both, a node that has been offline since
@@ -20,8 +24,9 @@ first, and O9 that it does not in the second. Only a further step of the operato
 documented restore in place refused its nodes too, and both tests of it that were run timed out after 3 minutes.
 
 **Cost.** A restore takes 2 s longer if no old coordinator answers. Until a token is created, a restore does not stop an old coordinator that
-knows none of its addresses as a member's.
+knows none of its addresses as a member's, and a starting coordinator refuses nodes for up to 2 s.
 
-**Tests.** `TestRestoreAtAnAddressThatTheLiveClusterHasLeftRefusesNodes` and `TestTrialThatReachedNoLiveCoordinatorStopsNone`, on separate
+**Tests.** `TestRestoreAtAnAddressThatTheLiveClusterHasLeftRefusesNodes`, `TestTrialThatReachedNoLiveCoordinatorStopsNone` and
+`TestTrialRefusesNodesOnceItReachesTheLiveCluster`, on separate
 processes, and `TestUnconfirmedRestoreSupersedesOnlyAClusterWithOneOfItsAddresses`. `TestTrialThatReachedNoLiveCoordinatorTakesNoNode` shows the
 open part as an expected failure.

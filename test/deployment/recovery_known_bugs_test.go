@@ -66,12 +66,24 @@ func TestTrialThatReachedNoLiveCoordinatorTakesNoNode(t *testing.T) {
 	t.Parallel()
 	cluster := startRevocationSite(t, "a", "b", "c")
 	cluster.startTrialAtRemovedAddress()
+	cluster.expectNodeToFollowTrial("procedures-2", "returning")
+}
+
+func TestTrialAtAnAddressThatNoNodeKnowsToBeFormerTakesNoNode(t *testing.T) {
+	t.Parallel()
+	cluster := startRevocationSite(t, "a", "b", "c")
+	cluster.startTrialAsMember(cluster.moveCoordinatorTwice())
+	cluster.startProcess("node", "nimbara-node run --data-dir node")
+	cluster.expectNodeToFollowTrial("notices-1", "node")
+}
+
+func (cluster revocationSite) expectNodeToFollowTrial(bugName, nodeName string) {
 	errFollowsTrial := errors.New("the node has saved the incarnation of the trial")
-	expectSymptom(t, "procedures-2", errFollowsTrial, func() error {
-		if cluster.checkFileContent("returning/session.json", `"incarnation"`) == nil {
+	expectSymptom(cluster.t, bugName, errFollowsTrial, func() error {
+		if cluster.checkFileContent(nodeName+"/session.json", `"incarnation"`) == nil {
 			return errFollowsTrial
 		}
-		return cluster.checkFileContent("returning-*.log", "has created no join token")
+		return cluster.checkFileContent(nodeName+"-*.log", "has created no join token")
 	})
 }
 

@@ -109,16 +109,20 @@ func (cluster revocationSite) stopCoordinators() {
 }
 
 // moveCoordinatorTwice moves coordinator c to replicatedHost by a command and writes a backup. It then stops all
-// coordinators, and gives c another address in the files. The fleet is one stopped node.
+// coordinators, and gives c another address in the files. The fleet is one stopped node that knows replicatedHost.
 func (cluster revocationSite) moveCoordinatorTwice() (replicatedHost string) {
-	cluster.joinNode("node", cluster.binaryDirectory)
-	cluster.stopService("node")
 	cluster.stopService("c")
 	cluster.moveCoordinatorByFile("c")
 	replicatedHost = cluster.hosts["c"]
 	cluster.startService("coordinator", "c", replicatedHost)
 	cluster.runCommand("nimbara admin coordinator replace c c %s:7100", replicatedHost)
 	cluster.startCoordinators(nil)
+	cluster.runCommand("nimbara admin set node.offline_timeout=3s --yes")
+	cluster.joinNode("node", cluster.binaryDirectory)
+	devtest.WaitUntil(cluster.t, func(context.Context) error {
+		return cluster.checkFileContent("node/session.json", regexp.QuoteMeta(replicatedHost+":"))
+	})
+	cluster.stopService("node")
 	cluster.runCommand("nimbara admin backup backup")
 	cluster.stopCoordinators()
 	cluster.moveCoordinatorByFile("c")
