@@ -5,6 +5,7 @@ import (
 	"crypto/hmac"
 	"crypto/sha256"
 	"encoding/binary"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -93,6 +94,23 @@ func (server *Server) deriveNoticeKey(id ids.NodeID) *order.Key {
 	return (*order.Key)(mac.Sum(nil))
 }
 
+// findNoticeAddress resolves the host name of node again. Otherwise only a heartbeat causes that, so a node
+// whose IP address has changed since the move could neither be found nor find the coordinators.
+func (server *Server) findNoticeAddress(ctx context.Context, node *fleet.Node) string {
+	advertised := server.replica.state.GetNode(node.Alias).GetAdvertisedAddress()
+	if advertised == "" {
+		return node.Address
+	}
+	candidates, err := server.addresses.resolveAddress(ctx, advertised)
+	if err != nil || slices.Equal(candidates, []string{node.Address}) {
+		return node.Address
+	}
+	if reachable, err := server.addresses.dialNode(ctx, node.ID, candidates...); err == nil {
+		return reachable
+	}
+	return node.Address
+}
+
 // sendAddressNotice also uses the order key, because a node that was upgraded after its last heartbeat has no other.
 func (server *Server) sendAddressNotice(
 	ctx context.Context, pool *piecerpc.Pool, node *fleet.Node, notice piecerpc.PutItem,
@@ -100,11 +118,12 @@ func (server *Server) sendAddressNotice(
 	notice.Order.Expiry = server.replica.group.GetTime().Add(addressNoticeLifetime)
 	notice.Order.KeyVersion = node.KeyVersion
 	orderKey := server.keyring.GetKey(node.ID, node.KeyVersion)
+	target := piecerpc.Node{ID: node.ID, Address: server.findNoticeAddress(ctx, node)}
 	ctx, cancel := context.WithTimeout(ctx, dialBackTimeout)
 	defer cancel()
 	for _, key := range []*order.Key{server.deriveNoticeKey(node.ID), &orderKey} {
 		key.SignOrder(&notice.Order)
-		call := &piecerpc.Call{Node: piecerpc.Node{ID: node.ID, Address: node.Address}, Puts: []piecerpc.PutItem{notice}}
+		call := &piecerpc.Call{Node: target, Puts: []piecerpc.PutItem{notice}}
 		if err := pool.Do(ctx, call); err != nil {
 			return err
 		}

@@ -10,10 +10,13 @@ import (
 	"testing"
 	"time"
 
+	"github.com/nimbara/nimbara/internal/auth/pki"
 	"github.com/nimbara/nimbara/internal/base/testcheck"
 	"github.com/nimbara/nimbara/internal/coordinator/control/controltest"
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/rpc/dialback"
+	"github.com/nimbara/nimbara/internal/rpc/router"
+	"github.com/nimbara/nimbara/proto/adminpb"
 	"github.com/nimbara/nimbara/proto/nodepb"
 )
 
@@ -118,5 +121,29 @@ func TestUnreachableNodeMovesToAnotherAddressOfItsHostName(t *testing.T) {
 		time.Sleep(heartbeatSpacing)
 		response, err := node.Heartbeat(t.Context(), &nodepb.HeartbeatRequest{Address: advertised, InstanceId: 1})
 		return err == nil && response.AddressError == "" && f.Leader.State.GetNode(1).Address == "203.0.113.2:7777"
+	})
+}
+
+func TestAddressNoticeFollowsAChangedDNSRecord(t *testing.T) {
+	network := &fakeNetwork{}
+	network.setAddresses("127.0.0.2", "127.0.0.2")
+	f := newFixture(t, controltest.Options{
+		Dial: network.dial, Resolver: network,
+		GetCoordinatorAddresses: func() []string { return []string{"coordinator.test:7100"} },
+	})
+	f.allowLoopbackNodes("1s")
+	node := f.newNode()
+	listener := f.startListener(node)
+	request := f.newJoinRequest(listener)
+	_, port, _ := net.SplitHostPort(listener.Addr().String())
+	request.Address = net.JoinHostPort("node.test", port)
+	controltest.Must(node.Join(t.Context(), request))
+
+	network.setAddresses("127.0.0.1", "127.0.0.1") // The fake dialer never connects to the listener there.
+	coordinators := f.NewRouter(pki.RoleAdmin)
+	testcheck.WaitUntil(t, "a notice reaches the new address", func() bool {
+		_, err := router.CallMethod(t.Context(), coordinators, ids.ControlGroup,
+			adminpb.NewAdminClient, adminpb.AdminClient.AnnounceAddresses, &adminpb.AnnounceAddressesRequest{})
+		return err == nil && listener.handshakeCount.Load() > 0
 	})
 }

@@ -57,6 +57,8 @@ type Options struct {
 	Resolver  dialback.Resolver
 	SetSeal   controlapi.SealFunc
 	NodeHooks controlapi.NodeHooks
+	// GetCoordinatorAddresses is that of controlapi.Config.
+	GetCoordinatorAddresses func() []string
 	// Register adds further services to each coordinator.
 	Register func(grpc.ServiceRegistrar)
 }
@@ -103,6 +105,8 @@ func (cluster *Cluster) startCoordinator(
 		SetSeal:   options.SetSeal,
 		Dial:      options.Dial,
 		Resolver:  options.Resolver,
+
+		GetCoordinatorAddresses: options.GetCoordinatorAddresses,
 	})
 	coordinator.Server.NodeHooks = options.NodeHooks
 	credentials := Must(
