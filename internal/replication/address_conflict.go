@@ -16,7 +16,7 @@ type AddressConflict struct {
 	Replicated string `json:"replicated"`
 	// Configured is the address in Config.Members, or else that of the replicated member list.
 	Configured string `json:"configured"`
-	// Announced is the member's own statement. It is empty if Config.Members was edited for that member.
+	// Announced is the member's own statement. It is empty if it equals another field, so that it voids no resolution.
 	Announced string `json:"announced"`
 }
 
@@ -57,8 +57,10 @@ func (h *Host) getMemberAddresses(member *pb.Member) AddressConflict {
 			addresses.Configured = configured.Address
 		}
 	}
-	if addresses.Configured == member.Address {
-		addresses.Announced = h.announcedAddresses[member.Name]
+	// An edit of Config.Members may precede a further move, so it does not exclude an announcement.
+	announced := h.announcedAddresses[member.Name]
+	if announced != addresses.Configured && announced != addresses.Replicated {
+		addresses.Announced = announced
 	}
 	return addresses
 }

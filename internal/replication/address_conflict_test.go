@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/nimbara/nimbara/internal/base/testcheck"
+	"github.com/nimbara/nimbara/internal/replication"
 )
 
 func TestEmptyMemberWithFormerAddressesRejoins(t *testing.T) {
@@ -54,4 +55,54 @@ func TestAddChecksTheAddressesOfTheConfigurationFiles(t *testing.T) {
 		t.Errorf("adding a member at the new address of %s returned %v, expected a refusal", moved.Name, err)
 	}
 	testcheck.RequireNoError(t, cluster.changeMembership(newAddRequest("added", founder.Address)))
+}
+
+// moveMembers restarts the stopped members at new addresses, which it writes to a copy of the configuration.
+func (cluster *testCluster) moveMembers(members ...*testMember) (movedMembers []*testMember) {
+	cluster.config.Members = slices.Clone(cluster.config.Members)
+	for index, member := range members {
+		moved := cluster.newMember()
+		moved.Name = member.Name
+		moved.directory = member.directory
+		cluster.config.Members[index] = moved.Member
+		movedMembers = append(movedMembers, moved)
+	}
+	cluster.start(movedMembers...)
+	return movedMembers
+}
+
+func TestMemberWithEditedAddressesLearnsOfASecondMove(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, 3, 1, 3)
+	founders := slices.Clone(cluster.members)
+	cluster.stop(founders...)
+	members := cluster.moveMembers(founders...)
+	cluster.putAll("key", "value")
+	editedAddresses := cluster.config.Members
+	cluster.stop(members...)
+	cluster.moveMembers(members[:2]...)
+
+	unmoved := members[2]
+	cluster.config.Members = editedAddresses
+	cluster.start(unmoved)
+	cluster.waitUntil("both addresses are known", func() bool { return len(unmoved.host.ListAddressConflicts()) == 2 })
+	for _, conflict := range unmoved.host.ListAddressConflicts() {
+		unmoved.host.ResolveAddressConflict(conflict, conflict.Announced)
+	}
+	cluster.waitUntilRecovered()
+	cluster.expectAllOn(unmoved, "value")
+}
+
+func TestMemberAnnouncesAChangeOfItsOwnAddress(t *testing.T) {
+	t.Parallel()
+	const resolvedAddress = "127.0.0.1:1" // It is only announced, and never dialed.
+	cluster := startCluster(t, 3, 1, 3)
+	cluster.putAll("key", "value")
+	member := cluster.members[0]
+	member.host.ResolveAddressConflict(
+		replication.AddressConflict{Name: member.Name, Configured: member.Address}, resolvedAddress)
+	cluster.waitUntil("the address is announced", func() bool {
+		conflicts := cluster.members[1].host.ListAddressConflicts()
+		return len(conflicts) == 1 && conflicts[0].Announced == resolvedAddress
+	})
 }

@@ -79,9 +79,11 @@ func New(config Config) *Transport {
 func (t *Transport) SetPeers(addresses map[string]string) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
+	// Only a new connection states the local address. A member that was just added has had none.
+	hasMoved := t.localAddress != "" && addresses[t.config.Name] != "" && addresses[t.config.Name] != t.localAddress
 	t.localAddress = addresses[t.config.Name]
 	for name, existing := range t.senders {
-		if addresses[name] != existing.address {
+		if hasMoved || addresses[name] != existing.address {
 			existing.cancel()
 			delete(t.senders, name)
 		}
