@@ -220,3 +220,21 @@ func TestRestoredClusterContinuesFromDumps(t *testing.T) {
 		}
 	}
 }
+
+func TestRestoredControlGroupHasItsOwnStartTime(t *testing.T) {
+	t.Parallel()
+	dumps, _ := startCluster(t, 1, 1, 1).downloadDumps()
+	restored := newEmptyCluster(t, 1, 1, 1)
+	restored.config.StartTime = testStartTime.Add(3 * time.Hour)
+	config := newRestoreConfig(restored, dumps)
+	config.ControlStartTime = testStartTime.Add(time.Hour)
+	expected := []clustertime.Time{config.ControlStartTime, config.StartTime}
+	config.Amend = func(id ids.GroupID, _ kv.Transaction, now clustertime.Time) error {
+		if now != expected[id] {
+			t.Errorf("group %s starts at %d, expected %d", id, now, expected[id])
+		}
+		return nil
+	}
+	member := restored.members[0]
+	testcheck.RequireNoError(t, replication.Restore(t.Context(), member.directory, member.Name, config))
+}

@@ -111,7 +111,9 @@ type RestoreConfig struct {
 	// from its dump. The new cluster refuses the coordinators of the old one, provided
 	// that StartTime or Members differ from the values that founded that one.
 	BootstrapConfig
-	OpenDump func(group ids.GroupID) (io.ReadCloser, error)
+	// ControlStartTime, unless it is 0, replaces StartTime for the control group.
+	ControlStartTime clustertime.Time
+	OpenDump         func(group ids.GroupID) (io.ReadCloser, error)
 	// Amend, if not nil, modifies a group's store before its first start. It must be
 	// deterministic, because each replica runs it separately, and its writes must
 	// fit in memory. now is the group's initial time.
@@ -173,6 +175,9 @@ func restoreReplica(
 	}
 	initial := replica.State
 	initial.Index, initial.Configuration.Index = dumped.Index, dumped.Index
+	if replica.Group == ids.ControlGroup && config.ControlStartTime != 0 {
+		initial.Time = int64(config.ControlStartTime)
+	}
 	initial.Time = max(initial.Time, dumped.Time)
 	initial.FeatureVersion = max(initial.FeatureVersion, dumped.FeatureVersion)
 	if config.Amend == nil {

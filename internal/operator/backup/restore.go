@@ -29,6 +29,9 @@ const (
 	DefaultAliasGap = control.DefaultAliasGap
 	// startTimeMargin covers the skew between the wall clocks of the backup and the restore.
 	startTimeMargin = 10 * time.Second
+	// overrideAllowance covers four recovery overrides after the backup, each of which advances the shards by an
+	// hour. More would lengthen the listings of each later reconciliation, which start at control time.
+	overrideAllowance = 4 * time.Hour
 )
 
 // Restorer writes the data directories of the founders of one restored cluster.
@@ -39,6 +42,8 @@ type Restorer struct {
 	incarnation *restorepb.Incarnation
 	accessLock  *securitypb.AccessLock
 	backupTime  time.Time
+	// controlStartTime is the control group's initial time. bootstrap has that of the shards.
+	controlStartTime clustertime.Time
 	// knownIncarnation is the highest that the backup and the secrets have.
 	knownIncarnation ids.Incarnation
 }
@@ -68,9 +73,11 @@ func NewRestorer(directory string, authority *clustersetup.Authority, options Re
 	if err := checkMasterKey(directory, manifest, authority.MasterKey); err != nil {
 		return nil, fmt.Errorf("check master_key of %s: %w", clustersetup.AuthorityFileName, err)
 	}
-	if authority.StartTime, err = chooseStartTime(manifest, options.WallTime); err != nil {
-		return nil, err
+	if options.WallTime.Before(manifest.CreatedAt) {
+		return nil, fmt.Errorf("the clock shows %s, before the backup at %s: correct it first",
+			options.WallTime.UTC().Format(time.RFC3339), manifest.CreatedAt.Format(time.RFC3339))
 	}
+	authority.StartTime = chooseShardStartTime(manifest, authority, options.WallTime)
 	summary, err := readControlSummary(directory)
 	if err != nil {
 		return nil, err
@@ -107,6 +114,7 @@ func NewRestorer(directory string, authority *clustersetup.Authority, options Re
 		aliasGap:         options.AliasGap,
 		backupTime:       manifest.CreatedAt,
 		knownIncarnation: knownIncarnation,
+		controlStartTime: chooseControlStartTime(manifest, options.WallTime),
 		accessLock: &securitypb.AccessLock{
 			// No earlier certificate has this name, so no lost entry has revoked it.
 			AdminName:        fmt.Sprintf("%s-%d", pki.RoleAdmin, authority.Incarnation),
@@ -150,16 +158,23 @@ func compareDumpTimes(left, right replication.DumpInfo) int {
 	return cmp.Compare(left.Time, right.Time)
 }
 
-// chooseStartTime returns a time that no group of the lost cluster can have reached,
-// since replicated time never advances faster than real time. Nodes then accept new
-// filters, and new segment IDs, which begin with the time, differ from all earlier ones.
-func chooseStartTime(manifest Manifest, now time.Time) (clustertime.Time, error) {
-	age := now.Sub(manifest.CreatedAt)
-	if age < 0 {
-		return 0, fmt.Errorf("the clock shows %s, before the backup at %s: correct it first",
-			now.UTC().Format(time.RFC3339), manifest.CreatedAt.Format(time.RFC3339))
+// chooseControlStartTime returns a time that the lost control group cannot have reached, since its time never
+// advances faster than real time. The time of the shards, which may be far ahead, would end its deadlines early.
+func chooseControlStartTime(manifest Manifest, now time.Time) clustertime.Time {
+	return manifest.Dumps[ids.ControlGroup].Time.Add(now.Sub(manifest.CreatedAt) + startTimeMargin)
+}
+
+// chooseShardStartTime returns a time that no shard of the lost cluster has reached. Nodes then accept new
+// filters, and new segment IDs, which begin with the time, differ from all earlier ones. A shard's time advances
+// at most with real time, except at a restore, which secrets records, and at an override, which continues from
+// the wall clock if that is later.
+func chooseShardStartTime(manifest Manifest, secrets *clustersetup.Authority, now time.Time) clustertime.Time {
+	latest := slices.MaxFunc(manifest.Dumps, compareDumpTimes).Time.Add(now.Sub(manifest.CreatedAt))
+	if secrets.Incarnation != 0 {
+		restoredAt := time.Unix(int64(secrets.Incarnation), 0)
+		latest = max(latest, secrets.StartTime.Add(max(now.Sub(restoredAt), 0)))
 	}
-	return slices.MaxFunc(manifest.Dumps, compareDumpTimes).Time.Add(age + startTimeMargin), nil
+	return max(latest, clustertime.Time(now.UnixNano())).Add(overrideAllowance + startTimeMargin)
 }
 
 // RestoreCoordinator creates dataDirectory for the founder name.
@@ -168,7 +183,8 @@ func (restorer *Restorer) RestoreCoordinator(ctx context.Context, dataDirectory,
 		return err
 	}
 	return replication.Restore(ctx, dataDirectory, name, replication.RestoreConfig{
-		BootstrapConfig: restorer.bootstrap,
+		BootstrapConfig:  restorer.bootstrap,
+		ControlStartTime: restorer.controlStartTime,
 		OpenDump: func(group ids.GroupID) (io.ReadCloser, error) {
 			return os.Open(getDumpPath(restorer.directory, group))
 		},

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
@@ -13,6 +14,7 @@ import (
 	"github.com/nimbara/nimbara/internal/base/testcheck"
 	"github.com/nimbara/nimbara/internal/coordinator/audit/auditstate"
 	"github.com/nimbara/nimbara/internal/coordinator/control"
+	"github.com/nimbara/nimbara/internal/model/clustertime"
 	"github.com/nimbara/nimbara/internal/model/fleet"
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/model/reputation"
@@ -58,11 +60,7 @@ func TestNewRestorerChecksTheBackup(t *testing.T) {
 	_, err := NewRestorer(
 		writeEmptyBackup(t, authority, createdAt), authority, RestoreOptions{WallTime: createdAt.Add(time.Hour)},
 	)
-	advance := authority.StartTime.Sub(replicationtest.StartTime)
-	if err != nil || advance != time.Hour+startTimeMargin {
-		t.Fatalf("a backup of age 1h advanced the time by %s with error %v, expected its age and the margin",
-			advance, err)
-	}
+	testcheck.RequireNoError(t, err)
 	for expected, damage := range map[string]func(directory string) error{
 		"not a complete backup": func(directory string) error {
 			return os.Remove(filepath.Join(directory, manifestFileName))
@@ -88,6 +86,46 @@ func TestNewRestorerChecksTheBackup(t *testing.T) {
 	if err == nil {
 		t.Error("NewRestorer accepted the secrets of another cluster")
 	}
+}
+
+func TestRestoreContinuesControlTimeFromItsOwnDump(t *testing.T) {
+	const controlTime = replicationtest.StartTime
+	manifest := Manifest{CreatedAt: controlTime.ToUTC(), Dumps: []replication.DumpInfo{
+		{Group: ids.ControlGroup, Time: controlTime}, {Group: 1, Time: controlTime.Add(time.Hour)},
+	}}
+	advance := chooseControlStartTime(manifest, manifest.CreatedAt.Add(time.Minute)).Sub(controlTime)
+	if expected := time.Minute + startTimeMargin; advance != expected {
+		t.Errorf("a backup of age 1m advanced control time by %s, expected %s", advance, expected)
+	}
+}
+
+func TestRestoredShardsStartAfterTheTimeOfEveryLostHistory(t *testing.T) {
+	// The cluster has had no leader for 30 days, so its time is behind the wall clock.
+	now := replicationtest.StartTime.ToUTC().Add(30 * 24 * time.Hour)
+	secrets := &clustersetup.Authority{CertificatePEM: "first", MasterKey: strings.Repeat("0", 64)}
+	directory := writeEmptyBackup(t, secrets, now)
+	errBehind := errors.New("the restored shards are behind the lost ones")
+	lostTime := replicationtest.StartTime
+	restoreAfterOverrides := func(overrideCount int) error {
+		now = now.Add(24 * time.Hour)
+		lostTime = lostTime.Add(24 * time.Hour)
+		for range overrideCount {
+			lostTime = max(lostTime, clustertime.Time(now.UnixNano())).Add(time.Hour)
+		}
+		_, err := NewRestorer(directory, secrets, RestoreOptions{WallTime: now})
+		testcheck.RequireNoError(t, err)
+		if secrets.StartTime <= lostTime {
+			return fmt.Errorf("%w by %s after %d overrides", errBehind, lostTime.Sub(secrets.StartTime), overrideCount)
+		}
+		lostTime = secrets.StartTime
+		return nil
+	}
+	for _, overrideCount := range []int{1, 0, 4, 1} {
+		testcheck.RequireNoError(t, restoreAfterOverrides(overrideCount))
+	}
+	testcheck.ExpectFailure(t, testcheck.KnownBug{Name: "drills-1", Symptom: errBehind}, func() error {
+		return restoreAfterOverrides(5)
+	})
 }
 
 func TestRestoreVoidsOpenChallengesAndFreezesVerdicts(t *testing.T) {
