@@ -28,5 +28,6 @@ router's first call is repeated. Routers of 7556186 or earlier still follow an u
 
 **Tests.** On separate processes: `TestTrialAtTheReplicatedAddressOfAMovedMemberDoesNotAffectAColdStart`,
 `TestTrialAtTheReplicatedAddressOfAMemberThatWasNeverReached` and `TestNodesGetNoAddressAtWhichAMovedMemberHasNotAnswered`. Also
-`TestRestoreAtAnUnresolvedAddressStopsNothing`, `TestIdleRouterLeavesATrialRestoreAtTheAddressOfItsLastLeader` and
+`TestRestoreAtAnUnresolvedAddressStopsNothing`, `TestIdleRouterLeavesATrialRestoreAtTheAddressOfItsLastLeader`,
+`TestIdleRouterLeavesALockedTrialRestore` and
 `TestRouterFollowsAnUnconfirmedRestoreOnceItHasTheFleet`.

@@ -1,6 +1,7 @@
 package router
 
 import (
+	"context"
 	"errors"
 	"testing"
 	"time"
@@ -107,6 +108,23 @@ func TestIdleRouterLeavesATrialRestoreAtTheAddressOfItsLastLeader(t *testing.T) 
 				isUnconfirmed, err, router.GetIncarnation(), errTestRejected)
 		}
 	}
+}
+
+func TestIdleRouterLeavesALockedTrialRestore(t *testing.T) {
+	cluster, router := startFakeCluster(t)
+	cluster.setState("c", "")
+	testcheck.RequireNoError(t, callLeader(t.Context(), router, "", time.Minute))
+	testcheck.WaitUntil(t, "the router is idle", func() bool {
+		router.mutex.RLock()
+		defer router.mutex.RUnlock()
+		return time.Since(router.lastRefreshTime) > stallInterval
+	})
+	cluster.isLocked.Store(true)
+	cluster.startTrial(true)
+	cluster.setState("a", "")
+	testcheck.WaitForSuccess(t, 30*time.Second, 10*time.Millisecond, func(ctx context.Context) error {
+		return callLeader(ctx, router, "", time.Minute)
+	})
 }
 
 func TestRouterFollowsAnUnconfirmedRestoreOnceItHasTheFleet(t *testing.T) {

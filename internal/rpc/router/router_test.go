@@ -24,7 +24,10 @@ import (
 	"github.com/nimbara/nimbara/proto/clusterpb"
 )
 
-var errTestRejected = rpcerror.Define(codes.NotFound, "ROUTER_TEST_REJECTED", "rejected")
+var (
+	errTestRejected = rpcerror.Define(codes.NotFound, "ROUTER_TEST_REJECTED", "rejected")
+	errTestLocked   = rpcerror.Define(codes.Unavailable, "ROUTER_TEST_LOCKED", "locked")
+)
 
 // fakeCluster has coordinators that answer a health check only while they lead.
 type fakeCluster struct {
@@ -44,6 +47,8 @@ type fakeCluster struct {
 	isTrial atomic.Bool
 	// isUnconfirmed makes a trial state HasUnconfirmedAddresses instead of AwaitsJoinToken.
 	isUnconfirmed atomic.Bool
+	// isLocked makes restored answer each health check with errTestLocked.
+	isLocked atomic.Bool
 	// pollDelay is the time.Duration by which every coordinator delays its topology.
 	pollDelay atomic.Int64
 	// frozenCalls receives one value for each health check that the frozen coordinator holds.
@@ -119,6 +124,8 @@ func (coordinator *fakeCoordinator) Check(
 	ctx context.Context, request *grpc_health_v1.HealthCheckRequest,
 ) (*grpc_health_v1.HealthCheckResponse, error) {
 	switch leadership, isFrozen := coordinator.readState(); {
+	case coordinator.isRestored() && coordinator.cluster.isLocked.Load():
+		return nil, rpcerror.ToStatus(errTestLocked)
 	case coordinator.isRestored():
 		coordinator.cluster.restoredCallCount.Add(1)
 		incarnation.SetReplyValue(ctx, restoredIncarnation)
