@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -38,9 +39,12 @@ func TestPendingChallengesSurviveFailover(t *testing.T) {
 	})
 	testcheck.RequireNoError(t, cluster.putObject(t.Context(), auditObjectCount))
 	cluster.restartNode(wipedIndex, "")
-	cluster.waitForNode(wipedIndex, "the owed share to fail", func(report admin.NodeAudit) bool {
+	cluster.WaitForCoordinatorLog(t,
+		fmt.Sprintf("piece=%s/%d stripe=%d cause=not_found", owed.SegmentID, owed.PieceNumber, owed.StripeIndex))
+	// A piece counts once, so its failure can have the stripe of a random challenge that preceded the retry.
+	cluster.waitForNode(wipedIndex, "the owed piece to fail", func(report admin.NodeAudit) bool {
 		return slices.ContainsFunc(report.Failures, func(failure admin.AuditFailure) bool {
-			return failure.SegmentID == owed.SegmentID && failure.StripeIndex == owed.StripeIndex &&
+			return failure.SegmentID == owed.SegmentID && failure.PieceNumber == owed.PieceNumber &&
 				failure.Cause == "not_found"
 		})
 	})

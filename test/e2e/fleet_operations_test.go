@@ -92,18 +92,6 @@ func (cluster operatedCluster) waitForWaitReason(reason admin.WaitReason) admin.
 	})
 }
 
-func (cluster operatedCluster) waitForLogLine(fragment string) {
-	cluster.t.Helper()
-	devtest.WaitUntil(cluster.t, func(context.Context) error {
-		for index := range cluster.Options.CoordinatorCount {
-			if strings.Contains(cluster.ReadLogTail(fmt.Sprint("coordinator-", index), 10_000), fragment) {
-				return nil
-			}
-		}
-		return fmt.Errorf("no coordinator has logged %q", fragment)
-	})
-}
-
 func TestMassActionsNeedConfirmation(t *testing.T) {
 	t.Parallel()
 	cluster := startOperatedCluster(t, 70, 70, nil)
@@ -163,7 +151,7 @@ func TestDrainedOwnerLeavesNoPieceAndMaintenanceExpires(t *testing.T) {
 			t.Errorf("drained node is %+v, expected it to have exited without a piece", node)
 		}
 	}
-	cluster.waitForLogLine("node=" + drained[0].NodeID + " from=exiting to=exited")
+	cluster.WaitForCoordinatorLog(t, "node="+drained[0].NodeID+" from=exiting to=exited")
 
 	cluster.requireSuccess("node maintenance --region region-0 --for 1h --yes", "11 nodes are in maintenance")
 	cluster.killRegions("region-0")
@@ -190,7 +178,7 @@ func TestOnlyPermanentlyLostObjectsCanBeDeleted(t *testing.T) {
 	cluster.killRegions(strings.Split(regions, ",")...)
 	cluster.waitForNodeCount(fleet.StateOffline, 18)
 	cluster.waitForWaitReason(admin.WaitUnrecoverable)
-	cluster.waitForLogLine(`"segment is unrecoverable" ` + "segment=" + object.Segments[0].ID.String())
+	cluster.WaitForCoordinatorLog(t, `"segment is unrecoverable" segment=`+object.Segments[0].ID.String())
 	cluster.requireRefusal(deletion+" --yes", "not permanently lost")
 
 	cluster.requireRefusal("node retire --subnet 127.0.0.0/8", "retire 18 of 42 nodes", "--yes")

@@ -206,3 +206,16 @@ func (cluster *Cluster) Run(t testing.TB, program string, arguments ...string) [
 	}
 	return output
 }
+
+// WaitForCoordinatorLog waits until the last 10,000 lines of a coordinator's log contain fragment.
+func (cluster *Cluster) WaitForCoordinatorLog(t testing.TB, fragment string) {
+	t.Helper()
+	WaitUntil(t, func(context.Context) error {
+		for index := range cluster.Options.CoordinatorCount {
+			if strings.Contains(cluster.ReadLogTail(fmt.Sprint("coordinator-", index), 10_000), fragment) {
+				return nil
+			}
+		}
+		return fmt.Errorf("no coordinator has logged %q", fragment)
+	})
+}
