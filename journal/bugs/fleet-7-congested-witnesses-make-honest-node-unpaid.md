@@ -27,3 +27,16 @@ so the case is untested on real ones.
 **Cost.** An honest node can still be unserving during the congestion. A node that stalls only congested witnesses is paid until about
 4 minutes after it. A witness of 7556186, or one without real reads, reports no congestion, so
 [its timeouts count](rechecks-1-one-congested-gateway-keeps-unserving-node-paid.md) even if it shares the full link.
+
+**An unverified attempt.** In an interval with reads of a congested witness, the sum that includes challenges tolerated 50% instead of 10%. The sum of
+real reads was unchanged. In the test above, the verdicts of honest nodes fell from 132 to 0. Simulated cheaters under congestion were found later:
+
+| Stalled large reads | Longest time to unserving | With the attempt |
+|---|---|---|
+| All | 2.7 min | 3.8 min |
+| Half | 7.8 min | 10 min |
+| 30% | 13 min | 36 min |
+
+With that tolerance for real reads too, the last kind was not found in 2 hours. A run of 10 minutes with 48 nodes and real links of 6 Mbit/s, whose
+queues had 100, then 10, then 25 packets, made no node unserving with or without the change. It was not kept, because it delays true verdicts and its benefit
+showed only in the model. It needs a run that reproduces the bug.
