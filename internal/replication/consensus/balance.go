@@ -26,6 +26,8 @@ const (
 	stalledWriteTicks = 20
 	// stepDownTicks is the age at which a leader that could not hand over steps down.
 	stepDownTicks = 2 * stalledWriteTicks
+	// maxQuorumLeadTicks is how long a quorum may be ahead of a leader's write, whatever the write's age.
+	maxQuorumLeadTicks = 2 * stepDownTicks
 	// slowWriteTicks is the age at which a node declines transfers.
 	slowWriteTicks = 5
 )
@@ -104,8 +106,10 @@ func (g *group) countQuorumLead() {
 // mustStepDown reports whether the log is stalled, and a write has taken three times as long as on a quorum.
 // Equal disks differ by a factor of at most two, because a write waits for the sync in progress and then
 // for its own. No successor would be faster then, and each election would need several of those syncs.
+// The age includes any outage of the quorum, so maxQuorumLeadTicks bounds the wait after one.
 func (g *group) mustStepDown() bool {
-	return g.isLogStalled(stepDownTicks) && 3*g.pendingWrites[0].quorumLeadTicks >= 2*g.getWriteAgeTicks()
+	return g.isLogStalled(stepDownTicks) &&
+		3*g.pendingWrites[0].quorumLeadTicks >= min(2*g.getWriteAgeTicks(), 3*maxQuorumLeadTicks)
 }
 
 // stepDown makes the leader a follower in its term, as the loss of its quorum does. The process has lost

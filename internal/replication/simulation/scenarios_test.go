@@ -193,6 +193,24 @@ func TestLeaderThatStepsDownForItsDiskStillVotes(t *testing.T) {
 	})
 }
 
+func TestEarlierOutageDoesNotDelayAStepDown(t *testing.T) {
+	runScenario(t, 5, 5, 10, func(s *simulation) {
+		const outageDuration = 45 * time.Second
+		s.advance(adaptationTimeout)
+		hung := s.members[0]
+		for _, member := range s.members[1:] {
+			member.degradation.syncDelay = time.Second // It declines a transfer.
+			s.injectDiskStall(member, outageDuration)
+		}
+		s.injectDiskStall(hung, time.Hour)
+		s.advance(outageDuration)
+		if hung.countLedGroups() == 0 {
+			failf("%s leads no group after the outage, expected some", hung.name)
+		}
+		s.waitUntil("the hung member leads nothing", 12*time.Second, func() bool { return hung.countLedGroups() == 0 })
+	})
+}
+
 func TestDrainMovesLeadersWithoutElectionTimeout(t *testing.T) {
 	runScenario(t, 3, 3, 17, func(s *simulation) {
 		draining := s.members[0].process
