@@ -219,7 +219,7 @@ func New(options Options) (*Client, error) {
 	if options.Certificate == nil {
 		root.shared.listingCalls = newCallLimit[bulkClass](maxListingCalls)
 		root.shared.keyCalls = newCallLimit[ids.GroupID](maxKeyCalls)
-		root.shared.lookups = newLookupLimit()
+		root.shared.lookups = newLookupLimit(receivedSize)
 	}
 	root.shared.createMemoryBudgets()
 	root.shared.reporter = root.shared.newServiceReporter()

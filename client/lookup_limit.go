@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/nimbara/nimbara/internal/model/ids"
@@ -19,6 +20,8 @@ const (
 	// The tolerated queueing delay of a lookup is MetadataTimeout/lookupDelayDivisor. The margin is wide because
 	// the limit doubles in each round trip, and the pieces of the admitted downloads then take most of the link.
 	lookupDelayDivisor = 32
+	// maxSlowLinkRate is in bytes per second. A faster link has enough packets for every connection.
+	maxSlowLinkRate = 1 << 20
 )
 
 // lookupLimit bounds the concurrent first calls of downloads by their latency. Each answer has the orders of a
@@ -28,11 +31,15 @@ const (
 // the time in which the shard has answered nothing counts toward the timeout of the waiters.
 type lookupLimit struct {
 	calls *callLimit[ids.ShardID]
+	// receivedSize counts the bytes from the nodes.
+	receivedSize *atomic.Int64
 
 	// mutex guards the fields below.
 	mutex      sync.Mutex
 	minLatency time.Duration
-	shards     map[ids.ShardID]lookupHistory
+	// lateAnswerAt is the time of the last answer that exceeded the tolerated delay.
+	lateAnswerAt time.Time
+	shards       map[ids.ShardID]lookupHistory
 }
 
 type lookupHistory struct {
@@ -41,10 +48,10 @@ type lookupHistory struct {
 	hasFailed bool
 }
 
-func newLookupLimit() *lookupLimit {
+func newLookupLimit(receivedSize *atomic.Int64) *lookupLimit {
 	return &lookupLimit{
 		calls: newCallLimit[ids.ShardID](minLookupLimit), minLatency: math.MaxInt64,
-		shards: map[ids.ShardID]lookupHistory{},
+		receivedSize: receivedSize, shards: map[ids.ShardID]lookupHistory{},
 	}
 }
 
@@ -73,13 +80,32 @@ func (client *Client) lookUpObject(
 			callContext, cancel = context.WithDeadline(ctx, silentSince.Add(timeout))
 			defer cancel()
 		}
+		watchCongestion := func() func() bool {
+			hadLateReads := client.shared.watchCongestedReads()
+			wasLinkFull := limit.watchSlowLink(queuedAt.Add(-timeout))
+			return func() bool { return hadLateReads() || wasLinkFull() }
+		}
 		startedAt := time.Now()
-		response, err := callWithTimeout(callContext, caller, getObject)
+		response, err := callUntilUncongested(callContext, caller, watchCongestion, getObject)
 		if ctx.Err() == nil {
 			limit.recordResult(shard, time.Since(startedAt), timeout/lookupDelayDivisor, err)
 		}
 		return response, err
 	})
+}
+
+// watchSlowLink returns a function that reports whether pieces have arrived slowly since this call, and an answer
+// has been late since earliestTime. The pieces then fill the link, and its losses can keep the connection to a
+// coordinator in backoff for longer than a timeout.
+func (limit *lookupLimit) watchSlowLink(earliestTime time.Time) (wasLinkFull func() bool) {
+	startedAt := time.Now()
+	initialSize := limit.receivedSize.Load()
+	return func() bool {
+		rate := float64(limit.receivedSize.Load()-initialSize) / time.Since(startedAt).Seconds()
+		limit.mutex.Lock()
+		defer limit.mutex.Unlock()
+		return rate > 0 && rate <= maxSlowLinkRate && limit.lateAnswerAt.After(earliestTime)
+	}
 }
 
 // findOutageStart returns the time from which a lookup that was queued at queuedAt has waited for a failing shard.
@@ -103,6 +129,7 @@ func (limit *lookupLimit) recordResult(shard ids.ShardID, latency, maxDelay time
 	limit.shards[shard] = lookupHistory{answeredAt: time.Now()}
 	limit.minLatency = min(limit.minLatency, latency)
 	if latency-limit.minLatency > maxDelay {
+		limit.lateAnswerAt = time.Now()
 		limit.calls.adjustLimit(-1, minLookupLimit, maxKeyCalls)
 	} else {
 		limit.calls.adjustLimit(1, minLookupLimit, maxKeyCalls)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -58,7 +59,7 @@ func TestQueuedDownloadsOfAnUnavailableShardTimeOutConcurrently(t *testing.T) {
 
 func TestLookupLimitFollowsTheLatency(t *testing.T) {
 	const maxDelay = time.Second
-	limit := newLookupLimit()
+	limit := newLookupLimit(new(atomic.Int64))
 	ctx, cancel := context.WithCancel(t.Context())
 	var waiters sync.WaitGroup
 	defer waiters.Wait()
@@ -77,5 +78,28 @@ func TestLookupLimitFollowsTheLatency(t *testing.T) {
 	}
 	if limit.calls.limit != minLookupLimit {
 		t.Errorf("the limit is %d after slow answers, expected %d", limit.calls.limit, minLookupLimit)
+	}
+}
+
+func TestTimedOutLookupIsRepeatedWhilePiecesCongestTheLink(t *testing.T) {
+	cluster := startFakeCluster(t, 0)
+	cluster.options.MetadataTimeout = time.Second
+	coordinator := startFailingCoordinator(t, cluster, faultStalled)
+	limit := coordinator.client.shared.lookups
+	var download errgroup.Group
+	download.Go(func() error {
+		_, err := coordinator.client.Get(t.Context(), testBucket, coordinator.makeKeys(1, 1)[0], GetOptions{})
+		coordinator.fault.Store(faultNone)
+		return err
+	})
+	limit.recordResult(0, 0, 0, nil)
+	testcheck.WaitUntil(t, "the lookup is repeated or has failed", func() bool {
+		limit.recordResult(0, time.Second, 0, nil)
+		limit.receivedSize.Add(1)
+		return coordinator.failedCallCount.Load() > 1 || coordinator.fault.Load() == faultNone
+	})
+	coordinator.fault.Store(faultNone)
+	if err := download.Wait(); !errors.Is(err, ErrObjectNotFound) {
+		t.Errorf("Get returned %v, expected %v", err, ErrObjectNotFound)
 	}
 }

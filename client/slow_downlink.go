@@ -13,14 +13,26 @@ const maxCongestedAttempts = 8
 func callWithTimeout[Response any](
 	ctx context.Context, client *Client, call func(context.Context) (Response, error),
 ) (Response, error) {
-	shared := client.shared
+	return callUntilUncongested(ctx, client, client.shared.watchCongestedReads, call)
+}
+
+// watchCongestedReads returns a function that reports whether a read has been late since this call.
+func (shared *sharedState) watchCongestedReads() (wasCongested func() bool) {
+	lateCount := shared.getCongestedReadCount()
+	return func() bool { return shared.getCongestedReadCount() != lateCount }
+}
+
+// callUntilUncongested is callWithTimeout with a watchCongestion that runs before each attempt.
+func callUntilUncongested[Response any](ctx context.Context, client *Client,
+	watchCongestion func() (wasCongested func() bool), call func(context.Context) (Response, error),
+) (Response, error) {
 	for attemptCount := 1; ; attemptCount++ {
-		lateCount := shared.getCongestedReadCount()
+		wasCongested := watchCongestion()
 		callContext, cancel := client.newCallContext(ctx)
 		response, err := callWithinSharedTimeout(callContext, call)
 		cancel()
 		hasTimedOut := errors.Is(err, context.DeadlineExceeded) && ctx.Err() == nil
-		if !hasTimedOut || shared.getCongestedReadCount() == lateCount || attemptCount == maxCongestedAttempts {
+		if !hasTimedOut || !wasCongested() || attemptCount == maxCongestedAttempts {
 			return response, err
 		}
 	}
