@@ -3,12 +3,22 @@
 A model that tested the product found it in the fix of sdk-3. Behind 200 uploads to shards without a quorum, those to healthy
 shards took 14.5 to 44.5 s. Without coordinators, 256 uploads failed in groups, the last after 90 s.
 
-**Cause.** A segment held its charge of 640 KiB on the uplink through all retries of `BeginSegment`.
+**Cause.** A segment held its charge of 640 KiB on the uplink through all retries of `BeginSegment`. Likewise, one shard could
+hold all 2,048 permits for single keys, and the rate-limited deletions of one account all permits for listings.
 
-**Fix.** The router reports a call whose attempts have failed repeatedly. The segment then releases the charge, and waits for it
-again before it sends pieces. It keeps the size of its pieces, so that its ticket does not expire behind large later uploads.
+**Failed attempt.** Releasing the charge after repeated failed attempts covered only killed coordinators. A paused or disconnected one
+fails no attempt, so healthy uploads still took 12 to 15 s. Large segments also kept their share of the uplink.
 
-**Test.** `TestUploadsThatWaitForAShardDelayNoOthers`, `TestSuspendedUploadsResumeWithinTheLimit`. On separate processes the uploads
-to healthy shards took at most 0.2 s, and all 256 failed after 15 to 16 s.
+**Fix.** The router also reports a call whose coordinator has failed its last poll. The segment then returns its uplink and its memory,
+reserves them again after the answer, and replaces a ticket that has aged meanwhile. The permits need no detection: a shard, or one
+account's listings or deletions, may not take more than would remain free.
 
-**Cost.** After an outage, the waiting uploads request their tickets at once. On a slow link, hundreds of those calls can time out.
+**Test.** `TestUploadsThatWaitForAFailingCoordinatorDelayNoOthers`, `TestStalledShardLeavesPermitsToOtherShards`,
+`TestRateLimitedDeletionsLeavePermitsToAnotherAccount`. On separate processes with paused, disconnected or killed coordinators, the
+uploads to healthy shards took at most 0.1 s. So did those behind 5,000 stalled `Head` calls, which had all failed.
+
+**Cost.** A silent coordinator is detected after about 2 s. One shard, or one account's listings, gets 1,024 permits instead of 2,048.
+After an outage, the waiting uploads request their tickets at once. On a slow link, hundreds of those calls can time out.
+
+**Limit.** A leader that answers polls but no calls is not reported, so its uploads keep the uplink until they time out. An account's
+bulk deletions still wait once 1,024 shard calls of its earlier ones are stalled.
