@@ -12,9 +12,9 @@ state machine through six random changes of a fleet. `-fleets N` runs more seeds
 | Seed 6997 ended with 25 vetted pieces. | Every further vetted node exceeded both caps, and a repair assumes that each such piece lowers the health. | The moves of [placement-5](placement-5-outage-replaces-vetted-pieces.md) compute the exact health, and add the rest. |
 | Seed 9917 stayed queued at a health of 58. | The checker assumed targets because the nodes could hold a new segment, but both caps left this one none. | Where owners can block a segment, the checker counts its targets. Without one it queues nothing, and with under 6 the worker accepts any number. |
 
-**What remains.** Two of the first 50,000 seeds failed with these cases. None loses a piece. Any change of the selection changes which seeds show a case.
+**What remains.** The seeds from 80,000 to 99,999 pass. These earlier ones fail. None loses a piece. Any change of the selection changes which seeds show a case.
 
-- 47907: one owner has all vetted nodes, and the rule of [holders-1](holders-1-new-nodes-remove-owner-cap.md) refuses an upload although no node is full.
+- 47907 and 55034: one owner has all vetted nodes, and the rule of [holders-1](holders-1-new-nodes-remove-owner-cap.md) refuses an upload although no node is full.
 - 42618: [placement-6](placement-6-retention-replaces-offline-slots.md).
 
 The segment of seed 9917 stays at 58. Its only nodes within the caps are offline or full, and [full nodes raise no owner cap](caps-1-full-nodes-remove-owner-cap.md).

@@ -41,6 +41,8 @@ type Occupancy struct {
 	unvettedCount      int
 	largestRegionCount int
 	largestOwnerCount  int
+	// offlineUnvettedCount counts the slots on unvetted nodes that are offline within repair.slot_retention.
+	offlineUnvettedCount int
 }
 
 // SlotState is the contribution of a slot to its segment.
@@ -61,8 +63,14 @@ func (rules Rules) NewOccupancy() Occupancy { return Occupancy{rules: rules} }
 // AddSlot records a slot that names alias. Only a healthy slot counts toward its failure
 // domains. An empty slot (alias 0) is ignored.
 func (occupancy *Occupancy) AddSlot(nodes *fleet.Table, alias ids.NodeAlias, isLost bool) SlotState {
-	if node := nodes.GetNode(alias); node != nil && !isLost && node.Facts.IsHealthy() {
-		return occupancy.addPiece(getLocation(node))
+	if node := nodes.GetNode(alias); node != nil && !isLost {
+		if node.Facts.IsHealthy() {
+			return occupancy.addPiece(getLocation(node))
+		}
+		if node.Facts.HasAny(fleet.Unvetted) && node.Facts.IsOnlyOffline() &&
+			!node.Facts.HasAny(fleet.OfflineBeyondRetention) {
+			occupancy.offlineUnvettedCount++
+		}
 	}
 	if alias != 0 {
 		occupancy.nodes.add(uint64(alias))
@@ -135,7 +143,7 @@ func (occupancy *Occupancy) AddWaivedHolders(nodes []*fleet.Node) []*fleet.Node 
 
 // HasRoomForVetting reports whether another healthy slot may move from a vetted node to an unvetted one.
 func (occupancy *Occupancy) HasRoomForVetting() bool {
-	return occupancy.unvettedCount < occupancy.rules.VettingSlotCount &&
+	return occupancy.unvettedCount+occupancy.offlineUnvettedCount < occupancy.rules.VettingSlotCount &&
 		occupancy.countVettedPieces() > ids.MinimumCommitPieces
 }
 

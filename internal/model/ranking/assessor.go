@@ -28,6 +28,8 @@ type Assessor struct {
 	vettedMoveTargets             vettedMoveTargets
 	// counters holds values of type *counter.
 	counters *sync.Pool
+	// graceCounters is the result of newGraceCounters.
+	graceCounters *sync.Pool
 }
 
 // NewAssessor returns the Assessor of view. It visits every node.
@@ -63,6 +65,7 @@ func NewAssessor(view fleet.View) *Assessor {
 		vettingTargets:       listVettingTargets(view.Nodes, rules),
 		vettedTargets:        vettedTargets[:min(len(vettedTargets), 2*ids.TotalPieces)],
 		vettedMoveTargets:    newVettedMoveTargets(view.Nodes, rules, isBackgroundTarget),
+		graceCounters:        newGraceCounters(view, rules),
 		counters:             &sync.Pool{New: func() any { return newCounter(classes, view.Nodes, rules) }},
 	}
 }
@@ -94,8 +97,19 @@ func (assessor *Assessor) AssessHolders(holders *record.Holders, flags record.Fl
 	slotCounter := assessor.counters.Get().(*counter)
 	defer assessor.counters.Put(slotCounter)
 	assessment := Assessment{Counts: slotCounter.countSlots(holders)}
+	if assessor.graceCounters != nil && assessment.Counts.Health < assessor.getSettledHealth() {
+		assessor.raiseGraceCounts(&assessment.Counts, holders)
+	}
 	assessment.Priority = assessor.getPriority(&assessment.Counts)
 	if assessment.Priority == PriorityNone && assessment.Counts.Movable == 0 {
+		if assessment.Counts.Health >= assessor.getSettledHealth() && slotCounter.dependsOnRegion(&assessment.Counts) {
+			// Each such repair raises the health, so the repairs of a segment end.
+			repair := Assessment{Counts: assessment.Counts, Priority: PriorityBackground}
+			assessor.assessWork(&repair, slotCounter, holders, flags)
+			if repair.Action.IsQueued() {
+				return repair
+			}
+		}
 		writeCount := assessor.countVettedReplacements(holders, &assessment.Counts)
 		if writeCount > 0 && IsRebuildable(assessment.Counts, flags) {
 			assessment.Priority = PriorityBackground
@@ -106,6 +120,14 @@ func (assessor *Assessor) AssessHolders(holders *record.Holders, flags record.Fl
 		}
 		return assessment
 	}
+	assessor.assessWork(&assessment, slotCounter, holders, flags)
+	return assessment
+}
+
+// assessWork completes an assessment that has a Priority or movable slots. slotCounter has counted holders last.
+func (assessor *Assessor) assessWork(
+	assessment *Assessment, slotCounter *counter, holders *record.Holders, flags record.Flags,
+) {
 	if counts := &assessment.Counts; counts.Excess+counts.Kept > 0 && assessor.needsUnvettedTargets {
 		counts.Retained, counts.RetainedOffline = assessor.countRetainedSlots(holders.GetAliases())
 	}
@@ -113,13 +135,12 @@ func (assessor *Assessor) AssessHolders(holders *record.Holders, flags record.Fl
 	if assessment.Priority == PriorityBackground {
 		targets = &assessor.backgroundTargets
 	}
-	assessor.chooseWork(&assessment, flags, targets.countTargets(slotCounter, holders.GetAliases()))
+	assessor.chooseWork(assessment, flags, targets.countTargets(slotCounter, holders.GetAliases()))
 	if assessment.Priority == PriorityBackground && assessment.Counts.Movable > 0 && assessment.Action != ActionRepair {
 		// Unlike the background repair, the move may use the repair reserve.
-		assessment = Assessment{Counts: assessment.Counts}
-		assessor.chooseWork(&assessment, flags, assessor.repairTargets.countTargets(slotCounter, holders.GetAliases()))
+		*assessment = Assessment{Counts: assessment.Counts}
+		assessor.chooseWork(assessment, flags, assessor.repairTargets.countTargets(slotCounter, holders.GetAliases()))
 	}
-	return assessment
 }
 
 // AssessRecord is AssessHolders for a stored record, with vetted moves.

@@ -110,6 +110,21 @@ func (counter *counter) getRegionCounts(regionIndex int) *[availabilityCount]uin
 	return (*[availabilityCount]uint8)(counter.bucketCounts[regionIndex*int(availabilityCount):])
 }
 
+// dependsOnRegion reports whether the last segment has excess slots, and too few others beside a region that is at its
+// cap. Repair leaves such a segment during an outage of the other regions, which raises the cap.
+func (counter *counter) dependsOnRegion(counts *Counts) bool {
+	regionCap := counter.rules.RegionCap
+	if counts.Excess == 0 || counts.Health+counts.Kept-regionCap >= ids.RequiredPieces {
+		return false
+	}
+	for regionIndex := range counter.regionCount {
+		if int(counter.getRegionCounts(regionIndex)[availableNow]) >= regionCap {
+			return true
+		}
+	}
+	return false
+}
+
 // sumRegions applies the region cap to bucketCounts.
 func (counter *counter) sumRegions(counts *Counts) {
 	regionCap := counter.rules.RegionCap

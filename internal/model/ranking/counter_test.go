@@ -41,13 +41,13 @@ func drawSegment(random *rand.Rand) (fleet.View, *record.Slots) {
 }
 
 // countSlotBySlot is the reference for counter.countSlots, except for the kept slots.
-func countSlotBySlot(view fleet.View, slots *record.Slots) (counts Counts) {
+func countSlotBySlot(view fleet.View, rules placement.Rules, slots *record.Slots) (counts Counts) {
 	add := func(field *int, holds bool) {
 		if holds {
 			*field++
 		}
 	}
-	occupancy := placement.NewRules(view).NewOccupancy()
+	occupancy := rules.NewOccupancy()
 	regionCounts := map[fleet.RegionID]int{100: 0, 101: 0}
 	for _, slot := range slots {
 		state := occupancy.AddSlot(view.Nodes, slot.Alias, slot.Lost)
@@ -91,7 +91,19 @@ func TestCountsMatchTheOccupancy(t *testing.T) {
 	for seed := range uint64(1000) {
 		view, slots := drawSegment(rand.New(rand.NewPCG(seed, 0)))
 		actual := NewAssessor(view).AssessSlots(slots, 0).Counts
-		expected := countSlotBySlot(view, slots)
+		rules := placement.NewRules(view)
+		expected := countSlotBySlot(view, rules, slots)
+		returnedRules := placement.NewRules(fleettest.ModifyNodes(view, func(node *fleet.Node) {
+			if node.Facts == fleet.Offline || node.Facts == offlineBeyondGrace {
+				node.Facts = 0
+			}
+		}))
+		if expected.Health < 60 && returnedRules.OwnerCap > rules.OwnerCap {
+			rules.OwnerCap = returnedRules.OwnerCap
+			returned := countSlotBySlot(view, rules, slots)
+			expected.WithinGrace = max(expected.WithinGrace, returned.WithinGrace)
+			expected.WithinBackgroundGrace = max(expected.WithinBackgroundGrace, returned.WithinBackgroundGrace)
+		}
 		expected.Kept = actual.Kept
 		expected.KeptForRegion = actual.KeptForRegion
 		if actual != expected {

@@ -147,7 +147,7 @@ func (policy *Policy) chooseWork(assessment *Assessment, flags record.Flags, tar
 	case isRebuildable && assessment.Priority != PriorityNone && hasRepairTargets:
 		assessment.setWork(ActionRepair, policy.getRank(assessment.Priority, counts), repairWriteCount)
 		// A worker may always find fewer targets than withinCapCount. It must then still settle the segment.
-		assessment.MinTargetCount = min(minTargetCount, policy.getSettledHealth()-counts.Health)
+		assessment.MinTargetCount = max(min(minTargetCount, policy.getSettledHealth()-counts.Health), 1)
 		if targets.areUncertain {
 			assessment.MinTargetCount = 1 // Otherwise the segment could stay queued forever.
 		}

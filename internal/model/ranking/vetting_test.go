@@ -234,3 +234,21 @@ func TestUploadedPiecesDoNotMoveToTheFirstVettedNodes(t *testing.T) {
 		t.Errorf("the plan is %+v, expected no work", plan)
 	}
 }
+
+func TestOfflineUnvettedHoldersCountTowardTheVettingMoves(t *testing.T) {
+	for facts, expectedAction := range map[fleet.Facts]Action{
+		fleet.Offline: ActionNone, offlineBeyondGrace: ActionNone, fleet.OfflineBeyondEveryGrace: ActionMove,
+	} {
+		view := fleettest.ModifyNodes(fleettest.NewEvenView(7, 20), func(node *fleet.Node) {
+			node.Facts = fleet.Full
+			if node.Alias > ids.TotalPieces {
+				node.Facts = fleet.Unvetted
+				node.Space = fleet.Space{FreeBytes: 1e12}
+			}
+		})
+		view = fleettest.SetFacts(view, ids.TotalPieces+1, ids.TotalPieces+1, facts|fleet.Unvetted)
+		if assessment := NewAssessor(view).AssessSlots(newMixedSlots(76, 4), 0); assessment.Action != expectedAction {
+			t.Errorf("facts %d: the assessment is %+v, expected action %d", facts, assessment, expectedAction)
+		}
+	}
+}
