@@ -49,7 +49,7 @@ type UpdateOptions struct {
 	ReplaceMetadata bool
 	// ReplaceTags replaces the tags with those of Attributes.
 	ReplaceTags bool
-	// Checksum replaces the object's checksum unless it is zero.
+	// Checksum replaces the object's checksum unless it is zero, and from feature version 3 also the modification time.
 	Checksum   Checksum
 	Conditions Conditions
 	// IfDate, unless it is zero, must be in the same second as Object.UploadDate, or without one Object.ModifiedAt.

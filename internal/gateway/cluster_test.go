@@ -89,6 +89,7 @@ func TestGateway(t *testing.T) {
 				"InvalidKeysAndSourcesAreRefused":       testInvalidKeysAndSourcesAreRefused,
 				"PresignedEmptyBodyIsEnforced":          testPresignedEmptyBodyIsEnforced,
 				"SelfCopyChecksTheDateAtomically":       testSelfCopyChecksTheDateAtomically,
+				"SelfCopyWithAChecksumChangesTheDate":   testSelfCopyWithAChecksumChangesTheDate,
 				"SelfCopySurvivesAnOverwrite":           testSelfCopySurvivesAnOverwrite,
 				"DotIsAValidKey":                        testDotIsAValidKey,
 				"MetadataCountsTowardTheQuota":          testMetadataCountsTowardTheQuota,

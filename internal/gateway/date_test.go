@@ -181,3 +181,16 @@ func testSelfCopyChecksTheDateAtomically(t *testing.T, f *fixture) {
 	}
 	checkEqual(t, "count of successful copies", successCount, 1)
 }
+
+func testSelfCopyWithAChecksumChangesTheDate(t *testing.T, f *fixture) {
+	f.put(t, "object", nil)
+	input := &s3.CopyObjectInput{
+		Bucket: f.bucket, Key: new("object"), CopySource: new(*f.bucket + "/object"),
+		ChecksumAlgorithm: types.ChecksumAlgorithmSha256, CopySourceIfUnmodifiedSince: new(f.getListedDate(t, "object")),
+	}
+	waitForNextSecond(t)
+	_, err := f.s3.CopyObject(t.Context(), input)
+	testcheck.RequireNoError(t, err)
+	_, err = f.s3.CopyObject(t.Context(), input)
+	checkErrorCode(t, err, "PreconditionFailed")
+}

@@ -153,6 +153,9 @@ func (apply *applier) updateObject(mutation *shardpb.Mutation, update *shardpb.U
 	if update.GetReplaceMetadata() {
 		attributes.ContentHeaders = update.GetAttributes().GetContentHeaders()
 		attributes.UserMetadata = update.GetAttributes().GetUserMetadata()
+	}
+	// A copy onto itself replaces the metadata or the checksum, and is an overwrite in both cases.
+	if update.GetReplaceMetadata() || update.GetChecksum() != nil && apply.featureVersion >= feature.Version3 {
 		row.Object.ModifiedUnixNanos = mutation.GetWallUnixNanos()
 		row.Object.UploadDateUnixNanos = 0
 	}
