@@ -30,8 +30,10 @@ type Identity struct {
 	Admission *Admission `protobuf:"bytes,3,opt,name=admission,proto3" json:"admission,omitempty"`
 	// In a request, the unconfirmed_addresses of the caller's incarnation record.
 	UnconfirmedAddresses []string `protobuf:"bytes,4,rep,name=unconfirmed_addresses,json=unconfirmedAddresses,proto3" json:"unconfirmed_addresses,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// In a request, whether the caller's cluster awaits a join token, as a trial restore does.
+	AwaitsJoinToken bool `protobuf:"varint,5,opt,name=awaits_join_token,json=awaitsJoinToken,proto3" json:"awaits_join_token,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Identity) Reset() {
@@ -90,6 +92,13 @@ func (x *Identity) GetUnconfirmedAddresses() []string {
 		return x.UnconfirmedAddresses
 	}
 	return nil
+}
+
+func (x *Identity) GetAwaitsJoinToken() bool {
+	if x != nil {
+		return x.AwaitsJoinToken
+	}
+	return false
 }
 
 // Admission tells a replica that has missed the end of an access lock whom it may replicate with.
@@ -435,13 +444,14 @@ var File_clusterpb_cluster_proto protoreflect.FileDescriptor
 
 const file_clusterpb_cluster_proto_rawDesc = "" +
 	"\n" +
-	"\x17clusterpb/cluster.proto\x12\x12nimbara.cluster.v1\"\xbd\x01\n" +
+	"\x17clusterpb/cluster.proto\x12\x12nimbara.cluster.v1\"\xe9\x01\n" +
 	"\bIdentity\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12;\n" +
 	"\tadmission\x18\x03 \x01(\v2\x1d.nimbara.cluster.v1.AdmissionR\tadmission\x123\n" +
-	"\x15unconfirmed_addresses\x18\x04 \x03(\tR\x14unconfirmedAddresses\"]\n" +
+	"\x15unconfirmed_addresses\x18\x04 \x03(\tR\x14unconfirmedAddresses\x12*\n" +
+	"\x11awaits_join_token\x18\x05 \x01(\bR\x0fawaitsJoinToken\"]\n" +
 	"\tAdmission\x12#\n" +
 	"\rcontrol_index\x18\x01 \x01(\x04R\fcontrolIndex\x12+\n" +
 	"\x11coordinator_names\x18\x02 \x03(\tR\x10coordinatorNames\"\x14\n" +

@@ -98,6 +98,7 @@ func (fence *Fence) runExchanges(ctx context.Context, address string) {
 		defer cancel()
 		request := fence.getIdentity()
 		request.UnconfirmedAddresses = fence.config.State.GetIncarnationRecord().GetUnconfirmedAddresses()
+		request.AwaitsJoinToken = fence.AwaitsJoinToken()
 		if peer, err := client.ExchangeIdentity(callContext, request); err == nil {
 			fence.observeAnswer(address, peer)
 		}
@@ -132,8 +133,8 @@ func (fence *Fence) isMemberAddress(address string) bool {
 // join token. Only nodes with outdated addresses can have moved to it, so it cannot replace this cluster.
 func (fence *Fence) isTrialRestore(caller *clusterpb.Identity) bool {
 	addresses := caller.GetUnconfirmedAddresses()
-	return len(addresses) > 0 && caller.ClusterId != fence.config.GetClusterID() &&
-		!slices.ContainsFunc(addresses, fence.isMemberAddress)
+	keepsNoAddress := len(addresses) > 0 && !slices.ContainsFunc(addresses, fence.isMemberAddress)
+	return caller.ClusterId != fence.config.GetClusterID() && (caller.GetAwaitsJoinToken() || keepsNoAddress)
 }
 
 // Register adds the Fencing service.

@@ -214,3 +214,14 @@ func TestOverrideKeepsTheFencingOfARestore(t *testing.T) {
 		t.Errorf("the record is %v, expected awaits_join_token and the addresses %v", record, addresses)
 	}
 }
+
+func TestRestoreThatAwaitsAJoinTokenSupersedesNothing(t *testing.T) {
+	fence, _ := newTestFence(t)
+	_, err := fence.ExchangeIdentity(t.Context(), &clusterpb.Identity{
+		ClusterId: localClusterID + 1, Incarnation: 7, AwaitsJoinToken: true,
+	})
+	testcheck.RequireNoError(t, err)
+	if err := fence.CheckCurrent(); err != nil || len(fence.supersession) > 0 {
+		t.Errorf("CheckCurrent returned %v with %d reasons to stop, expected neither", err, len(fence.supersession))
+	}
+}

@@ -21,11 +21,15 @@ const (
 	acknowledgementInterval = time.Second
 	// maxReassembledBytes is twice the largest command.
 	maxReassembledBytes = 32 << 20
+	// minUnidentifiedStreamAge limits the reconnections that errUnidentified causes while the sender is still empty.
+	minUnidentifiedStreamAge = 2 * time.Second
 )
 
 var (
 	errClosed     = status.Error(codes.Unavailable, "replication has stopped")
 	errSuperseded = status.Error(codes.Aborted, "a newer stream from the same coordinator is open")
+	// errUnidentified is for the senders of release 7556186 or earlier, which never repeat their Hello.
+	errUnidentified = status.Error(codes.Aborted, "a member list needs a stream with a cluster ID")
 )
 
 // inbound admits only the newest stream of a member. A message that a process
@@ -73,6 +77,7 @@ func (t *Transport) receiveBatches(stream pb.Replication_ExchangeServer) error {
 	}
 	t.config.Handler.RecordAddress(hello.From, hello.FromAddress)
 	source, streamNumber := t.openInbound(hello.From)
+	openedAt := time.Now()
 	var lastAcknowledged time.Time
 	var decoder batchDecoder
 	for {
@@ -89,6 +94,16 @@ func (t *Transport) receiveBatches(stream pb.Replication_ExchangeServer) error {
 		if err != nil {
 			return status.Error(codes.InvalidArgument, err.Error())
 		}
+		// The local coordinator may have received its first replica since the last check.
+		if err := t.checkHello(hello); err != nil {
+			return status.Error(codes.FailedPrecondition, err.Error())
+		}
+		if hello.ClusterId == 0 && t.config.Handler.GetClusterID() != 0 {
+			removedCount := removeMemberships(messages)
+			if removedCount > 0 && time.Since(openedAt) > minUnidentifiedStreamAge {
+				return errUnidentified
+			}
+		}
 		source.mutex.Lock()
 		isNewest := source.newestStream == streamNumber
 		if isNewest {
@@ -99,6 +114,18 @@ func (t *Transport) receiveBatches(stream pb.Replication_ExchangeServer) error {
 			return errSuperseded
 		}
 	}
+}
+
+// removeMemberships is for the messages of an empty coordinator. Every cluster accepts its streams, so it
+// would pass the members of one to another, such as a trial restore at an address in its configuration file.
+func removeMemberships(messages []consensus.Message) (removedCount int) {
+	for _, message := range messages {
+		if gossip := message.Signal.GetGossip(); gossip.GetMembership() != nil {
+			gossip.Membership = nil
+			removedCount++
+		}
+	}
+	return removedCount
 }
 
 // batchDecoder decodes the batches of one stream.

@@ -28,6 +28,8 @@ const (
 
 var errAcknowledgementTimeout = fmt.Errorf("no acknowledgement within %s", acknowledgementTimeout)
 
+var errClusterJoined = errors.New("reconnecting with the cluster ID of the first local replica")
+
 // sender maintains the stream to one member.
 type sender struct {
 	transport            *Transport
@@ -104,9 +106,14 @@ func (s *sender) runConnection() (wasConnected bool, err error) {
 
 // writeBatches returns nil if the stream ends, because Recv reports the cause.
 func (s *sender) writeBatches(ctx context.Context, stream pb.Replication_ExchangeClient) (err error) {
-	batch := &pb.MessageBatch{Hello: s.transport.newHello(s.name)}
+	hello := s.transport.newHello(s.name)
+	batch := &pb.MessageBatch{Hello: hello}
 	for batch != nil && stream.Send(batch) == nil {
 		batch, err = s.outbox.takeBatch(ctx)
+		// The receiver may belong to another cluster, which a new Hello lets it notice before it gets this batch.
+		if s.transport.config.Handler.GetClusterID() != hello.ClusterId {
+			return errClusterJoined
+		}
 	}
 	return err
 }

@@ -1,0 +1,21 @@
+# drills-4: an empty coordinator gave a trial restore the live members, which the trial then stopped
+
+**Found by** a model that tested restores. A trial ran at the address of a replaced coordinator. A coordinator was added to the live cluster, or
+got a new disk. Within 12 s every live coordinator had written `SUPERSEDED`.
+
+**Cause.** The new bundle still listed the replaced member. An empty coordinator states no cluster ID, so the trial accepted its stream, and
+adopted the live member list from it. The trial then called those members, and did not tell them that it awaited a join token.
+
+**Fix.**
+
+- A coordinator with a cluster ID takes no member list from a stream without one.
+- A sender reconnects once it has a cluster ID, and a receiver compares the IDs at every batch. It ends the stream of an earlier release instead.
+- A cluster that awaits a join token says so when it calls, and supersedes no other.
+
+**Not examined.** An empty coordinator still announces its address to a trial. If the trial has a stopped member of that name, it may take the
+empty one for it.
+
+**Cost.** An empty coordinator reconnects once, and every 2 s while it sends a member list that the receiver lacks.
+
+**Tests.** `TestMembershipCrossesNoClusterBoundaryThroughAnEmptyCoordinator`, `TestStreamOfAnotherClusterEndsOnceTheReceiverHasAClusterID` and
+`TestRestoreThatAwaitsAJoinTokenSupersedesNothing`.
