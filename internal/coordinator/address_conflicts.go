@@ -35,7 +35,7 @@ func (resolver addressResolver) resolveConflicts(ctx context.Context) error {
 		for _, conflict := range resolver.host.ListAddressConflicts() {
 			probes.Go(func() {
 				for _, address := range conflict.ListAddresses() {
-					if resolver.fetchName(ctx, address) == conflict.Name {
+					if resolver.fetchName(ctx, address, address == conflict.Announced) == conflict.Name {
 						resolver.host.ResolveAddressConflict(conflict, address)
 						return
 					}
@@ -49,7 +49,7 @@ func (resolver addressResolver) resolveConflicts(ctx context.Context) error {
 }
 
 // fetchName returns the name of the coordinator at address, or "" if none answers.
-func (resolver addressResolver) fetchName(ctx context.Context, address string) string {
+func (resolver addressResolver) fetchName(ctx context.Context, address string, isAnnounced bool) string {
 	connection, err := grpc.NewClient("passthrough:///"+address, router.NewDialOptions(resolver.clientTLS)...)
 	if err != nil {
 		return ""
@@ -61,7 +61,17 @@ func (resolver addressResolver) fetchName(ctx context.Context, address string) s
 	if err != nil || resolver.isOtherCluster(topology) {
 		return ""
 	}
+	// An empty coordinator of the live cluster also announces itself to a trial restore at an address in its file.
+	if isAnnounced && resolver.mayBeTrial() && topology.ClusterId != resolver.host.GetClusterID() {
+		return ""
+	}
 	return topology.GetName()
+}
+
+// mayBeTrial reports whether the local cluster is a restore that neither its predecessor nor a join token has confirmed.
+func (resolver addressResolver) mayBeTrial() bool {
+	incarnation := resolver.state.GetIncarnationRecord()
+	return incarnation.GetAwaitsJoinToken() || len(incarnation.GetUnconfirmedAddresses()) > 0
 }
 
 // isOtherCluster recognizes a trial restore, which may use a member's name at its former address. A higher

@@ -11,11 +11,11 @@ adopted the live member list from it. The trial then called those members, and d
 - A coordinator with a cluster ID takes no member list from a stream without one.
 - A sender reconnects once it has a cluster ID, and a receiver compares the IDs at every batch. It ends the stream of an earlier release instead.
 - A cluster that awaits a join token says so when it calls, and supersedes no other.
+- A possible trial uses an announced address only if its own cluster ID answers there. It took an empty live coordinator for its stopped
+  member of that name.
 
-**Not examined.** An empty coordinator still announces its address to a trial. If the trial has a stopped member of that name, it may take the
-empty one for it.
-
-**Cost.** An empty coordinator reconnects once, and every 2 s while it sends a member list that the receiver lacks.
+**Cost.** An empty coordinator reconnects once, and every 2 s while it sends a member list that the receiver lacks. Until a restored cluster is
+confirmed, it finds a member that has both moved and lost its disk only by `replace` or an edit of the files.
 
 **Tests.** `TestMembershipCrossesNoClusterBoundaryThroughAnEmptyCoordinator`, `TestStreamOfAnotherClusterEndsOnceTheReceiverHasAClusterID` and
-`TestRestoreThatAwaitsAJoinTokenSupersedesNothing`.
+`TestRestoreThatAwaitsAJoinTokenSupersedesNothing`. On separate processes, `TestTrialDoesNotTakeAnEmptyLiveCoordinatorForItsMember`.

@@ -253,3 +253,32 @@ func TestTrialAtTheReplicatedAddressOfAMovedMemberDoesNotAffectAColdStart(t *tes
 	cluster.startTwoLiveCoordinators()
 	cluster.requireLiveClusterToRecover()
 }
+
+func TestTrialDoesNotTakeAnEmptyLiveCoordinatorForItsMember(t *testing.T) {
+	t.Parallel()
+	cluster := startRevocationSite(t, "a", "b", "c")
+	cluster.runCommand("nimbara admin backup backup")
+	cluster.runCommand("nimbara admin coordinator remove c --allow-fewer-replicas")
+	cluster.startCoordinators(nil)
+	cluster.stopService("c")
+	cluster.runCommand(
+		"nimbara cluster restore --dir cluster --backup backup --output trial --coordinator c=%s:7100 --coordinator a=%s:7100",
+		cluster.hosts["c"], cluster.allocateHost())
+	err := os.Rename(filepath.Join(cluster.directory, "trial/c"), filepath.Join(cluster.directory, "cluster/trial"))
+	testcheck.RequireNoError(t, err)
+	cluster.startService("coordinator", "trial", cluster.hosts["c"])
+	cluster.stopService("a")
+	cluster.stopService("b") // So a stays empty.
+	testcheck.RequireNoError(t, os.RemoveAll(filepath.Join(cluster.directory, "cluster/a/data")))
+	cluster.startService("coordinator", "a", cluster.hosts["a"])
+
+	// The file of a still lists c, and the trial probes each announced address once a second.
+	ctx, cancel := context.WithTimeout(t.Context(), 8*time.Second)
+	defer cancel()
+	checkResolved := func() error {
+		return cluster.checkFileContent("cluster/trial/data/member-addresses.json", regexp.QuoteMeta(cluster.hosts["a"]+":"))
+	}
+	if poll.WaitUntil(ctx, 100*time.Millisecond, checkResolved) == nil {
+		t.Errorf("the trial has resolved its member a to the live address %s, expected no resolution", cluster.hosts["a"])
+	}
+}
