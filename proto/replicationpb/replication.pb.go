@@ -739,9 +739,11 @@ type Gossip struct {
 	// Indexed by group.
 	Groups []*GroupReport `protobuf:"bytes,7,rep,name=groups,proto3" json:"groups,omitempty"`
 	// Unset by a program of feature version 1, which also ignores a Probe.
-	Fitness       *FitnessReport `protobuf:"bytes,8,opt,name=fitness,proto3" json:"fitness,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Fitness *FitnessReport `protobuf:"bytes,8,opt,name=fitness,proto3" json:"fitness,omitempty"`
+	// The sender replaces an unfit leader despite declines_leadership: it is not shutting down, and its disk is not hung.
+	ReplacesUnfitLeader bool `protobuf:"varint,9,opt,name=replaces_unfit_leader,json=replacesUnfitLeader,proto3" json:"replaces_unfit_leader,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *Gossip) Reset() {
@@ -828,6 +830,13 @@ func (x *Gossip) GetFitness() *FitnessReport {
 		return x.Fitness
 	}
 	return nil
+}
+
+func (x *Gossip) GetReplacesUnfitLeader() bool {
+	if x != nil {
+		return x.ReplacesUnfitLeader
+	}
+	return false
 }
 
 type GroupReport struct {
@@ -2083,7 +2092,7 @@ const file_replicationpb_replication_proto_rawDesc = "" +
 	"\n" +
 	"replica_id\x18\x02 \x01(\x04R\treplicaId\x12\x14\n" +
 	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12\x12\n" +
-	"\x04term\x18\x04 \x01(\x04R\x04term\"\x91\x03\n" +
+	"\x04term\x18\x04 \x01(\x04R\x04term\"\xc5\x03\n" +
 	"\x06Gossip\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12'\n" +
@@ -2094,7 +2103,8 @@ const file_replicationpb_replication_proto_rawDesc = "" +
 	"membership\x18\x06 \x01(\v2\".nimbara.replication.v1.MembershipR\n" +
 	"membership\x12;\n" +
 	"\x06groups\x18\a \x03(\v2#.nimbara.replication.v1.GroupReportR\x06groups\x12?\n" +
-	"\afitness\x18\b \x01(\v2%.nimbara.replication.v1.FitnessReportR\afitness\"\xf1\x03\n" +
+	"\afitness\x18\b \x01(\v2%.nimbara.replication.v1.FitnessReportR\afitness\x122\n" +
+	"\x15replaces_unfit_leader\x18\t \x01(\bR\x13replacesUnfitLeader\"\xf1\x03\n" +
 	"\vGroupReport\x12\x1d\n" +
 	"\n" +
 	"replica_id\x18\x01 \x01(\x04R\treplicaId\x12:\n" +

@@ -18,6 +18,10 @@ import (
 // reactionTime is the time that an operator needs to notice a wrong deadline.
 const reactionTime = 24 * time.Hour
 
+// An unreachable node with heartbeats is offline after twice node.offline_timeout. maxSafeOfflineTimeout keeps that
+// below containment.deadline, which needs confirmation below reactionTime.
+const maxSafeOfflineTimeout = reactionTime / 3
+
 // maxOutdatedPercent of the active nodes may fall below node.minimum_version without confirmation.
 const maxOutdatedPercent = 10
 
@@ -90,6 +94,10 @@ func (snapshot *Fleet) planSettings(
 	if len(snapshot.Members) >= ids.MinimumCommitPieces {
 		change.addDurabilityHazards(snapshot.view.Settings, values)
 	}
+	if len(listRaisedSettings(snapshot.view.Settings, values, maxSafeOfflineTimeout, settings.NodeOfflineTimeout)) > 0 {
+		change.addHazard("failed nodes would count as online for %s, so repair would wait and audits could disqualify them",
+			settings.NodeOfflineTimeout.Get(values))
+	}
 	change.addAccountingHazards(snapshot.view.Settings, values)
 	change.addVersionHazard(settings.NodeMinimumVersion.Get(values))
 	return change, nil
@@ -125,7 +133,7 @@ func (change *Change) addDurabilityHazards(before, after settings.Values) {
 		listLoweredSettings(before, after, settings.ReputationVettingPeriod),
 		listRaisedSettings(before, after, 0, settings.PlacementUnvettedShare),
 		listRaisedSettings(before, after, 0, settings.PlacementRegionCap, settings.PlacementOwnerCap),
-		listRaisedSettings(before, after, reactionTime, settings.NodeOfflineTimeout, settings.ContainmentOverdue,
+		listRaisedSettings(before, after, reactionTime, settings.ContainmentOverdue,
 			settings.RepairOfflineGrace, settings.RepairBackgroundGrace),
 	)
 	if len(names) > 0 {

@@ -26,6 +26,8 @@ func TestSettingsThatEndangerDataNeedConfirmation(t *testing.T) {
 		"repair.urgent_threshold=35":             false,
 		"repair.background_threshold=0":          false,
 		"repair.space_reserve=0":                 false,
+		"node.offline_timeout=8h":                true,
+		"node.offline_timeout=13h":               false,
 		"repair.offline_grace=30m":               true,
 		"repair.offline_grace=30d":               false,
 		"placement.unvetted_share=1":             false,

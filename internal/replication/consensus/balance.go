@@ -63,9 +63,13 @@ func (g *group) mustHandOver() bool {
 
 // handOver transfers the leadership if there is a successor, and adds its load to peerLoads.
 func (g *group) handOver(peerLoads memberLoads) {
-	successor := g.chooseSuccessor(peerLoads, g.node.isFit)
+	n := g.node
+	successor := g.chooseSuccessor(peerLoads, n.isFit)
 	if successor == nil && g.mustHandOver() {
-		successor = g.chooseSuccessor(peerLoads, g.node.IsReachable)
+		successor = g.chooseSuccessor(peerLoads, n.IsReachable)
+	}
+	if successor == nil && n.isCutOffFromCallers() {
+		successor = g.chooseVoter(peerLoads, n.replacesUnfitLeader)
 	}
 	if successor != nil {
 		peerLoads[successor.Member] += g.getLoad()
@@ -127,23 +131,46 @@ func (g *group) isDiskBehind() bool {
 	return g.getWriteAgeTicks() >= slowWriteTicks || g.unappliedBytes > maxUnappliedBytes/2
 }
 
-// acceptsLeadership is false for a failed member before its groups have been taken over,
+func (g *group) isDiskHung() bool { return g.getWriteAgeTicks() >= stepDownTicks }
+
+// isCutOffFromCallers selects the one cause of unfitness that justifies an election on slow disks, which takes
+// about 10 syncs. Slow disks alone can cause the symptoms of the others.
+func (n *Node) isCutOffFromCallers() bool {
+	return slices.ContainsFunc(n.judge.ListUnfitReasons(), func(reason *pb.Problem) bool {
+		return reason.Cause == string(fitness.CauseCallerLink)
+	})
+}
+
+// replacesUnfitLeader also holds for a member that declines leaderships for its disk. A fit member's disk
+// is about as fast as most others, so waiting for a faster one could last as long as all are slow.
+func (n *Node) replacesUnfitLeader(member string) bool {
+	return n.isFit(member) && n.getGossip(member).GetReplacesUnfitLeader()
+}
+
+// isResponsive is false for a failed member before its groups have been taken over,
 // which makes it look underloaded. A transfer to it would block writes for checkQuorumTicks.
-func (n *Node) acceptsLeadership(member string) bool {
+func (n *Node) isResponsive(member string) bool {
 	known := n.peers[member]
-	if known == nil || known.isSuspected || known.gossip.DeclinesLeadership {
+	if known == nil || known.isSuspected {
 		return false
 	}
 	return n.tickCount-known.lastGossipTick < leaderLeaseTicks && n.isConnected(member)
 }
 
-// chooseSuccessor returns the healthy voter with the lowest load among the eligible members, or nil.
-func (g *group) chooseSuccessor(peerLoads memberLoads, isEligible func(member string) bool) (successor *pb.Replica) {
+// chooseSuccessor is chooseVoter among the members that do not decline leaderships.
+func (g *group) chooseSuccessor(peerLoads memberLoads, isEligible func(member string) bool) *pb.Replica {
+	return g.chooseVoter(peerLoads, func(member string) bool {
+		return !g.node.getGossip(member).GetDeclinesLeadership() && isEligible(member)
+	})
+}
+
+// chooseVoter returns the healthy voter with the lowest load among the eligible members, or nil.
+func (g *group) chooseVoter(peerLoads memberLoads, isEligible func(member string) bool) (successor *pb.Replica) {
 	progress := g.getProgress()
 	for _, replica := range g.applied.Configuration.Replicas {
 		member := replica.Member
 		isVoter := replica.IsVoter && g.getIntendedRole(member) == roleVoter
-		if !isVoter || !g.node.acceptsLeadership(member) || !g.isHealthy(replica, progress) || !isEligible(member) {
+		if !isVoter || !g.node.isResponsive(member) || !g.isHealthy(replica, progress) || !isEligible(member) {
 			continue
 		}
 		if successor == nil || peerLoads[member] < peerLoads[successor.Member] {

@@ -52,7 +52,9 @@ func (g *group) resetElectionTimer() {
 func (g *group) awaitElection() {
 	g.election.electionCount = min(g.election.electionCount+1, maxCampaignBackoff)
 	ticks := campaignRetryTicks << g.election.electionCount
-	g.election.remainingTicks = ticks + g.node.random.IntN(ticks)
+	// The other voters' responses wait for their disks, which are probably as slow as this one.
+	syncTicks := min(int(g.node.syncLatency.GetLatency()/TickInterval), stepDownTicks)
+	g.election.remainingTicks = ticks + g.node.random.IntN(ticks) + 2*syncTicks
 }
 
 // recordContact is called with each message that was passed to Raft.

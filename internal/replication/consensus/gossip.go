@@ -58,12 +58,13 @@ func (n *Node) sendGossip() {
 	}
 	n.gossipSequence++
 	declinesLeadership := n.isDraining || slices.ContainsFunc(n.groups, (*group).isDiskBehind)
+	replacesUnfitLeader := !n.isDraining && !slices.ContainsFunc(n.groups, (*group).isDiskHung)
 	fitnessReports := n.buildFitnessReports()
 	for _, member := range n.peerNames {
 		gossip := &pb.Gossip{
 			Incarnation: n.incarnation, Sequence: n.gossipSequence, FeatureVersion: n.featureVersion,
 			DeclinesLeadership: declinesLeadership, MembershipVersion: n.membership.GetVersion(), Groups: reports,
-			Fitness: fitnessReports[member],
+			Fitness: fitnessReports[member], ReplacesUnfitLeader: replacesUnfitLeader,
 		}
 		if n.getGossip(member).GetFitness() == nil && fitness.IsDemoted(n.judge.GetState()) {
 			gossip.DeclinesLeadership = true // An older program ignores gossip.Fitness.

@@ -213,6 +213,22 @@ func TestLeadersKeepLeadingWhileEveryDiskIsEquallySlow(t *testing.T) {
 	})
 }
 
+func TestUnfitMemberHandsOverWhileEveryDiskIsSlow(t *testing.T) {
+	runFitnessScenario(t, 5, 5, func(s *simulation) {
+		for _, member := range s.members {
+			member.degradation.syncDelay = time.Second
+		}
+		s.advance(adaptationTimeout)
+		target := s.getControlLeader()
+		target.degradation.isCutFromGateway = true
+		s.waitUntil("the unfit member leads nothing", 2*adaptationTimeout, func() bool {
+			return target.countLedGroups() == 0
+		})
+		s.waitUntilAllServed(15 * time.Second)
+		s.expectNoElectionFor(30 * time.Second)
+	})
+}
+
 func TestGatewayThatReachesAMinorityMovesNoLeader(t *testing.T) {
 	runFitnessScenario(t, 5, 5, func(s *simulation) {
 		for _, member := range s.members[:3] {
