@@ -12,7 +12,9 @@ import (
 
 	"github.com/nimbara/nimbara/internal/base/poll"
 	"github.com/nimbara/nimbara/internal/base/testcheck"
+	"github.com/nimbara/nimbara/internal/model/config"
 	"github.com/nimbara/nimbara/internal/model/fleet"
+	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/operator/admin"
 	"github.com/nimbara/nimbara/internal/operator/devcluster/devtest"
 )
@@ -95,6 +97,16 @@ func TestNodesFollowAMoveOfAllCoordinators(t *testing.T) {
 	cluster.announceUntilFollowed("stopped")
 }
 
+// waitForKeyVersion waits until the coordinators sign the orders of the node id with expectedVersion.
+func (cluster revocationSite) waitForKeyVersion(id ids.NodeID, expectedVersion uint32) {
+	bundle, err := config.LoadClientFile(filepath.Join(cluster.directory, "cluster/admin/nimbara.toml"))
+	testcheck.RequireNoError(cluster.t, err)
+	coordinators, err := bundle.NewRouter()
+	testcheck.RequireNoError(cluster.t, err)
+	defer coordinators.Close()
+	devtest.WaitForKeyVersion(cluster.t, coordinators, id, expectedVersion)
+}
+
 func TestNodeThatMissedAKeyRotationFollowsAMove(t *testing.T) {
 	t.Parallel()
 	cluster := startRevocationSite(t, "a")
@@ -106,15 +118,8 @@ func TestNodeThatMissedAKeyRotationFollowsAMove(t *testing.T) {
 	cluster.joinNode("second", cluster.binaryDirectory)
 	cluster.joinNode("third", cluster.binaryDirectory)
 	cluster.runCommand("nimbara admin node rotate-key %s", stoppedID)
-	// The key of the stopped node changes no later than those whose rotation starts after it.
-	for _, node := range cluster.waitForNodeCount(3) {
-		if node.NodeID != stoppedID {
-			cluster.runCommand("nimbara admin node rotate-key %s", node.NodeID)
-		}
-	}
-	devtest.WaitUntil(t, func(context.Context) error {
-		return cluster.checkFileContent("second/session.json", `"order_keys":\[\{"version":2,`)
-	})
+	cluster.waitForKeyVersion(stoppedID, 2)
+	testcheck.RequireNoError(t, cluster.checkFileContent("node/session.json", `"order_keys":\[\{"version":1,[^{]*\]`))
 	cluster.moveOnlyCoordinator()
 	cluster.startProcess("restarted", "nimbara-node run --data-dir node")
 	cluster.announceUntilFollowed("node")
