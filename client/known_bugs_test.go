@@ -1,0 +1,145 @@
+package client
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"sync"
+	"testing"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/nimbara/nimbara/internal/base/poll"
+	"github.com/nimbara/nimbara/internal/base/testcheck"
+	pb "github.com/nimbara/nimbara/proto/metadatapb"
+)
+
+const smallObjectSize = 2000
+
+var errHealthyShardBlocked = errors.New("an operation on a healthy shard waited for a stalled shard")
+
+func (coordinator *failingCoordinator) putSmallObject(ctx context.Context, key string) error {
+	content := bytes.NewReader(makeContent(smallObjectSize))
+	_, err := coordinator.client.Put(ctx, testBucket, key, content, smallObjectSize, PutOptions{})
+	return err
+}
+
+func (coordinator *failingCoordinator) deleteKeys(ctx context.Context, keys []string) error {
+	deletions := convertAll(keys, func(key string) Deletion { return Deletion{Key: key} })
+	results, err := coordinator.client.DeleteMany(ctx, testBucket, deletions)
+	return errors.Join(append(results, err)...)
+}
+
+// expectBlockedOperation allows operation twice the time in which the client detects a paused coordinator.
+func expectBlockedOperation(t *testing.T, bugName string, operation func(context.Context) error) {
+	testcheck.ExpectFailure(t, testcheck.KnownBug{Name: bugName, Symptom: errHealthyShardBlocked}, func() error {
+		ctx, cancel := context.WithTimeout(t.Context(), 4*time.Second)
+		defer cancel()
+		err := operation(ctx)
+		if errors.Is(err, context.DeadlineExceeded) {
+			return errHealthyShardBlocked
+		}
+		return err
+	})
+}
+
+func TestUploadsThatWaitForAStalledLeaderDelayNoOthers(t *testing.T) {
+	cluster := startFakeCluster(t, 40)
+	cluster.options.MetadataTimeout = time.Hour
+	coordinator := startFailingCoordinator(t, cluster, faultStalled)
+	coordinator.startCalls(t, coordinator.makeKeys(1, 200), 1, func(ctx context.Context, key string) {
+		_ = coordinator.putSmallObject(ctx, key)
+	})
+	canceledContext, cancel := context.WithCancel(t.Context())
+	cancel() // An admission that would wait fails instead.
+	testcheck.WaitUntil(t, "the uploads hold the uplink, or have all been admitted", func() bool {
+		admission, err := coordinator.client.shared.scheduler.AdmitUpload(canceledContext, smallObjectSize)
+		if err == nil {
+			admission.Shrink(0)
+		}
+		return err != nil || coordinator.failedCallCount.Load() >= 200
+	})
+	expectBlockedOperation(t, "permits-2", func(ctx context.Context) error {
+		return coordinator.putSmallObject(ctx, coordinator.makeKeys(0, 1)[0])
+	})
+}
+
+func TestStalledLeaderDelaysNoDeletionInAnotherShard(t *testing.T) {
+	const healthyCount = 10_000
+	cluster := startFakeCluster(t, 0)
+	cluster.options.MetadataTimeout = time.Hour
+	coordinator := startFailingCoordinator(t, cluster, faultStalled)
+	keys := append(coordinator.makeKeys(0, healthyCount), coordinator.makeKeys(1, 300)...)
+	committedCount := 0
+	cluster.runLocked(func() {
+		cluster.admitRequest = func(request any) error {
+			if commit, isCommit := request.(*pb.DeleteObjectsRequest); isCommit {
+				committedCount += len(commit.GetObjects())
+			}
+			if committedCount == healthyCount {
+				coordinator.fault.Store(faultNone)
+			}
+			return nil
+		}
+	})
+	expectBlockedOperation(t, "permits-3", func(ctx context.Context) error { return coordinator.deleteKeys(ctx, keys) })
+}
+
+func TestStalledDeletionsLeavePermitsToTheSameAccount(t *testing.T) {
+	cluster := startFakeCluster(t, 0)
+	cluster.options.MetadataTimeout = time.Hour
+	coordinator := startFailingCoordinator(t, cluster, faultStalled)
+	stalledKeys := coordinator.makeKeys(1, 2)
+	deletionCount := maxListingCalls / 2 / len(stalledKeys)
+	coordinator.startCalls(t, make([]string, deletionCount), int64(deletionCount), func(ctx context.Context, _ string) {
+		_ = coordinator.deleteKeys(ctx, stalledKeys)
+	})
+	expectBlockedOperation(t, "permits-2", func(ctx context.Context) error {
+		return coordinator.deleteKeys(ctx, coordinator.makeKeys(0, 2))
+	})
+}
+
+// The fake coordinator answers one ticket request at a time, so its delay represents a link that they share. It
+// refuses each, so that no put shows the uplink to be fast. Without the outage every upload receives that refusal.
+func TestUploadsResumeOverASlowLinkAfterAnOutage(t *testing.T) {
+	const uploadCount, callDuration = 200, 75 * time.Millisecond
+	cluster := startFakeCluster(t, 0)
+	cluster.options.MetadataTimeout = uploadCount / 2 * callDuration
+	coordinator := startFailingCoordinator(t, cluster, faultPaused)
+	var linkMutex sync.Mutex
+	uploads, ctx := errgroup.WithContext(t.Context())
+	cluster.runLocked(func() {
+		cluster.admitRequest = func(request any) error {
+			if _, isBegin := request.(*pb.BeginSegmentRequest); !isBegin {
+				return nil
+			}
+			cluster.mutex.Unlock() // A delayed poll would be another outage.
+			defer cluster.mutex.Lock()
+			linkMutex.Lock()
+			defer linkMutex.Unlock()
+			_ = poll.SleepFor(ctx, callDuration) // It ends early only after an upload has failed.
+			return ErrQuotaExceeded
+		}
+	})
+	for _, key := range coordinator.makeKeys(1, uploadCount) {
+		uploads.Go(func() error {
+			if err := coordinator.putSmallObject(ctx, key); !errors.Is(err, ErrQuotaExceeded) {
+				return err
+			}
+			return nil
+		})
+	}
+	testcheck.WaitUntil(t, "every upload waits for the paused coordinator", func() bool {
+		return coordinator.failedCallCount.Load() >= uploadCount || ctx.Err() != nil
+	})
+	coordinator.fault.Store(faultNone)
+	bug := testcheck.KnownBug{Name: "permits-2", Symptom: errors.New("the ticket requests timed out behind each other")}
+	testcheck.ExpectFailure(t, bug, func() error {
+		err := uploads.Wait()
+		if errors.Is(err, context.DeadlineExceeded) {
+			return bug.Symptom
+		}
+		return err
+	})
+}
