@@ -18,7 +18,13 @@ account's listings or deletions, may not take more than would remain free.
 uploads to healthy shards took at most 0.1 s. So did those behind 5,000 stalled `Head` calls, which had all failed.
 
 **Cost.** A silent coordinator is detected after about 2 s. One shard, or one account's listings, gets 1,024 permits instead of 2,048.
-After an outage, the waiting uploads request their tickets at once. On a slow link, hundreds of those calls can time out.
 
-**Limit.** A leader that answers polls but no calls is not reported, so its uploads keep the uplink until they time out. An account's
-bulk deletions still wait once 1,024 shard calls of its earlier ones are stalled.
+**Open.** Each case has an expected failure against a fake coordinator, which does not occur without the fault. No fix was tried.
+
+- A leader that answers polls but no calls is not reported, so its uploads keep the uplink until they time out
+  (`TestUploadsThatWaitForAStalledLeaderDelayNoOthers`). A late answer alone does not distinguish that leader from a full link.
+- An account's bulk deletions wait, and fail after `MetadataTimeout`, once 1,024 shard calls of its earlier ones are stalled
+  (`TestStalledDeletionsLeavePermitsToTheSameAccount`). A deletion holds the permits of all its shards until the last has answered.
+- After an outage, the waiting uploads request their tickets at once, and on a slow link hundreds can time out
+  (`TestUploadsResumeOverASlowLinkAfterAnOutage`). This is a result of the fix. If the fake link also delays the polls for
+  several seconds, it occurs without an outage. Like a deletion, a segment could cancel its request and wait with a small call.

@@ -14,6 +14,8 @@ under the conditions of [accounts-1](accounts-1-reverted-timeout-breaks-key-rota
 addresses that the node tries last, and that must present a coordinator's certificate.
 
 **Tests.** `TestNodeReceivesARotatedKeyBeforeOrdersUseIt` and `TestNodeKeyIsActivatedOnlyOnceTheNodeHasIt`.
-`TestNodeThatMissedAKeyRotationFollowsAMove` now waits for the activation.
+`TestNodeThatMissedAKeyRotationFollowsAMove` now waits for the activation of the stopped node's key.
+`TestAuditUnderAKeyThatTheNodeLacksCostsNoReputation` restarts a node with its former keys, because a rotation no longer leaves an
+online node without its key.
 
 **Cost.** A leaked key stays valid for two more minutes. That of an offline node stays valid while over a third of the nodes are offline.
