@@ -173,6 +173,7 @@ func (h *Host) Run(ctx context.Context) error {
 	tasks.Go(func() error { return h.runFlushes(ctx) })
 	tasks.Go(func() error { return h.runDiskSpaceChecks(ctx) })
 	tasks.Go(func() error { return h.runSnapshotSends(ctx) })
+	tasks.Go(func() error { return h.transport.WaitForClusterConflict(ctx) })
 	for _, group := range h.groups {
 		tasks.Go(func() error { return h.runApplyBatches(ctx, group.applyBatches) })
 	}

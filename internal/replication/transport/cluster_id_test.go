@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"errors"
 	"log/slog"
 	"strings"
 	"sync/atomic"
@@ -58,5 +59,40 @@ func TestStreamOfAnotherClusterEndsOnceTheReceiverHasAClusterID(t *testing.T) {
 		}
 	case <-time.After(time.Minute):
 		t.Fatal("the stream has not ended")
+	}
+}
+
+func TestEmptyCoordinatorThatTwoClustersHaveContactedAcceptsNoSnapshot(t *testing.T) {
+	transport := New(Config{Name: "local", ShardCount: 4, Handler: &joiningHandler{}, Logger: slog.New(slog.DiscardHandler)})
+	t.Cleanup(transport.Close)
+	for _, clusterID := range []uint64{8, 0, 7} {
+		<-openStream(t, transport, &pb.Hello{From: "peer", To: "local", ShardCount: 4, ClusterId: clusterID}).acknowledged
+	}
+	hello := &pb.Hello{From: "peer", To: "local", ShardCount: 4, ClusterId: 7}
+	if err := transport.SendSnapshot(helloSnapshotStream{hello: hello}); err == nil ||
+		!strings.Contains(err.Error(), errTwoClusters.Error()) {
+		t.Fatalf("SendSnapshot returned %v, expected %v", err, errTwoClusters)
+	}
+	if err := transport.WaitForClusterConflict(t.Context()); !errors.Is(err, errTwoClusters) {
+		t.Errorf("WaitForClusterConflict returned %v, expected %v", err, errTwoClusters)
+	}
+}
+
+// helloSnapshotStream repeats a chunk that has only hello.
+type helloSnapshotStream struct {
+	pb.Replication_SendSnapshotServer
+	hello *pb.Hello
+}
+
+func (s helloSnapshotStream) Recv() (*pb.SnapshotChunk, error) {
+	return &pb.SnapshotChunk{Hello: s.hello}, nil
+}
+
+func TestStreamEndsOnceItsSenderHasJoinedAnotherCluster(t *testing.T) {
+	transport, _ := newTestTransport(t)
+	stream := openStream(t, transport, &pb.Hello{From: "peer", To: "local", ShardCount: 4})
+	stream.batches <- &pb.MessageBatch{Hello: &pb.Hello{From: "peer", To: "local", ShardCount: 4, ClusterId: 8}}
+	if err := <-stream.result; !strings.Contains(err.Error(), "belongs to cluster") {
+		t.Errorf("the stream ended with %v, expected a refusal of the cluster ID", err)
 	}
 }

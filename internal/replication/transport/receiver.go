@@ -72,8 +72,8 @@ func (t *Transport) receiveBatches(stream pb.Replication_ExchangeServer) error {
 		return err
 	}
 	hello := batch.Hello
-	if err := t.checkHello(hello); err != nil {
-		return status.Error(codes.FailedPrecondition, err.Error())
+	if err := t.admitHello(hello, false); err != nil {
+		return err
 	}
 	t.config.Handler.RecordAddress(hello.From, hello.FromAddress)
 	source, streamNumber := t.openInbound(hello.From)
@@ -94,9 +94,12 @@ func (t *Transport) receiveBatches(stream pb.Replication_ExchangeServer) error {
 		if err != nil {
 			return status.Error(codes.InvalidArgument, err.Error())
 		}
-		// The local coordinator may have received its first replica since the last check.
-		if err := t.checkHello(hello); err != nil {
-			return status.Error(codes.FailedPrecondition, err.Error())
+		// Either coordinator may have received its first replica since the last check.
+		if hello.ClusterId == 0 && batch.Hello.GetFrom() == hello.From {
+			hello = batch.Hello
+		}
+		if err := t.admitHello(hello, false); err != nil {
+			return err
 		}
 		if hello.ClusterId == 0 && t.config.Handler.GetClusterID() != 0 {
 			removedCount := removeMemberships(messages)

@@ -28,8 +28,6 @@ const (
 
 var errAcknowledgementTimeout = fmt.Errorf("no acknowledgement within %s", acknowledgementTimeout)
 
-var errClusterJoined = errors.New("reconnecting with the cluster ID of the first local replica")
-
 // sender maintains the stream to one member.
 type sender struct {
 	transport            *Transport
@@ -110,9 +108,11 @@ func (s *sender) writeBatches(ctx context.Context, stream pb.Replication_Exchang
 	batch := &pb.MessageBatch{Hello: hello}
 	for batch != nil && stream.Send(batch) == nil {
 		batch, err = s.outbox.takeBatch(ctx)
-		// The receiver may belong to another cluster, which a new Hello lets it notice before it gets this batch.
-		if s.transport.config.Handler.GetClusterID() != hello.ClusterId {
-			return errClusterJoined
+		// The receiver may belong to another cluster, which a new Hello lets it notice before it accepts this batch.
+		// A new connection would lose the acknowledgement of the first snapshot.
+		if batch != nil && s.transport.config.Handler.GetClusterID() != hello.ClusterId {
+			hello = s.transport.newHello(s.name)
+			batch.Hello = hello
 		}
 	}
 	return err

@@ -82,8 +82,8 @@ func (t *Transport) SendSnapshot(stream pb.Replication_SendSnapshotServer) error
 	if err != nil {
 		return err
 	}
-	if err := t.checkHello(first.Hello); err != nil {
-		return status.Error(codes.FailedPrecondition, err.Error())
+	if err := t.admitHello(first.Hello, true); err != nil {
+		return err
 	}
 	if t.blockedSnapshotCount.Load() > 0 {
 		return status.Error(codes.Unavailable, "an earlier snapshot is blocked on the disk")

@@ -59,11 +59,15 @@ type Transport struct {
 	goroutines sync.WaitGroup
 	// blockedSnapshotCount counts the calls of Handler.ReceiveSnapshot that have outlasted their transfers.
 	blockedSnapshotCount atomic.Int32
+	clusterConflicts     chan error
 
 	mutex        sync.Mutex
 	localAddress string
 	senders      map[string]*sender
 	inbounds     map[string]*inbound
+	// contactedClusterIDs and wasOfferedSnapshot cover the time in which the local coordinator is empty.
+	contactedClusterIDs map[uint64]bool
+	wasOfferedSnapshot  bool
 }
 
 // New returns a Transport without peers.
@@ -72,6 +76,7 @@ func New(config Config) *Transport {
 	return &Transport{
 		config: config, stallTimeout: snapshotStallTimeout, ctx: ctx, cancel: cancel,
 		senders: map[string]*sender{}, inbounds: map[string]*inbound{},
+		contactedClusterIDs: map[uint64]bool{}, clusterConflicts: make(chan error, 1),
 	}
 }
 
