@@ -11,8 +11,9 @@ state machine through six random changes of a fleet. `-fleets N` runs more seeds
 | A repair stopped at 27 vetted pieces in seed 25831, where every further vetted node exceeds both caps. | Such a piece can lower the health by 1, so repair took none. | It takes them up to 29 if its other writes compensate for that and still reach 60. |
 | Seed 6997 ended with 25 vetted pieces. | Every further vetted node exceeded both caps, and a repair assumes that each such piece lowers the health. | The moves of [placement-5](placement-5-outage-replaces-vetted-pieces.md) compute the exact health, and add the rest. |
 | Seed 9917 stayed queued at a health of 58. | The checker assumed targets because the nodes could hold a new segment, but both caps left this one none. | Where owners can block a segment, the checker counts its targets. Without one it queues nothing, and with under 6 the worker accepts any number. |
+| In seeds 133126 and 139134, a shard refused every piece of an urgent repair. | It could replace only excess slots, and all its targets exceeded the caps too. | Such a repair waits for a target within the caps, or for the end of the offline grace. |
 
-**What remains.** The seeds from 80,000 to 99,999 pass. These earlier ones fail. None loses a piece. Any change of the selection changes which seeds show a case.
+**What remains.** The seeds from 140,000 to 159,999 pass. These earlier ones failed. None loses a piece. Any change of the selection changes which seeds show a case.
 
 - 47907 and 55034: one owner has all vetted nodes, and the rule of [holders-1](holders-1-new-nodes-remove-owner-cap.md) refuses an upload although no node is full.
 - 42618: [placement-6](placement-6-retention-replaces-offline-slots.md).

@@ -8,6 +8,9 @@ After the loss of a region, uploads also failed until its nodes were offline.
 **Fix.** Such an upload exceeds the region cap until 35 pieces are outside its largest region. Shards keep those pieces from feature version 3. The replacements of failed puts
 do the same before they try a region in which no put has succeeded.
 
+**Sibling.** With four regions, one of them full, an owner in two others reached its cap in the largest, and 16 to 20 of 40 uploads were refused at random. The same fix accepts all 40.
+Those segments have a health of 47 to 52, and wait for targets, because [full nodes raise no owner cap](caps-1-full-nodes-remove-owner-cap.md).
+
 **Rejected.** Raising the cap. A segment could then reach a health of 60 with fewer than 29 pieces outside one region, or outside two of seven.
 
 **Tests.** `TestUploadExceedsTheRegionCapToSurviveItsLargestRegion` fails without the fix. `TestUploadMustSurviveItsLargestRegion` had required this refusal. It now uses a fleet

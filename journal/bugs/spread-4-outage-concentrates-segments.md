@@ -6,10 +6,12 @@
 
 **Fix.** A segment with excess slots, a region at its cap and under 29 other pieces gets a background repair, which replaces the excess slots.
 
-**Open.** If one region has so many nodes that no cap applies, such a segment has no excess slot, and stays as it is. No fix was tried. It needs a move of healthy slots out of that region,
-which shards could check as they do those of [placement-5](placement-5-outage-replaces-vetted-pieces.md).
+**Sibling.** If one region has so many nodes that no cap applies, such a segment has no excess slot. Background work then moves healthy slots out of that region, aiming at 35 outside it.
+As for [placement-5](placement-5-outage-replaces-vetted-pieces.md), it needs a replaced slot for each missing piece, and shards check each move on the current record from feature version 3.
 
-**Tests.** `TestSegmentSurvivesItsLargestRegionAgainAfterTheOutageOfAnother` fails without the fix. The original scenario now loses no object.
-`TestSegmentSurvivesADominantRegionAgainAfterTheOutageOfTheOthers` is an expected failure.
+**Not covered.** An uncapped region in a fleet that has no rule for its survival, because it has under 3 regions or under 35 other nodes.
 
-**Cost.** A second repair of those segments.
+**Tests.** `TestSegmentSurvivesItsLargestRegionAgainAfterTheOutageOfAnother`, `TestSegmentSurvivesADominantRegionAgainAfterTheOutageOfTheOthers` and
+`TestHealthySlotsLeaveAnUncappedRegionFromVersion3` fail without the fixes. The original scenario now loses no object, also with `placement.region_cap=80`.
+
+**Cost.** A second repair of those segments, or the copy of up to 35 pieces.

@@ -157,14 +157,14 @@ func (editor *slotEditor) setLost(reference SlotRef, isLost bool) SlotOutcome {
 func (editor *slotEditor) replaceHolder(change Replacement) SlotOutcome {
 	slot := &editor.segment.Slots[change.Number]
 	node := editor.apply.nodes.GetNode(change.NewHolder)
-	isVettedMove := node != nil && editor.isVettedMove(change.Number, node)
+	isRestoringMove := node != nil && editor.isRestoringMove(change.Number, node)
 	switch {
 	case !slot.IsEmpty() && slot.Alias == change.NewHolder && int(slot.Generation) == int(change.Generation)+1:
 		editor.isRepetition = true
 		return SlotAlreadyApplied
 	case change.SlotRef != NewSlotRef(editor.segment, change.Number):
 		return SlotChanged
-	case !isVettedMove && editor.isSlotHealthy(change.Number) && !editor.isVettingMove(change):
+	case !isRestoringMove && editor.isSlotHealthy(change.Number) && !editor.isVettingMove(change):
 		return SlotHealthy
 	case editor.apply.now > editor.deadline:
 		return SlotDeadlinePassed
@@ -173,7 +173,7 @@ func (editor *slotEditor) replaceHolder(change Replacement) SlotOutcome {
 	case slot.Generation == record.MaxGeneration:
 		return SlotGenerationExhausted
 	}
-	if isVettedMove {
+	if isRestoringMove {
 		editor.hasOccupancy = false
 	} else if !editor.reserveRoom(change.Number, node) {
 		return SlotPlacementViolated
@@ -213,10 +213,15 @@ func (editor *slotEditor) isVettingMove(change Replacement) bool {
 	return occupancy.HasRoomForVetting()
 }
 
-// isVettedMove is placement.Rules.CheckVettedMove, which is off until feature.Version3 has set its SettledHealth.
-func (editor *slotEditor) isVettedMove(number ids.PieceNumber, node *fleet.Node) bool {
-	_, isAllowed := editor.apply.rules.CheckVettedMove(editor.apply.nodes, &editor.segment.Slots, number, node)
-	return isAllowed
+// isRestoringMove reports whether the move ends a dependence on unvetted nodes or on one region, and so may replace a
+// healthy slot.
+func (editor *slotEditor) isRestoringMove(number ids.PieceNumber, node *fleet.Node) bool {
+	if editor.apply.featureVersion < feature.Version3 {
+		return false
+	}
+	rules := editor.apply.rules
+	_, isVettedMove := rules.CheckVettedMove(editor.apply.nodes, &editor.segment.Slots, number, node)
+	return isVettedMove || rules.CheckRegionMove(editor.apply.nodes, &editor.segment.Slots, number, node)
 }
 
 // reserveRoom reports whether node may replace the holder of slot number, and if so updates

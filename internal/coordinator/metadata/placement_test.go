@@ -238,3 +238,28 @@ func TestUploadExceedsTheRegionCapToSurviveItsLargestRegion(t *testing.T) {
 		}
 	}
 }
+
+func TestHealthySlotsLeaveAnUncappedRegionFromVersion3(t *testing.T) {
+	view := fleettest.ModifyNodes(fleettest.NewView(1200), func(node *fleet.Node) {
+		if node.Alias > 100 && node.Alias <= 140 {
+			node.Region = fleet.RegionID(1 + node.Alias%2)
+		}
+	})
+	for version, expectedCount := range map[uint32]int{feature.Version2: 0, feature.Version3: ids.MinimumCommitPieces} {
+		machine := &StateMachine{nodes: view.Nodes, rules: placement.NewRules(view)}
+		segment := &record.Segment{}
+		for number := range segment.Slots {
+			segment.Slots[number].Alias = ids.NodeAlias(number + 1)
+		}
+		editor := slotEditor{apply: &applier{StateMachine: machine, featureVersion: version}, segment: segment}
+		replacedCount := 0
+		for number := range ids.PieceNumber(40) {
+			if editor.replaceHolder(Replacement{NewSlotRef(segment, number), 101 + ids.NodeAlias(number)}) == SlotApplied {
+				replacedCount++
+			}
+		}
+		if replacedCount != expectedCount {
+			t.Errorf("version %d accepts %d replacements, expected %d", version, replacedCount, expectedCount)
+		}
+	}
+}

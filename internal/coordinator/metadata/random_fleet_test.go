@@ -35,7 +35,7 @@ func TestUploadsAndRepairsInRandomFleets(t *testing.T) {
 	// These seeds have shown failures that are rarer than 1 in 300.
 	seeds := []uint64{
 		559, 1363, 1829, 2390, 2581, 2976, 3153, 3175, 3651, 4606, 4867, 6331, 6997, 7124, 8181, 8418, 9917, 10371,
-		11408, 25831, 39551, 80784, 98305,
+		11408, 25831, 39551, 80784, 98305, 106966, 133126, 139134,
 	}
 	for seed := range *randomFleetCount {
 		seeds = append(seeds, seed)

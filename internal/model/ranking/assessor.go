@@ -26,6 +26,7 @@ type Assessor struct {
 	// Both are truncated, which bounds the cost of a segment.
 	vettingTargets, vettedTargets []*fleet.Node
 	vettedMoveTargets             vettedMoveTargets
+	regionMoveTargets             regionMoveTargets
 	// counters holds values of type *counter.
 	counters *sync.Pool
 	// graceCounters is the result of newGraceCounters.
@@ -65,6 +66,7 @@ func NewAssessor(view fleet.View) *Assessor {
 		vettingTargets:       listVettingTargets(view.Nodes, rules),
 		vettedTargets:        vettedTargets[:min(len(vettedTargets), 2*ids.TotalPieces)],
 		vettedMoveTargets:    newVettedMoveTargets(view.Nodes, rules, isBackgroundTarget),
+		regionMoveTargets:    newRegionMoveTargets(view.Nodes, rules, isBackgroundTarget),
 		graceCounters:        newGraceCounters(view, rules),
 		counters:             &sync.Pool{New: func() any { return newCounter(classes, view.Nodes, rules) }},
 	}
@@ -91,8 +93,8 @@ func (assessor *Assessor) GetView() fleet.View { return assessor.view }
 // GetRules returns the limits of the failure domains in the view.
 func (assessor *Assessor) GetRules() placement.Rules { return assessor.rules }
 
-// AssessHolders counts the slots of a segment and returns the work that it needs. It omits vetted moves, which depend
-// on the generations of the slots.
+// AssessHolders counts the slots of a segment and returns the work that it needs. It omits vetted and region
+// moves, which depend on the generations of the slots.
 func (assessor *Assessor) AssessHolders(holders *record.Holders, flags record.Flags) Assessment {
 	slotCounter := assessor.counters.Get().(*counter)
 	defer assessor.counters.Put(slotCounter)
@@ -143,7 +145,7 @@ func (assessor *Assessor) assessWork(
 	}
 }
 
-// AssessRecord is AssessHolders for a stored record, with vetted moves.
+// AssessRecord is AssessHolders for a stored record, with those moves.
 func (assessor *Assessor) AssessRecord(stored record.View) Assessment {
 	var holders record.Holders
 	stored.ReadHolders(&holders)
@@ -157,6 +159,10 @@ func (assessor *Assessor) AssessRecordWithHolders(stored record.View, holders *r
 		slots := decodeSlots(stored)
 		assessor.assessVettedMoves(&assessment, holders, &slots)
 	}
+	if missingCount := assessor.countMissingRegionPieces(&assessment, holders); missingCount > 0 {
+		slots := decodeSlots(stored)
+		assessor.assessRegionMoves(&assessment, &slots, missingCount)
+	}
 	return assessment
 }
 
@@ -167,6 +173,9 @@ func (assessor *Assessor) AssessSlots(slots *record.Slots, flags record.Flags) A
 	assessment := assessor.AssessHolders(&holders, flags)
 	if assessor.mayNeedVettedMoves(&assessment, &holders) {
 		assessor.assessVettedMoves(&assessment, &holders, slots)
+	}
+	if missingCount := assessor.countMissingRegionPieces(&assessment, &holders); missingCount > 0 {
+		assessor.assessRegionMoves(&assessment, slots, missingCount)
 	}
 	return assessment
 }

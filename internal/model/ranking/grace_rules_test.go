@@ -39,3 +39,26 @@ func TestSegmentSurvivesItsLargestRegionAgainAfterTheOutageOfAnother(t *testing.
 		t.Errorf("the assessment is %+v, expected 40 healthy pieces in each region", after)
 	}
 }
+
+func TestSegmentSurvivesADominantRegionAgainAfterTheOutageOfTheOthers(t *testing.T) {
+	const outsideCount = 40
+	online := fleettest.ModifyNodes(fleettest.NewView(1200), func(node *fleet.Node) {
+		if node.Alias <= outsideCount {
+			node.Region = fleet.RegionID(1 + node.Alias%2)
+		}
+	})
+	slots := newSlots(ids.TotalPieces)
+	for _, view := range []fleet.View{fleettest.SetFacts(online, 1, outsideCount, offlineBeyondGrace), online} {
+		executePlan(view, slots, NewAssessor(view).PlanSlots(slots, 0), rand.New(rand.NewPCG(1, 1)))
+	}
+	survivingCount := 0
+	for _, slot := range slots {
+		if slot.Alias <= outsideCount {
+			survivingCount++
+		}
+	}
+	after := NewAssessor(online).AssessSlots(slots, 0)
+	if survivingCount != ids.MinimumCommitPieces || after.Action != ActionNone {
+		t.Errorf("%d pieces are outside the dominant region with %+v, expected 35 and no work", survivingCount, after)
+	}
+}

@@ -11,10 +11,7 @@ import (
 	"github.com/nimbara/nimbara/internal/model/ids"
 )
 
-var (
-	errOfflineSlotsReplaced = errors.New("repair replaces offline slots although excess ones suffice")
-	errDependsOnRegion      = errors.New("the repaired segment depends on its largest region")
-)
+var errOfflineSlotsReplaced = errors.New("repair replaces offline slots although excess ones suffice")
 
 func TestRepairMovesExcessVettedSlotsBeforeItReplacesOfflineOnes(t *testing.T) {
 	view := fleettest.ModifyNodes(newViewWithOneVettedRegion(), func(node *fleet.Node) {
@@ -32,31 +29,6 @@ func TestRepairMovesExcessVettedSlotsBeforeItReplacesOfflineOnes(t *testing.T) {
 		}
 		if counts := assessor.AssessSlots(slots, 0).Counts; counts.Kept < 10 && counts.Health > 60 {
 			return errOfflineSlotsReplaced
-		}
-		return nil
-	})
-}
-
-func TestSegmentSurvivesADominantRegionAgainAfterTheOutageOfTheOthers(t *testing.T) {
-	const outsideCount = 40
-	online := fleettest.ModifyNodes(fleettest.NewView(1200), func(node *fleet.Node) {
-		if node.Alias <= outsideCount {
-			node.Region = fleet.RegionID(1 + node.Alias%2)
-		}
-	})
-	testcheck.ExpectFailure(t, testcheck.KnownBug{Name: "spread-4", Symptom: errDependsOnRegion}, func() error {
-		slots := newSlots(ids.TotalPieces)
-		for _, view := range []fleet.View{fleettest.SetFacts(online, 1, outsideCount, offlineBeyondGrace), online} {
-			executePlan(view, slots, NewAssessor(view).PlanSlots(slots, 0), rand.New(rand.NewPCG(1, 1)))
-		}
-		survivingCount := 0
-		for _, slot := range slots {
-			if slot.Alias <= outsideCount {
-				survivingCount++
-			}
-		}
-		if survivingCount < ids.RequiredPieces {
-			return errDependsOnRegion
 		}
 		return nil
 	})

@@ -65,6 +65,10 @@ func (assessor *Assessor) PlanSlots(slots *record.Slots, flags record.Flags) Pla
 		plan.Purpose = placement.ForVettedMove
 		assessor.planVettedMoves(&plan, *slots)
 		return plan
+	case plan.isRegionMove:
+		plan.Slots, plan.Targets = assessor.listRegionMoves(*slots, plan.WriteCount)
+		plan.WriteCount = len(plan.Slots)
+		return plan
 	case plan.vettingSource != 0:
 		plan.Purpose = placement.ForVetting
 		number := slices.IndexFunc(slots[:], func(slot record.Slot) bool { return slot.Alias == plan.vettingSource })

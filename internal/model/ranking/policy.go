@@ -16,7 +16,7 @@ const (
 	// ActionRepair rebuilds slots that are not healthy.
 	ActionRepair
 	// ActionMove replaces only the slots of exiting nodes, one slot to start the vetting of its target, or slots of
-	// the unvetted nodes on which the segment depends.
+	// the unvetted nodes or the region on which the segment depends.
 	ActionMove
 	// ActionWait means that work is needed, but too few holders are reachable or too few nodes
 	// can take a piece.
@@ -105,6 +105,8 @@ type Assessment struct {
 	vettingSource ids.NodeAlias
 	// isVettedMove is set if pieces move from unvetted to vetted nodes. WriteCount is then an estimate, except in a Plan.
 	isVettedMove bool
+	// isRegionMove is the same for pieces that leave an uncapped region.
+	isRegionMove bool
 }
 
 // CountTransfers returns the number of pieces that the work reads plus writes.
@@ -112,7 +114,7 @@ func (assessment *Assessment) CountTransfers() int {
 	switch {
 	case !assessment.Action.IsQueued():
 		return 0
-	case assessment.vettingSource != 0, assessment.isVettedMove,
+	case assessment.vettingSource != 0, assessment.isVettedMove, assessment.isRegionMove,
 		assessment.Action == ActionMove && assessment.WriteCount == assessment.Counts.Copyable:
 		return 2 * assessment.WriteCount
 	default:
@@ -133,7 +135,10 @@ func (policy *Policy) chooseWork(assessment *Assessment, flags record.Flags, tar
 	maxHealth := min(policy.MaxRestoredHealth, policy.getHealthLimit(counts))
 	hasRepairTargets := min(withinCapCount, maxHealth-counts.Health) >= minTargetCount
 	if assessment.Priority == PriorityUrgent {
-		hasRepairTargets = targetCount > 0
+		// A shard moves no excess slot to another node beyond the caps.
+		replacesOnlyExcess := counts.Health+counts.Excess+counts.Kept == ids.TotalPieces &&
+			repairWriteCount <= counts.Excess-counts.Retained
+		hasRepairTargets = withinCapCount > 0 || (targetCount > 0 && !replacesOnlyExcess)
 	}
 	assessment.TargetCount = withinCapCount
 	if assessment.Priority == PriorityUrgent {

@@ -13,7 +13,7 @@ type Rank uint8
 const (
 	// RankSalvage is the rank of every ActionSalvage. The ranks below it are those of repairs.
 	RankSalvage Rank = ids.TotalPieces
-	// RankMove is the rank of every ActionMove but a vetted move, which is background work.
+	// RankMove is the rank of every ActionMove but a vetted or a region move, which is background work.
 	RankMove = RankSalvage + 1
 	// RankCount is the number of ranks.
 	RankCount = int(RankMove) + 1

@@ -10,8 +10,8 @@ import (
 )
 
 const (
-	// maxVettedMoveCandidates bounds the cost of a segment.
-	maxVettedMoveCandidates = 2 * ids.TotalPieces
+	// maxMoveCandidates bounds the cost of a segment.
+	maxMoveCandidates = 2 * ids.TotalPieces
 	// candidateStride is a prime, so it visits distinct nodes of any smaller fleet.
 	candidateStride = 1_000_003
 )
@@ -89,7 +89,7 @@ func (assessor *Assessor) assessVettedMoves(assessment *Assessment, holders *rec
 		counts.Health+counts.Excess-minExcessCount < assessor.getSettledHealth() {
 		return
 	}
-	candidates := assessor.listVettedMoveCandidates(slots)
+	candidates := assessor.listMoveCandidates(slots, assessor.vettedMoveTargets.nodes)
 	if len(candidates) < missingCount {
 		return
 	}
@@ -105,18 +105,17 @@ func (assessor *Assessor) assessVettedMoves(assessment *Assessment, holders *rec
 	}
 }
 
-// listVettedMoveCandidates returns vetted nodes that hold none of slots. The checker and the workers derive the same
+// listMoveCandidates returns some of nodes that hold none of slots. The checker and the workers derive the same
 // list, which differs between segments.
-func (assessor *Assessor) listVettedMoveCandidates(slots *record.Slots) (candidates []*fleet.Node) {
+func (assessor *Assessor) listMoveCandidates(slots *record.Slots, nodes []*fleet.Node) (candidates []*fleet.Node) {
 	occupancy := assessor.rules.NewOccupancy()
 	var hash uint64
 	for _, slot := range slots {
 		occupancy.AddSlot(assessor.view.Nodes, slot.Alias, slot.Lost)
 		hash = hash*candidateStride + uint64(slot.Alias)
 	}
-	nodes := assessor.vettedMoveTargets.nodes
 	index := int(hash >> 8 % uint64(len(nodes)))
-	for range min(len(nodes), maxVettedMoveCandidates) {
+	for range min(len(nodes), maxMoveCandidates) {
 		if occupancy.HasRoomBeyondCaps(nodes[index]) {
 			candidates = append(candidates, nodes[index])
 		}
@@ -159,7 +158,7 @@ func (assessor *Assessor) findVettedMove(
 // planVettedMoves sets the slots and targets of plan. The moves that cost the segment least go first. Later slots
 // precede earlier ones, because a piece beyond the caps takes the room only of those after it.
 func (assessor *Assessor) planVettedMoves(plan *Plan, slots record.Slots) {
-	candidates := assessor.listVettedMoveCandidates(&slots)
+	candidates := assessor.listMoveCandidates(&slots, assessor.vettedMoveTargets.nodes)
 	for _, minResult := range []placement.VettedMoveResult{
 		{Health: plan.Counts.Health, SurvivingCount: ids.MinimumCommitPieces},
 		{SurvivingCount: ids.MinimumCommitPieces},
