@@ -5,6 +5,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
+	"math/rand/v2"
 	"net"
 	"slices"
 	"sync"
@@ -220,4 +222,20 @@ func TestRateLimitedDeletionsLeavePermitsToAnotherAccount(t *testing.T) {
 	otherClient := coordinator.client.WithCredentials(Credentials{AccessKey: "other"})
 	results, err := otherClient.DeleteMany(newTestContext(t), testBucket, []Deletion{{Key: "first"}, {Key: "second"}})
 	testcheck.RequireNoError(t, errors.Join(append(results, err)...))
+}
+
+func TestUploadStopsReadingItsBodyDuringAnOutage(t *testing.T) {
+	const segmentSize = 4 << 20
+	const maxReadSize = minMemoryLimit/8 + 3*segmentSize
+	cluster := startFakeCluster(t, 0)
+	cluster.options.MemoryLimit = minMemoryLimit
+	cluster.options.SegmentSize = segmentSize
+	cluster.options.MetadataTimeout = 6 * time.Second
+	coordinator := startFailingCoordinator(t, cluster, faultPaused)
+	body := &io.LimitedReader{R: rand.NewChaCha8([32]byte{}), N: 4 * maxReadSize}
+	_, err := coordinator.client.Put(t.Context(), testBucket, coordinator.makeKeys(1, 1)[0], body, body.N, PutOptions{})
+	if readSize := 4*maxReadSize - body.N; !errors.Is(err, ErrUnavailable) || readSize > maxReadSize {
+		t.Errorf("Put returned %v after reading %d bytes, expected %v after at most %d",
+			err, readSize, ErrUnavailable, maxReadSize)
+	}
 }

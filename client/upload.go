@@ -42,6 +42,9 @@ type upload struct {
 	ctx    context.Context
 	cancel context.CancelCauseFunc
 	stores sync.WaitGroup
+	// stagingPermits has an element for each segment that has not been encoded. A segment that waits for its shard or
+	// for the rate limit moves to a spill file, so the memory budget alone would not stop the reading of the body.
+	stagingPermits chan struct{}
 
 	// mutex guards the following four fields against spillIfSlow.
 	mutex      sync.Mutex
@@ -74,6 +77,7 @@ func (client *Client) uploadContent(ctx context.Context, request uploadRequest) 
 		return 0, err
 	}
 	upload := &upload{client: client, request: request}
+	upload.stagingPermits = make(chan struct{}, client.shared.getMaxStagedSegments())
 	upload.ctx, upload.cancel = context.WithCancelCause(ctx)
 	isCommitted := false
 	defer func() { upload.close(isCommitted) }()
@@ -157,8 +161,20 @@ func (upload *upload) write(data []byte, isEnd bool) error {
 	return upload.ctx.Err()
 }
 
+// getMaxStagedSegments exceeds the number of segments that plaintextMemory holds, so it delays only an upload
+// that has spilled complete segments.
+func (shared *sharedState) getMaxStagedSegments() int {
+	return int(shared.options.MemoryLimit/8/int64(shared.options.SegmentSize)) + 2
+}
+
 // startSegment is called with mutex held.
 func (upload *upload) startSegment(totalSize int64) error {
+	// This wait holds no memory, so the earlier segments can reserve theirs. Each returns its permit or cancels ctx.
+	select {
+	case upload.stagingPermits <- struct{}{}:
+	case <-upload.ctx.Done():
+		return upload.ctx.Err()
+	}
 	capacity := upload.client.shared.options.SegmentSize
 	if totalSize != UnknownSize {
 		capacity = int(min(int64(capacity), totalSize-upload.readSize))

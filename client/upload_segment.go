@@ -42,6 +42,7 @@ func (upload *upload) storeSegment(
 	}
 	reservation := *memory.pieces
 	staged.release()
+	<-upload.stagingPermits
 
 	uploaded, err := store.Send(upload.ctx)
 	// A commit that waits for an unavailable shard does not use the uplink.
