@@ -32,9 +32,9 @@ budget, and do not postpone the whole piece. In one simulation of each size, 20 
 
 ## Nodes that stall only whole pieces
 
-A node that served single ranges and stalled whole pieces still took up to 10 hours, whatever budget was unused.
+A node that serves single ranges and stalls whole pieces still takes up to 10 hours, whatever budget is unused.
 
-**Fix.** A range challenge reads the whole piece if the due ranges leave credit. In one simulation of each size, 20 nodes cheated so:
+**Failed attempt.** A range challenge read the whole piece if the due ranges left credit. In one simulation of each size, 20 nodes cheated so:
 
 | Unread nodes | Median time to unserving (before) | Longest (before) | Challenge traffic (before) |
 |---|---|---|---|
@@ -44,16 +44,11 @@ A node that served single ranges and stalled whole pieces still took up to 10 ho
 | 5,000 | 3.0 h (3.0 h) | 8.6 h (8.6 h) | 3.0 MB/s (2.9) |
 
 Nodes that stall ranges were still found within 10 minutes. No honest slow node became unserving in 480 simulated node-days.
-On separate processes with intervals of 1 s, all 6 cheaters among 35 nodes were unserving within 133 s, and no other node. Without the fix, 1 was
+On separate processes with intervals of 1 s, all 6 cheaters among 35 nodes were unserving within 133 s, and no other node. Without the change, 1 was
 after 200 s.
 
-**Failed attempt.** Requiring credit for the whole piece passed the simulation and found no real cheater. A short interval or a small budget never
-accumulates that much.
+It was undone, because it [cost honest nodes their pay](probes-1-spare-challenges-fill-idle-link.md) on real links.
+Requiring credit for the whole piece passed the simulation and found no real cheater. A short interval or a small budget never accumulates that much.
 
-**Tests.** `TestUnreadNodeThatStallsOnlyWholePiecesLosesHealthInMinutes` and `TestUnreadNodeIsAskedForAWholePieceWithAnySpareBudget`.
-
-**Cost.** An unread node with pieces of the largest size sends up to about 700 MB a day instead of 50 MB.
-
-**What remains.** The budget is now used up from about 400 unread nodes. A whole piece from 20,000 nodes to both
-roles every 15 minutes would need about 100 MB/s, ten times `audit.bandwidth_limit`.
-`TestNodeThatStallsOnlyWholePiecesLosesHealthInMinutesAmongManyUnreadNodes` is the expected failure.
+**What remains.** A whole piece from 20,000 nodes to both roles every 15 minutes would need about 100 MB/s, ten times `audit.bandwidth_limit`.
+`TestUnreadNodeThatStallsOnlyWholePiecesLosesHealthInMinutes` is the expected failure.

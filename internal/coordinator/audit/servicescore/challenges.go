@@ -28,8 +28,6 @@ const (
 	rangeBytes = 128 << 10
 	// rangeIntervalCount intervals without a large read make a range challenge due.
 	rangeIntervalCount = 60
-	// maxSparePieceCount range challenges of one report can become whole pieces. It bounds them without a budget too.
-	maxSparePieceCount = 4
 	// surveyNodeCount random nodes are challenged after a node's first refusal. If over a quarter
 	// refuse, this reaches nearly all before the first verdict, which depends on their number.
 	surveyNodeCount = 4
@@ -90,7 +88,6 @@ func (tracker *Tracker) PlanChallenges(
 	challenges = tracker.planRouteChecks(policy, reporter, members, now)
 	expectedBytes = float64(len(challenges)) * schedule.ChallengeBytes
 	candidates, reservedCount := tracker.listCandidates(policy, reporter, members, now)
-	sparePieceCount := 0
 	for index, node := range candidates[:min(len(candidates), maxPieceChallenges)] {
 		// Otherwise a witness that always reports just after another could find no credit at any report.
 		isReserved := index < reservedCount
@@ -102,15 +99,6 @@ func (tracker *Tracker) PlanChallenges(
 		if policy.ChallengeBytesPerSecond > 0 && expectedBytes >= credit && !isReserved {
 			break
 		}
-		// A node can serve single ranges and stall whole pieces. One is read if the due ranges leave credit.
-		// Like any challenge it may overdraw that, since a small budget never accumulates a whole piece.
-		remainingRangeBytes := float64(len(candidates)-index-1) * rangeBytes
-		hasSpareCredit := policy.ChallengeBytesPerSecond == 0 || expectedBytes+remainingRangeBytes < credit
-		if isRange && hasSpareCredit && sparePieceCount < maxSparePieceCount &&
-			tracker.getNode(node).acceptsSparePiece(witness.Role, node, now) {
-			isRange = false
-			sparePieceCount++
-		}
 		challenges = append(challenges, tracker.startChallenge(policy, witness.Role, node, isRange, now))
 		expectedBytes += tracker.getNode(node).scores[witness.Role].chargedBytes
 	}
@@ -121,13 +109,6 @@ func (tracker *Tracker) PlanChallenges(
 	deductedBytes := min(tracker.refundedBytes, expectedBytes)
 	tracker.refundedBytes -= deductedBytes
 	return challenges, expectedBytes - deductedBytes
-}
-
-// acceptsSparePiece is false for a node whose range challenges verify its pay. Those are frequent, and
-// alternate their weighting. It is also false for an extended challenge, whose one range must postpone no whole piece.
-func (state *nodeState) acceptsSparePiece(role Role, node *fleet.Node, now clustertime.Time) bool {
-	isExtended := state.scores[role].hasExcusedRead || state.isExcused(role, now)
-	return !isExtended && !state.isUnreachedByWorkers(node) && !state.verification.hasScore()
 }
 
 func (tracker *Tracker) startChallenge(

@@ -29,8 +29,6 @@ func TestRevertedIntervalsPostponeNoChallenge(t *testing.T) {
 	tracker.RecordReport(worker, now)
 	tracker.RecordReads(&raised, worker, members.Nodes.GetNode(1), NewSingleRead(largeReadBytes, true), now)
 	tracker.CloseInterval(policy, members, now)
-	// This makes acceptsSparePiece false, so that only the routine challenge reads a whole piece.
-	tracker.getNode(members.Nodes.GetNode(1)).verification[0].score = 1
 	for _, step := range []struct {
 		delay   time.Duration
 		isRange bool

@@ -94,3 +94,22 @@ func TestCongestionProtectsOnlyThePayAndOnlyForItsOwnTimeouts(t *testing.T) {
 		})
 	}
 }
+
+// Without real reads the gateway reports no congestion, so its own challenges must not fill its downlink.
+func TestChallengesDoNotFillTheDownlinkOfAnIdleGateway(t *testing.T) {
+	const downlinkBytesPerSecond = 250_000
+	nodes := newTestServiceFleet()
+	nodes.witnesses = nodes.witnesses[:2]
+	gateway := nodes.witnesses[1]
+	deliverHonestly := nodes.deliver
+	nodes.deliver = func(alias ids.NodeAlias, witness servicescore.Witness, byteCount uint64) delivery {
+		if witness != gateway.Witness {
+			return deliverHonestly(alias, witness, byteCount)
+		}
+		return delivery{bytesPerSecond: downlinkBytesPerSecond / float64(1+len(gateway.challenges))}
+	}
+	nodes.runFor(time.Hour, 0)
+	if nodes.unservingCount > 0 {
+		t.Fatalf("honest nodes got %d verdicts, expected 0", nodes.unservingCount)
+	}
+}

@@ -1,0 +1,12 @@
+# probes-2: Go clients make a node with an uplink of 1 Mbit/s unserving and unpaid
+
+A model that tested the product found it, with 8 or 24 loops of `nimbara cp` against 35 honest nodes. Of the 6 nodes with 1 Mbit/s, 2 were
+unpaid after 12 minutes. That is half the uplink that a node needs. Nodes with 2 Mbit/s or a send limit of 250 kB/s kept a score of 0.
+
+**Cause.** By reading, the node's limit on unreported reads does not leave a witness 64 kB/s on real TCP, and unreported load excuses nothing. So a
+challenge of a whole piece fails, and so do its follow-ups. No packets were captured.
+
+**Partial fix.** Undoing the change of [probes-1](probes-1-spare-challenges-fill-idle-link.md) makes such a challenge due every 10 hours again, instead of every 10 minutes.
+
+**What remains.** The limit is unchanged, so a routine challenge during such a load can have the same effect.
+No test shows it: on simulated links with 16 to 128 unreported readers, all 40 challenges were served.
