@@ -12,8 +12,9 @@ import (
 // independently, such as those of each shard.
 //
 // A class may not take more permits than would remain free. So n stalled classes leave about 1/(n+1) of the
-// limit to the others, whatever the cause of the stall is and before it is detected. A class without permits
-// may always start one call. Of the classes that wait, the one with the fewest permits is admitted first.
+// limit to the others if they stall together, and 1/2^n if one after another, whatever the cause of the stall is
+// and before it is detected. A class without permits may always start one call. Of the classes that wait, the one
+// with the fewest permits is admitted first.
 type callLimit[Class comparable] struct {
 	// mutex guards all fields.
 	mutex       sync.Mutex

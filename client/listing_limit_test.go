@@ -41,6 +41,9 @@ func TestExcessDeletionsAndReadsAreRefusedAsOverload(t *testing.T) {
 	fillLimit(t, client.shared.listingCalls, client.getBulkClass(true))
 	_, results["DeleteMany"] = client.DeleteMany(t.Context(), testBucket, []Deletion{{Key: "first"}, {Key: "second"}})
 
+	// This client has all permits for bulk deletions.
+	client = cluster.newClient(t)
+	client.shared.buckets.put(resolvedBucket{name: testBucket, id: cluster.bucketID, shardCount: 1})
 	fillLimit(t, client.shared.keyCalls, ids.ShardID(0).Group())
 	_, results["Head"] = client.Head(t.Context(), testBucket, "key")
 	results["Delete"] = client.Delete(t.Context(), testBucket, "key", Conditions{})

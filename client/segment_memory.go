@@ -39,6 +39,8 @@ type segmentMemory struct {
 	staged *stagedSegment
 	// pieces is nil while it is not reserved.
 	pieces *pieceReservation
+	// hasFailedSpill keeps the repeated reports of an outage from writing to a full disk again.
+	hasFailedSpill bool
 }
 
 // reserveMemory waits for the part of the memory that the segment does not hold.
@@ -82,7 +84,7 @@ func (memory *segmentMemory) releasePieces() {
 // releaseForOutage releases what other uploads need while this one waits for an unavailable shard.
 func (memory *segmentMemory) releaseForOutage(ctx context.Context) {
 	memory.releasePieces()
-	if staged := memory.staged; staged.buffer != nil && staged.reservation.IsContended() {
-		staged.moveToSpillFile(ctx)
+	if staged := memory.staged; !memory.hasFailedSpill && staged.buffer != nil && staged.reservation.IsContended() {
+		memory.hasFailedSpill = !staged.moveToSpillFile(ctx)
 	}
 }
