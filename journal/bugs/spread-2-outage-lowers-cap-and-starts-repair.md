@@ -7,7 +7,8 @@
 **Fix.** Offline slots within a grace are also counted under the owner cap of the fleet after their return. The current health and the urgency are unchanged.
 
 **Failed attempt.** Using both caps of that fleet, also for the excess slots. In 11 of 20,000 [random fleets](placement-random-fleets.md), segments then stayed injured or lost the two-region guarantee.
-So an outage of a dominant region, which lowers the region cap, still starts repairs early.
+
+**Open.** An outage of a dominant region, which lowers the region cap, still starts repairs early. `TestOutageThatLowersTheRegionCapStartsNoRepairWithinTheGrace` is an expected failure.
 
 **Tests.** `TestOutageThatLowersTheOwnerCapStartsNoRepairWithinTheGrace` fails without the fix. The model of `TestCountsMatchTheOccupancy` counts in the same way. The original scenario now repairs nothing.
 

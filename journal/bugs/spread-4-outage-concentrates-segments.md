@@ -9,6 +9,9 @@
 **Sibling.** If one region has so many nodes that no cap applies, such a segment has no excess slot. Background work then moves healthy slots out of that region, aiming at 35 outside it.
 As for [placement-5](placement-5-outage-replaces-vetted-pieces.md), it needs a replaced slot for each missing piece, and shards check each move on the current record from feature version 3.
 
+**Second fix.** Those moves ended at 29 to 33 pieces outside the region. A worker avoids nodes that have just failed, and replaced such targets in the region itself, which shards refuse.
+It now replaces them only outside it. `TestRegionMoveReplacesFailedTargetsOutsideTheRegion` fails without that, and on processes all 20 segments reach 35.
+
 **Not covered.** An uncapped region in a fleet that has no rule for its survival, because it has under 3 regions or under 35 other nodes.
 
 **Tests.** `TestSegmentSurvivesItsLargestRegionAgainAfterTheOutageOfAnother`, `TestSegmentSurvivesADominantRegionAgainAfterTheOutageOfTheOthers` and

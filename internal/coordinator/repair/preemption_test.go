@@ -3,6 +3,7 @@ package repair_test
 import (
 	"context"
 	"net"
+	"slices"
 	"sync"
 	"testing"
 
@@ -150,6 +151,50 @@ func TestPiecesReturnToVettedNodesAfterTheirOutage(t *testing.T) {
 	})
 	cluster.waitUntilRepaired()
 	cluster.checkPieces(ids.TotalPieces)
+}
+
+func TestRegionMoveReplacesFailedTargetsOutsideTheRegion(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, 200, 0)
+	// The aliases from 41 to 185 are region 0. The others have 40 of the pieces, and the last 15 fail every put.
+	var rows []fleet.Node
+	for _, node := range cluster.nodes[1:] {
+		node.row.Region = 0
+		if node.row.Alias <= 40 || node.row.Alias > 185 {
+			node.row.Region = fleet.RegionID(1 + node.row.Alias%2)
+		}
+		rows = append(rows, node.row)
+	}
+	cluster.publishView(rows, map[string]string{"placement.region_cap": "80"})
+	cluster.addSegments(4, smallSize, ids.TotalPieces)
+	cluster.setBehavior(186, 200, piecetest.Failing)
+	cluster.setRangeFacts(186, 200, fleet.OfflineBeyondEveryGrace)
+	cluster.setFacts(40, fleet.OfflineBeyondEveryGrace)
+	cluster.startWorker()
+	countOutsidePieces := func() (counts []int) {
+		for _, added := range cluster.uploads {
+			outsideCount := 0
+			for _, slot := range cluster.readSegment(added.id).Slots {
+				if cluster.nodes[slot.Alias].row.Region != 0 {
+					outsideCount++
+				}
+			}
+			counts = append(counts, outsideCount)
+		}
+		return counts
+	}
+	cluster.waitUntil("at most 20 slots are outside region 0", func(totals) bool {
+		return slices.Max(countOutsidePieces()) <= 20
+	})
+	cluster.waitUntilRepaired()
+	cluster.publishView(rows, nil)
+	cluster.waitUntil("at least 29 slots are outside region 0", func(totals) bool {
+		return slices.Min(countOutsidePieces()) >= ids.RequiredPieces
+	})
+	cluster.waitUntilRepaired()
+	if counts := countOutsidePieces(); slices.Min(counts) != ids.MinimumCommitPieces {
+		t.Errorf("the segments have %v slots outside region 0, expected %d each", counts, ids.MinimumCommitPieces)
+	}
 }
 
 func TestFailingExitDoesNotBlockSalvage(t *testing.T) {

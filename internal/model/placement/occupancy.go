@@ -32,6 +32,8 @@ type Occupancy struct {
 	subnets keySet
 	regions keySet
 	owners  keySet
+	// excessSubnets has the subnets of the excess slots. It affects neither the health nor what a shard accepts.
+	excessSubnets keySet
 	// waivedHolders has the excess slots of AddHolderBeyondCaps.
 	waivedHolders []*fleet.Node
 
@@ -92,6 +94,12 @@ func (occupancy *Occupancy) CheckRoom(node *fleet.Node) error {
 // owner cap are waived.
 func (occupancy *Occupancy) HasRoomBeyondCaps(node *fleet.Node) bool {
 	return occupancy.checkDistinct(getLocation(node)) == nil
+}
+
+// IsTargetBeyondCaps is HasRoomBeyondCaps for those who choose or count targets. It also requires a subnet without an
+// excess slot, or each further exit could add a piece to the same one.
+func (occupancy *Occupancy) IsTargetBeyondCaps(node *fleet.Node) bool {
+	return occupancy.HasRoomBeyondCaps(node) && occupancy.excessSubnets.getCount(uint64(node.Subnet)) == 0
 }
 
 // CountWaivedPieces returns the number of further pieces for which repair may exceed the caps.
@@ -257,6 +265,9 @@ func getLocation(node *fleet.Node) location {
 func (occupancy *Occupancy) addPiece(holder location) SlotState {
 	if occupancy.isSubnetOccupied(holder) || occupancy.checkCaps(holder) != nil {
 		occupancy.nodes.add(uint64(holder.alias))
+		if occupancy.rules.DistinctSubnets {
+			occupancy.excessSubnets.add(uint64(holder.subnet))
+		}
 		occupancy.excessCount++
 		if !holder.isUnvetted {
 			occupancy.vettedExcessCount++

@@ -291,6 +291,7 @@ func (selection *selection) findLowestCursor(cursors []regionCursor) (lowest *re
 
 // isRegionClosed reports whether region is at its limit, and no cap is waived. Its unhealthy slots may stay listed and
 // become healthy again, so they count toward maxUploadRegionCap until the other regions have the rest of a segment.
+// Until then, a region with half of the healthy pieces is closed too, because the segment may have empty slots.
 func (selection *selection) isRegionClosed(region fleet.RegionID) bool {
 	if selection.waiver != noCapWaived {
 		return false
@@ -303,7 +304,10 @@ func (selection *selection) isRegionClosed(region fleet.RegionID) bool {
 	if !selection.prefersRegionSurvival {
 		return false
 	}
-	if occupancy.healthyCount-pieceCount < ids.TotalPieces-maxUploadRegionCap {
+	if outsideCount := occupancy.healthyCount - pieceCount; outsideCount < ids.TotalPieces-maxUploadRegionCap {
+		if pieceCount >= max(outsideCount, 1) {
+			return true
+		}
 		pieceCount += selection.unhealthyRegions.getCount(uint64(region))
 	}
 	return pieceCount >= maxUploadRegionCap
@@ -361,7 +365,7 @@ func (selection *selection) addIfRoom(member *candidate) bool {
 	case selection.waiver == regionCapWaived && member.owner != fleet.NoOwner &&
 		occupancy.countOwnerPieces(member.owner) >= occupancy.rules.OwnerCap:
 		return false
-	case selection.waiver != noCapWaived && occupancy.checkDistinct(member.location) == nil:
+	case selection.waiver != noCapWaived && occupancy.IsTargetBeyondCaps(member.node):
 		occupancy.AddHolderBeyondCaps(member.node)
 	default:
 		return false

@@ -62,3 +62,52 @@ func TestSegmentSurvivesADominantRegionAgainAfterTheOutageOfTheOthers(t *testing
 		t.Errorf("%d pieces are outside the dominant region with %+v, expected 35 and no work", survivingCount, after)
 	}
 }
+
+func TestExitKeepsAPartlyFilledSegmentIndependentOfItsLargestRegion(t *testing.T) {
+	// The segment has 35 pieces in region 0, which is below its cap, and 29 in the others.
+	view := fleettest.ModifyNodes(fleettest.NewView(300), func(node *fleet.Node) {
+		if node.Alias <= 29 || node.Alias > 280 {
+			node.Region = fleet.RegionID(1 + node.Alias%2)
+		}
+	})
+	view = fleettest.SetFacts(view, 1, 2, fleet.Exiting)
+	for seed := range uint64(20) {
+		slots := newSlots(64)
+		executePlan(view, slots, NewAssessor(view).PlanSlots(slots, 0), rand.New(rand.NewPCG(seed, 1)))
+		for _, slot := range slots[:2] {
+			if node := view.Nodes.GetNode(slot.Alias); node.Alias <= 2 || node.Region == 0 {
+				t.Fatalf("seed %d: the holder is %d in region %d, expected a new one in 1 or 2", seed, node.Alias, node.Region)
+			}
+		}
+	}
+}
+
+func TestExitsBeyondTheCapsUseDistinctSubnets(t *testing.T) {
+	// Only the aliases from 81 to 84 are targets. Their region is at its cap, and the first 3 share a subnet.
+	online := fleettest.ModifyNodes(fleettest.NewEvenView(4, 50), func(node *fleet.Node) {
+		switch {
+		case node.Alias > 84:
+			node.Facts = fleet.Full
+		case node.Alias == 84:
+			node.Region = 0
+		case node.Alias > 80:
+			node.Region = 0
+			node.Subnet = 81
+		}
+	})
+	for seed := range uint64(20) {
+		slots := newSlots(ids.TotalPieces)
+		// These slots follow all those of region 0, so their new pieces are the excess ones.
+		for index, expectedAction := range []Action{ActionMove, ActionMove, ActionWait} {
+			view := fleettest.SetFacts(online, ids.NodeAlias(ids.TotalPieces-index), ids.TotalPieces, fleet.Exiting)
+			plan := NewAssessor(view).PlanSlots(slots, 0)
+			executePlan(view, slots, plan, rand.New(rand.NewPCG(seed, uint64(index))))
+			if plan.Action != expectedAction {
+				t.Fatalf("seed %d: the action of exit %d is %d, expected %d", seed, index, plan.Action, expectedAction)
+			}
+		}
+		if online.Nodes.GetNode(slots[78].Alias).Subnet == online.Nodes.GetNode(slots[79].Alias).Subnet {
+			t.Fatalf("seed %d: the targets are %v, expected distinct subnets", seed, slots[78:])
+		}
+	}
+}

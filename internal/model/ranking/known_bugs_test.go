@@ -2,6 +2,7 @@ package ranking
 
 import (
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"testing"
 
@@ -9,9 +10,15 @@ import (
 	"github.com/nimbara/nimbara/internal/model/fleet"
 	"github.com/nimbara/nimbara/internal/model/fleet/fleettest"
 	"github.com/nimbara/nimbara/internal/model/ids"
+	"github.com/nimbara/nimbara/internal/model/placement"
+	"github.com/nimbara/nimbara/internal/model/record"
 )
 
-var errOfflineSlotsReplaced = errors.New("repair replaces offline slots although excess ones suffice")
+var (
+	errOfflineSlotsReplaced = errors.New("repair replaces offline slots although excess ones suffice")
+	errRepairWithinGrace    = errors.New("repair starts although the offline nodes are within their grace")
+	errSegmentStaysInjured  = errors.New("the segment stays injured although a placement within the caps is not")
+)
 
 func TestRepairMovesExcessVettedSlotsBeforeItReplacesOfflineOnes(t *testing.T) {
 	view := fleettest.ModifyNodes(newViewWithOneVettedRegion(), func(node *fleet.Node) {
@@ -29,6 +36,76 @@ func TestRepairMovesExcessVettedSlotsBeforeItReplacesOfflineOnes(t *testing.T) {
 		}
 		if counts := assessor.AssessSlots(slots, 0).Counts; counts.Kept < 10 && counts.Health > 60 {
 			return errOfflineSlotsReplaced
+		}
+		return nil
+	})
+}
+
+func newUploadedSlots(t *testing.T, view fleet.View, random *rand.Rand) *record.Slots {
+	t.Helper()
+	upload, err := placement.NewSelector(view).SelectForUpload(random)
+	testcheck.RequireNoError(t, err)
+	slots := &record.Slots{}
+	for number, node := range upload.Nodes {
+		slots[number].Alias = node.Alias
+	}
+	return slots
+}
+
+func TestOutageThatLowersTheRegionCapStartsNoRepairWithinTheGrace(t *testing.T) {
+	online := fleettest.NewView(700, 20, 20, 20, 20, 20, 20)
+	// The segment has 30 pieces in region 0, and 7 in each other. The outage lowers the cap from 40 to 14.
+	slots := newSlots(49)
+	for number := 49; number < 72; number++ {
+		slots[number].Alias = ids.NodeAlias(number + 100)
+	}
+	if health := NewAssessor(online).AssessSlots(slots, 0).Counts.Health; health != 72 {
+		t.Fatalf("the health before the outage is %d, expected 72", health)
+	}
+	assessor := NewAssessor(fleettest.ModifyNodes(online, func(node *fleet.Node) {
+		if node.Region == 0 {
+			node.Facts = fleet.Offline
+		}
+	}))
+	testcheck.ExpectFailure(t, testcheck.KnownBug{Name: "spread-2", Symptom: errRepairWithinGrace}, func() error {
+		assessment := assessor.AssessSlots(slots, 0)
+		if assessment.Action.IsQueued() && assessment.Priority != PriorityUrgent {
+			return fmt.Errorf("%w: %+v", errRepairWithinGrace, assessment)
+		}
+		return nil
+	})
+}
+
+func TestUploadBesideAFullRegionReachesTheRepairThreshold(t *testing.T) {
+	// Region 1 is full. The others can hold 20, 19 and 20 pieces within the caps, if owner 13 has only 2 in region 0.
+	var nodes []fleet.Node
+	for _, group := range []struct {
+		region    fleet.RegionID
+		owner     fleet.OwnerID
+		nodeCount int
+	}{
+		{0, 23, 4}, {0, 25, 14}, {0, 5, 7}, {1, 24, 9}, {1, 28, 6}, {1, 6, 19}, {1, 9, 6},
+		{2, 12, 1}, {2, 13, 18}, {3, 1, 10}, {3, 14, 14}, {0, 13, 42},
+	} {
+		for range group.nodeCount {
+			alias := ids.NodeAlias(len(nodes) + 1)
+			node := fleet.Node{Alias: alias, Subnet: fleet.SubnetID(alias), Region: group.region, Owner: group.owner}
+			if group.region == 1 {
+				node.Facts = fleet.Full
+			}
+			nodes = append(nodes, node)
+		}
+	}
+	view := fleet.View{Nodes: new(fleet.Table).WithChanges(1, nodes)}
+	assessor := NewAssessor(view)
+	testcheck.ExpectFailure(t, testcheck.KnownBug{Name: "spread-5", Symptom: errSegmentStaysInjured}, func() error {
+		random := rand.New(rand.NewPCG(1, 1))
+		for range 20 {
+			slots := newUploadedSlots(t, view, random)
+			executePlan(view, slots, assessor.PlanSlots(slots, 0), random)
+			if after := assessor.AssessSlots(slots, 0); after.Action == ActionWait {
+				return fmt.Errorf("%w: its health is %d", errSegmentStaysInjured, after.Counts.Health)
+			}
 		}
 		return nil
 	})

@@ -17,6 +17,8 @@ type Plan struct {
 	Slots []ids.PieceNumber
 	// Targets is nil unless the plan depends on the nodes that receive Slots. It then has their first choices.
 	Targets []*fleet.Node
+	// IsExcludedTarget, if not nil, holds for the nodes that a shard would refuse as replacements of Targets.
+	IsExcludedTarget func(ids.NodeAlias) bool
 	// FallbackSlots are copied from their exiting holders if an ActionSalvage stores no piece.
 	FallbackSlots []ids.PieceNumber
 	// Purpose is that of the job's placement.Request.
@@ -68,6 +70,7 @@ func (assessor *Assessor) PlanSlots(slots *record.Slots, flags record.Flags) Pla
 	case plan.isRegionMove:
 		plan.Slots, plan.Targets = assessor.listRegionMoves(*slots, plan.WriteCount)
 		plan.WriteCount = len(plan.Slots)
+		plan.IsExcludedTarget = assessor.regionMoveTargets.isInside
 		return plan
 	case plan.vettingSource != 0:
 		plan.Purpose = placement.ForVetting

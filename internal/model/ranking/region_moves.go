@@ -47,6 +47,11 @@ func newRegionMoveTargets(
 	return targets
 }
 
+// isInside also holds for a node that has joined or recovered after the view, so that it omits no node of the region.
+func (targets *regionMoveTargets) isInside(alias ids.NodeAlias) bool {
+	return int(alias) >= len(targets.isOutside) || !targets.isOutside[alias]
+}
+
 // countMissingRegionPieces returns the number of moves that a segment without other work needs to survive the region.
 func (assessor *Assessor) countMissingRegionPieces(assessment *Assessment, holders *record.Holders) int {
 	targets := &assessor.regionMoveTargets
@@ -56,7 +61,7 @@ func (assessor *Assessor) countMissingRegionPieces(assessment *Assessment, holde
 	}
 	missingCount := ids.RequiredPieces
 	for _, alias := range holders.GetAliases() {
-		if int(alias) < len(targets.isOutside) && targets.isOutside[alias] {
+		if !targets.isInside(alias) {
 			missingCount--
 		}
 	}

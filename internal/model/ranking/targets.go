@@ -147,7 +147,7 @@ func (set *targetSet) countSharedTargets(counter *counter, holders []ids.NodeAli
 			if targetCount >= ids.TotalPieces {
 				return targetCount, withinCapCount
 			}
-			if occupancy.HasRoomBeyondCaps(node) {
+			if occupancy.IsTargetBeyondCaps(node) {
 				occupancy.AddSlot(counter.nodes, node.Alias, false)
 				targetCount++
 			}

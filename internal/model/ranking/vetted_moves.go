@@ -116,7 +116,7 @@ func (assessor *Assessor) listMoveCandidates(slots *record.Slots, nodes []*fleet
 	}
 	index := int(hash >> 8 % uint64(len(nodes)))
 	for range min(len(nodes), maxMoveCandidates) {
-		if occupancy.HasRoomBeyondCaps(nodes[index]) {
+		if occupancy.IsTargetBeyondCaps(nodes[index]) {
 			candidates = append(candidates, nodes[index])
 		}
 		index = (index + candidateStride) % len(nodes)

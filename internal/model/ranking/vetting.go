@@ -91,7 +91,7 @@ func (assessor *Assessor) countVettedReplacements(holders *record.Holders, count
 	maxWriteCount := min(placement.GuaranteedPieceCount-pieceCount, freeCount)
 	writeCount := 0
 	for _, target := range assessor.vettedTargets {
-		if writeCount < maxWriteCount && occupancy.HasRoomBeyondCaps(target) && !occupancy.ExceedsBothCaps(target) {
+		if writeCount < maxWriteCount && occupancy.IsTargetBeyondCaps(target) && !occupancy.ExceedsBothCaps(target) {
 			occupancy.AddHolderBeyondCaps(target)
 			writeCount++
 		}

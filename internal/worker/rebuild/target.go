@@ -148,6 +148,9 @@ func (job *job) selectTargets(selector *placement.Selector) {
 	if job.countUnplacedOutputs() == 0 {
 		return
 	}
+	if job.plan.IsExcludedTarget != nil {
+		selector = selector.WithoutNodes(job.plan.IsExcludedTarget)
+	}
 	selected := selector.SelectNodes(job.newPlacementRequest(), placement.SharedRandom)
 	for output := range job.allOutputs {
 		if output.needsTarget() && len(selected) > 0 {
