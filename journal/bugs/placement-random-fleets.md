@@ -16,7 +16,7 @@ state machine through six random changes of a fleet. `-fleets N` runs more seeds
 **What remains.** The seeds from 140,000 to 159,999 pass. These earlier ones failed. None loses a piece. Any change of the selection changes which seeds show a case.
 
 - 47907 and 55034: one owner has all vetted nodes, and the rule of [holders-1](holders-1-new-nodes-remove-owner-cap.md) refuses an upload although no node is full.
-- 42618: [placement-6](placement-6-retention-replaces-offline-slots.md).
+- 42618: [placement-6](placement-6-retention-replaces-offline-slots.md). Since the fix of [spread-6](spread-6-drain-concentrates-partly-filled-segments.md), 10137 shows it too, as the only failure of the first 25,000.
 
 The segment of seed 9917 stays at 58. Its only nodes within the caps are offline or full, and [full nodes raise no owner cap](caps-1-full-nodes-remove-owner-cap.md).
 
