@@ -40,3 +40,10 @@ real reads was unchanged. In the test above, the verdicts of honest nodes fell f
 With that tolerance for real reads too, the last kind was not found in 2 hours. A run of 10 minutes with 48 nodes and real links of 6 Mbit/s, whose
 queues had 100, then 10, then 25 packets, made no node unserving with or without the change. It was not kept, because it delays true verdicts and its benefit
 showed only in the model. It needs a run that reproduces the bug.
+
+Further runs of 2 to 6 minutes with 36 to 48 nodes and fixed queues did not reproduce it either. Without the change, queues of 30 or 50 packets caused no score.
+With 24 packets, the highest score in 200 s was 3.5 without the change and 1.5 with it, in one run each. Neither was near the limit of 12.
+
+**Constant scores.** With queues of 10 or 24 packets, all scores stopped changing for minutes. That is the
+[rule for a witness at fault](../../docs/audits.md#service), and no bug. In the run with 10 packets, an alert named each gateway as failing to read from most nodes,
+so their reads counted neither for nor against any node. The scores fell again about 90 s after the links' limits were raised.

@@ -7,6 +7,7 @@ unpaid after 12 minutes. That is half the uplink that a node needs. Nodes with 2
 challenge of a whole piece fails, and so do its follow-ups. No packets were captured.
 
 **Partial fix.** Undoing the change of [probes-1](probes-1-spare-challenges-fill-idle-link.md) makes such a challenge due every 10 hours again, instead of every 10 minutes.
+With 8 loops, no node was then unserving in 12 minutes, but one with 1 Mbit/s had reached a score of 2.4 of 12.
 
-**What remains.** The limit is unchanged, so a routine challenge during such a load can have the same effect.
+**What remains.** The limit is unchanged, so a routine challenge or a follow-up during such a load can have the same effect.
 No test shows it: on simulated links with 16 to 128 unreported readers, all 40 challenges were served.

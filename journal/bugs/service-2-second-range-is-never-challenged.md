@@ -25,7 +25,19 @@ A challenge still reads at most two ranges. The tests are `TestOwnersUnservedRea
 **What remains.** Decoys can still displace the edge of a partial download, which `TestOwnersUnservedReadsDoNotConcealTheEdgeOfAPartialDownload`
 shows as an expected failure. A loaded node that serves just within the 65 s passes, which
 `TestLoadedNodeThatDelaysEveryRangeByAMinuteLosesHealth` shows as one. By reading, so does a node that recognizes a repetition, or that stalls a
-range only after those before it. An extended challenge of a whole piece would find the last kind, and has not been tried.
+range only after those before it.
+
+**Failed attempts.** An extended challenge read the whole piece, with one of two deadlines. Each ran once on separate processes, where 64 readers
+at 8 gateways loaded 35 honest nodes. Of those, 6 had uplinks of 1 Mbit/s, 12 had 2 Mbit/s and 12 had a send limit of 250 kB/s.
+
+| Deadline | Simulated node that delays each range by 64 s | Honest nodes, simulated | Honest nodes, on real links |
+|---|---|---|---|
+| 65 s, plus the piece at 64 kB/s | Found | 187 verdicts in 195 overloads | 5 of the 6 with 1 Mbit/s were unserving, but paid, after 8 minutes |
+| 65 s, plus 65 s for each range | Not found | No verdict | None was unserving in 11 minutes |
+
+The first cannot tell a cheater from a full link. The second finds cheaters later, because early ranges leave their time to a stalled one.
+With intervals of 1 s, 16 nodes that refused the range from stripe 96 behind one decoy were unserving after 232 s instead of 170 s.
+It also charges the budget up to 18 ranges instead of one. It was not run against many decoys or a node that stalls a range only after those before it.
 
 These alternatives were rejected by reasoning, and not built:
 
