@@ -5,7 +5,7 @@ moved their pieces to the first, although the others had room. Its loss then mad
 
 **Cause.** Repair and exits avoided a dominant region only from 45 pieces on. That leaves 35 outside it only in a segment without empty slots.
 
-**Fix.** Until 35 pieces are outside it, a region with half of a segment's healthy pieces gets another only if no other region has room.
+**Fix.** Until 35 pieces are outside it, a region with most of a segment's healthy pieces gets another only if no other region has room.
 
 **Test.** `TestExitKeepsAPartlyFilledSegmentIndependentOfItsLargestRegion` fails without the fix. On processes, no object is lost.
 

@@ -187,6 +187,8 @@ func TestRegionMoveReplacesFailedTargetsOutsideTheRegion(t *testing.T) {
 		return slices.Max(countOutsidePieces()) <= 20
 	})
 	cluster.waitUntilRepaired()
+	before, err := cluster.getTotals()
+	testcheck.RequireNoError(t, err)
 	cluster.publishView(rows, nil)
 	cluster.waitUntil("at least 29 slots are outside region 0", func(totals) bool {
 		return slices.Min(countOutsidePieces()) >= ids.RequiredPieces
@@ -194,6 +196,12 @@ func TestRegionMoveReplacesFailedTargetsOutsideTheRegion(t *testing.T) {
 	cluster.waitUntilRepaired()
 	if counts := countOutsidePieces(); slices.Min(counts) != ids.MinimumCommitPieces {
 		t.Errorf("the segments have %v slots outside region 0, expected %d each", counts, ids.MinimumCommitPieces)
+	}
+	// A job that is reported as a repair keeps its lease when its segment is injured.
+	after, err := cluster.getTotals()
+	testcheck.RequireNoError(t, err)
+	if after.repaired != before.repaired {
+		t.Errorf("the moves raised the repaired count from %d to %d, expected no change", before.repaired, after.repaired)
 	}
 }
 

@@ -43,6 +43,10 @@ type selection struct {
 	prefersRegionSurvival bool
 	// unhealthyRegions counts the request's holders that are not healthy, by region.
 	unhealthyRegions keySet
+	// excessRegions counts the request's excess holders, by region.
+	excessRegions keySet
+	// prefersListedSurvival closes a region beyond the caps. See hasListedMajority.
+	prefersListedSurvival bool
 	// prefersOwnerDiversity selects the first diversePieceCount nodes under Rules.CommitOwnerCap.
 	prefersOwnerDiversity bool
 }
@@ -56,7 +60,12 @@ func (selection *selection) selectNodes(request Request) {
 		node := selector.view.Nodes.GetNode(alias)
 		if request.IsNewSegment && node != nil && node.Facts.IsHealthy() && selection.occupancy.HasRoomBeyondCaps(node) {
 			selection.occupancy.AddHolderBeyondCaps(node)
-		} else if selection.occupancy.AddSlot(selector.view.Nodes, alias, false) == SlotUnhealthy && node != nil {
+			continue
+		}
+		switch state := selection.occupancy.AddSlot(selector.view.Nodes, alias, false); {
+		case state == SlotExcess:
+			selection.excessRegions.add(uint64(node.Region))
+		case state == SlotUnhealthy && node != nil:
 			selection.unhealthyRegions.add(uint64(node.Region))
 		}
 	}
@@ -120,6 +129,13 @@ func (selection *selection) selectNodes(request Request) {
 	case ForUrgentRepair:
 		count = min(count, len(nodes)+selection.occupancy.CountWaivedPieces())
 	case ForExit:
+	}
+	if selector.rules.MustSurviveRegion {
+		selection.prefersListedSurvival = true
+		for _, poolTier := range tiers {
+			selection.addBeyondCaps(poolTier, count, bothCapsWaived)
+		}
+		selection.prefersListedSurvival = false
 	}
 	for _, poolTier := range tiers {
 		selection.addBeyondCaps(poolTier, count, bothCapsWaived)
@@ -282,19 +298,20 @@ func (selection *selection) findLowestCursor(cursors []regionCursor) (lowest *re
 		if lowest != nil && cursor.load >= lowest.load {
 			continue
 		}
-		if !selection.prefersRegionSurvival || !selection.isRegionClosed(cursor.source.regions[cursor.regionIndex].id) {
+		mayReopen := selection.prefersRegionSurvival || selection.prefersListedSurvival
+		if !mayReopen || !selection.isRegionClosed(cursor.source.regions[cursor.regionIndex].id) {
 			lowest = cursor
 		}
 	}
 	return lowest
 }
 
-// isRegionClosed reports whether region is at its limit, and no cap is waived. Its unhealthy slots may stay listed and
-// become healthy again, so they count toward maxUploadRegionCap until the other regions have the rest of a segment.
-// Until then, a region with half of the healthy pieces is closed too, because the segment may have empty slots.
+// isRegionClosed reports whether region is at its limit. Unless a cap is waived, its unhealthy slots may stay listed
+// and become healthy again, so they count toward maxUploadRegionCap until the other regions have the rest of a
+// segment. Until then, a region with most of the healthy pieces is closed too, because the segment may have empty slots.
 func (selection *selection) isRegionClosed(region fleet.RegionID) bool {
 	if selection.waiver != noCapWaived {
-		return false
+		return selection.prefersListedSurvival && selection.hasListedMajority(region)
 	}
 	occupancy := &selection.occupancy
 	pieceCount := occupancy.countRegionPieces(region)
@@ -305,12 +322,20 @@ func (selection *selection) isRegionClosed(region fleet.RegionID) bool {
 		return false
 	}
 	if outsideCount := occupancy.healthyCount - pieceCount; outsideCount < ids.TotalPieces-maxUploadRegionCap {
-		if pieceCount >= max(outsideCount, 1) {
+		if pieceCount > outsideCount {
 			return true
 		}
 		pieceCount += selection.unhealthyRegions.getCount(uint64(region))
 	}
 	return pieceCount >= maxUploadRegionCap
+}
+
+// hasListedMajority reports whether region has most of the healthy and excess pieces, and the others have too few.
+func (selection *selection) hasListedMajority(region fleet.RegionID) bool {
+	occupancy := &selection.occupancy
+	pieceCount := occupancy.countListedRegionPieces(region) + selection.excessRegions.getCount(uint64(region))
+	outsideCount := occupancy.healthyCount + occupancy.excessCount - pieceCount
+	return pieceCount > outsideCount && outsideCount < ids.MinimumCommitPieces
 }
 
 // addFromRegion reports whether it found a node with room.

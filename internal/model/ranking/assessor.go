@@ -26,7 +26,7 @@ type Assessor struct {
 	// Both are truncated, which bounds the cost of a segment.
 	vettingTargets, vettedTargets []*fleet.Node
 	vettedMoveTargets             vettedMoveTargets
-	regionMoveTargets             regionMoveTargets
+	regionMoveTargets             map[fleet.RegionID]*regionMoveTargets
 	// counters holds values of type *counter.
 	counters *sync.Pool
 	// graceCounters is the result of newGraceCounters.
@@ -104,7 +104,8 @@ func (assessor *Assessor) AssessHolders(holders *record.Holders, flags record.Fl
 	}
 	assessment.Priority = assessor.getPriority(&assessment.Counts)
 	if assessment.Priority == PriorityNone && assessment.Counts.Movable == 0 {
-		if assessment.Counts.Health >= assessor.getSettledHealth() && slotCounter.dependsOnRegion(&assessment.Counts) {
+		isSettled := assessment.Counts.Health >= assessor.getSettledHealth()
+		if isSettled && slotCounter.dependsOnRegion(&assessment.Counts, holders.GetAliases()) {
 			// Each such repair raises the health, so the repairs of a segment end.
 			repair := Assessment{Counts: assessment.Counts, Priority: PriorityBackground}
 			assessor.assessWork(&repair, slotCounter, holders, flags)
@@ -159,9 +160,9 @@ func (assessor *Assessor) AssessRecordWithHolders(stored record.View, holders *r
 		slots := decodeSlots(stored)
 		assessor.assessVettedMoves(&assessment, holders, &slots)
 	}
-	if missingCount := assessor.countMissingRegionPieces(&assessment, holders); missingCount > 0 {
+	if targets, missingCount := assessor.countMissingRegionPieces(&assessment, holders); missingCount > 0 {
 		slots := decodeSlots(stored)
-		assessor.assessRegionMoves(&assessment, &slots, missingCount)
+		assessor.assessRegionMoves(&assessment, &slots, targets, missingCount)
 	}
 	return assessment
 }
@@ -174,8 +175,8 @@ func (assessor *Assessor) AssessSlots(slots *record.Slots, flags record.Flags) A
 	if assessor.mayNeedVettedMoves(&assessment, &holders) {
 		assessor.assessVettedMoves(&assessment, &holders, slots)
 	}
-	if missingCount := assessor.countMissingRegionPieces(&assessment, &holders); missingCount > 0 {
-		assessor.assessRegionMoves(&assessment, slots, missingCount)
+	if targets, missingCount := assessor.countMissingRegionPieces(&assessment, &holders); missingCount > 0 {
+		assessor.assessRegionMoves(&assessment, slots, targets, missingCount)
 	}
 	return assessment
 }

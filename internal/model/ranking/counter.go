@@ -112,13 +112,23 @@ func (counter *counter) getRegionCounts(regionIndex int) *[availabilityCount]uin
 
 // dependsOnRegion reports whether the last segment has excess slots, and too few others beside a region that is at its
 // cap. Repair leaves such a segment during an outage of the other regions, which raises the cap.
-func (counter *counter) dependsOnRegion(counts *Counts) bool {
+func (counter *counter) dependsOnRegion(counts *Counts, holders []ids.NodeAlias) bool {
 	regionCap := counter.rules.RegionCap
-	if counts.Excess == 0 || counts.Health+counts.Kept-regionCap >= ids.RequiredPieces {
+	if counts.Excess == 0 || counts.Health-regionCap >= ids.RequiredPieces {
 		return false
 	}
 	for regionIndex := range counter.regionCount {
-		if int(counter.getRegionCounts(regionIndex)[availableNow]) >= regionCap {
+		if int(counter.getRegionCounts(regionIndex)[availableNow]) < regionCap {
+			continue
+		}
+		outsideCount := counts.Health - regionCap
+		for _, alias := range holders {
+			node := counter.nodes.GetNode(alias)
+			if node != nil && isWithinRetention(node.Facts) && int(counter.classes[alias].getRegionIndex()) != regionIndex {
+				outsideCount++
+			}
+		}
+		if outsideCount < ids.RequiredPieces {
 			return true
 		}
 	}

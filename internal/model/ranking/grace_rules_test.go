@@ -4,9 +4,11 @@ import (
 	"math/rand/v2"
 	"testing"
 
+	"github.com/nimbara/nimbara/internal/base/testcheck"
 	"github.com/nimbara/nimbara/internal/model/fleet"
 	"github.com/nimbara/nimbara/internal/model/fleet/fleettest"
 	"github.com/nimbara/nimbara/internal/model/ids"
+	"github.com/nimbara/nimbara/internal/model/record"
 )
 
 func TestOutageThatLowersTheOwnerCapStartsNoRepairWithinTheGrace(t *testing.T) {
@@ -109,5 +111,76 @@ func TestExitsBeyondTheCapsUseDistinctSubnets(t *testing.T) {
 		if online.Nodes.GetNode(slots[78].Alias).Subnet == online.Nodes.GetNode(slots[79].Alias).Subnet {
 			t.Fatalf("seed %d: the targets are %v, expected distinct subnets", seed, slots[78:])
 		}
+	}
+}
+
+// newConcentratedSlots returns 56 slots in insideRegion and 24 in outsideRegion, for a view of 3 regions.
+func newConcentratedSlots(insideRegion, outsideRegion int) *record.Slots {
+	slots := &record.Slots{}
+	for number := range slots {
+		slots[number] = record.Slot{Alias: ids.NodeAlias(3*number + insideRegion + 1), Generation: 1}
+		if number >= 56 {
+			slots[number].Alias = ids.NodeAlias(3*number + outsideRegion + 1)
+		}
+	}
+	return slots
+}
+
+func TestRepairSupersedesARegionMove(t *testing.T) {
+	view := fleettest.NewView(6000, 80, 80)
+	move := NewAssessor(view).AssessSlots(newConcentratedSlots(0, 1), 0)
+	repair := NewAssessor(fleettest.SetFacts(view, 1, 120, offlineBeyondGrace)).AssessSlots(newConcentratedSlots(0, 1), 0)
+	if move.Action != ActionMove || repair.Action != ActionRepair || !move.Rank.IsSupersededBy(repair.Rank) {
+		t.Errorf("the assessments are %+v and %+v, expected a move that the repair supersedes", move, repair)
+	}
+}
+
+func TestOfflineHoldersInARegionDoNotHideTheDependenceOnIt(t *testing.T) {
+	view := fleettest.ModifyNodes(fleettest.NewView(100, 100, 100), func(node *fleet.Node) {
+		if node.Region == 2 || (node.Region == 0 && node.Alias <= 30) {
+			node.Facts = fleet.Offline
+		}
+	})
+	if assessment := NewAssessor(view).AssessSlots(newConcentratedSlots(0, 1), 0); assessment.Action != ActionRepair {
+		t.Errorf("the assessment is %+v, expected a repair", assessment)
+	}
+}
+
+func TestRegionMoveLeavesARegionThatIsNotTheLargest(t *testing.T) {
+	view := fleettest.NewView(100, 90, 80)
+	var err error
+	view.Settings, err = view.Settings.WithOverrides(map[string]string{"placement.region_cap": "80"})
+	testcheck.RequireNoError(t, err)
+	if plan := NewAssessor(view).PlanSlots(newConcentratedSlots(1, 0), 0); len(plan.Targets) != 11 {
+		t.Errorf("the plan is %+v, expected 11 moves", plan)
+	}
+}
+
+func TestExitBeyondTheCapsKeepsASegmentIndependentOfOneRegion(t *testing.T) {
+	// Region 2 is full. The segment has 35 pieces in each other, and 10 of those in region 1 exit.
+	view := fleettest.ModifyNodes(fleettest.NewView(200, 70, 70), func(node *fleet.Node) {
+		if node.Region == 2 {
+			node.Facts = fleet.Full
+		} else if node.Region == 1 && node.Alias <= 30 {
+			node.Facts = fleet.Exiting
+		}
+	})
+	slots := &record.Slots{}
+	for number := range 70 {
+		slots[number].Alias = ids.NodeAlias(number/2*3 + number%2 + 1)
+	}
+	plan := NewAssessor(view).PlanSlots(slots, 0)
+	movedCount := executePlan(view, slots, plan, rand.New(rand.NewPCG(1, 1)))
+	// The first job fills the cap.
+	plan = NewAssessor(view).PlanSlots(slots, 0)
+	movedCount += executePlan(view, slots, plan, rand.New(rand.NewPCG(1, 1)))
+	outsideCount := 0
+	for _, slot := range slots {
+		if node := view.Nodes.GetNode(slot.Alias); node != nil && node.Facts.IsHealthy() && node.Region != 0 {
+			outsideCount++
+		}
+	}
+	if outsideCount != ids.MinimumCommitPieces {
+		t.Errorf("%d pieces are outside region 0 after %d moves, expected 35", outsideCount, movedCount)
 	}
 }

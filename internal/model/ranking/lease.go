@@ -49,5 +49,5 @@ func (policy *Policy) GetRankPriority(rank Rank) Priority {
 // IsSupersededBy reports whether work that was leased at rank does not do what a segment of currentRank needs. A
 // move and a salvage attempt depend on single nodes, which must not delay a repair from any 29.
 func (rank Rank) IsSupersededBy(currentRank Rank) bool {
-	return rank >= RankSalvage && currentRank < rank
+	return rank >= RankRestoringMove && currentRank < rank
 }

@@ -67,10 +67,10 @@ func (assessor *Assessor) PlanSlots(slots *record.Slots, flags record.Flags) Pla
 		plan.Purpose = placement.ForVettedMove
 		assessor.planVettedMoves(&plan, *slots)
 		return plan
-	case plan.isRegionMove:
-		plan.Slots, plan.Targets = assessor.listRegionMoves(*slots, plan.WriteCount)
+	case plan.regionTargets != nil:
+		plan.Slots, plan.Targets = assessor.listRegionMoves(*slots, plan.regionTargets, plan.WriteCount)
 		plan.WriteCount = len(plan.Slots)
-		plan.IsExcludedTarget = assessor.regionMoveTargets.isInside
+		plan.IsExcludedTarget = plan.regionTargets.isInside
 		return plan
 	case plan.vettingSource != 0:
 		plan.Purpose = placement.ForVetting

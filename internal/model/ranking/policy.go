@@ -105,8 +105,8 @@ type Assessment struct {
 	vettingSource ids.NodeAlias
 	// isVettedMove is set if pieces move from unvetted to vetted nodes. WriteCount is then an estimate, except in a Plan.
 	isVettedMove bool
-	// isRegionMove is the same for pieces that leave an uncapped region.
-	isRegionMove bool
+	// regionTargets is set, with the same effect, if pieces leave an uncapped region.
+	regionTargets *regionMoveTargets
 }
 
 // CountTransfers returns the number of pieces that the work reads plus writes.
@@ -114,7 +114,7 @@ func (assessment *Assessment) CountTransfers() int {
 	switch {
 	case !assessment.Action.IsQueued():
 		return 0
-	case assessment.vettingSource != 0, assessment.isVettedMove, assessment.isRegionMove,
+	case assessment.vettingSource != 0, assessment.isVettedMove, assessment.regionTargets != nil,
 		assessment.Action == ActionMove && assessment.WriteCount == assessment.Counts.Copyable:
 		return 2 * assessment.WriteCount
 	default:

@@ -13,7 +13,9 @@ type Rank uint8
 const (
 	// RankSalvage is the rank of every ActionSalvage. The ranks below it are those of repairs.
 	RankSalvage Rank = ids.TotalPieces
-	// RankMove is the rank of every ActionMove but a vetted or a region move, which is background work.
+	// RankRestoringMove is the rank of the vetted and the region moves, which are the last background work.
+	RankRestoringMove = RankSalvage - 1
+	// RankMove is the rank of every other ActionMove.
 	RankMove = RankSalvage + 1
 	// RankCount is the number of ranks.
 	RankCount = int(RankMove) + 1

@@ -97,7 +97,7 @@ func (assessor *Assessor) assessVettedMoves(assessment *Assessment, holders *rec
 		if assessor.findVettedMove(slots, ids.PieceNumber(number), candidates, placement.VettedMoveResult{}) != nil {
 			moveCount := missingCount + placement.GuaranteedPieceCount - ids.RequiredPieces
 			assessment.Priority = PriorityBackground
-			assessment.setWork(ActionMove, min(assessor.getRank(PriorityBackground, counts), RankSalvage-1), moveCount)
+			assessment.setWork(ActionMove, RankRestoringMove, moveCount)
 			assessment.TargetCount = moveCount
 			assessment.isVettedMove = true
 			return

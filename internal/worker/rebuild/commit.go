@@ -81,7 +81,8 @@ type commitKey struct {
 func buildCommitRequests(jobs []*job, epoch fleet.Epoch) map[commitKey]*repairpb.CommitResultsRequest {
 	requests := map[commitKey]*repairpb.CommitResultsRequest{}
 	for _, job := range jobs {
-		isRepair := job.class != classMove || job.plan.Action == ranking.ActionRepair
+		action := job.plan.Action
+		isRepair := action == ranking.ActionRepair || (action == ranking.ActionSalvage && job.class != classMove)
 		key := commitKey{lease: job.lease, isRepair: isRepair && !job.hasProgressed}
 		if requests[key] == nil {
 			requests[key] = &repairpb.CommitResultsRequest{

@@ -128,7 +128,8 @@ func (queue *Queue) RestoreLease(id LeaseID, limit Limit, items []Item, now time
 		queue.offerItem(item) // The first scan may not have reached it.
 		index, found := queue.indexes[item.ID]
 		switch {
-		case limit.MaxRank.IsSupersededBy(item.Rank):
+		// A lease of repairs includes every lower rank.
+		case limit.MaxRank >= ranking.RankSalvage && limit.MaxRank.IsSupersededBy(item.Rank):
 			restored.revoked = append(restored.revoked, item.ID)
 		case found && queue.arena.entries[index].state != stateLeased:
 			queue.leaseEntry(id, index, item)

@@ -101,7 +101,7 @@ func (queue *Queue) TakeOver(
 }
 
 // RecordProgress restarts the lease age of a segment that has gained a piece from lease id, and completes its
-// takeover. isRepair is false for the copy of an exiting node's piece.
+// takeover. isRepair is false for a move.
 func (queue *Queue) RecordProgress(id LeaseID, segment ids.SegmentID, isRepair bool) {
 	queue.mutex.Lock()
 	defer queue.mutex.Unlock()
@@ -120,7 +120,7 @@ func (queue *Queue) RecordProgress(id LeaseID, segment ids.SegmentID, isRepair b
 	leased.leaseAge = min(leased.leaseAge, 0)
 	if isRepair {
 		// A salvage attempt that stores pieces is a repair, and must not lose its lease by succeeding.
-		leased.leasedRank = min(leased.leasedRank, ranking.RankSalvage-1)
+		leased.leasedRank = min(leased.leasedRank, ranking.RankRestoringMove-1)
 	}
 }
 

@@ -1,0 +1,9 @@
+# rebalance-3: offline holders inside a region hid a segment's dependence on it
+
+**Found by** a model that tested the fix of [spread-4](spread-4-outage-concentrates-segments.md). While 17 nodes of the largest region were offline, no repair followed the outage of another, and 20 of 20 objects were unreadable without the largest.
+
+**Cause.** The checker counted the offline slots of all regions as pieces outside the one at its cap.
+
+**Fix.** It counts only those of the other regions.
+
+**Test.** `TestOfflineHoldersInARegionDoNotHideTheDependenceOnIt` fails without the fix.
