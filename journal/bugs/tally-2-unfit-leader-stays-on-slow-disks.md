@@ -20,3 +20,5 @@ A replica that has joined an election now also waits for two of its own syncs be
 10 s in 6 of 60 simulated hand-overs, and for over 15 s in 2.
 
 **Test.** `TestUnfitMemberHandsOverWhileEveryDiskIsSlow` fails without either change.
+
+**Open.** Those slow elections. `TestHandOverOnSlowDisksEndsWithinTenSeconds` is expected to fail. Waiting for three syncs instead of two changed nothing.

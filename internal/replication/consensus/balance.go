@@ -54,11 +54,12 @@ func (n *Node) balanceLeaders() {
 	n.transferLoad()
 }
 
-// mustHandOver reports whether even an unfit member would be a better leader.
-func (g *group) mustHandOver() bool {
+// mustHandOver reports whether a member that is not fit can be a better leader.
+func (g *group) mustHandOver() bool { return g.isLeaving() || g.isLogStalled(stalledWriteTicks) }
+
+func (g *group) isLeaving() bool {
 	n := g.node
-	isRemoved := n.membership != nil && g.getIntendedRole(n.name) != roleVoter
-	return n.isDraining || isRemoved || g.isLogStalled(stalledWriteTicks)
+	return n.isDraining || n.membership != nil && g.getIntendedRole(n.name) != roleVoter
 }
 
 // handOver transfers the leadership if there is a successor, and adds its load to peerLoads.
@@ -66,7 +67,10 @@ func (g *group) handOver(peerLoads memberLoads) {
 	n := g.node
 	successor := g.chooseSuccessor(peerLoads, n.isFit)
 	if successor == nil && g.mustHandOver() {
-		successor = g.chooseSuccessor(peerLoads, n.IsReachable)
+		// A demoted member would hand the group back to a slow disk. If this one is hung, mustStepDown applies.
+		successor = g.chooseSuccessor(peerLoads, func(member string) bool {
+			return n.IsReachable(member) && (g.isLeaving() || !fitness.IsDemoted(n.getFitnessState(member)))
+		})
 	}
 	if successor == nil && n.isCutOffFromCallers() {
 		successor = g.chooseVoter(peerLoads, n.replacesUnfitLeader)

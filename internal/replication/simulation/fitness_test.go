@@ -6,6 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"go.etcd.io/raft/v3/raftpb"
+
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/replication/consensus"
 	"github.com/nimbara/nimbara/internal/replication/fitness"
@@ -213,19 +215,45 @@ func TestLeadersKeepLeadingWhileEveryDiskIsEquallySlow(t *testing.T) {
 	})
 }
 
+// handOverOnSlowDisks cuts the control leader off from the gateway, and waits until it leads nothing.
+func (s *simulation) handOverOnSlowDisks() {
+	for _, member := range s.members {
+		member.degradation.syncDelay = time.Second
+	}
+	s.advance(adaptationTimeout)
+	target := s.getControlLeader()
+	target.degradation.isCutFromGateway = true
+	s.waitUntil("the unfit member leads nothing", 2*adaptationTimeout, func() bool {
+		return target.countLedGroups() == 0
+	})
+}
+
 func TestUnfitMemberHandsOverWhileEveryDiskIsSlow(t *testing.T) {
 	runFitnessScenario(t, 5, 5, func(s *simulation) {
-		for _, member := range s.members {
-			member.degradation.syncDelay = time.Second
-		}
-		s.advance(adaptationTimeout)
-		target := s.getControlLeader()
-		target.degradation.isCutFromGateway = true
-		s.waitUntil("the unfit member leads nothing", 2*adaptationTimeout, func() bool {
-			return target.countLedGroups() == 0
-		})
+		s.handOverOnSlowDisks()
 		s.waitUntilAllServed(15 * time.Second)
 		s.expectNoElectionFor(30 * time.Second)
+	})
+}
+
+func TestSlowLeadersReturnNoGroupToAnUnfitMember(t *testing.T) {
+	runFitnessScenario(t, 5, 5, func(s *simulation) {
+		target := s.getControlLeader()
+		for _, member := range s.members {
+			member.degradation.syncDelay = 1200 * time.Millisecond // A write can take longer than a stall.
+		}
+		target.degradation = degradation{isCutFromGateway: true}
+		s.advance(3 * adaptationTimeout)
+		s.network.admitMessage = func(sender *process, message consensus.Message) bool {
+			if message.Raft.GetType() == raftpb.MsgTimeoutNow && s.members[message.Raft.GetTo()-1] == target {
+				failf("%s transfers group %s to the unfit member", sender.member.name, message.Group)
+			}
+			return true
+		}
+		s.advance(time.Minute)
+		if count := target.countLedGroups(); count > 0 {
+			failf("%s leads %d groups, expected none", target.name, count)
+		}
 	})
 }
 
