@@ -6,6 +6,6 @@
 
 **Fix.** They have the last background rank, which every lower one supersedes, and are reported as moves.
 
-**Tests.** `TestRepairSupersedesARegionMove` and `TestRegionMoveReplacesFailedTargetsOutsideTheRegion` fail without the fix.
+**Tests.** `TestRepairSupersedesARegionMove` and `TestRegionMoveReplacesFailedTargetsOutsideTheRegion` fail without the fix. The original scenario loses no object.
 
 **Cost.** A background repair at a health of 79 also loses its lease if that health falls.

@@ -6,4 +6,7 @@
 
 **Fix.** It counts only those of the other regions.
 
-**Test.** `TestOfflineHoldersInARegionDoNotHideTheDependenceOnIt` fails without the fix.
+**Open.** The original scenario still leaves 8 of 20 objects unreadable. The repair replaces only excess slots, and each offline holder inside the region makes one of those healthy.
+A unit test shows that effect. The repair would have to replace offline slots within their retention, which was not tried.
+
+**Tests.** `TestOfflineHoldersInARegionDoNotHideTheDependenceOnIt` fails without the fix. `TestRepairReplacesOfflineSlotsInTheRegionOnWhichASegmentDepends` is an expected failure.
