@@ -8,4 +8,7 @@
 
 **Test.** `TestExitsBeyondTheCapsUseDistinctSubnets` fails without the fix.
 
-**Cost.** An exit or an urgent repair waits if only such targets remain, as it does for the subnets of healthy slots.
+**Second fix.** A model that read the first found that an urgent repair waited if only such targets remained, where it had added pieces before.
+A segment with fewer than `repair.threshold` healthy and excess pieces now takes them last. `TestUrgentWorkUsesTheSubnetOfAnExcessSlotLast` fails without that.
+
+**Cost.** The exit of a piece of any other segment waits if only such targets remain, as it does for the subnets of healthy slots. So does the restoration of vetted pieces.

@@ -212,8 +212,17 @@ func (cluster *randomFleet) checkUpload() {
 	}
 	excessCount := cluster.assessor.AssessSlots(slots, 0).Counts.Excess
 	needsRegionWaiver := hasRegionRule && countOutsideLargest(upload.Nodes, 1, rules.RegionCap) < ids.RequiredPieces
-	if excessCount > 0 && !needsRegionWaiver && (!rules.MustSurviveUnvetted || countVettedNodes(upload.Nodes) > 34) {
+	if excessCount == 0 || (rules.MustSurviveUnvetted && countVettedNodes(upload.Nodes) <= 34) {
+		return
+	}
+	if !needsRegionWaiver {
 		cluster.t.Fatalf("the upload has %d pieces beyond the caps, expected 0", excessCount)
+	}
+	outsideCount := countOutsideLargest(upload.Nodes, 1, ids.TotalPieces)
+	largestCount := len(upload.Nodes) - outsideCount
+	if outsideCount > ids.MinimumCommitPieces || largestCount > max(rules.RegionCap, ids.MinimumCommitPieces) {
+		cluster.t.Fatalf("the upload has %d pieces beyond the caps, %d in its largest region and %d outside it, "+
+			"expected the waiver to end at 35", excessCount, largestCount, outsideCount)
 	}
 }
 

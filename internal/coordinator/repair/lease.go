@@ -87,6 +87,9 @@ func (service *Service) LeaseSegments(
 			repairQueue.Requeue(leaseID, item)
 			return
 		}
+		if item.Rank == ranking.RankRestoringMove {
+			repairQueue.Offer(item) // A repair must supersede the move, also if the entry had the rank of a repair.
+		}
 		response.SegmentIds = append(response.SegmentIds, item.ID[:]...)
 		response.Records = append(response.Records, stored.GetBytes())
 		byteCount += int64(item.ByteCount)

@@ -97,7 +97,7 @@ func (occupancy *Occupancy) HasRoomBeyondCaps(node *fleet.Node) bool {
 }
 
 // IsTargetBeyondCaps is HasRoomBeyondCaps for those who choose or count targets. It also requires a subnet without an
-// excess slot, or each further exit could add a piece to the same one.
+// excess slot, or each further exit could add a piece to the same one. Only CountWaivedPieces may do without that.
 func (occupancy *Occupancy) IsTargetBeyondCaps(node *fleet.Node) bool {
 	return occupancy.HasRoomBeyondCaps(node) && occupancy.excessSubnets.getCount(uint64(node.Subnet)) == 0
 }

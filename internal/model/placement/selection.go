@@ -47,6 +47,8 @@ type selection struct {
 	excessRegions keySet
 	// prefersListedSurvival closes a region beyond the caps. See hasListedMajority.
 	prefersListedSurvival bool
+	// reusesExcessSubnets admits targets beyond the caps in the subnet of an excess slot.
+	reusesExcessSubnets bool
 	// prefersOwnerDiversity selects the first diversePieceCount nodes under Rules.CommitOwnerCap.
 	prefersOwnerDiversity bool
 }
@@ -137,6 +139,12 @@ func (selection *selection) selectNodes(request Request) {
 		}
 		selection.prefersListedSurvival = false
 	}
+	for _, poolTier := range tiers {
+		selection.addBeyondCaps(poolTier, count, bothCapsWaived)
+	}
+	// For a segment with few pieces, one more in the subnet of an excess slot is safer than none.
+	selection.reusesExcessSubnets = true
+	count = min(count, len(selection.nodes)+selection.occupancy.CountWaivedPieces())
 	for _, poolTier := range tiers {
 		selection.addBeyondCaps(poolTier, count, bothCapsWaived)
 	}
@@ -390,7 +398,8 @@ func (selection *selection) addIfRoom(member *candidate) bool {
 	case selection.waiver == regionCapWaived && member.owner != fleet.NoOwner &&
 		occupancy.countOwnerPieces(member.owner) >= occupancy.rules.OwnerCap:
 		return false
-	case selection.waiver != noCapWaived && occupancy.IsTargetBeyondCaps(member.node):
+	case selection.waiver != noCapWaived && occupancy.IsTargetBeyondCaps(member.node),
+		selection.reusesExcessSubnets && occupancy.HasRoomBeyondCaps(member.node):
 		occupancy.AddHolderBeyondCaps(member.node)
 	default:
 		return false

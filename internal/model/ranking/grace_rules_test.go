@@ -114,6 +114,41 @@ func TestExitsBeyondTheCapsUseDistinctSubnets(t *testing.T) {
 	}
 }
 
+func TestUrgentWorkUsesTheSubnetOfAnExcessSlotLast(t *testing.T) {
+	// The segment has a health of 30. The aliases from 81 to 84 are in region 0, which is at its cap.
+	// Only 81 to 83 are targets, and the first 2 share a subnet with the holder 84.
+	online := fleettest.ModifyNodes(fleettest.NewEvenView(4, 50), func(node *fleet.Node) {
+		if node.Alias > 80 && node.Alias <= 84 {
+			node.Region = 0
+			if node.Alias != 83 {
+				node.Subnet = 84
+			}
+		}
+		if node.Alias <= 80 || node.Alias >= 84 {
+			node.Facts = fleet.Full
+		}
+	})
+	for _, flags := range []record.Flags{0, record.InconsistentCoding} {
+		slots := &record.Slots{}
+		for number := range 30 {
+			slots[number].Alias = ids.NodeAlias(number%20*4 + number/20 + 1)
+		}
+		slots[30].Alias = 84
+		for index, expectedSubnet := range []fleet.SubnetID{online.Nodes.GetNode(83).Subnet, 84} {
+			// An inconsistent segment gains a piece only from an exit.
+			exiting := ids.NodeAlias(4*index + 3)
+			slots[31+index].Alias = exiting
+			view := fleettest.SetFacts(online, exiting, exiting, fleet.Exiting)
+			plan := NewAssessor(view).PlanSlots(slots, flags)
+			plan.Slots = plan.Slots[:min(len(plan.Slots), 1)]
+			executePlan(view, slots, plan, rand.New(rand.NewPCG(1, 1)))
+			if holder := view.Nodes.GetNode(slots[31+index].Alias); holder.Subnet != expectedSubnet {
+				t.Errorf("flags %d: the holder after %+v is %+v, expected one in subnet %d", flags, plan, holder, expectedSubnet)
+			}
+		}
+	}
+}
+
 // newConcentratedSlots returns 56 slots in insideRegion and 24 in outsideRegion, for a view of 3 regions.
 func newConcentratedSlots(insideRegion, outsideRegion int) *record.Slots {
 	slots := &record.Slots{}

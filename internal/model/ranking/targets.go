@@ -147,7 +147,8 @@ func (set *targetSet) countSharedTargets(counter *counter, holders []ids.NodeAli
 			if targetCount >= ids.TotalPieces {
 				return targetCount, withinCapCount
 			}
-			if occupancy.IsTargetBeyondCaps(node) {
+			mayReuseSubnet := occupancy.CountWaivedPieces() > 0
+			if occupancy.IsTargetBeyondCaps(node) || (mayReuseSubnet && occupancy.HasRoomBeyondCaps(node)) {
 				occupancy.AddSlot(counter.nodes, node.Alias, false)
 				targetCount++
 			}

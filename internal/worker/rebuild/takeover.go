@@ -93,7 +93,7 @@ func (worker *Worker) revokeSegments(lease *lease, revokedIDs []byte) {
 		}
 	}
 	// Only a takeover revokes a repair of that age. Other work is also revoked by a change of health.
-	if lease.maxRank < ranking.RankSalvage && time.Since(lease.batch.startedAt) >= 2*ranking.LeaseDuration {
+	if lease.maxRank < ranking.RankRestoringMove && time.Since(lease.batch.startedAt) >= 2*ranking.LeaseDuration {
 		worker.Fitness.RecordJobs(0, len(isRevoked))
 	}
 }

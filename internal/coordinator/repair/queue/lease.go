@@ -128,8 +128,8 @@ func (queue *Queue) RestoreLease(id LeaseID, limit Limit, items []Item, now time
 		queue.offerItem(item) // The first scan may not have reached it.
 		index, found := queue.indexes[item.ID]
 		switch {
-		// A lease of repairs includes every lower rank.
-		case limit.MaxRank >= ranking.RankSalvage && limit.MaxRank.IsSupersededBy(item.Rank):
+		// Any job of a lease of ranking.RankRestoringMove may be a move. Revoking a repair costs only duplicate work.
+		case limit.MaxRank.IsSupersededBy(item.Rank):
 			restored.revoked = append(restored.revoked, item.ID)
 		case found && queue.arena.entries[index].state != stateLeased:
 			queue.leaseEntry(id, index, item)

@@ -73,6 +73,10 @@ func (queue *Queue) offerItem(item Item) (isDeferred bool) {
 			queue.revokeEntry(index)
 			nextState = stateWaiting
 		}
+		if nextState == stateLeased && item.Rank == ranking.RankRestoringMove {
+			// The worker plans its job from a newer state than the rank in the queue, so the job may be this move.
+			offered.leasedRank = item.Rank
+		}
 		if queue.getItem(index) != item {
 			queue.updateEntry(index, item, nextState)
 		}

@@ -51,7 +51,7 @@ func TestRestoredLeaseTakesOnlyUnleasedSegmentsAndExpires(t *testing.T) {
 		t.Fatal("a lease is known before it was restored")
 	}
 
-	queue.RestoreLease(restoredLease, allRepairs, []Item{leased, waiting, unscanned}, origin)
+	queue.RestoreLease(restoredLease, Limit{MaxRank: unscanned.Rank}, []Item{leased, waiting, unscanned}, origin)
 	queue.Offer(unscanned)
 	checkLease(t, queue, 3, allRepairs, origin)
 

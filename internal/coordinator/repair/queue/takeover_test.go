@@ -88,6 +88,26 @@ func TestMoveLosesItsLeaseWhenTheSegmentNeedsRepair(t *testing.T) {
 	checkLease(t, afterFailover, 2, allRepairs, origin, repair)
 }
 
+func TestRestoredLeaseOfAVettedMoveOmitsAnInjuredSegment(t *testing.T) {
+	injured := newItem(0, 35)
+	move := newItem(1, ranking.RankRestoringMove)
+	queue := New(10, origin)
+	queue.RestoreLease(1, Limit{MaxRank: ranking.RankRestoringMove}, []Item{injured, move}, origin)
+	checkRevoked(t, queue, 1, injured.ID)
+	checkLease(t, queue, 2, allRepairs, origin, injured)
+}
+
+func TestVettedMoveLosesALeaseThatWasQueuedAsARepair(t *testing.T) {
+	queue := New(10, origin)
+	queue.Offer(newItem(0, 55))
+	queue.Lease(1, allRepairs, origin)
+	queue.Offer(newItem(0, ranking.RankRestoringMove))
+	checkRevoked(t, queue, 1)
+	injured := newItem(0, 35)
+	queue.Offer(injured)
+	checkRevoked(t, queue, 1, injured.ID)
+}
+
 func TestSalvageThatStoresPiecesKeepsItsLease(t *testing.T) {
 	salvage := newItem(0, ranking.RankSalvage)
 	queue := New(10, origin)
@@ -129,7 +149,7 @@ func TestLateRestorationEndsTheDuplicateJobOnlyJustAfterAFailover(t *testing.T) 
 		queue := New(10, origin)
 		queue.Offer(item)
 		checkLease(t, queue, 2, allRepairs, origin, item)
-		queue.RestoreLease(1, allRepairs, []Item{item}, origin.Add(delay))
+		queue.RestoreLease(1, Limit{MaxRank: item.Rank}, []Item{item}, origin.Add(delay))
 		checkRevoked(t, queue, 2, expected...)
 	}
 }
