@@ -9,7 +9,7 @@ list had the higher version.
 restored cluster's ID and passed the old list on. Now an empty coordinator that two clusters have contacted exits when it is offered a snapshot.
 Its restart discards the list.
 
-**Not examined.** A list that reaches it only through a second empty coordinator.
+That was incomplete: see [hosts-2](hosts-2-empty-coordinators-pass-old-members.md).
 
 **Cost.** One restart of such a coordinator, which its systemd unit performs.
 

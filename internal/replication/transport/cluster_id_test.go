@@ -29,7 +29,7 @@ func TestMembershipCrossesNoClusterBoundaryThroughAnEmptyCoordinator(t *testing.
 	for _, testCase := range []struct {
 		senderID, receiverID uint64
 		isExpected           bool
-	}{{0, 7, false}, {7, 7, true}, {0, 0, true}, {7, 0, true}} {
+	}{{0, 7, false}, {7, 7, true}, {0, 0, false}, {7, 0, true}} {
 		handler := &joiningHandler{recordingHandler: recordingHandler{messages: make(chan consensus.Message, 1)}}
 		handler.clusterID.Store(testCase.receiverID)
 		transport := New(Config{Name: "local", ShardCount: 4, Handler: handler, Logger: slog.New(slog.DiscardHandler)})

@@ -101,7 +101,7 @@ func (t *Transport) receiveBatches(stream pb.Replication_ExchangeServer) error {
 		if err := t.admitHello(hello, false); err != nil {
 			return err
 		}
-		if hello.ClusterId == 0 && t.config.Handler.GetClusterID() != 0 {
+		if hello.ClusterId == 0 {
 			removedCount := removeMemberships(messages)
 			if removedCount > 0 && time.Since(openedAt) > minUnidentifiedStreamAge {
 				return errUnidentified
@@ -121,6 +121,7 @@ func (t *Transport) receiveBatches(stream pb.Replication_ExchangeServer) error {
 
 // removeMemberships is for the messages of an empty coordinator. Every cluster accepts its streams, so it
 // would pass the members of one to another, such as a trial restore at an address in its configuration file.
+// That includes an empty receiver, whose recordContact must know the cluster of every list that it adopts.
 func removeMemberships(messages []consensus.Message) (removedCount int) {
 	for _, message := range messages {
 		if gossip := message.Signal.GetGossip(); gossip.GetMembership() != nil {
