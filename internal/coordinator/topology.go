@@ -36,13 +36,15 @@ func (service topologyService) GetTopology(
 			service.fence.CheckCurrent() == nil,
 		Incarnation: uint64(service.state.GetIncarnation()),
 		Demoted:     topology.IsDemoted,
-		LacksFleet:  service.checkFleetLease() != nil,
 
 		AwaitsJoinToken:         service.fence.AwaitsJoinToken(),
 		HasUnconfirmedAddresses: len(service.state.GetIncarnationRecord().GetUnconfirmedAddresses()) > 0,
 		ClusterId:               service.host.GetClusterID(),
 		MasterKeyFingerprint:    service.masterKeyFingerprint,
 	}
+	// A cluster without nodes always has the lease. That confirms no restore, so callers must not follow it for that.
+	mayBeTrial := response.AwaitsJoinToken || response.HasUnconfirmedAddresses
+	response.LacksFleet = service.checkFleetLease() != nil || mayBeTrial && !service.hasNodes()
 	unresolvedNames := listUnresolvedMembers(service.host)
 	for _, member := range topology.Members {
 		response.Members = append(response.Members, &clusterpb.Member{
@@ -53,4 +55,15 @@ func (service topologyService) GetTopology(
 		response.Groups = append(response.Groups, &clusterpb.Leadership{Leader: group.Leader, Term: group.Term})
 	}
 	return response, nil
+}
+
+// hasNodes reports whether any node counts for the fleet lease.
+func (service topologyService) hasNodes() bool {
+	view, _ := service.state.GetView()
+	for node := range view.Nodes.AllNodes() {
+		if !node.Facts.IsFinal() {
+			return true
+		}
+	}
+	return false
 }

@@ -282,3 +282,25 @@ func TestTrialDoesNotTakeAnEmptyLiveCoordinatorForItsMember(t *testing.T) {
 		t.Errorf("the trial has resolved its member a to the live address %s, expected no resolution", cluster.hosts["a"])
 	}
 }
+
+func TestTrialOfABackupWithoutNodesIsNotFollowed(t *testing.T) {
+	t.Parallel()
+	cluster := startRevocationSite(t, "a", "b", "c")
+	cluster.runCommand("nimbara admin backup backup")
+	cluster.runCommand("nimbara admin account create later")
+	cluster.runCommand("nimbara admin coordinator remove c --allow-fewer-replicas")
+	cluster.startCoordinators(nil)
+	cluster.stopService("c")
+	adminBundle := os.DirFS(filepath.Join(cluster.directory, "cluster/admin"))
+	testcheck.RequireNoError(t, os.CopyFS(filepath.Join(cluster.directory, "live"), adminBundle))
+	cluster.runCommand("nimbara cluster restore --dir cluster --backup backup --output trial --coordinator trial=%s:7100",
+		cluster.hosts["c"])
+	cluster.startTrialCoordinator(cluster.hosts["c"])
+
+	// The file of the bundle "live" still lists the address of c.
+	for _, command := range []string{"coordinator wait --timeout 20s", "account show later"} {
+		if output, err := cluster.newCommandAs("live", "nimbara admin "+command).CombinedOutput(); err != nil {
+			t.Errorf("admin %s returned %v and printed %q, expected an answer of the live cluster", command, err, output)
+		}
+	}
+}
