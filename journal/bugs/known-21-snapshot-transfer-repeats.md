@@ -20,6 +20,12 @@ link. The receiver installs only the last state, so Raft sees one ordinary, late
 The first version sometimes sent a second, useless snapshot, because Raft continues from the index that it requested if a heartbeat response
 precedes the acknowledgement. A leader whose log lacks that index waits up to 10 s for the acknowledgement.
 
+**A second cause.** The script later failed once, then in 1 of 2 runs on an earlier commit. The leadership had moved away and back while the
+replica read the log. On the slow link, the votes of the new term overtook the queued appends of the leader's first term. The follower answered
+those with its term and index 0, which Raft took for the end of its log. A leader now ignores that answer unless its term is higher. With the
+return of the leadership forced, separate processes began a second snapshot in 2 of 2 runs before the change, and in 0 of 2 after it.
+`TestAppendOfAnEarlierTermCausesNoSnapshot` fails without it.
+
 **Tests.** `TestLongSnapshotTransferIsNotRepeated` fails without the larger limit, and without the followers' part.
 `TestTransferThatOutlastsAllRetentionIsNotRepeated` (simulated) and `TestSnapshotIncludesTheWritesThatTheLogDropsDuringItsTransfer` (hosts with real
 disks and connections, and a tiny retention) fail without deltas. `TestDeltasProduceTheLastView` covers their content. No run wrote 1.5 GB.

@@ -246,7 +246,11 @@ func (g *group) admitMessage(message *raftpb.Message) bool {
 		return g.unappliedBytes < maxUnappliedBytes || len(g.pendingApplies)+len(g.pendingWrites) == 0
 	case raftpb.MsgPreVoteResp:
 		return g.admitPreVoteResponse(message)
-	case raftpb.MsgAppResp, raftpb.MsgVoteResp, raftpb.MsgHeartbeat, raftpb.MsgHeartbeatResp:
+	case raftpb.MsgAppResp:
+		// A follower answers a message of an earlier term with index 0, only to state its own term. If the sender leads
+		// that term, Raft would take this for the end of the follower's log, and send a snapshot. No log ends at index 0.
+		return message.GetIndex() != 0 || message.GetReject() || message.GetTerm() > g.term
+	case raftpb.MsgVoteResp, raftpb.MsgHeartbeat, raftpb.MsgHeartbeatResp:
 		return true
 	default:
 		return false

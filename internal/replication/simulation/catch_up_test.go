@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"go.etcd.io/raft/v3/raftpb"
+
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/replication/consensus"
 )
@@ -89,6 +91,43 @@ func TestTransferThatOutlastsAllRetentionIsNotRepeated(t *testing.T) {
 		if members := s.listLeaders(shard)[0].node.GetGroupStatus(shard).LaggingMembers; len(members) > 0 {
 			failf("the lagging members are %v, expected none", members)
 		}
+	})
+}
+
+// On a slow link, the votes and heartbeats of a term overtake the appends of earlier terms.
+func TestAppendOfAnEarlierTermCausesNoSnapshot(t *testing.T) {
+	runScenario(t, 3, 3, 1, func(s *simulation) {
+		const group = ids.ControlGroup
+		leader := s.listLeaders(group)[0]
+		firstTerm := leader.views[group].LeaderTerm
+		lagging := s.chooseMemberExcept(leader.member)
+		var delayedAppend consensus.Message
+		s.network.admitMessage = func(sender *process, message consensus.Message) bool {
+			if sender != leader {
+				return message.Raft.GetType() != raftpb.MsgPreVote
+			}
+			if message.Raft.GetType() != raftpb.MsgApp || message.Raft.GetTo() != lagging.disk.stores[group].replicaID {
+				return true
+			}
+			if message.Raft.GetTerm() == firstTerm {
+				delayedAppend = message
+			}
+			return false
+		}
+		s.waitUntil("an append is delayed", time.Minute, func() bool { return delayedAppend.Raft != nil })
+		s.injectIsolation(leader.member, time.Hour)
+		s.waitUntil("the term ends", time.Minute, func() bool { return leader.views[group].LeaderTerm == 0 })
+		clear(s.network.blockedUntil)
+		s.waitUntil("the same member leads a later term", time.Minute, func() bool {
+			term := leader.views[group].LeaderTerm
+			return term > firstTerm && lagging.disk.logs[group].header.GetTerm() == term
+		})
+		lagging.process.run(func() { lagging.process.receive(leader, delayedAppend) })
+		s.advance(time.Second)
+		if snapshotCount := s.report["snapshots_sent"]; snapshotCount != 0 {
+			failf("%d snapshots were sent, expected none", snapshotCount)
+		}
+		s.network.admitMessage = nil
 	})
 }
 
