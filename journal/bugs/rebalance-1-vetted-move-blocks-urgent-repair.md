@@ -11,5 +11,6 @@
 **Second fix.** A model that read the first found three gaps. After a failover or an expiry, a shard restored the lease of such a move for a segment that had been injured meanwhile.
 A move kept the rank of a repair if its queue entry was older than the return of the nodes. And a worker counted revoked moves as failed jobs, which can suspend it just when repair is urgent.
 `TestRestoredLeaseOfAVettedMoveOmitsAnInjuredSegment`, `TestVettedMoveLosesALeaseThatWasQueuedAsARepair` and `TestOnlyARevokedRepairCountsAsAFailedJob` fail without it.
+On processes, a pause of the worker for 7 s during the original scenario lost 42 of 500 objects before it, and none after it.
 
 **Cost.** A background repair at a health of 79 also loses its lease if that health falls. Repairs that share a lease with such moves start again after a failover.
