@@ -1064,9 +1064,11 @@ type PollReply struct {
 	// The epoch of the override that the sender has joined, once its log is synced and no longer changes.
 	OverrideEpoch uint64 `protobuf:"varint,9,opt,name=override_epoch,json=overrideEpoch,proto3" json:"override_epoch,omitempty"`
 	// The sender's LogHeader.epoch.
-	Epoch         uint64 `protobuf:"varint,10,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Epoch uint64 `protobuf:"varint,10,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// The later configurations in the sender's log, of which it does not know whether they are committed.
+	LaterConfigurations []*Configuration `protobuf:"bytes,11,rep,name=later_configurations,json=laterConfigurations,proto3" json:"later_configurations,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *PollReply) Reset() {
@@ -1167,6 +1169,13 @@ func (x *PollReply) GetEpoch() uint64 {
 		return x.Epoch
 	}
 	return 0
+}
+
+func (x *PollReply) GetLaterConfigurations() []*Configuration {
+	if x != nil {
+		return x.LaterConfigurations
+	}
+	return nil
 }
 
 // Grant tells a restarted replica that an entry proposed after its Poll was
@@ -1376,7 +1385,7 @@ type Configuration struct {
 	Term          uint64     `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`
 	NextReplicaId uint64     `protobuf:"varint,4,opt,name=next_replica_id,json=nextReplicaId,proto3" json:"next_replica_id,omitempty"`
 	Replicas      []*Replica `protobuf:"bytes,5,rep,name=replicas,proto3" json:"replicas,omitempty"`
-	// The members that have had no replica since the override that started the epoch.
+	// The members that have had no replica since the override that started the epoch, or since theirs was lost.
 	AbsentMembers []string `protobuf:"bytes,6,rep,name=absent_members,json=absentMembers,proto3" json:"absent_members,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2126,7 +2135,7 @@ const file_replicationpb_replication_proto_rawDesc = "" +
 	"replica_id\x18\x03 \x01(\x04R\treplicaId\x12\x1f\n" +
 	"\vneeds_grant\x18\x04 \x01(\bR\n" +
 	"needsGrant\x12%\n" +
-	"\x0eoverride_epoch\x18\x05 \x01(\x04R\roverrideEpoch\"\xcd\x02\n" +
+	"\x0eoverride_epoch\x18\x05 \x01(\x04R\roverrideEpoch\"\xa7\x03\n" +
 	"\tPollReply\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x14\n" +
 	"\x05round\x18\x02 \x01(\x04R\x05round\x12\x1d\n" +
@@ -2140,7 +2149,8 @@ const file_replicationpb_replication_proto_rawDesc = "" +
 	"\rconfiguration\x18\b \x01(\v2%.nimbara.replication.v1.ConfigurationR\rconfiguration\x12%\n" +
 	"\x0eoverride_epoch\x18\t \x01(\x04R\roverrideEpoch\x12\x14\n" +
 	"\x05epoch\x18\n" +
-	" \x01(\x04R\x05epoch\"\x87\x01\n" +
+	" \x01(\x04R\x05epoch\x12X\n" +
+	"\x14later_configurations\x18\v \x03(\v2%.nimbara.replication.v1.ConfigurationR\x13laterConfigurations\"\x87\x01\n" +
 	"\x05Grant\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x14\n" +
@@ -2294,24 +2304,25 @@ var file_replicationpb_replication_proto_depIdxs = []int32{
 	0,  // 16: nimbara.replication.v1.GroupReport.state:type_name -> nimbara.replication.v1.ReplicaState
 	16, // 17: nimbara.replication.v1.GroupReport.configuration:type_name -> nimbara.replication.v1.Configuration
 	16, // 18: nimbara.replication.v1.PollReply.configuration:type_name -> nimbara.replication.v1.Configuration
-	15, // 19: nimbara.replication.v1.Configuration.replicas:type_name -> nimbara.replication.v1.Replica
-	17, // 20: nimbara.replication.v1.Membership.members:type_name -> nimbara.replication.v1.Member
-	18, // 21: nimbara.replication.v1.Membership.assignments:type_name -> nimbara.replication.v1.Assignment
-	16, // 22: nimbara.replication.v1.AppliedState.configuration:type_name -> nimbara.replication.v1.Configuration
-	19, // 23: nimbara.replication.v1.AppliedState.membership:type_name -> nimbara.replication.v1.Membership
-	20, // 24: nimbara.replication.v1.ReplicaRecord.state:type_name -> nimbara.replication.v1.AppliedState
-	16, // 25: nimbara.replication.v1.ReplicaRecord.tombstone:type_name -> nimbara.replication.v1.Configuration
-	20, // 26: nimbara.replication.v1.SnapshotHeader.state:type_name -> nimbara.replication.v1.AppliedState
-	2,  // 27: nimbara.replication.v1.SnapshotChunk.hello:type_name -> nimbara.replication.v1.Hello
-	3,  // 28: nimbara.replication.v1.Replication.Exchange:input_type -> nimbara.replication.v1.MessageBatch
-	24, // 29: nimbara.replication.v1.Replication.SendSnapshot:input_type -> nimbara.replication.v1.SnapshotChunk
-	1,  // 30: nimbara.replication.v1.Replication.Exchange:output_type -> nimbara.replication.v1.Acknowledgement
-	1,  // 31: nimbara.replication.v1.Replication.SendSnapshot:output_type -> nimbara.replication.v1.Acknowledgement
-	30, // [30:32] is the sub-list for method output_type
-	28, // [28:30] is the sub-list for method input_type
-	28, // [28:28] is the sub-list for extension type_name
-	28, // [28:28] is the sub-list for extension extendee
-	0,  // [0:28] is the sub-list for field type_name
+	16, // 19: nimbara.replication.v1.PollReply.later_configurations:type_name -> nimbara.replication.v1.Configuration
+	15, // 20: nimbara.replication.v1.Configuration.replicas:type_name -> nimbara.replication.v1.Replica
+	17, // 21: nimbara.replication.v1.Membership.members:type_name -> nimbara.replication.v1.Member
+	18, // 22: nimbara.replication.v1.Membership.assignments:type_name -> nimbara.replication.v1.Assignment
+	16, // 23: nimbara.replication.v1.AppliedState.configuration:type_name -> nimbara.replication.v1.Configuration
+	19, // 24: nimbara.replication.v1.AppliedState.membership:type_name -> nimbara.replication.v1.Membership
+	20, // 25: nimbara.replication.v1.ReplicaRecord.state:type_name -> nimbara.replication.v1.AppliedState
+	16, // 26: nimbara.replication.v1.ReplicaRecord.tombstone:type_name -> nimbara.replication.v1.Configuration
+	20, // 27: nimbara.replication.v1.SnapshotHeader.state:type_name -> nimbara.replication.v1.AppliedState
+	2,  // 28: nimbara.replication.v1.SnapshotChunk.hello:type_name -> nimbara.replication.v1.Hello
+	3,  // 29: nimbara.replication.v1.Replication.Exchange:input_type -> nimbara.replication.v1.MessageBatch
+	24, // 30: nimbara.replication.v1.Replication.SendSnapshot:input_type -> nimbara.replication.v1.SnapshotChunk
+	1,  // 31: nimbara.replication.v1.Replication.Exchange:output_type -> nimbara.replication.v1.Acknowledgement
+	1,  // 32: nimbara.replication.v1.Replication.SendSnapshot:output_type -> nimbara.replication.v1.Acknowledgement
+	31, // [31:33] is the sub-list for method output_type
+	29, // [29:31] is the sub-list for method input_type
+	29, // [29:29] is the sub-list for extension type_name
+	29, // [29:29] is the sub-list for extension extendee
+	0,  // [0:29] is the sub-list for field type_name
 }
 
 func init() { file_replicationpb_replication_proto_init() }

@@ -64,16 +64,24 @@ func (g *group) getCommittedConfiguration() *pb.Configuration {
 	if g.applied == nil {
 		return g.tombstone
 	}
-	for _, entry := range slices.Backward(g.log.getRange(g.applied.Index, g.commitIndex)) {
+	if configurations := g.listConfigurations(g.applied.Index, g.commitIndex); len(configurations) > 0 {
+		return configurations[len(configurations)-1]
+	}
+	return g.applied.Configuration
+}
+
+// listConfigurations returns those of the log entries with after < index <= through.
+func (g *group) listConfigurations(after, through uint64) (configurations []*pb.Configuration) {
+	for _, entry := range g.log.getRange(after, through) {
 		if isConfigurationEntry(entry) {
 			configuration, err := decodeConfigurationEntry(entry)
 			if err != nil {
 				panic(fmt.Sprintf("entry %d of group %s: %v", entry.GetIndex(), g.id, err))
 			}
-			return configuration
+			configurations = append(configurations, configuration)
 		}
 	}
-	return g.applied.Configuration
+	return configurations
 }
 
 // previewState returns the state, without rows, that applying the log through index will produce.

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/nimbara/nimbara/internal/model/clustertime"
 	"github.com/nimbara/nimbara/internal/model/ids"
@@ -171,13 +172,26 @@ func (g *group) advanceOverride() {
 	maps.DeleteFunc(replies, func(_ string, reply *pb.PollReply) bool { return reply.OverrideEpoch == 0 })
 	bestMember := slices.MaxFunc(slices.Sorted(maps.Keys(replies)), func(left, right string) int {
 		return cmp.Or(
-			compareConfigurations(replies[left].Configuration, replies[right].Configuration),
+			compareConfigurations(findHeldConfiguration(replies[left], replies), findHeldConfiguration(replies[right], replies)),
 			getLastEntry(replies[left]).compare(getLastEntry(replies[right])),
 		)
 	})
 	if bestMember == g.node.name {
 		g.forceConfiguration(replies)
 	}
+}
+
+// findHeldConfiguration returns the newest configuration in the log of reply that any of replies knows to be committed.
+// A crash can lose the commit index, so the longest log may be one whose replica reports an older configuration.
+func findHeldConfiguration(reply *pb.PollReply, replies map[string]*pb.PollReply) *pb.Configuration {
+	for _, later := range slices.Backward(reply.LaterConfigurations) {
+		for _, other := range replies {
+			if other.Epoch == reply.Epoch && proto.Equal(other.Configuration, later) {
+				return later
+			}
+		}
+	}
+	return reply.Configuration
 }
 
 // forceConfiguration commits the whole local log, the program's feature version with the new time, and a

@@ -6,6 +6,7 @@ import (
 	"go.etcd.io/raft/v3/tracker"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/nimbara/nimbara/internal/model/feature"
 	"github.com/nimbara/nimbara/internal/model/ids"
 	pb "github.com/nimbara/nimbara/proto/replicationpb"
 )
@@ -87,8 +88,16 @@ func (g *group) reconfigure() {
 func (g *group) planConfiguration() *pb.Configuration {
 	current := g.applied.Configuration
 	for index, replica := range current.Replicas {
-		if g.isLost(replica) || !replica.IsVoter && g.getIntendedRole(replica.Member) == roleNone {
+		if !replica.IsVoter && g.getIntendedRole(replica.Member) == roleNone {
 			return removeReplica(current, index)
+		}
+		if g.isLost(replica) {
+			next := removeReplica(current, index)
+			// Until it has a new replica, an override can continue from its old one, so polls must include it.
+			if g.applied.FeatureVersion >= feature.Version3 {
+				next.AbsentMembers = append(next.AbsentMembers, replica.Member)
+			}
+			return next
 		}
 	}
 	for _, member := range g.node.membership.Members {

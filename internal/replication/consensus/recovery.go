@@ -119,6 +119,9 @@ func (g *group) describeLog() *pb.PollReply {
 	if len(g.pendingWrites) == 0 {
 		reply.OverrideEpoch = g.getOverrideEpoch()
 	}
+	if reply.OverrideEpoch != 0 {
+		reply.LaterConfigurations = g.listConfigurations(g.commitIndex, g.log.getLast().index)
+	}
 	if g.supersededBy != "" {
 		reply.LastIndex = 0
 		reply.LastTerm = 0

@@ -106,23 +106,37 @@ func (s *simulation) runOverride() {
 	failf("a group has no leader after %d overrides\n%s", maxAttemptCount, s.describeCluster())
 }
 
-func TestGuaranteesHoldAcrossOverrides(t *testing.T) {
+func runRandomOverrides(config Config) (Report, error) {
 	// Survivors that lack a membership change could not know whom to exclude.
 	candidates := slices.DeleteFunc(slices.Clone(faults), func(f fault) bool { return f.name == "membership_change" })
-	total := runSeeds(t, 40, func(config Config) (Report, error) {
-		s := newSimulation(config)
-		return s.execute(func() {
-			s.foundCluster(s.parameters.replicaCount + choose(s.random, 0, 0, 1, 2))
-			for range 3 {
-				s.runFaults(candidates, s.drawDelay(8*time.Second))
-				s.runOverride()
-			}
-			s.runFaults(candidates, 15*time.Second)
-			s.heal()
-			s.checkLiveness()
-		})
+	s := newSimulation(config)
+	return s.execute(func() {
+		s.foundCluster(s.parameters.replicaCount + choose(s.random, 0, 0, 1, 2))
+		for range 3 {
+			s.runFaults(candidates, s.drawDelay(8*time.Second))
+			s.runOverride()
+		}
+		s.runFaults(candidates, 15*time.Second)
+		s.heal()
+		s.checkLiveness()
 	})
+}
+
+func TestGuaranteesHoldAcrossOverrides(t *testing.T) {
+	total := runSeeds(t, 40, runRandomOverrides)
 	expectCoverage(t, total, "histories_forked", "overrides_interrupted", "replicas_created")
+}
+
+func TestOverrideAfterACrashDuringAReconfiguration(t *testing.T) {
+	for name, seed := range map[string]uint64{
+		"the longest log reports an older configuration": 902603,
+		"the survivor's lost replica was just removed":   901849,
+	} {
+		t.Run(name, func(t *testing.T) {
+			_, err := runRandomOverrides(Config{Seed: seed, Workload: ChecksumWorkload{}})
+			testcheck.RequireNoError(t, err)
+		})
+	}
 }
 
 func TestExcludedMemberYieldsToLaterOverride(t *testing.T) {

@@ -1,0 +1,14 @@
+# override-3: excluded coordinators could lead their old history after an override
+
+**Found by** the replication simulation, at 1 of 5,000 fresh seeds with overrides (901849).
+
+**How it showed.** A leader removed a member's lost replica, and all crashed before it had added the new one. An override continued from that
+member's old replica. The two excluded voters later started, polled only each other, and elected a leader of the superseded history.
+
+**Cause.** Between those two changes, the member was neither in the configuration nor among its absent members.
+
+**Fix.** From feature version 3, the removal of a lost replica lists its member as absent, so a cold start polls it.
+
+**Cost.** A cold start between the two changes waits for that member, as one before or after them does. The case was not reproduced on separate processes.
+
+**Test.** `TestOverrideAfterACrashDuringAReconfiguration` replays the seed, and fails without the fix.
