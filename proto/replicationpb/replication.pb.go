@@ -1825,7 +1825,9 @@ type LogHeader struct {
 	Vote        uint64                 `protobuf:"varint,6,opt,name=vote,proto3" json:"vote,omitempty"`
 	CommitIndex uint64                 `protobuf:"varint,7,opt,name=commit_index,json=commitIndex,proto3" json:"commit_index,omitempty"`
 	// The epoch that the replica follows. After an override, its log may still lack that epoch's configuration.
-	Epoch         uint64 `protobuf:"varint,8,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Epoch uint64 `protobuf:"varint,8,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// The epoch of the entry at base_index. Releases before feature version 3 do not write it.
+	BaseEpoch     *uint64 `protobuf:"varint,9,opt,name=base_epoch,json=baseEpoch,proto3,oneof" json:"base_epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1912,6 +1914,13 @@ func (x *LogHeader) GetCommitIndex() uint64 {
 func (x *LogHeader) GetEpoch() uint64 {
 	if x != nil {
 		return x.Epoch
+	}
+	return 0
+}
+
+func (x *LogHeader) GetBaseEpoch() uint64 {
+	if x != nil && x.BaseEpoch != nil {
+		return *x.BaseEpoch
 	}
 	return 0
 }
@@ -2207,7 +2216,7 @@ const file_replicationpb_replication_proto_rawDesc = "" +
 	"generation\x18\x02 \x01(\rR\n" +
 	"generation\x12:\n" +
 	"\x05state\x18\x03 \x01(\v2$.nimbara.replication.v1.AppliedStateR\x05state\x12C\n" +
-	"\ttombstone\x18\x04 \x01(\v2%.nimbara.replication.v1.ConfigurationR\ttombstone\"\xe6\x01\n" +
+	"\ttombstone\x18\x04 \x01(\v2%.nimbara.replication.v1.ConfigurationR\ttombstone\"\x99\x02\n" +
 	"\tLogHeader\x12\x1d\n" +
 	"\n" +
 	"replica_id\x18\x01 \x01(\x04R\treplicaId\x12\x1d\n" +
@@ -2219,7 +2228,10 @@ const file_replicationpb_replication_proto_rawDesc = "" +
 	"\x04term\x18\x05 \x01(\x04R\x04term\x12\x12\n" +
 	"\x04vote\x18\x06 \x01(\x04R\x04vote\x12!\n" +
 	"\fcommit_index\x18\a \x01(\x04R\vcommitIndex\x12\x14\n" +
-	"\x05epoch\x18\b \x01(\x04R\x05epoch\"\xc2\x01\n" +
+	"\x05epoch\x18\b \x01(\x04R\x05epoch\x12\"\n" +
+	"\n" +
+	"base_epoch\x18\t \x01(\x04H\x00R\tbaseEpoch\x88\x01\x01B\r\n" +
+	"\v_base_epoch\"\xc2\x01\n" +
 	"\x0eSnapshotHeader\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12&\n" +
 	"\x0ffrom_replica_id\x18\x02 \x01(\x04R\rfromReplicaId\x12\"\n" +
@@ -2342,6 +2354,7 @@ func file_replicationpb_replication_proto_init() {
 		(*Signal_TermQuery)(nil),
 		(*Signal_TermReport)(nil),
 	}
+	file_replicationpb_replication_proto_msgTypes[21].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

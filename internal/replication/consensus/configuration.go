@@ -70,6 +70,14 @@ func (g *group) getCommittedConfiguration() *pb.Configuration {
 	return g.applied.Configuration
 }
 
+// getEpochAt returns the epoch of the configuration in effect at index, which the log must contain.
+func (g *group) getEpochAt(index uint64) uint64 {
+	if configurations := g.listConfigurations(g.log.base.index, index); len(configurations) > 0 {
+		return configurations[len(configurations)-1].Epoch
+	}
+	return g.log.baseEpoch
+}
+
 // listConfigurations returns those of the log entries with after < index <= through.
 func (g *group) listConfigurations(after, through uint64) (configurations []*pb.Configuration) {
 	for _, entry := range g.log.getRange(after, through) {

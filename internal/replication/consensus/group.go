@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"cmp"
 	"fmt"
 	"log/slog"
 	"math"
@@ -111,6 +112,7 @@ func newGroup(node *Node, id ids.GroupID, stored StoredReplica) *group {
 		g.vote = header.Vote
 		g.commitIndex = header.CommitIndex
 		g.log.base = position{header.BaseTerm, header.BaseIndex}
+		g.log.baseEpoch = *cmp.Or(header.BaseEpoch, new(stored.State.GetConfiguration().GetEpoch()))
 		g.log.appendEntries(stored.Entries)
 	}
 	g.adoptState(stored.ReplicaID, stored.State)
@@ -124,7 +126,8 @@ func newGroup(node *Node, id ids.GroupID, stored StoredReplica) *group {
 
 // adoptState makes the log consistent with a durable store. The log is discarded
 // unless it contains the store's last entry, which also completes a snapshot
-// installation that a crash interrupted.
+// installation that a crash interrupted. Equal positions imply equal entries only within
+// one epoch, and either the log or the store may be an old copy from a superseded one.
 func (g *group) adoptState(replicaID uint64, state *pb.AppliedState) {
 	last := position{state.GetTerm(), state.GetIndex()}
 	if replicaID != g.replicaID {
@@ -141,10 +144,11 @@ func (g *group) adoptState(replicaID uint64, state *pb.AppliedState) {
 		g.term = last.term
 		g.vote = replicaID
 	}
-	if state == nil || !g.log.contains(last) {
-		g.log = memoryLog{base: last}
+	epoch := state.GetConfiguration().GetEpoch()
+	if state == nil || !g.log.contains(last) || g.getEpochAt(last.index) != epoch {
+		g.log = memoryLog{base: last, baseEpoch: epoch}
 		g.commitIndex = last.index
-		g.epoch = state.GetConfiguration().GetEpoch()
+		g.epoch = epoch
 		g.writeLog(math.MaxUint64, nil)
 	}
 	g.synced = g.log.getLast()

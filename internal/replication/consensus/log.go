@@ -22,7 +22,9 @@ func (p position) compare(other position) int {
 // a disk read. It includes the entries whose sync is in progress.
 type memoryLog struct {
 	// base precedes entries[0].
-	base      position
+	base position
+	// baseEpoch is the epoch of the configuration in effect at base.
+	baseEpoch uint64
 	entries   []*raftpb.Entry
 	byteCount int
 }

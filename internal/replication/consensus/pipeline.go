@@ -33,7 +33,7 @@ func (g *group) writeLog(deleteThrough uint64, entries []*raftpb.Entry) {
 	g.node.environment.WriteLog(
 		LogWrite{Group: g.id, DeleteThrough: deleteThrough, Entries: entries, Header: &pb.LogHeader{
 			ReplicaId: g.replicaID, BaseIndex: g.log.base.index, BaseTerm: g.log.base.term, LastIndex: last.index,
-			Term: g.term, Vote: g.vote, CommitIndex: g.commitIndex, Epoch: g.epoch,
+			Term: g.term, Vote: g.vote, CommitIndex: g.commitIndex, Epoch: g.epoch, BaseEpoch: new(g.log.baseEpoch),
 		}},
 	)
 }
@@ -122,6 +122,7 @@ func (g *group) truncateLog() {
 	limitIndex := g.log.findTruncationIndex(g.getRetentionLimit())
 	index := min(g.flushedIndex, g.applied.GetIndex(), max(g.replicatedIndex, limitIndex))
 	if g.installation == nil && index > g.log.base.index {
+		g.log.baseEpoch = g.getEpochAt(index)
 		g.log.truncateThrough(index)
 		g.writeLog(index, nil)
 	}

@@ -139,6 +139,12 @@ func TestOverrideAfterACrashDuringAReconfiguration(t *testing.T) {
 	}
 }
 
+// In this seed, a store is rolled back to a superseded history whose last position the log also contains.
+func TestStoreOfASupersededHistoryIsNotContinuedByTheLog(t *testing.T) {
+	_, err := runRandomOverrides(Config{Seed: 1003226, Workload: ChecksumWorkload{}})
+	testcheck.RequireNoError(t, err)
+}
+
 func TestExcludedMemberYieldsToLaterOverride(t *testing.T) {
 	for name, survivorCount := range map[string]int{"without a quorum": 1, "with a quorum": 2} {
 		t.Run(name, func(t *testing.T) {
