@@ -9,6 +9,7 @@ transfers, and 13 and 17% of the probes failed.
 
 **Fix.** Only a leader that stops or is removed hands over to a demoted member. In two runs on a loaded machine there were then 394 and 529
 transfers, and 0.5 and 4.9% of the probes failed. What remains is the open part of tally-2.
+That excluded too much: see [joins-1](joins-1-slow-leader-keeps-groups-during-probation.md).
 
 **Cost.** If all others are demoted, a leader with a hung disk steps down after 4 s instead of handing over after 2 s.
 

@@ -67,9 +67,8 @@ func (g *group) handOver(peerLoads memberLoads) {
 	n := g.node
 	successor := g.chooseSuccessor(peerLoads, n.isFit)
 	if successor == nil && g.mustHandOver() {
-		// A demoted member would hand the group back to a slow disk. If this one is hung, mustStepDown applies.
 		successor = g.chooseSuccessor(peerLoads, func(member string) bool {
-			return n.IsReachable(member) && (g.isLeaving() || !fitness.IsDemoted(n.getFitnessState(member)))
+			return n.IsReachable(member) && (g.isLeaving() || n.replacesStalledLeader(member))
 		})
 	}
 	if successor == nil && n.isCutOffFromCallers() {
@@ -79,6 +78,16 @@ func (g *group) handOver(peerLoads memberLoads) {
 		peerLoads[successor.Member] += g.getLoad()
 		g.transferLeadership(successor)
 	}
+}
+
+// replacesStalledLeader reports whether member would serve a group and keep it. A member on probation
+// returns it unless this node is demoted too. Without a successor, mustStepDown applies to a hung disk.
+func (n *Node) replacesStalledLeader(member string) bool {
+	state := n.getFitnessState(member)
+	if state == pb.FitnessState_FITNESS_STATE_PROBATION {
+		return fitness.IsDemoted(n.judge.GetState())
+	}
+	return state != pb.FitnessState_FITNESS_STATE_UNFIT
 }
 
 func (g *group) transferLeadership(successor *pb.Replica) {

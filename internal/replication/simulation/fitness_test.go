@@ -257,6 +257,30 @@ func TestSlowLeadersReturnNoGroupToAnUnfitMember(t *testing.T) {
 	})
 }
 
+func TestUnfitSlowLeaderHandsOverToMembersOnProbation(t *testing.T) {
+	runFitnessScenario(t, 7, 3, func(s *simulation) {
+		const group = ids.GroupID(1)
+		leader := s.listLeaders(group)[0].member
+		// The second demotion starts a probation of two minutes.
+		for _, recoveryTime := range []time.Duration{4 * adaptationTimeout, adaptationTimeout} {
+			for _, replica := range s.histories[group].current.state.Configuration.Replicas {
+				s.findMember(replica.Member).degradation.isCutFromGateway = replica.Member != leader.name
+			}
+			s.advance(adaptationTimeout)
+			s.heal()
+			s.advance(recoveryTime)
+		}
+		if len(s.listLeaders(group)) == 0 || s.listLeaders(group)[0].member != leader {
+			failf("%s does not lead group %s while the other replicas are on probation", leader.name, group)
+		}
+		leader.degradation.syncDelay = 1500 * time.Millisecond
+		s.waitUntil("the slow member leads nothing", 2*adaptationTimeout, func() bool {
+			leader.process.propose(group, func() {})
+			return leader.countLedGroups() == 0
+		})
+	})
+}
+
 func TestGatewayThatReachesAMinorityMovesNoLeader(t *testing.T) {
 	runFitnessScenario(t, 5, 5, func(s *simulation) {
 		for _, member := range s.members[:3] {
