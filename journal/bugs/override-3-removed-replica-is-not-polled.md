@@ -9,6 +9,8 @@ member's old replica. The two excluded voters later started, polled only each ot
 
 **Fix.** From feature version 3, the removal of a lost replica lists its member as absent, so a cold start polls it.
 
+Before that version is active the case remains, as seed 1102948 shows in a simulated group at version 1.
+
 **Cost.** A cold start between the two changes waits for that member, as one before or after them does. The case was not reproduced on separate processes.
 
 **Test.** `TestOverrideAfterACrashDuringAReconfiguration` replays the seed, and fails without the fix.
