@@ -144,7 +144,7 @@ func registerComponents(registrar grpc.ServiceRegistrar, with dependencies) []fu
 	}
 	webhooks := &events.Service{
 		State: with.machines.events, Control: state, Group: host.GetGroup(ids.ControlGroup),
-		MasterKey: with.masterKey, Logger: logger,
+		MasterKey: with.masterKey, Logger: logger, MayBeTrial: with.fence.MayBeTrial,
 	}
 	prometheus.MustRegister(webhooks.NewCollector())
 	setNodeHooks(&controlServer.NodeHooks, with.machines, auditService, exits)

@@ -79,7 +79,7 @@ func (service *Service) Run(ctx context.Context) error {
 // mayDeliver is false while access is locked, because the webhook may be one that the lost entries
 // replaced, and in a possible trial restore, whose webhook is that of the live cluster.
 func (service *Service) mayDeliver() bool {
-	return service.Control.GetAccessLock() == nil && !service.Control.GetIncarnationRecord().GetAwaitsJoinToken()
+	return service.Control.GetAccessLock() == nil && !service.MayBeTrial()
 }
 
 func (service *Service) deliverQueue(ctx context.Context) error {

@@ -7,11 +7,8 @@ import (
 	"github.com/nimbara/nimbara/internal/base/testcheck"
 	"github.com/nimbara/nimbara/internal/coordinator/control"
 	"github.com/nimbara/nimbara/internal/model/fleet"
-	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/replication/kv"
-	"github.com/nimbara/nimbara/internal/replication/replicationtest"
 	pb "github.com/nimbara/nimbara/proto/eventpb"
-	"github.com/nimbara/nimbara/proto/restorepb"
 )
 
 func TestOnlyNewFactsCauseEvents(t *testing.T) {
@@ -68,15 +65,10 @@ func TestPlaintextURLsAreLimitedToLoopback(t *testing.T) {
 }
 
 func TestTrialRestoreDeliversNoEvent(t *testing.T) {
-	for _, awaitsJoinToken := range []bool{false, true} {
-		service := &Service{Control: control.NewState()}
-		group := replicationtest.NewGroup(ids.ControlGroup, service.Control)
-		incarnation := &restorepb.Incarnation{Number: 7, AwaitsJoinToken: awaitsJoinToken}
-		_, err := control.Propose(t.Context(), group, control.TagIncarnation,
-			&restorepb.Command{Operation: &restorepb.Command_StartIncarnation{StartIncarnation: incarnation}})
-		testcheck.RequireNoError(t, err)
-		if actual := service.mayDeliver(); actual == awaitsJoinToken {
-			t.Errorf("mayDeliver returned %t in %v, expected %t", actual, incarnation, !actual)
+	for _, mayBeTrial := range []bool{false, true} {
+		service := &Service{Control: control.NewState(), MayBeTrial: func() bool { return mayBeTrial }}
+		if actual := service.mayDeliver(); actual == mayBeTrial {
+			t.Errorf("mayDeliver returned %t with MayBeTrial %t, expected %t", actual, mayBeTrial, !actual)
 		}
 	}
 }

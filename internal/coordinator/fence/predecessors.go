@@ -49,6 +49,11 @@ func (fence *Fence) AwaitsJoinToken() bool {
 	return fence.config.State.GetIncarnationRecord().GetAwaitsJoinToken() || fence.getRestoreVerdict() == verdictTrial
 }
 
+// MayBeTrial is AwaitsJoinToken, and also holds until the first probes of an unconfirmed restore have ended.
+func (fence *Fence) MayBeTrial() bool {
+	return fence.getRestoreVerdict() == verdictPending || fence.AwaitsJoinToken()
+}
+
 // ProbePredecessors determines the restoreVerdict until ctx is canceled. It asks only for the
 // topology, which shows no coordinator the local incarnation.
 func (fence *Fence) ProbePredecessors(ctx context.Context, logger *slog.Logger) error {

@@ -33,3 +33,22 @@ func TestOnlyAPredecessorWithTheFleetAndOtherAddressesShowsATrial(t *testing.T) 
 		}
 	}
 }
+
+func TestUnconfirmedRestoreMayBeATrialUnlessItIsAccepted(t *testing.T) {
+	fence, group := newTestFence(t)
+	if fence.MayBeTrial() {
+		t.Error("MayBeTrial returned true without a restore, expected false")
+	}
+	startIncarnation(t, group, &restorepb.Incarnation{Number: 7, UnconfirmedAddresses: []string{memberAddress}})
+	for verdict, expected := range map[restoreVerdict]bool{verdictPending: true, verdictAccepted: false, verdictTrial: true} {
+		fence.restoreVerdict.Store(int32(verdict))
+		if actual := fence.MayBeTrial(); actual != expected {
+			t.Errorf("MayBeTrial returned %t with verdict %d, expected %t", actual, verdict, expected)
+		}
+	}
+	fence, group = newTestFence(t)
+	startIncarnation(t, group, &restorepb.Incarnation{Number: 7, AwaitsJoinToken: true})
+	if !fence.MayBeTrial() {
+		t.Error("MayBeTrial returned false with awaits_join_token, expected true")
+	}
+}
