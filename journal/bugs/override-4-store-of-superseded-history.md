@@ -3,7 +3,8 @@
 **Found by** the replication simulation, at 1 of 5,000 fresh seeds with overrides (1003226).
 
 **How it showed.** Only a coordinator's store was rolled back, to a copy from a history that an override had discarded. Both histories had an entry
-with the same term and index. The replica applied the current log to the old rows, and its rows then differed from those of the others.
+with the same term and index. The replica applied the current log to the old rows, and its rows then differed from those of the others. On separate processes,
+up to 70 acknowledged objects returned 404 in 1 of 4 runs. With the fix, the replicas were replaced in 3 of 3.
 
 **Cause.** A start compared the store with the log by term and index. Those identify an entry only within one epoch.
 

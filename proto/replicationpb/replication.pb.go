@@ -1827,7 +1827,9 @@ type LogHeader struct {
 	// The epoch that the replica follows. After an override, its log may still lack that epoch's configuration.
 	Epoch uint64 `protobuf:"varint,8,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// The epoch of the entry at base_index. Releases before feature version 3 do not write it.
-	BaseEpoch     *uint64 `protobuf:"varint,9,opt,name=base_epoch,json=baseEpoch,proto3,oneof" json:"base_epoch,omitempty"`
+	BaseEpoch *uint64 `protobuf:"varint,9,opt,name=base_epoch,json=baseEpoch,proto3,oneof" json:"base_epoch,omitempty"`
+	// The cluster_id of the replica's state, or zero from those releases.
+	ClusterId     uint64 `protobuf:"fixed64,10,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1921,6 +1923,13 @@ func (x *LogHeader) GetEpoch() uint64 {
 func (x *LogHeader) GetBaseEpoch() uint64 {
 	if x != nil && x.BaseEpoch != nil {
 		return *x.BaseEpoch
+	}
+	return 0
+}
+
+func (x *LogHeader) GetClusterId() uint64 {
+	if x != nil {
+		return x.ClusterId
 	}
 	return 0
 }
@@ -2216,7 +2225,7 @@ const file_replicationpb_replication_proto_rawDesc = "" +
 	"generation\x18\x02 \x01(\rR\n" +
 	"generation\x12:\n" +
 	"\x05state\x18\x03 \x01(\v2$.nimbara.replication.v1.AppliedStateR\x05state\x12C\n" +
-	"\ttombstone\x18\x04 \x01(\v2%.nimbara.replication.v1.ConfigurationR\ttombstone\"\x99\x02\n" +
+	"\ttombstone\x18\x04 \x01(\v2%.nimbara.replication.v1.ConfigurationR\ttombstone\"\xb8\x02\n" +
 	"\tLogHeader\x12\x1d\n" +
 	"\n" +
 	"replica_id\x18\x01 \x01(\x04R\treplicaId\x12\x1d\n" +
@@ -2230,7 +2239,10 @@ const file_replicationpb_replication_proto_rawDesc = "" +
 	"\fcommit_index\x18\a \x01(\x04R\vcommitIndex\x12\x14\n" +
 	"\x05epoch\x18\b \x01(\x04R\x05epoch\x12\"\n" +
 	"\n" +
-	"base_epoch\x18\t \x01(\x04H\x00R\tbaseEpoch\x88\x01\x01B\r\n" +
+	"base_epoch\x18\t \x01(\x04H\x00R\tbaseEpoch\x88\x01\x01\x12\x1d\n" +
+	"\n" +
+	"cluster_id\x18\n" +
+	" \x01(\x06R\tclusterIdB\r\n" +
 	"\v_base_epoch\"\xc2\x01\n" +
 	"\x0eSnapshotHeader\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12&\n" +

@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"cmp"
 	"slices"
 
 	"go.etcd.io/raft/v3"
@@ -72,7 +73,7 @@ func (g *group) handOver(peerLoads memberLoads) {
 		})
 	}
 	if successor == nil && n.isCutOffFromCallers() {
-		successor = g.chooseVoter(peerLoads, n.replacesUnfitLeader)
+		successor = cmp.Or(g.chooseVoter(peerLoads, n.replacesUnfitLeader), g.chooseSuccessor(peerLoads, n.isOnProbation))
 	}
 	if successor != nil {
 		peerLoads[successor.Member] += g.getLoad()
@@ -83,11 +84,11 @@ func (g *group) handOver(peerLoads memberLoads) {
 // replacesStalledLeader reports whether member would serve a group and keep it. A member on probation
 // returns it unless this node is demoted too. Without a successor, mustStepDown applies to a hung disk.
 func (n *Node) replacesStalledLeader(member string) bool {
-	state := n.getFitnessState(member)
-	if state == pb.FitnessState_FITNESS_STATE_PROBATION {
-		return fitness.IsDemoted(n.judge.GetState())
-	}
-	return state != pb.FitnessState_FITNESS_STATE_UNFIT
+	return !fitness.IsDemoted(n.getFitnessState(member)) || n.isOnProbation(member) && fitness.IsDemoted(n.judge.GetState())
+}
+
+func (n *Node) isOnProbation(member string) bool {
+	return n.getFitnessState(member) == pb.FitnessState_FITNESS_STATE_PROBATION
 }
 
 func (g *group) transferLeadership(successor *pb.Replica) {

@@ -105,7 +105,10 @@ func newGroup(node *Node, id ids.GroupID, stored StoredReplica) *group {
 	if stored.State == nil {
 		return g
 	}
-	if header := stored.Header; header.GetReplicaId() == stored.ReplicaID {
+	header := stored.Header
+	// A restore repeats the replica IDs, epochs and positions of the cluster before it.
+	isSameCluster := header.GetClusterId() == 0 || header.ClusterId == stored.State.ClusterId
+	if isSameCluster && header.GetReplicaId() == stored.ReplicaID {
 		g.replicaID = stored.ReplicaID
 		g.epoch = header.Epoch
 		g.term = header.Term

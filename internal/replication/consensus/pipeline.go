@@ -34,6 +34,7 @@ func (g *group) writeLog(deleteThrough uint64, entries []*raftpb.Entry) {
 		LogWrite{Group: g.id, DeleteThrough: deleteThrough, Entries: entries, Header: &pb.LogHeader{
 			ReplicaId: g.replicaID, BaseIndex: g.log.base.index, BaseTerm: g.log.base.term, LastIndex: last.index,
 			Term: g.term, Vote: g.vote, CommitIndex: g.commitIndex, Epoch: g.epoch, BaseEpoch: new(g.log.baseEpoch),
+			ClusterId: g.applied.GetClusterId(),
 		}},
 	)
 }

@@ -257,28 +257,39 @@ func TestSlowLeadersReturnNoGroupToAnUnfitMember(t *testing.T) {
 	})
 }
 
-func TestUnfitSlowLeaderHandsOverToMembersOnProbation(t *testing.T) {
-	runFitnessScenario(t, 7, 3, func(s *simulation) {
-		const group = ids.GroupID(1)
-		leader := s.listLeaders(group)[0].member
-		// The second demotion starts a probation of two minutes.
-		for _, recoveryTime := range []time.Duration{4 * adaptationTimeout, adaptationTimeout} {
-			for _, replica := range s.histories[group].current.state.Configuration.Replicas {
-				s.findMember(replica.Member).degradation.isCutFromGateway = replica.Member != leader.name
-			}
-			s.advance(adaptationTimeout)
-			s.heal()
-			s.advance(recoveryTime)
-		}
-		if len(s.listLeaders(group)) == 0 || s.listLeaders(group)[0].member != leader {
-			failf("%s does not lead group %s while the other replicas are on probation", leader.name, group)
-		}
-		leader.degradation.syncDelay = 1500 * time.Millisecond
-		s.waitUntil("the slow member leads nothing", 2*adaptationTimeout, func() bool {
-			leader.process.propose(group, func() {})
-			return leader.countLedGroups() == 0
+func TestUnfitLeaderHandsOverToMembersOnProbation(t *testing.T) {
+	for name, fault := range map[string]degradation{
+		"slow_disk": {syncDelay: 1500 * time.Millisecond}, "gateway_cut": {isCutFromGateway: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runFitnessScenario(t, 7, 3, func(s *simulation) {
+				const group = ids.GroupID(1)
+				leader := s.putFollowersOnProbation(group)
+				leader.degradation = fault
+				s.waitUntil("the unfit member leads nothing", 2*adaptationTimeout, func() bool {
+					leader.process.propose(group, func() {})
+					return leader.countLedGroups() == 0
+				})
+			})
 		})
-	})
+	}
+}
+
+// putFollowersOnProbation demotes them twice, which starts a probation of two minutes. It returns the leader.
+func (s *simulation) putFollowersOnProbation(group ids.GroupID) *member {
+	leader := s.listLeaders(group)[0].member
+	for _, recoveryTime := range []time.Duration{4 * adaptationTimeout, adaptationTimeout} {
+		for _, replica := range s.histories[group].current.state.Configuration.Replicas {
+			s.findMember(replica.Member).degradation.isCutFromGateway = replica.Member != leader.name
+		}
+		s.advance(adaptationTimeout)
+		s.heal()
+		s.advance(recoveryTime)
+	}
+	if len(s.listLeaders(group)) == 0 || s.listLeaders(group)[0].member != leader {
+		failf("%s does not lead group %s while the other replicas are on probation", leader.name, group)
+	}
+	return leader
 }
 
 func TestGatewayThatReachesAMinorityMovesNoLeader(t *testing.T) {

@@ -145,6 +145,24 @@ func TestStoreOfASupersededHistoryIsNotContinuedByTheLog(t *testing.T) {
 	testcheck.RequireNoError(t, err)
 }
 
+// A restore starts with the same replica IDs, epoch and positions as the cluster before it.
+func TestLogOfAnotherClusterIsDiscarded(t *testing.T) {
+	var foreignLogs []storedLog
+	_, err := executeScenario(Config{Seed: 100, Workload: ChecksumWorkload{}}, 3, 3, 2, func(s *simulation) {
+		s.advance(2 * time.Second)
+		foreignLogs = s.members[0].disk.clone().logs
+	})
+	testcheck.RequireNoError(t, err)
+	for _, log := range foreignLogs {
+		log.header.ClusterId++
+	}
+	runScenario(t, 3, 3, 2, func(s *simulation) {
+		target := s.members[0]
+		s.damageDisk(target, 0, func() { target.disk.logs = disk{logs: foreignLogs}.clone().logs })
+		s.checkLiveness()
+	})
+}
+
 func TestExcludedMemberYieldsToLaterOverride(t *testing.T) {
 	for name, survivorCount := range map[string]int{"without a quorum": 1, "with a quorum": 2} {
 		t.Run(name, func(t *testing.T) {
