@@ -5,12 +5,15 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/nimbara/nimbara/internal/base/poll"
 	"github.com/nimbara/nimbara/internal/model/objecterror"
+	"github.com/nimbara/nimbara/internal/model/objectlimit"
 	"github.com/nimbara/nimbara/internal/rpc/admission"
 	"github.com/nimbara/nimbara/internal/rpc/router"
 	"github.com/nimbara/nimbara/proto/controlpb"
@@ -36,9 +39,21 @@ var errCommitCheckFailed = errors.New("the commit check failed")
 // refusal concerns only one attempt, so it does not show that an earlier one had no effect.
 var conclusiveErrors = []error{
 	ErrObjectNotFound, ErrPreconditionFailed, ErrObjectTooLarge, ErrUploadNotFound, ErrInvalidPart, ErrPartTooSmall,
-	ErrSizeMismatch, objecterror.ErrBucketSealed, ErrBucketExists, ErrBucketAlreadyOwned, ErrTooManyBuckets,
-	ErrBucketNotEmpty, ErrInvalidArgument, ErrInvalidBucketName, ErrInvalidPartOrder, ErrInvalidTags,
+	ErrSizeMismatch, objecterror.ErrBucketSealed, ErrInvalidArgument, ErrInvalidPartOrder, ErrInvalidTags,
 	ErrMetadataTooLarge,
+}
+
+// bucketRefusals depend on the control state, and no coordinator stores them. So an unanswered
+// attempt can succeed after its repetition has received one, until its apply deadline.
+var bucketRefusals = []error{
+	ErrBucketExists, ErrBucketAlreadyOwned, ErrTooManyBuckets, ErrBucketNotEmpty, ErrInvalidBucketName,
+}
+
+// deadlinePollInterval is a quarter of the interval at which the time of an idle group advances.
+const deadlinePollInterval = 250 * time.Millisecond
+
+func isBucketRefusal(err error) bool {
+	return slices.ContainsFunc(bucketRefusals, func(refusal error) bool { return errors.Is(err, refusal) })
 }
 
 // commitAttempts records the attempts to commit one write, which are sequential.
@@ -118,27 +133,63 @@ func commitWrite[Request, Response any](ctx context.Context, client *Client, wri
 	return response, attempts.explainFailure(err)
 }
 
-// commitBucketChange is commitWrite for the creation or the deletion of a bucket.
+// commitBucketChange is commitWrite for the creation or the deletion of a bucket. It returns one of
+// bucketRefusals only if no attempt has taken effect or still can.
 func commitBucketChange[Request, Response any](ctx context.Context, client *Client,
 	call method[controlpb.BucketsClient, Request, Response], newRequest func(applyDeadline int64) Request,
 ) (response Response, err error) {
-	getDeadline := func(ctx context.Context) (int64, error) {
-		begun, err := callControl(ctx, client, controlpb.BucketsClient.BeginBucketCreation,
-			&controlpb.BeginBucketCreationRequest{})
-		return begun.GetApplyDeadline(), err
-	}
-	applyDeadline, err := getDeadline(ctx)
+	applyDeadline, err := client.getBucketDeadline(ctx)
 	if err != nil {
 		return response, err
 	}
 	var attempts commitAttempts
+	var lastSentDeadline int64
 	call = recordAttempts(&attempts, call)
 	send := func(ctx context.Context, applyDeadline int64) (err error) {
+		lastSentDeadline = applyDeadline
 		response, err = callControl(ctx, client, call, newRequest(applyDeadline))
 		return err
 	}
-	err = client.sendWithRenewals(ctx, applyDeadline, send, getDeadline)
+	err = client.sendWithRenewals(ctx, applyDeadline, send, client.getBucketDeadline)
+	if !attempts.mayHaveApplied || !isBucketRefusal(err) {
+		return response, attempts.explainFailure(err)
+	}
+
+	applyDeadline, err = client.waitForBucketDeadline(ctx, lastSentDeadline)
+	if err != nil {
+		return response, attempts.explainFailure(err)
+	}
+	// The repetition succeeds if one of the expired attempts has taken effect.
+	attempts.mayHaveApplied = false
+	err = client.sendWithRenewals(ctx, applyDeadline, send, client.getBucketDeadline)
+	if !isBucketRefusal(err) {
+		attempts.mayHaveApplied = true // Other errors do not show the result of the expired attempts.
+	}
 	return response, attempts.explainFailure(err)
+}
+
+// getBucketDeadline returns the current control time plus objectlimit.ApplyTimeout.
+func (client *Client) getBucketDeadline(ctx context.Context) (int64, error) {
+	response, err := callControl(ctx, client, controlpb.BucketsClient.BeginBucketCreation,
+		&controlpb.BeginBucketCreationRequest{})
+	return response.GetApplyDeadline(), err
+}
+
+// waitForBucketDeadline returns a new apply deadline once the control time has passed
+// earlierDeadline. It waits for at most MetadataTimeout.
+func (client *Client) waitForBucketDeadline(ctx context.Context, earlierDeadline int64) (int64, error) {
+	ctx, cancel := context.WithTimeout(ctx, client.shared.options.MetadataTimeout)
+	defer cancel()
+	for {
+		applyDeadline, err := client.getBucketDeadline(ctx)
+		controlTime := applyDeadline - int64(objectlimit.ApplyTimeout)
+		if err != nil || controlTime > earlierDeadline {
+			return applyDeadline, err
+		}
+		if err := poll.SleepFor(ctx, deadlinePollInterval); err != nil {
+			return 0, fmt.Errorf("%w: wait for the apply deadline of an unanswered attempt: %w", ErrUnavailable, err)
+		}
+	}
 }
 
 // sendWithRenewals repeats send with a new apply deadline whenever that has passed. Each attempt

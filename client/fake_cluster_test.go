@@ -53,6 +53,7 @@ type fakeCluster struct {
 	streams         map[string]map[uint64]*pb.UploadedSegment
 	objects         map[string]fakeObject
 	reportedAliases map[uint32]bool
+	bucketChanges   fakeBucketChanges
 	// otherMembers and otherGroups are appended to the topology.
 	otherMembers []*clusterpb.Member
 	otherGroups  []*clusterpb.Leadership
