@@ -48,7 +48,8 @@ The timeout doubles with each stall within a minute, up to 16 s, so a large mess
 instead of measuring time, so its own pause is no stall.
 
 The stall above cost no error, and that generator's longest upload took 2.3 s. In a later run I discarded all packets of one busy
-connection: no error, and 1.4 s. Workers and Go clients still depend on the keepalive.
+connection: no error, and 1.4 s. Workers and Go clients still depend on the keepalive. A gateway's calls outside the stream
+[start a probe too](bugs/proxies-2-idle-gateway-keeps-stalled-connection.md).
 
 The server stops reading at 4,096 calls, and then missed the cancellations that would have freed them. The client now stays below
 that limit. This was not the cause: the stream had 500 calls a second.

@@ -16,6 +16,7 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/credentials/insecure"
+	healthpb "google.golang.org/grpc/health/grpc_health_v1"
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 	"google.golang.org/grpc/test/bufconn"
@@ -58,7 +59,9 @@ func (service *echoService) HeadObject(
 }
 
 type fixture struct {
-	client  metadatapb.MetadataClient
+	client metadatapb.MetadataClient
+	// health calls a service that does not use the stream.
+	health  healthpb.HealthClient
 	service *echoService
 	// sockets receives the client's end of each connection.
 	sockets chan *faultySocket
@@ -77,12 +80,33 @@ func (socket *faultySocket) Write(data []byte) (int, error) {
 	return socket.Conn.Write(data)
 }
 
-// newFixture registers only the stream, so a unary call would fail.
+// delayedHealthService answers after the duration that the request has as its service name.
+type delayedHealthService struct {
+	healthpb.UnimplementedHealthServer
+}
+
+func (delayedHealthService) Check(
+	ctx context.Context, request *healthpb.HealthCheckRequest,
+) (*healthpb.HealthCheckResponse, error) {
+	delay, err := time.ParseDuration(request.Service)
+	if err != nil {
+		return nil, err
+	}
+	return &healthpb.HealthCheckResponse{}, poll.SleepFor(ctx, delay)
+}
+
+func (f *fixture) callDirectly(ctx context.Context, replyDelay time.Duration) error {
+	_, err := f.health.Check(ctx, &healthpb.HealthCheckRequest{Service: replyDelay.String()})
+	return err
+}
+
+// newFixture registers the Metadata service only on the stream, so a unary call of it would fail.
 func newFixture(t *testing.T) *fixture {
 	f := &fixture{service: &echoService{blocked: make(chan context.Context)}, sockets: make(chan *faultySocket, 4)}
 	listener := bufconn.Listen(1 << 20)
 	server := grpc.NewServer(grpc.WaitForHandlers(true))
 	callpb.RegisterCallsServer(server, NewServer(&metadatapb.Metadata_ServiceDesc, f.service, nil))
+	healthpb.RegisterHealthServer(server, delayedHealthService{})
 	go func() { _ = server.Serve(listener) }() // It returns after Stop.
 	t.Cleanup(server.Stop)
 
@@ -99,6 +123,7 @@ func newFixture(t *testing.T) *fixture {
 	testcheck.RequireNoError(t, err)
 	t.Cleanup(func() { testcheck.RequireNoError(t, client.Close()) })
 	f.client = metadatapb.NewMetadataClient(client)
+	f.health = healthpb.NewHealthClient(client)
 	return f
 }
 
@@ -196,6 +221,47 @@ func TestStalledConnectionFailsItsCallsAndIsReplaced(t *testing.T) {
 		checkStall(2 * minStallTimeout)
 		time.Sleep(raisedTimeoutDuration)
 		checkStall(minStallTimeout)
+	})
+}
+
+func TestDirectCallDetectsAStalledConnection(t *testing.T) {
+	for _, hasStream := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			f := newFixture(t)
+			if hasStream {
+				testcheck.RequireNoError(t, f.checkEcho(t.Context(), "key", "account"))
+			}
+			testcheck.RequireNoError(t, f.callDirectly(t.Context(), 0))
+			(<-f.sockets).isDiscarding.Store(true)
+			ctx, cancel := context.WithTimeout(t.Context(), 2*minStallTimeout+stallCheckInterval)
+			defer cancel()
+			err := f.callDirectly(ctx, 0)
+			if code := status.Code(err); code != codes.Unavailable && code != codes.Canceled {
+				t.Fatalf("call with hasStream=%t returned %v, expected code %s or %s",
+					hasStream, err, codes.Unavailable, codes.Canceled)
+			}
+			testcheck.RequireNoError(t, f.callDirectly(ctx, 0))
+		})
+	}
+}
+
+func TestSlowDirectCallIsNoStall(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		testcheck.RequireNoError(t, newFixture(t).callDirectly(t.Context(), 2*maxStallTimeout))
+	})
+}
+
+// The probe is discarded, but the server has already received the call.
+func TestReplyToADirectCallRestartsTheStallTimeout(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t)
+		var calls errgroup.Group
+		for _, replyDelay := range []time.Duration{minStallTimeout, 2 * minStallTimeout} {
+			calls.Go(func() error { return f.callDirectly(t.Context(), replyDelay) })
+		}
+		synctest.Wait()
+		(<-f.sockets).isDiscarding.Store(true)
+		testcheck.RequireNoError(t, calls.Wait())
 	})
 }
 

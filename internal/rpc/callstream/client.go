@@ -7,10 +7,13 @@ import (
 	"errors"
 	"strings"
 	"sync"
+	"time"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+
+	"github.com/nimbara/nimbara/internal/base/poll"
 )
 
 // DialFunc returns a new connection to the same server.
@@ -56,11 +59,12 @@ func (client *Client) NewStream(
 
 // Invoke implements grpc.ClientConnInterface. A call on the stream ignores options. If the
 // stream breaks or stalls, its calls fail with codes.Unavailable, and may have been executed.
+// After a stall, the calls of other services fail with that code or with codes.Canceled.
 func (client *Client) Invoke(
 	ctx context.Context, method string, request, response any, options ...grpc.CallOption,
 ) error {
 	if !strings.HasPrefix(method, client.methodPrefix) {
-		return client.getConnection().Invoke(ctx, method, request, response, options...)
+		return client.invokeDirectly(ctx, method, request, response, options...)
 	}
 	if err := ctx.Err(); err != nil {
 		return status.FromContextError(err).Err()
@@ -78,6 +82,38 @@ func (client *Client) Invoke(
 		return err
 	}
 	return decodeReply(reply, response)
+}
+
+// invokeDirectly runs a call outside the stream. A call that lasts for stallCheckInterval makes
+// the stream probe the connection. After a stall, getStream closes that, which fails the call.
+func (client *Client) invokeDirectly(
+	ctx context.Context, method string, request, response any, options ...grpc.CallOption,
+) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	watchdog := time.AfterFunc(stallCheckInterval, func() {
+		poll.RunNowAndAtEachTick(ctx, stallCheckInterval, func() {
+			if stream, err := client.getStream(); err == nil {
+				stream.hasSlowDirectCall.Store(true)
+			}
+		})
+	})
+	defer watchdog.Stop()
+	err := client.getConnection().Invoke(ctx, method, request, response, options...)
+	if err == nil {
+		client.recordDirectReply()
+	}
+	return err
+}
+
+// recordDirectReply restarts the stall timeout, unless the stream has calls of its own: it can
+// stall on a working connection.
+func (client *Client) recordDirectReply() {
+	client.mutex.Lock()
+	defer client.mutex.Unlock()
+	if client.stream != nil && len(client.stream.permits) == 0 {
+		client.stream.hasNewReply.Store(true)
+	}
 }
 
 func (client *Client) getStream() (*clientStream, error) {

@@ -28,6 +28,8 @@ type clientStream struct {
 	initialStallTimeout time.Duration
 	// hasNewReply is cleared by each check of detectStall.
 	hasNewReply atomic.Bool
+	// hasSlowDirectCall requests a probe for a call outside the stream. Each check clears it too.
+	hasSlowDirectCall atomic.Bool
 
 	// mutex guards the fields below.
 	mutex   sync.Mutex

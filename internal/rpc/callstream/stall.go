@@ -36,13 +36,14 @@ func (stream *clientStream) detectStall() {
 	var probe *pendingCall
 	poll.RunAtEachTick(stream.ctx, stallCheckInterval, func() {
 		age += stallCheckInterval
+		hasSlowDirectCall := stream.hasSlowDirectCall.Swap(false)
 		if stream.hasNewReply.Swap(false) {
 			idleDuration = 0
 			return
 		}
 		// The probe stays pending, so a stall is also detected if every caller gives up earlier.
 		if probe == nil || len(probe.reply) > 0 {
-			if len(stream.permits) == 0 {
+			if len(stream.permits) == 0 && !hasSlowDirectCall {
 				return
 			}
 			probe = stream.startCall(&callpb.Call{Method: probeMethod})

@@ -1,0 +1,16 @@
+# proxies-2: an idle gateway kept a stalled coordinator connection
+
+A model that tested the product found it. `ListBuckets`, and a GET in an uncached bucket, got 503 after 15 s, although new connections worked.
+
+**Cause.** Only a pending call on the call stream started a probe. Bucket calls, credential lookups and topology polls use the same
+connection directly.
+
+**Fix.** A direct call that lasts 250 ms opens the stream if necessary and makes it probe. After a stall it replaces the connection, and
+the router repeats the call. While the stream has no calls of its own, a direct reply restarts the stall timeout, so that a poll alone does
+not replace a connection whose round trip is just above 1 s.
+
+**Test.** `TestDirectCallDetectsAStalledConnection`, `TestSlowDirectCallIsNoStall`, `TestReplyToADirectCallRestartsTheStallTimeout`.
+On separate processes both requests succeed after 1.5 to 1.7 s, behind a proxy that stops forwarding and with dropped packets.
+
+**Cost.** A timer for each direct call of a gateway; not measured. By analysis, above a round trip of about 1.5 s direct calls now
+replace connections until the stall timeout has doubled, as object calls already did.
