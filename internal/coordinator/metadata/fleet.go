@@ -40,7 +40,7 @@ func ReadFleetEpoch(store kv.Reader) (fleet.Epoch, error) {
 // not followed yet refuses the proposal of their delta, which is then repeated.
 func newFleetDelta(selector *placement.Selector, since fleet.Epoch, featureVersion uint32) *shardpb.Command {
 	view := selector.GetView()
-	rules := selector.GetRules()
+	rules := selector.WithRulesOf(featureVersion).GetRules()
 	delta := &shardpb.FleetDelta{SinceEpoch: uint64(since), Fleet: &shardpb.FleetRow{
 		Epoch:           uint64(view.Nodes.GetEpoch()),
 		RegionCap:       uint32(rules.RegionCap),
@@ -50,13 +50,11 @@ func newFleetDelta(selector *placement.Selector, since fleet.Epoch, featureVersi
 		delta.Fleet.OwnerCap = uint32(rules.OwnerCap)
 		delta.Fleet.CapWaiverThreshold = uint32(rules.CapWaiverThreshold)
 		delta.Fleet.MustSurviveRegion = rules.MustSurviveRegion
-		// Version 2 admits no vetted piece beyond the caps, so the rule must apply to no more fleets than in its release.
-		delta.Fleet.MustSurviveUnvetted = selector.GetVettedCount() >= ids.TotalPieces
+		delta.Fleet.MustSurviveUnvetted = rules.MustSurviveUnvetted
 		retention := settings.GCTrashRetention.Get(view.Settings)
 		delta.Fleet.TrashLifetime = int64(settings.GCInterval.Get(view.Settings) + retention)
 	}
 	if featureVersion >= feature.Version3 {
-		delta.Fleet.MustSurviveUnvetted = rules.MustSurviveUnvetted
 		delta.Fleet.VettingSlotCount = uint32(rules.VettingSlotCount)
 		delta.Fleet.CommitOwnerCap = uint32(rules.CommitOwnerCap)
 		delta.Fleet.SettledHealth = uint32(rules.SettledHealth)

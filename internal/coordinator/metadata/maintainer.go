@@ -47,6 +47,8 @@ type fleetFeed struct {
 	proposing *semaphore.Weighted
 	// appliedEpoch is the last epoch that the shard was seen to have applied.
 	appliedEpoch atomic.Uint64
+	// hasLatestRules is set once the shard was seen to have the placement rules of feature.Latest.
+	hasLatestRules atomic.Bool
 }
 
 // NewMaintainer returns the maintainer of all shards of groups.
@@ -75,8 +77,16 @@ func (maintainer *Maintainer) Run(ctx context.Context) error {
 }
 
 // SyncFleet returns once shard has applied at least epoch, which comes from a view
-// of the maintainer's source. It costs nothing if that is already known.
+// of the maintainer's source, and has the placement rules of its feature version.
+// It costs nothing if that is already known.
 func (maintainer *Maintainer) SyncFleet(ctx context.Context, shard ids.ShardID, epoch fleet.Epoch) error {
+	if err := maintainer.syncEpoch(ctx, shard, epoch); err != nil {
+		return err
+	}
+	return maintainer.syncRules(ctx, shard)
+}
+
+func (maintainer *Maintainer) syncEpoch(ctx context.Context, shard ids.ShardID, epoch fleet.Epoch) error {
 	feed := &maintainer.feeds[shard]
 	if feed.appliedEpoch.Load() >= uint64(epoch) {
 		return nil

@@ -11,21 +11,40 @@ import (
 	"github.com/nimbara/nimbara/internal/model/feature"
 	"github.com/nimbara/nimbara/internal/model/fleet"
 	"github.com/nimbara/nimbara/internal/model/ids"
-	"github.com/nimbara/nimbara/internal/replication"
 	"github.com/nimbara/nimbara/internal/replication/kv"
 	"github.com/nimbara/nimbara/proto/shardpb"
 )
 
-// upgradeRules replaces the rules that an earlier release has derived, since the next fleet epoch may never come.
+// upgradeRules replaces the rules of an earlier feature version, since the next fleet epoch may never come.
 func (maintainer *Maintainer) upgradeRules(ctx context.Context, shard ids.ShardID) {
-	group := maintainer.groups.GetGroup(shard.Group())
+	feed := &maintainer.feeds[shard]
+	feed.hasLatestRules.Store(false) // Another leader may have stored other rules.
 	// It fails only when the term ends.
-	_ = poll.WaitUntil(ctx, sweepInterval, func() error { return maintainer.syncRules(ctx, group) })
+	_ = poll.WaitUntil(ctx, sweepInterval, func() error {
+		if err := maintainer.syncRules(ctx, shard); err != nil || feed.hasLatestRules.Load() {
+			return err
+		}
+		return fmt.Errorf("shard %d lacks the placement rules of feature version %d", shard, feature.Latest)
+	})
 }
 
-func (maintainer *Maintainer) syncRules(ctx context.Context, group replication.Group) error {
-	if version := group.GetFeatureVersion(); version != feature.Latest {
-		return fmt.Errorf("feature version is %d, expected %d", version, feature.Latest)
+// syncRules stores the rules of feature.Latest in a shard that has reached that version. Uploads select their nodes by
+// those rules from then on, so their commits cannot wait for the next poll of upgradeRules.
+func (maintainer *Maintainer) syncRules(ctx context.Context, shard ids.ShardID) error {
+	feed := &maintainer.feeds[shard]
+	if feed.hasLatestRules.Load() {
+		return nil
+	}
+	group := maintainer.groups.GetGroup(shard.Group())
+	if group.GetFeatureVersion() != feature.Latest {
+		return nil
+	}
+	if err := feed.proposing.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer feed.proposing.Release(1)
+	if feed.hasLatestRules.Load() {
+		return nil
 	}
 	var stored *shardpb.FleetRow
 	err := group.Read(ctx, func(store kv.Reader, _ clustertime.Time) (err error) {
@@ -33,14 +52,20 @@ func (maintainer *Maintainer) syncRules(ctx context.Context, group replication.G
 		return err
 	})
 	if err != nil || stored.GetEpoch() == 0 {
+		feed.hasLatestRules.Store(err == nil) // The first fleet delta will carry them.
 		return err
 	}
 	command := newFleetDelta(maintainer.selectors.GetSelector(), fleet.Epoch(stored.GetEpoch()), feature.Latest)
 	derived := command.GetFleetDelta().GetFleet()
-	stored.SurvivalRulesSince = 0
-	if derived.Epoch != stored.Epoch || proto.Equal(derived, stored) {
-		return nil // feedFleet sends a later epoch.
+	if derived.GetEpoch() < stored.GetEpoch() {
+		return nil // The local view is stale, so a later call compares the rules.
 	}
-	_, err = Propose(ctx, group, command)
-	return err
+	stored.SurvivalRulesSince = 0
+	if !proto.Equal(derived, stored) {
+		if _, err := Propose(ctx, group, command); err != nil {
+			return err
+		}
+	}
+	feed.hasLatestRules.Store(true)
+	return nil
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/nimbara/nimbara/internal/base/testcheck"
 	"github.com/nimbara/nimbara/internal/model/feature"
 	"github.com/nimbara/nimbara/internal/model/fleet"
+	"github.com/nimbara/nimbara/internal/model/fleet/fleettest"
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/model/placement"
 	"github.com/nimbara/nimbara/internal/replication"
@@ -36,4 +37,34 @@ func TestUpgradedShardGetsItsRulesWithoutANewEpoch(t *testing.T) {
 			t.Errorf("the rules are %v with error %v, expected a trash lifetime at epoch 1", row, err)
 		}
 	})
+}
+
+func TestFleetDeltaOfVersion2HasTheRulesOfItsRelease(t *testing.T) {
+	selector := placement.NewSelector(fleettest.NewView(80, 4, 4, 4, 4, 4, 4, 4, 4, 4))
+	for version, expected := range map[uint32]placement.Rules{
+		feature.Version2: {RegionCap: 80},
+		feature.Version3: {RegionCap: 40, MustSurviveRegion: true},
+	} {
+		row := newFleetDelta(selector, 0, version).GetFleetDelta().GetFleet()
+		actual := placement.Rules{RegionCap: int(row.GetRegionCap()), MustSurviveRegion: row.GetMustSurviveRegion()}
+		if actual != expected {
+			t.Errorf("the region rules at version %d are %+v, expected %+v", version, actual, expected)
+		}
+	}
+}
+
+func TestSyncFleetReplacesTheRulesOfVersion2WithinTheEpoch(t *testing.T) {
+	groups := replicationtest.NewGroups(1, func(ids.GroupID) replication.StateMachine {
+		return NewStateMachine(StateMachineConfig{})
+	})
+	shard := groups.GetTestGroup(1)
+	view := fleettest.NewView(80, 4, 4, 4, 4, 4, 4, 4, 4, 4)
+	_, err := Propose(t.Context(), shard, newFleetDelta(placement.NewSelector(view), 0, feature.Version2))
+	testcheck.RequireNoError(t, err)
+	maintainer := NewMaintainer(groups, constantFleet(view), slog.New(slog.DiscardHandler))
+	testcheck.RequireNoError(t, maintainer.SyncFleet(t.Context(), 0, view.Nodes.GetEpoch()))
+	row, err := readRow[shardpb.FleetRow](shard.CloneStore(), fleetKey)
+	if err != nil || row.GetRegionCap() != 40 {
+		t.Errorf("the rules are %v with error %v, expected a region cap of 40", row, err)
+	}
 }

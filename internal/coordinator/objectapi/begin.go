@@ -66,7 +66,7 @@ func (server *Server) BeginSegment(
 	}
 	selector := server.selectors.getSelector(
 		request.GetConnectionLimit(), request.GetSubsetSeed(), server.getControlTime(),
-	)
+	).WithRulesOf(scope.group.GetFeatureVersion())
 	upload, err := server.selectUploadTargets(selector)
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", err, objecterror.ErrTooFewNodes)
@@ -117,8 +117,8 @@ func (server *Server) SelectMoreNodes(
 		Excluded:     convertAliases(excluded),
 		IsNewSegment: true,
 	}
-	selector := server.excludedTargets.restrictSelector(server.selectors.wholeFleet.GetSelector())
-	nodes := selector.SelectNodes(selection, placement.SharedRandom)
+	selector := server.selectors.wholeFleet.GetSelector().WithRulesOf(scope.group.GetFeatureVersion())
+	nodes := server.excludedTargets.restrictSelector(selector).SelectNodes(selection, placement.SharedRandom)
 	return &metadatapb.SelectMoreNodesResponse{Orders: server.signPutOrders(template, numbers, nodes)}, nil
 }
 

@@ -46,6 +46,8 @@ type Rules struct {
 	VettingSlotCount int
 	// SettledHealth is the health that a move from an unvetted to a vetted node must leave. See CheckVettedMove.
 	SettledHealth int
+	// DropsExcessReceipts waives no cap for an upload, because a commit below feature.Version3 keeps no excess slot.
+	DropsExcessReceipts bool
 }
 
 // NewRules derives the rules from view. It is deterministic and visits every
@@ -72,10 +74,23 @@ func (topology *topology) deriveRules(values settings.Values) Rules {
 	return rules
 }
 
-// findRegionCap returns the lowest cap, from placement.region_cap on, under which the fleet
+// findRegionCap is findVersion2RegionCap, but keeps the last cap below ids.TotalPieces if segments can survive their
+// largest region under it. Without a cap, that region could take the pieces that they need for this.
+func (topology *topology) findRegionCap(values settings.Values) int {
+	maxCap := topology.findVersion2RegionCap(values)
+	for regionCap := settings.PlacementRegionCap.Get(values); regionCap < maxCap; regionCap = getNextCap(regionCap) {
+		if getNextCap(regionCap) == ids.TotalPieces && topology.canSurviveRegion() &&
+			topology.countPiecesWithoutLargest(1, regionCap) >= ids.MinimumCommitPieces {
+			return regionCap
+		}
+	}
+	return maxCap
+}
+
+// findVersion2RegionCap returns the lowest cap, from placement.region_cap on, under which the fleet
 // holds a complete segment. If the usable regions are numerous enough for a cap but too
 // small, the cap also applies as long as segments reach settings.GetMinRestoredHealth.
-func (topology *topology) findRegionCap(values settings.Values) int {
+func (topology *topology) findVersion2RegionCap(values settings.Values) int {
 	completeCount := topology.countPieces(ids.TotalPieces)
 	usableRegionCount := topology.countUsableRegions()
 	for regionCap := settings.PlacementRegionCap.Get(values); ; regionCap = getNextCap(regionCap) {
@@ -83,10 +98,7 @@ func (topology *topology) findRegionCap(values settings.Values) int {
 		if usableRegionCount*regionCap >= ids.TotalPieces {
 			requiredCount = min(completeCount, settings.GetMinRestoredHealth(values))
 		}
-		// Without a cap, the largest region could take the pieces that a segment needs to survive it.
-		isLastSurvivableCap := getNextCap(regionCap) == ids.TotalPieces && topology.canSurviveRegion() &&
-			topology.countPiecesWithoutLargest(1, regionCap) >= ids.MinimumCommitPieces
-		if topology.countPieces(regionCap) >= requiredCount || isLastSurvivableCap {
+		if topology.countPieces(regionCap) >= requiredCount {
 			return regionCap
 		}
 	}

@@ -92,6 +92,8 @@ type Selector struct {
 	view  fleet.View
 	rules Rules
 	nodes []*fleet.Node
+	// version2Rules replace rules for a shard below feature.Version3.
+	version2Rules Rules
 	// regions has the regions with a selectable node. A subset has those of its parent.
 	regions []regionPools
 	// unvetted has tierUnvetted of all regions.
@@ -111,6 +113,7 @@ type Selector struct {
 func NewSelector(view fleet.View) *Selector {
 	topology := newTopology(view)
 	selector := &Selector{view: view, rules: topology.deriveRules(view.Settings), vettedCount: topology.vettedCount}
+	selector.version2Rules = topology.deriveVersion2Rules(view.Settings)
 	selector.nodes = make([]*fleet.Node, 0, view.Nodes.GetAliasLimit())
 	seenRegions := map[fleet.RegionID]bool{}
 	for node := range view.Nodes.AllNodes() {
@@ -183,9 +186,6 @@ func (selector *Selector) GetView() fleet.View { return selector.view }
 
 // GetRules returns the rules of the view.
 func (selector *Selector) GetRules() Rules { return selector.rules }
-
-// GetVettedCount returns the number of healthy vetted nodes of the whole fleet.
-func (selector *Selector) GetVettedCount() int { return selector.vettedCount }
 
 // GetNodeCount returns the number of selectable nodes, or the size of a subset.
 func (selector *Selector) GetNodeCount() int { return len(selector.nodes) }
