@@ -94,7 +94,7 @@ func buildCommitRequests(jobs []*job, epoch fleet.Epoch) map[commitKey]*repairpb
 			}
 		}
 		id := job.record.GetID()
-		isPartial := job.phase != phaseFinished || job.hasFallback()
+		isPartial := !job.isReleased && (job.phase != phaseFinished || job.hasFallback())
 		job.lease.isCommitted[job.indexInLease].Store(!isPartial)
 		requests[key].Results = append(requests[key].Results, &repairpb.SegmentResult{
 			SegmentId:        id[:],

@@ -199,6 +199,7 @@ func (group *jobGroup) runTransfers() {
 			group.startWrites()
 			group.commitJobs(false)
 		case <-commitTicker.C:
+			group.startCommits(group.releaseDelayedJobs(time.Now()))
 			group.commitJobs(true)
 		case <-ctx.Done():
 			return
@@ -213,6 +214,7 @@ func (group *jobGroup) advanceJobs(jobs []*job) {
 	for _, job := range jobs {
 		if job.phase < phaseWriting && job.countOutputs(outputReading) == 0 {
 			job.phase = phaseWriting
+			job.writingSince = time.Now()
 			group.readingCount--
 			statistics.readingJobCount.Add(-1)
 			statistics.writingJobCount.Add(1)
@@ -236,20 +238,27 @@ func (group *jobGroup) advanceJobs(jobs []*job) {
 func (group *jobGroup) recordFinishedJobs(finished []*job) {
 	group.unfinishedCount -= len(finished)
 	group.finishedJobs = append(group.finishedJobs, finished...)
-	load := ranking.Load{SegmentCount: int64(len(finished))}
+	var load ranking.Load
 	var usefulBytes int64
 	var results jobResultCounts
 	for _, job := range finished {
-		load.ByteCount += job.transferBytes
-		if job.countOutputs(outputStored) > 0 {
-			usefulBytes += job.transferBytes
+		hasStoredPiece := job.countOutputs(outputStored) > 0
+		if hasStoredPiece {
 			results[resultStored]++
 		} else {
 			results[job.failure]++
 		}
+		if job.isReleased {
+			continue
+		}
+		load.SegmentCount++
+		load.ByteCount += job.transferBytes
+		if hasStoredPiece {
+			usefulBytes += job.transferBytes
+		}
 	}
 	group.backlog.removeWork(load, usefulBytes, time.Now())
-	group.worker.statistics.writingJobCount.Add(-load.SegmentCount)
+	group.worker.statistics.writingJobCount.Add(-int64(len(finished)))
 	group.worker.statistics.addResults(results)
 	if finished[0].class == classMove {
 		results[resultUnanswered] = 0 // A copy depends on one node, so its failure says nothing about the worker.

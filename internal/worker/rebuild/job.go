@@ -1,6 +1,8 @@
 package rebuild
 
 import (
+	"time"
+
 	"github.com/nimbara/nimbara/internal/base/bufferpool"
 	"github.com/nimbara/nimbara/internal/coding/merkle"
 	"github.com/nimbara/nimbara/internal/coding/segment"
@@ -83,6 +85,10 @@ type job struct {
 
 	phase   jobPhase
 	outputs []output
+	// writingSince is the start of phaseWriting.
+	writingSince time.Time
+	// isReleased is set once an unfinished job has left its lease and its backlog.
+	isReleased bool
 	// endedReads have not been processed. They own the memory of the inputs.
 	endedReads []*transfer.Read
 	// rebuilder is set from the first range of phaseRebuilding to the last.

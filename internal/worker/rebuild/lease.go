@@ -37,6 +37,8 @@ type lease struct {
 	id             uint64
 	maxRank        ranking.Rank
 	commitDeadline clustertime.Time
+	// maxRestoredHealth is the argument of ranking.Assessor.LimitRestoredHealth for the jobs.
+	maxRestoredHealth int
 	// expiresAt is commitDeadline on the worker's clock. Later transfers would be wasted.
 	expiresAt time.Time
 	// trialEndsAt is zero unless the lease is a takeover.
@@ -168,6 +170,7 @@ func (batch *batch) leaseJobs(assignment *repairpb.LeaseSegmentsRequest, lease *
 	lease.id = response.LeaseId
 	lease.maxRank = ranking.Rank(assignment.MaxRank)
 	lease.commitDeadline = clustertime.Time(response.CommitDeadline)
+	lease.maxRestoredHealth = int(response.MaxRestoredHealth)
 	lease.expiresAt = time.Now().Add(time.Duration(response.CommitWindowMs) * time.Millisecond)
 	if response.TrialDurationMs != 0 {
 		lease.trialEndsAt = time.Now().Add(time.Duration(response.TrialDurationMs) * time.Millisecond)
@@ -183,7 +186,7 @@ func (batch *batch) leaseJobs(assignment *repairpb.LeaseSegmentsRequest, lease *
 	if err != nil {
 		return nil, err
 	}
-	assessor := worker.policies.getAssessor(view).LimitRestoredHealth(int(response.MaxRestoredHealth))
+	assessor := worker.policies.getAssessor(view).LimitRestoredHealth(lease.maxRestoredHealth)
 	jobs := make([]*job, len(response.Records))
 	for index, encoded := range response.Records {
 		stored, err := record.NewView(ids.SegmentID(response.SegmentIds[index*idSize:]), encoded)

@@ -1,0 +1,91 @@
+package rebuild
+
+import (
+	"time"
+
+	"github.com/nimbara/nimbara/internal/model/ranking"
+	"github.com/nimbara/nimbara/internal/model/record"
+)
+
+const (
+	// minReleaseAge is the time that a job spends in phaseWriting before it may release its segment.
+	minReleaseAge = 4 * time.Second
+	// A job releases its segment to one that can store minReleaseGain times its pending pieces. If the worker's own
+	// link or the bandwidth limit is slow, most pieces are pending, and a second job would only repeat them.
+	minReleaseGain = 2
+)
+
+// releaseDelayedJobs ends the leases of the repairs whose last writes delay other work. It returns those jobs, whose
+// results the caller must commit. A shard revokes the lease of a move itself.
+func (group *jobGroup) releaseDelayedJobs(now time.Time) (releasedJobs []*job) {
+	view, _ := group.worker.Fleet.GetView()
+	for _, job := range group.jobs {
+		if !job.isReleasable(now) || group.isCommitting(job.lease) {
+			continue
+		}
+		assessor := group.worker.policies.getAssessor(view).LimitRestoredHealth(job.lease.maxRestoredHealth)
+		assessment := job.assessProgress(assessor)
+		isRepaired := !assessment.Action.IsQueued() && assessment.Counts.Health >= assessor.BackgroundThreshold
+		switch {
+		case job.isPlanObsolete(&assessment):
+			// The writes continue, because they may still end before those of the next job.
+		case isRepaired && job.hasOnlyStragglers():
+			// They would accumulate in memory, since the released job no longer limits the backlog.
+			for _, write := range job.writes {
+				group.session.CancelWrite(write)
+			}
+		default:
+			continue
+		}
+		job.isReleased = true
+		var usefulBytes int64
+		if job.countOutputs(outputStored) > 0 {
+			usefulBytes = job.transferBytes
+		}
+		group.backlog.removeWork(ranking.Load{SegmentCount: 1, ByteCount: job.transferBytes}, usefulBytes, now)
+		releasedJobs = append(releasedJobs, job)
+	}
+	return releasedJobs
+}
+
+func (job *job) isReleasable(now time.Time) bool {
+	isRepair := job.plan.Action != ranking.ActionMove && !job.hasFallback()
+	return isRepair && !job.isReleased && job.phase == phaseWriting && now.Sub(job.writingSince) >= minReleaseAge
+}
+
+// assessProgress assesses the segment as it is once the job's stored pieces are committed.
+func (job *job) assessProgress(assessor *ranking.Assessor) ranking.Assessment {
+	slots := job.record.ToSegment().Slots
+	for number, isLost := range job.isFoundLost {
+		slots[number].Lost = slots[number].Lost || isLost
+	}
+	for output := range job.allOutputs {
+		if output.state == outputStored {
+			slots[output.number] = record.Slot{Alias: output.target.Alias}
+		}
+	}
+	return assessor.AssessSlots(&slots, job.record.GetFlags())
+}
+
+// isPlanObsolete reports whether the segment has lost health or gained targets since the job's plan, and a new job
+// would restore much more. Without such a change, the new job would wait for the same targets.
+func (job *job) isPlanObsolete(assessment *ranking.Assessment) bool {
+	storedCount := job.countOutputs(outputStored)
+	pendingCount := job.countOutputs(outputUnsent) + job.countOutputs(outputSent)
+	writableCount := min(assessment.WriteCount, assessment.TargetCount)
+	hasLostHealth := assessment.Counts.Health < job.plan.Counts.Health+storedCount
+	hasGainedTargets := writableCount > min(job.plan.WriteCount, job.plan.TargetCount)-storedCount
+	return assessment.Action == ranking.ActionRepair && (hasLostHealth || hasGainedTargets) &&
+		writableCount >= minReleaseGain*pendingCount
+}
+
+// hasOnlyStragglers reports whether the job has stored a piece, and each pending one is a straggler without
+// another target.
+func (job *job) hasOnlyStragglers() bool {
+	for output := range job.allOutputs {
+		if !output.hasEnded() && (output.state != outputSent || output.target != nil) {
+			return false
+		}
+	}
+	return job.countOutputs(outputStored) > 0
+}
