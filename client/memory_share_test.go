@@ -37,7 +37,7 @@ func TestSlowUploadWithoutATemporaryDirectoryDelaysNoOtherAccount(t *testing.T) 
 		shared.plaintextMemory.TryReserve(fairshare.WithAccount(t.Context(), 1), size)
 	}
 	ctx := fairshare.WithAccount(t.Context(), 2)
-	staged, err := shared.newStagedSegment(ctx, 0, ids.MaxSegmentSize)
+	staged, err := shared.newStagedSegment(ctx, &stagingGate{}, 0, ids.MaxSegmentSize)
 	testcheck.RequireNoError(t, err)
 	staged.release()
 	encodedSize := int64(requireValue(segment.NewLayout(ids.MaxSegmentSize)).GetEncodedSize())

@@ -75,7 +75,7 @@ func TestResumedUploadWaitsForTheUplinkAndReplacesItsAgedTicket(t *testing.T) {
 func stageContendedSegment(t *testing.T, cluster *fakeCluster) *segmentMemory {
 	cluster.options.MemoryLimit = 512 << 20
 	shared := cluster.newClient(t).shared
-	staged := requireValue(shared.newStagedSegment(t.Context(), 0, ids.MaxSegmentSize))
+	staged := requireValue(shared.newStagedSegment(t.Context(), &stagingGate{}, 0, ids.MaxSegmentSize))
 	t.Cleanup(staged.release)
 	testcheck.RequireNoError(t, staged.appendData(t.Context(), makeContent(smallObjectSize)))
 	var waiters sync.WaitGroup
@@ -84,7 +84,7 @@ func stageContendedSegment(t *testing.T, cluster *fakeCluster) *segmentMemory {
 		waiters.Go(func() { _, _ = shared.plaintextMemory.Reserve(t.Context(), ids.MaxSegmentSize) })
 	}
 	testcheck.WaitUntil(t, "another upload waits for the memory", staged.reservation.IsContended)
-	return &segmentMemory{staged: staged}
+	return &segmentMemory{staged: staged, gate: &stagingGate{}}
 }
 
 func TestOutageSpillsASegmentWhoseMemoryIsContended(t *testing.T) {

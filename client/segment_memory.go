@@ -37,6 +37,9 @@ func (reservation pieceReservation) release() { reservation.shrink(0) }
 // segmentMemory is the memory that a complete segment needs before it is encoded.
 type segmentMemory struct {
 	staged *stagedSegment
+	// gate counts the segment while isSuspended is set.
+	gate        *stagingGate
+	isSuspended bool
 	// pieces is nil while it is not reserved.
 	pieces *pieceReservation
 	// hasFailedSpill keeps the repeated reports of an outage from writing to a full disk again.
@@ -46,8 +49,12 @@ type segmentMemory struct {
 // reserveMemory waits for the part of the memory that the segment does not hold.
 func (memory *segmentMemory) reserveMemory(ctx context.Context) error {
 	staged := memory.staged
-	if err := staged.moveToMemory(ctx, staged.size); err != nil || memory.pieces != nil {
+	if err := staged.moveToMemory(ctx, staged.size); err != nil {
 		return err
+	}
+	memory.endSuspension()
+	if memory.pieces != nil {
+		return nil
 	}
 	layout, err := segment.NewLayout(staged.size)
 	if err != nil {
@@ -63,7 +70,11 @@ func (memory *segmentMemory) reserveMemory(ctx context.Context) error {
 // yieldMemory runs pause without the memory for which other uploads wait.
 func (memory *segmentMemory) yieldMemory(ctx context.Context, pause func() error) error {
 	staged := memory.staged
-	isSpilled := staged.buffer != nil && staged.reservation.IsContended() && staged.moveToSpillFile(ctx)
+	isSpilled := false
+	if staged.buffer != nil && staged.reservation.IsContended() {
+		memory.beginSuspension()
+		isSpilled = staged.moveToSpillFile(ctx)
+	}
 	// Memory for pieces is never held during a wait for that of the plaintext.
 	if isSpilled || memory.pieces != nil && memory.pieces.memory.IsContended() {
 		memory.releasePieces()
@@ -72,6 +83,22 @@ func (memory *segmentMemory) yieldMemory(ctx context.Context, pause func() error
 		return err
 	}
 	return memory.reserveMemory(ctx)
+}
+
+// beginSuspension precedes the release of any memory, so that the same upload cannot take it. It is idempotent.
+func (memory *segmentMemory) beginSuspension() {
+	if !memory.isSuspended {
+		memory.isSuspended = true
+		memory.gate.addSuspendedSegment()
+	}
+}
+
+// endSuspension is idempotent.
+func (memory *segmentMemory) endSuspension() {
+	if memory.isSuspended {
+		memory.isSuspended = false
+		memory.gate.removeSuspendedSegment()
+	}
 }
 
 func (memory *segmentMemory) releasePieces() {
@@ -83,6 +110,7 @@ func (memory *segmentMemory) releasePieces() {
 
 // releaseForOutage releases what other uploads need while this one waits for an unavailable shard.
 func (memory *segmentMemory) releaseForOutage(ctx context.Context) {
+	memory.beginSuspension()
 	memory.releasePieces()
 	if staged := memory.staged; !memory.hasFailedSpill && staged.buffer != nil && staged.reservation.IsContended() {
 		memory.hasFailedSpill = !staged.moveToSpillFile(ctx)

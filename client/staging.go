@@ -26,10 +26,14 @@ const (
 // its size never depends on the memory that other uploads leave. It is not safe for concurrent use.
 type stagedSegment struct {
 	shared *sharedState
+	// gate is that of the upload while the segment receives data, and nil afterwards.
+	gate *stagingGate
 	// offset is the position of the first byte in the content.
 	offset   int64
 	size     int
 	capacity int
+	// minSpillSize is the size up to which a segment in a spill file takes data without waiting for memory.
+	minSpillSize int
 	// measuredFrom is the start of the segment, plus the time that it has waited for memory.
 	measuredFrom time.Time
 
@@ -44,8 +48,18 @@ type stagedSegment struct {
 }
 
 // newStagedSegment starts in a spill file if no memory is free, unless the segment is small.
-func (shared *sharedState) newStagedSegment(ctx context.Context, offset int64, capacity int) (*stagedSegment, error) {
-	staged := &stagedSegment{shared: shared, offset: offset, capacity: capacity, measuredFrom: time.Now()}
+func (shared *sharedState) newStagedSegment(
+	ctx context.Context, gate *stagingGate, offset int64, capacity int,
+) (*stagedSegment, error) {
+	staged := &stagedSegment{
+		shared: shared, gate: gate, offset: offset, capacity: capacity,
+		minSpillSize: minRateSampleSize, measuredFrom: time.Now(),
+	}
+	if gate.isClosed() {
+		if err := staged.waitForGate(ctx); err != nil {
+			return nil, err
+		}
+	}
 	if reservation := shared.plaintextMemory.TryReserve(ctx, bufferpool.GetCapacity(capacity)); reservation != nil {
 		staged.attachMemory(reservation, capacity)
 		return staged, nil
@@ -87,7 +101,12 @@ func (staged *stagedSegment) recordSpillFailure(err error) {
 // appendData takes at most the remaining capacity.
 func (staged *stagedSegment) appendData(ctx context.Context, data []byte) error {
 	staged.blockingSince = time.Time{}
-	if staged.spill != nil && (staged.size < minRateSampleSize || staged.isSlow()) {
+	if staged.spill != nil && staged.size >= staged.minSpillSize && !staged.isSlow() {
+		if err := staged.requestMemory(ctx, staged.capacity); err != nil {
+			return err
+		}
+	}
+	if staged.spill != nil {
 		err := staged.spill.Append(ctx, data)
 		if err == nil {
 			staged.size += len(data)
@@ -110,8 +129,29 @@ func (staged *stagedSegment) isSlow() bool {
 
 // moveToMemory waits for a buffer of capacity bytes, unless the segment has one.
 func (staged *stagedSegment) moveToMemory(ctx context.Context, capacity int) error {
-	if staged.buffer != nil {
-		return nil
+	for staged.buffer == nil {
+		if err := staged.requestMemory(ctx, capacity); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// waitForGate lets half of the segment go to its spill file afterwards. The body would otherwise be blocked for two
+// passes through the queue for memory, that of the suspended segment and its own, and its sender could time out.
+func (staged *stagedSegment) waitForGate(ctx context.Context) error {
+	waitStart := time.Now()
+	err := staged.gate.waitUntilOpen(ctx)
+	staged.measuredFrom = staged.measuredFrom.Add(time.Since(waitStart))
+	staged.minSpillSize = max(minRateSampleSize, staged.capacity/2)
+	return err
+}
+
+// requestMemory moves the segment to a buffer of capacity bytes. If the gate is closed before or after the wait for
+// that memory, it waits for the gate instead, and returns without a buffer.
+func (staged *stagedSegment) requestMemory(ctx context.Context, capacity int) error {
+	if staged.gate.isClosed() {
+		return staged.waitForGate(ctx)
 	}
 	waitStart := time.Now()
 	reservation, err := staged.shared.plaintextMemory.Reserve(ctx, bufferpool.GetCapacity(capacity))
@@ -119,6 +159,10 @@ func (staged *stagedSegment) moveToMemory(ctx context.Context, capacity int) err
 		return err
 	}
 	staged.measuredFrom = staged.measuredFrom.Add(time.Since(waitStart))
+	if staged.gate.isClosed() {
+		reservation.Release()
+		return staged.waitForGate(ctx)
+	}
 	staged.attachMemory(reservation, capacity)
 	if staged.spill == nil {
 		return nil

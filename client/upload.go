@@ -20,6 +20,9 @@ const (
 	// evictionInterval is how often an upload or a download checks whether it must
 	// release its memory.
 	evictionInterval = 250 * time.Millisecond
+	// maxStagedSegments bounds the tickets that one upload requests at once after an outage, when the uplink does
+	// not limit them. It is below the 50 small segments whose calls a link of 2 Mbit/s carries in time.
+	maxStagedSegments = 32
 )
 
 // uploadRequest describes the content of an object or of a part.
@@ -45,6 +48,7 @@ type upload struct {
 	// stagingPermits has an element for each segment that has not been encoded. A segment that waits for its shard or
 	// for the rate limit moves to a spill file, so the memory budget alone would not stop the reading of the body.
 	stagingPermits chan struct{}
+	stagingGate    stagingGate
 
 	// mutex guards the following four fields against spillIfSlow.
 	mutex      sync.Mutex
@@ -161,10 +165,10 @@ func (upload *upload) write(data []byte, isEnd bool) error {
 	return upload.ctx.Err()
 }
 
-// getMaxStagedSegments exceeds the number of segments that plaintextMemory holds, so it delays only an upload
-// that has spilled complete segments.
+// getMaxStagedSegments exceeds the number of large segments that plaintextMemory holds, so it delays only an upload
+// that has small segments or has spilled complete ones.
 func (shared *sharedState) getMaxStagedSegments() int {
-	return int(shared.options.MemoryLimit/8/int64(shared.options.SegmentSize)) + 2
+	return int(min(shared.options.MemoryLimit/8/int64(shared.options.SegmentSize)+2, maxStagedSegments))
 }
 
 // startSegment is called with mutex held.
@@ -179,7 +183,7 @@ func (upload *upload) startSegment(totalSize int64) error {
 	if totalSize != UnknownSize {
 		capacity = int(min(int64(capacity), totalSize-upload.readSize))
 	}
-	staged, err := upload.client.shared.newStagedSegment(upload.ctx, upload.readSize, capacity)
+	staged, err := upload.client.shared.newStagedSegment(upload.ctx, &upload.stagingGate, upload.readSize, capacity)
 	if err != nil {
 		return err
 	}
@@ -209,6 +213,7 @@ func (upload *upload) takeStaged() *stagedSegment {
 	upload.staged = nil
 	if staged != nil {
 		upload.spillTimer.Stop()
+		staged.gate = nil
 	}
 	return staged
 }

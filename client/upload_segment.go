@@ -31,7 +31,8 @@ func (upload *upload) storeSegment(
 ) error {
 	defer staged.release()
 	// The reservation comes first, so that waiting does not consume the ticket's lifetime.
-	memory := segmentMemory{staged: staged}
+	memory := segmentMemory{staged: staged, gate: &upload.stagingGate}
+	defer memory.endSuspension()
 	if err := memory.reserveMemory(upload.ctx); err != nil {
 		return err
 	}

@@ -1,0 +1,20 @@
+# spills-1: concurrent uploads stalled for over 60 s after a short outage
+
+A model that tested the product found it in the fix of [budgets-1](budgets-1-outage-spills-whole-upload.md). A gateway with 1 GiB and an
+uplink of 100 Mbit/s received three PutObject calls of 330 MiB. After a pause of two coordinators for 9 s, 8 of 9 uploads timed out.
+
+**Cause.** Each upload could spill four complete segments, although the account holds one in memory. After the outage, every body
+waited behind all of them in the account's queue for memory.
+
+**Insufficient attempt.** With only the gate below, the uploads succeeded, but bodies stalled for up to 48 s, against 29 s without a pause.
+A body waited for two passes through the queue: that of its spilled segment and that of its next one.
+
+**Fix.** A segment that waits for an unavailable shard, or is spilled for the rate limit, closes its upload's `stagingGate` until it
+continues in memory. Meanwhile the body starts no segment, and returns memory that it is granted. Afterwards up to half of the next
+segment goes to a temporary file, so that the sender makes progress between the two passes.
+
+**Test.** `TestConcurrentUploadsSpillOneSegmentEachWhileTheirShardRefusesThem`, `TestBodyIsReadBetweenASuspensionAndItsNextWaitForMemory`.
+On separate processes, in one run each, three uploads succeeded with a longest stall of 29 s and 195 MiB of temporary files, and four
+uploads of 250 MiB with 37 s and 260 MiB.
+
+**Cost.** An upload no longer fills free memory during an outage. The effect on throughput was not measured.
