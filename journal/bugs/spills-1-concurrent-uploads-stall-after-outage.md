@@ -17,4 +17,10 @@ segment goes to a temporary file, so that the sender makes progress between the 
 On separate processes, in one run each, three uploads succeeded with a longest stall of 29 s and 195 MiB of temporary files, and four
 uploads of 250 MiB with 37 s and 260 MiB.
 
-**Cost.** An upload no longer fills free memory during an outage. The effect on throughput was not measured.
+**Cost.** An upload no longer fills free memory during an outage. Throughput on [emulated links](../../docs/performance.md#transfers-on-emulated-links)
+differs by less than the runs do. These are three alternating runs of 10 s on an idle machine, and they include all other fixes:
+
+| Upload | 7556186 | With the fix |
+|---|---|---|
+| 1 GiB, one stream, median in s | 4.28, 2.48, 2.65 | 2.48, 2.59, 2.68 |
+| 16 parallel 32 MiB objects, MB/s | 596, 713, 712 | 595, 704, 707 |
