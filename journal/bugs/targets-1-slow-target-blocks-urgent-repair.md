@@ -12,7 +12,7 @@ and leaves the backlog in two cases.
 | Case | Pending writes |
 |---|---|
 | The segment has lost health or gained targets, and a new repair would store at least twice the pending pieces | Continue |
-| The segment has a health of 60 and needs no work, and only stragglers without another target remain | Are canceled |
+| The segment has a health of at least 60, meets both thresholds and needs no work, and only stragglers without another target remain | Are canceled |
 
 No message or replicated command changes. The original scenario then lost no object, in one run with two workers and one with one. No segment was
 below the threshold 6 s after the first was urgent.

@@ -15,8 +15,9 @@ const slowTargetNodeCount = 140
 
 // startSlowTargetRepair starts the repair of one segment of initialHealth. The only targets are the aliases up to
 // slowAlias, which does not answer within waitTimeout.
-func startSlowTargetRepair(t *testing.T, initialHealth, slowAlias int) *testCluster {
+func startSlowTargetRepair(t *testing.T, initialHealth, slowAlias int, overrides map[string]string) *testCluster {
 	cluster := startCluster(t, slowTargetNodeCount, 0)
+	cluster.publishView(nil, overrides)
 	cluster.addSegments(1, largeSize, initialHealth)
 	// The put of a piece of this size times out after twice waitTimeout.
 	cluster.nodes[slowAlias].SetBehavior(piecetest.Frozen)
@@ -38,7 +39,7 @@ func (cluster *testCluster) waitForHealth(minHealth int) {
 func TestSlowTargetDoesNotDelayRepairAfterFurtherFailures(t *testing.T) {
 	t.Parallel()
 	const slowAlias = 58
-	cluster := startSlowTargetRepair(t, 45, slowAlias)
+	cluster := startSlowTargetRepair(t, 45, slowAlias, nil)
 	cluster.setFacts(22, fleet.Disqualified)
 	cluster.setRangeFacts(slowAlias+1, slowTargetNodeCount, 0)
 	cluster.waitForHealth(ids.TotalPieces - 1)
@@ -46,6 +47,31 @@ func TestSlowTargetDoesNotDelayRepairAfterFurtherFailures(t *testing.T) {
 
 func TestRepairedSegmentDoesNotWaitForAStraggler(t *testing.T) {
 	t.Parallel()
-	cluster := startSlowTargetRepair(t, 45, 70)
+	cluster := startSlowTargetRepair(t, 45, 70, nil)
 	cluster.waitUntilRepaired()
+}
+
+func TestRepairKeepsTheStragglerOfASegmentThatNeedsIt(t *testing.T) {
+	t.Parallel()
+	// releaseDelay exceeds the time after which a worker may cancel a straggler.
+	const releaseDelay = 8 * time.Second
+	for name, testCase := range map[string]struct {
+		threshold, backgroundThreshold        string
+		initialHealth, slowAlias, failedCount int
+	}{
+		"unrecoverable":          {"52", "0", 35, 41, 12},
+		"below a health of 60":   {"52", "0", 45, 56, 0},
+		"below repair.threshold": {"70", "60", 45, 65, 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			cluster := startSlowTargetRepair(t, testCase.initialHealth, testCase.slowAlias, map[string]string{
+				"repair.threshold": testCase.threshold, "repair.background_threshold": testCase.backgroundThreshold,
+			})
+			cluster.setFacts(testCase.failedCount, fleet.Disqualified)
+			time.Sleep(releaseDelay)
+			cluster.nodes[testCase.slowAlias].SetBehavior(piecetest.Honest)
+			cluster.waitForHealth(testCase.slowAlias - testCase.failedCount)
+		})
+	}
 }

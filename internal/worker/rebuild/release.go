@@ -13,6 +13,8 @@ const (
 	// A job releases its segment to one that can store minReleaseGain times its pending pieces. If the worker's own
 	// link or the bandwidth limit is slow, most pieces are pending, and a second job would only repeat them.
 	minReleaseGain = 2
+	// minCancelHealth is the lowest health at which a job cancels its stragglers, however low the thresholds are.
+	minCancelHealth = 60
 )
 
 // releaseDelayedJobs ends the leases of the repairs whose last writes delay other work. It returns those jobs, whose
@@ -25,7 +27,8 @@ func (group *jobGroup) releaseDelayedJobs(now time.Time) (releasedJobs []*job) {
 		}
 		assessor := group.worker.policies.getAssessor(view).LimitRestoredHealth(job.lease.maxRestoredHealth)
 		assessment := job.assessProgress(assessor)
-		isRepaired := !assessment.Action.IsQueued() && assessment.Counts.Health >= assessor.BackgroundThreshold
+		isRepaired := assessment.Action == ranking.ActionNone &&
+			assessment.Counts.Health >= max(minCancelHealth, assessor.Threshold, assessor.BackgroundThreshold)
 		switch {
 		case job.isPlanObsolete(&assessment):
 			// The writes continue, because they may still end before those of the next job.
