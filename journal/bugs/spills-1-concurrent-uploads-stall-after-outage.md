@@ -17,6 +17,10 @@ segment goes to a temporary file, so that the sender makes progress between the 
 On separate processes, in one run each, three uploads succeeded with a longest stall of 29 s and 195 MiB of temporary files, and four
 uploads of 250 MiB with 37 s and 260 MiB.
 
+**Open.** Those 29 to 37 s are no bound. With a pause of two coordinators for 11 to 12 s, 3 of 18 uploads of 190 to 200 MiB still timed
+out after 60 s without a response, against 6 of 6 before this fix and 1 of 6 with 7556186. Such uploads also time out without a pause
+([staging-1](staging-1-slow-senders-time-out-after-last-byte.md)).
+
 **Cost.** An upload no longer fills free memory during an outage. Throughput on [emulated links](../../docs/performance.md#transfers-on-emulated-links)
 differs by less than the runs do. These are three alternating runs of 10 s on an idle machine, and they include all other fixes:
 
