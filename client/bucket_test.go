@@ -72,7 +72,7 @@ func TestRefusedBucketChangeCannotTakeEffectLater(t *testing.T) {
 			"answered attempt":      {[]error{refusal}, refusal},
 			"expired attempt":       {[]error{ErrUnavailable, refusal, refusal}, refusal},
 			"applied attempt":       {[]error{ErrUnavailable, refusal, nil}, nil},
-			"unanswered repetition": {[]error{ErrUnavailable, refusal, ErrUnavailable, refusal}, ErrUnavailable},
+			"unanswered repetition": {[]error{ErrUnavailable, refusal, ErrUnavailable, refusal, refusal}, refusal},
 			"denied repetition":     {[]error{ErrUnavailable, refusal, ErrUnauthenticated}, ErrUnavailable},
 		} {
 			t.Run(refusal.Error()+"/"+name, func(t *testing.T) {

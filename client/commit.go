@@ -52,6 +52,11 @@ var bucketRefusals = []error{
 // deadlinePollInterval is a quarter of the interval at which the time of an idle group advances.
 const deadlinePollInterval = 250 * time.Millisecond
 
+// refusalTimeoutFactor times MetadataTimeout bounds the waits for the apply deadlines of one bucket
+// change. Each change of the control leader can prolong them. The default result, 45 s, is below
+// the read timeout of S3 clients, and an outage still fails a call after one MetadataTimeout.
+const refusalTimeoutFactor = 3
+
 func isBucketRefusal(err error) bool {
 	return slices.ContainsFunc(bucketRefusals, func(refusal error) bool { return errors.Is(err, refusal) })
 }
@@ -151,19 +156,20 @@ func commitBucketChange[Request, Response any](ctx context.Context, client *Clie
 		return err
 	}
 	err = client.sendWithRenewals(ctx, applyDeadline, send, client.getBucketDeadline)
-	if !attempts.mayHaveApplied || !isBucketRefusal(err) {
-		return response, attempts.explainFailure(err)
-	}
 
-	applyDeadline, err = client.waitForBucketDeadline(ctx, lastSentDeadline)
-	if err != nil {
-		return response, attempts.explainFailure(err)
-	}
-	// The repetition succeeds if one of the expired attempts has taken effect.
-	attempts.mayHaveApplied = false
-	err = client.sendWithRenewals(ctx, applyDeadline, send, client.getBucketDeadline)
-	if !isBucketRefusal(err) {
-		attempts.mayHaveApplied = true // Other errors do not show the result of the expired attempts.
+	waitContext, cancel := context.WithTimeout(ctx, refusalTimeoutFactor*client.shared.options.MetadataTimeout)
+	defer cancel()
+	for attempts.mayHaveApplied && isBucketRefusal(err) {
+		applyDeadline, err = client.waitForBucketDeadline(waitContext, lastSentDeadline)
+		if err != nil {
+			break
+		}
+		// The repetition succeeds if one of the expired attempts has taken effect.
+		attempts.mayHaveApplied = false
+		err = client.sendWithRenewals(ctx, applyDeadline, send, client.getBucketDeadline)
+		if !isBucketRefusal(err) {
+			attempts.mayHaveApplied = true // Other errors do not show the result of the expired attempts.
+		}
 	}
 	return response, attempts.explainFailure(err)
 }
@@ -175,11 +181,8 @@ func (client *Client) getBucketDeadline(ctx context.Context) (int64, error) {
 	return response.GetApplyDeadline(), err
 }
 
-// waitForBucketDeadline returns a new apply deadline once the control time has passed
-// earlierDeadline. It waits for at most MetadataTimeout.
+// waitForBucketDeadline returns a new apply deadline once the control time has passed earlierDeadline.
 func (client *Client) waitForBucketDeadline(ctx context.Context, earlierDeadline int64) (int64, error) {
-	ctx, cancel := context.WithTimeout(ctx, client.shared.options.MetadataTimeout)
-	defer cancel()
 	for {
 		applyDeadline, err := client.getBucketDeadline(ctx)
 		controlTime := applyDeadline - int64(objectlimit.ApplyTimeout)

@@ -8,8 +8,8 @@ but no coordinator stores them. The same held for `ErrBucketExists`, `ErrTooMany
 remaining conclusive error is stored by a shard or depends only on the request.
 
 **Fix.** After an unanswered attempt and such a refusal, the client waits until the control time has passed that attempt's apply deadline,
-and repeats the call once. That succeeds if the attempt was applied. If the wait exceeds `MetadataTimeout`, or the repetition has an
-unanswered attempt too, the error is `ErrUnavailable`. No command or message changes.
+and repeats the call. That succeeds if the attempt was applied. If [the waits time out](refusals-1-rolling-restart-fails-bucket-refusals.md),
+the error is `ErrUnavailable`. No command or message changes.
 
 **Rejected, by analysis.** An immediate `ErrUnavailable` makes an SDK retry, and report the same refusal while the first call can still be
 applied. Stored refusals need a request ID for deletions, feature version 3, and a row for each `CreateBucket` that rclone sends.
