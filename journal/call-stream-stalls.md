@@ -45,7 +45,8 @@ machines and was not measured there. The listeners of nodes and gateways do not 
 | **Probe an idle stream with pending calls, and dial again** | Chosen. The probe is a call of an unknown method, so it takes the whole path and needs no protocol change |
 
 The timeout doubles with each stall within a minute, up to 16 s, so a large message passes a slow link. The client counts checks
-instead of measuring time, so its own pause is no stall.
+instead of measuring time, so its own pause is no stall. The timeout also
+[follows the round trip time](bugs/refusals-2-long-round-trip-counts-as-stall.md).
 
 The stall above cost no error, and that generator's longest upload took 2.3 s. In a later run I discarded all packets of one busy
 connection: no error, and 1.4 s. Workers and Go clients still depend on the keepalive. A gateway's calls outside the stream

@@ -12,5 +12,4 @@ not replace a connection whose round trip is just above 1 s.
 **Test.** `TestDirectCallDetectsAStalledConnection`, `TestSlowDirectCallIsNoStall`, `TestReplyToADirectCallRestartsTheStallTimeout`.
 On separate processes both requests succeed after 1.5 to 1.7 s, behind a proxy that stops forwarding and with dropped packets.
 
-**Cost.** A timer for each direct call of a gateway; not measured. By analysis, above a round trip of about 1.5 s direct calls now
-replace connections until the stall timeout has doubled, as object calls already did.
+**Cost.** A timer for each direct call of a gateway; not measured. The fix caused [refusals-2](refusals-2-long-round-trip-counts-as-stall.md).

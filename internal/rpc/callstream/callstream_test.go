@@ -65,6 +65,8 @@ type fixture struct {
 	service *echoService
 	// sockets receives the client's end of each connection.
 	sockets chan *faultySocket
+	// prepareSocket, if set, runs during each dial.
+	prepareSocket func(*faultySocket)
 }
 
 // faultySocket discards what is written to it once isDiscarding is set.
@@ -113,6 +115,9 @@ func newFixture(t *testing.T) *fixture {
 	dialSocket := func(ctx context.Context, _ string) (net.Conn, error) {
 		connection, err := listener.DialContext(ctx)
 		socket := &faultySocket{Conn: connection}
+		if f.prepareSocket != nil {
+			f.prepareSocket(socket)
+		}
 		f.sockets <- socket
 		return socket, err
 	}

@@ -112,6 +112,7 @@ func (stream *clientStream) removeCall(id uint64) *pendingCall {
 
 // run returns when the stream has failed.
 func (stream *clientStream) run(connection grpc.ClientConnInterface) {
+	startTime := time.Now()
 	exchange, err := callpb.NewCallsClient(connection).Exchange(stream.ctx)
 	if err != nil {
 		stream.fail(err)
@@ -119,7 +120,7 @@ func (stream *clientStream) run(connection grpc.ClientConnInterface) {
 	}
 	var goroutines sync.WaitGroup
 	defer goroutines.Wait()
-	goroutines.Go(stream.detectStall)
+	goroutines.Go(func() { stream.detectStall(time.Since(startTime)) })
 	goroutines.Go(func() {
 		// A failed Send ends the stream, and Recv reports the cause.
 		_ = stream.events.Consume(stream.ctx, func(events []callEvent) error {

@@ -31,27 +31,35 @@ func (stall *stallError) Error() string { return fmt.Sprintf("no reply within %s
 
 // detectStall fails the stream if it stalls, and returns when it has failed. It counts checks
 // instead of measuring time, so that a pause of this process is not a stall.
-func (stream *clientStream) detectStall() {
-	var age, idleDuration time.Duration
+//
+// The timeout is at least two round trips of the last probe. Before the first, it is at least
+// openDuration, which includes two round trips if the connection is new.
+func (stream *clientStream) detectStall(openDuration time.Duration) {
+	var age, ageAtProbe, idleDuration time.Duration
 	var probe *pendingCall
+	latencyTimeout := openDuration
 	poll.RunAtEachTick(stream.ctx, stallCheckInterval, func() {
 		age += stallCheckInterval
-		hasSlowDirectCall := stream.hasSlowDirectCall.Swap(false)
-		if stream.hasNewReply.Swap(false) {
+		if probe != nil && len(probe.reply) > 0 {
+			probe, latencyTimeout = nil, 2*(age-ageAtProbe)
+		}
+		hasCalls := stream.hasSlowDirectCall.Swap(false) || len(stream.permits) > 0
+		hasNewReply := stream.hasNewReply.Swap(false)
+		// The probe stays pending, so a stall is also detected if every caller gives up earlier.
+		// Probes continue while they raise the timeout, so that it falls with the round trip time.
+		needsProbe := (hasCalls && !hasNewReply) || latencyTimeout > minStallTimeout
+		if probe == nil && needsProbe {
+			probe, ageAtProbe = stream.startCall(&callpb.Call{Method: probeMethod}), age
+		}
+		if hasNewReply || probe == nil {
 			idleDuration = 0
 			return
-		}
-		// The probe stays pending, so a stall is also detected if every caller gives up earlier.
-		if probe == nil || len(probe.reply) > 0 {
-			if len(stream.permits) == 0 && !hasSlowDirectCall {
-				return
-			}
-			probe = stream.startCall(&callpb.Call{Method: probeMethod})
 		}
 		timeout := minStallTimeout
 		if age < raisedTimeoutDuration {
 			timeout = stream.initialStallTimeout
 		}
+		timeout = min(max(timeout, latencyTimeout), maxStallTimeout)
 		if idleDuration >= timeout {
 			stream.fail(&stallError{timeout: timeout})
 		}
