@@ -8,6 +8,7 @@
 
 **Fix.** Without a fit successor, it hands over to a member on probation. It then led no group after 20 s, and none of 586 probes failed.
 
-**Cost.** A member on probation can lead again, so its relapse costs one more transfer.
+**Cost.** A member on probation can lead again, so its relapse costs one more transfer. The first fix also applied to a worker's complaint,
+which caused [rollouts-1](rollouts-1-worker-complaint-hands-groups-to-probation.md).
 
 **Test.** `TestUnfitLeaderHandsOverToMembersOnProbation`.

@@ -1,7 +1,6 @@
 package consensus
 
 import (
-	"cmp"
 	"slices"
 
 	"go.etcd.io/raft/v3"
@@ -73,7 +72,10 @@ func (g *group) handOver(peerLoads memberLoads) {
 		})
 	}
 	if successor == nil && n.isCutOffFromCallers() {
-		successor = cmp.Or(g.chooseVoter(peerLoads, n.replacesUnfitLeader), g.chooseSuccessor(peerLoads, n.isOnProbation))
+		successor = g.chooseVoter(peerLoads, n.replacesUnfitLeader)
+	}
+	if successor == nil && n.isCutOffFromGateways() {
+		successor = g.chooseSuccessor(peerLoads, n.isOnProbation)
 	}
 	if successor != nil {
 		peerLoads[successor.Member] += g.getLoad()
@@ -153,6 +155,13 @@ func (n *Node) isCutOffFromCallers() bool {
 	return slices.ContainsFunc(n.judge.ListUnfitReasons(), func(reason *pb.Problem) bool {
 		return reason.Cause == string(fitness.CauseCallerLink)
 	})
+}
+
+// isCutOffFromGateways justifies a successor on probation. A worker's complaint does not: this node still
+// serves the gateways, and a successor that relapses cannot return the group to an unfit member.
+func (n *Node) isCutOffFromGateways() bool {
+	kind, _ := n.findComplaint()
+	return kind == pb.CallerKind_CALLER_KIND_GATEWAY && n.isCutOffFromCallers()
 }
 
 // replacesUnfitLeader also holds for a member that declines leaderships for its disk. A fit member's disk

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/replication/fitness"
 	pb "github.com/nimbara/nimbara/proto/replicationpb"
 )
@@ -26,6 +27,25 @@ func (s *simulation) listDemotedMembers() (names []string) {
 		}
 	}
 	return names
+}
+
+func TestLeaderThatOnlyAWorkerCannotReachHandsNoGroupToMembersOnProbation(t *testing.T) {
+	runFitnessScenario(t, 7, 3, func(s *simulation) {
+		const group = ids.GroupID(1)
+		leader := s.putFollowersOnProbation(group)
+		s.cutWorker("worker-0", leader.name)
+		s.advance(adaptationTimeout)
+		if !leader.hasProblem(fitness.CauseCallerLink) {
+			failf("%s does not report %s", leader.name, fitness.CauseCallerLink)
+		}
+		for _, replica := range s.histories[group].current.state.Configuration.Replicas {
+			s.findMember(replica.Member).degradation.isCutFromGateway = replica.Member != leader.name
+		}
+		s.advance(2 * adaptationTimeout)
+		if actual := s.listLeaders(group)[0].member; actual != leader {
+			failf("%s leads group %s and cannot serve the gateway, expected %s", actual.name, group, leader.name)
+		}
+	})
 }
 
 func TestComplaintsDemoteOnlyAMinority(t *testing.T) {
