@@ -133,7 +133,7 @@ func registerComponents(registrar grpc.ServiceRegistrar, with dependencies) []fu
 	})
 	reconciler := &reconciliation.Server{
 		Groups: host, Control: state, SynchronizeControl: controlServer.Synchronize, Logger: logger,
-		GetSupersedingIncarnation: with.fence.GetSupersedingIncarnation,
+		GetSupersedingIncarnation: with.fence.GetSupersedingIncarnation, AwaitsJoinToken: with.fence.AwaitsJoinToken,
 	}
 	securityService := &security.Service{
 		State: state, Group: host.GetGroup(ids.ControlGroup), Logger: logger,

@@ -9,7 +9,7 @@ awaits a join token. If none answers, the restored coordinators state their addr
 created. A coordinator whose cluster has no member at any of them keeps running: its online nodes cannot have moved there.
 
 The restored coordinators also repeat the command's question twice a second, and admit no node before the first attempt. Once a previous cluster
-with the fleet answers and has no member at a restored address, they refuse nodes until a join token is created or they restart.
+with the fleet answers and has no member at a restored address, they refuse nodes until a join token is created.
 
 **Open.** While it has reached no such cluster, the trial still takes the nodes that were offline since the removal, and they then refuse the live
 cluster. If those are 35 or most of the fleet, a process whose file lists the trial's address follows it too. Coordinators of 7556186 or earlier

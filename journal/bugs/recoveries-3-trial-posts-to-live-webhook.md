@@ -7,6 +7,7 @@
 **Cause.** Delivery read only the stored flag of a trial, and not the verdict of the running coordinator.
 
 **Fix.** Delivery uses `Fence.MayBeTrial`, which also holds until the first verdict. The webhook then received the event once.
+A restart still lost the verdict: see [rollouts-2](rollouts-2-restart-loses-trial-verdict.md).
 
 **Cost.** After an unconfirmed restore, a starting coordinator delays events until its first probes end, at most 2 s.
 

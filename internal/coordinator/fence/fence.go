@@ -58,6 +58,8 @@ type Fence struct {
 
 	// restoreVerdict is a restoreVerdict. It applies only while the incarnation has unconfirmed addresses.
 	restoreVerdict atomic.Int32
+	// storedTrialMarker is the content of trialMarkerFileName at the start, or empty.
+	storedTrialMarker string
 
 	// mutex guards the fields below.
 	mutex sync.Mutex
@@ -81,12 +83,18 @@ func New(config Config) (*Fence, error) {
 	if !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}
+	trialMarker, err := os.ReadFile(filepath.Join(config.DataDirectory, trialMarkerFileName))
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
 	return &Fence{
 		config:        config,
 		supersession:  make(chan error, 1),
 		isOutdated:    map[string]bool{},
 		returnedNodes: map[ids.NodeID]bool{},
 		nodeClaims:    map[ids.NodeID]ids.Incarnation{},
+
+		storedTrialMarker: string(trialMarker),
 	}, nil
 }
 

@@ -4,13 +4,16 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"path/filepath"
 	"slices"
+	"strconv"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc"
 
+	"github.com/nimbara/nimbara/internal/base/atomicfile"
 	"github.com/nimbara/nimbara/internal/base/poll"
 	"github.com/nimbara/nimbara/internal/model/rpcerror"
 	"github.com/nimbara/nimbara/internal/replication"
@@ -21,6 +24,10 @@ import (
 // probeTimeout is the longest time for which a starting coordinator of an unconfirmed restore refuses nodes.
 const probeTimeout = 2 * time.Second
 
+// trialMarkerFileName is the file that preserves verdictTrial across restarts. It holds the
+// cluster ID, so it does not apply to a later restore.
+const trialMarkerFileName = "TRIAL"
+
 // restoreVerdict is the result of the comparison that "cluster restore" could not make, because no
 // previous coordinator answered it.
 type restoreVerdict int32
@@ -30,7 +37,7 @@ const (
 	verdictPending restoreVerdict = iota
 	// verdictAccepted holds while no live cluster has contradicted the restore.
 	verdictAccepted
-	// verdictTrial holds until a join token is created or the process ends, so also in an outage of the live cluster.
+	// verdictTrial holds until a join token is created, so also in an outage of the live cluster.
 	verdictTrial
 )
 
@@ -61,13 +68,18 @@ func (fence *Fence) ProbePredecessors(ctx context.Context, logger *slog.Logger) 
 		if len(fence.config.State.GetIncarnationRecord().GetUnconfirmedAddresses()) == 0 || fence.AwaitsJoinToken() {
 			return
 		}
-		verdict := verdictAccepted
-		if fence.findLiveCluster(ctx) {
-			verdict = verdictTrial
-			logger.Warn("refusing nodes until a join token is created, because the previous cluster " +
-				"still has its nodes and has no member at a restored address")
+		marker := strconv.FormatUint(fence.config.GetClusterID(), 10)
+		if marker != fence.storedTrialMarker && !fence.findLiveCluster(ctx) {
+			fence.restoreVerdict.Store(int32(verdictAccepted))
+			return
 		}
-		fence.restoreVerdict.Store(int32(verdict))
+		fence.restoreVerdict.Store(int32(verdictTrial))
+		markerPath := filepath.Join(fence.config.DataDirectory, trialMarkerFileName)
+		if err := atomicfile.Write(markerPath, []byte(marker)); err != nil {
+			logger.Error("writing the trial marker failed", "path", markerPath, "error", err)
+		}
+		logger.Warn("refusing nodes until a join token is created, because the previous cluster " +
+			"had its nodes after the restore, and no member at a restored address")
 	})
 	return nil
 }

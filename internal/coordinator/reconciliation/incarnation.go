@@ -3,6 +3,8 @@ package reconciliation
 import (
 	"context"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/nimbara/nimbara/internal/coordinator/control"
 	"github.com/nimbara/nimbara/internal/model/clustertime"
 	"github.com/nimbara/nimbara/internal/model/ids"
@@ -23,7 +25,10 @@ func (server *Server) GetProgress(ctx context.Context, _ *restorepb.GetProgressR
 	group := server.Groups.GetGroup(ids.ControlGroup)
 	err := group.Read(ctx, func(kv.Reader, clustertime.Time) error {
 		progress.FeatureVersion = group.GetFeatureVersion()
-		progress.Incarnation = server.Control.GetIncarnationRecord()
+		progress.Incarnation = proto.CloneOf(server.Control.GetIncarnationRecord())
+		if progress.Incarnation != nil { // The stored flag omits a trial that was recognized after its start.
+			progress.Incarnation.AwaitsJoinToken = server.AwaitsJoinToken()
+		}
 		for _, alias := range server.Control.ListUnlistedNodes() {
 			progress.UnlistedAliases = append(progress.UnlistedAliases, uint32(alias))
 		}

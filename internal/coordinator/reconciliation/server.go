@@ -36,6 +36,8 @@ type Server struct {
 	Control *control.State
 	// SynchronizeControl returns once Control has every command that was acknowledged before the call.
 	SynchronizeControl func(ctx context.Context) error
+	// AwaitsJoinToken is that of fence.Fence.
+	AwaitsJoinToken func() bool
 	// GetSupersedingIncarnation is that of fence.Fence.
 	GetSupersedingIncarnation func() ids.Incarnation
 	Logger                    *slog.Logger
