@@ -10,8 +10,8 @@ About a third of all PUTs returned 503 until the next fleet epoch.
 **Fix.** Below feature version 3, a fleet delta has exactly the rules of 7556186 (`Selector.WithRulesOf`), and uploads
 [select by them](recoveries-2-upgrade-refuses-uploads.md). There was no failed attempt.
 
-**Cost.** The new placement rules protect uploads only after the last coordinator is upgraded. Until then, the checker of an upgraded coordinator still ranks
-segments by the new rules, which the shards do not have. The effect of that on repair was not measured.
+**Cost.** The new placement rules protect uploads only after the last coordinator is upgraded. The fix left repair with the new rules, which caused
+[rollouts-3](rollouts-3-rejected-repairs.md).
 
 **Test.** `TestFleetDeltaOfVersion2HasTheRulesOfItsRelease` fails without the fix. On separate processes, none of the finder's PUTs failed with it.
 In 91,383 random fleets, the rules were equal to those that the placement package of 7556186 derives.

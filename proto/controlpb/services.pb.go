@@ -638,9 +638,11 @@ type WatchFleetResponse struct {
 	// The accepted root keys by order.Generation.
 	OrderRootKeys map[uint32][]byte `protobuf:"bytes,7,rep,name=order_root_keys,json=orderRootKeys,proto3" json:"order_root_keys,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// The control index at which order_root_keys held.
-	AppliedIndex  uint64 `protobuf:"varint,8,opt,name=applied_index,json=appliedIndex,proto3" json:"applied_index,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	AppliedIndex uint64 `protobuf:"varint,8,opt,name=applied_index,json=appliedIndex,proto3" json:"applied_index,omitempty"`
+	// The feature version of the control group. Releases below version 3 send 0.
+	FeatureVersion uint32 `protobuf:"varint,9,opt,name=feature_version,json=featureVersion,proto3" json:"feature_version,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *WatchFleetResponse) Reset() {
@@ -725,6 +727,13 @@ func (x *WatchFleetResponse) GetOrderRootKeys() map[uint32][]byte {
 func (x *WatchFleetResponse) GetAppliedIndex() uint64 {
 	if x != nil {
 		return x.AppliedIndex
+	}
+	return 0
+}
+
+func (x *WatchFleetResponse) GetFeatureVersion() uint32 {
+	if x != nil {
+		return x.FeatureVersion
 	}
 	return 0
 }
@@ -1242,7 +1251,7 @@ const file_controlpb_services_proto_rawDesc = "" +
 	"\x11WatchFleetRequest\x12\x1f\n" +
 	"\vsince_epoch\x18\x01 \x01(\x04R\n" +
 	"sinceEpoch\x12\x19\n" +
-	"\bmax_wait\x18\x02 \x01(\x03R\amaxWait\"\xb8\x04\n" +
+	"\bmax_wait\x18\x02 \x01(\x03R\amaxWait\"\xe1\x04\n" +
 	"\x12WatchFleetResponse\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x124\n" +
 	"\x05nodes\x18\x02 \x03(\v2\x1e.nimbara.control.v1.NodeRecordR\x05nodes\x12P\n" +
@@ -1251,7 +1260,8 @@ const file_controlpb_services_proto_rawDesc = "" +
 	"\x0eorder_root_key\x18\x05 \x01(\fR\forderRootKey\x124\n" +
 	"\aregions\x18\x06 \x03(\v2\x1a.nimbara.control.v1.RegionR\aregions\x12a\n" +
 	"\x0forder_root_keys\x18\a \x03(\v29.nimbara.control.v1.WatchFleetResponse.OrderRootKeysEntryR\rorderRootKeys\x12#\n" +
-	"\rapplied_index\x18\b \x01(\x04R\fappliedIndex\x1a;\n" +
+	"\rapplied_index\x18\b \x01(\x04R\fappliedIndex\x12'\n" +
+	"\x0ffeature_version\x18\t \x01(\rR\x0efeatureVersion\x1a;\n" +
 	"\rSettingsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1a@\n" +

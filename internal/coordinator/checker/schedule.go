@@ -40,7 +40,7 @@ func getSettlingDuration(values settings.Values) time.Duration {
 }
 
 func isSameAssessor(before, after *ranking.Assessor) bool {
-	return before != nil && before.GetView().Nodes == after.GetView().Nodes && before.Policy == after.Policy
+	return hasView(before, after.GetView()) && before.Policy == after.Policy
 }
 
 func compareAssessors(before, after *ranking.Assessor) fleetChange {

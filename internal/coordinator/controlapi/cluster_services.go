@@ -70,6 +70,7 @@ func (service fleetService) WatchFleet(
 	response := &controlpb.WatchFleetResponse{
 		Epoch: uint64(view.Nodes.GetEpoch()), Settings: view.Settings.GetOverridesOf(feature.GetCallerVersion(ctx)),
 		ControlTime: int64(service.replica.group.GetTime()), Regions: state.ListRegions(),
+		FeatureVersion: service.replica.group.GetFeatureVersion(),
 	}
 	for _, node := range view.Nodes.ListChanges(since) {
 		response.Nodes = append(response.Nodes, controlpb.NewNodeRecord(&node))

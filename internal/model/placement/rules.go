@@ -52,7 +52,14 @@ type Rules struct {
 
 // NewRules derives the rules from view. It is deterministic and visits every
 // node, so callers keep the result until the view changes.
-func NewRules(view fleet.View) Rules { return newTopology(view).deriveRules(view.Settings) }
+func NewRules(view fleet.View) Rules { return newTopology(view).deriveViewRules(view) }
+
+func (topology *topology) deriveViewRules(view fleet.View) Rules {
+	if view.HasVersion2Rules {
+		return topology.deriveVersion2Rules(view.Settings)
+	}
+	return topology.deriveRules(view.Settings)
+}
 
 func (topology *topology) deriveRules(values settings.Values) Rules {
 	regionCap := topology.findRegionCap(values)

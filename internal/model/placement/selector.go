@@ -112,7 +112,7 @@ type Selector struct {
 // NewSelector returns a selector over all selectable nodes of view.
 func NewSelector(view fleet.View) *Selector {
 	topology := newTopology(view)
-	selector := &Selector{view: view, rules: topology.deriveRules(view.Settings), vettedCount: topology.vettedCount}
+	selector := &Selector{view: view, rules: topology.deriveViewRules(view), vettedCount: topology.vettedCount}
 	selector.version2Rules = topology.deriveVersion2Rules(view.Settings)
 	selector.nodes = make([]*fleet.Node, 0, view.Nodes.GetAliasLimit())
 	seenRegions := map[fleet.RegionID]bool{}

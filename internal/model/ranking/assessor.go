@@ -66,7 +66,7 @@ func NewAssessor(view fleet.View) *Assessor {
 		vettingTargets:       listVettingTargets(view.Nodes, rules),
 		vettedTargets:        vettedTargets[:min(len(vettedTargets), 2*ids.TotalPieces)],
 		vettedMoveTargets:    newVettedMoveTargets(view.Nodes, rules, isBackgroundTarget),
-		regionMoveTargets:    newRegionMoveTargets(view.Nodes, rules, isBackgroundTarget),
+		regionMoveTargets:    newRegionMoveTargets(view, rules, isBackgroundTarget),
 		graceCounters:        newGraceCounters(view, rules),
 		counters:             &sync.Pool{New: func() any { return newCounter(classes, view.Nodes, rules) }},
 	}

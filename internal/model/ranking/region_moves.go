@@ -19,12 +19,14 @@ type regionMoveTargets struct {
 }
 
 // newRegionMoveTargets returns the targets for each region that has enough nodes for most pieces of a settled segment.
+// A shard below feature version 3 rejects every region move.
 func newRegionMoveTargets(
-	nodes *fleet.Table, rules placement.Rules, includes func(*fleet.Node) bool,
+	view fleet.View, rules placement.Rules, includes func(*fleet.Node) bool,
 ) map[fleet.RegionID]*regionMoveTargets {
-	if !rules.HasUncappedRegion() {
+	if !rules.HasUncappedRegion() || view.HasVersion2Rules {
 		return nil
 	}
+	nodes := view.Nodes
 	sizes := map[fleet.RegionID]int{}
 	targetsByRegion := map[fleet.RegionID]*regionMoveTargets{}
 	for node := range nodes.AllNodes() {

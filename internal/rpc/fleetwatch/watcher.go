@@ -16,6 +16,7 @@ import (
 	"github.com/nimbara/nimbara/internal/auth/order"
 	"github.com/nimbara/nimbara/internal/base/poll"
 	"github.com/nimbara/nimbara/internal/model/clustertime"
+	"github.com/nimbara/nimbara/internal/model/feature"
 	"github.com/nimbara/nimbara/internal/model/fleet"
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/model/rpcerror"
@@ -212,7 +213,9 @@ func (watcher *Watcher) applyChanges(response *controlpb.WatchFleetResponse, inc
 		watcher.controlTime = clustertime.Time(response.ControlTime)
 		watcher.receivedAt = time.Now()
 	}
-	if epoch <= currentEpoch {
+	// The feature version rises without an epoch, and never falls within an incarnation.
+	hasVersion2Rules := response.FeatureVersion < feature.Version3 && (currentEpoch == 0 || watcher.view.HasVersion2Rules)
+	if epoch < currentEpoch || (epoch == currentEpoch && hasVersion2Rules == watcher.view.HasVersion2Rules) {
 		return nil
 	}
 	values, err := settings.Values{}.WithOverrides(response.Settings)
@@ -228,7 +231,9 @@ func (watcher *Watcher) applyChanges(response *controlpb.WatchFleetResponse, inc
 		watcher.regionNames[fleet.RegionID(region.Id)] = region.Name
 	}
 	watcher.incarnation = incarnation
-	watcher.view = fleet.View{Nodes: baseTable.WithChanges(epoch, nodes), Settings: values}
+	watcher.view = fleet.View{
+		Nodes: baseTable.WithChanges(epoch, nodes), Settings: values, HasVersion2Rules: hasVersion2Rules,
+	}
 	close(watcher.changed)
 	watcher.changed = make(chan struct{})
 	return nil
