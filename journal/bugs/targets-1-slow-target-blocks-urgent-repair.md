@@ -25,5 +25,5 @@ only stragglers would read 29 pieces again for a segment that needs the slow tar
 
 **Cost.** A repair can end with fewer pieces, but at least 60, and a slow node receives fewer. A released job's pending pieces may be written twice.
 
-**Limits.** The worker sees changes of nodes, but not slots that an audit marks lost during the job. A job whose segment needs the slow target
-still counts toward the backlog of its class. Neither case was measured.
+**Limits.** The worker sees changes of nodes, but not slots that an audit marks lost during the job. That case was not measured.
+stragglers-1 to stragglers-3 correct and extend this fix.

@@ -68,10 +68,27 @@ func TestRepairKeepsTheStragglerOfASegmentThatNeedsIt(t *testing.T) {
 			cluster := startSlowTargetRepair(t, testCase.initialHealth, testCase.slowAlias, map[string]string{
 				"repair.threshold": testCase.threshold, "repair.background_threshold": testCase.backgroundThreshold,
 			})
-			cluster.setFacts(testCase.failedCount, fleet.Disqualified)
+			cluster.setFacts(testCase.failedCount, fleet.Offline)
 			time.Sleep(releaseDelay)
 			cluster.nodes[testCase.slowAlias].SetBehavior(piecetest.Honest)
 			cluster.waitForHealth(testCase.slowAlias - testCase.failedCount)
 		})
 	}
+}
+
+func TestUrgentRepairWithManySlowTargetsUsesNewTargets(t *testing.T) {
+	t.Parallel()
+	// A new job would store less than twice the pending pieces, so the first one keeps the segment.
+	const initialHealth, lastSlowAlias, newTargetCount = 35, 43, 5
+	// stallDelay exceeds the time after which the worker looks for other targets of a stalled write.
+	const stallDelay = 20 * time.Second
+	cluster := startCluster(t, slowTargetNodeCount, 0)
+	cluster.addSegments(1, largeSize, initialHealth)
+	cluster.setBehavior(initialHealth+1, lastSlowAlias, piecetest.Frozen)
+	cluster.setRangeFacts(lastSlowAlias+1, slowTargetNodeCount, fleet.Full)
+	cluster.startWorkerWithPool(piecerpc.PoolConfig{StallTimeout: time.Hour})
+	cluster.waitUntil("the worker has read pieces", func(sum totals) bool { return sum.bytesRead > 0 })
+	time.Sleep(stallDelay)
+	cluster.setRangeFacts(lastSlowAlias+1, lastSlowAlias+newTargetCount, 0)
+	cluster.waitForHealth(initialHealth + newTargetCount)
 }

@@ -89,6 +89,8 @@ type job struct {
 	writingSince time.Time
 	// isReleased is set once an unfinished job has left its lease and its backlog.
 	isReleased bool
+	// requestedTargetCount is the number of gained targets that requestGainedTargets has handled.
+	requestedTargetCount int
 	// endedReads have not been processed. They own the memory of the inputs.
 	endedReads []*transfer.Read
 	// rebuilder is set from the first range of phaseRebuilding to the last.

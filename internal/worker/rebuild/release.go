@@ -1,8 +1,11 @@
 package rebuild
 
 import (
+	"cmp"
+	"slices"
 	"time"
 
+	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/model/ranking"
 	"github.com/nimbara/nimbara/internal/model/record"
 )
@@ -18,10 +21,12 @@ const (
 )
 
 // releaseDelayedJobs ends the leases of the repairs whose last writes delay other work. It returns those jobs, whose
-// results the caller must commit. A shard revokes the lease of a move itself.
+// results the caller must commit. A shard revokes the lease of a move itself. A repair that keeps its lease may get
+// unsent outputs.
 func (group *jobGroup) releaseDelayedJobs(now time.Time) (releasedJobs []*job) {
 	view, _ := group.worker.Fleet.GetView()
 	for _, job := range group.jobs {
+		group.removeEndedTransfers(job, now)
 		if !job.isReleasable(now) || group.isCommitting(job.lease) {
 			continue
 		}
@@ -38,6 +43,9 @@ func (group *jobGroup) releaseDelayedJobs(now time.Time) (releasedJobs []*job) {
 				group.session.CancelWrite(write)
 			}
 		default:
+			if job.requestGainedTargets(&assessment) {
+				group.writableJobs[job] = struct{}{}
+			}
 			continue
 		}
 		job.isReleased = true
@@ -49,6 +57,46 @@ func (group *jobGroup) releaseDelayedJobs(now time.Time) (releasedJobs []*job) {
 		releasedJobs = append(releasedJobs, job)
 	}
 	return releasedJobs
+}
+
+// removeEndedTransfers leaves only the pending pieces of an injured segment in the backlog once all are stragglers.
+// The backlog would otherwise admit segments at the rate of the slowest target. The backlogs of moves and of background
+// work also bound their memory, so they keep whole jobs.
+func (group *jobGroup) removeEndedTransfers(job *job, now time.Time) {
+	isInjured := job.class == classUrgent || job.class == classNormal
+	if !isInjured || job.isReleased || job.phase != phaseWriting || !job.hasOnlyStragglers() {
+		return
+	}
+	endedBytes := job.transferBytes - int64(job.countOutputs(outputSent))*int64(job.layout.PieceLength)
+	job.transferBytes -= endedBytes
+	group.backlog.removeWork(ranking.Load{ByteCount: endedBytes}, endedBytes, now)
+}
+
+// requestGainedTargets marks one pending output of an urgent segment as unsent for each target that the segment has
+// gained since the job's plan, and reports whether it has marked any. The first receipt of a piece cancels its other
+// writes. A session reports a straggler only once, and only if it has stalled or most other writes have ended.
+func (job *job) requestGainedTargets(assessment *ranking.Assessment) bool {
+	// The TargetCount of a fleet with ample targets does not fall with each stored piece.
+	if assessment.Priority != ranking.PriorityUrgent || job.plan.TargetCount >= ids.TotalPieces {
+		return false
+	}
+	gainedCount := assessment.TargetCount + job.countOutputs(outputStored) - job.plan.TargetCount
+	if gainedCount <= job.requestedTargetCount {
+		return false
+	}
+	var pending []*output
+	for output := range job.allOutputs {
+		if output.state == outputSent {
+			pending = append(pending, output)
+		}
+	}
+	slices.SortFunc(pending, func(left, right *output) int { return cmp.Compare(left.writeCount, right.writeCount) })
+	for _, output := range pending[:min(len(pending), gainedCount-job.requestedTargetCount)] {
+		output.state = outputUnsent
+		output.target = nil
+	}
+	job.requestedTargetCount = gainedCount
+	return len(pending) > 0
 }
 
 func (job *job) isReleasable(now time.Time) bool {

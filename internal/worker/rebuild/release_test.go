@@ -2,7 +2,10 @@ package rebuild
 
 import (
 	"testing"
+	"time"
 
+	"github.com/nimbara/nimbara/internal/model/fleet"
+	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/model/ranking"
 )
 
@@ -37,6 +40,57 @@ func TestPlanIsObsoleteOnlyIfAChangeLetsANewJobRestoreMuchMore(t *testing.T) {
 		}
 		if isObsolete := job.isPlanObsolete(&testCase.current); isObsolete != testCase.isExpectedObsolete {
 			t.Errorf("%s: isPlanObsolete returned %t, expected %t", testCase.name, isObsolete, testCase.isExpectedObsolete)
+		}
+	}
+}
+
+type emptyFleet struct{}
+
+func (emptyFleet) GetView() (fleet.View, <-chan struct{}) { return fleet.View{}, nil }
+
+func TestBacklogOmitsTheEndedTransfersOfAJobWithOnlyStragglers(t *testing.T) {
+	const pieceLength = 1000
+	repair := &job{phase: phaseRebuilding, outputs: make([]output, 3)}
+	repair.plan.Action = ranking.ActionRepair
+	repair.layout.PieceLength = pieceLength
+	group := &jobGroup{worker: &Worker{Config: Config{Fleet: emptyFleet{}}}, backlog: &backlog{}, jobs: []*job{repair}}
+	group.accountJobs()
+	repair.phase = phaseWriting
+	repair.writingSince = time.Now()
+	checkBacklog := func(expectedPieceCount int64) {
+		t.Helper()
+		group.releaseDelayedJobs(repair.writingSince)
+		expected := ranking.Load{SegmentCount: 1, ByteCount: expectedPieceCount * pieceLength}
+		if group.backlog.unfinished != expected || repair.transferBytes != expected.ByteCount {
+			t.Fatalf("backlog is %+v and transferBytes %d, expected %+v",
+				group.backlog.unfinished, repair.transferBytes, expected)
+		}
+	}
+	repair.outputs = []output{{state: outputStored}, {state: outputSent, target: &fleet.Node{}}, {state: outputSent}}
+	checkBacklog(ids.RequiredPieces + 3)
+	repair.outputs[1].state = outputStored
+	checkBacklog(1)
+	checkBacklog(1)
+}
+
+func TestEachGainedTargetOfAnUrgentSegmentCausesOneDuplicateWrite(t *testing.T) {
+	for _, testCase := range []struct {
+		name                                      string
+		priority                                  ranking.Priority
+		plannedCount, currentCount, expectedCount int
+	}{
+		{"gained targets", ranking.PriorityUrgent, 4, 5, 2},
+		{"no change", ranking.PriorityUrgent, 4, 3, 0},
+		{"ample targets", ranking.PriorityUrgent, ids.TotalPieces, ids.TotalPieces, 0},
+		{"not urgent", ranking.PriorityNormal, 4, 5, 0},
+	} {
+		job := &job{outputs: []output{{state: outputStored}, {state: outputSent}, {state: outputSent}, {state: outputSent}}}
+		job.plan.TargetCount = testCase.plannedCount
+		for range 2 {
+			job.requestGainedTargets(&ranking.Assessment{Priority: testCase.priority, TargetCount: testCase.currentCount})
+		}
+		if unsentCount := job.countOutputs(outputUnsent); unsentCount != testCase.expectedCount {
+			t.Errorf("%s: %d outputs are unsent, expected %d", testCase.name, unsentCount, testCase.expectedCount)
 		}
 	}
 }
