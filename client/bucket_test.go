@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"errors"
+	"slices"
 	"testing"
 	"time"
 
@@ -107,5 +108,19 @@ func TestRefusedBucketChangeIsUnavailableWhileControlTimeIsStopped(t *testing.T)
 	err := cluster.newClient(t).DeleteBucket(newTestContext(t), testBucket)
 	if !errors.Is(err, ErrUnavailable) || errors.Is(err, ErrBucketNotEmpty) {
 		t.Errorf("DeleteBucket returned %v, expected only %v", err, ErrUnavailable)
+	}
+}
+
+func TestRepetitionsOfARefusedBucketChangeShareOneTimeout(t *testing.T) {
+	cluster := startFakeCluster(t, 0)
+	cluster.runLocked(func() {
+		cluster.options.MetadataTimeout = time.Second
+		// Each repetition waits for one deadlinePollInterval, so the final success is 10 s away.
+		cluster.bucketChanges.timeStep = objectlimit.ApplyTimeout
+		cluster.bucketChanges.replies = append(slices.Repeat([]error{ErrUnavailable, ErrBucketNotEmpty}, 40), nil)
+	})
+	err := cluster.newClient(t).DeleteBucket(newTestContext(t), testBucket)
+	if !errors.Is(err, ErrUnavailable) {
+		t.Errorf("DeleteBucket returned %v, expected %v", err, ErrUnavailable)
 	}
 }

@@ -11,4 +11,4 @@ link with that round trip to the coordinators, a gateway answered `ListBuckets` 
 requests failed at round trips of 2.1, 2.6 and 3 s.
 
 **Cost.** A link with a round trip of about 0.5 s or more is probed continuously, and its stalls are detected later. A sudden rise to
-3 s still replaces the connection once, and that request took 10.5 s.
+3 s still replaces the connection once, and that request took 10.5 s. At 2 s, a request with a stall took 11.4 s instead of 8.5.
