@@ -144,6 +144,22 @@ func TestRestoreAtNewAddressesIsHiddenFromEarlierRouters(t *testing.T) {
 	testcheck.RequireNoError(t, fence.CheckTopologyRequest(ctx))
 }
 
+func TestUnconfirmedRestoreWithoutNodesIsHiddenFromEarlierRouters(t *testing.T) {
+	bug := testcheck.KnownBug{Name: "verdicts-1", Symptom: errors.New("feature version 2 received the topology")}
+	testcheck.ExpectFailure(t, bug, func() error {
+		fence, group := newTestFence(t)
+		joinNodes(t, group, 1)
+		group.AdvanceTime(1)
+		startIncarnation(t, group, &restorepb.Incarnation{Number: 7, UnconfirmedAddresses: []string{memberAddress}})
+		fence.restoreVerdict.Store(int32(verdictAccepted))
+		ctx := metadata.NewIncomingContext(t.Context(), metadata.Pairs("user-agent", "nimbara/2"))
+		if fence.CheckTopologyRequest(ctx) == nil {
+			return bug.Symptom
+		}
+		return nil
+	})
+}
+
 func TestRestoreAtNewAddressesShowsItsIdentityOnlyToItsMembers(t *testing.T) {
 	fence, group := newTestFence(t)
 	startIncarnation(t, group, &restorepb.Incarnation{Number: 7, AwaitsJoinToken: true})

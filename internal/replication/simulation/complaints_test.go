@@ -1,23 +1,29 @@
 package simulation
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"time"
 
+	"github.com/nimbara/nimbara/internal/base/testcheck"
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/replication/fitness"
 	pb "github.com/nimbara/nimbara/proto/replicationpb"
 )
 
-// cutWorker makes a worker report unreachableMembers to all other members, until the run ends.
 func (s *simulation) cutWorker(name string, unreachableMembers ...string) {
+	s.cutCaller(name, pb.CallerKind_CALLER_KIND_WORKER, unreachableMembers...)
+}
+
+// cutCaller makes a caller report unreachableMembers to all other members, until the run ends.
+func (s *simulation) cutCaller(name string, kind pb.CallerKind, unreachableMembers ...string) {
 	for _, p := range s.listProcesses() {
 		if !slices.Contains(unreachableMembers, p.member.name) {
-			p.run(func() { p.node.RecordCallerReport(name, pb.CallerKind_CALLER_KIND_WORKER, unreachableMembers) })
+			p.run(func() { p.node.RecordCallerReport(name, kind, unreachableMembers) })
 		}
 	}
-	s.schedule(callerReportInterval, func() { s.cutWorker(name, unreachableMembers...) })
+	s.schedule(callerReportInterval, func() { s.cutCaller(name, kind, unreachableMembers...) })
 }
 
 func (s *simulation) listDemotedMembers() (names []string) {
@@ -45,6 +51,42 @@ func TestLeaderThatOnlyAWorkerCannotReachHandsNoGroupToMembersOnProbation(t *tes
 		if actual := s.listLeaders(group)[0].member; actual != leader {
 			failf("%s leads group %s and cannot serve the gateway, expected %s", actual.name, group, leader.name)
 		}
+	})
+}
+
+// Peers of the previous release forward a gateway's complaint without its kind.
+func TestComplaintWithoutAKindHandsGroupsToMembersOnProbation(t *testing.T) {
+	runFitnessScenario(t, 7, 3, func(s *simulation) {
+		leader := s.putFollowersOnProbation(ids.ControlGroup)
+		s.cutCaller("gateway-1", pb.CallerKind_CALLER_KIND_NONE, leader.name)
+		s.waitUntil("the unfit member leads nothing", 2*adaptationTimeout, func() bool {
+			return leader.countLedGroups() == 0
+		})
+	})
+}
+
+func TestGroupReturnsToTheMemberThatMostGatewaysReach(t *testing.T) {
+	bug := testcheck.KnownBug{Name: "verdicts-3", Symptom: errors.New("the leader serves the fewest gateways")}
+	testcheck.ExpectFailure(t, bug, func() (err error) {
+		runFitnessScenario(t, 7, 3, func(s *simulation) {
+			const group = ids.GroupID(1)
+			leader := s.putFollowersOnProbation(group)
+			s.cutCaller("gateway-1", pb.CallerKind_CALLER_KIND_GATEWAY, leader.name)
+			s.advance(adaptationTimeout)
+			var followerNames []string
+			for _, replica := range s.histories[group].current.state.Configuration.Replicas {
+				if replica.Member != leader.name {
+					followerNames = append(followerNames, replica.Member)
+				}
+			}
+			s.cutCaller("gateway-2", pb.CallerKind_CALLER_KIND_GATEWAY, followerNames...)
+			s.cutCaller("gateway-3", pb.CallerKind_CALLER_KIND_GATEWAY, followerNames...)
+			s.advance(2 * adaptationTimeout)
+			if s.listLeaders(group)[0].member != leader {
+				err = bug.Symptom
+			}
+		})
+		return err
 	})
 }
 
