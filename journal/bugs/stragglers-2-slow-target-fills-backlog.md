@@ -12,4 +12,5 @@ bytes. The original scenario then lost no object, in two runs.
 
 **Cost.** More pieces wait for a slow target in the worker's memory.
 
-**Limit.** Those jobs still count toward the memory budget and the 8,192 jobs of a backlog. A repair that reaches either was not measured.
+**Limit.** Those jobs still count toward the 8,192 jobs of a backlog. A repair that reaches them was not measured. duplicates-1 and
+duplicates-2 extend and correct this fix.

@@ -1,6 +1,7 @@
 package repair_test
 
 import (
+	"errors"
 	"testing"
 	"time"
 
@@ -91,4 +92,62 @@ func TestUrgentRepairWithManySlowTargetsUsesNewTargets(t *testing.T) {
 	time.Sleep(stallDelay)
 	cluster.setRangeFacts(lastSlowAlias+1, lastSlowAlias+newTargetCount, 0)
 	cluster.waitForHealth(initialHealth + newTargetCount)
+}
+
+var errUrgentRepairIsBlocked = errors.New("the segment of the lowest health gained no piece")
+
+// fillMemoryWithStragglers fills most of the worker's memory with pieces for frozen targets, from repairs that also
+// have fastTargetCount other targets.
+func fillMemoryWithStragglers(t *testing.T, fastTargetCount int) *testCluster {
+	const lastFastAlias, lastSlowAlias, segmentCount = 40, 44, 18
+	cluster := startCluster(t, slowTargetNodeCount, 0)
+	// The last job fits beside the stragglers of the others, and that of repairLargerSegment does not.
+	cluster.workerMemoryBudget = 4 * largeSize
+	cluster.addSegments(segmentCount, largeSize, lastFastAlias-fastTargetCount)
+	cluster.setBehavior(lastFastAlias+1, lastSlowAlias, piecetest.Frozen)
+	cluster.setRangeFacts(lastSlowAlias+1, slowTargetNodeCount, fleet.Full)
+	cluster.startWorkerWithPool(piecerpc.PoolConfig{StallTimeout: time.Hour})
+	cluster.waitUntil("the worker has read every segment", func(sum totals) bool {
+		return sum.bytesRead >= segmentCount*largeSize
+	})
+	return cluster
+}
+
+// repairLargerSegment adds a segment of the lowest health, which has fast targets, and waits until it gains a piece.
+func (cluster *testCluster) repairLargerSegment() error {
+	const lowestHealth = 35
+	// repairTimeout is far below the timeout of a put to a frozen target.
+	const repairTimeout = 30 * time.Second
+	cluster.addSegments(1, largeSize*7/4, lowestHealth)
+	for deadline := time.Now().Add(repairTimeout); time.Now().Before(deadline); time.Sleep(100 * time.Millisecond) {
+		health, err := cluster.verifySegment(cluster.uploads[len(cluster.uploads)-1])
+		if err != nil || health > lowestHealth {
+			return err
+		}
+	}
+	return errUrgentRepairIsBlocked
+}
+
+func TestUrgentRepairPreemptsTheStragglersOfHealthierSegments(t *testing.T) {
+	t.Parallel()
+	testcheck.RequireNoError(t, fillMemoryWithStragglers(t, 4).repairLargerSegment())
+}
+
+func TestUrgentRepairPreemptsTheStragglersOfReleasedSegments(t *testing.T) {
+	t.Parallel()
+	// stallDelay exceeds the time after which the worker looks for other targets of a stalled write.
+	const stallDelay = 20 * time.Second
+	cluster := fillMemoryWithStragglers(t, 4)
+	time.Sleep(stallDelay)
+	// The new jobs must not select the frozen targets.
+	cluster.setRangeFacts(41, 44, fleet.Full)
+	cluster.setRangeFacts(45, 60, 0)
+	cluster.waitUntil("new jobs have used the gained targets", func(sum totals) bool { return sum.belowThreshold == 0 })
+	testcheck.RequireNoError(t, cluster.repairLargerSegment())
+}
+
+func TestRepairsWithOnlySlowTargetsDoNotBlockUrgentRepair(t *testing.T) {
+	t.Parallel()
+	bug := testcheck.KnownBug{Name: "duplicates-3", Symptom: errUrgentRepairIsBlocked}
+	testcheck.ExpectFailure(t, bug, fillMemoryWithStragglers(t, 0).repairLargerSegment)
 }

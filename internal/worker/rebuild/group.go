@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/nimbara/nimbara/internal/model/bandwidth"
@@ -22,8 +23,8 @@ const (
 	partialCommitInterval = time.Second
 )
 
-// jobGroup runs jobs of one class in one transfer session. Only promoteIfUrgent may be called
-// concurrently with runJobs.
+// jobGroup runs jobs of one class in one transfer session. Only promoteIfUrgent, isUrgent and urgentHealth
+// may be used concurrently with runJobs.
 type jobGroup struct {
 	worker  *Worker
 	batch   *batch
@@ -36,6 +37,8 @@ type jobGroup struct {
 	// nonUrgentContext ends with ctx, or when markUrgent is called.
 	nonUrgentContext context.Context
 	markUrgent       context.CancelFunc
+	// urgentHealth is the argument of the last call of promoteJobs. It is valid if isUrgent.
+	urgentHealth atomic.Int64
 	// lastAssessor is that of the last call of promoteIfUrgent.
 	lastAssessor *ranking.Assessor
 	targets      targetSubset
@@ -91,6 +94,7 @@ func newJobGroup(batch *batch, jobs []*job) *jobGroup {
 func (group *jobGroup) isUrgent() bool { return group.nonUrgentContext.Err() != nil }
 
 func (group *jobGroup) promoteJobs(lowestHealth int) {
+	group.urgentHealth.Store(int64(lowestHealth))
 	group.session.Promote(lowestHealth)
 	group.markUrgent()
 }
@@ -126,7 +130,11 @@ func (group *jobGroup) runJobs(notifyStarted func()) (fallbacks []*job) {
 	if group.unfinishedCount > 0 {
 		group.batch.hasTransfers.Store(true)
 	}
+	if group.memorySize > 0 {
+		worker.memoryWaiters.addMember(group)
+	}
 	memory, err := worker.memory.reserveBytes(group.ctx, group.nonUrgentContext, group.memorySize)
+	worker.memoryWaiters.removeMember(group)
 	notifyStarted()
 	if err == nil {
 		group.memory = memory
@@ -227,6 +235,9 @@ func (group *jobGroup) advanceJobs(jobs []*job) {
 		}
 		memorySize := job.getMemorySize()
 		group.memorySize += memorySize - job.accountedMemory
+		if job.isStraggling {
+			group.worker.stragglerMemory.Add(memorySize - job.accountedMemory)
+		}
 		job.accountedMemory = memorySize
 	}
 	group.memory.shrinkTo(group.memorySize)

@@ -89,6 +89,11 @@ type job struct {
 	writingSince time.Time
 	// isReleased is set once an unfinished job has left its lease and its backlog.
 	isReleased bool
+	// receiptDelaySum adds the time from writingSince to the receipt of each stored output.
+	receiptDelaySum time.Duration
+	// isStraggling is set once the job's ended transfers have left the backlog. Its accountedMemory is then part of
+	// Worker.stragglerMemory.
+	isStraggling bool
 	// requestedTargetCount is the number of gained targets that requestGainedTargets has handled.
 	requestedTargetCount int
 	// endedReads have not been processed. They own the memory of the inputs.

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/nimbara/nimbara/internal/model/fleet"
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/model/ranking"
 	"github.com/nimbara/nimbara/internal/model/record"
@@ -16,8 +17,11 @@ const (
 	// A job releases its segment to one that can store minReleaseGain times its pending pieces. If the worker's own
 	// link or the bandwidth limit is slow, most pieces are pending, and a second job would only repeat them.
 	minReleaseGain = 2
-	// minCancelHealth is the lowest health at which a job cancels its stragglers, however low the thresholds are.
+	// minCancelHealth is the lowest health at which a job cancels its stragglers, however low the thresholds are,
+	// unless it is preempted.
 	minCancelHealth = 60
+	// Pending writes are overdue after minReleaseAge plus overdueDelayFactor times the mean delay of the job's receipts.
+	overdueDelayFactor = 4
 )
 
 // releaseDelayedJobs ends the leases of the repairs whose last writes delay other work. It returns those jobs, whose
@@ -27,6 +31,7 @@ func (group *jobGroup) releaseDelayedJobs(now time.Time) (releasedJobs []*job) {
 	view, _ := group.worker.Fleet.GetView()
 	for _, job := range group.jobs {
 		group.removeEndedTransfers(job, now)
+		group.preemptReleasedJob(job, view)
 		if !job.isReleasable(now) || group.isCommitting(job.lease) {
 			continue
 		}
@@ -35,13 +40,13 @@ func (group *jobGroup) releaseDelayedJobs(now time.Time) (releasedJobs []*job) {
 		isRepaired := assessment.Action == ranking.ActionNone &&
 			assessment.Counts.Health >= max(minCancelHealth, assessor.Threshold, assessor.BackgroundThreshold)
 		switch {
+		case job.isStraggling && group.worker.needsPreemption(assessment.Counts.Health):
+			group.cancelWrites(job)
 		case job.isPlanObsolete(&assessment):
 			// The writes continue, because they may still end before those of the next job.
 		case isRepaired && job.hasOnlyStragglers():
 			// They would accumulate in memory, since the released job no longer limits the backlog.
-			for _, write := range job.writes {
-				group.session.CancelWrite(write)
-			}
+			group.cancelWrites(job)
 		default:
 			if job.requestGainedTargets(&assessment) {
 				group.writableJobs[job] = struct{}{}
@@ -59,13 +64,49 @@ func (group *jobGroup) releaseDelayedJobs(now time.Time) (releasedJobs []*job) {
 	return releasedJobs
 }
 
-// removeEndedTransfers leaves only the pending pieces of an injured segment in the backlog once all are stragglers.
-// The backlog would otherwise admit segments at the rate of the slowest target. The backlogs of moves and of background
-// work also bound their memory, so they keep whole jobs.
+// preemptReleasedJob applies needsPreemption to the writes that continue after their plan has become obsolete.
+func (group *jobGroup) preemptReleasedJob(job *job, view fleet.View) {
+	if !job.isReleased || !job.isStraggling || job.phase != phaseWriting {
+		return
+	}
+	assessment := job.assessProgress(group.worker.policies.getAssessor(view))
+	if group.worker.needsPreemption(assessment.Counts.Health) {
+		group.cancelWrites(job)
+	}
+}
+
+func (group *jobGroup) cancelWrites(job *job) {
+	for _, write := range job.writes {
+		group.session.CancelWrite(write)
+	}
+}
+
+// needsPreemption reports whether a straggling job whose segment has reached health must free its memory for an
+// urgent segment of lower health. Such jobs may always keep half of MemoryBudget, because the largest job fits the
+// other half. Each has stored a piece, so preemption cannot repeat without progress.
+func (worker *Worker) needsPreemption(health int) bool {
+	if worker.stragglerMemory.Load() <= worker.MemoryBudget/2 {
+		return false
+	}
+	return slices.ContainsFunc(worker.memoryWaiters.listMembers(), func(waiter *jobGroup) bool {
+		return waiter.isUrgent() && int(waiter.urgentHealth.Load()) < health
+	})
+}
+
+// removeEndedTransfers leaves only the pending pieces of an injured segment in the backlog once all are stragglers or
+// overdue. The backlog would otherwise admit segments at the rate of the slowest target. The backlogs of moves and of
+// background work also bound their memory, so they keep whole jobs.
 func (group *jobGroup) removeEndedTransfers(job *job, now time.Time) {
 	isInjured := job.class == classUrgent || job.class == classNormal
-	if !isInjured || job.isReleased || job.phase != phaseWriting || !job.hasOnlyStragglers() {
+	if !isInjured || job.isReleased || job.phase != phaseWriting {
 		return
+	}
+	if !job.hasOnlyStragglers() && !job.hasOnlyOverdueWrites(now) {
+		return
+	}
+	if !job.isStraggling {
+		job.isStraggling = true
+		group.worker.stragglerMemory.Add(job.accountedMemory)
 	}
 	endedBytes := job.transferBytes - int64(job.countOutputs(outputSent))*int64(job.layout.PieceLength)
 	job.transferBytes -= endedBytes
@@ -139,4 +180,16 @@ func (job *job) hasOnlyStragglers() bool {
 		}
 	}
 	return job.countOutputs(outputStored) > 0
+}
+
+// hasOnlyOverdueWrites reports whether the job has stored a piece, and each pending one has taken much longer than the
+// stored ones. A session reports no straggler while most of its writes are pending. If the worker's own link or the
+// bandwidth limit is slow, the receipts are late too, so no write is overdue.
+func (job *job) hasOnlyOverdueWrites(now time.Time) bool {
+	storedCount := job.countOutputs(outputStored)
+	if storedCount == 0 || job.countOutputs(outputUnsent) > 0 {
+		return false
+	}
+	meanDelay := job.receiptDelaySum / time.Duration(storedCount)
+	return now.Sub(job.writingSince) >= minReleaseAge+overdueDelayFactor*meanDelay
 }

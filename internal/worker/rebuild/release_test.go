@@ -1,6 +1,7 @@
 package rebuild
 
 import (
+	"context"
 	"testing"
 	"time"
 
@@ -91,6 +92,63 @@ func TestEachGainedTargetOfAnUrgentSegmentCausesOneDuplicateWrite(t *testing.T) 
 		}
 		if unsentCount := job.countOutputs(outputUnsent); unsentCount != testCase.expectedCount {
 			t.Errorf("%s: %d outputs are unsent, expected %d", testCase.name, unsentCount, testCase.expectedCount)
+		}
+	}
+}
+
+func TestBacklogOmitsTheEndedTransfersOfAJobWithOverdueWrites(t *testing.T) {
+	const pieceLength, wholePieceCount = 1000, ids.RequiredPieces + 3
+	for _, testCase := range []struct {
+		name               string
+		firstState         outputState
+		receiptDelay, age  time.Duration
+		expectedPieceCount int64
+	}{
+		{"most targets are slow", outputStored, 100 * time.Millisecond, 5 * time.Second, 2},
+		{"recent writes", outputStored, 100 * time.Millisecond, 3 * time.Second, wholePieceCount},
+		{"slow worker link", outputStored, 10 * time.Second, 30 * time.Second, wholePieceCount},
+		{"no receipt", outputSent, 0, time.Minute, wholePieceCount},
+	} {
+		repair := &job{phase: phaseRebuilding, outputs: make([]output, 3), receiptDelaySum: testCase.receiptDelay}
+		repair.layout.PieceLength = pieceLength
+		group := &jobGroup{worker: &Worker{}, backlog: &backlog{}, jobs: []*job{repair}}
+		group.accountJobs()
+		repair.phase = phaseWriting
+		repair.writingSince = time.Now()
+		pending := output{state: outputSent, target: &fleet.Node{}}
+		repair.outputs = []output{{state: testCase.firstState}, pending, pending}
+		group.removeEndedTransfers(repair, repair.writingSince.Add(testCase.age))
+		if pieceCount := group.backlog.unfinished.ByteCount / pieceLength; pieceCount != testCase.expectedPieceCount {
+			t.Errorf("%s: the backlog has %d pieces, expected %d", testCase.name, pieceCount, testCase.expectedPieceCount)
+		}
+	}
+}
+
+func TestPreemptionNeedsHalfOfTheMemoryBudgetAndAnUrgentWaiterOfLowerHealth(t *testing.T) {
+	const memoryBudget, waiterHealth = 100, 35
+	for _, testCase := range []struct {
+		name               string
+		stragglerMemory    int64
+		health             int
+		isUrgent, expected bool
+	}{
+		{"higher health", 51, 36, true, true},
+		{"equal health", 51, 35, true, false},
+		{"unrecoverable", 100, 28, true, false},
+		{"half of the budget", 50, 50, true, false},
+		{"waiter is not urgent", 100, 50, false, false},
+	} {
+		worker := &Worker{Config: Config{MemoryBudget: memoryBudget}}
+		worker.stragglerMemory.Store(testCase.stragglerMemory)
+		waiter := &jobGroup{}
+		waiter.nonUrgentContext, waiter.markUrgent = context.WithCancel(t.Context())
+		waiter.urgentHealth.Store(waiterHealth)
+		if testCase.isUrgent {
+			waiter.markUrgent()
+		}
+		worker.memoryWaiters.addMember(waiter)
+		if isNeeded := worker.needsPreemption(testCase.health); isNeeded != testCase.expected {
+			t.Errorf("%s: needsPreemption returned %t, expected %t", testCase.name, isNeeded, testCase.expected)
 		}
 	}
 }

@@ -14,6 +14,7 @@ import (
 	"runtime"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/nimbara/nimbara/internal/base/poll"
@@ -60,6 +61,10 @@ type Worker struct {
 	backlogs [workClassCount]backlog
 	leases   registry[*lease]
 	groups   registry[*jobGroup]
+	// memoryWaiters are the groups that wait for their reservation.
+	memoryWaiters registry[*jobGroup]
+	// stragglerMemory is the accountedMemory of all jobs with isStraggling.
+	stragglerMemory atomic.Int64
 
 	policies     policyCache
 	balancer     targetBalancer

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/nimbara/nimbara/internal/rpc/transfer"
 	"github.com/nimbara/nimbara/internal/rpc/workwire"
@@ -110,6 +111,9 @@ func (output *output) requestOtherTarget(write *transfer.Write) {
 func (group *jobGroup) recordReceipt(job *job, output *output, write *transfer.Write) {
 	output.state = outputStored
 	output.target = write.Node
+	if job.phase == phaseWriting {
+		job.receiptDelaySum += time.Since(job.writingSince)
+	}
 	if job.replacements == nil {
 		job.lease.hasStoredPiece.Store(true)
 		job.replacements = make([]byte, 0, len(job.outputs)*workwire.ReplacementSize)
