@@ -251,6 +251,11 @@ func (cluster *testCluster) encodeSegment(size int) *upload {
 
 // commitSegment stores random pieces of added on the aliases from 1 to health.
 func (cluster *testCluster) commitSegment(added *upload, health int) {
+	cluster.commitSegmentFromAlias(added, 1, health)
+}
+
+// commitSegmentFromAlias stores random pieces of added on health consecutive aliases, starting at firstAlias.
+func (cluster *testCluster) commitSegmentFromAlias(added *upload, firstAlias, health int) {
 	layout := added.encoded.Layout
 	stored := record.Segment{
 		ShareSize:     uint32(layout.ShareSize),
@@ -262,8 +267,8 @@ func (cluster *testCluster) commitSegment(added *upload, health int) {
 	}
 	for index, number := range rand.New(rand.NewPCG(uint64(len(cluster.uploads)), 0)).Perm(ids.TotalPieces)[:health] {
 		piece := added.encoded.Pieces[number]
-		stored.Slots[number].Alias = ids.NodeAlias(index + 1)
-		cluster.nodes[index+1].StorePiece(ids.PieceID{Segment: added.id, Number: piece.Number}, piece.Data, piece.Path)
+		stored.Slots[number].Alias = ids.NodeAlias(firstAlias + index)
+		cluster.nodes[firstAlias+index].StorePiece(ids.PieceID{Segment: added.id, Number: piece.Number}, piece.Data, piece.Path)
 	}
 	encoded, err := stored.Encode()
 	testcheck.RequireNoError(cluster.t, err)

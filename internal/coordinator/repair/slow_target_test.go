@@ -2,6 +2,7 @@ package repair_test
 
 import (
 	"errors"
+	"slices"
 	"testing"
 	"time"
 
@@ -150,4 +151,40 @@ func TestRepairsWithOnlySlowTargetsDoNotBlockUrgentRepair(t *testing.T) {
 	t.Parallel()
 	bug := testcheck.KnownBug{Name: "duplicates-3", Symptom: errUrgentRepairIsBlocked}
 	testcheck.ExpectFailure(t, bug, fillMemoryWithStragglers(t, 0).repairLargerSegment)
+}
+
+func TestMemoryWaitersOfHigherHealthDoNotBlockUrgentRepair(t *testing.T) {
+	t.Parallel()
+	// waiterCount exceeds the worker's lease loops, and waiterHealth equals the health of the stragglers' segments.
+	const waiterCount, waiterHealth = 8, 40
+	// leaseDelay exceeds the time in which each lease loop takes one of those segments.
+	const leaseDelay = 6 * time.Second
+	cluster := fillMemoryWithStragglers(t, 4)
+	cluster.addSegments(waiterCount, largeSize*7/4, waiterHealth)
+	time.Sleep(leaseDelay)
+	bug := testcheck.KnownBug{Name: "preemptions-1", Symptom: errUrgentRepairIsBlocked, IsIntermittent: true}
+	testcheck.ExpectFailure(t, bug, cluster.repairLargerSegment)
+}
+
+func TestPreemptionKeepsTheWritesOfUnrecoverableSegments(t *testing.T) {
+	t.Parallel()
+	const offlineCount, firstSlowAlias, lastSlowAlias = 12, 41, 44
+	const firstHolderAlias, holderCount, exitingCount = 60, 60, 33
+	// preemptionDelay exceeds the time after which a worker may preempt a job.
+	const preemptionDelay = 8 * time.Second
+	cluster := fillMemoryWithStragglers(t, 4)
+	stragglingUploads := cluster.uploads
+	cluster.setFacts(offlineCount, fleet.Offline)
+	cluster.commitSegmentFromAlias(cluster.encodeSegment(largeSize*7/4), firstHolderAlias, holderCount)
+	cluster.setRangeFacts(firstHolderAlias, firstHolderAlias+exitingCount-1, fleet.Exiting)
+	time.Sleep(preemptionDelay)
+	cluster.setBehavior(firstSlowAlias, lastSlowAlias, piecetest.Honest)
+	isUnrecoverable := func(checked *upload) bool {
+		health, err := cluster.verifySegment(checked)
+		testcheck.RequireNoError(t, err)
+		return health < ids.RequiredPieces
+	}
+	cluster.waitUntil("the pending writes have made every segment recoverable", func(totals) bool {
+		return !slices.ContainsFunc(stragglingUploads, isUnrecoverable)
+	})
 }

@@ -84,8 +84,10 @@ func (group *jobGroup) cancelWrites(job *job) {
 // needsPreemption reports whether a straggling job whose segment has reached health must free its memory for an
 // urgent segment of lower health. Such jobs may always keep half of MemoryBudget, because the largest job fits the
 // other half. Each has stored a piece, so preemption cannot repeat without progress.
+// The pending pieces may be the last ones of the segment, so it must keep the health that commits an upload. A waiter's
+// lower health does not imply that, because health omits the readable pieces of exiting nodes.
 func (worker *Worker) needsPreemption(health int) bool {
-	if worker.stragglerMemory.Load() <= worker.MemoryBudget/2 {
+	if health < ids.MinimumCommitPieces || worker.stragglerMemory.Load() <= worker.MemoryBudget/2 {
 		return false
 	}
 	return slices.ContainsFunc(worker.memoryWaiters.listMembers(), func(waiter *jobGroup) bool {
