@@ -12,6 +12,7 @@ import (
 
 	"github.com/nimbara/nimbara/internal/base/testcheck"
 	"github.com/nimbara/nimbara/internal/model/ids"
+	"github.com/nimbara/nimbara/internal/rpc/admission"
 	pb "github.com/nimbara/nimbara/proto/metadatapb"
 )
 
@@ -49,7 +50,9 @@ func TestConcurrentUploadsSpillOneSegmentEachWhileTheirShardRefusesThem(t *testi
 			var uploads errgroup.Group
 			for _, key := range keys {
 				uploads.Go(func() error {
-					_, err := client.Put(t.Context(), testBucket, key, bytes.NewReader(content), int64(len(content)), PutOptions{})
+					// An upload that finds its bucket cached would otherwise be refused at its first call.
+					ctx := admission.WithAdmittedOperation(t.Context())
+					_, err := client.Put(ctx, testBucket, key, bytes.NewReader(content), int64(len(content)), PutOptions{})
 					return err
 				})
 			}
