@@ -9,7 +9,6 @@ import (
 	"github.com/nimbara/nimbara/internal/base/testcheck"
 	"github.com/nimbara/nimbara/internal/model/fleet"
 	"github.com/nimbara/nimbara/internal/model/ids"
-	"github.com/nimbara/nimbara/internal/rpc/piecerpc"
 	"github.com/nimbara/nimbara/internal/rpc/piecerpc/piecetest"
 )
 
@@ -17,16 +16,14 @@ const slowTargetNodeCount = 140
 
 // startSlowTargetRepair starts the repair of one segment of initialHealth. The only targets are the aliases up to
 // slowAlias, which does not answer within waitTimeout.
-func startSlowTargetRepair(t *testing.T, initialHealth, slowAlias int, overrides map[string]string) *testCluster {
-	cluster := startCluster(t, slowTargetNodeCount, 0)
+func (cluster *virtualCluster) startSlowTargetRepair(initialHealth, slowAlias int, overrides map[string]string) {
 	cluster.publishView(nil, overrides)
 	cluster.addSegments(1, largeSize, initialHealth)
 	// The put of a piece of this size times out after twice waitTimeout.
 	cluster.nodes[slowAlias].SetBehavior(piecetest.Frozen)
 	cluster.setRangeFacts(slowAlias+1, slowTargetNodeCount, fleet.Full)
-	cluster.startWorkerWithPool(piecerpc.PoolConfig{StallTimeout: time.Hour})
+	cluster.startWorker()
 	cluster.waitForHealth(slowAlias - 1)
-	return cluster
 }
 
 func (cluster *testCluster) waitForHealth(minHealth int) {
@@ -41,16 +38,20 @@ func (cluster *testCluster) waitForHealth(minHealth int) {
 func TestSlowTargetDoesNotDelayRepairAfterFurtherFailures(t *testing.T) {
 	t.Parallel()
 	const slowAlias = 58
-	cluster := startSlowTargetRepair(t, 45, slowAlias, nil)
-	cluster.setFacts(22, fleet.Disqualified)
-	cluster.setRangeFacts(slowAlias+1, slowTargetNodeCount, 0)
-	cluster.waitForHealth(ids.TotalPieces - 1)
+	runInVirtualTime(t, func(_ *testing.T, cluster *virtualCluster) {
+		cluster.startSlowTargetRepair(45, slowAlias, nil)
+		cluster.setFacts(22, fleet.Disqualified)
+		cluster.setRangeFacts(slowAlias+1, slowTargetNodeCount, 0)
+		cluster.waitForHealth(ids.TotalPieces - 1)
+	})
 }
 
 func TestRepairedSegmentDoesNotWaitForAStraggler(t *testing.T) {
 	t.Parallel()
-	cluster := startSlowTargetRepair(t, 45, 70, nil)
-	cluster.waitUntilRepaired()
+	runInVirtualTime(t, func(_ *testing.T, cluster *virtualCluster) {
+		cluster.startSlowTargetRepair(45, 70, nil)
+		cluster.waitUntilRepaired()
+	})
 }
 
 func TestRepairKeepsTheStragglerOfASegmentThatNeedsIt(t *testing.T) {
@@ -67,13 +68,15 @@ func TestRepairKeepsTheStragglerOfASegmentThatNeedsIt(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			cluster := startSlowTargetRepair(t, testCase.initialHealth, testCase.slowAlias, map[string]string{
-				"repair.threshold": testCase.threshold, "repair.background_threshold": testCase.backgroundThreshold,
+			runInVirtualTime(t, func(_ *testing.T, cluster *virtualCluster) {
+				cluster.startSlowTargetRepair(testCase.initialHealth, testCase.slowAlias, map[string]string{
+					"repair.threshold": testCase.threshold, "repair.background_threshold": testCase.backgroundThreshold,
+				})
+				cluster.setFacts(testCase.failedCount, fleet.Offline)
+				time.Sleep(releaseDelay)
+				cluster.nodes[testCase.slowAlias].SetBehavior(piecetest.Honest)
+				cluster.waitForHealth(testCase.slowAlias - testCase.failedCount)
 			})
-			cluster.setFacts(testCase.failedCount, fleet.Offline)
-			time.Sleep(releaseDelay)
-			cluster.nodes[testCase.slowAlias].SetBehavior(piecetest.Honest)
-			cluster.waitForHealth(testCase.slowAlias - testCase.failedCount)
 		})
 	}
 }
@@ -84,34 +87,33 @@ func TestUrgentRepairWithManySlowTargetsUsesNewTargets(t *testing.T) {
 	const initialHealth, lastSlowAlias, newTargetCount = 35, 43, 5
 	// stallDelay exceeds the time after which the worker looks for other targets of a stalled write.
 	const stallDelay = 20 * time.Second
-	cluster := startCluster(t, slowTargetNodeCount, 0)
-	cluster.addSegments(1, largeSize, initialHealth)
-	cluster.setBehavior(initialHealth+1, lastSlowAlias, piecetest.Frozen)
-	cluster.setRangeFacts(lastSlowAlias+1, slowTargetNodeCount, fleet.Full)
-	cluster.startWorkerWithPool(piecerpc.PoolConfig{StallTimeout: time.Hour})
-	cluster.waitUntil("the worker has read pieces", func(sum totals) bool { return sum.bytesRead > 0 })
-	time.Sleep(stallDelay)
-	cluster.setRangeFacts(lastSlowAlias+1, lastSlowAlias+newTargetCount, 0)
-	cluster.waitForHealth(initialHealth + newTargetCount)
+	runInVirtualTime(t, func(_ *testing.T, cluster *virtualCluster) {
+		cluster.addSegments(1, largeSize, initialHealth)
+		cluster.setBehavior(initialHealth+1, lastSlowAlias, piecetest.Frozen)
+		cluster.setRangeFacts(lastSlowAlias+1, slowTargetNodeCount, fleet.Full)
+		cluster.startWorker()
+		cluster.waitUntil("the worker has read pieces", func(sum totals) bool { return sum.bytesRead > 0 })
+		time.Sleep(stallDelay)
+		cluster.setRangeFacts(lastSlowAlias+1, lastSlowAlias+newTargetCount, 0)
+		cluster.waitForHealth(initialHealth + newTargetCount)
+	})
 }
 
 var errUrgentRepairIsBlocked = errors.New("the segment of the lowest health gained no piece")
 
 // fillMemoryWithStragglers fills most of the worker's memory with pieces for frozen targets, from repairs that also
 // have fastTargetCount other targets.
-func fillMemoryWithStragglers(t *testing.T, fastTargetCount int) *testCluster {
+func (cluster *virtualCluster) fillMemoryWithStragglers(fastTargetCount int) {
 	const lastFastAlias, lastSlowAlias, segmentCount = 40, 44, 18
-	cluster := startCluster(t, slowTargetNodeCount, 0)
 	// The last job fits beside the stragglers of the others, and that of repairLargerSegment does not.
 	cluster.workerMemoryBudget = 4 * largeSize
 	cluster.addSegments(segmentCount, largeSize, lastFastAlias-fastTargetCount)
 	cluster.setBehavior(lastFastAlias+1, lastSlowAlias, piecetest.Frozen)
 	cluster.setRangeFacts(lastSlowAlias+1, slowTargetNodeCount, fleet.Full)
-	cluster.startWorkerWithPool(piecerpc.PoolConfig{StallTimeout: time.Hour})
+	cluster.startWorker()
 	cluster.waitUntil("the worker has read every segment", func(sum totals) bool {
 		return sum.bytesRead >= segmentCount*largeSize
 	})
-	return cluster
 }
 
 // repairLargerSegment adds a segment of the lowest health, which has fast targets, and waits until it gains a piece.
@@ -131,26 +133,34 @@ func (cluster *testCluster) repairLargerSegment() error {
 
 func TestUrgentRepairPreemptsTheStragglersOfHealthierSegments(t *testing.T) {
 	t.Parallel()
-	testcheck.RequireNoError(t, fillMemoryWithStragglers(t, 4).repairLargerSegment())
+	runInVirtualTime(t, func(t *testing.T, cluster *virtualCluster) {
+		cluster.fillMemoryWithStragglers(4)
+		testcheck.RequireNoError(t, cluster.repairLargerSegment())
+	})
 }
 
 func TestUrgentRepairPreemptsTheStragglersOfReleasedSegments(t *testing.T) {
 	t.Parallel()
 	// stallDelay exceeds the time after which the worker looks for other targets of a stalled write.
 	const stallDelay = 20 * time.Second
-	cluster := fillMemoryWithStragglers(t, 4)
-	time.Sleep(stallDelay)
-	// The new jobs must not select the frozen targets.
-	cluster.setRangeFacts(41, 44, fleet.Full)
-	cluster.setRangeFacts(45, 60, 0)
-	cluster.waitUntil("new jobs have used the gained targets", func(sum totals) bool { return sum.belowThreshold == 0 })
-	testcheck.RequireNoError(t, cluster.repairLargerSegment())
+	runInVirtualTime(t, func(t *testing.T, cluster *virtualCluster) {
+		cluster.fillMemoryWithStragglers(4)
+		time.Sleep(stallDelay)
+		// The new jobs must not select the frozen targets.
+		cluster.setRangeFacts(41, 44, fleet.Full)
+		cluster.setRangeFacts(45, 60, 0)
+		cluster.waitUntil("new jobs have used the gained targets", func(sum totals) bool { return sum.belowThreshold == 0 })
+		testcheck.RequireNoError(t, cluster.repairLargerSegment())
+	})
 }
 
 func TestRepairsWithOnlySlowTargetsDoNotBlockUrgentRepair(t *testing.T) {
 	t.Parallel()
-	bug := testcheck.KnownBug{Name: "duplicates-3", Symptom: errUrgentRepairIsBlocked}
-	testcheck.ExpectFailure(t, bug, fillMemoryWithStragglers(t, 0).repairLargerSegment)
+	runInVirtualTime(t, func(t *testing.T, cluster *virtualCluster) {
+		bug := testcheck.KnownBug{Name: "duplicates-3", Symptom: errUrgentRepairIsBlocked}
+		cluster.fillMemoryWithStragglers(0)
+		testcheck.ExpectFailure(t, bug, cluster.repairLargerSegment)
+	})
 }
 
 func TestMemoryWaitersOfHigherHealthDoNotBlockUrgentRepair(t *testing.T) {
@@ -159,11 +169,13 @@ func TestMemoryWaitersOfHigherHealthDoNotBlockUrgentRepair(t *testing.T) {
 	const waiterCount, waiterHealth = 8, 40
 	// leaseDelay exceeds the time in which each lease loop takes one of those segments.
 	const leaseDelay = 6 * time.Second
-	cluster := fillMemoryWithStragglers(t, 4)
-	cluster.addSegments(waiterCount, largeSize*7/4, waiterHealth)
-	time.Sleep(leaseDelay)
-	bug := testcheck.KnownBug{Name: "preemptions-1", Symptom: errUrgentRepairIsBlocked, IsIntermittent: true}
-	testcheck.ExpectFailure(t, bug, cluster.repairLargerSegment)
+	runInVirtualTime(t, func(t *testing.T, cluster *virtualCluster) {
+		cluster.fillMemoryWithStragglers(4)
+		cluster.addSegments(waiterCount, largeSize*7/4, waiterHealth)
+		time.Sleep(leaseDelay)
+		bug := testcheck.KnownBug{Name: "preemptions-1", Symptom: errUrgentRepairIsBlocked, IsIntermittent: true}
+		testcheck.ExpectFailure(t, bug, cluster.repairLargerSegment)
+	})
 }
 
 func TestPreemptionKeepsTheWritesOfUnrecoverableSegments(t *testing.T) {
@@ -172,19 +184,21 @@ func TestPreemptionKeepsTheWritesOfUnrecoverableSegments(t *testing.T) {
 	const firstHolderAlias, holderCount, exitingCount = 60, 60, 33
 	// preemptionDelay exceeds the time after which a worker may preempt a job.
 	const preemptionDelay = 8 * time.Second
-	cluster := fillMemoryWithStragglers(t, 4)
-	stragglingUploads := cluster.uploads
-	cluster.setFacts(offlineCount, fleet.Offline)
-	cluster.commitSegmentFromAlias(cluster.encodeSegment(largeSize*7/4), firstHolderAlias, holderCount)
-	cluster.setRangeFacts(firstHolderAlias, firstHolderAlias+exitingCount-1, fleet.Exiting)
-	time.Sleep(preemptionDelay)
-	cluster.setBehavior(firstSlowAlias, lastSlowAlias, piecetest.Honest)
-	isUnrecoverable := func(checked *upload) bool {
-		health, err := cluster.verifySegment(checked)
-		testcheck.RequireNoError(t, err)
-		return health < ids.RequiredPieces
-	}
-	cluster.waitUntil("the pending writes have made every segment recoverable", func(totals) bool {
-		return !slices.ContainsFunc(stragglingUploads, isUnrecoverable)
+	runInVirtualTime(t, func(t *testing.T, cluster *virtualCluster) {
+		cluster.fillMemoryWithStragglers(4)
+		stragglingUploads := cluster.uploads
+		cluster.setFacts(offlineCount, fleet.Offline)
+		cluster.commitSegmentFromAlias(cluster.encodeSegment(largeSize*7/4), firstHolderAlias, holderCount)
+		cluster.setRangeFacts(firstHolderAlias, firstHolderAlias+exitingCount-1, fleet.Exiting)
+		time.Sleep(preemptionDelay)
+		cluster.setBehavior(firstSlowAlias, lastSlowAlias, piecetest.Honest)
+		isUnrecoverable := func(checked *upload) bool {
+			health, err := cluster.verifySegment(checked)
+			testcheck.RequireNoError(t, err)
+			return health < ids.RequiredPieces
+		}
+		cluster.waitUntil("the pending writes have made every segment recoverable", func(totals) bool {
+			return !slices.ContainsFunc(stragglingUploads, isUnrecoverable)
+		})
 	})
 }

@@ -1,0 +1,66 @@
+package repair_test
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"google.golang.org/grpc/test/bufconn"
+
+	"github.com/nimbara/nimbara/internal/model/fleet"
+	"github.com/nimbara/nimbara/internal/model/ids"
+	"github.com/nimbara/nimbara/internal/replication/replicationtest"
+	"github.com/nimbara/nimbara/internal/rpc/piecerpc"
+	"github.com/nimbara/nimbara/internal/rpc/piecerpc/piecetest"
+)
+
+const connectionBufferSize = 64 << 10
+
+// virtualCluster is a testCluster in the virtual time of synctest, with in-memory connections. Computation takes no
+// time, so no delay or timeout depends on the speed of the machine.
+type virtualCluster struct {
+	*testCluster
+	listenersByAddress map[string]*bufconn.Listener
+}
+
+func runInVirtualTime(t *testing.T, test func(*testing.T, *virtualCluster)) {
+	realTime := time.Now()
+	synctest.Test(t, func(t *testing.T) {
+		// piecerpc counts time from the start of the process, and the virtual clock starts in the year 2000.
+		time.Sleep(time.Until(realTime))
+		cluster := &virtualCluster{testCluster: startCluster(t, 0, 0), listenersByAddress: map[string]*bufconn.Listener{}}
+		rows := make([]fleet.Node, slowTargetNodeCount)
+		for index := range rows {
+			rows[index] = cluster.startNode()
+		}
+		cluster.publishView(rows, nil)
+		test(t, cluster)
+	})
+}
+
+func (cluster *virtualCluster) startNode() fleet.Node {
+	alias := ids.NodeAlias(len(cluster.nodes))
+	listener := bufconn.Listen(connectionBufferSize)
+	nodeConfig := piecetest.Config{Keys: cluster.keys, ControlTime: replicationtest.StartTime, Listener: listener}
+	node := &testNode{Node: piecetest.StartNode(cluster.t, nodeConfig)}
+	node.row = fleet.Node{
+		Alias: alias, ID: node.ID, Address: fmt.Sprint("node-", alias),
+		Region: fleet.RegionID(alias % regionCount), Subnet: fleet.SubnetID(alias),
+	}
+	cluster.listenersByAddress[node.row.Address] = listener
+	cluster.nodes = append(cluster.nodes, node)
+	return node.row
+}
+
+// startWorker starts a worker that keeps its connections to frozen nodes.
+func (cluster *virtualCluster) startWorker() {
+	cluster.startWorkerWithPool(piecerpc.PoolConfig{
+		StallTimeout: time.Hour,
+		Dial: func(ctx context.Context, _, address string) (net.Conn, error) {
+			return cluster.listenersByAddress[address].DialContext(ctx)
+		},
+	})
+}
