@@ -31,6 +31,14 @@ faults with overrides on random survivors, with rollbacks and interruptions. It 
 every seed of `TestExcludedMemberYieldsToLaterOverride`. With the fix, the 5,000 fresh seeds from 300000 pass in
 `TestGuaranteesHoldAcrossOverrides` and in `TestGuaranteesHoldUnderFaults`.
 
+Three checks depend on overrides:
+
+| Check | Reason |
+|---|---|
+| A read succeeds only in the epoch in which the node received it, and sees every entry applied by then. | An override ends the leadership, which fails its reads. |
+| An override moves a shard to exactly an hour past the later of its own time and the wall clock, so successive leads add up. | Tickets issued after one override are an hour ahead of the clock. With one hour in all, the next would not expire them. |
+| An override keeps the committed entries in each remaining member's store and log, unless that member has no store of the group. | A rollback of the store alone can leave a log without the rows at its base. A start treats that replica as lost, so its entries are lost if otherwise only excluded members hold them. `TestOverrideTreatsALogWithoutAStoreAsALostReplica` needs this exception. |
+
 **Cost.** An excluded coordinator copies its replicas again, also after an override with a quorum. Until it is back or removed, a restart of
 all of a group's surviving replicas needs another override. With 5 coordinators, 3 replicas and two excluded, one restart made 42 of 100 keys
 unavailable, against 17 at 7556186. Another running coordinator is no evidence against a later history, because it keeps no epoch of a

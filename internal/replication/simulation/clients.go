@@ -76,20 +76,22 @@ func (p *process) propose(group ids.GroupID, onSuccess func()) {
 
 // read checks linearizability: the store must reflect everything that any replica
 // had applied, and so every write and read that had completed, at the invocation.
+// That is the call of Node.Read, which a pause defers. Only a leader accepts a read, and
+// the end of its leadership fails it, so no read may succeed in another epoch.
 func (p *process) read(group ids.GroupID, onSuccess func()) {
 	s := p.simulation
-	history := s.histories[group]
-	requiredIndex := history.current.state.Index
 	p.run(func() {
+		history := s.histories[group]
+		requiredIndex := history.current.state.Index
 		p.node.Read(group, func(_ any, err error) {
 			if err != nil {
 				return
 			}
-			if p.epochs[group] < history.epoch {
-				failf("read of group %s on %s in epoch %d, expected at least %d",
+			if p.epochs[group] != history.epoch {
+				failf("read of group %s on %s in epoch %d, expected %d",
 					group, p.member.name, p.epochs[group], history.epoch)
 			}
-			if index := p.stores[group].state.GetIndex(); p.epochs[group] == history.epoch && index < requiredIndex {
+			if index := p.stores[group].state.GetIndex(); index < requiredIndex {
 				failf("stale read of group %s on %s: index is %d, expected at least %d",
 					group, p.member.name, index, requiredIndex)
 			}

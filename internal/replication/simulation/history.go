@@ -74,7 +74,7 @@ type history struct {
 	leaders  map[uint64]string
 	// minLeaderTime is the time that the group must have reached before a replica leads.
 	minLeaderTime clustertime.Time
-	// maxTimeLead is how far the overrides among the entries may have moved the time past the clock.
+	// maxTimeLead is how far the override that started the epoch moved the time past the clock.
 	maxTimeLead time.Duration
 }
 
@@ -112,8 +112,10 @@ func (p *process) forkHistory(group ids.GroupID, epoch uint64) {
 		fork.appendEntry(entry, startTime.Add(s.now))
 	}
 	if group != ids.ControlGroup {
-		fork.maxTimeLead += time.Hour
-		fork.minLeaderTime = request.WallTime.Add(time.Hour)
+		// The leads of successive overrides add up: the tickets that were issued after one
+		// are an hour ahead of the clock, and the next must expire them too.
+		fork.minLeaderTime = max(clustertime.Time(fork.current.state.Time), request.WallTime).Add(time.Hour)
+		fork.maxTimeLead = fork.minLeaderTime.Sub(startTime.Add(s.now))
 	}
 	for _, other := range s.listProcesses() {
 		if other.getHistory(group) == parent && !slices.Contains(request.ExcludedMembers, other.member.name) {
@@ -127,8 +129,9 @@ func (p *process) expectEntriesIn(fork *history) {
 	parent := p.getHistory(fork.group)
 	replica := p.stores[fork.group]
 	log := p.member.disk.logs[fork.group]
-	// A rollback of the store alone can leave the log of another replica, to which no state belongs.
-	isLogUsable := log.header.GetReplicaId() == replica.replicaID
+	// A rollback of the store alone can leave a log without a store. It lacks the rows at its base,
+	// so the member has lost that replica, as with an empty disk.
+	isLogUsable := replica.state != nil
 	for index := parent.initialState.Index + 1; index <= parent.current.state.Index; index++ {
 		committed := parent.entries[index]
 		isHeld := index <= replica.state.GetIndex() || isLogUsable && isSameEntry(log.entries[index], committed)

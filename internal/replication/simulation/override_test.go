@@ -195,6 +195,19 @@ func TestOverrideWithQuorumDiscardsEntriesOfExcludedMember(t *testing.T) {
 	})
 }
 
+// The entries that only the log without a store and the excluded member hold are lost.
+func TestOverrideTreatsALogWithoutAStoreAsALostReplica(t *testing.T) {
+	runScenario(t, 3, 3, 2, func(s *simulation) {
+		s.members[1].crash()
+		s.waitUntilAllServed(5 * time.Second)
+		s.stopAllExcept()
+		clear(s.members[0].disk.stores)
+		s.continueWith(s.members[:2]...)
+		s.startAll()
+		s.checkLiveness()
+	})
+}
+
 func TestOverrideKeepsReplicasOfSurvivors(t *testing.T) {
 	total := runScenario(t, 5, 5, 3, func(s *simulation) {
 		s.stopAllExcept()
