@@ -132,7 +132,7 @@ func TestExitOfWipedNodeEndsInDisqualification(t *testing.T) {
 		t.Fatalf("the wiped node ended as %+v, expected failed audits and a disqualification", status)
 	}
 	// A disqualified node's slots are replaced only below the threshold.
-	applyAssignments(t, cluster.Cluster, "repair.threshold=80")
+	applyConfirmedAssignments(t, cluster.Cluster, "repair.threshold=80")
 	cluster.WaitForStatus(t, "complete segments", func(status admin.Status) bool {
 		return status.Segments.MinHealth == ids.TotalPieces
 	})

@@ -57,7 +57,14 @@ func decodeAdminOutput[Result any](t *testing.T, cluster *devtest.Cluster, argum
 	return decodeCommandOutput[Result](t, cluster, "nimbara", append([]string{"admin"}, arguments...)...)
 }
 
+// applyAssignments fails the test if the assignments need confirmation.
 func applyAssignments(t *testing.T, cluster *devtest.Cluster, assignments ...string) {
+	t.Helper()
+	cluster.Run(t, "nimbara", append([]string{"admin", "set"}, assignments...)...)
+}
+
+// applyConfirmedAssignments is for a shorter gc.trash_retention, and a repair.threshold that injures segments.
+func applyConfirmedAssignments(t *testing.T, cluster *devtest.Cluster, assignments ...string) {
 	t.Helper()
 	cluster.Run(t, "nimbara", append([]string{"admin", "set", "--yes"}, assignments...)...)
 }

@@ -117,7 +117,8 @@ func TestGCKeepsPiecesOfUploadsAndRepairsInProgress(t *testing.T) {
 	testcheck.RequireNoError(t, cluster.Kill(slowNames...))
 	testcheck.RequireNoError(t, cluster.Start(slowNames...))
 
-	applyAssignments(t, cluster.Cluster, "repair.threshold=78", "repair.bandwidth_limit=4MB")
+	applyAssignments(t, cluster.Cluster, "repair.bandwidth_limit=4MB")
+	applyConfirmedAssignments(t, cluster.Cluster, "repair.threshold=78")
 	killRegions(t, cluster.Cluster, "region-0")
 	cluster.WaitForStatus(t, "a repair in progress", func(status admin.Status) bool {
 		return status.Repair.SegmentsRepaired > 0

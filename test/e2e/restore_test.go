@@ -233,7 +233,7 @@ func TestRestoreFromOldBackup(t *testing.T) {
 	cluster.requireNoPenalty()
 	waitForLedgerIntervals(t, cluster.Cluster, 1)
 	restoredBefore := sumFilterResults(t, cluster.Cluster, cluster.nodes).RestoredCount
-	applyAssignments(t, cluster.Cluster, "gc.paused=false", "gc.trash_retention=0s")
+	applyConfirmedAssignments(t, cluster.Cluster, "gc.paused=false", "gc.trash_retention=0s")
 	// Some of the trashed pieces are replacements of node 0's, which only reconciliation has listed.
 	waitForFilterResults(t, cluster, "the listed pieces to leave the trash", func(sum piecestore.FilterResult) bool {
 		return sum.RestoredCount-restoredBefore >= trashedCount-exitedPieceCount
