@@ -7,4 +7,4 @@
 **Fix.** It also waits while the restore [awaits a join token](restore-5-returning-nodes-follow-trial-restore.md). A real restore at new addresses
 delivers its queue after that token.
 
-**Test.** `TestTrialRestoreDeliversNoEvent`.
+**Test.** `TestRestorePostsToTheWebhookOnlyOnceItIsAccepted`, which fails if the stored flag is ignored.

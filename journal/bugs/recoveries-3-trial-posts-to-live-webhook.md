@@ -11,4 +11,5 @@ A restart still lost the verdict: see [rollouts-2](rollouts-2-restart-loses-tria
 
 **Cost.** After an unconfirmed restore, a starting coordinator delays events until its first probes end, at most 2 s.
 
-**Test.** `TestUnconfirmedRestoreMayBeATrialUnlessItIsAccepted` and `TestTrialRestoreDeliversNoEvent`.
+**Test.** `TestRestorePostsToTheWebhookOnlyOnceItIsAccepted` delivers a queued event through a real `Fence`, before and after its verdict. It fails
+if delivery reads only the stored flag, and if the fence ignores the pending verdict or that of a trial.

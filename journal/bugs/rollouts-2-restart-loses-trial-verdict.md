@@ -16,4 +16,4 @@ restore: see [procedures-2](procedures-2-trial-of-older-backup-takes-nodes.md).
 **Cost.** Only a join token ends the verdict, and a restart no longer does.
 
 **Test.** `TestTrialVerdictPersistsAcrossARestartWithoutTheLiveCluster`, on separate processes. A second such test, for the 2 s before the first
-verdict, was discarded: it also passed when delivery ignored that state.
+verdict, was discarded: it also passed when delivery ignored that state. The test of recoveries-3 covers it in one process.
