@@ -46,16 +46,17 @@ func TestLargeDeletionHasFewBatchesInProgress(t *testing.T) {
 
 func TestBatchesOfALargeDeletionTimeOutConcurrently(t *testing.T) {
 	const batchCount = 100
-	cluster := startFakeCluster(t, 0)
-	cluster.options.MetadataTimeout = time.Second
-	client := cluster.newClient(t)
-	client.shared.buckets.put(resolvedBucket{name: testBucket, id: cluster.bucketID, shardCount: 1})
-	cluster.runLocked(func() { cluster.admitRequest = func(any) error { return ErrUnavailable } })
-	startedAt := time.Now()
-	results := requireValue(client.DeleteMany(t.Context(), testBucket, makeDeletions(batchCount)))
-	// In pairs, they would take twice maxDuration.
-	maxDuration := batchCount / 4 * cluster.options.MetadataTimeout
-	if duration := time.Since(startedAt); !errors.Is(results[0], ErrUnavailable) || duration > maxDuration {
-		t.Errorf("DeleteMany returned %v after %s, expected %v within %s", results[0], duration, ErrUnavailable, maxDuration)
-	}
+	runInVirtualTime(t, 0, func(t *testing.T, cluster *fakeCluster) {
+		cluster.options.MetadataTimeout = time.Second
+		client := cluster.newClient(t)
+		client.shared.buckets.put(resolvedBucket{name: testBucket, id: cluster.bucketID, shardCount: 1})
+		cluster.runLocked(func() { cluster.admitRequest = func(any) error { return ErrUnavailable } })
+		startedAt := time.Now()
+		results := requireValue(client.DeleteMany(t.Context(), testBucket, makeDeletions(batchCount)))
+		// In pairs, they would take twice maxDuration.
+		maxDuration := batchCount / 4 * cluster.options.MetadataTimeout
+		if duration := time.Since(startedAt); !errors.Is(results[0], ErrUnavailable) || duration > maxDuration {
+			t.Errorf("DeleteMany returned %v after %s, expected %v within %s", results[0], duration, ErrUnavailable, maxDuration)
+		}
+	})
 }

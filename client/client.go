@@ -18,6 +18,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"google.golang.org/grpc"
 	"google.golang.org/grpc/metadata"
 
 	"github.com/nimbara/nimbara/internal/auth/pki"
@@ -173,7 +174,12 @@ type sharedState struct {
 }
 
 // New returns a client without waiting for a connection. The caller must close it.
-func New(options Options) (*Client, error) {
+func New(options Options) (*Client, error) { return newWithDialers(options, nil) }
+
+// newWithDialers lets tests replace the network. If dialNode is nil, nodes are dialed over TCP.
+func newWithDialers(
+	options Options, dialNode piecerpc.DialFunc, coordinatorOptions ...grpc.DialOption,
+) (*Client, error) {
 	if err := options.applyDefaults(); err != nil {
 		return nil, fmt.Errorf("create client: %w: %w", err, ErrInvalidArgument)
 	}
@@ -183,7 +189,7 @@ func New(options Options) (*Client, error) {
 	}
 	mayHaveSlowLink := options.Certificate == nil
 	coordinators, err := router.New(router.Config{
-		Addresses: options.Coordinators, TLS: clientTLS, PausesPolls: mayHaveSlowLink,
+		Addresses: options.Coordinators, TLS: clientTLS, DialOptions: coordinatorOptions, PausesPolls: mayHaveSlowLink,
 	})
 	if err != nil {
 		return nil, fmt.Errorf("create client: %w", err)
@@ -194,6 +200,7 @@ func New(options Options) (*Client, error) {
 	}
 	pool := piecerpc.NewPool(piecerpc.PoolConfig{
 		MaxConnections: options.MaxNodeConnections,
+		Dial:           dialNode,
 		DialTimeout:    options.NodeTimeout,
 		StallTimeout:   options.NodeTimeout,
 		ReceivedSize:   receivedSize,

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
-	"net"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -54,7 +53,7 @@ func startFailingCoordinator(t *testing.T, cluster *fakeCluster, fault coordinat
 		cluster: cluster, bucket: resolvedBucket{name: testBucket, id: cluster.bucketID, shardCount: shardCount},
 	}
 	coordinator.fault.Store(faultNone)
-	listener := requireValue(net.Listen("tcp", "127.0.0.1:0"))
+	listener := cluster.network.newListener()
 	server := grpc.NewServer(
 		grpc.Creds(credentials.NewTLS(cluster.serverTLS)), grpc.UnaryInterceptor(coordinator.interceptCall),
 	)
@@ -128,21 +127,22 @@ func TestUploadsThatWaitForAFailingCoordinatorDelayNoOthers(t *testing.T) {
 	for _, fault := range []coordinatorFault{faultPaused, faultLeaderless} {
 		for size, uploadCount := range map[int]int{2000: 200, 4 << 20: 8} {
 			t.Run(fmt.Sprint(fault, size), func(t *testing.T) {
-				cluster := startFakeCluster(t, 40)
-				cluster.options.MetadataTimeout = time.Hour
-				coordinator := startFailingCoordinator(t, cluster, fault)
-				content := makeContent(size)
-				putObject := func(ctx context.Context, key string) error {
-					_, err := coordinator.client.Put(ctx, testBucket, key, bytes.NewReader(content), int64(size), PutOptions{})
-					return err
-				}
-				// The uplink admits fewer than uploadCount uploads at once.
-				coordinator.startCalls(t, coordinator.makeKeys(1, uploadCount), int64(uploadCount),
-					func(ctx context.Context, key string) { _ = putObject(ctx, key) })
-				// The keepalive would end the calls to a paused coordinator after 20 s.
-				ctx, cancel := context.WithTimeout(t.Context(), 15*time.Second)
-				defer cancel()
-				testcheck.RequireNoError(t, putObject(ctx, coordinator.makeKeys(0, 1)[0]))
+				runInVirtualTime(t, 40, func(t *testing.T, cluster *fakeCluster) {
+					cluster.options.MetadataTimeout = time.Hour
+					coordinator := startFailingCoordinator(t, cluster, fault)
+					content := makeContent(size)
+					putObject := func(ctx context.Context, key string) error {
+						_, err := coordinator.client.Put(ctx, testBucket, key, bytes.NewReader(content), int64(size), PutOptions{})
+						return err
+					}
+					// The uplink admits fewer than uploadCount uploads at once.
+					coordinator.startCalls(t, coordinator.makeKeys(1, uploadCount), int64(uploadCount),
+						func(ctx context.Context, key string) { _ = putObject(ctx, key) })
+					// The keepalive would end the calls to a paused coordinator after 20 s.
+					ctx, cancel := context.WithTimeout(t.Context(), 15*time.Second)
+					defer cancel()
+					testcheck.RequireNoError(t, putObject(ctx, coordinator.makeKeys(0, 1)[0]))
+				})
 			})
 		}
 	}
@@ -152,30 +152,31 @@ func TestFailingCoordinatorFailsNoDeletionInAnotherShard(t *testing.T) {
 	for _, fault := range []coordinatorFault{faultPaused, faultLeaderless} {
 		t.Run(string(fault), func(t *testing.T) {
 			const healthyCount = 3000
-			cluster := startFakeCluster(t, 0)
-			cluster.options.MetadataTimeout = time.Hour
-			coordinator := startFailingCoordinator(t, cluster, fault)
-			keys := slices.Concat(coordinator.makeKeys(0, healthyCount), coordinator.makeKeys(1, 300))
-			ctx, cancel := context.WithTimeout(t.Context(), 15*time.Second)
-			defer cancel()
-			committedCount := 0
-			cluster.runLocked(func() {
-				cluster.admitRequest = func(request any) error {
-					if commit, isCommit := request.(*pb.DeleteObjectsRequest); isCommit {
-						committedCount += len(commit.GetObjects())
+			runInVirtualTime(t, 0, func(t *testing.T, cluster *fakeCluster) {
+				cluster.options.MetadataTimeout = time.Hour
+				coordinator := startFailingCoordinator(t, cluster, fault)
+				keys := slices.Concat(coordinator.makeKeys(0, healthyCount), coordinator.makeKeys(1, 300))
+				ctx, cancel := context.WithTimeout(t.Context(), 15*time.Second)
+				defer cancel()
+				committedCount := 0
+				cluster.runLocked(func() {
+					cluster.admitRequest = func(request any) error {
+						if commit, isCommit := request.(*pb.DeleteObjectsRequest); isCommit {
+							committedCount += len(commit.GetObjects())
+						}
+						if committedCount == healthyCount {
+							coordinator.fault.Store(faultNone)
+						}
+						return nil
 					}
-					if committedCount == healthyCount {
-						coordinator.fault.Store(faultNone)
+				})
+				deletions := convertAll(keys, func(key string) Deletion { return Deletion{Key: key} })
+				for index, err := range requireValue(coordinator.client.DeleteMany(ctx, testBucket, deletions)) {
+					if err != nil {
+						t.Fatalf("the deletion of key %d failed, expected success: %v", index, err)
 					}
-					return nil
 				}
 			})
-			deletions := convertAll(keys, func(key string) Deletion { return Deletion{Key: key} })
-			for index, err := range requireValue(coordinator.client.DeleteMany(ctx, testBucket, deletions)) {
-				if err != nil {
-					t.Fatalf("the deletion of key %d failed, expected success: %v", index, err)
-				}
-			}
 		})
 	}
 }

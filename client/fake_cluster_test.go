@@ -4,7 +4,6 @@ import (
 	"context"
 	"crypto/tls"
 	"maps"
-	"net"
 	"slices"
 	"sync"
 	"testing"
@@ -45,6 +44,7 @@ type fakeCluster struct {
 	options   Options
 	nodes     []*piecetest.Node
 	serverTLS *tls.Config
+	network   testNetwork
 
 	// mutex is held during every call.
 	mutex           sync.Mutex
@@ -75,11 +75,15 @@ func requireValue[Value any](value Value, err error) Value {
 }
 
 func startFakeCluster(t testing.TB, nodeCount int) *fakeCluster {
+	return startFakeClusterOnNetwork(t, nodeCount, loopbackNetwork{})
+}
+
+func startFakeClusterOnNetwork(t testing.TB, nodeCount int, network testNetwork) *fakeCluster {
 	authority := requireValue(pki.NewAuthority(time.Now()))
 	certificate := requireValue(
 		requireValue(pki.IssueCertificate(authority, pki.RoleCoordinator, "coordinator", time.Now())).Parse(),
 	)
-	listener := requireValue(net.Listen("tcp", "127.0.0.1:0"))
+	listener := network.newListener()
 	cluster := &fakeCluster{
 		options: Options{
 			Coordinators: []string{listener.Addr().String()},
@@ -87,6 +91,7 @@ func startFakeCluster(t testing.TB, nodeCount int) *fakeCluster {
 			NodeTimeout:  time.Minute,
 		},
 		serverTLS:       pki.NewCoordinatorServerTLS(certificate),
+		network:         network,
 		bucketID:        1,
 		segments:        map[string]*pb.UploadedSegment{},
 		streams:         map[string]map[uint64]*pb.UploadedSegment{},
@@ -95,7 +100,7 @@ func startFakeCluster(t testing.TB, nodeCount int) *fakeCluster {
 		outdatedIDError: objecterror.ErrBucketSealed,
 	}
 	for range nodeCount {
-		cluster.nodes = append(cluster.nodes, piecetest.StartNode(t, piecetest.Config{}))
+		cluster.nodes = append(cluster.nodes, piecetest.StartNode(t, piecetest.Config{Listener: network.newListener()}))
 	}
 	server := grpc.NewServer(
 		grpc.Creds(credentials.NewTLS(cluster.serverTLS)),
@@ -111,7 +116,7 @@ func startFakeCluster(t testing.TB, nodeCount int) *fakeCluster {
 }
 
 func (cluster *fakeCluster) newClient(t testing.TB) *Client {
-	client := requireValue(New(cluster.options))
+	client := requireValue(cluster.network.newClient(cluster.options))
 	t.Cleanup(func() { _ = client.Close() })
 	return client
 }

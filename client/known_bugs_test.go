@@ -4,13 +4,11 @@ import (
 	"bytes"
 	"context"
 	"errors"
-	"sync"
 	"testing"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/nimbara/nimbara/internal/base/poll"
 	"github.com/nimbara/nimbara/internal/base/testcheck"
 	pb "github.com/nimbara/nimbara/proto/metadatapb"
 )
@@ -45,58 +43,61 @@ func expectBlockedOperation(t *testing.T, bugName string, operation func(context
 }
 
 func TestUploadsThatWaitForAStalledLeaderDelayNoOthers(t *testing.T) {
-	cluster := startFakeCluster(t, 40)
-	cluster.options.MetadataTimeout = time.Hour
-	coordinator := startFailingCoordinator(t, cluster, faultStalled)
-	coordinator.startCalls(t, coordinator.makeKeys(1, 200), 1, func(ctx context.Context, key string) {
-		_ = coordinator.putSmallObject(ctx, key)
-	})
-	canceledContext, cancel := context.WithCancel(t.Context())
-	cancel() // An admission that would wait fails instead.
-	testcheck.WaitUntil(t, "the uploads hold the uplink, or have all been admitted", func() bool {
-		admission, err := coordinator.client.shared.scheduler.AdmitUpload(canceledContext, smallObjectSize)
-		if err == nil {
-			admission.Shrink(0)
-		}
-		return err != nil || coordinator.failedCallCount.Load() >= 200
-	})
-	expectBlockedOperation(t, "permits-2", func(ctx context.Context) error {
-		return coordinator.putSmallObject(ctx, coordinator.makeKeys(0, 1)[0])
+	runInVirtualTime(t, 40, func(t *testing.T, cluster *fakeCluster) {
+		cluster.options.MetadataTimeout = time.Hour
+		coordinator := startFailingCoordinator(t, cluster, faultStalled)
+		coordinator.startCalls(t, coordinator.makeKeys(1, 200), 1, func(ctx context.Context, key string) {
+			_ = coordinator.putSmallObject(ctx, key)
+		})
+		canceledContext, cancel := context.WithCancel(t.Context())
+		cancel() // An admission that would wait fails instead.
+		testcheck.WaitUntil(t, "the uploads hold the uplink, or have all been admitted", func() bool {
+			admission, err := coordinator.client.shared.scheduler.AdmitUpload(canceledContext, smallObjectSize)
+			if err == nil {
+				admission.Shrink(0)
+			}
+			return err != nil || coordinator.failedCallCount.Load() >= 200
+		})
+		expectBlockedOperation(t, "permits-2", func(ctx context.Context) error {
+			return coordinator.putSmallObject(ctx, coordinator.makeKeys(0, 1)[0])
+		})
 	})
 }
 
 func TestStalledLeaderDelaysNoDeletionInAnotherShard(t *testing.T) {
 	const healthyCount = 10_000
-	cluster := startFakeCluster(t, 0)
-	cluster.options.MetadataTimeout = time.Hour
-	coordinator := startFailingCoordinator(t, cluster, faultStalled)
-	keys := append(coordinator.makeKeys(0, healthyCount), coordinator.makeKeys(1, 300)...)
-	committedCount := 0
-	cluster.runLocked(func() {
-		cluster.admitRequest = func(request any) error {
-			if commit, isCommit := request.(*pb.DeleteObjectsRequest); isCommit {
-				committedCount += len(commit.GetObjects())
+	runInVirtualTime(t, 0, func(t *testing.T, cluster *fakeCluster) {
+		cluster.options.MetadataTimeout = time.Hour
+		coordinator := startFailingCoordinator(t, cluster, faultStalled)
+		keys := append(coordinator.makeKeys(0, healthyCount), coordinator.makeKeys(1, 300)...)
+		committedCount := 0
+		cluster.runLocked(func() {
+			cluster.admitRequest = func(request any) error {
+				if commit, isCommit := request.(*pb.DeleteObjectsRequest); isCommit {
+					committedCount += len(commit.GetObjects())
+				}
+				if committedCount == healthyCount {
+					coordinator.fault.Store(faultNone)
+				}
+				return nil
 			}
-			if committedCount == healthyCount {
-				coordinator.fault.Store(faultNone)
-			}
-			return nil
-		}
+		})
+		expectBlockedOperation(t, "permits-3", func(ctx context.Context) error { return coordinator.deleteKeys(ctx, keys) })
 	})
-	expectBlockedOperation(t, "permits-3", func(ctx context.Context) error { return coordinator.deleteKeys(ctx, keys) })
 }
 
 func TestStalledDeletionsLeavePermitsToTheSameAccount(t *testing.T) {
-	cluster := startFakeCluster(t, 0)
-	cluster.options.MetadataTimeout = time.Hour
-	coordinator := startFailingCoordinator(t, cluster, faultStalled)
-	stalledKeys := coordinator.makeKeys(1, 2)
-	deletionCount := maxListingCalls / 2 / len(stalledKeys)
-	coordinator.startCalls(t, make([]string, deletionCount), int64(deletionCount), func(ctx context.Context, _ string) {
-		_ = coordinator.deleteKeys(ctx, stalledKeys)
-	})
-	expectBlockedOperation(t, "permits-2", func(ctx context.Context) error {
-		return coordinator.deleteKeys(ctx, coordinator.makeKeys(0, 2))
+	runInVirtualTime(t, 0, func(t *testing.T, cluster *fakeCluster) {
+		cluster.options.MetadataTimeout = time.Hour
+		coordinator := startFailingCoordinator(t, cluster, faultStalled)
+		stalledKeys := coordinator.makeKeys(1, 2)
+		deletionCount := maxListingCalls / 2 / len(stalledKeys)
+		coordinator.startCalls(t, make([]string, deletionCount), int64(deletionCount), func(ctx context.Context, _ string) {
+			_ = coordinator.deleteKeys(ctx, stalledKeys)
+		})
+		expectBlockedOperation(t, "permits-2", func(ctx context.Context) error {
+			return coordinator.deleteKeys(ctx, coordinator.makeKeys(0, 2))
+		})
 	})
 }
 
@@ -104,42 +105,39 @@ func TestStalledDeletionsLeavePermitsToTheSameAccount(t *testing.T) {
 // refuses each, so that no put shows the uplink to be fast. Without the outage every upload receives that refusal.
 func TestUploadsResumeOverASlowLinkAfterAnOutage(t *testing.T) {
 	const uploadCount, callDuration = 200, 75 * time.Millisecond
-	cluster := startFakeCluster(t, 0)
-	cluster.options.MetadataTimeout = uploadCount / 2 * callDuration
-	coordinator := startFailingCoordinator(t, cluster, faultPaused)
-	var linkMutex sync.Mutex
-	uploads, ctx := errgroup.WithContext(t.Context())
-	cluster.runLocked(func() {
-		cluster.admitRequest = func(request any) error {
-			if _, isBegin := request.(*pb.BeginSegmentRequest); !isBegin {
-				return nil
+	runInVirtualTime(t, 0, func(t *testing.T, cluster *fakeCluster) {
+		cluster.options.MetadataTimeout = uploadCount / 2 * callDuration
+		coordinator := startFailingCoordinator(t, cluster, faultPaused)
+		link := sharedLink{cluster: cluster}
+		uploads, ctx := errgroup.WithContext(t.Context())
+		cluster.runLocked(func() {
+			cluster.admitRequest = func(request any) error {
+				if _, isBegin := request.(*pb.BeginSegmentRequest); !isBegin {
+					return nil // A delayed poll would be another outage.
+				}
+				_ = link.transmitCall(ctx, callDuration) // It ends early only after an upload has failed.
+				return ErrQuotaExceeded
 			}
-			cluster.mutex.Unlock() // A delayed poll would be another outage.
-			defer cluster.mutex.Lock()
-			linkMutex.Lock()
-			defer linkMutex.Unlock()
-			_ = poll.SleepFor(ctx, callDuration) // It ends early only after an upload has failed.
-			return ErrQuotaExceeded
-		}
-	})
-	for _, key := range coordinator.makeKeys(1, uploadCount) {
-		uploads.Go(func() error {
-			if err := coordinator.putSmallObject(ctx, key); !errors.Is(err, ErrQuotaExceeded) {
-				return err
-			}
-			return nil
 		})
-	}
-	testcheck.WaitUntil(t, "every upload waits for the paused coordinator", func() bool {
-		return coordinator.failedCallCount.Load() >= uploadCount || ctx.Err() != nil
-	})
-	coordinator.fault.Store(faultNone)
-	bug := testcheck.KnownBug{Name: "permits-2", Symptom: errors.New("the ticket requests timed out behind each other")}
-	testcheck.ExpectFailure(t, bug, func() error {
-		err := uploads.Wait()
-		if errors.Is(err, context.DeadlineExceeded) {
-			return bug.Symptom
+		for _, key := range coordinator.makeKeys(1, uploadCount) {
+			uploads.Go(func() error {
+				if err := coordinator.putSmallObject(ctx, key); !errors.Is(err, ErrQuotaExceeded) {
+					return err
+				}
+				return nil
+			})
 		}
-		return err
+		testcheck.WaitUntil(t, "every upload waits for the paused coordinator", func() bool {
+			return coordinator.failedCallCount.Load() >= uploadCount || ctx.Err() != nil
+		})
+		coordinator.fault.Store(faultNone)
+		bug := testcheck.KnownBug{Name: "permits-2", Symptom: errors.New("the ticket requests timed out behind each other")}
+		testcheck.ExpectFailure(t, bug, func() error {
+			err := uploads.Wait()
+			if errors.Is(err, context.DeadlineExceeded) {
+				return bug.Symptom
+			}
+			return err
+		})
 	})
 }

@@ -39,36 +39,37 @@ func fillUplink(t *testing.T, client *Client) (admissionCount int, release func(
 }
 
 func TestResumedUploadWaitsForTheUplinkAndReplacesItsAgedTicket(t *testing.T) {
-	cluster := startFakeCluster(t, 40)
-	cluster.options.MetadataTimeout = time.Hour
-	coordinator := startFailingCoordinator(t, cluster, faultLeaderless)
-	var ticketCount atomic.Int64
-	cluster.runLocked(func() {
-		cluster.admitRequest = func(request any) error {
-			if _, isBegin := request.(*pb.BeginSegmentRequest); isBegin {
-				ticketCount.Add(1)
+	runInVirtualTime(t, 40, func(t *testing.T, cluster *fakeCluster) {
+		cluster.options.MetadataTimeout = time.Hour
+		coordinator := startFailingCoordinator(t, cluster, faultLeaderless)
+		var ticketCount atomic.Int64
+		cluster.runLocked(func() {
+			cluster.admitRequest = func(request any) error {
+				if _, isBegin := request.(*pb.BeginSegmentRequest); isBegin {
+					ticketCount.Add(1)
+				}
+				return nil
 			}
-			return nil
+		})
+		maxAdmissionCount, releaseUplink := fillUplink(t, coordinator.client)
+		var upload errgroup.Group
+		upload.Go(func() error { return coordinator.putSmallObject(t.Context(), coordinator.makeKeys(1, 1)[0]) })
+		testcheck.WaitUntil(t, "the upload has returned its admission", func() bool {
+			releaseUplink()
+			if coordinator.failedCallCount.Load() == 0 {
+				return false
+			}
+			var admissionCount int
+			admissionCount, releaseUplink = fillUplink(t, coordinator.client)
+			return admissionCount == maxAdmissionCount
+		})
+		coordinator.fault.Store(faultNone)
+		testcheck.WaitUntil(t, "the upload has a ticket", func() bool { return ticketCount.Load() > 0 })
+		time.AfterFunc(4*time.Second, releaseUplink) // The ticket ages meanwhile.
+		if err := upload.Wait(); err != nil || ticketCount.Load() != 2 {
+			t.Errorf("Put returned %v after %d tickets, expected success after 2", err, ticketCount.Load())
 		}
 	})
-	maxAdmissionCount, releaseUplink := fillUplink(t, coordinator.client)
-	var upload errgroup.Group
-	upload.Go(func() error { return coordinator.putSmallObject(t.Context(), coordinator.makeKeys(1, 1)[0]) })
-	testcheck.WaitUntil(t, "the upload has returned its admission", func() bool {
-		releaseUplink()
-		if coordinator.failedCallCount.Load() == 0 {
-			return false
-		}
-		var admissionCount int
-		admissionCount, releaseUplink = fillUplink(t, coordinator.client)
-		return admissionCount == maxAdmissionCount
-	})
-	coordinator.fault.Store(faultNone)
-	testcheck.WaitUntil(t, "the upload has a ticket", func() bool { return ticketCount.Load() > 0 })
-	time.AfterFunc(4*time.Second, releaseUplink) // The ticket ages meanwhile.
-	if err := upload.Wait(); err != nil || ticketCount.Load() != 2 {
-		t.Errorf("Put returned %v after %d tickets, expected success after 2", err, ticketCount.Load())
-	}
 }
 
 // stageContendedSegment returns a segment in memory for which another upload waits.

@@ -17,31 +17,32 @@ import (
 
 func TestUploadsThatWaitForAShardDelayNoOthers(t *testing.T) {
 	const uploadCount = 100
-	cluster := startFakeCluster(t, 40)
-	cluster.options.MetadataTimeout = time.Hour
-	client := cluster.newClient(t)
-	begunKeys := map[string]bool{}
-	cluster.runLocked(func() {
-		// The outage ends only once every upload has been admitted.
-		cluster.admitRequest = func(request any) error {
-			if begin, isBegin := request.(*pb.BeginSegmentRequest); isBegin {
-				begunKeys[begin.GetKey()] = true
-				if len(begunKeys) < uploadCount {
-					return ErrUnavailable
+	runInVirtualTime(t, 40, func(t *testing.T, cluster *fakeCluster) {
+		cluster.options.MetadataTimeout = time.Hour
+		client := cluster.newClient(t)
+		begunKeys := map[string]bool{}
+		cluster.runLocked(func() {
+			// The outage ends only once every upload has been admitted.
+			cluster.admitRequest = func(request any) error {
+				if begin, isBegin := request.(*pb.BeginSegmentRequest); isBegin {
+					begunKeys[begin.GetKey()] = true
+					if len(begunKeys) < uploadCount {
+						return ErrUnavailable
+					}
 				}
+				return nil
 			}
-			return nil
-		}
-	})
-	ctx := newTestContext(t)
-	var uploads errgroup.Group
-	for index := range uploadCount {
-		uploads.Go(func() error {
-			_, err := client.Put(ctx, testBucket, strconv.Itoa(index), bytes.NewReader(makeContent(2000)), 2000, PutOptions{})
-			return err
 		})
-	}
-	testcheck.RequireNoError(t, uploads.Wait())
+		ctx := newTestContext(t)
+		var uploads errgroup.Group
+		for index := range uploadCount {
+			uploads.Go(func() error {
+				_, err := client.Put(ctx, testBucket, strconv.Itoa(index), bytes.NewReader(makeContent(2000)), 2000, PutOptions{})
+				return err
+			})
+		}
+		testcheck.RequireNoError(t, uploads.Wait())
+	})
 }
 
 // The fake cluster has a leader only for the first shard.
