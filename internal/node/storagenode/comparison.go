@@ -17,6 +17,8 @@ const (
 	// comparisonFalsePositiveRate is the fraction of the missing pieces that one comparison overlooks. It
 	// rises for a shard with over 13,000 pieces, whose filter would exceed piecelist.MaxFilterSize.
 	comparisonFalsePositiveRate = 1e-4
+	// extraFilterCapacity is in pieces. Double hashing gives a filter of a few bytes up to 30 times its nominal rate.
+	extraFilterCapacity = 128
 	// maxOpenComparisons shards await their scan at a time. A step makes up to twice as many
 	// calls, which is within the burst that the coordinators allow.
 	maxOpenComparisons = 8
@@ -97,16 +99,21 @@ func (comparison *storeComparison) compareShards(
 	return completedCount, nil
 }
 
-func (comparison *storeComparison) newRequest(shard ids.ShardID) *nodepb.FindMissingPiecesRequest {
-	pieces := comparison.node.store.ListShardPieces(shard)
+func newComparisonFilter(seed uint64, pieces []ids.PieceID) *bloom.Filter {
+	capacity := len(pieces) + extraFilterCapacity
 	falsePositiveRate := comparisonFalsePositiveRate
-	for bloom.ComputeSize(len(pieces), falsePositiveRate) > piecelist.MaxFilterSize {
+	for bloom.ComputeSize(capacity, falsePositiveRate) > piecelist.MaxFilterSize {
 		falsePositiveRate = min(2*falsePositiveRate, (1+falsePositiveRate)/2)
 	}
-	filter := bloom.New(comparison.seed, len(pieces), falsePositiveRate)
+	filter := bloom.New(seed, capacity, falsePositiveRate)
 	for _, piece := range pieces {
 		filter.Add(piece)
 	}
+	return filter
+}
+
+func (comparison *storeComparison) newRequest(shard ids.ShardID) *nodepb.FindMissingPiecesRequest {
+	filter := newComparisonFilter(comparison.seed, comparison.node.store.ListShardPieces(shard))
 	request := &nodepb.FindMissingPiecesRequest{Shard: uint32(shard)}
 	request.Seed, request.HashCount, request.Bits = filter.Encode()
 	return request
