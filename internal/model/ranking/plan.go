@@ -30,9 +30,10 @@ type replacementOrder uint8
 
 const (
 	replaceExiting replacementOrder = iota
-	// replaceEmpty precedes replaceLost, because the holder of a lost slot can be its target.
 	replaceEmpty
 	replaceLost
+	// replaceRewritable is a lost slot whose holder can be its target, so the preceding ones get the spare nodes.
+	replaceRewritable
 	// replaceUnhealthy is a slot whose holder may become healthy again, but is not expected to.
 	replaceUnhealthy
 	// replaceKeptForRegion is a slot that is kept only because its region is offline.
@@ -117,11 +118,13 @@ func (assessor *Assessor) listMovedSlots(slots *record.Slots, isRebuildable bool
 func (assessor *Assessor) listRepairedSlots(slots *record.Slots, assessment *Assessment) []ids.PieceNumber {
 	var orders [ids.TotalPieces]replacementOrder
 	occupancy := assessor.rules.NewOccupancy()
-	var retainedCount, retainedOfflineCount int
+	var retainedCount, retainedOfflineCount, rewritableCount int
 	for number, slot := range slots {
 		state := occupancy.AddSlot(assessor.view.Nodes, slot.Alias, slot.Lost)
 		orders[number] = assessor.getReplacementOrder(slot, state)
 		switch facts := assessor.view.Nodes.GetFacts(slot.Alias); {
+		case orders[number] == replaceRewritable:
+			rewritableCount++
 		case slot.Lost || facts.HasAny(fleet.Unvetted):
 		case state == placement.SlotExcess && retainedCount < assessment.Counts.Retained:
 			orders[number] = replaceNever
@@ -134,7 +137,11 @@ func (assessor *Assessor) listRepairedSlots(slots *record.Slots, assessment *Ass
 	numbers := make([]ids.PieceNumber, 0, assessment.WriteCount)
 	for order := range replaceNever {
 		maxLength := assessment.WriteCount
-		if order >= replaceKeptForRegion && order <= replaceKept {
+		switch {
+		case order == replaceEmpty || order == replaceLost:
+			// A holder is a target only for its own slot, and the segment may have no other target.
+			maxLength -= rewritableCount
+		case order >= replaceKeptForRegion && order <= replaceKept:
 			// A kept slot is replaced only if the excess slots do not suffice.
 			maxLength -= assessment.Counts.Excess - assessment.Counts.Retained
 		}
@@ -158,6 +165,8 @@ func (assessor *Assessor) getReplacementOrder(slot record.Slot, state placement.
 		return replaceEmpty
 	case isMovable(node.Facts):
 		return replaceExiting
+	case slot.Lost && node.Facts.IsSelectable():
+		return replaceRewritable
 	case slot.Lost:
 		return replaceLost
 	case node.Facts.HasAny(fleet.Exiting) || isWithinRetention(node.Facts):

@@ -2,6 +2,7 @@ package ranking
 
 import (
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"github.com/nimbara/nimbara/internal/model/fleet"
@@ -172,6 +173,23 @@ func TestScarceSpaceLowersTheRestoredHealth(t *testing.T) {
 		if health := plan.Counts.Health + len(plan.Slots); health != test.expectedHealth {
 			t.Errorf("%+v: the repair restores health %d", test, health)
 		}
+	}
+}
+
+func TestLimitedRepairIncludesTheLostSlotsThatTheirHoldersCanStore(t *testing.T) {
+	const holderCount, vanishedCount, restoredHealth = 40, 6, 52
+	view := fleettest.SetFacts(fleettest.NewEvenView(8, holderCount/8), 1, vanishedCount, vanished)
+	slots := newSlots(holderCount)
+	expectedLastSlots := []ids.PieceNumber{10, 11}
+	for _, number := range append(expectedLastSlots, 0) {
+		slots[number].Lost = true
+	}
+	plan := NewAssessor(view).LimitRestoredHealth(restoredHealth).PlanSlots(slots, 0)
+	if health := plan.Counts.Health + len(plan.Slots); health != restoredHealth {
+		t.Fatalf("the repair restores health %d, expected %d", health, restoredHealth)
+	}
+	if !slices.Equal(plan.Slots[len(plan.Slots)-len(expectedLastSlots):], expectedLastSlots) {
+		t.Errorf("the plan has slots %v, expected %v at their end", plan.Slots, expectedLastSlots)
 	}
 }
 
