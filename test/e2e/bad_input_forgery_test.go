@@ -7,6 +7,7 @@ import (
 	"slices"
 	"testing"
 
+	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/nimbara/nimbara/client"
@@ -120,11 +121,19 @@ func (cluster *smallCluster) putPiece(t *testing.T, node piecerpc.Node, item pie
 	return call.PutResults[0]
 }
 
-// storePieces returns the commit with the receipt of every node.
+// storePieces returns the commit with the receipt of every node. The puts are concurrent, as a client's are, because
+// all orders have the same deadline.
 func (upload *manualUpload) storePieces(t *testing.T) *metadatapb.CommitObjectRequest {
+	calls := make([]*piecerpc.Call, len(upload.grants))
+	var puts errgroup.Group
+	for index, target := range upload.grants {
+		calls[index] = &piecerpc.Call{Node: target.node, Puts: []piecerpc.PutItem{upload.newPutItem(target)}}
+		puts.Go(func() error { return upload.cluster.pool.Do(t.Context(), calls[index]) })
+	}
+	testcheck.RequireNoError(t, puts.Wait())
 	receipts := &metadatapb.Receipts{}
-	for _, target := range upload.grants {
-		result := upload.cluster.putPiece(t, target.node, upload.newPutItem(target))
+	for index, target := range upload.grants {
+		result := calls[index].PutResults[0]
 		if result.Status != piecerpc.StatusOK {
 			t.Fatalf("put of piece %s has status %s, expected %s", target.order.Piece, result.Status, piecerpc.StatusOK)
 		}
