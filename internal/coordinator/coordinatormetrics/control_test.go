@@ -1,6 +1,7 @@
 package coordinatormetrics
 
 import (
+	"context"
 	"strings"
 	"testing"
 
@@ -8,12 +9,14 @@ import (
 
 	"github.com/nimbara/nimbara/internal/base/testcheck"
 	"github.com/nimbara/nimbara/internal/model/fleet"
+	"github.com/nimbara/nimbara/internal/model/fleet/fleettest"
+	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/proto/adminpb"
 	"github.com/nimbara/nimbara/proto/controlpb"
+	"github.com/nimbara/nimbara/proto/gcpb"
 )
 
-// gatherNodeMetrics returns the gauges of 100 equal nodes after modifyFirst. A key is the name of
-// a metric, followed by its label values.
+// gatherNodeMetrics returns the gauges of 100 equal nodes after modifyFirst.
 func gatherNodeMetrics(t *testing.T, modifyFirst func(*adminpb.NodeStatus)) map[string]float64 {
 	response := &adminpb.ListNodesResponse{Regions: []*controlpb.Region{{Name: "north"}}}
 	for range 100 {
@@ -21,10 +24,13 @@ func gatherNodeMetrics(t *testing.T, modifyFirst func(*adminpb.NodeStatus)) map[
 		response.Nodes = append(response.Nodes, node)
 	}
 	modifyFirst(response.Nodes[0])
+	return gatherGauges(t, func(output chan<- prometheus.Metric) { collectNodes(output, response) })
+}
+
+// gatherGauges returns the gauges of collect. A key is the name of a metric, followed by its label values.
+func gatherGauges(t *testing.T, collect prometheus.CollectorFunc) map[string]float64 {
 	registry := prometheus.NewRegistry()
-	registry.MustRegister(prometheus.CollectorFunc(func(output chan<- prometheus.Metric) {
-		collectNodes(output, response)
-	}))
+	registry.MustRegister(collect)
 	families, err := registry.Gather()
 	testcheck.RequireNoError(t, err)
 	values := map[string]float64{}
@@ -63,6 +69,29 @@ func TestNodeWithoutAHeartbeatAtANewLeaderHasItsReplicatedSpace(t *testing.T) {
 	for name, expected := range map[string]float64{"nimbara_nodes_free_bytes": 100e9, "nimbara_nodes_used_bytes": 900e9} {
 		if values[name] != expected {
 			t.Errorf("%s is %v, expected %v", name, values[name], expected)
+		}
+	}
+}
+
+type constantSource fleet.View
+
+func (source constantSource) GetView() (fleet.View, <-chan struct{}) { return fleet.View(source), nil }
+
+func TestRefusedUploadsFollowTheRulesOfTheFeatureVersion(t *testing.T) {
+	for expected, revision := range map[float64]*uint64{1: nil, 0: new(uint64)} {
+		collector := Collector{
+			Fleet: constantSource(fleettest.NewExpandedView()),
+			ListNodes: func(context.Context) (*adminpb.ListNodesResponse, error) {
+				return &adminpb.ListNodesResponse{FleetRevision: revision}, nil
+			},
+			ListUnlistedNodes: func() []ids.NodeAlias { return nil },
+			GetGarbageStatus: func(context.Context, *gcpb.GetStatusRequest) (*gcpb.Status, error) {
+				return &gcpb.Status{}, nil
+			},
+		}
+		values := gatherGauges(t, func(output chan<- prometheus.Metric) { collector.collectControl(t.Context(), output) })
+		if actual := values["nimbara_uploads_refused"]; actual != expected {
+			t.Errorf("nimbara_uploads_refused is %v, expected %v", actual, expected)
 		}
 	}
 }

@@ -1,8 +1,10 @@
 package objectapi
 
 import (
+	"context"
 	"testing"
 
+	"github.com/nimbara/nimbara/internal/coordinator/control"
 	"github.com/nimbara/nimbara/internal/coordinator/metadata"
 	"github.com/nimbara/nimbara/internal/model/feature"
 	"github.com/nimbara/nimbara/internal/model/fleet"
@@ -10,6 +12,7 @@ import (
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/replication"
 	"github.com/nimbara/nimbara/proto/metadatapb"
+	"github.com/nimbara/nimbara/proto/shardpb"
 )
 
 // upgradingGroups reports featureVersion for every group.
@@ -77,4 +80,38 @@ func TestUploadTargetsFollowTheOwnerCapOfTheShardsFeatureVersion(t *testing.T) {
 	}
 	// An upload that has begun at version 2 commits at version 3.
 	server.commitObject(newCommit(server.storePieces(begun, 0, len(begun.GetOrders().GetAliases()))))
+}
+
+func TestInspectionFollowsTheOwnerCapOfTheFeatureVersion(t *testing.T) {
+	server, groups := newVersion2Fixture(t)
+	server.config.Catalog = control.NewState()
+	server.config.SynchronizeControl = func(context.Context) error { return nil }
+	ownedNodes := server.nodes
+	// The segment is placed before the nodes have their owner.
+	server.nodes = fleettest.ModifyNodes(fleet.View{Nodes: ownedNodes}, func(node *fleet.Node) {
+		node.Owner = fleet.NoOwner
+		node.ChangedAt = ownedNodes.GetEpoch() + 1
+	}).Nodes
+	begun := server.beginSegment()
+	server.commitObject(newCommit(server.storePieces(begun, 0, len(begun.GetOrders().GetAliases()))))
+	assumption := &shardpb.Assumption{}
+	for node := range ownedNodes.AllNodes() {
+		assumption.Nodes = append(assumption.Nodes,
+			&shardpb.NodeAssumption{Alias: uint32(node.Alias), OwnerId: new(uint64(node.Owner))})
+	}
+
+	service := &inspectionService{server: server.Server}
+	pieceCount := uint32(len(begun.GetOrders().GetAliases()))
+	for featureVersion, expectsExcess := range map[uint32]bool{feature.Version2: true, feature.Version3: false} {
+		groups.featureVersion = featureVersion
+		impact, err := service.AssessImpact(t.Context(), &shardpb.AssessImpactRequest{Assumption: assumption})
+		server.expectError(err, nil)
+		atRisk, err := service.FindAtRiskObjects(t.Context(),
+			&shardpb.FindAtRiskObjectsRequest{Assumption: assumption, HealthThreshold: pieceCount})
+		server.expectError(err, nil)
+		if (impact.MinHealth < pieceCount) != expectsExcess || (len(atRisk.Objects) > 0) != expectsExcess {
+			t.Errorf("version %d: %d pieces have health %d and %d objects are at risk, but expectsExcess is %t",
+				featureVersion, pieceCount, impact.MinHealth, len(atRisk.Objects), expectsExcess)
+		}
+	}
 }

@@ -79,7 +79,9 @@ func convertView(response *adminpb.ListNodesResponse, values settings.Values) fl
 	for index, node := range response.Nodes {
 		nodes[index] = node.Record.ToFleetNode()
 	}
-	return fleet.View{Nodes: new(fleet.Table).WithChanges(1, nodes), Settings: values}
+	return fleet.View{
+		Nodes: new(fleet.Table).WithChanges(1, nodes), Settings: values, HasVersion2Rules: response.HasVersion2Rules(),
+	}
 }
 
 // FilterMembers returns those of members that match, in a new slice.

@@ -30,6 +30,8 @@ func ApplyAssumption(view fleet.View, assumption *shardpb.Assumption) (fleet.Vie
 		}
 		changes = append(changes, changed)
 	}
-	values, err := view.Settings.WithOverrides(assumption.GetSettings())
-	return fleet.View{Nodes: view.Nodes.WithChanges(view.Nodes.GetEpoch(), changes), Settings: values}, err
+	view.Nodes = view.Nodes.WithChanges(view.Nodes.GetEpoch(), changes)
+	var err error
+	view.Settings, err = view.Settings.WithOverrides(assumption.GetSettings())
+	return view, err
 }
