@@ -33,6 +33,8 @@ func (site *site) startReplacedCoordinators() map[string]string {
 	site.startService("coordinator", "d", hosts["d"])
 	site.runCommand("nimbara admin coordinator replace c d %s:7100", hosts["d"])
 	site.runCommand("nimbara admin coordinator wait --timeout %s", devtest.WaitTimeout)
+	requireRefusal(site.t, site.newCommand("nimbara admin coordinator replace unknown d "+hosts["d"]+":7100"),
+		`coordinator "unknown" is not a member`)
 	return hosts
 }
 

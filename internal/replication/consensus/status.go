@@ -145,6 +145,7 @@ func (g *group) explainWait(leader string) string {
 	if len(missing) == 0 {
 		return "election in progress"
 	}
-	return fmt.Sprintf("no leader; an election needs %d voters, and these are unreachable, empty or recovering: %s",
+	return fmt.Sprintf("this replica lacks contact with a leader; an election needs %d voters, "+
+		"and these are unreachable from it, empty or recovering: %s",
 		getQuorumSize(configuration), strings.Join(missing, ", "))
 }

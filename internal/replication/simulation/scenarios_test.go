@@ -353,7 +353,7 @@ func TestOverrideRecoversFromTwoEmptyDisks(t *testing.T) {
 			s.injectCrash(member, 0)
 			member.disk = newDisk(len(s.histories))
 		}
-		s.expectNoLeaderFor(5*time.Second, "an election needs 2 voters")
+		s.expectNoLeaderFor(5*time.Second, "this replica lacks contact with a leader; an election needs 2 voters")
 		s.overrideRecovery()
 		s.checkLiveness()
 		s.expectUnchangedOutcomes()

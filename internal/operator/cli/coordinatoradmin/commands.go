@@ -83,6 +83,14 @@ func newReplaceCommand() *cobra.Command {
 		Args:  cobra.ExactArgs(3),
 	}
 	return adminaction.BindConfirmation(command, func(ctx context.Context, run adminaction.Invocation) (string, error) {
+		// The leader cannot tell an unknown OLD from the retry of a replacement that has finished.
+		report, err := fetchClusterReport(ctx, run.Router)
+		if err != nil {
+			return "", err
+		}
+		if err := report.checkMembers(run.Arguments[:1]); err != nil {
+			return "", err
+		}
 		return changeMembership(
 			ctx,
 			run.Router,
