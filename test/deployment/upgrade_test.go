@@ -160,6 +160,9 @@ func (cluster upgrade) upgradeCoordinator(name string) {
 	if cluster.version == feature.Version1 && command.Run() == nil {
 		t.Errorf("%s succeeded before the upgrade of coordinator %s", command, name)
 	}
+	for _, deletion := range []string{"delete-lost --yes upgrade/key", "lost-uploads --abort"} {
+		requireRefusal(t, cluster.newCommand("nimbara admin "+deletion), "upgrade every coordinator first")
+	}
 	configPath := cluster.renewCertificate("coordinator", name)
 	cluster.runCommand("nimbara admin coordinator safe-to-stop %s", name)
 	cluster.stopService(name)

@@ -61,3 +61,16 @@ func TestMarkingUnreadPiecesMakesAListedNodeUnlisted(t *testing.T) {
 		t.Errorf("reconcile returned %+v, expected %d adoptions and a recoverable segment", result, marking.MarkedPieces)
 	}
 }
+
+func TestCommandsThatReachNoOnlineNodeChangeNothing(t *testing.T) {
+	t.Parallel()
+	cluster := startSmallCluster(t, map[string]string{"node.offline_timeout": "1h", "audit.paused": "true"}).Cluster
+	testcheck.RequireNoError(t, putText(t.Context(), cluster.Client, auditBucket, "key", "text", client.Conditions{}))
+	testcheck.RequireNoError(t, cluster.Kill(formatNodeNames(0, smallClusterNodeCount)...))
+	operated := operatedCluster{Cluster: cluster, t: t}
+	for _, line := range []string{
+		"reconcile --mark-unread", "lost-uploads --abort", "delete-lost --yes " + auditBucket + "/key",
+	} {
+		operated.requireRefusal(line, "this host reaches none of")
+	}
+}

@@ -50,6 +50,9 @@ func (cluster cluster) deleteLostObject(ctx context.Context, name string, isConf
 	if err != nil {
 		return deletedObject{}, err
 	}
+	if err := cluster.checkLossIsProvable(ctx); err != nil {
+		return deletedObject{}, err
+	}
 	object, invalidPieces, err := cluster.findInvalidPieces(ctx, location)
 	if err != nil {
 		return deletedObject{}, err

@@ -1,6 +1,7 @@
 package inspect
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"time"
@@ -41,8 +42,11 @@ func newLostUploadsCommand() *cobra.Command {
 	limit := command.Flags().Uint32("limit", defaultObjectLimit, "list at most this many; --abort covers all")
 	ignoresUnknownNodes := addUnknownNodesFlag(command)
 	return bindAction(command, func(ctx context.Context, cluster cluster, _ []string) (lostUploadReport, error) {
-		if err := cluster.checkUnknownNodes(ctx, *ignoresUnknownNodes || !*aborts); err != nil {
-			return lostUploadReport{}, err
+		if *aborts {
+			err := cmp.Or(cluster.checkLossIsProvable(ctx), cluster.checkUnknownNodes(ctx, *ignoresUnknownNodes))
+			if err != nil {
+				return lostUploadReport{}, err
+			}
 		}
 		return cluster.findLostUploads(ctx, *limit, *aborts)
 	}, func(report lostUploadReport) []string {

@@ -23,6 +23,9 @@ func newReconcileCommand() *cobra.Command {
 	return bindAction(
 		command,
 		func(ctx context.Context, cluster cluster, _ []string) (result backup.Reconciliation, err error) {
+			if err := cluster.checkRouteToNodes(ctx); err != nil {
+				return result, err
+			}
 			config, stop := cluster.startVerifier(ctx, verify.DefaultNodeTimeout)
 			defer stop()
 			result, err = backup.Reconcile(ctx, cluster.coordinators, config, *marksUnread)
