@@ -13,9 +13,10 @@ state machine through six random changes of a fleet. `-fleets N` runs more seeds
 | Seed 9917 stayed queued at a health of 58. | The checker assumed targets because the nodes could hold a new segment, but both caps left this one none. | Where owners can block a segment, the checker counts its targets. Without one it queues nothing, and with under 6 the worker accepts any number. |
 | In seeds 133126 and 139134, a shard refused every piece of an urgent repair. | It could replace only excess slots, and all its targets exceeded the caps too. | Such a repair waits for a target within the caps, or for the end of the offline grace. |
 
-**What remains.** The seeds from 140,000 to 159,999 pass. These earlier ones failed. None loses a piece. Any change of the selection changes which seeds show a case.
+**What remains.** Of the seeds from 210,000 to 229,999, one fails. The list also has those of earlier runs. None loses a piece. Any change of the selection changes which seeds show a case.
 
 - 47907 and 55034: one owner has all vetted nodes, and the rule of [holders-1](holders-1-new-nodes-remove-owner-cap.md) refuses an upload although no node is full.
+- 228265: an upload that meets the survival rules has 13 pieces beyond the caps, where the test expects none. The cause was not examined.
 - 42618: [placement-6](placement-6-retention-replaces-offline-slots.md). Since the fix of [spread-6](spread-6-drain-concentrates-partly-filled-segments.md), 10137 shows it too, as the only failure of the first 25,000.
 
 The segment of seed 9917 stays at 58. Its only nodes within the caps are offline or full, and [full nodes raise no owner cap](caps-1-full-nodes-remove-owner-cap.md).

@@ -2,8 +2,6 @@ package placement
 
 import (
 	"errors"
-	"fmt"
-	"math/rand/v2"
 	"testing"
 
 	"github.com/nimbara/nimbara/internal/base/testcheck"
@@ -31,36 +29,18 @@ func TestUploadSucceedsIfOneOwnerHasTheVettedNodesAndTheSmallRegions(t *testing.
 	})
 }
 
-func TestUploadReplacesItsLastTargetsInALostRegion(t *testing.T) {
-	// Region 2 is down, and all but 2 of its nodes are contained.
-	selector := NewSelector(fleettest.ModifyNodes(fleettest.NewEvenView(3, 40), func(node *fleet.Node) {
-		if node.Region == 2 && node.Alias > 6 {
+func TestUploadReplacesItsTargetsInALostRegionBesideAFullOne(t *testing.T) {
+	// Region 3 is full. Region 2 is down, and all but 10 of its nodes are contained.
+	selector := NewSelector(fleettest.ModifyNodes(fleettest.NewEvenView(4, 40), func(node *fleet.Node) {
+		if node.Region == 3 {
+			node.Facts = fleet.Full
+		} else if node.Region == 2 && node.Alias > 40 {
 			node.Facts = fleet.Contained
 		}
 	}))
 	testcheck.ExpectFailure(t, testcheck.KnownBug{Name: "spread-1", Symptom: errUploadRefused}, func() error {
-		random := rand.New(rand.NewPCG(1, 1))
-		upload, err := selector.SelectForUpload(random)
-		if err != nil {
-			return err
-		}
-		request := Request{IsNewSegment: true}
-		for _, node := range upload.Nodes {
-			if node.Region == 2 {
-				request.Excluded = append(request.Excluded, node.Alias)
-				request.Count++
-			} else {
-				request.Holders = append(request.Holders, node.Alias)
-			}
-		}
-		occupancy := selector.rules.NewOccupancy()
-		for _, node := range append(upload.Nodes, selector.SelectNodes(request, random)...) {
-			if node.Region != 2 {
-				occupancy.AddHolderBeyondCaps(node)
-			}
-		}
-		if err := occupancy.CheckSurvival(); err != nil {
-			return fmt.Errorf("%w: %w", errUploadRefused, err)
+		if err := uploadWithoutRegion(t, selector, 2); err != nil {
+			return errors.Join(errUploadRefused, err)
 		}
 		return nil
 	})

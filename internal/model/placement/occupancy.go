@@ -193,13 +193,18 @@ func (occupancy *Occupancy) countOwnerSurplus() int {
 	if occupancy.rules.CommitOwnerCap == 0 {
 		return 0
 	}
+	return max(occupancy.countLargestOwnerPieces()-occupancy.rules.CommitOwnerCap, 0)
+}
+
+// countLargestOwnerPieces includes the waivedHolders.
+func (occupancy *Occupancy) countLargestOwnerPieces() int {
 	largestCount := occupancy.largestOwnerCount
 	for _, holder := range occupancy.waivedHolders {
 		if holder.Owner != fleet.NoOwner {
 			largestCount = max(largestCount, occupancy.countOwnerPieces(holder.Owner))
 		}
 	}
-	return max(largestCount-occupancy.rules.CommitOwnerCap, 0)
+	return largestCount
 }
 
 // countOwnerPieces includes the waivedHolders.
@@ -240,7 +245,9 @@ func (occupancy *Occupancy) countSufficientPieces() int {
 		correlatedCount = occupancy.countLargestRegionPieces()
 	}
 	if occupancy.rules.MustSurviveUnvetted {
-		correlatedCount = max(correlatedCount, occupancy.unvettedCount)
+		// The waivedHolders for Occupancy.NeedsRegionWaiver may be unvetted too.
+		unvettedCount := occupancy.healthyCount + len(occupancy.waivedHolders) - occupancy.countVettedPieces()
+		correlatedCount = max(correlatedCount, unvettedCount)
 	}
 	uncountedCount := max(occupancy.countOwnerSurplus(), len(occupancy.waivedHolders))
 	return max(correlatedCount+ids.RequiredPieces, uncountedCount+ids.MinimumCommitPieces)

@@ -51,6 +51,9 @@ type selection struct {
 	reusesExcessSubnets bool
 	// prefersOwnerDiversity selects the first diversePieceCount nodes under Rules.CommitOwnerCap.
 	prefersOwnerDiversity bool
+	// deferredOwners get a piece in a tier only when no other owner has room. skipsDeferredOwners holds until then.
+	deferredOwners      []fleet.OwnerID
+	skipsDeferredOwners bool
 }
 
 func (selection *selection) selectNodes(request Request) {
@@ -95,7 +98,7 @@ func (selection *selection) selectNodes(request Request) {
 		selection.occupancy.rules.OwnerCap = selector.rules.OwnerCap
 	}
 	selection.addUnvettedShare(count)
-	if request.IsNewSegment && len(request.Excluded) > 0 {
+	if request.IsNewSegment && len(request.Excluded) > 0 && selection.occupancy.NeedsRegionWaiver() {
 		// A region in which no put has succeeded may be down, although its nodes are not yet offline.
 		selection.addForRegionSurvival(count)
 	}
@@ -107,6 +110,11 @@ func (selection *selection) selectNodes(request Request) {
 		if poolTier == tierUnvetted {
 			selection.addVettedBeyondCaps(request, count)
 		}
+		if len(selection.deferredOwners) > 0 {
+			selection.skipsDeferredOwners = true
+			selection.addProportionally(poolTier, count)
+			selection.skipsDeferredOwners = false
+		}
 		selection.addProportionally(poolTier, count)
 	}
 	// Health takes precedence over the survival of a dominant region, so a stored segment gets as many targets as
@@ -117,7 +125,7 @@ func (selection *selection) selectNodes(request Request) {
 			selection.addProportionally(poolTier, count)
 		}
 	}
-	if request.IsNewSegment {
+	if request.IsNewSegment && selection.occupancy.NeedsRegionWaiver() {
 		selection.addForRegionSurvival(count)
 	}
 	nodes := selection.nodes
@@ -158,13 +166,10 @@ func (selection *selection) canSurviveRegion(request Request) bool {
 	return occupancy.rules.MustSurviveRegion && canSurvive && !request.IsNewSegment && request.Purpose != ForVetting
 }
 
-// addForRegionSurvival adds nodes in the regions that have a piece, if Occupancy.NeedsRegionWaiver holds. It ends at
+// addForRegionSurvival adds nodes in the regions that have a piece, also beyond the region cap. It ends at
 // ids.MinimumCommitPieces outside the largest region, so that some puts may fail.
 func (selection *selection) addForRegionSurvival(maxLength int) {
 	occupancy := &selection.occupancy
-	if !occupancy.NeedsRegionWaiver() {
-		return
-	}
 	var cursors []regionCursor
 	for index := range selection.selector.regions {
 		if pieceCount := occupancy.countListedRegionPieces(selection.selector.regions[index].id); pieceCount > 0 {
@@ -390,6 +395,8 @@ func (selection *selection) addFromPool(pool *pool) bool {
 func (selection *selection) addIfRoom(member *candidate) bool {
 	switch occupancy := &selection.occupancy; {
 	case selection.selector.isExcluded != nil && selection.selector.isExcluded(member.node.Alias):
+		return false
+	case selection.skipsDeferredOwners && slices.Contains(selection.deferredOwners, member.owner):
 		return false
 	case selection.isRegionClosed(member.region):
 		return false

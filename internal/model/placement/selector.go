@@ -199,17 +199,68 @@ func (selector *Selector) SelectNodes(request Request, random *rand.Rand) []*fle
 	return selection.nodes
 }
 
+const (
+	// twoRegionPieceCount is the smallest upload in two regions that survives either.
+	twoRegionPieceCount = 2 * ids.RequiredPieces
+	// maxSpareTargetCount suffices under the region cap of three regions. It bounds the pieces that each commit
+	// discards while other regions are full.
+	maxSpareTargetCount = 2
+)
+
 // Upload is the placement of a new segment.
 type Upload struct {
 	Nodes []*fleet.Node
 	// A commit with the receipts of any SufficientCount of Nodes satisfies the rules.
 	SufficientCount int
+	redundancy      redundancy
 }
 
 // SelectForUpload returns the nodes of a new segment, or the reason why its commit would be
 // refused even if every put succeeded.
 func (selector *Selector) SelectForUpload(random *rand.Rand) (Upload, error) {
 	selection := selection{selector: selector, random: random}
+	upload, err := selection.selectHealthiestUpload()
+	if err != nil {
+		return Upload{}, err
+	}
+	selection.addSpareTargets(&upload)
+	return upload, nil
+}
+
+// selectHealthiestUpload repeats selectDiverseUpload if its result is accepted, but below Rules.SettledHealth.
+func (selection *selection) selectHealthiestUpload() (Upload, error) {
+	selector := selection.selector
+	upload, err := selection.selectDiverseUpload()
+	if err != nil || upload.redundancy.healthyCount >= selector.rules.SettledHealth {
+		return upload, err
+	}
+	// An owner may have reached its cap in a region that others could fill, although another region has only its nodes.
+	selection.deferredOwners = selector.listOwnersAtCap(upload.Nodes)
+	if len(selection.deferredOwners) == 0 {
+		return upload, nil
+	}
+	retried, err := selection.selectDiverseUpload()
+	if err == nil && retried.redundancy.isImprovementOf(upload.redundancy) {
+		return retried, nil
+	}
+	return upload, nil
+}
+
+// listOwnersAtCap returns the owners that have at least Rules.OwnerCap of nodes.
+func (selector *Selector) listOwnersAtCap(nodes []*fleet.Node) (owners []fleet.OwnerID) {
+	var nodeCounts keySet
+	for _, node := range nodes {
+		nodeCounts.add(uint64(node.Owner))
+		if node.Owner != fleet.NoOwner && nodeCounts.getCount(uint64(node.Owner)) == selector.rules.OwnerCap {
+			owners = append(owners, node.Owner)
+		}
+	}
+	return owners
+}
+
+// selectDiverseUpload repeats selectUpload if fewer than diversePieceCount pieces count under Rules.CommitOwnerCap.
+func (selection *selection) selectDiverseUpload() (Upload, error) {
+	selection.prefersOwnerDiversity = false
 	upload, err := selection.selectUpload()
 	surplusCount := selection.occupancy.countOwnerSurplus()
 	if surplusCount == 0 || len(selection.nodes)-surplusCount >= diversePieceCount {
@@ -238,7 +289,31 @@ func (selection *selection) selectUpload() (Upload, error) {
 	if len(selection.nodes) < ids.TotalPieces || selection.prefersOwnerDiversity || selection.occupancy.NeedsRegionWaiver() {
 		selection.moveWaivedNodesLast()
 	}
-	return Upload{Nodes: selection.nodes, SufficientCount: selection.occupancy.countSufficientPieces()}, nil
+	upload := Upload{
+		Nodes:           selection.nodes,
+		SufficientCount: selection.occupancy.countSufficientPieces(),
+		redundancy:      selection.occupancy.measureRedundancy(),
+	}
+	return upload, nil
+}
+
+// addSpareTargets extends an upload that is at most maxSpareTargetCount short of twoRegionPieceCount. An uploader
+// replaces only its failed puts, so it could not otherwise complete the segment if a third region is down. The spare
+// targets come last and exceed the region cap, so a commit keeps them only if other puts have failed.
+func (selection *selection) addSpareTargets(upload *Upload) {
+	rules := selection.selector.rules
+	missingCount := twoRegionPieceCount - len(upload.Nodes)
+	if !rules.MustSurviveRegion || rules.DropsExcessReceipts || missingCount <= 0 || missingCount > maxSpareTargetCount {
+		return
+	}
+	selection.nodes = upload.Nodes
+	selection.occupancy = rules.NewOccupancy()
+	for _, node := range upload.Nodes {
+		selection.occupancy.AddHolderBeyondCaps(node)
+	}
+	selection.addForRegionSurvival(twoRegionPieceCount)
+	upload.SufficientCount += len(selection.nodes) - len(upload.Nodes)
+	upload.Nodes = selection.nodes
 }
 
 // moveWaivedNodesLast is for an upload that may have no spare piece. A commit fills the caps in order of piece number,

@@ -10,8 +10,6 @@ import (
 	"github.com/nimbara/nimbara/internal/model/fleet"
 	"github.com/nimbara/nimbara/internal/model/fleet/fleettest"
 	"github.com/nimbara/nimbara/internal/model/ids"
-	"github.com/nimbara/nimbara/internal/model/placement"
-	"github.com/nimbara/nimbara/internal/model/record"
 )
 
 var (
@@ -42,17 +40,6 @@ func TestRepairMovesExcessVettedSlotsBeforeItReplacesOfflineOnes(t *testing.T) {
 	})
 }
 
-func newUploadedSlots(t *testing.T, view fleet.View, random *rand.Rand) *record.Slots {
-	t.Helper()
-	upload, err := placement.NewSelector(view).SelectForUpload(random)
-	testcheck.RequireNoError(t, err)
-	slots := &record.Slots{}
-	for number, node := range upload.Nodes {
-		slots[number].Alias = node.Alias
-	}
-	return slots
-}
-
 func TestOutageThatLowersTheRegionCapStartsNoRepairWithinTheGrace(t *testing.T) {
 	online := fleettest.NewView(700, 20, 20, 20, 20, 20, 20)
 	// The segment has 30 pieces in region 0, and 7 in each other. The outage lowers the cap from 40 to 14.
@@ -77,27 +64,12 @@ func TestOutageThatLowersTheRegionCapStartsNoRepairWithinTheGrace(t *testing.T) 
 	})
 }
 
-func TestUploadBesideAFullRegionReachesTheRepairThreshold(t *testing.T) {
-	// Region 1 is full. The others can hold 20, 19 and 20 pieces within the caps, if owner 13 has only 2 in region 0.
-	var nodes []fleet.Node
-	for _, group := range []struct {
-		region    fleet.RegionID
-		owner     fleet.OwnerID
-		nodeCount int
-	}{
-		{0, 23, 4}, {0, 25, 14}, {0, 5, 7}, {1, 24, 9}, {1, 28, 6}, {1, 6, 19}, {1, 9, 6},
-		{2, 12, 1}, {2, 13, 18}, {3, 1, 10}, {3, 14, 14}, {0, 13, 42},
-	} {
-		for range group.nodeCount {
-			alias := ids.NodeAlias(len(nodes) + 1)
-			node := fleet.Node{Alias: alias, Subnet: fleet.SubnetID(alias), Region: group.region, Owner: group.owner}
-			if group.region == 1 {
-				node.Facts = fleet.Full
-			}
-			nodes = append(nodes, node)
+func TestUploadBesideAFullRegionReachesTheRepairThresholdOnUnvettedNodes(t *testing.T) {
+	view := fleettest.ModifyNodes(newViewWithSpanningOwner(), func(node *fleet.Node) {
+		if node.Region == 0 && node.Owner != 13 {
+			node.Facts = fleet.Unvetted
 		}
-	}
-	view := fleet.View{Nodes: new(fleet.Table).WithChanges(1, nodes)}
+	})
 	assessor := NewAssessor(view)
 	testcheck.ExpectFailure(t, testcheck.KnownBug{Name: "spread-5", Symptom: errSegmentStaysInjured}, func() error {
 		random := rand.New(rand.NewPCG(1, 1))
