@@ -335,7 +335,8 @@ limit. In the first seconds of a repair, before it knows the nodes' speed, it le
 ### Urgent work
 
 A segment is **urgent** when its health is below `repair.urgent_threshold`. Urgent jobs are leased separately, have a reserve of
-232 MiB or a quarter of the budget, and go first under the bandwidth limit and on every link. A job that is already running becomes
+232 MiB or a quarter of the budget, and go first under the bandwidth limit and on every link. Below a health of 35, they leave the reserve to a lower health.
+A job that is already running becomes
 urgent within 100 ms of the worker learning of the outage that makes it so.
 
 All other work has a lower priority: nodes serve customers first, and the worker gives it half of its cores. Moves from exiting nodes

@@ -17,4 +17,4 @@ after each second without a new transfer, so the memory still filled.
 
 **Cost.** A preempted segment is read again, and gets the pieces of its slow targets later. The scenario read 4.2 GB for 3.1 GB of segments.
 
-**Limit.** duplicates-3 remains, and applies to the second repair of a preempted segment. So does preemptions-1. The fix caused preemptions-2.
+**Limit.** The fix did not cover duplicates-3 and preemptions-1, and caused preemptions-2.

@@ -4,8 +4,14 @@
 more segments at 39 waited for it. Three with fast targets fell to 31, gained no piece in 36 s, and were lost with three more holders.
 With the default budget, the delay was 8 to 15 s.
 
-**Cause.** By the code, every lease loop blocks on a job that cannot preempt the stragglers.
+**Cause.** Every lease loop blocked on a job that could not preempt the stragglers, and memory was granted in the order of the requests. A full backlog
+also stopped all leases, whatever the health.
 
-**Open.** No fix was tried. A waiting job could return its lease.
+**Fix.** Memory is granted by lowest health. The urgent loop never waits for it, and leases only segments below the health of every waiter. With a full
+backlog, it leases those that would be among its three lowest job groups. The worker lowers `max_rank` of the planned assignments, so no message changes.
+The three segments then reached 39 within 4 s.
 
-**Test.** `TestMemoryWaitersOfHigherHealthDoNotBlockUrgentRepair` is expected to fail.
+**Tests.** `TestMemoryWaitersOfHigherHealthDoNotBlockUrgentRepair` and `TestFullBacklogOfHigherHealthDoesNotBlockUrgentRepair` fail without the fix.
+
+**Cost.** A full worker makes up to two plans a second that lease nothing. Each hides one batch from other workers until its shards report again.
+Work that is not urgent gets no memory while urgent work waits for it.

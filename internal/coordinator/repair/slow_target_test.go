@@ -119,10 +119,25 @@ func (cluster *virtualCluster) fillMemoryWithStragglers(fastTargetCount int) {
 // repairLargerSegment adds a segment of the lowest health, which has fast targets, and waits until it gains a piece.
 func (cluster *testCluster) repairLargerSegment() error {
 	const lowestHealth = 35
-	// repairTimeout is far below the timeout of a put to a frozen target.
-	const repairTimeout = 30 * time.Second
 	cluster.addSegments(1, largeSize*7/4, lowestHealth)
-	for deadline := time.Now().Add(repairTimeout); time.Now().Before(deadline); time.Sleep(100 * time.Millisecond) {
+	return cluster.waitForGainedPiece(lowestHealth, repairTimeout)
+}
+
+// addLowestSegment adds a segment of a health below that of an upload, on holders of no other segment. The aliases up
+// to lastFullAlias are not its targets.
+func (cluster *testCluster) addLowestSegment(size, health, lastFullAlias int) {
+	const firstHolderAlias = 100
+	cluster.setFacts(lastFullAlias, fleet.Full)
+	cluster.commitSegmentFromAlias(cluster.encodeSegment(size), firstHolderAlias, ids.MinimumCommitPieces)
+	cluster.setRangeFacts(firstHolderAlias+health, firstHolderAlias+ids.MinimumCommitPieces-1, fleet.Offline)
+}
+
+// repairTimeout is far below the timeout of a put to a frozen target.
+const repairTimeout = 30 * time.Second
+
+// waitForGainedPiece waits until the last segment exceeds lowestHealth.
+func (cluster *testCluster) waitForGainedPiece(lowestHealth int, timeout time.Duration) error {
+	for deadline := time.Now().Add(timeout); time.Now().Before(deadline); time.Sleep(100 * time.Millisecond) {
 		health, err := cluster.verifySegment(cluster.uploads[len(cluster.uploads)-1])
 		if err != nil || health > lowestHealth {
 			return err
@@ -157,9 +172,8 @@ func TestUrgentRepairPreemptsTheStragglersOfReleasedSegments(t *testing.T) {
 func TestRepairsWithOnlySlowTargetsDoNotBlockUrgentRepair(t *testing.T) {
 	t.Parallel()
 	runInVirtualTime(t, func(t *testing.T, cluster *virtualCluster) {
-		bug := testcheck.KnownBug{Name: "duplicates-3", Symptom: errUrgentRepairIsBlocked}
 		cluster.fillMemoryWithStragglers(0)
-		testcheck.ExpectFailure(t, bug, cluster.repairLargerSegment)
+		testcheck.RequireNoError(t, cluster.repairLargerSegment())
 	})
 }
 
@@ -173,8 +187,7 @@ func TestMemoryWaitersOfHigherHealthDoNotBlockUrgentRepair(t *testing.T) {
 		cluster.fillMemoryWithStragglers(4)
 		cluster.addSegments(waiterCount, largeSize*7/4, waiterHealth)
 		time.Sleep(leaseDelay)
-		bug := testcheck.KnownBug{Name: "preemptions-1", Symptom: errUrgentRepairIsBlocked, IsIntermittent: true}
-		testcheck.ExpectFailure(t, bug, cluster.repairLargerSegment)
+		testcheck.RequireNoError(t, cluster.repairLargerSegment())
 	})
 }
 
@@ -200,5 +213,139 @@ func TestPreemptionKeepsTheWritesOfUnrecoverableSegments(t *testing.T) {
 		cluster.waitUntil("the pending writes have made every segment recoverable", func(totals) bool {
 			return !slices.ContainsFunc(stragglingUploads, isUnrecoverable)
 		})
+	})
+}
+
+func TestPreemptionKeepsTheWritesOfSegmentsWhoseFailedHoldersAreOnline(t *testing.T) {
+	t.Parallel()
+	const failedCount, firstSlowAlias, lastSlowAlias = 12, 41, 44
+	// failureDetectionDelay is the default of node.offline_timeout.
+	const failureDetectionDelay = 30 * time.Second
+	for name, behavior := range map[string]piecetest.Behavior{"failing": piecetest.Failing, "frozen": piecetest.Frozen} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			runInVirtualTime(t, func(t *testing.T, cluster *virtualCluster) {
+				cluster.fillMemoryWithStragglers(4)
+				cluster.setBehavior(1, failedCount, behavior)
+				cluster.addLowestSegment(largeSize*7/4, 31, 25)
+				time.Sleep(failureDetectionDelay)
+				cluster.setFacts(failedCount, fleet.Offline)
+				cluster.setBehavior(firstSlowAlias, lastSlowAlias, piecetest.Honest)
+				isUnrecoverable := func(checked *upload) bool {
+					health, err := cluster.verifySegment(checked)
+					testcheck.RequireNoError(t, err)
+					return health < ids.RequiredPieces
+				}
+				cluster.waitUntil("the pending writes have made every segment recoverable", func(totals) bool {
+					return !slices.ContainsFunc(cluster.uploads, isUnrecoverable)
+				})
+			})
+		})
+	}
+}
+
+func TestRepairsThatCannotBePreemptedLeaveTheReserveToALowerHealth(t *testing.T) {
+	t.Parallel()
+	const health, lastSlowAlias, segmentCount = 35, 39, 18
+	runInVirtualTime(t, func(t *testing.T, cluster *virtualCluster) {
+		cluster.workerMemoryBudget = 4 * largeSize
+		cluster.addSegments(segmentCount, largeSize, health)
+		cluster.setRangeFacts(health, health, fleet.Offline)
+		cluster.setBehavior(health+1, lastSlowAlias, piecetest.Frozen)
+		cluster.setRangeFacts(lastSlowAlias+1, slowTargetNodeCount, fleet.Full)
+		cluster.startWorker()
+		time.Sleep(20 * time.Second)
+		cluster.addLowestSegment(largeSize*7/4, 30, 25)
+		testcheck.RequireNoError(t, cluster.waitForGainedPiece(30, repairTimeout))
+	})
+}
+
+func TestStragglersThatFallBelowThePreemptibleHealthDoNotBlockUrgentRepair(t *testing.T) {
+	t.Parallel()
+	runInVirtualTime(t, func(t *testing.T, cluster *virtualCluster) {
+		cluster.fillMemoryWithStragglers(4)
+		cluster.setRangeFacts(35, 40, fleet.Offline)
+		cluster.addLowestSegment(largeSize*7/4, 30, 25)
+		bug := testcheck.KnownBug{Name: "preemptions-4", Symptom: errUrgentRepairIsBlocked}
+		testcheck.ExpectFailure(t, bug, func() error { return cluster.waitForGainedPiece(30, repairTimeout) })
+	})
+}
+
+const (
+	// slowTargetRate is in bytes per second. A piece of a segment of largeSize takes 1.2 s.
+	slowTargetRate = 125_000
+	// overtakeTimeout is the time of a few such pieces, and far below that of a target's whole queue.
+	overtakeTimeout = 5 * time.Second
+)
+
+func TestSlowTargetsServeTheLowestHealthBeforeStragglersThatWereLeasedBelowIt(t *testing.T) {
+	t.Parallel()
+	const leasedHealth, lastFastAlias, lastSlowAlias, segmentCount = 33, 43, 47, 12
+	runInVirtualTime(t, func(t *testing.T, cluster *virtualCluster) {
+		cluster.addSegments(segmentCount, largeSize, ids.MinimumCommitPieces)
+		cluster.setRangeFacts(leasedHealth+1, ids.MinimumCommitPieces, fleet.Offline)
+		cluster.limitDownlinks(lastFastAlias+1, lastSlowAlias, slowTargetRate)
+		cluster.setRangeFacts(lastSlowAlias+1, slowTargetNodeCount, fleet.Full)
+		cluster.startWorker()
+		cluster.waitUntil("every segment has gained a piece", func(sum totals) bool { return sum.repaired >= segmentCount })
+		cluster.setRangeFacts(ids.MinimumCommitPieces+1, lastFastAlias, fleet.Full)
+		cluster.addLowestSegment(largeSize, leasedHealth+1, leasedHealth)
+		testcheck.RequireNoError(t, cluster.waitForGainedPiece(leasedHealth+1, overtakeTimeout))
+	})
+}
+
+func TestFullBacklogOfHigherHealthDoesNotBlockUrgentRepair(t *testing.T) {
+	t.Parallel()
+	const health, lastSlowAlias, segmentCount = 36, 40, 30
+	runInVirtualTime(t, func(t *testing.T, cluster *virtualCluster) {
+		// Each target starts a transfer every 0.6 s, so the backlog is never idle.
+		cluster.limitDownlinks(health+1, lastSlowAlias, 2*slowTargetRate)
+		cluster.setRangeFacts(lastSlowAlias+1, slowTargetNodeCount, fleet.Full)
+		cluster.startWorker()
+		// The first repair measures the rates. Without them, each link would start several writes at once.
+		cluster.addSegments(1, largeSize, health)
+		cluster.waitForHealth(lastSlowAlias)
+		cluster.addSegments(segmentCount-1, largeSize, health)
+		cluster.waitUntil("the worker has read every segment", func(sum totals) bool {
+			return sum.bytesRead >= segmentCount*largeSize
+		})
+		// The limit shrinks the backlog to a fraction of the running jobs.
+		cluster.publishView(nil, map[string]string{"repair.bandwidth_limit": "20MB"})
+		// The requests for work that precede the limit end within a second.
+		time.Sleep(2 * time.Second)
+		cluster.addLowestSegment(largeSize, 30, 25)
+		testcheck.RequireNoError(t, cluster.waitForGainedPiece(30, overtakeTimeout))
+	})
+}
+
+func TestRepairsAreNotRepeatedIfEveryTargetIsSlow(t *testing.T) {
+	t.Parallel()
+	const health, lastSlowAlias, segmentCount = 36, 60, 16
+	runInVirtualTime(t, func(t *testing.T, cluster *virtualCluster) {
+		cluster.workerMemoryBudget = 6 * largeSize
+		cluster.addSegments(segmentCount, largeSize, health)
+		for alias := health + 1; alias <= lastSlowAlias; alias++ {
+			cluster.limitDownlinks(alias, alias, slowTargetRate*alias/health)
+		}
+		cluster.setRangeFacts(lastSlowAlias+1, slowTargetNodeCount, fleet.Full)
+		cluster.startWorker()
+		time.Sleep(time.Minute)
+		if sum := cluster.waitUntilRepaired(); sum.bytesRead >= (segmentCount+1)*largeSize {
+			t.Errorf("bytesRead is %d, expected each of %d segments to be read once", sum.bytesRead, segmentCount)
+		}
+	})
+}
+
+func TestWritesToSlowTargetsDoNotKeepTheWorkersUplinkFromALowerHealth(t *testing.T) {
+	t.Parallel()
+	// Without a fast write, the worker assumes a slow uplink, and most of these writes wait for it.
+	const health, lastSlowAlias, segmentCount = 40, 56, 4
+	runInVirtualTime(t, func(t *testing.T, cluster *virtualCluster) {
+		cluster.addSegments(segmentCount, largeSize, health)
+		cluster.setBehavior(health+1, lastSlowAlias, piecetest.Frozen)
+		cluster.setRangeFacts(lastSlowAlias+1, slowTargetNodeCount, fleet.Full)
+		cluster.startWorker()
+		time.Sleep(10 * time.Second)
+		testcheck.RequireNoError(t, cluster.repairLargerSegment())
 	})
 }

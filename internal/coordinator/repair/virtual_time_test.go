@@ -4,12 +4,16 @@ import (
 	"context"
 	"fmt"
 	"net"
+	"os"
+	"slices"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"google.golang.org/grpc/test/bufconn"
 
+	"github.com/nimbara/nimbara/internal/base/poll"
 	"github.com/nimbara/nimbara/internal/model/fleet"
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/replication/replicationtest"
@@ -24,6 +28,41 @@ const connectionBufferSize = 64 << 10
 type virtualCluster struct {
 	*testCluster
 	listenersByAddress map[string]*bufconn.Listener
+	// downlinkRatesByAddress has the bytes per second of the slow nodes. It is constant after startWorker.
+	downlinkRatesByAddress map[string]int
+}
+
+// slowConnection limits the rate of writes.
+type slowConnection struct {
+	net.Conn
+	ctx            context.Context
+	bytesPerSecond int
+	writeDeadline  atomic.Pointer[time.Time]
+}
+
+func (connection *slowConnection) Write(data []byte) (writtenSize int, err error) {
+	const packetSize = 4 << 10
+	for packet := range slices.Chunk(data, packetSize) {
+		if deadline := connection.writeDeadline.Load(); deadline != nil && !deadline.IsZero() && time.Now().After(*deadline) {
+			return writtenSize, os.ErrDeadlineExceeded
+		}
+		duration := time.Duration(len(packet)) * time.Second / time.Duration(connection.bytesPerSecond)
+		if err := poll.SleepFor(connection.ctx, duration); err != nil {
+			return writtenSize, err
+		}
+		size, err := connection.Conn.Write(packet)
+		writtenSize += size
+		if err != nil {
+			return writtenSize, err
+		}
+	}
+	return writtenSize, nil
+}
+
+// SetWriteDeadline replaces that of bufconn, whose error is not os.ErrDeadlineExceeded.
+func (connection *slowConnection) SetWriteDeadline(deadline time.Time) error {
+	connection.writeDeadline.Store(&deadline)
+	return nil
 }
 
 func runInVirtualTime(t *testing.T, test func(*testing.T, *virtualCluster)) {
@@ -31,7 +70,11 @@ func runInVirtualTime(t *testing.T, test func(*testing.T, *virtualCluster)) {
 	synctest.Test(t, func(t *testing.T) {
 		// piecerpc counts time from the start of the process, and the virtual clock starts in the year 2000.
 		time.Sleep(time.Until(realTime))
-		cluster := &virtualCluster{testCluster: startCluster(t, 0, 0), listenersByAddress: map[string]*bufconn.Listener{}}
+		cluster := &virtualCluster{
+			testCluster:            startCluster(t, 0, 0),
+			listenersByAddress:     map[string]*bufconn.Listener{},
+			downlinkRatesByAddress: map[string]int{},
+		}
 		rows := make([]fleet.Node, slowTargetNodeCount)
 		for index := range rows {
 			rows[index] = cluster.startNode()
@@ -55,12 +98,22 @@ func (cluster *virtualCluster) startNode() fleet.Node {
 	return node.row
 }
 
+func (cluster *virtualCluster) limitDownlinks(firstAlias, lastAlias, bytesPerSecond int) {
+	for _, node := range cluster.nodes[firstAlias : lastAlias+1] {
+		cluster.downlinkRatesByAddress[node.row.Address] = bytesPerSecond
+	}
+}
+
 // startWorker starts a worker that keeps its connections to frozen nodes.
 func (cluster *virtualCluster) startWorker() {
 	cluster.startWorkerWithPool(piecerpc.PoolConfig{
 		StallTimeout: time.Hour,
 		Dial: func(ctx context.Context, _, address string) (net.Conn, error) {
-			return cluster.listenersByAddress[address].DialContext(ctx)
+			connection, err := cluster.listenersByAddress[address].DialContext(ctx)
+			if rate := cluster.downlinkRatesByAddress[address]; err == nil && rate != 0 {
+				connection = &slowConnection{Conn: connection, ctx: cluster.t.Context(), bytesPerSecond: rate}
+			}
+			return connection, err
 		},
 	})
 }

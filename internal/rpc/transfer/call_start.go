@@ -184,7 +184,15 @@ func (call *call) getOwnLink() *linkshare.Limiter {
 }
 
 func (call *call) acquirePermit() (err error) {
-	call.permit, err = call.getOwnLink().Acquire(call.ctx, call.session.getPriority() == piecerpc.Foreground)
+	session := call.session
+	var clientID uint64
+	if call.direction == directionWrite && session.isPromoted.Load() {
+		health := session.getHealth()
+		clientID = session.scheduler.permitWaiters.addWaiter(health)
+		defer session.scheduler.permitWaiters.removeWaiter(health)
+	}
+	isUrgent := session.getPriority() == piecerpc.Foreground
+	call.permit, err = call.getOwnLink().AcquireForClient(call.ctx, clientID, isUrgent)
 	return err
 }
 

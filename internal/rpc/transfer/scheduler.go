@@ -56,6 +56,7 @@ type Scheduler struct {
 	observations       *semaphore.Weighted
 	minRoundTrip       atomic.Int64
 	readThrottle       linkshare.Throttle
+	permitWaiters      permitWaiterCounts
 }
 
 type direction uint8

@@ -126,7 +126,7 @@ func (session *Session) Wait(ctx context.Context) (Events, error) {
 }
 
 // Promote gives foreground priority to all calls that have not been sent. They leave a node's queue before
-// those of promoted sessions with a higher health, which is not negative. A later call replaces health.
+// those of promoted sessions with a higher health, which is from 0 to ids.TotalPieces. A later call replaces health.
 func (session *Session) Promote(health int) {
 	session.mutex.Lock()
 	defer session.mutex.Unlock()
@@ -163,6 +163,12 @@ func (session *Session) getPriority() piecerpc.Priority {
 		return piecerpc.Foreground
 	}
 	return session.config.Priority
+}
+
+func (session *Session) getHealth() int {
+	session.mutex.Lock()
+	defer session.mutex.Unlock()
+	return session.health
 }
 
 // getRank is called with the mutex held.

@@ -2,6 +2,7 @@ package rebuild
 
 import (
 	"context"
+	"math"
 	"sync"
 	"time"
 
@@ -29,12 +30,16 @@ const (
 
 	// admissionPollInterval is short against cappedBatchSpan.
 	admissionPollInterval = 10 * time.Millisecond
+	// lowerHealthPollInterval spaces the requests of a worker without room while they find no segment below
+	// getUrgentHealthLimit. Each hides one batch from other plans until the next reports of its shards.
+	lowerHealthPollInterval = 500 * time.Millisecond
 	// errorDelay follows a failed request for work.
 	errorDelay = 500 * time.Millisecond
 )
 
 // runLeaseLoop leases batches and starts them on tasks, until ctx is canceled.
 func (worker *Worker) runLeaseLoop(ctx context.Context, loopIndex int, tasks *sync.WaitGroup) {
+	var emptyBatchAt time.Time
 	for delay := time.Duration(0); poll.SleepFor(ctx, delay) == nil && ctx.Err() == nil; {
 		isCapped := worker.getBandwidthLimit() != 0
 		if isCapped && loopIndex >= cappedLeaseLoopCount {
@@ -43,13 +48,23 @@ func (worker *Worker) runLeaseLoop(ctx context.Context, loopIndex int, tasks *sy
 		}
 		delay = admissionPollInterval
 		request := worker.newPlanRequest(loopIndex)
+		if loopIndex == urgentLoopIndex && (request == nil || worker.memory.getLowestWaiterHealth() != nonUrgentHealth) {
+			request = worker.newLowerHealthRequest(emptyBatchAt)
+		}
 		if request == nil {
 			continue
 		}
 		batch, err := worker.leaseBatch(ctx, request)
+		if batch == nil || len(batch.jobs) == 0 {
+			emptyBatchAt = time.Now()
+		}
 		if batch != nil {
-			// At most one batch of each loop waits for memory, so other workers can take the rest.
 			batch.startJobs(tasks)
+			// Few batches wait for memory, so other workers can take the rest: one of each health from the urgent loop,
+			// and one from each other loop.
+			if loopIndex != urgentLoopIndex {
+				batch.memoryWaiters.Wait()
+			}
 		}
 		if err != nil && ctx.Err() == nil {
 			worker.Logger.Warn("cannot lease repair work", "error", err)
@@ -79,6 +94,31 @@ func (worker *Worker) newPlanRequest(loopIndex int) *repairpb.PlanBatchRequest {
 		SkipsMoves:      !worker.hasRoomFor(classMove, share),
 		SkipsBackground: !worker.hasRoomFor(classBackground, share),
 	}
+}
+
+// newLowerHealthRequest is the request of the urgent loop while the backlog or the memory is full. It returns nil if
+// the loop must wait. emptyBatchAt is when a request last leased nothing.
+func (worker *Worker) newLowerHealthRequest(emptyBatchAt time.Time) *repairpb.PlanBatchRequest {
+	byteLimit := worker.getBatchByteLimit()
+	isDue := time.Since(emptyBatchAt) >= lowerHealthPollInterval
+	if !isDue || worker.Fitness.GetWorkShare() == 0 || worker.pacer.GetBacklog(true) > byteLimit {
+		return nil
+	}
+	return &repairpb.PlanBatchRequest{
+		WorkerId: uint64(worker.id), MaxSegments: maxBatchSegments, MaxBytes: uint64(byteLimit), IsUrgentOnly: true,
+	}
+}
+
+// getUrgentHealthLimit returns the health below which the urgent loop leases segments, so that healthier work never
+// keeps it from doing so. They must precede every group that waits for memory. If the backlog is full, they must also
+// be among the minBacklogJobs groups of the lowest health.
+func (worker *Worker) getUrgentHealthLimit() int {
+	healthLimit := worker.memory.getLowestWaiterHealth()
+	if share := worker.Fitness.GetWorkShare(); !worker.hasRoomFor(classUrgent, share) {
+		groupCount := int64(math.Ceil(minBacklogJobs * share))
+		healthLimit = min(healthLimit, worker.memory.getHighestGrantedHealth(groupCount))
+	}
+	return healthLimit
 }
 
 func (worker *Worker) hasRoomFor(class workClass, share float64) bool {

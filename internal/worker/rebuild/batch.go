@@ -25,6 +25,8 @@ type batch struct {
 	divisibleBytes int64
 	// hasTransfers is set once a job has found targets.
 	hasTransfers atomic.Bool
+	// memoryWaiters counts the groups of startJobs that wait for memory.
+	memoryWaiters sync.WaitGroup
 }
 
 func newBatch(ctx context.Context, worker *Worker, assignments []*repairpb.LeaseSegmentsRequest) *batch {
@@ -38,13 +40,14 @@ func newBatch(ctx context.Context, worker *Worker, assignments []*repairpb.Lease
 	return batch
 }
 
-// startJobs runs the batch on tasks. It returns when no job waits for memory any longer.
+// startJobs runs the batch on tasks. It returns when every job has requested its memory.
 func (batch *batch) startJobs(tasks *sync.WaitGroup) {
-	var starting, running sync.WaitGroup
+	var requesting, running sync.WaitGroup
 	for _, jobs := range partitionJobs(batch.jobs, batch.worker.getUncappedBatchByteLimit()) {
 		group := newJobGroup(batch, jobs)
-		starting.Add(1)
-		running.Go(func() { batch.runFallbacks(group.runJobs(starting.Done)) })
+		requesting.Add(1)
+		batch.memoryWaiters.Add(1)
+		running.Go(func() { batch.runFallbacks(group.runJobs(requesting.Done, batch.memoryWaiters.Done)) })
 	}
 	tasks.Go(func() {
 		running.Wait()
@@ -53,14 +56,14 @@ func (batch *batch) startJobs(tasks *sync.WaitGroup) {
 			batch.worker.leases.removeMember(&batch.leases[index])
 		}
 	})
-	starting.Wait()
+	requesting.Wait()
 }
 
 // runFallbacks runs jobs after job.switchToFallback. They have their own reservation, because a rebuild needs many
 // times the memory of a copy.
 func (batch *batch) runFallbacks(jobs []*job) {
 	for _, part := range partitionJobs(jobs, batch.worker.getUncappedBatchByteLimit()) {
-		newJobGroup(batch, part).runJobs(func() {})
+		newJobGroup(batch, part).runJobs(func() {}, func() {})
 	}
 }
 

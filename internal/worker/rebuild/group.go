@@ -3,7 +3,6 @@ package rebuild
 import (
 	"context"
 	"math/rand/v2"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -11,6 +10,7 @@ import (
 	"github.com/nimbara/nimbara/internal/model/bandwidth"
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/model/ranking"
+	"github.com/nimbara/nimbara/internal/model/record"
 	"github.com/nimbara/nimbara/internal/rpc/piecerpc"
 	"github.com/nimbara/nimbara/internal/rpc/transfer"
 )
@@ -34,14 +34,17 @@ type jobGroup struct {
 	backlog *backlog
 	// backlogPosition is set by accountJobs.
 	backlogPosition backlogPosition
-	// nonUrgentContext ends with ctx, or when markUrgent is called.
-	nonUrgentContext context.Context
-	markUrgent       context.CancelFunc
-	// urgentHealth is the argument of the last call of promoteJobs. It is valid if isUrgent.
+	// urgentHealth is the argument of the last call of promoteJobs, and nonUrgentHealth before the first.
 	urgentHealth atomic.Int64
-	// lastAssessor is that of the last call of promoteIfUrgent.
+	// progress describes the unfinished jobs at the last call of publishProgress. It is nil before the first.
+	progress atomic.Pointer[[]jobProgress]
+	// lastAssessor and lastProgress are those of the last call of promoteIfUrgent.
 	lastAssessor *ranking.Assessor
+	lastProgress *[]jobProgress
 	targets      targetSubset
+	// watchers are the goroutines of runTransfers, which ends watcherContext and waits for them.
+	watchers       sync.WaitGroup
+	watcherContext context.Context
 
 	memory *reservation
 	// memorySize is the memory that the jobs need from now on.
@@ -56,6 +59,13 @@ type jobGroup struct {
 	lastCommits map[*lease]chan struct{}
 }
 
+// jobProgress is an immutable copy of the state from which the priority of a job follows.
+type jobProgress struct {
+	slots    record.Slots
+	flags    record.Flags
+	isRepair bool
+}
+
 func newJobGroup(batch *batch, jobs []*job) *jobGroup {
 	worker := batch.worker
 	group := &jobGroup{
@@ -65,13 +75,13 @@ func newJobGroup(batch *batch, jobs []*job) *jobGroup {
 		jobs:            jobs,
 		backlog:         &worker.backlogs[jobs[0].class],
 		targets:         targetSubset{seed: rand.Uint64()},
-		memory:          &reservation{},
+		memory:          worker.memory.newReservation(),
 		readingCount:    len(jobs),
 		unfinishedCount: len(jobs),
 		writableJobs:    map[*job]struct{}{},
 		lastCommits:     map[*lease]chan struct{}{},
 	}
-	group.nonUrgentContext, group.markUrgent = context.WithCancel(batch.ctx)
+	group.urgentHealth.Store(nonUrgentHealth)
 	group.session = worker.Transfers.NewSession(transfer.SessionConfig{
 		Priority:    piecerpc.Background,
 		MaxCallSize: int(bandwidth.GetLeaseSize(worker.getBandwidthLimit())),
@@ -91,35 +101,65 @@ func newJobGroup(batch *batch, jobs []*job) *jobGroup {
 	return group
 }
 
-func (group *jobGroup) isUrgent() bool { return group.nonUrgentContext.Err() != nil }
+func (group *jobGroup) isUrgent() bool { return group.urgentHealth.Load() != nonUrgentHealth }
 
 func (group *jobGroup) promoteJobs(lowestHealth int) {
 	group.urgentHealth.Store(int64(lowestHealth))
 	group.session.Promote(lowestHealth)
-	group.markUrgent()
+	group.memory.setHealth(lowestHealth)
 }
 
 // promoteIfUrgent gives the group the memory, cores and link share of urgent work if one of its
-// segments is now urgent. The lowest health of such segments orders it among the urgent groups.
+// unfinished segments is now urgent. Their lowest health, including the stored pieces, orders it among the urgent groups.
 func (group *jobGroup) promoteIfUrgent(assessor *ranking.Assessor) {
-	if assessor == group.lastAssessor {
+	progress := group.progress.Load()
+	if assessor == group.lastAssessor && progress == group.lastProgress {
 		return
 	}
 	group.lastAssessor = assessor
-	var urgentHealths []int
-	for _, job := range group.jobs {
-		if assessment := assessor.AssessRecord(job.record); classifyWork(&assessment) == classUrgent {
-			urgentHealths = append(urgentHealths, assessment.Counts.Health)
+	group.lastProgress = progress
+	isUrgent := group.isUrgent()
+	lowestHealth := ids.TotalPieces
+	addAssessment := func(assessment ranking.Assessment) {
+		isUrgent = isUrgent || classifyWork(&assessment) == classUrgent
+		lowestHealth = min(lowestHealth, assessment.Counts.Health)
+	}
+	if progress == nil {
+		for _, job := range group.jobs {
+			addAssessment(assessor.AssessRecord(job.record))
+		}
+	} else {
+		for index := range *progress {
+			job := &(*progress)[index]
+			assessment := assessor.AssessSlots(&job.slots, job.flags)
+			addAssessment(assessment)
+			// A running repair is also urgent if too few holders or targets remain to start another.
+			isUrgent = isUrgent || (job.isRepair && assessment.Priority == ranking.PriorityUrgent)
 		}
 	}
-	if len(urgentHealths) > 0 {
-		group.promoteJobs(slices.Min(urgentHealths))
+	if isUrgent {
+		group.promoteJobs(lowestHealth)
 	}
 }
 
-// runJobs calls notifyStarted once the group no longer waits for memory. It returns the jobs
-// that continue with their fallback.
-func (group *jobGroup) runJobs(notifyStarted func()) (fallbacks []*job) {
+// publishProgress passes the state of the unfinished jobs to promoteIfUrgent.
+func (group *jobGroup) publishProgress() {
+	progress := make([]jobProgress, 0, group.unfinishedCount)
+	for _, job := range group.jobs {
+		if job.phase != phaseFinished {
+			progress = append(progress, jobProgress{
+				slots:    job.getCurrentSlots(),
+				flags:    job.record.GetFlags(),
+				isRepair: job.plan.Action == ranking.ActionRepair,
+			})
+		}
+	}
+	group.progress.Store(&progress)
+}
+
+// runJobs calls notifyRequested once the group has requested its memory, and notifyStarted once it no longer waits for
+// it. It returns the jobs that continue with their fallback.
+func (group *jobGroup) runJobs(notifyRequested, notifyStarted func()) (fallbacks []*job) {
 	worker := group.worker
 	worker.groups.addMember(group)
 	defer worker.groups.removeMember(group)
@@ -130,14 +170,11 @@ func (group *jobGroup) runJobs(notifyStarted func()) (fallbacks []*job) {
 	if group.unfinishedCount > 0 {
 		group.batch.hasTransfers.Store(true)
 	}
-	if group.memorySize > 0 {
-		worker.memoryWaiters.addMember(group)
-	}
-	memory, err := worker.memory.reserveBytes(group.ctx, group.nonUrgentContext, group.memorySize)
-	worker.memoryWaiters.removeMember(group)
+	group.memory.requestBytes(group.memorySize)
+	notifyRequested()
+	err := group.memory.waitForGrant(group.ctx)
 	notifyStarted()
 	if err == nil {
-		group.memory = memory
 		group.runTransfers()
 	}
 	group.closeSession()
@@ -169,11 +206,11 @@ func (group *jobGroup) accountJobs() {
 // large job has been deleted.
 func (group *jobGroup) runTransfers() {
 	ctx, cancel := context.WithCancel(group.ctx)
-	var watcher sync.WaitGroup
-	defer watcher.Wait()
+	group.watcherContext = ctx
+	defer group.watchers.Wait()
 	defer cancel()
 	if first := group.jobs[0]; first.isLarge() {
-		watcher.Go(func() { group.worker.watchDeletion(ctx, first.segment.ID, cancel) })
+		group.watchers.Go(func() { group.worker.watchDeletion(ctx, first.segment.ID, cancel) })
 	}
 	flushTicker := time.NewTicker(flushInterval)
 	defer flushTicker.Stop()
@@ -209,6 +246,7 @@ func (group *jobGroup) runTransfers() {
 		case <-commitTicker.C:
 			group.startCommits(group.releaseDelayedJobs(time.Now()))
 			group.commitJobs(true)
+			group.publishProgress()
 		case <-ctx.Done():
 			return
 		}

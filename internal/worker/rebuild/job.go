@@ -91,9 +91,14 @@ type job struct {
 	isReleased bool
 	// receiptDelaySum adds the time from writingSince to the receipt of each stored output.
 	receiptDelaySum time.Duration
-	// isStraggling is set once the job's ended transfers have left the backlog. Its accountedMemory is then part of
-	// Worker.stragglerMemory.
+	// isStraggling is set once the job's ended transfers have left the backlog.
 	isStraggling bool
+	// isPreemptible is set while the job waits for slow targets. Its accountedMemory is then part of
+	// Worker.stragglerMemory.
+	isPreemptible bool
+	// The job starts no probe of its holders for probeDelay after probedAt.
+	probedAt   time.Time
+	probeDelay time.Duration
 	// requestedTargetCount is the number of gained targets that requestGainedTargets has handled.
 	requestedTargetCount int
 	// endedReads have not been processed. They own the memory of the inputs.
@@ -192,6 +197,8 @@ func (job *job) failReadingOutputs(failure jobResult) {
 		}
 	}
 }
+
+func (job *job) isInjured() bool { return job.class == classUrgent || job.class == classNormal }
 
 func (job *job) isLarge() bool { return job.layout.PieceLength >= minLargePieceLength }
 

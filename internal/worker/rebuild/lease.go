@@ -140,6 +140,9 @@ func (worker *Worker) abandonIfObsolete(lease *lease) {
 // error of some shards.
 func (worker *Worker) leaseBatch(ctx context.Context, request *repairpb.PlanBatchRequest) (*batch, error) {
 	plan, err := worker.Coordinator.PlanBatch(ctx, request)
+	if err == nil && request.IsUrgentOnly && request.TakeoverAgeMs == 0 {
+		plan.Assignments = limitAssignments(plan.Assignments, worker.getUrgentHealthLimit())
+	}
 	if err != nil || len(plan.Assignments) == 0 {
 		return nil, err
 	}
@@ -153,6 +156,17 @@ func (worker *Worker) leaseBatch(ctx context.Context, request *repairpb.PlanBatc
 	calls.Wait()
 	batch.jobs = slices.Concat(jobsByShard...)
 	return batch, errors.Join(errs...)
+}
+
+// limitAssignments restricts assignments of urgent work, whose rank is its health, to the segments below healthLimit.
+func limitAssignments(assignments []*repairpb.LeaseSegmentsRequest, healthLimit int) []*repairpb.LeaseSegmentsRequest {
+	if healthLimit == 0 {
+		return nil
+	}
+	for _, assignment := range assignments {
+		assignment.MaxRank = min(assignment.MaxRank, uint32(healthLimit-1))
+	}
+	return assignments
 }
 
 // leaseJobs leases the segments of assignment, and fills and registers lease.

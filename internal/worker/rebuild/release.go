@@ -31,7 +31,8 @@ func (group *jobGroup) releaseDelayedJobs(now time.Time) (releasedJobs []*job) {
 	view, _ := group.worker.Fleet.GetView()
 	for _, job := range group.jobs {
 		group.removeEndedTransfers(job, now)
-		group.preemptReleasedJob(job, view)
+		group.updatePreemptibility(job, now)
+		group.preemptReleasedJob(job, view, now)
 		if !job.isReleasable(now) || group.isCommitting(job.lease) {
 			continue
 		}
@@ -40,7 +41,7 @@ func (group *jobGroup) releaseDelayedJobs(now time.Time) (releasedJobs []*job) {
 		isRepaired := assessment.Action == ranking.ActionNone &&
 			assessment.Counts.Health >= max(minCancelHealth, assessor.Threshold, assessor.BackgroundThreshold)
 		switch {
-		case job.isStraggling && group.worker.needsPreemption(assessment.Counts.Health):
+		case group.confirmPreemption(job, assessment.Counts.Health, view.Nodes, now):
 			group.cancelWrites(job)
 		case job.isPlanObsolete(&assessment):
 			// The writes continue, because they may still end before those of the next job.
@@ -64,13 +65,13 @@ func (group *jobGroup) releaseDelayedJobs(now time.Time) (releasedJobs []*job) {
 	return releasedJobs
 }
 
-// preemptReleasedJob applies needsPreemption to the writes that continue after their plan has become obsolete.
-func (group *jobGroup) preemptReleasedJob(job *job, view fleet.View) {
-	if !job.isReleased || !job.isStraggling || job.phase != phaseWriting {
+// preemptReleasedJob applies confirmPreemption to the writes that continue after their plan has become obsolete.
+func (group *jobGroup) preemptReleasedJob(job *job, view fleet.View, now time.Time) {
+	if !job.isReleased || !job.isPreemptible || job.phase != phaseWriting {
 		return
 	}
 	assessment := job.assessProgress(group.worker.policies.getAssessor(view))
-	if group.worker.needsPreemption(assessment.Counts.Health) {
+	if group.confirmPreemption(job, assessment.Counts.Health, view.Nodes, now) {
 		group.cancelWrites(job)
 	}
 }
@@ -81,35 +82,17 @@ func (group *jobGroup) cancelWrites(job *job) {
 	}
 }
 
-// needsPreemption reports whether a straggling job whose segment has reached health must free its memory for an
-// urgent segment of lower health. Such jobs may always keep half of MemoryBudget, because the largest job fits the
-// other half. Each has stored a piece, so preemption cannot repeat without progress.
-// The pending pieces may be the last ones of the segment, so it must keep the health that commits an upload. A waiter's
-// lower health does not imply that, because health omits the readable pieces of exiting nodes.
-func (worker *Worker) needsPreemption(health int) bool {
-	if health < ids.MinimumCommitPieces || worker.stragglerMemory.Load() <= worker.MemoryBudget/2 {
-		return false
-	}
-	return slices.ContainsFunc(worker.memoryWaiters.listMembers(), func(waiter *jobGroup) bool {
-		return waiter.isUrgent() && int(waiter.urgentHealth.Load()) < health
-	})
-}
-
 // removeEndedTransfers leaves only the pending pieces of an injured segment in the backlog once all are stragglers or
 // overdue. The backlog would otherwise admit segments at the rate of the slowest target. The backlogs of moves and of
 // background work also bound their memory, so they keep whole jobs.
 func (group *jobGroup) removeEndedTransfers(job *job, now time.Time) {
-	isInjured := job.class == classUrgent || job.class == classNormal
-	if !isInjured || job.isReleased || job.phase != phaseWriting {
+	if !job.isInjured() || job.isReleased || job.phase != phaseWriting {
 		return
 	}
 	if !job.hasOnlyStragglers() && !job.hasOnlyOverdueWrites(now) {
 		return
 	}
-	if !job.isStraggling {
-		job.isStraggling = true
-		group.worker.stragglerMemory.Add(job.accountedMemory)
-	}
+	job.isStraggling = true
 	endedBytes := job.transferBytes - int64(job.countOutputs(outputSent))*int64(job.layout.PieceLength)
 	job.transferBytes -= endedBytes
 	group.backlog.removeWork(ranking.Load{ByteCount: endedBytes}, endedBytes, now)
@@ -149,6 +132,12 @@ func (job *job) isReleasable(now time.Time) bool {
 
 // assessProgress assesses the segment as it is once the job's stored pieces are committed.
 func (job *job) assessProgress(assessor *ranking.Assessor) ranking.Assessment {
+	slots := job.getCurrentSlots()
+	return assessor.AssessSlots(&slots, job.record.GetFlags())
+}
+
+// getCurrentSlots returns the slots of the record with the job's stored pieces and the losses that it has found.
+func (job *job) getCurrentSlots() record.Slots {
 	slots := job.record.ToSegment().Slots
 	for number, isLost := range job.isFoundLost {
 		slots[number].Lost = slots[number].Lost || isLost
@@ -158,7 +147,7 @@ func (job *job) assessProgress(assessor *ranking.Assessor) ranking.Assessment {
 			slots[output.number] = record.Slot{Alias: output.target.Alias}
 		}
 	}
-	return assessor.AssessSlots(&slots, job.record.GetFlags())
+	return slots
 }
 
 // isPlanObsolete reports whether the segment has lost health or gained targets since the job's plan, and a new job

@@ -1,7 +1,6 @@
 package rebuild
 
 import (
-	"context"
 	"testing"
 	"time"
 
@@ -140,13 +139,12 @@ func TestPreemptionNeedsHalfOfTheMemoryBudgetAndAnUrgentWaiterOfLowerHealth(t *t
 	} {
 		worker := &Worker{Config: Config{MemoryBudget: memoryBudget}}
 		worker.stragglerMemory.Store(testCase.stragglerMemory)
-		waiter := &jobGroup{}
-		waiter.nonUrgentContext, waiter.markUrgent = context.WithCancel(t.Context())
-		waiter.urgentHealth.Store(waiterHealth)
+		worker.memory = newMemoryBudget(memoryBudget)
+		requestMemory(worker.memory, nonUrgentHealth, memoryBudget)
+		waiter := requestMemory(worker.memory, nonUrgentHealth, memoryBudget)
 		if testCase.isUrgent {
-			waiter.markUrgent()
+			waiter.setHealth(waiterHealth)
 		}
-		worker.memoryWaiters.addMember(waiter)
 		if isNeeded := worker.needsPreemption(testCase.health); isNeeded != testCase.expected {
 			t.Errorf("%s: needsPreemption returned %t, expected %t", testCase.name, isNeeded, testCase.expected)
 		}

@@ -1,71 +1,184 @@
 package rebuild
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync"
 	"sync/atomic"
 
-	"golang.org/x/sync/semaphore"
+	"github.com/nimbara/nimbara/internal/model/ids"
 )
 
-// maxUrgentReserve fits two rebuilds of the largest segment at the lowest health.
-const maxUrgentReserve = 232 << 20
+const (
+	// maxUrgentReserve fits two rebuilds of the largest segment at the lowest health.
+	maxUrgentReserve = 232 << 20
+	// nonUrgentHealth orders the work that is not urgent after every segment's health.
+	nonUrgentHealth = ids.TotalPieces + 1
+)
 
-// memoryBudget bounds the piece bytes in memory, and keeps a reserve for urgent work. Every
-// reservation counts against total, and one that is not urgent also against nonUrgent.
+// memoryBudget bounds the piece bytes in memory. It grants reservations by lowest health, and then in the order of
+// their requests. Two kinds of work must fit unreservedCapacity: that which is not urgent, and that whose health is too
+// low for preemption, together with all of a lower health. So neither takes the reserve from a segment that later
+// becomes more urgent. It is safe for concurrent use.
 type memoryBudget struct {
-	total, nonUrgent  *semaphore.Weighted
-	nonUrgentCapacity int64
-	reservedBytes     atomic.Int64
-	waiterCount       atomic.Int64
+	capacity, unreservedCapacity int64
+
+	// mutex guards the following fields and those of each reservation. The two counters may be read without it.
+	mutex         sync.Mutex
+	reservedBytes atomic.Int64
+	waiterCount   atomic.Int64
+	// waiters is in the order of the requests.
+	waiters []*reservation
+	// grantsByHealth sums the granted reservations that are not empty.
+	grantsByHealth [nonUrgentHealth + 1]struct{ reservationCount, byteCount int64 }
 }
 
 func newMemoryBudget(capacity int64) *memoryBudget {
-	nonUrgentCapacity := capacity - min(capacity/4, maxUrgentReserve)
-	return &memoryBudget{
-		total:             semaphore.NewWeighted(capacity),
-		nonUrgent:         semaphore.NewWeighted(nonUrgentCapacity),
-		nonUrgentCapacity: nonUrgentCapacity,
-	}
+	return &memoryBudget{capacity: capacity, unreservedCapacity: capacity - min(capacity/4, maxUrgentReserve)}
 }
 
-// reservation is granted memory. It is not safe for concurrent use.
+// reservation is the memory of one jobGroup. Only setHealth may be called concurrently with its other methods.
 type reservation struct {
-	budget   *memoryBudget
-	size     int64
-	isUrgent bool
+	budget    *memoryBudget
+	size      int64
+	health    int
+	isGranted bool
+	// granted is closed when isGranted is set.
+	granted chan struct{}
 }
 
-// reserveBytes waits for size bytes until ctx ends. nonUrgentContext is derived from ctx, and also
-// ends when the work becomes urgent. Work that exceeds the budget runs alone.
-func (budget *memoryBudget) reserveBytes(ctx, nonUrgentContext context.Context, size int64) (*reservation, error) {
-	budget.waiterCount.Add(1)
-	defer budget.waiterCount.Add(-1)
-	size = min(size, budget.nonUrgentCapacity)
-	isUrgent := budget.nonUrgent.Acquire(nonUrgentContext, size) != nil
-	if err := budget.total.Acquire(ctx, size); err != nil {
-		if !isUrgent {
-			budget.nonUrgent.Release(size)
-		}
-		return nil, err
+func (budget *memoryBudget) newReservation() *reservation {
+	return &reservation{budget: budget, health: nonUrgentHealth, granted: make(chan struct{})}
+}
+
+// applyChange runs change with the mutex held, and then grants the reservations that fit.
+func (budget *memoryBudget) applyChange(change func()) {
+	budget.mutex.Lock()
+	defer budget.mutex.Unlock()
+	change()
+	for first := budget.findFirstWaiter(); first != nil && budget.hasRoomFor(first); first = budget.findFirstWaiter() {
+		budget.removeWaiter(first)
+		first.markGranted()
 	}
-	budget.reservedBytes.Add(size)
-	return &reservation{budget: budget, size: size, isUrgent: isUrgent}, nil
+	budget.waiterCount.Store(int64(len(budget.waiters)))
+}
+
+// findFirstWaiter returns nil if no reservation waits.
+func (budget *memoryBudget) findFirstWaiter() *reservation {
+	if len(budget.waiters) == 0 {
+		return nil
+	}
+	return slices.MinFunc(budget.waiters, func(left, right *reservation) int {
+		return cmp.Compare(left.health, right.health)
+	})
+}
+
+func (budget *memoryBudget) removeWaiter(removed *reservation) {
+	budget.waiters = slices.DeleteFunc(budget.waiters, func(waiter *reservation) bool { return waiter == removed })
+}
+
+func (budget *memoryBudget) hasRoomFor(waiter *reservation) bool {
+	byteCount := waiter.size
+	switch {
+	case waiter.health == nonUrgentHealth:
+		byteCount += budget.grantsByHealth[nonUrgentHealth].byteCount
+	case waiter.health < ids.MinimumCommitPieces:
+		for _, grants := range budget.grantsByHealth[:waiter.health+1] {
+			byteCount += grants.byteCount
+		}
+	}
+	return byteCount <= budget.unreservedCapacity && budget.reservedBytes.Load()+waiter.size <= budget.capacity
+}
+
+// getLowestWaiterHealth returns nonUrgentHealth if no urgent reservation waits.
+func (budget *memoryBudget) getLowestWaiterHealth() int {
+	budget.mutex.Lock()
+	defer budget.mutex.Unlock()
+	if first := budget.findFirstWaiter(); first != nil {
+		return first.health
+	}
+	return nonUrgentHealth
+}
+
+// getHighestGrantedHealth returns the highest health among the reservationCount urgent grants of the lowest health,
+// or nonUrgentHealth if no grant is urgent.
+func (budget *memoryBudget) getHighestGrantedHealth(reservationCount int64) int {
+	budget.mutex.Lock()
+	defer budget.mutex.Unlock()
+	highestHealth := nonUrgentHealth
+	for health, grants := range budget.grantsByHealth[:nonUrgentHealth] {
+		if grants.reservationCount > 0 && reservationCount > 0 {
+			highestHealth = health
+			reservationCount -= grants.reservationCount
+		}
+	}
+	return highestHealth
+}
+
+// requestBytes is called once, and does not wait. Work that exceeds unreservedCapacity reserves all of it.
+func (reservation *reservation) requestBytes(size int64) {
+	budget := reservation.budget
+	budget.applyChange(func() {
+		reservation.size = min(size, budget.unreservedCapacity)
+		if reservation.size == 0 {
+			reservation.markGranted()
+		} else {
+			budget.waiters = append(budget.waiters, reservation)
+		}
+	})
+}
+
+// waitForGrant withdraws the request when ctx ends. The caller must call shrinkTo(0) after an error too.
+func (reservation *reservation) waitForGrant(ctx context.Context) error {
+	select {
+	case <-reservation.granted:
+	case <-ctx.Done():
+		reservation.budget.applyChange(func() { reservation.budget.removeWaiter(reservation) })
+	}
+	return ctx.Err()
+}
+
+// setHealth never lowers the health of a granted reservation. An outage would otherwise make the running jobs keep
+// the reserve from the other segments that it has injured.
+func (reservation *reservation) setHealth(health int) {
+	reservation.budget.applyChange(func() {
+		if reservation.isGranted && health < reservation.health {
+			return
+		}
+		reservation.accountGrant(-1)
+		reservation.health = health
+		reservation.accountGrant(1)
+	})
 }
 
 // shrinkTo releases the part of the reservation that exceeds size.
 func (reservation *reservation) shrinkTo(size int64) {
-	releasedSize := reservation.size - size
-	if releasedSize <= 0 {
+	if size >= reservation.size {
 		return
 	}
-	reservation.size = size
-	reservation.budget.reservedBytes.Add(-releasedSize)
-	reservation.budget.total.Release(releasedSize)
-	if !reservation.isUrgent {
-		reservation.budget.nonUrgent.Release(releasedSize)
+	reservation.budget.applyChange(func() {
+		reservation.accountGrant(-1)
+		reservation.size = size
+		reservation.accountGrant(1)
+	})
+}
+
+func (reservation *reservation) markGranted() {
+	reservation.isGranted = true
+	reservation.accountGrant(1)
+	close(reservation.granted)
+}
+
+// accountGrant adds a granted reservation to the sums of its budget if sign is 1, and subtracts it if sign is -1.
+func (reservation *reservation) accountGrant(sign int64) {
+	if !reservation.isGranted || reservation.size == 0 {
+		return
 	}
+	grants := &reservation.budget.grantsByHealth[reservation.health]
+	grants.reservationCount += sign
+	grants.byteCount += sign * reservation.size
+	reservation.budget.reservedBytes.Add(sign * reservation.size)
 }
 
 // coreLimiter bounds the goroutines that code and hash. Work that is not urgent leaves half

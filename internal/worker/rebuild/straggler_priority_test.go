@@ -1,8 +1,6 @@
 package rebuild
 
 import (
-	"errors"
-	"fmt"
 	"testing"
 	"time"
 
@@ -48,14 +46,11 @@ func TestLinkPriorityOfAStragglerCountsItsStoredPieces(t *testing.T) {
 			repair.outputs[index].target = view.Nodes.GetNode(ids.NodeAlias(leasedHealth + index + 1))
 		}
 	}
-	group.releaseDelayedJobs(repair.writingSince.Add(time.Minute))
-	group.promoteIfUrgent(ranking.NewAssessor(view))
-
-	errStalePriority := errors.New("the link priority omits the stored pieces")
-	testcheck.ExpectFailure(t, testcheck.KnownBug{Name: "preemptions-3", Symptom: errStalePriority}, func() error {
-		if health := group.urgentHealth.Load(); health <= leasedHealth {
-			return fmt.Errorf("%w: urgentHealth is %d, expected over %d", errStalePriority, health, leasedHealth)
-		}
-		return nil
-	})
+	assessor := ranking.NewAssessor(view)
+	group.promoteIfUrgent(assessor)
+	group.publishProgress()
+	group.promoteIfUrgent(assessor)
+	if health := group.urgentHealth.Load(); health != leasedHealth+storedCount {
+		t.Errorf("urgentHealth is %d, expected %d", health, leasedHealth+storedCount)
+	}
 }

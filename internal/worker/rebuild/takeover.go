@@ -43,6 +43,7 @@ func (worker *Worker) takeOverBatches(ctx context.Context, batchLimit int, tasks
 		batch, err := worker.leaseBatch(ctx, request)
 		if batch != nil {
 			batch.startJobs(tasks)
+			batch.memoryWaiters.Wait()
 			batches = append(batches, batch)
 		}
 		if err != nil {

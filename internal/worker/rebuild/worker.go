@@ -61,14 +61,13 @@ type Worker struct {
 	backlogs [workClassCount]backlog
 	leases   registry[*lease]
 	groups   registry[*jobGroup]
-	// memoryWaiters are the groups that wait for their reservation.
-	memoryWaiters registry[*jobGroup]
-	// stragglerMemory is the accountedMemory of all jobs with isStraggling.
+	// stragglerMemory is the accountedMemory of all jobs with isPreemptible.
 	stragglerMemory atomic.Int64
 
 	policies     policyCache
 	balancer     targetBalancer
 	copyFailures copyFailureTracker
+	holderProbes holderProbeTracker
 	statistics   statistics
 	// connectionSeed is random, so that workers connect to different nodes first.
 	connectionSeed uint32
@@ -103,7 +102,7 @@ func (worker *Worker) Run(ctx context.Context) error {
 	return nil
 }
 
-// promoteUrgentGroups assesses the leased segments again after each change of the fleet.
+// promoteUrgentGroups assesses the leased segments again after each change of the fleet or of their progress.
 func (worker *Worker) promoteUrgentGroups(ctx context.Context) {
 	// The nodes of an outage are marked offline in quick succession.
 	const assessmentInterval = 100 * time.Millisecond
