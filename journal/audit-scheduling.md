@@ -36,7 +36,7 @@ apply either.
 
 The added rule is about the population, so it holds however the pieces were found, and it also counts failures of reported pieces.
 With 0.01% rot, the worst case is 1,200 pieces, of which 6 are rotted with a probability of 4e-9 (computed). 5 pieces would give 2e-7.
-The denominator is the largest count at any of the failures, so that a node does not violate the rule by shrinking.
+The denominator is the largest count at any of the failures or at the start of an exit, so that a node does not violate the rule by shrinking.
 
 At 100% loss the p99 is 95 s, and at 10% it is 63 min. Nearly all of that is the wait for the first failure.
 

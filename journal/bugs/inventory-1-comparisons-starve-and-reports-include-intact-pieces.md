@@ -15,7 +15,7 @@ processes. The others were shown in tests.
 **Not a bug.** After a rolling upgrade from 7556186, only 8 of 16 missing pieces were marked lost at the end of a run of 5 minutes. The
 nodes had backed off while the old coordinators lacked the call. In a longer run all 16 were marked 4 minutes after the upgrade.
 
-**Limit.** A report names no generation. By reading, a piece that repair stores and commits between the node's last read and the coordinator's
+**Limit.** [A report names no generation](backlog-5-delayed-damage-report.md). A piece that repair stores and commits between the node's last read and the coordinator's
 first lookup is still marked lost, without a penalty, and repaired again.
 
 **Cost.** A report reads its records twice. A comparison's capacity is reserved for up to 10 minutes until the next queued node asks again.

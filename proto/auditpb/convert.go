@@ -125,6 +125,7 @@ func NewHistory(record *reputation.Record) *History {
 		StatusReason:     record.StatusReason,
 		ScrubReportCount: record.ScrubReportCount,
 		ScrubWindowStart: int64(record.ScrubWindowStart),
+		ExitPieceCount:   record.ExitPieceCount,
 	}
 	for _, pending := range record.Pending {
 		history.PendingChallenges = append(history.PendingChallenges, &PendingChallenge{
@@ -144,6 +145,7 @@ func NewHistory(record *reputation.Record) *History {
 		history.Failures = append(history.Failures, &Failure{
 			Challenge: newChallenge(failure.Challenge), Time: int64(failure.Time), Cause: uint32(failure.Cause),
 			PieceCount: failure.PieceCount, Cleared: failure.Cleared, RecheckAttempts: failure.RecheckAttempts,
+			SlotCheckedAt: int64(failure.SlotCheckedAt),
 		})
 	}
 	return history
@@ -157,6 +159,7 @@ func (history *History) CopyTo(record *reputation.Record) {
 	record.StatusReason = history.GetStatusReason()
 	record.ScrubReportCount = history.GetScrubReportCount()
 	record.ScrubWindowStart = clustertime.Time(history.GetScrubWindowStart())
+	record.ExitPieceCount = history.GetExitPieceCount()
 	record.Pending = nil
 	record.Failures = nil
 	for _, pending := range history.GetPendingChallenges() {
@@ -181,6 +184,7 @@ func (history *History) CopyTo(record *reputation.Record) {
 			PieceCount:      failure.PieceCount,
 			Cleared:         failure.Cleared,
 			RecheckAttempts: failure.RecheckAttempts,
+			SlotCheckedAt:   clustertime.Time(failure.SlotCheckedAt),
 		})
 	}
 }

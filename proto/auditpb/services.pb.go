@@ -963,7 +963,9 @@ type CheckPiecesResponse struct {
 	// generation. The lost flag is ignored, so a node cannot void a challenge by a report.
 	Listed []bool `protobuf:"varint,1,rep,packed,name=listed,proto3" json:"listed,omitempty"`
 	// Parallel to listed: whether repair may have stored the piece on the holder again.
-	StoredAgain   []bool `protobuf:"varint,2,rep,packed,name=stored_again,json=storedAgain,proto3" json:"stored_again,omitempty"`
+	StoredAgain []bool `protobuf:"varint,2,rep,packed,name=stored_again,json=storedAgain,proto3" json:"stored_again,omitempty"`
+	// Parallel to listed: whether the slot no longer names the holder. Feature version 2 omits it.
+	HolderChanged []bool `protobuf:"varint,3,rep,packed,name=holder_changed,json=holderChanged,proto3" json:"holder_changed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1008,6 +1010,13 @@ func (x *CheckPiecesResponse) GetListed() []bool {
 func (x *CheckPiecesResponse) GetStoredAgain() []bool {
 	if x != nil {
 		return x.StoredAgain
+	}
+	return nil
+}
+
+func (x *CheckPiecesResponse) GetHolderChanged() []bool {
+	if x != nil {
+		return x.HolderChanged
 	}
 	return nil
 }
@@ -1831,10 +1840,11 @@ const file_auditpb_services_proto_rawDesc = "" +
 	"\astripes\x18\x01 \x03(\v2\x18.nimbara.audit.v1.StripeR\astripes\"^\n" +
 	"\x12CheckPiecesRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x122\n" +
-	"\astripes\x18\x02 \x03(\v2\x18.nimbara.audit.v1.StripeR\astripes\"P\n" +
+	"\astripes\x18\x02 \x03(\v2\x18.nimbara.audit.v1.StripeR\astripes\"w\n" +
 	"\x13CheckPiecesResponse\x12\x16\n" +
 	"\x06listed\x18\x01 \x03(\bR\x06listed\x12!\n" +
-	"\fstored_again\x18\x02 \x03(\bR\vstoredAgain\"\xc0\x01\n" +
+	"\fstored_again\x18\x02 \x03(\bR\vstoredAgain\x12%\n" +
+	"\x0eholder_changed\x18\x03 \x03(\bR\rholderChanged\"\xc0\x01\n" +
 	"\x11MarkPiecesRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12+\n" +
 	"\x04lost\x18\x02 \x03(\v2\x17.nimbara.audit.v1.PieceR\x04lost\x123\n" +

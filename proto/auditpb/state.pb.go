@@ -273,6 +273,8 @@ type Command struct {
 	//	*Command_JudgeExits
 	//	*Command_OverturnDisqualification
 	//	*Command_ConfirmRound
+	//	*Command_RecordExitPieceCounts
+	//	*Command_RecordSlotCheck
 	Operation     isCommand_Operation `protobuf_oneof:"operation"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -387,6 +389,24 @@ func (x *Command) GetConfirmRound() *ConfirmRound {
 	return nil
 }
 
+func (x *Command) GetRecordExitPieceCounts() *RecordExitPieceCounts {
+	if x != nil {
+		if x, ok := x.Operation.(*Command_RecordExitPieceCounts); ok {
+			return x.RecordExitPieceCounts
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetRecordSlotCheck() *RecordSlotCheck {
+	if x != nil {
+		if x, ok := x.Operation.(*Command_RecordSlotCheck); ok {
+			return x.RecordSlotCheck
+		}
+	}
+	return nil
+}
+
 type isCommand_Operation interface {
 	isCommand_Operation()
 }
@@ -423,6 +443,14 @@ type Command_ConfirmRound struct {
 	ConfirmRound *ConfirmRound `protobuf:"bytes,8,opt,name=confirm_round,json=confirmRound,proto3,oneof"`
 }
 
+type Command_RecordExitPieceCounts struct {
+	RecordExitPieceCounts *RecordExitPieceCounts `protobuf:"bytes,9,opt,name=record_exit_piece_counts,json=recordExitPieceCounts,proto3,oneof"`
+}
+
+type Command_RecordSlotCheck struct {
+	RecordSlotCheck *RecordSlotCheck `protobuf:"bytes,10,opt,name=record_slot_check,json=recordSlotCheck,proto3,oneof"`
+}
+
 func (*Command_IssueRound) isCommand_Operation() {}
 
 func (*Command_RecordAttempts) isCommand_Operation() {}
@@ -438,6 +466,10 @@ func (*Command_JudgeExits) isCommand_Operation() {}
 func (*Command_OverturnDisqualification) isCommand_Operation() {}
 
 func (*Command_ConfirmRound) isCommand_Operation() {}
+
+func (*Command_RecordExitPieceCounts) isCommand_Operation() {}
+
+func (*Command_RecordSlotCheck) isCommand_Operation() {}
 
 // RecordAttempts closes a round, and records retries and rechecks. The lists are
 // parallel. A challenge of the round that is not listed is void.
@@ -1255,6 +1287,113 @@ func (x *JudgeExits) GetAliases() []uint32 {
 	return nil
 }
 
+// RecordExitPieceCounts raises reputation.Record.ExitPieceCount of exiting nodes.
+type RecordExitPieceCounts struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Keyed by alias.
+	PieceCounts   map[uint32]int64 `protobuf:"bytes,1,rep,name=piece_counts,json=pieceCounts,proto3" json:"piece_counts,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RecordExitPieceCounts) Reset() {
+	*x = RecordExitPieceCounts{}
+	mi := &file_auditpb_state_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RecordExitPieceCounts) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RecordExitPieceCounts) ProtoMessage() {}
+
+func (x *RecordExitPieceCounts) ProtoReflect() protoreflect.Message {
+	mi := &file_auditpb_state_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RecordExitPieceCounts.ProtoReflect.Descriptor instead.
+func (*RecordExitPieceCounts) Descriptor() ([]byte, []int) {
+	return file_auditpb_state_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *RecordExitPieceCounts) GetPieceCounts() map[uint32]int64 {
+	if x != nil {
+		return x.PieceCounts
+	}
+	return nil
+}
+
+// RecordSlotCheck raises reputation.Failure.SlotCheckedAt of the failures challenge_ids to checked_at.
+type RecordSlotCheck struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Alias         uint32                 `protobuf:"varint,1,opt,name=alias,proto3" json:"alias,omitempty"`
+	ChallengeIds  []uint64               `protobuf:"varint,2,rep,packed,name=challenge_ids,json=challengeIds,proto3" json:"challenge_ids,omitempty"`
+	CheckedAt     int64                  `protobuf:"varint,3,opt,name=checked_at,json=checkedAt,proto3" json:"checked_at,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RecordSlotCheck) Reset() {
+	*x = RecordSlotCheck{}
+	mi := &file_auditpb_state_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RecordSlotCheck) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RecordSlotCheck) ProtoMessage() {}
+
+func (x *RecordSlotCheck) ProtoReflect() protoreflect.Message {
+	mi := &file_auditpb_state_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RecordSlotCheck.ProtoReflect.Descriptor instead.
+func (*RecordSlotCheck) Descriptor() ([]byte, []int) {
+	return file_auditpb_state_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *RecordSlotCheck) GetAlias() uint32 {
+	if x != nil {
+		return x.Alias
+	}
+	return 0
+}
+
+func (x *RecordSlotCheck) GetChallengeIds() []uint64 {
+	if x != nil {
+		return x.ChallengeIds
+	}
+	return nil
+}
+
+func (x *RecordSlotCheck) GetCheckedAt() int64 {
+	if x != nil {
+		return x.CheckedAt
+	}
+	return 0
+}
+
 // OverturnDisqualification is proposed after the node has proven its pieces.
 type OverturnDisqualification struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1266,7 +1405,7 @@ type OverturnDisqualification struct {
 
 func (x *OverturnDisqualification) Reset() {
 	*x = OverturnDisqualification{}
-	mi := &file_auditpb_state_proto_msgTypes[15]
+	mi := &file_auditpb_state_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1278,7 +1417,7 @@ func (x *OverturnDisqualification) String() string {
 func (*OverturnDisqualification) ProtoMessage() {}
 
 func (x *OverturnDisqualification) ProtoReflect() protoreflect.Message {
-	mi := &file_auditpb_state_proto_msgTypes[15]
+	mi := &file_auditpb_state_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1291,7 +1430,7 @@ func (x *OverturnDisqualification) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OverturnDisqualification.ProtoReflect.Descriptor instead.
 func (*OverturnDisqualification) Descriptor() ([]byte, []int) {
-	return file_auditpb_state_proto_rawDescGZIP(), []int{15}
+	return file_auditpb_state_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *OverturnDisqualification) GetAlias() uint32 {
@@ -1323,7 +1462,7 @@ type Counters struct {
 
 func (x *Counters) Reset() {
 	*x = Counters{}
-	mi := &file_auditpb_state_proto_msgTypes[16]
+	mi := &file_auditpb_state_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1335,7 +1474,7 @@ func (x *Counters) String() string {
 func (*Counters) ProtoMessage() {}
 
 func (x *Counters) ProtoReflect() protoreflect.Message {
-	mi := &file_auditpb_state_proto_msgTypes[16]
+	mi := &file_auditpb_state_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1348,7 +1487,7 @@ func (x *Counters) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Counters.ProtoReflect.Descriptor instead.
 func (*Counters) Descriptor() ([]byte, []int) {
-	return file_auditpb_state_proto_rawDescGZIP(), []int{16}
+	return file_auditpb_state_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Counters) GetScore() int64 {
@@ -1404,13 +1543,15 @@ type History struct {
 	Failures          []*Failure             `protobuf:"bytes,6,rep,name=failures,proto3" json:"failures,omitempty"`
 	ScrubReportCount  int64                  `protobuf:"varint,7,opt,name=scrub_report_count,json=scrubReportCount,proto3" json:"scrub_report_count,omitempty"`
 	ScrubWindowStart  int64                  `protobuf:"varint,8,opt,name=scrub_window_start,json=scrubWindowStart,proto3" json:"scrub_window_start,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// From feature version 3.
+	ExitPieceCount int64 `protobuf:"varint,9,opt,name=exit_piece_count,json=exitPieceCount,proto3" json:"exit_piece_count,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *History) Reset() {
 	*x = History{}
-	mi := &file_auditpb_state_proto_msgTypes[17]
+	mi := &file_auditpb_state_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1422,7 +1563,7 @@ func (x *History) String() string {
 func (*History) ProtoMessage() {}
 
 func (x *History) ProtoReflect() protoreflect.Message {
-	mi := &file_auditpb_state_proto_msgTypes[17]
+	mi := &file_auditpb_state_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1435,7 +1576,7 @@ func (x *History) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use History.ProtoReflect.Descriptor instead.
 func (*History) Descriptor() ([]byte, []int) {
-	return file_auditpb_state_proto_rawDescGZIP(), []int{17}
+	return file_auditpb_state_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *History) GetFailed() uint64 {
@@ -1494,6 +1635,13 @@ func (x *History) GetScrubWindowStart() int64 {
 	return 0
 }
 
+func (x *History) GetExitPieceCount() int64 {
+	if x != nil {
+		return x.ExitPieceCount
+	}
+	return 0
+}
+
 type Challenge struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
 	Id               uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -1512,7 +1660,7 @@ type Challenge struct {
 
 func (x *Challenge) Reset() {
 	*x = Challenge{}
-	mi := &file_auditpb_state_proto_msgTypes[18]
+	mi := &file_auditpb_state_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1524,7 +1672,7 @@ func (x *Challenge) String() string {
 func (*Challenge) ProtoMessage() {}
 
 func (x *Challenge) ProtoReflect() protoreflect.Message {
-	mi := &file_auditpb_state_proto_msgTypes[18]
+	mi := &file_auditpb_state_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1537,7 +1685,7 @@ func (x *Challenge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Challenge.ProtoReflect.Descriptor instead.
 func (*Challenge) Descriptor() ([]byte, []int) {
-	return file_auditpb_state_proto_rawDescGZIP(), []int{18}
+	return file_auditpb_state_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Challenge) GetId() uint64 {
@@ -1629,7 +1777,7 @@ type PendingChallenge struct {
 
 func (x *PendingChallenge) Reset() {
 	*x = PendingChallenge{}
-	mi := &file_auditpb_state_proto_msgTypes[19]
+	mi := &file_auditpb_state_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1641,7 +1789,7 @@ func (x *PendingChallenge) String() string {
 func (*PendingChallenge) ProtoMessage() {}
 
 func (x *PendingChallenge) ProtoReflect() protoreflect.Message {
-	mi := &file_auditpb_state_proto_msgTypes[19]
+	mi := &file_auditpb_state_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1654,7 +1802,7 @@ func (x *PendingChallenge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PendingChallenge.ProtoReflect.Descriptor instead.
 func (*PendingChallenge) Descriptor() ([]byte, []int) {
-	return file_auditpb_state_proto_rawDescGZIP(), []int{19}
+	return file_auditpb_state_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *PendingChallenge) GetChallenge() *Challenge {
@@ -1735,13 +1883,15 @@ type Failure struct {
 	PieceCount      int64                  `protobuf:"varint,4,opt,name=piece_count,json=pieceCount,proto3" json:"piece_count,omitempty"`
 	Cleared         bool                   `protobuf:"varint,5,opt,name=cleared,proto3" json:"cleared,omitempty"`
 	RecheckAttempts uint32                 `protobuf:"varint,6,opt,name=recheck_attempts,json=recheckAttempts,proto3" json:"recheck_attempts,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// From feature version 3.
+	SlotCheckedAt int64 `protobuf:"varint,7,opt,name=slot_checked_at,json=slotCheckedAt,proto3" json:"slot_checked_at,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Failure) Reset() {
 	*x = Failure{}
-	mi := &file_auditpb_state_proto_msgTypes[20]
+	mi := &file_auditpb_state_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1753,7 +1903,7 @@ func (x *Failure) String() string {
 func (*Failure) ProtoMessage() {}
 
 func (x *Failure) ProtoReflect() protoreflect.Message {
-	mi := &file_auditpb_state_proto_msgTypes[20]
+	mi := &file_auditpb_state_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1766,7 +1916,7 @@ func (x *Failure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Failure.ProtoReflect.Descriptor instead.
 func (*Failure) Descriptor() ([]byte, []int) {
-	return file_auditpb_state_proto_rawDescGZIP(), []int{20}
+	return file_auditpb_state_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Failure) GetChallenge() *Challenge {
@@ -1811,6 +1961,13 @@ func (x *Failure) GetRecheckAttempts() uint32 {
 	return 0
 }
 
+func (x *Failure) GetSlotCheckedAt() int64 {
+	if x != nil {
+		return x.SlotCheckedAt
+	}
+	return 0
+}
+
 var File_auditpb_state_proto protoreflect.FileDescriptor
 
 const file_auditpb_state_proto_rawDesc = "" +
@@ -1837,7 +1994,7 @@ const file_auditpb_state_proto_rawDesc = "" +
 	"\fconfirmation\x18\x03 \x01(\v2\x1e.nimbara.audit.v1.ConfirmRoundR\fconfirmation\"W\n" +
 	"\fConfirmRound\x12\x19\n" +
 	"\bround_id\x18\x01 \x01(\x04R\aroundId\x12,\n" +
-	"\x12void_challenge_ids\x18\x02 \x03(\x04R\x10voidChallengeIds\"\x89\x05\n" +
+	"\x12void_challenge_ids\x18\x02 \x03(\x04R\x10voidChallengeIds\"\xbe\x06\n" +
 	"\aCommand\x12:\n" +
 	"\vissue_round\x18\x01 \x01(\v2\x17.nimbara.audit.v1.RoundH\x00R\n" +
 	"issueRound\x12K\n" +
@@ -1848,7 +2005,10 @@ const file_auditpb_state_proto_rawDesc = "" +
 	"\vjudge_exits\x18\x06 \x01(\v2\x1c.nimbara.audit.v1.JudgeExitsH\x00R\n" +
 	"judgeExits\x12i\n" +
 	"\x19overturn_disqualification\x18\a \x01(\v2*.nimbara.audit.v1.OverturnDisqualificationH\x00R\x18overturnDisqualification\x12E\n" +
-	"\rconfirm_round\x18\b \x01(\v2\x1e.nimbara.audit.v1.ConfirmRoundH\x00R\fconfirmRoundB\v\n" +
+	"\rconfirm_round\x18\b \x01(\v2\x1e.nimbara.audit.v1.ConfirmRoundH\x00R\fconfirmRound\x12b\n" +
+	"\x18record_exit_piece_counts\x18\t \x01(\v2'.nimbara.audit.v1.RecordExitPieceCountsH\x00R\x15recordExitPieceCounts\x12O\n" +
+	"\x11record_slot_check\x18\n" +
+	" \x01(\v2!.nimbara.audit.v1.RecordSlotCheckH\x00R\x0frecordSlotCheckB\v\n" +
 	"\toperation\"\xbe\x02\n" +
 	"\x0eRecordAttempts\x12\x19\n" +
 	"\bround_id\x18\x01 \x01(\x04R\aroundId\x12!\n" +
@@ -1921,7 +2081,17 @@ const file_auditpb_state_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"&\n" +
 	"\n" +
 	"JudgeExits\x12\x18\n" +
-	"\aaliases\x18\x01 \x03(\rR\aaliases\"H\n" +
+	"\aaliases\x18\x01 \x03(\rR\aaliases\"\xb4\x01\n" +
+	"\x15RecordExitPieceCounts\x12[\n" +
+	"\fpiece_counts\x18\x01 \x03(\v28.nimbara.audit.v1.RecordExitPieceCounts.PieceCountsEntryR\vpieceCounts\x1a>\n" +
+	"\x10PieceCountsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"k\n" +
+	"\x0fRecordSlotCheck\x12\x14\n" +
+	"\x05alias\x18\x01 \x01(\rR\x05alias\x12#\n" +
+	"\rchallenge_ids\x18\x02 \x03(\x04R\fchallengeIds\x12\x1d\n" +
+	"\n" +
+	"checked_at\x18\x03 \x01(\x03R\tcheckedAt\"H\n" +
 	"\x18OverturnDisqualification\x12\x14\n" +
 	"\x05alias\x18\x01 \x01(\rR\x05alias\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\"\xbb\x01\n" +
@@ -1932,7 +2102,7 @@ const file_auditpb_state_proto_rawDesc = "" +
 	"\rfirst_pass_at\x18\x04 \x01(\x03R\vfirstPassAt\x12\x16\n" +
 	"\x06vetted\x18\x05 \x01(\bR\x06vetted\x12 \n" +
 	"\flast_pass_at\x18\x06 \x01(\x03R\n" +
-	"lastPassAt\"\xf0\x02\n" +
+	"lastPassAt\"\x9a\x03\n" +
 	"\aHistory\x12\x16\n" +
 	"\x06failed\x18\x01 \x01(\x04R\x06failed\x12\x16\n" +
 	"\x06status\x18\x02 \x01(\rR\x06status\x12*\n" +
@@ -1941,7 +2111,8 @@ const file_auditpb_state_proto_rawDesc = "" +
 	"\x12pending_challenges\x18\x05 \x03(\v2\".nimbara.audit.v1.PendingChallengeR\x11pendingChallenges\x125\n" +
 	"\bfailures\x18\x06 \x03(\v2\x19.nimbara.audit.v1.FailureR\bfailures\x12,\n" +
 	"\x12scrub_report_count\x18\a \x01(\x03R\x10scrubReportCount\x12,\n" +
-	"\x12scrub_window_start\x18\b \x01(\x03R\x10scrubWindowStart\"\xbc\x02\n" +
+	"\x12scrub_window_start\x18\b \x01(\x03R\x10scrubWindowStart\x12(\n" +
+	"\x10exit_piece_count\x18\t \x01(\x03R\x0eexitPieceCount\"\xbc\x02\n" +
 	"\tChallenge\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1d\n" +
 	"\n" +
@@ -1974,7 +2145,7 @@ const file_auditpb_state_proto_rawDesc = "" +
 	"\aoverdue\x18\t \x01(\bR\aoverdue\x12\x1f\n" +
 	"\vmarked_lost\x18\n" +
 	" \x01(\bR\n" +
-	"markedLost\"\xd4\x01\n" +
+	"markedLost\"\xfc\x01\n" +
 	"\aFailure\x129\n" +
 	"\tchallenge\x18\x01 \x01(\v2\x1b.nimbara.audit.v1.ChallengeR\tchallenge\x12\x12\n" +
 	"\x04time\x18\x02 \x01(\x03R\x04time\x12\x14\n" +
@@ -1982,7 +2153,8 @@ const file_auditpb_state_proto_rawDesc = "" +
 	"\vpiece_count\x18\x04 \x01(\x03R\n" +
 	"pieceCount\x12\x18\n" +
 	"\acleared\x18\x05 \x01(\bR\acleared\x12)\n" +
-	"\x10recheck_attempts\x18\x06 \x01(\rR\x0frecheckAttemptsB*Z(github.com/nimbara/nimbara/proto/auditpbb\x06proto3"
+	"\x10recheck_attempts\x18\x06 \x01(\rR\x0frecheckAttempts\x12&\n" +
+	"\x0fslot_checked_at\x18\a \x01(\x03R\rslotCheckedAtB*Z(github.com/nimbara/nimbara/proto/auditpbb\x06proto3"
 
 var (
 	file_auditpb_state_proto_rawDescOnce sync.Once
@@ -1996,7 +2168,7 @@ func file_auditpb_state_proto_rawDescGZIP() []byte {
 	return file_auditpb_state_proto_rawDescData
 }
 
-var file_auditpb_state_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_auditpb_state_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_auditpb_state_proto_goTypes = []any{
 	(*Stripe)(nil),                      // 0: nimbara.audit.v1.Stripe
 	(*Round)(nil),                       // 1: nimbara.audit.v1.Round
@@ -2013,14 +2185,17 @@ var file_auditpb_state_proto_goTypes = []any{
 	(*WitnessCheckpoints)(nil),          // 12: nimbara.audit.v1.WitnessCheckpoints
 	(*WitnessCheckpoint)(nil),           // 13: nimbara.audit.v1.WitnessCheckpoint
 	(*JudgeExits)(nil),                  // 14: nimbara.audit.v1.JudgeExits
-	(*OverturnDisqualification)(nil),    // 15: nimbara.audit.v1.OverturnDisqualification
-	(*Counters)(nil),                    // 16: nimbara.audit.v1.Counters
-	(*History)(nil),                     // 17: nimbara.audit.v1.History
-	(*Challenge)(nil),                   // 18: nimbara.audit.v1.Challenge
-	(*PendingChallenge)(nil),            // 19: nimbara.audit.v1.PendingChallenge
-	(*Failure)(nil),                     // 20: nimbara.audit.v1.Failure
-	nil,                                 // 21: nimbara.audit.v1.WitnessCheckpoint.RouteSamplesEntry
-	(*controlpb.FleetPrecondition)(nil), // 22: nimbara.control.v1.FleetPrecondition
+	(*RecordExitPieceCounts)(nil),       // 15: nimbara.audit.v1.RecordExitPieceCounts
+	(*RecordSlotCheck)(nil),             // 16: nimbara.audit.v1.RecordSlotCheck
+	(*OverturnDisqualification)(nil),    // 17: nimbara.audit.v1.OverturnDisqualification
+	(*Counters)(nil),                    // 18: nimbara.audit.v1.Counters
+	(*History)(nil),                     // 19: nimbara.audit.v1.History
+	(*Challenge)(nil),                   // 20: nimbara.audit.v1.Challenge
+	(*PendingChallenge)(nil),            // 21: nimbara.audit.v1.PendingChallenge
+	(*Failure)(nil),                     // 22: nimbara.audit.v1.Failure
+	nil,                                 // 23: nimbara.audit.v1.WitnessCheckpoint.RouteSamplesEntry
+	nil,                                 // 24: nimbara.audit.v1.RecordExitPieceCounts.PieceCountsEntry
+	(*controlpb.FleetPrecondition)(nil), // 25: nimbara.control.v1.FleetPrecondition
 }
 var file_auditpb_state_proto_depIdxs = []int32{
 	0,  // 0: nimbara.audit.v1.Round.stripes:type_name -> nimbara.audit.v1.Stripe
@@ -2031,25 +2206,28 @@ var file_auditpb_state_proto_depIdxs = []int32{
 	6,  // 5: nimbara.audit.v1.Command.change_suspension:type_name -> nimbara.audit.v1.ChangeSuspension
 	7,  // 6: nimbara.audit.v1.Command.update_service:type_name -> nimbara.audit.v1.UpdateService
 	14, // 7: nimbara.audit.v1.Command.judge_exits:type_name -> nimbara.audit.v1.JudgeExits
-	15, // 8: nimbara.audit.v1.Command.overturn_disqualification:type_name -> nimbara.audit.v1.OverturnDisqualification
+	17, // 8: nimbara.audit.v1.Command.overturn_disqualification:type_name -> nimbara.audit.v1.OverturnDisqualification
 	2,  // 9: nimbara.audit.v1.Command.confirm_round:type_name -> nimbara.audit.v1.ConfirmRound
-	22, // 10: nimbara.audit.v1.ChangeSuspension.precondition:type_name -> nimbara.control.v1.FleetPrecondition
-	8,  // 11: nimbara.audit.v1.UpdateService.checkpoint:type_name -> nimbara.audit.v1.ServiceCheckpoint
-	9,  // 12: nimbara.audit.v1.ServiceCheckpoint.nodes:type_name -> nimbara.audit.v1.NodeCheckpoint
-	12, // 13: nimbara.audit.v1.ServiceCheckpoint.witnesses:type_name -> nimbara.audit.v1.WitnessCheckpoints
-	11, // 14: nimbara.audit.v1.NodeCheckpoint.scores:type_name -> nimbara.audit.v1.ScoreCheckpoint
-	10, // 15: nimbara.audit.v1.NodeCheckpoint.verification:type_name -> nimbara.audit.v1.VerificationCheckpoint
-	13, // 16: nimbara.audit.v1.WitnessCheckpoints.entries:type_name -> nimbara.audit.v1.WitnessCheckpoint
-	21, // 17: nimbara.audit.v1.WitnessCheckpoint.route_samples:type_name -> nimbara.audit.v1.WitnessCheckpoint.RouteSamplesEntry
-	19, // 18: nimbara.audit.v1.History.pending_challenges:type_name -> nimbara.audit.v1.PendingChallenge
-	20, // 19: nimbara.audit.v1.History.failures:type_name -> nimbara.audit.v1.Failure
-	18, // 20: nimbara.audit.v1.PendingChallenge.challenge:type_name -> nimbara.audit.v1.Challenge
-	18, // 21: nimbara.audit.v1.Failure.challenge:type_name -> nimbara.audit.v1.Challenge
-	22, // [22:22] is the sub-list for method output_type
-	22, // [22:22] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	15, // 10: nimbara.audit.v1.Command.record_exit_piece_counts:type_name -> nimbara.audit.v1.RecordExitPieceCounts
+	16, // 11: nimbara.audit.v1.Command.record_slot_check:type_name -> nimbara.audit.v1.RecordSlotCheck
+	25, // 12: nimbara.audit.v1.ChangeSuspension.precondition:type_name -> nimbara.control.v1.FleetPrecondition
+	8,  // 13: nimbara.audit.v1.UpdateService.checkpoint:type_name -> nimbara.audit.v1.ServiceCheckpoint
+	9,  // 14: nimbara.audit.v1.ServiceCheckpoint.nodes:type_name -> nimbara.audit.v1.NodeCheckpoint
+	12, // 15: nimbara.audit.v1.ServiceCheckpoint.witnesses:type_name -> nimbara.audit.v1.WitnessCheckpoints
+	11, // 16: nimbara.audit.v1.NodeCheckpoint.scores:type_name -> nimbara.audit.v1.ScoreCheckpoint
+	10, // 17: nimbara.audit.v1.NodeCheckpoint.verification:type_name -> nimbara.audit.v1.VerificationCheckpoint
+	13, // 18: nimbara.audit.v1.WitnessCheckpoints.entries:type_name -> nimbara.audit.v1.WitnessCheckpoint
+	23, // 19: nimbara.audit.v1.WitnessCheckpoint.route_samples:type_name -> nimbara.audit.v1.WitnessCheckpoint.RouteSamplesEntry
+	24, // 20: nimbara.audit.v1.RecordExitPieceCounts.piece_counts:type_name -> nimbara.audit.v1.RecordExitPieceCounts.PieceCountsEntry
+	21, // 21: nimbara.audit.v1.History.pending_challenges:type_name -> nimbara.audit.v1.PendingChallenge
+	22, // 22: nimbara.audit.v1.History.failures:type_name -> nimbara.audit.v1.Failure
+	20, // 23: nimbara.audit.v1.PendingChallenge.challenge:type_name -> nimbara.audit.v1.Challenge
+	20, // 24: nimbara.audit.v1.Failure.challenge:type_name -> nimbara.audit.v1.Challenge
+	25, // [25:25] is the sub-list for method output_type
+	25, // [25:25] is the sub-list for method input_type
+	25, // [25:25] is the sub-list for extension type_name
+	25, // [25:25] is the sub-list for extension extendee
+	0,  // [0:25] is the sub-list for field type_name
 }
 
 func init() { file_auditpb_state_proto_init() }
@@ -2066,6 +2244,8 @@ func file_auditpb_state_proto_init() {
 		(*Command_JudgeExits)(nil),
 		(*Command_OverturnDisqualification)(nil),
 		(*Command_ConfirmRound)(nil),
+		(*Command_RecordExitPieceCounts)(nil),
+		(*Command_RecordSlotCheck)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -2073,7 +2253,7 @@ func file_auditpb_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_auditpb_state_proto_rawDesc), len(file_auditpb_state_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   22,
+			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

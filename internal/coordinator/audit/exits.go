@@ -147,6 +147,29 @@ func listExitingNodes(nodes *fleet.Table) (aliases []ids.NodeAlias) {
 	return aliases
 }
 
+// recordExitPieceCounts replicates each count of an exiting node that exceeds its
+// reputation.Record.ExitPieceCount. It does not extrapolate to unknown shards, because that field never decreases.
+func (service *Service) recordExitPieceCounts(ctx context.Context, current *term) error {
+	if service.group.GetFeatureVersion() < feature.Version3 {
+		return nil
+	}
+	view, _ := service.config.Control.GetView()
+	usage := current.usage.Load()
+	pieceCounts := map[uint32]int64{}
+	for _, alias := range listExitingNodes(view.Nodes) {
+		pieceCount := usage.getPieceCount(alias)
+		if pieceCount > service.config.State.GetReputation(alias).ExitPieceCount {
+			pieceCounts[uint32(alias)] = pieceCount
+		}
+	}
+	if len(pieceCounts) == 0 {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, usageTimeout)
+	defer cancel()
+	return service.proposer.RecordExitPieceCounts(ctx, &auditpb.RecordExitPieceCounts{PieceCounts: pieceCounts})
+}
+
 // judgeExits suspends the exiting nodes that have run out of pieces with too many failures.
 func (service *Service) judgeExits(ctx context.Context, current *term, exiting []ids.NodeAlias) error {
 	usage := current.usage.Load()

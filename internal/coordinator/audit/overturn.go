@@ -88,7 +88,7 @@ func (service *Service) listFailedPieces(
 	}
 	checks, err := service.checkStripes(ctx, stripes)
 	for index, stripe := range stripes {
-		if checks[index][0] != slotStoredAgain {
+		if check := checks[index][0]; check != slotStoredAgain && check != slotReplacedRepeatedly {
 			listed = append(listed, stripe)
 		}
 	}

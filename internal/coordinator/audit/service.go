@@ -171,6 +171,7 @@ func (service *Service) Run(ctx context.Context) error {
 		loops.Go(func() { service.refreshUsage(ctx, current) })
 		loops.Go(func() { service.monitorStatus(ctx, current) })
 		loops.Go(func() { service.runVerdicts(ctx, current) })
+		loops.Go(func() { service.runSlotChecks(ctx) })
 		for range fallbackConcurrency {
 			loops.Go(func() { service.runFallbackAttempts(ctx, current) })
 		}

@@ -16,8 +16,12 @@ const (
 	// slotUnlisted also covers a shard that did not answer.
 	slotUnlisted slotCheck = iota
 	slotListed
-	// slotStoredAgain means that repair may have given the piece to the same node again.
+	// slotStoredAgain means that repair has given the piece to the same node again. A shard leader of
+	// feature.Version2 also returns it for slotReplacedRepeatedly.
 	slotStoredAgain
+	// slotReplacedRepeatedly means that the node no longer holds the slot, but may have held a generation
+	// between the challenged and the current one.
+	slotReplacedRepeatedly
 )
 
 // checkStripes reads the records of stripes linearizably. The result is indexed by stripe
@@ -62,6 +66,9 @@ func getSlotCheck(response *auditpb.CheckPiecesResponse, index int) slotCheck {
 	case index < len(response.GetListed()) && response.Listed[index]:
 		return slotListed
 	case index < len(response.GetStoredAgain()) && response.StoredAgain[index]:
+		if index < len(response.HolderChanged) && response.HolderChanged[index] {
+			return slotReplacedRepeatedly
+		}
 		return slotStoredAgain
 	default:
 		return slotUnlisted

@@ -131,4 +131,7 @@ type Failure struct {
 	Cleared bool
 	// RecheckAttempts counts the attempts of the current suspension's recheck.
 	RecheckAttempts uint32
+	// SlotCheckedAt is a time up to which repair had not stored the piece on the node again, or 0. It exists
+	// from feature.Version3 on.
+	SlotCheckedAt clustertime.Time
 }

@@ -52,6 +52,10 @@ type Record struct {
 	// damaged since ScrubWindowStart.
 	ScrubReportCount int64
 	ScrubWindowStart clustertime.Time
+
+	// ExitPieceCount is the number of pieces that the node held when its exit started. It is 0 for a node
+	// that is not exiting, and before feature.Version3.
+	ExitPieceCount int64
 }
 
 // Clone returns a deep copy.

@@ -25,8 +25,9 @@ func (record *Record) findViolation(scoreLimit Score, windowEnd clustertime.Time
 		return fmt.Sprintf("audit score is %.1f, limit %.1f", record.Score.ToFloat(), scoreLimit.ToFloat())
 	}
 	// The largest count in the window is the denominator, so that a node does not
-	// violate a rule by shrinking.
-	var failedCount, pieceCount int64
+	// violate a rule by shrinking. An exit can remove most pieces before the first failure.
+	var failedCount int64
+	pieceCount := record.ExitPieceCount
 	for index := range record.Failures {
 		if failure := &record.Failures[index]; !failure.Cleared && windowEnd.Sub(failure.Time) <= FailureWindow {
 			failedCount++

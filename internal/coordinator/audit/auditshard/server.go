@@ -199,6 +199,7 @@ func (server *Server) CheckPieces(
 				// After two replacements, the record does not show who received the first.
 				isStoredAgain := isHolder && replacementCount > 0 || replacementCount > 1
 				response.StoredAgain = append(response.StoredAgain, isStoredAgain)
+				response.HolderChanged = append(response.HolderChanged, !isHolder)
 			}
 		}
 		return nil

@@ -141,6 +141,12 @@ func (update *update) executeCommand(command *auditpb.Command) (any, error) {
 	case *auditpb.Command_JudgeExits:
 		update.judgeExits(operation.JudgeExits)
 		return nil, nil
+	case *auditpb.Command_RecordExitPieceCounts:
+		update.recordExitPieceCounts(operation.RecordExitPieceCounts)
+		return nil, nil
+	case *auditpb.Command_RecordSlotCheck:
+		update.recordSlotCheck(operation.RecordSlotCheck)
+		return nil, nil
 	case *auditpb.Command_OverturnDisqualification:
 		return nil, update.overturnDisqualification(operation.OverturnDisqualification)
 	default:

@@ -1,0 +1,44 @@
+package reputation
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/nimbara/nimbara/internal/base/testcheck"
+	"github.com/nimbara/nimbara/internal/model/clustertime"
+	"github.com/nimbara/nimbara/internal/model/settings"
+)
+
+// The exit removes the pieces at a constant rate, and the corrupt ones, which are 0.15%, last.
+func TestSlowExitWithCorruptLastPiecesIsNotSuspended(t *testing.T) {
+	const initialCount, corruptCount, exitDuration = 360_000, 540, 24 * time.Hour
+	bug := testcheck.KnownBug{Name: "backlog-3", Symptom: errors.New("the audit score suspended the node")}
+	testcheck.ExpectFailure(t, bug, func() error {
+		policy := NewPolicy(settings.Values{})
+		random := rand.New(rand.NewPCG(1, 1))
+		record := &Record{ExitPieceCount: initialCount}
+		for elapsed := time.Duration(0); elapsed < exitDuration && !record.IsSuspended(); {
+			remainingCount := initialCount - int64(elapsed/(exitDuration/initialCount))
+			pieceIndex := random.Int64N(remainingCount)
+			attempt := Attempt{Outcome: OutcomePassed, Time: clustertime.Time(elapsed), PieceCount: remainingCount}
+			if pieceIndex < corruptCount {
+				attempt.Outcome = OutcomeInvalidProof
+			}
+			// Generation distinguishes the pieces.
+			record.RecordFirstAttempt(policy, Challenge{Generation: uint32(pieceIndex)}, attempt)
+			if record.Score > 0 {
+				elapsed += policy.EscalatedInterval
+			} else {
+				elapsed += policy.CoverageInterval
+			}
+		}
+		record.JudgeExit(clustertime.Time(exitDuration))
+		if record.IsSuspended() {
+			return fmt.Errorf("%w: %s", bug.Symptom, record.StatusReason)
+		}
+		return nil
+	})
+}

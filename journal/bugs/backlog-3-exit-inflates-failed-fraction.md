@@ -1,0 +1,27 @@
+# backlog-3: an exiting node with 0.15% of its pieces corrupt is disqualified
+
+A model that tested the product found it. 6 of a node's newest pieces were corrupt, of 4,000, and its verdict was "6 of 898 pieces failed".
+
+**Cause.** An exit reaches the newest pieces last. The piece rules divided by the largest count at the failures, which the exit had already
+reduced, to 0 for a challenge that was answered after the last piece had moved.
+
+**Fix.** The control leader replicates the count that it has at the start of an exit. It is the minimum of the denominator, so the piece
+rules do not depend on the position of the damage.
+
+**Test.** `TestFailuresOfAnExitingNodeAreComparedWithItsInitialPieceCount` has both sides of each threshold, across a failover.
+
+**Cost.** One log entry per exit, and feature version 3. A node that drops its last pieces, if they are under 0.5% of the initial ones, is
+caught only by random challenges. That also holds for any loss of a node that started with over 12,800 pieces, because 64 failures are kept.
+
+**Open.** The score has the same bias, because random challenges are drawn from the remaining pieces
+(`TestSlowExitWithCorruptLastPiecesIsNotSuspended`). It was not shown on separate processes.
+
+**Failed attempt.** Multiplying a failure's weight by the remaining fraction of the pieces protects that node, but also cheaters. The table has the
+suspensions in 100 exits, in a simulation of the score alone, in which failed pieces stay in the sample.
+
+| Loss | Exit duration | Constant weight | Scaled weight |
+|---|---|---|---|
+| The last 0.15% | 24 h | 100 | 0 |
+| The last 0.15% | 1 h | 89 | 0 |
+| 1%, uniform | 1 h | 74 | 20 |
+| 2%, uniform | 1 h | 99 | 81 |
