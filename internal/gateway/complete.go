@@ -82,8 +82,8 @@ func convertCompletedParts(listed []types.CompletedPart) ([]client.CompletedPart
 }
 
 // computeObjectChecksum combines the checksums of the stored parts and compares
-// the result with declared. It sets each ChecksumValue in parts, so that the
-// completion fails if a part is replaced meanwhile.
+// the result with declared. On success, parts has the ETags and checksums of the
+// combined parts, so that the completion fails if a part is replaced meanwhile.
 func (request *request) computeObjectChecksum(
 	name uploadName, parts []client.CompletedPart, declared client.Checksum,
 ) (client.Checksum, error) {
@@ -104,8 +104,12 @@ func (request *request) computeObjectChecksum(
 	if err != nil {
 		return client.Checksum{}, err
 	}
-	for index := range parts {
-		parts[index].ChecksumValue = cmp.Or(parts[index].ChecksumValue, stored[index].Checksum.Value)
+	for index, listed := range parts {
+		storedValue := stored[index].Checksum.Value
+		if listed.ETag != stored[index].ETag || cmp.Or(listed.ChecksumValue, storedValue) != storedValue {
+			return client.Checksum{}, s3err.GetInvalidPartErr(name.uploadID, int32(listed.Number), listed.ETag)
+		}
+		parts[index].ChecksumValue = storedValue
 	}
 	checksum, err := combineChecksums(scheme, stored)
 	if err == nil && !isChecksumDeclared(checksum, declared) {
