@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"slices"
@@ -9,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/nimbara/nimbara/internal/model/objecterror"
 	"github.com/nimbara/nimbara/internal/rpc/router"
 	"github.com/nimbara/nimbara/internal/rpc/transfer"
 	"github.com/nimbara/nimbara/proto/metadatapb"
@@ -45,6 +47,8 @@ type Reader struct {
 	version []byte
 	ctx     context.Context
 	cancel  context.CancelFunc
+	// pins is nil unless a gateway reads several segments.
+	pins *segmentPins
 
 	// mutex guards the following fields. Read holds it throughout.
 	mutex sync.Mutex
@@ -81,11 +85,16 @@ func (reader *Reader) open(
 	reader.end = reader.Offset + reader.Length
 	reader.windowStripes = maxWindowStripes
 	reader.readAhead = initialReadAhead
+	firstSegmentEnd := int64(response.GetSegmentOffset()) + int64(response.GetSegment().GetSize())
+	isGateway := client.shared.options.Certificate != nil
+	if isGateway && reader.Length > 0 && reader.end > firstSegmentEnd {
+		reader.pins = reader.startPinning()
+	}
 	reader.mutex.Lock()
 	defer reader.mutex.Unlock()
 	reader.timer = time.AfterFunc(maxConsumeTime, reader.evictIfSlow)
 	if reader.Length > 0 {
-		reader.segment, err = client.newRemoteSegment(reader.ctx, target.bucketID, response, reader.position)
+		reader.segment, err = client.newRemoteSegment(reader.ctx, target.bucketID, reader.pins, response, reader.position)
 	}
 	if err == nil && reader.Length > 0 {
 		_, err = reader.waitForHead()
@@ -227,22 +236,7 @@ func (reader *Reader) startReadAhead() {
 // planWindow returns the unloaded window that begins at start.
 func (reader *Reader) planWindow(ctx context.Context, start int64) (*window, error) {
 	if !reader.segment.contains(start) {
-		response, err := callShard(
-			router.MarkContinuation(ctx),
-			reader.client,
-			reader.target.shard,
-			metadatapb.MetadataClient.GetObject,
-			&metadatapb.GetObjectRequest{
-				BucketId: reader.target.bucketID,
-				Key:      reader.target.key,
-				Offset:   start,
-				Version:  reader.version,
-			},
-		)
-		if err != nil {
-			return nil, explainDeletedBucket(err)
-		}
-		located, err := reader.client.newRemoteSegment(ctx, reader.target.bucketID, response, start)
+		located, err := reader.locateSegment(ctx, start)
 		if err != nil {
 			return nil, err
 		}
@@ -253,6 +247,28 @@ func (reader *Reader) planWindow(ctx context.Context, start int64) (*window, err
 		maxStripes = min(maxStripes, firstWindowStripes)
 	}
 	return reader.segment.newWindow(start, reader.end, maxStripes), nil
+}
+
+// locateSegment returns the segment of the reader's version that contains position.
+func (reader *Reader) locateSegment(ctx context.Context, position int64) (*remoteSegment, error) {
+	client, target := reader.client, reader.target
+	callContext := router.MarkContinuation(ctx)
+	response, err := callShard(callContext, client, target.shard, metadatapb.MetadataClient.GetObject,
+		&metadatapb.GetObjectRequest{BucketId: target.bucketID, Key: target.key, Offset: position, Version: reader.version})
+	if errors.Is(err, ErrObjectChanged) {
+		if pinned := reader.pins.findSegment(position); pinned != nil {
+			var described *metadatapb.GetSegmentResponse
+			described, err = callShard(callContext, client, target.shard, metadatapb.MetadataClient.GetSegment,
+				&metadatapb.GetSegmentRequest{BucketId: target.bucketID, SegmentId: pinned.GetSegmentId(), Pin: pinned.GetPin()})
+			response = &metadatapb.GetObjectResponse{Segment: described.GetSegment(), SegmentOffset: pinned.GetStartOffset()}
+		}
+	}
+	if errors.Is(err, objecterror.ErrSegmentNotFound) {
+		return nil, fmt.Errorf("the segment at offset %d no longer exists: %w", position, ErrObjectChanged)
+	} else if err != nil {
+		return nil, explainDeletedBucket(err)
+	}
+	return client.newRemoteSegment(ctx, target.bucketID, reader.pins, response, position)
 }
 
 // evictIfSlow runs periodically until ctx ends. Discarded windows are fetched

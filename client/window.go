@@ -30,6 +30,8 @@ const (
 type remoteSegment struct {
 	client   *Client
 	bucketID uint64
+	// pins may be nil.
+	pins *segmentPins
 	// offset is the position of the segment in the object.
 	offset int64
 	layout segment.Layout
@@ -39,7 +41,7 @@ type remoteSegment struct {
 
 // newRemoteSegment returns the segment of response, which must contain position.
 func (client *Client) newRemoteSegment(
-	ctx context.Context, bucketID uint64, response *metadatapb.GetObjectResponse, position int64,
+	ctx context.Context, bucketID uint64, pins *segmentPins, response *metadatapb.GetObjectResponse, position int64,
 ) (*remoteSegment, error) {
 	source, err := client.shared.engine.NewSource(ctx, client.resolveNodes, response.GetSegment())
 	if err != nil {
@@ -48,6 +50,7 @@ func (client *Client) newRemoteSegment(
 	remote := &remoteSegment{
 		client:   client,
 		bucketID: bucketID,
+		pins:     pins,
 		offset:   int64(response.GetSegmentOffset()),
 		layout:   source.Layout,
 	}
@@ -65,8 +68,9 @@ func (remote *remoteSegment) contains(position int64) bool {
 
 func (remote *remoteSegment) reloadRecord(ctx context.Context) error {
 	client, id := remote.client, remote.source.Load().ID
+	pin := remote.pins.findSegment(remote.offset).GetPin()
 	response, err := callShard(ctx, client, id.Shard(), metadatapb.MetadataClient.GetSegment,
-		&metadatapb.GetSegmentRequest{BucketId: remote.bucketID, SegmentId: id[:]})
+		&metadatapb.GetSegmentRequest{BucketId: remote.bucketID, SegmentId: id[:], Pin: pin})
 	if errors.Is(err, objecterror.ErrSegmentNotFound) {
 		return fmt.Errorf("segment %s no longer exists: %w", id, ErrObjectChanged)
 	} else if err != nil {

@@ -2,7 +2,9 @@ package gateway_test
 
 import (
 	"bytes"
+	"io"
 	"testing"
+	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
@@ -20,10 +22,13 @@ func TestReplacement(t *testing.T) {
 	shape.CoordinatorCount = 1
 	cluster := devtest.Start(t, shape, nil)
 	server := gatewaytest.Start(t, cluster, "http", func(settings *gateway.Config) {
-		settings.Client.SegmentSize = testSegmentSize
+		settings.StallTimeout = time.Hour
+		settings.Client.SegmentSize = 4 * testSegmentSize
+		settings.Client.MemoryLimit = 128 << 20 // The read-ahead is then at most 20 MiB.
 	})
 	for name, test := range map[string]func(*testing.T, *fixture){
 		"CompletionCombinesTheListedParts": testCompletionCombinesTheListedParts,
+		"DownloadFinishesItsVersion":       testDownloadFinishesItsVersion,
 	} {
 		t.Run(name, func(t *testing.T) { test(t, newFixture(t, cluster, server)) })
 	}
@@ -60,4 +65,20 @@ func testCompletionCombinesTheListedParts(t *testing.T, f *fixture) {
 	uploadPart(replacement)
 	f.completeUpload(t, completion)
 	f.checkContent(t, "object", s3.GetObjectInput{}, replacement)
+}
+
+// The object exceeds the gateway's read-ahead and the socket buffers, so lookups follow the overwrite.
+func testDownloadFinishesItsVersion(t *testing.T, f *fixture) {
+	content := newContent(48 << 20)
+	f.put(t, "object", content)
+	output, err := f.s3.GetObject(t.Context(), &s3.GetObjectInput{
+		Bucket: f.bucket, Key: new("object"), Range: new("bytes=1000-"),
+	})
+	testcheck.RequireNoError(t, err)
+	defer output.Body.Close()
+	f.put(t, "object", nil)
+	actual, err := io.ReadAll(output.Body)
+	if expected := content[1000:]; err != nil || !bytes.Equal(actual, expected) {
+		t.Fatalf("GET returned %d bytes and %v, expected %d bytes of the first version", len(actual), err, len(expected))
+	}
 }

@@ -128,6 +128,9 @@ func (server *Server) GetSegment(
 		return nil, err
 	}
 	view, err := readBucketSegment(ctx, scope, id)
+	if errors.Is(err, objecterror.ErrSegmentNotFound) && len(request.GetPin()) > 0 {
+		view, err = server.tickets.verifyPin(request.GetPin(), id, scope)
+	}
 	if err != nil {
 		return nil, err
 	}

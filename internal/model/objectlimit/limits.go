@@ -42,7 +42,13 @@ const (
 	MaxResolveAliases = 4096
 	// MaxExcludedAliases is the limit of failed nodes in one SelectMoreNodes call.
 	MaxExcludedAliases = 1024
+	// MaxPinsPerCall is the limit of segments in the response of one PinSegments call.
+	MaxPinsPerCall = 256
 )
+
+// PinLifetime is the shard time for which a download can outlast the lookup of its version. It is
+// well below the default of gc.trash_retention, for which nodes serve the pieces of a deleted segment.
+const PinLifetime = 24 * time.Hour
 
 // ApplyTimeout is the replicated time from the issue of an apply deadline to its end, and
 // so the longest delay of an abandoned write. It exceeds the 1 s by which the time of an
