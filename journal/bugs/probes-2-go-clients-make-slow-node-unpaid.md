@@ -10,4 +10,6 @@ challenge of a whole piece fails, and so do its follow-ups. No packets were capt
 With 8 loops, no node was then unserving in 12 minutes, but one with 1 Mbit/s had reached a score of 2.4 of 12.
 
 **What remains.** The limit is unchanged, so a routine challenge or a follow-up during such a load can have the same effect.
-No test shows it: on simulated links with 16 to 128 unreported readers, all 40 challenges were served.
+`TestUnreportedReadersLeaveTheMinimumRateOnALinkWithALongQueue` in `internal/rpc/transfer` shows the unserved challenge as an expected failure.
+On a simulated link of 1 Mbit/s with 16 unreported readers, 24 of 24 challenges failed with a queue of 1.1 s, and none with 0.6 s or without
+the readers. That the real links failed for the same reason is not confirmed.

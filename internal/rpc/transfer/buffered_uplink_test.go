@@ -1,0 +1,50 @@
+package transfer_test
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/nimbara/nimbara/internal/base/testcheck"
+	"github.com/nimbara/nimbara/internal/rpc/transfer"
+)
+
+// The node regards a response as sent once it is in the link's queue, where it still delays a witness's ranges.
+func TestUnreportedReadersLeaveTheMinimumRateOnALinkWithALongQueue(t *testing.T) {
+	profile := nodeProfile{bytesPerSecond: 1 * megabit, roundTrip: 40 * time.Millisecond}
+	runWithFleet(t, 1, []nodeProfile{profile}, func(t *testing.T, cluster *testFleet) {
+		cluster.network.extraQueueDelay.Store(int64(time.Second))
+		stored := cluster.storeSegment(segmentSize)
+		witness := cluster.newScheduler(nil)
+		if !cluster.isChallengeServed(witness, stored) {
+			t.Fatal("a piece challenge is unserved without other readers, expected it to be served")
+		}
+		defer cluster.startReaders(t, stored, true)()
+		bug := testcheck.KnownBug{Name: "probes-2", Symptom: errors.New("a piece challenge is unserved")}
+		testcheck.ExpectFailure(t, bug, func() error {
+			for range 6 {
+				time.Sleep(20 * time.Second)
+				if !cluster.isChallengeServed(witness, stored) {
+					return bug.Symptom
+				}
+			}
+			return nil
+		})
+	})
+}
+
+// isChallengeServed reads the only holder's piece as a piece challenge does.
+func (cluster *testFleet) isChallengeServed(witness *transfer.Scheduler, stored *testSegment) bool {
+	deadline := time.Now().Add(responseTimeout)
+	for _, read := range stored.newReads(cluster.holders, 1) {
+		_, size := stored.Geometry.GetByteRange(read.Stripes)
+		deadline = deadline.Add(getLinkTime(size, minimumBytesPerSecond))
+		witness.RunReads(cluster.t.Context(), transfer.SessionConfig{CallTimeout: time.Until(deadline)}, read)
+		isServed := read.IsComplete() && !time.Now().After(deadline)
+		read.Release()
+		if !isServed {
+			return false
+		}
+	}
+	return true
+}
