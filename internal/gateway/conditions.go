@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"slices"
 	"strings"
 	"time"
 
@@ -142,16 +143,19 @@ func (request *request) getWriteConditions() (client.Conditions, error) {
 	}
 }
 
-// newETagCondition refuses an empty etag, which would mean no condition in client.Conditions.
+// newETagCondition refuses an empty etag, which would mean no condition in client.Conditions, and a list.
 func newETagCondition(etag string) (client.Conditions, error) {
 	conditions := client.Conditions{IfMatch: unquoteETag(etag)}
 	if conditions.IfMatch == "" {
 		return conditions, newArgumentError("The ETag of the condition is empty.")
+	}
+	if strings.Contains(etag, ",") {
+		return conditions, newNotImplementedError("A write conditional on a list of ETags")
 	}
 	return conditions, nil
 }
 
 // meetsWriteConditions reports whether a write with conditions may replace object.
 func meetsWriteConditions(object client.Object, conditions client.Conditions) bool {
-	return conditions.IfNoneMatch == "" && (conditions.IfMatch == "" || containsETag(conditions.IfMatch, object.ETag))
+	return conditions.IfNoneMatch == "" && slices.Contains([]string{"", "*", object.ETag}, conditions.IfMatch)
 }

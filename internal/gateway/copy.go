@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"maps"
 	"math"
 	"net/url"
 	"strings"
@@ -150,6 +151,11 @@ func (cluster *clusterBackend) copyToOtherKey(
 	err = cluster.readSource(request, source, func(reader *client.Reader) error {
 		attributes := reader.Object.Attributes
 		delete(attributes.ContentHeaders, redirectHeader) // S3 never copies it.
+		if redirect := changes.Attributes.ContentHeaders[redirectHeader]; redirect != "" {
+			headers := map[string]string{redirectHeader: redirect}
+			maps.Copy(headers, attributes.ContentHeaders)
+			attributes.ContentHeaders = headers
+		}
 		if changes.ReplaceMetadata {
 			attributes.ContentHeaders = changes.Attributes.ContentHeaders
 			attributes.UserMetadata = changes.Attributes.UserMetadata
@@ -190,6 +196,8 @@ func (cluster *clusterBackend) updateCurrentVersion(
 	request *request, source copySource, changes client.UpdateOptions,
 ) (object client.Object, err error) {
 	switch {
+	case !changes.ReplaceMetadata && changes.Attributes.ContentHeaders[redirectHeader] != "":
+		err = newNotImplementedError("A copy onto itself with %s and without the directive REPLACE", redirectHeader)
 	case changes.Checksum.Algorithm != "":
 		err = cluster.readSource(request, source, func(reader *client.Reader) error {
 			body, err := newDigestReader(reader, changes.Checksum, "")

@@ -16,7 +16,7 @@ import (
 	"github.com/nimbara/nimbara/internal/operator/devcluster/devtest"
 )
 
-// TestReplacement covers requests whose part or object is replaced while they run.
+// TestReplacement covers the replacement of parts and objects, and the requests that overlap it.
 func TestReplacement(t *testing.T) {
 	shape := devtest.NewShape(42)
 	shape.CoordinatorCount = 1
@@ -29,6 +29,8 @@ func TestReplacement(t *testing.T) {
 	for name, test := range map[string]func(*testing.T, *fixture){
 		"CompletionCombinesTheListedParts": testCompletionCombinesTheListedParts,
 		"DownloadFinishesItsVersion":       testDownloadFinishesItsVersion,
+		"WriteRefusesAListOfETags":         testWriteRefusesAListOfETags,
+		"CopyNeverDropsItsRedirect":        testCopyNeverDropsItsRedirect,
 	} {
 		t.Run(name, func(t *testing.T) { test(t, newFixture(t, cluster, server)) })
 	}
@@ -81,4 +83,35 @@ func testDownloadFinishesItsVersion(t *testing.T, f *fixture) {
 	if expected := content[1000:]; err != nil || !bytes.Equal(actual, expected) {
 		t.Fatalf("GET returned %d bytes and %v, expected %d bytes of the first version", len(actual), err, len(expected))
 	}
+}
+
+func testWriteRefusesAListOfETags(t *testing.T, f *fixture) {
+	f.put(t, "object", nil)
+	key := new("object")
+	list := new(computeETag(nil) + `, "other"`)
+	_, err := f.s3.PutObject(t.Context(), &s3.PutObjectInput{Bucket: f.bucket, Key: key, IfMatch: list})
+	checkErrorCode(t, err, "NotImplemented")
+	_, err = f.s3.DeleteObject(t.Context(), &s3.DeleteObjectInput{Bucket: f.bucket, Key: key, IfMatch: list})
+	checkErrorCode(t, err, "NotImplemented")
+	_, err = f.s3.CopyObject(t.Context(), &s3.CopyObjectInput{
+		Bucket: f.bucket, Key: key, CopySource: new(*f.bucket + "/object"),
+		ChecksumAlgorithm: types.ChecksumAlgorithmSha256, IfMatch: list,
+	})
+	checkErrorCode(t, err, "NotImplemented")
+}
+
+func testCopyNeverDropsItsRedirect(t *testing.T, f *fixture) {
+	f.put(t, "object", nil)
+	input := &s3.CopyObjectInput{
+		Bucket: f.bucket, Key: new("copy"), CopySource: new(*f.bucket + "/object"),
+		ChecksumAlgorithm: types.ChecksumAlgorithmSha256, WebsiteRedirectLocation: new("/target"),
+	}
+	_, err := f.s3.CopyObject(t.Context(), input)
+	testcheck.RequireNoError(t, err)
+	output := f.checkContent(t, "copy", s3.GetObjectInput{}, nil)
+	checkEqual(t, "redirect", aws.ToString(output.WebsiteRedirectLocation), "/target")
+
+	input.Key = new("object")
+	_, err = f.s3.CopyObject(t.Context(), input)
+	checkErrorCode(t, err, "NotImplemented")
 }
