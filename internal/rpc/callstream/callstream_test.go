@@ -168,42 +168,48 @@ func TestEachConcurrentCallGetsItsOwnReply(t *testing.T) {
 }
 
 func TestErrorsKeepTheirSentinel(t *testing.T) {
-	err := rpcerror.FromStatus(newFixture(t).checkEcho(t.Context(), missingKey, ""))
-	if !errors.Is(err, objecterror.ErrObjectNotFound) {
-		t.Errorf("call returned %v, expected %v", err, objecterror.ErrObjectNotFound)
-	}
+	synctest.Test(t, func(t *testing.T) {
+		err := rpcerror.FromStatus(newFixture(t).checkEcho(t.Context(), missingKey, ""))
+		if !errors.Is(err, objecterror.ErrObjectNotFound) {
+			t.Errorf("call returned %v, expected %v", err, objecterror.ErrObjectNotFound)
+		}
+	})
 }
 
 func TestBlockedCallDelaysNoOtherAndEndsWithItsCaller(t *testing.T) {
-	f := newFixture(t)
-	ctx, cancel := context.WithCancel(t.Context())
-	handlerContext, result := f.startBlockingCall(ctx)
-	testcheck.RequireNoError(t, f.checkEcho(t.Context(), "key", "account"))
-	err := f.checkEcho(t.Context(), strings.Repeat("k", maxMessageSize), "")
-	if status.Code(err) != codes.ResourceExhausted {
-		t.Errorf("oversized call returned %v, expected code %s", err, codes.ResourceExhausted)
-	}
-	testcheck.RequireNoError(t, handlerContext.Err())
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t)
+		ctx, cancel := context.WithCancel(t.Context())
+		handlerContext, result := f.startBlockingCall(ctx)
+		testcheck.RequireNoError(t, f.checkEcho(t.Context(), "key", "account"))
+		err := f.checkEcho(t.Context(), strings.Repeat("k", maxMessageSize), "")
+		if status.Code(err) != codes.ResourceExhausted {
+			t.Errorf("oversized call returned %v, expected code %s", err, codes.ResourceExhausted)
+		}
+		testcheck.RequireNoError(t, handlerContext.Err())
 
-	cancel()
-	if err := <-result; status.Code(err) != codes.Canceled {
-		t.Errorf("canceled call returned %v, expected code %s", err, codes.Canceled)
-	}
-	<-handlerContext.Done()
+		cancel()
+		if err := <-result; status.Code(err) != codes.Canceled {
+			t.Errorf("canceled call returned %v, expected code %s", err, codes.Canceled)
+		}
+		<-handlerContext.Done()
+	})
 }
 
 func TestBrokenStreamFailsItsCallsAndIsReplaced(t *testing.T) {
-	f := newFixture(t)
-	handlerContext, result := f.startBlockingCall(t.Context())
-	testcheck.RequireNoError(t, (<-f.sockets).Close())
-	if err := <-result; status.Code(err) != codes.Unavailable {
-		t.Errorf("call returned %v, expected code %s", err, codes.Unavailable)
-	}
-	<-handlerContext.Done()
-	// Like the router, this retries the calls that still meet the broken connection.
-	testcheck.RequireNoError(t, poll.WaitUntil(t.Context(), time.Millisecond, func() error {
-		return f.checkEcho(t.Context(), "key", "account")
-	}))
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t)
+		handlerContext, result := f.startBlockingCall(t.Context())
+		testcheck.RequireNoError(t, (<-f.sockets).Close())
+		if err := <-result; status.Code(err) != codes.Unavailable {
+			t.Errorf("call returned %v, expected code %s", err, codes.Unavailable)
+		}
+		<-handlerContext.Done()
+		// Like the router, this retries the calls that still meet the broken connection.
+		testcheck.RequireNoError(t, poll.WaitUntil(t.Context(), time.Millisecond, func() error {
+			return f.checkEcho(t.Context(), "key", "account")
+		}))
+	})
 }
 
 func TestStalledConnectionFailsItsCallsAndIsReplaced(t *testing.T) {

@@ -6,17 +6,21 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"strconv"
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/health/grpc_health_v1"
+	"google.golang.org/grpc/test/bufconn"
 
 	"github.com/nimbara/nimbara/internal/auth/pki"
+	"github.com/nimbara/nimbara/internal/base/poll"
 	"github.com/nimbara/nimbara/internal/base/testcheck"
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/model/rpcerror"
@@ -29,9 +33,12 @@ var (
 	errTestLocked   = rpcerror.Define(codes.Unavailable, "ROUTER_TEST_LOCKED", "locked")
 )
 
-// fakeCluster has coordinators that answer a health check only while they lead.
+// fakeCluster has coordinators that answer a health check only while they lead. Its network is in memory,
+// so that the tests run in virtual time and a slow processor causes no poll timeout.
 type fakeCluster struct {
 	clientTLS *tls.Config
+	// listeners is keyed by port, so that every host name reaches them.
+	listeners map[string]*bufconn.Listener
 
 	mutex   sync.Mutex
 	members []*clusterpb.Member
@@ -90,9 +97,13 @@ func (coordinator *fakeCoordinator) isRestored() bool {
 func (coordinator *fakeCoordinator) GetTopology(
 	ctx context.Context, _ *clusterpb.GetTopologyRequest,
 ) (*clusterpb.GetTopologyResponse, error) {
-	time.Sleep(time.Duration(coordinator.cluster.pollDelay.Load()))
+	if err := poll.SleepFor(ctx, time.Duration(coordinator.cluster.pollDelay.Load())); err != nil {
+		return nil, err
+	}
 	if coordinator.isRestored() {
-		time.Sleep(pollTimeout / 20)
+		if err := poll.SleepFor(ctx, pollTimeout/20); err != nil {
+			return nil, err
+		}
 		isTrial := coordinator.cluster.isTrial.Load()
 		isUnconfirmed := coordinator.cluster.isUnconfirmed.Load()
 		leadership := &clusterpb.Leadership{Leader: coordinator.name}
@@ -152,11 +163,12 @@ func startFakeCluster(t *testing.T) (*fakeCluster, *Router) {
 	testcheck.RequireNoError(t, err)
 	certificate, err := pair.Parse()
 	testcheck.RequireNoError(t, err)
-	cluster := &fakeCluster{frozenCalls: make(chan struct{}, 100)}
-	for _, name := range []string{"a", "b", "c"} {
-		listener, err := net.Listen("tcp", "127.0.0.1:0")
-		testcheck.RequireNoError(t, err)
-		cluster.members = append(cluster.members, &clusterpb.Member{Name: name, Address: listener.Addr().String()})
+	cluster := &fakeCluster{frozenCalls: make(chan struct{}, 100), listeners: map[string]*bufconn.Listener{}}
+	for index, name := range []string{"a", "b", "c"} {
+		port := strconv.Itoa(7100 + index)
+		listener := bufconn.Listen(1 << 20)
+		cluster.listeners[port] = listener
+		cluster.members = append(cluster.members, &clusterpb.Member{Name: name, Address: "127.0.0.1:" + port})
 		server := grpc.NewServer(grpc.Creds(credentials.NewTLS(pki.NewCoordinatorServerTLS(certificate))))
 		coordinator := &fakeCoordinator{cluster: cluster, name: name}
 		clusterpb.RegisterTopologyServer(server, coordinator)
@@ -167,10 +179,31 @@ func startFakeCluster(t *testing.T) (*fakeCluster, *Router) {
 	clientTLS, err := pki.NewClientTLS(authority.CertificatePEM, nil)
 	testcheck.RequireNoError(t, err)
 	cluster.clientTLS = clientTLS
-	router, err := New(Config{Addresses: []string{cluster.members[0].GetAddress()}, TLS: clientTLS})
+	return cluster, cluster.startRouter(t, Config{Addresses: []string{cluster.members[0].GetAddress()}})
+}
+
+// startRouter adds the cluster's TLS configuration and network to config.
+func (cluster *fakeCluster) startRouter(t *testing.T, config Config) *Router {
+	t.Helper()
+	config.TLS = cluster.clientTLS
+	config.DialOptions = append(config.DialOptions, grpc.WithContextDialer(cluster.dialAddress))
+	router, err := New(config)
 	testcheck.RequireNoError(t, err)
 	t.Cleanup(func() { testcheck.RequireNoError(t, router.Close()) })
-	return cluster, router
+	return router
+}
+
+// dialAddress blocks until ctx ends if address has no listener.
+func (cluster *fakeCluster) dialAddress(ctx context.Context, address string) (net.Conn, error) {
+	_, port, err := net.SplitHostPort(address)
+	if err != nil {
+		return nil, err
+	}
+	if listener := cluster.listeners[port]; listener != nil {
+		return listener.DialContext(ctx)
+	}
+	<-ctx.Done()
+	return nil, ctx.Err()
 }
 
 func callLeader(ctx context.Context, router *Router, service string, timeout time.Duration) error {
@@ -190,58 +223,66 @@ func callLeader(ctx context.Context, router *Router, service string, timeout tim
 }
 
 func TestCallDiscoversAndFollowsLeader(t *testing.T) {
-	cluster, router := startFakeCluster(t)
-	for _, leader := range []string{"c", "a", "b"} {
-		cluster.setState(leader, "")
-		testcheck.RequireNoError(t, callLeader(t.Context(), router, "", time.Minute))
-	}
-	err := callLeader(t.Context(), router, "x", time.Minute)
-	if !errors.Is(err, errTestRejected) || err.Error() != "service x: rejected" {
-		t.Errorf("Call returned %v, expected the handler's message and sentinel", err)
-	}
+	synctest.Test(t, func(t *testing.T) {
+		cluster, router := startFakeCluster(t)
+		for _, leader := range []string{"c", "a", "b"} {
+			cluster.setState(leader, "")
+			testcheck.RequireNoError(t, callLeader(t.Context(), router, "", time.Minute))
+		}
+		err := callLeader(t.Context(), router, "x", time.Minute)
+		if !errors.Is(err, errTestRejected) || err.Error() != "service x: rejected" {
+			t.Errorf("Call returned %v, expected the handler's message and sentinel", err)
+		}
+	})
 }
 
 func TestCallLeavesFrozenLeader(t *testing.T) {
-	cluster, router := startFakeCluster(t)
-	cluster.setState("b", "")
-	testcheck.RequireNoError(t, callLeader(t.Context(), router, "", time.Minute))
-	cluster.setState("b", "b")
-	result := make(chan error)
-	go func() { result <- callLeader(t.Context(), router, "", time.Minute) }()
-	<-cluster.frozenCalls
-	cluster.setState("c", "b")
-	testcheck.RequireNoError(t, <-result)
+	synctest.Test(t, func(t *testing.T) {
+		cluster, router := startFakeCluster(t)
+		cluster.setState("b", "")
+		testcheck.RequireNoError(t, callLeader(t.Context(), router, "", time.Minute))
+		cluster.setState("b", "b")
+		result := make(chan error)
+		go func() { result <- callLeader(t.Context(), router, "", time.Minute) }()
+		<-cluster.frozenCalls
+		cluster.setState("c", "b")
+		testcheck.RequireNoError(t, <-result)
 
-	topology, err := router.GetTopology(t.Context())
-	testcheck.RequireNoError(t, err)
-	if topology.Coordinators[1].State != StateUnreachable || !topology.Coordinators[2].LeadsControl {
-		t.Errorf("GetTopology returned %+v, expected b unreachable and c leading", topology)
-	}
+		topology, err := router.GetTopology(t.Context())
+		testcheck.RequireNoError(t, err)
+		if topology.Coordinators[1].State != StateUnreachable || !topology.Coordinators[2].LeadsControl {
+			t.Errorf("GetTopology returned %+v, expected b unreachable and c leading", topology)
+		}
+	})
 }
 
 func TestCallWithoutLeaderIsUnavailable(t *testing.T) {
-	_, router := startFakeCluster(t)
-	err := callLeader(t.Context(), router, "", 200*time.Millisecond)
-	if !errors.Is(err, rpcerror.ErrUnavailable) || !errors.Is(err, context.DeadlineExceeded) {
-		t.Errorf("Call returned %v, expected both %v and %v", err, rpcerror.ErrUnavailable, context.DeadlineExceeded)
-	}
+	synctest.Test(t, func(t *testing.T) {
+		_, router := startFakeCluster(t)
+		err := callLeader(t.Context(), router, "", 200*time.Millisecond)
+		if !errors.Is(err, rpcerror.ErrUnavailable) || !errors.Is(err, context.DeadlineExceeded) {
+			t.Errorf("Call returned %v, expected both %v and %v", err, rpcerror.ErrUnavailable, context.DeadlineExceeded)
+		}
+	})
 }
 
 // A failed poll wakes its waiters before it clears isPolling, so their next refresh can be skipped.
 func TestGetShardCountRepeatsSkippedRefresh(t *testing.T) {
-	_, router := startFakeCluster(t)
-	setPolling := func(isPolling bool) {
-		router.mutex.Lock()
-		defer router.mutex.Unlock()
-		for _, target := range router.endpoints {
-			target.isPolling = isPolling
+	synctest.Test(t, func(t *testing.T) {
+		_, router := startFakeCluster(t)
+		setPolling := func(isPolling bool) {
+			router.mutex.Lock()
+			defer router.mutex.Unlock()
+			for _, target := range router.endpoints {
+				target.isPolling = isPolling
+			}
 		}
-	}
-	setPolling(true)
-	defer time.AfterFunc(2*refreshInterval, func() { setPolling(false) }).Stop()
-	ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
-	defer cancel()
-	if shardCount, err := router.GetShardCount(ctx); err != nil || shardCount != 1 {
-		t.Errorf("GetShardCount returned %d and %v, expected 1", shardCount, err)
-	}
+		setPolling(true)
+		defer time.AfterFunc(2*refreshInterval, func() { setPolling(false) }).Stop()
+		ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+		defer cancel()
+		if shardCount, err := router.GetShardCount(ctx); err != nil || shardCount != 1 {
+			t.Errorf("GetShardCount returned %d and %v, expected 1", shardCount, err)
+		}
+	})
 }
