@@ -28,6 +28,9 @@ const probeTimeout = 2 * time.Second
 // cluster ID, so it does not apply to a later restore.
 const trialMarkerFileName = "TRIAL"
 
+// markerRetryDelay is the time between attempts to write trialMarkerFileName.
+const markerRetryDelay = time.Second
+
 // restoreVerdict is the result of the comparison that "cluster restore" could not make, because no
 // previous coordinator answered it.
 type restoreVerdict int32
@@ -74,14 +77,26 @@ func (fence *Fence) ProbePredecessors(ctx context.Context, logger *slog.Logger) 
 			return
 		}
 		fence.restoreVerdict.Store(int32(verdictTrial))
-		markerPath := filepath.Join(fence.config.DataDirectory, trialMarkerFileName)
-		if err := atomicfile.Write(markerPath, []byte(marker)); err != nil {
-			logger.Error("writing the trial marker failed", "path", markerPath, "error", err)
-		}
 		logger.Warn("refusing nodes until a join token is created, because the previous cluster " +
 			"had its nodes after the restore, and no member at a restored address")
+		fence.writeTrialMarker(ctx, marker, logger)
 	})
 	return nil
+}
+
+// writeTrialMarker retries until the write succeeds, a join token ends the verdict, or ctx is canceled.
+func (fence *Fence) writeTrialMarker(ctx context.Context, marker string, logger *slog.Logger) {
+	markerPath := filepath.Join(fence.config.DataDirectory, trialMarkerFileName)
+	for fence.getRestoreVerdict() == verdictTrial {
+		err := atomicfile.Write(markerPath, []byte(marker))
+		if err == nil {
+			return
+		}
+		logger.Error("writing the trial marker failed", "path", markerPath, "error", err)
+		if poll.SleepFor(ctx, markerRetryDelay) != nil {
+			return
+		}
+	}
 }
 
 // findLiveCluster reports whether isLiveElsewhere holds for a previous address that is not a member's.

@@ -1,8 +1,16 @@
 package fence
 
 import (
+	"context"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"strconv"
 	"testing"
+	"testing/synctest"
+	"time"
 
+	"github.com/nimbara/nimbara/internal/base/testcheck"
 	"github.com/nimbara/nimbara/proto/clusterpb"
 	"github.com/nimbara/nimbara/proto/restorepb"
 )
@@ -51,4 +59,25 @@ func TestUnconfirmedRestoreMayBeATrialUnlessItIsAccepted(t *testing.T) {
 	if !fence.MayBeTrial() {
 		t.Error("MayBeTrial returned false with awaits_join_token, expected true")
 	}
+}
+
+func TestFailedWriteOfTheTrialMarkerIsRetried(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		fence, group := newTestFence(t)
+		startIncarnation(t, group, &restorepb.Incarnation{Number: 7, UnconfirmedAddresses: []string{memberAddress}})
+		expected := strconv.Itoa(localClusterID)
+		fence.storedTrialMarker = expected // This gives verdictTrial without a probe.
+		fence.config.DataDirectory = filepath.Join(t.TempDir(), "absent")
+		ctx, cancel := context.WithTimeout(t.Context(), 10*markerRetryDelay)
+		defer cancel()
+		result := make(chan error, 1)
+		go func() { result <- fence.ProbePredecessors(ctx, slog.New(slog.DiscardHandler)) }()
+		time.Sleep(3 * markerRetryDelay)
+		testcheck.RequireNoError(t, os.Mkdir(fence.config.DataDirectory, 0o700))
+		testcheck.RequireNoError(t, <-result)
+		marker, err := os.ReadFile(filepath.Join(fence.config.DataDirectory, trialMarkerFileName))
+		if string(marker) != expected {
+			t.Errorf("reading the marker returned %q and %v, expected %q", marker, err, expected)
+		}
+	})
 }
