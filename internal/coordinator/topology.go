@@ -26,9 +26,6 @@ type topologyService struct {
 func (service topologyService) GetTopology(
 	ctx context.Context, _ *clusterpb.GetTopologyRequest,
 ) (*clusterpb.GetTopologyResponse, error) {
-	if err := service.fence.CheckTopologyRequest(ctx); err != nil {
-		return nil, err
-	}
 	topology := service.host.GetTopology()
 	response := &clusterpb.GetTopologyResponse{
 		Name: topology.Name,
@@ -45,6 +42,9 @@ func (service topologyService) GetTopology(
 	// A cluster without nodes always has the lease. That confirms no restore, so callers must not follow it for that.
 	mayBeTrial := response.AwaitsJoinToken || response.HasUnconfirmedAddresses
 	response.LacksFleet = service.checkFleetLease() != nil || mayBeTrial && !service.hasNodes()
+	if err := service.fence.CheckTopologyRequest(ctx, response); err != nil {
+		return nil, err
+	}
 	unresolvedNames := listUnresolvedMembers(service.host)
 	for _, member := range topology.Members {
 		response.Members = append(response.Members, &clusterpb.Member{

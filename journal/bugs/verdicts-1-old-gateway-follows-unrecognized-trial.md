@@ -1,11 +1,20 @@
-# verdicts-1: a gateway of 7556186 follows an unrecognized trial restore
+# verdicts-1: a gateway of 7556186 followed an unrecognized trial restore
 
 A model that tested the product found it. The trial ran at a removed member's address, which the gateway's file still listed, and reached
 no live coordinator. After a rolling restart of the live ones, `ListBuckets` returned 503, also 10 s after the trial had stopped.
 A current gateway was unaffected.
 
-**Cause.** The old router adopts any higher incarnation, and only a recognized trial hides its topology.
+**Cause.** The old router adopts any higher incarnation, and only a recognized trial hid its topology.
 
-**Open.** No fix was tried. An unconfirmed restore could hide until a node of its backup has returned.
+**Fix.** A coordinator of an unconfirmed restore hides its topology from the gateways, workers and clients of earlier releases until it has
+reported the fleet once, or a join token is created. Nodes do not use the topology, and admins and coordinators are exempt, so a real restore
+gets its fleet and its unlock as before.
 
-**Test.** `TestUnconfirmedRestoreWithoutNodesIsHiddenFromEarlierRouters` is expected to fail.
+**Test.** `TestUnconfirmedRestoreWithoutNodesIsHiddenFromEarlierRouters`. On separate processes, the gateway stayed with the live cluster in
+2 of 2 runs. With the gateway, the worker and the nodes of 7556186, a real restore without a join token served requests after its unlock,
+and after a restart of all coordinators.
+
+**Cost.** By the code, if a coordinator of a real, unconfirmed restore restarts while the fleet is absent, those programs get no topology from
+it until the fleet returns or a join token is created.
+
+**Limit.** They still follow a trial that has [taken the fleet](procedures-2-trial-of-older-backup-takes-nodes.md), as current ones do.

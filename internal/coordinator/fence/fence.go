@@ -60,6 +60,8 @@ type Fence struct {
 	restoreVerdict atomic.Int32
 	// storedTrialMarker is the content of trialMarkerFileName at the start, or empty.
 	storedTrialMarker string
+	// hasReportedFleet is set once a topology of this process has shown an unconfirmed restore with its fleet.
+	hasReportedFleet atomic.Bool
 
 	// mutex guards the fields below.
 	mutex sync.Mutex
@@ -165,10 +167,20 @@ func (fence *Fence) CheckRequest(ctx context.Context) error {
 }
 
 // CheckTopologyRequest hides a possible trial restore from the routers of earlier releases, which follow
-// every higher incarnation.
-func (fence *Fence) CheckTopologyRequest(ctx context.Context) error {
+// every higher incarnation. response is the answer that the caller would receive.
+func (fence *Fence) CheckTopologyRequest(ctx context.Context, response *clusterpb.GetTopologyResponse) error {
+	if response.GetHasUnconfirmedAddresses() && !response.GetLacksFleet() {
+		fence.hasReportedFleet.Store(true)
+	}
 	if feature.GetCallerVersion(ctx) >= feature.Version3 {
 		return nil
+	}
+	// As in the current router, admins and coordinators must reach a restored cluster that lacks its fleet.
+	role := peerauth.GetPeer(ctx).Role
+	needsFleet := role != pki.RoleAdmin && role != pki.RoleCoordinator
+	if needsFleet && response.GetHasUnconfirmedAddresses() && !fence.hasReportedFleet.Load() {
+		return fmt.Errorf("this cluster was restored, and has neither its nodes nor a new join token yet: %w",
+			rpcerror.ErrUnavailable)
 	}
 	return fence.checkNotTrial()
 }

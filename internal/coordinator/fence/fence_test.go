@@ -8,6 +8,7 @@ import (
 	"google.golang.org/grpc/metadata"
 
 	"github.com/nimbara/nimbara/internal/auth/peerauth"
+	"github.com/nimbara/nimbara/internal/auth/pki"
 	"github.com/nimbara/nimbara/internal/base/testcheck"
 	"github.com/nimbara/nimbara/internal/coordinator/control"
 	"github.com/nimbara/nimbara/internal/model/ids"
@@ -135,29 +136,40 @@ func TestRestoreAtNewAddressesRefusesNodesUntilItCreatesAToken(t *testing.T) {
 func TestRestoreAtNewAddressesIsHiddenFromEarlierRouters(t *testing.T) {
 	fence, group := newTestFence(t)
 	startIncarnation(t, group, &restorepb.Incarnation{Number: 7, AwaitsJoinToken: true})
-	testcheck.RequireNoError(t, fence.CheckTopologyRequest(t.Context()))
+	response := &clusterpb.GetTopologyResponse{AwaitsJoinToken: true}
+	testcheck.RequireNoError(t, fence.CheckTopologyRequest(t.Context(), response))
 	ctx := metadata.NewIncomingContext(t.Context(), metadata.Pairs("user-agent", "nimbara/2"))
-	if err := fence.CheckTopologyRequest(ctx); !errors.Is(err, rpcerror.ErrUnavailable) {
+	if err := fence.CheckTopologyRequest(ctx, response); !errors.Is(err, rpcerror.ErrUnavailable) {
 		t.Errorf("the request of feature version 2 returned %v, expected %v", err, rpcerror.ErrUnavailable)
 	}
 	joinNodes(t, group, 1)
-	testcheck.RequireNoError(t, fence.CheckTopologyRequest(ctx))
+	testcheck.RequireNoError(t, fence.CheckTopologyRequest(ctx, &clusterpb.GetTopologyResponse{}))
 }
 
 func TestUnconfirmedRestoreWithoutNodesIsHiddenFromEarlierRouters(t *testing.T) {
-	bug := testcheck.KnownBug{Name: "verdicts-1", Symptom: errors.New("feature version 2 received the topology")}
-	testcheck.ExpectFailure(t, bug, func() error {
-		fence, group := newTestFence(t)
-		joinNodes(t, group, 1)
-		group.AdvanceTime(1)
-		startIncarnation(t, group, &restorepb.Incarnation{Number: 7, UnconfirmedAddresses: []string{memberAddress}})
-		fence.restoreVerdict.Store(int32(verdictAccepted))
-		ctx := metadata.NewIncomingContext(t.Context(), metadata.Pairs("user-agent", "nimbara/2"))
-		if fence.CheckTopologyRequest(ctx) == nil {
-			return bug.Symptom
+	type topology = clusterpb.GetTopologyResponse
+	withoutFleet := &topology{HasUnconfirmedAddresses: true, LacksFleet: true}
+	for role, expected := range map[pki.Role]error{
+		"":                  rpcerror.ErrUnavailable, // A customer has no certificate.
+		pki.RoleGateway:     rpcerror.ErrUnavailable,
+		pki.RoleWorker:      rpcerror.ErrUnavailable,
+		pki.RoleAdmin:       nil,
+		pki.RoleCoordinator: nil,
+	} {
+		fence, _ := newTestFence(t)
+		ctx := peerauth.WithPeer(t.Context(), peerauth.Peer{Role: role})
+		testcheck.RequireNoError(t, fence.CheckTopologyRequest(ctx, withoutFleet))
+		ctx = metadata.NewIncomingContext(ctx, metadata.Pairs("user-agent", "nimbara/2"))
+		// A coordinator that has not loaded its control state reports neither a restore nor a missing fleet.
+		testcheck.RequireNoError(t, fence.CheckTopologyRequest(ctx, &topology{}))
+		if err := fence.CheckTopologyRequest(ctx, withoutFleet); !errors.Is(err, expected) {
+			t.Errorf("the request of role %q and feature version 2 returned %v, expected %v", role, err, expected)
 		}
-		return nil
-	})
+		testcheck.RequireNoError(t, fence.CheckTopologyRequest(ctx, &topology{LacksFleet: true}))
+		// A restore that has had its fleet stays visible in an outage of the nodes.
+		testcheck.RequireNoError(t, fence.CheckTopologyRequest(ctx, &topology{HasUnconfirmedAddresses: true}))
+		testcheck.RequireNoError(t, fence.CheckTopologyRequest(ctx, withoutFleet))
+	}
 }
 
 func TestRestoreAtNewAddressesShowsItsIdentityOnlyToItsMembers(t *testing.T) {
