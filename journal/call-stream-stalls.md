@@ -50,7 +50,8 @@ instead of measuring time, so its own pause is no stall. The timeout also
 
 The stall above cost no error, and that generator's longest upload took 2.3 s. In a later run I discarded all packets of one busy
 connection: no error, and 1.4 s. Workers and Go clients still depend on the keepalive. A gateway's calls outside the stream
-[start a probe too](bugs/proxies-2-idle-gateway-keeps-stalled-connection.md).
+[start a probe too](bugs/proxies-2-idle-gateway-keeps-stalled-connection.md). It replaces a
+[stalled handshake](bugs/refusals-3-stalled-handshake-is-kept.md) by dialing concurrently.
 
 The server stops reading at 4,096 calls, and then missed the cancellations that would have freed them. The client now stays below
 that limit. This was not the cause: the stream had 500 calls a second.

@@ -5,6 +5,12 @@ A model that tested the product found it. When a gateway's coordinator connectio
 
 **Cause.** A stall doubles the timeout for a minute, and fast replies do not lower it.
 
-**Open.** No fix was tried. The doubling lets a large message pass a slow link, on which small ones are answered quickly too.
+**Open.** The doubling lets a large message pass a slow link, on which small ones are answered quickly too.
+
+| Candidate | Result |
+|---|---|
+| End the raised timeout after 10 s of replies | Tried. It passed the test of this bug, but failed `TestLargeMessagePassesASlowLinkInALaterRequest`: a request with a message of 10 s started from the shortest timeout again, and failed. That replaces a delay by an error |
+| Count received bytes as progress, and do not double | By analysis, a large request causes no reply until it has arrived |
+| Count acknowledged bytes too | By analysis, a proxy acknowledges them whether its next link is slow or stalled |
 
 **Test.** `TestFastRepliesLowerARaisedStallTimeout` is expected to fail.

@@ -65,8 +65,8 @@ type fixture struct {
 	service *echoService
 	// sockets receives the client's end of each connection.
 	sockets chan *faultySocket
-	// prepareSocket, if set, runs during each dial.
-	prepareSocket func(*faultySocket)
+	// prepareSocket, if set, runs during each dial, which fails with its error.
+	prepareSocket func(context.Context, *faultySocket) error
 }
 
 // faultySocket discards what is written to it once isDiscarding is set.
@@ -114,12 +114,17 @@ func newFixture(t *testing.T) *fixture {
 
 	dialSocket := func(ctx context.Context, _ string) (net.Conn, error) {
 		connection, err := listener.DialContext(ctx)
+		if err != nil {
+			return nil, err
+		}
 		socket := &faultySocket{Conn: connection}
 		if f.prepareSocket != nil {
-			f.prepareSocket(socket)
+			if err := f.prepareSocket(ctx, socket); err != nil {
+				return nil, errors.Join(err, connection.Close())
+			}
 		}
 		f.sockets <- socket
-		return socket, err
+		return socket, nil
 	}
 	client, err := NewClient(func() (*grpc.ClientConn, error) {
 		return grpc.NewClient("passthrough:///server",

@@ -29,7 +29,9 @@ type Client struct {
 	// mutex guards the fields below.
 	mutex    sync.Mutex
 	isClosed bool
-	// connection is replaced together with a stream that has stalled.
+	// isHedging holds while runHedgedDials runs.
+	isHedging bool
+	// connection is replaced together with a stream that has stalled, or by a hedged dial.
 	connection *grpc.ClientConn
 	// stream is nil before the first call, and replaced by the first call after it fails.
 	stream *clientStream
@@ -50,11 +52,18 @@ func (client *Client) getConnection() *grpc.ClientConn {
 	return client.connection
 }
 
-// NewStream implements grpc.ClientConnInterface.
+// NewStream implements grpc.ClientConnInterface. If the connection is replaced before the stream
+// is open, no message has been sent, so it opens the stream on the replacement.
 func (client *Client) NewStream(
 	ctx context.Context, description *grpc.StreamDesc, method string, options ...grpc.CallOption,
 ) (grpc.ClientStream, error) {
-	return client.getConnection().NewStream(ctx, description, method, options...)
+	for {
+		connection := client.getConnection()
+		stream, err := connection.NewStream(ctx, description, method, options...)
+		if err == nil || connection == client.getConnection() {
+			return stream, err
+		}
+	}
 }
 
 // Invoke implements grpc.ClientConnInterface. A call on the stream ignores options. If the
@@ -102,7 +111,12 @@ func (client *Client) invokeDirectly(
 	err := client.getConnection().Invoke(ctx, method, request, response, options...)
 	if err == nil {
 		client.recordDirectReply()
+		return nil
 	}
+	// After a failed attempt to connect, calls fail at once, also while the next attempt stalls.
+	client.mutex.Lock()
+	defer client.mutex.Unlock()
+	client.startHedgedDials()
 	return err
 }
 
@@ -136,8 +150,8 @@ func (client *Client) getStream() (*clientStream, error) {
 		}
 	}
 	stream := newClientStream(stallTimeout)
-	connection := client.connection
-	client.goroutines.Go(func() { stream.run(connection) })
+	client.startHedgedDials()
+	client.goroutines.Go(func() { stream.run(client) })
 	client.stream = stream
 	return stream, nil
 }
@@ -148,11 +162,14 @@ func (client *Client) replaceConnection() error {
 	if err != nil {
 		return err
 	}
-	stalled := client.connection
+	client.closeInBackground(client.connection)
 	client.connection = replacement
-	// Close waits for a peer that does not read, and fails only for a closed connection.
-	client.goroutines.Go(func() { _ = stalled.Close() })
 	return nil
+}
+
+func (client *Client) closeInBackground(connection *grpc.ClientConn) {
+	// Close waits for a peer that does not read, and fails only for a closed connection.
+	client.goroutines.Go(func() { _ = connection.Close() })
 }
 
 // Close closes the connection, which fails the calls in progress.

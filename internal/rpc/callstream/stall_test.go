@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"net"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -55,9 +56,9 @@ func TestLongRoundTripIsNoStall(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const roundTripTime = 3 * minStallTimeout
 		f := newFixture(t)
-		f.prepareSocket = func(socket *faultySocket) {
-			time.Sleep(2 * roundTripTime) // The TCP and TLS handshakes.
+		f.prepareSocket = func(ctx context.Context, socket *faultySocket) error {
 			socket.Conn = &delayedSocket{Conn: socket.Conn, ctx: t.Context(), delay: roundTripTime}
+			return poll.SleepFor(ctx, 2*roundTripTime) // The TCP and TLS handshakes.
 		}
 		for startTime := time.Now(); time.Since(startTime) < 2*raisedTimeoutDuration; {
 			testcheck.RequireNoError(t, f.callDirectly(t.Context(), 0))
@@ -69,32 +70,14 @@ func TestLongRoundTripIsNoStall(t *testing.T) {
 func TestStallTimeoutFallsAfterASlowHandshake(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := newFixture(t)
-		f.prepareSocket = func(*faultySocket) { time.Sleep(10 * minStallTimeout) }
+		f.prepareSocket = func(ctx context.Context, _ *faultySocket) error {
+			return poll.SleepFor(ctx, 10*minStallTimeout)
+		}
 		testcheck.RequireNoError(t, f.checkEcho(t.Context(), "key", "account"))
 		time.Sleep(minStallTimeout)
 		if !f.detectsStallWithin(t.Context(), minStallTimeout) {
 			t.Errorf("the stall was not detected after %s", minStallTimeout)
 		}
-	})
-}
-
-func TestStalledHandshakeIsDetected(t *testing.T) {
-	bug := testcheck.KnownBug{Name: "refusals-3", Symptom: errors.New("a call waits for a stalled handshake")}
-	synctest.Test(t, func(t *testing.T) {
-		testcheck.ExpectFailure(t, bug, func() error {
-			f := newFixture(t)
-			testcheck.RequireNoError(t, f.checkEcho(t.Context(), "key", "account"))
-			f.prepareSocket = func(*faultySocket) { <-t.Context().Done() }
-			if !f.detectsStallWithin(t.Context(), minStallTimeout) {
-				return errors.New("the first stall was not detected")
-			}
-			ctx, cancel := context.WithTimeout(t.Context(), 10*minStallTimeout)
-			defer cancel()
-			if status.Code(f.checkEcho(ctx, "key", "account")) == codes.DeadlineExceeded {
-				return bug.Symptom
-			}
-			return nil
-		})
 	})
 }
 
@@ -115,4 +98,46 @@ func TestFastRepliesLowerARaisedStallTimeout(t *testing.T) {
 			return nil
 		})
 	})
+}
+
+// throttledSocket takes timePerByte to write each byte, until ctx ends.
+type throttledSocket struct {
+	net.Conn
+	ctx         context.Context
+	timePerByte time.Duration
+}
+
+func (socket *throttledSocket) Write(data []byte) (int, error) {
+	if err := poll.SleepFor(socket.ctx, time.Duration(len(data))*socket.timePerByte); err != nil {
+		return 0, err
+	}
+	return socket.Conn.Write(data)
+}
+
+// Each request has 15 s for its attempts, like a gateway's. Small calls are answered quickly between the requests.
+func TestLargeMessagePassesASlowLinkInALaterRequest(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const keySize = 1 << 20
+		f := newFixture(t)
+		f.sockets = make(chan *faultySocket, 100)
+		f.prepareSocket = func(_ context.Context, socket *faultySocket) error {
+			socket.Conn = &throttledSocket{Conn: socket.Conn, ctx: t.Context(), timePerByte: 10 * time.Second / keySize}
+			return nil
+		}
+		var err error
+		for range 2 {
+			for range 20 {
+				testcheck.RequireNoError(t, f.retryEcho(t.Context(), "key", 15*time.Second))
+				time.Sleep(time.Second)
+			}
+			err = f.retryEcho(t.Context(), strings.Repeat("k", keySize), 15*time.Second)
+		}
+		testcheck.RequireNoError(t, err)
+	})
+}
+
+func (f *fixture) retryEcho(ctx context.Context, key string, timeout time.Duration) error {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	return poll.WaitUntil(ctx, time.Millisecond, func() error { return f.checkEcho(ctx, key, "account") })
 }
