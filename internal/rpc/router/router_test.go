@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"runtime"
 	"strconv"
 	"sync"
 	"sync/atomic"
@@ -32,6 +33,12 @@ var (
 	errTestRejected = rpcerror.Define(codes.NotFound, "ROUTER_TEST_REJECTED", "rejected")
 	errTestLocked   = rpcerror.Define(codes.Unavailable, "ROUTER_TEST_LOCKED", "locked")
 )
+
+func TestMain(m *testing.M) {
+	// With several threads, concurrent timers of a synctest bubble can crash the race detector of Go 1.26.
+	runtime.GOMAXPROCS(1)
+	m.Run()
+}
 
 // fakeCluster has coordinators that answer a health check only while they lead. Its network is in memory,
 // so that the tests run in virtual time and a slow processor causes no poll timeout.
