@@ -36,7 +36,6 @@ func (cluster *testCluster) waitForHealth(minHealth int) {
 }
 
 func TestSlowTargetDoesNotDelayRepairAfterFurtherFailures(t *testing.T) {
-	t.Parallel()
 	const slowAlias = 58
 	runInVirtualTime(t, func(_ *testing.T, cluster *virtualCluster) {
 		cluster.startSlowTargetRepair(45, slowAlias, nil)
@@ -47,7 +46,6 @@ func TestSlowTargetDoesNotDelayRepairAfterFurtherFailures(t *testing.T) {
 }
 
 func TestRepairedSegmentDoesNotWaitForAStraggler(t *testing.T) {
-	t.Parallel()
 	runInVirtualTime(t, func(_ *testing.T, cluster *virtualCluster) {
 		cluster.startSlowTargetRepair(45, 70, nil)
 		cluster.waitUntilRepaired()
@@ -55,7 +53,6 @@ func TestRepairedSegmentDoesNotWaitForAStraggler(t *testing.T) {
 }
 
 func TestRepairKeepsTheStragglerOfASegmentThatNeedsIt(t *testing.T) {
-	t.Parallel()
 	// releaseDelay exceeds the time after which a worker may cancel a straggler.
 	const releaseDelay = 8 * time.Second
 	for name, testCase := range map[string]struct {
@@ -67,7 +64,6 @@ func TestRepairKeepsTheStragglerOfASegmentThatNeedsIt(t *testing.T) {
 		"below repair.threshold": {"70", "60", 45, 65, 0},
 	} {
 		t.Run(name, func(t *testing.T) {
-			t.Parallel()
 			runInVirtualTime(t, func(_ *testing.T, cluster *virtualCluster) {
 				cluster.startSlowTargetRepair(testCase.initialHealth, testCase.slowAlias, map[string]string{
 					"repair.threshold": testCase.threshold, "repair.background_threshold": testCase.backgroundThreshold,
@@ -82,7 +78,6 @@ func TestRepairKeepsTheStragglerOfASegmentThatNeedsIt(t *testing.T) {
 }
 
 func TestUrgentRepairWithManySlowTargetsUsesNewTargets(t *testing.T) {
-	t.Parallel()
 	// A new job would store less than twice the pending pieces, so the first one keeps the segment.
 	const initialHealth, lastSlowAlias, newTargetCount = 35, 43, 5
 	// stallDelay exceeds the time after which the worker looks for other targets of a stalled write.
@@ -147,7 +142,6 @@ func (cluster *testCluster) waitForGainedPiece(lowestHealth int, timeout time.Du
 }
 
 func TestUrgentRepairPreemptsTheStragglersOfHealthierSegments(t *testing.T) {
-	t.Parallel()
 	runInVirtualTime(t, func(t *testing.T, cluster *virtualCluster) {
 		cluster.fillMemoryWithStragglers(4)
 		testcheck.RequireNoError(t, cluster.repairLargerSegment())
@@ -155,7 +149,6 @@ func TestUrgentRepairPreemptsTheStragglersOfHealthierSegments(t *testing.T) {
 }
 
 func TestUrgentRepairPreemptsTheStragglersOfReleasedSegments(t *testing.T) {
-	t.Parallel()
 	// stallDelay exceeds the time after which the worker looks for other targets of a stalled write.
 	const stallDelay = 20 * time.Second
 	runInVirtualTime(t, func(t *testing.T, cluster *virtualCluster) {
@@ -170,7 +163,6 @@ func TestUrgentRepairPreemptsTheStragglersOfReleasedSegments(t *testing.T) {
 }
 
 func TestRepairsWithOnlySlowTargetsDoNotBlockUrgentRepair(t *testing.T) {
-	t.Parallel()
 	runInVirtualTime(t, func(t *testing.T, cluster *virtualCluster) {
 		cluster.fillMemoryWithStragglers(0)
 		testcheck.RequireNoError(t, cluster.repairLargerSegment())
@@ -178,7 +170,6 @@ func TestRepairsWithOnlySlowTargetsDoNotBlockUrgentRepair(t *testing.T) {
 }
 
 func TestMemoryWaitersOfHigherHealthDoNotBlockUrgentRepair(t *testing.T) {
-	t.Parallel()
 	// waiterCount exceeds the worker's lease loops, and waiterHealth equals the health of the stragglers' segments.
 	const waiterCount, waiterHealth = 8, 40
 	// leaseDelay exceeds the time in which each lease loop takes one of those segments.
@@ -192,7 +183,6 @@ func TestMemoryWaitersOfHigherHealthDoNotBlockUrgentRepair(t *testing.T) {
 }
 
 func TestPreemptionKeepsTheWritesOfUnrecoverableSegments(t *testing.T) {
-	t.Parallel()
 	const offlineCount, firstSlowAlias, lastSlowAlias = 12, 41, 44
 	const firstHolderAlias, holderCount, exitingCount = 60, 60, 33
 	// preemptionDelay exceeds the time after which a worker may preempt a job.
@@ -217,13 +207,11 @@ func TestPreemptionKeepsTheWritesOfUnrecoverableSegments(t *testing.T) {
 }
 
 func TestPreemptionKeepsTheWritesOfSegmentsWhoseFailedHoldersAreOnline(t *testing.T) {
-	t.Parallel()
 	const failedCount, firstSlowAlias, lastSlowAlias = 12, 41, 44
 	// failureDetectionDelay is the default of node.offline_timeout.
 	const failureDetectionDelay = 30 * time.Second
 	for name, behavior := range map[string]piecetest.Behavior{"failing": piecetest.Failing, "frozen": piecetest.Frozen} {
 		t.Run(name, func(t *testing.T) {
-			t.Parallel()
 			runInVirtualTime(t, func(t *testing.T, cluster *virtualCluster) {
 				cluster.fillMemoryWithStragglers(4)
 				cluster.setBehavior(1, failedCount, behavior)
@@ -245,7 +233,6 @@ func TestPreemptionKeepsTheWritesOfSegmentsWhoseFailedHoldersAreOnline(t *testin
 }
 
 func TestRepairsThatCannotBePreemptedLeaveTheReserveToALowerHealth(t *testing.T) {
-	t.Parallel()
 	const health, lastSlowAlias, segmentCount = 35, 39, 18
 	runInVirtualTime(t, func(t *testing.T, cluster *virtualCluster) {
 		cluster.workerMemoryBudget = 4 * largeSize
@@ -261,7 +248,6 @@ func TestRepairsThatCannotBePreemptedLeaveTheReserveToALowerHealth(t *testing.T)
 }
 
 func TestStragglersThatFallBelowThePreemptibleHealthDoNotBlockUrgentRepair(t *testing.T) {
-	t.Parallel()
 	runInVirtualTime(t, func(t *testing.T, cluster *virtualCluster) {
 		cluster.fillMemoryWithStragglers(4)
 		cluster.setRangeFacts(35, 40, fleet.Offline)
@@ -279,7 +265,6 @@ const (
 )
 
 func TestSlowTargetsServeTheLowestHealthBeforeStragglersThatWereLeasedBelowIt(t *testing.T) {
-	t.Parallel()
 	const leasedHealth, lastFastAlias, lastSlowAlias, segmentCount = 33, 43, 47, 12
 	runInVirtualTime(t, func(t *testing.T, cluster *virtualCluster) {
 		cluster.addSegments(segmentCount, largeSize, ids.MinimumCommitPieces)
@@ -295,7 +280,6 @@ func TestSlowTargetsServeTheLowestHealthBeforeStragglersThatWereLeasedBelowIt(t 
 }
 
 func TestFullBacklogOfHigherHealthDoesNotBlockUrgentRepair(t *testing.T) {
-	t.Parallel()
 	const health, lastSlowAlias, segmentCount = 36, 40, 30
 	runInVirtualTime(t, func(t *testing.T, cluster *virtualCluster) {
 		// Each target starts a transfer every 0.6 s, so the backlog is never idle.
@@ -319,7 +303,6 @@ func TestFullBacklogOfHigherHealthDoesNotBlockUrgentRepair(t *testing.T) {
 }
 
 func TestRepairsAreNotRepeatedIfEveryTargetIsSlow(t *testing.T) {
-	t.Parallel()
 	const health, lastSlowAlias, segmentCount = 36, 60, 16
 	runInVirtualTime(t, func(t *testing.T, cluster *virtualCluster) {
 		cluster.workerMemoryBudget = 6 * largeSize
@@ -337,7 +320,6 @@ func TestRepairsAreNotRepeatedIfEveryTargetIsSlow(t *testing.T) {
 }
 
 func TestWritesToSlowTargetsDoNotKeepTheWorkersUplinkFromALowerHealth(t *testing.T) {
-	t.Parallel()
 	// Without a fast write, the worker assumes a slow uplink, and most of these writes wait for it.
 	const health, lastSlowAlias, segmentCount = 40, 56, 4
 	runInVirtualTime(t, func(t *testing.T, cluster *virtualCluster) {

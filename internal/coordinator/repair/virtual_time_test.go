@@ -14,6 +14,7 @@ import (
 	"google.golang.org/grpc/test/bufconn"
 
 	"github.com/nimbara/nimbara/internal/base/poll"
+	"github.com/nimbara/nimbara/internal/base/testcheck"
 	"github.com/nimbara/nimbara/internal/model/fleet"
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/replication/replicationtest"
@@ -66,6 +67,7 @@ func (connection *slowConnection) SetWriteDeadline(deadline time.Time) error {
 }
 
 func runInVirtualTime(t *testing.T, test func(*testing.T, *virtualCluster)) {
+	testcheck.SerializeVirtualTimers(t)
 	realTime := time.Now()
 	synctest.Test(t, func(t *testing.T) {
 		// piecerpc counts time from the start of the process, and the virtual clock starts in the year 2000.

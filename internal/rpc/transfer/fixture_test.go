@@ -47,6 +47,7 @@ type testFleet struct {
 
 // runWithFleet gives the profiles to the nodes in turn.
 func runWithFleet(t *testing.T, nodeCount int, profiles []nodeProfile, test func(*testing.T, *testFleet)) {
+	testcheck.SerializeVirtualTimers(t)
 	realTime := time.Now()
 	synctest.Test(t, func(t *testing.T) {
 		// piecerpc counts time from the start of the process, and the virtual clock starts in the year 2000.
