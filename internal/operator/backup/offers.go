@@ -90,10 +90,24 @@ func verifyOffers(ctx context.Context, config verify.Config,
 ) error {
 	var mutex sync.Mutex
 	batchesByFirstSegment := map[ids.SegmentID][]segmentOffers{}
+	// A listed piece that verifies keeps its slot, and the offers of its number are then collected as garbage.
+	// They may have replaced it for damage behind its first share.
+	offersBySegment := map[ids.SegmentID][]heldPiece{}
+	config.NeedsAllShares = func(segment record.View, number ids.PieceNumber) bool {
+		mutex.Lock()
+		defer mutex.Unlock()
+		piece := getHeldPiece(segment, number)
+		// Whole pieces could exhaust the budget of a node of normal speed, whose pieces would then be marked lost.
+		return config.DelayBudget == nil && slices.ContainsFunc(offersBySegment[piece.Segment],
+			func(offer heldPiece) bool { return offer.Number == number && offer.alias != piece.alias })
+	}
 	config.ReportDefects = func(ctx context.Context, page []record.View, defects []verify.Defects) error {
 		mutex.Lock()
 		batch := batchesByFirstSegment[page[0].GetID()]
 		delete(batchesByFirstSegment, page[0].GetID())
+		for _, segment := range batch {
+			delete(offersBySegment, segment.stored.GetID())
+		}
 		mutex.Unlock()
 		return report(ctx, batch, indexDefects(defects))
 	}
@@ -105,6 +119,9 @@ func verifyOffers(ctx context.Context, config verify.Config,
 			}
 			mutex.Lock()
 			batchesByFirstSegment[page[0].GetID()] = batch
+			for _, segment := range batch {
+				offersBySegment[segment.stored.GetID()] = segment.offers
+			}
 			mutex.Unlock()
 			return visit(page)
 		})

@@ -124,11 +124,16 @@ func (run *verifier) readWithRetries(
 	}
 }
 
+func (run *verifier) isFirstShareEnough(read pieceRead) bool {
+	needsAllShares := run.config.NeedsAllShares
+	return run.config.FirstShareOnly && (needsAllShares == nil || !needsAllShares(*read.segment, read.number))
+}
+
 // measureBatch returns the number of reads in the next batch, and their size.
 func (run *verifier) measureBatch(reads []pieceRead) (count int, byteCount int64) {
 	for count < min(len(reads), piecerpc.MaxItems) && byteCount < batchBytes {
 		size := reads[count].segment.GetPieceSize()
-		if run.config.FirstShareOnly {
+		if run.isFirstShareEnough(reads[count]) {
 			size = min(size, reads[count].segment.GetShareSize()+merkle.MaxProofSize)
 		}
 		byteCount += int64(size) + merkle.PathSize
@@ -189,7 +194,7 @@ func (run *verifier) splitReads(node *fleet.Node, reads []pieceRead) (ranges []*
 			continue
 		}
 		stripes := geometry.GetFullRange()
-		if run.config.FirstShareOnly {
+		if run.isFirstShareEnough(read) {
 			stripes.Count = 1
 		}
 		piece := &pieces[index]

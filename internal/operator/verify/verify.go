@@ -58,6 +58,8 @@ type Config struct {
 	// FirstShareOnly reads one share of each piece, which shows that the node holds it.
 	// It is off by default because it does not detect damage to the other shares.
 	FirstShareOnly bool
+	// NeedsAllShares, if set, selects the exceptions from FirstShareOnly. It is called concurrently.
+	NeedsAllShares func(record.View, ids.PieceNumber) bool
 	// HasFailed, if set, reports a node that has used up its attempts in an earlier pass. Until it succeeds, each
 	// of its batches gets one attempt.
 	HasFailed func(ids.NodeAlias) bool
