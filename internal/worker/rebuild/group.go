@@ -273,7 +273,7 @@ func (group *jobGroup) advanceJobs(jobs []*job) {
 		}
 		memorySize := job.getMemorySize()
 		group.memorySize += memorySize - job.accountedMemory
-		if job.isStraggling {
+		if job.isPreemptible {
 			group.worker.stragglerMemory.Add(memorySize - job.accountedMemory)
 		}
 		job.accountedMemory = memorySize

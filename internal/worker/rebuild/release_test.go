@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/nimbara/nimbara/internal/base/bufferpool"
 	"github.com/nimbara/nimbara/internal/model/fleet"
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/model/ranking"
@@ -149,4 +150,29 @@ func TestPreemptionNeedsHalfOfTheMemoryBudgetAndAnUrgentWaiterOfLowerHealth(t *t
 			t.Errorf("%s: needsPreemption returned %t, expected %t", testCase.name, isNeeded, testCase.expected)
 		}
 	}
+}
+
+func TestStragglerMemoryOmitsTheEndedWritesOfAJobThatHadNoReceipt(t *testing.T) {
+	repair := &job{phase: phaseWriting, writingSince: time.Now()}
+	repair.plan.Action = ranking.ActionRepair
+	for range 2 {
+		repair.outputs = append(repair.outputs, output{state: outputSent, blocks: make([]*bufferpool.Buffer, 1)})
+	}
+	worker := &Worker{memory: newMemoryBudget(1 << 20)}
+	group := &jobGroup{worker: worker, memory: worker.memory.newReservation(), jobs: []*job{repair}}
+	group.advanceJobs(group.jobs)
+	checkStragglerMemory := func(expected int64) {
+		t.Helper()
+		if size := worker.stragglerMemory.Load(); size != expected {
+			t.Fatalf("stragglerMemory is %d, expected %d", size, expected)
+		}
+	}
+	now := repair.writingSince.Add(minReleaseAge)
+	group.updatePreemptibility(repair, now)
+	checkStragglerMemory(2 * pieceOverhead)
+	repair.outputs[0] = output{state: outputStored}
+	group.advanceJobs(group.jobs)
+	checkStragglerMemory(pieceOverhead)
+	group.updatePreemptibility(repair, now)
+	checkStragglerMemory(0)
 }
