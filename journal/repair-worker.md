@@ -264,7 +264,7 @@ Link queues served urgent jobs by age, so [a new one waited for 61 s](scenario-c
 They now compare the current health first. In `TestPromotedSessionsRunInTheOrderOfTheirCurrentHealth`, the newest of six jobs needed 5.9 s before,
 and now meets its limit of 2.3 s. In `storm --links slow --nodes 140 --segments 30 --size 32MiB --set repair.urgent_threshold=52`, 27 jobs
 with a health of 42 to 51 were leased within 0.3 s. They ended over 15 s, and none before a job whose health was more than 2 lower.
-Memory is still granted in the order of the leases, and each worker orders only its own jobs.
+Each worker orders only its own jobs.
 
 ## Repair that stores nothing
 
@@ -294,6 +294,16 @@ These are single runs of `storm` on a machine with other work. A processor with 
 With the present backlog rule, 32 workers on slow links took 1.20 times what the links need. The run with 64 MiB segments took 1.089 times
 useful bytes / limit. Of that, 1.042 is the [limiter's utilization](bandwidth-cap.md). The other 1.5 s do not grow with the repair: they
 are mostly its last puts, which take a second on the slowest links.
+
+### Targets below 64 KiB/s
+
+If no put reaches 64 KiB/s, the worker attributes that to its own uplink and runs only a few at once. A node must have a downlink of 10 Mbit/s, which is 19 times
+that rate, so nothing was changed. These are single runs in virtual time, with 50 segments of 4 MiB at a health of 36, and 104 targets:
+
+| Downlink of every target, kB/s | 1,250 | 250 | 125 | 60 | 30 |
+|---|---|---|---|---|---|
+| Time of the repair, s | 4 | 16 | 32 | 1,314 | 2,348 |
+| Written bytes / sum of the downlinks, s | 2 | 13 | 28 | 44 | 90 |
 
 ### Customer latency
 

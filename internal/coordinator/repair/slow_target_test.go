@@ -182,6 +182,18 @@ func TestMemoryWaitersOfHigherHealthDoNotBlockUrgentRepair(t *testing.T) {
 	})
 }
 
+func (cluster *testCluster) waitUntilRecoverable(uploads []*upload) {
+	cluster.t.Helper()
+	isUnrecoverable := func(checked *upload) bool {
+		health, err := cluster.verifySegment(checked)
+		testcheck.RequireNoError(cluster.t, err)
+		return health < ids.RequiredPieces
+	}
+	cluster.waitUntil("the pending writes have made every segment recoverable", func(totals) bool {
+		return !slices.ContainsFunc(uploads, isUnrecoverable)
+	})
+}
+
 func TestPreemptionKeepsTheWritesOfUnrecoverableSegments(t *testing.T) {
 	const offlineCount, firstSlowAlias, lastSlowAlias = 12, 41, 44
 	const firstHolderAlias, holderCount, exitingCount = 60, 60, 33
@@ -195,14 +207,7 @@ func TestPreemptionKeepsTheWritesOfUnrecoverableSegments(t *testing.T) {
 		cluster.setRangeFacts(firstHolderAlias, firstHolderAlias+exitingCount-1, fleet.Exiting)
 		time.Sleep(preemptionDelay)
 		cluster.setBehavior(firstSlowAlias, lastSlowAlias, piecetest.Honest)
-		isUnrecoverable := func(checked *upload) bool {
-			health, err := cluster.verifySegment(checked)
-			testcheck.RequireNoError(t, err)
-			return health < ids.RequiredPieces
-		}
-		cluster.waitUntil("the pending writes have made every segment recoverable", func(totals) bool {
-			return !slices.ContainsFunc(stragglingUploads, isUnrecoverable)
-		})
+		cluster.waitUntilRecoverable(stragglingUploads)
 	})
 }
 
@@ -219,14 +224,7 @@ func TestPreemptionKeepsTheWritesOfSegmentsWhoseFailedHoldersAreOnline(t *testin
 				time.Sleep(failureDetectionDelay)
 				cluster.setFacts(failedCount, fleet.Offline)
 				cluster.setBehavior(firstSlowAlias, lastSlowAlias, piecetest.Honest)
-				isUnrecoverable := func(checked *upload) bool {
-					health, err := cluster.verifySegment(checked)
-					testcheck.RequireNoError(t, err)
-					return health < ids.RequiredPieces
-				}
-				cluster.waitUntil("the pending writes have made every segment recoverable", func(totals) bool {
-					return !slices.ContainsFunc(cluster.uploads, isUnrecoverable)
-				})
+				cluster.waitUntilRecoverable(cluster.uploads)
 			})
 		})
 	}
@@ -254,6 +252,19 @@ func TestStragglersThatFallBelowThePreemptibleHealthDoNotBlockUrgentRepair(t *te
 		cluster.addLowestSegment(largeSize*7/4, 30, 25)
 		bug := testcheck.KnownBug{Name: "preemptions-4", Symptom: errUrgentRepairIsBlocked}
 		testcheck.ExpectFailure(t, bug, func() error { return cluster.waitForGainedPiece(30, repairTimeout) })
+	})
+}
+
+func TestPreemptionKeepsTheWritesOfRecoverableSegmentsBelowTheCommitHealth(t *testing.T) {
+	const failedCount, firstSlowAlias, lastSlowAlias = 6, 41, 44
+	runInVirtualTime(t, func(_ *testing.T, cluster *virtualCluster) {
+		cluster.fillMemoryWithStragglers(4)
+		cluster.setRangeFacts(35, 40, fleet.Offline)
+		cluster.addLowestSegment(largeSize*7/4, 30, 25)
+		time.Sleep(repairTimeout)
+		cluster.setFacts(failedCount, fleet.Offline)
+		cluster.setBehavior(firstSlowAlias, lastSlowAlias, piecetest.Honest)
+		cluster.waitUntilRecoverable(cluster.uploads)
 	})
 }
 
@@ -299,6 +310,25 @@ func TestFullBacklogOfHigherHealthDoesNotBlockUrgentRepair(t *testing.T) {
 		time.Sleep(2 * time.Second)
 		cluster.addLowestSegment(largeSize, 30, 25)
 		testcheck.RequireNoError(t, cluster.waitForGainedPiece(30, overtakeTimeout))
+	})
+}
+
+func TestRepairsWithSlowSourcesDoNotCloseTheBacklogToALowerHealth(t *testing.T) {
+	// Each source starts a transfer every 0.6 s, so the backlog is never idle.
+	const health, segmentCount, sourceBytesPerSecond = 38, 45, 250_000
+	runInVirtualTime(t, func(t *testing.T, cluster *virtualCluster) {
+		cluster.limitUplinks(1, health, sourceBytesPerSecond)
+		cluster.addSegments(segmentCount, largeSize, health)
+		cluster.startWorker()
+		cluster.waitUntil("the worker has leased every segment", func(sum totals) bool {
+			return sum.leased+sum.repaired >= segmentCount
+		})
+		// The limit shrinks the backlog to a fraction of the running jobs.
+		cluster.publishView(nil, map[string]string{"repair.bandwidth_limit": "20MB"})
+		// The requests for work that precede the limit end within a second.
+		time.Sleep(2 * time.Second)
+		cluster.addLowestSegment(largeSize, 33, health)
+		testcheck.RequireNoError(t, cluster.waitForGainedPiece(33, overtakeTimeout))
 	})
 }
 

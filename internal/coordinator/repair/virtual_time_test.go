@@ -29,8 +29,8 @@ const connectionBufferSize = 64 << 10
 type virtualCluster struct {
 	*testCluster
 	listenersByAddress map[string]*bufconn.Listener
-	// downlinkRatesByAddress has the bytes per second of the slow nodes. It is constant after startWorker.
-	downlinkRatesByAddress map[string]int
+	// The rates are the bytes per second of the slow nodes. They are constant after startWorker.
+	downlinkRatesByAddress, uplinkRatesByAddress map[string]int
 }
 
 // slowConnection limits the rate of writes.
@@ -66,6 +66,24 @@ func (connection *slowConnection) SetWriteDeadline(deadline time.Time) error {
 	return nil
 }
 
+// nodeListener applies the uplink rate of the node at address.
+type nodeListener struct {
+	net.Listener
+	cluster *virtualCluster
+	address string
+}
+
+func (listener nodeListener) Accept() (net.Conn, error) {
+	connection, err := listener.Listener.Accept()
+	if err != nil {
+		return nil, err
+	}
+	if rate := listener.cluster.uplinkRatesByAddress[listener.address]; rate != 0 {
+		connection = &slowConnection{Conn: connection, ctx: listener.cluster.t.Context(), bytesPerSecond: rate}
+	}
+	return connection, nil
+}
+
 func runInVirtualTime(t *testing.T, test func(*testing.T, *virtualCluster)) {
 	testcheck.SerializeVirtualTimers(t)
 	realTime := time.Now()
@@ -76,6 +94,7 @@ func runInVirtualTime(t *testing.T, test func(*testing.T, *virtualCluster)) {
 			testCluster:            startCluster(t, 0, 0),
 			listenersByAddress:     map[string]*bufconn.Listener{},
 			downlinkRatesByAddress: map[string]int{},
+			uplinkRatesByAddress:   map[string]int{},
 		}
 		rows := make([]fleet.Node, slowTargetNodeCount)
 		for index := range rows {
@@ -89,10 +108,14 @@ func runInVirtualTime(t *testing.T, test func(*testing.T, *virtualCluster)) {
 func (cluster *virtualCluster) startNode() fleet.Node {
 	alias := ids.NodeAlias(len(cluster.nodes))
 	listener := bufconn.Listen(connectionBufferSize)
-	nodeConfig := piecetest.Config{Keys: cluster.keys, ControlTime: replicationtest.StartTime, Listener: listener}
+	address := fmt.Sprint("node-", alias)
+	nodeConfig := piecetest.Config{
+		Keys: cluster.keys, ControlTime: replicationtest.StartTime,
+		Listener: nodeListener{Listener: listener, cluster: cluster, address: address},
+	}
 	node := &testNode{Node: piecetest.StartNode(cluster.t, nodeConfig)}
 	node.row = fleet.Node{
-		Alias: alias, ID: node.ID, Address: fmt.Sprint("node-", alias),
+		Alias: alias, ID: node.ID, Address: address,
 		Region: fleet.RegionID(alias % regionCount), Subnet: fleet.SubnetID(alias),
 	}
 	cluster.listenersByAddress[node.row.Address] = listener
@@ -103,6 +126,12 @@ func (cluster *virtualCluster) startNode() fleet.Node {
 func (cluster *virtualCluster) limitDownlinks(firstAlias, lastAlias, bytesPerSecond int) {
 	for _, node := range cluster.nodes[firstAlias : lastAlias+1] {
 		cluster.downlinkRatesByAddress[node.row.Address] = bytesPerSecond
+	}
+}
+
+func (cluster *virtualCluster) limitUplinks(firstAlias, lastAlias, bytesPerSecond int) {
+	for _, node := range cluster.nodes[firstAlias : lastAlias+1] {
+		cluster.uplinkRatesByAddress[node.row.Address] = bytesPerSecond
 	}
 }
 
