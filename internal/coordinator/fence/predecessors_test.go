@@ -5,7 +5,6 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
-	"runtime"
 	"strconv"
 	"testing"
 	"testing/synctest"
@@ -63,8 +62,7 @@ func TestUnconfirmedRestoreMayBeATrialUnlessItIsAccepted(t *testing.T) {
 }
 
 func TestFailedWriteOfTheTrialMarkerIsRetried(t *testing.T) {
-	// With several threads, concurrent timers of a synctest bubble can crash the race detector of Go 1.26.
-	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	testcheck.SerializeVirtualTimers(t)
 	synctest.Test(t, func(t *testing.T) {
 		fence, group := newTestFence(t)
 		startIncarnation(t, group, &restorepb.Incarnation{Number: 7, UnconfirmedAddresses: []string{memberAddress}})
