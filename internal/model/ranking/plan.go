@@ -138,7 +138,7 @@ func (assessor *Assessor) listRepairedSlots(slots *record.Slots, assessment *Ass
 	for order := range replaceNever {
 		maxLength := assessment.WriteCount
 		switch {
-		case order == replaceEmpty || order == replaceLost:
+		case order < replaceRewritable:
 			// A holder is a target only for its own slot, and the segment may have no other target.
 			maxLength -= rewritableCount
 		case order >= replaceKeptForRegion && order <= replaceKept:

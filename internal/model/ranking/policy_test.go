@@ -193,6 +193,17 @@ func TestLimitedRepairIncludesTheLostSlotsThatTheirHoldersCanStore(t *testing.T)
 	}
 }
 
+func TestExitingSlotsLeaveRoomForALostSlotThatItsHolderCanStore(t *testing.T) {
+	const holderCount, exitingCount, lostNumber = 64, 30, 40
+	view := fleettest.SetFacts(fleettest.NewEvenView(8, holderCount/8), 1, exitingCount, fleet.Exiting|vanished)
+	slots := newSlots(holderCount)
+	slots[lostNumber].Lost = true
+	plan := NewAssessor(view).LimitRestoredHealth(60).PlanSlots(slots, 0)
+	if plan.Action != ActionRepair || !slices.Contains(plan.Slots, lostNumber) {
+		t.Errorf("the plan has action %d and slots %v, expected a repair with slot %d", plan.Action, plan.Slots, lostNumber)
+	}
+}
+
 func TestTargetsRespectOwnersAndSubnets(t *testing.T) {
 	const holderCount, firstSharedAlias, lastSharedAlias = 46, 41, 60
 	for name, test := range map[string]struct {
