@@ -15,3 +15,5 @@ the eight regression tests fails when the code that it guards is disabled, and t
 the virtual clock, because a timer waits for `upload.mutex`. They stay in real time, and bound only counts.
 
 **Cost.** None for the product.
+
+**Siblings.** The tests of the router and of call streams depended on timeouts of 1 and 2 s. They run in virtual time too, with the same assertions.

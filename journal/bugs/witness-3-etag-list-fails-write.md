@@ -6,4 +6,6 @@ A model that tested the product found it. PUT and DELETE got 412, and a copy ont
 
 **Fix.** A write with a list gets `501 NotImplemented`, like other unsupported conditions. The copy compares ETags as the commit does.
 
+**Cost.** A list without the current ETag gets 501 too, instead of 412. No such write succeeded before.
+
 **Test.** `TestReplacement/WriteRefusesAListOfETags` in `internal/gateway`.

@@ -7,4 +7,6 @@ A model that tested the product found it. With the default metadata directive, t
 **Fix.** A copy to another key stores the request's redirect with either directive. A copy onto itself cannot change a single header, so it gets
 `501 NotImplemented` without `REPLACE`.
 
+**Cost.** That copy onto itself succeeded before, without its redirect.
+
 **Test.** `TestReplacement/CopyNeverDropsItsRedirect` in `internal/gateway`.

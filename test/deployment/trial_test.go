@@ -10,9 +10,15 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials"
+
+	"github.com/nimbara/nimbara/internal/auth/pki"
 	"github.com/nimbara/nimbara/internal/base/poll"
 	"github.com/nimbara/nimbara/internal/base/testcheck"
+	"github.com/nimbara/nimbara/internal/model/config"
 	"github.com/nimbara/nimbara/internal/operator/devcluster/devtest"
+	"github.com/nimbara/nimbara/proto/clusterpb"
 )
 
 // restoreTrialAtRemovedAddress removes coordinator c after a backup, stops a and b, and restores that backup for the
@@ -50,6 +56,23 @@ func (cluster revocationSite) requireNoSupersession() {
 	}
 }
 
+// requireTrialIsHiddenFromVersion2 asks for the topology at the address of c, as a Go client of that version does.
+func (cluster revocationSite) requireTrialIsHiddenFromVersion2() {
+	t := cluster.t
+	bundle, err := config.LoadClientFile(filepath.Join(cluster.directory, "live", "nimbara.toml"))
+	testcheck.RequireNoError(t, err)
+	clientTLS, err := pki.NewClientTLS(bundle.AuthorityPEM, nil)
+	testcheck.RequireNoError(t, err)
+	connection, err := grpc.NewClient(cluster.hosts["c"]+":7100",
+		grpc.WithTransportCredentials(credentials.NewTLS(clientTLS)), grpc.WithUserAgent("nimbara/2"), grpc.WithNoProxy())
+	testcheck.RequireNoError(t, err)
+	defer connection.Close()
+	_, err = clusterpb.NewTopologyClient(connection).GetTopology(t.Context(), &clusterpb.GetTopologyRequest{})
+	if err == nil || !strings.Contains(err.Error(), "has neither its nodes nor a new join token") {
+		t.Errorf("GetTopology returned %v, expected the refusal of an unconfirmed restore", err)
+	}
+}
+
 func TestTrialThatReachedNoLiveCoordinatorStopsNone(t *testing.T) {
 	t.Parallel()
 	cluster := startRevocationSite(t, "a", "b", "c")
@@ -61,6 +84,7 @@ func TestTrialThatReachedNoLiveCoordinatorStopsNone(t *testing.T) {
 	devtest.WaitUntil(t, func(context.Context) error {
 		return cluster.checkFileContent("returning/session.json", `"incarnation"`)
 	})
+	cluster.requireTrialIsHiddenFromVersion2()
 	for _, name := range []string{"a", "b"} {
 		cluster.startService("coordinator", name, cluster.hosts[name])
 	}

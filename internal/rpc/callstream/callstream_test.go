@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"net"
-	"runtime"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -35,11 +34,7 @@ const (
 	missingKey  = "missing"
 )
 
-func TestMain(m *testing.M) {
-	// With several threads, concurrent timers of a synctest bubble can crash the race detector of Go 1.26.
-	runtime.GOMAXPROCS(1)
-	goleak.VerifyTestMain(m)
-}
+func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
 
 // echoService answers with the request's key and its "account" metadata.
 type echoService struct {
@@ -165,6 +160,7 @@ func (f *fixture) startBlockingCall(ctx context.Context) (handlerContext context
 // The calls exceed maxActiveCalls, and their bytes exceed gRPC's limit on one message. Virtual
 // time keeps a slow processor from turning that burst into a stall.
 func TestEachConcurrentCallGetsItsOwnReply(t *testing.T) {
+	testcheck.SerializeVirtualTimers(t)
 	synctest.Test(t, func(t *testing.T) {
 		f := newFixture(t)
 		var calls errgroup.Group
@@ -178,6 +174,7 @@ func TestEachConcurrentCallGetsItsOwnReply(t *testing.T) {
 }
 
 func TestErrorsKeepTheirSentinel(t *testing.T) {
+	testcheck.SerializeVirtualTimers(t)
 	synctest.Test(t, func(t *testing.T) {
 		err := rpcerror.FromStatus(newFixture(t).checkEcho(t.Context(), missingKey, ""))
 		if !errors.Is(err, objecterror.ErrObjectNotFound) {
@@ -187,6 +184,7 @@ func TestErrorsKeepTheirSentinel(t *testing.T) {
 }
 
 func TestBlockedCallDelaysNoOtherAndEndsWithItsCaller(t *testing.T) {
+	testcheck.SerializeVirtualTimers(t)
 	synctest.Test(t, func(t *testing.T) {
 		f := newFixture(t)
 		ctx, cancel := context.WithCancel(t.Context())
@@ -207,6 +205,7 @@ func TestBlockedCallDelaysNoOtherAndEndsWithItsCaller(t *testing.T) {
 }
 
 func TestBrokenStreamFailsItsCallsAndIsReplaced(t *testing.T) {
+	testcheck.SerializeVirtualTimers(t)
 	synctest.Test(t, func(t *testing.T) {
 		f := newFixture(t)
 		handlerContext, result := f.startBlockingCall(t.Context())
@@ -223,6 +222,7 @@ func TestBrokenStreamFailsItsCallsAndIsReplaced(t *testing.T) {
 }
 
 func TestStalledConnectionFailsItsCallsAndIsReplaced(t *testing.T) {
+	testcheck.SerializeVirtualTimers(t)
 	synctest.Test(t, func(t *testing.T) {
 		f := newFixture(t)
 		checkStall := func(expectedTimeout time.Duration) {
@@ -247,6 +247,7 @@ func TestStalledConnectionFailsItsCallsAndIsReplaced(t *testing.T) {
 
 func TestDirectCallDetectsAStalledConnection(t *testing.T) {
 	for _, hasStream := range []bool{false, true} {
+		testcheck.SerializeVirtualTimers(t)
 		synctest.Test(t, func(t *testing.T) {
 			f := newFixture(t)
 			if hasStream {
@@ -267,6 +268,7 @@ func TestDirectCallDetectsAStalledConnection(t *testing.T) {
 }
 
 func TestSlowDirectCallIsNoStall(t *testing.T) {
+	testcheck.SerializeVirtualTimers(t)
 	synctest.Test(t, func(t *testing.T) {
 		testcheck.RequireNoError(t, newFixture(t).callDirectly(t.Context(), 2*maxStallTimeout))
 	})
@@ -274,6 +276,7 @@ func TestSlowDirectCallIsNoStall(t *testing.T) {
 
 // The probe is discarded, but the server has already received the call.
 func TestReplyToADirectCallRestartsTheStallTimeout(t *testing.T) {
+	testcheck.SerializeVirtualTimers(t)
 	synctest.Test(t, func(t *testing.T) {
 		f := newFixture(t)
 		var calls errgroup.Group
@@ -287,6 +290,7 @@ func TestReplyToADirectCallRestartsTheStallTimeout(t *testing.T) {
 }
 
 func TestBlockedCallIsNoStallAndHasItsDeadline(t *testing.T) {
+	testcheck.SerializeVirtualTimers(t)
 	synctest.Test(t, func(t *testing.T) {
 		expectedDeadline := time.Now().Add(2 * maxStallTimeout)
 		ctx, cancel := context.WithDeadline(t.Context(), expectedDeadline)
@@ -302,6 +306,7 @@ func TestBlockedCallIsNoStallAndHasItsDeadline(t *testing.T) {
 }
 
 func TestCancellationsArriveAfterMoreThanMaxActiveCalls(t *testing.T) {
+	testcheck.SerializeVirtualTimers(t)
 	synctest.Test(t, func(t *testing.T) {
 		const callCount = maxActiveCalls + 100
 		f := newFixture(t)

@@ -24,6 +24,7 @@ func blockDialBefore(ctx context.Context, endTime time.Time) error {
 }
 
 func TestStalledHandshakeIsReplaced(t *testing.T) {
+	testcheck.SerializeVirtualTimers(t)
 	synctest.Test(t, func(t *testing.T) {
 		f := newFixture(t)
 		testcheck.RequireNoError(t, f.checkEcho(t.Context(), "key", "account"))
@@ -40,6 +41,7 @@ func TestStalledHandshakeIsReplaced(t *testing.T) {
 
 func TestDirectCallsReplaceAStalledHandshake(t *testing.T) {
 	for _, refusalCount := range []int32{0, 1} {
+		testcheck.SerializeVirtualTimers(t)
 		synctest.Test(t, func(t *testing.T) {
 			f := newFixture(t)
 			endTime := time.Now().Add(3 * minHedgeDelay)
@@ -58,6 +60,7 @@ func TestDirectCallsReplaceAStalledHandshake(t *testing.T) {
 }
 
 func TestLongRoundTripOfAHedgedDialIsNoStall(t *testing.T) {
+	testcheck.SerializeVirtualTimers(t)
 	synctest.Test(t, func(t *testing.T) {
 		const roundTripTime = 3 * minStallTimeout
 		f := newFixture(t)
@@ -76,6 +79,7 @@ func TestLongRoundTripOfAHedgedDialIsNoStall(t *testing.T) {
 }
 
 func TestHedgedDialsAreBounded(t *testing.T) {
+	testcheck.SerializeVirtualTimers(t)
 	synctest.Test(t, func(t *testing.T) {
 		f := newFixture(t)
 		endTime := time.Now().Add(hedgeTimeout - minHedgeDelay)

@@ -53,6 +53,7 @@ func (f *fixture) detectsStallWithin(ctx context.Context, timeout time.Duration)
 }
 
 func TestLongRoundTripIsNoStall(t *testing.T) {
+	testcheck.SerializeVirtualTimers(t)
 	synctest.Test(t, func(t *testing.T) {
 		const roundTripTime = 3 * minStallTimeout
 		f := newFixture(t)
@@ -68,6 +69,7 @@ func TestLongRoundTripIsNoStall(t *testing.T) {
 }
 
 func TestStallTimeoutFallsAfterASlowHandshake(t *testing.T) {
+	testcheck.SerializeVirtualTimers(t)
 	synctest.Test(t, func(t *testing.T) {
 		f := newFixture(t)
 		f.prepareSocket = func(ctx context.Context, _ *faultySocket) error {
@@ -83,6 +85,7 @@ func TestStallTimeoutFallsAfterASlowHandshake(t *testing.T) {
 
 func TestFastRepliesLowerARaisedStallTimeout(t *testing.T) {
 	bug := testcheck.KnownBug{Name: "refusals-4", Symptom: errors.New("the second stall was detected late")}
+	testcheck.SerializeVirtualTimers(t)
 	synctest.Test(t, func(t *testing.T) {
 		testcheck.ExpectFailure(t, bug, func() error {
 			f := newFixture(t)
@@ -116,6 +119,7 @@ func (socket *throttledSocket) Write(data []byte) (int, error) {
 
 // Each request has 15 s for its attempts, like a gateway's. Small calls are answered quickly between the requests.
 func TestLargeMessagePassesASlowLinkInALaterRequest(t *testing.T) {
+	testcheck.SerializeVirtualTimers(t)
 	synctest.Test(t, func(t *testing.T) {
 		const keySize = 1 << 20
 		f := newFixture(t)

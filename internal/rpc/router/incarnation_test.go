@@ -14,6 +14,7 @@ import (
 )
 
 func TestFirstCallWaitsForACoordinatorOfANewerIncarnation(t *testing.T) {
+	testcheck.SerializeVirtualTimers(t)
 	synctest.Test(t, func(t *testing.T) {
 		cluster, router := startFakeCluster(t)
 		cluster.setState("a", "")
@@ -29,6 +30,7 @@ func TestFirstCallWaitsForACoordinatorOfANewerIncarnation(t *testing.T) {
 }
 
 func TestTrialRestoreAtAFormerAddressIsNotFollowed(t *testing.T) {
+	testcheck.SerializeVirtualTimers(t)
 	synctest.Test(t, func(t *testing.T) {
 		cluster, _ := startFakeCluster(t)
 		cluster.setState("a", "")
@@ -51,6 +53,7 @@ func TestTrialRestoreAtAFormerAddressIsNotFollowed(t *testing.T) {
 }
 
 func TestTrialRestoreIsNotFollowedWhileNoLiveCoordinatorAnswers(t *testing.T) {
+	testcheck.SerializeVirtualTimers(t)
 	synctest.Test(t, func(t *testing.T) {
 		cluster, _ := startFakeCluster(t)
 		cluster.setState("a", "a")
@@ -76,6 +79,7 @@ func TestTrialRestoreIsNotFollowedWhileNoLiveCoordinatorAnswers(t *testing.T) {
 }
 
 func TestIdleRouterIgnoresATrialRestoreAtTheAddressOfARemovedMember(t *testing.T) {
+	testcheck.SerializeVirtualTimers(t)
 	synctest.Test(t, func(t *testing.T) {
 		cluster, router := startFakeCluster(t)
 		cluster.setState("a", "")
@@ -101,6 +105,7 @@ func (cluster *fakeCluster) startTrial(isUnconfirmed bool) {
 }
 
 func TestIdleRouterLeavesATrialRestoreAtTheAddressOfItsLastLeader(t *testing.T) {
+	testcheck.SerializeVirtualTimers(t)
 	synctest.Test(t, func(t *testing.T) {
 		for _, isUnconfirmed := range []bool{false, true} {
 			cluster, router := startFakeCluster(t)
@@ -119,6 +124,7 @@ func TestIdleRouterLeavesATrialRestoreAtTheAddressOfItsLastLeader(t *testing.T) 
 }
 
 func TestIdleRouterLeavesALockedTrialRestore(t *testing.T) {
+	testcheck.SerializeVirtualTimers(t)
 	synctest.Test(t, func(t *testing.T) {
 		cluster, router := startFakeCluster(t)
 		cluster.setState("c", "")
@@ -138,6 +144,7 @@ func TestIdleRouterLeavesALockedTrialRestore(t *testing.T) {
 }
 
 func TestRouterFollowsAnUnconfirmedRestoreOnceItHasTheFleet(t *testing.T) {
+	testcheck.SerializeVirtualTimers(t)
 	synctest.Test(t, func(t *testing.T) {
 		for _, hasKnownMembers := range []bool{false, true} {
 			cluster, _ := startFakeCluster(t)
@@ -162,6 +169,7 @@ func TestRouterFollowsAnUnconfirmedRestoreOnceItHasTheFleet(t *testing.T) {
 }
 
 func TestRouterFollowsAnOverrideOfAnUnconfirmedRestore(t *testing.T) {
+	testcheck.SerializeVirtualTimers(t)
 	synctest.Test(t, func(t *testing.T) {
 		cluster, router := startFakeCluster(t)
 		cluster.setState("a", "")

@@ -33,6 +33,7 @@ func (cluster *fakeCluster) setMemberList(members []*clusterpb.Member, coordinat
 }
 
 func TestDifferentlySpelledAddressesCancelNoPoll(t *testing.T) {
+	testcheck.SerializeVirtualTimers(t)
 	synctest.Test(t, func(t *testing.T) {
 		cluster, router := startFakeCluster(t)
 		var respelled []*clusterpb.Member
@@ -52,6 +53,7 @@ func TestDifferentlySpelledAddressesCancelNoPoll(t *testing.T) {
 }
 
 func TestMemberListFollowsAMoveWithoutAnyCall(t *testing.T) {
+	testcheck.SerializeVirtualTimers(t)
 	synctest.Test(t, func(t *testing.T) {
 		cluster, router := startFakeCluster(t)
 		former := &clusterpb.Member{Name: "c", Address: cluster.members[0].Address}
@@ -73,6 +75,7 @@ func TestMemberListFollowsAMoveWithoutAnyCall(t *testing.T) {
 }
 
 func TestListedAddressesReplaceSilentSeeds(t *testing.T) {
+	testcheck.SerializeVirtualTimers(t)
 	synctest.Test(t, func(t *testing.T) {
 		cluster, _ := startFakeCluster(t)
 		cluster.setState("b", "a")
@@ -85,6 +88,7 @@ func TestListedAddressesReplaceSilentSeeds(t *testing.T) {
 }
 
 func TestRepeatedTopologyFollowsAMoveOfAllMembers(t *testing.T) {
+	testcheck.SerializeVirtualTimers(t)
 	synctest.Test(t, func(t *testing.T) {
 		cluster, router := startFakeCluster(t)
 		var formerMembers []*clusterpb.Member

@@ -16,6 +16,7 @@ import (
 )
 
 func TestOverloadIsRetriedWithinTheBudget(t *testing.T) {
+	testcheck.SerializeVirtualTimers(t)
 	synctest.Test(t, func(t *testing.T) {
 		cluster, router := startFakeCluster(t)
 		cluster.setState("a", "")

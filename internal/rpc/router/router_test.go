@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"net"
-	"runtime"
 	"strconv"
 	"sync"
 	"sync/atomic"
@@ -33,12 +32,6 @@ var (
 	errTestRejected = rpcerror.Define(codes.NotFound, "ROUTER_TEST_REJECTED", "rejected")
 	errTestLocked   = rpcerror.Define(codes.Unavailable, "ROUTER_TEST_LOCKED", "locked")
 )
-
-func TestMain(m *testing.M) {
-	// With several threads, concurrent timers of a synctest bubble can crash the race detector of Go 1.26.
-	runtime.GOMAXPROCS(1)
-	m.Run()
-}
 
 // fakeCluster has coordinators that answer a health check only while they lead. Its network is in memory,
 // so that the tests run in virtual time and a slow processor causes no poll timeout.
@@ -230,6 +223,7 @@ func callLeader(ctx context.Context, router *Router, service string, timeout tim
 }
 
 func TestCallDiscoversAndFollowsLeader(t *testing.T) {
+	testcheck.SerializeVirtualTimers(t)
 	synctest.Test(t, func(t *testing.T) {
 		cluster, router := startFakeCluster(t)
 		for _, leader := range []string{"c", "a", "b"} {
@@ -244,6 +238,7 @@ func TestCallDiscoversAndFollowsLeader(t *testing.T) {
 }
 
 func TestCallLeavesFrozenLeader(t *testing.T) {
+	testcheck.SerializeVirtualTimers(t)
 	synctest.Test(t, func(t *testing.T) {
 		cluster, router := startFakeCluster(t)
 		cluster.setState("b", "")
@@ -264,6 +259,7 @@ func TestCallLeavesFrozenLeader(t *testing.T) {
 }
 
 func TestCallWithoutLeaderIsUnavailable(t *testing.T) {
+	testcheck.SerializeVirtualTimers(t)
 	synctest.Test(t, func(t *testing.T) {
 		_, router := startFakeCluster(t)
 		err := callLeader(t.Context(), router, "", 200*time.Millisecond)
@@ -275,6 +271,7 @@ func TestCallWithoutLeaderIsUnavailable(t *testing.T) {
 
 // A failed poll wakes its waiters before it clears isPolling, so their next refresh can be skipped.
 func TestGetShardCountRepeatsSkippedRefresh(t *testing.T) {
+	testcheck.SerializeVirtualTimers(t)
 	synctest.Test(t, func(t *testing.T) {
 		_, router := startFakeCluster(t)
 		setPolling := func(isPolling bool) {

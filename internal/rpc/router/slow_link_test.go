@@ -13,6 +13,7 @@ import (
 )
 
 func TestRouteIsLearnedWithLatencyAbovePollTimeout(t *testing.T) {
+	testcheck.SerializeVirtualTimers(t)
 	synctest.Test(t, func(t *testing.T) {
 		cluster, router := startFakeCluster(t)
 		cluster.pollDelay.Store(int64(pollTimeout + 100*time.Millisecond))
@@ -24,6 +25,7 @@ func TestRouteIsLearnedWithLatencyAbovePollTimeout(t *testing.T) {
 }
 
 func TestSlowPollIsFollowedByAPause(t *testing.T) {
+	testcheck.SerializeVirtualTimers(t)
 	synctest.Test(t, func(t *testing.T) {
 		const latency = 2 * refreshInterval
 		cluster, _ := startFakeCluster(t)

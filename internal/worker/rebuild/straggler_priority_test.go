@@ -48,6 +48,7 @@ func TestLinkPriorityOfAStragglerCountsItsStoredPieces(t *testing.T) {
 	}
 	assessor := ranking.NewAssessor(view)
 	group.promoteIfUrgent(assessor)
+	group.releaseDelayedJobs(repair.writingSince.Add(time.Minute))
 	group.publishProgress()
 	group.promoteIfUrgent(assessor)
 	if health := group.urgentHealth.Load(); health != leasedHealth+storedCount {
