@@ -8,7 +8,7 @@ for the reserve, part of which the stragglers of two others held.
 The lowest health gets the first memory that slow targets free.
 
 **Failed attempt.** Preempting down to a health of 30, if all holders serve a probe, gave the waiting segment a piece in 5 of 5 runs of that test. Six more holder
-failures then lost 1 to 14 segments. Without the change they lost none.
+failures before the preempted segments had been read again lost 1 to 14 segments. Without the change they lost none.
 
 **Open.** The memory must come from one of four sources, and none has a small, safe change:
 

@@ -261,7 +261,8 @@ func TestPreemptionKeepsTheWritesOfRecoverableSegmentsBelowTheCommitHealth(t *te
 		cluster.fillMemoryWithStragglers(4)
 		cluster.setRangeFacts(35, 40, fleet.Offline)
 		cluster.addLowestSegment(largeSize*7/4, 30, 25)
-		time.Sleep(repairTimeout)
+		// The holders must fail before a preempted segment is read again. Without a preemption, the wait times out.
+		_ = cluster.waitForGainedPiece(30, repairTimeout)
 		cluster.setFacts(failedCount, fleet.Offline)
 		cluster.setBehavior(firstSlowAlias, lastSlowAlias, piecetest.Honest)
 		cluster.waitUntilRecoverable(cluster.uploads)
