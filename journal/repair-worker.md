@@ -338,7 +338,7 @@ slowest of 29 links. By calculation that alone adds up to 200 ms to a calm 100. 
 7. The shard leader verifies each receipt and replaces each slot, provided that the slot still has
    the holder and generation that the worker read. A stale worker therefore changes nothing.
 
-A job reserves the size of its 29 inputs or of its outputs, whichever is larger, and frees each output once it is stored. A worker leases
+A job reserves the size of its 29 inputs or of its outputs, whichever is larger, and frees each output's data once it is stored. A worker leases
 at most 256 MiB beyond the work that it finished in the last 30 s. Of that work, 8 s may wait for their first range, or 2 s under a bandwidth
 limit. In the first seconds of a repair, before it knows the nodes' speed, it leases up to the whole budget.
 

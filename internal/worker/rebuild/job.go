@@ -227,6 +227,12 @@ func (job *job) getMemorySize() int64 {
 			outputCount++
 		}
 	}
+	if job.phase == phaseWriting && job.isInjured() {
+		// A receipt frees only the data of its piece. The overhead is most of a small job, and only the memory budget
+		// bounds the number of repairs that wait for a slow target.
+		overhead := max(ids.RequiredPieces, len(job.outputs)) * pieceOverhead
+		return int64(outputCount*job.layout.PieceLength + overhead)
+	}
 	return int64(max(job.countInputs(), outputCount)) * int64(job.layout.PieceLength+pieceOverhead)
 }
 

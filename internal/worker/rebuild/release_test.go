@@ -1,6 +1,7 @@
 package rebuild
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -153,8 +154,9 @@ func TestPreemptionNeedsHalfOfTheMemoryBudgetAndAnUrgentWaiterOfLowerHealth(t *t
 }
 
 func TestStragglerMemoryOmitsTheEndedWritesOfAJobThatHadNoReceipt(t *testing.T) {
+	const pieceLength, jobOverhead = 1000, ids.RequiredPieces * pieceOverhead
 	repair := &job{phase: phaseWriting, writingSince: time.Now()}
-	repair.plan.Action = ranking.ActionRepair
+	repair.layout.PieceLength = pieceLength
 	for range 2 {
 		repair.outputs = append(repair.outputs, output{state: outputSent, blocks: make([]*bufferpool.Buffer, 1)})
 	}
@@ -169,10 +171,25 @@ func TestStragglerMemoryOmitsTheEndedWritesOfAJobThatHadNoReceipt(t *testing.T) 
 	}
 	now := repair.writingSince.Add(minReleaseAge)
 	group.updatePreemptibility(repair, now)
-	checkStragglerMemory(2 * pieceOverhead)
+	checkStragglerMemory(2*pieceLength + jobOverhead)
 	repair.outputs[0] = output{state: outputStored}
 	group.advanceJobs(group.jobs)
-	checkStragglerMemory(pieceOverhead)
+	checkStragglerMemory(pieceLength + jobOverhead)
 	group.updatePreemptibility(repair, now)
 	checkStragglerMemory(0)
+}
+
+func TestSmallRepairKeepsTheOverheadOfAllPiecesUntilItsLastWrite(t *testing.T) {
+	const pieceLength, outputCount = 256, 40
+	repair := &job{phase: phaseWriting, outputs: slices.Repeat([]output{{state: outputStored}}, outputCount)}
+	repair.layout.PieceLength = pieceLength
+	repair.outputs[0] = output{state: outputSent, blocks: make([]*bufferpool.Buffer, 1)}
+	if size, expected := repair.getMemorySize(), int64(pieceLength+outputCount*pieceOverhead); size != expected {
+		t.Errorf("memory size is %d with one pending write, expected %d", size, expected)
+	}
+	repair.outputs[0] = output{state: outputStored}
+	repair.phase = phaseFinished
+	if size := repair.getMemorySize(); size != 0 {
+		t.Errorf("memory size is %d in phaseFinished, expected 0", size)
+	}
 }
