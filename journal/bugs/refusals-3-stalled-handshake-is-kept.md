@@ -5,7 +5,7 @@ requests, 6 got 503 after 15 s, although later connections worked.
 
 **Cause.** Stall detection started only when the call stream was open.
 
-**Fix.** While its connection is not ready, a gateway also dials after 1, 2, 4 and 8 s, and keeps the first connection that is ready.
+**Fix.** While its connection is not ready, a gateway also dials after 1, 2, 4, 8 and 12 s, and keeps the first connection that is ready.
 A short handshake timeout was rejected by analysis: it would close the working connections of
 [refusals-2](refusals-2-long-round-trip-counts-as-stall.md).
 
@@ -13,7 +13,7 @@ A short handshake timeout was rejected by analysis: it would close the working c
 `TestHedgedDialsAreBounded`. On separate processes, none of 4 requests failed, against 3 of 4 without the fix. They took 3.5 to 8.3 s,
 which includes [refusals-4](refusals-4-repeated-stalls-are-detected-late.md). None of 96 failed at round trips of 2.1, 2.6 and 3 s.
 
-**Cost.** Each gateway makes up to 4 more dials in 16 s to a coordinator that it cannot reach. At those round trips, each new connection
+**Cost.** Each gateway makes up to 5 more dials in 16 s to a coordinator that it cannot reach. At those round trips, each new connection
 came with 3 discarded ones.
 
 **Limit.** Workers and Go clients have no stall detection, and wait 15 s for a handshake.

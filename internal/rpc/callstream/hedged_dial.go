@@ -11,9 +11,11 @@ import (
 )
 
 const (
-	// The delays of the hedged dials double from minHedgeDelay. All end after hedgeTimeout.
-	minHedgeDelay = minStallTimeout
-	hedgeTimeout  = maxStallTimeout
+	// The delays of the hedged dials double from minHedgeDelay, in steps of at most maxHedgeInterval.
+	// All end after hedgeTimeout.
+	maxHedgeInterval = 4 * minHedgeDelay
+	minHedgeDelay    = minStallTimeout
+	hedgeTimeout     = maxStallTimeout
 )
 
 // startHedgedDials requires mutex. While the connection is not ready, it dials others concurrently.
@@ -39,7 +41,7 @@ func (client *Client) runHedgedDials(original *grpc.ClientConn) {
 	defer dials.Wait()
 	ctx, cancel := context.WithTimeout(context.Background(), hedgeTimeout)
 	defer cancel()
-	for delay := minHedgeDelay; delay < hedgeTimeout; delay *= 2 {
+	for delay := minHedgeDelay; delay < hedgeTimeout; delay += min(delay, maxHedgeInterval) {
 		dials.Go(func() {
 			if poll.SleepFor(ctx, delay) == nil {
 				client.dialReplacement(ctx, original)

@@ -39,6 +39,18 @@ func TestStalledHandshakeIsReplaced(t *testing.T) {
 	})
 }
 
+func TestLongHandshakeStallEndsBeforeTheRequestTimeout(t *testing.T) {
+	testcheck.SerializeVirtualTimers(t)
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t)
+		endTime := time.Now().Add(10 * time.Second)
+		f.prepareSocket = func(ctx context.Context, _ *faultySocket) error { return blockDialBefore(ctx, endTime) }
+		ctx, cancel := context.WithTimeout(t.Context(), 14*time.Second)
+		defer cancel()
+		testcheck.RequireNoError(t, f.checkEcho(ctx, "key", "account"))
+	})
+}
+
 func TestDirectCallsReplaceAStalledHandshake(t *testing.T) {
 	for _, refusalCount := range []int32{0, 1} {
 		testcheck.SerializeVirtualTimers(t)
@@ -96,8 +108,8 @@ func TestHedgedDialsAreBounded(t *testing.T) {
 				t.Fatalf("call returned %v, expected code %s", err, codes.DeadlineExceeded)
 			}
 		}
-		if count := dialCount.Load(); count != 5 {
-			t.Errorf("the client dialed %d times, expected the original and 4 hedged dials", count)
+		if count := dialCount.Load(); count != 6 {
+			t.Errorf("the client dialed %d times, expected the original and 5 hedged dials", count)
 		}
 	})
 }
