@@ -58,8 +58,8 @@ type Fence struct {
 
 	// restoreVerdict is a restoreVerdict. It applies only while the incarnation has unconfirmed addresses.
 	restoreVerdict atomic.Int32
-	// storedTrialMarker is the content of trialMarkerFileName at the start, or empty.
-	storedTrialMarker string
+	// These are the contents of trialMarkerFileName and fleetMarkerFileName at the start, or empty.
+	storedTrialMarker, storedFleetMarker string
 	// hasReportedFleet is set once a topology of this process has shown an unconfirmed restore with its fleet.
 	hasReportedFleet atomic.Bool
 
@@ -89,6 +89,10 @@ func New(config Config) (*Fence, error) {
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}
+	fleetMarker, err := os.ReadFile(filepath.Join(config.DataDirectory, fleetMarkerFileName))
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
 	return &Fence{
 		config:        config,
 		supersession:  make(chan error, 1),
@@ -97,6 +101,7 @@ func New(config Config) (*Fence, error) {
 		nodeClaims:    map[ids.NodeID]ids.Incarnation{},
 
 		storedTrialMarker: string(trialMarker),
+		storedFleetMarker: string(fleetMarker),
 	}, nil
 }
 
@@ -138,7 +143,8 @@ func (fence *Fence) checkNotBelow(highest ids.Incarnation) error {
 	return nil
 }
 
-// CheckRequest is CheckCurrent, and also refuses a coordinator of a lower incarnation.
+// CheckRequest is CheckCurrent. It also refuses a coordinator of a lower incarnation, and the callers that would
+// follow a trial restore.
 func (fence *Fence) CheckRequest(ctx context.Context) error {
 	local := fence.config.State.GetIncarnation()
 	if err := fence.CheckCurrent(); err != nil || local == 0 {
@@ -155,9 +161,10 @@ func (fence *Fence) CheckRequest(ctx context.Context) error {
 			return errVerdictPending
 		}
 		fence.recordNodeCall(caller.NodeID)
+		return nil
 	}
 	if caller.Role != pki.RoleCoordinator {
-		return nil
+		return fence.checkRouterVersion(ctx, len(fence.config.State.GetIncarnationRecord().GetUnconfirmedAddresses()) > 0)
 	}
 	if stated := incarnation.GetRequestValue(ctx); stated < local {
 		return fmt.Errorf("the caller has cluster incarnation %d, which %d has superseded: %w",
@@ -166,19 +173,22 @@ func (fence *Fence) CheckRequest(ctx context.Context) error {
 	return nil
 }
 
-// CheckTopologyRequest hides a possible trial restore from the routers of earlier releases, which follow
-// every higher incarnation. response is the answer that the caller would receive.
+// CheckTopologyRequest applies checkRouterVersion. response is the answer that the caller would receive.
 func (fence *Fence) CheckTopologyRequest(ctx context.Context, response *clusterpb.GetTopologyResponse) error {
 	if response.GetHasUnconfirmedAddresses() && !response.GetLacksFleet() {
 		fence.hasReportedFleet.Store(true)
 	}
+	return fence.checkRouterVersion(ctx, response.GetHasUnconfirmedAddresses())
+}
+
+// checkRouterVersion hides a possible trial restore from the routers of earlier releases. They follow the higher
+// incarnation of any reply, also to a call that a cached route has sent here.
+func (fence *Fence) checkRouterVersion(ctx context.Context, isUnconfirmed bool) error {
 	if feature.GetCallerVersion(ctx) >= feature.Version3 {
 		return nil
 	}
-	// As in the current router, admins and coordinators must reach a restored cluster that lacks its fleet.
-	role := peerauth.GetPeer(ctx).Role
-	needsFleet := role != pki.RoleAdmin && role != pki.RoleCoordinator
-	if needsFleet && response.GetHasUnconfirmedAddresses() && !fence.hasReportedFleet.Load() {
+	// Only this release writes an unconfirmed restore, so its operator has an admin program that is not refused.
+	if isUnconfirmed && !fence.hasHadFleet() && peerauth.GetPeer(ctx).Role != pki.RoleCoordinator {
 		return fmt.Errorf("this cluster was restored, and has neither its nodes nor a new join token yet: %w",
 			rpcerror.ErrUnavailable)
 	}

@@ -153,7 +153,7 @@ func TestUnconfirmedRestoreWithoutNodesIsHiddenFromEarlierRouters(t *testing.T) 
 		"":                  rpcerror.ErrUnavailable, // A customer has no certificate.
 		pki.RoleGateway:     rpcerror.ErrUnavailable,
 		pki.RoleWorker:      rpcerror.ErrUnavailable,
-		pki.RoleAdmin:       nil,
+		pki.RoleAdmin:       rpcerror.ErrUnavailable,
 		pki.RoleCoordinator: nil,
 	} {
 		fence, _ := newTestFence(t)
@@ -169,6 +169,21 @@ func TestUnconfirmedRestoreWithoutNodesIsHiddenFromEarlierRouters(t *testing.T) 
 		// A restore that has had its fleet stays visible in an outage of the nodes.
 		testcheck.RequireNoError(t, fence.CheckTopologyRequest(ctx, &topology{HasUnconfirmedAddresses: true}))
 		testcheck.RequireNoError(t, fence.CheckTopologyRequest(ctx, withoutFleet))
+	}
+}
+
+func TestPossibleTrialRefusesTheCallsOfEarlierRouters(t *testing.T) {
+	for _, restored := range []*restorepb.Incarnation{
+		{Number: 7, AwaitsJoinToken: true}, {Number: 7, UnconfirmedAddresses: []string{memberAddress}},
+	} {
+		fence, group := newTestFence(t)
+		startIncarnation(t, group, restored)
+		for userAgent, expected := range map[string]error{"nimbara/2": rpcerror.ErrUnavailable, "nimbara/3": nil} {
+			ctx := metadata.NewIncomingContext(t.Context(), metadata.Pairs("user-agent", userAgent))
+			if err := fence.CheckRequest(ctx); !errors.Is(err, expected) {
+				t.Errorf("incarnation %v returned %v to %s, expected %v", restored, err, userAgent, expected)
+			}
+		}
 	}
 }
 

@@ -28,6 +28,9 @@ const probeTimeout = 2 * time.Second
 // cluster ID, so it does not apply to a later restore.
 const trialMarkerFileName = "TRIAL"
 
+// fleetMarkerFileName preserves Fence.hasReportedFleet in the same way.
+const fleetMarkerFileName = "FLEET"
+
 // markerRetryDelay is the time between attempts to write trialMarkerFileName.
 const markerRetryDelay = time.Second
 
@@ -64,14 +67,26 @@ func (fence *Fence) MayBeTrial() bool {
 	return fence.getRestoreVerdict() == verdictPending || fence.AwaitsJoinToken()
 }
 
+func (fence *Fence) formatMarker() string { return strconv.FormatUint(fence.config.GetClusterID(), 10) }
+
+// hasHadFleet reports whether this coordinator has ever shown its unconfirmed restore with the fleet.
+func (fence *Fence) hasHadFleet() bool {
+	return fence.hasReportedFleet.Load() || fence.storedFleetMarker == fence.formatMarker()
+}
+
 // ProbePredecessors determines the restoreVerdict until ctx is canceled. It asks only for the
 // topology, which shows no coordinator the local incarnation.
 func (fence *Fence) ProbePredecessors(ctx context.Context, logger *slog.Logger) error {
+	storedFleetMarker := fence.storedFleetMarker
 	poll.RunNowAndAtEachTick(ctx, exchangeInterval, func() {
 		if len(fence.config.State.GetIncarnationRecord().GetUnconfirmedAddresses()) == 0 || fence.AwaitsJoinToken() {
 			return
 		}
-		marker := strconv.FormatUint(fence.config.GetClusterID(), 10)
+		marker := fence.formatMarker()
+		needsFleetMarker := fence.hasReportedFleet.Load() && storedFleetMarker != marker
+		if needsFleetMarker && fence.writeMarker(fleetMarkerFileName, logger) {
+			storedFleetMarker = marker
+		}
 		if marker != fence.storedTrialMarker && !fence.findLiveCluster(ctx) {
 			fence.restoreVerdict.Store(int32(verdictAccepted))
 			return
@@ -79,24 +94,28 @@ func (fence *Fence) ProbePredecessors(ctx context.Context, logger *slog.Logger) 
 		fence.restoreVerdict.Store(int32(verdictTrial))
 		logger.Warn("refusing nodes until a join token is created, because the previous cluster " +
 			"had its nodes after the restore, and no member at a restored address")
-		fence.writeTrialMarker(ctx, marker, logger)
+		fence.writeTrialMarker(ctx, logger)
 	})
 	return nil
 }
 
 // writeTrialMarker retries until the write succeeds, a join token ends the verdict, or ctx is canceled.
-func (fence *Fence) writeTrialMarker(ctx context.Context, marker string, logger *slog.Logger) {
-	markerPath := filepath.Join(fence.config.DataDirectory, trialMarkerFileName)
-	for fence.getRestoreVerdict() == verdictTrial {
-		err := atomicfile.Write(markerPath, []byte(marker))
-		if err == nil {
-			return
-		}
-		logger.Error("writing the trial marker failed", "path", markerPath, "error", err)
+func (fence *Fence) writeTrialMarker(ctx context.Context, logger *slog.Logger) {
+	for fence.getRestoreVerdict() == verdictTrial && !fence.writeMarker(trialMarkerFileName, logger) {
 		if poll.SleepFor(ctx, markerRetryDelay) != nil {
 			return
 		}
 	}
+}
+
+// writeMarker logs a failure, which the caller must retry.
+func (fence *Fence) writeMarker(fileName string, logger *slog.Logger) (isWritten bool) {
+	markerPath := filepath.Join(fence.config.DataDirectory, fileName)
+	err := atomicfile.Write(markerPath, []byte(fence.formatMarker()))
+	if err != nil {
+		logger.Error("writing a restore marker failed", "path", markerPath, "error", err)
+	}
+	return err == nil
 }
 
 // findLiveCluster reports whether isLiveElsewhere holds for a previous address that is not a member's.

@@ -10,6 +10,8 @@ import (
 	"testing/synctest"
 	"time"
 
+	"google.golang.org/grpc/metadata"
+
 	"github.com/nimbara/nimbara/internal/base/testcheck"
 	"github.com/nimbara/nimbara/proto/clusterpb"
 	"github.com/nimbara/nimbara/proto/restorepb"
@@ -79,6 +81,28 @@ func TestFailedWriteOfTheTrialMarkerIsRetried(t *testing.T) {
 		marker, err := os.ReadFile(filepath.Join(fence.config.DataDirectory, trialMarkerFileName))
 		if string(marker) != expected {
 			t.Errorf("reading the marker returned %q and %v, expected %q", marker, err, expected)
+		}
+	})
+}
+
+func TestRestoreThatHasHadItsFleetStaysVisibleAfterARestart(t *testing.T) {
+	testcheck.SerializeVirtualTimers(t)
+	synctest.Test(t, func(t *testing.T) {
+		fence, group := newTestFence(t)
+		startIncarnation(t, group, &restorepb.Incarnation{Number: 7, UnconfirmedAddresses: []string{memberAddress}})
+		withFleet := &clusterpb.GetTopologyResponse{HasUnconfirmedAddresses: true}
+		testcheck.RequireNoError(t, fence.CheckTopologyRequest(t.Context(), withFleet))
+		ctx, cancel := context.WithTimeout(t.Context(), exchangeInterval)
+		defer cancel()
+		testcheck.RequireNoError(t, fence.ProbePredecessors(ctx, slog.New(slog.DiscardHandler)))
+
+		restarted, err := New(fence.config)
+		testcheck.RequireNoError(t, err)
+		ctx = metadata.NewIncomingContext(t.Context(), metadata.Pairs("user-agent", "nimbara/2"))
+		testcheck.RequireNoError(t, restarted.CheckRequest(ctx))
+		restarted.config.GetClusterID = func() uint64 { return localClusterID + 1 }
+		if restarted.CheckRequest(ctx) == nil {
+			t.Error("CheckRequest succeeded with the marker of another restore, expected a refusal")
 		}
 	})
 }
