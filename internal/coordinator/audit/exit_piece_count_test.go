@@ -29,7 +29,7 @@ func TestFailuresOfAnExitingNodeAreComparedWithItsInitialPieceCount(t *testing.T
 		{1201, 20, 6, false}, {1200, 20, 6, true},
 	} {
 		t.Run(fmt.Sprintf("%+v", test), func(t *testing.T) {
-			t.Parallel()
+			testcheck.SerializeVirtualTimers(t)
 			synctest.Test(t, func(t *testing.T) {
 				h := newSerialHarness(t, test.initialCount)
 				h.runFor(time.Minute)

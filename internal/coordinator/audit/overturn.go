@@ -35,7 +35,7 @@ func (service *Service) overturnDisqualification(
 	if err != nil {
 		return fmt.Errorf("draw pieces of node %s: %w: %w", node.ID, rpcerror.ErrUnavailable, err)
 	}
-	failed, err := service.listFailedPieces(ctx, node.Alias)
+	failed, ambiguous, err := service.listFailedPieces(ctx, node.Alias)
 	if err != nil {
 		return fmt.Errorf("read the failed pieces of node %s: %w: %w", node.ID, rpcerror.ErrUnavailable, err)
 	}
@@ -49,6 +49,12 @@ func (service *Service) overturnDisqualification(
 	recovered := service.listProvenPieces(ctx, current, failed)
 	if len(failed) > 0 && 2*len(recovered) <= len(failed) {
 		return fmt.Errorf("%d of %d failed pieces passed, expected over half: %w", len(recovered), len(failed),
+			errPiecesUnproven)
+	}
+	// This test is separate, so that proofs of pieces that repair stored again cannot offset those of failed.
+	provenCount := len(recovered) + len(service.listProvenPieces(ctx, current, ambiguous))
+	if failedCount := len(failed) + len(ambiguous); failedCount > 0 && 2*provenCount <= failedCount {
+		return fmt.Errorf("%d of %d failed pieces passed, expected over half: %w", provenCount, failedCount,
 			errPiecesUnproven)
 	}
 	marks := markRequests{}
@@ -72,10 +78,12 @@ func (service *Service) drawNodeSample(
 }
 
 // listFailedPieces returns the uncleared failures of alias, also those that repair has replaced. It
-// omits a piece that repair may have given to the node again.
+// omits a piece whose slot names the node in a later generation. Any other piece that repair may have given to
+// the node again is in ambiguous instead of listed.
 func (service *Service) listFailedPieces(
 	ctx context.Context, alias ids.NodeAlias,
-) (listed []*auditpb.Stripe, err error) {
+) (listed, ambiguous []*auditpb.Stripe, err error) {
+	var challenges []reputation.Challenge
 	var stripes []*auditpb.Stripe
 	nodeReputation := service.config.State.GetReputation(alias)
 	policy, _ := service.getPolicy()
@@ -83,16 +91,19 @@ func (service *Service) listFailedPieces(
 		// Older failures are bit rot that had no part in the verdict.
 		isRecent := nodeReputation.StatusChangedAt.Sub(failure.Time) <= reputation.FailureWindow+policy.DisqualifyDelay
 		if isRecent && !failure.Cleared {
+			challenges = append(challenges, failure.Challenge)
 			stripes = append(stripes, auditpb.NewStripe(alias, failure.Challenge))
 		}
 	}
 	checks, err := service.checkStripes(ctx, stripes)
 	for index, stripe := range stripes {
-		if check := checks[index][0]; check != slotStoredAgain && check != slotReplacedRepeatedly {
+		if check := checks[index][0]; !service.mayBeStoredAgain(alias, nodeReputation, challenges[index], check) {
 			listed = append(listed, stripe)
+		} else if check == slotReplacedRepeatedly {
+			ambiguous = append(ambiguous, stripe)
 		}
 	}
-	return listed, err
+	return listed, ambiguous, err
 }
 
 // listProvenPieces returns the challenges of those stripes, each of one holder, for which

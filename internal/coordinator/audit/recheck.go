@@ -33,20 +33,23 @@ func (service *Service) rejectRestoredPieces(ctx context.Context, attempts []rep
 	for index, attempt := range passed {
 		if err != nil {
 			attempt.Outcome = reputation.OutcomeVoid
-		} else if service.mayBeStoredAgain(attempt, checks[index][0]) {
+		} else if service.mayBeStoredAgain(
+			attempt.node.Alias, attempt.nodeReputation, attempt.challenge, checks[index][0],
+		) {
 			attempt.Outcome = reputation.OutcomeNotFound
 		}
 	}
 }
 
-// mayBeStoredAgain reports whether repair may have committed the piece of attempt on its node since the failure.
-func (service *Service) mayBeStoredAgain(attempt *reportedAttempt, check slotCheck) bool {
+// mayBeStoredAgain reports whether repair may have committed the piece of challenge on alias since the failure.
+func (service *Service) mayBeStoredAgain(
+	alias ids.NodeAlias, nodeReputation *reputation.Record, challenge reputation.Challenge, check slotCheck,
+) bool {
 	if check != slotReplacedRepeatedly {
 		return check == slotStoredAgain
 	}
-	ineligibleSince, isIneligible := service.getIneligibilityStart(attempt.node.Alias, attempt.nodeReputation)
-	return !isIneligible ||
-		slices.Contains(listUncheckedFailures(attempt.nodeReputation, ineligibleSince), attempt.challenge)
+	ineligibleSince, isIneligible := service.getIneligibilityStart(alias, nodeReputation)
+	return !isIneligible || slices.Contains(listUncheckedFailures(nodeReputation, ineligibleSince), challenge)
 }
 
 // getIneligibilityStart returns the start of the exit or of the current suspension of alias, whichever is earlier.

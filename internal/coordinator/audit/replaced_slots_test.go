@@ -51,7 +51,7 @@ func TestRecheckOfRepeatedlyReplacedSlots(t *testing.T) {
 		"commit with an old view": {nil, aliases{subject}, reputation.StatusDisqualified},
 	} {
 		t.Run(name, func(t *testing.T) {
-			t.Parallel()
+			testcheck.SerializeVirtualTimers(t)
 			synctest.Test(t, func(t *testing.T) {
 				h := newSerialHarness(t, 20)
 				h.setSetting("reputation.disqualify_delay", "2m")
@@ -112,7 +112,7 @@ func (h *harness) proveFailedPieces() bool {
 }
 
 func TestExitingNodeWithdrawsTimeoutOfARepeatedlyReplacedSlot(t *testing.T) {
-	t.Parallel()
+	testcheck.SerializeVirtualTimers(t)
 	synctest.Test(t, func(t *testing.T) {
 		h := newHarnessWithPendingChallenge(t)
 		h.requestExit()
@@ -125,7 +125,7 @@ func TestExitingNodeWithdrawsTimeoutOfARepeatedlyReplacedSlot(t *testing.T) {
 }
 
 func TestSlotCheckDoesNotOutlastItsSuspension(t *testing.T) {
-	t.Parallel()
+	testcheck.SerializeVirtualTimers(t)
 	synctest.Test(t, func(t *testing.T) {
 		h := newHarnessWithPendingChallenge(t)
 		h.runUntilFailure()
@@ -147,7 +147,7 @@ func TestSlotCheckDoesNotOutlastItsSuspension(t *testing.T) {
 }
 
 func TestEligibleNodeWithdrawsTimeoutOfARepeatedlyReplacedSlot(t *testing.T) {
-	t.Parallel()
+	testcheck.SerializeVirtualTimers(t)
 	synctest.Test(t, func(t *testing.T) {
 		bug := testcheck.KnownBug{Name: "backlog-4", Symptom: errors.New("a valid proof did not withdraw the failure")}
 		testcheck.ExpectFailure(t, bug, func() error {
@@ -160,4 +160,36 @@ func TestEligibleNodeWithdrawsTimeoutOfARepeatedlyReplacedSlot(t *testing.T) {
 			return nil
 		})
 	})
+}
+
+func TestOverturnChallengesRepeatedlyReplacedSlots(t *testing.T) {
+	for name, isExiting := range map[string]bool{"exiting": true, "not exiting": false} {
+		t.Run(name, func(t *testing.T) {
+			testcheck.SerializeVirtualTimers(t)
+			synctest.Test(t, func(t *testing.T) {
+				h := newSerialHarness(t, 20)
+				h.setSetting("reputation.disqualify_delay", "2m")
+				h.runFor(time.Minute)
+				h.behaviors[subject] = answerAlways(reputation.OutcomeNotFound)
+				if isExiting {
+					h.requestExit()
+				}
+				h.runUntil("a suspension", 5*time.Minute, h.isSuspended)
+				h.requireDisqualificationByRecheck()
+				h.replaceFailedSlots(subject+1, subject+2)
+				_, held := h.listPieces(subject)
+				for _, piece := range held {
+					h.replaceHolder(piece, 0)
+				}
+				h.failOver()
+				request := &auditpb.ChangeSuspension{Alias: uint32(subject)}
+				if _, err := h.service.SetSuspension(t.Context(), request); !errors.Is(err, errPiecesUnproven) {
+					t.Fatalf("reinstating a node without pieces returned %v, expected %v", err, errPiecesUnproven)
+				}
+				clear(h.behaviors)
+				_, err := h.service.SetSuspension(t.Context(), request)
+				testcheck.RequireNoError(t, err)
+			})
+		})
+	}
 }
