@@ -126,6 +126,8 @@ func NewHistory(record *reputation.Record) *History {
 		ScrubReportCount: record.ScrubReportCount,
 		ScrubWindowStart: int64(record.ScrubWindowStart),
 		ExitPieceCount:   record.ExitPieceCount,
+
+		HasWithdrawnFailure: record.HasWithdrawnFailure,
 	}
 	for _, pending := range record.Pending {
 		history.PendingChallenges = append(history.PendingChallenges, &PendingChallenge{
@@ -160,6 +162,7 @@ func (history *History) CopyTo(record *reputation.Record) {
 	record.ScrubReportCount = history.GetScrubReportCount()
 	record.ScrubWindowStart = clustertime.Time(history.GetScrubWindowStart())
 	record.ExitPieceCount = history.GetExitPieceCount()
+	record.HasWithdrawnFailure = history.GetHasWithdrawnFailure()
 	record.Pending = nil
 	record.Failures = nil
 	for _, pending := range history.GetPendingChallenges() {

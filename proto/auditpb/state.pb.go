@@ -1545,8 +1545,10 @@ type History struct {
 	ScrubWindowStart  int64                  `protobuf:"varint,8,opt,name=scrub_window_start,json=scrubWindowStart,proto3" json:"scrub_window_start,omitempty"`
 	// From feature version 3.
 	ExitPieceCount int64 `protobuf:"varint,9,opt,name=exit_piece_count,json=exitPieceCount,proto3" json:"exit_piece_count,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// From feature version 3.
+	HasWithdrawnFailure bool `protobuf:"varint,10,opt,name=has_withdrawn_failure,json=hasWithdrawnFailure,proto3" json:"has_withdrawn_failure,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *History) Reset() {
@@ -1640,6 +1642,13 @@ func (x *History) GetExitPieceCount() int64 {
 		return x.ExitPieceCount
 	}
 	return 0
+}
+
+func (x *History) GetHasWithdrawnFailure() bool {
+	if x != nil {
+		return x.HasWithdrawnFailure
+	}
+	return false
 }
 
 type Challenge struct {
@@ -2102,7 +2111,7 @@ const file_auditpb_state_proto_rawDesc = "" +
 	"\rfirst_pass_at\x18\x04 \x01(\x03R\vfirstPassAt\x12\x16\n" +
 	"\x06vetted\x18\x05 \x01(\bR\x06vetted\x12 \n" +
 	"\flast_pass_at\x18\x06 \x01(\x03R\n" +
-	"lastPassAt\"\x9a\x03\n" +
+	"lastPassAt\"\xce\x03\n" +
 	"\aHistory\x12\x16\n" +
 	"\x06failed\x18\x01 \x01(\x04R\x06failed\x12\x16\n" +
 	"\x06status\x18\x02 \x01(\rR\x06status\x12*\n" +
@@ -2112,7 +2121,9 @@ const file_auditpb_state_proto_rawDesc = "" +
 	"\bfailures\x18\x06 \x03(\v2\x19.nimbara.audit.v1.FailureR\bfailures\x12,\n" +
 	"\x12scrub_report_count\x18\a \x01(\x03R\x10scrubReportCount\x12,\n" +
 	"\x12scrub_window_start\x18\b \x01(\x03R\x10scrubWindowStart\x12(\n" +
-	"\x10exit_piece_count\x18\t \x01(\x03R\x0eexitPieceCount\"\xbc\x02\n" +
+	"\x10exit_piece_count\x18\t \x01(\x03R\x0eexitPieceCount\x122\n" +
+	"\x15has_withdrawn_failure\x18\n" +
+	" \x01(\bR\x13hasWithdrawnFailure\"\xbc\x02\n" +
 	"\tChallenge\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1d\n" +
 	"\n" +

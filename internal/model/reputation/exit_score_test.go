@@ -42,3 +42,34 @@ func TestSlowExitWithCorruptLastPiecesIsNotSuspended(t *testing.T) {
 		return nil
 	})
 }
+
+// newExitRecord returns the record of an exiting node after failedCount failures of reported pieces.
+func newExitRecord(initialCount, remainingCount int64, failedCount uint32) *Record {
+	record := &Record{ExitPieceCount: initialCount}
+	for generation := range failedCount {
+		attempt := Attempt{Outcome: OutcomeInvalidProof, PieceCount: remainingCount}
+		record.RecordFirstAttempt(policy, Challenge{Generation: generation, Directed: true}, attempt)
+	}
+	return record
+}
+
+func TestTruncatedFailureCountIsNotDividedByExitPieceCount(t *testing.T) {
+	for _, initialCount := range []int64{4000, 360_000} {
+		for failedCount, expectsSuspension := range map[uint32]bool{6: false, 10: false, 11: true, 16: true} {
+			if record := newExitRecord(initialCount, 1500, failedCount); record.IsSuspended() != expectsSuspension {
+				t.Errorf("%d failures of %d initial pieces: verdict is %q, expected suspension: %t",
+					failedCount, initialCount, record.StatusReason, expectsSuspension)
+			}
+		}
+	}
+}
+
+func TestLargeExitWithElevenCorruptLastPiecesIsNotSuspended(t *testing.T) {
+	bug := testcheck.KnownBug{Name: "backlog-3", Symptom: errors.New("a piece rule suspended the node")}
+	testcheck.ExpectFailure(t, bug, func() error {
+		if newExitRecord(360_000, 1500, 11).IsSuspended() {
+			return bug.Symptom
+		}
+		return nil
+	})
+}

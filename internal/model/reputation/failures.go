@@ -8,6 +8,8 @@ import (
 	"github.com/nimbara/nimbara/internal/model/feature"
 )
 
+const withdrawalReason = "it has proven the pieces for which it had timed out"
+
 func (failure *Failure) hasWeight() bool { return !failure.Cleared && !failure.Directed }
 
 // subtractWeight takes from the score what remains of the failure at index. Passes cancel the oldest
@@ -111,8 +113,8 @@ func (record *Record) isWithdrawable(policy *Policy, failure *Failure, now clust
 	return now.Sub(failure.Time) <= FailureWindow
 }
 
-// recordLateAnswer records an attempt at the withdrawable failure id. The last withdrawal ends a
-// suspension that the remaining failures do not justify.
+// recordLateAnswer records an attempt at the withdrawable failure id. If any such failure was withdrawn, the
+// answer to the last one ends a suspension that the remaining failures do not justify.
 func (record *Record) recordLateAnswer(policy *Policy, id ChallengeID, attempt Attempt) {
 	index := slices.IndexFunc(record.Failures, func(failure Failure) bool {
 		return failure.ID == id && record.isWithdrawable(policy, &failure, attempt.Time)
@@ -120,18 +122,20 @@ func (record *Record) recordLateAnswer(policy *Policy, id ChallengeID, attempt A
 	if index < 0 || attempt.Outcome == OutcomeUnanswered {
 		return
 	}
-	if attempt.Outcome.IsFailure() {
-		if attempt.Attributable {
-			record.Failures[index].Cause = attempt.Outcome
-		}
+	switch {
+	case !attempt.Outcome.IsFailure():
+		record.subtractWeight(index)
+		record.Failures = slices.Delete(record.Failures, index, index+1)
+		record.Failed--
+		record.countPass(policy, attempt.Time)
+		record.HasWithdrawnFailure = record.Status == StatusSuspended
+	case attempt.Attributable:
+		record.Failures[index].Cause = attempt.Outcome
+	default:
 		return
 	}
-	record.subtractWeight(index)
-	record.Failures = slices.Delete(record.Failures, index, index+1)
-	record.Failed--
-	record.countPass(policy, attempt.Time)
-	if record.Status == StatusSuspended && len(record.ListWithdrawableFailures(policy, attempt.Time)) == 0 &&
+	if record.HasWithdrawnFailure && len(record.ListWithdrawableFailures(policy, attempt.Time)) == 0 &&
 		record.findViolation(ScoreLimit/2, record.StatusChangedAt) == "" {
-		record.setStatus(StatusGood, attempt.Time, "it has proven the pieces for which it had timed out")
+		record.setStatus(StatusGood, attempt.Time, withdrawalReason)
 	}
 }

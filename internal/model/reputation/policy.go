@@ -34,6 +34,9 @@ const (
 	// MaxUnsentChallenges more are pending for an exiting node at that limit. They are sent only as it
 	// answers earlier ones, and exceed the 11 consecutive failures that suspend it.
 	MaxUnsentChallenges = 16
+	// maxExitFailureCount is the largest failure count that pieceRules divide by Record.ExitPieceCount. A larger
+	// one may understate the loss, because reported losses are discarded at a limit of pending challenges.
+	maxExitFailureCount = 10
 	// MaxFailures is the number of most recent failures kept as evidence outside a suspension.
 	MaxFailures = 64
 	// RandomSampleSize random failures of a suspension are kept for its recheck, and maxUnprovenCount of a

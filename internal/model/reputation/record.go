@@ -43,6 +43,9 @@ type Record struct {
 	// StatusChangedAt and StatusReason describe the last change of Status.
 	StatusChangedAt clustertime.Time
 	StatusReason    string
+	// HasWithdrawnFailure is whether a proof has withdrawn a failure during the current StatusSuspended. It exists
+	// from feature.Version3 on.
+	HasWithdrawnFailure bool
 
 	// Pending and Failures are ordered oldest first.
 	Pending  []PendingChallenge

@@ -25,14 +25,17 @@ func (record *Record) findViolation(scoreLimit Score, windowEnd clustertime.Time
 		return fmt.Sprintf("audit score is %.1f, limit %.1f", record.Score.ToFloat(), scoreLimit.ToFloat())
 	}
 	// The largest count in the window is the denominator, so that a node does not
-	// violate a rule by shrinking. An exit can remove most pieces before the first failure.
-	var failedCount int64
-	pieceCount := record.ExitPieceCount
+	// violate a rule by shrinking.
+	var failedCount, pieceCount int64
 	for index := range record.Failures {
 		if failure := &record.Failures[index]; !failure.Cleared && windowEnd.Sub(failure.Time) <= FailureWindow {
 			failedCount++
 			pieceCount = max(pieceCount, failure.PieceCount)
 		}
+	}
+	// An exit can remove most pieces before the first failure.
+	if failedCount <= maxExitFailureCount {
+		pieceCount = max(pieceCount, record.ExitPieceCount)
 	}
 	for _, rule := range pieceRules {
 		if failedCount >= rule.minimumCount && failedCount*rule.divisor >= pieceCount {
@@ -46,6 +49,7 @@ func (record *Record) setStatus(status Status, now clustertime.Time, reason stri
 	record.Status = status
 	record.StatusChangedAt = now
 	record.StatusReason = reason
+	record.HasWithdrawnFailure = false
 	record.discardSamples()
 	for index := range record.Failures {
 		record.Failures[index].RecheckAttempts = 0
@@ -100,11 +104,18 @@ func (record *Record) recordRecheck(policy *Policy, id ChallengeID, attempt Atte
 	if remainingCount > 0 {
 		return
 	}
+	hasPassedRecheck := slices.ContainsFunc(record.Failures, func(failure Failure) bool {
+		return failure.Cleared && failure.RecheckAttempts > 0
+	})
+	hasUnansweredFailure := slices.ContainsFunc(record.Failures, func(failure Failure) bool {
+		return !failure.Cleared && failure.Cause.isExpiry()
+	})
 	// Half the limit, so that producing one of eleven pieces does not clear a node.
 	switch reason := record.findViolation(ScoreLimit/2, record.StatusChangedAt); {
-	case !slices.ContainsFunc(record.Failures, func(failure Failure) bool {
-		return failure.Cleared && failure.RecheckAttempts > 0
-	}):
+	case !hasPassedRecheck && hasUnansweredFailure && record.HasWithdrawnFailure && reason == "":
+		// recordLateAnswer gives this verdict to a node that answers those challenges with OutcomeNotFound.
+		record.setStatus(StatusGood, attempt.Time, withdrawalReason)
+	case !hasPassedRecheck:
 		record.Disqualify(attempt.Time, record.StatusReason+", and no piece passed the recheck")
 	case policy.FeatureVersion >= feature.Version2 && !record.hasClearedMostFailures(attempt.Time),
 		policy.FeatureVersion >= feature.Version3 && !record.hasClearedMostFailures(record.StatusChangedAt):
