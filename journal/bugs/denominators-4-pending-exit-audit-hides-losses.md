@@ -1,0 +1,13 @@
+# denominators-4: a node keeps only the pieces of its pending exit audit, and exits
+
+A model that tested the product found it. The node failed all reads, destroyed 484 of 500 pieces, and answered its 16 pending challenges once
+repair had replaced every piece. It had no failure.
+
+**Cause.** Pending challenges stop the escalated ones, and undisclosed challenges start only at 32. One new challenge in 19 s remains, so an exit
+that ends within about a minute gets fewer than the 3 failures that suspend a node.
+
+**Open.** `TestNodeThatKeepsOnlyThePiecesOfItsPendingExitAuditIsSuspended` shows it. A fix needs challenges that are drawn before the exit and
+disclosed only after it. Any threshold of pending challenges is insufficient, because the node chooses how many it answers.
+
+**Failed attempt.** Accepting repair's reported losses up to 32 pending challenges, instead of 16, added no challenge on separate processes, where
+the node's reads failed until its pieces were replaced. The node still exited.
