@@ -73,3 +73,15 @@ func TestLargeExitWithElevenCorruptLastPiecesIsNotSuspended(t *testing.T) {
 		return nil
 	})
 }
+
+// The exit started with 2,000 pieces, and the first count at feature version 3 is remainingCount.
+func TestExitAcrossAnUpgradeWithCorruptLastPiecesIsNotSuspended(t *testing.T) {
+	const remainingCount = 691
+	bug := testcheck.KnownBug{Name: "denominators-5", Symptom: errors.New("a piece rule suspended the node")}
+	testcheck.ExpectFailure(t, bug, func() error {
+		if newExitRecord(remainingCount, remainingCount, 6).IsSuspended() {
+			return bug.Symptom
+		}
+		return nil
+	})
+}
