@@ -319,6 +319,10 @@ func (cluster *fakeCluster) GetObject(
 func (cluster *fakeCluster) GetSegment(
 	_ context.Context, request *pb.GetSegmentRequest,
 ) (*pb.GetSegmentResponse, error) {
+	if len(request.Pin) > 0 {
+		pinned := &pb.Segment{}
+		return &pb.GetSegmentResponse{Segment: pinned}, proto.Unmarshal(request.Pin, pinned)
+	}
 	return &pb.GetSegmentResponse{Segment: describeSegment(cluster.segments[string(request.SegmentId)])}, nil
 }
 

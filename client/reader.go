@@ -88,7 +88,7 @@ func (reader *Reader) open(
 	firstSegmentEnd := int64(response.GetSegmentOffset()) + int64(response.GetSegment().GetSize())
 	isGateway := client.shared.options.Certificate != nil
 	if isGateway && reader.Length > 0 && reader.end > firstSegmentEnd {
-		reader.pins = reader.startPinning()
+		reader.pins = &segmentPins{firstPageResult: make(chan error, 1)}
 	}
 	reader.mutex.Lock()
 	defer reader.mutex.Unlock()
@@ -97,11 +97,24 @@ func (reader *Reader) open(
 		reader.segment, err = client.newRemoteSegment(reader.ctx, target.bucketID, reader.pins, response, reader.position)
 	}
 	if err == nil && reader.Length > 0 {
-		_, err = reader.waitForHead()
+		err = reader.loadFirstWindow()
 	}
 	if err != nil {
 		reader.fail(err)
 	}
+	return err
+}
+
+// loadFirstWindow starts pinning only once the window has its memory. fairshare treats a request with any grant
+// as admitted, so an earlier grant for pins would extend the timeout of that wait.
+func (reader *Reader) loadFirstWindow() error {
+	if err := reader.startHead(); err != nil {
+		return err
+	}
+	if reader.pins != nil {
+		reader.startPinning()
+	}
+	_, err := reader.waitForHead()
 	return err
 }
 
@@ -160,25 +173,33 @@ func (reader *Reader) discardWindows() {
 	reader.windows = nil
 }
 
+// startHead waits for memory and starts to load the window at position. The reader has no window.
+func (reader *Reader) startHead() error {
+	head, err := reader.planWindow(reader.ctx, reader.position)
+	if err != nil {
+		return err
+	}
+	head.reservation, err = reader.client.shared.downloadMemory.Reserve(reader.ctx, head.getPeakMemory())
+	if err != nil {
+		return err
+	}
+	finishLoad := head.startLoad(reader.ctx, 0)
+	if head.end == reader.end {
+		finishLoad()
+	} else {
+		go finishLoad()
+	}
+	reader.windows = append(reader.windows, head)
+	return nil
+}
+
 // waitForHead returns the loaded window that contains position. It waits for
 // memory only while the reader holds none.
 func (reader *Reader) waitForHead() (*window, error) {
 	if len(reader.windows) == 0 {
-		head, err := reader.planWindow(reader.ctx, reader.position)
-		if err != nil {
+		if err := reader.startHead(); err != nil {
 			return nil, err
 		}
-		head.reservation, err = reader.client.shared.downloadMemory.Reserve(reader.ctx, head.getPeakMemory())
-		if err != nil {
-			return nil, err
-		}
-		finishLoad := head.startLoad(reader.ctx, 0)
-		if head.end == reader.end {
-			finishLoad()
-		} else {
-			go finishLoad()
-		}
-		reader.windows = append(reader.windows, head)
 	}
 	head := reader.windows[0]
 	if head.isInUse {
@@ -255,7 +276,8 @@ func (reader *Reader) locateSegment(ctx context.Context, position int64) (*remot
 	callContext := router.MarkContinuation(ctx)
 	response, err := callShard(callContext, client, target.shard, metadatapb.MetadataClient.GetObject,
 		&metadatapb.GetObjectRequest{BucketId: target.bucketID, Key: target.key, Offset: position, Version: reader.version})
-	if errors.Is(err, ErrObjectChanged) {
+	isVersionDeleted := errors.Is(err, ErrObjectChanged)
+	if isVersionDeleted {
 		if pinned := reader.pins.findSegment(position); pinned != nil {
 			var described *metadatapb.GetSegmentResponse
 			described, err = callShard(callContext, client, target.shard, metadatapb.MetadataClient.GetSegment,
@@ -268,7 +290,12 @@ func (reader *Reader) locateSegment(ctx context.Context, position int64) (*remot
 	} else if err != nil {
 		return nil, explainDeletedBucket(err)
 	}
-	return client.newRemoteSegment(ctx, target.bucketID, reader.pins, response, position)
+	remote, err := client.newRemoteSegment(ctx, target.bucketID, reader.pins, response, position)
+	if err == nil && isVersionDeleted {
+		// Nodes may have purged the pieces. The reads of a retry are not scored, as after reloadRecord.
+		remote.source.Load().MarkAsRetry()
+	}
+	return remote, err
 }
 
 // evictIfSlow runs periodically until ctx ends. Discarded windows are fetched

@@ -2,15 +2,18 @@ package client
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"sort"
 	"sync"
+	"time"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/nimbara/nimbara/internal/base/fairshare"
+	"github.com/nimbara/nimbara/internal/base/poll"
 	"github.com/nimbara/nimbara/internal/rpc/router"
 	"github.com/nimbara/nimbara/proto/metadatapb"
 )
@@ -20,6 +23,8 @@ const (
 	maxPinnedSegments = 10_000
 	// pinMemorySize is an upper estimate of the heap bytes of one metadatapb.PinnedSegment.
 	pinMemorySize = 800
+	// pinRenewalInterval separates the renewal calls of one reader, which count toward the account's request rate.
+	pinRenewalInterval = 30 * time.Second
 )
 
 // segmentPins lets a reader finish a version that is overwritten or deleted. A gateway can only report that by
@@ -39,8 +44,8 @@ type segmentPins struct {
 
 // startPinning loads the pins of the reader's range in the background, and keeps them until reader.ctx ends.
 // Pins that do not reach the end of the range cannot complete the download, so they are released at once.
-func (reader *Reader) startPinning() *segmentPins {
-	pins := &segmentPins{firstPageResult: make(chan error, 1)}
+func (reader *Reader) startPinning() {
+	pins := reader.pins
 	request := &metadatapb.PinSegmentsRequest{
 		BucketId: reader.target.bucketID, Key: reader.target.key, Version: reader.version,
 		StartOffset: uint64(reader.Offset), EndOffset: uint64(reader.end),
@@ -58,8 +63,39 @@ func (reader *Reader) startPinning() *segmentPins {
 			return
 		}
 		context.AfterFunc(reader.ctx, pins.releaseMemory)
+		pins.renewPages(reader, request)
 	}()
-	return pins
+}
+
+// renewPages replaces one page per pinRenewalInterval in rotation, because repair changes the holders. It returns
+// when reader.ctx ends or the version is deleted. A failed call leaves the previous pins in place.
+func (pins *segmentPins) renewPages(reader *Reader, request *metadatapb.PinSegmentsRequest) {
+	startOffset := uint64(reader.Offset)
+	for poll.SleepFor(reader.ctx, pinRenewalInterval) == nil {
+		request = proto.CloneOf(request)
+		request.StartOffset = startOffset
+		response, err := callShard(withoutRateLimitWait(reader.ctx), reader.client, reader.target.shard,
+			metadatapb.MetadataClient.PinSegments, request)
+		if errors.Is(err, ErrObjectChanged) {
+			return
+		}
+		for _, renewed := range response.GetSegments() {
+			pins.replaceSegment(renewed)
+			startOffset = renewed.GetEndOffset()
+		}
+		if startOffset >= request.GetEndOffset() {
+			startOffset = uint64(reader.Offset)
+		}
+	}
+}
+
+// replaceSegment has no effect after releaseMemory.
+func (pins *segmentPins) replaceSegment(renewed *metadatapb.PinnedSegment) {
+	pins.mutex.Lock()
+	defer pins.mutex.Unlock()
+	if index := pins.findIndex(renewed.GetStartOffset()); index < len(pins.segments) {
+		pins.segments[index] = renewed
+	}
 }
 
 // loadPage returns the offset after the last pinned segment. That is 0 after an error, beyond a limit, and with
@@ -108,13 +144,16 @@ func (pins *segmentPins) findSegment(position int64) *metadatapb.PinnedSegment {
 	}
 	pins.mutex.Lock()
 	defer pins.mutex.Unlock()
-	index := sort.Search(len(pins.segments), func(index int) bool {
-		return pins.segments[index].GetEndOffset() > uint64(position)
-	})
+	index := pins.findIndex(uint64(position))
 	if index == len(pins.segments) {
 		return nil
 	}
 	return pins.segments[index]
+}
+
+// findIndex returns the index of the first segment that ends after offset, or len(segments). mutex is held.
+func (pins *segmentPins) findIndex(offset uint64) int {
+	return sort.Search(len(pins.segments), func(index int) bool { return pins.segments[index].GetEndOffset() > offset })
 }
 
 func (pins *segmentPins) releaseMemory() {

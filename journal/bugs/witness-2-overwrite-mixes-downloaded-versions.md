@@ -19,7 +19,7 @@ A new gateway reads from coordinators of 7556186, without pins.
 
 **Cost.** A range with several segments makes one more call per 256 segments, and one more per segment after an overwrite. These count toward the
 request rate. Pins take up to 1/32 of the gateway's memory limit. With a `gc.trash_retention` below 24 hours, a download can request purged pieces
-for longer than the hour of an order; by reading, those requests count as unserved until the download fails. The median time to the first byte of
+for longer than the hour of an order; those requests [are not scored](pins-3-purged-reads-count-against-nodes.md). The median time to the first byte of
 30 requests, with 49 nodes on one loaded machine:
 
 | Segments in the range | Before | After |

@@ -71,11 +71,12 @@ func (signer ticketSigner) signPin(view record.View, expiry clustertime.Time, sc
 	return append(fields, signer.computePinMAC(fields, view.GetID(), scope)...)
 }
 
-// computePinMAC also covers id, the cluster incarnation, the account and the bucket. A record states its own
-// length, so the input is unambiguous.
+// computePinMAC also covers id, the account and the bucket. A record states its own length, so the input is
+// unambiguous. It omits the cluster incarnation, so that a download survives a restore: a pin writes nothing,
+// and the reader verifies each share against the root, whichever node an alias names afterward.
 func (signer ticketSigner) computePinMAC(fields []byte, id ids.SegmentID, scope scope) []byte {
 	scope.keys = nil // GetSegment names no key.
-	return signer.computeMAC(slices.Concat(fields, id[:], signer.encodeIncarnation()), scope)
+	return signer.computeMAC(slices.Concat(fields, id[:]), scope)
 }
 
 // verifyPin returns the record in a pin that was issued for id and scope and has not expired. Any other pin

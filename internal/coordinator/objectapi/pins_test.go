@@ -58,9 +58,6 @@ func TestPinIsValidOnlyInItsScope(t *testing.T) {
 			f.account = 2
 			request.BucketId = 2
 		},
-		"other incarnation": func(f *fixture, _ *lookup) {
-			f.tickets.getIncarnation = func() ids.Incarnation { return 1 }
-		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture(t, 140)
@@ -70,6 +67,14 @@ func TestPinIsValidOnlyInItsScope(t *testing.T) {
 			f.expectError(err, objecterror.ErrSegmentNotFound)
 		})
 	}
+}
+
+func TestPinIsValidAfterARestore(t *testing.T) {
+	f := newFixture(t, 140)
+	request := f.pinAndOverwrite()
+	f.tickets.getIncarnation = func() ids.Incarnation { return 1 }
+	_, err := f.GetSegment(t.Context(), request)
+	f.expectError(err, nil)
 }
 
 func TestPinDoesNotReplaceAuthorization(t *testing.T) {
