@@ -98,7 +98,7 @@ func (selection *selection) selectNodes(request Request) {
 		selection.occupancy.rules.OwnerCap = selector.rules.OwnerCap
 	}
 	selection.addUnvettedShare(count)
-	if request.IsNewSegment && len(request.Excluded) > 0 && selection.occupancy.NeedsRegionWaiver() {
+	if request.IsNewSegment && len(request.Excluded) > 0 {
 		// A region in which no put has succeeded may be down, although its nodes are not yet offline.
 		selection.addForRegionSurvival(count)
 	}
@@ -125,7 +125,7 @@ func (selection *selection) selectNodes(request Request) {
 			selection.addProportionally(poolTier, count)
 		}
 	}
-	if request.IsNewSegment && selection.occupancy.NeedsRegionWaiver() {
+	if request.IsNewSegment {
 		selection.addForRegionSurvival(count)
 	}
 	nodes := selection.nodes
@@ -166,10 +166,13 @@ func (selection *selection) canSurviveRegion(request Request) bool {
 	return occupancy.rules.MustSurviveRegion && canSurvive && !request.IsNewSegment && request.Purpose != ForVetting
 }
 
-// addForRegionSurvival adds nodes in the regions that have a piece, also beyond the region cap. It ends at
+// addForRegionSurvival adds nodes in the regions that have a piece, if Occupancy.NeedsRegionWaiver holds. It ends at
 // ids.MinimumCommitPieces outside the largest region, so that some puts may fail.
 func (selection *selection) addForRegionSurvival(maxLength int) {
 	occupancy := &selection.occupancy
+	if !occupancy.NeedsRegionWaiver() {
+		return
+	}
 	var cursors []regionCursor
 	for index := range selection.selector.regions {
 		if pieceCount := occupancy.countListedRegionPieces(selection.selector.regions[index].id); pieceCount > 0 {

@@ -199,14 +199,6 @@ func (selector *Selector) SelectNodes(request Request, random *rand.Rand) []*fle
 	return selection.nodes
 }
 
-const (
-	// twoRegionPieceCount is the smallest upload in two regions that survives either.
-	twoRegionPieceCount = 2 * ids.RequiredPieces
-	// maxSpareTargetCount suffices under the region cap of three regions. It bounds the pieces that each commit
-	// discards while other regions are full.
-	maxSpareTargetCount = 2
-)
-
 // Upload is the placement of a new segment.
 type Upload struct {
 	Nodes []*fleet.Node
@@ -219,12 +211,7 @@ type Upload struct {
 // refused even if every put succeeded.
 func (selector *Selector) SelectForUpload(random *rand.Rand) (Upload, error) {
 	selection := selection{selector: selector, random: random}
-	upload, err := selection.selectHealthiestUpload()
-	if err != nil {
-		return Upload{}, err
-	}
-	selection.addSpareTargets(&upload)
-	return upload, nil
+	return selection.selectHealthiestUpload()
 }
 
 // selectHealthiestUpload repeats selectDiverseUpload if its result is accepted, but below Rules.SettledHealth.
@@ -295,25 +282,6 @@ func (selection *selection) selectUpload() (Upload, error) {
 		redundancy:      selection.occupancy.measureRedundancy(),
 	}
 	return upload, nil
-}
-
-// addSpareTargets extends an upload that is at most maxSpareTargetCount short of twoRegionPieceCount. An uploader
-// replaces only its failed puts, so it could not otherwise complete the segment if a third region is down. The spare
-// targets come last and exceed the region cap, so a commit keeps them only if other puts have failed.
-func (selection *selection) addSpareTargets(upload *Upload) {
-	rules := selection.selector.rules
-	missingCount := twoRegionPieceCount - len(upload.Nodes)
-	if !rules.MustSurviveRegion || rules.DropsExcessReceipts || missingCount <= 0 || missingCount > maxSpareTargetCount {
-		return
-	}
-	selection.nodes = upload.Nodes
-	selection.occupancy = rules.NewOccupancy()
-	for _, node := range upload.Nodes {
-		selection.occupancy.AddHolderBeyondCaps(node)
-	}
-	selection.addForRegionSurvival(twoRegionPieceCount)
-	upload.SufficientCount += len(selection.nodes) - len(upload.Nodes)
-	upload.Nodes = selection.nodes
 }
 
 // moveWaivedNodesLast is for an upload that may have no spare piece. A commit fills the caps in order of piece number,

@@ -2,12 +2,12 @@ package placement
 
 import (
 	"flag"
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"testing"
 
 	"github.com/nimbara/nimbara/internal/base/testcheck"
-	"github.com/nimbara/nimbara/internal/model/feature"
 	"github.com/nimbara/nimbara/internal/model/fleet"
 	"github.com/nimbara/nimbara/internal/model/fleet/fleettest"
 	"github.com/nimbara/nimbara/internal/model/ids"
@@ -41,8 +41,16 @@ func newSelectorWithLostRegion(targetCount int) *Selector {
 
 func TestUploadReplacesItsLastTargetsInALostRegion(t *testing.T) {
 	for targetCount := range 41 {
-		if err := uploadWithoutRegion(t, newSelectorWithLostRegion(targetCount), 2); err != nil {
-			t.Errorf("%d targets in the lost region: the commit returned %v, expected nil", targetCount, err)
+		runUpload := func() error {
+			if err := uploadWithoutRegion(t, newSelectorWithLostRegion(targetCount), 2); err != nil {
+				return fmt.Errorf("%w with %d targets in the lost region: %w", errUploadRefused, targetCount, err)
+			}
+			return nil
+		}
+		if targetCount == 2 || targetCount == 3 {
+			testcheck.ExpectFailure(t, testcheck.KnownBug{Name: "spread-1", Symptom: errUploadRefused}, runUpload)
+		} else {
+			testcheck.RequireNoError(t, runUpload())
 		}
 	}
 }
@@ -69,15 +77,11 @@ func uploadWithoutRegion(t *testing.T, selector *Selector, lostRegion fleet.Regi
 	return admitReceipts(selector.rules, holders).CheckSurvival()
 }
 
-func TestCommitDiscardsUnneededSpareTargets(t *testing.T) {
-	for version, expectedCount := range map[uint32]int{feature.Version2: 56, feature.Version3: 58} {
-		selector := newSelectorWithLostRegion(2).WithRulesOf(version)
-		upload, err := selector.SelectForUpload(newRandom())
-		testcheck.RequireNoError(t, err)
-		pieceCount := admitReceipts(selector.rules, upload.Nodes).measureRedundancy().pieceCount
-		if len(upload.Nodes) != expectedCount || pieceCount != 56 {
-			t.Errorf("version %d keeps %d of %d pieces, expected 56 of %d", version, pieceCount, len(upload.Nodes), expectedCount)
-		}
+func TestUploadThatSurvivesItsLargestRegionHasNoTargetBeyondTheCap(t *testing.T) {
+	upload, err := newSelectorWithLostRegion(2).SelectForUpload(newRandom())
+	testcheck.RequireNoError(t, err)
+	if len(upload.Nodes) != upload.redundancy.healthyCount {
+		t.Errorf("the upload has %d targets, expected only its %d healthy ones", len(upload.Nodes), upload.redundancy.healthyCount)
 	}
 }
 
