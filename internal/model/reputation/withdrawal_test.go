@@ -1,6 +1,11 @@
 package reputation
 
-import "testing"
+import (
+	"errors"
+	"testing"
+
+	"github.com/nimbara/nimbara/internal/base/testcheck"
+)
 
 const timeoutCount = 11
 
@@ -65,4 +70,30 @@ func TestRecheckOfUnansweredTimeoutsAfterWithdrawals(t *testing.T) {
 			t.Errorf("status is %d (%s), expected %d", node.Status, node.StatusReason, expectedStatus)
 		}
 	}
+}
+
+func TestRecheckCountsWithdrawnFailuresAsPasses(t *testing.T) {
+	const unansweredCount = 3
+	node := &testNode{pieceCount: 800}
+	node.answerTimeouts(func(index int) Outcome {
+		if index < unansweredCount {
+			return OutcomeUnanswered
+		}
+		return OutcomePassed
+	})
+	node.now = node.now.Add(policy.DisqualifyDelay)
+	intact := node.ListDueRechecks(policy, node.now)[0]
+	node.RecordRepeat(policy, intact.ID, node.newAttempt(OutcomePassed))
+	for range recheckAttemptLimit {
+		for _, challenge := range node.ListDueRechecks(policy, node.now) {
+			node.RecordRepeat(policy, challenge.ID, node.newAttempt(OutcomeInvalidProof))
+		}
+	}
+	bug := testcheck.KnownBug{Name: "closure-1", Symptom: errors.New("the node is disqualified after 9 of 11 proofs")}
+	testcheck.ExpectFailure(t, bug, func() error {
+		if node.Status == StatusDisqualified {
+			return bug.Symptom
+		}
+		return nil
+	})
 }
