@@ -52,6 +52,10 @@ under two names.
 `version2/scenarios` come from the end-to-end tests of 7556186, run with the same patch: the longest log of each cluster, without the
 entries that a restarted coordinator applied again.
 
+## Version 3
+
+`version3.txt` was generated in the same way from ad2f78fe, and `record.sh 3` recorded its cluster, backup and log.
+
 ## For the next version
 
-Add `version3.txt` with the same three kinds of line, list it in `releasedSchemas`, raise `feature.Latest`, and record a new log.
+Add `version4.txt` with the same three kinds of line, list it in `releasedSchemas`, raise `feature.Latest`, and record a new log.

@@ -14,6 +14,7 @@ import (
 var releaseCommits = map[uint32]string{
 	feature.Version1: "a29922203358de88d596c34237d1b5d9c46741c5",
 	feature.Version2: "7556186ce9f1f27e1f448b7db23996c810ace0b7",
+	feature.Version3: "ad2f78fefe5a37de05db094456a4dbea5d018f59",
 }
 
 // runForEachRelease runs test in parallel for each released feature version.

@@ -78,6 +78,7 @@ func TestReleasedLogsProduceTheRecordedStates(t *testing.T) {
 		"version1/mixed-cluster-log": 5,
 		"version2/log":               3,
 		"version2/scenarios/*":       80,
+		"version3/log":               3,
 	} {
 		paths, err := filepath.Glob("testdata/" + pattern + ".jsonl.gz")
 		testcheck.RequireNoError(t, err)

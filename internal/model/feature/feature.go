@@ -7,8 +7,10 @@ const (
 	Version1 uint32 = 1
 	// Version2 is the version of the release at commit 7556186.
 	Version2 uint32 = 2
-	// Version3 has the changes that CHANGELOG.md lists since that release.
+	// Version3 is the version of the release at commit ad2f78fe.
 	Version3 uint32 = 3
+	// Version4 has the changes that CHANGELOG.md lists since that release.
+	Version4 uint32 = 4
 	// Latest is the highest version that this program can apply.
-	Latest = Version3
+	Latest = Version4
 )

@@ -16,11 +16,17 @@ var (
 	version1Schema string
 	//go:embed version2.txt
 	version2Schema string
+	//go:embed version3.txt
+	version3Schema string
 )
 
 // releasedSchemas has one element for each version below Latest, in ascending order.
 // A field, enum value or setting that none of them lists belongs to Latest.
-var releasedSchemas = []schema{parseSchema(Version1, version1Schema), parseSchema(Version2, version2Schema)}
+var releasedSchemas = []schema{
+	parseSchema(Version1, version1Schema),
+	parseSchema(Version2, version2Schema),
+	parseSchema(Version3, version3Schema),
+}
 
 // schema lists what the commands of one version can contain.
 type schema struct {

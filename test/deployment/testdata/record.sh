@@ -4,7 +4,7 @@
 # The keys in the archive protect nothing.
 set -euo pipefail
 version="$1"
-commits=([1]=a299222 [2]=7556186)
+commits=([1]=a299222 [2]=7556186 [3]=ad2f78fe)
 testdata="$(realpath "$(dirname "$0")")"
 output="$testdata/version$version"
 host="127.163.0.$version"
@@ -15,6 +15,7 @@ mkdir "$work/source" "$work/site" "$work/logs"
 git archive "${commits[version]}" | tar -x -C "$work/source"
 cd "$work/source"
 sed "s|internal/kv|$(find internal -type d -name kv)|" "$testdata/record.patch" | patch -p1
+sed -i '/return g.stateMachine.Apply(/i defer g.recordEntry(transaction, state, command)' internal/replication/apply.go
 go build -o "$work/bin/" ./cmd/...
 export PATH="$work/bin:$PATH" NIMBARA_CONFIG=cluster/admin/nimbara.toml
 cd "$work/site"
