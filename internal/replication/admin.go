@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/nimbara/nimbara/internal/model/clustertime"
+	"github.com/nimbara/nimbara/internal/model/feature"
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/model/rpcerror"
 	"github.com/nimbara/nimbara/internal/replication/consensus"
@@ -36,13 +37,16 @@ func (s adminServer) GetReplicationStatus(
 		Problems:            fitness.Problems,
 		DisconnectedMembers: h.node.ListDisconnectedMembers(),
 		HighestEpoch:        h.node.GetHighestEpoch(),
+		Zones:               h.node.ListZones(),
 		Membership:          &pb.Membership{Version: membership.GetVersion(), ReplicaCount: membership.GetReplicaCount()},
 	}
 	for _, member := range h.listMembers() {
+		replicated := consensus.FindMember(membership, member.Name)
 		status.Membership.Members = append(status.Membership.Members, &pb.Member{
 			Name:      member.Name,
 			Address:   member.Address,
-			IsLeaving: consensus.FindMember(membership, member.Name).GetIsLeaving(),
+			IsLeaving: replicated.GetIsLeaving(),
+			Zone:      replicated.GetZone(),
 		})
 	}
 	for id := range ids.GroupID(len(h.groups)) {
@@ -67,19 +71,53 @@ func convertChange(request *pb.ChangeMembershipRequest) (consensus.MembershipCha
 		)
 	case *pb.ChangeMembershipRequest_ReplicaCount:
 		return consensus.SetReplicaCount(int(change.ReplicaCount)), nil
+	case *pb.ChangeMembershipRequest_SetZones_:
+		return func(*pb.Membership) error { return nil }, nil // appendZoneChange has its effect.
 	default:
 		return nil, errors.New("the request has no change")
 	}
+}
+
+// appendZoneChange returns change, followed by the assignment of the zones that request states.
+func (h *Host) appendZoneChange(
+	change consensus.MembershipChange, request *pb.ChangeMembershipRequest,
+) (consensus.MembershipChange, error) {
+	zones := request.GetSetZones().GetZones()
+	if zone := cmp.Or(request.GetAdd().GetZone(), request.GetReplace().GetZone()); zone != "" {
+		zones = map[string]string{getAddedName(request): zone}
+	}
+	// A host without the control state does not lead, and redirects the request.
+	state := h.groups[ids.ControlGroup].appliedState.Load()
+	if version := state.GetFeatureVersion(); len(zones) > 0 && state.GetMembership() != nil && version < feature.Version4 {
+		return nil, fmt.Errorf("the cluster has feature version %d, and zones need %d; upgrade every coordinator first",
+			version, feature.Version4)
+	}
+	return func(membership *pb.Membership) error {
+		if err := change(membership); err != nil {
+			return err
+		}
+		return consensus.SetZones(zones)(membership)
+	}, checkZoneNames(zones)
+}
+
+func getAddedName(request *pb.ChangeMembershipRequest) string {
+	return cmp.Or(request.GetAdd().GetName(), request.GetReplace().GetNewName())
 }
 
 func (s adminServer) ChangeMembership(
 	ctx context.Context, request *pb.ChangeMembershipRequest,
 ) (*pb.ChangeMembershipResponse, error) {
 	change, err := convertChange(request)
+	if err == nil {
+		change, err = s.host.appendZoneChange(change, request)
+	}
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", rpcerror.ErrInvalidArgument, err)
 	}
-	addedName := cmp.Or(request.GetAdd().GetName(), request.GetReplace().GetNewName())
+	if !request.AllowZoneDependency {
+		change = consensus.PreserveZoneSurvival(change)
+	}
+	addedName := getAddedName(request)
 	if isRevoked := s.host.config.IsRevoked; isRevoked != nil && isRevoked(addedName) {
 		return nil, fmt.Errorf("%w: the certificate of coordinator %q is revoked; use another name",
 			rpcerror.ErrInvalidArgument, addedName)

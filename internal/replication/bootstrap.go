@@ -11,7 +11,6 @@ import (
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/replication/consensus"
 	"github.com/nimbara/nimbara/internal/replication/storage"
-	pb "github.com/nimbara/nimbara/proto/replicationpb"
 )
 
 // bootstrapCacheSize is small because bootstrapping mostly writes.
@@ -44,14 +43,14 @@ func foundCluster(
 	}
 	defer func() { err = errors.Join(err, disk.close()) }()
 
-	var members []*pb.Member
-	for _, member := range config.Members {
-		members = append(members, &pb.Member{Name: member.Name, Address: member.Address})
-	}
-	membership := consensus.NewMembership(members, config.ShardCount+1, config.ReplicaCount)
+	membership := consensus.NewMembership(config.listFounders().Members, config.ShardCount+1, config.ReplicaCount)
 	// Founders with different configurations get different IDs and refuse each other.
-	digest := sha256.Sum256(fmt.Appendf(nil, "%q %d %d %d %d",
-		config.Members, config.ShardCount, config.ReplicaCount, config.StartTime, config.FeatureVersion))
+	description := fmt.Appendf(nil, "%q %d %d %d %d",
+		config.Members, config.ShardCount, config.ReplicaCount, config.StartTime, config.FeatureVersion)
+	if len(config.Zones) > 0 {
+		description = fmt.Appendf(description, " %q", config.Zones)
+	}
+	digest := sha256.Sum256(description)
 	clusterID := binary.BigEndian.Uint64(digest[:]) | 1
 	var replicas []storage.Replacement
 	for id := range ids.GroupID(config.ShardCount + 1) {

@@ -53,7 +53,9 @@ type Member struct {
 // BootstrapConfig describes a new cluster. Every founding member's directory must
 // be bootstrapped with identical values.
 type BootstrapConfig struct {
-	Members    []Member
+	Members []Member
+	// Zones is keyed by member name. It is empty, or has every member.
+	Zones      map[string]string
 	ShardCount int
 	// ReplicaCount is the number of voters per group. A cluster with fewer members
 	// has one voter per member.
@@ -106,7 +108,7 @@ func (config BootstrapConfig) validate() error {
 	if config.ReplicaCount < 1 {
 		return fmt.Errorf("replica count is %d, expected at least 1", config.ReplicaCount)
 	}
-	return errors.Join(checkShardCount(config.ShardCount), checkMembers(config.Members))
+	return errors.Join(checkShardCount(config.ShardCount), checkMembers(config.Members), config.CheckZones())
 }
 
 func checkShardCount(shardCount int) error {

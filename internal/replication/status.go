@@ -30,6 +30,7 @@ type Status struct {
 	Groups    []GroupStatus           `json:"groups"`
 	Fitness   consensus.FitnessStatus `json:"fitness"`
 	DiskSpace DiskSpace               `json:"disk_space"`
+	Zones     []*pb.ZoneStatus        `json:"zones"`
 }
 
 // MemberStatus is the state of one coordinator.
@@ -74,7 +75,7 @@ var replicaStates = map[pb.ReplicaState]ReplicaState{
 func (h *Host) GetStatus() Status {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	status := Status{Name: h.config.Name, Fitness: h.getFitnessStatus(), DiskSpace: h.diskSpace}
+	status := Status{Name: h.config.Name, Fitness: h.getFitnessStatus(), DiskSpace: h.diskSpace, Zones: h.node.ListZones()}
 	for _, member := range h.listMembers() {
 		status.Members = append(status.Members, MemberStatus{
 			Member: member, IsReachable: h.node.IsReachable(member.Name),

@@ -71,7 +71,9 @@ type ReplicationStatus struct {
 	// The members with which the coordinator exchanges no messages, in one direction or both.
 	DisconnectedMembers []string `protobuf:"bytes,7,rep,name=disconnected_members,json=disconnectedMembers,proto3" json:"disconnected_members,omitempty"`
 	// The highest epoch of any history or override that the coordinator knows of.
-	HighestEpoch  uint64 `protobuf:"varint,8,opt,name=highest_epoch,json=highestEpoch,proto3" json:"highest_epoch,omitempty"`
+	HighestEpoch uint64 `protobuf:"varint,8,opt,name=highest_epoch,json=highestEpoch,proto3" json:"highest_epoch,omitempty"`
+	// Ordered by name. Empty while the members are unknown.
+	Zones         []*ZoneStatus `protobuf:"bytes,9,rep,name=zones,proto3" json:"zones,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -162,6 +164,75 @@ func (x *ReplicationStatus) GetHighestEpoch() uint64 {
 	return 0
 }
 
+func (x *ReplicationStatus) GetZones() []*ZoneStatus {
+	if x != nil {
+		return x.Zones
+	}
+	return nil
+}
+
+type ZoneStatus struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Empty for the members without a zone.
+	Name    string   `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Members []string `protobuf:"bytes,2,rep,name=members,proto3" json:"members,omitempty"`
+	// The groups whose active voters in the other zones are no quorum.
+	DependentGroupCount uint32 `protobuf:"varint,3,opt,name=dependent_group_count,json=dependentGroupCount,proto3" json:"dependent_group_count,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
+}
+
+func (x *ZoneStatus) Reset() {
+	*x = ZoneStatus{}
+	mi := &file_replicationpb_admin_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ZoneStatus) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ZoneStatus) ProtoMessage() {}
+
+func (x *ZoneStatus) ProtoReflect() protoreflect.Message {
+	mi := &file_replicationpb_admin_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ZoneStatus.ProtoReflect.Descriptor instead.
+func (*ZoneStatus) Descriptor() ([]byte, []int) {
+	return file_replicationpb_admin_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *ZoneStatus) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *ZoneStatus) GetMembers() []string {
+	if x != nil {
+		return x.Members
+	}
+	return nil
+}
+
+func (x *ZoneStatus) GetDependentGroupCount() uint32 {
+	if x != nil {
+		return x.DependentGroupCount
+	}
+	return 0
+}
+
 type GroupStatus struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Empty if no leader is known.
@@ -190,7 +261,7 @@ type GroupStatus struct {
 
 func (x *GroupStatus) Reset() {
 	*x = GroupStatus{}
-	mi := &file_replicationpb_admin_proto_msgTypes[2]
+	mi := &file_replicationpb_admin_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -202,7 +273,7 @@ func (x *GroupStatus) String() string {
 func (*GroupStatus) ProtoMessage() {}
 
 func (x *GroupStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_replicationpb_admin_proto_msgTypes[2]
+	mi := &file_replicationpb_admin_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -215,7 +286,7 @@ func (x *GroupStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupStatus.ProtoReflect.Descriptor instead.
 func (*GroupStatus) Descriptor() ([]byte, []int) {
-	return file_replicationpb_admin_proto_rawDescGZIP(), []int{2}
+	return file_replicationpb_admin_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *GroupStatus) GetLeader() string {
@@ -317,14 +388,17 @@ type ChangeMembershipRequest struct {
 	//	*ChangeMembershipRequest_Remove_
 	//	*ChangeMembershipRequest_Replace_
 	//	*ChangeMembershipRequest_ReplicaCount
-	Change        isChangeMembershipRequest_Change `protobuf_oneof:"change"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	//	*ChangeMembershipRequest_SetZones_
+	Change isChangeMembershipRequest_Change `protobuf_oneof:"change"`
+	// Accepts a change after which the cluster no longer survives the loss of every zone.
+	AllowZoneDependency bool `protobuf:"varint,6,opt,name=allow_zone_dependency,json=allowZoneDependency,proto3" json:"allow_zone_dependency,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *ChangeMembershipRequest) Reset() {
 	*x = ChangeMembershipRequest{}
-	mi := &file_replicationpb_admin_proto_msgTypes[3]
+	mi := &file_replicationpb_admin_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -336,7 +410,7 @@ func (x *ChangeMembershipRequest) String() string {
 func (*ChangeMembershipRequest) ProtoMessage() {}
 
 func (x *ChangeMembershipRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_replicationpb_admin_proto_msgTypes[3]
+	mi := &file_replicationpb_admin_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -349,7 +423,7 @@ func (x *ChangeMembershipRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeMembershipRequest.ProtoReflect.Descriptor instead.
 func (*ChangeMembershipRequest) Descriptor() ([]byte, []int) {
-	return file_replicationpb_admin_proto_rawDescGZIP(), []int{3}
+	return file_replicationpb_admin_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ChangeMembershipRequest) GetChange() isChangeMembershipRequest_Change {
@@ -395,6 +469,22 @@ func (x *ChangeMembershipRequest) GetReplicaCount() uint32 {
 	return 0
 }
 
+func (x *ChangeMembershipRequest) GetSetZones() *ChangeMembershipRequest_SetZones {
+	if x != nil {
+		if x, ok := x.Change.(*ChangeMembershipRequest_SetZones_); ok {
+			return x.SetZones
+		}
+	}
+	return nil
+}
+
+func (x *ChangeMembershipRequest) GetAllowZoneDependency() bool {
+	if x != nil {
+		return x.AllowZoneDependency
+	}
+	return false
+}
+
 type isChangeMembershipRequest_Change interface {
 	isChangeMembershipRequest_Change()
 }
@@ -415,6 +505,10 @@ type ChangeMembershipRequest_ReplicaCount struct {
 	ReplicaCount uint32 `protobuf:"varint,4,opt,name=replica_count,json=replicaCount,proto3,oneof"`
 }
 
+type ChangeMembershipRequest_SetZones_ struct {
+	SetZones *ChangeMembershipRequest_SetZones `protobuf:"bytes,5,opt,name=set_zones,json=setZones,proto3,oneof"`
+}
+
 func (*ChangeMembershipRequest_Add_) isChangeMembershipRequest_Change() {}
 
 func (*ChangeMembershipRequest_Remove_) isChangeMembershipRequest_Change() {}
@@ -422,6 +516,8 @@ func (*ChangeMembershipRequest_Remove_) isChangeMembershipRequest_Change() {}
 func (*ChangeMembershipRequest_Replace_) isChangeMembershipRequest_Change() {}
 
 func (*ChangeMembershipRequest_ReplicaCount) isChangeMembershipRequest_Change() {}
+
+func (*ChangeMembershipRequest_SetZones_) isChangeMembershipRequest_Change() {}
 
 type ChangeMembershipResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -433,7 +529,7 @@ type ChangeMembershipResponse struct {
 
 func (x *ChangeMembershipResponse) Reset() {
 	*x = ChangeMembershipResponse{}
-	mi := &file_replicationpb_admin_proto_msgTypes[4]
+	mi := &file_replicationpb_admin_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -445,7 +541,7 @@ func (x *ChangeMembershipResponse) String() string {
 func (*ChangeMembershipResponse) ProtoMessage() {}
 
 func (x *ChangeMembershipResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_replicationpb_admin_proto_msgTypes[4]
+	mi := &file_replicationpb_admin_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -458,7 +554,7 @@ func (x *ChangeMembershipResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeMembershipResponse.ProtoReflect.Descriptor instead.
 func (*ChangeMembershipResponse) Descriptor() ([]byte, []int) {
-	return file_replicationpb_admin_proto_rawDescGZIP(), []int{4}
+	return file_replicationpb_admin_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ChangeMembershipResponse) GetVersion() uint64 {
@@ -483,7 +579,7 @@ type OverrideRecoveryRequest struct {
 
 func (x *OverrideRecoveryRequest) Reset() {
 	*x = OverrideRecoveryRequest{}
-	mi := &file_replicationpb_admin_proto_msgTypes[5]
+	mi := &file_replicationpb_admin_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -495,7 +591,7 @@ func (x *OverrideRecoveryRequest) String() string {
 func (*OverrideRecoveryRequest) ProtoMessage() {}
 
 func (x *OverrideRecoveryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_replicationpb_admin_proto_msgTypes[5]
+	mi := &file_replicationpb_admin_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -508,7 +604,7 @@ func (x *OverrideRecoveryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OverrideRecoveryRequest.ProtoReflect.Descriptor instead.
 func (*OverrideRecoveryRequest) Descriptor() ([]byte, []int) {
-	return file_replicationpb_admin_proto_rawDescGZIP(), []int{5}
+	return file_replicationpb_admin_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *OverrideRecoveryRequest) GetExcludedMembers() []string {
@@ -542,7 +638,7 @@ type OverrideRecoveryResponse struct {
 
 func (x *OverrideRecoveryResponse) Reset() {
 	*x = OverrideRecoveryResponse{}
-	mi := &file_replicationpb_admin_proto_msgTypes[6]
+	mi := &file_replicationpb_admin_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -554,7 +650,7 @@ func (x *OverrideRecoveryResponse) String() string {
 func (*OverrideRecoveryResponse) ProtoMessage() {}
 
 func (x *OverrideRecoveryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_replicationpb_admin_proto_msgTypes[6]
+	mi := &file_replicationpb_admin_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -567,7 +663,7 @@ func (x *OverrideRecoveryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OverrideRecoveryResponse.ProtoReflect.Descriptor instead.
 func (*OverrideRecoveryResponse) Descriptor() ([]byte, []int) {
-	return file_replicationpb_admin_proto_rawDescGZIP(), []int{6}
+	return file_replicationpb_admin_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *OverrideRecoveryResponse) GetGroups() []uint32 {
@@ -586,7 +682,7 @@ type DumpGroupRequest struct {
 
 func (x *DumpGroupRequest) Reset() {
 	*x = DumpGroupRequest{}
-	mi := &file_replicationpb_admin_proto_msgTypes[7]
+	mi := &file_replicationpb_admin_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -598,7 +694,7 @@ func (x *DumpGroupRequest) String() string {
 func (*DumpGroupRequest) ProtoMessage() {}
 
 func (x *DumpGroupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_replicationpb_admin_proto_msgTypes[7]
+	mi := &file_replicationpb_admin_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -611,7 +707,7 @@ func (x *DumpGroupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DumpGroupRequest.ProtoReflect.Descriptor instead.
 func (*DumpGroupRequest) Descriptor() ([]byte, []int) {
-	return file_replicationpb_admin_proto_rawDescGZIP(), []int{7}
+	return file_replicationpb_admin_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *DumpGroupRequest) GetGroup() uint32 {
@@ -630,7 +726,7 @@ type DumpChunk struct {
 
 func (x *DumpChunk) Reset() {
 	*x = DumpChunk{}
-	mi := &file_replicationpb_admin_proto_msgTypes[8]
+	mi := &file_replicationpb_admin_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -642,7 +738,7 @@ func (x *DumpChunk) String() string {
 func (*DumpChunk) ProtoMessage() {}
 
 func (x *DumpChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_replicationpb_admin_proto_msgTypes[8]
+	mi := &file_replicationpb_admin_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -655,7 +751,7 @@ func (x *DumpChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DumpChunk.ProtoReflect.Descriptor instead.
 func (*DumpChunk) Descriptor() ([]byte, []int) {
-	return file_replicationpb_admin_proto_rawDescGZIP(), []int{8}
+	return file_replicationpb_admin_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *DumpChunk) GetData() []byte {
@@ -682,7 +778,7 @@ type SnapshotStep struct {
 
 func (x *SnapshotStep) Reset() {
 	*x = SnapshotStep{}
-	mi := &file_replicationpb_admin_proto_msgTypes[9]
+	mi := &file_replicationpb_admin_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -694,7 +790,7 @@ func (x *SnapshotStep) String() string {
 func (*SnapshotStep) ProtoMessage() {}
 
 func (x *SnapshotStep) ProtoReflect() protoreflect.Message {
-	mi := &file_replicationpb_admin_proto_msgTypes[9]
+	mi := &file_replicationpb_admin_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -707,7 +803,7 @@ func (x *SnapshotStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotStep.ProtoReflect.Descriptor instead.
 func (*SnapshotStep) Descriptor() ([]byte, []int) {
-	return file_replicationpb_admin_proto_rawDescGZIP(), []int{9}
+	return file_replicationpb_admin_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *SnapshotStep) GetStep() isSnapshotStep_Step {
@@ -789,13 +885,14 @@ type ChangeMembershipRequest_Add struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	Address       string                 `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
+	Zone          string                 `protobuf:"bytes,3,opt,name=zone,proto3" json:"zone,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ChangeMembershipRequest_Add) Reset() {
 	*x = ChangeMembershipRequest_Add{}
-	mi := &file_replicationpb_admin_proto_msgTypes[10]
+	mi := &file_replicationpb_admin_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -807,7 +904,7 @@ func (x *ChangeMembershipRequest_Add) String() string {
 func (*ChangeMembershipRequest_Add) ProtoMessage() {}
 
 func (x *ChangeMembershipRequest_Add) ProtoReflect() protoreflect.Message {
-	mi := &file_replicationpb_admin_proto_msgTypes[10]
+	mi := &file_replicationpb_admin_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -820,7 +917,7 @@ func (x *ChangeMembershipRequest_Add) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeMembershipRequest_Add.ProtoReflect.Descriptor instead.
 func (*ChangeMembershipRequest_Add) Descriptor() ([]byte, []int) {
-	return file_replicationpb_admin_proto_rawDescGZIP(), []int{3, 0}
+	return file_replicationpb_admin_proto_rawDescGZIP(), []int{4, 0}
 }
 
 func (x *ChangeMembershipRequest_Add) GetName() string {
@@ -837,6 +934,13 @@ func (x *ChangeMembershipRequest_Add) GetAddress() string {
 	return ""
 }
 
+func (x *ChangeMembershipRequest_Add) GetZone() string {
+	if x != nil {
+		return x.Zone
+	}
+	return ""
+}
+
 type ChangeMembershipRequest_Remove struct {
 	state              protoimpl.MessageState `protogen:"open.v1"`
 	Name               string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -847,7 +951,7 @@ type ChangeMembershipRequest_Remove struct {
 
 func (x *ChangeMembershipRequest_Remove) Reset() {
 	*x = ChangeMembershipRequest_Remove{}
-	mi := &file_replicationpb_admin_proto_msgTypes[11]
+	mi := &file_replicationpb_admin_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -859,7 +963,7 @@ func (x *ChangeMembershipRequest_Remove) String() string {
 func (*ChangeMembershipRequest_Remove) ProtoMessage() {}
 
 func (x *ChangeMembershipRequest_Remove) ProtoReflect() protoreflect.Message {
-	mi := &file_replicationpb_admin_proto_msgTypes[11]
+	mi := &file_replicationpb_admin_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -872,7 +976,7 @@ func (x *ChangeMembershipRequest_Remove) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeMembershipRequest_Remove.ProtoReflect.Descriptor instead.
 func (*ChangeMembershipRequest_Remove) Descriptor() ([]byte, []int) {
-	return file_replicationpb_admin_proto_rawDescGZIP(), []int{3, 1}
+	return file_replicationpb_admin_proto_rawDescGZIP(), []int{4, 1}
 }
 
 func (x *ChangeMembershipRequest_Remove) GetName() string {
@@ -890,17 +994,19 @@ func (x *ChangeMembershipRequest_Remove) GetAllowFewerReplicas() bool {
 }
 
 type ChangeMembershipRequest_Replace struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	OldName       string                 `protobuf:"bytes,1,opt,name=old_name,json=oldName,proto3" json:"old_name,omitempty"`
-	NewName       string                 `protobuf:"bytes,2,opt,name=new_name,json=newName,proto3" json:"new_name,omitempty"`
-	Address       string                 `protobuf:"bytes,3,opt,name=address,proto3" json:"address,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	OldName string                 `protobuf:"bytes,1,opt,name=old_name,json=oldName,proto3" json:"old_name,omitempty"`
+	NewName string                 `protobuf:"bytes,2,opt,name=new_name,json=newName,proto3" json:"new_name,omitempty"`
+	Address string                 `protobuf:"bytes,3,opt,name=address,proto3" json:"address,omitempty"`
+	// Empty selects the zone of old_name.
+	Zone          string `protobuf:"bytes,4,opt,name=zone,proto3" json:"zone,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ChangeMembershipRequest_Replace) Reset() {
 	*x = ChangeMembershipRequest_Replace{}
-	mi := &file_replicationpb_admin_proto_msgTypes[12]
+	mi := &file_replicationpb_admin_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -912,7 +1018,7 @@ func (x *ChangeMembershipRequest_Replace) String() string {
 func (*ChangeMembershipRequest_Replace) ProtoMessage() {}
 
 func (x *ChangeMembershipRequest_Replace) ProtoReflect() protoreflect.Message {
-	mi := &file_replicationpb_admin_proto_msgTypes[12]
+	mi := &file_replicationpb_admin_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -925,7 +1031,7 @@ func (x *ChangeMembershipRequest_Replace) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeMembershipRequest_Replace.ProtoReflect.Descriptor instead.
 func (*ChangeMembershipRequest_Replace) Descriptor() ([]byte, []int) {
-	return file_replicationpb_admin_proto_rawDescGZIP(), []int{3, 2}
+	return file_replicationpb_admin_proto_rawDescGZIP(), []int{4, 2}
 }
 
 func (x *ChangeMembershipRequest_Replace) GetOldName() string {
@@ -949,6 +1055,58 @@ func (x *ChangeMembershipRequest_Replace) GetAddress() string {
 	return ""
 }
 
+func (x *ChangeMembershipRequest_Replace) GetZone() string {
+	if x != nil {
+		return x.Zone
+	}
+	return ""
+}
+
+type ChangeMembershipRequest_SetZones struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Keyed by member name. An empty value removes the member's zone.
+	Zones         map[string]string `protobuf:"bytes,1,rep,name=zones,proto3" json:"zones,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ChangeMembershipRequest_SetZones) Reset() {
+	*x = ChangeMembershipRequest_SetZones{}
+	mi := &file_replicationpb_admin_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ChangeMembershipRequest_SetZones) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ChangeMembershipRequest_SetZones) ProtoMessage() {}
+
+func (x *ChangeMembershipRequest_SetZones) ProtoReflect() protoreflect.Message {
+	mi := &file_replicationpb_admin_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ChangeMembershipRequest_SetZones.ProtoReflect.Descriptor instead.
+func (*ChangeMembershipRequest_SetZones) Descriptor() ([]byte, []int) {
+	return file_replicationpb_admin_proto_rawDescGZIP(), []int{4, 3}
+}
+
+func (x *ChangeMembershipRequest_SetZones) GetZones() map[string]string {
+	if x != nil {
+		return x.Zones
+	}
+	return nil
+}
+
 type SnapshotStep_Select struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Groups        []uint32               `protobuf:"varint,1,rep,packed,name=groups,proto3" json:"groups,omitempty"`
@@ -958,7 +1116,7 @@ type SnapshotStep_Select struct {
 
 func (x *SnapshotStep_Select) Reset() {
 	*x = SnapshotStep_Select{}
-	mi := &file_replicationpb_admin_proto_msgTypes[13]
+	mi := &file_replicationpb_admin_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -970,7 +1128,7 @@ func (x *SnapshotStep_Select) String() string {
 func (*SnapshotStep_Select) ProtoMessage() {}
 
 func (x *SnapshotStep_Select) ProtoReflect() protoreflect.Message {
-	mi := &file_replicationpb_admin_proto_msgTypes[13]
+	mi := &file_replicationpb_admin_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -983,7 +1141,7 @@ func (x *SnapshotStep_Select) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotStep_Select.ProtoReflect.Descriptor instead.
 func (*SnapshotStep_Select) Descriptor() ([]byte, []int) {
-	return file_replicationpb_admin_proto_rawDescGZIP(), []int{9, 0}
+	return file_replicationpb_admin_proto_rawDescGZIP(), []int{10, 0}
 }
 
 func (x *SnapshotStep_Select) GetGroups() []uint32 {
@@ -1003,7 +1161,7 @@ type SnapshotStep_Pause struct {
 
 func (x *SnapshotStep_Pause) Reset() {
 	*x = SnapshotStep_Pause{}
-	mi := &file_replicationpb_admin_proto_msgTypes[14]
+	mi := &file_replicationpb_admin_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1015,7 +1173,7 @@ func (x *SnapshotStep_Pause) String() string {
 func (*SnapshotStep_Pause) ProtoMessage() {}
 
 func (x *SnapshotStep_Pause) ProtoReflect() protoreflect.Message {
-	mi := &file_replicationpb_admin_proto_msgTypes[14]
+	mi := &file_replicationpb_admin_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1028,7 +1186,7 @@ func (x *SnapshotStep_Pause) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotStep_Pause.ProtoReflect.Descriptor instead.
 func (*SnapshotStep_Pause) Descriptor() ([]byte, []int) {
-	return file_replicationpb_admin_proto_rawDescGZIP(), []int{9, 1}
+	return file_replicationpb_admin_proto_rawDescGZIP(), []int{10, 1}
 }
 
 func (x *SnapshotStep_Pause) GetTimeoutNanos() int64 {
@@ -1046,7 +1204,7 @@ type SnapshotStep_Resume struct {
 
 func (x *SnapshotStep_Resume) Reset() {
 	*x = SnapshotStep_Resume{}
-	mi := &file_replicationpb_admin_proto_msgTypes[15]
+	mi := &file_replicationpb_admin_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1058,7 +1216,7 @@ func (x *SnapshotStep_Resume) String() string {
 func (*SnapshotStep_Resume) ProtoMessage() {}
 
 func (x *SnapshotStep_Resume) ProtoReflect() protoreflect.Message {
-	mi := &file_replicationpb_admin_proto_msgTypes[15]
+	mi := &file_replicationpb_admin_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1071,7 +1229,7 @@ func (x *SnapshotStep_Resume) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotStep_Resume.ProtoReflect.Descriptor instead.
 func (*SnapshotStep_Resume) Descriptor() ([]byte, []int) {
-	return file_replicationpb_admin_proto_rawDescGZIP(), []int{9, 2}
+	return file_replicationpb_admin_proto_rawDescGZIP(), []int{10, 2}
 }
 
 var File_replicationpb_admin_proto protoreflect.FileDescriptor
@@ -1079,7 +1237,7 @@ var File_replicationpb_admin_proto protoreflect.FileDescriptor
 const file_replicationpb_admin_proto_rawDesc = "" +
 	"\n" +
 	"\x19replicationpb/admin.proto\x12\x16nimbara.replication.v1\x1a\x1breplicationpb/fitness.proto\x1a\x1freplicationpb/replication.proto\"\x1d\n" +
-	"\x1bGetReplicationStatusRequest\"\xa6\x03\n" +
+	"\x1bGetReplicationStatusRequest\"\xe0\x03\n" +
 	"\x11ReplicationStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12B\n" +
 	"\n" +
@@ -1090,7 +1248,13 @@ const file_replicationpb_admin_proto_rawDesc = "" +
 	"\afitness\x18\x05 \x01(\x0e2$.nimbara.replication.v1.FitnessStateR\afitness\x12;\n" +
 	"\bproblems\x18\x06 \x03(\v2\x1f.nimbara.replication.v1.ProblemR\bproblems\x121\n" +
 	"\x14disconnected_members\x18\a \x03(\tR\x13disconnectedMembers\x12#\n" +
-	"\rhighest_epoch\x18\b \x01(\x04R\fhighestEpoch\"\xca\x03\n" +
+	"\rhighest_epoch\x18\b \x01(\x04R\fhighestEpoch\x128\n" +
+	"\x05zones\x18\t \x03(\v2\".nimbara.replication.v1.ZoneStatusR\x05zones\"n\n" +
+	"\n" +
+	"ZoneStatus\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
+	"\amembers\x18\x02 \x03(\tR\amembers\x122\n" +
+	"\x15dependent_group_count\x18\x03 \x01(\rR\x13dependentGroupCount\"\xca\x03\n" +
 	"\vGroupStatus\x12\x16\n" +
 	"\x06leader\x18\x01 \x01(\tR\x06leader\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12:\n" +
@@ -1108,22 +1272,32 @@ const file_replicationpb_admin_proto_rawDesc = "" +
 	" \x01(\bR\tisSettled\x12'\n" +
 	"\x0flagging_members\x18\v \x03(\tR\x0elaggingMembers\x12'\n" +
 	"\x0ffeature_version\x18\f \x01(\rR\x0efeatureVersion\x12!\n" +
-	"\fapplied_time\x18\x14 \x01(\x03R\vappliedTime\"\x9a\x04\n" +
+	"\fapplied_time\x18\x14 \x01(\x03R\vappliedTime\"\xf1\x06\n" +
 	"\x17ChangeMembershipRequest\x12G\n" +
 	"\x03add\x18\x01 \x01(\v23.nimbara.replication.v1.ChangeMembershipRequest.AddH\x00R\x03add\x12P\n" +
 	"\x06remove\x18\x02 \x01(\v26.nimbara.replication.v1.ChangeMembershipRequest.RemoveH\x00R\x06remove\x12S\n" +
 	"\areplace\x18\x03 \x01(\v27.nimbara.replication.v1.ChangeMembershipRequest.ReplaceH\x00R\areplace\x12%\n" +
-	"\rreplica_count\x18\x04 \x01(\rH\x00R\freplicaCount\x1a3\n" +
+	"\rreplica_count\x18\x04 \x01(\rH\x00R\freplicaCount\x12W\n" +
+	"\tset_zones\x18\x05 \x01(\v28.nimbara.replication.v1.ChangeMembershipRequest.SetZonesH\x00R\bsetZones\x122\n" +
+	"\x15allow_zone_dependency\x18\x06 \x01(\bR\x13allowZoneDependency\x1aG\n" +
 	"\x03Add\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
-	"\aaddress\x18\x02 \x01(\tR\aaddress\x1aN\n" +
+	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x12\n" +
+	"\x04zone\x18\x03 \x01(\tR\x04zone\x1aN\n" +
 	"\x06Remove\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x120\n" +
-	"\x14allow_fewer_replicas\x18\x02 \x01(\bR\x12allowFewerReplicas\x1aY\n" +
+	"\x14allow_fewer_replicas\x18\x02 \x01(\bR\x12allowFewerReplicas\x1am\n" +
 	"\aReplace\x12\x19\n" +
 	"\bold_name\x18\x01 \x01(\tR\aoldName\x12\x19\n" +
 	"\bnew_name\x18\x02 \x01(\tR\anewName\x12\x18\n" +
-	"\aaddress\x18\x03 \x01(\tR\aaddressB\b\n" +
+	"\aaddress\x18\x03 \x01(\tR\aaddress\x12\x12\n" +
+	"\x04zone\x18\x04 \x01(\tR\x04zone\x1a\x9f\x01\n" +
+	"\bSetZones\x12Y\n" +
+	"\x05zones\x18\x01 \x03(\v2C.nimbara.replication.v1.ChangeMembershipRequest.SetZones.ZonesEntryR\x05zones\x1a8\n" +
+	"\n" +
+	"ZonesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B\b\n" +
 	"\x06change\"4\n" +
 	"\x18ChangeMembershipResponse\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\"\x82\x01\n" +
@@ -1168,56 +1342,62 @@ func file_replicationpb_admin_proto_rawDescGZIP() []byte {
 	return file_replicationpb_admin_proto_rawDescData
 }
 
-var file_replicationpb_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_replicationpb_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_replicationpb_admin_proto_goTypes = []any{
-	(*GetReplicationStatusRequest)(nil),     // 0: nimbara.replication.v1.GetReplicationStatusRequest
-	(*ReplicationStatus)(nil),               // 1: nimbara.replication.v1.ReplicationStatus
-	(*GroupStatus)(nil),                     // 2: nimbara.replication.v1.GroupStatus
-	(*ChangeMembershipRequest)(nil),         // 3: nimbara.replication.v1.ChangeMembershipRequest
-	(*ChangeMembershipResponse)(nil),        // 4: nimbara.replication.v1.ChangeMembershipResponse
-	(*OverrideRecoveryRequest)(nil),         // 5: nimbara.replication.v1.OverrideRecoveryRequest
-	(*OverrideRecoveryResponse)(nil),        // 6: nimbara.replication.v1.OverrideRecoveryResponse
-	(*DumpGroupRequest)(nil),                // 7: nimbara.replication.v1.DumpGroupRequest
-	(*DumpChunk)(nil),                       // 8: nimbara.replication.v1.DumpChunk
-	(*SnapshotStep)(nil),                    // 9: nimbara.replication.v1.SnapshotStep
-	(*ChangeMembershipRequest_Add)(nil),     // 10: nimbara.replication.v1.ChangeMembershipRequest.Add
-	(*ChangeMembershipRequest_Remove)(nil),  // 11: nimbara.replication.v1.ChangeMembershipRequest.Remove
-	(*ChangeMembershipRequest_Replace)(nil), // 12: nimbara.replication.v1.ChangeMembershipRequest.Replace
-	(*SnapshotStep_Select)(nil),             // 13: nimbara.replication.v1.SnapshotStep.Select
-	(*SnapshotStep_Pause)(nil),              // 14: nimbara.replication.v1.SnapshotStep.Pause
-	(*SnapshotStep_Resume)(nil),             // 15: nimbara.replication.v1.SnapshotStep.Resume
-	(*Membership)(nil),                      // 16: nimbara.replication.v1.Membership
-	(FitnessState)(0),                       // 17: nimbara.replication.v1.FitnessState
-	(*Problem)(nil),                         // 18: nimbara.replication.v1.Problem
-	(ReplicaState)(0),                       // 19: nimbara.replication.v1.ReplicaState
+	(*GetReplicationStatusRequest)(nil),      // 0: nimbara.replication.v1.GetReplicationStatusRequest
+	(*ReplicationStatus)(nil),                // 1: nimbara.replication.v1.ReplicationStatus
+	(*ZoneStatus)(nil),                       // 2: nimbara.replication.v1.ZoneStatus
+	(*GroupStatus)(nil),                      // 3: nimbara.replication.v1.GroupStatus
+	(*ChangeMembershipRequest)(nil),          // 4: nimbara.replication.v1.ChangeMembershipRequest
+	(*ChangeMembershipResponse)(nil),         // 5: nimbara.replication.v1.ChangeMembershipResponse
+	(*OverrideRecoveryRequest)(nil),          // 6: nimbara.replication.v1.OverrideRecoveryRequest
+	(*OverrideRecoveryResponse)(nil),         // 7: nimbara.replication.v1.OverrideRecoveryResponse
+	(*DumpGroupRequest)(nil),                 // 8: nimbara.replication.v1.DumpGroupRequest
+	(*DumpChunk)(nil),                        // 9: nimbara.replication.v1.DumpChunk
+	(*SnapshotStep)(nil),                     // 10: nimbara.replication.v1.SnapshotStep
+	(*ChangeMembershipRequest_Add)(nil),      // 11: nimbara.replication.v1.ChangeMembershipRequest.Add
+	(*ChangeMembershipRequest_Remove)(nil),   // 12: nimbara.replication.v1.ChangeMembershipRequest.Remove
+	(*ChangeMembershipRequest_Replace)(nil),  // 13: nimbara.replication.v1.ChangeMembershipRequest.Replace
+	(*ChangeMembershipRequest_SetZones)(nil), // 14: nimbara.replication.v1.ChangeMembershipRequest.SetZones
+	nil,                                      // 15: nimbara.replication.v1.ChangeMembershipRequest.SetZones.ZonesEntry
+	(*SnapshotStep_Select)(nil),              // 16: nimbara.replication.v1.SnapshotStep.Select
+	(*SnapshotStep_Pause)(nil),               // 17: nimbara.replication.v1.SnapshotStep.Pause
+	(*SnapshotStep_Resume)(nil),              // 18: nimbara.replication.v1.SnapshotStep.Resume
+	(*Membership)(nil),                       // 19: nimbara.replication.v1.Membership
+	(FitnessState)(0),                        // 20: nimbara.replication.v1.FitnessState
+	(*Problem)(nil),                          // 21: nimbara.replication.v1.Problem
+	(ReplicaState)(0),                        // 22: nimbara.replication.v1.ReplicaState
 }
 var file_replicationpb_admin_proto_depIdxs = []int32{
-	16, // 0: nimbara.replication.v1.ReplicationStatus.membership:type_name -> nimbara.replication.v1.Membership
-	2,  // 1: nimbara.replication.v1.ReplicationStatus.groups:type_name -> nimbara.replication.v1.GroupStatus
-	17, // 2: nimbara.replication.v1.ReplicationStatus.fitness:type_name -> nimbara.replication.v1.FitnessState
-	18, // 3: nimbara.replication.v1.ReplicationStatus.problems:type_name -> nimbara.replication.v1.Problem
-	19, // 4: nimbara.replication.v1.GroupStatus.state:type_name -> nimbara.replication.v1.ReplicaState
-	10, // 5: nimbara.replication.v1.ChangeMembershipRequest.add:type_name -> nimbara.replication.v1.ChangeMembershipRequest.Add
-	11, // 6: nimbara.replication.v1.ChangeMembershipRequest.remove:type_name -> nimbara.replication.v1.ChangeMembershipRequest.Remove
-	12, // 7: nimbara.replication.v1.ChangeMembershipRequest.replace:type_name -> nimbara.replication.v1.ChangeMembershipRequest.Replace
-	13, // 8: nimbara.replication.v1.SnapshotStep.select:type_name -> nimbara.replication.v1.SnapshotStep.Select
-	14, // 9: nimbara.replication.v1.SnapshotStep.pause:type_name -> nimbara.replication.v1.SnapshotStep.Pause
-	15, // 10: nimbara.replication.v1.SnapshotStep.resume:type_name -> nimbara.replication.v1.SnapshotStep.Resume
-	0,  // 11: nimbara.replication.v1.CoordinatorAdmin.GetReplicationStatus:input_type -> nimbara.replication.v1.GetReplicationStatusRequest
-	3,  // 12: nimbara.replication.v1.CoordinatorAdmin.ChangeMembership:input_type -> nimbara.replication.v1.ChangeMembershipRequest
-	5,  // 13: nimbara.replication.v1.CoordinatorAdmin.OverrideRecovery:input_type -> nimbara.replication.v1.OverrideRecoveryRequest
-	7,  // 14: nimbara.replication.v1.CoordinatorAdmin.DumpGroup:input_type -> nimbara.replication.v1.DumpGroupRequest
-	9,  // 15: nimbara.replication.v1.CoordinatorAdmin.SnapshotGroups:input_type -> nimbara.replication.v1.SnapshotStep
-	1,  // 16: nimbara.replication.v1.CoordinatorAdmin.GetReplicationStatus:output_type -> nimbara.replication.v1.ReplicationStatus
-	4,  // 17: nimbara.replication.v1.CoordinatorAdmin.ChangeMembership:output_type -> nimbara.replication.v1.ChangeMembershipResponse
-	6,  // 18: nimbara.replication.v1.CoordinatorAdmin.OverrideRecovery:output_type -> nimbara.replication.v1.OverrideRecoveryResponse
-	8,  // 19: nimbara.replication.v1.CoordinatorAdmin.DumpGroup:output_type -> nimbara.replication.v1.DumpChunk
-	8,  // 20: nimbara.replication.v1.CoordinatorAdmin.SnapshotGroups:output_type -> nimbara.replication.v1.DumpChunk
-	16, // [16:21] is the sub-list for method output_type
-	11, // [11:16] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	19, // 0: nimbara.replication.v1.ReplicationStatus.membership:type_name -> nimbara.replication.v1.Membership
+	3,  // 1: nimbara.replication.v1.ReplicationStatus.groups:type_name -> nimbara.replication.v1.GroupStatus
+	20, // 2: nimbara.replication.v1.ReplicationStatus.fitness:type_name -> nimbara.replication.v1.FitnessState
+	21, // 3: nimbara.replication.v1.ReplicationStatus.problems:type_name -> nimbara.replication.v1.Problem
+	2,  // 4: nimbara.replication.v1.ReplicationStatus.zones:type_name -> nimbara.replication.v1.ZoneStatus
+	22, // 5: nimbara.replication.v1.GroupStatus.state:type_name -> nimbara.replication.v1.ReplicaState
+	11, // 6: nimbara.replication.v1.ChangeMembershipRequest.add:type_name -> nimbara.replication.v1.ChangeMembershipRequest.Add
+	12, // 7: nimbara.replication.v1.ChangeMembershipRequest.remove:type_name -> nimbara.replication.v1.ChangeMembershipRequest.Remove
+	13, // 8: nimbara.replication.v1.ChangeMembershipRequest.replace:type_name -> nimbara.replication.v1.ChangeMembershipRequest.Replace
+	14, // 9: nimbara.replication.v1.ChangeMembershipRequest.set_zones:type_name -> nimbara.replication.v1.ChangeMembershipRequest.SetZones
+	16, // 10: nimbara.replication.v1.SnapshotStep.select:type_name -> nimbara.replication.v1.SnapshotStep.Select
+	17, // 11: nimbara.replication.v1.SnapshotStep.pause:type_name -> nimbara.replication.v1.SnapshotStep.Pause
+	18, // 12: nimbara.replication.v1.SnapshotStep.resume:type_name -> nimbara.replication.v1.SnapshotStep.Resume
+	15, // 13: nimbara.replication.v1.ChangeMembershipRequest.SetZones.zones:type_name -> nimbara.replication.v1.ChangeMembershipRequest.SetZones.ZonesEntry
+	0,  // 14: nimbara.replication.v1.CoordinatorAdmin.GetReplicationStatus:input_type -> nimbara.replication.v1.GetReplicationStatusRequest
+	4,  // 15: nimbara.replication.v1.CoordinatorAdmin.ChangeMembership:input_type -> nimbara.replication.v1.ChangeMembershipRequest
+	6,  // 16: nimbara.replication.v1.CoordinatorAdmin.OverrideRecovery:input_type -> nimbara.replication.v1.OverrideRecoveryRequest
+	8,  // 17: nimbara.replication.v1.CoordinatorAdmin.DumpGroup:input_type -> nimbara.replication.v1.DumpGroupRequest
+	10, // 18: nimbara.replication.v1.CoordinatorAdmin.SnapshotGroups:input_type -> nimbara.replication.v1.SnapshotStep
+	1,  // 19: nimbara.replication.v1.CoordinatorAdmin.GetReplicationStatus:output_type -> nimbara.replication.v1.ReplicationStatus
+	5,  // 20: nimbara.replication.v1.CoordinatorAdmin.ChangeMembership:output_type -> nimbara.replication.v1.ChangeMembershipResponse
+	7,  // 21: nimbara.replication.v1.CoordinatorAdmin.OverrideRecovery:output_type -> nimbara.replication.v1.OverrideRecoveryResponse
+	9,  // 22: nimbara.replication.v1.CoordinatorAdmin.DumpGroup:output_type -> nimbara.replication.v1.DumpChunk
+	9,  // 23: nimbara.replication.v1.CoordinatorAdmin.SnapshotGroups:output_type -> nimbara.replication.v1.DumpChunk
+	19, // [19:24] is the sub-list for method output_type
+	14, // [14:19] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_replicationpb_admin_proto_init() }
@@ -1227,13 +1407,14 @@ func file_replicationpb_admin_proto_init() {
 	}
 	file_replicationpb_fitness_proto_init()
 	file_replicationpb_replication_proto_init()
-	file_replicationpb_admin_proto_msgTypes[3].OneofWrappers = []any{
+	file_replicationpb_admin_proto_msgTypes[4].OneofWrappers = []any{
 		(*ChangeMembershipRequest_Add_)(nil),
 		(*ChangeMembershipRequest_Remove_)(nil),
 		(*ChangeMembershipRequest_Replace_)(nil),
 		(*ChangeMembershipRequest_ReplicaCount)(nil),
+		(*ChangeMembershipRequest_SetZones_)(nil),
 	}
-	file_replicationpb_admin_proto_msgTypes[9].OneofWrappers = []any{
+	file_replicationpb_admin_proto_msgTypes[10].OneofWrappers = []any{
 		(*SnapshotStep_Select_)(nil),
 		(*SnapshotStep_Pause_)(nil),
 		(*SnapshotStep_Resume_)(nil),
@@ -1245,7 +1426,7 @@ func file_replicationpb_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_replicationpb_admin_proto_rawDesc), len(file_replicationpb_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   16,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

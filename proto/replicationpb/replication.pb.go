@@ -1470,7 +1470,9 @@ type Member struct {
 	// Set if an operator supplied the address after the cluster's creation.
 	OverridesConfiguredAddress bool `protobuf:"varint,3,opt,name=overrides_configured_address,json=overridesConfiguredAddress,proto3" json:"overrides_configured_address,omitempty"`
 	// A leaving member has no assignments, and is dropped once it has no replicas.
-	IsLeaving     bool `protobuf:"varint,4,opt,name=is_leaving,json=isLeaving,proto3" json:"is_leaving,omitempty"`
+	IsLeaving bool `protobuf:"varint,4,opt,name=is_leaving,json=isLeaving,proto3" json:"is_leaving,omitempty"`
+	// The member's data centre. Either every staying member has one or none has. From feature version 4 on.
+	Zone          string `protobuf:"bytes,5,opt,name=zone,proto3" json:"zone,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1531,6 +1533,13 @@ func (x *Member) GetIsLeaving() bool {
 		return x.IsLeaving
 	}
 	return false
+}
+
+func (x *Member) GetZone() string {
+	if x != nil {
+		return x.Zone
+	}
+	return ""
 }
 
 type Assignment struct {
@@ -2191,13 +2200,14 @@ const file_replicationpb_replication_proto_rawDesc = "" +
 	"\x04term\x18\x03 \x01(\x04R\x04term\x12&\n" +
 	"\x0fnext_replica_id\x18\x04 \x01(\x04R\rnextReplicaId\x12;\n" +
 	"\breplicas\x18\x05 \x03(\v2\x1f.nimbara.replication.v1.ReplicaR\breplicas\x12%\n" +
-	"\x0eabsent_members\x18\x06 \x03(\tR\rabsentMembers\"\x97\x01\n" +
+	"\x0eabsent_members\x18\x06 \x03(\tR\rabsentMembers\"\xab\x01\n" +
 	"\x06Member\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12@\n" +
 	"\x1coverrides_configured_address\x18\x03 \x01(\bR\x1aoverridesConfiguredAddress\x12\x1d\n" +
 	"\n" +
-	"is_leaving\x18\x04 \x01(\bR\tisLeaving\"$\n" +
+	"is_leaving\x18\x04 \x01(\bR\tisLeaving\x12\x12\n" +
+	"\x04zone\x18\x05 \x01(\tR\x04zone\"$\n" +
 	"\n" +
 	"Assignment\x12\x16\n" +
 	"\x06voters\x18\x01 \x03(\tR\x06voters\"\xcb\x01\n" +

@@ -29,7 +29,7 @@ func (site *site) waitForStatus(onlineCount int, alertPrefixes ...string) {
 		testcheck.RequireNoError(site.t, json.Unmarshal(site.runCommand("nimbara admin status --json"), &status))
 		// The test clusters are too small for these guarantees.
 		status.Alerts = slices.DeleteFunc(status.Alerts, func(alert admin.Alert) bool {
-			return alert.Name == "two_region_guarantee_unavailable" || alert.Name == "repair_space_low"
+			return slices.Contains([]string{"two_region_guarantee_unavailable", "repair_space_low", "zones_not_set"}, alert.Name)
 		})
 		hasPrefix := func(alert admin.Alert, prefix string) bool { return strings.HasPrefix(alert.Message, prefix) }
 		if status.Nodes["online"] != onlineCount || !slices.EqualFunc(status.Alerts, alertPrefixes, hasPrefix) {

@@ -15,6 +15,8 @@ var (
 		"Groups for which this coordinator knows no leader.")
 	memberReachable = describeMetric("nimbara_raft_member_reachable",
 		"1 if this coordinator has recently heard from the member.", "member")
+	zoneDependentGroups = describeMetric("nimbara_raft_zone_dependent_groups",
+		"Groups that would have no quorum without the zone. Coordinators without a zone count as one.", "zone")
 
 	coordinatorProblem = describeMetric("nimbara_coordinator_problem",
 		"1 while this coordinator has the problem.", "cause")
@@ -41,6 +43,9 @@ func collectReplication(output sink, status replication.Status) {
 	output.addGauge(leaderlessGroups, float64(leaderlessCount))
 	for _, member := range status.Members {
 		output.addFlag(memberReachable, member.IsReachable, member.Name)
+	}
+	for _, zone := range status.Zones {
+		output.addGauge(zoneDependentGroups, float64(zone.DependentGroupCount), zone.Name)
 	}
 	collectFitness(output, status)
 }

@@ -37,18 +37,20 @@ func FetchCoordinatorStatuses(ctx context.Context, coordinators *router.Router, 
 	return answers, errors.Join(failures...)
 }
 
-// fetchCoordinatorAlerts returns the problems that the coordinators report of themselves.
-func (client *Client) fetchCoordinatorAlerts(ctx context.Context, topology router.Topology) []Alert {
+// fetchReachableStatuses omits a coordinator that does not answer, which the alert coordinator_down covers.
+func (client *Client) fetchReachableStatuses(ctx context.Context, topology router.Topology) []*pb.ReplicationStatus {
 	members := slices.DeleteFunc(slices.Clone(topology.Coordinators), func(member router.Coordinator) bool {
 		return member.State == router.StateUnreachable
 	})
-	// The alert coordinator_down covers a coordinator that does not answer.
 	answers, _ := FetchCoordinatorStatuses(ctx, client.router, members)
-	var status Status
+	return answers
+}
+
+// addCoordinatorAlerts adds the problems that the coordinators report of themselves.
+func (status *Status) addCoordinatorAlerts(answers []*pb.ReplicationStatus) {
 	for _, answer := range answers {
 		for _, problem := range answer.Problems {
 			status.addAlert("coordinator_"+problem.Cause, "coordinator %s: %s", answer.Name, problem.Detail)
 		}
 	}
-	return status.Alerts
 }

@@ -17,6 +17,7 @@ import (
 	"github.com/nimbara/nimbara/proto/controlpb"
 	"github.com/nimbara/nimbara/proto/eventpb"
 	"github.com/nimbara/nimbara/proto/repairpb"
+	"github.com/nimbara/nimbara/proto/replicationpb"
 	"github.com/nimbara/nimbara/proto/restorepb"
 	"github.com/nimbara/nimbara/proto/securitypb"
 )
@@ -37,6 +38,7 @@ type Status struct {
 	Nodes        map[fleet.State]int  `json:"nodes"`
 	Repair       *RepairStatus        `json:"repair"`
 	Coordinators []router.Coordinator `json:"coordinators"`
+	Zones        *ZoneSummary         `json:"zones"`
 	Workers      []WorkerStatus       `json:"workers"`
 	// Alerts is ordered by severity, the critical ones first.
 	Alerts []Alert `json:"alerts"`
@@ -104,7 +106,7 @@ type statusSources struct {
 	// settings is nil if they could not be read.
 	settings *settings.Values
 
-	coordinatorAlerts []Alert
+	coordinators []*replicationpb.ReplicationStatus
 }
 
 // GetStatus fails only if no coordinator answers. Check IsComplete before reading
@@ -135,7 +137,7 @@ func (client *Client) fetchStatusSources(
 		return statusSources{}, fmt.Errorf("get status: %w", err)
 	}
 	sources.topology = topology
-	sources.coordinatorAlerts = client.fetchCoordinatorAlerts(ctx, topology)
+	sources.coordinators = client.fetchReachableStatuses(ctx, topology)
 	if !hasQuorum(topology) {
 		// The errors of the canceled calls do not name the cause.
 		for _, callErr := range []*error{&sources.nodesErr, &sources.reportsErr, &sources.auditErr} {
@@ -213,7 +215,8 @@ func composeStatus(sources statusSources) Status {
 			status.Repair.MinSecondsToSafe = new(float64(status.Repair.InjuredBytes) / float64(limit))
 		}
 	}
-	status.Alerts = append(status.Alerts, sources.coordinatorAlerts...)
+	status.addCoordinatorAlerts(sources.coordinators)
+	status.addZones(summarizeZones(sources.coordinators))
 	status.addAccessLockAlert(sources.accessLock)
 	status.addReconciliationAlert(sources.reconciliation, sources.nodes)
 	status.addGatewayAlerts(sources.gateways)

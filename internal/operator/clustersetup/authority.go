@@ -46,6 +46,9 @@ type Authority struct {
 	CertificatePEM string            `toml:"authority_certificate,multiline"`
 	KeyPEM         string            `toml:"authority_key,multiline"`
 	Members        map[string]string `toml:"members" comment:"Name and HOST:PORT of each coordinator."`
+
+	// zones is not stored, because only the founders need it. The cluster has the current zones.
+	zones map[string]string
 }
 
 // NewAuthority generates the secrets of a cluster of members, which maps
@@ -152,7 +155,7 @@ func (authority *Authority) GetBootstrapConfig() replication.BootstrapConfig {
 	return replication.BootstrapConfig{
 		FeatureVersion: feature.Latest,
 		Members:        replication.ListMembers(authority.Members), ShardCount: authority.ShardCount,
-		ReplicaCount: authority.ReplicaCount, StartTime: authority.StartTime,
+		ReplicaCount: authority.ReplicaCount, StartTime: authority.StartTime, Zones: authority.zones,
 	}
 }
 

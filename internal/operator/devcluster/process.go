@@ -38,6 +38,8 @@ type Process struct {
 	DataDirectory string `json:"data_dir"`
 	Region        string `json:"region"`
 	NodeID        string `json:"node_id"`
+	// Zone is the data centre of a coordinator, worker or gateway, if the cluster has zones.
+	Zone string `json:"zone,omitempty"`
 	// Address is what clients dial to reach a coordinator, gateway or node.
 	Address string `json:"address,omitempty"`
 	// MetricsAddress serves /metrics, /ready and /debug/pprof. Nodes have none.

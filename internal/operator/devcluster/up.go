@@ -37,6 +37,8 @@ type Shape struct {
 	ShardCount                                  int
 	// ReplicaCount is the number of voters per group, or 0 for the default.
 	ReplicaCount int
+	// ZoneCount is the number of zones that the processes of each role except the nodes join in turn, or 0.
+	ZoneCount int
 	// NegotiatesVersion lets the programs be those of an earlier release.
 	NegotiatesVersion bool
 	// GetRegionIndex assigns a node to a region. By default nodes are assigned round-robin.
@@ -97,6 +99,10 @@ func createCluster(ctx context.Context, options Options) (*Cluster, error) {
 			shape.NodeCount, shape.RegionCount, shape.CoordinatorCount, shape.WorkerCount, shape.GatewayCount,
 		)
 	}
+	if shape.ZoneCount < 0 || shape.ZoneCount > shape.CoordinatorCount {
+		return nil, fmt.Errorf("zone count is %d, expected 0 to the number of coordinators, %d",
+			shape.ZoneCount, shape.CoordinatorCount)
+	}
 	cluster, err := newHandle(options.Directory, options.Launch)
 	if err != nil {
 		return nil, err
@@ -138,6 +144,7 @@ func (cluster *Cluster) planProcesses(shape Shape) ([]Process, error) {
 				process.Region = fmt.Sprintf("region-%d", shape.GetRegionIndex(index))
 			} else {
 				process.MetricsAddress = takeAddress()
+				process.Zone = shape.getZone(index)
 			}
 			processes = append(processes, process)
 		}
@@ -157,11 +164,18 @@ func (cluster *Cluster) writeBundles(shape Shape) error {
 		return err
 	}
 	members := map[string]string{}
+	zones := map[string]string{}
 	for _, process := range processes[:shape.CoordinatorCount] {
 		members[process.Name] = process.Address
+		if process.Zone != "" {
+			zones[process.Name] = process.Zone
+		}
 	}
 	authority, err := clustersetup.NewAuthority(members, shape.ShardCount, shape.ReplicaCount)
 	if err != nil {
+		return err
+	}
+	if err := authority.SetZones(zones); err != nil {
 		return err
 	}
 	if err := clustersetup.CreateEmptyDirectory(cluster.Directory); err != nil {

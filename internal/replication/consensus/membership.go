@@ -121,7 +121,7 @@ func RemoveMember(name string, allowFewerReplicas bool) MembershipChange {
 	}
 }
 
-// ReplaceMember gives the assignments of oldName to a new coordinator. If the
+// ReplaceMember gives the assignments and the zone of oldName to a new coordinator. If the
 // names are equal, it only changes the address.
 func ReplaceMember(oldName, newName, address string) MembershipChange {
 	return func(membership *pb.Membership) error {
@@ -143,7 +143,11 @@ func ReplaceMember(oldName, newName, address string) MembershipChange {
 				assignment.Voters[index] = newName
 			}
 		}
-		return setMember(membership, newName, address)
+		if err := setMember(membership, newName, address); err != nil {
+			return err
+		}
+		FindMember(membership, newName).Zone = old.Zone
+		return nil
 	}
 }
 
@@ -187,53 +191,13 @@ func listStayingMembers(membership *pb.Membership) (names []string) {
 	return names
 }
 
-// rebalanceAssignments gives each group its number of voters among the staying
-// members, and moves replicas until the members' counts differ by at most one.
-func rebalanceAssignments(membership *pb.Membership) {
-	names := listStayingMembers(membership)
-	voterCount := min(int(membership.ReplicaCount), len(names))
-	counts := map[string]int{}
-	compareCounts := func(left, right string) int { return counts[left] - counts[right] }
-	findLeastLoaded := func(excluded []string) string {
-		return slices.MinFunc(slices.DeleteFunc(slices.Clone(names), func(name string) bool {
-			return slices.Contains(excluded, name)
-		}), compareCounts)
-	}
-	for _, assignment := range membership.Assignments {
-		assignment.Voters = slices.DeleteFunc(assignment.Voters, func(name string) bool {
-			return !slices.Contains(names, name)
-		})
-		assignment.Voters = assignment.Voters[:min(len(assignment.Voters), voterCount)]
-		for _, name := range assignment.Voters {
-			counts[name]++
-		}
-	}
-	for _, assignment := range membership.Assignments {
-		for len(assignment.Voters) < voterCount {
-			name := findLeastLoaded(assignment.Voters)
-			assignment.Voters = append(assignment.Voters, name)
-			counts[name]++
-		}
-	}
-	for hasMoved := voterCount < len(names); hasMoved; {
-		hasMoved = false
-		for _, assignment := range slices.Backward(membership.Assignments) {
-			source := slices.MaxFunc(assignment.Voters, compareCounts)
-			target := findLeastLoaded(assignment.Voters)
-			if counts[source] >= counts[target]+2 {
-				assignment.Voters[slices.Index(assignment.Voters, source)] = target
-				counts[source]--
-				counts[target]++
-				hasMoved = true
-			}
-		}
-	}
-}
-
 // changeMembership returns the version that follows current.
 func changeMembership(current *pb.Membership, change MembershipChange) (*pb.Membership, error) {
 	next := proto.CloneOf(current)
 	if err := change(next); err != nil {
+		return nil, err
+	}
+	if err := CheckZonesComplete(next); err != nil {
 		return nil, err
 	}
 	rebalanceAssignments(next)

@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"cmp"
 	"slices"
 
 	"go.etcd.io/raft/v3/tracker"
@@ -118,38 +119,67 @@ func (g *group) planConfiguration() *pb.Configuration {
 	return g.planVoterChange()
 }
 
-// planVoterChange promotes the intended voters first and then demotes the others.
-// The leader does not demote itself; balanceLeaders moves the leadership instead.
+// planVoterChange alternates between promotions and demotions, because a group with an additional voter can
+// depend on one zone. The leader does not demote itself; balanceLeaders moves the leadership instead.
 func (g *group) planVoterChange() *pb.Configuration {
-	current := g.applied.Configuration
-	for _, isPromotion := range []bool{true, false} {
-		for index, replica := range current.Replicas {
-			isIntended := g.getIntendedRole(replica.Member) == roleVoter
-			if replica.IsVoter == isPromotion || isIntended != isPromotion || replica.Id == g.replicaID {
-				continue
-			}
-			progress := g.getProgress()
-			if isPromotion && !g.isHealthy(replica, progress) || !isPromotion && !g.hasIntendedVoters() {
-				continue
-			}
-			next := proto.CloneOf(current)
-			next.Replicas[index].IsVoter = isPromotion
-			if g.hasHealthyQuorum(next, progress) {
-				return next
-			}
+	configuration := g.applied.Configuration
+	var promotions, demotions []*pb.Replica
+	voterCount := 0
+	for _, replica := range configuration.Replicas {
+		isIntended := g.getIntendedRole(replica.Member) == roleVoter
+		if replica.IsVoter {
+			voterCount++
+		}
+		if isIntended && !replica.IsVoter {
+			promotions = append(promotions, replica)
+		} else if !isIntended && replica.IsVoter {
+			demotions = append(demotions, replica)
+		}
+	}
+	if voterCount <= len(g.node.getAssignedVoters(g.id)) {
+		demotions = nil
+	}
+	if len(promotions)+len(demotions) == 0 {
+		return nil
+	}
+	progress := g.getProgress()
+	promotions = slices.DeleteFunc(promotions, func(replica *pb.Replica) bool { return !g.isHealthy(replica, progress) })
+	g.sortVoterChanges(promotions, demotions, progress)
+	if leaderIndex := slices.Index(demotions, findReplica(configuration, g.replicaID)); leaderIndex >= 0 {
+		demotions = demotions[:leaderIndex]
+	}
+	for _, replica := range slices.Concat(demotions, promotions) {
+		changed := proto.CloneOf(configuration)
+		findReplica(changed, replica.Id).IsVoter = !replica.IsVoter
+		if g.hasHealthyQuorum(changed, progress) {
+			return changed
 		}
 	}
 	return nil
 }
 
-func (g *group) hasIntendedVoters() bool {
-	voters, _ := listMembers(g.applied.Configuration)
-	for _, member := range g.node.getAssignedVoters(g.id) {
-		if !slices.Contains(voters, member) {
-			return false
+// sortVoterChanges puts first the promotion in the zone with the fewest voters, and the demotion
+// in the zone with the most. Among equal demotions, that of an unhealthy replica is first, and the leader's last.
+func (g *group) sortVoterChanges(promotions, demotions []*pb.Replica, progress map[uint64]tracker.Progress) {
+	countZoneVoters := func(replica *pb.Replica) int {
+		return g.node.countZoneVoters(g.applied.Configuration, replica.Member)
+	}
+	getHealthRank := func(replica *pb.Replica) int {
+		switch {
+		case replica.Id == g.replicaID:
+			return 2
+		case g.isHealthy(replica, progress):
+			return 1
+		default:
+			return 0
 		}
 	}
-	return true
+	slices.SortStableFunc(promotions, func(left, right *pb.Replica) int {
+		return countZoneVoters(left) - countZoneVoters(right)
+	})
+	slices.SortStableFunc(demotions, func(left, right *pb.Replica) int {
+		return cmp.Or(countZoneVoters(right)-countZoneVoters(left), getHealthRank(left)-getHealthRank(right))
+	})
 }
 
 func (g *group) hasHealthyQuorum(configuration *pb.Configuration, progress map[uint64]tracker.Progress) bool {

@@ -76,6 +76,7 @@ func writeStatus(output io.Writer, status admin.Status) {
 		cli.WriteRow(output, "Two regions:", fmt.Sprintf("%d segments would keep fewer than %d pieces without some two",
 			summary.BelowTwoRegionGuarantee, placement.GuaranteedPieceCount))
 	}
+	cli.WriteRow(output, "Zones:", status.Zones.DescribeSurvival())
 	writeStorage(output, status)
 	cli.WriteRow(output, "Nodes:", nodes)
 	cli.WriteRow(output, "Repair:", repair)
@@ -89,7 +90,7 @@ func writeStatus(output io.Writer, status admin.Status) {
 	if status.Segments != nil && status.Segments.Total > 0 {
 		writeHistogram(output, status.Segments.HealthHistogram)
 	}
-	cli.WriteRow(output, "\nCOORDINATOR", "ADDRESS", "STATE", "LEADS CONTROL", "SHARDS LED")
+	cli.WriteRow(output, "\nCOORDINATOR", "ADDRESS", "STATE", "LEADS CONTROL", "SHARDS LED", "ZONE")
 	for _, coordinator := range status.Coordinators {
 		cli.WriteRow(
 			output,
@@ -98,6 +99,7 @@ func writeStatus(output io.Writer, status admin.Status) {
 			coordinator.State,
 			formatBool(coordinator.LeadsControl),
 			coordinator.ShardsLed,
+			status.Zones.GetZone(coordinator.Name),
 		)
 	}
 	if len(status.Alerts) > 0 {

@@ -67,6 +67,7 @@ func newBundle(authority *clustersetup.Authority, role pki.Role, name string) cl
 
 func newInitCommand(directory *string) *cobra.Command {
 	var assignments []string
+	var zones map[string]string
 	var metricsListen string
 	var shardCount, replicaCount int
 	command := &cobra.Command{
@@ -83,6 +84,10 @@ func newInitCommand(directory *string) *cobra.Command {
 			if err != nil {
 				return err
 			}
+			if err := authority.SetZones(zones); err != nil {
+				return fmt.Errorf("--zone: %w", err)
+			}
+			printZoneWarning(command, authority)
 			if _, isReserved := members[string(pki.RoleAdmin)]; isReserved {
 				return fmt.Errorf("the coordinator name %q is reserved for the operator's bundle", pki.RoleAdmin)
 			}
@@ -119,6 +124,7 @@ func newInitCommand(directory *string) *cobra.Command {
 	command.Flags().StringSliceVar(
 		&assignments, "coordinator", nil, "NAME=HOST:PORT of a founding coordinator (repeat; production runs 5)",
 	)
+	command.Flags().StringToStringVar(&zones, "zone", nil, "NAME=ZONE, the data centre of a coordinator (repeat for each)")
 	command.Flags().StringVar(&metricsListen, "metrics-listen", "", metricsListenHelp)
 	command.Flags().IntVar(
 		&shardCount,

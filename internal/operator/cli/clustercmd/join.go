@@ -45,7 +45,7 @@ func newJoinCommand(directory *string) *cobra.Command {
 			}
 			command.Printf("Move %s to its host.\n", bundleDirectory)
 			if options.role == pki.RoleCoordinator {
-				command.Printf("If it is not a member yet, start it and run: nimbara admin coordinator add %s %s\n",
+				command.Printf("If it is not a member yet, start it and run: nimbara admin coordinator add %s %s [--zone ZONE]\n",
 					options.name, options.address)
 			}
 			return authority.Save(*directory)

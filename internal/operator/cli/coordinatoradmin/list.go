@@ -26,6 +26,7 @@ type listing struct {
 type coordinatorRow struct {
 	Name    string `json:"name"`
 	Address string `json:"address"`
+	Zone    string `json:"zone"`
 	// State is active, recovering, unfit, probation, leaving or down.
 	State          string `json:"state"`
 	VoterCount     int    `json:"voting_replicas"`
@@ -93,6 +94,7 @@ func buildCoordinatorRow(current clusterReport, member *pb.Member) coordinatorRo
 	row := coordinatorRow{
 		Name:         member.Name,
 		Address:      member.Address,
+		Zone:         member.Zone,
 		IsSafeToStop: current.checkSafeToStop([]string{member.Name}) == nil,
 	}
 	report := current.reports[member.Name]
@@ -127,14 +129,15 @@ func buildCoordinatorRow(current clusterReport, member *pb.Member) coordinatorRo
 }
 
 func writeCoordinators(output io.Writer, rows []coordinatorRow) {
-	cli.WriteRow(output, "COORDINATOR", "ADDRESS", "STATE", "VOTES IN", "LEADS", "SAFE TO STOP", "WAITING FOR")
+	cli.WriteRow(output, "COORDINATOR", "ADDRESS", "STATE", "VOTES IN", "LEADS", "SAFE TO STOP", "ZONE", "WAITING FOR")
 	for _, row := range rows {
 		safety := "no"
 		if row.IsSafeToStop {
 			safety = "yes"
 		}
 		cli.WriteRow(
-			output, row.Name, row.Address, row.State, row.VoterCount, row.LedCount, safety, cmp.Or(row.WaitReason, "-"),
+			output, row.Name, row.Address, row.State, row.VoterCount, row.LedCount, safety,
+			cmp.Or(row.Zone, "-"), cmp.Or(row.WaitReason, "-"),
 		)
 	}
 	for _, row := range rows {

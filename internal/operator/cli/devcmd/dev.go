@@ -81,6 +81,8 @@ func newUpCommand(directory *string) *cobra.Command {
 	flags.IntVar(&options.WorkerCount, "workers", options.WorkerCount, "number of repair and audit workers")
 	flags.IntVar(&options.GatewayCount, "gateways", options.GatewayCount, "number of S3 gateways")
 	flags.IntVar(&options.ShardCount, "shards", options.ShardCount, "number of metadata shards")
+	flags.IntVar(&options.ZoneCount, "zones", 0, "number of zones for the coordinators, gateways and workers")
+	flags.IntVar(&options.ReplicaCount, "replicas", 0, "voters per group (default: 5, or 3 with fewer than 5 coordinators)")
 	flags.StringArrayVar(&assignments, "set", nil, "KEY=VALUE of a cluster setting (repeatable)")
 	flags.BoolVar(&options.Detach, "detach", false, "return once uploads work, and leave the cluster running")
 	return command
@@ -89,13 +91,13 @@ func newUpCommand(directory *string) *cobra.Command {
 func newProcessCommand(
 	directory *string, name, help string, action func(*devcluster.Cluster, ...string) error,
 ) *cobra.Command {
-	var region string
+	var region, zone string
 	command := &cobra.Command{
-		Use:   name + " (NAME... | --region REGION)",
+		Use:   name + " (NAME... | [--region REGION] [--zone ZONE])",
 		Short: help,
 		RunE: func(_ *cobra.Command, names []string) error {
-			if (region == "") == (len(names) == 0) {
-				return fmt.Errorf("%s takes either process names, such as node-0, or --region", name)
+			if (region == "" && zone == "") == (len(names) == 0) {
+				return fmt.Errorf("%s takes either process names, such as node-0, or --region and --zone", name)
 			}
 			return useCluster(*directory, func(cluster *devcluster.Cluster) (err error) {
 				if region != "" {
@@ -103,10 +105,18 @@ func newProcessCommand(
 						return err
 					}
 				}
+				if zone != "" {
+					zoneNames, err := cluster.ListZone(zone)
+					if err != nil {
+						return err
+					}
+					names = append(names, zoneNames...)
+				}
 				return action(cluster, names...)
 			})
 		},
 	}
 	command.Flags().StringVar(&region, "region", "", "act on every node of this region, such as region-0")
+	command.Flags().StringVar(&zone, "zone", "", "act on every coordinator, gateway and worker of this zone, such as zone-0")
 	return command
 }
