@@ -93,7 +93,7 @@ type Config struct {
 	// RetainedLogBytes bounds the log that all groups keep for lagging replicas; 0 selects retainedLogBytes.
 	RetainedLogBytes int
 	// FeatureVersion is the highest feature version that the state machines
-	// implement; 0 means 1. A group adopts it once every member supports it.
+	// implement; 0 means feature.Minimum. A group adopts it once every member supports it.
 	FeatureVersion uint32
 }
 

@@ -17,6 +17,7 @@ import (
 
 	"github.com/nimbara/nimbara/internal/base/batchqueue"
 	"github.com/nimbara/nimbara/internal/base/poll"
+	"github.com/nimbara/nimbara/internal/model/feature"
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/replication/consensus"
 	"github.com/nimbara/nimbara/internal/replication/transport"
@@ -83,7 +84,7 @@ func Open(config Config) (*Host, error) {
 		return nil, err
 	}
 	config.Logger = cmp.Or(config.Logger, slog.Default())
-	config.FeatureVersion = max(config.FeatureVersion, 1)
+	config.FeatureVersion = max(config.FeatureVersion, feature.Minimum)
 	disk, err := openDisk(
 		config.Directory, config.Name, config.ShardCount, cmp.Or(config.CacheSize, DefaultCacheSize), config.Logger,
 	)

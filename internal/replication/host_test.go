@@ -145,27 +145,27 @@ func TestRolledBackMemberWaitsForTheOnlyOtherCopy(t *testing.T) {
 func TestFeatureVersionRisesWithLastUpgradeAndBlocksDowngrade(t *testing.T) {
 	t.Parallel()
 	cluster := newEmptyCluster(t, 3, 1, 3)
-	cluster.bootstrapMembers(1)
+	cluster.bootstrapMembers(3)
 	for _, member := range cluster.members {
 		cluster.putAll("key", member.Name)
-		if version := cluster.members[0].host.GetFeatureVersion(1); version != 1 {
-			t.Fatalf("feature version is %d before the upgrade of %s, expected 1", version, member.Name)
+		if version := cluster.members[0].host.GetFeatureVersion(1); version != 3 {
+			t.Fatalf("feature version is %d before the upgrade of %s, expected 3", version, member.Name)
 		}
 		cluster.stop(member)
-		member.featureVersion = 2
+		member.featureVersion = 4
 		cluster.start(member)
 		cluster.waitUntilRecovered()
 	}
 	member := cluster.members[0]
-	cluster.waitUntil("the feature version of a busy group is 2", func() bool {
+	cluster.waitUntil("the feature version of a busy group is 4", func() bool {
 		cluster.putAll("key", "value")
-		return member.host.GetFeatureVersion(1) == 2
+		return member.host.GetFeatureVersion(1) == 4
 	})
 	cluster.stop(member)
-	member.featureVersion = 1
+	member.featureVersion = 3
 	_, err := replication.Open(cluster.newConfig(member))
-	if err == nil || !strings.Contains(err.Error(), "feature version 2") {
-		t.Errorf("Open with feature version 1 returned %v, expected a version error", err)
+	if err == nil || !strings.Contains(err.Error(), "feature version 4") {
+		t.Errorf("Open with feature version 3 returned %v, expected a version error", err)
 	}
 }
 

@@ -25,3 +25,12 @@ func GetCallerVersion(ctx context.Context) uint32 {
 	}
 	return version
 }
+
+// CheckProgram returns an error that names program if its version is below Minimum.
+func CheckProgram(program string, version uint32) error {
+	if version >= Minimum {
+		return nil
+	}
+	return fmt.Errorf("%s has feature version %d, and the minimum is %d (release ad2f78fe); upgrade it",
+		program, version, Minimum)
+}

@@ -11,6 +11,9 @@ const (
 	Version3 uint32 = 3
 	// Version4 has the changes that CHANGELOG.md lists since that release.
 	Version4 uint32 = 4
+	// Minimum is the lowest version of a program that may take part in a cluster, unless it is a storage node.
+	// A leader raises its group to it before it serves a request, so only stored data has a lower version.
+	Minimum = Version3
 	// Latest is the highest version that this program can apply.
 	Latest = Version4
 )

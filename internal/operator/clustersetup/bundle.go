@@ -30,7 +30,7 @@ const (
 
 // Bundle describes the self-contained directory of one process or operator.
 type Bundle struct {
-	// NegotiatesVersion makes a founder start at feature.Version1, so that any release can run it.
+	// NegotiatesVersion makes a founder start at feature.Minimum, so that every supported release can run it.
 	NegotiatesVersion bool
 
 	Role pki.Role
@@ -105,7 +105,7 @@ func (authority *Authority) WriteFounderBundle(directory string, bundle Bundle) 
 	}
 	bootstrapConfig := authority.GetBootstrapConfig()
 	if bundle.NegotiatesVersion {
-		bootstrapConfig.FeatureVersion = feature.Version1
+		bootstrapConfig.FeatureVersion = feature.Minimum
 	}
 	if err := replication.Bootstrap(dataDirectory, bundle.Name, bootstrapConfig); err != nil {
 		return fmt.Errorf("bootstrap coordinator %s: %w", bundle.Name, err)

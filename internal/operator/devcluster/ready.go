@@ -4,14 +4,12 @@ import (
 	"context"
 	"fmt"
 	"io"
-	"maps"
 	"net/http"
 	"slices"
 	"strings"
 	"time"
 
 	"github.com/nimbara/nimbara/internal/base/poll"
-	"github.com/nimbara/nimbara/internal/model/feature"
 	"github.com/nimbara/nimbara/internal/model/fleet"
 )
 
@@ -30,16 +28,7 @@ func (cluster *Cluster) startCoordinators(ctx context.Context, clients *Clients,
 		return clients.Admin.SetSettings(ctx, overrides)
 	}
 	// A cluster refuses newer settings until it has negotiated their version.
-	return poll.WaitUntil(ctx, readyPollInterval, func() error {
-		err := clients.Admin.SetSettings(ctx, overrides)
-		// The first release does not know them, and has no error code for that.
-		if err != nil && strings.Contains(err.Error(), "unknown setting") {
-			maps.DeleteFunc(overrides, func(name, _ string) bool {
-				return feature.GetSettingVersion(name) > feature.Version1
-			})
-		}
-		return err
-	})
+	return poll.WaitUntil(ctx, readyPollInterval, func() error { return clients.Admin.SetSettings(ctx, overrides) })
 }
 
 func (cluster *Cluster) startAll(ctx context.Context, overrides map[string]string) error {

@@ -159,7 +159,6 @@ func (n *Node) isCutOffFromCallers() bool {
 
 // isCutOffFromGateways justifies a successor on probation. A worker's complaint does not: this node still
 // serves the gateways, and a successor that relapses cannot return the group to an unfit member.
-// An older program sets no kind, so its complaint may be a gateway's.
 func (n *Node) isCutOffFromGateways() bool {
 	for _, report := range n.listFitnessReports() {
 		if len(report.CutOffCallers) > 0 && report.ReceiverComplaint != pb.CallerKind_CALLER_KIND_WORKER {

@@ -65,9 +65,8 @@ func (n *Node) listCutOffCallers() map[string][]string {
 // findComplaint returns the most important kind of caller that is cut off from the node, and some of those callers.
 func (n *Node) findComplaint() (kind pb.CallerKind, callers []string) {
 	for _, report := range n.listFitnessReports() {
-		reportedKind := max(report.ReceiverComplaint, pb.CallerKind_CALLER_KIND_WORKER) // An older program sets none.
-		if len(report.CutOffCallers) > 0 && reportedKind > kind {
-			kind = reportedKind
+		if len(report.CutOffCallers) > 0 && report.ReceiverComplaint > kind {
+			kind = report.ReceiverComplaint
 			callers = report.CutOffCallers
 		}
 	}

@@ -83,7 +83,7 @@ func (n *Node) listFitnessReports() iter.Seq2[string, *pb.FitnessReport] {
 	}
 }
 
-// getFitnessState counts a member without a report, which runs an older program or is unreachable, as fit.
+// getFitnessState counts an unreachable member as fit.
 func (n *Node) getFitnessState(member string) pb.FitnessState {
 	if member == n.name {
 		return n.judge.GetState()

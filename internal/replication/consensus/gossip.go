@@ -7,8 +7,8 @@ import (
 
 	"go.etcd.io/raft/v3"
 
+	"github.com/nimbara/nimbara/internal/model/feature"
 	"github.com/nimbara/nimbara/internal/model/ids"
-	"github.com/nimbara/nimbara/internal/replication/fitness"
 	pb "github.com/nimbara/nimbara/proto/replicationpb"
 )
 
@@ -66,9 +66,6 @@ func (n *Node) sendGossip() {
 			DeclinesLeadership: declinesLeadership, MembershipVersion: n.membership.GetVersion(), Groups: reports,
 			Fitness: fitnessReports[member], ReplacesUnfitLeader: replacesUnfitLeader,
 		}
-		if n.getGossip(member).GetFitness() == nil && fitness.IsDemoted(n.judge.GetState()) {
-			gossip.DeclinesLeadership = true // An older program ignores gossip.Fitness.
-		}
 		if n.getGossip(member).GetMembershipVersion() < gossip.MembershipVersion {
 			gossip.Membership = n.membership
 		}
@@ -117,6 +114,9 @@ func (n *Node) receiveGossip(member string, gossip *pb.Gossip) {
 		n.peers[member] = known
 		n.isGossipDue = true
 		n.reopenLink(member, !isSameProcess)
+		if err := feature.CheckProgram("coordinator "+member, gossip.FeatureVersion); err != nil {
+			n.logger.Error("refusing a coordinator", "error", err)
+		}
 	}
 	known.gossip = gossip
 	known.lastGossipTick = n.tickCount
@@ -144,9 +144,10 @@ func (n *Node) getReport(member string, id ids.GroupID) *pb.GroupReport {
 
 // getCommonFeatureVersion returns the highest version that every member supports. While one of them is
 // unreachable, that is the version of the control group, which an override raises without the excluded members.
+// It is at least feature.Minimum, because the messages of a member below that version are refused.
 func (n *Node) getCommonFeatureVersion() uint32 {
 	if n.membership == nil {
-		return 0
+		return feature.Minimum
 	}
 	version := n.featureVersion
 	for _, member := range n.membership.Members {
@@ -154,7 +155,14 @@ func (n *Node) getCommonFeatureVersion() uint32 {
 			version = min(version, n.getGossip(member.Name).GetFeatureVersion())
 		}
 	}
-	return max(version, n.groups[ids.ControlGroup].applied.GetFeatureVersion())
+	return max(version, n.groups[ids.ControlGroup].applied.GetFeatureVersion(), feature.Minimum)
+}
+
+// isUnsupported reports whether the latest gossip of member is that of a program below feature.Minimum.
+// Only its gossip is accepted, so that it still counts as running and no override excludes it.
+func (n *Node) isUnsupported(member string) bool {
+	known := n.peers[member]
+	return known != nil && known.gossip.FeatureVersion < feature.Minimum
 }
 
 func (g *group) receiveReport(member string, report *pb.GroupReport) {
@@ -228,7 +236,7 @@ func (g *group) publishView() {
 		g.isCurrent, g.currentAsOf, g.targetIndex = true, max(g.currentAsOf, g.targetElapsed), 0
 	}
 	view := View{Leader: g.findLeader(), IsCurrent: g.isCurrent, CurrentAsOf: g.currentAsOf}
-	if g.leadership != nil {
+	if g.isServing() {
 		view.LeaderTerm = g.leadership.term
 	}
 	if view != g.view {

@@ -304,7 +304,6 @@ func (g *group) processReady() {
 				g.dispatchMessage(message)
 			}
 		}
-		g.receiveReadStates(ready.ReadStates)
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/nimbara/nimbara/internal/model/clustertime"
+	"github.com/nimbara/nimbara/internal/model/feature"
 )
 
 const (
@@ -37,8 +38,6 @@ type leadership struct {
 	waitingReads    []Completion
 	confirmingReads *readRound
 	confirmedReads  []*readRound
-	// usesReadIndex holds if Raft confirms confirmingReads.
-	usesReadIndex bool
 
 	// commitSamples has the commit index at the last two multiples of idleTickPeriod, oldest first.
 	commitSamples [2]uint64
@@ -77,9 +76,18 @@ func (g *group) recordLeaderProgress() {
 		}
 		g.node.isGossipDue = true
 		g.logger.Info("became leader", "term", g.term)
+		if !g.isServing() {
+			g.propose(encodeFeatureVersionEntry(feature.Minimum), ignoreCompletion)
+		}
 	}
 	g.isCurrent, g.currentAsOf = true, now
 	g.releaseReads()
+}
+
+// isServing reports whether the replica accepts commands and reads. No command is ever proposed below
+// feature.Minimum, so the code that builds commands need not know the earlier versions.
+func (g *group) isServing() bool {
+	return g.leadership != nil && g.applied.FeatureVersion >= feature.Minimum
 }
 
 func (g *group) endLeadership() {
@@ -125,7 +133,9 @@ func (g *group) tickLeader() {
 			g.propose(encodeEntry(kindTick, nil), ignoreCompletion)
 		}
 	}
-	g.reconfigure()
+	if g.isServing() {
+		g.reconfigure()
+	}
 }
 
 func (g *group) propose(data []byte, complete Completion) {

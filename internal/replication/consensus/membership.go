@@ -209,7 +209,7 @@ func changeMembership(current *pb.Membership, change MembershipChange) (*pb.Memb
 // must lead. A refused change completes with an error as its result.
 func (n *Node) ChangeMembership(change MembershipChange, complete Completion) {
 	control := n.groups[ids.ControlGroup]
-	if control.leadership == nil {
+	if !control.isServing() {
 		complete(nil, ErrNotLeader)
 		return
 	}

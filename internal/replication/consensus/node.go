@@ -120,7 +120,7 @@ func (n *Node) Tick() {
 
 // Receive processes a message from member.
 func (n *Node) Receive(member string, message Message) {
-	if int(message.Group) >= len(n.groups) {
+	if int(message.Group) >= len(n.groups) || n.isUnsupported(member) && message.Signal.GetGossip() == nil {
 		return
 	}
 	group := n.groups[message.Group]
@@ -159,6 +159,10 @@ func NewProposal(command []byte) Proposal { return Proposal{encodeEntry(kindComm
 
 // Propose replicates proposal and completes with the result of its ExecuteCommand.
 func (n *Node) Propose(id ids.GroupID, proposal Proposal, complete Completion) {
+	if !n.groups[id].isServing() {
+		complete(nil, ErrNotLeader)
+		return
+	}
 	n.groups[id].propose(proposal.data, complete)
 }
 

@@ -1,13 +1,9 @@
 package consensus
 
 import (
-	"encoding/binary"
 	"maps"
 	"slices"
 
-	"go.etcd.io/raft/v3"
-
-	"github.com/nimbara/nimbara/internal/model/feature"
 	pb "github.com/nimbara/nimbara/proto/replicationpb"
 )
 
@@ -15,8 +11,7 @@ import (
 //
 // A read is linearizable if, after it arrived, a quorum still had the leader's term, and the
 // store has the entries that were committed when it arrived. One pb.TermQuery asks a member
-// for its terms in all groups with such reads. A group of feature.Version1 uses Raft's
-// ReadIndex instead, which costs a heartbeat per group and follower.
+// for its terms in all groups with such reads.
 type readRound struct {
 	completions []Completion
 	commitIndex uint64
@@ -27,7 +22,7 @@ type readRound struct {
 }
 
 func (g *group) read(complete Completion) {
-	if g.leadership == nil {
+	if !g.isServing() {
 		complete(nil, ErrNotLeader)
 		return
 	}
@@ -48,12 +43,6 @@ func (g *group) submitReads() {
 		confirmedIDs:  make([]uint64, 0, len(g.applied.Configuration.Replicas)),
 	}
 	l.waitingReads = nil
-	if g.applied.FeatureVersion < feature.Version2 {
-		l.usesReadIndex = true
-		g.raft.ReadIndex(binary.BigEndian.AppendUint64(nil, l.term))
-		return
-	}
-	l.usesReadIndex = false
 	g.recordConfirmation(g.replicaID)
 	g.queueTermQueries()
 }
@@ -62,7 +51,7 @@ func (g *group) submitReads() {
 // round. Each tick repeats it, since a query or its report may be lost.
 func (g *group) queueTermQueries() {
 	round := g.leadership.confirmingReads
-	if round == nil || g.leadership.usesReadIndex {
+	if round == nil {
 		return
 	}
 	queriedGroups := g.node.queriedGroups
@@ -145,15 +134,6 @@ func (g *group) checkReadQuorum() {
 	}
 	if voterCount >= getQuorumSize(g.applied.Configuration) {
 		g.finishReadRound()
-	}
-}
-
-// receiveReadStates takes the results of ReadIndex.
-func (g *group) receiveReadStates(states []raft.ReadState) {
-	for _, state := range states {
-		if l := g.leadership; l != nil && binary.BigEndian.Uint64(state.RequestCtx) == l.term {
-			g.finishReadRound()
-		}
 	}
 }
 

@@ -32,7 +32,7 @@ func newReplica(recorder *signalRecorder) *group {
 		configuration.Replicas = append(configuration.Replicas, replica)
 	}
 	node := &Node{name: "a", incarnation: testIncarnation, environment: recorder, queriedGroups: map[string][]uint32{}}
-	applied := &pb.AppliedState{FeatureVersion: feature.Version2, Configuration: configuration}
+	applied := &pb.AppliedState{FeatureVersion: feature.Minimum, Configuration: configuration}
 	node.groups = []*group{{node: node, replicaID: 1, term: testTerm, applied: applied}}
 	return node.groups[0]
 }

@@ -7,7 +7,6 @@ import (
 	"go.etcd.io/raft/v3/tracker"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/nimbara/nimbara/internal/model/feature"
 	"github.com/nimbara/nimbara/internal/model/ids"
 	pb "github.com/nimbara/nimbara/proto/replicationpb"
 )
@@ -95,9 +94,7 @@ func (g *group) planConfiguration() *pb.Configuration {
 		if g.isLost(replica) {
 			next := removeReplica(current, index)
 			// Until it has a new replica, an override can continue from its old one, so polls must include it.
-			if g.applied.FeatureVersion >= feature.Version3 {
-				next.AbsentMembers = append(next.AbsentMembers, replica.Member)
-			}
+			next.AbsentMembers = append(next.AbsentMembers, replica.Member)
 			return next
 		}
 	}

@@ -4,7 +4,6 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/nimbara/nimbara/internal/model/feature"
 	"github.com/nimbara/nimbara/internal/model/ids"
 	pb "github.com/nimbara/nimbara/proto/replicationpb"
 )
@@ -48,7 +47,7 @@ func (n *Node) IsSnapshotRequested(header *pb.SnapshotHeader) bool {
 // NeedsSnapshotDelta reports whether the log may drop the entries after header.State before the receiver has them.
 // The sender then appends the rows that have changed since, or else the receiver would need another snapshot.
 func (n *Node) NeedsSnapshotDelta(header *pb.SnapshotHeader) bool {
-	if !n.IsSnapshotRequested(header) || header.State.FeatureVersion < feature.Version3 {
+	if !n.IsSnapshotRequested(header) {
 		return false
 	}
 	// Half of the retention remains for the entries that are written during the installation.

@@ -30,7 +30,6 @@ func (g *group) isAwaitingSnapshot() bool {
 	return g.mayCreate(findReplica(g.announcement.report.GetConfiguration(), g.admittedReplicaID))
 }
 
-// hasUncongestedLink is also true if a peer answers no probes because its program is older.
 func (n *Node) hasUncongestedLink() bool {
 	return slices.ContainsFunc(n.peerNames, func(member string) bool {
 		isStable := n.getGossip(member) != nil && n.tickCount-n.peers[member].reachableSinceTick >= congestedProbeCount

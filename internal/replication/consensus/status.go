@@ -7,6 +7,7 @@ import (
 
 	"go.etcd.io/raft/v3"
 
+	"github.com/nimbara/nimbara/internal/model/feature"
 	"github.com/nimbara/nimbara/internal/model/ids"
 	pb "github.com/nimbara/nimbara/proto/replicationpb"
 )
@@ -110,6 +111,13 @@ func (g *group) isActive(replica *pb.Replica) bool {
 }
 
 func (g *group) explainWait(leader string) string {
+	for _, member := range g.node.peerNames {
+		if gossip := g.node.getGossip(member); gossip != nil && g.recovery != nil {
+			if err := feature.CheckProgram("coordinator "+member, gossip.FeatureVersion); err != nil {
+				return err.Error()
+			}
+		}
+	}
 	switch {
 	case g.installation != nil:
 		return "installing a snapshot"

@@ -59,11 +59,15 @@ func TestLongSnapshotTransferIsNotRepeated(t *testing.T) {
 		})
 		lagging.crash()
 		lastIndex := lagging.disk.logs[busyGroup].header.LastIndex
-		s.waitUntil("the log is truncated", time.Minute, func() bool {
-			return leader.member.disk.logs[busyGroup].header.BaseIndex > lastIndex
+		// The busy group may move to the other running member, so both logs must be truncated.
+		s.waitUntil("the logs are truncated", time.Minute, func() bool {
+			return !slices.ContainsFunc(s.members, func(other *member) bool {
+				return other != lagging && other.disk.logs[busyGroup].header.BaseIndex <= lastIndex
+			})
 		})
 		lagging.start()
 		s.waitUntil("the transfer begins", time.Minute, func() bool { return s.report["snapshots_sent"] > 0 })
+		leader = s.listLeaders(busyGroup)[0]
 		// The entries after the snapshot must come from the log of the next leader.
 		s.network.admitMessage = func(sender *process, message consensus.Message) bool {
 			isToLagging := message.Raft.GetTo() == lagging.disk.stores[busyGroup].replicaID

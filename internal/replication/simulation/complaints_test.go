@@ -54,17 +54,6 @@ func TestLeaderThatOnlyAWorkerCannotReachHandsNoGroupToMembersOnProbation(t *tes
 	})
 }
 
-// Peers of the previous release forward a gateway's complaint without its kind.
-func TestComplaintWithoutAKindHandsGroupsToMembersOnProbation(t *testing.T) {
-	runFitnessScenario(t, 7, 3, func(s *simulation) {
-		leader := s.putFollowersOnProbation(ids.GroupID(2))
-		s.cutCaller("gateway-1", pb.CallerKind_CALLER_KIND_NONE, leader.name)
-		s.waitUntil("the unfit member leads nothing", 2*adaptationTimeout, func() bool {
-			return leader.countLedGroups() == 0
-		})
-	})
-}
-
 func TestGroupReturnsToTheMemberThatMostGatewaysReach(t *testing.T) {
 	bug := testcheck.KnownBug{Name: "verdicts-3", Symptom: errors.New("the leader serves the fewest gateways")}
 	testcheck.ExpectFailure(t, bug, func() (err error) {

@@ -30,6 +30,10 @@ func applyEntries(
 		entries,
 		feature.Latest,
 		func(state *pb.AppliedState, command []byte) (any, error) {
+			if state.FeatureVersion < feature.Minimum {
+				failf("entry %d is a command at feature version %d, expected at least %d",
+					state.Index, state.FeatureVersion, feature.Minimum)
+			}
 			_, err := stateMachine.Apply(rows, replication.Entry{
 				Index:          state.Index,
 				Time:           clustertime.Time(state.Time),

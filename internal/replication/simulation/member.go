@@ -98,6 +98,9 @@ func (d disk) loadReplicas() []consensus.StoredReplica {
 
 // member is one coordinator machine.
 type member struct {
+	// featureVersion, unless it is 0, replaces the version that the next process supports.
+	featureVersion uint32
+
 	simulation *simulation
 	name       string
 	// seeds are the members in its configuration file.

@@ -253,8 +253,8 @@ func TestCrashAfterOverrideKeepsItsTime(t *testing.T) {
 }
 
 func TestOverrideEndsAnUpgradeWithoutTheExcludedMember(t *testing.T) {
-	const version1Seed = 4
-	_, err := executeScenario(Config{Seed: version1Seed, Workload: ChecksumWorkload{}}, 5, 5, 2, func(s *simulation) {
+	const minimumVersionSeed = 4
+	_, err := executeScenario(Config{Seed: minimumVersionSeed, Workload: ChecksumWorkload{}}, 5, 5, 2, func(s *simulation) {
 		excluded := s.stopAllExcept(s.members[1:]...)
 		s.isUpgraded = true
 		for _, survivor := range s.members[1:] {

@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"time"
 
@@ -53,7 +54,7 @@ func (m *member) start() {
 		Name:             m.name,
 		Seeds:            m.seeds,
 		Replicas:         m.disk.loadReplicas(),
-		FeatureVersion:   s.getFeatureVersion(),
+		FeatureVersion:   cmp.Or(m.featureVersion, s.getFeatureVersion()),
 		RetainedLogBytes: s.parameters.retainedLogBytes,
 		Random:           rand.New(rand.NewPCG(s.random.Uint64(), 0)),
 		Environment:      p,

@@ -183,8 +183,19 @@ func TestLeaderThatStepsDownForItsDiskStillVotes(t *testing.T) {
 		for _, member := range s.members[1:4] {
 			member.degradation.syncDelay = time.Second // It declines a transfer.
 		}
-		s.injectDiskStall(hung, 12*time.Second)
-		s.waitUntil("the hung member leads nothing", 11*time.Second, func() bool { return hung.countLedGroups() == 0 })
+		const stallDuration = 15 * time.Second
+		stalledAt := s.now
+		s.injectDiskStall(hung, stallDuration)
+		// A leader steps down after three times its quorum's latency. That is two syncs, or four if an append is repeated.
+		s.advance(3500 * time.Millisecond)
+		deadline := stalledAt + 11*time.Second
+		for _, history := range s.histories {
+			isLed := hung.process.views[history.group].LeaderTerm != 0
+			if isLed && history.current.state.Index <= hung.disk.logs[history.group].header.LastIndex {
+				deadline = stalledAt + stallDuration - time.Second
+			}
+		}
+		s.waitUntil("the hung member leads nothing", deadline-s.now, func() bool { return hung.countLedGroups() == 0 })
 		s.injectKill(s.members[3], time.Hour)
 		for _, member := range s.members {
 			member.degradation = degradation{}

@@ -127,10 +127,10 @@ func newSimulation(config Config) *simulation {
 }
 
 // getFeatureVersion returns the version that the members support. Every group starts at
-// feature.Version1, and stays there in a quarter of the seeds.
+// feature.Version1, and rises only to feature.Minimum in a quarter of the seeds.
 func (s *simulation) getFeatureVersion() uint32 {
 	if s.config.Seed%4 == 0 && !s.isUpgraded {
-		return feature.Version1
+		return feature.Minimum
 	}
 	return feature.Latest
 }

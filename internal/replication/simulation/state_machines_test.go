@@ -53,7 +53,7 @@ type countingMachine struct {
 }
 
 func (m countingMachine) Apply(transaction kv.Transaction, entry replication.Entry) (any, error) {
-	entry.FeatureVersion = feature.Latest // The simulated groups start at version 1.
+	entry.FeatureVersion = feature.Latest // Some simulated groups stay at feature.Minimum.
 	result, err := m.StateMachine.Apply(transaction, entry)
 	var command proto.Message = &shardpb.Command{}
 	encoded := entry.Command
