@@ -212,5 +212,6 @@ func (change *Change) putNode(node *controlpb.NodeRecord) {
 	}
 	node.ChangedAt = change.getNextEpoch()
 	node.AddressVersion = max(node.AddressVersion, getAddressVersionFloor(change.state.GetIncarnation()))
+	change.state.subnets.replaceNode(change.state.nodes.get(node.Alias), node)
 	change.state.nodes.put(change.Store, node)
 }

@@ -30,8 +30,9 @@ var countersKey = []byte{byte(TagCore), '#'}
 // lag. They return nil for an unknown key; callers must not modify a record.
 type State struct {
 	modules []*taggedModule
-	// counters is accessed only by Load and Apply.
+	// counters and subnets are accessed only by Load and Apply.
 	counters *controlpb.Counters
+	subnets  *subnetGraph
 
 	nodes       recordTable[uint32, *controlpb.NodeRecord]
 	regions     recordTable[uint32, *controlpb.Region]
@@ -152,8 +153,10 @@ func (state *State) loadRecords(store kv.Reader) error {
 	if err != nil {
 		return err
 	}
+	records := state.nodes.listAll()
+	state.subnets = newSubnetGraph(records)
 	var nodes []fleet.Node
-	for _, record := range state.nodes.listAll() {
+	for _, record := range records {
 		nodes = append(nodes, record.ToFleetNode())
 	}
 	state.view.publish(

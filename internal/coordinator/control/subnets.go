@@ -11,28 +11,6 @@ import (
 	"github.com/nimbara/nimbara/proto/controlpb"
 )
 
-// subnetForest is a union-find structure that maps a subnet to its parent. The root of a set is
-// its lowest subnet, whatever the order of the merges.
-type subnetForest map[fleet.SubnetID]fleet.SubnetID
-
-func (parents subnetForest) findRoot(subnet fleet.SubnetID) fleet.SubnetID {
-	parent, found := parents[subnet]
-	if !found {
-		return subnet
-	}
-	root := parents.findRoot(parent)
-	parents[subnet] = root
-	return root
-}
-
-func (parents subnetForest) mergeSets(left, right fleet.SubnetID) {
-	left = parents.findRoot(left)
-	right = parents.findRoot(right)
-	if left != right {
-		parents[max(left, right)] = min(left, right)
-	}
-}
-
 // updateSubnets follows a change of the addresses of changed. Nodes that share a subnet by their source
 // or serving addresses, directly or through other nodes, get one subnet ID. So neither proxies for its
 // heartbeats nor relays for its pieces let one machine pass for many subnets.
@@ -44,29 +22,23 @@ func (change *Change) updateSubnets(changed ...*controlpb.NodeRecord) {
 	if change.FeatureVersion < feature.Version3 || !slices.ContainsFunc(changed, hasServingSubnet) {
 		return
 	}
-	getSubnetID := NewSubnetResolver(change.state.nodes.listMatching(connectsTwoSubnets))
-	isOutdated := func(node *controlpb.NodeRecord) bool { return node.Subnet != getSubnetID(node) }
-	for _, node := range change.state.nodes.listMatching(isOutdated) {
-		node = proto.CloneOf(node)
-		node.Subnet = getSubnetID(node)
-		change.putNode(node)
+	graph := change.state.subnets
+	for _, alias := range graph.takeUncheckedAliases() {
+		node := change.state.nodes.get(alias)
+		if subnet := graph.getSubnetID(node); node.Subnet != subnet {
+			node = proto.CloneOf(node)
+			node.Subnet = subnet
+			change.putNode(node)
+		}
 	}
 }
 
 // NewSubnetResolver returns the function that gives a record its subnet ID in a fleet of nodes.
 func NewSubnetResolver(nodes []*controlpb.NodeRecord) func(*controlpb.NodeRecord) uint64 {
-	forest := subnetForest{}
-	for _, node := range nodes {
-		if connectsTwoSubnets(node) {
-			servingSubnet, _ := getServingSubnet(node)
-			forest.mergeSets(getSourceSubnet(node), servingSubnet)
-		}
-	}
-	return func(node *controlpb.NodeRecord) uint64 { return uint64(forest.findRoot(getSourceSubnet(node))) }
+	return newSubnetGraph(nodes).getSubnetID
 }
 
-// updateSubnetsAfterVerdicts follows the nodes that the entry has made final or reinstated. It runs once per entry,
-// because updateSubnets visits every node.
+// updateSubnetsAfterVerdicts follows the nodes that the entry has made final or reinstated.
 func (change *Change) updateSubnetsAfterVerdicts() {
 	var changed []*controlpb.NodeRecord
 	for alias, factsBefore := range change.factsBefore {
@@ -77,9 +49,13 @@ func (change *Change) updateSubnetsAfterVerdicts() {
 	change.updateSubnets(changed...) // Its effect does not depend on their order.
 }
 
-func connectsTwoSubnets(node *controlpb.NodeRecord) bool {
-	servingSubnet, found := getServingSubnet(node)
-	return found && servingSubnet != getSourceSubnet(node) && !fleet.Facts(node.Facts).IsFinal()
+// getNodeSubnets returns the source subnet twice for a node that does not connect two subnets.
+func getNodeSubnets(node *controlpb.NodeRecord) (source, connected fleet.SubnetID) {
+	source = getSourceSubnet(node)
+	if serving, found := getServingSubnet(node); found && !fleet.Facts(node.Facts).IsFinal() {
+		return source, serving
+	}
+	return source, source
 }
 
 func getSourceSubnet(node *controlpb.NodeRecord) fleet.SubnetID {
