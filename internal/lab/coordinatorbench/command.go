@@ -69,6 +69,7 @@ func addPlanFlags(flags *pflag.FlagSet, plan *Plan) {
 		settings.RepairThreshold.Get(settings.Values{}),
 		"lowest number of pieces of a loaded segment",
 	)
+	flags.Float64Var(&plan.ChangesPerSecond, "churn", 0, "nodes a second that become full or get space again")
 	flags.IntVar(&plan.ShardCount, "shards", replication.DefaultShardCount, "number of shards")
 	flags.IntVar(&plan.ReplicaCount, "replicas", 3, "number of voters per group")
 	flags.StringToStringVar(&plan.Settings, "set", map[string]string{}, "KEY=VALUE of a cluster setting (repeatable)")
@@ -172,6 +173,7 @@ func newNodesCommand() *cobra.Command {
 					config.First, config.Count)
 			}
 			config.Dataset = deployment.Dataset
+			config.ChangesPerSecond = deployment.ChangesPerSecond * float64(config.Count) / float64(deployment.NodeCount)
 			config.Coordinators = deployment.Addresses
 			config.Logger = cli.NewLogger()
 			config.AuthorityPEM = []byte(deployment.authority.CertificatePEM)

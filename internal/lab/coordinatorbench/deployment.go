@@ -46,6 +46,8 @@ type Plan struct {
 	dataset.Shape
 	ShardCount   int `toml:"shard_count"`
 	ReplicaCount int `toml:"replica_count"`
+	// ChangesPerSecond is the rate at which the nodes of the whole fleet change state.
+	ChangesPerSecond float64 `toml:"changes_per_second"`
 	// Addresses has the HOST:PORT of each coordinator. Its metrics use the next port.
 	Addresses []string `toml:"addresses"`
 	// ListenHost, if not empty, is the address that coordinators bind.
@@ -74,6 +76,9 @@ func getMetricsAddress(address string) (string, error) {
 
 // Prepare writes the deployment of plan into directory, which must be empty or new.
 func Prepare(directory string, plan Plan) error {
+	if !(plan.ChangesPerSecond >= 0) {
+		return fmt.Errorf("--churn is %v, expected at least 0", plan.ChangesPerSecond)
+	}
 	overrides := maps.Clone(baseSettings)
 	maps.Copy(overrides, plan.Settings)
 	plan.Settings = overrides

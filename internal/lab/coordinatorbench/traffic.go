@@ -71,6 +71,8 @@ type TrafficResult struct {
 	UploadsReadBack         int     `json:"uploads_read_back"`
 	RepairsPerSecond        float64 `json:"repairs_per_second,omitempty"`
 	ChallengesPerSecond     float64 `json:"challenges_per_second"`
+	// FleetEpochsPerSecond is the rate of the changes of the fleet table, each of any number of nodes.
+	FleetEpochsPerSecond float64 `json:"fleet_epochs_per_second"`
 	// CoordinatorCores is the mean CPU use of all coordinators. It is omitted if one of
 	// them was down at the start or the end.
 	CoordinatorCores float64 `json:"coordinator_cores,omitempty"`
@@ -128,12 +130,14 @@ func (session *Session) MeasureTraffic(
 	generators.Go(func() { challengeCount = simulated.AnswerChallenges(offerContext, routers[routerCount]) })
 	err := poll.SleepFor(ctx, warmUpDuration)
 	cpuAtStart, startErr := session.readCPUSeconds(ctx)
+	viewAtStart, _ := session.fleet.GetView()
 	start := time.Now()
 	var repairCount uint64
 	if err == nil {
 		repairCount, err = session.repairDuring(ctx, routers[routerCount], rates.Repairs, during)
 	}
 	end := time.Now()
+	viewAtEnd, _ := session.fleet.GetView()
 	cpuAtEnd, endErr := session.readCPUSeconds(ctx)
 	stopOffering()
 	generators.Wait()
@@ -150,6 +154,7 @@ func (session *Session) MeasureTraffic(
 	}
 	result.ChallengesPerSecond = float64(challengeCount) / (end.Sub(start) + warmUpDuration).Seconds()
 	result.RepairsPerSecond = float64(repairCount) / result.Seconds
+	result.FleetEpochsPerSecond = float64(viewAtEnd.Nodes.GetEpoch()-viewAtStart.Nodes.GetEpoch()) / result.Seconds
 	if startErr == nil && endErr == nil {
 		result.CoordinatorCores = (cpuAtEnd - cpuAtStart) / result.Seconds
 	}

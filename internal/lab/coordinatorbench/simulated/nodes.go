@@ -54,6 +54,8 @@ type NodesConfig struct {
 	// ports from FirstPort, or at any ports if that is 0.
 	Host, ListenHost string
 	FirstPort        int
+	// ChangesPerSecond is the rate at which these nodes become full or get space again, once all have joined.
+	ChangesPerSecond float64
 	Logger           *slog.Logger
 }
 
@@ -61,6 +63,7 @@ type nodeHost struct {
 	NodesConfig
 	listeners  chan *joinListener
 	goroutines sync.WaitGroup
+	hasJoined  atomic.Bool
 
 	fetchPermits                           chan struct{}
 	fetchCount, filterCount, filterByteSum atomic.Int64
@@ -109,6 +112,7 @@ func RunNodes(ctx context.Context, config NodesConfig) error {
 		return err
 	}
 	config.Logger.Info("nodes joined", "count", config.Count, "duration", time.Since(startedAt))
+	host.hasJoined.Store(true)
 	<-ctx.Done()
 	return nil
 }
@@ -263,6 +267,7 @@ func (n *node) sendHeartbeats(ctx context.Context, address string) {
 			if isFirst {
 				delay = rand.N(delay) // Real nodes do not start together.
 			}
+			request.FreeBytes = n.host.drawFreeBytes(delay)
 			if reply.FilterGeneration != filterGeneration {
 				filterGeneration = reply.FilterGeneration
 				n.host.goroutines.Go(func() { n.fetchAllFilters(ctx) })
@@ -270,6 +275,15 @@ func (n *node) sendHeartbeats(ctx context.Context, address string) {
 		}
 		_ = poll.SleepFor(ctx, delay)
 	}
+}
+
+// drawFreeBytes returns the free space of a heartbeat that follows the previous one after interval.
+// A heartbeat without space changes the node's state, and the next one changes it back.
+func (host *nodeHost) drawFreeBytes(interval time.Duration) uint64 {
+	if host.hasJoined.Load() && rand.Float64() < host.ChangesPerSecond/2*interval.Seconds()/float64(host.Count) {
+		return 0
+	}
+	return freeBytes
 }
 
 func (n *node) fetchAllFilters(ctx context.Context) {
