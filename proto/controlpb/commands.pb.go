@@ -105,6 +105,7 @@ type Command struct {
 	//	*Command_RaiseStoreCounters
 	//	*Command_SetNodeProfiles
 	//	*Command_RecordWallTime
+	//	*Command_PurgeAccount
 	Operation     isCommand_Operation `protobuf_oneof:"operation"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -260,6 +261,15 @@ func (x *Command) GetRecordWallTime() *RecordWallTime {
 	return nil
 }
 
+func (x *Command) GetPurgeAccount() *PurgeAccount {
+	if x != nil {
+		if x, ok := x.Operation.(*Command_PurgeAccount); ok {
+			return x.PurgeAccount
+		}
+	}
+	return nil
+}
+
 type isCommand_Operation interface {
 	isCommand_Operation()
 }
@@ -308,6 +318,10 @@ type Command_RecordWallTime struct {
 	RecordWallTime *RecordWallTime `protobuf:"bytes,51,opt,name=record_wall_time,json=recordWallTime,proto3,oneof"`
 }
 
+type Command_PurgeAccount struct {
+	PurgeAccount *PurgeAccount `protobuf:"bytes,75,opt,name=purge_account,json=purgeAccount,proto3,oneof"`
+}
+
 func (*Command_Operator) isCommand_Operation() {}
 
 func (*Command_JoinNode) isCommand_Operation() {}
@@ -330,6 +344,8 @@ func (*Command_SetNodeProfiles) isCommand_Operation() {}
 
 func (*Command_RecordWallTime) isCommand_Operation() {}
 
+func (*Command_PurgeAccount) isCommand_Operation() {}
+
 // The commands that the admin service accepts.
 type OperatorCommand struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -350,6 +366,7 @@ type OperatorCommand struct {
 	//	*OperatorCommand_RetireNodes
 	//	*OperatorCommand_SetMaintenance
 	//	*OperatorCommand_DeleteAccount
+	//	*OperatorCommand_UndeleteAccount
 	Operation     isOperatorCommand_Operation `protobuf_oneof:"operation"`
 	Precondition  *FleetPrecondition          `protobuf:"bytes,60,opt,name=precondition,proto3" json:"precondition,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -528,6 +545,15 @@ func (x *OperatorCommand) GetDeleteAccount() *DeleteAccount {
 	return nil
 }
 
+func (x *OperatorCommand) GetUndeleteAccount() *UndeleteAccount {
+	if x != nil {
+		if x, ok := x.Operation.(*OperatorCommand_UndeleteAccount); ok {
+			return x.UndeleteAccount
+		}
+	}
+	return nil
+}
+
 func (x *OperatorCommand) GetPrecondition() *FleetPrecondition {
 	if x != nil {
 		return x.Precondition
@@ -600,6 +626,10 @@ type OperatorCommand_DeleteAccount struct {
 	DeleteAccount *DeleteAccount `protobuf:"bytes,50,opt,name=delete_account,json=deleteAccount,proto3,oneof"`
 }
 
+type OperatorCommand_UndeleteAccount struct {
+	UndeleteAccount *UndeleteAccount `protobuf:"bytes,75,opt,name=undelete_account,json=undeleteAccount,proto3,oneof"`
+}
+
 func (*OperatorCommand_SetSettings) isOperatorCommand_Operation() {}
 
 func (*OperatorCommand_CreateAccount) isOperatorCommand_Operation() {}
@@ -629,6 +659,8 @@ func (*OperatorCommand_RetireNodes) isOperatorCommand_Operation() {}
 func (*OperatorCommand_SetMaintenance) isOperatorCommand_Operation() {}
 
 func (*OperatorCommand_DeleteAccount) isOperatorCommand_Operation() {}
+
+func (*OperatorCommand_UndeleteAccount) isOperatorCommand_Operation() {}
 
 type SetSettings struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -802,8 +834,8 @@ func (x *UpdateAccount) GetRequestsPerSecond() uint32 {
 	return 0
 }
 
-// Revokes the account's keys and starts the removal of its buckets. It cannot be undone,
-// and succeeds again for an account whose deletion has started or ended.
+// Refuses the account's keys, and removes its buckets after account.deletion_grace. It succeeds
+// again for an account whose deletion has started or ended, and never extends a grace period.
 type DeleteAccount struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -857,6 +889,96 @@ func (x *DeleteAccount) GetPurge() bool {
 	return false
 }
 
+// Cancels a deletion during its grace period. It succeeds for an active account.
+type UndeleteAccount struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UndeleteAccount) Reset() {
+	*x = UndeleteAccount{}
+	mi := &file_controlpb_commands_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UndeleteAccount) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UndeleteAccount) ProtoMessage() {}
+
+func (x *UndeleteAccount) ProtoReflect() protoreflect.Message {
+	mi := &file_controlpb_commands_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UndeleteAccount.ProtoReflect.Descriptor instead.
+func (*UndeleteAccount) Descriptor() ([]byte, []int) {
+	return file_controlpb_commands_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *UndeleteAccount) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+// Starts the removal of an account whose grace period has ended, and ignores any other.
+type PurgeAccount struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	AccountId     uint64                 `protobuf:"varint,1,opt,name=account_id,json=accountId,proto3" json:"account_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PurgeAccount) Reset() {
+	*x = PurgeAccount{}
+	mi := &file_controlpb_commands_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PurgeAccount) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PurgeAccount) ProtoMessage() {}
+
+func (x *PurgeAccount) ProtoReflect() protoreflect.Message {
+	mi := &file_controlpb_commands_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PurgeAccount.ProtoReflect.Descriptor instead.
+func (*PurgeAccount) Descriptor() ([]byte, []int) {
+	return file_controlpb_commands_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *PurgeAccount) GetAccountId() uint64 {
+	if x != nil {
+		return x.AccountId
+	}
+	return 0
+}
+
 type CreateKey struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Id            string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -869,7 +991,7 @@ type CreateKey struct {
 
 func (x *CreateKey) Reset() {
 	*x = CreateKey{}
-	mi := &file_controlpb_commands_proto_msgTypes[6]
+	mi := &file_controlpb_commands_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -881,7 +1003,7 @@ func (x *CreateKey) String() string {
 func (*CreateKey) ProtoMessage() {}
 
 func (x *CreateKey) ProtoReflect() protoreflect.Message {
-	mi := &file_controlpb_commands_proto_msgTypes[6]
+	mi := &file_controlpb_commands_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -894,7 +1016,7 @@ func (x *CreateKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateKey.ProtoReflect.Descriptor instead.
 func (*CreateKey) Descriptor() ([]byte, []int) {
-	return file_controlpb_commands_proto_rawDescGZIP(), []int{6}
+	return file_controlpb_commands_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *CreateKey) GetId() string {
@@ -937,7 +1059,7 @@ type RotateKey struct {
 
 func (x *RotateKey) Reset() {
 	*x = RotateKey{}
-	mi := &file_controlpb_commands_proto_msgTypes[7]
+	mi := &file_controlpb_commands_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -949,7 +1071,7 @@ func (x *RotateKey) String() string {
 func (*RotateKey) ProtoMessage() {}
 
 func (x *RotateKey) ProtoReflect() protoreflect.Message {
-	mi := &file_controlpb_commands_proto_msgTypes[7]
+	mi := &file_controlpb_commands_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -962,7 +1084,7 @@ func (x *RotateKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RotateKey.ProtoReflect.Descriptor instead.
 func (*RotateKey) Descriptor() ([]byte, []int) {
-	return file_controlpb_commands_proto_rawDescGZIP(), []int{7}
+	return file_controlpb_commands_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *RotateKey) GetOldId() string {
@@ -995,7 +1117,7 @@ type RevokeKey struct {
 
 func (x *RevokeKey) Reset() {
 	*x = RevokeKey{}
-	mi := &file_controlpb_commands_proto_msgTypes[8]
+	mi := &file_controlpb_commands_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1007,7 +1129,7 @@ func (x *RevokeKey) String() string {
 func (*RevokeKey) ProtoMessage() {}
 
 func (x *RevokeKey) ProtoReflect() protoreflect.Message {
-	mi := &file_controlpb_commands_proto_msgTypes[8]
+	mi := &file_controlpb_commands_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1020,7 +1142,7 @@ func (x *RevokeKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeKey.ProtoReflect.Descriptor instead.
 func (*RevokeKey) Descriptor() ([]byte, []int) {
-	return file_controlpb_commands_proto_rawDescGZIP(), []int{8}
+	return file_controlpb_commands_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *RevokeKey) GetId() string {
@@ -1044,7 +1166,7 @@ type CreateJoinToken struct {
 
 func (x *CreateJoinToken) Reset() {
 	*x = CreateJoinToken{}
-	mi := &file_controlpb_commands_proto_msgTypes[9]
+	mi := &file_controlpb_commands_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1056,7 +1178,7 @@ func (x *CreateJoinToken) String() string {
 func (*CreateJoinToken) ProtoMessage() {}
 
 func (x *CreateJoinToken) ProtoReflect() protoreflect.Message {
-	mi := &file_controlpb_commands_proto_msgTypes[9]
+	mi := &file_controlpb_commands_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1069,7 +1191,7 @@ func (x *CreateJoinToken) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateJoinToken.ProtoReflect.Descriptor instead.
 func (*CreateJoinToken) Descriptor() ([]byte, []int) {
-	return file_controlpb_commands_proto_rawDescGZIP(), []int{9}
+	return file_controlpb_commands_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *CreateJoinToken) GetDigest() string {
@@ -1116,7 +1238,7 @@ type RevokeJoinToken struct {
 
 func (x *RevokeJoinToken) Reset() {
 	*x = RevokeJoinToken{}
-	mi := &file_controlpb_commands_proto_msgTypes[10]
+	mi := &file_controlpb_commands_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1128,7 +1250,7 @@ func (x *RevokeJoinToken) String() string {
 func (*RevokeJoinToken) ProtoMessage() {}
 
 func (x *RevokeJoinToken) ProtoReflect() protoreflect.Message {
-	mi := &file_controlpb_commands_proto_msgTypes[10]
+	mi := &file_controlpb_commands_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1141,7 +1263,7 @@ func (x *RevokeJoinToken) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeJoinToken.ProtoReflect.Descriptor instead.
 func (*RevokeJoinToken) Descriptor() ([]byte, []int) {
-	return file_controlpb_commands_proto_rawDescGZIP(), []int{10}
+	return file_controlpb_commands_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *RevokeJoinToken) GetDigest() string {
@@ -1160,7 +1282,7 @@ type RotateNodeKey struct {
 
 func (x *RotateNodeKey) Reset() {
 	*x = RotateNodeKey{}
-	mi := &file_controlpb_commands_proto_msgTypes[11]
+	mi := &file_controlpb_commands_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1172,7 +1294,7 @@ func (x *RotateNodeKey) String() string {
 func (*RotateNodeKey) ProtoMessage() {}
 
 func (x *RotateNodeKey) ProtoReflect() protoreflect.Message {
-	mi := &file_controlpb_commands_proto_msgTypes[11]
+	mi := &file_controlpb_commands_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1185,7 +1307,7 @@ func (x *RotateNodeKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RotateNodeKey.ProtoReflect.Descriptor instead.
 func (*RotateNodeKey) Descriptor() ([]byte, []int) {
-	return file_controlpb_commands_proto_rawDescGZIP(), []int{11}
+	return file_controlpb_commands_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *RotateNodeKey) GetNodeId() []byte {
@@ -1209,7 +1331,7 @@ type AssignNodes struct {
 
 func (x *AssignNodes) Reset() {
 	*x = AssignNodes{}
-	mi := &file_controlpb_commands_proto_msgTypes[12]
+	mi := &file_controlpb_commands_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1221,7 +1343,7 @@ func (x *AssignNodes) String() string {
 func (*AssignNodes) ProtoMessage() {}
 
 func (x *AssignNodes) ProtoReflect() protoreflect.Message {
-	mi := &file_controlpb_commands_proto_msgTypes[12]
+	mi := &file_controlpb_commands_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1234,7 +1356,7 @@ func (x *AssignNodes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AssignNodes.ProtoReflect.Descriptor instead.
 func (*AssignNodes) Descriptor() ([]byte, []int) {
-	return file_controlpb_commands_proto_rawDescGZIP(), []int{12}
+	return file_controlpb_commands_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *AssignNodes) GetAliases() []uint32 {
@@ -1268,7 +1390,7 @@ type DrainNodes struct {
 
 func (x *DrainNodes) Reset() {
 	*x = DrainNodes{}
-	mi := &file_controlpb_commands_proto_msgTypes[13]
+	mi := &file_controlpb_commands_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1280,7 +1402,7 @@ func (x *DrainNodes) String() string {
 func (*DrainNodes) ProtoMessage() {}
 
 func (x *DrainNodes) ProtoReflect() protoreflect.Message {
-	mi := &file_controlpb_commands_proto_msgTypes[13]
+	mi := &file_controlpb_commands_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1293,7 +1415,7 @@ func (x *DrainNodes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainNodes.ProtoReflect.Descriptor instead.
 func (*DrainNodes) Descriptor() ([]byte, []int) {
-	return file_controlpb_commands_proto_rawDescGZIP(), []int{13}
+	return file_controlpb_commands_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *DrainNodes) GetAliases() []uint32 {
@@ -1314,7 +1436,7 @@ type RetireNodes struct {
 
 func (x *RetireNodes) Reset() {
 	*x = RetireNodes{}
-	mi := &file_controlpb_commands_proto_msgTypes[14]
+	mi := &file_controlpb_commands_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1326,7 +1448,7 @@ func (x *RetireNodes) String() string {
 func (*RetireNodes) ProtoMessage() {}
 
 func (x *RetireNodes) ProtoReflect() protoreflect.Message {
-	mi := &file_controlpb_commands_proto_msgTypes[14]
+	mi := &file_controlpb_commands_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1339,7 +1461,7 @@ func (x *RetireNodes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetireNodes.ProtoReflect.Descriptor instead.
 func (*RetireNodes) Descriptor() ([]byte, []int) {
-	return file_controlpb_commands_proto_rawDescGZIP(), []int{14}
+	return file_controlpb_commands_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *RetireNodes) GetAliases() []uint32 {
@@ -1367,7 +1489,7 @@ type SetMaintenance struct {
 
 func (x *SetMaintenance) Reset() {
 	*x = SetMaintenance{}
-	mi := &file_controlpb_commands_proto_msgTypes[15]
+	mi := &file_controlpb_commands_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1379,7 +1501,7 @@ func (x *SetMaintenance) String() string {
 func (*SetMaintenance) ProtoMessage() {}
 
 func (x *SetMaintenance) ProtoReflect() protoreflect.Message {
-	mi := &file_controlpb_commands_proto_msgTypes[15]
+	mi := &file_controlpb_commands_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1392,7 +1514,7 @@ func (x *SetMaintenance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetMaintenance.ProtoReflect.Descriptor instead.
 func (*SetMaintenance) Descriptor() ([]byte, []int) {
-	return file_controlpb_commands_proto_rawDescGZIP(), []int{15}
+	return file_controlpb_commands_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *SetMaintenance) GetAliases() []uint32 {
@@ -1431,7 +1553,7 @@ type JoinNode struct {
 
 func (x *JoinNode) Reset() {
 	*x = JoinNode{}
-	mi := &file_controlpb_commands_proto_msgTypes[16]
+	mi := &file_controlpb_commands_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1443,7 +1565,7 @@ func (x *JoinNode) String() string {
 func (*JoinNode) ProtoMessage() {}
 
 func (x *JoinNode) ProtoReflect() protoreflect.Message {
-	mi := &file_controlpb_commands_proto_msgTypes[16]
+	mi := &file_controlpb_commands_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1456,7 +1578,7 @@ func (x *JoinNode) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JoinNode.ProtoReflect.Descriptor instead.
 func (*JoinNode) Descriptor() ([]byte, []int) {
-	return file_controlpb_commands_proto_rawDescGZIP(), []int{16}
+	return file_controlpb_commands_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *JoinNode) GetNodeId() []byte {
@@ -1541,7 +1663,7 @@ type NodeAdmission struct {
 
 func (x *NodeAdmission) Reset() {
 	*x = NodeAdmission{}
-	mi := &file_controlpb_commands_proto_msgTypes[17]
+	mi := &file_controlpb_commands_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1553,7 +1675,7 @@ func (x *NodeAdmission) String() string {
 func (*NodeAdmission) ProtoMessage() {}
 
 func (x *NodeAdmission) ProtoReflect() protoreflect.Message {
-	mi := &file_controlpb_commands_proto_msgTypes[17]
+	mi := &file_controlpb_commands_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1566,7 +1688,7 @@ func (x *NodeAdmission) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeAdmission.ProtoReflect.Descriptor instead.
 func (*NodeAdmission) Descriptor() ([]byte, []int) {
-	return file_controlpb_commands_proto_rawDescGZIP(), []int{17}
+	return file_controlpb_commands_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *NodeAdmission) GetTokenDigest() string {
@@ -1605,7 +1727,7 @@ type ChangeNodeAddress struct {
 
 func (x *ChangeNodeAddress) Reset() {
 	*x = ChangeNodeAddress{}
-	mi := &file_controlpb_commands_proto_msgTypes[18]
+	mi := &file_controlpb_commands_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1617,7 +1739,7 @@ func (x *ChangeNodeAddress) String() string {
 func (*ChangeNodeAddress) ProtoMessage() {}
 
 func (x *ChangeNodeAddress) ProtoReflect() protoreflect.Message {
-	mi := &file_controlpb_commands_proto_msgTypes[18]
+	mi := &file_controlpb_commands_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1630,7 +1752,7 @@ func (x *ChangeNodeAddress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeNodeAddress.ProtoReflect.Descriptor instead.
 func (*ChangeNodeAddress) Descriptor() ([]byte, []int) {
-	return file_controlpb_commands_proto_rawDescGZIP(), []int{18}
+	return file_controlpb_commands_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ChangeNodeAddress) GetAlias() uint32 {
@@ -1689,7 +1811,7 @@ type UpdateLiveness struct {
 
 func (x *UpdateLiveness) Reset() {
 	*x = UpdateLiveness{}
-	mi := &file_controlpb_commands_proto_msgTypes[19]
+	mi := &file_controlpb_commands_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1701,7 +1823,7 @@ func (x *UpdateLiveness) String() string {
 func (*UpdateLiveness) ProtoMessage() {}
 
 func (x *UpdateLiveness) ProtoReflect() protoreflect.Message {
-	mi := &file_controlpb_commands_proto_msgTypes[19]
+	mi := &file_controlpb_commands_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1714,7 +1836,7 @@ func (x *UpdateLiveness) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateLiveness.ProtoReflect.Descriptor instead.
 func (*UpdateLiveness) Descriptor() ([]byte, []int) {
-	return file_controlpb_commands_proto_rawDescGZIP(), []int{19}
+	return file_controlpb_commands_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *UpdateLiveness) GetOnline() []uint32 {
@@ -1791,7 +1913,7 @@ type NodeSpace struct {
 
 func (x *NodeSpace) Reset() {
 	*x = NodeSpace{}
-	mi := &file_controlpb_commands_proto_msgTypes[20]
+	mi := &file_controlpb_commands_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1803,7 +1925,7 @@ func (x *NodeSpace) String() string {
 func (*NodeSpace) ProtoMessage() {}
 
 func (x *NodeSpace) ProtoReflect() protoreflect.Message {
-	mi := &file_controlpb_commands_proto_msgTypes[20]
+	mi := &file_controlpb_commands_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1816,7 +1938,7 @@ func (x *NodeSpace) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeSpace.ProtoReflect.Descriptor instead.
 func (*NodeSpace) Descriptor() ([]byte, []int) {
-	return file_controlpb_commands_proto_rawDescGZIP(), []int{20}
+	return file_controlpb_commands_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *NodeSpace) GetAlias() uint32 {
@@ -1850,7 +1972,7 @@ type RaiseStoreCounters struct {
 
 func (x *RaiseStoreCounters) Reset() {
 	*x = RaiseStoreCounters{}
-	mi := &file_controlpb_commands_proto_msgTypes[21]
+	mi := &file_controlpb_commands_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1862,7 +1984,7 @@ func (x *RaiseStoreCounters) String() string {
 func (*RaiseStoreCounters) ProtoMessage() {}
 
 func (x *RaiseStoreCounters) ProtoReflect() protoreflect.Message {
-	mi := &file_controlpb_commands_proto_msgTypes[21]
+	mi := &file_controlpb_commands_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1875,7 +1997,7 @@ func (x *RaiseStoreCounters) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaiseStoreCounters.ProtoReflect.Descriptor instead.
 func (*RaiseStoreCounters) Descriptor() ([]byte, []int) {
-	return file_controlpb_commands_proto_rawDescGZIP(), []int{21}
+	return file_controlpb_commands_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *RaiseStoreCounters) GetCounters() []*StoreCounter {
@@ -1895,7 +2017,7 @@ type SetNodeProfiles struct {
 
 func (x *SetNodeProfiles) Reset() {
 	*x = SetNodeProfiles{}
-	mi := &file_controlpb_commands_proto_msgTypes[22]
+	mi := &file_controlpb_commands_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1907,7 +2029,7 @@ func (x *SetNodeProfiles) String() string {
 func (*SetNodeProfiles) ProtoMessage() {}
 
 func (x *SetNodeProfiles) ProtoReflect() protoreflect.Message {
-	mi := &file_controlpb_commands_proto_msgTypes[22]
+	mi := &file_controlpb_commands_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1920,7 +2042,7 @@ func (x *SetNodeProfiles) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetNodeProfiles.ProtoReflect.Descriptor instead.
 func (*SetNodeProfiles) Descriptor() ([]byte, []int) {
-	return file_controlpb_commands_proto_rawDescGZIP(), []int{22}
+	return file_controlpb_commands_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *SetNodeProfiles) GetProfiles() map[uint32]*NodeProfile {
@@ -1942,7 +2064,7 @@ type RecordWallTime struct {
 
 func (x *RecordWallTime) Reset() {
 	*x = RecordWallTime{}
-	mi := &file_controlpb_commands_proto_msgTypes[23]
+	mi := &file_controlpb_commands_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1954,7 +2076,7 @@ func (x *RecordWallTime) String() string {
 func (*RecordWallTime) ProtoMessage() {}
 
 func (x *RecordWallTime) ProtoReflect() protoreflect.Message {
-	mi := &file_controlpb_commands_proto_msgTypes[23]
+	mi := &file_controlpb_commands_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1967,7 +2089,7 @@ func (x *RecordWallTime) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordWallTime.ProtoReflect.Descriptor instead.
 func (*RecordWallTime) Descriptor() ([]byte, []int) {
-	return file_controlpb_commands_proto_rawDescGZIP(), []int{23}
+	return file_controlpb_commands_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *RecordWallTime) GetWallUnixNanos() int64 {
@@ -1993,7 +2115,7 @@ type RequestExit struct {
 
 func (x *RequestExit) Reset() {
 	*x = RequestExit{}
-	mi := &file_controlpb_commands_proto_msgTypes[24]
+	mi := &file_controlpb_commands_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2005,7 +2127,7 @@ func (x *RequestExit) String() string {
 func (*RequestExit) ProtoMessage() {}
 
 func (x *RequestExit) ProtoReflect() protoreflect.Message {
-	mi := &file_controlpb_commands_proto_msgTypes[24]
+	mi := &file_controlpb_commands_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2018,7 +2140,7 @@ func (x *RequestExit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RequestExit.ProtoReflect.Descriptor instead.
 func (*RequestExit) Descriptor() ([]byte, []int) {
-	return file_controlpb_commands_proto_rawDescGZIP(), []int{24}
+	return file_controlpb_commands_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *RequestExit) GetAlias() uint32 {
@@ -2040,7 +2162,7 @@ type MarkExited struct {
 
 func (x *MarkExited) Reset() {
 	*x = MarkExited{}
-	mi := &file_controlpb_commands_proto_msgTypes[25]
+	mi := &file_controlpb_commands_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2052,7 +2174,7 @@ func (x *MarkExited) String() string {
 func (*MarkExited) ProtoMessage() {}
 
 func (x *MarkExited) ProtoReflect() protoreflect.Message {
-	mi := &file_controlpb_commands_proto_msgTypes[25]
+	mi := &file_controlpb_commands_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2065,7 +2187,7 @@ func (x *MarkExited) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MarkExited.ProtoReflect.Descriptor instead.
 func (*MarkExited) Descriptor() ([]byte, []int) {
-	return file_controlpb_commands_proto_rawDescGZIP(), []int{25}
+	return file_controlpb_commands_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *MarkExited) GetAlias() uint32 {
@@ -2094,7 +2216,7 @@ type CreateBucket struct {
 
 func (x *CreateBucket) Reset() {
 	*x = CreateBucket{}
-	mi := &file_controlpb_commands_proto_msgTypes[26]
+	mi := &file_controlpb_commands_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2106,7 +2228,7 @@ func (x *CreateBucket) String() string {
 func (*CreateBucket) ProtoMessage() {}
 
 func (x *CreateBucket) ProtoReflect() protoreflect.Message {
-	mi := &file_controlpb_commands_proto_msgTypes[26]
+	mi := &file_controlpb_commands_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2119,7 +2241,7 @@ func (x *CreateBucket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateBucket.ProtoReflect.Descriptor instead.
 func (*CreateBucket) Descriptor() ([]byte, []int) {
-	return file_controlpb_commands_proto_rawDescGZIP(), []int{26}
+	return file_controlpb_commands_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *CreateBucket) GetAccountId() uint64 {
@@ -2157,7 +2279,7 @@ type AdvanceBucketDeletion struct {
 
 func (x *AdvanceBucketDeletion) Reset() {
 	*x = AdvanceBucketDeletion{}
-	mi := &file_controlpb_commands_proto_msgTypes[27]
+	mi := &file_controlpb_commands_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2169,7 +2291,7 @@ func (x *AdvanceBucketDeletion) String() string {
 func (*AdvanceBucketDeletion) ProtoMessage() {}
 
 func (x *AdvanceBucketDeletion) ProtoReflect() protoreflect.Message {
-	mi := &file_controlpb_commands_proto_msgTypes[27]
+	mi := &file_controlpb_commands_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2182,7 +2304,7 @@ func (x *AdvanceBucketDeletion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdvanceBucketDeletion.ProtoReflect.Descriptor instead.
 func (*AdvanceBucketDeletion) Descriptor() ([]byte, []int) {
-	return file_controlpb_commands_proto_rawDescGZIP(), []int{27}
+	return file_controlpb_commands_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *AdvanceBucketDeletion) GetBucketId() uint64 {
@@ -2217,7 +2339,7 @@ var File_controlpb_commands_proto protoreflect.FileDescriptor
 
 const file_controlpb_commands_proto_rawDesc = "" +
 	"\n" +
-	"\x18controlpb/commands.proto\x12\x12nimbara.control.v1\x1a\x17controlpb/records.proto\"\xba\a\n" +
+	"\x18controlpb/commands.proto\x12\x12nimbara.control.v1\x1a\x17controlpb/records.proto\"\x83\b\n" +
 	"\aCommand\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x12%\n" +
@@ -2233,8 +2355,10 @@ const file_controlpb_commands_proto_rawDesc = "" +
 	"\x17advance_bucket_deletion\x18\t \x01(\v2).nimbara.control.v1.AdvanceBucketDeletionH\x00R\x15advanceBucketDeletion\x12Z\n" +
 	"\x14raise_store_counters\x18\x14 \x01(\v2&.nimbara.control.v1.RaiseStoreCountersH\x00R\x12raiseStoreCounters\x12Q\n" +
 	"\x11set_node_profiles\x182 \x01(\v2#.nimbara.control.v1.SetNodeProfilesH\x00R\x0fsetNodeProfiles\x12N\n" +
-	"\x10record_wall_time\x183 \x01(\v2\".nimbara.control.v1.RecordWallTimeH\x00R\x0erecordWallTimeB\v\n" +
-	"\toperation\"\xae\t\n" +
+	"\x10record_wall_time\x183 \x01(\v2\".nimbara.control.v1.RecordWallTimeH\x00R\x0erecordWallTime\x12G\n" +
+	"\rpurge_account\x18K \x01(\v2 .nimbara.control.v1.PurgeAccountH\x00R\fpurgeAccountB\v\n" +
+	"\toperation\"\x80\n" +
+	"\n" +
 	"\x0fOperatorCommand\x12D\n" +
 	"\fset_settings\x18\x01 \x01(\v2\x1f.nimbara.control.v1.SetSettingsH\x00R\vsetSettings\x12J\n" +
 	"\x0ecreate_account\x18\x02 \x01(\v2!.nimbara.control.v1.CreateAccountH\x00R\rcreateAccount\x12J\n" +
@@ -2255,7 +2379,8 @@ const file_controlpb_commands_proto_rawDesc = "" +
 	"drainNodes\x12D\n" +
 	"\fretire_nodes\x18) \x01(\v2\x1f.nimbara.control.v1.RetireNodesH\x00R\vretireNodes\x12M\n" +
 	"\x0fset_maintenance\x18* \x01(\v2\".nimbara.control.v1.SetMaintenanceH\x00R\x0esetMaintenance\x12J\n" +
-	"\x0edelete_account\x182 \x01(\v2!.nimbara.control.v1.DeleteAccountH\x00R\rdeleteAccount\x12I\n" +
+	"\x0edelete_account\x182 \x01(\v2!.nimbara.control.v1.DeleteAccountH\x00R\rdeleteAccount\x12P\n" +
+	"\x10undelete_account\x18K \x01(\v2#.nimbara.control.v1.UndeleteAccountH\x00R\x0fundeleteAccount\x12I\n" +
 	"\fprecondition\x18< \x01(\v2%.nimbara.control.v1.FleetPreconditionR\fpreconditionB\v\n" +
 	"\toperation\"\x99\x01\n" +
 	"\vSetSettings\x12L\n" +
@@ -2280,7 +2405,12 @@ const file_controlpb_commands_proto_rawDesc = "" +
 	"\x14_requests_per_second\"9\n" +
 	"\rDeleteAccount\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
-	"\x05purge\x18\x02 \x01(\bR\x05purge\"~\n" +
+	"\x05purge\x18\x02 \x01(\bR\x05purge\"%\n" +
+	"\x0fUndeleteAccount\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\"-\n" +
+	"\fPurgeAccount\x12\x1d\n" +
+	"\n" +
+	"account_id\x18\x01 \x01(\x04R\taccountId\"~\n" +
 	"\tCreateKey\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12!\n" +
 	"\faccount_name\x18\x02 \x01(\tR\vaccountName\x12\x1b\n" +
@@ -2403,7 +2533,7 @@ func file_controlpb_commands_proto_rawDescGZIP() []byte {
 }
 
 var file_controlpb_commands_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_controlpb_commands_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
+var file_controlpb_commands_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
 var file_controlpb_commands_proto_goTypes = []any{
 	(DeletionStep)(0),             // 0: nimbara.control.v1.DeletionStep
 	(*Command)(nil),               // 1: nimbara.control.v1.Command
@@ -2412,76 +2542,80 @@ var file_controlpb_commands_proto_goTypes = []any{
 	(*CreateAccount)(nil),         // 4: nimbara.control.v1.CreateAccount
 	(*UpdateAccount)(nil),         // 5: nimbara.control.v1.UpdateAccount
 	(*DeleteAccount)(nil),         // 6: nimbara.control.v1.DeleteAccount
-	(*CreateKey)(nil),             // 7: nimbara.control.v1.CreateKey
-	(*RotateKey)(nil),             // 8: nimbara.control.v1.RotateKey
-	(*RevokeKey)(nil),             // 9: nimbara.control.v1.RevokeKey
-	(*CreateJoinToken)(nil),       // 10: nimbara.control.v1.CreateJoinToken
-	(*RevokeJoinToken)(nil),       // 11: nimbara.control.v1.RevokeJoinToken
-	(*RotateNodeKey)(nil),         // 12: nimbara.control.v1.RotateNodeKey
-	(*AssignNodes)(nil),           // 13: nimbara.control.v1.AssignNodes
-	(*DrainNodes)(nil),            // 14: nimbara.control.v1.DrainNodes
-	(*RetireNodes)(nil),           // 15: nimbara.control.v1.RetireNodes
-	(*SetMaintenance)(nil),        // 16: nimbara.control.v1.SetMaintenance
-	(*JoinNode)(nil),              // 17: nimbara.control.v1.JoinNode
-	(*NodeAdmission)(nil),         // 18: nimbara.control.v1.NodeAdmission
-	(*ChangeNodeAddress)(nil),     // 19: nimbara.control.v1.ChangeNodeAddress
-	(*UpdateLiveness)(nil),        // 20: nimbara.control.v1.UpdateLiveness
-	(*NodeSpace)(nil),             // 21: nimbara.control.v1.NodeSpace
-	(*RaiseStoreCounters)(nil),    // 22: nimbara.control.v1.RaiseStoreCounters
-	(*SetNodeProfiles)(nil),       // 23: nimbara.control.v1.SetNodeProfiles
-	(*RecordWallTime)(nil),        // 24: nimbara.control.v1.RecordWallTime
-	(*RequestExit)(nil),           // 25: nimbara.control.v1.RequestExit
-	(*MarkExited)(nil),            // 26: nimbara.control.v1.MarkExited
-	(*CreateBucket)(nil),          // 27: nimbara.control.v1.CreateBucket
-	(*AdvanceBucketDeletion)(nil), // 28: nimbara.control.v1.AdvanceBucketDeletion
-	nil,                           // 29: nimbara.control.v1.SetSettings.OverridesEntry
-	nil,                           // 30: nimbara.control.v1.SetNodeProfiles.ProfilesEntry
-	(*RegionRule)(nil),            // 31: nimbara.control.v1.RegionRule
-	(*FleetPrecondition)(nil),     // 32: nimbara.control.v1.FleetPrecondition
-	(*NodeProfile)(nil),           // 33: nimbara.control.v1.NodeProfile
-	(*StoreCounter)(nil),          // 34: nimbara.control.v1.StoreCounter
+	(*UndeleteAccount)(nil),       // 7: nimbara.control.v1.UndeleteAccount
+	(*PurgeAccount)(nil),          // 8: nimbara.control.v1.PurgeAccount
+	(*CreateKey)(nil),             // 9: nimbara.control.v1.CreateKey
+	(*RotateKey)(nil),             // 10: nimbara.control.v1.RotateKey
+	(*RevokeKey)(nil),             // 11: nimbara.control.v1.RevokeKey
+	(*CreateJoinToken)(nil),       // 12: nimbara.control.v1.CreateJoinToken
+	(*RevokeJoinToken)(nil),       // 13: nimbara.control.v1.RevokeJoinToken
+	(*RotateNodeKey)(nil),         // 14: nimbara.control.v1.RotateNodeKey
+	(*AssignNodes)(nil),           // 15: nimbara.control.v1.AssignNodes
+	(*DrainNodes)(nil),            // 16: nimbara.control.v1.DrainNodes
+	(*RetireNodes)(nil),           // 17: nimbara.control.v1.RetireNodes
+	(*SetMaintenance)(nil),        // 18: nimbara.control.v1.SetMaintenance
+	(*JoinNode)(nil),              // 19: nimbara.control.v1.JoinNode
+	(*NodeAdmission)(nil),         // 20: nimbara.control.v1.NodeAdmission
+	(*ChangeNodeAddress)(nil),     // 21: nimbara.control.v1.ChangeNodeAddress
+	(*UpdateLiveness)(nil),        // 22: nimbara.control.v1.UpdateLiveness
+	(*NodeSpace)(nil),             // 23: nimbara.control.v1.NodeSpace
+	(*RaiseStoreCounters)(nil),    // 24: nimbara.control.v1.RaiseStoreCounters
+	(*SetNodeProfiles)(nil),       // 25: nimbara.control.v1.SetNodeProfiles
+	(*RecordWallTime)(nil),        // 26: nimbara.control.v1.RecordWallTime
+	(*RequestExit)(nil),           // 27: nimbara.control.v1.RequestExit
+	(*MarkExited)(nil),            // 28: nimbara.control.v1.MarkExited
+	(*CreateBucket)(nil),          // 29: nimbara.control.v1.CreateBucket
+	(*AdvanceBucketDeletion)(nil), // 30: nimbara.control.v1.AdvanceBucketDeletion
+	nil,                           // 31: nimbara.control.v1.SetSettings.OverridesEntry
+	nil,                           // 32: nimbara.control.v1.SetNodeProfiles.ProfilesEntry
+	(*RegionRule)(nil),            // 33: nimbara.control.v1.RegionRule
+	(*FleetPrecondition)(nil),     // 34: nimbara.control.v1.FleetPrecondition
+	(*NodeProfile)(nil),           // 35: nimbara.control.v1.NodeProfile
+	(*StoreCounter)(nil),          // 36: nimbara.control.v1.StoreCounter
 }
 var file_controlpb_commands_proto_depIdxs = []int32{
 	2,  // 0: nimbara.control.v1.Command.operator:type_name -> nimbara.control.v1.OperatorCommand
-	17, // 1: nimbara.control.v1.Command.join_node:type_name -> nimbara.control.v1.JoinNode
-	19, // 2: nimbara.control.v1.Command.change_node_address:type_name -> nimbara.control.v1.ChangeNodeAddress
-	20, // 3: nimbara.control.v1.Command.update_liveness:type_name -> nimbara.control.v1.UpdateLiveness
-	25, // 4: nimbara.control.v1.Command.request_exit:type_name -> nimbara.control.v1.RequestExit
-	26, // 5: nimbara.control.v1.Command.mark_exited:type_name -> nimbara.control.v1.MarkExited
-	27, // 6: nimbara.control.v1.Command.create_bucket:type_name -> nimbara.control.v1.CreateBucket
-	28, // 7: nimbara.control.v1.Command.advance_bucket_deletion:type_name -> nimbara.control.v1.AdvanceBucketDeletion
-	22, // 8: nimbara.control.v1.Command.raise_store_counters:type_name -> nimbara.control.v1.RaiseStoreCounters
-	23, // 9: nimbara.control.v1.Command.set_node_profiles:type_name -> nimbara.control.v1.SetNodeProfiles
-	24, // 10: nimbara.control.v1.Command.record_wall_time:type_name -> nimbara.control.v1.RecordWallTime
-	3,  // 11: nimbara.control.v1.OperatorCommand.set_settings:type_name -> nimbara.control.v1.SetSettings
-	4,  // 12: nimbara.control.v1.OperatorCommand.create_account:type_name -> nimbara.control.v1.CreateAccount
-	5,  // 13: nimbara.control.v1.OperatorCommand.update_account:type_name -> nimbara.control.v1.UpdateAccount
-	7,  // 14: nimbara.control.v1.OperatorCommand.create_key:type_name -> nimbara.control.v1.CreateKey
-	8,  // 15: nimbara.control.v1.OperatorCommand.rotate_key:type_name -> nimbara.control.v1.RotateKey
-	9,  // 16: nimbara.control.v1.OperatorCommand.revoke_key:type_name -> nimbara.control.v1.RevokeKey
-	10, // 17: nimbara.control.v1.OperatorCommand.create_join_token:type_name -> nimbara.control.v1.CreateJoinToken
-	11, // 18: nimbara.control.v1.OperatorCommand.revoke_join_token:type_name -> nimbara.control.v1.RevokeJoinToken
-	31, // 19: nimbara.control.v1.OperatorCommand.set_region_rule:type_name -> nimbara.control.v1.RegionRule
-	12, // 20: nimbara.control.v1.OperatorCommand.rotate_node_key:type_name -> nimbara.control.v1.RotateNodeKey
-	13, // 21: nimbara.control.v1.OperatorCommand.assign_nodes:type_name -> nimbara.control.v1.AssignNodes
-	14, // 22: nimbara.control.v1.OperatorCommand.drain_nodes:type_name -> nimbara.control.v1.DrainNodes
-	15, // 23: nimbara.control.v1.OperatorCommand.retire_nodes:type_name -> nimbara.control.v1.RetireNodes
-	16, // 24: nimbara.control.v1.OperatorCommand.set_maintenance:type_name -> nimbara.control.v1.SetMaintenance
-	6,  // 25: nimbara.control.v1.OperatorCommand.delete_account:type_name -> nimbara.control.v1.DeleteAccount
-	32, // 26: nimbara.control.v1.OperatorCommand.precondition:type_name -> nimbara.control.v1.FleetPrecondition
-	29, // 27: nimbara.control.v1.SetSettings.overrides:type_name -> nimbara.control.v1.SetSettings.OverridesEntry
-	33, // 28: nimbara.control.v1.JoinNode.profile:type_name -> nimbara.control.v1.NodeProfile
-	18, // 29: nimbara.control.v1.JoinNode.admission:type_name -> nimbara.control.v1.NodeAdmission
-	21, // 30: nimbara.control.v1.UpdateLiveness.spaces:type_name -> nimbara.control.v1.NodeSpace
-	34, // 31: nimbara.control.v1.RaiseStoreCounters.counters:type_name -> nimbara.control.v1.StoreCounter
-	30, // 32: nimbara.control.v1.SetNodeProfiles.profiles:type_name -> nimbara.control.v1.SetNodeProfiles.ProfilesEntry
-	0,  // 33: nimbara.control.v1.AdvanceBucketDeletion.step:type_name -> nimbara.control.v1.DeletionStep
-	33, // 34: nimbara.control.v1.SetNodeProfiles.ProfilesEntry.value:type_name -> nimbara.control.v1.NodeProfile
-	35, // [35:35] is the sub-list for method output_type
-	35, // [35:35] is the sub-list for method input_type
-	35, // [35:35] is the sub-list for extension type_name
-	35, // [35:35] is the sub-list for extension extendee
-	0,  // [0:35] is the sub-list for field type_name
+	19, // 1: nimbara.control.v1.Command.join_node:type_name -> nimbara.control.v1.JoinNode
+	21, // 2: nimbara.control.v1.Command.change_node_address:type_name -> nimbara.control.v1.ChangeNodeAddress
+	22, // 3: nimbara.control.v1.Command.update_liveness:type_name -> nimbara.control.v1.UpdateLiveness
+	27, // 4: nimbara.control.v1.Command.request_exit:type_name -> nimbara.control.v1.RequestExit
+	28, // 5: nimbara.control.v1.Command.mark_exited:type_name -> nimbara.control.v1.MarkExited
+	29, // 6: nimbara.control.v1.Command.create_bucket:type_name -> nimbara.control.v1.CreateBucket
+	30, // 7: nimbara.control.v1.Command.advance_bucket_deletion:type_name -> nimbara.control.v1.AdvanceBucketDeletion
+	24, // 8: nimbara.control.v1.Command.raise_store_counters:type_name -> nimbara.control.v1.RaiseStoreCounters
+	25, // 9: nimbara.control.v1.Command.set_node_profiles:type_name -> nimbara.control.v1.SetNodeProfiles
+	26, // 10: nimbara.control.v1.Command.record_wall_time:type_name -> nimbara.control.v1.RecordWallTime
+	8,  // 11: nimbara.control.v1.Command.purge_account:type_name -> nimbara.control.v1.PurgeAccount
+	3,  // 12: nimbara.control.v1.OperatorCommand.set_settings:type_name -> nimbara.control.v1.SetSettings
+	4,  // 13: nimbara.control.v1.OperatorCommand.create_account:type_name -> nimbara.control.v1.CreateAccount
+	5,  // 14: nimbara.control.v1.OperatorCommand.update_account:type_name -> nimbara.control.v1.UpdateAccount
+	9,  // 15: nimbara.control.v1.OperatorCommand.create_key:type_name -> nimbara.control.v1.CreateKey
+	10, // 16: nimbara.control.v1.OperatorCommand.rotate_key:type_name -> nimbara.control.v1.RotateKey
+	11, // 17: nimbara.control.v1.OperatorCommand.revoke_key:type_name -> nimbara.control.v1.RevokeKey
+	12, // 18: nimbara.control.v1.OperatorCommand.create_join_token:type_name -> nimbara.control.v1.CreateJoinToken
+	13, // 19: nimbara.control.v1.OperatorCommand.revoke_join_token:type_name -> nimbara.control.v1.RevokeJoinToken
+	33, // 20: nimbara.control.v1.OperatorCommand.set_region_rule:type_name -> nimbara.control.v1.RegionRule
+	14, // 21: nimbara.control.v1.OperatorCommand.rotate_node_key:type_name -> nimbara.control.v1.RotateNodeKey
+	15, // 22: nimbara.control.v1.OperatorCommand.assign_nodes:type_name -> nimbara.control.v1.AssignNodes
+	16, // 23: nimbara.control.v1.OperatorCommand.drain_nodes:type_name -> nimbara.control.v1.DrainNodes
+	17, // 24: nimbara.control.v1.OperatorCommand.retire_nodes:type_name -> nimbara.control.v1.RetireNodes
+	18, // 25: nimbara.control.v1.OperatorCommand.set_maintenance:type_name -> nimbara.control.v1.SetMaintenance
+	6,  // 26: nimbara.control.v1.OperatorCommand.delete_account:type_name -> nimbara.control.v1.DeleteAccount
+	7,  // 27: nimbara.control.v1.OperatorCommand.undelete_account:type_name -> nimbara.control.v1.UndeleteAccount
+	34, // 28: nimbara.control.v1.OperatorCommand.precondition:type_name -> nimbara.control.v1.FleetPrecondition
+	31, // 29: nimbara.control.v1.SetSettings.overrides:type_name -> nimbara.control.v1.SetSettings.OverridesEntry
+	35, // 30: nimbara.control.v1.JoinNode.profile:type_name -> nimbara.control.v1.NodeProfile
+	20, // 31: nimbara.control.v1.JoinNode.admission:type_name -> nimbara.control.v1.NodeAdmission
+	23, // 32: nimbara.control.v1.UpdateLiveness.spaces:type_name -> nimbara.control.v1.NodeSpace
+	36, // 33: nimbara.control.v1.RaiseStoreCounters.counters:type_name -> nimbara.control.v1.StoreCounter
+	32, // 34: nimbara.control.v1.SetNodeProfiles.profiles:type_name -> nimbara.control.v1.SetNodeProfiles.ProfilesEntry
+	0,  // 35: nimbara.control.v1.AdvanceBucketDeletion.step:type_name -> nimbara.control.v1.DeletionStep
+	35, // 36: nimbara.control.v1.SetNodeProfiles.ProfilesEntry.value:type_name -> nimbara.control.v1.NodeProfile
+	37, // [37:37] is the sub-list for method output_type
+	37, // [37:37] is the sub-list for method input_type
+	37, // [37:37] is the sub-list for extension type_name
+	37, // [37:37] is the sub-list for extension extendee
+	0,  // [0:37] is the sub-list for field type_name
 }
 
 func init() { file_controlpb_commands_proto_init() }
@@ -2502,6 +2636,7 @@ func file_controlpb_commands_proto_init() {
 		(*Command_RaiseStoreCounters)(nil),
 		(*Command_SetNodeProfiles)(nil),
 		(*Command_RecordWallTime)(nil),
+		(*Command_PurgeAccount)(nil),
 	}
 	file_controlpb_commands_proto_msgTypes[1].OneofWrappers = []any{
 		(*OperatorCommand_SetSettings)(nil),
@@ -2519,16 +2654,17 @@ func file_controlpb_commands_proto_init() {
 		(*OperatorCommand_RetireNodes)(nil),
 		(*OperatorCommand_SetMaintenance)(nil),
 		(*OperatorCommand_DeleteAccount)(nil),
+		(*OperatorCommand_UndeleteAccount)(nil),
 	}
 	file_controlpb_commands_proto_msgTypes[4].OneofWrappers = []any{}
-	file_controlpb_commands_proto_msgTypes[12].OneofWrappers = []any{}
+	file_controlpb_commands_proto_msgTypes[14].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_controlpb_commands_proto_rawDesc), len(file_controlpb_commands_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   30,
+			NumMessages:   32,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

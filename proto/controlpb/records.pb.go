@@ -29,6 +29,8 @@ const (
 	AccountPhase_ACCOUNT_PHASE_DELETING AccountPhase = 1
 	// The name is free. The record remains for the ledger.
 	AccountPhase_ACCOUNT_PHASE_DELETED AccountPhase = 2
+	// The keys are refused and nothing is charged, but the keys, buckets and objects are unchanged.
+	AccountPhase_ACCOUNT_PHASE_DELETION_PENDING AccountPhase = 3
 )
 
 // Enum value maps for AccountPhase.
@@ -37,11 +39,13 @@ var (
 		0: "ACCOUNT_PHASE_ACTIVE",
 		1: "ACCOUNT_PHASE_DELETING",
 		2: "ACCOUNT_PHASE_DELETED",
+		3: "ACCOUNT_PHASE_DELETION_PENDING",
 	}
 	AccountPhase_value = map[string]int32{
-		"ACCOUNT_PHASE_ACTIVE":   0,
-		"ACCOUNT_PHASE_DELETING": 1,
-		"ACCOUNT_PHASE_DELETED":  2,
+		"ACCOUNT_PHASE_ACTIVE":           0,
+		"ACCOUNT_PHASE_DELETING":         1,
+		"ACCOUNT_PHASE_DELETED":          2,
+		"ACCOUNT_PHASE_DELETION_PENDING": 3,
 	}
 )
 
@@ -793,6 +797,9 @@ type Account struct {
 	// The size of the rows of its objects and unfinished uploads, as of the same scan. 0 without a quota.
 	MetadataBytes int64        `protobuf:"varint,31,opt,name=metadata_bytes,json=metadataBytes,proto3" json:"metadata_bytes,omitempty"`
 	Phase         AccountPhase `protobuf:"varint,50,opt,name=phase,proto3,enum=nimbara.control.v1.AccountPhase" json:"phase,omitempty"`
+	// The end and the length of the grace period. Both are 0 outside ACCOUNT_PHASE_DELETION_PENDING.
+	PurgeAt       int64 `protobuf:"varint,70,opt,name=purge_at,json=purgeAt,proto3" json:"purge_at,omitempty"`
+	DeletionGrace int64 `protobuf:"varint,71,opt,name=deletion_grace,json=deletionGrace,proto3" json:"deletion_grace,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -895,6 +902,20 @@ func (x *Account) GetPhase() AccountPhase {
 		return x.Phase
 	}
 	return AccountPhase_ACCOUNT_PHASE_ACTIVE
+}
+
+func (x *Account) GetPurgeAt() int64 {
+	if x != nil {
+		return x.PurgeAt
+	}
+	return 0
+}
+
+func (x *Account) GetDeletionGrace() int64 {
+	if x != nil {
+		return x.DeletionGrace
+	}
+	return 0
 }
 
 // The secret is derived from id and the master key, and is not stored.
@@ -1461,7 +1482,7 @@ const file_controlpb_records_proto_rawDesc = "" +
 	"expires_at\x18\x05 \x01(\x03R\texpiresAt\x12\x1d\n" +
 	"\n" +
 	"created_at\x18\x06 \x01(\x03R\tcreatedAt\x12\x14\n" +
-	"\x05owner\x18\a \x01(\tR\x05owner\"\xda\x02\n" +
+	"\x05owner\x18\a \x01(\tR\x05owner\"\x9c\x03\n" +
 	"\aAccount\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1c\n" +
@@ -1476,7 +1497,9 @@ const file_controlpb_records_proto_rawDesc = "" +
 	"\vtrash_bytes\x18\x1e \x01(\x03R\n" +
 	"trashBytes\x12%\n" +
 	"\x0emetadata_bytes\x18\x1f \x01(\x03R\rmetadataBytes\x126\n" +
-	"\x05phase\x182 \x01(\x0e2 .nimbara.control.v1.AccountPhaseR\x05phase\"\xd2\x01\n" +
+	"\x05phase\x182 \x01(\x0e2 .nimbara.control.v1.AccountPhaseR\x05phase\x12\x19\n" +
+	"\bpurge_at\x18F \x01(\x03R\apurgeAt\x12%\n" +
+	"\x0edeletion_grace\x18G \x01(\x03R\rdeletionGrace\"\xd2\x01\n" +
 	"\tAccessKey\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1d\n" +
 	"\n" +
@@ -1525,11 +1548,12 @@ const file_controlpb_records_proto_rawDesc = "" +
 	"join_token\x18\x0f \x01(\v2\x1d.nimbara.control.v1.JoinTokenR\tjoinToken\"c\n" +
 	"\x11FleetPrecondition\x12+\n" +
 	"\x11reviewed_revision\x18\x01 \x01(\x06R\x10reviewedRevision\x12!\n" +
-	"\fnew_revision\x18\x02 \x01(\x06R\vnewRevision*_\n" +
+	"\fnew_revision\x18\x02 \x01(\x06R\vnewRevision*\x83\x01\n" +
 	"\fAccountPhase\x12\x18\n" +
 	"\x14ACCOUNT_PHASE_ACTIVE\x10\x00\x12\x1a\n" +
 	"\x16ACCOUNT_PHASE_DELETING\x10\x01\x12\x19\n" +
-	"\x15ACCOUNT_PHASE_DELETED\x10\x02*\x91\x01\n" +
+	"\x15ACCOUNT_PHASE_DELETED\x10\x02\x12\"\n" +
+	"\x1eACCOUNT_PHASE_DELETION_PENDING\x10\x03*\x91\x01\n" +
 	"\vBucketPhase\x12\x17\n" +
 	"\x13BUCKET_PHASE_ACTIVE\x10\x00\x12\x18\n" +
 	"\x14BUCKET_PHASE_SEALING\x10\x01\x12\x1a\n" +

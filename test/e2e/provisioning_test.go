@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"bytes"
 	"context"
 	"crypto/rand"
 	"crypto/tls"
@@ -113,6 +114,29 @@ func TestAccountPurgeCompletesAfterEveryCoordinatorIsKilled(t *testing.T) {
 	if line := cluster.getStatement("accounts", periodNumber).Lines[0]; line.Name != devcluster.AccountName {
 		t.Errorf("the closed period has the line %+v, expected that of the deleted account", line)
 	}
+}
+
+func TestDeletedAccountKeepsItsObjectsUntilTheGraceEnds(t *testing.T) {
+	t.Parallel()
+	cluster := startOperatedCluster(t, smallClusterNodeCount, smallClusterNodeCount,
+		map[string]string{"account.deletion_grace": "7d"})
+	const deleteCommand = "account delete " + devcluster.AccountName + " --purge --yes"
+	const undeleteCommand = "account undelete " + devcluster.AccountName
+	cluster.requireSuccess(deleteCommand, undeleteCommand)
+	_, _, err := readWholeObject(t.Context(), cluster.Client, operatedBucket, "object-0")
+	requireErrorIs(t, err, client.ErrUnauthenticated)
+
+	cluster.requireSuccess(undeleteCommand)
+	_, content, err := readWholeObject(t.Context(), cluster.Client, operatedBucket, "object-0")
+	if !bytes.Equal(content, generateSeededBytes(0, operatedObjectSize)) {
+		t.Fatalf("the undeleted account read %d bytes and %v, expected its object", len(content), err)
+	}
+
+	cluster.requireSuccess("set account.deletion_grace=1s")
+	cluster.requireSuccess(deleteCommand, undeleteCommand)
+	cluster.WaitForStatus(t, "no segment", func(status admin.Status) bool { return status.Segments.Total == 0 })
+	testcheck.RequireNoError(t, cluster.Admin.WaitForAccountDeletion(t.Context(), devcluster.AccountName))
+	cluster.requireRefusal(undeleteCommand, "has ended")
 }
 
 func TestDatesFollowTheWallClockAfterAnOutage(t *testing.T) {

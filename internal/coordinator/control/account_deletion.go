@@ -2,17 +2,43 @@ package control
 
 import (
 	"fmt"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/nimbara/nimbara/internal/model/clustertime"
 	"github.com/nimbara/nimbara/internal/model/controlerror"
+	"github.com/nimbara/nimbara/internal/model/feature"
 	"github.com/nimbara/nimbara/internal/model/ids"
+	"github.com/nimbara/nimbara/internal/model/settings"
 	"github.com/nimbara/nimbara/proto/controlpb"
 )
 
 // IsAccountActive reports whether account exists and its deletion has not started.
 func IsAccountActive(account *controlpb.Account) bool {
 	return account != nil && account.Phase == controlpb.AccountPhase_ACCOUNT_PHASE_ACTIVE
+}
+
+func isDeletionPending(account *controlpb.Account) bool {
+	return account.GetPhase() == controlpb.AccountPhase_ACCOUNT_PHASE_DELETION_PENDING
+}
+
+func isPurgeDue(account *controlpb.Account, now clustertime.Time) bool {
+	return isDeletionPending(account) && hasExpired(account.PurgeAt, now)
+}
+
+// ListAccountsDueForPurge returns the accounts whose deletion grace has ended at now.
+func (state *State) ListAccountsDueForPurge(now clustertime.Time) []*controlpb.Account {
+	return state.accounts.listMatching(func(account *controlpb.Account) bool { return isPurgeDue(account, now) })
+}
+
+// cloneWithPhase returns a copy of account that has phase and no grace period.
+func cloneWithPhase(account *controlpb.Account, phase controlpb.AccountPhase) *controlpb.Account {
+	account = proto.CloneOf(account)
+	account.Phase = phase
+	account.PurgeAt = 0
+	account.DeletionGrace = 0
+	return account
 }
 
 // getAccountIndexName gives a deleted account a key that is not UTF-8, which no request can name.
@@ -35,37 +61,80 @@ func (state *State) FindLatestAccount(name string) *controlpb.Account {
 	return accounts[len(accounts)-1]
 }
 
-// deleteAccount records the whole decision in one entry, so that any leader can complete it.
 func (change *Change) deleteAccount(command *controlpb.DeleteAccount) (uint64, error) {
 	state := change.state
 	account := state.FindLatestAccount(command.Name)
 	if account == nil {
 		return 0, fmt.Errorf("account %q: %w", command.Name, controlerror.ErrNotFound)
 	}
-	if !IsAccountActive(account) {
+	if !IsAccountActive(account) && !isDeletionPending(account) {
 		return account.Id, nil
 	}
-	id := ids.AccountID(account.Id)
-	buckets := state.ListBuckets(id)
+	buckets := state.ListBuckets(ids.AccountID(account.Id))
 	if len(buckets) > 0 && !command.Purge {
 		return 0, newInvalidArgument("account %q has %d buckets, expected 0 without purge", account.Name, len(buckets))
 	}
+	grace := settings.AccountDeletionGrace.Get(change.GetSettings())
+	switch {
+	case grace == 0 || change.FeatureVersion < feature.Version4:
+		change.purgeAccount(account)
+	case IsAccountActive(account) || int64(change.Time.Add(grace)) < account.PurgeAt:
+		change.startDeletionGrace(account, grace)
+	}
+	return account.Id, nil
+}
+
+func (change *Change) startDeletionGrace(account *controlpb.Account, grace time.Duration) {
+	account = cloneWithPhase(account, controlpb.AccountPhase_ACCOUNT_PHASE_DELETION_PENDING)
+	account.PurgeAt = int64(change.Time.Add(grace))
+	account.DeletionGrace = int64(grace)
+	change.state.accounts.put(change.Store, account)
+}
+
+// ObserveLoss implements LossObserver. Every grace period starts again, because a recovery takes
+// its time from a wall clock, and the lost entries may have canceled the deletion.
+func (core *coreModule) ObserveLoss(change *Change) error {
+	for _, account := range core.state.accounts.listMatching(isDeletionPending) {
+		change.startDeletionGrace(account, time.Duration(account.DeletionGrace))
+	}
+	return nil
+}
+
+func (change *Change) undeleteAccount(command *controlpb.UndeleteAccount) (uint64, error) {
+	account := change.state.FindLatestAccount(command.Name)
+	if account == nil {
+		return 0, fmt.Errorf("account %q: %w", command.Name, controlerror.ErrNotFound)
+	}
+	if !IsAccountActive(account) && !isDeletionPending(account) {
+		return 0, fmt.Errorf("the deletion grace of account %q has ended: %w", command.Name, controlerror.ErrNotFound)
+	}
+	change.state.accounts.put(change.Store, cloneWithPhase(account, controlpb.AccountPhase_ACCOUNT_PHASE_ACTIVE))
+	return account.Id, nil
+}
+
+func (change *Change) purgeAccountIfDue(command *controlpb.PurgeAccount) {
+	if account := change.state.GetAccount(ids.AccountID(command.AccountId)); isPurgeDue(account, change.Time) {
+		change.purgeAccount(account)
+	}
+}
+
+// purgeAccount records the whole decision in one entry, so that any leader can complete it.
+func (change *Change) purgeAccount(account *controlpb.Account) {
+	state := change.state
+	id := ids.AccountID(account.Id)
 	for _, key := range state.ListKeys(id) {
 		key = proto.CloneOf(key)
 		key.Revoked = true
 		state.keys.put(change.Store, key)
 	}
-	for _, bucket := range buckets {
+	for _, bucket := range state.ListBuckets(id) {
 		bucket = proto.CloneOf(bucket)
 		bucket.Phase = controlpb.BucketPhase_BUCKET_PHASE_REMOVING
 		bucket.DeletionAttempt++ // Fences the unseals of a deletion in progress.
 		state.buckets.put(change.Store, bucket)
 	}
-	account = proto.CloneOf(account)
-	account.Phase = controlpb.AccountPhase_ACCOUNT_PHASE_DELETING
-	state.accounts.put(change.Store, account)
+	state.accounts.put(change.Store, cloneWithPhase(account, controlpb.AccountPhase_ACCOUNT_PHASE_DELETING))
 	change.finishAccountDeletion(id)
-	return account.Id, nil
 }
 
 // finishAccountDeletion frees the name of an account that is being deleted and has no bucket left.
@@ -76,7 +145,5 @@ func (change *Change) finishAccountDeletion(id ids.AccountID) {
 		return
 	}
 	state.accounts.remove(change.Store, account)
-	account = proto.CloneOf(account)
-	account.Phase = controlpb.AccountPhase_ACCOUNT_PHASE_DELETED
-	state.accounts.put(change.Store, account)
+	state.accounts.put(change.Store, cloneWithPhase(account, controlpb.AccountPhase_ACCOUNT_PHASE_DELETED))
 }

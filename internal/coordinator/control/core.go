@@ -102,6 +102,9 @@ func (change *Change) executeCommand(command *controlpb.Command) (uint64, error)
 		return 0, change.requestExit(operation.RequestExit)
 	case *controlpb.Command_MarkExited:
 		return 0, change.markExited(operation.MarkExited)
+	case *controlpb.Command_PurgeAccount:
+		change.purgeAccountIfDue(operation.PurgeAccount)
+		return 0, nil
 	case *controlpb.Command_CreateBucket:
 		return change.createBucket(operation.CreateBucket)
 	case *controlpb.Command_AdvanceBucketDeletion:
@@ -119,6 +122,8 @@ func (change *Change) executeOperatorCommand(command *controlpb.OperatorCommand)
 		return change.updateAccount(operation.UpdateAccount)
 	case *controlpb.OperatorCommand_DeleteAccount:
 		return change.deleteAccount(operation.DeleteAccount)
+	case *controlpb.OperatorCommand_UndeleteAccount:
+		return change.undeleteAccount(operation.UndeleteAccount)
 	case *controlpb.OperatorCommand_CreateKey:
 		return change.createKey(operation.CreateKey)
 	case *controlpb.OperatorCommand_RotateKey:

@@ -179,6 +179,7 @@ func (server *Server) Run(ctx context.Context) error {
 	loops.Go(func() { server.runOrderProbes(ctx) })
 	loops.Go(func() { server.reachability.dialNodes(ctx) })
 	loops.Go(func() { server.replica.group.RunWhileLeader(ctx, server.deleter.resumeDeletions) })
+	loops.Go(func() { server.replica.group.RunWhileLeader(ctx, server.purgeDueAccounts) })
 	loops.Go(func() { server.replica.group.RunWhileLeader(ctx, server.gateways.forgetAfterTerm) })
 	loops.Go(func() { server.forwarder.forwardBatches(ctx) })
 	loops.Go(func() { server.counters.replicateCounters(ctx) })

@@ -47,6 +47,7 @@ func (server *Server) convertAccountTimes(account *controlpb.Account) *controlpb
 	}
 	account = proto.CloneOf(account)
 	account.CreatedAt = server.replica.state.ToWallTime(account.CreatedAt)
+	account.PurgeAt = server.replica.state.ToWallTime(account.PurgeAt)
 	return account
 }
 

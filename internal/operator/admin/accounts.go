@@ -27,6 +27,8 @@ type Account struct {
 	Suspended bool   `json:"suspended"`
 	// Deleting is set from the start of a deletion until the account disappears.
 	Deleting bool `json:"deleting"`
+	// PurgeAt is set while the deletion can be canceled, and is the end of that period.
+	PurgeAt time.Time `json:"purge_at,omitzero"`
 	AccountLimits
 	// UsedBytes is the result of the last accounting scan.
 	UsedBytes int64 `json:"used_bytes"`
@@ -91,7 +93,8 @@ func convertAccount(record *controlpb.Account) Account {
 		TrashBytes:    record.GetTrashBytes(),
 		MetadataBytes: record.GetMetadataBytes(),
 		CreatedAt:     convertTime(record.GetCreatedAt()),
-		Deleting:      record.GetPhase() == controlpb.AccountPhase_ACCOUNT_PHASE_DELETING,
+		Deleting:      record.GetPhase() != controlpb.AccountPhase_ACCOUNT_PHASE_ACTIVE,
+		PurgeAt:       convertTime(record.GetPurgeAt()),
 	}
 }
 
@@ -145,14 +148,22 @@ func (client *Client) UpdateAccount(ctx context.Context, name string, changes Ac
 // deletionPollInterval is the period at which WaitForAccountDeletion checks its progress.
 const deletionPollInterval = 250 * time.Millisecond
 
-// StartAccountDeletion revokes the keys of the account name, and makes the coordinators delete it.
+// StartAccountDeletion disables the account name, and makes the coordinators delete it after its grace period.
 // Without purge it refuses an account that has a bucket. It may be repeated.
-func (client *Client) StartAccountDeletion(ctx context.Context, name string, purge bool) error {
+func (client *Client) StartAccountDeletion(ctx context.Context, name string, purge bool) (Account, error) {
 	deletion := &controlpb.OperatorCommand_DeleteAccount{
 		DeleteAccount: &controlpb.DeleteAccount{Name: name, Purge: purge},
 	}
-	_, err := client.executeCommand(ctx, &controlpb.OperatorCommand{Operation: deletion})
-	return err
+	response, err := client.executeCommand(ctx, &controlpb.OperatorCommand{Operation: deletion})
+	return convertAccount(response.GetAccount()), err
+}
+
+// UndeleteAccount cancels the deletion of the account name. After its grace period, it fails
+// with controlerror.ErrNotFound.
+func (client *Client) UndeleteAccount(ctx context.Context, name string) (Account, error) {
+	operation := &controlpb.OperatorCommand_UndeleteAccount{UndeleteAccount: &controlpb.UndeleteAccount{Name: name}}
+	response, err := client.executeCommand(ctx, &controlpb.OperatorCommand{Operation: operation})
+	return convertAccount(response.GetAccount()), err
 }
 
 // WaitForAccountDeletion returns once the account name, its buckets and their rows are gone.

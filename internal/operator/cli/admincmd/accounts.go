@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io"
 	"strings"
-	"time"
 
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
@@ -39,33 +38,8 @@ func newAccountCommand() *cobra.Command {
 		newSuspensionCommand("suspend NAME", "Refuse every request of an account, and keep its data", true),
 		newSuspensionCommand("resume NAME", "End the suspension of an account", false),
 		newAccountDeleteCommand(),
+		newAccountUndeleteCommand(),
 	)
-}
-
-func newAccountDeleteCommand() *cobra.Command {
-	command := &cobra.Command{
-		Use: "delete NAME", Short: "Delete an account and its keys; this cannot be undone", Args: cobra.ExactArgs(1),
-	}
-	purge := command.Flags().Bool("purge", false, "also delete all buckets and objects of the account")
-	isConfirmed := command.Flags().Bool("yes", false, "confirm the deletion")
-	adminaction.BindConfirmation(command, func(ctx context.Context, run adminaction.Invocation) (string, error) {
-		name := run.Arguments[0]
-		if *isConfirmed {
-			if err := run.Client.StartAccountDeletion(ctx, name, *purge); err != nil {
-				return "", err
-			}
-			return fmt.Sprintf("Deleted account %s.", name), run.Client.WaitForAccountDeletion(ctx, name)
-		}
-		account, err := run.Client.GetAccount(ctx, name)
-		if err != nil {
-			return "", err
-		}
-		return "", adminaction.NewUnconfirmedError(fmt.Sprintf(
-			"the deletion of account %s, with %d keys, %d buckets and %s, cannot be undone",
-			name, len(account.Keys), len(account.Buckets), humanize.Bytes(uint64(account.UsedBytes))))
-	})
-	adminaction.SetDefaultTimeout(command, 10*time.Minute)
-	return command
 }
 
 // addLimitFlags returns a function that reads the limits whose flags were given.
@@ -139,7 +113,7 @@ func writeAccounts(output io.Writer, accounts []admin.Account) {
 		}
 		cli.WriteRow(output, account.Name, account.ID, formatBool(account.Suspended),
 			humanize.Bytes(uint64(account.UsedBytes)), quota, formatLimit(account.RequestsPerSecond),
-			humanize.Bytes(uint64(account.TrashBytes)), formatBool(account.Deleting))
+			humanize.Bytes(uint64(account.TrashBytes)), formatDeletion(account))
 	}
 }
 
