@@ -9,8 +9,6 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/nimbara/nimbara/internal/base/poll"
-	"github.com/nimbara/nimbara/internal/coordinator/control"
-	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/replication"
 	"github.com/nimbara/nimbara/internal/rpc/router"
 	"github.com/nimbara/nimbara/proto/clusterpb"
@@ -24,7 +22,6 @@ const (
 // addressResolver gives each member with several addresses the one at which it answers.
 type addressResolver struct {
 	host      *replication.Host
-	state     *control.State
 	clientTLS *tls.Config
 	file      *addressFile
 }
@@ -35,7 +32,7 @@ func (resolver addressResolver) resolveConflicts(ctx context.Context) error {
 		for _, conflict := range resolver.host.ListAddressConflicts() {
 			probes.Go(func() {
 				for _, address := range conflict.ListAddresses() {
-					if resolver.fetchName(ctx, address, address == conflict.Announced) == conflict.Name {
+					if resolver.fetchName(ctx, address) == conflict.Name {
 						resolver.host.ResolveAddressConflict(conflict, address)
 						return
 					}
@@ -49,7 +46,7 @@ func (resolver addressResolver) resolveConflicts(ctx context.Context) error {
 }
 
 // fetchName returns the name of the coordinator at address, or "" if none answers.
-func (resolver addressResolver) fetchName(ctx context.Context, address string, isAnnounced bool) string {
+func (resolver addressResolver) fetchName(ctx context.Context, address string) string {
 	connection, err := grpc.NewClient("passthrough:///"+address, router.NewDialOptions(resolver.clientTLS)...)
 	if err != nil {
 		return ""
@@ -61,25 +58,11 @@ func (resolver addressResolver) fetchName(ctx context.Context, address string, i
 	if err != nil || resolver.isOtherCluster(topology) {
 		return ""
 	}
-	// An empty coordinator of the live cluster also announces itself to a trial restore at an address in its file.
-	if isAnnounced && resolver.mayBeTrial() && topology.ClusterId != resolver.host.GetClusterID() {
-		return ""
-	}
 	return topology.GetName()
 }
 
-// mayBeTrial reports whether the local cluster is a restore that neither its predecessor nor a join token has confirmed.
-func (resolver addressResolver) mayBeTrial() bool {
-	incarnation := resolver.state.GetIncarnationRecord()
-	return incarnation.GetAwaitsJoinToken() || len(incarnation.GetUnconfirmedAddresses()) > 0
-}
-
-// isOtherCluster recognizes a trial restore, which may use a member's name at its former address. A higher
-// incarnation can also be that of an override which this coordinator has missed.
+// isOtherCluster reports whether a restore separates topology from the local cluster. Both may use the same names.
 func (resolver addressResolver) isOtherCluster(topology *clusterpb.GetTopologyResponse) bool {
-	isCurrent := resolver.host.GetGroup(ids.ControlGroup).CheckCurrent() == nil
 	clusterID := resolver.host.GetClusterID()
-	isRestore := clusterID != 0 && topology.ClusterId != 0 && topology.ClusterId != clusterID
-	return ids.Incarnation(topology.Incarnation) > resolver.state.GetIncarnation() &&
-		(topology.AwaitsJoinToken || topology.LacksFleet && (isCurrent || isRestore))
+	return clusterID != 0 && topology.ClusterId != 0 && topology.ClusterId != clusterID
 }

@@ -16,8 +16,8 @@ import (
 const addressFileName = "member-addresses.json"
 
 // addressFile keeps the resolved addresses across a restart. Otherwise a member that is down would
-// return to a former address, and the routers would follow a trial restore there. An error is
-// only logged, because each address is resolved again once its member answers.
+// return to a former address. An error is only logged, because each address is resolved
+// again once its member answers.
 type addressFile struct {
 	path   string
 	logger *slog.Logger

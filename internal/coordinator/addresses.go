@@ -1,7 +1,6 @@
 package coordinator
 
 import (
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -15,8 +14,7 @@ const addressMaxAge = 250 * time.Millisecond
 // addressCache provides the coordinator addresses of heartbeat replies. Host.ListMembers
 // holds the mutex of all Raft groups, so a heartbeat must not call it.
 type addressCache struct {
-	host      *replication.Host
-	localName string
+	host *replication.Host
 
 	// refreshMutex admits one refresh. Meanwhile other callers get the previous list.
 	refreshMutex sync.Mutex
@@ -29,32 +27,13 @@ type addressList struct {
 }
 
 func newAddressCache(host *replication.Host) *addressCache {
-	cache := &addressCache{host: host, localName: host.GetTopology().Name}
+	cache := &addressCache{host: host}
 	cache.refreshAddresses()
 	return cache
 }
 
-// refreshAddresses omits the other members with an unresolved address. That may be a former one, and
-// a node that follows a trial restore there never returns.
 func (cache *addressCache) refreshAddresses() {
-	list := &addressList{readAt: time.Now()}
-	unresolvedNames := listUnresolvedMembers(cache.host)
-	for _, member := range cache.host.ListMembers() {
-		if member.Name == cache.localName || !slices.Contains(unresolvedNames, member.Name) {
-			list.addresses = append(list.addresses, member.Address)
-		}
-	}
-	cache.current.Store(list)
-}
-
-// listUnresolvedMembers returns the names for which Host.HasUnresolvedAddress holds.
-func listUnresolvedMembers(host *replication.Host) (names []string) {
-	for _, conflict := range host.ListAddressConflicts() {
-		if host.HasUnresolvedAddress(conflict.Name) {
-			names = append(names, conflict.Name)
-		}
-	}
-	return names
+	cache.current.Store(&addressList{readAt: time.Now(), addresses: listMemberAddresses(cache.host)})
 }
 
 func listMemberAddresses(host *replication.Host) (addresses []string) {

@@ -133,7 +133,7 @@ func registerComponents(registrar grpc.ServiceRegistrar, with dependencies) []fu
 	})
 	reconciler := &reconciliation.Server{
 		Groups: host, Control: state, SynchronizeControl: controlServer.Synchronize, Logger: logger,
-		GetSupersedingIncarnation: with.fence.GetSupersedingIncarnation, AwaitsJoinToken: with.fence.AwaitsJoinToken,
+		GetSupersedingIncarnation: with.fence.GetSupersedingIncarnation,
 	}
 	securityService := &security.Service{
 		State: state, Group: host.GetGroup(ids.ControlGroup), Logger: logger,
@@ -144,7 +144,7 @@ func registerComponents(registrar grpc.ServiceRegistrar, with dependencies) []fu
 	}
 	webhooks := &events.Service{
 		State: with.machines.events, Control: state, Group: host.GetGroup(ids.ControlGroup),
-		MasterKey: with.masterKey, Logger: logger, MayBeTrial: with.fence.MayBeTrial,
+		MasterKey: with.masterKey, Logger: logger,
 	}
 	prometheus.MustRegister(webhooks.NewCollector())
 	setNodeHooks(&controlServer.NodeHooks, with.machines, auditService, exits)
@@ -160,7 +160,6 @@ func registerComponents(registrar grpc.ServiceRegistrar, with dependencies) []fu
 	})
 	clusterpb.RegisterTopologyServer(registrar, topologyService{
 		host: host, state: state, fence: with.fence, masterKeyFingerprint: masterkey.GetFingerprint(with.masterKey),
-		checkFleetLease: controlServer.CheckFleetLease,
 	})
 	for _, component := range []interface{ Register(grpc.ServiceRegistrar) }{
 		host, controlServer, objectServer, auditShards, auditService, auditFallback, repairService, ledger, collector, reconciler,

@@ -54,8 +54,7 @@ func Run(ctx context.Context, settings *config.Coordinator, logger *slog.Logger)
 		ListAddresses: func() []string { return listPeerAddresses(settings, host) },
 		ListMembers:   func() []replication.Member { return host.ListMembers() },
 
-		HasUnresolvedAddress: func(name string) bool { return host.HasUnresolvedAddress(name) },
-		SetOutdatedMembers:   func(names []string) { host.SetOutdatedMembers(names) },
+		SetOutdatedMembers: func(names []string) { host.SetOutdatedMembers(names) },
 	})
 	if err != nil {
 		return err
@@ -91,7 +90,7 @@ func Run(ctx context.Context, settings *config.Coordinator, logger *slog.Logger)
 		return err
 	}
 	defer func() { err = errors.Join(err, host.Close()) }()
-	resolver := addressResolver{host, machines.control, routerConfig.TLS, loadAddressFile(settings.DataDirectory, logger)}
+	resolver := addressResolver{host, routerConfig.TLS, loadAddressFile(settings.DataDirectory, logger)}
 	host.RestoreAddressResolutions(resolver.file.resolutions)
 	keyVerifier := masterKeyVerifier{settings: settings, host: host, peers: peers}
 	if _, err := keyVerifier.checkStoredSegments(); err != nil {
@@ -123,7 +122,6 @@ func Run(ctx context.Context, settings *config.Coordinator, logger *slog.Logger)
 
 	loops = append(loops, guard.Run, changeLog.Run, keyVerifier.runUntilVerified)
 	loops = append(loops, incarnationFence.Run, resolver.resolveConflicts)
-	loops = append(loops, func(ctx context.Context) error { return incarnationFence.ProbePredecessors(ctx, logger) })
 
 	// The loops outlive ctx, because draining needs replication and the server.
 	runContext, stop := context.WithCancel(context.WithoutCancel(ctx))

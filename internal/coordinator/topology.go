@@ -2,7 +2,6 @@ package coordinator
 
 import (
 	"context"
-	"slices"
 
 	"github.com/nimbara/nimbara/internal/coordinator/control"
 	"github.com/nimbara/nimbara/internal/coordinator/fence"
@@ -17,14 +16,12 @@ type topologyService struct {
 	host  *replication.Host
 	state *control.State
 	fence *fence.Fence
-	// checkFleetLease is controlapi.Server.CheckFleetLease.
-	checkFleetLease func() error
 
 	masterKeyFingerprint []byte
 }
 
 func (service topologyService) GetTopology(
-	ctx context.Context, _ *clusterpb.GetTopologyRequest,
+	context.Context, *clusterpb.GetTopologyRequest,
 ) (*clusterpb.GetTopologyResponse, error) {
 	topology := service.host.GetTopology()
 	response := &clusterpb.GetTopologyResponse{
@@ -34,36 +31,14 @@ func (service topologyService) GetTopology(
 		Incarnation: uint64(service.state.GetIncarnation()),
 		Demoted:     topology.IsDemoted,
 
-		AwaitsJoinToken:         service.fence.AwaitsJoinToken(),
-		HasUnconfirmedAddresses: len(service.state.GetIncarnationRecord().GetUnconfirmedAddresses()) > 0,
-		ClusterId:               service.host.GetClusterID(),
-		MasterKeyFingerprint:    service.masterKeyFingerprint,
+		ClusterId:            service.host.GetClusterID(),
+		MasterKeyFingerprint: service.masterKeyFingerprint,
 	}
-	// A cluster without nodes always has the lease. That confirms no restore, so callers must not follow it for that.
-	mayBeTrial := response.AwaitsJoinToken || response.HasUnconfirmedAddresses
-	response.LacksFleet = service.checkFleetLease() != nil || mayBeTrial && !service.hasNodes()
-	if err := service.fence.CheckTopologyRequest(ctx, response); err != nil {
-		return nil, err
-	}
-	unresolvedNames := listUnresolvedMembers(service.host)
 	for _, member := range topology.Members {
-		response.Members = append(response.Members, &clusterpb.Member{
-			Name: member.Name, Address: member.Address, IsAddressUnresolved: slices.Contains(unresolvedNames, member.Name),
-		})
+		response.Members = append(response.Members, &clusterpb.Member{Name: member.Name, Address: member.Address})
 	}
 	for _, group := range topology.Groups {
 		response.Groups = append(response.Groups, &clusterpb.Leadership{Leader: group.Leader, Term: group.Term})
 	}
 	return response, nil
-}
-
-// hasNodes reports whether any node counts for the fleet lease.
-func (service topologyService) hasNodes() bool {
-	view, _ := service.state.GetView()
-	for node := range view.Nodes.AllNodes() {
-		if !node.Facts.IsFinal() {
-			return true
-		}
-	}
-	return false
 }

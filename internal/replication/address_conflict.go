@@ -103,16 +103,6 @@ func (h *Host) ListAddressConflicts() []AddressConflict {
 	})
 }
 
-// HasUnresolvedAddress reports whether the member name has several addresses, and has answered at none yet.
-func (h *Host) HasUnresolvedAddress(name string) bool {
-	conflicts := h.ListAddressConflicts()
-	h.mutex.Lock()
-	defer h.mutex.Unlock()
-	return slices.ContainsFunc(conflicts, func(conflict AddressConflict) bool {
-		return conflict.Name == name && h.resolvedAddresses[conflict] == ""
-	})
-}
-
 // ResolveAddressConflict selects the address to use while conflict lasts.
 func (h *Host) ResolveAddressConflict(conflict AddressConflict, address string) {
 	h.updateNode(func(*consensus.Node) {

@@ -27,13 +27,9 @@ type Identity struct {
 	ClusterId   uint64 `protobuf:"fixed64,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	Incarnation uint64 `protobuf:"varint,2,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	// Present in an answer unless access is locked.
-	Admission *Admission `protobuf:"bytes,3,opt,name=admission,proto3" json:"admission,omitempty"`
-	// In a request, the unconfirmed_addresses of the caller's incarnation record.
-	UnconfirmedAddresses []string `protobuf:"bytes,4,rep,name=unconfirmed_addresses,json=unconfirmedAddresses,proto3" json:"unconfirmed_addresses,omitempty"`
-	// In a request, whether the caller's cluster awaits a join token, as a trial restore does.
-	AwaitsJoinToken bool `protobuf:"varint,5,opt,name=awaits_join_token,json=awaitsJoinToken,proto3" json:"awaits_join_token,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	Admission     *Admission `protobuf:"bytes,3,opt,name=admission,proto3" json:"admission,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Identity) Reset() {
@@ -85,20 +81,6 @@ func (x *Identity) GetAdmission() *Admission {
 		return x.Admission
 	}
 	return nil
-}
-
-func (x *Identity) GetUnconfirmedAddresses() []string {
-	if x != nil {
-		return x.UnconfirmedAddresses
-	}
-	return nil
-}
-
-func (x *Identity) GetAwaitsJoinToken() bool {
-	if x != nil {
-		return x.AwaitsJoinToken
-	}
-	return false
 }
 
 // Admission tells a replica that has missed the end of an access lock whom it may replicate with.
@@ -207,12 +189,6 @@ type GetTopologyResponse struct {
 	Demoted bool `protobuf:"varint,6,opt,name=demoted,proto3" json:"demoted,omitempty"`
 	// Equal for coordinators with the same master key. It reveals nothing of that key.
 	MasterKeyFingerprint []byte `protobuf:"bytes,20,opt,name=master_key_fingerprint,json=masterKeyFingerprint,proto3" json:"master_key_fingerprint,omitempty"`
-	// Whether too few of its nodes send heartbeats to this cluster, as after a trial restore.
-	LacksFleet bool `protobuf:"varint,11,opt,name=lacks_fleet,json=lacksFleet,proto3" json:"lacks_fleet,omitempty"`
-	// Whether the cluster was restored at new addresses and has created no join token, as in a trial.
-	AwaitsJoinToken bool `protobuf:"varint,12,opt,name=awaits_join_token,json=awaitsJoinToken,proto3" json:"awaits_join_token,omitempty"`
-	// Whether the cluster's restore reached no earlier coordinator, and it has created no join token.
-	HasUnconfirmedAddresses bool `protobuf:"varint,13,opt,name=has_unconfirmed_addresses,json=hasUnconfirmedAddresses,proto3" json:"has_unconfirmed_addresses,omitempty"`
 	// The replication cluster ID, which a restore changes and an override keeps, or 0 if it is unknown.
 	ClusterId     uint64 `protobuf:"varint,14,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -298,27 +274,6 @@ func (x *GetTopologyResponse) GetMasterKeyFingerprint() []byte {
 	return nil
 }
 
-func (x *GetTopologyResponse) GetLacksFleet() bool {
-	if x != nil {
-		return x.LacksFleet
-	}
-	return false
-}
-
-func (x *GetTopologyResponse) GetAwaitsJoinToken() bool {
-	if x != nil {
-		return x.AwaitsJoinToken
-	}
-	return false
-}
-
-func (x *GetTopologyResponse) GetHasUnconfirmedAddresses() bool {
-	if x != nil {
-		return x.HasUnconfirmedAddresses
-	}
-	return false
-}
-
 func (x *GetTopologyResponse) GetClusterId() uint64 {
 	if x != nil {
 		return x.ClusterId
@@ -327,13 +282,11 @@ func (x *GetTopologyResponse) GetClusterId() uint64 {
 }
 
 type Member struct {
-	state   protoimpl.MessageState `protogen:"open.v1"`
-	Name    string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	Address string                 `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
-	// Whether the member has several addresses and has answered at none, so that address may be a former one.
-	IsAddressUnresolved bool `protobuf:"varint,3,opt,name=is_address_unresolved,json=isAddressUnresolved,proto3" json:"is_address_unresolved,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Address       string                 `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Member) Reset() {
@@ -378,13 +331,6 @@ func (x *Member) GetAddress() string {
 		return x.Address
 	}
 	return ""
-}
-
-func (x *Member) GetIsAddressUnresolved() bool {
-	if x != nil {
-		return x.IsAddressUnresolved
-	}
-	return false
 }
 
 type Leadership struct {
@@ -444,18 +390,16 @@ var File_clusterpb_cluster_proto protoreflect.FileDescriptor
 
 const file_clusterpb_cluster_proto_rawDesc = "" +
 	"\n" +
-	"\x17clusterpb/cluster.proto\x12\x12nimbara.cluster.v1\"\xe9\x01\n" +
+	"\x17clusterpb/cluster.proto\x12\x12nimbara.cluster.v1\"\x94\x01\n" +
 	"\bIdentity\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12;\n" +
-	"\tadmission\x18\x03 \x01(\v2\x1d.nimbara.cluster.v1.AdmissionR\tadmission\x123\n" +
-	"\x15unconfirmed_addresses\x18\x04 \x03(\tR\x14unconfirmedAddresses\x12*\n" +
-	"\x11awaits_join_token\x18\x05 \x01(\bR\x0fawaitsJoinToken\"]\n" +
+	"\tadmission\x18\x03 \x01(\v2\x1d.nimbara.cluster.v1.AdmissionR\tadmissionJ\x04\b\x04\x10\x05J\x04\b\x05\x10\x06\"]\n" +
 	"\tAdmission\x12#\n" +
 	"\rcontrol_index\x18\x01 \x01(\x04R\fcontrolIndex\x12+\n" +
 	"\x11coordinator_names\x18\x02 \x03(\tR\x10coordinatorNames\"\x14\n" +
-	"\x12GetTopologyRequest\"\xcb\x03\n" +
+	"\x12GetTopologyRequest\"\xd4\x02\n" +
 	"\x13GetTopologyResponse\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\acurrent\x18\x02 \x01(\bR\acurrent\x124\n" +
@@ -464,17 +408,12 @@ const file_clusterpb_cluster_proto_rawDesc = "" +
 	"\vincarnation\x18\n" +
 	" \x01(\x04R\vincarnation\x12\x18\n" +
 	"\ademoted\x18\x06 \x01(\bR\ademoted\x124\n" +
-	"\x16master_key_fingerprint\x18\x14 \x01(\fR\x14masterKeyFingerprint\x12\x1f\n" +
-	"\vlacks_fleet\x18\v \x01(\bR\n" +
-	"lacksFleet\x12*\n" +
-	"\x11awaits_join_token\x18\f \x01(\bR\x0fawaitsJoinToken\x12:\n" +
-	"\x19has_unconfirmed_addresses\x18\r \x01(\bR\x17hasUnconfirmedAddresses\x12\x1d\n" +
+	"\x16master_key_fingerprint\x18\x14 \x01(\fR\x14masterKeyFingerprint\x12\x1d\n" +
 	"\n" +
-	"cluster_id\x18\x0e \x01(\x04R\tclusterId\"j\n" +
+	"cluster_id\x18\x0e \x01(\x04R\tclusterIdJ\x04\b\v\x10\fJ\x04\b\f\x10\rJ\x04\b\r\x10\x0e\"<\n" +
 	"\x06Member\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
-	"\aaddress\x18\x02 \x01(\tR\aaddress\x122\n" +
-	"\x15is_address_unresolved\x18\x03 \x01(\bR\x13isAddressUnresolved\"8\n" +
+	"\aaddress\x18\x02 \x01(\tR\aaddressJ\x04\b\x03\x10\x04\"8\n" +
 	"\n" +
 	"Leadership\x12\x16\n" +
 	"\x06leader\x18\x01 \x01(\tR\x06leader\x12\x12\n" +

@@ -37,15 +37,16 @@ type Incarnation struct {
 	// The time at which the token of a rejoining node must have been valid, or 0 for lost_since.
 	// The state machine sets it.
 	TokenCheckTime int64 `protobuf:"varint,6,opt,name=token_check_time,json=tokenCheckTime,proto3" json:"token_check_time,omitempty"`
-	// Set by a restore that keeps no coordinator's address, until a join token is created. Nodes are refused meanwhile.
+	// Set only by a restore of feature version 3, until a join token is created. It has no effect.
 	AwaitsJoinToken bool `protobuf:"varint,7,opt,name=awaits_join_token,json=awaitsJoinToken,proto3" json:"awaits_join_token,omitempty"`
 	// The nodes of RecordUnreadNodes that have not been listed since, in ascending order. The state machine sets it.
 	UnreadAliases []uint32 `protobuf:"varint,8,rep,packed,name=unread_aliases,json=unreadAliases,proto3" json:"unread_aliases,omitempty"`
-	// The addresses of the coordinators of a restore that could not compare them with those of the previous cluster,
-	// until a join token is created.
+	// As awaits_join_token.
 	UnconfirmedAddresses []string `protobuf:"bytes,9,rep,name=unconfirmed_addresses,json=unconfirmedAddresses,proto3" json:"unconfirmed_addresses,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// Set by "cluster restore --trial". The cluster has its own certificate authority, so no node can call it.
+	IsTrial       bool `protobuf:"varint,10,opt,name=is_trial,json=isTrial,proto3" json:"is_trial,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Incarnation) Reset() {
@@ -139,6 +140,13 @@ func (x *Incarnation) GetUnconfirmedAddresses() []string {
 		return x.UnconfirmedAddresses
 	}
 	return nil
+}
+
+func (x *Incarnation) GetIsTrial() bool {
+	if x != nil {
+		return x.IsTrial
+	}
+	return false
 }
 
 // Command is a log entry of the control group's incarnation module.
@@ -351,7 +359,7 @@ var File_restorepb_incarnation_proto protoreflect.FileDescriptor
 
 const file_restorepb_incarnation_proto_rawDesc = "" +
 	"\n" +
-	"\x1brestorepb/incarnation.proto\x12\x12nimbara.restore.v1\"\xe9\x02\n" +
+	"\x1brestorepb/incarnation.proto\x12\x12nimbara.restore.v1\"\x84\x03\n" +
 	"\vIncarnation\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x1d\n" +
 	"\n" +
@@ -363,7 +371,9 @@ const file_restorepb_incarnation_proto_rawDesc = "" +
 	"\x10token_check_time\x18\x06 \x01(\x03R\x0etokenCheckTime\x12*\n" +
 	"\x11awaits_join_token\x18\a \x01(\bR\x0fawaitsJoinToken\x12%\n" +
 	"\x0eunread_aliases\x18\b \x03(\rR\runreadAliases\x123\n" +
-	"\x15unconfirmed_addresses\x18\t \x03(\tR\x14unconfirmedAddresses\"\x98\x02\n" +
+	"\x15unconfirmed_addresses\x18\t \x03(\tR\x14unconfirmedAddresses\x12\x19\n" +
+	"\bis_trial\x18\n" +
+	" \x01(\bR\aisTrial\"\x98\x02\n" +
 	"\aCommand\x12N\n" +
 	"\x11start_incarnation\x18\x01 \x01(\v2\x1f.nimbara.restore.v1.IncarnationH\x00R\x10startIncarnation\x12W\n" +
 	"\x13record_listed_nodes\x18\x02 \x01(\v2%.nimbara.restore.v1.RecordListedNodesH\x00R\x11recordListedNodes\x12W\n" +

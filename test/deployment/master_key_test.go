@@ -41,7 +41,7 @@ func TestDamagedSecretsAreRefused(t *testing.T) {
 	const (
 		secretsPath    = "cluster/" + clustersetup.AuthorityFileName
 		startCommand   = "nimbara coordinator --config cluster/c/nimbara.toml"
-		restoreCommand = "nimbara cluster restore --dir cluster --backup backup --output restored"
+		restoreCommand = "nimbara cluster restore --replace --dir cluster --backup backup --output restored"
 		joinCommand    = "nimbara cluster join --dir cluster --role coordinator --name d --address 127.0.0.1:7100"
 		wrongKeyError  = "the master key is not that of this cluster"
 	)

@@ -157,10 +157,8 @@ func TestNoticeOfARestoredClusterReachesNoNode(t *testing.T) {
 	cluster.runCommand("nimbara admin backup backup")
 	cluster.stopService("a")
 	cluster.hosts["a"] = cluster.allocateHost()
-	cluster.runCommand("nimbara cluster restore --dir cluster --backup backup --output trial --coordinator trial=%s:7100",
-		cluster.hosts["a"])
-	cluster.startTrialCoordinator(cluster.hosts["a"])
-	cluster.runCommand("nimbara admin token create")
+	cluster.startRestoredCoordinator("--replace", "restored", cluster.hosts["a"])
+	cluster.useRestoredAdmin()
 	cluster.runCommand("nimbara admin coordinator announce-addresses")
 	if cluster.checkSessionWithinTimeout("node") == nil {
 		t.Error("the node has followed the restored cluster, expected it to refuse the notice")

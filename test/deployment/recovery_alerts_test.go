@@ -4,13 +4,10 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
-	"os"
-	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
 
-	"github.com/nimbara/nimbara/internal/base/testcheck"
 	"github.com/nimbara/nimbara/internal/operator/admin"
 	"github.com/nimbara/nimbara/internal/operator/devcluster/devtest"
 )
@@ -35,17 +32,6 @@ func (site *site) waitForAlert(name string, isExpected bool) (names []string) {
 	return names
 }
 
-// startTrialCoordinator starts the coordinator "trial" of the restore in the directory of that name,
-// and directs the admin commands to it.
-func (site *site) startTrialCoordinator(host string) {
-	for _, name := range []string{"trial", "admin"} {
-		directory := filepath.Join(site.directory, "cluster", name)
-		testcheck.RequireNoError(site.t, os.RemoveAll(directory))
-		testcheck.RequireNoError(site.t, os.Rename(filepath.Join(site.directory, "trial", name), directory))
-	}
-	site.startCoordinators(map[string]string{"trial": host})
-}
-
 func TestExpiredFleetLeaseRaisesAnAlert(t *testing.T) {
 	t.Parallel()
 	cluster := startRevocationSite(t, "a")
@@ -55,19 +41,6 @@ func TestExpiredFleetLeaseRaisesAnAlert(t *testing.T) {
 	cluster.waitForAlert("fleet_lease_expired", true)
 	cluster.startProcess("node", "nimbara-node run --data-dir node")
 	cluster.waitForAlert("fleet_lease_expired", false)
-}
-
-func TestRestoreAtNewAddressesAsksForAJoinToken(t *testing.T) {
-	t.Parallel()
-	cluster := startRevocationSite(t, "a")
-	cluster.runCommand("nimbara admin backup backup")
-	host := cluster.allocateHost()
-	cluster.runCommand("nimbara cluster restore --dir cluster --backup backup --output trial --coordinator trial=%s:7100",
-		host)
-	cluster.startTrialCoordinator(host)
-	cluster.waitForAlert("join_token_needed", true)
-	cluster.runCommand("nimbara admin token create")
-	cluster.waitForAlert("join_token_needed", false)
 }
 
 // overrideWithoutBAndC leaves coordinator a as the only one that runs, with access locked.

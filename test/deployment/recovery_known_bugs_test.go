@@ -62,31 +62,6 @@ func TestVersion2NodeNeedsNoNewToken(t *testing.T) {
 	})
 }
 
-func TestTrialThatReachedNoLiveCoordinatorTakesNoNode(t *testing.T) {
-	t.Parallel()
-	cluster := startRevocationSite(t, "a", "b", "c")
-	cluster.startTrialAtRemovedAddress()
-	cluster.expectNodeToFollowTrial("procedures-2", "returning")
-}
-
-func TestTrialAtAnAddressThatNoNodeKnowsToBeFormerTakesNoNode(t *testing.T) {
-	t.Parallel()
-	cluster := startRevocationSite(t, "a", "b", "c")
-	cluster.startTrialAsMember(cluster.moveCoordinatorTwice())
-	cluster.startProcess("node", "nimbara-node run --data-dir node")
-	cluster.expectNodeToFollowTrial("notices-1", "node")
-}
-
-func (cluster revocationSite) expectNodeToFollowTrial(bugName, nodeName string) {
-	errFollowsTrial := errors.New("the node has saved the incarnation of the trial")
-	expectSymptom(cluster.t, bugName, errFollowsTrial, func() error {
-		if cluster.checkFileContent(nodeName+"/session.json", `"incarnation"`) == nil {
-			return errFollowsTrial
-		}
-		return cluster.checkFileContent(nodeName+"-*.log", "has created no join token")
-	})
-}
-
 func (cluster revocationSite) expectDisconnectedNode(bugName, nodeName string) {
 	errDisconnected := errors.New("the node has not learned the new address")
 	testcheck.ExpectFailure(cluster.t, testcheck.KnownBug{Name: bugName, Symptom: errDisconnected}, func() error {

@@ -80,7 +80,7 @@ func TestRestoreStartsWithTheMembersOfTheBackup(t *testing.T) {
 		t, os.Rename(filepath.Join(site.directory, "cluster"), filepath.Join(site.directory, "lost")),
 	)
 	output := site.runCommand(
-		"nimbara cluster restore --dir lost --backup backup --output cluster --metrics-listen 127.0.0.1:7119",
+		"nimbara cluster restore --replace --dir lost --backup backup --output cluster --metrics-listen 127.0.0.1:7119",
 	)
 	if bytes.Contains(output, []byte("cluster/c ")) || !bytes.Contains(output, []byte("cluster/d ")) {
 		t.Fatalf("the restore printed %q, expected a bundle for d and none for c", output)

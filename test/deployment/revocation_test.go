@@ -46,7 +46,7 @@ func (site *site) restoreBackup(hosts map[string]string) {
 	}
 	err := os.Rename(filepath.Join(site.directory, "cluster"), filepath.Join(site.directory, "lost"))
 	testcheck.RequireNoError(site.t, err)
-	site.runCommand("nimbara cluster restore --dir lost --backup backup --output cluster")
+	site.runCommand("nimbara cluster restore --replace --dir lost --backup backup --output cluster")
 	site.startCoordinators(hosts)
 }
 
@@ -86,18 +86,27 @@ func (cluster revocationSite) revokeCredentials() {
 	cluster.runCommand("nimbara admin certificate revoke --role admin --name revoked")
 }
 
-func (cluster revocationSite) listBuckets(key admin.Key) error {
+// newCustomer returns a client of the coordinators at hosts.
+func (cluster revocationSite) newCustomer(key admin.Key, hosts ...string) *client.Client {
+	var addresses []string
+	for _, host := range hosts {
+		addresses = append(addresses, host+":7100")
+	}
 	authorityPEM, err := os.ReadFile(filepath.Join(cluster.directory, "revoked/authority.pem"))
 	testcheck.RequireNoError(cluster.t, err)
 	customer, err := client.New(client.Options{
-		Coordinators: []string{cluster.hosts["a"] + ":7100"}, AuthorityPEM: authorityPEM,
+		Coordinators: addresses, AuthorityPEM: authorityPEM,
 		Credentials: client.Credentials{AccessKey: key.AccessKey, SecretKey: key.SecretKey},
 	})
 	testcheck.RequireNoError(cluster.t, err)
-	defer customer.Close()
+	cluster.t.Cleanup(func() { _ = customer.Close() })
+	return customer
+}
+
+func (cluster revocationSite) listBuckets(key admin.Key) error {
 	ctx, cancel := context.WithTimeout(cluster.t.Context(), devtest.WaitTimeout)
 	defer cancel()
-	_, err = customer.ListBuckets(ctx)
+	_, err := cluster.newCustomer(key, cluster.hosts["a"]).ListBuckets(ctx)
 	return err
 }
 

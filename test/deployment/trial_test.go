@@ -2,7 +2,10 @@ package deployment
 
 import (
 	"context"
-	"net"
+	"encoding/json"
+	"errors"
+	"net/http"
+	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -10,105 +13,73 @@ import (
 	"testing"
 	"time"
 
-	"google.golang.org/grpc"
-	"google.golang.org/grpc/credentials"
-
-	"github.com/nimbara/nimbara/internal/auth/pki"
 	"github.com/nimbara/nimbara/internal/base/poll"
 	"github.com/nimbara/nimbara/internal/base/testcheck"
-	"github.com/nimbara/nimbara/internal/model/config"
 	"github.com/nimbara/nimbara/internal/operator/devcluster/devtest"
-	"github.com/nimbara/nimbara/proto/clusterpb"
 )
 
-// restoreTrialAtRemovedAddress removes coordinator c after a backup, stops a and b, and restores that backup for the
-// address of c. The stopped node "returning" has missed the removal. The bundle "live" is an admin's.
-func (cluster revocationSite) restoreTrialAtRemovedAddress() {
-	cluster.joinNode("returning", cluster.binaryDirectory)
-	cluster.stopService("returning")
-	cluster.runCommand("nimbara admin backup backup")
-	cluster.runCommand("nimbara admin coordinator remove c --allow-fewer-replicas")
-	cluster.startCoordinators(nil)
-	cluster.stopCoordinators()
-	adminBundle := os.DirFS(filepath.Join(cluster.directory, "cluster/admin"))
-	testcheck.RequireNoError(cluster.t, os.CopyFS(filepath.Join(cluster.directory, "live"), adminBundle))
-	cluster.runCommand("nimbara cluster restore --dir cluster --backup backup --output trial --coordinator trial=%s:7100",
-		cluster.hosts["c"])
+// startRestoredCoordinator restores the directory "backup" with modeFlag into the directory "restored", and starts its
+// only coordinator, memberName, at host. The process is named "restored".
+func (cluster revocationSite) startRestoredCoordinator(modeFlag, memberName, host string) {
+	cluster.runCommand("nimbara cluster restore %s --dir cluster --backup backup --output restored --coordinator %s=%s:7100",
+		modeFlag, memberName, host)
+	bundleDirectory := filepath.Join(cluster.directory, "restored", memberName)
+	testcheck.RequireNoError(cluster.t, os.Rename(bundleDirectory, filepath.Join(cluster.directory, "cluster/restored")))
+	cluster.startService("coordinator", "restored", host)
+	devtest.WaitUntil(cluster.t, func(context.Context) error {
+		return cluster.newCommandAs("restored/admin", "nimbara admin account show customer").Run()
+	})
 }
 
-// startTrialAtRemovedAddress also starts the trial and the node "returning".
-func (cluster revocationSite) startTrialAtRemovedAddress() {
-	cluster.restoreTrialAtRemovedAddress()
-	cluster.startTrialCoordinator(cluster.hosts["c"])
-	cluster.startProcess("returning", "nimbara-node run --data-dir returning")
+// useRestoredAdmin directs the admin commands to the cluster of startRestoredCoordinator.
+func (cluster revocationSite) useRestoredAdmin() {
+	directory := filepath.Join(cluster.directory, "cluster/admin")
+	testcheck.RequireNoError(cluster.t, os.RemoveAll(directory))
+	testcheck.RequireNoError(cluster.t, os.Rename(filepath.Join(cluster.directory, "restored/admin"), directory))
 }
 
 func (cluster revocationSite) checkSuperseded() error {
 	return cluster.checkFileContent("cluster/[ab]/data/SUPERSEDED", "restored")
 }
 
-func (cluster revocationSite) requireNoSupersession() {
+// requireNodeToRefuseTrial starts the stopped node, which can reach only the trial.
+func (cluster revocationSite) requireNodeToRefuseTrial(trialHost string) {
+	// A node logs only the error of the last address that it has tried.
+	var session map[string]any
+	path := filepath.Join(cluster.directory, "node/session.json")
+	content, err := os.ReadFile(path)
+	testcheck.RequireNoError(cluster.t, errors.Join(err, json.Unmarshal(content, &session)))
+	session["coordinator_addresses"] = []string{trialHost + ":7100"}
+	trialContent, err := json.Marshal(session)
+	testcheck.RequireNoError(cluster.t, errors.Join(err, os.WriteFile(path, trialContent, 0o600)))
+
+	cluster.startProcess("returning", "nimbara-node run --data-dir node")
+	devtest.WaitUntil(cluster.t, func(context.Context) error {
+		if cluster.checkFileContent("node/session.json", `"incarnation"`) == nil {
+			cluster.t.Fatal("the node has saved the incarnation of the trial, expected a failed handshake")
+		}
+		return cluster.checkFileContent("returning-*.log", "unknown authority")
+	})
+	cluster.stopService("returning")
+	testcheck.RequireNoError(cluster.t, os.WriteFile(path, content, 0o600))
+}
+
+// requireLiveClusterToRecover starts the live coordinators and the node beside the unlocked trial.
+func (cluster revocationSite) requireLiveClusterToRecover() {
+	runTool(cluster.t, cluster.newCommandAs("restored/admin", "nimbara admin access unlock --yes"))
+	runTool(cluster.t, cluster.newCommandAs("restored/admin", "nimbara admin token create"))
+	cluster.startCoordinators(cluster.hosts)
+	cluster.startProcess("node", "nimbara-node run --data-dir node")
+	cluster.waitForAlert("fleet_lease_expired", false)
+	// A revocation returns once every coordinator has it.
+	cluster.runCommand("nimbara admin certificate revoke --role viewer --name other")
+	testcheck.RequireNoError(cluster.t, cluster.listBuckets(cluster.keptKey))
+
 	// The trial reconnects within a second, and then calls twice a second.
-	ctx, cancel := context.WithTimeout(cluster.t.Context(), 4*time.Second)
+	ctx, cancel := context.WithTimeout(cluster.t.Context(), 2*time.Second)
 	defer cancel()
 	if poll.WaitUntil(ctx, 100*time.Millisecond, cluster.checkSuperseded) == nil {
-		cluster.t.Fatal("the trial has superseded a live coordinator, expected that only after a join token")
-	}
-}
-
-// requireTrialIsHiddenFromVersion2 asks for the topology at the address of c, as a Go client of that version does.
-func (cluster revocationSite) requireTrialIsHiddenFromVersion2() {
-	t := cluster.t
-	bundle, err := config.LoadClientFile(filepath.Join(cluster.directory, "live", "nimbara.toml"))
-	testcheck.RequireNoError(t, err)
-	clientTLS, err := pki.NewClientTLS(bundle.AuthorityPEM, nil)
-	testcheck.RequireNoError(t, err)
-	connection, err := grpc.NewClient(cluster.hosts["c"]+":7100",
-		grpc.WithTransportCredentials(credentials.NewTLS(clientTLS)), grpc.WithUserAgent("nimbara/2"), grpc.WithNoProxy())
-	testcheck.RequireNoError(t, err)
-	defer connection.Close()
-	_, err = clusterpb.NewTopologyClient(connection).GetTopology(t.Context(), &clusterpb.GetTopologyRequest{})
-	if err == nil || !strings.Contains(err.Error(), "has neither its nodes nor a new join token") {
-		t.Errorf("GetTopology returned %v, expected the refusal of an unconfirmed restore", err)
-	}
-}
-
-func TestTrialThatReachedNoLiveCoordinatorStopsNone(t *testing.T) {
-	t.Parallel()
-	cluster := startRevocationSite(t, "a", "b", "c")
-	for _, name := range []string{"first", "second"} { // The trial gets only a minority of the fleet.
-		cluster.joinNode(name, cluster.binaryDirectory)
-		cluster.stopService(name)
-	}
-	cluster.startTrialAtRemovedAddress()
-	devtest.WaitUntil(t, func(context.Context) error {
-		return cluster.checkFileContent("returning/session.json", `"incarnation"`)
-	})
-	cluster.requireTrialIsHiddenFromVersion2()
-	for _, name := range []string{"a", "b"} {
-		cluster.startService("coordinator", name, cluster.hosts[name])
-	}
-	cluster.requireNoSupersession()
-	devtest.WaitUntil(t, func(context.Context) error {
-		return cluster.newCommandAs("live", "nimbara admin account show customer").Run()
-	})
-
-	cluster.runCommand("nimbara admin token create")
-	devtest.WaitUntil(t, func(context.Context) error { return cluster.checkSuperseded() })
-}
-
-func TestRestoreDoesNotTakeATrialForTheLiveCluster(t *testing.T) {
-	t.Parallel()
-	cluster := startRevocationSite(t, "a", "b", "c")
-	for _, name := range []string{"first", "second"} { // The trial gets only a minority of the fleet.
-		cluster.joinNode(name, cluster.binaryDirectory)
-		cluster.stopService(name)
-	}
-	cluster.startTrialAtRemovedAddress()
-	output := cluster.runCommand(
-		"nimbara cluster restore --dir cluster --backup backup --output real --coordinator a=%s:7100", cluster.hosts["a"])
-	if strings.Contains(string(output), "nodes are refused") {
-		t.Errorf("the restore at the address of a member printed %q, expected no refusal of nodes", output)
+		cluster.t.Error("the trial has superseded a live coordinator, expected no effect")
 	}
 }
 
@@ -153,178 +124,83 @@ func (cluster revocationSite) moveCoordinatorTwice() (replicatedHost string) {
 	return replicatedHost
 }
 
-// startTrialAsMember restores the backup under the name c at host, and returns the output of the restore.
-func (cluster revocationSite) startTrialAsMember(host string) string {
-	output := cluster.runCommand(
-		"nimbara cluster restore --dir cluster --backup backup --output trial --coordinator c=%s:7100", host)
-	err := os.Rename(filepath.Join(cluster.directory, "trial/c"), filepath.Join(cluster.directory, "cluster/trial"))
-	testcheck.RequireNoError(cluster.t, err)
-	cluster.startService("coordinator", "trial", host)
-	devtest.WaitUntil(cluster.t, func(context.Context) error {
-		return cluster.newCommandAs("trial/admin", "nimbara admin account show customer").Run()
-	})
-	return string(output)
-}
-
-// startTwoLiveCoordinators returns once a and b answer. Their groups then wait for c.
-func (cluster revocationSite) startTwoLiveCoordinators() {
-	for _, name := range []string{"a", "b"} {
-		cluster.startService("coordinator", name, cluster.hosts[name])
-		devtest.WaitUntil(cluster.t, func(ctx context.Context) error {
-			connection, err := new(net.Dialer).DialContext(ctx, "tcp", cluster.hosts[name]+":7100")
-			if err != nil {
-				return err
-			}
-			return connection.Close()
-		})
-	}
-}
-
-func (cluster revocationSite) requireLiveClusterToRecover() {
-	cluster.requireNoSupersession()
-	cluster.startCoordinators(map[string]string{"c": cluster.hosts["c"]})
-	// A revocation returns once every coordinator has it.
-	cluster.runCommand("nimbara admin certificate revoke --role viewer --name other")
-}
-
-func TestTrialAtTheReplicatedAddressOfAMemberThatWasNeverReached(t *testing.T) {
-	t.Parallel()
-	t.Run("before the live coordinators start", func(t *testing.T) {
-		t.Parallel()
-		cluster := startRevocationSite(t, "a", "b", "c")
-		cluster.startTrialAsMember(cluster.moveCoordinatorTwice())
-		cluster.startTwoLiveCoordinators()
-		cluster.requireLiveClusterToRecover()
-	})
-	t.Run("while they wait for the member", func(t *testing.T) {
-		t.Parallel()
-		cluster := startRevocationSite(t, "a", "b", "c")
-		trialHost := cluster.moveCoordinatorTwice()
-		cluster.startTwoLiveCoordinators()
-		if output := cluster.startTrialAsMember(trialHost); !strings.Contains(output, "nodes are refused") {
-			t.Fatalf("the restore printed %q, expected a refusal of nodes", output)
-		}
-		cluster.requireLiveClusterToRecover()
-	})
-}
-
-func TestNodesGetNoAddressAtWhichAMovedMemberHasNotAnswered(t *testing.T) {
+func TestTrialAtTheAddressOfARemovedMemberAffectsNothing(t *testing.T) {
 	t.Parallel()
 	cluster := startRevocationSite(t, "a", "b", "c")
-	cluster.runCommand("nimbara admin set node.offline_timeout=3s --yes")
-	cluster.stopService("c")
-	movedHost := cluster.allocateHost()
-	cluster.runCommand("nimbara admin coordinator replace c c %s:7100", movedHost)
 	cluster.joinNode("node", cluster.binaryDirectory)
-	checkListed := func(context.Context) error {
-		return cluster.checkFileContent("node/session.json", regexp.QuoteMeta(movedHost+":"))
-	}
-	if checkListed(t.Context()) == nil {
-		t.Fatalf("the node has saved the address %s, expected that only after c has answered there", movedHost)
-	}
-	path := filepath.Join(cluster.directory, "cluster/c/nimbara.toml")
-	content, err := os.ReadFile(path)
-	testcheck.RequireNoError(t, err)
-	content = []byte(strings.ReplaceAll(string(content), cluster.hosts["c"]+":", movedHost+":"))
-	testcheck.RequireNoError(t, os.WriteFile(path, content, 0o600))
-	cluster.startService("coordinator", "c", movedHost)
-	devtest.WaitUntil(t, checkListed)
-}
-
-func TestTrialRefusesNodesOnceItReachesTheLiveCluster(t *testing.T) {
-	t.Parallel()
-	cluster := startRevocationSite(t, "a", "b", "c")
-	cluster.runCommand("nimbara admin set node.offline_timeout=3s --yes")
-	for _, name := range []string{"first", "second"} { // The live cluster keeps a majority of the fleet.
-		cluster.joinNode(name, cluster.binaryDirectory)
-	}
-	cluster.restoreTrialAtRemovedAddress()
-	cluster.startCoordinators(map[string]string{"a": cluster.hosts["a"], "b": cluster.hosts["b"]})
-	cluster.waitForAlert("fleet_lease_expired", false)
-	cluster.startTrialCoordinator(cluster.hosts["c"])
-	// The node can reach only the trial, as if its links to the live coordinators had failed.
-	path := filepath.Join(cluster.directory, "returning/session.json")
-	content, err := os.ReadFile(path)
-	testcheck.RequireNoError(t, err)
-	toTrial := strings.NewReplacer(cluster.hosts["a"]+":", cluster.hosts["c"]+":", cluster.hosts["b"]+":", cluster.hosts["c"]+":")
-	testcheck.RequireNoError(t, os.WriteFile(path, []byte(toTrial.Replace(string(content))), 0o600))
-	cluster.startProcess("returning", "nimbara-node run --data-dir returning")
-	devtest.WaitUntil(t, func(context.Context) error {
-		if cluster.checkFileContent("returning/session.json", `"incarnation"`) == nil {
-			t.Fatal("the node has saved the incarnation of the trial, expected a refusal")
-		}
-		return cluster.checkFileContent("returning-*.log", "has created no join token")
-	})
-
-	cluster.runCommand("nimbara admin token create") // The operator declares the restore real.
-	devtest.WaitUntil(t, func(context.Context) error {
-		return cluster.checkFileContent("returning/session.json", `"incarnation"`)
-	})
-}
-
-func TestTrialAtTheReplicatedAddressOfAMovedMemberDoesNotAffectAColdStart(t *testing.T) {
-	t.Parallel()
-	cluster := startRevocationSite(t, "a", "b", "c")
-	trialHost := cluster.moveCoordinatorTwice()
-	cluster.startCoordinators(cluster.hosts)
-	for _, name := range []string{"a", "b"} {
-		devtest.WaitUntil(t, func(context.Context) error {
-			return cluster.checkFileContent("cluster/"+name+"/data/member-addresses.json", cluster.hosts["c"])
-		})
-	}
-	cluster.stopCoordinators()
-	cluster.startTrialAsMember(trialHost)
-	cluster.startTwoLiveCoordinators()
-	cluster.requireLiveClusterToRecover()
-}
-
-func TestTrialDoesNotTakeAnEmptyLiveCoordinatorForItsMember(t *testing.T) {
-	t.Parallel()
-	cluster := startRevocationSite(t, "a", "b", "c")
-	cluster.runCommand("nimbara admin backup backup")
-	cluster.runCommand("nimbara admin coordinator remove c --allow-fewer-replicas")
-	cluster.startCoordinators(nil)
-	cluster.stopService("c")
-	cluster.runCommand(
-		"nimbara cluster restore --dir cluster --backup backup --output trial --coordinator c=%s:7100 --coordinator a=%s:7100",
-		cluster.hosts["c"], cluster.allocateHost())
-	err := os.Rename(filepath.Join(cluster.directory, "trial/c"), filepath.Join(cluster.directory, "cluster/trial"))
-	testcheck.RequireNoError(t, err)
-	cluster.startService("coordinator", "trial", cluster.hosts["c"])
-	cluster.stopService("a")
-	cluster.stopService("b") // So a stays empty.
-	testcheck.RequireNoError(t, os.RemoveAll(filepath.Join(cluster.directory, "cluster/a/data")))
-	cluster.startService("coordinator", "a", cluster.hosts["a"])
-
-	// The file of a still lists c, and the trial probes each announced address once a second.
-	ctx, cancel := context.WithTimeout(t.Context(), 8*time.Second)
-	defer cancel()
-	checkResolved := func() error {
-		return cluster.checkFileContent("cluster/trial/data/member-addresses.json", regexp.QuoteMeta(cluster.hosts["a"]+":"))
-	}
-	if poll.WaitUntil(ctx, 100*time.Millisecond, checkResolved) == nil {
-		t.Errorf("the trial has resolved its member a to the live address %s, expected no resolution", cluster.hosts["a"])
-	}
-}
-
-func TestTrialOfABackupWithoutNodesIsNotFollowed(t *testing.T) {
-	t.Parallel()
-	cluster := startRevocationSite(t, "a", "b", "c")
+	cluster.stopService("node")
 	cluster.runCommand("nimbara admin backup backup")
 	cluster.runCommand("nimbara admin account create later")
 	cluster.runCommand("nimbara admin coordinator remove c --allow-fewer-replicas")
 	cluster.startCoordinators(nil)
-	cluster.stopService("c")
-	adminBundle := os.DirFS(filepath.Join(cluster.directory, "cluster/admin"))
-	testcheck.RequireNoError(t, os.CopyFS(filepath.Join(cluster.directory, "live"), adminBundle))
-	cluster.runCommand("nimbara cluster restore --dir cluster --backup backup --output trial --coordinator trial=%s:7100",
-		cluster.hosts["c"])
-	cluster.startTrialCoordinator(cluster.hosts["c"])
+	cluster.stopCoordinators()
+	trialHost := cluster.hosts["c"]
+	delete(cluster.hosts, "c")
+	cluster.startRestoredCoordinator("--trial", "trial", trialHost)
+	cluster.requireNodeToRefuseTrial(trialHost)
+	cluster.requireLiveClusterToRecover()
+	cluster.runCommand("nimbara admin account show later") // The admin's file still lists trialHost.
+}
 
-	// The file of the bundle "live" still lists the address of c.
-	for _, command := range []string{"coordinator wait --timeout 20s", "account show later"} {
-		if output, err := cluster.newCommandAs("live", "nimbara admin "+command).CombinedOutput(); err != nil {
-			t.Errorf("admin %s returned %v and printed %q, expected an answer of the live cluster", command, err, output)
-		}
+func TestTrialAtTheReplicatedAddressOfAMovedMemberAffectsNothing(t *testing.T) {
+	t.Parallel()
+	cluster := startRevocationSite(t, "a", "b", "c")
+	trialHost := cluster.moveCoordinatorTwice()
+	cluster.startRestoredCoordinator("--trial", "c", trialHost)
+	cluster.requireNodeToRefuseTrial(trialHost)
+	cluster.requireLiveClusterToRecover()
+}
+
+func TestOnlyAReplacingRestoreKeepsTheWebhookAndTheAuthority(t *testing.T) {
+	t.Parallel()
+	webhook := httptest.NewServer(http.NotFoundHandler())
+	t.Cleanup(webhook.Close)
+	for modeFlag, expected := range map[string]bool{"--replace": true, "--trial": false} {
+		t.Run(modeFlag, func(t *testing.T) {
+			t.Parallel()
+			cluster := startRevocationSite(t, "a")
+			readFile := func(name string) string {
+				content, err := os.ReadFile(filepath.Join(cluster.directory, name))
+				testcheck.RequireNoError(t, err)
+				return string(content)
+			}
+			secrets := readFile("cluster/cluster-secrets.toml")
+			cluster.runCommand("nimbara admin webhook set %s", webhook.URL)
+			cluster.runCommand("nimbara admin backup backup")
+			for _, flags := range []string{"", "--replace --trial", modeFlag + "=false"} {
+				command := cluster.newCommand("nimbara cluster restore --dir cluster --backup backup --output restored " + flags)
+				requireRefusal(t, command, "pass either --replace")
+			}
+			cluster.startRestoredCoordinator(modeFlag, "a", cluster.allocateHost())
+			output, err := cluster.newCommandAs("restored/admin", "nimbara admin webhook show").Output()
+			testcheck.RequireNoError(t, err)
+			if actual := strings.Contains(string(output), webhook.URL); actual != expected {
+				t.Errorf("the restored webhook is %q, expected that of the backup: %t", output, expected)
+			}
+			if actual := readFile("restored/admin/authority.pem") == readFile("cluster/admin/authority.pem"); actual != expected {
+				t.Errorf("the restore has kept the certificate authority: %t, expected %t", actual, expected)
+			}
+			if readFile("cluster/cluster-secrets.toml") != secrets {
+				t.Error("the restore has modified the secrets in --dir")
+			}
+		})
 	}
+}
+
+func TestRestoreAtANewAddressServesAClusterWithoutNodes(t *testing.T) {
+	t.Parallel()
+	cluster := startRevocationSite(t, "a")
+	cluster.runCommand("nimbara admin backup backup")
+	restoredHost := cluster.allocateHost()
+	cluster.startRestoredCoordinator("--replace", "b", restoredHost)
+	cluster.useRestoredAdmin()
+	cluster.runCommand("nimbara admin access unlock --yes")
+	devtest.WaitUntil(t, func(context.Context) error { return cluster.checkSuperseded() })
+	_ = cluster.processes["a"].Wait() // It reports the supersession.
+
+	ctx, cancel := context.WithTimeout(t.Context(), devtest.WaitTimeout)
+	defer cancel()
+	customer := cluster.newCustomer(cluster.keptKey, cluster.hosts["a"], restoredHost)
+	_, err := customer.CreateBucket(ctx, "bucket")
+	testcheck.RequireNoError(t, err)
 }

@@ -91,6 +91,7 @@ func restoreCoordinators(t *testing.T, cluster *devtest.Cluster, backupDirectory
 	arguments := []string{
 		"cluster",
 		"restore",
+		"--replace",
 		"--dir",
 		cluster.Directory,
 		"--backup",

@@ -59,6 +59,7 @@ func (module *incarnationModule) Apply(change *Change, command *restorepb.Comman
 		record := proto.CloneOf(operation.StartIncarnation)
 		if previous := module.record.Load(); previous != nil && change.FeatureVersion >= feature.Version3 {
 			// An override does not change the relation to the cluster from before the last restore.
+			record.IsTrial = previous.IsTrial
 			record.AwaitsJoinToken = previous.AwaitsJoinToken
 			record.PreviousAddresses = previous.PreviousAddresses
 			record.UnconfirmedAddresses = previous.UnconfirmedAddresses
@@ -137,7 +138,7 @@ func (module *incarnationModule) replaceRecord(change *Change, record *restorepb
 	module.storeRecord(change, record)
 }
 
-// observeNewToken needs no check of the feature version, because only a restore at feature.Version3 sets the fields.
+// observeNewToken clears the fields that only a restore at feature.Version3 sets, as the replay of its log requires.
 func (module *incarnationModule) observeNewToken(change *Change) {
 	if record := module.record.Load(); record.GetAwaitsJoinToken() || len(record.GetUnconfirmedAddresses()) > 0 {
 		record = proto.CloneOf(record)

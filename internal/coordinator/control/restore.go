@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"fmt"
 
+	"github.com/nimbara/nimbara/internal/model/fleet"
+
 	"google.golang.org/protobuf/proto"
 
 	"github.com/nimbara/nimbara/internal/model/clustertime"
@@ -81,6 +83,12 @@ func (state *State) ApplyRestoration(store kv.Transaction, restoration Restorati
 	state.counters.LastAlias += restoration.AliasGap
 	if err := change.startIncarnation(restoration.Incarnation); err != nil {
 		return err
+	}
+	if restoration.Incarnation.IsTrial {
+		// No coordinator dials an offline node.
+		for node := range view.Nodes.AllNodes() {
+			change.UpdateFacts(node.Alias, fleet.Offline, 0)
+		}
 	}
 	if err := state.advanceEpoch(change, view.Nodes); err != nil {
 		return err

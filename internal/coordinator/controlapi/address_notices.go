@@ -83,7 +83,7 @@ func (server *Server) sendAddressNotices(ctx context.Context, nodes []*fleet.Nod
 }
 
 // deriveNoticeKey returns a key that survives the rotations and overrides that the node id may have missed.
-// A restore changes the cluster ID, so the notices of a trial reach no node.
+// A restore changes the cluster ID, so its notices reach no node before that node has called it.
 func (server *Server) deriveNoticeKey(id ids.NodeID) *order.Key {
 	var clusterID uint64
 	if server.config.GetClusterID != nil {

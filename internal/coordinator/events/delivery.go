@@ -76,11 +76,8 @@ func (service *Service) Run(ctx context.Context) error {
 	return nil
 }
 
-// mayDeliver is false while access is locked, because the webhook may be one that the lost entries
-// replaced, and in a possible trial restore, whose webhook is that of the live cluster.
-func (service *Service) mayDeliver() bool {
-	return service.Control.GetAccessLock() == nil && !service.MayBeTrial()
-}
+// mayDeliver is false while access is locked, because the webhook may be one that the lost entries replaced.
+func (service *Service) mayDeliver() bool { return service.Control.GetAccessLock() == nil }
 
 func (service *Service) deliverQueue(ctx context.Context) error {
 	for service.State.CountPendingEvents() > 0 && service.mayDeliver() {

@@ -30,8 +30,6 @@ type Service struct {
 	Group     replication.Group
 	MasterKey [32]byte
 	Logger    *slog.Logger
-	// MayBeTrial reports whether the cluster may be a trial restore.
-	MayBeTrial func() bool
 
 	// lastError is nil unless the last attempt failed.
 	lastError atomic.Pointer[string]

@@ -80,6 +80,18 @@ func (state *State) Apply(change *control.Change, command *pb.Command) (any, err
 	return nil, state.putOutbox(change.Store, outbox)
 }
 
+// RemoveWebhook removes the webhook and its queue from store, which no State has loaded yet.
+func RemoveWebhook(store kv.Transaction) error {
+	var state State
+	if err := state.Load(store); err != nil {
+		return err
+	}
+	outbox := state.outbox.Load()
+	outbox.Webhook = nil
+	removeEvents(store, outbox, outbox.NextSequence)
+	return state.putOutbox(store, outbox)
+}
+
 // ObserveFacts implements control.FactObserver.
 func (state *State) ObserveFacts(change *control.Change, alias ids.NodeAlias, before, after fleet.Facts) error {
 	if state.outbox.Load().GetWebhook().GetUrl() == "" {

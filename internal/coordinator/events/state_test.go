@@ -63,12 +63,3 @@ func TestPlaintextURLsAreLimitedToLoopback(t *testing.T) {
 		}
 	}
 }
-
-func TestTrialRestoreDeliversNoEvent(t *testing.T) {
-	for _, mayBeTrial := range []bool{false, true} {
-		service := &Service{Control: control.NewState(), MayBeTrial: func() bool { return mayBeTrial }}
-		if actual := service.mayDeliver(); actual == mayBeTrial {
-			t.Errorf("mayDeliver returned %t with MayBeTrial %t, expected %t", actual, mayBeTrial, !actual)
-		}
-	}
-}

@@ -12,7 +12,6 @@ import (
 
 	"github.com/nimbara/nimbara/internal/base/atomicfile"
 	"github.com/nimbara/nimbara/internal/base/poll"
-	"github.com/nimbara/nimbara/internal/replication"
 	"github.com/nimbara/nimbara/internal/rpc/router"
 	"github.com/nimbara/nimbara/proto/clusterpb"
 )
@@ -22,10 +21,14 @@ const (
 	// the clients that know no other.
 	exchangeInterval = 500 * time.Millisecond
 	exchangeTimeout  = 5 * time.Second
-	// takeoverDivisor is such that one coordinator of five hears from its share of the nodes
-	// even after the loss of three quarters of them.
-	takeoverDivisor = 20
 )
+
+// exchangeTarget is an address to which this coordinator sends its identity.
+type exchangeTarget struct {
+	address string
+	// isPredecessor holds for an address that a restore has left. Its answers have no authority.
+	isPredecessor bool
+}
 
 // Run exchanges identities with the other coordinators until ctx is canceled. It returns
 // an error, which must stop the process, once a restore has superseded the data directory.
@@ -34,21 +37,21 @@ func (fence *Fence) Run(ctx context.Context) error {
 	defer exchanges.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	cancelByAddress := map[string]context.CancelFunc{}
+	cancelByTarget := map[exchangeTarget]context.CancelFunc{}
 	for {
 		fence.config.SetOutdatedMembers(fence.listOutdatedMembers())
-		addresses := fence.listAddresses()
-		for _, address := range addresses {
-			if cancelByAddress[address] == nil {
+		targets := fence.listTargets()
+		for _, target := range targets {
+			if cancelByTarget[target] == nil {
 				exchangeContext, cancelExchange := context.WithCancel(ctx)
-				cancelByAddress[address] = cancelExchange
-				exchanges.Go(func() { fence.runExchanges(exchangeContext, address) })
+				cancelByTarget[target] = cancelExchange
+				exchanges.Go(func() { fence.runExchanges(exchangeContext, target) })
 			}
 		}
-		for address, cancelExchange := range cancelByAddress {
-			if !slices.Contains(addresses, address) {
+		for target, cancelExchange := range cancelByTarget {
+			if !slices.Contains(targets, target) {
 				cancelExchange()
-				delete(cancelByAddress, address)
+				delete(cancelByTarget, target)
 			}
 		}
 		select {
@@ -62,32 +65,26 @@ func (fence *Fence) Run(ctx context.Context) error {
 	}
 }
 
-// listAddresses includes the coordinators of the previous incarnation only after its nodes
-// have moved here, so that a trial restore on other hosts does not stop the live cluster.
-func (fence *Fence) listAddresses() []string {
+// listTargets includes the coordinators from before the last restore while access is unlocked. Until the
+// unlock, only they can serve customers.
+func (fence *Fence) listTargets() (targets []exchangeTarget) {
 	addresses := fence.config.ListAddresses()
-	previousAddresses := fence.config.State.GetIncarnationRecord().GetPreviousAddresses()
-	if len(previousAddresses) > 0 && fence.hasTakenOverNodes() {
-		return slices.Concat(addresses, previousAddresses)
+	for _, address := range addresses {
+		targets = append(targets, exchangeTarget{address: address})
 	}
-	return addresses
-}
-
-func (fence *Fence) hasTakenOverNodes() bool {
-	view, _ := fence.config.State.GetView()
-	nodeCount := 0
-	for node := range view.Nodes.AllNodes() {
-		if !node.Facts.IsFinal() {
-			nodeCount++
+	if fence.config.State.GetAccessLock() != nil {
+		return targets
+	}
+	for _, address := range fence.config.State.GetIncarnationRecord().GetPreviousAddresses() {
+		if !slices.Contains(addresses, address) {
+			targets = append(targets, exchangeTarget{address: address, isPredecessor: true})
 		}
 	}
-	fence.mutex.Lock()
-	defer fence.mutex.Unlock()
-	return len(fence.returnedNodes) > nodeCount/takeoverDivisor
+	return targets
 }
 
-func (fence *Fence) runExchanges(ctx context.Context, address string) {
-	connection, err := grpc.NewClient("passthrough:///"+address, router.NewDialOptions(fence.config.TLS)...)
+func (fence *Fence) runExchanges(ctx context.Context, target exchangeTarget) {
+	connection, err := grpc.NewClient("passthrough:///"+target.address, router.NewDialOptions(fence.config.TLS)...)
 	if err != nil {
 		return // No coordinator can have a malformed address.
 	}
@@ -96,45 +93,19 @@ func (fence *Fence) runExchanges(ctx context.Context, address string) {
 	poll.RunNowAndAtEachTick(ctx, exchangeInterval, func() {
 		callContext, cancel := context.WithTimeout(ctx, exchangeTimeout)
 		defer cancel()
-		request := fence.getIdentity()
-		request.UnconfirmedAddresses = fence.config.State.GetIncarnationRecord().GetUnconfirmedAddresses()
-		request.AwaitsJoinToken = fence.AwaitsJoinToken()
-		if peer, err := client.ExchangeIdentity(callContext, request); err == nil {
-			fence.observeAnswer(address, peer)
+		peer, err := client.ExchangeIdentity(callContext, fence.getIdentity())
+		if err == nil && !target.isPredecessor {
+			fence.observeAnswer(target.address, peer)
 		}
 	})
 }
 
-// observeAnswer ignores another cluster at an address that this one has left, since that may be a
-// trial restore. A real restore there calls this coordinator itself, once it has taken over the nodes.
 func (fence *Fence) observeAnswer(address string, peer *clusterpb.Identity) {
-	isSameCluster := peer.ClusterId == fence.config.GetClusterID()
-	if isSameCluster {
+	if peer.ClusterId == fence.config.GetClusterID() {
 		fence.recordAdmission(peer)
 	}
 	fence.recordIncarnation(address, peer)
-	if isSameCluster || fence.isMemberAddress(address) {
-		fence.observePeer(peer)
-	}
-}
-
-// isMemberAddress is false while the data directory is empty, because the configured members may be former ones.
-// A member with several addresses may have left any of them, so none counts before it has answered at one.
-func (fence *Fence) isMemberAddress(address string) bool {
-	if fence.config.GetClusterID() == 0 {
-		return false
-	}
-	return slices.ContainsFunc(fence.config.ListMembers(), func(member replication.Member) bool {
-		return member.Address == address && !fence.config.HasUnresolvedAddress(member.Name)
-	})
-}
-
-// isTrialRestore reports whether caller is a restore that has kept no address of this cluster and created no
-// join token. Only nodes with outdated addresses can have moved to it, so it cannot replace this cluster.
-func (fence *Fence) isTrialRestore(caller *clusterpb.Identity) bool {
-	addresses := caller.GetUnconfirmedAddresses()
-	keepsNoAddress := len(addresses) > 0 && !slices.ContainsFunc(addresses, fence.isMemberAddress)
-	return caller.ClusterId != fence.config.GetClusterID() && (caller.GetAwaitsJoinToken() || keepsNoAddress)
+	fence.observePeer(peer)
 }
 
 // Register adds the Fencing service.
@@ -144,14 +115,8 @@ func (fence *Fence) Register(registrar grpc.ServiceRegistrar) {
 
 // ExchangeIdentity implements clusterpb.FencingServer.
 func (fence *Fence) ExchangeIdentity(_ context.Context, peer *clusterpb.Identity) (*clusterpb.Identity, error) {
-	if !fence.isTrialRestore(peer) {
-		fence.observePeer(peer)
-	}
+	fence.observePeer(peer)
 	answer := fence.getIdentity()
-	// The live cluster may still take the address of a trial restore for that of a member.
-	if err := fence.checkNotTrial(); err != nil && peer.ClusterId != answer.ClusterId {
-		return nil, err
-	}
 	answer.Admission = fence.newAdmission()
 	return answer, nil
 }

@@ -11,7 +11,6 @@ import (
 	"github.com/nimbara/nimbara/internal/base/poll"
 	"github.com/nimbara/nimbara/internal/coordinator/metadata"
 	"github.com/nimbara/nimbara/internal/model/clustertime"
-	"github.com/nimbara/nimbara/internal/model/feature"
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/model/settings"
 	"github.com/nimbara/nimbara/internal/replication"
@@ -68,9 +67,6 @@ func (server *Server) runTerm(ctx context.Context, shard ids.ShardID, objectPass
 		return nil
 	}
 	poll.RunNowAndAtEachTick(ctx, incarnationPollInterval, func() {
-		if group.GetFeatureVersion() < feature.Version2 {
-			return
-		}
 		if err := runDuePasses(); err != nil && ctx.Err() == nil {
 			server.Logger.Warn("failed to reconcile the buckets of a shard", "shard", shard, "error", err)
 		}

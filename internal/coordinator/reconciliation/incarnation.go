@@ -26,9 +26,6 @@ func (server *Server) GetProgress(ctx context.Context, _ *restorepb.GetProgressR
 	err := group.Read(ctx, func(kv.Reader, clustertime.Time) error {
 		progress.FeatureVersion = group.GetFeatureVersion()
 		progress.Incarnation = proto.CloneOf(server.Control.GetIncarnationRecord())
-		if progress.Incarnation != nil { // The stored flag omits a trial that was recognized after its start.
-			progress.Incarnation.AwaitsJoinToken = server.AwaitsJoinToken()
-		}
 		for _, alias := range server.Control.ListUnlistedNodes() {
 			progress.UnlistedAliases = append(progress.UnlistedAliases, uint32(alias))
 		}

@@ -12,7 +12,6 @@ import (
 	"github.com/nimbara/nimbara/internal/coordinator/control"
 	"github.com/nimbara/nimbara/internal/coordinator/metadata"
 	"github.com/nimbara/nimbara/internal/model/controlerror"
-	"github.com/nimbara/nimbara/internal/model/feature"
 	"github.com/nimbara/nimbara/internal/model/fleet"
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/model/record"
@@ -36,8 +35,6 @@ type Server struct {
 	Control *control.State
 	// SynchronizeControl returns once Control has every command that was acknowledged before the call.
 	SynchronizeControl func(ctx context.Context) error
-	// AwaitsJoinToken is that of fence.Fence.
-	AwaitsJoinToken func() bool
 	// GetSupersedingIncarnation is that of fence.Fence.
 	GetSupersedingIncarnation func() ids.Incarnation
 	Logger                    *slog.Logger
@@ -71,10 +68,7 @@ func (server *Server) AdoptPieces(ctx context.Context, request *restorepb.AdoptP
 				adoption.NewHolder, controlerror.ErrConflict)
 		}
 	}
-	selected, err := server.selectAdoptions(adoptions, view.Nodes, group.GetFeatureVersion())
-	if err != nil {
-		return nil, err
-	}
+	selected := server.selectAdoptions(adoptions, view.Nodes)
 	command := &shardpb.Command{Command: &shardpb.Command_AdoptPieces{AdoptPieces: selected}}
 	result, err := metadata.Propose(ctx, group, command)
 	response := &restorepb.AdoptPiecesResponse{}
@@ -88,24 +82,16 @@ func (server *Server) AdoptPieces(ctx context.Context, request *restorepb.AdoptP
 	return response, err
 }
 
-// selectAdoptions omits the pieces of an exiting node that has been listed, because its exit may complete at any
-// time. It fails if the shard would ignore those of an unlisted one, which would then count as reconciled.
-func (server *Server) selectAdoptions(adoptions []*shardpb.Adoption, nodes *fleet.Table, featureVersion uint32,
-) (*shardpb.AdoptPieces, error) {
+// selectAdoptions omits the pieces of an exiting node that has been listed, because its exit may complete at any time.
+func (server *Server) selectAdoptions(adoptions []*shardpb.Adoption, nodes *fleet.Table) *shardpb.AdoptPieces {
 	selected := &shardpb.AdoptPieces{}
 	for _, adoption := range adoptions {
 		alias := ids.NodeAlias(adoption.NewHolder)
-		isExiting := nodes.GetFacts(alias).HasAny(fleet.Exiting)
-		if isExiting && !server.Control.IsUnlisted(alias) {
-			continue
+		if !nodes.GetFacts(alias).HasAny(fleet.Exiting) || server.Control.IsUnlisted(alias) {
+			selected.Adoptions = append(selected.Adoptions, adoption)
 		}
-		if isExiting && featureVersion < feature.Version3 {
-			return nil, fmt.Errorf("node %d is exiting, so adoption requires the upgrade of every coordinator: %w",
-				alias, controlerror.ErrConflict)
-		}
-		selected.Adoptions = append(selected.Adoptions, adoption)
 	}
-	return selected, nil
+	return selected
 }
 
 // MarkSlotsLost implements restorepb.ReconciliationServer.

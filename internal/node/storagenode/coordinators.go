@@ -90,8 +90,7 @@ func (m *member) isTokenReplaced(current *session, memberAddresses []string) boo
 
 // listCoordinators returns the addresses of current in random order, then the other addresses
 // of a new join token, with which an owner can name new coordinators. Those of an older token
-// are former coordinators, at which the node could follow a trial restore and never return.
-// The addresses of a notice are last.
+// are former coordinators. The addresses of a notice are last.
 func (m *member) listCoordinators(current *session) []string {
 	sources := [][]string{current.CoordinatorAddresses}
 	if current.ReplacedTokenDigest != m.getTokenDigest() {

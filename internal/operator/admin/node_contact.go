@@ -8,10 +8,11 @@ import (
 
 // addNodeContactAlerts reports that many nodes are not in contact with the coordinators. incarnation may be nil.
 func (status *Status) addNodeContactAlerts(nodes *adminpb.ListNodesResponse, incarnation *restorepb.Incarnation) {
-	if incarnation.GetAwaitsJoinToken() {
-		status.addCriticalAlert("join_token_needed", "the cluster was restored at new addresses, and refuses every node: "+
-			`unless it is a trial, run "nimbara admin token create" and give the nodes that token`)
-	} else if nodes.MassSilence {
+	if incarnation.GetIsTrial() {
+		status.addAlert("trial_restore", "this is a trial restore: it has no nodes, so it can neither read nor write objects")
+		return
+	}
+	if nodes.MassSilence {
 		status.addCriticalAlert("mass_silence",
 			"over a third of the nodes send no heartbeats but answer probes: check the network path to the coordinators")
 	}

@@ -7,11 +7,11 @@ import (
 	"github.com/nimbara/nimbara/proto/restorepb"
 )
 
-func TestMissingJoinTokenReplacesTheMassSilenceAlert(t *testing.T) {
-	for awaitsJoinToken, expected := range map[bool]string{false: "mass_silence", true: "join_token_needed"} {
+func TestTrialRestoreReplacesTheMassSilenceAlert(t *testing.T) {
+	for isTrial, expected := range map[bool]string{false: "mass_silence", true: "trial_restore"} {
 		var status Status
 		status.addNodeContactAlerts(
-			&adminpb.ListNodesResponse{MassSilence: true}, &restorepb.Incarnation{AwaitsJoinToken: awaitsJoinToken},
+			&adminpb.ListNodesResponse{MassSilence: true}, &restorepb.Incarnation{IsTrial: isTrial},
 		)
 		if len(status.Alerts) != 1 || status.Alerts[0].Name != expected {
 			t.Errorf("the alerts are %v, expected only %s", status.Alerts, expected)

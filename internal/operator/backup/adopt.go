@@ -12,7 +12,6 @@ import (
 
 	"github.com/nimbara/nimbara/internal/coordinator/metadata"
 	"github.com/nimbara/nimbara/internal/model/clustertime"
-	"github.com/nimbara/nimbara/internal/model/feature"
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/model/record"
 	"github.com/nimbara/nimbara/internal/model/settings"
@@ -65,7 +64,7 @@ func newAdopter(coordinators *router.Router, config verify.Config, progress *res
 		isDeferred:        map[ids.NodeAlias]bool{},
 	}
 	run.config.HasFailed = run.hasFailed
-	run.canRecordUnreadNodes = progress.Incarnation != nil && progress.FeatureVersion >= feature.Version3
+	run.canRecordUnreadNodes = progress.Incarnation != nil
 	for _, alias := range progress.UnlistedAliases {
 		run.listErrors[ids.NodeAlias(alias)] = nil
 		run.mayBeMarkedUnread[ids.NodeAlias(alias)] = progress.GetIncarnation().GetAllowsAudits()

@@ -5,10 +5,8 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
 	"os"
 	"path/filepath"
-	"slices"
 	"time"
 
 	"google.golang.org/grpc"
@@ -35,8 +33,6 @@ type CreateOptions struct {
 	// Directory must be empty or new.
 	Directory    string
 	AuthorityPEM []byte
-	// AllowsInconsistency dumps the groups in turn if a leader's release cannot take a snapshot.
-	AllowsInconsistency bool
 }
 
 // Create writes a backup. It starts again if a leader fails meanwhile. The router needs role admin.
@@ -77,6 +73,7 @@ func dumpCluster(ctx context.Context, coordinators *router.Router, options Creat
 		FormatVersion:   formatVersion,
 		CreatedAt:       time.Now().UTC(),
 		AuthorityDigest: digestAuthority(options.AuthorityPEM),
+		IsConsistent:    true,
 		Addresses:       map[string]string{},
 		Dumps:           make([]replication.DumpInfo, len(leaders)),
 	}
@@ -84,26 +81,14 @@ func dumpCluster(ctx context.Context, coordinators *router.Router, options Creat
 		manifest.Addresses[coordinator.Name] = coordinator.Address
 	}
 
-	var download downloadFunc
-	switch snapshot, err := replication.OpenClusterSnapshot(ctx, leaders); {
-	case err == nil:
-		defer snapshot.Close()
-		manifest.IsConsistent = true
-		download = snapshot.DownloadDump
-	case status.Code(err) != codes.Unimplemented:
+	snapshot, err := replication.OpenClusterSnapshot(ctx, leaders)
+	if err != nil {
 		return Manifest{}, fmt.Errorf("take a snapshot of all groups: %w", err)
-	case options.AllowsInconsistency:
-		download = func(group ids.GroupID, destination io.Writer) (replication.DumpInfo, error) {
-			return replication.DownloadDump(ctx, leaders[group], group, destination)
-		}
-	default:
-		return Manifest{}, errors.New("a coordinator's release cannot copy all shards as of one instant, so an object " +
-			"that is renamed meanwhile could be missing: finish the upgrade, or pass --allow-inconsistent")
 	}
-	// The control group is last, so that even without a snapshot it has every node and bucket that a shard names.
-	for index := range slices.Backward(leaders) {
+	defer snapshot.Close()
+	for index := range leaders {
 		group := ids.GroupID(index)
-		manifest.Dumps[group], err = saveDump(options.Directory, group, download)
+		manifest.Dumps[group], err = saveDump(options.Directory, group, snapshot)
 		if err != nil {
 			return Manifest{}, fmt.Errorf("dump group %s: %w", group, rpcerror.FromStatus(err))
 		}
@@ -127,15 +112,13 @@ func connectToLeaders(ctx context.Context, coordinators *router.Router, topology
 	return leaders, nil
 }
 
-type downloadFunc func(group ids.GroupID, destination io.Writer) (replication.DumpInfo, error)
-
-func saveDump(directory string, group ids.GroupID, download downloadFunc) (replication.DumpInfo, error) {
+func saveDump(directory string, group ids.GroupID, snapshot *replication.ClusterSnapshot) (replication.DumpInfo, error) {
 	file, err := os.OpenFile(getDumpPath(directory, group), os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
 	if err != nil {
 		return replication.DumpInfo{}, err
 	}
 	defer file.Close()
-	info, err := download(group, file)
+	info, err := snapshot.DownloadDump(group, file)
 	if err != nil {
 		return info, err
 	}

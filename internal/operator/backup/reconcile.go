@@ -8,8 +8,6 @@ import (
 	"time"
 
 	"google.golang.org/grpc"
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
 
 	"github.com/nimbara/nimbara/internal/coordinator/metadata"
 	"github.com/nimbara/nimbara/internal/coordinator/reconciliation"
@@ -59,9 +57,7 @@ func Reconcile(ctx context.Context, coordinators *router.Router, config verify.C
 ) (result Reconciliation, err error) {
 	progress, err := CallReconciliation(ctx, coordinators, ids.ControlGroup,
 		restorepb.ReconciliationClient.GetProgress, &restorepb.GetProgressRequest{})
-	if status.Code(err) == codes.Unimplemented {
-		progress = &restorepb.Progress{} // A leader of feature.Version1 has no incarnation.
-	} else if err != nil {
+	if err != nil {
 		return result, err
 	}
 	view, _ := config.Cluster.GetView()

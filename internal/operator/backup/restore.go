@@ -10,6 +10,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/nimbara/nimbara/internal/coordinator/events"
+
 	"github.com/nimbara/nimbara/internal/auth/pki"
 	"github.com/nimbara/nimbara/internal/coordinator/accounting"
 	"github.com/nimbara/nimbara/internal/coordinator/audit/auditstate"
@@ -44,12 +46,13 @@ type Restorer struct {
 	backupTime  time.Time
 	// controlStartTime is the control group's initial time. bootstrap has that of the shards.
 	controlStartTime clustertime.Time
-	// knownIncarnation is the highest that the backup and the secrets have.
-	knownIncarnation ids.Incarnation
 }
 
 // RestoreOptions configures NewRestorer.
 type RestoreOptions struct {
+	// IsTrial gives the restored cluster a new certificate authority and no webhook, so that it cannot affect
+	// the cluster of the backup. Otherwise it supersedes that cluster.
+	IsTrial bool
 	// Members maps the new coordinators to their addresses. If it is empty, they are those of the backup.
 	Members  map[string]string
 	AliasGap uint32
@@ -82,8 +85,7 @@ func NewRestorer(directory string, authority *clustersetup.Authority, options Re
 	if err != nil {
 		return nil, err
 	}
-	knownIncarnation := max(authority.Incarnation, summary.incarnation)
-	authority.Incarnation = max(knownIncarnation, options.PreviousIncarnation)
+	authority.Incarnation = max(authority.Incarnation, summary.incarnation, options.PreviousIncarnation)
 	if max(authority.Incarnation, authority.Incarnation.GetNext(options.WallTime)) > control.MaxIncarnation {
 		return nil, fmt.Errorf("the incarnation after %d would exceed %d",
 			authority.Incarnation, control.MaxIncarnation)
@@ -93,9 +95,7 @@ func NewRestorer(directory string, authority *clustersetup.Authority, options Re
 	members := summary.listMembers(manifest, authority.Members)
 	previousAddresses := slices.AppendSeq(slices.Collect(maps.Values(members)), maps.Values(authority.Members))
 	slices.Sort(previousAddresses)
-	keepsAddress := true
 	if len(options.Members) > 0 {
-		keepsAddress = hasCommonAddress(members, options.Members)
 		members = options.Members
 	}
 	authority.Members = map[string]string{}
@@ -108,12 +108,19 @@ func NewRestorer(directory string, authority *clustersetup.Authority, options Re
 		}
 	}
 	authority.ReplicaCount = int(summary.membership.GetReplicaCount())
+	if options.IsTrial {
+		pair, err := pki.NewAuthority(options.WallTime)
+		if err != nil {
+			return nil, err
+		}
+		authority.CertificatePEM = string(pair.CertificatePEM)
+		authority.KeyPEM = string(pair.KeyPEM)
+	}
 	return &Restorer{
 		directory:        directory,
 		bootstrap:        authority.GetBootstrapConfig(),
 		aliasGap:         options.AliasGap,
 		backupTime:       manifest.CreatedAt,
-		knownIncarnation: knownIncarnation,
 		controlStartTime: chooseControlStartTime(manifest, options.WallTime),
 		accessLock: &securitypb.AccessLock{
 			// No earlier certificate has this name, so no lost entry has revoked it.
@@ -124,23 +131,10 @@ func NewRestorer(directory string, authority *clustersetup.Authority, options Re
 			Number:            uint64(authority.Incarnation),
 			LostSince:         int64(slices.MinFunc(manifest.Dumps, compareDumpTimes).Time),
 			PreviousAddresses: slices.Compact(previousAddresses),
-			AwaitsJoinToken:   !keepsAddress,
+			IsTrial:           options.IsTrial,
 		},
 	}, nil
 }
-
-func hasCommonAddress(left, right map[string]string) bool {
-	leftAddresses := slices.Collect(maps.Values(left))
-	for _, address := range right {
-		if slices.Contains(leftAddresses, address) {
-			return true
-		}
-	}
-	return false
-}
-
-// AwaitsJoinToken reports whether the restored cluster refuses nodes until a join token is created.
-func (restorer *Restorer) AwaitsJoinToken() bool { return restorer.incarnation.AwaitsJoinToken }
 
 func isCoordinatorRevoked(revocations []*securitypb.Revocation, name string) bool {
 	return slices.ContainsFunc(revocations, func(revocation *securitypb.Revocation) bool {
@@ -199,6 +193,11 @@ func (restorer *Restorer) RestoreCoordinator(ctx context.Context, dataDirectory,
 }
 
 func (restorer *Restorer) amendControl(store kv.Transaction, now clustertime.Time) error {
+	if restorer.incarnation.IsTrial {
+		if err := events.RemoveWebhook(store); err != nil {
+			return err
+		}
+	}
 	core := control.NewState()
 	auditstate.Register(core)
 	accounting.Register(core)

@@ -120,7 +120,7 @@ func (t *Transport) receiveBatches(stream pb.Replication_ExchangeServer) error {
 }
 
 // removeMemberships is for the messages of an empty coordinator. Every cluster accepts its streams, so it
-// would pass the members of one to another, such as a trial restore at an address in its configuration file.
+// would pass the members of one to another, such as a restored one at an address in its configuration file.
 // That includes an empty receiver, whose recordContact must know the cluster of every list that it adopts.
 func removeMemberships(messages []consensus.Message) (removedCount int) {
 	for _, message := range messages {

@@ -89,10 +89,6 @@ func GetRequestValue(ctx context.Context) ids.Incarnation {
 // Tracker is the highest incarnation that a process has seen. The zero value is ready, and
 // it is safe for concurrent use.
 type Tracker struct {
-	// ReportHigherReply, if set, is called for a reply above the highest value, which is then refused instead of
-	// observed. It may come from a trial restore, so the owner must examine its sender first. It must not block.
-	ReportHigherReply func()
-
 	highest atomic.Uint64
 }
 
@@ -128,13 +124,7 @@ func (tracker *Tracker) checkReply(callError error, replyMetadata metadata.MD) e
 	if len(values) == 0 && mayPrecedeHandler(callError) {
 		return callError
 	}
-	value := parseValue(values)
-	if highest := tracker.GetHighest(); value > highest && tracker.ReportHigherReply != nil {
-		tracker.ReportHigherReply()
-		return rpcerror.ToStatus(fmt.Errorf("the coordinator has cluster incarnation %d, expected %d: %w",
-			value, highest, rpcerror.ErrUnavailable))
-	}
-	if err := tracker.Observe(value); err != nil {
+	if err := tracker.Observe(parseValue(values)); err != nil {
 		return err
 	}
 	return callError

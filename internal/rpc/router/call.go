@@ -115,9 +115,6 @@ func callWithRetry[R any](ctx context.Context, router *Router,
 				continue
 			}
 			if !isTransient(err) {
-				if status.Code(rpcerror.ToStatus(err)) == codes.Unavailable {
-					router.requestRefresh() // An access lock may be that of a trial restore at a former address.
-				}
 				return zero, err
 			}
 		}

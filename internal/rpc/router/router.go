@@ -63,8 +63,6 @@ type Router struct {
 	// usesCallStream holds for a gateway, the only client that may open a call stream.
 	usesCallStream bool
 	pausesPolls    bool
-	// needsFleet holds for a gateway, a worker and a customer, whose work needs the nodes.
-	needsFleet bool
 
 	ctx             context.Context
 	cancel          context.CancelFunc
@@ -94,8 +92,6 @@ type Router struct {
 	pollError error
 	// routedIncarnation is the cluster incarnation from which members and the routes were learned.
 	routedIncarnation ids.Incarnation
-	// routedClusterID is the last nonzero cluster ID of routedIncarnation, or 0.
-	routedClusterID uint64
 	// hasPolledAll is set once every known coordinator has answered or failed. Until then
 	// no call is routed, because the first answer may come from a superseded incarnation.
 	hasPolledAll bool
@@ -123,8 +119,6 @@ type endpoint struct {
 	isCurrent bool
 	// isDemoted holds if the coordinator last reported that it is unfit to lead.
 	isDemoted bool
-	// isTrial holds if the last poll ended with errTrialRestore. Invariant: no route has such an endpoint.
-	isTrial bool
 }
 
 // route is one choice of endpoint. Its context is canceled when the choice is
@@ -141,19 +135,15 @@ func New(config Config) (*Router, error) {
 	if len(config.Addresses) == 0 {
 		return nil, errors.New("the coordinator address list is empty")
 	}
-	role := pki.GetClientRole(config.TLS)
 	router := &Router{
 		seedAddresses:   config.Addresses,
 		listAddresses:   config.ListAddresses,
-		usesCallStream:  role == pki.RoleGateway,
-		needsFleet:      role == pki.RoleGateway || role == pki.RoleWorker || config.PausesPolls,
+		usesCallStream:  pki.GetClientRole(config.TLS) == pki.RoleGateway,
 		pausesPolls:     config.PausesPolls,
 		refreshRequests: make(chan struct{}, 1),
 		endpoints:       map[string]*endpoint{},
 		updated:         make(chan struct{}),
 	}
-	// Only a topology poll may raise the incarnation, because only its answer identifies a trial restore.
-	router.incarnations.ReportHigherReply = router.requestRefresh
 	router.dialOptions = slices.Concat(
 		NewDialOptions(config.TLS), router.incarnations.NewDialOptions(), config.DialOptions,
 	)

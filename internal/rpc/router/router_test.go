@@ -30,7 +30,6 @@ import (
 
 var (
 	errTestRejected = rpcerror.Define(codes.NotFound, "ROUTER_TEST_REJECTED", "rejected")
-	errTestLocked   = rpcerror.Define(codes.Unavailable, "ROUTER_TEST_LOCKED", "locked")
 )
 
 // fakeCluster has coordinators that answer a health check only while they lead. Its network is in memory,
@@ -50,12 +49,6 @@ type fakeCluster struct {
 	// restored answers late, as the only member of restoredIncarnation.
 	restored          string
 	restoredCallCount atomic.Int32
-	// isTrial makes restored lack its fleet, and removes it from the member list of the others.
-	isTrial atomic.Bool
-	// isUnconfirmed makes a trial state HasUnconfirmedAddresses instead of AwaitsJoinToken.
-	isUnconfirmed atomic.Bool
-	// isLocked makes restored answer each health check with errTestLocked.
-	isLocked atomic.Bool
 	// pollDelay is the time.Duration by which every coordinator delays its topology.
 	pollDelay atomic.Int64
 	// frozenCalls receives one value for each health check that the frozen coordinator holds.
@@ -104,12 +97,9 @@ func (coordinator *fakeCoordinator) GetTopology(
 		if err := poll.SleepFor(ctx, pollTimeout/20); err != nil {
 			return nil, err
 		}
-		isTrial := coordinator.cluster.isTrial.Load()
-		isUnconfirmed := coordinator.cluster.isUnconfirmed.Load()
 		leadership := &clusterpb.Leadership{Leader: coordinator.name}
 		return &clusterpb.GetTopologyResponse{
 			Name: coordinator.name, Current: true, Incarnation: restoredIncarnation,
-			LacksFleet: isTrial, AwaitsJoinToken: isTrial && !isUnconfirmed, HasUnconfirmedAddresses: isUnconfirmed,
 			ClusterId: restoredClusterID,
 			Members:   coordinator.cluster.members[2:], Groups: []*clusterpb.Leadership{leadership, leadership},
 		}, nil
@@ -120,9 +110,6 @@ func (coordinator *fakeCoordinator) GetTopology(
 		return nil, ctx.Err()
 	}
 	members := coordinator.listMembers()
-	if coordinator.cluster.isTrial.Load() {
-		members = members[:2]
-	}
 	return &clusterpb.GetTopologyResponse{
 		Name:    coordinator.name,
 		Current: true,
@@ -135,8 +122,6 @@ func (coordinator *fakeCoordinator) Check(
 	ctx context.Context, request *grpc_health_v1.HealthCheckRequest,
 ) (*grpc_health_v1.HealthCheckResponse, error) {
 	switch leadership, isFrozen := coordinator.readState(); {
-	case coordinator.isRestored() && coordinator.cluster.isLocked.Load():
-		return nil, rpcerror.ToStatus(errTestLocked)
 	case coordinator.isRestored():
 		coordinator.cluster.restoredCallCount.Add(1)
 		incarnation.SetReplyValue(ctx, restoredIncarnation)

@@ -1,9 +1,7 @@
 package router
 
 import (
-	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -63,12 +61,6 @@ type Topology struct {
 	Coordinators []Coordinator
 	// Leaders is indexed by group ID, and has "" for a group without a reachable leader.
 	Leaders []string
-	// HasFleet holds if some coordinator has answered without LacksFleet.
-	HasFleet bool
-	// IsUnconfirmedRestore holds if some coordinator has answered with AwaitsJoinToken or HasUnconfirmedAddresses.
-	IsUnconfirmedRestore bool
-	// UnresolvedAddresses has the addresses that the answers list only with IsAddressUnresolved.
-	UnresolvedAddresses []string
 }
 
 // GetShardCount returns the number of shards, which never changes.
@@ -134,10 +126,6 @@ func (router *Router) GetTopology(ctx context.Context) (Topology, error) {
 		}
 	}
 	for index, answer := range answers {
-		topology.HasFleet = topology.HasFleet || answer != nil && !answer.GetLacksFleet()
-		if isUnconfirmedRestore(answer) {
-			topology.IsUnconfirmedRestore = true
-		}
 		coordinator := &topology.Coordinators[index]
 		if answer.GetCurrent() {
 			coordinator.State = StateOnline
@@ -151,23 +139,7 @@ func (router *Router) GetTopology(ctx context.Context) (Topology, error) {
 			}
 		}
 	}
-	topology.UnresolvedAddresses = listUnresolvedAddresses(answers)
 	return topology, nil
-}
-
-func listUnresolvedAddresses(answers []*clusterpb.GetTopologyResponse) (addresses []string) {
-	isResolved := map[string]bool{}
-	for _, answer := range answers {
-		for _, member := range answer.GetMembers() {
-			isResolved[member.GetAddress()] = isResolved[member.GetAddress()] || !member.GetIsAddressUnresolved()
-		}
-	}
-	for address := range isResolved {
-		if !isResolved[address] {
-			addresses = append(addresses, address)
-		}
-	}
-	return addresses
 }
 
 // GetConnection returns the connection to the coordinator name, for a request that
@@ -285,15 +257,11 @@ func (router *Router) pollEndpoint(
 	target.wasPolled = true
 	target.pollLatency = time.Since(startedAt)
 	if err == nil {
-		err = router.observeIncarnation(target, answer)
+		err = router.observeIncarnation(answer)
 	}
 	target.answeredName = answer.GetName()
 	target.isCurrent = answer.GetCurrent()
 	target.isDemoted = answer.GetDemoted()
-	target.isTrial = errors.Is(err, errTrialRestore)
-	if target.isTrial {
-		router.removeRoutesTo(target)
-	}
 	if err != nil {
 		router.pollError = fmt.Errorf("coordinator %s: %s", target.address, status.Convert(err).Message())
 	} else {
@@ -307,34 +275,19 @@ func (router *Router) pollEndpoint(
 	return answer
 }
 
-// removeRoutesTo requires mutex.
-func (router *Router) removeRoutesTo(target *endpoint) {
-	for group, leader := range router.leaders {
-		if leader != nil && leader.endpoint == target {
-			router.replaceRoute(&router.leaders[group], nil, 0)
-		}
-	}
-}
-
 // observeIncarnation requires mutex. It discards the routes if answer starts a new cluster
-// incarnation, and removes the claims from an answer of a superseded one or of a trial restore.
-func (router *Router) observeIncarnation(source *endpoint, answer *clusterpb.GetTopologyResponse) error {
+// incarnation, and removes the claims from an answer of a superseded one.
+func (router *Router) observeIncarnation(answer *clusterpb.GetTopologyResponse) error {
 	answerIncarnation := ids.Incarnation(answer.GetIncarnation())
-	err := errTrialRestore
-	if !router.mayBeTrialRestore(source, answer) {
-		err = router.incarnations.Observe(answerIncarnation)
-	}
-	if err != nil {
+	if err := router.incarnations.Observe(answerIncarnation); err != nil {
 		answer.Current = false
 		answer.Groups = nil
 		answer.Members = nil
 		return err
 	}
 	if answerIncarnation == router.routedIncarnation {
-		router.routedClusterID = cmp.Or(answer.GetClusterId(), router.routedClusterID)
 		return nil
 	}
-	router.routedClusterID = answer.GetClusterId()
 	router.routedIncarnation = answerIncarnation
 	router.members = nil
 	for group := range router.leaders {
@@ -344,64 +297,6 @@ func (router *Router) observeIncarnation(source *endpoint, answer *clusterpb.Get
 		target.isCurrent = false
 	}
 	return nil
-}
-
-var errTrialRestore = errors.New("it belongs to a restored cluster to which the nodes have not moved")
-
-// mayBeTrialRestore requires mutex. Config.Addresses may have that of a former coordinator, at which an
-// operator tries a restore. A higher incarnation without nodes therefore counts only at the address of a
-// member, or if no other cluster has answered. The live one may be at a silent address, unless the operator
-// has declared the restore real by a join token or by keeping an address.
-//
-// The known address of a member may be a former one too. So it has no authority for an unconfirmed restore while
-// Config.Addresses has one outside that restore. A real restore counts once it has the fleet, which its unlock
-// waits for. The bundles that a restore writes list only its members, so they need no fleet.
-func (router *Router) mayBeTrialRestore(source *endpoint, answer *clusterpb.GetTopologyResponse) bool {
-	switch {
-	case !answer.GetLacksFleet() || ids.Incarnation(answer.GetIncarnation()) <= router.GetIncarnation():
-		return false
-	case router.members == nil:
-		// An admin must reach a restored cluster that has lost its fleet or its quorum.
-		needsConfirmation := answer.GetAwaitsJoinToken() || router.needsFleet && isUnconfirmedRestore(answer)
-		return !router.isEveryEndpointPolled() || needsConfirmation && router.hasSilentNonMember(answer)
-	case answer.GetAwaitsJoinToken() && router.hasCurrentMembers && router.isOtherCluster(answer):
-		return true // An idle router's members may be former ones.
-	case isUnconfirmedRestore(answer) && router.isOtherCluster(answer) && router.hasSeedOutside(answer):
-		return true
-	default:
-		return !slices.Contains(slices.Collect(maps.Values(router.members)), source.address)
-	}
-}
-
-func isUnconfirmedRestore(answer *clusterpb.GetTopologyResponse) bool {
-	return answer.GetAwaitsJoinToken() || answer.GetHasUnconfirmedAddresses()
-}
-
-func hasMemberAt(answer *clusterpb.GetTopologyResponse, address string) bool {
-	return slices.ContainsFunc(answer.GetMembers(), func(member *clusterpb.Member) bool {
-		return member.GetAddress() == address
-	})
-}
-
-// isOtherCluster requires mutex. It is false for an override. A coordinator without a cluster ID is of an earlier
-// release if it is current. Otherwise it may have an empty disk, and belong to the cluster of answer.
-func (router *Router) isOtherCluster(answer *clusterpb.GetTopologyResponse) bool {
-	return answer.GetClusterId() != router.routedClusterID && (router.routedClusterID != 0 || router.hasCurrentMembers)
-}
-
-// hasSeedOutside reports whether Config.Addresses has an address outside the members of answer.
-func (router *Router) hasSeedOutside(answer *clusterpb.GetTopologyResponse) bool {
-	return slices.ContainsFunc(router.seedAddresses, func(address string) bool { return !hasMemberAt(answer, address) })
-}
-
-// hasSilentNonMember requires mutex. It reports whether an address outside the members of answer has not answered.
-func (router *Router) hasSilentNonMember(answer *clusterpb.GetTopologyResponse) bool {
-	for address, target := range router.endpoints {
-		if target.answeredName == "" && !hasMemberAt(answer, address) {
-			return true
-		}
-	}
-	return false
 }
 
 // isEveryEndpointPolled requires mutex.
@@ -444,7 +339,7 @@ func (router *Router) updateMembers(answer *clusterpb.GetTopologyResponse) {
 // may have different addresses for one member, and each change cancels the calls in progress.
 func (router *Router) selectAddress(member *clusterpb.Member) string {
 	known := router.endpoints[router.members[member.GetName()]]
-	if known == nil || known.isTrial {
+	if known == nil {
 		return member.GetAddress()
 	}
 	if known.answeredName == member.GetName() || !known.wasPolled && router.hasCurrentMembers {
@@ -462,7 +357,7 @@ func (router *Router) updateLeaders(source *endpoint, answer *clusterpb.GetTopol
 	}
 	for group, leadership := range answer.GetGroups()[:min(len(answer.GetGroups()), len(router.leaders))] {
 		leader := router.endpoints[router.members[leadership.GetLeader()]]
-		if leader == nil || leader.isTrial {
+		if leader == nil {
 			continue
 		}
 		previous := router.leaders[group]

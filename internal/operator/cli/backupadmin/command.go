@@ -37,8 +37,6 @@ func NewCommand() *cobra.Command {
 				rowCount, len(manifest.Dumps), clustersetup.AuthorityFileName),
 		)
 	})
-	command.Flags().BoolVar(&options.AllowsInconsistency, "allow-inconsistent", false,
-		"copy the shards at different times if a coordinator runs release 7556186 or an earlier one")
 	adminaction.SetDefaultTimeout(command, 6*time.Hour)
 	return command
 }

@@ -15,7 +15,14 @@ import (
 	"github.com/nimbara/nimbara/internal/replication"
 )
 
-const restoreInstructions = `Access is locked, except for the admin bundle %s. Once the coordinators run, use it to repeat
+const trialInstructions = `This trial has its own certificate authority, so no process of the live cluster can connect to it.
+It has the metadata of %[2]s, and no nodes. Once its coordinators run, use the admin bundle %[1]s:
+  nimbara admin access unlock --yes
+  nimbara admin status
+Its directory contains the master key of the live cluster. Delete it after the trial.
+`
+
+const replaceInstructions = `Access is locked, except for the admin bundle %s. Once the coordinators run, use it to repeat
 each revocation, key rotation, suspension and account deletion since %s. Then:
   nimbara admin access unlock --yes
 Garbage collection, audits and accounting stay paused. Once the nodes are online:
@@ -27,20 +34,26 @@ Garbage collection, audits and accounting stay paused. Once the nodes are online
 
 type restoreOptions struct {
 	backupDirectory, outputDirectory, metricsListen string
+	replacesCluster                                 bool
 	backup.RestoreOptions
 }
 
 func newRestoreCommand(directory *string) *cobra.Command {
 	var options restoreOptions
 	command := &cobra.Command{
-		Use:   "restore --backup BACKUP --output OUTPUT",
+		Use:   "restore (--replace | --trial) --backup BACKUP --output OUTPUT",
 		Short: "Write a new bundle for each coordinator, with the metadata of a backup",
 		Long: "Write a new bundle for each coordinator, with the metadata of a backup and the secrets in --dir.\n\n" +
-			"Changes after the backup are lost, and the old coordinators stop once they learn of the new ones.\n" +
+			"With --replace, changes after the backup are lost, and the old coordinators stop for ever once they learn\n" +
+			"of the new ones. With --trial, the live cluster is not affected.\n" +
 			"--dir and the backup are not modified.",
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error { return options.restoreCluster(command, *directory) },
 	}
+	command.Flags().BoolVar(&options.replacesCluster, "replace", false,
+		"supersede the cluster of the backup, and take over its nodes")
+	command.Flags().BoolVar(&options.IsTrial, "trial", false,
+		"test the backup in a separate cluster without nodes, with its own certificate authority")
 	command.Flags().StringVar(&options.backupDirectory, "backup", "", "directory that \"nimbara admin backup\" wrote")
 	command.Flags().StringVar(
 		&options.outputDirectory,
@@ -65,6 +78,10 @@ func newRestoreCommand(directory *string) *cobra.Command {
 }
 
 func (options *restoreOptions) restoreCluster(command *cobra.Command, directory string) error {
+	if options.replacesCluster == options.IsTrial {
+		return errors.New("pass either --replace, which supersedes the cluster and loses the changes after the backup, " +
+			"or --trial, which tests the backup in a separate cluster")
+	}
 	if err := checkOptionalAddress("--metrics-listen", options.metricsListen); err != nil {
 		return err
 	}
@@ -75,9 +92,6 @@ func (options *restoreOptions) restoreCluster(command *cobra.Command, directory 
 	options.WallTime = time.Now()
 	restorer, err := backup.NewRestorer(options.backupDirectory, authority, options.RestoreOptions)
 	if err != nil {
-		return err
-	}
-	if err := restorer.CompareWithLiveCluster(command.Context(), []byte(authority.CertificatePEM)); err != nil {
 		return err
 	}
 	if err := clustersetup.CreateEmptyDirectory(options.outputDirectory); err != nil {
@@ -103,9 +117,10 @@ func (options *restoreOptions) restoreCluster(command *cobra.Command, directory 
 		}
 		command.Printf("Move %s to the host of %s.\n", bundleDirectory, member.Address)
 	}
-	if restorer.AwaitsJoinToken() {
-		command.Println(`No coordinator keeps its address, so nodes are refused until "nimbara admin token create".`)
+	instructions := replaceInstructions
+	if options.IsTrial {
+		instructions = trialInstructions
 	}
-	command.Printf(restoreInstructions, adminDirectory, restorer.GetBackupTime().Format(time.RFC3339))
+	command.Printf(instructions, adminDirectory, restorer.GetBackupTime().Format(time.RFC3339))
 	return authority.Save(options.outputDirectory)
 }
