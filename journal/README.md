@@ -59,6 +59,7 @@ Older entries say *debt* for a pending challenge, *silence* for a timeout and *b
 | | [Access lock](access-lock.md) | What keeps a restore from reviving a revoked credential? |
 | Gateway | [S3 gateway](s3-gateway.md) | What does versitygw provide, and what did it get wrong? |
 | | [Abandoned writes](abandoned-writes.md) | What keeps a delayed write from undoing a later one? |
+| | [Copy errors](copy-errors.md) | How does a slow copy report its failure? |
 | | [Fairness](gateway-fairness.md) | How do accounts share a gateway? |
 | | [Readiness](gateway-readiness.md) | When does a gateway leave the load balancer? |
 | | [Overload](overload.md) | When is a request refused? |

@@ -1,8 +1,6 @@
 package gateway_test
 
 import (
-	"bufio"
-	"encoding/xml"
 	"io"
 	"net/http"
 	"strings"
@@ -108,62 +106,4 @@ func testClosingAlertAbandonsAWrite(t *testing.T, cluster *devtest.Cluster) {
 	responses, err := io.ReadAll(pipelined)
 	testcheck.RequireNoError(t, err)
 	checkEqual(t, "count of pipelined successes", strings.Count(string(responses), "HTTP/1.1 200"), 2)
-}
-
-// headerSignaler closes received when the headers of its only response have arrived.
-type headerSignaler struct {
-	client   *http.Client
-	received chan struct{}
-}
-
-func (signaler headerSignaler) Do(request *http.Request) (*http.Response, error) {
-	defer close(signaler.received)
-	return signaler.client.Transport.RoundTrip(request)
-}
-
-// startCopy returns after the response's headers. The channel receives the ETag or the error code.
-func (f *fixture) startCopy(t *testing.T, sourceKey, key string) <-chan string {
-	signaler := headerSignaler{client: f.HTTP, received: make(chan struct{})}
-	outcome := make(chan string, 1)
-	go func() {
-		input := &s3.CopyObjectInput{Bucket: f.bucket, Key: &key, CopySource: new(*f.bucket + "/" + sourceKey)}
-		output, err := f.s3.CopyObject(t.Context(), input, func(options *s3.Options) { options.HTTPClient = signaler })
-		if err != nil {
-			outcome <- getErrorCode(err)
-			return
-		}
-		outcome <- aws.ToString(output.CopyObjectResult.ETag)
-	}()
-	<-signaler.received
-	return outcome
-}
-
-func testSlowCopyKeepsItsConnectionAlive(t *testing.T, cluster *devtest.Cluster) {
-	f := newFixture(t, cluster, gatewaytest.Start(t, cluster, "http", nil))
-	content := []byte("content")
-	f.put(t, "source", content)
-	testcheck.RequireNoError(t, cluster.Pause("coordinator-0"))
-	defer func() { testcheck.RequireNoError(t, cluster.Resume("coordinator-0")) }()
-	succeeding := f.startCopy(t, "source", "copy")
-	failing := f.startCopy(t, "absent", "copy")
-
-	request := f.newRequest(t, http.MethodPut, "/abandoned", nil, "X-Amz-Copy-Source", *f.bucket+"/source")
-	connection := f.sendPrefix(t, request, nil, 0)
-	response, err := http.ReadResponse(bufio.NewReader(connection), nil)
-	testcheck.RequireNoError(t, err)
-	defer response.Body.Close()
-	const expectedPrefix = xml.Header + " "
-	prefix, err := io.ReadAll(io.LimitReader(response.Body, int64(len(expectedPrefix))))
-	testcheck.RequireNoError(t, err)
-	checkEqual(t, "start of the response", string(prefix), expectedPrefix)
-	testcheck.RequireNoError(t, connection.CloseWrite())
-	if document, err := io.ReadAll(response.Body); !strings.Contains(string(document), "ClientDisconnected") {
-		t.Errorf("the abandoned copy ended with %q and error %v, expected ClientDisconnected", document, err)
-	}
-
-	testcheck.RequireNoError(t, cluster.Resume("coordinator-0"))
-	checkEqual(t, "outcome of the copy", <-succeeding, computeETag(content))
-	checkEqual(t, "outcome of the copy without a source", <-failing, "NoSuchKey")
-	f.checkContent(t, "copy", s3.GetObjectInput{}, content)
-	f.checkAbsent(t, "abandoned")
 }

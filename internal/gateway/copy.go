@@ -9,6 +9,7 @@ import (
 	"math"
 	"net/url"
 	"strings"
+	"sync"
 
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
@@ -76,17 +77,51 @@ func (source copySource) checkConditions(object client.Object) error {
 	return err
 }
 
+// checkObject returns an error unless object meets the conditions and has the range of source.
+func (source copySource) checkObject(object client.Object) error {
+	offset, length, err := backend.ParseCopySourceRange(object.Size, source.rangeHeader)
+	if err == nil && min(length, object.Size-offset) > objectlimit.MaxPartSize {
+		err = s3err.GetCopySourceObjectTooLargeErr(objectlimit.MaxPartSize)
+	}
+	return cmp.Or(source.checkConditions(object), err)
+}
+
+// checkCopy finds the foreseeable refusals of a copy before any status is sent. The copy checks
+// everything again.
+func (request *request) checkCopy(source copySource, destination objectName, conditions client.Conditions) error {
+	var destinationError error
+	var destinationCheck sync.WaitGroup
+	destinationCheck.Go(func() {
+		defer request.filter.recoverPanic(&destinationError)
+		destinationError = request.checkDestination(destination, conditions)
+	})
+	_, sourceError := request.checkSource(source)
+	destinationCheck.Wait()
+	return cmp.Or(sourceError, destinationError)
+}
+
+func (request *request) checkSource(source copySource) (client.Object, error) {
+	object, err := request.getClient().Head(request.ctx, source.bucket, source.key)
+	if err != nil {
+		return object, err
+	}
+	return object, source.checkObject(object)
+}
+
+// checkUpdate is checkCopy for a copy onto itself, to which no quota applies.
+func (request *request) checkUpdate(source copySource, conditions client.Conditions) error {
+	object, err := request.checkSource(source)
+	if err == nil && !meetsWriteConditions(object, conditions) {
+		return client.ErrPreconditionFailed
+	}
+	return err
+}
+
 // readSource calls consume with the bytes of source.
 func (cluster *clusterBackend) readSource(
 	request *request, source copySource, consume func(reader *client.Reader) error,
 ) error {
-	options := client.GetOptions{Check: func(object client.Object) error {
-		offset, length, err := backend.ParseCopySourceRange(object.Size, source.rangeHeader)
-		if err == nil && min(length, object.Size-offset) > objectlimit.MaxPartSize {
-			err = s3err.GetCopySourceObjectTooLargeErr(objectlimit.MaxPartSize)
-		}
-		return cmp.Or(source.checkConditions(object), err)
-	}}
+	options := client.GetOptions{Check: source.checkObject}
 	if source.rangeHeader != "" {
 		offset, length, err := backend.ParseCopySourceRange(math.MaxInt64-1, source.rangeHeader)
 		if err != nil {
@@ -125,8 +160,21 @@ func (cluster *clusterBackend) CopyObject(
 		Checksum:        client.Checksum{Algorithm: strings.ToUpper(string(input.ChecksumAlgorithm))},
 		Conditions:      conditions,
 	}
+	isUpdate := source.objectName == destination
+	switch {
+	case !isUpdate:
+		err = request.checkCopy(source, destination, conditions)
+	case changes.Checksum.Algorithm != "":
+		err = request.checkUpdate(source, conditions)
+	default: // No content is read, so the status waits for the result.
+		result, err := newCopyResult(cluster.updateInPlace(request, source, changes))
+		return s3response.CopyObjectOutput{CopyObjectResult: &result}, request.convertError(err)
+	}
+	if err != nil {
+		return output, request.convertError(err)
+	}
 	result, err := runWithKeepAlive(request, func() (s3response.CopyObjectResult, error) {
-		if source.objectName == destination {
+		if isUpdate {
 			return newCopyResult(cluster.updateInPlace(request, source, changes))
 		}
 		return newCopyResult(cluster.copyToOtherKey(request, source, destination, changes))
@@ -240,6 +288,9 @@ func (cluster *clusterBackend) UploadPartCopy(
 	}
 	name := newUploadName(input.Bucket, input.Key, input.UploadId)
 	upload, err := request.getUpload(name)
+	if err == nil {
+		err = request.checkCopy(source, name.objectName, client.Conditions{})
+	}
 	if err != nil {
 		return output, request.convertError(err)
 	}

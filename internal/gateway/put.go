@@ -31,6 +31,12 @@ func (request *request) checkUpload(name objectName, size int64, conditions clie
 	if !request.body.isWithheld() || size == 0 {
 		return nil
 	}
+	return request.checkDestination(name, conditions)
+}
+
+// checkDestination returns the error that the access key, the bucket, the quota or conditions
+// would now give to a write of name.
+func (request *request) checkDestination(name objectName, conditions client.Conditions) error {
 	err := request.getClient().CheckUpload(request.ctx, name.bucket, name.key)
 	if err != nil || conditions == (client.Conditions{}) {
 		return err

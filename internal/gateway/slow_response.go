@@ -8,8 +8,18 @@ import (
 	"time"
 )
 
-// keepAliveInterval is the longest idle time in a copy's response. It is below any useful read timeout.
-const keepAliveInterval = time.Second
+const (
+	// statusDelay is the time from the start of a request until its status is sent without a result. It
+	// exceeds the timeout of a call to the coordinators, and is below the common read timeout of 30 s.
+	statusDelay = 20 * time.Second
+	// sdkStatusDelay replaces statusDelay for the AWS SDKs, which read an error after the status 200.
+	// The SDK for C++ has a read timeout of 3 s.
+	sdkStatusDelay = 2 * time.Second
+	// sdkHeader is in each request of an AWS SDK.
+	sdkHeader = "Amz-Sdk-Invocation-Id"
+	// keepAliveInterval is the longest idle time after the status.
+	keepAliveInterval = time.Second
+)
 
 // slowResponse is the body of an operation that outlasts its handler. As in S3, the status
 // is 200, spaces keep the connection alive, and the document is the result or an error.
@@ -24,7 +34,7 @@ type slowResponse struct {
 	err      error
 }
 
-// runWithKeepAlive returns the result of operation if that ends within keepAliveInterval.
+// runWithKeepAlive returns the result of operation if that ends before the status is due.
 // Otherwise it returns the zero value and sets request.slowResponse. operation runs on
 // another goroutine, so it must not use request.http.
 func runWithKeepAlive[Result any](request *request, operation func() (Result, error)) (Result, error) {
@@ -44,12 +54,19 @@ func runWithKeepAlive[Result any](request *request, operation func() (Result, er
 	case <-response.finished:
 		result, _ := response.result.(Result) // There is none after a panic.
 		return result, request.convertError(response.err)
-	case <-time.After(keepAliveInterval):
+	case <-time.After(request.getStatusDelay() - time.Since(request.startedAt)):
 		response.unsent.WriteString(xml.Header)
 		request.slowResponse = response
 		var zero Result
 		return zero, nil
 	}
+}
+
+func (request *request) getStatusDelay() time.Duration {
+	if request.getHeader(sdkHeader) != "" {
+		return sdkStatusDelay
+	}
+	return statusDelay
 }
 
 func (response *slowResponse) Read(destination []byte) (int, error) {
@@ -77,8 +94,16 @@ func (response *slowResponse) writeDocument(destination io.Writer) error {
 		abortedResponseCounter.Inc()
 		request.filter.logFailure("copy failed after its headers", request.failure, "request_id", request.id)
 	}
-	_, err := destination.Write(bytes.TrimPrefix(refusal.XMLBody(request.id, ""), []byte(xml.Header)))
+	_, err := destination.Write(formatLateError(refusal.XMLBody(request.id, "")))
 	return err
+}
+
+// formatLateError adds a LastModified that is not a date to errorDocument. A client that decodes
+// the body of any 200 as a result, as minio-go does, then fails (journal/copy-errors.md).
+func formatLateError(errorDocument []byte) []byte {
+	const endTag = "</Error>"
+	root := bytes.TrimPrefix(errorDocument, []byte(xml.Header))
+	return bytes.Replace(root, []byte(endTag), []byte("<LastModified>the copy failed</LastModified>"+endTag), 1)
 }
 
 func (response *slowResponse) Close() error {
