@@ -151,8 +151,6 @@ type sharedState struct {
 	plaintextMemory *membudget.Budget
 	pieceMemory     *membudget.Budget
 	downloadMemory  *membudget.Budget
-	// pinMemory is separate from downloadMemory, because pins cannot be evicted. Nothing waits for it.
-	pinMemory *fairshare.Semaphore
 
 	// reportSlots bounds the concurrent reports of bad pieces.
 	reportSlots chan struct{}
@@ -249,7 +247,6 @@ func (shared *sharedState) createMemoryBudgets() {
 	shared.plaintextMemory = membudget.New(1*unit, 8*unit+shortfall)
 	shared.pieceMemory = membudget.New(2*unit, 24*unit-shortfall/8)
 	shared.downloadMemory = membudget.New(2*unit, 10*unit-shortfall*3/4)
-	shared.pinMemory = fairshare.NewSemaphore(2 * unit)
 	if hasLargestSegments {
 		shared.plaintextMemory.SetHeadroom(ids.MaxSegmentSize)
 	}

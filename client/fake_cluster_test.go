@@ -54,6 +54,8 @@ type fakeCluster struct {
 	objects         map[string]fakeObject
 	reportedAliases map[uint32]bool
 	bucketChanges   fakeBucketChanges
+	// retainedVersions, unless it is nil, has the overwritten objects by version.
+	retainedVersions map[string]fakeObject
 	// otherMembers and otherGroups are appended to the topology.
 	otherMembers []*clusterpb.Member
 	otherGroups  []*clusterpb.Leadership
@@ -265,6 +267,9 @@ func (cluster *fakeCluster) CommitObject(
 			0: only,
 		}, only
 	}
+	if replaced, exists := cluster.objects[request.Key]; exists && cluster.retainedVersions != nil {
+		cluster.retainedVersions[string(replaced.object.Version)] = replaced
+	}
 	cluster.objects[request.Key] = stored
 	return &pb.CommitObjectResponse{
 		Object:     stored.object,
@@ -299,9 +304,13 @@ func (cluster *fakeCluster) GetObject(
 	ctx context.Context, request *pb.GetObjectRequest,
 ) (*pb.GetObjectResponse, error) {
 	stored, exists := cluster.objects[request.Key]
-	if request.Version != nil && !slices.Equal(request.Version, stored.object.GetVersion()) {
+	retained, isRetained := cluster.retainedVersions[string(request.Version)]
+	switch {
+	case isRetained:
+		stored = retained
+	case request.Version != nil && !slices.Equal(request.Version, stored.object.GetVersion()):
 		return nil, ErrObjectChanged
-	} else if !exists {
+	case !exists:
 		return nil, ErrObjectNotFound
 	}
 	response, position := &pb.GetObjectResponse{Object: stored.object}, uint64(request.Offset)
@@ -311,6 +320,7 @@ func (cluster *fakeCluster) GetObject(
 	for offset, candidate := range stored.segments {
 		if offset <= position && position < offset+uint64(candidate.Size) {
 			response.Segment, response.SegmentOffset = describeSegment(candidate), offset
+			response.Segment.IsRetained = isRetained
 		}
 	}
 	return response, nil
@@ -319,10 +329,6 @@ func (cluster *fakeCluster) GetObject(
 func (cluster *fakeCluster) GetSegment(
 	_ context.Context, request *pb.GetSegmentRequest,
 ) (*pb.GetSegmentResponse, error) {
-	if len(request.Pin) > 0 {
-		pinned := &pb.Segment{}
-		return &pb.GetSegmentResponse{Segment: pinned}, proto.Unmarshal(request.Pin, pinned)
-	}
 	return &pb.GetSegmentResponse{Segment: describeSegment(cluster.segments[string(request.SegmentId)])}, nil
 }
 

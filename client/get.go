@@ -88,10 +88,6 @@ func (client *Client) openReader(
 	if err := reader.open(ctx, client, bucket, target, response); err != nil {
 		return nil, err
 	}
-	if err := reader.pins.waitForFirstPage(); err != nil {
-		_ = reader.Close() // It never fails.
-		return nil, err
-	}
 	return reader, nil
 }
 

@@ -2,7 +2,6 @@ package client
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"io"
 	"slices"
@@ -10,7 +9,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/nimbara/nimbara/internal/model/objecterror"
+	"github.com/nimbara/nimbara/internal/model/objectlimit"
 	"github.com/nimbara/nimbara/internal/rpc/router"
 	"github.com/nimbara/nimbara/internal/rpc/transfer"
 	"github.com/nimbara/nimbara/proto/metadatapb"
@@ -43,12 +42,12 @@ type Reader struct {
 	client *Client
 	bucket string
 	target location
-	// version pins the lookups of later segments.
+	// version is the condition of the lookups of later segments.
 	version []byte
 	ctx     context.Context
 	cancel  context.CancelFunc
-	// pins is nil unless a gateway reads several segments.
-	pins *segmentPins
+	// isEvictable is false if a gateway could not load a discarded window again after an overwrite.
+	isEvictable bool
 
 	// mutex guards the following fields. Read holds it throughout.
 	mutex sync.Mutex
@@ -85,36 +84,20 @@ func (reader *Reader) open(
 	reader.end = reader.Offset + reader.Length
 	reader.windowStripes = maxWindowStripes
 	reader.readAhead = initialReadAhead
-	firstSegmentEnd := int64(response.GetSegmentOffset()) + int64(response.GetSegment().GetSize())
 	isGateway := client.shared.options.Certificate != nil
-	if isGateway && reader.Length > 0 && reader.end > firstSegmentEnd {
-		reader.pins = &segmentPins{firstPageResult: make(chan error, 1)}
-	}
+	reader.isEvictable = !isGateway || reader.Object.Size > objectlimit.MaxUnretainedSize
 	reader.mutex.Lock()
 	defer reader.mutex.Unlock()
 	reader.timer = time.AfterFunc(maxConsumeTime, reader.evictIfSlow)
 	if reader.Length > 0 {
-		reader.segment, err = client.newRemoteSegment(reader.ctx, target.bucketID, reader.pins, response, reader.position)
+		reader.segment, err = client.newRemoteSegment(reader.ctx, target.bucketID, response, reader.position)
 	}
 	if err == nil && reader.Length > 0 {
-		err = reader.loadFirstWindow()
+		_, err = reader.waitForHead()
 	}
 	if err != nil {
 		reader.fail(err)
 	}
-	return err
-}
-
-// loadFirstWindow starts pinning only once the window has its memory. fairshare treats a request with any grant
-// as admitted, so an earlier grant for pins would extend the timeout of that wait.
-func (reader *Reader) loadFirstWindow() error {
-	if err := reader.startHead(); err != nil {
-		return err
-	}
-	if reader.pins != nil {
-		reader.startPinning()
-	}
-	_, err := reader.waitForHead()
 	return err
 }
 
@@ -276,26 +259,10 @@ func (reader *Reader) locateSegment(ctx context.Context, position int64) (*remot
 	callContext := router.MarkContinuation(ctx)
 	response, err := callShard(callContext, client, target.shard, metadatapb.MetadataClient.GetObject,
 		&metadatapb.GetObjectRequest{BucketId: target.bucketID, Key: target.key, Offset: position, Version: reader.version})
-	isVersionDeleted := errors.Is(err, ErrObjectChanged)
-	if isVersionDeleted {
-		if pinned := reader.pins.findSegment(position); pinned != nil {
-			var described *metadatapb.GetSegmentResponse
-			described, err = callShard(callContext, client, target.shard, metadatapb.MetadataClient.GetSegment,
-				&metadatapb.GetSegmentRequest{BucketId: target.bucketID, SegmentId: pinned.GetSegmentId(), Pin: pinned.GetPin()})
-			response = &metadatapb.GetObjectResponse{Segment: described.GetSegment(), SegmentOffset: pinned.GetStartOffset()}
-		}
-	}
-	if errors.Is(err, objecterror.ErrSegmentNotFound) {
-		return nil, fmt.Errorf("the segment at offset %d no longer exists: %w", position, ErrObjectChanged)
-	} else if err != nil {
+	if err != nil {
 		return nil, explainDeletedBucket(err)
 	}
-	remote, err := client.newRemoteSegment(ctx, target.bucketID, reader.pins, response, position)
-	if err == nil && isVersionDeleted {
-		// Nodes may have purged the pieces. The reads of a retry are not scored, as after reloadRecord.
-		remote.source.Load().MarkAsRetry()
-	}
-	return remote, err
+	return client.newRemoteSegment(ctx, target.bucketID, response, position)
 }
 
 // evictIfSlow runs periodically until ctx ends. Discarded windows are fetched
@@ -307,7 +274,8 @@ func (reader *Reader) evictIfSlow() {
 		reader.discardWindows()
 		return
 	}
-	if time.Since(reader.advancedAt) > maxConsumeTime && slices.ContainsFunc(reader.windows, (*window).isContended) {
+	isSlow := time.Since(reader.advancedAt) > maxConsumeTime
+	if reader.isEvictable && isSlow && slices.ContainsFunc(reader.windows, (*window).isContended) {
 		reader.discardWindows()
 		reader.windowStripes = 1
 		reader.readAhead = 0

@@ -30,8 +30,6 @@ const (
 type remoteSegment struct {
 	client   *Client
 	bucketID uint64
-	// pins may be nil.
-	pins *segmentPins
 	// offset is the position of the segment in the object.
 	offset int64
 	layout segment.Layout
@@ -41,7 +39,7 @@ type remoteSegment struct {
 
 // newRemoteSegment returns the segment of response, which must contain position.
 func (client *Client) newRemoteSegment(
-	ctx context.Context, bucketID uint64, pins *segmentPins, response *metadatapb.GetObjectResponse, position int64,
+	ctx context.Context, bucketID uint64, response *metadatapb.GetObjectResponse, position int64,
 ) (*remoteSegment, error) {
 	source, err := client.shared.engine.NewSource(ctx, client.resolveNodes, response.GetSegment())
 	if err != nil {
@@ -50,13 +48,15 @@ func (client *Client) newRemoteSegment(
 	remote := &remoteSegment{
 		client:   client,
 		bucketID: bucketID,
-		pins:     pins,
 		offset:   int64(response.GetSegmentOffset()),
 		layout:   source.Layout,
 	}
 	if !remote.contains(position) {
 		return nil, fmt.Errorf("coordinator returned %d bytes at offset %d for offset %d",
 			source.Layout.PlaintextSize, remote.offset, position)
+	}
+	if response.GetSegment().GetIsRetained() {
+		source.MarkAsRetry() // Nodes may have purged the pieces, and the reads of a retry are not scored.
 	}
 	remote.source.Store(source)
 	return remote, nil
@@ -68,9 +68,8 @@ func (remote *remoteSegment) contains(position int64) bool {
 
 func (remote *remoteSegment) reloadRecord(ctx context.Context) error {
 	client, id := remote.client, remote.source.Load().ID
-	pin := remote.pins.findSegment(remote.offset).GetPin()
 	response, err := callShard(ctx, client, id.Shard(), metadatapb.MetadataClient.GetSegment,
-		&metadatapb.GetSegmentRequest{BucketId: remote.bucketID, SegmentId: id[:], Pin: pin})
+		&metadatapb.GetSegmentRequest{BucketId: remote.bucketID, SegmentId: id[:]})
 	if errors.Is(err, objecterror.ErrSegmentNotFound) {
 		return fmt.Errorf("segment %s no longer exists: %w", id, ErrObjectChanged)
 	} else if err != nil {

@@ -60,6 +60,7 @@ Older entries say *debt* for a pending challenge, *silence* for a timeout and *b
 | Gateway | [S3 gateway](s3-gateway.md) | What does versitygw provide, and what did it get wrong? |
 | | [Abandoned writes](abandoned-writes.md) | What keeps a delayed write from undoing a later one? |
 | | [Copy errors](copy-errors.md) | How does a slow copy report its failure? |
+| | [Retained versions](retained-versions.md) | How does a download finish after an overwrite? |
 | | [Fairness](gateway-fairness.md) | How do accounts share a gateway? |
 | | [Readiness](gateway-readiness.md) | When does a gateway leave the load balancer? |
 | | [Overload](overload.md) | When is a request refused? |

@@ -12,8 +12,7 @@ object was overwritten. rclone joined 20 MiB of the old version and 50 MiB of th
 **Cost.** A response with several segments makes one more call per 30 s, which counts toward the request rate. So 30 stalled responses use one
 request a second of an account's limit. A refused renewal does not wait.
 
-**Test.** `TestRenewedPinsListTheHoldersAfterARepair` in `client`.
+**Fix.** A pin still lacked the holders that repair added between its last renewal and the overwrite. Pins were replaced by
+[retained versions](../retained-versions.md), whose records have the holders at the time of the overwrite.
 
-**What remains.** A pin lacks the holders that repair adds between its last renewal and the overwrite. That interval is 30 s per 256 segments of the
-range, or longer if renewals fail. Closing it needs the shard to keep deleted records, which changes a replicated command.
-`TestReaderFinishesAVersionOverwrittenDirectlyAfterARepair` is the expected failure.
+**Test.** `TestRetainedSegmentHasItsLastHoldersUntilItExpires` in `internal/coordinator/objectapi`.

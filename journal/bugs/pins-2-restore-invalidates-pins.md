@@ -13,3 +13,5 @@ piece, and the read [is not scored](pins-3-purged-reads-count-against-nodes.md).
 **Cost.** A GET also finishes a version that the restore has discarded.
 
 **Test.** `TestPinIsValidAfterARestore` in `internal/coordinator/objectapi`. It replaces the case that required the refusal.
+
+Pins, and their tests, were later replaced by [retained versions](../retained-versions.md).

@@ -16,3 +16,5 @@ A failed dial that the gateway observes still counts, because it does not depend
 **Cost.** A node can refuse reads of a deleted version without a penalty. Each such segment lets the gateway dial a refusing holder again.
 
 **Test.** `TestReadsThroughAPinDoNotCountAgainstNodes` in `client`.
+
+Pins, and their tests, were later replaced by [retained versions](../retained-versions.md).

@@ -10,3 +10,5 @@ not show it on a cluster. A unit test confirms the cause.
 **Cost.** An overwrite during that wait restarts the GET on the new version. A GET fails after three such attempts, before it has sent a byte.
 
 **Test.** `TestPinsDoNotExtendTheFirstWaitForMemory` in `client`.
+
+Pins, and their tests, were later replaced by [retained versions](../retained-versions.md).

@@ -6,7 +6,7 @@ old version and the end of the new one, with exit status 0.
 **Cause.** The reader looks up each later segment by key and version, and the overwrite had deleted those records. The gateway closed the
 connection, and the tools requested the remaining range without `If-Match`.
 
-**Fix.** While a gateway reads the first window of a range with several segments, it calls `PinSegments`. That returns a pin of each segment, which
+**First fix.** While a gateway reads the first window of a range with several segments, it calls `PinSegments`. That returns a pin of each segment, which
 is its record with an expiry and a MAC, in 538 bytes. The response starts after the first 256 pins, and the others follow in the background. If a later
 lookup finds the version gone, `GetSegment` issues orders from the pin. Nodes still serve the pieces. Each lookup is authorized and each
 delivery is metered as before, and no replicated command changes. The Go client takes no pins, because it can return `ErrObjectChanged`.
@@ -30,8 +30,7 @@ for longer than the hour of an order; those requests [are not scored](pins-3-pur
 
 Another run with the fix, beside the package tests, gave 20.9, 27.8 and 39.1 ms.
 
-**Tests.** `TestReplacement/DownloadFinishesItsVersion` in `internal/gateway`, `client/segment_pins_test.go` and `internal/coordinator/objectapi/pins_test.go`.
+**Fix.** Pins had seven documented exceptions, and were replaced by [retained versions](../retained-versions.md).
 
-**What remains.** The gateway still closes the connection [beyond the limits of pins](../../docs/s3.md#overwrites-during-a-download).
-`TestPinRenewsTheOrdersOfADeletedSegment` has an expected failure for the 24 hours, and `TestReaderBeyondThePinMemoryFinishesItsVersion` one for the memory.
-A network fault together with an overwrite also makes these tools join two versions, which a server cannot detect.
+**Tests.** `TestReplacement/DownloadFinishesItsVersion` in `internal/gateway`, `client/retained_version_test.go`, and `retained_test.go` in
+`internal/coordinator/metadata` and `internal/coordinator/objectapi`.

@@ -1371,8 +1371,10 @@ type Segment struct {
 	Orders *Orders `protobuf:"bytes,7,opt,name=orders,proto3" json:"orders,omitempty"`
 	// One HolderStatus byte per order.
 	HolderStatuses []byte `protobuf:"bytes,8,opt,name=holder_statuses,json=holderStatuses,proto3" json:"holder_statuses,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The segment's version was overwritten or deleted, so its holders need not have their pieces.
+	IsRetained    bool `protobuf:"varint,9,opt,name=is_retained,json=isRetained,proto3" json:"is_retained,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Segment) Reset() {
@@ -1461,6 +1463,13 @@ func (x *Segment) GetHolderStatuses() []byte {
 	return nil
 }
 
+func (x *Segment) GetIsRetained() bool {
+	if x != nil {
+		return x.IsRetained
+	}
+	return false
+}
+
 type GetObjectRequest struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	BucketId uint64                 `protobuf:"varint,1,opt,name=bucket_id,json=bucketId,proto3" json:"bucket_id,omitempty"`
@@ -1470,7 +1479,8 @@ type GetObjectRequest struct {
 	// If not 0, offset is relative to this part. Part 1 of an object without parts
 	// is the whole object.
 	PartNumber uint32 `protobuf:"varint,4,opt,name=part_number,json=partNumber,proto3" json:"part_number,omitempty"`
-	// If set, any other version, or none, gives OBJECT_CHANGED.
+	// If set, any other version, or none, gives OBJECT_CHANGED. A gateway gets the retained
+	// content instead, with only the version, size and part count of the object.
 	Version       []byte `protobuf:"bytes,5,opt,name=version,proto3" json:"version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1724,212 +1734,17 @@ func (x *HeadObjectResponse) GetPart() *Part {
 	return nil
 }
 
-type PinSegmentsRequest struct {
-	state    protoimpl.MessageState `protogen:"open.v1"`
-	BucketId uint64                 `protobuf:"varint,1,opt,name=bucket_id,json=bucketId,proto3" json:"bucket_id,omitempty"`
-	Key      string                 `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
-	// If set, any other version, or none, gives OBJECT_CHANGED.
-	Version []byte `protobuf:"bytes,3,opt,name=version,proto3" json:"version,omitempty"`
-	// The bytes [start_offset, end_offset) of the object.
-	StartOffset   uint64 `protobuf:"varint,4,opt,name=start_offset,json=startOffset,proto3" json:"start_offset,omitempty"`
-	EndOffset     uint64 `protobuf:"varint,5,opt,name=end_offset,json=endOffset,proto3" json:"end_offset,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *PinSegmentsRequest) Reset() {
-	*x = PinSegmentsRequest{}
-	mi := &file_metadatapb_metadata_proto_msgTypes[23]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *PinSegmentsRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*PinSegmentsRequest) ProtoMessage() {}
-
-func (x *PinSegmentsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_metadatapb_metadata_proto_msgTypes[23]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use PinSegmentsRequest.ProtoReflect.Descriptor instead.
-func (*PinSegmentsRequest) Descriptor() ([]byte, []int) {
-	return file_metadatapb_metadata_proto_rawDescGZIP(), []int{23}
-}
-
-func (x *PinSegmentsRequest) GetBucketId() uint64 {
-	if x != nil {
-		return x.BucketId
-	}
-	return 0
-}
-
-func (x *PinSegmentsRequest) GetKey() string {
-	if x != nil {
-		return x.Key
-	}
-	return ""
-}
-
-func (x *PinSegmentsRequest) GetVersion() []byte {
-	if x != nil {
-		return x.Version
-	}
-	return nil
-}
-
-func (x *PinSegmentsRequest) GetStartOffset() uint64 {
-	if x != nil {
-		return x.StartOffset
-	}
-	return 0
-}
-
-func (x *PinSegmentsRequest) GetEndOffset() uint64 {
-	if x != nil {
-		return x.EndOffset
-	}
-	return 0
-}
-
-type PinnedSegment struct {
-	state     protoimpl.MessageState `protogen:"open.v1"`
-	SegmentId []byte                 `protobuf:"bytes,1,opt,name=segment_id,json=segmentId,proto3" json:"segment_id,omitempty"`
-	// The segment is the bytes [start_offset, end_offset) of the object.
-	StartOffset uint64 `protobuf:"varint,2,opt,name=start_offset,json=startOffset,proto3" json:"start_offset,omitempty"`
-	EndOffset   uint64 `protobuf:"varint,3,opt,name=end_offset,json=endOffset,proto3" json:"end_offset,omitempty"`
-	// An authenticated copy of the segment's record, valid for objectlimit.PinLifetime.
-	Pin           []byte `protobuf:"bytes,4,opt,name=pin,proto3" json:"pin,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *PinnedSegment) Reset() {
-	*x = PinnedSegment{}
-	mi := &file_metadatapb_metadata_proto_msgTypes[24]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *PinnedSegment) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*PinnedSegment) ProtoMessage() {}
-
-func (x *PinnedSegment) ProtoReflect() protoreflect.Message {
-	mi := &file_metadatapb_metadata_proto_msgTypes[24]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use PinnedSegment.ProtoReflect.Descriptor instead.
-func (*PinnedSegment) Descriptor() ([]byte, []int) {
-	return file_metadatapb_metadata_proto_rawDescGZIP(), []int{24}
-}
-
-func (x *PinnedSegment) GetSegmentId() []byte {
-	if x != nil {
-		return x.SegmentId
-	}
-	return nil
-}
-
-func (x *PinnedSegment) GetStartOffset() uint64 {
-	if x != nil {
-		return x.StartOffset
-	}
-	return 0
-}
-
-func (x *PinnedSegment) GetEndOffset() uint64 {
-	if x != nil {
-		return x.EndOffset
-	}
-	return 0
-}
-
-func (x *PinnedSegment) GetPin() []byte {
-	if x != nil {
-		return x.Pin
-	}
-	return nil
-}
-
-type PinSegmentsResponse struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// The first segments that overlap the range, in order; at most objectlimit.MaxPinsPerCall.
-	Segments      []*PinnedSegment `protobuf:"bytes,1,rep,name=segments,proto3" json:"segments,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *PinSegmentsResponse) Reset() {
-	*x = PinSegmentsResponse{}
-	mi := &file_metadatapb_metadata_proto_msgTypes[25]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *PinSegmentsResponse) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*PinSegmentsResponse) ProtoMessage() {}
-
-func (x *PinSegmentsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_metadatapb_metadata_proto_msgTypes[25]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use PinSegmentsResponse.ProtoReflect.Descriptor instead.
-func (*PinSegmentsResponse) Descriptor() ([]byte, []int) {
-	return file_metadatapb_metadata_proto_rawDescGZIP(), []int{25}
-}
-
-func (x *PinSegmentsResponse) GetSegments() []*PinnedSegment {
-	if x != nil {
-		return x.Segments
-	}
-	return nil
-}
-
 type GetSegmentRequest struct {
-	state     protoimpl.MessageState `protogen:"open.v1"`
-	BucketId  uint64                 `protobuf:"varint,1,opt,name=bucket_id,json=bucketId,proto3" json:"bucket_id,omitempty"`
-	SegmentId []byte                 `protobuf:"bytes,2,opt,name=segment_id,json=segmentId,proto3" json:"segment_id,omitempty"`
-	// If the segment has been deleted, a valid pin from PinSegments replaces its record.
-	Pin           []byte `protobuf:"bytes,3,opt,name=pin,proto3" json:"pin,omitempty"`
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	BucketId      uint64                 `protobuf:"varint,1,opt,name=bucket_id,json=bucketId,proto3" json:"bucket_id,omitempty"`
+	SegmentId     []byte                 `protobuf:"bytes,2,opt,name=segment_id,json=segmentId,proto3" json:"segment_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetSegmentRequest) Reset() {
 	*x = GetSegmentRequest{}
-	mi := &file_metadatapb_metadata_proto_msgTypes[26]
+	mi := &file_metadatapb_metadata_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1941,7 +1756,7 @@ func (x *GetSegmentRequest) String() string {
 func (*GetSegmentRequest) ProtoMessage() {}
 
 func (x *GetSegmentRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_metadatapb_metadata_proto_msgTypes[26]
+	mi := &file_metadatapb_metadata_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1954,7 +1769,7 @@ func (x *GetSegmentRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetSegmentRequest.ProtoReflect.Descriptor instead.
 func (*GetSegmentRequest) Descriptor() ([]byte, []int) {
-	return file_metadatapb_metadata_proto_rawDescGZIP(), []int{26}
+	return file_metadatapb_metadata_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *GetSegmentRequest) GetBucketId() uint64 {
@@ -1971,13 +1786,6 @@ func (x *GetSegmentRequest) GetSegmentId() []byte {
 	return nil
 }
 
-func (x *GetSegmentRequest) GetPin() []byte {
-	if x != nil {
-		return x.Pin
-	}
-	return nil
-}
-
 type GetSegmentResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Segment       *Segment               `protobuf:"bytes,1,opt,name=segment,proto3" json:"segment,omitempty"`
@@ -1987,7 +1795,7 @@ type GetSegmentResponse struct {
 
 func (x *GetSegmentResponse) Reset() {
 	*x = GetSegmentResponse{}
-	mi := &file_metadatapb_metadata_proto_msgTypes[27]
+	mi := &file_metadatapb_metadata_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1999,7 +1807,7 @@ func (x *GetSegmentResponse) String() string {
 func (*GetSegmentResponse) ProtoMessage() {}
 
 func (x *GetSegmentResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_metadatapb_metadata_proto_msgTypes[27]
+	mi := &file_metadatapb_metadata_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2012,7 +1820,7 @@ func (x *GetSegmentResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetSegmentResponse.ProtoReflect.Descriptor instead.
 func (*GetSegmentResponse) Descriptor() ([]byte, []int) {
-	return file_metadatapb_metadata_proto_rawDescGZIP(), []int{27}
+	return file_metadatapb_metadata_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *GetSegmentResponse) GetSegment() *Segment {
@@ -2038,7 +1846,7 @@ type ListObjectsRequest struct {
 
 func (x *ListObjectsRequest) Reset() {
 	*x = ListObjectsRequest{}
-	mi := &file_metadatapb_metadata_proto_msgTypes[28]
+	mi := &file_metadatapb_metadata_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2050,7 +1858,7 @@ func (x *ListObjectsRequest) String() string {
 func (*ListObjectsRequest) ProtoMessage() {}
 
 func (x *ListObjectsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_metadatapb_metadata_proto_msgTypes[28]
+	mi := &file_metadatapb_metadata_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2063,7 +1871,7 @@ func (x *ListObjectsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListObjectsRequest.ProtoReflect.Descriptor instead.
 func (*ListObjectsRequest) Descriptor() ([]byte, []int) {
-	return file_metadatapb_metadata_proto_rawDescGZIP(), []int{28}
+	return file_metadatapb_metadata_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ListObjectsRequest) GetBucketId() uint64 {
@@ -2121,7 +1929,7 @@ type ListObjectsResponse struct {
 
 func (x *ListObjectsResponse) Reset() {
 	*x = ListObjectsResponse{}
-	mi := &file_metadatapb_metadata_proto_msgTypes[29]
+	mi := &file_metadatapb_metadata_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2133,7 +1941,7 @@ func (x *ListObjectsResponse) String() string {
 func (*ListObjectsResponse) ProtoMessage() {}
 
 func (x *ListObjectsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_metadatapb_metadata_proto_msgTypes[29]
+	mi := &file_metadatapb_metadata_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2146,7 +1954,7 @@ func (x *ListObjectsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListObjectsResponse.ProtoReflect.Descriptor instead.
 func (*ListObjectsResponse) Descriptor() ([]byte, []int) {
-	return file_metadatapb_metadata_proto_rawDescGZIP(), []int{29}
+	return file_metadatapb_metadata_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ListObjectsResponse) GetObjects() []*Object {
@@ -2180,7 +1988,7 @@ type ObjectToDelete struct {
 
 func (x *ObjectToDelete) Reset() {
 	*x = ObjectToDelete{}
-	mi := &file_metadatapb_metadata_proto_msgTypes[30]
+	mi := &file_metadatapb_metadata_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2192,7 +2000,7 @@ func (x *ObjectToDelete) String() string {
 func (*ObjectToDelete) ProtoMessage() {}
 
 func (x *ObjectToDelete) ProtoReflect() protoreflect.Message {
-	mi := &file_metadatapb_metadata_proto_msgTypes[30]
+	mi := &file_metadatapb_metadata_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2205,7 +2013,7 @@ func (x *ObjectToDelete) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ObjectToDelete.ProtoReflect.Descriptor instead.
 func (*ObjectToDelete) Descriptor() ([]byte, []int) {
-	return file_metadatapb_metadata_proto_rawDescGZIP(), []int{30}
+	return file_metadatapb_metadata_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ObjectToDelete) GetKey() string {
@@ -2234,7 +2042,7 @@ type DeleteObjectsRequest struct {
 
 func (x *DeleteObjectsRequest) Reset() {
 	*x = DeleteObjectsRequest{}
-	mi := &file_metadatapb_metadata_proto_msgTypes[31]
+	mi := &file_metadatapb_metadata_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2246,7 +2054,7 @@ func (x *DeleteObjectsRequest) String() string {
 func (*DeleteObjectsRequest) ProtoMessage() {}
 
 func (x *DeleteObjectsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_metadatapb_metadata_proto_msgTypes[31]
+	mi := &file_metadatapb_metadata_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2259,7 +2067,7 @@ func (x *DeleteObjectsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteObjectsRequest.ProtoReflect.Descriptor instead.
 func (*DeleteObjectsRequest) Descriptor() ([]byte, []int) {
-	return file_metadatapb_metadata_proto_rawDescGZIP(), []int{31}
+	return file_metadatapb_metadata_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *DeleteObjectsRequest) GetBucketId() uint64 {
@@ -2300,7 +2108,7 @@ type DeleteObjectsResponse struct {
 
 func (x *DeleteObjectsResponse) Reset() {
 	*x = DeleteObjectsResponse{}
-	mi := &file_metadatapb_metadata_proto_msgTypes[32]
+	mi := &file_metadatapb_metadata_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2312,7 +2120,7 @@ func (x *DeleteObjectsResponse) String() string {
 func (*DeleteObjectsResponse) ProtoMessage() {}
 
 func (x *DeleteObjectsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_metadatapb_metadata_proto_msgTypes[32]
+	mi := &file_metadatapb_metadata_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2325,7 +2133,7 @@ func (x *DeleteObjectsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteObjectsResponse.ProtoReflect.Descriptor instead.
 func (*DeleteObjectsResponse) Descriptor() ([]byte, []int) {
-	return file_metadatapb_metadata_proto_rawDescGZIP(), []int{32}
+	return file_metadatapb_metadata_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *DeleteObjectsResponse) GetOutcomes() []DeleteOutcome {
@@ -2357,7 +2165,7 @@ type UpdateObjectRequest struct {
 
 func (x *UpdateObjectRequest) Reset() {
 	*x = UpdateObjectRequest{}
-	mi := &file_metadatapb_metadata_proto_msgTypes[33]
+	mi := &file_metadatapb_metadata_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2369,7 +2177,7 @@ func (x *UpdateObjectRequest) String() string {
 func (*UpdateObjectRequest) ProtoMessage() {}
 
 func (x *UpdateObjectRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_metadatapb_metadata_proto_msgTypes[33]
+	mi := &file_metadatapb_metadata_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2382,7 +2190,7 @@ func (x *UpdateObjectRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateObjectRequest.ProtoReflect.Descriptor instead.
 func (*UpdateObjectRequest) Descriptor() ([]byte, []int) {
-	return file_metadatapb_metadata_proto_rawDescGZIP(), []int{33}
+	return file_metadatapb_metadata_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *UpdateObjectRequest) GetBucketId() uint64 {
@@ -2465,7 +2273,7 @@ type UpdateObjectResponse struct {
 
 func (x *UpdateObjectResponse) Reset() {
 	*x = UpdateObjectResponse{}
-	mi := &file_metadatapb_metadata_proto_msgTypes[34]
+	mi := &file_metadatapb_metadata_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2477,7 +2285,7 @@ func (x *UpdateObjectResponse) String() string {
 func (*UpdateObjectResponse) ProtoMessage() {}
 
 func (x *UpdateObjectResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_metadatapb_metadata_proto_msgTypes[34]
+	mi := &file_metadatapb_metadata_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2490,7 +2298,7 @@ func (x *UpdateObjectResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateObjectResponse.ProtoReflect.Descriptor instead.
 func (*UpdateObjectResponse) Descriptor() ([]byte, []int) {
-	return file_metadatapb_metadata_proto_rawDescGZIP(), []int{34}
+	return file_metadatapb_metadata_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *UpdateObjectResponse) GetObject() *Object {
@@ -2514,7 +2322,7 @@ type CreateUploadRequest struct {
 
 func (x *CreateUploadRequest) Reset() {
 	*x = CreateUploadRequest{}
-	mi := &file_metadatapb_metadata_proto_msgTypes[35]
+	mi := &file_metadatapb_metadata_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2526,7 +2334,7 @@ func (x *CreateUploadRequest) String() string {
 func (*CreateUploadRequest) ProtoMessage() {}
 
 func (x *CreateUploadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_metadatapb_metadata_proto_msgTypes[35]
+	mi := &file_metadatapb_metadata_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2539,7 +2347,7 @@ func (x *CreateUploadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateUploadRequest.ProtoReflect.Descriptor instead.
 func (*CreateUploadRequest) Descriptor() ([]byte, []int) {
-	return file_metadatapb_metadata_proto_rawDescGZIP(), []int{35}
+	return file_metadatapb_metadata_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *CreateUploadRequest) GetBucketId() uint64 {
@@ -2593,7 +2401,7 @@ type CreateUploadResponse struct {
 
 func (x *CreateUploadResponse) Reset() {
 	*x = CreateUploadResponse{}
-	mi := &file_metadatapb_metadata_proto_msgTypes[36]
+	mi := &file_metadatapb_metadata_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2605,7 +2413,7 @@ func (x *CreateUploadResponse) String() string {
 func (*CreateUploadResponse) ProtoMessage() {}
 
 func (x *CreateUploadResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_metadatapb_metadata_proto_msgTypes[36]
+	mi := &file_metadatapb_metadata_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2618,7 +2426,7 @@ func (x *CreateUploadResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateUploadResponse.ProtoReflect.Descriptor instead.
 func (*CreateUploadResponse) Descriptor() ([]byte, []int) {
-	return file_metadatapb_metadata_proto_rawDescGZIP(), []int{36}
+	return file_metadatapb_metadata_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *CreateUploadResponse) GetUploadId() []byte {
@@ -2644,7 +2452,7 @@ type CommitPartRequest struct {
 
 func (x *CommitPartRequest) Reset() {
 	*x = CommitPartRequest{}
-	mi := &file_metadatapb_metadata_proto_msgTypes[37]
+	mi := &file_metadatapb_metadata_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2656,7 +2464,7 @@ func (x *CommitPartRequest) String() string {
 func (*CommitPartRequest) ProtoMessage() {}
 
 func (x *CommitPartRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_metadatapb_metadata_proto_msgTypes[37]
+	mi := &file_metadatapb_metadata_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2669,7 +2477,7 @@ func (x *CommitPartRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitPartRequest.ProtoReflect.Descriptor instead.
 func (*CommitPartRequest) Descriptor() ([]byte, []int) {
-	return file_metadatapb_metadata_proto_rawDescGZIP(), []int{37}
+	return file_metadatapb_metadata_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *CommitPartRequest) GetBucketId() uint64 {
@@ -2738,7 +2546,7 @@ type CommitPartResponse struct {
 
 func (x *CommitPartResponse) Reset() {
 	*x = CommitPartResponse{}
-	mi := &file_metadatapb_metadata_proto_msgTypes[38]
+	mi := &file_metadatapb_metadata_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2750,7 +2558,7 @@ func (x *CommitPartResponse) String() string {
 func (*CommitPartResponse) ProtoMessage() {}
 
 func (x *CommitPartResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_metadatapb_metadata_proto_msgTypes[38]
+	mi := &file_metadatapb_metadata_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2763,7 +2571,7 @@ func (x *CommitPartResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitPartResponse.ProtoReflect.Descriptor instead.
 func (*CommitPartResponse) Descriptor() ([]byte, []int) {
-	return file_metadatapb_metadata_proto_rawDescGZIP(), []int{38}
+	return file_metadatapb_metadata_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *CommitPartResponse) GetPart() *Part {
@@ -2795,7 +2603,7 @@ type ListPartsRequest struct {
 
 func (x *ListPartsRequest) Reset() {
 	*x = ListPartsRequest{}
-	mi := &file_metadatapb_metadata_proto_msgTypes[39]
+	mi := &file_metadatapb_metadata_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2807,7 +2615,7 @@ func (x *ListPartsRequest) String() string {
 func (*ListPartsRequest) ProtoMessage() {}
 
 func (x *ListPartsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_metadatapb_metadata_proto_msgTypes[39]
+	mi := &file_metadatapb_metadata_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2820,7 +2628,7 @@ func (x *ListPartsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPartsRequest.ProtoReflect.Descriptor instead.
 func (*ListPartsRequest) Descriptor() ([]byte, []int) {
-	return file_metadatapb_metadata_proto_rawDescGZIP(), []int{39}
+	return file_metadatapb_metadata_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *ListPartsRequest) GetBucketId() uint64 {
@@ -2871,7 +2679,7 @@ type ListPartsResponse struct {
 
 func (x *ListPartsResponse) Reset() {
 	*x = ListPartsResponse{}
-	mi := &file_metadatapb_metadata_proto_msgTypes[40]
+	mi := &file_metadatapb_metadata_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2883,7 +2691,7 @@ func (x *ListPartsResponse) String() string {
 func (*ListPartsResponse) ProtoMessage() {}
 
 func (x *ListPartsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_metadatapb_metadata_proto_msgTypes[40]
+	mi := &file_metadatapb_metadata_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2896,7 +2704,7 @@ func (x *ListPartsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPartsResponse.ProtoReflect.Descriptor instead.
 func (*ListPartsResponse) Descriptor() ([]byte, []int) {
-	return file_metadatapb_metadata_proto_rawDescGZIP(), []int{40}
+	return file_metadatapb_metadata_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *ListPartsResponse) GetUpload() *Upload {
@@ -2943,7 +2751,7 @@ type ListUploadsRequest struct {
 
 func (x *ListUploadsRequest) Reset() {
 	*x = ListUploadsRequest{}
-	mi := &file_metadatapb_metadata_proto_msgTypes[41]
+	mi := &file_metadatapb_metadata_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2955,7 +2763,7 @@ func (x *ListUploadsRequest) String() string {
 func (*ListUploadsRequest) ProtoMessage() {}
 
 func (x *ListUploadsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_metadatapb_metadata_proto_msgTypes[41]
+	mi := &file_metadatapb_metadata_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2968,7 +2776,7 @@ func (x *ListUploadsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListUploadsRequest.ProtoReflect.Descriptor instead.
 func (*ListUploadsRequest) Descriptor() ([]byte, []int) {
-	return file_metadatapb_metadata_proto_rawDescGZIP(), []int{41}
+	return file_metadatapb_metadata_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *ListUploadsRequest) GetBucketId() uint64 {
@@ -3032,7 +2840,7 @@ type ListUploadsResponse struct {
 
 func (x *ListUploadsResponse) Reset() {
 	*x = ListUploadsResponse{}
-	mi := &file_metadatapb_metadata_proto_msgTypes[42]
+	mi := &file_metadatapb_metadata_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3044,7 +2852,7 @@ func (x *ListUploadsResponse) String() string {
 func (*ListUploadsResponse) ProtoMessage() {}
 
 func (x *ListUploadsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_metadatapb_metadata_proto_msgTypes[42]
+	mi := &file_metadatapb_metadata_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3057,7 +2865,7 @@ func (x *ListUploadsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListUploadsResponse.ProtoReflect.Descriptor instead.
 func (*ListUploadsResponse) Descriptor() ([]byte, []int) {
-	return file_metadatapb_metadata_proto_rawDescGZIP(), []int{42}
+	return file_metadatapb_metadata_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *ListUploadsResponse) GetUploads() []*Upload {
@@ -3101,7 +2909,7 @@ type CompleteUploadRequest struct {
 
 func (x *CompleteUploadRequest) Reset() {
 	*x = CompleteUploadRequest{}
-	mi := &file_metadatapb_metadata_proto_msgTypes[43]
+	mi := &file_metadatapb_metadata_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3113,7 +2921,7 @@ func (x *CompleteUploadRequest) String() string {
 func (*CompleteUploadRequest) ProtoMessage() {}
 
 func (x *CompleteUploadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_metadatapb_metadata_proto_msgTypes[43]
+	mi := &file_metadatapb_metadata_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3126,7 +2934,7 @@ func (x *CompleteUploadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompleteUploadRequest.ProtoReflect.Descriptor instead.
 func (*CompleteUploadRequest) Descriptor() ([]byte, []int) {
-	return file_metadatapb_metadata_proto_rawDescGZIP(), []int{43}
+	return file_metadatapb_metadata_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *CompleteUploadRequest) GetBucketId() uint64 {
@@ -3202,7 +3010,7 @@ type CompleteUploadResponse struct {
 
 func (x *CompleteUploadResponse) Reset() {
 	*x = CompleteUploadResponse{}
-	mi := &file_metadatapb_metadata_proto_msgTypes[44]
+	mi := &file_metadatapb_metadata_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3214,7 +3022,7 @@ func (x *CompleteUploadResponse) String() string {
 func (*CompleteUploadResponse) ProtoMessage() {}
 
 func (x *CompleteUploadResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_metadatapb_metadata_proto_msgTypes[44]
+	mi := &file_metadatapb_metadata_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3227,7 +3035,7 @@ func (x *CompleteUploadResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompleteUploadResponse.ProtoReflect.Descriptor instead.
 func (*CompleteUploadResponse) Descriptor() ([]byte, []int) {
-	return file_metadatapb_metadata_proto_rawDescGZIP(), []int{44}
+	return file_metadatapb_metadata_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *CompleteUploadResponse) GetObject() *Object {
@@ -3250,7 +3058,7 @@ type AbortUploadRequest struct {
 
 func (x *AbortUploadRequest) Reset() {
 	*x = AbortUploadRequest{}
-	mi := &file_metadatapb_metadata_proto_msgTypes[45]
+	mi := &file_metadatapb_metadata_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3262,7 +3070,7 @@ func (x *AbortUploadRequest) String() string {
 func (*AbortUploadRequest) ProtoMessage() {}
 
 func (x *AbortUploadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_metadatapb_metadata_proto_msgTypes[45]
+	mi := &file_metadatapb_metadata_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3275,7 +3083,7 @@ func (x *AbortUploadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AbortUploadRequest.ProtoReflect.Descriptor instead.
 func (*AbortUploadRequest) Descriptor() ([]byte, []int) {
-	return file_metadatapb_metadata_proto_rawDescGZIP(), []int{45}
+	return file_metadatapb_metadata_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *AbortUploadRequest) GetBucketId() uint64 {
@@ -3321,7 +3129,7 @@ type AbortUploadResponse struct {
 
 func (x *AbortUploadResponse) Reset() {
 	*x = AbortUploadResponse{}
-	mi := &file_metadatapb_metadata_proto_msgTypes[46]
+	mi := &file_metadatapb_metadata_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3333,7 +3141,7 @@ func (x *AbortUploadResponse) String() string {
 func (*AbortUploadResponse) ProtoMessage() {}
 
 func (x *AbortUploadResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_metadatapb_metadata_proto_msgTypes[46]
+	mi := &file_metadatapb_metadata_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3346,7 +3154,7 @@ func (x *AbortUploadResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AbortUploadResponse.ProtoReflect.Descriptor instead.
 func (*AbortUploadResponse) Descriptor() ([]byte, []int) {
-	return file_metadatapb_metadata_proto_rawDescGZIP(), []int{46}
+	return file_metadatapb_metadata_proto_rawDescGZIP(), []int{43}
 }
 
 type ResolveNodesRequest struct {
@@ -3358,7 +3166,7 @@ type ResolveNodesRequest struct {
 
 func (x *ResolveNodesRequest) Reset() {
 	*x = ResolveNodesRequest{}
-	mi := &file_metadatapb_metadata_proto_msgTypes[47]
+	mi := &file_metadatapb_metadata_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3370,7 +3178,7 @@ func (x *ResolveNodesRequest) String() string {
 func (*ResolveNodesRequest) ProtoMessage() {}
 
 func (x *ResolveNodesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_metadatapb_metadata_proto_msgTypes[47]
+	mi := &file_metadatapb_metadata_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3383,7 +3191,7 @@ func (x *ResolveNodesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResolveNodesRequest.ProtoReflect.Descriptor instead.
 func (*ResolveNodesRequest) Descriptor() ([]byte, []int) {
-	return file_metadatapb_metadata_proto_rawDescGZIP(), []int{47}
+	return file_metadatapb_metadata_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *ResolveNodesRequest) GetAliases() []uint32 {
@@ -3405,7 +3213,7 @@ type NodeAddress struct {
 
 func (x *NodeAddress) Reset() {
 	*x = NodeAddress{}
-	mi := &file_metadatapb_metadata_proto_msgTypes[48]
+	mi := &file_metadatapb_metadata_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3417,7 +3225,7 @@ func (x *NodeAddress) String() string {
 func (*NodeAddress) ProtoMessage() {}
 
 func (x *NodeAddress) ProtoReflect() protoreflect.Message {
-	mi := &file_metadatapb_metadata_proto_msgTypes[48]
+	mi := &file_metadatapb_metadata_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3430,7 +3238,7 @@ func (x *NodeAddress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeAddress.ProtoReflect.Descriptor instead.
 func (*NodeAddress) Descriptor() ([]byte, []int) {
-	return file_metadatapb_metadata_proto_rawDescGZIP(), []int{48}
+	return file_metadatapb_metadata_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *NodeAddress) GetAlias() uint32 {
@@ -3471,7 +3279,7 @@ type ResolveNodesResponse struct {
 
 func (x *ResolveNodesResponse) Reset() {
 	*x = ResolveNodesResponse{}
-	mi := &file_metadatapb_metadata_proto_msgTypes[49]
+	mi := &file_metadatapb_metadata_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3483,7 +3291,7 @@ func (x *ResolveNodesResponse) String() string {
 func (*ResolveNodesResponse) ProtoMessage() {}
 
 func (x *ResolveNodesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_metadatapb_metadata_proto_msgTypes[49]
+	mi := &file_metadatapb_metadata_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3496,7 +3304,7 @@ func (x *ResolveNodesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResolveNodesResponse.ProtoReflect.Descriptor instead.
 func (*ResolveNodesResponse) Descriptor() ([]byte, []int) {
-	return file_metadatapb_metadata_proto_rawDescGZIP(), []int{49}
+	return file_metadatapb_metadata_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *ResolveNodesResponse) GetNodes() []*NodeAddress {
@@ -3523,7 +3331,7 @@ type ReportPiecesRequest struct {
 
 func (x *ReportPiecesRequest) Reset() {
 	*x = ReportPiecesRequest{}
-	mi := &file_metadatapb_metadata_proto_msgTypes[50]
+	mi := &file_metadatapb_metadata_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3535,7 +3343,7 @@ func (x *ReportPiecesRequest) String() string {
 func (*ReportPiecesRequest) ProtoMessage() {}
 
 func (x *ReportPiecesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_metadatapb_metadata_proto_msgTypes[50]
+	mi := &file_metadatapb_metadata_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3548,7 +3356,7 @@ func (x *ReportPiecesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportPiecesRequest.ProtoReflect.Descriptor instead.
 func (*ReportPiecesRequest) Descriptor() ([]byte, []int) {
-	return file_metadatapb_metadata_proto_rawDescGZIP(), []int{50}
+	return file_metadatapb_metadata_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *ReportPiecesRequest) GetBucketId() uint64 {
@@ -3601,7 +3409,7 @@ type ReportPiecesResponse struct {
 
 func (x *ReportPiecesResponse) Reset() {
 	*x = ReportPiecesResponse{}
-	mi := &file_metadatapb_metadata_proto_msgTypes[51]
+	mi := &file_metadatapb_metadata_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3613,7 +3421,7 @@ func (x *ReportPiecesResponse) String() string {
 func (*ReportPiecesResponse) ProtoMessage() {}
 
 func (x *ReportPiecesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_metadatapb_metadata_proto_msgTypes[51]
+	mi := &file_metadatapb_metadata_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3626,7 +3434,7 @@ func (x *ReportPiecesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportPiecesResponse.ProtoReflect.Descriptor instead.
 func (*ReportPiecesResponse) Descriptor() ([]byte, []int) {
-	return file_metadatapb_metadata_proto_rawDescGZIP(), []int{51}
+	return file_metadatapb_metadata_proto_rawDescGZIP(), []int{48}
 }
 
 var File_metadatapb_metadata_proto protoreflect.FileDescriptor
@@ -3731,7 +3539,7 @@ const file_metadatapb_metadata_proto_rawDesc = "" +
 	"\asegment\x18\x03 \x01(\v2$.nimbara.metadata.v1.UploadedSegmentR\asegment\"6\n" +
 	"\x13AddReceiptsResponse\x12\x1f\n" +
 	"\vadded_count\x18\x01 \x01(\rR\n" +
-	"addedCount\"\x8d\x02\n" +
+	"addedCount\"\xae\x02\n" +
 	"\aSegment\x12\x1d\n" +
 	"\n" +
 	"segment_id\x18\x01 \x01(\fR\tsegmentId\x12\x12\n" +
@@ -3744,7 +3552,9 @@ const file_metadatapb_metadata_proto_rawDesc = "" +
 	"\vsegment_key\x18\x06 \x01(\fR\n" +
 	"segmentKey\x123\n" +
 	"\x06orders\x18\a \x01(\v2\x1b.nimbara.metadata.v1.OrdersR\x06orders\x12'\n" +
-	"\x0fholder_statuses\x18\b \x01(\fR\x0eholderStatuses\"\x9a\x01\n" +
+	"\x0fholder_statuses\x18\b \x01(\fR\x0eholderStatuses\x12\x1f\n" +
+	"\vis_retained\x18\t \x01(\bR\n" +
+	"isRetained\"\x9a\x01\n" +
 	"\x10GetObjectRequest\x12\x1b\n" +
 	"\tbucket_id\x18\x01 \x01(\x04R\bbucketId\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x16\n" +
@@ -3764,28 +3574,11 @@ const file_metadatapb_metadata_proto_rawDesc = "" +
 	"partNumber\"x\n" +
 	"\x12HeadObjectResponse\x123\n" +
 	"\x06object\x18\x01 \x01(\v2\x1b.nimbara.metadata.v1.ObjectR\x06object\x12-\n" +
-	"\x04part\x18\x02 \x01(\v2\x19.nimbara.metadata.v1.PartR\x04part\"\x9f\x01\n" +
-	"\x12PinSegmentsRequest\x12\x1b\n" +
-	"\tbucket_id\x18\x01 \x01(\x04R\bbucketId\x12\x10\n" +
-	"\x03key\x18\x02 \x01(\tR\x03key\x12\x18\n" +
-	"\aversion\x18\x03 \x01(\fR\aversion\x12!\n" +
-	"\fstart_offset\x18\x04 \x01(\x04R\vstartOffset\x12\x1d\n" +
-	"\n" +
-	"end_offset\x18\x05 \x01(\x04R\tendOffset\"\x82\x01\n" +
-	"\rPinnedSegment\x12\x1d\n" +
-	"\n" +
-	"segment_id\x18\x01 \x01(\fR\tsegmentId\x12!\n" +
-	"\fstart_offset\x18\x02 \x01(\x04R\vstartOffset\x12\x1d\n" +
-	"\n" +
-	"end_offset\x18\x03 \x01(\x04R\tendOffset\x12\x10\n" +
-	"\x03pin\x18\x04 \x01(\fR\x03pin\"U\n" +
-	"\x13PinSegmentsResponse\x12>\n" +
-	"\bsegments\x18\x01 \x03(\v2\".nimbara.metadata.v1.PinnedSegmentR\bsegments\"a\n" +
+	"\x04part\x18\x02 \x01(\v2\x19.nimbara.metadata.v1.PartR\x04part\"U\n" +
 	"\x11GetSegmentRequest\x12\x1b\n" +
 	"\tbucket_id\x18\x01 \x01(\x04R\bbucketId\x12\x1d\n" +
 	"\n" +
-	"segment_id\x18\x02 \x01(\fR\tsegmentId\x12\x10\n" +
-	"\x03pin\x18\x03 \x01(\fR\x03pin\"L\n" +
+	"segment_id\x18\x02 \x01(\fR\tsegmentIdJ\x04\b\x03\x10\x04\"L\n" +
 	"\x12GetSegmentResponse\x126\n" +
 	"\asegment\x18\x01 \x01(\v2\x1c.nimbara.metadata.v1.SegmentR\asegment\"\xb4\x01\n" +
 	"\x12ListObjectsRequest\x12\x1b\n" +
@@ -3927,7 +3720,7 @@ const file_metadatapb_metadata_proto_rawDesc = "" +
 	"\rDeleteOutcome\x12\x1a\n" +
 	"\x16DELETE_OUTCOME_DELETED\x10\x00\x12\x1c\n" +
 	"\x18DELETE_OUTCOME_NOT_FOUND\x10\x01\x12&\n" +
-	"\"DELETE_OUTCOME_PRECONDITION_FAILED\x10\x022\x9a\x11\n" +
+	"\"DELETE_OUTCOME_PRECONDITION_FAILED\x10\x022\xb8\x10\n" +
 	"\bMetadata\x12c\n" +
 	"\fBeginSegment\x12(.nimbara.metadata.v1.BeginSegmentRequest\x1a).nimbara.metadata.v1.BeginSegmentResponse\x12l\n" +
 	"\x0fSelectMoreNodes\x12+.nimbara.metadata.v1.SelectMoreNodesRequest\x1a,.nimbara.metadata.v1.SelectMoreNodesResponse\x12f\n" +
@@ -3938,8 +3731,7 @@ const file_metadatapb_metadata_proto_rawDesc = "" +
 	"\vAddReceipts\x12'.nimbara.metadata.v1.AddReceiptsRequest\x1a(.nimbara.metadata.v1.AddReceiptsResponse\x12Z\n" +
 	"\tGetObject\x12%.nimbara.metadata.v1.GetObjectRequest\x1a&.nimbara.metadata.v1.GetObjectResponse\x12]\n" +
 	"\n" +
-	"HeadObject\x12&.nimbara.metadata.v1.HeadObjectRequest\x1a'.nimbara.metadata.v1.HeadObjectResponse\x12`\n" +
-	"\vPinSegments\x12'.nimbara.metadata.v1.PinSegmentsRequest\x1a(.nimbara.metadata.v1.PinSegmentsResponse\x12]\n" +
+	"HeadObject\x12&.nimbara.metadata.v1.HeadObjectRequest\x1a'.nimbara.metadata.v1.HeadObjectResponse\x12]\n" +
 	"\n" +
 	"GetSegment\x12&.nimbara.metadata.v1.GetSegmentRequest\x1a'.nimbara.metadata.v1.GetSegmentResponse\x12`\n" +
 	"\vListObjects\x12'.nimbara.metadata.v1.ListObjectsRequest\x1a(.nimbara.metadata.v1.ListObjectsResponse\x12f\n" +
@@ -3968,7 +3760,7 @@ func file_metadatapb_metadata_proto_rawDescGZIP() []byte {
 }
 
 var file_metadatapb_metadata_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_metadatapb_metadata_proto_msgTypes = make([]protoimpl.MessageInfo, 52)
+var file_metadatapb_metadata_proto_msgTypes = make([]protoimpl.MessageInfo, 49)
 var file_metadatapb_metadata_proto_goTypes = []any{
 	(HolderStatus)(0),               // 0: nimbara.metadata.v1.HolderStatus
 	(DeleteOutcome)(0),              // 1: nimbara.metadata.v1.DeleteOutcome
@@ -3995,42 +3787,39 @@ var file_metadatapb_metadata_proto_goTypes = []any{
 	(*GetObjectResponse)(nil),       // 22: nimbara.metadata.v1.GetObjectResponse
 	(*HeadObjectRequest)(nil),       // 23: nimbara.metadata.v1.HeadObjectRequest
 	(*HeadObjectResponse)(nil),      // 24: nimbara.metadata.v1.HeadObjectResponse
-	(*PinSegmentsRequest)(nil),      // 25: nimbara.metadata.v1.PinSegmentsRequest
-	(*PinnedSegment)(nil),           // 26: nimbara.metadata.v1.PinnedSegment
-	(*PinSegmentsResponse)(nil),     // 27: nimbara.metadata.v1.PinSegmentsResponse
-	(*GetSegmentRequest)(nil),       // 28: nimbara.metadata.v1.GetSegmentRequest
-	(*GetSegmentResponse)(nil),      // 29: nimbara.metadata.v1.GetSegmentResponse
-	(*ListObjectsRequest)(nil),      // 30: nimbara.metadata.v1.ListObjectsRequest
-	(*ListObjectsResponse)(nil),     // 31: nimbara.metadata.v1.ListObjectsResponse
-	(*ObjectToDelete)(nil),          // 32: nimbara.metadata.v1.ObjectToDelete
-	(*DeleteObjectsRequest)(nil),    // 33: nimbara.metadata.v1.DeleteObjectsRequest
-	(*DeleteObjectsResponse)(nil),   // 34: nimbara.metadata.v1.DeleteObjectsResponse
-	(*UpdateObjectRequest)(nil),     // 35: nimbara.metadata.v1.UpdateObjectRequest
-	(*UpdateObjectResponse)(nil),    // 36: nimbara.metadata.v1.UpdateObjectResponse
-	(*CreateUploadRequest)(nil),     // 37: nimbara.metadata.v1.CreateUploadRequest
-	(*CreateUploadResponse)(nil),    // 38: nimbara.metadata.v1.CreateUploadResponse
-	(*CommitPartRequest)(nil),       // 39: nimbara.metadata.v1.CommitPartRequest
-	(*CommitPartResponse)(nil),      // 40: nimbara.metadata.v1.CommitPartResponse
-	(*ListPartsRequest)(nil),        // 41: nimbara.metadata.v1.ListPartsRequest
-	(*ListPartsResponse)(nil),       // 42: nimbara.metadata.v1.ListPartsResponse
-	(*ListUploadsRequest)(nil),      // 43: nimbara.metadata.v1.ListUploadsRequest
-	(*ListUploadsResponse)(nil),     // 44: nimbara.metadata.v1.ListUploadsResponse
-	(*CompleteUploadRequest)(nil),   // 45: nimbara.metadata.v1.CompleteUploadRequest
-	(*CompleteUploadResponse)(nil),  // 46: nimbara.metadata.v1.CompleteUploadResponse
-	(*AbortUploadRequest)(nil),      // 47: nimbara.metadata.v1.AbortUploadRequest
-	(*AbortUploadResponse)(nil),     // 48: nimbara.metadata.v1.AbortUploadResponse
-	(*ResolveNodesRequest)(nil),     // 49: nimbara.metadata.v1.ResolveNodesRequest
-	(*NodeAddress)(nil),             // 50: nimbara.metadata.v1.NodeAddress
-	(*ResolveNodesResponse)(nil),    // 51: nimbara.metadata.v1.ResolveNodesResponse
-	(*ReportPiecesRequest)(nil),     // 52: nimbara.metadata.v1.ReportPiecesRequest
-	(*ReportPiecesResponse)(nil),    // 53: nimbara.metadata.v1.ReportPiecesResponse
-	(*Checksum)(nil),                // 54: nimbara.metadata.v1.Checksum
-	(*Attributes)(nil),              // 55: nimbara.metadata.v1.Attributes
-	(*Conditions)(nil),              // 56: nimbara.metadata.v1.Conditions
-	(*Object)(nil),                  // 57: nimbara.metadata.v1.Object
-	(*Part)(nil),                    // 58: nimbara.metadata.v1.Part
-	(*Upload)(nil),                  // 59: nimbara.metadata.v1.Upload
-	(*CompletedPart)(nil),           // 60: nimbara.metadata.v1.CompletedPart
+	(*GetSegmentRequest)(nil),       // 25: nimbara.metadata.v1.GetSegmentRequest
+	(*GetSegmentResponse)(nil),      // 26: nimbara.metadata.v1.GetSegmentResponse
+	(*ListObjectsRequest)(nil),      // 27: nimbara.metadata.v1.ListObjectsRequest
+	(*ListObjectsResponse)(nil),     // 28: nimbara.metadata.v1.ListObjectsResponse
+	(*ObjectToDelete)(nil),          // 29: nimbara.metadata.v1.ObjectToDelete
+	(*DeleteObjectsRequest)(nil),    // 30: nimbara.metadata.v1.DeleteObjectsRequest
+	(*DeleteObjectsResponse)(nil),   // 31: nimbara.metadata.v1.DeleteObjectsResponse
+	(*UpdateObjectRequest)(nil),     // 32: nimbara.metadata.v1.UpdateObjectRequest
+	(*UpdateObjectResponse)(nil),    // 33: nimbara.metadata.v1.UpdateObjectResponse
+	(*CreateUploadRequest)(nil),     // 34: nimbara.metadata.v1.CreateUploadRequest
+	(*CreateUploadResponse)(nil),    // 35: nimbara.metadata.v1.CreateUploadResponse
+	(*CommitPartRequest)(nil),       // 36: nimbara.metadata.v1.CommitPartRequest
+	(*CommitPartResponse)(nil),      // 37: nimbara.metadata.v1.CommitPartResponse
+	(*ListPartsRequest)(nil),        // 38: nimbara.metadata.v1.ListPartsRequest
+	(*ListPartsResponse)(nil),       // 39: nimbara.metadata.v1.ListPartsResponse
+	(*ListUploadsRequest)(nil),      // 40: nimbara.metadata.v1.ListUploadsRequest
+	(*ListUploadsResponse)(nil),     // 41: nimbara.metadata.v1.ListUploadsResponse
+	(*CompleteUploadRequest)(nil),   // 42: nimbara.metadata.v1.CompleteUploadRequest
+	(*CompleteUploadResponse)(nil),  // 43: nimbara.metadata.v1.CompleteUploadResponse
+	(*AbortUploadRequest)(nil),      // 44: nimbara.metadata.v1.AbortUploadRequest
+	(*AbortUploadResponse)(nil),     // 45: nimbara.metadata.v1.AbortUploadResponse
+	(*ResolveNodesRequest)(nil),     // 46: nimbara.metadata.v1.ResolveNodesRequest
+	(*NodeAddress)(nil),             // 47: nimbara.metadata.v1.NodeAddress
+	(*ResolveNodesResponse)(nil),    // 48: nimbara.metadata.v1.ResolveNodesResponse
+	(*ReportPiecesRequest)(nil),     // 49: nimbara.metadata.v1.ReportPiecesRequest
+	(*ReportPiecesResponse)(nil),    // 50: nimbara.metadata.v1.ReportPiecesResponse
+	(*Checksum)(nil),                // 51: nimbara.metadata.v1.Checksum
+	(*Attributes)(nil),              // 52: nimbara.metadata.v1.Attributes
+	(*Conditions)(nil),              // 53: nimbara.metadata.v1.Conditions
+	(*Object)(nil),                  // 54: nimbara.metadata.v1.Object
+	(*Part)(nil),                    // 55: nimbara.metadata.v1.Part
+	(*Upload)(nil),                  // 56: nimbara.metadata.v1.Upload
+	(*CompletedPart)(nil),           // 57: nimbara.metadata.v1.CompletedPart
 }
 var file_metadatapb_metadata_proto_depIdxs = []int32{
 	2,  // 0: nimbara.metadata.v1.BeginSegmentResponse.orders:type_name -> nimbara.metadata.v1.Orders
@@ -4039,90 +3828,87 @@ var file_metadatapb_metadata_proto_depIdxs = []int32{
 	10, // 3: nimbara.metadata.v1.Content.segment:type_name -> nimbara.metadata.v1.UploadedSegment
 	10, // 4: nimbara.metadata.v1.CommitSegmentRequest.segment:type_name -> nimbara.metadata.v1.UploadedSegment
 	11, // 5: nimbara.metadata.v1.CommitObjectRequest.content:type_name -> nimbara.metadata.v1.Content
-	54, // 6: nimbara.metadata.v1.CommitObjectRequest.checksum:type_name -> nimbara.metadata.v1.Checksum
-	55, // 7: nimbara.metadata.v1.CommitObjectRequest.attributes:type_name -> nimbara.metadata.v1.Attributes
-	56, // 8: nimbara.metadata.v1.CommitObjectRequest.conditions:type_name -> nimbara.metadata.v1.Conditions
-	57, // 9: nimbara.metadata.v1.CommitObjectResponse.object:type_name -> nimbara.metadata.v1.Object
+	51, // 6: nimbara.metadata.v1.CommitObjectRequest.checksum:type_name -> nimbara.metadata.v1.Checksum
+	52, // 7: nimbara.metadata.v1.CommitObjectRequest.attributes:type_name -> nimbara.metadata.v1.Attributes
+	53, // 8: nimbara.metadata.v1.CommitObjectRequest.conditions:type_name -> nimbara.metadata.v1.Conditions
+	54, // 9: nimbara.metadata.v1.CommitObjectResponse.object:type_name -> nimbara.metadata.v1.Object
 	10, // 10: nimbara.metadata.v1.AddReceiptsRequest.segment:type_name -> nimbara.metadata.v1.UploadedSegment
 	2,  // 11: nimbara.metadata.v1.Segment.orders:type_name -> nimbara.metadata.v1.Orders
-	57, // 12: nimbara.metadata.v1.GetObjectResponse.object:type_name -> nimbara.metadata.v1.Object
+	54, // 12: nimbara.metadata.v1.GetObjectResponse.object:type_name -> nimbara.metadata.v1.Object
 	20, // 13: nimbara.metadata.v1.GetObjectResponse.segment:type_name -> nimbara.metadata.v1.Segment
-	58, // 14: nimbara.metadata.v1.GetObjectResponse.part:type_name -> nimbara.metadata.v1.Part
-	57, // 15: nimbara.metadata.v1.HeadObjectResponse.object:type_name -> nimbara.metadata.v1.Object
-	58, // 16: nimbara.metadata.v1.HeadObjectResponse.part:type_name -> nimbara.metadata.v1.Part
-	26, // 17: nimbara.metadata.v1.PinSegmentsResponse.segments:type_name -> nimbara.metadata.v1.PinnedSegment
-	20, // 18: nimbara.metadata.v1.GetSegmentResponse.segment:type_name -> nimbara.metadata.v1.Segment
-	57, // 19: nimbara.metadata.v1.ListObjectsResponse.objects:type_name -> nimbara.metadata.v1.Object
-	56, // 20: nimbara.metadata.v1.ObjectToDelete.conditions:type_name -> nimbara.metadata.v1.Conditions
-	32, // 21: nimbara.metadata.v1.DeleteObjectsRequest.objects:type_name -> nimbara.metadata.v1.ObjectToDelete
-	1,  // 22: nimbara.metadata.v1.DeleteObjectsResponse.outcomes:type_name -> nimbara.metadata.v1.DeleteOutcome
-	55, // 23: nimbara.metadata.v1.UpdateObjectRequest.attributes:type_name -> nimbara.metadata.v1.Attributes
-	56, // 24: nimbara.metadata.v1.UpdateObjectRequest.conditions:type_name -> nimbara.metadata.v1.Conditions
-	54, // 25: nimbara.metadata.v1.UpdateObjectRequest.checksum:type_name -> nimbara.metadata.v1.Checksum
-	57, // 26: nimbara.metadata.v1.UpdateObjectResponse.object:type_name -> nimbara.metadata.v1.Object
-	55, // 27: nimbara.metadata.v1.CreateUploadRequest.attributes:type_name -> nimbara.metadata.v1.Attributes
-	54, // 28: nimbara.metadata.v1.CreateUploadRequest.checksum:type_name -> nimbara.metadata.v1.Checksum
-	11, // 29: nimbara.metadata.v1.CommitPartRequest.content:type_name -> nimbara.metadata.v1.Content
-	54, // 30: nimbara.metadata.v1.CommitPartRequest.checksum:type_name -> nimbara.metadata.v1.Checksum
-	58, // 31: nimbara.metadata.v1.CommitPartResponse.part:type_name -> nimbara.metadata.v1.Part
-	59, // 32: nimbara.metadata.v1.ListPartsResponse.upload:type_name -> nimbara.metadata.v1.Upload
-	58, // 33: nimbara.metadata.v1.ListPartsResponse.parts:type_name -> nimbara.metadata.v1.Part
-	57, // 34: nimbara.metadata.v1.ListPartsResponse.object:type_name -> nimbara.metadata.v1.Object
-	59, // 35: nimbara.metadata.v1.ListUploadsResponse.uploads:type_name -> nimbara.metadata.v1.Upload
-	60, // 36: nimbara.metadata.v1.CompleteUploadRequest.parts:type_name -> nimbara.metadata.v1.CompletedPart
-	54, // 37: nimbara.metadata.v1.CompleteUploadRequest.checksum:type_name -> nimbara.metadata.v1.Checksum
-	56, // 38: nimbara.metadata.v1.CompleteUploadRequest.conditions:type_name -> nimbara.metadata.v1.Conditions
-	57, // 39: nimbara.metadata.v1.CompleteUploadResponse.object:type_name -> nimbara.metadata.v1.Object
-	50, // 40: nimbara.metadata.v1.ResolveNodesResponse.nodes:type_name -> nimbara.metadata.v1.NodeAddress
-	4,  // 41: nimbara.metadata.v1.Metadata.BeginSegment:input_type -> nimbara.metadata.v1.BeginSegmentRequest
-	6,  // 42: nimbara.metadata.v1.Metadata.SelectMoreNodes:input_type -> nimbara.metadata.v1.SelectMoreNodesRequest
-	8,  // 43: nimbara.metadata.v1.Metadata.BeginMutation:input_type -> nimbara.metadata.v1.BeginMutationRequest
-	12, // 44: nimbara.metadata.v1.Metadata.CommitSegment:input_type -> nimbara.metadata.v1.CommitSegmentRequest
-	14, // 45: nimbara.metadata.v1.Metadata.AbortStream:input_type -> nimbara.metadata.v1.AbortStreamRequest
-	16, // 46: nimbara.metadata.v1.Metadata.CommitObject:input_type -> nimbara.metadata.v1.CommitObjectRequest
-	18, // 47: nimbara.metadata.v1.Metadata.AddReceipts:input_type -> nimbara.metadata.v1.AddReceiptsRequest
-	21, // 48: nimbara.metadata.v1.Metadata.GetObject:input_type -> nimbara.metadata.v1.GetObjectRequest
-	23, // 49: nimbara.metadata.v1.Metadata.HeadObject:input_type -> nimbara.metadata.v1.HeadObjectRequest
-	25, // 50: nimbara.metadata.v1.Metadata.PinSegments:input_type -> nimbara.metadata.v1.PinSegmentsRequest
-	28, // 51: nimbara.metadata.v1.Metadata.GetSegment:input_type -> nimbara.metadata.v1.GetSegmentRequest
-	30, // 52: nimbara.metadata.v1.Metadata.ListObjects:input_type -> nimbara.metadata.v1.ListObjectsRequest
-	33, // 53: nimbara.metadata.v1.Metadata.DeleteObjects:input_type -> nimbara.metadata.v1.DeleteObjectsRequest
-	35, // 54: nimbara.metadata.v1.Metadata.UpdateObject:input_type -> nimbara.metadata.v1.UpdateObjectRequest
-	37, // 55: nimbara.metadata.v1.Metadata.CreateUpload:input_type -> nimbara.metadata.v1.CreateUploadRequest
-	39, // 56: nimbara.metadata.v1.Metadata.CommitPart:input_type -> nimbara.metadata.v1.CommitPartRequest
-	41, // 57: nimbara.metadata.v1.Metadata.ListParts:input_type -> nimbara.metadata.v1.ListPartsRequest
-	43, // 58: nimbara.metadata.v1.Metadata.ListUploads:input_type -> nimbara.metadata.v1.ListUploadsRequest
-	45, // 59: nimbara.metadata.v1.Metadata.CompleteUpload:input_type -> nimbara.metadata.v1.CompleteUploadRequest
-	47, // 60: nimbara.metadata.v1.Metadata.AbortUpload:input_type -> nimbara.metadata.v1.AbortUploadRequest
-	49, // 61: nimbara.metadata.v1.Metadata.ResolveNodes:input_type -> nimbara.metadata.v1.ResolveNodesRequest
-	52, // 62: nimbara.metadata.v1.Metadata.ReportPieces:input_type -> nimbara.metadata.v1.ReportPiecesRequest
-	5,  // 63: nimbara.metadata.v1.Metadata.BeginSegment:output_type -> nimbara.metadata.v1.BeginSegmentResponse
-	7,  // 64: nimbara.metadata.v1.Metadata.SelectMoreNodes:output_type -> nimbara.metadata.v1.SelectMoreNodesResponse
-	9,  // 65: nimbara.metadata.v1.Metadata.BeginMutation:output_type -> nimbara.metadata.v1.BeginMutationResponse
-	13, // 66: nimbara.metadata.v1.Metadata.CommitSegment:output_type -> nimbara.metadata.v1.CommitSegmentResponse
-	15, // 67: nimbara.metadata.v1.Metadata.AbortStream:output_type -> nimbara.metadata.v1.AbortStreamResponse
-	17, // 68: nimbara.metadata.v1.Metadata.CommitObject:output_type -> nimbara.metadata.v1.CommitObjectResponse
-	19, // 69: nimbara.metadata.v1.Metadata.AddReceipts:output_type -> nimbara.metadata.v1.AddReceiptsResponse
-	22, // 70: nimbara.metadata.v1.Metadata.GetObject:output_type -> nimbara.metadata.v1.GetObjectResponse
-	24, // 71: nimbara.metadata.v1.Metadata.HeadObject:output_type -> nimbara.metadata.v1.HeadObjectResponse
-	27, // 72: nimbara.metadata.v1.Metadata.PinSegments:output_type -> nimbara.metadata.v1.PinSegmentsResponse
-	29, // 73: nimbara.metadata.v1.Metadata.GetSegment:output_type -> nimbara.metadata.v1.GetSegmentResponse
-	31, // 74: nimbara.metadata.v1.Metadata.ListObjects:output_type -> nimbara.metadata.v1.ListObjectsResponse
-	34, // 75: nimbara.metadata.v1.Metadata.DeleteObjects:output_type -> nimbara.metadata.v1.DeleteObjectsResponse
-	36, // 76: nimbara.metadata.v1.Metadata.UpdateObject:output_type -> nimbara.metadata.v1.UpdateObjectResponse
-	38, // 77: nimbara.metadata.v1.Metadata.CreateUpload:output_type -> nimbara.metadata.v1.CreateUploadResponse
-	40, // 78: nimbara.metadata.v1.Metadata.CommitPart:output_type -> nimbara.metadata.v1.CommitPartResponse
-	42, // 79: nimbara.metadata.v1.Metadata.ListParts:output_type -> nimbara.metadata.v1.ListPartsResponse
-	44, // 80: nimbara.metadata.v1.Metadata.ListUploads:output_type -> nimbara.metadata.v1.ListUploadsResponse
-	46, // 81: nimbara.metadata.v1.Metadata.CompleteUpload:output_type -> nimbara.metadata.v1.CompleteUploadResponse
-	48, // 82: nimbara.metadata.v1.Metadata.AbortUpload:output_type -> nimbara.metadata.v1.AbortUploadResponse
-	51, // 83: nimbara.metadata.v1.Metadata.ResolveNodes:output_type -> nimbara.metadata.v1.ResolveNodesResponse
-	53, // 84: nimbara.metadata.v1.Metadata.ReportPieces:output_type -> nimbara.metadata.v1.ReportPiecesResponse
-	63, // [63:85] is the sub-list for method output_type
-	41, // [41:63] is the sub-list for method input_type
-	41, // [41:41] is the sub-list for extension type_name
-	41, // [41:41] is the sub-list for extension extendee
-	0,  // [0:41] is the sub-list for field type_name
+	55, // 14: nimbara.metadata.v1.GetObjectResponse.part:type_name -> nimbara.metadata.v1.Part
+	54, // 15: nimbara.metadata.v1.HeadObjectResponse.object:type_name -> nimbara.metadata.v1.Object
+	55, // 16: nimbara.metadata.v1.HeadObjectResponse.part:type_name -> nimbara.metadata.v1.Part
+	20, // 17: nimbara.metadata.v1.GetSegmentResponse.segment:type_name -> nimbara.metadata.v1.Segment
+	54, // 18: nimbara.metadata.v1.ListObjectsResponse.objects:type_name -> nimbara.metadata.v1.Object
+	53, // 19: nimbara.metadata.v1.ObjectToDelete.conditions:type_name -> nimbara.metadata.v1.Conditions
+	29, // 20: nimbara.metadata.v1.DeleteObjectsRequest.objects:type_name -> nimbara.metadata.v1.ObjectToDelete
+	1,  // 21: nimbara.metadata.v1.DeleteObjectsResponse.outcomes:type_name -> nimbara.metadata.v1.DeleteOutcome
+	52, // 22: nimbara.metadata.v1.UpdateObjectRequest.attributes:type_name -> nimbara.metadata.v1.Attributes
+	53, // 23: nimbara.metadata.v1.UpdateObjectRequest.conditions:type_name -> nimbara.metadata.v1.Conditions
+	51, // 24: nimbara.metadata.v1.UpdateObjectRequest.checksum:type_name -> nimbara.metadata.v1.Checksum
+	54, // 25: nimbara.metadata.v1.UpdateObjectResponse.object:type_name -> nimbara.metadata.v1.Object
+	52, // 26: nimbara.metadata.v1.CreateUploadRequest.attributes:type_name -> nimbara.metadata.v1.Attributes
+	51, // 27: nimbara.metadata.v1.CreateUploadRequest.checksum:type_name -> nimbara.metadata.v1.Checksum
+	11, // 28: nimbara.metadata.v1.CommitPartRequest.content:type_name -> nimbara.metadata.v1.Content
+	51, // 29: nimbara.metadata.v1.CommitPartRequest.checksum:type_name -> nimbara.metadata.v1.Checksum
+	55, // 30: nimbara.metadata.v1.CommitPartResponse.part:type_name -> nimbara.metadata.v1.Part
+	56, // 31: nimbara.metadata.v1.ListPartsResponse.upload:type_name -> nimbara.metadata.v1.Upload
+	55, // 32: nimbara.metadata.v1.ListPartsResponse.parts:type_name -> nimbara.metadata.v1.Part
+	54, // 33: nimbara.metadata.v1.ListPartsResponse.object:type_name -> nimbara.metadata.v1.Object
+	56, // 34: nimbara.metadata.v1.ListUploadsResponse.uploads:type_name -> nimbara.metadata.v1.Upload
+	57, // 35: nimbara.metadata.v1.CompleteUploadRequest.parts:type_name -> nimbara.metadata.v1.CompletedPart
+	51, // 36: nimbara.metadata.v1.CompleteUploadRequest.checksum:type_name -> nimbara.metadata.v1.Checksum
+	53, // 37: nimbara.metadata.v1.CompleteUploadRequest.conditions:type_name -> nimbara.metadata.v1.Conditions
+	54, // 38: nimbara.metadata.v1.CompleteUploadResponse.object:type_name -> nimbara.metadata.v1.Object
+	47, // 39: nimbara.metadata.v1.ResolveNodesResponse.nodes:type_name -> nimbara.metadata.v1.NodeAddress
+	4,  // 40: nimbara.metadata.v1.Metadata.BeginSegment:input_type -> nimbara.metadata.v1.BeginSegmentRequest
+	6,  // 41: nimbara.metadata.v1.Metadata.SelectMoreNodes:input_type -> nimbara.metadata.v1.SelectMoreNodesRequest
+	8,  // 42: nimbara.metadata.v1.Metadata.BeginMutation:input_type -> nimbara.metadata.v1.BeginMutationRequest
+	12, // 43: nimbara.metadata.v1.Metadata.CommitSegment:input_type -> nimbara.metadata.v1.CommitSegmentRequest
+	14, // 44: nimbara.metadata.v1.Metadata.AbortStream:input_type -> nimbara.metadata.v1.AbortStreamRequest
+	16, // 45: nimbara.metadata.v1.Metadata.CommitObject:input_type -> nimbara.metadata.v1.CommitObjectRequest
+	18, // 46: nimbara.metadata.v1.Metadata.AddReceipts:input_type -> nimbara.metadata.v1.AddReceiptsRequest
+	21, // 47: nimbara.metadata.v1.Metadata.GetObject:input_type -> nimbara.metadata.v1.GetObjectRequest
+	23, // 48: nimbara.metadata.v1.Metadata.HeadObject:input_type -> nimbara.metadata.v1.HeadObjectRequest
+	25, // 49: nimbara.metadata.v1.Metadata.GetSegment:input_type -> nimbara.metadata.v1.GetSegmentRequest
+	27, // 50: nimbara.metadata.v1.Metadata.ListObjects:input_type -> nimbara.metadata.v1.ListObjectsRequest
+	30, // 51: nimbara.metadata.v1.Metadata.DeleteObjects:input_type -> nimbara.metadata.v1.DeleteObjectsRequest
+	32, // 52: nimbara.metadata.v1.Metadata.UpdateObject:input_type -> nimbara.metadata.v1.UpdateObjectRequest
+	34, // 53: nimbara.metadata.v1.Metadata.CreateUpload:input_type -> nimbara.metadata.v1.CreateUploadRequest
+	36, // 54: nimbara.metadata.v1.Metadata.CommitPart:input_type -> nimbara.metadata.v1.CommitPartRequest
+	38, // 55: nimbara.metadata.v1.Metadata.ListParts:input_type -> nimbara.metadata.v1.ListPartsRequest
+	40, // 56: nimbara.metadata.v1.Metadata.ListUploads:input_type -> nimbara.metadata.v1.ListUploadsRequest
+	42, // 57: nimbara.metadata.v1.Metadata.CompleteUpload:input_type -> nimbara.metadata.v1.CompleteUploadRequest
+	44, // 58: nimbara.metadata.v1.Metadata.AbortUpload:input_type -> nimbara.metadata.v1.AbortUploadRequest
+	46, // 59: nimbara.metadata.v1.Metadata.ResolveNodes:input_type -> nimbara.metadata.v1.ResolveNodesRequest
+	49, // 60: nimbara.metadata.v1.Metadata.ReportPieces:input_type -> nimbara.metadata.v1.ReportPiecesRequest
+	5,  // 61: nimbara.metadata.v1.Metadata.BeginSegment:output_type -> nimbara.metadata.v1.BeginSegmentResponse
+	7,  // 62: nimbara.metadata.v1.Metadata.SelectMoreNodes:output_type -> nimbara.metadata.v1.SelectMoreNodesResponse
+	9,  // 63: nimbara.metadata.v1.Metadata.BeginMutation:output_type -> nimbara.metadata.v1.BeginMutationResponse
+	13, // 64: nimbara.metadata.v1.Metadata.CommitSegment:output_type -> nimbara.metadata.v1.CommitSegmentResponse
+	15, // 65: nimbara.metadata.v1.Metadata.AbortStream:output_type -> nimbara.metadata.v1.AbortStreamResponse
+	17, // 66: nimbara.metadata.v1.Metadata.CommitObject:output_type -> nimbara.metadata.v1.CommitObjectResponse
+	19, // 67: nimbara.metadata.v1.Metadata.AddReceipts:output_type -> nimbara.metadata.v1.AddReceiptsResponse
+	22, // 68: nimbara.metadata.v1.Metadata.GetObject:output_type -> nimbara.metadata.v1.GetObjectResponse
+	24, // 69: nimbara.metadata.v1.Metadata.HeadObject:output_type -> nimbara.metadata.v1.HeadObjectResponse
+	26, // 70: nimbara.metadata.v1.Metadata.GetSegment:output_type -> nimbara.metadata.v1.GetSegmentResponse
+	28, // 71: nimbara.metadata.v1.Metadata.ListObjects:output_type -> nimbara.metadata.v1.ListObjectsResponse
+	31, // 72: nimbara.metadata.v1.Metadata.DeleteObjects:output_type -> nimbara.metadata.v1.DeleteObjectsResponse
+	33, // 73: nimbara.metadata.v1.Metadata.UpdateObject:output_type -> nimbara.metadata.v1.UpdateObjectResponse
+	35, // 74: nimbara.metadata.v1.Metadata.CreateUpload:output_type -> nimbara.metadata.v1.CreateUploadResponse
+	37, // 75: nimbara.metadata.v1.Metadata.CommitPart:output_type -> nimbara.metadata.v1.CommitPartResponse
+	39, // 76: nimbara.metadata.v1.Metadata.ListParts:output_type -> nimbara.metadata.v1.ListPartsResponse
+	41, // 77: nimbara.metadata.v1.Metadata.ListUploads:output_type -> nimbara.metadata.v1.ListUploadsResponse
+	43, // 78: nimbara.metadata.v1.Metadata.CompleteUpload:output_type -> nimbara.metadata.v1.CompleteUploadResponse
+	45, // 79: nimbara.metadata.v1.Metadata.AbortUpload:output_type -> nimbara.metadata.v1.AbortUploadResponse
+	48, // 80: nimbara.metadata.v1.Metadata.ResolveNodes:output_type -> nimbara.metadata.v1.ResolveNodesResponse
+	50, // 81: nimbara.metadata.v1.Metadata.ReportPieces:output_type -> nimbara.metadata.v1.ReportPiecesResponse
+	61, // [61:82] is the sub-list for method output_type
+	40, // [40:61] is the sub-list for method input_type
+	40, // [40:40] is the sub-list for extension type_name
+	40, // [40:40] is the sub-list for extension extendee
+	0,  // [0:40] is the sub-list for field type_name
 }
 
 func init() { file_metadatapb_metadata_proto_init() }
@@ -4131,14 +3917,14 @@ func file_metadatapb_metadata_proto_init() {
 		return
 	}
 	file_metadatapb_object_proto_init()
-	file_metadatapb_metadata_proto_msgTypes[43].OneofWrappers = []any{}
+	file_metadatapb_metadata_proto_msgTypes[40].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_metadatapb_metadata_proto_rawDesc), len(file_metadatapb_metadata_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   52,
+			NumMessages:   49,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -28,7 +28,6 @@ const (
 	Metadata_AddReceipts_FullMethodName     = "/nimbara.metadata.v1.Metadata/AddReceipts"
 	Metadata_GetObject_FullMethodName       = "/nimbara.metadata.v1.Metadata/GetObject"
 	Metadata_HeadObject_FullMethodName      = "/nimbara.metadata.v1.Metadata/HeadObject"
-	Metadata_PinSegments_FullMethodName     = "/nimbara.metadata.v1.Metadata/PinSegments"
 	Metadata_GetSegment_FullMethodName      = "/nimbara.metadata.v1.Metadata/GetSegment"
 	Metadata_ListObjects_FullMethodName     = "/nimbara.metadata.v1.Metadata/ListObjects"
 	Metadata_DeleteObjects_FullMethodName   = "/nimbara.metadata.v1.Metadata/DeleteObjects"
@@ -84,10 +83,7 @@ type MetadataClient interface {
 	// GetObject returns the object and the segment that covers one offset.
 	GetObject(ctx context.Context, in *GetObjectRequest, opts ...grpc.CallOption) (*GetObjectResponse, error)
 	HeadObject(ctx context.Context, in *HeadObjectRequest, opts ...grpc.CallOption) (*HeadObjectResponse, error)
-	// PinSegments returns pins, with which GetSegment describes the segments of a version
-	// even after an overwrite or a deletion. It changes no state. Only gateways may call it.
-	PinSegments(ctx context.Context, in *PinSegmentsRequest, opts ...grpc.CallOption) (*PinSegmentsResponse, error)
-	// GetSegment goes to the leader of the segment ID's shard.
+	// GetSegment goes to the leader of the segment ID's shard. A gateway also gets a retained segment.
 	GetSegment(ctx context.Context, in *GetSegmentRequest, opts ...grpc.CallOption) (*GetSegmentResponse, error)
 	// ListObjects lists one shard and goes to its leader; the caller merges shards.
 	ListObjects(ctx context.Context, in *ListObjectsRequest, opts ...grpc.CallOption) (*ListObjectsResponse, error)
@@ -202,16 +198,6 @@ func (c *metadataClient) HeadObject(ctx context.Context, in *HeadObjectRequest, 
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(HeadObjectResponse)
 	err := c.cc.Invoke(ctx, Metadata_HeadObject_FullMethodName, in, out, cOpts...)
-	if err != nil {
-		return nil, err
-	}
-	return out, nil
-}
-
-func (c *metadataClient) PinSegments(ctx context.Context, in *PinSegmentsRequest, opts ...grpc.CallOption) (*PinSegmentsResponse, error) {
-	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	out := new(PinSegmentsResponse)
-	err := c.cc.Invoke(ctx, Metadata_PinSegments_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -379,10 +365,7 @@ type MetadataServer interface {
 	// GetObject returns the object and the segment that covers one offset.
 	GetObject(context.Context, *GetObjectRequest) (*GetObjectResponse, error)
 	HeadObject(context.Context, *HeadObjectRequest) (*HeadObjectResponse, error)
-	// PinSegments returns pins, with which GetSegment describes the segments of a version
-	// even after an overwrite or a deletion. It changes no state. Only gateways may call it.
-	PinSegments(context.Context, *PinSegmentsRequest) (*PinSegmentsResponse, error)
-	// GetSegment goes to the leader of the segment ID's shard.
+	// GetSegment goes to the leader of the segment ID's shard. A gateway also gets a retained segment.
 	GetSegment(context.Context, *GetSegmentRequest) (*GetSegmentResponse, error)
 	// ListObjects lists one shard and goes to its leader; the caller merges shards.
 	ListObjects(context.Context, *ListObjectsRequest) (*ListObjectsResponse, error)
@@ -439,9 +422,6 @@ func (UnimplementedMetadataServer) GetObject(context.Context, *GetObjectRequest)
 }
 func (UnimplementedMetadataServer) HeadObject(context.Context, *HeadObjectRequest) (*HeadObjectResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method HeadObject not implemented")
-}
-func (UnimplementedMetadataServer) PinSegments(context.Context, *PinSegmentsRequest) (*PinSegmentsResponse, error) {
-	return nil, status.Error(codes.Unimplemented, "method PinSegments not implemented")
 }
 func (UnimplementedMetadataServer) GetSegment(context.Context, *GetSegmentRequest) (*GetSegmentResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetSegment not implemented")
@@ -658,24 +638,6 @@ func _Metadata_HeadObject_Handler(srv interface{}, ctx context.Context, dec func
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(MetadataServer).HeadObject(ctx, req.(*HeadObjectRequest))
-	}
-	return interceptor(ctx, in, info, handler)
-}
-
-func _Metadata_PinSegments_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
-	in := new(PinSegmentsRequest)
-	if err := dec(in); err != nil {
-		return nil, err
-	}
-	if interceptor == nil {
-		return srv.(MetadataServer).PinSegments(ctx, in)
-	}
-	info := &grpc.UnaryServerInfo{
-		Server:     srv,
-		FullMethod: Metadata_PinSegments_FullMethodName,
-	}
-	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
-		return srv.(MetadataServer).PinSegments(ctx, req.(*PinSegmentsRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -938,10 +900,6 @@ var Metadata_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "HeadObject",
 			Handler:    _Metadata_HeadObject_Handler,
-		},
-		{
-			MethodName: "PinSegments",
-			Handler:    _Metadata_PinSegments_Handler,
 		},
 		{
 			MethodName: "GetSegment",

@@ -239,6 +239,85 @@ func (x *ObjectRow) GetCompletionDigest() []byte {
 	return nil
 }
 
+// RetainedRow owns the content of an overwritten or deleted version, from feature version 4.
+type RetainedRow struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Content   *ContentRef            `protobuf:"bytes,1,opt,name=content,proto3" json:"content,omitempty"`
+	Size      uint64                 `protobuf:"varint,2,opt,name=size,proto3" json:"size,omitempty"`
+	PartCount uint32                 `protobuf:"varint,3,opt,name=part_count,json=partCount,proto3" json:"part_count,omitempty"`
+	// The segment records of this many parts, and those below moved_offset in the next part,
+	// are in the table of retained segments. Content without parts counts as one part.
+	MovedPartCount uint32 `protobuf:"varint,4,opt,name=moved_part_count,json=movedPartCount,proto3" json:"moved_part_count,omitempty"`
+	MovedOffset    uint64 `protobuf:"varint,5,opt,name=moved_offset,json=movedOffset,proto3" json:"moved_offset,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *RetainedRow) Reset() {
+	*x = RetainedRow{}
+	mi := &file_shardpb_rows_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RetainedRow) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RetainedRow) ProtoMessage() {}
+
+func (x *RetainedRow) ProtoReflect() protoreflect.Message {
+	mi := &file_shardpb_rows_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RetainedRow.ProtoReflect.Descriptor instead.
+func (*RetainedRow) Descriptor() ([]byte, []int) {
+	return file_shardpb_rows_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *RetainedRow) GetContent() *ContentRef {
+	if x != nil {
+		return x.Content
+	}
+	return nil
+}
+
+func (x *RetainedRow) GetSize() uint64 {
+	if x != nil {
+		return x.Size
+	}
+	return 0
+}
+
+func (x *RetainedRow) GetPartCount() uint32 {
+	if x != nil {
+		return x.PartCount
+	}
+	return 0
+}
+
+func (x *RetainedRow) GetMovedPartCount() uint32 {
+	if x != nil {
+		return x.MovedPartCount
+	}
+	return 0
+}
+
+func (x *RetainedRow) GetMovedOffset() uint64 {
+	if x != nil {
+		return x.MovedOffset
+	}
+	return 0
+}
+
 // TombstoneRow is left by the deletion of an object, from feature version 3.
 type TombstoneRow struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -252,7 +331,7 @@ type TombstoneRow struct {
 
 func (x *TombstoneRow) Reset() {
 	*x = TombstoneRow{}
-	mi := &file_shardpb_rows_proto_msgTypes[2]
+	mi := &file_shardpb_rows_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -264,7 +343,7 @@ func (x *TombstoneRow) String() string {
 func (*TombstoneRow) ProtoMessage() {}
 
 func (x *TombstoneRow) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_rows_proto_msgTypes[2]
+	mi := &file_shardpb_rows_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -277,7 +356,7 @@ func (x *TombstoneRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TombstoneRow.ProtoReflect.Descriptor instead.
 func (*TombstoneRow) Descriptor() ([]byte, []int) {
-	return file_shardpb_rows_proto_rawDescGZIP(), []int{2}
+	return file_shardpb_rows_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *TombstoneRow) GetEarliestDateUnixNanos() int64 {
@@ -304,7 +383,7 @@ type PartRow struct {
 
 func (x *PartRow) Reset() {
 	*x = PartRow{}
-	mi := &file_shardpb_rows_proto_msgTypes[3]
+	mi := &file_shardpb_rows_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -316,7 +395,7 @@ func (x *PartRow) String() string {
 func (*PartRow) ProtoMessage() {}
 
 func (x *PartRow) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_rows_proto_msgTypes[3]
+	mi := &file_shardpb_rows_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -329,7 +408,7 @@ func (x *PartRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartRow.ProtoReflect.Descriptor instead.
 func (*PartRow) Descriptor() ([]byte, []int) {
-	return file_shardpb_rows_proto_rawDescGZIP(), []int{3}
+	return file_shardpb_rows_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *PartRow) GetPart() *metadatapb.Part {
@@ -358,7 +437,7 @@ type UploadRow struct {
 
 func (x *UploadRow) Reset() {
 	*x = UploadRow{}
-	mi := &file_shardpb_rows_proto_msgTypes[4]
+	mi := &file_shardpb_rows_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -370,7 +449,7 @@ func (x *UploadRow) String() string {
 func (*UploadRow) ProtoMessage() {}
 
 func (x *UploadRow) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_rows_proto_msgTypes[4]
+	mi := &file_shardpb_rows_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -383,7 +462,7 @@ func (x *UploadRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UploadRow.ProtoReflect.Descriptor instead.
 func (*UploadRow) Descriptor() ([]byte, []int) {
-	return file_shardpb_rows_proto_rawDescGZIP(), []int{4}
+	return file_shardpb_rows_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *UploadRow) GetUpload() *metadatapb.Upload {
@@ -425,7 +504,7 @@ type StreamRow struct {
 
 func (x *StreamRow) Reset() {
 	*x = StreamRow{}
-	mi := &file_shardpb_rows_proto_msgTypes[5]
+	mi := &file_shardpb_rows_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -437,7 +516,7 @@ func (x *StreamRow) String() string {
 func (*StreamRow) ProtoMessage() {}
 
 func (x *StreamRow) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_rows_proto_msgTypes[5]
+	mi := &file_shardpb_rows_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -450,7 +529,7 @@ func (x *StreamRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamRow.ProtoReflect.Descriptor instead.
 func (*StreamRow) Descriptor() ([]byte, []int) {
-	return file_shardpb_rows_proto_rawDescGZIP(), []int{5}
+	return file_shardpb_rows_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *StreamRow) GetIsClosed() bool {
@@ -505,7 +584,7 @@ type SealRow struct {
 
 func (x *SealRow) Reset() {
 	*x = SealRow{}
-	mi := &file_shardpb_rows_proto_msgTypes[6]
+	mi := &file_shardpb_rows_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -517,7 +596,7 @@ func (x *SealRow) String() string {
 func (*SealRow) ProtoMessage() {}
 
 func (x *SealRow) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_rows_proto_msgTypes[6]
+	mi := &file_shardpb_rows_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -530,7 +609,7 @@ func (x *SealRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SealRow.ProtoReflect.Descriptor instead.
 func (*SealRow) Descriptor() ([]byte, []int) {
-	return file_shardpb_rows_proto_rawDescGZIP(), []int{6}
+	return file_shardpb_rows_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *SealRow) GetAttempt() uint64 {
@@ -573,7 +652,7 @@ type FleetRow struct {
 
 func (x *FleetRow) Reset() {
 	*x = FleetRow{}
-	mi := &file_shardpb_rows_proto_msgTypes[7]
+	mi := &file_shardpb_rows_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -585,7 +664,7 @@ func (x *FleetRow) String() string {
 func (*FleetRow) ProtoMessage() {}
 
 func (x *FleetRow) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_rows_proto_msgTypes[7]
+	mi := &file_shardpb_rows_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -598,7 +677,7 @@ func (x *FleetRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FleetRow.ProtoReflect.Descriptor instead.
 func (*FleetRow) Descriptor() ([]byte, []int) {
-	return file_shardpb_rows_proto_rawDescGZIP(), []int{7}
+	return file_shardpb_rows_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *FleetRow) GetEpoch() uint64 {
@@ -695,7 +774,7 @@ type TrashRow struct {
 
 func (x *TrashRow) Reset() {
 	*x = TrashRow{}
-	mi := &file_shardpb_rows_proto_msgTypes[8]
+	mi := &file_shardpb_rows_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -707,7 +786,7 @@ func (x *TrashRow) String() string {
 func (*TrashRow) ProtoMessage() {}
 
 func (x *TrashRow) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_rows_proto_msgTypes[8]
+	mi := &file_shardpb_rows_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -720,7 +799,7 @@ func (x *TrashRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrashRow.ProtoReflect.Descriptor instead.
 func (*TrashRow) Descriptor() ([]byte, []int) {
-	return file_shardpb_rows_proto_rawDescGZIP(), []int{8}
+	return file_shardpb_rows_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *TrashRow) GetByteCount() uint64 {
@@ -741,7 +820,7 @@ type RepairCountersRow struct {
 
 func (x *RepairCountersRow) Reset() {
 	*x = RepairCountersRow{}
-	mi := &file_shardpb_rows_proto_msgTypes[9]
+	mi := &file_shardpb_rows_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -753,7 +832,7 @@ func (x *RepairCountersRow) String() string {
 func (*RepairCountersRow) ProtoMessage() {}
 
 func (x *RepairCountersRow) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_rows_proto_msgTypes[9]
+	mi := &file_shardpb_rows_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -766,7 +845,7 @@ func (x *RepairCountersRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RepairCountersRow.ProtoReflect.Descriptor instead.
 func (*RepairCountersRow) Descriptor() ([]byte, []int) {
-	return file_shardpb_rows_proto_rawDescGZIP(), []int{9}
+	return file_shardpb_rows_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *RepairCountersRow) GetSegmentsRepaired() uint64 {
@@ -814,7 +893,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_shardpb_rows_proto_msgTypes[10]
+	mi := &file_shardpb_rows_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -826,7 +905,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_rows_proto_msgTypes[10]
+	mi := &file_shardpb_rows_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -839,7 +918,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_shardpb_rows_proto_rawDescGZIP(), []int{10}
+	return file_shardpb_rows_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Result) GetRejection() Rejection {
@@ -917,7 +996,7 @@ type HistoryRow struct {
 
 func (x *HistoryRow) Reset() {
 	*x = HistoryRow{}
-	mi := &file_shardpb_rows_proto_msgTypes[11]
+	mi := &file_shardpb_rows_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -929,7 +1008,7 @@ func (x *HistoryRow) String() string {
 func (*HistoryRow) ProtoMessage() {}
 
 func (x *HistoryRow) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_rows_proto_msgTypes[11]
+	mi := &file_shardpb_rows_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -942,7 +1021,7 @@ func (x *HistoryRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryRow.ProtoReflect.Descriptor instead.
 func (*HistoryRow) Descriptor() ([]byte, []int) {
-	return file_shardpb_rows_proto_rawDescGZIP(), []int{11}
+	return file_shardpb_rows_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *HistoryRow) GetRecoveryEpoch() uint64 {
@@ -973,7 +1052,14 @@ const file_shardpb_rows_proto_rawDesc = "" +
 	"\tObjectRow\x123\n" +
 	"\x06object\x18\x01 \x01(\v2\x1b.nimbara.metadata.v1.ObjectR\x06object\x126\n" +
 	"\acontent\x18\x02 \x01(\v2\x1c.nimbara.shard.v1.ContentRefR\acontent\x12+\n" +
-	"\x11completion_digest\x18\x03 \x01(\fR\x10completionDigest\"f\n" +
+	"\x11completion_digest\x18\x03 \x01(\fR\x10completionDigest\"\xc5\x01\n" +
+	"\vRetainedRow\x126\n" +
+	"\acontent\x18\x01 \x01(\v2\x1c.nimbara.shard.v1.ContentRefR\acontent\x12\x12\n" +
+	"\x04size\x18\x02 \x01(\x04R\x04size\x12\x1d\n" +
+	"\n" +
+	"part_count\x18\x03 \x01(\rR\tpartCount\x12(\n" +
+	"\x10moved_part_count\x18\x04 \x01(\rR\x0emovedPartCount\x12!\n" +
+	"\fmoved_offset\x18\x05 \x01(\x04R\vmovedOffset\"f\n" +
 	"\fTombstoneRow\x127\n" +
 	"\x18earliest_date_unix_nanos\x18\x01 \x01(\x03R\x15earliestDateUnixNanos\x12\x1d\n" +
 	"\n" +
@@ -1073,39 +1159,41 @@ func file_shardpb_rows_proto_rawDescGZIP() []byte {
 }
 
 var file_shardpb_rows_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_shardpb_rows_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_shardpb_rows_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_shardpb_rows_proto_goTypes = []any{
 	(Rejection)(0),            // 0: nimbara.shard.v1.Rejection
 	(*ContentRef)(nil),        // 1: nimbara.shard.v1.ContentRef
 	(*ObjectRow)(nil),         // 2: nimbara.shard.v1.ObjectRow
-	(*TombstoneRow)(nil),      // 3: nimbara.shard.v1.TombstoneRow
-	(*PartRow)(nil),           // 4: nimbara.shard.v1.PartRow
-	(*UploadRow)(nil),         // 5: nimbara.shard.v1.UploadRow
-	(*StreamRow)(nil),         // 6: nimbara.shard.v1.StreamRow
-	(*SealRow)(nil),           // 7: nimbara.shard.v1.SealRow
-	(*FleetRow)(nil),          // 8: nimbara.shard.v1.FleetRow
-	(*TrashRow)(nil),          // 9: nimbara.shard.v1.TrashRow
-	(*RepairCountersRow)(nil), // 10: nimbara.shard.v1.RepairCountersRow
-	(*Result)(nil),            // 11: nimbara.shard.v1.Result
-	(*HistoryRow)(nil),        // 12: nimbara.shard.v1.HistoryRow
-	(*metadatapb.Object)(nil), // 13: nimbara.metadata.v1.Object
-	(*metadatapb.Part)(nil),   // 14: nimbara.metadata.v1.Part
-	(*metadatapb.Upload)(nil), // 15: nimbara.metadata.v1.Upload
+	(*RetainedRow)(nil),       // 3: nimbara.shard.v1.RetainedRow
+	(*TombstoneRow)(nil),      // 4: nimbara.shard.v1.TombstoneRow
+	(*PartRow)(nil),           // 5: nimbara.shard.v1.PartRow
+	(*UploadRow)(nil),         // 6: nimbara.shard.v1.UploadRow
+	(*StreamRow)(nil),         // 7: nimbara.shard.v1.StreamRow
+	(*SealRow)(nil),           // 8: nimbara.shard.v1.SealRow
+	(*FleetRow)(nil),          // 9: nimbara.shard.v1.FleetRow
+	(*TrashRow)(nil),          // 10: nimbara.shard.v1.TrashRow
+	(*RepairCountersRow)(nil), // 11: nimbara.shard.v1.RepairCountersRow
+	(*Result)(nil),            // 12: nimbara.shard.v1.Result
+	(*HistoryRow)(nil),        // 13: nimbara.shard.v1.HistoryRow
+	(*metadatapb.Object)(nil), // 14: nimbara.metadata.v1.Object
+	(*metadatapb.Part)(nil),   // 15: nimbara.metadata.v1.Part
+	(*metadatapb.Upload)(nil), // 16: nimbara.metadata.v1.Upload
 }
 var file_shardpb_rows_proto_depIdxs = []int32{
-	13, // 0: nimbara.shard.v1.ObjectRow.object:type_name -> nimbara.metadata.v1.Object
+	14, // 0: nimbara.shard.v1.ObjectRow.object:type_name -> nimbara.metadata.v1.Object
 	1,  // 1: nimbara.shard.v1.ObjectRow.content:type_name -> nimbara.shard.v1.ContentRef
-	14, // 2: nimbara.shard.v1.PartRow.part:type_name -> nimbara.metadata.v1.Part
-	1,  // 3: nimbara.shard.v1.PartRow.content:type_name -> nimbara.shard.v1.ContentRef
-	15, // 4: nimbara.shard.v1.UploadRow.upload:type_name -> nimbara.metadata.v1.Upload
-	0,  // 5: nimbara.shard.v1.Result.rejection:type_name -> nimbara.shard.v1.Rejection
-	13, // 6: nimbara.shard.v1.Result.object:type_name -> nimbara.metadata.v1.Object
-	14, // 7: nimbara.shard.v1.Result.part:type_name -> nimbara.metadata.v1.Part
-	8,  // [8:8] is the sub-list for method output_type
-	8,  // [8:8] is the sub-list for method input_type
-	8,  // [8:8] is the sub-list for extension type_name
-	8,  // [8:8] is the sub-list for extension extendee
-	0,  // [0:8] is the sub-list for field type_name
+	1,  // 2: nimbara.shard.v1.RetainedRow.content:type_name -> nimbara.shard.v1.ContentRef
+	15, // 3: nimbara.shard.v1.PartRow.part:type_name -> nimbara.metadata.v1.Part
+	1,  // 4: nimbara.shard.v1.PartRow.content:type_name -> nimbara.shard.v1.ContentRef
+	16, // 5: nimbara.shard.v1.UploadRow.upload:type_name -> nimbara.metadata.v1.Upload
+	0,  // 6: nimbara.shard.v1.Result.rejection:type_name -> nimbara.shard.v1.Rejection
+	14, // 7: nimbara.shard.v1.Result.object:type_name -> nimbara.metadata.v1.Object
+	15, // 8: nimbara.shard.v1.Result.part:type_name -> nimbara.metadata.v1.Part
+	9,  // [9:9] is the sub-list for method output_type
+	9,  // [9:9] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_shardpb_rows_proto_init() }
@@ -1119,7 +1207,7 @@ func file_shardpb_rows_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_shardpb_rows_proto_rawDesc), len(file_shardpb_rows_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   12,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -136,7 +136,7 @@ func (apply *applier) completeUpload(
 	if err := apply.deleteUpload(uploadKey); err != nil {
 		return nil, err
 	}
-	if err := apply.deleteContent(previous.GetContent()); err != nil {
+	if err := apply.releaseContent(getBucket(mutation), previous); err != nil {
 		return nil, err
 	}
 	row := &shardpb.ObjectRow{Content: &shardpb.ContentRef{UploadId: uploadID}, Object: &metadatapb.Object{

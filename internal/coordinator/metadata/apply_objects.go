@@ -75,7 +75,7 @@ func (apply *applier) commitObject(mutation *shardpb.Mutation, commit *shardpb.C
 	if err != nil {
 		return nil, err
 	}
-	if err := apply.deleteContent(previous.GetContent()); err != nil {
+	if err := apply.releaseContent(getBucket(mutation), previous); err != nil {
 		return nil, err
 	}
 	dateUnixNanos, err := apply.computePutDate(mutation, previous.GetObject())
@@ -123,7 +123,8 @@ func (apply *applier) deleteObject(
 	if checkConditions(target.GetConditions(), row.GetObject()) != nil {
 		return metadatapb.DeleteOutcome_DELETE_OUTCOME_PRECONDITION_FAILED, nil //nolint:nilerr // The rejection is this key's outcome.
 	}
-	err = apply.deleteObjectRow(rowKey, row)
+	apply.store.Delete(rowKey)
+	err = apply.releaseContent(getBucket(mutation), row)
 	if err == nil && apply.featureVersion >= feature.Version3 {
 		err = apply.writeTombstone(mutation, target.GetKey(), row.GetObject())
 	}

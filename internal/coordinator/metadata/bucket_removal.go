@@ -5,6 +5,7 @@ import (
 	"math"
 	"time"
 
+	"github.com/nimbara/nimbara/internal/model/feature"
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/replication/kv"
 	"github.com/nimbara/nimbara/proto/shardpb"
@@ -29,6 +30,16 @@ func (apply *applier) removeBucket(command *shardpb.RemoveBucket) error {
 func (apply *applier) startBucketDeletion(id []byte) error {
 	if err := apply.startDeletion(timerDeleteObjects, id); err != nil {
 		return err
+	}
+	return apply.startBucketPurge(id)
+}
+
+// startBucketPurge deletes the rows that a sealed bucket without objects can have.
+func (apply *applier) startBucketPurge(id []byte) error {
+	if apply.featureVersion >= feature.Version4 {
+		if err := apply.startDeletion(timerDeleteRetained, id); err != nil {
+			return err
+		}
 	}
 	return apply.startDeletion(timerDeleteUploads, id)
 }

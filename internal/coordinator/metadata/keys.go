@@ -12,19 +12,21 @@ import (
 type table = byte
 
 const (
-	tableSeal          table = 'b'
-	tableCompletedPart table = 'c'
-	tableTrash         table = 'd'
-	tableExtent        table = 'e'
-	tableTombstone     table = 'g'
-	tableSingleton     table = 'm'
-	tableNode          table = 'n'
-	tableObject        table = 'o'
-	tablePendingPart   table = 'p'
-	tableStream        table = 'r'
-	tableSegment       table = 's'
-	tableTimer         table = 't'
-	tableUpload        table = 'u'
+	tableSeal            table = 'b'
+	tableCompletedPart   table = 'c'
+	tableTrash           table = 'd'
+	tableExtent          table = 'e'
+	tableTombstone       table = 'g'
+	tableSingleton       table = 'm'
+	tableNode            table = 'n'
+	tableObject          table = 'o'
+	tablePendingPart     table = 'p'
+	tableStream          table = 'r'
+	tableSegment         table = 's'
+	tableTimer           table = 't'
+	tableUpload          table = 'u'
+	tableRetained        table = 'w'
+	tableRetainedSegment table = 'x'
 )
 
 const (
@@ -49,6 +51,12 @@ func makeIDKey(table table, id []byte) []byte {
 }
 
 func makeSegmentKey(id ids.SegmentID) []byte { return makeIDKey(tableSegment, id[:]) }
+
+func makeRetainedSegmentKey(id ids.SegmentID) []byte { return makeIDKey(tableRetainedSegment, id[:]) }
+
+func makeRetainedKey(bucket ids.BucketID, version []byte) []byte {
+	return append(makeNamePrefix(tableRetained, bucket, ""), version...)
+}
 
 func makeSealKey(bucket ids.BucketID) []byte { return makeNamePrefix(tableSeal, bucket, "") }
 

@@ -219,7 +219,7 @@ func TestDelayedAndReplayedWritesMatchTheModel(t *testing.T) {
 				model.checkObject(key)
 				model.expectMutation(model.newDelete(key), nil)
 			}
-			model.sweepAfter(2 * idleTimeout)
+			model.sweepAfter(maxRetentionPeriod)
 			model.expectNoDataRows()
 		})
 	}

@@ -16,6 +16,8 @@ import (
 type Object struct {
 	Bucket ids.BucketID
 	Info   *metadatapb.Object
+	// IsRetained is set by ReadRetainedObject.
+	IsRetained bool
 
 	store   kv.Reader
 	content *shardpb.ContentRef

@@ -47,7 +47,7 @@ func (apply *applier) setSeal(command *shardpb.SetSeal) error {
 				shardpb.Rejection_REJECTION_STALE_ATTEMPT, "bucket ID %d is not sealed by attempt %d", bucket, attempt,
 			)
 		}
-		return apply.startDeletion(timerDeleteUploads, encodeBucketID(uint64(bucket)))
+		return apply.startBucketPurge(encodeBucketID(uint64(bucket)))
 	case shardpb.SetSeal_ACTION_REMOVE:
 		if err := apply.writeSeal(bucket, max(attempt, row.GetAttempt()), true); err != nil {
 			return err

@@ -35,6 +35,11 @@ const (
 	timerDeleteSeal
 	// timerTombstoneExpiry has the key of a tombstone as its ID.
 	timerTombstoneExpiry
+	// The next two have the key of a shardpb.RetainedRow as their ID.
+	timerRetainSegments
+	timerRetainedExpiry
+	// timerDeleteRetained has a bucket ID as its ID.
+	timerDeleteRetained
 )
 
 // addTimeout returns the time at which timeout ends. Overflow and negative values
@@ -99,6 +104,10 @@ func (apply *applier) runTimer(timer rawRow) (isDone bool, err error) {
 		return true, nil
 	case timerTombstoneExpiry:
 		return true, apply.expireTombstone(timer, id)
+	case timerRetainSegments:
+		return apply.continueRetention(id)
+	case timerRetainedExpiry:
+		return true, apply.deleteRetained(id)
 	case timerStreamExpiry:
 		stream, err := readRow[shardpb.StreamRow](apply.store, makeIDKey(tableStream, id))
 		expiresAt := extendExpiry(stream.GetExpiresAt(), stream.GetActiveAt(), apply.sweep.GetStreamGraceNanos())
@@ -168,6 +177,7 @@ func (apply *applier) startDeletion(kind timerKind, id []byte) error {
 // deletionTimerKinds are the kinds that startDeletion leaves.
 var deletionTimerKinds = []timerKind{
 	timerDeleteStream, timerDeletePendingParts, timerDeleteCompletedParts, timerDeleteObjects, timerDeleteUploads,
+	timerDeleteRetained,
 }
 
 // HasPendingDeletion reports whether store, at its time now, has rows that a sweep has yet to delete.
@@ -203,6 +213,10 @@ func (apply *applier) continueDeletion(kind timerKind, id []byte) (isDone bool, 
 	case timerDeleteUploads:
 		return apply.deleteRows(makeIDKey(tableUpload, id), func(row rawRow) error {
 			return apply.deleteUpload(row.key)
+		})
+	case timerDeleteRetained:
+		return apply.deleteRows(makeIDKey(tableRetained, id), func(row rawRow) error {
+			return apply.deleteRetained(row.key)
 		})
 	default:
 		return false, fmt.Errorf("timer for ID %x has unknown kind %d", id, kind)

@@ -2,14 +2,13 @@ package metadata
 
 import (
 	"encoding/binary"
-	"errors"
 	"fmt"
 	"math"
 	"time"
 
 	"github.com/nimbara/nimbara/internal/model/clustertime"
 	"github.com/nimbara/nimbara/internal/model/ids"
-	"github.com/nimbara/nimbara/internal/model/objecterror"
+	"github.com/nimbara/nimbara/internal/model/record"
 	"github.com/nimbara/nimbara/internal/replication/kv"
 	"github.com/nimbara/nimbara/proto/shardpb"
 )
@@ -37,23 +36,30 @@ func ReadTrash(store kv.Reader) (map[uint64]uint64, error) {
 	return bytesByAccount, err
 }
 
-// deleteSegment removes the record id, and adds its size to the trash of its account.
+// deleteSegment removes the record id, which may be retained.
 func (apply *applier) deleteSegment(id ids.SegmentID) error {
-	// The lifetime is 0 before feature version 2.
-	if apply.trashLifetime > 0 {
-		deleted, err := ReadSegmentView(apply.store, id)
-		if errors.Is(err, objecterror.ErrSegmentNotFound) {
-			return nil
-		}
-		if err != nil {
-			return err
-		}
-		if err := apply.addTrash(deleted.GetAccount(), uint64(deleted.GetPlaintextSize())); err != nil {
-			return err
-		}
+	encoded, found, err := apply.store.Get(makeSegmentKey(id))
+	if err != nil {
+		return err
 	}
+	if !found {
+		apply.store.Delete(makeRetainedSegmentKey(id))
+		return nil
+	}
+	return apply.trashSegment(id, encoded)
+}
+
+// trashSegment removes the record encoded from tableSegment, and adds its size to the trash of its account.
+func (apply *applier) trashSegment(id ids.SegmentID, encoded []byte) error {
 	apply.store.Delete(makeSegmentKey(id))
-	return nil
+	if apply.trashLifetime <= 0 { // The lifetime is 0 before feature version 2.
+		return nil
+	}
+	deleted, err := record.NewView(id, encoded)
+	if err != nil {
+		return err
+	}
+	return apply.addTrash(deleted.GetAccount(), uint64(deleted.GetPlaintextSize()))
 }
 
 // getTrashExpiry returns the expiry of a segment that the entry deletes.

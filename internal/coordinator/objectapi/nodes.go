@@ -8,6 +8,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/nimbara/nimbara/internal/coding/merkle"
+	"github.com/nimbara/nimbara/internal/coordinator/metadata"
 	"github.com/nimbara/nimbara/internal/model/fleet"
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/model/objectlimit"
@@ -88,7 +89,7 @@ func (server *Server) ReportPieces(
 		return nil, fmt.Errorf("an account may report %d pieces a second: %w",
 			reportedPiecesPerSecond, rpcerror.ErrResourceExhausted)
 	}
-	view, err := readBucketSegment(ctx, scope, id)
+	view, err := readBucketSegment(ctx, scope, id, metadata.ReadSegmentView)
 	if err != nil {
 		return nil, err
 	}

@@ -6,6 +6,8 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/nimbara/nimbara/internal/auth/peerauth"
+	"github.com/nimbara/nimbara/internal/auth/pki"
 	"github.com/nimbara/nimbara/internal/coordinator/controlapi"
 	"github.com/nimbara/nimbara/internal/coordinator/metadata"
 	"github.com/nimbara/nimbara/internal/model/ids"
@@ -25,6 +27,10 @@ func readObjectVersion(store kv.Reader, bucket ids.BucketID, key string, version
 	}
 	return object, err
 }
+
+// mayReadRetained admits only gateways, which read a destroyed version only to finish a response. They cannot report
+// its loss except by closing the connection, after which some S3 tools append the rest of the new version.
+func mayReadRetained(ctx context.Context) bool { return peerauth.GetPeer(ctx).Role == pki.RoleGateway }
 
 // resolveOffset converts an offset within size bytes, negative from their end, to
 // one from their start.
@@ -52,6 +58,9 @@ func (server *Server) readObject(
 	ctx context.Context, store kv.Reader, bucket ids.BucketID, request *metadatapb.GetObjectRequest,
 ) (*metadatapb.GetObjectResponse, error) {
 	object, err := readObjectVersion(store, bucket, request.GetKey(), request.GetVersion())
+	if errors.Is(err, objecterror.ErrObjectChanged) && mayReadRetained(ctx) {
+		object, err = metadata.ReadRetainedObject(store, bucket, request.GetVersion())
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -72,7 +81,11 @@ func (server *Server) readObject(
 		return nil, err
 	}
 	response.Segment, err = server.describeSegment(ctx, view)
-	return response, err
+	if err != nil {
+		return nil, err
+	}
+	response.Segment.IsRetained = object.IsRetained
+	return response, nil
 }
 
 // HeadObject implements metadatapb.MetadataServer.
@@ -109,9 +122,11 @@ func (server *Server) authorizeSegment(ctx context.Context, request segmentReque
 }
 
 // readBucketSegment reports a segment of another bucket as not found.
-func readBucketSegment(ctx context.Context, scope scope, id ids.SegmentID) (record.View, error) {
+func readBucketSegment(
+	ctx context.Context, scope scope, id ids.SegmentID, read func(kv.Reader, ids.SegmentID) (record.View, error),
+) (record.View, error) {
 	view, err := readGroup(ctx, scope.group, func(store kv.Reader) (record.View, error) {
-		return metadata.ReadSegmentView(store, id)
+		return read(store, id)
 	})
 	if err == nil && view.GetBucket() != scope.bucket {
 		return record.View{}, fmt.Errorf("segment %s: %w", id, objecterror.ErrSegmentNotFound)
@@ -127,15 +142,20 @@ func (server *Server) GetSegment(
 	if err != nil {
 		return nil, err
 	}
-	view, err := readBucketSegment(ctx, scope, id)
-	if errors.Is(err, objecterror.ErrSegmentNotFound) && len(request.GetPin()) > 0 {
-		view, err = server.tickets.verifyPin(request.GetPin(), id, scope)
+	view, err := readBucketSegment(ctx, scope, id, metadata.ReadSegmentView)
+	isRetained := errors.Is(err, objecterror.ErrSegmentNotFound) && mayReadRetained(ctx)
+	if isRetained {
+		view, err = readBucketSegment(ctx, scope, id, metadata.ReadRetainedSegment)
 	}
 	if err != nil {
 		return nil, err
 	}
 	described, err := server.describeSegment(ctx, view)
-	return &metadatapb.GetSegmentResponse{Segment: described}, err
+	if err != nil {
+		return nil, err
+	}
+	described.IsRetained = isRetained
+	return &metadatapb.GetSegmentResponse{Segment: described}, nil
 }
 
 func (server *Server) authorizeList(ctx context.Context, request listRequest) (scope, metadata.ListQuery, error) {

@@ -100,7 +100,13 @@ func (f *fixture) beginSegment() *metadatapb.BeginSegmentResponse {
 
 // storePieces returns a segment of 1,000 bytes with the receipts of orders [first, end).
 func (f *fixture) storePieces(begun *metadatapb.BeginSegmentResponse, first, end int) *metadatapb.UploadedSegment {
-	layout, err := segment.NewLayout(1000)
+	return f.storeSizedPieces(begun, 1000, first, end)
+}
+
+func (f *fixture) storeSizedPieces(
+	begun *metadatapb.BeginSegmentResponse, size uint32, first, end int,
+) *metadatapb.UploadedSegment {
+	layout, err := segment.NewLayout(int(size))
 	f.expectError(err, nil)
 	root, orders := ids.Hash{9}, begun.GetOrders()
 	receipts := &metadatapb.Receipts{
@@ -124,7 +130,7 @@ func (f *fixture) storePieces(begun *metadatapb.BeginSegmentResponse, first, end
 		key.SignReceipt(&receipt)
 		receipts.Macs = append(receipts.Macs, receipt.MAC[:]...)
 	}
-	return &metadatapb.UploadedSegment{Ticket: begun.GetTicket(), Size: 1000, Root: root[:], Receipts: receipts}
+	return &metadatapb.UploadedSegment{Ticket: begun.GetTicket(), Size: size, Root: root[:], Receipts: receipts}
 }
 
 func newCommit(uploaded *metadatapb.UploadedSegment) *metadatapb.CommitObjectRequest {

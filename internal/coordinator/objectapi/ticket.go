@@ -20,8 +20,6 @@ type ticketKind byte
 const (
 	mutationTicket ticketKind = iota + 1
 	segmentTicket
-	// pinTicket has its own fields, which signPin describes.
-	pinTicket
 )
 
 const ticketMACSize = 16

@@ -11,7 +11,7 @@ import (
 var (
 	// ErrObjectNotFound is returned when the key has no object.
 	ErrObjectNotFound = rpcerror.Define(codes.NotFound, "OBJECT_NOT_FOUND", "object not found")
-	// ErrObjectChanged is returned when a pinned version was overwritten or deleted.
+	// ErrObjectChanged is returned when the version being read was overwritten or deleted.
 	ErrObjectChanged = rpcerror.Define(codes.Aborted, "OBJECT_CHANGED", "object was overwritten or deleted")
 	// ErrSegmentNotFound is returned for a segment that was deleted or never committed.
 	ErrSegmentNotFound = rpcerror.Define(codes.NotFound, "SEGMENT_NOT_FOUND", "segment not found")

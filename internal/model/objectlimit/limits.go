@@ -42,13 +42,18 @@ const (
 	MaxResolveAliases = 4096
 	// MaxExcludedAliases is the limit of failed nodes in one SelectMoreNodes call.
 	MaxExcludedAliases = 1024
-	// MaxPinsPerCall is the limit of segments in the response of one PinSegments call.
-	MaxPinsPerCall = 256
 )
 
-// PinLifetime is the shard time for which a download can outlast the lookup of its version. It is
-// well below the default of gc.trash_retention, for which nodes serve the pieces of a deleted segment.
-const PinLifetime = 24 * time.Hour
+// MaxUnretainedSize is the size of the largest version whose content is not retained after an overwrite or a
+// deletion. A gateway loads that much before it starts a response, and keeps it.
+const MaxUnretainedSize = 32 << 10
+
+// GetRetentionPeriod returns the shard time for which gateways can read a version of size bytes after it was
+// overwritten or deleted. It covers a download at 1 KiB/s, so small versions, which are deleted at the highest
+// rate, occupy rows for the shortest time. The maximum is well below the default of gc.trash_retention.
+func GetRetentionPeriod(size uint64) time.Duration {
+	return min(10*time.Minute+time.Duration(size>>10)*time.Second, 24*time.Hour)
+}
 
 // ApplyTimeout is the replicated time from the issue of an apply deadline to its end, and
 // so the longest delay of an abandoned write. It exceeds the 1 s by which the time of an
