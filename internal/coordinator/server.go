@@ -9,6 +9,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/nimbara/nimbara/internal/auth/overrideauth"
+
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"google.golang.org/grpc"
@@ -62,8 +64,14 @@ func newServer(settings *config.Coordinator, access accessControl, incarnationFe
 	if err != nil {
 		return server{}, err
 	}
+	checkOverride, err := overrideauth.NewInterceptor(settings.AuthorityPEM, settings.Name)
+	if err != nil {
+		return server{}, err
+	}
 	gate := newGateInterceptor(permitsPerProcessor * runtime.GOMAXPROCS(0))
-	interceptor := chainInterceptors(interceptUnary, incarnationFence.InterceptUnary, access.logAdminChange, gate)
+	interceptor := chainInterceptors(
+		interceptUnary, incarnationFence.InterceptUnary, access.logAdminChange, checkOverride, gate,
+	)
 	return server{unaryInterceptor: interceptor, Server: grpcserver.NewServer(grpcserver.Config{
 		Credentials: access.guard.WrapCredentials(credentials),
 		Limits:      grpcserver.NewDefaultLimits(processlimit.GetDescriptorLimit()),

@@ -195,7 +195,8 @@ func TestUnlockAndRevocationSurviveACrash(t *testing.T) {
 		}
 		return err
 	})
-	override := cluster.newCommandAs("revoked", "nimbara admin coordinator override-recovery b c --accept-data-loss")
+	override := cluster.newCommandAs("revoked",
+		"nimbara admin coordinator override-recovery b c --accept-data-loss --dir cluster")
 	requireRefusal(t, override, "is revoked")
 }
 

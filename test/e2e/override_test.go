@@ -10,6 +10,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/nimbara/nimbara/internal/auth/overrideauth"
+
 	"github.com/nimbara/nimbara/internal/auth/pki"
 	"github.com/nimbara/nimbara/internal/base/atomicfile"
 	"github.com/nimbara/nimbara/internal/base/testcheck"
@@ -32,12 +34,16 @@ func reissueAdminCertificate(t *testing.T, cluster *devtest.Cluster, issuedAt ti
 
 // overrideControlGroup executes only the first step of "override-recovery".
 func overrideControlGroup(t *testing.T, cluster *devtest.Cluster, survivor string, excludedNames []string) {
+	authority, err := clustersetup.LoadAuthority(cluster.Directory)
+	testcheck.RequireNoError(t, err)
 	devtest.WaitUntil(t, func(ctx context.Context) error {
 		connection, err := cluster.Router.GetConnection(ctx, survivor)
 		if err != nil {
 			return err
 		}
 		request := &replicationpb.OverrideRecoveryRequest{ExcludedMembers: excludedNames, IsControlOnly: true}
+		ctx, err = overrideauth.SignRequest(ctx, authority.GetKeyPair(), survivor, request)
+		testcheck.RequireNoError(t, err)
 		if _, err := replicationpb.NewCoordinatorAdminClient(connection).OverrideRecovery(ctx, request); err != nil {
 			return err
 		}

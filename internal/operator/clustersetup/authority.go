@@ -118,13 +118,14 @@ func (authority *Authority) checkFields() error {
 	if _, err := masterkey.ParseKey(authority.MasterKey); err != nil {
 		return fmt.Errorf("master_key: %w", err)
 	}
-	if _, err := authority.getKeyPair().Parse(); err != nil {
+	if _, err := authority.GetKeyPair().Parse(); err != nil {
 		return fmt.Errorf("authority_certificate and authority_key: %w", err)
 	}
 	return nil
 }
 
-func (authority *Authority) getKeyPair() pki.KeyPair {
+// GetKeyPair returns the certificate authority.
+func (authority *Authority) GetKeyPair() pki.KeyPair {
 	return pki.KeyPair{CertificatePEM: []byte(authority.CertificatePEM), KeyPEM: []byte(authority.KeyPEM)}
 }
 

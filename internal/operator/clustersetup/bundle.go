@@ -116,6 +116,6 @@ func (authority *Authority) WriteFounderBundle(directory string, bundle Bundle) 
 // IssueCertificate returns the content of a certificate file: a new certificate
 // followed by its private key.
 func (authority *Authority) IssueCertificate(role pki.Role, name string) ([]byte, error) {
-	pair, err := pki.IssueCertificate(authority.getKeyPair(), role, name, time.Now())
+	pair, err := pki.IssueCertificate(authority.GetKeyPair(), role, name, time.Now())
 	return append(pair.CertificatePEM, pair.KeyPEM...), err
 }

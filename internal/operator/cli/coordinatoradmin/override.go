@@ -1,13 +1,22 @@
 package coordinatoradmin
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"maps"
 	"math"
+	"os"
+	"path/filepath"
 	"slices"
+	"strings"
 	"time"
+
+	"github.com/nimbara/nimbara/internal/auth/overrideauth"
+	"github.com/nimbara/nimbara/internal/auth/pki"
+	"github.com/nimbara/nimbara/internal/model/config"
+	"github.com/nimbara/nimbara/internal/operator/clustersetup"
 
 	"github.com/spf13/cobra"
 
@@ -43,20 +52,41 @@ must be stopped, not merely cut off from the network. Every other member must ru
 this release. Give no name if all members run but most of them have lost their disks.
 
 Like a restore, it starts a new cluster incarnation and pauses audits, garbage collection and accounting.
-If the control group has no leader, it also locks access.`,
+If the control group has no leader, it also locks access.
+
+The command needs the cluster's secrets, because a coordinator without a quorum may lack the revocation of an admin.`,
 	}
 	acceptsDataLoss := command.Flags().Bool("accept-data-loss", false, "confirm that acknowledged writes may be lost")
+	secretsDirectory := command.Flags().String("dir", "",
+		"directory of "+clustersetup.AuthorityFileName+" (default: the parent of the admin bundle)")
 	return adminaction.BindConfirmation(command, func(ctx context.Context, run adminaction.Invocation) (string, error) {
 		if !*acceptsDataLoss {
 			return "", errors.New("an override can lose acknowledged writes; confirm it with --accept-data-loss")
 		}
-		return overrideRecovery(ctx, run)
+		authority, err := loadAuthority(*secretsDirectory, run.AuthorityPEM)
+		if err != nil {
+			return "", err
+		}
+		return overrideRecovery(ctx, run, authority)
 	})
+}
+
+// loadAuthority reads the secrets in directory. Its default is where "cluster init" and "cluster restore" write them.
+func loadAuthority(directory string, authorityPEM []byte) (pki.KeyPair, error) {
+	directory = cmp.Or(directory, filepath.Join(filepath.Dir(os.Getenv(config.ClientVariable)), ".."))
+	authority, err := clustersetup.LoadAuthority(directory)
+	if err != nil {
+		return pki.KeyPair{}, fmt.Errorf("an override needs the cluster's secrets; pass their directory as --dir: %w", err)
+	}
+	if strings.TrimSpace(authority.CertificatePEM) != strings.TrimSpace(string(authorityPEM)) {
+		return pki.KeyPair{}, fmt.Errorf("the secrets in %s and the admin bundle belong to different clusters", directory)
+	}
+	return authority.GetKeyPair(), nil
 }
 
 // overrideRecovery recovers the control group and commits the pause before any shard is
 // overridden, so an interrupted command leaves no revived segment open to audits.
-func overrideRecovery(ctx context.Context, run adminaction.Invocation) (string, error) {
+func overrideRecovery(ctx context.Context, run adminaction.Invocation, authority pki.KeyPair) (string, error) {
 	current, err := fetchClusterReport(ctx, run.Router)
 	if err != nil {
 		return "", err
@@ -76,7 +106,7 @@ func overrideRecovery(ctx context.Context, run adminaction.Invocation) (string, 
 	controlGroup := current.groups[ids.ControlGroup]
 	// A group with a leader only ends an unfinished upgrade, without the excluded coordinators.
 	if controlGroup.Leader == "" || controlGroup.FeatureVersion < feature.Latest {
-		if err := current.sendOverride(ctx, run.Router, &pb.OverrideRecoveryRequest{
+		if err := current.sendOverride(ctx, run.Router, authority, &pb.OverrideRecoveryRequest{
 			ExcludedMembers: run.Arguments, Epoch: uint64(controlEpoch), IsControlOnly: true,
 		}); err != nil {
 			return "", err
@@ -104,19 +134,19 @@ func overrideRecovery(ctx context.Context, run adminaction.Invocation) (string, 
 			"no shard was overridden, because audit.paused, gc.paused and accounting.paused could not be set: %w", err,
 		)
 	}
-	incarnation := controlEpoch.GetNext(time.Now())
+	incarnation := controlEpoch + 1 // A later reading of the clock could order the incarnation after another history.
 	if err := current.startIncarnation(ctx, run.Router, incarnation); err != nil {
 		return "", fmt.Errorf("no shard was overridden, because no cluster incarnation could be started: %w", err)
 	}
 	if err := current.sendOverride(
-		ctx, run.Router, &pb.OverrideRecoveryRequest{ExcludedMembers: run.Arguments, Epoch: uint64(incarnation)},
+		ctx, run.Router, authority, &pb.OverrideRecoveryRequest{ExcludedMembers: run.Arguments, Epoch: uint64(incarnation)},
 	); err != nil {
 		return "", err
 	}
 	return confirmation + resumeInstructions, waitForReport(ctx, run.Router, clusterReport.checkLeaders)
 }
 
-// findAccessLock returns the lock of an interrupted run, or nil. A cluster at feature.Version1 may fail the call.
+// findAccessLock returns the lock of an interrupted run, or nil.
 func findAccessLock(ctx context.Context, run adminaction.Invocation) *securitypb.AccessLock {
 	lock, _ := run.Client.FetchAccessLock(ctx)
 	return lock
@@ -167,12 +197,16 @@ func (cluster clusterReport) checkPrograms() error {
 
 // sendOverride sends request to every coordinator that has a report.
 func (cluster clusterReport) sendOverride(
-	ctx context.Context, coordinators *router.Router, request *pb.OverrideRecoveryRequest,
+	ctx context.Context, coordinators *router.Router, authority pki.KeyPair, request *pb.OverrideRecoveryRequest,
 ) error {
 	for name := range cluster.reports {
+		signedContext, err := overrideauth.SignRequest(ctx, authority, name, request)
+		if err != nil {
+			return err
+		}
 		connection, err := coordinators.GetConnection(ctx, name)
 		if err == nil {
-			_, err = pb.NewCoordinatorAdminClient(connection).OverrideRecovery(ctx, request)
+			_, err = pb.NewCoordinatorAdminClient(connection).OverrideRecovery(signedContext, request)
 		}
 		if err != nil {
 			return fmt.Errorf("override on coordinator %s: %w", name, rpcerror.FromStatus(err))
