@@ -25,7 +25,6 @@ import (
 	"github.com/nimbara/nimbara/internal/coordinator/reconciliation"
 	"github.com/nimbara/nimbara/internal/coordinator/repair"
 	"github.com/nimbara/nimbara/internal/coordinator/security"
-	"github.com/nimbara/nimbara/internal/model/feature"
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/replication"
 	"github.com/nimbara/nimbara/internal/rpc/router"
@@ -57,10 +56,9 @@ func newControlServer(
 		GetCoordinatorAddresses: newAddressCache(host).getAddresses,
 		GetClusterID:            host.GetClusterID,
 		FlushState:              host.FlushControlState,
-		// From feature.Version2, each term starts with a command, which records the wall time.
+		// Each term starts with a command, which records the wall time.
 		IsOverridePending: func() bool {
-			return host.GetFeatureVersion(ids.ControlGroup) >= feature.Version2 &&
-				host.GetRecoveryEpoch(ids.ControlGroup) > state.GetRecoveryEpoch()
+			return host.GetRecoveryEpoch(ids.ControlGroup) > state.GetRecoveryEpoch()
 		},
 	})
 }
@@ -133,7 +131,7 @@ func registerComponents(registrar grpc.ServiceRegistrar, with dependencies) []fu
 	})
 	reconciler := &reconciliation.Server{
 		Groups: host, Control: state, SynchronizeControl: controlServer.Synchronize, Logger: logger,
-		GetSupersedingIncarnation: with.fence.GetSupersedingIncarnation,
+		GetSupersedingIncarnation: with.fence.GetSupersedingIncarnation, ListMembers: host.ListMembers,
 	}
 	securityService := &security.Service{
 		State: state, Group: host.GetGroup(ids.ControlGroup), Logger: logger,
@@ -170,7 +168,7 @@ func registerComponents(registrar grpc.ServiceRegistrar, with dependencies) []fu
 	return []func(context.Context) error{
 		controlServer.Run, suspects.Run, objectServer.Run, auditService.Run, auditFallback.Run,
 		segmentChecker.Run, repairService.Run, exits.Run, ledger.Run, collector.Run, reconciler.Run,
-		securityService.Run, webhooks.Run,
+		reconciler.WatchGrowth, securityService.Run, webhooks.Run,
 	}
 }
 

@@ -28,7 +28,7 @@ func (service topologyService) GetTopology(
 		Name: topology.Name,
 		Current: service.host.GetGroup(ids.ControlGroup).CheckCurrent() == nil &&
 			service.fence.CheckCurrent() == nil,
-		Incarnation: uint64(service.state.GetIncarnation()),
+		Incarnation: uint64(service.state.GetAnnouncedIncarnation()),
 		Demoted:     topology.IsDemoted,
 
 		ClusterId:            service.host.GetClusterID(),

@@ -157,6 +157,7 @@ type Command struct {
 	//	*Command_StartIncarnation
 	//	*Command_RecordListedNodes
 	//	*Command_RecordUnreadNodes
+	//	*Command_RecordOneCoordinator
 	Operation     isCommand_Operation `protobuf_oneof:"operation"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -226,6 +227,15 @@ func (x *Command) GetRecordUnreadNodes() *RecordUnreadNodes {
 	return nil
 }
 
+func (x *Command) GetRecordOneCoordinator() bool {
+	if x != nil {
+		if x, ok := x.Operation.(*Command_RecordOneCoordinator); ok {
+			return x.RecordOneCoordinator
+		}
+	}
+	return false
+}
+
 type isCommand_Operation interface {
 	isCommand_Operation()
 }
@@ -242,11 +252,18 @@ type Command_RecordUnreadNodes struct {
 	RecordUnreadNodes *RecordUnreadNodes `protobuf:"bytes,3,opt,name=record_unread_nodes,json=recordUnreadNodes,proto3,oneof"`
 }
 
+type Command_RecordOneCoordinator struct {
+	// The new value of Growth.has_one_coordinator.
+	RecordOneCoordinator bool `protobuf:"varint,4,opt,name=record_one_coordinator,json=recordOneCoordinator,proto3,oneof"`
+}
+
 func (*Command_StartIncarnation) isCommand_Operation() {}
 
 func (*Command_RecordListedNodes) isCommand_Operation() {}
 
 func (*Command_RecordUnreadNodes) isCommand_Operation() {}
+
+func (*Command_RecordOneCoordinator) isCommand_Operation() {}
 
 // RecordListedNodes admits nodes to garbage collection, once their pieces have been adopted.
 type RecordListedNodes struct {
@@ -355,6 +372,60 @@ func (x *RecordUnreadNodes) GetAliases() []uint32 {
 	return nil
 }
 
+// Growth supersedes the disk images of a cluster's only coordinator, which would elect themselves.
+type Growth struct {
+	state             protoimpl.MessageState `protogen:"open.v1"`
+	HasOneCoordinator bool                   `protobuf:"varint,1,opt,name=has_one_coordinator,json=hasOneCoordinator,proto3" json:"has_one_coordinator,omitempty"`
+	// The cluster incarnation that started when has_one_coordinator was last cleared, or 0.
+	Incarnation   uint64 `protobuf:"varint,2,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Growth) Reset() {
+	*x = Growth{}
+	mi := &file_restorepb_incarnation_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Growth) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Growth) ProtoMessage() {}
+
+func (x *Growth) ProtoReflect() protoreflect.Message {
+	mi := &file_restorepb_incarnation_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Growth.ProtoReflect.Descriptor instead.
+func (*Growth) Descriptor() ([]byte, []int) {
+	return file_restorepb_incarnation_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Growth) GetHasOneCoordinator() bool {
+	if x != nil {
+		return x.HasOneCoordinator
+	}
+	return false
+}
+
+func (x *Growth) GetIncarnation() uint64 {
+	if x != nil {
+		return x.Incarnation
+	}
+	return 0
+}
+
 var File_restorepb_incarnation_proto protoreflect.FileDescriptor
 
 const file_restorepb_incarnation_proto_rawDesc = "" +
@@ -373,18 +444,22 @@ const file_restorepb_incarnation_proto_rawDesc = "" +
 	"\x0eunread_aliases\x18\b \x03(\rR\runreadAliases\x123\n" +
 	"\x15unconfirmed_addresses\x18\t \x03(\tR\x14unconfirmedAddresses\x12\x19\n" +
 	"\bis_trial\x18\n" +
-	" \x01(\bR\aisTrial\"\x98\x02\n" +
+	" \x01(\bR\aisTrial\"\xd0\x02\n" +
 	"\aCommand\x12N\n" +
 	"\x11start_incarnation\x18\x01 \x01(\v2\x1f.nimbara.restore.v1.IncarnationH\x00R\x10startIncarnation\x12W\n" +
 	"\x13record_listed_nodes\x18\x02 \x01(\v2%.nimbara.restore.v1.RecordListedNodesH\x00R\x11recordListedNodes\x12W\n" +
-	"\x13record_unread_nodes\x18\x03 \x01(\v2%.nimbara.restore.v1.RecordUnreadNodesH\x00R\x11recordUnreadNodesB\v\n" +
+	"\x13record_unread_nodes\x18\x03 \x01(\v2%.nimbara.restore.v1.RecordUnreadNodesH\x00R\x11recordUnreadNodes\x126\n" +
+	"\x16record_one_coordinator\x18\x04 \x01(\bH\x00R\x14recordOneCoordinatorB\v\n" +
 	"\toperation\"\x88\x01\n" +
 	"\x11RecordListedNodes\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x12\x18\n" +
 	"\aaliases\x18\x02 \x03(\rR\aaliases\x127\n" +
 	"\x18has_marked_absent_pieces\x18\x03 \x01(\bR\x15hasMarkedAbsentPieces\"-\n" +
 	"\x11RecordUnreadNodes\x12\x18\n" +
-	"\aaliases\x18\x01 \x03(\rR\aaliasesB,Z*github.com/nimbara/nimbara/proto/restorepbb\x06proto3"
+	"\aaliases\x18\x01 \x03(\rR\aaliases\"Z\n" +
+	"\x06Growth\x12.\n" +
+	"\x13has_one_coordinator\x18\x01 \x01(\bR\x11hasOneCoordinator\x12 \n" +
+	"\vincarnation\x18\x02 \x01(\x04R\vincarnationB,Z*github.com/nimbara/nimbara/proto/restorepbb\x06proto3"
 
 var (
 	file_restorepb_incarnation_proto_rawDescOnce sync.Once
@@ -398,12 +473,13 @@ func file_restorepb_incarnation_proto_rawDescGZIP() []byte {
 	return file_restorepb_incarnation_proto_rawDescData
 }
 
-var file_restorepb_incarnation_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_restorepb_incarnation_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_restorepb_incarnation_proto_goTypes = []any{
 	(*Incarnation)(nil),       // 0: nimbara.restore.v1.Incarnation
 	(*Command)(nil),           // 1: nimbara.restore.v1.Command
 	(*RecordListedNodes)(nil), // 2: nimbara.restore.v1.RecordListedNodes
 	(*RecordUnreadNodes)(nil), // 3: nimbara.restore.v1.RecordUnreadNodes
+	(*Growth)(nil),            // 4: nimbara.restore.v1.Growth
 }
 var file_restorepb_incarnation_proto_depIdxs = []int32{
 	0, // 0: nimbara.restore.v1.Command.start_incarnation:type_name -> nimbara.restore.v1.Incarnation
@@ -425,6 +501,7 @@ func file_restorepb_incarnation_proto_init() {
 		(*Command_StartIncarnation)(nil),
 		(*Command_RecordListedNodes)(nil),
 		(*Command_RecordUnreadNodes)(nil),
+		(*Command_RecordOneCoordinator)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -432,7 +509,7 @@ func file_restorepb_incarnation_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_restorepb_incarnation_proto_rawDesc), len(file_restorepb_incarnation_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   4,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

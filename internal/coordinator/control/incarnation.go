@@ -1,6 +1,7 @@
 package control
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"sync/atomic"
@@ -24,6 +25,7 @@ var incarnationKey = []byte{byte(TagIncarnation), '#'}
 type incarnationModule struct {
 	// record is nil in incarnation 0.
 	record atomic.Pointer[restorepb.Incarnation]
+	growth atomic.Pointer[restorepb.Growth]
 	// unlistedNodes has the alias of each node that may hold pieces which only the lost
 	// entries listed. It is stored among the core tables.
 	unlistedNodes recordTable[uint32, *wrapperspb.UInt32Value]
@@ -42,7 +44,7 @@ func (module *incarnationModule) Load(store kv.Reader) error {
 		}
 	}
 	module.record.Store(record)
-	return module.unlistedNodes.load(store)
+	return errors.Join(module.loadGrowth(store), module.unlistedNodes.load(store))
 }
 
 func (module *incarnationModule) Apply(change *Change, command *restorepb.Command) (any, error) {
@@ -94,6 +96,9 @@ func (module *incarnationModule) Apply(change *Change, command *restorepb.Comman
 			module.requireListing(change, ids.NodeAlias(alias))
 		}
 		module.updateUnreadNodes(change, aliases)
+		return nil, nil
+	case *restorepb.Command_RecordOneCoordinator:
+		module.recordOneCoordinator(change, operation.RecordOneCoordinator)
 		return nil, nil
 	default:
 		return newInvalidArgument("incarnation command has no operation"), nil
@@ -163,7 +168,7 @@ func (module *incarnationModule) ValidateSettings(values settings.Values) error 
 	return nil
 }
 
-// GetIncarnation returns the cluster incarnation of the local replica.
+// GetIncarnation returns the cluster incarnation of the last restore or override, or 0.
 func (state *State) GetIncarnation() ids.Incarnation {
 	return ids.Incarnation(state.GetIncarnationRecord().GetNumber())
 }

@@ -84,6 +84,7 @@ func (state *State) ApplyRestoration(store kv.Transaction, restoration Restorati
 	if err := change.startIncarnation(restoration.Incarnation); err != nil {
 		return err
 	}
+	store.Delete(growthKey) // The restored cluster has its own coordinators.
 	if restoration.Incarnation.IsTrial {
 		// No coordinator dials an offline node.
 		for node := range view.Nodes.AllNodes() {

@@ -3,8 +3,10 @@ package controlapi
 import (
 	"context"
 	"math/rand/v2"
-	"sync"
+	"slices"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/nimbara/nimbara/internal/auth/order"
 	"github.com/nimbara/nimbara/internal/base/poll"
@@ -16,9 +18,11 @@ import (
 )
 
 const (
-	// orderProbeCount nodes include enough for the fleet lease if those of a typical upload do.
-	orderProbeCount    = 2 * ids.TotalPieces
-	probeOrderLifetime = time.Hour
+	// minOrderProbeCount nodes include the lease quorum of a small fleet if those of a typical upload do.
+	minOrderProbeCount = 2 * ids.TotalPieces
+	// maxConcurrentOrderProbes covers half of 50,000 nodes in 5 s, at 400 ms for a connection and a call.
+	maxConcurrentOrderProbes = 2048
+	probeOrderLifetime       = time.Hour
 )
 
 // runOrderProbes keeps the fleet lease while the nodes send no heartbeats but could store uploads. A node
@@ -30,11 +34,7 @@ func (server *Server) runOrderProbes(ctx context.Context) {
 		if poll.SleepFor(ctx, min(timeout, maxStaleness)/10) != nil {
 			return
 		}
-		minRemaining := timeout / 2 // A follower probes only if the leader's probes have failed.
-		if server.replica.group.CheckLeader() == nil {
-			minRemaining = timeout * 2 / 3
-		}
-		if server.forwarder.lease.getRemaining() < minRemaining && server.replica.checkFollowsLeader() == nil {
+		if server.isLeaseLow(view.Settings) && server.replica.checkFollowsLeader() == nil {
 			probeContext, cancel := context.WithTimeout(ctx, getProbeTimeout(view.Settings))
 			server.probeWithOrders(probeContext)
 			cancel()
@@ -42,30 +42,75 @@ func (server *Server) runOrderProbes(ctx context.Context) {
 	}
 }
 
+func (server *Server) isLeaseLow(values settings.Values) bool {
+	timeout := settings.NodeOfflineTimeout.Get(values)
+	minRemaining := timeout / 2 // A follower probes only if the leader's probes have failed.
+	if server.replica.group.CheckLeader() == nil {
+		minRemaining = timeout * 2 / 3
+	}
+	return server.forwarder.lease.getRemaining() < minRemaining
+}
+
 func getProbeTimeout(values settings.Values) time.Duration {
 	return settings.NodeOfflineTimeout.Get(values) / 3
 }
 
-func (server *Server) probeWithOrders(ctx context.Context) {
-	view, _ := server.replica.state.GetView()
-	var nodes []*fleet.Node
+// listProbeCandidates returns the reachable nodes. The only coordinator of a cluster may be a disk image from before
+// that cluster grew, which has kept the order key. So it probes only the nodes whose heartbeats it has accepted.
+func (server *Server) listProbeCandidates(view fleet.View) (nodes []*fleet.Node) {
 	for node := range view.Nodes.AllNodes() {
 		if node.Facts.IsReachable() {
 			nodes = append(nodes, node)
 		}
 	}
-	pool := piecerpc.NewPool(piecerpc.PoolConfig{MaxConnections: orderProbeCount})
+	if getAddresses := server.config.GetCoordinatorAddresses; getAddresses == nil || len(getAddresses()) != 1 {
+		return nodes
+	}
+	term := server.liveness.term.Load()
+	if term == nil {
+		return nil
+	}
+	term.withTracker(func(tracker *liveness.Tracker, now time.Duration) {
+		minContactAt := now - settings.NodeOfflineTimeout.Get(view.Settings)
+		nodes = slices.DeleteFunc(nodes, func(node *fleet.Node) bool {
+			status := tracker.GetNodeStatus(node.Alias)
+			return !status.HasHeartbeat || status.LastContactAt < minContactAt
+		})
+	})
+	return nodes
+}
+
+// getOrderProbeCount returns a sample size that includes the lease quorum if half of the sample accepts its order.
+func getOrderProbeCount(view fleet.View) int {
+	nodeCount := 0
+	for node := range view.Nodes.AllNodes() {
+		if !node.Facts.IsFinal() {
+			nodeCount++
+		}
+	}
+	return max(minOrderProbeCount, 2*fleet.GetLeaseQuorum(nodeCount))
+}
+
+func (server *Server) probeWithOrders(ctx context.Context) {
+	view, _ := server.replica.state.GetView()
+	nodes := server.listProbeCandidates(view)
+	pool := piecerpc.NewPool(piecerpc.PoolConfig{MaxConnections: 2 * maxConcurrentOrderProbes})
 	defer pool.Close()
-	sentAt := time.Now()
-	var probes sync.WaitGroup
-	for _, index := range rand.Perm(len(nodes))[:min(len(nodes), orderProbeCount)] {
-		probes.Go(func() {
+	var probes errgroup.Group
+	probes.SetLimit(maxConcurrentOrderProbes)
+	for _, index := range rand.Perm(len(nodes))[:min(len(nodes), getOrderProbeCount(view))] {
+		if ctx.Err() != nil || !server.isLeaseLow(view.Settings) {
+			break
+		}
+		probes.Go(func() error {
+			sentAt := time.Now()
 			if server.acceptsOrder(ctx, pool, nodes[index]) {
 				server.recordAcceptedOrder(nodes[index].Alias, sentAt)
 			}
+			return nil
 		})
 	}
-	probes.Wait()
+	_ = probes.Wait() // No probe returns an error.
 }
 
 func (server *Server) recordAcceptedOrder(alias ids.NodeAlias, sentAt time.Time) {

@@ -48,7 +48,7 @@ func (fence *Fence) IsAdmittedByPeer(name string) bool {
 	peer := fence.unlockedPeer
 	fence.mutex.Unlock()
 	state := fence.config.State
-	return peer.GetIncarnation() >= uint64(state.GetIncarnation()) &&
+	return peer.GetIncarnation() >= uint64(state.GetAnnouncedIncarnation()) &&
 		peer.GetAdmission().GetControlIndex() > state.GetAppliedIndex() &&
 		slices.Contains(peer.Admission.CoordinatorNames, name)
 }
@@ -56,7 +56,7 @@ func (fence *Fence) IsAdmittedByPeer(name string) bool {
 func (fence *Fence) recordIncarnation(address string, peer *clusterpb.Identity) {
 	fence.mutex.Lock()
 	defer fence.mutex.Unlock()
-	fence.isOutdated[address] = peer.Incarnation <= uint64(fence.config.State.GetIncarnation())
+	fence.isOutdated[address] = peer.Incarnation <= uint64(fence.config.State.GetAnnouncedIncarnation())
 }
 
 // listOutdatedMembers returns the members whose poll replies the access lock refuses, and that have told this

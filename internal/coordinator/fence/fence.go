@@ -84,7 +84,7 @@ func New(config Config) (*Fence, error) {
 func (fence *Fence) getIdentity() *clusterpb.Identity {
 	return &clusterpb.Identity{
 		ClusterId:   fence.config.GetClusterID(),
-		Incarnation: uint64(fence.config.State.GetIncarnation()),
+		Incarnation: uint64(fence.config.State.GetAnnouncedIncarnation()),
 	}
 }
 
@@ -111,7 +111,7 @@ func (fence *Fence) observePeer(peer *clusterpb.Identity) {
 func (fence *Fence) CheckCurrent() error { return fence.checkNotBelow(fence.peers.GetHighest()) }
 
 func (fence *Fence) checkNotBelow(highest ids.Incarnation) error {
-	if local := fence.config.State.GetIncarnation(); local < highest {
+	if local := fence.config.State.GetAnnouncedIncarnation(); local < highest {
 		return fmt.Errorf("this coordinator has cluster incarnation %d, which %d has superseded: %w",
 			local, highest, rpcerror.ErrUnavailable)
 	}
@@ -120,7 +120,7 @@ func (fence *Fence) checkNotBelow(highest ids.Incarnation) error {
 
 // CheckRequest is CheckCurrent. It also refuses a coordinator of a lower incarnation.
 func (fence *Fence) CheckRequest(ctx context.Context) error {
-	local := fence.config.State.GetIncarnation()
+	local := fence.config.State.GetAnnouncedIncarnation()
 	if err := fence.CheckCurrent(); err != nil || local == 0 {
 		return err
 	}

@@ -27,7 +27,7 @@ func (fence *Fence) InterceptUnary(ctx context.Context, request any, info *grpc.
 		return nil, err
 	}
 	response, err := handler(ctx, request)
-	incarnation.SetReplyValue(ctx, fence.config.State.GetIncarnation())
+	incarnation.SetReplyValue(ctx, fence.config.State.GetAnnouncedIncarnation())
 	return response, err
 }
 
@@ -41,11 +41,11 @@ func (fence *Fence) InterceptStream(service any, stream grpc.ServerStream, info 
 	if err := fence.CheckRequest(stream.Context()); err != nil {
 		return err
 	}
-	incarnation.SetStreamValue(stream, fence.config.State.GetIncarnation())
+	incarnation.SetStreamValue(stream, fence.config.State.GetAnnouncedIncarnation())
 	return handler(service, stream)
 }
 
 // NewDialOption returns the option by which this coordinator states its incarnation to others.
 func (fence *Fence) NewDialOption() grpc.DialOption {
-	return incarnation.NewRequestOption(fence.config.State.GetIncarnation)
+	return incarnation.NewRequestOption(fence.config.State.GetAnnouncedIncarnation)
 }

@@ -34,7 +34,7 @@ func (fence *Fence) GetSupersedingIncarnation() ids.Incarnation {
 		return 0
 	}
 	slices.Sort(claims)
-	if median := claims[(len(claims)-1)/2]; median > fence.config.State.GetIncarnation() {
+	if median := claims[(len(claims)-1)/2]; median > fence.config.State.GetAnnouncedIncarnation() {
 		return median
 	}
 	return 0

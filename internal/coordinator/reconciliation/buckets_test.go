@@ -37,7 +37,9 @@ func newFixture(t *testing.T) fixture {
 		return metadata.NewStateMachine(metadata.StateMachineConfig{})
 	})
 	synchronize := func(context.Context) error { return nil }
-	server := &Server{Groups: groups, Control: state, SynchronizeControl: synchronize, Logger: slog.Default()}
+	server := &Server{Groups: groups, Control: state,
+		GetSupersedingIncarnation: func() ids.Incarnation { return 0 },
+		SynchronizeControl:        synchronize, Logger: slog.Default()}
 	f := fixture{Server: server, t: t, shard: groups.GetGroup(1).(*replicationtest.Group)}
 	account := &controlpb.OperatorCommand_CreateAccount{CreateAccount: &controlpb.CreateAccount{Name: "customer"}}
 	f.proposeControl(

@@ -2,6 +2,9 @@ package reconciliation
 
 import (
 	"context"
+	"fmt"
+
+	"github.com/nimbara/nimbara/internal/model/controlerror"
 
 	"google.golang.org/protobuf/proto"
 
@@ -15,8 +18,26 @@ import (
 // ExecuteCommand implements restorepb.ReconciliationServer.
 func (server *Server) ExecuteCommand(ctx context.Context, command *restorepb.Command,
 ) (*restorepb.ExecuteCommandResponse, error) {
+	if err := server.checkOverrideOrder(command.GetStartIncarnation()); err != nil {
+		return nil, err
+	}
 	_, err := control.Propose(ctx, server.Groups.GetGroup(ids.ControlGroup), control.TagIncarnation, command)
 	return &restorepb.ExecuteCommandResponse{}, err
+}
+
+// checkOverrideOrder keeps the order of histories equal for nodes and replicas. Nodes compare incarnations, and
+// replicas compare epochs. If started took the nodes from a history with a higher epoch, this cluster would
+// acknowledge writes that the replicas of that history overwrite when they rejoin. started may be nil.
+func (server *Server) checkOverrideOrder(started *restorepb.Incarnation) error {
+	if started == nil {
+		return nil
+	}
+	superseding := uint64(server.GetSupersedingIncarnation())
+	if epoch := server.Control.GetRecoveryEpoch(); epoch < superseding && superseding <= started.Number {
+		return fmt.Errorf("most nodes have seen cluster incarnation %d, which is above the recovery epoch %d: "+
+			"restore a backup with --after-incarnation %[1]d: %[3]w", superseding, epoch, controlerror.ErrConflict)
+	}
+	return nil
 }
 
 // GetProgress implements restorepb.ReconciliationServer.

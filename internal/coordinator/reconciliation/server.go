@@ -35,6 +35,8 @@ type Server struct {
 	Control *control.State
 	// SynchronizeControl returns once Control has every command that was acknowledged before the call.
 	SynchronizeControl func(ctx context.Context) error
+	// ListMembers is that of replication.Host.
+	ListMembers func() []replication.Member
 	// GetSupersedingIncarnation is that of fence.Fence.
 	GetSupersedingIncarnation func() ids.Incarnation
 	Logger                    *slog.Logger

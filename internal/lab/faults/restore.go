@@ -8,6 +8,8 @@ import (
 	"path/filepath"
 	"time"
 
+	"github.com/nimbara/nimbara/internal/operator/admin"
+
 	"github.com/nimbara/nimbara/internal/auth/pki"
 	"github.com/nimbara/nimbara/internal/base/poll"
 	"github.com/nimbara/nimbara/internal/coordinator/control"
@@ -136,7 +138,7 @@ func (r *run) unlockAccess(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return errors.Join(clients.Admin.UnlockAccess(ctx), clients.Close())
+	return errors.Join(clients.Admin.UnlockAccess(ctx, admin.UnlockOptions{}), clients.Close())
 }
 
 func (r *run) reconcileSegments(ctx context.Context) error {

@@ -24,7 +24,8 @@ func checkIncarnation(progress *restorepb.Progress) error {
 		return nil
 	}
 	return fmt.Errorf("most nodes refuse cluster incarnation %d, because they have seen %d: "+
-		"repeat the restore with --after-incarnation %[2]d", progress.GetIncarnation().GetNumber(), superseding)
+		"repeat the restore with --after-incarnation %[2]d (after an override, restore a new backup of this cluster)",
+		progress.GetIncarnation().GetNumber(), superseding)
 }
 
 // addReconciliationAlert ignores offline nodes, which no command can reach.

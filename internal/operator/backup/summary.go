@@ -45,7 +45,7 @@ func readControlSummary(directory string) (controlSummary, error) {
 	}
 	return controlSummary{
 		membership:  dump.Header.State.GetMembership(),
-		incarnation: state.GetIncarnation(),
+		incarnation: state.GetAnnouncedIncarnation(),
 		revocations: state.ListRevocations(),
 	}, nil
 }

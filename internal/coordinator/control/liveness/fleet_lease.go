@@ -1,7 +1,6 @@
 package liveness
 
 import (
-	"slices"
 	"time"
 
 	"github.com/nimbara/nimbara/internal/model/fleet"
@@ -9,36 +8,45 @@ import (
 	"github.com/nimbara/nimbara/internal/model/settings"
 )
 
+// leaseBucketCount is the resolution of the lease, which is rounded down by at most node.offline_timeout divided by it.
+const leaseBucketCount = 256
+
 // GetFleetLease returns the time after now for which the cluster may acknowledge customers' writes.
 //
-// The lease ends node.offline_timeout after the cluster last heard from enough nodes: as many as an
-// upload needs, or a majority of a smaller fleet. The others may have moved to a restored cluster,
-// whose unlock waits for that long.
+// The lease ends node.offline_timeout after the cluster last heard from fleet.GetLeaseQuorum nodes. The others
+// may have moved to a restored cluster, whose unlock waits for that long.
 func (tracker *Tracker) GetFleetLease(view fleet.View, now time.Duration) time.Duration {
+	timeout := settings.NodeOfflineTimeout.Get(view.Settings)
+	bucketWidth := timeout/leaseBucketCount + 1
+	// buckets is a histogram of the confirmation ages below timeout.
+	var buckets [leaseBucketCount]struct {
+		nodeCount int
+		maxAge    time.Duration
+	}
 	nodeCount := 0
-	// ages has the lowest confirmation ages, in ascending order.
-	var ages []time.Duration
 	for node := range view.Nodes.AllNodes() {
 		if node.Facts.IsFinal() {
 			continue
 		}
 		nodeCount++
-		if confirmedAt, isConfirmed := tracker.getNode(node.Alias, now).getConfirmationTime(); isConfirmed {
-			age := now - confirmedAt
-			index, _ := slices.BinarySearch(ages, age)
-			ages = slices.Insert(ages, index, age)
-			ages = ages[:min(len(ages), ids.MinimumCommitPieces)]
+		confirmedAt, isConfirmed := tracker.getNode(node.Alias, now).getConfirmationTime()
+		if age := max(now-confirmedAt, 0); isConfirmed && age < timeout {
+			bucket := &buckets[age/bucketWidth]
+			bucket.nodeCount++
+			bucket.maxAge = max(bucket.maxAge, age)
 		}
 	}
-	timeout := settings.NodeOfflineTimeout.Get(view.Settings)
-	switch requiredCount := min(nodeCount/2+1, ids.MinimumCommitPieces); {
-	case nodeCount == 0:
+	if nodeCount == 0 {
 		return timeout
-	case len(ages) < requiredCount:
-		return 0
-	default:
-		return max(timeout-ages[requiredCount-1], 0)
 	}
+	missingCount := fleet.GetLeaseQuorum(nodeCount)
+	for _, bucket := range buckets {
+		missingCount -= bucket.nodeCount
+		if missingCount <= 0 {
+			return timeout - bucket.maxAge
+		}
+	}
+	return 0
 }
 
 // RecordAcceptedOrder records that a node has accepted an order of this cluster, sent at sentAt.

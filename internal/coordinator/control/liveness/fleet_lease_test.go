@@ -1,24 +1,24 @@
 package liveness
 
 import (
-	"errors"
 	"testing"
 	"time"
 
-	"github.com/nimbara/nimbara/internal/base/testcheck"
 	"github.com/nimbara/nimbara/internal/model/fleet"
 	"github.com/nimbara/nimbara/internal/model/ids"
 )
 
-func TestFleetLeaseNeedsAsManyNodesAsAnUploadOrAMajority(t *testing.T) {
+func TestFleetLeaseNeedsTheLeaseQuorum(t *testing.T) {
 	const now = time.Hour
 	for _, test := range []struct {
 		nodeCount, recentCount int
 		facts                  fleet.Facts
 		expected               time.Duration
 	}{
-		{1000, 35, 0, 20 * time.Second},
-		{1000, 34, 0, 0},
+		{1000, 250, 0, 20 * time.Second},
+		{1000, 249, 0, 0},
+		{140, 35, 0, 20 * time.Second},
+		{100, 34, 0, 0},
 		{1000, 1000, fleet.Full, 20 * time.Second},
 		{40, 21, 0, 20 * time.Second},
 		{40, 20, 0, 0},
@@ -56,21 +56,20 @@ func TestNodeThatOmitsItsIncarnationExtendsTheLeaseOnlyByAnOrder(t *testing.T) {
 	}
 }
 
-func TestOnlyOneSideOfAPartitionedFleetHasALease(t *testing.T) {
-	errTwoLeases := errors.New("the old and the restored coordinators both accept writes")
-	testcheck.ExpectFailure(t, testcheck.KnownBug{Name: "history-5", Symptom: errTwoLeases}, func() error {
-		var sides [2]Tracker
-		var view fleet.View
+func TestOnlyOneSideOfAPartitionedFleetAcceptsWrites(t *testing.T) {
+	for _, nodeCount := range []int{1, 2, 3, 42, 2 * ids.MinimumCommitPieces, 140, 1000} {
 		var nodes []fleet.Node
-		for index := range 2 * ids.MinimumCommitPieces {
-			alias := ids.NodeAlias(index + 1)
-			nodes = append(nodes, fleet.Node{Alias: alias})
-			sides[index%2].RecordHeartbeat(Heartbeat{Alias: alias}, view.Settings, 0)
+		for index := range nodeCount {
+			nodes = append(nodes, fleet.Node{Alias: ids.NodeAlias(index + 1)})
 		}
-		view.Nodes = new(fleet.Table).WithChanges(1, nodes)
-		if sides[0].GetFleetLease(view, 0) > 0 && sides[1].GetFleetLease(view, 0) > 0 {
-			return errTwoLeases
+		view := fleet.View{Nodes: new(fleet.Table).WithChanges(1, nodes)}
+		var oldSide Tracker
+		for index, node := range nodes {
+			oldSide.RecordHeartbeat(Heartbeat{Alias: node.Alias}, view.Settings, 0)
+			restoredCount := nodeCount - index - 1
+			if oldSide.GetFleetLease(view, 0) > 0 && restoredCount >= fleet.GetUnlockQuorum(nodeCount) {
+				t.Errorf("%d of %d nodes unlock a restore, while the others grant a lease", restoredCount, nodeCount)
+			}
 		}
-		return nil
-	})
+	}
 }

@@ -86,6 +86,9 @@ func newUnlockCommand() *cobra.Command {
 		Args:  cobra.NoArgs,
 	}
 	isConfirmed := command.Flags().Bool("yes", false, "confirm that you have repeated every lost revocation")
+	var options admin.UnlockOptions
+	command.Flags().BoolVar(&options.AreOldCoordinatorsStopped, "old-coordinators-stopped", false,
+		"state that every replaced or excluded coordinator is stopped, so that the unlock needs no quorum of nodes")
 	adminaction.BindConfirmation(command, func(ctx context.Context, run adminaction.Invocation) (string, error) {
 		if !*isConfirmed {
 			return "", adminaction.NewUnconfirmedError(
@@ -93,7 +96,7 @@ func newUnlockCommand() *cobra.Command {
 					"that the restore or override has lost is undone, unless you have repeated it",
 			)
 		}
-		return "Access is unlocked.", run.Client.UnlockAccess(ctx)
+		return "Access is unlocked.", run.Client.UnlockAccess(ctx, options)
 	})
 	adminaction.SetDefaultTimeout(command, unlockTimeout)
 	return command

@@ -1,0 +1,17 @@
+package fleet
+
+import "github.com/nimbara/nimbara/internal/model/ids"
+
+// GetLeaseQuorum returns how many of nodeCount nodes must follow a cluster for it to accept customers' writes:
+// a quarter, and at least as many as an upload needs, or a majority of a smaller fleet.
+func GetLeaseQuorum(nodeCount int) int {
+	return max(min(nodeCount/2+1, ids.MinimumCommitPieces), nodeCount/4)
+}
+
+// GetUnlockQuorum returns how many of nodeCount nodes must follow a restore or an override for its unlock.
+//
+// Invariant: the other nodes are fewer than GetLeaseQuorum, by more than an eighth of the fleet. That margin covers
+// the nodes that answer both histories, and those that have joined only the lost one.
+func GetUnlockQuorum(nodeCount int) int {
+	return nodeCount - GetLeaseQuorum(nodeCount) + 1 + nodeCount/8
+}

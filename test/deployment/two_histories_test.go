@@ -1,0 +1,77 @@
+package deployment
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/nimbara/nimbara/internal/base/testcheck"
+	"github.com/nimbara/nimbara/internal/operator/devcluster/devtest"
+)
+
+// createBucket is a customer's write to the coordinator at host.
+func (cluster revocationSite) createBucket(host, name string, timeout time.Duration) error {
+	ctx, cancel := context.WithTimeout(cluster.t.Context(), timeout)
+	defer cancel()
+	_, err := cluster.newCustomer(cluster.keptKey, host).CreateBucket(ctx, name)
+	return err
+}
+
+func TestRestoreIsNotUnlockedWhileTheOldClusterHasTheNodes(t *testing.T) {
+	t.Parallel()
+	cluster := startRevocationSite(t, "a")
+	cluster.runCommand("nimbara admin set node.offline_timeout=3s --yes")
+	cluster.joinNode("node", cluster.binaryDirectory)
+	cluster.runCommand("nimbara admin backup backup")
+	restoredHost := cluster.allocateHost()
+	cluster.startRestoredCoordinator("--replace", "b", restoredHost)
+	cluster.useRestoredAdmin()
+	requireRefusal(t, cluster.newCommand("nimbara admin access unlock --yes"), "0 of 1 nodes follow this cluster")
+	testcheck.RequireNoError(t, cluster.createBucket(cluster.hosts["a"], "old", devtest.WaitTimeout))
+
+	cluster.stopService("a")
+	cluster.runCommand("nimbara admin access unlock --yes --old-coordinators-stopped")
+	_, err := cluster.newCustomer(cluster.keptKey, restoredHost).ListBuckets(t.Context())
+	testcheck.RequireNoError(t, err)
+}
+
+func TestDiskImageOfTheOnlyCoordinatorAcknowledgesNoWriteAfterAGrowth(t *testing.T) {
+	t.Parallel()
+	cluster := startRevocationSite(t, "a")
+	cluster.runCommand("nimbara admin set node.offline_timeout=3s --yes")
+	cluster.joinNode("node", cluster.binaryDirectory)
+	dataDirectory := filepath.Join(cluster.directory, "cluster/a/data")
+	cluster.stopService("a")
+	testcheck.RequireNoError(t, os.CopyFS(dataDirectory+".image", os.DirFS(dataDirectory)))
+	cluster.startCoordinators(cluster.hosts)
+
+	cluster.hosts["b"] = cluster.allocateHost()
+	cluster.runCommand("nimbara cluster join --dir cluster --role coordinator --name b --address %s:7100", cluster.hosts["b"])
+	cluster.startService("coordinator", "b", cluster.hosts["b"])
+	cluster.runCommand("nimbara admin coordinator add b %s:7100", cluster.hosts["b"])
+	cluster.startCoordinators(nil)
+	testcheck.RequireNoError(t, cluster.createBucket(cluster.hosts["a"], "grown", devtest.WaitTimeout))
+	devtest.WaitUntil(t, func(context.Context) error {
+		return cluster.checkFileContent("node/session.json", `"incarnation":1,`)
+	})
+
+	cluster.stopCoordinators()
+	testcheck.RequireNoError(t, errors.Join(os.RemoveAll(dataDirectory), os.Rename(dataDirectory+".image", dataDirectory)))
+	cluster.startCoordinators(map[string]string{"a": cluster.hosts["a"]})
+	// Each attempt outlasts several heartbeats and order probes.
+	devtest.WaitUntil(t, func(context.Context) error {
+		err := cluster.createBucket(cluster.hosts["a"], "image", 4*time.Second)
+		if err == nil {
+			t.Fatal("the image has acknowledged a write, expected a refusal")
+		}
+		if !strings.Contains(err.Error(), "too few nodes") {
+			return fmt.Errorf("the write returned %w, expected an expired fleet lease", err)
+		}
+		return nil
+	})
+}
