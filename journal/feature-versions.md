@@ -55,6 +55,8 @@ entries that a restarted coordinator applied again.
 ## Version 3
 
 `version3.txt` was generated in the same way from ad2f78fe, and `record.sh 3` recorded its cluster, backup and log.
+That log covers 1,459 basic blocks of the coordinator and the model. Of the logs of 48 end-to-end tests, `version3/scenarios` has the 12
+that added the most blocks per byte, which raises the count to 1,710.
 
 ## For the next version
 

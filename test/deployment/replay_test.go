@@ -79,6 +79,7 @@ func TestReleasedLogsProduceTheRecordedStates(t *testing.T) {
 		"version2/log":               3,
 		"version2/scenarios/*":       80,
 		"version3/log":               3,
+		"version3/scenarios/*":       60,
 	} {
 		paths, err := filepath.Glob("testdata/" + pattern + ".jsonl.gz")
 		testcheck.RequireNoError(t, err)
