@@ -79,3 +79,18 @@ The node keeps 3/64 of the allocation, at most 384 MiB, free for compaction.
 The newest log has no index file. If more than one byte of a record's header is damaged there while the node is stopped, the
 node cannot tell which piece that was, and only an audit or a read finds it missing.
 [A later comparison](small-put-cost.md) isolated its cost in a cluster.
+
+## A reserve file for file systems that need space to free space
+
+Holes were tested only on tmpfs and in the memory model. On loop mounts of 320 MB that another file had filled, a store of 60 MB with 90%
+garbage shrank to 6.3 MB on ext4, and not at all on XFS or btrfs.
+
+| Option | Result |
+|---|---|
+| Truncation, then holes | XFS returns ENOSPC for the creation of a log, and also for the rename of an index file to its tombstone. btrfs returns it for a hole that starts inside a block |
+| Aligned holes, and holes in the active log | Not built. The tombstone must precede any hole, and XFS refuses it. After a crash, the fragments beside aligned holes would count as damage |
+| **A file of 4 MiB that compaction removes at its first ENOSPC** | 6.3 MB of logs on all three, in one call |
+
+A store writes the file once it has 32 MiB, and again when a compaction has made room. It uses random bytes instead of `fallocate`,
+which reserves nothing on some file systems. If the other program takes the released blocks before compaction does, truncation and holes
+remain, so XFS and btrfs then wait for the owner. `TestCompactionFreesAFileSystemThatAnotherProgramHasFilled` uses the largest pieces.

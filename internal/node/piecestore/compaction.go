@@ -38,7 +38,7 @@ func (store *Store) Compact(ctx context.Context) error {
 		return log != store.activeLog && log.indexFileSize == 0 && !log.isRetained
 	})
 	indexError := store.maintainLogs(ctx, "index", unindexedLogs, store.writeIndexFile)
-	return errors.Join(compactionError, trashError, indexError, store.removeObsoleteFiles())
+	return errors.Join(compactionError, trashError, indexError, store.removeObsoleteFiles(), store.writeReserveFile())
 }
 
 // compactLogs makes further passes on a full disk, for as long as each frees space.
@@ -48,8 +48,12 @@ func (store *Store) compactLogs(ctx context.Context) error {
 		err := store.maintainLogs(ctx, "compact", store.listCompactionCandidates(), func(log *logFile) error {
 			return classifyWriteError(store.compactLog(ctx, log))
 		})
-		if !errors.Is(err, ErrFull) || store.GetUsage().DiskBytes >= diskBytes {
+		if !errors.Is(err, ErrFull) {
 			return err
+		}
+		releaseError := store.releaseReserveFile()
+		if store.GetUsage().DiskBytes >= diskBytes {
+			return errors.Join(err, releaseError)
 		}
 	}
 }

@@ -166,6 +166,8 @@ func (store *Store) recoverOtherFile(name string, size int64) {
 		store.resizeFile(new(int64), max(size, 0))
 	case name == inventoryFileName:
 		store.resizeFile(&store.inventoryFileSize, max(size, 0))
+	case name == reserveFileName:
+		store.resizeFile(&store.reserveSize, max(size, 0))
 	case isTrashFile:
 		if err := store.loadTrashFile(shard, size); err != nil {
 			store.logger.Warn("ignoring a damaged trash file; its pieces are live again", "error", err)
@@ -187,7 +189,7 @@ func isTemporaryFile(name string) bool {
 	}
 	_, isTrashFile := parseTrashFileName(target)
 	return isTrashFile || parseLogName(target, indexSuffix) != nil || target == ManifestFileName ||
-		target == inventoryFileName || name == probeFileName
+		target == inventoryFileName || target == reserveFileName || name == probeFileName
 }
 
 // resumeActiveLog continues the last log if it ends with a record or with preallocated

@@ -108,6 +108,8 @@ type Store struct {
 	// obsoleteFiles is guarded by compactionMutex. It has the sizes of the tombstones and of the
 	// ID files without a log, which Open needs until the next inventory is durable.
 	obsoleteFiles map[string]int64
+	// reserveSize is the size of the reserve file, guarded by compactionMutex.
+	reserveSize int64
 	// manifestMutex serializes the writes of the manifest, so none saves an older inventory.
 	manifestMutex sync.Mutex
 	// savedInventory is the content of the inventory file, guarded by manifestMutex.

@@ -1,0 +1,95 @@
+package piecestore
+
+import (
+	"errors"
+	"log/slog"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"testing"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/nimbara/nimbara/internal/base/testcheck"
+)
+
+// imageSize is slightly above the minimum of XFS.
+const imageSize = 320 << 20
+
+// mountFileSystem returns the mount point of a new file system, or skips the test.
+func mountFileSystem(t *testing.T, fileSystemType string) string {
+	imagePath := filepath.Join(t.TempDir(), "image")
+	testcheck.RequireNoError(t, os.WriteFile(imagePath, nil, 0o600))
+	testcheck.RequireNoError(t, os.Truncate(imagePath, imageSize))
+	mountPoint := t.TempDir()
+	for _, command := range []*exec.Cmd{
+		exec.Command("mkfs."+fileSystemType, "-q", imagePath),
+		exec.Command("mount", "-o", "loop", imagePath, mountPoint),
+	} {
+		if output, err := command.CombinedOutput(); err != nil {
+			t.Skipf("%s: %v\n%s", command, err, output)
+		}
+	}
+	t.Cleanup(func() { testcheck.RequireNoError(t, unix.Unmount(mountPoint, unix.MNT_DETACH)) })
+	return mountPoint
+}
+
+// fillFileSystem writes until ENOSPC, and repeats that because a sync can release reserved blocks.
+func fillFileSystem(t *testing.T, mountPoint string) {
+	filler, err := os.Create(filepath.Join(mountPoint, "filler"))
+	testcheck.RequireNoError(t, err)
+	defer filler.Close()
+	for _, writeSize := range []int{1 << 20, pageSize, pageSize, pageSize} {
+		content := make([]byte, writeSize)
+		for err = nil; err == nil; {
+			_, err = filler.Write(content)
+		}
+		if !errors.Is(err, unix.ENOSPC) {
+			t.Fatalf("a write of %d bytes returned %v, expected %v", writeSize, err, unix.ENOSPC)
+		}
+		testcheck.RequireNoError(t, unix.Syncfs(int(filler.Fd())))
+	}
+}
+
+func TestCompactionFreesAFileSystemThatAnotherProgramHasFilled(t *testing.T) {
+	if testing.Short() {
+		t.Skip("the test mounts file systems")
+	}
+	for _, fileSystemType := range []string{"ext4", "xfs", "btrfs"} {
+		t.Run(fileSystemType, func(t *testing.T) { checkFullFileSystem(t, mountFileSystem(t, fileSystemType)) })
+	}
+}
+
+func checkFullFileSystem(t *testing.T, mountPoint string) {
+	storePath := filepath.Join(mountPoint, "pieces")
+	testcheck.RequireNoError(t, os.Mkdir(storePath, 0o700))
+	options := Options{Allocation: 1 << 30, Logger: slog.New(slog.DiscardHandler)}
+	store, err := Open(storePath, options)
+	testcheck.RequireNoError(t, err)
+	const largestPieceSize = 2_320_000
+	pieces := newPieces(25, largestPieceSize)
+	putEachPiece(t, store, pieces...)
+	testcheck.RequireNoError(t, store.SaveManifest(1))
+	testcheck.RequireNoError(t, store.Compact(t.Context()))
+	fillFileSystem(t, mountPoint)
+
+	// Only the last record of each log stays, so no truncation is possible before a copy.
+	var livePieces []Piece
+	for _, piece := range pieces {
+		if stored, log, _ := store.findPiece(piece.ID); stored.getRange().end == log.size {
+			livePieces = append(livePieces, piece)
+		} else {
+			_ = store.Purge(listPieceIDs(piece)) // The trash file does not fit.
+		}
+	}
+	testcheck.RequireNoError(t, store.Compact(t.Context()))
+	limit := int64((len(livePieces)+1)*largestPieceSize + reserveFileSize)
+	if actual := store.GetUsage().DiskBytes; actual > limit {
+		t.Errorf("the store has %d bytes for %d pieces, expected at most %d", actual, len(livePieces), limit)
+	}
+	testcheck.RequireNoError(t, store.Close())
+	store, err = Open(storePath, options)
+	testcheck.RequireNoError(t, err)
+	requireStored(t, store, livePieces...)
+	testcheck.RequireNoError(t, store.Close())
+}
