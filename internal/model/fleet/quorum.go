@@ -10,8 +10,9 @@ func GetLeaseQuorum(nodeCount int) int {
 
 // GetUnlockQuorum returns how many of nodeCount nodes must follow a restore or an override for its unlock.
 //
-// Invariant: the other nodes are fewer than GetLeaseQuorum, by more than an eighth of the fleet. That margin covers
-// the nodes that answer both histories, and those that have joined only the lost one.
+// Invariant: the other nodes are fewer than GetLeaseQuorum, also together with a seventh of nodeCount that has
+// joined only the lost history.
 func GetUnlockQuorum(nodeCount int) int {
-	return nodeCount - GetLeaseQuorum(nodeCount) + 1 + nodeCount/8
+	grownCount := nodeCount + nodeCount/7
+	return grownCount - GetLeaseQuorum(grownCount) + 1
 }

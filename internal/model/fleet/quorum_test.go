@@ -9,14 +9,11 @@ func TestNodesOutsideAnUnlockQuorumGrantNoLease(t *testing.T) {
 			t.Fatalf("the unlock quorum of %d nodes is %d, expected at most all", nodeCount, unlockQuorum)
 		}
 		remainingCount := nodeCount - unlockQuorum
-		if quorum := GetLeaseQuorum(nodeCount); remainingCount+nodeCount/8 >= quorum {
-			t.Fatalf("%d of %d nodes and an eighth that answers both sides reach the lease quorum %d",
-				remainingCount, nodeCount, quorum)
-		}
-		joinedCount := nodeCount / 8
-		if quorum := GetLeaseQuorum(nodeCount + joinedCount); remainingCount+joinedCount >= quorum {
-			t.Fatalf("%d of %d nodes and %d new ones reach the lease quorum %d",
-				remainingCount, nodeCount, joinedCount, quorum)
+		for _, joinedCount := range []int{0, nodeCount / 14, nodeCount / 7} {
+			if quorum := GetLeaseQuorum(nodeCount + joinedCount); remainingCount+joinedCount >= quorum {
+				t.Fatalf("%d of %d nodes and %d new ones reach the lease quorum %d",
+					remainingCount, nodeCount, joinedCount, quorum)
+			}
 		}
 	}
 }

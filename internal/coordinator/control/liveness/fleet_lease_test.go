@@ -1,6 +1,7 @@
 package liveness
 
 import (
+	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -71,5 +72,22 @@ func TestOnlyOneSideOfAPartitionedFleetAcceptsWrites(t *testing.T) {
 				t.Errorf("%d of %d nodes unlock a restore, while the others grant a lease", restoredCount, nodeCount)
 			}
 		}
+	}
+}
+
+func BenchmarkGetFleetLease(b *testing.B) {
+	var tracker Tracker
+	var view fleet.View
+	var nodes []fleet.Node
+	random := rand.New(rand.NewPCG(1, 1))
+	interval := GetHeartbeatInterval(view.Settings)
+	for index := range 50_000 {
+		alias := ids.NodeAlias(index + 1)
+		nodes = append(nodes, fleet.Node{Alias: alias})
+		tracker.RecordHeartbeat(Heartbeat{Alias: alias}, view.Settings, time.Duration(random.Int64N(int64(interval))))
+	}
+	view.Nodes = new(fleet.Table).WithChanges(1, nodes)
+	for b.Loop() {
+		tracker.GetFleetLease(view, interval)
 	}
 }
