@@ -254,6 +254,14 @@ groups:
           summary: "{{ $value }} online nodes have not been reconciled since a restore or an override."
           runbook: docs/runbooks.md#reconciliationpending
 
+      - alert: BackupOverdue
+        expr: max(nimbara_backup_age_seconds) > max(nimbara_gc_trash_retention_seconds) / 2
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: "The metadata has had no backup for {{ $value | humanizeDuration }}."
+          runbook: docs/runbooks.md#backupoverdue
+
       - alert: GarbageCollectionStalled
         expr: max(nimbara_gc_cycles_total) == max(nimbara_gc_cycles_total offset 3d)
         for: 1h

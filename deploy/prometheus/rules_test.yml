@@ -156,3 +156,17 @@ tests:
             exp_annotations:
               summary: The lowest segment health is 33, and a segment needs 29 pieces.
               runbook: docs/runbooks.md#segmentsatrisk
+
+  - name: a backup beyond half of the trash retention raises an alert
+    interval: 1m
+    input_series:
+      - {series: 'nimbara_backup_age_seconds{instance="a"}', values: 345600+0x70}
+      - {series: 'nimbara_gc_trash_retention_seconds{instance="a"}', values: 604800+0x70}
+    alert_rule_test:
+      - eval_time: 65m
+        alertname: BackupOverdue
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations:
+              summary: The metadata has had no backup for 4d 0h 0m 0s.
+              runbook: docs/runbooks.md#backupoverdue

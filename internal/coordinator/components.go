@@ -151,7 +151,7 @@ func registerComponents(registrar grpc.ServiceRegistrar, with dependencies) []fu
 	prometheus.MustRegister(&coordinatormetrics.Collector{
 		GetReplicationStatus: host.GetStatus, Fleet: state, GetShardReport: repairService.GetShardReport,
 		ListNodes: controlServer.ListNodes, GetGarbageStatus: collector.GetStatus,
-		ListUnlistedNodes: state.ListUnlistedNodes,
+		ListUnlistedNodes: state.ListUnlistedNodes, GetLastBackupTime: state.GetLastBackupTime,
 	})
 	clusterpb.RegisterReachabilityServer(registrar, reachabilityService{
 		host: host, checkLeaderCalls: controlServer.CheckLeaderCalls,

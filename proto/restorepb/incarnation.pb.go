@@ -44,9 +44,11 @@ type Incarnation struct {
 	// As awaits_join_token.
 	UnconfirmedAddresses []string `protobuf:"bytes,9,rep,name=unconfirmed_addresses,json=unconfirmedAddresses,proto3" json:"unconfirmed_addresses,omitempty"`
 	// Set by "cluster restore --trial". The cluster has its own certificate authority, so no node can call it.
-	IsTrial       bool `protobuf:"varint,10,opt,name=is_trial,json=isTrial,proto3" json:"is_trial,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsTrial bool `protobuf:"varint,10,opt,name=is_trial,json=isTrial,proto3" json:"is_trial,omitempty"`
+	// Whether the lost entries cannot have made a node purge the piece of a pending challenge. Otherwise those are void.
+	KeepsChallenges bool `protobuf:"varint,11,opt,name=keeps_challenges,json=keepsChallenges,proto3" json:"keeps_challenges,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Incarnation) Reset() {
@@ -149,6 +151,13 @@ func (x *Incarnation) GetIsTrial() bool {
 	return false
 }
 
+func (x *Incarnation) GetKeepsChallenges() bool {
+	if x != nil {
+		return x.KeepsChallenges
+	}
+	return false
+}
+
 // Command is a log entry of the control group's incarnation module.
 type Command struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -158,6 +167,8 @@ type Command struct {
 	//	*Command_RecordListedNodes
 	//	*Command_RecordUnreadNodes
 	//	*Command_RecordOneCoordinator
+	//	*Command_VoidChallenges
+	//	*Command_RecordBackup
 	Operation     isCommand_Operation `protobuf_oneof:"operation"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -236,6 +247,24 @@ func (x *Command) GetRecordOneCoordinator() bool {
 	return false
 }
 
+func (x *Command) GetVoidChallenges() uint64 {
+	if x != nil {
+		if x, ok := x.Operation.(*Command_VoidChallenges); ok {
+			return x.VoidChallenges
+		}
+	}
+	return 0
+}
+
+func (x *Command) GetRecordBackup() int64 {
+	if x != nil {
+		if x, ok := x.Operation.(*Command_RecordBackup); ok {
+			return x.RecordBackup
+		}
+	}
+	return 0
+}
+
 type isCommand_Operation interface {
 	isCommand_Operation()
 }
@@ -257,6 +286,16 @@ type Command_RecordOneCoordinator struct {
 	RecordOneCoordinator bool `protobuf:"varint,4,opt,name=record_one_coordinator,json=recordOneCoordinator,proto3,oneof"`
 }
 
+type Command_VoidChallenges struct {
+	// The number of the incarnation whose keeps_challenges was wrong.
+	VoidChallenges uint64 `protobuf:"varint,5,opt,name=void_challenges,json=voidChallenges,proto3,oneof"`
+}
+
+type Command_RecordBackup struct {
+	// The control time of a backup that is complete.
+	RecordBackup int64 `protobuf:"varint,6,opt,name=record_backup,json=recordBackup,proto3,oneof"`
+}
+
 func (*Command_StartIncarnation) isCommand_Operation() {}
 
 func (*Command_RecordListedNodes) isCommand_Operation() {}
@@ -264,6 +303,10 @@ func (*Command_RecordListedNodes) isCommand_Operation() {}
 func (*Command_RecordUnreadNodes) isCommand_Operation() {}
 
 func (*Command_RecordOneCoordinator) isCommand_Operation() {}
+
+func (*Command_VoidChallenges) isCommand_Operation() {}
+
+func (*Command_RecordBackup) isCommand_Operation() {}
 
 // RecordListedNodes admits nodes to garbage collection, once their pieces have been adopted.
 type RecordListedNodes struct {
@@ -430,7 +473,7 @@ var File_restorepb_incarnation_proto protoreflect.FileDescriptor
 
 const file_restorepb_incarnation_proto_rawDesc = "" +
 	"\n" +
-	"\x1brestorepb/incarnation.proto\x12\x12nimbara.restore.v1\"\x84\x03\n" +
+	"\x1brestorepb/incarnation.proto\x12\x12nimbara.restore.v1\"\xaf\x03\n" +
 	"\vIncarnation\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x1d\n" +
 	"\n" +
@@ -444,12 +487,15 @@ const file_restorepb_incarnation_proto_rawDesc = "" +
 	"\x0eunread_aliases\x18\b \x03(\rR\runreadAliases\x123\n" +
 	"\x15unconfirmed_addresses\x18\t \x03(\tR\x14unconfirmedAddresses\x12\x19\n" +
 	"\bis_trial\x18\n" +
-	" \x01(\bR\aisTrial\"\xd0\x02\n" +
+	" \x01(\bR\aisTrial\x12)\n" +
+	"\x10keeps_challenges\x18\v \x01(\bR\x0fkeepsChallenges\"\xa2\x03\n" +
 	"\aCommand\x12N\n" +
 	"\x11start_incarnation\x18\x01 \x01(\v2\x1f.nimbara.restore.v1.IncarnationH\x00R\x10startIncarnation\x12W\n" +
 	"\x13record_listed_nodes\x18\x02 \x01(\v2%.nimbara.restore.v1.RecordListedNodesH\x00R\x11recordListedNodes\x12W\n" +
 	"\x13record_unread_nodes\x18\x03 \x01(\v2%.nimbara.restore.v1.RecordUnreadNodesH\x00R\x11recordUnreadNodes\x126\n" +
-	"\x16record_one_coordinator\x18\x04 \x01(\bH\x00R\x14recordOneCoordinatorB\v\n" +
+	"\x16record_one_coordinator\x18\x04 \x01(\bH\x00R\x14recordOneCoordinator\x12)\n" +
+	"\x0fvoid_challenges\x18\x05 \x01(\x04H\x00R\x0evoidChallenges\x12%\n" +
+	"\rrecord_backup\x18\x06 \x01(\x03H\x00R\frecordBackupB\v\n" +
 	"\toperation\"\x88\x01\n" +
 	"\x11RecordListedNodes\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x12\x18\n" +
@@ -502,6 +548,8 @@ func file_restorepb_incarnation_proto_init() {
 		(*Command_RecordListedNodes)(nil),
 		(*Command_RecordUnreadNodes)(nil),
 		(*Command_RecordOneCoordinator)(nil),
+		(*Command_VoidChallenges)(nil),
+		(*Command_RecordBackup)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -102,8 +102,10 @@ type Progress struct {
 	UnlistedAliases []uint32 `protobuf:"varint,2,rep,packed,name=unlisted_aliases,json=unlistedAliases,proto3" json:"unlisted_aliases,omitempty"`
 	// If not 0, most nodes refuse this cluster because they have seen at least this incarnation.
 	SupersedingIncarnation uint64 `protobuf:"varint,3,opt,name=superseding_incarnation,json=supersedingIncarnation,proto3" json:"superseding_incarnation,omitempty"`
-	// That of the control group, or 0 from a program that supports at most version 2.
+	// That of the control group.
 	FeatureVersion uint32 `protobuf:"varint,4,opt,name=feature_version,json=featureVersion,proto3" json:"feature_version,omitempty"`
+	// The control time of the newest complete backup, or 0.
+	LastBackupTime int64 `protobuf:"varint,5,opt,name=last_backup_time,json=lastBackupTime,proto3" json:"last_backup_time,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -162,6 +164,13 @@ func (x *Progress) GetSupersedingIncarnation() uint64 {
 func (x *Progress) GetFeatureVersion() uint32 {
 	if x != nil {
 		return x.FeatureVersion
+	}
+	return 0
+}
+
+func (x *Progress) GetLastBackupTime() int64 {
+	if x != nil {
+		return x.LastBackupTime
 	}
 	return 0
 }
@@ -644,12 +653,13 @@ const file_restorepb_restore_proto_rawDesc = "" +
 	"\n" +
 	"\x17restorepb/restore.proto\x12\x12nimbara.restore.v1\x1a\x1brestorepb/incarnation.proto\x1a\x16shardpb/commands.proto\"\x18\n" +
 	"\x16ExecuteCommandResponse\"\x14\n" +
-	"\x12GetProgressRequest\"\xda\x01\n" +
+	"\x12GetProgressRequest\"\x84\x02\n" +
 	"\bProgress\x12A\n" +
 	"\vincarnation\x18\x01 \x01(\v2\x1f.nimbara.restore.v1.IncarnationR\vincarnation\x12)\n" +
 	"\x10unlisted_aliases\x18\x02 \x03(\rR\x0funlistedAliases\x127\n" +
 	"\x17superseding_incarnation\x18\x03 \x01(\x04R\x16supersedingIncarnation\x12'\n" +
-	"\x0ffeature_version\x18\x04 \x01(\rR\x0efeatureVersion\"j\n" +
+	"\x0ffeature_version\x18\x04 \x01(\rR\x0efeatureVersion\x12(\n" +
+	"\x10last_backup_time\x18\x05 \x01(\x03R\x0elastBackupTime\"j\n" +
 	"\x14MarkSlotsLostRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12<\n" +
 	"\bsegments\x18\x02 \x03(\v2 .nimbara.restore.v1.SegmentSlotsR\bsegments\"\x8e\x01\n" +

@@ -134,7 +134,7 @@ func checkStoredCluster(t *testing.T, version uint32) {
 	site.requireEveryPiece(storedSegmentCount + 1)
 
 	site.stopService("a")
-	site.runCommand("nimbara cluster restore --replace --dir cluster --backup backup --output restored")
+	site.runCommand("nimbara cluster restore --replace --accept-expired-backup --dir cluster --backup backup --output restored")
 	dataDirectory := filepath.Join(site.directory, "cluster/a/data")
 	testcheck.RequireNoError(t, os.RemoveAll(dataDirectory))
 	testcheck.RequireNoError(t, os.Rename(filepath.Join(site.directory, "restored/a/data"), dataDirectory))

@@ -26,6 +26,8 @@ type incarnationModule struct {
 	// record is nil in incarnation 0.
 	record atomic.Pointer[restorepb.Incarnation]
 	growth atomic.Pointer[restorepb.Growth]
+	// lastBackupTime is a control time, or 0.
+	lastBackupTime atomic.Int64
 	// unlistedNodes has the alias of each node that may hold pieces which only the lost
 	// entries listed. It is stored among the core tables.
 	unlistedNodes recordTable[uint32, *wrapperspb.UInt32Value]
@@ -44,7 +46,7 @@ func (module *incarnationModule) Load(store kv.Reader) error {
 		}
 	}
 	module.record.Store(record)
-	return errors.Join(module.loadGrowth(store), module.unlistedNodes.load(store))
+	return errors.Join(module.loadGrowth(store), module.loadBackupTime(store), module.unlistedNodes.load(store))
 }
 
 func (module *incarnationModule) Apply(change *Change, command *restorepb.Command) (any, error) {
@@ -100,9 +102,34 @@ func (module *incarnationModule) Apply(change *Change, command *restorepb.Comman
 	case *restorepb.Command_RecordOneCoordinator:
 		module.recordOneCoordinator(change, operation.RecordOneCoordinator)
 		return nil, nil
+	case *restorepb.Command_VoidChallenges:
+		return module.voidChallenges(change, operation.VoidChallenges)
+	case *restorepb.Command_RecordBackup:
+		module.recordBackup(change, clustertime.Time(operation.RecordBackup))
+		return nil, nil
 	default:
 		return newInvalidArgument("incarnation command has no operation"), nil
 	}
+}
+
+// voidChallenges has an effect at most once in each incarnation.
+func (module *incarnationModule) voidChallenges(change *Change, number uint64) (any, error) {
+	record := proto.CloneOf(module.record.Load())
+	if record == nil || number != record.Number || !settings.AuditPaused.Get(change.settings) {
+		return fmt.Errorf("challenges can be voided only after a restore or an override, while %s is true: %w",
+			settings.AuditPaused.GetName(), controlerror.ErrConflict), nil
+	}
+	if !record.KeepsChallenges {
+		return nil, nil
+	}
+	record.KeepsChallenges = false
+	module.storeRecord(change, record)
+	for _, registered := range change.state.modules {
+		if observer, observes := registered.module.(LossObserver); observes && registered.tag == TagAudit {
+			return nil, observer.ObserveLoss(change)
+		}
+	}
+	return nil, nil
 }
 
 func (module *incarnationModule) requireListing(change *Change, alias ids.NodeAlias) {

@@ -137,6 +137,8 @@ type Change struct {
 	FeatureVersion uint32
 	// RetirementReason is the verdict of the nodes that the entry retires, if any.
 	RetirementReason string
+	// KeepsChallenges tells a LossObserver that every honest node still has the pieces of its pending challenges.
+	KeepsChallenges bool
 
 	state *State
 	// settings has the defaults of FeatureVersion.

@@ -1,8 +1,10 @@
 package control
 
 import (
+	"bytes"
 	"cmp"
 	"fmt"
+	"time"
 
 	"github.com/nimbara/nimbara/internal/model/fleet"
 
@@ -50,10 +52,24 @@ func NewFreezeOverrides() map[string]string {
 	return overrides
 }
 
+// MayKeepChallenges returns restorepb.Incarnation.KeepsChallenges for a control group that has lost the entries of
+// at most lostDuration. A node with a pending challenge gets no filter, so it trashed the piece only in those
+// entries, if at all. The other half of the retention covers the time until the node follows the new incarnation.
+func MayKeepChallenges(lostDuration time.Duration, values settings.Values) bool {
+	return lostDuration < settings.GCTrashRetention.Get(values)/2
+}
+
+// IsSettingKey reports whether the store keeps the value of a setting under key.
+func (state *State) IsSettingKey(key []byte) bool {
+	return bytes.HasPrefix(key, []byte{byte(TagCore), state.overrides.keyType})
+}
+
 // Restoration holds the parameters of State.ApplyRestoration.
 type Restoration struct {
 	// Time is the control time at which the restored cluster starts.
-	Time        clustertime.Time
+	Time clustertime.Time
+	// BackupTime is the control time of the backup.
+	BackupTime  clustertime.Time
 	Incarnation *restorepb.Incarnation
 	// AliasGap is at least the number of nodes that joined after the backup. Arrays are
 	// indexed by alias, so aliases cannot start at a floor as the counters do.
@@ -84,6 +100,7 @@ func (state *State) ApplyRestoration(store kv.Transaction, restoration Restorati
 	if err := change.startIncarnation(restoration.Incarnation); err != nil {
 		return err
 	}
+	state.incarnation.recordBackup(change, restoration.BackupTime)
 	store.Delete(growthKey) // The restored cluster has its own coordinators.
 	if restoration.Incarnation.IsTrial {
 		// No coordinator dials an offline node.
@@ -118,6 +135,7 @@ func (change *Change) startIncarnation(incarnation *restorepb.Incarnation) error
 		bucket.DeletionAttempt = max(bucket.DeletionAttempt, floor)
 		state.buckets.put(change.Store, bucket)
 	}
+	change.KeepsChallenges = incarnation.KeepsChallenges
 	return change.amendAfterLoss(1)
 }
 
@@ -150,6 +168,8 @@ func (state *State) amendAfterOverride(store kv.Transaction, entry replication.E
 	for _, counter := range state.listUniqueCounters() {
 		*counter += counterGap
 	}
+	// The start of the incarnation decides, and audits are paused until then.
+	change.KeepsChallenges = entry.FeatureVersion >= feature.Version4
 	state.recoveryEpoch.Store(entry.RecoveryEpoch)
 	if err := change.amendAfterLoss(addressVersionGap); err != nil {
 		return err

@@ -10,6 +10,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/nimbara/nimbara/internal/model/clustertime"
+
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/nimbara/nimbara/internal/model/fleet"
@@ -32,6 +34,7 @@ type Collector struct {
 	GetShardReport       func(context.Context, *repairpb.GetShardReportRequest) (*repairpb.ShardReport, error)
 	ListNodes            func(context.Context) (*adminpb.ListNodesResponse, error)
 	ListUnlistedNodes    func() []ids.NodeAlias
+	GetLastBackupTime    func() clustertime.Time
 	GetGarbageStatus     func(context.Context, *gcpb.GetStatusRequest) (*gcpb.Status, error)
 }
 

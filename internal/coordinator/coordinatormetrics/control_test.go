@@ -5,6 +5,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/nimbara/nimbara/internal/model/clustertime"
+
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/nimbara/nimbara/internal/base/testcheck"
@@ -84,6 +86,7 @@ func TestRefusedUploadsFollowTheRulesOfTheFeatureVersion(t *testing.T) {
 			ListNodes: func(context.Context) (*adminpb.ListNodesResponse, error) {
 				return &adminpb.ListNodesResponse{FleetRevision: revision}, nil
 			},
+			GetLastBackupTime: func() clustertime.Time { return 0 },
 			ListUnlistedNodes: func() []ids.NodeAlias { return nil },
 			GetGarbageStatus: func(context.Context, *gcpb.GetStatusRequest) (*gcpb.Status, error) {
 				return &gcpb.Status{}, nil

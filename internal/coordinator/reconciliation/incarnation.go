@@ -46,6 +46,7 @@ func (server *Server) GetProgress(ctx context.Context, _ *restorepb.GetProgressR
 	group := server.Groups.GetGroup(ids.ControlGroup)
 	err := group.Read(ctx, func(kv.Reader, clustertime.Time) error {
 		progress.FeatureVersion = group.GetFeatureVersion()
+		progress.LastBackupTime = int64(server.Control.GetLastBackupTime())
 		progress.Incarnation = proto.CloneOf(server.Control.GetIncarnationRecord())
 		for _, alias := range server.Control.ListUnlistedNodes() {
 			progress.UnlistedAliases = append(progress.UnlistedAliases, uint32(alias))

@@ -2,11 +2,15 @@ package settings
 
 import "time"
 
+// MaxUploadCommitTimeout keeps the lifetime of a ticket within the hour by which a recovery override advances a shard.
+// A setting from before feature.Version4 may exceed it, and then counts as this value.
+const MaxUploadCommitTimeout = 15 * time.Minute
+
 // Settings of uploads and of their expiry.
 var (
 	UploadCommitTimeout = defineDuration(Definition{
 		Name: "upload.commit_timeout", Default: "5m", Development: "1m",
-		Help: "Lifetime of a write's ticket. It grows with the segment, to four times this value at 64 MiB.",
+		Help: "Lifetime of a write's ticket. It grows with the segment, to four times this value at 64 MiB. At most 15m.",
 	}, time.Second)
 	UploadStreamTimeout = defineDuration(Definition{
 		Name: "upload.stream_timeout", Default: "1d",

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/nimbara/nimbara/internal/model/feature"
 )
@@ -12,8 +13,14 @@ import (
 // defines, and a valid value. It does not check their combination.
 func CheckOverrides(overrides map[string]string, featureVersion uint32) error {
 	for _, name := range slices.Sorted(maps.Keys(overrides)) {
-		if _, err := parseOverride(name, overrides[name]); err != nil {
+		value, err := parseOverride(name, overrides[name])
+		if err != nil {
 			return err
+		}
+		timeout, _ := value.(time.Duration)
+		if name == UploadCommitTimeout.name && timeout > MaxUploadCommitTimeout && featureVersion >= feature.Version4 {
+			return fmt.Errorf("setting %s is %s, expected at most %s, so that a recovery override expires every ticket",
+				name, timeout, MaxUploadCommitTimeout)
 		}
 		if err := feature.Require("setting "+name, feature.GetSettingVersion(name), featureVersion); err != nil {
 			return err

@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/nimbara/nimbara/internal/model/settings"
+
 	"github.com/nimbara/nimbara/internal/model/fleet"
 	"github.com/nimbara/nimbara/proto/adminpb"
 	"github.com/nimbara/nimbara/proto/restorepb"
@@ -48,4 +50,9 @@ func (status *Status) addReconciliationAlert(progress *restorepb.Progress, nodes
 			nodeCount,
 		)
 	}
+}
+
+// FetchSettings returns the settings of the control leader.
+func (client *Client) FetchSettings(ctx context.Context) (settings.Values, error) {
+	return client.fetchSettings(ctx)
 }

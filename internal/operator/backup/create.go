@@ -7,7 +7,11 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 	"time"
+
+	"github.com/nimbara/nimbara/internal/model/feature"
+	"github.com/nimbara/nimbara/proto/restorepb"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
@@ -37,19 +41,39 @@ type CreateOptions struct {
 
 // Create writes a backup. It starts again if a leader fails meanwhile. The router needs role admin.
 func Create(ctx context.Context, coordinators *router.Router, options CreateOptions) (Manifest, error) {
+	if strings.Contains(options.Directory, "://") {
+		// A URL may contain a credential, so the error omits it.
+		return Manifest{}, errors.New("the destination is a URL, expected a local directory: copy the backup from there")
+	}
 	if err := clustersetup.CreateEmptyDirectory(options.Directory); err != nil {
 		return Manifest{}, err
 	}
 	for delay := minRetryDelay; ; delay = min(2*delay, maxRetryDelay) {
 		manifest, err := dumpCluster(ctx, coordinators, options)
 		if err == nil {
-			return manifest, writeManifest(options.Directory, manifest)
+			return manifest, completeBackup(ctx, coordinators, options.Directory, manifest)
 		}
 		isTransient := errors.Is(err, rpcerror.ErrUnavailable) || status.Code(err) == codes.Canceled
 		if !isTransient || poll.SleepFor(ctx, delay) != nil {
 			return Manifest{}, err
 		}
 	}
+}
+
+// completeBackup writes the manifest first, so that the cluster records no incomplete backup.
+func completeBackup(ctx context.Context, coordinators *router.Router, directory string, manifest Manifest) error {
+	if err := writeManifest(directory, manifest); err != nil {
+		return err
+	}
+	progress, err := fetchProgress(ctx, coordinators)
+	if err == nil && progress.FeatureVersion >= feature.Version4 {
+		operation := &restorepb.Command_RecordBackup{RecordBackup: int64(manifest.Dumps[ids.ControlGroup].Time)}
+		err = executeCommand(ctx, coordinators, &restorepb.Command{Operation: operation})
+	}
+	if err != nil {
+		return fmt.Errorf("the backup in %s is complete, but the cluster has not recorded its time: %w", directory, err)
+	}
+	return nil
 }
 
 func writeManifest(directory string, manifest Manifest) error {

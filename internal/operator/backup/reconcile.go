@@ -49,14 +49,33 @@ func CallReconciliation[Request, Response any](ctx context.Context, coordinators
 	return router.CallMethod(ctx, coordinators, group, restorepb.NewReconciliationClient, method, request)
 }
 
+// VoidChallenges drops the pending challenges that the last restore or override has kept.
+func VoidChallenges(ctx context.Context, coordinators *router.Router) error {
+	progress, err := fetchProgress(ctx, coordinators)
+	if err != nil {
+		return err
+	}
+	operation := &restorepb.Command_VoidChallenges{VoidChallenges: progress.GetIncarnation().GetNumber()}
+	return executeCommand(ctx, coordinators, &restorepb.Command{Operation: operation})
+}
+
+func fetchProgress(ctx context.Context, coordinators *router.Router) (*restorepb.Progress, error) {
+	return CallReconciliation(ctx, coordinators, ids.ControlGroup,
+		restorepb.ReconciliationClient.GetProgress, &restorepb.GetProgressRequest{})
+}
+
+func executeCommand(ctx context.Context, coordinators *router.Router, command *restorepb.Command) error {
+	_, err := CallReconciliation(ctx, coordinators, ids.ControlGroup, restorepb.ReconciliationClient.ExecuteCommand, command)
+	return err
+}
+
 // Reconcile makes the metadata agree with the nodes after a restore or an override. It
 // adopts the pieces that were stored in the lost history and, while audits are paused, marks
 // those that are gone. marksUnread also marks those that cannot be read. It is
 // safe to repeat. The router needs role admin.
 func Reconcile(ctx context.Context, coordinators *router.Router, config verify.Config, marksUnread bool,
 ) (result Reconciliation, err error) {
-	progress, err := CallReconciliation(ctx, coordinators, ids.ControlGroup,
-		restorepb.ReconciliationClient.GetProgress, &restorepb.GetProgressRequest{})
+	progress, err := fetchProgress(ctx, coordinators)
 	if err != nil {
 		return result, err
 	}

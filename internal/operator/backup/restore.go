@@ -10,6 +10,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/nimbara/nimbara/internal/model/settings"
+
 	"github.com/nimbara/nimbara/internal/coordinator/events"
 
 	"github.com/nimbara/nimbara/internal/auth/pki"
@@ -34,6 +36,9 @@ const (
 	// overrideAllowance covers four recovery overrides after the backup, each of which advances the shards by an
 	// hour. More would lengthen the listings of each later reconciliation, which start at control time.
 	overrideAllowance = 4 * time.Hour
+	// minExpiredBackupAge is the time that a backup and its restore may take. With a shorter trash retention, no
+	// newer backup would be within it either.
+	minExpiredBackupAge = time.Hour
 )
 
 // Restorer writes the data directories of the founders of one restored cluster.
@@ -45,7 +50,10 @@ type Restorer struct {
 	accessLock  *securitypb.AccessLock
 	backupTime  time.Time
 	// controlStartTime is the control group's initial time. bootstrap has that of the shards.
-	controlStartTime clustertime.Time
+	controlStartTime  clustertime.Time
+	controlBackupTime clustertime.Time
+	// expiryWarning is empty unless the backup is older than its gc.trash_retention.
+	expiryWarning string
 }
 
 // RestoreOptions configures NewRestorer.
@@ -53,8 +61,12 @@ type RestoreOptions struct {
 	// IsTrial gives the restored cluster a new certificate authority and no webhook, so that it cannot affect
 	// the cluster of the backup. Otherwise it supersedes that cluster.
 	IsTrial bool
+	// AcceptsExpiredBackup allows a backup that is older than its gc.trash_retention to replace the cluster.
+	AcceptsExpiredBackup bool
 	// Members maps the new coordinators to their addresses. If it is empty, they are those of the backup.
-	Members  map[string]string
+	Members map[string]string
+	// Zones is keyed by coordinator name, and replaces the zones in the backup.
+	Zones    map[string]string
 	AliasGap uint32
 	// PreviousIncarnation is one that the new incarnation must exceed although the clock does not.
 	PreviousIncarnation ids.Incarnation
@@ -85,6 +97,11 @@ func NewRestorer(directory string, authority *clustersetup.Authority, options Re
 	if err != nil {
 		return nil, err
 	}
+	backupAge := options.WallTime.Sub(manifest.CreatedAt)
+	expiryWarning := formatExpiryWarning(backupAge, summary.settings)
+	if expiryWarning != "" && backupAge > minExpiredBackupAge && !options.IsTrial && !options.AcceptsExpiredBackup {
+		return nil, fmt.Errorf("%s: use a newer backup, or pass --accept-expired-backup", expiryWarning)
+	}
 	authority.Incarnation = max(authority.Incarnation, summary.incarnation, options.PreviousIncarnation)
 	if max(authority.Incarnation, authority.Incarnation.GetNext(options.WallTime)) > control.MaxIncarnation {
 		return nil, fmt.Errorf("the incarnation after %d would exceed %d",
@@ -108,6 +125,9 @@ func NewRestorer(directory string, authority *clustersetup.Authority, options Re
 		}
 	}
 	authority.ReplicaCount = int(summary.membership.GetReplicaCount())
+	if err := restoreZones(authority, summary.membership, options); err != nil {
+		return nil, err
+	}
 	if options.IsTrial {
 		pair, err := pki.NewAuthority(options.WallTime)
 		if err != nil {
@@ -117,11 +137,13 @@ func NewRestorer(directory string, authority *clustersetup.Authority, options Re
 		authority.KeyPEM = string(pair.KeyPEM)
 	}
 	return &Restorer{
-		directory:        directory,
-		bootstrap:        authority.GetBootstrapConfig(),
-		aliasGap:         options.AliasGap,
-		backupTime:       manifest.CreatedAt,
-		controlStartTime: chooseControlStartTime(manifest, options.WallTime),
+		directory:         directory,
+		bootstrap:         authority.GetBootstrapConfig(),
+		aliasGap:          options.AliasGap,
+		backupTime:        manifest.CreatedAt,
+		controlStartTime:  chooseControlStartTime(manifest, options.WallTime),
+		controlBackupTime: manifest.Dumps[ids.ControlGroup].Time,
+		expiryWarning:     expiryWarning,
 		accessLock: &securitypb.AccessLock{
 			// No earlier certificate has this name, so no lost entry has revoked it.
 			AdminName:        fmt.Sprintf("%s-%d", pki.RoleAdmin, authority.Incarnation),
@@ -132,9 +154,22 @@ func NewRestorer(directory string, authority *clustersetup.Authority, options Re
 			LostSince:         int64(slices.MinFunc(manifest.Dumps, compareDumpTimes).Time),
 			PreviousAddresses: slices.Compact(previousAddresses),
 			IsTrial:           options.IsTrial,
+			KeepsChallenges:   control.MayKeepChallenges(backupAge, summary.settings),
 		},
 	}, nil
 }
+
+func formatExpiryWarning(backupAge time.Duration, values settings.Values) string {
+	retention := settings.GCTrashRetention.Get(values)
+	if backupAge <= retention {
+		return ""
+	}
+	return fmt.Sprintf("the backup is %s old and %s is %s, so nodes may have purged the pieces of objects that "+
+		"were deleted or overwritten since", backupAge.Round(time.Second), settings.GCTrashRetention.GetName(), retention)
+}
+
+// GetExpiryWarning returns "" unless the backup is older than its gc.trash_retention.
+func (restorer *Restorer) GetExpiryWarning() string { return restorer.expiryWarning }
 
 func isCoordinatorRevoked(revocations []*securitypb.Revocation, name string) bool {
 	return slices.ContainsFunc(revocations, func(revocation *securitypb.Revocation) bool {
@@ -203,5 +238,6 @@ func (restorer *Restorer) amendControl(store kv.Transaction, now clustertime.Tim
 	accounting.Register(core)
 	return core.ApplyRestoration(store, control.Restoration{
 		Time: now, AliasGap: restorer.aliasGap, Incarnation: restorer.incarnation, AccessLock: restorer.accessLock,
+		BackupTime: restorer.controlBackupTime,
 	})
 }

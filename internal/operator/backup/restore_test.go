@@ -11,6 +11,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/nimbara/nimbara/internal/model/controlerror"
+
 	"github.com/nimbara/nimbara/internal/base/testcheck"
 	"github.com/nimbara/nimbara/internal/coordinator/audit/auditstate"
 	"github.com/nimbara/nimbara/internal/coordinator/control"
@@ -27,7 +29,6 @@ import (
 	"github.com/nimbara/nimbara/proto/controlpb"
 	"github.com/nimbara/nimbara/proto/replicationpb"
 	"github.com/nimbara/nimbara/proto/restorepb"
-	"github.com/nimbara/nimbara/proto/securitypb"
 )
 
 // writeEmptyBackup returns the directory of a backup of a control group and one shard.
@@ -128,9 +129,17 @@ func TestRestoredShardsStartAfterTheTimeOfEveryLostHistory(t *testing.T) {
 	})
 }
 
-func TestRestoreVoidsOpenChallengesAndFreezesVerdicts(t *testing.T) {
+// challengedCluster is a control group whose node 1 has a pending and an issued challenge.
+type challengedCluster struct {
+	core      *control.State
+	audits    *auditstate.State
+	group     *replicationtest.Group
+	pendingID reputation.ChallengeID
+}
+
+func newChallengedCluster(t *testing.T) challengedCluster {
 	core := control.NewState()
-	auditstate.Register(core)
+	audits := auditstate.Register(core)
 	group := replicationtest.NewGroup(ids.ControlGroup, core)
 	digest, id := control.DigestJoinSecret(nil), ids.NodeID{1}
 	for _, command := range []*controlpb.Command{
@@ -166,36 +175,89 @@ func TestRestoreVoidsOpenChallengesAndFreezesVerdicts(t *testing.T) {
 		PieceCounts:  []int64{1},
 	})
 	testcheck.RequireNoError(t, err)
-	before, _ := core.GetView()
+	return challengedCluster{core: core, audits: audits, group: group, pendingID: rounds[0].ID.GetChallengeID(0)}
+}
 
-	store := group.CloneStore()
-	restorer := Restorer{aliasGap: DefaultAliasGap, incarnation: &restorepb.Incarnation{Number: 1_900_000_000}}
-	restorer.accessLock = &securitypb.AccessLock{}
-	testcheck.RequireNoError(t, restorer.amendControl(store, group.GetTime().Add(time.Hour)))
-	restored := control.NewState()
-	audits := auditstate.Register(restored)
-	testcheck.RequireNoError(t, restored.Load(store))
-	after, _ := restored.GetView()
-	if !before.Nodes.GetFacts(1).HasAny(fleet.Contained) || after.Nodes.GetFacts(1).HasAny(fleet.Contained) ||
-		!audits.AllowsGarbageCollection(1) {
-		t.Errorf(
-			"the facts went from %b to %b with reputation %+v, expected the pending challenge and the issued challenge to be void",
-			before.Nodes.GetFacts(1), after.Nodes.GetFacts(1), audits.GetReputation(1),
-		)
+func (cluster challengedCluster) requirePendingChallenge(t *testing.T, expected bool) {
+	t.Helper()
+	view, _ := cluster.core.GetView()
+	isPending := cluster.audits.GetReputation(1).FindPending(cluster.pendingID) != nil
+	isContained := view.Nodes.GetFacts(1).HasAny(fleet.Contained)
+	if isPending != expected || isContained != expected || cluster.audits.AllowsGarbageCollection(1) == expected {
+		t.Errorf("the node has the facts %b and the reputation %+v, expected a pending challenge: %t",
+			view.Nodes.GetFacts(1), cluster.audits.GetReputation(1), expected)
 	}
-	if changes := after.Nodes.ListChanges(before.Nodes.GetEpoch() + 1<<31); len(changes) != 1 {
-		t.Errorf("a shard that is far ahead of the backup would receive %v, expected every node", changes)
-	}
-	for _, setting := range control.FrozenSettings {
-		if !setting.Get(after.Settings) {
-			t.Errorf("%s is false after a restore, expected true", setting.GetName())
+}
+
+func newRestorerOfAge(t *testing.T, age time.Duration, options RestoreOptions) (*Restorer, error) {
+	createdAt := time.Unix(1_900_000_000, 0)
+	authority := &clustersetup.Authority{CertificatePEM: "first", MasterKey: strings.Repeat("0", 64)}
+	options.WallTime = createdAt.Add(age)
+	return NewRestorer(writeEmptyBackup(t, authority, createdAt), authority, options)
+}
+
+func TestRestoreKeepsThePendingChallengesOfARecentBackup(t *testing.T) {
+	for age, expected := range map[time.Duration]bool{3 * 24 * time.Hour: true, 4 * 24 * time.Hour: false} {
+		cluster := newChallengedCluster(t)
+		before, _ := cluster.core.GetView()
+		restorer, err := newRestorerOfAge(t, age, RestoreOptions{AliasGap: DefaultAliasGap})
+		testcheck.RequireNoError(t, err)
+		store := cluster.group.CloneStore()
+		testcheck.RequireNoError(t, restorer.amendControl(store, cluster.group.GetTime().Add(age)))
+		cluster.core = control.NewState()
+		cluster.audits = auditstate.Register(cluster.core)
+		testcheck.RequireNoError(t, cluster.core.Load(store))
+
+		cluster.requirePendingChallenge(t, expected)
+		after, _ := cluster.core.GetView()
+		if changes := after.Nodes.ListChanges(before.Nodes.GetEpoch() + 1<<31); len(changes) != 1 {
+			t.Errorf("a shard that is far ahead of the backup would receive %v, expected every node", changes)
+		}
+		for _, setting := range control.FrozenSettings {
+			if !setting.Get(after.Settings) {
+				t.Errorf("%s is false after a restore, expected true", setting.GetName())
+			}
 		}
 	}
-	bug := testcheck.KnownBug{Name: "known-38", Symptom: errors.New("an unanswered challenge is not pending")}
-	testcheck.ExpectFailure(t, bug, func() error {
-		if audits.GetReputation(1).FindPending(rounds[0].ID.GetChallengeID(0)) == nil {
-			return bug.Symptom
+}
+
+func TestOperatorVoidsOnlyTheChallengesThatARecoveryHasKept(t *testing.T) {
+	cluster := newChallengedCluster(t)
+	proposeCommand := func(command *restorepb.Command) error {
+		_, err := control.Propose(t.Context(), cluster.group, control.TagIncarnation, command)
+		return err
+	}
+	err := proposeCommand(&restorepb.Command{Operation: &restorepb.Command_VoidChallenges{}})
+	if !errors.Is(err, controlerror.ErrConflict) {
+		t.Errorf("the command returned %v without a recovery, expected %v", err, controlerror.ErrConflict)
+	}
+	start := &restorepb.Command_StartIncarnation{StartIncarnation: &restorepb.Incarnation{Number: 7, KeepsChallenges: true}}
+	testcheck.RequireNoError(t, proposeCommand(&restorepb.Command{Operation: start}))
+	cluster.requirePendingChallenge(t, true)
+	voiding := &restorepb.Command_VoidChallenges{VoidChallenges: 7}
+	testcheck.RequireNoError(t, proposeCommand(&restorepb.Command{Operation: voiding}))
+	cluster.requirePendingChallenge(t, false)
+}
+
+func TestBackupBeyondTheTrashRetentionNeedsAConfirmation(t *testing.T) {
+	const expiredAge = 8 * 24 * time.Hour
+	_, err := newRestorerOfAge(t, expiredAge, RestoreOptions{})
+	if err == nil || !strings.Contains(err.Error(), "--accept-expired-backup") {
+		t.Errorf("NewRestorer returned %v, expected a refusal of the expired backup", err)
+	}
+	for _, options := range []RestoreOptions{{AcceptsExpiredBackup: true}, {IsTrial: true}} {
+		restorer, err := newRestorerOfAge(t, expiredAge, options)
+		testcheck.RequireNoError(t, err)
+		if restorer.GetExpiryWarning() == "" {
+			t.Errorf("the options %+v gave no warning, expected one", options)
 		}
-		return nil
-	})
+	}
+}
+
+func TestCreateRefusesAURL(t *testing.T) {
+	t.Chdir(t.TempDir())
+	_, err := Create(t.Context(), nil, CreateOptions{Directory: "s3://bucket/backup"})
+	if entries, _ := os.ReadDir("."); err == nil || len(entries) > 0 {
+		t.Errorf("Create returned %v and wrote %v, expected an error and no file", err, entries)
+	}
 }

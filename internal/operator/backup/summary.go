@@ -5,6 +5,8 @@ import (
 	"cmp"
 	"os"
 
+	"github.com/nimbara/nimbara/internal/model/settings"
+
 	"github.com/nimbara/nimbara/internal/coordinator/control"
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/replication/kv"
@@ -17,6 +19,7 @@ import (
 type controlSummary struct {
 	membership  *replicationpb.Membership
 	incarnation ids.Incarnation
+	settings    settings.Values
 	revocations []*securitypb.Revocation
 }
 
@@ -30,20 +33,23 @@ func readControlSummary(directory string) (controlSummary, error) {
 	if err != nil {
 		return controlSummary{}, err
 	}
+	state := control.NewState()
 	summaryRows := kv.NewMemory()
 	for dump.Next() {
-		if bytes.HasPrefix(dump.Key(), []byte{byte(control.TagIncarnation)}) || control.IsRevocationKey(dump.Key()) {
+		if bytes.HasPrefix(dump.Key(), []byte{byte(control.TagIncarnation)}) ||
+			control.IsRevocationKey(dump.Key()) || state.IsSettingKey(dump.Key()) {
 			summaryRows.Set(bytes.Clone(dump.Key()), bytes.Clone(dump.Value()))
 		}
 	}
 	if err := dump.GetError(); err != nil {
 		return controlSummary{}, err
 	}
-	state := control.NewState()
 	if err := state.Load(summaryRows); err != nil {
 		return controlSummary{}, err
 	}
+	view, _ := state.GetView()
 	return controlSummary{
+		settings:    view.Settings,
 		membership:  dump.Header.State.GetMembership(),
 		incarnation: state.GetAnnouncedIncarnation(),
 		revocations: state.ListRevocations(),

@@ -20,8 +20,7 @@ const (
 	// overrideTicks is the lifetime of an override that has not produced a history, so that it cannot
 	// affect a later, unrelated failure. An interrupted one keeps its replicas silent for that long.
 	overrideTicks = 150
-	// overrideTimeMargin exceeds the lifetime of a write's ticket, up to three times the
-	// default of upload.commit_timeout.
+	// overrideTimeMargin is the longest lifetime of a write's ticket: four times settings.MaxUploadCommitTimeout.
 	overrideTimeMargin = time.Hour
 	// maxOverrideClockLead is how far a node's wall clock may be ahead of an override's epoch.
 	maxOverrideClockLead = 10 * time.Minute

@@ -21,15 +21,11 @@ const (
 	acknowledgementInterval = time.Second
 	// maxReassembledBytes is twice the largest command.
 	maxReassembledBytes = 32 << 20
-	// minUnidentifiedStreamAge limits the reconnections that errUnidentified causes while the sender is still empty.
-	minUnidentifiedStreamAge = 2 * time.Second
 )
 
 var (
 	errClosed     = status.Error(codes.Unavailable, "replication has stopped")
 	errSuperseded = status.Error(codes.Aborted, "a newer stream from the same coordinator is open")
-	// errUnidentified is for the senders of release 7556186 or earlier, which never repeat their Hello.
-	errUnidentified = status.Error(codes.Aborted, "a member list needs a stream with a cluster ID")
 )
 
 // inbound admits only the newest stream of a member. A message that a process
@@ -77,7 +73,6 @@ func (t *Transport) receiveBatches(stream pb.Replication_ExchangeServer) error {
 	}
 	t.config.Handler.RecordAddress(hello.From, hello.FromAddress)
 	source, streamNumber := t.openInbound(hello.From)
-	openedAt := time.Now()
 	var lastAcknowledged time.Time
 	var decoder batchDecoder
 	for {
@@ -102,10 +97,7 @@ func (t *Transport) receiveBatches(stream pb.Replication_ExchangeServer) error {
 			return err
 		}
 		if hello.ClusterId == 0 {
-			removedCount := removeMemberships(messages)
-			if removedCount > 0 && time.Since(openedAt) > minUnidentifiedStreamAge {
-				return errUnidentified
-			}
+			removeMemberships(messages)
 		}
 		source.mutex.Lock()
 		isNewest := source.newestStream == streamNumber
@@ -122,14 +114,12 @@ func (t *Transport) receiveBatches(stream pb.Replication_ExchangeServer) error {
 // removeMemberships is for the messages of an empty coordinator. Every cluster accepts its streams, so it
 // would pass the members of one to another, such as a restored one at an address in its configuration file.
 // That includes an empty receiver, whose recordContact must know the cluster of every list that it adopts.
-func removeMemberships(messages []consensus.Message) (removedCount int) {
+func removeMemberships(messages []consensus.Message) {
 	for _, message := range messages {
 		if gossip := message.Signal.GetGossip(); gossip.GetMembership() != nil {
 			gossip.Membership = nil
-			removedCount++
 		}
 	}
-	return removedCount
 }
 
 // batchDecoder decodes the batches of one stream.

@@ -54,6 +54,8 @@ func newRestoreCommand(directory *string) *cobra.Command {
 		"supersede the cluster of the backup, and take over its nodes")
 	command.Flags().BoolVar(&options.IsTrial, "trial", false,
 		"test the backup in a separate cluster without nodes, with its own certificate authority")
+	command.Flags().BoolVar(&options.AcceptsExpiredBackup, "accept-expired-backup", false,
+		"replace the cluster although the backup is older than gc.trash_retention, so that some objects may be unreadable")
 	command.Flags().StringVar(&options.backupDirectory, "backup", "", "directory that \"nimbara admin backup\" wrote")
 	command.Flags().StringVar(
 		&options.outputDirectory,
@@ -64,6 +66,8 @@ func newRestoreCommand(directory *string) *cobra.Command {
 	command.Flags().StringToStringVar(
 		&options.Members, "coordinator", nil, "NAME=HOST:PORT of a coordinator (repeat; default: those of the backup)",
 	)
+	command.Flags().StringToStringVar(&options.Zones, "zone", nil,
+		"NAME=ZONE of a coordinator (repeat; default: its zone in the backup)")
 	command.Flags().StringVar(&options.metricsListen, "metrics-listen", "", metricsListenHelp)
 	command.Flags().Uint32Var(
 		&options.AliasGap,
@@ -93,6 +97,10 @@ func (options *restoreOptions) restoreCluster(command *cobra.Command, directory 
 	restorer, err := backup.NewRestorer(options.backupDirectory, authority, options.RestoreOptions)
 	if err != nil {
 		return err
+	}
+	printZoneWarning(command, authority)
+	if warning := restorer.GetExpiryWarning(); warning != "" {
+		command.PrintErrf("Warning: %s.\n", warning)
 	}
 	if err := clustersetup.CreateEmptyDirectory(options.outputDirectory); err != nil {
 		return err

@@ -135,7 +135,8 @@ func overrideRecovery(ctx context.Context, run adminaction.Invocation, authority
 		)
 	}
 	incarnation := controlEpoch + 1 // A later reading of the clock could order the incarnation after another history.
-	if err := current.startIncarnation(ctx, run.Router, incarnation); err != nil {
+	hasLostControlEntries := controlGroup.Leader == "" || lock != nil
+	if err := current.startIncarnation(ctx, run, incarnation, hasLostControlEntries); err != nil {
 		return "", fmt.Errorf("no shard was overridden, because no cluster incarnation could be started: %w", err)
 	}
 	if err := current.sendOverride(
@@ -154,7 +155,7 @@ func findAccessLock(ctx context.Context, run adminaction.Invocation) *securitypb
 
 // startIncarnation fences the excluded coordinators, as a restore does.
 func (cluster clusterReport) startIncarnation(
-	ctx context.Context, coordinators *router.Router, number ids.Incarnation,
+	ctx context.Context, run adminaction.Invocation, number ids.Incarnation, hasLostControlEntries bool,
 ) error {
 	incarnation := &restorepb.Incarnation{Number: uint64(number), LostSince: math.MaxInt64}
 	for _, report := range cluster.reports {
@@ -164,7 +165,14 @@ func (cluster clusterReport) startIncarnation(
 			}
 		}
 	}
-	_, err := router.CallMethod(ctx, coordinators, ids.ControlGroup,
+	values, err := run.Client.FetchSettings(ctx)
+	if err != nil {
+		return err
+	}
+	// Control time never advances faster than the wall clock, so this is an upper bound.
+	lostDuration := max(time.Since(time.Unix(0, incarnation.LostSince)), 0)
+	incarnation.KeepsChallenges = !hasLostControlEntries || control.MayKeepChallenges(lostDuration, values)
+	_, err = router.CallMethod(ctx, run.Router, ids.ControlGroup,
 		restorepb.NewReconciliationClient, restorepb.ReconciliationClient.ExecuteCommand,
 		&restorepb.Command{Operation: &restorepb.Command_StartIncarnation{StartIncarnation: incarnation}})
 	return err

@@ -20,11 +20,18 @@ func newReconcileCommand() *cobra.Command {
 		Args: cobra.NoArgs,
 	}
 	marksUnread := command.Flags().Bool("mark-unread", false, "also mark the pieces of nodes that do not answer")
+	voidsChallenges := command.Flags().Bool("void-challenges", false,
+		"drop the unanswered audits, because a lost command has lowered gc.trash_retention")
 	return bindAction(
 		command,
 		func(ctx context.Context, cluster cluster, _ []string) (result backup.Reconciliation, err error) {
 			if err := cluster.checkRouteToNodes(ctx); err != nil {
 				return result, err
+			}
+			if *voidsChallenges {
+				if err := backup.VoidChallenges(ctx, cluster.coordinators); err != nil {
+					return result, err
+				}
 			}
 			config, stop := cluster.startVerifier(ctx, verify.DefaultNodeTimeout)
 			defer stop()

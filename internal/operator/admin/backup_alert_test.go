@@ -1,0 +1,42 @@
+package admin
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/nimbara/nimbara/internal/model/feature"
+	"github.com/nimbara/nimbara/internal/model/settings"
+	"github.com/nimbara/nimbara/proto/adminpb"
+	"github.com/nimbara/nimbara/proto/controlpb"
+	"github.com/nimbara/nimbara/proto/restorepb"
+)
+
+func TestMissingOrOldBackupRaisesAnAlert(t *testing.T) {
+	const day = 24 * time.Hour
+	for _, test := range []struct {
+		now, lastBackupTime time.Duration
+		expected            string
+	}{
+		{day + time.Minute, 0, ""},
+		{2 * day, 0, "warning backup_missing"},
+		{5 * day, 2 * day, ""},
+		{6 * day, 2 * day, "warning backup_overdue"},
+		{10 * day, 2 * day, "critical backup_overdue"},
+	} {
+		node := &adminpb.NodeStatus{Record: &controlpb.NodeRecord{JoinedAt: int64(day)}}
+		var status Status
+		status.addBackupAlert(statusSources{
+			nodes:          &adminpb.ListNodesResponse{ControlTime: int64(test.now), Nodes: []*adminpb.NodeStatus{node}},
+			reconciliation: &restorepb.Progress{FeatureVersion: feature.Latest, LastBackupTime: int64(test.lastBackupTime)},
+			settings:       &settings.Values{},
+		})
+		actual := ""
+		for _, alert := range status.Alerts {
+			actual = fmt.Sprintf("%s %s", alert.Severity, alert.Name)
+		}
+		if actual != test.expected {
+			t.Errorf("the alert of %+v is %q, expected %q", test, actual, test.expected)
+		}
+	}
+}
