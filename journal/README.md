@@ -56,6 +56,8 @@ Older entries say *debt* for a pending challenge, *silence* for a timeout and *b
 | | [Storage faults](coordinator-storage-faults.md) | What happens on a full or corrupt disk? |
 | | [Restore](restore.md) | How is a backup reconciled with the nodes? |
 | | [Cluster incarnation](cluster-incarnation.md) | What stops the coordinators from before a restore? |
+| | [Declared restore](declared-restore.md) | What keeps a trial restore from affecting the live cluster? |
+| | [Two histories](two-histories.md) | What keeps old and restored coordinators from both accepting writes? |
 | | [Access lock](access-lock.md) | What keeps a restore from reviving a revoked credential? |
 | Gateway | [S3 gateway](s3-gateway.md) | What does versitygw provide, and what did it get wrong? |
 | | [Abandoned writes](abandoned-writes.md) | What keeps a delayed write from undoing a later one? |

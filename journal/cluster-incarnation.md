@@ -35,7 +35,7 @@ an override does not, so only a differing ID stops the process. Otherwise it ref
 
 **Who may tell a coordinator.** Only another coordinator: the word of a gateway or a node would be a kill switch. A restored
 cluster also calls the backup's addresses, for the case in which no address was kept. Doing so at once would let a trial
-restore stop the live cluster, so it waits until over 5% of the nodes have called it.
+restore stop the live cluster, so it first waited until over 5% of the nodes had called it. It now [waits for the unlock](declared-restore.md).
 
 **Errors without a trailer.** The transport and the admission checks answer before any interceptor. Counting those replies as
 incarnation 0 would turn each permission error of a restored cluster into an endless retry.

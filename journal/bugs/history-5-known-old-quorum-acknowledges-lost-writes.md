@@ -22,15 +22,15 @@ its lease: on separate processes it acknowledged a delete. Such nodes therefore 
 The lease is checked when a write is authorized. A write that passes began before the unlock, so it is one of those that the restore discards.
 Full, suspended and exiting nodes count, so a full fleet can delete. Repair, audits and reads do not use the lease.
 
-**What remains.** If that many nodes stay with the old coordinators, they keep acknowledging writes. Those processes see exactly what they
-would see if all others had crashed, and uploads are possible then and must succeed. The new side cannot wait for all but 34 nodes either,
-since more than that of 20,000 are always offline. Reads of the old metadata also remain, because reads must work during an outage of the fleet.
+**Second fix.** If 35 nodes stayed with the old coordinators, they kept acknowledging writes. The lease now needs a quarter of a large fleet, and the unlock
+[a quorum that overlaps it](../two-histories.md).
+
+**What remains.** Reads of the old metadata, because reads must work during an outage of the fleet, and a fleet that has grown by over a seventh since the backup.
 The lease uses the monotonic clock, which a suspended machine may stop.
 
 **Cost.** Deletes, empty objects and bucket changes fail while the coordinators are cut off from almost all nodes in both directions, and so
 do uploads. After a cold start, writes wait for the heartbeats. Without a control leader, shards accept writes for at most
 `node.offline_timeout`. An unlock takes that long, 30 s by default. An idle follower calls the leader ten times a second.
 
-**Tests.** `TestWritesNeedTheHeartbeatsOfTheFleet`, `TestFleetLeaseNeedsAsManyNodesAsAnUploadOrAMajority` and
-`TestSilentNodeKeepsTheLeaseWhileItAcceptsOrders`.
-`TestOnlyOneSideOfAPartitionedFleetHasALease` is expected to fail, and shows what remains.
+**Tests.** `TestWritesNeedTheHeartbeatsOfTheFleet`, `TestFleetLeaseNeedsTheLeaseQuorum`, `TestSilentNodeKeepsTheLeaseWhileItAcceptsOrders`,
+`TestOnlyOneSideOfAPartitionedFleetAcceptsWrites`, and on separate processes `TestRestoreIsNotUnlockedWhileTheOldClusterHasTheNodes`.

@@ -1,6 +1,7 @@
 # history-7: an override loses acknowledged writes
 
-**Found by** a model that tested the product. One coordinator was down during a delete and a put, and then continued alone. Both were lost. **It stays open.**
+**Found by** a model that tested the product. One coordinator was down during a delete and a put, and then continued alone. Both were lost.
+That is inherent, and [the manual](../../docs/coordinators.md#recovery-override) states it.
 
 **Why no fix is possible.** The writes are on no remaining disk. Nodes hold pieces but neither names nor keys, and know nothing of a delete.
 Waiting for every replica before an acknowledgement would stop writes at each single failure, and would still lose them with an old disk.

@@ -9,16 +9,11 @@ quorum it could not apply its log. So it lacked a revocation that had been ackno
 
 **Fix.** A coordinator flushes the revocation before it confirms it, as described for [operator-8](operator-8-crash-after-unlock-restores-lock.md).
 
-**What remains, and why no fix is possible.** While the command fails, the thief is still an admin to the coordinator that is cut off. That
-coordinator has the same disk and receives the same messages as one whose peers were destroyed before any revocation, and whose operator uses that
-bundle. It must accept the override then, so it accepts both. A second credential for overrides only moves the problem to the theft of that one.
-The other coordinators could refuse the resulting history, but nodes and clients know no revocations, and must follow a real override without asking
-the coordinators that it excludes.
+**Second fix.** While that command failed, the thief was still an admin to the coordinator that was cut off. A second credential had been rejected, because it
+could be stolen too. That was wrong for the key of the certificate authority, whose theft already compromises everything. Each request of an override now needs
+its signature over the recipient, the epoch and the excluded members. The signature is gRPC metadata, so the admin log does not record it.
 
-No acknowledged revocation is violated: the command reports that this admin can still override. The manual says to stop that coordinator and revoke
-its certificate, after which the others close its connections.
+**Cost.** An override needs the cluster's secrets, as a restore does.
 
-**Test.** `TestUnlockAndRevocationSurviveACrash`, on separate processes.
-
-**Expected failure.** `TestRevokedAdminCannotOverrideAPartitionedCoordinator` shows that a coordinator that lacks a committed revocation
-authorizes the call. It does not run the override.
+**Tests.** `TestOverrideNeedsTheSignatureOfItsRequestByTheAuthority`, and on separate processes `TestUnlockAndRevocationSurviveACrash` and
+`TestRevokedAdminCannotOverrideACoordinatorThatLacksTheRevocation`.

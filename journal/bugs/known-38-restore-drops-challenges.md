@@ -1,13 +1,13 @@
-# known-38: a restore drops the pending challenges, and reconciliation excuses missing pieces
+# known-38: a restore dropped the pending challenges
 
-**Found by** a model that read the code. This part of the report is unchanged, and the manual states it.
+**Found by** a model that read the code.
 
-No fix is possible. A challenge from after the backup is on no surviving disk.
-The lost history may have closed an earlier challenge, deleted or replaced its piece, and lowered the retention. An honest node then has rightly purged
-the piece, and nothing that survives distinguishes it from a cheater. Keeping the challenge would penalise that node for the loss of the metadata.
+**Cause.** The lost history may have closed a challenge, and an honest node may then have purged its piece. That was first taken as proof that no fix exists,
+although a purge takes `gc.trash_retention`.
 
-A cheater gains little. It cannot cause a restore. Its earlier failures and any suspension are in the backup. Reconciliation marks each piece
-that it lacks or does not serve as lost, so those are repaired, and new challenges begin when audits resume.
+**Fix.** A restore or an override [keeps the challenges](../two-histories.md#pending-challenges) if it has lost less than half of that time, or no control entry.
 
-`TestRestoreVoidsOpenChallengesAndFreezesVerdicts` and `TestRestoreFromOldBackup` show this behavior. The first marks the dropped challenge
-as an expected failure.
+**What remains.** A challenge from after the backup is on no surviving disk. If a lost command lowered the retention, the operator must pass
+`--void-challenges` to `reconcile`.
+
+**Tests.** `TestRestoreKeepsThePendingChallengesOfARecentBackup` and `TestOperatorVoidsOnlyTheChallengesThatARecoveryHasKept`.

@@ -19,15 +19,10 @@ that restore only once it has the fleet or a join token.
 
 **Failed attempt.** The rule for polls alone. The routers rejected the trial's polls, but sent it the calls for the leader of the same name.
 
-**Open.** If no live coordinator answers, the trial takes the nodes that have missed the move, as in
-[procedures-2](procedures-2-trial-of-older-backup-takes-nodes.md). `TestTrialAtAnAddressThatNoNodeKnowsToBeFormerTakesNoNode` is the expected failure.
+**What that left open.** If no live coordinator answered, the trial took the nodes that had missed the move, as in
+[procedures-2](procedures-2-trial-of-older-backup-takes-nodes.md).
 
-**Cost.** One small file. A real restore at an unresolved address needs a join token. After a real restore that reached no old coordinator,
-a gateway, worker or client whose file also lists other addresses waits for the fleet or a join token. After a restore or an override, a
-router's first call is repeated. Routers of 7556186 or earlier still follow an unconfirmed trial.
+**Final fix.** The operator [declares the restore](../declared-restore.md), and a trial has its own certificate authority. Of the earlier fixes, only
+the file remains.
 
-**Tests.** On separate processes: `TestTrialAtTheReplicatedAddressOfAMovedMemberDoesNotAffectAColdStart`,
-`TestTrialAtTheReplicatedAddressOfAMemberThatWasNeverReached` and `TestNodesGetNoAddressAtWhichAMovedMemberHasNotAnswered`. Also
-`TestRestoreAtAnUnresolvedAddressStopsNothing`, `TestIdleRouterLeavesATrialRestoreAtTheAddressOfItsLastLeader`,
-`TestIdleRouterLeavesALockedTrialRestore` and
-`TestRouterFollowsAnUnconfirmedRestoreOnceItHasTheFleet`.
+**Test.** `TestTrialAtTheReplicatedAddressOfAMovedMemberAffectsNothing`, on separate processes.

@@ -48,4 +48,5 @@ That wait stays. The group's only replica has restarted, so continuing would tru
 returned. Removing them ends it, as `TestSurvivorsRestartInTurnOnceTheExcludedMembersAreRemoved` shows.
 
 **Limit.** If the admin's clock is behind the time of an earlier override that no remaining coordinator knows, the order is wrong. Nodes that
-saw the earlier one refuse the later incarnation.
+saw the earlier one refuse the later incarnation, so it [acknowledges no write](../two-histories.md#overrides-with-a-slow-clock).
+`TestRepeatedOverrideDoesNotTakeTheNodesOfAHigherEpoch` covers a repetition of the command.

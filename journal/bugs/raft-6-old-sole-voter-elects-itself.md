@@ -12,7 +12,7 @@
 - A node that knows no other member waits 2.5 s for one to contact it.
 - Announcements are ordered by configuration before term, so the term of a diverged replica hides no leader.
 
-**What remains, and why no fix is possible.** A disk from a cluster of one coordinator, started where no other coordinator reaches it, leads until
+**Why the election cannot be prevented.** A disk from a cluster of one coordinator, started where no other coordinator reaches it, leads until
 one does. Compare two executions. In the first, a cluster of one stops at time T and starts again. In the second, its host is imaged at T, the
 cluster grows, and the image starts in a partition with a client. The disk, the configuration file and every received message are equal, so the
 process acts equally. In the first it must serve, since a cluster continues once all of its coordinators are up. Each way around that was rejected:
@@ -21,9 +21,8 @@ process acts equally. In the first it must serve, since a cluster continues once
 - Nodes as witnesses are untrusted, may be in the partition as well, and reads must work without them.
 - Forbidding growth from one coordinator leaves such clusters without a way to redundancy, and does not help those that have grown.
 
-The old disk accepts customers' writes only with a [fleet lease](history-5-known-old-quorum-acknowledges-lost-writes.md), or if it knows no node.
-A cluster that always had several coordinators, as the deployment guide asks, has no such disk.
-`TestIsolatedDiskOfSingleMemberClusterElectsNoLeader` is an expected failure.
+**Second fix.** The growth [raises the incarnation](../two-histories.md), so the nodes grant the old disk no lease, and it acknowledges no write unless it
+knows no node. It can answer stale reads, as the manual states. `TestDiskImageOfTheOnlyCoordinatorAcknowledgesNoWriteAfterAGrowth` runs on separate processes.
 
 **Test.** `TestDiskOfFormerSoleVoterElectsNoLeader` fails in 20 of 20 seeds on the previous code. `TestSoleVoterThatContinuedAloneIsReplaced`
 fails without the first rule.

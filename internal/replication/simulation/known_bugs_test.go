@@ -27,44 +27,6 @@ func TestRunningMajorityServesAfterARestart(t *testing.T) {
 	})
 }
 
-func TestOverrideKeepsAcknowledgedWrite(t *testing.T) {
-	bug := testcheck.KnownBug{Name: "history-7", Symptom: errors.New("the override lost an acknowledged write")}
-	expectKnownBug(t, bug, 3, func(s *simulation) {
-		const shard = 1
-		s.members[0].crash()
-		s.waitUntilAllServed(5 * time.Second)
-		serial := s.commandCount
-		isAcknowledged := false
-		s.listLeaders(shard)[0].propose(shard, func() { isAcknowledged = true })
-		s.waitUntil("the write is acknowledged", time.Second, func() bool { return isAcknowledged })
-		s.continueWith(s.members[0])
-		if s.histories[shard].commands[serial] != commandApplied {
-			failf("%w", bug.Symptom)
-		}
-	})
-}
-
-func TestIsolatedDiskOfSingleMemberClusterElectsNoLeader(t *testing.T) {
-	bug := testcheck.KnownBug{Name: "raft-6", Symptom: errors.New("the old disk of a sole member is trusted")}
-	expectKnownBug(t, bug, 1, func(s *simulation) {
-		founder := s.members[0]
-		oldDisk := founder.disk.clone()
-		s.joinMember()
-		s.joinMember()
-		s.checkLiveness()
-		s.stopAllExcept()
-		founder.disk = oldDisk.clone()
-		s.stopAllExcept(founder)
-		for end := s.now + 10*time.Second; s.now < end; s.advance(100 * time.Microsecond) {
-			for group, log := range founder.disk.logs {
-				if log.header.Term > oldDisk.logs[group].header.Term {
-					failf("%w", bug.Symptom)
-				}
-			}
-		}
-	})
-}
-
 func TestHandOverOnSlowDisksEndsWithinTenSeconds(t *testing.T) {
 	bug := testcheck.KnownBug{Name: "tally-2", Symptom: errors.New("a group has no working leader for 10 s")}
 	testcheck.ExpectFailure(t, bug, func() (err error) {

@@ -1,0 +1,69 @@
+# Two histories cannot both accept writes
+
+## Decision
+
+Customers' writes need a lease from `fleet.GetLeaseQuorum` nodes, and `access unlock` needs `fleet.GetUnlockQuorum` nodes. The two overlap even if
+the lost fleet has grown by a seventh. Only `--old-coordinators-stopped` replaces the second. [Backup](../docs/backup.md#writes-need-the-fleet) has the numbers.
+
+## Problem
+
+The lease needed 35 nodes of any fleet, and the unlock proceeded after a timeout whatever it had heard. So an old quorum with 35 of 20,000 nodes
+[acknowledged writes that were lost](bugs/history-5-known-old-quorum-acknowledges-lost-writes.md). The journal had called that inherent. The
+argument assumed that uploads to 35 nodes must succeed, but the guarantees allow their refusal.
+
+## Options
+
+| Lease | Unlock | Result, by calculation |
+|---|---|---|
+| 35 nodes | All but 34 | More than 34 of 20,000 nodes are always offline |
+| A majority | A majority | Writes stop in a loss of 71% of the nodes, which the demonstration survives |
+| A quarter | Three quarters | One node that joined after the backup breaks the overlap |
+| A quarter | The least overlap and an eighth of the fleet | Built first. Where the lease is a majority, that margin covers a growth by a quarter, and refused 24 of 42 nodes after the loss of three of seven regions |
+| A quarter | The least overlap in a fleet that has grown by a seventh | Chosen: one assumption for every size. That is 24 of 42 nodes, and six sevenths of a large fleet. Up to 143 nodes the lease is unchanged |
+
+A lease from a quarter of the nodes of *each* restorable backup would also cover any growth. It was rejected, because the failure of a young
+cluster's first few nodes would then stop its writes for a week.
+
+## Costs
+
+The lease is the age of the quorum's oldest confirmation, computed five times a second under the mutex that heartbeats need. `BenchmarkGetFleetLease`
+has 50,000 nodes, and ran three times on four cores that also ran clusters:
+
+| Method | Time |
+|---|---|
+| Sorted insertion of the 35 lowest ages, as before | 2.1, 4.7 and 6.1 ms |
+| The same for a quarter | 132, 177 and 185 ms |
+| A histogram of 256 buckets, which shortens the lease by at most 0.4% | 3.8, 7.5 and 9.4 ms |
+
+While nodes answer but send no heartbeats, order probes must reach a quarter of the fleet instead of 35 nodes. A round probes at most half of it, 2,048
+at a time, and ends once the lease is renewed. That cost is not measured on a large fleet.
+
+## The disk of a former only coordinator
+
+Such a disk [elects itself](bugs/raft-6-old-sole-voter-elects-itself.md) with the incarnation of the live cluster, so nodes granted it a lease. A growth
+from one coordinator now raises the *announced* incarnation by 1. It is stored apart from the incarnation of the last recovery, because that one ends
+tickets and repair leases, and requires a reconciliation.
+
+The first plan ended there, and was wrong: the old disk has the current order key, so its order probes renewed the lease. A key rotation would leave
+a window of its grace period. Instead the only coordinator of a cluster probes only the nodes whose heartbeats it has accepted. A cluster of one
+therefore refuses writes while its nodes cannot send heartbeats. A cluster that grew before feature version 4 is not covered.
+
+## Overrides with a slow clock
+
+Replicas order histories by epoch, and nodes by incarnation. If a slow clock gives a later override the lower numbers, the nodes refuse it, so it is
+never unlocked and acknowledges nothing. But a repeated command read the clock again, and raised only the incarnation. The nodes then followed a history
+that the returning coordinator [overwrote](bugs/operator-5-excluded-coordinator-overwrites-override.md). The command now reads the clock once, and the
+leader refuses an incarnation that passes the nodes' while its epoch does not. A restore with `--after-incarnation` is the way out.
+
+Rejected: stopping a replica that would discard an unlocked history. With correct clocks it sees the same messages, and must rejoin.
+
+What remains: the earlier override reached no node and was never unlocked, the clocks of the admin and of the coordinators are behind it,
+and the operator later unlocks it. That unlock discards the other history.
+
+## Pending challenges
+
+A recovery [dropped every pending challenge](bugs/known-38-restore-drops-challenges.md), because the lost entries may have let the node purge the piece.
+But a node with a pending challenge gets no filter, so it trashed the piece at the earliest when the lost entries began, and serves it for
+`gc.trash_retention`. Challenges are now kept if the loss is shorter than half of that. The other half covers the time until the old cluster stops.
+Deciding when audits resume was rejected, because control time stops between the command and the start, so it is no better a measure.
+A kept challenge is no longer overdue, since its node cannot answer while audits are paused. The node stays contained, so that repair cannot give it the piece.
