@@ -86,7 +86,7 @@ func registerComponents(registrar grpc.ServiceRegistrar, with dependencies) []fu
 		SynchronizeControl: controlServer.Synchronize,
 		NewLossAssessor:    state.NewLossAssessor,
 	})
-	auditShards := auditshard.NewServer(host)
+	auditShards := auditshard.NewServer(host, with.machines.audits.ListSampleRequests)
 	auditFallback := fallback.NewService(fallback.Config{
 		Fleet:  state,
 		Keys:   keys,
@@ -107,7 +107,8 @@ func registerComponents(registrar grpc.ServiceRegistrar, with dependencies) []fu
 		Fallback: auditFallback, Keys: keys, RecordTraffic: ledger.RecordTraffic, Router: peers, Logger: logger,
 	})
 	segmentChecker := checker.New(checker.Config{
-		Groups: host, Fleet: state, Observers: []checker.Observer{auditShards, &auditShards.Comparator}, Logger: logger,
+		Groups: host, Fleet: state, Logger: logger,
+		Observers: []checker.Observer{auditShards, &auditShards.Comparator, auditShards.SampleDrawer},
 	})
 	with.machines.checker.Store(segmentChecker)
 	repairService := repair.NewService(repair.Config{
@@ -116,12 +117,13 @@ func registerComponents(registrar grpc.ServiceRegistrar, with dependencies) []fu
 		GetIncarnation: state.GetIncarnation,
 	})
 	exits := exit.NewMonitor(exit.Config{
-		Groups:           host,
-		Fleet:            state,
-		FetchReports:     fetchReports,
-		HasOpenChallenge: with.machines.audits.HasOpenChallenge,
-		IsUnlisted:       state.IsUnlisted,
-		Logger:           logger,
+		Groups:          host,
+		Fleet:           state,
+		FetchReports:    fetchReports,
+		DiscloseSamples: auditService.DiscloseExitSamples,
+		AllowsExit:      with.machines.audits.AllowsExit,
+		IsUnlisted:      state.IsUnlisted,
+		Logger:          logger,
 	})
 	collector := gc.NewService(gc.Config{
 		Groups: host, Control: state, State: with.machines.garbage, SynchronizeControl: controlServer.Synchronize,
@@ -178,7 +180,6 @@ func setNodeHooks(
 ) {
 	hooks.AllowsDisqualification = auditService.AllowsDisqualification
 	hooks.AnswersNoAudit = auditService.AnswersNoAudit
-	hooks.AuditBeforeExit = auditService.AuditBeforeExit
 	hooks.GetFilterGeneration = machines.garbage.GetFilterGeneration
 	hooks.HasUnexpiredAbsence = auditService.HasUnexpiredAbsence
 	hooks.MarkPiecesLost = auditService.ReportDamagedPieces

@@ -128,6 +128,7 @@ func NewHistory(record *reputation.Record) *History {
 		ExitPieceCount:   record.ExitPieceCount,
 
 		HasWithdrawnFailure: record.HasWithdrawnFailure,
+		Sample:              newSample(&record.Sample),
 	}
 	for _, pending := range record.Pending {
 		history.PendingChallenges = append(history.PendingChallenges, &PendingChallenge{
@@ -147,7 +148,7 @@ func NewHistory(record *reputation.Record) *History {
 		history.Failures = append(history.Failures, &Failure{
 			Challenge: newChallenge(failure.Challenge), Time: int64(failure.Time), Cause: uint32(failure.Cause),
 			PieceCount: failure.PieceCount, Cleared: failure.Cleared, RecheckAttempts: failure.RecheckAttempts,
-			SlotCheckedAt: int64(failure.SlotCheckedAt),
+			SlotCheckedAt: int64(failure.SlotCheckedAt), IsStoredAgain: failure.IsStoredAgain,
 		})
 	}
 	return history
@@ -163,6 +164,7 @@ func (history *History) CopyTo(record *reputation.Record) {
 	record.ScrubWindowStart = clustertime.Time(history.GetScrubWindowStart())
 	record.ExitPieceCount = history.GetExitPieceCount()
 	record.HasWithdrawnFailure = history.GetHasWithdrawnFailure()
+	record.Sample = history.GetSample().toSample()
 	record.Pending = nil
 	record.Failures = nil
 	for _, pending := range history.GetPendingChallenges() {
@@ -188,6 +190,7 @@ func (history *History) CopyTo(record *reputation.Record) {
 			Cleared:         failure.Cleared,
 			RecheckAttempts: failure.RecheckAttempts,
 			SlotCheckedAt:   clustertime.Time(failure.SlotCheckedAt),
+			IsStoredAgain:   failure.IsStoredAgain,
 		})
 	}
 }

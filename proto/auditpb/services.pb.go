@@ -421,95 +421,6 @@ func (x *AttemptTasksResponse) GetOutcomes() []uint32 {
 	return nil
 }
 
-type StartExitAuditRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Alias         uint32                 `protobuf:"varint,1,opt,name=alias,proto3" json:"alias,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *StartExitAuditRequest) Reset() {
-	*x = StartExitAuditRequest{}
-	mi := &file_auditpb_services_proto_msgTypes[7]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *StartExitAuditRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*StartExitAuditRequest) ProtoMessage() {}
-
-func (x *StartExitAuditRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_auditpb_services_proto_msgTypes[7]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use StartExitAuditRequest.ProtoReflect.Descriptor instead.
-func (*StartExitAuditRequest) Descriptor() ([]byte, []int) {
-	return file_auditpb_services_proto_rawDescGZIP(), []int{7}
-}
-
-func (x *StartExitAuditRequest) GetAlias() uint32 {
-	if x != nil {
-		return x.Alias
-	}
-	return 0
-}
-
-type StartExitAuditResponse struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// Not set if audits are paused or the node holds no piece.
-	IsStarted     bool `protobuf:"varint,1,opt,name=is_started,json=isStarted,proto3" json:"is_started,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *StartExitAuditResponse) Reset() {
-	*x = StartExitAuditResponse{}
-	mi := &file_auditpb_services_proto_msgTypes[8]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *StartExitAuditResponse) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*StartExitAuditResponse) ProtoMessage() {}
-
-func (x *StartExitAuditResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_auditpb_services_proto_msgTypes[8]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use StartExitAuditResponse.ProtoReflect.Descriptor instead.
-func (*StartExitAuditResponse) Descriptor() ([]byte, []int) {
-	return file_auditpb_services_proto_rawDescGZIP(), []int{8}
-}
-
-func (x *StartExitAuditResponse) GetIsStarted() bool {
-	if x != nil {
-		return x.IsStarted
-	}
-	return false
-}
-
 type Piece struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Alias     uint32                 `protobuf:"varint,1,opt,name=alias,proto3" json:"alias,omitempty"`
@@ -526,7 +437,7 @@ type Piece struct {
 
 func (x *Piece) Reset() {
 	*x = Piece{}
-	mi := &file_auditpb_services_proto_msgTypes[9]
+	mi := &file_auditpb_services_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -538,7 +449,7 @@ func (x *Piece) String() string {
 func (*Piece) ProtoMessage() {}
 
 func (x *Piece) ProtoReflect() protoreflect.Message {
-	mi := &file_auditpb_services_proto_msgTypes[9]
+	mi := &file_auditpb_services_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -551,7 +462,7 @@ func (x *Piece) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Piece.ProtoReflect.Descriptor instead.
 func (*Piece) Descriptor() ([]byte, []int) {
-	return file_auditpb_services_proto_rawDescGZIP(), []int{9}
+	return file_auditpb_services_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Piece) GetAlias() uint32 {
@@ -607,7 +518,7 @@ type ReportSuspectsRequest struct {
 
 func (x *ReportSuspectsRequest) Reset() {
 	*x = ReportSuspectsRequest{}
-	mi := &file_auditpb_services_proto_msgTypes[10]
+	mi := &file_auditpb_services_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -619,7 +530,7 @@ func (x *ReportSuspectsRequest) String() string {
 func (*ReportSuspectsRequest) ProtoMessage() {}
 
 func (x *ReportSuspectsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_auditpb_services_proto_msgTypes[10]
+	mi := &file_auditpb_services_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -632,7 +543,7 @@ func (x *ReportSuspectsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportSuspectsRequest.ProtoReflect.Descriptor instead.
 func (*ReportSuspectsRequest) Descriptor() ([]byte, []int) {
-	return file_auditpb_services_proto_rawDescGZIP(), []int{10}
+	return file_auditpb_services_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ReportSuspectsRequest) GetPieces() []*Piece {
@@ -657,7 +568,7 @@ type ReportSuspectsResponse struct {
 
 func (x *ReportSuspectsResponse) Reset() {
 	*x = ReportSuspectsResponse{}
-	mi := &file_auditpb_services_proto_msgTypes[11]
+	mi := &file_auditpb_services_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -669,7 +580,7 @@ func (x *ReportSuspectsResponse) String() string {
 func (*ReportSuspectsResponse) ProtoMessage() {}
 
 func (x *ReportSuspectsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_auditpb_services_proto_msgTypes[11]
+	mi := &file_auditpb_services_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -682,7 +593,184 @@ func (x *ReportSuspectsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportSuspectsResponse.ProtoReflect.Descriptor instead.
 func (*ReportSuspectsResponse) Descriptor() ([]byte, []int) {
+	return file_auditpb_services_proto_rawDescGZIP(), []int{9}
+}
+
+type GetSamplePartsRequest struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Shard   uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	Samples []*SampleRequest       `protobuf:"bytes,2,rep,name=samples,proto3" json:"samples,omitempty"`
+	// The number of stripes to return, keyed by alias.
+	StripeCounts  map[uint32]uint32 `protobuf:"bytes,3,rep,name=stripe_counts,json=stripeCounts,proto3" json:"stripe_counts,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetSamplePartsRequest) Reset() {
+	*x = GetSamplePartsRequest{}
+	mi := &file_auditpb_services_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetSamplePartsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetSamplePartsRequest) ProtoMessage() {}
+
+func (x *GetSamplePartsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_auditpb_services_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetSamplePartsRequest.ProtoReflect.Descriptor instead.
+func (*GetSamplePartsRequest) Descriptor() ([]byte, []int) {
+	return file_auditpb_services_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *GetSamplePartsRequest) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *GetSamplePartsRequest) GetSamples() []*SampleRequest {
+	if x != nil {
+		return x.Samples
+	}
+	return nil
+}
+
+func (x *GetSamplePartsRequest) GetStripeCounts() map[uint32]uint32 {
+	if x != nil {
+		return x.StripeCounts
+	}
+	return nil
+}
+
+type GetSamplePartsResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Keyed by alias. It omits the samples that no scan has drawn yet.
+	Parts         map[uint32]*SamplePart `protobuf:"bytes,1,rep,name=parts,proto3" json:"parts,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetSamplePartsResponse) Reset() {
+	*x = GetSamplePartsResponse{}
+	mi := &file_auditpb_services_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetSamplePartsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetSamplePartsResponse) ProtoMessage() {}
+
+func (x *GetSamplePartsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_auditpb_services_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetSamplePartsResponse.ProtoReflect.Descriptor instead.
+func (*GetSamplePartsResponse) Descriptor() ([]byte, []int) {
 	return file_auditpb_services_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *GetSamplePartsResponse) GetParts() map[uint32]*SamplePart {
+	if x != nil {
+		return x.Parts
+	}
+	return nil
+}
+
+// SamplePart is one shard's candidates for a sample.
+type SamplePart struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// What the node held in the shard at the draw.
+	PieceCount     uint64 `protobuf:"varint,1,opt,name=piece_count,json=pieceCount,proto3" json:"piece_count,omitempty"`
+	PieceBytes     uint64 `protobuf:"varint,2,opt,name=piece_bytes,json=pieceBytes,proto3" json:"piece_bytes,omitempty"`
+	CandidateCount uint32 `protobuf:"varint,3,opt,name=candidate_count,json=candidateCount,proto3" json:"candidate_count,omitempty"`
+	// The first candidates.
+	Stripes       []*Stripe `protobuf:"bytes,4,rep,name=stripes,proto3" json:"stripes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SamplePart) Reset() {
+	*x = SamplePart{}
+	mi := &file_auditpb_services_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SamplePart) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SamplePart) ProtoMessage() {}
+
+func (x *SamplePart) ProtoReflect() protoreflect.Message {
+	mi := &file_auditpb_services_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SamplePart.ProtoReflect.Descriptor instead.
+func (*SamplePart) Descriptor() ([]byte, []int) {
+	return file_auditpb_services_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *SamplePart) GetPieceCount() uint64 {
+	if x != nil {
+		return x.PieceCount
+	}
+	return 0
+}
+
+func (x *SamplePart) GetPieceBytes() uint64 {
+	if x != nil {
+		return x.PieceBytes
+	}
+	return 0
+}
+
+func (x *SamplePart) GetCandidateCount() uint32 {
+	if x != nil {
+		return x.CandidateCount
+	}
+	return 0
+}
+
+func (x *SamplePart) GetStripes() []*Stripe {
+	if x != nil {
+		return x.Stripes
+	}
+	return nil
 }
 
 type ComparePiecesRequest struct {
@@ -695,7 +783,7 @@ type ComparePiecesRequest struct {
 
 func (x *ComparePiecesRequest) Reset() {
 	*x = ComparePiecesRequest{}
-	mi := &file_auditpb_services_proto_msgTypes[12]
+	mi := &file_auditpb_services_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -707,7 +795,7 @@ func (x *ComparePiecesRequest) String() string {
 func (*ComparePiecesRequest) ProtoMessage() {}
 
 func (x *ComparePiecesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_auditpb_services_proto_msgTypes[12]
+	mi := &file_auditpb_services_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -720,7 +808,7 @@ func (x *ComparePiecesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ComparePiecesRequest.ProtoReflect.Descriptor instead.
 func (*ComparePiecesRequest) Descriptor() ([]byte, []int) {
-	return file_auditpb_services_proto_rawDescGZIP(), []int{12}
+	return file_auditpb_services_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ComparePiecesRequest) GetAlias() uint32 {
@@ -749,7 +837,7 @@ type Draw struct {
 
 func (x *Draw) Reset() {
 	*x = Draw{}
-	mi := &file_auditpb_services_proto_msgTypes[13]
+	mi := &file_auditpb_services_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -761,7 +849,7 @@ func (x *Draw) String() string {
 func (*Draw) ProtoMessage() {}
 
 func (x *Draw) ProtoReflect() protoreflect.Message {
-	mi := &file_auditpb_services_proto_msgTypes[13]
+	mi := &file_auditpb_services_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -774,7 +862,7 @@ func (x *Draw) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Draw.ProtoReflect.Descriptor instead.
 func (*Draw) Descriptor() ([]byte, []int) {
-	return file_auditpb_services_proto_rawDescGZIP(), []int{13}
+	return file_auditpb_services_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Draw) GetAlias() uint32 {
@@ -805,7 +893,7 @@ type DrawStripesRequest struct {
 
 func (x *DrawStripesRequest) Reset() {
 	*x = DrawStripesRequest{}
-	mi := &file_auditpb_services_proto_msgTypes[14]
+	mi := &file_auditpb_services_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -817,7 +905,7 @@ func (x *DrawStripesRequest) String() string {
 func (*DrawStripesRequest) ProtoMessage() {}
 
 func (x *DrawStripesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_auditpb_services_proto_msgTypes[14]
+	mi := &file_auditpb_services_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -830,7 +918,7 @@ func (x *DrawStripesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrawStripesRequest.ProtoReflect.Descriptor instead.
 func (*DrawStripesRequest) Descriptor() ([]byte, []int) {
-	return file_auditpb_services_proto_rawDescGZIP(), []int{14}
+	return file_auditpb_services_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *DrawStripesRequest) GetShard() uint32 {
@@ -870,7 +958,7 @@ type DrawStripesResponse struct {
 
 func (x *DrawStripesResponse) Reset() {
 	*x = DrawStripesResponse{}
-	mi := &file_auditpb_services_proto_msgTypes[15]
+	mi := &file_auditpb_services_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -882,7 +970,7 @@ func (x *DrawStripesResponse) String() string {
 func (*DrawStripesResponse) ProtoMessage() {}
 
 func (x *DrawStripesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_auditpb_services_proto_msgTypes[15]
+	mi := &file_auditpb_services_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -895,7 +983,7 @@ func (x *DrawStripesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrawStripesResponse.ProtoReflect.Descriptor instead.
 func (*DrawStripesResponse) Descriptor() ([]byte, []int) {
-	return file_auditpb_services_proto_rawDescGZIP(), []int{15}
+	return file_auditpb_services_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *DrawStripesResponse) GetStripes() []*Stripe {
@@ -915,7 +1003,7 @@ type CheckPiecesRequest struct {
 
 func (x *CheckPiecesRequest) Reset() {
 	*x = CheckPiecesRequest{}
-	mi := &file_auditpb_services_proto_msgTypes[16]
+	mi := &file_auditpb_services_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -927,7 +1015,7 @@ func (x *CheckPiecesRequest) String() string {
 func (*CheckPiecesRequest) ProtoMessage() {}
 
 func (x *CheckPiecesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_auditpb_services_proto_msgTypes[16]
+	mi := &file_auditpb_services_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -940,7 +1028,7 @@ func (x *CheckPiecesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckPiecesRequest.ProtoReflect.Descriptor instead.
 func (*CheckPiecesRequest) Descriptor() ([]byte, []int) {
-	return file_auditpb_services_proto_rawDescGZIP(), []int{16}
+	return file_auditpb_services_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *CheckPiecesRequest) GetShard() uint32 {
@@ -964,7 +1052,7 @@ type CheckPiecesResponse struct {
 	Listed []bool `protobuf:"varint,1,rep,packed,name=listed,proto3" json:"listed,omitempty"`
 	// Parallel to listed: whether repair may have stored the piece on the holder again.
 	StoredAgain []bool `protobuf:"varint,2,rep,packed,name=stored_again,json=storedAgain,proto3" json:"stored_again,omitempty"`
-	// Parallel to listed: whether the slot no longer names the holder. Feature version 2 omits it.
+	// Parallel to listed: whether the slot no longer names the holder.
 	HolderChanged []bool `protobuf:"varint,3,rep,packed,name=holder_changed,json=holderChanged,proto3" json:"holder_changed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -972,7 +1060,7 @@ type CheckPiecesResponse struct {
 
 func (x *CheckPiecesResponse) Reset() {
 	*x = CheckPiecesResponse{}
-	mi := &file_auditpb_services_proto_msgTypes[17]
+	mi := &file_auditpb_services_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -984,7 +1072,7 @@ func (x *CheckPiecesResponse) String() string {
 func (*CheckPiecesResponse) ProtoMessage() {}
 
 func (x *CheckPiecesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_auditpb_services_proto_msgTypes[17]
+	mi := &file_auditpb_services_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -997,7 +1085,7 @@ func (x *CheckPiecesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckPiecesResponse.ProtoReflect.Descriptor instead.
 func (*CheckPiecesResponse) Descriptor() ([]byte, []int) {
-	return file_auditpb_services_proto_rawDescGZIP(), []int{17}
+	return file_auditpb_services_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *CheckPiecesResponse) GetListed() []bool {
@@ -1034,7 +1122,7 @@ type MarkPiecesRequest struct {
 
 func (x *MarkPiecesRequest) Reset() {
 	*x = MarkPiecesRequest{}
-	mi := &file_auditpb_services_proto_msgTypes[18]
+	mi := &file_auditpb_services_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1046,7 +1134,7 @@ func (x *MarkPiecesRequest) String() string {
 func (*MarkPiecesRequest) ProtoMessage() {}
 
 func (x *MarkPiecesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_auditpb_services_proto_msgTypes[18]
+	mi := &file_auditpb_services_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1059,7 +1147,7 @@ func (x *MarkPiecesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MarkPiecesRequest.ProtoReflect.Descriptor instead.
 func (*MarkPiecesRequest) Descriptor() ([]byte, []int) {
-	return file_auditpb_services_proto_rawDescGZIP(), []int{18}
+	return file_auditpb_services_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *MarkPiecesRequest) GetShard() uint32 {
@@ -1100,7 +1188,7 @@ type MarkPiecesResponse struct {
 
 func (x *MarkPiecesResponse) Reset() {
 	*x = MarkPiecesResponse{}
-	mi := &file_auditpb_services_proto_msgTypes[19]
+	mi := &file_auditpb_services_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1112,7 +1200,7 @@ func (x *MarkPiecesResponse) String() string {
 func (*MarkPiecesResponse) ProtoMessage() {}
 
 func (x *MarkPiecesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_auditpb_services_proto_msgTypes[19]
+	mi := &file_auditpb_services_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1125,7 +1213,7 @@ func (x *MarkPiecesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MarkPiecesResponse.ProtoReflect.Descriptor instead.
 func (*MarkPiecesResponse) Descriptor() ([]byte, []int) {
-	return file_auditpb_services_proto_rawDescGZIP(), []int{19}
+	return file_auditpb_services_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *MarkPiecesResponse) GetDeletedSegments() [][]byte {
@@ -1145,7 +1233,7 @@ type ReportDamageRequest struct {
 
 func (x *ReportDamageRequest) Reset() {
 	*x = ReportDamageRequest{}
-	mi := &file_auditpb_services_proto_msgTypes[20]
+	mi := &file_auditpb_services_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1157,7 +1245,7 @@ func (x *ReportDamageRequest) String() string {
 func (*ReportDamageRequest) ProtoMessage() {}
 
 func (x *ReportDamageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_auditpb_services_proto_msgTypes[20]
+	mi := &file_auditpb_services_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1170,7 +1258,7 @@ func (x *ReportDamageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportDamageRequest.ProtoReflect.Descriptor instead.
 func (*ReportDamageRequest) Descriptor() ([]byte, []int) {
-	return file_auditpb_services_proto_rawDescGZIP(), []int{20}
+	return file_auditpb_services_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ReportDamageRequest) GetAlias() uint32 {
@@ -1195,7 +1283,7 @@ type ReportDamageResponse struct {
 
 func (x *ReportDamageResponse) Reset() {
 	*x = ReportDamageResponse{}
-	mi := &file_auditpb_services_proto_msgTypes[21]
+	mi := &file_auditpb_services_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1207,7 +1295,7 @@ func (x *ReportDamageResponse) String() string {
 func (*ReportDamageResponse) ProtoMessage() {}
 
 func (x *ReportDamageResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_auditpb_services_proto_msgTypes[21]
+	mi := &file_auditpb_services_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1220,7 +1308,7 @@ func (x *ReportDamageResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportDamageResponse.ProtoReflect.Descriptor instead.
 func (*ReportDamageResponse) Descriptor() ([]byte, []int) {
-	return file_auditpb_services_proto_rawDescGZIP(), []int{21}
+	return file_auditpb_services_proto_rawDescGZIP(), []int{22}
 }
 
 type GetAuditStatusRequest struct {
@@ -1231,7 +1319,7 @@ type GetAuditStatusRequest struct {
 
 func (x *GetAuditStatusRequest) Reset() {
 	*x = GetAuditStatusRequest{}
-	mi := &file_auditpb_services_proto_msgTypes[22]
+	mi := &file_auditpb_services_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1243,7 +1331,7 @@ func (x *GetAuditStatusRequest) String() string {
 func (*GetAuditStatusRequest) ProtoMessage() {}
 
 func (x *GetAuditStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_auditpb_services_proto_msgTypes[22]
+	mi := &file_auditpb_services_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1256,7 +1344,7 @@ func (x *GetAuditStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetAuditStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetAuditStatusRequest) Descriptor() ([]byte, []int) {
-	return file_auditpb_services_proto_rawDescGZIP(), []int{22}
+	return file_auditpb_services_proto_rawDescGZIP(), []int{23}
 }
 
 type AuditStatus struct {
@@ -1293,7 +1381,7 @@ type AuditStatus struct {
 
 func (x *AuditStatus) Reset() {
 	*x = AuditStatus{}
-	mi := &file_auditpb_services_proto_msgTypes[23]
+	mi := &file_auditpb_services_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1305,7 +1393,7 @@ func (x *AuditStatus) String() string {
 func (*AuditStatus) ProtoMessage() {}
 
 func (x *AuditStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_auditpb_services_proto_msgTypes[23]
+	mi := &file_auditpb_services_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1318,7 +1406,7 @@ func (x *AuditStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditStatus.ProtoReflect.Descriptor instead.
 func (*AuditStatus) Descriptor() ([]byte, []int) {
-	return file_auditpb_services_proto_rawDescGZIP(), []int{23}
+	return file_auditpb_services_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *AuditStatus) GetBreakerOpen() bool {
@@ -1448,7 +1536,7 @@ type ListNodeAuditsRequest struct {
 
 func (x *ListNodeAuditsRequest) Reset() {
 	*x = ListNodeAuditsRequest{}
-	mi := &file_auditpb_services_proto_msgTypes[24]
+	mi := &file_auditpb_services_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1460,7 +1548,7 @@ func (x *ListNodeAuditsRequest) String() string {
 func (*ListNodeAuditsRequest) ProtoMessage() {}
 
 func (x *ListNodeAuditsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_auditpb_services_proto_msgTypes[24]
+	mi := &file_auditpb_services_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1473,7 +1561,7 @@ func (x *ListNodeAuditsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListNodeAuditsRequest.ProtoReflect.Descriptor instead.
 func (*ListNodeAuditsRequest) Descriptor() ([]byte, []int) {
-	return file_auditpb_services_proto_rawDescGZIP(), []int{24}
+	return file_auditpb_services_proto_rawDescGZIP(), []int{25}
 }
 
 type ListNodeAuditsResponse struct {
@@ -1485,7 +1573,7 @@ type ListNodeAuditsResponse struct {
 
 func (x *ListNodeAuditsResponse) Reset() {
 	*x = ListNodeAuditsResponse{}
-	mi := &file_auditpb_services_proto_msgTypes[25]
+	mi := &file_auditpb_services_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1497,7 +1585,7 @@ func (x *ListNodeAuditsResponse) String() string {
 func (*ListNodeAuditsResponse) ProtoMessage() {}
 
 func (x *ListNodeAuditsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_auditpb_services_proto_msgTypes[25]
+	mi := &file_auditpb_services_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1510,7 +1598,7 @@ func (x *ListNodeAuditsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListNodeAuditsResponse.ProtoReflect.Descriptor instead.
 func (*ListNodeAuditsResponse) Descriptor() ([]byte, []int) {
-	return file_auditpb_services_proto_rawDescGZIP(), []int{25}
+	return file_auditpb_services_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ListNodeAuditsResponse) GetNodes() []*ListNodeAuditsResponse_Node {
@@ -1530,7 +1618,7 @@ type GetNodeAuditRequest struct {
 
 func (x *GetNodeAuditRequest) Reset() {
 	*x = GetNodeAuditRequest{}
-	mi := &file_auditpb_services_proto_msgTypes[26]
+	mi := &file_auditpb_services_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1542,7 +1630,7 @@ func (x *GetNodeAuditRequest) String() string {
 func (*GetNodeAuditRequest) ProtoMessage() {}
 
 func (x *GetNodeAuditRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_auditpb_services_proto_msgTypes[26]
+	mi := &file_auditpb_services_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1555,7 +1643,7 @@ func (x *GetNodeAuditRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetNodeAuditRequest.ProtoReflect.Descriptor instead.
 func (*GetNodeAuditRequest) Descriptor() ([]byte, []int) {
-	return file_auditpb_services_proto_rawDescGZIP(), []int{26}
+	return file_auditpb_services_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *GetNodeAuditRequest) GetNode() string {
@@ -1585,7 +1673,7 @@ type NodeAudit struct {
 
 func (x *NodeAudit) Reset() {
 	*x = NodeAudit{}
-	mi := &file_auditpb_services_proto_msgTypes[27]
+	mi := &file_auditpb_services_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1597,7 +1685,7 @@ func (x *NodeAudit) String() string {
 func (*NodeAudit) ProtoMessage() {}
 
 func (x *NodeAudit) ProtoReflect() protoreflect.Message {
-	mi := &file_auditpb_services_proto_msgTypes[27]
+	mi := &file_auditpb_services_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1610,7 +1698,7 @@ func (x *NodeAudit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeAudit.ProtoReflect.Descriptor instead.
 func (*NodeAudit) Descriptor() ([]byte, []int) {
-	return file_auditpb_services_proto_rawDescGZIP(), []int{27}
+	return file_auditpb_services_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *NodeAudit) GetNodeId() []byte {
@@ -1706,7 +1794,7 @@ type ListNodeAuditsResponse_Node struct {
 
 func (x *ListNodeAuditsResponse_Node) Reset() {
 	*x = ListNodeAuditsResponse_Node{}
-	mi := &file_auditpb_services_proto_msgTypes[28]
+	mi := &file_auditpb_services_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1718,7 +1806,7 @@ func (x *ListNodeAuditsResponse_Node) String() string {
 func (*ListNodeAuditsResponse_Node) ProtoMessage() {}
 
 func (x *ListNodeAuditsResponse_Node) ProtoReflect() protoreflect.Message {
-	mi := &file_auditpb_services_proto_msgTypes[28]
+	mi := &file_auditpb_services_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1731,7 +1819,7 @@ func (x *ListNodeAuditsResponse_Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListNodeAuditsResponse_Node.ProtoReflect.Descriptor instead.
 func (*ListNodeAuditsResponse_Node) Descriptor() ([]byte, []int) {
-	return file_auditpb_services_proto_rawDescGZIP(), []int{25, 0}
+	return file_auditpb_services_proto_rawDescGZIP(), []int{26, 0}
 }
 
 func (x *ListNodeAuditsResponse_Node) GetAlias() uint32 {
@@ -1804,12 +1892,7 @@ const file_auditpb_services_proto_rawDesc = "" +
 	"\x05tasks\x18\x01 \x03(\v2\x16.nimbara.audit.v1.TaskR\x05tasks\x12!\n" +
 	"\fcontrol_time\x18\x02 \x01(\x03R\vcontrolTime\"2\n" +
 	"\x14AttemptTasksResponse\x12\x1a\n" +
-	"\boutcomes\x18\x01 \x03(\rR\boutcomes\"-\n" +
-	"\x15StartExitAuditRequest\x12\x14\n" +
-	"\x05alias\x18\x01 \x01(\rR\x05alias\"7\n" +
-	"\x16StartExitAuditResponse\x12\x1d\n" +
-	"\n" +
-	"is_started\x18\x01 \x01(\bR\tisStarted\"\xba\x01\n" +
+	"\boutcomes\x18\x01 \x03(\rR\boutcomes\"\xba\x01\n" +
 	"\x05Piece\x12\x14\n" +
 	"\x05alias\x18\x01 \x01(\rR\x05alias\x12\x1d\n" +
 	"\n" +
@@ -1824,7 +1907,28 @@ const file_auditpb_services_proto_rawDesc = "" +
 	"\x06pieces\x18\x01 \x03(\v2\x17.nimbara.audit.v1.PieceR\x06pieces\x129\n" +
 	"\vlost_pieces\x18\x02 \x03(\v2\x18.nimbara.audit.v1.StripeR\n" +
 	"lostPieces\"\x18\n" +
-	"\x16ReportSuspectsResponse\"o\n" +
+	"\x16ReportSuspectsResponse\"\x89\x02\n" +
+	"\x15GetSamplePartsRequest\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\x129\n" +
+	"\asamples\x18\x02 \x03(\v2\x1f.nimbara.audit.v1.SampleRequestR\asamples\x12^\n" +
+	"\rstripe_counts\x18\x03 \x03(\v29.nimbara.audit.v1.GetSamplePartsRequest.StripeCountsEntryR\fstripeCounts\x1a?\n" +
+	"\x11StripeCountsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\xbb\x01\n" +
+	"\x16GetSamplePartsResponse\x12I\n" +
+	"\x05parts\x18\x01 \x03(\v23.nimbara.audit.v1.GetSamplePartsResponse.PartsEntryR\x05parts\x1aV\n" +
+	"\n" +
+	"PartsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\rR\x03key\x122\n" +
+	"\x05value\x18\x02 \x01(\v2\x1c.nimbara.audit.v1.SamplePartR\x05value:\x028\x01\"\xab\x01\n" +
+	"\n" +
+	"SamplePart\x12\x1f\n" +
+	"\vpiece_count\x18\x01 \x01(\x04R\n" +
+	"pieceCount\x12\x1f\n" +
+	"\vpiece_bytes\x18\x02 \x01(\x04R\n" +
+	"pieceBytes\x12'\n" +
+	"\x0fcandidate_count\x18\x03 \x01(\rR\x0ecandidateCount\x122\n" +
+	"\astripes\x18\x04 \x03(\v2\x18.nimbara.audit.v1.StripeR\astripes\"o\n" +
 	"\x14ComparePiecesRequest\x12\x14\n" +
 	"\x05alias\x18\x01 \x01(\rR\x05alias\x12A\n" +
 	"\x06filter\x18\x02 \x01(\v2).nimbara.node.v1.FindMissingPiecesRequestR\x06filter\":\n" +
@@ -1909,17 +2013,17 @@ const file_auditpb_services_proto_rawDesc = "" +
 	"LeaseRound\x12#.nimbara.audit.v1.LeaseRoundRequest\x1a$.nimbara.audit.v1.LeaseRoundResponse\x12Z\n" +
 	"\vReportRound\x12$.nimbara.audit.v1.ReportRoundRequest\x1a%.nimbara.audit.v1.ReportRoundResponse2n\n" +
 	"\rAuditFallback\x12]\n" +
-	"\fAttemptTasks\x12%.nimbara.audit.v1.AttemptTasksRequest\x1a&.nimbara.audit.v1.AttemptTasksResponse2\xd9\x01\n" +
+	"\fAttemptTasks\x12%.nimbara.audit.v1.AttemptTasksRequest\x1a&.nimbara.audit.v1.AttemptTasksResponse2t\n" +
 	"\rAuditSuspects\x12c\n" +
-	"\x0eReportSuspects\x12'.nimbara.audit.v1.ReportSuspectsRequest\x1a(.nimbara.audit.v1.ReportSuspectsResponse\x12c\n" +
-	"\x0eStartExitAudit\x12'.nimbara.audit.v1.StartExitAuditRequest\x1a(.nimbara.audit.v1.StartExitAuditResponse2\x82\x03\n" +
+	"\x0eReportSuspects\x12'.nimbara.audit.v1.ReportSuspectsRequest\x1a(.nimbara.audit.v1.ReportSuspectsResponse2\xe7\x03\n" +
 	"\n" +
 	"AuditShard\x12Z\n" +
 	"\vDrawStripes\x12$.nimbara.audit.v1.DrawStripesRequest\x1a%.nimbara.audit.v1.DrawStripesResponse\x12Z\n" +
 	"\vCheckPieces\x12$.nimbara.audit.v1.CheckPiecesRequest\x1a%.nimbara.audit.v1.CheckPiecesResponse\x12W\n" +
 	"\n" +
 	"MarkPieces\x12#.nimbara.audit.v1.MarkPiecesRequest\x1a$.nimbara.audit.v1.MarkPiecesResponse\x12c\n" +
-	"\rComparePieces\x12&.nimbara.audit.v1.ComparePiecesRequest\x1a*.nimbara.node.v1.FindMissingPiecesResponse2k\n" +
+	"\rComparePieces\x12&.nimbara.audit.v1.ComparePiecesRequest\x1a*.nimbara.node.v1.FindMissingPiecesResponse\x12c\n" +
+	"\x0eGetSampleParts\x12'.nimbara.audit.v1.GetSamplePartsRequest\x1a(.nimbara.audit.v1.GetSamplePartsResponse2k\n" +
 	"\n" +
 	"AuditScrub\x12]\n" +
 	"\fReportDamage\x12%.nimbara.audit.v1.ReportDamageRequest\x1a&.nimbara.audit.v1.ReportDamageResponse2\xf1\x02\n" +
@@ -1942,7 +2046,7 @@ func file_auditpb_services_proto_rawDescGZIP() []byte {
 	return file_auditpb_services_proto_rawDescData
 }
 
-var file_auditpb_services_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
+var file_auditpb_services_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
 var file_auditpb_services_proto_goTypes = []any{
 	(*LeaseRoundRequest)(nil),                // 0: nimbara.audit.v1.LeaseRoundRequest
 	(*Task)(nil),                             // 1: nimbara.audit.v1.Task
@@ -1951,87 +2055,96 @@ var file_auditpb_services_proto_goTypes = []any{
 	(*ReportRoundResponse)(nil),              // 4: nimbara.audit.v1.ReportRoundResponse
 	(*AttemptTasksRequest)(nil),              // 5: nimbara.audit.v1.AttemptTasksRequest
 	(*AttemptTasksResponse)(nil),             // 6: nimbara.audit.v1.AttemptTasksResponse
-	(*StartExitAuditRequest)(nil),            // 7: nimbara.audit.v1.StartExitAuditRequest
-	(*StartExitAuditResponse)(nil),           // 8: nimbara.audit.v1.StartExitAuditResponse
-	(*Piece)(nil),                            // 9: nimbara.audit.v1.Piece
-	(*ReportSuspectsRequest)(nil),            // 10: nimbara.audit.v1.ReportSuspectsRequest
-	(*ReportSuspectsResponse)(nil),           // 11: nimbara.audit.v1.ReportSuspectsResponse
-	(*ComparePiecesRequest)(nil),             // 12: nimbara.audit.v1.ComparePiecesRequest
-	(*Draw)(nil),                             // 13: nimbara.audit.v1.Draw
-	(*DrawStripesRequest)(nil),               // 14: nimbara.audit.v1.DrawStripesRequest
-	(*DrawStripesResponse)(nil),              // 15: nimbara.audit.v1.DrawStripesResponse
-	(*CheckPiecesRequest)(nil),               // 16: nimbara.audit.v1.CheckPiecesRequest
-	(*CheckPiecesResponse)(nil),              // 17: nimbara.audit.v1.CheckPiecesResponse
-	(*MarkPiecesRequest)(nil),                // 18: nimbara.audit.v1.MarkPiecesRequest
-	(*MarkPiecesResponse)(nil),               // 19: nimbara.audit.v1.MarkPiecesResponse
-	(*ReportDamageRequest)(nil),              // 20: nimbara.audit.v1.ReportDamageRequest
-	(*ReportDamageResponse)(nil),             // 21: nimbara.audit.v1.ReportDamageResponse
-	(*GetAuditStatusRequest)(nil),            // 22: nimbara.audit.v1.GetAuditStatusRequest
-	(*AuditStatus)(nil),                      // 23: nimbara.audit.v1.AuditStatus
-	(*ListNodeAuditsRequest)(nil),            // 24: nimbara.audit.v1.ListNodeAuditsRequest
-	(*ListNodeAuditsResponse)(nil),           // 25: nimbara.audit.v1.ListNodeAuditsResponse
-	(*GetNodeAuditRequest)(nil),              // 26: nimbara.audit.v1.GetNodeAuditRequest
-	(*NodeAudit)(nil),                        // 27: nimbara.audit.v1.NodeAudit
-	(*ListNodeAuditsResponse_Node)(nil),      // 28: nimbara.audit.v1.ListNodeAuditsResponse.Node
-	(*Stripe)(nil),                           // 29: nimbara.audit.v1.Stripe
-	(*nodepb.FindMissingPiecesRequest)(nil),  // 30: nimbara.node.v1.FindMissingPiecesRequest
-	(*Counters)(nil),                         // 31: nimbara.audit.v1.Counters
-	(*History)(nil),                          // 32: nimbara.audit.v1.History
-	(*controlpb.NodeRecord)(nil),             // 33: nimbara.control.v1.NodeRecord
-	(*ChangeSuspension)(nil),                 // 34: nimbara.audit.v1.ChangeSuspension
-	(*nodepb.FindMissingPiecesResponse)(nil), // 35: nimbara.node.v1.FindMissingPiecesResponse
+	(*Piece)(nil),                            // 7: nimbara.audit.v1.Piece
+	(*ReportSuspectsRequest)(nil),            // 8: nimbara.audit.v1.ReportSuspectsRequest
+	(*ReportSuspectsResponse)(nil),           // 9: nimbara.audit.v1.ReportSuspectsResponse
+	(*GetSamplePartsRequest)(nil),            // 10: nimbara.audit.v1.GetSamplePartsRequest
+	(*GetSamplePartsResponse)(nil),           // 11: nimbara.audit.v1.GetSamplePartsResponse
+	(*SamplePart)(nil),                       // 12: nimbara.audit.v1.SamplePart
+	(*ComparePiecesRequest)(nil),             // 13: nimbara.audit.v1.ComparePiecesRequest
+	(*Draw)(nil),                             // 14: nimbara.audit.v1.Draw
+	(*DrawStripesRequest)(nil),               // 15: nimbara.audit.v1.DrawStripesRequest
+	(*DrawStripesResponse)(nil),              // 16: nimbara.audit.v1.DrawStripesResponse
+	(*CheckPiecesRequest)(nil),               // 17: nimbara.audit.v1.CheckPiecesRequest
+	(*CheckPiecesResponse)(nil),              // 18: nimbara.audit.v1.CheckPiecesResponse
+	(*MarkPiecesRequest)(nil),                // 19: nimbara.audit.v1.MarkPiecesRequest
+	(*MarkPiecesResponse)(nil),               // 20: nimbara.audit.v1.MarkPiecesResponse
+	(*ReportDamageRequest)(nil),              // 21: nimbara.audit.v1.ReportDamageRequest
+	(*ReportDamageResponse)(nil),             // 22: nimbara.audit.v1.ReportDamageResponse
+	(*GetAuditStatusRequest)(nil),            // 23: nimbara.audit.v1.GetAuditStatusRequest
+	(*AuditStatus)(nil),                      // 24: nimbara.audit.v1.AuditStatus
+	(*ListNodeAuditsRequest)(nil),            // 25: nimbara.audit.v1.ListNodeAuditsRequest
+	(*ListNodeAuditsResponse)(nil),           // 26: nimbara.audit.v1.ListNodeAuditsResponse
+	(*GetNodeAuditRequest)(nil),              // 27: nimbara.audit.v1.GetNodeAuditRequest
+	(*NodeAudit)(nil),                        // 28: nimbara.audit.v1.NodeAudit
+	nil,                                      // 29: nimbara.audit.v1.GetSamplePartsRequest.StripeCountsEntry
+	nil,                                      // 30: nimbara.audit.v1.GetSamplePartsResponse.PartsEntry
+	(*ListNodeAuditsResponse_Node)(nil),      // 31: nimbara.audit.v1.ListNodeAuditsResponse.Node
+	(*Stripe)(nil),                           // 32: nimbara.audit.v1.Stripe
+	(*SampleRequest)(nil),                    // 33: nimbara.audit.v1.SampleRequest
+	(*nodepb.FindMissingPiecesRequest)(nil),  // 34: nimbara.node.v1.FindMissingPiecesRequest
+	(*Counters)(nil),                         // 35: nimbara.audit.v1.Counters
+	(*History)(nil),                          // 36: nimbara.audit.v1.History
+	(*controlpb.NodeRecord)(nil),             // 37: nimbara.control.v1.NodeRecord
+	(*ChangeSuspension)(nil),                 // 38: nimbara.audit.v1.ChangeSuspension
+	(*nodepb.FindMissingPiecesResponse)(nil), // 39: nimbara.node.v1.FindMissingPiecesResponse
 }
 var file_auditpb_services_proto_depIdxs = []int32{
-	29, // 0: nimbara.audit.v1.Task.stripe:type_name -> nimbara.audit.v1.Stripe
+	32, // 0: nimbara.audit.v1.Task.stripe:type_name -> nimbara.audit.v1.Stripe
 	1,  // 1: nimbara.audit.v1.LeaseRoundResponse.tasks:type_name -> nimbara.audit.v1.Task
 	1,  // 2: nimbara.audit.v1.AttemptTasksRequest.tasks:type_name -> nimbara.audit.v1.Task
-	9,  // 3: nimbara.audit.v1.ReportSuspectsRequest.pieces:type_name -> nimbara.audit.v1.Piece
-	29, // 4: nimbara.audit.v1.ReportSuspectsRequest.lost_pieces:type_name -> nimbara.audit.v1.Stripe
-	30, // 5: nimbara.audit.v1.ComparePiecesRequest.filter:type_name -> nimbara.node.v1.FindMissingPiecesRequest
-	13, // 6: nimbara.audit.v1.DrawStripesRequest.draws:type_name -> nimbara.audit.v1.Draw
-	9,  // 7: nimbara.audit.v1.DrawStripesRequest.directed:type_name -> nimbara.audit.v1.Piece
-	29, // 8: nimbara.audit.v1.DrawStripesResponse.stripes:type_name -> nimbara.audit.v1.Stripe
-	29, // 9: nimbara.audit.v1.CheckPiecesRequest.stripes:type_name -> nimbara.audit.v1.Stripe
-	9,  // 10: nimbara.audit.v1.MarkPiecesRequest.lost:type_name -> nimbara.audit.v1.Piece
-	9,  // 11: nimbara.audit.v1.MarkPiecesRequest.restored:type_name -> nimbara.audit.v1.Piece
-	9,  // 12: nimbara.audit.v1.ReportDamageRequest.pieces:type_name -> nimbara.audit.v1.Piece
-	28, // 13: nimbara.audit.v1.ListNodeAuditsResponse.nodes:type_name -> nimbara.audit.v1.ListNodeAuditsResponse.Node
-	31, // 14: nimbara.audit.v1.NodeAudit.counters:type_name -> nimbara.audit.v1.Counters
-	32, // 15: nimbara.audit.v1.NodeAudit.history:type_name -> nimbara.audit.v1.History
-	33, // 16: nimbara.audit.v1.NodeAudit.record:type_name -> nimbara.control.v1.NodeRecord
-	0,  // 17: nimbara.audit.v1.AuditWork.LeaseRound:input_type -> nimbara.audit.v1.LeaseRoundRequest
-	3,  // 18: nimbara.audit.v1.AuditWork.ReportRound:input_type -> nimbara.audit.v1.ReportRoundRequest
-	5,  // 19: nimbara.audit.v1.AuditFallback.AttemptTasks:input_type -> nimbara.audit.v1.AttemptTasksRequest
-	10, // 20: nimbara.audit.v1.AuditSuspects.ReportSuspects:input_type -> nimbara.audit.v1.ReportSuspectsRequest
-	7,  // 21: nimbara.audit.v1.AuditSuspects.StartExitAudit:input_type -> nimbara.audit.v1.StartExitAuditRequest
-	14, // 22: nimbara.audit.v1.AuditShard.DrawStripes:input_type -> nimbara.audit.v1.DrawStripesRequest
-	16, // 23: nimbara.audit.v1.AuditShard.CheckPieces:input_type -> nimbara.audit.v1.CheckPiecesRequest
-	18, // 24: nimbara.audit.v1.AuditShard.MarkPieces:input_type -> nimbara.audit.v1.MarkPiecesRequest
-	12, // 25: nimbara.audit.v1.AuditShard.ComparePieces:input_type -> nimbara.audit.v1.ComparePiecesRequest
-	20, // 26: nimbara.audit.v1.AuditScrub.ReportDamage:input_type -> nimbara.audit.v1.ReportDamageRequest
-	22, // 27: nimbara.audit.v1.AuditAdmin.GetAuditStatus:input_type -> nimbara.audit.v1.GetAuditStatusRequest
-	24, // 28: nimbara.audit.v1.AuditAdmin.ListNodeAudits:input_type -> nimbara.audit.v1.ListNodeAuditsRequest
-	26, // 29: nimbara.audit.v1.AuditAdmin.GetNodeAudit:input_type -> nimbara.audit.v1.GetNodeAuditRequest
-	34, // 30: nimbara.audit.v1.AuditAdmin.SetSuspension:input_type -> nimbara.audit.v1.ChangeSuspension
-	2,  // 31: nimbara.audit.v1.AuditWork.LeaseRound:output_type -> nimbara.audit.v1.LeaseRoundResponse
-	4,  // 32: nimbara.audit.v1.AuditWork.ReportRound:output_type -> nimbara.audit.v1.ReportRoundResponse
-	6,  // 33: nimbara.audit.v1.AuditFallback.AttemptTasks:output_type -> nimbara.audit.v1.AttemptTasksResponse
-	11, // 34: nimbara.audit.v1.AuditSuspects.ReportSuspects:output_type -> nimbara.audit.v1.ReportSuspectsResponse
-	8,  // 35: nimbara.audit.v1.AuditSuspects.StartExitAudit:output_type -> nimbara.audit.v1.StartExitAuditResponse
-	15, // 36: nimbara.audit.v1.AuditShard.DrawStripes:output_type -> nimbara.audit.v1.DrawStripesResponse
-	17, // 37: nimbara.audit.v1.AuditShard.CheckPieces:output_type -> nimbara.audit.v1.CheckPiecesResponse
-	19, // 38: nimbara.audit.v1.AuditShard.MarkPieces:output_type -> nimbara.audit.v1.MarkPiecesResponse
-	35, // 39: nimbara.audit.v1.AuditShard.ComparePieces:output_type -> nimbara.node.v1.FindMissingPiecesResponse
-	21, // 40: nimbara.audit.v1.AuditScrub.ReportDamage:output_type -> nimbara.audit.v1.ReportDamageResponse
-	23, // 41: nimbara.audit.v1.AuditAdmin.GetAuditStatus:output_type -> nimbara.audit.v1.AuditStatus
-	25, // 42: nimbara.audit.v1.AuditAdmin.ListNodeAudits:output_type -> nimbara.audit.v1.ListNodeAuditsResponse
-	27, // 43: nimbara.audit.v1.AuditAdmin.GetNodeAudit:output_type -> nimbara.audit.v1.NodeAudit
-	27, // 44: nimbara.audit.v1.AuditAdmin.SetSuspension:output_type -> nimbara.audit.v1.NodeAudit
-	31, // [31:45] is the sub-list for method output_type
-	17, // [17:31] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	7,  // 3: nimbara.audit.v1.ReportSuspectsRequest.pieces:type_name -> nimbara.audit.v1.Piece
+	32, // 4: nimbara.audit.v1.ReportSuspectsRequest.lost_pieces:type_name -> nimbara.audit.v1.Stripe
+	33, // 5: nimbara.audit.v1.GetSamplePartsRequest.samples:type_name -> nimbara.audit.v1.SampleRequest
+	29, // 6: nimbara.audit.v1.GetSamplePartsRequest.stripe_counts:type_name -> nimbara.audit.v1.GetSamplePartsRequest.StripeCountsEntry
+	30, // 7: nimbara.audit.v1.GetSamplePartsResponse.parts:type_name -> nimbara.audit.v1.GetSamplePartsResponse.PartsEntry
+	32, // 8: nimbara.audit.v1.SamplePart.stripes:type_name -> nimbara.audit.v1.Stripe
+	34, // 9: nimbara.audit.v1.ComparePiecesRequest.filter:type_name -> nimbara.node.v1.FindMissingPiecesRequest
+	14, // 10: nimbara.audit.v1.DrawStripesRequest.draws:type_name -> nimbara.audit.v1.Draw
+	7,  // 11: nimbara.audit.v1.DrawStripesRequest.directed:type_name -> nimbara.audit.v1.Piece
+	32, // 12: nimbara.audit.v1.DrawStripesResponse.stripes:type_name -> nimbara.audit.v1.Stripe
+	32, // 13: nimbara.audit.v1.CheckPiecesRequest.stripes:type_name -> nimbara.audit.v1.Stripe
+	7,  // 14: nimbara.audit.v1.MarkPiecesRequest.lost:type_name -> nimbara.audit.v1.Piece
+	7,  // 15: nimbara.audit.v1.MarkPiecesRequest.restored:type_name -> nimbara.audit.v1.Piece
+	7,  // 16: nimbara.audit.v1.ReportDamageRequest.pieces:type_name -> nimbara.audit.v1.Piece
+	31, // 17: nimbara.audit.v1.ListNodeAuditsResponse.nodes:type_name -> nimbara.audit.v1.ListNodeAuditsResponse.Node
+	35, // 18: nimbara.audit.v1.NodeAudit.counters:type_name -> nimbara.audit.v1.Counters
+	36, // 19: nimbara.audit.v1.NodeAudit.history:type_name -> nimbara.audit.v1.History
+	37, // 20: nimbara.audit.v1.NodeAudit.record:type_name -> nimbara.control.v1.NodeRecord
+	12, // 21: nimbara.audit.v1.GetSamplePartsResponse.PartsEntry.value:type_name -> nimbara.audit.v1.SamplePart
+	0,  // 22: nimbara.audit.v1.AuditWork.LeaseRound:input_type -> nimbara.audit.v1.LeaseRoundRequest
+	3,  // 23: nimbara.audit.v1.AuditWork.ReportRound:input_type -> nimbara.audit.v1.ReportRoundRequest
+	5,  // 24: nimbara.audit.v1.AuditFallback.AttemptTasks:input_type -> nimbara.audit.v1.AttemptTasksRequest
+	8,  // 25: nimbara.audit.v1.AuditSuspects.ReportSuspects:input_type -> nimbara.audit.v1.ReportSuspectsRequest
+	15, // 26: nimbara.audit.v1.AuditShard.DrawStripes:input_type -> nimbara.audit.v1.DrawStripesRequest
+	17, // 27: nimbara.audit.v1.AuditShard.CheckPieces:input_type -> nimbara.audit.v1.CheckPiecesRequest
+	19, // 28: nimbara.audit.v1.AuditShard.MarkPieces:input_type -> nimbara.audit.v1.MarkPiecesRequest
+	13, // 29: nimbara.audit.v1.AuditShard.ComparePieces:input_type -> nimbara.audit.v1.ComparePiecesRequest
+	10, // 30: nimbara.audit.v1.AuditShard.GetSampleParts:input_type -> nimbara.audit.v1.GetSamplePartsRequest
+	21, // 31: nimbara.audit.v1.AuditScrub.ReportDamage:input_type -> nimbara.audit.v1.ReportDamageRequest
+	23, // 32: nimbara.audit.v1.AuditAdmin.GetAuditStatus:input_type -> nimbara.audit.v1.GetAuditStatusRequest
+	25, // 33: nimbara.audit.v1.AuditAdmin.ListNodeAudits:input_type -> nimbara.audit.v1.ListNodeAuditsRequest
+	27, // 34: nimbara.audit.v1.AuditAdmin.GetNodeAudit:input_type -> nimbara.audit.v1.GetNodeAuditRequest
+	38, // 35: nimbara.audit.v1.AuditAdmin.SetSuspension:input_type -> nimbara.audit.v1.ChangeSuspension
+	2,  // 36: nimbara.audit.v1.AuditWork.LeaseRound:output_type -> nimbara.audit.v1.LeaseRoundResponse
+	4,  // 37: nimbara.audit.v1.AuditWork.ReportRound:output_type -> nimbara.audit.v1.ReportRoundResponse
+	6,  // 38: nimbara.audit.v1.AuditFallback.AttemptTasks:output_type -> nimbara.audit.v1.AttemptTasksResponse
+	9,  // 39: nimbara.audit.v1.AuditSuspects.ReportSuspects:output_type -> nimbara.audit.v1.ReportSuspectsResponse
+	16, // 40: nimbara.audit.v1.AuditShard.DrawStripes:output_type -> nimbara.audit.v1.DrawStripesResponse
+	18, // 41: nimbara.audit.v1.AuditShard.CheckPieces:output_type -> nimbara.audit.v1.CheckPiecesResponse
+	20, // 42: nimbara.audit.v1.AuditShard.MarkPieces:output_type -> nimbara.audit.v1.MarkPiecesResponse
+	39, // 43: nimbara.audit.v1.AuditShard.ComparePieces:output_type -> nimbara.node.v1.FindMissingPiecesResponse
+	11, // 44: nimbara.audit.v1.AuditShard.GetSampleParts:output_type -> nimbara.audit.v1.GetSamplePartsResponse
+	22, // 45: nimbara.audit.v1.AuditScrub.ReportDamage:output_type -> nimbara.audit.v1.ReportDamageResponse
+	24, // 46: nimbara.audit.v1.AuditAdmin.GetAuditStatus:output_type -> nimbara.audit.v1.AuditStatus
+	26, // 47: nimbara.audit.v1.AuditAdmin.ListNodeAudits:output_type -> nimbara.audit.v1.ListNodeAuditsResponse
+	28, // 48: nimbara.audit.v1.AuditAdmin.GetNodeAudit:output_type -> nimbara.audit.v1.NodeAudit
+	28, // 49: nimbara.audit.v1.AuditAdmin.SetSuspension:output_type -> nimbara.audit.v1.NodeAudit
+	36, // [36:50] is the sub-list for method output_type
+	22, // [22:36] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_auditpb_services_proto_init() }
@@ -2046,7 +2159,7 @@ func file_auditpb_services_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_auditpb_services_proto_rawDesc), len(file_auditpb_services_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   29,
+			NumMessages:   32,
 			NumExtensions: 0,
 			NumServices:   6,
 		},

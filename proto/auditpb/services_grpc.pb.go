@@ -279,7 +279,6 @@ var AuditFallback_ServiceDesc = grpc.ServiceDesc{
 
 const (
 	AuditSuspects_ReportSuspects_FullMethodName = "/nimbara.audit.v1.AuditSuspects/ReportSuspects"
-	AuditSuspects_StartExitAudit_FullMethodName = "/nimbara.audit.v1.AuditSuspects/StartExitAudit"
 )
 
 // AuditSuspectsClient is the client API for AuditSuspects service.
@@ -290,8 +289,6 @@ const (
 type AuditSuspectsClient interface {
 	// ReportSuspects triggers challenges. A report is never evidence against a node.
 	ReportSuspects(ctx context.Context, in *ReportSuspectsRequest, opts ...grpc.CallOption) (*ReportSuspectsResponse, error)
-	// StartExitAudit has the next round challenge a node that asks to exit.
-	StartExitAudit(ctx context.Context, in *StartExitAuditRequest, opts ...grpc.CallOption) (*StartExitAuditResponse, error)
 }
 
 type auditSuspectsClient struct {
@@ -312,16 +309,6 @@ func (c *auditSuspectsClient) ReportSuspects(ctx context.Context, in *ReportSusp
 	return out, nil
 }
 
-func (c *auditSuspectsClient) StartExitAudit(ctx context.Context, in *StartExitAuditRequest, opts ...grpc.CallOption) (*StartExitAuditResponse, error) {
-	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	out := new(StartExitAuditResponse)
-	err := c.cc.Invoke(ctx, AuditSuspects_StartExitAudit_FullMethodName, in, out, cOpts...)
-	if err != nil {
-		return nil, err
-	}
-	return out, nil
-}
-
 // AuditSuspectsServer is the server API for AuditSuspects service.
 // All implementations must embed UnimplementedAuditSuspectsServer
 // for forward compatibility.
@@ -330,8 +317,6 @@ func (c *auditSuspectsClient) StartExitAudit(ctx context.Context, in *StartExitA
 type AuditSuspectsServer interface {
 	// ReportSuspects triggers challenges. A report is never evidence against a node.
 	ReportSuspects(context.Context, *ReportSuspectsRequest) (*ReportSuspectsResponse, error)
-	// StartExitAudit has the next round challenge a node that asks to exit.
-	StartExitAudit(context.Context, *StartExitAuditRequest) (*StartExitAuditResponse, error)
 	mustEmbedUnimplementedAuditSuspectsServer()
 }
 
@@ -344,9 +329,6 @@ type UnimplementedAuditSuspectsServer struct{}
 
 func (UnimplementedAuditSuspectsServer) ReportSuspects(context.Context, *ReportSuspectsRequest) (*ReportSuspectsResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ReportSuspects not implemented")
-}
-func (UnimplementedAuditSuspectsServer) StartExitAudit(context.Context, *StartExitAuditRequest) (*StartExitAuditResponse, error) {
-	return nil, status.Error(codes.Unimplemented, "method StartExitAudit not implemented")
 }
 func (UnimplementedAuditSuspectsServer) mustEmbedUnimplementedAuditSuspectsServer() {}
 func (UnimplementedAuditSuspectsServer) testEmbeddedByValue()                       {}
@@ -387,24 +369,6 @@ func _AuditSuspects_ReportSuspects_Handler(srv interface{}, ctx context.Context,
 	return interceptor(ctx, in, info, handler)
 }
 
-func _AuditSuspects_StartExitAudit_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
-	in := new(StartExitAuditRequest)
-	if err := dec(in); err != nil {
-		return nil, err
-	}
-	if interceptor == nil {
-		return srv.(AuditSuspectsServer).StartExitAudit(ctx, in)
-	}
-	info := &grpc.UnaryServerInfo{
-		Server:     srv,
-		FullMethod: AuditSuspects_StartExitAudit_FullMethodName,
-	}
-	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
-		return srv.(AuditSuspectsServer).StartExitAudit(ctx, req.(*StartExitAuditRequest))
-	}
-	return interceptor(ctx, in, info, handler)
-}
-
 // AuditSuspects_ServiceDesc is the grpc.ServiceDesc for AuditSuspects service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -416,20 +380,17 @@ var AuditSuspects_ServiceDesc = grpc.ServiceDesc{
 			MethodName: "ReportSuspects",
 			Handler:    _AuditSuspects_ReportSuspects_Handler,
 		},
-		{
-			MethodName: "StartExitAudit",
-			Handler:    _AuditSuspects_StartExitAudit_Handler,
-		},
 	},
 	Streams:  []grpc.StreamDesc{},
 	Metadata: "auditpb/services.proto",
 }
 
 const (
-	AuditShard_DrawStripes_FullMethodName   = "/nimbara.audit.v1.AuditShard/DrawStripes"
-	AuditShard_CheckPieces_FullMethodName   = "/nimbara.audit.v1.AuditShard/CheckPieces"
-	AuditShard_MarkPieces_FullMethodName    = "/nimbara.audit.v1.AuditShard/MarkPieces"
-	AuditShard_ComparePieces_FullMethodName = "/nimbara.audit.v1.AuditShard/ComparePieces"
+	AuditShard_DrawStripes_FullMethodName    = "/nimbara.audit.v1.AuditShard/DrawStripes"
+	AuditShard_CheckPieces_FullMethodName    = "/nimbara.audit.v1.AuditShard/CheckPieces"
+	AuditShard_MarkPieces_FullMethodName     = "/nimbara.audit.v1.AuditShard/MarkPieces"
+	AuditShard_ComparePieces_FullMethodName  = "/nimbara.audit.v1.AuditShard/ComparePieces"
+	AuditShard_GetSampleParts_FullMethodName = "/nimbara.audit.v1.AuditShard/GetSampleParts"
 )
 
 // AuditShardClient is the client API for AuditShard service.
@@ -447,6 +408,8 @@ type AuditShardClient interface {
 	MarkPieces(ctx context.Context, in *MarkPiecesRequest, opts ...grpc.CallOption) (*MarkPiecesResponse, error)
 	// ComparePieces serves NodeService.FindMissingPieces.
 	ComparePieces(ctx context.Context, in *ComparePiecesRequest, opts ...grpc.CallOption) (*nodepb.FindMissingPiecesResponse, error)
+	// GetSampleParts returns what the shard has drawn for requested samples.
+	GetSampleParts(ctx context.Context, in *GetSamplePartsRequest, opts ...grpc.CallOption) (*GetSamplePartsResponse, error)
 }
 
 type auditShardClient struct {
@@ -497,6 +460,16 @@ func (c *auditShardClient) ComparePieces(ctx context.Context, in *ComparePiecesR
 	return out, nil
 }
 
+func (c *auditShardClient) GetSampleParts(ctx context.Context, in *GetSamplePartsRequest, opts ...grpc.CallOption) (*GetSamplePartsResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(GetSamplePartsResponse)
+	err := c.cc.Invoke(ctx, AuditShard_GetSampleParts_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // AuditShardServer is the server API for AuditShard service.
 // All implementations must embed UnimplementedAuditShardServer
 // for forward compatibility.
@@ -512,6 +485,8 @@ type AuditShardServer interface {
 	MarkPieces(context.Context, *MarkPiecesRequest) (*MarkPiecesResponse, error)
 	// ComparePieces serves NodeService.FindMissingPieces.
 	ComparePieces(context.Context, *ComparePiecesRequest) (*nodepb.FindMissingPiecesResponse, error)
+	// GetSampleParts returns what the shard has drawn for requested samples.
+	GetSampleParts(context.Context, *GetSamplePartsRequest) (*GetSamplePartsResponse, error)
 	mustEmbedUnimplementedAuditShardServer()
 }
 
@@ -533,6 +508,9 @@ func (UnimplementedAuditShardServer) MarkPieces(context.Context, *MarkPiecesRequ
 }
 func (UnimplementedAuditShardServer) ComparePieces(context.Context, *ComparePiecesRequest) (*nodepb.FindMissingPiecesResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ComparePieces not implemented")
+}
+func (UnimplementedAuditShardServer) GetSampleParts(context.Context, *GetSamplePartsRequest) (*GetSamplePartsResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method GetSampleParts not implemented")
 }
 func (UnimplementedAuditShardServer) mustEmbedUnimplementedAuditShardServer() {}
 func (UnimplementedAuditShardServer) testEmbeddedByValue()                    {}
@@ -627,6 +605,24 @@ func _AuditShard_ComparePieces_Handler(srv interface{}, ctx context.Context, dec
 	return interceptor(ctx, in, info, handler)
 }
 
+func _AuditShard_GetSampleParts_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(GetSamplePartsRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AuditShardServer).GetSampleParts(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: AuditShard_GetSampleParts_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AuditShardServer).GetSampleParts(ctx, req.(*GetSamplePartsRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // AuditShard_ServiceDesc is the grpc.ServiceDesc for AuditShard service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -649,6 +645,10 @@ var AuditShard_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "ComparePieces",
 			Handler:    _AuditShard_ComparePieces_Handler,
+		},
+		{
+			MethodName: "GetSampleParts",
+			Handler:    _AuditShard_GetSampleParts_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

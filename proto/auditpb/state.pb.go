@@ -146,7 +146,7 @@ func (x *Stripe) GetExtraStripeCount() uint32 {
 type Round struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Stripes []*Stripe              `protobuf:"bytes,1,rep,name=stripes,proto3" json:"stripes,omitempty"`
-	// Set only in a command. It raises the limit of open challenges by reputation.MaxUnsentChallenges.
+	// Set only in a command of feature version 3. It raises the limit of open challenges by reputation.MaxUnsentChallenges.
 	IsUnsent bool `protobuf:"varint,2,opt,name=is_unsent,json=isUnsent,proto3" json:"is_unsent,omitempty"`
 	// Set only in a stored round.
 	Confirmation  *ConfirmRound `protobuf:"bytes,3,opt,name=confirmation,proto3" json:"confirmation,omitempty"`
@@ -275,6 +275,9 @@ type Command struct {
 	//	*Command_ConfirmRound
 	//	*Command_RecordExitPieceCounts
 	//	*Command_RecordSlotCheck
+	//	*Command_RequestLateSamples
+	//	*Command_SealSample
+	//	*Command_DiscloseSamples
 	Operation     isCommand_Operation `protobuf_oneof:"operation"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -407,6 +410,33 @@ func (x *Command) GetRecordSlotCheck() *RecordSlotCheck {
 	return nil
 }
 
+func (x *Command) GetRequestLateSamples() *RequestLateSamples {
+	if x != nil {
+		if x, ok := x.Operation.(*Command_RequestLateSamples); ok {
+			return x.RequestLateSamples
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetSealSample() *SealSample {
+	if x != nil {
+		if x, ok := x.Operation.(*Command_SealSample); ok {
+			return x.SealSample
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetDiscloseSamples() *DiscloseSamples {
+	if x != nil {
+		if x, ok := x.Operation.(*Command_DiscloseSamples); ok {
+			return x.DiscloseSamples
+		}
+	}
+	return nil
+}
+
 type isCommand_Operation interface {
 	isCommand_Operation()
 }
@@ -451,6 +481,18 @@ type Command_RecordSlotCheck struct {
 	RecordSlotCheck *RecordSlotCheck `protobuf:"bytes,10,opt,name=record_slot_check,json=recordSlotCheck,proto3,oneof"`
 }
 
+type Command_RequestLateSamples struct {
+	RequestLateSamples *RequestLateSamples `protobuf:"bytes,20,opt,name=request_late_samples,json=requestLateSamples,proto3,oneof"`
+}
+
+type Command_SealSample struct {
+	SealSample *SealSample `protobuf:"bytes,21,opt,name=seal_sample,json=sealSample,proto3,oneof"`
+}
+
+type Command_DiscloseSamples struct {
+	DiscloseSamples *DiscloseSamples `protobuf:"bytes,22,opt,name=disclose_samples,json=discloseSamples,proto3,oneof"`
+}
+
 func (*Command_IssueRound) isCommand_Operation() {}
 
 func (*Command_RecordAttempts) isCommand_Operation() {}
@@ -470,6 +512,12 @@ func (*Command_ConfirmRound) isCommand_Operation() {}
 func (*Command_RecordExitPieceCounts) isCommand_Operation() {}
 
 func (*Command_RecordSlotCheck) isCommand_Operation() {}
+
+func (*Command_RequestLateSamples) isCommand_Operation() {}
+
+func (*Command_SealSample) isCommand_Operation() {}
+
+func (*Command_DiscloseSamples) isCommand_Operation() {}
 
 // RecordAttempts closes a round, and records retries and rechecks. The lists are
 // parallel. A challenge of the round that is not listed is void.
@@ -1242,6 +1290,230 @@ func (x *WitnessCheckpoint) GetCongestedUntil() int64 {
 	return 0
 }
 
+// RequestLateSamples requests a sample of each node whose suspension or exit preceded feature version 4.
+type RequestLateSamples struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Aliases       []uint32               `protobuf:"varint,1,rep,packed,name=aliases,proto3" json:"aliases,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RequestLateSamples) Reset() {
+	*x = RequestLateSamples{}
+	mi := &file_auditpb_state_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RequestLateSamples) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RequestLateSamples) ProtoMessage() {}
+
+func (x *RequestLateSamples) ProtoReflect() protoreflect.Message {
+	mi := &file_auditpb_state_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RequestLateSamples.ProtoReflect.Descriptor instead.
+func (*RequestLateSamples) Descriptor() ([]byte, []int) {
+	return file_auditpb_state_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *RequestLateSamples) GetAliases() []uint32 {
+	if x != nil {
+		return x.Aliases
+	}
+	return nil
+}
+
+// SampleRequest identifies a reputation.Sample.
+type SampleRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Alias         uint32                 `protobuf:"varint,1,opt,name=alias,proto3" json:"alias,omitempty"`
+	RequestedAt   int64                  `protobuf:"varint,2,opt,name=requested_at,json=requestedAt,proto3" json:"requested_at,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SampleRequest) Reset() {
+	*x = SampleRequest{}
+	mi := &file_auditpb_state_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SampleRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SampleRequest) ProtoMessage() {}
+
+func (x *SampleRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_auditpb_state_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SampleRequest.ProtoReflect.Descriptor instead.
+func (*SampleRequest) Descriptor() ([]byte, []int) {
+	return file_auditpb_state_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *SampleRequest) GetAlias() uint32 {
+	if x != nil {
+		return x.Alias
+	}
+	return 0
+}
+
+func (x *SampleRequest) GetRequestedAt() int64 {
+	if x != nil {
+		return x.RequestedAt
+	}
+	return 0
+}
+
+// SealSample stores the challenges of a requested sample.
+type SealSample struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Request *SampleRequest         `protobuf:"bytes,1,opt,name=request,proto3" json:"request,omitempty"`
+	// The number of pieces from which they were drawn.
+	PieceCount int64 `protobuf:"varint,2,opt,name=piece_count,json=pieceCount,proto3" json:"piece_count,omitempty"`
+	// Each has the node as its only holder.
+	Stripes []*Stripe `protobuf:"bytes,3,rep,name=stripes,proto3" json:"stripes,omitempty"`
+	// The failures that get reputation.Failure.IsStoredAgain.
+	StoredAgainChallengeIds []uint64 `protobuf:"varint,4,rep,packed,name=stored_again_challenge_ids,json=storedAgainChallengeIds,proto3" json:"stored_again_challenge_ids,omitempty"`
+	unknownFields           protoimpl.UnknownFields
+	sizeCache               protoimpl.SizeCache
+}
+
+func (x *SealSample) Reset() {
+	*x = SealSample{}
+	mi := &file_auditpb_state_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SealSample) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SealSample) ProtoMessage() {}
+
+func (x *SealSample) ProtoReflect() protoreflect.Message {
+	mi := &file_auditpb_state_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SealSample.ProtoReflect.Descriptor instead.
+func (*SealSample) Descriptor() ([]byte, []int) {
+	return file_auditpb_state_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *SealSample) GetRequest() *SampleRequest {
+	if x != nil {
+		return x.Request
+	}
+	return nil
+}
+
+func (x *SealSample) GetPieceCount() int64 {
+	if x != nil {
+		return x.PieceCount
+	}
+	return 0
+}
+
+func (x *SealSample) GetStripes() []*Stripe {
+	if x != nil {
+		return x.Stripes
+	}
+	return nil
+}
+
+func (x *SealSample) GetStoredAgainChallengeIds() []uint64 {
+	if x != nil {
+		return x.StoredAgainChallengeIds
+	}
+	return nil
+}
+
+// DiscloseSamples starts the verdicts on sealed samples.
+type DiscloseSamples struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Aliases []uint32               `protobuf:"varint,1,rep,packed,name=aliases,proto3" json:"aliases,omitempty"`
+	// Set if the nodes are exiting and no slot names them.
+	IsVacated     bool `protobuf:"varint,2,opt,name=is_vacated,json=isVacated,proto3" json:"is_vacated,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DiscloseSamples) Reset() {
+	*x = DiscloseSamples{}
+	mi := &file_auditpb_state_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DiscloseSamples) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DiscloseSamples) ProtoMessage() {}
+
+func (x *DiscloseSamples) ProtoReflect() protoreflect.Message {
+	mi := &file_auditpb_state_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DiscloseSamples.ProtoReflect.Descriptor instead.
+func (*DiscloseSamples) Descriptor() ([]byte, []int) {
+	return file_auditpb_state_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *DiscloseSamples) GetAliases() []uint32 {
+	if x != nil {
+		return x.Aliases
+	}
+	return nil
+}
+
+func (x *DiscloseSamples) GetIsVacated() bool {
+	if x != nil {
+		return x.IsVacated
+	}
+	return false
+}
+
 // JudgeExits suspends those of the exiting nodes whose failures need a verdict.
 type JudgeExits struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1252,7 +1524,7 @@ type JudgeExits struct {
 
 func (x *JudgeExits) Reset() {
 	*x = JudgeExits{}
-	mi := &file_auditpb_state_proto_msgTypes[14]
+	mi := &file_auditpb_state_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1264,7 +1536,7 @@ func (x *JudgeExits) String() string {
 func (*JudgeExits) ProtoMessage() {}
 
 func (x *JudgeExits) ProtoReflect() protoreflect.Message {
-	mi := &file_auditpb_state_proto_msgTypes[14]
+	mi := &file_auditpb_state_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1277,7 +1549,7 @@ func (x *JudgeExits) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JudgeExits.ProtoReflect.Descriptor instead.
 func (*JudgeExits) Descriptor() ([]byte, []int) {
-	return file_auditpb_state_proto_rawDescGZIP(), []int{14}
+	return file_auditpb_state_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *JudgeExits) GetAliases() []uint32 {
@@ -1298,7 +1570,7 @@ type RecordExitPieceCounts struct {
 
 func (x *RecordExitPieceCounts) Reset() {
 	*x = RecordExitPieceCounts{}
-	mi := &file_auditpb_state_proto_msgTypes[15]
+	mi := &file_auditpb_state_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1310,7 +1582,7 @@ func (x *RecordExitPieceCounts) String() string {
 func (*RecordExitPieceCounts) ProtoMessage() {}
 
 func (x *RecordExitPieceCounts) ProtoReflect() protoreflect.Message {
-	mi := &file_auditpb_state_proto_msgTypes[15]
+	mi := &file_auditpb_state_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1323,7 +1595,7 @@ func (x *RecordExitPieceCounts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordExitPieceCounts.ProtoReflect.Descriptor instead.
 func (*RecordExitPieceCounts) Descriptor() ([]byte, []int) {
-	return file_auditpb_state_proto_rawDescGZIP(), []int{15}
+	return file_auditpb_state_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *RecordExitPieceCounts) GetPieceCounts() map[uint32]int64 {
@@ -1345,7 +1617,7 @@ type RecordSlotCheck struct {
 
 func (x *RecordSlotCheck) Reset() {
 	*x = RecordSlotCheck{}
-	mi := &file_auditpb_state_proto_msgTypes[16]
+	mi := &file_auditpb_state_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1357,7 +1629,7 @@ func (x *RecordSlotCheck) String() string {
 func (*RecordSlotCheck) ProtoMessage() {}
 
 func (x *RecordSlotCheck) ProtoReflect() protoreflect.Message {
-	mi := &file_auditpb_state_proto_msgTypes[16]
+	mi := &file_auditpb_state_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1370,7 +1642,7 @@ func (x *RecordSlotCheck) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordSlotCheck.ProtoReflect.Descriptor instead.
 func (*RecordSlotCheck) Descriptor() ([]byte, []int) {
-	return file_auditpb_state_proto_rawDescGZIP(), []int{16}
+	return file_auditpb_state_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *RecordSlotCheck) GetAlias() uint32 {
@@ -1405,7 +1677,7 @@ type OverturnDisqualification struct {
 
 func (x *OverturnDisqualification) Reset() {
 	*x = OverturnDisqualification{}
-	mi := &file_auditpb_state_proto_msgTypes[17]
+	mi := &file_auditpb_state_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1417,7 +1689,7 @@ func (x *OverturnDisqualification) String() string {
 func (*OverturnDisqualification) ProtoMessage() {}
 
 func (x *OverturnDisqualification) ProtoReflect() protoreflect.Message {
-	mi := &file_auditpb_state_proto_msgTypes[17]
+	mi := &file_auditpb_state_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1430,7 +1702,7 @@ func (x *OverturnDisqualification) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OverturnDisqualification.ProtoReflect.Descriptor instead.
 func (*OverturnDisqualification) Descriptor() ([]byte, []int) {
-	return file_auditpb_state_proto_rawDescGZIP(), []int{17}
+	return file_auditpb_state_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *OverturnDisqualification) GetAlias() uint32 {
@@ -1462,7 +1734,7 @@ type Counters struct {
 
 func (x *Counters) Reset() {
 	*x = Counters{}
-	mi := &file_auditpb_state_proto_msgTypes[18]
+	mi := &file_auditpb_state_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1474,7 +1746,7 @@ func (x *Counters) String() string {
 func (*Counters) ProtoMessage() {}
 
 func (x *Counters) ProtoReflect() protoreflect.Message {
-	mi := &file_auditpb_state_proto_msgTypes[18]
+	mi := &file_auditpb_state_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1487,7 +1759,7 @@ func (x *Counters) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Counters.ProtoReflect.Descriptor instead.
 func (*Counters) Descriptor() ([]byte, []int) {
-	return file_auditpb_state_proto_rawDescGZIP(), []int{18}
+	return file_auditpb_state_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Counters) GetScore() int64 {
@@ -1547,13 +1819,15 @@ type History struct {
 	ExitPieceCount int64 `protobuf:"varint,9,opt,name=exit_piece_count,json=exitPieceCount,proto3" json:"exit_piece_count,omitempty"`
 	// From feature version 3.
 	HasWithdrawnFailure bool `protobuf:"varint,10,opt,name=has_withdrawn_failure,json=hasWithdrawnFailure,proto3" json:"has_withdrawn_failure,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// From feature version 4. Absent without a sample.
+	Sample        *Sample `protobuf:"bytes,11,opt,name=sample,proto3" json:"sample,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *History) Reset() {
 	*x = History{}
-	mi := &file_auditpb_state_proto_msgTypes[19]
+	mi := &file_auditpb_state_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1565,7 +1839,7 @@ func (x *History) String() string {
 func (*History) ProtoMessage() {}
 
 func (x *History) ProtoReflect() protoreflect.Message {
-	mi := &file_auditpb_state_proto_msgTypes[19]
+	mi := &file_auditpb_state_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1578,7 +1852,7 @@ func (x *History) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use History.ProtoReflect.Descriptor instead.
 func (*History) Descriptor() ([]byte, []int) {
-	return file_auditpb_state_proto_rawDescGZIP(), []int{19}
+	return file_auditpb_state_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *History) GetFailed() uint64 {
@@ -1651,6 +1925,175 @@ func (x *History) GetHasWithdrawnFailure() bool {
 	return false
 }
 
+func (x *History) GetSample() *Sample {
+	if x != nil {
+		return x.Sample
+	}
+	return nil
+}
+
+// Sample is a reputation.Sample.
+type Sample struct {
+	state              protoimpl.MessageState `protogen:"open.v1"`
+	Stage              uint32                 `protobuf:"varint,1,opt,name=stage,proto3" json:"stage,omitempty"`
+	RequestedAt        int64                  `protobuf:"varint,2,opt,name=requested_at,json=requestedAt,proto3" json:"requested_at,omitempty"`
+	FailureWindowStart int64                  `protobuf:"varint,3,opt,name=failure_window_start,json=failureWindowStart,proto3" json:"failure_window_start,omitempty"`
+	IsLate             bool                   `protobuf:"varint,4,opt,name=is_late,json=isLate,proto3" json:"is_late,omitempty"`
+	IsVacated          bool                   `protobuf:"varint,5,opt,name=is_vacated,json=isVacated,proto3" json:"is_vacated,omitempty"`
+	PieceCount         int64                  `protobuf:"varint,6,opt,name=piece_count,json=pieceCount,proto3" json:"piece_count,omitempty"`
+	Size               uint32                 `protobuf:"varint,7,opt,name=size,proto3" json:"size,omitempty"`
+	DisclosedCount     uint32                 `protobuf:"varint,8,opt,name=disclosed_count,json=disclosedCount,proto3" json:"disclosed_count,omitempty"`
+	RepetitionCount    uint32                 `protobuf:"varint,9,opt,name=repetition_count,json=repetitionCount,proto3" json:"repetition_count,omitempty"`
+	Unproven           []*Sample_Unproven     `protobuf:"bytes,10,rep,name=unproven,proto3" json:"unproven,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
+}
+
+func (x *Sample) Reset() {
+	*x = Sample{}
+	mi := &file_auditpb_state_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Sample) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Sample) ProtoMessage() {}
+
+func (x *Sample) ProtoReflect() protoreflect.Message {
+	mi := &file_auditpb_state_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Sample.ProtoReflect.Descriptor instead.
+func (*Sample) Descriptor() ([]byte, []int) {
+	return file_auditpb_state_proto_rawDescGZIP(), []int{24}
+}
+
+func (x *Sample) GetStage() uint32 {
+	if x != nil {
+		return x.Stage
+	}
+	return 0
+}
+
+func (x *Sample) GetRequestedAt() int64 {
+	if x != nil {
+		return x.RequestedAt
+	}
+	return 0
+}
+
+func (x *Sample) GetFailureWindowStart() int64 {
+	if x != nil {
+		return x.FailureWindowStart
+	}
+	return 0
+}
+
+func (x *Sample) GetIsLate() bool {
+	if x != nil {
+		return x.IsLate
+	}
+	return false
+}
+
+func (x *Sample) GetIsVacated() bool {
+	if x != nil {
+		return x.IsVacated
+	}
+	return false
+}
+
+func (x *Sample) GetPieceCount() int64 {
+	if x != nil {
+		return x.PieceCount
+	}
+	return 0
+}
+
+func (x *Sample) GetSize() uint32 {
+	if x != nil {
+		return x.Size
+	}
+	return 0
+}
+
+func (x *Sample) GetDisclosedCount() uint32 {
+	if x != nil {
+		return x.DisclosedCount
+	}
+	return 0
+}
+
+func (x *Sample) GetRepetitionCount() uint32 {
+	if x != nil {
+		return x.RepetitionCount
+	}
+	return 0
+}
+
+func (x *Sample) GetUnproven() []*Sample_Unproven {
+	if x != nil {
+		return x.Unproven
+	}
+	return nil
+}
+
+// SampleBatch is a row with up to reputation.SampleBatchSize undisclosed challenges of a Sample.
+type SampleBatch struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Challenges    []*Challenge           `protobuf:"bytes,1,rep,name=challenges,proto3" json:"challenges,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SampleBatch) Reset() {
+	*x = SampleBatch{}
+	mi := &file_auditpb_state_proto_msgTypes[25]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SampleBatch) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SampleBatch) ProtoMessage() {}
+
+func (x *SampleBatch) ProtoReflect() protoreflect.Message {
+	mi := &file_auditpb_state_proto_msgTypes[25]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SampleBatch.ProtoReflect.Descriptor instead.
+func (*SampleBatch) Descriptor() ([]byte, []int) {
+	return file_auditpb_state_proto_rawDescGZIP(), []int{25}
+}
+
+func (x *SampleBatch) GetChallenges() []*Challenge {
+	if x != nil {
+		return x.Challenges
+	}
+	return nil
+}
+
 type Challenge struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
 	Id               uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -1669,7 +2112,7 @@ type Challenge struct {
 
 func (x *Challenge) Reset() {
 	*x = Challenge{}
-	mi := &file_auditpb_state_proto_msgTypes[20]
+	mi := &file_auditpb_state_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1681,7 +2124,7 @@ func (x *Challenge) String() string {
 func (*Challenge) ProtoMessage() {}
 
 func (x *Challenge) ProtoReflect() protoreflect.Message {
-	mi := &file_auditpb_state_proto_msgTypes[20]
+	mi := &file_auditpb_state_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1694,7 +2137,7 @@ func (x *Challenge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Challenge.ProtoReflect.Descriptor instead.
 func (*Challenge) Descriptor() ([]byte, []int) {
-	return file_auditpb_state_proto_rawDescGZIP(), []int{20}
+	return file_auditpb_state_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Challenge) GetId() uint64 {
@@ -1786,7 +2229,7 @@ type PendingChallenge struct {
 
 func (x *PendingChallenge) Reset() {
 	*x = PendingChallenge{}
-	mi := &file_auditpb_state_proto_msgTypes[21]
+	mi := &file_auditpb_state_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1798,7 +2241,7 @@ func (x *PendingChallenge) String() string {
 func (*PendingChallenge) ProtoMessage() {}
 
 func (x *PendingChallenge) ProtoReflect() protoreflect.Message {
-	mi := &file_auditpb_state_proto_msgTypes[21]
+	mi := &file_auditpb_state_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1811,7 +2254,7 @@ func (x *PendingChallenge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PendingChallenge.ProtoReflect.Descriptor instead.
 func (*PendingChallenge) Descriptor() ([]byte, []int) {
-	return file_auditpb_state_proto_rawDescGZIP(), []int{21}
+	return file_auditpb_state_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *PendingChallenge) GetChallenge() *Challenge {
@@ -1894,13 +2337,15 @@ type Failure struct {
 	RecheckAttempts uint32                 `protobuf:"varint,6,opt,name=recheck_attempts,json=recheckAttempts,proto3" json:"recheck_attempts,omitempty"`
 	// From feature version 3.
 	SlotCheckedAt int64 `protobuf:"varint,7,opt,name=slot_checked_at,json=slotCheckedAt,proto3" json:"slot_checked_at,omitempty"`
+	// From feature version 4.
+	IsStoredAgain bool `protobuf:"varint,8,opt,name=is_stored_again,json=isStoredAgain,proto3" json:"is_stored_again,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Failure) Reset() {
 	*x = Failure{}
-	mi := &file_auditpb_state_proto_msgTypes[22]
+	mi := &file_auditpb_state_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1912,7 +2357,7 @@ func (x *Failure) String() string {
 func (*Failure) ProtoMessage() {}
 
 func (x *Failure) ProtoReflect() protoreflect.Message {
-	mi := &file_auditpb_state_proto_msgTypes[22]
+	mi := &file_auditpb_state_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1925,7 +2370,7 @@ func (x *Failure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Failure.ProtoReflect.Descriptor instead.
 func (*Failure) Descriptor() ([]byte, []int) {
-	return file_auditpb_state_proto_rawDescGZIP(), []int{22}
+	return file_auditpb_state_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Failure) GetChallenge() *Challenge {
@@ -1977,6 +2422,73 @@ func (x *Failure) GetSlotCheckedAt() int64 {
 	return 0
 }
 
+func (x *Failure) GetIsStoredAgain() bool {
+	if x != nil {
+		return x.IsStoredAgain
+	}
+	return false
+}
+
+type Sample_Unproven struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Challenge     *Challenge             `protobuf:"bytes,1,opt,name=challenge,proto3" json:"challenge,omitempty"`
+	AttemptCount  uint32                 `protobuf:"varint,2,opt,name=attempt_count,json=attemptCount,proto3" json:"attempt_count,omitempty"`
+	Cause         uint32                 `protobuf:"varint,3,opt,name=cause,proto3" json:"cause,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Sample_Unproven) Reset() {
+	*x = Sample_Unproven{}
+	mi := &file_auditpb_state_proto_msgTypes[31]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Sample_Unproven) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Sample_Unproven) ProtoMessage() {}
+
+func (x *Sample_Unproven) ProtoReflect() protoreflect.Message {
+	mi := &file_auditpb_state_proto_msgTypes[31]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Sample_Unproven.ProtoReflect.Descriptor instead.
+func (*Sample_Unproven) Descriptor() ([]byte, []int) {
+	return file_auditpb_state_proto_rawDescGZIP(), []int{24, 0}
+}
+
+func (x *Sample_Unproven) GetChallenge() *Challenge {
+	if x != nil {
+		return x.Challenge
+	}
+	return nil
+}
+
+func (x *Sample_Unproven) GetAttemptCount() uint32 {
+	if x != nil {
+		return x.AttemptCount
+	}
+	return 0
+}
+
+func (x *Sample_Unproven) GetCause() uint32 {
+	if x != nil {
+		return x.Cause
+	}
+	return 0
+}
+
 var File_auditpb_state_proto protoreflect.FileDescriptor
 
 const file_auditpb_state_proto_rawDesc = "" +
@@ -2003,7 +2515,7 @@ const file_auditpb_state_proto_rawDesc = "" +
 	"\fconfirmation\x18\x03 \x01(\v2\x1e.nimbara.audit.v1.ConfirmRoundR\fconfirmation\"W\n" +
 	"\fConfirmRound\x12\x19\n" +
 	"\bround_id\x18\x01 \x01(\x04R\aroundId\x12,\n" +
-	"\x12void_challenge_ids\x18\x02 \x03(\x04R\x10voidChallengeIds\"\xbe\x06\n" +
+	"\x12void_challenge_ids\x18\x02 \x03(\x04R\x10voidChallengeIds\"\xa9\b\n" +
 	"\aCommand\x12:\n" +
 	"\vissue_round\x18\x01 \x01(\v2\x17.nimbara.audit.v1.RoundH\x00R\n" +
 	"issueRound\x12K\n" +
@@ -2017,7 +2529,11 @@ const file_auditpb_state_proto_rawDesc = "" +
 	"\rconfirm_round\x18\b \x01(\v2\x1e.nimbara.audit.v1.ConfirmRoundH\x00R\fconfirmRound\x12b\n" +
 	"\x18record_exit_piece_counts\x18\t \x01(\v2'.nimbara.audit.v1.RecordExitPieceCountsH\x00R\x15recordExitPieceCounts\x12O\n" +
 	"\x11record_slot_check\x18\n" +
-	" \x01(\v2!.nimbara.audit.v1.RecordSlotCheckH\x00R\x0frecordSlotCheckB\v\n" +
+	" \x01(\v2!.nimbara.audit.v1.RecordSlotCheckH\x00R\x0frecordSlotCheck\x12X\n" +
+	"\x14request_late_samples\x18\x14 \x01(\v2$.nimbara.audit.v1.RequestLateSamplesH\x00R\x12requestLateSamples\x12?\n" +
+	"\vseal_sample\x18\x15 \x01(\v2\x1c.nimbara.audit.v1.SealSampleH\x00R\n" +
+	"sealSample\x12N\n" +
+	"\x10disclose_samples\x18\x16 \x01(\v2!.nimbara.audit.v1.DiscloseSamplesH\x00R\x0fdiscloseSamplesB\v\n" +
 	"\toperation\"\xbe\x02\n" +
 	"\x0eRecordAttempts\x12\x19\n" +
 	"\bround_id\x18\x01 \x01(\x04R\aroundId\x12!\n" +
@@ -2087,7 +2603,23 @@ const file_auditpb_state_proto_rawDesc = "" +
 	"\x0fcongested_until\x18\a \x01(\x03R\x0econgestedUntil\x1a?\n" +
 	"\x11RouteSamplesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"&\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\".\n" +
+	"\x12RequestLateSamples\x12\x18\n" +
+	"\aaliases\x18\x01 \x03(\rR\aaliases\"H\n" +
+	"\rSampleRequest\x12\x14\n" +
+	"\x05alias\x18\x01 \x01(\rR\x05alias\x12!\n" +
+	"\frequested_at\x18\x02 \x01(\x03R\vrequestedAt\"\xd9\x01\n" +
+	"\n" +
+	"SealSample\x129\n" +
+	"\arequest\x18\x01 \x01(\v2\x1f.nimbara.audit.v1.SampleRequestR\arequest\x12\x1f\n" +
+	"\vpiece_count\x18\x02 \x01(\x03R\n" +
+	"pieceCount\x122\n" +
+	"\astripes\x18\x03 \x03(\v2\x18.nimbara.audit.v1.StripeR\astripes\x12;\n" +
+	"\x1astored_again_challenge_ids\x18\x04 \x03(\x04R\x17storedAgainChallengeIds\"J\n" +
+	"\x0fDiscloseSamples\x12\x18\n" +
+	"\aaliases\x18\x01 \x03(\rR\aaliases\x12\x1d\n" +
+	"\n" +
+	"is_vacated\x18\x02 \x01(\bR\tisVacated\"&\n" +
 	"\n" +
 	"JudgeExits\x12\x18\n" +
 	"\aaliases\x18\x01 \x03(\rR\aaliases\"\xb4\x01\n" +
@@ -2111,7 +2643,7 @@ const file_auditpb_state_proto_rawDesc = "" +
 	"\rfirst_pass_at\x18\x04 \x01(\x03R\vfirstPassAt\x12\x16\n" +
 	"\x06vetted\x18\x05 \x01(\bR\x06vetted\x12 \n" +
 	"\flast_pass_at\x18\x06 \x01(\x03R\n" +
-	"lastPassAt\"\xce\x03\n" +
+	"lastPassAt\"\x80\x04\n" +
 	"\aHistory\x12\x16\n" +
 	"\x06failed\x18\x01 \x01(\x04R\x06failed\x12\x16\n" +
 	"\x06status\x18\x02 \x01(\rR\x06status\x12*\n" +
@@ -2123,7 +2655,30 @@ const file_auditpb_state_proto_rawDesc = "" +
 	"\x12scrub_window_start\x18\b \x01(\x03R\x10scrubWindowStart\x12(\n" +
 	"\x10exit_piece_count\x18\t \x01(\x03R\x0eexitPieceCount\x122\n" +
 	"\x15has_withdrawn_failure\x18\n" +
-	" \x01(\bR\x13hasWithdrawnFailure\"\xbc\x02\n" +
+	" \x01(\bR\x13hasWithdrawnFailure\x120\n" +
+	"\x06sample\x18\v \x01(\v2\x18.nimbara.audit.v1.SampleR\x06sample\"\xf6\x03\n" +
+	"\x06Sample\x12\x14\n" +
+	"\x05stage\x18\x01 \x01(\rR\x05stage\x12!\n" +
+	"\frequested_at\x18\x02 \x01(\x03R\vrequestedAt\x120\n" +
+	"\x14failure_window_start\x18\x03 \x01(\x03R\x12failureWindowStart\x12\x17\n" +
+	"\ais_late\x18\x04 \x01(\bR\x06isLate\x12\x1d\n" +
+	"\n" +
+	"is_vacated\x18\x05 \x01(\bR\tisVacated\x12\x1f\n" +
+	"\vpiece_count\x18\x06 \x01(\x03R\n" +
+	"pieceCount\x12\x12\n" +
+	"\x04size\x18\a \x01(\rR\x04size\x12'\n" +
+	"\x0fdisclosed_count\x18\b \x01(\rR\x0edisclosedCount\x12)\n" +
+	"\x10repetition_count\x18\t \x01(\rR\x0frepetitionCount\x12=\n" +
+	"\bunproven\x18\n" +
+	" \x03(\v2!.nimbara.audit.v1.Sample.UnprovenR\bunproven\x1a\x80\x01\n" +
+	"\bUnproven\x129\n" +
+	"\tchallenge\x18\x01 \x01(\v2\x1b.nimbara.audit.v1.ChallengeR\tchallenge\x12#\n" +
+	"\rattempt_count\x18\x02 \x01(\rR\fattemptCount\x12\x14\n" +
+	"\x05cause\x18\x03 \x01(\rR\x05cause\"J\n" +
+	"\vSampleBatch\x12;\n" +
+	"\n" +
+	"challenges\x18\x01 \x03(\v2\x1b.nimbara.audit.v1.ChallengeR\n" +
+	"challenges\"\xbc\x02\n" +
 	"\tChallenge\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1d\n" +
 	"\n" +
@@ -2156,7 +2711,7 @@ const file_auditpb_state_proto_rawDesc = "" +
 	"\aoverdue\x18\t \x01(\bR\aoverdue\x12\x1f\n" +
 	"\vmarked_lost\x18\n" +
 	" \x01(\bR\n" +
-	"markedLost\"\xfc\x01\n" +
+	"markedLost\"\xa4\x02\n" +
 	"\aFailure\x129\n" +
 	"\tchallenge\x18\x01 \x01(\v2\x1b.nimbara.audit.v1.ChallengeR\tchallenge\x12\x12\n" +
 	"\x04time\x18\x02 \x01(\x03R\x04time\x12\x14\n" +
@@ -2165,7 +2720,8 @@ const file_auditpb_state_proto_rawDesc = "" +
 	"pieceCount\x12\x18\n" +
 	"\acleared\x18\x05 \x01(\bR\acleared\x12)\n" +
 	"\x10recheck_attempts\x18\x06 \x01(\rR\x0frecheckAttempts\x12&\n" +
-	"\x0fslot_checked_at\x18\a \x01(\x03R\rslotCheckedAtB*Z(github.com/nimbara/nimbara/proto/auditpbb\x06proto3"
+	"\x0fslot_checked_at\x18\a \x01(\x03R\rslotCheckedAt\x12&\n" +
+	"\x0fis_stored_again\x18\b \x01(\bR\risStoredAgainB*Z(github.com/nimbara/nimbara/proto/auditpbb\x06proto3"
 
 var (
 	file_auditpb_state_proto_rawDescOnce sync.Once
@@ -2179,7 +2735,7 @@ func file_auditpb_state_proto_rawDescGZIP() []byte {
 	return file_auditpb_state_proto_rawDescData
 }
 
-var file_auditpb_state_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
+var file_auditpb_state_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
 var file_auditpb_state_proto_goTypes = []any{
 	(*Stripe)(nil),                      // 0: nimbara.audit.v1.Stripe
 	(*Round)(nil),                       // 1: nimbara.audit.v1.Round
@@ -2195,18 +2751,25 @@ var file_auditpb_state_proto_goTypes = []any{
 	(*ScoreCheckpoint)(nil),             // 11: nimbara.audit.v1.ScoreCheckpoint
 	(*WitnessCheckpoints)(nil),          // 12: nimbara.audit.v1.WitnessCheckpoints
 	(*WitnessCheckpoint)(nil),           // 13: nimbara.audit.v1.WitnessCheckpoint
-	(*JudgeExits)(nil),                  // 14: nimbara.audit.v1.JudgeExits
-	(*RecordExitPieceCounts)(nil),       // 15: nimbara.audit.v1.RecordExitPieceCounts
-	(*RecordSlotCheck)(nil),             // 16: nimbara.audit.v1.RecordSlotCheck
-	(*OverturnDisqualification)(nil),    // 17: nimbara.audit.v1.OverturnDisqualification
-	(*Counters)(nil),                    // 18: nimbara.audit.v1.Counters
-	(*History)(nil),                     // 19: nimbara.audit.v1.History
-	(*Challenge)(nil),                   // 20: nimbara.audit.v1.Challenge
-	(*PendingChallenge)(nil),            // 21: nimbara.audit.v1.PendingChallenge
-	(*Failure)(nil),                     // 22: nimbara.audit.v1.Failure
-	nil,                                 // 23: nimbara.audit.v1.WitnessCheckpoint.RouteSamplesEntry
-	nil,                                 // 24: nimbara.audit.v1.RecordExitPieceCounts.PieceCountsEntry
-	(*controlpb.FleetPrecondition)(nil), // 25: nimbara.control.v1.FleetPrecondition
+	(*RequestLateSamples)(nil),          // 14: nimbara.audit.v1.RequestLateSamples
+	(*SampleRequest)(nil),               // 15: nimbara.audit.v1.SampleRequest
+	(*SealSample)(nil),                  // 16: nimbara.audit.v1.SealSample
+	(*DiscloseSamples)(nil),             // 17: nimbara.audit.v1.DiscloseSamples
+	(*JudgeExits)(nil),                  // 18: nimbara.audit.v1.JudgeExits
+	(*RecordExitPieceCounts)(nil),       // 19: nimbara.audit.v1.RecordExitPieceCounts
+	(*RecordSlotCheck)(nil),             // 20: nimbara.audit.v1.RecordSlotCheck
+	(*OverturnDisqualification)(nil),    // 21: nimbara.audit.v1.OverturnDisqualification
+	(*Counters)(nil),                    // 22: nimbara.audit.v1.Counters
+	(*History)(nil),                     // 23: nimbara.audit.v1.History
+	(*Sample)(nil),                      // 24: nimbara.audit.v1.Sample
+	(*SampleBatch)(nil),                 // 25: nimbara.audit.v1.SampleBatch
+	(*Challenge)(nil),                   // 26: nimbara.audit.v1.Challenge
+	(*PendingChallenge)(nil),            // 27: nimbara.audit.v1.PendingChallenge
+	(*Failure)(nil),                     // 28: nimbara.audit.v1.Failure
+	nil,                                 // 29: nimbara.audit.v1.WitnessCheckpoint.RouteSamplesEntry
+	nil,                                 // 30: nimbara.audit.v1.RecordExitPieceCounts.PieceCountsEntry
+	(*Sample_Unproven)(nil),             // 31: nimbara.audit.v1.Sample.Unproven
+	(*controlpb.FleetPrecondition)(nil), // 32: nimbara.control.v1.FleetPrecondition
 }
 var file_auditpb_state_proto_depIdxs = []int32{
 	0,  // 0: nimbara.audit.v1.Round.stripes:type_name -> nimbara.audit.v1.Stripe
@@ -2216,29 +2779,38 @@ var file_auditpb_state_proto_depIdxs = []int32{
 	5,  // 4: nimbara.audit.v1.Command.accept_scrub_reports:type_name -> nimbara.audit.v1.AcceptScrubReports
 	6,  // 5: nimbara.audit.v1.Command.change_suspension:type_name -> nimbara.audit.v1.ChangeSuspension
 	7,  // 6: nimbara.audit.v1.Command.update_service:type_name -> nimbara.audit.v1.UpdateService
-	14, // 7: nimbara.audit.v1.Command.judge_exits:type_name -> nimbara.audit.v1.JudgeExits
-	17, // 8: nimbara.audit.v1.Command.overturn_disqualification:type_name -> nimbara.audit.v1.OverturnDisqualification
+	18, // 7: nimbara.audit.v1.Command.judge_exits:type_name -> nimbara.audit.v1.JudgeExits
+	21, // 8: nimbara.audit.v1.Command.overturn_disqualification:type_name -> nimbara.audit.v1.OverturnDisqualification
 	2,  // 9: nimbara.audit.v1.Command.confirm_round:type_name -> nimbara.audit.v1.ConfirmRound
-	15, // 10: nimbara.audit.v1.Command.record_exit_piece_counts:type_name -> nimbara.audit.v1.RecordExitPieceCounts
-	16, // 11: nimbara.audit.v1.Command.record_slot_check:type_name -> nimbara.audit.v1.RecordSlotCheck
-	25, // 12: nimbara.audit.v1.ChangeSuspension.precondition:type_name -> nimbara.control.v1.FleetPrecondition
-	8,  // 13: nimbara.audit.v1.UpdateService.checkpoint:type_name -> nimbara.audit.v1.ServiceCheckpoint
-	9,  // 14: nimbara.audit.v1.ServiceCheckpoint.nodes:type_name -> nimbara.audit.v1.NodeCheckpoint
-	12, // 15: nimbara.audit.v1.ServiceCheckpoint.witnesses:type_name -> nimbara.audit.v1.WitnessCheckpoints
-	11, // 16: nimbara.audit.v1.NodeCheckpoint.scores:type_name -> nimbara.audit.v1.ScoreCheckpoint
-	10, // 17: nimbara.audit.v1.NodeCheckpoint.verification:type_name -> nimbara.audit.v1.VerificationCheckpoint
-	13, // 18: nimbara.audit.v1.WitnessCheckpoints.entries:type_name -> nimbara.audit.v1.WitnessCheckpoint
-	23, // 19: nimbara.audit.v1.WitnessCheckpoint.route_samples:type_name -> nimbara.audit.v1.WitnessCheckpoint.RouteSamplesEntry
-	24, // 20: nimbara.audit.v1.RecordExitPieceCounts.piece_counts:type_name -> nimbara.audit.v1.RecordExitPieceCounts.PieceCountsEntry
-	21, // 21: nimbara.audit.v1.History.pending_challenges:type_name -> nimbara.audit.v1.PendingChallenge
-	22, // 22: nimbara.audit.v1.History.failures:type_name -> nimbara.audit.v1.Failure
-	20, // 23: nimbara.audit.v1.PendingChallenge.challenge:type_name -> nimbara.audit.v1.Challenge
-	20, // 24: nimbara.audit.v1.Failure.challenge:type_name -> nimbara.audit.v1.Challenge
-	25, // [25:25] is the sub-list for method output_type
-	25, // [25:25] is the sub-list for method input_type
-	25, // [25:25] is the sub-list for extension type_name
-	25, // [25:25] is the sub-list for extension extendee
-	0,  // [0:25] is the sub-list for field type_name
+	19, // 10: nimbara.audit.v1.Command.record_exit_piece_counts:type_name -> nimbara.audit.v1.RecordExitPieceCounts
+	20, // 11: nimbara.audit.v1.Command.record_slot_check:type_name -> nimbara.audit.v1.RecordSlotCheck
+	14, // 12: nimbara.audit.v1.Command.request_late_samples:type_name -> nimbara.audit.v1.RequestLateSamples
+	16, // 13: nimbara.audit.v1.Command.seal_sample:type_name -> nimbara.audit.v1.SealSample
+	17, // 14: nimbara.audit.v1.Command.disclose_samples:type_name -> nimbara.audit.v1.DiscloseSamples
+	32, // 15: nimbara.audit.v1.ChangeSuspension.precondition:type_name -> nimbara.control.v1.FleetPrecondition
+	8,  // 16: nimbara.audit.v1.UpdateService.checkpoint:type_name -> nimbara.audit.v1.ServiceCheckpoint
+	9,  // 17: nimbara.audit.v1.ServiceCheckpoint.nodes:type_name -> nimbara.audit.v1.NodeCheckpoint
+	12, // 18: nimbara.audit.v1.ServiceCheckpoint.witnesses:type_name -> nimbara.audit.v1.WitnessCheckpoints
+	11, // 19: nimbara.audit.v1.NodeCheckpoint.scores:type_name -> nimbara.audit.v1.ScoreCheckpoint
+	10, // 20: nimbara.audit.v1.NodeCheckpoint.verification:type_name -> nimbara.audit.v1.VerificationCheckpoint
+	13, // 21: nimbara.audit.v1.WitnessCheckpoints.entries:type_name -> nimbara.audit.v1.WitnessCheckpoint
+	29, // 22: nimbara.audit.v1.WitnessCheckpoint.route_samples:type_name -> nimbara.audit.v1.WitnessCheckpoint.RouteSamplesEntry
+	15, // 23: nimbara.audit.v1.SealSample.request:type_name -> nimbara.audit.v1.SampleRequest
+	0,  // 24: nimbara.audit.v1.SealSample.stripes:type_name -> nimbara.audit.v1.Stripe
+	30, // 25: nimbara.audit.v1.RecordExitPieceCounts.piece_counts:type_name -> nimbara.audit.v1.RecordExitPieceCounts.PieceCountsEntry
+	27, // 26: nimbara.audit.v1.History.pending_challenges:type_name -> nimbara.audit.v1.PendingChallenge
+	28, // 27: nimbara.audit.v1.History.failures:type_name -> nimbara.audit.v1.Failure
+	24, // 28: nimbara.audit.v1.History.sample:type_name -> nimbara.audit.v1.Sample
+	31, // 29: nimbara.audit.v1.Sample.unproven:type_name -> nimbara.audit.v1.Sample.Unproven
+	26, // 30: nimbara.audit.v1.SampleBatch.challenges:type_name -> nimbara.audit.v1.Challenge
+	26, // 31: nimbara.audit.v1.PendingChallenge.challenge:type_name -> nimbara.audit.v1.Challenge
+	26, // 32: nimbara.audit.v1.Failure.challenge:type_name -> nimbara.audit.v1.Challenge
+	26, // 33: nimbara.audit.v1.Sample.Unproven.challenge:type_name -> nimbara.audit.v1.Challenge
+	34, // [34:34] is the sub-list for method output_type
+	34, // [34:34] is the sub-list for method input_type
+	34, // [34:34] is the sub-list for extension type_name
+	34, // [34:34] is the sub-list for extension extendee
+	0,  // [0:34] is the sub-list for field type_name
 }
 
 func init() { file_auditpb_state_proto_init() }
@@ -2257,6 +2829,9 @@ func file_auditpb_state_proto_init() {
 		(*Command_ConfirmRound)(nil),
 		(*Command_RecordExitPieceCounts)(nil),
 		(*Command_RecordSlotCheck)(nil),
+		(*Command_RequestLateSamples)(nil),
+		(*Command_SealSample)(nil),
+		(*Command_DiscloseSamples)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -2264,7 +2839,7 @@ func file_auditpb_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_auditpb_state_proto_rawDesc), len(file_auditpb_state_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   25,
+			NumMessages:   32,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -65,7 +65,7 @@ func (service *Service) attributeAttempts(
 	fallbacks := map[ids.NodeAlias][]fallbackAttempt{}
 	for index := range attempts {
 		attempt := &attempts[index]
-		key := fallbackKey{attempt.node.Alias, attempt.challenge.ID, attempt.kind}
+		key := attempt.getFallbackKey()
 		known := attempt.collectEvidence(policy, conditions.findCause(attempt), current.fallbackResults[key])
 		known.servesGateways = current.scores.LacksOnlyWorkersRoute(servicePolicy, attempt.node, attempt.Time)
 		attempt.LacksOnlyWorkersRoute = known.servesGateways && known.fallback.answer == reputation.OutcomePassed
@@ -98,13 +98,11 @@ func (current *term) observeAttempt(worker string, attempt *reportedAttempt) {
 	if attempt.kind == kindPending && attempt.confirmation == newlyConfirmed {
 		hadTimeout = len(attempt.nodeReputation.Pending) > 1 || attempt.node.Facts.HasAny(fleet.Contained)
 	}
-	wasSuspect := hadTimeout || attempt.kind.hasFailed() || attempt.challenge.Directed ||
+	wasSuspect := hadTimeout || !attempt.kind.isScored() || attempt.challenge.Directed ||
 		attempt.nodeReputation.Score > 0 || attempt.nodeReputation.IsSuspended()
 	// Repair reports many nodes of a lost region at once, and their probes time out together.
 	isExpectedTimeout := isTimeout && (!attempt.NodeOnline || current.planner.WasReported(alias, attempt.Time))
-	// The challenges that start an exit arrive together, and would dominate the recent results.
-	isExiting := attempt.node.Facts.HasAny(fleet.Exiting)
-	current.breaker.RecordOutcome(alias, attempt.Outcome, wasSuspect || isExpectedTimeout || isExiting, attempt.Time)
+	current.breaker.RecordOutcome(alias, attempt.Outcome, wasSuspect || isExpectedTimeout, attempt.Time)
 }
 
 // isEvidenceOfService holds for the first attempt at a random challenge, unless it is a failure,

@@ -5,7 +5,6 @@ import (
 
 	"github.com/nimbara/nimbara/internal/coordinator/audit/schedule"
 	"github.com/nimbara/nimbara/internal/model/clustertime"
-	"github.com/nimbara/nimbara/internal/model/feature"
 	"github.com/nimbara/nimbara/internal/model/fleet"
 	"github.com/nimbara/nimbara/internal/model/reputation"
 	"github.com/nimbara/nimbara/proto/auditpb"
@@ -29,7 +28,6 @@ func (service *Service) countNodes(
 ) {
 	view, _ := service.config.Control.GetView()
 	usage := current.usage.Load()
-	recordsPassTimes := service.group.GetFeatureVersion() >= feature.Version2
 	var memberCount, auditableCount uint32
 	for node := range view.Nodes.AllNodes() {
 		nodeReputation, issuedCount := service.config.State.GetNode(node.Alias)
@@ -49,7 +47,7 @@ func (service *Service) countNodes(
 		// A contained node has been challenged, and its lack of a pass has consequences already.
 		isExempt := node.Facts.HasAny(fleet.Offline|fleet.Suspended|fleet.Contained) ||
 			usage.getPieceCount(node.Alias) == 0
-		if isExempt || !recordsPassTimes {
+		if isExempt {
 			delete(current.auditableSince, node.Alias)
 			continue
 		}

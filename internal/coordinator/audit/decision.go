@@ -8,10 +8,18 @@ type challengeKind int
 const (
 	kindIssued challengeKind = iota
 	kindPending
+	// kindRecheck and kindSampled are the failures and the random challenges of
+	// reputation.Record.ListVerdictChallenges.
 	kindRecheck
+	kindSampled
 	// kindWithdrawable is one of reputation.Record.ListWithdrawableFailures.
 	kindWithdrawable
 )
+
+// isScored reports whether a failure of the challenge is recorded as one, and marks its slot lost.
+func (kind challengeKind) isScored() bool { return kind == kindIssued || kind == kindPending }
+
+func (kind challengeKind) decidesVerdict() bool { return kind == kindRecheck || kind == kindSampled }
 
 // hasFailed reports whether the challenge is already recorded as a failure.
 func (kind challengeKind) hasFailed() bool { return kind == kindRecheck || kind == kindWithdrawable }
@@ -70,7 +78,7 @@ const (
 	decisionNeedsConfirmation
 	// decisionAnsweredToCoordinator records the node's answer to a coordinator.
 	decisionAnsweredToCoordinator
-	// decisionExpired fails a pending challenge, or counts an unanswered recheck.
+	// decisionExpired fails a pending challenge, or counts an unanswered challenge of a verdict.
 	decisionExpired
 )
 
@@ -86,7 +94,7 @@ func decideAttempt(known evidence) decision {
 		return decisionTimedOut
 	case causeNode, causeRegion:
 	}
-	isExpired := known.expiry.IsFailure() || known.kind == kindRecheck
+	isExpired := known.expiry.IsFailure() || known.kind.decidesVerdict()
 	// While most of a region is unreachable, a timeout fails nothing. The age of a pending
 	// challenge still counts toward containment.overdue.
 	canFail := isExpired && known.cause != causeRegion
@@ -116,14 +124,14 @@ func decideAttempt(known evidence) decision {
 func applyDecision(result decision, known evidence) (outcome reputation.Outcome, isAttributable bool) {
 	switch result {
 	case decisionAnswered:
-		// A recheck leads to a verdict, so it counts only if the worker's results are plausible.
+		// A failure counts toward a verdict only if the worker's results are plausible.
 		return known.answer, known.cause != causeCluster && known.cause != causeWorker
 	case decisionTimedOut, decisionNeedsRouteCheck, decisionNeedsConfirmation:
 		// Each new leader repeats the route check, so the waits for it would add up to containment.overdue.
 		awaitsRouteCheck := known.isPayProtected && known.isOverdue && known.cause != causeOffline &&
 			!known.fallback.hasAttempted
-		// A recheck has no clock to advance.
-		return reputation.OutcomeUnanswered, known.kind != kindRecheck && !awaitsRouteCheck
+		// A challenge of a verdict has no clock to advance.
+		return reputation.OutcomeUnanswered, !known.kind.decidesVerdict() && !awaitsRouteCheck
 	case decisionAnsweredToCoordinator:
 		return known.fallback.answer, true
 	case decisionExpired:

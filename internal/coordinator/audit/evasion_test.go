@@ -12,15 +12,9 @@ import (
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/model/reputation"
 	"github.com/nimbara/nimbara/proto/auditpb"
-	"github.com/nimbara/nimbara/proto/nodepb"
 )
 
 func (h *harness) isSuspended() bool { return h.getReputation().IsSuspended() }
-
-func (h *harness) startExitAudit() {
-	_, err := h.service.StartExitAudit(h.t.Context(), &auditpb.StartExitAuditRequest{Alias: uint32(subject)})
-	testcheck.RequireNoError(h.t, err)
-}
 
 func TestOutageAtTheEndOfEachRetryDoesNotStopItsClock(t *testing.T) {
 	h := newHarness(t, 50)
@@ -72,20 +66,17 @@ func TestSuspendedNodeThatKeepsOnlyItsFailedPiecesIsDisqualified(t *testing.T) {
 	}
 }
 
-func TestNodeThatRestoresItsPiecesAfterManyFailuresIsReinstated(t *testing.T) {
+func TestNodeThatRestoresItsPiecesLateInASuspensionLosesNoSlot(t *testing.T) {
 	h := newHarness(t, 800)
 	h.setSetting("reputation.disqualify_delay", "4h")
 	h.behaviors[subject] = answerAlways(reputation.OutcomeNotFound)
-	stepCount := 0
-	h.runUntil("more failures than are kept", 230*time.Minute, func() bool {
-		stepCount++
-		if stepCount%12 == 0 {
-			h.service.fetchUsage(t.Context(), h.service.term.Load()) // This also refreshes the samples.
-		}
-		return h.getReputation().Failed > reputation.RandomSampleSize+reputation.MaxFailures
-	})
+	h.runUntil("suspended", time.Hour, h.isSuspended)
+	h.runFor(230 * time.Minute)
 	clear(h.behaviors)
-	h.runUntil("reinstated", 2*time.Hour, func() bool { return h.getReputation().Status == reputation.StatusGood })
+	h.runUntil("reinstated", time.Hour, func() bool { return h.getReputation().Status == reputation.StatusGood })
+	if lost, _ := h.listPieces(subject); len(lost) > 0 {
+		t.Fatalf("%d pieces are lost, expected 0", len(lost))
+	}
 }
 
 func TestNodeWhosePageCacheAnsweredDuringAHangHasNoFailure(t *testing.T) {
@@ -94,7 +85,8 @@ func TestNodeWhosePageCacheAnsweredDuringAHangHasNoFailure(t *testing.T) {
 	h.runUntil("suspended", 2*time.Hour, h.isSuspended)
 	h.runFor(time.Hour)
 	clear(h.behaviors)
-	h.runFor(time.Minute)
+	const sampleBatchCount = 4
+	h.runFor(time.Minute + sampleBatchCount*stepDuration)
 	h.requireNoPenalty()
 	if lost, _ := h.listPieces(subject); len(lost) > 0 || h.getReputation().Score != 0 {
 		t.Fatalf("%d pieces are lost and the score is %d, expected 0 and 0", len(lost), h.getReputation().Score)
@@ -114,76 +106,6 @@ func TestHolderOfAnUnreplacedLostPieceIsContainedUntilItAnswers(t *testing.T) {
 	}
 	h.runFor(stepDuration)
 	h.requireEveryNodeEligible()
-}
-
-func TestExitAuditOfAPauseFollowsThePause(t *testing.T) {
-	h := newHarness(t, 50)
-	h.runFor(time.Minute)
-	h.setSetting("audit.paused", "true")
-	h.startExitAudit()
-	h.behaviors[subject] = func(challenge reputation.Challenge) reputation.Outcome {
-		if challenge.Generation == 0 {
-			return reputation.OutcomeNotFound
-		}
-		return reputation.OutcomePassed
-	}
-	_, held := h.listPieces(subject)
-	for _, piece := range held {
-		h.replaceSlot(piece)
-	}
-	if !h.state.HasOpenChallenge(subject) {
-		t.Fatal("the node has no open challenge, expected its exit to wait for the end of the pause")
-	}
-	h.setSetting("audit.paused", "false")
-	h.runUntil("suspended", time.Minute, h.isSuspended)
-}
-
-func TestDrainDuringAPauseGetsAnExitAudit(t *testing.T) {
-	h := newHarness(t, 50)
-	h.runFor(time.Minute)
-	h.setSetting("audit.paused", "true")
-	h.requestExit()
-	testcheck.WaitUntil(t, "a pending challenge", h.hasPending)
-	h.setSetting("audit.paused", "false")
-	h.runUntil("no pending challenge", time.Minute, func() bool { return !h.hasPending() })
-	h.requireNoPenalty()
-}
-
-// The node answers nothing until repair has replaced all its pieces.
-func TestExitingNodeAtTheChallengeLimitNeedsSharesThatItWasNotAskedFor(t *testing.T) {
-	for name, hasDroppedPieces := range map[string]bool{"cheater": true, "hung disk": false} {
-		t.Run(name, func(t *testing.T) {
-			h := newHarness(t, 300)
-			worker := &testWorker{name: "only"}
-			h.runWorkers(time.Minute, func() {}, worker)
-			h.requestExit()
-			wasReceived := map[reputation.ChallengeID]bool{}
-			h.fallbackBehaviors[subject] = answerAlways(reputation.OutcomeUnanswered)
-			h.behaviors[subject] = func(challenge reputation.Challenge) reputation.Outcome {
-				wasReceived[challenge.ID] = true
-				return reputation.OutcomeUnanswered
-			}
-			h.runWorkers(15*time.Minute, h.waitForFallbackAttempts, worker)
-			h.failOver()
-			status := &nodepb.GetStatusResponse{}
-			h.service.FillNodeStatus(subject, status)
-			if len(status.OwedAudits) != len(wasReceived) {
-				t.Fatalf("the node's status names %d challenges, expected %d", len(status.OwedAudits), len(wasReceived))
-			}
-			h.removePieces()
-			h.behaviors[subject] = func(challenge reputation.Challenge) reputation.Outcome {
-				if hasDroppedPieces && !wasReceived[challenge.ID] {
-					return reputation.OutcomeNotFound
-				}
-				return reputation.OutcomePassed
-			}
-			h.runWorkers(2*time.Minute, h.waitForFallbackAttempts, worker)
-			if h.hasPending() || h.isSuspended() != hasDroppedPieces {
-				t.Fatalf("%d challenges are pending and suspended is %t, expected 0 and %t",
-					len(h.getReputation().Pending), h.isSuspended(), hasDroppedPieces)
-			}
-		})
-	}
 }
 
 func TestEveryShareOfAReportedRangeIsChallenged(t *testing.T) {

@@ -2,129 +2,159 @@ package audit
 
 import (
 	"fmt"
-	"slices"
 	"testing"
 	"time"
 
 	"github.com/nimbara/nimbara/internal/base/testcheck"
-	"github.com/nimbara/nimbara/internal/coordinator/audit/schedule"
+	"github.com/nimbara/nimbara/internal/coordinator/control"
+	"github.com/nimbara/nimbara/internal/model/feature"
 	"github.com/nimbara/nimbara/internal/model/ids"
-	"github.com/nimbara/nimbara/internal/model/record"
 	"github.com/nimbara/nimbara/internal/model/reputation"
-	"github.com/nimbara/nimbara/proto/auditpb"
+	"github.com/nimbara/nimbara/internal/replication/kv"
 )
 
-// stallChallenges makes subject answer nothing until it has pendingCount pending challenges.
-func (h *harness) stallChallenges(pendingCount int) {
-	h.runFor(time.Minute)
-	h.behaviors[subject] = answerAlways(reputation.OutcomeUnanswered)
-	h.runUntil("pending challenges", time.Hour, func() bool { return len(h.getReputation().Pending) >= pendingCount })
-}
-
-// removePieces empties the slots of subject, as its exit does.
-func (h *harness) removePieces() {
-	_, held := h.listPieces(subject)
-	for _, piece := range held {
-		segment := h.getSegment(piece.Segment)
-		segment.Slots[piece.Number] = record.Slot{}
-		h.putSegment(segment)
-	}
-}
-
-func TestPendingChallengesDoNotShortenAnExitAudit(t *testing.T) {
+// The node answers nothing until repair has replaced its pieces, and keeps only those that it was asked for.
+func TestExitNeedsPiecesThatTheNodeWasNotAskedFor(t *testing.T) {
 	for _, test := range []struct {
 		pendingCount               int
 		isPaused, hasDroppedPieces bool
 	}{
-		{24, false, true}, {30, false, true}, {31, false, true}, {30, false, false},
-		{14, true, true}, {16, true, true}, {31, true, true}, {31, true, false},
+		{0, false, true}, {16, false, true}, {32, false, true}, {32, false, false},
+		{0, true, true}, {31, true, true}, {31, true, false},
 	} {
 		t.Run(fmt.Sprintf("%+v", test), func(t *testing.T) {
-			h := newHarness(t, 300)
-			h.stallChallenges(test.pendingCount)
-			before := h.getReputation()
+			h := newHarness(t, 500)
+			h.runFor(time.Minute)
+			h.behaviors[subject] = answerAlways(reputation.OutcomeUnanswered)
+			h.runUntil("pending challenges", time.Hour, func() bool {
+				return len(h.getReputation().Pending) >= test.pendingCount
+			})
 			h.setSetting("audit.paused", fmt.Sprint(test.isPaused))
 			h.requestExit()
-			delayedReport := h.answerRound(h.leaseRound())
-			testcheck.WaitUntil(t, "a whole exit audit is open", func() bool {
-				actual, issuedCount := h.state.GetNode(subject)
-				if test.isPaused {
-					issuedCount = 0 // These are about to become pending.
-				}
-				return len(actual.Pending)+issuedCount >= len(before.Pending)+schedule.ExitBurstCount
-			})
+			h.runFor(time.Minute)
 			h.removePieces()
-			h.reportRound(delayedReport)
-			h.behaviors[subject] = func(challenge reputation.Challenge) reputation.Outcome {
-				if test.hasDroppedPieces && before.FindPending(challenge.ID) == nil {
-					return reputation.OutcomeNotFound
-				}
-				return reputation.OutcomePassed
+			h.failOver()
+			var requested []ids.PieceID
+			for _, pending := range h.getReputation().Pending {
+				requested = append(requested, pending.Piece)
+			}
+			clear(h.behaviors)
+			if test.hasDroppedPieces {
+				h.behaviors[subject] = keepPieces(requested)
 			}
 			h.setSetting("audit.paused", "false")
-			h.runUntil("no pending challenge", 2*time.Minute, func() bool { return !h.hasPending() })
-			if h.isSuspended() != test.hasDroppedPieces {
-				t.Fatalf("suspended is %t, expected %t", h.isSuspended(), test.hasDroppedPieces)
+			if hasExited := h.finishExit(); hasExited == test.hasDroppedPieces {
+				t.Fatalf("exited is %t (%s), expected %t", hasExited, h.getReputation().StatusReason, !hasExited)
 			}
 		})
 	}
 }
 
-func TestLastChallengesOfAnExitAuditStayUnsentWhileEarlierOnesTimeOut(t *testing.T) {
-	h := newHarness(t, 300)
-	h.stallChallenges(24)
-	wasReceived := map[reputation.ChallengeID]bool{}
-	h.fallbackBehaviors[subject] = answerAlways(reputation.OutcomeUnanswered)
-	h.behaviors[subject] = func(challenge reputation.Challenge) reputation.Outcome {
-		wasReceived[challenge.ID] = true
-		return reputation.OutcomeUnanswered
-	}
-	h.requestExit()
-	delayedReport := h.answerRound(h.leaseRound())
-	h.removePieces()
-	h.runFor(2 * stepDuration)
-	h.reportRound(delayedReport)
-	h.runFor(time.Minute)
-	if len(wasReceived) != reputation.MaxOpenChallenges {
-		t.Fatalf("the node has received %d challenges, expected %d", len(wasReceived), reputation.MaxOpenChallenges)
+func (h *harness) countSampleRows() (rowCount int) {
+	store := h.groups.GetTestGroup(ids.ControlGroup).CloneStore()
+	testcheck.RequireNoError(h.t, kv.ScanPrefix(store, []byte{byte(control.TagAudit), 'b'}, func(_, _ []byte) error {
+		rowCount++
+		return nil
+	}))
+	return rowCount
+}
+
+func TestSampleHasDistinctPiecesAndPreventsCollectionUntilItsVerdict(t *testing.T) {
+	for _, pieceCount := range []int{1, 500, 1500} {
+		t.Run(fmt.Sprint(pieceCount), func(t *testing.T) {
+			h := newHarness(t, pieceCount)
+			h.requestExit()
+			h.runFor(time.Minute)
+			if h.state.AllowsGarbageCollection(subject) || h.state.AllowsExit(subject) || h.countSampleRows() == 0 {
+				t.Fatalf("sample is %+v, expected a stored one that blocks collection and the exit",
+					h.getReputation().Sample)
+			}
+			isRequested := map[ids.PieceID]bool{}
+			h.behaviors[subject] = func(challenge reputation.Challenge) reputation.Outcome {
+				isRequested[challenge.Piece] = true
+				return reputation.OutcomePassed
+			}
+			if !h.finishExit() || !h.state.AllowsGarbageCollection(subject) || h.countSampleRows() > 0 {
+				t.Fatalf("sample is %+v with %d rows, expected a passed one without rows",
+					h.getReputation().Sample, h.countSampleRows())
+			}
+			if expected := min(pieceCount, reputation.SampleSize); len(isRequested) != expected {
+				t.Fatalf("the node was asked for %d pieces, expected %d", len(isRequested), expected)
+			}
+		})
 	}
 }
 
-// The node's owner can cause reports of the pieces that it has kept.
-func TestDirectedChallengesDoNotDisplaceThoseOfAnExitAudit(t *testing.T) {
-	h := newHarness(t, 300)
-	h.runFor(time.Minute)
-	_, held := h.listPieces(subject)
-	reportPieces := func(pieces []ids.PieceID) {
-		request := &auditpb.ReportSuspectsRequest{}
-		for _, piece := range pieces {
-			request.Pieces = append(request.Pieces, auditpb.NewPiece(subject, piece, 0))
-		}
-		_, err := h.service.ReportSuspects(t.Context(), request)
-		testcheck.RequireNoError(t, err)
+func TestExitEndsSoonAfterADiskThatFailedTheSampleReturns(t *testing.T) {
+	for _, outcome := range []reputation.Outcome{reputation.OutcomeNotFound, reputation.OutcomeUnanswered} {
+		t.Run(outcome.String(), func(t *testing.T) {
+			h := newHarness(t, 200)
+			h.requestExit()
+			h.removePieces()
+			h.behaviors[subject] = answerAlways(outcome)
+			testcheck.RequireNoError(t, h.service.DiscloseExitSamples(t.Context(), []ids.NodeAlias{subject}))
+			h.runUntil("a suspension", 10*time.Minute, h.isSuspended)
+			h.runFor(time.Hour)
+			clear(h.behaviors)
+			h.runUntil("the exit", 2*time.Minute, func() bool { return h.state.AllowsExit(subject) })
+			h.requireNoPenalty()
+		})
 	}
-	// The node delays its answers, so these challenges stay issued.
-	for index := 0; ; index += maxReportsPerNode {
-		if _, issuedCount := h.state.GetNode(subject); issuedCount >= reputation.MaxOpenChallenges/2 {
-			break
-		}
-		reportPieces(held[index:][:maxReportsPerNode])
-		h.leaseRound()
-	}
-	reportPieces(held[len(held)-maxReportsPerNode:])
+}
+
+// The node causes its suspension, so that its sample is disclosed while it still holds its pieces.
+func TestSampleThatEndsASuspensionDoesNotEndTheExit(t *testing.T) {
+	h := newSuspendedHarness(t)
 	h.requestExit()
-	directedCount, randomCount := 0, 0
-	for _, task := range h.leaseRound().Tasks {
-		switch {
-		case !slices.Contains(task.Stripe.Aliases, uint32(subject)):
-		case task.Stripe.Directed:
-			directedCount++
-		default:
-			randomCount++
-		}
+	clear(h.behaviors)
+	h.runUntil("reinstated", 10*time.Minute, func() bool { return !h.isSuspended() })
+	h.advanceSamples()
+	h.behaviors[subject] = dropSegments(100, reputation.OutcomeNotFound)
+	if h.finishExit() || h.getReputation().Status != reputation.StatusDisqualified {
+		t.Fatalf("reputation is %+v, expected a disqualification", h.getReputation())
 	}
-	if directedCount > 0 || randomCount == 0 {
-		t.Fatalf("the round of the exit audit has %d directed and %d random challenges, expected only random ones",
-			directedCount, randomCount)
+}
+
+func TestSuspensionThatSpansTheUpgradeGetsASample(t *testing.T) {
+	for _, expected := range []reputation.Status{reputation.StatusGood, reputation.StatusDisqualified} {
+		t.Run(fmt.Sprint(expected), func(t *testing.T) {
+			h := newHarness(t, 200)
+			h.featureVersion.Store(feature.Version3)
+			h.setSetting("reputation.disqualify_delay", "5m")
+			h.behaviors[subject] = answerAlways(reputation.OutcomeNotFound)
+			h.runFor(15 * time.Minute)
+			if !h.isSuspended() {
+				t.Fatalf("status is %d before the upgrade, expected a suspension", h.getReputation().Status)
+			}
+			if expected == reputation.StatusGood {
+				clear(h.behaviors)
+			}
+			h.featureVersion.Store(feature.Version4)
+			h.runUntil("the verdict", 2*time.Minute, func() bool { return h.getReputation().Status == expected })
+		})
+	}
+}
+
+func TestExitThatSpansTheUpgradeDisqualifiesNoNode(t *testing.T) {
+	for corruptCount, expected := range map[int]reputation.Status{
+		2: reputation.StatusGood, 6: reputation.StatusSuspendedByOperator,
+	} {
+		t.Run(fmt.Sprint(corruptCount), func(t *testing.T) {
+			const initialCount, remainingCount = 2000, 691
+			h := newHarness(t, initialCount)
+			h.featureVersion.Store(feature.Version3)
+			h.requestExit()
+			_, held := h.listPieces(subject)
+			for _, piece := range held[:initialCount-remainingCount] {
+				h.replaceHolder(piece, 0)
+			}
+			h.featureVersion.Store(feature.Version4)
+			h.runFor(time.Minute)
+			h.behaviors[subject] = dropSegments(initialCount-corruptCount, reputation.OutcomeInvalidProof)
+			h.finishExit()
+			if actual := h.getReputation(); actual.Status != expected {
+				t.Fatalf("status is %d (%s), expected %d", actual.Status, actual.StatusReason, expected)
+			}
+		})
 	}
 }

@@ -37,6 +37,16 @@ type fallbackKey struct {
 	alias ids.NodeAlias
 	id    reputation.ChallengeID
 	kind  challengeKind
+	// repetitionCount is that of the reputation.Sample, so that each repetition of a verdict needs new attempts.
+	repetitionCount int
+}
+
+func (attempt *reportedAttempt) getFallbackKey() fallbackKey {
+	key := fallbackKey{alias: attempt.node.Alias, id: attempt.challenge.ID, kind: attempt.kind}
+	if attempt.kind.decidesVerdict() {
+		key.repetitionCount = attempt.nodeReputation.Sample.RepetitionCount
+	}
+	return key
 }
 
 // fallbackResult is what the coordinators have learned about one challenge in this term.
@@ -105,15 +115,15 @@ func (current *term) recordFallback(attempts []fallbackAttempt, outcomes []reput
 
 // countUnroutedNodes drops the results of closed challenges, and returns the number of
 // nodes that withhold from the workers a share that they have proven to a coordinator.
-func (service *Service) countUnroutedNodes(current *term, policy *reputation.Policy) int {
-	now := service.getTime(current)
+func (service *Service) countUnroutedNodes(current *term) int {
 	current.mutex.Lock()
 	defer current.mutex.Unlock()
 	unrouted := map[ids.NodeAlias]bool{}
 	maps.DeleteFunc(current.fallbackResults, func(key fallbackKey, result fallbackResult) bool {
 		nodeReputation := service.config.State.GetReputation(key.alias)
-		if key.kind == kindRecheck {
-			return len(nodeReputation.ListDueRechecks(policy, now)) == 0
+		if key.kind.decidesVerdict() {
+			sample := &nodeReputation.Sample
+			return sample.Stage != reputation.SampleDisclosed || sample.RepetitionCount != key.repetitionCount
 		}
 		isPending := nodeReputation.FindPending(key.id) != nil
 		if isPending && result.answer == reputation.OutcomePassed {

@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -18,6 +19,7 @@ import (
 	"github.com/nimbara/nimbara/internal/coordinator/audit/auditstate"
 	"github.com/nimbara/nimbara/internal/coordinator/control"
 	"github.com/nimbara/nimbara/internal/coordinator/metadata"
+	"github.com/nimbara/nimbara/internal/model/feature"
 	"github.com/nimbara/nimbara/internal/model/fleet"
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/model/record"
@@ -58,6 +60,8 @@ type harness struct {
 	service  *Service
 	stop     func()
 	segments []ids.SegmentID
+	// featureVersion is that of the control group.
+	featureVersion atomic.Uint32
 	// behaviors has the nodes that do not pass every challenge.
 	behaviors map[ids.NodeAlias]behavior
 	// fallbackBehaviors has the nodes that answer coordinators differently from workers.
@@ -108,14 +112,16 @@ func newSerialHarness(t *testing.T, segmentCount int) *harness {
 		behaviors:         map[ids.NodeAlias]behavior{},
 		fallbackBehaviors: map[ids.NodeAlias]behavior{},
 	}
+	h.featureVersion.Store(feature.Latest)
 	h.state = auditstate.Register(h.core)
 	h.groups = replicationtest.NewGroups(testShardCount, func(id ids.GroupID) replication.StateMachine {
 		if id == ids.ControlGroup {
-			return h.core
+			return versionedControl{h.core, &h.featureVersion}
 		}
 		return editableShard{metadata.NewStateMachine(metadata.StateMachineConfig{})}
 	})
-	h.shards = &localShards{Server: auditshard.NewServer(h.groups), harness: h}
+	listRequests := func() []*auditpb.SampleRequest { return h.state.ListSampleRequests() }
+	h.shards = &localShards{Server: auditshard.NewServer(h.groups, listRequests), harness: h}
 	digest := control.DigestJoinSecret([]byte("test"))
 	h.proposeOperator(&controlpb.OperatorCommand{Operation: &controlpb.OperatorCommand_CreateJoinToken{
 		CreateJoinToken: &controlpb.CreateJoinToken{Digest: digest, MaxUses: testNodeCount},
@@ -155,7 +161,7 @@ func getSegmentIndex(challenge reputation.Challenge) int {
 func (h *harness) startService() {
 	h.service = NewService(
 		Config{
-			Groups:   h.groups,
+			Groups:   versionedGroups{h.groups, &h.featureVersion},
 			Control:  h.core,
 			State:    h.state,
 			Shards:   h.shards,
@@ -184,7 +190,7 @@ func (h *harness) failOver() {
 	h.stop()
 	h.core = control.NewState()
 	h.state = auditstate.Register(h.core)
-	h.groups.GetTestGroup(ids.ControlGroup).Reload(h.core)
+	h.groups.GetTestGroup(ids.ControlGroup).Reload(versionedControl{h.core, &h.featureVersion})
 	h.startService()
 }
 
@@ -270,6 +276,7 @@ func (h *harness) hasPending() bool { return len(h.getReputation().Pending) > 0 
 
 func (h *harness) leaseRound() *auditpb.LeaseRoundResponse {
 	h.groups.AdvanceTime(stepDuration)
+	h.advanceSamples()
 	lease, err := h.service.LeaseRound(h.t.Context(), &auditpb.LeaseRoundRequest{})
 	testcheck.RequireNoError(h.t, err)
 	return lease

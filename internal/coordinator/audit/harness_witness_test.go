@@ -45,6 +45,7 @@ func (h *harness) runWorkers(duration time.Duration, afterTurn func(), workers .
 	for range duration / period {
 		for _, worker := range workers {
 			h.groups.AdvanceTime(period / time.Duration(len(workers)))
+			h.advanceSamples()
 			h.runWorkerTurn(worker)
 			afterTurn()
 		}

@@ -13,7 +13,6 @@ import (
 	"github.com/nimbara/nimbara/internal/coordinator/audit/sample"
 	"github.com/nimbara/nimbara/internal/coordinator/audit/schedule"
 	"github.com/nimbara/nimbara/internal/model/clustertime"
-	"github.com/nimbara/nimbara/internal/model/feature"
 	"github.com/nimbara/nimbara/internal/model/fleet"
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/model/reputation"
@@ -56,8 +55,6 @@ func (service *Service) LeaseRound(
 	}
 
 	plan, requests := service.planRound(current, policy, worker, regions, now)
-	// The unsent challenges follow the round, which has a lower limit of open challenges.
-	defer service.completeExitAudits(ctx, current, plan.UnsentCounts)
 	for _, repeat := range plan.Repeats {
 		response.Tasks = append(response.Tasks, service.newRepeatTask(repeat.Alias, repeat.Challenge))
 	}
@@ -81,7 +78,7 @@ func (service *Service) LeaseRound(
 	if err != nil {
 		service.config.Logger.Debug("challenges are void because their shard did not answer", "error", err)
 	}
-	if err := service.confirmRound(ctx, confirmation); err != nil {
+	if err := service.proposer.ConfirmRound(ctx, confirmation); err != nil {
 		return nil, err
 	}
 	response.RoundId = uint64(round.ID)
@@ -130,27 +127,6 @@ func (current *term) addDraw(
 		request := requests.getRequest(shard)
 		request.Draws = append(request.Draws, &auditpb.Draw{Alias: uint32(alias), Weighting: uint32(weighting)})
 	}
-}
-
-// drawSamples draws getDrawCount random pieces of each of aliases, until they fill a round.
-func (service *Service) drawSamples(
-	ctx context.Context, current *term, aliases []ids.NodeAlias, getDrawCount func(ids.NodeAlias) int,
-) ([]*auditpb.Stripe, error) {
-	usage := current.usage.Load()
-	requests := drawRequests{}
-	totalCount := 0
-	current.mutex.Lock()
-	for _, alias := range aliases {
-		if usage.getPieceCount(alias) == 0 || totalCount >= schedule.MaxRoundChallenges {
-			continue
-		}
-		for index := range getDrawCount(alias) {
-			current.addDraw(requests, usage, alias, schedule.Weighting(index%int(schedule.WeightingCount)))
-			totalCount++
-		}
-	}
-	current.mutex.Unlock()
-	return service.drawStripes(ctx, requests)
 }
 
 func (service *Service) planRound(
@@ -254,13 +230,12 @@ func (service *Service) recheckRound(ctx context.Context, round *auditstate.Roun
 	if round.Confirmation != nil {
 		return service.listTasks(round, round.Confirmation), nil
 	}
-	// Before feature.Version3 a node may have been asked already, so a shard that does not answer
-	// voids nothing: the round waits for its next lease.
+	// A shard that does not answer voids nothing: the round waits for its next lease.
 	confirmation, err := service.checkRound(ctx, round)
 	if err != nil {
 		return nil, err
 	}
-	return service.listTasks(round, confirmation), service.confirmRound(ctx, confirmation)
+	return service.listTasks(round, confirmation), service.proposer.ConfirmRound(ctx, confirmation)
 }
 
 // checkRound reads the records of an issued round. Its result, which is valid with an error too,
@@ -275,13 +250,6 @@ func (service *Service) checkRound(ctx context.Context, round *auditstate.Round)
 		}
 	}
 	return confirmation, err
-}
-
-func (service *Service) confirmRound(ctx context.Context, confirmation *auditpb.ConfirmRound) error {
-	if service.group.GetFeatureVersion() < feature.Version3 {
-		return nil
-	}
-	return service.proposer.ConfirmRound(ctx, confirmation)
 }
 
 // listTasks returns tasks for the challenges of round that confirmation does not void.

@@ -7,7 +7,6 @@ import (
 
 	"github.com/nimbara/nimbara/internal/auth/peerauth"
 	"github.com/nimbara/nimbara/internal/auth/pki"
-	"github.com/nimbara/nimbara/internal/model/feature"
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/model/reputation"
 	"github.com/nimbara/nimbara/internal/model/rpcerror"
@@ -30,9 +29,6 @@ func (service *Service) challengeLostPieces(ctx context.Context, current *term, 
 		if err := stripe.Validate(); err != nil || len(stripe.Aliases) != 1 {
 			return fmt.Errorf("lost piece %d is not a valid stripe of 1 holder: %w", index, rpcerror.ErrInvalidArgument)
 		}
-		if service.group.GetFeatureVersion() < feature.Version3 {
-			stripe.ExtraStripeCount = 0
-		}
 	}
 	isContained := map[ids.NodeAlias]bool{}
 	if service.AllowsDisqualification() {
@@ -44,18 +40,18 @@ func (service *Service) challengeLostPieces(ctx context.Context, current *term, 
 			}
 		}
 	}
-	return service.addPendingChallenges(ctx, current, &auditpb.Round{Stripes: stripes}, isContained)
+	return service.addPendingChallenges(ctx, current, stripes, isContained)
 }
 
-// addPendingChallenges makes the stripes of drawn, each of one holder, pending without a first attempt.
+// addPendingChallenges makes stripes, each of one holder, pending without a first attempt.
 func (service *Service) addPendingChallenges(
-	ctx context.Context, current *term, drawn *auditpb.Round, isContained map[ids.NodeAlias]bool,
+	ctx context.Context, current *term, stripes []*auditpb.Stripe, isContained map[ids.NodeAlias]bool,
 ) error {
-	accepted := service.selectPendingStripes(drawn)
+	accepted := service.selectPendingStripes(stripes)
 	if len(accepted) == 0 {
 		return nil
 	}
-	round, err := service.proposer.IssueRound(ctx, &auditpb.Round{Stripes: accepted, IsUnsent: drawn.IsUnsent})
+	round, err := service.proposer.IssueRound(ctx, &auditpb.Round{Stripes: accepted})
 	if round == nil {
 		return err
 	}
@@ -69,7 +65,7 @@ func (service *Service) addPendingChallenges(
 		command.ChallengeIds = append(command.ChallengeIds, uint64(round.ID.GetChallengeID(index)))
 		command.Attributable = append(command.Attributable, isContained[ids.NodeAlias(stripe.Aliases[0])])
 	}
-	if _, err := service.proposer.RecordAttempts(ctx, command); err != nil {
+	if err := service.proposer.RecordAttempts(ctx, command); err != nil {
 		return err
 	}
 	current.mutex.Lock()
@@ -80,16 +76,16 @@ func (service *Service) addPendingChallenges(
 	return nil
 }
 
-// selectPendingStripes omits the nodes at addedPendingLimit, unless drawn.IsUnsent. While audits are paused, it also
+// selectPendingStripes omits the nodes at addedPendingLimit. While audits are paused, it also
 // omits those that await reconciliation, because restored metadata lists pieces that they have rightly deleted.
-func (service *Service) selectPendingStripes(drawn *auditpb.Round) (selected []*auditpb.Stripe) {
+func (service *Service) selectPendingStripes(stripes []*auditpb.Stripe) (selected []*auditpb.Stripe) {
 	_, isPaused := service.getPolicy()
 	addedCounts := map[ids.NodeAlias]int{}
-	for _, stripe := range drawn.Stripes {
+	for _, stripe := range stripes {
 		alias := ids.NodeAlias(stripe.Aliases[0])
 		hasRoom := len(service.config.State.GetReputation(alias).Pending)+addedCounts[alias] < addedPendingLimit
 		isExempt := isPaused && service.config.Control.IsUnlisted(alias)
-		if (hasRoom || drawn.IsUnsent) && !isExempt {
+		if hasRoom && !isExempt {
 			addedCounts[alias]++
 			selected = append(selected, stripe)
 		}

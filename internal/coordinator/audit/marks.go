@@ -36,7 +36,7 @@ func (service *Service) markPieces(
 			ids.SegmentID(segment))
 	}
 	for _, attempt := range attempts {
-		isLost, isRestored := attempt.Outcome.IsFailure() && !attempt.kind.hasFailed(), attempt.restoresPiece()
+		isLost, isRestored := attempt.Outcome.IsFailure() && attempt.kind.isScored(), attempt.restoresPiece()
 		// A second mark would keep the proof that closes the pending challenge from clearing the slot.
 		isRepeated := isLost && isBreakerOpen && attempt.hasMarkedLost()
 		if !isLost && !isRestored || isRepeated {

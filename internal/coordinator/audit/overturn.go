@@ -6,6 +6,7 @@ import (
 
 	"google.golang.org/grpc/codes"
 
+	"github.com/nimbara/nimbara/internal/coordinator/audit/schedule"
 	"github.com/nimbara/nimbara/internal/model/fleet"
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/model/reputation"
@@ -31,11 +32,11 @@ func (service *Service) overturnDisqualification(
 	if !current.usage.Load().isComplete() {
 		return errNoPieceCounts
 	}
-	sampled, err := service.drawNodeSample(ctx, current, node.Alias, overturnDrawCount)
+	sampled, err := service.drawNodeSample(ctx, current, node.Alias)
 	if err != nil {
 		return fmt.Errorf("draw pieces of node %s: %w: %w", node.ID, rpcerror.ErrUnavailable, err)
 	}
-	failed, ambiguous, err := service.listFailedPieces(ctx, node.Alias)
+	failed, err := service.listFailedPieces(ctx, node.Alias)
 	if err != nil {
 		return fmt.Errorf("read the failed pieces of node %s: %w: %w", node.ID, rpcerror.ErrUnavailable, err)
 	}
@@ -51,12 +52,6 @@ func (service *Service) overturnDisqualification(
 		return fmt.Errorf("%d of %d failed pieces passed, expected over half: %w", len(recovered), len(failed),
 			errPiecesUnproven)
 	}
-	// This test is separate, so that proofs of pieces that repair stored again cannot offset those of failed.
-	provenCount := len(recovered) + len(service.listProvenPieces(ctx, current, ambiguous))
-	if failedCount := len(failed) + len(ambiguous); failedCount > 0 && 2*provenCount <= failedCount {
-		return fmt.Errorf("%d of %d failed pieces passed, expected over half: %w", provenCount, failedCount,
-			errPiecesUnproven)
-	}
 	marks := markRequests{}
 	for _, challenge := range recovered {
 		request := marks.getRequest(challenge.Piece.Segment)
@@ -70,40 +65,33 @@ func (service *Service) overturnDisqualification(
 	return service.proposer.OverturnDisqualification(ctx, command)
 }
 
-// drawNodeSample makes drawCount draws from the pieces of alias.
-func (service *Service) drawNodeSample(
-	ctx context.Context, current *term, alias ids.NodeAlias, drawCount int,
-) ([]*auditpb.Stripe, error) {
-	return service.drawSamples(ctx, current, []ids.NodeAlias{alias}, func(ids.NodeAlias) int { return drawCount })
+// drawNodeSample makes overturnDrawCount draws from the pieces of alias.
+func (service *Service) drawNodeSample(ctx context.Context, current *term, alias ids.NodeAlias) ([]*auditpb.Stripe, error) {
+	usage := current.usage.Load()
+	requests := drawRequests{}
+	current.mutex.Lock()
+	for index := range overturnDrawCount {
+		current.addDraw(requests, usage, alias, schedule.Weighting(index%int(schedule.WeightingCount)))
+	}
+	current.mutex.Unlock()
+	return service.drawStripes(ctx, requests)
 }
 
 // listFailedPieces returns the uncleared failures of alias, also those that repair has replaced. It
-// omits a piece whose slot names the node in a later generation. Any other piece that repair may have given to
-// the node again is in ambiguous instead of listed.
-func (service *Service) listFailedPieces(
-	ctx context.Context, alias ids.NodeAlias,
-) (listed, ambiguous []*auditpb.Stripe, err error) {
-	var challenges []reputation.Challenge
-	var stripes []*auditpb.Stripe
-	nodeReputation := service.config.State.GetReputation(alias)
+// omits a piece that repair has stored on the node again.
+func (service *Service) listFailedPieces(ctx context.Context, alias ids.NodeAlias) ([]*auditpb.Stripe, error) {
+	disqualifiedAt := service.config.State.GetReputation(alias).StatusChangedAt
 	policy, _ := service.getPolicy()
-	for _, failure := range nodeReputation.Failures {
+	failures, err := service.listUnclearedFailures(ctx, alias)
+	var stripes []*auditpb.Stripe
+	for _, failure := range failures {
 		// Older failures are bit rot that had no part in the verdict.
-		isRecent := nodeReputation.StatusChangedAt.Sub(failure.Time) <= reputation.FailureWindow+policy.DisqualifyDelay
-		if isRecent && !failure.Cleared {
-			challenges = append(challenges, failure.Challenge)
+		isRecent := disqualifiedAt.Sub(failure.Time) <= reputation.FailureWindow+policy.DisqualifyDelay
+		if isRecent && !failure.IsStoredAgain {
 			stripes = append(stripes, auditpb.NewStripe(alias, failure.Challenge))
 		}
 	}
-	checks, err := service.checkStripes(ctx, stripes)
-	for index, stripe := range stripes {
-		if check := checks[index][0]; !service.mayBeStoredAgain(alias, nodeReputation, challenges[index], check) {
-			listed = append(listed, stripe)
-		} else if check == slotReplacedRepeatedly {
-			ambiguous = append(ambiguous, stripe)
-		}
-	}
-	return listed, ambiguous, err
+	return stripes, err
 }
 
 // listProvenPieces returns the challenges of those stripes, each of one holder, for which

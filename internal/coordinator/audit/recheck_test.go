@@ -10,10 +10,8 @@ import (
 	"github.com/nimbara/nimbara/internal/auth/pki"
 	"github.com/nimbara/nimbara/internal/base/testcheck"
 	"github.com/nimbara/nimbara/internal/model/ids"
-	"github.com/nimbara/nimbara/internal/model/record"
 	"github.com/nimbara/nimbara/internal/model/reputation"
 	"github.com/nimbara/nimbara/proto/auditpb"
-	"github.com/nimbara/nimbara/proto/controlpb"
 )
 
 // newSuspendedHarness returns a harness whose subject has lost every piece, and has its
@@ -32,11 +30,6 @@ func (h *harness) requireDisqualificationByRecheck() {
 	if actual := h.getReputation(); actual.Status != reputation.StatusDisqualified {
 		h.t.Fatalf("reputation is %+v, expected a disqualification", actual)
 	}
-}
-
-func (h *harness) requestExit() {
-	request := &controlpb.RequestExit{Alias: uint32(subject)}
-	h.proposeCore(&controlpb.Command{Operation: &controlpb.Command_RequestExit{RequestExit: request}})
 }
 
 // The filter would trash the failed pieces that repair has replaced, before their recheck.
@@ -67,38 +60,6 @@ func TestRecheckOfOnePieceDoesNotReinstate(t *testing.T) {
 		}
 		return reputation.OutcomeNotFound
 	}
-	h.requireDisqualificationByRecheck()
-}
-
-func TestWipedNodeIsSuspendedInTheFirstRoundOfItsExit(t *testing.T) {
-	h := newHarness(t, 200)
-	h.runFor(time.Minute)
-	h.behaviors[subject] = answerAlways(reputation.OutcomeNotFound)
-	h.requestExit()
-	h.runFor(stepDuration)
-	if actual := h.getReputation(); !actual.IsSuspended() {
-		t.Fatalf("reputation is %+v after one round, expected a suspension", actual)
-	}
-}
-
-func TestNodeWithFailuresIsJudgedBeforeItExits(t *testing.T) {
-	h := newHarness(t, 200)
-	h.setSetting("reputation.disqualify_delay", "5m")
-	h.runFor(time.Minute)
-	h.behaviors[subject] = answerAlways(reputation.OutcomeNotFound)
-	h.runUntil("three failures", 5*time.Minute, func() bool { return h.getReputation().Failed == 3 })
-	h.requestExit()
-	for _, id := range h.segments {
-		segment := h.getSegment(id)
-		number, _ := segment.FindSlot(subject)
-		segment.Slots[number] = record.Slot{}
-		h.putSegment(segment)
-	}
-	h.service.fetchUsage(t.Context(), h.service.term.Load())
-	if !h.state.HasOpenChallenge(subject) && !h.getReputation().IsSuspended() {
-		t.Fatalf("reputation is %+v, expected it to block the exit", h.getReputation())
-	}
-	h.runWorkers(time.Minute, func() {}, &testWorker{})
 	h.requireDisqualificationByRecheck()
 }
 

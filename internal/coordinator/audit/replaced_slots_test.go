@@ -43,12 +43,12 @@ func TestRecheckOfRepeatedlyReplacedSlots(t *testing.T) {
 		holdersBeforeCheck, holdersAfterCheck aliases
 		expectedStatus                        reputation.Status
 	}{
-		"two other holders":       {nil, aliases{other, other + 1}, reputation.StatusGood},
-		"one before the check":    {aliases{other}, aliases{other + 1}, reputation.StatusGood},
-		"stored again":            {aliases{subject}, aliases{other}, reputation.StatusDisqualified},
-		"stored again, moved":     {aliases{subject, other}, nil, reputation.StatusDisqualified},
-		"returned to the node":    {aliases{other, subject}, aliases{other}, reputation.StatusDisqualified},
-		"commit with an old view": {nil, aliases{subject}, reputation.StatusDisqualified},
+		"two other holders":               {nil, aliases{other, other + 1}, reputation.StatusGood},
+		"one before the check":            {aliases{other}, aliases{other + 1}, reputation.StatusGood},
+		"stored again":                    {aliases{subject}, aliases{other}, reputation.StatusDisqualified},
+		"replaced twice before the check": {aliases{other, other + 1}, nil, reputation.StatusGood},
+		"returned to the node":            {aliases{other, subject}, aliases{other}, reputation.StatusDisqualified},
+		"commit with an old view":         {nil, aliases{subject}, reputation.StatusDisqualified},
 	} {
 		t.Run(name, func(t *testing.T) {
 			testcheck.SerializeVirtualTimers(t)
@@ -60,7 +60,7 @@ func TestRecheckOfRepeatedlyReplacedSlots(t *testing.T) {
 					h.failOneChallenge()
 				}
 				h.replaceFailedSlots(test.holdersBeforeCheck...)
-				waitForBackgroundTick()
+				h.advanceSamples()
 				h.replaceFailedSlots(test.holdersAfterCheck...)
 				h.failOver()
 				h.runUntil("a verdict", 10*time.Minute, func() bool { return !h.isSuspended() })
@@ -124,41 +124,34 @@ func TestExitingNodeWithdrawsTimeoutOfARepeatedlyReplacedSlot(t *testing.T) {
 	})
 }
 
-func TestSlotCheckDoesNotOutlastItsSuspension(t *testing.T) {
-	testcheck.SerializeVirtualTimers(t)
-	synctest.Test(t, func(t *testing.T) {
-		h := newHarnessWithPendingChallenge(t)
-		h.runUntilFailure()
-		setSuspension := func(isSuspended bool) {
-			h.runFor(stepDuration)
-			command := &auditpb.ChangeSuspension{Alias: uint32(subject), Suspend: isSuspended}
-			testcheck.RequireNoError(t, h.service.proposer.ChangeSuspension(t.Context(), command))
-			waitForBackgroundTick()
-		}
-		setSuspension(true)
-		setSuspension(false)
-		h.replaceFailedSlots(subject)
-		setSuspension(true)
-		h.replaceFailedSlots(subject + 1)
-		if h.proveFailedPieces() {
-			t.Fatal("the proof of a piece that repair stored again withdrew its failure")
-		}
-	})
+func TestPieceThatRepairStoredAgainWithdrawsNoTimeout(t *testing.T) {
+	t.Parallel()
+	h := newHarnessWithPendingChallenge(t)
+	h.runUntilFailure()
+	h.replaceFailedSlots(subject)
+	if h.proveFailedPieces() {
+		t.Fatal("the proof of a piece that repair stored again withdrew its failure")
+	}
+}
+
+// The slots do not show that repair has given the failed pieces to the node and then moved them again.
+func TestProofsOfRepeatedlyReplacedSlotsDoNotConcealALoss(t *testing.T) {
+	h := newSuspendedHarness(t)
+	lost, _ := h.listPieces(subject)
+	h.replaceFailedSlots(subject, subject+1)
+	h.behaviors[subject] = keepPieces(lost)
+	h.requireDisqualificationByRecheck()
 }
 
 func TestEligibleNodeWithdrawsTimeoutOfARepeatedlyReplacedSlot(t *testing.T) {
 	testcheck.SerializeVirtualTimers(t)
 	synctest.Test(t, func(t *testing.T) {
-		bug := testcheck.KnownBug{Name: "backlog-4", Symptom: errors.New("a valid proof did not withdraw the failure")}
-		testcheck.ExpectFailure(t, bug, func() error {
-			h := newHarnessWithPendingChallenge(t)
-			h.runUntilFailure()
-			h.replaceFailedSlots(subject+1, subject+2)
-			if !h.proveFailedPieces() {
-				return bug.Symptom
-			}
-			return nil
-		})
+		h := newHarnessWithPendingChallenge(t)
+		h.runUntilFailure()
+		h.replaceFailedSlots(subject+1, subject+2)
+		if !h.proveFailedPieces() {
+			t.Fatalf("failures are %+v, expected none", h.getReputation().Failures)
+		}
 	})
 }
 

@@ -8,7 +8,6 @@ import (
 	"github.com/nimbara/nimbara/internal/auth/peerauth"
 	"github.com/nimbara/nimbara/internal/coordinator/audit/auditstate"
 	"github.com/nimbara/nimbara/internal/model/clustertime"
-	"github.com/nimbara/nimbara/internal/model/feature"
 	"github.com/nimbara/nimbara/internal/model/fleet"
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/model/reputation"
@@ -72,12 +71,11 @@ func (service *Service) ReportRound(
 		command.Online = append(command.Online, attempt.NodeOnline)
 		command.Attributable = append(command.Attributable, attempt.Attributable)
 		command.PieceCounts = append(command.PieceCounts, pieceCount)
-		if attempt.LacksOnlyWorkersRoute && policy.FeatureVersion >= feature.Version3 {
+		if attempt.LacksOnlyWorkersRoute {
 			command.UnroutedChallengeIds = append(command.UnroutedChallengeIds, uint64(attempt.challenge.ID))
 		}
 	}
-	changedAliases, err := service.proposer.RecordAttempts(ctx, command)
-	if err != nil {
+	if err := service.proposer.RecordAttempts(ctx, command); err != nil {
 		return nil, err
 	}
 	current.mutex.Lock()
@@ -88,7 +86,7 @@ func (service *Service) ReportRound(
 		}
 	}
 	current.mutex.Unlock()
-	service.logOutcomes(attempts, changedAliases)
+	service.logOutcomes(attempts)
 	return &auditpb.ReportRoundResponse{}, nil
 }
 
@@ -150,17 +148,21 @@ func (service *Service) resolveAttempts(
 	return attempts
 }
 
-// findRepeat returns the pending challenge, the due recheck or the withdrawable failure with id.
+// findRepeat returns the pending challenge, the challenge of a verdict or the withdrawable failure with id.
 func findRepeat(
 	policy *reputation.Policy, nodeReputation *reputation.Record, id reputation.ChallengeID, now clustertime.Time,
 ) (kind challengeKind, challenge reputation.Challenge, found bool) {
 	if pending := nodeReputation.FindPending(id); pending != nil {
 		return kindPending, pending.Challenge, true
 	}
-	for _, challenge := range nodeReputation.ListDueRechecks(policy, now) {
-		if challenge.ID == id {
+	for _, challenge := range nodeReputation.ListVerdictChallenges() {
+		if challenge.ID != id {
+			continue
+		}
+		if nodeReputation.FindFailure(id) != nil {
 			return kindRecheck, challenge, true
 		}
+		return kindSampled, challenge, true
 	}
 	for _, challenge := range nodeReputation.ListWithdrawableFailures(policy, now) {
 		if challenge.ID == id {
@@ -170,18 +172,22 @@ func findRepeat(
 	return 0, reputation.Challenge{}, false
 }
 
-func (service *Service) logOutcomes(attempts []reportedAttempt, changedAliases []ids.NodeAlias) {
+func (service *Service) logOutcomes(attempts []reportedAttempt) {
 	view, _ := service.config.Control.GetView()
+	previousStatuses := map[ids.NodeAlias]reputation.Status{}
 	for _, attempt := range attempts {
+		previousStatuses[attempt.node.Alias] = attempt.nodeReputation.Status
 		attemptsTotal.WithLabelValues(attempt.Outcome.String()).Inc()
-		if attempt.Outcome.IsFailure() && !attempt.kind.hasFailed() {
+		if attempt.Outcome.IsFailure() && attempt.kind.isScored() {
 			service.config.Logger.Info("audit failed", "node", attempt.node.ID,
 				"piece", attempt.challenge.Piece, "stripe", attempt.challenge.StripeIndex, "cause", attempt.Outcome)
 		}
 	}
-	for _, alias := range changedAliases {
-		node := view.Nodes.GetNode(alias)
-		service.config.Logger.Warn("audit verdict", "node", node.ID, "state", node.Facts.Summarize(),
-			"reason", service.config.State.GetReputation(alias).StatusReason)
+	for alias, previousStatus := range previousStatuses {
+		if nodeReputation := service.config.State.GetReputation(alias); nodeReputation.Status != previousStatus {
+			node := view.Nodes.GetNode(alias)
+			service.config.Logger.Warn("audit verdict", "node", node.ID, "state", node.Facts.Summarize(),
+				"reason", nodeReputation.StatusReason)
+		}
 	}
 }

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/nimbara/nimbara/internal/base/poll"
-	"github.com/nimbara/nimbara/internal/model/feature"
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/model/rpcerror"
 	"github.com/nimbara/nimbara/internal/rpc/router"
@@ -54,7 +53,7 @@ func (service *Service) ReportDamage(
 		Alias:                request.Alias,
 		ReportCount:          int64(len(listed)),
 		PieceCount:           current.usage.Load().estimatePieceCount(alias),
-		FollowsEarlierRounds: service.group.GetFeatureVersion() >= feature.Version3,
+		FollowsEarlierRounds: true,
 	})
 	if err != nil {
 		return nil, err

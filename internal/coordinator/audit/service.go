@@ -16,7 +16,6 @@ package audit
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"log/slog"
 	"sync"
@@ -47,6 +46,7 @@ import (
 // Shards reaches the leaders of the shards. Every call is idempotent.
 type Shards interface {
 	DrawStripes(context.Context, *auditpb.DrawStripesRequest) (*auditpb.DrawStripesResponse, error)
+	GetSampleParts(context.Context, *auditpb.GetSamplePartsRequest) (*auditpb.GetSamplePartsResponse, error)
 	CheckPieces(context.Context, *auditpb.CheckPiecesRequest) (*auditpb.CheckPiecesResponse, error)
 	MarkPieces(context.Context, *auditpb.MarkPiecesRequest) (*auditpb.MarkPiecesResponse, error)
 	// FetchUsage returns what each node holds, indexed by shard. A shard that did not
@@ -93,9 +93,6 @@ type term struct {
 	startMonotonic time.Time
 	usage          atomic.Pointer[usageTable]
 	fallbackQueue  chan []fallbackAttempt
-	// pausedExitTargetCounts has the number of pending challenges that completes each exit audit of the
-	// current pause. Only runVerdicts uses it.
-	pausedExitTargetCounts map[ids.NodeAlias]int
 
 	// mutex guards the remaining fields. It is not held during I/O.
 	mutex   sync.Mutex
@@ -135,8 +132,6 @@ func newTerm(now clustertime.Time) *term {
 		scores:            scores,
 		intervalStartedAt: now,
 		lastReports:       map[reporterID]lastReport{},
-
-		pausedExitTargetCounts: map[ids.NodeAlias]int{},
 	}
 	current.usage.Store(&usageTable{})
 	return current
@@ -170,8 +165,8 @@ func (service *Service) Run(ctx context.Context) error {
 		var loops sync.WaitGroup
 		loops.Go(func() { service.refreshUsage(ctx, current) })
 		loops.Go(func() { service.monitorStatus(ctx, current) })
-		loops.Go(func() { service.runVerdicts(ctx, current) })
-		loops.Go(func() { service.runSlotChecks(ctx) })
+		loops.Go(func() { service.runServiceIntervals(ctx, current) })
+		loops.Go(func() { service.runSamples(ctx) })
 		for range fallbackConcurrency {
 			loops.Go(func() { service.runFallbackAttempts(ctx, current) })
 		}
@@ -180,14 +175,14 @@ func (service *Service) Run(ctx context.Context) error {
 	return nil
 }
 
-// runVerdicts replicates the verdicts that no report of a round triggers, until ctx ends.
-func (service *Service) runVerdicts(ctx context.Context, current *term) {
+// runServiceIntervals replicates the service scores until ctx ends.
+func (service *Service) runServiceIntervals(ctx context.Context, current *term) {
 	// This is the smallest service.interval.
 	const tickInterval = 100 * time.Millisecond
 	poll.RunAtEachTick(ctx, tickInterval, func() {
-		err := errors.Join(service.auditPausedExits(ctx, current), service.closeInterval(ctx, current))
+		err := service.closeInterval(ctx, current)
 		if err != nil && ctx.Err() == nil {
-			service.config.Logger.Warn("verdicts were not replicated", "error", err)
+			service.config.Logger.Warn("service scores were not replicated", "error", err)
 		}
 	})
 }

@@ -2,14 +2,12 @@ package audit
 
 import (
 	"context"
-	"errors"
 	"maps"
 
 	"google.golang.org/protobuf/proto"
 
 	"github.com/nimbara/nimbara/internal/coordinator/audit/servicescore"
 	"github.com/nimbara/nimbara/internal/model/clustertime"
-	"github.com/nimbara/nimbara/internal/model/feature"
 	"github.com/nimbara/nimbara/internal/model/fleet"
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/model/reputation"
@@ -17,20 +15,15 @@ import (
 	"github.com/nimbara/nimbara/proto/auditpb"
 )
 
-// closeInterval updates the service scores and judges exits, if service.interval has passed.
+// closeInterval updates the service scores, if service.interval has passed.
 // The next interval derives a verdict or a checkpoint again that was not replicated.
 func (service *Service) closeInterval(ctx context.Context, current *term) error {
 	view, _ := service.config.Control.GetView()
 	changes, checkpoint := service.closeServiceInterval(current, view)
-	if checkpoint == nil || service.group.GetFeatureVersion() < feature.Version2 {
+	if checkpoint == nil {
 		return nil
 	}
-	exiting := listExitingNodes(view.Nodes)
-	return errors.Join(
-		service.updateService(ctx, view, changes, checkpoint),
-		service.judgeExits(ctx, current, exiting),
-		service.addUnsentChallenges(ctx, current, exiting...),
-	)
+	return service.updateService(ctx, view, changes, checkpoint)
 }
 
 func (service *Service) updateService(
@@ -48,9 +41,6 @@ func (service *Service) updateService(
 		command.Unserving = logAliases("node leaves too many reads unserved", changes.Unserving)
 		command.PayProtected = logAliases("node fails reads for an unknown cause, and stays paid", changes.PayProtected)
 	}
-	if service.group.GetFeatureVersion() < feature.Version3 {
-		clearVersion3Fields(checkpoint)
-	}
 	if proto.Size(checkpoint) > 0 {
 		command.Checkpoint = checkpoint
 	}
@@ -58,18 +48,6 @@ func (service *Service) updateService(
 		return nil
 	}
 	return service.proposer.UpdateService(ctx, command)
-}
-
-func clearVersion3Fields(checkpoint *auditpb.ServiceCheckpoint) {
-	for _, node := range checkpoint.Nodes {
-		node.Verification = nil
-		for _, score := range node.Scores {
-			score.IncludesCongestion = false
-		}
-	}
-	for _, witness := range checkpoint.GetWitnesses().GetEntries() {
-		witness.CongestedUntil = 0
-	}
 }
 
 // closeServiceInterval returns a nil checkpoint if the interval has not ended.

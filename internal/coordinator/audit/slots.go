@@ -6,6 +6,7 @@ import (
 	"sync"
 
 	"github.com/nimbara/nimbara/internal/model/ids"
+	"github.com/nimbara/nimbara/internal/model/reputation"
 	"github.com/nimbara/nimbara/proto/auditpb"
 )
 
@@ -16,12 +17,8 @@ const (
 	// slotUnlisted also covers a shard that did not answer.
 	slotUnlisted slotCheck = iota
 	slotListed
-	// slotStoredAgain means that repair has given the piece to the same node again. A shard leader of
-	// feature.Version2 also returns it for slotReplacedRepeatedly.
+	// slotStoredAgain means that the slot names the same node in a later generation.
 	slotStoredAgain
-	// slotReplacedRepeatedly means that the node no longer holds the slot, but may have held a generation
-	// between the challenged and the current one.
-	slotReplacedRepeatedly
 )
 
 // checkStripes reads the records of stripes linearizably. The result is indexed by stripe
@@ -65,12 +62,51 @@ func getSlotCheck(response *auditpb.CheckPiecesResponse, index int) slotCheck {
 	switch {
 	case index < len(response.GetListed()) && response.Listed[index]:
 		return slotListed
-	case index < len(response.GetStoredAgain()) && response.StoredAgain[index]:
-		if index < len(response.HolderChanged) && response.HolderChanged[index] {
-			return slotReplacedRepeatedly
-		}
+	case index < min(len(response.GetStoredAgain()), len(response.GetHolderChanged())) &&
+		response.StoredAgain[index] && !response.HolderChanged[index]:
 		return slotStoredAgain
 	default:
 		return slotUnlisted
 	}
+}
+
+// rejectRestoredPieces fails each proof of a failed piece that repair has stored on the node again. If a shard
+// does not answer, the proofs are void, and their challenges are repeated.
+func (service *Service) rejectRestoredPieces(ctx context.Context, attempts []reportedAttempt) {
+	var passed []*reportedAttempt
+	var stripes []*auditpb.Stripe
+	for index := range attempts {
+		if attempt := &attempts[index]; attempt.kind.hasFailed() && attempt.Outcome == reputation.OutcomePassed {
+			passed = append(passed, attempt)
+			stripes = append(stripes, auditpb.NewStripe(attempt.node.Alias, attempt.challenge))
+		}
+	}
+	checks, err := service.checkStripes(ctx, stripes)
+	for index, attempt := range passed {
+		switch {
+		case err != nil:
+			attempt.Outcome = reputation.OutcomeVoid
+		case checks[index][0] == slotStoredAgain, attempt.nodeReputation.FindFailure(attempt.challenge.ID).IsStoredAgain:
+			attempt.Outcome = reputation.OutcomeNotFound
+		}
+	}
+}
+
+// listUnclearedFailures returns the uncleared failures of alias, with IsStoredAgain as of now.
+func (service *Service) listUnclearedFailures(ctx context.Context, alias ids.NodeAlias) ([]reputation.Failure, error) {
+	var failures []reputation.Failure
+	var stripes []*auditpb.Stripe
+	for _, failure := range service.config.State.GetReputation(alias).Failures {
+		if !failure.Cleared {
+			failures = append(failures, failure)
+			stripes = append(stripes, auditpb.NewStripe(alias, failure.Challenge))
+		}
+	}
+	checks, err := service.checkStripes(ctx, stripes)
+	for index := range failures {
+		if checks[index][0] == slotStoredAgain {
+			failures[index].IsStoredAgain = true
+		}
+	}
+	return failures, err
 }

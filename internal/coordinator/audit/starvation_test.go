@@ -8,7 +8,6 @@ import (
 
 	"github.com/nimbara/nimbara/internal/base/poll"
 	"github.com/nimbara/nimbara/internal/base/testcheck"
-	"github.com/nimbara/nimbara/internal/coordinator/audit/schedule"
 	"github.com/nimbara/nimbara/internal/model/reputation"
 	"github.com/nimbara/nimbara/proto/auditpb"
 )
@@ -34,18 +33,6 @@ func TestNewLeaderAuditsWhileAShardHasNoLeader(t *testing.T) {
 	h.runUntil("suspended", 10*time.Minute, h.isSuspended)
 	if actual := h.getReputation().Failures[0].PieceCount; actual != 50 {
 		t.Fatalf("the piece count of a failure is %d, expected 50", actual)
-	}
-}
-
-func TestAbandonedExitRequestsGetOneExitAudit(t *testing.T) {
-	const stepCount = 20
-	h := newHarness(t, 50)
-	for range stepCount {
-		h.startExitAudit()
-		h.runFor(stepDuration)
-	}
-	if actual, limit := h.getReputation().Passed, uint64(schedule.ExitBurstCount+stepCount); actual > limit {
-		t.Fatalf("the node passed %d challenges, expected at most %d", actual, limit)
 	}
 }
 

@@ -7,7 +7,6 @@ import (
 	"github.com/nimbara/nimbara/internal/base/poll"
 	"github.com/nimbara/nimbara/internal/coordinator/audit/schedule"
 	"github.com/nimbara/nimbara/internal/coordinator/audit/servicescore"
-	"github.com/nimbara/nimbara/internal/model/feature"
 	"github.com/nimbara/nimbara/internal/model/fleet"
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/model/reputation"
@@ -25,7 +24,7 @@ func (service *Service) computeStatus(current *term) *auditpb.AuditStatus {
 	regions := schedule.ListUnreachableRegions(view.Nodes)
 	status := &auditpb.AuditStatus{
 		Paused:             isPaused,
-		UnroutedNodes:      uint32(service.countUnroutedNodes(current, policy)),
+		UnroutedNodes:      uint32(service.countUnroutedNodes(current)),
 		UnreachableRegions: uint32(len(regions)),
 	}
 	current.mutex.Lock()
@@ -77,7 +76,7 @@ func (service *Service) AllowsDisqualification() bool {
 // has passed none within node.offline_timeout.
 func (service *Service) AnswersNoAudit(alias ids.NodeAlias) bool {
 	nodeReputation := service.config.State.GetReputation(alias)
-	if !nodeReputation.GetFacts().HasAny(fleet.Contained) || service.group.GetFeatureVersion() < feature.Version2 {
+	if !nodeReputation.GetFacts().HasAny(fleet.Contained) {
 		return false
 	}
 	view, _ := service.config.Control.GetView()

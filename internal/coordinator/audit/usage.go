@@ -62,10 +62,6 @@ func (current *term) waitForUsage(ctx context.Context) {
 func (service *Service) refreshUsage(ctx context.Context, current *term) {
 	var fetchedAt time.Time
 	poll.RunNowAndAtEachTick(ctx, minUsageInterval, func() {
-		// This precedes the fetch, which replaces the counts from before an exit.
-		if err := service.recordExitPieceCounts(ctx, current); err != nil && ctx.Err() == nil {
-			service.config.Logger.Warn("piece counts of exiting nodes were not replicated", "error", err)
-		}
 		// The interval is evaluated on every tick, so a changed setting applies at once.
 		policy, _ := service.getPolicy()
 		if time.Since(fetchedAt) >= min(policy.CoverageInterval/2, maxUsageInterval) &&

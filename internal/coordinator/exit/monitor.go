@@ -9,7 +9,6 @@ import (
 	"fmt"
 	"log/slog"
 	"math"
-	"slices"
 	"time"
 
 	"github.com/nimbara/nimbara/internal/base/poll"
@@ -37,9 +36,10 @@ type Config struct {
 	Fleet  fleet.Source
 	// FetchReports is checker.FetchReports with the coordinator's router.
 	FetchReports func(context.Context, *repairpb.GetShardReportRequest) ([]*repairpb.ShardReport, error)
-	// HasOpenChallenge is auditstate.State.HasOpenChallenge. No fact shows an issued
-	// challenge, or a pending challenge from before the exit request that was not attributed to the node.
-	HasOpenChallenge func(ids.NodeAlias) bool
+	// DiscloseSamples is audit.Service.DiscloseExitSamples.
+	DiscloseSamples func(ctx context.Context, vacatedAliases []ids.NodeAlias) error
+	// AllowsExit is auditstate.State.AllowsExit. No fact shows a sample or an issued challenge.
+	AllowsExit func(ids.NodeAlias) bool
 	// IsUnlisted is control.State.IsUnlisted.
 	IsUnlisted func(ids.NodeAlias) bool
 	Logger     *slog.Logger
@@ -98,11 +98,9 @@ func (monitor *Monitor) listCandidates(previous []candidate) (candidates []candi
 	return candidates
 }
 
-// completeExits marks a candidate exited only if every shard states that no slot names it.
+// completeExits marks a candidate exited only if every shard states that no slot names it, and it has then
+// passed its sample.
 func (monitor *Monitor) completeExits(ctx context.Context, group replication.Group, candidates []candidate) error {
-	candidates = slices.DeleteFunc(slices.Clone(candidates), func(node candidate) bool {
-		return monitor.describeNodeBlocker(node.Alias, node.Facts) != ""
-	})
 	if len(candidates) == 0 {
 		return nil
 	}
@@ -123,11 +121,21 @@ func (monitor *Monitor) completeExits(ctx context.Context, group replication.Gro
 			vacatedShardCounts[ids.NodeAlias(alias)]++
 		}
 	}
+	var vacatedNodes []*fleet.Node
+	var vacatedAliases []ids.NodeAlias
 	for _, node := range candidates {
 		// Reconciliation adds slots after the fence, so each scan must also follow the node's listing.
-		isVacated := vacatedShardCounts[node.Alias] == len(reports) && maxScanAge <= fetchedAt.Sub(node.eligibleSince)
+		if vacatedShardCounts[node.Alias] == len(reports) && maxScanAge <= fetchedAt.Sub(node.eligibleSince) {
+			vacatedNodes = append(vacatedNodes, node.Node)
+			vacatedAliases = append(vacatedAliases, node.Alias)
+		}
+	}
+	if err := monitor.config.DiscloseSamples(ctx, vacatedAliases); err != nil {
+		return fmt.Errorf("disclose the samples of exiting nodes: %w", err)
+	}
+	for _, node := range vacatedNodes {
 		// A challenge that is issued after these reports finds no slot, and is void.
-		if !isVacated || monitor.config.HasOpenChallenge(node.Alias) {
+		if monitor.describeNodeBlocker(node.Alias, node.Facts) != "" || !monitor.config.AllowsExit(node.Alias) {
 			continue
 		}
 		// An upload can add a slot after a scan from before the fence. The state machine rejects

@@ -75,11 +75,15 @@ func TestNodeExitsOnlyWhenNothingBlocksIt(t *testing.T) {
 		// The first shard is always clean. secondReport is nil while the second has no leader.
 		var mutex sync.Mutex
 		var secondReport *repairpb.ShardReport
-		var hasOpenChallenge, isUnlisted atomic.Bool
+		var hasOpenChallenge, isUnlisted, isDisclosed atomic.Bool
 		monitor := NewMonitor(Config{
-			HasOpenChallenge: func(ids.NodeAlias) bool { return hasOpenChallenge.Load() },
-			IsUnlisted:       func(ids.NodeAlias) bool { return isUnlisted.Load() },
-			Groups:           groups, Fleet: state, Logger: slog.New(slog.DiscardHandler),
+			DiscloseSamples: func(_ context.Context, aliases []ids.NodeAlias) error {
+				isDisclosed.Store(len(aliases) > 0)
+				return nil
+			},
+			AllowsExit: func(ids.NodeAlias) bool { return !hasOpenChallenge.Load() },
+			IsUnlisted: func(ids.NodeAlias) bool { return isUnlisted.Load() },
+			Groups:     groups, Fleet: state, Logger: slog.New(slog.DiscardHandler),
 			FetchReports: func(context.Context, *repairpb.GetShardReportRequest) ([]*repairpb.ShardReport, error) {
 				mutex.Lock()
 				defer mutex.Unlock()
@@ -130,6 +134,9 @@ func TestNodeExitsOnlyWhenNothingBlocksIt(t *testing.T) {
 			synctest.Wait()
 			if view, _ := state.GetView(); view.Nodes.GetFacts(exitingAlias).HasAny(fleet.Exited) != step.isExited {
 				t.Fatalf("%s: exited is %t, expected %t", step.name, !step.isExited, step.isExited)
+			}
+			if (step.isExited || step.report.GetExits() != nil) && isDisclosed.Load() != step.isExited {
+				t.Fatalf("%s: disclosed is %t, expected %t", step.name, !step.isExited, step.isExited)
 			}
 			progress, err := monitor.GetProgress(t.Context(), exitingAlias)
 			if (err != nil) != (step.report == nil) || progress.RemainingPieces != step.expectedRemaining ||

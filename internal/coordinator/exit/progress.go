@@ -56,7 +56,7 @@ func (monitor *Monitor) GetProgress(ctx context.Context, alias ids.NodeAlias) (P
 		)
 	case progress.RemainingPieces > 0 && settings.RepairPaused.Get(view.Settings):
 		progress.BlockingReason = "the operator has paused repair"
-	case progress.RemainingPieces == 0 && monitor.config.HasOpenChallenge(alias):
+	case progress.RemainingPieces == 0 && !monitor.config.AllowsExit(alias):
 		progress.BlockingReason = "an audit of the node is not finished"
 	}
 	return progress, nil

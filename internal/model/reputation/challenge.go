@@ -129,9 +129,11 @@ type Failure struct {
 	PieceCount int64
 	// Cleared is set by a later valid proof or by an operator.
 	Cleared bool
-	// RecheckAttempts counts the attempts of the current suspension's recheck.
+	// RecheckAttempts counts the attempts at it for the current verdict.
 	RecheckAttempts uint32
-	// SlotCheckedAt is a time up to which repair had not stored the piece on the node again, or 0. It exists
-	// from feature.Version3 on.
+	// IsStoredAgain is whether repair had stored the piece on the node again when a sample was sealed. A proof
+	// then does not clear the failure.
+	IsStoredAgain bool
+	// SlotCheckedAt is a stored field of feature.Version3.
 	SlotCheckedAt clustertime.Time
 }

@@ -31,21 +31,8 @@ const (
 	// MaxOpenChallenges bounds a node's issued and pending challenges together. A node
 	// at the limit is sent no new challenge.
 	MaxOpenChallenges = 32
-	// MaxUnsentChallenges more are pending for an exiting node at that limit. They are sent only as it
-	// answers earlier ones, and exceed the 11 consecutive failures that suspend it.
-	MaxUnsentChallenges = 16
-	// maxExitFailureCount is the largest failure count that pieceRules divide by Record.ExitPieceCount. A larger
-	// one may understate the loss, because reported losses are discarded at a limit of pending challenges.
-	maxExitFailureCount = 10
-	// MaxFailures is the number of most recent failures kept as evidence outside a suspension.
+	// MaxFailures is the number of most recent failures kept as evidence.
 	MaxFailures = 64
-	// RandomSampleSize random failures of a suspension are kept for its recheck, and maxUnprovenCount of a
-	// full sample may fail it. That is the 0.39% which the score tolerates. A node that lacks 2% of its pieces
-	// passes once in 500 times, and one with 0.01% bit rot fails once in 47,000.
-	RandomSampleSize = 512
-	maxUnprovenCount = 2
-	// recheckBatchSize rechecks are sent per retry interval. They take 3 s of audit.timeout at 1 Mbit/s.
-	recheckBatchSize = MaxFailures
 	// SelectiveAttemptLimit is the number of unanswered attempts, each after the
 	// node passed another challenge, that fails an overdue pending challenge.
 	SelectiveAttemptLimit = 10
@@ -53,7 +40,7 @@ const (
 	// reports are counted.
 	FailureWindow = 24 * time.Hour
 	// recheckAttemptLimit is the number of unanswered attempts by an online node
-	// that ends the recheck of a failed piece.
+	// after which a challenge of a verdict is unproven.
 	recheckAttemptLimit = 3
 	// offlineRetryFactor multiplies RetryInterval for an offline node, whose
 	// attempts only advance the clock of AbsenceLimit.
@@ -74,6 +61,8 @@ var pieceRules = [...]struct{ minimumCount, divisor int64 }{
 type Policy struct {
 	// FeatureVersion selects the rules. NewPolicy sets feature.Latest.
 	FeatureVersion uint32
+	// MaxUnprovenCount is the limit of a full Sample. It is no setting: only the simulator varies it.
+	MaxUnprovenCount int64
 
 	CoverageInterval  time.Duration
 	EscalatedInterval time.Duration
@@ -94,6 +83,7 @@ type Policy struct {
 func NewPolicy(values settings.Values) *Policy {
 	return &Policy{
 		FeatureVersion:    feature.Latest,
+		MaxUnprovenCount:  defaultMaxUnprovenCount,
 		CoverageInterval:  24 * time.Hour / time.Duration(settings.AuditChallengesPerDay.Get(values)),
 		EscalatedInterval: settings.AuditEscalatedInterval.Get(values),
 		StripesPerMinute:  settings.AuditStripesPerMinute.Get(values),

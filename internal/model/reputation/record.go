@@ -15,7 +15,7 @@ type Status uint8
 const (
 	// StatusGood is the initial status.
 	StatusGood Status = iota
-	// StatusSuspended follows a verdict, and ends with the recheck.
+	// StatusSuspended follows a violation, and ends with the verdict on the Sample.
 	StatusSuspended
 	// StatusSuspendedByOperator ends only by Reinstate.
 	StatusSuspendedByOperator
@@ -43,8 +43,7 @@ type Record struct {
 	// StatusChangedAt and StatusReason describe the last change of Status.
 	StatusChangedAt clustertime.Time
 	StatusReason    string
-	// HasWithdrawnFailure is whether a proof has withdrawn a failure during the current StatusSuspended. It exists
-	// from feature.Version3 on.
+	// HasWithdrawnFailure is a stored field of feature.Version3.
 	HasWithdrawnFailure bool
 
 	// Pending and Failures are ordered oldest first.
@@ -56,9 +55,10 @@ type Record struct {
 	ScrubReportCount int64
 	ScrubWindowStart clustertime.Time
 
-	// ExitPieceCount is the number of pieces that the node held when its exit started. It is 0 for a node
-	// that is not exiting, and before feature.Version3.
+	// ExitPieceCount is the number of pieces that the node held when its exit started, or 0 if that is not known.
 	ExitPieceCount int64
+
+	Sample Sample
 }
 
 // Clone returns a deep copy.
@@ -66,6 +66,7 @@ func (record *Record) Clone() *Record {
 	clone := *record
 	clone.Pending = slices.Clone(record.Pending)
 	clone.Failures = slices.Clone(record.Failures)
+	clone.Sample.Unproven = slices.Clone(record.Sample.Unproven)
 	return &clone
 }
 
@@ -92,14 +93,23 @@ func (record *Record) GetFacts() (facts fleet.Facts) {
 	return facts
 }
 
-// IsAudited reports whether the node gets new challenges at featureVersion. A suspended node
-// would otherwise need only the pieces of its recheck, which it knows.
+// IsAudited reports whether the node gets new challenges at featureVersion. During StatusSuspended they
+// would add nothing to the Sample, and would mark the pieces of a temporarily missing disk lost.
 func (record *Record) IsAudited(featureVersion uint32) bool {
-	return record.Status == StatusGood || record.IsSuspended() && featureVersion >= feature.Version3
+	switch record.Status {
+	case StatusGood:
+		return true
+	case StatusSuspended:
+		return featureVersion == feature.Version3
+	case StatusSuspendedByOperator:
+		return featureVersion >= feature.Version3
+	default:
+		return false
+	}
 }
 
 // ListDisclosedChallenges returns the pending challenges that the node may learn beside its issuedCount issued
-// ones. See MaxUnsentChallenges.
+// ones. Only an exit at feature.Version3 has left more.
 func (record *Record) ListDisclosedChallenges(issuedCount int) []PendingChallenge {
 	return record.Pending[:min(len(record.Pending), max(0, MaxOpenChallenges-issuedCount))]
 }
@@ -156,7 +166,7 @@ func (record *Record) ClassifyRetry(policy *Policy, id ChallengeID, attempt Atte
 }
 
 // RecordRepeat records an attempt at the pending challenge id, with the outcome from
-// ClassifyRetry, or the recheck of the failure id. It has no effect if id is neither.
+// ClassifyRetry, or at a challenge of a verdict or a withdrawable failure. It has no effect on another id.
 func (record *Record) RecordRepeat(policy *Policy, id ChallengeID, attempt Attempt) {
 	if attempt.Outcome == OutcomeVoid {
 		return
@@ -265,7 +275,7 @@ func (record *Record) recordFailure(policy *Policy, challenge Challenge, attempt
 	if record.Status != StatusGood {
 		return
 	}
-	if reason := record.findViolation(ScoreLimit, attempt.Time); reason != "" {
+	if reason := record.findViolation(policy, ScoreLimit, attempt.Time); reason != "" {
 		record.setStatus(StatusSuspended, attempt.Time, reason)
 	}
 }

@@ -121,35 +121,10 @@ func TestSilentNodeWithOnePendingChallengeIsDisqualified(t *testing.T) {
 	node := &testNode{}
 	id := node.recordOutcomes(OutcomeUnanswered, 1).ID
 	node.RecordRepeat(policy, id, node.newAttempt(OutcomeDeadlineExceeded))
-	node.now = node.now.Add(policy.DisqualifyDelay)
-	for range recheckAttemptLimit {
-		node.RecordRepeat(policy, id, node.newAttempt(OutcomeUnanswered))
-	}
+	node.sealSample(false)
+	node.finishSuspension(func(Challenge) Outcome { return OutcomeUnanswered })
 	if node.Status != StatusDisqualified {
 		t.Fatalf("reputation is %+v, expected disqualification", node.Record)
-	}
-}
-
-func TestRecheckMustClearMostFailures(t *testing.T) {
-	for passedCount, expected := range map[int]Status{0: StatusDisqualified, 5: StatusDisqualified, 6: StatusGood, 11: StatusGood} {
-		node := &testNode{pieceCount: 1_000_000}
-		node.recordOutcomes(OutcomeNotFound, 11)
-		if due := node.ListDueRechecks(policy, node.now.Add(policy.DisqualifyDelay-1)); len(due) != 0 {
-			t.Fatalf("%d rechecks are due before the delay, expected 0", len(due))
-		}
-		node.now = node.now.Add(policy.DisqualifyDelay)
-		for range recheckAttemptLimit {
-			for _, challenge := range node.ListDueRechecks(policy, node.now) {
-				outcome := OutcomeUnanswered
-				if int(challenge.ID) <= passedCount {
-					outcome = OutcomePassed
-				}
-				node.RecordRepeat(policy, challenge.ID, node.newAttempt(outcome))
-			}
-		}
-		if node.Status != expected {
-			t.Errorf("status is %d after %d of 11 rechecks passed, expected %d", node.Status, passedCount, expected)
-		}
 	}
 }
 
@@ -160,35 +135,5 @@ func TestDisqualificationIsFinal(t *testing.T) {
 	node.Reinstate(0, "test")
 	if node.Status != StatusDisqualified {
 		t.Fatalf("status is %d, expected %d", node.Status, StatusDisqualified)
-	}
-}
-
-func TestRecheckOfCanceledFailuresDoesNotOffsetLaterOnes(t *testing.T) {
-	const deliberateCount, pieceCount = 10, 1_000_000
-	var record Record
-	var lastID ChallengeID
-	recordAttempts := func(count int, outcome Outcome) {
-		for range count {
-			lastID++
-			challenge := Challenge{ID: lastID, Generation: uint32(lastID)}
-			record.RecordFirstAttempt(policy, challenge, Attempt{Outcome: outcome, PieceCount: pieceCount})
-		}
-	}
-	for range 2 {
-		recordAttempts(deliberateCount, OutcomeNotFound)
-		recordAttempts(3000, OutcomePassed)
-	}
-	lastDeliberateID := lastID
-	recordAttempts(11, OutcomeNotFound)
-	now := record.StatusChangedAt.Add(policy.DisqualifyDelay)
-	for _, challenge := range record.ListDueRechecks(policy, now) {
-		attempt := Attempt{Outcome: OutcomePassed, Time: now, Attributable: true}
-		if challenge.ID > lastDeliberateID {
-			attempt.Outcome = OutcomeNotFound
-		}
-		record.RecordRepeat(policy, challenge.ID, attempt)
-	}
-	if record.Status != StatusDisqualified {
-		t.Fatalf("status is %d because %s, expected a disqualification", record.Status, record.StatusReason)
 	}
 }

@@ -33,6 +33,13 @@ func (client Client) DrawStripes(
 	return callShard(ctx, client, request, auditpb.AuditShardClient.DrawStripes)
 }
 
+// GetSampleParts calls Server.GetSampleParts.
+func (client Client) GetSampleParts(
+	ctx context.Context, request *auditpb.GetSamplePartsRequest,
+) (*auditpb.GetSamplePartsResponse, error) {
+	return callShard(ctx, client, request, auditpb.AuditShardClient.GetSampleParts)
+}
+
 // CheckPieces calls Server.CheckPieces.
 func (client Client) CheckPieces(
 	ctx context.Context, request *auditpb.CheckPiecesRequest,

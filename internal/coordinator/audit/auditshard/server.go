@@ -35,15 +35,19 @@ type Server struct {
 	auditpb.UnimplementedAuditShardServer
 	// Comparator is a second checker.Observer.
 	Comparator Comparator
-	groups     replication.Groups
+	// SampleDrawer is a third.
+	SampleDrawer *SampleDrawer
+	groups       replication.Groups
 
 	mutex    sync.Mutex
 	samplers map[ids.ShardID]*sampler
 }
 
-// NewServer returns a server for the shards of groups that this coordinator leads.
-func NewServer(groups replication.Groups) *Server {
-	return &Server{groups: groups, samplers: map[ids.ShardID]*sampler{}}
+// NewServer returns a server for the shards of groups that this coordinator leads. listSampleRequests is
+// auditstate.State.ListSampleRequests.
+func NewServer(groups replication.Groups, listSampleRequests func() []*auditpb.SampleRequest) *Server {
+	return &Server{SampleDrawer: newSampleDrawer(groups.GetShardCount(), listSampleRequests), groups: groups,
+		samplers: map[ids.ShardID]*sampler{}}
 }
 
 // Register adds the service to registrar.

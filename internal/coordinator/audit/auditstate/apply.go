@@ -12,6 +12,7 @@ import (
 
 	"github.com/nimbara/nimbara/internal/coordinator/control"
 	"github.com/nimbara/nimbara/internal/model/controlerror"
+	"github.com/nimbara/nimbara/internal/model/feature"
 	"github.com/nimbara/nimbara/internal/model/fleet"
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/model/reputation"
@@ -43,15 +44,11 @@ func (proposer Proposer) ConfirmRound(ctx context.Context, command *auditpb.Conf
 	return err
 }
 
-// RecordAttempts closes a round and records attempts. It returns the nodes whose
-// reputation.Status changed.
-func (proposer Proposer) RecordAttempts(
-	ctx context.Context, attempts *auditpb.RecordAttempts,
-) ([]ids.NodeAlias, error) {
-	result, err := proposer.propose(ctx,
+// RecordAttempts closes a round and records attempts.
+func (proposer Proposer) RecordAttempts(ctx context.Context, attempts *auditpb.RecordAttempts) error {
+	_, err := proposer.propose(ctx,
 		&auditpb.Command{Operation: &auditpb.Command_RecordAttempts{RecordAttempts: attempts}})
-	aliases, _ := result.([]ids.NodeAlias)
-	return aliases, err
+	return err
 }
 
 // AcceptScrubReports returns the number of reports that may be marked lost. Without FollowsEarlierRounds it
@@ -81,6 +78,8 @@ type update struct {
 	issuedRound, closedRound *Round
 	confirmedRound           *Round
 	checkpoint               *auditpb.ServiceCheckpoint
+	// sealedBatches is keyed by getBatchID.
+	sealedBatches map[uint64]*auditpb.SampleBatch
 }
 
 func (state *State) newUpdate(change *control.Change) *update {
@@ -97,6 +96,9 @@ func (state *State) Apply(change *control.Change, command *auditpb.Command) (any
 	if rejection != nil {
 		return rejection, nil //nolint:nilerr // A rejection is the entry's result, not a failure of the store.
 	}
+	if err := update.advanceSamples(); err != nil {
+		return nil, err
+	}
 	for alias, record := range update.reputations {
 		facts := record.GetFacts()
 		// An exit must wait for every pending challenge, also for one that does not stop uploads.
@@ -109,14 +111,18 @@ func (state *State) Apply(change *control.Change, command *auditpb.Command) (any
 }
 
 // ObserveFacts implements control.FactObserver. It records a disqualification that
-// the core module made.
-func (state *State) ObserveFacts(change *control.Change, alias ids.NodeAlias, _, after fleet.Facts) error {
-	if !after.HasAny(fleet.Disqualified) || state.GetReputation(alias).Status == reputation.StatusDisqualified {
+// the core module made, and requests the sample of an exit before any view shows that exit.
+func (state *State) ObserveFacts(change *control.Change, alias ids.NodeAlias, before, after fleet.Facts) error {
+	update := state.newUpdate(change)
+	switch {
+	case after.HasAny(fleet.Disqualified) && state.GetReputation(alias).Status != reputation.StatusDisqualified:
+		reason := cmp.Or(change.RetirementReason, "the node was offline for too long")
+		update.editReputation(alias).Disqualify(change.Time, reason)
+	case isExiting(after) && !before.HasAny(fleet.Exiting) && change.FeatureVersion >= feature.Version4:
+		update.editReputation(alias).UpdateSampleRequest(true, change.Time)
+	default:
 		return nil
 	}
-	update := state.newUpdate(change)
-	reason := cmp.Or(change.RetirementReason, "the node was offline for too long")
-	update.editReputation(alias).Disqualify(change.Time, reason)
 	return update.commit()
 }
 
@@ -128,7 +134,7 @@ func (update *update) executeCommand(command *auditpb.Command) (any, error) {
 		update.confirmRound(operation.ConfirmRound)
 		return nil, nil
 	case *auditpb.Command_RecordAttempts:
-		return update.recordAttempts(operation.RecordAttempts)
+		return nil, update.recordAttempts(operation.RecordAttempts)
 	case *auditpb.Command_AcceptScrubReports:
 		return update.acceptScrubReports(operation.AcceptScrubReports)
 	case *auditpb.Command_ChangeSuspension:
@@ -137,6 +143,14 @@ func (update *update) executeCommand(command *auditpb.Command) (any, error) {
 		})
 	case *auditpb.Command_UpdateService:
 		update.updateService(operation.UpdateService)
+		return nil, nil
+	case *auditpb.Command_RequestLateSamples:
+		update.requestLateSamples(operation.RequestLateSamples)
+		return nil, nil
+	case *auditpb.Command_SealSample:
+		return nil, update.sealSample(operation.SealSample)
+	case *auditpb.Command_DiscloseSamples:
+		update.discloseSamples(operation.DiscloseSamples)
 		return nil, nil
 	case *auditpb.Command_JudgeExits:
 		update.judgeExits(operation.JudgeExits)
@@ -166,6 +180,12 @@ func (update *update) editCounters(alias ids.NodeAlias) *reputation.Record {
 		update.reputations[alias] = update.state.GetReputation(alias).Clone()
 	}
 	return update.reputations[alias]
+}
+
+func (update *update) getPolicy() *reputation.Policy {
+	policy := reputation.NewPolicy(update.change.GetSettings())
+	policy.FeatureVersion = update.change.FeatureVersion
+	return policy
 }
 
 // isMember reports whether alias has joined and has not left permanently.
@@ -211,7 +231,7 @@ func (update *update) confirmRound(command *auditpb.ConfirmRound) {
 	}
 }
 
-func (update *update) recordAttempts(command *auditpb.RecordAttempts) (changedAliases []ids.NodeAlias, err error) {
+func (update *update) recordAttempts(command *auditpb.RecordAttempts) error {
 	count := len(command.GetAliases())
 	lengths := []int{
 		len(command.GetChallengeIds()),
@@ -221,11 +241,10 @@ func (update *update) recordAttempts(command *auditpb.RecordAttempts) (changedAl
 		len(command.GetPieceCounts()),
 	}
 	if slices.Min(lengths) != count || slices.Max(lengths) != count {
-		return nil, fmt.Errorf("record attempts: lists have lengths %v, expected %d: %w", lengths, count,
+		return fmt.Errorf("record attempts: lists have lengths %v, expected %d: %w", lengths, count,
 			rpcerror.ErrInvalidArgument)
 	}
-	policy := reputation.NewPolicy(update.change.GetSettings())
-	policy.FeatureVersion = update.change.FeatureVersion
+	policy := update.getPolicy()
 	roundID := RoundID(command.GetRoundId())
 	update.closedRound = update.state.GetRound(roundID)
 	recorded := make(map[reputation.ChallengeID]bool, count)
@@ -256,12 +275,7 @@ func (update *update) recordAttempts(command *auditpb.RecordAttempts) (changedAl
 			editRecord(alias).RecordFirstAttempt(policy, challenge, attempt)
 		}
 	}
-	for _, alias := range slices.Sorted(maps.Keys(update.reputations)) {
-		if update.reputations[alias].Status != update.state.GetReputation(alias).Status {
-			changedAliases = append(changedAliases, alias)
-		}
-	}
-	return changedAliases, nil
+	return nil
 }
 
 func (update *update) acceptScrubReports(command *auditpb.AcceptScrubReports) (int64, error) {
@@ -306,7 +320,11 @@ func (update *update) commit() (err error) {
 		putRow(keyCounters, uint64(alias), auditpb.NewCounters(record))
 		if update.historyChanged[alias] {
 			putRow(keyHistory, uint64(alias), auditpb.NewHistory(record))
+			update.deleteObsoleteBatches(alias)
 		}
+	}
+	for id, batch := range update.sealedBatches {
+		putRow(keySampleBatch, id, batch)
 	}
 	state := update.state
 	state.mutex.Lock()

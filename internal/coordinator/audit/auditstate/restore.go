@@ -38,6 +38,7 @@ func (state *State) ObserveLoss(change *control.Change) error {
 		if record.Status == reputation.StatusSuspended {
 			record.Suspend(change.Time, "suspended in the restored metadata: "+record.StatusReason)
 		}
+		update.replaceOpenSample(alias)
 		change.UpdateFacts(alias, 0, fleet.Contained|fleet.ContainmentOverdue)
 	}
 	return update.commit()

@@ -24,6 +24,7 @@ import (
 
 // A store key is the module's tag, one of these, and a big-endian uint64.
 const (
+	keySampleBatch   = 'b'
 	keyCounters      = 'c'
 	keyHistory       = 'h'
 	keyRound         = 'r'
@@ -39,6 +40,8 @@ var newReputation = &reputation.Record{}
 // use and read the local replica. Reputations and rounds are immutable once
 // published: callers must not modify them.
 type State struct {
+	core *control.State
+
 	mutex       sync.RWMutex
 	reputations map[ids.NodeAlias]*reputation.Record
 	rounds      map[RoundID]*Round
@@ -52,6 +55,7 @@ type State struct {
 // Register adds the audit module to core, before core is loaded, and returns it.
 func Register(core *control.State) *State {
 	state := &State{
+		core:          core,
 		reputations:   map[ids.NodeAlias]*reputation.Record{},
 		rounds:        map[RoundID]*Round{},
 		issuingRounds: map[ids.NodeAlias][]RoundID{},
@@ -92,6 +96,8 @@ func (state *State) loadRow(key, value []byte) error {
 		CopyTo(*reputation.Record)
 	}
 	switch key[1] {
+	case keySampleBatch:
+		return nil // Undisclosed challenges take no memory.
 	case keyCounters:
 		part = &auditpb.Counters{}
 	case keyHistory:
@@ -160,15 +166,19 @@ func (state *State) GetNode(alias ids.NodeAlias) (record *reputation.Record, iss
 	return record, len(state.issuingRounds[alias])
 }
 
-// HasOpenChallenge reports whether a challenge of alias is issued or pending, or its
-// failures need a recheck before it exits.
+// HasOpenChallenge reports whether a challenge of alias is issued or pending.
 func (state *State) HasOpenChallenge(alias ids.NodeAlias) bool {
 	record, issuedCount := state.GetNode(alias)
-	return issuedCount > 0 || len(record.Pending) > 0 || record.NeedsExitVerdict()
+	return issuedCount > 0 || len(record.Pending) > 0
+}
+
+// AllowsExit reports whether alias has passed the sample of its exit, and has no open challenge.
+func (state *State) AllowsExit(alias ids.NodeAlias) bool {
+	return !state.HasOpenChallenge(alias) && state.GetReputation(alias).Sample.Stage == reputation.SampleExitPassed
 }
 
 // AllowsGarbageCollection reports whether alias may be sent a filter: no challenge is pending, and
-// no recheck or reinstatement needs its failed pieces.
+// no verdict or reinstatement needs pieces that have been replaced.
 //
 // The filter's snapshot must be followed by a linearizable read of the control group and then by
 // WaitForOpenRounds, whose result is checked before this. Any later challenge then finds a piece
@@ -176,7 +186,7 @@ func (state *State) HasOpenChallenge(alias ids.NodeAlias) bool {
 func (state *State) AllowsGarbageCollection(alias ids.NodeAlias) bool {
 	record := state.GetReputation(alias)
 	needsProofs := record.Status == reputation.StatusDisqualified && len(record.Failures) > 0
-	return len(record.Pending) == 0 && !record.IsSuspended() && !needsProofs
+	return len(record.Pending) == 0 && !record.IsSuspended() && !record.Sample.IsOpen() && !needsProofs
 }
 
 // GetServiceCheckpoint returns the stored service scores, in no particular order.

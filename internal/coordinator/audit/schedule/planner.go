@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/nimbara/nimbara/internal/model/clustertime"
-	"github.com/nimbara/nimbara/internal/model/fleet"
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/model/reputation"
 )
@@ -19,12 +18,6 @@ const (
 	// controlDrawCount is the number of nodes without pending challenges that a round with retries
 	// includes, to show that the worker can reach the network.
 	controlDrawCount = 3
-	// ExitBurstCount exceeds the 11 consecutive failures that suspend a node.
-	ExitBurstCount = 16
-	// exitRequestInterval limits the exit audits of a node that requests exits and abandons the requests.
-	exitRequestInterval = time.Hour
-	// An exit that starts within exitAuditValidity of an exit audit needs no other.
-	exitAuditValidity = 10 * time.Second
 	// unansweredRepeatCost is the part of ChallengeBytes that a request without an answer takes.
 	unansweredRepeatCost = 0.1
 	// maxChargedFraction of the budget that accrues goes to ChargeBytes. It exceeds the mean traffic of piece
@@ -38,19 +31,16 @@ type Draw struct {
 	Weighting Weighting
 }
 
-// Repeat is another attempt at a pending challenge, or the recheck of a failure.
+// Repeat is another attempt at a pending challenge, a withdrawable failure or a challenge of a verdict.
 type Repeat struct {
 	Alias     ids.NodeAlias
 	Challenge reputation.Challenge
-	IsRecheck bool
 }
 
 // Round is the work that is due at one time.
 type Round struct {
 	Draws   []Draw
 	Repeats []Repeat
-	// UnsentCounts has, by node, the draws of an exit audit that exceed reputation.MaxOpenChallenges.
-	UnsentCounts map[ids.NodeAlias]int
 	// Stripes has one element per stripe audit.
 	Stripes []Weighting
 }
@@ -59,13 +49,12 @@ type Round struct {
 type nodeTimer struct {
 	lastChallengeAt clustertime.Time
 	// jitter is 0 until the node is first seen with a piece.
-	jitter         float64
-	lastRepeatAt   clustertime.Time
-	wasOnline      bool
-	needsExitAudit bool
-	wasExiting     bool
-	// exitAuditAt is 0 before the first exit audit.
-	exitAuditAt clustertime.Time
+	jitter       float64
+	lastRepeatAt clustertime.Time
+	wasOnline    bool
+	// lastBatchAt is the time of the last challenges of a verdict, and disclosedCount was then that of the sample.
+	lastBatchAt    clustertime.Time
+	disclosedCount int
 	// probeCount is the number of remaining challenges triggered by a report.
 	probeCount  int
 	nextProbeAt clustertime.Time
@@ -98,9 +87,9 @@ func (planner *Planner) getTimer(alias ids.NodeAlias) *nodeTimer {
 	return &planner.timers[alias]
 }
 
-// PlanRound returns the work due at now. When the budget is short, retries get up to half of
-// it. The coverage floor follows, then the other retries, escalation and stripe audits. It increments
-// IssuedCount in nodes for each draw.
+// PlanRound returns the work due at now. When the budget is short, retries and verdicts get up to half of
+// it. The coverage floor follows, then the other retries, escalation, the other verdicts and stripe audits.
+// It increments IssuedCount in nodes for each draw.
 func (planner *Planner) PlanRound(policy *reputation.Policy, nodes []Node, now clustertime.Time) Round {
 	planner.accrueBudget(policy, now)
 	for index := range planner.timers {
@@ -123,6 +112,7 @@ func (planner *Planner) PlanRound(policy *reputation.Policy, nodes []Node, now c
 	visitNodes(func(node *Node, timer *nodeTimer) {
 		if planner.challengeCredit > reservedCredit {
 			planner.repeatIfDue(&round, policy, node, timer, now)
+			planner.addVerdictBatchIfDue(&round, policy, node, timer, now)
 		}
 	})
 	visitNodes(func(node *Node, timer *nodeTimer) {
@@ -130,60 +120,25 @@ func (planner *Planner) PlanRound(policy *reputation.Policy, nodes []Node, now c
 			timer.lastChallengeAt = now
 			timer.jitter = 1 - planner.random.Float64()
 		}
-		startsExit := node.Facts.HasAny(fleet.Exiting) && !timer.wasExiting
-		timer.wasExiting = node.Facts.HasAny(fleet.Exiting)
-		if timer.needsExitAudit || startsExit && !timer.hadExitAuditWithin(exitAuditValidity, now) {
-			planner.startExitAudit(&round, node, now)
-		}
 		planner.drawIfDue(&round, node, policy.CoverageInterval, now)
 	})
 	visitNodes(func(node *Node, timer *nodeTimer) { planner.repeatIfDue(&round, policy, node, timer, now) })
-	if len(round.Repeats) > 0 {
+	retryCount := len(round.Repeats)
+	if retryCount > 0 {
 		planner.addControlDraws(&round, nodes, now)
 	}
 	visitNodes(func(node *Node, timer *nodeTimer) {
 		planner.drawIfDue(&round, node, node.GetChallengeInterval(policy, timer.probeCount > 0), now)
 	})
+	visitNodes(func(node *Node, timer *nodeTimer) { planner.addVerdictBatchIfDue(&round, policy, node, timer, now) })
+	if retryCount == 0 && len(round.Repeats) > 0 {
+		planner.addControlDraws(&round, nodes, now)
+	}
 	for ; planner.stripeCredit >= 1 && planner.challengeCredit > 0; planner.stripeCredit-- {
 		planner.challengeCredit -= ids.TotalPieces
 		round.Stripes = append(round.Stripes, DrawWeighting(planner.random))
 	}
 	return round
-}
-
-// startExitAudit challenges a node that has requested an exit. The exit can remove all
-// pieces of a small node within a second, so the first challenges are drawn together.
-func (planner *Planner) startExitAudit(round *Round, node *Node, now clustertime.Time) {
-	timer := planner.getTimer(node.Alias)
-	timer.needsExitAudit = false
-	timer.exitAuditAt = now
-	timer.probeCount = ProbeChallengeCount
-	if node.PieceCount == 0 {
-		return
-	}
-	unsentCount := ExitBurstCount
-	for unsentCount > 0 && node.AcceptsChallenge() {
-		planner.addDraw(round, node, now)
-		unsentCount--
-	}
-	if unsentCount == 0 {
-		return
-	}
-	if round.UnsentCounts == nil {
-		round.UnsentCounts = map[ids.NodeAlias]int{}
-	}
-	round.UnsentCounts[node.Alias] = unsentCount
-}
-
-func (timer *nodeTimer) hadExitAuditWithin(period time.Duration, now clustertime.Time) bool {
-	return timer.exitAuditAt != 0 && now.Sub(timer.exitAuditAt) < period
-}
-
-// RequestExitAudit starts the exit audit of alias before it has the fact fleet.Exiting. Within
-// exitRequestInterval of the last one, only that fact starts it.
-func (planner *Planner) RequestExitAudit(alias ids.NodeAlias, now clustertime.Time) {
-	timer := planner.getTimer(alias)
-	timer.needsExitAudit = !timer.hadExitAuditWithin(exitRequestInterval, now)
 }
 
 // RequestRetries makes the pending challenges of alias due at once, as its return does.
@@ -254,20 +209,31 @@ func (planner *Planner) repeatIfDue(
 	for _, pending := range node.ListRetries() {
 		round.Repeats = append(round.Repeats, Repeat{Alias: node.Alias, Challenge: pending.Challenge})
 	}
-	dueRechecks := node.Reputation.ListDueRechecks(policy, now)
 	if online {
-		failed := node.Reputation.ListWithdrawableFailures(policy, now)
-		for _, challenge := range append(failed, dueRechecks...) {
-			round.Repeats = append(round.Repeats, Repeat{Alias: node.Alias, Challenge: challenge, IsRecheck: true})
+		for _, challenge := range node.Reputation.ListWithdrawableFailures(policy, now) {
+			round.Repeats = append(round.Repeats, Repeat{Alias: node.Alias, Challenge: challenge})
 		}
 	}
 	if addedCount := len(round.Repeats) - previousCount; addedCount > 0 {
 		timer.lastRepeatAt = now
-		if len(dueRechecks) > 0 && len(node.Reputation.Pending) == 0 {
-			// A challenge beside the last recheck could mark a slot lost after the verdict, without evidence.
-			timer.lastChallengeAt = now
-		}
 		planner.challengeCredit -= float64(addedCount)
+	}
+}
+
+// addVerdictBatchIfDue sends a newly disclosed batch at once, and the unproven challenges once per retry interval.
+func (planner *Planner) addVerdictBatchIfDue(
+	round *Round, policy *reputation.Policy, node *Node, timer *nodeTimer, now clustertime.Time,
+) {
+	disclosedCount := node.Reputation.Sample.DisclosedCount
+	isDue := disclosedCount != timer.disclosedCount || now.Sub(timer.lastBatchAt) >= policy.RetryInterval
+	if !isDue || node.IsRepeating || !node.IsOnline() {
+		return
+	}
+	timer.disclosedCount = disclosedCount
+	for _, challenge := range node.Reputation.ListVerdictChallenges() {
+		round.Repeats = append(round.Repeats, Repeat{Alias: node.Alias, Challenge: challenge})
+		timer.lastBatchAt = now
+		planner.challengeCredit--
 	}
 }
 

@@ -101,9 +101,7 @@ func BenchmarkPlanRound(b *testing.B) {
 func TestRepeatsOfWithdrawableFailuresDoNotLowerTheCoverage(t *testing.T) {
 	policy := reputation.NewPolicy(settings.Values{})
 	planner := NewPlanner(rand.New(rand.NewPCG(1, 2)), 0)
-	record := &reputation.Record{
-		Status: reputation.StatusSuspended, Failures: []reputation.Failure{{Cause: reputation.OutcomeWithheld}},
-	}
+	record := &reputation.Record{Failures: []reputation.Failure{{Cause: reputation.OutcomeWithheld}}}
 	drawCount := 0
 	for elapsed := time.Second; elapsed <= time.Hour; elapsed += time.Second {
 		nodes := []Node{{Alias: 1, Reputation: record, PieceCount: 1000}}

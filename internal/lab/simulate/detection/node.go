@@ -40,6 +40,8 @@ type modelNode struct {
 	drawPiece func(schedule.Weighting) bool
 	// The node answers nothing in [silentFrom, silentUntil).
 	silentFrom, silentUntil clustertime.Time
+	// isVacated is whether an exit has moved every piece.
+	isVacated bool
 }
 
 // A challenge records in its stripe index whether the node lacks the piece.
@@ -72,7 +74,8 @@ type auditor struct {
 	nodes  []schedule.Node
 	models []*modelNode
 	// attemptCount counts first attempts and retries.
-	attemptCount int64
+	attemptCount    int64
+	lastChallengeID reputation.ChallengeID
 }
 
 func newAuditor(random *rand.Rand, values settings.Values) *auditor {
@@ -114,15 +117,24 @@ func (audits *auditor) runRound(now clustertime.Time) []schedule.Weighting {
 		attempt.Outcome = record.ClassifyRetry(audits.policy, repeat.Challenge.ID, attempt)
 		record.RecordRepeat(audits.policy, repeat.Challenge.ID, attempt)
 	}
+	for alias := range audits.nodes {
+		audits.advanceSample(ids.NodeAlias(alias), now)
+	}
 	return round.Stripes
 }
 
-func (audits *auditor) challengeNode(alias ids.NodeAlias, weighting schedule.Weighting, now clustertime.Time) {
-	challenge := reputation.Challenge{ID: reputation.ChallengeID(audits.attemptCount + 1)}
+func (audits *auditor) drawChallenge(alias ids.NodeAlias, weighting schedule.Weighting) reputation.Challenge {
+	audits.lastChallengeID++
+	challenge := reputation.Challenge{ID: audits.lastChallengeID}
 	binary.BigEndian.PutUint64(challenge.Piece.Segment[:], uint64(challenge.ID))
 	if audits.models[alias].drawPiece(weighting) {
 		challenge.StripeIndex = missingStripeIndex
 	}
+	return challenge
+}
+
+func (audits *auditor) challengeNode(alias ids.NodeAlias, weighting schedule.Weighting, now clustertime.Time) {
+	challenge := audits.drawChallenge(alias, weighting)
 	audits.nodes[alias].Reputation.RecordFirstAttempt(
 		audits.policy, challenge, audits.makeAttempt(alias, &challenge, now),
 	)
