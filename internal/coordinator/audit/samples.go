@@ -204,3 +204,12 @@ func allocateStripes(random *rand.Rand, parts []*auditpb.SamplePart) []uint32 {
 	}
 	return stripeCounts
 }
+
+// CheckExit refuses an exit, on any coordinator, while its pieces would move before a sample can be requested.
+func (service *Service) CheckExit() error {
+	if version := service.group.GetFeatureVersion(); version < feature.Version4 {
+		return fmt.Errorf("an exit can start once the operator has upgraded every coordinator: "+
+			"feature version is %d, expected %d: %w", version, feature.Version4, feature.ErrUnsupported)
+	}
+	return nil
+}

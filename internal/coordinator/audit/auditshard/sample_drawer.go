@@ -16,7 +16,7 @@ import (
 )
 
 // shardCandidateBudget is divided among the requested samples, down to a shard's even part of each. One shard
-// can therefore fill a few samples, as it must if a large object has most pieces, and 3,000 samples take 2 MB of it.
+// can therefore fill a few samples, as it must if a large object has most pieces, and 3,000 samples take 2 MB in it.
 const shardCandidateBudget = 8 * reputation.SampleSize
 
 // SampleDrawer draws each shard's part of a reputation.Sample in the first scan that follows its request. That
