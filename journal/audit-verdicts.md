@@ -4,6 +4,7 @@
 
 `findCause` names the most likely reason for a timeout, and `decideAttempt` maps it to a named decision. Both are pure and have table
 tests. A timeout counts only once a second worker has had it too. Evidence against a node must survive repair and exits.
+The [sealed sample](sealed-sample.md) has since replaced the recheck and the exit audit of the table below.
 
 ## Problems and changes
 

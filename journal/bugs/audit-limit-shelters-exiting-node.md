@@ -11,3 +11,6 @@ oldest 32 are sent, or shown in its status. Rejected by reasoning: a higher limi
 **Test.** `TestExitingNodeAtTheChallengeLimitNeedsSharesThatItWasNotAskedFor`, with a cheater and with a node whose disk hung.
 
 **Cost.** Such an exit ends one retry interval later. It needs feature version 3.
+
+**Replaced.** The [sealed sample](../sealed-sample.md) has replaced this fix and the tests of its mechanism.
+`TestExitNeedsPiecesThatTheNodeWasNotAskedFor` has the scenario.

@@ -5,17 +5,16 @@ A model that tested the product found it. 6 of a node's newest pieces were corru
 **Cause.** An exit reaches the newest pieces last. The piece rules divided by the largest count at the failures, which the exit had already
 reduced, to 0 for a challenge that was answered after the last piece had moved.
 
-**Fix.** The control leader replicates the count that it has at the start of an exit. It is the minimum of the denominator for up to 10
+**First fix.** The control leader replicates the count that it has at the start of an exit. It is the minimum of the denominator for up to 10
 failed pieces. Without that bound, [large losses passed](denominators-3-truncated-failure-count.md).
-
-**Test.** `TestFailuresOfAnExitingNodeAreComparedWithItsInitialPieceCount` has both sides of each threshold, across a failover.
 
 **Cost.** One log entry per exit, and feature version 3. A node that drops up to 10 of its last pieces, if they are under 0.5% of the
 initial ones, is caught only by random challenges.
 
-**Open.** The score has the same bias, because random challenges are drawn from the remaining pieces
-(`TestSlowExitWithCorruptLastPiecesIsNotSuspended`). So do the piece rules from 11 failures on
-(`TestLargeExitWithElevenCorruptLastPiecesIsNotSuspended`). Neither was shown on separate processes.
+**Second fix.** The score had the same bias, and so had the piece rules from 11 failures on. The [sealed sample](../sealed-sample.md) now decides, and
+the piece rules always divide by the initial count. The score can still suspend the node during its last moves, which costs it the pay for its remaining pieces.
+
+**Tests.** `TestSlowExitWithCorruptLastPiecesEnds` and `TestFailuresOfAnExitAreComparedWithItsInitialPieceCount`.
 
 **Failed attempt.** Multiplying a failure's weight by the remaining fraction of the pieces protects that node, but also cheaters. The table has the
 suspensions in 100 exits, in a simulation of the score alone, in which failed pieces stay in the sample.

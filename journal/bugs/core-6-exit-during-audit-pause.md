@@ -10,3 +10,6 @@ exempt, because restored metadata lists pieces that it has rightly deleted.
 **Test.** `TestExitAuditOfAPauseFollowsThePause`. The real node was suspended with 15 failures.
 
 **Cost.** An exit that is requested during a pause ends only after it.
+
+**Replaced.** The [sealed sample](../sealed-sample.md) has replaced this fix and the tests of its mechanism.
+`TestExitNeedsPiecesThatTheNodeWasNotAskedFor` has the scenario.

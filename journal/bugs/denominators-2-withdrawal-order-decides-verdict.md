@@ -11,3 +11,6 @@ or fails. If it never arrives, a recheck without a pass does so. A cheater could
 `TestFailedAnswerDoesNotEndASuspensionWithoutAWithdrawal`.
 
 **Cost.** One replicated flag, and feature version 3.
+
+**Replaced.** The [sealed sample](../sealed-sample.md) has replaced this fix and the tests of its mechanism.
+`TestEarlyDisclosureIsIndependentOfAnswerOrder` has the scenario.

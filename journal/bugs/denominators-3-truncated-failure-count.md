@@ -11,3 +11,6 @@ denominator is again the largest count at the failures.
 **Test.** `TestTruncatedFailureCountIsNotDividedByExitPieceCount`.
 
 **Cost.** It undoes a part of that fix. An honest node is suspended again if 11 or more failed pieces are 0.5% of its remaining ones.
+
+**Replaced.** The [sealed sample](../sealed-sample.md) has replaced this fix and the tests of its mechanism.
+`TestFailuresOfAnExitAreComparedWithItsInitialPieceCount` has the scenario.

@@ -6,8 +6,10 @@ repair had replaced every piece. It had no failure.
 **Cause.** Pending challenges stop the escalated ones, and undisclosed challenges start only at 32. One new challenge in 19 s remains, so an exit
 that ends within about a minute gets fewer than the 3 failures that suspend a node.
 
-**Open.** `TestNodeThatKeepsOnlyThePiecesOfItsPendingExitAuditIsSuspended` shows it. A fix needs challenges that are drawn before the exit and
-disclosed only after it. Any threshold of pending challenges is insufficient, because the node chooses how many it answers.
+**Fix.** The [sealed sample](../sealed-sample.md) is drawn before the moves, and disclosed only after them. Any threshold of pending challenges is
+insufficient, because the node chooses how many it answers.
+
+**Test.** `TestExitNeedsPiecesThatTheNodeWasNotAskedFor`, with 0 to 32 pending challenges and across a failover.
 
 **Failed attempt.** Accepting repair's reported losses up to 32 pending challenges, instead of 16, added no challenge on separate processes, where
 the node's reads failed until its pieces were replaced. The node still exited.

@@ -5,5 +5,7 @@ A model that tested the product found it. 6 of a node's 2,000 pieces were corrup
 **Cause.** The count of [backlog-3](backlog-3-exit-inflates-failed-fraction.md) is replicated from feature version 3 on, when the exit has
 already reduced it. Version 2 has the same bug for every exit.
 
-**Open.** No fix was attempted, because version 2 does not record the initial count. Start exits after the upgrade.
-`TestExitAcrossAnUpgradeWithCorruptLastPiecesIsNotSuspended` shows the verdict for the reduced count, but performs no upgrade.
+**Fix.** An exit that started before feature version 4 gets a late [sealed sample](../sealed-sample.md), which disqualifies no node. With a recorded
+initial count, this node exits. Without one, it stays suspended until the operator reinstates it.
+
+**Tests.** `TestExitThatSpansTheUpgradeDisqualifiesNoNode` and `TestLateSampleDisqualifiesNoNode`.

@@ -12,3 +12,6 @@ sample fail. That was [not enough](verdicts-1-early-deliberate-failures-reinstat
 **Test.** `TestDeliberateFailuresDuringASuspensionDoNotConcealALoss`.
 
 **Cost.** It needs feature version 3.
+
+**Replaced.** The [sealed sample](../sealed-sample.md) has replaced this fix and the tests of its mechanism.
+`TestOnlyTheSampleDecidesTheVerdictOfALargeNode` has the scenario.

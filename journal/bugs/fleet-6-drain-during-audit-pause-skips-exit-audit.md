@@ -10,3 +10,6 @@ also covers a request whose audit a failover has lost.
 **Test.** `TestDrainDuringAPauseGetsAnExitAudit`.
 
 **Cost.** An exit that has pieces left during a pause ends only after it, also if it began earlier.
+
+**Replaced.** The [sealed sample](../sealed-sample.md) has replaced this fix and the tests of its mechanism.
+`TestExitNeedsPiecesThatTheNodeWasNotAskedFor` has the scenario.

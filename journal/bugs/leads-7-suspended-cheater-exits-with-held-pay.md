@@ -15,3 +15,6 @@ that remains of a failure.
 **Cost.** It needs feature version 3. Failed pieces beyond the 64 that are kept stay marked lost after a reinstatement.
 
 **Sibling.** [The limit of 32 pending challenges](audit-limit-shelters-exiting-node.md) had the same effect.
+
+**Replaced.** The [sealed sample](../sealed-sample.md) has replaced this fix and the tests of its mechanism.
+`TestSuspendedNodeThatKeepsOnlyItsFailedPiecesIsDisqualified` has the scenario.

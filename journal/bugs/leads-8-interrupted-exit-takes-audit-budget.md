@@ -9,3 +9,5 @@ A model that tested the product found it. One node got 240 audits instead of 5, 
 **Test.** `TestAbandonedExitRequestsGetOneExitAudit`.
 
 **Cost.** None.
+
+**Replaced.** With the [sealed sample](../sealed-sample.md), a request causes no challenge before it is committed, so this fix and its test are deleted.

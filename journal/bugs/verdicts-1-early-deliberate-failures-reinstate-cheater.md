@@ -27,3 +27,6 @@ Six of six real cheaters were disqualified.
 
 **Cost.** The record of such a node grows from about 6 kB to 60 kB until its verdict, and each failure rewrites it. The recheck takes up to
 5 minutes. It needs feature version 3.
+
+**Replaced.** The [sealed sample](../sealed-sample.md) has replaced this fix and the tests of its mechanism.
+`TestOnlyTheSampleDecidesTheVerdictOfALargeNode` has the scenario.

@@ -15,3 +15,6 @@ position of an unsent one; pending challenges are therefore ordered by ID, and i
 Three of three real cheaters were suspended.
 
 **Cost.** An exit during a pause gets up to 48 challenges. It needs feature version 3.
+
+**Replaced.** The [sealed sample](../sealed-sample.md) has replaced this fix and the tests of its mechanism.
+`TestExitNeedsPiecesThatTheNodeWasNotAskedFor` has the scenario.

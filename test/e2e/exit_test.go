@@ -87,9 +87,8 @@ func TestExitCompletesThroughRestartsAndUploads(t *testing.T) {
 	}
 	requireNoListedPiece(t, cluster.Cluster, honest.Name)
 	status := waitForOwnerStatus(t, cluster.Cluster, damaged, "a final state", isFinalStatus)
-	t.Logf("the node without 15%% of its pieces ended as %s with %d failed audits", status.State, status.AuditsFailed)
-	if status.State == string(fleet.StateExited) {
-		requireNoListedPiece(t, cluster.Cluster, damaged.Name)
+	if status.State != string(fleet.StateDisqualified) {
+		t.Errorf("the node without 15%% of its pieces ended as %s, expected a disqualification", status.State)
 	}
 	isDone.Store(true)
 	testcheck.RequireNoError(t, uploads.Wait())

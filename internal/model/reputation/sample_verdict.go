@@ -81,8 +81,8 @@ func (record *Record) findSampleViolation(policy *Policy) string {
 		// Repair can leave too few pieces to sample, which must not end a suspension.
 		record.Status == StatusSuspended && sample.PieceCount >= record.ExitPieceCount &&
 			unprovenCount > 0 && 2*unprovenCount >= challengeCount:
-		return fmt.Sprintf("%d pieces are unproven, including %d of %d random ones",
-			unprovenCount, len(sample.Unproven), sample.DisclosedCount)
+		requestedCount := challengeCount - int64(sample.Size-sample.DisclosedCount)
+		return fmt.Sprintf("%d of %d requested pieces are unproven", unprovenCount, requestedCount)
 	case sample.IsLate && record.Score > maxExitScore:
 		return fmt.Sprintf("audit score is %.1f at its exit", record.Score.ToFloat())
 	default:

@@ -47,7 +47,7 @@ var (
 		Name:        "reputation.disqualify_delay",
 		Default:     "24h",
 		Development: "10s",
-		Help:        "Time from suspension until the node is asked again for its failed pieces, and disqualified unless that clears it.",
+		Help:        "Time from suspension until the node is asked for its sample of pieces, and disqualified unless it proves them.",
 	}, 0)
 	ReputationVettingPasses = defineInt(Definition{
 		Name: "reputation.vetting_passes", Default: "1000", Development: "3",

@@ -1,0 +1,83 @@
+# One sealed sample decides a verdict
+
+## Problem
+
+Detection was sound, but the step after it produced eleven bugs, several from the previous one's fix: fleet-2, verdicts-1 and -2, backlog-3 and -4,
+denominators-1 to -5 and closure-1. A node [destroyed 484 of 500 pieces and exited](bugs/denominators-4-pending-exit-audit-hides-losses.md), while
+one with [0.15% corrupt pieces](bugs/backlog-3-exit-inflates-failed-fraction.md) was disqualified.
+
+The verdict repeated the node's failed challenges. The node chose that list by failing on purpose, withdrawals and evictions deleted from it, and an exit
+shrank the pieces from which it was drawn.
+
+## Decision
+
+Scores only suspend. The entry that suspends a node or starts its exit also requests a sample of 1,024 distinct pieces, half by count and half by bytes.
+The node learns it after `reputation.disqualify_delay`, or after its last piece has moved. The verdict is a function of which challenges have a proof.
+
+## Drawing it before any piece moves
+
+| Option | Result |
+|---|---|
+| Draw from the samples that routine challenges use | Rejected by reading. They hold about 750 pieces per weighting, omit the last minute's uploads, and draw with replacement, so one corrupt piece of 500 would count twice |
+| Delay the exit until a draw is stored | Not built. `drain` would show no effect for a scan period, up to 17 minutes at a billion segments by calculation, and a suspension cannot wait at all |
+| A fact that stops the moves | Not built. All 16 bits of `fleet.Facts` are used, and urgent repair would need an exception |
+| **An observer of the checker's scan** | Chosen. The first scan that sees the exit is the one that queues its moves, so its snapshot precedes them. No scan is added, and nothing waits |
+
+The cost is that a shard's part is only in memory until every shard has drawn. A new shard leader draws from what remains, so a failover within a scan
+period of the request can shrink the sample of a fast exit. The node does not control that. Repairs that were due for other reasons continue meanwhile too.
+
+`BenchmarkSampleDraw` (200,000 rows, 20,000 nodes, one run on a shared machine) takes 236 ns a row for one sample, including the decoding of the holders
+that the scan does anyway. For 3,000 samples it takes 2,071 ns and allocates 21 MB. Each request costs one such scan of each shard.
+
+An even part of 8 pieces from each shard would need no second call. It was rejected because all segments of an object are in one shard, so a few large
+objects would give a sample of a few dozen. Shards keep up to 1,024 candidates, and fall to 8 when many nodes exit at once.
+
+## Storing it
+
+A sample has about 75 kB, in 16 rows of the control store that are not loaded into memory. Only the batch of 64 that the node is being asked is in its record.
+The leader seals and discloses at most 32 samples a second, and the challenges share the audit budget. By calculation, 3,000 exits store 225 MB until
+they end, and their 15 GB of challenges take about an hour at the default budget. No run with 3,000 exiting processes was made.
+
+## The limit
+
+`go test ./internal/lab/simulate/detection -run None -bench SampleLimits -benchtime 5000x` runs the production rules. The table has the percentage of 5,000
+nodes that are disqualified, by the number of unproven challenges that is tolerated. The exits are so fast that only the sample challenges the node. The other
+nodes run for 4 days, and can be suspended repeatedly.
+
+| Node | Loss | 4 | 5 | **6** | 7 | 8 |
+|---|---|---|---|---|---|---|
+| Exit of 360,000 pieces | 0.1% | 0.32 | 0.04 | **0** | 0 | 0 |
+| | 0.15% | 1.7 | 0.52 | **0.10** | 0.02 | 0.02 |
+| | 0.39% | 37 | 22 | **11** | 4.6 | 1.9 |
+| | 1% | 98 | 94 | **88** | 79 | 69 |
+| | 2% | 100 | 100 | **99.92** | 99.98 | 99.74 |
+| Exit of 4,000 pieces | 0.15% | 0.24 | 0.02 | **0** | 0 | 0 |
+| | 1% | 96 | 90 | **81** | 68 | 53 |
+| 360,000 pieces | 1% | 100 | 100 | **99.9** | 99.8 | 99.1 |
+| 10,000 pieces | 1% | 99.9 | 99.5 | **97.3** | 89.6 |  |
+
+Six is the highest limit that catches a loss of 1% in both exits more often than the old rules did in an exit of an hour, 74 times in 100. It is also the lowest that
+never disqualifies the node of backlog-3, with 6 corrupt pieces of 4,000.
+
+The old recheck disqualified every suspended node that really lacked its failed pieces. Now some that lack 1% pass once. Their score is then only halved,
+so their challenges stay escalated, and they are soon suspended again.
+
+## What the sample alone gets wrong
+
+| Case | Rule |
+|---|---|
+| A small node's missing pieces are all marked lost before the draw, which omits lost slots | The failures of the last 24 hours are repeated too. Those that stay unproven count toward the estimated loss and the piece rules. Proving a deliberate failure changes neither |
+| Repair has replaced nearly all pieces of an unresponsive node before its suspension | A suspended node must also prove over half of its challenges |
+| A suspension discloses the sample in the middle of an exit | Passing it requests another. The pieces that have moved by then count as intact |
+| A disk is unmounted when the exit ends | A failed sample first suspends. Its unproven challenges are repeated until the delay ends, which helps only a node that has the shares |
+| An exit started before the upgrade or a restore | Its sample is marked late, and leaves a failing node to the operator. A node's request is refused until the upgrade has ended |
+
+A suspended node gets no new challenges any more. They existed only because it knew its recheck, and they marked 4,500 slots a day lost on a disk that was
+merely unmounted, of which a recheck cleared at most 640.
+
+## Not done
+
+Keeping a node contained while a timeout is withdrawable would stop repair from storing that piece on it again. It would also deny it uploads for a day
+because of one hung sector, and needs a timer to end. The proof of a twice replaced slot is [accepted instead](bugs/backlog-4-proof-rejected-after-two-replacements.md).
+
+A sampled challenge that fails marks no slot lost. The node is suspended or has no slots, and routine challenges find up to 6 such pieces of a reinstated one.
