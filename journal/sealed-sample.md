@@ -54,7 +54,7 @@ nodes run for 4 days, and can be suspended repeatedly.
 | Exit of 4,000 pieces | 0.15% | 0.24 | 0.02 | **0** | 0 | 0 |
 | | 1% | 96 | 90 | **81** | 68 | 53 |
 | 360,000 pieces | 1% | 100 | 100 | **99.9** | 99.8 | 99.1 |
-| 10,000 pieces | 1% | 99.9 | 99.5 | **97.3** | 89.6 |  |
+| 10,000 pieces | 1% | 99.9 | 99.5 | **97.3** | 89.6 | 77.9 |
 
 Six is the highest limit that catches a loss of 1% in both exits more often than the old rules did in an exit of an hour, 74 times in 100. It is also the lowest that
 never disqualifies the node of backlog-3, with 6 corrupt pieces of 4,000.

@@ -84,13 +84,6 @@ func (sums sample) newPageCommand(page pageID) *ledgerpb.RecordInterval {
 	return &ledgerpb.RecordInterval{Operation: &ledgerpb.RecordInterval_AccruePage{AccruePage: command}}
 }
 
-func (sums sample) newVersion1Command(closesPeriod bool) *ledgerpb.RecordInterval {
-	byKind := map[ledgerpb.PartyKind]*ledgerpb.Holdings{kindNode: {}, kindAccount: {}}
-	for owner, held := range sums.holdings {
-		appendHolding(byKind[owner.kind], owner.id, held)
-	}
-	return &ledgerpb.RecordInterval{Nodes: byKind[kindNode], Accounts: byKind[kindAccount], ClosesPeriod: closesPeriod}
-}
 
 // listPages returns the pages that have a party, in order.
 func listPages(core *control.State) []pageID {

@@ -14,7 +14,6 @@ import (
 
 	"github.com/nimbara/nimbara/internal/base/poll"
 	"github.com/nimbara/nimbara/internal/coordinator/control"
-	"github.com/nimbara/nimbara/internal/model/feature"
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/model/settings"
 	"github.com/nimbara/nimbara/internal/replication"
@@ -107,10 +106,7 @@ func (service *Service) isIntervalDue(period *ledgerpb.Period, values settings.V
 func (service *Service) recordInterval(ctx context.Context, period *ledgerpb.Period, closesPeriod bool) error {
 	ctx, cancel := context.WithTimeout(ctx, sampleTimeout)
 	defer cancel()
-	var quotaOwners map[uint64]party
-	if service.group.GetFeatureVersion() >= feature.Version3 {
-		quotaOwners = getQuotaOwners(service.config.State.core)
-	}
+	quotaOwners := getQuotaOwners(service.config.State.core)
 	request := &repairpb.GetShardReportRequest{
 		IncludeNodes: true, IncludeAccounts: true, Fresh: closesPeriod,
 		MeasuredBucketIds: slices.Sorted(maps.Keys(quotaOwners)),
@@ -120,9 +116,6 @@ func (service *Service) recordInterval(ctx context.Context, period *ledgerpb.Per
 		return fmt.Errorf("sample the shards: %w", err)
 	}
 	sampled := sumReports(reports, quotaOwners)
-	if service.group.GetFeatureVersion() < feature.Version2 {
-		return service.proposeStep(ctx, period, sampled.newVersion1Command(closesPeriod))
-	}
 	if period.GetPending() == nil {
 		begin := &ledgerpb.BeginInterval{WallTime: service.group.GetWallTime().UnixMilli()}
 		command := &ledgerpb.RecordInterval{

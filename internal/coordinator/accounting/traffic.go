@@ -5,17 +5,15 @@ import (
 	"math"
 
 	"github.com/nimbara/nimbara/internal/coordinator/control"
-	"github.com/nimbara/nimbara/internal/model/feature"
 	"github.com/nimbara/nimbara/internal/model/settings"
 	"github.com/nimbara/nimbara/internal/replication/kv"
 	"github.com/nimbara/nimbara/proto/ledgerpb"
 )
 
 // RecordTraffic returns nil once traffic is in the ledger. It may be repeated, at any leader.
-// Traffic is free and unpaid until every coordinator has feature.Version2.
 func (service *Service) RecordTraffic(ctx context.Context, traffic *ledgerpb.RecordTraffic) error {
 	isEmpty := traffic.Downloads == nil && len(traffic.RepairReads.GetIds()) == 0
-	if isEmpty || service.group.GetFeatureVersion() < feature.Version2 {
+	if isEmpty {
 		return nil
 	}
 	command := &ledgerpb.RecordInterval{Operation: &ledgerpb.RecordInterval_RecordTraffic{RecordTraffic: traffic}}
