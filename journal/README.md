@@ -24,6 +24,7 @@ Older entries say *debt* for a pending challenge, *silence* for a timeout and *b
 | | [Detection simulation](detection-simulation.md) | How many challenges does a node need? |
 | | [Containment](containment.md) | What happens to an unanswered challenge? |
 | | [Audit verdicts](audit-verdicts.md) | Whose fault is a timeout? |
+| | [Sealed sample](sealed-sample.md) | What decides a suspension or an exit? |
 | | [Service score](service-score.md) | How is a node found that serves only audits? |
 | | [Faults on both releases](scenario-checks.md) | How does each fault of health, repair order and disks show in a299222, and now? |
 | | [Mass failure](mass-failure.md) | What happens to health and pay when most nodes fail? |
@@ -71,6 +72,7 @@ Older entries say *debt* for a pending challenge, *silence* for a timeout and *b
 | | [Owner events](owner-events.md) | How do owners learn about their nodes? |
 | | [Accounting](accounting.md) | How is pay recorded exactly once? |
 | | [Paying for service](paying-for-service.md) | Which bytes are paid and charged? |
+| | [Deferred pay](deferred-pay.md) | What does a timeout cost a node? |
 | Security | [Input limits](input-limits.md) | How is untrusted input bounded? |
 | | [Stolen host](stolen-host.md) | How are credentials revoked? |
 | Verification | [Fault testing](fault-testing.md) | How are faults injected, and can the checks fail? |

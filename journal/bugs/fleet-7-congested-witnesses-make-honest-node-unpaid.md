@@ -17,7 +17,7 @@ Discarding the timeouts instead would keep stalling nodes
 healthy during every uncapped repair.
 
 **Tests.** `TestStalledConnectionsOfCongestedWitnessesCostNoNodeItsPay`, whose stalls are modelled,
-`TestCongestionProtectsOnlyThePayAndOnlyForItsOwnTimeouts` and `TestOnlyAFullDownlinkIsReportedAsCongestion`.
+`TestCongestionKeepsNoFailingNodeHealthyOrPaid` and `TestOnlyAFullDownlinkIsReportedAsCongestion`.
 On the real links, up to 5 of 48 nodes were unserving at once in 10 minutes, and none was unpaid.
 
 **Distance.** A model suspected that distant nodes make a witness report congestion for ever, which would keep stalling nodes paid. On simulated links
@@ -47,3 +47,6 @@ With 24 packets, the highest score in 200 s was 3.5 without the change and 1.5 w
 **Constant scores.** With queues of 10 or 24 packets, all scores stopped changing for minutes. That is the
 [rule for a witness at fault](../../docs/audits.md#service), and no bug. In the run with 10 packets, an alert named each gateway as failing to read from most nodes,
 so their reads counted neither for nor against any node. The scores fell again about 90 s after the links' limits were raised.
+
+**Replaced.** The pay of every unserving node is now [deferred](../deferred-pay.md) and released by its recovery, whether or not a reader reports congestion. The report only
+shortens the recovery. That an honest node becomes unserving stays open.

@@ -8,6 +8,6 @@ reads does not repeat its report soon.
 
 **Fix.** The checkpoint has both.
 
-**Test.** `TestNewLeaderKeepsThePayOfANodeThatTimesOutUnderCongestion`. It was not run on separate processes.
+**Test.** `TestNewLeaderKeepsTheShortRecoveryOfANodeThatTimesOutUnderCongestion`. It was not run on separate processes.
 
 **Cost.** While a witness is congested, each checkpoint repeats the list of witnesses. It needs feature version 3.

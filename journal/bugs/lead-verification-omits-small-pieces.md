@@ -11,3 +11,6 @@ by bytes. Their sum was not in the checkpoint either, so each failover restored 
 **Tests.** `TestNodeThatNoWorkerReachesIsUnpaidWithoutItsSmallPieces` and `TestCheckpointKeepsTheVerification`.
 
 **Cost.** A loss of only large pieces takes up to twice as many challenges until the first failure. The checkpoint needs feature version 3.
+
+**Replaced.** The pay of a node that no worker reaches is now [deferred](../deferred-pay.md), whatever it serves to the gateways. That deletes
+this mechanism, its tests and its remaining cases. `TestPayOfANodeThatNoWorkerReachesIsDeferred` has the scenario.

@@ -13,3 +13,5 @@ With 8 loops, no node was then unserving in 12 minutes, but one with 1 Mbit/s ha
 `TestUnreportedReadersLeaveTheMinimumRateOnALinkWithALongQueue` in `internal/rpc/transfer` shows the unserved challenge as an expected failure.
 On a simulated link of 1 Mbit/s with 16 unreported readers, 24 of 24 challenges failed with a queue of 1.1 s, and none with 0.6 s or without
 the readers. That the real links failed for the same reason is not confirmed.
+
+**Pay.** It is now [deferred](../deferred-pay.md), and released if the node recovers within a day. The loss of health stays open.

@@ -1,4 +1,4 @@
-# rechecks-1: a node that serves no gateway stays paid while one of two is congested (partly fixed)
+# rechecks-1: a node that serves no gateway stays paid while one of two is congested
 
 A model that tested the fix of [fleet-7](fleet-7-congested-witnesses-make-honest-node-unpaid.md) found this regression. Four of four such nodes
 stayed paid.
@@ -12,9 +12,9 @@ Two witnesses alternate, so the count never rose.
 
 **Cost.** An honest node is unpaid if, during one verdict, it times out in 14 intervals for a witness that does not notice its full link.
 
-**Open.** The pay ends late, because the other gateway must time out in 14 intervals after the verdict. Four real nodes were unpaid after 90
+**Second fix.** The pay ended late, because the other gateway must time out in 14 intervals after the verdict. Four real nodes were unpaid after 90
 intervals of 4 s, instead of 29. In the simulation with default timers it takes 13 minutes instead of 3.
-`TestOneCongestedGatewayDoesNotDelayTheEndOfPay` is expected to fail.
+Pay is now [deferred](../deferred-pay.md) from the verdict on, whatever its cause. `TestOneCongestedGatewayDoesNotDelayTheEndOfPay` is the test.
 
 **Failed attempts.** Each rule below was simulated against that cheater, and against 420 honest nodes with the stalls of fleet-7's test for
 2 hours. There, one or two of the four congested witnesses did not notice their full link. Every rule that met the test's 6 minutes, or came

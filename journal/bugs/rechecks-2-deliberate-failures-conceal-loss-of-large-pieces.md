@@ -12,3 +12,6 @@ sum keeps the node unpaid.
 **Test.** `TestFailuresOfOneWeightingDoNotStopTheDrawsOfTheOther`.
 
 **Cost.** A single failure is followed by about 16 challenges instead of 9.
+
+**Replaced.** The pay of a node that no worker reaches is now [deferred](../deferred-pay.md), whatever it serves to the gateways. That deletes
+this mechanism, its tests and its remaining cases. `TestPayOfANodeThatNoWorkerReachesIsDeferred` has the scenario.

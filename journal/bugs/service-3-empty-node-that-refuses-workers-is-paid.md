@@ -21,3 +21,6 @@ unserving node early, and a paid one's challenges do not age while they wait for
 **Cost.** A node that no worker reaches gets a challenge every 1 to 5 minutes, and 9 more after each failure.
 
 **Limit.** As in the service score, a failure rate below 10% is tolerated. The node's pieces are unhealthy and repaired in any case.
+
+**Replaced.** The pay of a node that no worker reaches is now [deferred](../deferred-pay.md), whatever it serves to the gateways. That deletes
+this mechanism, its tests and its remaining cases. `TestPayOfANodeThatNoWorkerReachesIsDeferred` has the scenario.

@@ -14,3 +14,6 @@ pay returns after an outage of any length. After a failed verification every cha
 Seven of seven real nodes were paid after their restart.
 
 **Cost.** A cheater that stalls needs over two minutes for its three failures. Clearing the flag needs feature version 3.
+
+**Replaced.** The pay of a node that no worker reaches is now [deferred](../deferred-pay.md), whatever it serves to the gateways. That deletes
+this mechanism, its tests and its remaining cases. `TestPayOfANodeThatNoWorkerReachesIsDeferred` has the scenario.

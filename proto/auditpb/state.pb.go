@@ -899,7 +899,7 @@ type NodeCheckpoint struct {
 	Alias uint32                 `protobuf:"varint,1,opt,name=alias,proto3" json:"alias,omitempty"`
 	// Indexed by servicescore.Role.
 	Scores []*ScoreCheckpoint `protobuf:"bytes,2,rep,name=scores,proto3" json:"scores,omitempty"`
-	// Indexed by schedule.Weighting, and empty while every score is 0.
+	// Only in logs of feature version 3.
 	Verification  []*VerificationCheckpoint `protobuf:"bytes,3,rep,name=verification,proto3" json:"verification,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -956,7 +956,6 @@ func (x *NodeCheckpoint) GetVerification() []*VerificationCheckpoint {
 	return nil
 }
 
-// VerificationCheckpoint has the fields of servicescore's verificationSum.
 type VerificationCheckpoint struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Score         uint32                 `protobuf:"varint,1,opt,name=score,proto3" json:"score,omitempty"`

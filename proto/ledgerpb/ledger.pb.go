@@ -724,9 +724,13 @@ type NodeMeter struct {
 	PendingPaidMilliseconds *int64 `protobuf:"varint,10,opt,name=pending_paid_milliseconds,json=pendingPaidMilliseconds,proto3,oneof" json:"pending_paid_milliseconds,omitempty"`
 	// The microunits that were not paid out, because they are negative or the node had no payout
 	// address. Absent if 0.
-	Balance       *SignedInteger `protobuf:"bytes,11,opt,name=balance,proto3" json:"balance,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Balance *SignedInteger `protobuf:"bytes,11,opt,name=balance,proto3" json:"balance,omitempty"`
+	// From feature version 4. Present from the time that the node's pay is deferred until an interval finds it recovered.
+	Deferral *Deferral `protobuf:"bytes,12,opt,name=deferral,proto3" json:"deferral,omitempty"`
+	// From feature version 4. The part of accounting.deferred_pay_limit that releases have used.
+	ReleasedMilliseconds int64 `protobuf:"varint,13,opt,name=released_milliseconds,json=releasedMilliseconds,proto3" json:"released_milliseconds,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *NodeMeter) Reset() {
@@ -836,6 +840,82 @@ func (x *NodeMeter) GetBalance() *SignedInteger {
 	return nil
 }
 
+func (x *NodeMeter) GetDeferral() *Deferral {
+	if x != nil {
+		return x.Deferral
+	}
+	return nil
+}
+
+func (x *NodeMeter) GetReleasedMilliseconds() int64 {
+	if x != nil {
+		return x.ReleasedMilliseconds
+	}
+	return 0
+}
+
+// Deferral is the storage pay of a node's unserving time.
+type Deferral struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	UpdatedAt int64                  `protobuf:"varint,1,opt,name=updated_at,json=updatedAt,proto3" json:"updated_at,omitempty"`
+	// The deferred time up to updated_at, and what it has earned.
+	Milliseconds  int64  `protobuf:"varint,2,opt,name=milliseconds,proto3" json:"milliseconds,omitempty"`
+	Entry         *Entry `protobuf:"bytes,3,opt,name=entry,proto3" json:"entry,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Deferral) Reset() {
+	*x = Deferral{}
+	mi := &file_ledgerpb_ledger_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Deferral) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Deferral) ProtoMessage() {}
+
+func (x *Deferral) ProtoReflect() protoreflect.Message {
+	mi := &file_ledgerpb_ledger_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Deferral.ProtoReflect.Descriptor instead.
+func (*Deferral) Descriptor() ([]byte, []int) {
+	return file_ledgerpb_ledger_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *Deferral) GetUpdatedAt() int64 {
+	if x != nil {
+		return x.UpdatedAt
+	}
+	return 0
+}
+
+func (x *Deferral) GetMilliseconds() int64 {
+	if x != nil {
+		return x.Milliseconds
+	}
+	return 0
+}
+
+func (x *Deferral) GetEntry() *Entry {
+	if x != nil {
+		return x.Entry
+	}
+	return nil
+}
+
 // Holdings has parallel lists. IDs are node aliases or account IDs. Absent parties hold nothing.
 type Holdings struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -848,7 +928,7 @@ type Holdings struct {
 
 func (x *Holdings) Reset() {
 	*x = Holdings{}
-	mi := &file_ledgerpb_ledger_proto_msgTypes[9]
+	mi := &file_ledgerpb_ledger_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -860,7 +940,7 @@ func (x *Holdings) String() string {
 func (*Holdings) ProtoMessage() {}
 
 func (x *Holdings) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerpb_ledger_proto_msgTypes[9]
+	mi := &file_ledgerpb_ledger_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -873,7 +953,7 @@ func (x *Holdings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Holdings.ProtoReflect.Descriptor instead.
 func (*Holdings) Descriptor() ([]byte, []int) {
-	return file_ledgerpb_ledger_proto_rawDescGZIP(), []int{9}
+	return file_ledgerpb_ledger_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Holdings) GetIds() []uint64 {
@@ -922,7 +1002,7 @@ type RecordInterval struct {
 
 func (x *RecordInterval) Reset() {
 	*x = RecordInterval{}
-	mi := &file_ledgerpb_ledger_proto_msgTypes[10]
+	mi := &file_ledgerpb_ledger_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -934,7 +1014,7 @@ func (x *RecordInterval) String() string {
 func (*RecordInterval) ProtoMessage() {}
 
 func (x *RecordInterval) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerpb_ledger_proto_msgTypes[10]
+	mi := &file_ledgerpb_ledger_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -947,7 +1027,7 @@ func (x *RecordInterval) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordInterval.ProtoReflect.Descriptor instead.
 func (*RecordInterval) Descriptor() ([]byte, []int) {
-	return file_ledgerpb_ledger_proto_rawDescGZIP(), []int{10}
+	return file_ledgerpb_ledger_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *RecordInterval) GetPeriodNumber() uint64 {
@@ -1097,7 +1177,7 @@ type BeginInterval struct {
 
 func (x *BeginInterval) Reset() {
 	*x = BeginInterval{}
-	mi := &file_ledgerpb_ledger_proto_msgTypes[11]
+	mi := &file_ledgerpb_ledger_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1109,7 +1189,7 @@ func (x *BeginInterval) String() string {
 func (*BeginInterval) ProtoMessage() {}
 
 func (x *BeginInterval) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerpb_ledger_proto_msgTypes[11]
+	mi := &file_ledgerpb_ledger_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1122,7 +1202,7 @@ func (x *BeginInterval) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginInterval.ProtoReflect.Descriptor instead.
 func (*BeginInterval) Descriptor() ([]byte, []int) {
-	return file_ledgerpb_ledger_proto_rawDescGZIP(), []int{11}
+	return file_ledgerpb_ledger_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *BeginInterval) GetWallTime() int64 {
@@ -1147,7 +1227,7 @@ type AccruePage struct {
 
 func (x *AccruePage) Reset() {
 	*x = AccruePage{}
-	mi := &file_ledgerpb_ledger_proto_msgTypes[12]
+	mi := &file_ledgerpb_ledger_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1159,7 +1239,7 @@ func (x *AccruePage) String() string {
 func (*AccruePage) ProtoMessage() {}
 
 func (x *AccruePage) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerpb_ledger_proto_msgTypes[12]
+	mi := &file_ledgerpb_ledger_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1172,7 +1252,7 @@ func (x *AccruePage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccruePage.ProtoReflect.Descriptor instead.
 func (*AccruePage) Descriptor() ([]byte, []int) {
-	return file_ledgerpb_ledger_proto_rawDescGZIP(), []int{12}
+	return file_ledgerpb_ledger_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *AccruePage) GetPage() *PageID {
@@ -1212,7 +1292,7 @@ type FinishInterval struct {
 
 func (x *FinishInterval) Reset() {
 	*x = FinishInterval{}
-	mi := &file_ledgerpb_ledger_proto_msgTypes[13]
+	mi := &file_ledgerpb_ledger_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1224,7 +1304,7 @@ func (x *FinishInterval) String() string {
 func (*FinishInterval) ProtoMessage() {}
 
 func (x *FinishInterval) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerpb_ledger_proto_msgTypes[13]
+	mi := &file_ledgerpb_ledger_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1237,7 +1317,7 @@ func (x *FinishInterval) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishInterval.ProtoReflect.Descriptor instead.
 func (*FinishInterval) Descriptor() ([]byte, []int) {
-	return file_ledgerpb_ledger_proto_rawDescGZIP(), []int{13}
+	return file_ledgerpb_ledger_proto_rawDescGZIP(), []int{14}
 }
 
 // ByteCounts has parallel lists.
@@ -1252,7 +1332,7 @@ type ByteCounts struct {
 
 func (x *ByteCounts) Reset() {
 	*x = ByteCounts{}
-	mi := &file_ledgerpb_ledger_proto_msgTypes[14]
+	mi := &file_ledgerpb_ledger_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1264,7 +1344,7 @@ func (x *ByteCounts) String() string {
 func (*ByteCounts) ProtoMessage() {}
 
 func (x *ByteCounts) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerpb_ledger_proto_msgTypes[14]
+	mi := &file_ledgerpb_ledger_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1277,7 +1357,7 @@ func (x *ByteCounts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ByteCounts.ProtoReflect.Descriptor instead.
 func (*ByteCounts) Descriptor() ([]byte, []int) {
-	return file_ledgerpb_ledger_proto_rawDescGZIP(), []int{14}
+	return file_ledgerpb_ledger_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ByteCounts) GetIds() []uint64 {
@@ -1308,7 +1388,7 @@ type Downloads struct {
 
 func (x *Downloads) Reset() {
 	*x = Downloads{}
-	mi := &file_ledgerpb_ledger_proto_msgTypes[15]
+	mi := &file_ledgerpb_ledger_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1320,7 +1400,7 @@ func (x *Downloads) String() string {
 func (*Downloads) ProtoMessage() {}
 
 func (x *Downloads) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerpb_ledger_proto_msgTypes[15]
+	mi := &file_ledgerpb_ledger_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1333,7 +1413,7 @@ func (x *Downloads) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Downloads.ProtoReflect.Descriptor instead.
 func (*Downloads) Descriptor() ([]byte, []int) {
-	return file_ledgerpb_ledger_proto_rawDescGZIP(), []int{15}
+	return file_ledgerpb_ledger_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Downloads) GetServed() *ByteCounts {
@@ -1371,7 +1451,7 @@ type RecordTraffic struct {
 
 func (x *RecordTraffic) Reset() {
 	*x = RecordTraffic{}
-	mi := &file_ledgerpb_ledger_proto_msgTypes[16]
+	mi := &file_ledgerpb_ledger_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1383,7 +1463,7 @@ func (x *RecordTraffic) String() string {
 func (*RecordTraffic) ProtoMessage() {}
 
 func (x *RecordTraffic) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerpb_ledger_proto_msgTypes[16]
+	mi := &file_ledgerpb_ledger_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1396,7 +1476,7 @@ func (x *RecordTraffic) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordTraffic.ProtoReflect.Descriptor instead.
 func (*RecordTraffic) Descriptor() ([]byte, []int) {
-	return file_ledgerpb_ledger_proto_rawDescGZIP(), []int{16}
+	return file_ledgerpb_ledger_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *RecordTraffic) GetReporterIncarnation() uint64 {
@@ -1441,7 +1521,7 @@ type AddAdjustmentRequest struct {
 
 func (x *AddAdjustmentRequest) Reset() {
 	*x = AddAdjustmentRequest{}
-	mi := &file_ledgerpb_ledger_proto_msgTypes[17]
+	mi := &file_ledgerpb_ledger_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1453,7 +1533,7 @@ func (x *AddAdjustmentRequest) String() string {
 func (*AddAdjustmentRequest) ProtoMessage() {}
 
 func (x *AddAdjustmentRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerpb_ledger_proto_msgTypes[17]
+	mi := &file_ledgerpb_ledger_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1466,7 +1546,7 @@ func (x *AddAdjustmentRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddAdjustmentRequest.ProtoReflect.Descriptor instead.
 func (*AddAdjustmentRequest) Descriptor() ([]byte, []int) {
-	return file_ledgerpb_ledger_proto_rawDescGZIP(), []int{17}
+	return file_ledgerpb_ledger_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *AddAdjustmentRequest) GetId() string {
@@ -1511,7 +1591,7 @@ type AdjustmentRecord struct {
 
 func (x *AdjustmentRecord) Reset() {
 	*x = AdjustmentRecord{}
-	mi := &file_ledgerpb_ledger_proto_msgTypes[18]
+	mi := &file_ledgerpb_ledger_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1523,7 +1603,7 @@ func (x *AdjustmentRecord) String() string {
 func (*AdjustmentRecord) ProtoMessage() {}
 
 func (x *AdjustmentRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerpb_ledger_proto_msgTypes[18]
+	mi := &file_ledgerpb_ledger_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1536,7 +1616,7 @@ func (x *AdjustmentRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdjustmentRecord.ProtoReflect.Descriptor instead.
 func (*AdjustmentRecord) Descriptor() ([]byte, []int) {
-	return file_ledgerpb_ledger_proto_rawDescGZIP(), []int{18}
+	return file_ledgerpb_ledger_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *AdjustmentRecord) GetRequest() *AddAdjustmentRequest {
@@ -1568,7 +1648,7 @@ type ListPeriodsRequest struct {
 
 func (x *ListPeriodsRequest) Reset() {
 	*x = ListPeriodsRequest{}
-	mi := &file_ledgerpb_ledger_proto_msgTypes[19]
+	mi := &file_ledgerpb_ledger_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1580,7 +1660,7 @@ func (x *ListPeriodsRequest) String() string {
 func (*ListPeriodsRequest) ProtoMessage() {}
 
 func (x *ListPeriodsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerpb_ledger_proto_msgTypes[19]
+	mi := &file_ledgerpb_ledger_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1593,7 +1673,7 @@ func (x *ListPeriodsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPeriodsRequest.ProtoReflect.Descriptor instead.
 func (*ListPeriodsRequest) Descriptor() ([]byte, []int) {
-	return file_ledgerpb_ledger_proto_rawDescGZIP(), []int{19}
+	return file_ledgerpb_ledger_proto_rawDescGZIP(), []int{20}
 }
 
 type ListPeriodsResponse struct {
@@ -1607,7 +1687,7 @@ type ListPeriodsResponse struct {
 
 func (x *ListPeriodsResponse) Reset() {
 	*x = ListPeriodsResponse{}
-	mi := &file_ledgerpb_ledger_proto_msgTypes[20]
+	mi := &file_ledgerpb_ledger_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1619,7 +1699,7 @@ func (x *ListPeriodsResponse) String() string {
 func (*ListPeriodsResponse) ProtoMessage() {}
 
 func (x *ListPeriodsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerpb_ledger_proto_msgTypes[20]
+	mi := &file_ledgerpb_ledger_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1632,7 +1712,7 @@ func (x *ListPeriodsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPeriodsResponse.ProtoReflect.Descriptor instead.
 func (*ListPeriodsResponse) Descriptor() ([]byte, []int) {
-	return file_ledgerpb_ledger_proto_rawDescGZIP(), []int{20}
+	return file_ledgerpb_ledger_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ListPeriodsResponse) GetPeriods() []*Period {
@@ -1661,7 +1741,7 @@ type GetStatementRequest struct {
 
 func (x *GetStatementRequest) Reset() {
 	*x = GetStatementRequest{}
-	mi := &file_ledgerpb_ledger_proto_msgTypes[21]
+	mi := &file_ledgerpb_ledger_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1673,7 +1753,7 @@ func (x *GetStatementRequest) String() string {
 func (*GetStatementRequest) ProtoMessage() {}
 
 func (x *GetStatementRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerpb_ledger_proto_msgTypes[21]
+	mi := &file_ledgerpb_ledger_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1686,7 +1766,7 @@ func (x *GetStatementRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatementRequest.ProtoReflect.Descriptor instead.
 func (*GetStatementRequest) Descriptor() ([]byte, []int) {
-	return file_ledgerpb_ledger_proto_rawDescGZIP(), []int{21}
+	return file_ledgerpb_ledger_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *GetStatementRequest) GetPeriodNumber() uint64 {
@@ -1724,7 +1804,7 @@ type GetStatementResponse struct {
 
 func (x *GetStatementResponse) Reset() {
 	*x = GetStatementResponse{}
-	mi := &file_ledgerpb_ledger_proto_msgTypes[22]
+	mi := &file_ledgerpb_ledger_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1736,7 +1816,7 @@ func (x *GetStatementResponse) String() string {
 func (*GetStatementResponse) ProtoMessage() {}
 
 func (x *GetStatementResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerpb_ledger_proto_msgTypes[22]
+	mi := &file_ledgerpb_ledger_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1749,7 +1829,7 @@ func (x *GetStatementResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatementResponse.ProtoReflect.Descriptor instead.
 func (*GetStatementResponse) Descriptor() ([]byte, []int) {
-	return file_ledgerpb_ledger_proto_rawDescGZIP(), []int{22}
+	return file_ledgerpb_ledger_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *GetStatementResponse) GetPeriod() *Period {
@@ -1789,7 +1869,7 @@ type ClosePeriodRequest struct {
 
 func (x *ClosePeriodRequest) Reset() {
 	*x = ClosePeriodRequest{}
-	mi := &file_ledgerpb_ledger_proto_msgTypes[23]
+	mi := &file_ledgerpb_ledger_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1801,7 +1881,7 @@ func (x *ClosePeriodRequest) String() string {
 func (*ClosePeriodRequest) ProtoMessage() {}
 
 func (x *ClosePeriodRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerpb_ledger_proto_msgTypes[23]
+	mi := &file_ledgerpb_ledger_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1814,7 +1894,7 @@ func (x *ClosePeriodRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClosePeriodRequest.ProtoReflect.Descriptor instead.
 func (*ClosePeriodRequest) Descriptor() ([]byte, []int) {
-	return file_ledgerpb_ledger_proto_rawDescGZIP(), []int{23}
+	return file_ledgerpb_ledger_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ClosePeriodRequest) GetPeriodNumber() uint64 {
@@ -1839,7 +1919,7 @@ type CloseInterruptedPeriodRequest struct {
 
 func (x *CloseInterruptedPeriodRequest) Reset() {
 	*x = CloseInterruptedPeriodRequest{}
-	mi := &file_ledgerpb_ledger_proto_msgTypes[24]
+	mi := &file_ledgerpb_ledger_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1851,7 +1931,7 @@ func (x *CloseInterruptedPeriodRequest) String() string {
 func (*CloseInterruptedPeriodRequest) ProtoMessage() {}
 
 func (x *CloseInterruptedPeriodRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerpb_ledger_proto_msgTypes[24]
+	mi := &file_ledgerpb_ledger_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1864,7 +1944,7 @@ func (x *CloseInterruptedPeriodRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CloseInterruptedPeriodRequest.ProtoReflect.Descriptor instead.
 func (*CloseInterruptedPeriodRequest) Descriptor() ([]byte, []int) {
-	return file_ledgerpb_ledger_proto_rawDescGZIP(), []int{24}
+	return file_ledgerpb_ledger_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *CloseInterruptedPeriodRequest) GetPeriodNumber() uint64 {
@@ -1907,7 +1987,7 @@ type GetStatementResponse_Line struct {
 
 func (x *GetStatementResponse_Line) Reset() {
 	*x = GetStatementResponse_Line{}
-	mi := &file_ledgerpb_ledger_proto_msgTypes[27]
+	mi := &file_ledgerpb_ledger_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1919,7 +1999,7 @@ func (x *GetStatementResponse_Line) String() string {
 func (*GetStatementResponse_Line) ProtoMessage() {}
 
 func (x *GetStatementResponse_Line) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerpb_ledger_proto_msgTypes[27]
+	mi := &file_ledgerpb_ledger_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1932,7 +2012,7 @@ func (x *GetStatementResponse_Line) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatementResponse_Line.ProtoReflect.Descriptor instead.
 func (*GetStatementResponse_Line) Descriptor() ([]byte, []int) {
-	return file_ledgerpb_ledger_proto_rawDescGZIP(), []int{22, 0}
+	return file_ledgerpb_ledger_proto_rawDescGZIP(), []int{23, 0}
 }
 
 func (x *GetStatementResponse_Line) GetId() uint64 {
@@ -1968,7 +2048,7 @@ type CloseInterruptedPeriodRequest_NodeBalance struct {
 
 func (x *CloseInterruptedPeriodRequest_NodeBalance) Reset() {
 	*x = CloseInterruptedPeriodRequest_NodeBalance{}
-	mi := &file_ledgerpb_ledger_proto_msgTypes[29]
+	mi := &file_ledgerpb_ledger_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1980,7 +2060,7 @@ func (x *CloseInterruptedPeriodRequest_NodeBalance) String() string {
 func (*CloseInterruptedPeriodRequest_NodeBalance) ProtoMessage() {}
 
 func (x *CloseInterruptedPeriodRequest_NodeBalance) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerpb_ledger_proto_msgTypes[29]
+	mi := &file_ledgerpb_ledger_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1993,7 +2073,7 @@ func (x *CloseInterruptedPeriodRequest_NodeBalance) ProtoReflect() protoreflect.
 
 // Deprecated: Use CloseInterruptedPeriodRequest_NodeBalance.ProtoReflect.Descriptor instead.
 func (*CloseInterruptedPeriodRequest_NodeBalance) Descriptor() ([]byte, []int) {
-	return file_ledgerpb_ledger_proto_rawDescGZIP(), []int{24, 0}
+	return file_ledgerpb_ledger_proto_rawDescGZIP(), []int{25, 0}
 }
 
 func (x *CloseInterruptedPeriodRequest_NodeBalance) GetNodeId() []byte {
@@ -2078,7 +2158,7 @@ const file_ledgerpb_ledger_proto_rawDesc = "" +
 	"\x0epayout_address\x18\x06 \x01(\tR\rpayoutAddress\x12\x14\n" +
 	"\x05state\x18\a \x01(\tR\x05state\x12I\n" +
 	"\x0fopening_balance\x18\b \x01(\v2 .nimbara.ledger.v1.SignedIntegerR\x0eopeningBalance\x12I\n" +
-	"\x0fclosing_balance\x18\t \x01(\v2 .nimbara.ledger.v1.SignedIntegerR\x0eclosingBalance\"\x8e\x04\n" +
+	"\x0fclosing_balance\x18\t \x01(\v2 .nimbara.ledger.v1.SignedIntegerR\x0eclosingBalance\"\xfc\x04\n" +
 	"\tNodeMeter\x12\x1f\n" +
 	"\vpiece_count\x18\x01 \x01(\x04R\n" +
 	"pieceCount\x12\x1f\n" +
@@ -2094,8 +2174,15 @@ const file_ledgerpb_ledger_proto_rawDesc = "" +
 	"\x14forfeited_microunits\x18\t \x01(\fR\x13forfeitedMicrounits\x12?\n" +
 	"\x19pending_paid_milliseconds\x18\n" +
 	" \x01(\x03H\x00R\x17pendingPaidMilliseconds\x88\x01\x01\x12:\n" +
-	"\abalance\x18\v \x01(\v2 .nimbara.ledger.v1.SignedIntegerR\abalanceB\x1c\n" +
-	"\x1a_pending_paid_milliseconds\"^\n" +
+	"\abalance\x18\v \x01(\v2 .nimbara.ledger.v1.SignedIntegerR\abalance\x127\n" +
+	"\bdeferral\x18\f \x01(\v2\x1b.nimbara.ledger.v1.DeferralR\bdeferral\x123\n" +
+	"\x15released_milliseconds\x18\r \x01(\x03R\x14releasedMillisecondsB\x1c\n" +
+	"\x1a_pending_paid_milliseconds\"}\n" +
+	"\bDeferral\x12\x1d\n" +
+	"\n" +
+	"updated_at\x18\x01 \x01(\x03R\tupdatedAt\x12\"\n" +
+	"\fmilliseconds\x18\x02 \x01(\x03R\fmilliseconds\x12.\n" +
+	"\x05entry\x18\x03 \x01(\v2\x18.nimbara.ledger.v1.EntryR\x05entry\"^\n" +
 	"\bHoldings\x12\x10\n" +
 	"\x03ids\x18\x01 \x03(\x04R\x03ids\x12\x1f\n" +
 	"\vitem_counts\x18\x02 \x03(\x04R\n" +
@@ -2216,7 +2303,7 @@ func file_ledgerpb_ledger_proto_rawDescGZIP() []byte {
 }
 
 var file_ledgerpb_ledger_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_ledgerpb_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
+var file_ledgerpb_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
 var file_ledgerpb_ledger_proto_goTypes = []any{
 	(PartyKind)(0),                        // 0: nimbara.ledger.v1.PartyKind
 	(*Period)(nil),                        // 1: nimbara.ledger.v1.Period
@@ -2228,28 +2315,29 @@ var file_ledgerpb_ledger_proto_goTypes = []any{
 	(*SignedInteger)(nil),                 // 7: nimbara.ledger.v1.SignedInteger
 	(*Settlement)(nil),                    // 8: nimbara.ledger.v1.Settlement
 	(*NodeMeter)(nil),                     // 9: nimbara.ledger.v1.NodeMeter
-	(*Holdings)(nil),                      // 10: nimbara.ledger.v1.Holdings
-	(*RecordInterval)(nil),                // 11: nimbara.ledger.v1.RecordInterval
-	(*BeginInterval)(nil),                 // 12: nimbara.ledger.v1.BeginInterval
-	(*AccruePage)(nil),                    // 13: nimbara.ledger.v1.AccruePage
-	(*FinishInterval)(nil),                // 14: nimbara.ledger.v1.FinishInterval
-	(*ByteCounts)(nil),                    // 15: nimbara.ledger.v1.ByteCounts
-	(*Downloads)(nil),                     // 16: nimbara.ledger.v1.Downloads
-	(*RecordTraffic)(nil),                 // 17: nimbara.ledger.v1.RecordTraffic
-	(*AddAdjustmentRequest)(nil),          // 18: nimbara.ledger.v1.AddAdjustmentRequest
-	(*AdjustmentRecord)(nil),              // 19: nimbara.ledger.v1.AdjustmentRecord
-	(*ListPeriodsRequest)(nil),            // 20: nimbara.ledger.v1.ListPeriodsRequest
-	(*ListPeriodsResponse)(nil),           // 21: nimbara.ledger.v1.ListPeriodsResponse
-	(*GetStatementRequest)(nil),           // 22: nimbara.ledger.v1.GetStatementRequest
-	(*GetStatementResponse)(nil),          // 23: nimbara.ledger.v1.GetStatementResponse
-	(*ClosePeriodRequest)(nil),            // 24: nimbara.ledger.v1.ClosePeriodRequest
-	(*CloseInterruptedPeriodRequest)(nil), // 25: nimbara.ledger.v1.CloseInterruptedPeriodRequest
-	nil,                                   // 26: nimbara.ledger.v1.AccruePage.TrashBytesEntry
-	nil,                                   // 27: nimbara.ledger.v1.AccruePage.MetadataBytesEntry
-	(*GetStatementResponse_Line)(nil),     // 28: nimbara.ledger.v1.GetStatementResponse.Line
-	nil,                                   // 29: nimbara.ledger.v1.GetStatementResponse.AdjustmentsEntry
-	(*CloseInterruptedPeriodRequest_NodeBalance)(nil), // 30: nimbara.ledger.v1.CloseInterruptedPeriodRequest.NodeBalance
-	nil, // 31: nimbara.ledger.v1.CloseInterruptedPeriodRequest.AdjustmentsEntry
+	(*Deferral)(nil),                      // 10: nimbara.ledger.v1.Deferral
+	(*Holdings)(nil),                      // 11: nimbara.ledger.v1.Holdings
+	(*RecordInterval)(nil),                // 12: nimbara.ledger.v1.RecordInterval
+	(*BeginInterval)(nil),                 // 13: nimbara.ledger.v1.BeginInterval
+	(*AccruePage)(nil),                    // 14: nimbara.ledger.v1.AccruePage
+	(*FinishInterval)(nil),                // 15: nimbara.ledger.v1.FinishInterval
+	(*ByteCounts)(nil),                    // 16: nimbara.ledger.v1.ByteCounts
+	(*Downloads)(nil),                     // 17: nimbara.ledger.v1.Downloads
+	(*RecordTraffic)(nil),                 // 18: nimbara.ledger.v1.RecordTraffic
+	(*AddAdjustmentRequest)(nil),          // 19: nimbara.ledger.v1.AddAdjustmentRequest
+	(*AdjustmentRecord)(nil),              // 20: nimbara.ledger.v1.AdjustmentRecord
+	(*ListPeriodsRequest)(nil),            // 21: nimbara.ledger.v1.ListPeriodsRequest
+	(*ListPeriodsResponse)(nil),           // 22: nimbara.ledger.v1.ListPeriodsResponse
+	(*GetStatementRequest)(nil),           // 23: nimbara.ledger.v1.GetStatementRequest
+	(*GetStatementResponse)(nil),          // 24: nimbara.ledger.v1.GetStatementResponse
+	(*ClosePeriodRequest)(nil),            // 25: nimbara.ledger.v1.ClosePeriodRequest
+	(*CloseInterruptedPeriodRequest)(nil), // 26: nimbara.ledger.v1.CloseInterruptedPeriodRequest
+	nil,                                   // 27: nimbara.ledger.v1.AccruePage.TrashBytesEntry
+	nil,                                   // 28: nimbara.ledger.v1.AccruePage.MetadataBytesEntry
+	(*GetStatementResponse_Line)(nil),     // 29: nimbara.ledger.v1.GetStatementResponse.Line
+	nil,                                   // 30: nimbara.ledger.v1.GetStatementResponse.AdjustmentsEntry
+	(*CloseInterruptedPeriodRequest_NodeBalance)(nil), // 31: nimbara.ledger.v1.CloseInterruptedPeriodRequest.NodeBalance
+	nil, // 32: nimbara.ledger.v1.CloseInterruptedPeriodRequest.AdjustmentsEntry
 }
 var file_ledgerpb_ledger_proto_depIdxs = []int32{
 	2,  // 0: nimbara.ledger.v1.Period.pending:type_name -> nimbara.ledger.v1.PendingInterval
@@ -2260,51 +2348,53 @@ var file_ledgerpb_ledger_proto_depIdxs = []int32{
 	7,  // 5: nimbara.ledger.v1.Settlement.opening_balance:type_name -> nimbara.ledger.v1.SignedInteger
 	7,  // 6: nimbara.ledger.v1.Settlement.closing_balance:type_name -> nimbara.ledger.v1.SignedInteger
 	7,  // 7: nimbara.ledger.v1.NodeMeter.balance:type_name -> nimbara.ledger.v1.SignedInteger
-	10, // 8: nimbara.ledger.v1.RecordInterval.nodes:type_name -> nimbara.ledger.v1.Holdings
-	10, // 9: nimbara.ledger.v1.RecordInterval.accounts:type_name -> nimbara.ledger.v1.Holdings
-	12, // 10: nimbara.ledger.v1.RecordInterval.begin_interval:type_name -> nimbara.ledger.v1.BeginInterval
-	13, // 11: nimbara.ledger.v1.RecordInterval.accrue_page:type_name -> nimbara.ledger.v1.AccruePage
-	14, // 12: nimbara.ledger.v1.RecordInterval.finish_interval:type_name -> nimbara.ledger.v1.FinishInterval
-	17, // 13: nimbara.ledger.v1.RecordInterval.record_traffic:type_name -> nimbara.ledger.v1.RecordTraffic
-	18, // 14: nimbara.ledger.v1.RecordInterval.add_adjustment:type_name -> nimbara.ledger.v1.AddAdjustmentRequest
-	25, // 15: nimbara.ledger.v1.RecordInterval.close_interrupted_period:type_name -> nimbara.ledger.v1.CloseInterruptedPeriodRequest
-	3,  // 16: nimbara.ledger.v1.AccruePage.page:type_name -> nimbara.ledger.v1.PageID
-	10, // 17: nimbara.ledger.v1.AccruePage.holdings:type_name -> nimbara.ledger.v1.Holdings
-	26, // 18: nimbara.ledger.v1.AccruePage.trash_bytes:type_name -> nimbara.ledger.v1.AccruePage.TrashBytesEntry
-	27, // 19: nimbara.ledger.v1.AccruePage.metadata_bytes:type_name -> nimbara.ledger.v1.AccruePage.MetadataBytesEntry
-	15, // 20: nimbara.ledger.v1.Downloads.served:type_name -> nimbara.ledger.v1.ByteCounts
-	15, // 21: nimbara.ledger.v1.Downloads.delivered:type_name -> nimbara.ledger.v1.ByteCounts
-	15, // 22: nimbara.ledger.v1.Downloads.charged:type_name -> nimbara.ledger.v1.ByteCounts
-	16, // 23: nimbara.ledger.v1.RecordTraffic.downloads:type_name -> nimbara.ledger.v1.Downloads
-	15, // 24: nimbara.ledger.v1.RecordTraffic.repair_reads:type_name -> nimbara.ledger.v1.ByteCounts
-	0,  // 25: nimbara.ledger.v1.AddAdjustmentRequest.kind:type_name -> nimbara.ledger.v1.PartyKind
-	6,  // 26: nimbara.ledger.v1.AddAdjustmentRequest.adjustment:type_name -> nimbara.ledger.v1.Adjustment
-	18, // 27: nimbara.ledger.v1.AdjustmentRecord.request:type_name -> nimbara.ledger.v1.AddAdjustmentRequest
-	1,  // 28: nimbara.ledger.v1.ListPeriodsResponse.periods:type_name -> nimbara.ledger.v1.Period
-	0,  // 29: nimbara.ledger.v1.GetStatementRequest.kind:type_name -> nimbara.ledger.v1.PartyKind
-	1,  // 30: nimbara.ledger.v1.GetStatementResponse.period:type_name -> nimbara.ledger.v1.Period
-	28, // 31: nimbara.ledger.v1.GetStatementResponse.lines:type_name -> nimbara.ledger.v1.GetStatementResponse.Line
-	29, // 32: nimbara.ledger.v1.GetStatementResponse.adjustments:type_name -> nimbara.ledger.v1.GetStatementResponse.AdjustmentsEntry
-	30, // 33: nimbara.ledger.v1.CloseInterruptedPeriodRequest.nodes:type_name -> nimbara.ledger.v1.CloseInterruptedPeriodRequest.NodeBalance
-	31, // 34: nimbara.ledger.v1.CloseInterruptedPeriodRequest.adjustments:type_name -> nimbara.ledger.v1.CloseInterruptedPeriodRequest.AdjustmentsEntry
-	5,  // 35: nimbara.ledger.v1.GetStatementResponse.Line.entry:type_name -> nimbara.ledger.v1.Entry
-	19, // 36: nimbara.ledger.v1.GetStatementResponse.AdjustmentsEntry.value:type_name -> nimbara.ledger.v1.AdjustmentRecord
-	19, // 37: nimbara.ledger.v1.CloseInterruptedPeriodRequest.AdjustmentsEntry.value:type_name -> nimbara.ledger.v1.AdjustmentRecord
-	20, // 38: nimbara.ledger.v1.Ledger.ListPeriods:input_type -> nimbara.ledger.v1.ListPeriodsRequest
-	22, // 39: nimbara.ledger.v1.Ledger.GetStatement:input_type -> nimbara.ledger.v1.GetStatementRequest
-	24, // 40: nimbara.ledger.v1.Ledger.ClosePeriod:input_type -> nimbara.ledger.v1.ClosePeriodRequest
-	18, // 41: nimbara.ledger.v1.Ledger.AddAdjustment:input_type -> nimbara.ledger.v1.AddAdjustmentRequest
-	25, // 42: nimbara.ledger.v1.Ledger.CloseInterruptedPeriod:input_type -> nimbara.ledger.v1.CloseInterruptedPeriodRequest
-	21, // 43: nimbara.ledger.v1.Ledger.ListPeriods:output_type -> nimbara.ledger.v1.ListPeriodsResponse
-	23, // 44: nimbara.ledger.v1.Ledger.GetStatement:output_type -> nimbara.ledger.v1.GetStatementResponse
-	1,  // 45: nimbara.ledger.v1.Ledger.ClosePeriod:output_type -> nimbara.ledger.v1.Period
-	1,  // 46: nimbara.ledger.v1.Ledger.AddAdjustment:output_type -> nimbara.ledger.v1.Period
-	1,  // 47: nimbara.ledger.v1.Ledger.CloseInterruptedPeriod:output_type -> nimbara.ledger.v1.Period
-	43, // [43:48] is the sub-list for method output_type
-	38, // [38:43] is the sub-list for method input_type
-	38, // [38:38] is the sub-list for extension type_name
-	38, // [38:38] is the sub-list for extension extendee
-	0,  // [0:38] is the sub-list for field type_name
+	10, // 8: nimbara.ledger.v1.NodeMeter.deferral:type_name -> nimbara.ledger.v1.Deferral
+	5,  // 9: nimbara.ledger.v1.Deferral.entry:type_name -> nimbara.ledger.v1.Entry
+	11, // 10: nimbara.ledger.v1.RecordInterval.nodes:type_name -> nimbara.ledger.v1.Holdings
+	11, // 11: nimbara.ledger.v1.RecordInterval.accounts:type_name -> nimbara.ledger.v1.Holdings
+	13, // 12: nimbara.ledger.v1.RecordInterval.begin_interval:type_name -> nimbara.ledger.v1.BeginInterval
+	14, // 13: nimbara.ledger.v1.RecordInterval.accrue_page:type_name -> nimbara.ledger.v1.AccruePage
+	15, // 14: nimbara.ledger.v1.RecordInterval.finish_interval:type_name -> nimbara.ledger.v1.FinishInterval
+	18, // 15: nimbara.ledger.v1.RecordInterval.record_traffic:type_name -> nimbara.ledger.v1.RecordTraffic
+	19, // 16: nimbara.ledger.v1.RecordInterval.add_adjustment:type_name -> nimbara.ledger.v1.AddAdjustmentRequest
+	26, // 17: nimbara.ledger.v1.RecordInterval.close_interrupted_period:type_name -> nimbara.ledger.v1.CloseInterruptedPeriodRequest
+	3,  // 18: nimbara.ledger.v1.AccruePage.page:type_name -> nimbara.ledger.v1.PageID
+	11, // 19: nimbara.ledger.v1.AccruePage.holdings:type_name -> nimbara.ledger.v1.Holdings
+	27, // 20: nimbara.ledger.v1.AccruePage.trash_bytes:type_name -> nimbara.ledger.v1.AccruePage.TrashBytesEntry
+	28, // 21: nimbara.ledger.v1.AccruePage.metadata_bytes:type_name -> nimbara.ledger.v1.AccruePage.MetadataBytesEntry
+	16, // 22: nimbara.ledger.v1.Downloads.served:type_name -> nimbara.ledger.v1.ByteCounts
+	16, // 23: nimbara.ledger.v1.Downloads.delivered:type_name -> nimbara.ledger.v1.ByteCounts
+	16, // 24: nimbara.ledger.v1.Downloads.charged:type_name -> nimbara.ledger.v1.ByteCounts
+	17, // 25: nimbara.ledger.v1.RecordTraffic.downloads:type_name -> nimbara.ledger.v1.Downloads
+	16, // 26: nimbara.ledger.v1.RecordTraffic.repair_reads:type_name -> nimbara.ledger.v1.ByteCounts
+	0,  // 27: nimbara.ledger.v1.AddAdjustmentRequest.kind:type_name -> nimbara.ledger.v1.PartyKind
+	6,  // 28: nimbara.ledger.v1.AddAdjustmentRequest.adjustment:type_name -> nimbara.ledger.v1.Adjustment
+	19, // 29: nimbara.ledger.v1.AdjustmentRecord.request:type_name -> nimbara.ledger.v1.AddAdjustmentRequest
+	1,  // 30: nimbara.ledger.v1.ListPeriodsResponse.periods:type_name -> nimbara.ledger.v1.Period
+	0,  // 31: nimbara.ledger.v1.GetStatementRequest.kind:type_name -> nimbara.ledger.v1.PartyKind
+	1,  // 32: nimbara.ledger.v1.GetStatementResponse.period:type_name -> nimbara.ledger.v1.Period
+	29, // 33: nimbara.ledger.v1.GetStatementResponse.lines:type_name -> nimbara.ledger.v1.GetStatementResponse.Line
+	30, // 34: nimbara.ledger.v1.GetStatementResponse.adjustments:type_name -> nimbara.ledger.v1.GetStatementResponse.AdjustmentsEntry
+	31, // 35: nimbara.ledger.v1.CloseInterruptedPeriodRequest.nodes:type_name -> nimbara.ledger.v1.CloseInterruptedPeriodRequest.NodeBalance
+	32, // 36: nimbara.ledger.v1.CloseInterruptedPeriodRequest.adjustments:type_name -> nimbara.ledger.v1.CloseInterruptedPeriodRequest.AdjustmentsEntry
+	5,  // 37: nimbara.ledger.v1.GetStatementResponse.Line.entry:type_name -> nimbara.ledger.v1.Entry
+	20, // 38: nimbara.ledger.v1.GetStatementResponse.AdjustmentsEntry.value:type_name -> nimbara.ledger.v1.AdjustmentRecord
+	20, // 39: nimbara.ledger.v1.CloseInterruptedPeriodRequest.AdjustmentsEntry.value:type_name -> nimbara.ledger.v1.AdjustmentRecord
+	21, // 40: nimbara.ledger.v1.Ledger.ListPeriods:input_type -> nimbara.ledger.v1.ListPeriodsRequest
+	23, // 41: nimbara.ledger.v1.Ledger.GetStatement:input_type -> nimbara.ledger.v1.GetStatementRequest
+	25, // 42: nimbara.ledger.v1.Ledger.ClosePeriod:input_type -> nimbara.ledger.v1.ClosePeriodRequest
+	19, // 43: nimbara.ledger.v1.Ledger.AddAdjustment:input_type -> nimbara.ledger.v1.AddAdjustmentRequest
+	26, // 44: nimbara.ledger.v1.Ledger.CloseInterruptedPeriod:input_type -> nimbara.ledger.v1.CloseInterruptedPeriodRequest
+	22, // 45: nimbara.ledger.v1.Ledger.ListPeriods:output_type -> nimbara.ledger.v1.ListPeriodsResponse
+	24, // 46: nimbara.ledger.v1.Ledger.GetStatement:output_type -> nimbara.ledger.v1.GetStatementResponse
+	1,  // 47: nimbara.ledger.v1.Ledger.ClosePeriod:output_type -> nimbara.ledger.v1.Period
+	1,  // 48: nimbara.ledger.v1.Ledger.AddAdjustment:output_type -> nimbara.ledger.v1.Period
+	1,  // 49: nimbara.ledger.v1.Ledger.CloseInterruptedPeriod:output_type -> nimbara.ledger.v1.Period
+	45, // [45:50] is the sub-list for method output_type
+	40, // [40:45] is the sub-list for method input_type
+	40, // [40:40] is the sub-list for extension type_name
+	40, // [40:40] is the sub-list for extension extendee
+	0,  // [0:40] is the sub-list for field type_name
 }
 
 func init() { file_ledgerpb_ledger_proto_init() }
@@ -2313,7 +2403,7 @@ func file_ledgerpb_ledger_proto_init() {
 		return
 	}
 	file_ledgerpb_ledger_proto_msgTypes[8].OneofWrappers = []any{}
-	file_ledgerpb_ledger_proto_msgTypes[10].OneofWrappers = []any{
+	file_ledgerpb_ledger_proto_msgTypes[11].OneofWrappers = []any{
 		(*RecordInterval_BeginInterval)(nil),
 		(*RecordInterval_AccruePage)(nil),
 		(*RecordInterval_FinishInterval)(nil),
@@ -2327,7 +2417,7 @@ func file_ledgerpb_ledger_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ledgerpb_ledger_proto_rawDesc), len(file_ledgerpb_ledger_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   31,
+			NumMessages:   32,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -88,13 +88,7 @@ func TestWorkersRouteDisqualifiesCheatersAndNoHonestNode(t *testing.T) {
 	if honest.State != fleet.StateContained || len(honest.Failures) > 0 {
 		t.Errorf("the honest node is %+v, expected it to be contained, without a failure", honest)
 	}
-	var unpaidAt time.Time
-	cluster.waitForNode(honestIndex, "pay for 10 consecutive service intervals", func(report admin.NodeAudit) bool {
-		if unpaidAt.IsZero() || report.State != fleet.StateContained || !report.Paid {
-			unpaidAt = time.Now()
-		}
-		return time.Since(unpaidAt) > 10*serviceInterval
-	})
+	cluster.waitForNode(honestIndex, "unserving", func(report admin.NodeAudit) bool { return !report.Serving })
 	restoreRoute()
 	cluster.requireNoPenalty(wipedIndex, stallingIndex)
 }

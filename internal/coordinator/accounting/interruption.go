@@ -37,6 +37,9 @@ func (state *State) ObserveLoss(change *control.Change) error {
 		state.updateMeter(change, alias, func(meter *ledgerpb.NodeMeter) {
 			meter.UnpaidMilliseconds = 0
 			meter.PendingPaidMilliseconds = nil
+			if meter.Deferral != nil {
+				meter.Deferral.UpdatedAt = period.InterruptedAt
+			}
 		})
 	}
 	for page := range state.traffic {

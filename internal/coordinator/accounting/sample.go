@@ -84,7 +84,6 @@ func (sums sample) newPageCommand(page pageID) *ledgerpb.RecordInterval {
 	return &ledgerpb.RecordInterval{Operation: &ledgerpb.RecordInterval_AccruePage{AccruePage: command}}
 }
 
-
 // listPages returns the pages that have a party, in order.
 func listPages(core *control.State) []pageID {
 	var pages []pageID

@@ -59,6 +59,7 @@ func (group *testGroup) Propose(ctx context.Context, command []byte) (any, error
 func newFixture(t testing.TB, nodeCount, accountCount int) *fixture {
 	core := control.NewState()
 	state := Register(core)
+	control.AddModule(core, control.TagAudit, factModule{})
 	groups := replicationtest.NewGroups(0, func(ids.GroupID) replication.StateMachine { return core })
 	report := &repairpb.ShardReport{
 		Nodes:    &repairpb.NodeUsage{PieceCounts: []uint64{0}, PieceBytes: []uint64{0}},
@@ -136,6 +137,7 @@ func (f *fixture) recordAfter(duration time.Duration) {
 func (f *fixture) reloadState() {
 	core := control.NewState()
 	f.config.State = Register(core)
+	control.AddModule(core, control.TagAudit, factModule{})
 	f.group.Reload(core)
 }
 

@@ -47,11 +47,16 @@ func hasPendingPaidTime(meter *ledgerpb.NodeMeter) bool {
 	return meter != nil && meter.PendingPaidMilliseconds != nil
 }
 
+func getNodeRate(change *control.Change) prices {
+	return prices{perTerabyte: settings.NodePayPerTBMonth.Get(change.GetSettings())}
+}
+
 func (state *State) accrueNode(change *control.Change, node *controlpb.NodeRecord, held holding, endTime int64) {
 	alias := ids.NodeAlias(node.Alias)
-	rate := prices{perTerabyte: settings.NodePayPerTBMonth.Get(change.GetSettings())}
 	paidMilliseconds := state.getPaidMilliseconds(node, fleet.Facts(node.Facts), endTime)
-	state.accrueParty(change, getNodeParty(alias), held, paidMilliseconds, rate)
+	state.accrueParty(change, getNodeParty(alias), held, paidMilliseconds, getNodeRate(change))
+	state.advanceDeferral(change, alias, fleet.Facts(node.Facts), fleet.Facts(node.Facts))
+	state.settleDeferral(change, alias, fleet.Facts(node.Facts), paidMilliseconds)
 
 	state.addBalanceLine(change, alias)
 	meter := state.meters[alias]
@@ -128,12 +133,13 @@ func (state *State) updateMeter(change *control.Change, alias ids.NodeAlias, mod
 // ObserveFacts implements control.FactObserver. It measures each unpaid span, so that
 // a node gains nothing by being online only when samples are taken.
 func (state *State) ObserveFacts(change *control.Change, alias ids.NodeAlias, before, after fleet.Facts) error {
+	state.mutex.Lock()
+	defer state.mutex.Unlock()
+	state.advanceDeferral(change, alias, before, after)
 	startsExit := (after &^ before).HasAny(fleet.Exiting)
 	if before.IsPaid() == after.IsPaid() && !startsExit {
 		return nil
 	}
-	state.mutex.Lock()
-	defer state.mutex.Unlock()
 	now := change.Time.Milliseconds()
 	intervalStart := max(state.period.GetEndTime(), state.period.GetPending().GetEndTime(),
 		state.period.GetInterruptedAt())

@@ -27,7 +27,7 @@ func listAlerts(status *auditpb.AuditStatus, sinceLastLease time.Duration) (aler
 	addAlert(status.Paused, "audits are paused (audit.paused=true)")
 	addAlert(status.MassUnserving,
 		"%d online nodes leave too many reads unserved; their pieces are not healthy, "+
-			"and they are unpaid unless the cause may be the cluster's",
+			"and their pay is deferred unless most nodes fail",
 		status.UnservingNodes)
 	addAlert(status.MassVerdict,
 		"%d nodes were suspended or disqualified in the last hour; look for a common cause", status.RecentVerdicts)

@@ -67,8 +67,6 @@ func (service *Service) attributeAttempts(
 		attempt := &attempts[index]
 		key := attempt.getFallbackKey()
 		known := attempt.collectEvidence(policy, conditions.findCause(attempt), current.fallbackResults[key])
-		known.servesGateways = current.scores.LacksOnlyWorkersRoute(servicePolicy, attempt.node, attempt.Time)
-		attempt.LacksOnlyWorkersRoute = known.servesGateways && known.fallback.answer == reputation.OutcomePassed
 		result := decideAttempt(known)
 		attempt.Outcome, attempt.Attributable = applyDecision(result, known)
 		if result == decisionNeedsRouteCheck || result == decisionNeedsConfirmation {
@@ -142,7 +140,5 @@ func (attempt *reportedAttempt) collectEvidence(
 		isOverdue: pending != nil && pending.Overdue || needsEarlyCheck,
 		expiry:    attempt.nodeReputation.ClassifyRetry(policy, attempt.challenge.ID, timeout),
 		fallback:  fallback,
-
-		isPayProtected: attempt.node.Facts.HasAny(fleet.PayProtected),
 	}
 }

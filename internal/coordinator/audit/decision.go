@@ -49,11 +49,8 @@ type evidence struct {
 	answer reputation.Outcome
 	cause  timeoutCause
 	// isOverdue is reputation.PendingChallenge.Overdue. For a node with fleet.Unserving it holds from
-	// half of that age, so that a proof to a coordinator stops the clocks before the node is unpaid.
-	isOverdue      bool
-	isPayProtected bool
-	// servesGateways is servicescore.Tracker.LacksOnlyWorkersRoute.
-	servesGateways bool
+	// half of that age, so that a proof to a coordinator stops the clocks before it is overdue.
+	isOverdue bool
 	// expiry is the failure with which an expired pending challenge ends, and otherwise
 	// reputation.OutcomeUnanswered.
 	expiry   reputation.Outcome
@@ -102,7 +99,7 @@ func decideAttempt(known evidence) decision {
 	case !isExpired && !known.isOverdue:
 		return decisionTimedOut
 	case known.fallback.answer == reputation.OutcomePassed && known.kind == kindPending:
-		// The challenge stays open, so a node that refuses only the workers stays unpaid.
+		// The challenge stays open, so a node that refuses only the workers stays contained.
 		return decisionExcused
 	case known.fallback.answer != reputation.OutcomeVoid:
 		return decisionAnsweredToCoordinator
@@ -112,8 +109,7 @@ func decideAttempt(known evidence) decision {
 		return decisionTimedOut
 	case canFail:
 		return decisionNeedsConfirmation
-	case !known.fallback.hasAttempted, known.servesGateways:
-		// The pay of a node that serves the gateways depends on this proof, and an attempt can meet a restart.
+	case !known.fallback.hasAttempted:
 		return decisionNeedsRouteCheck
 	default:
 		return decisionTimedOut
@@ -127,11 +123,8 @@ func applyDecision(result decision, known evidence) (outcome reputation.Outcome,
 		// A failure counts toward a verdict only if the worker's results are plausible.
 		return known.answer, known.cause != causeCluster && known.cause != causeWorker
 	case decisionTimedOut, decisionNeedsRouteCheck, decisionNeedsConfirmation:
-		// Each new leader repeats the route check, so the waits for it would add up to containment.overdue.
-		awaitsRouteCheck := known.isPayProtected && known.isOverdue && known.cause != causeOffline &&
-			!known.fallback.hasAttempted
 		// A challenge of a verdict has no clock to advance.
-		return reputation.OutcomeUnanswered, !known.kind.decidesVerdict() && !awaitsRouteCheck
+		return reputation.OutcomeUnanswered, !known.kind.decidesVerdict()
 	case decisionAnsweredToCoordinator:
 		return known.fallback.answer, true
 	case decisionExpired:

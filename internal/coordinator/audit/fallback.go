@@ -14,7 +14,7 @@ import (
 // failure only after the coordinators have attempted the same challenge.
 //
 // A proof to a coordinator stops the clocks of the pending challenge and does not close it. A node
-// that refuses only the workers therefore stays unpaid, and its pieces are repaired.
+// that refuses only the workers therefore stays contained, and its pieces are repaired.
 const (
 	// fallbackAttemptLimit is the number of unanswered attempts, one per retry interval,
 	// that confirm a timeout. One could coincide with a restart of the node.

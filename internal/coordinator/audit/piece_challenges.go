@@ -73,11 +73,7 @@ func (service *Service) drawPieces(
 	nodeChallenges := map[ids.NodeAlias]servicescore.Challenge{}
 	current.mutex.Lock()
 	for _, plan := range planned {
-		weighting := schedule.ByBytes
-		if plan.IsDrawnByCount {
-			weighting = schedule.ByCount
-		}
-		current.addDraw(requests, usage, plan.Alias, weighting)
+		current.addDraw(requests, usage, plan.Alias, schedule.ByBytes)
 		if !plan.IsRouteCheck {
 			nodeChallenges[plan.Alias] = plan
 		}

@@ -147,86 +147,34 @@ func TestRepeatedServiceReportCountsOnce(t *testing.T) {
 	}
 }
 
-func TestNodeThatNoWorkerReachesIsPaidWhileItServesTheGateways(t *testing.T) {
-	h := newHarness(t, 50)
-	worker := &testWorker{name: "worker"}
-	gateway := &testWorker{name: "gateway", isGateway: true}
-	h.runWorkers(time.Minute, h.requireEveryNodeEligible, worker, gateway)
-	worker.isUnrouted = isSubject
-	h.runWorkers(30*time.Minute, func() {
-		h.waitForFallbackAttempts()
-		h.requireEveryNodePaid()
-	}, worker, gateway)
-	h.requireUnhealthy(isSubject)
-	gateway.isUnrouted = isSubject
-	h.runWorkers(10*time.Minute, h.waitForFallbackAttempts, worker, gateway)
-	if facts := h.getFacts(subject); facts.IsPaid() {
-		t.Fatalf("facts are %b, expected a node that serves nobody to be unpaid", facts)
-	}
-}
-
-func TestNodeThatNoWorkerReachesStaysPaidAcrossFailovers(t *testing.T) {
-	h := newHarness(t, 50)
-	worker := &testWorker{name: "worker"}
-	gateway := &testWorker{name: "gateway", isGateway: true}
-	requirePay := func() {
-		h.waitForFallbackAttempts()
-		h.requireEveryNodePaid()
-	}
-	h.runWorkers(time.Minute, h.requireEveryNodeEligible, worker, gateway)
-	worker.isUnrouted = isSubject
-	h.runWorkers(10*time.Minute, requirePay, worker, gateway)
-	for range 12 {
-		h.failOver()
-		h.runWorkers(2*time.Minute, requirePay, worker, gateway)
-	}
-}
-
-func TestNodeThatNoWorkerReachesIsUnpaidWhileItFailsTheGatewaysChallenges(t *testing.T) {
-	for name, test := range map[string]struct {
-		failedPercent  int
-		hasErrorStatus bool
-		expectsPay     bool
-	}{
-		"refuses 90%": {failedPercent: 90, hasErrorStatus: true},
-		"refuses 50%": {failedPercent: 50, hasErrorStatus: true},
-		"stalls 50%":  {failedPercent: 50},
-		"refuses 2%":  {failedPercent: 2, hasErrorStatus: true, expectsPay: true},
-	} {
-		t.Run(name, func(t *testing.T) {
+// Whatever the node serves to others, its pay is neither lost nor earned before a worker reaches it.
+func TestPayOfANodeThatNoWorkerReachesIsDeferred(t *testing.T) {
+	for _, fallbackOutcome := range []reputation.Outcome{reputation.OutcomePassed, reputation.OutcomeUnanswered} {
+		t.Run(fallbackOutcome.String(), func(t *testing.T) {
 			h := newHarness(t, 50)
+			h.fallbackBehaviors[subject] = answerAlways(fallbackOutcome)
 			worker := &testWorker{name: "worker"}
-			gateway := &testWorker{name: "gateway", isGateway: true, hasErrorStatus: test.hasErrorStatus}
-			requirePay := func(expected bool) {
-				h.waitForFallbackAttempts()
-				if facts := h.getFacts(subject); facts.IsPaid() != expected {
-					t.Fatalf("facts are %b, expected paid to be %t", facts, expected)
-				}
+			gateway := &testWorker{name: "gateway", isGateway: true}
+			runWithPayCheck := func(duration time.Duration, mayBePaid bool) {
+				h.runWorkers(duration, func() {
+					h.waitForFallbackAttempts()
+					if facts := h.getFacts(subject); !facts.IsPayDeferred() && (!mayBePaid || !facts.IsPaid()) {
+						t.Fatalf("facts are %b, expected deferred pay", facts)
+					}
+				}, worker, gateway)
 			}
 			h.runWorkers(time.Minute, h.requireEveryNodeEligible, worker, gateway)
 			worker.isUnrouted = isSubject
-			// The node's owner downloads an object that the node keeps.
-			gateway.reads = []*auditpb.NodeReads{
-				{Alias: uint32(subject), ServedCount: 1, ServedBytes: 100_000, CustomerBytes: 100_000},
+			runWithPayCheck(5*time.Minute, true)
+			for range 12 {
+				h.failOver()
+				runWithPayCheck(2*time.Minute, false)
 			}
-			h.runWorkers(12*time.Minute, func() { requirePay(true) }, worker, gateway)
-
-			challengeIndex := -1
-			gateway.refusesPieces = func(alias ids.NodeAlias) bool {
-				if alias != subject {
-					return false
-				}
-				challengeIndex++
-				return challengeIndex*test.failedPercent%100 < test.failedPercent
-			}
-			if !test.expectsPay {
-				h.runWorkers(3*time.Minute, h.waitForFallbackAttempts, worker, gateway)
-			}
-			h.runWorkers(10*time.Minute, func() { requirePay(test.expectsPay) }, worker, gateway)
-
-			gateway.refusesPieces = nil
-			h.runWorkers(10*time.Minute, h.waitForFallbackAttempts, worker, gateway)
-			requirePay(true)
+			h.requireUnhealthy(isSubject)
+			worker.isUnrouted = nil
+			runWithPayCheck(10*time.Minute, true)
+			h.requireEveryNodeEligible()
+			h.requireNoPenalty()
 		})
 	}
 }

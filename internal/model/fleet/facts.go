@@ -34,9 +34,8 @@ const (
 	// Unreachable holds while the node's last heartbeat named an address at which it does not
 	// answer. It only explains Offline, which follows.
 	Unreachable
-	// PayProtected holds, with Unserving, if most nodes failed together, if the node failed under load,
-	// or if only the workers cannot reach it. The cause may then be the cluster's,
-	// so the node loses health but not pay.
+	// PayProtected holds, with Unserving, if most nodes failed together. The cause is then probably the
+	// cluster's, so the node stays paid, and recovers with its first served piece.
 	PayProtected
 	// OfflineBeyondRetention holds, with Offline, after repair.slot_retention.
 	OfflineBeyondRetention
@@ -98,4 +97,10 @@ func (facts Facts) IsPaid() bool {
 		facts &^= Unserving
 	}
 	return !facts.HasAny(unhealthyFacts &^ Exiting)
+}
+
+// IsPayDeferred reports whether the node is unpaid only because it is unserving, and so earns for its pieces
+// if it recovers in time. The same fault can have made a challenge overdue.
+func (facts Facts) IsPayDeferred() bool {
+	return facts.HasAny(Unserving) && !facts.IsPaid() && (facts &^ (Unserving | ContainmentOverdue)).IsPaid()
 }

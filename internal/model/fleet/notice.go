@@ -48,7 +48,7 @@ var notices = []Notice{
 	{
 		Fact: Unserving, Name: "unserving",
 		Meaning: "Too many reads fail or are too slow, so the node gets no new pieces. " +
-			"It gets no storage pay either, unless the cause may be the network's.",
+			"Its storage pay is deferred, and lost unless it recovers in time.",
 		Action: "Check the node's link, its send_limit and its disk. The state ends once reads succeed.",
 	},
 	{

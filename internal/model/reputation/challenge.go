@@ -81,8 +81,7 @@ type Attempt struct {
 	// BreakerOpen is whether the circuit breaker is open. A failure then marks the slot lost but
 	// remains a pending challenge, and counts only if it recurs after the circuit breaker is closed.
 	BreakerOpen bool
-	// LacksOnlyWorkersRoute is whether the node has proven the share to a coordinator, and the gateways verify
-	// its service. The challenge is then not overdue. It exists from feature.Version3 on.
+	// LacksOnlyWorkersRoute is set only by leaders of feature.Version3. It clears PendingChallenge.Overdue.
 	LacksOnlyWorkersRoute bool
 	// PieceCount is the number of pieces that the node holds.
 	PieceCount int64
@@ -109,7 +108,7 @@ type PendingChallenge struct {
 	// pending challenge contains the node, so a disconnected worker cannot stop uploads.
 	Attributed bool
 	// Overdue is set by an attributable attempt that the node, while online, leaves
-	// unanswered at an Age of at least Policy.Overdue. Attempt.LacksOnlyWorkersRoute clears it.
+	// unanswered at an Age of at least Policy.Overdue.
 	Overdue bool
 	// MarkedLost is set by a failure under an open circuit breaker. A pass then clears the slot.
 	MarkedLost bool

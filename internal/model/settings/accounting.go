@@ -48,6 +48,10 @@ var (
 		Name: "accounting.held_pay_percent", Default: "50",
 		Help: "Percentage of a node's pay in each period that is withheld, until its held pay reaches the limit.",
 	}, 0, 100)
+	DeferredPayLimit = defineDuration(Definition{
+		Name: "accounting.deferred_pay_limit", Default: "24h",
+		Help: "Unserving time that a node is paid for once it recovers. Thirty paid hours renew one hour of it.",
+	}, 0)
 	PricePerTBDownload = define(Definition{
 		Name: "accounting.price_per_tb_download", Default: "7.00",
 		Help: "Charge for downloading 10^12 bytes through a gateway, counted in whole stripes.",

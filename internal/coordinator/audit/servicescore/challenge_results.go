@@ -33,18 +33,13 @@ func (tracker *Tracker) RecordChallenge(
 	score.challengedUntil = now
 	score.expectsNoBytes =
 		result.VerifiedBytes < max(1, score.unservedChallengeBytes)
-	isUnservedUnderLoad := !isServed && !result.IsRefused && state.isExcused(witness.Role, now)
-	score.hasExcusedRead = isUnservedUnderLoad
-	mayBeCongestion := isCounted && tracker.findWitness(witness).findFailureCause(read, now) == causeCongestion
-	if witness.Role == RoleGateway && isCounted && !isUnservedUnderLoad && !mayBeCongestion {
-		state.recordVerification(node, isServed, now)
-	}
+	score.hasExcusedRead = !isServed && !result.IsRefused && state.isExcused(witness.Role, now)
 	// The next report gets the next challenge, whose result then falls into the next interval.
 	score.earliestChallengeAt = now.Add(policy.GetReportInterval() / 2)
 	switch {
 	case !isCounted && !isServed && score.isRecovering():
 		// A failure that is too uncertain to raise the score still pauses a recovery.
-		score.unservedChallengeBytes = score.getRequiredBytes(result)
+		score.unservedChallengeBytes = getRequiredBytes(result)
 		score.lastAccuser = witness.Name
 	case !isCounted:
 	case isServed:
@@ -56,7 +51,7 @@ func (tracker *Tracker) RecordChallenge(
 			score.unservedChallengeBytes = 0
 		}
 	default:
-		score.recordUnservedChallenge(result, isUnservedUnderLoad)
+		score.recordUnservedChallenge(result)
 		if result.IsRefused {
 			tracker.recordRefusal(witness.Role, score, now)
 		} else if result.IsExtended {
@@ -89,17 +84,13 @@ func (state *nodeState) getExtendedFailureWeight(node *fleet.Node, challengedAt 
 }
 
 // getRequiredBytes returns the size of the challenge that the node must serve after the unserved one.
-func (score *roleScore) getRequiredBytes(unserved ChallengeResult) uint64 {
-	if score.isDrawnByCount {
-		return 1 // The follow-ups can be drawn by count too, and may include no piece as large.
-	}
+func getRequiredBytes(unserved ChallengeResult) uint64 {
 	return min(unserved.RequestedBytes, largeReadBytes)
 }
 
-func (score *roleScore) recordUnservedChallenge(result ChallengeResult, isUnderLoad bool) {
+func (score *roleScore) recordUnservedChallenge(result ChallengeResult) {
 	score.hasUnservedChallenge = true
-	score.hasFailedUnderLoad = isUnderLoad
-	score.unservedChallengeBytes = max(score.unservedChallengeBytes, score.getRequiredBytes(result))
+	score.unservedChallengeBytes = max(score.unservedChallengeBytes, getRequiredBytes(result))
 	score.excusedUntil = 0
 	// awaitsSecondWitness has kept the challenge from the previous accuser.
 	score.isCorroborated = true

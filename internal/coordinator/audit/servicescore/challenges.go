@@ -37,7 +37,7 @@ const (
 type challengeOrder int
 
 const (
-	// orderOutage has the unserving nodes that are paid or have delivered nothing, up to
+	// orderOutage has the unserving nodes that have a common cause or have delivered nothing, up to
 	// maxOutageChallenges and half of the budget.
 	orderOutage challengeOrder = iota
 	// orderSuspect is a node whose pieces count as healthy, although its last interval was failing.
@@ -63,8 +63,6 @@ type Challenge struct {
 	IsExtended bool
 	// IsRange limits the challenge to one range. Such challenges use spare budget, and postpone no other.
 	IsRange bool
-	// IsDrawnByCount gives every piece the same probability, instead of every byte.
-	IsDrawnByCount bool
 }
 
 // ChallengeResult is how a node served a Challenge.
@@ -118,12 +116,7 @@ func (tracker *Tracker) startChallenge(
 	score := &state.scores[role]
 	challenge := Challenge{Alias: node.Alias, IsRange: isRange}
 	challenge.IsExtended = score.hasExcusedRead || state.isExcused(role, now)
-	if role == RoleGateway {
-		challenge.IsExtended = challenge.IsExtended || state.verification.hasScore()
-		challenge.IsDrawnByCount = (challenge.IsExtended || isRange) && state.isNextDrawByCount(node)
-	}
 	score.isRangeChallenge = isRange
-	score.isDrawnByCount = challenge.IsDrawnByCount
 	timeout := policy.ResponseTimeout
 	score.chargedBytes = tracker.meanPieceBytes
 	if challenge.IsExtended || isRange {
@@ -176,14 +169,13 @@ func (tracker *Tracker) listCandidates(
 		case state.awaitsChallengeResult(witness.Role, now):
 			continue
 		case state.isChallengeDue(witness.Role, now):
-			order = score.getChallengeOrder(node.Facts)
-		case now >= score.rangeChallengeAt && !score.needsFollowUp(),
-			witness.Role == RoleGateway && state.needsVerification(node, spareIntervalCount*policy.Interval, now):
+			order = score.getChallengeOrder(state.hasCommonCause(node))
+		case now >= score.rangeChallengeAt && !score.needsFollowUp():
 			order = orderRange
 		default:
 			continue
 		}
-		isReachable := witness.hasRouteTo(node.Region) || witness.canEndVerdict(policy, node, now)
+		isReachable := witness.hasRouteTo(node.Region) || tracker.canEndVerdict(policy, witness, node, now)
 		if isReachable && !tracker.awaitsSecondWitness(witness, node, score) {
 			candidates[order] = append(candidates[order], node)
 		}
@@ -218,13 +210,13 @@ func (state *nodeState) isChallengeDue(role Role, now clustertime.Time) bool {
 	return now >= score.earliestChallengeAt && (score.needsFollowUp() || now >= score.routineChallengeAt)
 }
 
-func (score *roleScore) getChallengeOrder(facts fleet.Facts) challengeOrder {
+func (score *roleScore) getChallengeOrder(hasCommonCause bool) challengeOrder {
 	switch {
 	case score.isRecovering():
 		return orderRecovering
 	case !score.needsFollowUp(), score.servedStreak > 0 && !score.isUnserving:
 		return orderRoutine
-	case score.isUnserving && (score.expectsNoBytes || facts.HasAny(fleet.PayProtected)):
+	case score.isUnserving && (score.expectsNoBytes || hasCommonCause):
 		return orderOutage
 	case score.isUnserving:
 		return orderUnserving

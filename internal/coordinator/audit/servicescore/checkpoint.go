@@ -26,7 +26,7 @@ func (tracker *Tracker) DiffCheckpoint(policy *Policy, stored *auditpb.ServiceCh
 		if !state.isKnown || len(changed.Nodes) == maxCheckpointNodes || state.isStored(policy, storedNodes[alias]) {
 			continue
 		}
-		node := &auditpb.NodeCheckpoint{Alias: uint32(alias), Verification: encodeVerification(state.verification)}
+		node := &auditpb.NodeCheckpoint{Alias: uint32(alias)}
 		for role := range state.scores {
 			node.Scores = append(node.Scores, encodeScore(&state.scores[role]))
 		}
@@ -55,7 +55,7 @@ func (state *nodeState) isStored(policy *Policy, stored *auditpb.NodeCheckpoint)
 			return false
 		}
 	}
-	return state.verification == decodeVerification(stored)
+	return true
 }
 
 // LoadCheckpoint makes a new tracker continue from stored.
@@ -71,7 +71,6 @@ func (tracker *Tracker) LoadCheckpoint(stored *auditpb.ServiceCheckpoint, nodes 
 			continue
 		}
 		loaded := nodeState{isKnown: true, scores: decodeScores(storedNode)}
-		loaded.verification = decodeVerification(storedNode)
 		isUnserving := loaded.hasScore(func(score *roleScore) bool { return score.isUnserving })
 		// A verdict precedes its checkpoint if over maxCheckpointNodes scores have changed.
 		if node.Facts.HasAny(fleet.Unserving) != isUnserving {
@@ -145,24 +144,6 @@ func decodeScores(stored *auditpb.NodeCheckpoint) (scores [roleCount]roleScore) 
 		scores[role] = decodeScore(stored.GetScores()[role])
 	}
 	return scores
-}
-
-func encodeVerification(sums verification) (encoded []*auditpb.VerificationCheckpoint) {
-	if !sums.hasScore() {
-		return nil
-	}
-	for _, sum := range sums {
-		encoded = append(encoded, &auditpb.VerificationCheckpoint{Score: uint32(sum.score), HasFailed: sum.hasFailed})
-	}
-	return encoded
-}
-
-func decodeVerification(node *auditpb.NodeCheckpoint) (sums verification) {
-	for weighting := range min(len(sums), len(node.GetVerification())) {
-		stored := node.GetVerification()[weighting]
-		sums[weighting] = verificationSum{score: int(stored.GetScore()), hasFailed: stored.GetHasFailed()}
-	}
-	return sums
 }
 
 func encodeWitness(witness *witnessState) *auditpb.WitnessCheckpoint {

@@ -29,13 +29,13 @@ func TestTimeoutsAtACongestedWitnessDoNotOffsetThoseAtAnother(t *testing.T) {
 		tracker.RecordReads(policy, accuser, members.Nodes.GetNode(1), NewSingleRead(rangeBytes, false), now)
 		changes = tracker.CloseInterval(policy, members, now)
 	}
-	if len(changes.Unserving) != 1 {
-		t.Fatalf("changes are %+v, expected one node that is unserving and unpaid", changes)
+	if node := members.Nodes.GetNode(1); len(changes.Unserving) != 1 || tracker.getNode(node).hasCommonCause(node) {
+		t.Fatalf("changes are %+v, expected one node that is unserving without a common cause", changes)
 	}
 }
 
 // The witness reports its congestion only once, because it has too few reads for another estimate.
-func TestNewLeaderKeepsThePayOfANodeThatTimesOutUnderCongestion(t *testing.T) {
+func TestNewLeaderKeepsTheShortRecoveryOfANodeThatTimesOutUnderCongestion(t *testing.T) {
 	const nodeCount = 20
 	policy := NewPolicy(settings.Values{})
 	witness := Witness{RoleWorker, "only"}
@@ -47,7 +47,7 @@ func TestNewLeaderKeepsThePayOfANodeThatTimesOutUnderCongestion(t *testing.T) {
 		tracker.RecordReport(witness, now)
 		tracker.RecordCongestion(policy, witness, now)
 		var changes Changes
-		for index := 0; index < 30 && len(changes.Unserving)+len(changes.PayProtected) == 0; index++ {
+		for index := 0; index < 30 && len(changes.Unserving) == 0; index++ {
 			if index == failoverIndex {
 				stored := tracker.DiffCheckpoint(policy, nil)
 				tracker = NewTracker(random, now)
@@ -60,8 +60,8 @@ func TestNewLeaderKeepsThePayOfANodeThatTimesOutUnderCongestion(t *testing.T) {
 			}
 			changes = tracker.CloseInterval(policy, members, now)
 		}
-		if len(changes.PayProtected) != 1 {
-			t.Errorf("with a failover %s, changes are %+v, expected one node that stays paid", name, changes)
+		if node := members.Nodes.GetNode(1); !tracker.getNode(node).hasCommonCause(node) {
+			t.Errorf("with a failover %s, changes are %+v, expected one node with a common cause", name, changes)
 		}
 	}
 }

@@ -23,7 +23,7 @@ const (
 	// refusalLimit consecutive refused piece challenges distinguish a node from the random
 	// errors of a witness. The score then needs about 12 more.
 	refusalLimit = 3
-	// isolatedFailureLimit failing intervals, as many as reach ScoreLimit, end fleet.PayProtected.
+	// isolatedFailureLimit failing intervals, as many as reach ScoreLimit, end hasCommonCause.
 	isolatedFailureLimit = 14
 	// uncorroboratedLimit is the score up to which the timeouts of one of several witnesses count.
 	// A crash does not take a node from there to ScoreLimit.
@@ -153,8 +153,6 @@ type roleScore struct {
 	hasUnservedChallenge bool
 	// unservedExtendedWeight is 0 without an unserved extended challenge.
 	unservedExtendedWeight float64
-	// hasFailedUnderLoad is set if the node was loaded when that extended challenge ended.
-	hasFailedUnderLoad bool
 	// isCorroborated is set by a failure that the route of lastAccuser does not explain.
 	isCorroborated bool
 	failureCause   failureCause
@@ -172,7 +170,6 @@ type roleScore struct {
 	challengedAt, challengedUntil clustertime.Time
 	chargedBytes                  float64
 	isRangeChallenge              bool
-	isDrawnByCount                bool
 }
 
 func (score *roleScore) addAccuser(name string) {
@@ -241,7 +238,6 @@ func (score *roleScore) closeInterval(conditions intervalConditions) (isFailing 
 	score.hasLargeRead = false
 	score.hasUnservedChallenge = false
 	score.unservedExtendedWeight = 0
-	score.hasFailedUnderLoad = false
 	score.isCorroborated = false
 	score.includesCongestion = score.includesCongestion || score.failureCause == causeCongestion
 	score.failureCause = causeNone
@@ -259,7 +255,7 @@ func (score *roleScore) isRecovering() bool {
 	return score.isUnserving && !score.expectsNoBytes && score.unservedChallengeBytes == 0
 }
 
-// shortenRecovery lets one served interval end the verdict of a mass failure. recoveryCount pieces
+// shortenRecovery lets one served interval end a verdict with hasCommonCause. recoveryCount pieces
 // from each node would take the budget of days, and repair would rebuild intact pieces meanwhile.
 // A relapse keeps its penalty.
 func (score *roleScore) shortenRecovery() {

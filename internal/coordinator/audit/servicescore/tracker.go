@@ -35,12 +35,6 @@ type nodeState struct {
 	offlineAt clustertime.Time
 	// gatewayServedAt is the time of the last bytes that a gateway received.
 	gatewayServedAt clustertime.Time
-	// verifiedAt is the time of the last piece challenge that the node served to a gateway. Real reads
-	// verify nothing, because the node's owner can choose them.
-	verifiedAt   clustertime.Time
-	verification verification
-	// remainingRepeatCount is what remains of weightingRepeatCount.
-	remainingRepeatCount int
 }
 
 // Tracker holds the service scores and the state of the witnesses. A new leader
@@ -182,7 +176,7 @@ func (tracker *Tracker) addReads(
 	}
 	reporter.recordReads(policy, node, reads, now)
 	if !reporter.canTestify(policy, node.Region, now) {
-		if reads.ServedCount == 0 || !reporter.canEndVerdict(policy, node, now) {
+		if reads.ServedCount == 0 || !tracker.canEndVerdict(policy, reporter, node, now) {
 			return nil
 		}
 		reads = Reads{ServedCount: reads.ServedCount, ServedBytes: reads.ServedBytes}

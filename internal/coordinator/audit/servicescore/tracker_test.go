@@ -120,28 +120,3 @@ func TestOnlyAPieceOfTheRefusedSizeEndsAVerdictOfAMassFailure(t *testing.T) {
 		}
 	}
 }
-
-func TestOnlyAPieceChallengeVerifiesANodeThatNoWorkerReaches(t *testing.T) {
-	policy := NewPolicy(settings.Values{})
-	members := newTestFleet(1, fleet.Contained)
-	node := members.Nodes.GetNode(1)
-	tracker := NewTracker(rand.New(rand.NewPCG(1, 2)), 0)
-	tracker.getNode(node).scores[RoleWorker].unservedChallengeBytes = largeReadBytes
-	gateway := Witness{RoleGateway, "only"}
-	now := clustertime.Time(0).Add(policy.Interval)
-	tracker.RecordReport(Witness{RoleWorker, "only"}, now)
-	tracker.RecordReport(gateway, now)
-	tracker.RecordReads(policy, gateway, node, NewSingleRead(rangeBytes, true), now)
-	tracker.CloseInterval(policy, members, now)
-	if tracker.LacksOnlyWorkersRoute(policy, node, now) {
-		t.Error("LacksOnlyWorkersRoute is true after a real read, expected false")
-	}
-	if challenges, _ := tracker.PlanChallenges(policy, gateway, members, now); len(challenges) != 1 {
-		t.Fatalf("PlanChallenges returned %v, expected one challenge", challenges)
-	}
-	served := ChallengeResult{IsExtended: true, RequestedBytes: rangeBytes, VerifiedBytes: rangeBytes}
-	tracker.RecordChallenge(policy, gateway, node, served, now)
-	if !tracker.LacksOnlyWorkersRoute(policy, node, now) {
-		t.Error("LacksOnlyWorkersRoute is false after a served challenge, expected true")
-	}
-}

@@ -33,19 +33,9 @@ func (tracker *Tracker) CloseInterval(policy *Policy, members Fleet, now cluster
 		if node.Facts.IsFinal() {
 			continue
 		}
-		// The cause may be the cluster's, or the load that it puts on the node.
-		isCauseUnknown := isMassFailure ||
-			tracker.getNode(node).hasScore(func(score *roleScore) bool { return score.hasFailedUnderLoad })
-		if isMassFailure || !node.Facts.HasAny(fleet.Contained) {
-			tracker.getNode(node).verification = verification{}
-		}
-		tracker.getNode(node).requestVerification(policy, node, now)
-		lacksOnlyRoute := tracker.LacksOnlyWorkersRoute(policy, node, now)
-		tracker.closeNodeInterval(node, members, isCauseUnknown || lacksOnlyRoute, now)
-		facts := tracker.getNode(node).decideFacts(node, members, isCauseUnknown)
-		if facts != 0 && lacksOnlyRoute {
-			facts = verdictFacts
-		}
+		hadCommonCause := tracker.getNode(node).hasCommonCause(node)
+		tracker.closeNodeInterval(node, members, isMassFailure, now)
+		facts := tracker.getNode(node).decideFacts(node, members, isMassFailure)
 		switch facts {
 		case node.Facts & verdictFacts:
 		case fleet.Unserving:
@@ -54,19 +44,29 @@ func (tracker *Tracker) CloseInterval(policy *Policy, members Fleet, now cluster
 			changes.PayProtected = append(changes.PayProtected, node.Alias)
 		default:
 			changes.Serving = append(changes.Serving, node.Alias)
-			tracker.lowerScoresAfterMassFailure(node)
+			if hadCommonCause {
+				tracker.getNode(node).lowerScores()
+			}
 		}
 	}
 	return changes
 }
 
-// lowerScoresAfterMassFailure covers a role whose score the failure has left just below ScoreLimit.
-// One more unserved read would otherwise cost the node its pay.
-func (tracker *Tracker) lowerScoresAfterMassFailure(node *fleet.Node) {
-	if node.Facts.HasAny(fleet.PayProtected) {
-		for role := range roleCount {
-			tracker.getNode(node).scores[role].lowerValues()
-		}
+// hasCommonCause reports whether node is unserving because of a mass failure or a congested witness. It then
+// recovers with its first served piece, because the repair of intact pieces would prolong that fault.
+func (state *nodeState) hasCommonCause(node *fleet.Node) bool {
+	mayBeCongestion := state.hasScore(func(score *roleScore) bool { return score.isUnserving && score.includesCongestion })
+	return node.Facts.HasAny(fleet.PayProtected) || mayBeCongestion && !state.failsAlone()
+}
+
+func (state *nodeState) failsAlone() bool {
+	return state.hasScore(func(score *roleScore) bool { return score.isolatedFailureCount >= isolatedFailureLimit })
+}
+
+// lowerScores covers a role whose score a common cause has left just below ScoreLimit.
+func (state *nodeState) lowerScores() {
+	for role := range roleCount {
+		state.scores[role].lowerValues()
 	}
 }
 
@@ -90,31 +90,25 @@ func (state *nodeState) hasScore(matches func(*roleScore) bool) bool {
 }
 
 // decideFacts returns those of verdictFacts that hold for node.
-func (state *nodeState) decideFacts(node *fleet.Node, members Fleet, isCauseUnknown bool) fleet.Facts {
+func (state *nodeState) decideFacts(node *fleet.Node, members Fleet, isMassFailure bool) fleet.Facts {
 	previous := node.Facts & verdictFacts
 	hasLostPieces := members.HasLostPieces[node.Alias]
 	isUnserving := state.hasScore(func(score *roleScore) bool { return score.isUnserving })
-	failsAlone := state.hasScore(func(score *roleScore) bool {
-		return score.isolatedFailureCount >= isolatedFailureLimit
-	})
-	mayBeCongestion := state.hasScore(func(score *roleScore) bool {
-		return score.isUnserving && score.includesCongestion
-	})
 	switch {
 	case !isUnserving && !hasLostPieces:
 		return 0
-	case failsAlone, state.verification.hasFailed():
+	case state.failsAlone():
 		return fleet.Unserving
 	case previous != 0:
 		return previous
-	case hasLostPieces || isCauseUnknown || mayBeCongestion:
+	case hasLostPieces || isMassFailure:
 		return verdictFacts
 	default:
 		return fleet.Unserving
 	}
 }
 
-func (tracker *Tracker) closeNodeInterval(node *fleet.Node, members Fleet, isCauseUnknown bool, now clustertime.Time) {
+func (tracker *Tracker) closeNodeInterval(node *fleet.Node, members Fleet, isMassFailure bool, now clustertime.Time) {
 	var runningCounts, routedCounts [roleCount]int
 	for _, witness := range tracker.witnesses {
 		runningCounts[witness.Role]++
@@ -139,7 +133,7 @@ func (tracker *Tracker) closeNodeInterval(node *fleet.Node, members Fleet, isCau
 				score.routineChallengeAt = now // It is tested as soon as that is possible again.
 			}
 		}
-		if score.hasLargeRead && score.unservedChallengeBytes == 0 && node.Facts.HasAny(fleet.PayProtected) {
+		if score.hasLargeRead && score.unservedChallengeBytes == 0 && state.hasCommonCause(node) {
 			score.shortenRecovery()
 		}
 		cause := score.failureCause
@@ -148,7 +142,7 @@ func (tracker *Tracker) closeNodeInterval(node *fleet.Node, members Fleet, isCau
 			isChallengeRunning: now < score.challengedUntil,
 			acceptsChallenges:  isComparable(node.Facts&^fleet.Unserving) && !members.IsPaused,
 		})
-		if isCauseUnknown || !score.isUnserving {
+		if isMassFailure || !score.isUnserving {
 			score.isolatedFailureCount = 0
 		} else if isFailing && cause != causeCongestion {
 			score.isolatedFailureCount = min(score.isolatedFailureCount+1, isolatedFailureLimit)

@@ -175,8 +175,8 @@ func (witness *witnessState) canTestify(policy *Policy, region fleet.RegionID, n
 
 // canEndVerdict reports whether the reads that node serves count although the witness has a fault.
 // That fault may have caused the mass failure, and the resulting repair would prolong a congestion.
-func (witness *witnessState) canEndVerdict(policy *Policy, node *fleet.Node, now clustertime.Time) bool {
-	return node.Facts.HasAny(fleet.PayProtected) && policy.isRecent(witness.servedAt, now)
+func (tracker *Tracker) canEndVerdict(policy *Policy, witness *witnessState, node *fleet.Node, now clustertime.Time) bool {
+	return tracker.getNode(node).hasCommonCause(node) && policy.isRecent(witness.servedAt, now)
 }
 
 func (witness *witnessState) listFaultyRegions() (regions []fleet.RegionID) {
@@ -198,9 +198,6 @@ func (tracker *Tracker) compareWitnesses(
 	})
 	for _, witness := range tracker.witnesses {
 		witness.estimateFailures(policy, nodes, nodeCounts, now)
-		if now >= witness.congestedUntil {
-			witness.congestedUntil = 0 // Below feature.Version3, any other value differs from the checkpoint.
-		}
 	}
 	tracker.applyCrossChecks(policy, now)
 	isReached := map[roleRegion]bool{}

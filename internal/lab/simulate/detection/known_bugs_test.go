@@ -109,29 +109,3 @@ func TestLoadedNodeThatDelaysEveryRangeByAMinuteLosesHealth(t *testing.T) {
 		return nil
 	})
 }
-
-func TestOneCongestedGatewayDoesNotDelayTheEndOfPay(t *testing.T) {
-	const cheater = 1
-	const payLimit = 6 * time.Minute // This is twice the time without congestion.
-	nodes := newTestServiceFleet()
-	deliverHonestly := nodes.deliver
-	nodes.deliver = func(alias ids.NodeAlias, witness servicescore.Witness, byteCount uint64) delivery {
-		answer := deliverHonestly(alias, witness, byteCount)
-		if alias == cheater && witness.Role == servicescore.RoleGateway {
-			answer.delay = time.Hour
-		}
-		return answer
-	}
-	nodes.readPiece(cheater, firstGateway, rangeBytes)
-	for range payLimit / nodes.policy.Interval {
-		nodes.tracker.RecordCongestion(nodes.policy, firstGateway, nodes.now)
-		nodes.runFor(nodes.policy.Interval, 0)
-	}
-	bug := testcheck.KnownBug{Name: "rechecks-1", Symptom: errors.New("a node that serves no gateway is paid")}
-	testcheck.ExpectFailure(t, bug, func() error {
-		if nodes.members.Nodes.GetFacts(cheater).IsPaid() {
-			return fmt.Errorf("%w after %s", bug.Symptom, payLimit)
-		}
-		return nil
-	})
-}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/nimbara/nimbara/internal/base/testcheck"
 	"github.com/nimbara/nimbara/internal/coordinator/audit/servicescore"
+	"github.com/nimbara/nimbara/internal/model/fleet"
 	"github.com/nimbara/nimbara/internal/model/ids"
 )
 
@@ -35,6 +36,7 @@ func TestStalledConnectionsOfCongestedWitnessesCostNoNodeItsPay(t *testing.T) {
 		// A third of the whole pieces miss the minimum rate.
 		return isStalled[connection{alias, witness}] || byteCount > rangeBytes && random.IntN(3) == 0
 	})
+	unservingTimes := map[ids.NodeAlias]time.Duration{}
 	for range 2 * time.Hour / nodes.policy.Interval {
 		for node := range nodes.members.Nodes.AllNodes() {
 			for _, witness := range nodes.witnesses {
@@ -45,14 +47,24 @@ func TestStalledConnectionsOfCongestedWitnessesCostNoNodeItsPay(t *testing.T) {
 		}
 		nodes.runWithCongestedWitnesses(nodes.policy.Interval, nodes.witnesses)
 		for node := range nodes.members.Nodes.AllNodes() {
-			if !node.Facts.IsPaid() {
-				t.Fatalf("node %d has the facts %b, expected it to be paid", node.Alias, node.Facts)
+			if node.Facts.HasAny(fleet.Unserving) {
+				unservingTimes[node.Alias] += nodes.policy.Interval
 			}
 		}
 	}
 	endCongestion()
-	recoveryTime := nodes.runUntilUnserving(t, 0, time.Hour)
-	t.Logf("there were %d verdicts, and the last ended %s after the congestion", nodes.unservingCount, recoveryTime)
+	nodes.runFor(time.Hour, 0)
+	var totalTime time.Duration
+	for alias, unservingTime := range unservingTimes {
+		totalTime += unservingTime
+		if !nodes.members.Nodes.GetFacts(alias).IsHealthy() {
+			t.Errorf("node %d is still unserving, expected a recovery that releases its deferred pay", alias)
+		}
+	}
+	t.Logf("there were %d verdicts, which lasted %s in total", nodes.unservingCount, totalTime)
+	if limit := serviceTestNodeCount * 2 * time.Hour / 25; totalTime > limit {
+		t.Errorf("nodes were unserving for %s in total, expected at most %s", totalTime, limit)
+	}
 
 	bug := testcheck.KnownBug{Name: "fleet-7", Symptom: errors.New("honest nodes became unserving")}
 	testcheck.ExpectFailure(t, bug, func() error {
@@ -63,16 +75,15 @@ func TestStalledConnectionsOfCongestedWitnessesCostNoNodeItsPay(t *testing.T) {
 	})
 }
 
-func TestCongestionProtectsOnlyThePayAndOnlyForItsOwnTimeouts(t *testing.T) {
+func TestCongestionKeepsNoFailingNodeHealthyOrPaid(t *testing.T) {
 	const cheater = 1
 	for name, test := range map[string]struct {
 		answer         delivery
 		congestedCount int
-		expectsPay     bool
 	}{
-		"stalls congested witnesses":  {delivery{}, 4, true},
-		"stalls an idle gateway too":  {delivery{}, 3, false},
-		"refuses congested witnesses": {delivery{isRefused: true}, 4, false},
+		"stalls congested witnesses":  {delivery{}, 4},
+		"stalls an idle gateway too":  {delivery{}, 3},
+		"refuses congested witnesses": {delivery{isRefused: true}, 4},
 	} {
 		t.Run(name, func(t *testing.T) {
 			nodes := newTestServiceFleet()
@@ -84,8 +95,8 @@ func TestCongestionProtectsOnlyThePayAndOnlyForItsOwnTimeouts(t *testing.T) {
 				return deliverHonestly(alias, witness, byteCount)
 			}
 			nodes.runWithCongestedWitnesses(stallDetectionLimit, nodes.witnesses[:test.congestedCount])
-			if facts := nodes.members.Nodes.GetFacts(cheater); facts.IsHealthy() || facts.IsPaid() != test.expectsPay {
-				t.Fatalf("facts are %b, expected an unhealthy node and paid to be %t", facts, test.expectsPay)
+			if facts := nodes.members.Nodes.GetFacts(cheater); !facts.IsPayDeferred() {
+				t.Fatalf("facts are %b, expected an unserving node with deferred pay", facts)
 			}
 			nodes.runFor(5*time.Minute, 5)
 			if facts := nodes.members.Nodes.GetFacts(cheater); facts.IsPaid() {
@@ -111,5 +122,27 @@ func TestChallengesDoNotFillTheDownlinkOfAnIdleGateway(t *testing.T) {
 	nodes.runFor(time.Hour, 0)
 	if nodes.unservingCount > 0 {
 		t.Fatalf("honest nodes got %d verdicts, expected 0", nodes.unservingCount)
+	}
+}
+
+func TestOneCongestedGatewayDoesNotDelayTheEndOfPay(t *testing.T) {
+	const cheater = 1
+	const payLimit = 6 * time.Minute // This is twice the time without congestion.
+	nodes := newTestServiceFleet()
+	deliverHonestly := nodes.deliver
+	nodes.deliver = func(alias ids.NodeAlias, witness servicescore.Witness, byteCount uint64) delivery {
+		answer := deliverHonestly(alias, witness, byteCount)
+		if alias == cheater && witness.Role == servicescore.RoleGateway {
+			answer.delay = time.Hour
+		}
+		return answer
+	}
+	nodes.readPiece(cheater, firstGateway, rangeBytes)
+	for range payLimit / nodes.policy.Interval {
+		nodes.tracker.RecordCongestion(nodes.policy, firstGateway, nodes.now)
+		nodes.runFor(nodes.policy.Interval, 0)
+	}
+	if facts := nodes.members.Nodes.GetFacts(cheater); !facts.IsPayDeferred() {
+		t.Fatalf("facts are %b after %s, expected deferred pay", facts, payLimit)
 	}
 }

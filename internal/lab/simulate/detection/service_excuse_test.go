@@ -43,8 +43,8 @@ func TestLoadDoesNotExcuseANodeThatServesNoOtherPiece(t *testing.T) {
 				nodes.tracker.RecordLoad(nodes.policy, firstGateway.Role, node, bytesPerStep, nodes.now)
 				nodes.tracker.RecordReads(nodes.policy, firstGateway, node, load, nodes.now)
 				elapsed := nodes.now.Sub(startTime)
-				if !node.Facts.IsPaid() || elapsed > 6*time.Minute && node.Facts.IsHealthy() {
-					t.Fatalf("facts are %b after %s, expected an unhealthy and paid node", node.Facts, elapsed)
+				if elapsed > 6*time.Minute && !node.Facts.IsPayDeferred() {
+					t.Fatalf("facts are %b after %s, expected an unserving node with deferred pay", node.Facts, elapsed)
 				}
 			}
 		})
