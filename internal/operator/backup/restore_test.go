@@ -165,7 +165,7 @@ func newChallengedCluster(t *testing.T) challengedCluster {
 		testcheck.RequireNoError(t, err)
 		rounds = append(rounds, round)
 	}
-	_, err := proposer.RecordAttempts(t.Context(), &auditpb.RecordAttempts{
+	err := proposer.RecordAttempts(t.Context(), &auditpb.RecordAttempts{
 		RoundId:      uint64(rounds[0].ID),
 		Aliases:      []uint32{1},
 		ChallengeIds: []uint64{uint64(rounds[0].ID.GetChallengeID(0))},
