@@ -180,6 +180,7 @@ func setNodeHooks(
 ) {
 	hooks.AllowsDisqualification = auditService.AllowsDisqualification
 	hooks.AnswersNoAudit = auditService.AnswersNoAudit
+	hooks.CheckExit = auditService.CheckExit
 	hooks.GetFilterGeneration = machines.garbage.GetFilterGeneration
 	hooks.HasUnexpiredAbsence = auditService.HasUnexpiredAbsence
 	hooks.MarkPiecesLost = auditService.ReportDamagedPieces

@@ -269,8 +269,10 @@ func (service *nodeService) RequestExit(
 ) (*nodepb.RequestExitResponse, error) {
 	node, err := service.findCaller(ctx, &service.requestRates, nodeRequestLimit)
 	if err == nil && !fleet.Facts(node.Facts).HasAny(fleet.Exiting) {
-		if auditNode := service.NodeHooks.AuditBeforeExit; auditNode != nil {
-			auditNode(ctx, ids.NodeAlias(node.Alias))
+		if checkExit := service.NodeHooks.CheckExit; checkExit != nil {
+			if err := checkExit(); err != nil {
+				return nil, err
+			}
 		}
 		err = service.replica.proposeCommand(ctx, &controlpb.Command{Operation: &controlpb.Command_RequestExit{
 			RequestExit: &controlpb.RequestExit{Alias: node.Alias},

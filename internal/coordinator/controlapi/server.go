@@ -64,8 +64,8 @@ type NodeHooks struct {
 	HasUnexpiredAbsence func(alias ids.NodeAlias) bool
 	// AnswersNoAudit reports whether the node has pending challenges and has passed none recently.
 	AnswersNoAudit func(alias ids.NodeAlias) bool
-	// AuditBeforeExit challenges a node whose exit is about to start.
-	AuditBeforeExit func(ctx context.Context, alias ids.NodeAlias)
+	// CheckExit returns an error while no node may start its exit.
+	CheckExit func() error
 	// GetFilterGeneration changes when the node has new garbage collection filters.
 	GetFilterGeneration func(alias ids.NodeAlias) uint64
 }
