@@ -85,6 +85,8 @@ func Run(ctx context.Context, settings *config.Coordinator, logger *slog.Logger)
 		FeatureVersion:  feature.Latest,
 		DialOptions:     []grpc.DialOption{guardOption},
 		IsRevoked:       func(name string) bool { return machines.control.IsRevoked(pki.RoleCoordinator, name) },
+
+		GetReplacementTimeout: machines.getReplacementTimeout,
 	})
 	if err != nil {
 		return err

@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"sync/atomic"
+	"time"
 
 	"github.com/nimbara/nimbara/internal/coordinator/accounting"
 	"github.com/nimbara/nimbara/internal/coordinator/audit/auditstate"
@@ -13,6 +14,7 @@ import (
 	"github.com/nimbara/nimbara/internal/model/fleet"
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/model/record"
+	"github.com/nimbara/nimbara/internal/model/settings"
 	"github.com/nimbara/nimbara/internal/replication"
 )
 
@@ -65,4 +67,9 @@ func (machines *stateMachines) allowsGarbageCollection(alias ids.NodeAlias) bool
 // without components, which can replay a recorded log.
 func NewStateMachineFactory() func(ids.GroupID) replication.StateMachine {
 	return newStateMachines().getStateMachine
+}
+
+func (machines *stateMachines) getReplacementTimeout() time.Duration {
+	view, _ := machines.control.GetView()
+	return settings.CoordinatorReplaceAfter.Get(view.Settings)
 }

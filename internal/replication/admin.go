@@ -47,6 +47,7 @@ func (s adminServer) GetReplicationStatus(
 			Address:   member.Address,
 			IsLeaving: replicated.GetIsLeaving(),
 			Zone:      replicated.GetZone(),
+			IsFailed:  replicated.GetIsFailed(),
 		})
 	}
 	for id := range ids.GroupID(len(h.groups)) {

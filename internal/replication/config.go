@@ -10,6 +10,7 @@ import (
 	"regexp"
 	"slices"
 	"strconv"
+	"time"
 
 	"google.golang.org/grpc"
 
@@ -84,6 +85,9 @@ type Config struct {
 	DialOptions []grpc.DialOption
 	// IsRevoked, if it is not nil, reports a coordinator that may not become a member.
 	IsRevoked func(name string) bool
+	// GetReplacementTimeout, if it is not nil, returns the argument of consensus.Node.SetReplacementTimeout.
+	// It must not block.
+	GetReplacementTimeout func() time.Duration
 	// NewStateMachine is called once per group by Open, also for groups without a
 	// local replica. Such a state machine is loaded from an empty store.
 	NewStateMachine func(ids.GroupID) StateMachine

@@ -26,6 +26,8 @@ type DiskSpace struct {
 	RequiredBytes uint64 `json:"required_bytes"`
 }
 
+func (space DiskSpace) isLow() bool { return space.FreeBytes < space.RequiredBytes }
+
 func (h *Host) runDiskSpaceChecks(ctx context.Context) error {
 	poll.RunNowAndAtEachTick(ctx, diskSpaceInterval, func() {
 		usage, err := vfs.Default.GetDiskUsage(h.config.Directory)
@@ -44,7 +46,7 @@ func (h *Host) runDiskSpaceChecks(ctx context.Context) error {
 // getFitnessStatus adds the problems that the node cannot measure. It requires h.mutex.
 func (h *Host) getFitnessStatus() consensus.FitnessStatus {
 	status := h.node.GetFitnessStatus()
-	if space := h.diskSpace; space.FreeBytes < space.RequiredBytes {
+	if space := h.diskSpace; space.isLow() {
 		detail := fmt.Sprintf("its disk has %d MiB free, expected at least %d MiB; it stops when the disk is full",
 			space.FreeBytes>>20, space.RequiredBytes>>20)
 		status.Problems = append(status.Problems, &pb.Problem{Cause: string(fitness.CauseDiskSpace), Detail: detail})
@@ -57,6 +59,10 @@ func (h *Host) tickNode(node *consensus.Node) {
 		node.RecordRequests(group.id, int(group.requestCount.Swap(0)))
 	}
 	node.SetLockedOut(h.transport.IsLockedOut())
+	node.SetLowOnSpace(h.diskSpace.isLow())
+	if h.config.GetReplacementTimeout != nil {
+		node.SetReplacementTimeout(h.config.GetReplacementTimeout())
+	}
 	node.Tick()
 	h.majorityClock.Store(int64(node.GetMajorityClock()))
 }

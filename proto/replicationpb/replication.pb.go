@@ -741,9 +741,12 @@ type Gossip struct {
 	// Unset by a program of feature version 1, which also ignores a Probe.
 	Fitness *FitnessReport `protobuf:"bytes,8,opt,name=fitness,proto3" json:"fitness,omitempty"`
 	// The sender replaces an unfit leader despite declines_leadership: it is not shutting down, and its disk is not hung.
-	ReplacesUnfitLeader bool `protobuf:"varint,9,opt,name=replaces_unfit_leader,json=replacesUnfitLeader,proto3" json:"replaces_unfit_leader,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	ReplacesUnfitLeader bool           `protobuf:"varint,9,opt,name=replaces_unfit_leader,json=replacesUnfitLeader,proto3" json:"replaces_unfit_leader,omitempty"`
+	Failures            *FailureReport `protobuf:"bytes,10,opt,name=failures,proto3" json:"failures,omitempty"`
+	// The sender accepts no further replica as a substitute.
+	IsLowOnSpace  bool `protobuf:"varint,11,opt,name=is_low_on_space,json=isLowOnSpace,proto3" json:"is_low_on_space,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Gossip) Reset() {
@@ -839,6 +842,73 @@ func (x *Gossip) GetReplacesUnfitLeader() bool {
 	return false
 }
 
+func (x *Gossip) GetFailures() *FailureReport {
+	if x != nil {
+		return x.Failures
+	}
+	return nil
+}
+
+func (x *Gossip) GetIsLowOnSpace() bool {
+	if x != nil {
+		return x.IsLowOnSpace
+	}
+	return false
+}
+
+// FailureReport lists the members whose Member.is_failed the sender would change.
+type FailureReport struct {
+	state            protoimpl.MessageState `protogen:"open.v1"`
+	TimedOutMembers  []string               `protobuf:"bytes,1,rep,name=timed_out_members,json=timedOutMembers,proto3" json:"timed_out_members,omitempty"`
+	RecoveredMembers []string               `protobuf:"bytes,2,rep,name=recovered_members,json=recoveredMembers,proto3" json:"recovered_members,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *FailureReport) Reset() {
+	*x = FailureReport{}
+	mi := &file_replicationpb_replication_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FailureReport) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FailureReport) ProtoMessage() {}
+
+func (x *FailureReport) ProtoReflect() protoreflect.Message {
+	mi := &file_replicationpb_replication_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FailureReport.ProtoReflect.Descriptor instead.
+func (*FailureReport) Descriptor() ([]byte, []int) {
+	return file_replicationpb_replication_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *FailureReport) GetTimedOutMembers() []string {
+	if x != nil {
+		return x.TimedOutMembers
+	}
+	return nil
+}
+
+func (x *FailureReport) GetRecoveredMembers() []string {
+	if x != nil {
+		return x.RecoveredMembers
+	}
+	return nil
+}
+
 type GroupReport struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	ReplicaId uint64                 `protobuf:"varint,1,opt,name=replica_id,json=replicaId,proto3" json:"replica_id,omitempty"`
@@ -864,7 +934,7 @@ type GroupReport struct {
 
 func (x *GroupReport) Reset() {
 	*x = GroupReport{}
-	mi := &file_replicationpb_replication_proto_msgTypes[9]
+	mi := &file_replicationpb_replication_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -876,7 +946,7 @@ func (x *GroupReport) String() string {
 func (*GroupReport) ProtoMessage() {}
 
 func (x *GroupReport) ProtoReflect() protoreflect.Message {
-	mi := &file_replicationpb_replication_proto_msgTypes[9]
+	mi := &file_replicationpb_replication_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -889,7 +959,7 @@ func (x *GroupReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupReport.ProtoReflect.Descriptor instead.
 func (*GroupReport) Descriptor() ([]byte, []int) {
-	return file_replicationpb_replication_proto_rawDescGZIP(), []int{9}
+	return file_replicationpb_replication_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *GroupReport) GetReplicaId() uint64 {
@@ -985,7 +1055,7 @@ type Poll struct {
 
 func (x *Poll) Reset() {
 	*x = Poll{}
-	mi := &file_replicationpb_replication_proto_msgTypes[10]
+	mi := &file_replicationpb_replication_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -997,7 +1067,7 @@ func (x *Poll) String() string {
 func (*Poll) ProtoMessage() {}
 
 func (x *Poll) ProtoReflect() protoreflect.Message {
-	mi := &file_replicationpb_replication_proto_msgTypes[10]
+	mi := &file_replicationpb_replication_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1010,7 +1080,7 @@ func (x *Poll) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Poll.ProtoReflect.Descriptor instead.
 func (*Poll) Descriptor() ([]byte, []int) {
-	return file_replicationpb_replication_proto_rawDescGZIP(), []int{10}
+	return file_replicationpb_replication_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Poll) GetNonce() uint64 {
@@ -1073,7 +1143,7 @@ type PollReply struct {
 
 func (x *PollReply) Reset() {
 	*x = PollReply{}
-	mi := &file_replicationpb_replication_proto_msgTypes[11]
+	mi := &file_replicationpb_replication_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1085,7 +1155,7 @@ func (x *PollReply) String() string {
 func (*PollReply) ProtoMessage() {}
 
 func (x *PollReply) ProtoReflect() protoreflect.Message {
-	mi := &file_replicationpb_replication_proto_msgTypes[11]
+	mi := &file_replicationpb_replication_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1098,7 +1168,7 @@ func (x *PollReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PollReply.ProtoReflect.Descriptor instead.
 func (*PollReply) Descriptor() ([]byte, []int) {
-	return file_replicationpb_replication_proto_rawDescGZIP(), []int{11}
+	return file_replicationpb_replication_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *PollReply) GetNonce() uint64 {
@@ -1195,7 +1265,7 @@ type Grant struct {
 
 func (x *Grant) Reset() {
 	*x = Grant{}
-	mi := &file_replicationpb_replication_proto_msgTypes[12]
+	mi := &file_replicationpb_replication_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1207,7 +1277,7 @@ func (x *Grant) String() string {
 func (*Grant) ProtoMessage() {}
 
 func (x *Grant) ProtoReflect() protoreflect.Message {
-	mi := &file_replicationpb_replication_proto_msgTypes[12]
+	mi := &file_replicationpb_replication_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1220,7 +1290,7 @@ func (x *Grant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Grant.ProtoReflect.Descriptor instead.
 func (*Grant) Descriptor() ([]byte, []int) {
-	return file_replicationpb_replication_proto_rawDescGZIP(), []int{12}
+	return file_replicationpb_replication_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Grant) GetNonce() uint64 {
@@ -1269,7 +1339,7 @@ type Nomination struct {
 
 func (x *Nomination) Reset() {
 	*x = Nomination{}
-	mi := &file_replicationpb_replication_proto_msgTypes[13]
+	mi := &file_replicationpb_replication_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1281,7 +1351,7 @@ func (x *Nomination) String() string {
 func (*Nomination) ProtoMessage() {}
 
 func (x *Nomination) ProtoReflect() protoreflect.Message {
-	mi := &file_replicationpb_replication_proto_msgTypes[13]
+	mi := &file_replicationpb_replication_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1294,7 +1364,7 @@ func (x *Nomination) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Nomination.ProtoReflect.Descriptor instead.
 func (*Nomination) Descriptor() ([]byte, []int) {
-	return file_replicationpb_replication_proto_rawDescGZIP(), []int{13}
+	return file_replicationpb_replication_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Nomination) GetTerm() uint64 {
@@ -1318,7 +1388,7 @@ type Replica struct {
 
 func (x *Replica) Reset() {
 	*x = Replica{}
-	mi := &file_replicationpb_replication_proto_msgTypes[14]
+	mi := &file_replicationpb_replication_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1330,7 +1400,7 @@ func (x *Replica) String() string {
 func (*Replica) ProtoMessage() {}
 
 func (x *Replica) ProtoReflect() protoreflect.Message {
-	mi := &file_replicationpb_replication_proto_msgTypes[14]
+	mi := &file_replicationpb_replication_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1343,7 +1413,7 @@ func (x *Replica) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Replica.ProtoReflect.Descriptor instead.
 func (*Replica) Descriptor() ([]byte, []int) {
-	return file_replicationpb_replication_proto_rawDescGZIP(), []int{14}
+	return file_replicationpb_replication_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Replica) GetId() uint64 {
@@ -1393,7 +1463,7 @@ type Configuration struct {
 
 func (x *Configuration) Reset() {
 	*x = Configuration{}
-	mi := &file_replicationpb_replication_proto_msgTypes[15]
+	mi := &file_replicationpb_replication_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1405,7 +1475,7 @@ func (x *Configuration) String() string {
 func (*Configuration) ProtoMessage() {}
 
 func (x *Configuration) ProtoReflect() protoreflect.Message {
-	mi := &file_replicationpb_replication_proto_msgTypes[15]
+	mi := &file_replicationpb_replication_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1418,7 +1488,7 @@ func (x *Configuration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Configuration.ProtoReflect.Descriptor instead.
 func (*Configuration) Descriptor() ([]byte, []int) {
-	return file_replicationpb_replication_proto_rawDescGZIP(), []int{15}
+	return file_replicationpb_replication_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Configuration) GetEpoch() uint64 {
@@ -1472,14 +1542,16 @@ type Member struct {
 	// A leaving member has no assignments, and is dropped once it has no replicas.
 	IsLeaving bool `protobuf:"varint,4,opt,name=is_leaving,json=isLeaving,proto3" json:"is_leaving,omitempty"`
 	// The member's data centre. Either every staying member has one or none has. From feature version 4 on.
-	Zone          string `protobuf:"bytes,5,opt,name=zone,proto3" json:"zone,omitempty"`
+	Zone string `protobuf:"bytes,5,opt,name=zone,proto3" json:"zone,omitempty"`
+	// Set from the member's timeout until its recovery, each reported by a majority. From feature version 4 on.
+	IsFailed      bool `protobuf:"varint,6,opt,name=is_failed,json=isFailed,proto3" json:"is_failed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_replicationpb_replication_proto_msgTypes[16]
+	mi := &file_replicationpb_replication_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1491,7 +1563,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_replicationpb_replication_proto_msgTypes[16]
+	mi := &file_replicationpb_replication_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1504,7 +1576,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_replicationpb_replication_proto_rawDescGZIP(), []int{16}
+	return file_replicationpb_replication_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Member) GetName() string {
@@ -1542,16 +1614,24 @@ func (x *Member) GetZone() string {
 	return ""
 }
 
+func (x *Member) GetIsFailed() bool {
+	if x != nil {
+		return x.IsFailed
+	}
+	return false
+}
+
 type Assignment struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Voters        []string               `protobuf:"bytes,1,rep,name=voters,proto3" json:"voters,omitempty"`
+	Substitutions []*Substitution        `protobuf:"bytes,2,rep,name=substitutions,proto3" json:"substitutions,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Assignment) Reset() {
 	*x = Assignment{}
-	mi := &file_replicationpb_replication_proto_msgTypes[17]
+	mi := &file_replicationpb_replication_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1563,7 +1643,7 @@ func (x *Assignment) String() string {
 func (*Assignment) ProtoMessage() {}
 
 func (x *Assignment) ProtoReflect() protoreflect.Message {
-	mi := &file_replicationpb_replication_proto_msgTypes[17]
+	mi := &file_replicationpb_replication_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1576,7 +1656,7 @@ func (x *Assignment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Assignment.ProtoReflect.Descriptor instead.
 func (*Assignment) Descriptor() ([]byte, []int) {
-	return file_replicationpb_replication_proto_rawDescGZIP(), []int{17}
+	return file_replicationpb_replication_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Assignment) GetVoters() []string {
@@ -1584,6 +1664,67 @@ func (x *Assignment) GetVoters() []string {
 		return x.Voters
 	}
 	return nil
+}
+
+func (x *Assignment) GetSubstitutions() []*Substitution {
+	if x != nil {
+		return x.Substitutions
+	}
+	return nil
+}
+
+// Substitution replaces one of Assignment.voters while that member has failed.
+type Substitution struct {
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	FailedMember string                 `protobuf:"bytes,1,opt,name=failed_member,json=failedMember,proto3" json:"failed_member,omitempty"`
+	// A staying member that has not failed, and that the Assignment names nowhere else.
+	Substitute    string `protobuf:"bytes,2,opt,name=substitute,proto3" json:"substitute,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Substitution) Reset() {
+	*x = Substitution{}
+	mi := &file_replicationpb_replication_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Substitution) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Substitution) ProtoMessage() {}
+
+func (x *Substitution) ProtoReflect() protoreflect.Message {
+	mi := &file_replicationpb_replication_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Substitution.ProtoReflect.Descriptor instead.
+func (*Substitution) Descriptor() ([]byte, []int) {
+	return file_replicationpb_replication_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *Substitution) GetFailedMember() string {
+	if x != nil {
+		return x.FailedMember
+	}
+	return ""
+}
+
+func (x *Substitution) GetSubstitute() string {
+	if x != nil {
+		return x.Substitute
+	}
+	return ""
 }
 
 // Membership is the intended placement of replicas. The control group stores it,
@@ -1601,7 +1742,7 @@ type Membership struct {
 
 func (x *Membership) Reset() {
 	*x = Membership{}
-	mi := &file_replicationpb_replication_proto_msgTypes[18]
+	mi := &file_replicationpb_replication_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1613,7 +1754,7 @@ func (x *Membership) String() string {
 func (*Membership) ProtoMessage() {}
 
 func (x *Membership) ProtoReflect() protoreflect.Message {
-	mi := &file_replicationpb_replication_proto_msgTypes[18]
+	mi := &file_replicationpb_replication_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1626,7 +1767,7 @@ func (x *Membership) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Membership.ProtoReflect.Descriptor instead.
 func (*Membership) Descriptor() ([]byte, []int) {
-	return file_replicationpb_replication_proto_rawDescGZIP(), []int{18}
+	return file_replicationpb_replication_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Membership) GetVersion() uint64 {
@@ -1674,7 +1815,7 @@ type AppliedState struct {
 
 func (x *AppliedState) Reset() {
 	*x = AppliedState{}
-	mi := &file_replicationpb_replication_proto_msgTypes[19]
+	mi := &file_replicationpb_replication_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1686,7 +1827,7 @@ func (x *AppliedState) String() string {
 func (*AppliedState) ProtoMessage() {}
 
 func (x *AppliedState) ProtoReflect() protoreflect.Message {
-	mi := &file_replicationpb_replication_proto_msgTypes[19]
+	mi := &file_replicationpb_replication_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1699,7 +1840,7 @@ func (x *AppliedState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AppliedState.ProtoReflect.Descriptor instead.
 func (*AppliedState) Descriptor() ([]byte, []int) {
-	return file_replicationpb_replication_proto_rawDescGZIP(), []int{19}
+	return file_replicationpb_replication_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *AppliedState) GetIndex() uint64 {
@@ -1766,7 +1907,7 @@ type ReplicaRecord struct {
 
 func (x *ReplicaRecord) Reset() {
 	*x = ReplicaRecord{}
-	mi := &file_replicationpb_replication_proto_msgTypes[20]
+	mi := &file_replicationpb_replication_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1778,7 +1919,7 @@ func (x *ReplicaRecord) String() string {
 func (*ReplicaRecord) ProtoMessage() {}
 
 func (x *ReplicaRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_replicationpb_replication_proto_msgTypes[20]
+	mi := &file_replicationpb_replication_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1791,7 +1932,7 @@ func (x *ReplicaRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaRecord.ProtoReflect.Descriptor instead.
 func (*ReplicaRecord) Descriptor() ([]byte, []int) {
-	return file_replicationpb_replication_proto_rawDescGZIP(), []int{20}
+	return file_replicationpb_replication_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ReplicaRecord) GetReplicaId() uint64 {
@@ -1845,7 +1986,7 @@ type LogHeader struct {
 
 func (x *LogHeader) Reset() {
 	*x = LogHeader{}
-	mi := &file_replicationpb_replication_proto_msgTypes[21]
+	mi := &file_replicationpb_replication_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1857,7 +1998,7 @@ func (x *LogHeader) String() string {
 func (*LogHeader) ProtoMessage() {}
 
 func (x *LogHeader) ProtoReflect() protoreflect.Message {
-	mi := &file_replicationpb_replication_proto_msgTypes[21]
+	mi := &file_replicationpb_replication_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1870,7 +2011,7 @@ func (x *LogHeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogHeader.ProtoReflect.Descriptor instead.
 func (*LogHeader) Descriptor() ([]byte, []int) {
-	return file_replicationpb_replication_proto_rawDescGZIP(), []int{21}
+	return file_replicationpb_replication_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *LogHeader) GetReplicaId() uint64 {
@@ -1957,7 +2098,7 @@ type SnapshotHeader struct {
 
 func (x *SnapshotHeader) Reset() {
 	*x = SnapshotHeader{}
-	mi := &file_replicationpb_replication_proto_msgTypes[22]
+	mi := &file_replicationpb_replication_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1969,7 +2110,7 @@ func (x *SnapshotHeader) String() string {
 func (*SnapshotHeader) ProtoMessage() {}
 
 func (x *SnapshotHeader) ProtoReflect() protoreflect.Message {
-	mi := &file_replicationpb_replication_proto_msgTypes[22]
+	mi := &file_replicationpb_replication_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1982,7 +2123,7 @@ func (x *SnapshotHeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotHeader.ProtoReflect.Descriptor instead.
 func (*SnapshotHeader) Descriptor() ([]byte, []int) {
-	return file_replicationpb_replication_proto_rawDescGZIP(), []int{22}
+	return file_replicationpb_replication_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *SnapshotHeader) GetGroup() uint32 {
@@ -2031,7 +2172,7 @@ type SnapshotChunk struct {
 
 func (x *SnapshotChunk) Reset() {
 	*x = SnapshotChunk{}
-	mi := &file_replicationpb_replication_proto_msgTypes[23]
+	mi := &file_replicationpb_replication_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2043,7 +2184,7 @@ func (x *SnapshotChunk) String() string {
 func (*SnapshotChunk) ProtoMessage() {}
 
 func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_replicationpb_replication_proto_msgTypes[23]
+	mi := &file_replicationpb_replication_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2056,7 +2197,7 @@ func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotChunk.ProtoReflect.Descriptor instead.
 func (*SnapshotChunk) Descriptor() ([]byte, []int) {
-	return file_replicationpb_replication_proto_rawDescGZIP(), []int{23}
+	return file_replicationpb_replication_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *SnapshotChunk) GetHello() *Hello {
@@ -2128,7 +2269,7 @@ const file_replicationpb_replication_proto_rawDesc = "" +
 	"\n" +
 	"replica_id\x18\x02 \x01(\x04R\treplicaId\x12\x14\n" +
 	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12\x12\n" +
-	"\x04term\x18\x04 \x01(\x04R\x04term\"\xc5\x03\n" +
+	"\x04term\x18\x04 \x01(\x04R\x04term\"\xaf\x04\n" +
 	"\x06Gossip\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12'\n" +
@@ -2140,7 +2281,13 @@ const file_replicationpb_replication_proto_rawDesc = "" +
 	"membership\x12;\n" +
 	"\x06groups\x18\a \x03(\v2#.nimbara.replication.v1.GroupReportR\x06groups\x12?\n" +
 	"\afitness\x18\b \x01(\v2%.nimbara.replication.v1.FitnessReportR\afitness\x122\n" +
-	"\x15replaces_unfit_leader\x18\t \x01(\bR\x13replacesUnfitLeader\"\xf1\x03\n" +
+	"\x15replaces_unfit_leader\x18\t \x01(\bR\x13replacesUnfitLeader\x12A\n" +
+	"\bfailures\x18\n" +
+	" \x01(\v2%.nimbara.replication.v1.FailureReportR\bfailures\x12%\n" +
+	"\x0fis_low_on_space\x18\v \x01(\bR\fisLowOnSpace\"h\n" +
+	"\rFailureReport\x12*\n" +
+	"\x11timed_out_members\x18\x01 \x03(\tR\x0ftimedOutMembers\x12+\n" +
+	"\x11recovered_members\x18\x02 \x03(\tR\x10recoveredMembers\"\xf1\x03\n" +
 	"\vGroupReport\x12\x1d\n" +
 	"\n" +
 	"replica_id\x18\x01 \x01(\x04R\treplicaId\x12:\n" +
@@ -2200,17 +2347,24 @@ const file_replicationpb_replication_proto_rawDesc = "" +
 	"\x04term\x18\x03 \x01(\x04R\x04term\x12&\n" +
 	"\x0fnext_replica_id\x18\x04 \x01(\x04R\rnextReplicaId\x12;\n" +
 	"\breplicas\x18\x05 \x03(\v2\x1f.nimbara.replication.v1.ReplicaR\breplicas\x12%\n" +
-	"\x0eabsent_members\x18\x06 \x03(\tR\rabsentMembers\"\xab\x01\n" +
+	"\x0eabsent_members\x18\x06 \x03(\tR\rabsentMembers\"\xc8\x01\n" +
 	"\x06Member\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12@\n" +
 	"\x1coverrides_configured_address\x18\x03 \x01(\bR\x1aoverridesConfiguredAddress\x12\x1d\n" +
 	"\n" +
 	"is_leaving\x18\x04 \x01(\bR\tisLeaving\x12\x12\n" +
-	"\x04zone\x18\x05 \x01(\tR\x04zone\"$\n" +
+	"\x04zone\x18\x05 \x01(\tR\x04zone\x12\x1b\n" +
+	"\tis_failed\x18\x06 \x01(\bR\bisFailed\"p\n" +
 	"\n" +
 	"Assignment\x12\x16\n" +
-	"\x06voters\x18\x01 \x03(\tR\x06voters\"\xcb\x01\n" +
+	"\x06voters\x18\x01 \x03(\tR\x06voters\x12J\n" +
+	"\rsubstitutions\x18\x02 \x03(\v2$.nimbara.replication.v1.SubstitutionR\rsubstitutions\"S\n" +
+	"\fSubstitution\x12#\n" +
+	"\rfailed_member\x18\x01 \x01(\tR\ffailedMember\x12\x1e\n" +
+	"\n" +
+	"substitute\x18\x02 \x01(\tR\n" +
+	"substitute\"\xcb\x01\n" +
 	"\n" +
 	"Membership\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12#\n" +
@@ -2287,7 +2441,7 @@ func file_replicationpb_replication_proto_rawDescGZIP() []byte {
 }
 
 var file_replicationpb_replication_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_replicationpb_replication_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
+var file_replicationpb_replication_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
 var file_replicationpb_replication_proto_goTypes = []any{
 	(ReplicaState)(0),       // 0: nimbara.replication.v1.ReplicaState
 	(*Acknowledgement)(nil), // 1: nimbara.replication.v1.Acknowledgement
@@ -2299,64 +2453,68 @@ var file_replicationpb_replication_proto_goTypes = []any{
 	(*TermReport)(nil),      // 7: nimbara.replication.v1.TermReport
 	(*ReplicaTerm)(nil),     // 8: nimbara.replication.v1.ReplicaTerm
 	(*Gossip)(nil),          // 9: nimbara.replication.v1.Gossip
-	(*GroupReport)(nil),     // 10: nimbara.replication.v1.GroupReport
-	(*Poll)(nil),            // 11: nimbara.replication.v1.Poll
-	(*PollReply)(nil),       // 12: nimbara.replication.v1.PollReply
-	(*Grant)(nil),           // 13: nimbara.replication.v1.Grant
-	(*Nomination)(nil),      // 14: nimbara.replication.v1.Nomination
-	(*Replica)(nil),         // 15: nimbara.replication.v1.Replica
-	(*Configuration)(nil),   // 16: nimbara.replication.v1.Configuration
-	(*Member)(nil),          // 17: nimbara.replication.v1.Member
-	(*Assignment)(nil),      // 18: nimbara.replication.v1.Assignment
-	(*Membership)(nil),      // 19: nimbara.replication.v1.Membership
-	(*AppliedState)(nil),    // 20: nimbara.replication.v1.AppliedState
-	(*ReplicaRecord)(nil),   // 21: nimbara.replication.v1.ReplicaRecord
-	(*LogHeader)(nil),       // 22: nimbara.replication.v1.LogHeader
-	(*SnapshotHeader)(nil),  // 23: nimbara.replication.v1.SnapshotHeader
-	(*SnapshotChunk)(nil),   // 24: nimbara.replication.v1.SnapshotChunk
-	(*Probe)(nil),           // 25: nimbara.replication.v1.Probe
-	(*ProbeReply)(nil),      // 26: nimbara.replication.v1.ProbeReply
-	(*FitnessReport)(nil),   // 27: nimbara.replication.v1.FitnessReport
+	(*FailureReport)(nil),   // 10: nimbara.replication.v1.FailureReport
+	(*GroupReport)(nil),     // 11: nimbara.replication.v1.GroupReport
+	(*Poll)(nil),            // 12: nimbara.replication.v1.Poll
+	(*PollReply)(nil),       // 13: nimbara.replication.v1.PollReply
+	(*Grant)(nil),           // 14: nimbara.replication.v1.Grant
+	(*Nomination)(nil),      // 15: nimbara.replication.v1.Nomination
+	(*Replica)(nil),         // 16: nimbara.replication.v1.Replica
+	(*Configuration)(nil),   // 17: nimbara.replication.v1.Configuration
+	(*Member)(nil),          // 18: nimbara.replication.v1.Member
+	(*Assignment)(nil),      // 19: nimbara.replication.v1.Assignment
+	(*Substitution)(nil),    // 20: nimbara.replication.v1.Substitution
+	(*Membership)(nil),      // 21: nimbara.replication.v1.Membership
+	(*AppliedState)(nil),    // 22: nimbara.replication.v1.AppliedState
+	(*ReplicaRecord)(nil),   // 23: nimbara.replication.v1.ReplicaRecord
+	(*LogHeader)(nil),       // 24: nimbara.replication.v1.LogHeader
+	(*SnapshotHeader)(nil),  // 25: nimbara.replication.v1.SnapshotHeader
+	(*SnapshotChunk)(nil),   // 26: nimbara.replication.v1.SnapshotChunk
+	(*Probe)(nil),           // 27: nimbara.replication.v1.Probe
+	(*ProbeReply)(nil),      // 28: nimbara.replication.v1.ProbeReply
+	(*FitnessReport)(nil),   // 29: nimbara.replication.v1.FitnessReport
 }
 var file_replicationpb_replication_proto_depIdxs = []int32{
 	2,  // 0: nimbara.replication.v1.MessageBatch.hello:type_name -> nimbara.replication.v1.Hello
 	4,  // 1: nimbara.replication.v1.MessageBatch.envelopes:type_name -> nimbara.replication.v1.Envelope
 	5,  // 2: nimbara.replication.v1.Envelope.signal:type_name -> nimbara.replication.v1.Signal
 	9,  // 3: nimbara.replication.v1.Signal.gossip:type_name -> nimbara.replication.v1.Gossip
-	11, // 4: nimbara.replication.v1.Signal.poll:type_name -> nimbara.replication.v1.Poll
-	12, // 5: nimbara.replication.v1.Signal.poll_reply:type_name -> nimbara.replication.v1.PollReply
-	13, // 6: nimbara.replication.v1.Signal.grant:type_name -> nimbara.replication.v1.Grant
-	14, // 7: nimbara.replication.v1.Signal.nomination:type_name -> nimbara.replication.v1.Nomination
-	25, // 8: nimbara.replication.v1.Signal.probe:type_name -> nimbara.replication.v1.Probe
-	26, // 9: nimbara.replication.v1.Signal.probe_reply:type_name -> nimbara.replication.v1.ProbeReply
+	12, // 4: nimbara.replication.v1.Signal.poll:type_name -> nimbara.replication.v1.Poll
+	13, // 5: nimbara.replication.v1.Signal.poll_reply:type_name -> nimbara.replication.v1.PollReply
+	14, // 6: nimbara.replication.v1.Signal.grant:type_name -> nimbara.replication.v1.Grant
+	15, // 7: nimbara.replication.v1.Signal.nomination:type_name -> nimbara.replication.v1.Nomination
+	27, // 8: nimbara.replication.v1.Signal.probe:type_name -> nimbara.replication.v1.Probe
+	28, // 9: nimbara.replication.v1.Signal.probe_reply:type_name -> nimbara.replication.v1.ProbeReply
 	6,  // 10: nimbara.replication.v1.Signal.term_query:type_name -> nimbara.replication.v1.TermQuery
 	7,  // 11: nimbara.replication.v1.Signal.term_report:type_name -> nimbara.replication.v1.TermReport
 	8,  // 12: nimbara.replication.v1.TermReport.terms:type_name -> nimbara.replication.v1.ReplicaTerm
-	19, // 13: nimbara.replication.v1.Gossip.membership:type_name -> nimbara.replication.v1.Membership
-	10, // 14: nimbara.replication.v1.Gossip.groups:type_name -> nimbara.replication.v1.GroupReport
-	27, // 15: nimbara.replication.v1.Gossip.fitness:type_name -> nimbara.replication.v1.FitnessReport
-	0,  // 16: nimbara.replication.v1.GroupReport.state:type_name -> nimbara.replication.v1.ReplicaState
-	16, // 17: nimbara.replication.v1.GroupReport.configuration:type_name -> nimbara.replication.v1.Configuration
-	16, // 18: nimbara.replication.v1.PollReply.configuration:type_name -> nimbara.replication.v1.Configuration
-	16, // 19: nimbara.replication.v1.PollReply.later_configurations:type_name -> nimbara.replication.v1.Configuration
-	15, // 20: nimbara.replication.v1.Configuration.replicas:type_name -> nimbara.replication.v1.Replica
-	17, // 21: nimbara.replication.v1.Membership.members:type_name -> nimbara.replication.v1.Member
-	18, // 22: nimbara.replication.v1.Membership.assignments:type_name -> nimbara.replication.v1.Assignment
-	16, // 23: nimbara.replication.v1.AppliedState.configuration:type_name -> nimbara.replication.v1.Configuration
-	19, // 24: nimbara.replication.v1.AppliedState.membership:type_name -> nimbara.replication.v1.Membership
-	20, // 25: nimbara.replication.v1.ReplicaRecord.state:type_name -> nimbara.replication.v1.AppliedState
-	16, // 26: nimbara.replication.v1.ReplicaRecord.tombstone:type_name -> nimbara.replication.v1.Configuration
-	20, // 27: nimbara.replication.v1.SnapshotHeader.state:type_name -> nimbara.replication.v1.AppliedState
-	2,  // 28: nimbara.replication.v1.SnapshotChunk.hello:type_name -> nimbara.replication.v1.Hello
-	3,  // 29: nimbara.replication.v1.Replication.Exchange:input_type -> nimbara.replication.v1.MessageBatch
-	24, // 30: nimbara.replication.v1.Replication.SendSnapshot:input_type -> nimbara.replication.v1.SnapshotChunk
-	1,  // 31: nimbara.replication.v1.Replication.Exchange:output_type -> nimbara.replication.v1.Acknowledgement
-	1,  // 32: nimbara.replication.v1.Replication.SendSnapshot:output_type -> nimbara.replication.v1.Acknowledgement
-	31, // [31:33] is the sub-list for method output_type
-	29, // [29:31] is the sub-list for method input_type
-	29, // [29:29] is the sub-list for extension type_name
-	29, // [29:29] is the sub-list for extension extendee
-	0,  // [0:29] is the sub-list for field type_name
+	21, // 13: nimbara.replication.v1.Gossip.membership:type_name -> nimbara.replication.v1.Membership
+	11, // 14: nimbara.replication.v1.Gossip.groups:type_name -> nimbara.replication.v1.GroupReport
+	29, // 15: nimbara.replication.v1.Gossip.fitness:type_name -> nimbara.replication.v1.FitnessReport
+	10, // 16: nimbara.replication.v1.Gossip.failures:type_name -> nimbara.replication.v1.FailureReport
+	0,  // 17: nimbara.replication.v1.GroupReport.state:type_name -> nimbara.replication.v1.ReplicaState
+	17, // 18: nimbara.replication.v1.GroupReport.configuration:type_name -> nimbara.replication.v1.Configuration
+	17, // 19: nimbara.replication.v1.PollReply.configuration:type_name -> nimbara.replication.v1.Configuration
+	17, // 20: nimbara.replication.v1.PollReply.later_configurations:type_name -> nimbara.replication.v1.Configuration
+	16, // 21: nimbara.replication.v1.Configuration.replicas:type_name -> nimbara.replication.v1.Replica
+	20, // 22: nimbara.replication.v1.Assignment.substitutions:type_name -> nimbara.replication.v1.Substitution
+	18, // 23: nimbara.replication.v1.Membership.members:type_name -> nimbara.replication.v1.Member
+	19, // 24: nimbara.replication.v1.Membership.assignments:type_name -> nimbara.replication.v1.Assignment
+	17, // 25: nimbara.replication.v1.AppliedState.configuration:type_name -> nimbara.replication.v1.Configuration
+	21, // 26: nimbara.replication.v1.AppliedState.membership:type_name -> nimbara.replication.v1.Membership
+	22, // 27: nimbara.replication.v1.ReplicaRecord.state:type_name -> nimbara.replication.v1.AppliedState
+	17, // 28: nimbara.replication.v1.ReplicaRecord.tombstone:type_name -> nimbara.replication.v1.Configuration
+	22, // 29: nimbara.replication.v1.SnapshotHeader.state:type_name -> nimbara.replication.v1.AppliedState
+	2,  // 30: nimbara.replication.v1.SnapshotChunk.hello:type_name -> nimbara.replication.v1.Hello
+	3,  // 31: nimbara.replication.v1.Replication.Exchange:input_type -> nimbara.replication.v1.MessageBatch
+	26, // 32: nimbara.replication.v1.Replication.SendSnapshot:input_type -> nimbara.replication.v1.SnapshotChunk
+	1,  // 33: nimbara.replication.v1.Replication.Exchange:output_type -> nimbara.replication.v1.Acknowledgement
+	1,  // 34: nimbara.replication.v1.Replication.SendSnapshot:output_type -> nimbara.replication.v1.Acknowledgement
+	33, // [33:35] is the sub-list for method output_type
+	31, // [31:33] is the sub-list for method input_type
+	31, // [31:31] is the sub-list for extension type_name
+	31, // [31:31] is the sub-list for extension extendee
+	0,  // [0:31] is the sub-list for field type_name
 }
 
 func init() { file_replicationpb_replication_proto_init() }
@@ -2376,14 +2534,14 @@ func file_replicationpb_replication_proto_init() {
 		(*Signal_TermQuery)(nil),
 		(*Signal_TermReport)(nil),
 	}
-	file_replicationpb_replication_proto_msgTypes[21].OneofWrappers = []any{}
+	file_replicationpb_replication_proto_msgTypes[23].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_replicationpb_replication_proto_rawDesc), len(file_replicationpb_replication_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   24,
+			NumMessages:   26,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

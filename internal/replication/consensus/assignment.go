@@ -74,13 +74,17 @@ func (planner *assignmentPlanner) findAdditionalVoter(voters []string) (chosen s
 	return chosen
 }
 
+func omitVoter(voters []string, index int) []string {
+	return slices.Concat(voters[:index], voters[index+1:])
+}
+
 // moveReplica replaces one of voters by a member with at least two replicas fewer, if zoneLimit admits one.
 func (planner *assignmentPlanner) moveReplica(voters []string) (hasMoved bool) {
 	sources := slices.Clone(voters)
 	slices.SortStableFunc(sources, func(left, right string) int { return planner.compareReplicaCounts(right, left) })
 	for _, source := range sources {
 		index := slices.Index(voters, source)
-		target := planner.findAdditionalVoter(slices.Concat(voters[:index], voters[index+1:]))
+		target := planner.findAdditionalVoter(omitVoter(voters, index))
 		if planner.compareReplicaCounts(source, target) >= 2 {
 			voters[index] = target
 			planner.replicaCounts[source]--

@@ -60,11 +60,13 @@ func (n *Node) sendGossip() {
 	declinesLeadership := n.isDraining || slices.ContainsFunc(n.groups, (*group).isDiskBehind)
 	replacesUnfitLeader := !n.isDraining && !slices.ContainsFunc(n.groups, (*group).isDiskHung)
 	fitnessReports := n.buildFitnessReports()
+	failureReport := n.buildFailureReport()
 	for _, member := range n.peerNames {
 		gossip := &pb.Gossip{
 			Incarnation: n.incarnation, Sequence: n.gossipSequence, FeatureVersion: n.featureVersion,
 			DeclinesLeadership: declinesLeadership, MembershipVersion: n.membership.GetVersion(), Groups: reports,
 			Fitness: fitnessReports[member], ReplacesUnfitLeader: replacesUnfitLeader,
+			Failures: failureReport, IsLowOnSpace: n.isLowOnSpace,
 		}
 		if n.getGossip(member).GetMembershipVersion() < gossip.MembershipVersion {
 			gossip.Membership = n.membership

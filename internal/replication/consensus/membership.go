@@ -191,7 +191,7 @@ func listStayingMembers(membership *pb.Membership) (names []string) {
 	return names
 }
 
-// changeMembership returns the version that follows current.
+// changeMembership returns the version that follows current. Its substitutions need Node.assignSubstitutes.
 func changeMembership(current *pb.Membership, change MembershipChange) (*pb.Membership, error) {
 	next := proto.CloneOf(current)
 	if err := change(next); err != nil {
@@ -200,6 +200,7 @@ func changeMembership(current *pb.Membership, change MembershipChange) (*pb.Memb
 	if err := CheckZonesComplete(next); err != nil {
 		return nil, err
 	}
+	keepSubstitutesOfLeavingMembers(next)
 	rebalanceAssignments(next)
 	next.Version++
 	return next, nil
@@ -218,6 +219,7 @@ func (n *Node) ChangeMembership(change MembershipChange, complete Completion) {
 		complete(err, nil)
 		return
 	}
+	n.assignSubstitutes(next)
 	control.propose(encodeEntry(kindMembership, marshalMessage(next)), complete)
 }
 

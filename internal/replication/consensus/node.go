@@ -53,6 +53,12 @@ type Node struct {
 	// membership is the newest version known, from the control group or from gossip.
 	// It is nil on an empty disk until a peer reports it.
 	membership *pb.Membership
+	// intendedVoters is indexed by group, and derived from membership.
+	intendedVoters [][]string
+	failures       failureDetector
+	// isReplacementPending holds while a proposal of replaceFailedMembers has no outcome.
+	isReplacementPending bool
+	isLowOnSpace         bool
 	// storedMembership is the last version on the local disk at the node's start, or nil.
 	storedMembership *pb.Membership
 	// departureDeadlines has the tick at which the control leader drops each member that is in no configuration.
@@ -111,10 +117,12 @@ func (n *Node) Tick() {
 		group.tick()
 	}
 	n.tickFitness()
+	n.tickFailureDetector()
 	n.balanceLeaders()
 	if n.tickCount%gossipTicks == 0 {
 		n.isGossipDue = true
 		n.dropDepartedMembers()
+		n.replaceFailedMembers()
 	}
 }
 
@@ -219,6 +227,10 @@ func (n *Node) adoptMembership(membership *pb.Membership) {
 
 func (n *Node) setMembership(membership *pb.Membership) {
 	n.membership = membership
+	n.intendedVoters = nil
+	for _, assignment := range membership.GetAssignments() {
+		n.intendedVoters = append(n.intendedVoters, listIntendedVoters(assignment))
+	}
 	n.peerNames = n.sortPeerNames(append(n.listMemberNames(), n.seeds...))
 }
 

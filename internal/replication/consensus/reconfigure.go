@@ -31,11 +31,20 @@ func (g *group) getIntendedRole(name string) intendedRole {
 	if g.id != ids.ControlGroup {
 		return roleNone
 	}
-	// A leaving member needs the control state for as long as it may lead a shard.
-	if member := FindMember(g.node.membership, name); member != nil && (!member.IsLeaving || g.node.mayHaveShard(name)) {
+	// A leaving or failed member needs the control state for as long as it may lead a shard.
+	member := FindMember(g.node.membership, name)
+	if member != nil && (!member.IsLeaving && !member.IsFailed || g.node.mayHaveShard(name)) {
 		return roleLearner
 	}
 	return roleNone
+}
+
+// mayGetReplica reports whether the member called name has a role, or would have one if it had not failed.
+func (g *group) mayGetReplica(name string) bool {
+	if member := FindMember(g.node.membership, name); member.GetIsFailed() && !member.IsLeaving {
+		return g.id == ids.ControlGroup || slices.Contains(g.node.membership.Assignments[g.id].Voters, name)
+	}
+	return g.getIntendedRole(name) != roleNone
 }
 
 func (n *Node) mayHaveShard(member string) bool {
@@ -140,7 +149,9 @@ func (g *group) planVoterChange() *pb.Configuration {
 		return nil
 	}
 	progress := g.getProgress()
-	promotions = slices.DeleteFunc(promotions, func(replica *pb.Replica) bool { return !g.isHealthy(replica, progress) })
+	promotions = slices.DeleteFunc(promotions, func(replica *pb.Replica) bool {
+		return !g.isHealthy(replica, progress) || g.replacesReturnedVoter(replica.Member)
+	})
 	g.sortVoterChanges(promotions, demotions, progress)
 	if leaderIndex := slices.Index(demotions, findReplica(configuration, g.replicaID)); leaderIndex >= 0 {
 		demotions = demotions[:leaderIndex]
@@ -153,6 +164,15 @@ func (g *group) planVoterChange() *pb.Configuration {
 		}
 	}
 	return nil
+}
+
+// replacesReturnedVoter reports whether member is the substitute of a voter that has returned before its demotion.
+// It does not use the voter's progress, which one rejected append resets.
+func (g *group) replacesReturnedVoter(member string) bool {
+	failedMember := g.findSubstitution(member).GetFailedMember()
+	return slices.ContainsFunc(g.applied.Configuration.Replicas, func(replica *pb.Replica) bool {
+		return replica.Member == failedMember && replica.IsVoter && g.isActive(replica) && g.node.isConnected(failedMember)
+	})
 }
 
 // sortVoterChanges puts first the promotion in the zone with the fewest voters, and the demotion

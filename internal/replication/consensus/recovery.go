@@ -188,7 +188,7 @@ func (g *group) listPolledMembers(configuration *pb.Configuration) []string {
 	case g.isSoleVoter(configuration):
 		return g.listOtherMembers(configuration, slices.DeleteFunc(g.node.listMemberNames(), isIgnored))
 	default:
-		isUnneeded := func(member string) bool { return g.getIntendedRole(member) == roleNone || isIgnored(member) }
+		isUnneeded := func(member string) bool { return !g.mayGetReplica(member) || isIgnored(member) }
 		absentMembers := slices.DeleteFunc(slices.Clone(configuration.AbsentMembers), isUnneeded)
 		return g.listOtherMembers(configuration, absentMembers)
 	}
@@ -287,5 +287,5 @@ func (n *Node) getAssignedVoters(id ids.GroupID) []string {
 	if n.membership == nil {
 		return nil
 	}
-	return n.membership.Assignments[id].Voters
+	return n.intendedVoters[id]
 }

@@ -8,6 +8,9 @@ const (
 	snapshotAdmissionTicks = 10
 	// congestedProbeCount is the number of unanswered probes at which a link is congested.
 	congestedProbeCount = 5
+	// maxSubstituteSnapshots bounds the concurrent snapshots of a substitute, which serves requests meanwhile.
+	// With more than one, a single slow sender does not delay all other groups.
+	maxSubstituteSnapshots = 2
 )
 
 // admitSnapshot reports whether the node may request the snapshot that creates replicaID. All
@@ -17,6 +20,9 @@ func (g *group) admitSnapshot(replicaID uint64) bool {
 		return true
 	}
 	n := g.node
+	if g.findSubstitution(n.name) != nil && (n.isLowOnSpace || n.countActiveSnapshots() >= maxSubstituteSnapshots) {
+		return false
+	}
 	mayAddSnapshot := n.tickCount >= n.nextSnapshotTick && n.hasUncongestedLink()
 	if !mayAddSnapshot && slices.ContainsFunc(n.groups, (*group).isAwaitingSnapshot) {
 		return false
@@ -24,6 +30,16 @@ func (g *group) admitSnapshot(replicaID uint64) bool {
 	g.admittedReplicaID = replicaID
 	n.nextSnapshotTick = n.tickCount + snapshotAdmissionTicks
 	return true
+}
+
+// countActiveSnapshots omits the awaited snapshots that have no leader to send them.
+func (n *Node) countActiveSnapshots() (snapshotCount int) {
+	for _, group := range n.groups {
+		if group.isAwaitingSnapshot() && group.findLeader() != "" {
+			snapshotCount++
+		}
+	}
+	return snapshotCount
 }
 
 func (g *group) isAwaitingSnapshot() bool {

@@ -125,6 +125,8 @@ func (g *group) explainWait(leader string) string {
 		return "the data directory is empty; waiting to be contacted by a member of the cluster"
 	case g.replicaID == 0 && leader != "" && g.getIntendedRole(g.node.name) != roleNone:
 		return "waiting for a snapshot from " + leader
+	case g.replicaID == 0 && g.id == ids.ControlGroup && FindMember(g.node.membership, g.node.name).GetIsFailed():
+		return "other coordinators have taken over its replicas; they return once it has stayed connected"
 	case g.supersededBy != "":
 		return g.supersededBy + " has a later history; waiting for a snapshot from its leader"
 	case g.recovery != nil && leader != "":

@@ -218,6 +218,6 @@ func (s *simulation) injectMembershipChange(target *member, _ time.Duration) boo
 		change = consensus.AddMember(target.name, target.name)
 	}
 	leader := choose(s.random, leaders...)
-	leader.run(func() { leader.node.ChangeMembership(change, func(any, error) {}) })
+	leader.run(func() { leader.node.ChangeMembership(s.appendZones(change), func(any, error) {}) })
 	return true
 }

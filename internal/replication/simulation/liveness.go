@@ -45,10 +45,10 @@ func (s *simulation) describeCluster() string {
 }
 
 // isSettled reports whether every group has one leader and its intended replicas,
-// all recovered, and whether every removed member is gone.
+// all recovered, and whether every removed member is gone and no other has failed.
 func (s *simulation) isSettled() bool {
-	for _, member := range s.histories[ids.ControlGroup].current.state.Membership.Members {
-		if member.IsLeaving {
+	for _, member := range s.getMembership().Members {
+		if member.IsLeaving || member.IsFailed {
 			return false
 		}
 	}

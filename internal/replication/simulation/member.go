@@ -103,6 +103,8 @@ type member struct {
 
 	simulation *simulation
 	name       string
+	// zone is an index of zoneRoundTrips.
+	zone int
 	// seeds are the members in its configuration file.
 	seeds      []string
 	disk       disk
@@ -126,6 +128,9 @@ func (s *simulation) addMember() *member {
 		disk:       newDisk(s.parameters.groupCount),
 	}
 	added.sendStalledUntil = map[*member]time.Duration{}
+	if s.parameters.hasZones {
+		added.zone = len(s.members) % zoneCount
+	}
 	s.members = append(s.members, added)
 	added.seeds = s.listMemberNames()
 	return added

@@ -66,7 +66,8 @@ func (p *process) Send(name string, message consensus.Message) {
 		if len(message.Raft.GetEntries()) > 0 {
 			copied.Raft = proto.CloneOf(message.Raft)
 		}
-		s.schedule(s.drawDelay(latency)+s.drawSendDelay(link{p.member, target}), func() {
+		distance := zoneRoundTrips[p.member.zone][target.zone] / 2
+		s.schedule(distance+s.drawDelay(latency)+s.drawSendDelay(link{p.member, target}), func() {
 			if receiver := target.process; receiver != nil {
 				receiver.run(func() { receiver.receive(p, copied) })
 			}

@@ -60,6 +60,7 @@ func (m *member) start() {
 		Environment:      p,
 		Logger:           s.logger.With("node", m.name),
 	})
+	p.node.SetReplacementTimeout(s.parameters.replacementTimeout)
 	if s.config.AfterStart != nil {
 		s.config.AfterStart(p.node)
 	}

@@ -28,6 +28,10 @@ func runScenarioSeeds(t *testing.T, seedCount uint64, memberCount, replicaCount,
 
 func executeScenario(config Config, memberCount, replicaCount, groupCount int, scenario func(*simulation),
 ) (Report, error) {
+	return newReliableSimulation(config, replicaCount, groupCount).executeOnSettledCluster(memberCount, scenario)
+}
+
+func newReliableSimulation(config Config, replicaCount, groupCount int) *simulation {
 	s := newSimulation(config)
 	s.parameters = parameters{
 		replicaCount:     replicaCount,
@@ -39,6 +43,10 @@ func executeScenario(config Config, memberCount, replicaCount, groupCount int, s
 		flushInterval:    5 * time.Second,
 	}
 	s.network = network{latency: time.Millisecond, blockedUntil: s.network.blockedUntil}
+	return s
+}
+
+func (s *simulation) executeOnSettledCluster(memberCount int, scenario func(*simulation)) (Report, error) {
 	return s.execute(func() {
 		s.foundCluster(memberCount)
 		s.checkLiveness()

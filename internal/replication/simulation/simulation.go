@@ -90,6 +90,10 @@ type parameters struct {
 	syncLatency              time.Duration
 	applyLatency             time.Duration
 	flushInterval            time.Duration
+	// hasZones assigns the members to zoneCount zones in turn.
+	hasZones bool
+	// replacementTimeout is zero if no member is replaced automatically.
+	replacementTimeout time.Duration
 }
 
 func choose[T any](random *rand.Rand, options ...T) T { return options[random.IntN(len(options))] }
@@ -165,8 +169,8 @@ func (s *simulation) execute(scenario func()) (report Report, err error) {
 func (s *simulation) foundCluster(memberCount int) {
 	var founders []*pb.Member
 	for range memberCount {
-		name := s.addMember().name
-		founders = append(founders, &pb.Member{Name: name, Address: name})
+		added := s.addMember()
+		founders = append(founders, &pb.Member{Name: added.name, Address: added.name, Zone: added.getZoneName()})
 	}
 	membership := consensus.NewMembership(founders, s.parameters.groupCount, s.parameters.replicaCount)
 	for group := range ids.GroupID(s.parameters.groupCount) {

@@ -33,7 +33,9 @@ type coordinatorRow struct {
 	LedCount       int    `json:"groups_led"`
 	FeatureVersion uint32 `json:"feature_version,omitempty"`
 	IsSafeToStop   bool   `json:"safe_to_stop"`
-	WaitReason     string `json:"wait_reason,omitempty"`
+	// IsReplaced reports that other coordinators have taken over all its votes until it recovers.
+	IsReplaced bool   `json:"replaced"`
+	WaitReason string `json:"wait_reason,omitempty"`
 	// Problems has the cause and the description of each alert of the coordinator.
 	Problems []*pb.Problem `json:"problems,omitempty"`
 }
@@ -125,12 +127,16 @@ func buildCoordinatorRow(current clusterReport, member *pb.Member) coordinatorRo
 			row.LedCount++
 		}
 	}
+	row.IsReplaced = member.IsFailed && row.VoterCount == 0
 	return row
 }
 
 func writeCoordinators(output io.Writer, rows []coordinatorRow) {
 	cli.WriteRow(output, "COORDINATOR", "ADDRESS", "STATE", "VOTES IN", "LEADS", "SAFE TO STOP", "ZONE", "WAITING FOR")
 	for _, row := range rows {
+		if row.IsReplaced {
+			row.State += ", replaced"
+		}
 		safety := "no"
 		if row.IsSafeToStop {
 			safety = "yes"

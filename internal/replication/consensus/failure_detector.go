@@ -1,0 +1,107 @@
+package consensus
+
+import (
+	"slices"
+	"time"
+
+	pb "github.com/nimbara/nimbara/proto/replicationpb"
+)
+
+// maxRecoveryTicks bounds the time for which a member must stay connected to end its outage.
+const maxRecoveryTicks = int64(time.Minute / TickInterval)
+
+// connectionHistory is a node's own measurement of one member.
+type connectionHistory struct {
+	// connectedTicks is the age of the present connection, or zero.
+	connectedTicks int64
+	// outageTicks sums the disconnections since the last connection that lasted getRecoveryTicks,
+	// so a member that fails soon after each restart also times out.
+	outageTicks int64
+}
+
+// failureDetector decides what the node reports of the members. A majority of such reports changes Member.IsFailed.
+type failureDetector struct {
+	// timeoutTicks is zero if no member times out.
+	timeoutTicks int64
+	histories    map[string]connectionHistory
+}
+
+func (detector *failureDetector) getRecoveryTicks() int64 {
+	return max(min(detector.timeoutTicks, maxRecoveryTicks), 1)
+}
+
+// SetReplacementTimeout sets the outage after which other members take over a member's replicas. Zero disables that.
+func (n *Node) SetReplacementTimeout(timeout time.Duration) {
+	n.failures.timeoutTicks = int64(timeout / TickInterval)
+}
+
+func (n *Node) tickFailureDetector() {
+	histories := make(map[string]connectionHistory, len(n.failures.histories))
+	for _, member := range n.membership.GetMembers() {
+		history := n.failures.histories[member.Name]
+		if member.Name == n.name || n.isConnected(member.Name) {
+			history.connectedTicks++
+		} else {
+			history.connectedTicks = 0
+			history.outageTicks++
+		}
+		if history.connectedTicks >= n.failures.getRecoveryTicks() {
+			history.outageTicks = 0
+		}
+		histories[member.Name] = history
+	}
+	n.failures.histories = histories
+}
+
+// buildFailureReport lists the members whose IsFailed differs from the node's own measurement.
+func (n *Node) buildFailureReport() *pb.FailureReport {
+	report := &pb.FailureReport{}
+	timeoutTicks := n.failures.timeoutTicks
+	for _, member := range n.membership.GetMembers() {
+		history := n.failures.histories[member.Name]
+		hasTimedOut := timeoutTicks > 0 && history.outageTicks >= timeoutTicks && history.connectedTicks == 0
+		if member.IsFailed && history.connectedTicks >= n.failures.getRecoveryTicks() {
+			report.RecoveredMembers = append(report.RecoveredMembers, member.Name)
+		} else if !member.IsFailed && hasTimedOut {
+			report.TimedOutMembers = append(report.TimedOutMembers, member.Name)
+		}
+	}
+	return report
+}
+
+// updateFailedMembers applies the changes that a majority of the staying members reports. So neither one
+// broken link nor the smaller side of a partition fails a member, even if that side leads the control group.
+func (n *Node) updateFailedMembers(membership *pb.Membership) {
+	reporters := listStayingMembers(membership)
+	timeoutCounts := map[string]int{}
+	recoveryCounts := map[string]int{}
+	for _, reporter := range reporters {
+		report := n.getGossip(reporter).GetFailures()
+		if reporter == n.name {
+			report = n.buildFailureReport()
+		}
+		for _, name := range report.GetTimedOutMembers() {
+			timeoutCounts[name]++
+		}
+		for _, name := range report.GetRecoveredMembers() {
+			recoveryCounts[name]++
+		}
+	}
+	for _, member := range membership.Members {
+		if 2*timeoutCounts[member.Name] > len(reporters) {
+			member.IsFailed = true
+		} else if 2*recoveryCounts[member.Name] > len(reporters) {
+			member.IsFailed = false
+		}
+	}
+}
+
+func listFailedMembers(membership *pb.Membership) (names []string) {
+	for _, member := range membership.Members {
+		if member.IsFailed {
+			names = append(names, member.Name)
+		}
+	}
+	slices.Sort(names)
+	return names
+}

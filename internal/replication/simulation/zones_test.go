@@ -1,0 +1,279 @@
+package simulation
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/nimbara/nimbara/internal/model/feature"
+	"github.com/nimbara/nimbara/internal/model/ids"
+	"github.com/nimbara/nimbara/internal/replication/consensus"
+	pb "github.com/nimbara/nimbara/proto/replicationpb"
+)
+
+const (
+	replacementTimeout = 10 * time.Second
+	zoneGroupCount     = 9
+)
+
+func TestGuaranteesHoldWithZonesAndReplacement(t *testing.T) {
+	total := runSeeds(t, 24, RunWithZones)
+	expectCoverage(t, total, "substitute_voter_seconds", "writes_acknowledged", "reads")
+	for _, fault := range zoneFaults {
+		expectCoverage(t, total, "fault_"+fault.name)
+	}
+}
+
+func newZoneSimulation(config Config, replicaCount int) *simulation {
+	s := newReliableSimulation(config, replicaCount, zoneGroupCount)
+	s.parameters.hasZones = true
+	s.parameters.replacementTimeout = replacementTimeout
+	s.parameters.requestInterval = 100 * time.Millisecond
+	return s
+}
+
+func runZoneScenario(t *testing.T, memberCount, replicaCount int, scenario func(*simulation)) {
+	t.Parallel()
+	runSeeds(t, 2, func(config Config) (Report, error) {
+		s := newZoneSimulation(config, replicaCount)
+		s.isUpgraded = true
+		return s.executeOnSettledCluster(memberCount, scenario)
+	})
+}
+
+func (s *simulation) chooseZoneMembers() []*member {
+	return s.listZoneMembers(s.random.IntN(zoneCount))
+}
+
+func (s *simulation) hasReplaced(group ids.GroupID, failedMembers []*member) bool {
+	isFailed := func(replica *pb.Replica) bool { return slices.Contains(failedMembers, s.findMember(replica.Member)) }
+	return len(s.listVoters(group)) == s.parameters.replicaCount &&
+		!slices.ContainsFunc(s.histories[group].current.state.Configuration.Replicas, isFailed)
+}
+
+func (s *simulation) waitUntilReplaced(failedMembers ...*member) {
+	s.waitUntil("the failed members are in no configuration", replacementTimeout+healingTimeout, func() bool {
+		return !slices.ContainsFunc(s.histories, func(h *history) bool { return !s.hasReplaced(h.group, failedMembers) })
+	})
+}
+
+func (s *simulation) describeVoters() (description string) {
+	for _, history := range s.histories {
+		var names []string
+		for _, voter := range s.listVoters(history.group) {
+			names = append(names, voter.name)
+		}
+		slices.Sort(names)
+		description += fmt.Sprintln(names)
+	}
+	return description
+}
+
+// findDependentGroup returns a group whose voters outside one zone are no quorum.
+func (s *simulation) findDependentGroup() (group ids.GroupID, found bool) {
+	for _, history := range s.histories {
+		voters := s.listVoters(history.group)
+		var voterCounts [zoneCount]int
+		for _, voter := range voters {
+			voterCounts[voter.zone]++
+		}
+		if 2*slices.Max(voterCounts[:]) >= len(voters) {
+			return history.group, true
+		}
+	}
+	return 0, false
+}
+
+func (s *simulation) expectNoNewReplica(action func()) {
+	createdCount := s.report["replicas_created"]
+	action()
+	if addedCount := s.report["replicas_created"] - createdCount; addedCount != 0 {
+		failf("%d replicas were created, expected none", addedCount)
+	}
+}
+
+func TestRestartsAfterTheReplacementOfAZoneStallNoGroup(t *testing.T) {
+	for _, shape := range [][2]int{{9, 5}, {6, 3}} {
+		t.Run(fmt.Sprintf("%d_members_%d_replicas", shape[0], shape[1]), func(t *testing.T) {
+			runZoneScenario(t, shape[0], shape[1], func(s *simulation) {
+				initialVoters := s.describeVoters()
+				lostMembers := s.chooseZoneMembers()
+				for _, member := range lostMembers {
+					member.crash()
+				}
+				s.waitUntilAllServed(3 * time.Second)
+				s.waitUntilReplaced(lostMembers...)
+				s.injectCrash(s.chooseMemberExcept(lostMembers...), time.Second)
+				s.waitUntilAllServed(3 * time.Second)
+				s.advance(3 * time.Second)
+				for _, survivor := range s.listProcesses() {
+					s.injectCrash(survivor.member, 0)
+				}
+				s.waitUntilAllServed(10 * time.Second)
+
+				for _, member := range lostMembers {
+					member.disk = choose(s.random, member.disk, member.savedDisks[0].clone(), newDisk(zoneGroupCount))
+				}
+				s.heal()
+				s.checkLiveness()
+				if voters := s.describeVoters(); voters != initialVoters {
+					failf("the voters are\n%sexpected\n%s", voters, initialVoters)
+				}
+			})
+		})
+	}
+}
+
+func TestControlGroupIsReplacedFirst(t *testing.T) {
+	runZoneScenario(t, 9, 5, func(s *simulation) {
+		lostMembers := s.chooseZoneMembers()
+		for _, member := range s.members {
+			member.degradation.shardSnapshotDelay = 20 * time.Second
+		}
+		s.partitionMembers(lostMembers, time.Hour)
+		s.expectNoNewReplica(func() {
+			s.waitUntil("the control group has no lost voter", 2*replacementTimeout, func() bool {
+				isLost := func(voter *member) bool { return slices.Contains(lostMembers, voter) }
+				return !slices.ContainsFunc(s.listVoters(ids.ControlGroup), isLost)
+			})
+		})
+		s.measureWrites()
+	})
+}
+
+func TestSubstituteReceivesTwoSnapshotsAtATime(t *testing.T) {
+	runZoneScenario(t, 6, 3, func(s *simulation) {
+		substitute := s.members[zoneCount]
+		substitute.degradation.shardSnapshotDelay = 20 * time.Second
+		s.members[0].crash()
+		s.advance(replacementTimeout + 38*time.Second)
+		if createdCount := s.report["replicas_created"]; createdCount != 2 {
+			failf("%d replicas were created in the time of one transfer, expected 2", createdCount)
+		}
+		s.waitUntilReplaced(s.members[0])
+	})
+}
+
+func TestSubstituteGivesNoZoneAMajorityAndFillsNoDisk(t *testing.T) {
+	runZoneScenario(t, 6, 3, func(s *simulation) {
+		neighbor := s.members[zoneCount].process.node
+		neighbor.SetLowOnSpace(true)
+		s.members[0].crash()
+		s.expectNoNewReplica(func() { s.advance(3 * replacementTimeout) })
+		neighbor.SetLowOnSpace(false)
+		s.waitUntilReplaced(s.members[0])
+		if group, found := s.findDependentGroup(); found {
+			failf("group %s depends on one zone", group)
+		}
+		s.expectNoNewReplica(func() {
+			s.changeMembership(consensus.RemoveMember(s.members[0].name, false))
+			s.checkLiveness()
+		})
+	})
+}
+
+func TestMinorityWithTheControlLeaderReplacesNobody(t *testing.T) {
+	runZoneScenario(t, 9, 5, func(s *simulation) {
+		s.partitionMembers(s.listVoters(ids.ControlGroup)[:4], time.Hour)
+		s.advance(3 * replacementTimeout)
+		s.waitUntilServed(ids.ControlGroup, time.Second, (*process).propose)
+		if membership := s.getMembership(); membership.Version != 1 {
+			failf("the membership is %v, expected version 1", membership)
+		}
+	})
+}
+
+func TestRollingRestartReplacesNobody(t *testing.T) {
+	runZoneScenario(t, 6, 3, func(s *simulation) {
+		s.expectNoNewReplica(func() {
+			for _, member := range slices.Repeat(s.members, 2) {
+				s.injectCrash(member, replacementTimeout*3/4)
+				s.advance(replacementTimeout)
+			}
+		})
+	})
+}
+
+func TestFlappingMemberIsReplacedOnce(t *testing.T) {
+	runZoneScenario(t, 6, 3, func(s *simulation) {
+		target := choose(s.random, s.members...)
+		for range 10 {
+			s.injectCrash(target, replacementTimeout/2)
+			s.advance(replacementTimeout)
+		}
+		if version := s.getMembership().Version; version != 2 || !s.hasReplaced(ids.ControlGroup, []*member{target}) {
+			failf("the membership has version %d, expected one completed replacement\n%s", version, s.describeCluster())
+		}
+		s.checkLiveness()
+	})
+}
+
+func TestMemberThatReturnsDuringTheCopyKeepsItsVotes(t *testing.T) {
+	runZoneScenario(t, 6, 3, func(s *simulation) {
+		// The target is no voter of the control group, which needs no copy.
+		target := s.chooseMemberExcept(s.listVoters(ids.ControlGroup)...)
+		initialVoters := s.describeVoters()
+		for _, member := range s.members {
+			member.degradation.shardSnapshotDelay = replacementTimeout / 2
+		}
+		target.crash()
+		s.waitUntil("the member has failed", 2*replacementTimeout, func() bool { return s.getMembership().Version == 2 })
+		target.start()
+		s.waitUntil("the cluster has settled", healingTimeout, func() bool {
+			if voters := s.describeVoters(); voters != initialVoters {
+				failf("the voters are\n%sexpected\n%s", voters, initialVoters)
+			}
+			return s.isSettled()
+		})
+	})
+}
+
+func TestUnfinishedUpgradeReplacesNobody(t *testing.T) {
+	// The members of this seed support only feature.Minimum.
+	s := newZoneSimulation(Config{Seed: 4, Workload: ChecksumWorkload{}}, 3)
+	s.parameters.hasZones = false
+	_, err := s.executeOnSettledCluster(4, func(s *simulation) {
+		s.members[0].crash()
+		s.advance(3 * replacementTimeout)
+	})
+	state := s.histories[ids.ControlGroup].current.state
+	if err != nil || state.FeatureVersion != feature.Version3 || state.Membership.Version != 1 {
+		t.Errorf("the run returned %v with the state %v, expected feature version 3 and the first membership", err, state)
+	}
+}
+
+func TestMovingGroupDependsOnOneZoneOnlyBetweenTwoEntries(t *testing.T) {
+	runZoneScenario(t, 3, 3, func(s *simulation) {
+		for index, old := range s.members[:zoneCount] {
+			s.replaceMember(old, degradation{shardSnapshotDelay: time.Duration(index) * 5 * time.Second})
+		}
+		dependentTicks := map[ids.GroupID]int{}
+		for range healingTimeout / consensus.TickInterval {
+			s.advance(consensus.TickInterval)
+			if group, found := s.findDependentGroup(); found {
+				dependentTicks[group]++
+			}
+		}
+		s.checkLiveness()
+		for group, tickCount := range dependentTicks {
+			if duration := time.Duration(tickCount) * consensus.TickInterval; duration > 3*time.Second {
+				failf("group %s depended on one zone for %s, expected at most 1s for each of 3 moves", group, duration)
+			}
+		}
+	})
+}
+
+func TestDistanceBetweenZonesDemotesNobody(t *testing.T) {
+	runZoneScenario(t, 9, 5, func(s *simulation) {
+		s.advance(3 * adaptationTimeout)
+		for range 60 {
+			s.expectNoElectionFor(time.Second)
+			for _, process := range s.listProcesses() {
+				if problems := process.node.GetFitnessStatus().Problems; len(problems) > 0 {
+					failf("%s has the problems %v, expected none", process.member.name, problems)
+				}
+			}
+		}
+	})
+}
