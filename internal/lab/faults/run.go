@@ -173,6 +173,9 @@ func Run(ctx context.Context, options Options) (Result, error) {
 	options.ReplicaCount = options.CoordinatorCount
 	selectedPlan := options.getPlan()
 	options.NodeCount = max(options.NodeCount, selectedPlan.minNodeCount)
+	if selectedPlan.adjustShape != nil {
+		selectedPlan.adjustShape(&options.Shape)
+	}
 	if err := options.validate(); err != nil {
 		return Result{}, err
 	}

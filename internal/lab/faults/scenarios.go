@@ -27,6 +27,8 @@ type plan struct {
 	settings map[string]string
 	// minNodeCount raises Options.NodeCount.
 	minNodeCount int
+	// adjustShape, unless it is nil, replaces counts of Options.Shape.
+	adjustShape func(*devcluster.Shape)
 	// usesSchedule is set if the run includes the lanes and the restore of the random schedule.
 	usesSchedule bool
 	// beforePreload runs on the empty cluster, without clients or observers.
@@ -59,6 +61,10 @@ var scenarioPlans = map[Scenario]plan{
 		minNodeCount:   regionalOutageFleetSize,
 		duringWorkload: (*run).failRegionsWithSlowWorker,
 	},
+	"zone-distance":     newDistancePlan(),
+	"zone-loss":         newZonePlan((*run).destroyZone),
+	"zone-partition":    newZonePlan((*run).partitionZone),
+	"zone-stale-return": newZonePlan((*run).returnStaleZone),
 }
 
 func listScenarios() []Scenario { return slices.Sorted(maps.Keys(scenarioPlans)) }
