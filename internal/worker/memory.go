@@ -1,6 +1,10 @@
 package worker
 
 import (
+	"fmt"
+
+	"golang.org/x/sys/unix"
+
 	"github.com/nimbara/nimbara/internal/base/processlimit"
 	"github.com/nimbara/nimbara/internal/model/config"
 )
@@ -10,6 +14,8 @@ const (
 	maxDefaultMemoryBudget = 2 << 30
 	// runtimeOverhead covers the fleet's state, the audits and the garbage collector's headroom.
 	runtimeOverhead = 256 << 20
+	// maxSpoolCapacity holds one piece of each of 15,000 segments of the largest size.
+	maxSpoolCapacity = 32 << 30
 )
 
 // getMemoryBudget returns the bytes of pieces that the worker may hold.
@@ -24,4 +30,13 @@ func getMemoryBudget(settings *config.Worker) (int64, error) {
 // getDefaultMemoryBudget leaves half of availableMemory to runtimeOverhead and the node connections.
 func getDefaultMemoryBudget(availableMemory int64) int64 {
 	return min(max(availableMemory/2, config.MinWorkerMemoryBudget), maxDefaultMemoryBudget)
+}
+
+// getSpoolCapacity leaves half of the free space of directory to other programs.
+func getSpoolCapacity(directory string) (int64, error) {
+	var statistics unix.Statfs_t
+	if err := unix.Statfs(directory, &statistics); err != nil {
+		return 0, fmt.Errorf("measure the free space of the spool directory %s, which TMPDIR selects: %w", directory, err)
+	}
+	return int64(min(float64(statistics.Bavail)*float64(statistics.Bsize)/2, maxSpoolCapacity)), nil
 }

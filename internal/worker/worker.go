@@ -15,6 +15,7 @@ import (
 	"github.com/nimbara/nimbara/internal/base/monitoring"
 	"github.com/nimbara/nimbara/internal/base/poll"
 	"github.com/nimbara/nimbara/internal/base/processlimit"
+	"github.com/nimbara/nimbara/internal/base/spillfile"
 	"github.com/nimbara/nimbara/internal/model/config"
 	"github.com/nimbara/nimbara/internal/rpc/challenge"
 	"github.com/nimbara/nimbara/internal/rpc/fleetwatch"
@@ -63,6 +64,11 @@ func RunWithPool(
 	if err != nil {
 		return err
 	}
+	spoolDirectory := spillfile.GetDirectory()
+	spoolCapacity, err := getSpoolCapacity(spoolDirectory)
+	if err != nil {
+		logger.Error("running without a spool", "error", err)
+	}
 	coordinators, err := settings.NewRouter()
 	if err != nil {
 		return err
@@ -78,6 +84,7 @@ func RunWithPool(
 	recorder := &servicereport.Recorder{}
 	scheduler := transfer.NewScheduler(transfer.SchedulerConfig{
 		Pool: pool, Keys: watcher.GetKeyring(), GetControlTime: watcher.GetControlTime, Recorder: recorder,
+		MinTransferCount: rebuild.MinTransferCount,
 	})
 	reporter := servicereport.NewReporter(servicereport.Config{
 		Recorder: recorder, Send: servicereport.NewSendFunc(coordinators), Logger: logger,
@@ -97,6 +104,7 @@ func RunWithPool(
 		Fitness:       monitor,
 		ReportSuspect: suspects.ReportPiece,
 		MemoryBudget:  memoryBudget,
+		Spool:         spillfile.NewSpool(spoolDirectory, spoolCapacity),
 		Logger:        logger,
 	})
 
@@ -104,7 +112,7 @@ func RunWithPool(
 	for _, run := range []func(context.Context) error{watcher.Run, watcher.RunProbes, suspects.Run, auditWorker.Run, repairWorker.Run} {
 		group.Go(func() error { return run(ctx) })
 	}
-	group.Go(func() error { return monitor.Run(ctx, repairWorker.GetBottleneck) })
+	group.Go(func() error { return monitor.Run(ctx, repairWorker) })
 	checkReady := func(ctx context.Context) error { return errors.Join(watcher.Refresh(ctx), monitor.CheckReady()) }
 	group.Go(func() error { return monitoring.Serve(ctx, settings.MetricsListen, checkReady) })
 	group.Go(func() error {
@@ -127,6 +135,7 @@ func RunWithPool(
 		reachability.ReportLinks(ctx, coordinators, reachability.FailedLinks)
 		return nil
 	})
-	logger.Info("worker started", "memory_budget_bytes", memoryBudget)
+	logger.Info("worker started",
+		"memory_budget_bytes", memoryBudget, "spool_directory", spoolDirectory, "spool_capacity_bytes", spoolCapacity)
 	return group.Wait()
 }

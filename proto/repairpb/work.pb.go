@@ -1000,9 +1000,11 @@ func (x *SegmentResult) GetLostFirstStripes() []uint32 {
 }
 
 type CommitResultsResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The concatenated IDs of the request's segments that no longer exist.
+	DeletedSegmentIds []byte `protobuf:"bytes,1,opt,name=deleted_segment_ids,json=deletedSegmentIds,proto3" json:"deleted_segment_ids,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *CommitResultsResponse) Reset() {
@@ -1033,6 +1035,13 @@ func (x *CommitResultsResponse) ProtoReflect() protoreflect.Message {
 // Deprecated: Use CommitResultsResponse.ProtoReflect.Descriptor instead.
 func (*CommitResultsResponse) Descriptor() ([]byte, []int) {
 	return file_repairpb_work_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *CommitResultsResponse) GetDeletedSegmentIds() []byte {
+	if x != nil {
+		return x.DeletedSegmentIds
+	}
+	return nil
 }
 
 var File_repairpb_work_proto protoreflect.FileDescriptor
@@ -1127,8 +1136,9 @@ const file_repairpb_work_proto_rawDesc = "" +
 	"\x0fis_inconsistent\x18\x04 \x01(\bR\x0eisInconsistent\x12\x1d\n" +
 	"\n" +
 	"is_partial\x18\x05 \x01(\bR\tisPartial\x12,\n" +
-	"\x12lost_first_stripes\x18\x06 \x03(\rR\x10lostFirstStripes\"\x17\n" +
-	"\x15CommitResultsResponse2\xa2\x02\n" +
+	"\x12lost_first_stripes\x18\x06 \x03(\rR\x10lostFirstStripes\"G\n" +
+	"\x15CommitResultsResponse\x12.\n" +
+	"\x13deleted_segment_ids\x18\x01 \x01(\fR\x11deletedSegmentIds2\xa2\x02\n" +
 	"\x0fScheduleService\x12\\\n" +
 	"\vReportQueue\x12%.nimbara.repair.v1.ReportQueueRequest\x1a&.nimbara.repair.v1.ReportQueueResponse\x12V\n" +
 	"\tPlanBatch\x12#.nimbara.repair.v1.PlanBatchRequest\x1a$.nimbara.repair.v1.PlanBatchResponse\x12Y\n" +

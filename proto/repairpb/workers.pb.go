@@ -149,8 +149,10 @@ type WorkerReport struct {
 	// The part of its capacity that the worker uses: 0 while it is suspended, 1 normally.
 	WorkShare float64 `protobuf:"fixed64,4,opt,name=work_share,json=workShare,proto3" json:"work_share,omitempty"`
 	// The cause of the suspension, while work_share is 0.
-	Problem       string     `protobuf:"bytes,5,opt,name=problem,proto3" json:"problem,omitempty"`
-	Bottleneck    Bottleneck `protobuf:"varint,6,opt,name=bottleneck,proto3,enum=nimbara.repair.v1.Bottleneck" json:"bottleneck,omitempty"`
+	Problem    string     `protobuf:"bytes,5,opt,name=problem,proto3" json:"problem,omitempty"`
+	Bottleneck Bottleneck `protobuf:"varint,6,opt,name=bottleneck,proto3,enum=nimbara.repair.v1.Bottleneck" json:"bottleneck,omitempty"`
+	// Why rebuilt pieces have recently found no room in the worker's spool, or empty.
+	SpoolProblem  string `protobuf:"bytes,7,opt,name=spool_problem,json=spoolProblem,proto3" json:"spool_problem,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -225,6 +227,13 @@ func (x *WorkerReport) GetBottleneck() Bottleneck {
 		return x.Bottleneck
 	}
 	return Bottleneck_BOTTLENECK_NONE
+}
+
+func (x *WorkerReport) GetSpoolProblem() string {
+	if x != nil {
+		return x.SpoolProblem
+	}
+	return ""
 }
 
 type ReportWorkerResponse struct {
@@ -360,7 +369,7 @@ const file_repairpb_workers_proto_rawDesc = "" +
 	"\x16repairpb/workers.proto\x12\x11nimbara.repair.v1\"h\n" +
 	"\fWorkerScores\x12-\n" +
 	"\x12reachable_fraction\x18\x01 \x01(\x01R\x11reachableFraction\x12)\n" +
-	"\x10success_fraction\x18\x02 \x01(\x01R\x0fsuccessFraction\"\xf4\x01\n" +
+	"\x10success_fraction\x18\x02 \x01(\x01R\x0fsuccessFraction\"\x99\x02\n" +
 	"\fWorkerReport\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1f\n" +
 	"\vinstance_id\x18\x02 \x01(\x04R\n" +
@@ -371,7 +380,8 @@ const file_repairpb_workers_proto_rawDesc = "" +
 	"\aproblem\x18\x05 \x01(\tR\aproblem\x12=\n" +
 	"\n" +
 	"bottleneck\x18\x06 \x01(\x0e2\x1d.nimbara.repair.v1.BottleneckR\n" +
-	"bottleneck\"a\n" +
+	"bottleneck\x12#\n" +
+	"\rspool_problem\x18\a \x01(\tR\fspoolProblem\"a\n" +
 	"\x14ReportWorkerResponse\x12I\n" +
 	"\x10best_peer_scores\x18\x01 \x01(\v2\x1f.nimbara.repair.v1.WorkerScoresR\x0ebestPeerScores\"\x14\n" +
 	"\x12ListWorkersRequest\"P\n" +

@@ -45,7 +45,7 @@ type File struct {
 	grantedSize int
 }
 
-// Create returns an empty file in $TMPDIR, or else in /var/tmp. The caller must close it.
+// Create returns an empty file in GetDirectory. The caller must close it.
 func Create() (*File, error) {
 	key := make([]byte, 32)
 	_, _ = rand.Read(key) // crypto/rand.Read never returns an error.
@@ -53,14 +53,25 @@ func Create() (*File, error) {
 	if err != nil {
 		return nil, err
 	}
-	file, err := os.CreateTemp(cmp.Or(os.Getenv("TMPDIR"), defaultDirectory), "nimbara-spill-")
+	file, err := createUnnamedFile(GetDirectory())
+	if err != nil {
+		return nil, err
+	}
+	return &File{file: file, cipher: block, stream: newKeyStream(block)}, nil
+}
+
+// GetDirectory returns $TMPDIR, or else /var/tmp.
+func GetDirectory() string { return cmp.Or(os.Getenv("TMPDIR"), defaultDirectory) }
+
+func createUnnamedFile(directory string) (*os.File, error) {
+	file, err := os.CreateTemp(directory, "nimbara-spill-")
 	if err != nil {
 		return nil, err
 	}
 	if err := os.Remove(file.Name()); err != nil {
 		return nil, errors.Join(err, file.Close())
 	}
-	return &File{file: file, cipher: block, stream: newKeyStream(block)}, nil
+	return file, nil
 }
 
 // newKeyStream uses a constant initialization vector, because each key encrypts one file.

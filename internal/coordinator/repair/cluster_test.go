@@ -16,6 +16,7 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/nimbara/nimbara/internal/auth/order"
+	"github.com/nimbara/nimbara/internal/base/spillfile"
 	"github.com/nimbara/nimbara/internal/base/testcheck"
 	"github.com/nimbara/nimbara/internal/coding/segment"
 	"github.com/nimbara/nimbara/internal/coordinator/checker"
@@ -68,7 +69,11 @@ type testCluster struct {
 	reportedShardMask atomic.Uint32
 	// workerMemoryBudget is rebuild.Config.MemoryBudget.
 	workerMemoryBudget int64
-	incarnation        atomic.Uint64
+	// spool is rebuild.Config.Spool.
+	spool *spillfile.Spool
+	// worker is the last one that was started.
+	worker      *rebuild.Worker
+	incarnation atomic.Uint64
 
 	mutex       sync.Mutex
 	view        fleet.View
@@ -90,6 +95,7 @@ func startCluster(t testing.TB, nodeCount, queueCapacity int) *testCluster {
 	cluster := &testCluster{
 		t: t, keys: order.NewKeyring(order.RootKey{1}), nodes: make([]*testNode, 1),
 		view: fleet.View{Nodes: &fleet.Table{}}, viewChanged: make(chan struct{}),
+		spool: spillfile.NewSpool(t.TempDir(), 1<<30),
 	}
 	cluster.links = links.New(links.Config{Profile: links.Unlimited})
 	t.Cleanup(func() { testcheck.RequireNoError(t, cluster.links.Close()) })
@@ -166,15 +172,18 @@ func (cluster *testCluster) startWorkerWithPool(poolConfig piecerpc.PoolConfig) 
 		Coordinator: cluster,
 		Fleet:       cluster,
 		Transfers: transfer.NewScheduler(transfer.SchedulerConfig{
-			Pool:           pool,
-			Keys:           cluster.keys,
-			GetControlTime: func() clustertime.Time { return replicationtest.StartTime },
+			Pool:             pool,
+			MinTransferCount: rebuild.MinTransferCount,
+			Keys:             cluster.keys,
+			GetControlTime:   func() clustertime.Time { return replicationtest.StartTime },
 		}),
 		Fitness:       fitness.NewMonitor(fitness.Config{}),
 		MemoryBudget:  cmp.Or(cluster.workerMemoryBudget, 1<<30),
+		Spool:         cluster.spool,
 		Logger:        slog.New(slog.DiscardHandler),
 		ReportSuspect: func(alias ids.NodeAlias, _ ids.PieceID) { cluster.suspects.Store(alias, true) },
 	})
+	cluster.worker = worker
 	cluster.tasks.Go(func() {
 		defer pool.Close()
 		_ = worker.Run(ctx)

@@ -47,17 +47,18 @@ func (service *Service) CommitResults(
 	if leaseID := request.Lease.GetLeaseId(); service.isLeaseSuperseded(leaseID) {
 		return nil, fmt.Errorf("lease %d is from another cluster incarnation: %w", leaseID, rpcerror.ErrInvalidArgument)
 	}
+	response := &repairpb.CommitResultsResponse{}
 	for start := 0; start < len(segmentIDs); start += segmentsPerEntry {
 		end := min(start+segmentsPerEntry, len(segmentIDs))
 		entry := commitEntry{
-			service: service, shard: term, queue: repairQueue, nodes: view.Nodes, request: request,
+			service: service, shard: term, queue: repairQueue, nodes: view.Nodes, request: request, response: response,
 			segmentIDs: segmentIDs[start:end], results: request.Results[start:end],
 		}
 		if err := entry.commit(ctx); err != nil {
 			return nil, err
 		}
 	}
-	return &repairpb.CommitResultsResponse{}, nil
+	return response, nil
 }
 
 func parseSegmentIDs(request *repairpb.CommitResultsRequest) ([]ids.SegmentID, error) {
@@ -85,6 +86,7 @@ type commitEntry struct {
 	queue      *queue.Queue
 	nodes      *fleet.Table
 	request    *repairpb.CommitResultsRequest
+	response   *repairpb.CommitResultsResponse
 	segmentIDs []ids.SegmentID
 	results    []*repairpb.SegmentResult
 	// replacements is reusable memory.
@@ -100,6 +102,7 @@ func (entry *commitEntry) commit(ctx context.Context) error {
 	batch := metadata.ChangeBatch{IsRepair: entry.request.IsRepair}
 	for index, result := range entry.results {
 		if segments[index] == nil {
+			entry.response.DeletedSegmentIds = append(entry.response.DeletedSegmentIds, result.SegmentId...)
 			continue
 		}
 		change, err := entry.verifyResult(segments[index], result)

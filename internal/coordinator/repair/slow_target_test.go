@@ -78,7 +78,6 @@ func TestRepairKeepsTheStragglerOfASegmentThatNeedsIt(t *testing.T) {
 }
 
 func TestUrgentRepairWithManySlowTargetsUsesNewTargets(t *testing.T) {
-	// A new job would store less than twice the pending pieces, so the first one keeps the segment.
 	const initialHealth, lastSlowAlias, newTargetCount = 35, 43, 5
 	// stallDelay exceeds the time after which the worker looks for other targets of a stalled write.
 	const stallDelay = 20 * time.Second
@@ -141,14 +140,14 @@ func (cluster *testCluster) waitForGainedPiece(lowestHealth int, timeout time.Du
 	return errUrgentRepairIsBlocked
 }
 
-func TestUrgentRepairPreemptsTheStragglersOfHealthierSegments(t *testing.T) {
+func TestStragglersOfHealthierSegmentsDoNotBlockUrgentRepair(t *testing.T) {
 	runInVirtualTime(t, func(t *testing.T, cluster *virtualCluster) {
 		cluster.fillMemoryWithStragglers(4)
 		testcheck.RequireNoError(t, cluster.repairLargerSegment())
 	})
 }
 
-func TestUrgentRepairPreemptsTheStragglersOfReleasedSegments(t *testing.T) {
+func TestStragglersOfSegmentsWithASecondJobDoNotBlockUrgentRepair(t *testing.T) {
 	// stallDelay exceeds the time after which the worker looks for other targets of a stalled write.
 	const stallDelay = 20 * time.Second
 	runInVirtualTime(t, func(t *testing.T, cluster *virtualCluster) {
@@ -194,24 +193,24 @@ func (cluster *testCluster) waitUntilRecoverable(uploads []*upload) {
 	})
 }
 
-func TestPreemptionKeepsTheWritesOfUnrecoverableSegments(t *testing.T) {
+func TestMemoryPressureKeepsTheWritesOfUnrecoverableSegments(t *testing.T) {
 	const offlineCount, firstSlowAlias, lastSlowAlias = 12, 41, 44
 	const firstHolderAlias, holderCount, exitingCount = 60, 60, 33
-	// preemptionDelay exceeds the time after which a worker may preempt a job.
-	const preemptionDelay = 8 * time.Second
+	// pressureDelay exceeds the time after which a worker frees memory for a job.
+	const pressureDelay = 8 * time.Second
 	runInVirtualTime(t, func(t *testing.T, cluster *virtualCluster) {
 		cluster.fillMemoryWithStragglers(4)
 		stragglingUploads := cluster.uploads
 		cluster.setFacts(offlineCount, fleet.Offline)
 		cluster.commitSegmentFromAlias(cluster.encodeSegment(largeSize*7/4), firstHolderAlias, holderCount)
 		cluster.setRangeFacts(firstHolderAlias, firstHolderAlias+exitingCount-1, fleet.Exiting)
-		time.Sleep(preemptionDelay)
+		time.Sleep(pressureDelay)
 		cluster.setBehavior(firstSlowAlias, lastSlowAlias, piecetest.Honest)
 		cluster.waitUntilRecoverable(stragglingUploads)
 	})
 }
 
-func TestPreemptionKeepsTheWritesOfSegmentsWhoseFailedHoldersAreOnline(t *testing.T) {
+func TestMemoryPressureKeepsTheWritesOfSegmentsWhoseFailedHoldersAreOnline(t *testing.T) {
 	const failedCount, firstSlowAlias, lastSlowAlias = 12, 41, 44
 	// failureDetectionDelay is the default of node.offline_timeout.
 	const failureDetectionDelay = 30 * time.Second
@@ -230,7 +229,7 @@ func TestPreemptionKeepsTheWritesOfSegmentsWhoseFailedHoldersAreOnline(t *testin
 	}
 }
 
-func TestRepairsThatCannotBePreemptedLeaveTheReserveToALowerHealth(t *testing.T) {
+func TestStragglersThatStartBelowTheCommitHealthDoNotBlockUrgentRepair(t *testing.T) {
 	const health, lastSlowAlias, segmentCount = 35, 39, 18
 	runInVirtualTime(t, func(t *testing.T, cluster *virtualCluster) {
 		cluster.workerMemoryBudget = 4 * largeSize
@@ -245,17 +244,16 @@ func TestRepairsThatCannotBePreemptedLeaveTheReserveToALowerHealth(t *testing.T)
 	})
 }
 
-func TestStragglersThatFallBelowThePreemptibleHealthDoNotBlockUrgentRepair(t *testing.T) {
+func TestStragglersThatFallBelowTheCommitHealthDoNotBlockUrgentRepair(t *testing.T) {
 	runInVirtualTime(t, func(t *testing.T, cluster *virtualCluster) {
 		cluster.fillMemoryWithStragglers(4)
 		cluster.setRangeFacts(35, 40, fleet.Offline)
 		cluster.addLowestSegment(largeSize*7/4, 30, 25)
-		bug := testcheck.KnownBug{Name: "preemptions-4", Symptom: errUrgentRepairIsBlocked}
-		testcheck.ExpectFailure(t, bug, func() error { return cluster.waitForGainedPiece(30, repairTimeout) })
+		testcheck.RequireNoError(t, cluster.waitForGainedPiece(30, repairTimeout))
 	})
 }
 
-func TestPreemptionKeepsTheWritesOfRecoverableSegmentsBelowTheCommitHealth(t *testing.T) {
+func TestMemoryPressureKeepsTheWritesOfRecoverableSegmentsBelowTheCommitHealth(t *testing.T) {
 	const failedCount, firstSlowAlias, lastSlowAlias = 6, 41, 44
 	runInVirtualTime(t, func(_ *testing.T, cluster *virtualCluster) {
 		cluster.fillMemoryWithStragglers(4)

@@ -121,7 +121,7 @@ type Worker struct {
 	MemoryBudgetBytes int64 `toml:"-"`
 }
 
-// MinWorkerMemoryBudget fits the largest rebuild beside the reserve for urgent repair.
+// MinWorkerMemoryBudget is twice the memory of the largest rebuild.
 const MinWorkerMemoryBudget = 256 << 20
 
 func (worker *Worker) parseMemoryBudget() (err error) {

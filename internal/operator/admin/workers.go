@@ -39,6 +39,10 @@ func (status *Status) addWorkers(reports []*repairpb.WorkerReport) {
 			status.addAlert("worker_suspended",
 				"worker %s takes no repair work, because %s", report.Name, report.Problem)
 		}
+		if report.SpoolProblem != "" {
+			status.addAlert("worker_spool_failing",
+				"worker %s may discard rebuilt pieces that wait for slow nodes: %s", report.Name, report.SpoolProblem)
+		}
 		if report.Bottleneck != repairpb.Bottleneck_BOTTLENECK_NONE {
 			workerCounts[report.Bottleneck]++
 		}

@@ -41,6 +41,8 @@ const (
 type Limiter struct {
 	// InitialLimit, if not 0, replaces the default. It is set before the first use.
 	InitialLimit int
+	// MinLimit is a lower bound of the limit. It is set before the first use.
+	MinLimit int
 
 	mutex sync.Mutex
 	// limit is 0 until it first changes.
@@ -182,7 +184,7 @@ func (permit *Permit) Complete(byteCount int, duration time.Duration) {
 }
 
 func (limiter *Limiter) getLimit() int {
-	return cmp.Or(limiter.limit, limiter.InitialLimit, initialLimit)
+	return max(cmp.Or(limiter.limit, limiter.InitialLimit, initialLimit), limiter.MinLimit)
 }
 
 func (limiter *Limiter) adjustLimit(completed *Permit, bytesPerSecond float64, now time.Time) {

@@ -29,6 +29,9 @@ const (
 //
 // The zero value is ready for use. It is safe for concurrent use, and takes no mutex unless a transfer waits.
 type Window struct {
+	// MinSize is a lower bound of the size. It is set before the first use.
+	MinSize int64
+
 	// size is 0 until it first changes.
 	size       atomic.Int64
 	activeSize atomic.Int64
@@ -102,7 +105,9 @@ func (window *Window) GetCongestedDuration() time.Duration {
 	return duration
 }
 
-func (window *Window) getSize() int64 { return cmp.Or(window.size.Load(), initialWindowSize) }
+func (window *Window) getSize() int64 {
+	return max(cmp.Or(window.size.Load(), initialWindowSize), window.MinSize)
+}
 
 func (window *Window) hasCapacity() bool { return window.activeSize.Load() < window.getSize() }
 

@@ -39,6 +39,9 @@ type SchedulerConfig struct {
 	// ReceivedSize, if not nil, is that of Pool's configuration. It enables the throttle for downlinks below about
 	// 1.5 Mbit/s. Gateways and workers have none, so that slow nodes can never limit their concurrency.
 	ReceivedSize *atomic.Int64
+	// MinTransferCount is the number of bulk calls that the process's own link is assumed to carry at least. Without it,
+	// calls to slow or frozen nodes can occupy a link that only seems slow.
+	MinTransferCount int
 }
 
 // Scheduler holds the speed estimates and the queues of every node that the process has used. It is safe
@@ -85,6 +88,10 @@ func NewScheduler(config SchedulerConfig) *Scheduler {
 	}
 	// Too many reads on a slow link only take longer, while too many writes fail.
 	scheduler.directions[directionRead].ownLink.InitialLimit = ids.RequiredPieces
+	for index := range scheduler.directions {
+		scheduler.directions[index].ownLink.MinLimit = config.MinTransferCount
+		scheduler.directions[index].ownWindow.MinSize = int64(config.MinTransferCount) * linkshare.TargetBytesPerSecond
+	}
 	return scheduler
 }
 
@@ -119,6 +126,18 @@ func (scheduler *Scheduler) PredictWrite(node *fleet.Node, size int) Prediction 
 		Duration:   forecast.predictCompletion(size),
 		IsFailing:  forecast.isFailing,
 	}
+}
+
+// GetWriteWindow returns the bytes of bulk writes that keep the link to node busy, or 0 if its rate is unknown.
+func (scheduler *Scheduler) GetWriteWindow(node *fleet.Node) int {
+	link := &scheduler.getPeer(node.ID).links[directionWrite]
+	link.peer.mutex.Lock()
+	defer link.peer.mutex.Unlock()
+	if !link.rate.hasSample() {
+		return 0
+	}
+	duration := link.getRoundTrip() + queueTarget
+	return int(min(link.rate.getRate(link.typical, time.Now())*duration.Seconds(), maxWindowSize))
 }
 
 // ListFailingNodes returns the nodes that recently left a call unanswered or rejected a write. A node

@@ -62,8 +62,14 @@ func NewMonitor(config Config) *Monitor {
 	return &Monitor{config: config, instanceID: rand.Uint64(), workShare: 1, reachable: 1}
 }
 
+// RepairStatus has the parts of a report that do not depend on the Monitor.
+type RepairStatus interface {
+	GetBottleneck() repairpb.Bottleneck
+	GetSpoolProblem() string
+}
+
 // Run probes nodes and exchanges reports until ctx is canceled.
-func (monitor *Monitor) Run(ctx context.Context, getBottleneck func() repairpb.Bottleneck) error {
+func (monitor *Monitor) Run(ctx context.Context, repair RepairStatus) error {
 	var prober sync.WaitGroup
 	defer prober.Wait()
 	prober.Go(func() { monitor.runProbes(ctx) })
@@ -72,7 +78,8 @@ func (monitor *Monitor) Run(ctx context.Context, getBottleneck func() repairpb.B
 		callContext, cancel := context.WithTimeout(ctx, reportTimeout)
 		defer cancel()
 		report := monitor.updateWorkShare(bestPeer, time.Now())
-		report.Bottleneck = getBottleneck()
+		report.Bottleneck = repair.GetBottleneck()
+		report.SpoolProblem = repair.GetSpoolProblem()
 		response, err := router.CallMethod(callContext, monitor.config.Coordinators, ids.ControlGroup,
 			repairpb.NewWorkerServiceClient, repairpb.WorkerServiceClient.ReportWorker, report)
 		if err != nil {

@@ -3,7 +3,6 @@ package rebuild
 import (
 	"context"
 	"math"
-	"sync"
 	"time"
 
 	"github.com/nimbara/nimbara/internal/base/poll"
@@ -37,8 +36,8 @@ const (
 	errorDelay = 500 * time.Millisecond
 )
 
-// runLeaseLoop leases batches and starts them on tasks, until ctx is canceled.
-func (worker *Worker) runLeaseLoop(ctx context.Context, loopIndex int, tasks *sync.WaitGroup) {
+// runLeaseLoop leases batches and starts them, until ctx is canceled.
+func (worker *Worker) runLeaseLoop(ctx context.Context, loopIndex int) {
 	var emptyBatchAt time.Time
 	for delay := time.Duration(0); poll.SleepFor(ctx, delay) == nil && ctx.Err() == nil; {
 		isCapped := worker.getBandwidthLimit() != 0
@@ -48,7 +47,7 @@ func (worker *Worker) runLeaseLoop(ctx context.Context, loopIndex int, tasks *sy
 		}
 		delay = admissionPollInterval
 		request := worker.newPlanRequest(loopIndex)
-		if loopIndex == urgentLoopIndex && (request == nil || worker.memory.getLowestWaiterHealth() != nonUrgentHealth) {
+		if loopIndex == urgentLoopIndex && (request == nil || worker.memory.getStatus().waiterHealth != nonUrgentHealth) {
 			request = worker.newLowerHealthRequest(emptyBatchAt)
 		}
 		if request == nil {
@@ -59,7 +58,7 @@ func (worker *Worker) runLeaseLoop(ctx context.Context, loopIndex int, tasks *sy
 			emptyBatchAt = time.Now()
 		}
 		if batch != nil {
-			batch.startJobs(tasks)
+			batch.startJobs()
 			// Few batches wait for memory, so other workers can take the rest: one of each health from the urgent loop,
 			// and one from each other loop.
 			if loopIndex != urgentLoopIndex {
@@ -113,9 +112,9 @@ func (worker *Worker) newLowerHealthRequest(emptyBatchAt time.Time) *repairpb.Pl
 // keeps it from doing so. They must precede every group that waits for memory. If the backlog is full, they must also
 // be among the minBacklogJobs groups of the lowest health.
 func (worker *Worker) getUrgentHealthLimit() int {
-	healthLimit := worker.memory.getLowestWaiterHealth()
+	healthLimit := worker.memory.getStatus().waiterHealth
 	if share := worker.Fitness.GetWorkShare(); !worker.hasRoomFor(classUrgent, share) {
-		groupCount := int64(math.Ceil(minBacklogJobs * share))
+		groupCount := int(math.Ceil(minBacklogJobs * share))
 		healthLimit = min(healthLimit, worker.memory.getHighestGrantedHealth(groupCount))
 	}
 	return healthLimit
@@ -127,7 +126,7 @@ func (worker *Worker) hasRoomFor(class workClass, share float64) bool {
 		bandwidthLimit: worker.getBandwidthLimit(),
 		share:          share,
 	}
-	return worker.backlogs[class].hasRoom(class, limits, time.Now()) &&
+	return worker.backlogs[class].hasRoom(class, limits, time.Now()) && worker.delivery.hasRoomFor(class) &&
 		worker.pacer.GetBacklog(class == classUrgent) <= worker.getBatchByteLimit()
 }
 

@@ -72,7 +72,7 @@ type backlogLimits struct {
 // backlogPosition is the number of bytes that have been added to a backlog since its creation.
 type backlogPosition int64
 
-// backlog is the leased and unfinished work of one class, in bytes to read plus write. It is safe
+// backlog is the jobs of one class that have not ended, in bytes to read plus write. It is safe
 // for concurrent use.
 type backlog struct {
 	mutex      sync.Mutex
@@ -86,18 +86,14 @@ type backlog struct {
 	// recentBytes is the successful work up to updatedAt. It decays with the time constant unfinishedSpan.
 	recentBytes float64
 	updatedAt   time.Time
-	// jobSeconds is the integral of unfinished.SegmentCount, and startedJobCount the number of added jobs, both up
-	// to jobsCountedAt. They decay like recentBytes.
-	jobSeconds, startedJobCount float64
-	jobsCountedAt               time.Time
+	durations   durationMeter
 }
 
 // addWork returns the position of the end of load.
 func (backlog *backlog) addWork(load ranking.Load, now time.Time) backlogPosition {
 	backlog.mutex.Lock()
 	defer backlog.mutex.Unlock()
-	backlog.countJobTime(now)
-	backlog.startedJobCount += float64(load.SegmentCount)
+	backlog.durations.addItems(load.SegmentCount, now)
 	if backlog.unfinished.SegmentCount == 0 {
 		backlog.busySince = now
 		backlog.queueStart = backlog.queueEnd
@@ -122,31 +118,15 @@ func (backlog *backlog) recordRead(position backlogPosition) {
 	backlog.queueStart = max(backlog.queueStart, position)
 }
 
-// removeWork ends load, of which usefulBytes belonged to jobs that stored a piece.
+// removeWork ends load, of which usefulBytes belonged to jobs that produced a piece.
 func (backlog *backlog) removeWork(load ranking.Load, usefulBytes int64, now time.Time) {
 	backlog.mutex.Lock()
 	defer backlog.mutex.Unlock()
-	backlog.countJobTime(now)
+	backlog.durations.addItems(-load.SegmentCount, now)
 	backlog.unfinished.SegmentCount -= load.SegmentCount
 	backlog.unfinished.ByteCount -= load.ByteCount
 	backlog.recentBytes = backlog.getRecentBytes(now) + float64(usefulBytes)
 	backlog.updatedAt = now
-}
-
-// getMeanJobDuration follows Little's law, so it also rises while no job ends. It falls to 0 without jobs.
-func (backlog *backlog) getMeanJobDuration(now time.Time) time.Duration {
-	backlog.mutex.Lock()
-	defer backlog.mutex.Unlock()
-	backlog.countJobTime(now)
-	return time.Duration(backlog.jobSeconds / max(backlog.startedJobCount, 1) * float64(time.Second))
-}
-
-func (backlog *backlog) countJobTime(now time.Time) {
-	decayFactor := getDecayFactor(now.Sub(backlog.jobsCountedAt), unfinishedSpan)
-	addedSeconds := float64(backlog.unfinished.SegmentCount) * unfinishedSpan.Seconds() * (1 - decayFactor)
-	backlog.jobSeconds = backlog.jobSeconds*decayFactor + addedSeconds
-	backlog.startedJobCount *= decayFactor
-	backlog.jobsCountedAt = now
 }
 
 func (backlog *backlog) getRecentBytes(now time.Time) float64 {

@@ -139,7 +139,7 @@ func TestSuspendedWorkerHasNoRoom(t *testing.T) {
 
 func TestWorkerTakesOverOnlyWhatItWouldFinishMuchSooner(t *testing.T) {
 	const jobDuration = 40 * time.Second
-	worker := &Worker{}
+	worker := NewWorker(Config{})
 	load := ranking.Load{SegmentCount: 100}
 	now := time.Unix(0, 0)
 	worker.backlogs[classUrgent].addWork(load, now)

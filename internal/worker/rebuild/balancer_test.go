@@ -12,7 +12,6 @@ import (
 	"github.com/nimbara/nimbara/internal/model/fleet/fleettest"
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/model/placement"
-	"github.com/nimbara/nimbara/internal/model/record"
 	"github.com/nimbara/nimbara/internal/rpc/transfer"
 )
 
@@ -69,16 +68,7 @@ func TestBalancerShortensQueuesAndKeepsTheDrawnShares(t *testing.T) {
 func countExchangedTargets(t *testing.T, view fleet.View, pieceCount int, firstCountedAlias ids.NodeAlias) (count int) {
 	layout, err := segment.NewLayout(ids.MaxSegmentSize)
 	testcheck.RequireNoError(t, err)
-	stored := record.Segment{
-		PlaintextSize: ids.MaxSegmentSize,
-		PieceSize:     uint32(layout.PieceLength),
-		ShareSize:     uint32(layout.ShareSize),
-	}
-	encoded, err := stored.Encode()
-	testcheck.RequireNoError(t, err)
-	storedView, err := record.NewView(stored.ID, encoded)
-	testcheck.RequireNoError(t, err)
-
+	task := &segmentTask{leasedSegment: leasedSegment{layout: layout}}
 	policy := newTargetPolicy(view, nil)
 	overloadedNode := view.Nodes.GetNode(1)
 	balancer := &targetBalancer{
@@ -92,13 +82,9 @@ func countExchangedTargets(t *testing.T, view fleet.View, pieceCount int, firstC
 	}
 	for range pieceCount {
 		clear(balancer.surpluses) // The peers then have equal costs, and only their draw decides.
-		balanced := job{
-			record:  storedView,
-			layout:  layout,
-			outputs: []output{{state: outputUnsent, target: overloadedNode}},
-		}
-		balanced.balanceTargets(balancer, policy)
-		if balanced.outputs[0].target.Alias >= firstCountedAlias {
+		balanced := &piece{task: task, target: overloadedNode}
+		task.balanceTargets([]*piece{balanced}, balancer, policy)
+		if balanced.target.Alias >= firstCountedAlias {
 			count++
 		}
 	}

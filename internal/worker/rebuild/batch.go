@@ -9,9 +9,6 @@ import (
 	"github.com/nimbara/nimbara/proto/repairpb"
 )
 
-// minLargePieceLength is the length from which sharing a call with other pieces saves little.
-const minLargePieceLength = 128 << 10
-
 // batch is the jobs of one plan.
 type batch struct {
 	worker    *Worker
@@ -20,7 +17,10 @@ type batch struct {
 	startedAt time.Time
 	// leases has an entry for each assignment of the plan.
 	leases []lease
-	jobs   []*job
+	// jobs is nil after startJobs.
+	jobs []*job
+	// openLeaseCount counts the leases with uncommitted tasks. After startJobs, only the delivery uses it.
+	openLeaseCount int
 	// divisibleBytes is the planned size of the batch, or 0 if it has one segment.
 	divisibleBytes int64
 	// hasTransfers is set once a job has found targets.
@@ -40,31 +40,21 @@ func newBatch(ctx context.Context, worker *Worker, assignments []*repairpb.Lease
 	return batch
 }
 
-// startJobs runs the batch on tasks. It returns when every job has requested its memory.
-func (batch *batch) startJobs(tasks *sync.WaitGroup) {
-	var requesting, running sync.WaitGroup
-	for _, jobs := range partitionJobs(batch.jobs, batch.worker.getUncappedBatchByteLimit()) {
-		group := newJobGroup(batch, jobs)
+// startJobs returns when every job has requested its memory.
+func (batch *batch) startJobs() {
+	worker := batch.worker
+	if len(batch.jobs) == 0 {
+		batch.cancel()
+	}
+	var requesting sync.WaitGroup
+	for _, jobs := range partitionJobs(batch.jobs, worker.getUncappedBatchByteLimit()) {
 		requesting.Add(1)
 		batch.memoryWaiters.Add(1)
-		running.Go(func() { batch.runFallbacks(group.runJobs(requesting.Done, batch.memoryWaiters.Done)) })
+		group := newJobGroup(worker, jobs)
+		worker.goroutines.Go(func() { group.runJobs(sync.OnceFunc(requesting.Done), sync.OnceFunc(batch.memoryWaiters.Done)) })
 	}
-	tasks.Go(func() {
-		running.Wait()
-		batch.cancel()
-		for index := range batch.leases {
-			batch.worker.leases.removeMember(&batch.leases[index])
-		}
-	})
+	batch.jobs = nil
 	requesting.Wait()
-}
-
-// runFallbacks runs jobs after job.switchToFallback. They have their own reservation, because a rebuild needs many
-// times the memory of a copy.
-func (batch *batch) runFallbacks(jobs []*job) {
-	for _, part := range partitionJobs(jobs, batch.worker.getUncappedBatchByteLimit()) {
-		newJobGroup(batch, part).runJobs(func() {}, func() {})
-	}
 }
 
 // partitionJobs returns the jobs of each group. Small jobs of one class share a group, and so

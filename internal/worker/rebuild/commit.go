@@ -1,113 +1,192 @@
 package rebuild
 
 import (
-	"github.com/nimbara/nimbara/internal/model/fleet"
-	"github.com/nimbara/nimbara/internal/model/ranking"
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/nimbara/nimbara/internal/base/poll"
+	"github.com/nimbara/nimbara/internal/model/clustertime"
+	"github.com/nimbara/nimbara/internal/model/ids"
+	"github.com/nimbara/nimbara/internal/model/record"
+	"github.com/nimbara/nimbara/internal/model/rpcerror"
+	"github.com/nimbara/nimbara/internal/rpc/workwire"
 	"github.com/nimbara/nimbara/proto/repairpb"
 )
 
-// commitJobs starts to send the changes of the finished jobs to their shards, which ends their leases. With
-// includesUnfinished, it also sends the pieces that the other jobs have stored so far. It never waits, so that a
-// shard without a leader delays no other: the jobs of a lease with a commit in progress are left to a later call.
-func (group *jobGroup) commitJobs(includesUnfinished bool) {
-	var jobs, postponedJobs []*job
-	for _, job := range group.finishedJobs {
-		if group.isCommitting(job.lease) {
-			postponedJobs = append(postponedJobs, job)
-		} else {
-			jobs = append(jobs, job)
-		}
-	}
-	group.finishedJobs = postponedJobs
-	if includesUnfinished {
-		for _, job := range group.jobs {
-			if job.phase != phaseFinished && len(job.replacements) > 0 && !group.isCommitting(job.lease) {
-				jobs = append(jobs, job)
-			}
-		}
-	}
-	group.startCommits(jobs)
-}
+// partialCommitDelay bounds the time for which a slow target delays the other pieces of its segment.
+const partialCommitDelay = time.Second
 
-// finishCommits commits all finished jobs, and waits for every commit.
-func (group *jobGroup) finishCommits() {
-	group.startCommits(group.finishedJobs)
-	group.finishedJobs = nil
-	for _, ended := range group.lastCommits {
-		<-ended
-	}
-}
-
-func (group *jobGroup) isCommitting(lease *lease) bool {
-	ended, found := group.lastCommits[lease]
-	select {
-	case <-ended:
-		return false
-	default:
-		return found
-	}
-}
-
-// startCommits sends the requests of one lease in order. A final result that overtook a partial one would have
-// its segment leased again.
-func (group *jobGroup) startCommits(jobs []*job) {
-	worker := group.worker
-	view, _ := worker.Fleet.GetView()
-	for key, request := range buildCommitRequests(jobs, view.Nodes.GetEpoch()) {
-		previousEnded := group.lastCommits[key.lease]
-		ended := make(chan struct{})
-		group.lastCommits[key.lease] = ended
-		go func() {
-			defer close(ended)
-			if previousEnded != nil {
-				<-previousEnded
-			}
-			// After a failure the lease expires and the segments are leased again.
-			if _, err := worker.Coordinator.CommitResults(group.ctx, request); err != nil && group.ctx.Err() == nil {
-				worker.Logger.Warn("cannot commit repair results",
-					"shard", request.Shard, "segment_count", len(request.Results), "error", err)
-			}
-		}()
-	}
+// receiptList is replacements with one commit deadline, encoded by workwire.
+type receiptList struct {
+	commitDeadline clustertime.Time
+	replacements   []byte
 }
 
 // commitKey has the fields that the results of one request share.
 type commitKey struct {
-	lease    *lease
-	isRepair bool
+	commitDeadline clustertime.Time
+	isRepair       bool
 }
 
-// buildCommitRequests takes the uncommitted changes from jobs.
-func buildCommitRequests(jobs []*job, epoch fleet.Epoch) map[commitKey]*repairpb.CommitResultsRequest {
+func (delivery *delivery) recordReceipt(write *pieceWrite) {
+	task := write.piece.task
+	if len(task.receipts) == 0 || task.receipts[len(task.receipts)-1].commitDeadline != write.CommitDeadline {
+		task.receipts = append(task.receipts, receiptList{
+			commitDeadline: write.CommitDeadline, replacements: make([]byte, 0, len(task.pieces)*workwire.ReplacementSize),
+		})
+	}
+	receipts := &task.receipts[len(task.receipts)-1]
+	replaced := task.getExpectedSlot(write.Number)
+	receipts.replacements = workwire.AppendReplacement(receipts.replacements, workwire.Replacement{
+		Slot: replaced, Target: write.Node.Alias, KeyVersion: write.Node.KeyVersion, MAC: write.ReceiptMAC,
+	})
+	task.slots[write.Number] = record.Slot{Alias: write.Node.Alias, Generation: replaced.Generation + 1}
+	task.storedCount++
+	task.health = min(task.health+1, ids.TotalPieces)
+	task.assessedView = 0
+	task.progressAt = delivery.now
+	if task.storedCount == 1 {
+		task.lease.hasStoredPiece.Store(true)
+		delivery.recordFitness(task)
+	}
+	if task.commitDueAt.IsZero() {
+		delivery.scheduleCommit(task, partialCommitDelay)
+	}
+}
+
+// scheduleCommit has the changes of task committed within delay, or after the commit of its lease that is in progress.
+func (delivery *delivery) scheduleCommit(task *segmentTask, delay time.Duration) {
+	dueAt := delivery.now.Add(delay)
+	if task.commitDueAt.IsZero() {
+		task.lease.uncommittedTasks = append(task.lease.uncommittedTasks, task)
+		delivery.uncommittedLeases[task.lease] = struct{}{}
+		task.commitDueAt = dueAt
+	} else if dueAt.Before(task.commitDueAt) {
+		task.commitDueAt = dueAt
+	}
+}
+
+func (delivery *delivery) commitFinishedTask(task *segmentTask) {
+	task.lease.unfinishedCount--
+	if task.lease.unfinishedCount > 0 && !task.isLarge() {
+		delivery.scheduleCommit(task, flushInterval)
+		return
+	}
+	delivery.scheduleCommit(task, 0)
+	delivery.commitIfDue(task.lease)
+}
+
+func (delivery *delivery) commitDueLeases() {
+	for lease := range delivery.uncommittedLeases {
+		delivery.commitIfDue(lease)
+	}
+}
+
+// commitIfDue never waits, so that a shard without a leader delays no other.
+func (delivery *delivery) commitIfDue(lease *lease) {
+	isDue := func(task *segmentTask) bool { return !delivery.now.Before(task.commitDueAt) }
+	if lease.isCommitting || !slices.ContainsFunc(lease.uncommittedTasks, isDue) {
+		return
+	}
+	var committedTasks, postponedTasks []*segmentTask
+	for _, task := range lease.uncommittedTasks {
+		if task.commitDueAt.Sub(delivery.now) <= flushInterval {
+			task.commitDueAt = time.Time{}
+			committedTasks = append(committedTasks, task)
+		} else {
+			postponedTasks = append(postponedTasks, task)
+		}
+	}
+	lease.uncommittedTasks = postponedTasks
+	lease.isCommitting = true
+	requests := delivery.buildCommitRequests(lease, committedTasks)
+	delivery.worker.goroutines.Go(func() {
+		delivery.worker.sendCommits(lease, requests)
+		delivery.postEvent(func() { delivery.handleEndedCommit(lease) })
+	})
+}
+
+func (delivery *delivery) handleEndedCommit(lease *lease) {
+	lease.isCommitting = false
+	if len(lease.uncommittedTasks) > 0 {
+		delivery.commitIfDue(lease)
+		return
+	}
+	delete(delivery.uncommittedLeases, lease)
+	if lease.unfinishedCount > 0 {
+		return
+	}
+	delivery.worker.leases.removeMember(lease)
+	lease.batch.openLeaseCount--
+	if lease.batch.openLeaseCount == 0 {
+		lease.batch.cancel()
+	}
+}
+
+// buildCommitRequests takes the losses and the first receiptList of each of tasks, and schedules the remaining ones.
+func (delivery *delivery) buildCommitRequests(
+	lease *lease, tasks []*segmentTask,
+) map[commitKey]*repairpb.CommitResultsRequest {
+	// The targets may come from a view that the delivery has yet to apply.
+	view, _ := delivery.worker.Fleet.GetView()
 	requests := map[commitKey]*repairpb.CommitResultsRequest{}
-	for _, job := range jobs {
-		action := job.plan.Action
-		isRepair := action == ranking.ActionRepair || (action == ranking.ActionSalvage && job.class != classMove)
-		key := commitKey{lease: job.lease, isRepair: isRepair && !job.hasProgressed}
+	for _, task := range tasks {
+		key := commitKey{commitDeadline: lease.commitDeadline, isRepair: task.isRepair && !task.hasCommittedPiece}
+		id := task.segment.ID // The request must not reference the task.
+		result := &repairpb.SegmentResult{SegmentId: id[:]}
+		for _, loss := range task.losses {
+			result.LostSlots = workwire.AppendSlot(result.LostSlots, loss.slot)
+			result.LostFirstStripes = append(result.LostFirstStripes, loss.firstStripe)
+		}
+		task.losses = nil
+		if len(task.receipts) > 0 {
+			key.commitDeadline = task.receipts[0].commitDeadline
+			result.Replacements = task.receipts[0].replacements
+			task.receipts = slices.Delete(task.receipts, 0, 1)
+			task.hasCommittedPiece = true
+		}
+		if len(task.receipts) > 0 {
+			delivery.scheduleCommit(task, 0)
+		}
+		result.IsPartial = !task.isFinished || len(task.receipts) > 0
+		result.IsInconsistent = !result.IsPartial && task.failure == resultInconsistent
+		lease.isCommitted[task.indexInLease].Store(!result.IsPartial)
 		if requests[key] == nil {
 			requests[key] = &repairpb.CommitResultsRequest{
-				Shard:          uint32(job.lease.shard),
-				Lease:          job.lease.getTraffic(),
+				Shard:          uint32(lease.shard),
+				Lease:          lease.getTraffic(),
 				IsRepair:       key.isRepair,
-				CommitDeadline: int64(job.lease.commitDeadline),
-				FleetEpoch:     uint64(epoch),
+				CommitDeadline: int64(key.commitDeadline),
+				FleetEpoch:     uint64(view.Nodes.GetEpoch()),
 			}
 		}
-		id := job.record.GetID()
-		isPartial := !job.isReleased && (job.phase != phaseFinished || job.hasFallback())
-		job.lease.isCommitted[job.indexInLease].Store(!isPartial)
-		requests[key].Results = append(requests[key].Results, &repairpb.SegmentResult{
-			SegmentId:        id[:],
-			LostSlots:        job.lostSlots,
-			LostFirstStripes: job.lostFirstStripes,
-			Replacements:     job.replacements,
-			IsInconsistent:   job.failure == resultInconsistent,
-			IsPartial:        isPartial,
-		})
-		job.hasProgressed = job.hasProgressed || len(job.replacements) > 0
-		job.lostSlots = nil
-		job.lostFirstStripes = nil
-		job.replacements = nil
+		requests[key].Results = append(requests[key].Results, result)
 	}
 	return requests
+}
+
+// sendCommits retries until the receipts have expired. It then abandons the batch, whose segments are leased again.
+func (worker *Worker) sendCommits(lease *lease, requests map[commitKey]*repairpb.CommitResultsRequest) {
+	ctx, cancel := context.WithTimeout(lease.batch.ctx, lease.commitWindow)
+	defer cancel()
+	for _, request := range requests {
+		for ctx.Err() == nil {
+			response, err := worker.Coordinator.CommitResults(ctx, request)
+			lease.markRevoked(response.GetDeletedSegmentIds())
+			if err == nil || lease.batch.ctx.Err() != nil {
+				break
+			}
+			worker.Logger.Warn("cannot commit repair results",
+				"shard", request.Shard, "segment_count", len(request.Results), "error", err)
+			if errors.Is(err, rpcerror.ErrInvalidArgument) {
+				cancel()
+			}
+			_ = poll.SleepFor(ctx, partialCommitDelay) // The loop checks ctx.
+		}
+	}
+	if ctx.Err() != nil {
+		lease.batch.cancel()
+	}
 }

@@ -1,7 +1,6 @@
 package rebuild
 
 import (
-	"bytes"
 	"slices"
 	"sync"
 	"time"
@@ -27,74 +26,74 @@ func (job *job) planCopies(nodes *fleet.Table) {
 	job.phase = phaseCopying
 	isRebuildable := job.isRebuildable()
 	for index, number := range job.plan.Slots {
-		slot := job.record.GetSlot(number)
+		slot := job.slots[number]
 		switch {
 		case job.plan.Targets != nil:
-			job.outputs = append(job.outputs, output{number: number, target: job.plan.Targets[index]})
+			job.outputs = append(job.outputs, &piece{task: job.task, number: number, target: job.plan.Targets[index]})
 		case isRebuildable && (slot.Lost || !nodes.GetFacts(slot.Alias).IsRetrievable()):
 			job.uncopiedSlots = append(job.uncopiedSlots, number)
 		default:
-			job.outputs = append(job.outputs, output{number: number})
+			job.outputs = append(job.outputs, &piece{task: job.task, number: number})
 		}
 	}
 	if len(job.outputs) == 0 {
-		job.switchToRebuild()
+		job.phase = phaseRebuilding
+		job.outputs = job.newOutputs(job.uncopiedSlots)
+		job.uncopiedSlots = nil
 	}
 }
 
 func (job *job) isRebuildable() bool {
-	return ranking.IsRebuildable(job.plan.Counts, job.record.GetFlags())
+	return ranking.IsRebuildable(job.plan.Counts, job.flags)
 }
 
-// hasFallback reports whether a finished job continues in another way: a move rebuilds the pieces that it could not
-// copy, and a failed salvage attempt copies those of the exiting holders.
-func (job *job) hasFallback() bool {
-	return len(job.uncopiedSlots) > 0 || (len(job.plan.FallbackSlots) > 0 && len(job.storedTargets) == 0)
-}
-
-// switchToFallback requires hasFallback.
-func (job *job) switchToFallback() {
-	if len(job.uncopiedSlots) > 0 {
-		job.switchToRebuild()
-		return
+// newFallbackJob returns nil unless a task without pending pieces continues in another way: a move rebuilds the pieces
+// that it could not copy, and a failed salvage attempt copies those of the exiting holders.
+func (task *segmentTask) newFallbackJob() *job {
+	var fallback *job
+	switch {
+	case len(task.uncopiedSlots) > 0:
+		fallback = task.newJob(phaseRebuilding)
+		fallback.outputs = fallback.newOutputs(task.uncopiedSlots)
+	case len(task.fallbackSlots) > 0 && task.storedCount == 0:
+		fallback = task.newJob(phaseCopying)
+		fallback.purpose = placement.ForExit
+		fallback.outputs = fallback.newOutputs(task.fallbackSlots)
+	default:
+		return nil
 	}
-	job.phase = phaseCopying
-	job.class = classMove
-	job.plan.Purpose = placement.ForExit
-	job.setOutputs(job.plan.FallbackSlots)
-	job.plan.FallbackSlots = nil
-	job.writes = nil
+	fallback.class = classMove
+	return fallback
 }
 
-// switchToRebuild prepares a move, which has no copy in progress, for the rebuild of its other slots.
-func (job *job) switchToRebuild() {
-	job.phase = phaseRebuilding
-	job.setOutputs(job.uncopiedSlots)
-	job.uncopiedSlots = nil
-	job.writes = nil
+func (piece *piece) isCopied() bool {
+	return piece.blocks != nil && !slices.Contains(piece.blocks, nil)
 }
 
 // handleCopiedRange applies a read from one exiting holder. Its failure affects no other piece.
 func (group *jobGroup) handleCopiedRange(job *job, read *transfer.Read) {
 	holder := read.Holders[0]
-	output := job.findOutput(holder.Number)
-	if output.state != outputReading {
-		return
+	index := slices.IndexFunc(job.outputs, func(output *piece) bool { return output.number == holder.Number })
+	if index < 0 {
+		return // Another range has failed.
 	}
-	if !read.IsComplete() {
+	output := job.outputs[index]
+	if read.IsComplete() {
+		copy(output.allocateBlock(read.Stripes), read.Ranges[0].Data)
+		copy(output.path[:], read.Ranges[0].Path)
+	} else {
 		job.failure = classifyFailedRead(read)
-		output.state = outputFailed
 		output.releaseBlocks()
+		job.outputs = slices.Delete(job.outputs, index, index+1)
 		if job.isRebuildable() && group.worker.mayRebuildFailedCopy(job, holder) {
 			job.uncopiedSlots = append(job.uncopiedSlots, holder.Number)
 		}
-		return
 	}
-	copy(job.allocateBlock(output, read.Stripes), read.Ranges[0].Data)
-	if !slices.Contains(output.blocks, nil) {
-		output.path = bytes.Clone(read.Ranges[0].Path)
-		output.state = outputUnsent
+	if output.isCopied() {
 		group.worker.copyFailures.recordSuccess(holder.Node.Alias)
+	}
+	if !slices.ContainsFunc(job.outputs, func(output *piece) bool { return !output.isCopied() }) {
+		job.phase = phaseEnded
 	}
 }
 

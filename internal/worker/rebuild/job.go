@@ -3,134 +3,70 @@ package rebuild
 import (
 	"time"
 
-	"github.com/nimbara/nimbara/internal/base/bufferpool"
 	"github.com/nimbara/nimbara/internal/coding/merkle"
 	"github.com/nimbara/nimbara/internal/coding/segment"
-	"github.com/nimbara/nimbara/internal/model/fleet"
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/model/ranking"
 	"github.com/nimbara/nimbara/internal/model/record"
 	"github.com/nimbara/nimbara/internal/rpc/transfer"
-	"github.com/nimbara/nimbara/internal/rpc/workwire"
 )
 
-// pieceOverhead is the memory of one piece besides its data: its path, its order and
-// the structures that refer to it.
+// pieceOverhead is the memory of one piece of a job besides its data: its path, its order and the structures that
+// refer to it.
 const pieceOverhead = merkle.PathSize + 512
 
-// jobPhase is the progress of a job's reads.
+// jobPhase is the progress of a job.
 type jobPhase uint8
 
 const (
 	// phaseCopying reads each output from its holder.
 	phaseCopying jobPhase = iota
-	// phaseProbing reads one share of each doubtful piece of an unrecoverable segment.
+	// phaseProbing reads one share of each unconfirmed piece of an unrecoverable segment.
 	phaseProbing
 	// phaseRebuilding reads any 29 pieces.
 	phaseRebuilding
-	// phaseWriting needs no further read.
-	phaseWriting
-	// phaseFinished has only stored and failed outputs.
-	phaseFinished
+	// phaseEnded has only complete and verified outputs.
+	phaseEnded
 )
 
-// outputState is the progress of one piece.
-type outputState uint8
-
-const (
-	outputReading outputState = iota
-	// outputUnsent is complete and needs a write, or another one after a failure or a straggler.
-	outputUnsent
-	outputSent
-	outputStored
-	outputFailed
-)
-
-// output is one slot to replace.
-type output struct {
-	number ids.PieceNumber
-	state  outputState
-	// writeCount counts all writes of the piece, and activeWriteCount those that have not ended.
-	writeCount, activeWriteCount uint8
-	// target is the node of the next or the latest write, and then the new holder. It is nil
-	// while one must be selected.
-	target *fleet.Node
-	// blocks has the data of each range of the piece, or nil for a range that is not complete.
-	blocks []*bufferpool.Buffer
-	path   []byte
-}
-
-func (output *output) hasEnded() bool {
-	return output.state == outputStored || output.state == outputFailed
-}
-
-// releaseBlocks recycles the data, which no write may reference any longer.
-func (output *output) releaseBlocks() {
-	for _, block := range output.blocks {
-		block.Release()
-	}
-	output.blocks = nil
-}
-
-// job is the work on one segment. One goroutine uses it at a time, except for record, which is constant.
+// job reads a segment and produces pieces for its task. One goroutine uses it at a time.
 type job struct {
-	lease   *lease
-	record  record.View
-	layout  segment.Layout
-	segment transfer.Segment
-	plan    ranking.Plan
-	class   workClass
-	// indexInLease is the index of the segment in lease.isCommitted.
-	indexInLease int
+	*leasedSegment
+	// task receives the outputs. The job does not access it.
+	task *segmentTask
+	// slotState has the pending pieces of the task on their targets. isPending is set for those slots, which the job
+	// neither reads nor replaces.
+	slotState
+	isPending [ids.TotalPieces]bool
+	plan      ranking.Plan
+	// assessor has produced plan. It is nil unless the job is a repair.
+	assessor *ranking.Assessor
+	class    workClass
 
 	phase   jobPhase
-	outputs []output
-	// writingSince is the start of phaseWriting.
-	writingSince time.Time
-	// isReleased is set once an unfinished job has left its lease and its backlog.
-	isReleased bool
-	// receiptDelaySum adds the time from writingSince to the receipt of each stored output.
-	receiptDelaySum time.Duration
-	// isStraggling is set once the job's ended transfers have left the backlog.
-	isStraggling bool
-	// isPreemptible is set while the job waits for slow targets. Its accountedMemory is then part of
-	// Worker.stragglerMemory.
-	isPreemptible bool
-	// The job starts no probe of its holders for probeDelay after probedAt.
-	probedAt   time.Time
-	probeDelay time.Duration
-	// requestedTargetCount is the number of gained targets that requestGainedTargets has handled.
-	requestedTargetCount int
-	// endedReads have not been processed. They own the memory of the inputs.
-	endedReads []*transfer.Read
-	// rebuilder is set from the first range of phaseRebuilding to the last.
-	rebuilder         *segment.Rebuilder
-	rebuiltRangeCount int
-	// isFoundLost is set for each piece that its holder lacks or has corrupted.
-	isFoundLost [ids.TotalPieces]bool
-	// writes holds every write that was started, and storedTargets the nodes whose receipts count.
-	writes        []*transfer.Write
-	storedTargets []ids.NodeAlias
+	outputs []*piece
+	// sources are the ranges that phaseRebuilding has read.
+	sources []sourceRange
+	// readStartedAt is zero if sources are from the cache.
+	readStartedAt time.Time
+	losses        []foundLoss
 	// uncopiedSlots are the slots of a move that must be rebuilt after the copies.
 	uncopiedSlots []ids.PieceNumber
-	// failure is the result of the job if it stores no piece.
+	// failure is the cause of missing outputs.
 	failure jobResult
-
-	// accountedMemory is the job's part of jobGroup.memorySize.
-	accountedMemory int64
 	// transferBytes is the job's part of its backlog.
 	transferBytes int64
-
-	// The changes that have not been committed, encoded by workwire.
-	lostSlots, replacements []byte
-	lostFirstStripes        []uint32
-	// hasProgressed is set once replacements have been committed.
-	hasProgressed bool
 }
 
-// newJob lists the slots to replace. A job without outputs only ends its lease.
-func newJob(lease *lease, stored record.View, assessor *ranking.Assessor) *job {
-	job := &job{lease: lease, record: stored, plan: assessor.PlanJob(stored), phase: phaseRebuilding}
+// newFirstJob creates the task of a leased segment, and returns its first job. A job without outputs only ends its lease.
+func newFirstJob(lease *lease, indexInLease int, stored record.View, assessor *ranking.Assessor) *job {
+	task := &segmentTask{leasedSegment: leasedSegment{lease: lease, indexInLease: indexInLease, flags: stored.GetFlags()}}
+	task.segment.ID = stored.GetID()
+	job := task.newJob(phaseRebuilding)
+	for number := range job.slots {
+		job.slots[number] = stored.GetSlot(ids.PieceNumber(number))
+	}
+	job.setPlan(assessor.PlanSlots(&job.slots, job.flags), assessor)
 	job.class = classifyWork(&job.plan.Assessment)
 	layout, err := segment.NewLayout(int(stored.GetPlaintextSize()))
 	if err != nil || layout.PieceLength != int(stored.GetPieceSize()) ||
@@ -139,8 +75,8 @@ func newJob(lease *lease, stored record.View, assessor *ranking.Assessor) *job {
 		job.plan.FallbackSlots = nil
 		return job
 	}
-	job.layout = layout
-	job.segment = transfer.Segment{ID: stored.GetID(), Root: stored.GetRoot(), Geometry: layout.Geometry}
+	task.layout = layout
+	task.segment = transfer.Segment{ID: stored.GetID(), Root: stored.GetRoot(), Geometry: layout.Geometry}
 	if job.plan.Action == ranking.ActionMove {
 		job.planCopies(assessor.GetView().Nodes)
 		return job
@@ -148,102 +84,96 @@ func newJob(lease *lease, stored record.View, assessor *ranking.Assessor) *job {
 	if job.plan.Action == ranking.ActionSalvage {
 		job.phase = phaseProbing
 	}
-	job.setOutputs(job.plan.Slots)
+	job.outputs = job.newOutputs(job.plan.Slots)
 	return job
 }
 
-func (job *job) setOutputs(numbers []ids.PieceNumber) {
-	job.outputs = make([]output, len(numbers))
-	for index, number := range numbers {
-		job.outputs[index].number = number
+// newJob returns a job without a plan.
+func (task *segmentTask) newJob(phase jobPhase) *job {
+	return &job{leasedSegment: &task.leasedSegment, task: task, slotState: task.slotState, phase: phase}
+}
+
+// newAdditionalJob returns nil unless the segment will be injured and repairable although its pending pieces are stored.
+// Each of those has a target.
+func (task *segmentTask) newAdditionalJob(assessor *ranking.Assessor) *job {
+	slots := task.slots
+	for _, piece := range task.pieces {
+		slots[piece.number] = record.Slot{Alias: piece.target.Alias}
+	}
+	plan := assessor.PlanSlots(&slots, task.flags)
+	if plan.Action != ranking.ActionRepair || plan.Priority < ranking.PriorityNormal {
+		return nil
+	}
+	job := task.newJob(phaseRebuilding)
+	job.slots = slots
+	for _, piece := range task.pieces {
+		job.isPending[piece.number] = true
+	}
+	job.setPlan(plan, assessor)
+	job.class = classifyWork(&plan.Assessment)
+	job.outputs = job.newOutputs(plan.Slots)
+	return job
+}
+
+func (job *job) setPlan(plan ranking.Plan, assessor *ranking.Assessor) {
+	job.plan = plan
+	job.purpose = plan.Purpose
+	job.isExcludedTarget = plan.IsExcludedTarget
+	if plan.Action == ranking.ActionRepair {
+		job.assessor = assessor
 	}
 }
 
-// allOutputs iterates over pointers to the outputs.
-func (job *job) allOutputs(yield func(*output) bool) {
-	for index := range job.outputs {
-		if !yield(&job.outputs[index]) {
-			return
+func (job *job) newOutputs(numbers []ids.PieceNumber) []*piece {
+	outputs := make([]*piece, 0, len(numbers))
+	for _, number := range numbers {
+		if !job.isPending[number] {
+			outputs = append(outputs, &piece{task: job.task, number: number})
 		}
 	}
+	return outputs
 }
 
-// findOutput returns nil if the job does not replace the slot number.
-func (job *job) findOutput(number ids.PieceNumber) *output {
-	for output := range job.allOutputs {
-		if output.number == number {
-			return output
-		}
-	}
-	return nil
-}
-
-func (job *job) countOutputs(state outputState) (count int) {
-	for output := range job.allOutputs {
-		if output.state == state {
-			count++
-		}
-	}
-	return count
-}
-
-// failReadingOutputs ends the outputs that are not complete.
-func (job *job) failReadingOutputs(failure jobResult) {
-	job.failure = failure
-	for output := range job.allOutputs {
-		if output.state == outputReading {
-			output.state = outputFailed
+// endWithFailure keeps only the outputs that have been copied completely.
+func (job *job) endWithFailure(failure jobResult) {
+	var copied []*piece
+	for _, output := range job.outputs {
+		if job.phase == phaseCopying && output.isCopied() {
+			copied = append(copied, output)
+		} else {
 			output.releaseBlocks()
 		}
 	}
+	releaseSources(job.sources)
+	job.sources = nil
+	job.outputs = copied
+	job.failure = failure
+	job.phase = phaseEnded
 }
 
-func (job *job) isInjured() bool { return job.class == classUrgent || job.class == classNormal }
-
-func (job *job) isLarge() bool { return job.layout.PieceLength >= minLargePieceLength }
-
-func (job *job) getRangeCount() int {
-	return (job.layout.GetStripeCount() + transfer.RangeStripeCount - 1) / transfer.RangeStripeCount
+// discardReads returns a job to the start of its phase.
+func (job *job) discardReads() {
+	for _, output := range job.outputs {
+		output.releaseBlocks()
+	}
+	releaseSources(job.sources)
+	job.sources = nil
 }
 
-// countInputs returns the number of whole pieces that the job's phase reads.
+// countInputs returns the number of whole pieces that the job reads.
 func (job *job) countInputs() int {
-	switch {
-	case job.phase >= phaseWriting:
-		return 0
-	case job.phase == phaseCopying || len(job.outputs) == 0:
+	if job.phase == phaseCopying || len(job.outputs) == 0 {
 		return len(job.outputs)
-	default:
-		return ids.RequiredPieces
 	}
+	return ids.RequiredPieces
 }
 
-// getMemorySize returns the most memory that the job needs from now on. The outputs of a range
-// replace its inputs, so the two do not add up.
+// getMemorySize returns the most memory that the job needs. The outputs of a range replace its inputs, so the two do
+// not add up.
 func (job *job) getMemorySize() int64 {
-	outputCount := 0
-	for output := range job.allOutputs {
-		if output.state == outputReading || output.blocks != nil {
-			outputCount++
-		}
-	}
-	if job.phase == phaseWriting && job.isInjured() {
-		// A receipt frees only the data of its piece. The overhead is most of a small job, and only the memory budget
-		// bounds the number of repairs that wait for a slow target.
-		overhead := max(ids.RequiredPieces, len(job.outputs)) * pieceOverhead
-		return int64(outputCount*job.layout.PieceLength + overhead)
-	}
-	return int64(max(job.countInputs(), outputCount)) * int64(job.layout.PieceLength+pieceOverhead)
+	return job.getMemoryOfPieces(max(job.countInputs(), len(job.outputs)))
 }
 
-func (job *job) getExpectedSlot(number ids.PieceNumber) workwire.Slot {
-	slot := job.record.GetSlot(number)
-	return workwire.Slot{Number: number, Alias: slot.Alias, Generation: slot.Generation}
-}
-
-// getSlot returns the slot of the record, marked lost if the job has found it so.
-func (job *job) getSlot(number ids.PieceNumber) record.Slot {
-	slot := job.record.GetSlot(number)
-	slot.Lost = slot.Lost || job.isFoundLost[number]
-	return slot
+func (job *job) getMemoryOfPieces(pieceCount int) int64 {
+	return int64(pieceCount) * (job.getPieceMemory() + pieceOverhead)
 }

@@ -32,15 +32,15 @@ const (
 
 // lease is the part of a batch that belongs to one shard.
 type lease struct {
-	batch          *batch
-	shard          ids.ShardID
-	id             uint64
-	maxRank        ranking.Rank
+	batch   *batch
+	shard   ids.ShardID
+	id      uint64
+	maxRank ranking.Rank
+	// commitDeadline is commitWindow after the shard's time of the lease.
 	commitDeadline clustertime.Time
+	commitWindow   time.Duration
 	// maxRestoredHealth is the argument of ranking.Assessor.LimitRestoredHealth for the jobs.
 	maxRestoredHealth int
-	// expiresAt is commitDeadline on the worker's clock. Later transfers would be wasted.
-	expiresAt time.Time
 	// trialEndsAt is zero unless the lease is a takeover.
 	trialEndsAt             time.Time
 	hasStoredPiece          atomic.Bool
@@ -51,6 +51,20 @@ type lease struct {
 	isCommitted []atomic.Bool
 	// isRevoked is indexed like isCommitted, and set once the shard has taken the segment from the lease.
 	isRevoked []atomic.Bool
+
+	// Only the delivery uses the following fields once a job has started.
+	unfinishedCount int
+	// uncommittedTasks have a commitDueAt.
+	uncommittedTasks []*segmentTask
+	// isCommitting orders the commits. A final result that overtook a partial one would have its segment leased again.
+	isCommitting bool
+}
+
+// getCommitDeadline returns the deadline of a write that starts at now, which leaves it at least commitWindow/2. A
+// node protects each piece from garbage collection until the deadline in its order, and the shard accepts the receipt
+// only until then, so any deadline is safe. It advances in steps, because a commit has one deadline.
+func (lease *lease) getCommitDeadline(now time.Time) clustertime.Time {
+	return lease.commitDeadline.Add(now.Sub(lease.batch.startedAt).Truncate(lease.commitWindow / 2))
 }
 
 func (lease *lease) getTraffic() *repairpb.Traffic {
@@ -125,9 +139,6 @@ func (lease *lease) newRestoredLease() *repairpb.RestoredLease {
 // are leased again once the lease expires.
 func (worker *Worker) abandonIfObsolete(lease *lease) {
 	switch {
-	case time.Now().After(lease.expiresAt):
-		worker.Logger.Warn("repair batch is unfinished at its commit deadline", "shard", lease.shard)
-		lease.batch.cancel()
 	case !lease.trialEndsAt.IsZero() && time.Now().After(lease.trialEndsAt) && !lease.hasStoredPiece.Load():
 		// This worker is not much faster than the one that still holds the segments.
 		lease.batch.cancel()
@@ -154,6 +165,14 @@ func (worker *Worker) leaseBatch(ctx context.Context, request *repairpb.PlanBatc
 		calls.Go(func() { jobsByShard[index], errs[index] = batch.leaseJobs(assignment, &batch.leases[index]) })
 	}
 	calls.Wait()
+	for index, jobs := range jobsByShard {
+		batch.leases[index].unfinishedCount = len(jobs)
+		if len(jobs) == 0 {
+			worker.leases.removeMember(&batch.leases[index])
+		} else {
+			batch.openLeaseCount++
+		}
+	}
 	batch.jobs = slices.Concat(jobsByShard...)
 	return batch, errors.Join(errs...)
 }
@@ -185,7 +204,7 @@ func (batch *batch) leaseJobs(assignment *repairpb.LeaseSegmentsRequest, lease *
 	lease.maxRank = ranking.Rank(assignment.MaxRank)
 	lease.commitDeadline = clustertime.Time(response.CommitDeadline)
 	lease.maxRestoredHealth = int(response.MaxRestoredHealth)
-	lease.expiresAt = time.Now().Add(time.Duration(response.CommitWindowMs) * time.Millisecond)
+	lease.commitWindow = time.Duration(response.CommitWindowMs) * time.Millisecond
 	if response.TrialDurationMs != 0 {
 		lease.trialEndsAt = time.Now().Add(time.Duration(response.TrialDurationMs) * time.Millisecond)
 	}
@@ -207,8 +226,7 @@ func (batch *batch) leaseJobs(assignment *repairpb.LeaseSegmentsRequest, lease *
 		if err != nil {
 			return nil, err
 		}
-		jobs[index] = newJob(lease, stored, assessor)
-		jobs[index].indexInLease = index
+		jobs[index] = newFirstJob(lease, index, stored, assessor)
 	}
 	return jobs, nil
 }

@@ -2,38 +2,51 @@ package rebuild
 
 import (
 	"errors"
-	"fmt"
-	"sync"
+	"time"
 
-	"github.com/nimbara/nimbara/internal/base/bufferpool"
 	"github.com/nimbara/nimbara/internal/coding/merkle"
-	"github.com/nimbara/nimbara/internal/coding/segment"
 	"github.com/nimbara/nimbara/internal/model/fleet"
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/rpc/transfer"
-	"github.com/nimbara/nimbara/internal/rpc/workwire"
 )
 
-var rebuilders = sync.Pool{New: func() any { return new(segment.Rebuilder) }}
+// takeCachedSources returns the jobs that need no read.
+func (group *jobGroup) takeCachedSources() (cachedJobs []*job) {
+	for _, job := range group.jobs {
+		if job.phase != phaseRebuilding && job.phase != phaseProbing {
+			continue
+		}
+		job.sources = group.worker.memory.takeCachedSources(job.segment.ID)
+		if job.sources != nil {
+			job.phase = phaseRebuilding
+			cachedJobs = append(cachedJobs, job)
+		}
+	}
+	return cachedJobs
+}
 
 // startReads requests all ranges that the phases of jobs need.
 func (group *jobGroup) startReads(jobs []*job) {
 	view, _ := group.worker.Fleet.GetView()
+	now := time.Now()
 	var reads []*transfer.Read
 	for _, job := range jobs {
 		switch job.phase {
 		case phaseCopying:
-			for output := range job.allOutputs {
-				node := view.Nodes.GetNode(job.record.GetSlot(output.number).Alias)
+			for _, output := range job.outputs {
+				node := view.Nodes.GetNode(job.slots[output.number].Alias)
 				holders := []transfer.Holder{{Node: node, Number: output.number}}
 				reads = job.appendReads(reads, job.layout.GetFullRange(), holders, 1)
 			}
 		case phaseProbing:
-			doubtfulHolders, requiredCount := job.listDoubtfulHolders(view.Nodes)
-			reads = job.appendReads(reads, merkle.StripeRange{Count: 1}, doubtfulHolders, requiredCount)
+			unconfirmedHolders, requiredCount := job.listUnconfirmedHolders(view.Nodes)
+			reads = job.appendReads(reads, merkle.StripeRange{Count: 1}, unconfirmedHolders, requiredCount)
 		case phaseRebuilding:
-			reads = job.appendReads(reads, job.layout.GetFullRange(), job.listHolders(view.Nodes), ids.RequiredPieces)
-		case phaseWriting, phaseFinished:
+			if job.sources == nil {
+				job.readStartedAt = now
+				reads = job.appendReads(reads, job.layout.GetFullRange(), job.listHolders(view.Nodes), ids.RequiredPieces)
+			}
+		case phaseEnded:
 		}
 	}
 	group.session.AddReads(reads...)
@@ -59,10 +72,10 @@ func (job *job) appendReads(
 func (job *job) listHolders(nodes *fleet.Table) []transfer.Holder {
 	holders := make([]transfer.Holder, 0, ids.TotalPieces)
 	for number := range ids.PieceNumber(ids.TotalPieces) {
-		slot := job.getSlot(number)
+		slot := job.slots[number]
 		holder := transfer.Holder{Node: nodes.GetNode(slot.Alias), Number: number}
 		switch {
-		case holder.Node == nil || !holder.Node.Facts.IsReachable():
+		case job.isPending[number] || holder.Node == nil || !holder.Node.Facts.IsReachable():
 			continue
 		case slot.Lost || !holder.Node.Facts.IsRetrievable():
 			holder.Tier = transfer.TierLastResort
@@ -74,9 +87,9 @@ func (job *job) listHolders(nodes *fleet.Table) []transfer.Holder {
 	return holders
 }
 
-// listDoubtfulHolders returns the online holders that are not expected to serve, and how many of
-// them the segment needs. Asking them first keeps a hopeless attempt from reading whole pieces.
-func (job *job) listDoubtfulHolders(nodes *fleet.Table) (holders []transfer.Holder, requiredCount int) {
+// listUnconfirmedHolders returns the online holders that are not expected to serve, and how many of
+// them the segment needs. Asking them first keeps a failing attempt from reading whole pieces.
+func (job *job) listUnconfirmedHolders(nodes *fleet.Table) (holders []transfer.Holder, requiredCount int) {
 	requiredCount = ids.RequiredPieces
 	for _, holder := range job.listHolders(nodes) {
 		if holder.Tier != transfer.TierLastResort {
@@ -88,46 +101,34 @@ func (job *job) listDoubtfulHolders(nodes *fleet.Table) (holders []transfer.Hold
 	return holders, max(requiredCount, 0)
 }
 
-// handleReads turns ended reads into outputs, releases them, and returns their jobs.
-func (group *jobGroup) handleReads(reads []*transfer.Read) (jobs []*job) {
+// handleReads takes the ownership of ended reads, and rebuilds the segments that they complete.
+func (group *jobGroup) handleReads(reads []*transfer.Read) {
+	var completeJobs []*job
 	for _, read := range reads {
-		job := read.Tag.(*job)
-		if len(job.endedReads) == 0 {
-			jobs = append(jobs, job)
+		reader := read.Tag.(*job)
+		if reader.phase == phaseEnded {
+			read.Release() // The job may belong to the delivery.
+			continue
 		}
-		job.endedReads = append(job.endedReads, read)
+		group.recordFailures(reader, read)
+		switch {
+		case reader.phase == phaseCopying:
+			group.handleCopiedRange(reader, read)
+		case !read.IsComplete():
+			reader.endWithFailure(classifyFailedRead(read))
+		case reader.phase == phaseProbing:
+			reader.phase = phaseRebuilding
+			group.startReads([]*job{reader})
+		default:
+			reader.sources = append(reader.sources, sourceRange{stripes: read.Stripes, pieces: read.Ranges, read: read})
+			if len(reader.sources) == reader.getRangeCount() {
+				completeJobs = append(completeJobs, reader)
+			}
+			continue
+		}
+		read.Release()
 	}
-	group.worker.cores.forEachJob(jobs, group.isUrgent(), func(job *job) {
-		for _, read := range job.endedReads {
-			group.handleRead(job, read)
-			read.Release()
-		}
-		job.endedReads = nil
-	})
-	return jobs
-}
-
-func (group *jobGroup) handleRead(reader *job, read *transfer.Read) {
-	group.recordFailures(reader, read)
-	switch {
-	case reader.phase == phaseCopying:
-		group.handleCopiedRange(reader, read)
-	case reader.phase >= phaseWriting || reader.countOutputs(outputFailed) > 0:
-		// Another range has failed.
-	case !read.IsComplete():
-		reader.failReadingOutputs(classifyFailedRead(read))
-	case reader.phase == phaseProbing:
-		reader.phase = phaseRebuilding
-		group.startReads([]*job{reader})
-	default:
-		err := reader.rebuildRange(read)
-		if errors.Is(err, segment.ErrInconsistentUpload) {
-			group.worker.Logger.Warn("segment was coded inconsistently by its uploader", "segment", reader.segment.ID)
-			reader.failReadingOutputs(resultInconsistent)
-		} else if err != nil {
-			panic(fmt.Sprintf("rebuild segment %s from verified ranges: %v", reader.segment.ID, err))
-		}
-	}
+	group.rebuildJobs(completeJobs)
 }
 
 // recordFailures marks the pieces that are missing or corrupt as lost, and reports suspects. A
@@ -135,14 +136,14 @@ func (group *jobGroup) handleRead(reader *job, read *transfer.Read) {
 func (group *jobGroup) recordFailures(job *job, read *transfer.Read) {
 	for _, failure := range read.Failures {
 		holder := failure.Holder
-		if job.getSlot(holder.Number).Lost {
+		if job.slots[holder.Number].Lost {
 			continue // It has been accounted for.
 		}
 		switch failure.Outcome {
 		case transfer.OutcomeMissing, transfer.OutcomeCorrupt:
-			job.isFoundLost[holder.Number] = true
-			job.lostSlots = workwire.AppendSlot(job.lostSlots, job.getExpectedSlot(holder.Number))
-			job.lostFirstStripes = append(job.lostFirstStripes, uint32(read.Stripes.First))
+			job.markLost(holder.Number)
+			loss := foundLoss{slot: job.getExpectedSlot(holder.Number), firstStripe: uint32(read.Stripes.First)}
+			job.losses = append(job.losses, loss)
 		case transfer.OutcomeRejected, transfer.OutcomeUnanswered:
 		default:
 			continue
@@ -166,71 +167,4 @@ func isUnanswered(outcome transfer.Outcome, err error) bool {
 		return !errors.Is(err, transfer.ErrNodeOffline)
 	}
 	return outcome == transfer.OutcomeUnanswered
-}
-
-// rebuildRange computes one range of every output. After the last range it verifies the outputs.
-func (job *job) rebuildRange(read *transfer.Read) error {
-	if job.rebuilder == nil {
-		job.startRebuilder()
-	}
-	var inputs, outputs segment.Ranges
-	// The paths lie in 29 responses. Copying them first overlaps their cache misses.
-	var sourcePaths [ids.RequiredPieces][merkle.PathSize]byte
-	for index := range sourcePaths {
-		copy(sourcePaths[index][:], read.Ranges[index].Path)
-	}
-	for index, input := range read.Ranges[:len(sourcePaths)] {
-		inputs[input.Number] = input.Data
-		if err := job.rebuilder.AddSource(input.Number, input.PieceRoot, sourcePaths[index][:]); err != nil {
-			return err
-		}
-	}
-	for output := range job.allOutputs {
-		outputs[output.number] = job.allocateBlock(output, read.Stripes)
-	}
-	if err := job.rebuilder.RebuildRange(read.Stripes, &inputs, &outputs); err != nil {
-		return err
-	}
-	job.rebuiltRangeCount++
-	if job.rebuiltRangeCount < job.getRangeCount() {
-		return nil
-	}
-
-	paths, err := job.rebuilder.VerifyOutputs()
-	rebuilders.Put(job.rebuilder)
-	job.rebuilder = nil
-	if err != nil {
-		return err
-	}
-	for index := range job.outputs {
-		job.outputs[index].path = paths[index*merkle.PathSize:][:merkle.PathSize]
-		job.outputs[index].state = outputUnsent
-	}
-	return nil
-}
-
-// startRebuilder fixes the outputs. The pieces that have been found lost until now join them.
-func (job *job) startRebuilder() {
-	for number := range ids.PieceNumber(ids.TotalPieces) {
-		if job.isFoundLost[number] && job.findOutput(number) == nil {
-			job.outputs = append(job.outputs, output{number: number})
-		}
-	}
-	numbers := make([]ids.PieceNumber, 0, len(job.outputs))
-	for output := range job.allOutputs {
-		numbers = append(numbers, output.number)
-	}
-	job.rebuilder = rebuilders.Get().(*segment.Rebuilder)
-	job.rebuilder.Reset(job.segment.Root, job.layout, numbers)
-}
-
-// allocateBlock returns the memory of one range of output.
-func (job *job) allocateBlock(output *output, stripes merkle.StripeRange) []byte {
-	if output.blocks == nil {
-		output.blocks = make([]*bufferpool.Buffer, job.getRangeCount())
-	}
-	_, length := job.layout.GetByteRange(stripes)
-	block := bufferpool.Get(length)
-	output.blocks[stripes.First/transfer.RangeStripeCount] = block
-	return block.Bytes
 }

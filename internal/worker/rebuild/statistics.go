@@ -37,8 +37,6 @@ var jobResultLabels = [jobResultCount]string{
 	resultInconsistent:  "inconsistent",
 }
 
-type jobResultCounts [jobResultCount]int
-
 const (
 	// The bottleneck is the most frequent of bottleneckSampleCount samples.
 	bottleneckSampleInterval = 50 * time.Millisecond
@@ -59,22 +57,35 @@ var (
 		Name: "nimbara_worker_memory_bytes",
 		Help: "The worker's memory budget for pieces, and the reserved part of it.",
 	}, []string{"kind"})
+	spoolGauge = promauto.NewGauge(prometheus.GaugeOpts{
+		Name: "nimbara_worker_spool_bytes",
+		Help: "Rebuilt pieces that wait for their targets on the worker's disk.",
+	})
+	spoolErrorsTotal = promauto.NewCounter(prometheus.CounterOpts{
+		Name: "nimbara_worker_spool_errors_total",
+		Help: "Times that the worker's spool was full or failed.",
+	})
+	droppedPiecesTotal = promauto.NewCounter(prometheus.CounterOpts{
+		Name: "nimbara_worker_dropped_pieces_total",
+		Help: "Rebuilt pieces that the worker discarded because its spool was full or failed.",
+	})
 )
 
 // statistics describes the jobs of a worker. It is safe for concurrent use.
 type statistics struct {
-	readingJobCount, writingJobCount atomic.Int64
+	// jobCount counts the jobs that have not ended, and deliveringCount the tasks in the delivery.
+	jobCount, deliveringCount atomic.Int64
+	// sendingBytes is the used part of memoryLimits.send.
+	sendingBytes atomic.Int64
 	// bottleneck is a repairpb.Bottleneck.
 	bottleneck atomic.Int32
 	// unloggedResults counts the jobs since the last call of logFailures.
 	unloggedResults [jobResultCount]atomic.Int64
 }
 
-func (statistics *statistics) addResults(counts jobResultCounts) {
-	for result, count := range counts {
-		statistics.unloggedResults[result].Add(int64(count))
-		jobsTotal.WithLabelValues(jobResultLabels[result]).Add(float64(count))
-	}
+func (statistics *statistics) addResult(result jobResult) {
+	statistics.unloggedResults[result].Add(1)
+	jobsTotal.WithLabelValues(jobResultLabels[result]).Inc()
 }
 
 // GetBottleneck returns what has limited the worker's rate for most of the last second.
@@ -84,7 +95,9 @@ func (worker *Worker) GetBottleneck() repairpb.Bottleneck {
 
 // publishStatistics updates the bottleneck, the metrics and the log until ctx is canceled.
 func (worker *Worker) publishStatistics(ctx context.Context) {
-	worker.statistics.addResults(jobResultCounts{}) // This exports every series from the start.
+	for _, label := range jobResultLabels {
+		jobsTotal.WithLabelValues(label) // This exports every series from the start.
+	}
 	memoryGauge.WithLabelValues("budget").Set(float64(worker.MemoryBudget))
 	var logger sync.WaitGroup
 	defer logger.Wait()
@@ -104,13 +117,16 @@ func (worker *Worker) publishStatistics(ctx context.Context) {
 			}
 			bottleneckGauge.WithLabelValues(repairpb.Bottleneck(candidate).GetLabel()).Set(value)
 		}
-		memoryGauge.WithLabelValues("reserved").Set(float64(worker.memory.reservedBytes.Load()))
+		memory := worker.memory.getStatus()
+		reservedBytes := memory.grantedBytes + memory.pendingBytes + worker.statistics.sendingBytes.Load()
+		memoryGauge.WithLabelValues("reserved").Set(float64(reservedBytes))
+		spoolGauge.Set(float64(worker.Spool.GetSize()))
 	}
 }
 
 func (worker *Worker) sampleBottleneck() repairpb.Bottleneck {
-	readingCount := worker.statistics.readingJobCount.Load()
-	writingCount := worker.statistics.writingJobCount.Load()
+	readingCount := worker.statistics.jobCount.Load()
+	writingCount := worker.statistics.deliveringCount.Load()
 	switch {
 	case readingCount+writingCount == 0:
 		return repairpb.Bottleneck_BOTTLENECK_NONE
@@ -118,7 +134,7 @@ func (worker *Worker) sampleBottleneck() repairpb.Bottleneck {
 		return repairpb.Bottleneck_BOTTLENECK_CAP
 	case worker.cores.waiterCount.Load() > 0:
 		return repairpb.Bottleneck_BOTTLENECK_CPU
-	case worker.memory.waiterCount.Load() > 0:
+	case worker.memory.getStatus().waiterSize > 0:
 		return repairpb.Bottleneck_BOTTLENECK_MEMORY
 	case readingCount >= writingCount:
 		return repairpb.Bottleneck_BOTTLENECK_SOURCES

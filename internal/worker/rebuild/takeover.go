@@ -2,7 +2,6 @@ package rebuild
 
 import (
 	"context"
-	"sync"
 	"time"
 
 	"github.com/nimbara/nimbara/internal/base/poll"
@@ -21,10 +20,10 @@ const (
 // runTakeoverLoop takes over the segments on which other workers are much slower than this one, until ctx is
 // canceled. An idle worker knows nothing of its own speed, so a round has one batch, and twice as many only after a
 // round that was fast.
-func (worker *Worker) runTakeoverLoop(ctx context.Context, tasks *sync.WaitGroup) {
+func (worker *Worker) runTakeoverLoop(ctx context.Context) {
 	batchLimit := 1
 	for poll.SleepFor(ctx, admissionPollInterval) == nil {
-		batches := worker.takeOverBatches(ctx, batchLimit, tasks)
+		batches := worker.takeOverBatches(ctx, batchLimit)
 		batchLimit = 1
 		if len(batches) > 0 && waitForBatches(batches, ranking.MinTakeoverAge) {
 			batchLimit = min(2*len(batches), maxTakeoverBatches)
@@ -32,8 +31,8 @@ func (worker *Worker) runTakeoverLoop(ctx context.Context, tasks *sync.WaitGroup
 	}
 }
 
-// takeOverBatches starts up to batchLimit batches on tasks.
-func (worker *Worker) takeOverBatches(ctx context.Context, batchLimit int, tasks *sync.WaitGroup) (batches []*batch) {
+// takeOverBatches starts up to batchLimit batches.
+func (worker *Worker) takeOverBatches(ctx context.Context, batchLimit int) (batches []*batch) {
 	for len(batches) < batchLimit {
 		request := worker.newPlanRequest(urgentLoopIndex)
 		if request == nil {
@@ -42,7 +41,7 @@ func (worker *Worker) takeOverBatches(ctx context.Context, batchLimit int, tasks
 		request.TakeoverAgeMs = uint64(worker.getTakeoverAge(time.Now()).Milliseconds())
 		batch, err := worker.leaseBatch(ctx, request)
 		if batch != nil {
-			batch.startJobs(tasks)
+			batch.startJobs()
 			batch.memoryWaiters.Wait()
 			batches = append(batches, batch)
 		}
@@ -59,9 +58,12 @@ func (worker *Worker) takeOverBatches(ctx context.Context, batchLimit int, tasks
 
 // getTakeoverAge returns the lease age from which this worker takes over a segment.
 func (worker *Worker) getTakeoverAge(now time.Time) time.Duration {
+	getMeanDuration := func(class workClass) time.Duration {
+		return worker.backlogs[class].durations.getMean(now) + worker.delivery.durations[class].getMean(now)
+	}
 	ownLeaseAge := max(
-		ranking.PriorityUrgent.ScaleLeaseAge(worker.backlogs[classUrgent].getMeanJobDuration(now)),
-		ranking.PriorityNormal.ScaleLeaseAge(worker.backlogs[classNormal].getMeanJobDuration(now)),
+		ranking.PriorityUrgent.ScaleLeaseAge(getMeanDuration(classUrgent)),
+		ranking.PriorityNormal.ScaleLeaseAge(getMeanDuration(classNormal)),
 	)
 	return max(ranking.MinTakeoverAge, takeoverSpeedup*ownLeaseAge)
 }
@@ -82,8 +84,16 @@ func waitForBatches(batches []*batch, timeout time.Duration) bool {
 	return true
 }
 
-// revokeSegments marks the segments that lease has lost. revokedIDs has their concatenated IDs.
+// revokeSegments handles the segments that the shard has taken from lease. revokedIDs has their concatenated IDs.
 func (worker *Worker) revokeSegments(lease *lease, revokedIDs []byte) {
+	lease.markRevoked(revokedIDs)
+	// Only a takeover revokes a repair of that age. Other work is also revoked by a change of health.
+	if lease.maxRank < ranking.RankRestoringMove && time.Since(lease.batch.startedAt) >= 2*ranking.LeaseDuration {
+		worker.Fitness.RecordJobs(0, len(revokedIDs)/idSize)
+	}
+}
+
+func (lease *lease) markRevoked(revokedIDs []byte) {
 	isRevoked := map[ids.SegmentID]bool{}
 	for ; len(revokedIDs) >= idSize; revokedIDs = revokedIDs[idSize:] {
 		isRevoked[ids.SegmentID(revokedIDs)] = true
@@ -93,23 +103,4 @@ func (worker *Worker) revokeSegments(lease *lease, revokedIDs []byte) {
 			lease.isRevoked[index].Store(true)
 		}
 	}
-	// Only a takeover revokes a repair of that age. Other work is also revoked by a change of health.
-	if lease.maxRank < ranking.RankRestoringMove && time.Since(lease.batch.startedAt) >= 2*ranking.LeaseDuration {
-		worker.Fitness.RecordJobs(0, len(isRevoked))
-	}
 }
-
-// abandonRevokedJobs ends the jobs that have lost their lease while they read. One that has all its outputs
-// continues, since it may still finish first, and the shard accepts only one replacement of a slot.
-func (group *jobGroup) abandonRevokedJobs() {
-	var abandoned []*job
-	for _, job := range group.jobs {
-		if job.phase < phaseWriting && job.isRevoked() {
-			job.failReadingOutputs(resultAbandoned)
-			abandoned = append(abandoned, job)
-		}
-	}
-	group.advanceJobs(abandoned)
-}
-
-func (job *job) isRevoked() bool { return job.lease.isRevoked[job.indexInLease].Load() }

@@ -6,7 +6,9 @@ import (
 	"github.com/nimbara/nimbara/internal/model/fleet"
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/model/placement"
-	"github.com/nimbara/nimbara/internal/rpc/transfer"
+	"github.com/nimbara/nimbara/internal/model/ranking"
+	"github.com/nimbara/nimbara/internal/model/record"
+	"github.com/nimbara/nimbara/internal/rpc/workwire"
 )
 
 const (
@@ -26,11 +28,10 @@ type targetSubset struct {
 	size             int
 }
 
-// getSelector returns a subset of parent with at least minSize nodes, if parent has as many.
-func (subset *targetSubset) getSelector(parent *placement.Selector, minSize int) *placement.Selector {
-	if subset.parent != parent || subset.size < minSize {
+// getSelector returns a subset of parent with size nodes, if parent has as many.
+func (subset *targetSubset) getSelector(parent *placement.Selector) *placement.Selector {
+	if subset.parent != parent {
 		subset.parent = parent
-		subset.size = max(subset.size, minSize)
 		subset.selector = parent.NewRandomSubset(subset.size, subset.seed)
 	}
 	return subset.selector
@@ -41,150 +42,184 @@ func (worker *Worker) getTargetPolicy() *targetPolicy {
 	return worker.policies.getTargetPolicy(view, worker.Transfers.ListFailingNodes)
 }
 
-// placeJobs selects targets before anything is read, and drops the outputs that have none. A job
-// with too few targets loses all its outputs, and costs neither memory nor a read.
+// slotState has what the placement of a segment's pieces depends on.
+type slotState struct {
+	slots record.Slots
+	// isFoundLost is set for the slots that this task has marked as lost.
+	isFoundLost [ids.TotalPieces]bool
+	// purpose and isExcludedTarget are those of a ranking.Plan.
+	purpose          placement.Purpose
+	isExcludedTarget func(ids.NodeAlias) bool
+}
+
+func (state *slotState) markLost(number ids.PieceNumber) {
+	state.slots[number].Lost = true
+	state.isFoundLost[number] = true
+}
+
+func (state *slotState) getExpectedSlot(number ids.PieceNumber) workwire.Slot {
+	slot := state.slots[number]
+	return workwire.Slot{Number: number, Alias: slot.Alias, Generation: slot.Generation}
+}
+
+// placeJobs selects targets before anything is read. A job with too few ends, and costs neither memory nor a read.
 func (group *jobGroup) placeJobs() {
-	group.selectTargets(group.jobs, group.worker.getTargetPolicy())
+	policy := group.worker.getTargetPolicy()
+	preferred := group.getPreferredSelector(policy)
 	for _, job := range group.jobs {
 		if len(job.outputs) == 0 {
+			job.endWithFailure(resultAbandoned)
 			continue
 		}
-		job.outputs = slices.DeleteFunc(job.outputs, func(output output) bool { return output.target == nil })
-		if len(job.outputs) < job.plan.MinTargetCount {
-			job.failure = resultTooFewTargets
-			job.outputs = nil
+		job.placePieces(job.outputs, nil, preferred, policy)
+		job.outputs = slices.DeleteFunc(job.outputs, (*piece).needsTarget)
+		if len(job.outputs) < max(job.plan.MinTargetCount, 1) {
+			job.endWithFailure(resultTooFewTargets)
 		}
 	}
 }
 
-// confirmTargets gives the unsent outputs of jobs their final targets. Nodes may have failed or
-// become busy while the inputs were read.
-func (group *jobGroup) confirmTargets(jobs []*job) {
+// updatePlans gives repairs that have read their segments the losses and the targets that have appeared since their plan.
+// A repair keeps its outputs if no new one could start, because they may be the last pieces of its segment.
+func (group *jobGroup) updatePlans(jobs []*job) {
 	policy := group.worker.getTargetPolicy()
-	responsiveNodes := policy.responsive.GetView().Nodes
 	for _, job := range jobs {
-		for output := range job.allOutputs {
-			if output.state != outputUnsent || output.target == nil {
-				continue
-			}
-			output.target = responsiveNodes.GetNode(output.target.Alias)
-			if output.target != nil && !output.target.Facts.IsSelectable() {
-				output.target = nil
-			}
+		if len(job.losses) == 0 && (job.assessor == nil || job.assessor.GetView().Nodes == policy.view.Nodes) {
+			continue
 		}
-	}
-	group.selectTargets(jobs, policy)
-	for _, job := range jobs {
-		if job.isLarge() && job.plan.Targets == nil {
-			job.balanceTargets(&group.worker.balancer, policy)
+		reservedCount := max(ids.RequiredPieces, len(job.outputs))
+		if job.assessor == nil || !group.replanRepair(job, policy) {
+			job.addLostOutputs()
+		}
+		addedCount := len(job.outputs) - reservedCount
+		if addedCount > 0 && !group.memory.tryGrow(job.getMemoryOfPieces(addedCount)) {
+			job.outputs = slices.Delete(job.outputs, reservedCount, len(job.outputs))
 		}
 	}
 }
 
-// selectTargets gives a target to every output that needs one and can have one.
-func (group *jobGroup) selectTargets(jobs []*job, policy *targetPolicy) {
-	pieceCount := 0
-	for _, job := range jobs {
-		pieceCount += job.countUnplacedOutputs()
+// replanRepair reports whether it has replaced the outputs of job.
+func (group *jobGroup) replanRepair(job *job, policy *targetPolicy) bool {
+	assessor := group.worker.policies.getAssessor(policy.view).LimitRestoredHealth(job.lease.maxRestoredHealth)
+	plan := assessor.PlanSlots(&job.slots, job.flags)
+	if plan.Action != ranking.ActionRepair {
+		return false
 	}
-	if pieceCount == 0 {
+	job.setPlan(plan, assessor)
+	if slices.EqualFunc(job.outputs, plan.Slots, (*piece).hasNumber) {
+		return true
+	}
+	outputs := job.newOutputs(plan.Slots)
+	job.placePieces(outputs, nil, group.getPreferredSelector(policy), policy)
+	outputs = slices.DeleteFunc(outputs, (*piece).needsTarget)
+	if len(outputs) == 0 {
+		return false
+	}
+	job.outputs = outputs
+	return true
+}
+
+func (job *job) addLostOutputs() {
+	for _, loss := range job.losses {
+		if !slices.ContainsFunc(job.outputs, func(output *piece) bool { return output.hasNumber(loss.slot.Number) }) {
+			job.outputs = append(job.outputs, &piece{task: job.task, number: loss.slot.Number})
+		}
+	}
+}
+
+func (group *jobGroup) getPreferredSelector(policy *targetPolicy) *placement.Selector {
+	if group.targets.size == 0 {
+		if len(group.jobs) == 1 {
+			return policy.responsive
+		}
+		pieceCount := 0
+		for _, job := range group.jobs {
+			pieceCount += len(job.outputs)
+		}
+		group.targets.size = max(pieceCount/piecesPerTarget, minSubsetSize)
+	}
+	return group.targets.getSelector(policy.responsive)
+}
+
+func (piece *piece) hasNumber(number ids.PieceNumber) bool { return piece.number == number }
+
+func (piece *piece) needsTarget() bool { return piece.target == nil }
+
+// placePieces gives a target to each of pieces that needs one and can have one.
+func (state *slotState) placePieces(
+	pieces []*piece, excluded []ids.NodeAlias, preferred *placement.Selector, policy *targetPolicy,
+) {
+	state.selectTargets(pieces, state.newPlacementRequest(pieces, excluded), preferred)
+	if !slices.ContainsFunc(pieces, (*piece).needsTarget) {
 		return
 	}
-	preferred := policy.responsive
-	if len(group.jobs) > 1 {
-		preferred = group.targets.getSelector(preferred, max(pieceCount/piecesPerTarget, minSubsetSize))
-	}
-	for _, job := range jobs {
-		job.selectTargets(preferred)
-		if job.countUnplacedOutputs() > 0 {
-			job.selectTargets(policy.getFallback())
-			job.targetLostHolders(policy.view.Nodes)
+	state.selectTargets(pieces, state.newPlacementRequest(pieces, excluded), policy.getFallback())
+	// The holder of a lost slot is the last resort of a fleet without spare nodes. A loss that this task has found is
+	// left to the next, because its holder has yet to be challenged.
+	nodes := policy.view.Nodes
+	for _, piece := range pieces {
+		slot := state.slots[piece.number]
+		isRewritable := slot.Lost && !state.isFoundLost[piece.number] && nodes.GetFacts(slot.Alias).IsSelectable()
+		if piece.needsTarget() && isRewritable && !slices.Contains(excluded, slot.Alias) {
+			piece.target = nodes.GetNode(slot.Alias)
 		}
 	}
 }
 
-func (output *output) needsTarget() bool { return output.target == nil && output.state <= outputUnsent }
-
-func (job *job) countUnplacedOutputs() (count int) {
-	for output := range job.allOutputs {
-		if output.needsTarget() {
-			count++
-		}
-	}
-	return count
-}
-
-// newPlacementRequest describes the nodes that the segment has, and those that it will have.
-func (job *job) newPlacementRequest() placement.Request {
+// newPlacementRequest describes the nodes that the segment has, and those that pieces will add.
+func (state *slotState) newPlacementRequest(pieces []*piece, excluded []ids.NodeAlias) placement.Request {
 	request := placement.Request{
-		Count:   job.countUnplacedOutputs(),
-		Holders: make([]ids.NodeAlias, 0, ids.TotalPieces),
-		Purpose: job.plan.Purpose,
+		Holders:  make([]ids.NodeAlias, 0, ids.TotalPieces+len(pieces)),
+		Excluded: slices.Clone(excluded),
+		Purpose:  state.purpose,
 	}
-	for number := range ids.PieceNumber(ids.TotalPieces) {
-		slot := job.getSlot(number)
-		isVacated := job.plan.Purpose == placement.ForVetting && slices.Contains(job.plan.Slots, number)
+	for number, slot := range state.slots {
+		// A vetting move has one piece.
+		isVacated := state.purpose == placement.ForVetting && pieces[0].hasNumber(ids.PieceNumber(number))
 		if slot.Lost || isVacated {
 			request.Excluded = append(request.Excluded, slot.Alias)
 		} else {
 			request.Holders = append(request.Holders, slot.Alias)
 		}
 	}
-	request.Holders = append(request.Holders, job.storedTargets...)
-	for output := range job.allOutputs {
-		if output.target != nil && !output.hasEnded() {
-			request.Holders = append(request.Holders, output.target.Alias)
+	for _, piece := range pieces {
+		if piece.needsTarget() {
+			request.Count++
+		} else {
+			request.Holders = append(request.Holders, piece.target.Alias)
 		}
-	}
-	for _, write := range job.writes {
-		if !slices.Contains(request.Holders, write.Node.Alias) {
-			request.Excluded = append(request.Excluded, write.Node.Alias)
+		for _, write := range piece.writes {
+			if write.Node != piece.target {
+				request.Excluded = append(request.Excluded, write.Node.Alias)
+			}
 		}
 	}
 	return request
 }
 
-func (job *job) selectTargets(selector *placement.Selector) {
-	if job.countUnplacedOutputs() == 0 {
+func (state *slotState) selectTargets(pieces []*piece, request placement.Request, selector *placement.Selector) {
+	if request.Count == 0 {
 		return
 	}
-	if job.plan.IsExcludedTarget != nil {
-		selector = selector.WithoutNodes(job.plan.IsExcludedTarget)
+	if state.isExcludedTarget != nil {
+		selector = selector.WithoutNodes(state.isExcludedTarget)
 	}
-	selected := selector.SelectNodes(job.newPlacementRequest(), placement.SharedRandom)
-	for output := range job.allOutputs {
-		if output.needsTarget() && len(selected) > 0 {
-			output.target = selected[0]
+	selected := selector.SelectNodes(request, placement.SharedRandom)
+	for _, piece := range pieces {
+		if piece.needsTarget() && len(selected) > 0 {
+			piece.target = selected[0]
 			selected = selected[1:]
 		}
 	}
 }
 
-// targetLostHolders lets the holder of a lost slot store the piece again, which is the
-// last resort of a fleet without spare nodes. A loss that this job has found is left to
-// the next, because its holder has yet to be challenged.
-func (job *job) targetLostHolders(nodes *fleet.Table) {
-	for output := range job.allOutputs {
-		slot := job.getSlot(output.number)
-		wasLost := slot.Lost && !job.isFoundLost[output.number]
-		if !output.needsTarget() || !wasLost || !nodes.GetFacts(slot.Alias).IsSelectable() {
-			continue
-		}
-		if !slices.ContainsFunc(job.writes, func(write *transfer.Write) bool {
-			return write.Node.Alias == slot.Alias
-		}) {
-			output.target = nodes.GetNode(slot.Alias)
-		}
-	}
-}
-
-// balanceTargets lets balancer exchange the target of each unsent output.
-func (job *job) balanceTargets(balancer *targetBalancer, policy *targetPolicy) {
+// balanceTargets lets balancer exchange the target of each of pieces, none of which is queued.
+func (state *slotState) balanceTargets(pieces []*piece, balancer *targetBalancer, policy *targetPolicy) {
 	// An exchange stays within a region. The exchanged target keeps its subnet and its owner occupied.
 	rules := policy.responsive.GetRules()
 	rules.RegionCap = 2 * ids.TotalPieces
 	occupancy := rules.NewOccupancy()
-	request := job.newPlacementRequest()
+	request := state.newPlacementRequest(pieces, nil)
 	for _, alias := range request.Holders {
 		occupancy.AddSlot(policy.view.Nodes, alias, false)
 	}
@@ -192,14 +227,14 @@ func (job *job) balanceTargets(balancer *targetBalancer, policy *targetPolicy) {
 		occupancy.AddSlot(policy.view.Nodes, alias, true)
 	}
 	hasRoom := func(node *fleet.Node) bool { return occupancy.CheckRoom(node) == nil }
-	for output := range job.allOutputs {
-		if output.state != outputUnsent || output.target == nil {
+	for _, piece := range pieces {
+		if piece.needsTarget() {
 			continue
 		}
-		selected := balancer.selectTarget(output.target, job.layout.PieceLength, policy.responsive, hasRoom)
-		if selected != output.target {
+		selected := balancer.selectTarget(piece.target, piece.task.layout.PieceLength, policy.responsive, hasRoom)
+		if selected != piece.target {
 			occupancy.AddHolder(selected)
-			output.target = selected
+			piece.target = selected
 		}
 	}
 }

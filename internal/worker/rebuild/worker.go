@@ -1,6 +1,10 @@
-// Package rebuild is the worker side of repair. A Worker leases batches of segments, reads 29
-// pieces of each, rebuilds the missing pieces range by range, stores them, and commits the slot
-// changes per shard. Package transfer schedules the reads and the writes.
+// Package rebuild is the worker side of repair. A Worker leases batches of segments, and passes each through two stages.
+// A job reads 29 pieces, and ends when it has rebuilt and verified the missing ones. The delivery then stores those
+// pending pieces, lowest health first, and commits the slot changes per shard. Package transfer schedules the reads and
+// the writes.
+//
+// No write holds memory that a job waits for: writes have their own part of the budget, and the other pending pieces
+// move to a spool file. journal/repair-delivery.md has the design.
 //
 // The order of the durable steps makes a crash at any point safe: pieces are stored
 // before they are committed, and garbage collection removes those that never are.
@@ -14,20 +18,22 @@ import (
 	"runtime"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
-	"github.com/nimbara/nimbara/internal/base/poll"
+	"github.com/nimbara/nimbara/internal/base/spillfile"
 	"github.com/nimbara/nimbara/internal/model/bandwidth"
 	"github.com/nimbara/nimbara/internal/model/fleet"
 	"github.com/nimbara/nimbara/internal/model/ids"
-	"github.com/nimbara/nimbara/internal/model/placement"
 	"github.com/nimbara/nimbara/internal/model/ranking"
 	"github.com/nimbara/nimbara/internal/model/settings"
 	"github.com/nimbara/nimbara/internal/rpc/piecerpc"
 	"github.com/nimbara/nimbara/internal/rpc/transfer"
 	"github.com/nimbara/nimbara/proto/repairpb"
 )
+
+// MinTransferCount is the transfer.SchedulerConfig.MinTransferCount of a worker. On a link of 10 Mbit/s, each of as many
+// urgent writes still has several times the rate below which it times out.
+const MinTransferCount = 64
 
 // Fitness decides how much work a Worker takes, from the results of its jobs.
 type Fitness interface {
@@ -48,7 +54,9 @@ type Config struct {
 	ReportSuspect func(ids.NodeAlias, ids.PieceID)
 	// MemoryBudget bounds the piece bytes in memory.
 	MemoryBudget int64
-	Logger       *slog.Logger
+	// Spool holds the pending pieces that MemoryBudget has no room for.
+	Spool  *spillfile.Spool
+	Logger *slog.Logger
 }
 
 // Worker executes repairs and moves. Any number of workers may run.
@@ -60,14 +68,12 @@ type Worker struct {
 	cores    *coreLimiter
 	backlogs [workClassCount]backlog
 	leases   registry[*lease]
-	groups   registry[*jobGroup]
-	// stragglerMemory is the accountedMemory of all jobs with isPreemptible.
-	stragglerMemory atomic.Int64
+	delivery *delivery
+	// goroutines are those that Run waits for.
+	goroutines sync.WaitGroup
 
 	policies     policyCache
-	balancer     targetBalancer
 	copyFailures copyFailureTracker
-	holderProbes holderProbeTracker
 	statistics   statistics
 	// connectionSeed is random, so that workers connect to different nodes first.
 	connectionSeed uint32
@@ -78,40 +84,28 @@ func NewWorker(config Config) *Worker {
 	worker := &Worker{
 		Config:         config,
 		id:             ranking.WorkerID(rand.Uint64()),
-		memory:         newMemoryBudget(config.MemoryBudget),
+		memory:         &memoryBudget{limits: newMemoryLimits(config.MemoryBudget)},
 		cores:          newCoreLimiter(runtime.GOMAXPROCS(0)),
-		balancer:       targetBalancer{predictWrite: config.Transfers.PredictWrite, random: placement.SharedRandom},
 		connectionSeed: rand.Uint32(),
 	}
 	worker.pacer = bandwidth.NewPacer(worker.getBandwidthLimit, worker.leaseBytes)
+	worker.delivery = newDelivery(worker)
 	return worker
 }
 
 // Run works until ctx is canceled.
 func (worker *Worker) Run(ctx context.Context) error {
-	var tasks sync.WaitGroup
-	defer tasks.Wait()
-	tasks.Go(func() { worker.pacer.Run(ctx) })
-	tasks.Go(func() { worker.renewLeases(ctx) })
-	tasks.Go(func() { worker.promoteUrgentGroups(ctx) })
-	tasks.Go(func() { worker.publishStatistics(ctx) })
-	tasks.Go(func() { worker.runTakeoverLoop(ctx, &tasks) })
+	goroutines := &worker.goroutines
+	defer goroutines.Wait()
+	goroutines.Go(func() { worker.pacer.Run(ctx) })
+	goroutines.Go(func() { worker.delivery.run(ctx) })
+	goroutines.Go(func() { worker.renewLeases(ctx) })
+	goroutines.Go(func() { worker.publishStatistics(ctx) })
+	goroutines.Go(func() { worker.runTakeoverLoop(ctx) })
 	for index := range leaseLoopCount {
-		tasks.Go(func() { worker.runLeaseLoop(ctx, index, &tasks) })
+		goroutines.Go(func() { worker.runLeaseLoop(ctx, index) })
 	}
 	return nil
-}
-
-// promoteUrgentGroups assesses the leased segments again after each change of the fleet or of their progress.
-func (worker *Worker) promoteUrgentGroups(ctx context.Context) {
-	// The nodes of an outage are marked offline in quick succession.
-	const assessmentInterval = 100 * time.Millisecond
-	poll.RunAtEachTick(ctx, assessmentInterval, func() {
-		for _, group := range worker.groups.listMembers() {
-			view, _ := worker.Fleet.GetView()
-			group.promoteIfUrgent(worker.policies.getAssessor(view))
-		}
-	})
 }
 
 func (worker *Worker) getBandwidthLimit() int64 {

@@ -2,136 +2,376 @@ package rebuild
 
 import (
 	"cmp"
-	"maps"
+	"context"
 	"slices"
 	"time"
 
+	"github.com/nimbara/nimbara/internal/model/fleet"
+	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/rpc/transfer"
-	"github.com/nimbara/nimbara/internal/rpc/workwire"
 )
 
-// maxWritesPerPiece bounds the targets that one piece is sent to. They tend to be in one region,
-// whose last free nodes may all be faulty.
-const maxWritesPerPiece = 8
+const (
+	// maxWritesPerPiece bounds the targets that one piece is sent to in one attempt. They tend to be in one region,
+	// whose last free nodes may all be faulty.
+	maxWritesPerPiece = 8
+	// maxCallPieces and maxCallBytes fit one call of package transfer.
+	maxCallPieces = 512
+	maxCallBytes  = 832 << 10
+	// minConcurrentCalls of small pieces fit memoryLimits.send.
+	minConcurrentCalls = 64
+	// An urgent piece does not wait for up to maxOvertakenCalls of healthier segments, because the link may not have
+	// sent them yet.
+	maxOvertakenCalls = 2
+	// slowWriteAge is the duration of a call from which its target has speedSlow.
+	slowWriteAge = 2 * time.Second
+	// maxSendWait bounds the time for which slow targets keep memoryLimits.send from others.
+	maxSendWait = 500 * time.Millisecond
+	// sessionSpan is the period whose writes share a session, which compares them to find the stragglers.
+	sessionSpan = time.Second
+)
 
-// startWrites sends every unsent output of the group. Those for one node share calls.
-func (group *jobGroup) startWrites() {
-	if len(group.writableJobs) == 0 {
-		return
-	}
-	jobs := slices.Collect(maps.Keys(group.writableJobs))
-	clear(group.writableJobs)
-	group.confirmTargets(jobs)
-	var writes []*transfer.Write
-	for _, job := range jobs {
-		writes = append(writes, job.createWrites()...)
-	}
-	group.session.AddWrites(writes...)
-	group.advanceJobs(jobs)
+// pieceWrite is one attempt to store a piece.
+type pieceWrite struct {
+	transfer.Write
+	piece *piece
+	call  *writeCall
+	// isStraggler is set once the session has reported the write in transfer.Events.Stragglers.
+	isStraggler bool
 }
 
-// createWrites returns a write for each unsent output that has a target.
-func (job *job) createWrites() []*transfer.Write {
-	previousCount := len(job.writes)
-	job.writes = slices.Grow(job.writes, job.countOutputs(outputUnsent))
-	for output := range job.allOutputs {
+// cancel has no effect while the call's data is read from the spool.
+func (write *pieceWrite) cancel() {
+	if write.call.session != nil {
+		write.call.session.CancelWrite(&write.Write)
+	}
+}
+
+// writeCall is the writes to one target that start together.
+type writeCall struct {
+	target *targetQueue
+	writes []*pieceWrite
+	// activeBytes is the size of the writes that have not ended.
+	activeBytes int64
+	// health and isUrgent are those of the first piece, and epoch is that of the fleet, all at startedAt.
+	health    int
+	isUrgent  bool
+	epoch     fleet.Epoch
+	startedAt time.Time
+	// session is nil while the data is read from the spool.
+	session *writeSession
+}
+
+type writeSession struct {
+	*pacedSession
+	urgentHealth int
+	createdAt    time.Time
+	// activeCount counts the writes that have not ended.
+	activeCount int
+	stop        context.CancelFunc
+}
+
+type writeSessions struct {
+	open map[*writeSession]struct{}
+	// latest is indexed by urgentHealth.
+	latest [nonUrgentHealth + 1]*writeSession
+}
+
+// getSlowSendLimit returns the part of memoryLimits.send in which slow targets start calls.
+func (delivery *delivery) getSlowSendLimit() int64 { return delivery.worker.memory.limits.send / 4 * 3 }
+
+// startWrites starts calls, in the order of the queue, while a link and memoryLimits.send have room.
+func (delivery *delivery) startWrites() {
+	queue := &delivery.queue
+	fits := func(target *targetQueue, usedBytes, limit int64) bool {
+		return usedBytes == 0 || usedBytes+delivery.estimateCallSize(target) <= limit
+	}
+	for {
+		fastTarget := queue.findReadyTarget(speedFast, delivery.threshold)
+		slowTarget := queue.findReadyTarget(speedSlow, delivery.threshold)
+		target := fastTarget
+		if slowTarget != nil && (fastTarget == nil || slowTarget.readyKey < fastTarget.readyKey) &&
+			(fits(slowTarget, queue.activeBytes[speedSlow], delivery.getSlowSendLimit()) || !delivery.hasLinkRoom(slowTarget)) {
+			target = slowTarget
+		}
 		switch {
-		case output.state != outputUnsent:
-		case output.target != nil && output.writeCount < maxWritesPerPiece:
-			output.state = outputSent
-			output.writeCount++
-			output.activeWriteCount++
-			job.writes = append(job.writes, job.newWrite(output))
-		case output.activeWriteCount > 0:
-			output.state = outputSent // The straggler is its only chance.
-			output.target = nil
+		case target != nil && !delivery.hasLinkRoom(target):
+			queue.markFull(target)
+		case target != nil && fits(target, delivery.memoryBytes[memorySending], delivery.worker.memory.limits.send):
+			delivery.startCall(target)
+			queue.lastCallAt = delivery.now
+		case fastTarget == nil && slowTarget == nil:
+			queue.blockedSince = time.Time{}
+			return
 		default:
-			job.failure = cmp.Or(job.failure, resultTooFewTargets)
-			output.state = outputFailed
-			output.releaseBlocks()
+			queue.blockedSince = cmp.Or(queue.blockedSince, delivery.now)
+			return
 		}
-	}
-	return job.writes[previousCount:]
-}
-
-func (job *job) newWrite(output *output) *transfer.Write {
-	write := &transfer.Write{
-		Segment:        &job.segment,
-		Number:         output.number,
-		Node:           output.target,
-		CommitDeadline: job.lease.commitDeadline,
-		Path:           output.path,
-		Data:           output.blocks[0].Bytes,
-		Traffic:        &job.lease.bytesWritten,
-		Tag:            job,
-	}
-	for _, block := range output.blocks[1:] {
-		write.Blocks = append(write.Blocks, block.Bytes)
-	}
-	return write
-}
-
-// handleWrites records the receipts of ended writes, and marks the outputs of failed writes and of
-// stragglers as unsent. It returns the jobs that it has changed.
-func (group *jobGroup) handleWrites(ended, stragglers []*transfer.Write) []*job {
-	changedJobs := map[*job]struct{}{}
-	for _, write := range stragglers {
-		job := write.Tag.(*job)
-		changedJobs[job] = struct{}{}
-		job.findOutput(write.Number).requestOtherTarget(write)
-	}
-	for _, write := range ended {
-		job := write.Tag.(*job)
-		changedJobs[job] = struct{}{}
-		output := job.findOutput(write.Number)
-		output.activeWriteCount--
-		if write.Outcome != transfer.OutcomeOK {
-			output.requestOtherTarget(write)
-		} else if output.state != outputStored {
-			group.recordReceipt(job, output, write)
-		}
-		if isUnanswered(write.Outcome, write.Err) {
-			job.failure = resultUnanswered
-		}
-		if output.state == outputStored && output.activeWriteCount == 0 {
-			output.releaseBlocks()
-		}
-	}
-	return slices.Collect(maps.Keys(changedJobs))
-}
-
-// requestOtherTarget handles a failed or straggling write, unless a later write has replaced it.
-func (output *output) requestOtherTarget(write *transfer.Write) {
-	if output.state == outputSent && (output.target == write.Node || output.activeWriteCount == 0) {
-		output.state = outputUnsent
-		output.target = nil
 	}
 }
 
-func (group *jobGroup) recordReceipt(job *job, output *output, write *transfer.Write) {
-	output.state = outputStored
-	output.target = write.Node
-	if job.phase == phaseWriting {
-		job.receiptDelaySum += time.Since(job.writingSince)
+func (delivery *delivery) getCallByteLimit() int64 {
+	return min(maxCallBytes, delivery.worker.memory.limits.send/minConcurrentCalls)
+}
+
+// estimateCallSize returns an upper bound for the next call of a target that has pieces.
+func (delivery *delivery) estimateCallSize(target *targetQueue) int64 {
+	task := target.pieces[0].task
+	if task.isLarge() {
+		return task.getPieceMemory()
 	}
-	if job.replacements == nil {
-		job.lease.hasStoredPiece.Store(true)
-		job.replacements = make([]byte, 0, len(job.outputs)*workwire.ReplacementSize)
-		job.storedTargets = slices.Grow(job.storedTargets, len(job.outputs))
+	return max(task.getPieceMemory(), min(target.queuedBytes, delivery.getCallByteLimit()))
+}
+
+// hasLinkRoom reports whether the first piece of target may start a call. Only urgent calls count against an urgent one.
+func (delivery *delivery) hasLinkRoom(target *targetQueue) bool {
+	first := target.pieces[0]
+	var callCount int
+	var laterCallBytes int64
+	mayOvertake := first.task.isUrgent && delivery.queue.activeBytes[speedSlow] < delivery.getSlowSendLimit()/2
+	for _, call := range target.calls {
+		if first.task.isUrgent && !call.isUrgent {
+			continue
+		}
+		// The oldest call may be about to end, so the later ones must fill the window.
+		if callCount > 0 {
+			laterCallBytes += call.activeBytes
+		}
+		callCount++
+		mayOvertake = mayOvertake && first.task.health < min(call.writes[0].piece.task.health, delivery.threshold)
 	}
-	job.storedTargets = append(job.storedTargets, write.Node.Alias)
-	job.replacements = workwire.AppendReplacement(job.replacements, workwire.Replacement{
-		Slot:       job.getExpectedSlot(write.Number),
-		Target:     write.Node.Alias,
-		KeyVersion: write.Node.KeyVersion,
-		MAC:        write.ReceiptMAC,
-	})
-	if output.activeWriteCount == 0 {
+	if callCount == 0 || (mayOvertake && callCount <= maxOvertakenCalls) {
+		return true
+	}
+	return target.speed == speedFast && laterCallBytes <= int64(delivery.worker.Transfers.GetWriteWindow(first.target))
+}
+
+// predictWrite is transfer.Scheduler.PredictWrite behind the pieces that are queued for node.
+func (delivery *delivery) predictWrite(node *fleet.Node, size int) transfer.Prediction {
+	target := delivery.queue.targets[node.Alias]
+	if target == nil || target.queuedBytes == 0 {
+		return delivery.worker.Transfers.PredictWrite(node, size)
+	}
+	return transfer.Prediction{QueueDelay: delivery.worker.Transfers.PredictWrite(node, int(target.queuedBytes)).Duration}
+}
+
+// startCall binds the first pieces of target to it.
+func (delivery *delivery) startCall(target *targetQueue) {
+	piece := target.getFirstPiece(delivery.threshold)
+	call := &writeCall{
+		target:    target,
+		health:    piece.queueKey.getHealth(),
+		isUrgent:  piece.task.isUrgent,
+		epoch:     delivery.view.Nodes.GetEpoch(),
+		startedAt: delivery.now,
+	}
+	byteLimit := delivery.estimateCallSize(target)
+	var spooledWrites []*pieceWrite
+	for piece != nil && piece.task.isUrgent == call.isUrgent && len(call.writes) < maxCallPieces &&
+		call.activeBytes+piece.task.getPieceMemory() <= byteLimit {
+		delivery.queue.removePiece(piece)
+		write := &pieceWrite{Write: transfer.Write{Node: piece.target}, piece: piece, call: call}
+		call.writes = append(call.writes, write)
+		piece.writes = append(piece.writes, write)
+		piece.writeCount++
+		delivery.queue.addActiveBytes(call, piece.task.getPieceMemory())
+		delivery.updateMemoryUse(piece)
+		if piece.blocks == nil {
+			spooledWrites = append(spooledWrites, write)
+		}
+		piece = target.getFirstPiece(delivery.threshold)
+	}
+	if len(spooledWrites) > 0 {
+		delivery.loadAndSendCall(call, spooledWrites)
+	} else {
+		delivery.sendCall(call)
+	}
+}
+
+// sendCall passes a call to a session. Each of its pieces has ended or has its data in memory.
+func (delivery *delivery) sendCall(call *writeCall) {
+	writes := make([]*transfer.Write, 0, len(call.writes))
+	for _, write := range call.writes {
+		piece := write.piece
+		if piece.hasEnded {
+			write.Outcome = transfer.OutcomeCanceled
+			delivery.endWrite(write)
+			continue
+		}
+		write.Segment = &piece.task.segment
+		write.Number = piece.number
+		write.CommitDeadline = piece.task.lease.getCommitDeadline(delivery.now)
+		write.Path = piece.path[:]
+		write.Data = piece.blocks[0].Bytes
+		write.Blocks = listBlockBytes(piece.blocks[1:])
+		write.Traffic = &piece.task.lease.bytesWritten
+		write.Tag = write
+		writes = append(writes, &write.Write)
+	}
+	if len(writes) == 0 {
 		return
 	}
-	for _, duplicate := range job.writes {
-		if duplicate.Number == write.Number {
-			group.session.CancelWrite(duplicate)
+	call.session = delivery.getSession(call)
+	call.session.activeCount += len(writes)
+	call.session.AddWrites(writes...)
+}
+
+func (delivery *delivery) getSession(call *writeCall) *writeSession {
+	urgentHealth := nonUrgentHealth
+	if call.isUrgent {
+		urgentHealth = call.health
+	}
+	session := delivery.sessions.latest[urgentHealth]
+	if session != nil && delivery.now.Sub(session.createdAt) < sessionSpan && session.isUrgent.Load() == call.isUrgent {
+		return session
+	}
+	ctx, stop := context.WithCancel(delivery.ctx)
+	session = &writeSession{
+		pacedSession: delivery.worker.newSession(urgentHealth, func() {}),
+		urgentHealth: urgentHealth, createdAt: delivery.now, stop: stop,
+	}
+	delivery.sessions.latest[urgentHealth] = session
+	delivery.sessions.open[session] = struct{}{}
+	delivery.worker.goroutines.Go(func() {
+		defer session.Close()
+		for {
+			events, err := session.Wait(ctx)
+			if err != nil {
+				return
+			}
+			delivery.postEvent(func() { delivery.handleWrites(session, events) })
+		}
+	})
+	return session
+}
+
+func (delivery *delivery) handleWrites(session *writeSession, events transfer.Events) {
+	for _, straggler := range events.Stragglers {
+		write := straggler.Tag.(*pieceWrite)
+		write.isStraggler = true
+		write.call.target.isFailing = true
+		write.piece.task.nextSearchAt = time.Time{}
+		delivery.review.isRequested = true
+	}
+	for _, ended := range events.Writes {
+		delivery.endWrite(ended.Tag.(*pieceWrite))
+	}
+	session.activeCount -= len(events.Writes)
+}
+
+func (delivery *delivery) endWrite(write *pieceWrite) {
+	piece := write.piece
+	task := piece.task
+	target := write.call.target
+	piece.writes = removeElement(piece.writes, write)
+	delivery.queue.addActiveBytes(write.call, -task.getPieceMemory())
+	if write.Outcome != transfer.OutcomeCanceled {
+		target.isFailing = write.Outcome != transfer.OutcomeOK
+	}
+	if write.Outcome == transfer.OutcomeOK && delivery.now.Sub(write.call.startedAt) < slowWriteAge {
+		delivery.queue.setSpeed(target, speedFast)
+	}
+	switch {
+	case piece.hasEnded:
+		delivery.updateMemoryUse(piece)
+	case write.Outcome == transfer.OutcomeOK:
+		delivery.recordReceipt(write)
+		delivery.endPiece(piece)
+	default:
+		delivery.retryPiece(write)
+	}
+}
+
+// retryPiece takes a write that has ended without a receipt. If it was canceled, the piece keeps its target.
+func (delivery *delivery) retryPiece(write *pieceWrite) {
+	piece := write.piece
+	task := piece.task
+	isCanceled := write.Outcome == transfer.OutcomeCanceled
+	if isCanceled {
+		piece.writeCount--
+	} else {
+		task.failedTargets = append(task.failedTargets, write.Node.Alias)
+	}
+	if isUnanswered(write.Outcome, write.Err) {
+		task.failure = resultUnanswered
+	}
+	switch {
+	case piece.target != write.Node:
+	case len(piece.writes) > 0:
+		piece.target = piece.writes[len(piece.writes)-1].Node
+	case !isCanceled:
+		piece.target = nil
+	}
+	delivery.updateMemoryUse(piece)
+	delivery.spool.residentTasks[task] = struct{}{}
+	delivery.markChanged(task)
+}
+
+// reviewWrites closes the sessions that have ended, and finds the slow targets. While writes wait for memory, it
+// reduces those to one call each, and to getSlowSendLimit in all if no call starts any longer.
+func (delivery *delivery) reviewWrites() {
+	for session := range delivery.sessions.open {
+		if session.activeCount == 0 && delivery.now.Sub(session.createdAt) >= sessionSpan {
+			session.stop()
+			delete(delivery.sessions.open, session)
+		}
+	}
+	queue := &delivery.queue
+	isBlocked := !queue.blockedSince.IsZero() && delivery.now.Sub(queue.blockedSince) >= maxSendWait
+	excessBytes := queue.activeBytes[speedSlow] - delivery.getSlowSendLimit()
+	var oldestCalls []*writeCall
+	for target := range queue.activeTargets {
+		if delivery.now.Sub(target.calls[0].startedAt) < slowWriteAge {
+			continue
+		}
+		queue.setSpeed(target, speedSlow)
+		if isBlocked {
+			oldestCalls = append(oldestCalls, target.calls[0])
+			for _, call := range target.calls[1:] {
+				excessBytes -= call.activeBytes
+				call.cancel()
+			}
+		}
+	}
+	// The latest calls lose the least progress.
+	slices.SortFunc(oldestCalls, func(left, right *writeCall) int { return right.startedAt.Compare(left.startedAt) })
+	for _, call := range oldestCalls {
+		if excessBytes > 0 && delivery.now.Sub(queue.lastCallAt) >= maxSendWait {
+			excessBytes -= call.activeBytes
+			call.cancel()
+		}
+	}
+}
+
+// cancel returns the pieces of call to the queue.
+func (call *writeCall) cancel() {
+	for _, write := range call.writes {
+		write.cancel()
+	}
+}
+
+// updateSessionHealths orders the calls that still wait within this process by the current health of their segments.
+func (delivery *delivery) updateSessionHealths() {
+	lowestHealths := map[*writeSession]int{}
+	for target := range delivery.queue.activeTargets {
+		for _, call := range target.calls {
+			if call.session == nil {
+				continue
+			}
+			health := ids.TotalPieces
+			isUrgent := false
+			for _, write := range call.writes {
+				health = min(health, write.piece.task.health, delivery.threshold)
+				isUrgent = isUrgent || write.piece.task.isUrgent
+			}
+			if lowestHealth, found := lowestHealths[call.session]; isUrgent && (!found || health < lowestHealth) {
+				lowestHealths[call.session] = health
+			}
+		}
+	}
+	for session, health := range lowestHealths {
+		if health < session.urgentHealth || delivery.now.Sub(session.createdAt) >= sessionSpan {
+			session.setUrgentHealth(health)
 		}
 	}
 }

@@ -1,0 +1,174 @@
+package repair_test
+
+import (
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/nimbara/nimbara/internal/base/spillfile"
+	"github.com/nimbara/nimbara/internal/base/testcheck"
+	"github.com/nimbara/nimbara/internal/model/fleet"
+	"github.com/nimbara/nimbara/internal/model/ids"
+	"github.com/nimbara/nimbara/internal/rpc/piecerpc/piecetest"
+)
+
+// listHealths verifies the pieces of every segment.
+func (cluster *testCluster) listHealths() (healths []int) {
+	cluster.t.Helper()
+	for _, checked := range cluster.uploads {
+		health, err := cluster.verifySegment(checked)
+		testcheck.RequireNoError(cluster.t, err)
+		healths = append(healths, health)
+	}
+	return healths
+}
+
+func (cluster *testCluster) checkLowestHealth(expected int) {
+	cluster.t.Helper()
+	if lowestHealth := slices.Min(cluster.listHealths()); lowestHealth < expected {
+		cluster.t.Fatalf("the lowest health is %d, expected at least %d", lowestHealth, expected)
+	}
+}
+
+// checkSegmentsWereReadOnce permits a tenth of duplicate reads.
+func (cluster *testCluster) checkSegmentsWereReadOnce() {
+	cluster.t.Helper()
+	var minBytes uint64
+	for _, added := range cluster.uploads {
+		minBytes += ids.RequiredPieces * uint64(added.encoded.Layout.PieceLength)
+	}
+	sum, err := cluster.getTotals()
+	testcheck.RequireNoError(cluster.t, err)
+	if sum.bytesRead < minBytes || sum.bytesRead > minBytes*11/10 {
+		cluster.t.Errorf("bytesRead is %d, expected about %d", sum.bytesRead, minBytes)
+	}
+}
+
+func TestFrozenTargetsDelayNoPieceWithAFastTarget(t *testing.T) {
+	const health, fastTargetCount = 30, 4
+	const lastFastAlias = ids.MinimumCommitPieces + fastTargetCount
+	for name, testCase := range map[string]struct{ segmentCount, segmentSize, frozenCount int }{
+		"small segments":    {2800, 7000, 1},
+		"large segments":    {100, largeSize, 1},
+		"23 frozen targets": {20, largeSize, 23},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runInVirtualTime(t, func(t *testing.T, cluster *virtualCluster) {
+				lastFrozenAlias := lastFastAlias + testCase.frozenCount
+				cluster.workerMemoryBudget = 4 * largeSize
+				cluster.addSegments(testCase.segmentCount, testCase.segmentSize, ids.MinimumCommitPieces)
+				cluster.setRangeFacts(health+1, ids.MinimumCommitPieces, fleet.Offline)
+				cluster.setBehavior(lastFastAlias+1, lastFrozenAlias, piecetest.Frozen)
+				cluster.setRangeFacts(lastFrozenAlias+1, slowTargetNodeCount, fleet.Full)
+				cluster.startWorker()
+				time.Sleep(repairTimeout)
+				cluster.checkLowestHealth(health + fastTargetCount)
+				if cluster.spool.GetSize() == 0 {
+					t.Error("the spool is empty, expected the pieces of the frozen targets")
+				}
+
+				// The pending pieces are now the only way to recover the segments.
+				const failedCount = 6
+				cluster.setFacts(failedCount, fleet.Offline)
+				cluster.setBehavior(lastFastAlias+1, lastFrozenAlias, piecetest.Honest)
+				time.Sleep(repairTimeout)
+				cluster.checkLowestHealth(health + fastTargetCount + testCase.frozenCount - failedCount)
+				cluster.checkSegmentsWereReadOnce()
+				if size, problem := cluster.spool.GetSize(), cluster.worker.GetSpoolProblem(); size != 0 || problem != "" {
+					t.Errorf("the spool has %d bytes and the problem %q, expected neither", size, problem)
+				}
+			})
+		})
+	}
+}
+
+func TestFullOrFailingSpoolDoesNotBlockALowerHealth(t *testing.T) {
+	for name, newSpool := range map[string]func(directory string) *spillfile.Spool{
+		"full": func(directory string) *spillfile.Spool { return spillfile.NewSpool(directory, 1<<20) },
+		"failing": func(directory string) *spillfile.Spool {
+			return spillfile.NewSpool(filepath.Join(directory, "missing"), 1<<30)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runInVirtualTime(t, func(t *testing.T, cluster *virtualCluster) {
+				cluster.spool = newSpool(t.TempDir())
+				cluster.fillMemoryWithStragglers(4)
+				testcheck.RequireNoError(t, cluster.repairLargerSegment())
+				if cluster.worker.GetSpoolProblem() == "" {
+					t.Error("GetSpoolProblem returned no problem")
+				}
+			})
+		})
+	}
+}
+
+func TestPendingPiecesOutlastTheTimeoutsOfTheirOnlyTargetAndTheCommitWindow(t *testing.T) {
+	const slowAlias, failedCount = 41, 12
+	const outageDuration = 11 * time.Minute
+	runInVirtualTime(t, func(_ *testing.T, cluster *virtualCluster) {
+		cluster.startSlowTargetRepair(ids.MinimumCommitPieces, slowAlias, nil)
+		cluster.setFacts(failedCount, fleet.Offline)
+		time.Sleep(outageDuration)
+		cluster.groups.GetTestGroup(cluster.uploads[0].id.Shard().Group()).AdvanceTime(outageDuration)
+		cluster.nodes[slowAlias].SetBehavior(piecetest.Honest)
+		cluster.waitForHealth(ids.RequiredPieces)
+	})
+}
+
+func TestSlowSourcesThatFillTheMemoryDoNotBlockALowerHealth(t *testing.T) {
+	// The first job takes over 10 s.
+	const health, sourceBytesPerSecond = 38, 10_000
+	runInVirtualTime(t, func(t *testing.T, cluster *virtualCluster) {
+		cluster.workerMemoryBudget = 4 * largeSize
+		cluster.limitUplinks(1, health, sourceBytesPerSecond)
+		cluster.addSegments(4, largeSize, health)
+		cluster.startWorker()
+		time.Sleep(3 * time.Second)
+		cluster.addLowestSegment(largeSize, 33, health)
+		testcheck.RequireNoError(t, cluster.waitForGainedPiece(33, overtakeTimeout))
+		time.Sleep(5 * time.Minute)
+		cluster.checkLowestHealth(60)
+	})
+}
+
+func TestSegmentsAreReadOnceWhileNodesJoinGradually(t *testing.T) {
+	const health, nodesPerStep = 35, 3
+	runInVirtualTime(t, func(_ *testing.T, cluster *virtualCluster) {
+		cluster.addSegments(2, largeSize, health)
+		cluster.addSegments(100, smallSize, health)
+		cluster.setRangeFacts(health+1, slowTargetNodeCount, fleet.Full)
+		cluster.startWorker()
+		for alias := health + 1; alias < ids.TotalPieces; alias += nodesPerStep {
+			cluster.setRangeFacts(alias, alias+nodesPerStep-1, 0)
+			time.Sleep(5 * time.Second)
+		}
+		cluster.waitUntilRepaired()
+		cluster.checkLowestHealth(60)
+		cluster.checkSegmentsWereReadOnce()
+	})
+}
+
+func TestSegmentsAreReadOnceWhileAnOutageIsDetectedGradually(t *testing.T) {
+	const health, bytesPerSecond = 62, 40_000
+	// The reads take about 7 s, and the writes at least 4 s.
+	for name, detectionDelay := range map[string]time.Duration{"during reads": 2 * time.Second, "during writes": 10 * time.Second} {
+		t.Run(name, func(t *testing.T) {
+			runInVirtualTime(t, func(_ *testing.T, cluster *virtualCluster) {
+				cluster.limitUplinks(1, slowTargetNodeCount, bytesPerSecond)
+				cluster.limitDownlinks(1, slowTargetNodeCount, bytesPerSecond)
+				cluster.addSegments(3, largeSize, health)
+				cluster.setFacts(11, offlineBeyondGrace)
+				cluster.startWorker()
+				time.Sleep(detectionDelay)
+				cluster.setFacts(33, offlineBeyondGrace)
+				time.Sleep(time.Minute)
+				cluster.checkLowestHealth(60)
+				// A holder that is marked offline wastes the ranges that it was sending.
+				if sum := cluster.waitUntilRepaired(); sum.bytesRead > 3*largeSize*3/2 {
+					cluster.t.Errorf("bytesRead is %d, expected at most 1.5 times %d", sum.bytesRead, 3*largeSize)
+				}
+			})
+		})
+	}
+}

@@ -1,0 +1,227 @@
+package rebuild
+
+import (
+	"container/heap"
+	"time"
+
+	"github.com/google/btree"
+
+	"github.com/nimbara/nimbara/internal/model/ids"
+)
+
+// queueKey orders the pending pieces. From its most significant bits, it has a health and a segmentTask.sequence.
+type queueKey uint64
+
+const queueKeyHealthShift = 56
+
+// getQueueKey orders the segments that are not injured only by age, so that new ones do not delay their last pieces
+// without bound.
+func (task *segmentTask) getQueueKey(threshold int) queueKey {
+	return queueKey(min(task.health, threshold))<<queueKeyHealthShift | queueKey(task.sequence)
+}
+
+func (key queueKey) getHealth() int { return int(key >> queueKeyHealthShift) }
+
+// pieceHeap implements heap.Interface by piece.queueKey.
+type pieceHeap []*piece
+
+func (pieces *pieceHeap) Len() int { return len(*pieces) }
+
+func (pieces *pieceHeap) Less(left, right int) bool {
+	return (*pieces)[left].queueKey < (*pieces)[right].queueKey
+}
+
+func (pieces *pieceHeap) Swap(left, right int) {
+	elements := *pieces
+	elements[left], elements[right] = elements[right], elements[left]
+	elements[left].queueIndex = left
+	elements[right].queueIndex = right
+}
+
+func (pieces *pieceHeap) Push(element any) {
+	added := element.(*piece)
+	added.queueIndex = len(*pieces)
+	*pieces = append(*pieces, added)
+}
+
+func (pieces *pieceHeap) Pop() any {
+	lastIndex := len(*pieces) - 1
+	last := (*pieces)[lastIndex]
+	(*pieces)[lastIndex] = nil
+	*pieces = (*pieces)[:lastIndex]
+	return last
+}
+
+// targetSpeed separates the targets that hold the memory of a write for long from the others.
+type targetSpeed uint8
+
+const (
+	// speedFast is also that of a target without a write so far.
+	speedFast targetSpeed = iota
+	// speedSlow holds from when a call has taken slowWriteAge until one takes less.
+	speedSlow
+	targetSpeedCount
+)
+
+// targetQueue is the pending pieces and the calls of one node.
+type targetQueue struct {
+	alias  ids.NodeAlias
+	pieces pieceHeap
+	// calls are in the order of their start.
+	calls []*writeCall
+	// queuedBytes is the size of pieces, and activeBytes that of calls.
+	queuedBytes, activeBytes int64
+	speed                    targetSpeed
+	// isFailing holds from a failed or straggling write until the next receipt.
+	isFailing bool
+	// isChanged is set while the queue is in pieceQueue.changedTargets, and isReady while it is in
+	// pieceQueue.readyTargets under readyKey.
+	isChanged, isReady bool
+	readyKey           queueKey
+}
+
+// isBusy reports whether a further piece would wait for the target.
+func (target *targetQueue) isBusy() bool {
+	return len(target.calls) > 0 && (len(target.pieces) > 0 || target.speed == speedSlow || target.isFailing)
+}
+
+// pieceQueue is the pieces that wait for a write, in the order of their queueKey. It is indexed by target, so that
+// finding the first piece whose link has room visits none of those that wait for a full link.
+type pieceQueue struct {
+	targets map[ids.NodeAlias]*targetQueue
+	// readyTargets has, by speed and first piece, the targets whose link may have room, except changedTargets.
+	readyTargets   [targetSpeedCount]*btree.BTreeG[*targetQueue]
+	changedTargets []*targetQueue
+	// activeTargets have calls. activeBytes is the sum of their activeBytes, by speed.
+	activeTargets map[*targetQueue]struct{}
+	activeBytes   [targetSpeedCount]int64
+	// blockedSince is zero unless some target has waited for memoryLimits.send ever since.
+	blockedSince time.Time
+	lastCallAt   time.Time
+}
+
+func newPieceQueue() pieceQueue {
+	const treeDegree = 16
+	queue := pieceQueue{targets: map[ids.NodeAlias]*targetQueue{}, activeTargets: map[*targetQueue]struct{}{}}
+	for speed := range targetSpeedCount {
+		queue.readyTargets[speed] = btree.NewG(treeDegree, func(left, right *targetQueue) bool {
+			return left.readyKey < right.readyKey || (left.readyKey == right.readyKey && left.alias < right.alias)
+		})
+	}
+	return queue
+}
+
+// addPiece queues a piece for its target, or updates its key.
+func (queue *pieceQueue) addPiece(piece *piece, key queueKey, now time.Time) {
+	piece.queueKey = key
+	if piece.queue != nil {
+		heap.Fix(&piece.queue.pieces, piece.queueIndex)
+		queue.markChanged(piece.queue)
+		return
+	}
+	target := queue.targets[piece.target.Alias]
+	if target == nil {
+		target = &targetQueue{alias: piece.target.Alias}
+		queue.targets[target.alias] = target
+	}
+	piece.queue = target
+	piece.queuedAt = now
+	heap.Push(&target.pieces, piece)
+	target.queuedBytes += piece.task.getPieceMemory()
+	queue.markChanged(target)
+}
+
+// removePiece ignores a piece that is not queued.
+func (queue *pieceQueue) removePiece(piece *piece) {
+	target := piece.queue
+	if target == nil {
+		return
+	}
+	heap.Remove(&target.pieces, piece.queueIndex)
+	if len(target.pieces) == 0 {
+		target.pieces = nil // Each node of the fleet would otherwise keep the memory of its longest queue.
+	}
+	target.queuedBytes -= piece.task.getPieceMemory()
+	piece.queue = nil
+	queue.markChanged(target)
+}
+
+// getFirstPiece returns nil if no piece waits for target. A receipt raises the keys of its segment's pieces only here.
+func (target *targetQueue) getFirstPiece(threshold int) *piece {
+	for len(target.pieces) > 0 {
+		first := target.pieces[0]
+		key := first.task.getQueueKey(threshold)
+		if key == first.queueKey {
+			return first
+		}
+		first.queueKey = key
+		heap.Fix(&target.pieces, 0)
+	}
+	return nil
+}
+
+// markChanged states that the first piece, the speed or the room of target may have changed.
+func (queue *pieceQueue) markChanged(target *targetQueue) {
+	queue.markFull(target)
+	if !target.isChanged {
+		target.isChanged = true
+		queue.changedTargets = append(queue.changedTargets, target)
+	}
+}
+
+// markFull hides target from findReadyTarget until its next change.
+func (queue *pieceQueue) markFull(target *targetQueue) {
+	if target.isReady {
+		queue.readyTargets[target.speed].Delete(target)
+		target.isReady = false
+	}
+}
+
+// findReadyTarget returns the target of the given speed with the first piece, or nil.
+func (queue *pieceQueue) findReadyTarget(speed targetSpeed, threshold int) *targetQueue {
+	for {
+		for _, target := range queue.changedTargets {
+			target.isChanged = false
+			if first := target.getFirstPiece(threshold); first != nil {
+				target.isReady = true
+				target.readyKey = first.queueKey
+				queue.readyTargets[target.speed].ReplaceOrInsert(target)
+			}
+		}
+		queue.changedTargets = queue.changedTargets[:0]
+		target, found := queue.readyTargets[speed].Min()
+		if !found || target.getFirstPiece(threshold).queueKey == target.readyKey {
+			return target
+		}
+		queue.markChanged(target)
+	}
+}
+
+func (queue *pieceQueue) setSpeed(target *targetQueue, speed targetSpeed) {
+	if target.speed != speed {
+		queue.markChanged(target)
+		queue.activeBytes[target.speed] -= target.activeBytes
+		queue.activeBytes[speed] += target.activeBytes
+		target.speed = speed
+	}
+}
+
+// addActiveBytes takes a negative byteCount for a write that has ended. A call is listed while it has bytes.
+func (queue *pieceQueue) addActiveBytes(call *writeCall, byteCount int64) {
+	target := call.target
+	if call.activeBytes == 0 {
+		target.calls = append(target.calls, call)
+		queue.activeTargets[target] = struct{}{}
+	}
+	call.activeBytes += byteCount
+	target.activeBytes += byteCount
+	queue.activeBytes[target.speed] += byteCount
+	if call.activeBytes > 0 {
+		return
+	}
+	target.calls = removeElement(target.calls, call)
+	if len(target.calls) == 0 {
+		delete(queue.activeTargets, target)
+	}
+	queue.markChanged(target)
+}

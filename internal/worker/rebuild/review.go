@@ -1,0 +1,133 @@
+package rebuild
+
+import (
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/nimbara/nimbara/internal/model/ids"
+	"github.com/nimbara/nimbara/internal/model/ranking"
+	"github.com/nimbara/nimbara/internal/model/settings"
+)
+
+const (
+	// reviewInterval spaces the reviews of a task while neither the fleet changes nor a write straggles.
+	reviewInterval = time.Second
+	// A review costs 1, or searchCost with a search for targets. maxReviewCost keeps a tick near 10 ms.
+	searchCost    = 8
+	maxReviewCost = 4096
+	// minOverdueAge is the time after a job from which its task acts without the remaining pieces.
+	minOverdueAge = 4 * time.Second
+	// The last pieces of a repaired segment get overdueFactor times the delay of its latest receipt beyond that.
+	overdueFactor = 4
+	// minRepairedHealth is the lowest health at which a segment counts as repaired, however low the thresholds are.
+	minRepairedHealth = 60
+)
+
+// reviewState is the progress of the periodic pass over all tasks.
+type reviewState struct {
+	// remainingTasks are in ascending order of health.
+	remainingTasks []*segmentTask
+	startedAt      time.Time
+	// isRequested starts the next pass before reviewInterval has elapsed.
+	isRequested bool
+}
+
+// sortByHealth returns tasks in ascending order of health, in linear time.
+func sortByHealth(tasks map[*segmentTask]struct{}) []*segmentTask {
+	var tasksByHealth [ids.TotalPieces + 1][]*segmentTask
+	for task := range tasks {
+		tasksByHealth[task.health] = append(tasksByHealth[task.health], task)
+	}
+	return slices.Concat(tasksByHealth[:]...)
+}
+
+// reviewTasks continues the pass over all tasks, or starts the next.
+func (delivery *delivery) reviewTasks() {
+	review := &delivery.review
+	if len(review.remainingTasks) == 0 {
+		if !review.isRequested && delivery.now.Sub(review.startedAt) < reviewInterval {
+			return
+		}
+		*review = reviewState{remainingTasks: sortByHealth(delivery.tasks), startedAt: delivery.now}
+		delivery.smallTargets.seed = rand.Uint64() // It applies from the next targetPolicy.
+		delivery.worker.memory.expireCachedSources(delivery.now)
+	}
+	for cost := 0; cost < maxReviewCost && len(review.remainingTasks) > 0; cost++ {
+		task := review.remainingTasks[0]
+		review.remainingTasks[0] = nil
+		review.remainingTasks = review.remainingTasks[1:]
+		if len(task.pieces) == 0 {
+			continue
+		}
+		hasSearched := delivery.reviewTask(task)
+		if hasSearched {
+			cost += searchCost
+		}
+	}
+	if len(review.remainingTasks) == 0 {
+		delivery.updateSessionHealths()
+	}
+}
+
+// reviewTask applies the changes of the fleet and the passing of time to a task with pending pieces.
+func (delivery *delivery) reviewTask(task *segmentTask) (hasSearched bool) {
+	if task.isAbandoned() {
+		delivery.dropPieces(task, func(*piece) bool { return true })
+		return false
+	}
+	delivery.assessTask(task)
+	if task.isRevoked() && !(task.isUnrecoverable && task.isRepair) {
+		// The segment is deleted or has another task. The shard accepts only one replacement of a slot.
+		delivery.dropPieces(task, func(piece *piece) bool { return len(piece.writes) == 0 || delivery.isDelayed(piece) })
+		return false
+	}
+	hasSearched = delivery.searchTargets(task)
+	age := delivery.now.Sub(task.rebuiltAt)
+	switch {
+	case !task.isRepair || age < minOverdueAge:
+	case !task.isRepaired:
+		delivery.addMissingPieces(task)
+	// If the worker's own link or the bandwidth limit is slow, the receipts are late too.
+	case age >= minOverdueAge+overdueFactor*task.progressAt.Sub(task.rebuiltAt):
+		delivery.dropPieces(task, delivery.isDelayed)
+	}
+	return hasSearched
+}
+
+func (delivery *delivery) getAssessor(task *segmentTask) *ranking.Assessor {
+	return delivery.worker.policies.getAssessor(delivery.view).LimitRestoredHealth(task.lease.maxRestoredHealth)
+}
+
+// assessTask updates the health of task, and the position of its pieces in the queue.
+func (delivery *delivery) assessTask(task *segmentTask) {
+	if task.assessedView == delivery.viewNumber {
+		return
+	}
+	task.assessedView = delivery.viewNumber
+	assessor := delivery.getAssessor(task)
+	assessment := assessor.AssessSlots(&task.slots, task.flags)
+	hasLostHealth := assessment.Counts.Health < task.health
+	task.health = assessment.Counts.Health
+	task.isUrgent = task.isUrgent || (task.isRepair && assessment.Priority == ranking.PriorityUrgent)
+	task.isUnrecoverable = assessment.Counts.IsUnrecoverable()
+	task.isRepaired = assessment.Action == ranking.ActionNone &&
+		task.health >= max(minRepairedHealth, assessor.Threshold, assessor.BackgroundThreshold)
+	for _, piece := range task.pieces {
+		if hasLostHealth && piece.queue != nil {
+			delivery.queue.addPiece(piece, task.getQueueKey(delivery.threshold), delivery.now)
+		}
+	}
+}
+
+// addMissingPieces starts another job if the pending pieces do not suffice after a change of the fleet.
+func (delivery *delivery) addMissingPieces(task *segmentTask) {
+	if task.hasJob || task.projectedView == delivery.viewNumber || slices.ContainsFunc(task.pieces, (*piece).needsTarget) {
+		return
+	}
+	task.projectedView = delivery.viewNumber
+	job := task.newAdditionalJob(delivery.getAssessor(task))
+	if job != nil && !settings.RepairPaused.Get(delivery.view.Settings) {
+		delivery.addJob(job)
+	}
+}

@@ -1,0 +1,166 @@
+package rebuild
+
+import (
+	"time"
+
+	"github.com/nimbara/nimbara/internal/base/bufferpool"
+	"github.com/nimbara/nimbara/internal/base/spillfile"
+	"github.com/nimbara/nimbara/internal/coding/merkle"
+	"github.com/nimbara/nimbara/internal/coding/segment"
+	"github.com/nimbara/nimbara/internal/model/fleet"
+	"github.com/nimbara/nimbara/internal/model/ids"
+	"github.com/nimbara/nimbara/internal/model/record"
+	"github.com/nimbara/nimbara/internal/rpc/transfer"
+	"github.com/nimbara/nimbara/internal/rpc/workwire"
+)
+
+const (
+	// taskOverhead and pendingPieceOverhead are the memory that remains while the data is in the spool.
+	taskOverhead         = 1792
+	pendingPieceOverhead = 576
+	// minLargePieceLength is the length from which sharing a call with other pieces saves little.
+	minLargePieceLength = 128 << 10
+)
+
+// leasedSegment is the immutable description of one segment of a lease.
+type leasedSegment struct {
+	lease *lease
+	// indexInLease is the index of the segment in lease.isCommitted.
+	indexInLease int
+	flags        record.Flags
+	layout       segment.Layout
+	segment      transfer.Segment
+}
+
+func (leased *leasedSegment) isRevoked() bool {
+	return leased.lease.isRevoked[leased.indexInLease].Load()
+}
+
+func (leased *leasedSegment) isAbandoned() bool { return leased.lease.batch.ctx.Err() != nil }
+
+func (leased *leasedSegment) isLarge() bool { return leased.layout.PieceLength >= minLargePieceLength }
+
+func (leased *leasedSegment) getRangeCount() int {
+	return (leased.layout.GetStripeCount() + transfer.RangeStripeCount - 1) / transfer.RangeStripeCount
+}
+
+// getPieceMemory returns the capacity of the blocks of one piece.
+func (leased *leasedSegment) getPieceMemory() int64 {
+	const rangeLength = transfer.RangeStripeCount * segment.ShareSize
+	precedingLength := (leased.layout.PieceLength - 1) / rangeLength * rangeLength
+	return int64(precedingLength + bufferpool.GetCapacity(leased.layout.PieceLength-precedingLength))
+}
+
+// segmentTask is the work on one segment, from its lease to its final result. It has at most one job at a time. Only
+// the delivery's goroutine uses the fields outside leasedSegment.
+type segmentTask struct {
+	leasedSegment
+	// slotState includes the stored pieces and the losses that the jobs have found.
+	slotState
+	// sequence orders the tasks by the end of their first job. It is 0 until then.
+	sequence uint64
+	// class is that of the first job.
+	class workClass
+	// isRepair is false for a move.
+	isRepair bool
+	// isUrgent is set if the segment has been urgent at any time.
+	isUrgent bool
+	// hasJob is set while a further job runs, and isFinished once the task has its final result.
+	hasJob, isFinished bool
+	// isChanged is set while the task is in delivery.changedTasks.
+	isChanged bool
+
+	// pieces are neither stored nor dropped.
+	pieces []*piece
+	// failedTargets have failed a write of this segment.
+	failedTargets []ids.NodeAlias
+	// uncopiedSlots and fallbackSlots are those of the last job.
+	uncopiedSlots, fallbackSlots []ids.PieceNumber
+	storedCount                  int
+	// failure is the result of the task if it stores no piece.
+	failure jobResult
+	// isFitnessRecorded is set once Config.Fitness has counted the task.
+	isFitnessRecorded bool
+	// rebuiltAt is the end of the last job that added pieces, and progressAt the later of that and the last receipt.
+	rebuiltAt, progressAt time.Time
+
+	// These fields are from the last assessment, except that each receipt since then has added 1 to health.
+	health                      int
+	isUnrecoverable, isRepaired bool
+	// These are the values of delivery.viewNumber at the last assessment, search for targets and check for missing
+	// pieces. A receipt resets assessedView to 0.
+	assessedView, searchedView, projectedView uint64
+	// In an unchanged view, a failed search for targets is repeated at nextSearchAt. Each doubles searchDelay.
+	nextSearchAt time.Time
+	searchDelay  time.Duration
+
+	// losses and receipts have not been committed.
+	losses   []foundLoss
+	receipts []receiptList
+	// commitDueAt is zero unless the task is in lease.uncommittedTasks.
+	commitDueAt time.Time
+	// hasCommittedPiece is set once a commit has included a receipt.
+	hasCommittedPiece bool
+}
+
+// foundLoss is a piece that its holder lacks or has corrupted.
+type foundLoss struct {
+	slot workwire.Slot
+	// firstStripe starts the range whose read failed.
+	firstStripe uint32
+}
+
+// piece is the replacement of one slot. It belongs to its job, and then to the delivery.
+type piece struct {
+	task   *segmentTask
+	number ids.PieceNumber
+	// target is the node of the next or the latest write. It is nil while the piece has none, and can change until a
+	// write starts.
+	target *fleet.Node
+	// blocks has the data of each range. It is nil while the data is only in the spool.
+	blocks []*bufferpool.Buffer
+	// spoolEntry is nil unless the spool has the data.
+	spoolEntry *spillfile.Entry
+
+	// queue is that of target while the piece waits for a write, and otherwise nil. The piece is at queueIndex in it.
+	queue      *targetQueue
+	queueIndex int
+	queueKey   queueKey
+	queuedAt   time.Time
+	// writes are in progress, and writeCount also counts those that have failed.
+	writes     []*pieceWrite
+	writeCount uint8
+	// isSpooling is set while another goroutine writes blocks to the spool.
+	isSpooling bool
+	// hasEnded is set once the piece is stored or dropped.
+	hasEnded bool
+	// memoryUse is the element of delivery.memoryBytes that counts the piece.
+	memoryUse memoryUse
+	path      [merkle.PathSize]byte
+}
+
+// allocateBlock returns the memory of one range.
+func (piece *piece) allocateBlock(stripes merkle.StripeRange) []byte {
+	if piece.blocks == nil {
+		piece.blocks = make([]*bufferpool.Buffer, piece.task.getRangeCount())
+	}
+	_, length := piece.task.layout.GetByteRange(stripes)
+	block := bufferpool.Get(length)
+	piece.blocks[stripes.First/transfer.RangeStripeCount] = block
+	return block.Bytes
+}
+
+// releaseBlocks recycles the data, which no write may reference any longer.
+func (piece *piece) releaseBlocks() {
+	for _, block := range piece.blocks {
+		block.Release()
+	}
+	piece.blocks = nil
+}
+
+func listBlockBytes(blocks []*bufferpool.Buffer) (data [][]byte) {
+	for _, block := range blocks {
+		data = append(data, block.Bytes)
+	}
+	return data
+}
