@@ -126,7 +126,7 @@ type ShardReport struct {
 	BelowThreshold uint64 `protobuf:"varint,8,opt,name=below_threshold,json=belowThreshold,proto3" json:"below_threshold,omitempty"`
 	// Segments with fewer than 29 retrievable pieces.
 	Unrecoverable uint64 `protobuf:"varint,9,opt,name=unrecoverable,proto3" json:"unrecoverable,omitempty"`
-	// Segments that the uploader coded inconsistently. They are never repaired.
+	// Segments whose pieces a worker has found inconsistent, and no repair has rebuilt since.
 	Inconsistent uint64 `protobuf:"varint,10,opt,name=inconsistent,proto3" json:"inconsistent,omitempty"`
 	// Segments that keep fewer than 31 healthy pieces without some two regions.
 	BelowTwoRegionGuarantee uint64 `protobuf:"varint,15,opt,name=below_two_region_guarantee,json=belowTwoRegionGuarantee,proto3" json:"below_two_region_guarantee,omitempty"`

@@ -133,9 +133,12 @@ func (aggregator *aggregator) completeSummary() *Summary {
 
 // NewItem returns the queue item of a segment whose action is queued.
 func NewItem(segment record.View, assessment *ranking.Assessment) queue.Item {
+	isInconsistent := assessment.Action == ranking.ActionSalvage && segment.GetFlags()&record.InconsistentCoding != 0
 	return queue.Item{
 		ID: segment.GetID(), Rank: assessment.Rank,
-		ByteCount:   uint32(assessment.CountTransfers()) * segment.GetPieceSize(),
-		IsExpedited: assessment.Rank == ranking.RankMove && assessment.Action == ranking.ActionRepair,
+		ByteCount: uint32(assessment.CountTransfers()) * segment.GetPieceSize(),
+		IsExpedited: (assessment.Rank == ranking.RankMove && assessment.Action == ranking.ActionRepair) ||
+			(assessment.Rank == ranking.RankSalvage && !isInconsistent),
+		IsInconsistent: isInconsistent,
 	}
 }

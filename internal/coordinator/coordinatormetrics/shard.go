@@ -19,7 +19,7 @@ var (
 	unrecoverable = describeMetric("nimbara_shard_segments_unrecoverable",
 		"Segments with fewer than 29 retrievable pieces.", "shard")
 	inconsistent = describeMetric("nimbara_shard_segments_inconsistent",
-		"Segments that their uploader coded inconsistently.", "shard")
+		"Segments that a worker has found inconsistently coded, and no repair has rebuilt since.", "shard")
 	scanAge      = describeMetric("nimbara_shard_scan_age_seconds", "Time since the last complete scan started.", "shard")
 	repairQueued = describeMetric("nimbara_shard_repair_queued_segments",
 		"Segments that wait for a worker or are leased to one.", "shard")

@@ -70,7 +70,7 @@ func (apply *applier) changeSegments(command *shardpb.ChangeSegments) (*shardpb.
 	result := &shardpb.Result{}
 	counters := RepairCounters{BytesRead: command.GetBytesRead(), BytesWritten: command.GetBytesWritten()}
 	for _, change := range command.GetSegments() {
-		editor := slotEditor{apply: apply, deadline: clustertime.Time(change.GetDeadline())}
+		editor := slotEditor{apply: apply, deadline: clustertime.Time(change.GetDeadline()), isRepair: command.GetIsRepair()}
 		var err error
 		if result.Outcomes, err = editor.changeSegment(change, result.GetOutcomes()); err != nil {
 			return nil, err
@@ -90,6 +90,8 @@ func (apply *applier) changeSegments(command *shardpb.ChangeSegments) (*shardpb.
 type slotEditor struct {
 	apply    *applier
 	deadline clustertime.Time
+	// isRepair is set if the replacements have been rebuilt, and verified against the segment root.
+	isRepair bool
 	segment  *record.Segment
 	// occupancy matches the segment's healthy slots while hasOccupancy is set. It may
 	// also list holders that were replaced.
@@ -124,6 +126,9 @@ func (editor *slotEditor) changeSegment(change *shardpb.ChangeSegments_Segment, 
 		}
 		isModified = isModified || outcome == SlotApplied
 		outcomes = append(outcomes, byte(outcome))
+	}
+	if editor.isRepair && editor.hasReplaced && editor.apply.featureVersion >= feature.Version4 {
+		editor.segment.Flags &^= record.InconsistentCoding
 	}
 	if !isModified && editor.segment.Flags == previousFlags {
 		return outcomes, nil

@@ -141,7 +141,7 @@ func (entry *commitEntry) verifyResult(
 		Deadline: clustertime.Time(entry.request.CommitDeadline),
 	}
 	if result.IsInconsistent {
-		// The flag ends the segment's repair permanently, and one bit flip in a worker has the same result.
+		// The flag lowers the priority of the segment's repair, and one bit flip in a worker has the same result.
 		leaseID := queue.LeaseID(entry.request.Lease.GetLeaseId())
 		change.FlagInconsistent = entry.queue.RecordInconsistency(leaseID, segment.ID)
 	}

@@ -22,7 +22,8 @@ const (
 	// can take a piece.
 	ActionWait
 	// ActionSalvage is the repair of an unrecoverable segment. It succeeds only if lost slots
-	// or nodes that are not retrievable, such as suspended ones, supply pieces.
+	// or nodes that are not retrievable, such as suspended ones, supply pieces. It also retries the rebuild
+	// of a segment with record.InconsistentCoding.
 	ActionSalvage
 )
 
@@ -127,8 +128,6 @@ func (policy *Policy) chooseWork(assessment *Assessment, flags record.Flags, tar
 	targetCount := targets.all
 	withinCapCount := targets.withinCaps
 	counts := &assessment.Counts
-	// The pieces of an inconsistently coded segment can be copied, but not rebuilt.
-	isConsistent := flags&record.InconsistentCoding == 0
 	isRebuildable := IsRebuildable(*counts, flags)
 	minTargetCount := policy.getMinTargetCount(assessment.Priority, counts)
 	repairWriteCount := policy.countRepairWrites(assessment.Priority, counts)
@@ -159,8 +158,13 @@ func (policy *Policy) chooseWork(assessment *Assessment, flags record.Flags, tar
 	case isRebuildable && counts.Movable > 0 && targetCount > 0:
 		assessment.setWork(ActionMove, RankMove, counts.Movable)
 	// Salvage precedes a copy, which may fail for as long as its one source stays online. See Plan.FallbackSlots.
-	case isConsistent && counts.IsUnrecoverable() && counts.Reachable >= ids.RequiredPieces && targetCount > 0:
+	case counts.IsUnrecoverable() && counts.Reachable >= ids.RequiredPieces && targetCount > 0:
 		assessment.setWork(ActionSalvage, RankSalvage, repairWriteCount)
+	// The next two have record.InconsistentCoding, which a faulty worker can cause too.
+	case !counts.IsUnrecoverable() && assessment.Priority != PriorityNone && hasRepairTargets:
+		assessment.setWork(ActionSalvage, RankSalvage, repairWriteCount)
+	case !counts.IsUnrecoverable() && counts.Movable > counts.Copyable && targetCount > 0:
+		assessment.setWork(ActionSalvage, RankSalvage, counts.Movable)
 	case counts.Copyable > 0 && targetCount > 0:
 		assessment.setWork(ActionMove, RankMove, counts.Copyable)
 	case assessment.Priority != PriorityBackground:

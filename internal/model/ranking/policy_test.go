@@ -98,9 +98,9 @@ func TestWorkOfASegment(t *testing.T) {
 		"salvage with an exit":            {segmentState{30, 3, fleet.Exiting, 2, 0, 0}, work{ActionSalvage, RankSalvage, 53}},
 
 		"unrecoverable with an exit":    {segmentState{21, 2, fleet.Exiting, 1, 0, 0}, moveOne},
-		"inconsistent":                  {segmentState{51, 0, 0, 0, 0, inconsistent}, wait},
-		"inconsistent with an exit":     {segmentState{52, 1, fleet.Exiting, 0, 0, inconsistent}, moveOne},
-		"inconsistent with a lost exit": {segmentState{80, 1, fleet.Exiting, 1, 0, inconsistent}, wait},
+		"inconsistent":                  {segmentState{51, 0, 0, 0, 0, inconsistent}, work{ActionSalvage, RankSalvage, 29}},
+		"inconsistent with an exit":     {segmentState{52, 1, fleet.Exiting, 0, 0, inconsistent}, work{ActionSalvage, RankSalvage, 29}},
+		"inconsistent with a lost exit": {segmentState{80, 1, fleet.Exiting, 1, 0, inconsistent}, work{ActionSalvage, RankSalvage, 1}},
 	} {
 		plan := test.state.planJob()
 		if actual := (work{plan.Action, plan.Rank, len(plan.Slots)}); actual != test.expected {

@@ -19,7 +19,7 @@ const (
 	WaitForTargets
 	// WaitForSources means that the segment is unrecoverable.
 	WaitForSources
-	// WaitForUploader means that the segment is coded inconsistently.
+	// WaitForUploader means that the segment has record.InconsistentCoding.
 	WaitForUploader
 	// WaitReasonCount is the number of reasons.
 	WaitReasonCount

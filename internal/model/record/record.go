@@ -63,8 +63,8 @@ type Generation uint16
 type Flags uint8
 
 const (
-	// InconsistentCoding holds once verified pieces have failed to rebuild the root:
-	// the uploader stored pieces that are not one codeword.
+	// InconsistentCoding holds from when verified pieces have failed to rebuild the root until a repair succeeds.
+	// Either the uploader stored pieces that are not one codeword, or the worker is faulty.
 	InconsistentCoding Flags = 1 << iota
 	// HasClearedSlot holds once the lost flag of any slot has been cleared.
 	HasClearedSlot

@@ -35,7 +35,7 @@ var waitDescriptions = map[WaitReason]string{
 	WaitNodesReturning: "wait while offline nodes are returning",
 	WaitNoTargets:      "wait for nodes that can take new pieces",
 	WaitUnrecoverable:  "have too few retrievable pieces, and wait for nodes to return",
-	WaitInconsistent:   "were coded inconsistently and must be uploaded again",
+	WaitInconsistent:   "seem inconsistently coded and are retried with a backoff",
 }
 
 // WaitingSegments counts the segments below repair.threshold that have one WaitReason.

@@ -263,7 +263,7 @@ func (status *Status) addReports(reports []*repairpb.ShardReport) {
 	}
 	if segments.Inconsistent > 0 {
 		status.addAlert("segments_inconsistent",
-			"%d segments were coded inconsistently by their uploader and cannot be repaired", segments.Inconsistent)
+			"%d segments seem inconsistently coded, because their uploader or a worker is faulty", segments.Inconsistent)
 	}
 	if repair.Deferred > 0 {
 		status.addAlert("repair_deferred",

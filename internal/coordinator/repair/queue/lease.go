@@ -17,6 +17,8 @@ const (
 	maxEarlyRetryDelay = 8 * time.Second
 	// salvageDelayFactor multiplies the delays of a salvage attempt, which rarely succeeds.
 	salvageDelayFactor = 16
+	// maxInconsistentRetryDelay is long, because each such attempt reads the whole segment.
+	maxInconsistentRetryDelay = 6 * time.Hour
 	// maxFailureCount keeps the doubling of the delay inside a time.Duration.
 	maxFailureCount = 16
 )
@@ -226,6 +228,9 @@ func (queue *Queue) Advance(now time.Time) {
 }
 
 func (deferred *entry) getRetryDelay() time.Duration {
+	if deferred.isInconsistent {
+		return min(salvageDelayFactor*minRetryDelay<<(deferred.failureCount-1), maxInconsistentRetryDelay)
+	}
 	limit := maxRetryDelay
 	if deferred.isRetryEarly {
 		limit = maxEarlyRetryDelay

@@ -38,8 +38,8 @@ type entry struct {
 	takeoverCount uint8
 	// failureCount is the number of consecutive attempts without progress.
 	failureCount uint8
-	// isExpedited is Item.IsExpedited.
-	isExpedited bool
+	// isExpedited and isInconsistent are those of Item.
+	isExpedited, isInconsistent bool
 	// isRetryEarly is set in stateDeferred once the fleet has improved.
 	isRetryEarly bool
 	// wasInconsistent is set once an attempt has found the segment's pieces inconsistent.

@@ -17,8 +17,11 @@ type Item struct {
 	Rank ranking.Rank
 	// ByteCount estimates the bytes to read plus write.
 	ByteCount uint32
-	// IsExpedited is set for a move that includes a repair. It precedes the other moves, which may all be slow.
+	// IsExpedited is set for a move that includes a repair. It precedes the other moves, which may all be slow. It is
+	// also set for a salvage attempt without IsInconsistent, because an uploader can create any number of the others.
 	IsExpedited bool
+	// IsInconsistent is set for the retry of a segment whose rebuilt pieces did not match its root.
+	IsInconsistent bool
 }
 
 // Queue is safe for concurrent use. A segment is in at most one of the states
@@ -53,8 +56,8 @@ func New(capacity int, now time.Time) *Queue {
 	}
 }
 
-// Offer adds item or updates its rank. A lower rank ends a retry delay. A full queue keeps
-// the lowest ranks. Offer reports whether the segment is deferred.
+// Offer adds item or updates its rank. A lower rank ends a retry delay, and so does a loss of health of an inconsistent
+// segment, whose rank is constant. A full queue keeps the lowest ranks. Offer reports whether the segment is deferred.
 func (queue *Queue) Offer(item Item) (isDeferred bool) {
 	queue.mutex.Lock()
 	defer queue.mutex.Unlock()
@@ -66,7 +69,8 @@ func (queue *Queue) offerItem(item Item) (isDeferred bool) {
 		offered := &queue.arena.entries[index]
 		offered.scanGeneration = queue.scanGeneration
 		nextState := offered.state
-		if nextState == stateDeferred && item.Rank < offered.rank {
+		needsMorePieces := item.IsInconsistent && item.ByteCount > offered.byteCount
+		if nextState == stateDeferred && (item.Rank < offered.rank || needsMorePieces) {
 			nextState = stateWaiting
 		}
 		if nextState == stateLeased && offered.leasedRank.IsSupersededBy(item.Rank) {
@@ -85,7 +89,7 @@ func (queue *Queue) offerItem(item Item) (isDeferred bool) {
 	if queue.makeRoom(item) {
 		index := queue.arena.allocateEntry(entry{
 			id: item.ID, rank: item.Rank, byteCount: item.ByteCount, scanGeneration: queue.scanGeneration,
-			isExpedited: item.IsExpedited,
+			isExpedited: item.IsExpedited, isInconsistent: item.IsInconsistent,
 		})
 		queue.indexes[item.ID] = index
 		queue.linkEntry(index, stateWaiting)
@@ -211,6 +215,7 @@ func (queue *Queue) updateEntry(index entryIndex, item Item, next state) {
 	entry.rank = item.Rank
 	entry.byteCount = item.ByteCount
 	entry.isExpedited = item.IsExpedited
+	entry.isInconsistent = item.IsInconsistent
 	if (next == stateWaiting && !queue.makeRoom(item)) ||
 		(next == stateDeferred && queue.deferred.load.SegmentCount >= queue.capacity) {
 		queue.deleteEntry(index)
@@ -221,7 +226,10 @@ func (queue *Queue) updateEntry(index entryIndex, item Item, next state) {
 
 func (queue *Queue) getItem(index entryIndex) Item {
 	entry := &queue.arena.entries[index]
-	return Item{ID: entry.id, Rank: entry.rank, ByteCount: entry.byteCount, IsExpedited: entry.isExpedited}
+	return Item{
+		ID: entry.id, Rank: entry.rank, ByteCount: entry.byteCount,
+		IsExpedited: entry.isExpedited, IsInconsistent: entry.isInconsistent,
+	}
 }
 
 func (queue *Queue) getList(member *entry) *list {
