@@ -222,6 +222,13 @@ groups:
           summary: "Worker {{ $labels.worker }} cannot use the storage nodes, and takes no repair work."
           runbook: docs/runbooks.md#workersuspended
 
+      - alert: WorkerSpoolFailing
+        expr: increase(nimbara_worker_spool_errors_total[5m]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "The spool of worker {{ $labels.instance }} is full or fails, so it may discard rebuilt pieces."
+          runbook: docs/runbooks.md#workerspoolfailing
+
       - alert: WorkersAbsent
         expr: max(nimbara_audit_workers_absent) == 1
         for: 5m

@@ -97,6 +97,9 @@ func TestLowestHealthFollowsAReferenceSchedulerWithUnlimitedMemory(t *testing.T)
 	const fixedSlack, spoolSlack = 5 * time.Second, 2500 * time.Millisecond
 	for seed := range uint64(*referenceSeedCount) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			if testing.Short() && seed != 1 {
+				t.Skip("one scenario suffices for the race detector")
+			}
 			scenario := drawLinkScenario(rand.New(rand.NewPCG(seed, 0)))
 			runInVirtualTime(t, func(t *testing.T, cluster *virtualCluster) {
 				cluster.workerMemoryBudget = memoryBudget

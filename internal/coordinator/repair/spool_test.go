@@ -46,6 +46,9 @@ func (cluster *testCluster) checkSegmentsWereReadOnce() {
 }
 
 func TestFrozenTargetsDelayNoPieceWithAFastTarget(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it codes hundreds of megabytes")
+	}
 	const health, fastTargetCount = 30, 4
 	const lastFastAlias = ids.MinimumCommitPieces + fastTargetCount
 	for name, testCase := range map[string]struct{ segmentCount, segmentSize, frozenCount int }{

@@ -77,7 +77,8 @@ func (delivery *delivery) reviewTask(task *segmentTask) (hasSearched bool) {
 		return false
 	}
 	delivery.assessTask(task)
-	if task.isRevoked() && !(task.isUnrecoverable && task.isRepair) {
+	hasLastPieces := task.isUnrecoverable && task.isRepair
+	if task.isRevoked() && !hasLastPieces {
 		// The segment is deleted or has another task. The shard accepts only one replacement of a slot.
 		delivery.dropPieces(task, func(piece *piece) bool { return len(piece.writes) == 0 || delivery.isDelayed(piece) })
 		return false

@@ -57,7 +57,7 @@ type segmentTask struct {
 	leasedSegment
 	// slotState includes the stored pieces and the losses that the jobs have found.
 	slotState
-	// sequence orders the tasks by the end of their first job. It is 0 until then.
+	// sequence orders the tasks of equal health. It is 0 until the end of the first job.
 	sequence uint64
 	// class is that of the first job.
 	class workClass

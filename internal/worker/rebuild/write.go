@@ -176,6 +176,11 @@ func (delivery *delivery) startCall(target *targetQueue) {
 		piece.writeCount++
 		delivery.queue.addActiveBytes(call, piece.task.getPieceMemory())
 		delivery.updateMemoryUse(piece)
+		if task := piece.task; task.isLarge() && task.isUrgent && task.health < delivery.threshold {
+			// Links of equal rate would otherwise all serve the same segment, while others of its health gain nothing.
+			delivery.lastSequence++
+			task.sequence = delivery.lastSequence
+		}
 		if piece.blocks == nil {
 			spooledWrites = append(spooledWrites, write)
 		}
