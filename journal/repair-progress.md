@@ -87,7 +87,7 @@ It replaces those slots too if the segment would otherwise stay below a health o
 
 A segment that needs a repair or a move is **deferred**, and uses no bandwidth, if:
 
-- fewer than 29 of its holders are online, or its uploader's coding was inconsistent; or
+- fewer than 29 of its holders are online; or
 - too few nodes can take a piece. A repair reads 29 pieces, so it waits for 6 targets, or for enough to make the segment safe.
   An urgent repair and a move need one.
 

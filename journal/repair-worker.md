@@ -4,13 +4,13 @@
 
 The worker leaves flow control to the [transfer scheduler](transfer-scheduler.md), and keeps four policies:
 
-- It rebuilds each 128 KiB range as it arrives, and frees each output at its receipt.
+- It replaces the inputs of each 128 KiB range by its outputs, and frees each output at its receipt.
 - It leases until 8 s of work wait for their first range, or 30 s are unfinished, separately for urgent, normal, move and background work.
   Batches grow with the fleet.
 - It exchanges a busy target for an idle peer, and reverses the exchange later.
 - It assesses running jobs again when the fleet changes, and serves the urgent ones by lowest health.
 
-[The rules](#the-rules-in-detail) are below.
+[The rules](#the-rules-in-detail) are below. The measurements here precede [the separation of rebuilding from delivery](repair-delivery.md).
 
 ## Problem
 
@@ -330,9 +330,9 @@ slowest of 29 links. By calculation that alone adds up to 200 ms to a calm 100. 
    shard leader reads each record again and drops those that need no work.
 3. The worker selects targets, and reads nothing if they are too few. It reads each 128 KiB range of a segment's pieces from the
    29 online holders that are predicted to finish first.
-4. It verifies every range against the segment root. A missing or corrupt piece is marked lost, and is rebuilt in the same job if
-   the first range finds it. Failed reads trigger audits; a timeout alone marks nothing.
-5. It rebuilds each range as it arrives, and then verifies the new pieces against the root. If valid inputs give another root,
+4. It verifies every range against the segment root. A missing or corrupt piece is marked lost, and is rebuilt in the same job.
+   Failed reads trigger audits; a timeout alone marks nothing.
+5. It plans again if the fleet has changed, rebuilds range by range, and verifies the new pieces against the root. If valid inputs give another root,
    the segment is flagged as inconsistent, and no node is blamed.
 6. It stores the pieces, and gives a failed or stalled put another target, up to eight in all.
 7. The shard leader verifies each receipt and replaces each slot, provided that the slot still has
@@ -344,10 +344,8 @@ limit. In the first seconds of a repair, before it knows the nodes' speed, it le
 
 ### Urgent work
 
-A segment is **urgent** when its health is below `repair.urgent_threshold`. Urgent jobs are leased separately, have a reserve of
-232 MiB or a quarter of the budget, and go first under the bandwidth limit and on every link. Below a health of 35, they leave the reserve to a lower health.
-A job that is already running becomes
-urgent within 100 ms of the worker learning of the outage that makes it so.
+A segment is **urgent** when its health is below `repair.urgent_threshold`. Urgent jobs are leased separately, and go first for memory,
+under the bandwidth limit and on every link. A job that is already running becomes urgent when the worker learns of the outage that makes it so.
 
 All other work has a lower priority: nodes serve customers first, and the worker gives it half of its cores. Moves from exiting nodes
 and background repairs each get at most a quarter of the memory.

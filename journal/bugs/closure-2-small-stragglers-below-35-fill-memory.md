@@ -5,8 +5,6 @@ and `memory_budget` was 256 MiB. Two more holders failed after 30 s, and 5,189 s
 
 **Cause.** It is [preemptions-4](preemptions-4-stragglers-below-35-fill-memory.md) for small objects. Each job now reserves its real 21 kB, and at a health of 34 none is preempted.
 
-**Open.** The attempts of preemptions-4 apply, and there was no time for another. The fix of orderings-1 stays: without it, one slow target makes the worker exceed its
-budget by a multiple, at any health below 60. The limit on jobs that preceded both stalled too, at 14,336 segments in the scenario of orderings-1.
-A job that kept only its pending piece in memory would avoid both.
+**Fix.** [A job ends with its rebuild](../repair-delivery.md). A segment with one pending piece then keeps 2.4 kB in memory instead of 21 kB.
 
-**Test.** The expected failure of preemptions-4 shows the cause, with large segments.
+**Test.** The small case of `TestFrozenTargetsDelayNoPieceWithAFastTarget` fails without the fix.

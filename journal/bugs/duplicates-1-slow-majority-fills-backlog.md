@@ -13,3 +13,5 @@ scenario then lost no object, in two runs.
 **Test.** `TestBacklogOmitsTheEndedTransfersOfAJobWithOverdueWrites` fails without the fix.
 
 **Cost.** More pieces wait for slow targets in the worker's memory. Their jobs can be preempted (duplicates-2).
+
+**Replaced.** [Separate delivery](../repair-delivery.md) has removed this mechanism and its unit tests. The scenarios remain in `internal/coordinator/repair`.

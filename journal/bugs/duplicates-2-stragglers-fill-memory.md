@@ -12,9 +12,11 @@ writes and release their segments. The original scenario then repaired both segm
 **Failed attempt.** Keeping whole jobs in the backlog once half of the budget is reserved left both segments at 33 for over 45 s. A backlog also admits jobs
 after each second without a new transfer, so the memory still filled.
 
-**Tests.** `TestUrgentRepairPreemptsTheStragglersOfHealthierSegments` and `TestUrgentRepairPreemptsTheStragglersOfReleasedSegments` fail without the fix.
+**Tests.** `TestStragglersOfHealthierSegmentsDoNotBlockUrgentRepair` and `TestStragglersOfSegmentsWithASecondJobDoNotBlockUrgentRepair` fail without the fix.
 `TestPreemptionNeedsHalfOfTheMemoryBudgetAndAnUrgentWaiterOfLowerHealth` covers the bounds.
 
 **Cost.** A preempted segment is read again, and gets the pieces of its slow targets later. The scenario read 4.2 GB for 3.1 GB of segments.
 
 **Limit.** The fix did not cover duplicates-3 and preemptions-1, and caused preemptions-2.
+
+**Replaced.** [Separate delivery](../repair-delivery.md) has removed this mechanism and its unit tests. The scenarios remain in `internal/coordinator/repair`.

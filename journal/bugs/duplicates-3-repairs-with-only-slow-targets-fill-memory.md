@@ -14,11 +14,13 @@ Jobs below a health of 35 cannot be preempted, so they leave the reserve to a lo
 Neither scenario then lost an object.
 
 **Failed attempt.** Keeping the reserve from equally urgent work at every health blocked the jobs that follow released ones, in
-`TestUrgentRepairPreemptsTheStragglersOfReleasedSegments`.
+`TestStragglersOfSegmentsWithASecondJobDoNotBlockUrgentRepair`.
 
-**Tests.** `TestRepairsWithOnlySlowTargetsDoNotBlockUrgentRepair`, `TestRepairsThatCannotBePreemptedLeaveTheReserveToALowerHealth` and
+**Tests.** `TestRepairsWithOnlySlowTargetsDoNotBlockUrgentRepair`, `TestStragglersThatStartBelowTheCommitHealthDoNotBlockUrgentRepair` and
 `TestWritesToSlowTargetsDoNotKeepTheWorkersUplinkFromALowerHealth` fail without the fix. `TestRepairsAreNotRepeatedIfEveryTargetIsSlow` bounds the reads.
 
 **Cost.** A preempted segment is read again. Repairs of one health below 35 use at most 89% of the default budget, and 75% of the smallest.
 
 **Limit.** preemptions-4.
+
+**Replaced.** [Separate delivery](../repair-delivery.md) has removed this mechanism and its unit tests. The scenarios remain in `internal/coordinator/repair`.

@@ -11,7 +11,12 @@ The same fault in a worker had a worse effect: one inconsistent result flagged a
 that result from two attempts.
 
 **Not covered.** A flip before the encoding gives a codeword of wrong bytes. A program that does not use this encoder can store inconsistent pieces of
-its own objects; finding that before the acknowledgement would mean reading every piece again. A worker that miscomputes a segment twice still flags it.
+its own objects; finding that before the acknowledgement would mean reading every piece again.
+
+**A worker with a persistent fault** still flagged sound segments, and nothing cleared the flag. A flagged segment that needs a rebuild is now a salvage attempt, so it
+gets at most a twentieth of the bandwidth while other work waits, after the unrecoverable segments of its shard. Its delay doubles from 32 s to 6 hours, and a further loss
+ends it. From feature version 4, a committed repair clears the flag. Requiring two distinct workers was rejected, because a faulty release affects all. The delay is not
+replicated, so it restarts after a failover. `TestInconsistentResultsBackOffUntilARebuildClearsTheFlag` and `TestSegmentWithAStoredInconsistentFlagIsRepaired` fail without it.
 
 **Tests.** `TestBitFlipDuringEncodingFailsTheUpload` and `TestOneInconsistentResultDoesNotEndTheRepairOfASegment` fail without the fix. The programs have
 no fault injection, so neither was run on separate processes.

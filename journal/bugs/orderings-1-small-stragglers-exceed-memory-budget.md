@@ -14,3 +14,5 @@ health preempts them. In one run of the finder's script with 40,000 objects, the
 **Limit.** A finished job is not counted, although its structures remain until its batch ends.
 
 **Test.** `TestSmallRepairKeepsTheOverheadOfAllPiecesUntilItsLastWrite` fails without the fix.
+
+**Replaced.** [Separate delivery](../repair-delivery.md) has removed this mechanism and its unit tests. The scenarios remain in `internal/coordinator/repair`.

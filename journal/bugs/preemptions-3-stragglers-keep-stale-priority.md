@@ -13,3 +13,5 @@ The three segments then reached 42 within 11 s.
 **Cost.** The last pieces of healthier segments are stored later.
 
 **Limit.** By the code, small segments in one group share its lowest health, and a job that has released its segment does not count the pieces of the next job.
+
+**Replaced.** [Separate delivery](../repair-delivery.md) has removed this mechanism and its unit tests. The scenarios remain in `internal/coordinator/repair`.

@@ -10,14 +10,16 @@ The lowest health gets the first memory that slow targets free.
 **Failed attempt.** Preempting down to a health of 30, if all holders serve a probe, gave the waiting segment a piece in 5 of 5 runs of that test. Six more holder
 failures before the preempted segments had been read again lost 1 to 14 segments. Without the change they lost none.
 
-**Open.** The memory must come from one of four sources, and none has a small, safe change:
+**Options.** The memory must come from one of four sources, and none has a small, safe change:
 
 | Source | Obstacle |
 |---|---|
 | Dropping pending pieces | It moves the loss to their segments, as above and in preemptions-2. |
 | A reserve | The job that takes it can stall too, so each health from 29 to 34 needs up to 116 MiB of its own. The smallest budget is 256 MiB. Keeping one reserve at every health blocked other repairs (duplicates-3). |
 | Exceeding the budget | That job can stall too. It breaks the documented memory bound, and an out-of-memory kill drops every pending piece. Not tried. |
-| Moving pending pieces to disk | It would lose nothing, but puts would have to read from files, and the worker would need disk space for them. Not tried. |
+| Moving pending pieces to disk | It would lose nothing, but puts would have to read from files, and the worker would need disk space for them. |
 
-**Tests.** `TestStragglersThatFallBelowThePreemptibleHealthDoNotBlockUrgentRepair` is expected to fail.
-`TestPreemptionKeepsTheWritesOfRecoverableSegmentsBelowTheCommitHealth` fails with the attempt.
+**Fix.** The last option: [a job ends with its rebuild, and pending pieces move to a spool](../repair-delivery.md).
+
+**Tests.** `TestStragglersThatFallBelowTheCommitHealthDoNotBlockUrgentRepair` fails without the fix.
+`TestMemoryPressureKeepsTheWritesOfRecoverableSegmentsBelowTheCommitHealth` fails with the attempt.

@@ -8,3 +8,5 @@ The excess accumulated until the worker restarted. Repairs could then be preempt
 **Fix.** Both use `isPreemptible`. There was no failed attempt, and there is no cost.
 
 **Test.** `TestStragglerMemoryOmitsTheEndedWritesOfAJobThatHadNoReceipt` fails without the fix.
+
+**Replaced.** [Separate delivery](../repair-delivery.md) has removed this mechanism and its unit tests. The scenarios remain in `internal/coordinator/repair`.

@@ -14,3 +14,5 @@ bytes. The original scenario then lost no object, in two runs.
 
 **Limit.** Those jobs still count toward the 8,192 jobs of a backlog. A repair that reaches them was not measured. duplicates-1 and
 duplicates-2 extend and correct this fix.
+
+**Replaced.** [Separate delivery](../repair-delivery.md) has removed this mechanism and its unit tests. The scenarios remain in `internal/coordinator/repair`.

@@ -18,3 +18,5 @@ the bounds.
 
 **Limits.** A job that started with 80 or more possible targets gains none. A duplicate waits for the worker's uplink like any write: in a test with 23
 frozen targets and no stall timeout, those held every permit, and no duplicate was stored within a minute.
+
+**Replaced.** [Separate delivery](../repair-delivery.md) has removed this mechanism and its unit tests. The scenarios remain in `internal/coordinator/repair`.

@@ -27,3 +27,5 @@ only stragglers would read 29 pieces again for a segment that needs the slow tar
 
 **Limits.** The worker sees changes of nodes, but not slots that an audit marks lost during the job. That case was not measured.
 stragglers-1 to stragglers-3 correct and extend this fix.
+
+**Replaced.** [Separate delivery](../repair-delivery.md) has removed this mechanism and its unit tests. The scenarios remain in `internal/coordinator/repair`.

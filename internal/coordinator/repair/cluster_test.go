@@ -70,7 +70,7 @@ type testCluster struct {
 	// workerMemoryBudget is rebuild.Config.MemoryBudget.
 	workerMemoryBudget int64
 	// spool is rebuild.Config.Spool.
-	spool *spillfile.Spool
+	spool rebuild.Spool
 	// worker is the last one that was started.
 	worker      *rebuild.Worker
 	incarnation atomic.Uint64

@@ -11,6 +11,7 @@ import (
 	"github.com/nimbara/nimbara/internal/model/fleet"
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/rpc/piecerpc/piecetest"
+	"github.com/nimbara/nimbara/internal/worker/rebuild"
 )
 
 // listHealths verifies the pieces of every segment.
@@ -86,16 +87,39 @@ func TestFrozenTargetsDelayNoPieceWithAFastTarget(t *testing.T) {
 	}
 }
 
+// hungSpool blocks every write after the first maxEntryCount, and every read, until the test ends.
+type hungSpool struct {
+	*spillfile.Spool
+	t             *testing.T
+	maxEntryCount int
+}
+
+func (spool *hungSpool) AddEntry(blocks [][]byte) (*spillfile.Entry, error) {
+	if spool.maxEntryCount == 0 {
+		return nil, spool.ReadEntry(nil, nil)
+	}
+	spool.maxEntryCount--
+	return spool.Spool.AddEntry(blocks)
+}
+
+func (spool *hungSpool) ReadEntry(*spillfile.Entry, [][]byte) error {
+	<-spool.t.Context().Done()
+	return spool.t.Context().Err()
+}
+
 func TestFullOrFailingSpoolDoesNotBlockALowerHealth(t *testing.T) {
-	for name, newSpool := range map[string]func(directory string) *spillfile.Spool{
-		"full": func(directory string) *spillfile.Spool { return spillfile.NewSpool(directory, 1<<20) },
-		"failing": func(directory string) *spillfile.Spool {
-			return spillfile.NewSpool(filepath.Join(directory, "missing"), 1<<30)
+	for name, newSpool := range map[string]func(*testing.T) rebuild.Spool{
+		"full": func(t *testing.T) rebuild.Spool { return spillfile.NewSpool(t.TempDir(), 1<<20) },
+		"failing": func(t *testing.T) rebuild.Spool {
+			return spillfile.NewSpool(filepath.Join(t.TempDir(), "missing"), 1<<30)
+		},
+		"hung": func(t *testing.T) rebuild.Spool {
+			return &hungSpool{Spool: spillfile.NewSpool(t.TempDir(), 1<<30), t: t, maxEntryCount: 4}
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			runInVirtualTime(t, func(t *testing.T, cluster *virtualCluster) {
-				cluster.spool = newSpool(t.TempDir())
+				cluster.spool = newSpool(t)
 				cluster.fillMemoryWithStragglers(4)
 				testcheck.RequireNoError(t, cluster.repairLargerSegment())
 				if cluster.worker.GetSpoolProblem() == "" {

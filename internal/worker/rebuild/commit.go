@@ -103,7 +103,7 @@ func (delivery *delivery) commitIfDue(lease *lease) {
 	lease.isCommitting = true
 	requests := delivery.buildCommitRequests(lease, committedTasks)
 	delivery.worker.goroutines.Go(func() {
-		delivery.worker.sendCommits(lease, requests)
+		delivery.worker.sendCommits(delivery.ctx, lease, requests)
 		delivery.postEvent(func() { delivery.handleEndedCommit(lease) })
 	})
 }
@@ -168,14 +168,16 @@ func (delivery *delivery) buildCommitRequests(
 }
 
 // sendCommits retries until the receipts have expired. It then abandons the batch, whose segments are leased again.
-func (worker *Worker) sendCommits(lease *lease, requests map[commitKey]*repairpb.CommitResultsRequest) {
-	ctx, cancel := context.WithTimeout(lease.batch.ctx, lease.commitWindow)
+func (worker *Worker) sendCommits(
+	ctx context.Context, lease *lease, requests map[commitKey]*repairpb.CommitResultsRequest,
+) {
+	ctx, cancel := context.WithTimeout(ctx, lease.commitWindow)
 	defer cancel()
 	for _, request := range requests {
 		for ctx.Err() == nil {
 			response, err := worker.Coordinator.CommitResults(ctx, request)
 			lease.markRevoked(response.GetDeletedSegmentIds())
-			if err == nil || lease.batch.ctx.Err() != nil {
+			if err == nil || ctx.Err() != nil {
 				break
 			}
 			worker.Logger.Warn("cannot commit repair results",

@@ -8,6 +8,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/nimbara/nimbara/internal/model/fleet"
 	"github.com/nimbara/nimbara/internal/model/placement"
 	"github.com/nimbara/nimbara/internal/model/ranking"
@@ -86,7 +88,7 @@ func newDelivery(worker *Worker) *delivery {
 		queue:             newPieceQueue(),
 		sessions:          writeSessions{open: map[*writeSession]struct{}{}},
 		smallTargets:      targetSubset{seed: rand.Uint64(), size: minSubsetSize},
-		spool:             spoolState{residentTasks: map[*segmentTask]struct{}{}},
+		spool:             spoolState{readers: semaphore.NewWeighted(maxSpoolReaders), residentTasks: map[*segmentTask]struct{}{}},
 	}
 	delivery.balancer = targetBalancer{predictWrite: delivery.predictWrite, random: placement.SharedRandom}
 	return delivery

@@ -67,6 +67,11 @@ func (lease *lease) getCommitDeadline(now time.Time) clustertime.Time {
 	return lease.commitDeadline.Add(now.Sub(lease.batch.startedAt).Truncate(lease.commitWindow / 2))
 }
 
+// isTrial reports whether the lease is a takeover that has stored no piece.
+func (lease *lease) isTrial() bool {
+	return !lease.trialEndsAt.IsZero() && !lease.hasStoredPiece.Load()
+}
+
 func (lease *lease) getTraffic() *repairpb.Traffic {
 	return &repairpb.Traffic{
 		LeaseId:      lease.id,
@@ -82,8 +87,10 @@ func (worker *Worker) renewLeases(ctx context.Context) {
 	poll.RunAtEachTick(ctx, ranking.LeaseRenewInterval, func() {
 		leasesByShard := map[ids.ShardID][]*lease{}
 		for _, lease := range worker.leases.listMembers() {
-			leasesByShard[lease.shard] = append(leasesByShard[lease.shard], lease)
 			worker.abandonIfObsolete(lease)
+			if lease.batch.ctx.Err() == nil {
+				leasesByShard[lease.shard] = append(leasesByShard[lease.shard], lease)
+			}
 		}
 		for shard, leases := range leasesByShard {
 			for chunk := range slices.Chunk(leases, maxLeasesPerRenewal) {
@@ -139,7 +146,7 @@ func (lease *lease) newRestoredLease() *repairpb.RestoredLease {
 // are leased again once the lease expires.
 func (worker *Worker) abandonIfObsolete(lease *lease) {
 	switch {
-	case !lease.trialEndsAt.IsZero() && time.Now().After(lease.trialEndsAt) && !lease.hasStoredPiece.Load():
+	case lease.isTrial() && time.Now().After(lease.trialEndsAt):
 		// This worker is not much faster than the one that still holds the segments.
 		lease.batch.cancel()
 	case worker.Fitness.GetWorkShare() == 0, lease.batch.divisibleBytes/oversizeFactor > worker.getBatchByteLimit():

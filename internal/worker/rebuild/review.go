@@ -72,11 +72,13 @@ func (delivery *delivery) reviewTasks() {
 
 // reviewTask applies the changes of the fleet and the passing of time to a task with pending pieces.
 func (delivery *delivery) reviewTask(task *segmentTask) (hasSearched bool) {
-	if task.isAbandoned() {
+	delivery.assessTask(task)
+	// The segment may become unrecoverable before another worker has read it. During a trial, one holds it.
+	mayHaveLastPieces := task.isRepair && task.health < ids.MinimumCommitPieces && !task.lease.isTrial()
+	if task.isAbandoned() && !mayHaveLastPieces {
 		delivery.dropPieces(task, func(*piece) bool { return true })
 		return false
 	}
-	delivery.assessTask(task)
 	hasLastPieces := task.isUnrecoverable && task.isRepair
 	if task.isRevoked() && !hasLastPieces {
 		// The segment is deleted or has another task. The shard accepts only one replacement of a slot.
@@ -86,7 +88,7 @@ func (delivery *delivery) reviewTask(task *segmentTask) (hasSearched bool) {
 	hasSearched = delivery.searchTargets(task)
 	age := delivery.now.Sub(task.rebuiltAt)
 	switch {
-	case !task.isRepair || age < minOverdueAge:
+	case !task.isRepair || task.isAbandoned() || age < minOverdueAge:
 	case !task.isRepaired:
 		delivery.addMissingPieces(task)
 	// If the worker's own link or the bandwidth limit is slow, the receipts are late too.

@@ -2,11 +2,14 @@ package rebuild
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"slices"
 	"sync/atomic"
 	"time"
+
+	"golang.org/x/sync/semaphore"
 
 	"github.com/nimbara/nimbara/internal/base/bufferpool"
 	"github.com/nimbara/nimbara/internal/base/spillfile"
@@ -21,8 +24,10 @@ const (
 	minSpoolAge = 500 * time.Millisecond
 	// One write to the spool frees at least the budget divided by spoolBatchDivisor.
 	spoolBatchDivisor = 16
-	// spoolTimeout is the time without a written piece from which the spool counts as failing.
+	// spoolTimeout is the time without a written piece, or the duration of a read, from which the spool counts as failing.
 	spoolTimeout = 5 * time.Second
+	// maxSpoolReaders bounds the memory that reads from a hung disk hold.
+	maxSpoolReaders = 8
 	// dropInterval is the time that a job waits before pieces are dropped for it, and the time between two such drops.
 	dropInterval = time.Second
 	// spoolProblemLifetime is the time for which GetSpoolProblem returns a problem.
@@ -31,7 +36,17 @@ const (
 
 var errTooManyPendingPieces = errors.New("the index of the pending pieces fills memory_budget")
 
+// Spool has the methods of *spillfile.Spool.
+type Spool interface {
+	GetCapacity() int64
+	GetSize() int64
+	AddEntry(blocks [][]byte) (*spillfile.Entry, error)
+	ReadEntry(entry *spillfile.Entry, blocks [][]byte) error
+	RemoveEntry(entry *spillfile.Entry)
+}
+
 type spoolState struct {
+	readers *semaphore.Weighted
 	// residentTasks includes each task that has a piece with memoryWaiting that is not being spooled.
 	residentTasks map[*segmentTask]struct{}
 	// isWriting is set while a goroutine writes pieces. That sets progressAt after each.
@@ -159,7 +174,8 @@ func (delivery *delivery) spoolPieces(byteCount int64) {
 	}
 	spool.isWriting = true
 	spool.progressAt.Store(new(delivery.now))
-	delivery.worker.goroutines.Go(func() {
+	// Run does not wait for a disk.
+	go func() {
 		entries := make([]*spillfile.Entry, len(pieces))
 		var err error
 		for index := 0; index < len(pieces) && err == nil; index++ {
@@ -167,7 +183,7 @@ func (delivery *delivery) spoolPieces(byteCount int64) {
 			spool.progressAt.Store(new(time.Now()))
 		}
 		delivery.postEvent(func() { delivery.handleSpooledPieces(pieces, entries, err) })
-	})
+	}()
 }
 
 // handleSpooledPieces takes a nil entry for each piece that err has kept in memory.
@@ -188,30 +204,64 @@ func (delivery *delivery) handleSpooledPieces(pieces []*piece, entries []*spillf
 	}
 }
 
-// loadAndSendCall reads the pieces of spooledWrites, and then sends call. It drops a piece that it cannot read.
+// loadedPiece is the result of one Spool.ReadEntry.
+type loadedPiece struct {
+	blocks []*bufferpool.Buffer
+	err    error
+}
+
+// loadAndSendCall reads the pieces of spooledWrites, and then sends call. After spoolTimeout, the call's pieces return to
+// the queue instead, so that a hung disk holds neither a link nor memoryLimits.send.
 func (delivery *delivery) loadAndSendCall(call *writeCall, spooledWrites []*pieceWrite) {
+	copies := make([]piece, len(spooledWrites))
+	for index, write := range spooledWrites {
+		copies[index] = piece{task: write.piece.task, spoolEntry: write.piece.spoolEntry}
+	}
 	delivery.worker.goroutines.Go(func() {
-		blocks := make([][]*bufferpool.Buffer, len(spooledWrites))
-		errs := make([]error, len(spooledWrites))
-		for index, write := range spooledWrites {
-			loaded := piece{task: write.piece.task}
-			for _, stripes := range transfer.SplitStripes(loaded.task.layout.GetFullRange()) {
-				loaded.allocateBlock(stripes)
-			}
-			blocks[index] = loaded.blocks
-			// The spoolEntry of a piece is constant while the piece has a write.
-			errs[index] = delivery.worker.Spool.ReadEntry(write.piece.spoolEntry, listBlockBytes(loaded.blocks))
+		ctx, cancel := context.WithTimeout(delivery.ctx, spoolTimeout)
+		defer cancel()
+		results := make(chan []loadedPiece, 1)
+		if delivery.spool.readers.Acquire(ctx, 1) == nil {
+			// Run does not wait for a disk.
+			go func() {
+				defer delivery.spool.readers.Release(1)
+				results <- readPieces(delivery.worker.Spool, copies)
+			}()
 		}
-		delivery.postEvent(func() {
-			for index, write := range spooledWrites {
-				write.piece.blocks = blocks[index]
-				if errs[index] != nil && !write.piece.hasEnded {
-					delivery.reportSpoolProblem(errs[index])
-					droppedPiecesTotal.Inc()
-					delivery.endPiece(write.piece)
-				}
-			}
-			delivery.sendCall(call)
-		})
+		var loaded []loadedPiece
+		select {
+		case loaded = <-results:
+		case <-ctx.Done():
+		}
+		delivery.postEvent(func() { delivery.handleLoadedPieces(call, spooledWrites, loaded) })
 	})
+}
+
+func readPieces(spool Spool, pieces []piece) []loadedPiece {
+	loaded := make([]loadedPiece, len(pieces))
+	for index := range pieces {
+		piece := &pieces[index]
+		for _, stripes := range transfer.SplitStripes(piece.task.layout.GetFullRange()) {
+			piece.allocateBlock(stripes)
+		}
+		loaded[index] = loadedPiece{blocks: piece.blocks, err: spool.ReadEntry(piece.spoolEntry, listBlockBytes(piece.blocks))}
+	}
+	return loaded
+}
+
+// handleLoadedPieces drops the pieces that could not be read. loaded is nil after a timeout.
+func (delivery *delivery) handleLoadedPieces(call *writeCall, spooledWrites []*pieceWrite, loaded []loadedPiece) {
+	if loaded == nil {
+		delivery.reportSpoolProblem(fmt.Errorf("a read from the spool has taken over %s", spoolTimeout))
+	}
+	for index, result := range loaded {
+		piece := spooledWrites[index].piece
+		piece.blocks = result.blocks
+		if result.err != nil && !piece.hasEnded {
+			delivery.reportSpoolProblem(result.err)
+			droppedPiecesTotal.Inc()
+			delivery.endPiece(piece)
+		}
+	}
+	delivery.sendCall(call)
 }

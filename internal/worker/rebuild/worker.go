@@ -20,7 +20,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/nimbara/nimbara/internal/base/spillfile"
 	"github.com/nimbara/nimbara/internal/model/bandwidth"
 	"github.com/nimbara/nimbara/internal/model/fleet"
 	"github.com/nimbara/nimbara/internal/model/ids"
@@ -55,7 +54,7 @@ type Config struct {
 	// MemoryBudget bounds the piece bytes in memory.
 	MemoryBudget int64
 	// Spool holds the pending pieces that MemoryBudget has no room for.
-	Spool  *spillfile.Spool
+	Spool  Spool
 	Logger *slog.Logger
 }
 

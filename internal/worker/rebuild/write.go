@@ -176,15 +176,15 @@ func (delivery *delivery) startCall(target *targetQueue) {
 		piece.writeCount++
 		delivery.queue.addActiveBytes(call, piece.task.getPieceMemory())
 		delivery.updateMemoryUse(piece)
-		if task := piece.task; task.isLarge() && task.isUrgent && task.health < delivery.threshold {
-			// Links of equal rate would otherwise all serve the same segment, while others of its health gain nothing.
-			delivery.lastSequence++
-			task.sequence = delivery.lastSequence
-		}
 		if piece.blocks == nil {
 			spooledWrites = append(spooledWrites, write)
 		}
 		piece = target.getFirstPiece(delivery.threshold)
+	}
+	if task := call.writes[0].piece.task; task.isUrgent && task.health < delivery.threshold {
+		// Links of equal rate would otherwise all serve the same segment, while others of its health gain nothing.
+		delivery.lastSequence++
+		task.sequence = delivery.lastSequence
 	}
 	if len(spooledWrites) > 0 {
 		delivery.loadAndSendCall(call, spooledWrites)
@@ -193,12 +193,12 @@ func (delivery *delivery) startCall(target *targetQueue) {
 	}
 }
 
-// sendCall passes a call to a session. Each of its pieces has ended or has its data in memory.
+// sendCall passes a call to a session. It cancels the writes whose pieces have ended or are not in memory.
 func (delivery *delivery) sendCall(call *writeCall) {
 	writes := make([]*transfer.Write, 0, len(call.writes))
 	for _, write := range call.writes {
 		piece := write.piece
-		if piece.hasEnded {
+		if piece.hasEnded || piece.blocks == nil {
 			write.Outcome = transfer.OutcomeCanceled
 			delivery.endWrite(write)
 			continue

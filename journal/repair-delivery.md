@@ -1,0 +1,81 @@
+# Rebuild, then deliver
+
+## Decision
+
+A *job* reads a segment, and ends when its missing pieces are rebuilt and verified. One goroutine, the *delivery*, owns those *pending pieces*.
+It keeps them in one queue by their segment's current health, starts a write when a link has room, and commits the receipts. Under memory
+pressure it moves pending pieces to a *spool* file. No write holds memory that a job waits for.
+
+## Problem
+
+A job held its lease, its memory and its part of the backlog until its slowest write ended, so an untrusted target decided for how long.
+Fifteen bugs lost objects that way. Each fix released one of the three under one more condition, which gave four definitions of "slow", five
+counters of memory, and preemption with its own failure detector. [preemptions-4](bugs/preemptions-4-stragglers-below-35-fill-memory.md) had no safe
+fix in that model. With a budget of 16 MiB and one frozen target, 1,337 of 2,000 segments at a health of 30 gained no piece in a minute,
+although each had four fast targets.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Preempt down to a health of 30 | It lost 1 to 14 other segments |
+| A reserve for each health | It blocked other repairs |
+| Move only the pieces' bytes to disk | 1,302 of those 2,000 segments still waited, because a small job reserves 21 kB for a piece of 250 bytes |
+| End the job, and keep an index entry for each pending piece | None waited. Chosen |
+| Keep the writes in the links' queues, and load their data when they are sent | Not built. Priority there belongs to a session, and each queued call keeps its structures |
+| Let any idle link take the first piece | Not built. Fast nodes would get more than their share, and placement would run once per piece and link |
+
+## Design
+
+**Memory.** A quarter of the budget is for writes in progress. Eleven sixteenths are shared by jobs, waiting pieces and cached sources, and one
+sixteenth is for pieces that a job adds after its reads. When the job of the lowest health lacks memory, it gets that of:
+
+1. cached sources, at once;
+2. waiting pieces, which move to the spool, the healthiest first. The job first waits as long as a disk of 100 MiB/s would need for its size.
+   So targets that are faster in total cause no disk traffic, and the spool is used only at rates that a disk sustains;
+3. healthier jobs that are still reading, after 2 s. They keep their lease and read again. This replaces the reserve for urgent work, and covers slow sources;
+4. the pending pieces of healthier segments, if the spool is full, fails or hangs, or if its index fills 7/16 of the budget. That raises an alert.
+
+**The queue.** Placement still draws each piece's target without regard to speed, but the choice binds only when the write starts. The queue is a heap
+for each target, and a tree of the targets whose links have room. A piece that has waited 3 s, or whose target fails, moves to a node that is not busy.
+Health orders the segments up to `repair.threshold`, and age beyond it. Strict order by health would leave each segment's last piece waiting until a storm ends.
+
+**Slow targets** are those with a call of over 2 s. They get one call at a time, and start none beyond three quarters of the writes' memory.
+Beyond that, their latest calls are canceled for fast targets, and the pieces return to the queue.
+
+**The commit deadline** belongs to each write and no longer to the lease. A node protects a piece from collection until the deadline in its order, and the
+shard accepts the receipt until the same time, so the worker can advance it without asking. A pending piece of an injured segment also outlasts the
+failure of its only target, by 10 minutes, or by a day if the segment has become unrecoverable.
+
+## Reading each segment once
+
+A job fixed its outputs before its reads. The nodes of an outage are marked offline over several seconds, so repair started with a part of the losses,
+and a second repair read the segment again. The same happened for each few nodes that joined a fleet without targets.
+
+- A job now keeps its inputs until all have arrived, and plans again if the fleet has changed. That needs no more memory, because the outputs of a range replace its inputs.
+- A task whose pending pieces no longer suffice starts another job under the same lease. Before, it released the segment, and both jobs wrote the same slots.
+- Inputs that took over 3 s to read, or whose repair stays below a health of 60, remain cached for 10 minutes in memory that nothing else needs.
+
+With three nodes joining every 5 s, in virtual time, repair read 6.0 times the minimum before, and now stays within 1.1. The cache belongs to one worker,
+and the scheduler does not know it, so several workers save less.
+
+## The reference test, and wrong guesses
+
+`TestLowestHealthFollowsAReferenceSchedulerWithUnlimitedMemory` draws 4 to 21 targets of 10 kB/s to 10 MB/s, up to half of them frozen, and small or large segments.
+A worker with 16 MiB must raise the lowest health within 1.25 times the time of an ideal scheduler, plus 5 s, plus 2.5 s per budget of pieces. Four of its first six
+seeds failed, after the fixed scenarios of all earlier bugs had passed. Now 100 of 100 pass (`-reference.count`), and ad2f78fe fails three of the first six.
+
+| Wrong guess | What happened | Change |
+|---|---|---|
+| Only memory couples the segments | The limiters of the worker's own link start at 8 calls and 256 KiB, and frozen targets held both | A worker assumes a link of at least 64 calls |
+| One limit for all slow targets suffices | Frozen targets kept three calls each, and starved those that were only slow | Further calls are canceled while any target waits |
+| Age is a good order within one health | Two links of equal rate served the same segments in step, so the lowest health rose half as fast | Starting a write moves an urgent segment to the end of its health |
+| A link's initial window of 512 KiB is harmless | At 125 kB/s it delayed a lower health by 4.6 s | Two calls until a rate is measured, and one large piece in each |
+
+The reference itself was too strong at first: it chose a segment when the receipt arrived, which no sender can. Its links now start two calls late.
+
+## Limits
+
+- A restart of the worker loses its pending pieces.
+- Frozen targets can fill the slow targets' memory until their calls time out. That takes 21 of them with the smallest budget and the largest segments, and 174 with the default.
+- The delivery is one goroutine, and was not measured on more than four cores.
