@@ -123,7 +123,8 @@ func restoreCoordinators(t *testing.T, cluster *devtest.Cluster, backupDirectory
 	}
 	clients, err := devcluster.NewClients(filepath.Join(outputDirectory, "admin", clustersetup.ConfigFileName))
 	testcheck.RequireNoError(t, err)
-	testcheck.RequireNoError(t, errors.Join(clients.Admin.UnlockAccess(t.Context(), admin.UnlockOptions{}), clients.Close()))
+	options := admin.UnlockOptions{AreOldCoordinatorsStopped: len(omittedNames) == 0}
+	testcheck.RequireNoError(t, errors.Join(clients.Admin.UnlockAccess(t.Context(), options), clients.Close()))
 }
 
 // The objects below purgedEnd are deleted and purged after the backup. Those from there

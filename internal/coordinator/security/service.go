@@ -153,7 +153,7 @@ func (service *Service) RevokeCertificate(ctx context.Context, request *pb.Revoc
 	}
 	// A stale coordinator refuses every call of an admin except those that a recovery override needs.
 	if pki.Role(request.Role) == pki.RoleAdmin && len(unconfirmedNames) > 0 {
-		return nil, fmt.Errorf("admin %q can still override the recovery of the coordinators %q; "+
+		return nil, fmt.Errorf("admin %q can still read the replication status of the coordinators %q; "+
 			"reconnect them, or stop and replace them, and repeat the command: %w",
 			request.Name, unconfirmedNames, controlerror.ErrRevocationIncomplete)
 	}
