@@ -25,8 +25,9 @@ const (
 
 // Bucket describes a bucket.
 type Bucket struct {
-	Name      string
-	CreatedAt time.Time
+	Name       string
+	CreatedAt  time.Time
+	Versioning Versioning
 }
 
 // CreateBucket creates a bucket. Names follow the S3 rules and are unique in the cluster.
@@ -62,7 +63,7 @@ func (client *Client) ListBuckets(ctx context.Context) ([]Bucket, error) {
 	return convertAll(response.GetBuckets(), convertBucket), wrapError("list buckets", "", "", err)
 }
 
-// DeleteBucket deletes an empty bucket.
+// DeleteBucket deletes a bucket that has no object, version or delete marker.
 func (client *Client) DeleteBucket(ctx context.Context, name string) error {
 	ctx = admission.WithOperation(ctx)
 	info, err := client.fetchBucket(ctx, name)
@@ -77,7 +78,10 @@ func (client *Client) DeleteBucket(ctx context.Context, name string) error {
 }
 
 func convertBucket(info *controlpb.BucketInfo) Bucket {
-	return Bucket{Name: info.GetName(), CreatedAt: convertTime(info.GetCreatedAt())}
+	return Bucket{
+		Name: info.GetName(), CreatedAt: convertTime(info.GetCreatedAt()),
+		Versioning: convertVersioning(info.GetVersioning()),
+	}
 }
 
 func convertAll[Message, Result any](messages []Message, convert func(Message) Result) []Result {

@@ -12,6 +12,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/nimbara/nimbara/internal/base/poll"
+	"github.com/nimbara/nimbara/internal/model/feature"
 	"github.com/nimbara/nimbara/internal/model/objecterror"
 	"github.com/nimbara/nimbara/internal/model/objectlimit"
 	"github.com/nimbara/nimbara/internal/rpc/admission"
@@ -40,7 +41,7 @@ var errCommitCheckFailed = errors.New("the commit check failed")
 var conclusiveErrors = []error{
 	ErrObjectNotFound, ErrPreconditionFailed, ErrObjectTooLarge, ErrUploadNotFound, ErrInvalidPart, ErrPartTooSmall,
 	ErrSizeMismatch, objecterror.ErrBucketSealed, ErrInvalidArgument, ErrInvalidPartOrder, ErrInvalidTags,
-	ErrMetadataTooLarge,
+	ErrMetadataTooLarge, ErrVersionNotFound, ErrVersionIsDeleteMarker, ErrVersionImmutable,
 }
 
 // bucketRefusals depend on the control state, and no coordinator stores them. So an unanswered
@@ -112,13 +113,26 @@ type pendingWrite struct {
 	// ticket is empty if the write's segment carries it.
 	ticket        []byte
 	applyDeadline int64
+	// featureVersion is that of metadatapb.BeginMutationResponse.
+	featureVersion uint32
+}
+
+// checkVersionID refuses an ID that a coordinator could ignore, and so apply write to the current version.
+func (write pendingWrite) checkVersionID(id string) error {
+	if id == "" || id == NullVersionID {
+		return nil
+	}
+	return feature.Require("a version ID", feature.Version4, max(write.featureVersion, feature.Minimum))
 }
 
 // beginWrite begins a write of keys, which are all in the shard of target.
 func (client *Client) beginWrite(ctx context.Context, target location, keys ...string) (pendingWrite, error) {
 	response, err := callShard(ctx, client, target.shard, metadatapb.MetadataClient.BeginMutation,
 		&metadatapb.BeginMutationRequest{BucketId: target.bucketID, Keys: keys})
-	return pendingWrite{location: target, ticket: response.GetTicket(), applyDeadline: response.GetApplyDeadline()}, err
+	return pendingWrite{
+		location: target, ticket: response.GetTicket(), applyDeadline: response.GetApplyDeadline(),
+		featureVersion: response.GetFeatureVersion(),
+	}, err
 }
 
 // commitWrite sends the request of write. Its ticket stays the same, so it is applied at most once.
@@ -138,7 +152,7 @@ func commitWrite[Request, Response any](ctx context.Context, client *Client, wri
 	return response, attempts.explainFailure(err)
 }
 
-// commitBucketChange is commitWrite for the creation or the deletion of a bucket. It returns one of
+// commitBucketChange is commitWrite for a change of a bucket. It returns one of
 // bucketRefusals only if no attempt has taken effect or still can.
 func commitBucketChange[Request, Response any](ctx context.Context, client *Client,
 	call method[controlpb.BucketsClient, Request, Response], newRequest func(applyDeadline int64) Request,

@@ -5,7 +5,11 @@ import (
 	"fmt"
 	"strings"
 
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
 	"github.com/nimbara/nimbara/internal/model/controlerror"
+	"github.com/nimbara/nimbara/internal/model/feature"
 	"github.com/nimbara/nimbara/internal/model/objecterror"
 	"github.com/nimbara/nimbara/internal/model/rpcerror"
 	"github.com/nimbara/nimbara/internal/rpc/router"
@@ -63,6 +67,16 @@ var (
 	ErrCorruptObject = errors.New("object was encoded incorrectly")
 )
 
+// Errors about versions.
+var (
+	ErrVersionNotFound       = objecterror.ErrVersionNotFound
+	ErrVersionIsDeleteMarker = objecterror.ErrVersionIsDeleteMarker
+	// ErrVersionImmutable means that Update would change more than the tags of a version that versioning keeps.
+	ErrVersionImmutable = objecterror.ErrVersionImmutable
+	// ErrUnsupported means that the call needs all coordinators to be upgraded.
+	ErrUnsupported = feature.ErrUnsupported
+)
+
 // Errors about multipart uploads.
 var (
 	ErrUploadNotFound       = objecterror.ErrUploadNotFound
@@ -102,6 +116,14 @@ func (shared *sharedState) explainClosure(err error) error {
 func explainDeletedBucket(err error) error {
 	if errors.Is(err, ErrBucketNotFound) {
 		return fmt.Errorf("the object's bucket was deleted: %w", ErrObjectChanged)
+	}
+	return err
+}
+
+// explainUnimplemented takes the error of a call that a coordinator of feature version 3 lacks.
+func explainUnimplemented(err error) error {
+	if status.Code(err) == codes.Unimplemented {
+		return ErrUnsupported
 	}
 	return err
 }

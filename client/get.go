@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/nimbara/nimbara/internal/model/versionid"
 	"github.com/nimbara/nimbara/internal/rpc/admission"
 	"github.com/nimbara/nimbara/proto/metadatapb"
 )
@@ -23,6 +24,8 @@ type GetOptions struct {
 	Range *Range
 	// PartNumber, if not 0, selects one part. It cannot be combined with Range.
 	PartNumber int
+	// VersionID, if set, selects that version instead of the current one.
+	VersionID string
 	// Version, if set, gives ErrObjectChanged for any other version of the object.
 	Version string
 	// Check, if set, receives the object before the range is validated and before
@@ -57,13 +60,16 @@ func (options GetOptions) validate() error {
 		return fmt.Errorf("range %+v with part number %d, expected no part number and a length of at least 0: %w",
 			*options.Range, options.PartNumber, ErrInvalidArgument)
 	}
-	return validatePartNumber(options.PartNumber, 0)
+	return errors.Join(validatePartNumber(options.PartNumber, 0), versionid.Validate(options.VersionID))
 }
 
 func (client *Client) openReader(
 	ctx context.Context, bucket, key string, version []byte, options GetOptions,
 ) (*Reader, error) {
-	request := &metadatapb.GetObjectRequest{Key: key, PartNumber: uint32(options.PartNumber), Version: version}
+	request := &metadatapb.GetObjectRequest{
+		Key: key, PartNumber: uint32(options.PartNumber), Version: version,
+		VersionId: options.VersionID, AcceptsDeleteMarker: true,
+	}
 	if options.Range != nil {
 		request.Offset = options.Range.Offset
 	}
@@ -77,6 +83,9 @@ func (client *Client) openReader(
 		return nil, err
 	}
 	reader := &Reader{Object: convertObject(response.GetObject()), Part: convertPart(response.GetPart())}
+	if err := checkVersion(reader.Object, options.VersionID); err != nil {
+		return nil, err
+	}
 	if options.Check != nil {
 		if err := options.Check(reader.Object); err != nil {
 			return nil, err

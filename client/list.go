@@ -61,20 +61,8 @@ func (client *Client) List(ctx context.Context, bucket string, options ListOptio
 			listPosition{key: options.StartAfter},
 			options.getLimit(),
 			func(ctx context.Context, shard ids.ShardID, after listPosition, limit int) (page, error) {
-				response, err := callShard(
-					ctx,
-					client,
-					shard,
-					metadatapb.MetadataClient.ListObjects,
-					&metadatapb.ListObjectsRequest{
-						BucketId:   resolved.id,
-						Shard:      uint32(shard),
-						Prefix:     options.Prefix,
-						Delimiter:  options.Delimiter,
-						StartAfter: after.key,
-						Limit:      uint32(limit),
-					},
-				)
+				request := options.newRequest(resolved, shard, after, limit)
+				response, err := callShard(ctx, client, shard, metadatapb.MetadataClient.ListObjects, request)
 				return newListPage(response.GetObjects(), response.GetCommonPrefixes(), response.GetIsTruncated(),
 					func(object *metadatapb.Object) listPosition { return listPosition{key: object.GetKey()} }), err
 			},
@@ -169,4 +157,13 @@ func (options ListOptions) getLimit() int {
 		return MaxListLimit
 	}
 	return min(options.Limit, MaxListLimit)
+}
+
+func (options ListOptions) newRequest(
+	bucket resolvedBucket, shard ids.ShardID, after listPosition, limit int,
+) *metadatapb.ListObjectsRequest {
+	return &metadatapb.ListObjectsRequest{
+		BucketId: bucket.id, Shard: uint32(shard), Prefix: options.Prefix, Delimiter: options.Delimiter,
+		StartAfter: after.key, Limit: uint32(limit),
+	}
 }

@@ -17,14 +17,21 @@ import (
 // default number of shards, a page takes one round trip.
 const maxConcurrentShardCalls = 128
 
-// listPosition orders the entries of a listing. uploadID is empty except for uploads.
+// listPosition orders the entries of a listing.
 type listPosition struct {
-	key      string
+	key string
+	// uploadID is set only for uploads.
 	uploadID string
+	// These are set only for versions. versionID is the form of sequence that a shard takes.
+	sequence  uint64
+	versionID string
 }
 
 func (position listPosition) compare(other listPosition) int {
-	return cmp.Or(strings.Compare(position.key, other.key), strings.Compare(position.uploadID, other.uploadID))
+	if order := strings.Compare(position.key, other.key); order != 0 {
+		return order
+	}
+	return cmp.Or(strings.Compare(position.uploadID, other.uploadID), cmp.Compare(other.sequence, position.sequence))
 }
 
 type listEntry[Item any] struct {

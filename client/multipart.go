@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"encoding/hex"
 	"errors"
@@ -8,6 +9,7 @@ import (
 	"io"
 
 	"github.com/nimbara/nimbara/internal/model/objectlimit"
+	"github.com/nimbara/nimbara/internal/model/versionid"
 	"github.com/nimbara/nimbara/internal/rpc/admission"
 	"github.com/nimbara/nimbara/proto/metadatapb"
 )
@@ -100,22 +102,29 @@ func (client *Client) ListParts(
 	if err != nil {
 		return PartPage{}, wrapError("list parts of", bucket, key, err)
 	}
-	return client.listParts(ctx, bucket, key, decodedID, startAfterNumber, limit)
+	return client.listParts(ctx, bucket, key, decodedID, "", startAfterNumber, limit)
 }
 
 // ListObjectParts is ListParts for the parts of the current object.
 func (client *Client) ListObjectParts(
 	ctx context.Context, bucket, key string, startAfterNumber, limit int,
 ) (PartPage, error) {
-	return client.listParts(ctx, bucket, key, nil, startAfterNumber, limit)
+	return client.ListVersionParts(ctx, bucket, key, "", startAfterNumber, limit)
+}
+
+// ListVersionParts is ListObjectParts for the version with versionID, or the current one if that is empty.
+func (client *Client) ListVersionParts(
+	ctx context.Context, bucket, key, versionID string, startAfterNumber, limit int,
+) (PartPage, error) {
+	return client.listParts(ctx, bucket, key, nil, versionID, startAfterNumber, limit)
 }
 
 func (client *Client) listParts(
-	ctx context.Context, bucket, key string, uploadID []byte, startAfterNumber, limit int,
+	ctx context.Context, bucket, key string, uploadID []byte, versionID string, startAfterNumber, limit int,
 ) (PartPage, error) {
 	ctx = admission.WithOperation(ctx)
 	options := ListOptions{Limit: limit}
-	if err := options.validate(); err != nil {
+	if err := errors.Join(options.validate(), versionid.Validate(versionID)); err != nil {
 		return PartPage{}, wrapError("list parts of", bucket, key, err)
 	}
 	response, err := withKey(ctx, client, bucket, key, func(target location) (*metadatapb.ListPartsResponse, error) {
@@ -123,6 +132,7 @@ func (client *Client) listParts(
 			BucketId:         target.bucketID,
 			Key:              key,
 			UploadId:         uploadID,
+			VersionId:        versionID,
 			StartAfterNumber: uint32(min(max(startAfterNumber, 0), objectlimit.MaxPartCount)),
 			Limit:            uint32(options.getLimit()),
 		})
@@ -133,7 +143,10 @@ func (client *Client) listParts(
 		Parts:       convertAll(response.GetParts(), convertPart),
 		IsTruncated: response.GetIsTruncated(),
 	}
-	return page, wrapError("list parts of", bucket, key, err)
+	if err := cmp.Or(err, checkVersion(page.Object, versionID)); err != nil {
+		return PartPage{}, wrapError("list parts of", bucket, key, err)
+	}
+	return page, nil
 }
 
 // CompletedPart selects a part for CompleteUpload.

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/model/objectlimit"
+	"github.com/nimbara/nimbara/internal/model/versionid"
 	"github.com/nimbara/nimbara/internal/rpc/admission"
 	"github.com/nimbara/nimbara/internal/rpc/router"
 	"github.com/nimbara/nimbara/proto/metadatapb"
@@ -27,22 +29,34 @@ func (client *Client) Head(ctx context.Context, bucket, key string) (Object, err
 // HeadPart is Head that also describes one part, unless partNumber is 0. Part 1
 // of an object without parts is the whole object.
 func (client *Client) HeadPart(ctx context.Context, bucket, key string, partNumber int) (Object, Part, error) {
+	return client.HeadVersion(ctx, bucket, key, "", partNumber)
+}
+
+// HeadVersion is HeadPart for the version with versionID, or the current one if that is empty.
+func (client *Client) HeadVersion(
+	ctx context.Context, bucket, key, versionID string, partNumber int,
+) (Object, Part, error) {
 	ctx = admission.WithOperation(ctx)
 	response, err := withKey(ctx, client, bucket, key, func(target location) (*metadatapb.HeadObjectResponse, error) {
-		if err := validatePartNumber(partNumber, 0); err != nil {
+		if err := errors.Join(validatePartNumber(partNumber, 0), versionid.Validate(versionID)); err != nil {
 			return nil, err
 		}
-		return callShard(ctx, client, target.shard, metadatapb.MetadataClient.HeadObject,
-			&metadatapb.HeadObjectRequest{BucketId: target.bucketID, Key: key, PartNumber: uint32(partNumber)})
+		return callShard(ctx, client, target.shard, metadatapb.MetadataClient.HeadObject, &metadatapb.HeadObjectRequest{
+			BucketId: target.bucketID, Key: key, PartNumber: uint32(partNumber),
+			VersionId: versionID, AcceptsDeleteMarker: true,
+		})
 	})
-	if err != nil {
+	object := convertObject(response.GetObject())
+	if err := cmp.Or(err, checkVersion(object, versionID)); err != nil {
 		return Object{}, Part{}, wrapError("head", bucket, key, err)
 	}
-	return convertObject(response.GetObject()), convertPart(response.GetPart()), nil
+	return object, convertPart(response.GetPart()), nil
 }
 
 // UpdateOptions selects what Update changes.
 type UpdateOptions struct {
+	// VersionID, if set, selects that version instead of the current one.
+	VersionID  string
 	Attributes Attributes
 	// ReplaceMetadata replaces the content headers, the user metadata and the
 	// modification time.
@@ -57,11 +71,12 @@ type UpdateOptions struct {
 	IfDate time.Time
 }
 
-// Update changes the attributes of an object without rewriting its content.
+// Update changes the attributes of an object without rewriting its content. It creates no version,
+// so it changes only the tags of one that an overwrite would keep, and otherwise fails with ErrVersionImmutable.
 func (client *Client) Update(ctx context.Context, bucket, key string, options UpdateOptions) (Object, error) {
 	ctx = admission.WithOperation(ctx)
 	conditions, err := options.Conditions.toProto()
-	if err = errors.Join(err, options.Attributes.validate()); err != nil {
+	if err = errors.Join(err, options.Attributes.validate(), versionid.Validate(options.VersionID)); err != nil {
 		return Object{}, wrapError("update", bucket, key, err)
 	}
 	var ifDateUnixSeconds int64
@@ -74,6 +89,9 @@ func (client *Client) Update(ctx context.Context, bucket, key string, options Up
 		bucket,
 		key,
 		func(write pendingWrite) (*metadatapb.UpdateObjectResponse, error) {
+			if err := write.checkVersionID(options.VersionID); err != nil {
+				return nil, err
+			}
 			return commitWrite(ctx, client, write, metadatapb.MetadataClient.UpdateObject,
 				func(applyDeadline int64) *metadatapb.UpdateObjectRequest {
 					return &metadatapb.UpdateObjectRequest{
@@ -87,6 +105,7 @@ func (client *Client) Update(ctx context.Context, bucket, key string, options Up
 						ReplaceTags:       options.ReplaceTags,
 						Conditions:        conditions,
 						IfDateUnixSeconds: ifDateUnixSeconds,
+						VersionId:         options.VersionID,
 					}
 				})
 		},
@@ -99,31 +118,59 @@ func (client *Client) Update(ctx context.Context, bucket, key string, options Up
 
 // Deletion names an object to delete.
 type Deletion struct {
-	Key        string
+	Key string
+	// VersionID, if set, permanently deletes that version or delete marker, and Conditions apply to it.
+	// Otherwise a versioned bucket gets a delete marker, also for an absent key.
+	VersionID  string
 	Conditions Conditions
 }
 
-// Delete deletes an object. It returns ErrObjectNotFound if there is none.
+// DeletionResult is the result of one Deletion.
+type DeletionResult struct {
+	// Err is ErrObjectNotFound if there was nothing to delete.
+	Err error
+	// DeleteMarkerID is the version ID of the delete marker that was added or deleted, if any.
+	DeleteMarkerID string
+}
+
+// Delete is DeleteObject for the current version.
 func (client *Client) Delete(ctx context.Context, bucket, key string, conditions Conditions) error {
-	results, err := client.DeleteMany(ctx, bucket, []Deletion{{Key: key, Conditions: conditions}})
+	return client.DeleteObject(ctx, bucket, Deletion{Key: key, Conditions: conditions}).Err
+}
+
+// DeleteObject is DeleteObjects for one deletion.
+func (client *Client) DeleteObject(ctx context.Context, bucket string, deletion Deletion) DeletionResult {
+	results, err := client.DeleteObjects(ctx, bucket, []Deletion{deletion})
 	if err != nil {
-		return err
+		return DeletionResult{Err: err}
 	}
 	return results[0]
 }
 
-// DeleteMany deletes any number of objects, each atomically by itself. It returns
-// the result of Delete for each, or an error if the bucket cannot be resolved.
+// DeleteMany is DeleteObjects that returns only the error of each deletion.
 func (client *Client) DeleteMany(ctx context.Context, bucket string, deletions []Deletion) ([]error, error) {
+	results, err := client.DeleteObjects(ctx, bucket, deletions)
+	if err != nil {
+		return nil, err
+	}
+	return convertAll(results, func(result DeletionResult) error { return result.Err }), nil
+}
+
+// DeleteObjects performs any number of deletions, each atomically by itself. It returns
+// the result of each, or an error if the bucket cannot be resolved.
+func (client *Client) DeleteObjects(ctx context.Context, bucket string, deletions []Deletion,
+) ([]DeletionResult, error) {
 	ctx = admission.WithOperation(ctx)
-	results := make([]error, len(deletions))
+	results := make([]DeletionResult, len(deletions))
 	objects := make([]*metadatapb.ObjectToDelete, len(deletions))
 	var pendingIndexes []int
 	for index, deletion := range deletions {
 		conditions, err := deletion.Conditions.toProto()
-		results[index] = errors.Join(err, validateKey(deletion.Key))
-		if results[index] == nil {
-			objects[index] = &metadatapb.ObjectToDelete{Key: deletion.Key, Conditions: conditions}
+		results[index].Err = errors.Join(err, validateKey(deletion.Key), versionid.Validate(deletion.VersionID))
+		if results[index].Err == nil {
+			objects[index] = &metadatapb.ObjectToDelete{
+				Key: deletion.Key, VersionId: deletion.VersionID, Conditions: conditions,
+			}
 			pendingIndexes = append(pendingIndexes, index)
 		}
 	}
@@ -142,10 +189,10 @@ func (client *Client) DeleteMany(ctx context.Context, bucket string, deletions [
 		client.deleteByShard(ctx, resolved, objects, pendingIndexes, results)
 		// Only refused deletions are repeated, so that none is applied twice.
 		pendingIndexes = slices.DeleteFunc(pendingIndexes, func(index int) bool {
-			return !mayBeOutdatedID(results[index])
+			return !mayBeOutdatedID(results[index].Err)
 		})
 		if len(pendingIndexes) > 0 {
-			return struct{}{}, results[pendingIndexes[0]]
+			return struct{}{}, results[pendingIndexes[0]].Err
 		}
 		return struct{}{}, nil
 	})
@@ -153,17 +200,18 @@ func (client *Client) DeleteMany(ctx context.Context, bucket string, deletions [
 		return nil, wrapError("delete from", bucket, "", err)
 	}
 	for _, index := range pendingIndexes {
-		results[index] = err
+		results[index].Err = err
 	}
 	for index, deletion := range deletions {
-		results[index] = wrapError("delete", bucket, deletion.Key, results[index])
+		results[index].Err = wrapError("delete", bucket, deletion.Key, results[index].Err)
 	}
 	return results, nil
 }
 
 // deleteByShard deletes the objects at indexes and stores their results.
 func (client *Client) deleteByShard(
-	ctx context.Context, bucket resolvedBucket, objects []*metadatapb.ObjectToDelete, indexes []int, results []error,
+	ctx context.Context, bucket resolvedBucket, objects []*metadatapb.ObjectToDelete, indexes []int,
+	results []DeletionResult,
 ) {
 	indexesByShard := make(map[ids.ShardID][]int)
 	for _, index := range indexes {
@@ -180,12 +228,12 @@ func (client *Client) deleteByShard(
 			batchObjects := convertAll(batch, func(index int) *metadatapb.ObjectToDelete { return objects[index] })
 			permit := shardLimit.admitBatch(ctx, batchObjects)
 			tasks.Go(func() {
-				outcomes, err := client.deleteBatch(ctx, bucket, batchObjects, permit)
+				response, err := client.deleteBatch(ctx, bucket, batchObjects, permit)
 				permit.finishBatch(err)
 				for batchIndex, index := range batch {
-					results[index] = err
+					results[index].Err = err
 					if err == nil {
-						results[index] = convertDeleteOutcome(outcomes[batchIndex])
+						results[index] = convertDeletionResult(response, batchIndex)
 					}
 				}
 			})
@@ -228,11 +276,16 @@ func (client *Client) beginBatch(
 // deleteBatch deletes objects of one shard.
 func (client *Client) deleteBatch(
 	ctx context.Context, bucket resolvedBucket, objects []*metadatapb.ObjectToDelete, permit *batchPermit,
-) ([]metadatapb.DeleteOutcome, error) {
+) (*metadatapb.DeleteObjectsResponse, error) {
 	keys := convertAll(objects, (*metadatapb.ObjectToDelete).GetKey)
 	write, err := client.beginBatch(ctx, bucket.locate(keys[0]), keys, permit)
 	if err != nil {
 		return nil, err
+	}
+	for _, object := range objects {
+		if err := write.checkVersionID(object.GetVersionId()); err != nil {
+			return nil, err
+		}
 	}
 	ctx = router.WithOutageObserver(ctx, permit.returnShared)
 	response, err := commitWrite(ctx, client, write, metadatapb.MetadataClient.DeleteObjects,
@@ -244,7 +297,15 @@ func (client *Client) deleteBatch(
 	if err == nil && len(response.GetOutcomes()) != len(objects) {
 		err = fmt.Errorf("coordinator returned %d outcomes for %d keys", len(response.GetOutcomes()), len(objects))
 	}
-	return response.GetOutcomes(), err
+	return response, err
+}
+
+func convertDeletionResult(response *metadatapb.DeleteObjectsResponse, index int) DeletionResult {
+	result := DeletionResult{Err: convertDeleteOutcome(response.GetOutcomes()[index])}
+	if markerIDs := response.GetDeleteMarkerIds(); index < len(markerIDs) {
+		result.DeleteMarkerID = markerIDs[index]
+	}
+	return result
 }
 
 func convertDeleteOutcome(outcome metadatapb.DeleteOutcome) error {

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -42,10 +43,11 @@ type Reader struct {
 	client *Client
 	bucket string
 	target location
-	// version is the condition of the lookups of later segments.
-	version []byte
-	ctx     context.Context
-	cancel  context.CancelFunc
+	// versionID selects the version in the lookups of later segments, and version is their condition.
+	versionID string
+	version   []byte
+	ctx       context.Context
+	cancel    context.CancelFunc
 	// isEvictable is false if a gateway could not load a discarded window again after an overwrite.
 	isEvictable bool
 
@@ -78,6 +80,7 @@ func (reader *Reader) open(
 	target.key = strings.Clone(target.key)
 	reader.client = client
 	reader.target = target
+	reader.versionID = cmp.Or(reader.Object.VersionID, NullVersionID)
 	reader.version = response.GetObject().GetVersion()
 	reader.ctx, reader.cancel = context.WithCancel(ctx)
 	reader.position = reader.Offset
@@ -258,7 +261,10 @@ func (reader *Reader) locateSegment(ctx context.Context, position int64) (*remot
 	client, target := reader.client, reader.target
 	callContext := router.MarkContinuation(ctx)
 	response, err := callShard(callContext, client, target.shard, metadatapb.MetadataClient.GetObject,
-		&metadatapb.GetObjectRequest{BucketId: target.bucketID, Key: target.key, Offset: position, Version: reader.version})
+		&metadatapb.GetObjectRequest{
+			BucketId: target.bucketID, Key: target.key, Offset: position,
+			VersionId: reader.versionID, Version: reader.version,
+		})
 	if err != nil {
 		return nil, explainDeletedBucket(err)
 	}

@@ -32,7 +32,12 @@ type Object struct {
 	Key string
 	// Version identifies the write that stored the content.
 	Version string
-	Size    int64
+	// VersionID names the version in a versioned bucket. The empty string stands for NullVersionID.
+	VersionID string
+	// IsDeleteMarker and IsNoncurrent are set by ListVersions. A delete marker has only a key, a version ID
+	// and a modification time.
+	IsDeleteMarker, IsNoncurrent bool
+	Size                         int64
 	// ETag has no quotes.
 	ETag string
 	// ModifiedAt is the time of the commit.
@@ -158,6 +163,10 @@ func convertObject(message *metadatapb.Object) Object {
 		Attributes: convertAttributes(message.GetAttributes()),
 		PartCount:  int(message.GetPartCount()),
 		UploadDate: uploadDate,
+
+		VersionID:      message.GetVersionId(),
+		IsDeleteMarker: message.GetIsDeleteMarker(),
+		IsNoncurrent:   message.GetIsNoncurrent(),
 	}
 }
 

@@ -96,10 +96,6 @@ func (*clusterBackend) GetBucketPolicy(context.Context, string) ([]byte, error) 
 	return nil, s3err.GetAPIError(s3err.ErrNoSuchBucketPolicy)
 }
 
-func (*clusterBackend) GetBucketVersioning(context.Context, string) (s3response.GetBucketVersioningOutput, error) {
-	return s3response.GetBucketVersioningOutput{}, nil
-}
-
 func (*clusterBackend) GetObjectLockConfiguration(context.Context, string) ([]byte, error) {
 	return nil, s3err.GetAPIError(s3err.ErrObjectLockConfigurationNotFound)
 }

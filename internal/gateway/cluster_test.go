@@ -95,6 +95,13 @@ func TestGateway(t *testing.T) {
 				"MetadataCountsTowardTheQuota":          testMetadataCountsTowardTheQuota,
 				"EmptyOptionsAreUnset":                  testEmptyOptionsAreUnset,
 				"UploadSizeLimitIsExact":                testUploadSizeLimitIsExact,
+				"DeleteMarkersAreReported":              testDeleteMarkersAreReported,
+				"SelfCopyCreatesAVersion":               testSelfCopyCreatesAVersion,
+				"VersionPagesSurviveDeletions":          testVersionPagesSurviveDeletions,
+				"GoClientFinishesANoncurrentVersion":    testGoClientFinishesANoncurrentVersion,
+				"InvalidVersioningRequestsAreRefused":   testInvalidVersioningRequestsAreRefused,
+				"RequestIDIsSentOnce":                   testRequestIDIsSentOnce,
+				"TagsAreOrderedByName":                  testTagsAreOrderedByName,
 			} {
 				t.Run(name, func(t *testing.T) {
 					t.Parallel()

@@ -53,7 +53,10 @@ func (*clusterBackend) CompleteMultipartUpload(
 		output.ChecksumType = new(types.ChecksumType(object.Checksum.Type))
 		setChecksumField(&output, object.Checksum)
 	}
-	return output, "", request.convertError(err)
+	if err != nil {
+		return output, "", request.convertError(err)
+	}
+	return output, getCreatedVersionID(object), nil
 }
 
 func convertCompletedParts(listed []types.CompletedPart) ([]client.CompletedPart, error) {

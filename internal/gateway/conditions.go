@@ -10,9 +10,6 @@ import (
 	"github.com/nimbara/nimbara/client"
 )
 
-// nullVersionID is the version ID of every object in an unversioned bucket.
-const nullVersionID = "null"
-
 var errNotModified = s3err.GetAPIError(s3err.ErrNotModified)
 
 // objectName owns its strings; those of a request alias buffers that are reused
@@ -21,13 +18,6 @@ type objectName struct{ bucket, key string }
 
 func newObjectName(bucket, key *string) objectName {
 	return objectName{bucket: strings.Clone(*bucket), key: strings.Clone(*key)}
-}
-
-func checkVersionID(versionID string) error {
-	if versionID != "" && versionID != nullVersionID {
-		return s3err.GetInvalidArgumentErr(s3err.InvalidArgVersionId, versionID)
-	}
-	return nil
 }
 
 func quoteETag(etag string) *string  { return new(`"` + etag + `"`) }

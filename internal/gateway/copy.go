@@ -3,6 +3,7 @@ package gateway
 import (
 	"cmp"
 	"context"
+	"encoding/xml"
 	"errors"
 	"io"
 	"maps"
@@ -30,6 +31,8 @@ const copySourceHeader = "X-Amz-Copy-Source"
 
 type copySource struct {
 	objectName
+	// versionID is empty for the current version.
+	versionID  string
 	conditions readConditions
 	// rangeHeader is empty for the whole object.
 	rangeHeader string
@@ -61,9 +64,10 @@ func (request *request) parseCopySource() (source copySource, err error) {
 		return source, s3err.GetInvalidArgumentErr(s3err.InvalidArgCopySourceBucket, header)
 	case !isValidKey(source.key):
 		return source, s3err.GetInvalidArgumentErr(s3err.InvalidArgCopySourceObject, source.key)
-	case hasVersion && versionID != nullVersionID:
-		return source, s3err.GetInvalidArgumentErr(s3err.InvalidArgVersionId, versionID)
+	case hasVersion && checkVersionID(versionID) != nil:
+		return source, checkVersionID(versionID)
 	}
+	source.versionID = versionID
 	source.rangeHeader = request.getHeader(copySourceHeader + "-Range")
 	source.conditions, err = request.getReadConditions(copySourceHeader + "-")
 	return source, err
@@ -101,7 +105,7 @@ func (request *request) checkCopy(source copySource, destination objectName, con
 }
 
 func (request *request) checkSource(source copySource) (client.Object, error) {
-	object, err := request.getClient().Head(request.ctx, source.bucket, source.key)
+	object, _, err := request.getClient().HeadVersion(request.ctx, source.bucket, source.key, source.versionID, 0)
 	if err != nil {
 		return object, err
 	}
@@ -121,7 +125,7 @@ func (request *request) checkUpdate(source copySource, conditions client.Conditi
 func (cluster *clusterBackend) readSource(
 	request *request, source copySource, consume func(reader *client.Reader) error,
 ) error {
-	options := client.GetOptions{Check: source.checkObject}
+	options := client.GetOptions{VersionID: source.versionID, Check: source.checkObject}
 	if source.rangeHeader != "" {
 		offset, length, err := backend.ParseCopySourceRange(math.MaxInt64-1, source.rangeHeader)
 		if err != nil {
@@ -160,42 +164,71 @@ func (cluster *clusterBackend) CopyObject(
 		Checksum:        client.Checksum{Algorithm: strings.ToUpper(string(input.ChecksumAlgorithm))},
 		Conditions:      conditions,
 	}
-	isUpdate := source.objectName == destination
+	isUpdate, err := request.isCopyOntoItself(source, destination)
 	switch {
+	case err != nil:
 	case !isUpdate:
 		err = request.checkCopy(source, destination, conditions)
 	case changes.Checksum.Algorithm != "":
 		err = request.checkUpdate(source, conditions)
 	default: // No content is read, so the status waits for the result.
-		result, err := newCopyResult(cluster.updateInPlace(request, source, changes))
-		return s3response.CopyObjectOutput{CopyObjectResult: &result}, request.convertError(err)
+		var updated client.Object
+		updated, err = cluster.updateInPlace(request, source, changes)
+		if !errors.Is(err, client.ErrVersionImmutable) {
+			return newCopyOutput(updated, updated.VersionID), request.convertError(err)
+		}
+		isUpdate = false
+		err = request.checkCopy(source, destination, conditions)
 	}
 	if err != nil {
 		return output, request.convertError(err)
 	}
-	result, err := runWithKeepAlive(request, func() (s3response.CopyObjectResult, error) {
+	result, err := runWithKeepAlive(request, func() (copyResult, error) {
 		if isUpdate {
-			return newCopyResult(cluster.updateInPlace(request, source, changes))
+			updated, err := cluster.updateInPlace(request, source, changes)
+			if !errors.Is(err, client.ErrVersionImmutable) {
+				return copyResult{newCopyOutput(updated, updated.VersionID)}, err
+			}
 		}
-		return newCopyResult(cluster.copyToOtherKey(request, source, destination, changes))
+		output, err := cluster.copyContent(request, source, destination, changes)
+		return copyResult{output}, err
 	})
-	return s3response.CopyObjectOutput{CopyObjectResult: &result}, err
+	return result.output, err
 }
 
-func newCopyResult(object client.Object, err error) (s3response.CopyObjectResult, error) {
-	result := s3response.CopyObjectResult{
+// isCopyOntoItself reports whether the copy may be an update. A copy from a named version restores
+// it, except that "null" in an unversioned bucket names the object itself.
+func (request *request) isCopyOntoItself(source copySource, destination objectName) (bool, error) {
+	if source.objectName != destination || source.versionID != client.NullVersionID {
+		return source.objectName == destination && source.versionID == "", nil
+	}
+	bucket, err := request.getClient().GetBucket(request.ctx, source.bucket)
+	return bucket.Versioning == client.Unversioned, err
+}
+
+// copyResult is encoded as the document of its output, whose other fields are headers.
+type copyResult struct{ output s3response.CopyObjectOutput }
+
+func (result copyResult) MarshalXML(encoder *xml.Encoder, _ xml.StartElement) error {
+	return encoder.Encode(result.output.CopyObjectResult)
+}
+
+func newCopyOutput(object client.Object, sourceVersionID string) s3response.CopyObjectOutput {
+	result := &s3response.CopyObjectResult{
 		ETag:         quoteETag(object.ETag),
 		LastModified: new(getLastModified(object)),
 		ChecksumType: types.ChecksumType(object.Checksum.Type),
 	}
-	setChecksumField(&result, object.Checksum)
-	return result, err
+	setChecksumField(result, object.Checksum)
+	return s3response.CopyObjectOutput{
+		CopyObjectResult: result, VersionId: new(getCreatedVersionID(object)), CopySourceVersionId: &sourceVersionID,
+	}
 }
 
-// copyToOtherKey uploads the bytes again, because an object's segments live in its key's shard.
-func (cluster *clusterBackend) copyToOtherKey(
+// copyContent uploads the bytes again, because a segment belongs to one version, in its key's shard.
+func (cluster *clusterBackend) copyContent(
 	request *request, source copySource, destination objectName, changes client.UpdateOptions,
-) (object client.Object, err error) {
+) (output s3response.CopyObjectOutput, err error) {
 	err = cluster.readSource(request, source, func(reader *client.Reader) error {
 		attributes := reader.Object.Attributes
 		delete(attributes.ContentHeaders, redirectHeader) // S3 never copies it.
@@ -216,12 +249,14 @@ func (cluster *clusterBackend) copyToOtherKey(
 			client.Checksum{Algorithm: cmp.Or(changes.Checksum.Algorithm, reader.Object.Checksum.Algorithm)},
 			"",
 		)
-		if err == nil {
-			object, err = request.putObject(destination, body, reader.Length, attributes, changes.Conditions)
+		if err != nil {
+			return err
 		}
+		object, err := request.putObject(destination, body, reader.Length, attributes, changes.Conditions)
+		output = newCopyOutput(object, reader.Object.VersionID)
 		return err
 	})
-	return object, err
+	return output, err
 }
 
 // updateInPlace stores no piece. It starts again if the version that it has read is overwritten
@@ -296,14 +331,18 @@ func (cluster *clusterBackend) UploadPartCopy(
 	}
 	return runWithKeepAlive(request, func() (s3response.CopyPartResult, error) {
 		var part client.Part
+		var sourceVersionID string
 		err := cluster.readSource(request, source, func(reader *client.Reader) error {
+			sourceVersionID = reader.Object.VersionID
 			body, err := newDigestReader(reader, client.Checksum{Algorithm: upload.Checksum.Algorithm}, "")
 			if err == nil {
 				part, err = request.putPart(name, int(*input.PartNumber), body, reader.Length)
 			}
 			return err
 		})
-		result := s3response.CopyPartResult{ETag: quoteETag(part.ETag), LastModified: part.ModifiedAt}
+		result := s3response.CopyPartResult{
+			ETag: quoteETag(part.ETag), LastModified: part.ModifiedAt, CopySourceVersionId: sourceVersionID,
+		}
 		setChecksumField(&result, part.Checksum)
 		return result, err
 	})

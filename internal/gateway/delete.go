@@ -34,9 +34,11 @@ func (*clusterBackend) DeleteObject(ctx context.Context, input *s3.DeleteObjectI
 	if err != nil {
 		return nil, err
 	}
-	name := newObjectName(input.Bucket, input.Key)
-	err = request.getClient().Delete(request.ctx, name.bucket, name.key, conditions)
-	return &s3.DeleteObjectOutput{}, request.convertDeleteError(err, conditions)
+	deletion := client.Deletion{Key: request.target.key, VersionID: request.getVersionID(), Conditions: conditions}
+	result := request.getClient().DeleteObject(request.ctx, request.target.bucket, deletion)
+	return &s3.DeleteObjectOutput{
+		VersionId: new(cmp.Or(result.DeleteMarkerID, deletion.VersionID)), DeleteMarker: new(result.DeleteMarkerID != ""),
+	}, request.convertDeleteError(result.Err, conditions)
 }
 
 // deleteDocument is the body of DeleteObjects.
@@ -65,20 +67,21 @@ func parseDeleteDocument(body []byte) (document deleteDocument, err error) {
 
 func (entry deleteEntry) getKey() string { return resolveReferences(entry.Keys[0]) }
 
-func (entry deleteEntry) getConditions() (client.Conditions, error) {
+func (entry deleteEntry) toDeletion() (deletion client.Deletion, err error) {
+	// minio-js sends an empty element for an entry without a version.
+	deletion = client.Deletion{Key: entry.getKey(), VersionID: cmp.Or(entry.VersionIDs...)}
 	switch {
 	case len(entry.Others) > 0:
-		return client.Conditions{}, newNotImplementedError("A deletion with %.64q", entry.Others[0].XMLName.Local)
+		return deletion, newNotImplementedError("A deletion with %.64q", entry.Others[0].XMLName.Local)
 	case len(entry.VersionIDs) > 1 || len(entry.ETags) > 1:
-		return client.Conditions{}, newArgumentError("VersionId or ETag is repeated.")
-	// minio-js sends an empty element for an entry without a version.
-	case len(entry.VersionIDs) == 1 && entry.VersionIDs[0] != "" && entry.VersionIDs[0] != nullVersionID:
-		return client.Conditions{}, s3err.GetInvalidArgumentErr(s3err.InvalidArgVersionId, entry.VersionIDs[0])
+		return deletion, newArgumentError("VersionId or ETag is repeated.")
 	case len(entry.ETags) == 1:
-		return newETagCondition(entry.ETags[0])
-	default:
-		return client.Conditions{}, nil
+		deletion.Conditions, err = newETagCondition(entry.ETags[0])
 	}
+	if err == nil && deletion.VersionID != "" {
+		err = checkVersionID(deletion.VersionID)
+	}
+	return deletion, err
 }
 
 // estimateResultSize allows an error for each entry, and a character reference for each byte that may need one.
@@ -113,34 +116,41 @@ func handleDeleteObjects(_ controller, ctx fiber.Ctx) (*controllers.Response, er
 		if len(entry.VersionIDs) > 0 {
 			versionID = &entry.VersionIDs[0]
 		}
-		if outcomes[index] != nil {
-			result.Error = append(result.Error, s3err.ObjectDeleteError(&key, versionID, outcomes[index]))
+		outcome := outcomes[index]
+		deleted := types.DeletedObject{Key: &key, VersionId: versionID}
+		if outcome.DeleteMarkerID != "" {
+			deleted.DeleteMarker = new(true)
+			deleted.DeleteMarkerVersionId = &outcome.DeleteMarkerID
+		}
+		if outcome.Err != nil {
+			result.Error = append(result.Error, s3err.ObjectDeleteError(&key, versionID, outcome.Err))
 		} else if !document.Quiet {
-			result.Deleted = append(result.Deleted, types.DeletedObject{Key: &key, VersionId: versionID})
+			result.Deleted = append(result.Deleted, deleted)
 		}
 	}
 	return &controllers.Response{Data: result}, nil
 }
 
-// deleteEntries returns nil or an S3 error for each of entries, or the error of the whole request.
-func (request *request) deleteEntries(entries []deleteEntry) ([]error, error) {
-	outcomes := make([]error, len(entries))
+// deleteEntries returns a result with nil or an S3 error for each of entries, or the error of the whole request.
+func (request *request) deleteEntries(entries []deleteEntry) ([]client.DeletionResult, error) {
+	outcomes := make([]client.DeletionResult, len(entries))
 	var entryIndexes []int
 	var deletions []client.Deletion
 	for index, entry := range entries {
-		conditions, err := entry.getConditions()
-		outcomes[index] = err
+		deletion, err := entry.toDeletion()
+		outcomes[index].Err = err
 		if err == nil {
 			entryIndexes = append(entryIndexes, index)
-			deletions = append(deletions, client.Deletion{Key: entry.getKey(), Conditions: conditions})
+			deletions = append(deletions, deletion)
 		}
 	}
-	results, err := request.getClient().DeleteMany(request.ctx, request.target.bucket, deletions)
+	results, err := request.getClient().DeleteObjects(request.ctx, request.target.bucket, deletions)
 	if err = cmp.Or(err, findCommonFailure(results)); err != nil {
 		return nil, err
 	}
 	for index, result := range results {
-		outcomes[entryIndexes[index]] = request.convertDeleteError(result, deletions[index].Conditions)
+		result.Err = request.convertDeleteError(result.Err, deletions[index].Conditions)
+		outcomes[entryIndexes[index]] = result
 	}
 	return outcomes, nil
 }
@@ -153,16 +163,16 @@ var requestFailures = []error{
 
 // findCommonFailure returns one of results if all are requestFailures. As the status of the
 // response, it reaches callers that check nothing else, and makes the SDKs retry.
-func findCommonFailure(results []error) (failure error) {
+func findCommonFailure(results []client.DeletionResult) (failure error) {
 	lowestIndex := len(requestFailures)
 	for _, result := range results {
-		index := slices.IndexFunc(requestFailures, func(cause error) bool { return errors.Is(result, cause) })
+		index := slices.IndexFunc(requestFailures, func(cause error) bool { return errors.Is(result.Err, cause) })
 		if index < 0 {
 			return nil
 		}
 		if index < lowestIndex {
 			lowestIndex = index
-			failure = result
+			failure = result.Err
 		}
 	}
 	return failure

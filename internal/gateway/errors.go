@@ -47,6 +47,12 @@ var errorMappings = []struct {
 	{context.DeadlineExceeded, errServiceUnavailable},
 	{context.Canceled, errServiceUnavailable},
 	{client.ErrObjectNotFound, s3err.GetAPIError(s3err.ErrNoSuchKey)},
+	{client.ErrVersionNotFound, s3err.GetAPIError(s3err.ErrNoSuchVersion)},
+	{
+		client.ErrVersionIsDeleteMarker, // convertVersionError handles a request's own object.
+		newAPIError(http.StatusBadRequest, "InvalidRequest", "The source of a copy must not be a delete marker."),
+	},
+	{client.ErrUnsupported, newNotImplementedError("Until all coordinators are upgraded, the request")},
 	{client.ErrBucketNotFound, s3err.GetAPIError(s3err.ErrNoSuchBucket)},
 	{client.ErrUploadNotFound, s3err.GetAPIError(s3err.ErrNoSuchUpload)},
 	{client.ErrBucketExists, s3err.GetAPIError(s3err.ErrBucketAlreadyExists)},

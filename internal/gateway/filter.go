@@ -87,11 +87,13 @@ func (filter *requestFilter) wrapHandler(next fasthttp.RequestHandler) fasthttp.
 
 func (filter *requestFilter) handle(ctx fiber.Ctx) error {
 	request := getRequest(ctx.RequestCtx())
-	var hostID string
-	request.id, hostID = utils.EnsureRequestIDs(ctx)
+	// versitygw's controller sets the header. It does so in another case, so an earlier one would be repeated.
+	request.id = utils.NewS3RequestID()
+	utils.ContextKeyRequestID.Set(ctx, request.id)
 
 	err := filter.serve(ctx, request)
 	if err != nil {
+		_, hostID := utils.EnsureRequestIDs(ctx)
 		refusal := findS3Error(err)
 		request.http.SetContentType(fiber.MIMEApplicationXML)
 		err = ctx.Status(refusal.StatusCode()).Send(refusal.XMLBody(request.id, hostID))

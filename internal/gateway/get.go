@@ -110,15 +110,13 @@ func convertRange(header string) *client.Range {
 }
 
 func (*clusterBackend) GetObject(ctx context.Context, input *s3.GetObjectInput) (*s3.GetObjectOutput, error) {
-	if err := checkVersionID(*input.VersionId); err != nil {
-		return nil, err
-	}
 	request := getRequest(ctx)
 	reader, selected, err := request.openObject(input)
 	if err != nil {
-		return nil, request.convertError(err)
+		return nil, request.convertVersionError(err)
 	}
 	object := selected.object
+	request.reportVersion(object)
 	checksum := selected.getChecksum(input.ChecksumMode)
 	output := &s3.GetObjectOutput{
 		Body:               newResponseBody(reader, request),
@@ -157,6 +155,7 @@ func (request *request) openObject(input *s3.GetObjectInput) (reader *client.Rea
 	for _, rangeHeader := range []string{*input.Range, ""} {
 		byteRange := convertRange(rangeHeader)
 		reader, err = request.getClient().Get(ctx, name.bucket, name.key, client.GetOptions{
+			VersionID:  request.getVersionID(),
 			Range:      byteRange,
 			PartNumber: int(aws.ToInt32(input.PartNumber)),
 			Check: func(object client.Object) (err error) {
@@ -187,22 +186,20 @@ func isRangeCurrent(ifRange string, object client.Object) bool {
 }
 
 func (*clusterBackend) HeadObject(ctx context.Context, input *s3.HeadObjectInput) (*s3.HeadObjectOutput, error) {
-	if err := checkVersionID(*input.VersionId); err != nil {
-		return nil, err
-	}
 	request := getRequest(ctx)
 	name := newObjectName(input.Bucket, input.Key)
-	object, part, err := request.getClient().HeadPart(
-		request.ctx, name.bucket, name.key, int(aws.ToInt32(input.PartNumber)),
+	object, part, err := request.getClient().HeadVersion(
+		request.ctx, name.bucket, name.key, request.getVersionID(), int(aws.ToInt32(input.PartNumber)),
 	)
 	if err != nil {
-		return nil, request.convertError(err)
+		return nil, request.convertVersionError(err)
 	}
 	selected, err := request.selectBytes(object, *input.Range)
 	if err != nil {
 		return nil, err
 	}
 	selected.selectPart(part)
+	request.reportVersion(object)
 	checksum := selected.getChecksum(input.ChecksumMode)
 	output := &s3.HeadObjectOutput{
 		AcceptRanges:       new("bytes"),

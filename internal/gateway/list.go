@@ -43,7 +43,7 @@ func (encoding keyEncoding) encodeOptional(key string) *string {
 	return backend.GetPtrFromString(encoding.encode(key))
 }
 
-// objectListing is what the three calls that list objects share.
+// objectListing is what the two calls that list objects share.
 type objectListing struct {
 	client.ObjectPage
 	encoding       keyEncoding
@@ -146,55 +146,6 @@ func (*clusterBackend) ListObjectsV2(
 		Contents:       listing.contents,
 		CommonPrefixes: listing.commonPrefixes,
 	}, err
-}
-
-func (*clusterBackend) ListObjectVersions(
-	ctx context.Context, input *s3.ListObjectVersionsInput,
-) (s3response.ListVersionsResult, error) {
-	if err := checkVersionID(*input.VersionIdMarker); err != nil {
-		return s3response.ListVersionsResult{}, err
-	}
-	listing, err := getRequest(ctx).listObjects(
-		*input.Bucket,
-		client.ListOptions{
-			Prefix:     *input.Prefix,
-			Delimiter:  *input.Delimiter,
-			StartAfter: *input.KeyMarker,
-			Limit:      int(*input.MaxKeys),
-		},
-		true,
-	)
-	encoding := listing.encoding
-	result := s3response.ListVersionsResult{
-		Name:            input.Bucket,
-		MaxKeys:         input.MaxKeys,
-		EncodingType:    encoding.name,
-		Prefix:          new(encoding.encode(*input.Prefix)),
-		Delimiter:       encoding.encodeOptional(*input.Delimiter),
-		KeyMarker:       new(encoding.encode(*input.KeyMarker)),
-		NextKeyMarker:   encoding.encodeOptional(listing.NextStartAfter),
-		VersionIdMarker: input.VersionIdMarker,
-		IsTruncated:     &listing.IsTruncated,
-		CommonPrefixes:  listing.commonPrefixes,
-	}
-	if listing.IsTruncated {
-		result.NextVersionIdMarker = new(nullVersionID)
-	}
-	for _, entry := range listing.contents {
-		result.Versions = append(result.Versions, s3response.ObjectVersion{
-			Key:               entry.Key,
-			VersionId:         new(nullVersionID),
-			IsLatest:          new(true),
-			ETag:              entry.ETag,
-			Size:              entry.Size,
-			LastModified:      entry.LastModified,
-			StorageClass:      storageClass,
-			Owner:             entry.Owner,
-			ChecksumAlgorithm: entry.ChecksumAlgorithm,
-			ChecksumType:      entry.ChecksumType,
-		})
-	}
-	return result, err
 }
 
 func (*clusterBackend) ListMultipartUploads(

@@ -36,17 +36,18 @@ func handleGetObjectAttributes(_ controller, ctx fiber.Ctx) (*controllers.Respon
 	request.http.Request.Header.Del(objectAttributesHeader)
 	request.http.Request.Header.Set(objectAttributesHeader, names)
 	selectedNames, err := utils.ParseObjectAttributes(ctx)
-	if err = cmp.Or(err, checkVersionID(ctx.Query("versionId"))); err != nil {
+	if err != nil {
 		return &controllers.Response{}, err
 	}
-	object, err := request.getClient().Head(request.ctx, request.target.bucket, request.target.key)
+	object, err := request.headTarget()
 	var document objectAttributesDocument
 	if _, hasParts := selectedNames[s3response.ObjectAttributesObjectParts]; hasParts && object.PartCount > 0 {
 		object, document.ObjectParts, err = request.listObjectParts(object)
 	}
 	if err != nil {
-		return &controllers.Response{}, request.convertError(err)
+		return &controllers.Response{}, request.convertVersionError(err)
 	}
+	request.reportVersion(object)
 	attributes := s3response.GetObjectAttributesResponse{
 		ETag: &object.ETag, ObjectSize: &object.Size, StorageClass: storageClass,
 	}
@@ -68,7 +69,9 @@ func (request *request) listObjectParts(earlier client.Object) (client.Object, *
 	maxParts, _ := utils.ParseMaxLimiter(request.getHeader("X-Amz-Max-Parts"), utils.LimiterTypeMaxParts)
 	limit := cmp.Or(int(maxParts), client.MaxListLimit)
 	name := request.target.objectName
-	page, err := request.getClient().ListObjectParts(request.ctx, name.bucket, name.key, marker, limit)
+	page, err := request.getClient().ListVersionParts(
+		request.ctx, name.bucket, name.key, request.getVersionID(), marker, limit,
+	)
 	if err == nil && page.Object.Version == "" {
 		// A coordinator of the previous release does not describe the object. Versions are unique,
 		// so the parts belong to one that is current both before and after their listing.

@@ -64,3 +64,14 @@ func FuzzCombineChecksums(f *testing.F) {
 		}
 	})
 }
+
+func FuzzParseVersioningDocument(f *testing.F) {
+	f.Add([]byte("<VersioningConfiguration><Status>Enabled</Status></VersioningConfiguration>"))
+	f.Add([]byte("<V><MfaDelete>Disabled</MfaDelete><Status>Suspended</Status><Other/></V>"))
+	f.Fuzz(func(t *testing.T, body []byte) {
+		versioning, err := parseVersioningDocument(body)
+		if isValid := versioning == "Enabled" || versioning == "Suspended"; isValid != (err == nil) {
+			t.Fatalf("%q is parsed as %q with error %v", body, versioning, err)
+		}
+	})
+}

@@ -73,6 +73,7 @@ func (*clusterBackend) PutObject(
 	output = s3response.PutObjectOutput{
 		ETag:         *quoteETag(object.ETag),
 		Size:         &object.Size,
+		VersionID:    getCreatedVersionID(object),
 		ChecksumType: types.ChecksumType(object.Checksum.Type),
 	}
 	setChecksumField(&output, object.Checksum)

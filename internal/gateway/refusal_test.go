@@ -25,7 +25,7 @@ import (
 
 func testUnsupportedFeaturesAreRefused(t *testing.T, f *fixture) {
 	for _, refused := range [][]string{
-		{http.MethodPut, "?versioning"},
+		{http.MethodPut, "?lifecycle"},
 		{http.MethodPut, "?policy"},
 		{http.MethodPut, "?object-lock"},
 		{http.MethodDelete, "?metadataTable"},

@@ -36,22 +36,25 @@ var routes = map[resource][]route{
 	{http.MethodGet, false}: {
 		{"location", metrics.ActionGetBucketLocation, controller.GetBucketLocation},
 		{"tagging", metrics.ActionGetBucketTagging, controller.GetBucketTagging},
-		{"versioning", metrics.ActionGetBucketVersioning, controller.GetBucketVersioning},
+		{"versioning", metrics.ActionGetBucketVersioning, handleGetBucketVersioning},
 		{"policy", metrics.ActionGetBucketPolicy, controller.GetBucketPolicy},
 		{"cors", metrics.ActionGetBucketCors, controller.GetBucketCors},
 		{"object-lock", metrics.ActionGetObjectLockConfiguration, controller.GetObjectLockConfiguration},
 		{"acl", metrics.ActionGetBucketAcl, controller.GetBucketAcl},
 		{"uploads", metrics.ActionListMultipartUploads, controller.ListMultipartUploads},
-		{"versions", metrics.ActionListObjectVersions, controller.ListObjectVersions},
+		{"versions", metrics.ActionListObjectVersions, handleListObjectVersions},
 		{"website", metrics.ActionGetBucketWebsite, controller.GetBucketWebsite},
 		{"", metrics.ActionListObjects, controller.ListObjects},
 	},
-	{http.MethodHead, false}:   {{"", metrics.ActionHeadBucket, controller.HeadBucket}},
-	{http.MethodPut, false}:    {{"", metrics.ActionCreateBucket, controller.CreateBucket}},
+	{http.MethodHead, false}: {{"", metrics.ActionHeadBucket, controller.HeadBucket}},
+	{http.MethodPut, false}: {
+		{"versioning", metrics.ActionPutBucketVersioning, handlePutBucketVersioning},
+		{"", metrics.ActionCreateBucket, controller.CreateBucket},
+	},
 	{http.MethodPost, false}:   {{"delete", metrics.ActionDeleteObjects, handleDeleteObjects}},
 	{http.MethodDelete, false}: {{"", metrics.ActionDeleteBucket, controller.DeleteBucket}},
 	{http.MethodGet, true}: {
-		{"tagging", metrics.ActionGetObjectTagging, controller.GetObjectTagging},
+		{"tagging", metrics.ActionGetObjectTagging, handleGetObjectTagging},
 		{"attributes", metrics.ActionGetObjectAttributes, handleGetObjectAttributes},
 		{"uploadId", metrics.ActionListParts, controller.ListParts},
 		{"", metrics.ActionGetObject, controller.GetObject},
@@ -67,7 +70,7 @@ var routes = map[resource][]route{
 		{"uploads", metrics.ActionCreateMultipartUpload, controller.CreateMultipartUpload},
 	},
 	{http.MethodDelete, true}: {
-		{"tagging", metrics.ActionDeleteObjectTagging, controller.DeleteObjectTagging},
+		{"tagging", metrics.ActionDeleteObjectTagging, handleDeleteObjectTagging},
 		{"uploadId", metrics.ActionAbortMultipartUpload, controller.AbortMultipartUpload},
 		{"", metrics.ActionDeleteObject, controller.DeleteObject},
 	},
@@ -133,6 +136,7 @@ var checksumVerifiers = map[string]fiber.Handler{
 	metrics.ActionPutObject:        middlewares.VerifyChecksums(true, false, false),
 	metrics.ActionUploadPart:       middlewares.VerifyChecksums(true, false, false),
 
+	metrics.ActionPutBucketVersioning:     middlewares.VerifyChecksums(false, true, false),
 	metrics.ActionCompleteMultipartUpload: verifyCompletionDigest,
 }
 

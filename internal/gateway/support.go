@@ -22,7 +22,7 @@ const (
 )
 
 // bucketConfigurations can be read, and are always absent or the default.
-var bucketConfigurations = []string{"acl", "cors", "object-lock", "policy", "tagging", "versioning", "website"}
+var bucketConfigurations = []string{"acl", "cors", "object-lock", "policy", "tagging", "website"}
 
 // supportedParameters lists the query parameters of each kind of request.
 // Ignoring an unknown one would execute DELETE /bucket?metadataTable as DeleteBucket.
@@ -30,8 +30,9 @@ var supportedParameters = map[resource][]string{
 	{http.MethodGet, false}: slices.Concat(bucketConfigurations, []string{
 		"location", "uploads", "versions", "list-type", "prefix", "delimiter", "encoding-type", "marker", "start-after",
 		"continuation-token", "fetch-owner", "key-marker", "upload-id-marker", "version-id-marker",
-		"max-keys", "max-uploads", "max-buckets", "bucket-region",
+		"max-keys", "max-uploads", "max-buckets", "bucket-region", "versioning",
 	}),
+	{http.MethodPut, false}:  {"versioning"},
 	{http.MethodPost, false}: {"delete"},
 	{http.MethodGet, true}: {
 		"attributes",
@@ -60,6 +61,11 @@ func checkParameters(target resource, query *fasthttp.Args) error {
 			return newArgumentError("The query parameter %.64q is repeated.", name)
 		}
 		seenNames[string(name)] = true
+	}
+	if target.isObject && query.Has("versionId") {
+		if err := checkVersionID(string(query.Peek("versionId"))); err != nil {
+			return err
+		}
 	}
 	return cmp.Or(checkHeaders(query.All()), checkPartParameters(target, query))
 }

@@ -1,10 +1,12 @@
 package gateway
 
 import (
-	"context"
 	"encoding/xml"
+	"maps"
+	"net/http"
 	"net/url"
 	"regexp"
+	"slices"
 	"strings"
 	"unicode/utf8"
 
@@ -64,14 +66,16 @@ func parseTagHeader(header string) (map[string]string, error) {
 	return convertTags(listed, malformed)
 }
 
-func (*clusterBackend) GetObjectTagging(ctx context.Context, bucket, key, versionID string) (map[string]string, error) {
-	if err := checkVersionID(versionID); err != nil {
-		return nil, err
+// handleGetObjectTagging orders the tags by name.
+func handleGetObjectTagging(_ controller, ctx fiber.Ctx) (*controllers.Response, error) {
+	request := getRequest(ctx.RequestCtx())
+	object, err := request.headTarget()
+	request.reportVersion(object)
+	var document s3response.Tagging
+	for _, name := range slices.Sorted(maps.Keys(object.Attributes.Tags)) {
+		document.TagSet.Tags = append(document.TagSet.Tags, s3response.Tag{Key: name, Value: object.Attributes.Tags[name]})
 	}
-	request := getRequest(ctx)
-	name := newObjectName(&bucket, &key)
-	object, err := request.getClient().Head(request.ctx, name.bucket, name.key)
-	return object.Attributes.Tags, request.convertError(err)
+	return &controllers.Response{Data: document}, request.convertVersionError(err)
 }
 
 func handlePutObjectTagging(_ controller, ctx fiber.Ctx) (*controllers.Response, error) {
@@ -86,12 +90,16 @@ func handlePutObjectTagging(_ controller, ctx fiber.Ctx) (*controllers.Response,
 	return &controllers.Response{}, err
 }
 
-func (*clusterBackend) DeleteObjectTagging(ctx context.Context, _, _, _ string) error {
-	return getRequest(ctx).replaceTags(nil)
+func handleDeleteObjectTagging(_ controller, ctx fiber.Ctx) (*controllers.Response, error) {
+	response := &controllers.Response{MetaOpts: &controllers.MetaOptions{Status: http.StatusNoContent}}
+	return response, getRequest(ctx.RequestCtx()).replaceTags(nil)
 }
 
 func (request *request) replaceTags(tags map[string]string) error {
-	changes := client.UpdateOptions{Attributes: client.Attributes{Tags: tags}, ReplaceTags: true}
-	_, err := request.getClient().Update(request.ctx, request.target.bucket, request.target.key, changes)
-	return request.convertError(err)
+	changes := client.UpdateOptions{
+		VersionID: request.getVersionID(), Attributes: client.Attributes{Tags: tags}, ReplaceTags: true,
+	}
+	object, err := request.getClient().Update(request.ctx, request.target.bucket, request.target.key, changes)
+	request.reportVersion(object)
+	return request.convertVersionError(err)
 }

@@ -11,6 +11,8 @@ import (
 	"github.com/versity/versitygw/metrics"
 	"github.com/versity/versitygw/s3api/utils"
 	"github.com/versity/versitygw/s3err"
+
+	"github.com/nimbara/nimbara/client"
 )
 
 // fasthttp and versitygw take an empty, unparsable or missing value for no value, read one of
@@ -30,6 +32,8 @@ type writeHeader struct {
 var (
 	objectCreations = []string{metrics.ActionPutObject, metrics.ActionCopyObject, metrics.ActionCompleteMultipartUpload}
 	copies          = []string{metrics.ActionCopyObject, metrics.ActionUploadPartCopy}
+	// versionWrites change or delete the version that the request names.
+	versionWrites = []string{metrics.ActionDeleteObject, metrics.ActionPutObjectTagging, metrics.ActionDeleteObjectTagging}
 )
 
 // writeHeaders is searched in order, so specific prefixes precede general ones. Some SDKs send an
@@ -91,7 +95,8 @@ func checkWriteParameters(query *fasthttp.Args, selected route) error {
 	if intended := query.Peek("x-id"); len(intended) > 0 && string(intended) != selected.getName() {
 		return newArgumentError("x-id is %.64q, but the request has the form of %s.", intended, selected.getName())
 	}
-	if versionID := string(query.Peek("versionId")); query.Has("versionId") && versionID != nullVersionID {
+	versionID := string(query.Peek("versionId"))
+	if versionID != "" && versionID != client.NullVersionID && !slices.Contains(versionWrites, selected.operation) {
 		return s3err.GetInvalidArgumentErr(s3err.InvalidArgVersionId, versionID)
 	}
 	return nil

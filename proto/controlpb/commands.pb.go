@@ -7,6 +7,7 @@
 package controlpb
 
 import (
+	metadatapb "github.com/nimbara/nimbara/proto/metadatapb"
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
@@ -102,6 +103,8 @@ type Command struct {
 	//	*Command_MarkExited
 	//	*Command_CreateBucket
 	//	*Command_AdvanceBucketDeletion
+	//	*Command_SetBucketVersioning
+	//	*Command_ConfirmBucketConfiguration
 	//	*Command_RaiseStoreCounters
 	//	*Command_SetNodeProfiles
 	//	*Command_RecordWallTime
@@ -234,6 +237,24 @@ func (x *Command) GetAdvanceBucketDeletion() *AdvanceBucketDeletion {
 	return nil
 }
 
+func (x *Command) GetSetBucketVersioning() *SetBucketVersioning {
+	if x != nil {
+		if x, ok := x.Operation.(*Command_SetBucketVersioning); ok {
+			return x.SetBucketVersioning
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetConfirmBucketConfiguration() *ConfirmBucketConfiguration {
+	if x != nil {
+		if x, ok := x.Operation.(*Command_ConfirmBucketConfiguration); ok {
+			return x.ConfirmBucketConfiguration
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetRaiseStoreCounters() *RaiseStoreCounters {
 	if x != nil {
 		if x, ok := x.Operation.(*Command_RaiseStoreCounters); ok {
@@ -306,6 +327,14 @@ type Command_AdvanceBucketDeletion struct {
 	AdvanceBucketDeletion *AdvanceBucketDeletion `protobuf:"bytes,9,opt,name=advance_bucket_deletion,json=advanceBucketDeletion,proto3,oneof"`
 }
 
+type Command_SetBucketVersioning struct {
+	SetBucketVersioning *SetBucketVersioning `protobuf:"bytes,10,opt,name=set_bucket_versioning,json=setBucketVersioning,proto3,oneof"`
+}
+
+type Command_ConfirmBucketConfiguration struct {
+	ConfirmBucketConfiguration *ConfirmBucketConfiguration `protobuf:"bytes,11,opt,name=confirm_bucket_configuration,json=confirmBucketConfiguration,proto3,oneof"`
+}
+
 type Command_RaiseStoreCounters struct {
 	RaiseStoreCounters *RaiseStoreCounters `protobuf:"bytes,20,opt,name=raise_store_counters,json=raiseStoreCounters,proto3,oneof"`
 }
@@ -337,6 +366,10 @@ func (*Command_MarkExited) isCommand_Operation() {}
 func (*Command_CreateBucket) isCommand_Operation() {}
 
 func (*Command_AdvanceBucketDeletion) isCommand_Operation() {}
+
+func (*Command_SetBucketVersioning) isCommand_Operation() {}
+
+func (*Command_ConfirmBucketConfiguration) isCommand_Operation() {}
 
 func (*Command_RaiseStoreCounters) isCommand_Operation() {}
 
@@ -2335,11 +2368,124 @@ func (x *AdvanceBucketDeletion) GetApplyDeadline() int64 {
 	return 0
 }
 
+type SetBucketVersioning struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	BucketId      uint64                 `protobuf:"varint,1,opt,name=bucket_id,json=bucketId,proto3" json:"bucket_id,omitempty"`
+	Versioning    metadatapb.Versioning  `protobuf:"varint,2,opt,name=versioning,proto3,enum=nimbara.metadata.v1.Versioning" json:"versioning,omitempty"`
+	ApplyDeadline int64                  `protobuf:"varint,3,opt,name=apply_deadline,json=applyDeadline,proto3" json:"apply_deadline,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetBucketVersioning) Reset() {
+	*x = SetBucketVersioning{}
+	mi := &file_controlpb_commands_proto_msgTypes[30]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetBucketVersioning) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetBucketVersioning) ProtoMessage() {}
+
+func (x *SetBucketVersioning) ProtoReflect() protoreflect.Message {
+	mi := &file_controlpb_commands_proto_msgTypes[30]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetBucketVersioning.ProtoReflect.Descriptor instead.
+func (*SetBucketVersioning) Descriptor() ([]byte, []int) {
+	return file_controlpb_commands_proto_rawDescGZIP(), []int{30}
+}
+
+func (x *SetBucketVersioning) GetBucketId() uint64 {
+	if x != nil {
+		return x.BucketId
+	}
+	return 0
+}
+
+func (x *SetBucketVersioning) GetVersioning() metadatapb.Versioning {
+	if x != nil {
+		return x.Versioning
+	}
+	return metadatapb.Versioning(0)
+}
+
+func (x *SetBucketVersioning) GetApplyDeadline() int64 {
+	if x != nil {
+		return x.ApplyDeadline
+	}
+	return 0
+}
+
+// ConfirmBucketConfiguration states that every shard has applied a revision.
+type ConfirmBucketConfiguration struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	BucketId      uint64                 `protobuf:"varint,1,opt,name=bucket_id,json=bucketId,proto3" json:"bucket_id,omitempty"`
+	Revision      uint64                 `protobuf:"varint,2,opt,name=revision,proto3" json:"revision,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ConfirmBucketConfiguration) Reset() {
+	*x = ConfirmBucketConfiguration{}
+	mi := &file_controlpb_commands_proto_msgTypes[31]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ConfirmBucketConfiguration) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ConfirmBucketConfiguration) ProtoMessage() {}
+
+func (x *ConfirmBucketConfiguration) ProtoReflect() protoreflect.Message {
+	mi := &file_controlpb_commands_proto_msgTypes[31]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ConfirmBucketConfiguration.ProtoReflect.Descriptor instead.
+func (*ConfirmBucketConfiguration) Descriptor() ([]byte, []int) {
+	return file_controlpb_commands_proto_rawDescGZIP(), []int{31}
+}
+
+func (x *ConfirmBucketConfiguration) GetBucketId() uint64 {
+	if x != nil {
+		return x.BucketId
+	}
+	return 0
+}
+
+func (x *ConfirmBucketConfiguration) GetRevision() uint64 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
+}
+
 var File_controlpb_commands_proto protoreflect.FileDescriptor
 
 const file_controlpb_commands_proto_rawDesc = "" +
 	"\n" +
-	"\x18controlpb/commands.proto\x12\x12nimbara.control.v1\x1a\x17controlpb/records.proto\"\x83\b\n" +
+	"\x18controlpb/commands.proto\x12\x12nimbara.control.v1\x1a\x17controlpb/records.proto\x1a\x17metadatapb/bucket.proto\"\xd6\t\n" +
 	"\aCommand\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x12%\n" +
@@ -2352,7 +2498,10 @@ const file_controlpb_commands_proto_rawDesc = "" +
 	"\vmark_exited\x18\a \x01(\v2\x1e.nimbara.control.v1.MarkExitedH\x00R\n" +
 	"markExited\x12G\n" +
 	"\rcreate_bucket\x18\b \x01(\v2 .nimbara.control.v1.CreateBucketH\x00R\fcreateBucket\x12c\n" +
-	"\x17advance_bucket_deletion\x18\t \x01(\v2).nimbara.control.v1.AdvanceBucketDeletionH\x00R\x15advanceBucketDeletion\x12Z\n" +
+	"\x17advance_bucket_deletion\x18\t \x01(\v2).nimbara.control.v1.AdvanceBucketDeletionH\x00R\x15advanceBucketDeletion\x12]\n" +
+	"\x15set_bucket_versioning\x18\n" +
+	" \x01(\v2'.nimbara.control.v1.SetBucketVersioningH\x00R\x13setBucketVersioning\x12r\n" +
+	"\x1cconfirm_bucket_configuration\x18\v \x01(\v2..nimbara.control.v1.ConfirmBucketConfigurationH\x00R\x1aconfirmBucketConfiguration\x12Z\n" +
 	"\x14raise_store_counters\x18\x14 \x01(\v2&.nimbara.control.v1.RaiseStoreCountersH\x00R\x12raiseStoreCounters\x12Q\n" +
 	"\x11set_node_profiles\x182 \x01(\v2#.nimbara.control.v1.SetNodeProfilesH\x00R\x0fsetNodeProfiles\x12N\n" +
 	"\x10record_wall_time\x183 \x01(\v2\".nimbara.control.v1.RecordWallTimeH\x00R\x0erecordWallTime\x12G\n" +
@@ -2511,7 +2660,16 @@ const file_controlpb_commands_proto_rawDesc = "" +
 	"\tbucket_id\x18\x01 \x01(\x04R\bbucketId\x12)\n" +
 	"\x10expected_attempt\x18\x02 \x01(\x04R\x0fexpectedAttempt\x124\n" +
 	"\x04step\x18\x03 \x01(\x0e2 .nimbara.control.v1.DeletionStepR\x04step\x12%\n" +
-	"\x0eapply_deadline\x18\x04 \x01(\x03R\rapplyDeadline*\xae\x01\n" +
+	"\x0eapply_deadline\x18\x04 \x01(\x03R\rapplyDeadline\"\x9a\x01\n" +
+	"\x13SetBucketVersioning\x12\x1b\n" +
+	"\tbucket_id\x18\x01 \x01(\x04R\bbucketId\x12?\n" +
+	"\n" +
+	"versioning\x18\x02 \x01(\x0e2\x1f.nimbara.metadata.v1.VersioningR\n" +
+	"versioning\x12%\n" +
+	"\x0eapply_deadline\x18\x03 \x01(\x03R\rapplyDeadline\"U\n" +
+	"\x1aConfirmBucketConfiguration\x12\x1b\n" +
+	"\tbucket_id\x18\x01 \x01(\x04R\bbucketId\x12\x1a\n" +
+	"\brevision\x18\x02 \x01(\x04R\brevision*\xae\x01\n" +
 	"\fDeletionStep\x12\x1d\n" +
 	"\x19DELETION_STEP_UNSPECIFIED\x10\x00\x12\x17\n" +
 	"\x13DELETION_STEP_BEGIN\x10\x01\x12\x18\n" +
@@ -2533,45 +2691,48 @@ func file_controlpb_commands_proto_rawDescGZIP() []byte {
 }
 
 var file_controlpb_commands_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_controlpb_commands_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
+var file_controlpb_commands_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
 var file_controlpb_commands_proto_goTypes = []any{
-	(DeletionStep)(0),             // 0: nimbara.control.v1.DeletionStep
-	(*Command)(nil),               // 1: nimbara.control.v1.Command
-	(*OperatorCommand)(nil),       // 2: nimbara.control.v1.OperatorCommand
-	(*SetSettings)(nil),           // 3: nimbara.control.v1.SetSettings
-	(*CreateAccount)(nil),         // 4: nimbara.control.v1.CreateAccount
-	(*UpdateAccount)(nil),         // 5: nimbara.control.v1.UpdateAccount
-	(*DeleteAccount)(nil),         // 6: nimbara.control.v1.DeleteAccount
-	(*UndeleteAccount)(nil),       // 7: nimbara.control.v1.UndeleteAccount
-	(*PurgeAccount)(nil),          // 8: nimbara.control.v1.PurgeAccount
-	(*CreateKey)(nil),             // 9: nimbara.control.v1.CreateKey
-	(*RotateKey)(nil),             // 10: nimbara.control.v1.RotateKey
-	(*RevokeKey)(nil),             // 11: nimbara.control.v1.RevokeKey
-	(*CreateJoinToken)(nil),       // 12: nimbara.control.v1.CreateJoinToken
-	(*RevokeJoinToken)(nil),       // 13: nimbara.control.v1.RevokeJoinToken
-	(*RotateNodeKey)(nil),         // 14: nimbara.control.v1.RotateNodeKey
-	(*AssignNodes)(nil),           // 15: nimbara.control.v1.AssignNodes
-	(*DrainNodes)(nil),            // 16: nimbara.control.v1.DrainNodes
-	(*RetireNodes)(nil),           // 17: nimbara.control.v1.RetireNodes
-	(*SetMaintenance)(nil),        // 18: nimbara.control.v1.SetMaintenance
-	(*JoinNode)(nil),              // 19: nimbara.control.v1.JoinNode
-	(*NodeAdmission)(nil),         // 20: nimbara.control.v1.NodeAdmission
-	(*ChangeNodeAddress)(nil),     // 21: nimbara.control.v1.ChangeNodeAddress
-	(*UpdateLiveness)(nil),        // 22: nimbara.control.v1.UpdateLiveness
-	(*NodeSpace)(nil),             // 23: nimbara.control.v1.NodeSpace
-	(*RaiseStoreCounters)(nil),    // 24: nimbara.control.v1.RaiseStoreCounters
-	(*SetNodeProfiles)(nil),       // 25: nimbara.control.v1.SetNodeProfiles
-	(*RecordWallTime)(nil),        // 26: nimbara.control.v1.RecordWallTime
-	(*RequestExit)(nil),           // 27: nimbara.control.v1.RequestExit
-	(*MarkExited)(nil),            // 28: nimbara.control.v1.MarkExited
-	(*CreateBucket)(nil),          // 29: nimbara.control.v1.CreateBucket
-	(*AdvanceBucketDeletion)(nil), // 30: nimbara.control.v1.AdvanceBucketDeletion
-	nil,                           // 31: nimbara.control.v1.SetSettings.OverridesEntry
-	nil,                           // 32: nimbara.control.v1.SetNodeProfiles.ProfilesEntry
-	(*RegionRule)(nil),            // 33: nimbara.control.v1.RegionRule
-	(*FleetPrecondition)(nil),     // 34: nimbara.control.v1.FleetPrecondition
-	(*NodeProfile)(nil),           // 35: nimbara.control.v1.NodeProfile
-	(*StoreCounter)(nil),          // 36: nimbara.control.v1.StoreCounter
+	(DeletionStep)(0),                  // 0: nimbara.control.v1.DeletionStep
+	(*Command)(nil),                    // 1: nimbara.control.v1.Command
+	(*OperatorCommand)(nil),            // 2: nimbara.control.v1.OperatorCommand
+	(*SetSettings)(nil),                // 3: nimbara.control.v1.SetSettings
+	(*CreateAccount)(nil),              // 4: nimbara.control.v1.CreateAccount
+	(*UpdateAccount)(nil),              // 5: nimbara.control.v1.UpdateAccount
+	(*DeleteAccount)(nil),              // 6: nimbara.control.v1.DeleteAccount
+	(*UndeleteAccount)(nil),            // 7: nimbara.control.v1.UndeleteAccount
+	(*PurgeAccount)(nil),               // 8: nimbara.control.v1.PurgeAccount
+	(*CreateKey)(nil),                  // 9: nimbara.control.v1.CreateKey
+	(*RotateKey)(nil),                  // 10: nimbara.control.v1.RotateKey
+	(*RevokeKey)(nil),                  // 11: nimbara.control.v1.RevokeKey
+	(*CreateJoinToken)(nil),            // 12: nimbara.control.v1.CreateJoinToken
+	(*RevokeJoinToken)(nil),            // 13: nimbara.control.v1.RevokeJoinToken
+	(*RotateNodeKey)(nil),              // 14: nimbara.control.v1.RotateNodeKey
+	(*AssignNodes)(nil),                // 15: nimbara.control.v1.AssignNodes
+	(*DrainNodes)(nil),                 // 16: nimbara.control.v1.DrainNodes
+	(*RetireNodes)(nil),                // 17: nimbara.control.v1.RetireNodes
+	(*SetMaintenance)(nil),             // 18: nimbara.control.v1.SetMaintenance
+	(*JoinNode)(nil),                   // 19: nimbara.control.v1.JoinNode
+	(*NodeAdmission)(nil),              // 20: nimbara.control.v1.NodeAdmission
+	(*ChangeNodeAddress)(nil),          // 21: nimbara.control.v1.ChangeNodeAddress
+	(*UpdateLiveness)(nil),             // 22: nimbara.control.v1.UpdateLiveness
+	(*NodeSpace)(nil),                  // 23: nimbara.control.v1.NodeSpace
+	(*RaiseStoreCounters)(nil),         // 24: nimbara.control.v1.RaiseStoreCounters
+	(*SetNodeProfiles)(nil),            // 25: nimbara.control.v1.SetNodeProfiles
+	(*RecordWallTime)(nil),             // 26: nimbara.control.v1.RecordWallTime
+	(*RequestExit)(nil),                // 27: nimbara.control.v1.RequestExit
+	(*MarkExited)(nil),                 // 28: nimbara.control.v1.MarkExited
+	(*CreateBucket)(nil),               // 29: nimbara.control.v1.CreateBucket
+	(*AdvanceBucketDeletion)(nil),      // 30: nimbara.control.v1.AdvanceBucketDeletion
+	(*SetBucketVersioning)(nil),        // 31: nimbara.control.v1.SetBucketVersioning
+	(*ConfirmBucketConfiguration)(nil), // 32: nimbara.control.v1.ConfirmBucketConfiguration
+	nil,                                // 33: nimbara.control.v1.SetSettings.OverridesEntry
+	nil,                                // 34: nimbara.control.v1.SetNodeProfiles.ProfilesEntry
+	(*RegionRule)(nil),                 // 35: nimbara.control.v1.RegionRule
+	(*FleetPrecondition)(nil),          // 36: nimbara.control.v1.FleetPrecondition
+	(*NodeProfile)(nil),                // 37: nimbara.control.v1.NodeProfile
+	(*StoreCounter)(nil),               // 38: nimbara.control.v1.StoreCounter
+	(metadatapb.Versioning)(0),         // 39: nimbara.metadata.v1.Versioning
 }
 var file_controlpb_commands_proto_depIdxs = []int32{
 	2,  // 0: nimbara.control.v1.Command.operator:type_name -> nimbara.control.v1.OperatorCommand
@@ -2582,40 +2743,43 @@ var file_controlpb_commands_proto_depIdxs = []int32{
 	28, // 5: nimbara.control.v1.Command.mark_exited:type_name -> nimbara.control.v1.MarkExited
 	29, // 6: nimbara.control.v1.Command.create_bucket:type_name -> nimbara.control.v1.CreateBucket
 	30, // 7: nimbara.control.v1.Command.advance_bucket_deletion:type_name -> nimbara.control.v1.AdvanceBucketDeletion
-	24, // 8: nimbara.control.v1.Command.raise_store_counters:type_name -> nimbara.control.v1.RaiseStoreCounters
-	25, // 9: nimbara.control.v1.Command.set_node_profiles:type_name -> nimbara.control.v1.SetNodeProfiles
-	26, // 10: nimbara.control.v1.Command.record_wall_time:type_name -> nimbara.control.v1.RecordWallTime
-	8,  // 11: nimbara.control.v1.Command.purge_account:type_name -> nimbara.control.v1.PurgeAccount
-	3,  // 12: nimbara.control.v1.OperatorCommand.set_settings:type_name -> nimbara.control.v1.SetSettings
-	4,  // 13: nimbara.control.v1.OperatorCommand.create_account:type_name -> nimbara.control.v1.CreateAccount
-	5,  // 14: nimbara.control.v1.OperatorCommand.update_account:type_name -> nimbara.control.v1.UpdateAccount
-	9,  // 15: nimbara.control.v1.OperatorCommand.create_key:type_name -> nimbara.control.v1.CreateKey
-	10, // 16: nimbara.control.v1.OperatorCommand.rotate_key:type_name -> nimbara.control.v1.RotateKey
-	11, // 17: nimbara.control.v1.OperatorCommand.revoke_key:type_name -> nimbara.control.v1.RevokeKey
-	12, // 18: nimbara.control.v1.OperatorCommand.create_join_token:type_name -> nimbara.control.v1.CreateJoinToken
-	13, // 19: nimbara.control.v1.OperatorCommand.revoke_join_token:type_name -> nimbara.control.v1.RevokeJoinToken
-	33, // 20: nimbara.control.v1.OperatorCommand.set_region_rule:type_name -> nimbara.control.v1.RegionRule
-	14, // 21: nimbara.control.v1.OperatorCommand.rotate_node_key:type_name -> nimbara.control.v1.RotateNodeKey
-	15, // 22: nimbara.control.v1.OperatorCommand.assign_nodes:type_name -> nimbara.control.v1.AssignNodes
-	16, // 23: nimbara.control.v1.OperatorCommand.drain_nodes:type_name -> nimbara.control.v1.DrainNodes
-	17, // 24: nimbara.control.v1.OperatorCommand.retire_nodes:type_name -> nimbara.control.v1.RetireNodes
-	18, // 25: nimbara.control.v1.OperatorCommand.set_maintenance:type_name -> nimbara.control.v1.SetMaintenance
-	6,  // 26: nimbara.control.v1.OperatorCommand.delete_account:type_name -> nimbara.control.v1.DeleteAccount
-	7,  // 27: nimbara.control.v1.OperatorCommand.undelete_account:type_name -> nimbara.control.v1.UndeleteAccount
-	34, // 28: nimbara.control.v1.OperatorCommand.precondition:type_name -> nimbara.control.v1.FleetPrecondition
-	31, // 29: nimbara.control.v1.SetSettings.overrides:type_name -> nimbara.control.v1.SetSettings.OverridesEntry
-	35, // 30: nimbara.control.v1.JoinNode.profile:type_name -> nimbara.control.v1.NodeProfile
-	20, // 31: nimbara.control.v1.JoinNode.admission:type_name -> nimbara.control.v1.NodeAdmission
-	23, // 32: nimbara.control.v1.UpdateLiveness.spaces:type_name -> nimbara.control.v1.NodeSpace
-	36, // 33: nimbara.control.v1.RaiseStoreCounters.counters:type_name -> nimbara.control.v1.StoreCounter
-	32, // 34: nimbara.control.v1.SetNodeProfiles.profiles:type_name -> nimbara.control.v1.SetNodeProfiles.ProfilesEntry
-	0,  // 35: nimbara.control.v1.AdvanceBucketDeletion.step:type_name -> nimbara.control.v1.DeletionStep
-	35, // 36: nimbara.control.v1.SetNodeProfiles.ProfilesEntry.value:type_name -> nimbara.control.v1.NodeProfile
-	37, // [37:37] is the sub-list for method output_type
-	37, // [37:37] is the sub-list for method input_type
-	37, // [37:37] is the sub-list for extension type_name
-	37, // [37:37] is the sub-list for extension extendee
-	0,  // [0:37] is the sub-list for field type_name
+	31, // 8: nimbara.control.v1.Command.set_bucket_versioning:type_name -> nimbara.control.v1.SetBucketVersioning
+	32, // 9: nimbara.control.v1.Command.confirm_bucket_configuration:type_name -> nimbara.control.v1.ConfirmBucketConfiguration
+	24, // 10: nimbara.control.v1.Command.raise_store_counters:type_name -> nimbara.control.v1.RaiseStoreCounters
+	25, // 11: nimbara.control.v1.Command.set_node_profiles:type_name -> nimbara.control.v1.SetNodeProfiles
+	26, // 12: nimbara.control.v1.Command.record_wall_time:type_name -> nimbara.control.v1.RecordWallTime
+	8,  // 13: nimbara.control.v1.Command.purge_account:type_name -> nimbara.control.v1.PurgeAccount
+	3,  // 14: nimbara.control.v1.OperatorCommand.set_settings:type_name -> nimbara.control.v1.SetSettings
+	4,  // 15: nimbara.control.v1.OperatorCommand.create_account:type_name -> nimbara.control.v1.CreateAccount
+	5,  // 16: nimbara.control.v1.OperatorCommand.update_account:type_name -> nimbara.control.v1.UpdateAccount
+	9,  // 17: nimbara.control.v1.OperatorCommand.create_key:type_name -> nimbara.control.v1.CreateKey
+	10, // 18: nimbara.control.v1.OperatorCommand.rotate_key:type_name -> nimbara.control.v1.RotateKey
+	11, // 19: nimbara.control.v1.OperatorCommand.revoke_key:type_name -> nimbara.control.v1.RevokeKey
+	12, // 20: nimbara.control.v1.OperatorCommand.create_join_token:type_name -> nimbara.control.v1.CreateJoinToken
+	13, // 21: nimbara.control.v1.OperatorCommand.revoke_join_token:type_name -> nimbara.control.v1.RevokeJoinToken
+	35, // 22: nimbara.control.v1.OperatorCommand.set_region_rule:type_name -> nimbara.control.v1.RegionRule
+	14, // 23: nimbara.control.v1.OperatorCommand.rotate_node_key:type_name -> nimbara.control.v1.RotateNodeKey
+	15, // 24: nimbara.control.v1.OperatorCommand.assign_nodes:type_name -> nimbara.control.v1.AssignNodes
+	16, // 25: nimbara.control.v1.OperatorCommand.drain_nodes:type_name -> nimbara.control.v1.DrainNodes
+	17, // 26: nimbara.control.v1.OperatorCommand.retire_nodes:type_name -> nimbara.control.v1.RetireNodes
+	18, // 27: nimbara.control.v1.OperatorCommand.set_maintenance:type_name -> nimbara.control.v1.SetMaintenance
+	6,  // 28: nimbara.control.v1.OperatorCommand.delete_account:type_name -> nimbara.control.v1.DeleteAccount
+	7,  // 29: nimbara.control.v1.OperatorCommand.undelete_account:type_name -> nimbara.control.v1.UndeleteAccount
+	36, // 30: nimbara.control.v1.OperatorCommand.precondition:type_name -> nimbara.control.v1.FleetPrecondition
+	33, // 31: nimbara.control.v1.SetSettings.overrides:type_name -> nimbara.control.v1.SetSettings.OverridesEntry
+	37, // 32: nimbara.control.v1.JoinNode.profile:type_name -> nimbara.control.v1.NodeProfile
+	20, // 33: nimbara.control.v1.JoinNode.admission:type_name -> nimbara.control.v1.NodeAdmission
+	23, // 34: nimbara.control.v1.UpdateLiveness.spaces:type_name -> nimbara.control.v1.NodeSpace
+	38, // 35: nimbara.control.v1.RaiseStoreCounters.counters:type_name -> nimbara.control.v1.StoreCounter
+	34, // 36: nimbara.control.v1.SetNodeProfiles.profiles:type_name -> nimbara.control.v1.SetNodeProfiles.ProfilesEntry
+	0,  // 37: nimbara.control.v1.AdvanceBucketDeletion.step:type_name -> nimbara.control.v1.DeletionStep
+	39, // 38: nimbara.control.v1.SetBucketVersioning.versioning:type_name -> nimbara.metadata.v1.Versioning
+	37, // 39: nimbara.control.v1.SetNodeProfiles.ProfilesEntry.value:type_name -> nimbara.control.v1.NodeProfile
+	40, // [40:40] is the sub-list for method output_type
+	40, // [40:40] is the sub-list for method input_type
+	40, // [40:40] is the sub-list for extension type_name
+	40, // [40:40] is the sub-list for extension extendee
+	0,  // [0:40] is the sub-list for field type_name
 }
 
 func init() { file_controlpb_commands_proto_init() }
@@ -2633,6 +2797,8 @@ func file_controlpb_commands_proto_init() {
 		(*Command_MarkExited)(nil),
 		(*Command_CreateBucket)(nil),
 		(*Command_AdvanceBucketDeletion)(nil),
+		(*Command_SetBucketVersioning)(nil),
+		(*Command_ConfirmBucketConfiguration)(nil),
 		(*Command_RaiseStoreCounters)(nil),
 		(*Command_SetNodeProfiles)(nil),
 		(*Command_RecordWallTime)(nil),
@@ -2664,7 +2830,7 @@ func file_controlpb_commands_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_controlpb_commands_proto_rawDesc), len(file_controlpb_commands_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   32,
+			NumMessages:   34,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -7,6 +7,7 @@
 package controlpb
 
 import (
+	metadatapb "github.com/nimbara/nimbara/proto/metadatapb"
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
@@ -1025,8 +1026,14 @@ type Bucket struct {
 	DeletionAttempt uint64 `protobuf:"varint,6,opt,name=deletion_attempt,json=deletionAttempt,proto3" json:"deletion_attempt,omitempty"`
 	// The apply_deadline of that attempt.
 	DeletionDeadline int64 `protobuf:"varint,7,opt,name=deletion_deadline,json=deletionDeadline,proto3" json:"deletion_deadline,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Absent until the bucket is first configured.
+	Configuration *metadatapb.BucketConfiguration `protobuf:"bytes,8,opt,name=configuration,proto3" json:"configuration,omitempty"`
+	// Set until every shard has applied configuration.
+	IsConfigurationPending bool `protobuf:"varint,9,opt,name=is_configuration_pending,json=isConfigurationPending,proto3" json:"is_configuration_pending,omitempty"`
+	// What customers are told. It is enabled only while that holds in every shard.
+	ReportedVersioning metadatapb.Versioning `protobuf:"varint,10,opt,name=reported_versioning,json=reportedVersioning,proto3,enum=nimbara.metadata.v1.Versioning" json:"reported_versioning,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Bucket) Reset() {
@@ -1106,6 +1113,27 @@ func (x *Bucket) GetDeletionDeadline() int64 {
 		return x.DeletionDeadline
 	}
 	return 0
+}
+
+func (x *Bucket) GetConfiguration() *metadatapb.BucketConfiguration {
+	if x != nil {
+		return x.Configuration
+	}
+	return nil
+}
+
+func (x *Bucket) GetIsConfigurationPending() bool {
+	if x != nil {
+		return x.IsConfigurationPending
+	}
+	return false
+}
+
+func (x *Bucket) GetReportedVersioning() metadatapb.Versioning {
+	if x != nil {
+		return x.ReportedVersioning
+	}
+	return metadatapb.Versioning(0)
 }
 
 // The counters and the position of the state machine.
@@ -1417,7 +1445,7 @@ var File_controlpb_records_proto protoreflect.FileDescriptor
 
 const file_controlpb_records_proto_rawDesc = "" +
 	"\n" +
-	"\x17controlpb/records.proto\x12\x12nimbara.control.v1\"\x95\a\n" +
+	"\x17controlpb/records.proto\x12\x12nimbara.control.v1\x1a\x17metadatapb/bucket.proto\"\x95\a\n" +
 	"\n" +
 	"NodeRecord\x12\x14\n" +
 	"\x05alias\x18\x01 \x01(\rR\x05alias\x12\x0e\n" +
@@ -1510,7 +1538,7 @@ const file_controlpb_records_proto_rawDesc = "" +
 	"\n" +
 	"expires_at\x18\x06 \x01(\x03R\texpiresAt\x12\x1d\n" +
 	"\n" +
-	"created_at\x18\a \x01(\x03R\tcreatedAt\"\xf9\x01\n" +
+	"created_at\x18\a \x01(\x03R\tcreatedAt\"\xd5\x03\n" +
 	"\x06Bucket\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1d\n" +
@@ -1520,7 +1548,11 @@ const file_controlpb_records_proto_rawDesc = "" +
 	"created_at\x18\x04 \x01(\x03R\tcreatedAt\x125\n" +
 	"\x05phase\x18\x05 \x01(\x0e2\x1f.nimbara.control.v1.BucketPhaseR\x05phase\x12)\n" +
 	"\x10deletion_attempt\x18\x06 \x01(\x04R\x0fdeletionAttempt\x12+\n" +
-	"\x11deletion_deadline\x18\a \x01(\x03R\x10deletionDeadline\"\xff\x01\n" +
+	"\x11deletion_deadline\x18\a \x01(\x03R\x10deletionDeadline\x12N\n" +
+	"\rconfiguration\x18\b \x01(\v2(.nimbara.metadata.v1.BucketConfigurationR\rconfiguration\x128\n" +
+	"\x18is_configuration_pending\x18\t \x01(\bR\x16isConfigurationPending\x12P\n" +
+	"\x13reported_versioning\x18\n" +
+	" \x01(\x0e2\x1f.nimbara.metadata.v1.VersioningR\x12reportedVersioning\"\xff\x01\n" +
 	"\bCounters\x12#\n" +
 	"\rapplied_index\x18\x01 \x01(\x04R\fappliedIndex\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x1d\n" +
@@ -1576,35 +1608,39 @@ func file_controlpb_records_proto_rawDescGZIP() []byte {
 var file_controlpb_records_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
 var file_controlpb_records_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_controlpb_records_proto_goTypes = []any{
-	(AccountPhase)(0),         // 0: nimbara.control.v1.AccountPhase
-	(BucketPhase)(0),          // 1: nimbara.control.v1.BucketPhase
-	(*NodeRecord)(nil),        // 2: nimbara.control.v1.NodeRecord
-	(*NodeProfile)(nil),       // 3: nimbara.control.v1.NodeProfile
-	(*ClockOffset)(nil),       // 4: nimbara.control.v1.ClockOffset
-	(*StoreCounter)(nil),      // 5: nimbara.control.v1.StoreCounter
-	(*Region)(nil),            // 6: nimbara.control.v1.Region
-	(*RegionRule)(nil),        // 7: nimbara.control.v1.RegionRule
-	(*JoinToken)(nil),         // 8: nimbara.control.v1.JoinToken
-	(*Account)(nil),           // 9: nimbara.control.v1.Account
-	(*AccessKey)(nil),         // 10: nimbara.control.v1.AccessKey
-	(*Bucket)(nil),            // 11: nimbara.control.v1.Bucket
-	(*Counters)(nil),          // 12: nimbara.control.v1.Counters
-	(*SettingOverride)(nil),   // 13: nimbara.control.v1.SettingOverride
-	(*RequestResult)(nil),     // 14: nimbara.control.v1.RequestResult
-	(*FleetPrecondition)(nil), // 15: nimbara.control.v1.FleetPrecondition
+	(AccountPhase)(0),                      // 0: nimbara.control.v1.AccountPhase
+	(BucketPhase)(0),                       // 1: nimbara.control.v1.BucketPhase
+	(*NodeRecord)(nil),                     // 2: nimbara.control.v1.NodeRecord
+	(*NodeProfile)(nil),                    // 3: nimbara.control.v1.NodeProfile
+	(*ClockOffset)(nil),                    // 4: nimbara.control.v1.ClockOffset
+	(*StoreCounter)(nil),                   // 5: nimbara.control.v1.StoreCounter
+	(*Region)(nil),                         // 6: nimbara.control.v1.Region
+	(*RegionRule)(nil),                     // 7: nimbara.control.v1.RegionRule
+	(*JoinToken)(nil),                      // 8: nimbara.control.v1.JoinToken
+	(*Account)(nil),                        // 9: nimbara.control.v1.Account
+	(*AccessKey)(nil),                      // 10: nimbara.control.v1.AccessKey
+	(*Bucket)(nil),                         // 11: nimbara.control.v1.Bucket
+	(*Counters)(nil),                       // 12: nimbara.control.v1.Counters
+	(*SettingOverride)(nil),                // 13: nimbara.control.v1.SettingOverride
+	(*RequestResult)(nil),                  // 14: nimbara.control.v1.RequestResult
+	(*FleetPrecondition)(nil),              // 15: nimbara.control.v1.FleetPrecondition
+	(*metadatapb.BucketConfiguration)(nil), // 16: nimbara.metadata.v1.BucketConfiguration
+	(metadatapb.Versioning)(0),             // 17: nimbara.metadata.v1.Versioning
 }
 var file_controlpb_records_proto_depIdxs = []int32{
 	3,  // 0: nimbara.control.v1.NodeRecord.profile:type_name -> nimbara.control.v1.NodeProfile
 	0,  // 1: nimbara.control.v1.Account.phase:type_name -> nimbara.control.v1.AccountPhase
 	1,  // 2: nimbara.control.v1.Bucket.phase:type_name -> nimbara.control.v1.BucketPhase
-	9,  // 3: nimbara.control.v1.RequestResult.account:type_name -> nimbara.control.v1.Account
-	10, // 4: nimbara.control.v1.RequestResult.key:type_name -> nimbara.control.v1.AccessKey
-	8,  // 5: nimbara.control.v1.RequestResult.join_token:type_name -> nimbara.control.v1.JoinToken
-	6,  // [6:6] is the sub-list for method output_type
-	6,  // [6:6] is the sub-list for method input_type
-	6,  // [6:6] is the sub-list for extension type_name
-	6,  // [6:6] is the sub-list for extension extendee
-	0,  // [0:6] is the sub-list for field type_name
+	16, // 3: nimbara.control.v1.Bucket.configuration:type_name -> nimbara.metadata.v1.BucketConfiguration
+	17, // 4: nimbara.control.v1.Bucket.reported_versioning:type_name -> nimbara.metadata.v1.Versioning
+	9,  // 5: nimbara.control.v1.RequestResult.account:type_name -> nimbara.control.v1.Account
+	10, // 6: nimbara.control.v1.RequestResult.key:type_name -> nimbara.control.v1.AccessKey
+	8,  // 7: nimbara.control.v1.RequestResult.join_token:type_name -> nimbara.control.v1.JoinToken
+	8,  // [8:8] is the sub-list for method output_type
+	8,  // [8:8] is the sub-list for method input_type
+	8,  // [8:8] is the sub-list for extension type_name
+	8,  // [8:8] is the sub-list for extension extendee
+	0,  // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_controlpb_records_proto_init() }

@@ -7,6 +7,7 @@
 package controlpb
 
 import (
+	metadatapb "github.com/nimbara/nimbara/proto/metadatapb"
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
@@ -26,7 +27,8 @@ type BucketInfo struct {
 	Id    uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
 	Name  string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
 	// Control time in nanoseconds, which approximates Unix time.
-	CreatedAt     int64 `protobuf:"varint,3,opt,name=created_at,json=createdAt,proto3" json:"created_at,omitempty"`
+	CreatedAt     int64                 `protobuf:"varint,3,opt,name=created_at,json=createdAt,proto3" json:"created_at,omitempty"`
+	Versioning    metadatapb.Versioning `protobuf:"varint,4,opt,name=versioning,proto3,enum=nimbara.metadata.v1.Versioning" json:"versioning,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -82,6 +84,118 @@ func (x *BucketInfo) GetCreatedAt() int64 {
 	return 0
 }
 
+func (x *BucketInfo) GetVersioning() metadatapb.Versioning {
+	if x != nil {
+		return x.Versioning
+	}
+	return metadatapb.Versioning(0)
+}
+
+type SetBucketVersioningRequest struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	BucketId   uint64                 `protobuf:"varint,1,opt,name=bucket_id,json=bucketId,proto3" json:"bucket_id,omitempty"`
+	Versioning metadatapb.Versioning  `protobuf:"varint,2,opt,name=versioning,proto3,enum=nimbara.metadata.v1.Versioning" json:"versioning,omitempty"`
+	// These two are as in CreateBucketRequest.
+	RequestId     []byte `protobuf:"bytes,3,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	ApplyDeadline int64  `protobuf:"varint,4,opt,name=apply_deadline,json=applyDeadline,proto3" json:"apply_deadline,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetBucketVersioningRequest) Reset() {
+	*x = SetBucketVersioningRequest{}
+	mi := &file_controlpb_services_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetBucketVersioningRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetBucketVersioningRequest) ProtoMessage() {}
+
+func (x *SetBucketVersioningRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_controlpb_services_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetBucketVersioningRequest.ProtoReflect.Descriptor instead.
+func (*SetBucketVersioningRequest) Descriptor() ([]byte, []int) {
+	return file_controlpb_services_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *SetBucketVersioningRequest) GetBucketId() uint64 {
+	if x != nil {
+		return x.BucketId
+	}
+	return 0
+}
+
+func (x *SetBucketVersioningRequest) GetVersioning() metadatapb.Versioning {
+	if x != nil {
+		return x.Versioning
+	}
+	return metadatapb.Versioning(0)
+}
+
+func (x *SetBucketVersioningRequest) GetRequestId() []byte {
+	if x != nil {
+		return x.RequestId
+	}
+	return nil
+}
+
+func (x *SetBucketVersioningRequest) GetApplyDeadline() int64 {
+	if x != nil {
+		return x.ApplyDeadline
+	}
+	return 0
+}
+
+type SetBucketVersioningResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetBucketVersioningResponse) Reset() {
+	*x = SetBucketVersioningResponse{}
+	mi := &file_controlpb_services_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetBucketVersioningResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetBucketVersioningResponse) ProtoMessage() {}
+
+func (x *SetBucketVersioningResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_controlpb_services_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetBucketVersioningResponse.ProtoReflect.Descriptor instead.
+func (*SetBucketVersioningResponse) Descriptor() ([]byte, []int) {
+	return file_controlpb_services_proto_rawDescGZIP(), []int{2}
+}
+
 type BeginBucketCreationRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -90,7 +204,7 @@ type BeginBucketCreationRequest struct {
 
 func (x *BeginBucketCreationRequest) Reset() {
 	*x = BeginBucketCreationRequest{}
-	mi := &file_controlpb_services_proto_msgTypes[1]
+	mi := &file_controlpb_services_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -102,7 +216,7 @@ func (x *BeginBucketCreationRequest) String() string {
 func (*BeginBucketCreationRequest) ProtoMessage() {}
 
 func (x *BeginBucketCreationRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_controlpb_services_proto_msgTypes[1]
+	mi := &file_controlpb_services_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -115,7 +229,7 @@ func (x *BeginBucketCreationRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginBucketCreationRequest.ProtoReflect.Descriptor instead.
 func (*BeginBucketCreationRequest) Descriptor() ([]byte, []int) {
-	return file_controlpb_services_proto_rawDescGZIP(), []int{1}
+	return file_controlpb_services_proto_rawDescGZIP(), []int{3}
 }
 
 type BeginBucketCreationResponse struct {
@@ -128,7 +242,7 @@ type BeginBucketCreationResponse struct {
 
 func (x *BeginBucketCreationResponse) Reset() {
 	*x = BeginBucketCreationResponse{}
-	mi := &file_controlpb_services_proto_msgTypes[2]
+	mi := &file_controlpb_services_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -140,7 +254,7 @@ func (x *BeginBucketCreationResponse) String() string {
 func (*BeginBucketCreationResponse) ProtoMessage() {}
 
 func (x *BeginBucketCreationResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_controlpb_services_proto_msgTypes[2]
+	mi := &file_controlpb_services_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -153,7 +267,7 @@ func (x *BeginBucketCreationResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginBucketCreationResponse.ProtoReflect.Descriptor instead.
 func (*BeginBucketCreationResponse) Descriptor() ([]byte, []int) {
-	return file_controlpb_services_proto_rawDescGZIP(), []int{2}
+	return file_controlpb_services_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *BeginBucketCreationResponse) GetApplyDeadline() int64 {
@@ -176,7 +290,7 @@ type CreateBucketRequest struct {
 
 func (x *CreateBucketRequest) Reset() {
 	*x = CreateBucketRequest{}
-	mi := &file_controlpb_services_proto_msgTypes[3]
+	mi := &file_controlpb_services_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -188,7 +302,7 @@ func (x *CreateBucketRequest) String() string {
 func (*CreateBucketRequest) ProtoMessage() {}
 
 func (x *CreateBucketRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_controlpb_services_proto_msgTypes[3]
+	mi := &file_controlpb_services_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -201,7 +315,7 @@ func (x *CreateBucketRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateBucketRequest.ProtoReflect.Descriptor instead.
 func (*CreateBucketRequest) Descriptor() ([]byte, []int) {
-	return file_controlpb_services_proto_rawDescGZIP(), []int{3}
+	return file_controlpb_services_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *CreateBucketRequest) GetName() string {
@@ -233,7 +347,7 @@ type ListBucketsRequest struct {
 
 func (x *ListBucketsRequest) Reset() {
 	*x = ListBucketsRequest{}
-	mi := &file_controlpb_services_proto_msgTypes[4]
+	mi := &file_controlpb_services_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -245,7 +359,7 @@ func (x *ListBucketsRequest) String() string {
 func (*ListBucketsRequest) ProtoMessage() {}
 
 func (x *ListBucketsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_controlpb_services_proto_msgTypes[4]
+	mi := &file_controlpb_services_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -258,7 +372,7 @@ func (x *ListBucketsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListBucketsRequest.ProtoReflect.Descriptor instead.
 func (*ListBucketsRequest) Descriptor() ([]byte, []int) {
-	return file_controlpb_services_proto_rawDescGZIP(), []int{4}
+	return file_controlpb_services_proto_rawDescGZIP(), []int{6}
 }
 
 type ListBucketsResponse struct {
@@ -271,7 +385,7 @@ type ListBucketsResponse struct {
 
 func (x *ListBucketsResponse) Reset() {
 	*x = ListBucketsResponse{}
-	mi := &file_controlpb_services_proto_msgTypes[5]
+	mi := &file_controlpb_services_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -283,7 +397,7 @@ func (x *ListBucketsResponse) String() string {
 func (*ListBucketsResponse) ProtoMessage() {}
 
 func (x *ListBucketsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_controlpb_services_proto_msgTypes[5]
+	mi := &file_controlpb_services_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -296,7 +410,7 @@ func (x *ListBucketsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListBucketsResponse.ProtoReflect.Descriptor instead.
 func (*ListBucketsResponse) Descriptor() ([]byte, []int) {
-	return file_controlpb_services_proto_rawDescGZIP(), []int{5}
+	return file_controlpb_services_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ListBucketsResponse) GetBuckets() []*BucketInfo {
@@ -315,7 +429,7 @@ type ResolveBucketRequest struct {
 
 func (x *ResolveBucketRequest) Reset() {
 	*x = ResolveBucketRequest{}
-	mi := &file_controlpb_services_proto_msgTypes[6]
+	mi := &file_controlpb_services_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -327,7 +441,7 @@ func (x *ResolveBucketRequest) String() string {
 func (*ResolveBucketRequest) ProtoMessage() {}
 
 func (x *ResolveBucketRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_controlpb_services_proto_msgTypes[6]
+	mi := &file_controlpb_services_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -340,7 +454,7 @@ func (x *ResolveBucketRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResolveBucketRequest.ProtoReflect.Descriptor instead.
 func (*ResolveBucketRequest) Descriptor() ([]byte, []int) {
-	return file_controlpb_services_proto_rawDescGZIP(), []int{6}
+	return file_controlpb_services_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ResolveBucketRequest) GetName() string {
@@ -363,7 +477,7 @@ type DeleteBucketRequest struct {
 
 func (x *DeleteBucketRequest) Reset() {
 	*x = DeleteBucketRequest{}
-	mi := &file_controlpb_services_proto_msgTypes[7]
+	mi := &file_controlpb_services_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -375,7 +489,7 @@ func (x *DeleteBucketRequest) String() string {
 func (*DeleteBucketRequest) ProtoMessage() {}
 
 func (x *DeleteBucketRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_controlpb_services_proto_msgTypes[7]
+	mi := &file_controlpb_services_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -388,7 +502,7 @@ func (x *DeleteBucketRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteBucketRequest.ProtoReflect.Descriptor instead.
 func (*DeleteBucketRequest) Descriptor() ([]byte, []int) {
-	return file_controlpb_services_proto_rawDescGZIP(), []int{7}
+	return file_controlpb_services_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *DeleteBucketRequest) GetBucketId() uint64 {
@@ -413,7 +527,7 @@ type DeleteBucketResponse struct {
 
 func (x *DeleteBucketResponse) Reset() {
 	*x = DeleteBucketResponse{}
-	mi := &file_controlpb_services_proto_msgTypes[8]
+	mi := &file_controlpb_services_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -425,7 +539,7 @@ func (x *DeleteBucketResponse) String() string {
 func (*DeleteBucketResponse) ProtoMessage() {}
 
 func (x *DeleteBucketResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_controlpb_services_proto_msgTypes[8]
+	mi := &file_controlpb_services_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -438,7 +552,7 @@ func (x *DeleteBucketResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteBucketResponse.ProtoReflect.Descriptor instead.
 func (*DeleteBucketResponse) Descriptor() ([]byte, []int) {
-	return file_controlpb_services_proto_rawDescGZIP(), []int{8}
+	return file_controlpb_services_proto_rawDescGZIP(), []int{10}
 }
 
 type GetCredentialRequest struct {
@@ -450,7 +564,7 @@ type GetCredentialRequest struct {
 
 func (x *GetCredentialRequest) Reset() {
 	*x = GetCredentialRequest{}
-	mi := &file_controlpb_services_proto_msgTypes[9]
+	mi := &file_controlpb_services_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -462,7 +576,7 @@ func (x *GetCredentialRequest) String() string {
 func (*GetCredentialRequest) ProtoMessage() {}
 
 func (x *GetCredentialRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_controlpb_services_proto_msgTypes[9]
+	mi := &file_controlpb_services_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -475,7 +589,7 @@ func (x *GetCredentialRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetCredentialRequest.ProtoReflect.Descriptor instead.
 func (*GetCredentialRequest) Descriptor() ([]byte, []int) {
-	return file_controlpb_services_proto_rawDescGZIP(), []int{9}
+	return file_controlpb_services_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *GetCredentialRequest) GetAccessKey() string {
@@ -500,7 +614,7 @@ type GetCredentialResponse struct {
 
 func (x *GetCredentialResponse) Reset() {
 	*x = GetCredentialResponse{}
-	mi := &file_controlpb_services_proto_msgTypes[10]
+	mi := &file_controlpb_services_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -512,7 +626,7 @@ func (x *GetCredentialResponse) String() string {
 func (*GetCredentialResponse) ProtoMessage() {}
 
 func (x *GetCredentialResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_controlpb_services_proto_msgTypes[10]
+	mi := &file_controlpb_services_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -525,7 +639,7 @@ func (x *GetCredentialResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetCredentialResponse.ProtoReflect.Descriptor instead.
 func (*GetCredentialResponse) Descriptor() ([]byte, []int) {
-	return file_controlpb_services_proto_rawDescGZIP(), []int{10}
+	return file_controlpb_services_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *GetCredentialResponse) GetSecretKey() string {
@@ -581,7 +695,7 @@ type WatchFleetRequest struct {
 
 func (x *WatchFleetRequest) Reset() {
 	*x = WatchFleetRequest{}
-	mi := &file_controlpb_services_proto_msgTypes[11]
+	mi := &file_controlpb_services_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -593,7 +707,7 @@ func (x *WatchFleetRequest) String() string {
 func (*WatchFleetRequest) ProtoMessage() {}
 
 func (x *WatchFleetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_controlpb_services_proto_msgTypes[11]
+	mi := &file_controlpb_services_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -606,7 +720,7 @@ func (x *WatchFleetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchFleetRequest.ProtoReflect.Descriptor instead.
 func (*WatchFleetRequest) Descriptor() ([]byte, []int) {
-	return file_controlpb_services_proto_rawDescGZIP(), []int{11}
+	return file_controlpb_services_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *WatchFleetRequest) GetSinceEpoch() uint64 {
@@ -647,7 +761,7 @@ type WatchFleetResponse struct {
 
 func (x *WatchFleetResponse) Reset() {
 	*x = WatchFleetResponse{}
-	mi := &file_controlpb_services_proto_msgTypes[12]
+	mi := &file_controlpb_services_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -659,7 +773,7 @@ func (x *WatchFleetResponse) String() string {
 func (*WatchFleetResponse) ProtoMessage() {}
 
 func (x *WatchFleetResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_controlpb_services_proto_msgTypes[12]
+	mi := &file_controlpb_services_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -672,7 +786,7 @@ func (x *WatchFleetResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchFleetResponse.ProtoReflect.Descriptor instead.
 func (*WatchFleetResponse) Descriptor() ([]byte, []int) {
-	return file_controlpb_services_proto_rawDescGZIP(), []int{12}
+	return file_controlpb_services_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *WatchFleetResponse) GetEpoch() uint64 {
@@ -749,7 +863,7 @@ type ExchangeProbeRequest struct {
 
 func (x *ExchangeProbeRequest) Reset() {
 	*x = ExchangeProbeRequest{}
-	mi := &file_controlpb_services_proto_msgTypes[13]
+	mi := &file_controlpb_services_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -761,7 +875,7 @@ func (x *ExchangeProbeRequest) String() string {
 func (*ExchangeProbeRequest) ProtoMessage() {}
 
 func (x *ExchangeProbeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_controlpb_services_proto_msgTypes[13]
+	mi := &file_controlpb_services_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -774,7 +888,7 @@ func (x *ExchangeProbeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExchangeProbeRequest.ProtoReflect.Descriptor instead.
 func (*ExchangeProbeRequest) Descriptor() ([]byte, []int) {
-	return file_controlpb_services_proto_rawDescGZIP(), []int{13}
+	return file_controlpb_services_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ExchangeProbeRequest) GetRoundId() uint64 {
@@ -804,7 +918,7 @@ type ExchangeProbeResponse struct {
 
 func (x *ExchangeProbeResponse) Reset() {
 	*x = ExchangeProbeResponse{}
-	mi := &file_controlpb_services_proto_msgTypes[14]
+	mi := &file_controlpb_services_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -816,7 +930,7 @@ func (x *ExchangeProbeResponse) String() string {
 func (*ExchangeProbeResponse) ProtoMessage() {}
 
 func (x *ExchangeProbeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_controlpb_services_proto_msgTypes[14]
+	mi := &file_controlpb_services_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -829,7 +943,7 @@ func (x *ExchangeProbeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExchangeProbeResponse.ProtoReflect.Descriptor instead.
 func (*ExchangeProbeResponse) Descriptor() ([]byte, []int) {
-	return file_controlpb_services_proto_rawDescGZIP(), []int{14}
+	return file_controlpb_services_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ExchangeProbeResponse) GetRoundId() uint64 {
@@ -861,7 +975,7 @@ type GetReadIndexRequest struct {
 
 func (x *GetReadIndexRequest) Reset() {
 	*x = GetReadIndexRequest{}
-	mi := &file_controlpb_services_proto_msgTypes[15]
+	mi := &file_controlpb_services_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -873,7 +987,7 @@ func (x *GetReadIndexRequest) String() string {
 func (*GetReadIndexRequest) ProtoMessage() {}
 
 func (x *GetReadIndexRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_controlpb_services_proto_msgTypes[15]
+	mi := &file_controlpb_services_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -886,7 +1000,7 @@ func (x *GetReadIndexRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetReadIndexRequest.ProtoReflect.Descriptor instead.
 func (*GetReadIndexRequest) Descriptor() ([]byte, []int) {
-	return file_controlpb_services_proto_rawDescGZIP(), []int{15}
+	return file_controlpb_services_proto_rawDescGZIP(), []int{17}
 }
 
 type GetReadIndexResponse struct {
@@ -898,7 +1012,7 @@ type GetReadIndexResponse struct {
 
 func (x *GetReadIndexResponse) Reset() {
 	*x = GetReadIndexResponse{}
-	mi := &file_controlpb_services_proto_msgTypes[16]
+	mi := &file_controlpb_services_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -910,7 +1024,7 @@ func (x *GetReadIndexResponse) String() string {
 func (*GetReadIndexResponse) ProtoMessage() {}
 
 func (x *GetReadIndexResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_controlpb_services_proto_msgTypes[16]
+	mi := &file_controlpb_services_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -923,7 +1037,7 @@ func (x *GetReadIndexResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetReadIndexResponse.ProtoReflect.Descriptor instead.
 func (*GetReadIndexResponse) Descriptor() ([]byte, []int) {
-	return file_controlpb_services_proto_rawDescGZIP(), []int{16}
+	return file_controlpb_services_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *GetReadIndexResponse) GetAppliedIndex() uint64 {
@@ -942,7 +1056,7 @@ type WaitForIndexRequest struct {
 
 func (x *WaitForIndexRequest) Reset() {
 	*x = WaitForIndexRequest{}
-	mi := &file_controlpb_services_proto_msgTypes[17]
+	mi := &file_controlpb_services_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -954,7 +1068,7 @@ func (x *WaitForIndexRequest) String() string {
 func (*WaitForIndexRequest) ProtoMessage() {}
 
 func (x *WaitForIndexRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_controlpb_services_proto_msgTypes[17]
+	mi := &file_controlpb_services_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -967,7 +1081,7 @@ func (x *WaitForIndexRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WaitForIndexRequest.ProtoReflect.Descriptor instead.
 func (*WaitForIndexRequest) Descriptor() ([]byte, []int) {
-	return file_controlpb_services_proto_rawDescGZIP(), []int{17}
+	return file_controlpb_services_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *WaitForIndexRequest) GetAppliedIndex() uint64 {
@@ -985,7 +1099,7 @@ type WaitForIndexResponse struct {
 
 func (x *WaitForIndexResponse) Reset() {
 	*x = WaitForIndexResponse{}
-	mi := &file_controlpb_services_proto_msgTypes[18]
+	mi := &file_controlpb_services_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -997,7 +1111,7 @@ func (x *WaitForIndexResponse) String() string {
 func (*WaitForIndexResponse) ProtoMessage() {}
 
 func (x *WaitForIndexResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_controlpb_services_proto_msgTypes[18]
+	mi := &file_controlpb_services_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1010,7 +1124,7 @@ func (x *WaitForIndexResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WaitForIndexResponse.ProtoReflect.Descriptor instead.
 func (*WaitForIndexResponse) Descriptor() ([]byte, []int) {
-	return file_controlpb_services_proto_rawDescGZIP(), []int{18}
+	return file_controlpb_services_proto_rawDescGZIP(), []int{20}
 }
 
 type ForwardCommandResponse struct {
@@ -1023,7 +1137,7 @@ type ForwardCommandResponse struct {
 
 func (x *ForwardCommandResponse) Reset() {
 	*x = ForwardCommandResponse{}
-	mi := &file_controlpb_services_proto_msgTypes[19]
+	mi := &file_controlpb_services_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1035,7 +1149,7 @@ func (x *ForwardCommandResponse) String() string {
 func (*ForwardCommandResponse) ProtoMessage() {}
 
 func (x *ForwardCommandResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_controlpb_services_proto_msgTypes[19]
+	mi := &file_controlpb_services_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1048,7 +1162,7 @@ func (x *ForwardCommandResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForwardCommandResponse.ProtoReflect.Descriptor instead.
 func (*ForwardCommandResponse) Descriptor() ([]byte, []int) {
-	return file_controlpb_services_proto_rawDescGZIP(), []int{19}
+	return file_controlpb_services_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ForwardCommandResponse) GetAppliedIndex() uint64 {
@@ -1077,7 +1191,7 @@ type ForwardHeartbeatsRequest struct {
 
 func (x *ForwardHeartbeatsRequest) Reset() {
 	*x = ForwardHeartbeatsRequest{}
-	mi := &file_controlpb_services_proto_msgTypes[20]
+	mi := &file_controlpb_services_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1089,7 +1203,7 @@ func (x *ForwardHeartbeatsRequest) String() string {
 func (*ForwardHeartbeatsRequest) ProtoMessage() {}
 
 func (x *ForwardHeartbeatsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_controlpb_services_proto_msgTypes[20]
+	mi := &file_controlpb_services_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1102,7 +1216,7 @@ func (x *ForwardHeartbeatsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForwardHeartbeatsRequest.ProtoReflect.Descriptor instead.
 func (*ForwardHeartbeatsRequest) Descriptor() ([]byte, []int) {
-	return file_controlpb_services_proto_rawDescGZIP(), []int{20}
+	return file_controlpb_services_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ForwardHeartbeatsRequest) GetAliases() []uint32 {
@@ -1166,7 +1280,7 @@ type ForwardHeartbeatsResponse struct {
 
 func (x *ForwardHeartbeatsResponse) Reset() {
 	*x = ForwardHeartbeatsResponse{}
-	mi := &file_controlpb_services_proto_msgTypes[21]
+	mi := &file_controlpb_services_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1178,7 +1292,7 @@ func (x *ForwardHeartbeatsResponse) String() string {
 func (*ForwardHeartbeatsResponse) ProtoMessage() {}
 
 func (x *ForwardHeartbeatsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_controlpb_services_proto_msgTypes[21]
+	mi := &file_controlpb_services_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1191,7 +1305,7 @@ func (x *ForwardHeartbeatsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForwardHeartbeatsResponse.ProtoReflect.Descriptor instead.
 func (*ForwardHeartbeatsResponse) Descriptor() ([]byte, []int) {
-	return file_controlpb_services_proto_rawDescGZIP(), []int{21}
+	return file_controlpb_services_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ForwardHeartbeatsResponse) GetDuplicateInstances() map[uint32]uint64 {
@@ -1212,13 +1326,25 @@ var File_controlpb_services_proto protoreflect.FileDescriptor
 
 const file_controlpb_services_proto_rawDesc = "" +
 	"\n" +
-	"\x18controlpb/services.proto\x12\x12nimbara.control.v1\x1a\x18controlpb/commands.proto\x1a\x17controlpb/records.proto\"O\n" +
+	"\x18controlpb/services.proto\x12\x12nimbara.control.v1\x1a\x18controlpb/commands.proto\x1a\x17controlpb/records.proto\x1a\x17metadatapb/bucket.proto\"\x90\x01\n" +
 	"\n" +
 	"BucketInfo\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +
-	"created_at\x18\x03 \x01(\x03R\tcreatedAt\"\x1c\n" +
+	"created_at\x18\x03 \x01(\x03R\tcreatedAt\x12?\n" +
+	"\n" +
+	"versioning\x18\x04 \x01(\x0e2\x1f.nimbara.metadata.v1.VersioningR\n" +
+	"versioning\"\xc0\x01\n" +
+	"\x1aSetBucketVersioningRequest\x12\x1b\n" +
+	"\tbucket_id\x18\x01 \x01(\x04R\bbucketId\x12?\n" +
+	"\n" +
+	"versioning\x18\x02 \x01(\x0e2\x1f.nimbara.metadata.v1.VersioningR\n" +
+	"versioning\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\x03 \x01(\fR\trequestId\x12%\n" +
+	"\x0eapply_deadline\x18\x04 \x01(\x03R\rapplyDeadline\"\x1d\n" +
+	"\x1bSetBucketVersioningResponse\"\x1c\n" +
 	"\x1aBeginBucketCreationRequest\"D\n" +
 	"\x1bBeginBucketCreationResponse\x12%\n" +
 	"\x0eapply_deadline\x18\x01 \x01(\x03R\rapplyDeadline\"o\n" +
@@ -1300,13 +1426,14 @@ const file_controlpb_services_proto_rawDesc = "" +
 	"\x17DuplicateInstancesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01B\x14\n" +
-	"\x12_fleet_lease_nanos2\xf8\x03\n" +
+	"\x12_fleet_lease_nanos2\xf0\x04\n" +
 	"\aBuckets\x12v\n" +
 	"\x13BeginBucketCreation\x12..nimbara.control.v1.BeginBucketCreationRequest\x1a/.nimbara.control.v1.BeginBucketCreationResponse\x12W\n" +
 	"\fCreateBucket\x12'.nimbara.control.v1.CreateBucketRequest\x1a\x1e.nimbara.control.v1.BucketInfo\x12^\n" +
 	"\vListBuckets\x12&.nimbara.control.v1.ListBucketsRequest\x1a'.nimbara.control.v1.ListBucketsResponse\x12Y\n" +
 	"\rResolveBucket\x12(.nimbara.control.v1.ResolveBucketRequest\x1a\x1e.nimbara.control.v1.BucketInfo\x12a\n" +
-	"\fDeleteBucket\x12'.nimbara.control.v1.DeleteBucketRequest\x1a(.nimbara.control.v1.DeleteBucketResponse2s\n" +
+	"\fDeleteBucket\x12'.nimbara.control.v1.DeleteBucketRequest\x1a(.nimbara.control.v1.DeleteBucketResponse\x12v\n" +
+	"\x13SetBucketVersioning\x12..nimbara.control.v1.SetBucketVersioningRequest\x1a/.nimbara.control.v1.SetBucketVersioningResponse2s\n" +
 	"\vCredentials\x12d\n" +
 	"\rGetCredential\x12(.nimbara.control.v1.GetCredentialRequest\x1a).nimbara.control.v1.GetCredentialResponse2d\n" +
 	"\x05Fleet\x12[\n" +
@@ -1332,73 +1459,80 @@ func file_controlpb_services_proto_rawDescGZIP() []byte {
 	return file_controlpb_services_proto_rawDescData
 }
 
-var file_controlpb_services_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
+var file_controlpb_services_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
 var file_controlpb_services_proto_goTypes = []any{
 	(*BucketInfo)(nil),                  // 0: nimbara.control.v1.BucketInfo
-	(*BeginBucketCreationRequest)(nil),  // 1: nimbara.control.v1.BeginBucketCreationRequest
-	(*BeginBucketCreationResponse)(nil), // 2: nimbara.control.v1.BeginBucketCreationResponse
-	(*CreateBucketRequest)(nil),         // 3: nimbara.control.v1.CreateBucketRequest
-	(*ListBucketsRequest)(nil),          // 4: nimbara.control.v1.ListBucketsRequest
-	(*ListBucketsResponse)(nil),         // 5: nimbara.control.v1.ListBucketsResponse
-	(*ResolveBucketRequest)(nil),        // 6: nimbara.control.v1.ResolveBucketRequest
-	(*DeleteBucketRequest)(nil),         // 7: nimbara.control.v1.DeleteBucketRequest
-	(*DeleteBucketResponse)(nil),        // 8: nimbara.control.v1.DeleteBucketResponse
-	(*GetCredentialRequest)(nil),        // 9: nimbara.control.v1.GetCredentialRequest
-	(*GetCredentialResponse)(nil),       // 10: nimbara.control.v1.GetCredentialResponse
-	(*WatchFleetRequest)(nil),           // 11: nimbara.control.v1.WatchFleetRequest
-	(*WatchFleetResponse)(nil),          // 12: nimbara.control.v1.WatchFleetResponse
-	(*ExchangeProbeRequest)(nil),        // 13: nimbara.control.v1.ExchangeProbeRequest
-	(*ExchangeProbeResponse)(nil),       // 14: nimbara.control.v1.ExchangeProbeResponse
-	(*GetReadIndexRequest)(nil),         // 15: nimbara.control.v1.GetReadIndexRequest
-	(*GetReadIndexResponse)(nil),        // 16: nimbara.control.v1.GetReadIndexResponse
-	(*WaitForIndexRequest)(nil),         // 17: nimbara.control.v1.WaitForIndexRequest
-	(*WaitForIndexResponse)(nil),        // 18: nimbara.control.v1.WaitForIndexResponse
-	(*ForwardCommandResponse)(nil),      // 19: nimbara.control.v1.ForwardCommandResponse
-	(*ForwardHeartbeatsRequest)(nil),    // 20: nimbara.control.v1.ForwardHeartbeatsRequest
-	(*ForwardHeartbeatsResponse)(nil),   // 21: nimbara.control.v1.ForwardHeartbeatsResponse
-	nil,                                 // 22: nimbara.control.v1.WatchFleetResponse.SettingsEntry
-	nil,                                 // 23: nimbara.control.v1.WatchFleetResponse.OrderRootKeysEntry
-	nil,                                 // 24: nimbara.control.v1.ForwardHeartbeatsResponse.DuplicateInstancesEntry
-	(*NodeRecord)(nil),                  // 25: nimbara.control.v1.NodeRecord
-	(*Region)(nil),                      // 26: nimbara.control.v1.Region
-	(*Command)(nil),                     // 27: nimbara.control.v1.Command
+	(*SetBucketVersioningRequest)(nil),  // 1: nimbara.control.v1.SetBucketVersioningRequest
+	(*SetBucketVersioningResponse)(nil), // 2: nimbara.control.v1.SetBucketVersioningResponse
+	(*BeginBucketCreationRequest)(nil),  // 3: nimbara.control.v1.BeginBucketCreationRequest
+	(*BeginBucketCreationResponse)(nil), // 4: nimbara.control.v1.BeginBucketCreationResponse
+	(*CreateBucketRequest)(nil),         // 5: nimbara.control.v1.CreateBucketRequest
+	(*ListBucketsRequest)(nil),          // 6: nimbara.control.v1.ListBucketsRequest
+	(*ListBucketsResponse)(nil),         // 7: nimbara.control.v1.ListBucketsResponse
+	(*ResolveBucketRequest)(nil),        // 8: nimbara.control.v1.ResolveBucketRequest
+	(*DeleteBucketRequest)(nil),         // 9: nimbara.control.v1.DeleteBucketRequest
+	(*DeleteBucketResponse)(nil),        // 10: nimbara.control.v1.DeleteBucketResponse
+	(*GetCredentialRequest)(nil),        // 11: nimbara.control.v1.GetCredentialRequest
+	(*GetCredentialResponse)(nil),       // 12: nimbara.control.v1.GetCredentialResponse
+	(*WatchFleetRequest)(nil),           // 13: nimbara.control.v1.WatchFleetRequest
+	(*WatchFleetResponse)(nil),          // 14: nimbara.control.v1.WatchFleetResponse
+	(*ExchangeProbeRequest)(nil),        // 15: nimbara.control.v1.ExchangeProbeRequest
+	(*ExchangeProbeResponse)(nil),       // 16: nimbara.control.v1.ExchangeProbeResponse
+	(*GetReadIndexRequest)(nil),         // 17: nimbara.control.v1.GetReadIndexRequest
+	(*GetReadIndexResponse)(nil),        // 18: nimbara.control.v1.GetReadIndexResponse
+	(*WaitForIndexRequest)(nil),         // 19: nimbara.control.v1.WaitForIndexRequest
+	(*WaitForIndexResponse)(nil),        // 20: nimbara.control.v1.WaitForIndexResponse
+	(*ForwardCommandResponse)(nil),      // 21: nimbara.control.v1.ForwardCommandResponse
+	(*ForwardHeartbeatsRequest)(nil),    // 22: nimbara.control.v1.ForwardHeartbeatsRequest
+	(*ForwardHeartbeatsResponse)(nil),   // 23: nimbara.control.v1.ForwardHeartbeatsResponse
+	nil,                                 // 24: nimbara.control.v1.WatchFleetResponse.SettingsEntry
+	nil,                                 // 25: nimbara.control.v1.WatchFleetResponse.OrderRootKeysEntry
+	nil,                                 // 26: nimbara.control.v1.ForwardHeartbeatsResponse.DuplicateInstancesEntry
+	(metadatapb.Versioning)(0),          // 27: nimbara.metadata.v1.Versioning
+	(*NodeRecord)(nil),                  // 28: nimbara.control.v1.NodeRecord
+	(*Region)(nil),                      // 29: nimbara.control.v1.Region
+	(*Command)(nil),                     // 30: nimbara.control.v1.Command
 }
 var file_controlpb_services_proto_depIdxs = []int32{
-	0,  // 0: nimbara.control.v1.ListBucketsResponse.buckets:type_name -> nimbara.control.v1.BucketInfo
-	25, // 1: nimbara.control.v1.WatchFleetResponse.nodes:type_name -> nimbara.control.v1.NodeRecord
-	22, // 2: nimbara.control.v1.WatchFleetResponse.settings:type_name -> nimbara.control.v1.WatchFleetResponse.SettingsEntry
-	26, // 3: nimbara.control.v1.WatchFleetResponse.regions:type_name -> nimbara.control.v1.Region
-	23, // 4: nimbara.control.v1.WatchFleetResponse.order_root_keys:type_name -> nimbara.control.v1.WatchFleetResponse.OrderRootKeysEntry
-	24, // 5: nimbara.control.v1.ForwardHeartbeatsResponse.duplicate_instances:type_name -> nimbara.control.v1.ForwardHeartbeatsResponse.DuplicateInstancesEntry
-	1,  // 6: nimbara.control.v1.Buckets.BeginBucketCreation:input_type -> nimbara.control.v1.BeginBucketCreationRequest
-	3,  // 7: nimbara.control.v1.Buckets.CreateBucket:input_type -> nimbara.control.v1.CreateBucketRequest
-	4,  // 8: nimbara.control.v1.Buckets.ListBuckets:input_type -> nimbara.control.v1.ListBucketsRequest
-	6,  // 9: nimbara.control.v1.Buckets.ResolveBucket:input_type -> nimbara.control.v1.ResolveBucketRequest
-	7,  // 10: nimbara.control.v1.Buckets.DeleteBucket:input_type -> nimbara.control.v1.DeleteBucketRequest
-	9,  // 11: nimbara.control.v1.Credentials.GetCredential:input_type -> nimbara.control.v1.GetCredentialRequest
-	11, // 12: nimbara.control.v1.Fleet.WatchFleet:input_type -> nimbara.control.v1.WatchFleetRequest
-	13, // 13: nimbara.control.v1.Probes.ExchangeProbe:input_type -> nimbara.control.v1.ExchangeProbeRequest
-	15, // 14: nimbara.control.v1.ControlPeer.GetReadIndex:input_type -> nimbara.control.v1.GetReadIndexRequest
-	17, // 15: nimbara.control.v1.ControlPeer.WaitForIndex:input_type -> nimbara.control.v1.WaitForIndexRequest
-	27, // 16: nimbara.control.v1.ControlPeer.ForwardCommand:input_type -> nimbara.control.v1.Command
-	20, // 17: nimbara.control.v1.ControlPeer.ForwardHeartbeats:input_type -> nimbara.control.v1.ForwardHeartbeatsRequest
-	2,  // 18: nimbara.control.v1.Buckets.BeginBucketCreation:output_type -> nimbara.control.v1.BeginBucketCreationResponse
-	0,  // 19: nimbara.control.v1.Buckets.CreateBucket:output_type -> nimbara.control.v1.BucketInfo
-	5,  // 20: nimbara.control.v1.Buckets.ListBuckets:output_type -> nimbara.control.v1.ListBucketsResponse
-	0,  // 21: nimbara.control.v1.Buckets.ResolveBucket:output_type -> nimbara.control.v1.BucketInfo
-	8,  // 22: nimbara.control.v1.Buckets.DeleteBucket:output_type -> nimbara.control.v1.DeleteBucketResponse
-	10, // 23: nimbara.control.v1.Credentials.GetCredential:output_type -> nimbara.control.v1.GetCredentialResponse
-	12, // 24: nimbara.control.v1.Fleet.WatchFleet:output_type -> nimbara.control.v1.WatchFleetResponse
-	14, // 25: nimbara.control.v1.Probes.ExchangeProbe:output_type -> nimbara.control.v1.ExchangeProbeResponse
-	16, // 26: nimbara.control.v1.ControlPeer.GetReadIndex:output_type -> nimbara.control.v1.GetReadIndexResponse
-	18, // 27: nimbara.control.v1.ControlPeer.WaitForIndex:output_type -> nimbara.control.v1.WaitForIndexResponse
-	19, // 28: nimbara.control.v1.ControlPeer.ForwardCommand:output_type -> nimbara.control.v1.ForwardCommandResponse
-	21, // 29: nimbara.control.v1.ControlPeer.ForwardHeartbeats:output_type -> nimbara.control.v1.ForwardHeartbeatsResponse
-	18, // [18:30] is the sub-list for method output_type
-	6,  // [6:18] is the sub-list for method input_type
-	6,  // [6:6] is the sub-list for extension type_name
-	6,  // [6:6] is the sub-list for extension extendee
-	0,  // [0:6] is the sub-list for field type_name
+	27, // 0: nimbara.control.v1.BucketInfo.versioning:type_name -> nimbara.metadata.v1.Versioning
+	27, // 1: nimbara.control.v1.SetBucketVersioningRequest.versioning:type_name -> nimbara.metadata.v1.Versioning
+	0,  // 2: nimbara.control.v1.ListBucketsResponse.buckets:type_name -> nimbara.control.v1.BucketInfo
+	28, // 3: nimbara.control.v1.WatchFleetResponse.nodes:type_name -> nimbara.control.v1.NodeRecord
+	24, // 4: nimbara.control.v1.WatchFleetResponse.settings:type_name -> nimbara.control.v1.WatchFleetResponse.SettingsEntry
+	29, // 5: nimbara.control.v1.WatchFleetResponse.regions:type_name -> nimbara.control.v1.Region
+	25, // 6: nimbara.control.v1.WatchFleetResponse.order_root_keys:type_name -> nimbara.control.v1.WatchFleetResponse.OrderRootKeysEntry
+	26, // 7: nimbara.control.v1.ForwardHeartbeatsResponse.duplicate_instances:type_name -> nimbara.control.v1.ForwardHeartbeatsResponse.DuplicateInstancesEntry
+	3,  // 8: nimbara.control.v1.Buckets.BeginBucketCreation:input_type -> nimbara.control.v1.BeginBucketCreationRequest
+	5,  // 9: nimbara.control.v1.Buckets.CreateBucket:input_type -> nimbara.control.v1.CreateBucketRequest
+	6,  // 10: nimbara.control.v1.Buckets.ListBuckets:input_type -> nimbara.control.v1.ListBucketsRequest
+	8,  // 11: nimbara.control.v1.Buckets.ResolveBucket:input_type -> nimbara.control.v1.ResolveBucketRequest
+	9,  // 12: nimbara.control.v1.Buckets.DeleteBucket:input_type -> nimbara.control.v1.DeleteBucketRequest
+	1,  // 13: nimbara.control.v1.Buckets.SetBucketVersioning:input_type -> nimbara.control.v1.SetBucketVersioningRequest
+	11, // 14: nimbara.control.v1.Credentials.GetCredential:input_type -> nimbara.control.v1.GetCredentialRequest
+	13, // 15: nimbara.control.v1.Fleet.WatchFleet:input_type -> nimbara.control.v1.WatchFleetRequest
+	15, // 16: nimbara.control.v1.Probes.ExchangeProbe:input_type -> nimbara.control.v1.ExchangeProbeRequest
+	17, // 17: nimbara.control.v1.ControlPeer.GetReadIndex:input_type -> nimbara.control.v1.GetReadIndexRequest
+	19, // 18: nimbara.control.v1.ControlPeer.WaitForIndex:input_type -> nimbara.control.v1.WaitForIndexRequest
+	30, // 19: nimbara.control.v1.ControlPeer.ForwardCommand:input_type -> nimbara.control.v1.Command
+	22, // 20: nimbara.control.v1.ControlPeer.ForwardHeartbeats:input_type -> nimbara.control.v1.ForwardHeartbeatsRequest
+	4,  // 21: nimbara.control.v1.Buckets.BeginBucketCreation:output_type -> nimbara.control.v1.BeginBucketCreationResponse
+	0,  // 22: nimbara.control.v1.Buckets.CreateBucket:output_type -> nimbara.control.v1.BucketInfo
+	7,  // 23: nimbara.control.v1.Buckets.ListBuckets:output_type -> nimbara.control.v1.ListBucketsResponse
+	0,  // 24: nimbara.control.v1.Buckets.ResolveBucket:output_type -> nimbara.control.v1.BucketInfo
+	10, // 25: nimbara.control.v1.Buckets.DeleteBucket:output_type -> nimbara.control.v1.DeleteBucketResponse
+	2,  // 26: nimbara.control.v1.Buckets.SetBucketVersioning:output_type -> nimbara.control.v1.SetBucketVersioningResponse
+	12, // 27: nimbara.control.v1.Credentials.GetCredential:output_type -> nimbara.control.v1.GetCredentialResponse
+	14, // 28: nimbara.control.v1.Fleet.WatchFleet:output_type -> nimbara.control.v1.WatchFleetResponse
+	16, // 29: nimbara.control.v1.Probes.ExchangeProbe:output_type -> nimbara.control.v1.ExchangeProbeResponse
+	18, // 30: nimbara.control.v1.ControlPeer.GetReadIndex:output_type -> nimbara.control.v1.GetReadIndexResponse
+	20, // 31: nimbara.control.v1.ControlPeer.WaitForIndex:output_type -> nimbara.control.v1.WaitForIndexResponse
+	21, // 32: nimbara.control.v1.ControlPeer.ForwardCommand:output_type -> nimbara.control.v1.ForwardCommandResponse
+	23, // 33: nimbara.control.v1.ControlPeer.ForwardHeartbeats:output_type -> nimbara.control.v1.ForwardHeartbeatsResponse
+	21, // [21:34] is the sub-list for method output_type
+	8,  // [8:21] is the sub-list for method input_type
+	8,  // [8:8] is the sub-list for extension type_name
+	8,  // [8:8] is the sub-list for extension extendee
+	0,  // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_controlpb_services_proto_init() }
@@ -1408,14 +1542,14 @@ func file_controlpb_services_proto_init() {
 	}
 	file_controlpb_commands_proto_init()
 	file_controlpb_records_proto_init()
-	file_controlpb_services_proto_msgTypes[21].OneofWrappers = []any{}
+	file_controlpb_services_proto_msgTypes[23].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_controlpb_services_proto_rawDesc), len(file_controlpb_services_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   25,
+			NumMessages:   27,
 			NumExtensions: 0,
 			NumServices:   5,
 		},

@@ -24,6 +24,7 @@ const (
 	Buckets_ListBuckets_FullMethodName         = "/nimbara.control.v1.Buckets/ListBuckets"
 	Buckets_ResolveBucket_FullMethodName       = "/nimbara.control.v1.Buckets/ResolveBucket"
 	Buckets_DeleteBucket_FullMethodName        = "/nimbara.control.v1.Buckets/DeleteBucket"
+	Buckets_SetBucketVersioning_FullMethodName = "/nimbara.control.v1.Buckets/SetBucketVersioning"
 )
 
 // BucketsClient is the client API for Buckets service.
@@ -39,6 +40,8 @@ type BucketsClient interface {
 	// Linearizable. A bucket of another account is PERMISSION_DENIED.
 	ResolveBucket(ctx context.Context, in *ResolveBucketRequest, opts ...grpc.CallOption) (*BucketInfo, error)
 	DeleteBucket(ctx context.Context, in *DeleteBucketRequest, opts ...grpc.CallOption) (*DeleteBucketResponse, error)
+	// SetBucketVersioning returns once every shard applies the state. After UNAVAILABLE it may take effect later.
+	SetBucketVersioning(ctx context.Context, in *SetBucketVersioningRequest, opts ...grpc.CallOption) (*SetBucketVersioningResponse, error)
 }
 
 type bucketsClient struct {
@@ -99,6 +102,16 @@ func (c *bucketsClient) DeleteBucket(ctx context.Context, in *DeleteBucketReques
 	return out, nil
 }
 
+func (c *bucketsClient) SetBucketVersioning(ctx context.Context, in *SetBucketVersioningRequest, opts ...grpc.CallOption) (*SetBucketVersioningResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(SetBucketVersioningResponse)
+	err := c.cc.Invoke(ctx, Buckets_SetBucketVersioning_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // BucketsServer is the server API for Buckets service.
 // All implementations must embed UnimplementedBucketsServer
 // for forward compatibility.
@@ -112,6 +125,8 @@ type BucketsServer interface {
 	// Linearizable. A bucket of another account is PERMISSION_DENIED.
 	ResolveBucket(context.Context, *ResolveBucketRequest) (*BucketInfo, error)
 	DeleteBucket(context.Context, *DeleteBucketRequest) (*DeleteBucketResponse, error)
+	// SetBucketVersioning returns once every shard applies the state. After UNAVAILABLE it may take effect later.
+	SetBucketVersioning(context.Context, *SetBucketVersioningRequest) (*SetBucketVersioningResponse, error)
 	mustEmbedUnimplementedBucketsServer()
 }
 
@@ -136,6 +151,9 @@ func (UnimplementedBucketsServer) ResolveBucket(context.Context, *ResolveBucketR
 }
 func (UnimplementedBucketsServer) DeleteBucket(context.Context, *DeleteBucketRequest) (*DeleteBucketResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method DeleteBucket not implemented")
+}
+func (UnimplementedBucketsServer) SetBucketVersioning(context.Context, *SetBucketVersioningRequest) (*SetBucketVersioningResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method SetBucketVersioning not implemented")
 }
 func (UnimplementedBucketsServer) mustEmbedUnimplementedBucketsServer() {}
 func (UnimplementedBucketsServer) testEmbeddedByValue()                 {}
@@ -248,6 +266,24 @@ func _Buckets_DeleteBucket_Handler(srv interface{}, ctx context.Context, dec fun
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Buckets_SetBucketVersioning_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(SetBucketVersioningRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(BucketsServer).SetBucketVersioning(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Buckets_SetBucketVersioning_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(BucketsServer).SetBucketVersioning(ctx, req.(*SetBucketVersioningRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Buckets_ServiceDesc is the grpc.ServiceDesc for Buckets service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -274,6 +310,10 @@ var Buckets_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "DeleteBucket",
 			Handler:    _Buckets_DeleteBucket_Handler,
+		},
+		{
+			MethodName: "SetBucketVersioning",
+			Handler:    _Buckets_SetBucketVersioning_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

@@ -673,8 +673,10 @@ type BeginMutationResponse struct {
 	Ticket        []byte                 `protobuf:"bytes,1,opt,name=ticket,proto3" json:"ticket,omitempty"`
 	TimeoutNanos  int64                  `protobuf:"varint,2,opt,name=timeout_nanos,json=timeoutNanos,proto3" json:"timeout_nanos,omitempty"`
 	ApplyDeadline int64                  `protobuf:"varint,3,opt,name=apply_deadline,json=applyDeadline,proto3" json:"apply_deadline,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The shard's feature version, or 0 from a release that ignores version IDs.
+	FeatureVersion uint32 `protobuf:"varint,4,opt,name=feature_version,json=featureVersion,proto3" json:"feature_version,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *BeginMutationResponse) Reset() {
@@ -724,6 +726,13 @@ func (x *BeginMutationResponse) GetTimeoutNanos() int64 {
 func (x *BeginMutationResponse) GetApplyDeadline() int64 {
 	if x != nil {
 		return x.ApplyDeadline
+	}
+	return 0
+}
+
+func (x *BeginMutationResponse) GetFeatureVersion() uint32 {
+	if x != nil {
+		return x.FeatureVersion
 	}
 	return 0
 }
@@ -1481,9 +1490,13 @@ type GetObjectRequest struct {
 	PartNumber uint32 `protobuf:"varint,4,opt,name=part_number,json=partNumber,proto3" json:"part_number,omitempty"`
 	// If set, any other version, or none, gives OBJECT_CHANGED. A gateway gets the retained
 	// content instead, with only the version, size and part count of the object.
-	Version       []byte `protobuf:"bytes,5,opt,name=version,proto3" json:"version,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Version []byte `protobuf:"bytes,5,opt,name=version,proto3" json:"version,omitempty"`
+	// If set, selects this version instead of the current one, or gives VERSION_NOT_FOUND.
+	VersionId string `protobuf:"bytes,7,opt,name=version_id,json=versionId,proto3" json:"version_id,omitempty"`
+	// If set, a delete marker is returned as the object. Otherwise it gives OBJECT_NOT_FOUND.
+	AcceptsDeleteMarker bool `protobuf:"varint,8,opt,name=accepts_delete_marker,json=acceptsDeleteMarker,proto3" json:"accepts_delete_marker,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *GetObjectRequest) Reset() {
@@ -1549,6 +1562,20 @@ func (x *GetObjectRequest) GetVersion() []byte {
 		return x.Version
 	}
 	return nil
+}
+
+func (x *GetObjectRequest) GetVersionId() string {
+	if x != nil {
+		return x.VersionId
+	}
+	return ""
+}
+
+func (x *GetObjectRequest) GetAcceptsDeleteMarker() bool {
+	if x != nil {
+		return x.AcceptsDeleteMarker
+	}
+	return false
 }
 
 type GetObjectResponse struct {
@@ -1623,12 +1650,15 @@ func (x *GetObjectResponse) GetPart() *Part {
 }
 
 type HeadObjectRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	BucketId      uint64                 `protobuf:"varint,1,opt,name=bucket_id,json=bucketId,proto3" json:"bucket_id,omitempty"`
-	Key           string                 `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
-	PartNumber    uint32                 `protobuf:"varint,3,opt,name=part_number,json=partNumber,proto3" json:"part_number,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	BucketId   uint64                 `protobuf:"varint,1,opt,name=bucket_id,json=bucketId,proto3" json:"bucket_id,omitempty"`
+	Key        string                 `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
+	PartNumber uint32                 `protobuf:"varint,3,opt,name=part_number,json=partNumber,proto3" json:"part_number,omitempty"`
+	// These two are as in GetObjectRequest.
+	VersionId           string `protobuf:"bytes,4,opt,name=version_id,json=versionId,proto3" json:"version_id,omitempty"`
+	AcceptsDeleteMarker bool   `protobuf:"varint,5,opt,name=accepts_delete_marker,json=acceptsDeleteMarker,proto3" json:"accepts_delete_marker,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *HeadObjectRequest) Reset() {
@@ -1680,6 +1710,20 @@ func (x *HeadObjectRequest) GetPartNumber() uint32 {
 		return x.PartNumber
 	}
 	return 0
+}
+
+func (x *HeadObjectRequest) GetVersionId() string {
+	if x != nil {
+		return x.VersionId
+	}
+	return ""
+}
+
+func (x *HeadObjectRequest) GetAcceptsDeleteMarker() bool {
+	if x != nil {
+		return x.AcceptsDeleteMarker
+	}
+	return false
 }
 
 type HeadObjectResponse struct {
@@ -1839,9 +1883,13 @@ type ListObjectsRequest struct {
 	// Only keys and common prefixes above this one are returned.
 	StartAfter string `protobuf:"bytes,5,opt,name=start_after,json=startAfter,proto3" json:"start_after,omitempty"`
 	// The largest number of objects plus common prefixes; 0 means the maximum.
-	Limit         uint32 `protobuf:"varint,6,opt,name=limit,proto3" json:"limit,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Limit uint32 `protobuf:"varint,6,opt,name=limit,proto3" json:"limit,omitempty"`
+	// If set, the objects are all versions and delete markers, and the newest of a key is first.
+	IncludesVersions bool `protobuf:"varint,7,opt,name=includes_versions,json=includesVersions,proto3" json:"includes_versions,omitempty"`
+	// If set, the versions of key start_after that are older than this one are returned too.
+	StartAfterVersionId string `protobuf:"bytes,8,opt,name=start_after_version_id,json=startAfterVersionId,proto3" json:"start_after_version_id,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *ListObjectsRequest) Reset() {
@@ -1916,6 +1964,20 @@ func (x *ListObjectsRequest) GetLimit() uint32 {
 	return 0
 }
 
+func (x *ListObjectsRequest) GetIncludesVersions() bool {
+	if x != nil {
+		return x.IncludesVersions
+	}
+	return false
+}
+
+func (x *ListObjectsRequest) GetStartAfterVersionId() string {
+	if x != nil {
+		return x.StartAfterVersionId
+	}
+	return ""
+}
+
 type ListObjectsResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Both lists are in ascending byte order.
@@ -1979,9 +2041,12 @@ func (x *ListObjectsResponse) GetIsTruncated() bool {
 }
 
 type ObjectToDelete struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Key           string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
-	Conditions    *Conditions            `protobuf:"bytes,2,opt,name=conditions,proto3" json:"conditions,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Key        string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	Conditions *Conditions            `protobuf:"bytes,2,opt,name=conditions,proto3" json:"conditions,omitempty"`
+	// If set, this version is destroyed, and conditions apply to it. Otherwise a versioned
+	// bucket gets a delete marker.
+	VersionId     string `protobuf:"bytes,3,opt,name=version_id,json=versionId,proto3" json:"version_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2028,6 +2093,13 @@ func (x *ObjectToDelete) GetConditions() *Conditions {
 		return x.Conditions
 	}
 	return nil
+}
+
+func (x *ObjectToDelete) GetVersionId() string {
+	if x != nil {
+		return x.VersionId
+	}
+	return ""
 }
 
 type DeleteObjectsRequest struct {
@@ -2101,9 +2173,11 @@ func (x *DeleteObjectsRequest) GetApplyDeadline() int64 {
 type DeleteObjectsResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// One per element of objects.
-	Outcomes      []DeleteOutcome `protobuf:"varint,1,rep,packed,name=outcomes,proto3,enum=nimbara.metadata.v1.DeleteOutcome" json:"outcomes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Outcomes []DeleteOutcome `protobuf:"varint,1,rep,packed,name=outcomes,proto3,enum=nimbara.metadata.v1.DeleteOutcome" json:"outcomes,omitempty"`
+	// Empty, or for each element of objects the version ID of the delete marker that it added or deleted, if any.
+	DeleteMarkerIds []string `protobuf:"bytes,2,rep,name=delete_marker_ids,json=deleteMarkerIds,proto3" json:"delete_marker_ids,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *DeleteObjectsResponse) Reset() {
@@ -2143,6 +2217,13 @@ func (x *DeleteObjectsResponse) GetOutcomes() []DeleteOutcome {
 	return nil
 }
 
+func (x *DeleteObjectsResponse) GetDeleteMarkerIds() []string {
+	if x != nil {
+		return x.DeleteMarkerIds
+	}
+	return nil
+}
+
 type UpdateObjectRequest struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	BucketId   uint64                 `protobuf:"varint,1,opt,name=bucket_id,json=bucketId,proto3" json:"bucket_id,omitempty"`
@@ -2159,8 +2240,10 @@ type UpdateObjectRequest struct {
 	// Unless 0, a condition on the second of the object's upload date, or without one of its
 	// modification time. It is ignored below feature version 3.
 	IfDateUnixSeconds int64 `protobuf:"varint,10,opt,name=if_date_unix_seconds,json=ifDateUnixSeconds,proto3" json:"if_date_unix_seconds,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// If set, selects this version instead of the current one, or gives VERSION_NOT_FOUND.
+	VersionId     string `protobuf:"bytes,11,opt,name=version_id,json=versionId,proto3" json:"version_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *UpdateObjectRequest) Reset() {
@@ -2261,6 +2344,13 @@ func (x *UpdateObjectRequest) GetIfDateUnixSeconds() int64 {
 		return x.IfDateUnixSeconds
 	}
 	return 0
+}
+
+func (x *UpdateObjectRequest) GetVersionId() string {
+	if x != nil {
+		return x.VersionId
+	}
+	return ""
 }
 
 type UpdateObjectResponse struct {
@@ -2596,7 +2686,9 @@ type ListPartsRequest struct {
 	UploadId         []byte `protobuf:"bytes,3,opt,name=upload_id,json=uploadId,proto3" json:"upload_id,omitempty"`
 	StartAfterNumber uint32 `protobuf:"varint,4,opt,name=start_after_number,json=startAfterNumber,proto3" json:"start_after_number,omitempty"`
 	// 0 means the maximum.
-	Limit         uint32 `protobuf:"varint,5,opt,name=limit,proto3" json:"limit,omitempty"`
+	Limit uint32 `protobuf:"varint,5,opt,name=limit,proto3" json:"limit,omitempty"`
+	// If set, selects this version instead of the current one, or gives VERSION_NOT_FOUND.
+	VersionId     string `protobuf:"bytes,6,opt,name=version_id,json=versionId,proto3" json:"version_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2664,6 +2756,13 @@ func (x *ListPartsRequest) GetLimit() uint32 {
 		return x.Limit
 	}
 	return 0
+}
+
+func (x *ListPartsRequest) GetVersionId() string {
+	if x != nil {
+		return x.VersionId
+	}
+	return ""
 }
 
 type ListPartsResponse struct {
@@ -3486,11 +3585,12 @@ const file_metadatapb_metadata_proto_rawDesc = "" +
 	"\x14BeginMutationRequest\x12\x1b\n" +
 	"\tbucket_id\x18\x01 \x01(\x04R\bbucketId\x12\x12\n" +
 	"\x04keys\x18\x02 \x03(\tR\x04keys\x12!\n" +
-	"\fchecks_quota\x18\x03 \x01(\bR\vchecksQuota\"{\n" +
+	"\fchecks_quota\x18\x03 \x01(\bR\vchecksQuota\"\xa4\x01\n" +
 	"\x15BeginMutationResponse\x12\x16\n" +
 	"\x06ticket\x18\x01 \x01(\fR\x06ticket\x12#\n" +
 	"\rtimeout_nanos\x18\x02 \x01(\x03R\ftimeoutNanos\x12%\n" +
-	"\x0eapply_deadline\x18\x03 \x01(\x03R\rapplyDeadline\"\x8c\x01\n" +
+	"\x0eapply_deadline\x18\x03 \x01(\x03R\rapplyDeadline\x12'\n" +
+	"\x0ffeature_version\x18\x04 \x01(\rR\x0efeatureVersion\"\x8c\x01\n" +
 	"\x0fUploadedSegment\x12\x16\n" +
 	"\x06ticket\x18\x01 \x01(\fR\x06ticket\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\rR\x04size\x12\x12\n" +
@@ -3554,24 +3654,30 @@ const file_metadatapb_metadata_proto_rawDesc = "" +
 	"\x06orders\x18\a \x01(\v2\x1b.nimbara.metadata.v1.OrdersR\x06orders\x12'\n" +
 	"\x0fholder_statuses\x18\b \x01(\fR\x0eholderStatuses\x12\x1f\n" +
 	"\vis_retained\x18\t \x01(\bR\n" +
-	"isRetained\"\x9a\x01\n" +
+	"isRetained\"\xed\x01\n" +
 	"\x10GetObjectRequest\x12\x1b\n" +
 	"\tbucket_id\x18\x01 \x01(\x04R\bbucketId\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x16\n" +
 	"\x06offset\x18\x03 \x01(\x03R\x06offset\x12\x1f\n" +
 	"\vpart_number\x18\x04 \x01(\rR\n" +
 	"partNumber\x12\x18\n" +
-	"\aversion\x18\x05 \x01(\fR\aversionJ\x04\b\x06\x10\a\"\xd6\x01\n" +
+	"\aversion\x18\x05 \x01(\fR\aversion\x12\x1d\n" +
+	"\n" +
+	"version_id\x18\a \x01(\tR\tversionId\x122\n" +
+	"\x15accepts_delete_marker\x18\b \x01(\bR\x13acceptsDeleteMarkerJ\x04\b\x06\x10\a\"\xd6\x01\n" +
 	"\x11GetObjectResponse\x123\n" +
 	"\x06object\x18\x01 \x01(\v2\x1b.nimbara.metadata.v1.ObjectR\x06object\x126\n" +
 	"\asegment\x18\x02 \x01(\v2\x1c.nimbara.metadata.v1.SegmentR\asegment\x12%\n" +
 	"\x0esegment_offset\x18\x03 \x01(\x04R\rsegmentOffset\x12-\n" +
-	"\x04part\x18\x04 \x01(\v2\x19.nimbara.metadata.v1.PartR\x04part\"c\n" +
+	"\x04part\x18\x04 \x01(\v2\x19.nimbara.metadata.v1.PartR\x04part\"\xb6\x01\n" +
 	"\x11HeadObjectRequest\x12\x1b\n" +
 	"\tbucket_id\x18\x01 \x01(\x04R\bbucketId\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x1f\n" +
 	"\vpart_number\x18\x03 \x01(\rR\n" +
-	"partNumber\"x\n" +
+	"partNumber\x12\x1d\n" +
+	"\n" +
+	"version_id\x18\x04 \x01(\tR\tversionId\x122\n" +
+	"\x15accepts_delete_marker\x18\x05 \x01(\bR\x13acceptsDeleteMarker\"x\n" +
 	"\x12HeadObjectResponse\x123\n" +
 	"\x06object\x18\x01 \x01(\v2\x1b.nimbara.metadata.v1.ObjectR\x06object\x12-\n" +
 	"\x04part\x18\x02 \x01(\v2\x19.nimbara.metadata.v1.PartR\x04part\"U\n" +
@@ -3580,7 +3686,7 @@ const file_metadatapb_metadata_proto_rawDesc = "" +
 	"\n" +
 	"segment_id\x18\x02 \x01(\fR\tsegmentIdJ\x04\b\x03\x10\x04\"L\n" +
 	"\x12GetSegmentResponse\x126\n" +
-	"\asegment\x18\x01 \x01(\v2\x1c.nimbara.metadata.v1.SegmentR\asegment\"\xb4\x01\n" +
+	"\asegment\x18\x01 \x01(\v2\x1c.nimbara.metadata.v1.SegmentR\asegment\"\x96\x02\n" +
 	"\x12ListObjectsRequest\x12\x1b\n" +
 	"\tbucket_id\x18\x01 \x01(\x04R\bbucketId\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\rR\x05shard\x12\x16\n" +
@@ -3588,23 +3694,28 @@ const file_metadatapb_metadata_proto_rawDesc = "" +
 	"\tdelimiter\x18\x04 \x01(\tR\tdelimiter\x12\x1f\n" +
 	"\vstart_after\x18\x05 \x01(\tR\n" +
 	"startAfter\x12\x14\n" +
-	"\x05limit\x18\x06 \x01(\rR\x05limit\"\x98\x01\n" +
+	"\x05limit\x18\x06 \x01(\rR\x05limit\x12+\n" +
+	"\x11includes_versions\x18\a \x01(\bR\x10includesVersions\x123\n" +
+	"\x16start_after_version_id\x18\b \x01(\tR\x13startAfterVersionId\"\x98\x01\n" +
 	"\x13ListObjectsResponse\x125\n" +
 	"\aobjects\x18\x01 \x03(\v2\x1b.nimbara.metadata.v1.ObjectR\aobjects\x12'\n" +
 	"\x0fcommon_prefixes\x18\x02 \x03(\tR\x0ecommonPrefixes\x12!\n" +
-	"\fis_truncated\x18\x03 \x01(\bR\visTruncated\"c\n" +
+	"\fis_truncated\x18\x03 \x01(\bR\visTruncated\"\x82\x01\n" +
 	"\x0eObjectToDelete\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12?\n" +
 	"\n" +
 	"conditions\x18\x02 \x01(\v2\x1f.nimbara.metadata.v1.ConditionsR\n" +
-	"conditions\"\xb1\x01\n" +
+	"conditions\x12\x1d\n" +
+	"\n" +
+	"version_id\x18\x03 \x01(\tR\tversionId\"\xb1\x01\n" +
 	"\x14DeleteObjectsRequest\x12\x1b\n" +
 	"\tbucket_id\x18\x01 \x01(\x04R\bbucketId\x12\x16\n" +
 	"\x06ticket\x18\x02 \x01(\fR\x06ticket\x12=\n" +
 	"\aobjects\x18\x03 \x03(\v2#.nimbara.metadata.v1.ObjectToDeleteR\aobjects\x12%\n" +
-	"\x0eapply_deadline\x18\x04 \x01(\x03R\rapplyDeadline\"W\n" +
+	"\x0eapply_deadline\x18\x04 \x01(\x03R\rapplyDeadline\"\x83\x01\n" +
 	"\x15DeleteObjectsResponse\x12>\n" +
-	"\boutcomes\x18\x01 \x03(\x0e2\".nimbara.metadata.v1.DeleteOutcomeR\boutcomes\"\xbf\x03\n" +
+	"\boutcomes\x18\x01 \x03(\x0e2\".nimbara.metadata.v1.DeleteOutcomeR\boutcomes\x12*\n" +
+	"\x11delete_marker_ids\x18\x02 \x03(\tR\x0fdeleteMarkerIds\"\xde\x03\n" +
 	"\x13UpdateObjectRequest\x12\x1b\n" +
 	"\tbucket_id\x18\x01 \x01(\x04R\bbucketId\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x16\n" +
@@ -3620,7 +3731,9 @@ const file_metadatapb_metadata_proto_rawDesc = "" +
 	"\bchecksum\x18\b \x01(\v2\x1d.nimbara.metadata.v1.ChecksumR\bchecksum\x12%\n" +
 	"\x0eapply_deadline\x18\t \x01(\x03R\rapplyDeadline\x12/\n" +
 	"\x14if_date_unix_seconds\x18\n" +
-	" \x01(\x03R\x11ifDateUnixSeconds\"K\n" +
+	" \x01(\x03R\x11ifDateUnixSeconds\x12\x1d\n" +
+	"\n" +
+	"version_id\x18\v \x01(\tR\tversionId\"K\n" +
 	"\x14UpdateObjectResponse\x123\n" +
 	"\x06object\x18\x01 \x01(\v2\x1b.nimbara.metadata.v1.ObjectR\x06object\"\xff\x01\n" +
 	"\x13CreateUploadRequest\x12\x1b\n" +
@@ -3647,13 +3760,15 @@ const file_metadatapb_metadata_proto_rawDesc = "" +
 	"\x12CommitPartResponse\x12-\n" +
 	"\x04part\x18\x01 \x01(\v2\x19.nimbara.metadata.v1.PartR\x04part\x12\x1f\n" +
 	"\vpiece_count\x18\x02 \x01(\rR\n" +
-	"pieceCount\"\xa2\x01\n" +
+	"pieceCount\"\xc1\x01\n" +
 	"\x10ListPartsRequest\x12\x1b\n" +
 	"\tbucket_id\x18\x01 \x01(\x04R\bbucketId\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x1b\n" +
 	"\tupload_id\x18\x03 \x01(\fR\buploadId\x12,\n" +
 	"\x12start_after_number\x18\x04 \x01(\rR\x10startAfterNumber\x12\x14\n" +
-	"\x05limit\x18\x05 \x01(\rR\x05limit\"\xd1\x01\n" +
+	"\x05limit\x18\x05 \x01(\rR\x05limit\x12\x1d\n" +
+	"\n" +
+	"version_id\x18\x06 \x01(\tR\tversionId\"\xd1\x01\n" +
 	"\x11ListPartsResponse\x123\n" +
 	"\x06upload\x18\x01 \x01(\v2\x1b.nimbara.metadata.v1.UploadR\x06upload\x12/\n" +
 	"\x05parts\x18\x02 \x03(\v2\x19.nimbara.metadata.v1.PartR\x05parts\x12!\n" +

@@ -89,6 +89,8 @@ type MetadataClient interface {
 	ListObjects(ctx context.Context, in *ListObjectsRequest, opts ...grpc.CallOption) (*ListObjectsResponse, error)
 	// DeleteObjects takes keys of one shard.
 	DeleteObjects(ctx context.Context, in *DeleteObjectsRequest, opts ...grpc.CallOption) (*DeleteObjectsResponse, error)
+	// UpdateObject gives VERSION_IMMUTABLE for a change of the metadata or the checksum of a version
+	// that an overwrite would keep.
 	UpdateObject(ctx context.Context, in *UpdateObjectRequest, opts ...grpc.CallOption) (*UpdateObjectResponse, error)
 	CreateUpload(ctx context.Context, in *CreateUploadRequest, opts ...grpc.CallOption) (*CreateUploadResponse, error)
 	// CommitPart replaces any earlier part with the same number.
@@ -371,6 +373,8 @@ type MetadataServer interface {
 	ListObjects(context.Context, *ListObjectsRequest) (*ListObjectsResponse, error)
 	// DeleteObjects takes keys of one shard.
 	DeleteObjects(context.Context, *DeleteObjectsRequest) (*DeleteObjectsResponse, error)
+	// UpdateObject gives VERSION_IMMUTABLE for a change of the metadata or the checksum of a version
+	// that an overwrite would keep.
 	UpdateObject(context.Context, *UpdateObjectRequest) (*UpdateObjectResponse, error)
 	CreateUpload(context.Context, *CreateUploadRequest) (*CreateUploadResponse, error)
 	// CommitPart replaces any earlier part with the same number.

@@ -165,8 +165,16 @@ type Object struct {
 	PartCount uint32 `protobuf:"varint,8,opt,name=part_count,json=partCount,proto3" json:"part_count,omitempty"`
 	// If not 0, the Last-Modified in S3, which precedes modified_unix_nanos.
 	UploadDateUnixNanos int64 `protobuf:"varint,9,opt,name=upload_date_unix_nanos,json=uploadDateUnixNanos,proto3" json:"upload_date_unix_nanos,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// See internal/model/versionid. Empty stands for "null", and is what a bucket has until it is versioned.
+	VersionId string `protobuf:"bytes,10,opt,name=version_id,json=versionId,proto3" json:"version_id,omitempty"`
+	// A later version of the key has a higher number. It is 0 from before the bucket was versioned.
+	Sequence uint64 `protobuf:"varint,11,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	// A delete marker has only a key, a modification time, a version ID and a sequence number.
+	IsDeleteMarker bool `protobuf:"varint,12,opt,name=is_delete_marker,json=isDeleteMarker,proto3" json:"is_delete_marker,omitempty"`
+	// Set in a listing of versions unless this is the key's latest. It is not stored.
+	IsNoncurrent  bool `protobuf:"varint,13,opt,name=is_noncurrent,json=isNoncurrent,proto3" json:"is_noncurrent,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Object) Reset() {
@@ -260,6 +268,34 @@ func (x *Object) GetUploadDateUnixNanos() int64 {
 		return x.UploadDateUnixNanos
 	}
 	return 0
+}
+
+func (x *Object) GetVersionId() string {
+	if x != nil {
+		return x.VersionId
+	}
+	return ""
+}
+
+func (x *Object) GetSequence() uint64 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
+}
+
+func (x *Object) GetIsDeleteMarker() bool {
+	if x != nil {
+		return x.IsDeleteMarker
+	}
+	return false
+}
+
+func (x *Object) GetIsNoncurrent() bool {
+	if x != nil {
+		return x.IsNoncurrent
+	}
+	return false
 }
 
 type Part struct {
@@ -575,7 +611,7 @@ const file_metadatapb_object_proto_rawDesc = "" +
 	"\bChecksum\x12\x1c\n" +
 	"\talgorithm\x18\x01 \x01(\tR\talgorithm\x12\x12\n" +
 	"\x04type\x18\x02 \x01(\tR\x04type\x12\x14\n" +
-	"\x05value\x18\x03 \x01(\tR\x05value\"\xdc\x02\n" +
+	"\x05value\x18\x03 \x01(\tR\x05value\"\xe6\x03\n" +
 	"\x06Object\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\fR\aversion\x12\x12\n" +
@@ -588,7 +624,13 @@ const file_metadatapb_object_proto_rawDesc = "" +
 	"attributes\x12\x1d\n" +
 	"\n" +
 	"part_count\x18\b \x01(\rR\tpartCount\x123\n" +
-	"\x16upload_date_unix_nanos\x18\t \x01(\x03R\x13uploadDateUnixNanos\"\xc9\x01\n" +
+	"\x16upload_date_unix_nanos\x18\t \x01(\x03R\x13uploadDateUnixNanos\x12\x1d\n" +
+	"\n" +
+	"version_id\x18\n" +
+	" \x01(\tR\tversionId\x12\x1a\n" +
+	"\bsequence\x18\v \x01(\x04R\bsequence\x12(\n" +
+	"\x10is_delete_marker\x18\f \x01(\bR\x0eisDeleteMarker\x12#\n" +
+	"\ris_noncurrent\x18\r \x01(\bR\fisNoncurrent\"\xc9\x01\n" +
 	"\x04Part\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x04R\x04size\x12\x12\n" +

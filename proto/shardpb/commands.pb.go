@@ -91,6 +91,7 @@ type Command struct {
 	//	*Command_AdoptPieces
 	//	*Command_RemoveBucket
 	//	*Command_RecordReconciliation
+	//	*Command_ConfigureBucket
 	Command       isCommand_Command `protobuf_oneof:"command"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -214,6 +215,15 @@ func (x *Command) GetRecordReconciliation() *RecordReconciliation {
 	return nil
 }
 
+func (x *Command) GetConfigureBucket() *ConfigureBucket {
+	if x != nil {
+		if x, ok := x.Command.(*Command_ConfigureBucket); ok {
+			return x.ConfigureBucket
+		}
+	}
+	return nil
+}
+
 type isCommand_Command interface {
 	isCommand_Command()
 }
@@ -254,6 +264,10 @@ type Command_RecordReconciliation struct {
 	RecordReconciliation *RecordReconciliation `protobuf:"bytes,22,opt,name=record_reconciliation,json=recordReconciliation,proto3,oneof"`
 }
 
+type Command_ConfigureBucket struct {
+	ConfigureBucket *ConfigureBucket `protobuf:"bytes,30,opt,name=configure_bucket,json=configureBucket,proto3,oneof"`
+}
+
 func (*Command_Mutation) isCommand_Command() {}
 
 func (*Command_ChangeSegments) isCommand_Command() {}
@@ -271,6 +285,8 @@ func (*Command_AdoptPieces) isCommand_Command() {}
 func (*Command_RemoveBucket) isCommand_Command() {}
 
 func (*Command_RecordReconciliation) isCommand_Command() {}
+
+func (*Command_ConfigureBucket) isCommand_Command() {}
 
 // Mutation is a customer's write. It takes effect at most once per id.
 type Mutation struct {
@@ -301,6 +317,9 @@ type Mutation struct {
 	HealthCheckedAt int64 `protobuf:"varint,15,opt,name=health_checked_at,json=healthCheckedAt,proto3" json:"health_checked_at,omitempty"`
 	// If set, a seal rejects the entry without storing a result.
 	IsRepeatedAfterSeal bool `protobuf:"varint,16,opt,name=is_repeated_after_seal,json=isRepeatedAfterSeal,proto3" json:"is_repeated_after_seal,omitempty"`
+	// The configuration in the proposer's control replica, which may lag. It is applied like a
+	// ConfigureBucket, in case an override has made the shard lose that entry.
+	BucketConfiguration *metadatapb.BucketConfiguration `protobuf:"bytes,17,opt,name=bucket_configuration,json=bucketConfiguration,proto3" json:"bucket_configuration,omitempty"`
 	unknownFields       protoimpl.UnknownFields
 	sizeCache           protoimpl.SizeCache
 }
@@ -468,6 +487,13 @@ func (x *Mutation) GetIsRepeatedAfterSeal() bool {
 		return x.IsRepeatedAfterSeal
 	}
 	return false
+}
+
+func (x *Mutation) GetBucketConfiguration() *metadatapb.BucketConfiguration {
+	if x != nil {
+		return x.BucketConfiguration
+	}
+	return nil
 }
 
 type isMutation_Operation interface {
@@ -791,7 +817,8 @@ type UpdateObject struct {
 	Conditions      *metadatapb.Conditions `protobuf:"bytes,4,opt,name=conditions,proto3" json:"conditions,omitempty"`
 	Checksum        *metadatapb.Checksum   `protobuf:"bytes,5,opt,name=checksum,proto3" json:"checksum,omitempty"`
 	// As in UpdateObjectRequest.
-	IfDateUnixSeconds int64 `protobuf:"varint,6,opt,name=if_date_unix_seconds,json=ifDateUnixSeconds,proto3" json:"if_date_unix_seconds,omitempty"`
+	IfDateUnixSeconds int64  `protobuf:"varint,6,opt,name=if_date_unix_seconds,json=ifDateUnixSeconds,proto3" json:"if_date_unix_seconds,omitempty"`
+	VersionId         string `protobuf:"bytes,7,opt,name=version_id,json=versionId,proto3" json:"version_id,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -866,6 +893,13 @@ func (x *UpdateObject) GetIfDateUnixSeconds() int64 {
 		return x.IfDateUnixSeconds
 	}
 	return 0
+}
+
+func (x *UpdateObject) GetVersionId() string {
+	if x != nil {
+		return x.VersionId
+	}
+	return ""
 }
 
 // The upload's ID is that of the mutation.
@@ -1364,6 +1398,58 @@ func (x *SetSeal) GetAction() SetSeal_Action {
 	return SetSeal_ACTION_UNSEAL
 }
 
+type ConfigureBucket struct {
+	state         protoimpl.MessageState          `protogen:"open.v1"`
+	BucketId      uint64                          `protobuf:"varint,1,opt,name=bucket_id,json=bucketId,proto3" json:"bucket_id,omitempty"`
+	Configuration *metadatapb.BucketConfiguration `protobuf:"bytes,2,opt,name=configuration,proto3" json:"configuration,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ConfigureBucket) Reset() {
+	*x = ConfigureBucket{}
+	mi := &file_shardpb_commands_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ConfigureBucket) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ConfigureBucket) ProtoMessage() {}
+
+func (x *ConfigureBucket) ProtoReflect() protoreflect.Message {
+	mi := &file_shardpb_commands_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ConfigureBucket.ProtoReflect.Descriptor instead.
+func (*ConfigureBucket) Descriptor() ([]byte, []int) {
+	return file_shardpb_commands_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *ConfigureBucket) GetBucketId() uint64 {
+	if x != nil {
+		return x.BucketId
+	}
+	return 0
+}
+
+func (x *ConfigureBucket) GetConfiguration() *metadatapb.BucketConfiguration {
+	if x != nil {
+		return x.Configuration
+	}
+	return nil
+}
+
 type AbortStream struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	StreamId      []byte                 `protobuf:"bytes,1,opt,name=stream_id,json=streamId,proto3" json:"stream_id,omitempty"`
@@ -1373,7 +1459,7 @@ type AbortStream struct {
 
 func (x *AbortStream) Reset() {
 	*x = AbortStream{}
-	mi := &file_shardpb_commands_proto_msgTypes[14]
+	mi := &file_shardpb_commands_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1385,7 +1471,7 @@ func (x *AbortStream) String() string {
 func (*AbortStream) ProtoMessage() {}
 
 func (x *AbortStream) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_commands_proto_msgTypes[14]
+	mi := &file_shardpb_commands_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1398,7 +1484,7 @@ func (x *AbortStream) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AbortStream.ProtoReflect.Descriptor instead.
 func (*AbortStream) Descriptor() ([]byte, []int) {
-	return file_shardpb_commands_proto_rawDescGZIP(), []int{14}
+	return file_shardpb_commands_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *AbortStream) GetStreamId() []byte {
@@ -1422,7 +1508,7 @@ type Sweep struct {
 
 func (x *Sweep) Reset() {
 	*x = Sweep{}
-	mi := &file_shardpb_commands_proto_msgTypes[15]
+	mi := &file_shardpb_commands_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1434,7 +1520,7 @@ func (x *Sweep) String() string {
 func (*Sweep) ProtoMessage() {}
 
 func (x *Sweep) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_commands_proto_msgTypes[15]
+	mi := &file_shardpb_commands_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1447,7 +1533,7 @@ func (x *Sweep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sweep.ProtoReflect.Descriptor instead.
 func (*Sweep) Descriptor() ([]byte, []int) {
-	return file_shardpb_commands_proto_rawDescGZIP(), []int{15}
+	return file_shardpb_commands_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Sweep) GetRowLimit() uint32 {
@@ -1481,7 +1567,7 @@ type AdoptPieces struct {
 
 func (x *AdoptPieces) Reset() {
 	*x = AdoptPieces{}
-	mi := &file_shardpb_commands_proto_msgTypes[16]
+	mi := &file_shardpb_commands_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1493,7 +1579,7 @@ func (x *AdoptPieces) String() string {
 func (*AdoptPieces) ProtoMessage() {}
 
 func (x *AdoptPieces) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_commands_proto_msgTypes[16]
+	mi := &file_shardpb_commands_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1506,7 +1592,7 @@ func (x *AdoptPieces) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdoptPieces.ProtoReflect.Descriptor instead.
 func (*AdoptPieces) Descriptor() ([]byte, []int) {
-	return file_shardpb_commands_proto_rawDescGZIP(), []int{16}
+	return file_shardpb_commands_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *AdoptPieces) GetAdoptions() []*Adoption {
@@ -1532,7 +1618,7 @@ type Adoption struct {
 
 func (x *Adoption) Reset() {
 	*x = Adoption{}
-	mi := &file_shardpb_commands_proto_msgTypes[17]
+	mi := &file_shardpb_commands_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1544,7 +1630,7 @@ func (x *Adoption) String() string {
 func (*Adoption) ProtoMessage() {}
 
 func (x *Adoption) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_commands_proto_msgTypes[17]
+	mi := &file_shardpb_commands_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1557,7 +1643,7 @@ func (x *Adoption) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Adoption.ProtoReflect.Descriptor instead.
 func (*Adoption) Descriptor() ([]byte, []int) {
-	return file_shardpb_commands_proto_rawDescGZIP(), []int{17}
+	return file_shardpb_commands_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Adoption) GetSegmentId() []byte {
@@ -1614,7 +1700,7 @@ type RemoveBucket struct {
 
 func (x *RemoveBucket) Reset() {
 	*x = RemoveBucket{}
-	mi := &file_shardpb_commands_proto_msgTypes[18]
+	mi := &file_shardpb_commands_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1626,7 +1712,7 @@ func (x *RemoveBucket) String() string {
 func (*RemoveBucket) ProtoMessage() {}
 
 func (x *RemoveBucket) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_commands_proto_msgTypes[18]
+	mi := &file_shardpb_commands_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1639,7 +1725,7 @@ func (x *RemoveBucket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveBucket.ProtoReflect.Descriptor instead.
 func (*RemoveBucket) Descriptor() ([]byte, []int) {
-	return file_shardpb_commands_proto_rawDescGZIP(), []int{18}
+	return file_shardpb_commands_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *RemoveBucket) GetBucketId() uint64 {
@@ -1667,7 +1753,7 @@ type RecordReconciliation struct {
 
 func (x *RecordReconciliation) Reset() {
 	*x = RecordReconciliation{}
-	mi := &file_shardpb_commands_proto_msgTypes[19]
+	mi := &file_shardpb_commands_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1679,7 +1765,7 @@ func (x *RecordReconciliation) String() string {
 func (*RecordReconciliation) ProtoMessage() {}
 
 func (x *RecordReconciliation) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_commands_proto_msgTypes[19]
+	mi := &file_shardpb_commands_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1692,7 +1778,7 @@ func (x *RecordReconciliation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordReconciliation.ProtoReflect.Descriptor instead.
 func (*RecordReconciliation) Descriptor() ([]byte, []int) {
-	return file_shardpb_commands_proto_rawDescGZIP(), []int{19}
+	return file_shardpb_commands_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *RecordReconciliation) GetIncarnation() uint64 {
@@ -1706,13 +1792,14 @@ type DeleteObjects_Target struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Key           string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
 	Conditions    *metadatapb.Conditions `protobuf:"bytes,2,opt,name=conditions,proto3" json:"conditions,omitempty"`
+	VersionId     string                 `protobuf:"bytes,3,opt,name=version_id,json=versionId,proto3" json:"version_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *DeleteObjects_Target) Reset() {
 	*x = DeleteObjects_Target{}
-	mi := &file_shardpb_commands_proto_msgTypes[20]
+	mi := &file_shardpb_commands_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1724,7 +1811,7 @@ func (x *DeleteObjects_Target) String() string {
 func (*DeleteObjects_Target) ProtoMessage() {}
 
 func (x *DeleteObjects_Target) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_commands_proto_msgTypes[20]
+	mi := &file_shardpb_commands_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1754,6 +1841,13 @@ func (x *DeleteObjects_Target) GetConditions() *metadatapb.Conditions {
 	return nil
 }
 
+func (x *DeleteObjects_Target) GetVersionId() string {
+	if x != nil {
+		return x.VersionId
+	}
+	return ""
+}
+
 type ChangeSegments_Segment struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	SegmentId []byte                 `protobuf:"bytes,1,opt,name=segment_id,json=segmentId,proto3" json:"segment_id,omitempty"`
@@ -1768,7 +1862,7 @@ type ChangeSegments_Segment struct {
 
 func (x *ChangeSegments_Segment) Reset() {
 	*x = ChangeSegments_Segment{}
-	mi := &file_shardpb_commands_proto_msgTypes[21]
+	mi := &file_shardpb_commands_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1780,7 +1874,7 @@ func (x *ChangeSegments_Segment) String() string {
 func (*ChangeSegments_Segment) ProtoMessage() {}
 
 func (x *ChangeSegments_Segment) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_commands_proto_msgTypes[21]
+	mi := &file_shardpb_commands_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1828,7 +1922,7 @@ var File_shardpb_commands_proto protoreflect.FileDescriptor
 
 const file_shardpb_commands_proto_rawDesc = "" +
 	"\n" +
-	"\x16shardpb/commands.proto\x12\x10nimbara.shard.v1\x1a\x17metadatapb/object.proto\x1a\x12shardpb/rows.proto\"\xf3\x04\n" +
+	"\x16shardpb/commands.proto\x12\x10nimbara.shard.v1\x1a\x17metadatapb/bucket.proto\x1a\x17metadatapb/object.proto\x1a\x12shardpb/rows.proto\"\xc3\x05\n" +
 	"\aCommand\x128\n" +
 	"\bmutation\x18\x01 \x01(\v2\x1a.nimbara.shard.v1.MutationH\x00R\bmutation\x12K\n" +
 	"\x0fchange_segments\x18\x02 \x01(\v2 .nimbara.shard.v1.ChangeSegmentsH\x00R\x0echangeSegments\x12?\n" +
@@ -1839,8 +1933,9 @@ const file_shardpb_commands_proto_rawDesc = "" +
 	"\x05sweep\x18\x06 \x01(\v2\x17.nimbara.shard.v1.SweepH\x00R\x05sweep\x12B\n" +
 	"\fadopt_pieces\x18\x14 \x01(\v2\x1d.nimbara.shard.v1.AdoptPiecesH\x00R\vadoptPieces\x12E\n" +
 	"\rremove_bucket\x18\x15 \x01(\v2\x1e.nimbara.shard.v1.RemoveBucketH\x00R\fremoveBucket\x12]\n" +
-	"\x15record_reconciliation\x18\x16 \x01(\v2&.nimbara.shard.v1.RecordReconciliationH\x00R\x14recordReconciliationB\t\n" +
-	"\acommand\"\xdd\x06\n" +
+	"\x15record_reconciliation\x18\x16 \x01(\v2&.nimbara.shard.v1.RecordReconciliationH\x00R\x14recordReconciliation\x12N\n" +
+	"\x10configure_bucket\x18\x1e \x01(\v2!.nimbara.shard.v1.ConfigureBucketH\x00R\x0fconfigureBucketB\t\n" +
+	"\acommand\"\xba\a\n" +
 	"\bMutation\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x1a\n" +
 	"\bdeadline\x18\x02 \x01(\x03R\bdeadline\x12\x1b\n" +
@@ -1859,7 +1954,8 @@ const file_shardpb_commands_proto_rawDesc = "" +
 	"\fabort_upload\x18\r \x01(\v2\x1d.nimbara.shard.v1.AbortUploadH\x00R\vabortUpload\x12%\n" +
 	"\x0eapply_deadline\x18\x0e \x01(\x03R\rapplyDeadline\x12*\n" +
 	"\x11health_checked_at\x18\x0f \x01(\x03R\x0fhealthCheckedAt\x123\n" +
-	"\x16is_repeated_after_seal\x18\x10 \x01(\bR\x13isRepeatedAfterSealB\v\n" +
+	"\x16is_repeated_after_seal\x18\x10 \x01(\bR\x13isRepeatedAfterSeal\x12[\n" +
+	"\x14bucket_configuration\x18\x11 \x01(\v2(.nimbara.metadata.v1.BucketConfigurationR\x13bucketConfigurationB\v\n" +
 	"\toperation\"b\n" +
 	"\n" +
 	"NewContent\x12\x16\n" +
@@ -1882,14 +1978,16 @@ const file_shardpb_commands_proto_rawDesc = "" +
 	"\n" +
 	"conditions\x18\x05 \x01(\v2\x1f.nimbara.metadata.v1.ConditionsR\n" +
 	"conditions\x12,\n" +
-	"\x12started_unix_nanos\x18\x06 \x01(\x03R\x10startedUnixNanos\"\xae\x01\n" +
+	"\x12started_unix_nanos\x18\x06 \x01(\x03R\x10startedUnixNanos\"\xcd\x01\n" +
 	"\rDeleteObjects\x12@\n" +
-	"\atargets\x18\x01 \x03(\v2&.nimbara.shard.v1.DeleteObjects.TargetR\atargets\x1a[\n" +
+	"\atargets\x18\x01 \x03(\v2&.nimbara.shard.v1.DeleteObjects.TargetR\atargets\x1az\n" +
 	"\x06Target\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12?\n" +
 	"\n" +
 	"conditions\x18\x02 \x01(\v2\x1f.nimbara.metadata.v1.ConditionsR\n" +
-	"conditions\"\xca\x02\n" +
+	"conditions\x12\x1d\n" +
+	"\n" +
+	"version_id\x18\x03 \x01(\tR\tversionId\"\xe9\x02\n" +
 	"\fUpdateObject\x12?\n" +
 	"\n" +
 	"attributes\x18\x01 \x01(\v2\x1f.nimbara.metadata.v1.AttributesR\n" +
@@ -1900,7 +1998,9 @@ const file_shardpb_commands_proto_rawDesc = "" +
 	"conditions\x18\x04 \x01(\v2\x1f.nimbara.metadata.v1.ConditionsR\n" +
 	"conditions\x129\n" +
 	"\bchecksum\x18\x05 \x01(\v2\x1d.nimbara.metadata.v1.ChecksumR\bchecksum\x12/\n" +
-	"\x14if_date_unix_seconds\x18\x06 \x01(\x03R\x11ifDateUnixSeconds\"\xb8\x01\n" +
+	"\x14if_date_unix_seconds\x18\x06 \x01(\x03R\x11ifDateUnixSeconds\x12\x1d\n" +
+	"\n" +
+	"version_id\x18\a \x01(\tR\tversionId\"\xb8\x01\n" +
 	"\fCreateUpload\x12?\n" +
 	"\n" +
 	"attributes\x18\x01 \x01(\v2\x1f.nimbara.metadata.v1.AttributesR\n" +
@@ -1958,7 +2058,10 @@ const file_shardpb_commands_proto_rawDesc = "" +
 	"\rACTION_UNSEAL\x10\x00\x12\x0f\n" +
 	"\vACTION_SEAL\x10\x01\x12\x10\n" +
 	"\fACTION_PURGE\x10\x02\x12\x11\n" +
-	"\rACTION_REMOVE\x10\x03\"*\n" +
+	"\rACTION_REMOVE\x10\x03\"~\n" +
+	"\x0fConfigureBucket\x12\x1b\n" +
+	"\tbucket_id\x18\x01 \x01(\x04R\bbucketId\x12N\n" +
+	"\rconfiguration\x18\x02 \x01(\v2(.nimbara.metadata.v1.BucketConfigurationR\rconfiguration\"*\n" +
 	"\vAbortStream\x12\x1b\n" +
 	"\tstream_id\x18\x01 \x01(\fR\bstreamId\"\x80\x01\n" +
 	"\x05Sweep\x12\x1b\n" +
@@ -1998,80 +2101,85 @@ func file_shardpb_commands_proto_rawDescGZIP() []byte {
 }
 
 var file_shardpb_commands_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_shardpb_commands_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_shardpb_commands_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_shardpb_commands_proto_goTypes = []any{
-	(SetSeal_Action)(0),              // 0: nimbara.shard.v1.SetSeal.Action
-	(*Command)(nil),                  // 1: nimbara.shard.v1.Command
-	(*Mutation)(nil),                 // 2: nimbara.shard.v1.Mutation
-	(*NewContent)(nil),               // 3: nimbara.shard.v1.NewContent
-	(*CommitSegment)(nil),            // 4: nimbara.shard.v1.CommitSegment
-	(*CommitObject)(nil),             // 5: nimbara.shard.v1.CommitObject
-	(*DeleteObjects)(nil),            // 6: nimbara.shard.v1.DeleteObjects
-	(*UpdateObject)(nil),             // 7: nimbara.shard.v1.UpdateObject
-	(*CreateUpload)(nil),             // 8: nimbara.shard.v1.CreateUpload
-	(*CommitPart)(nil),               // 9: nimbara.shard.v1.CommitPart
-	(*CompleteUpload)(nil),           // 10: nimbara.shard.v1.CompleteUpload
-	(*AbortUpload)(nil),              // 11: nimbara.shard.v1.AbortUpload
-	(*ChangeSegments)(nil),           // 12: nimbara.shard.v1.ChangeSegments
-	(*FleetDelta)(nil),               // 13: nimbara.shard.v1.FleetDelta
-	(*SetSeal)(nil),                  // 14: nimbara.shard.v1.SetSeal
-	(*AbortStream)(nil),              // 15: nimbara.shard.v1.AbortStream
-	(*Sweep)(nil),                    // 16: nimbara.shard.v1.Sweep
-	(*AdoptPieces)(nil),              // 17: nimbara.shard.v1.AdoptPieces
-	(*Adoption)(nil),                 // 18: nimbara.shard.v1.Adoption
-	(*RemoveBucket)(nil),             // 19: nimbara.shard.v1.RemoveBucket
-	(*RecordReconciliation)(nil),     // 20: nimbara.shard.v1.RecordReconciliation
-	(*DeleteObjects_Target)(nil),     // 21: nimbara.shard.v1.DeleteObjects.Target
-	(*ChangeSegments_Segment)(nil),   // 22: nimbara.shard.v1.ChangeSegments.Segment
-	(*metadatapb.Checksum)(nil),      // 23: nimbara.metadata.v1.Checksum
-	(*metadatapb.Attributes)(nil),    // 24: nimbara.metadata.v1.Attributes
-	(*metadatapb.Conditions)(nil),    // 25: nimbara.metadata.v1.Conditions
-	(*metadatapb.CompletedPart)(nil), // 26: nimbara.metadata.v1.CompletedPart
-	(*FleetRow)(nil),                 // 27: nimbara.shard.v1.FleetRow
+	(SetSeal_Action)(0),                    // 0: nimbara.shard.v1.SetSeal.Action
+	(*Command)(nil),                        // 1: nimbara.shard.v1.Command
+	(*Mutation)(nil),                       // 2: nimbara.shard.v1.Mutation
+	(*NewContent)(nil),                     // 3: nimbara.shard.v1.NewContent
+	(*CommitSegment)(nil),                  // 4: nimbara.shard.v1.CommitSegment
+	(*CommitObject)(nil),                   // 5: nimbara.shard.v1.CommitObject
+	(*DeleteObjects)(nil),                  // 6: nimbara.shard.v1.DeleteObjects
+	(*UpdateObject)(nil),                   // 7: nimbara.shard.v1.UpdateObject
+	(*CreateUpload)(nil),                   // 8: nimbara.shard.v1.CreateUpload
+	(*CommitPart)(nil),                     // 9: nimbara.shard.v1.CommitPart
+	(*CompleteUpload)(nil),                 // 10: nimbara.shard.v1.CompleteUpload
+	(*AbortUpload)(nil),                    // 11: nimbara.shard.v1.AbortUpload
+	(*ChangeSegments)(nil),                 // 12: nimbara.shard.v1.ChangeSegments
+	(*FleetDelta)(nil),                     // 13: nimbara.shard.v1.FleetDelta
+	(*SetSeal)(nil),                        // 14: nimbara.shard.v1.SetSeal
+	(*ConfigureBucket)(nil),                // 15: nimbara.shard.v1.ConfigureBucket
+	(*AbortStream)(nil),                    // 16: nimbara.shard.v1.AbortStream
+	(*Sweep)(nil),                          // 17: nimbara.shard.v1.Sweep
+	(*AdoptPieces)(nil),                    // 18: nimbara.shard.v1.AdoptPieces
+	(*Adoption)(nil),                       // 19: nimbara.shard.v1.Adoption
+	(*RemoveBucket)(nil),                   // 20: nimbara.shard.v1.RemoveBucket
+	(*RecordReconciliation)(nil),           // 21: nimbara.shard.v1.RecordReconciliation
+	(*DeleteObjects_Target)(nil),           // 22: nimbara.shard.v1.DeleteObjects.Target
+	(*ChangeSegments_Segment)(nil),         // 23: nimbara.shard.v1.ChangeSegments.Segment
+	(*metadatapb.BucketConfiguration)(nil), // 24: nimbara.metadata.v1.BucketConfiguration
+	(*metadatapb.Checksum)(nil),            // 25: nimbara.metadata.v1.Checksum
+	(*metadatapb.Attributes)(nil),          // 26: nimbara.metadata.v1.Attributes
+	(*metadatapb.Conditions)(nil),          // 27: nimbara.metadata.v1.Conditions
+	(*metadatapb.CompletedPart)(nil),       // 28: nimbara.metadata.v1.CompletedPart
+	(*FleetRow)(nil),                       // 29: nimbara.shard.v1.FleetRow
 }
 var file_shardpb_commands_proto_depIdxs = []int32{
 	2,  // 0: nimbara.shard.v1.Command.mutation:type_name -> nimbara.shard.v1.Mutation
 	12, // 1: nimbara.shard.v1.Command.change_segments:type_name -> nimbara.shard.v1.ChangeSegments
 	13, // 2: nimbara.shard.v1.Command.fleet_delta:type_name -> nimbara.shard.v1.FleetDelta
 	14, // 3: nimbara.shard.v1.Command.set_seal:type_name -> nimbara.shard.v1.SetSeal
-	15, // 4: nimbara.shard.v1.Command.abort_stream:type_name -> nimbara.shard.v1.AbortStream
-	16, // 5: nimbara.shard.v1.Command.sweep:type_name -> nimbara.shard.v1.Sweep
-	17, // 6: nimbara.shard.v1.Command.adopt_pieces:type_name -> nimbara.shard.v1.AdoptPieces
-	19, // 7: nimbara.shard.v1.Command.remove_bucket:type_name -> nimbara.shard.v1.RemoveBucket
-	20, // 8: nimbara.shard.v1.Command.record_reconciliation:type_name -> nimbara.shard.v1.RecordReconciliation
-	4,  // 9: nimbara.shard.v1.Mutation.commit_segment:type_name -> nimbara.shard.v1.CommitSegment
-	5,  // 10: nimbara.shard.v1.Mutation.commit_object:type_name -> nimbara.shard.v1.CommitObject
-	6,  // 11: nimbara.shard.v1.Mutation.delete_objects:type_name -> nimbara.shard.v1.DeleteObjects
-	7,  // 12: nimbara.shard.v1.Mutation.update_object:type_name -> nimbara.shard.v1.UpdateObject
-	8,  // 13: nimbara.shard.v1.Mutation.create_upload:type_name -> nimbara.shard.v1.CreateUpload
-	9,  // 14: nimbara.shard.v1.Mutation.commit_part:type_name -> nimbara.shard.v1.CommitPart
-	10, // 15: nimbara.shard.v1.Mutation.complete_upload:type_name -> nimbara.shard.v1.CompleteUpload
-	11, // 16: nimbara.shard.v1.Mutation.abort_upload:type_name -> nimbara.shard.v1.AbortUpload
-	3,  // 17: nimbara.shard.v1.CommitObject.content:type_name -> nimbara.shard.v1.NewContent
-	23, // 18: nimbara.shard.v1.CommitObject.checksum:type_name -> nimbara.metadata.v1.Checksum
-	24, // 19: nimbara.shard.v1.CommitObject.attributes:type_name -> nimbara.metadata.v1.Attributes
-	25, // 20: nimbara.shard.v1.CommitObject.conditions:type_name -> nimbara.metadata.v1.Conditions
-	21, // 21: nimbara.shard.v1.DeleteObjects.targets:type_name -> nimbara.shard.v1.DeleteObjects.Target
-	24, // 22: nimbara.shard.v1.UpdateObject.attributes:type_name -> nimbara.metadata.v1.Attributes
-	25, // 23: nimbara.shard.v1.UpdateObject.conditions:type_name -> nimbara.metadata.v1.Conditions
-	23, // 24: nimbara.shard.v1.UpdateObject.checksum:type_name -> nimbara.metadata.v1.Checksum
-	24, // 25: nimbara.shard.v1.CreateUpload.attributes:type_name -> nimbara.metadata.v1.Attributes
-	23, // 26: nimbara.shard.v1.CreateUpload.checksum:type_name -> nimbara.metadata.v1.Checksum
-	3,  // 27: nimbara.shard.v1.CommitPart.content:type_name -> nimbara.shard.v1.NewContent
-	23, // 28: nimbara.shard.v1.CommitPart.checksum:type_name -> nimbara.metadata.v1.Checksum
-	26, // 29: nimbara.shard.v1.CompleteUpload.parts:type_name -> nimbara.metadata.v1.CompletedPart
-	23, // 30: nimbara.shard.v1.CompleteUpload.checksum:type_name -> nimbara.metadata.v1.Checksum
-	25, // 31: nimbara.shard.v1.CompleteUpload.conditions:type_name -> nimbara.metadata.v1.Conditions
-	22, // 32: nimbara.shard.v1.ChangeSegments.segments:type_name -> nimbara.shard.v1.ChangeSegments.Segment
-	27, // 33: nimbara.shard.v1.FleetDelta.fleet:type_name -> nimbara.shard.v1.FleetRow
-	0,  // 34: nimbara.shard.v1.SetSeal.action:type_name -> nimbara.shard.v1.SetSeal.Action
-	18, // 35: nimbara.shard.v1.AdoptPieces.adoptions:type_name -> nimbara.shard.v1.Adoption
-	25, // 36: nimbara.shard.v1.DeleteObjects.Target.conditions:type_name -> nimbara.metadata.v1.Conditions
-	37, // [37:37] is the sub-list for method output_type
-	37, // [37:37] is the sub-list for method input_type
-	37, // [37:37] is the sub-list for extension type_name
-	37, // [37:37] is the sub-list for extension extendee
-	0,  // [0:37] is the sub-list for field type_name
+	16, // 4: nimbara.shard.v1.Command.abort_stream:type_name -> nimbara.shard.v1.AbortStream
+	17, // 5: nimbara.shard.v1.Command.sweep:type_name -> nimbara.shard.v1.Sweep
+	18, // 6: nimbara.shard.v1.Command.adopt_pieces:type_name -> nimbara.shard.v1.AdoptPieces
+	20, // 7: nimbara.shard.v1.Command.remove_bucket:type_name -> nimbara.shard.v1.RemoveBucket
+	21, // 8: nimbara.shard.v1.Command.record_reconciliation:type_name -> nimbara.shard.v1.RecordReconciliation
+	15, // 9: nimbara.shard.v1.Command.configure_bucket:type_name -> nimbara.shard.v1.ConfigureBucket
+	4,  // 10: nimbara.shard.v1.Mutation.commit_segment:type_name -> nimbara.shard.v1.CommitSegment
+	5,  // 11: nimbara.shard.v1.Mutation.commit_object:type_name -> nimbara.shard.v1.CommitObject
+	6,  // 12: nimbara.shard.v1.Mutation.delete_objects:type_name -> nimbara.shard.v1.DeleteObjects
+	7,  // 13: nimbara.shard.v1.Mutation.update_object:type_name -> nimbara.shard.v1.UpdateObject
+	8,  // 14: nimbara.shard.v1.Mutation.create_upload:type_name -> nimbara.shard.v1.CreateUpload
+	9,  // 15: nimbara.shard.v1.Mutation.commit_part:type_name -> nimbara.shard.v1.CommitPart
+	10, // 16: nimbara.shard.v1.Mutation.complete_upload:type_name -> nimbara.shard.v1.CompleteUpload
+	11, // 17: nimbara.shard.v1.Mutation.abort_upload:type_name -> nimbara.shard.v1.AbortUpload
+	24, // 18: nimbara.shard.v1.Mutation.bucket_configuration:type_name -> nimbara.metadata.v1.BucketConfiguration
+	3,  // 19: nimbara.shard.v1.CommitObject.content:type_name -> nimbara.shard.v1.NewContent
+	25, // 20: nimbara.shard.v1.CommitObject.checksum:type_name -> nimbara.metadata.v1.Checksum
+	26, // 21: nimbara.shard.v1.CommitObject.attributes:type_name -> nimbara.metadata.v1.Attributes
+	27, // 22: nimbara.shard.v1.CommitObject.conditions:type_name -> nimbara.metadata.v1.Conditions
+	22, // 23: nimbara.shard.v1.DeleteObjects.targets:type_name -> nimbara.shard.v1.DeleteObjects.Target
+	26, // 24: nimbara.shard.v1.UpdateObject.attributes:type_name -> nimbara.metadata.v1.Attributes
+	27, // 25: nimbara.shard.v1.UpdateObject.conditions:type_name -> nimbara.metadata.v1.Conditions
+	25, // 26: nimbara.shard.v1.UpdateObject.checksum:type_name -> nimbara.metadata.v1.Checksum
+	26, // 27: nimbara.shard.v1.CreateUpload.attributes:type_name -> nimbara.metadata.v1.Attributes
+	25, // 28: nimbara.shard.v1.CreateUpload.checksum:type_name -> nimbara.metadata.v1.Checksum
+	3,  // 29: nimbara.shard.v1.CommitPart.content:type_name -> nimbara.shard.v1.NewContent
+	25, // 30: nimbara.shard.v1.CommitPart.checksum:type_name -> nimbara.metadata.v1.Checksum
+	28, // 31: nimbara.shard.v1.CompleteUpload.parts:type_name -> nimbara.metadata.v1.CompletedPart
+	25, // 32: nimbara.shard.v1.CompleteUpload.checksum:type_name -> nimbara.metadata.v1.Checksum
+	27, // 33: nimbara.shard.v1.CompleteUpload.conditions:type_name -> nimbara.metadata.v1.Conditions
+	23, // 34: nimbara.shard.v1.ChangeSegments.segments:type_name -> nimbara.shard.v1.ChangeSegments.Segment
+	29, // 35: nimbara.shard.v1.FleetDelta.fleet:type_name -> nimbara.shard.v1.FleetRow
+	0,  // 36: nimbara.shard.v1.SetSeal.action:type_name -> nimbara.shard.v1.SetSeal.Action
+	24, // 37: nimbara.shard.v1.ConfigureBucket.configuration:type_name -> nimbara.metadata.v1.BucketConfiguration
+	19, // 38: nimbara.shard.v1.AdoptPieces.adoptions:type_name -> nimbara.shard.v1.Adoption
+	27, // 39: nimbara.shard.v1.DeleteObjects.Target.conditions:type_name -> nimbara.metadata.v1.Conditions
+	40, // [40:40] is the sub-list for method output_type
+	40, // [40:40] is the sub-list for method input_type
+	40, // [40:40] is the sub-list for extension type_name
+	40, // [40:40] is the sub-list for extension extendee
+	0,  // [0:40] is the sub-list for field type_name
 }
 
 func init() { file_shardpb_commands_proto_init() }
@@ -2090,6 +2198,7 @@ func file_shardpb_commands_proto_init() {
 		(*Command_AdoptPieces)(nil),
 		(*Command_RemoveBucket)(nil),
 		(*Command_RecordReconciliation)(nil),
+		(*Command_ConfigureBucket)(nil),
 	}
 	file_shardpb_commands_proto_msgTypes[1].OneofWrappers = []any{
 		(*Mutation_CommitSegment)(nil),
@@ -2102,14 +2211,14 @@ func file_shardpb_commands_proto_init() {
 		(*Mutation_AbortUpload)(nil),
 	}
 	file_shardpb_commands_proto_msgTypes[9].OneofWrappers = []any{}
-	file_shardpb_commands_proto_msgTypes[17].OneofWrappers = []any{}
+	file_shardpb_commands_proto_msgTypes[18].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_shardpb_commands_proto_rawDesc), len(file_shardpb_commands_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   22,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

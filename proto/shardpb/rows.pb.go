@@ -26,23 +26,26 @@ const (
 type Rejection int32
 
 const (
-	Rejection_REJECTION_NONE                    Rejection = 0
-	Rejection_REJECTION_MALFORMED               Rejection = 1
-	Rejection_REJECTION_TICKET_EXPIRED          Rejection = 2
-	Rejection_REJECTION_TICKET_REUSED           Rejection = 3
-	Rejection_REJECTION_BUCKET_SEALED           Rejection = 4
-	Rejection_REJECTION_BUCKET_NOT_EMPTY        Rejection = 5
-	Rejection_REJECTION_STALE_ATTEMPT           Rejection = 6
-	Rejection_REJECTION_OBJECT_NOT_FOUND        Rejection = 7
-	Rejection_REJECTION_PRECONDITION_FAILED     Rejection = 8
-	Rejection_REJECTION_TOO_FEW_PIECES          Rejection = 9
-	Rejection_REJECTION_INVALID_STREAM          Rejection = 10
-	Rejection_REJECTION_UPLOAD_NOT_FOUND        Rejection = 11
-	Rejection_REJECTION_INVALID_PART            Rejection = 12
-	Rejection_REJECTION_PART_TOO_SMALL          Rejection = 13
-	Rejection_REJECTION_OBJECT_TOO_LARGE        Rejection = 14
-	Rejection_REJECTION_SIZE_MISMATCH           Rejection = 15
-	Rejection_REJECTION_APPLY_DEADLINE_EXCEEDED Rejection = 16
+	Rejection_REJECTION_NONE                     Rejection = 0
+	Rejection_REJECTION_MALFORMED                Rejection = 1
+	Rejection_REJECTION_TICKET_EXPIRED           Rejection = 2
+	Rejection_REJECTION_TICKET_REUSED            Rejection = 3
+	Rejection_REJECTION_BUCKET_SEALED            Rejection = 4
+	Rejection_REJECTION_BUCKET_NOT_EMPTY         Rejection = 5
+	Rejection_REJECTION_STALE_ATTEMPT            Rejection = 6
+	Rejection_REJECTION_OBJECT_NOT_FOUND         Rejection = 7
+	Rejection_REJECTION_PRECONDITION_FAILED      Rejection = 8
+	Rejection_REJECTION_TOO_FEW_PIECES           Rejection = 9
+	Rejection_REJECTION_INVALID_STREAM           Rejection = 10
+	Rejection_REJECTION_UPLOAD_NOT_FOUND         Rejection = 11
+	Rejection_REJECTION_INVALID_PART             Rejection = 12
+	Rejection_REJECTION_PART_TOO_SMALL           Rejection = 13
+	Rejection_REJECTION_OBJECT_TOO_LARGE         Rejection = 14
+	Rejection_REJECTION_SIZE_MISMATCH            Rejection = 15
+	Rejection_REJECTION_APPLY_DEADLINE_EXCEEDED  Rejection = 16
+	Rejection_REJECTION_VERSION_NOT_FOUND        Rejection = 17
+	Rejection_REJECTION_VERSION_IMMUTABLE        Rejection = 18
+	Rejection_REJECTION_VERSION_IS_DELETE_MARKER Rejection = 19
 )
 
 // Enum value maps for Rejection.
@@ -65,25 +68,31 @@ var (
 		14: "REJECTION_OBJECT_TOO_LARGE",
 		15: "REJECTION_SIZE_MISMATCH",
 		16: "REJECTION_APPLY_DEADLINE_EXCEEDED",
+		17: "REJECTION_VERSION_NOT_FOUND",
+		18: "REJECTION_VERSION_IMMUTABLE",
+		19: "REJECTION_VERSION_IS_DELETE_MARKER",
 	}
 	Rejection_value = map[string]int32{
-		"REJECTION_NONE":                    0,
-		"REJECTION_MALFORMED":               1,
-		"REJECTION_TICKET_EXPIRED":          2,
-		"REJECTION_TICKET_REUSED":           3,
-		"REJECTION_BUCKET_SEALED":           4,
-		"REJECTION_BUCKET_NOT_EMPTY":        5,
-		"REJECTION_STALE_ATTEMPT":           6,
-		"REJECTION_OBJECT_NOT_FOUND":        7,
-		"REJECTION_PRECONDITION_FAILED":     8,
-		"REJECTION_TOO_FEW_PIECES":          9,
-		"REJECTION_INVALID_STREAM":          10,
-		"REJECTION_UPLOAD_NOT_FOUND":        11,
-		"REJECTION_INVALID_PART":            12,
-		"REJECTION_PART_TOO_SMALL":          13,
-		"REJECTION_OBJECT_TOO_LARGE":        14,
-		"REJECTION_SIZE_MISMATCH":           15,
-		"REJECTION_APPLY_DEADLINE_EXCEEDED": 16,
+		"REJECTION_NONE":                     0,
+		"REJECTION_MALFORMED":                1,
+		"REJECTION_TICKET_EXPIRED":           2,
+		"REJECTION_TICKET_REUSED":            3,
+		"REJECTION_BUCKET_SEALED":            4,
+		"REJECTION_BUCKET_NOT_EMPTY":         5,
+		"REJECTION_STALE_ATTEMPT":            6,
+		"REJECTION_OBJECT_NOT_FOUND":         7,
+		"REJECTION_PRECONDITION_FAILED":      8,
+		"REJECTION_TOO_FEW_PIECES":           9,
+		"REJECTION_INVALID_STREAM":           10,
+		"REJECTION_UPLOAD_NOT_FOUND":         11,
+		"REJECTION_INVALID_PART":             12,
+		"REJECTION_PART_TOO_SMALL":           13,
+		"REJECTION_OBJECT_TOO_LARGE":         14,
+		"REJECTION_SIZE_MISMATCH":            15,
+		"REJECTION_APPLY_DEADLINE_EXCEEDED":  16,
+		"REJECTION_VERSION_NOT_FOUND":        17,
+		"REJECTION_VERSION_IMMUTABLE":        18,
+		"REJECTION_VERSION_IS_DELETE_MARKER": 19,
 	}
 )
 
@@ -239,6 +248,60 @@ func (x *ObjectRow) GetCompletionDigest() []byte {
 	return nil
 }
 
+// ArchiveIndexRow locates the archived versions of a key that no version ID does.
+type ArchiveIndexRow struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	NewestSequence uint64                 `protobuf:"varint,1,opt,name=newest_sequence,json=newestSequence,proto3" json:"newest_sequence,omitempty"`
+	// That of the null version that was archived last. Its row may have been removed since.
+	NullSequence  uint64 `protobuf:"varint,2,opt,name=null_sequence,json=nullSequence,proto3" json:"null_sequence,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ArchiveIndexRow) Reset() {
+	*x = ArchiveIndexRow{}
+	mi := &file_shardpb_rows_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ArchiveIndexRow) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ArchiveIndexRow) ProtoMessage() {}
+
+func (x *ArchiveIndexRow) ProtoReflect() protoreflect.Message {
+	mi := &file_shardpb_rows_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ArchiveIndexRow.ProtoReflect.Descriptor instead.
+func (*ArchiveIndexRow) Descriptor() ([]byte, []int) {
+	return file_shardpb_rows_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *ArchiveIndexRow) GetNewestSequence() uint64 {
+	if x != nil {
+		return x.NewestSequence
+	}
+	return 0
+}
+
+func (x *ArchiveIndexRow) GetNullSequence() uint64 {
+	if x != nil {
+		return x.NullSequence
+	}
+	return 0
+}
+
 // RetainedRow owns the content of an overwritten or deleted version, from feature version 4.
 type RetainedRow struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -255,7 +318,7 @@ type RetainedRow struct {
 
 func (x *RetainedRow) Reset() {
 	*x = RetainedRow{}
-	mi := &file_shardpb_rows_proto_msgTypes[2]
+	mi := &file_shardpb_rows_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -267,7 +330,7 @@ func (x *RetainedRow) String() string {
 func (*RetainedRow) ProtoMessage() {}
 
 func (x *RetainedRow) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_rows_proto_msgTypes[2]
+	mi := &file_shardpb_rows_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -280,7 +343,7 @@ func (x *RetainedRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetainedRow.ProtoReflect.Descriptor instead.
 func (*RetainedRow) Descriptor() ([]byte, []int) {
-	return file_shardpb_rows_proto_rawDescGZIP(), []int{2}
+	return file_shardpb_rows_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *RetainedRow) GetContent() *ContentRef {
@@ -331,7 +394,7 @@ type TombstoneRow struct {
 
 func (x *TombstoneRow) Reset() {
 	*x = TombstoneRow{}
-	mi := &file_shardpb_rows_proto_msgTypes[3]
+	mi := &file_shardpb_rows_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -343,7 +406,7 @@ func (x *TombstoneRow) String() string {
 func (*TombstoneRow) ProtoMessage() {}
 
 func (x *TombstoneRow) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_rows_proto_msgTypes[3]
+	mi := &file_shardpb_rows_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -356,7 +419,7 @@ func (x *TombstoneRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TombstoneRow.ProtoReflect.Descriptor instead.
 func (*TombstoneRow) Descriptor() ([]byte, []int) {
-	return file_shardpb_rows_proto_rawDescGZIP(), []int{3}
+	return file_shardpb_rows_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *TombstoneRow) GetEarliestDateUnixNanos() int64 {
@@ -383,7 +446,7 @@ type PartRow struct {
 
 func (x *PartRow) Reset() {
 	*x = PartRow{}
-	mi := &file_shardpb_rows_proto_msgTypes[4]
+	mi := &file_shardpb_rows_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -395,7 +458,7 @@ func (x *PartRow) String() string {
 func (*PartRow) ProtoMessage() {}
 
 func (x *PartRow) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_rows_proto_msgTypes[4]
+	mi := &file_shardpb_rows_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -408,7 +471,7 @@ func (x *PartRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartRow.ProtoReflect.Descriptor instead.
 func (*PartRow) Descriptor() ([]byte, []int) {
-	return file_shardpb_rows_proto_rawDescGZIP(), []int{4}
+	return file_shardpb_rows_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *PartRow) GetPart() *metadatapb.Part {
@@ -437,7 +500,7 @@ type UploadRow struct {
 
 func (x *UploadRow) Reset() {
 	*x = UploadRow{}
-	mi := &file_shardpb_rows_proto_msgTypes[5]
+	mi := &file_shardpb_rows_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -449,7 +512,7 @@ func (x *UploadRow) String() string {
 func (*UploadRow) ProtoMessage() {}
 
 func (x *UploadRow) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_rows_proto_msgTypes[5]
+	mi := &file_shardpb_rows_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -462,7 +525,7 @@ func (x *UploadRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UploadRow.ProtoReflect.Descriptor instead.
 func (*UploadRow) Descriptor() ([]byte, []int) {
-	return file_shardpb_rows_proto_rawDescGZIP(), []int{5}
+	return file_shardpb_rows_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *UploadRow) GetUpload() *metadatapb.Upload {
@@ -504,7 +567,7 @@ type StreamRow struct {
 
 func (x *StreamRow) Reset() {
 	*x = StreamRow{}
-	mi := &file_shardpb_rows_proto_msgTypes[6]
+	mi := &file_shardpb_rows_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -516,7 +579,7 @@ func (x *StreamRow) String() string {
 func (*StreamRow) ProtoMessage() {}
 
 func (x *StreamRow) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_rows_proto_msgTypes[6]
+	mi := &file_shardpb_rows_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -529,7 +592,7 @@ func (x *StreamRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamRow.ProtoReflect.Descriptor instead.
 func (*StreamRow) Descriptor() ([]byte, []int) {
-	return file_shardpb_rows_proto_rawDescGZIP(), []int{6}
+	return file_shardpb_rows_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *StreamRow) GetIsClosed() bool {
@@ -584,7 +647,7 @@ type SealRow struct {
 
 func (x *SealRow) Reset() {
 	*x = SealRow{}
-	mi := &file_shardpb_rows_proto_msgTypes[7]
+	mi := &file_shardpb_rows_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -596,7 +659,7 @@ func (x *SealRow) String() string {
 func (*SealRow) ProtoMessage() {}
 
 func (x *SealRow) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_rows_proto_msgTypes[7]
+	mi := &file_shardpb_rows_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -609,7 +672,7 @@ func (x *SealRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SealRow.ProtoReflect.Descriptor instead.
 func (*SealRow) Descriptor() ([]byte, []int) {
-	return file_shardpb_rows_proto_rawDescGZIP(), []int{7}
+	return file_shardpb_rows_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *SealRow) GetAttempt() uint64 {
@@ -652,7 +715,7 @@ type FleetRow struct {
 
 func (x *FleetRow) Reset() {
 	*x = FleetRow{}
-	mi := &file_shardpb_rows_proto_msgTypes[8]
+	mi := &file_shardpb_rows_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -664,7 +727,7 @@ func (x *FleetRow) String() string {
 func (*FleetRow) ProtoMessage() {}
 
 func (x *FleetRow) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_rows_proto_msgTypes[8]
+	mi := &file_shardpb_rows_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -677,7 +740,7 @@ func (x *FleetRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FleetRow.ProtoReflect.Descriptor instead.
 func (*FleetRow) Descriptor() ([]byte, []int) {
-	return file_shardpb_rows_proto_rawDescGZIP(), []int{8}
+	return file_shardpb_rows_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *FleetRow) GetEpoch() uint64 {
@@ -774,7 +837,7 @@ type TrashRow struct {
 
 func (x *TrashRow) Reset() {
 	*x = TrashRow{}
-	mi := &file_shardpb_rows_proto_msgTypes[9]
+	mi := &file_shardpb_rows_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -786,7 +849,7 @@ func (x *TrashRow) String() string {
 func (*TrashRow) ProtoMessage() {}
 
 func (x *TrashRow) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_rows_proto_msgTypes[9]
+	mi := &file_shardpb_rows_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -799,7 +862,7 @@ func (x *TrashRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrashRow.ProtoReflect.Descriptor instead.
 func (*TrashRow) Descriptor() ([]byte, []int) {
-	return file_shardpb_rows_proto_rawDescGZIP(), []int{9}
+	return file_shardpb_rows_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *TrashRow) GetByteCount() uint64 {
@@ -820,7 +883,7 @@ type RepairCountersRow struct {
 
 func (x *RepairCountersRow) Reset() {
 	*x = RepairCountersRow{}
-	mi := &file_shardpb_rows_proto_msgTypes[10]
+	mi := &file_shardpb_rows_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -832,7 +895,7 @@ func (x *RepairCountersRow) String() string {
 func (*RepairCountersRow) ProtoMessage() {}
 
 func (x *RepairCountersRow) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_rows_proto_msgTypes[10]
+	mi := &file_shardpb_rows_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -845,7 +908,7 @@ func (x *RepairCountersRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RepairCountersRow.ProtoReflect.Descriptor instead.
 func (*RepairCountersRow) Descriptor() ([]byte, []int) {
-	return file_shardpb_rows_proto_rawDescGZIP(), []int{10}
+	return file_shardpb_rows_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *RepairCountersRow) GetSegmentsRepaired() uint64 {
@@ -886,14 +949,16 @@ type Result struct {
 	// Set by Sweep if it stopped at its row limit.
 	HasMore bool `protobuf:"varint,8,opt,name=has_more,json=hasMore,proto3" json:"has_more,omitempty"`
 	// Set by FleetDelta.
-	FleetEpoch    uint64 `protobuf:"varint,9,opt,name=fleet_epoch,json=fleetEpoch,proto3" json:"fleet_epoch,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	FleetEpoch uint64 `protobuf:"varint,9,opt,name=fleet_epoch,json=fleetEpoch,proto3" json:"fleet_epoch,omitempty"`
+	// As in DeleteObjectsResponse.
+	DeleteMarkerIds []string `protobuf:"bytes,10,rep,name=delete_marker_ids,json=deleteMarkerIds,proto3" json:"delete_marker_ids,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_shardpb_rows_proto_msgTypes[11]
+	mi := &file_shardpb_rows_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -905,7 +970,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_rows_proto_msgTypes[11]
+	mi := &file_shardpb_rows_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -918,7 +983,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_shardpb_rows_proto_rawDescGZIP(), []int{11}
+	return file_shardpb_rows_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Result) GetRejection() Rejection {
@@ -984,6 +1049,13 @@ func (x *Result) GetFleetEpoch() uint64 {
 	return 0
 }
 
+func (x *Result) GetDeleteMarkerIds() []string {
+	if x != nil {
+		return x.DeleteMarkerIds
+	}
+	return nil
+}
+
 // HistoryRow records the last restore or override of the shard.
 type HistoryRow struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -996,7 +1068,7 @@ type HistoryRow struct {
 
 func (x *HistoryRow) Reset() {
 	*x = HistoryRow{}
-	mi := &file_shardpb_rows_proto_msgTypes[12]
+	mi := &file_shardpb_rows_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1008,7 +1080,7 @@ func (x *HistoryRow) String() string {
 func (*HistoryRow) ProtoMessage() {}
 
 func (x *HistoryRow) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_rows_proto_msgTypes[12]
+	mi := &file_shardpb_rows_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1021,7 +1093,7 @@ func (x *HistoryRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryRow.ProtoReflect.Descriptor instead.
 func (*HistoryRow) Descriptor() ([]byte, []int) {
-	return file_shardpb_rows_proto_rawDescGZIP(), []int{12}
+	return file_shardpb_rows_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *HistoryRow) GetRecoveryEpoch() uint64 {
@@ -1052,7 +1124,10 @@ const file_shardpb_rows_proto_rawDesc = "" +
 	"\tObjectRow\x123\n" +
 	"\x06object\x18\x01 \x01(\v2\x1b.nimbara.metadata.v1.ObjectR\x06object\x126\n" +
 	"\acontent\x18\x02 \x01(\v2\x1c.nimbara.shard.v1.ContentRefR\acontent\x12+\n" +
-	"\x11completion_digest\x18\x03 \x01(\fR\x10completionDigest\"\xc5\x01\n" +
+	"\x11completion_digest\x18\x03 \x01(\fR\x10completionDigest\"_\n" +
+	"\x0fArchiveIndexRow\x12'\n" +
+	"\x0fnewest_sequence\x18\x01 \x01(\x04R\x0enewestSequence\x12#\n" +
+	"\rnull_sequence\x18\x02 \x01(\x04R\fnullSequence\"\xc5\x01\n" +
 	"\vRetainedRow\x126\n" +
 	"\acontent\x18\x01 \x01(\v2\x1c.nimbara.shard.v1.ContentRefR\acontent\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x04R\x04size\x12\x1d\n" +
@@ -1108,7 +1183,7 @@ const file_shardpb_rows_proto_rawDesc = "" +
 	"\x11segments_repaired\x18\x01 \x01(\x04R\x10segmentsRepaired\x12\x1d\n" +
 	"\n" +
 	"bytes_read\x18\x02 \x01(\x04R\tbytesRead\x12#\n" +
-	"\rbytes_written\x18\x03 \x01(\x04R\fbytesWritten\"\xd6\x02\n" +
+	"\rbytes_written\x18\x03 \x01(\x04R\fbytesWritten\"\x82\x03\n" +
 	"\x06Result\x129\n" +
 	"\trejection\x18\x01 \x01(\x0e2\x1b.nimbara.shard.v1.RejectionR\trejection\x12\x16\n" +
 	"\x06detail\x18\x02 \x01(\tR\x06detail\x12\x1c\n" +
@@ -1120,12 +1195,14 @@ const file_shardpb_rows_proto_rawDesc = "" +
 	"\boutcomes\x18\a \x01(\fR\boutcomes\x12\x19\n" +
 	"\bhas_more\x18\b \x01(\bR\ahasMore\x12\x1f\n" +
 	"\vfleet_epoch\x18\t \x01(\x04R\n" +
-	"fleetEpoch\"R\n" +
+	"fleetEpoch\x12*\n" +
+	"\x11delete_marker_ids\x18\n" +
+	" \x03(\tR\x0fdeleteMarkerIds\"R\n" +
 	"\n" +
 	"HistoryRow\x12%\n" +
 	"\x0erecovery_epoch\x18\x01 \x01(\x04R\rrecoveryEpoch\x12\x1d\n" +
 	"\n" +
-	"started_at\x18\x02 \x01(\x03R\tstartedAt*\x8a\x04\n" +
+	"started_at\x18\x02 \x01(\x03R\tstartedAt*\xf4\x04\n" +
 	"\tRejection\x12\x12\n" +
 	"\x0eREJECTION_NONE\x10\x00\x12\x17\n" +
 	"\x13REJECTION_MALFORMED\x10\x01\x12\x1c\n" +
@@ -1144,7 +1221,10 @@ const file_shardpb_rows_proto_rawDesc = "" +
 	"\x18REJECTION_PART_TOO_SMALL\x10\r\x12\x1e\n" +
 	"\x1aREJECTION_OBJECT_TOO_LARGE\x10\x0e\x12\x1b\n" +
 	"\x17REJECTION_SIZE_MISMATCH\x10\x0f\x12%\n" +
-	"!REJECTION_APPLY_DEADLINE_EXCEEDED\x10\x10B*Z(github.com/nimbara/nimbara/proto/shardpbb\x06proto3"
+	"!REJECTION_APPLY_DEADLINE_EXCEEDED\x10\x10\x12\x1f\n" +
+	"\x1bREJECTION_VERSION_NOT_FOUND\x10\x11\x12\x1f\n" +
+	"\x1bREJECTION_VERSION_IMMUTABLE\x10\x12\x12&\n" +
+	"\"REJECTION_VERSION_IS_DELETE_MARKER\x10\x13B*Z(github.com/nimbara/nimbara/proto/shardpbb\x06proto3"
 
 var (
 	file_shardpb_rows_proto_rawDescOnce sync.Once
@@ -1159,36 +1239,37 @@ func file_shardpb_rows_proto_rawDescGZIP() []byte {
 }
 
 var file_shardpb_rows_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_shardpb_rows_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_shardpb_rows_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_shardpb_rows_proto_goTypes = []any{
 	(Rejection)(0),            // 0: nimbara.shard.v1.Rejection
 	(*ContentRef)(nil),        // 1: nimbara.shard.v1.ContentRef
 	(*ObjectRow)(nil),         // 2: nimbara.shard.v1.ObjectRow
-	(*RetainedRow)(nil),       // 3: nimbara.shard.v1.RetainedRow
-	(*TombstoneRow)(nil),      // 4: nimbara.shard.v1.TombstoneRow
-	(*PartRow)(nil),           // 5: nimbara.shard.v1.PartRow
-	(*UploadRow)(nil),         // 6: nimbara.shard.v1.UploadRow
-	(*StreamRow)(nil),         // 7: nimbara.shard.v1.StreamRow
-	(*SealRow)(nil),           // 8: nimbara.shard.v1.SealRow
-	(*FleetRow)(nil),          // 9: nimbara.shard.v1.FleetRow
-	(*TrashRow)(nil),          // 10: nimbara.shard.v1.TrashRow
-	(*RepairCountersRow)(nil), // 11: nimbara.shard.v1.RepairCountersRow
-	(*Result)(nil),            // 12: nimbara.shard.v1.Result
-	(*HistoryRow)(nil),        // 13: nimbara.shard.v1.HistoryRow
-	(*metadatapb.Object)(nil), // 14: nimbara.metadata.v1.Object
-	(*metadatapb.Part)(nil),   // 15: nimbara.metadata.v1.Part
-	(*metadatapb.Upload)(nil), // 16: nimbara.metadata.v1.Upload
+	(*ArchiveIndexRow)(nil),   // 3: nimbara.shard.v1.ArchiveIndexRow
+	(*RetainedRow)(nil),       // 4: nimbara.shard.v1.RetainedRow
+	(*TombstoneRow)(nil),      // 5: nimbara.shard.v1.TombstoneRow
+	(*PartRow)(nil),           // 6: nimbara.shard.v1.PartRow
+	(*UploadRow)(nil),         // 7: nimbara.shard.v1.UploadRow
+	(*StreamRow)(nil),         // 8: nimbara.shard.v1.StreamRow
+	(*SealRow)(nil),           // 9: nimbara.shard.v1.SealRow
+	(*FleetRow)(nil),          // 10: nimbara.shard.v1.FleetRow
+	(*TrashRow)(nil),          // 11: nimbara.shard.v1.TrashRow
+	(*RepairCountersRow)(nil), // 12: nimbara.shard.v1.RepairCountersRow
+	(*Result)(nil),            // 13: nimbara.shard.v1.Result
+	(*HistoryRow)(nil),        // 14: nimbara.shard.v1.HistoryRow
+	(*metadatapb.Object)(nil), // 15: nimbara.metadata.v1.Object
+	(*metadatapb.Part)(nil),   // 16: nimbara.metadata.v1.Part
+	(*metadatapb.Upload)(nil), // 17: nimbara.metadata.v1.Upload
 }
 var file_shardpb_rows_proto_depIdxs = []int32{
-	14, // 0: nimbara.shard.v1.ObjectRow.object:type_name -> nimbara.metadata.v1.Object
+	15, // 0: nimbara.shard.v1.ObjectRow.object:type_name -> nimbara.metadata.v1.Object
 	1,  // 1: nimbara.shard.v1.ObjectRow.content:type_name -> nimbara.shard.v1.ContentRef
 	1,  // 2: nimbara.shard.v1.RetainedRow.content:type_name -> nimbara.shard.v1.ContentRef
-	15, // 3: nimbara.shard.v1.PartRow.part:type_name -> nimbara.metadata.v1.Part
+	16, // 3: nimbara.shard.v1.PartRow.part:type_name -> nimbara.metadata.v1.Part
 	1,  // 4: nimbara.shard.v1.PartRow.content:type_name -> nimbara.shard.v1.ContentRef
-	16, // 5: nimbara.shard.v1.UploadRow.upload:type_name -> nimbara.metadata.v1.Upload
+	17, // 5: nimbara.shard.v1.UploadRow.upload:type_name -> nimbara.metadata.v1.Upload
 	0,  // 6: nimbara.shard.v1.Result.rejection:type_name -> nimbara.shard.v1.Rejection
-	14, // 7: nimbara.shard.v1.Result.object:type_name -> nimbara.metadata.v1.Object
-	15, // 8: nimbara.shard.v1.Result.part:type_name -> nimbara.metadata.v1.Part
+	15, // 7: nimbara.shard.v1.Result.object:type_name -> nimbara.metadata.v1.Object
+	16, // 8: nimbara.shard.v1.Result.part:type_name -> nimbara.metadata.v1.Part
 	9,  // [9:9] is the sub-list for method output_type
 	9,  // [9:9] is the sub-list for method input_type
 	9,  // [9:9] is the sub-list for extension type_name
@@ -1207,7 +1288,7 @@ func file_shardpb_rows_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_shardpb_rows_proto_rawDesc), len(file_shardpb_rows_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   13,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

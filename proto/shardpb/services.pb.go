@@ -109,6 +109,94 @@ func (*SetBucketSealResponse) Descriptor() ([]byte, []int) {
 	return file_shardpb_services_proto_rawDescGZIP(), []int{1}
 }
 
+type ConfigureBucketRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	Command       *ConfigureBucket       `protobuf:"bytes,2,opt,name=command,proto3" json:"command,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ConfigureBucketRequest) Reset() {
+	*x = ConfigureBucketRequest{}
+	mi := &file_shardpb_services_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ConfigureBucketRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ConfigureBucketRequest) ProtoMessage() {}
+
+func (x *ConfigureBucketRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_shardpb_services_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ConfigureBucketRequest.ProtoReflect.Descriptor instead.
+func (*ConfigureBucketRequest) Descriptor() ([]byte, []int) {
+	return file_shardpb_services_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *ConfigureBucketRequest) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *ConfigureBucketRequest) GetCommand() *ConfigureBucket {
+	if x != nil {
+		return x.Command
+	}
+	return nil
+}
+
+type ConfigureBucketResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ConfigureBucketResponse) Reset() {
+	*x = ConfigureBucketResponse{}
+	mi := &file_shardpb_services_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ConfigureBucketResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ConfigureBucketResponse) ProtoMessage() {}
+
+func (x *ConfigureBucketResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_shardpb_services_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ConfigureBucketResponse.ProtoReflect.Descriptor instead.
+func (*ConfigureBucketResponse) Descriptor() ([]byte, []int) {
+	return file_shardpb_services_proto_rawDescGZIP(), []int{3}
+}
+
 type ResolveBucketRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -118,7 +206,7 @@ type ResolveBucketRequest struct {
 
 func (x *ResolveBucketRequest) Reset() {
 	*x = ResolveBucketRequest{}
-	mi := &file_shardpb_services_proto_msgTypes[2]
+	mi := &file_shardpb_services_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -130,7 +218,7 @@ func (x *ResolveBucketRequest) String() string {
 func (*ResolveBucketRequest) ProtoMessage() {}
 
 func (x *ResolveBucketRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_services_proto_msgTypes[2]
+	mi := &file_shardpb_services_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -143,7 +231,7 @@ func (x *ResolveBucketRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResolveBucketRequest.ProtoReflect.Descriptor instead.
 func (*ResolveBucketRequest) Descriptor() ([]byte, []int) {
-	return file_shardpb_services_proto_rawDescGZIP(), []int{2}
+	return file_shardpb_services_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ResolveBucketRequest) GetName() string {
@@ -162,7 +250,7 @@ type ResolveBucketResponse struct {
 
 func (x *ResolveBucketResponse) Reset() {
 	*x = ResolveBucketResponse{}
-	mi := &file_shardpb_services_proto_msgTypes[3]
+	mi := &file_shardpb_services_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -174,7 +262,7 @@ func (x *ResolveBucketResponse) String() string {
 func (*ResolveBucketResponse) ProtoMessage() {}
 
 func (x *ResolveBucketResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_services_proto_msgTypes[3]
+	mi := &file_shardpb_services_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -187,7 +275,7 @@ func (x *ResolveBucketResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResolveBucketResponse.ProtoReflect.Descriptor instead.
 func (*ResolveBucketResponse) Descriptor() ([]byte, []int) {
-	return file_shardpb_services_proto_rawDescGZIP(), []int{3}
+	return file_shardpb_services_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ResolveBucketResponse) GetBucketId() uint64 {
@@ -208,7 +296,7 @@ type SegmentRecord struct {
 
 func (x *SegmentRecord) Reset() {
 	*x = SegmentRecord{}
-	mi := &file_shardpb_services_proto_msgTypes[4]
+	mi := &file_shardpb_services_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -220,7 +308,7 @@ func (x *SegmentRecord) String() string {
 func (*SegmentRecord) ProtoMessage() {}
 
 func (x *SegmentRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_services_proto_msgTypes[4]
+	mi := &file_shardpb_services_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -233,7 +321,7 @@ func (x *SegmentRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SegmentRecord.ProtoReflect.Descriptor instead.
 func (*SegmentRecord) Descriptor() ([]byte, []int) {
-	return file_shardpb_services_proto_rawDescGZIP(), []int{4}
+	return file_shardpb_services_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *SegmentRecord) GetSegmentId() []byte {
@@ -265,7 +353,7 @@ type ScanSegmentsRequest struct {
 
 func (x *ScanSegmentsRequest) Reset() {
 	*x = ScanSegmentsRequest{}
-	mi := &file_shardpb_services_proto_msgTypes[5]
+	mi := &file_shardpb_services_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -277,7 +365,7 @@ func (x *ScanSegmentsRequest) String() string {
 func (*ScanSegmentsRequest) ProtoMessage() {}
 
 func (x *ScanSegmentsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_services_proto_msgTypes[5]
+	mi := &file_shardpb_services_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -290,7 +378,7 @@ func (x *ScanSegmentsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanSegmentsRequest.ProtoReflect.Descriptor instead.
 func (*ScanSegmentsRequest) Descriptor() ([]byte, []int) {
-	return file_shardpb_services_proto_rawDescGZIP(), []int{5}
+	return file_shardpb_services_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ScanSegmentsRequest) GetShard() uint32 {
@@ -332,7 +420,7 @@ type ScanSegmentsResponse struct {
 
 func (x *ScanSegmentsResponse) Reset() {
 	*x = ScanSegmentsResponse{}
-	mi := &file_shardpb_services_proto_msgTypes[6]
+	mi := &file_shardpb_services_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -344,7 +432,7 @@ func (x *ScanSegmentsResponse) String() string {
 func (*ScanSegmentsResponse) ProtoMessage() {}
 
 func (x *ScanSegmentsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_services_proto_msgTypes[6]
+	mi := &file_shardpb_services_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -357,7 +445,7 @@ func (x *ScanSegmentsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanSegmentsResponse.ProtoReflect.Descriptor instead.
 func (*ScanSegmentsResponse) Descriptor() ([]byte, []int) {
-	return file_shardpb_services_proto_rawDescGZIP(), []int{6}
+	return file_shardpb_services_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ScanSegmentsResponse) GetSegments() []*SegmentRecord {
@@ -380,14 +468,16 @@ type GetObjectSegmentsRequest struct {
 	Key      string                 `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
 	Offset   uint64                 `protobuf:"varint,3,opt,name=offset,proto3" json:"offset,omitempty"`
 	// The version of the first page, or empty.
-	Version       []byte `protobuf:"bytes,4,opt,name=version,proto3" json:"version,omitempty"`
+	Version []byte `protobuf:"bytes,4,opt,name=version,proto3" json:"version,omitempty"`
+	// Empty selects the current version.
+	VersionId     string `protobuf:"bytes,5,opt,name=version_id,json=versionId,proto3" json:"version_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetObjectSegmentsRequest) Reset() {
 	*x = GetObjectSegmentsRequest{}
-	mi := &file_shardpb_services_proto_msgTypes[7]
+	mi := &file_shardpb_services_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -399,7 +489,7 @@ func (x *GetObjectSegmentsRequest) String() string {
 func (*GetObjectSegmentsRequest) ProtoMessage() {}
 
 func (x *GetObjectSegmentsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_services_proto_msgTypes[7]
+	mi := &file_shardpb_services_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -412,7 +502,7 @@ func (x *GetObjectSegmentsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetObjectSegmentsRequest.ProtoReflect.Descriptor instead.
 func (*GetObjectSegmentsRequest) Descriptor() ([]byte, []int) {
-	return file_shardpb_services_proto_rawDescGZIP(), []int{7}
+	return file_shardpb_services_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *GetObjectSegmentsRequest) GetBucketId() uint64 {
@@ -443,6 +533,13 @@ func (x *GetObjectSegmentsRequest) GetVersion() []byte {
 	return nil
 }
 
+func (x *GetObjectSegmentsRequest) GetVersionId() string {
+	if x != nil {
+		return x.VersionId
+	}
+	return ""
+}
+
 type GetObjectSegmentsResponse struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Version  []byte                 `protobuf:"bytes,1,opt,name=version,proto3" json:"version,omitempty"`
@@ -456,7 +553,7 @@ type GetObjectSegmentsResponse struct {
 
 func (x *GetObjectSegmentsResponse) Reset() {
 	*x = GetObjectSegmentsResponse{}
-	mi := &file_shardpb_services_proto_msgTypes[8]
+	mi := &file_shardpb_services_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -468,7 +565,7 @@ func (x *GetObjectSegmentsResponse) String() string {
 func (*GetObjectSegmentsResponse) ProtoMessage() {}
 
 func (x *GetObjectSegmentsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_services_proto_msgTypes[8]
+	mi := &file_shardpb_services_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -481,7 +578,7 @@ func (x *GetObjectSegmentsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetObjectSegmentsResponse.ProtoReflect.Descriptor instead.
 func (*GetObjectSegmentsResponse) Descriptor() ([]byte, []int) {
-	return file_shardpb_services_proto_rawDescGZIP(), []int{8}
+	return file_shardpb_services_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *GetObjectSegmentsResponse) GetVersion() []byte {
@@ -527,7 +624,7 @@ type FindAtRiskObjectsRequest struct {
 
 func (x *FindAtRiskObjectsRequest) Reset() {
 	*x = FindAtRiskObjectsRequest{}
-	mi := &file_shardpb_services_proto_msgTypes[9]
+	mi := &file_shardpb_services_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -539,7 +636,7 @@ func (x *FindAtRiskObjectsRequest) String() string {
 func (*FindAtRiskObjectsRequest) ProtoMessage() {}
 
 func (x *FindAtRiskObjectsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_services_proto_msgTypes[9]
+	mi := &file_shardpb_services_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -552,7 +649,7 @@ func (x *FindAtRiskObjectsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindAtRiskObjectsRequest.ProtoReflect.Descriptor instead.
 func (*FindAtRiskObjectsRequest) Descriptor() ([]byte, []int) {
-	return file_shardpb_services_proto_rawDescGZIP(), []int{9}
+	return file_shardpb_services_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *FindAtRiskObjectsRequest) GetShard() uint32 {
@@ -599,13 +696,15 @@ type AtRiskObject struct {
 	// The minima over the object's segments.
 	MinHealth      uint32 `protobuf:"varint,5,opt,name=min_health,json=minHealth,proto3" json:"min_health,omitempty"`
 	MinRetrievable uint32 `protobuf:"varint,6,opt,name=min_retrievable,json=minRetrievable,proto3" json:"min_retrievable,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Empty for the current version.
+	VersionId     string `protobuf:"bytes,7,opt,name=version_id,json=versionId,proto3" json:"version_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *AtRiskObject) Reset() {
 	*x = AtRiskObject{}
-	mi := &file_shardpb_services_proto_msgTypes[10]
+	mi := &file_shardpb_services_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -617,7 +716,7 @@ func (x *AtRiskObject) String() string {
 func (*AtRiskObject) ProtoMessage() {}
 
 func (x *AtRiskObject) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_services_proto_msgTypes[10]
+	mi := &file_shardpb_services_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -630,7 +729,7 @@ func (x *AtRiskObject) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AtRiskObject.ProtoReflect.Descriptor instead.
 func (*AtRiskObject) Descriptor() ([]byte, []int) {
-	return file_shardpb_services_proto_rawDescGZIP(), []int{10}
+	return file_shardpb_services_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *AtRiskObject) GetAccount() string {
@@ -675,6 +774,13 @@ func (x *AtRiskObject) GetMinRetrievable() uint32 {
 	return 0
 }
 
+func (x *AtRiskObject) GetVersionId() string {
+	if x != nil {
+		return x.VersionId
+	}
+	return ""
+}
+
 type FindAtRiskObjectsResponse struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Objects []*AtRiskObject        `protobuf:"bytes,1,rep,name=objects,proto3" json:"objects,omitempty"`
@@ -686,7 +792,7 @@ type FindAtRiskObjectsResponse struct {
 
 func (x *FindAtRiskObjectsResponse) Reset() {
 	*x = FindAtRiskObjectsResponse{}
-	mi := &file_shardpb_services_proto_msgTypes[11]
+	mi := &file_shardpb_services_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -698,7 +804,7 @@ func (x *FindAtRiskObjectsResponse) String() string {
 func (*FindAtRiskObjectsResponse) ProtoMessage() {}
 
 func (x *FindAtRiskObjectsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_services_proto_msgTypes[11]
+	mi := &file_shardpb_services_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -711,7 +817,7 @@ func (x *FindAtRiskObjectsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindAtRiskObjectsResponse.ProtoReflect.Descriptor instead.
 func (*FindAtRiskObjectsResponse) Descriptor() ([]byte, []int) {
-	return file_shardpb_services_proto_rawDescGZIP(), []int{11}
+	return file_shardpb_services_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *FindAtRiskObjectsResponse) GetObjects() []*AtRiskObject {
@@ -739,7 +845,7 @@ type Assumption struct {
 
 func (x *Assumption) Reset() {
 	*x = Assumption{}
-	mi := &file_shardpb_services_proto_msgTypes[12]
+	mi := &file_shardpb_services_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -751,7 +857,7 @@ func (x *Assumption) String() string {
 func (*Assumption) ProtoMessage() {}
 
 func (x *Assumption) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_services_proto_msgTypes[12]
+	mi := &file_shardpb_services_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -764,7 +870,7 @@ func (x *Assumption) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Assumption.ProtoReflect.Descriptor instead.
 func (*Assumption) Descriptor() ([]byte, []int) {
-	return file_shardpb_services_proto_rawDescGZIP(), []int{12}
+	return file_shardpb_services_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Assumption) GetNodes() []*NodeAssumption {
@@ -795,7 +901,7 @@ type NodeAssumption struct {
 
 func (x *NodeAssumption) Reset() {
 	*x = NodeAssumption{}
-	mi := &file_shardpb_services_proto_msgTypes[13]
+	mi := &file_shardpb_services_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -807,7 +913,7 @@ func (x *NodeAssumption) String() string {
 func (*NodeAssumption) ProtoMessage() {}
 
 func (x *NodeAssumption) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_services_proto_msgTypes[13]
+	mi := &file_shardpb_services_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -820,7 +926,7 @@ func (x *NodeAssumption) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeAssumption.ProtoReflect.Descriptor instead.
 func (*NodeAssumption) Descriptor() ([]byte, []int) {
-	return file_shardpb_services_proto_rawDescGZIP(), []int{13}
+	return file_shardpb_services_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *NodeAssumption) GetAlias() uint32 {
@@ -872,7 +978,7 @@ type AssessImpactRequest struct {
 
 func (x *AssessImpactRequest) Reset() {
 	*x = AssessImpactRequest{}
-	mi := &file_shardpb_services_proto_msgTypes[14]
+	mi := &file_shardpb_services_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -884,7 +990,7 @@ func (x *AssessImpactRequest) String() string {
 func (*AssessImpactRequest) ProtoMessage() {}
 
 func (x *AssessImpactRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_services_proto_msgTypes[14]
+	mi := &file_shardpb_services_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -897,7 +1003,7 @@ func (x *AssessImpactRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AssessImpactRequest.ProtoReflect.Descriptor instead.
 func (*AssessImpactRequest) Descriptor() ([]byte, []int) {
-	return file_shardpb_services_proto_rawDescGZIP(), []int{14}
+	return file_shardpb_services_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *AssessImpactRequest) GetShard() uint32 {
@@ -959,7 +1065,7 @@ type AssessImpactResponse struct {
 
 func (x *AssessImpactResponse) Reset() {
 	*x = AssessImpactResponse{}
-	mi := &file_shardpb_services_proto_msgTypes[15]
+	mi := &file_shardpb_services_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -971,7 +1077,7 @@ func (x *AssessImpactResponse) String() string {
 func (*AssessImpactResponse) ProtoMessage() {}
 
 func (x *AssessImpactResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_services_proto_msgTypes[15]
+	mi := &file_shardpb_services_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -984,7 +1090,7 @@ func (x *AssessImpactResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AssessImpactResponse.ProtoReflect.Descriptor instead.
 func (*AssessImpactResponse) Descriptor() ([]byte, []int) {
-	return file_shardpb_services_proto_rawDescGZIP(), []int{15}
+	return file_shardpb_services_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *AssessImpactResponse) GetNextCursor() []byte {
@@ -1080,7 +1186,7 @@ type CountObjectsRequest struct {
 
 func (x *CountObjectsRequest) Reset() {
 	*x = CountObjectsRequest{}
-	mi := &file_shardpb_services_proto_msgTypes[16]
+	mi := &file_shardpb_services_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1092,7 +1198,7 @@ func (x *CountObjectsRequest) String() string {
 func (*CountObjectsRequest) ProtoMessage() {}
 
 func (x *CountObjectsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_services_proto_msgTypes[16]
+	mi := &file_shardpb_services_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1105,7 +1211,7 @@ func (x *CountObjectsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CountObjectsRequest.ProtoReflect.Descriptor instead.
 func (*CountObjectsRequest) Descriptor() ([]byte, []int) {
-	return file_shardpb_services_proto_rawDescGZIP(), []int{16}
+	return file_shardpb_services_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *CountObjectsRequest) GetShard() uint32 {
@@ -1124,7 +1230,7 @@ type CountObjectsResponse struct {
 
 func (x *CountObjectsResponse) Reset() {
 	*x = CountObjectsResponse{}
-	mi := &file_shardpb_services_proto_msgTypes[17]
+	mi := &file_shardpb_services_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1136,7 +1242,7 @@ func (x *CountObjectsResponse) String() string {
 func (*CountObjectsResponse) ProtoMessage() {}
 
 func (x *CountObjectsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_services_proto_msgTypes[17]
+	mi := &file_shardpb_services_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1149,7 +1255,7 @@ func (x *CountObjectsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CountObjectsResponse.ProtoReflect.Descriptor instead.
 func (*CountObjectsResponse) Descriptor() ([]byte, []int) {
-	return file_shardpb_services_proto_rawDescGZIP(), []int{17}
+	return file_shardpb_services_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *CountObjectsResponse) GetObjectCount() uint64 {
@@ -1171,13 +1277,15 @@ type DeleteLostObjectRequest struct {
 	InvalidPieces *InvalidPieces `protobuf:"bytes,5,opt,name=invalid_pieces,json=invalidPieces,proto3" json:"invalid_pieces,omitempty"`
 	// Nodes that have just answered the caller, although they are offline.
 	AnsweringAliases []uint32 `protobuf:"varint,6,rep,packed,name=answering_aliases,json=answeringAliases,proto3" json:"answering_aliases,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Empty selects the current version.
+	VersionId     string `protobuf:"bytes,7,opt,name=version_id,json=versionId,proto3" json:"version_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *DeleteLostObjectRequest) Reset() {
 	*x = DeleteLostObjectRequest{}
-	mi := &file_shardpb_services_proto_msgTypes[18]
+	mi := &file_shardpb_services_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1189,7 +1297,7 @@ func (x *DeleteLostObjectRequest) String() string {
 func (*DeleteLostObjectRequest) ProtoMessage() {}
 
 func (x *DeleteLostObjectRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_services_proto_msgTypes[18]
+	mi := &file_shardpb_services_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1202,7 +1310,7 @@ func (x *DeleteLostObjectRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteLostObjectRequest.ProtoReflect.Descriptor instead.
 func (*DeleteLostObjectRequest) Descriptor() ([]byte, []int) {
-	return file_shardpb_services_proto_rawDescGZIP(), []int{18}
+	return file_shardpb_services_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *DeleteLostObjectRequest) GetBucketId() uint64 {
@@ -1247,6 +1355,13 @@ func (x *DeleteLostObjectRequest) GetAnsweringAliases() []uint32 {
 	return nil
 }
 
+func (x *DeleteLostObjectRequest) GetVersionId() string {
+	if x != nil {
+		return x.VersionId
+	}
+	return ""
+}
+
 // InvalidPieces names the holders that have just reported their piece of a segment missing, or served it corrupt.
 type InvalidPieces struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1258,7 +1373,7 @@ type InvalidPieces struct {
 
 func (x *InvalidPieces) Reset() {
 	*x = InvalidPieces{}
-	mi := &file_shardpb_services_proto_msgTypes[19]
+	mi := &file_shardpb_services_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1270,7 +1385,7 @@ func (x *InvalidPieces) String() string {
 func (*InvalidPieces) ProtoMessage() {}
 
 func (x *InvalidPieces) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_services_proto_msgTypes[19]
+	mi := &file_shardpb_services_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1283,7 +1398,7 @@ func (x *InvalidPieces) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InvalidPieces.ProtoReflect.Descriptor instead.
 func (*InvalidPieces) Descriptor() ([]byte, []int) {
-	return file_shardpb_services_proto_rawDescGZIP(), []int{19}
+	return file_shardpb_services_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *InvalidPieces) GetSegmentId() []byte {
@@ -1308,7 +1423,7 @@ type DeleteLostObjectResponse struct {
 
 func (x *DeleteLostObjectResponse) Reset() {
 	*x = DeleteLostObjectResponse{}
-	mi := &file_shardpb_services_proto_msgTypes[20]
+	mi := &file_shardpb_services_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1320,7 +1435,7 @@ func (x *DeleteLostObjectResponse) String() string {
 func (*DeleteLostObjectResponse) ProtoMessage() {}
 
 func (x *DeleteLostObjectResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_services_proto_msgTypes[20]
+	mi := &file_shardpb_services_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1333,7 +1448,7 @@ func (x *DeleteLostObjectResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteLostObjectResponse.ProtoReflect.Descriptor instead.
 func (*DeleteLostObjectResponse) Descriptor() ([]byte, []int) {
-	return file_shardpb_services_proto_rawDescGZIP(), []int{20}
+	return file_shardpb_services_proto_rawDescGZIP(), []int{22}
 }
 
 var File_shardpb_services_proto protoreflect.FileDescriptor
@@ -1344,7 +1459,11 @@ const file_shardpb_services_proto_rawDesc = "" +
 	"\x14SetBucketSealRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12-\n" +
 	"\x04seal\x18\x02 \x01(\v2\x19.nimbara.shard.v1.SetSealR\x04seal\"\x17\n" +
-	"\x15SetBucketSealResponse\"*\n" +
+	"\x15SetBucketSealResponse\"k\n" +
+	"\x16ConfigureBucketRequest\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\x12;\n" +
+	"\acommand\x18\x02 \x01(\v2!.nimbara.shard.v1.ConfigureBucketR\acommand\"\x19\n" +
+	"\x17ConfigureBucketResponse\"*\n" +
 	"\x14ResolveBucketRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\"4\n" +
 	"\x15ResolveBucketResponse\x12\x1b\n" +
@@ -1361,12 +1480,14 @@ const file_shardpb_services_proto_rawDesc = "" +
 	"\x14ScanSegmentsResponse\x12;\n" +
 	"\bsegments\x18\x01 \x03(\v2\x1f.nimbara.shard.v1.SegmentRecordR\bsegments\x12\x1f\n" +
 	"\vnext_cursor\x18\x02 \x01(\fR\n" +
-	"nextCursor\"{\n" +
+	"nextCursor\"\x9a\x01\n" +
 	"\x18GetObjectSegmentsRequest\x12\x1b\n" +
 	"\tbucket_id\x18\x01 \x01(\x04R\bbucketId\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x16\n" +
 	"\x06offset\x18\x03 \x01(\x04R\x06offset\x12\x18\n" +
-	"\aversion\x18\x04 \x01(\fR\aversion\"\xa7\x01\n" +
+	"\aversion\x18\x04 \x01(\fR\aversion\x12\x1d\n" +
+	"\n" +
+	"version_id\x18\x05 \x01(\tR\tversionId\"\xa7\x01\n" +
 	"\x19GetObjectSegmentsResponse\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\fR\aversion\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x04R\x04size\x12;\n" +
@@ -1380,7 +1501,7 @@ const file_shardpb_services_proto_rawDesc = "" +
 	"\x10health_threshold\x18\x04 \x01(\rR\x0fhealthThreshold\x12<\n" +
 	"\n" +
 	"assumption\x18\x05 \x01(\v2\x1c.nimbara.shard.v1.AssumptionR\n" +
-	"assumption\"\xae\x01\n" +
+	"assumption\"\xcd\x01\n" +
 	"\fAtRiskObject\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\tR\aaccount\x12\x16\n" +
 	"\x06bucket\x18\x02 \x01(\tR\x06bucket\x12\x10\n" +
@@ -1388,7 +1509,9 @@ const file_shardpb_services_proto_rawDesc = "" +
 	"\x04size\x18\x04 \x01(\x04R\x04size\x12\x1d\n" +
 	"\n" +
 	"min_health\x18\x05 \x01(\rR\tminHealth\x12'\n" +
-	"\x0fmin_retrievable\x18\x06 \x01(\rR\x0eminRetrievable\"v\n" +
+	"\x0fmin_retrievable\x18\x06 \x01(\rR\x0eminRetrievable\x12\x1d\n" +
+	"\n" +
+	"version_id\x18\a \x01(\tR\tversionId\"v\n" +
 	"\x19FindAtRiskObjectsResponse\x128\n" +
 	"\aobjects\x18\x01 \x03(\v2\x1e.nimbara.shard.v1.AtRiskObjectR\aobjects\x12\x1f\n" +
 	"\vnext_cursor\x18\x02 \x01(\fR\n" +
@@ -1439,7 +1562,7 @@ const file_shardpb_services_proto_rawDesc = "" +
 	"\x13CountObjectsRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\"9\n" +
 	"\x14CountObjectsResponse\x12!\n" +
-	"\fobject_count\x18\x01 \x01(\x04R\vobjectCount\"\xf5\x01\n" +
+	"\fobject_count\x18\x01 \x01(\x04R\vobjectCount\"\x94\x02\n" +
 	"\x17DeleteLostObjectRequest\x12\x1b\n" +
 	"\tbucket_id\x18\x01 \x01(\x04R\bbucketId\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x18\n" +
@@ -1447,14 +1570,17 @@ const file_shardpb_services_proto_rawDesc = "" +
 	"\n" +
 	"is_dry_run\x18\x04 \x01(\bR\bisDryRun\x12F\n" +
 	"\x0einvalid_pieces\x18\x05 \x01(\v2\x1f.nimbara.shard.v1.InvalidPiecesR\rinvalidPieces\x12+\n" +
-	"\x11answering_aliases\x18\x06 \x03(\rR\x10answeringAliases\"H\n" +
+	"\x11answering_aliases\x18\x06 \x03(\rR\x10answeringAliases\x12\x1d\n" +
+	"\n" +
+	"version_id\x18\a \x01(\tR\tversionId\"H\n" +
 	"\rInvalidPieces\x12\x1d\n" +
 	"\n" +
 	"segment_id\x18\x01 \x01(\fR\tsegmentId\x12\x18\n" +
 	"\aaliases\x18\x02 \x03(\rR\aaliases\"\x1a\n" +
-	"\x18DeleteLostObjectResponse2j\n" +
+	"\x18DeleteLostObjectResponse2\xd2\x01\n" +
 	"\x06Shards\x12`\n" +
-	"\rSetBucketSeal\x12&.nimbara.shard.v1.SetBucketSealRequest\x1a'.nimbara.shard.v1.SetBucketSealResponse2\xe7\x04\n" +
+	"\rSetBucketSeal\x12&.nimbara.shard.v1.SetBucketSealRequest\x1a'.nimbara.shard.v1.SetBucketSealResponse\x12f\n" +
+	"\x0fConfigureBucket\x12(.nimbara.shard.v1.ConfigureBucketRequest\x1a).nimbara.shard.v1.ConfigureBucketResponse2\xe7\x04\n" +
 	"\n" +
 	"Inspection\x12`\n" +
 	"\rResolveBucket\x12&.nimbara.shard.v1.ResolveBucketRequest\x1a'.nimbara.shard.v1.ResolveBucketResponse\x12]\n" +
@@ -1478,64 +1604,70 @@ func file_shardpb_services_proto_rawDescGZIP() []byte {
 	return file_shardpb_services_proto_rawDescData
 }
 
-var file_shardpb_services_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_shardpb_services_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_shardpb_services_proto_goTypes = []any{
 	(*SetBucketSealRequest)(nil),      // 0: nimbara.shard.v1.SetBucketSealRequest
 	(*SetBucketSealResponse)(nil),     // 1: nimbara.shard.v1.SetBucketSealResponse
-	(*ResolveBucketRequest)(nil),      // 2: nimbara.shard.v1.ResolveBucketRequest
-	(*ResolveBucketResponse)(nil),     // 3: nimbara.shard.v1.ResolveBucketResponse
-	(*SegmentRecord)(nil),             // 4: nimbara.shard.v1.SegmentRecord
-	(*ScanSegmentsRequest)(nil),       // 5: nimbara.shard.v1.ScanSegmentsRequest
-	(*ScanSegmentsResponse)(nil),      // 6: nimbara.shard.v1.ScanSegmentsResponse
-	(*GetObjectSegmentsRequest)(nil),  // 7: nimbara.shard.v1.GetObjectSegmentsRequest
-	(*GetObjectSegmentsResponse)(nil), // 8: nimbara.shard.v1.GetObjectSegmentsResponse
-	(*FindAtRiskObjectsRequest)(nil),  // 9: nimbara.shard.v1.FindAtRiskObjectsRequest
-	(*AtRiskObject)(nil),              // 10: nimbara.shard.v1.AtRiskObject
-	(*FindAtRiskObjectsResponse)(nil), // 11: nimbara.shard.v1.FindAtRiskObjectsResponse
-	(*Assumption)(nil),                // 12: nimbara.shard.v1.Assumption
-	(*NodeAssumption)(nil),            // 13: nimbara.shard.v1.NodeAssumption
-	(*AssessImpactRequest)(nil),       // 14: nimbara.shard.v1.AssessImpactRequest
-	(*AssessImpactResponse)(nil),      // 15: nimbara.shard.v1.AssessImpactResponse
-	(*CountObjectsRequest)(nil),       // 16: nimbara.shard.v1.CountObjectsRequest
-	(*CountObjectsResponse)(nil),      // 17: nimbara.shard.v1.CountObjectsResponse
-	(*DeleteLostObjectRequest)(nil),   // 18: nimbara.shard.v1.DeleteLostObjectRequest
-	(*InvalidPieces)(nil),             // 19: nimbara.shard.v1.InvalidPieces
-	(*DeleteLostObjectResponse)(nil),  // 20: nimbara.shard.v1.DeleteLostObjectResponse
-	nil,                               // 21: nimbara.shard.v1.Assumption.SettingsEntry
-	(*SetSeal)(nil),                   // 22: nimbara.shard.v1.SetSeal
+	(*ConfigureBucketRequest)(nil),    // 2: nimbara.shard.v1.ConfigureBucketRequest
+	(*ConfigureBucketResponse)(nil),   // 3: nimbara.shard.v1.ConfigureBucketResponse
+	(*ResolveBucketRequest)(nil),      // 4: nimbara.shard.v1.ResolveBucketRequest
+	(*ResolveBucketResponse)(nil),     // 5: nimbara.shard.v1.ResolveBucketResponse
+	(*SegmentRecord)(nil),             // 6: nimbara.shard.v1.SegmentRecord
+	(*ScanSegmentsRequest)(nil),       // 7: nimbara.shard.v1.ScanSegmentsRequest
+	(*ScanSegmentsResponse)(nil),      // 8: nimbara.shard.v1.ScanSegmentsResponse
+	(*GetObjectSegmentsRequest)(nil),  // 9: nimbara.shard.v1.GetObjectSegmentsRequest
+	(*GetObjectSegmentsResponse)(nil), // 10: nimbara.shard.v1.GetObjectSegmentsResponse
+	(*FindAtRiskObjectsRequest)(nil),  // 11: nimbara.shard.v1.FindAtRiskObjectsRequest
+	(*AtRiskObject)(nil),              // 12: nimbara.shard.v1.AtRiskObject
+	(*FindAtRiskObjectsResponse)(nil), // 13: nimbara.shard.v1.FindAtRiskObjectsResponse
+	(*Assumption)(nil),                // 14: nimbara.shard.v1.Assumption
+	(*NodeAssumption)(nil),            // 15: nimbara.shard.v1.NodeAssumption
+	(*AssessImpactRequest)(nil),       // 16: nimbara.shard.v1.AssessImpactRequest
+	(*AssessImpactResponse)(nil),      // 17: nimbara.shard.v1.AssessImpactResponse
+	(*CountObjectsRequest)(nil),       // 18: nimbara.shard.v1.CountObjectsRequest
+	(*CountObjectsResponse)(nil),      // 19: nimbara.shard.v1.CountObjectsResponse
+	(*DeleteLostObjectRequest)(nil),   // 20: nimbara.shard.v1.DeleteLostObjectRequest
+	(*InvalidPieces)(nil),             // 21: nimbara.shard.v1.InvalidPieces
+	(*DeleteLostObjectResponse)(nil),  // 22: nimbara.shard.v1.DeleteLostObjectResponse
+	nil,                               // 23: nimbara.shard.v1.Assumption.SettingsEntry
+	(*SetSeal)(nil),                   // 24: nimbara.shard.v1.SetSeal
+	(*ConfigureBucket)(nil),           // 25: nimbara.shard.v1.ConfigureBucket
 }
 var file_shardpb_services_proto_depIdxs = []int32{
-	22, // 0: nimbara.shard.v1.SetBucketSealRequest.seal:type_name -> nimbara.shard.v1.SetSeal
-	4,  // 1: nimbara.shard.v1.ScanSegmentsResponse.segments:type_name -> nimbara.shard.v1.SegmentRecord
-	4,  // 2: nimbara.shard.v1.GetObjectSegmentsResponse.segments:type_name -> nimbara.shard.v1.SegmentRecord
-	12, // 3: nimbara.shard.v1.FindAtRiskObjectsRequest.assumption:type_name -> nimbara.shard.v1.Assumption
-	10, // 4: nimbara.shard.v1.FindAtRiskObjectsResponse.objects:type_name -> nimbara.shard.v1.AtRiskObject
-	13, // 5: nimbara.shard.v1.Assumption.nodes:type_name -> nimbara.shard.v1.NodeAssumption
-	21, // 6: nimbara.shard.v1.Assumption.settings:type_name -> nimbara.shard.v1.Assumption.SettingsEntry
-	12, // 7: nimbara.shard.v1.AssessImpactRequest.assumption:type_name -> nimbara.shard.v1.Assumption
-	12, // 8: nimbara.shard.v1.AssessImpactRequest.pending_assumption:type_name -> nimbara.shard.v1.Assumption
-	19, // 9: nimbara.shard.v1.DeleteLostObjectRequest.invalid_pieces:type_name -> nimbara.shard.v1.InvalidPieces
-	0,  // 10: nimbara.shard.v1.Shards.SetBucketSeal:input_type -> nimbara.shard.v1.SetBucketSealRequest
-	2,  // 11: nimbara.shard.v1.Inspection.ResolveBucket:input_type -> nimbara.shard.v1.ResolveBucketRequest
-	5,  // 12: nimbara.shard.v1.Inspection.ScanSegments:input_type -> nimbara.shard.v1.ScanSegmentsRequest
-	7,  // 13: nimbara.shard.v1.Inspection.GetObjectSegments:input_type -> nimbara.shard.v1.GetObjectSegmentsRequest
-	9,  // 14: nimbara.shard.v1.Inspection.FindAtRiskObjects:input_type -> nimbara.shard.v1.FindAtRiskObjectsRequest
-	14, // 15: nimbara.shard.v1.Inspection.AssessImpact:input_type -> nimbara.shard.v1.AssessImpactRequest
-	16, // 16: nimbara.shard.v1.Inspection.CountObjects:input_type -> nimbara.shard.v1.CountObjectsRequest
-	18, // 17: nimbara.shard.v1.LostObjects.DeleteLostObject:input_type -> nimbara.shard.v1.DeleteLostObjectRequest
-	1,  // 18: nimbara.shard.v1.Shards.SetBucketSeal:output_type -> nimbara.shard.v1.SetBucketSealResponse
-	3,  // 19: nimbara.shard.v1.Inspection.ResolveBucket:output_type -> nimbara.shard.v1.ResolveBucketResponse
-	6,  // 20: nimbara.shard.v1.Inspection.ScanSegments:output_type -> nimbara.shard.v1.ScanSegmentsResponse
-	8,  // 21: nimbara.shard.v1.Inspection.GetObjectSegments:output_type -> nimbara.shard.v1.GetObjectSegmentsResponse
-	11, // 22: nimbara.shard.v1.Inspection.FindAtRiskObjects:output_type -> nimbara.shard.v1.FindAtRiskObjectsResponse
-	15, // 23: nimbara.shard.v1.Inspection.AssessImpact:output_type -> nimbara.shard.v1.AssessImpactResponse
-	17, // 24: nimbara.shard.v1.Inspection.CountObjects:output_type -> nimbara.shard.v1.CountObjectsResponse
-	20, // 25: nimbara.shard.v1.LostObjects.DeleteLostObject:output_type -> nimbara.shard.v1.DeleteLostObjectResponse
-	18, // [18:26] is the sub-list for method output_type
-	10, // [10:18] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	24, // 0: nimbara.shard.v1.SetBucketSealRequest.seal:type_name -> nimbara.shard.v1.SetSeal
+	25, // 1: nimbara.shard.v1.ConfigureBucketRequest.command:type_name -> nimbara.shard.v1.ConfigureBucket
+	6,  // 2: nimbara.shard.v1.ScanSegmentsResponse.segments:type_name -> nimbara.shard.v1.SegmentRecord
+	6,  // 3: nimbara.shard.v1.GetObjectSegmentsResponse.segments:type_name -> nimbara.shard.v1.SegmentRecord
+	14, // 4: nimbara.shard.v1.FindAtRiskObjectsRequest.assumption:type_name -> nimbara.shard.v1.Assumption
+	12, // 5: nimbara.shard.v1.FindAtRiskObjectsResponse.objects:type_name -> nimbara.shard.v1.AtRiskObject
+	15, // 6: nimbara.shard.v1.Assumption.nodes:type_name -> nimbara.shard.v1.NodeAssumption
+	23, // 7: nimbara.shard.v1.Assumption.settings:type_name -> nimbara.shard.v1.Assumption.SettingsEntry
+	14, // 8: nimbara.shard.v1.AssessImpactRequest.assumption:type_name -> nimbara.shard.v1.Assumption
+	14, // 9: nimbara.shard.v1.AssessImpactRequest.pending_assumption:type_name -> nimbara.shard.v1.Assumption
+	21, // 10: nimbara.shard.v1.DeleteLostObjectRequest.invalid_pieces:type_name -> nimbara.shard.v1.InvalidPieces
+	0,  // 11: nimbara.shard.v1.Shards.SetBucketSeal:input_type -> nimbara.shard.v1.SetBucketSealRequest
+	2,  // 12: nimbara.shard.v1.Shards.ConfigureBucket:input_type -> nimbara.shard.v1.ConfigureBucketRequest
+	4,  // 13: nimbara.shard.v1.Inspection.ResolveBucket:input_type -> nimbara.shard.v1.ResolveBucketRequest
+	7,  // 14: nimbara.shard.v1.Inspection.ScanSegments:input_type -> nimbara.shard.v1.ScanSegmentsRequest
+	9,  // 15: nimbara.shard.v1.Inspection.GetObjectSegments:input_type -> nimbara.shard.v1.GetObjectSegmentsRequest
+	11, // 16: nimbara.shard.v1.Inspection.FindAtRiskObjects:input_type -> nimbara.shard.v1.FindAtRiskObjectsRequest
+	16, // 17: nimbara.shard.v1.Inspection.AssessImpact:input_type -> nimbara.shard.v1.AssessImpactRequest
+	18, // 18: nimbara.shard.v1.Inspection.CountObjects:input_type -> nimbara.shard.v1.CountObjectsRequest
+	20, // 19: nimbara.shard.v1.LostObjects.DeleteLostObject:input_type -> nimbara.shard.v1.DeleteLostObjectRequest
+	1,  // 20: nimbara.shard.v1.Shards.SetBucketSeal:output_type -> nimbara.shard.v1.SetBucketSealResponse
+	3,  // 21: nimbara.shard.v1.Shards.ConfigureBucket:output_type -> nimbara.shard.v1.ConfigureBucketResponse
+	5,  // 22: nimbara.shard.v1.Inspection.ResolveBucket:output_type -> nimbara.shard.v1.ResolveBucketResponse
+	8,  // 23: nimbara.shard.v1.Inspection.ScanSegments:output_type -> nimbara.shard.v1.ScanSegmentsResponse
+	10, // 24: nimbara.shard.v1.Inspection.GetObjectSegments:output_type -> nimbara.shard.v1.GetObjectSegmentsResponse
+	13, // 25: nimbara.shard.v1.Inspection.FindAtRiskObjects:output_type -> nimbara.shard.v1.FindAtRiskObjectsResponse
+	17, // 26: nimbara.shard.v1.Inspection.AssessImpact:output_type -> nimbara.shard.v1.AssessImpactResponse
+	19, // 27: nimbara.shard.v1.Inspection.CountObjects:output_type -> nimbara.shard.v1.CountObjectsResponse
+	22, // 28: nimbara.shard.v1.LostObjects.DeleteLostObject:output_type -> nimbara.shard.v1.DeleteLostObjectResponse
+	20, // [20:29] is the sub-list for method output_type
+	11, // [11:20] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_shardpb_services_proto_init() }
@@ -1544,14 +1676,14 @@ func file_shardpb_services_proto_init() {
 		return
 	}
 	file_shardpb_commands_proto_init()
-	file_shardpb_services_proto_msgTypes[13].OneofWrappers = []any{}
+	file_shardpb_services_proto_msgTypes[15].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_shardpb_services_proto_rawDesc), len(file_shardpb_services_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   22,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   3,
 		},

@@ -19,7 +19,8 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Shards_SetBucketSeal_FullMethodName = "/nimbara.shard.v1.Shards/SetBucketSeal"
+	Shards_SetBucketSeal_FullMethodName   = "/nimbara.shard.v1.Shards/SetBucketSeal"
+	Shards_ConfigureBucket_FullMethodName = "/nimbara.shard.v1.Shards/ConfigureBucket"
 )
 
 // ShardsClient is the client API for Shards service.
@@ -29,6 +30,7 @@ const (
 // Shards is called by coordinators. Each call goes to the shard's leader.
 type ShardsClient interface {
 	SetBucketSeal(ctx context.Context, in *SetBucketSealRequest, opts ...grpc.CallOption) (*SetBucketSealResponse, error)
+	ConfigureBucket(ctx context.Context, in *ConfigureBucketRequest, opts ...grpc.CallOption) (*ConfigureBucketResponse, error)
 }
 
 type shardsClient struct {
@@ -49,6 +51,16 @@ func (c *shardsClient) SetBucketSeal(ctx context.Context, in *SetBucketSealReque
 	return out, nil
 }
 
+func (c *shardsClient) ConfigureBucket(ctx context.Context, in *ConfigureBucketRequest, opts ...grpc.CallOption) (*ConfigureBucketResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ConfigureBucketResponse)
+	err := c.cc.Invoke(ctx, Shards_ConfigureBucket_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // ShardsServer is the server API for Shards service.
 // All implementations must embed UnimplementedShardsServer
 // for forward compatibility.
@@ -56,6 +68,7 @@ func (c *shardsClient) SetBucketSeal(ctx context.Context, in *SetBucketSealReque
 // Shards is called by coordinators. Each call goes to the shard's leader.
 type ShardsServer interface {
 	SetBucketSeal(context.Context, *SetBucketSealRequest) (*SetBucketSealResponse, error)
+	ConfigureBucket(context.Context, *ConfigureBucketRequest) (*ConfigureBucketResponse, error)
 	mustEmbedUnimplementedShardsServer()
 }
 
@@ -68,6 +81,9 @@ type UnimplementedShardsServer struct{}
 
 func (UnimplementedShardsServer) SetBucketSeal(context.Context, *SetBucketSealRequest) (*SetBucketSealResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method SetBucketSeal not implemented")
+}
+func (UnimplementedShardsServer) ConfigureBucket(context.Context, *ConfigureBucketRequest) (*ConfigureBucketResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method ConfigureBucket not implemented")
 }
 func (UnimplementedShardsServer) mustEmbedUnimplementedShardsServer() {}
 func (UnimplementedShardsServer) testEmbeddedByValue()                {}
@@ -108,6 +124,24 @@ func _Shards_SetBucketSeal_Handler(srv interface{}, ctx context.Context, dec fun
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Shards_ConfigureBucket_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ConfigureBucketRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ShardsServer).ConfigureBucket(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Shards_ConfigureBucket_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ShardsServer).ConfigureBucket(ctx, req.(*ConfigureBucketRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Shards_ServiceDesc is the grpc.ServiceDesc for Shards service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -118,6 +152,10 @@ var Shards_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "SetBucketSeal",
 			Handler:    _Shards_SetBucketSeal_Handler,
+		},
+		{
+			MethodName: "ConfigureBucket",
+			Handler:    _Shards_ConfigureBucket_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

@@ -35,6 +35,7 @@ func readFileTree(t *testing.T, directory string) map[string]string {
 
 func TestObjectCommands(t *testing.T) {
 	cluster := devtest.Start(t, devtest.NewShape(42), nil)
+	t.Run("Versioning", func(t *testing.T) { testVersioningCommands(t, cluster) })
 	run := func(arguments ...string) []byte { return cluster.Run(t, "nimbara", arguments...) }
 	requireFailure := func(expectedMessage string, arguments ...string) {
 		t.Helper()

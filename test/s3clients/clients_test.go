@@ -55,6 +55,8 @@ func TestClients(t *testing.T) {
 			"rclone": exerciseRclone,
 			"restic": exerciseRestic,
 			"s3cmd":  exerciseS3cmd,
+
+			"versioning": exerciseVersioning,
 		} {
 			t.Run(name+"/"+scheme, func(t *testing.T) {
 				t.Parallel()
@@ -157,7 +159,7 @@ func exerciseBoto3(session *session) {
 	session.checkBucketDeleted()
 }
 
-func exerciseRclone(session *session) {
+func (session *session) configureRclone() {
 	session.environment = append(
 		session.environment,
 		"RCLONE_CONFIG_REMOTE_TYPE=s3",
@@ -166,6 +168,10 @@ func exerciseRclone(session *session) {
 		"RCLONE_CONFIG_REMOTE_ACCESS_KEY_ID="+session.cluster.GetCredentials().AccessKey,
 		"RCLONE_CONFIG_REMOTE_SECRET_ACCESS_KEY="+session.cluster.GetCredentials().SecretKey,
 	)
+}
+
+func exerciseRclone(session *session) {
+	session.configureRclone()
 	bucket := "remote:" + session.bucket
 	session.run("rclone", "sync", "source", bucket+"/first")
 	// The default cutoff of 200 MiB would leave multipart uploads untested.

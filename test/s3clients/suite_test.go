@@ -47,6 +47,9 @@ var suiteGroups = []string{
 	"ListMultipartUploads",
 	"AbortMultipartUpload",
 	"CompleteMultipartUpload",
+	"PutBucketVersioning",
+	"GetBucketVersioning",
+	"Versioning",
 }
 
 func TestMain(m *testing.M) { devtest.RunMain(m) }
@@ -84,6 +87,7 @@ func TestVersitySuite(t *testing.T) {
 		integration.WithRegion(config.DefaultRegion),
 		integration.WithAccess(key.AccessKey),
 		integration.WithSecret(key.SecretKey),
+		integration.WithVersioningEnabled(),
 	)
 
 	tests := integration.GetIntTests()

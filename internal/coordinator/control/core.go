@@ -109,6 +109,11 @@ func (change *Change) executeCommand(command *controlpb.Command) (uint64, error)
 		return change.createBucket(operation.CreateBucket)
 	case *controlpb.Command_AdvanceBucketDeletion:
 		return 0, change.advanceBucketDeletion(operation.AdvanceBucketDeletion)
+	case *controlpb.Command_SetBucketVersioning:
+		return 0, change.setBucketVersioning(operation.SetBucketVersioning)
+	case *controlpb.Command_ConfirmBucketConfiguration:
+		change.confirmBucketConfiguration(operation.ConfirmBucketConfiguration)
+		return 0, nil
 	default:
 		return 0, newInvalidArgument("control command has no known operation")
 	}

@@ -39,7 +39,7 @@ func (service *bucketService) admitChange(identity Identity) error {
 		return err
 	}
 	if !service.changeRates.takeToken(identity.Account.Id, bucketChangeLimit) {
-		return fmt.Errorf("an account may create or delete %v buckets a second: %w",
+		return fmt.Errorf("an account may create, configure or delete %v buckets a second: %w",
 			bucketChangeLimit.perSecond, controlerror.ErrRateLimited)
 	}
 	return nil
@@ -47,7 +47,7 @@ func (service *bucketService) admitChange(identity Identity) error {
 
 func (service *bucketService) newBucketInfo(bucket *controlpb.Bucket) *controlpb.BucketInfo {
 	createdAt := service.replica.state.ToWallTime(bucket.CreatedAt)
-	return &controlpb.BucketInfo{Id: bucket.Id, Name: bucket.Name, CreatedAt: createdAt}
+	return &controlpb.BucketInfo{Id: bucket.Id, Name: bucket.Name, CreatedAt: createdAt, Versioning: bucket.ReportedVersioning}
 }
 
 func (service *bucketService) BeginBucketCreation(ctx context.Context, _ *controlpb.BeginBucketCreationRequest,
@@ -169,4 +169,32 @@ func (service *bucketService) DeleteBucket(
 		}
 	}
 	return &controlpb.DeleteBucketResponse{}, err
+}
+
+func (service *bucketService) SetBucketVersioning(
+	ctx context.Context, request *controlpb.SetBucketVersioningRequest,
+) (*controlpb.SetBucketVersioningResponse, error) {
+	identity, err := service.authenticateAtLeader(ctx)
+	if err != nil {
+		return nil, err
+	}
+	id := ids.BucketID(request.BucketId)
+	bucket := service.replica.state.GetBucket(id)
+	if bucket == nil {
+		return nil, fmt.Errorf("bucket ID %d: %w", id, controlerror.ErrBucketNotFound)
+	}
+	requestID, err := scopeRequestID(identity.Account.Id, request.RequestId)
+	if err := cmp.Or(err, identity.checkBucket(bucket, AccessWrite), service.admitChange(identity)); err != nil {
+		return nil, err
+	}
+	_, err = control.ProposeCore(ctx, service.replica.group, &controlpb.Command{
+		RequestId: requestID,
+		Operation: &controlpb.Command_SetBucketVersioning{SetBucketVersioning: &controlpb.SetBucketVersioning{
+			BucketId: request.BucketId, Versioning: request.Versioning, ApplyDeadline: request.ApplyDeadline,
+		}},
+	})
+	if err != nil {
+		return nil, err
+	}
+	return &controlpb.SetBucketVersioningResponse{}, service.publisher.publishConfiguration(ctx, id)
 }

@@ -46,6 +46,8 @@ type Config struct {
 	Resolver dialback.Resolver
 	// SetSeal defaults to calling the shard leaders through Router.
 	SetSeal SealFunc
+	// ConfigureShard has the same default.
+	ConfigureShard ConfigureFunc
 }
 
 // NodeHooks connects the node service to other components. Every field is optional.
@@ -84,6 +86,7 @@ type Server struct {
 	forwarder  *heartbeatForwarder
 	addresses  *addressVerifier
 	deleter    *bucketDeleter
+	publisher  *bucketPublisher
 	counters   *storeCounterGuard
 	profiles   *profileRecorder
 	flusher    *accessFlusher
@@ -138,6 +141,7 @@ func New(config Config) *Server {
 	server.counters = &storeCounterGuard{replica: local, forwarder: server.forwarder, logger: config.Logger}
 	server.profiles = &profileRecorder{replica: local, logger: config.Logger}
 	server.flusher = &accessFlusher{state: config.State, flushState: config.FlushState}
+	server.publisher = newBucketPublisher(local, config)
 	server.gateways = newGatewayService(local)
 	server.rejoinKey = masterkey.DeriveSubkey(config.MasterKey, masterkey.RejoinTickets)
 	server.noticeRoot = masterkey.DeriveSubkey(config.MasterKey, masterkey.AddressNotices)
@@ -179,6 +183,7 @@ func (server *Server) Run(ctx context.Context) error {
 	loops.Go(func() { server.runOrderProbes(ctx) })
 	loops.Go(func() { server.reachability.dialNodes(ctx) })
 	loops.Go(func() { server.replica.group.RunWhileLeader(ctx, server.deleter.resumeDeletions) })
+	loops.Go(func() { server.replica.group.RunWhileLeader(ctx, server.publisher.resumePublications) })
 	loops.Go(func() { server.replica.group.RunWhileLeader(ctx, server.purgeDueAccounts) })
 	loops.Go(func() { server.replica.group.RunWhileLeader(ctx, server.gateways.forgetAfterTerm) })
 	loops.Go(func() { server.forwarder.forwardBatches(ctx) })

@@ -90,19 +90,18 @@ func (apply *applier) completeUpload(
 	mutation *shardpb.Mutation, complete *shardpb.CompleteUpload,
 ) (*shardpb.Result, error) {
 	uploadID := complete.GetUploadId()
-	objectKey := makeObjectKey(getBucket(mutation), mutation.GetKey())
-	previous, err := readRow[shardpb.ObjectRow](apply.store, objectKey)
+	writer, err := apply.newVersionWriter(mutation, mutation.GetKey())
 	if err != nil {
 		return nil, err
 	}
+	previous := writer.current
 	// S3 clients repeat a completion whose response was lost, with a new ticket.
 	isRepetition, err := apply.isRepeatedCompletion(complete, previous)
 	if err != nil {
 		return nil, err
 	}
 	if isRepetition {
-		previous.Object.Attributes = nil
-		return &shardpb.Result{Object: previous.GetObject()}, nil
+		return summarizeObject(previous), nil
 	}
 	uploadKey, upload, err := apply.readUpload(mutation, uploadID)
 	if err != nil {
@@ -136,9 +135,6 @@ func (apply *applier) completeUpload(
 	if err := apply.deleteUpload(uploadKey); err != nil {
 		return nil, err
 	}
-	if err := apply.releaseContent(getBucket(mutation), previous); err != nil {
-		return nil, err
-	}
 	row := &shardpb.ObjectRow{Content: &shardpb.ContentRef{UploadId: uploadID}, Object: &metadatapb.Object{
 		Version:           mutation.GetId(),
 		Size:              size,
@@ -156,7 +152,7 @@ func (apply *applier) completeUpload(
 		}
 		row.CompletionDigest = computeCompletionDigest(complete)
 	}
-	return apply.writeObject(objectKey, row)
+	return writer.commitVersion(row)
 }
 
 // computeCompletionDigest covers the parameters of complete that the stored object does not show.

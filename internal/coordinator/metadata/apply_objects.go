@@ -47,42 +47,38 @@ func checkConditions(conditions *metadatapb.Conditions, current *metadatapb.Obje
 	return nil
 }
 
-// readObjectIf returns the row with rowKey, or nil, provided that conditions hold.
-func (apply *applier) readObjectIf(rowKey []byte, conditions *metadatapb.Conditions) (*shardpb.ObjectRow, error) {
-	row, err := readRow[shardpb.ObjectRow](apply.store, rowKey)
-	if err != nil {
+// commitVersion adds row as the latest version and returns its summary.
+func (writer *versionWriter) commitVersion(row *shardpb.ObjectRow) (*shardpb.Result, error) {
+	if err := writer.addVersion(row); err != nil {
 		return nil, err
 	}
-	return row, checkConditions(conditions, row.GetObject())
+	return summarizeObject(row), nil
 }
 
-// writeObject stores row and returns its summary, which takes row's object.
-func (apply *applier) writeObject(rowKey []byte, row *shardpb.ObjectRow) (*shardpb.Result, error) {
-	if err := writeRow(apply.store, rowKey, row); err != nil {
-		return nil, err
-	}
+// summarizeObject takes the object of row, which has been stored.
+func summarizeObject(row *shardpb.ObjectRow) *shardpb.Result {
 	row.Object.Attributes = nil
-	return &shardpb.Result{Object: row.GetObject()}, nil
+	return &shardpb.Result{Object: row.GetObject()}
 }
 
 func (apply *applier) commitObject(mutation *shardpb.Mutation, commit *shardpb.CommitObject) (*shardpb.Result, error) {
-	rowKey := makeObjectKey(getBucket(mutation), mutation.GetKey())
-	previous, err := apply.readObjectIf(rowKey, commit.GetConditions())
+	writer, err := apply.newVersionWriter(mutation, mutation.GetKey())
 	if err != nil {
+		return nil, err
+	}
+	previous := writer.current
+	if err := checkConditions(commit.GetConditions(), previous.GetObject()); err != nil {
 		return nil, err
 	}
 	content, err := apply.createContent(mutation, commit.GetContent())
 	if err != nil {
 		return nil, err
 	}
-	if err := apply.releaseContent(getBucket(mutation), previous); err != nil {
-		return nil, err
-	}
 	dateUnixNanos, err := apply.computePutDate(mutation, previous.GetObject())
 	if err != nil {
 		return nil, err
 	}
-	result, err := apply.writeObject(rowKey, &shardpb.ObjectRow{Content: content.reference, Object: &metadatapb.Object{
+	result, err := writer.commitVersion(&shardpb.ObjectRow{Content: content.reference, Object: &metadatapb.Object{
 		Version:             mutation.GetId(),
 		Size:                content.size,
 		Etag:                commit.GetEtag(),
@@ -98,56 +94,39 @@ func (apply *applier) commitObject(mutation *shardpb.Mutation, commit *shardpb.C
 	return result, nil
 }
 
-func (apply *applier) deleteObjects(
-	mutation *shardpb.Mutation, command *shardpb.DeleteObjects,
-) (*shardpb.Result, error) {
-	outcomes := make([]byte, len(command.GetTargets()))
-	for index, target := range command.GetTargets() {
-		outcome, err := apply.deleteObject(mutation, target)
-		if err != nil {
-			return nil, err
-		}
-		outcomes[index] = byte(outcome)
-	}
-	return &shardpb.Result{Outcomes: outcomes}, nil
-}
-
-func (apply *applier) deleteObject(
-	mutation *shardpb.Mutation, target *shardpb.DeleteObjects_Target,
-) (metadatapb.DeleteOutcome, error) {
-	rowKey := makeObjectKey(getBucket(mutation), target.GetKey())
-	row, err := readRow[shardpb.ObjectRow](apply.store, rowKey)
-	if err != nil || row == nil {
-		return metadatapb.DeleteOutcome_DELETE_OUTCOME_NOT_FOUND, err
-	}
-	if checkConditions(target.GetConditions(), row.GetObject()) != nil {
-		return metadatapb.DeleteOutcome_DELETE_OUTCOME_PRECONDITION_FAILED, nil //nolint:nilerr // The rejection is this key's outcome.
-	}
-	apply.store.Delete(rowKey)
-	err = apply.releaseContent(getBucket(mutation), row)
-	if err == nil && apply.featureVersion >= feature.Version3 {
-		err = apply.writeTombstone(mutation, target.GetKey(), row.GetObject())
-	}
-	return metadatapb.DeleteOutcome_DELETE_OUTCOME_DELETED, err
-}
-
-func (apply *applier) deleteObjectRow(rowKey []byte, row *shardpb.ObjectRow) error {
-	apply.store.Delete(rowKey)
-	return apply.deleteContent(row.GetContent())
-}
-
-func (apply *applier) updateObject(mutation *shardpb.Mutation, update *shardpb.UpdateObject) (*shardpb.Result, error) {
-	rowKey := makeObjectKey(getBucket(mutation), mutation.GetKey())
-	row, err := apply.readObjectIf(rowKey, update.GetConditions())
-	if err != nil {
+// findUpdateTarget returns the version that update names, provided that its conditions hold.
+func (writer *versionWriter) findUpdateTarget(update *shardpb.UpdateObject) (*shardpb.ObjectRow, error) {
+	id := update.GetVersionId()
+	row, err := writer.findVersion(id)
+	switch {
+	case err != nil:
 		return nil, err
+	case id == "" && writer.current == nil:
+		return nil, cmp.Or(checkConditions(update.GetConditions(), nil),
+			reject(shardpb.Rejection_REJECTION_OBJECT_NOT_FOUND, "no object to update"))
+	case row == nil:
+		return nil, reject(shardpb.Rejection_REJECTION_VERSION_NOT_FOUND, "version ID %q", id)
+	case row.GetObject().GetIsDeleteMarker():
+		return nil, reject(shardpb.Rejection_REJECTION_VERSION_IS_DELETE_MARKER, "version ID %q", id)
 	}
-	if row == nil {
-		return nil, reject(shardpb.Rejection_REJECTION_OBJECT_NOT_FOUND, "no object to update")
+	if err := checkConditions(update.GetConditions(), row.GetObject()); err != nil {
+		return nil, err
 	}
 	date := time.Unix(0, cmp.Or(row.GetObject().GetUploadDateUnixNanos(), row.GetObject().GetModifiedUnixNanos()))
 	if expected := update.GetIfDateUnixSeconds(); expected != 0 && expected != date.Unix() {
 		return nil, reject(shardpb.Rejection_REJECTION_PRECONDITION_FAILED, "date is %d, expected %d", date.Unix(), expected)
+	}
+	return row, nil
+}
+
+func (apply *applier) updateObject(mutation *shardpb.Mutation, update *shardpb.UpdateObject) (*shardpb.Result, error) {
+	writer, err := apply.newVersionWriter(mutation, mutation.GetKey())
+	if err != nil {
+		return nil, err
+	}
+	row, err := writer.findUpdateTarget(update)
+	if err != nil {
+		return nil, err
 	}
 	attributes := &metadatapb.Attributes{}
 	proto.Merge(attributes, row.GetObject().GetAttributes())
@@ -157,6 +136,9 @@ func (apply *applier) updateObject(mutation *shardpb.Mutation, update *shardpb.U
 	}
 	// A copy onto itself replaces the metadata or the checksum, and is an overwrite in both cases.
 	if update.GetReplaceMetadata() || update.GetChecksum() != nil && apply.featureVersion >= feature.Version3 {
+		if row != writer.current || !writer.isDestroyedByOverwrite(row) {
+			return nil, reject(shardpb.Rejection_REJECTION_VERSION_IMMUTABLE, "the bucket is versioned")
+		}
 		row.Object.ModifiedUnixNanos = mutation.GetWallUnixNanos()
 		row.Object.UploadDateUnixNanos = 0
 	}
@@ -167,5 +149,8 @@ func (apply *applier) updateObject(mutation *shardpb.Mutation, update *shardpb.U
 		row.Object.Checksum = update.GetChecksum()
 	}
 	row.Object.Attributes = attributes
-	return apply.writeObject(rowKey, row)
+	if err := writer.rewriteVersion(row); err != nil {
+		return nil, err
+	}
+	return summarizeObject(row), nil
 }

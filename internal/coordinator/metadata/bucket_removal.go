@@ -37,6 +37,7 @@ func (apply *applier) startBucketDeletion(id []byte) error {
 // startBucketPurge deletes the rows that a sealed bucket without objects can have.
 func (apply *applier) startBucketPurge(id []byte) error {
 	if apply.featureVersion >= feature.Version4 {
+		apply.store.Delete(makeConfigurationKey(decodeBucketID(id)))
 		if err := apply.startDeletion(timerDeleteRetained, id); err != nil {
 			return err
 		}
@@ -48,13 +49,33 @@ func (apply *applier) deleteBucketObjects(bucket ids.BucketID) (isDone bool, err
 	if !apply.sealedBuckets[bucket] {
 		return true, nil // An override has revived the bucket, which may have new objects.
 	}
-	return apply.deleteRows(makeNamePrefix(tableObject, bucket, ""), func(row rawRow) error {
-		object, err := decodeRow[shardpb.ObjectRow](row.key, row.value)
-		if err != nil {
-			return err
+	// The archive is first, so that the current versions outlast it.
+	for _, table := range []table{tableArchive, tableObject} {
+		isDone, err = apply.deleteRows(makeNamePrefix(table, bucket, ""), apply.purgeVersion)
+		if err != nil || !isDone {
+			return false, err
 		}
-		return apply.deleteObjectRow(row.key, object)
-	})
+	}
+	return true, nil
+}
+
+// purgeVersion deletes a row of tableObject or tableArchive, and its content without retention. It keeps the
+// archive's index exact, because an override can end the purge at any row.
+func (apply *applier) purgeVersion(raw rawRow) error {
+	row, err := decodeRow[shardpb.ObjectRow](raw.key, raw.value)
+	if err != nil {
+		return err
+	}
+	if err := apply.deleteContent(row.GetContent()); err != nil {
+		return err
+	}
+	if raw.key[0] == tableObject {
+		apply.store.Delete(raw.key)
+		return nil
+	}
+	bucket, key := parseName(raw.key)
+	writer := versionWriter{apply: apply, keyVersions: keyVersions{store: apply.store, bucket: bucket, key: key}}
+	return writer.removeArchived(row)
 }
 
 // deleteRemovalSeal deletes the seal of bucket if removeBucket wrote it.
@@ -84,9 +105,10 @@ func IsReconciled(store kv.Reader, incarnation ids.Incarnation) (bool, error) {
 	return row != nil && ids.Incarnation(row.Incarnation) == incarnation, err
 }
 
-// ListOccupiedBuckets returns the buckets with objects, then those with uploads. It costs one seek each.
+// ListOccupiedBuckets returns the buckets with objects, uploads, archived versions or a configuration, once for
+// each of these. It costs one seek each.
 func ListOccupiedBuckets(store kv.Reader) (buckets []ids.BucketID, err error) {
-	for _, table := range []table{tableObject, tableUpload} {
+	for _, table := range []table{tableObject, tableUpload, tableArchive, tableConfiguration} {
 		iterator, err := store.NewIterator([]byte{table}, []byte{table + 1})
 		if err != nil {
 			return nil, err

@@ -12,11 +12,13 @@ import (
 type table = byte
 
 const (
+	tableConfiguration   table = 'a'
 	tableSeal            table = 'b'
 	tableCompletedPart   table = 'c'
 	tableTrash           table = 'd'
 	tableExtent          table = 'e'
 	tableTombstone       table = 'g'
+	tableArchiveIndex    table = 'i'
 	tableSingleton       table = 'm'
 	tableNode            table = 'n'
 	tableObject          table = 'o'
@@ -25,6 +27,7 @@ const (
 	tableSegment         table = 's'
 	tableTimer           table = 't'
 	tableUpload          table = 'u'
+	tableArchive         table = 'v'
 	tableRetained        table = 'w'
 	tableRetainedSegment table = 'x'
 )
@@ -60,6 +63,10 @@ func makeRetainedKey(bucket ids.BucketID, version []byte) []byte {
 
 func makeSealKey(bucket ids.BucketID) []byte { return makeNamePrefix(tableSeal, bucket, "") }
 
+func makeConfigurationKey(bucket ids.BucketID) []byte {
+	return makeNamePrefix(tableConfiguration, bucket, "")
+}
+
 func makeNodeKey(alias ids.NodeAlias) []byte {
 	return binary.BigEndian.AppendUint32([]byte{tableNode}, uint32(alias))
 }
@@ -86,9 +93,25 @@ func makeNamePrefix(table table, bucket ids.BucketID, prefix string) []byte {
 	return key
 }
 
-// makeObjectKey leaves the bytes after nameTerminator free for a version ID.
 func makeObjectKey(bucket ids.BucketID, key string) []byte {
 	return append(makeNamePrefix(tableObject, bucket, key), nameTerminator)
+}
+
+func makeArchiveIndexKey(bucket ids.BucketID, key string) []byte {
+	return append(makeNamePrefix(tableArchiveIndex, bucket, key), nameTerminator)
+}
+
+func makeArchivePrefix(bucket ids.BucketID, key string) []byte {
+	return append(makeNamePrefix(tableArchive, bucket, key), nameTerminator)
+}
+
+// makeArchiveKey orders the versions of a key from the newest to the oldest.
+func makeArchiveKey(bucket ids.BucketID, key string, sequence uint64) []byte {
+	return binary.BigEndian.AppendUint64(makeArchivePrefix(bucket, key), ^sequence)
+}
+
+func parseArchiveSequence(rowKey []byte) uint64 {
+	return ^binary.BigEndian.Uint64(rowKey[len(rowKey)-8:])
 }
 
 func makeTombstoneKey(bucket ids.BucketID, key string) []byte {
@@ -99,7 +122,7 @@ func makeUploadKey(bucket ids.BucketID, key string, uploadID []byte) []byte {
 	return append(append(makeNamePrefix(tableUpload, bucket, key), nameTerminator), uploadID...)
 }
 
-// parseName returns the bucket and the object key in the key of an object, tombstone or upload row.
+// parseName returns the bucket and the object key in a row key that starts with a result of makeNamePrefix.
 func parseName(rowKey []byte) (ids.BucketID, string) {
 	name := make([]byte, 0, len(rowKey)-bucketPrefixSize)
 	for _, encoded := range rowKey[bucketPrefixSize:] {

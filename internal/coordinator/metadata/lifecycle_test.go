@@ -125,7 +125,7 @@ func TestSealsAreOrderedByAttempt(t *testing.T) {
 	expectSeal(shardpb.SetSeal_ACTION_UNSEAL, 2, nil)
 	shard.Reload(NewStateMachine(StateMachineConfig{}))
 	shard.expectMutation(shard.newPut("key", nil), objecterror.ErrBucketSealed)
-	_, err := ReadObject(shard.CloneStore(), testBucket, "key")
+	_, err := ReadVersion(shard.CloneStore(), testBucket, "key", "")
 	shard.expectError(err, objecterror.ErrBucketSealed)
 	expectSeal(shardpb.SetSeal_ACTION_PURGE, 3, nil)
 	if count := shard.countRows(tableUpload, tablePendingPart, tableSegment); count != 0 {

@@ -25,8 +25,17 @@ type ListQuery struct {
 
 // ListObjects returns one page of objects, without their attributes.
 func ListObjects(store kv.Reader, query ListQuery) (*metadatapb.ListObjectsResponse, error) {
+	return query.listObjectRows(store, query.makeStartKey(tableObject))
+}
+
+// makeStartKey returns the lowest key in table after all rows of query.StartAfter.
+func (query ListQuery) makeStartKey(table table) []byte {
+	return append(makeNamePrefix(table, query.Bucket, query.StartAfter), nameTerminator+1)
+}
+
+// listObjectRows is scanNames for a table of shardpb.ObjectRow.
+func (query ListQuery) listObjectRows(store kv.Reader, start []byte) (*metadatapb.ListObjectsResponse, error) {
 	response := &metadatapb.ListObjectsResponse{}
-	start := append(makeNamePrefix(tableObject, query.Bucket, query.StartAfter), nameTerminator+1)
 	var err error
 	response.CommonPrefixes, response.IsTruncated, err = query.scanNames(
 		store,
@@ -48,7 +57,7 @@ func ListObjects(store kv.Reader, query ListQuery) (*metadatapb.ListObjectsRespo
 // non-empty startAfterUploadID includes the later uploads of key query.StartAfter.
 func ListUploads(store kv.Reader, query ListQuery, startAfterUploadID []byte) (*metadatapb.ListUploadsResponse, error) {
 	response := &metadatapb.ListUploadsResponse{}
-	start := append(makeNamePrefix(tableUpload, query.Bucket, query.StartAfter), nameTerminator+1)
+	start := query.makeStartKey(tableUpload)
 	if len(startAfterUploadID) > 0 {
 		start = append(makeUploadKey(query.Bucket, query.StartAfter, startAfterUploadID), 0)
 	}

@@ -8,7 +8,7 @@ import (
 	"github.com/nimbara/nimbara/internal/replication/kv"
 )
 
-// MeasureBuckets returns, by bucket ID, the size of the rows of objects, multipart uploads and their pending
+// MeasureBuckets returns, by bucket ID, the size of the rows of versions, multipart uploads and their pending
 // parts. These are the rows whose number the stored content does not bound. It omits empty buckets, and runs
 // at a lower priority than requests.
 func MeasureBuckets(ctx context.Context, store kv.Reader, bucketIDs []uint64) (map[uint64]uint64, error) {
@@ -25,8 +25,10 @@ func MeasureBuckets(ctx context.Context, store kv.Reader, bucketIDs []uint64) (m
 			}
 			return kv.ScanPrefix(store, makeIDKey(tablePendingPart, key[len(key)-idSize:]), countRow)
 		}
-		if err := kv.ScanPrefix(store, makeNamePrefix(tableObject, ids.BucketID(id), ""), countRow); err != nil {
-			return nil, err
+		for _, table := range []table{tableObject, tableArchive, tableArchiveIndex} {
+			if err := kv.ScanPrefix(store, makeNamePrefix(table, ids.BucketID(id), ""), countRow); err != nil {
+				return nil, err
+			}
 		}
 		if err := kv.ScanPrefix(store, makeNamePrefix(tableUpload, ids.BucketID(id), ""), countUpload); err != nil {
 			return nil, err

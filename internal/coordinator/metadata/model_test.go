@@ -117,7 +117,7 @@ func (model *objectModel) sendMultipart(key string) {
 }
 
 func (model *objectModel) checkObject(key string) {
-	object, err := ReadObject(model.CloneStore(), testBucket, key)
+	object, err := ReadVersion(model.CloneStore(), testBucket, key, "")
 	segments, exists := model.objects[key]
 	if !exists {
 		model.expectError(err, objecterror.ErrObjectNotFound)

@@ -34,7 +34,10 @@ var rejectionErrors = map[shardpb.Rejection]error{
 	shardpb.Rejection_REJECTION_OBJECT_TOO_LARGE:    objecterror.ErrObjectTooLarge,
 	shardpb.Rejection_REJECTION_SIZE_MISMATCH:       objecterror.ErrSizeMismatch,
 
-	shardpb.Rejection_REJECTION_APPLY_DEADLINE_EXCEEDED: objecterror.ErrApplyDeadlineExceeded,
+	shardpb.Rejection_REJECTION_APPLY_DEADLINE_EXCEEDED:  objecterror.ErrApplyDeadlineExceeded,
+	shardpb.Rejection_REJECTION_VERSION_NOT_FOUND:        objecterror.ErrVersionNotFound,
+	shardpb.Rejection_REJECTION_VERSION_IMMUTABLE:        objecterror.ErrVersionImmutable,
+	shardpb.Rejection_REJECTION_VERSION_IS_DELETE_MARKER: objecterror.ErrVersionIsDeleteMarker,
 }
 
 // Propose replicates command in a shard's group. It returns a rejection as the

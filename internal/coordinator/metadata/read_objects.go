@@ -28,10 +28,14 @@ func newObject(store kv.Reader, bucket ids.BucketID, key string, row *shardpb.Ob
 	return Object{Bucket: bucket, Info: row.GetObject(), store: store, content: row.GetContent()}
 }
 
-// ReadObject returns the object with key, objecterror.ErrObjectNotFound or
-// objecterror.ErrBucketSealed.
-func ReadObject(store kv.Reader, bucket ids.BucketID, key string) (Object, error) {
-	row, err := readRow[shardpb.ObjectRow](store, makeObjectKey(bucket, key))
+// ReadVersion returns the version or the delete marker of key with versionID, or the latest one if that is
+// empty. Its errors include objecterror.ErrObjectNotFound, ErrVersionNotFound and ErrBucketSealed.
+func ReadVersion(store kv.Reader, bucket ids.BucketID, key, versionID string) (Object, error) {
+	versions, err := readKeyVersions(store, bucket, key)
+	if err != nil {
+		return Object{}, err
+	}
+	row, err := versions.findVersion(versionID)
 	if err != nil {
 		return Object{}, err
 	}
@@ -42,30 +46,10 @@ func ReadObject(store kv.Reader, bucket ids.BucketID, key string) (Object, error
 	if err := checkUnsealed(store, bucket); err != nil {
 		return Object{}, err
 	}
+	if versionID != "" {
+		return Object{}, fmt.Errorf("version ID %q of key %q: %w", versionID, key, objecterror.ErrVersionNotFound)
+	}
 	return Object{}, fmt.Errorf("key %q: %w", key, objecterror.ErrObjectNotFound)
-}
-
-// ScanObjects calls visit for up to limit objects of all buckets, starting at
-// cursor, which is empty at first. nextCursor is empty after the last object.
-func ScanObjects(store kv.Reader, cursor []byte, limit int, visit func(Object) error) (nextCursor []byte, err error) {
-	rows, hasMore, err := readRange(store, makeIDKey(tableObject, cursor), []byte{tableObject + 1}, limit)
-	if err != nil {
-		return nil, err
-	}
-	for _, raw := range rows {
-		row, err := decodeRow[shardpb.ObjectRow](raw.key, raw.value)
-		if err != nil {
-			return nil, err
-		}
-		bucket, key := parseName(raw.key)
-		if err := visit(newObject(store, bucket, key, row)); err != nil {
-			return nil, err
-		}
-	}
-	if !hasMore {
-		return nil, nil
-	}
-	return append(rows[len(rows)-1].key[1:], 0), nil
 }
 
 // GetSingleSegment returns the segment of an object that was committed with exactly one.

@@ -17,7 +17,7 @@ func TestRepeatedMutationHasNoEffectAfterReload(t *testing.T) {
 
 	shard.Reload(NewStateMachine(StateMachineConfig{}))
 	shard.expectMutation(put, nil)
-	_, err := ReadObject(shard.CloneStore(), testBucket, "key")
+	_, err := ReadVersion(shard.CloneStore(), testBucket, "key", "")
 	shard.expectError(err, objecterror.ErrObjectNotFound)
 }
 

@@ -59,7 +59,7 @@ func (apply *applier) setSeal(command *shardpb.SetSeal) error {
 }
 
 func (apply *applier) sealBucket(bucket ids.BucketID, attempt uint64, row *shardpb.SealRow) error {
-	_, hasObjects, err := readPrefix(apply.store, makeNamePrefix(tableObject, bucket, ""), 0)
+	hasObjects, err := hasVersions(apply.store, bucket)
 	if err != nil {
 		return err
 	}
@@ -76,6 +76,16 @@ func (apply *applier) sealBucket(bucket ids.BucketID, attempt uint64, row *shard
 		return reject(shardpb.Rejection_REJECTION_STALE_ATTEMPT, "attempt %d on bucket ID %d", attempt, bucket)
 	}
 	return nil
+}
+
+// hasVersions counts delete markers too, as S3 does.
+func hasVersions(store kv.Reader, bucket ids.BucketID) (bool, error) {
+	_, hasCurrent, err := readPrefix(store, makeNamePrefix(tableObject, bucket, ""), 0)
+	if err != nil || hasCurrent {
+		return hasCurrent, err
+	}
+	_, hasArchived, err := readPrefix(store, makeNamePrefix(tableArchive, bucket, ""), 0)
+	return hasArchived, err
 }
 
 func (apply *applier) writeSeal(bucket ids.BucketID, attempt uint64, isSealed bool) error {

@@ -120,6 +120,10 @@ func (apply *applier) applyCommand(encoded []byte) (*shardpb.Result, error) {
 		return apply.applyFleetDelta(command.FleetDelta)
 	case *shardpb.Command_SetSeal:
 		return &shardpb.Result{}, apply.setSeal(command.SetSeal)
+	case *shardpb.Command_ConfigureBucket:
+		bucket := ids.BucketID(command.ConfigureBucket.GetBucketId())
+		_, err := apply.mergeConfiguration(bucket, command.ConfigureBucket.GetConfiguration())
+		return &shardpb.Result{}, err
 	case *shardpb.Command_AbortStream:
 		return &shardpb.Result{}, apply.abortStream(command.AbortStream.GetStreamId())
 	case *shardpb.Command_AdoptPieces:

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/nimbara/nimbara/internal/model/clustertime"
+	"github.com/nimbara/nimbara/internal/model/feature"
 	"github.com/nimbara/nimbara/proto/metadatapb"
 	"github.com/nimbara/nimbara/proto/shardpb"
 )
@@ -50,13 +51,24 @@ func (apply *applier) boundDate(mutation *shardpb.Mutation, dateUnixNanos int64)
 	return dateUnixNanos, nil
 }
 
-// writeTombstone records that mutation has removed deleted from key.
+// writeTombstone records that mutation has removed deleted from key, or has found it absent if deleted is nil.
 func (apply *applier) writeTombstone(mutation *shardpb.Mutation, key string, deleted *metadatapb.Object) error {
+	if apply.featureVersion < feature.Version3 {
+		return nil
+	}
 	rowKey := makeTombstoneKey(getBucket(mutation), key)
+	earliestDateUnixNanos := getSecondAfterCommit(deleted)
+	if deleted == nil {
+		previous, err := readRow[shardpb.TombstoneRow](apply.store, rowKey)
+		if err != nil {
+			return err
+		}
+		earliestDateUnixNanos = previous.GetEarliestDateUnixNanos()
+	}
 	expiresAt := apply.addTimeout(tombstoneLifetime)
 	apply.store.Set(makeTimerKey(expiresAt, timerTombstoneExpiry, rowKey), nil)
 	return writeRow(apply.store, rowKey, &shardpb.TombstoneRow{
-		EarliestDateUnixNanos: max(mutation.GetWallUnixNanos(), getSecondAfterCommit(deleted)),
+		EarliestDateUnixNanos: max(mutation.GetWallUnixNanos(), earliestDateUnixNanos),
 		ExpiresAt:             int64(expiresAt),
 	})
 }

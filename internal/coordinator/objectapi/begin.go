@@ -44,9 +44,10 @@ func (server *Server) BeginMutation(
 	}
 	issued, timeout := server.newTicket(mutationTicket, 0, scope)
 	return &metadatapb.BeginMutationResponse{
-		Ticket:        server.tickets.signTicket(issued, scope),
-		TimeoutNanos:  int64(timeout),
-		ApplyDeadline: newApplyDeadline(scope),
+		Ticket:         server.tickets.signTicket(issued, scope),
+		TimeoutNanos:   int64(timeout),
+		ApplyDeadline:  newApplyDeadline(scope),
+		FeatureVersion: scope.group.GetFeatureVersion(),
 	}, nil
 }
 

@@ -1,6 +1,7 @@
 package objectapi
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -16,6 +17,7 @@ import (
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/model/ranking"
 	"github.com/nimbara/nimbara/internal/model/record"
+	"github.com/nimbara/nimbara/internal/model/versionid"
 	"github.com/nimbara/nimbara/internal/replication/kv"
 	"github.com/nimbara/nimbara/proto/shardpb"
 )
@@ -132,7 +134,7 @@ func (service *inspectionService) GetObjectSegments(
 		ctx,
 		service.server.config.Groups.GetGroup(shard.Group()),
 		func(store kv.Reader) (*shardpb.GetObjectSegmentsResponse, error) {
-			object, err := readObjectVersion(store, bucket, request.GetKey(), request.GetVersion())
+			object, err := service.server.readVersion(store, request, readOptions{expectedVersion: request.GetVersion()})
 			if err != nil {
 				return nil, err
 			}
@@ -208,6 +210,9 @@ func assessObject(object metadata.Object, assessor *ranking.Assessor, index risk
 		Size:           object.Info.GetSize(),
 		MinHealth:      ids.TotalPieces,
 		MinRetrievable: ids.TotalPieces,
+	}
+	if object.Info.GetIsNoncurrent() {
+		assessed.VersionId = cmp.Or(object.Info.GetVersionId(), versionid.Null)
 	}
 	if id, isSingle := object.GetSingleSegment(); isSingle {
 		entry := index.findEntry(id)

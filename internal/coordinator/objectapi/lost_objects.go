@@ -2,6 +2,7 @@ package objectapi
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -9,11 +10,13 @@ import (
 
 	"google.golang.org/grpc/codes"
 
+	"github.com/nimbara/nimbara/internal/coordinator/control"
 	"github.com/nimbara/nimbara/internal/coordinator/metadata"
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/model/objecterror"
 	"github.com/nimbara/nimbara/internal/model/record"
 	"github.com/nimbara/nimbara/internal/model/rpcerror"
+	"github.com/nimbara/nimbara/internal/model/versionid"
 	"github.com/nimbara/nimbara/proto/metadatapb"
 	"github.com/nimbara/nimbara/proto/shardpb"
 )
@@ -46,17 +49,18 @@ func (service *lostObjectService) DeleteLostObject(
 		return nil, err
 	}
 	response := &shardpb.DeleteLostObjectResponse{}
-	err = service.checkObjectLost(ctx, target, request)
-	if errors.Is(err, objecterror.ErrObjectNotFound) {
+	versionID, err := service.findLostVersion(ctx, target, request)
+	if errors.Is(err, objecterror.ErrObjectNotFound) || errors.Is(err, objecterror.ErrVersionNotFound) {
 		return response, nil // An earlier attempt of this call may have deleted it.
 	}
 	if err != nil || request.GetIsDryRun() {
 		return response, err
 	}
 	// The condition keeps an object that the customer has uploaded again since the check.
-	deletion := &shardpb.DeleteObjects{Targets: []*shardpb.DeleteObjects_Target{
-		{Key: request.GetKey(), Conditions: &metadatapb.Conditions{IfVersion: request.GetVersion()}},
-	}}
+	deletion := &shardpb.DeleteObjects{Targets: []*shardpb.DeleteObjects_Target{{
+		Key: request.GetKey(), VersionId: convertVersionID(versionID, target),
+		Conditions: &metadatapb.Conditions{IfVersion: request.GetVersion()},
+	}}}
 	issued, _ := service.server.newTicket(mutationTicket, 0, target)
 	mutation := &shardpb.Mutation{Operation: &shardpb.Mutation_DeleteObjects{DeleteObjects: deletion}}
 	result, err := proposeMutation(ctx, target, issued, mutation)
@@ -66,29 +70,36 @@ func (service *lostObjectService) DeleteLostObject(
 	return response, err
 }
 
-// checkObjectLost returns errObjectNotLost unless control.LossAssessor finds too few pieces of a segment.
-func (service *lostObjectService) checkObjectLost(
+// findLostVersion returns the version ID of the object of request, and the result of checkObjectLost.
+func (service *lostObjectService) findLostVersion(
 	ctx context.Context, target scope, request *shardpb.DeleteLostObjectRequest,
-) error {
+) (versionID string, err error) {
 	config := &service.server.config
 	if err := config.SynchronizeControl(ctx); err != nil {
-		return err
+		return "", err
 	}
 	assessor := config.NewLossAssessor(request.GetAnsweringAliases())
 	snapshot, err := target.group.OpenSnapshot(ctx)
 	if err != nil {
-		return err
+		return "", err
 	}
 	defer snapshot.Close()
-	object, err := metadata.ReadObject(snapshot, target.bucket, target.keys[0])
+	object, err := service.server.readVersion(snapshot, request, readOptions{})
 	if err != nil {
-		return err
+		return "", err
 	}
+	return cmp.Or(object.Info.GetVersionId(), versionid.Null), checkObjectLost(object, assessor, request)
+}
+
+// checkObjectLost returns errObjectNotLost unless assessor finds too few pieces of a segment.
+func checkObjectLost(
+	object metadata.Object, assessor *control.LossAssessor, request *shardpb.DeleteLostObjectRequest,
+) error {
 	if !bytes.Equal(object.Info.GetVersion(), request.GetVersion()) {
 		return errObjectReplaced
 	}
 	minPieceCount := ids.TotalPieces
-	err = object.VisitSegments(func(segment record.View) error {
+	err := object.VisitSegments(func(segment record.View) error {
 		var holders record.Holders
 		segment.ReadHolders(&holders)
 		var invalidAliases []uint32

@@ -169,7 +169,7 @@ func (server *Server) ListParts(
 	limit := clampListLimit(request.GetLimit())
 	return readGroup(ctx, scope.group, func(store kv.Reader) (*metadatapb.ListPartsResponse, error) {
 		if len(uploadID) == 0 {
-			object, err := metadata.ReadObject(store, scope.bucket, request.GetKey())
+			object, err := server.readVersion(store, request, readOptions{})
 			if err != nil {
 				return nil, err
 			}

@@ -1,7 +1,6 @@
 package objectapi
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -16,17 +15,6 @@ import (
 	"github.com/nimbara/nimbara/internal/replication/kv"
 	"github.com/nimbara/nimbara/proto/metadatapb"
 )
-
-// readObjectVersion reads an object that must have version, unless that is empty.
-func readObjectVersion(store kv.Reader, bucket ids.BucketID, key string, version []byte) (metadata.Object, error) {
-	object, err := metadata.ReadObject(store, bucket, key)
-	isChanged := errors.Is(err, objecterror.ErrObjectNotFound) ||
-		err == nil && !bytes.Equal(version, object.Info.GetVersion())
-	if len(version) > 0 && isChanged {
-		return metadata.Object{}, fmt.Errorf("key %q: %w", key, objecterror.ErrObjectChanged)
-	}
-	return object, err
-}
 
 // mayReadRetained admits only gateways, which read a destroyed version only to finish a response. They cannot report
 // its loss except by closing the connection, after which some S3 tools append the rest of the new version.
@@ -57,7 +45,9 @@ func (server *Server) GetObject(
 func (server *Server) readObject(
 	ctx context.Context, store kv.Reader, bucket ids.BucketID, request *metadatapb.GetObjectRequest,
 ) (*metadatapb.GetObjectResponse, error) {
-	object, err := readObjectVersion(store, bucket, request.GetKey(), request.GetVersion())
+	object, err := server.readVersion(store, request, readOptions{
+		expectedVersion: request.GetVersion(), acceptsDeleteMarker: request.GetAcceptsDeleteMarker(),
+	})
 	if errors.Is(err, objecterror.ErrObjectChanged) && mayReadRetained(ctx) {
 		object, err = metadata.ReadRetainedObject(store, bucket, request.GetVersion())
 	}
@@ -97,7 +87,7 @@ func (server *Server) HeadObject(
 		return nil, err
 	}
 	return readGroup(ctx, scope.group, func(store kv.Reader) (*metadatapb.HeadObjectResponse, error) {
-		object, err := metadata.ReadObject(store, scope.bucket, request.GetKey())
+		object, err := server.readVersion(store, request, readOptions{acceptsDeleteMarker: request.GetAcceptsDeleteMarker()})
 		response := &metadatapb.HeadObjectResponse{Object: object.Info}
 		if err == nil && request.GetPartNumber() != 0 {
 			response.Part, err = object.ReadPart(request.GetPartNumber())
@@ -176,6 +166,9 @@ func (server *Server) ListObjects(
 		return nil, err
 	}
 	return readGroup(ctx, scope.group, func(store kv.Reader) (*metadatapb.ListObjectsResponse, error) {
+		if request.GetIncludesVersions() {
+			return metadata.ListVersions(store, query, request.GetStartAfterVersionId())
+		}
 		return metadata.ListObjects(store, query)
 	})
 }

@@ -125,6 +125,8 @@ type scope struct {
 	group replication.Group
 	// authorizer is set for a customer's request on keys.
 	authorizer Authorizer
+	// configuration is that of the bucket in the local control replica, and is set with authorizer.
+	configuration *metadatapb.BucketConfiguration
 	// storedResult is set for a repeated commit that is no longer authorized. It is only told that result.
 	storedResult *shardpb.Result
 }
@@ -171,6 +173,7 @@ func (server *Server) authorizeKeys(
 	authorized, err := server.authorizeShard(ctx, bucketID, uint32(shard), access)
 	authorized.keys = keys
 	authorized.authorizer = server.config.Authorizer
+	authorized.configuration = server.config.Catalog.GetBucket(ids.BucketID(bucketID)).GetConfiguration()
 	return authorized, err
 }
 

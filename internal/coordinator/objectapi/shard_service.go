@@ -36,6 +36,18 @@ func (service *shardService) SetBucketSeal(
 	return &shardpb.SetBucketSealResponse{}, err
 }
 
+func (service *shardService) ConfigureBucket(
+	ctx context.Context, request *shardpb.ConfigureBucketRequest,
+) (*shardpb.ConfigureBucketResponse, error) {
+	group, err := service.server.getLedGroup(request.GetShard())
+	if err != nil {
+		return nil, err
+	}
+	command := &shardpb.Command_ConfigureBucket{ConfigureBucket: request.GetCommand()}
+	_, err = metadata.Propose(ctx, group, &shardpb.Command{Command: command})
+	return &shardpb.ConfigureBucketResponse{}, err
+}
+
 // waitForDeletions returns nil once the sweeps of group have deleted the rows of every earlier command.
 func waitForDeletions(ctx context.Context, group replication.Group) error {
 	for {

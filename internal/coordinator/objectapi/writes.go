@@ -11,6 +11,7 @@ import (
 	"github.com/nimbara/nimbara/internal/coordinator/metadata"
 	"github.com/nimbara/nimbara/internal/model/feature"
 	"github.com/nimbara/nimbara/internal/model/objectlimit"
+	"github.com/nimbara/nimbara/internal/model/versionid"
 	"github.com/nimbara/nimbara/proto/metadatapb"
 	"github.com/nimbara/nimbara/proto/shardpb"
 )
@@ -25,6 +26,9 @@ func proposeMutation(
 	mutation.WallUnixNanos = scope.group.GetWallTime().UnixNano()
 	if mutation.GetDeleteObjects() == nil {
 		mutation.Key = scope.keys[0]
+	}
+	if scope.group.GetFeatureVersion() >= feature.Version4 {
+		mutation.BucketConfiguration = scope.configuration
 	}
 	if scope.storedResult != nil {
 		result, err = metadata.RepeatResult(mutation, scope.storedResult)
@@ -118,7 +122,8 @@ func (server *Server) DeleteObjects(
 	for index, object := range request.GetObjects() {
 		keys[index] = object.GetKey()
 	}
-	scope, err := server.authorizeCommit(ctx, request.GetBucketId(), keys, request.GetTicket(), controlapi.AccessWrite)
+	access := server.getDeletionAccess(request)
+	scope, err := server.authorizeCommit(ctx, request.GetBucketId(), keys, request.GetTicket(), access)
 	if err != nil {
 		return nil, err
 	}
@@ -128,19 +133,19 @@ func (server *Server) DeleteObjects(
 	}
 	command := &shardpb.DeleteObjects{}
 	for _, object := range request.GetObjects() {
-		if err := validateConditions(object.GetConditions()); err != nil {
+		if err := cmp.Or(validateConditions(object.GetConditions()), versionid.Validate(object.GetVersionId())); err != nil {
 			return nil, err
 		}
-		command.Targets = append(
-			command.Targets, &shardpb.DeleteObjects_Target{Key: object.GetKey(), Conditions: object.GetConditions()},
-		)
+		command.Targets = append(command.Targets, &shardpb.DeleteObjects_Target{
+			Key: object.GetKey(), Conditions: object.GetConditions(), VersionId: convertVersionID(object.GetVersionId(), scope),
+		})
 	}
 	operation := &shardpb.Mutation_DeleteObjects{DeleteObjects: command}
 	result, err := proposeBeforeDeadline(ctx, scope, issued, request, &shardpb.Mutation{Operation: operation})
 	if err != nil {
 		return nil, err
 	}
-	response := &metadatapb.DeleteObjectsResponse{}
+	response := &metadatapb.DeleteObjectsResponse{DeleteMarkerIds: result.GetDeleteMarkerIds()}
 	for _, outcome := range result.GetOutcomes() {
 		response.Outcomes = append(response.Outcomes, metadatapb.DeleteOutcome(outcome))
 	}
@@ -163,6 +168,7 @@ func (server *Server) UpdateObject(
 		validateAttributes(request.GetAttributes()),
 		validateChecksum(request.GetChecksum()),
 		validateConditions(request.GetConditions()),
+		versionid.Validate(request.GetVersionId()),
 	)
 	if err != nil {
 		return nil, err
@@ -173,6 +179,7 @@ func (server *Server) UpdateObject(
 		ReplaceTags:     request.GetReplaceTags(),
 		Conditions:      request.GetConditions(),
 		Checksum:        request.GetChecksum(),
+		VersionId:       convertVersionID(request.GetVersionId(), scope),
 	}}
 	if scope.group.GetFeatureVersion() >= feature.Version3 {
 		operation.UpdateObject.IfDateUnixSeconds = request.GetIfDateUnixSeconds()

@@ -13,6 +13,16 @@ var (
 	ErrObjectNotFound = rpcerror.Define(codes.NotFound, "OBJECT_NOT_FOUND", "object not found")
 	// ErrObjectChanged is returned when the version being read was overwritten or deleted.
 	ErrObjectChanged = rpcerror.Define(codes.Aborted, "OBJECT_CHANGED", "object was overwritten or deleted")
+	// ErrVersionNotFound is returned when the key has no version with the requested ID.
+	ErrVersionNotFound = rpcerror.Define(codes.NotFound, "VERSION_NOT_FOUND", "version not found")
+	// ErrVersionIsDeleteMarker is returned when a call other than a deletion names the ID of a delete marker.
+	ErrVersionIsDeleteMarker = rpcerror.Define(
+		codes.FailedPrecondition, "VERSION_IS_DELETE_MARKER", "version is a delete marker",
+	)
+	// ErrVersionImmutable is returned for an update of the metadata or the checksum that versioning must keep.
+	ErrVersionImmutable = rpcerror.Define(
+		codes.FailedPrecondition, "VERSION_IMMUTABLE", "only the tags of this version can change",
+	)
 	// ErrSegmentNotFound is returned for a segment that was deleted or never committed.
 	ErrSegmentNotFound = rpcerror.Define(codes.NotFound, "SEGMENT_NOT_FOUND", "segment not found")
 	// ErrPreconditionFailed is returned when the Conditions of a write do not hold.

@@ -43,6 +43,8 @@ type ObjectRisk struct {
 	MinHealth      uint32 `json:"min_health"`
 	MinRetrievable uint32 `json:"min_retrievable"`
 	Lost           bool   `json:"lost"`
+	// VersionID is empty for the current version.
+	VersionID string `json:"version_id,omitempty"`
 }
 
 // RiskReport names the accounts and objects that have a segment below Threshold.
@@ -99,6 +101,7 @@ func (report *RiskReport) addObjects(objects []*shardpb.AtRiskObject, objectLimi
 			Account:        found.GetAccount(),
 			Bucket:         found.GetBucket(),
 			Key:            found.GetKey(),
+			VersionID:      found.GetVersionId(),
 			Size:           found.GetSize(),
 			MinHealth:      found.GetMinHealth(),
 			MinRetrievable: found.GetMinRetrievable(),
@@ -124,6 +127,7 @@ func (report *RiskReport) addObjects(objects []*shardpb.AtRiskObject, objectLimi
 			cmp.Compare(left.MinHealth, right.MinHealth),
 			cmp.Compare(left.Bucket, right.Bucket),
 			cmp.Compare(left.Key, right.Key),
+			cmp.Compare(left.VersionID, right.VersionID),
 		)
 	})
 	report.Objects = report.Objects[:min(len(report.Objects), objectLimit)]

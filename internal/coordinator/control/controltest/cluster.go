@@ -59,6 +59,8 @@ type Options struct {
 	NodeHooks controlapi.NodeHooks
 	// GetCoordinatorAddresses is that of controlapi.Config.
 	GetCoordinatorAddresses func() []string
+	// ConfigureShard is that of controlapi.Config.
+	ConfigureShard controlapi.ConfigureFunc
 	// Register adds further services to each coordinator.
 	Register func(grpc.ServiceRegistrar)
 }
@@ -106,6 +108,7 @@ func (cluster *Cluster) startCoordinator(
 		Dial:      options.Dial,
 		Resolver:  options.Resolver,
 
+		ConfigureShard:          options.ConfigureShard,
 		GetCoordinatorAddresses: options.GetCoordinatorAddresses,
 	})
 	coordinator.Server.NodeHooks = options.NodeHooks

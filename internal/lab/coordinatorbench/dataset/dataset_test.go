@@ -53,7 +53,7 @@ func TestDumpsHoldEveryObjectWithinThePlacementRules(t *testing.T) {
 	for objectIndex := range data.SegmentCount {
 		shard := data.LocateObject(objectIndex)
 		bucket, key := data.GetObjectName(objectIndex)
-		object, err := metadata.ReadObject(stores[shard], bucket, key)
+		object, err := metadata.ReadVersion(stores[shard], bucket, key, "")
 		if err != nil {
 			t.Fatalf("read object %d: %v", objectIndex, err)
 		}

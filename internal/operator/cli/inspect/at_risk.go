@@ -1,6 +1,7 @@
 package inspect
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"strings"
@@ -106,12 +107,13 @@ func formatAtRisk(report admin.RiskReport) []string {
 				account.Account, account.AtRiskObjects, humanize.Bytes(account.AtRiskBytes), account.LostObjects),
 		)
 	}
-	lines = append(lines, "", "ACCOUNT\tBUCKET\tKEY\tHEALTH\tRETRIEVABLE\tLOST")
+	lines = append(lines, "", "ACCOUNT\tBUCKET\tKEY\tHEALTH\tRETRIEVABLE\tLOST\tVERSION")
 	for _, object := range report.Objects {
 		lines = append(
 			lines,
-			fmt.Sprintf("%s\t%s\t%q\t%d\t%d\t%t",
-				object.Account, object.Bucket, object.Key, object.MinHealth, object.MinRetrievable, object.Lost),
+			fmt.Sprintf("%s\t%s\t%q\t%d\t%d\t%t\t%s",
+				object.Account, object.Bucket, object.Key, object.MinHealth, object.MinRetrievable, object.Lost,
+				cmp.Or(object.VersionID, "current")),
 		)
 	}
 	if omittedCount := report.AtRiskObjects - len(report.Objects); omittedCount > 0 {

@@ -28,25 +28,26 @@ type deletedObject struct {
 
 func newDeleteLostCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use:   "delete-lost BUCKET/KEY",
+		Use:   "delete-lost BUCKET/KEY [VERSION_ID]",
 		Short: "Delete an object that is permanently lost, without the customer's key",
 		Long: "Delete an object that is permanently lost, without the customer's key.\n\n" +
 			"It reads the pieces, and refuses an object that is readable, or may be after a reconciliation or the\n" +
 			"return of its nodes. \"nimbara admin node retire\" declares that offline nodes will not return.",
-		Args: cobra.ExactArgs(1),
+		Args: cobra.RangeArgs(1, 2),
 	}
 	isConfirmed := command.Flags().Bool("yes", false, "delete the object")
 	ignoresUnknownNodes := addUnknownNodesFlag(command)
 	return bindAction(command, func(ctx context.Context, cluster cluster, arguments []string) (deletedObject, error) {
-		return cluster.deleteLostObject(ctx, arguments[0], *isConfirmed, *ignoresUnknownNodes)
+		return cluster.deleteLostObject(ctx, arguments, *isConfirmed, *ignoresUnknownNodes)
 	}, func(deleted deletedObject) []string {
 		return []string{fmt.Sprintf("Deleted %q (%s).", deleted.Object, humanize.Bytes(deleted.Size))}
 	})
 }
 
-func (cluster cluster) deleteLostObject(ctx context.Context, name string, isConfirmed, ignoresUnknownNodes bool,
+func (cluster cluster) deleteLostObject(ctx context.Context, arguments []string, isConfirmed, ignoresUnknownNodes bool,
 ) (deletedObject, error) {
-	location, err := cluster.locateObject(ctx, name)
+	name := arguments[0]
+	location, err := cluster.locateObject(ctx, arguments)
 	if err != nil {
 		return deletedObject{}, err
 	}
@@ -69,7 +70,7 @@ func (cluster cluster) deleteLostObject(ctx context.Context, name string, isConf
 		shardpb.NewLostObjectsClient, shardpb.LostObjectsClient.DeleteLostObject,
 		&shardpb.DeleteLostObjectRequest{
 			BucketId: uint64(location.bucket), Key: location.key, Version: object.Version, IsDryRun: isDryRun,
-			InvalidPieces: invalidPieces, AnsweringAliases: answeringAliases,
+			InvalidPieces: invalidPieces, AnsweringAliases: answeringAliases, VersionId: location.versionID,
 		})
 	err = cmp.Or(err, unknownNodesError)
 	if err == nil && !isConfirmed {

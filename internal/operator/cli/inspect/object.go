@@ -1,6 +1,7 @@
 package inspect
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"strings"
@@ -41,9 +42,9 @@ type pieceReport struct {
 
 func newObjectCommand() *cobra.Command {
 	return bindAction(&cobra.Command{
-		Use:   "object BUCKET/KEY",
+		Use:   "object BUCKET/KEY [VERSION_ID]",
 		Short: "Show the segments of an object and the node of each piece",
-		Args:  cobra.ExactArgs(1),
+		Args:  cobra.RangeArgs(1, 2),
 	}, inspectObject, formatObject)
 }
 
@@ -51,24 +52,28 @@ type objectLocation struct {
 	bucket ids.BucketID
 	key    string
 	group  ids.GroupID
+	// versionID is empty for the current version.
+	versionID string
 }
 
-// locateObject resolves a name of the form BUCKET/KEY.
-func (cluster cluster) locateObject(ctx context.Context, name string) (objectLocation, error) {
+// locateObject resolves the arguments BUCKET/KEY [VERSION_ID].
+func (cluster cluster) locateObject(ctx context.Context, arguments []string) (objectLocation, error) {
+	name := arguments[0]
 	bucketName, key, _ := strings.Cut(strings.TrimPrefix(name, "nimbara://"), "/")
 	if bucketName == "" || key == "" {
 		return objectLocation{}, fmt.Errorf("object is %q, expected BUCKET/KEY", name)
 	}
 	bucket, err := verify.ResolveBucket(ctx, cluster.coordinators, bucketName)
 	return objectLocation{
-		bucket: bucket,
-		key:    key,
-		group:  ids.LocateShard(bucket, key, cluster.shardCount).Group(),
+		bucket:    bucket,
+		key:       key,
+		versionID: cmp.Or(arguments[1:]...),
+		group:     ids.LocateShard(bucket, key, cluster.shardCount).Group(),
 	}, err
 }
 
 func inspectObject(ctx context.Context, cluster cluster, arguments []string) (objectReport, error) {
-	location, err := cluster.locateObject(ctx, arguments[0])
+	location, err := cluster.locateObject(ctx, arguments)
 	if err != nil {
 		return objectReport{}, err
 	}
@@ -97,10 +102,11 @@ func (cluster cluster) visitObjectSegments(
 			location.group,
 			shardpb.InspectionClient.GetObjectSegments,
 			&shardpb.GetObjectSegmentsRequest{
-				BucketId: uint64(location.bucket),
-				Key:      location.key,
-				Offset:   page.GetNextOffset(),
-				Version:  page.GetVersion(),
+				BucketId:  uint64(location.bucket),
+				Key:       location.key,
+				VersionId: location.versionID,
+				Offset:    page.GetNextOffset(),
+				Version:   page.GetVersion(),
 			},
 		)
 		if err != nil {

@@ -1,4 +1,4 @@
-// Package objects defines the customer's commands: mb, rb, ls, cp, cat and rm.
+// Package objects defines the customer's commands: mb, rb, versioning, ls, cp, cat and rm.
 package objects
 
 import (
@@ -22,6 +22,7 @@ func NewCommands() []*cobra.Command {
 	return []*cobra.Command{
 		newMakeBucketCommand(),
 		newRemoveBucketCommand(),
+		newVersioningCommand(),
 		newListCommand(),
 		newCopyCommand(),
 		newCatCommand(),
@@ -99,6 +100,7 @@ func newRemoveBucketCommand() *cobra.Command {
 
 func newCatCommand() *cobra.Command {
 	var byteRange client.Range
+	var options client.GetOptions
 	command := &cobra.Command{
 		Use:   "cat nimbara://BUCKET/KEY",
 		Short: "Write an object to standard output",
@@ -108,7 +110,6 @@ func newCatCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			var options client.GetOptions
 			if byteRange != (client.Range{}) {
 				options.Range = &byteRange
 			}
@@ -119,6 +120,7 @@ func newCatCommand() *cobra.Command {
 	}
 	command.Flags().Int64Var(&byteRange.Offset, "offset", 0, "first byte; a negative value counts from the end")
 	command.Flags().Int64Var(&byteRange.Length, "length", 0, "number of bytes (default: up to the end)")
+	addVersionIDFlag(command, &options.VersionID, "read the version with this `ID`")
 	return command
 }
 
@@ -132,60 +134,4 @@ func writeObject(
 	defer reader.Close()
 	_, err = io.Copy(output, reader)
 	return err
-}
-
-func newRemoveCommand() *cobra.Command {
-	var isRecursive bool
-	command := &cobra.Command{
-		Use:   "rm [-r] nimbara://BUCKET/KEY",
-		Short: "Delete an object, or with -r all objects under KEY/",
-		Args:  cobra.ExactArgs(1),
-		RunE: func(command *cobra.Command, arguments []string) error {
-			path, err := parseRemotePath(arguments[0])
-			if err != nil {
-				return err
-			}
-			if !isRecursive && path.key == "" {
-				return fmt.Errorf(
-					"%s has no key; use -r to delete all objects in the bucket, or rb to delete the bucket", path,
-				)
-			}
-			return withClient(command.Context(), func(cluster *client.Client) error {
-				if !isRecursive {
-					return cluster.Delete(command.Context(), path.bucket, path.key, client.Conditions{})
-				}
-				deletedCount, err := removePrefix(command.Context(), cluster, path.toDirectory())
-				fmt.Fprintf(command.ErrOrStderr(), "Deleted objects: %d\n", deletedCount)
-				return err
-			})
-		},
-	}
-	command.Flags().BoolVarP(
-		&isRecursive, "recursive", "r", false, "delete all objects under KEY/, or in the bucket if KEY is empty",
-	)
-	return command
-}
-
-func removePrefix(ctx context.Context, cluster *client.Client, prefix remotePath) (deletedCount int, err error) {
-	for page, err := range cluster.ListPages(ctx, prefix.bucket, client.ListOptions{Prefix: prefix.key}) {
-		if err != nil {
-			return deletedCount, err
-		}
-		deletions := make([]client.Deletion, len(page.Objects))
-		for index, object := range page.Objects {
-			deletions[index].Key = object.Key
-		}
-		results, err := cluster.DeleteMany(ctx, prefix.bucket, deletions)
-		for _, result := range results {
-			if result == nil {
-				deletedCount++
-			} else if !errors.Is(result, client.ErrObjectNotFound) {
-				err = result
-			}
-		}
-		if err != nil {
-			return deletedCount, err
-		}
-	}
-	return deletedCount, nil
 }

@@ -25,6 +25,7 @@ const (
 func newCopyCommand() *cobra.Command {
 	var isRecursive bool
 	var parallelism int
+	var getOptions client.GetOptions
 	command := &cobra.Command{
 		Use:   "cp [-r] SOURCE DESTINATION",
 		Short: "Upload, download or copy objects",
@@ -49,11 +50,15 @@ and objects are replaced atomically.`,
 			if isRecursive && (arguments[0] == standardStream || arguments[1] == standardStream) {
 				return errors.New("-r cannot be combined with standard input or output")
 			}
+			if getOptions.VersionID != "" && !isRemote(arguments[0]) {
+				return fmt.Errorf("--version-id needs a %s path as SOURCE, but that is %q", scheme, arguments[0])
+			}
 			return withClient(command.Context(), func(cluster *client.Client) error {
 				copier := &copier{
 					command:     command,
 					cluster:     cluster,
 					isRecursive: isRecursive,
+					getOptions:  getOptions,
 					progress:    startProgress(command.Context(), command.ErrOrStderr()),
 				}
 				defer copier.progress.stop()
@@ -66,6 +71,8 @@ and objects are replaced atomically.`,
 		&isRecursive, "recursive", "r", false, "copy all files under a directory, or all objects under KEY/",
 	)
 	command.Flags().IntVarP(&parallelism, "parallel", "p", defaultParallelism, "number of concurrent files")
+	addVersionIDFlag(command, &getOptions.VersionID, "copy the version of SOURCE with this `ID`")
+	command.MarkFlagsMutuallyExclusive("recursive", "version-id")
 	return command
 }
 
@@ -74,6 +81,7 @@ type copier struct {
 	command     *cobra.Command
 	cluster     *client.Client
 	isRecursive bool
+	getOptions  client.GetOptions
 	progress    *progress
 	transfers   errgroup.Group
 }

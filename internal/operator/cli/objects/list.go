@@ -18,9 +18,10 @@ import (
 type entryType string
 
 const (
-	bucketEntry entryType = "bucket"
-	prefixEntry entryType = "prefix"
-	objectEntry entryType = "object"
+	bucketEntry       entryType = "bucket"
+	prefixEntry       entryType = "prefix"
+	objectEntry       entryType = "object"
+	deleteMarkerEntry entryType = "delete_marker"
 )
 
 // entry is one line of ls, and one element of its JSON array.
@@ -31,10 +32,13 @@ type entry struct {
 	Size       int64     `json:"size"`
 	ModifiedAt time.Time `json:"modified_at,omitzero"`
 	ETag       string    `json:"etag,omitempty"`
+	// These are set with --versions.
+	VersionID string `json:"version_id,omitempty"`
+	IsLatest  *bool  `json:"is_latest,omitempty"`
 }
 
 func newListCommand() *cobra.Command {
-	var isRecursive, isJSON bool
+	var isRecursive, includesVersions, isJSON bool
 	command := &cobra.Command{
 		Use:   "ls [-r] [nimbara://BUCKET[/PREFIX]]",
 		Short: "List buckets, or the objects whose keys start with PREFIX",
@@ -51,7 +55,7 @@ func newListCommand() *cobra.Command {
 				if prefix.bucket == "" {
 					err = listBuckets(command.Context(), cluster, printer)
 				} else {
-					err = listObjects(command.Context(), cluster, prefix, isRecursive, printer)
+					err = listObjects(command.Context(), cluster, prefix, isRecursive, includesVersions, printer)
 				}
 				if err != nil {
 					return err
@@ -61,6 +65,7 @@ func newListCommand() *cobra.Command {
 		},
 	}
 	command.Flags().BoolVarP(&isRecursive, "recursive", "r", false, "list every key instead of grouping keys by /")
+	command.Flags().BoolVar(&includesVersions, "versions", false, "list all versions and delete markers, newest first")
 	command.Flags().BoolVar(&isJSON, "json", false, "print one JSON array")
 	return command
 }
@@ -78,13 +83,14 @@ func listBuckets(ctx context.Context, cluster *client.Client, printer *entryPrin
 }
 
 func listObjects(
-	ctx context.Context, cluster *client.Client, prefix remotePath, isRecursive bool, printer *entryPrinter,
+	ctx context.Context, cluster *client.Client, prefix remotePath, isRecursive, includesVersions bool,
+	printer *entryPrinter,
 ) error {
 	options := client.ListOptions{Prefix: prefix.key, Delimiter: "/"}
 	if isRecursive {
 		options.Delimiter = ""
 	}
-	for page, err := range cluster.ListPages(ctx, prefix.bucket, options) {
+	for page, err := range listPages(ctx, cluster, prefix.bucket, options, includesVersions) {
 		if err != nil {
 			return err
 		}
@@ -93,23 +99,28 @@ func listObjects(
 			entries = append(entries, entry{Type: prefixEntry, Name: name})
 		}
 		for _, object := range page.Objects {
-			entries = append(
-				entries,
-				entry{
-					Type:       objectEntry,
-					Name:       object.Key,
-					Size:       object.Size,
-					ModifiedAt: object.ModifiedAt,
-					ETag:       object.ETag,
-				},
-			)
+			entries = append(entries, newObjectEntry(object, includesVersions))
 		}
-		slices.SortFunc(entries, func(left, right entry) int { return strings.Compare(left.Name, right.Name) })
+		slices.SortStableFunc(entries, func(left, right entry) int { return strings.Compare(left.Name, right.Name) })
 		if err := printer.printEntries(entries); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+func newObjectEntry(object client.Object, includesVersion bool) entry {
+	listed := entry{
+		Type: objectEntry, Name: object.Key, Size: object.Size, ModifiedAt: object.ModifiedAt, ETag: object.ETag,
+	}
+	if object.IsDeleteMarker {
+		listed.Type = deleteMarkerEntry
+	}
+	if includesVersion {
+		listed.VersionID = object.VersionID
+		listed.IsLatest = new(!object.IsNoncurrent)
+	}
+	return listed
 }
 
 // entryPrinter streams a listing of any length. Write errors are reported by
@@ -151,12 +162,17 @@ func (printer *entryPrinter) finish() error {
 
 func (listed entry) formatLine() string {
 	name := quoteIfUnprintable(listed.Name)
+	if listed.VersionID != "" {
+		name = fmt.Sprintf("%-32s  %s", listed.VersionID, name)
+	}
 	modifiedAt := listed.ModifiedAt.Local().Format(time.DateTime)
 	switch listed.Type {
 	case bucketEntry:
 		return fmt.Sprintf("%s  %s", modifiedAt, name)
 	case prefixEntry:
 		return fmt.Sprintf("%19s  %13s  %s", "", "PREFIX", name)
+	case deleteMarkerEntry:
+		return fmt.Sprintf("%s  %13s  %s", modifiedAt, "DELETE_MARKER", name)
 	default:
 		return fmt.Sprintf("%s  %13d  %s", modifiedAt, listed.Size, name)
 	}

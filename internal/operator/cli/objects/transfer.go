@@ -46,7 +46,7 @@ func (copier *copier) uploadStream(ctx context.Context, body io.Reader, size int
 
 func (copier *copier) copyObject(ctx context.Context, source, destination remotePath) error {
 	startedAt := time.Now()
-	reader, err := copier.cluster.Get(ctx, source.bucket, source.key, client.GetOptions{})
+	reader, err := copier.cluster.Get(ctx, source.bucket, source.key, copier.getOptions)
 	if err != nil {
 		return err
 	}
@@ -77,7 +77,7 @@ func (copier *copier) putObject(
 // links, and writes to a descriptor, a device or a pipe directly.
 func (copier *copier) downloadToPath(ctx context.Context, source remotePath, destination string) error {
 	if destination == standardStream {
-		return writeObject(ctx, copier.cluster, source, client.GetOptions{}, copier.command.OutOrStdout())
+		return writeObject(ctx, copier.cluster, source, copier.getOptions, copier.command.OutOrStdout())
 	}
 	info, err := os.Stat(destination)
 	switch {
@@ -101,7 +101,7 @@ func (copier *copier) downloadToPath(ctx context.Context, source remotePath, des
 	if err != nil {
 		return err
 	}
-	return errors.Join(writeObject(ctx, copier.cluster, source, client.GetOptions{}, stream), stream.Close())
+	return errors.Join(writeObject(ctx, copier.cluster, source, copier.getOptions, stream), stream.Close())
 }
 
 func (copier *copier) downloadPrefix(ctx context.Context, source remotePath, directory string) error {
@@ -115,7 +115,7 @@ func (copier *copier) downloadPrefix(ctx context.Context, source remotePath, dir
 }
 
 func (copier *copier) downloadObject(ctx context.Context, source remotePath, directory, name string) error {
-	reader, err := copier.cluster.Get(ctx, source.bucket, source.key, client.GetOptions{})
+	reader, err := copier.cluster.Get(ctx, source.bucket, source.key, copier.getOptions)
 	if err != nil {
 		return err
 	}

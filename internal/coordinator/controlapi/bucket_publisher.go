@@ -1,0 +1,94 @@
+package controlapi
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/nimbara/nimbara/internal/base/poll"
+	"github.com/nimbara/nimbara/internal/coordinator/control"
+	"github.com/nimbara/nimbara/internal/model/ids"
+	"github.com/nimbara/nimbara/internal/model/rpcerror"
+	"github.com/nimbara/nimbara/internal/rpc/router"
+	"github.com/nimbara/nimbara/proto/controlpb"
+	"github.com/nimbara/nimbara/proto/shardpb"
+)
+
+// ConfigureFunc applies command in shard. It is idempotent, and a lower revision has no effect.
+type ConfigureFunc func(ctx context.Context, shard ids.ShardID, command *shardpb.ConfigureBucket) error
+
+func newRoutedConfigureFunc(coordinators *router.Router) ConfigureFunc {
+	return func(ctx context.Context, shard ids.ShardID, command *shardpb.ConfigureBucket) error {
+		_, err := router.CallMethod(ctx, coordinators, shard.Group(), shardpb.NewShardsClient,
+			shardpb.ShardsClient.ConfigureBucket, &shardpb.ConfigureBucketRequest{Shard: uint32(shard), Command: command})
+		return err
+	}
+}
+
+// bucketPublisher copies buckets' configurations from the control group to every shard's log. Requests, the
+// resume loop and a deposed leader may publish one bucket concurrently.
+type bucketPublisher struct {
+	replica        *replica
+	configureShard ConfigureFunc
+	shardCount     int
+	logger         *slog.Logger
+}
+
+func newBucketPublisher(local *replica, config Config) *bucketPublisher {
+	publisher := &bucketPublisher{
+		replica: local, configureShard: config.ConfigureShard, shardCount: config.Groups.GetShardCount(),
+		logger: config.Logger,
+	}
+	if publisher.configureShard == nil {
+		publisher.configureShard = newRoutedConfigureFunc(config.Router)
+	}
+	return publisher
+}
+
+// publishConfiguration returns nil once the configuration of bucket id is not pending.
+func (publisher *bucketPublisher) publishConfiguration(ctx context.Context, id ids.BucketID) error {
+	for {
+		bucket := publisher.replica.state.GetBucket(id)
+		if !bucket.GetIsConfigurationPending() {
+			return nil
+		}
+		if err := publisher.configureShards(ctx, bucket); err != nil {
+			// Whatever the cause, the configuration takes effect later.
+			return fmt.Errorf("%w: configure bucket %q: %s", rpcerror.ErrUnavailable, bucket.Name, err.Error())
+		}
+		confirmation := &controlpb.ConfirmBucketConfiguration{BucketId: bucket.Id, Revision: bucket.Configuration.Revision}
+		_, err := control.ProposeCore(ctx, publisher.replica.group, &controlpb.Command{
+			Operation: &controlpb.Command_ConfirmBucketConfiguration{ConfirmBucketConfiguration: confirmation},
+		})
+		if err != nil {
+			return err
+		}
+	}
+}
+
+func (publisher *bucketPublisher) configureShards(ctx context.Context, bucket *controlpb.Bucket) error {
+	ctx, cancel := context.WithTimeout(ctx, shardCallTimeout)
+	defer cancel()
+	command := &shardpb.ConfigureBucket{BucketId: bucket.Id, Configuration: bucket.Configuration}
+	var calls errgroup.Group
+	for shard := range ids.ShardID(publisher.shardCount) {
+		calls.Go(func() error { return publisher.configureShard(ctx, shard, command) })
+	}
+	return calls.Wait()
+}
+
+// resumePublications completes the publications whose request or leader has ended.
+func (publisher *bucketPublisher) resumePublications(ctx context.Context) {
+	poll.RunNowAndAtEachTick(ctx, resumeInterval, func() {
+		var resumes errgroup.Group
+		resumes.SetLimit(maxConcurrentResumes)
+		for _, bucket := range publisher.replica.state.ListBucketsWithPendingConfiguration() {
+			resumes.Go(func() error { return publisher.publishConfiguration(ctx, ids.BucketID(bucket.Id)) })
+		}
+		if err := resumes.Wait(); err != nil && ctx.Err() == nil {
+			publisher.logger.Warn("a bucket's configuration is waiting for a shard", "error", err)
+		}
+	})
+}

@@ -1,0 +1,103 @@
+package controlapi_test
+
+import (
+	"context"
+	"sync"
+	"testing"
+
+	"github.com/nimbara/nimbara/internal/base/testcheck"
+	"github.com/nimbara/nimbara/internal/coordinator/control/controltest"
+	"github.com/nimbara/nimbara/internal/model/ids"
+	"github.com/nimbara/nimbara/internal/model/objecterror"
+	"github.com/nimbara/nimbara/internal/model/rpcerror"
+	"github.com/nimbara/nimbara/proto/controlpb"
+	"github.com/nimbara/nimbara/proto/metadatapb"
+	"github.com/nimbara/nimbara/proto/shardpb"
+)
+
+// configuredShards stores the configuration of one bucket in each shard.
+type configuredShards struct {
+	mutex              sync.Mutex
+	isFirstUnavailable bool
+	configurations     [controltest.ShardCount]*metadatapb.BucketConfiguration
+}
+
+func (shards *configuredShards) configureShard(_ context.Context, shard ids.ShardID, command *shardpb.ConfigureBucket,
+) error {
+	shards.mutex.Lock()
+	defer shards.mutex.Unlock()
+	if shard == 0 && shards.isFirstUnavailable {
+		return rpcerror.ErrUnavailable
+	}
+	if command.GetConfiguration().GetRevision() > shards.configurations[shard].GetRevision() {
+		shards.configurations[shard] = command.GetConfiguration()
+	}
+	return nil
+}
+
+func (shards *configuredShards) setFirstUnavailable(isUnavailable bool) {
+	shards.mutex.Lock()
+	defer shards.mutex.Unlock()
+	shards.isFirstUnavailable = isUnavailable
+}
+
+func (shards *configuredShards) expectVersioning(t *testing.T, expected metadatapb.Versioning) {
+	t.Helper()
+	shards.mutex.Lock()
+	defer shards.mutex.Unlock()
+	for shard, configuration := range shards.configurations {
+		if configuration.GetVersioning() != expected {
+			t.Fatalf("shard %d has %s, expected %s", shard, configuration.GetVersioning(), expected)
+		}
+	}
+}
+
+func TestVersioningIsReportedOnlyWhileEveryShardHasIt(t *testing.T) {
+	const (
+		unversioned = metadatapb.Versioning_VERSIONING_UNVERSIONED
+		enabled     = metadatapb.Versioning_VERSIONING_ENABLED
+		suspended   = metadatapb.Versioning_VERSIONING_SUSPENDED
+	)
+	shards := &configuredShards{isFirstUnavailable: true}
+	f := newFixture(t, controltest.Options{ConfigureShard: shards.configureShard})
+	key := f.createCustomer("acme")
+	id := f.createBucket(key, "photos", nil)
+	newRequest := func(number byte, versioning metadatapb.Versioning) *controlpb.SetBucketVersioningRequest {
+		return &controlpb.SetBucketVersioningRequest{BucketId: id, Versioning: versioning, RequestId: []byte{15: number}}
+	}
+	sendRequest := func(request *controlpb.SetBucketVersioningRequest, expected error) {
+		t.Helper()
+		_, err := f.buckets.SetBucketVersioning(f.newContext(key), request)
+		expectError(t, "SetBucketVersioning", err, expected)
+	}
+	getVersioning := func() metadatapb.Versioning {
+		request := &controlpb.ResolveBucketRequest{Name: "photos"}
+		return controltest.Must(f.buckets.ResolveBucket(f.newContext(key), request)).GetVersioning()
+	}
+
+	sendRequest(newRequest(1, enabled), rpcerror.ErrUnavailable)
+	if actual := getVersioning(); actual != unversioned {
+		t.Fatalf("a partly enabled bucket is reported as %s, expected %s", actual, unversioned)
+	}
+	shards.setFirstUnavailable(false)
+	testcheck.WaitUntil(t, "the resumed publication", func() bool { return getVersioning() == enabled })
+	shards.expectVersioning(t, enabled)
+
+	shards.setFirstUnavailable(true)
+	sendRequest(newRequest(2, suspended), rpcerror.ErrUnavailable)
+	if actual := getVersioning(); actual != suspended {
+		t.Fatalf("a partly suspended bucket is reported as %s, expected %s", actual, suspended)
+	}
+	shards.setFirstUnavailable(false)
+	sendRequest(newRequest(3, enabled), nil)
+
+	// A repeated, a late, an invalid and an unauthorized request have no effect.
+	sendRequest(newRequest(2, suspended), nil)
+	late := newRequest(4, suspended)
+	late.ApplyDeadline = 1
+	sendRequest(late, objecterror.ErrApplyDeadlineExceeded)
+	sendRequest(newRequest(5, unversioned), rpcerror.ErrInvalidArgument)
+	key = f.createCustomer("other")
+	sendRequest(newRequest(6, suspended), rpcerror.ErrPermissionDenied)
+	shards.expectVersioning(t, enabled)
+}

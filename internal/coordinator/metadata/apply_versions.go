@@ -1,0 +1,177 @@
+package metadata
+
+import (
+	"encoding/binary"
+
+	"github.com/nimbara/nimbara/internal/model/versionid"
+	"github.com/nimbara/nimbara/internal/replication/kv"
+	"github.com/nimbara/nimbara/proto/metadatapb"
+	"github.com/nimbara/nimbara/proto/shardpb"
+)
+
+// versionWriter changes the versions of one key. addVersion and deleteVersion keep the invariants of keyVersions.
+type versionWriter struct {
+	keyVersions
+	apply      *applier
+	mutation   *shardpb.Mutation
+	versioning metadatapb.Versioning
+}
+
+func (apply *applier) newVersionWriter(mutation *shardpb.Mutation, key string) (*versionWriter, error) {
+	configuration, err := apply.mergeConfiguration(getBucket(mutation), mutation.GetBucketConfiguration())
+	if err != nil {
+		return nil, err
+	}
+	versions, err := readKeyVersions(apply.store, getBucket(mutation), key)
+	return &versionWriter{
+		keyVersions: versions, apply: apply, mutation: mutation, versioning: configuration.GetVersioning(),
+	}, err
+}
+
+func (writer *versionWriter) isVersioned() bool {
+	return writer.versioning != metadatapb.Versioning_VERSIONING_UNVERSIONED
+}
+
+// isDestroyedByOverwrite reports whether addVersion would destroy row.
+func (writer *versionWriter) isDestroyedByOverwrite(row *shardpb.ObjectRow) bool {
+	return writer.versioning != metadatapb.Versioning_VERSIONING_ENABLED && hasVersionID(row, versionid.Null)
+}
+
+// addVersion makes row, which may be a delete marker, the latest version. It assigns its ID and sequence number.
+func (writer *versionWriter) addVersion(row *shardpb.ObjectRow) error {
+	if !writer.isVersioned() {
+		if err := writer.apply.releaseContent(writer.bucket, writer.current); err != nil {
+			return err
+		}
+		return writer.writeCurrent(row)
+	}
+	if err := writer.assignID(row.GetObject()); err != nil {
+		return err
+	}
+	if hasVersionID(row, versionid.Null) {
+		if err := writer.destroyNullVersion(); err != nil {
+			return err
+		}
+	}
+	if writer.current != nil {
+		if err := writer.archiveRow(writer.current); err != nil {
+			return err
+		}
+	}
+	if !row.GetObject().GetIsDeleteMarker() {
+		return writer.writeCurrent(row)
+	}
+	if err := writer.removeCurrent(); err != nil {
+		return err
+	}
+	return writer.archiveRow(row)
+}
+
+// assignID derives the sequence number from the shard's time, so that it does not fall after a deletion.
+func (writer *versionWriter) assignID(object *metadatapb.Object) error {
+	latest, err := writer.findVersion("")
+	object.Sequence = max(uint64(writer.apply.now), latest.GetObject().GetSequence()+1)
+	object.VersionId = versionid.Null
+	if writer.versioning == metadatapb.Versioning_VERSIONING_ENABLED {
+		randomBytes := writer.mutation.GetId()[idSize-8:]
+		object.VersionId = versionid.Format(object.GetSequence(), binary.BigEndian.Uint64(randomBytes))
+	}
+	return err
+}
+
+// deleteVersion destroys row, a result of findVersion. If it was the latest version, the next one takes its place.
+func (writer *versionWriter) deleteVersion(row *shardpb.ObjectRow) error {
+	if err := writer.destroyVersion(row); err != nil || writer.current != nil || !writer.isVersioned() {
+		return err
+	}
+	latest, err := writer.findVersion("")
+	if err != nil || latest == nil || latest.GetObject().GetIsDeleteMarker() {
+		return err
+	}
+	if err := writer.removeArchived(latest); err != nil {
+		return err
+	}
+	return writer.writeCurrent(latest)
+}
+
+// rewriteVersion stores a changed result of findVersion.
+func (writer *versionWriter) rewriteVersion(row *shardpb.ObjectRow) error {
+	if row == writer.current {
+		return writer.writeCurrent(row)
+	}
+	return writeRow(writer.apply.store, makeArchiveKey(writer.bucket, writer.key, row.GetObject().GetSequence()), row)
+}
+
+func (writer *versionWriter) destroyNullVersion() error {
+	row, err := writer.findVersion(versionid.Null)
+	if err != nil || row == nil {
+		return err
+	}
+	return writer.destroyVersion(row)
+}
+
+func (writer *versionWriter) destroyVersion(row *shardpb.ObjectRow) error {
+	if err := writer.apply.releaseContent(writer.bucket, row); err != nil {
+		return err
+	}
+	if row == writer.current {
+		return writer.removeCurrent()
+	}
+	return writer.removeArchived(row)
+}
+
+func (writer *versionWriter) writeCurrent(row *shardpb.ObjectRow) error {
+	writer.current = row
+	return writeRow(writer.apply.store, makeObjectKey(writer.bucket, writer.key), row)
+}
+
+// removeCurrent leaves a tombstone even without a current row, so that no later version is dated before a
+// delete marker.
+func (writer *versionWriter) removeCurrent() error {
+	removed := writer.current.GetObject()
+	if removed != nil {
+		writer.apply.store.Delete(makeObjectKey(writer.bucket, writer.key))
+	}
+	writer.current = nil
+	return writer.apply.writeTombstone(writer.mutation, writer.key, removed)
+}
+
+// archiveRow takes a row that is newer than all archived ones.
+func (writer *versionWriter) archiveRow(row *shardpb.ObjectRow) error {
+	previous, err := writer.readIndex()
+	if err != nil {
+		return err
+	}
+	sequence := row.GetObject().GetSequence()
+	index := &shardpb.ArchiveIndexRow{NewestSequence: sequence, NullSequence: previous.GetNullSequence()}
+	if hasVersionID(row, versionid.Null) {
+		index.NullSequence = sequence
+	}
+	if err := writeRow(writer.apply.store, makeArchiveIndexKey(writer.bucket, writer.key), index); err != nil {
+		return err
+	}
+	return writeRow(writer.apply.store, makeArchiveKey(writer.bucket, writer.key, sequence), row)
+}
+
+// removeArchived seeks from the removed row, and only if it was the newest. A seek from the start of the key would
+// pass the store's deletion marker of every version removed before, which is quadratic in their number.
+func (writer *versionWriter) removeArchived(row *shardpb.ObjectRow) error {
+	store := writer.apply.store
+	rowKey := makeArchiveKey(writer.bucket, writer.key, row.GetObject().GetSequence())
+	store.Delete(rowKey)
+	index, err := writer.readIndex()
+	if err != nil || index == nil || index.GetNewestSequence() != row.GetObject().GetSequence() {
+		return err
+	}
+	olderRows, _, err := readRange(store, rowKey, kv.PrefixEnd(makeArchivePrefix(writer.bucket, writer.key)), 1)
+	if err != nil {
+		return err
+	}
+	indexKey := makeArchiveIndexKey(writer.bucket, writer.key)
+	if len(olderRows) == 0 {
+		store.Delete(indexKey)
+		return nil
+	}
+	index.NewestSequence = parseArchiveSequence(olderRows[0].key)
+	return writeRow(store, indexKey, index)
+}

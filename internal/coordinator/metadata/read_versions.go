@@ -1,0 +1,71 @@
+package metadata
+
+import (
+	"cmp"
+
+	"github.com/nimbara/nimbara/internal/model/ids"
+	"github.com/nimbara/nimbara/internal/model/versionid"
+	"github.com/nimbara/nimbara/internal/replication/kv"
+	"github.com/nimbara/nimbara/proto/shardpb"
+)
+
+// keyVersions finds the versions of one key by point lookups.
+//
+// The latest version is the current row, in tableObject, unless it is a delete marker. All other versions, and
+// all delete markers, are archived in tableArchive. So reads and listings of current objects never meet them.
+// Invariants:
+//   - The current row has a higher sequence number than every archived one.
+//   - Without a current row, the newest archived one is a delete marker.
+//   - The key has a shardpb.ArchiveIndexRow exactly if it has archived rows.
+type keyVersions struct {
+	store  kv.Reader
+	bucket ids.BucketID
+	key    string
+	// current is nil if the key has no current row.
+	current *shardpb.ObjectRow
+}
+
+func readKeyVersions(store kv.Reader, bucket ids.BucketID, key string) (keyVersions, error) {
+	current, err := readRow[shardpb.ObjectRow](store, makeObjectKey(bucket, key))
+	return keyVersions{store: store, bucket: bucket, key: key, current: current}, err
+}
+
+// hasVersionID accepts a nil row. A version from before its bucket was versioned stores no ID.
+func hasVersionID(row *shardpb.ObjectRow, id string) bool {
+	return row != nil && cmp.Or(row.GetObject().GetVersionId(), versionid.Null) == id
+}
+
+// findVersion returns the version or the delete marker with id, the latest one if id is empty, or nil.
+func (versions *keyVersions) findVersion(id string) (*shardpb.ObjectRow, error) {
+	if id == "" && versions.current != nil || hasVersionID(versions.current, id) {
+		return versions.current, nil
+	}
+	sequence, isArchived, err := versions.locateArchived(id)
+	if err != nil || !isArchived {
+		return nil, err
+	}
+	row, err := readRow[shardpb.ObjectRow](versions.store, makeArchiveKey(versions.bucket, versions.key, sequence))
+	if id != "" && !hasVersionID(row, id) {
+		return nil, err
+	}
+	return row, err
+}
+
+// locateArchived returns the only sequence number that the archived row for id can have.
+func (versions *keyVersions) locateArchived(id string) (sequence uint64, mayExist bool, err error) {
+	switch id {
+	case "":
+		index, err := versions.readIndex()
+		return index.GetNewestSequence(), index != nil, err
+	case versionid.Null:
+		index, err := versions.readIndex()
+		return index.GetNullSequence(), index != nil, err
+	default:
+		sequence, mayExist = versionid.ParseSequence(id)
+		return sequence, mayExist, nil
+	}
+}
+
+func (versions *keyVersions) readIndex() (*shardpb.ArchiveIndexRow, error) {
+	return readRow[shardpb.ArchiveIndexRow](versions.store, makeArchiveIndexKey(versions.bucket, versions.key))
+}
