@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -18,6 +19,7 @@ import (
 	"github.com/nimbara/nimbara/internal/model/feature"
 	"github.com/nimbara/nimbara/internal/model/rpcerror"
 	"github.com/nimbara/nimbara/internal/rpc/incarnation"
+	"github.com/nimbara/nimbara/proto/adminpb"
 	"github.com/nimbara/nimbara/proto/callpb"
 	"github.com/nimbara/nimbara/proto/clusterpb"
 )
@@ -53,7 +55,8 @@ func (access accessControl) authorizeRequest(ctx context.Context, request *tap.I
 	if err := access.checkCertificate(peerauth.GetPeer(ctx), request.FullMethodName); err != nil {
 		return ctx, rpcerror.ToStatus(err)
 	}
-	if err := access.checkRole(ctx, request.FullMethodName); err != nil {
+	err := cmp.Or(access.checkRole(ctx, request.FullMethodName), checkCallerVersion(ctx, request.FullMethodName))
+	if err != nil {
 		return ctx, rpcerror.ToStatus(fmt.Errorf("%w: %w", err, rpcerror.ErrPermissionDenied))
 	}
 	return ctx, nil
@@ -87,17 +90,24 @@ func (access accessControl) checkRole(ctx context.Context, fullMethod string) er
 		return nil
 	case !getAudience(fullMethod).admitsPeer(client):
 		return fmt.Errorf("a client with role %q may not call %.200q", client.Role, fullMethod)
-	case client.Role == pki.RoleWorker && access.lacksOrderKey(ctx):
-		return fmt.Errorf("worker %q must be upgraded, because the order key has been rotated", client.Name)
 	default:
 		return nil
 	}
 }
 
-// lacksOrderKey reports whether the caller's release cannot follow a rotation that has
-// happened. Nodes would refuse its orders, and be blamed for that.
-func (access accessControl) lacksOrderKey(ctx context.Context) bool {
-	return access.state.GetOrderKeys().Current != nil && feature.GetCallerVersion(ctx) < feature.Version2
+// checkCallerVersion refuses the gateways, workers, admin programs and Go clients below feature.Minimum.
+// Nodes of every release are supported, and replication checks the coordinators.
+func checkCallerVersion(ctx context.Context, fullMethod string) error {
+	client := peerauth.GetPeer(ctx)
+	if client.IsNode || client.Role == pki.RoleCoordinator {
+		return nil
+	}
+	version := feature.GetCallerVersion(ctx)
+	// Any gRPC library may call the provisioning API. Like feature.Version1, it states no version.
+	if version == feature.Version1 && strings.HasPrefix(fullMethod, "/"+adminpb.Admin_ServiceDesc.ServiceName+"/") {
+		return nil
+	}
+	return feature.CheckProgram("this program", version)
 }
 
 // logAdminChange passes every call of role admin that is not a known read through the admin log.

@@ -2,7 +2,6 @@ package gateway
 
 import (
 	"cmp"
-	"errors"
 	"net/http"
 	"strconv"
 	"strings"
@@ -42,7 +41,7 @@ func handleGetObjectAttributes(_ controller, ctx fiber.Ctx) (*controllers.Respon
 	object, err := request.headTarget()
 	var document objectAttributesDocument
 	if _, hasParts := selectedNames[s3response.ObjectAttributesObjectParts]; hasParts && object.PartCount > 0 {
-		object, document.ObjectParts, err = request.listObjectParts(object)
+		object, document.ObjectParts, err = request.listObjectParts()
 	}
 	if err != nil {
 		return &controllers.Response{}, request.convertVersionError(err)
@@ -62,8 +61,8 @@ func handleGetObjectAttributes(_ controller, ctx fiber.Ctx) (*controllers.Respon
 }
 
 // listObjectParts returns the requested page of parts, and the version that has them. That is
-// newer than earlier if the key has been overwritten since earlier was read.
-func (request *request) listObjectParts(earlier client.Object) (client.Object, *objectParts, error) {
+// newer than the caller's if the key has been overwritten meanwhile.
+func (request *request) listObjectParts() (client.Object, *objectParts, error) {
 	// As in S3, an invalid marker or limit means the default.
 	marker, _ := strconv.Atoi(request.getHeader("X-Amz-Part-Number-Marker"))
 	maxParts, _ := utils.ParseMaxLimiter(request.getHeader("X-Amz-Max-Parts"), utils.LimiterTypeMaxParts)
@@ -72,14 +71,6 @@ func (request *request) listObjectParts(earlier client.Object) (client.Object, *
 	page, err := request.getClient().ListVersionParts(
 		request.ctx, name.bucket, name.key, request.getVersionID(), marker, limit,
 	)
-	if err == nil && page.Object.Version == "" {
-		// A coordinator of the previous release does not describe the object. Versions are unique,
-		// so the parts belong to one that is current both before and after their listing.
-		page.Object, err = request.getClient().Head(request.ctx, name.bucket, name.key)
-		if err == nil && page.Object.Version != earlier.Version {
-			err = errors.Join(client.ErrUnavailable, client.ErrObjectChanged)
-		}
-	}
 	if err != nil || page.Object.PartCount == 0 {
 		return page.Object, nil, err
 	}

@@ -746,14 +746,12 @@ type WatchFleetResponse struct {
 	// All overrides.
 	Settings    map[string]string `protobuf:"bytes,3,rep,name=settings,proto3" json:"settings,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	ControlTime int64             `protobuf:"varint,4,opt,name=control_time,json=controlTime,proto3" json:"control_time,omitempty"`
-	// The key of generation 0, for a caller of feature version 1.
-	OrderRootKey []byte    `protobuf:"bytes,5,opt,name=order_root_key,json=orderRootKey,proto3" json:"order_root_key,omitempty"`
-	Regions      []*Region `protobuf:"bytes,6,rep,name=regions,proto3" json:"regions,omitempty"`
+	Regions     []*Region         `protobuf:"bytes,6,rep,name=regions,proto3" json:"regions,omitempty"`
 	// The accepted root keys by order.Generation.
 	OrderRootKeys map[uint32][]byte `protobuf:"bytes,7,rep,name=order_root_keys,json=orderRootKeys,proto3" json:"order_root_keys,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// The control index at which order_root_keys held.
 	AppliedIndex uint64 `protobuf:"varint,8,opt,name=applied_index,json=appliedIndex,proto3" json:"applied_index,omitempty"`
-	// The feature version of the control group. Releases below version 3 send 0.
+	// The feature version of the control group. A program of version 3 selects its placement rules by it.
 	FeatureVersion uint32 `protobuf:"varint,9,opt,name=feature_version,json=featureVersion,proto3" json:"feature_version,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
@@ -815,13 +813,6 @@ func (x *WatchFleetResponse) GetControlTime() int64 {
 		return x.ControlTime
 	}
 	return 0
-}
-
-func (x *WatchFleetResponse) GetOrderRootKey() []byte {
-	if x != nil {
-		return x.OrderRootKey
-	}
-	return nil
 }
 
 func (x *WatchFleetResponse) GetRegions() []*Region {
@@ -1272,7 +1263,7 @@ type ForwardHeartbeatsResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Node alias to the instance ID of the later of two processes that run its identity.
 	DuplicateInstances map[uint32]uint64 `protobuf:"bytes,1,rep,name=duplicate_instances,json=duplicateInstances,proto3" json:"duplicate_instances,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
-	// The time for which the caller may acknowledge customers' writes. A leader of an earlier release omits it.
+	// The time for which the caller may acknowledge customers' writes. A caller of version 3 requires its presence.
 	FleetLeaseNanos *int64 `protobuf:"varint,2,opt,name=fleet_lease_nanos,json=fleetLeaseNanos,proto3,oneof" json:"fleet_lease_nanos,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
@@ -1377,13 +1368,12 @@ const file_controlpb_services_proto_rawDesc = "" +
 	"\x11WatchFleetRequest\x12\x1f\n" +
 	"\vsince_epoch\x18\x01 \x01(\x04R\n" +
 	"sinceEpoch\x12\x19\n" +
-	"\bmax_wait\x18\x02 \x01(\x03R\amaxWait\"\xe1\x04\n" +
+	"\bmax_wait\x18\x02 \x01(\x03R\amaxWait\"\xc1\x04\n" +
 	"\x12WatchFleetResponse\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x124\n" +
 	"\x05nodes\x18\x02 \x03(\v2\x1e.nimbara.control.v1.NodeRecordR\x05nodes\x12P\n" +
 	"\bsettings\x18\x03 \x03(\v24.nimbara.control.v1.WatchFleetResponse.SettingsEntryR\bsettings\x12!\n" +
-	"\fcontrol_time\x18\x04 \x01(\x03R\vcontrolTime\x12$\n" +
-	"\x0eorder_root_key\x18\x05 \x01(\fR\forderRootKey\x124\n" +
+	"\fcontrol_time\x18\x04 \x01(\x03R\vcontrolTime\x124\n" +
 	"\aregions\x18\x06 \x03(\v2\x1a.nimbara.control.v1.RegionR\aregions\x12a\n" +
 	"\x0forder_root_keys\x18\a \x03(\v29.nimbara.control.v1.WatchFleetResponse.OrderRootKeysEntryR\rorderRootKeys\x12#\n" +
 	"\rapplied_index\x18\b \x01(\x04R\fappliedIndex\x12'\n" +
@@ -1393,7 +1383,7 @@ const file_controlpb_services_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1a@\n" +
 	"\x12OrderRootKeysEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"^\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01J\x04\b\x05\x10\x06\"^\n" +
 	"\x14ExchangeProbeRequest\x12\x19\n" +
 	"\bround_id\x18\x01 \x01(\x06R\aroundId\x12+\n" +
 	"\x11reachable_aliases\x18\x02 \x03(\rR\x10reachableAliases\"f\n" +

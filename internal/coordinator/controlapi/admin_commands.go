@@ -9,7 +9,6 @@ import (
 
 	"github.com/nimbara/nimbara/internal/auth/peerauth"
 	"github.com/nimbara/nimbara/internal/coordinator/control"
-	"github.com/nimbara/nimbara/internal/model/feature"
 	"github.com/nimbara/nimbara/internal/model/rpcerror"
 	"github.com/nimbara/nimbara/proto/adminpb"
 	"github.com/nimbara/nimbara/proto/controlpb"
@@ -71,9 +70,6 @@ func (service adminService) newCommand(
 	}
 	command := &controlpb.Command{
 		RequestId: requestID, Operation: &controlpb.Command_Operator{Operator: request.Command},
-	}
-	if service.replica.group.GetFeatureVersion() < feature.Version3 {
-		return command, nil
 	}
 	encoding := proto.MarshalOptions{Deterministic: true}
 	identity, err := encoding.MarshalAppend([]byte(callerName+"\x00"), request.Command)

@@ -7,7 +7,6 @@ import (
 
 	"github.com/nimbara/nimbara/internal/coordinator/control/liveness"
 	"github.com/nimbara/nimbara/internal/model/controlerror"
-	"github.com/nimbara/nimbara/internal/model/feature"
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/proto/adminpb"
 	"github.com/nimbara/nimbara/proto/controlpb"
@@ -40,9 +39,7 @@ func (service adminService) ListNodes(
 	}
 	response := &adminpb.ListNodesResponse{ControlTime: int64(service.replica.group.GetTime())}
 	// The revision is read first, so the records include every change up to it.
-	if service.replica.group.GetFeatureVersion() >= feature.Version3 {
-		response.FleetRevision = new(service.replica.state.GetFleetRevision())
-	}
+	response.FleetRevision = new(service.replica.state.GetFleetRevision())
 	records := service.replica.state.ListNodes()
 	response.Regions = service.replica.state.ListRegions()
 	response.IsFleetLeaseExpired = service.CheckFleetLease() != nil

@@ -14,7 +14,6 @@ import (
 	"github.com/nimbara/nimbara/internal/base/poll"
 	"github.com/nimbara/nimbara/internal/coordinator/control"
 	"github.com/nimbara/nimbara/internal/model/controlerror"
-	"github.com/nimbara/nimbara/internal/model/feature"
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/model/objecterror"
 	"github.com/nimbara/nimbara/internal/model/objectlimit"
@@ -80,9 +79,8 @@ func (deleter *bucketDeleter) deleteBucket(ctx context.Context, id ids.BucketID,
 		case bucket.DeletionAttempt >= firstAttempt && !deleter.isAttemptExpired(bucket):
 			err = fmt.Errorf("delete bucket %q: %w", bucket.Name, controlerror.ErrBucketNotEmpty)
 		default:
-			begin := &controlpb.AdvanceBucketDeletion{Step: controlpb.DeletionStep_DELETION_STEP_BEGIN}
-			if group.GetFeatureVersion() >= feature.Version3 {
-				begin.ApplyDeadline = applyDeadline
+			begin := &controlpb.AdvanceBucketDeletion{
+				Step: controlpb.DeletionStep_DELETION_STEP_BEGIN, ApplyDeadline: applyDeadline,
 			}
 			err = deleter.proposeStep(ctx, bucket, begin)
 		}

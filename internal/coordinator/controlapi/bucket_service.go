@@ -9,7 +9,6 @@ import (
 
 	"github.com/nimbara/nimbara/internal/coordinator/control"
 	"github.com/nimbara/nimbara/internal/model/controlerror"
-	"github.com/nimbara/nimbara/internal/model/feature"
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/model/objectlimit"
 	"github.com/nimbara/nimbara/proto/controlpb"
@@ -76,9 +75,8 @@ func (service *bucketService) CreateBucket(
 	if err != nil {
 		return nil, err
 	}
-	creation := &controlpb.CreateBucket{AccountId: identity.Account.Id, Name: request.Name}
-	if service.replica.group.GetFeatureVersion() >= feature.Version2 {
-		creation.ApplyDeadline = request.ApplyDeadline
+	creation := &controlpb.CreateBucket{
+		AccountId: identity.Account.Id, Name: request.Name, ApplyDeadline: request.ApplyDeadline,
 	}
 	id, err := control.ProposeCore(
 		ctx,

@@ -105,7 +105,7 @@ func (forwarder *heartbeatForwarder) forwardBatches(ctx context.Context) {
 		if forwarder.isFailing {
 			return
 		}
-		forwarder.lease.recordGrant(leaseGrant{requestedAt: sentAt, duration: getLeaseDuration(response)})
+		forwarder.lease.recordGrant(leaseGrant{requestedAt: sentAt, duration: time.Duration(response.GetFleetLeaseNanos())})
 		for _, alias := range batch.Aliases {
 			delete(forwarder.duplicates, ids.NodeAlias(alias))
 		}
@@ -113,13 +113,6 @@ func (forwarder *heartbeatForwarder) forwardBatches(ctx context.Context) {
 			forwarder.duplicates[ids.NodeAlias(alias)] = instance
 		}
 	})
-}
-
-func getLeaseDuration(response *controlpb.ForwardHeartbeatsResponse) time.Duration {
-	if response.FleetLeaseNanos == nil {
-		return maxStaleness // A leader of an earlier release does not limit writes.
-	}
-	return time.Duration(*response.FleetLeaseNanos)
 }
 
 func (forwarder *heartbeatForwarder) sendBatch(

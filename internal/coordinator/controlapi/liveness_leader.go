@@ -15,7 +15,6 @@ import (
 	"github.com/nimbara/nimbara/internal/base/poll"
 	"github.com/nimbara/nimbara/internal/coordinator/control"
 	"github.com/nimbara/nimbara/internal/coordinator/control/liveness"
-	"github.com/nimbara/nimbara/internal/model/feature"
 	"github.com/nimbara/nimbara/internal/model/fleet"
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/model/rpcerror"
@@ -126,15 +125,12 @@ func (leader *livenessLeader) runTerm(ctx context.Context) {
 
 	poll.RunNowAndAtEachTick(ctx, evaluationInterval, func() {
 		view, _ := state.GetView()
-		hasVersion2 := group.GetFeatureVersion() >= feature.Version2
 		var update *controlpb.UpdateLiveness
 		var sample []uint32
 		term.withTracker(func(tracker *liveness.Tracker, now time.Duration) {
 			update, sample = tracker.Evaluate(view, now, random)
 			term.leaseExpiresAt = now + tracker.GetFleetLease(view, now)
-			if hasVersion2 {
-				spaces.AddUpdates(update, view, tracker, now)
-			}
+			spaces.AddUpdates(update, view, tracker, now)
 		})
 		if len(sample) > 0 && isProbing.CompareAndSwap(false, true) {
 			probes.Go(func() {
@@ -143,10 +139,6 @@ func (leader *livenessLeader) runTerm(ctx context.Context) {
 			})
 		}
 		outages.AddTransitions(update, view, state.GetNode, group.GetTime())
-		if !hasVersion2 {
-			update.BeyondBackgroundGrace = nil
-			update.BeyondRetention = nil
-		}
 		if isAllowed := leader.hooks.AllowsDisqualification; isAllowed != nil && !isAllowed() {
 			update.Disqualified = nil
 		}

@@ -9,7 +9,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/nimbara/nimbara/internal/base/poll"
-	"github.com/nimbara/nimbara/internal/model/feature"
 	"github.com/nimbara/nimbara/internal/model/fleet"
 	"github.com/nimbara/nimbara/internal/model/release"
 	"github.com/nimbara/nimbara/proto/controlpb"
@@ -53,7 +52,7 @@ func newNodeProfile(request *nodepb.HeartbeatRequest) *controlpb.NodeProfile {
 
 func (recorder *profileRecorder) observeProfile(node *controlpb.NodeRecord, profile *controlpb.NodeProfile) {
 	isUnchanged := proto.Equal(profile, node.Profile) || node.Profile == nil && proto.Size(profile) == 0
-	if isUnchanged || recorder.replica.group.GetFeatureVersion() < feature.Version2 {
+	if isUnchanged {
 		return
 	}
 	recorder.mutex.Lock()

@@ -102,10 +102,10 @@ func (service *nodeService) Join(ctx context.Context, request *nodepb.JoinReques
 		if err := state.CheckUnlocked(); err != nil {
 			return err
 		}
-		if service.getAdmission(caller.NodeID, request) != nil {
+		if service.rejoinKey.verifyTicket(caller.NodeID, request.RejoinTicket) != nil {
 			return nil
 		}
-		checkTime := state.GetTokenCheckTime(service.replica.group.GetTime(), service.isRejoin(ctx, request))
+		checkTime := state.GetTokenCheckTime(service.replica.group.GetTime(), request.HasJoined || mayHavePieces(ctx, request))
 		return control.CheckJoinToken(state.GetJoinToken(digest), checkTime)
 	})
 	if errors.Is(err, rpcerror.ErrPermissionDenied) && request.HasPieces && state.GetIncarnation() != 0 {
@@ -130,20 +130,6 @@ func mayHavePieces(ctx context.Context, request *nodepb.JoinRequest) bool {
 	return request.HasPieces || feature.GetCallerVersion(ctx) < feature.Version2
 }
 
-// isRejoin returns the value of controlpb.JoinNode.IsRejoin.
-func (service *nodeService) isRejoin(ctx context.Context, request *nodepb.JoinRequest) bool {
-	return (request.HasJoined || mayHavePieces(ctx, request)) &&
-		service.replica.group.GetFeatureVersion() >= feature.Version3
-}
-
-// getAdmission returns the value of controlpb.JoinNode.Admission.
-func (service *nodeService) getAdmission(id ids.NodeID, request *nodepb.JoinRequest) *controlpb.NodeAdmission {
-	if service.replica.group.GetFeatureVersion() < feature.Version3 {
-		return nil
-	}
-	return service.rejoinKey.verifyTicket(id, request.RejoinTicket)
-}
-
 func isCallerFault(err error) bool {
 	return errors.Is(err, errDialBackFailed) || errors.Is(err, rpcerror.ErrPermissionDenied)
 }
@@ -156,10 +142,7 @@ func (service *nodeService) admitNode(
 		return err
 	}
 	view, _ := service.replica.state.GetView()
-	var profile *controlpb.NodeProfile
-	if service.replica.group.GetFeatureVersion() >= feature.Version2 {
-		profile = newNodeProfile(&nodepb.HeartbeatRequest{Version: request.Version})
-	}
+	profile := newNodeProfile(&nodepb.HeartbeatRequest{Version: request.Version})
 	return service.replica.proposeCommand(
 		ctx,
 		&controlpb.Command{Operation: &controlpb.Command_JoinNode{JoinNode: &controlpb.JoinNode{
@@ -168,8 +151,8 @@ func (service *nodeService) admitNode(
 			Address: verified, AdvertisedAddress: encodeAdvertisedAddress(request.Address, verified),
 			Full:         clampByteCount(request.FreeBytes) < settings.NodeMinimumFreeSpace.Get(view.Settings),
 			NeedsListing: mayHavePieces(ctx, request) && service.replica.state.GetIncarnation() != 0,
-			IsRejoin:     service.isRejoin(ctx, request),
-			Admission:    service.getAdmission(caller.NodeID, request),
+			IsRejoin:     request.HasJoined || mayHavePieces(ctx, request),
+			Admission:    service.rejoinKey.verifyTicket(caller.NodeID, request.RejoinTicket),
 		}}},
 	)
 }

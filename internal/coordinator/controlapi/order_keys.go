@@ -51,6 +51,5 @@ func (server *Server) addRootKeys(ctx context.Context, response *controlpb.Watch
 	for generation, root := range roots {
 		response.OrderRootKeys[uint32(generation)] = root[:]
 	}
-	response.OrderRootKey = response.OrderRootKeys[0]
 	return nil
 }

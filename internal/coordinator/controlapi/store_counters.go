@@ -10,7 +10,6 @@ import (
 	"google.golang.org/grpc/codes"
 
 	"github.com/nimbara/nimbara/internal/base/poll"
-	"github.com/nimbara/nimbara/internal/model/feature"
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/model/rpcerror"
 	"github.com/nimbara/nimbara/proto/controlpb"
@@ -86,7 +85,7 @@ func (guard *storeCounterGuard) takeBatch() *controlpb.RaiseStoreCounters {
 func (guard *storeCounterGuard) replicateCounters(ctx context.Context) {
 	poll.RunAtEachTick(ctx, counterBatchInterval, func() {
 		batch := guard.takeBatch()
-		if len(batch.Counters) == 0 || guard.replica.group.GetFeatureVersion() < feature.Version2 {
+		if len(batch.Counters) == 0 {
 			return
 		}
 		command := &controlpb.Command{Operation: &controlpb.Command_RaiseStoreCounters{RaiseStoreCounters: batch}}

@@ -9,7 +9,6 @@ import (
 
 	"github.com/nimbara/nimbara/internal/base/poll"
 	"github.com/nimbara/nimbara/internal/coordinator/control"
-	"github.com/nimbara/nimbara/internal/model/feature"
 	"github.com/nimbara/nimbara/proto/controlpb"
 	"github.com/nimbara/nimbara/proto/nodepb"
 )
@@ -31,7 +30,7 @@ func (server *Server) trackWallClock(ctx context.Context) {
 			WallUnixNanos: group.GetWallTime().UnixNano(),
 		}
 		dateError := time.Duration(record.WallUnixNanos - server.replica.state.ToWallTime(record.Since))
-		if group.GetFeatureVersion() < feature.Version2 || isRecorded && dateError.Abs() < maxDateError {
+		if isRecorded && dateError.Abs() < maxDateError {
 			return
 		}
 		command := &controlpb.Command{Operation: &controlpb.Command_RecordWallTime{RecordWallTime: record}}

@@ -16,7 +16,6 @@ import (
 
 	"github.com/nimbara/nimbara/internal/auth/peerauth"
 	"github.com/nimbara/nimbara/internal/coordinator/control"
-	"github.com/nimbara/nimbara/internal/model/feature"
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/model/rpcerror"
 	"github.com/nimbara/nimbara/internal/replication"
@@ -164,9 +163,6 @@ func (log *ChangeLog) Run(ctx context.Context) error {
 }
 
 func (log *ChangeLog) sendChange(ctx context.Context, change *pb.AdminChange) error {
-	if log.group.GetFeatureVersion() < feature.Version2 && log.group.CheckCurrent() == nil {
-		return nil // The log starts once every coordinator is upgraded.
-	}
 	_, err := router.CallMethod(ctx, log.peers, ids.ControlGroup,
 		pb.NewChangeLogClient, pb.ChangeLogClient.RecordChange, change)
 	return err

@@ -16,7 +16,6 @@ import (
 	"github.com/nimbara/nimbara/internal/auth/order"
 	"github.com/nimbara/nimbara/internal/base/poll"
 	"github.com/nimbara/nimbara/internal/model/clustertime"
-	"github.com/nimbara/nimbara/internal/model/feature"
 	"github.com/nimbara/nimbara/internal/model/fleet"
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/model/rpcerror"
@@ -179,12 +178,8 @@ func (watcher *Watcher) applyRootKeys(response *controlpb.WatchFleetResponse) er
 	if response.AppliedIndex < watcher.rootKeyIndex {
 		return nil
 	}
-	encodedKeys := response.OrderRootKeys
-	if len(encodedKeys) == 0 {
-		encodedKeys = map[uint32][]byte{0: response.OrderRootKey} // The coordinator has feature version 1.
-	}
 	roots := order.RootKeys{}
-	for generation, encoded := range encodedKeys {
+	for generation, encoded := range response.OrderRootKeys {
 		if len(encoded) != len(order.RootKey{}) {
 			return fmt.Errorf("order root key has %d bytes, expected %d", len(encoded), len(order.RootKey{}))
 		}
@@ -213,9 +208,7 @@ func (watcher *Watcher) applyChanges(response *controlpb.WatchFleetResponse, inc
 		watcher.controlTime = clustertime.Time(response.ControlTime)
 		watcher.receivedAt = time.Now()
 	}
-	// The feature version rises without an epoch, and never falls within an incarnation.
-	hasVersion2Rules := response.FeatureVersion < feature.Version3 && (currentEpoch == 0 || watcher.view.HasVersion2Rules)
-	if epoch < currentEpoch || (epoch == currentEpoch && hasVersion2Rules == watcher.view.HasVersion2Rules) {
+	if epoch <= currentEpoch {
 		return nil
 	}
 	values, err := settings.Values{}.WithOverrides(response.Settings)
@@ -231,9 +224,7 @@ func (watcher *Watcher) applyChanges(response *controlpb.WatchFleetResponse, inc
 		watcher.regionNames[fleet.RegionID(region.Id)] = region.Name
 	}
 	watcher.incarnation = incarnation
-	watcher.view = fleet.View{
-		Nodes: baseTable.WithChanges(epoch, nodes), Settings: values, HasVersion2Rules: hasVersion2Rules,
-	}
+	watcher.view = fleet.View{Nodes: baseTable.WithChanges(epoch, nodes), Settings: values}
 	close(watcher.changed)
 	watcher.changed = make(chan struct{})
 	return nil

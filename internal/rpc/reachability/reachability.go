@@ -10,8 +10,6 @@ import (
 	"time"
 
 	"google.golang.org/grpc"
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
 
 	"github.com/nimbara/nimbara/internal/base/latency"
 	"github.com/nimbara/nimbara/internal/base/poll"
@@ -124,9 +122,6 @@ func (r *reporter) sendReport(ctx context.Context, name string, request *cluster
 		return err
 	}
 	_, err = clusterpb.NewReachabilityClient(connection).ReportLinks(ctx, request)
-	if status.Code(err) == codes.PermissionDenied { // A coordinator of feature version 1 refuses unknown services.
-		return nil
-	}
 	return err
 }
 

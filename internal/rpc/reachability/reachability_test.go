@@ -74,7 +74,6 @@ func TestOnlyLinksThatAreWorseThanTheOthersAreReported(t *testing.T) {
 		"slow":            {map[string]linkFault{"b": slow}, []string{"b"}},
 		"one of two slow": {map[string]linkFault{"a": refusing, "b": slow}, []string{"a"}},
 		"all slow":        {map[string]linkFault{"a": slow, "b": slow, "c": slow}, nil},
-		"older program":   {map[string]linkFault{"b": {err: status.Error(codes.PermissionDenied, "")}}, nil},
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {

@@ -14,7 +14,6 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/nimbara/nimbara/internal/model/bandwidth"
-	"github.com/nimbara/nimbara/internal/model/feature"
 	"github.com/nimbara/nimbara/internal/model/fleet"
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/model/ranking"
@@ -154,7 +153,7 @@ func (service *Service) PlanBatch(
 	response := &repairpb.PlanBatchResponse{}
 	for {
 		view, viewChanged := service.fleet.GetView()
-		bounds := getRequestBounds(ctx, request, view.Settings)
+		bounds := getRequestBounds(request, view.Settings)
 		var assignments []Assignment
 		var backgroundDelay time.Duration
 		term.mutex.Lock()
@@ -196,14 +195,14 @@ func (service *Service) PlanBatch(
 }
 
 // getRequestBounds excludes the ranks that the caller does not accept.
-func getRequestBounds(ctx context.Context, request *repairpb.PlanBatchRequest, values settings.Values) RankBounds {
+func getRequestBounds(request *repairpb.PlanBatchRequest, values settings.Values) RankBounds {
 	bounds := NewRankBounds(values)
 	bounds.SkipsMoves = request.IsUrgentOnly || request.SkipsMoves
 	bounds.SkipsSalvage = request.IsUrgentOnly
 	if request.IsUrgentOnly {
 		bounds.NormalEnd = bounds.UrgentEnd
 	}
-	if request.IsUrgentOnly || request.SkipsBackground || feature.GetCallerVersion(ctx) < feature.Version2 {
+	if request.IsUrgentOnly || request.SkipsBackground {
 		bounds.BackgroundEnd = bounds.NormalEnd
 	}
 	return bounds
