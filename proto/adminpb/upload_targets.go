@@ -17,6 +17,3 @@ func CountUploadTargets(nodes []*NodeStatus, distinctSubnets bool) int {
 	}
 	return nodeCount
 }
-
-// HasVersion2Rules is fleet.View.HasVersion2Rules. Only a control group of feature version 3 states a FleetRevision.
-func (response *ListNodesResponse) HasVersion2Rules() bool { return response.FleetRevision == nil }

@@ -613,8 +613,6 @@ type FindAtRiskObjectsRequest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Shard  uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
 	Cursor []byte                 `protobuf:"bytes,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
-	// Programs of feature version 1 send this instead of assumption.
-	OfflineRegions []uint32 `protobuf:"varint,3,rep,packed,name=offline_regions,json=offlineRegions,proto3" json:"offline_regions,omitempty"`
 	// An object is at risk if the health of one of its segments is below this.
 	HealthThreshold uint32      `protobuf:"varint,4,opt,name=health_threshold,json=healthThreshold,proto3" json:"health_threshold,omitempty"`
 	Assumption      *Assumption `protobuf:"bytes,5,opt,name=assumption,proto3" json:"assumption,omitempty"`
@@ -662,13 +660,6 @@ func (x *FindAtRiskObjectsRequest) GetShard() uint32 {
 func (x *FindAtRiskObjectsRequest) GetCursor() []byte {
 	if x != nil {
 		return x.Cursor
-	}
-	return nil
-}
-
-func (x *FindAtRiskObjectsRequest) GetOfflineRegions() []uint32 {
-	if x != nil {
-		return x.OfflineRegions
 	}
 	return nil
 }
@@ -1493,15 +1484,14 @@ const file_shardpb_services_proto_rawDesc = "" +
 	"\x04size\x18\x02 \x01(\x04R\x04size\x12;\n" +
 	"\bsegments\x18\x03 \x03(\v2\x1f.nimbara.shard.v1.SegmentRecordR\bsegments\x12\x1f\n" +
 	"\vnext_offset\x18\x04 \x01(\x04R\n" +
-	"nextOffset\"\xda\x01\n" +
+	"nextOffset\"\xb7\x01\n" +
 	"\x18FindAtRiskObjectsRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x16\n" +
-	"\x06cursor\x18\x02 \x01(\fR\x06cursor\x12'\n" +
-	"\x0foffline_regions\x18\x03 \x03(\rR\x0eofflineRegions\x12)\n" +
+	"\x06cursor\x18\x02 \x01(\fR\x06cursor\x12)\n" +
 	"\x10health_threshold\x18\x04 \x01(\rR\x0fhealthThreshold\x12<\n" +
 	"\n" +
 	"assumption\x18\x05 \x01(\v2\x1c.nimbara.shard.v1.AssumptionR\n" +
-	"assumption\"\xcd\x01\n" +
+	"assumptionJ\x04\b\x03\x10\x04\"\xcd\x01\n" +
 	"\fAtRiskObject\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\tR\aaccount\x12\x16\n" +
 	"\x06bucket\x18\x02 \x01(\tR\x06bucket\x12\x10\n" +

@@ -5,18 +5,14 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/nimbara/nimbara/internal/model/feature"
 	"github.com/nimbara/nimbara/internal/model/fleet"
 	"github.com/nimbara/nimbara/internal/model/ranking"
-	"github.com/nimbara/nimbara/internal/replication"
 )
 
 // assessorCache builds one ranking.Assessor per view of a fleet.Source.
 type assessorCache struct {
-	source fleet.Source
-	// controlGroup has the feature version, which the workers follow too.
-	controlGroup replication.Group
-	assessor     atomic.Pointer[ranking.Assessor]
+	source   fleet.Source
+	assessor atomic.Pointer[ranking.Assessor]
 
 	// mutex guards returns, and serializes the writers of assessor.
 	mutex   sync.Mutex
@@ -24,7 +20,7 @@ type assessorCache struct {
 }
 
 func (cache *assessorCache) getAssessor() *ranking.Assessor {
-	view := cache.getView()
+	view, _ := cache.source.GetView()
 	// A change of settings also replaces the table, because it advances the epoch.
 	if assessor := cache.assessor.Load(); hasView(assessor, view) {
 		return assessor
@@ -37,7 +33,7 @@ func (cache *assessorCache) getAssessor() *ranking.Assessor {
 func (cache *assessorCache) refreshAssessor() *ranking.Assessor {
 	cache.mutex.Lock()
 	defer cache.mutex.Unlock()
-	view := cache.getView()
+	view, _ := cache.source.GetView()
 	assessor := cache.assessor.Load()
 	if !hasView(assessor, view) {
 		assessor = ranking.NewAssessor(view)
@@ -48,13 +44,6 @@ func (cache *assessorCache) refreshAssessor() *ranking.Assessor {
 	return &refreshed
 }
 
-func (cache *assessorCache) getView() fleet.View {
-	view, _ := cache.source.GetView()
-	view.HasVersion2Rules = cache.controlGroup.GetFeatureVersion() < feature.Version3
-	return view
-}
-
 func hasView(assessor *ranking.Assessor, view fleet.View) bool {
-	return assessor != nil && assessor.GetView().Nodes == view.Nodes &&
-		assessor.GetView().HasVersion2Rules == view.HasVersion2Rules
+	return assessor != nil && assessor.GetView().Nodes == view.Nodes
 }

@@ -57,7 +57,7 @@ func New(config Config) *Checker {
 	return &Checker{
 		config:       config,
 		terms:        make([]atomic.Pointer[term], config.Groups.GetShardCount()),
-		assessors:    assessorCache{source: config.Fleet, controlGroup: config.Groups.GetGroup(ids.ControlGroup)},
+		assessors:    assessorCache{source: config.Fleet},
 		periodicLock: make(chan struct{}, 1),
 		cores:        make(chan struct{}, max(1, runtime.GOMAXPROCS(0)*3/4)),
 	}

@@ -59,7 +59,6 @@ func (collector *Collector) collectControl(ctx context.Context, output sink) {
 	collectNodes(output, nodes)
 
 	view, _ := collector.Fleet.GetView()
-	view.HasVersion2Rules = nodes.HasVersion2Rules()
 	output.addGauge(
 		uploadTargets,
 		float64(adminpb.CountUploadTargets(nodes.Nodes, settings.PlacementDistinctSubnets.Get(view.Settings))),

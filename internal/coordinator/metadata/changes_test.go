@@ -228,10 +228,10 @@ func TestCommitDropsIneligibleAndCollocatedHolders(t *testing.T) {
 
 func TestFleetDeltaThatIsStaleOrLeavesAGapIsIgnored(t *testing.T) {
 	shard := newTestShard(t)
-	stale := newFleetDelta(placement.NewSelector(fleet.View{Nodes: shard.nodes}), 0, feature.Latest)
+	stale := newFleetDelta(placement.NewSelector(fleet.View{Nodes: shard.nodes}), 0)
 	shard.setFacts(1, fleet.Exiting)
 	afterGap := newFleetDelta(
-		placement.NewSelector(fleet.View{Nodes: shard.nodes.WithChanges(9, nil)}), 3, feature.Latest,
+		placement.NewSelector(fleet.View{Nodes: shard.nodes.WithChanges(9, nil)}), 3,
 	)
 	for _, delta := range []*shardpb.Command{stale, afterGap} {
 		if result, err := Propose(t.Context(), shard, delta); err != nil || result.GetFleetEpoch() != 2 {

@@ -35,30 +35,23 @@ func ReadFleetEpoch(store kv.Reader) (fleet.Epoch, error) {
 // newFleetDelta returns the command that brings a shard from epoch since to the view of
 // selector. It carries the derived placement rules, so that replicas with different
 // binaries or defaults still apply entries identically.
-//
-// Owners exist only after the control group has reached feature.Version2. A shard that has
-// not followed yet refuses the proposal of their delta, which is then repeated.
-func newFleetDelta(selector *placement.Selector, since fleet.Epoch, featureVersion uint32) *shardpb.Command {
+func newFleetDelta(selector *placement.Selector, since fleet.Epoch) *shardpb.Command {
 	view := selector.GetView()
-	rules := selector.WithRulesOf(featureVersion).GetRules()
+	rules := selector.GetRules()
+	trashLifetime := settings.GCInterval.Get(view.Settings) + settings.GCTrashRetention.Get(view.Settings)
 	delta := &shardpb.FleetDelta{SinceEpoch: uint64(since), Fleet: &shardpb.FleetRow{
-		Epoch:           uint64(view.Nodes.GetEpoch()),
-		RegionCap:       uint32(rules.RegionCap),
-		DistinctSubnets: rules.DistinctSubnets,
+		Epoch:               uint64(view.Nodes.GetEpoch()),
+		RegionCap:           uint32(rules.RegionCap),
+		DistinctSubnets:     rules.DistinctSubnets,
+		OwnerCap:            uint32(rules.OwnerCap),
+		CapWaiverThreshold:  uint32(rules.CapWaiverThreshold),
+		MustSurviveRegion:   rules.MustSurviveRegion,
+		MustSurviveUnvetted: rules.MustSurviveUnvetted,
+		TrashLifetime:       int64(trashLifetime),
+		VettingSlotCount:    uint32(rules.VettingSlotCount),
+		CommitOwnerCap:      uint32(rules.CommitOwnerCap),
+		SettledHealth:       uint32(rules.SettledHealth),
 	}}
-	if featureVersion >= feature.Version2 {
-		delta.Fleet.OwnerCap = uint32(rules.OwnerCap)
-		delta.Fleet.CapWaiverThreshold = uint32(rules.CapWaiverThreshold)
-		delta.Fleet.MustSurviveRegion = rules.MustSurviveRegion
-		delta.Fleet.MustSurviveUnvetted = rules.MustSurviveUnvetted
-		retention := settings.GCTrashRetention.Get(view.Settings)
-		delta.Fleet.TrashLifetime = int64(settings.GCInterval.Get(view.Settings) + retention)
-	}
-	if featureVersion >= feature.Version3 {
-		delta.Fleet.VettingSlotCount = uint32(rules.VettingSlotCount)
-		delta.Fleet.CommitOwnerCap = uint32(rules.CommitOwnerCap)
-		delta.Fleet.SettledHealth = uint32(rules.SettledHealth)
-	}
 	changes := view.Nodes.ListChanges(since)
 	hasOwners := slices.ContainsFunc(changes, func(node fleet.Node) bool { return node.Owner != fleet.NoOwner })
 	for _, node := range changes {

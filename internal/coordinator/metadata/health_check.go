@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/nimbara/nimbara/internal/model/clustertime"
-	"github.com/nimbara/nimbara/internal/model/feature"
 	"github.com/nimbara/nimbara/internal/model/fleet"
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/model/record"
@@ -64,7 +63,7 @@ func (apply *applier) checkHealth(content *shardpb.ContentRef) error {
 func PrecheckHealth(ctx context.Context, group replication.Group, nodes *fleet.Table, mutation *shardpb.Mutation) {
 	isLarge := len(mutation.GetCompleteUpload().GetParts()) >= minPrecheckedPartCount ||
 		mutation.GetCommitObject().GetContent().GetStreamSize() >= minPrecheckedStreamSize
-	if !isLarge || group.GetFeatureVersion() < feature.Version2 {
+	if !isLarge {
 		return
 	}
 	_ = group.Read(ctx, func(store kv.Reader, now clustertime.Time) error {

@@ -12,7 +12,6 @@ import (
 
 	"github.com/nimbara/nimbara/internal/base/poll"
 	"github.com/nimbara/nimbara/internal/model/clustertime"
-	"github.com/nimbara/nimbara/internal/model/feature"
 	"github.com/nimbara/nimbara/internal/model/fleet"
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/model/placement"
@@ -47,8 +46,8 @@ type fleetFeed struct {
 	proposing *semaphore.Weighted
 	// appliedEpoch is the last epoch that the shard was seen to have applied.
 	appliedEpoch atomic.Uint64
-	// hasLatestRules is set once the shard was seen to have the placement rules of feature.Latest.
-	hasLatestRules atomic.Bool
+	// hasCurrentRules is set once the shard was seen to have the placement rules that this program derives.
+	hasCurrentRules atomic.Bool
 }
 
 // NewMaintainer returns the maintainer of all shards of groups.
@@ -77,7 +76,7 @@ func (maintainer *Maintainer) Run(ctx context.Context) error {
 }
 
 // SyncFleet returns once shard has applied at least epoch, which comes from a view
-// of the maintainer's source, and has the placement rules of its feature version.
+// of the maintainer's source, and has the placement rules that this program derives.
 // It costs nothing if that is already known.
 func (maintainer *Maintainer) SyncFleet(ctx context.Context, shard ids.ShardID, epoch fleet.Epoch) error {
 	if err := maintainer.syncEpoch(ctx, shard, epoch); err != nil {
@@ -109,7 +108,7 @@ func (maintainer *Maintainer) syncEpoch(ctx context.Context, shard ids.ShardID, 
 		return err
 	}
 	if selector := maintainer.selectors.GetSelector(); selector.GetView().Nodes.GetEpoch() > applied {
-		result, err := Propose(ctx, group, newFleetDelta(selector, applied, group.GetFeatureVersion()))
+		result, err := Propose(ctx, group, newFleetDelta(selector, applied))
 		if err != nil {
 			return err
 		}
@@ -157,10 +156,8 @@ func (maintainer *Maintainer) sweepShard(ctx context.Context, shard ids.ShardID)
 // proposes nothing if none is due.
 func proposeSweeps(ctx context.Context, group replication.Group, values settings.Values) error {
 	sweep := &shardpb.Sweep{RowLimit: sweepRowLimit}
-	if group.GetFeatureVersion() >= feature.Version3 {
-		sweep.UploadGraceNanos = int64(settings.UploadMultipartTimeout.Get(values))
-		sweep.StreamGraceNanos = int64(settings.UploadStreamTimeout.Get(values))
-	}
+	sweep.UploadGraceNanos = int64(settings.UploadMultipartTimeout.Get(values))
+	sweep.StreamGraceNanos = int64(settings.UploadStreamTimeout.Get(values))
 	var hasMore bool
 	err := group.Read(ctx, func(store kv.Reader, now clustertime.Time) (err error) {
 		_, hasMore, err = readDueTimers(store, now, 0)

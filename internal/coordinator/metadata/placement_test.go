@@ -146,9 +146,6 @@ func TestUploadSurvivesItsUnvettedHoldersWhileVettedNodesAreOffline(t *testing.T
 		if vettedCount != expectedCount {
 			t.Errorf("%d offline nodes leave %d vetted pieces, expected %d", offlineCount, vettedCount, expectedCount)
 		}
-		if newFleetDelta(selector, 0, feature.Version2).GetFleetDelta().GetFleet().GetMustSurviveUnvetted() {
-			t.Errorf("MustSurviveUnvetted holds at version 2 with %d offline nodes, expected false", offlineCount)
-		}
 	}
 }
 
@@ -171,7 +168,13 @@ func TestHealthySlotsMoveToVettedNodesWithinTheRules(t *testing.T) {
 		machine := NewStateMachine(StateMachineConfig{})
 		shard.Reload(machine)
 		selector := placement.NewSelector(fleet.View{Nodes: shard.nodes})
-		machine.setFleet(machine.nodes, newFleetDelta(selector, 0, test.version).GetFleetDelta().GetFleet(), nil)
+		row := newFleetDelta(selector, 0).GetFleetDelta().GetFleet()
+		if test.version < feature.Version3 {
+			row.VettingSlotCount = 0
+			row.CommitOwnerCap = 0
+			row.SettledHealth = 0
+		}
+		machine.setFleet(machine.nodes, row, nil)
 		// The first 10 slots are on vetted nodes.
 		segment := &record.Segment{}
 		for number := range test.pieceCount {

@@ -8,42 +8,38 @@ import (
 
 	"github.com/nimbara/nimbara/internal/base/poll"
 	"github.com/nimbara/nimbara/internal/model/clustertime"
-	"github.com/nimbara/nimbara/internal/model/feature"
 	"github.com/nimbara/nimbara/internal/model/fleet"
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/replication/kv"
 	"github.com/nimbara/nimbara/proto/shardpb"
 )
 
-// upgradeRules replaces the rules of an earlier feature version, since the next fleet epoch may never come.
+// upgradeRules replaces the rules that another release has stored, since the next fleet epoch may never come.
 func (maintainer *Maintainer) upgradeRules(ctx context.Context, shard ids.ShardID) {
 	feed := &maintainer.feeds[shard]
-	feed.hasLatestRules.Store(false) // Another leader may have stored other rules.
+	feed.hasCurrentRules.Store(false) // Another leader may have stored other rules.
 	// It fails only when the term ends.
 	_ = poll.WaitUntil(ctx, sweepInterval, func() error {
-		if err := maintainer.syncRules(ctx, shard); err != nil || feed.hasLatestRules.Load() {
+		if err := maintainer.syncRules(ctx, shard); err != nil || feed.hasCurrentRules.Load() {
 			return err
 		}
-		return fmt.Errorf("shard %d lacks the placement rules of feature version %d", shard, feature.Latest)
+		return fmt.Errorf("shard %d lacks the current placement rules", shard)
 	})
 }
 
-// syncRules stores the rules of feature.Latest in a shard that has reached that version. Uploads select their nodes by
-// those rules from then on, so their commits cannot wait for the next poll of upgradeRules.
+// syncRules stores the rules that this program derives in shard. Uploads select their nodes by
+// those rules, so their commits cannot wait for the next poll of upgradeRules.
 func (maintainer *Maintainer) syncRules(ctx context.Context, shard ids.ShardID) error {
 	feed := &maintainer.feeds[shard]
-	if feed.hasLatestRules.Load() {
+	if feed.hasCurrentRules.Load() {
 		return nil
 	}
 	group := maintainer.groups.GetGroup(shard.Group())
-	if group.GetFeatureVersion() != feature.Latest {
-		return nil
-	}
 	if err := feed.proposing.Acquire(ctx, 1); err != nil {
 		return err
 	}
 	defer feed.proposing.Release(1)
-	if feed.hasLatestRules.Load() {
+	if feed.hasCurrentRules.Load() {
 		return nil
 	}
 	var stored *shardpb.FleetRow
@@ -52,10 +48,10 @@ func (maintainer *Maintainer) syncRules(ctx context.Context, shard ids.ShardID) 
 		return err
 	})
 	if err != nil || stored.GetEpoch() == 0 {
-		feed.hasLatestRules.Store(err == nil) // The first fleet delta will carry them.
+		feed.hasCurrentRules.Store(err == nil) // The first fleet delta will carry them.
 		return err
 	}
-	command := newFleetDelta(maintainer.selectors.GetSelector(), fleet.Epoch(stored.GetEpoch()), feature.Latest)
+	command := newFleetDelta(maintainer.selectors.GetSelector(), fleet.Epoch(stored.GetEpoch()))
 	derived := command.GetFleetDelta().GetFleet()
 	if derived.GetEpoch() < stored.GetEpoch() {
 		return nil // The local view is stale, so a later call compares the rules.
@@ -66,6 +62,6 @@ func (maintainer *Maintainer) syncRules(ctx context.Context, shard ids.ShardID) 
 			return err
 		}
 	}
-	feed.hasLatestRules.Store(true)
+	feed.hasCurrentRules.Store(true)
 	return nil
 }

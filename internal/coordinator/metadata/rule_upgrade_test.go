@@ -27,7 +27,7 @@ func TestUpgradedShardGetsItsRulesWithoutANewEpoch(t *testing.T) {
 		})
 		shard := groups.GetTestGroup(1)
 		view := fleet.View{Nodes: new(fleet.Table).WithChanges(1, []fleet.Node{{Alias: 1, ChangedAt: 1}})}
-		_, err := Propose(t.Context(), shard, newFleetDelta(placement.NewSelector(view), 0, feature.Version1))
+		_, err := Propose(t.Context(), shard, newOutdatedFleetDelta(view))
 		testcheck.RequireNoError(t, err)
 		maintainer := NewMaintainer(groups, constantFleet(view), slog.New(slog.DiscardHandler))
 		go func() { _ = maintainer.Run(t.Context()) }() // It returns nil when the test ends.
@@ -39,18 +39,11 @@ func TestUpgradedShardGetsItsRulesWithoutANewEpoch(t *testing.T) {
 	})
 }
 
-func TestFleetDeltaOfVersion2HasTheRulesOfItsRelease(t *testing.T) {
-	selector := placement.NewSelector(fleettest.NewView(80, 4, 4, 4, 4, 4, 4, 4, 4, 4))
-	for version, expected := range map[uint32]placement.Rules{
-		feature.Version2: {RegionCap: 80},
-		feature.Version3: {RegionCap: 40, MustSurviveRegion: true},
-	} {
-		row := newFleetDelta(selector, 0, version).GetFleetDelta().GetFleet()
-		actual := placement.Rules{RegionCap: int(row.GetRegionCap()), MustSurviveRegion: row.GetMustSurviveRegion()}
-		if actual != expected {
-			t.Errorf("the region rules at version %d are %+v, expected %+v", version, actual, expected)
-		}
-	}
+// newOutdatedFleetDelta has the nodes of view, no effective region cap, and no rule of a version after the first.
+func newOutdatedFleetDelta(view fleet.View) *shardpb.Command {
+	command := newFleetDelta(placement.NewSelector(view), 0)
+	command.GetFleetDelta().Fleet = &shardpb.FleetRow{Epoch: uint64(view.Nodes.GetEpoch()), RegionCap: ids.TotalPieces}
+	return command
 }
 
 func TestSyncFleetReplacesTheRulesOfVersion2WithinTheEpoch(t *testing.T) {
@@ -59,7 +52,7 @@ func TestSyncFleetReplacesTheRulesOfVersion2WithinTheEpoch(t *testing.T) {
 	})
 	shard := groups.GetTestGroup(1)
 	view := fleettest.NewView(80, 4, 4, 4, 4, 4, 4, 4, 4, 4)
-	_, err := Propose(t.Context(), shard, newFleetDelta(placement.NewSelector(view), 0, feature.Version2))
+	_, err := Propose(t.Context(), shard, newOutdatedFleetDelta(view))
 	testcheck.RequireNoError(t, err)
 	maintainer := NewMaintainer(groups, constantFleet(view), slog.New(slog.DiscardHandler))
 	testcheck.RequireNoError(t, maintainer.SyncFleet(t.Context(), 0, view.Nodes.GetEpoch()))

@@ -5,7 +5,6 @@ import (
 	"fmt"
 
 	"github.com/nimbara/nimbara/internal/model/clustertime"
-	"github.com/nimbara/nimbara/internal/model/feature"
 	"github.com/nimbara/nimbara/internal/model/objecterror"
 	"github.com/nimbara/nimbara/internal/model/objectlimit"
 	"github.com/nimbara/nimbara/proto/shardpb"
@@ -27,8 +26,6 @@ func proposeBeforeDeadline(ctx context.Context, scope scope, issued ticket, requ
 	if now := scope.group.GetTime(); deadline != 0 && now > deadline {
 		return nil, fmt.Errorf("%w by %s", objecterror.ErrApplyDeadlineExceeded, now.Sub(deadline))
 	}
-	if scope.group.GetFeatureVersion() >= feature.Version2 {
-		mutation.ApplyDeadline = int64(deadline)
-	}
+	mutation.ApplyDeadline = int64(deadline)
 	return proposeMutation(ctx, scope, issued, mutation)
 }

@@ -67,7 +67,7 @@ func (server *Server) BeginSegment(
 	}
 	selector := server.selectors.getSelector(
 		request.GetConnectionLimit(), request.GetSubsetSeed(), server.getControlTime(),
-	).WithRulesOf(scope.group.GetFeatureVersion())
+	)
 	upload, err := server.selectUploadTargets(selector)
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", err, objecterror.ErrTooFewNodes)
@@ -118,7 +118,7 @@ func (server *Server) SelectMoreNodes(
 		Excluded:     convertAliases(excluded),
 		IsNewSegment: true,
 	}
-	selector := server.selectors.wholeFleet.GetSelector().WithRulesOf(scope.group.GetFeatureVersion())
+	selector := server.selectors.wholeFleet.GetSelector()
 	nodes := server.excludedTargets.restrictSelector(selector).SelectNodes(selection, placement.SharedRandom)
 	return &metadatapb.SelectMoreNodesResponse{Orders: server.signPutOrders(template, numbers, nodes)}, nil
 }

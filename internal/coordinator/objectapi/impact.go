@@ -36,7 +36,7 @@ func (service *inspectionService) AssessImpact(
 	if err := service.server.config.SynchronizeControl(ctx); err != nil {
 		return nil, err
 	}
-	view := service.getCheckerView()
+	view := service.server.getView()
 	comparisons, err := newViewComparisons(view, request)
 	if err != nil {
 		return nil, err

@@ -6,14 +6,11 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"slices"
 	"sync"
 
 	"github.com/nimbara/nimbara/internal/base/processlimit"
 	"github.com/nimbara/nimbara/internal/coordinator/metadata"
 	"github.com/nimbara/nimbara/internal/model/controlerror"
-	"github.com/nimbara/nimbara/internal/model/feature"
-	"github.com/nimbara/nimbara/internal/model/fleet"
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/model/ranking"
 	"github.com/nimbara/nimbara/internal/model/record"
@@ -41,14 +38,6 @@ type inspectionService struct {
 	riskIndexes riskIndexCache
 	// objectCounters maps a shard number to its *objectCounter.
 	objectCounters sync.Map
-}
-
-// getCheckerView returns the fleet with the placement rules by which the checker assesses segments.
-func (service *inspectionService) getCheckerView() fleet.View {
-	view := service.server.getView()
-	controlGroup := service.server.config.Groups.GetGroup(ids.ControlGroup)
-	view.HasVersion2Rules = controlGroup.GetFeatureVersion() < feature.Version3
-	return view
 }
 
 func (service *inspectionService) ResolveBucket(
@@ -168,13 +157,11 @@ func (service *inspectionService) FindAtRiskObjects(
 		return nil, err
 	}
 	defer snapshot.Close()
-	view, err := applyAssumption(service.getCheckerView(), request.GetAssumption())
+	view, err := applyAssumption(service.server.getView(), request.GetAssumption())
 	if err != nil {
 		return nil, err
 	}
-	assessor := ranking.NewAssessorWithout(view, func(node *fleet.Node) bool {
-		return slices.Contains(request.GetOfflineRegions(), uint32(node.Region))
-	})
+	assessor := ranking.NewAssessor(view)
 	threshold := request.GetHealthThreshold()
 	response := &shardpb.FindAtRiskObjectsResponse{}
 	index, err := service.riskIndexes.getIndex(request, func() (riskIndex, error) {

@@ -65,7 +65,7 @@ type cachedRiskIndex struct {
 }
 
 func getRiskIndexKey(request *shardpb.FindAtRiskObjectsRequest) string {
-	return fmt.Sprint(request.GetShard(), request.GetHealthThreshold(), request.GetOfflineRegions(),
+	return fmt.Sprint(request.GetShard(), request.GetHealthThreshold(),
 		request.GetAssumption())
 }
 

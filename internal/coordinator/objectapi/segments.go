@@ -158,7 +158,7 @@ func (server *Server) encodeNewSegment(
 	}
 	receiptCount := len(uploaded.GetReceipts().GetPieceNumbers())
 	if verified.validCount < receiptCount && verified.unknownCount == 0 && scope.storedResult == nil {
-		if err := server.checkSurvival(verified.record, scope.group.GetFeatureVersion()); err != nil {
+		if err := server.checkSurvival(verified.record); err != nil {
 			return ticket{}, nil, fmt.Errorf("%d of %d receipts are valid, and %w: %w",
 				verified.validCount, receiptCount, err, objecterror.ErrTooFewPieces)
 		}
@@ -169,9 +169,9 @@ func (server *Server) encodeNewSegment(
 
 // checkSurvival precedes the shard's own check, whose rejection would be final for the ticket. After this
 // refusal, an uploader that has counted invalid receipts can commit again with more.
-func (server *Server) checkSurvival(segment *record.Segment, featureVersion uint32) error {
+func (server *Server) checkSurvival(segment *record.Segment) error {
 	nodes := server.holders.getTable().nodes
-	occupancy := server.selectors.wholeFleet.GetSelector().WithRulesOf(featureVersion).GetRules().NewOccupancy()
+	occupancy := server.selectors.wholeFleet.GetSelector().GetRules().NewOccupancy()
 	var excessNodes []*fleet.Node
 	for _, slot := range segment.Slots {
 		switch node := nodes.GetNode(slot.Alias); {

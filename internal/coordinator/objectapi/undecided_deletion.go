@@ -9,7 +9,6 @@ import (
 	"github.com/nimbara/nimbara/internal/coordinator/controlapi"
 	"github.com/nimbara/nimbara/internal/coordinator/metadata"
 	"github.com/nimbara/nimbara/internal/model/controlerror"
-	"github.com/nimbara/nimbara/internal/model/feature"
 	"github.com/nimbara/nimbara/internal/model/objecterror"
 	"github.com/nimbara/nimbara/proto/shardpb"
 )
@@ -29,7 +28,7 @@ const (
 // a new ticket, and a delayed request with the old one must not apply it a second time.
 func proposeUntilUnsealed(ctx context.Context, scope scope, mutation *shardpb.Mutation) (*shardpb.Result, error) {
 	command := &shardpb.Command{Command: &shardpb.Command_Mutation{Mutation: mutation}}
-	mutation.IsRepeatedAfterSeal = scope.authorizer != nil && scope.group.GetFeatureVersion() >= feature.Version3
+	mutation.IsRepeatedAfterSeal = scope.authorizer != nil
 	deadline := time.Now().Add(deletionOutcomeTimeout)
 	for delay := minSealRetryDelay; ; delay = min(2*delay, maxSealRetryDelay) {
 		result, err := metadata.Propose(ctx, scope.group, command)

@@ -9,7 +9,6 @@ import (
 
 	"github.com/nimbara/nimbara/internal/coordinator/controlapi"
 	"github.com/nimbara/nimbara/internal/coordinator/metadata"
-	"github.com/nimbara/nimbara/internal/model/feature"
 	"github.com/nimbara/nimbara/internal/model/objectlimit"
 	"github.com/nimbara/nimbara/internal/model/versionid"
 	"github.com/nimbara/nimbara/proto/metadatapb"
@@ -103,7 +102,7 @@ func (server *Server) CommitObject(
 func (server *Server) getUploadStart(request *metadatapb.CommitObjectRequest, scope scope) (unixNanos int64) {
 	startedUnixNanos := request.GetStartedUnixNanos()
 	isEarlier := startedUnixNanos != 0 && time.Unix(0, startedUnixNanos).Unix() < scope.group.GetWallTime().Unix()
-	if !isEarlier || scope.group.GetFeatureVersion() < feature.Version3 {
+	if !isEarlier {
 		return 0
 	}
 	// Tombstones do not cover the objects of an earlier bucket with the same name. creationMargin is the
@@ -174,16 +173,14 @@ func (server *Server) UpdateObject(
 		return nil, err
 	}
 	operation := &shardpb.Mutation_UpdateObject{UpdateObject: &shardpb.UpdateObject{
-		Attributes:      request.GetAttributes(),
-		ReplaceMetadata: request.GetReplaceMetadata(),
-		ReplaceTags:     request.GetReplaceTags(),
-		Conditions:      request.GetConditions(),
-		Checksum:        request.GetChecksum(),
-		VersionId:       convertVersionID(request.GetVersionId(), scope),
+		Attributes:        request.GetAttributes(),
+		ReplaceMetadata:   request.GetReplaceMetadata(),
+		ReplaceTags:       request.GetReplaceTags(),
+		Conditions:        request.GetConditions(),
+		Checksum:          request.GetChecksum(),
+		VersionId:         convertVersionID(request.GetVersionId(), scope),
+		IfDateUnixSeconds: request.GetIfDateUnixSeconds(),
 	}}
-	if scope.group.GetFeatureVersion() >= feature.Version3 {
-		operation.UpdateObject.IfDateUnixSeconds = request.GetIfDateUnixSeconds()
-	}
 	result, err := proposeBeforeDeadline(ctx, scope, issued, request, &shardpb.Mutation{Operation: operation})
 	if err != nil {
 		return nil, err

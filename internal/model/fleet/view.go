@@ -6,8 +6,6 @@ import "github.com/nimbara/nimbara/internal/model/settings"
 type View struct {
 	Nodes    *Table
 	Settings settings.Values
-	// HasVersion2Rules selects the placement rules that the shards enforce below feature version 3.
-	HasVersion2Rules bool
 }
 
 // Source provides the newest View known to this process: the local control

@@ -110,7 +110,7 @@ func (occupancy *Occupancy) CountWaivedPieces() int {
 // CountWaivedVettedPieces returns the number of further pieces on vetted nodes for which an upload may exceed the
 // caps, after it has all those within them.
 func (occupancy *Occupancy) CountWaivedVettedPieces() int {
-	if !occupancy.rules.MustSurviveUnvetted || occupancy.rules.DropsExcessReceipts {
+	if !occupancy.rules.MustSurviveUnvetted {
 		return 0
 	}
 	return max(vettedUploadPieceCount-occupancy.countVettedPieces(), 0)
@@ -132,7 +132,7 @@ func (occupancy *Occupancy) AddHolderBeyondCaps(node *fleet.Node) {
 // NeedsRegionWaiver reports whether an upload may exceed the caps, because it cannot survive its largest region within
 // them. The caps themselves stay, and with them the health and the guarantees of all stored segments.
 func (occupancy *Occupancy) NeedsRegionWaiver() bool {
-	return occupancy.rules.MustSurviveRegion && !occupancy.rules.DropsExcessReceipts &&
+	return occupancy.rules.MustSurviveRegion &&
 		occupancy.healthyCount-occupancy.largestRegionCount < ids.RequiredPieces
 }
 

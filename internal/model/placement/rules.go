@@ -46,20 +46,11 @@ type Rules struct {
 	VettingSlotCount int
 	// SettledHealth is the health that a move from an unvetted to a vetted node must leave. See CheckVettedMove.
 	SettledHealth int
-	// DropsExcessReceipts waives no cap for an upload, because a commit below feature.Version3 keeps no excess slot.
-	DropsExcessReceipts bool
 }
 
 // NewRules derives the rules from view. It is deterministic and visits every
 // node, so callers keep the result until the view changes.
-func NewRules(view fleet.View) Rules { return newTopology(view).deriveViewRules(view) }
-
-func (topology *topology) deriveViewRules(view fleet.View) Rules {
-	if view.HasVersion2Rules {
-		return topology.deriveVersion2Rules(view.Settings)
-	}
-	return topology.deriveRules(view.Settings)
-}
+func NewRules(view fleet.View) Rules { return newTopology(view).deriveRules(view.Settings) }
 
 func (topology *topology) deriveRules(values settings.Values) Rules {
 	regionCap := topology.findRegionCap(values)

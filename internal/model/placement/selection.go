@@ -228,8 +228,6 @@ func (selection *selection) countWaivedVettedPieces(request Request, freeCount i
 	occupancy := &selection.occupancy
 	vettedCount := occupancy.countVettedPieces()
 	switch {
-	case selection.selector.view.HasVersion2Rules:
-		return 0 // Only feature.Version3 waives a cap for a vetted piece.
 	case request.IsNewSegment:
 		return min(occupancy.CountWaivedVettedPieces(), freeCount)
 	case request.Purpose == ForExit:

@@ -92,8 +92,6 @@ type Selector struct {
 	view  fleet.View
 	rules Rules
 	nodes []*fleet.Node
-	// version2Rules replace rules for a shard below feature.Version3.
-	version2Rules Rules
 	// regions has the regions with a selectable node. A subset has those of its parent.
 	regions []regionPools
 	// unvetted has tierUnvetted of all regions.
@@ -112,8 +110,7 @@ type Selector struct {
 // NewSelector returns a selector over all selectable nodes of view.
 func NewSelector(view fleet.View) *Selector {
 	topology := newTopology(view)
-	selector := &Selector{view: view, rules: topology.deriveViewRules(view), vettedCount: topology.vettedCount}
-	selector.version2Rules = topology.deriveVersion2Rules(view.Settings)
+	selector := &Selector{view: view, rules: topology.deriveRules(view.Settings), vettedCount: topology.vettedCount}
 	selector.nodes = make([]*fleet.Node, 0, view.Nodes.GetAliasLimit())
 	seenRegions := map[fleet.RegionID]bool{}
 	for node := range view.Nodes.AllNodes() {

@@ -47,7 +47,6 @@ func (selector *Selector) NewRandomSubset(size int, seed uint64) *Selector {
 func (selector *Selector) restrictTo(nodes []*fleet.Node) *Selector {
 	subset := &Selector{
 		view: selector.view, rules: selector.rules, nodes: nodes, vettedCount: selector.vettedCount, parent: selector,
-		version2Rules: selector.version2Rules,
 	}
 	for index := range selector.regions {
 		region := &selector.regions[index]

@@ -19,11 +19,10 @@ type regionMoveTargets struct {
 }
 
 // newRegionMoveTargets returns the targets for each region that has enough nodes for most pieces of a settled segment.
-// A shard below feature version 3 rejects every region move.
 func newRegionMoveTargets(
 	view fleet.View, rules placement.Rules, includes func(*fleet.Node) bool,
 ) map[fleet.RegionID]*regionMoveTargets {
-	if !rules.HasUncappedRegion() || view.HasVersion2Rules {
+	if !rules.HasUncappedRegion() {
 		return nil
 	}
 	nodes := view.Nodes

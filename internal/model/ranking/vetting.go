@@ -69,9 +69,6 @@ func (assessor *Assessor) countRetainedSlots(holders []ids.NodeAlias) (excessCou
 // countVettedReplacements returns the number of pieces that a segment which needs no other repair must get on vetted
 // nodes. The loss of a vetted piece lowers no health while an excess slot takes its place, so no threshold notices it.
 func (assessor *Assessor) countVettedReplacements(holders *record.Holders, counts *Counts) int {
-	if assessor.view.HasVersion2Rules {
-		return 0 // Only feature.Version3 waives a cap for a vetted piece.
-	}
 	// Otherwise the segment may be one of a new cluster, whose first vetted nodes must not receive all such repairs.
 	isLimitedByCaps := counts.Excess > 0 ||
 		(assessor.rules.MustSurviveUnvetted && assessor.vettedRoom < ids.MinimumCommitPieces)

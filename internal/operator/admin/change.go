@@ -149,9 +149,6 @@ func (snapshot *Fleet) PlanAssignment(members []Member, assignment Assignment, r
 // assumeSubnetUpdate adds the recomputation of every node's subnet, which follows an assignment or the end of a
 // disqualification.
 func (change *Change) assumeSubnetUpdate(reinstatedAliases []uint32) {
-	if change.fleet.revision == nil {
-		return
-	}
 	var records []*controlpb.NodeRecord
 	for _, node := range change.fleet.nodes {
 		record := proto.CloneOf(node.Record)

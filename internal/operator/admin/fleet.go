@@ -4,9 +4,6 @@ import (
 	"context"
 	"fmt"
 
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
-
 	"github.com/nimbara/nimbara/internal/model/clustertime"
 	"github.com/nimbara/nimbara/internal/model/fleet"
 	"github.com/nimbara/nimbara/internal/model/ids"
@@ -24,8 +21,7 @@ type Fleet struct {
 	regionIDs   map[string]uint32
 	controlTime clustertime.Time
 	nodes       []*adminpb.NodeStatus
-	// revision is nil below feature.Version3.
-	revision *uint64
+	revision    uint64
 	// isUnlisted has the nodes that await reconciliation.
 	isUnlisted map[ids.NodeAlias]bool
 }
@@ -42,8 +38,7 @@ func (client *Client) GetFleet(ctx context.Context) (*Fleet, error) {
 	}
 	progress, err := callControl(ctx, client, restorepb.NewReconciliationClient,
 		restorepb.ReconciliationClient.GetProgress, &restorepb.GetProgressRequest{})
-	// A leader of feature.Version1 has no reconciliation.
-	if err != nil && status.Code(err) != codes.Unimplemented {
+	if err != nil {
 		return nil, fmt.Errorf("get the progress of reconciliation: %w", err)
 	}
 	isUnlisted := map[ids.NodeAlias]bool{}
@@ -60,7 +55,7 @@ func (client *Client) GetFleet(ctx context.Context) (*Fleet, error) {
 		regionIDs:   regionIDs,
 		isUnlisted:  isUnlisted,
 		nodes:       response.Nodes,
-		revision:    response.FleetRevision,
+		revision:    response.GetFleetRevision(),
 		controlTime: clustertime.Time(response.ControlTime),
 	}, nil
 }
@@ -79,9 +74,7 @@ func convertView(response *adminpb.ListNodesResponse, values settings.Values) fl
 	for index, node := range response.Nodes {
 		nodes[index] = node.Record.ToFleetNode()
 	}
-	return fleet.View{
-		Nodes: new(fleet.Table).WithChanges(1, nodes), Settings: values, HasVersion2Rules: response.HasVersion2Rules(),
-	}
+	return fleet.View{Nodes: new(fleet.Table).WithChanges(1, nodes), Settings: values}
 }
 
 // FilterMembers returns those of members that match, in a new slice.

@@ -12,10 +12,7 @@ type preconditionKey struct{}
 // WithPrecondition returns a context under which a change of nodes or settings fails with
 // controlerror.ErrFleetChanged if an operator has made another since change was planned.
 func (change *Change) WithPrecondition(ctx context.Context) context.Context {
-	if change.fleet.revision == nil {
-		return ctx
-	}
-	precondition := &controlpb.FleetPrecondition{ReviewedRevision: *change.fleet.revision, NewRevision: rand.Uint64()}
+	precondition := &controlpb.FleetPrecondition{ReviewedRevision: change.fleet.revision, NewRevision: rand.Uint64()}
 	return context.WithValue(ctx, preconditionKey{}, precondition)
 }
 

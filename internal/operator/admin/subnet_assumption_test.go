@@ -22,7 +22,7 @@ func TestAssignmentAndReinstatementAssumeRecomputedSubnets(t *testing.T) {
 	}
 	members := convertMembers(response)
 	snapshot := &Fleet{
-		Members: members, view: convertView(response, settings.Values{}), nodes: response.Nodes, revision: new(uint64),
+		Members: members, view: convertView(response, settings.Values{}), nodes: response.Nodes,
 	}
 	for alias, change := range map[ids.NodeAlias]*Change{
 		2: snapshot.PlanAssignment(members[:1], Assignment{Region: new("north")}, nil),

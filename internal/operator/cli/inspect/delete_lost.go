@@ -51,7 +51,7 @@ func (cluster cluster) deleteLostObject(ctx context.Context, arguments []string,
 	if err != nil {
 		return deletedObject{}, err
 	}
-	if err := cluster.checkLossIsProvable(ctx); err != nil {
+	if err := cluster.checkRouteToNodes(ctx); err != nil {
 		return deletedObject{}, err
 	}
 	object, invalidPieces, err := cluster.findInvalidPieces(ctx, location)

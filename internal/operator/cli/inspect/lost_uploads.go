@@ -43,7 +43,7 @@ func newLostUploadsCommand() *cobra.Command {
 	ignoresUnknownNodes := addUnknownNodesFlag(command)
 	return bindAction(command, func(ctx context.Context, cluster cluster, _ []string) (lostUploadReport, error) {
 		if *aborts {
-			err := cmp.Or(cluster.checkLossIsProvable(ctx), cluster.checkUnknownNodes(ctx, *ignoresUnknownNodes))
+			err := cmp.Or(cluster.checkRouteToNodes(ctx), cluster.checkUnknownNodes(ctx, *ignoresUnknownNodes))
 			if err != nil {
 				return lostUploadReport{}, err
 			}

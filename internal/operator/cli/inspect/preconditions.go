@@ -2,22 +2,10 @@ package inspect
 
 import (
 	"context"
-	"errors"
 	"fmt"
 
 	"github.com/nimbara/nimbara/internal/rpc/piecerpc"
 )
-
-var errUnfinishedUpgrade = errors.New(
-	"upgrade every coordinator first: one below feature version 3 can take a readable object for lost")
-
-// checkLossIsProvable returns an error unless both the shard leaders and this host can tell lost data from readable data.
-func (cluster cluster) checkLossIsProvable(ctx context.Context) error {
-	if view, _ := cluster.fleet.GetView(); view.HasVersion2Rules {
-		return errUnfinishedUpgrade
-	}
-	return cluster.checkRouteToNodes(ctx)
-}
 
 // checkRouteToNodes returns an error if nodes are online, but none of the first concurrentProbeCount accepts a
 // connection. Their silence is then no evidence about their pieces.
