@@ -58,7 +58,7 @@ func TestOverrideOfShardsAloneFinishesAnUpgrade(t *testing.T) {
 	t.Parallel()
 	site := newSite(t)
 	currentBinaries := site.binaryDirectory
-	site.binaryDirectory = getPreviousBinaryDirectory(t, feature.Version1)
+	site.binaryDirectory = getPreviousBinaryDirectory(t, feature.Minimum)
 	hosts := map[string]string{}
 	flags := "--shards 8 --replicas 3"
 	for _, name := range []string{"a", "b", "c", "d"} {

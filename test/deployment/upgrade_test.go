@@ -110,8 +110,7 @@ func checkServedCertificate(t *testing.T, configPath string) {
 // upgrade is a cluster of the previous release with customer traffic.
 type upgrade struct {
 	*site
-	// version is the feature version of the previous release.
-	version uint32
+	previousBinaries string
 	hosts   map[string]string
 	store   *s3client.Client
 	objects *workload.Objects
@@ -141,27 +140,38 @@ func (cluster upgrade) runUnderTraffic(names []string, runStep func(name string)
 	}
 }
 
-// formatNewSettingCommand returns a command that the release of feature.Version1 cannot apply.
-func formatNewSettingCommand(t *testing.T) string {
+// listNewSettingCommands returns a command for each setting that the release of feature.Minimum cannot apply.
+func listNewSettingCommands() (commands []string) {
 	for _, definition := range settings.ListDefinitions() {
-		if feature.GetSettingVersion(definition.Name) > feature.Version1 && definition.Default != "" {
-			return fmt.Sprintf("nimbara admin set %s=%s", definition.Name, definition.Default)
+		if feature.GetSettingVersion(definition.Name) > feature.Minimum && definition.Default != "" {
+			commands = append(commands, fmt.Sprintf("nimbara admin set %s=%s", definition.Name, definition.Default))
 		}
 	}
-	t.Fatalf("no setting is newer than feature version %d", feature.Version1)
-	return ""
+	return commands
+}
+
+// checkFeatureVersion returns an error unless every group has expectedVersion.
+func (site *site) checkFeatureVersion(expectedVersion uint32) error {
+	type group struct {
+		FeatureVersion uint32 `json:"feature_version"`
+	}
+	for id, group := range runAdminJSON[struct{ Groups []group }](site, "coordinator list --groups").Groups {
+		if group.FeatureVersion != expectedVersion {
+			return fmt.Errorf("group %d has feature version %d, expected %d", id, group.FeatureVersion, expectedVersion)
+		}
+	}
+	return nil
 }
 
 var upgradeCoordinators = []string{"a", "b", "c"}
 
 func (cluster upgrade) upgradeCoordinator(name string) {
 	t := cluster.t
-	command := cluster.newCommand(formatNewSettingCommand(t))
-	if cluster.version == feature.Version1 && command.Run() == nil {
-		t.Errorf("%s succeeded before the upgrade of coordinator %s", command, name)
-	}
-	for _, deletion := range []string{"delete-lost --yes upgrade/key", "lost-uploads --abort"} {
-		requireRefusal(t, cluster.newCommand("nimbara admin "+deletion), "upgrade every coordinator first")
+	testcheck.RequireNoError(t, cluster.checkFeatureVersion(feature.Minimum))
+	for _, commandLine := range listNewSettingCommands() {
+		if cluster.newCommand(commandLine).Run() == nil {
+			t.Errorf("%s succeeded before the upgrade of coordinator %s", commandLine, name)
+		}
 	}
 	configPath := cluster.renewCertificate("coordinator", name)
 	cluster.runCommand("nimbara admin coordinator safe-to-stop %s", name)
@@ -193,18 +203,15 @@ func (cluster upgrade) restartNodes(namePrefix string) {
 	}
 }
 
-func TestRollingUpgradeAndRenewalCauseNoClientError(t *testing.T) {
-	runForEachRelease(t, checkRollingUpgrade)
-}
-
-func checkRollingUpgrade(t *testing.T, version uint32) {
-	const nodeCount, preloadCount = 80, 40
-	cluster := upgrade{site: newSite(t), version: version}
+// startPreviousCluster stores some objects in a cluster of the release of version.
+func startPreviousCluster(t *testing.T, version uint32, nodeCount int) upgrade {
+	const preloadCount = 40
+	cluster := upgrade{site: newSite(t)}
 	currentBinaries := cluster.binaryDirectory
-	previousBinaries := getPreviousBinaryDirectory(t, version)
-	cluster.binaryDirectory = previousBinaries
+	cluster.previousBinaries = getPreviousBinaryDirectory(t, version)
+	cluster.binaryDirectory = cluster.previousBinaries
 	cluster.hosts, cluster.store = cluster.startCluster(upgradeCoordinators, nodeCount)
-	defer cluster.store.Close()
+	t.Cleanup(cluster.store.Close)
 	var err error
 	cluster.objects, err = workload.NewObjects("upgrade", 30_000)
 	testcheck.RequireNoError(t, err)
@@ -212,8 +219,15 @@ func checkRollingUpgrade(t *testing.T, version uint32) {
 	for range preloadCount {
 		testcheck.RequireNoError(t, cluster.objects.Put(t.Context(), cluster.store, cluster.objects.AddKey()))
 	}
-
 	cluster.binaryDirectory = currentBinaries
+	return cluster
+}
+
+func TestRollingUpgradeAndRenewalCauseNoClientError(t *testing.T) {
+	t.Parallel()
+	cluster := startPreviousCluster(t, feature.Minimum, 80)
+	currentBinaries := cluster.binaryDirectory
+	previousBinaries := cluster.previousBinaries
 	cluster.renewCertificate("admin", "admin")
 	cluster.runUnderTraffic(upgradeCoordinators[:1], func(name string) {
 		cluster.upgradeCoordinator(name)
@@ -225,9 +239,12 @@ func checkRollingUpgrade(t *testing.T, version uint32) {
 		cluster.runCommand("nimbara admin coordinator wait --timeout %s", devtest.WaitTimeout)
 	})
 	cluster.runUnderTraffic(upgradeCoordinators, cluster.upgradeCoordinator)
-	devtest.WaitUntil(t, func(context.Context) error { return cluster.newCommand(formatNewSettingCommand(t)).Run() })
+	devtest.WaitUntil(t, func(context.Context) error { return cluster.checkFeatureVersion(feature.Latest) })
+	for _, commandLine := range listNewSettingCommands() {
+		cluster.runCommand("%s", commandLine)
+	}
 
-	// A worker of the previous release must not receive that setting.
+	// A worker of the previous release must not receive those settings.
 	cluster.binaryDirectory = previousBinaries
 	cluster.restartService("worker")
 	cluster.binaryDirectory = currentBinaries
@@ -236,6 +253,14 @@ func checkRollingUpgrade(t *testing.T, version uint32) {
 	cluster.store.Close()
 	cluster.runUnderTraffic([]string{"node-0-", "node-1-", "node-2-", "node-3-", "node-4-"}, cluster.restartNodes)
 
+	cluster.requireIntactObjects()
+	cluster.binaryDirectory = previousBinaries
+	cluster.checkRollbackIsRefused(upgradeCoordinators[0])
+}
+
+// requireIntactObjects reads every piece and every object, and requires that no node has failed an audit.
+func (cluster upgrade) requireIntactObjects() {
+	t := cluster.t
 	cluster.waitForEveryPiece()
 	for index := range cluster.objects.CountKeys() {
 		testcheck.RequireNoError(t, cluster.objects.Get(t.Context(), cluster.store, index))
@@ -247,8 +272,6 @@ func checkRollingUpgrade(t *testing.T, version uint32) {
 			t.Errorf("node %s failed %d audits, expected none", node.NodeID, node.AuditsFailed)
 		}
 	}
-	cluster.binaryDirectory = previousBinaries
-	cluster.checkRollbackIsRefused(upgradeCoordinators[0])
 }
 
 // checkRollbackIsRefused proves that the cluster has moved to feature.Latest.

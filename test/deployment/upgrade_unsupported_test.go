@@ -1,0 +1,76 @@
+package deployment
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/nimbara/nimbara/internal/base/testcheck"
+	"github.com/nimbara/nimbara/internal/model/feature"
+	"github.com/nimbara/nimbara/internal/operator/admin"
+	"github.com/nimbara/nimbara/internal/operator/devcluster/devtest"
+)
+
+func TestUpgradeFromBelowTheMinimumKeepsOnlyTheOldNodes(t *testing.T) {
+	t.Parallel()
+	for version := feature.Version1; version < feature.Minimum; version++ {
+		t.Run(fmt.Sprint("version", version), func(t *testing.T) {
+			t.Parallel()
+			checkStoppedUpgrade(t, version)
+		})
+	}
+}
+
+func (site *site) waitForLogText(name, expectedText string) {
+	devtest.WaitUntil(site.t, func(context.Context) error { return site.checkFileContent(name+"-*.log", expectedText) })
+}
+
+func checkStoppedUpgrade(t *testing.T, version uint32) {
+	cluster := startPreviousCluster(t, version, 60)
+	currentBinaries := cluster.binaryDirectory
+	refusal := fmt.Sprintf("has feature version %d, and the minimum is %d", version, feature.Minimum)
+
+	cluster.stopService("a")
+	cluster.startService("coordinator", "a", cluster.hosts["a"])
+	cluster.waitForLogText("a", "coordinator b "+refusal)
+
+	for _, name := range upgradeCoordinators {
+		cluster.stopService(name)
+	}
+	// A quorum suffices, so the loss of a coordinator does not block the upgrade.
+	for _, name := range upgradeCoordinators[:2] {
+		cluster.startService("coordinator", name, cluster.hosts[name])
+	}
+	key := runAdminJSON[admin.Key](cluster.site, "key create customer")
+	cluster.startCoordinators(map[string]string{"c": cluster.hosts["c"]})
+	devtest.WaitUntil(t, func(context.Context) error { return cluster.checkFeatureVersion(feature.Latest) })
+
+	cluster.binaryDirectory = cluster.previousBinaries
+	requireRefusal(t, cluster.newCommand("nimbara admin verify"), refusal)
+	listing := cluster.newCommand("nimbara ls upgrade")
+	listing.Env = append(listing.Env, "NIMBARA_ACCESS_KEY="+key.AccessKey, "NIMBARA_SECRET_KEY="+key.SecretKey)
+	requireRefusal(t, listing, refusal)
+	cluster.binaryDirectory = currentBinaries
+	for _, role := range []string{"worker", "gateway"} {
+		cluster.waitForLogText(role, refusal)
+		cluster.restartService(role)
+	}
+
+	cluster.store.Close()
+	testcheck.RequireNoError(t, cluster.objects.Put(t.Context(), cluster.store, cluster.objects.AddKey()))
+	cluster.waitForNextPassedAudit()
+	cluster.requireIntactObjects()
+}
+
+func (site *site) waitForNextPassedAudit() {
+	before := runAdminJSON[[]admin.Node](site, "nodes")
+	devtest.WaitUntil(site.t, func(context.Context) error {
+		hasEqualPasses := func(left, right admin.Node) bool { return left.AuditsPassed == right.AuditsPassed }
+		if slices.EqualFunc(before, runAdminJSON[[]admin.Node](site, "nodes"), hasEqualPasses) {
+			return errors.New("no node has passed another audit")
+		}
+		return nil
+	})
+}
