@@ -10,3 +10,5 @@ Then `status` had 29 of 30 injured, and `at-risk` none.
 **Cost.** None.
 
 **Test.** `TestInspectionFollowsTheOwnerCapOfTheFeatureVersion`.
+
+**Obsolete.** No group serves a request at version 2 any longer, so those rules and their tests [were deleted](../minimum-version.md).

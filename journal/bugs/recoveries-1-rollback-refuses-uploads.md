@@ -15,3 +15,5 @@ About a third of all PUTs returned 503 until the next fleet epoch.
 
 **Test.** `TestFleetDeltaOfVersion2HasTheRulesOfItsRelease` fails without the fix. On separate processes, none of the finder's PUTs failed with it.
 In 91,383 random fleets, the rules were equal to those that the placement package of 7556186 derives.
+
+**Obsolete.** No group serves a request at version 2 any longer, so those rules and their tests [were deleted](../minimum-version.md).

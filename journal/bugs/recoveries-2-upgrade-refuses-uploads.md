@@ -23,3 +23,5 @@ one read. Neither was measured.
 **Test.** `TestUploadTargetsFollowTheOwnerCapOfTheShardsFeatureVersion`, `TestSelectionForVersion2WaivesNoCap` and
 `TestSyncFleetReplacesTheRulesOfVersion2WithinTheEpoch` each fail without their part of the fix. On separate processes, none of the finder's PUTs failed with it.
 The finder's search over 91,383 random fleets reports none whose uploads fail in a mixed cluster; it had reported 40.
+
+**Obsolete.** No group serves a request at version 2 any longer, so those rules and their tests [were deleted](../minimum-version.md).

@@ -19,3 +19,5 @@ the control group raise their versions separately, and a worker polls once a sec
 `TestRepairAtVersion2WaivesNoCapForVettedPieces` each fail without their part of the fix. On separate processes, the finder's script measured no repair traffic
 with it. Within 7 s of the last coordinator's upgrade, the same worker had repaired all 25 segments below health 60. When 24 nodes failed in the mixed cluster,
 133 segments were repaired and none stayed queued or deferred.
+
+**Obsolete.** No group serves a request at version 2 any longer, so those rules and their tests [were deleted](../minimum-version.md).

@@ -20,6 +20,7 @@ import (
 	"github.com/nimbara/nimbara/internal/model/settings"
 	"github.com/nimbara/nimbara/internal/operator/admin"
 	"github.com/nimbara/nimbara/internal/operator/devcluster/devtest"
+	"github.com/nimbara/nimbara/internal/rpc/router"
 )
 
 // waitForStatus requires one alert that starts with each of alertPrefixes, and no other.
@@ -111,9 +112,9 @@ func checkServedCertificate(t *testing.T, configPath string) {
 type upgrade struct {
 	*site
 	previousBinaries string
-	hosts   map[string]string
-	store   *s3client.Client
-	objects *workload.Objects
+	hosts            map[string]string
+	store            *s3client.Client
+	objects          *workload.Objects
 }
 
 // runUnderTraffic calls each step, and fails the test if a customer's request fails meanwhile.
@@ -150,12 +151,20 @@ func listNewSettingCommands() (commands []string) {
 	return commands
 }
 
-// checkFeatureVersion returns an error unless every group has expectedVersion.
+// checkFeatureVersion returns an error unless every replica of coordinator "b" has expectedVersion.
 func (site *site) checkFeatureVersion(expectedVersion uint32) error {
-	type group struct {
-		FeatureVersion uint32 `json:"feature_version"`
+	bundle, err := config.LoadClientFile(filepath.Join(site.directory, "cluster/admin/nimbara.toml"))
+	testcheck.RequireNoError(site.t, err)
+	routerConfig, err := bundle.GetRouterConfig()
+	testcheck.RequireNoError(site.t, err)
+	coordinators, err := router.New(routerConfig)
+	testcheck.RequireNoError(site.t, err)
+	defer coordinators.Close()
+	statuses, err := admin.FetchCoordinatorStatuses(site.t.Context(), coordinators, []router.Coordinator{{Name: "b"}})
+	if err != nil {
+		return err
 	}
-	for id, group := range runAdminJSON[struct{ Groups []group }](site, "coordinator list --groups").Groups {
+	for id, group := range statuses[0].Groups {
 		if group.FeatureVersion != expectedVersion {
 			return fmt.Errorf("group %d has feature version %d, expected %d", id, group.FeatureVersion, expectedVersion)
 		}
@@ -167,7 +176,7 @@ var upgradeCoordinators = []string{"a", "b", "c"}
 
 func (cluster upgrade) upgradeCoordinator(name string) {
 	t := cluster.t
-	testcheck.RequireNoError(t, cluster.checkFeatureVersion(feature.Minimum))
+	devtest.WaitUntil(t, func(context.Context) error { return cluster.checkFeatureVersion(feature.Minimum) })
 	for _, commandLine := range listNewSettingCommands() {
 		if cluster.newCommand(commandLine).Run() == nil {
 			t.Errorf("%s succeeded before the upgrade of coordinator %s", commandLine, name)

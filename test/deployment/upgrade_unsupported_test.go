@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
+	"path/filepath"
 	"slices"
 	"testing"
 
@@ -49,9 +51,11 @@ func checkStoppedUpgrade(t *testing.T, version uint32) {
 
 	cluster.binaryDirectory = cluster.previousBinaries
 	requireRefusal(t, cluster.newCommand("nimbara admin verify"), refusal)
-	listing := cluster.newCommand("nimbara ls upgrade")
-	listing.Env = append(listing.Env, "NIMBARA_ACCESS_KEY="+key.AccessKey, "NIMBARA_SECRET_KEY="+key.SecretKey)
-	requireRefusal(t, listing, refusal)
+	clientConfig := fmt.Sprintf("coordinators = [%q]\nauthority_file = %q\naccess_key = %q\nsecret_key = %q\n",
+		cluster.hosts["a"]+":7100", "cluster/admin/authority.pem", key.AccessKey, key.SecretKey)
+	err := os.WriteFile(filepath.Join(cluster.directory, "nimbara.toml"), []byte(clientConfig), 0o600)
+	testcheck.RequireNoError(t, err)
+	requireRefusal(t, cluster.newCommandAs(".", "nimbara ls nimbara://upgrade"), refusal)
 	cluster.binaryDirectory = currentBinaries
 	for _, role := range []string{"worker", "gateway"} {
 		cluster.waitForLogText(role, refusal)

@@ -6,7 +6,6 @@ import (
 	"testing/synctest"
 
 	"github.com/nimbara/nimbara/internal/base/testcheck"
-	"github.com/nimbara/nimbara/internal/model/feature"
 	"github.com/nimbara/nimbara/internal/model/fleet"
 	"github.com/nimbara/nimbara/internal/model/fleet/fleettest"
 	"github.com/nimbara/nimbara/internal/model/ids"
@@ -61,3 +60,4 @@ func TestSyncFleetReplacesTheRulesOfVersion2WithinTheEpoch(t *testing.T) {
 		t.Errorf("the rules are %v with error %v, expected a region cap of 40", row, err)
 	}
 }
+
