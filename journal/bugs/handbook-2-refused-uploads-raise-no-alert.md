@@ -6,3 +6,5 @@ The old rules refused every upload, but `status` had no `uploads_refused`, and i
 **Cause and fix.** Those of [handbook-1](handbook-1-hazard-check-uses-future-rules.md), at no cost.
 
 **Tests.** `TestUploadAlertFollowsTheRulesOfTheFeatureVersion` and `TestRefusedUploadsFollowTheRulesOfTheFeatureVersion`.
+
+**Obsolete.** Releases below version 3 [are refused](../minimum-version.md), so the code and the tests for them were deleted.

@@ -10,3 +10,5 @@ other replicas were on probation, that coordinator kept 3 groups, and 4 of 40 re
 **Test.** `TestComplaintWithoutAKindHandsGroupsToMembersOnProbation`.
 
 **Cost.** By the code, rollouts-1 can occur until the last coordinator is upgraded.
+
+**Obsolete.** Releases below version 3 [are refused](../minimum-version.md), so the code and the tests for them were deleted.

@@ -1,7 +1,6 @@
 package coordinatormetrics
 
 import (
-	"context"
 	"strings"
 	"testing"
 
@@ -11,11 +10,8 @@ import (
 
 	"github.com/nimbara/nimbara/internal/base/testcheck"
 	"github.com/nimbara/nimbara/internal/model/fleet"
-	"github.com/nimbara/nimbara/internal/model/fleet/fleettest"
-	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/proto/adminpb"
 	"github.com/nimbara/nimbara/proto/controlpb"
-	"github.com/nimbara/nimbara/proto/gcpb"
 )
 
 // gatherNodeMetrics returns the gauges of 100 equal nodes after modifyFirst.
@@ -71,30 +67,6 @@ func TestNodeWithoutAHeartbeatAtANewLeaderHasItsReplicatedSpace(t *testing.T) {
 	for name, expected := range map[string]float64{"nimbara_nodes_free_bytes": 100e9, "nimbara_nodes_used_bytes": 900e9} {
 		if values[name] != expected {
 			t.Errorf("%s is %v, expected %v", name, values[name], expected)
-		}
-	}
-}
-
-type constantSource fleet.View
-
-func (source constantSource) GetView() (fleet.View, <-chan struct{}) { return fleet.View(source), nil }
-
-func TestRefusedUploadsFollowTheRulesOfTheFeatureVersion(t *testing.T) {
-	for expected, revision := range map[float64]*uint64{1: nil, 0: new(uint64)} {
-		collector := Collector{
-			Fleet: constantSource(fleettest.NewExpandedView()),
-			ListNodes: func(context.Context) (*adminpb.ListNodesResponse, error) {
-				return &adminpb.ListNodesResponse{FleetRevision: revision}, nil
-			},
-			GetLastBackupTime: func() clustertime.Time { return 0 },
-			ListUnlistedNodes: func() []ids.NodeAlias { return nil },
-			GetGarbageStatus: func(context.Context, *gcpb.GetStatusRequest) (*gcpb.Status, error) {
-				return &gcpb.Status{}, nil
-			},
-		}
-		values := gatherGauges(t, func(output chan<- prometheus.Metric) { collector.collectControl(t.Context(), output) })
-		if actual := values["nimbara_uploads_refused"]; actual != expected {
-			t.Errorf("nimbara_uploads_refused is %v, expected %v", actual, expected)
 		}
 	}
 }

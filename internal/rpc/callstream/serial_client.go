@@ -20,8 +20,8 @@ import (
 
 var errSerialUnsupported = errors.New("the server has not selected " + SerialProtocol)
 
-// SerialClient is a gRPC client that sends the calls of one method over a serial connection.
-// It is not safe for concurrent use.
+// SerialClient is a gRPC client that sends the calls of one method over a serial connection,
+// if the server supports that. It is not safe for concurrent use.
 type SerialClient struct {
 	*grpc.ClientConn
 	address string
@@ -30,8 +30,9 @@ type SerialClient struct {
 	options []grpc.DialOption
 
 	// socket and reader are nil before the first call and after a failure.
-	socket *tls.Conn
-	reader *bufio.Reader
+	socket        *tls.Conn
+	reader        *bufio.Reader
+	isUnsupported bool
 }
 
 // NewSerialClient connects on the first call. The interceptors in options apply to all methods.
@@ -62,7 +63,8 @@ func (client *SerialClient) Invoke(ctx context.Context, method string, request, 
 ) error {
 	connection := client.ClientConn
 	err := connection.Invoke(ctx, method, request, response, options...)
-	if err != nil || method != client.method || connection.GetState() == connectivity.Idle {
+	wasSerial := method == client.method && !client.isUnsupported
+	if err != nil || !wasSerial || connection.GetState() == connectivity.Idle {
 		return err
 	}
 	if err := client.createConnection(); err != nil {
@@ -74,8 +76,12 @@ func (client *SerialClient) Invoke(ctx context.Context, method string, request, 
 func (client *SerialClient) interceptCall(ctx context.Context, method string, request, response any,
 	connection *grpc.ClientConn, invoke grpc.UnaryInvoker, options ...grpc.CallOption,
 ) error {
-	if method == client.method {
-		return client.invokeSerially(ctx, request, response, options)
+	if method == client.method && !client.isUnsupported {
+		err := client.invokeSerially(ctx, request, response, options)
+		client.isUnsupported = errors.Is(err, errSerialUnsupported)
+		if !client.isUnsupported {
+			return err
+		}
 	}
 	return invoke(ctx, method, request, response, connection, options...)
 }
@@ -95,6 +101,8 @@ func (client *SerialClient) invokeSerially(
 		reply, err = client.exchangeMessages(ctx, call)
 	}
 	switch {
+	case errors.Is(err, errSerialUnsupported):
+		return err
 	case err != nil && ctx.Err() != nil:
 		return status.FromContextError(ctx.Err()).Err()
 	case err != nil:
