@@ -49,6 +49,7 @@ Older entries say *debt* for a pending challenge, *silence* for a timeout and *b
 | | [Coordinator cost](coordinator-cost.md) | What does a request cost a coordinator? |
 | | [Coordinator scale](coordinator-scale.md) | What breaks at 90 million segments? |
 | | [Feature versions](feature-versions.md) | How do replicated commands change between releases? |
+| | [Minimum version](minimum-version.md) | Which older programs may take part in a cluster? |
 | | [Dates](wall-clock-dates.md) | How is replicated time shown as a date? |
 | Coordinator failures | [Failover](failover.md) | How fast is a dead leader replaced? |
 | | [Load after a failover](failover-load.md) | Why did a kill overload the survivors? |

@@ -21,6 +21,7 @@ import (
 
 	"github.com/nimbara/nimbara/internal/auth/pki"
 	"github.com/nimbara/nimbara/internal/base/testcheck"
+	"github.com/nimbara/nimbara/internal/model/feature"
 	"github.com/nimbara/nimbara/internal/coordinator/grpcserver"
 	"github.com/nimbara/nimbara/internal/lab/s3client"
 	"github.com/nimbara/nimbara/internal/model/rpcerror"
@@ -157,6 +158,7 @@ func floodCoordinator(t *testing.T, cluster *smallCluster) {
 			)
 			testcheck.RequireNoError(t, err)
 			request.Header.Set("Content-Type", "application/grpc")
+			request.Header.Set("User-Agent", feature.GetUserAgent())
 			requests.Go(func() {
 				if response, err := transport.RoundTrip(request); err == nil {
 					t.Errorf("an incomplete request got the headers %v, expected a closed connection", response.Header)

@@ -30,15 +30,6 @@ func NewEvenView(regionCount, regionSize int) fleet.View {
 	return NewView(slices.Repeat([]int{regionSize}, regionCount)...)
 }
 
-// NewExpandedView returns a region of 80 vetted nodes and two of 27 unvetted ones. Only the rules of feature version 2
-// refuse its uploads.
-func NewExpandedView() fleet.View {
-	return ModifyNodes(NewView(80, 27, 27), func(node *fleet.Node) {
-		if node.Region != 0 {
-			node.Facts = fleet.Unvetted
-		}
-	})
-}
 
 // ModifyNodes returns the next epoch of view, with modify applied to a copy of each node.
 func ModifyNodes(view fleet.View, modify func(node *fleet.Node)) fleet.View {
