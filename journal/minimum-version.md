@@ -15,7 +15,7 @@ placement rules that each selector derived, and a dozen fallbacks for missing ca
 
 **Options.**
 
-- *Wait for every member before the minimum,* as for other versions. With one coordinator lost, the leader would never serve. An override would not
+- *Wait for every member before the minimum,* as for other versions. If one were lost just after the election, the leader would never serve. An override would not
   help either, because it acts only on a group without a leader. A quorum therefore suffices, and an older member stops at the entry.
 - *Refuse every caller without a version.* The provisioning API is documented for any gRPC library, which states none, just like release a299222.
   That one service admits such callers.

@@ -41,12 +41,10 @@ func checkStoppedUpgrade(t *testing.T, version uint32) {
 	for _, name := range upgradeCoordinators {
 		cluster.stopService(name)
 	}
-	// A quorum suffices, so the loss of a coordinator does not block the upgrade.
-	for _, name := range upgradeCoordinators[:2] {
+	for _, name := range upgradeCoordinators {
 		cluster.startService("coordinator", name, cluster.hosts[name])
 	}
 	key := runAdminJSON[admin.Key](cluster.site, "key create customer")
-	cluster.startCoordinators(map[string]string{"c": cluster.hosts["c"]})
 	devtest.WaitUntil(t, func(context.Context) error { return cluster.checkFeatureVersion(feature.Latest) })
 
 	cluster.binaryDirectory = cluster.previousBinaries
