@@ -4,8 +4,6 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/nimbara/nimbara/internal/model/clustertime"
-
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/nimbara/nimbara/internal/base/testcheck"
