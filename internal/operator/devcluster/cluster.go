@@ -53,8 +53,8 @@ type Launch struct {
 	BinaryDirectory string
 	// Detach lets the processes outlive the calling process.
 	Detach bool
-	// GetCommandLine, if set, replaces the command line of every process. Its first
-	// word is a program in BinaryDirectory, and it runs in the cluster's directory.
+	// GetCommandLine, if set, replaces the command line of each process for which it returns one. Its
+	// first word is a program in BinaryDirectory or an absolute path, and it runs in the cluster's directory.
 	GetCommandLine func(Process) []string
 }
 
@@ -246,5 +246,8 @@ func (cluster *Cluster) writeJSON(fileName string, value any) error {
 
 // GetProgramPath returns the file from which the cluster runs program, such as "nimbara".
 func (cluster *Cluster) GetProgramPath(program string) string {
+	if filepath.IsAbs(program) {
+		return program
+	}
 	return filepath.Join(cluster.binaryDirectory, program)
 }

@@ -40,6 +40,9 @@ type Process struct {
 	NodeID        string `json:"node_id"`
 	// Zone is the data centre of a coordinator, worker or gateway, if the cluster has zones.
 	Zone string `json:"zone,omitempty"`
+	// GuestNames has the further nodes that the process of this node runs. They have IsGuest set and no PID.
+	GuestNames []string `json:"guests,omitempty"`
+	IsGuest    bool     `json:"is_guest,omitempty"`
 	// Address is what clients dial to reach a coordinator, gateway or node.
 	Address string `json:"address,omitempty"`
 	// MetricsAddress serves /metrics, /ready and /debug/pprof. Nodes have none.
@@ -86,7 +89,9 @@ func (cluster *Cluster) IsRunning(name string) (bool, error) {
 
 func (cluster *Cluster) getCommandLine(process *Process) []string {
 	if cluster.getCustomCommandLine != nil {
-		return cluster.getCustomCommandLine(*process)
+		if commandLine := cluster.getCustomCommandLine(*process); commandLine != nil {
+			return commandLine
+		}
 	}
 	if process.Role == RoleNode {
 		return []string{"nimbara-node", "run", "--data-dir", process.DataDirectory}
@@ -94,14 +99,17 @@ func (cluster *Cluster) getCommandLine(process *Process) []string {
 	return []string{"nimbara", string(process.Role), "--config", cluster.GetConfigPath(process.Name)}
 }
 
-// startProcess does nothing if process is running.
+// startProcess does nothing if process is running or a guest.
 func (cluster *Cluster) startProcess(process *Process, commandLine []string) error {
+	if process.IsGuest {
+		return nil
+	}
 	log, err := cluster.lockLog(process.Name)
 	if log == nil {
 		return err
 	}
 	defer log.Close()
-	command := exec.Command(filepath.Join(cluster.binaryDirectory, commandLine[0]), commandLine[1:]...)
+	command := exec.Command(cluster.GetProgramPath(commandLine[0]), commandLine[1:]...)
 	command.Dir = cluster.Directory
 	command.Stdout = log
 	command.Stderr = log

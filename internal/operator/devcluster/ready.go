@@ -101,7 +101,7 @@ func (cluster *Cluster) startAndWait(
 		defer cancel()
 		var unready error
 		for _, process := range processes {
-			if isRunning, err := cluster.IsRunning(process.Name); err == nil && !isRunning {
+			if isRunning, err := cluster.IsRunning(process.Name); err == nil && !isRunning && !process.IsGuest {
 				return poll.NewPermanentError(
 					fmt.Errorf("%s exited:\n%s", process.Name, cluster.ReadLogTail(process.Name, logTailLineCount)),
 				)

@@ -13,6 +13,7 @@ import (
 
 	"github.com/nimbara/nimbara/internal/auth/pki"
 	"github.com/nimbara/nimbara/internal/base/localport"
+	"github.com/nimbara/nimbara/internal/model/feature"
 	"github.com/nimbara/nimbara/internal/model/settings"
 	"github.com/nimbara/nimbara/internal/node/storagenode"
 	"github.com/nimbara/nimbara/internal/operator/admin"
@@ -41,6 +42,9 @@ type Shape struct {
 	ZoneCount int
 	// NegotiatesVersion lets the programs be those of an earlier release.
 	NegotiatesVersion bool
+	// NodesPerProcess, if above 1, makes that many consecutive nodes share the process of the first.
+	// Launch.GetCommandLine must then run its Process.GuestNames too.
+	NodesPerProcess int
 	// GetRegionIndex assigns a node to a region. By default nodes are assigned round-robin.
 	GetRegionIndex func(nodeIndex int) int
 }
@@ -142,6 +146,11 @@ func (cluster *Cluster) planProcesses(shape Shape) ([]Process, error) {
 			}
 			if role == RoleNode {
 				process.Region = fmt.Sprintf("region-%d", shape.GetRegionIndex(index))
+				if offset := index % max(shape.NodesPerProcess, 1); offset > 0 {
+					host := &processes[len(processes)-offset]
+					host.GuestNames = append(host.GuestNames, process.Name)
+					process.IsGuest = true
+				}
 			} else {
 				process.MetricsAddress = takeAddress()
 				process.Zone = shape.getZone(index)
@@ -211,6 +220,10 @@ func (cluster *Cluster) writeBundles(shape Shape) error {
 // populate starts the coordinators and creates the settings, the account and the nodes.
 func (cluster *Cluster) populate(ctx context.Context, options Options) error {
 	overrides := settings.GetDevelopmentOverrides()
+	if options.NegotiatesVersion {
+		// An earlier release refuses the settings that it lacks.
+		maps.DeleteFunc(overrides, func(name, _ string) bool { return feature.GetSettingVersion(name) > feature.Minimum })
+	}
 	maps.Copy(overrides, options.Settings)
 	clients, err := cluster.Connect()
 	if err != nil {
