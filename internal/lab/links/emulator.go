@@ -1,7 +1,7 @@
 // Package links emulates the Internet link of each storage node with a loopback TCP proxy.
 //
 // All connections to a node share its link. A link models propagation delay, serialization,
-// a queue of maxQueueDelay, the round trip of the TCP handshake, and outages. It models
+// a bounded queue, the round trip of the TCP handshake, and outages. It models
 // neither packet loss nor slow start. Connections that a node opens do not cross it.
 package links
 
@@ -20,7 +20,7 @@ import (
 // Config describes the links of a cluster. The zero value emulates nothing.
 type Config struct {
 	Profile Profile
-	// Seed selects the links of the profile Random, and their changes.
+	// Seed selects the links of the profiles Random and Home, and their changes.
 	Seed uint64
 	// ClientMegabitsPerSecond, if not 0, limits each direction of one more link, which all
 	// connections to all nodes share.
@@ -66,7 +66,11 @@ func (emulator *Emulator) AddLink(nodeAddress string) (publicAddress string, err
 	defer emulator.mutex.Unlock()
 	linkIndex := len(emulator.links)
 	random := rand.New(rand.NewPCG(emulator.config.Seed, uint64(linkIndex)))
-	link := newLink(emulator, nodeAddress, emulator.config.Profile.selectSpec(linkIndex, random))
+	link := &Link{emulator: emulator, nodeAddress: nodeAddress, line: &line{index: linkIndex}}
+	link.SetSpec(emulator.config.Profile.selectSpec(linkIndex, random))
+	if emulator.config.Profile == Home && homeSharingCycle[linkIndex%len(homeSharingCycle)] {
+		link.line = emulator.links[linkIndex-1].line
+	}
 
 	listenConfig := net.ListenConfig{Control: newSocketControl(link.GetSpec().ToNodeBytesPerSecond)}
 	listenConfig.SetMultipathTCP(false) // An MPTCP socket rejects TCP_MAXSEG.
@@ -78,6 +82,9 @@ func (emulator *Emulator) AddLink(nodeAddress string) (publicAddress string, err
 	emulator.goroutines.Go(func() { link.acceptConnections(listener.(*net.TCPListener)) })
 	if emulator.config.Profile == Random {
 		emulator.goroutines.Go(func() { varyLink(emulator.ctx, link, random) })
+	}
+	if emulator.config.Profile == Home && link.GetLineIndex() == linkIndex {
+		emulator.goroutines.Go(func() { varyHomeLine(emulator.ctx, link, random) })
 	}
 	return listener.Addr().String(), nil
 }
@@ -96,7 +103,10 @@ func (emulator *Emulator) ListLinks() []*Link {
 // SumTraffic returns the bytes that all links have carried.
 func (emulator *Emulator) SumTraffic() Traffic {
 	var total Traffic
-	for _, link := range emulator.ListLinks() {
+	for linkIndex, link := range emulator.ListLinks() {
+		if link.GetLineIndex() != linkIndex {
+			continue
+		}
 		traffic := link.GetTraffic()
 		total.ToNodeBytes += traffic.ToNodeBytes
 		total.FromNodeBytes += traffic.FromNodeBytes

@@ -22,14 +22,21 @@ const (
 	outagePollInterval    = 20 * time.Millisecond
 )
 
+// line is the capacity of the links that share it.
+type line struct {
+	toNode, fromNode transmitter
+	// roundTrip and queueDelay are of type time.Duration.
+	roundTrip, queueDelay atomic.Int64
+	// index is that of the line's first link.
+	index int
+}
+
 // Link is the link of one node. Its methods are safe for concurrent use.
 type Link struct {
-	emulator         *Emulator
-	nodeAddress      string
-	toNode, fromNode transmitter
-	// roundTrip is a time.Duration.
-	roundTrip atomic.Int64
-	isDown    atomic.Bool
+	*line
+	emulator    *Emulator
+	nodeAddress string
+	isDown      atomic.Bool
 	// connections has the open *connection values as its keys.
 	connections sync.Map
 }
@@ -46,15 +53,13 @@ type connection struct {
 	isDropped atomic.Bool
 }
 
-func newLink(emulator *Emulator, nodeAddress string, spec Spec) *Link {
-	link := &Link{emulator: emulator, nodeAddress: nodeAddress}
-	link.SetSpec(spec)
-	return link
-}
+// GetLineIndex returns a number that is equal for the links that share their capacity.
+func (link *Link) GetLineIndex() int { return link.index }
 
 // SetSpec changes the link, also for its open connections.
 func (link *Link) SetSpec(spec Spec) {
 	link.roundTrip.Store(int64(spec.RoundTrip))
+	link.queueDelay.Store(int64(spec.QueueDelay))
 	link.toNode.setRate(spec.ToNodeBytesPerSecond)
 	link.fromNode.setRate(spec.FromNodeBytesPerSecond)
 }
@@ -65,10 +70,11 @@ func (link *Link) GetSpec() Spec {
 		RoundTrip:              time.Duration(link.roundTrip.Load()),
 		ToNodeBytesPerSecond:   link.toNode.getRate(),
 		FromNodeBytesPerSecond: link.fromNode.getRate(),
+		QueueDelay:             time.Duration(link.queueDelay.Load()),
 	}
 }
 
-// GetTraffic returns the totals since the link was created.
+// GetTraffic returns the totals of the link's line since it was created.
 func (link *Link) GetTraffic() Traffic {
 	return Traffic{ToNodeBytes: link.toNode.getByteCount(), FromNodeBytes: link.fromNode.getByteCount()}
 }

@@ -143,3 +143,27 @@ func TestSeedDeterminesRandomLinks(t *testing.T) {
 		t.Errorf("seed 1 gave a round trip of %s, expected it again with seed 1 and not with seed 2", first)
 	}
 }
+
+func TestHomeLinksShareTheRateOfTheirLine(t *testing.T) {
+	emulator, addresses := startEchoLinks(t, Config{Profile: Home}, 4)
+	if first, second := emulator.GetLink(1).GetLineIndex(), emulator.GetLink(3).GetLineIndex(); first != 1 || second != 2 {
+		t.Errorf("links 1 and 3 have lines %d and %d, expected 1 and 2", first, second)
+	}
+	measureEchoes(t, 1000, addresses...)
+	if traffic, expected := emulator.SumTraffic(), (Traffic{4000, 4000}); traffic != expected {
+		t.Errorf("SumTraffic returned %+v, expected %+v", traffic, expected)
+	}
+	if traffic, expected := emulator.GetLink(3).GetTraffic(), (Traffic{2000, 2000}); traffic != expected {
+		t.Errorf("the shared line carried %+v, expected %+v", traffic, expected)
+	}
+}
+
+func TestLongQueueAcceptsBytesBeforeItCanSendThem(t *testing.T) {
+	emulator, addresses := startEchoLinks(t, Config{Profile: Unlimited}, 1)
+	// The default queue would take 500 s to accept these bytes.
+	const byteCount = 50_000
+	emulator.GetLink(0).SetSpec(Spec{ToNodeBytesPerSecond: 100, QueueDelay: time.Hour})
+	client := dialLink(t, addresses[0])
+	go func() { _, _ = client.Write(make([]byte, byteCount)) }() // A failed write fails the wait.
+	testcheck.WaitUntil(t, "every byte is queued", func() bool { return emulator.SumTraffic().ToNodeBytes == byteCount })
+}

@@ -19,6 +19,8 @@ type Spec struct {
 	RoundTrip              time.Duration
 	ToNodeBytesPerSecond   float64
 	FromNodeBytesPerSecond float64
+	// QueueDelay is the length of the queue of each direction, or 0 for defaultQueueDelay.
+	QueueDelay time.Duration
 }
 
 // NewSpec returns the Spec of a link with the given rates in Mbit/s.
@@ -43,14 +45,17 @@ const (
 	// Random has independent rates and round trips. Its links change their rates, have
 	// outages and reset their connections.
 	Random Profile = "random"
+	// Home has lines with independent rates, round trips and queues of seconds. Up to three nodes share
+	// one. Its rates change, and other traffic sometimes fills its queue from the nodes.
+	Home Profile = "home"
 	// Unlimited links have no limit until Link.SetSpec sets one.
 	Unlimited Profile = "unlimited"
 )
 
 // Set implements pflag.Value.
 func (profile *Profile) Set(text string) error {
-	if !slices.Contains([]Profile{Internet, Slow, Random, Unlimited}, Profile(text)) {
-		return errors.New("expected internet, slow, random or unlimited")
+	if !slices.Contains([]Profile{Internet, Slow, Random, Home, Unlimited}, Profile(text)) {
+		return errors.New("expected internet, slow, random, home or unlimited")
 	}
 	*profile = Profile(text)
 	return nil
@@ -83,6 +88,8 @@ func (profile *Profile) selectSpec(linkIndex int, random *rand.Rand) Spec {
 		toNodeMegabits := drawLogUniform(random, 20, 500)
 		roundTrip := time.Duration(drawLogUniform(random, 10, 250) * float64(time.Millisecond))
 		return NewSpec(toNodeMegabits, fromNodeMegabits, roundTrip)
+	case Home:
+		return drawHomeSpec(random)
 	default:
 		return Spec{}
 	}
@@ -115,10 +122,13 @@ func varyLink(ctx context.Context, link *Link, random *rand.Rand) {
 				link.ResetConnections()
 			}
 		default:
-			spec := nominal
-			spec.ToNodeBytesPerSecond *= drawLogUniform(random, minRateFactor, 1)
-			spec.FromNodeBytesPerSecond *= drawLogUniform(random, minRateFactor, 1)
-			link.SetSpec(spec)
+			link.SetSpec(drawReducedSpec(random, nominal, minRateFactor))
 		}
 	}
+}
+
+func drawReducedSpec(random *rand.Rand, spec Spec, minFactor float64) Spec {
+	spec.ToNodeBytesPerSecond *= drawLogUniform(random, minFactor, 1)
+	spec.FromNodeBytesPerSecond *= drawLogUniform(random, minFactor, 1)
+	return spec
 }

@@ -1,6 +1,7 @@
 package links
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -13,9 +14,9 @@ import (
 )
 
 const (
-	// maxQueueDelay is the length of a link's queue. A stream whose last chunk is further from
+	// defaultQueueDelay is the length of a link's queue. A stream whose last chunk is further from
 	// transmission stops reading, so backlogged connections take turns.
-	maxQueueDelay = 100 * time.Millisecond
+	defaultQueueDelay = 100 * time.Millisecond
 	// A chunk is the unit of scheduling. It is shorter on the clients' link, which many more
 	// connections share.
 	nodeChunkDuration   = 10 * time.Millisecond
@@ -68,8 +69,9 @@ func (stream *stream) readChunks(source *net.TCPConn) {
 			stream.pushChunk(chunk{deliverAt: now.Add(oneWayDelay)}, maxBacklogBytes)
 			return
 		}
+		queueDelay := cmp.Or(time.Duration(link.queueDelay.Load()), defaultQueueDelay)
 		// This limit is reached only if the receiver is slower than the link.
-		backlogLimit := countBytesIn(maxQueueDelay+oneWayDelay, nodeRate, maxChunkSize, maxBacklogBytes)
+		backlogLimit := countBytesIn(queueDelay+oneWayDelay, nodeRate, maxChunkSize, maxBacklogBytes)
 		if link.emulator.isBypassed.Load() {
 			stream.pushChunk(chunk{buffer: buffer}, backlogLimit)
 			continue
@@ -77,7 +79,7 @@ func (stream *stream) readChunks(source *net.TCPConn) {
 		size := len(buffer.Bytes)
 		sentAt := getLaterTime(stream.nodeLink.enqueueBytes(size, now), stream.clientLink.enqueueBytes(size, now))
 		stream.pushChunk(chunk{buffer: buffer, deliverAt: sentAt.Add(oneWayDelay)}, backlogLimit)
-		stream.sleepUntil(timer, sentAt.Add(-maxQueueDelay))
+		stream.sleepUntil(timer, sentAt.Add(-queueDelay))
 	}
 }
 

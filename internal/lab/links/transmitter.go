@@ -46,6 +46,13 @@ func (transmitter *transmitter) enqueueBytes(size int, now time.Time) time.Time 
 	return transmitter.idleAt
 }
 
+// occupyUntil fills the queue up to end with bytes that are not counted.
+func (transmitter *transmitter) occupyUntil(end time.Time) {
+	transmitter.mutex.Lock()
+	defer transmitter.mutex.Unlock()
+	transmitter.idleAt = getLaterTime(transmitter.idleAt, end)
+}
+
 // countBytesIn returns the bytes that bytesPerSecond transmits in duration, within the given bounds.
 func countBytesIn(duration time.Duration, bytesPerSecond float64, minimum, maximum int) int {
 	if bytesPerSecond <= 0 {
