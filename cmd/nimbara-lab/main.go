@@ -11,6 +11,8 @@ import (
 	"github.com/nimbara/nimbara/internal/lab/faultynode"
 	"github.com/nimbara/nimbara/internal/lab/fleetbench"
 	"github.com/nimbara/nimbara/internal/lab/load"
+	"github.com/nimbara/nimbara/internal/lab/nodehost"
+	"github.com/nimbara/nimbara/internal/lab/nodemachine"
 	"github.com/nimbara/nimbara/internal/lab/simulate"
 	"github.com/nimbara/nimbara/internal/lab/storm"
 	"github.com/nimbara/nimbara/internal/lab/tails"
@@ -22,6 +24,7 @@ func main() {
 	root.AddCommand(faultynode.NewCommands()...)
 	root.AddCommand(demo.NewCommand(), load.NewCommand(), load.NewFloorCommand(), storm.NewCommand())
 	root.AddCommand(breadth.NewCommand(), tails.NewCommand())
+	root.AddCommand(nodehost.NewCommand(), nodemachine.NewCommand())
 	root.AddCommand(simulate.NewCommand())
 	root.AddCommand(fleetbench.NewCommand())
 	root.AddCommand(faults.NewCommand())

@@ -29,6 +29,24 @@ func TestStormRepairsEveryInjuredSegment(t *testing.T) {
 	}
 }
 
+func TestStormRunsSharedProcessesOnEmulatedDisks(t *testing.T) {
+	t.Parallel()
+	options := testbed.Options{Launch: devtest.Reserve(t), Shape: devtest.NewShape(112), Progress: t.Output()}
+	options.NodesPerProcess = 8
+	options.Hardware = testbed.Hardware{HasHardDisks: true, NodeCores: 1}
+	result, err := storm.Run(t.Context(), storm.Options{
+		Options: options, SegmentCount: 40, ObjectSize: 29 << 10, Health: workload.HealthRange{Min: 52, Max: 54},
+		CalmDuration: time.Second, RepairTimeout: devtest.WaitTimeout,
+	})
+	testcheck.RequireNoError(t, err)
+	testcheck.RequireNoError(t, result.Check())
+	// Without a cache, each of a repair's 29 reads takes at least one page of 4 KiB from a disk.
+	if result.InjuredSegments < 30 || result.DiskPerRepair.ReadMegabytes < 0.1 {
+		t.Errorf("%d segments were injured and each took %+v, expected at least 30 and 0.1 MB of reads",
+			result.InjuredSegments, *result.DiskPerRepair)
+	}
+}
+
 func TestLoadChecksEachOperation(t *testing.T) {
 	for _, operation := range []load.Operation{load.Upload, load.Download, load.Audit} {
 		t.Run(string(operation), func(t *testing.T) {

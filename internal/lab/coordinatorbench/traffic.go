@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"iter"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -165,28 +164,10 @@ func (session *Session) MeasureTraffic(
 	return result, err
 }
 
-// generateArrivals yields the time of each Poisson arrival when it is due, until stop is closed.
-func generateArrivals(stop <-chan struct{}, arrivalsPerSecond float64) iter.Seq[time.Time] {
-	return func(yield func(time.Time) bool) {
-		for scheduledAt := time.Now(); arrivalsPerSecond > 0; {
-			scheduledAt = scheduledAt.Add(time.Duration(rand.ExpFloat64() / arrivalsPerSecond * float64(time.Second)))
-			time.Sleep(time.Until(scheduledAt))
-			select {
-			case <-stop:
-				return
-			default:
-			}
-			if !yield(scheduledAt) {
-				return
-			}
-		}
-	}
-}
-
 func (run *trafficRun) offerListings(ctx context.Context, stop <-chan struct{}, listingsPerSecond float64) {
 	var listings errgroup.Group
 	listings.SetLimit(maxPendingListings)
-	for scheduledAt := range generateArrivals(stop, listingsPerSecond) {
+	for scheduledAt := range measure.GenerateArrivals(stop, listingsPerSecond) {
 		listings.Go(func() error {
 			ctx, cancel := context.WithTimeout(ctx, operationTimeout)
 			defer cancel()
@@ -201,7 +182,7 @@ func (run *trafficRun) offerListings(ctx context.Context, stop <-chan struct{}, 
 
 func (run *trafficRun) offerOperations(ctx context.Context, stop <-chan struct{}, rates Rates) {
 	totalRate := rates.Uploads + rates.Downloads
-	for operationStart := range generateArrivals(stop, totalRate) {
+	for operationStart := range measure.GenerateArrivals(stop, totalRate) {
 		isUpload := rand.Float64()*totalRate < rates.Uploads
 		if run.pendingCount.Load() >= maxPendingOperations {
 			run.recordOutcome(operationStart, isUpload, errTooManyPending)

@@ -42,6 +42,7 @@ func NewCommand() *cobra.Command {
 		},
 	}
 	testbed.AddFlags(command, &options.Options)
+	testbed.AddHardwareFlags(command, &options.Options)
 	addWorkloadFlags(command, &options, "upload, download or audit")
 	command.Flags().StringVar(&interfaceName, "interface", "client", "client (the Go API) or s3")
 	command.Flags().DurationVar(&options.WarmUp, "warm-up", 0,

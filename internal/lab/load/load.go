@@ -71,6 +71,8 @@ type Result struct {
 	// LinkBytesRatio is set with emulated links. It divides their bytes by those of 29 pieces per download, or
 	// of the listed pieces of the uploads.
 	LinkBytesRatio float64 `json:"link_bytes_ratio,omitempty"`
+	// DiskPerOperation is set with emulated disks.
+	DiskPerOperation *testbed.DiskFigures `json:"disk_per_operation,omitempty"`
 	// The following fields are set with Options.MeasuresFloor.
 	Floor           *floor.Result `json:"floor,omitempty"`
 	CPURatioToFloor float64       `json:"cpu_ratio_to_floor,omitempty"`

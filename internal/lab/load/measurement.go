@@ -54,6 +54,8 @@ type measurement struct {
 	options Options
 	loop    measure.ClosedLoop
 	objects *workload.Objects
+
+	downloadCount atomic.Int64
 }
 
 func measureCluster(
@@ -133,6 +135,12 @@ func (run *measurement) newOperation(
 	if run.options.Operation == Upload {
 		return func() error { return objects.Put(ctx, store, objects.AddKey()) }
 	}
+	if run.options.HasHardDisks {
+		// Reading the objects in turn gives the disks' caches the most time to evict each.
+		return func() error {
+			return objects.Get(ctx, store, int(run.downloadCount.Add(1))%run.options.getPreloadCount())
+		}
+	}
 	return func() error { return objects.Get(ctx, store, rand.IntN(run.options.getPreloadCount())) }
 }
 
@@ -142,6 +150,7 @@ func (run *measurement) measureTransfers(ctx context.Context) (result Result, er
 	}
 	store := run.newMeteredStore()
 	initialLinkBytes := run.countLinkBytes()
+	finishDiskMeter := run.bed.StartDiskMeter()
 	result.LoopResult, err = run.loop.MeasureOperation(run.bed.CPU, 1, run.newOperation(ctx, run.objects, store))
 	if err != nil {
 		return result, err
@@ -157,6 +166,7 @@ func (run *measurement) measureTransfers(ctx context.Context) (result Result, er
 	if err := run.waitUntilLinksAreIdle(ctx); err != nil {
 		return result, err
 	}
+	result.DiskPerOperation = finishDiskMeter(len(latencies), run.options.NodeCount)
 	var segmentCount, pieceCount, usefulBytes int64
 	err = run.bed.VisitSegments(ctx, func(view record.View) {
 		segmentCount++

@@ -2,11 +2,10 @@
 package measure
 
 import (
-	"bytes"
+	"errors"
 	"fmt"
 	"os"
 	"runtime"
-	"strconv"
 	"sync"
 	"syscall"
 	"time"
@@ -15,9 +14,6 @@ import (
 
 	"github.com/nimbara/nimbara/internal/operator/devcluster"
 )
-
-// clockTick is the unit of CPU times in /proc on every Linux architecture that Go supports.
-const clockTick = 10 * time.Millisecond
 
 // RoleLab is the benchmark process itself, which is the Go client and the S3 client.
 const RoleLab devcluster.Role = "lab"
@@ -61,7 +57,10 @@ func (meter *CPUMeter) Read() (CPUTimes, error) {
 		if process.PID == 0 {
 			continue
 		}
-		cpuTime, err := readProcessCPU(process.PID)
+		cpuTime, err := ReadProcessCPU(process.PID)
+		if _, hasReading := meter.readings[process.PID]; hasReading && errors.Is(err, unix.EINVAL) {
+			continue // The process has exited since it was listed.
+		}
 		if err != nil {
 			return nil, fmt.Errorf("read the CPU time of %s: %w", process.Name, err)
 		}
@@ -93,22 +92,16 @@ func (times CPUTimes) DivideMilliseconds(operationCount int) (total float64, byR
 	return total, byRole
 }
 
-func readProcessCPU(pid int) (time.Duration, error) {
-	content, err := os.ReadFile(fmt.Sprintf("/proc/%d/stat", pid))
-	if err != nil {
-		return 0, err
+// ReadProcessCPU returns the user and system time of the process pid, with the scheduler's precision.
+func ReadProcessCPU(pid int) (time.Duration, error) {
+	// This is the result of clock_getcpuclockid(3).
+	const schedulerClock = 2
+	clockID := int32(^pid<<3 | schedulerClock)
+	var reading unix.Timespec
+	if err := unix.ClockGettime(clockID, &reading); err != nil {
+		return 0, fmt.Errorf("read the CPU clock of process %d: %w", pid, err)
 	}
-	// utime and stime are the 12th and 13th fields after the command name.
-	fields := bytes.Fields(content[bytes.LastIndexByte(content, ')')+1:])
-	var total time.Duration
-	for _, field := range fields[11:13] {
-		tickCount, err := strconv.ParseInt(string(field), 10, 64)
-		if err != nil {
-			return 0, err
-		}
-		total += time.Duration(tickCount) * clockTick
-	}
-	return total, nil
+	return time.Duration(reading.Nano()), nil
 }
 
 // PinToCores restricts this process and its later children to coreCount of the

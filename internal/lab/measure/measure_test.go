@@ -98,12 +98,12 @@ func TestProcessCPUTimeAgreesWithGetrusage(t *testing.T) {
 		return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 	}
 	before := readUsage()
-	for before < 10*clockTick {
+	for before < 100*time.Millisecond {
 		before = readUsage()
 	}
-	actual, err := readProcessCPU(os.Getpid())
+	actual, err := ReadProcessCPU(os.Getpid())
 	testcheck.RequireNoError(t, err)
-	if after := readUsage(); actual < before-2*clockTick || actual > after {
-		t.Errorf("readProcessCPU is %s, expected %s to %s less rounding", actual, before, after)
+	if after := readUsage(); actual < before || actual > after+2*time.Microsecond {
+		t.Errorf("ReadProcessCPU is %s, expected %s to %s plus its rounding", actual, before, after)
 	}
 }

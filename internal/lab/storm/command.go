@@ -21,14 +21,18 @@ func NewCommand() *cobra.Command {
 		Short: "Freeze one region under customer traffic and measure the repair",
 		Args:  cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
+			scaleShapeToZones(command, &options)
 			result, err := Run(command.Context(), options)
-			if err != nil {
+			// A run that fails after the loss has the figures up to its failure.
+			if err != nil && result.Latency == nil {
 				return err
 			}
-			return errors.Join(testbed.PrintResult(command, result), result.Check())
+			return errors.Join(err, testbed.PrintResult(command, result), result.Check())
 		},
 	}
 	testbed.AddFlags(command, &options.Options)
+	testbed.AddHardwareFlags(command, &options.Options)
+	addZoneFlags(command, &options.Zones)
 	flags := command.Flags()
 	flags.IntVar(&options.SegmentCount, "segments", 100_000, "number of preloaded objects, one segment each")
 	flags.Var(&options.ObjectSize, "size", "size of every object, or \"mixed\" for a mean of 33 MB")
@@ -62,5 +66,39 @@ func NewCommand() *cobra.Command {
 		"give the traffic its own objects of this size (default: the preloaded ones)",
 	)
 	flags.Uint64Var(&options.Seed, "seed", 1, "seed of the traffic and of the preloaded health")
+	flags.Float64Var(&options.LostFraction, "loss", lostRegionFraction,
+		"fraction of the nodes to freeze; above the default, nodes of all other regions are added")
+	flags.Float64Var(&options.GarbageFraction, "garbage", 0,
+		"fraction of the preloaded objects to delete, which the nodes collect and compact about 90 s later")
+	flags.Float64Var(&options.NodeCores, "node-cores", 0, "mean CPU limit of a node process (0 is unlimited)")
+	flags.Float64Var(&options.WorkerCores, "worker-cores", 0, "mean CPU limit of a worker (0 is unlimited)")
+	flags.Float64Var(&options.GatewayCores, "gateway-cores", 0, "mean CPU limit of a gateway (0 is unlimited)")
+	flags.Float64Var(&options.CPUSpread, "cpu-spread", 2, "highest CPU limit of a role over its lowest")
+	flags.BoolVar(&options.ReportsTimeline, "timeline", false, "also report latency, CPU use and states for every 2 s")
 	return command
+}
+
+func addZoneFlags(command *cobra.Command, zones *ZoneOptions) {
+	flags := command.Flags()
+	flags.IntVar(&zones.Count, "zones", 0,
+		"number of data centres, by default each with 3 coordinators, a worker and a gateway")
+	flags.DurationSliceVar(&zones.RoundTrips, "zone-round-trips",
+		[]time.Duration{30 * time.Millisecond, 50 * time.Millisecond, 70 * time.Millisecond},
+		"round trips between zones 0 and 1, 0 and 2, 1 and 2, and so on")
+	flags.StringVar(&zones.LostName, "lose-zone", "", "`zone` to freeze together with the region")
+	flags.Lookup("lose-zone").NoOptDefVal = formatZoneName(0)
+	flags.BoolVar(&zones.IsDestroyed, "destroy-zone", false, "kill the processes of --lose-zone and delete their data")
+	flags.BoolVar(&zones.IsUndeclared, "undeclared-zones", false,
+		"do not tell the cluster its zones, as release ad2f78fe requires")
+}
+
+func scaleShapeToZones(command *cobra.Command, options *Options) {
+	scaleCount := func(flagName string, count *int) {
+		if !command.Flags().Changed(flagName) {
+			*count *= max(options.Zones.Count, 1)
+		}
+	}
+	scaleCount("coordinators", &options.CoordinatorCount)
+	scaleCount("workers", &options.WorkerCount)
+	scaleCount("gateways", &options.GatewayCount)
 }

@@ -99,16 +99,20 @@ func (storm *run) setLinkFigures(work repairWork) {
 		links.Spec
 		writtenBytes uint64
 	}
-	isLost := newNodeIDSet(slices.Concat(storm.lostNodes, storm.secondLoss, storm.cheaters))
+	isLost := storm.getFaultyNodeIDs()
 	var loads []linkLoad
-	var total links.Spec
+	specsByLine := map[int]links.Spec{}
 	for nodeIndex, link := range storm.Links.ListLinks() {
 		if nodeID := storm.nodes[nodeIndex].NodeID; !isLost[nodeID] {
 			spec := link.GetSpec()
 			loads = append(loads, linkLoad{Spec: spec, writtenBytes: work.writtenBytesByNodeID[nodeID]})
-			total.ToNodeBytesPerSecond += spec.ToNodeBytesPerSecond
-			total.FromNodeBytesPerSecond += spec.FromNodeBytesPerSecond
+			specsByLine[link.GetLineIndex()] = spec
 		}
+	}
+	var total links.Spec
+	for _, spec := range specsByLine {
+		total.ToNodeBytesPerSecond += spec.ToNodeBytesPerSecond
+		total.FromNodeBytesPerSecond += spec.FromNodeBytesPerSecond
 	}
 	if total.ToNodeBytesPerSecond == 0 {
 		return

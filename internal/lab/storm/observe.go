@@ -29,6 +29,7 @@ func (storm *run) observeCalm(ctx context.Context) (calm calmPeriod, err error) 
 	if err != nil {
 		return calm, err
 	}
+	finishDiskMeter := storm.StartDiskMeter()
 	for calm.start = time.Now(); time.Since(calm.start) < storm.options.CalmDuration; {
 		if _, err := observe(ctx, storm.Session, false); err != nil {
 			return calm, err
@@ -39,6 +40,8 @@ func (storm *run) observeCalm(ctx context.Context) (calm calmPeriod, err error) 
 	}
 	after, err := storm.CPU.Read()
 	calm.end = time.Now()
+	requestCount := len(storm.traffic.GetSamples().SelectInterval(calm.start, calm.end))
+	storm.result.DiskPerRequest = finishDiskMeter(requestCount, len(storm.nodes))
 	calm.cpu = after.Subtract(before, 1)
 	return calm, errors.Join(err, storm.readMeanPiecesAtAck(ctx))
 }
@@ -69,10 +72,8 @@ func (storm *run) readMeanPiecesAtAck(ctx context.Context) error {
 	return nil
 }
 
-// observeLoss freezes the region and returns, once the cluster is safe, when it did so.
-func (storm *run) observeLoss(ctx context.Context, calm calmPeriod) (frozenAt time.Time, err error) {
-	ctx, cancel := context.WithTimeout(ctx, storm.options.RepairTimeout)
-	defer cancel()
+// observeLoss freezes the region and returns once the cluster is safe.
+func (storm *run) observeLoss(ctx context.Context, calm calmPeriod) error {
 	loss := Loss{
 		FirstNodes: newNodeIDSet(storm.lostNodes),
 		AllNodes:   newNodeIDSet(slices.Concat(storm.lostNodes, storm.secondLoss)),
@@ -85,37 +86,44 @@ func (storm *run) observeLoss(ctx context.Context, calm calmPeriod) (frozenAt ti
 	}
 	observer, err := NewRepairObserver(ctx, storm.Session, loss)
 	if err != nil {
-		return frozenAt, err
+		return err
 	}
 	recordsBefore, err := storm.readRecords(ctx)
 	if err != nil {
-		return frozenAt, err
+		return err
 	}
 	trafficBefore := storm.Links.SumTraffic()
-	storm.Logf("Freezing the %d nodes of %s: %d segments fall below the threshold",
-		len(storm.lostNodes), lostRegion, observer.Figures.InjuredSegments)
+	storm.Logf("Freezing %d nodes: %d segments fall below the threshold",
+		len(storm.lostNodes), observer.Figures.InjuredSegments)
 	cpuBefore, err := storm.CPU.Read()
-	frozenAt = time.Now()
-	if err = errors.Join(err, storm.Pause(listNames(storm.lostNodes)...)); err != nil {
-		return frozenAt, err
+	storm.monitor.recordLoss(listNames(storm.lostZone))
+	storm.lostAt = time.Now()
+	if err = errors.Join(err, storm.freezeProcesses(storm.lostNodes), storm.loseZone(ctx)); err != nil {
+		return err
 	}
+	if _, err := observer.waitForOffline(ctx, loss.FirstNodes, 1); err != nil {
+		return err
+	}
+	finishDiskMeter := storm.StartDiskMeter()
 	detectedAt, err := observer.FollowRepair(ctx)
+	storm.repairs = observer.observations
+	result := &storm.result
+	result.RepairFigures = observer.Figures
+	result.DetectionSeconds = detectedAt.Sub(storm.lostAt).Seconds()
 	if err != nil {
-		return frozenAt, err
+		return err
 	}
+	result.DiskPerRepair = finishDiskMeter(result.InjuredSegments, len(storm.nodes)-len(storm.lostNodes))
 	cpuAfter, err := storm.CPU.Read()
 	if err != nil {
-		return frozenAt, err
+		return err
 	}
 	traffic := storm.Links.SumTraffic()
 	linkBytes := traffic.ToNodeBytes + traffic.FromNodeBytes - trafficBefore.ToNodeBytes - trafficBefore.FromNodeBytes
 	repairCPU := cpuAfter.Subtract(cpuBefore, 1).Subtract(
-		calm.cpu, time.Since(frozenAt).Seconds()/calm.end.Sub(calm.start).Seconds(),
+		calm.cpu, time.Since(storm.lostAt).Seconds()/calm.end.Sub(calm.start).Seconds(),
 	)
 
-	result := &storm.result
-	result.RepairFigures = observer.Figures
-	result.DetectionSeconds = detectedAt.Sub(frozenAt).Seconds()
 	result.CPUMillisecondsPerSegment, result.CPUMillisecondsByRole = repairCPU.DivideMilliseconds(
 		result.InjuredSegments,
 	)
@@ -124,9 +132,9 @@ func (storm *run) observeLoss(ctx context.Context, calm calmPeriod) (frozenAt ti
 	)
 	work, err := storm.measureWork(ctx, recordsBefore)
 	if err != nil {
-		return frozenAt, err
+		return err
 	}
-	return frozenAt, storm.setEfficiency(
+	return storm.setEfficiency(
 		work, cpuAfter[devcluster.RoleWorker]-cpuBefore[devcluster.RoleWorker], linkBytes,
 	)
 }
@@ -135,7 +143,7 @@ func (storm *run) injectSecondFault(ctx context.Context) error {
 	if len(storm.secondLoss) > 0 {
 		storm.Logf("Freezing %d more nodes", len(storm.secondLoss))
 	}
-	if err := storm.Pause(listNames(storm.secondLoss)...); err != nil || !storm.options.KillsLeader {
+	if err := storm.freezeProcesses(storm.secondLoss); err != nil || !storm.options.KillsLeader {
 		return err
 	}
 	topology, err := storm.Router.GetTopology(ctx)
@@ -152,4 +160,15 @@ func newNodeIDSet(nodes []devcluster.Process) NodeIDSet {
 		nodeIDs[node.NodeID] = true
 	}
 	return nodeIDs
+}
+
+func (storm *run) getFaultyNodeIDs() NodeIDSet {
+	return newNodeIDSet(slices.Concat(storm.lostNodes, storm.secondLoss, storm.cheaters))
+}
+
+func (storm *run) freezeProcesses(processes []devcluster.Process) (err error) {
+	for _, process := range processes {
+		err = errors.Join(err, storm.limiter.Release(process.PID))
+	}
+	return errors.Join(err, storm.Pause(listNames(processes)...))
 }

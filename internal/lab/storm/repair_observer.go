@@ -44,6 +44,8 @@ type RepairObserver struct {
 	session *testbed.Session
 	loss    Loss
 	first   observation
+	// observations is set by FollowRepair.
+	observations timeline
 }
 
 // NewRepairObserver must return before the loss begins.
@@ -85,6 +87,9 @@ func (observer *RepairObserver) countInjuries(ctx context.Context) error {
 			observer.Figures.UnrecoverableSegments++
 		} else if health := counts.Health; health < assessor.Threshold {
 			observer.Figures.InjuredSegments++
+			if health < settings.RepairUrgentThreshold.Get(view.Settings) {
+				observer.Figures.UrgentSegments++
+			}
 			observer.Figures.MinimumBytes += uint64(ids.RequiredPieces+ids.TotalPieces-health) * uint64(
 				segment.GetPieceSize(),
 			)
@@ -108,11 +113,13 @@ func (observer *RepairObserver) FollowRepair(ctx context.Context) (detectedAt ti
 	}
 	observer.first.time = detectedAt
 	line, err := observer.recordTimeline(ctx)
+	observer.observations = line
 	if err != nil {
 		return detectedAt, err
 	}
 	figures := &observer.Figures
-	figures.SecondsToFloor = line.getSecondsToFloor(detectedAt)
+	figures.SecondsToFloor = line.getSecondsToHealth(detectedAt, ids.MinimumCommitPieces)
+	figures.SecondsToNotUrgent = line.getSecondsToHealth(detectedAt, settings.RepairUrgentThreshold.Get(view.Settings))
 	figures.SecondsToSafe = line.getLast().time.Sub(detectedAt).Seconds()
 	figures.SegmentsPerSecond = float64(figures.InjuredSegments) / figures.SecondsToSafe
 	figures.BytesMoved = line.getLast().transferBytes - observer.first.transferBytes

@@ -2,9 +2,8 @@ package storm
 
 import (
 	"fmt"
-	"time"
 
-	"github.com/nimbara/nimbara/internal/lab/measure"
+	"github.com/nimbara/nimbara/internal/lab/testbed"
 	"github.com/nimbara/nimbara/internal/operator/devcluster"
 )
 
@@ -26,6 +25,17 @@ type Result struct {
 	RepairP99Milliseconds float64 `json:"repair_p99_ms"`
 	MeanPiecesAtAck       float64 `json:"mean_pieces_at_ack"`
 
+	StabilityFigures
+	// Zone is set if a zone is lost, and Timeline with Options.ReportsTimeline.
+	Zone     *ZoneFigures `json:"zone,omitempty"`
+	Timeline []Interval   `json:"timeline,omitempty"`
+	// The figures of emulated disks include all their work: before the loss for each request, and from
+	// the detection to safety for each injured segment.
+	DiskPerRequest *testbed.DiskFigures `json:"disk_per_baseline_request,omitempty"`
+	DiskPerRepair  *testbed.DiskFigures `json:"disk_per_repair,omitempty"`
+	// CompactedLogs counts the piece logs that the nodes removed after the loss.
+	CompactedLogs int `json:"compacted_logs"`
+
 	NodeFigures
 	// The figures of verification come from the pieces on the nodes.
 	MinVerifiedPieces      int `json:"min_verified_pieces"`
@@ -39,12 +49,16 @@ type Result struct {
 type RepairFigures struct {
 	// InjuredSegments is the number of segments that the loss takes below the threshold.
 	InjuredSegments int `json:"injured_segments"`
+	// UrgentSegments are those of them below the urgent threshold.
+	UrgentSegments int `json:"urgent_segments"`
 	// UnrecoverableSegments are destroyed by Loss.WipedNodes. They are not part of InjuredSegments,
 	// nor of the counts of lost objects.
-	UnrecoverableSegments int     `json:"unrecoverable_segments"`
-	SecondsToFloor        float64 `json:"seconds_to_floor"`
-	SecondsToSafe         float64 `json:"seconds_to_safe"`
-	SegmentsPerSecond     float64 `json:"segments_per_second"`
+	UnrecoverableSegments int `json:"unrecoverable_segments"`
+	// These end when no segment is below 35, repair.urgent_threshold and repair.threshold.
+	SecondsToFloor     float64 `json:"seconds_to_floor"`
+	SecondsToNotUrgent float64 `json:"seconds_to_not_urgent"`
+	SecondsToSafe      float64 `json:"seconds_to_safe"`
+	SegmentsPerSecond  float64 `json:"segments_per_second"`
 
 	BytesMoved         uint64  `json:"bytes_moved"`
 	MinimumBytes       uint64  `json:"minimum_bytes"`
@@ -58,47 +72,6 @@ type NodeFigures struct {
 	CheatersCaught       int `json:"cheaters_caught"`
 	CheatersMissed       int `json:"cheaters_missed"`
 	HonestNodesPenalised int `json:"honest_nodes_penalised"`
-}
-
-// TrafficFigures describes the customers' requests.
-type TrafficFigures struct {
-	CalmP99Milliseconds  float64 `json:"calm_p99_ms"`
-	StormP99Milliseconds float64 `json:"storm_p99_ms"`
-	// Latency splits the calm and the whole storm by operation.
-	Latency       map[string]Quantiles `json:"latency"`
-	ErrorFraction float64              `json:"error_fraction"`
-}
-
-// SummarizeTraffic computes the latencies of the calm and of the storm, and the error
-// fraction of all samples.
-func SummarizeTraffic(samples measure.Samples, calmStart, calmEnd, stormStart, stormEnd time.Time) TrafficFigures {
-	calmSamples := samples.SelectInterval(calmStart, calmEnd)
-	stormSamples := samples.SelectInterval(stormStart, stormEnd)
-	return TrafficFigures{
-		CalmP99Milliseconds:  calmSamples.GetQuantileMilliseconds(0.99),
-		StormP99Milliseconds: stormSamples.GetWorstQuantileMilliseconds(0.99, stormStart, stormEnd, Window),
-		Latency: map[string]Quantiles{
-			"calm_read": summarizeLatency(calmSamples, false), "calm_write": summarizeLatency(calmSamples, true),
-			"storm_read": summarizeLatency(stormSamples, false), "storm_write": summarizeLatency(stormSamples, true),
-		},
-		ErrorFraction: float64(samples.CountFailures()) / float64(max(len(samples), 1)),
-	}
-}
-
-func summarizeLatency(samples measure.Samples, isWrite bool) Quantiles {
-	samples = samples.SelectOperation(isWrite)
-	return Quantiles{
-		samples.GetQuantileMilliseconds(0.5),
-		samples.GetQuantileMilliseconds(0.99),
-		samples.GetQuantileMilliseconds(0.999),
-	}
-}
-
-// Quantiles summarizes request latencies.
-type Quantiles struct {
-	P50Milliseconds  float64 `json:"p50_ms"`
-	P99Milliseconds  float64 `json:"p99_ms"`
-	P999Milliseconds float64 `json:"p999_ms"`
 }
 
 // Check returns an error if the run does not count.

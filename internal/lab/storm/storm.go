@@ -3,6 +3,7 @@
 package storm
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -13,7 +14,7 @@ import (
 	"time"
 
 	"github.com/nimbara/nimbara/client"
-	"github.com/nimbara/nimbara/internal/base/poll"
+	"github.com/nimbara/nimbara/internal/lab/cpulimit"
 	"github.com/nimbara/nimbara/internal/lab/testbed"
 	"github.com/nimbara/nimbara/internal/lab/workload"
 	"github.com/nimbara/nimbara/internal/model/ids"
@@ -22,7 +23,6 @@ import (
 )
 
 const (
-	lostRegion         = "region-0"
 	lostRegionFraction = 0.15
 	// Window is the interval of the worst p99 and of the peak repair rate.
 	Window = 10 * time.Second
@@ -46,14 +46,20 @@ type Options struct {
 	BandwidthLimit              testbed.ByteSize
 	Health                      workload.HealthRange
 	CalmDuration, RepairTimeout time.Duration
-	SecondLossFraction          float64
-	CheaterCount                int
+	// LostFraction is the share of the nodes in the first loss, or 0 for lostRegionFraction.
+	LostFraction       float64
+	SecondLossFraction float64
+	CheaterCount       int
 	// WipesCheaters makes the cheaters part of the measured loss.
 	WipesCheaters bool
 	// TrafficSize, if not 0, separates the objects of the traffic from the preloaded ones.
 	TrafficSize workload.ObjectSize
 	// KillsLeader adds the loss of a coordinator, which the plain benchmark does not include.
 	KillsLeader bool
+	// GarbageFraction of the preloaded objects are deleted before the traffic starts.
+	GarbageFraction float64
+	Zones           ZoneOptions
+	ReportsTimeline bool
 }
 
 // run is the state of one benchmark run.
@@ -66,7 +72,16 @@ type run struct {
 	nodes          []devcluster.Process
 	// lostNodes, secondLoss and cheaters are disjoint.
 	lostNodes, secondLoss, cheaters []devcluster.Process
-	result                          Result
+	// lostZone has the coordinators, workers and gateways that are lost with lostNodes.
+	lostZone []devcluster.Process
+	result   Result
+
+	// The remaining fields are set by measure.
+	limiter *cpulimit.Limiter
+	monitor *clusterMonitor
+	traffic *workload.Traffic
+	lostAt  time.Time
+	repairs timeline
 }
 
 // Run executes the benchmark. The caller must still call Result.Check.
@@ -80,14 +95,31 @@ func Run(ctx context.Context, options Options) (Result, error) {
 			ids.MaxSegmentSize,
 		)
 	}
-	lostCount := int(lostRegionFraction * float64(options.NodeCount))
-	secondLossEnd := lostCount + int(options.SecondLossFraction*float64(options.NodeCount))
+	if !(options.GarbageFraction >= 0 && options.GarbageFraction < 1) {
+		return Result{}, fmt.Errorf("--garbage is %v, expected at least 0 and less than 1", options.GarbageFraction)
+	}
+	if err := options.Zones.validateShape(options.Shape); err != nil {
+		return Result{}, err
+	}
+	// Only whole processes can be frozen.
+	nodesPerProcess := max(options.NodesPerProcess, 1)
+	countNodes := func(fraction float64) int {
+		return int(fraction*float64(options.NodeCount)) / nodesPerProcess * nodesPerProcess
+	}
+	lostCount := countNodes(cmp.Or(options.LostFraction, lostRegionFraction))
+	secondLossEnd := lostCount + countNodes(options.SecondLossFraction)
+	if lostCount < 1 || options.SecondLossFraction > 0 && secondLossEnd == lostCount {
+		return Result{}, fmt.Errorf("a loss has no whole process of %d nodes: raise --nodes", nodesPerProcess)
+	}
+	if nodesPerProcess > 1 && options.CheaterCount > 0 {
+		return Result{}, fmt.Errorf("--nodes-per-process is %d, expected 1 with --cheaters", nodesPerProcess)
+	}
 	if remainingCount := options.NodeCount - secondLossEnd - options.CheaterCount; remainingCount < ids.TotalPieces {
 		return Result{}, fmt.Errorf("%d honest nodes would remain, expected at least %d: raise --nodes",
 			remainingCount, ids.TotalPieces)
 	}
 	options.GetRegionIndex = func(nodeIndex int) int {
-		if nodeIndex < lostCount {
+		if nodeIndex < countNodes(lostRegionFraction) {
 			return 0
 		}
 		// The second term keeps a region from matching one position in a profile's cycle of links.
@@ -101,6 +133,12 @@ func Run(ctx context.Context, options Options) (Result, error) {
 	}
 	maps.Copy(overrides, options.Settings)
 	options.Settings = overrides
+	if !options.Zones.IsUndeclared {
+		options.ZoneCount = options.Zones.Count
+	}
+	if options.Zones.hasDelays() {
+		options.GetCommandLine = newDelayedLauncher(options.GetLabProgram())
+	}
 
 	objects, err := workload.NewObjects(testbed.Bucket, int(options.ObjectSize))
 	if err != nil {
@@ -118,7 +156,8 @@ func Run(ctx context.Context, options Options) (Result, error) {
 		storm.secondLoss = nodes[lostCount:secondLossEnd]
 		storm.cheaters = nodes[len(nodes)-options.CheaterCount:]
 		for _, step := range []func(context.Context) error{
-			storm.preload, storm.preloadTrafficObjects, storm.startCheaters, storm.measure, storm.checkNodes, storm.checkData,
+			storm.separateZones, storm.preload, storm.preloadTrafficObjects, storm.startCheaters, storm.deleteGarbage,
+			storm.measure, storm.checkNodes, storm.checkData,
 		} {
 			if err := step(ctx); err != nil {
 				return err
@@ -171,46 +210,6 @@ func (storm *run) preloadTrafficObjects(ctx context.Context) (err error) {
 	return workload.ForEachIndex(objectCount, min(objectCount, 16), func(int) error {
 		return storm.trafficObjects.Put(ctx, workload.ClientStore{Client: storm.Client}, storm.trafficObjects.AddKey())
 	})
-}
-
-// measure runs the traffic through the calm and the loss.
-func (storm *run) measure(ctx context.Context) error {
-	// A connection that was opened during the preload has measured a round trip without its link.
-	for _, link := range storm.Links.ListLinks() {
-		link.ResetConnections()
-	}
-	var stores []workload.Store
-	for _, gateway := range storm.Gateways {
-		stores = append(stores, gateway)
-	}
-	traffic := workload.StartTraffic(ctx, storm.trafficObjects, stores, storm.options.TrafficOptions)
-	defer traffic.Stop()
-	storm.Logf("Running calm traffic for %s", storm.options.CalmDuration)
-	calm, err := storm.observeCalm(ctx)
-	if err != nil {
-		return err
-	}
-	frozenAt, err := storm.observeLoss(ctx, calm)
-	if err != nil {
-		return err
-	}
-	// A storm shorter than the window is followed by enough traffic to fill it.
-	if err := poll.SleepFor(ctx, time.Until(frozenAt.Add(Window))); err != nil {
-		return err
-	}
-	endedAt := time.Now()
-	traffic.Stop()
-
-	samples := traffic.GetSamples()
-	storm.result.TrafficFigures = SummarizeTraffic(samples, calm.start, calm.end, frozenAt, endedAt)
-	detectedAt := frozenAt.Add(time.Duration(storm.result.DetectionSeconds * float64(time.Second)))
-	safeAt := detectedAt.Add(time.Duration(storm.result.SecondsToSafe * float64(time.Second)))
-	storm.result.RepairP99Milliseconds = samples.SelectInterval(detectedAt, safeAt).GetQuantileMilliseconds(0.99)
-	storm.result.WrongObjects = int(traffic.WrongAnswerCount.Load())
-	if firstError := traffic.FirstError.Load(); firstError != nil {
-		storm.Logf("%d of %d requests failed, first: %v", samples.CountFailures(), len(samples), *firstError)
-	}
-	return nil
 }
 
 func listNames(processes []devcluster.Process) (names []string) {

@@ -12,19 +12,21 @@ import (
 type observation struct {
 	time time.Time
 	// fleetEpoch is the oldest epoch among the shards' scans.
-	fleetEpoch                      fleet.Epoch
-	belowFloor, belowThreshold      uint64
+	fleetEpoch fleet.Epoch
+	// minHealth is ids.TotalPieces without a segment.
+	minHealth                       int
+	belowThreshold                  uint64
 	unrecoverable                   uint64
 	queued, repaired, transferBytes uint64
 }
 
 func newObservation(reports []*repairpb.ShardReport) observation {
-	sum := observation{time: time.Now(), fleetEpoch: fleet.Epoch(reports[0].GetFleetEpoch())}
+	sum := observation{time: time.Now(), minHealth: ids.TotalPieces, fleetEpoch: fleet.Epoch(reports[0].GetFleetEpoch())}
 	for _, report := range reports {
 		sum.fleetEpoch = min(sum.fleetEpoch, fleet.Epoch(report.GetFleetEpoch()))
 		for health, count := range report.GetHealthHistogram() {
-			if health < ids.MinimumCommitPieces {
-				sum.belowFloor += count
+			if count > 0 {
+				sum.minHealth = min(sum.minHealth, health)
 			}
 		}
 		sum.belowThreshold += report.GetBelowThreshold()
@@ -59,13 +61,23 @@ func (line timeline) getPeakBytesPerSecond(window time.Duration) float64 {
 	return peak
 }
 
-// getSecondsToFloor returns the time from start to the observation that follows the
-// last one with a segment below the floor, or 0 if there is none.
-func (line timeline) getSecondsToFloor(start time.Time) float64 {
+// getSecondsToHealth returns the time from start to the observation that follows the
+// last one with a segment below health, or 0 if there is none.
+func (line timeline) getSecondsToHealth(start time.Time, health int) float64 {
 	for index := len(line) - 2; index >= 0; index-- {
-		if line[index].belowFloor > 0 {
+		if line[index].minHealth < health {
 			return line[index+1].time.Sub(start).Seconds()
 		}
 	}
 	return 0
+}
+
+// countRepairedBy returns the repairs from the first observation to the last one before end.
+func (line timeline) countRepairedBy(end time.Time) (repairedCount uint64) {
+	for _, current := range line {
+		if current.time.Before(end) {
+			repairedCount = current.repaired - line[0].repaired
+		}
+	}
+	return repairedCount
 }

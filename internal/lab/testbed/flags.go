@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 
@@ -18,7 +20,7 @@ import (
 // AddFlags binds the flags that all benchmarks share, with options as the defaults.
 func AddFlags(command *cobra.Command, options *Options) {
 	flags := command.Flags()
-	flags.IntVar(&options.NodeCount, "nodes", options.NodeCount, "number of node processes")
+	flags.IntVar(&options.NodeCount, "nodes", options.NodeCount, "number of nodes")
 	flags.IntVar(&options.CoordinatorCount, "coordinators", options.CoordinatorCount, "number of coordinators")
 	flags.IntVar(&options.WorkerCount, "workers", options.WorkerCount, "number of workers")
 	flags.IntVar(&options.GatewayCount, "gateways", options.GatewayCount, "number of gateways")
@@ -29,8 +31,8 @@ func AddFlags(command *cobra.Command, options *Options) {
 	flags.StringToStringVar(
 		&options.Settings, "set", map[string]string{}, "KEY=VALUE of a cluster setting (repeatable)",
 	)
-	flags.Var(&options.Links.Profile, "links", "emulate each node's link: internet, slow, random or unlimited")
-	flags.Uint64Var(&options.Links.Seed, "links-seed", 1, "seed of --links random")
+	flags.Var(&options.Links.Profile, "links", "emulate each node's link: internet, slow, random, home or unlimited")
+	flags.Uint64Var(&options.Links.Seed, "links-seed", 1, "seed of --links random and home")
 	flags.UintVar(&options.Links.ClientMegabitsPerSecond, "client-link", 0,
 		"Mbit/s of one link that all connections to nodes share (0 is unlimited)")
 	flags.Func(
@@ -44,6 +46,33 @@ func AddFlags(command *cobra.Command, options *Options) {
 	)
 	flags.Bool("json", false, "print the result as JSON")
 	options.Progress = command.ErrOrStderr()
+}
+
+// AddHardwareFlags binds the flags of the shard count, shared processes and emulated disks.
+func AddHardwareFlags(command *cobra.Command, options *Options) {
+	flags := command.Flags()
+	flags.IntVar(&options.ShardCount, "shards", options.ShardCount, "number of shards")
+	flags.BoolVar(&options.UsesProductionSettings, "production-settings", false,
+		"use the default timeouts and audit rates, in place of those of a local cluster")
+	flags.IntVar(&options.NodesPerProcess, "nodes-per-process", 1, "number of nodes that share a process")
+	flags.Func("disks", "emulate each node's disk: `hdd`", func(model string) error {
+		options.HasHardDisks = model == "hdd"
+		if !options.HasHardDisks {
+			return errors.New("expected hdd")
+		}
+		return nil
+	})
+	options.DiskCacheBytes = 4 << 20
+	flags.Var(&options.DiskCacheBytes, "disk-cache", "page cache of each node under --disks")
+	flags.DurationVar(&options.ScrubInterval, "scrub-interval", 0,
+		"time in which a node scrubs 16 MiB (default: a minute)")
+	executable, _ := os.Executable() // Without it, the program is taken from the binary directory.
+	options.LabProgram = executable
+	flags.Func("lab-program", "`path` of the nimbara-lab whose code runs in emulated environments (default: this one)",
+		func(path string) (err error) {
+			options.LabProgram, err = filepath.Abs(path)
+			return err
+		})
 }
 
 // ByteSize is a flag value such as 29KiB.

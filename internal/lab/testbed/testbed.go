@@ -5,13 +5,18 @@ import (
 	"context"
 	"errors"
 	"io"
+	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"github.com/nimbara/nimbara/client"
+	"github.com/nimbara/nimbara/internal/lab/disks"
 	"github.com/nimbara/nimbara/internal/lab/links"
 	"github.com/nimbara/nimbara/internal/lab/measure"
 	"github.com/nimbara/nimbara/internal/lab/s3client"
+	"github.com/nimbara/nimbara/internal/model/feature"
+	"github.com/nimbara/nimbara/internal/model/settings"
 	"github.com/nimbara/nimbara/internal/operator/devcluster"
 )
 
@@ -26,8 +31,11 @@ type Options struct {
 	KeepDirectory bool
 	devcluster.Launch
 	devcluster.Shape
-	Settings map[string]string
-	Links    links.Config
+	Hardware
+	// UsesProductionSettings replaces the short intervals of a local cluster by the defaults.
+	UsesProductionSettings bool
+	Settings               map[string]string
+	Links                  links.Config
 	// Progress receives one line per step.
 	Progress io.Writer
 }
@@ -42,11 +50,20 @@ type Testbed struct {
 	CPU      *measure.CPUMeter
 	// Links has no link unless Options.Links is enabled.
 	Links *links.Emulator
+
+	// diskState is nil without emulated disks.
+	diskState *disks.State
 }
 
 // Run starts a cluster, calls use, and then stops the cluster and removes its directory.
 func Run(ctx context.Context, options Options, use func(*Testbed) error) (err error) {
+	if err := options.validateLimits(); err != nil {
+		return err
+	}
 	directory, err := os.MkdirTemp(options.ParentDirectory, "nimbara-lab-")
+	if err == nil {
+		directory, err = filepath.Abs(directory)
+	}
 	if err != nil {
 		return err
 	}
@@ -67,7 +84,14 @@ func Run(ctx context.Context, options Options, use func(*Testbed) error) (err er
 		Directory: filepath.Join(directory, "cluster"),
 		Launch:    options.Launch,
 		Shape:     options.Shape,
-		Settings:  options.Settings,
+		Settings:  options.listSettings(),
+	}
+	clusterOptions.GetCommandLine = newNodeLauncher(options, directory)
+	if options.HasHardDisks {
+		if err := bed.openDiskState(directory); err != nil {
+			return err
+		}
+		defer bed.diskState.Close()
 	}
 	bed.Links = links.New(options.Links)
 	defer func() { err = errors.Join(err, bed.Links.Close()) }()
@@ -83,10 +107,37 @@ func Run(ctx context.Context, options Options, use func(*Testbed) error) (err er
 	return bed.useClients(ctx, use)
 }
 
-// BypassLinks lifts the limits of the links, for work that is not measured, until restore is called.
+// listSettings returns the overrides of the development values.
+func (options Options) listSettings() map[string]string {
+	overrides := map[string]string{}
+	// The nodes share one private address, and repair is measured from the detection of a loss.
+	retainedNames := []string{
+		settings.NodeAllowPrivateAddresses.GetName(),
+		settings.PlacementDistinctSubnets.GetName(),
+		settings.RepairOfflineGrace.GetName(),
+	}
+	for _, definition := range settings.ListDefinitions() {
+		isSupported := !options.NegotiatesVersion || feature.GetSettingVersion(definition.Name) <= feature.Minimum
+		if options.UsesProductionSettings && isSupported && definition.Development != "" &&
+			!slices.Contains(retainedNames, definition.Name) {
+			overrides[definition.Name] = definition.Default
+		}
+	}
+	maps.Copy(overrides, options.Settings)
+	return overrides
+}
+
+// BypassLinks lifts the limits of the links and the disks, for work that is not measured, until restore is called.
 func (bed *Testbed) BypassLinks() (restore func()) {
-	bed.Links.SetBypassed(true)
-	return func() { bed.Links.SetBypassed(false) }
+	bed.setBypassed(true)
+	return func() { bed.setBypassed(false) }
+}
+
+func (bed *Testbed) setBypassed(isBypassed bool) {
+	bed.Links.SetBypassed(isBypassed)
+	if bed.diskState != nil {
+		bed.diskState.SetEnabled(!isBypassed)
+	}
 }
 
 func (bed *Testbed) useClients(ctx context.Context, use func(*Testbed) error) (err error) {

@@ -1,0 +1,141 @@
+// Package nodemachine measures one node machine of a large fleet: its node processes share a core,
+// and each gets few calls, of one piece each, from many clients. Every call then pays for a wake-up,
+// which the saturated nodes of the other benchmarks do not.
+package nodemachine
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/prometheus/procfs"
+	"github.com/spf13/cobra"
+	"golang.org/x/sys/unix"
+
+	"github.com/nimbara/nimbara/internal/lab/measure"
+	"github.com/nimbara/nimbara/internal/lab/testbed"
+	"github.com/nimbara/nimbara/internal/operator/devcluster"
+)
+
+// Options configures Run.
+type Options struct {
+	testbed.Options
+	// ClientCount is the number of connections to each node.
+	ClientCount int
+	// CallsPerSecond is the rate of one node.
+	CallsPerSecond float64
+	// Duration is the length of each phase.
+	Duration time.Duration
+}
+
+// Result is the report of one run.
+type Result struct {
+	Put  PhaseResult `json:"put"`
+	Get  PhaseResult `json:"get"`
+	Dial PhaseResult `json:"dial"`
+}
+
+// PhaseResult describes calls of one kind. CPU time includes the nodes' heartbeats and other idle work.
+type PhaseResult struct {
+	CallCount               int     `json:"calls"`
+	NodeMicrosecondsPerCall float64 `json:"node_cpu_us_per_call"`
+	NodeCores               float64 `json:"node_cores"`
+	P50Milliseconds         float64 `json:"p50_ms"`
+	P99Milliseconds         float64 `json:"p99_ms"`
+}
+
+// NewCommand returns the "node-machine" command. Its defaults are those of the full fleet benchmark.
+func NewCommand() *cobra.Command {
+	var options Options
+	options.Shape = devcluster.DefaultShape
+	options.NodeCount = 23
+	options.CoordinatorCount = 1
+	options.WorkerCount = 0
+	command := &cobra.Command{
+		Use:   "node-machine",
+		Short: "Measure the CPU time of a lightly loaded node for a 1 KiB put, a get and a dial",
+		Args:  cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			result, err := Run(command.Context(), options)
+			if err != nil {
+				return err
+			}
+			return testbed.PrintResult(command, result)
+		},
+	}
+	testbed.AddFlags(command, &options.Options)
+	flags := command.Flags()
+	flags.IntVar(&options.ClientCount, "clients", 112, "number of connections to each node")
+	flags.Float64Var(&options.CallsPerSecond, "rate", 17, "calls a second to each node")
+	flags.DurationVar(&options.Duration, "duration", 10*time.Second, "length of each phase")
+	return command
+}
+
+// Run executes the benchmark. Any failed call or wrong answer is an error.
+func Run(ctx context.Context, options Options) (result Result, err error) {
+	if min(options.NodeCount, options.ClientCount) < 1 || !(options.CallsPerSecond >= 1) || options.Duration <= 0 {
+		return result, errors.New("--nodes, --clients and --rate must be at least 1, and --duration positive")
+	}
+	options.UsesProductionSettings = true
+	err = testbed.Run(ctx, options.Options, func(bed *testbed.Testbed) error {
+		callers, err := connectClients(ctx, bed, options.ClientCount)
+		if err != nil {
+			return err
+		}
+		defer callers.closePools()
+		if err := pinNodesToLastCore(bed); err != nil {
+			return err
+		}
+		measurePhase := func(send func(context.Context) error) (PhaseResult, error) {
+			return measureCalls(ctx, bed, options, send)
+		}
+		var putError, getError, dialError error
+		result.Put, putError = measurePhase(callers.putRandomPiece)
+		result.Get, getError = measurePhase(callers.getRandomPiece)
+		result.Dial, dialError = measurePhase(callers.dialRandomNode)
+		return errors.Join(putError, getError, dialError)
+	})
+	return result, err
+}
+
+func measureCalls(
+	ctx context.Context, bed *testbed.Testbed, options Options, send func(context.Context) error,
+) (PhaseResult, error) {
+	before, err := bed.CPU.Read()
+	if err != nil {
+		return PhaseResult{}, err
+	}
+	totalRate, start := options.CallsPerSecond*float64(options.NodeCount), time.Now()
+	samples, callError := measure.OfferRequests(ctx, totalRate, options.Duration, func() error { return send(ctx) })
+	after, err := bed.CPU.Read()
+	nodeSeconds := after.Subtract(before, 1)[devcluster.RoleNode].Seconds()
+	return PhaseResult{
+		CallCount:               len(samples),
+		NodeMicrosecondsPerCall: nodeSeconds * 1e6 / float64(max(len(samples), 1)),
+		NodeCores:               nodeSeconds / time.Since(start).Seconds(),
+		P50Milliseconds:         samples.GetQuantileMilliseconds(0.5),
+		P99Milliseconds:         samples.GetQuantileMilliseconds(0.99),
+	}, errors.Join(callError, err)
+}
+
+func pinNodesToLastCore(bed *testbed.Testbed) error {
+	var cores unix.CPUSet
+	nodes, err := bed.ListProcesses(devcluster.RoleNode)
+	if err := errors.Join(err, unix.SchedGetaffinity(0, &cores)); err != nil {
+		return err
+	}
+	for core := 0; cores.Count() > 1; core++ {
+		cores.Clear(core)
+	}
+	for _, node := range nodes {
+		threads, err := procfs.AllThreads(node.PID)
+		for _, thread := range threads {
+			err = errors.Join(err, unix.SchedSetaffinity(thread.PID, &cores))
+		}
+		if err != nil {
+			return fmt.Errorf("pin %s to one core: %w", node.Name, err)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,103 @@
+package storm
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/nimbara/nimbara/internal/base/poll"
+	"github.com/nimbara/nimbara/internal/lab/workload"
+	"github.com/nimbara/nimbara/internal/operator/devcluster"
+)
+
+// listSurvivingGateways stands for a load balancer that sends no request to the lost zone.
+func (storm *run) listSurvivingGateways() (stores []workload.Store, err error) {
+	gateways, err := storm.ListProcesses(devcluster.RoleGateway)
+	for index, gateway := range gateways {
+		if !slices.Contains(listNames(storm.lostZone), gateway.Name) {
+			stores = append(stores, storm.Gateways[index])
+		}
+	}
+	return stores, err
+}
+
+// measure runs the traffic before and after the loss, under the CPU limits.
+func (storm *run) measure(ctx context.Context) (err error) {
+	// A connection that was opened during the preload has measured a round trip without its link.
+	for _, link := range storm.Links.ListLinks() {
+		link.ResetConnections()
+	}
+	stores, err := storm.listSurvivingGateways()
+	if err != nil {
+		return err
+	}
+	if storm.limiter, err = storm.StartCPULimits(ctx, storm.options.Hardware); err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, storm.limiter.Stop()) }()
+	if storm.monitor, err = storm.startMonitor(ctx); err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, storm.monitor.stopSampling()) }()
+	storm.traffic = workload.StartTraffic(ctx, storm.trafficObjects, stores, storm.options.TrafficOptions)
+	defer storm.traffic.Stop()
+
+	storm.Logf("Running traffic for %s before the loss", storm.options.CalmDuration)
+	baseline, err := storm.observeCalm(ctx)
+	if err != nil {
+		return err
+	}
+	pieceLogs, err := storm.listPieceLogs()
+	if err != nil {
+		return err
+	}
+	lossError := storm.followLoss(ctx, baseline)
+	if storm.lostAt.IsZero() {
+		return lossError
+	}
+	storm.result.CompactedLogs, err = storm.countCompactedLogs(pieceLogs)
+	storm.summarizeMeasurement(baseline)
+	return errors.Join(lossError, err)
+}
+
+func (storm *run) followLoss(ctx context.Context, baseline calmPeriod) error {
+	repairContext, cancel := context.WithTimeout(ctx, storm.options.RepairTimeout)
+	defer cancel()
+	if err := storm.observeLoss(repairContext, baseline); err != nil {
+		return err
+	}
+	if err := storm.waitForFullReplication(repairContext); err != nil {
+		return err
+	}
+	// A storm shorter than the window is followed by enough traffic to fill it.
+	return poll.SleepFor(ctx, time.Until(storm.lostAt.Add(Window)))
+}
+
+// summarizeMeasurement ends the traffic and the sampling. The repair may be unfinished.
+func (storm *run) summarizeMeasurement(baseline calmPeriod) {
+	endedAt := time.Now()
+	_ = storm.monitor.stopSampling() // measure returns this error.
+	storm.traffic.Stop()
+	samples, result := storm.traffic.GetSamples(), &storm.result
+	getPeriodEnd := func(start time.Time, seconds float64) time.Time {
+		if seconds == 0 {
+			return endedAt
+		}
+		return start.Add(time.Duration(seconds * float64(time.Second)))
+	}
+	detectedAt := getPeriodEnd(storm.lostAt, result.DetectionSeconds)
+	repairSamples := samples.SelectInterval(detectedAt, getPeriodEnd(detectedAt, result.SecondsToSafe))
+	result.TrafficFigures = SummarizeTraffic(samples, baseline.start, baseline.end, storm.lostAt, endedAt)
+	result.addPeriod("undetected", samples.SelectInterval(storm.lostAt, detectedAt))
+	result.addPeriod("repair", repairSamples)
+	result.RepairP99Milliseconds = repairSamples.GetQuantileMilliseconds(0.99)
+	result.WrongObjects = int(storm.traffic.WrongAnswerCount.Load())
+	result.StabilityFigures = storm.monitor.summarizeStability(storm.lostAt)
+	if storm.options.ReportsTimeline {
+		result.Timeline = storm.monitor.listIntervals(storm.lostAt, samples, storm.repairs)
+	}
+	if firstError := storm.traffic.FirstError.Load(); firstError != nil {
+		storm.Logf("%d of %d requests failed, first: %v", samples.CountFailures(), len(samples), *firstError)
+	}
+}
