@@ -93,4 +93,4 @@ garbage shrank to 6.3 MB on ext4, and not at all on XFS or btrfs.
 
 A store writes the file once it has 32 MiB, and again when a compaction has made room. It uses random bytes instead of `fallocate`,
 which reserves nothing on some file systems. If the other program takes the released blocks before compaction does, truncation and holes
-remain, so XFS and btrfs then wait for the owner. `TestCompactionFreesAFileSystemThatAnotherProgramHasFilled` uses the largest pieces.
+remain, so XFS and btrfs then wait for the owner. `TestCompactionFreesAFileSystemThatAnotherProgramHasFilled` mounts all three.

@@ -2,6 +2,7 @@ package piecestore
 
 import (
 	"errors"
+	"fmt"
 	"log/slog"
 	"os"
 	"os/exec"
@@ -13,8 +14,12 @@ import (
 	"github.com/nimbara/nimbara/internal/base/testcheck"
 )
 
-// imageSize is slightly above the minimum of XFS.
-const imageSize = 320 << 20
+const (
+	// imageSize is slightly above the minimum of XFS.
+	imageSize        = 320 << 20
+	storedBytes      = 60_000_000
+	largestPieceSize = 2_320_000
+)
 
 // mountFileSystem returns the mount point of a new file system, or skips the test.
 func mountFileSystem(t *testing.T, fileSystemType string) string {
@@ -34,20 +39,27 @@ func mountFileSystem(t *testing.T, fileSystemType string) string {
 	return mountPoint
 }
 
-// fillFileSystem writes until ENOSPC, and repeats that because a sync can release reserved blocks.
+// fillFileSystem writes until ENOSPC, and repeats that because a close and a sync release reserved blocks.
 func fillFileSystem(t *testing.T, mountPoint string) {
-	filler, err := os.Create(filepath.Join(mountPoint, "filler"))
+	root, err := os.Open(mountPoint)
 	testcheck.RequireNoError(t, err)
-	defer filler.Close()
-	for _, writeSize := range []int{1 << 20, pageSize, pageSize, pageSize} {
-		content := make([]byte, writeSize)
+	defer root.Close()
+	writeSizes := []int{1 << 20, pageSize, pageSize, pageSize}
+	fillers := make([]*os.File, len(writeSizes))
+	for index := range fillers {
+		fillers[index], err = os.CreateTemp(mountPoint, "filler")
+		testcheck.RequireNoError(t, err)
+	}
+	for index, filler := range fillers {
+		content := make([]byte, writeSizes[index])
 		for err = nil; err == nil; {
 			_, err = filler.Write(content)
 		}
 		if !errors.Is(err, unix.ENOSPC) {
-			t.Fatalf("a write of %d bytes returned %v, expected %v", writeSize, err, unix.ENOSPC)
+			t.Fatalf("a write of %d bytes returned %v, expected %v", len(content), err, unix.ENOSPC)
 		}
-		testcheck.RequireNoError(t, unix.Syncfs(int(filler.Fd())))
+		testcheck.RequireNoError(t, filler.Close())
+		testcheck.RequireNoError(t, unix.Syncfs(int(root.Fd())))
 	}
 }
 
@@ -56,18 +68,21 @@ func TestCompactionFreesAFileSystemThatAnotherProgramHasFilled(t *testing.T) {
 		t.Skip("the test mounts file systems")
 	}
 	for _, fileSystemType := range []string{"ext4", "xfs", "btrfs"} {
-		t.Run(fileSystemType, func(t *testing.T) { checkFullFileSystem(t, mountFileSystem(t, fileSystemType)) })
+		for _, pieceSize := range []int{300_000, largestPieceSize} {
+			t.Run(fmt.Sprint(fileSystemType, "/", pieceSize), func(t *testing.T) {
+				checkFullFileSystem(t, mountFileSystem(t, fileSystemType), pieceSize)
+			})
+		}
 	}
 }
 
-func checkFullFileSystem(t *testing.T, mountPoint string) {
+func checkFullFileSystem(t *testing.T, mountPoint string, pieceSize int) {
 	storePath := filepath.Join(mountPoint, "pieces")
 	testcheck.RequireNoError(t, os.Mkdir(storePath, 0o700))
 	options := Options{Allocation: 1 << 30, Logger: slog.New(slog.DiscardHandler)}
 	store, err := Open(storePath, options)
 	testcheck.RequireNoError(t, err)
-	const largestPieceSize = 2_320_000
-	pieces := newPieces(25, largestPieceSize)
+	pieces := newPieces(storedBytes/pieceSize, pieceSize)
 	putEachPiece(t, store, pieces...)
 	testcheck.RequireNoError(t, store.SaveManifest(1))
 	testcheck.RequireNoError(t, store.Compact(t.Context()))
@@ -83,7 +98,7 @@ func checkFullFileSystem(t *testing.T, mountPoint string) {
 		}
 	}
 	testcheck.RequireNoError(t, store.Compact(t.Context()))
-	limit := int64((len(livePieces)+1)*largestPieceSize + reserveFileSize)
+	limit := int64((len(livePieces)+1)*pieceSize + reserveFileSize)
 	if actual := store.GetUsage().DiskBytes; actual > limit {
 		t.Errorf("the store has %d bytes for %d pieces, expected at most %d", actual, len(livePieces), limit)
 	}
