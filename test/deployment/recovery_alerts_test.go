@@ -68,3 +68,17 @@ func TestLockedOutCoordinatorReportsTheLock(t *testing.T) {
 	cluster.runCommand("nimbara admin access unlock --yes --timeout %s", devtest.WaitTimeout)
 	cluster.waitForAlert("coordinator_locked_out", false)
 }
+
+func TestBackupBeyondTheTrashRetentionIsReported(t *testing.T) {
+	t.Parallel()
+	cluster := startRevocationSite(t, "a")
+	cluster.runCommand("nimbara admin set gc.trash_retention=1ms --yes")
+	cluster.runCommand("nimbara admin backup backup")
+	cluster.waitForAlert("backup_overdue", true)
+	restore := cluster.newCommand("nimbara cluster restore --trial --dir cluster --backup backup --output trial")
+	if output, err := restore.CombinedOutput(); err != nil || !strings.Contains(string(output), "gc.trash_retention is 1ms") {
+		t.Errorf("the restore returned %v and printed %q, expected a warning about the retention", err, output)
+	}
+	cluster.runCommand("nimbara admin set gc.trash_retention=7d --yes")
+	cluster.waitForAlert("backup_overdue", false)
+}

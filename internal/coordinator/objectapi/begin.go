@@ -19,7 +19,7 @@ import (
 // newTicket returns a ticket with a new ID and the time until its deadline, which
 // grows linearly from upload.commit_timeout to four times that at the largest segment.
 func (server *Server) newTicket(kind ticketKind, maxSize uint32, scope scope) (ticket, time.Duration) {
-	timeout := settings.UploadCommitTimeout.Get(server.getView().Settings)
+	timeout := min(settings.UploadCommitTimeout.Get(server.getView().Settings), settings.MaxUploadCommitTimeout)
 	timeout += time.Duration(3 * float64(timeout) * float64(min(maxSize, ids.MaxSegmentSize)) / ids.MaxSegmentSize)
 	now := scope.group.GetTime()
 	return ticket{

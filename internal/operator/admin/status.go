@@ -219,6 +219,7 @@ func composeStatus(sources statusSources) Status {
 	status.addZones(summarizeZones(sources.coordinators))
 	status.addAccessLockAlert(sources.accessLock)
 	status.addReconciliationAlert(sources.reconciliation, sources.nodes)
+	status.addBackupAlert(sources)
 	status.addGatewayAlerts(sources.gateways)
 	status.addWorkers(sources.workers)
 	status.addWebhookAlert(sources.delivery)
