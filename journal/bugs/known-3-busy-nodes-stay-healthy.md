@@ -28,5 +28,5 @@ shared route, and the alert that names those witnesses ended. That would stop al
 process of the cluster. A rule can only choose between the two errors. Lower health would gain little if the workers are the role, since
 under 40% of 80 pieces is at most 31, and they need 29. If it is the gateways, it would start to rebuild over 60% of all data on the other nodes.
 
-**Expected failure.** In `TestMajorityThatStallsOneRoleLosesHealth`, 70 of 84 simulated nodes fail every read of one role. All are healthy after
-15 minutes.
+**Inherent limit.** [The manual](../../docs/audits.md#service) therefore states the remaining case. In
+`TestMajorityThatStallsOneRoleKeepsHealthAndPay`, 70 of 84 simulated nodes fail every read of one role, and all are healthy and paid after 15 minutes.
