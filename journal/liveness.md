@@ -59,6 +59,26 @@ coordinators, 70 nodes, timeout 5 s, shared machine, one run each), timed by pol
 - `Full` is set at once and cleared after a whole timeout with space, so one node cannot advance the epoch on every heartbeat.
 - Disqualification for a long outage waits until at least half of the fleet has been online for an hour under the current leader.
 
+## Nodes without pieces
+
+A heartbeat proves only the node's outbound connection. A coordinator dialed a node again only after an unanswered audit, and a node without pieces
+gets no audit. One whose port forwarding broke before its first piece therefore stayed a target for ever, without an alert.
+
+| Option | Result |
+|---|---|
+| Uploaders report failed puts | Not built. Uploaders are untrusted, a gateway's route can be the fault, and an idle cluster finds nothing |
+| Dial every node periodically | Not built. A node that is loaded by our transfers could lose its pay, which the rules of audits already prevent |
+| Use the piece count of the heartbeat | Not built. A node that has only garbage gets no audit either |
+| The control leader dials the nodes for which the shards list no piece | Chosen |
+
+The leader dials each such node about once per offline timeout, and at most 512 per round of 9 s. Nodes that fail and still send heartbeats enter a second
+round, in which every worker dials them and 64 other nodes. Those that nobody reaches are recorded as unreachable, provided that a worker has reached
+some node. The existing path does the rest: the coordinator that receives their heartbeats dials them, tells the owner, lets them become offline, and
+clears the record at its first successful dial. No command or stored field is new. The mass-silence probe preempts these rounds.
+
+So the fault of one process marks no node, and an empty node has no pay to lose. Nothing is marked in a cluster without workers, or if they reach no node.
+A node that completes handshakes and fails only puts, or only the gateways' connections, is not found.
+
 ## Known limits
 
 - After a key rotation the node refuses new orders until its next heartbeat.

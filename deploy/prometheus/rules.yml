@@ -150,6 +150,16 @@ groups:
           summary: "{{ $value }} node identities each run in two processes."
           runbook: docs/runbooks.md#duplicatenodes
 
+      - alert: NodesUnreachable
+        expr: >-
+          max(nimbara_nodes_unreachable > 0)
+          >= 0.01 * sum(max by (region, state) (nimbara_nodes{state!~"disqualified|exited"}))
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} nodes sent heartbeats but accept no connection."
+          runbook: docs/runbooks.md#nodesunreachable
+
       - alert: ExitBlocked
         expr: sum(max by (shard) (nimbara_shard_exit_blocked_pieces)) > 0
         for: 6h

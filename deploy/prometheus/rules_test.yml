@@ -170,3 +170,19 @@ tests:
             exp_annotations:
               summary: The metadata has had no backup for 4d 0h 0m 0s.
               runbook: docs/runbooks.md#backupoverdue
+
+  - name: unreachable nodes raise an alert from 1% of the members on
+    interval: 1m
+    input_series:
+      - {series: 'nimbara_nodes{region="a",state="online"}', values: 200+0x20}
+      - {series: 'nimbara_nodes{region="a",state="exited"}', values: 200+0x20}
+      - {series: nimbara_nodes_unreachable, values: 1+0x9 2+0x10}
+    alert_rule_test:
+      - {eval_time: 9m, alertname: NodesUnreachable}
+      - eval_time: 18m
+        alertname: NodesUnreachable
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations:
+              summary: 2 nodes sent heartbeats but accept no connection.
+              runbook: docs/runbooks.md#nodesunreachable

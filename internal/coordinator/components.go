@@ -171,6 +171,10 @@ func registerComponents(registrar grpc.ServiceRegistrar, with dependencies) []fu
 		controlServer.Run, suspects.Run, objectServer.Run, auditService.Run, auditFallback.Run,
 		segmentChecker.Run, repairService.Run, exits.Run, ledger.Run, collector.Run, reconciler.Run,
 		reconciler.WatchGrowth, securityService.Run, webhooks.Run,
+		func(ctx context.Context) error {
+			controlServer.RunEmptyNodeProbes(ctx, auditService.IsNodeEmpty)
+			return nil
+		},
 	}
 }
 

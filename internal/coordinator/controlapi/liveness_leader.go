@@ -174,7 +174,7 @@ func (leader *livenessLeader) proposeUpdate(ctx context.Context, update *control
 // probeSample has the workers and this coordinator dial sample. The coordinator's own
 // result decides alone if no worker reports within the round.
 func (leader *livenessLeader) probeSample(ctx context.Context, term *livenessTerm, view fleet.View, sample []uint32) {
-	dialTimeout := min(liveness.GetHeartbeatInterval(view.Settings), maxProbeDialTimeout)
+	dialTimeout := getProbeDialTimeout(view.Settings)
 	roundContext, cancelRound := context.WithTimeout(ctx, dialTimeout*3/2)
 	defer cancelRound()
 	dialContext, cancelDials := context.WithTimeout(ctx, dialTimeout)

@@ -26,6 +26,36 @@ func newProbeExchange() *probeExchange { return &probeExchange{started: make(cha
 func (exchange *probeExchange) startRound(sample []uint32, timeout time.Duration) {
 	exchange.mutex.Lock()
 	defer exchange.mutex.Unlock()
+	exchange.replaceRound(sample, timeout)
+}
+
+// startPreemptibleRound returns nil during another round. startRound ends the round that it
+// returns, so the detection of an outage never waits for it.
+func (exchange *probeExchange) startPreemptibleRound(
+	sample []uint32, timeout time.Duration,
+) *controlpb.ExchangeProbeResponse {
+	exchange.mutex.Lock()
+	defer exchange.mutex.Unlock()
+	if exchange.round != nil {
+		return nil
+	}
+	exchange.replaceRound(sample, timeout)
+	return exchange.round
+}
+
+// finishPreemptibleRound is finishRound, but returns no node if round was preempted.
+func (exchange *probeExchange) finishPreemptibleRound(round *controlpb.ExchangeProbeResponse) []uint32 {
+	exchange.mutex.Lock()
+	defer exchange.mutex.Unlock()
+	if exchange.round != round {
+		return nil
+	}
+	exchange.round = nil
+	return slices.Collect(maps.Keys(exchange.reachable))
+}
+
+// replaceRound requires exchange.mutex.
+func (exchange *probeExchange) replaceRound(sample []uint32, timeout time.Duration) {
 	exchange.round = &controlpb.ExchangeProbeResponse{
 		RoundId: rand.Uint64() | 1,
 		Aliases: sample,

@@ -16,9 +16,11 @@ var (
 		"region", "state")
 	uploadTargets = describeMetric("nimbara_nodes_upload_targets",
 		"Nodes that accept new pieces, at most one per subnet if placement.distinct_subnets is true.")
-	duplicateNodes = describeMetric("nimbara_nodes_duplicated", "Node identities that run in two processes.")
-	freeBytes      = describeMetric("nimbara_nodes_free_bytes", "Free space that the selectable nodes report.")
-	usedBytes      = describeMetric("nimbara_nodes_used_bytes",
+	duplicateNodes   = describeMetric("nimbara_nodes_duplicated", "Node identities that run in two processes.")
+	unreachableNodes = describeMetric("nimbara_nodes_unreachable",
+		"Members that sent heartbeats but accept no connection at their address.")
+	freeBytes = describeMetric("nimbara_nodes_free_bytes", "Free space that the selectable nodes report.")
+	usedBytes = describeMetric("nimbara_nodes_used_bytes",
 		"Used space that the selectable and the full nodes report.")
 	trashBytes  = describeMetric("nimbara_nodes_trash_bytes", "The part of the used space that is trash.")
 	massSilence = describeMetric("nimbara_nodes_mass_silence",
@@ -100,7 +102,7 @@ func collectNodes(output sink, response *adminpb.ListNodesResponse) {
 		state  fleet.State
 	}
 	counts := map[regionState]int{}
-	var duplicateCount float64
+	var duplicateCount, unreachableCount float64
 	var freeByteCounts, usedByteCounts, trashByteCounts []float64
 	for _, node := range response.Nodes {
 		facts := fleet.Facts(node.Record.GetFacts())
@@ -121,6 +123,9 @@ func collectNodes(output sink, response *adminpb.ListNodesResponse) {
 			usedByteCounts = append(usedByteCounts, float64(min(space.UsedBytes, fleet.MaxNodeBytes)))
 			trashByteCounts = append(trashByteCounts, float64(min(node.TrashBytes, fleet.MaxNodeBytes)))
 		}
+		if facts.HasAny(fleet.Unreachable) && !facts.IsFinal() {
+			unreachableCount++
+		}
 		if node.DuplicateInstance {
 			duplicateCount++
 		}
@@ -131,6 +136,7 @@ func collectNodes(output sink, response *adminpb.ListNodesResponse) {
 		}
 	}
 	output.addGauge(duplicateNodes, duplicateCount)
+	output.addGauge(unreachableNodes, unreachableCount)
 	output.addGauge(freeBytes, ranking.SumReports(freeByteCounts))
 	output.addGauge(usedBytes, ranking.SumReports(usedByteCounts))
 	output.addGauge(trashBytes, ranking.SumReports(trashByteCounts))

@@ -87,8 +87,18 @@ func (status *Status) addPauseAlerts(values settings.Values) {
 	}
 }
 
+// addUnreachableAlert ignores under 1% of the members, because a large fleet always has some such nodes.
+func (status *Status) addUnreachableAlert(activeMembers []Member) {
+	count := len(listActiveWith(activeMembers, fleet.Unreachable))
+	if count > 0 && 100*count >= len(activeMembers) {
+		status.addAlert("nodes_unreachable", "%d of %d nodes sent heartbeats but accept no connection at their address",
+			count, len(activeMembers))
+	}
+}
+
 // addOutageAlerts names the regions in which most nodes are offline without announced maintenance.
 func (status *Status) addOutageAlerts(members []Member) {
+	status.addUnreachableAlert(listActiveWithout(members, 0))
 	activeCounts := map[string]int{}
 	offlineCounts := map[string]int{}
 	maintenanceCount := 0
