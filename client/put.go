@@ -64,11 +64,12 @@ func (client *Client) Put(
 		commit: func(ctx context.Context, write pendingWrite, content *metadatapb.Content) (_ uint32, err error) {
 			response, err = commitWrite(ctx, client, write, metadatapb.MetadataClient.CommitObject,
 				func(applyDeadline int64) *metadatapb.CommitObjectRequest {
+					now := time.Now() // The start is relative to it, because the wall clock may have jumped since.
 					return &metadatapb.CommitObjectRequest{
 						BucketId: write.bucketID, Key: key, Content: content, ApplyDeadline: applyDeadline,
 						Etag: options.ETag, Checksum: options.Checksum.toProto(),
 						Attributes: options.Attributes.toProto(), Conditions: conditions,
-						StartedUnixNanos: options.StartedAt.UnixNano(),
+						StartedUnixNanos: now.Add(options.StartedAt.Sub(now)).UnixNano(), SentUnixNanos: now.UnixNano(),
 					}
 				})
 			return response.GetPieceCount(), err

@@ -51,6 +51,7 @@ Older entries say *debt* for a pending challenge, *silence* for a timeout and *b
 | | [Feature versions](feature-versions.md) | How do replicated commands change between releases? |
 | | [Minimum version](minimum-version.md) | Which older programs may take part in a cluster? |
 | | [Dates](wall-clock-dates.md) | How is replicated time shown as a date? |
+| | [Wrong clocks](wrong-clocks.md) | Which answers depend on the wall clock of one process? |
 | Coordinator failures | [Failover](failover.md) | How fast is a dead leader replaced? |
 | | [Load after a failover](failover-load.md) | Why did a kill overload the survivors? |
 | | [Stalled call streams](call-stream-stalls.md) | Why did one connection hang for 20 s? |

@@ -40,6 +40,8 @@ func Run(ctx context.Context, settings *config.Coordinator, logger *slog.Logger)
 	if err != nil {
 		return err
 	}
+	var clock majorityClock
+	routerConfig.TLS.Time = clock.getTime
 	clusterID, err := pki.GetClusterID(settings.AuthorityPEM)
 	if err != nil {
 		return err
@@ -92,6 +94,7 @@ func Run(ctx context.Context, settings *config.Coordinator, logger *slog.Logger)
 		return err
 	}
 	defer func() { err = errors.Join(err, host.Close()) }()
+	clock.host.Store(host)
 	resolver := addressResolver{host, routerConfig.TLS, loadAddressFile(settings.DataDirectory, logger)}
 	host.RestoreAddressResolutions(resolver.file.resolutions)
 	keyVerifier := masterKeyVerifier{settings: settings, host: host, peers: peers}
@@ -104,7 +107,7 @@ func Run(ctx context.Context, settings *config.Coordinator, logger *slog.Logger)
 		state: machines.control, guard: guard, changeLog: changeLog, checkFresh: controlServer.CheckFresh,
 		isAdmittedByPeer: incarnationFence.IsAdmittedByPeer,
 	}
-	grpcServer, err := newServer(settings, access, incarnationFence)
+	grpcServer, err := newServer(settings, access, incarnationFence, clock.getTime)
 	if err != nil {
 		return err
 	}

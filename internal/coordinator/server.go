@@ -57,9 +57,11 @@ type server struct {
 	unaryInterceptor grpc.UnaryServerInterceptor
 }
 
-func newServer(settings *config.Coordinator, access accessControl, incarnationFence *fence.Fence) (server, error) {
+func newServer(
+	settings *config.Coordinator, access accessControl, incarnationFence *fence.Fence, getWallTime func() time.Time,
+) (server, error) {
 	credentials, err := peerauth.NewServerCredentials(
-		settings.AuthorityPEM, *settings.Certificate, callstream.SerialProtocol,
+		settings.AuthorityPEM, *settings.Certificate, getWallTime, callstream.SerialProtocol,
 	)
 	if err != nil {
 		return server{}, err

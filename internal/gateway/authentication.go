@@ -22,7 +22,8 @@ var rootUser = middlewares.RootUserConfig{Access: rand.Text(), Secret: rand.Text
 
 // verifySignature runs a verifier of versitygw, and sets request.account if it succeeds.
 func (request *request) verifySignature(ctx fiber.Ctx, verify fiber.Handler) error {
-	err := verify(ctx)
+	checkTime := parseTimeCheck(&request.http.Request, utils.IsPresignedURLAuth(ctx))
+	err := request.filter.credentials.clock.correctVerdict(verify(ctx), checkTime)
 	if err == nil {
 		request.account = utils.ContextKeyAccount.Get(ctx).(auth.Account)
 	}

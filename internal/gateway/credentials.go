@@ -55,6 +55,8 @@ type credentialCache struct {
 	fetches singleflight.Group
 	// gate bounds the lookups in progress, which anyone can cause.
 	gate *overload.Gate
+	// clock has a reading before any key is known, and so before any signature is accepted.
+	clock clusterClock
 
 	mutex   sync.RWMutex
 	entries map[string]cachedCredential
@@ -105,6 +107,7 @@ func (cache *credentialCache) refresh(accessKey string) (auth.Account, error) {
 	defer releasePermit()
 	ctx, cancel := context.WithTimeout(cache.ctx, credentialFetchTimeout)
 	defer cancel()
+	sentAt := time.Now()
 	response, err := cache.fetch(ctx, accessKey)
 	if errors.Is(err, rpcerror.ErrUnauthenticated) {
 		return auth.Account{}, auth.ErrNoSuchUser
@@ -116,6 +119,7 @@ func (cache *credentialCache) refresh(accessKey string) (auth.Account, error) {
 		}
 		return auth.Account{}, errServiceUnavailable
 	}
+	cache.clock.recordTime(response.GetWallUnixNanos(), sentAt)
 	account := auth.Account{
 		Access: accessKey,
 		Secret: response.GetSecretKey(),

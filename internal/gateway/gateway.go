@@ -125,11 +125,11 @@ func Run(ctx context.Context, settings Config) error {
 	var tasks sync.WaitGroup
 	defer tasks.Wait()
 	defer cancelRequests()
+	credentials := newCredentialCache(requestContext, newCredentialFetcher(coordinators), settings.Logger)
 	startClientTasks(requestContext, &tasks, cluster, settings, func() {
-		tasks.Go(func() { monitorReadiness(requestContext, coordinators, cluster, settings) })
+		tasks.Go(func() { monitorReadiness(requestContext, coordinators, cluster, &credentials.clock, settings) })
 	})
 	tasks.Go(func() { reachability.ReportLinks(requestContext, coordinators, reachability.FailedAndSlowLinks) })
-	credentials := newCredentialCache(requestContext, newCredentialFetcher(coordinators), settings.Logger)
 	return serve(ctx, newRequestFilter(requestContext, cluster, credentials, settings), settings)
 }
 
@@ -147,7 +147,9 @@ func startClientTasks(ctx context.Context, tasks *sync.WaitGroup, cluster *clien
 	}
 }
 
-func monitorReadiness(ctx context.Context, coordinators *router.Router, cluster *client.Client, settings Config) {
+func monitorReadiness(
+	ctx context.Context, coordinators *router.Router, cluster *client.Client, clock *clusterClock, settings Config,
+) {
 	if settings.OnReadiness == nil {
 		return
 	}
@@ -156,6 +158,7 @@ func monitorReadiness(ctx context.Context, coordinators *router.Router, cluster 
 		MetricsListen: settings.MetricsListen,
 		NodeDialer:    settings.SelfTestDialer,
 		IsIsolated:    cluster.IsIsolated,
+		OnWallTime:    clock.recordTime,
 		OnResult:      settings.OnReadiness,
 		Logger:        settings.Logger,
 	}

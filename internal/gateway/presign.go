@@ -4,7 +4,6 @@ import (
 	"io"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/gofiber/fiber/v3"
 	"github.com/valyala/fasthttp"
@@ -55,7 +54,7 @@ func (request *request) verifyPresignedV2() (auth.Account, error) {
 	if err != nil {
 		return auth.Account{}, err
 	}
-	return presigned.verify(request.filter.credentials.GetUserAccount, time.Now())
+	return presigned.verify(request.filter.credentials.GetUserAccount, request.filter.credentials.clock.getTime)
 }
 
 func (request *request) verifyPresignedV4(ctx fiber.Ctx) error {

@@ -181,19 +181,20 @@ func formatSignedResource(target requestTarget, parameters map[string]string) st
 	return resource
 }
 
-// verify returns the account that signed the URL, or an S3 error.
+// verify returns the account that signed the URL, or an S3 error. It calls getTime after getAccount,
+// which may correct the clock.
 func (presigned presignedV2) verify(
-	getAccount func(accessKey string) (auth.Account, error), now time.Time,
+	getAccount func(accessKey string) (auth.Account, error), getTime func() time.Time,
 ) (auth.Account, error) {
-	if now.After(presigned.expiresAt) {
-		return auth.Account{}, s3err.GetAPIError(s3err.ErrExpiredPresignRequest)
-	}
 	account, err := getAccount(presigned.accessKey)
 	if errors.Is(err, auth.ErrNoSuchUser) {
 		err = s3err.GetAPIError(s3err.ErrInvalidAccessKeyID)
 	}
 	if err != nil {
 		return auth.Account{}, err
+	}
+	if getTime().After(presigned.expiresAt) {
+		return auth.Account{}, s3err.GetAPIError(s3err.ErrExpiredPresignRequest)
 	}
 	digest := hmac.New(sha1.New, []byte(account.Secret))
 	digest.Write([]byte(presigned.stringToSign))

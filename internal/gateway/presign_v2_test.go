@@ -49,7 +49,7 @@ func verifyExample(t *testing.T, method, target string, now int64, headers ...st
 		presigned, err = extractPresignedV2(&request, parsedTarget)
 	}
 	if err == nil {
-		_, err = presigned.verify(getExampleAccount, time.Unix(now, 0))
+		_, err = presigned.verify(getExampleAccount, func() time.Time { return time.Unix(now, 0) })
 	}
 	refusal, isRefusal := errors.AsType[s3err.APIError](err)
 	if err != nil && !isRefusal {

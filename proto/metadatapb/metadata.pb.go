@@ -1111,8 +1111,10 @@ type CommitObjectRequest struct {
 	ApplyDeadline int64       `protobuf:"varint,8,opt,name=apply_deadline,json=applyDeadline,proto3" json:"apply_deadline,omitempty"`
 	// If not 0, the caller's wall clock at the start of the upload, from which upload_date_unix_nanos is derived.
 	StartedUnixNanos int64 `protobuf:"varint,9,opt,name=started_unix_nanos,json=startedUnixNanos,proto3" json:"started_unix_nanos,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// If not 0, the same clock when the request was created, from which its error is derived.
+	SentUnixNanos int64 `protobuf:"varint,15,opt,name=sent_unix_nanos,json=sentUnixNanos,proto3" json:"sent_unix_nanos,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CommitObjectRequest) Reset() {
@@ -1204,6 +1206,13 @@ func (x *CommitObjectRequest) GetApplyDeadline() int64 {
 func (x *CommitObjectRequest) GetStartedUnixNanos() int64 {
 	if x != nil {
 		return x.StartedUnixNanos
+	}
+	return 0
+}
+
+func (x *CommitObjectRequest) GetSentUnixNanos() int64 {
+	if x != nil {
+		return x.SentUnixNanos
 	}
 	return 0
 }
@@ -3614,7 +3623,7 @@ const file_metadatapb_metadata_proto_rawDesc = "" +
 	"\tbucket_id\x18\x01 \x01(\x04R\bbucketId\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x1b\n" +
 	"\tstream_id\x18\x03 \x01(\fR\bstreamId\"\x15\n" +
-	"\x13AbortStreamResponse\"\xa2\x03\n" +
+	"\x13AbortStreamResponse\"\xca\x03\n" +
 	"\x13CommitObjectRequest\x12\x1b\n" +
 	"\tbucket_id\x18\x01 \x01(\x04R\bbucketId\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x126\n" +
@@ -3628,7 +3637,8 @@ const file_metadatapb_metadata_proto_rawDesc = "" +
 	"conditions\x18\a \x01(\v2\x1f.nimbara.metadata.v1.ConditionsR\n" +
 	"conditions\x12%\n" +
 	"\x0eapply_deadline\x18\b \x01(\x03R\rapplyDeadline\x12,\n" +
-	"\x12started_unix_nanos\x18\t \x01(\x03R\x10startedUnixNanos\"l\n" +
+	"\x12started_unix_nanos\x18\t \x01(\x03R\x10startedUnixNanos\x12&\n" +
+	"\x0fsent_unix_nanos\x18\x0f \x01(\x03R\rsentUnixNanos\"l\n" +
 	"\x14CommitObjectResponse\x123\n" +
 	"\x06object\x18\x01 \x01(\v2\x1b.nimbara.metadata.v1.ObjectR\x06object\x12\x1f\n" +
 	"\vpiece_count\x18\x02 \x01(\rR\n" +

@@ -435,7 +435,9 @@ type HeartbeatResponse struct {
 	// Opaque proof that this cluster has admitted the node. An empty value leaves the saved one unchanged.
 	RejoinTicket []byte `protobuf:"bytes,31,opt,name=rejoin_ticket,json=rejoinTicket,proto3" json:"rejoin_ticket,omitempty"`
 	// Authenticates address notices, and no order. Only a restore changes it. An empty value leaves the saved one unchanged.
-	NoticeKey     []byte `protobuf:"bytes,32,opt,name=notice_key,json=noticeKey,proto3" json:"notice_key,omitempty"`
+	NoticeKey []byte `protobuf:"bytes,32,opt,name=notice_key,json=noticeKey,proto3" json:"notice_key,omitempty"`
+	// The wall clock of the majority of the coordinators, by which the node verifies their certificates.
+	WallUnixNanos int64 `protobuf:"varint,45,opt,name=wall_unix_nanos,json=wallUnixNanos,proto3" json:"wall_unix_nanos,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -559,6 +561,13 @@ func (x *HeartbeatResponse) GetNoticeKey() []byte {
 		return x.NoticeKey
 	}
 	return nil
+}
+
+func (x *HeartbeatResponse) GetWallUnixNanos() int64 {
+	if x != nil {
+		return x.WallUnixNanos
+	}
+	return 0
 }
 
 type RequestExitRequest struct {
@@ -1500,7 +1509,7 @@ const file_nodepb_node_proto_rawDesc = "" +
 	"\x10requests_advance\x18\x02 \x01(\bR\x0frequestsAdvance\"6\n" +
 	"\bOrderKey\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x10\n" +
-	"\x03key\x18\x02 \x01(\fR\x03key\"\xd1\x04\n" +
+	"\x03key\x18\x02 \x01(\fR\x03key\"\xf9\x04\n" +
 	"\x11HeartbeatResponse\x12!\n" +
 	"\fcontrol_time\x18\x01 \x01(\x03R\vcontrolTime\x128\n" +
 	"\x18heartbeat_interval_nanos\x18\x02 \x01(\x03R\x16heartbeatIntervalNanos\x122\n" +
@@ -1516,7 +1525,8 @@ const file_nodepb_node_proto_rawDesc = "" +
 	"\x0ereserved_bytes\x18\x1e \x01(\x03R\rreservedBytes\x12#\n" +
 	"\rrejoin_ticket\x18\x1f \x01(\fR\frejoinTicket\x12\x1d\n" +
 	"\n" +
-	"notice_key\x18  \x01(\fR\tnoticeKey\"\x14\n" +
+	"notice_key\x18  \x01(\fR\tnoticeKey\x12&\n" +
+	"\x0fwall_unix_nanos\x18- \x01(\x03R\rwallUnixNanos\"\x14\n" +
 	"\x12RequestExitRequest\"\x15\n" +
 	"\x13RequestExitResponse\"\x12\n" +
 	"\x10GetStatusRequest\"\x9c\x01\n" +

@@ -7,6 +7,7 @@ import (
 	"crypto/x509"
 	"net"
 	"net/netip"
+	"time"
 
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/peer"
@@ -52,12 +53,14 @@ func WithPeer(ctx context.Context, client Peer) context.Context {
 type serverCredentials struct {
 	credentials.TransportCredentials
 	authority *x509.CertPool
+	getTime   func() time.Time
 }
 
 // NewServerCredentials returns credentials that verify the client's certificate
-// once per connection and make the result available through GetPeer. They prefer
-// the ALPN protocols to HTTP/2.
-func NewServerCredentials(authorityPEM []byte, certificate tls.Certificate, protocols ...string,
+// once per connection, at the time of getTime, and make the result available through
+// GetPeer. They prefer the ALPN protocols to HTTP/2.
+func NewServerCredentials(
+	authorityPEM []byte, certificate tls.Certificate, getTime func() time.Time, protocols ...string,
 ) (credentials.TransportCredentials, error) {
 	authority, err := pki.ParseAuthority(authorityPEM)
 	if err != nil {
@@ -65,11 +68,11 @@ func NewServerCredentials(authorityPEM []byte, certificate tls.Certificate, prot
 	}
 	config := pki.NewCoordinatorServerTLS(certificate)
 	config.NextProtos = protocols
-	return serverCredentials{credentials.NewTLS(config), authority}, nil
+	return serverCredentials{credentials.NewTLS(config), authority, getTime}, nil
 }
 
 func (server serverCredentials) Clone() credentials.TransportCredentials {
-	return serverCredentials{server.TransportCredentials.Clone(), server.authority}
+	return serverCredentials{server.TransportCredentials.Clone(), server.authority, server.getTime}
 }
 
 func (server serverCredentials) ServerHandshake(rawConnection net.Conn) (net.Conn, credentials.AuthInfo, error) {
@@ -78,7 +81,7 @@ func (server serverCredentials) ServerHandshake(rawConnection net.Conn) (net.Con
 		return nil, nil, err
 	}
 	tlsInfo := info.(credentials.TLSInfo)
-	identity, err := pki.IdentifyClient(server.authority, tlsInfo.State)
+	identity, err := pki.IdentifyClient(server.authority, tlsInfo.State, server.getTime())
 	if err != nil {
 		_ = connection.Close()
 		return nil, nil, err

@@ -6,6 +6,7 @@ import (
 	"crypto/x509"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/nimbara/nimbara/internal/model/ids"
 )
@@ -55,8 +56,8 @@ func NewCoordinatorServerTLS(certificate tls.Certificate) *tls.Config {
 	}
 }
 
-// IdentifyClient verifies the client certificate of a completed handshake.
-func IdentifyClient(authority *x509.CertPool, state tls.ConnectionState) (Identity, error) {
+// IdentifyClient verifies the client certificate of a completed handshake at the time now.
+func IdentifyClient(authority *x509.CertPool, state tls.ConnectionState, now time.Time) (Identity, error) {
 	if len(state.PeerCertificates) == 0 {
 		return Identity{}, nil
 	}
@@ -65,7 +66,9 @@ func IdentifyClient(authority *x509.CertPool, state tls.ConnectionState) (Identi
 		id, err := getNodeID(leaf)
 		return Identity{IsNode: err == nil, NodeID: id}, err
 	}
-	options := x509.VerifyOptions{Roots: authority, KeyUsages: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth}}
+	options := x509.VerifyOptions{
+		Roots: authority, KeyUsages: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth}, CurrentTime: now,
+	}
 	if _, err := leaf.Verify(options); err != nil {
 		return Identity{}, fmt.Errorf("verify client certificate %q: %w", leaf.Subject.CommonName, err)
 	}

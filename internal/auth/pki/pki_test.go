@@ -57,7 +57,7 @@ func TestIdentifyClient(t *testing.T) {
 		if err != nil {
 			t.Fatalf("%s: handshake: %v", name, err)
 		}
-		identity, err := IdentifyClient(requireValue(ParseAuthority(authority.CertificatePEM)), state)
+		identity, err := IdentifyClient(requireValue(ParseAuthority(authority.CertificatePEM)), state, time.Now())
 		if identity != test.expected || (err != nil) != test.isRefused {
 			t.Errorf("%s: IdentifyClient returned %+v and %v, expected %+v (refused: %t)",
 				name, identity, err, test.expected, test.isRefused)

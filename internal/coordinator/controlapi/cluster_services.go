@@ -36,6 +36,7 @@ func (service credentialService) GetCredential(
 		AccountId:        identity.Account.Id,
 		AccountName:      identity.Account.Name,
 		AccountSuspended: identity.Account.Suspended,
+		WallUnixNanos:    service.replica.group.GetWallTime().UnixNano(),
 	}, nil
 }
 

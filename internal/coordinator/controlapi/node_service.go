@@ -231,6 +231,7 @@ func (service *nodeService) newHeartbeatResponse(node *controlpb.NodeRecord) *no
 	now := service.replica.group.GetTime()
 	response := &nodepb.HeartbeatResponse{
 		ControlTime:            int64(now),
+		WallUnixNanos:          service.replica.group.GetWallTime().UnixNano(),
 		HeartbeatIntervalNanos: int64(min(liveness.GetHeartbeatInterval(view.Settings), maxHeartbeatInterval)),
 		OfflineTimeoutNanos:    int64(settings.NodeOfflineTimeout.Get(view.Settings)),
 		Facts:                  node.Facts,

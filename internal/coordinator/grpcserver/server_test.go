@@ -62,7 +62,9 @@ func startServer(t testing.TB, adjustLimits func(*Limits)) *fixture {
 	testcheck.RequireNoError(t, err)
 	f := &fixture{t: t, authority: authority}
 	certificate := *f.issueCertificate(pki.RoleCoordinator)
-	credentials, err := peerauth.NewServerCredentials(authority.CertificatePEM, certificate, callstream.SerialProtocol)
+	credentials, err := peerauth.NewServerCredentials(
+		authority.CertificatePEM, certificate, time.Now, callstream.SerialProtocol,
+	)
 	testcheck.RequireNoError(t, err)
 	limits := NewDefaultLimits(1024)
 	adjustLimits(&limits)

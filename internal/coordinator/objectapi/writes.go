@@ -98,11 +98,23 @@ func (server *Server) CommitObject(
 	return &metadatapb.CommitObjectResponse{Object: result.GetObject(), PieceCount: result.GetPieceCount()}, nil
 }
 
+// correctUploadStart converts the start of an upload from the caller's clock to the one that shows now.
+func correctUploadStart(request *metadatapb.CommitObjectRequest, now time.Time) (unixNanos int64) {
+	// maxRequestDelay is twice the timeout of a client's call. A smaller offset may be that of a delayed request.
+	const maxRequestDelay = 30 * time.Second
+	offset := now.Sub(time.Unix(0, request.GetSentUnixNanos()))
+	if request.GetSentUnixNanos() == 0 || request.GetStartedUnixNanos() == 0 || offset.Abs() <= maxRequestDelay {
+		return request.GetStartedUnixNanos()
+	}
+	return request.GetStartedUnixNanos() + int64(offset)
+}
+
 // getUploadStart returns 0 for an upload that began in the current second. S3's dates are in seconds,
 // so its commit needs neither a second date nor the lookup of a tombstone.
 func (server *Server) getUploadStart(request *metadatapb.CommitObjectRequest, scope scope) (unixNanos int64) {
-	startedUnixNanos := request.GetStartedUnixNanos()
-	isEarlier := startedUnixNanos != 0 && time.Unix(0, startedUnixNanos).Unix() < scope.group.GetWallTime().Unix()
+	now := scope.group.GetWallTime()
+	startedUnixNanos := correctUploadStart(request, now)
+	isEarlier := startedUnixNanos != 0 && time.Unix(0, startedUnixNanos).Unix() < now.Unix()
 	if !isEarlier {
 		return 0
 	}

@@ -64,7 +64,7 @@ func (log *ChangeLog) Register(registrar grpc.ServiceRegistrar) {
 func (log *ChangeLog) InterceptChange(
 	ctx context.Context, request any, info *grpc.UnaryServerInfo, handler grpc.UnaryHandler,
 ) (any, error) {
-	change := newChange(peerauth.GetPeer(ctx), info.FullMethod, request.(proto.Message))
+	change := log.newChange(peerauth.GetPeer(ctx), info.FullMethod, request.(proto.Message))
 	if len(change.Request) > maxLoggedRequestSize {
 		return nil, fmt.Errorf("the request has %d bytes in the admin log, expected at most %d: %w",
 			len(change.Request), maxLoggedRequestSize, rpcerror.ErrInvalidArgument)
@@ -84,8 +84,8 @@ func (log *ChangeLog) InterceptChange(
 	return response, err
 }
 
-func newChange(caller peerauth.Peer, fullMethod string, request proto.Message) *pb.AdminChange {
-	id := binary.BigEndian.AppendUint64(nil, uint64(time.Now().UnixNano()))
+func (log *ChangeLog) newChange(caller peerauth.Peer, fullMethod string, request proto.Message) *pb.AdminChange {
+	id := binary.BigEndian.AppendUint64(nil, uint64(log.group.GetWallTime().UnixNano()))
 	return &pb.AdminChange{
 		Id:            binary.BigEndian.AppendUint64(id, rand.Uint64()),
 		CallerName:    caller.Name,

@@ -48,6 +48,8 @@ type Config struct {
 	RoleExpiry time.Time
 	// IsIsolated reports whether most nodes fail this gateway's reads.
 	IsIsolated func() bool
+	// OnWallTime receives the coordinators' time from the reply to a call that started at sentAt.
+	OnWallTime func(unixNanos int64, sentAt time.Time)
 	// OnResult receives, after each self-test, nil or the reason why the gateway is not ready.
 	OnResult func(err error)
 	Logger   *slog.Logger
@@ -107,12 +109,14 @@ func (monitor *monitor) publishProblem(ctx context.Context, problem error) {
 		canServeGauge.WithLabelValues().Set(0)
 		request.Problem = strings.ReplaceAll(problem.Error(), "\n", "; ")
 	}
+	sentAt := time.Now()
 	list, err := monitor.sendReport(ctx, request)
 	monitor.reportError = err
 	if err == nil {
 		monitor.hasReported = true
 		monitor.peers = mergePeers(monitor.peers, list)
 		monitor.clockOffset = time.Since(time.Unix(0, list.WallUnixNanos))
+		monitor.OnWallTime(list.WallUnixNanos, sentAt)
 	}
 }
 

@@ -12,6 +12,7 @@ import (
 	"path/filepath"
 	"strconv"
 	"strings"
+	"time"
 	"unicode"
 
 	"github.com/nimbara/nimbara/internal/auth/pki"
@@ -86,10 +87,12 @@ func (connection *Connection) loadFiles(directory string) (err error) {
 		return fmt.Errorf("certificate_file %s: %w", connection.CertificateFile, err)
 	}
 	// A coordinator would refuse such a certificate in the TLS handshake, without giving the cause.
-	_, err = pki.IdentifyClient(authority, tls.ConnectionState{PeerCertificates: []*x509.Certificate{certificate.Leaf}})
+	state := tls.ConnectionState{PeerCertificates: []*x509.Certificate{certificate.Leaf}}
+	_, err = pki.IdentifyClient(authority, state, time.Now())
 	if err != nil {
 		return fmt.Errorf(
-			"certificate_file %s is expired or belongs to another cluster (\"nimbara cluster renew\" issues a new one): %w",
+			"certificate_file %s is expired or belongs to another cluster (\"nimbara cluster renew\" issues a new one), "+
+				"or the clock of this machine is wrong: %w",
 			connection.CertificateFile, err,
 		)
 	}

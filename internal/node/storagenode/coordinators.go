@@ -41,6 +41,7 @@ type member struct {
 	id            ids.NodeID
 	certificate   tls.Certificate
 	clientTLS     *tls.Config
+	clock         *certificateClock
 	// incarnations refuses superseded coordinators, whose filters lack the newer pieces.
 	incarnations incarnation.Tracker
 	// announcedAddresses is from the last address notice. It is nil after each accepted heartbeat.
@@ -70,7 +71,11 @@ func loadMember(dataDirectory string) (*member, error) {
 		return nil, err
 	}
 	loaded.clientTLS, err = pki.NewClientTLS(loaded.token.AuthorityPEM, &loaded.certificate)
-	return loaded, err
+	if err != nil {
+		return nil, err
+	}
+	loaded.clock = newCertificateClock(loaded.clientTLS, saved.WallUnixNanos)
+	return loaded, nil
 }
 
 func (m *member) getPath(name string) string { return filepath.Join(m.dataDirectory, name) }

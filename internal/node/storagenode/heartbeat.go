@@ -137,6 +137,7 @@ func (loop *heartbeatLoop) sendHeartbeat(ctx context.Context) error {
 				return err
 			}
 			next.Incarnation = n.incarnations.GetHighest()
+			next.WallUnixNanos = n.clock.recordTime(reply.GetWallUnixNanos())
 			if n.isTokenReplaced(current, next.CoordinatorAddresses) {
 				next.ReplacedTokenDigest = n.getTokenDigest()
 			}

@@ -41,6 +41,8 @@ type session struct {
 	// ControlTime is the control group's time at receivedAt. A saved value is too
 	// early, which accepts some expired orders but refuses no valid one.
 	ControlTime clustertime.Time `json:"control_time"`
+	// WallUnixNanos is the last time of the coordinators' wall clocks that certificateClock accepted, or 0.
+	WallUnixNanos int64 `json:"wall_unix_nanos,omitempty"`
 	// Incarnation is the highest cluster incarnation that the node has seen.
 	Incarnation ids.Incarnation `json:"incarnation,omitempty"`
 	// ReplacedTokenDigest identifies the join token whose addresses CoordinatorAddresses has replaced.
@@ -116,12 +118,12 @@ func selectInterval(nanos int64, defaultInterval time.Duration) time.Duration {
 	return max(time.Duration(nanos), minInterval)
 }
 
-// hasSameSettings compares the saved fields other than ControlTime.
+// hasSameSettings compares the saved fields other than the values of the times.
 func (s *session) hasSameSettings(other *session) bool {
 	return slices.Equal(s.OrderKeys, other.OrderKeys) && s.OfflineTimeout == other.OfflineTimeout &&
 		slices.Equal(s.CoordinatorAddresses, other.CoordinatorAddresses) && s.Incarnation == other.Incarnation &&
 		s.ReplacedTokenDigest == other.ReplacedTokenDigest && slices.Equal(s.RejoinTicket, other.RejoinTicket) &&
-		slices.Equal(s.NoticeKey, other.NoticeKey)
+		slices.Equal(s.NoticeKey, other.NoticeKey) && (s.WallUnixNanos == 0) == (other.WallUnixNanos == 0)
 }
 
 func (s *session) isSignedWithNoticeKey(request *order.Order) bool {

@@ -114,7 +114,7 @@ func (cluster *Cluster) startCoordinator(
 	coordinator.Server.NodeHooks = options.NodeHooks
 	credentials := Must(
 		peerauth.NewServerCredentials(
-			cluster.Authority.CertificatePEM, *cluster.issueCertificate(pki.RoleCoordinator, name),
+			cluster.Authority.CertificatePEM, *cluster.issueCertificate(pki.RoleCoordinator, name), time.Now,
 		),
 	)
 	server := grpc.NewServer(grpc.Creds(credentials), grpc.UnaryInterceptor(convertErrors))

@@ -139,7 +139,7 @@ func (c *Coordinator) Stop() { c.server.Stop() }
 
 func getCaller(ctx context.Context) ids.NodeID {
 	caller, _ := peer.FromContext(ctx)
-	identity, _ := pki.IdentifyClient(nil, caller.AuthInfo.(credentials.TLSInfo).State)
+	identity, _ := pki.IdentifyClient(nil, caller.AuthInfo.(credentials.TLSInfo).State, time.Now())
 	return identity.NodeID
 }
 

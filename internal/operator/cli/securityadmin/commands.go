@@ -142,7 +142,11 @@ func newLogCommand() *cobra.Command {
 		if err != nil || maxAge <= 0 {
 			return nil, fmt.Errorf("--since is %q, expected a positive duration such as 12h or 365d", *since)
 		}
-		changes, err := run.Client.ListLoggedChanges(ctx, time.Now().Add(-maxAge))
+		now, err := run.Client.GetWallTime(ctx)
+		if err != nil {
+			return nil, err
+		}
+		changes, err := run.Client.ListLoggedChanges(ctx, now.Add(-maxAge))
 		return slices.DeleteFunc(changes, func(change admin.LoggedChange) bool {
 			return *caller != "" && change.Caller != *caller
 		}), err
