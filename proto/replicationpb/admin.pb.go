@@ -247,7 +247,7 @@ type GroupStatus struct {
 	Learners     []string     `protobuf:"bytes,8,rep,name=learners,proto3" json:"learners,omitempty"`
 	// The local replica is one of voters and has recovered.
 	IsActiveVoter bool `protobuf:"varint,9,opt,name=is_active_voter,json=isActiveVoter,proto3" json:"is_active_voter,omitempty"`
-	// The group has a leader and exactly its intended replicas.
+	// The group has a leader and exactly its intended replicas, none of them a substitute.
 	IsSettled bool `protobuf:"varint,10,opt,name=is_settled,json=isSettled,proto3" json:"is_settled,omitempty"`
 	// Set by the leader: the members whose replicas have not acknowledged its recent entries.
 	LaggingMembers []string `protobuf:"bytes,11,rep,name=lagging_members,json=laggingMembers,proto3" json:"lagging_members,omitempty"`

@@ -36,7 +36,7 @@ func (n *Node) GetGroupStatus(id ids.GroupID) *pb.GroupStatus {
 		Leader: leader, Term: term, State: g.getState(), WaitReason: g.explainWait(leader), ReplicaId: g.replicaID,
 		AppliedIndex: g.applied.GetIndex(), IsActiveVoter: local.GetIsVoter() && g.isActive(local),
 		FeatureVersion: g.applied.GetFeatureVersion(),
-		IsSettled:      leader != "" && g.isAsIntended(configuration),
+		IsSettled:      leader != "" && g.isAsIntended(configuration) && len(g.listSubstitutions()) == 0,
 	}
 	status.Voters, status.Learners = listMembers(configuration)
 	if g.role == raft.StateLeader {

@@ -17,11 +17,18 @@ const minSurvivingZoneCount = 3
 // SetLowOnSpace states whether the node's disk lacks the space for further replicas.
 func (n *Node) SetLowOnSpace(isLowOnSpace bool) { n.isLowOnSpace = isLowOnSpace }
 
-func (n *Node) isMemberLowOnSpace(member string) bool {
-	if member == n.name {
-		return n.isLowOnSpace
+func (g *group) hasVoter(member string) bool {
+	voters, _ := listMembers(g.getKnownConfiguration())
+	return slices.Contains(voters, member)
+}
+
+// fitsOnMember reports whether member has the group's data or the space for it.
+func (g *group) fitsOnMember(member string) bool {
+	isLowOnSpace := g.node.isLowOnSpace
+	if member != g.node.name {
+		isLowOnSpace = g.node.getGossip(member).GetIsLowOnSpace()
 	}
-	return n.getGossip(member).GetIsLowOnSpace()
+	return !isLowOnSpace || g.hasVoter(member)
 }
 
 // listIntendedVoters returns the voters of assignment, with each substitute in the position of its failed member.
@@ -33,12 +40,16 @@ func listIntendedVoters(assignment *pb.Assignment) []string {
 	return voters
 }
 
-// findSubstitution returns the substitution in which member is the substitute, or nil.
-func (g *group) findSubstitution(member string) *pb.Substitution {
+func (g *group) listSubstitutions() []*pb.Substitution {
 	if g.node.membership == nil {
 		return nil
 	}
-	for _, substitution := range g.node.membership.Assignments[g.id].Substitutions {
+	return g.node.membership.Assignments[g.id].Substitutions
+}
+
+// findSubstitution returns the substitution in which member is the substitute, or nil.
+func (g *group) findSubstitution(member string) *pb.Substitution {
+	for _, substitution := range g.listSubstitutions() {
 		if substitution.Substitute == member {
 			return substitution
 		}
@@ -107,8 +118,8 @@ func (n *Node) assignSubstitutes(membership *pb.Membership) {
 			planner.replicaCounts[name]++
 		}
 	}
-	for _, assignment := range membership.Assignments {
-		planner.addSubstitutions(assignment)
+	for id, assignment := range membership.Assignments {
+		planner.addSubstitutions(n.groups[id], assignment)
 	}
 }
 
@@ -126,14 +137,13 @@ func (planner substitutePlanner) maySubstitute(voters []string, index int, name 
 }
 
 func (planner substitutePlanner) dropInvalidSubstitutions(group *group, assignment *pb.Assignment) {
-	presentVoters, _ := listMembers(group.getKnownConfiguration())
 	voters := slices.Clone(assignment.Voters)
 	var kept []*pb.Substitution
 	for _, substitution := range assignment.Substitutions {
 		name := substitution.Substitute
 		index := slices.Index(voters, substitution.FailedMember)
 		isNeeded := index >= 0 && planner.isFailed(substitution.FailedMember)
-		hasSpace := slices.Contains(presentVoters, name) || !planner.node.isMemberLowOnSpace(name)
+		hasSpace := group.fitsOnMember(name)
 		if isNeeded && hasSpace && slices.Contains(planner.candidates, name) && planner.maySubstitute(voters, index, name) {
 			voters[index] = name
 			kept = append(kept, substitution)
@@ -142,13 +152,13 @@ func (planner substitutePlanner) dropInvalidSubstitutions(group *group, assignme
 	assignment.Substitutions = kept
 }
 
-func (planner substitutePlanner) addSubstitutions(assignment *pb.Assignment) {
+func (planner substitutePlanner) addSubstitutions(group *group, assignment *pb.Assignment) {
 	voters := listIntendedVoters(assignment)
 	for index, voter := range voters {
 		if !planner.isFailed(voter) {
 			continue
 		}
-		if name, found := planner.findSubstitute(voters, index); found {
+		if name, found := planner.findSubstitute(group, voters, index); found {
 			assignment.Substitutions = append(assignment.Substitutions, &pb.Substitution{FailedMember: voter, Substitute: name})
 			voters[index] = name
 			planner.replicaCounts[name]++
@@ -156,15 +166,21 @@ func (planner substitutePlanner) addSubstitutions(assignment *pb.Assignment) {
 	}
 }
 
-// findSubstitute prefers the zone with the fewest voters, and then the member with the fewest replicas.
-func (planner substitutePlanner) findSubstitute(voters []string, index int) (name string, found bool) {
+// findSubstitute prefers a member that needs no copy, then the zone with the fewest voters,
+// and then the member with the fewest replicas.
+func (planner substitutePlanner) findSubstitute(group *group, voters []string, index int) (name string, found bool) {
 	node := planner.node
 	eligible := slices.DeleteFunc(slices.Clone(planner.candidates), func(name string) bool {
 		isConnected := name == node.name || node.isConnected(name)
-		return !isConnected || node.isMemberLowOnSpace(name) || !planner.maySubstitute(voters, index, name)
+		return !isConnected || !group.fitsOnMember(name) || !planner.maySubstitute(voters, index, name)
 	})
 	if len(eligible) == 0 {
 		return "", false
+	}
+	for _, name := range eligible {
+		if group.hasVoter(name) {
+			return name, true
+		}
 	}
 	otherVoters := omitVoter(voters, index)
 	return slices.MinFunc(eligible, func(left, right string) int {

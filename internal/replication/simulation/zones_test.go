@@ -277,3 +277,36 @@ func TestDistanceBetweenZonesDemotesNobody(t *testing.T) {
 		}
 	})
 }
+
+func TestUnstartedMemberCausesNoCopy(t *testing.T) {
+	runZoneScenario(t, 9, 5, func(s *simulation) {
+		unstarted := s.addMember()
+		s.expectNoNewReplica(func() {
+			s.changeMembership(s.appendZones(consensus.AddMember(unstarted.name, unstarted.name)))
+			s.advance(3 * replacementTimeout)
+		})
+	})
+}
+
+func TestSecondOutageDuringTheReturnKeepsTheSubstitutes(t *testing.T) {
+	runZoneScenario(t, 9, 5, func(s *simulation) {
+		lostMembers := s.chooseZoneMembers()
+		for _, member := range lostMembers {
+			member.crash()
+			s.advance(replacementTimeout)
+		}
+		s.waitUntilReplaced(lostMembers...)
+		s.heal()
+		s.expectNoNewReplica(func() {
+			for _, member := range lostMembers {
+				member.degradation = degradation{controlSnapshotDelay: time.Hour, shardSnapshotDelay: time.Hour}
+			}
+			s.waitUntil("the zone has recovered", healingTimeout, func() bool { return s.countSubstituteVoters() == 0 })
+			for _, member := range lostMembers {
+				member.crash()
+			}
+			s.advance(3 * replacementTimeout)
+			s.waitUntilReplaced(lostMembers...)
+		})
+	})
+}

@@ -150,8 +150,6 @@ func (cluster clusterReport) checkSettled() error {
 			return fmt.Errorf("coordinator %s is still leaving", member.Name)
 		case report == nil:
 			return fmt.Errorf("coordinator %s at %s does not answer", member.Name, member.Address)
-		case member.IsFailed:
-			return fmt.Errorf("coordinator %s has not stayed connected for long enough since its outage", member.Name)
 		case report.Membership.Version != cluster.membership.Version:
 			return fmt.Errorf("coordinator %s has not received the member list", member.Name)
 		default:
