@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -33,10 +34,10 @@ type leadership struct {
 	// reconfigurationIndex is the index of the last configuration entry proposed.
 	reconfigurationIndex uint64
 
-	// Reads move from waitingReads to confirmingReads, which share one quorum round,
-	// and then to confirmedReads.
+	// Reads move from waitingReads to a round in confirmingReads, and then to confirmedReads.
+	// Both are ordered by age.
 	waitingReads    []Completion
-	confirmingReads *readRound
+	confirmingReads []*readRound
 	confirmedReads  []*readRound
 
 	// commitSamples has the commit index at the last two multiples of idleTickPeriod, oldest first.
@@ -102,10 +103,7 @@ func (g *group) endLeadership() {
 	g.logger.Info("stopped leading", "term", ended.term)
 	ended.rejectQueue()
 	completeAll(ended.waitingReads, ErrNotLeader)
-	if ended.confirmingReads != nil {
-		completeAll(ended.confirmingReads.completions, ErrNotLeader)
-	}
-	for _, reads := range ended.confirmedReads {
+	for _, reads := range slices.Concat(ended.confirmingReads, ended.confirmedReads) {
 		completeAll(reads.completions, ErrNotLeader)
 	}
 }

@@ -3,8 +3,17 @@ package consensus
 import (
 	"maps"
 	"slices"
+	"time"
 
 	pb "github.com/nimbara/nimbara/proto/replicationpb"
+)
+
+const (
+	// readRoundInterval is the age of a round in progress from which another may overlap it.
+	// It is far below the round trip between data centres, and above that between racks.
+	readRoundInterval = 5 * time.Millisecond
+	// maxReadRounds bounds the overlapping rounds of a group. It covers a round trip of 80 ms.
+	maxReadRounds = 16
 )
 
 // readRound is the reads of one group that share a quorum round.
@@ -13,8 +22,9 @@ import (
 // store has the entries that were committed when it arrived. One pb.TermQuery asks a member
 // for its terms in all groups with such reads.
 type readRound struct {
-	completions []Completion
-	commitIndex uint64
+	completions  []Completion
+	commitIndex  uint64
+	startElapsed time.Duration
 	// firstSequence is that of the first query which was sent after the reads arrived.
 	firstSequence uint64
 	// confirmedIDs lists the replicas that had the leader's term since then.
@@ -30,27 +40,52 @@ func (g *group) read(complete Completion) {
 	g.markChanged()
 }
 
-// submitReads keeps at most one round in progress.
+// submitReads starts a round for the waiting reads, unless they must share a later one.
 func (g *group) submitReads() {
 	l := g.leadership
-	if len(l.waitingReads) == 0 || l.confirmingReads != nil {
+	if len(l.waitingReads) == 0 {
 		return
 	}
-	l.confirmingReads = &readRound{
+	now := g.node.environment.GetElapsed()
+	if !g.mayStartReadRound(now) {
+		return
+	}
+	round := &readRound{
 		completions:   l.waitingReads,
 		commitIndex:   g.commitIndex,
+		startElapsed:  now,
 		firstSequence: g.node.querySequence + 1,
-		confirmedIDs:  make([]uint64, 0, len(g.applied.Configuration.Replicas)),
+		confirmedIDs:  append(make([]uint64, 0, len(g.applied.Configuration.Replicas)), g.replicaID),
 	}
+	l.confirmingReads = append(l.confirmingReads, round)
 	l.waitingReads = nil
-	g.recordConfirmation(g.replicaID)
+	g.checkReadQuorum()
 	g.queueTermQueries()
 }
 
-// queueTermQueries adds the group to the next query of each voter that has yet to confirm its
-// round. Each tick repeats it, since a query or its report may be lost.
+// mayStartReadRound lets rounds overlap only between zones. Within one, a slow round
+// indicates overload, which further queries would increase.
+func (g *group) mayStartReadRound(now time.Duration) bool {
+	newest := g.leadership.getNewestReadRound()
+	if newest == nil {
+		return true
+	}
+	return now-newest.startElapsed >= readRoundInterval && len(g.leadership.confirmingReads) < maxReadRounds &&
+		g.node.getZone(g.node.name) != ""
+}
+
+// getNewestReadRound returns nil if no round is in progress.
+func (l *leadership) getNewestReadRound() *readRound {
+	if len(l.confirmingReads) == 0 {
+		return nil
+	}
+	return l.confirmingReads[len(l.confirmingReads)-1]
+}
+
+// queueTermQueries adds the group to the next query of each voter that has yet to confirm its newest round.
+// The report also confirms the older ones. Each tick repeats it, since a query or its report may be lost.
 func (g *group) queueTermQueries() {
-	round := g.leadership.confirmingReads
+	round := g.leadership.getNewestReadRound()
 	if round == nil {
 		return
 	}
@@ -104,47 +139,38 @@ func (n *Node) receiveTermReport(report *pb.TermReport) {
 
 func (g *group) receiveTerm(reported *pb.ReplicaTerm, sequence uint64) {
 	l := g.leadership
-	if l == nil || l.confirmingReads == nil || sequence < l.confirmingReads.firstSequence {
+	if l == nil || reported.Epoch != g.epoch || reported.Term != l.term {
 		return
 	}
-	if reported.Epoch == g.epoch && reported.Term == l.term {
-		g.recordConfirmation(reported.ReplicaId)
-	}
-}
-
-func (g *group) recordConfirmation(replicaID uint64) {
-	round := g.leadership.confirmingReads
-	if !slices.Contains(round.confirmedIDs, replicaID) {
-		round.confirmedIDs = append(round.confirmedIDs, replicaID)
+	for _, round := range l.confirmingReads {
+		if sequence >= round.firstSequence && !slices.Contains(round.confirmedIDs, reported.ReplicaId) {
+			round.confirmedIDs = append(round.confirmedIDs, reported.ReplicaId)
+		}
 	}
 	g.checkReadQuorum()
 }
 
-// checkReadQuorum ends the round in progress, if any, once a quorum of the current voters has confirmed it.
+// checkReadQuorum ends the rounds that a quorum of the current voters has confirmed.
 func (g *group) checkReadQuorum() {
-	round := g.leadership.confirmingReads
-	if round == nil {
-		return
+	l := g.leadership
+	for len(l.confirmingReads) > 0 && g.isConfirmed(l.confirmingReads[0]) {
+		l.confirmedReads = append(l.confirmedReads, l.confirmingReads[0])
+		l.confirmingReads = slices.Delete(l.confirmingReads, 0, 1)
+		if len(l.waitingReads) > 0 {
+			g.markChanged()
+		}
 	}
+	g.releaseReads()
+}
+
+func (g *group) isConfirmed(round *readRound) bool {
 	voterCount := 0
 	for _, id := range round.confirmedIDs {
 		if findReplica(g.applied.Configuration, id).GetIsVoter() {
 			voterCount++
 		}
 	}
-	if voterCount >= getQuorumSize(g.applied.Configuration) {
-		g.finishReadRound()
-	}
-}
-
-func (g *group) finishReadRound() {
-	l := g.leadership
-	l.confirmedReads = append(l.confirmedReads, l.confirmingReads)
-	l.confirmingReads = nil
-	if len(l.waitingReads) > 0 {
-		g.markChanged()
-	}
-	g.releaseReads()
+	return voterCount >= getQuorumSize(g.applied.Configuration)
 }
 
 func (g *group) releaseReads() {

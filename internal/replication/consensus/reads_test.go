@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"testing"
+	"time"
 
 	"github.com/nimbara/nimbara/internal/model/feature"
 	pb "github.com/nimbara/nimbara/proto/replicationpb"
@@ -13,11 +14,14 @@ const (
 	testLearnerID   = 6
 )
 
-// signalRecorder is an Environment that supports only Send.
+// signalRecorder is an Environment that supports only Send and GetElapsed.
 type signalRecorder struct {
 	Environment
 	signals []*pb.Signal
+	elapsed time.Duration
 }
+
+func (recorder *signalRecorder) GetElapsed() time.Duration { return recorder.elapsed }
 
 func (recorder *signalRecorder) Send(_ string, message Message) {
 	recorder.signals = append(recorder.signals, message.Signal)
@@ -83,5 +87,26 @@ func TestPassiveReplicaReportsNoTerm(t *testing.T) {
 	newReplica(recorder).node.answerTermQuery("b", &pb.TermQuery{Groups: []uint32{0, 1}})
 	if terms := recorder.signals[0].GetTermReport().GetTerms(); len(terms) != 0 {
 		t.Errorf("the report has the terms %v, expected none", terms)
+	}
+}
+
+func TestReportConfirmsOnlyTheRoundsThatPrecedeItsQuery(t *testing.T) {
+	recorder := &signalRecorder{}
+	leader := newReplica(recorder)
+	leader.leadership = &leadership{term: testTerm}
+	leader.node.membership = &pb.Membership{Members: []*pb.Member{{Name: "a", Zone: "north"}}}
+	completedCount := 0
+	var queries []*pb.TermQuery
+	for range 3 {
+		leader.read(func(any, error) { completedCount++ })
+		leader.submitReads()
+		leader.node.sendTermQueries()
+		queries = append(queries, recorder.signals[len(recorder.signals)-1].GetTermQuery())
+		recorder.elapsed += readRoundInterval
+	}
+	leader.node.receiveTermReport(newTermReport(queries[1], 2))
+	leader.node.receiveTermReport(newTermReport(queries[2], 3))
+	if completedCount != 2 {
+		t.Errorf("%d reads completed, expected the 2 that precede the queries of both reports", completedCount)
 	}
 }

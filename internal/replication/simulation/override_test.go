@@ -107,9 +107,12 @@ func (s *simulation) runOverride() {
 }
 
 func runRandomOverrides(config Config) (Report, error) {
+	return newSimulation(config).runRandomOverrides()
+}
+
+func (s *simulation) runRandomOverrides() (Report, error) {
 	// Survivors that lack a membership change could not know whom to exclude.
 	candidates := slices.DeleteFunc(slices.Clone(faults), func(f fault) bool { return f.name == "membership_change" })
-	s := newSimulation(config)
 	return s.execute(func() {
 		s.foundCluster(s.parameters.replicaCount + choose(s.random, 0, 0, 1, 2))
 		for range 3 {
@@ -125,6 +128,15 @@ func runRandomOverrides(config Config) (Report, error) {
 func TestGuaranteesHoldAcrossOverrides(t *testing.T) {
 	total := runSeeds(t, 40, runRandomOverrides)
 	expectCoverage(t, total, "histories_forked", "overrides_interrupted", "replicas_created")
+}
+
+func TestGuaranteesHoldAcrossOverridesAndReplacements(t *testing.T) {
+	runSeeds(t, 10, func(config Config) (Report, error) {
+		s := newSimulation(config)
+		s.parameters.hasZones = true
+		s.parameters.replacementTimeout = 2 * time.Second
+		return s.runRandomOverrides()
+	})
 }
 
 func TestOverrideAfterACrashDuringAReconfiguration(t *testing.T) {

@@ -310,3 +310,33 @@ func TestSecondOutageDuringTheReturnKeepsTheSubstitutes(t *testing.T) {
 		})
 	})
 }
+
+func (s *simulation) measureMeanReadLatency(group ids.GroupID, interval time.Duration) time.Duration {
+	const readCount = 100
+	var totalLatency time.Duration
+	completedCount := 0
+	for range readCount {
+		sentAt := s.now
+		s.listLeaders(group)[0].read(group, func() {
+			totalLatency += s.now - sentAt
+			completedCount++
+		})
+		s.advance(s.drawDelay(interval))
+	}
+	s.waitUntil("every read has succeeded", time.Second, func() bool { return completedCount == readCount })
+	return totalLatency / readCount
+}
+
+func TestReadOfABusyGroupTakesOneRoundTripBetweenZones(t *testing.T) {
+	runZoneScenario(t, 3, 3, func(s *simulation) {
+		s.advance(adaptationTimeout)
+		const group = 1
+		roundTrips := zoneRoundTrips[s.listLeaders(group)[0].member.zone]
+		slices.Sort(roundTrips[:])
+		latency := s.measureMeanReadLatency(group, 10*time.Millisecond)
+		s.report["read_latency_percent"] = int(100 * latency / roundTrips[1])
+		if latency > roundTrips[1]*13/10 {
+			failf("the mean latency of a read is %s, expected at most 1.3 round trips of %s", latency, roundTrips[1])
+		}
+	})
+}
