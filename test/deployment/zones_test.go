@@ -3,9 +3,12 @@ package deployment
 import (
 	"context"
 	"fmt"
+	"os"
+	"path/filepath"
 	"slices"
 	"testing"
 
+	"github.com/nimbara/nimbara/internal/base/testcheck"
 	"github.com/nimbara/nimbara/internal/operator/admin"
 	"github.com/nimbara/nimbara/internal/operator/devcluster/devtest"
 )
@@ -70,5 +73,15 @@ func TestZonesAreSetOnlineReplacedAndRestored(t *testing.T) {
 	site.startService("coordinator", "c", hosts["c"])
 	site.runCommand("nimbara admin backup backup")
 	site.startService("coordinator", "d", hosts["d"])
+	site.waitForZones(expectedZones)
+
+	for name := range hosts {
+		site.stopService(name)
+	}
+	testcheck.RequireNoError(t, os.Rename(filepath.Join(site.directory, "cluster"), filepath.Join(site.directory, "lost")))
+	const restoreCommand = "nimbara cluster restore --replace --dir lost --backup backup --output cluster"
+	requireRefusal(t, site.newCommand(restoreCommand+" --coordinator e="+hosts["a"]+":7100"), "--zone e=ZONE")
+	site.runCommand(restoreCommand)
+	site.startCoordinators(hosts)
 	site.waitForZones(expectedZones)
 }
