@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/nimbara/nimbara/internal/model/clustertime"
+	"github.com/nimbara/nimbara/internal/model/feature"
 	"github.com/nimbara/nimbara/internal/model/fleet"
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/model/record"
@@ -24,14 +25,19 @@ const (
 
 // checkContentHealth rejects the content of a stream or a part if one of its segments has
 // fallen below ids.MinimumCommitPieces since its commit. Excess slots count, because a
-// change of topology destroys no piece.
-func checkContentHealth(store kv.Reader, nodes *fleet.Table, content *shardpb.ContentRef) error {
+// change of topology destroys no piece. So do those on exiting nodes, which remain
+// audited and cannot exit before every piece, also of an unfinished upload, is replaced.
+func checkContentHealth(store kv.Reader, nodes *fleet.Table, content *shardpb.ContentRef, featureVersion uint32) error {
+	isCounted := fleet.Facts.IsRetrievable
+	if featureVersion < feature.Version4 {
+		isCounted = fleet.Facts.IsHealthy
+	}
 	var holders record.Holders
 	return visitContentSegments(store, content, func(view record.View) error {
 		view.ReadHolders(&holders)
 		health := 0
 		for _, alias := range holders.GetAliases() {
-			if nodes.GetFacts(alias).IsHealthy() {
+			if isCounted(nodes.GetFacts(alias)) {
 				health++
 			}
 		}
@@ -54,7 +60,7 @@ func (apply *applier) checkHealth(content *shardpb.ContentRef) error {
 	if apply.healthCheckedAt != 0 && apply.now.Sub(apply.healthCheckedAt) <= precheckLifetime {
 		return nil
 	}
-	return checkContentHealth(apply.store, apply.nodes, content)
+	return checkContentHealth(apply.store, apply.nodes, content, apply.featureVersion)
 }
 
 // PrecheckHealth checks the segments of a large object before mutation commits it, so that
@@ -67,7 +73,7 @@ func PrecheckHealth(ctx context.Context, group replication.Group, nodes *fleet.T
 		return
 	}
 	_ = group.Read(ctx, func(store kv.Reader, now clustertime.Time) error {
-		err := checkMutationHealth(store, nodes, mutation)
+		err := checkMutationHealth(store, nodes, mutation, group.GetFeatureVersion())
 		if err == nil {
 			mutation.HealthCheckedAt = int64(now)
 		}
@@ -75,9 +81,10 @@ func PrecheckHealth(ctx context.Context, group replication.Group, nodes *fleet.T
 	})
 }
 
-func checkMutationHealth(store kv.Reader, nodes *fleet.Table, mutation *shardpb.Mutation) error {
+func checkMutationHealth(store kv.Reader, nodes *fleet.Table, mutation *shardpb.Mutation, featureVersion uint32) error {
 	if commit := mutation.GetCommitObject(); commit != nil {
-		return checkContentHealth(store, nodes, &shardpb.ContentRef{StreamId: commit.GetContent().GetStreamId()})
+		stream := &shardpb.ContentRef{StreamId: commit.GetContent().GetStreamId()}
+		return checkContentHealth(store, nodes, stream, featureVersion)
 	}
 	complete := mutation.GetCompleteUpload()
 	for _, part := range complete.GetParts() {
@@ -87,7 +94,7 @@ func checkMutationHealth(store kv.Reader, nodes *fleet.Table, mutation *shardpb.
 		if err != nil {
 			return err
 		}
-		if err := checkContentHealth(store, nodes, row.GetContent()); err != nil {
+		if err := checkContentHealth(store, nodes, row.GetContent(), featureVersion); err != nil {
 			return err
 		}
 	}
