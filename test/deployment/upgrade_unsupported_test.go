@@ -55,10 +55,13 @@ func checkStoppedUpgrade(t *testing.T, version uint32) {
 	testcheck.RequireNoError(t, err)
 	requireRefusal(t, cluster.newCommandAs(".", "nimbara ls nimbara://upgrade"), refusal)
 	cluster.binaryDirectory = currentBinaries
-	for _, role := range []string{"worker", "gateway"} {
-		cluster.waitForLogText(role, refusal)
-		cluster.restartService(role)
-	}
+	cluster.waitForLogText("gateway", refusal)
+	cluster.restartService("gateway")
+	cluster.waitForLogText("worker", refusal)
+	// A worker of version 2 has exited with that error, and one of version 1 retries.
+	_ = cluster.processes["worker"].Process.Kill()
+	_ = cluster.processes["worker"].Wait()
+	cluster.startService("worker", "worker", cluster.hosts["worker"])
 
 	cluster.store.Close()
 	testcheck.RequireNoError(t, cluster.objects.Put(t.Context(), cluster.store, cluster.objects.AddKey()))
