@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/nimbara/nimbara/internal/model/feature"
 	"github.com/nimbara/nimbara/internal/model/fleet"
 	"github.com/nimbara/nimbara/internal/model/ranking"
 )
@@ -13,6 +14,8 @@ import (
 type assessorCache struct {
 	source   fleet.Source
 	assessor atomic.Pointer[ranking.Assessor]
+	// getFeatureVersion is that of the control group, which the shards follow within a second.
+	getFeatureVersion func() uint32
 
 	// mutex guards returns, and serializes the writers of assessor.
 	mutex   sync.Mutex
@@ -28,8 +31,8 @@ func (cache *assessorCache) getAssessor() *ranking.Assessor {
 	return cache.refreshAssessor()
 }
 
-// refreshAssessor must also be called periodically, because Policy.AreNodesReturning ends
-// without a change of the view.
+// refreshAssessor must also be called periodically, because Policy.AreNodesReturning and
+// Policy.SkipsCappedRegions end without a change of the view.
 func (cache *assessorCache) refreshAssessor() *ranking.Assessor {
 	cache.mutex.Lock()
 	defer cache.mutex.Unlock()
@@ -40,6 +43,7 @@ func (cache *assessorCache) refreshAssessor() *ranking.Assessor {
 	}
 	refreshed := *assessor
 	refreshed.AreNodesReturning = cache.returns.ObserveView(view, time.Now())
+	refreshed.SkipsCappedRegions = cache.getFeatureVersion() < feature.Version4
 	cache.assessor.Store(&refreshed)
 	return &refreshed
 }

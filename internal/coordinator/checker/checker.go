@@ -55,9 +55,11 @@ func New(config Config) *Checker {
 		config.QueueCapacity = min(DefaultQueueCapacity, maxQueuedSegments/config.Groups.GetShardCount())
 	}
 	return &Checker{
-		config:       config,
-		terms:        make([]atomic.Pointer[term], config.Groups.GetShardCount()),
-		assessors:    assessorCache{source: config.Fleet},
+		config: config,
+		terms:  make([]atomic.Pointer[term], config.Groups.GetShardCount()),
+		assessors: assessorCache{
+			source: config.Fleet, getFeatureVersion: config.Groups.GetGroup(ids.ControlGroup).GetFeatureVersion,
+		},
 		periodicLock: make(chan struct{}, 1),
 		cores:        make(chan struct{}, max(1, runtime.GOMAXPROCS(0)*3/4)),
 	}

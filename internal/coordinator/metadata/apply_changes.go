@@ -226,6 +226,9 @@ func (editor *slotEditor) isRestoringMove(number ids.PieceNumber, node *fleet.No
 	}
 	rules := editor.apply.rules
 	_, isVettedMove := rules.CheckVettedMove(editor.apply.nodes, &editor.segment.Slots, number, node)
+	if editor.apply.featureVersion < feature.Version4 && !rules.HasUncappedRegion() {
+		return isVettedMove
+	}
 	return isVettedMove || rules.CheckRegionMove(editor.apply.nodes, &editor.segment.Slots, number, node)
 }
 

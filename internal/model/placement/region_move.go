@@ -21,7 +21,7 @@ func (rules Rules) CheckRegionMove(
 	nodes *fleet.Table, slots *record.Slots, number ids.PieceNumber, target *fleet.Node,
 ) bool {
 	source := nodes.GetNode(slots[number].Alias)
-	if !rules.HasUncappedRegion() || source == nil || !slots[number].IsOnHealthyNode(nodes) ||
+	if !rules.MustSurviveRegion || source == nil || !slots[number].IsOnHealthyNode(nodes) ||
 		!target.Facts.IsHealthy() || target.Region == source.Region {
 		return false
 	}

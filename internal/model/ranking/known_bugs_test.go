@@ -15,7 +15,6 @@ import (
 var (
 	errOfflineSlotsReplaced = errors.New("repair replaces offline slots although excess ones suffice")
 	errRepairWithinGrace    = errors.New("repair starts although the offline nodes are within their grace")
-	errDependsOnRegion      = errors.New("the segment depends on one region and needs no work")
 	errSegmentStaysInjured  = errors.New("the segment stays injured although a placement within the caps is not")
 )
 
@@ -79,30 +78,6 @@ func TestUploadBesideAFullRegionReachesTheRepairThresholdOnUnvettedNodes(t *test
 			if after := assessor.AssessSlots(slots, 0); after.Action == ActionWait {
 				return fmt.Errorf("%w: its health is %d", errSegmentStaysInjured, after.Counts.Health)
 			}
-		}
-		return nil
-	})
-}
-
-func TestRepairReplacesOfflineSlotsInTheRegionOnWhichASegmentDepends(t *testing.T) {
-	// Of the 56 holders in region 0, 14 are offline, so only 2 slots are excess.
-	view := fleettest.ModifyNodes(fleettest.NewView(100, 100, 100), func(node *fleet.Node) {
-		if node.Region == 2 || (node.Region == 0 && node.Alias <= 42) {
-			node.Facts = fleet.Offline
-		}
-	})
-	assessor := NewAssessor(view)
-	testcheck.ExpectFailure(t, testcheck.KnownBug{Name: "rebalance-3", Symptom: errDependsOnRegion}, func() error {
-		slots := newConcentratedSlots(0, 1)
-		executePlan(view, slots, assessor.PlanSlots(slots, 0), rand.New(rand.NewPCG(1, 1)))
-		outsideCount := 0
-		for _, slot := range slots {
-			if view.Nodes.GetNode(slot.Alias).Region != 0 {
-				outsideCount++
-			}
-		}
-		if outsideCount < ids.RequiredPieces && assessor.AssessSlots(slots, 0).Action == ActionNone {
-			return fmt.Errorf("%w: %d pieces are outside it", errDependsOnRegion, outsideCount)
 		}
 		return nil
 	})

@@ -55,6 +55,8 @@ type Policy struct {
 	MaxRestoredHealth int
 	// AreNodesReturning postpones each repair that the return of offline nodes would make unnecessary.
 	AreNodesReturning bool
+	// SkipsCappedRegions omits the moves out of a region with a cap, which a shard below feature.Version4 rejects.
+	SkipsCappedRegions bool
 }
 
 func newPolicy(values settings.Values, space SpaceBudget) Policy {

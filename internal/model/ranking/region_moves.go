@@ -9,8 +9,8 @@ import (
 	"github.com/nimbara/nimbara/internal/model/record"
 )
 
-// regionMoveTargets is the part of a view from which region moves are planned. They restore the pieces outside an
-// uncapped region that repair had to replace inside it. See placement.Rules.CheckRegionMove.
+// regionMoveTargets is the part of a view from which region moves are planned. They restore the pieces outside a
+// region that repair had to replace inside it. See placement.Rules.CheckRegionMove.
 type regionMoveTargets struct {
 	nodes []*fleet.Node
 	// isOutside is indexed by alias. It is set for the other regions' nodes that are healthy or within their retention.
@@ -22,7 +22,7 @@ type regionMoveTargets struct {
 func newRegionMoveTargets(
 	view fleet.View, rules placement.Rules, includes func(*fleet.Node) bool,
 ) map[fleet.RegionID]*regionMoveTargets {
-	if !rules.HasUncappedRegion() {
+	if !rules.MustSurviveRegion || rules.SettledHealth-rules.RegionCap >= ids.RequiredPieces {
 		return nil
 	}
 	nodes := view.Nodes
@@ -84,6 +84,10 @@ func (assessor *Assessor) countMissingRegionPieces(
 ) (*regionMoveTargets, int) {
 	if len(assessor.regionMoveTargets) == 0 || assessment.Action != ActionNone || assessment.Priority != PriorityNone ||
 		assessment.Counts.Health < assessor.getSettledHealth() {
+		return nil, 0
+	}
+	survivesByCap := assessment.Counts.Health-assessor.rules.RegionCap >= ids.RequiredPieces
+	if survivesByCap || (assessor.SkipsCappedRegions && !assessor.rules.HasUncappedRegion()) {
 		return nil, 0
 	}
 	targets := assessor.regionMoveTargets[assessor.findMajorityRegion(holders.GetAliases())]
