@@ -60,4 +60,3 @@ func TestSyncFleetReplacesTheRulesOfVersion2WithinTheEpoch(t *testing.T) {
 		t.Errorf("the rules are %v with error %v, expected a region cap of 40", row, err)
 	}
 }
-

@@ -30,7 +30,6 @@ func NewEvenView(regionCount, regionSize int) fleet.View {
 	return NewView(slices.Repeat([]int{regionSize}, regionCount)...)
 }
 
-
 // ModifyNodes returns the next epoch of view, with modify applied to a copy of each node.
 func ModifyNodes(view fleet.View, modify func(node *fleet.Node)) fleet.View {
 	var nodes []fleet.Node
