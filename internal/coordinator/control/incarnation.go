@@ -116,8 +116,8 @@ func (module *incarnationModule) Apply(change *Change, command *restorepb.Comman
 func (module *incarnationModule) voidChallenges(change *Change, number uint64) (any, error) {
 	record := proto.CloneOf(module.record.Load())
 	if record == nil || number != record.Number || !settings.AuditPaused.Get(change.settings) {
-		return fmt.Errorf("challenges can be voided only after a restore or an override, while %s is true: %w",
-			settings.AuditPaused.GetName(), controlerror.ErrConflict), nil
+		return newInvalidArgument("challenges can be voided only after a restore or an override, while %s is true",
+			settings.AuditPaused.GetName()), nil
 	}
 	if !record.KeepsChallenges {
 		return nil, nil

@@ -4,7 +4,7 @@ import (
 	"context"
 	"fmt"
 
-	"github.com/nimbara/nimbara/internal/model/controlerror"
+	"github.com/nimbara/nimbara/internal/model/rpcerror"
 
 	"google.golang.org/protobuf/proto"
 
@@ -35,7 +35,7 @@ func (server *Server) checkOverrideOrder(started *restorepb.Incarnation) error {
 	superseding := uint64(server.GetSupersedingIncarnation())
 	if epoch := server.Control.GetRecoveryEpoch(); epoch < superseding && superseding <= started.Number {
 		return fmt.Errorf("most nodes have seen cluster incarnation %d, which is above the recovery epoch %d: "+
-			"restore a backup with --after-incarnation %[1]d: %[3]w", superseding, epoch, controlerror.ErrConflict)
+			"restore a backup with --after-incarnation %[1]d: %[3]w", superseding, epoch, rpcerror.ErrInvalidArgument)
 	}
 	return nil
 }

@@ -4,7 +4,8 @@ import (
 	"errors"
 	"testing"
 
-	"github.com/nimbara/nimbara/internal/model/controlerror"
+	"github.com/nimbara/nimbara/internal/model/rpcerror"
+
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/proto/restorepb"
 )
@@ -15,8 +16,8 @@ func TestRepeatedOverrideDoesNotTakeTheNodesOfAHigherEpoch(t *testing.T) {
 		expected    error
 	}{
 		"the nodes follow this cluster":       {0, nil},
-		"the nodes would start to follow":     {90, controlerror.ErrConflict},
-		"the incarnations would be equal":     {100, controlerror.ErrConflict},
+		"the nodes would start to follow":     {90, rpcerror.ErrInvalidArgument},
+		"the incarnations would be equal":     {100, rpcerror.ErrInvalidArgument},
 		"the nodes keep refusing the cluster": {101, nil},
 	} {
 		cluster := newFixture(t)

@@ -11,7 +11,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/nimbara/nimbara/internal/model/controlerror"
+	"github.com/nimbara/nimbara/internal/model/rpcerror"
 
 	"github.com/nimbara/nimbara/internal/base/testcheck"
 	"github.com/nimbara/nimbara/internal/coordinator/audit/auditstate"
@@ -228,8 +228,8 @@ func TestOperatorVoidsOnlyTheChallengesThatARecoveryHasKept(t *testing.T) {
 		return err
 	}
 	err := proposeCommand(&restorepb.Command{Operation: &restorepb.Command_VoidChallenges{}})
-	if !errors.Is(err, controlerror.ErrConflict) {
-		t.Errorf("the command returned %v without a recovery, expected %v", err, controlerror.ErrConflict)
+	if !errors.Is(err, rpcerror.ErrInvalidArgument) {
+		t.Errorf("the command returned %v without a recovery, expected %v", err, rpcerror.ErrInvalidArgument)
 	}
 	start := &restorepb.Command_StartIncarnation{StartIncarnation: &restorepb.Incarnation{Number: 7, KeepsChallenges: true}}
 	testcheck.RequireNoError(t, proposeCommand(&restorepb.Command{Operation: start}))
