@@ -7,8 +7,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/prometheus/procfs"
-
 	"github.com/nimbara/nimbara/internal/base/poll"
 	"github.com/nimbara/nimbara/internal/lab/measure"
 	"github.com/nimbara/nimbara/internal/model/fleet"
@@ -39,6 +37,8 @@ type Interval struct {
 	ReadP99Milliseconds  float64                     `json:"read_p99_ms"`
 	WriteP99Milliseconds float64                     `json:"write_p99_ms"`
 	CoresByRole          map[devcluster.Role]float64 `json:"cores"`
+	// IdleCores is the unused part of the cores that the benchmark may use. Near 0, they limit every role.
+	IdleCores float64 `json:"idle_cores"`
 	// ThrottledByRole is the fraction of the time in which a CPU limit stopped the mean process.
 	ThrottledByRole map[devcluster.Role]float64 `json:"throttled,omitempty"`
 	// DialsPerSecond counts the TCP connections of all programs in the network namespace.
@@ -54,7 +54,7 @@ type clusterSample struct {
 	time                         time.Time
 	cpu                          measure.CPUTimes
 	stoppedTimes                 map[int]time.Duration
-	dialCount                    float64
+	dialCount, idleSeconds       float64
 	containedCount, offlineCount int
 	replication                  replicationSample
 }
@@ -145,9 +145,10 @@ func (monitor *clusterMonitor) fetchReplication(ctx context.Context) replication
 
 func (monitor *clusterMonitor) takeSample(ctx context.Context) {
 	sample := clusterSample{time: time.Now(), stoppedTimes: monitor.storm.limiter.GetStoppedTimes()}
-	var cpuError, dialError error
+	var cpuError, idleError, dialError error
 	sample.cpu, cpuError = monitor.storm.CPU.Read()
-	sample.dialCount, dialError = readDialCount()
+	sample.idleSeconds, idleError = measure.ReadIdleSeconds()
+	sample.dialCount, dialError = measure.ReadDialCount()
 	view, _ := monitor.storm.Fleet.GetView()
 	for node := range view.Nodes.AllNodes() {
 		if monitor.isHonest[node.Alias] && node.Facts.HasAny(fleet.Contained) {
@@ -165,20 +166,8 @@ func (monitor *clusterMonitor) takeSample(ctx context.Context) {
 	}
 	monitor.samples = append(monitor.samples, sample)
 	if monitor.firstError == nil {
-		monitor.firstError = errors.Join(cpuError, dialError)
+		monitor.firstError = errors.Join(cpuError, idleError, dialError)
 	}
-}
-
-func readDialCount() (float64, error) {
-	process, err := procfs.Self()
-	if err != nil {
-		return 0, err
-	}
-	counters, err := process.Snmp()
-	if err != nil || counters.ActiveOpens == nil {
-		return 0, err
-	}
-	return *counters.ActiveOpens, nil
 }
 
 // summarizeStability and listIntervals must follow stopSampling.
@@ -221,6 +210,7 @@ func (monitor *clusterMonitor) listIntervals(lostAt time.Time, requests measure.
 			WriteP99Milliseconds: selected.SelectOperation(true).GetQuantileMilliseconds(0.99),
 			CoresByRole:          map[devcluster.Role]float64{},
 			ThrottledByRole:      map[devcluster.Role]float64{},
+			IdleCores:            (end.idleSeconds - start.idleSeconds) / seconds,
 			DialsPerSecond:       (end.dialCount - start.dialCount) / seconds,
 			LeaderChanges:        end.replication.countNewTerms(start.replication),
 			ContainedNodes:       end.containedCount,

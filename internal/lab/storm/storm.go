@@ -33,6 +33,8 @@ const (
 	concurrentBytes    = 256 << 20
 	maxConcurrency     = 1024
 	maxPreloadAttempts = 5
+	// In a wide fleet few puts share a call, so more objects would only overload the coordinators' cores.
+	maxWideFleetConcurrency = 32
 	// The traffic's own objects are in trafficBucket.
 	trafficBucket = "traffic"
 )
@@ -169,7 +171,11 @@ func Run(ctx context.Context, options Options) (Result, error) {
 }
 
 func (storm *run) getConcurrency() int {
-	return min(maxConcurrency, concurrentBytes/storm.options.ObjectSize.GetMeanBytes())
+	limit := maxConcurrency
+	if storm.options.NodesPerProcess > 1 {
+		limit = maxWideFleetConcurrency
+	}
+	return min(limit, concurrentBytes/storm.options.ObjectSize.GetMeanBytes())
 }
 
 func (storm *run) preload(ctx context.Context) error {
