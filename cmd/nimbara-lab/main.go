@@ -10,6 +10,7 @@ import (
 	"github.com/nimbara/nimbara/internal/lab/faults"
 	"github.com/nimbara/nimbara/internal/lab/faultynode"
 	"github.com/nimbara/nimbara/internal/lab/fleetbench"
+	"github.com/nimbara/nimbara/internal/lab/listing"
 	"github.com/nimbara/nimbara/internal/lab/load"
 	"github.com/nimbara/nimbara/internal/lab/nodehost"
 	"github.com/nimbara/nimbara/internal/lab/nodemachine"
@@ -28,6 +29,6 @@ func main() {
 	root.AddCommand(simulate.NewCommand())
 	root.AddCommand(fleetbench.NewCommand())
 	root.AddCommand(faults.NewCommand())
-	root.AddCommand(coordinatorbench.NewCommand())
+	root.AddCommand(coordinatorbench.NewCommand(), listing.NewCommand())
 	cli.Execute(root)
 }

@@ -5,10 +5,12 @@ package s3client
 import (
 	"bytes"
 	"context"
+	"encoding/xml"
 	"errors"
 	"fmt"
 	"io"
 	"net/http"
+	"net/url"
 	"strings"
 	"time"
 
@@ -70,15 +72,37 @@ func (client *Client) Get(ctx context.Context, bucket, key string, output io.Wri
 	return client.sendRequest(ctx, http.MethodGet, bucket+"/"+key, nil, output)
 }
 
+// Head fails unless the object exists.
+func (client *Client) Head(ctx context.Context, bucket, key string) error {
+	return client.sendRequest(ctx, http.MethodHead, bucket+"/"+key, nil, io.Discard)
+}
+
+// ListPage returns the keys and then the common prefixes of one ListObjectsV2 call with query.
+func (client *Client) ListPage(ctx context.Context, bucket string, query url.Values) ([]string, error) {
+	var body bytes.Buffer
+	if err := client.sendEscapedRequest(ctx, http.MethodGet, bucket+"?list-type=2&"+query.Encode(), nil, &body); err != nil {
+		return nil, err
+	}
+	var page struct {
+		Keys     []string `xml:"Contents>Key"`
+		Prefixes []string `xml:"CommonPrefixes>Prefix"`
+	}
+	err := xml.Unmarshal(body.Bytes(), &page)
+	return append(page.Keys, page.Prefixes...), err
+}
+
 // Delete removes the object.
 func (client *Client) Delete(ctx context.Context, bucket, key string) error {
 	return client.sendRequest(ctx, http.MethodDelete, bucket+"/"+key, nil, io.Discard)
 }
 
 func (client *Client) sendRequest(ctx context.Context, method, path string, body []byte, output io.Writer) error {
-	request, err := http.NewRequestWithContext(
-		ctx, method, client.endpoint+"/"+httpbinding.EscapePath(path, false), bytes.NewReader(body),
-	)
+	return client.sendEscapedRequest(ctx, method, httpbinding.EscapePath(path, false), body, output)
+}
+
+// sendEscapedRequest accepts a path with a query.
+func (client *Client) sendEscapedRequest(ctx context.Context, method, path string, body []byte, output io.Writer) error {
+	request, err := http.NewRequestWithContext(ctx, method, client.endpoint+"/"+path, bytes.NewReader(body))
 	if err != nil {
 		return err
 	}
