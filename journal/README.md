@@ -43,11 +43,13 @@ Older entries say *debt* for a pending challenge, *silence* for a timeout and *b
 | Storage node | [Piece store](piece-store.md) | How are pieces kept on disk? |
 | | [Store identity](store-identity.md) | How does a node recognize a wrong or outdated disk? |
 | | [Disk faults](disk-faults.md) | What happens on a full or failing disk? |
+| | [Disk model](disk-model.md) | How do the benchmarks emulate a hard disk, and what does one cost? |
 | | [Garbage collection](garbage-collection.md) | How do nodes learn what to delete? |
 | Metadata | [Metadata sharding](metadata-sharding.md) | How is metadata laid out, and why are retries safe? |
 | | [Metadata replication](metadata-replication.md) | How are the Raft groups stored and run? |
 | | [Coordinator cost](coordinator-cost.md) | What does a request cost a coordinator? |
 | | [Coordinator scale](coordinator-scale.md) | What breaks at 90 million segments? |
+| | [Incremental subnets](incremental-subnets.md) | Why were joins quadratic? |
 | | [Feature versions](feature-versions.md) | How do replicated commands change between releases? |
 | | [Minimum version](minimum-version.md) | Which older programs may take part in a cluster? |
 | | [Dates](wall-clock-dates.md) | How is replicated time shown as a date? |
