@@ -105,10 +105,16 @@ func (n *Node) ListDisconnectedMembers() []string {
 // linkDelays maps each reachable peer that answers probes to the excess delay of its link.
 type linkDelays map[string]time.Duration
 
+// getLinkDelays omits the links within the node's zone if there are other zones. Otherwise congestion between
+// zones would raise the typical delay of each member, but not the one that most peers report to it.
 func (n *Node) getLinkDelays() linkDelays {
 	delays := linkDelays{}
+	spansZones := n.spansZones()
+	localZone := n.getZone(n.name)
 	for member := range n.listFitnessReports() {
-		delays[member] = n.links[member].GetExcessDelay()
+		if !spansZones || n.getZone(member) != localZone {
+			delays[member] = n.links[member].GetExcessDelay()
+		}
 	}
 	return delays
 }

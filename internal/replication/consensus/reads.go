@@ -71,7 +71,7 @@ func (g *group) mayStartReadRound(now time.Duration) bool {
 		return true
 	}
 	return now-newest.startElapsed >= readRoundInterval && len(g.leadership.confirmingReads) < maxReadRounds &&
-		g.node.getZone(g.node.name) != ""
+		g.node.spansZones()
 }
 
 // getNewestReadRound returns nil if no round is in progress.

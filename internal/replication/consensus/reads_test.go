@@ -94,7 +94,7 @@ func TestReportConfirmsOnlyTheRoundsThatPrecedeItsQuery(t *testing.T) {
 	recorder := &signalRecorder{}
 	leader := newReplica(recorder)
 	leader.leadership = &leadership{term: testTerm}
-	leader.node.membership = &pb.Membership{Members: []*pb.Member{{Name: "a", Zone: "north"}}}
+	leader.node.membership = &pb.Membership{Members: []*pb.Member{{Name: "a", Zone: "north"}, {Name: "b", Zone: "south"}}}
 	completedCount := 0
 	var queries []*pb.TermQuery
 	for range 3 {

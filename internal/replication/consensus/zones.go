@@ -61,6 +61,12 @@ func PreserveZoneSurvival(change MembershipChange) MembershipChange {
 
 func (n *Node) getZone(member string) string { return FindMember(n.membership, member).GetZone() }
 
+// spansZones reports whether the members are in more than one zone.
+func (n *Node) spansZones() bool {
+	members := n.membership.GetMembers()
+	return slices.ContainsFunc(members, func(member *pb.Member) bool { return member.Zone != members[0].Zone })
+}
+
 // countZoneVoters returns the number of voters of configuration in the zone of member.
 func (n *Node) countZoneVoters(configuration *pb.Configuration, member string) (voterCount int) {
 	zone := n.getZone(member)

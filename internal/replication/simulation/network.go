@@ -23,6 +23,8 @@ type link struct{ from, to *member }
 type network struct {
 	latency                                                     time.Duration
 	lossProbability, duplicateProbability, stragglerProbability float64
+	// zoneQueueDelay is the mean delay that congestion adds to a message between zones.
+	zoneQueueDelay time.Duration
 	// blockedUntil holds one-way partitions.
 	blockedUntil map[link]time.Duration
 	// admitMessage, if it is not nil, sees every message and may drop it.
@@ -66,7 +68,7 @@ func (p *process) Send(name string, message consensus.Message) {
 		if len(message.Raft.GetEntries()) > 0 {
 			copied.Raft = proto.CloneOf(message.Raft)
 		}
-		distance := zoneRoundTrips[p.member.zone][target.zone] / 2
+		distance := s.drawZoneDelay(link{p.member, target})
 		s.schedule(distance+s.drawDelay(latency)+s.drawSendDelay(link{p.member, target}), func() {
 			if receiver := target.process; receiver != nil {
 				receiver.run(func() { receiver.receive(p, copied) })

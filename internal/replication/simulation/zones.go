@@ -71,6 +71,14 @@ func RunWithZones(config Config) (Report, error) {
 	})
 }
 
+func (s *simulation) drawZoneDelay(route link) time.Duration {
+	delay := zoneRoundTrips[route.from.zone][route.to.zone] / 2
+	if delay > 0 && s.network.zoneQueueDelay > 0 {
+		delay += s.drawDelay(s.network.zoneQueueDelay)
+	}
+	return delay
+}
+
 func (s *simulation) getMembership() *pb.Membership {
 	return s.histories[ids.ControlGroup].current.state.Membership
 }

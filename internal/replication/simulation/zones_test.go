@@ -9,6 +9,7 @@ import (
 	"github.com/nimbara/nimbara/internal/model/feature"
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/replication/consensus"
+	"github.com/nimbara/nimbara/internal/replication/fitness"
 	pb "github.com/nimbara/nimbara/proto/replicationpb"
 )
 
@@ -267,15 +268,41 @@ func TestMovingGroupDependsOnOneZoneOnlyBetweenTwoEntries(t *testing.T) {
 func TestDistanceBetweenZonesDemotesNobody(t *testing.T) {
 	runZoneScenario(t, 9, 5, func(s *simulation) {
 		s.advance(3 * adaptationTimeout)
-		for range 60 {
-			s.expectNoElectionFor(time.Second)
-			for _, process := range s.listProcesses() {
-				if problems := process.node.GetFitnessStatus().Problems; len(problems) > 0 {
-					failf("%s has the problems %v, expected none", process.member.name, problems)
-				}
+		s.expectStableLeaders()
+	})
+}
+
+func TestCongestionBetweenTheRemainingZonesDemotesNobody(t *testing.T) {
+	runZoneScenario(t, 9, 5, func(s *simulation) {
+		for _, member := range s.chooseZoneMembers() {
+			member.crash()
+		}
+		s.advance(4 * adaptationTimeout)
+		s.network.zoneQueueDelay = 25 * time.Millisecond
+		s.expectStableLeaders()
+	})
+}
+
+func TestSlowMemberOfAZoneIsDemoted(t *testing.T) {
+	runZoneScenario(t, 9, 5, func(s *simulation) {
+		s.advance(adaptationTimeout)
+		target := choose(s.random, s.members...)
+		target.degradation = degradations[choose(s.random, "delay", "packet_loss")](s)
+		s.waitUntil("the member has given up its leaderships", adaptationTimeout, func() bool {
+			return target.hasProblem(fitness.CauseSlowNetwork) && target.countLedGroups() == 0
+		})
+	})
+}
+
+func (s *simulation) expectStableLeaders() {
+	for range 60 {
+		s.expectNoElectionFor(time.Second)
+		for _, process := range s.listProcesses() {
+			if problems := process.node.GetFitnessStatus().Problems; len(problems) > 0 {
+				failf("%s has the problems %v, expected none", process.member.name, problems)
 			}
 		}
-	})
+	}
 }
 
 func TestUnstartedMemberCausesNoCopy(t *testing.T) {
