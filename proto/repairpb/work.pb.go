@@ -29,9 +29,12 @@ type ReportQueueRequest struct {
 	SegmentCounts []uint64 `protobuf:"varint,2,rep,packed,name=segment_counts,json=segmentCounts,proto3" json:"segment_counts,omitempty"`
 	ByteCounts    []uint64 `protobuf:"varint,3,rep,packed,name=byte_counts,json=byteCounts,proto3" json:"byte_counts,omitempty"`
 	// The highest lease age among the segments of each worker ID. Ages that allow no takeover are omitted.
-	LeaseAgesMs   map[uint64]uint64 `protobuf:"bytes,4,rep,name=lease_ages_ms,json=leaseAgesMs,proto3" json:"lease_ages_ms,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	LeaseAgesMs map[uint64]uint64 `protobuf:"bytes,4,rep,name=lease_ages_ms,json=leaseAgesMs,proto3" json:"lease_ages_ms,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	// These include the leased segments. They are 0 without repair.emergency_bandwidth_limit.
+	UrgentSegmentCount uint64 `protobuf:"varint,5,opt,name=urgent_segment_count,json=urgentSegmentCount,proto3" json:"urgent_segment_count,omitempty"`
+	InjuredBytes       uint64 `protobuf:"varint,6,opt,name=injured_bytes,json=injuredBytes,proto3" json:"injured_bytes,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *ReportQueueRequest) Reset() {
@@ -90,6 +93,20 @@ func (x *ReportQueueRequest) GetLeaseAgesMs() map[uint64]uint64 {
 		return x.LeaseAgesMs
 	}
 	return nil
+}
+
+func (x *ReportQueueRequest) GetUrgentSegmentCount() uint64 {
+	if x != nil {
+		return x.UrgentSegmentCount
+	}
+	return 0
+}
+
+func (x *ReportQueueRequest) GetInjuredBytes() uint64 {
+	if x != nil {
+		return x.InjuredBytes
+	}
+	return 0
 }
 
 type ReportQueueResponse struct {
@@ -225,8 +242,10 @@ func (x *PlanBatchRequest) GetTakeoverAgeMs() uint64 {
 }
 
 type PlanBatchResponse struct {
-	state         protoimpl.MessageState  `protogen:"open.v1"`
-	Assignments   []*LeaseSegmentsRequest `protobuf:"bytes,1,rep,name=assignments,proto3" json:"assignments,omitempty"`
+	state       protoimpl.MessageState  `protogen:"open.v1"`
+	Assignments []*LeaseSegmentsRequest `protobuf:"bytes,1,rep,name=assignments,proto3" json:"assignments,omitempty"`
+	// repair.emergency_bandwidth_limit applies.
+	IsEmergency   bool `protobuf:"varint,2,opt,name=is_emergency,json=isEmergency,proto3" json:"is_emergency,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -266,6 +285,13 @@ func (x *PlanBatchResponse) GetAssignments() []*LeaseSegmentsRequest {
 		return x.Assignments
 	}
 	return nil
+}
+
+func (x *PlanBatchResponse) GetIsEmergency() bool {
+	if x != nil {
+		return x.IsEmergency
+	}
+	return false
 }
 
 type LeaseBytesRequest struct {
@@ -315,7 +341,9 @@ func (x *LeaseBytesRequest) GetByteCount() uint64 {
 type LeaseBytesResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The lease expires this long after the caller sent the request.
-	ValidForUs    uint64 `protobuf:"varint,1,opt,name=valid_for_us,json=validForUs,proto3" json:"valid_for_us,omitempty"`
+	ValidForUs uint64 `protobuf:"varint,1,opt,name=valid_for_us,json=validForUs,proto3" json:"valid_for_us,omitempty"`
+	// As in PlanBatchResponse.
+	IsEmergency   bool `protobuf:"varint,2,opt,name=is_emergency,json=isEmergency,proto3" json:"is_emergency,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -355,6 +383,13 @@ func (x *LeaseBytesResponse) GetValidForUs() uint64 {
 		return x.ValidForUs
 	}
 	return 0
+}
+
+func (x *LeaseBytesResponse) GetIsEmergency() bool {
+	if x != nil {
+		return x.IsEmergency
+	}
+	return false
 }
 
 type LeaseSegmentsRequest struct {
@@ -1048,13 +1083,15 @@ var File_repairpb_work_proto protoreflect.FileDescriptor
 
 const file_repairpb_work_proto_rawDesc = "" +
 	"\n" +
-	"\x13repairpb/work.proto\x12\x11nimbara.repair.v1\"\x8e\x02\n" +
+	"\x13repairpb/work.proto\x12\x11nimbara.repair.v1\"\xe5\x02\n" +
 	"\x12ReportQueueRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12%\n" +
 	"\x0esegment_counts\x18\x02 \x03(\x04R\rsegmentCounts\x12\x1f\n" +
 	"\vbyte_counts\x18\x03 \x03(\x04R\n" +
 	"byteCounts\x12Z\n" +
-	"\rlease_ages_ms\x18\x04 \x03(\v26.nimbara.repair.v1.ReportQueueRequest.LeaseAgesMsEntryR\vleaseAgesMs\x1a>\n" +
+	"\rlease_ages_ms\x18\x04 \x03(\v26.nimbara.repair.v1.ReportQueueRequest.LeaseAgesMsEntryR\vleaseAgesMs\x120\n" +
+	"\x14urgent_segment_count\x18\x05 \x01(\x04R\x12urgentSegmentCount\x12#\n" +
+	"\rinjured_bytes\x18\x06 \x01(\x04R\finjuredBytes\x1a>\n" +
 	"\x10LeaseAgesMsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\x15\n" +
@@ -1067,15 +1104,17 @@ const file_repairpb_work_proto_rawDesc = "" +
 	"skipsMoves\x12)\n" +
 	"\x10skips_background\x18\x05 \x01(\bR\x0fskipsBackground\x12\x1b\n" +
 	"\tworker_id\x18\x06 \x01(\x06R\bworkerId\x12&\n" +
-	"\x0ftakeover_age_ms\x18\a \x01(\x04R\rtakeoverAgeMs\"^\n" +
+	"\x0ftakeover_age_ms\x18\a \x01(\x04R\rtakeoverAgeMs\"\x81\x01\n" +
 	"\x11PlanBatchResponse\x12I\n" +
-	"\vassignments\x18\x01 \x03(\v2'.nimbara.repair.v1.LeaseSegmentsRequestR\vassignments\"2\n" +
+	"\vassignments\x18\x01 \x03(\v2'.nimbara.repair.v1.LeaseSegmentsRequestR\vassignments\x12!\n" +
+	"\fis_emergency\x18\x02 \x01(\bR\visEmergency\"2\n" +
 	"\x11LeaseBytesRequest\x12\x1d\n" +
 	"\n" +
-	"byte_count\x18\x01 \x01(\x04R\tbyteCount\"6\n" +
+	"byte_count\x18\x01 \x01(\x04R\tbyteCount\"Y\n" +
 	"\x12LeaseBytesResponse\x12 \n" +
 	"\fvalid_for_us\x18\x01 \x01(\x04R\n" +
-	"validForUs\"\xcc\x01\n" +
+	"validForUs\x12!\n" +
+	"\fis_emergency\x18\x02 \x01(\bR\visEmergency\"\xcc\x01\n" +
 	"\x14LeaseSegmentsRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x19\n" +
 	"\bmax_rank\x18\x02 \x01(\rR\amaxRank\x12!\n" +

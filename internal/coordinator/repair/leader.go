@@ -7,8 +7,11 @@ import (
 	"time"
 
 	"github.com/nimbara/nimbara/internal/base/poll"
+	"github.com/nimbara/nimbara/internal/coordinator/checker"
 	"github.com/nimbara/nimbara/internal/coordinator/metadata"
+	"github.com/nimbara/nimbara/internal/coordinator/repair/queue"
 	"github.com/nimbara/nimbara/internal/coordinator/repair/schedule"
+	"github.com/nimbara/nimbara/internal/model/bandwidth"
 	"github.com/nimbara/nimbara/internal/model/clustertime"
 	"github.com/nimbara/nimbara/internal/model/fleet"
 	"github.com/nimbara/nimbara/internal/model/ids"
@@ -37,6 +40,8 @@ type shardTerm struct {
 	isReportStale atomic.Bool
 	// leaseAges is the last result of queue.Queue.AgeLeases.
 	leaseAges atomic.Pointer[map[ranking.WorkerID]time.Duration]
+	// demand is the last result of measureDemand.
+	demand atomic.Pointer[bandwidth.Demand]
 }
 
 func (service *Service) leadShard(ctx context.Context, shard ids.ShardID) {
@@ -52,6 +57,7 @@ func (service *Service) leadShard(ctx context.Context, shard ids.ShardID) {
 	}
 	term := &shardTerm{shard: shard, group: group, traffic: newTrafficMeter(counters)}
 	term.leaseAges.Store(&map[ranking.WorkerID]time.Duration{})
+	term.demand.Store(&bandwidth.Demand{})
 	service.terms[shard].Store(term)
 	defer service.terms[shard].Store(nil)
 
@@ -77,10 +83,31 @@ func (service *Service) leadShard(ctx context.Context, shard ids.ShardID) {
 		bandwidthLimit := settings.RepairBandwidthLimit.Get(view.Settings)
 		leaseAges := repairQueue.AgeLeases(maintenanceInterval, policy, bandwidthLimit, now)
 		previousAges := term.leaseAges.Swap(&leaseAges)
-		if len(leaseAges)+len(*previousAges) > 0 {
+		demand := service.measureDemand(ctx, shard, repairQueue, view.Settings)
+		previousDemand := term.demand.Swap(&demand)
+		if len(leaseAges)+len(*previousAges) > 0 || demand.InjuredBytes+previousDemand.InjuredBytes > 0 {
 			term.isReportStale.Store(true)
 		}
 	}
+}
+
+// measureDemand returns the zero value unless an emergency would raise the bandwidth limit.
+func (service *Service) measureDemand(
+	ctx context.Context, shard ids.ShardID, repairQueue *queue.Queue, values settings.Values,
+) (demand bandwidth.Demand) {
+	if !bandwidth.HasEmergencyLimit(values) {
+		return demand
+	}
+	bounds := schedule.NewRankBounds(values)
+	demand.UrgentSegmentCount = repairQueue.SumLoadBelow(bounds.UrgentEnd).SegmentCount
+	demand.InjuredBytes = repairQueue.SumLoadBelow(bounds.NormalEnd).ByteCount
+	// The queue is bounded, unlike the sum of a scan. The first scan of a term is not awaited.
+	ctx, cancel := context.WithTimeout(ctx, queuePollInterval)
+	defer cancel()
+	if summary, err := service.config.Checker.GetSummary(ctx, shard, checker.Freshness{}); err == nil && demand.InjuredBytes > 0 {
+		demand.InjuredBytes = max(demand.InjuredBytes, int64(summary.Workload.InjuredBytes))
+	}
+	return demand
 }
 
 // hasNodeReturned reports whether a node became reachable or selectable.
@@ -116,7 +143,11 @@ func (service *Service) reportQueue(ctx context.Context, term *shardTerm) {
 		if waiting == reported && !isStale && !isExpiring {
 			continue
 		}
-		request := &repairpb.ReportQueueRequest{Shard: uint32(term.shard), LeaseAgesMs: map[uint64]uint64{}}
+		demand := term.demand.Load()
+		request := &repairpb.ReportQueueRequest{
+			Shard: uint32(term.shard), LeaseAgesMs: map[uint64]uint64{},
+			UrgentSegmentCount: uint64(demand.UrgentSegmentCount), InjuredBytes: uint64(demand.InjuredBytes),
+		}
 		for worker, leaseAge := range *term.leaseAges.Load() {
 			request.LeaseAgesMs[uint64(worker)] = uint64(leaseAge.Milliseconds())
 		}

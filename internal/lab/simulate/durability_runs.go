@@ -31,6 +31,9 @@ var durabilityVariants = []durabilityVariant{
 	{name: "unequal", scenario: durability.Options{Regions: durability.UnequalRegions}},
 	{name: "unequal-two-regions", scenario: durability.Options{Regions: durability.UnequalRegions, LostRegionCount: 2}},
 	{name: "region-returns", scenario: durability.Options{OutageDuration: 6 * time.Hour}},
+	{name: "region-returns-1h", scenario: durability.Options{OutageDuration: time.Hour}},
+	{name: "region-returns-4h", scenario: durability.Options{OutageDuration: 4 * time.Hour}},
+	{name: "region-returns-12h", scenario: durability.Options{OutageDuration: 12 * time.Hour}},
 	// A segment has about 73 pieces under the default settings.
 	{name: "nearly-full", scenario: durability.Options{CapacityPerSegment: 73 / 0.85}, dailyGrowth: 0.1},
 	{name: "exits", scenario: durability.Options{MonthlyExits: 0.02}},

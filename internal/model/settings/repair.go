@@ -36,6 +36,10 @@ var (
 		Name: "repair.bandwidth_limit", Default: "0",
 		Help: "Cluster-wide bytes per second read plus written by repair and exits; 0 is unlimited.",
 	})
+	RepairEmergencyBandwidthLimit = defineBytes(Definition{
+		Name: "repair.emergency_bandwidth_limit", Default: "0",
+		Help: "A higher limit for injured segments, while one is urgent or they would need over a day; 0 keeps repair.bandwidth_limit.",
+	})
 	RepairPaused = defineBool(Definition{
 		Name: "repair.paused", Default: "false",
 		Help: "Stops handing out repair work. The queue is still maintained.",

@@ -3,6 +3,7 @@ package admin
 import (
 	"slices"
 
+	"github.com/nimbara/nimbara/internal/model/bandwidth"
 	"github.com/nimbara/nimbara/internal/model/ranking"
 	"github.com/nimbara/nimbara/internal/model/settings"
 	"github.com/nimbara/nimbara/proto/repairpb"
@@ -89,5 +90,19 @@ func (sources *statusSources) getQueueWaitReason(repair *RepairStatus) WaitReaso
 		return WaitBandwidthLimit
 	default:
 		return WaitQueued
+	}
+}
+
+// addBandwidthAlert recommends repair.emergency_bandwidth_limit if it would apply now. It requires MinSecondsToSafe.
+func (status *Status) addBandwidthAlert(values settings.Values) {
+	isAtLimit := slices.ContainsFunc(status.Repair.Waiting, func(waiting WaitingSegments) bool {
+		return waiting.Reason == WaitBandwidthLimit
+	})
+	isUrgent := isAtLimit && status.Segments.MinHealth < settings.RepairUrgentThreshold.Get(values)
+	seconds := *status.Repair.MinSecondsToSafe
+	if !bandwidth.HasEmergencyLimit(values) && (isUrgent || seconds > bandwidth.MaxOrdinaryRepairTime.Seconds()) {
+		status.addAlert("repair_limit_low",
+			"the injured segments need %s at repair.bandwidth_limit, and the lowest health is %d: set a higher repair.emergency_bandwidth_limit",
+			FormatSeconds(seconds), status.Segments.MinHealth)
 	}
 }

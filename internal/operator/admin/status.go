@@ -213,6 +213,7 @@ func composeStatus(sources statusSources) Status {
 		status.addPauseAlerts(*sources.settings)
 		if limit := settings.RepairBandwidthLimit.Get(*sources.settings); limit > 0 && status.Repair != nil {
 			status.Repair.MinSecondsToSafe = new(float64(status.Repair.InjuredBytes) / float64(limit))
+			status.addBandwidthAlert(*sources.settings)
 		}
 	}
 	status.addCoordinatorAlerts(sources.coordinators)

@@ -158,11 +158,15 @@ func (worker *Worker) abandonIfObsolete(lease *lease) {
 // error of some shards.
 func (worker *Worker) leaseBatch(ctx context.Context, request *repairpb.PlanBatchRequest) (*batch, error) {
 	plan, err := worker.Coordinator.PlanBatch(ctx, request)
-	if err == nil && request.IsUrgentOnly && request.TakeoverAgeMs == 0 {
+	if err != nil {
+		return nil, err
+	}
+	worker.isEmergency.Store(plan.IsEmergency)
+	if request.IsUrgentOnly && request.TakeoverAgeMs == 0 {
 		plan.Assignments = limitAssignments(plan.Assignments, worker.getUrgentHealthLimit())
 	}
-	if err != nil || len(plan.Assignments) == 0 {
-		return nil, err
+	if len(plan.Assignments) == 0 {
+		return nil, nil
 	}
 	batch := newBatch(ctx, worker, plan.Assignments)
 	jobsByShard := make([][]*job, len(plan.Assignments))

@@ -18,13 +18,13 @@ import (
 	"runtime"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/nimbara/nimbara/internal/model/bandwidth"
 	"github.com/nimbara/nimbara/internal/model/fleet"
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/model/ranking"
-	"github.com/nimbara/nimbara/internal/model/settings"
 	"github.com/nimbara/nimbara/internal/rpc/piecerpc"
 	"github.com/nimbara/nimbara/internal/rpc/transfer"
 	"github.com/nimbara/nimbara/proto/repairpb"
@@ -68,6 +68,8 @@ type Worker struct {
 	backlogs [workClassCount]backlog
 	leases   registry[*lease]
 	delivery *delivery
+	// isEmergency is from the scheduler's last response. It only sizes the requests, because the scheduler enforces the limit.
+	isEmergency atomic.Bool
 	// goroutines are those that Run waits for.
 	goroutines sync.WaitGroup
 
@@ -109,12 +111,15 @@ func (worker *Worker) Run(ctx context.Context) error {
 
 func (worker *Worker) getBandwidthLimit() int64 {
 	view, _ := worker.Fleet.GetView()
-	return settings.RepairBandwidthLimit.Get(view.Settings)
+	return bandwidth.GetLimit(view.Settings, worker.isEmergency.Load())
 }
 
 func (worker *Worker) leaseBytes(ctx context.Context, byteCount int64) (time.Time, error) {
 	sentAt := time.Now()
 	response, err := worker.Coordinator.LeaseBytes(ctx, &repairpb.LeaseBytesRequest{ByteCount: uint64(byteCount)})
+	if err == nil {
+		worker.isEmergency.Store(response.IsEmergency)
+	}
 	return sentAt.Add(time.Duration(response.GetValidForUs()) * time.Microsecond), err
 }
 

@@ -51,6 +51,7 @@ type term struct {
 	mutex      sync.Mutex
 	planner    *Planner
 	background backgroundPacer
+	emergency  emergencyTracker
 	// reported is closed and replaced by each ReportQueue.
 	reported chan struct{}
 }
@@ -74,6 +75,7 @@ func (service *Service) Run(ctx context.Context) {
 			leaseLock: make(chan struct{}, 1),
 			allocator: bandwidth.NewAllocator(time.Now()),
 			planner:   NewPlanner(service.groups.GetShardCount()),
+			emergency: emergencyTracker{reports: map[ids.ShardID]demandReport{}},
 			reported:  make(chan struct{}),
 		})
 		<-leaderContext.Done()
@@ -128,6 +130,12 @@ func (service *Service) ReportQueue(
 	defer term.mutex.Unlock()
 	term.planner.SetHistogram(ids.ShardID(request.Shard), waiting, time.Now())
 	term.planner.SetLeaseAges(ids.ShardID(request.Shard), leaseAges)
+	term.emergency.reports[ids.ShardID(request.Shard)] = demandReport{
+		demand: bandwidth.Demand{
+			UrgentSegmentCount: clampCount(request.UrgentSegmentCount), InjuredBytes: clampCount(request.InjuredBytes),
+		},
+		reportedAt: time.Now(),
+	}
 	close(term.reported)
 	term.reported = make(chan struct{})
 	return &repairpb.ReportQueueResponse{}, nil
@@ -157,12 +165,15 @@ func (service *Service) PlanBatch(
 		var assignments []Assignment
 		var backgroundDelay time.Duration
 		term.mutex.Lock()
+		response.IsEmergency = term.emergency.updateEmergency(view.Settings, time.Now())
 		switch {
 		case settings.RepairPaused.Get(view.Settings):
 		case takeoverAge != 0:
 			assignments = term.planner.PlanTakeover(limit, ranking.WorkerID(request.WorkerId), takeoverAge, time.Now())
 		default:
+			bounds = term.emergency.restrictBounds(bounds, time.Now())
 			assignments, backgroundDelay = term.background.planBatch(term.planner, limit, bounds, time.Now())
+			term.emergency.recordBatch(assignments, view.Settings, time.Now())
 		}
 		reported := term.reported
 		term.mutex.Unlock()
@@ -227,7 +238,15 @@ func (service *Service) LeaseBytes(
 	if err != nil {
 		return nil, err
 	}
-	return &repairpb.LeaseBytesResponse{ValidForUs: uint64(validFor.Microseconds())}, nil
+	view, _ := service.fleet.GetView()
+	isEmergency := term.updateEmergency(view.Settings)
+	return &repairpb.LeaseBytesResponse{ValidForUs: uint64(validFor.Microseconds()), IsEmergency: isEmergency}, nil
+}
+
+func (term *term) updateEmergency(values settings.Values) (isEmergency bool) {
+	term.mutex.Lock()
+	defer term.mutex.Unlock()
+	return term.emergency.updateEmergency(values, time.Now())
 }
 
 func (service *Service) waitForBytes(ctx context.Context, term *term, byteCount int64) error {
@@ -239,7 +258,8 @@ func (service *Service) waitForBytes(ctx context.Context, term *term, byteCount 
 	}
 	for {
 		view, viewChanged := service.fleet.GetView()
-		limit := settings.RepairBandwidthLimit.Get(view.Settings)
+		isEmergency := term.updateEmergency(view.Settings)
+		limit := bandwidth.GetLimit(view.Settings, isEmergency)
 		if limit == 0 {
 			return nil
 		}
@@ -248,7 +268,7 @@ func (service *Service) waitForBytes(ctx context.Context, term *term, byteCount 
 			return nil
 		}
 		select {
-		case <-time.After(delay):
+		case <-time.After(min(delay, planTimeout)): // An emergency may begin meanwhile.
 		case <-viewChanged:
 		case <-term.ended:
 			return errTermInactive

@@ -15,8 +15,7 @@ const segmentsPerBatch = 64
 
 // repairSegments executes the last scan's queue in the order of the production planner, and
 // returns the number of transfers. The last segment may exceed transferLimit.
-func (segments *segmentSample) repairSegments(transferLimit int) (transferCount int) {
-	bounds := schedule.NewRankBounds(segments.options.Settings)
+func (segments *segmentSample) repairSegments(transferLimit int, bounds schedule.RankBounds) (transferCount int) {
 	for transferCount < transferLimit {
 		limit := ranking.Load{SegmentCount: segmentsPerBatch, ByteCount: int64(transferLimit - transferCount)}
 		assignments := segments.planner.PlanBatch(limit, bounds, time.Time{})

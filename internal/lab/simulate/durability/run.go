@@ -8,7 +8,9 @@ import (
 	"math"
 	"time"
 
+	"github.com/nimbara/nimbara/internal/coordinator/repair/schedule"
 	"github.com/nimbara/nimbara/internal/lab/simulate/population"
+	"github.com/nimbara/nimbara/internal/model/bandwidth"
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/model/settings"
 )
@@ -37,6 +39,8 @@ type Result struct {
 	Turnover
 	CalmBytesPerSecond float64 `json:"calm_repair_bytes_per_second"`
 	BytesMoved         float64 `json:"bytes_moved"`
+	// EmergencyBytes is the part of BytesMoved under repair.emergency_bandwidth_limit.
+	EmergencyBytes float64 `json:"emergency_bytes"`
 	// MeanPieces is the number of listed pieces that exist per segment, averaged over time.
 	MeanPieces float64 `json:"mean_pieces"`
 	// MeanHealth is the same without the pieces on offline nodes.
@@ -58,6 +62,7 @@ type simulation struct {
 	segments *segmentSample
 	// The credits carry fractions of sampled pieces and segments between steps.
 	transferCredit, rotCredit, uploadCredit float64
+	emergency                               bandwidth.Emergency
 	result                                  Result
 }
 
@@ -156,11 +161,40 @@ func (run *simulation) advanceRepair(step time.Duration) float64 {
 	if limit := settings.RepairBandwidthLimit.Get(run.options.Settings); limit > 0 {
 		allowance = float64(limit) * step.Seconds() / pieceBytes
 	}
+	emergencyCount := run.repairInEmergency(step)
 	// Unused bandwidth does not carry over, except for a fraction of one piece.
-	run.transferCredit = min(run.transferCredit, 1) + allowance
-	transferCount := run.segments.repairSegments(int(run.transferCredit))
+	run.transferCredit = min(run.transferCredit, 1) + max(allowance-float64(emergencyCount), 0)
+	transferCount := run.segments.repairSegments(int(run.transferCredit), schedule.NewRankBounds(run.options.Settings))
 	run.transferCredit -= float64(transferCount)
-	return float64(transferCount) * pieceBytes
+	return float64(emergencyCount+transferCount) * pieceBytes
+}
+
+// repairInEmergency does the work of one step that causes an emergency, and returns the number of transfers.
+func (run *simulation) repairInEmergency(step time.Duration) (transferCount int) {
+	values := run.options.Settings
+	pieceBytes := run.options.getSampledPieceBytes()
+	bounds := schedule.NewRankBounds(values)
+	var demand bandwidth.Demand
+	for rank, load := range run.segments.waiting[:bounds.NormalEnd] {
+		demand.InjuredBytes += int64(float64(load.ByteCount) * pieceBytes)
+		if rank < int(bounds.UrgentEnd) {
+			demand.UrgentSegmentCount += load.SegmentCount
+		}
+	}
+	run.emergency.ApplyDemand(demand, values)
+	if !run.emergency.IsActive() {
+		return 0
+	}
+	endRank := bounds.UrgentEnd
+	if run.emergency.HasLargeBacklog {
+		endRank = bounds.NormalEnd
+	}
+	allowance := float64(bandwidth.GetLimit(values, true)) * step.Seconds() / pieceBytes
+	transferCount = run.segments.repairSegments(int(min(allowance, math.MaxInt32)), schedule.RankBounds{
+		UrgentEnd: bounds.UrgentEnd, NormalEnd: endRank, BackgroundEnd: endRank, SkipsMoves: true, SkipsSalvage: true,
+	})
+	run.result.EmergencyBytes += float64(transferCount) * pieceBytes
+	return transferCount
 }
 
 // accumulateSpace adds the pieces that exist during step, and returns the used fraction of the capacity.
