@@ -71,6 +71,9 @@ func TestUrgentRepairStaysUnderTheLimitAndIsCounted(t *testing.T) {
 
 	startedAt.Store(new(time.Now()))
 	applyAssignments(t, cluster, "repair.paused=false")
+	cluster.WaitForStatus(t, "the recommendation of an emergency limit", func(status admin.Status) bool {
+		return hasAlert(status, "repair.emergency_bandwidth_limit")
+	})
 	status := waitForScannedStatus(t, cluster, "no injured segment", func(status admin.Status) bool {
 		return status.Segments.BelowThreshold == 0 && isRepairIdle(status)
 	})
