@@ -804,8 +804,10 @@ type RenewLeasesResponse struct {
 	UnknownLeaseIds []uint64 `protobuf:"varint,2,rep,packed,name=unknown_lease_ids,json=unknownLeaseIds,proto3" json:"unknown_lease_ids,omitempty"`
 	// By lease ID, the concatenated IDs of the segments that the lease has lost since its last renewal.
 	RevokedSegmentIds map[uint64][]byte `protobuf:"bytes,3,rep,name=revoked_segment_ids,json=revokedSegmentIds,proto3" json:"revoked_segment_ids,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The leased segments in which a slot has been marked lost since the last renewal.
+	Losses        []*SegmentLosses `protobuf:"bytes,4,rep,name=losses,proto3" json:"losses,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RenewLeasesResponse) Reset() {
@@ -859,6 +861,74 @@ func (x *RenewLeasesResponse) GetRevokedSegmentIds() map[uint64][]byte {
 	return nil
 }
 
+func (x *RenewLeasesResponse) GetLosses() []*SegmentLosses {
+	if x != nil {
+		return x.Losses
+	}
+	return nil
+}
+
+type SegmentLosses struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	LeaseId   uint64                 `protobuf:"varint,1,opt,name=lease_id,json=leaseId,proto3" json:"lease_id,omitempty"`
+	SegmentId []byte                 `protobuf:"bytes,2,opt,name=segment_id,json=segmentId,proto3" json:"segment_id,omitempty"`
+	// All lost slots, encoded as in SegmentResult.
+	LostSlots     []byte `protobuf:"bytes,3,opt,name=lost_slots,json=lostSlots,proto3" json:"lost_slots,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SegmentLosses) Reset() {
+	*x = SegmentLosses{}
+	mi := &file_repairpb_work_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SegmentLosses) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SegmentLosses) ProtoMessage() {}
+
+func (x *SegmentLosses) ProtoReflect() protoreflect.Message {
+	mi := &file_repairpb_work_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SegmentLosses.ProtoReflect.Descriptor instead.
+func (*SegmentLosses) Descriptor() ([]byte, []int) {
+	return file_repairpb_work_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *SegmentLosses) GetLeaseId() uint64 {
+	if x != nil {
+		return x.LeaseId
+	}
+	return 0
+}
+
+func (x *SegmentLosses) GetSegmentId() []byte {
+	if x != nil {
+		return x.SegmentId
+	}
+	return nil
+}
+
+func (x *SegmentLosses) GetLostSlots() []byte {
+	if x != nil {
+		return x.LostSlots
+	}
+	return nil
+}
+
 type CommitResultsRequest struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	Shard          uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
@@ -876,7 +946,7 @@ type CommitResultsRequest struct {
 
 func (x *CommitResultsRequest) Reset() {
 	*x = CommitResultsRequest{}
-	mi := &file_repairpb_work_proto_msgTypes[12]
+	mi := &file_repairpb_work_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -888,7 +958,7 @@ func (x *CommitResultsRequest) String() string {
 func (*CommitResultsRequest) ProtoMessage() {}
 
 func (x *CommitResultsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_repairpb_work_proto_msgTypes[12]
+	mi := &file_repairpb_work_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -901,7 +971,7 @@ func (x *CommitResultsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitResultsRequest.ProtoReflect.Descriptor instead.
 func (*CommitResultsRequest) Descriptor() ([]byte, []int) {
-	return file_repairpb_work_proto_rawDescGZIP(), []int{12}
+	return file_repairpb_work_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *CommitResultsRequest) GetShard() uint32 {
@@ -964,7 +1034,7 @@ type SegmentResult struct {
 
 func (x *SegmentResult) Reset() {
 	*x = SegmentResult{}
-	mi := &file_repairpb_work_proto_msgTypes[13]
+	mi := &file_repairpb_work_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -976,7 +1046,7 @@ func (x *SegmentResult) String() string {
 func (*SegmentResult) ProtoMessage() {}
 
 func (x *SegmentResult) ProtoReflect() protoreflect.Message {
-	mi := &file_repairpb_work_proto_msgTypes[13]
+	mi := &file_repairpb_work_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -989,7 +1059,7 @@ func (x *SegmentResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SegmentResult.ProtoReflect.Descriptor instead.
 func (*SegmentResult) Descriptor() ([]byte, []int) {
-	return file_repairpb_work_proto_rawDescGZIP(), []int{13}
+	return file_repairpb_work_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *SegmentResult) GetSegmentId() []byte {
@@ -1044,7 +1114,7 @@ type CommitResultsResponse struct {
 
 func (x *CommitResultsResponse) Reset() {
 	*x = CommitResultsResponse{}
-	mi := &file_repairpb_work_proto_msgTypes[14]
+	mi := &file_repairpb_work_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1056,7 +1126,7 @@ func (x *CommitResultsResponse) String() string {
 func (*CommitResultsResponse) ProtoMessage() {}
 
 func (x *CommitResultsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_repairpb_work_proto_msgTypes[14]
+	mi := &file_repairpb_work_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1069,7 +1139,7 @@ func (x *CommitResultsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitResultsResponse.ProtoReflect.Descriptor instead.
 func (*CommitResultsResponse) Descriptor() ([]byte, []int) {
-	return file_repairpb_work_proto_rawDescGZIP(), []int{14}
+	return file_repairpb_work_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *CommitResultsResponse) GetDeletedSegmentIds() []byte {
@@ -1150,14 +1220,21 @@ const file_repairpb_work_proto_rawDesc = "" +
 	"\vsegment_ids\x18\x02 \x01(\fR\n" +
 	"segmentIds\x12\x1b\n" +
 	"\tworker_id\x18\x03 \x01(\x06R\bworkerId\x12\x19\n" +
-	"\bmax_rank\x18\x04 \x01(\rR\amaxRank\"\xa4\x02\n" +
+	"\bmax_rank\x18\x04 \x01(\rR\amaxRank\"\xde\x02\n" +
 	"\x13RenewLeasesResponse\x12,\n" +
 	"\x12is_segment_deleted\x18\x01 \x01(\bR\x10isSegmentDeleted\x12*\n" +
 	"\x11unknown_lease_ids\x18\x02 \x03(\x04R\x0funknownLeaseIds\x12m\n" +
-	"\x13revoked_segment_ids\x18\x03 \x03(\v2=.nimbara.repair.v1.RenewLeasesResponse.RevokedSegmentIdsEntryR\x11revokedSegmentIds\x1aD\n" +
+	"\x13revoked_segment_ids\x18\x03 \x03(\v2=.nimbara.repair.v1.RenewLeasesResponse.RevokedSegmentIdsEntryR\x11revokedSegmentIds\x128\n" +
+	"\x06losses\x18\x04 \x03(\v2 .nimbara.repair.v1.SegmentLossesR\x06losses\x1aD\n" +
 	"\x16RevokedSegmentIdsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"\x81\x02\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"h\n" +
+	"\rSegmentLosses\x12\x19\n" +
+	"\blease_id\x18\x01 \x01(\x04R\aleaseId\x12\x1d\n" +
+	"\n" +
+	"segment_id\x18\x02 \x01(\fR\tsegmentId\x12\x1d\n" +
+	"\n" +
+	"lost_slots\x18\x03 \x01(\fR\tlostSlots\"\x81\x02\n" +
 	"\x14CommitResultsRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x120\n" +
 	"\x05lease\x18\x02 \x01(\v2\x1a.nimbara.repair.v1.TrafficR\x05lease\x12'\n" +
@@ -1200,7 +1277,7 @@ func file_repairpb_work_proto_rawDescGZIP() []byte {
 	return file_repairpb_work_proto_rawDescData
 }
 
-var file_repairpb_work_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_repairpb_work_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_repairpb_work_proto_goTypes = []any{
 	(*ReportQueueRequest)(nil),    // 0: nimbara.repair.v1.ReportQueueRequest
 	(*ReportQueueResponse)(nil),   // 1: nimbara.repair.v1.ReportQueueResponse
@@ -1214,37 +1291,39 @@ var file_repairpb_work_proto_goTypes = []any{
 	(*RenewLeasesRequest)(nil),    // 9: nimbara.repair.v1.RenewLeasesRequest
 	(*RestoredLease)(nil),         // 10: nimbara.repair.v1.RestoredLease
 	(*RenewLeasesResponse)(nil),   // 11: nimbara.repair.v1.RenewLeasesResponse
-	(*CommitResultsRequest)(nil),  // 12: nimbara.repair.v1.CommitResultsRequest
-	(*SegmentResult)(nil),         // 13: nimbara.repair.v1.SegmentResult
-	(*CommitResultsResponse)(nil), // 14: nimbara.repair.v1.CommitResultsResponse
-	nil,                           // 15: nimbara.repair.v1.ReportQueueRequest.LeaseAgesMsEntry
-	nil,                           // 16: nimbara.repair.v1.RenewLeasesResponse.RevokedSegmentIdsEntry
+	(*SegmentLosses)(nil),         // 12: nimbara.repair.v1.SegmentLosses
+	(*CommitResultsRequest)(nil),  // 13: nimbara.repair.v1.CommitResultsRequest
+	(*SegmentResult)(nil),         // 14: nimbara.repair.v1.SegmentResult
+	(*CommitResultsResponse)(nil), // 15: nimbara.repair.v1.CommitResultsResponse
+	nil,                           // 16: nimbara.repair.v1.ReportQueueRequest.LeaseAgesMsEntry
+	nil,                           // 17: nimbara.repair.v1.RenewLeasesResponse.RevokedSegmentIdsEntry
 }
 var file_repairpb_work_proto_depIdxs = []int32{
-	15, // 0: nimbara.repair.v1.ReportQueueRequest.lease_ages_ms:type_name -> nimbara.repair.v1.ReportQueueRequest.LeaseAgesMsEntry
+	16, // 0: nimbara.repair.v1.ReportQueueRequest.lease_ages_ms:type_name -> nimbara.repair.v1.ReportQueueRequest.LeaseAgesMsEntry
 	6,  // 1: nimbara.repair.v1.PlanBatchResponse.assignments:type_name -> nimbara.repair.v1.LeaseSegmentsRequest
 	8,  // 2: nimbara.repair.v1.RenewLeasesRequest.leases:type_name -> nimbara.repair.v1.Traffic
 	10, // 3: nimbara.repair.v1.RenewLeasesRequest.restored_lease:type_name -> nimbara.repair.v1.RestoredLease
-	16, // 4: nimbara.repair.v1.RenewLeasesResponse.revoked_segment_ids:type_name -> nimbara.repair.v1.RenewLeasesResponse.RevokedSegmentIdsEntry
-	8,  // 5: nimbara.repair.v1.CommitResultsRequest.lease:type_name -> nimbara.repair.v1.Traffic
-	13, // 6: nimbara.repair.v1.CommitResultsRequest.results:type_name -> nimbara.repair.v1.SegmentResult
-	0,  // 7: nimbara.repair.v1.ScheduleService.ReportQueue:input_type -> nimbara.repair.v1.ReportQueueRequest
-	2,  // 8: nimbara.repair.v1.ScheduleService.PlanBatch:input_type -> nimbara.repair.v1.PlanBatchRequest
-	4,  // 9: nimbara.repair.v1.ScheduleService.LeaseBytes:input_type -> nimbara.repair.v1.LeaseBytesRequest
-	6,  // 10: nimbara.repair.v1.WorkService.LeaseSegments:input_type -> nimbara.repair.v1.LeaseSegmentsRequest
-	9,  // 11: nimbara.repair.v1.WorkService.RenewLeases:input_type -> nimbara.repair.v1.RenewLeasesRequest
-	12, // 12: nimbara.repair.v1.WorkService.CommitResults:input_type -> nimbara.repair.v1.CommitResultsRequest
-	1,  // 13: nimbara.repair.v1.ScheduleService.ReportQueue:output_type -> nimbara.repair.v1.ReportQueueResponse
-	3,  // 14: nimbara.repair.v1.ScheduleService.PlanBatch:output_type -> nimbara.repair.v1.PlanBatchResponse
-	5,  // 15: nimbara.repair.v1.ScheduleService.LeaseBytes:output_type -> nimbara.repair.v1.LeaseBytesResponse
-	7,  // 16: nimbara.repair.v1.WorkService.LeaseSegments:output_type -> nimbara.repair.v1.LeaseSegmentsResponse
-	11, // 17: nimbara.repair.v1.WorkService.RenewLeases:output_type -> nimbara.repair.v1.RenewLeasesResponse
-	14, // 18: nimbara.repair.v1.WorkService.CommitResults:output_type -> nimbara.repair.v1.CommitResultsResponse
-	13, // [13:19] is the sub-list for method output_type
-	7,  // [7:13] is the sub-list for method input_type
-	7,  // [7:7] is the sub-list for extension type_name
-	7,  // [7:7] is the sub-list for extension extendee
-	0,  // [0:7] is the sub-list for field type_name
+	17, // 4: nimbara.repair.v1.RenewLeasesResponse.revoked_segment_ids:type_name -> nimbara.repair.v1.RenewLeasesResponse.RevokedSegmentIdsEntry
+	12, // 5: nimbara.repair.v1.RenewLeasesResponse.losses:type_name -> nimbara.repair.v1.SegmentLosses
+	8,  // 6: nimbara.repair.v1.CommitResultsRequest.lease:type_name -> nimbara.repair.v1.Traffic
+	14, // 7: nimbara.repair.v1.CommitResultsRequest.results:type_name -> nimbara.repair.v1.SegmentResult
+	0,  // 8: nimbara.repair.v1.ScheduleService.ReportQueue:input_type -> nimbara.repair.v1.ReportQueueRequest
+	2,  // 9: nimbara.repair.v1.ScheduleService.PlanBatch:input_type -> nimbara.repair.v1.PlanBatchRequest
+	4,  // 10: nimbara.repair.v1.ScheduleService.LeaseBytes:input_type -> nimbara.repair.v1.LeaseBytesRequest
+	6,  // 11: nimbara.repair.v1.WorkService.LeaseSegments:input_type -> nimbara.repair.v1.LeaseSegmentsRequest
+	9,  // 12: nimbara.repair.v1.WorkService.RenewLeases:input_type -> nimbara.repair.v1.RenewLeasesRequest
+	13, // 13: nimbara.repair.v1.WorkService.CommitResults:input_type -> nimbara.repair.v1.CommitResultsRequest
+	1,  // 14: nimbara.repair.v1.ScheduleService.ReportQueue:output_type -> nimbara.repair.v1.ReportQueueResponse
+	3,  // 15: nimbara.repair.v1.ScheduleService.PlanBatch:output_type -> nimbara.repair.v1.PlanBatchResponse
+	5,  // 16: nimbara.repair.v1.ScheduleService.LeaseBytes:output_type -> nimbara.repair.v1.LeaseBytesResponse
+	7,  // 17: nimbara.repair.v1.WorkService.LeaseSegments:output_type -> nimbara.repair.v1.LeaseSegmentsResponse
+	11, // 18: nimbara.repair.v1.WorkService.RenewLeases:output_type -> nimbara.repair.v1.RenewLeasesResponse
+	15, // 19: nimbara.repair.v1.WorkService.CommitResults:output_type -> nimbara.repair.v1.CommitResultsResponse
+	14, // [14:20] is the sub-list for method output_type
+	8,  // [8:14] is the sub-list for method input_type
+	8,  // [8:8] is the sub-list for extension type_name
+	8,  // [8:8] is the sub-list for extension extendee
+	0,  // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_repairpb_work_proto_init() }
@@ -1258,7 +1337,7 @@ func file_repairpb_work_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_repairpb_work_proto_rawDesc), len(file_repairpb_work_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   17,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

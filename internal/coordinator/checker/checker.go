@@ -104,6 +104,7 @@ func (checker *Checker) RecordSegmentChange(segment record.View) {
 		return
 	}
 	if term := checker.terms[shard].Load(); term != nil {
+		term.queue.RecordDamage(segment.GetID())
 		if assessment := checker.GetAssessor().AssessRecord(segment); assessment.Action.IsQueued() {
 			term.queue.Offer(NewItem(segment, &assessment))
 		}

@@ -19,6 +19,7 @@ import (
 	"github.com/nimbara/nimbara/internal/model/rpcerror"
 	"github.com/nimbara/nimbara/internal/model/settings"
 	"github.com/nimbara/nimbara/internal/replication/kv"
+	"github.com/nimbara/nimbara/internal/rpc/workwire"
 	"github.com/nimbara/nimbara/proto/repairpb"
 )
 
@@ -27,6 +28,8 @@ const (
 	maxLeaseSegments = metadata.MaxBatchSegments
 	// maxRenewedLeases bounds one RenewLeases request.
 	maxRenewedLeases = 1024
+	// maxReportedLosses keeps a RenewLeases response below 1 MB.
+	maxReportedLosses = 1024
 	// minCommitWindow is the time from a lease to its commit deadline without a
 	// bandwidth limit. Garbage collection spares the new pieces until then.
 	minCommitWindow = 10 * time.Minute
@@ -169,12 +172,43 @@ func (service *Service) RenewLeases(
 		for _, id := range revoked {
 			response.RevokedSegmentIds[leaseID] = append(response.RevokedSegmentIds[leaseID], id[:]...)
 		}
+		for _, id := range repairQueue.TakeDamagedSegments(queue.LeaseID(leaseID), maxReportedLosses-len(response.Losses)) {
+			response.Losses = append(response.Losses, &repairpb.SegmentLosses{LeaseId: leaseID, SegmentId: id[:]})
+		}
 		term.traffic.recordTraffic(traffic, now)
+	}
+	if err := readLostSlots(ctx, term, response.Losses); err != nil {
+		// The response still carries the revocations.
+		service.config.Logger.Debug("cannot read the lost slots of leased segments", "shard", term.shard, "error", err)
 	}
 	if len(request.SegmentId) > 0 {
 		response.IsSegmentDeleted, err = isSegmentDeleted(ctx, term, request.SegmentId)
 	}
 	return response, err
+}
+
+// readLostSlots sets the LostSlots of each of losses.
+func readLostSlots(ctx context.Context, term *shardTerm, losses []*repairpb.SegmentLosses) error {
+	if len(losses) == 0 {
+		return nil
+	}
+	return term.group.Read(ctx, func(store kv.Reader, _ clustertime.Time) error {
+		for _, segment := range losses {
+			stored, err := metadata.ReadSegmentView(store, ids.SegmentID(segment.SegmentId))
+			if errors.Is(err, objecterror.ErrSegmentNotFound) {
+				continue
+			} else if err != nil {
+				return err
+			}
+			for number := range ids.PieceNumber(ids.TotalPieces) {
+				if slot := stored.GetSlot(number); slot.Lost {
+					lost := workwire.Slot{Number: number, Alias: slot.Alias, Generation: slot.Generation}
+					segment.LostSlots = workwire.AppendSlot(segment.LostSlots, lost)
+				}
+			}
+		}
+		return nil
+	})
 }
 
 // restoreLease keeps the segments of a running job from being leased to a second one.

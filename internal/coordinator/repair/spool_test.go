@@ -8,6 +8,7 @@ import (
 
 	"github.com/nimbara/nimbara/internal/base/spillfile"
 	"github.com/nimbara/nimbara/internal/base/testcheck"
+	"github.com/nimbara/nimbara/internal/coordinator/metadata"
 	"github.com/nimbara/nimbara/internal/model/fleet"
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/rpc/piecerpc/piecetest"
@@ -198,4 +199,22 @@ func TestSegmentsAreReadOnceWhileAnOutageIsDetectedGradually(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestRepairWithASlowTargetReplacesThePiecesThatAuditsFindLost(t *testing.T) {
+	const slowAlias, lostCount = 44, 8
+	runInVirtualTime(t, func(t *testing.T, cluster *virtualCluster) {
+		cluster.startSlowTargetRepair(38, slowAlias, nil)
+		stored := cluster.readSegment(cluster.uploads[0].id)
+		change := metadata.SegmentChange{Segment: stored.ID}
+		for alias := range ids.NodeAlias(lostCount) {
+			number, _ := stored.FindSlot(alias + 1)
+			change.MarkLost = append(change.MarkLost, metadata.NewSlotRef(stored, number))
+		}
+		group := cluster.groups.GetGroup(stored.ID.Shard().Group())
+		_, err := metadata.ChangeSegments(t.Context(), group, metadata.ChangeBatch{Segments: []metadata.SegmentChange{change}})
+		testcheck.RequireNoError(t, err)
+		// Their holders are the only other targets.
+		cluster.waitForHealth(slowAlias - 1)
+	})
 }

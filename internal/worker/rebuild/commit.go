@@ -69,8 +69,8 @@ func (delivery *delivery) scheduleCommit(task *segmentTask, delay time.Duration)
 }
 
 func (delivery *delivery) commitFinishedTask(task *segmentTask) {
-	task.lease.unfinishedCount--
-	if task.lease.unfinishedCount > 0 && !task.isLarge() {
+	delete(task.lease.unfinishedTasks, task.segment.ID)
+	if len(task.lease.unfinishedTasks) > 0 && !task.isLarge() {
 		delivery.scheduleCommit(task, flushInterval)
 		return
 	}
@@ -115,7 +115,7 @@ func (delivery *delivery) handleEndedCommit(lease *lease) {
 		return
 	}
 	delete(delivery.uncommittedLeases, lease)
-	if lease.unfinishedCount > 0 {
+	if len(lease.unfinishedTasks) > 0 {
 		return
 	}
 	delivery.worker.leases.removeMember(lease)

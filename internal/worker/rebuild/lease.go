@@ -52,8 +52,8 @@ type lease struct {
 	// isRevoked is indexed like isCommitted, and set once the shard has taken the segment from the lease.
 	isRevoked []atomic.Bool
 
-	// Only the delivery uses the following fields once a job has started.
-	unfinishedCount int
+	// Only the delivery uses the following fields.
+	unfinishedTasks map[ids.SegmentID]*segmentTask
 	// uncommittedTasks have a commitDueAt.
 	uncommittedTasks []*segmentTask
 	// isCommitting orders the commits. A final result that overtook a partial one would have its segment leased again.
@@ -119,6 +119,11 @@ func (worker *Worker) renewShardLeases(ctx context.Context, shard ids.ShardID, l
 		if revokedIDs := response.RevokedSegmentIds[lease.id]; len(revokedIDs) > 0 {
 			worker.revokeSegments(lease, revokedIDs)
 		}
+		for _, losses := range response.Losses {
+			if losses.LeaseId == lease.id {
+				worker.delivery.postEvent(func() { worker.delivery.addReportedLosses(lease, losses) })
+			}
+		}
 		if !slices.Contains(response.UnknownLeaseIds, lease.id) {
 			continue
 		}
@@ -177,7 +182,6 @@ func (worker *Worker) leaseBatch(ctx context.Context, request *repairpb.PlanBatc
 	}
 	calls.Wait()
 	for index, jobs := range jobsByShard {
-		batch.leases[index].unfinishedCount = len(jobs)
 		if len(jobs) == 0 {
 			worker.leases.removeMember(&batch.leases[index])
 		} else {
@@ -232,12 +236,15 @@ func (batch *batch) leaseJobs(assignment *repairpb.LeaseSegmentsRequest, lease *
 	}
 	assessor := worker.policies.getAssessor(view).LimitRestoredHealth(lease.maxRestoredHealth)
 	jobs := make([]*job, len(response.Records))
+	tasks := make(map[ids.SegmentID]*segmentTask, len(jobs))
 	for index, encoded := range response.Records {
 		stored, err := record.NewView(ids.SegmentID(response.SegmentIds[index*idSize:]), encoded)
 		if err != nil {
 			return nil, err
 		}
 		jobs[index] = newFirstJob(lease, index, stored, assessor)
+		tasks[stored.GetID()] = jobs[index].task
 	}
+	worker.delivery.postEvent(func() { lease.unfinishedTasks = tasks })
 	return jobs, nil
 }

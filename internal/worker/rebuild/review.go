@@ -1,6 +1,7 @@
 package rebuild
 
 import (
+	"errors"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -8,6 +9,8 @@ import (
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/model/ranking"
 	"github.com/nimbara/nimbara/internal/model/settings"
+	"github.com/nimbara/nimbara/internal/rpc/workwire"
+	"github.com/nimbara/nimbara/proto/repairpb"
 )
 
 const (
@@ -98,6 +101,21 @@ func (delivery *delivery) reviewTask(task *segmentTask) (hasSearched bool) {
 	return hasSearched
 }
 
+// addReportedLosses has the next review treat the slots that audits or readers found lost like a change of the fleet.
+func (delivery *delivery) addReportedLosses(lease *lease, losses *repairpb.SegmentLosses) {
+	id, idError := ids.SegmentIDFromBytes(losses.SegmentId)
+	lostSlots, slotError := workwire.ParseSlots(nil, losses.LostSlots)
+	if err := errors.Join(idError, slotError); err != nil {
+		delivery.worker.Logger.Warn("a lease renewal has invalid losses", "shard", lease.shard, "error", err)
+		return
+	}
+	if task := lease.unfinishedTasks[id]; task != nil {
+		task.reportedLosses = lostSlots
+		task.assessedView = 0
+		task.projectedView = 0
+	}
+}
+
 func (delivery *delivery) getAssessor(task *segmentTask) *ranking.Assessor {
 	return delivery.worker.policies.getAssessor(delivery.view).LimitRestoredHealth(task.lease.maxRestoredHealth)
 }
@@ -108,6 +126,12 @@ func (delivery *delivery) assessTask(task *segmentTask) {
 		return
 	}
 	task.assessedView = delivery.viewNumber
+	for _, lost := range task.reportedLosses {
+		if task.getExpectedSlot(lost.Number) == lost {
+			task.slots[lost.Number].Lost = true
+		}
+	}
+	task.reportedLosses = nil
 	assessor := delivery.getAssessor(task)
 	assessment := assessor.AssessSlots(&task.slots, task.flags)
 	hasLostHealth := assessment.Counts.Health < task.health

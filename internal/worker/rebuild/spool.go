@@ -52,8 +52,9 @@ type spoolState struct {
 	// isWriting is set while a goroutine writes pieces. That sets progressAt after each.
 	isWriting  bool
 	progressAt atomic.Pointer[time.Time]
-	// writeError is the result of the last such goroutine.
+	// writeError is the result of the last such goroutine, which ended at writtenAt.
 	writeError error
+	writtenAt  time.Time
 	droppedAt  time.Time
 	problem    atomic.Pointer[spoolProblem]
 	loggedAt   time.Time
@@ -96,7 +97,10 @@ func (delivery *delivery) freeMemory() {
 	if !spool.isWriting {
 		delivery.spoolPieces(max(status.missingBytes, delivery.worker.MemoryBudget/spoolBatchDivisor))
 	}
-	err := spool.writeError
+	var err error
+	if delivery.now.Sub(spool.writtenAt) < dropInterval {
+		err = spool.writeError
+	}
 	if spool.isWriting && delivery.now.Sub(*spool.progressAt.Load()) >= spoolTimeout {
 		err = fmt.Errorf("a write to the spool has taken over %s", spoolTimeout)
 	}
@@ -191,6 +195,7 @@ func (delivery *delivery) handleSpooledPieces(pieces []*piece, entries []*spillf
 	spool := &delivery.spool
 	spool.isWriting = false
 	spool.writeError = err
+	spool.writtenAt = delivery.now
 	if err != nil {
 		delivery.reportSpoolProblem(err)
 	}

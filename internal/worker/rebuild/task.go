@@ -72,6 +72,8 @@ type segmentTask struct {
 
 	// pieces are neither stored nor dropped.
 	pieces []*piece
+	// reportedLosses are lost in the shard's record, and wait for the next assessment.
+	reportedLosses []workwire.Slot
 	// failedTargets have failed a write of this segment.
 	failedTargets []ids.NodeAlias
 	// uncopiedSlots and fallbackSlots are those of the last job.

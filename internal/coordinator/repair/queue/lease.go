@@ -38,6 +38,8 @@ type lease struct {
 	isUnthrottled bool
 	// revoked has the segments that the lease has lost since the last Renew.
 	revoked []ids.SegmentID
+	// damaged has the arguments of RecordDamage since the last TakeDamagedSegments.
+	damaged []ids.SegmentID
 }
 
 func (held *lease) hasRoom(item Item, limit ranking.Load) bool {
@@ -115,6 +117,28 @@ func (queue *Queue) Renew(id LeaseID, now time.Time) (revoked []ids.SegmentID, i
 	revoked = renewed.revoked
 	renewed.revoked = nil
 	return revoked, true
+}
+
+// RecordDamage states that a slot of segment may have been marked lost. It ignores a segment that is not leased.
+func (queue *Queue) RecordDamage(segment ids.SegmentID) {
+	queue.mutex.Lock()
+	defer queue.mutex.Unlock()
+	if index, found := queue.indexes[segment]; found && queue.arena.entries[index].state == stateLeased {
+		held := queue.leases[queue.arena.entries[index].lease]
+		held.damaged = append(held.damaged, segment)
+	}
+}
+
+// TakeDamagedSegments returns up to maxCount of the segments of lease id for which RecordDamage was called.
+func (queue *Queue) TakeDamagedSegments(id LeaseID, maxCount int) (segments []ids.SegmentID) {
+	queue.mutex.Lock()
+	defer queue.mutex.Unlock()
+	if held := queue.leases[id]; held != nil {
+		count := min(maxCount, len(held.damaged))
+		segments = held.damaged[:count:count]
+		held.damaged = held.damaged[count:]
+	}
+	return segments
 }
 
 // RestoreLease recreates an unknown lease with those of items that no other lease holds, or with all of them just
