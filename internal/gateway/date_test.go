@@ -124,24 +124,28 @@ func testSyncDetectsAChangeDuringAPut(t *testing.T, f *fixture) {
 	testcheck.RequireNoError(t, f.checkSyncDetectsAChangeDuringAPut(t))
 }
 
-func testSyncDetectsAChangeDuringAnOverwrite(t *testing.T, f *fixture) {
-	f.put(t, "object", nil)
-	testcheck.ExpectFailure(t, testcheck.KnownBug{Name: "requests-2", Symptom: errChangeUndetected}, func() error {
-		return f.checkSyncDetectsAChangeDuringAPut(t)
-	})
+// expectUndetectedChange checks a limit of dates that docs/s3.md states.
+func expectUndetectedChange(t *testing.T, syncError error) {
+	t.Helper()
+	if !errors.Is(syncError, errChangeUndetected) {
+		t.Errorf("the comparison of dates returned %v, expected %v", syncError, errChangeUndetected)
+	}
 }
 
-func testSyncDetectsAMultipartOverwrite(t *testing.T, f *fixture) {
-	testcheck.ExpectFailure(t, testcheck.KnownBug{Name: "parsing-1", Symptom: errChangeUndetected}, func() error {
-		f.put(t, "object", []byte("old"))
-		completion := f.uploadOnePart(t, []byte("new"))
-		waitForNextSecond(t)
-		copyRequest := f.newRequest(t, http.MethodPut, "/copy", nil, "X-Amz-Copy-Source", *f.bucket+"/object")
-		f.checkStatus(t, copyRequest, http.StatusOK)
-		waitForNextSecond(t)
-		f.completeUpload(t, completion)
-		return checkSyncTransfers(f.getListedDate(t, "object"), f.getListedDate(t, "copy"))
-	})
+func testSyncMissesAChangeDuringAnOverwrite(t *testing.T, f *fixture) {
+	f.put(t, "object", nil)
+	expectUndetectedChange(t, f.checkSyncDetectsAChangeDuringAPut(t))
+}
+
+func testSyncMissesAMultipartOverwrite(t *testing.T, f *fixture) {
+	f.put(t, "object", []byte("old"))
+	completion := f.uploadOnePart(t, []byte("new"))
+	waitForNextSecond(t)
+	copyRequest := f.newRequest(t, http.MethodPut, "/copy", nil, "X-Amz-Copy-Source", *f.bucket+"/object")
+	f.checkStatus(t, copyRequest, http.StatusOK)
+	waitForNextSecond(t)
+	f.completeUpload(t, completion)
+	expectUndetectedChange(t, checkSyncTransfers(f.getListedDate(t, "object"), f.getListedDate(t, "copy")))
 }
 
 func testDateDiffersFromThatOfADeletedVersion(t *testing.T, f *fixture) {

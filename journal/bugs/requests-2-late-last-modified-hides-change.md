@@ -35,7 +35,8 @@ I rejected choosing by whether the old version was read during the upload. That 
 reader would still hide a change of F.
 
 **Test.** `TestGateway/*/SyncDetectsAChangeDuringAPut`, `TestPutDateIsItsStartUnlessAnotherVersionWasReadableLater`.
-Expected failure: `TestGateway/*/SyncDetectsAChangeDuringAnOverwrite`.
+The remainder is [documented behaviour](../../docs/s3.md), checked by
+`TestGateway/*/SyncMissesAChangeDuringAnOverwrite`.
 
 **Cost.** It needs feature version 3. A put of a new key that spans two seconds reads one more row and stores 10 more bytes. A program
 that polls for new keys by their dates needs a margin of an upload's duration, as it does for multipart uploads.

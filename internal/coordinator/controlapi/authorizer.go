@@ -46,6 +46,8 @@ const (
 	AccessList
 	// AccessAddition is AccessUpload for a commit that adds a row or attributes, but no segment.
 	AccessAddition
+	// AccessDeleteMarker is AccessWrite that is also refused to an account whose object metadata is at its quota.
+	AccessDeleteMarker
 )
 
 // Identity is an authenticated customer. Its records must not be modified.
@@ -155,7 +157,7 @@ func (authorizer *Authorizer) authorize(ctx context.Context, access Access, chec
 		return checkPermission(identity)
 	})
 	// Every commit has one of these, also that of an upload.
-	if err == nil && (access == AccessWrite || access == AccessAddition) {
+	if err == nil && (access == AccessWrite || access == AccessAddition || access == AccessDeleteMarker) {
 		err = authorizer.lease.checkValid()
 	}
 	if err == nil {
@@ -238,6 +240,7 @@ func (identity Identity) checkBucket(bucket *controlpb.Bucket, access Access) er
 // checkAccess applies the limits of the key and the account, but not ownership.
 func (identity Identity) checkAccess(bucketName string, access Access) error {
 	needsQuota := access == AccessUpload || access == AccessAddition
+	addsMetadata := needsQuota || access == AccessDeleteMarker
 	switch key, account := identity.Key, identity.Account; {
 	case len(key.BucketNames) > 0 && !slices.Contains(key.BucketNames, bucketName):
 		return fmt.Errorf("access key %s does not cover bucket %q: %w",
@@ -248,7 +251,7 @@ func (identity Identity) checkAccess(bucketName string, access Access) error {
 		return fmt.Errorf("account %q stores %d bytes, and its quota is %d: %w",
 			account.Name, account.UsedBytes, account.QuotaBytes, controlerror.ErrQuotaExceeded)
 	// Metadata has a limit of its own, so that an account can store content of the full size of its quota.
-	case needsQuota && account.QuotaBytes != 0 && account.MetadataBytes >= account.QuotaBytes:
+	case addsMetadata && account.QuotaBytes != 0 && account.MetadataBytes >= account.QuotaBytes:
 		return fmt.Errorf("account %q stores %d bytes of object metadata, and its quota is %d: %w",
 			account.Name, account.MetadataBytes, account.QuotaBytes, controlerror.ErrQuotaExceeded)
 	// Trash up to the size of the quota is free, so that a full account can replace all of its data.

@@ -56,18 +56,28 @@ func (service *lostObjectService) DeleteLostObject(
 	if err != nil || request.GetIsDryRun() {
 		return response, err
 	}
-	// The condition keeps an object that the customer has uploaded again since the check.
-	deletion := &shardpb.DeleteObjects{Targets: []*shardpb.DeleteObjects_Target{{
-		Key: request.GetKey(), VersionId: convertVersionID(versionID, target),
-		Conditions: &metadatapb.Conditions{IfVersion: request.GetVersion()},
-	}}}
+	return response, service.deleteVersion(ctx, target, versionID, request.GetVersion())
+}
+
+// deleteVersion destroys the version of target's key that has versionID, if its Object.version is version.
+func (service *lostObjectService) deleteVersion(ctx context.Context, target scope, versionID string, version []byte,
+) error {
+	// The condition keeps an object that the customer has uploaded again since the check. The first target adds
+	// a delete marker if the version is current, so that the second does not make an older one current.
+	conditions := &metadatapb.Conditions{IfVersion: version}
+	deletion := &shardpb.DeleteObjects{Targets: []*shardpb.DeleteObjects_Target{
+		{Key: target.keys[0], Conditions: conditions},
+		{Key: target.keys[0], Conditions: conditions, VersionId: convertVersionID(versionID, target)},
+	}}
 	issued, _ := service.server.newTicket(mutationTicket, 0, target)
 	mutation := &shardpb.Mutation{Operation: &shardpb.Mutation_DeleteObjects{DeleteObjects: deletion}}
 	result, err := proposeMutation(ctx, target, issued, mutation)
-	if slices.Contains(result.GetOutcomes(), byte(metadatapb.DeleteOutcome_DELETE_OUTCOME_PRECONDITION_FAILED)) {
-		return nil, errObjectReplaced
+	hasOutcome := func(outcome metadatapb.DeleteOutcome) bool { return slices.Contains(result.GetOutcomes(), byte(outcome)) }
+	if hasOutcome(metadatapb.DeleteOutcome_DELETE_OUTCOME_PRECONDITION_FAILED) &&
+		!hasOutcome(metadatapb.DeleteOutcome_DELETE_OUTCOME_DELETED) {
+		return errObjectReplaced
 	}
-	return response, err
+	return err
 }
 
 // findLostVersion returns the version ID of the object of request, and the result of checkObjectLost.

@@ -64,11 +64,11 @@ func (server *Server) isVersioned(bucket ids.BucketID) bool {
 	return versioning != metadatapb.Versioning_VERSIONING_UNVERSIONED
 }
 
-// getDeletionAccess applies the quota to delete markers, which add rows and free nothing.
+// getDeletionAccess bounds the rows of delete markers, which need no object.
 func (server *Server) getDeletionAccess(request *metadatapb.DeleteObjectsRequest) controlapi.Access {
 	lacksVersionID := func(object *metadatapb.ObjectToDelete) bool { return object.GetVersionId() == "" }
 	if server.isVersioned(ids.BucketID(request.GetBucketId())) && slices.ContainsFunc(request.GetObjects(), lacksVersionID) {
-		return controlapi.AccessAddition
+		return controlapi.AccessDeleteMarker
 	}
 	return controlapi.AccessWrite
 }
