@@ -69,6 +69,7 @@ Older entries say *debt* for a pending challenge, *silence* for a timeout and *b
 | | [Abandoned writes](abandoned-writes.md) | What keeps a delayed write from undoing a later one? |
 | | [Copy errors](copy-errors.md) | How does a slow copy report its failure? |
 | | [Retained versions](retained-versions.md) | How does a download finish after an overwrite? |
+| | [Versioning](versioning.md) | How are versions stored and ordered, and when is a bucket versioned? |
 | | [Fairness](gateway-fairness.md) | How do accounts share a gateway? |
 | | [Readiness](gateway-readiness.md) | When does a gateway leave the load balancer? |
 | | [Overload](overload.md) | When is a request refused? |
