@@ -193,6 +193,9 @@ func (cluster *clusterBackend) CopyObject(
 		output, err := cluster.copyContent(request, source, destination, changes)
 		return copyResult{output}, err
 	})
+	if result.output.CopyObjectResult == nil { // versitygw reads it even if a slowResponse sends the result.
+		result.output.CopyObjectResult = &s3response.CopyObjectResult{}
+	}
 	return result.output, err
 }
 

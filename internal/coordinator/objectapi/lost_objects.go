@@ -72,7 +72,9 @@ func (service *lostObjectService) deleteVersion(ctx context.Context, target scop
 	issued, _ := service.server.newTicket(mutationTicket, 0, target)
 	mutation := &shardpb.Mutation{Operation: &shardpb.Mutation_DeleteObjects{DeleteObjects: deletion}}
 	result, err := proposeMutation(ctx, target, issued, mutation)
-	hasOutcome := func(outcome metadatapb.DeleteOutcome) bool { return slices.Contains(result.GetOutcomes(), byte(outcome)) }
+	hasOutcome := func(outcome metadatapb.DeleteOutcome) bool {
+		return slices.Contains(result.GetOutcomes(), byte(outcome))
+	}
 	if hasOutcome(metadatapb.DeleteOutcome_DELETE_OUTCOME_PRECONDITION_FAILED) &&
 		!hasOutcome(metadatapb.DeleteOutcome_DELETE_OUTCOME_DELETED) {
 		return errObjectReplaced
