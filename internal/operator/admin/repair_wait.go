@@ -81,7 +81,6 @@ func (sources *statusSources) getQueueWaitReason(repair *RepairStatus) WaitReaso
 	switch {
 	case sources.settings != nil && settings.RepairPaused.Get(*sources.settings):
 		return WaitPaused
-	// Workers of feature version 1 are not listed, but the audit service sees them.
 	case sources.audit.GetWorkersAbsent() || (len(workers) > 0 && !slices.ContainsFunc(workers, isWorking)):
 		return WaitNoWorker
 	case repair.Queued == 0 && repair.Deferred > 0:

@@ -24,12 +24,14 @@ import (
 	"github.com/nimbara/nimbara/proto/auditpb"
 	"github.com/nimbara/nimbara/proto/controlpb"
 	"github.com/nimbara/nimbara/proto/repairpb"
+	"github.com/nimbara/nimbara/proto/restorepb"
 )
 
 // fakeReports gives each shard 10 segments, with one piece of each on alias 1.
 type fakeReports struct {
 	repairpb.UnimplementedReportServiceServer
 	auditpb.UnimplementedAuditAdminServer
+	restorepb.UnimplementedReconciliationServer
 	isShardFailing atomic.Bool
 }
 
@@ -50,6 +52,10 @@ func (reports *fakeReports) GetShardReport(
 	}, nil
 }
 
+func (*fakeReports) GetProgress(context.Context, *restorepb.GetProgressRequest) (*restorepb.Progress, error) {
+	return &restorepb.Progress{}, nil
+}
+
 func (*fakeReports) GetAuditStatus(context.Context, *auditpb.GetAuditStatusRequest) (*auditpb.AuditStatus, error) {
 	return &auditpb.AuditStatus{Alerts: []string{"the circuit breaker is open"}}, nil
 }
@@ -66,6 +72,7 @@ func startCluster(t *testing.T) (*controltest.Cluster, *fakeReports) {
 	reports := &fakeReports{}
 	cluster := controltest.NewCluster(t, controltest.Options{Register: func(registrar grpc.ServiceRegistrar) {
 		repairpb.RegisterReportServiceServer(registrar, reports)
+		restorepb.RegisterReconciliationServer(registrar, reports)
 		auditpb.RegisterAuditAdminServer(registrar, reports)
 	}})
 	identity := controltest.Must(pki.IssueCertificate(cluster.Authority, pki.RoleAdmin, "admin", time.Now()))
