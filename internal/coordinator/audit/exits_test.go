@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 	"time"
@@ -11,6 +12,7 @@ import (
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/model/reputation"
 	"github.com/nimbara/nimbara/internal/replication/kv"
+	"github.com/nimbara/nimbara/proto/restorepb"
 )
 
 // The node answers nothing until repair has replaced its pieces, and keeps only those that it was asked for.
@@ -156,5 +158,32 @@ func TestExitThatSpansTheUpgradeDisqualifiesNoNode(t *testing.T) {
 				t.Fatalf("status is %d (%s), expected %d", actual.Status, actual.StatusReason, expected)
 			}
 		})
+	}
+}
+
+// In the lost entries, the node may have passed its sample and collected the pieces.
+func TestRestoreDiscardsASampleExactlyIfItVoidsChallenges(t *testing.T) {
+	for _, keepsChallenges := range []bool{true, false} {
+		t.Run(fmt.Sprint(keepsChallenges), func(t *testing.T) {
+			h := newHarness(t, 200)
+			h.requestExit()
+			incarnation := &restorepb.Incarnation{Number: 1, KeepsChallenges: keepsChallenges}
+			command := &restorepb.Command{Operation: &restorepb.Command_StartIncarnation{StartIncarnation: incarnation}}
+			_, err := control.Propose(t.Context(), h.service.group, control.TagIncarnation, command)
+			testcheck.RequireNoError(t, err)
+			sample := h.getReputation().Sample
+			if sample.IsLate == keepsChallenges || keepsChallenges && sample.Size != 200 {
+				t.Fatalf("sample is %+v, expected it to be kept: %t", sample, keepsChallenges)
+			}
+		})
+	}
+}
+
+func TestExitRequestIsRefusedUntilTheUpgradeHasEnded(t *testing.T) {
+	h := newHarness(t, 1)
+	testcheck.RequireNoError(t, h.service.CheckExit())
+	h.featureVersion.Store(feature.Version3)
+	if err := h.service.CheckExit(); !errors.Is(err, feature.ErrUnsupported) {
+		t.Fatalf("CheckExit returned %v, expected %v", err, feature.ErrUnsupported)
 	}
 }
