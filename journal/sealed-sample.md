@@ -20,11 +20,15 @@ The node learns it after `reputation.disqualify_delay`, or after its last piece 
 |---|---|
 | Draw from the samples that routine challenges use | Rejected by reading. They hold about 750 pieces per weighting, omit the last minute's uploads, and draw with replacement, so one corrupt piece of 500 would count twice |
 | Delay the exit until a draw is stored | Not built. `drain` would show no effect for a scan period, up to 17 minutes at a billion segments by calculation, and a suspension cannot wait at all |
-| A fact that stops the moves | Not built. All 16 bits of `fleet.Facts` are used, and urgent repair would need an exception |
-| **An observer of the checker's scan** | Chosen. The first scan that sees the exit is the one that queues its moves, so its snapshot precedes them. No scan is added, and nothing waits |
+| An observer of the checker's scan | Built first. The first scan that sees a suspension or an exit is the one that queues its work, so its snapshot precedes that work. No scan is added, and nothing waits |
+| **That observer, and a fact that stops the moves** | Chosen. `fleet.AwaitsSample` holds from the start of an exit until its sample is stored |
 
-The cost is that a shard's part is only in memory until every shard has drawn. A new shard leader draws from what remains, so a failover within a scan
-period of the request can shrink the sample of a fast exit. The node does not control that. Repairs that were due for other reasons continue meanwhile too.
+The observer alone left a gap. A shard's part is only in memory until every shard has drawn, so after a failover the new leader drew from what remained. On a local cluster
+an exit moves 1,774 pieces in 2 s, which could leave nothing. The fact had been rejected because all 16 bits of `fleet.Facts` were used. That was wrong: only shards store 16
+bits, and no apply of theirs needs this one.
+
+The moves now start a scan period later, and none starts while a shard has no leader. Repairs that a segment's health requires never wait. They replace an awaiting node's
+slots last, and only pieces that they replace just before a failover can be missing from a draw.
 
 `BenchmarkSampleDraw` (200,000 rows, 20,000 nodes, one run on a shared machine) takes 236 ns a row for one sample, including the decoding of the holders
 that the scan does anyway. For 3,000 samples it takes 2,071 ns and allocates 21 MB. Each request costs one such scan of each shard.
@@ -61,6 +65,17 @@ never disqualifies the node of backlog-3, with 6 corrupt pieces of 4,000.
 
 The old recheck disqualified every suspended node that really lacked its failed pieces. Now some that lack 1% pass once. Their score is then only halved,
 so their challenges stay escalated, and they are soon suspended again.
+
+## On separate processes
+
+One run, with 112 nodes, 128 shards and the timeouts of `dev up` on four cores. Each node held about 1,780 pieces.
+
+| Case | Result |
+|---|---|
+| An honest exit | Exited after 8 s, with 1,024 more passed challenges |
+| A node that drops 3% after its last move | Disqualified 11 s later, which includes the delay of 10 s |
+| A drain of 16 nodes | All exited after 11 s |
+| All coordinators killed 0.6, 1.1 or 1.6 s after a request | Each node was still asked for 1,024 pieces |
 
 ## What the sample alone gets wrong
 

@@ -9,9 +9,11 @@ import (
 	"github.com/nimbara/nimbara/internal/base/testcheck"
 	"github.com/nimbara/nimbara/internal/coordinator/control"
 	"github.com/nimbara/nimbara/internal/model/feature"
+	"github.com/nimbara/nimbara/internal/model/fleet"
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/model/reputation"
 	"github.com/nimbara/nimbara/internal/replication/kv"
+	"github.com/nimbara/nimbara/proto/controlpb"
 	"github.com/nimbara/nimbara/proto/restorepb"
 )
 
@@ -107,7 +109,9 @@ func TestExitEndsSoonAfterADiskThatFailedTheSampleReturns(t *testing.T) {
 // The node causes its suspension, so that its sample is disclosed while it still holds its pieces.
 func TestSampleThatEndsASuspensionDoesNotEndTheExit(t *testing.T) {
 	h := newSuspendedHarness(t)
+	h.advanceSamples()
 	h.requestExit()
+	h.requireAwaitsSample(false)
 	clear(h.behaviors)
 	h.runUntil("reinstated", 10*time.Minute, func() bool { return !h.isSuspended() })
 	h.advanceSamples()
@@ -186,4 +190,22 @@ func TestExitRequestIsRefusedUntilTheUpgradeHasEnded(t *testing.T) {
 	if err := h.service.CheckExit(); !errors.Is(err, feature.ErrUnsupported) {
 		t.Fatalf("CheckExit returned %v, expected %v", err, feature.ErrUnsupported)
 	}
+}
+
+func (h *harness) requireAwaitsSample(expected bool) {
+	h.t.Helper()
+	if facts := h.getFacts(subject); !facts.HasAny(fleet.Exiting) || facts.HasAny(fleet.AwaitsSample) != expected {
+		h.t.Fatalf("facts are %b, expected an exit with AwaitsSample %t", facts, expected)
+	}
+}
+
+func TestExitAwaitsItsSampleAcrossAFailover(t *testing.T) {
+	h := newHarness(t, 20)
+	request := &controlpb.RequestExit{Alias: uint32(subject)}
+	h.proposeCore(&controlpb.Command{Operation: &controlpb.Command_RequestExit{RequestExit: request}})
+	h.requireAwaitsSample(true)
+	h.failOver()
+	h.requireAwaitsSample(true)
+	h.advanceSamples()
+	h.requireAwaitsSample(false)
 }

@@ -58,6 +58,12 @@ type LossObserver interface {
 	ObserveLoss(change *Change) error
 }
 
+// ExitSampler is an optional interface of the Module with TagAudit. If NeedsExitSample returns true, the
+// exit of alias starts with fleet.AwaitsSample, which that module clears.
+type ExitSampler interface {
+	NeedsExitSample(change *Change, alias ids.NodeAlias) bool
+}
+
 // SettingsValidator is an optional interface of a Module. An error of ValidateSettings
 // rejects the command that would lead to values.
 type SettingsValidator interface {
@@ -185,9 +191,21 @@ func (change *Change) UpdateFacts(alias ids.NodeAlias, add, remove fleet.Facts) 
 	if added.HasAny(fleet.Exiting) {
 		node.ExitEpoch = change.getNextEpoch()
 		node.ExitRequestedAt = int64(change.Time)
+		if change.needsExitSample(alias) {
+			node.Facts |= uint32(fleet.AwaitsSample)
+		}
 	}
 	change.putNode(node)
 	return true
+}
+
+func (change *Change) needsExitSample(alias ids.NodeAlias) bool {
+	registered := change.state.findModule(TagAudit)
+	if registered == nil {
+		return false
+	}
+	sampler, isSampler := registered.module.(ExitSampler)
+	return isSampler && sampler.NeedsExitSample(change, alias)
 }
 
 // AccountUsage has the sizes that an account's quota is compared with.

@@ -91,7 +91,7 @@ func (apply *applier) applyFleetDelta(delta *shardpb.FleetDelta) (*shardpb.Resul
 		if alias != 0 && ids.NodeAlias(alias) <= record.MaxAlias {
 			nodes = append(nodes, fleet.Node{
 				Alias:  ids.NodeAlias(alias),
-				Facts:  fleet.Facts(delta.GetFacts()[index]),
+				Facts:  fleet.Facts(delta.GetFacts()[index]) & fleet.ShardFacts,
 				Region: fleet.RegionID(delta.GetRegions()[index]),
 				Subnet: fleet.SubnetID(delta.GetSubnets()[index]),
 				Owner:  fleet.OwnerID(owners[index]),

@@ -3,7 +3,7 @@ package fleet
 // Facts is a set of independent statements about a node. Each predicate takes
 // the most restrictive value among the facts that hold. The bit values are part
 // of the stored format.
-type Facts uint16
+type Facts uint32
 
 const (
 	// Contained holds while the node has a pending challenge that counts against it.
@@ -39,9 +39,15 @@ const (
 	PayProtected
 	// OfflineBeyondRetention holds, with Offline, after repair.slot_retention.
 	OfflineBeyondRetention
-	// OfflineBeyondBackgroundGrace holds, with Offline, after repair.background_grace. It has the last bit.
+	// OfflineBeyondBackgroundGrace holds, with Offline, after repair.background_grace.
 	OfflineBeyondBackgroundGrace
+	// AwaitsSample holds, with Exiting, until the sample of the exit is stored. The exit moves no piece meanwhile,
+	// but repair does not wait. It exists from feature.Version4 on.
+	AwaitsSample
 )
+
+// ShardFacts are the facts that a shard stores.
+const ShardFacts = AwaitsSample - 1
 
 const (
 	// OfflineBeyondEveryGrace is the facts of a long outage. A node's return clears them.

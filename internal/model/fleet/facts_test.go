@@ -8,9 +8,10 @@ func TestFactsKeepTheirStoredBits(t *testing.T) {
 		Exiting, Suspended, Disqualified, Exited,
 		Full, Unvetted, Unserving, Outdated,
 		Unreachable, PayProtected, OfflineBeyondRetention, OfflineBeyondBackgroundGrace,
+		AwaitsSample,
 	} {
 		if expected := Facts(1) << bitIndex; fact != expected {
-			t.Errorf("fact %d has the value %#x, expected %#x", bitIndex, uint16(fact), uint16(expected))
+			t.Errorf("fact %d has the value %#x, expected %#x", bitIndex, uint32(fact), uint32(expected))
 		}
 	}
 }

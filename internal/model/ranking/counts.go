@@ -38,9 +38,9 @@ type Counts struct {
 	Reachable int
 	// Exiting counts the slots on nodes whose exit is in progress.
 	Exiting int
-	// Movable is Exiting without the nodes that are offline within repair.offline_grace.
+	// Movable is Exiting without the nodes that await their sample, or are offline within repair.offline_grace.
 	Movable int
-	// Copyable counts the slots of Exiting on online nodes.
+	// Copyable counts the slots of Movable on online nodes.
 	Copyable int
 }
 
@@ -53,7 +53,7 @@ func IsExitInProgress(facts fleet.Facts) bool {
 }
 
 func isMovable(facts fleet.Facts) bool {
-	return IsExitInProgress(facts) && !(facts &^ fleet.Exiting).IsWithinGrace()
+	return IsExitInProgress(facts) && !facts.HasAny(fleet.AwaitsSample) && !(facts &^ fleet.Exiting).IsWithinGrace()
 }
 
 func isWithinRetention(facts fleet.Facts) bool {
@@ -90,7 +90,7 @@ func tallyFacts(facts fleet.Facts, isRegionOffline bool) (sum tally) {
 	add(tallyReachable, facts.IsReachable())
 	add(tallyExiting, IsExitInProgress(facts))
 	add(tallyMovable, isMovable(facts))
-	add(tallyCopyable, IsExitInProgress(facts) && facts.IsReachable())
+	add(tallyCopyable, isMovable(facts) && facts.IsReachable())
 	return sum
 }
 

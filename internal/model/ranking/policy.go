@@ -84,7 +84,7 @@ func (policy *Policy) getPriority(counts *Counts) Priority {
 		return PriorityUrgent
 	case counts.Health+counts.WithinGrace < policy.Threshold:
 		return PriorityNormal
-	case counts.Health+counts.WithinBackgroundGrace+counts.Movable < policy.BackgroundThreshold:
+	case counts.Health+counts.WithinBackgroundGrace+counts.Exiting < policy.BackgroundThreshold:
 		return PriorityBackground
 	default:
 		return PriorityNone

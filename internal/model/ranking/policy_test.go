@@ -55,6 +55,7 @@ type work struct {
 }
 
 func TestWorkOfASegment(t *testing.T) {
+	const unsampled = fleet.Exiting | fleet.AwaitsSample
 	const exitingOffline = fleet.Exiting | fleet.Offline
 	const onlyKept = vanished &^ fleet.OfflineBeyondRetention
 	const inconsistent = record.InconsistentCoding
@@ -87,6 +88,9 @@ func TestWorkOfASegment(t *testing.T) {
 		"background with five targets": {segmentState{55, 0, 0, 0, 80, 0}, none},
 
 		"exit at full health":             {segmentState{80, 1, fleet.Exiting, 0, 0, 0}, moveOne},
+		"exit without its sample":         {segmentState{80, 1, unsampled, 0, 0, 0}, work{}},
+		"unsampled exit at health 60":     {segmentState{60, 1, unsampled, 0, 0, 0}, work{}},
+		"urgent with an unsampled exit":   {segmentState{36, 1, unsampled, 0, 0, 0}, work{ActionRepair, 35, 44}},
 		"exit with background repair":     {segmentState{55, 1, fleet.Exiting, 0, 0, 0}, work{ActionRepair, RankMove, 26}},
 		"exit that restores health 60":    {segmentState{60, 1, fleet.Exiting, 0, 0, 0}, moveOne},
 		"exit with five targets":          {segmentState{55, 1, fleet.Exiting, 0, 80, 0}, moveOne},

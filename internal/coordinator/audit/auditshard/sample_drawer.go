@@ -20,11 +20,11 @@ import (
 const shardCandidateBudget = 8 * reputation.SampleSize
 
 // SampleDrawer draws each shard's part of a reputation.Sample in the first scan that follows its request. That
-// scan is the first to queue work because of the suspension or the exit, so its snapshot precedes that work, and
-// no repair waits for the draw.
+// scan is the first to queue repairs because of the suspension or the exit, so its snapshot precedes them, and
+// none waits for the draw.
 //
-// A part is in memory until the control leader has sealed the sample. If the shard's leader changes before
-// that, the new one draws from the pieces that remain.
+// A part is in memory until the control leader has sealed the sample, and a new leader of the shard draws
+// it again. fleet.AwaitsSample stops the moves of an exit until then.
 type SampleDrawer struct {
 	shardCount   int
 	listRequests func() []*auditpb.SampleRequest

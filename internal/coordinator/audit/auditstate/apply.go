@@ -105,7 +105,10 @@ func (state *State) Apply(change *control.Change, command *auditpb.Command) (any
 		if current, _ := change.GetFacts(alias); current.HasAny(fleet.Exiting) && len(record.Pending) > 0 {
 			facts |= fleet.Contained
 		}
-		change.UpdateFacts(alias, facts, reputation.OwnedFacts&^facts)
+		if record.Sample.Stage == reputation.SampleRequested && update.isExiting(alias) {
+			facts |= fleet.AwaitsSample
+		}
+		change.UpdateFacts(alias, facts, (reputation.OwnedFacts|fleet.AwaitsSample)&^facts)
 	}
 	return result, update.commit()
 }

@@ -8,6 +8,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/nimbara/nimbara/internal/coordinator/control"
 	"github.com/nimbara/nimbara/internal/model/clustertime"
 	"github.com/nimbara/nimbara/internal/model/feature"
 	"github.com/nimbara/nimbara/internal/model/fleet"
@@ -56,6 +57,13 @@ func (state *State) ListSampleRequests() (requests []*auditpb.SampleRequest) {
 		return cmp.Compare(left.RequestedAt, right.RequestedAt)
 	})
 	return requests
+}
+
+var _ control.ExitSampler = (*State)(nil)
+
+// NeedsExitSample implements control.ExitSampler. A suspended node may have its sample already.
+func (state *State) NeedsExitSample(change *control.Change, alias ids.NodeAlias) bool {
+	return change.FeatureVersion >= feature.Version4 && state.GetReputation(alias).Sample.Stage < reputation.SampleSealed
 }
 
 func isExiting(facts fleet.Facts) bool { return facts.HasAny(fleet.Exiting) && !facts.IsFinal() }
