@@ -76,7 +76,18 @@ round, in which every worker dials them and 64 other nodes. Those that nobody re
 some node. The existing path does the rest: the coordinator that receives their heartbeats dials them, tells the owner, lets them become offline, and
 clears the record at its first successful dial. No command or stored field is new. The mass-silence probe preempts these rounds.
 
-So the fault of one process marks no node, and an empty node has no pay to lose. Nothing is marked in a cluster without workers, or if they reach no node.
+On real processes, 20 of 60 new nodes were made to listen at another address, and boto3 sent a PUT about once a second (one run each):
+
+| Unreachable nodes | Offline timeout | Before | After |
+|---|---|---|---|
+| One of three regions, refusing connections | 5 s | 24 of 24 PUTs failed, and no alert named the cause | Alert after 16 s; PUTs succeed from 21 s |
+| Spread over seven regions, never answering | 5 s | Online after 25 s; 9 PUTs in that time, all successful | Alert after 19 s, offline after 22 s |
+| Spread over seven regions, refusing connections | 30 s | Online after 100 s; PUTs succeed | Alert after 62 s, offline after 88 s; online 7 s after the correction |
+
+The first guess was that any 20 nodes would fail the uploads. The other 40 still confirm enough pieces; uploads fail only if the unreachable nodes are needed
+for the 29 pieces outside the largest region.
+
+The fault of one process marks no node, and an empty node has no pay to lose. Nothing is marked in a cluster without workers, or if they reach no node.
 A node that completes handshakes and fails only puts, or only the gateways' connections, is not found.
 
 ## Known limits

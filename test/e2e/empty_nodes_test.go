@@ -17,18 +17,21 @@ import (
 	"github.com/nimbara/nimbara/internal/operator/devcluster/devtest"
 )
 
+// While one of three regions counts as online but stores nothing, no upload survives the loss of a region.
 func TestUnreachableNodesWithoutPiecesAreOfflineUntilTheyAnswer(t *testing.T) {
 	const nodeCount, unreachableCount = 60, 20
 	shape := devtest.NewShape(nodeCount)
 	shape.CoordinatorCount = 1
+	shape.RegionCount = 3
 	cluster := devtest.Start(t, shape, nil)
 	_, err := cluster.Client.CreateBucket(t.Context(), "bucket")
 	testcheck.RequireNoError(t, err)
 	nodes, err := cluster.ListProcesses(devcluster.RoleNode)
 	testcheck.RequireNoError(t, err)
+	nodes = slices.DeleteFunc(nodes, func(node devcluster.Process) bool { return node.Region != "region-0" })
 	restartNodes := func(getListenAddress func(devcluster.Process) string) {
 		var names []string
-		for _, node := range nodes[:unreachableCount] {
+		for _, node := range nodes {
 			config, err := storagenode.LoadConfig(node.DataDirectory)
 			testcheck.RequireNoError(t, err)
 			config.ListenAddress = getListenAddress(node)

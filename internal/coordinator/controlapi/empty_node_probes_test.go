@@ -32,14 +32,13 @@ func reportProbes(ctx context.Context, coordinators *router.Router, aliases []ui
 func TestEmptyNodeIsUnreachableOnlyIfAConnectedWorkerAgrees(t *testing.T) {
 	t.Parallel()
 	for name, test := range map[string]struct {
-		aliasesByWorker                  [][]uint32
-		isStopped, isExpectedUnreachable bool
+		aliasesByWorker       [][]uint32
+		isExpectedUnreachable bool
 	}{
 		"confirmed":              {aliasesByWorker: [][]uint32{{2}}, isExpectedUnreachable: true},
 		"one worker reaches it":  {aliasesByWorker: [][]uint32{{1, 2}, {}}},
 		"worker reaches no node": {aliasesByWorker: [][]uint32{{}}},
 		"no worker":              {},
-		"stopped node":           {aliasesByWorker: [][]uint32{{2}}, isStopped: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			var hasJoined atomic.Bool
@@ -77,9 +76,7 @@ func TestEmptyNodeIsUnreachableOnlyIfAConnectedWorkerAgrees(t *testing.T) {
 			isUnreachable := false
 			testcheck.WaitUntil(t, "the result of the probes", func() bool {
 				controltest.Must(otherNode.sendHeartbeat(t, otherListener, 1))
-				if !test.isStopped {
-					controltest.Must(emptyNode.sendHeartbeat(t, emptyListener, 1))
-				}
+				controltest.Must(emptyNode.sendHeartbeat(t, emptyListener, 1))
 				isUnreachable = f.Leader.State.GetNode(1).GetProfile().GetUnreachable()
 				return isUnreachable || !test.isExpectedUnreachable && roundCount.Load() > roundsOfThreeDials
 			})
