@@ -59,6 +59,8 @@ Older entries say *debt* for a pending challenge, *silence* for a timeout and *b
 | | [Stalled call streams](call-stream-stalls.md) | Why did one connection hang for 20 s? |
 | | [Fitness to lead](fitness-to-lead.md) | What happens to a slow or partly reachable leader? |
 | | [Replica recovery](replica-recovery.md) | When may a restarted replica vote? |
+| | [Zones](zones.md) | How does the metadata survive the loss of a data centre? |
+| | [Automatic replacement](automatic-replacement.md) | When do others take over a coordinator's replicas? |
 | | [Storage faults](coordinator-storage-faults.md) | What happens on a full or corrupt disk? |
 | | [Restore](restore.md) | How is a backup reconciled with the nodes? |
 | | [Cluster incarnation](cluster-incarnation.md) | What stops the coordinators from before a restore? |

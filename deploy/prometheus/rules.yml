@@ -303,6 +303,14 @@ groups:
           summary: "Coordinator {{ $labels.member }} is unreachable from another coordinator."
           runbook: docs/runbooks.md#coordinatorunreachable
 
+      - alert: ZoneLossNotSurvived
+        expr: min by (zone) (nimbara_raft_zone_dependent_groups) > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: '{{ $value }} Raft groups would have no quorum without {{ or $labels.zone "the coordinators that have no zone" }}.'
+          runbook: docs/runbooks.md#zonelossnotsurvived
+
       - alert: CoordinatorProblem
         expr: nimbara_coordinator_problem == 1
         labels: {severity: warning}

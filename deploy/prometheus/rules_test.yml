@@ -171,6 +171,21 @@ tests:
               summary: The metadata has had no backup for 4d 0h 0m 0s.
               runbook: docs/runbooks.md#backupoverdue
 
+  - name: coordinators without a zone raise an alert, and one coordinator's partial view does not
+    interval: 1m
+    input_series:
+      - {series: 'nimbara_raft_zone_dependent_groups{instance="a"}', values: 129+0x20}
+      - {series: 'nimbara_raft_zone_dependent_groups{instance="a",zone="north"}', values: 5+0x20}
+      - {series: 'nimbara_raft_zone_dependent_groups{instance="b",zone="north"}', values: 0+0x20}
+    alert_rule_test:
+      - eval_time: 18m
+        alertname: ZoneLossNotSurvived
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations:
+              summary: 129 Raft groups would have no quorum without the coordinators that have no zone.
+              runbook: docs/runbooks.md#zonelossnotsurvived
+
   - name: unreachable nodes raise an alert from 1% of the members on
     interval: 1m
     input_series:

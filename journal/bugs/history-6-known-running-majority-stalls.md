@@ -9,4 +9,6 @@ outside it could distinguish the runs, and the product assumes no such hardware.
 
 Five replicas tolerate this case, but not a cold start with a dead member. `override-recovery` is the operator's statement that ends the wait.
 
-**Test.** `TestRunningMajorityServesAfterARestart` is an expected failure.
+[Automatic replacement](../automatic-replacement.md) limits both cases to the first minutes of an outage, if there is a spare coordinator.
+
+**Test.** `TestRunningMajorityServesAfterARestart` is an expected failure. `TestRestartsAfterTheReplacementOfAZoneStallNoGroup` covers the time after a replacement.

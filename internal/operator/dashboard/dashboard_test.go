@@ -53,6 +53,9 @@ func newStormOverview(t testing.TB, nodeCount int, repairBytes uint64) admin.Ove
 			Nodes:        map[fleet.State]int{},
 			Alerts:       []admin.Alert{{Name: "audit", Message: markupText}},
 			Coordinators: []router.Coordinator{{Name: markupText, Address: markupText, State: router.StateOnline}},
+			Zones: &admin.ZoneSummary{
+				Zones: []admin.Zone{{Name: markupText, Coordinators: []string{markupText}, DependentGroups: 7}},
+			},
 		},
 	}
 	for index := range nodeCount {

@@ -17,6 +17,7 @@ func TestUpWarnsOfIgnoredFlagsAndTooFewNodes(t *testing.T) {
 		{"", 35, nil},
 		{"--nodes 35", 35, nil},
 		{"--nodes 70", 35, []string{"--nodes 70 is ignored, because the existing cluster has 35; use another --dir for a new size"}},
+		{"--zones 3", 35, []string{"--zones 3 is ignored, because the existing cluster has 0; use another --dir for a new size"}},
 		{"--nodes 34", 34, []string{"the cluster has 34 nodes, and uploads need 35"}},
 	} {
 		flags := newUpCommand(new(string)).Flags()
