@@ -56,7 +56,8 @@ Apply reads the configuration from the store. A cache would hold 60,000 buckets 
 ## Other choices
 
 - A copy onto itself changed the row in place. If versioning keeps that version, the shard refuses the update and the gateway stores the data
-  again. Sharing segments between versions would need reference counts in deletion and accounting.
+  again. Sharing segments between versions would need reference counts in deletion and accounting. The first implementation committed
+  that copy unconditionally, so it could undo a concurrent put. It now requires its source to be current, and otherwise starts again.
 - A delete marker needs no object, so deletes could add rows without limit. The first implementation refused markers at the storage quota. That also
   refused the delete of a null version in a suspended bucket, which frees space. They are now refused only when the account's metadata fills its quota.
 - `delete-lost` at first removed the version by its ID, which silently made an older one current. It now leaves a delete marker.

@@ -98,6 +98,7 @@ func TestGateway(t *testing.T) {
 				"UploadSizeLimitIsExact":                testUploadSizeLimitIsExact,
 				"DeleteMarkersAreReported":              testDeleteMarkersAreReported,
 				"SelfCopyCreatesAVersion":               testSelfCopyCreatesAVersion,
+				"VersionedSelfCopyUndoesNoOverwrite":    testVersionedSelfCopyUndoesNoOverwrite,
 				"VersionPagesSurviveDeletions":          testVersionPagesSurviveDeletions,
 				"GoClientFinishesANoncurrentVersion":    testGoClientFinishesANoncurrentVersion,
 				"InvalidVersioningRequestsAreRefused":   testInvalidVersioningRequestsAreRefused,

@@ -190,8 +190,10 @@ func (cluster *clusterBackend) CopyObject(
 				return copyResult{newCopyOutput(updated, updated.VersionID)}, err
 			}
 		}
-		output, err := cluster.copyContent(request, source, destination, changes)
-		return copyResult{output}, err
+		return repeatAfterChange(func() (copyResult, error) {
+			output, err := cluster.copyContent(request, source, destination, changes)
+			return copyResult{output}, err
+		})
 	})
 	if result.output.CopyObjectResult == nil { // versitygw reads it even if a slowResponse sends the result.
 		result.output.CopyObjectResult = &s3response.CopyObjectResult{}
@@ -255,26 +257,46 @@ func (cluster *clusterBackend) copyContent(
 		if err != nil {
 			return err
 		}
+		if source.objectName == destination && source.versionID == "" {
+			changes.Conditions.IfVersion = reader.Object.Version // The copy must not undo a concurrent overwrite.
+		}
 		object, err := request.putObject(destination, body, reader.Length, attributes, changes.Conditions)
 		output = newCopyOutput(object, reader.Object.VersionID)
-		return err
+		return explainChangedSource(err, reader.Object, changes.Conditions)
 	})
 	return output, err
 }
 
-// updateInPlace stores no piece. It starts again if the version that it has read is overwritten
+// repeatAfterChange starts a copy again if the version that it has read is overwritten
 // or gets another date, which need not fail a condition that the request has.
-func (cluster *clusterBackend) updateInPlace(
-	request *request, source copySource, changes client.UpdateOptions,
-) (object client.Object, err error) {
+func repeatAfterChange[Result any](attemptCopy func() (Result, error)) (result Result, err error) {
 	const maxAttemptCount = 8
 	for range maxAttemptCount {
-		object, err = cluster.updateCurrentVersion(request, source, changes)
+		result, err = attemptCopy()
 		if !errors.Is(err, client.ErrObjectChanged) {
 			break
 		}
 	}
-	return object, err
+	return result, err
+}
+
+// explainChangedSource takes the error of a write whose conditions require the version source. It returns
+// client.ErrObjectChanged if only that condition can have failed.
+func explainChangedSource(err error, source client.Object, conditions client.Conditions) error {
+	isConditional := conditions.IfVersion != ""
+	if isConditional && errors.Is(err, client.ErrPreconditionFailed) && meetsWriteConditions(source, conditions) {
+		return errors.Join(client.ErrUnavailable, client.ErrObjectChanged)
+	}
+	return err
+}
+
+// updateInPlace stores no piece.
+func (cluster *clusterBackend) updateInPlace(
+	request *request, source copySource, changes client.UpdateOptions,
+) (client.Object, error) {
+	return repeatAfterChange(func() (client.Object, error) {
+		return cluster.updateCurrentVersion(request, source, changes)
+	})
 }
 
 // updateCurrentVersion reads the content only for a new checksum.
@@ -309,11 +331,7 @@ func (cluster *clusterBackend) updateCurrentVersion(
 		changes.IfDate = getLastModified(object) // Another update changes the date and keeps the version.
 	}
 	updated, err := request.getClient().Update(request.ctx, source.bucket, source.key, changes)
-	if errors.Is(err, client.ErrPreconditionFailed) && object.Version != "" &&
-		meetsWriteConditions(object, changes.Conditions) {
-		err = errors.Join(client.ErrUnavailable, client.ErrObjectChanged)
-	}
-	return updated, err
+	return updated, explainChangedSource(err, object, changes.Conditions)
 }
 
 func (cluster *clusterBackend) UploadPartCopy(

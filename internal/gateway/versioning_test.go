@@ -7,6 +7,7 @@ import (
 	"io"
 	"net/http"
 	"slices"
+	"sync"
 	"testing"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
@@ -96,6 +97,26 @@ func testSelfCopyCreatesAVersion(t *testing.T, f *fixture) {
 		current := f.checkContent(t, "object", s3.GetObjectInput{VersionId: output.VersionId}, content)
 		checkEqual(t, "the copy's metadata", current.Metadata, metadata)
 		sourceID = aws.ToString(current.VersionId)
+	}
+}
+
+func testVersionedSelfCopyUndoesNoOverwrite(t *testing.T, f *fixture) {
+	f.setVersioning(t, types.BucketVersioningStatusEnabled)
+	f.put(t, "object", newContent(1))
+	for index := range 10 {
+		var tasks sync.WaitGroup
+		tasks.Go(func() {
+			_, err := f.s3.CopyObject(t.Context(), &s3.CopyObjectInput{
+				Bucket: f.bucket, Key: new("object"), CopySource: new(*f.bucket + "/object"),
+				MetadataDirective: types.MetadataDirectiveReplace,
+			})
+			checkEqual(t, "the error of the copy", err, nil)
+		})
+		content := newContent(index + 2)
+		err := f.tryPut(t, "object", content)
+		tasks.Wait()
+		testcheck.RequireNoError(t, err)
+		f.checkContent(t, "object", s3.GetObjectInput{}, content)
 	}
 }
 
