@@ -47,3 +47,33 @@ it is not an independent count at the nodes. Each row is a single run.
 
 In the second run the counters ended 1% below the minimum bytes. That coordinator also led shards,
 and a new shard leader does not count the bytes that a lease had reported before it took over.
+
+## The emergency limit
+
+One limit cannot suit both ordinary churn and the loss of two regions. `repair.emergency_bandwidth_limit` replaces it while a segment is urgent, and from when
+the injured segments would need over a day until none is left. Each shard reports its demand, including the leased segments, and the control leader decides.
+Workers learn the decision from its responses, and use it only to size their requests. It is off by default, because only the operator knows the price of bandwidth.
+
+These are single runs of `nimbara-lab simulate --skip-detection --nodes 2000 --sample 10000`, with 90 million segments and a limit of 5 GB/s. The fleet and the
+sample are a tenth of the default, so the tail estimates are coarse.
+
+| Loss | Emergency limit | Until not urgent | Until safe | Segments lost if 15% more nodes fail after a day | Bytes until settled |
+|---|---|---|---|---|---|
+| One region | None, or 50 GB/s, which stays unused | 0 | 4.7 h | 7 | 3.2 PB |
+| Two regions | None | 49 min | 8.5 days | 117,053 | 5.2 PB |
+| Two regions | 50 GB/s | 2 min | 16.9 h | 547 | 6.7 PB |
+
+| A region returns after | 1 h | 4 h | 12 h |
+|---|---|---|---|
+| Bytes moved meanwhile, including ordinary repair | 15 TB | 69 TB | 213 TB |
+| Pieces replaced although they existed | 0.7 TB | 2.1 TB | 5.8 TB |
+
+None of those three uses the emergency limit.
+
+- Ending the emergency once less than a day remains was rejected by calculation: the last tenth would take that day, and two regions 39 hours in all. The state is not
+  replicated, so a change of the control leader in that last tenth has the same effect.
+- A second allocator for moves and background repair was not built, because a worker's byte lease mixes all kinds of work. In an emergency the scheduler spaces their
+  batches at the ordinary limit instead, which holds only on average.
+
+On a local cluster with limits of 200 kB/s and 4 MB/s, the counters rose by 0.19 MB/s before the second was set, by 3.7 and 3.8 MB/s while segments were
+urgent, and by 0.19 MB/s from a lowest health of 41.

@@ -47,6 +47,23 @@ Beyond that, their latest calls are canceled for fast targets, and the pieces re
 shard accepts the receipt until the same time, so the worker can advance it without asking. A pending piece of an injured segment also outlasts the
 failure of its only target, by 10 minutes, or by a day if the segment has become unrecoverable.
 
+A task can now outlive a commit window, so its copy of the slots could hide losses. A lease renewal therefore returns the slots that audits or readers have marked lost.
+
+## Results on real processes
+
+The worker had 256 MiB. Each segment had a health of 30, four fast targets, and one or five at 512 kbit/s. Two holders failed after 30 s, and four more 9 s later,
+which only the pending pieces could make up for. The slow links then became fast. The machine was overloaded.
+
+| Segments | Release | With a new piece after 10 s | After 30 s | Unrecoverable at the end | Highest sampled process size |
+|---|---|---|---|---|---|
+| 200 of 8 MiB | ad2f78fe | 178 | 189 | 11 | 549 MB |
+| | Now | 200 | 200 | 0 | 534 MB |
+| 20,000 of 7 kB | ad2f78fe | 11,698 | 13,201 | 5,627 | 528 MB |
+| | Now | 20,000 | 20,000 | 0 | 541 MB |
+
+Each row is one run. An earlier run of the last row took its final sample 12 s after the link became fast. Every piece had been sent, but the scan still
+counted 512 segments, which is one call. The repetition waited for the count to settle.
+
 ## Reading each segment once
 
 A job fixed its outputs before its reads. The nodes of an outage are marked offline over several seconds, so repair started with a part of the losses,
@@ -56,6 +73,8 @@ and a second repair read the segment again. The same happened for each few nodes
 - A task whose pending pieces no longer suffice starts another job under the same lease. Before, it released the segment, and both jobs wrote the same slots.
 - Inputs that took over 3 s to read, or whose repair stays below a health of 60, remain cached for 10 minutes in memory that nothing else needs.
 
+With 112 nodes on links of 3 Mbit/s and three of seven regions killed, ad2f78fe repaired 56 segments of 4 MiB 106 times in 27 s, and read 1.91 times the
+minimum. Now it is 56 times in 19 s, and 1.01 times. Each is one run.
 With three nodes joining every 5 s, in virtual time, repair read 6.0 times the minimum before, and now stays within 1.1. The cache belongs to one worker,
 and the scheduler does not know it, so several workers save less.
 
