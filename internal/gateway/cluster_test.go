@@ -34,7 +34,8 @@ func TestMain(m *testing.M) { devtest.RunMain(m) }
 func TestGateway(t *testing.T) {
 	shape := devtest.NewShape(42)
 	shape.CoordinatorCount = 1
-	cluster := devtest.Start(t, shape, nil)
+	// The nodes must stay online while the tests of slow copies pause them.
+	cluster := devtest.Start(t, shape, map[string]string{"node.offline_timeout": "30s"})
 	useSmallSegments := func(settings *gateway.Config) { settings.Client.SegmentSize = testSegmentSize }
 
 	for _, scheme := range gatewaytest.Schemes {
