@@ -67,3 +67,8 @@ But a node with a pending challenge gets no filter, so it trashed the piece at t
 `gc.trash_retention`. Challenges are now kept if the loss is shorter than half of that. The other half covers the time until the old cluster stops.
 Deciding when audits resume was rejected, because control time stops between the command and the start, so it is no better a measure.
 A kept challenge is no longer overdue, since its node cannot answer while audits are paused. The node stays contained, so that repair cannot give it the piece.
+
+## An interrupted override
+
+The overlap assumes that a node which follows the new history refuses the old one. An override that stopped after its first request has locked access but
+started no incarnation, and its unlock succeeded. It now fails until the override is repeated, as `TestRepeatedOverrideLocksOutTheOtherAdmins` checks.

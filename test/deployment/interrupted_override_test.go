@@ -48,6 +48,7 @@ func TestRepeatedOverrideLocksOutTheOtherAdmins(t *testing.T) {
 		}
 		return nil
 	})
+	requireRefusal(t, cluster.newCommand("nimbara admin access unlock --yes"), "the override was interrupted")
 	devtest.WaitUntil(t, func(context.Context) error {
 		return cluster.newCommand("nimbara admin coordinator override-recovery b c --accept-data-loss").Run()
 	})

@@ -2,8 +2,11 @@ package admin
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"time"
+
+	"github.com/nimbara/nimbara/proto/restorepb"
 
 	"github.com/nimbara/nimbara/internal/model/fleet"
 
@@ -52,7 +55,15 @@ func (client *Client) UnlockAccess(ctx context.Context, options UnlockOptions) e
 	if err := client.waitForKeyDistribution(ctx, lock); err != nil {
 		return err
 	}
-	progress := client.fetchReconciliation(ctx)
+	progress, err := callControl(ctx, client, restorepb.NewReconciliationClient,
+		restorepb.ReconciliationClient.GetProgress, &restorepb.GetProgressRequest{})
+	if err != nil {
+		return err
+	}
+	// Only a new incarnation makes the nodes refuse the discarded history, and requires their reconciliation.
+	if progress.GetIncarnation().GetStartedAt() < lock.LockedAt {
+		return errors.New(`the override was interrupted: repeat "nimbara admin coordinator override-recovery" first`)
+	}
 	if err := checkIncarnation(progress); err != nil {
 		return err
 	}
