@@ -71,6 +71,9 @@ func NewCommand() *cobra.Command {
 	flags.Float64Var(&options.GarbageFraction, "garbage", 0,
 		"fraction of the preloaded objects to delete, which the nodes collect and compact about 90 s later")
 	flags.Float64Var(&options.NodeCores, "node-cores", 0, "mean CPU limit of a node process (0 is unlimited)")
+	flags.Float64Var(&options.NodeUtilization, "node-utilization", 0,
+		"set --node-cores so that the traffic before the loss uses this share of it")
+	command.MarkFlagsMutuallyExclusive("node-cores", "node-utilization")
 	flags.Float64Var(&options.WorkerCores, "worker-cores", 0, "mean CPU limit of a worker (0 is unlimited)")
 	flags.Float64Var(&options.GatewayCores, "gateway-cores", 0, "mean CPU limit of a gateway (0 is unlimited)")
 	flags.Float64Var(&options.CPUSpread, "cpu-spread", 2, "highest CPU limit of a role over its lowest")

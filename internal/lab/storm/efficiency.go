@@ -87,6 +87,9 @@ func (storm *run) setEfficiency(work repairWork, workerCPU time.Duration, linkBy
 
 	workers, err := storm.ListProcesses(devcluster.RoleWorker)
 	for _, worker := range workers {
+		if worker.PID == 0 {
+			continue // Its zone was destroyed.
+		}
 		peakBytes, readError := measure.ReadPeakResidentBytes(worker.PID)
 		result.WorkerPeakMebibytes = max(result.WorkerPeakMebibytes, peakBytes>>20)
 		err = errors.Join(err, readError)

@@ -3,6 +3,7 @@ package storm
 import (
 	"context"
 	"errors"
+	"math"
 	"slices"
 	"time"
 
@@ -32,6 +33,12 @@ func (storm *run) measure(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
+	storm.traffic = workload.StartTraffic(ctx, storm.trafficObjects, stores, storm.options.TrafficOptions)
+	defer storm.traffic.Stop()
+	if err := storm.calibrateNodeCores(ctx); err != nil {
+		return err
+	}
+	storm.result.NodeCores = storm.options.NodeCores
 	if storm.limiter, err = storm.StartCPULimits(ctx, storm.options.Hardware); err != nil {
 		return err
 	}
@@ -40,8 +47,6 @@ func (storm *run) measure(ctx context.Context) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, storm.monitor.stopSampling()) }()
-	storm.traffic = workload.StartTraffic(ctx, storm.trafficObjects, stores, storm.options.TrafficOptions)
-	defer storm.traffic.Stop()
 
 	storm.Logf("Running traffic for %s before the loss", storm.options.CalmDuration)
 	baseline, err := storm.observeCalm(ctx)
@@ -59,6 +64,22 @@ func (storm *run) measure(ctx context.Context) (err error) {
 	storm.result.CompactedLogs, err = storm.countCompactedLogs(pieceLogs)
 	storm.summarizeMeasurement(baseline)
 	return errors.Join(lossError, err)
+}
+
+// calibrateNodeCores derives the nodes' CPU limit from their use under the traffic alone.
+func (storm *run) calibrateNodeCores(ctx context.Context) error {
+	if storm.options.NodeUtilization == 0 {
+		return nil
+	}
+	storm.Logf("Running traffic for %s without CPU limits", storm.options.CalmDuration)
+	unlimited, err := storm.observeCalm(ctx)
+	if err != nil {
+		return err
+	}
+	processCount := math.Ceil(float64(len(storm.nodes)) / float64(max(storm.options.NodesPerProcess, 1)))
+	usedCores := unlimited.cpu[devcluster.RoleNode].Seconds() / unlimited.end.Sub(unlimited.start).Seconds()
+	storm.options.NodeCores = usedCores / processCount / storm.options.NodeUtilization
+	return nil
 }
 
 func (storm *run) followLoss(ctx context.Context, baseline calmPeriod) error {

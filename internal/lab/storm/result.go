@@ -9,6 +9,11 @@ import (
 
 // Result is the report of one run.
 type Result struct {
+	// IsComplete is false for a run that has failed. The figures of its remaining steps are 0.
+	IsComplete bool `json:"complete"`
+	// NodeCores is the mean CPU limit of a node process.
+	NodeCores float64 `json:"node_cores,omitempty"`
+
 	RepairFigures
 	EfficiencyFigures
 	DetectionSeconds          float64                     `json:"detection_seconds"`
@@ -16,7 +21,7 @@ type Result struct {
 	CPUMillisecondsByRole     map[devcluster.Role]float64 `json:"cpu_ms_per_segment_by_role"`
 	// GrossCPUMillisecondsPerSegment includes the customer traffic. It is an upper bound,
 	// whereas subtracting the calm rate understates the cost: requests get cheaper when
-	// nodes are frozen or busy. A run without traffic gives the cost of repair alone.
+	// nodes are frozen or busy, and a lost zone uses none. A run without traffic gives the cost of repair alone.
 	GrossCPUMillisecondsPerSegment float64 `json:"gross_cpu_ms_per_segment"`
 
 	TrafficFigures

@@ -58,6 +58,8 @@ type Options struct {
 	TrafficSize workload.ObjectSize
 	// KillsLeader adds the loss of a coordinator, which the plain benchmark does not include.
 	KillsLeader bool
+	// NodeUtilization, if not 0, sets NodeCores so that the traffic before the loss uses that share of it.
+	NodeUtilization float64
 	// GarbageFraction of the preloaded objects are deleted before the traffic starts.
 	GarbageFraction float64
 	Zones           ZoneOptions
@@ -99,6 +101,9 @@ func Run(ctx context.Context, options Options) (Result, error) {
 	}
 	if !(options.GarbageFraction >= 0 && options.GarbageFraction < 1) {
 		return Result{}, fmt.Errorf("--garbage is %v, expected at least 0 and less than 1", options.GarbageFraction)
+	}
+	if !(options.NodeUtilization >= 0 && options.NodeUtilization <= 1) {
+		return Result{}, fmt.Errorf("--node-utilization is %v, expected 0 to 1", options.NodeUtilization)
 	}
 	if err := options.Zones.validateShape(options.Shape); err != nil {
 		return Result{}, err
@@ -167,6 +172,7 @@ func Run(ctx context.Context, options Options) (Result, error) {
 		}
 		return nil
 	})
+	storm.result.IsComplete = err == nil
 	return storm.result, err
 }
 
