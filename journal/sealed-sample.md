@@ -63,6 +63,8 @@ nodes run for 4 days, and can be suspended repeatedly.
 Six is the highest limit that catches a loss of 1% in both exits more often than the old rules did in an exit of an hour, 74 times in 100. It is also the lowest that
 never disqualifies the node of backlog-3, with 6 corrupt pieces of 4,000.
 
+`nimbara-lab simulate --days 2 --sample 2000` gives the same times to suspension, paid times and service results as ad2f78fe, with 1,000 trials and one seed.
+
 The old recheck disqualified every suspended node that really lacked its failed pieces. Now some that lack 1% pass once. Their score is then only halved,
 so their challenges stay escalated, and they are soon suspended again.
 
