@@ -64,6 +64,19 @@ which only the pending pieces could make up for. The slow links then became fast
 Each row is one run. An earlier run of the last row took its final sample 12 s after the link became fast. Every piece had been sent, but the scan still
 counted 512 segments, which is one call. The repetition waited for the count to settle.
 
+## Cost
+
+`storm --nodes 105` ran on four cores of a loaded machine, alternately. The figures are useful MB/s.
+
+| Segments | ad2f78fe | Now |
+|---|---|---|
+| 20,000 of 29 KiB | 210, 193, 219 | 202, 197, 218 |
+| 56 of 32 MiB | 699, 818, 737 | 835, 678, 738 |
+| 56 of 32 MiB, `--links internet` | 377, 333 | 351, 312 |
+| 56 of 32 MiB, with a first version that cached the inputs of every large segment | 1,090, 856 | 807, 652 |
+
+So only slow reads are cached. The 7% on emulated links are unexplained; coding no longer overlaps the reads of its own segment, which is a candidate.
+
 ## Reading each segment once
 
 A job fixed its outputs before its reads. The nodes of an outage are marked offline over several seconds, so repair started with a part of the losses,
