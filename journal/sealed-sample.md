@@ -21,7 +21,7 @@ The node learns it after `reputation.disqualify_delay`, or after its last piece 
 | Draw from the samples that routine challenges use | Rejected by reading. They hold about 750 pieces per weighting, omit the last minute's uploads, and draw with replacement, so one corrupt piece of 500 would count twice |
 | Delay the exit until a draw is stored | Not built. `drain` would show no effect for a scan period, up to 17 minutes at a billion segments by calculation, and a suspension cannot wait at all |
 | An observer of the checker's scan | Built first. The first scan that sees a suspension or an exit is the one that queues its work, so its snapshot precedes that work. No scan is added, and nothing waits |
-| **That observer, and a fact that stops the moves** | Chosen. `fleet.AwaitsSample` holds from the start of an exit until its sample is stored |
+| **That observer, and a fact that stops the moves** | Chosen. `fleet.AwaitsSample` holds while an exit has no stored, undisclosed sample |
 
 The observer alone left a gap. A shard's part is only in memory until every shard has drawn, so after a failover the new leader drew from what remained. On a local cluster
 an exit moves 1,774 pieces in 2 s, which could leave nothing. The fact had been rejected because all 16 bits of `fleet.Facts` were used. That was wrong: only shards store 16
@@ -85,7 +85,7 @@ One run, with 112 nodes, 128 shards and the timeouts of `dev up` on four cores. 
 |---|---|
 | A small node's missing pieces are all marked lost before the draw, which omits lost slots | The failures of the last 24 hours are repeated too. Those that stay unproven count toward the estimated loss and the piece rules. Proving a deliberate failure changes neither |
 | Repair has replaced nearly all pieces of an unresponsive node before its suspension | A suspended node must also prove over half of its challenges |
-| A suspension discloses the sample in the middle of an exit | Passing it requests another. The pieces that have moved by then count as intact |
+| A suspension discloses the sample in the middle of an exit | Its moves [stop](bugs/samples-1-exit-moves-behind-disclosed-sample.md), and passing it requests another. The pieces that have moved by then count as intact |
 | A disk is unmounted when the exit ends | A failed sample first suspends. Its unproven challenges are repeated until the delay ends, which helps only a node that has the shares |
 | An exit started before the upgrade or a restore | Its sample is marked late, and leaves a failing node to the operator. A node's request is refused until the upgrade has ended |
 

@@ -13,6 +13,7 @@ import (
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/model/reputation"
 	"github.com/nimbara/nimbara/internal/replication/kv"
+	"github.com/nimbara/nimbara/proto/auditpb"
 	"github.com/nimbara/nimbara/proto/controlpb"
 	"github.com/nimbara/nimbara/proto/restorepb"
 )
@@ -208,4 +209,43 @@ func TestExitAwaitsItsSampleAcrossAFailover(t *testing.T) {
 	h.requireAwaitsSample(true)
 	h.advanceSamples()
 	h.requireAwaitsSample(false)
+}
+
+// A node that knows its last batch could otherwise erase everything else, and stay offline until it has no slot.
+func TestExitMovesNoPieceWhileItsOnlySampleIsDisclosed(t *testing.T) {
+	for _, isExitFirst := range []bool{true, false} {
+		t.Run(fmt.Sprint(isExitFirst), func(t *testing.T) {
+			h := newSuspendedHarness(t)
+			if isExitFirst {
+				h.requestExit()
+			}
+			clear(h.behaviors)
+			h.runUntil("the last batch", 10*time.Minute, func() bool {
+				sample := h.getReputation().Sample
+				return sample.Stage == reputation.SampleDisclosed && sample.DisclosedCount == sample.Size
+			})
+			h.setOffline(true)
+			h.requestExit()
+			h.requireAwaitsSample(true)
+			h.setOffline(false)
+			h.runUntil("a sealed sample", 5*time.Minute, func() bool {
+				return !h.getFacts(subject).HasAny(fleet.AwaitsSample)
+			})
+			if sample := h.getReputation().Sample; sample.Stage != reputation.SampleSealed || sample.Size != 200 {
+				t.Fatalf("sample is %+v when the moves start, expected a sealed one of 200 pieces", sample)
+			}
+		})
+	}
+}
+
+func TestSampleIsLateIfAnotherCommandFollowsTheUpgradeFirst(t *testing.T) {
+	h := newHarness(t, 20)
+	h.featureVersion.Store(feature.Version3)
+	h.requestExit()
+	h.featureVersion.Store(feature.Version4)
+	command := &auditpb.ChangeSuspension{Alias: uint32(subject)}
+	testcheck.RequireNoError(t, h.service.proposer.ChangeSuspension(t.Context(), command))
+	if sample := h.getReputation().Sample; !sample.IsLate {
+		t.Fatalf("sample is %+v, expected a late one", sample)
+	}
 }

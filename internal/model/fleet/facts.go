@@ -41,7 +41,7 @@ const (
 	OfflineBeyondRetention
 	// OfflineBeyondBackgroundGrace holds, with Offline, after repair.background_grace.
 	OfflineBeyondBackgroundGrace
-	// AwaitsSample holds, with Exiting, until the sample of the exit is stored. The exit moves no piece meanwhile,
+	// AwaitsSample holds, with Exiting, while no undisclosed sample is stored. The exit moves no piece meanwhile,
 	// but repair does not wait. It exists from feature.Version4 on.
 	AwaitsSample
 )

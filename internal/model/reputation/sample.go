@@ -66,6 +66,12 @@ func (sample *Sample) IsOpen() bool {
 	return sample.Stage != SampleAbsent && sample.Stage != SampleExitPassed
 }
 
+// AllowsMoves reports whether an exit may move pieces: the node knows none of the stored challenges, or it
+// learned them after its last move.
+func (sample *Sample) AllowsMoves() bool {
+	return sample.Stage == SampleSealed || sample.IsVacated || sample.Stage == SampleExitPassed
+}
+
 // UpdateSampleRequest establishes the invariant of feature.Version4: a node has a sample exactly while
 // it has StatusSuspended or is exiting.
 func (record *Record) UpdateSampleRequest(isExiting bool, now clustertime.Time) {

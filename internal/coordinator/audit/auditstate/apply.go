@@ -105,7 +105,7 @@ func (state *State) Apply(change *control.Change, command *auditpb.Command) (any
 		if current, _ := change.GetFacts(alias); current.HasAny(fleet.Exiting) && len(record.Pending) > 0 {
 			facts |= fleet.Contained
 		}
-		if record.Sample.Stage == reputation.SampleRequested && update.isExiting(alias) {
+		if record.Sample.IsOpen() && !record.Sample.AllowsMoves() && update.isExiting(alias) {
 			facts |= fleet.AwaitsSample
 		}
 		change.UpdateFacts(alias, facts, (reputation.OwnedFacts|fleet.AwaitsSample)&^facts)

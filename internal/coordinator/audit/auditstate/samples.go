@@ -63,7 +63,7 @@ var _ control.ExitSampler = (*State)(nil)
 
 // NeedsExitSample implements control.ExitSampler. A suspended node may have its sample already.
 func (state *State) NeedsExitSample(change *control.Change, alias ids.NodeAlias) bool {
-	return change.FeatureVersion >= feature.Version4 && state.GetReputation(alias).Sample.Stage < reputation.SampleSealed
+	return change.FeatureVersion >= feature.Version4 && !state.GetReputation(alias).Sample.AllowsMoves()
 }
 
 func isExiting(facts fleet.Facts) bool { return facts.HasAny(fleet.Exiting) && !facts.IsFinal() }
@@ -90,6 +90,10 @@ func (update *update) advanceSamples() error {
 		})
 		if err != nil {
 			return err
+		}
+		// An exit that started at feature.Version4 has had a sample since its first entry.
+		if update.isExiting(alias) && update.state.GetReputation(alias).Sample.Stage == reputation.SampleAbsent {
+			record.RequestLateSample(true, update.change.Time)
 		}
 		record.UpdateSampleRequest(update.isExiting(alias), update.change.Time)
 	}
