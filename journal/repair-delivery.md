@@ -75,7 +75,9 @@ counted 512 segments, which is one call. The repetition waited for the count to 
 | 56 of 32 MiB, `--links internet` | 377, 333 | 351, 312 |
 | 56 of 32 MiB, with a first version that cached the inputs of every large segment | 1,090, 856 | 807, 652 |
 
-So only slow reads are cached. The 7% on emulated links are unexplained; coding no longer overlaps the reads of its own segment, which is a candidate.
+So only slow reads are cached. The 7% on emulated links are unexplained, and do not appear on an idle AMD EPYC with 32 cores. There,
+`storm --nodes 1008 --segments 300 --size 32MiB --links internet --uploads 0 --downloads 0`, in memory, reached 1,648, 1,861 and 1,783 MB/s with ad2f78fe, and
+1,971, 2,027 and 1,940 with 003ebd47.
 
 ## Reading each segment once
 
@@ -102,6 +104,7 @@ seeds failed, after the fixed scenarios of all earlier bugs had passed. Now 100 
 | Only memory couples the segments | The limiters of the worker's own link start at 8 calls and 256 KiB, and frozen targets held both | A worker assumes a link of at least 64 calls |
 | One limit for all slow targets suffices | Frozen targets kept three calls each, and starved those that were only slow | Further calls are canceled while any target waits |
 | Age is a good order within one health | Two links of equal rate served the same segments in step, so the lowest health rose half as fast | Starting a write moves an urgent segment to the end of its health |
+| A task may keep the placement rules of its plan | Its pieces waited without targets while the segment fell to 33, although urgent repair could have exceeded the caps. A model that tested the product found it | Each assessment updates the rules, and such pieces delay no further job |
 | A link's initial window of 512 KiB is harmless | At 125 kB/s it delayed a lower health by 4.6 s | Two calls until a rate is measured, and one large piece in each |
 
 The reference itself was too strong at first: it chose a segment when the receipt arrived, which no sender can. Its links now start two calls late.
@@ -110,4 +113,4 @@ The reference itself was too strong at first: it chose a segment when the receip
 
 - A restart of the worker loses its pending pieces.
 - Frozen targets can fill the slow targets' memory until their calls time out. That takes 21 of them with the smallest budget and the largest segments, and 174 with the default.
-- The delivery is one goroutine, and was not measured on more than four cores.
+- The delivery is one goroutine, which can limit the rate of small segments on many cores.

@@ -203,18 +203,23 @@ func TestSegmentsAreReadOnceWhileAnOutageIsDetectedGradually(t *testing.T) {
 
 func TestRepairWithASlowTargetReplacesThePiecesThatAuditsFindLost(t *testing.T) {
 	const slowAlias, lostCount = 44, 8
-	runInVirtualTime(t, func(t *testing.T, cluster *virtualCluster) {
+	runInVirtualTime(t, func(_ *testing.T, cluster *virtualCluster) {
 		cluster.startSlowTargetRepair(38, slowAlias, nil)
-		stored := cluster.readSegment(cluster.uploads[0].id)
-		change := metadata.SegmentChange{Segment: stored.ID}
-		for alias := range ids.NodeAlias(lostCount) {
-			number, _ := stored.FindSlot(alias + 1)
-			change.MarkLost = append(change.MarkLost, metadata.NewSlotRef(stored, number))
-		}
-		group := cluster.groups.GetGroup(stored.ID.Shard().Group())
-		_, err := metadata.ChangeSegments(t.Context(), group, metadata.ChangeBatch{Segments: []metadata.SegmentChange{change}})
-		testcheck.RequireNoError(t, err)
+		cluster.markLost(lostCount)
 		// Their holders are the only other targets.
 		cluster.waitForHealth(slowAlias - 1)
 	})
+}
+
+// markLost marks the slots of the aliases from 1 to lostCount in the first segment.
+func (cluster *testCluster) markLost(lostCount int) {
+	stored := cluster.readSegment(cluster.uploads[0].id)
+	change := metadata.SegmentChange{Segment: stored.ID}
+	for alias := range ids.NodeAlias(lostCount) {
+		number, _ := stored.FindSlot(alias + 1)
+		change.MarkLost = append(change.MarkLost, metadata.NewSlotRef(stored, number))
+	}
+	group := cluster.groups.GetGroup(stored.ID.Shard().Group())
+	_, err := metadata.ChangeSegments(cluster.t.Context(), group, metadata.ChangeBatch{Segments: []metadata.SegmentChange{change}})
+	testcheck.RequireNoError(cluster.t, err)
 }

@@ -81,7 +81,7 @@ func (assessor *Assessor) PlanSlots(slots *record.Slots, flags record.Flags) Pla
 		plan.Purpose = placement.ForExit
 		plan.Slots = assessor.listMovedSlots(slots, IsRebuildable(plan.Counts, flags))
 	default:
-		plan.Purpose = getRepairPurpose(plan.Priority)
+		plan.Purpose = GetRepairPurpose(plan.Priority)
 		plan.Slots = assessor.listRepairedSlots(slots, &plan.Assessment)
 	}
 	if plan.Action == ActionSalvage {
@@ -93,7 +93,8 @@ func (assessor *Assessor) PlanSlots(slots *record.Slots, flags record.Flags) Pla
 	return plan
 }
 
-func getRepairPurpose(priority Priority) placement.Purpose {
+// GetRepairPurpose returns the Plan.Purpose of a repair. A higher priority never has a lower value.
+func GetRepairPurpose(priority Priority) placement.Purpose {
 	switch priority {
 	case PriorityUrgent:
 		return placement.ForUrgentRepair

@@ -189,13 +189,16 @@ func (delivery *delivery) addJobResult(job *job, policy *targetPolicy) {
 	}
 	task.hasJob = false
 	task.purpose = job.purpose
+	task.assessedView = 0
 	task.isUrgent = task.isUrgent || classifyWork(&job.plan.Assessment) == classUrgent
 	task.isRepair = job.plan.Action == ranking.ActionRepair || job.plan.Action == ranking.ActionSalvage
 	task.uncopiedSlots = job.uncopiedSlots
 	task.fallbackSlots = job.plan.FallbackSlots
 	task.failure = cmp.Or(job.failure, task.failure)
 	for _, loss := range job.losses {
-		task.markLost(loss.slot.Number)
+		if isFirstJob || task.getExpectedSlot(loss.slot.Number) == loss.slot {
+			task.markLost(loss.slot.Number)
+		}
 		task.losses = append(task.losses, loss)
 		task.failedTargets = append(task.failedTargets, loss.slot.Alias)
 		delivery.scheduleCommit(task, partialCommitDelay)

@@ -1,6 +1,7 @@
 package rebuild
 
 import (
+	"slices"
 	"time"
 
 	"github.com/nimbara/nimbara/internal/coding/merkle"
@@ -34,11 +35,12 @@ type job struct {
 	*leasedSegment
 	// task receives the outputs. The job does not access it.
 	task *segmentTask
-	// slotState has the pending pieces of the task on their targets. isPending is set for those slots, which the job
-	// neither reads nor replaces.
+	// slotState has the pending pieces of the task on their targets. pendingSlots has the slots that those replace.
 	slotState
-	isPending [ids.TotalPieces]bool
-	plan      ranking.Plan
+	pendingSlots map[ids.PieceNumber]record.Slot
+	// failedTargets is a copy of that of the task.
+	failedTargets []ids.NodeAlias
+	plan          ranking.Plan
 	// assessor has produced plan. It is nil unless the job is a repair.
 	assessor *ranking.Assessor
 	class    workClass
@@ -93,12 +95,14 @@ func (task *segmentTask) newJob(phase jobPhase) *job {
 	return &job{leasedSegment: &task.leasedSegment, task: task, slotState: task.slotState, phase: phase}
 }
 
-// newAdditionalJob returns nil unless the segment will be injured and repairable although its pending pieces are stored.
-// Each of those has a target.
+// newAdditionalJob returns nil unless the segment will be injured and repairable although the pending pieces that have a
+// target are stored.
 func (task *segmentTask) newAdditionalJob(assessor *ranking.Assessor) *job {
 	slots := task.slots
 	for _, piece := range task.pieces {
-		slots[piece.number] = record.Slot{Alias: piece.target.Alias}
+		if !piece.needsTarget() {
+			slots[piece.number] = record.Slot{Alias: piece.target.Alias}
+		}
 	}
 	plan := assessor.PlanSlots(&slots, task.flags)
 	if plan.Action != ranking.ActionRepair || plan.Priority < ranking.PriorityNormal {
@@ -106,13 +110,25 @@ func (task *segmentTask) newAdditionalJob(assessor *ranking.Assessor) *job {
 	}
 	job := task.newJob(phaseRebuilding)
 	job.slots = slots
+	job.failedTargets = slices.Clone(task.failedTargets)
+	job.pendingSlots = map[ids.PieceNumber]record.Slot{}
 	for _, piece := range task.pieces {
-		job.isPending[piece.number] = true
+		job.pendingSlots[piece.number] = task.slots[piece.number]
 	}
 	job.setPlan(plan, assessor)
 	job.class = classifyWork(&plan.Assessment)
 	job.outputs = job.newOutputs(plan.Slots)
 	return job
+}
+
+// getHeldSlot returns a slot without regard to the pending pieces.
+func (job *job) getHeldSlot(number ids.PieceNumber) record.Slot {
+	slot, isPending := job.pendingSlots[number]
+	if !isPending {
+		slot = job.slots[number]
+	}
+	slot.Lost = slot.Lost || (isPending && job.isFoundLost[number])
+	return slot
 }
 
 func (job *job) setPlan(plan ranking.Plan, assessor *ranking.Assessor) {
@@ -127,7 +143,7 @@ func (job *job) setPlan(plan ranking.Plan, assessor *ranking.Assessor) {
 func (job *job) newOutputs(numbers []ids.PieceNumber) []*piece {
 	outputs := make([]*piece, 0, len(numbers))
 	for _, number := range numbers {
-		if !job.isPending[number] {
+		if _, isPending := job.pendingSlots[number]; !isPending {
 			outputs = append(outputs, &piece{task: job.task, number: number})
 		}
 	}

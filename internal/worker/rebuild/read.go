@@ -8,6 +8,7 @@ import (
 	"github.com/nimbara/nimbara/internal/model/fleet"
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/rpc/transfer"
+	"github.com/nimbara/nimbara/internal/rpc/workwire"
 )
 
 // takeCachedSources returns the jobs that need no read.
@@ -72,10 +73,10 @@ func (job *job) appendReads(
 func (job *job) listHolders(nodes *fleet.Table) []transfer.Holder {
 	holders := make([]transfer.Holder, 0, ids.TotalPieces)
 	for number := range ids.PieceNumber(ids.TotalPieces) {
-		slot := job.slots[number]
+		slot := job.getHeldSlot(number)
 		holder := transfer.Holder{Node: nodes.GetNode(slot.Alias), Number: number}
 		switch {
-		case job.isPending[number] || holder.Node == nil || !holder.Node.Facts.IsReachable():
+		case holder.Node == nil || !holder.Node.Facts.IsReachable():
 			continue
 		case slot.Lost || !holder.Node.Facts.IsRetrievable():
 			holder.Tier = transfer.TierLastResort
@@ -136,14 +137,18 @@ func (group *jobGroup) handleReads(reads []*transfer.Read) {
 func (group *jobGroup) recordFailures(job *job, read *transfer.Read) {
 	for _, failure := range read.Failures {
 		holder := failure.Holder
-		if job.slots[holder.Number].Lost {
+		slot := job.getHeldSlot(holder.Number)
+		if slot.Lost {
 			continue // It has been accounted for.
 		}
 		switch failure.Outcome {
 		case transfer.OutcomeMissing, transfer.OutcomeCorrupt:
-			job.markLost(holder.Number)
-			loss := foundLoss{slot: job.getExpectedSlot(holder.Number), firstStripe: uint32(read.Stripes.First)}
-			job.losses = append(job.losses, loss)
+			job.isFoundLost[holder.Number] = true
+			job.slots[holder.Number].Lost = job.slots[holder.Number].Alias == slot.Alias
+			job.losses = append(job.losses, foundLoss{
+				slot:        workwire.Slot{Number: holder.Number, Alias: slot.Alias, Generation: slot.Generation},
+				firstStripe: uint32(read.Stripes.First),
+			})
 		case transfer.OutcomeRejected, transfer.OutcomeUnanswered:
 		default:
 			continue

@@ -17,6 +17,9 @@ const (
 	// The delay after a search that leaves a piece delayed doubles between these bounds.
 	minSearchDelay = 500 * time.Millisecond
 	maxSearchDelay = 16 * time.Second
+	// The delay before failed targets are selected again doubles between these bounds.
+	minRetryDelay = 2 * time.Second
+	maxRetryDelay = 32 * time.Second
 	// maxFailedSelections ends a search, because each visits every node.
 	maxFailedSelections = 3
 	// The pieces of an injured segment wait for a target until maxTargetWait after its last progress. Those of an
@@ -99,16 +102,15 @@ func (delivery *delivery) searchTargets(task *segmentTask) (hasSearched bool) {
 		task.nextSearchAt = time.Time{}
 		delivery.updateQueuedTargets(task)
 	}
-	hasUnplacedPiece := slices.ContainsFunc(task.pieces, (*piece).needsTarget)
-	if hasUnplacedPiece && !delivery.mayWaitForTargets(task) {
-		delivery.markChanged(task)
+	if slices.ContainsFunc(task.pieces, (*piece).needsTarget) {
+		delivery.retryFailedTargets(task)
+		if !delivery.mayWaitForTargets(task) {
+			delivery.markChanged(task)
+		}
 	}
 	needsSearch := func(piece *piece) bool { return delivery.isDelayed(piece) || delivery.mayUseNewTarget(piece) }
 	if delivery.now.Before(task.nextSearchAt) || !slices.ContainsFunc(task.pieces, needsSearch) {
 		return false
-	}
-	if hasUnplacedPiece && task.searchDelay == maxSearchDelay {
-		task.forgetFailedWrites()
 	}
 	delivery.enqueuePieces(task)
 	failedCount := 0
@@ -128,10 +130,23 @@ func (delivery *delivery) searchTargets(task *segmentTask) (hasSearched bool) {
 	return true
 }
 
-// forgetFailedWrites starts a new attempt for the pieces that have no target.
-func (task *segmentTask) forgetFailedWrites() {
+// retryFailedTargets periodically gives the pieces without a target all nodes that a new task could select.
+func (delivery *delivery) retryFailedTargets(task *segmentTask) {
+	if delivery.now.Before(task.nextRetryAt) {
+		return
+	}
+	isFirstCall := task.retryDelay == 0
+	task.retryDelay = min(max(2*task.retryDelay, minRetryDelay), maxRetryDelay)
+	task.nextRetryAt = delivery.now.Add(task.retryDelay)
+	if isFirstCall {
+		return
+	}
 	task.failedTargets = nil
-	task.searchDelay = 0
+	task.nextSearchAt = time.Time{}
+	task.projectedView = 0
+	if len(task.losses) == 0 && !task.lease.isCommitting {
+		clear(task.isFoundLost[:]) // The commit of a loss has its holder challenged.
+	}
 	for _, piece := range task.pieces {
 		piece.writeCount = uint8(len(piece.writes))
 	}

@@ -120,7 +120,7 @@ func (delivery *delivery) getAssessor(task *segmentTask) *ranking.Assessor {
 	return delivery.worker.policies.getAssessor(delivery.view).LimitRestoredHealth(task.lease.maxRestoredHealth)
 }
 
-// assessTask updates the health of task, and the position of its pieces in the queue.
+// assessTask updates the health and the placement rules of task, and the position of its pieces in the queue.
 func (delivery *delivery) assessTask(task *segmentTask) {
 	if task.assessedView == delivery.viewNumber {
 		return
@@ -137,6 +137,10 @@ func (delivery *delivery) assessTask(task *segmentTask) {
 	hasLostHealth := assessment.Counts.Health < task.health
 	task.health = assessment.Counts.Health
 	task.isUrgent = task.isUrgent || (task.isRepair && assessment.Priority == ranking.PriorityUrgent)
+	if purpose := ranking.GetRepairPurpose(assessment.Priority); task.isRepair && purpose > task.purpose {
+		task.purpose = purpose
+		task.nextSearchAt = time.Time{}
+	}
 	task.isUnrecoverable = assessment.Counts.IsUnrecoverable()
 	task.isRepaired = assessment.Action == ranking.ActionNone &&
 		task.health >= max(minRepairedHealth, assessor.Threshold, assessor.BackgroundThreshold)
@@ -149,7 +153,7 @@ func (delivery *delivery) assessTask(task *segmentTask) {
 
 // addMissingPieces starts another job if the pending pieces do not suffice after a change of the fleet.
 func (delivery *delivery) addMissingPieces(task *segmentTask) {
-	if task.hasJob || task.projectedView == delivery.viewNumber || slices.ContainsFunc(task.pieces, (*piece).needsTarget) {
+	if task.hasJob || task.projectedView == delivery.viewNumber {
 		return
 	}
 	task.projectedView = delivery.viewNumber

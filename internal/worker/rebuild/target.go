@@ -71,7 +71,7 @@ func (group *jobGroup) placeJobs() {
 			job.endWithFailure(resultAbandoned)
 			continue
 		}
-		job.placePieces(job.outputs, nil, preferred, policy)
+		job.placePieces(job.outputs, job.failedTargets, preferred, policy)
 		job.outputs = slices.DeleteFunc(job.outputs, (*piece).needsTarget)
 		if len(job.outputs) < max(job.plan.MinTargetCount, 1) {
 			job.endWithFailure(resultTooFewTargets)
@@ -110,7 +110,7 @@ func (group *jobGroup) replanRepair(job *job, policy *targetPolicy) bool {
 		return true
 	}
 	outputs := job.newOutputs(plan.Slots)
-	job.placePieces(outputs, nil, group.getPreferredSelector(policy), policy)
+	job.placePieces(outputs, job.failedTargets, group.getPreferredSelector(policy), policy)
 	outputs = slices.DeleteFunc(outputs, (*piece).needsTarget)
 	if len(outputs) == 0 {
 		return false
@@ -121,7 +121,8 @@ func (group *jobGroup) replanRepair(job *job, policy *targetPolicy) bool {
 
 func (job *job) addLostOutputs() {
 	for _, loss := range job.losses {
-		if !slices.ContainsFunc(job.outputs, func(output *piece) bool { return output.hasNumber(loss.slot.Number) }) {
+		_, isPending := job.pendingSlots[loss.slot.Number]
+		if !isPending && !slices.ContainsFunc(job.outputs, func(output *piece) bool { return output.hasNumber(loss.slot.Number) }) {
 			job.outputs = append(job.outputs, &piece{task: job.task, number: loss.slot.Number})
 		}
 	}

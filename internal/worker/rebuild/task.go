@@ -95,6 +95,9 @@ type segmentTask struct {
 	// In an unchanged view, a failed search for targets is repeated at nextSearchAt. Each doubles searchDelay.
 	nextSearchAt time.Time
 	searchDelay  time.Duration
+	// These are the same for retryFailedTargets.
+	nextRetryAt time.Time
+	retryDelay  time.Duration
 
 	// losses and receipts have not been committed.
 	losses   []foundLoss
