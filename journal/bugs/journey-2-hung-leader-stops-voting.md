@@ -12,3 +12,7 @@ and a restart makes it passive as before. There is no cost.
 **Not changed.** A replica that has joined an override stays passive if that expires. The operator repeats the override.
 
 **Test.** `TestLeaderThatStepsDownForItsDiskStillVotes`.
+
+Its limit of 11 s assumed that a quorum has the write after two syncs of 1 s, to which the rule adds at most 8 s. But the simulated network reorders messages,
+and a repeated append takes four syncs. At least 4 of 400 seeds failed for that reason. The test now has two cases: links that keep the order, with the original
+limits, and links that do not, with 13 s. Each passed 400 seeds. The product is unchanged.

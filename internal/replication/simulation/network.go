@@ -27,6 +27,8 @@ type network struct {
 	zoneQueueDelay time.Duration
 	// blockedUntil holds one-way partitions.
 	blockedUntil map[link]time.Duration
+	// lastArrivals, if it is not nil, makes each link deliver in order, as one connection does.
+	lastArrivals map[link]time.Duration
 	// admitMessage, if it is not nil, sees every message and may drop it.
 	admitMessage func(sender *process, message consensus.Message) bool
 }
@@ -69,7 +71,12 @@ func (p *process) Send(name string, message consensus.Message) {
 			copied.Raft = proto.CloneOf(message.Raft)
 		}
 		distance := s.drawZoneDelay(link{p.member, target})
-		s.schedule(distance+s.drawDelay(latency)+s.drawSendDelay(link{p.member, target}), func() {
+		delay := distance + s.drawDelay(latency) + s.drawSendDelay(link{p.member, target})
+		if arrivals := s.network.lastArrivals; arrivals != nil {
+			delay = max(delay, arrivals[link{p.member, target}]+time.Nanosecond-s.now)
+			arrivals[link{p.member, target}] = s.now + delay
+		}
+		s.schedule(delay, func() {
 			if receiver := target.process; receiver != nil {
 				receiver.run(func() { receiver.receive(p, copied) })
 			}

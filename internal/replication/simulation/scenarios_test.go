@@ -179,36 +179,37 @@ func TestLeaderWithStalledDiskHandsOver(t *testing.T) {
 	})
 }
 
+// checkVoteAfterStepDown hangs a leader's disk until one second after stepDownLimit, and then needs its vote.
+func (s *simulation) checkVoteAfterStepDown(stepDownLimit time.Duration) {
+	s.advance(adaptationTimeout)
+	s.injectKill(s.members[4], time.Hour)
+	s.advance(5 * time.Second)
+	hung := s.members[0]
+	if hung.countLedGroups() == 0 {
+		failf("%s leads no group before its disk hangs, expected some", hung.name)
+	}
+	for _, member := range s.members[1:4] {
+		member.degradation.syncDelay = time.Second // It declines a transfer.
+	}
+	s.injectDiskStall(hung, stepDownLimit+time.Second)
+	s.waitUntil("the hung member leads nothing", stepDownLimit, func() bool { return hung.countLedGroups() == 0 })
+	s.injectKill(s.members[3], time.Hour)
+	for _, member := range s.members {
+		member.degradation = degradation{}
+	}
+	s.waitUntilAllServed(30 * time.Second)
+}
+
+// A leader steps down at most 8 s after a quorum has its write. The limits allow 1 s for that write to begin.
 func TestLeaderThatStepsDownForItsDiskStillVotes(t *testing.T) {
-	runScenario(t, 5, 5, 10, func(s *simulation) {
-		s.advance(adaptationTimeout)
-		s.injectKill(s.members[4], time.Hour)
-		s.advance(5 * time.Second)
-		hung := s.members[0]
-		if hung.countLedGroups() == 0 {
-			failf("%s leads no group before its disk hangs, expected some", hung.name)
-		}
-		for _, member := range s.members[1:4] {
-			member.degradation.syncDelay = time.Second // It declines a transfer.
-		}
-		const stallDuration = 15 * time.Second
-		stalledAt := s.now
-		s.injectDiskStall(hung, stallDuration)
-		// A leader steps down after three times its quorum's latency. That is two syncs, or four if an append is repeated.
-		s.advance(3500 * time.Millisecond)
-		deadline := stalledAt + 11*time.Second
-		for _, history := range s.histories {
-			isLed := hung.process.views[history.group].LeaderTerm != 0
-			if isLed && history.current.state.Index <= hung.disk.logs[history.group].header.LastIndex {
-				deadline = stalledAt + stallDuration - time.Second
-			}
-		}
-		s.waitUntil("the hung member leads nothing", deadline-s.now, func() bool { return hung.countLedGroups() == 0 })
-		s.injectKill(s.members[3], time.Hour)
-		for _, member := range s.members {
-			member.degradation = degradation{}
-		}
-		s.waitUntilAllServed(30 * time.Second)
+	t.Run("ordered appends take two syncs", func(t *testing.T) {
+		runScenario(t, 5, 5, 10, func(s *simulation) {
+			s.network.lastArrivals = map[link]time.Duration{}
+			s.checkVoteAfterStepDown(11 * time.Second)
+		})
+	})
+	t.Run("reordered appends are repeated and take four", func(t *testing.T) {
+		runScenario(t, 5, 5, 10, func(s *simulation) { s.checkVoteAfterStepDown(13 * time.Second) })
 	})
 }
 
