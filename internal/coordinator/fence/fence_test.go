@@ -120,3 +120,12 @@ func TestRestoreSupersedesTheDataDirectoryAsCallerAndAsCallee(t *testing.T) {
 		}
 	}
 }
+
+func TestRestoreDoesNotSupersedeAnEmptyDataDirectory(t *testing.T) {
+	fence, _ := newTestFence(t)
+	fence.config.GetClusterID = func() uint64 { return 0 }
+	fence.observeAnswer(memberAddress, &clusterpb.Identity{ClusterId: localClusterID + 1, Incarnation: 7})
+	if len(fence.supersession) > 0 {
+		t.Errorf("the coordinator must stop because %v, expected no reason", <-fence.supersession)
+	}
+}
