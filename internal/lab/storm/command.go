@@ -69,7 +69,7 @@ func NewCommand() *cobra.Command {
 	flags.Float64Var(&options.LostFraction, "loss", lostRegionFraction,
 		"fraction of the nodes to freeze; above the default, nodes of all other regions are added")
 	flags.Float64Var(&options.GarbageFraction, "garbage", 0,
-		"fraction of the preloaded objects to delete, which the nodes collect and compact about 90 s later")
+		"fraction of the preloaded objects to delete; the loss then waits until the nodes compact their logs")
 	flags.Float64Var(&options.NodeCores, "node-cores", 0, "mean CPU limit of a node process (0 is unlimited)")
 	flags.Float64Var(&options.NodeUtilization, "node-utilization", 0,
 		"set --node-cores so that the traffic before the loss uses this share of it")

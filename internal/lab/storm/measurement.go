@@ -53,7 +53,7 @@ func (storm *run) measure(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
-	pieceLogs, err := storm.listPieceLogs()
+	pieceLogs, err := storm.waitForCompaction(ctx)
 	if err != nil {
 		return err
 	}
