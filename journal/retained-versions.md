@@ -32,6 +32,9 @@ The first plan was to retain only versions above the first window of 1.9 MB, whi
 pressure a slow client loses its window and loads it again. Exempting such windows from eviction would let 4,096 stalled connections hold 7.6 GB.
 So the limit is 32 KiB, and a gateway never evicts the window of such a version.
 
+A refused DeleteBucket briefly seals the shards in which the bucket is empty. The lookup at first reported that seal instead of reading the
+retained rows, which cut 9 of 12 downloads beside three clients that repeated the call. Only the purge of the bucket ends them now.
+
 ## What remains
 
 A response that outlasts the period is cut, as is one whose bucket is deleted. Retained segments are not repaired, and nodes serve their pieces only

@@ -42,15 +42,28 @@ func (server *Server) GetObject(
 	})
 }
 
-func (server *Server) readObject(
+// readVersionOrRetained also reads retained content in a sealed shard, because the bucket's deletion may yet be refused.
+func (server *Server) readVersionOrRetained(
 	ctx context.Context, store kv.Reader, bucket ids.BucketID, request *metadatapb.GetObjectRequest,
-) (*metadatapb.GetObjectResponse, error) {
+) (metadata.Object, error) {
 	object, err := server.readVersion(store, request, readOptions{
 		expectedVersion: request.GetVersion(), acceptsDeleteMarker: request.GetAcceptsDeleteMarker(),
 	})
-	if errors.Is(err, objecterror.ErrObjectChanged) && mayReadRetained(ctx) {
-		object, err = metadata.ReadRetainedObject(store, bucket, request.GetVersion())
+	isDestroyed := errors.Is(err, objecterror.ErrObjectChanged) || errors.Is(err, objecterror.ErrBucketSealed)
+	if !isDestroyed || !mayReadRetained(ctx) {
+		return object, err
 	}
+	retained, retainedError := metadata.ReadRetainedObject(store, bucket, request.GetVersion())
+	if errors.Is(retainedError, objecterror.ErrObjectChanged) {
+		return object, err // ErrBucketSealed makes the caller resolve the bucket's name again.
+	}
+	return retained, retainedError
+}
+
+func (server *Server) readObject(
+	ctx context.Context, store kv.Reader, bucket ids.BucketID, request *metadatapb.GetObjectRequest,
+) (*metadatapb.GetObjectResponse, error) {
+	object, err := server.readVersionOrRetained(ctx, store, bucket, request)
 	if err != nil {
 		return nil, err
 	}

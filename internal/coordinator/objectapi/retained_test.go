@@ -89,6 +89,28 @@ func TestRetainedSegmentIsReadableAfterARestore(t *testing.T) {
 	retained.expectSegment()
 }
 
+// A deletion of the bucket seals this shard even if another one then refuses it.
+func TestRetainedSegmentIsReadableUntilItsBucketIsPurged(t *testing.T) {
+	retained := newRetainedFixture(t)
+	begun, err := retained.BeginMutation(t.Context(), &metadatapb.BeginMutationRequest{BucketId: 1, Keys: []string{"key"}})
+	retained.expectError(err, nil)
+	_, err = retained.DeleteObjects(t.Context(), &metadatapb.DeleteObjectsRequest{
+		BucketId: 1, Ticket: begun.GetTicket(), Objects: []*metadatapb.ObjectToDelete{{Key: "key"}},
+	})
+	retained.expectError(err, nil)
+	proposeSeal := func(action shardpb.SetSeal_Action) {
+		seal := &shardpb.Command_SetSeal{SetSeal: &shardpb.SetSeal{BucketId: 1, Attempt: 1, Action: action}}
+		group := retained.groups.GetGroup(ids.ShardID(0).Group())
+		_, err := metadata.Propose(t.Context(), group, &shardpb.Command{Command: seal})
+		retained.expectError(err, nil)
+	}
+	proposeSeal(shardpb.SetSeal_ACTION_SEAL)
+	retained.expectSegment()
+	retained.expectErrors(t.Context(), objecterror.ErrBucketSealed, objecterror.ErrSegmentNotFound)
+	proposeSeal(shardpb.SetSeal_ACTION_PURGE)
+	retained.expectErrors(retained.gatewayContext, objecterror.ErrBucketSealed, objecterror.ErrSegmentNotFound)
+}
+
 func TestRetainedSegmentNeedsAGatewayAndItsBucket(t *testing.T) {
 	retained := newRetainedFixture(t)
 	retained.expectErrors(t.Context(), objecterror.ErrObjectChanged, objecterror.ErrSegmentNotFound)
