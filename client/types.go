@@ -50,6 +50,8 @@ type Object struct {
 	Attributes Attributes
 	// PartCount is 0 unless a multipart upload created the object.
 	PartCount int
+	// UpdateCount increases with each Update of this version, from feature version 4.
+	UpdateCount uint64
 }
 
 // Part describes a part of a multipart upload or of a completed object.
@@ -83,6 +85,9 @@ type Conditions struct {
 	IfNoneMatch string
 	// IfVersion is the Object.Version that the current object must have.
 	IfVersion string
+	// IfUpdateCount, unless nil, is the Object.UpdateCount that it must have. Below feature version 4,
+	// a coordinator refuses or ignores it.
+	IfUpdateCount *uint64
 }
 
 func (attributes Attributes) toProto() *metadatapb.Attributes {
@@ -110,9 +115,10 @@ func (conditions Conditions) toProto() (*metadatapb.Conditions, error) {
 	}
 	version, err := decodeIdentifier("version", conditions.IfVersion, ErrInvalidArgument)
 	return &metadatapb.Conditions{
-		IfMatch:     conditions.IfMatch,
-		IfNoneMatch: conditions.IfNoneMatch,
-		IfVersion:   version,
+		IfMatch:       conditions.IfMatch,
+		IfNoneMatch:   conditions.IfNoneMatch,
+		IfVersion:     version,
+		IfUpdateCount: conditions.IfUpdateCount,
 	}, err
 }
 
@@ -167,6 +173,7 @@ func convertObject(message *metadatapb.Object) Object {
 		VersionID:      message.GetVersionId(),
 		IsDeleteMarker: message.GetIsDeleteMarker(),
 		IsNoncurrent:   message.GetIsNoncurrent(),
+		UpdateCount:    message.GetUpdateCount(),
 	}
 }
 

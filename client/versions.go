@@ -136,11 +136,11 @@ func (client *Client) ListVersions(
 	}, nil
 }
 
-// getVersionPosition gives a null version among others an ID of its own, because "null" has no
-// position once that version is deleted.
+// getVersionPosition gives a null version among others an ID of its own, because "null" loses its
+// position once that version is deleted or replaced.
 func getVersionPosition(object *metadatapb.Object) listPosition {
 	id := cmp.Or(object.GetVersionId(), NullVersionID)
-	if id == NullVersionID && object.GetSequence() != 0 {
+	if id == NullVersionID && (object.GetSequence() != 0 || object.GetIsNoncurrent()) {
 		id = versionid.Format(object.GetSequence(), 0)
 	}
 	return listPosition{key: object.GetKey(), sequence: object.GetSequence(), versionID: id}

@@ -35,7 +35,9 @@ of commits, and it would need an index from ID to position. An ID is instead the
 shard's time, or one above the previous version's if that is higher. The random bits keep an ID from naming another version after a restore.
 
 An ID is also a position, so a listing continues after its marker has been deleted, which is how every tool empties a bucket. `null` is not a
-position. If a page ends at a null version that was written during a suspension, its `NextVersionIdMarker` is an ID made of the sequence number.
+position. If a page ends at a null version that is noncurrent or was written during a suspension, its `NextVersionIdMarker` is an ID made of
+the sequence number. At first a version from before versioning kept the marker `null`. A suspended put then moved that marker to the top of the
+key, and the next page repeated all of its versions.
 
 The price is that a copy whose status 200 is sent before its commit cannot report `x-amz-version-id`.
 
@@ -58,6 +60,8 @@ Apply reads the configuration from the store. A cache would hold 60,000 buckets 
 - A copy onto itself changed the row in place. If versioning keeps that version, the shard refuses the update and the gateway stores the data
   again. Sharing segments between versions would need reference counts in deletion and accounting. The first implementation committed
   that copy unconditionally, so it could undo a concurrent put. It now requires its source to be current, and otherwise starts again.
+  That still dropped the tags of a concurrent PutObjectTagging, in 6 of 12 trials with 2 MiB. Each version therefore counts its updates, and
+  the copy requires that count too. Comparing the attributes themselves would put kilobytes into a condition.
 - A delete marker needs no object, so deletes could add rows without limit. The first implementation refused markers at the storage quota. That also
   refused the delete of a null version in a suspended bucket, which frees space. They are now refused only when the account's metadata fills its quota.
 - `delete-lost` at first removed the version by its ID, which silently made an older one current. It now leaves a delete marker.

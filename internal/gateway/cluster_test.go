@@ -100,6 +100,8 @@ func TestGateway(t *testing.T) {
 				"DeleteMarkersAreReported":              testDeleteMarkersAreReported,
 				"SelfCopyCreatesAVersion":               testSelfCopyCreatesAVersion,
 				"VersionedSelfCopyUndoesNoOverwrite":    testVersionedSelfCopyUndoesNoOverwrite,
+				"VersionedSelfCopyKeepsConcurrentTags":  testVersionedSelfCopyKeepsConcurrentTags,
+				"VersionPagesSurviveANewNullVersion":    testVersionPagesSurviveANewNullVersion,
 				"VersionPagesSurviveDeletions":          testVersionPagesSurviveDeletions,
 				"GoClientFinishesANoncurrentVersion":    testGoClientFinishesANoncurrentVersion,
 				"InvalidVersioningRequestsAreRefused":   testInvalidVersioningRequestsAreRefused,

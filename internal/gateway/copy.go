@@ -258,7 +258,9 @@ func (cluster *clusterBackend) copyContent(
 			return err
 		}
 		if source.objectName == destination && source.versionID == "" {
-			changes.Conditions.IfVersion = reader.Object.Version // The copy must not undo a concurrent overwrite.
+			// The copy must not undo a concurrent overwrite or change of tags.
+			changes.Conditions.IfVersion = reader.Object.Version
+			changes.Conditions.IfUpdateCount = &reader.Object.UpdateCount
 		}
 		object, err := request.putObject(destination, body, reader.Length, attributes, changes.Conditions)
 		output = newCopyOutput(object, reader.Object.VersionID)

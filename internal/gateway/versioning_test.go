@@ -120,6 +120,55 @@ func testVersionedSelfCopyUndoesNoOverwrite(t *testing.T, f *fixture) {
 	}
 }
 
+func testVersionedSelfCopyKeepsConcurrentTags(t *testing.T, f *fixture) {
+	f.setVersioning(t, types.BucketVersioningStatusEnabled)
+	key := new("object")
+	f.put(t, *key, newContent(1))
+	for index := range 10 {
+		var tasks sync.WaitGroup
+		tasks.Go(func() {
+			_, err := f.s3.CopyObject(t.Context(), &s3.CopyObjectInput{
+				Bucket: f.bucket, Key: key, CopySource: new(*f.bucket + "/object"),
+				MetadataDirective: types.MetadataDirectiveReplace,
+			})
+			checkEqual(t, "the error of the copy", err, nil)
+		})
+		// The number of updates varies the stage of the copy that the last one meets.
+		var expected string
+		for updateIndex := range index%5 + 1 {
+			expected = fmt.Sprintf("%d-%d", index, updateIndex)
+			_, err := f.s3.PutObjectTagging(t.Context(), &s3.PutObjectTaggingInput{
+				Bucket: f.bucket, Key: key, Tagging: &types.Tagging{TagSet: []types.Tag{{Key: new("name"), Value: &expected}}},
+			})
+			checkEqual(t, "the error of the update", err, nil)
+		}
+		tasks.Wait()
+		output, err := f.s3.GetObjectTagging(t.Context(), &s3.GetObjectTaggingInput{Bucket: f.bucket, Key: key})
+		testcheck.RequireNoError(t, err)
+		if len(output.TagSet) != 1 || *output.TagSet[0].Value != expected {
+			t.Fatalf("the current version lacks the acknowledged tag value %q", expected)
+		}
+	}
+}
+
+func testVersionPagesSurviveANewNullVersion(t *testing.T, f *fixture) {
+	f.put(t, "first", nil)
+	f.put(t, "second", nil)
+	f.setVersioning(t, types.BucketVersioningStatusEnabled)
+	f.put(t, "first", nil)
+	f.setVersioning(t, types.BucketVersioningStatusSuspended)
+	page, err := f.s3.ListObjectVersions(t.Context(), &s3.ListObjectVersionsInput{Bucket: f.bucket, MaxKeys: new(int32(2))})
+	testcheck.RequireNoError(t, err)
+	f.put(t, "first", nil)
+	page, err = f.s3.ListObjectVersions(t.Context(), &s3.ListObjectVersionsInput{
+		Bucket: f.bucket, KeyMarker: page.NextKeyMarker, VersionIdMarker: page.NextVersionIdMarker,
+	})
+	testcheck.RequireNoError(t, err)
+	if len(page.Versions) != 1 || *page.Versions[0].Key != "second" {
+		t.Fatalf("the last page has %d versions, expected only that of key second", len(page.Versions))
+	}
+}
+
 // Each page ends at a version that is deleted before the next request, once at a null version among others.
 func testVersionPagesSurviveDeletions(t *testing.T, f *fixture) {
 	var expected []string

@@ -172,7 +172,9 @@ type Object struct {
 	// A delete marker has only a key, a modification time, a version ID and a sequence number.
 	IsDeleteMarker bool `protobuf:"varint,12,opt,name=is_delete_marker,json=isDeleteMarker,proto3" json:"is_delete_marker,omitempty"`
 	// Set in a listing of versions unless this is the key's latest. It is not stored.
-	IsNoncurrent  bool `protobuf:"varint,13,opt,name=is_noncurrent,json=isNoncurrent,proto3" json:"is_noncurrent,omitempty"`
+	IsNoncurrent bool `protobuf:"varint,13,opt,name=is_noncurrent,json=isNoncurrent,proto3" json:"is_noncurrent,omitempty"`
+	// The number of updates of this version's attributes or checksum, from feature version 4.
+	UpdateCount   uint64 `protobuf:"varint,14,opt,name=update_count,json=updateCount,proto3" json:"update_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -296,6 +298,13 @@ func (x *Object) GetIsNoncurrent() bool {
 		return x.IsNoncurrent
 	}
 	return false
+}
+
+func (x *Object) GetUpdateCount() uint64 {
+	if x != nil {
+		return x.UpdateCount
+	}
+	return 0
 }
 
 type Part struct {
@@ -472,7 +481,9 @@ type Conditions struct {
 	IfMatch     string `protobuf:"bytes,1,opt,name=if_match,json=ifMatch,proto3" json:"if_match,omitempty"`
 	IfNoneMatch string `protobuf:"bytes,2,opt,name=if_none_match,json=ifNoneMatch,proto3" json:"if_none_match,omitempty"`
 	// Object.version that the current object must have.
-	IfVersion     []byte `protobuf:"bytes,3,opt,name=if_version,json=ifVersion,proto3" json:"if_version,omitempty"`
+	IfVersion []byte `protobuf:"bytes,3,opt,name=if_version,json=ifVersion,proto3" json:"if_version,omitempty"`
+	// Object.update_count that the current object must have.
+	IfUpdateCount *uint64 `protobuf:"varint,4,opt,name=if_update_count,json=ifUpdateCount,proto3,oneof" json:"if_update_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -526,6 +537,13 @@ func (x *Conditions) GetIfVersion() []byte {
 		return x.IfVersion
 	}
 	return nil
+}
+
+func (x *Conditions) GetIfUpdateCount() uint64 {
+	if x != nil && x.IfUpdateCount != nil {
+		return *x.IfUpdateCount
+	}
+	return 0
 }
 
 type CompletedPart struct {
@@ -611,7 +629,7 @@ const file_metadatapb_object_proto_rawDesc = "" +
 	"\bChecksum\x12\x1c\n" +
 	"\talgorithm\x18\x01 \x01(\tR\talgorithm\x12\x12\n" +
 	"\x04type\x18\x02 \x01(\tR\x04type\x12\x14\n" +
-	"\x05value\x18\x03 \x01(\tR\x05value\"\xe6\x03\n" +
+	"\x05value\x18\x03 \x01(\tR\x05value\"\x89\x04\n" +
 	"\x06Object\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\fR\aversion\x12\x12\n" +
@@ -630,7 +648,8 @@ const file_metadatapb_object_proto_rawDesc = "" +
 	" \x01(\tR\tversionId\x12\x1a\n" +
 	"\bsequence\x18\v \x01(\x04R\bsequence\x12(\n" +
 	"\x10is_delete_marker\x18\f \x01(\bR\x0eisDeleteMarker\x12#\n" +
-	"\ris_noncurrent\x18\r \x01(\bR\fisNoncurrent\"\xc9\x01\n" +
+	"\ris_noncurrent\x18\r \x01(\bR\fisNoncurrent\x12!\n" +
+	"\fupdate_count\x18\x0e \x01(\x04R\vupdateCount\"\xc9\x01\n" +
 	"\x04Part\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x04R\x04size\x12\x12\n" +
@@ -645,13 +664,15 @@ const file_metadatapb_object_proto_rawDesc = "" +
 	"\n" +
 	"attributes\x18\x04 \x01(\v2\x1f.nimbara.metadata.v1.AttributesR\n" +
 	"attributes\x129\n" +
-	"\bchecksum\x18\x05 \x01(\v2\x1d.nimbara.metadata.v1.ChecksumR\bchecksum\"j\n" +
+	"\bchecksum\x18\x05 \x01(\v2\x1d.nimbara.metadata.v1.ChecksumR\bchecksum\"\xab\x01\n" +
 	"\n" +
 	"Conditions\x12\x19\n" +
 	"\bif_match\x18\x01 \x01(\tR\aifMatch\x12\"\n" +
 	"\rif_none_match\x18\x02 \x01(\tR\vifNoneMatch\x12\x1d\n" +
 	"\n" +
-	"if_version\x18\x03 \x01(\fR\tifVersion\"b\n" +
+	"if_version\x18\x03 \x01(\fR\tifVersion\x12+\n" +
+	"\x0fif_update_count\x18\x04 \x01(\x04H\x00R\rifUpdateCount\x88\x01\x01B\x12\n" +
+	"\x10_if_update_count\"b\n" +
 	"\rCompletedPart\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x12\x12\n" +
 	"\x04etag\x18\x02 \x01(\tR\x04etag\x12%\n" +
@@ -703,6 +724,7 @@ func file_metadatapb_object_proto_init() {
 	if File_metadatapb_object_proto != nil {
 		return
 	}
+	file_metadatapb_object_proto_msgTypes[5].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -17,8 +17,9 @@ func checkConditions(conditions *metadatapb.Conditions, current *metadatapb.Obje
 	ifMatch := conditions.GetIfMatch()
 	ifNoneMatch := conditions.GetIfNoneMatch()
 	ifVersion := conditions.GetIfVersion()
+	hasUpdateCount := conditions != nil && conditions.IfUpdateCount != nil
 	if current == nil {
-		if ifMatch != "" || len(ifVersion) > 0 {
+		if ifMatch != "" || len(ifVersion) > 0 || hasUpdateCount {
 			return reject(shardpb.Rejection_REJECTION_OBJECT_NOT_FOUND, "the conditions require an existing object")
 		}
 		return nil
@@ -43,6 +44,9 @@ func checkConditions(conditions *metadatapb.Conditions, current *metadatapb.Obje
 			current.GetVersion(),
 			ifVersion,
 		)
+	case hasUpdateCount && conditions.GetIfUpdateCount() != current.GetUpdateCount():
+		return reject(shardpb.Rejection_REJECTION_PRECONDITION_FAILED,
+			"update count is %d, expected %d", current.GetUpdateCount(), conditions.GetIfUpdateCount())
 	}
 	return nil
 }
@@ -149,6 +153,9 @@ func (apply *applier) updateObject(mutation *shardpb.Mutation, update *shardpb.U
 		row.Object.Checksum = update.GetChecksum()
 	}
 	row.Object.Attributes = attributes
+	if apply.featureVersion >= feature.Version4 {
+		row.Object.UpdateCount++
+	}
 	if err := writer.rewriteVersion(row); err != nil {
 		return nil, err
 	}
