@@ -175,3 +175,19 @@ func TestDisqualificationOfANodeOnASlowLinkIsOverturned(t *testing.T) {
 	_, err := h.service.SetSuspension(t.Context(), &auditpb.ChangeSuspension{Alias: uint32(subject)})
 	testcheck.RequireNoError(t, err)
 }
+
+func TestDiskThatHangsBrieflyAtItsVerdictIsNotDisqualified(t *testing.T) {
+	h := newSuspendedHarness(t)
+	h.behaviors[subject] = answerAlways(reputation.OutcomeUnanswered)
+	h.runUntil("the disclosure", 10*time.Minute, func() bool {
+		return h.getReputation().Sample.Stage == reputation.SampleDisclosed
+	})
+	h.runFor(5 * time.Minute) // This is half of containment.overdue.
+	bug := testcheck.KnownBug{Name: "samples-2", Symptom: errors.New("timeouts of 5 minutes disqualified the node")}
+	testcheck.ExpectFailure(t, bug, func() error {
+		if h.getReputation().Status == reputation.StatusDisqualified {
+			return bug.Symptom
+		}
+		return nil
+	})
+}
