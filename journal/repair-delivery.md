@@ -36,8 +36,8 @@ sixteenth is for pieces that a job adds after its reads. When the job of the low
 3. healthier jobs that are still reading, after 2 s. They keep their lease and read again. This replaces the reserve for urgent work, and covers slow sources;
 4. the pending pieces of healthier segments, if the spool is full, fails or hangs, or if its index fills 7/16 of the budget. That raises an alert.
 
-**The queue.** Placement still draws each piece's target without regard to speed, but the choice binds only when the write starts. The queue is a heap
-for each target, and a tree of the targets whose links have room. A piece that has waited 3 s, or whose target fails, moves to a node that is not busy.
+**The queue.** Placement still draws each piece's target without regard to speed, but the choice binds only when the write starts. The queue is a list
+for each target and health, and a tree of the targets whose links have room. A piece that has waited 3 s, or whose target fails, moves to a node that is not busy.
 Health orders the segments up to `repair.threshold`, and age beyond it. Strict order by health would leave each segment's last piece waiting until a storm ends.
 
 **Slow targets** are those with a call of over 2 s. They get one call at a time, and start none beyond three quarters of the writes' memory.
@@ -78,6 +78,16 @@ counted 512 segments, which is one call. The repetition waited for the count to 
 So only slow reads are cached. The 7% on emulated links are unexplained, and do not appear on an idle AMD EPYC with 32 cores. There,
 `storm --nodes 1008 --segments 300 --size 32MiB --links internet --uploads 0 --downloads 0`, in memory, reached 1,648, 1,861 and 1,783 MB/s with ad2f78fe, and
 1,971, 2,027 and 1,940 with 003ebd47.
+
+Four cores hid a serial section. On the 32 idle cores, `storm --nodes 400 --segments 100000 --size 29KiB` repaired 9,244, 9,650 and 10,584 segments a second,
+against 9,455 (on a noisy host), 15,056 and 16,625 with ad2f78fe. In 13 of 13 goroutine dumps of a loaded machine, the delivery was busy. It took about 45 µs per
+segment, mostly for cache misses. Three changes lowered that to 30 µs, and were only measured together:
+
+| Change | Share of the delivery's profile before |
+|---|---|
+| A list for each health replaces each target's heap, whose comparisons read the pieces | 24% |
+| Another goroutine fills and submits a call of many writes, so the delivery no longer waits for the session's mutex | 19% |
+| Another goroutine recycles the blocks | 7% |
 
 ## Reading each segment once
 

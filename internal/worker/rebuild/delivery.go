@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/nimbara/nimbara/internal/base/bufferpool"
 	"github.com/nimbara/nimbara/internal/model/fleet"
 	"github.com/nimbara/nimbara/internal/model/placement"
 	"github.com/nimbara/nimbara/internal/model/ranking"
@@ -67,6 +68,8 @@ type delivery struct {
 	// memoryBytes has the data of the pending pieces, and overheadBytes the structures of those and of tasks.
 	memoryBytes   [memoryUseCount]int64
 	overheadBytes int64
+	// unusedBlocks wait for releaseUnusedBlocks.
+	unusedBlocks [][]*bufferpool.Buffer
 
 	queue    pieceQueue
 	sessions writeSessions
@@ -123,6 +126,7 @@ func (delivery *delivery) run(ctx context.Context) {
 			return
 		}
 		delivery.advanceTasks()
+		delivery.releaseUnusedBlocks()
 		delivery.startWrites()
 		delivery.publishUsage()
 	}
@@ -246,7 +250,7 @@ func (delivery *delivery) addTask(firstJob *job) {
 // accountPieces takes a negative pieceCount for pieces that have ended.
 func (delivery *delivery) accountPieces(task *segmentTask, pieceCount int) {
 	delivery.overheadBytes += int64(pieceCount) * pendingPieceOverhead
-	delivery.pendingBytes[task.class].Add(int64(pieceCount) * (task.getPieceMemory() + pendingPieceOverhead))
+	delivery.pendingBytes[task.class].Add(int64(pieceCount) * (task.pieceMemory + pendingPieceOverhead))
 }
 
 // updateMemoryUse frees the data that piece no longer needs, and counts the rest. It follows each change of the
@@ -254,13 +258,14 @@ func (delivery *delivery) accountPieces(task *segmentTask, pieceCount int) {
 func (delivery *delivery) updateMemoryUse(piece *piece) {
 	isReferenced := len(piece.writes) > 0 || piece.isSpooling
 	if !isReferenced && (piece.hasEnded || piece.spoolEntry != nil) {
-		piece.releaseBlocks()
+		delivery.unusedBlocks = append(delivery.unusedBlocks, piece.blocks)
+		piece.blocks = nil
 	}
 	if !isReferenced && piece.hasEnded && piece.spoolEntry != nil {
 		delivery.worker.Spool.RemoveEntry(piece.spoolEntry)
 		piece.spoolEntry = nil
 	}
-	size := piece.task.getPieceMemory()
+	size := piece.task.pieceMemory
 	delivery.memoryBytes[piece.memoryUse] -= size
 	switch {
 	case len(piece.writes) > 0:
@@ -271,6 +276,22 @@ func (delivery *delivery) updateMemoryUse(piece *piece) {
 		piece.memoryUse = memoryUnused
 	}
 	delivery.memoryBytes[piece.memoryUse] += size
+}
+
+// releaseUnusedBlocks leaves the cache misses of recycling to another goroutine.
+func (delivery *delivery) releaseUnusedBlocks() {
+	unusedBlocks := delivery.unusedBlocks
+	if len(unusedBlocks) == 0 {
+		return
+	}
+	delivery.unusedBlocks = nil
+	delivery.worker.goroutines.Go(func() {
+		for _, blocks := range unusedBlocks {
+			for _, block := range blocks {
+				block.Release()
+			}
+		}
+	})
 }
 
 // endPiece removes a stored or dropped piece from its task, and cancels its writes.

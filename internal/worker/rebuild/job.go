@@ -78,6 +78,7 @@ func newFirstJob(lease *lease, indexInLease int, stored record.View, assessor *r
 		return job
 	}
 	task.layout = layout
+	task.pieceMemory = computePieceMemory(layout.PieceLength)
 	task.segment = transfer.Segment{ID: stored.GetID(), Root: stored.GetRoot(), Geometry: layout.Geometry}
 	if job.plan.Action == ranking.ActionMove {
 		job.planCopies(assessor.GetView().Nodes)
@@ -191,5 +192,5 @@ func (job *job) getMemorySize() int64 {
 }
 
 func (job *job) getMemoryOfPieces(pieceCount int) int64 {
-	return int64(pieceCount) * (job.getPieceMemory() + pieceOverhead)
+	return int64(pieceCount) * (job.pieceMemory + pieceOverhead)
 }

@@ -1,7 +1,6 @@
 package rebuild
 
 import (
-	"container/heap"
 	"time"
 
 	"github.com/google/btree"
@@ -10,6 +9,7 @@ import (
 )
 
 // queueKey orders the pending pieces. From its most significant bits, it has a health and a segmentTask.sequence.
+// A piece whose key changes goes behind the others of its health and target.
 type queueKey uint64
 
 const queueKeyHealthShift = 56
@@ -22,34 +22,54 @@ func (task *segmentTask) getQueueKey(threshold int) queueKey {
 
 func (key queueKey) getHealth() int { return int(key >> queueKeyHealthShift) }
 
-// pieceHeap implements heap.Interface by piece.queueKey.
-type pieceHeap []*piece
-
-func (pieces *pieceHeap) Len() int { return len(*pieces) }
-
-func (pieces *pieceHeap) Less(left, right int) bool {
-	return (*pieces)[left].queueKey < (*pieces)[right].queueKey
+// pieceLists orders pieces by the health of their queueKey, and then by insertion, in constant time.
+type pieceLists struct {
+	// heads has the first piece of a circular list for each health. Invariant: those below lowestHealth are nil.
+	heads        [ids.TotalPieces + 1]*piece
+	lowestHealth int
 }
 
-func (pieces *pieceHeap) Swap(left, right int) {
-	elements := *pieces
-	elements[left], elements[right] = elements[right], elements[left]
-	elements[left].queueIndex = left
-	elements[right].queueIndex = right
+func (lists *pieceLists) appendPiece(piece *piece, key queueKey) {
+	piece.queueKey = key
+	health := key.getHealth()
+	lists.lowestHealth = min(lists.lowestHealth, health)
+	head := lists.heads[health]
+	if head == nil {
+		lists.heads[health] = piece
+		piece.previous = piece
+		piece.next = piece
+		return
+	}
+	piece.previous = head.previous
+	piece.next = head
+	head.previous.next = piece
+	head.previous = piece
 }
 
-func (pieces *pieceHeap) Push(element any) {
-	added := element.(*piece)
-	added.queueIndex = len(*pieces)
-	*pieces = append(*pieces, added)
+func (lists *pieceLists) unlinkPiece(piece *piece) {
+	head := &lists.heads[piece.queueKey.getHealth()]
+	if piece.next == piece {
+		*head = nil
+	} else if *head == piece {
+		*head = piece.next
+	}
+	piece.previous.next = piece.next
+	piece.next.previous = piece.previous
+	piece.previous = nil
+	piece.next = nil
 }
 
-func (pieces *pieceHeap) Pop() any {
-	lastIndex := len(*pieces) - 1
-	last := (*pieces)[lastIndex]
-	(*pieces)[lastIndex] = nil
-	*pieces = (*pieces)[:lastIndex]
-	return last
+func (lists *pieceLists) setKey(piece *piece, key queueKey) {
+	lists.unlinkPiece(piece)
+	lists.appendPiece(piece, key)
+}
+
+// getHead requires a piece in any list.
+func (lists *pieceLists) getHead() *piece {
+	for lists.heads[lists.lowestHealth] == nil {
+		lists.lowestHealth++
+	}
+	return lists.heads[lists.lowestHealth]
 }
 
 // targetSpeed separates the targets that hold the memory of a write for long from the others.
@@ -65,8 +85,9 @@ const (
 
 // targetQueue is the pending pieces and the calls of one node.
 type targetQueue struct {
-	alias  ids.NodeAlias
-	pieces pieceHeap
+	alias ids.NodeAlias
+	// pieces is nil while none is queued.
+	pieces *pieceLists
 	// calls are in the order of their start.
 	calls []*writeCall
 	// queuedBytes is the size of pieces, and activeBytes that of calls.
@@ -82,7 +103,7 @@ type targetQueue struct {
 
 // isBusy reports whether a further piece would wait for the target.
 func (target *targetQueue) isBusy() bool {
-	return len(target.calls) > 0 && (len(target.pieces) > 0 || target.speed == speedSlow || target.isFailing)
+	return len(target.calls) > 0 && (target.pieces != nil || target.speed == speedSlow || target.isFailing)
 }
 
 // pieceQueue is the pieces that wait for a write, in the order of their queueKey. It is indexed by target, so that
@@ -113,9 +134,8 @@ func newPieceQueue() pieceQueue {
 
 // addPiece queues a piece for its target, or updates its key.
 func (queue *pieceQueue) addPiece(piece *piece, key queueKey, now time.Time) {
-	piece.queueKey = key
 	if piece.queue != nil {
-		heap.Fix(&piece.queue.pieces, piece.queueIndex)
+		piece.queue.pieces.setKey(piece, key)
 		queue.markChanged(piece.queue)
 		return
 	}
@@ -126,8 +146,11 @@ func (queue *pieceQueue) addPiece(piece *piece, key queueKey, now time.Time) {
 	}
 	piece.queue = target
 	piece.queuedAt = now
-	heap.Push(&target.pieces, piece)
-	target.queuedBytes += piece.task.getPieceMemory()
+	if target.pieces == nil {
+		target.pieces = &pieceLists{lowestHealth: key.getHealth()}
+	}
+	target.pieces.appendPiece(piece, key)
+	target.queuedBytes += piece.task.pieceMemory
 	queue.markChanged(target)
 }
 
@@ -137,25 +160,24 @@ func (queue *pieceQueue) removePiece(piece *piece) {
 	if target == nil {
 		return
 	}
-	heap.Remove(&target.pieces, piece.queueIndex)
-	if len(target.pieces) == 0 {
-		target.pieces = nil // Each node of the fleet would otherwise keep the memory of its longest queue.
+	target.pieces.unlinkPiece(piece)
+	target.queuedBytes -= piece.task.pieceMemory
+	if target.queuedBytes == 0 {
+		target.pieces = nil
 	}
-	target.queuedBytes -= piece.task.getPieceMemory()
 	piece.queue = nil
 	queue.markChanged(target)
 }
 
 // getFirstPiece returns nil if no piece waits for target. A receipt raises the keys of its segment's pieces only here.
 func (target *targetQueue) getFirstPiece(threshold int) *piece {
-	for len(target.pieces) > 0 {
-		first := target.pieces[0]
+	for target.pieces != nil {
+		first := target.pieces.getHead()
 		key := first.task.getQueueKey(threshold)
 		if key == first.queueKey {
 			return first
 		}
-		first.queueKey = key
-		heap.Fix(&target.pieces, 0)
+		target.pieces.setKey(first, key)
 	}
 	return nil
 }

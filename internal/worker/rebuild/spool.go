@@ -142,7 +142,7 @@ func (delivery *delivery) dropHealthiestPieces(byteCount int64, waiterHealth int
 			}
 			byteCount -= pendingPieceOverhead
 			if piece.blocks != nil || isSpoolFull {
-				byteCount -= task.getPieceMemory()
+				byteCount -= task.pieceMemory
 			}
 			return true
 		})
@@ -169,7 +169,7 @@ func (delivery *delivery) spoolPieces(byteCount int64) {
 			if piece.memoryUse == memoryWaiting {
 				piece.isSpooling = true
 				pieces = append(pieces, piece)
-				byteCount -= task.getPieceMemory()
+				byteCount -= task.pieceMemory
 			}
 		}
 	}

@@ -30,6 +30,8 @@ type leasedSegment struct {
 	flags        record.Flags
 	layout       segment.Layout
 	segment      transfer.Segment
+	// pieceMemory is the result of computePieceMemory.
+	pieceMemory int64
 }
 
 func (leased *leasedSegment) isRevoked() bool {
@@ -44,11 +46,11 @@ func (leased *leasedSegment) getRangeCount() int {
 	return (leased.layout.GetStripeCount() + transfer.RangeStripeCount - 1) / transfer.RangeStripeCount
 }
 
-// getPieceMemory returns the capacity of the blocks of one piece.
-func (leased *leasedSegment) getPieceMemory() int64 {
+// computePieceMemory returns the capacity of the blocks of one piece.
+func computePieceMemory(pieceLength int) int64 {
 	const rangeLength = transfer.RangeStripeCount * segment.ShareSize
-	precedingLength := (leased.layout.PieceLength - 1) / rangeLength * rangeLength
-	return int64(precedingLength + bufferpool.GetCapacity(leased.layout.PieceLength-precedingLength))
+	precedingLength := (pieceLength - 1) / rangeLength * rangeLength
+	return int64(precedingLength + bufferpool.GetCapacity(pieceLength-precedingLength))
 }
 
 // segmentTask is the work on one segment, from its lease to its final result. It has at most one job at a time. Only
@@ -127,14 +129,17 @@ type piece struct {
 	// spoolEntry is nil unless the spool has the data.
 	spoolEntry *spillfile.Entry
 
-	// queue is that of target while the piece waits for a write, and otherwise nil. The piece is at queueIndex in it.
-	queue      *targetQueue
-	queueIndex int
-	queueKey   queueKey
-	queuedAt   time.Time
+	// queue is that of target while the piece waits for a write, and otherwise nil.
+	queue *targetQueue
+	// previous and next are the neighbors in queue.pieces.
+	previous, next *piece
+	queueKey       queueKey
+	queuedAt       time.Time
 	// writes are in progress, and writeCount also counts those that have failed.
 	writes     []*pieceWrite
 	writeCount uint8
+	// inlineWrites is the initial memory of writes.
+	inlineWrites [1]*pieceWrite
 	// isSpooling is set while another goroutine writes blocks to the spool.
 	isSpooling bool
 	// hasEnded is set once the piece is stored or dropped.

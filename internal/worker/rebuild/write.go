@@ -18,6 +18,8 @@ const (
 	// maxCallPieces and maxCallBytes fit one call of package transfer.
 	maxCallPieces = 512
 	maxCallBytes  = 832 << 10
+	// From minParallelWrites, another goroutine submits a call. The delivery's own limits the rate of small segments.
+	minParallelWrites = 16
 	// minConcurrentCalls of small pieces fit memoryLimits.send.
 	minConcurrentCalls = 64
 	// An urgent piece does not wait for up to maxOvertakenCalls of healthier segments, because the link may not have
@@ -116,16 +118,16 @@ func (delivery *delivery) getCallByteLimit() int64 {
 
 // estimateCallSize returns an upper bound for the next call of a target that has pieces.
 func (delivery *delivery) estimateCallSize(target *targetQueue) int64 {
-	task := target.pieces[0].task
+	task := target.pieces.getHead().task
 	if task.isLarge() {
-		return task.getPieceMemory()
+		return task.pieceMemory
 	}
-	return max(task.getPieceMemory(), min(target.queuedBytes, delivery.getCallByteLimit()))
+	return max(task.pieceMemory, min(target.queuedBytes, delivery.getCallByteLimit()))
 }
 
 // hasLinkRoom reports whether the first piece of target may start a call. Only urgent calls count against an urgent one.
 func (delivery *delivery) hasLinkRoom(target *targetQueue) bool {
-	first := target.pieces[0]
+	first := target.pieces.getHead()
 	var callCount int
 	var laterCallBytes int64
 	mayOvertake := first.task.isUrgent && delivery.queue.activeBytes[speedSlow] < delivery.getSlowSendLimit()/2
@@ -157,6 +159,7 @@ func (delivery *delivery) predictWrite(node *fleet.Node, size int) transfer.Pred
 
 // startCall binds the first pieces of target to it.
 func (delivery *delivery) startCall(target *targetQueue) {
+	pieces := make([]*piece, 0, maxCallPieces)
 	piece := target.getFirstPiece(delivery.threshold)
 	call := &writeCall{
 		target:    target,
@@ -166,20 +169,34 @@ func (delivery *delivery) startCall(target *targetQueue) {
 		startedAt: delivery.now,
 	}
 	byteLimit := delivery.estimateCallSize(target)
-	var spooledWrites []*pieceWrite
-	for piece != nil && piece.task.isUrgent == call.isUrgent && len(call.writes) < maxCallPieces &&
-		call.activeBytes+piece.task.getPieceMemory() <= byteLimit {
+	for piece != nil && piece.task.isUrgent == call.isUrgent && len(pieces) < maxCallPieces &&
+		call.activeBytes+piece.task.pieceMemory <= byteLimit {
 		delivery.queue.removePiece(piece)
-		write := &pieceWrite{Write: transfer.Write{Node: piece.target}, piece: piece, call: call}
-		call.writes = append(call.writes, write)
+		delivery.queue.addActiveBytes(call, piece.task.pieceMemory)
+		pieces = append(pieces, piece)
+		piece = target.getFirstPiece(delivery.threshold)
+	}
+	storage := make([]pieceWrite, len(pieces))
+	call.writes = make([]*pieceWrite, len(pieces))
+	var spooledWrites []*pieceWrite
+	for index, piece := range pieces {
+		write := &storage[index]
+		write.Node = piece.target
+		write.piece = piece
+		write.call = call
+		call.writes[index] = write
+		if piece.writes == nil {
+			piece.writes = piece.inlineWrites[:0]
+		}
 		piece.writes = append(piece.writes, write)
+		if cap(piece.writes) > len(piece.inlineWrites) {
+			clear(piece.inlineWrites[:])
+		}
 		piece.writeCount++
-		delivery.queue.addActiveBytes(call, piece.task.getPieceMemory())
 		delivery.updateMemoryUse(piece)
 		if piece.blocks == nil {
 			spooledWrites = append(spooledWrites, write)
 		}
-		piece = target.getFirstPiece(delivery.threshold)
 	}
 	if task := call.writes[0].piece.task; task.isUrgent && task.health < delivery.threshold {
 		// Links of equal rate would otherwise all serve the same segment, while others of its health gain nothing.
@@ -195,30 +212,46 @@ func (delivery *delivery) startCall(target *targetQueue) {
 
 // sendCall passes a call to a session. It cancels the writes whose pieces have ended or are not in memory.
 func (delivery *delivery) sendCall(call *writeCall) {
-	writes := make([]*transfer.Write, 0, len(call.writes))
+	writes := make([]*pieceWrite, 0, len(call.writes))
 	for _, write := range call.writes {
-		piece := write.piece
-		if piece.hasEnded || piece.blocks == nil {
+		if write.piece.hasEnded || write.piece.blocks == nil {
 			write.Outcome = transfer.OutcomeCanceled
 			delivery.endWrite(write)
-			continue
+		} else {
+			writes = append(writes, write)
 		}
+	}
+	if len(writes) == 0 {
+		return
+	}
+	session := delivery.getSession(call)
+	session.activeCount += len(writes)
+	call.session = session
+	if len(writes) < minParallelWrites {
+		session.addPieceWrites(writes)
+		return
+	}
+	// A cancellation that precedes this goroutine has no effect, which costs at most a duplicate write.
+	delivery.worker.goroutines.Go(func() { session.addPieceWrites(writes) })
+}
+
+// addPieceWrites reads only the fields of a piece that are constant while it has a write.
+func (session *writeSession) addPieceWrites(writes []*pieceWrite) {
+	now := time.Now()
+	transfers := make([]*transfer.Write, len(writes))
+	for index, write := range writes {
+		piece := write.piece
 		write.Segment = &piece.task.segment
 		write.Number = piece.number
-		write.CommitDeadline = piece.task.lease.getCommitDeadline(delivery.now)
+		write.CommitDeadline = piece.task.lease.getCommitDeadline(now)
 		write.Path = piece.path[:]
 		write.Data = piece.blocks[0].Bytes
 		write.Blocks = listBlockBytes(piece.blocks[1:])
 		write.Traffic = &piece.task.lease.bytesWritten
 		write.Tag = write
-		writes = append(writes, &write.Write)
+		transfers[index] = &write.Write
 	}
-	if len(writes) == 0 {
-		return
-	}
-	call.session = delivery.getSession(call)
-	call.session.activeCount += len(writes)
-	call.session.AddWrites(writes...)
+	session.AddWrites(transfers...)
 }
 
 func (delivery *delivery) getSession(call *writeCall) *writeSession {
@@ -269,7 +302,7 @@ func (delivery *delivery) endWrite(write *pieceWrite) {
 	task := piece.task
 	target := write.call.target
 	piece.writes = removeElement(piece.writes, write)
-	delivery.queue.addActiveBytes(write.call, -task.getPieceMemory())
+	delivery.queue.addActiveBytes(write.call, -task.pieceMemory)
 	if write.Outcome != transfer.OutcomeCanceled {
 		target.isFailing = write.Outcome != transfer.OutcomeOK
 	}
