@@ -31,7 +31,17 @@ func (cluster *Cluster) startCoordinators(ctx context.Context, clients *Clients,
 	return poll.WaitUntil(ctx, readyPollInterval, func() error { return clients.Admin.SetSettings(ctx, overrides) })
 }
 
-func (cluster *Cluster) startAll(ctx context.Context, overrides map[string]string) error {
+// restartAll starts the gateways last. A gateway dials the known nodes at its start, and
+// fails the puts to one that has just refused a connection.
+func (cluster *Cluster) restartAll(ctx context.Context, overrides map[string]string) error {
+	if err := cluster.startWithFleet(ctx, overrides, RoleWorker); err != nil {
+		return err
+	}
+	return cluster.startAndWait(ctx, []Role{RoleGateway}, nil)
+}
+
+// startWithFleet starts the coordinators, and then the nodes together with the processes of roles.
+func (cluster *Cluster) startWithFleet(ctx context.Context, overrides map[string]string, roles ...Role) error {
 	clients, err := cluster.Connect()
 	if err != nil {
 		return err
@@ -42,7 +52,7 @@ func (cluster *Cluster) startAll(ctx context.Context, overrides map[string]strin
 	}
 	return cluster.startAndWait(
 		ctx,
-		[]Role{RoleWorker, RoleGateway, RoleNode},
+		append(roles, RoleNode),
 		func(ctx context.Context, processes []Process) error {
 			members, err := clients.Admin.ListMembers(ctx)
 			if err != nil {

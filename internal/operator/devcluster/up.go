@@ -88,7 +88,7 @@ func Up(ctx context.Context, options Options) (*Cluster, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := cluster.startAll(ctx, options.Settings); err != nil {
+	if err := cluster.restartAll(ctx, options.Settings); err != nil {
 		return nil, errors.Join(err, cluster.Down(), cluster.Close())
 	}
 	return cluster, nil
@@ -116,7 +116,7 @@ func createCluster(ctx context.Context, options Options) (*Cluster, error) {
 		return nil, errors.Join(err, cluster.Close())
 	}
 	if err = cluster.populate(ctx, options); err == nil {
-		err = cluster.startAll(ctx, nil)
+		err = cluster.startWithFleet(ctx, nil, RoleWorker, RoleGateway)
 	}
 	if err != nil {
 		return nil, errors.Join(err, cluster.Down(), cluster.Close())
