@@ -115,6 +115,7 @@ seeds failed, after the fixed scenarios of all earlier bugs had passed. Now 100 
 | One limit for all slow targets suffices | Frozen targets kept three calls each, and starved those that were only slow | Further calls are canceled while any target waits |
 | Age is a good order within one health | Two links of equal rate served the same segments in step, so the lowest health rose half as fast | Starting a write moves an urgent segment to the end of its health |
 | A task may keep the placement rules of its plan | Its pieces waited without targets while the segment fell to 33, although urgent repair could have exceeded the caps. A model that tested the product found it | Each assessment updates the rules, and such pieces delay no further job |
+| Canceling a slow target's further calls is free | They restarted at once. A test counted 754 MiB written while the links carried 82 | No call is canceled in its first 2 s, and none overtakes while writes wait for memory |
 | A link's initial window of 512 KiB is harmless | At 125 kB/s it delayed a lower health by 4.6 s | Two calls until a rate is measured, and one large piece in each |
 
 The reference itself was too strong at first: it chose a segment when the receipt arrived, which no sender can. Its links now start two calls late.

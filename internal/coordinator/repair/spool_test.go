@@ -223,3 +223,22 @@ func (cluster *testCluster) markLost(lostCount int) {
 	_, err := metadata.ChangeSegments(cluster.t.Context(), group, metadata.ChangeBatch{Segments: []metadata.SegmentChange{change}})
 	testcheck.RequireNoError(cluster.t, err)
 }
+
+func TestSlowTargetsThatExceedTheSendMemoryReceiveEachPieceOnce(t *testing.T) {
+	// A piece takes 1.5 to 6 s.
+	const health, lastSlowAlias, segmentCount = 36, 60, 30
+	runInVirtualTime(t, func(t *testing.T, cluster *virtualCluster) {
+		cluster.workerMemoryBudget = 4 * largeSize
+		cluster.addSegments(segmentCount, largeSize, health)
+		for alias := health + 1; alias <= lastSlowAlias; alias++ {
+			cluster.limitDownlinks(alias, alias, 22_000+3200*(alias-health))
+		}
+		cluster.setRangeFacts(lastSlowAlias+1, slowTargetNodeCount, fleet.Full)
+		cluster.startWorker()
+		time.Sleep(3 * time.Minute)
+		minBytes := uint64(segmentCount * (lastSlowAlias - health) * cluster.uploads[0].encoded.Layout.PieceLength)
+		if sum := cluster.waitUntilRepaired(); sum.bytesWritten > minBytes*1018/1000 {
+			t.Errorf("bytesWritten is %d, expected at most 1.018 times %d", sum.bytesWritten, minBytes)
+		}
+	})
+}

@@ -130,7 +130,8 @@ func (delivery *delivery) hasLinkRoom(target *targetQueue) bool {
 	first := target.pieces.getHead()
 	var callCount int
 	var laterCallBytes int64
-	mayOvertake := first.task.isUrgent && delivery.queue.activeBytes[speedSlow] < delivery.getSlowSendLimit()/2
+	mayOvertake := first.task.isUrgent && delivery.queue.blockedSince.IsZero() &&
+		delivery.queue.activeBytes[speedSlow] < delivery.getSlowSendLimit()/2
 	for _, call := range target.calls {
 		if first.task.isUrgent && !call.isUrgent {
 			continue
@@ -346,7 +347,8 @@ func (delivery *delivery) retryPiece(write *pieceWrite) {
 }
 
 // reviewWrites closes the sessions that have ended, and finds the slow targets. While writes wait for memory, it
-// reduces those to one call each, and to getSlowSendLimit in all if no call starts any longer.
+// reduces those to one call each, and to getSlowSendLimit in all if a fast target waits and no call starts any longer. It
+// cancels no call before slowWriteAge, which bounds the repetitions.
 func (delivery *delivery) reviewWrites() {
 	for session := range delivery.sessions.open {
 		if session.activeCount == 0 && delivery.now.Sub(session.createdAt) >= sessionSpan {
@@ -366,15 +368,20 @@ func (delivery *delivery) reviewWrites() {
 		if isBlocked {
 			oldestCalls = append(oldestCalls, target.calls[0])
 			for _, call := range target.calls[1:] {
-				excessBytes -= call.activeBytes
-				call.cancel()
+				if delivery.now.Sub(call.startedAt) >= slowWriteAge {
+					excessBytes -= call.activeBytes
+					call.cancel()
+				}
 			}
 		}
+	}
+	if delivery.now.Sub(queue.lastCallAt) < maxSendWait || queue.findReadyTarget(speedFast, delivery.threshold) == nil {
+		return
 	}
 	// The latest calls lose the least progress.
 	slices.SortFunc(oldestCalls, func(left, right *writeCall) int { return right.startedAt.Compare(left.startedAt) })
 	for _, call := range oldestCalls {
-		if excessBytes > 0 && delivery.now.Sub(queue.lastCallAt) >= maxSendWait {
+		if excessBytes > 0 {
 			excessBytes -= call.activeBytes
 			call.cancel()
 		}

@@ -42,6 +42,8 @@ type Queue struct {
 	deferred           list
 	leases             map[LeaseID]*lease
 	scanGeneration     uint32
+	// completedGeneration is the scanGeneration of the last CompleteScan.
+	completedGeneration uint32
 	// Each flag is set if the capacity has discarded a segment since BeginScan.
 	hasDiscardedRepair, hasDiscardedMove bool
 }
@@ -112,6 +114,7 @@ func (queue *Queue) BeginScan() {
 func (queue *Queue) CompleteScan() {
 	queue.mutex.Lock()
 	defer queue.mutex.Unlock()
+	queue.completedGeneration = queue.scanGeneration
 	for index := range queue.arena.entries {
 		entry := &queue.arena.entries[index]
 		if (entry.state == stateWaiting || entry.state == stateDeferred) &&
@@ -158,7 +161,8 @@ func (queue *Queue) GetStatus() Status {
 	return status
 }
 
-// SumLoadBelow returns the waiting and leased work with a rank below end.
+// SumLoadBelow returns the waiting and leased work with a rank below end. It omits the leased segments that the last
+// complete scan did not offer, because their ranks are outdated.
 func (queue *Queue) SumLoadBelow(end ranking.Rank) (sum ranking.Load) {
 	queue.mutex.Lock()
 	defer queue.mutex.Unlock()
@@ -167,7 +171,7 @@ func (queue *Queue) SumLoadBelow(end ranking.Rank) (sum ranking.Load) {
 		sum.ByteCount += waiting.load.ByteCount
 	}
 	for index := queue.leased.head; index != 0; index = queue.arena.entries[index].next {
-		if leased := &queue.arena.entries[index]; leased.rank < end {
+		if leased := &queue.arena.entries[index]; leased.rank < end && leased.scanGeneration >= queue.completedGeneration {
 			sum.SegmentCount++
 			sum.ByteCount += int64(leased.byteCount)
 		}
