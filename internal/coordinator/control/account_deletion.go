@@ -23,13 +23,14 @@ func isDeletionPending(account *controlpb.Account) bool {
 	return account.GetPhase() == controlpb.AccountPhase_ACCOUNT_PHASE_DELETION_PENDING
 }
 
-func isPurgeDue(account *controlpb.Account, now clustertime.Time) bool {
-	return isDeletionPending(account) && hasExpired(account.PurgeAt, now)
+// isPurgeDue is false under the access lock, during which the operator repeats a lost undelete.
+func (state *State) isPurgeDue(account *controlpb.Account, now clustertime.Time) bool {
+	return isDeletionPending(account) && hasExpired(account.PurgeAt, now) && state.GetAccessLock() == nil
 }
 
 // ListAccountsDueForPurge returns the accounts whose deletion grace has ended at now.
 func (state *State) ListAccountsDueForPurge(now clustertime.Time) []*controlpb.Account {
-	return state.accounts.listMatching(func(account *controlpb.Account) bool { return isPurgeDue(account, now) })
+	return state.accounts.listMatching(func(account *controlpb.Account) bool { return state.isPurgeDue(account, now) })
 }
 
 // cloneWithPhase returns a copy of account that has phase and no grace period.
@@ -113,7 +114,8 @@ func (change *Change) undeleteAccount(command *controlpb.UndeleteAccount) (uint6
 }
 
 func (change *Change) purgeAccountIfDue(command *controlpb.PurgeAccount) {
-	if account := change.state.GetAccount(ids.AccountID(command.AccountId)); isPurgeDue(account, change.Time) {
+	account := change.state.GetAccount(ids.AccountID(command.AccountId))
+	if change.state.isPurgeDue(account, change.Time) {
 		change.purgeAccount(account)
 	}
 }

@@ -6,10 +6,12 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/nimbara/nimbara/internal/base/testcheck"
 	"github.com/nimbara/nimbara/internal/model/controlerror"
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/model/settings"
 	pb "github.com/nimbara/nimbara/proto/controlpb"
+	"github.com/nimbara/nimbara/proto/securitypb"
 )
 
 var defaultDeletionGrace = settings.AccountDeletionGrace.Get(settings.Values{})
@@ -88,5 +90,22 @@ func TestRecoveryRestartsTheDeletionGrace(t *testing.T) {
 	control.group.AdvanceTime(defaultDeletionGrace - time.Hour)
 	requirePhaseAfterPurge(control, accountID, pb.AccountPhase_ACCOUNT_PHASE_DELETION_PENDING)
 	control.group.AdvanceTime(time.Hour)
+	requirePhaseAfterPurge(control, accountID, pb.AccountPhase_ACCOUNT_PHASE_DELETED)
+}
+
+func TestAccessLockPostponesThePurge(t *testing.T) {
+	control := newFixture(t, 0)
+	accountID := createDeletedAccount(control, "acme")
+	lock := &securitypb.Command_LockAccess{LockAccess: &securitypb.AccessLock{}}
+	_, err := Propose(t.Context(), control.group, TagSecurity, &securitypb.Command{Operation: lock})
+	testcheck.RequireNoError(t, err)
+	control.group.AdvanceTime(2 * defaultDeletionGrace)
+	requirePhaseAfterPurge(control, accountID, pb.AccountPhase_ACCOUNT_PHASE_DELETION_PENDING)
+
+	unlock := &securitypb.Command_UnlockAccess{
+		UnlockAccess: &securitypb.UnlockAccessRequest{LockedAt: control.state.GetAccessLock().LockedAt},
+	}
+	_, err = Propose(t.Context(), control.group, TagSecurity, &securitypb.Command{Operation: unlock})
+	testcheck.RequireNoError(t, err)
 	requirePhaseAfterPurge(control, accountID, pb.AccountPhase_ACCOUNT_PHASE_DELETED)
 }
