@@ -1,7 +1,7 @@
 # Retained versions
 
 **Decision.** From feature version 4, an overwrite or a deletion moves the segment records of the destroyed version to a table that no scan
-reads. A gateway's lookup by version falls back to it for 10 minutes plus 1 s per KiB, at most 24 hours. Versions of up to 32 KiB are not retained.
+reads. A gateway's lookup by version falls back to it for 10 minutes plus 1 s per KiB, at most 24 hours. Single segments of up to 32 KiB are not retained.
 
 ## Problem
 
@@ -30,7 +30,8 @@ take milliseconds. A period proportional to the size bounds the rows by the dele
 
 The first plan was to retain only versions above the first window of 1.9 MB, which a gateway loads before it answers. That is wrong: under memory
 pressure a slow client loses its window and loads it again. Exempting such windows from eviction would let 4,096 stalled connections hold 7.6 GB.
-So the limit is 32 KiB, and a gateway never evicts the window of such a version.
+So the limit is 32 KiB, and a gateway never evicts the window of such a version. The size alone was not a sufficient test: the Go client can
+store 32 KiB in 32 segments, and an overwrite cut 12 of 12 downloads of such objects.
 
 A refused DeleteBucket briefly seals the shards in which the bucket is empty. The lookup at first reported that seal instead of reading the
 retained rows, which cut 9 of 12 downloads beside three clients that repeated the call. Only the purge of the bucket ends them now.

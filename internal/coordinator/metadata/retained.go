@@ -21,7 +21,8 @@ import (
 // releaseContent disposes of the content of row, which the entry has removed from its table. row may be nil.
 func (apply *applier) releaseContent(bucket ids.BucketID, row *shardpb.ObjectRow) error {
 	object := row.GetObject()
-	if apply.featureVersion < feature.Version4 || object.GetSize() <= objectlimit.MaxUnretainedSize {
+	isSmallSegment := len(row.GetContent().GetSegmentId()) > 0 && object.GetSize() <= objectlimit.MaxUnretainedSize
+	if apply.featureVersion < feature.Version4 || object.GetSize() == 0 || isSmallSegment {
 		return apply.deleteContent(row.GetContent())
 	}
 	rowKey := makeRetainedKey(bucket, object.GetVersion())

@@ -63,6 +63,21 @@ func TestLargeVersionIsReadableWhileItsRecordsMove(t *testing.T) {
 	shard.expectNoDataRows()
 }
 
+// A gateway loads only the first segment before it starts a response.
+func TestSmallVersionOfSeveralSegmentsIsRetained(t *testing.T) {
+	shard := newTestShard(t)
+	uploadID := shard.createUpload("key")
+	content, _ := shard.createStream(2, objectlimit.MaxUnretainedSize/2)
+	shard.expectMutation(shard.newPart("key", uploadID, 1, content), nil)
+	shard.expectMutation(shard.newCompletion("key", uploadID, 1), nil)
+	shard.expectMutation(shard.newDelete("key"), nil)
+	if count := shard.countRows(tableRetainedSegment); count != 2 {
+		t.Fatalf("%d segments are retained, expected 2", count)
+	}
+	shard.sweepAfter(maxRetentionPeriod)
+	shard.expectNoDataRows()
+}
+
 func TestBucketDeletionPurgesRetainedContent(t *testing.T) {
 	for name, actions := range map[string][]shardpb.SetSeal_Action{
 		"by the customer":  {shardpb.SetSeal_ACTION_SEAL, shardpb.SetSeal_ACTION_PURGE},

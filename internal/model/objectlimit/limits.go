@@ -44,8 +44,8 @@ const (
 	MaxExcludedAliases = 1024
 )
 
-// MaxUnretainedSize is the size of the largest version whose content is not retained after an overwrite or a
-// deletion. A gateway loads that much before it starts a response, and keeps it.
+// MaxUnretainedSize is the size of the largest single-segment version whose content is not retained after an
+// overwrite or a deletion. A gateway loads that much before it starts a response, and keeps it.
 const MaxUnretainedSize = 32 << 10
 
 // GetRetentionPeriod returns the shard time for which gateways can read a version of size bytes after it was
