@@ -861,8 +861,10 @@ type FailureReport struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
 	TimedOutMembers  []string               `protobuf:"bytes,1,rep,name=timed_out_members,json=timedOutMembers,proto3" json:"timed_out_members,omitempty"`
 	RecoveredMembers []string               `protobuf:"bytes,2,rep,name=recovered_members,json=recoveredMembers,proto3" json:"recovered_members,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The sender's replacement timeout, for the members that lack the control state.
+	TimeoutTicks  int64 `protobuf:"varint,3,opt,name=timeout_ticks,json=timeoutTicks,proto3" json:"timeout_ticks,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *FailureReport) Reset() {
@@ -907,6 +909,13 @@ func (x *FailureReport) GetRecoveredMembers() []string {
 		return x.RecoveredMembers
 	}
 	return nil
+}
+
+func (x *FailureReport) GetTimeoutTicks() int64 {
+	if x != nil {
+		return x.TimeoutTicks
+	}
+	return 0
 }
 
 type GroupReport struct {
@@ -2284,10 +2293,11 @@ const file_replicationpb_replication_proto_rawDesc = "" +
 	"\x15replaces_unfit_leader\x18\t \x01(\bR\x13replacesUnfitLeader\x12A\n" +
 	"\bfailures\x18\n" +
 	" \x01(\v2%.nimbara.replication.v1.FailureReportR\bfailures\x12%\n" +
-	"\x0fis_low_on_space\x18\v \x01(\bR\fisLowOnSpace\"h\n" +
+	"\x0fis_low_on_space\x18\v \x01(\bR\fisLowOnSpace\"\x8d\x01\n" +
 	"\rFailureReport\x12*\n" +
 	"\x11timed_out_members\x18\x01 \x03(\tR\x0ftimedOutMembers\x12+\n" +
-	"\x11recovered_members\x18\x02 \x03(\tR\x10recoveredMembers\"\xf1\x03\n" +
+	"\x11recovered_members\x18\x02 \x03(\tR\x10recoveredMembers\x12#\n" +
+	"\rtimeout_ticks\x18\x03 \x01(\x03R\ftimeoutTicks\"\xf1\x03\n" +
 	"\vGroupReport\x12\x1d\n" +
 	"\n" +
 	"replica_id\x18\x01 \x01(\x04R\treplicaId\x12:\n" +

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/nimbara/nimbara/internal/model/ids"
 	pb "github.com/nimbara/nimbara/proto/replicationpb"
 )
 
@@ -26,9 +27,16 @@ type failureDetector struct {
 	histories    map[string]connectionHistory
 }
 
-func (detector *failureDetector) getRecoveryTicks() int64 {
-	return max(min(detector.timeoutTicks, maxRecoveryTicks), 1)
+// getReplacementTicks returns the timeout in effect. It is a setting in the control state, which a replaced member lacks.
+func (n *Node) getReplacementTicks() int64 {
+	control := n.groups[ids.ControlGroup]
+	if report := n.getGossip(control.findLeader()).GetFailures(); report != nil && control.replicaID == 0 {
+		return report.TimeoutTicks
+	}
+	return n.failures.timeoutTicks
 }
+
+func getRecoveryTicks(timeoutTicks int64) int64 { return max(min(timeoutTicks, maxRecoveryTicks), 1) }
 
 // SetReplacementTimeout sets the outage after which other members take over a member's replicas. Zero disables that.
 func (n *Node) SetReplacementTimeout(timeout time.Duration) {
@@ -36,6 +44,7 @@ func (n *Node) SetReplacementTimeout(timeout time.Duration) {
 }
 
 func (n *Node) tickFailureDetector() {
+	recoveryTicks := getRecoveryTicks(n.getReplacementTicks())
 	histories := make(map[string]connectionHistory, len(n.failures.histories))
 	for _, member := range n.membership.GetMembers() {
 		history := n.failures.histories[member.Name]
@@ -45,7 +54,7 @@ func (n *Node) tickFailureDetector() {
 			history.connectedTicks = 0
 			history.outageTicks++
 		}
-		if history.connectedTicks >= n.failures.getRecoveryTicks() {
+		if history.connectedTicks >= recoveryTicks {
 			history.outageTicks = 0
 		}
 		histories[member.Name] = history
@@ -55,12 +64,12 @@ func (n *Node) tickFailureDetector() {
 
 // buildFailureReport lists the members whose IsFailed differs from the node's own measurement.
 func (n *Node) buildFailureReport() *pb.FailureReport {
-	report := &pb.FailureReport{}
-	timeoutTicks := n.failures.timeoutTicks
+	timeoutTicks := n.getReplacementTicks()
+	report := &pb.FailureReport{TimeoutTicks: timeoutTicks}
 	for _, member := range n.membership.GetMembers() {
 		history := n.failures.histories[member.Name]
 		hasTimedOut := timeoutTicks > 0 && history.outageTicks >= timeoutTicks && history.connectedTicks == 0
-		if member.IsFailed && history.connectedTicks >= n.failures.getRecoveryTicks() {
+		if member.IsFailed && history.connectedTicks >= getRecoveryTicks(timeoutTicks) {
 			report.RecoveredMembers = append(report.RecoveredMembers, member.Name)
 		} else if !member.IsFailed && hasTimedOut {
 			report.TimedOutMembers = append(report.TimedOutMembers, member.Name)

@@ -60,7 +60,6 @@ func (m *member) start() {
 		Environment:      p,
 		Logger:           s.logger.With("node", m.name),
 	})
-	p.node.SetReplacementTimeout(s.parameters.replacementTimeout)
 	if s.config.AfterStart != nil {
 		s.config.AfterStart(p.node)
 	}
@@ -100,6 +99,7 @@ func (p *process) tick() {
 		return
 	}
 	if !p.isPaused {
+		p.node.SetReplacementTimeout(p.getReplacementTimeout())
 		p.run(p.node.Tick)
 	}
 	p.simulation.schedule(consensus.TickInterval, p.tick)

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/nimbara/nimbara/internal/model/ids"
+	"github.com/nimbara/nimbara/internal/model/settings"
 	"github.com/nimbara/nimbara/internal/replication/consensus"
 	pb "github.com/nimbara/nimbara/proto/replicationpb"
 )
@@ -69,6 +70,14 @@ func RunWithZones(config Config) (Report, error) {
 		s.heal()
 		s.checkLiveness()
 	})
+}
+
+// getReplacementTimeout returns the setting in the local control state, or else its default.
+func (p *process) getReplacementTimeout() time.Duration {
+	if p.stores[ids.ControlGroup].state == nil {
+		return settings.CoordinatorReplaceAfter.Get(settings.Values{})
+	}
+	return p.simulation.parameters.replacementTimeout
 }
 
 func (s *simulation) drawZoneDelay(route link) time.Duration {

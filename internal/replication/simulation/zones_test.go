@@ -367,3 +367,23 @@ func TestReadOfABusyGroupTakesOneRoundTripBetweenZones(t *testing.T) {
 		}
 	})
 }
+
+func TestReturnedZoneCompletesTheMajorityForItsOwnRecovery(t *testing.T) {
+	runZoneScenario(t, 9, 5, func(s *simulation) {
+		lostMembers := s.listZoneMembers(0)
+		for _, member := range lostMembers {
+			member.crash()
+		}
+		s.waitUntilReplaced(lostMembers...)
+		s.advance(time.Second)
+		stoppedMembers := s.members[1:3]
+		for _, member := range stoppedMembers {
+			member.crash()
+		}
+		for _, member := range lostMembers {
+			member.disk = choose(s.random, member.disk, newDisk(zoneGroupCount))
+			member.start()
+		}
+		s.waitUntilReplaced(stoppedMembers...)
+	})
+}
