@@ -86,6 +86,7 @@ Older entries say *debt* for a pending challenge, *silence* for a timeout and *b
 | Verification | [Fault testing](fault-testing.md) | How are faults injected, and can the checks fail? |
 | | [Power loss](power-loss.md) | Does acknowledged data survive a real power cut? |
 | | [Fleet scale](fleet-scale.md) | What breaks at 20,000 nodes? |
+| | [The storm on one machine](storm-on-one-machine.md) | What causes the collapse of the full fleet under repair? |
 | | [Review of the guarantees](promise-review.md), [design review](design-review.md) | What did the reviews find? |
 | | [Baseline](baseline.md), [speed comparison](speed-comparison.md) | What did the speed work up to a299222 gain? |
 | | [Cost of the fixes](cost-of-fixes.md), [intermittent tests](intermittent-tests.md) | What did the fixes after 7556186 cost, and why did tests fail at random? |

@@ -45,3 +45,23 @@ kind of read. The device's figures are its `block_rq_issue` events, with the sam
 The rules were written with an earlier trace of these operations in view, except for the alternating ranges, so that row is the only independent check. Nothing was
 adjusted afterwards. Both differences flatter the product. Linux doubled the large read, so a design that reads whole pieces must check its bytes on a real file system.
 The times of 10 ms and 150 MB/s are assumptions: no real hard disk was measured.
+
+## Baselines of ad2f78fe
+
+Each is one run with **emulated disks, on 5 cores of a loaded machine**. Every command also had `--nodes 140 --disks hdd --dir /dev/shm` and
+[the flags that select ad2f78fe](storm-on-one-machine.md#the-runs).
+
+| Command | Result |
+|---|---|
+| `load --links internet --interface s3 --operation download --size 32MiB --concurrency 1 --warm-up 3s --duration 15s --production-settings` | 174 seeks and 34 MB a GET, in 149 ms |
+| `load --interface s3 --operation download --size 32MiB --concurrency 32 --warm-up 3s --duration 10s --production-settings` | 307 seeks, 42 MB and 3.4 disk-seconds a GET, at 17 a second |
+| `storm --segments 30 --size 32MiB --links internet --uploads 0 --downloads 0 --calm 3s --production-settings --set node.offline_timeout=10s` | 272 seeks a repair, of which 224 for reads, 48 flushes and 3.7 disk-seconds. Safe after 4.2 s |
+| `storm --segments 60 --size mixed --garbage 0.5 --scrub-interval 3m --links home --traffic-size 256KiB --uploads 4 --downloads 12 --calm 30s --timeout 6m` | Safe after 41 s, while 135 logs were compacted. The p95 of reads was 5.5 times its baseline, and that of writes 7.4 times. 10 of 119 honest nodes were contained |
+
+29 seeks would suffice for a GET. A lone one needs fewer than concurrent ones, because an idle disk's head stays where the previous range ended.
+
+**No run saturated the disks.** With 32 GETs in progress the 5 cores were full, and the mean disk was 39% busy. A saturated rate needs about three times the cores, or fewer nodes.
+In the last run the disks were 11% busy, and a run on the same links without disks also contained 10 nodes.
+
+**A wrong guess.** `--garbage` first relied on a fixed delay of about 80 s, and nothing was compacted. A piece is collected only after its commit deadline, which is
+4 minutes for a full segment in a local cluster. The loss now waits for the first compaction, and the result counts the compacted logs.
