@@ -1,4 +1,6 @@
 export CGO_ENABLED = 0
+# RAPID_SEED seeds the property-based tests. 0 selects a random seed.
+export RAPID_SEED ?= 1
 
 TOOLS = bin/tools/.installed
 # PROTO restricts "make generate" to one directory, such as proto/metadatapb.
