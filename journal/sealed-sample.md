@@ -87,6 +87,7 @@ One run, with 112 nodes, 128 shards and the timeouts of `dev up` on four cores. 
 | Repair has replaced nearly all pieces of an unresponsive node before its suspension | A suspended node must also prove over half of its challenges |
 | A suspension discloses the sample in the middle of an exit | Its moves [stop](bugs/samples-1-exit-moves-behind-disclosed-sample.md), and passing it requests another. The pieces that have moved by then count as intact |
 | A disk is unmounted when the exit ends | A failed sample first suspends. Its unproven challenges are repeated until the delay ends, which helps only a node that has the shares |
+| A disk hangs for a few minutes during the verdict | Timeouts [count only after 10 minutes online](bugs/samples-2-short-hang-at-verdict-disqualifies.md), summed over all batches |
 | An exit started before the upgrade or a restore | Its sample is marked late, and leaves a failing node to the operator. A node's request is refused until the upgrade has ended |
 
 A suspended node gets no new challenges any more. They existed only because it knew its recheck, and they marked 4,500 slots a day lost on a disk that was

@@ -3,8 +3,15 @@
 A model that tested the product found it. A suspended node had restored its pieces, and was killed for 7 s just after the disclosure of its sample. With a retry interval of
 1 s and an offline timeout of 10 s, it was disqualified.
 
-**Cause.** A challenge of a due verdict is unproven after about five retry intervals without an answer, as a recheck was before. With the defaults a crash is safe,
-because the node is offline first. A disk that hangs for 3 minutes while heartbeats continue is not.
+**Cause.** A challenge of a due verdict was unproven after about five retry intervals without an answer, as a recheck was before. With the defaults a crash was safe,
+because the node is offline first. A disk that hung for 3 minutes while heartbeats continued was not.
 
-**Open.** `TestDiskThatHangsBrieflyAtItsVerdictIsNotDisqualified` is expected to fail. No fix was attempted. Timeouts should count only after `containment.overdue`
-online, which delays the verdict of a stalling node by as much. Meanwhile `node reinstate` overturns the verdict.
+**Fix.** From feature version 4 on, the sample stores how long the node has been online without answering. Timeouts count only once that reaches the longer of
+`containment.overdue` and `node.offline_timeout`. A clock per challenge was rejected, because a node could stall each of the 16 batches for that long. An absence does
+not reset the clock, and adds at most one step to it, as for a pending challenge. Each repetition of a sample before its verdict is due starts at 0.
+
+**Cost.** A stalling node is disqualified about 10 minutes later. The time is a sum, so after one hung sector has used it up, a short hang during the remaining batches
+of the same verdict still counts.
+
+**Tests.** `TestDiskThatHangsBrieflyAtItsVerdictIsNotDisqualified`, `TestStallingEveryBatchPostponesTheVerdictOnce`,
+`TestOfflinePeriodsNeitherExpireNorResetTheVerdictTimeout` and `TestFailoverDoesNotPostponeTheVerdictOfAStallingNode`.

@@ -1,6 +1,8 @@
 package auditpb
 
 import (
+	"time"
+
 	"github.com/nimbara/nimbara/internal/model/clustertime"
 	"github.com/nimbara/nimbara/internal/model/reputation"
 )
@@ -19,6 +21,8 @@ func newSample(sample *reputation.Sample) *Sample {
 		Size:               uint32(sample.Size),
 		DisclosedCount:     uint32(sample.DisclosedCount),
 		RepetitionCount:    uint32(sample.RepetitionCount),
+		UnansweredNanos:    int64(sample.UnansweredDuration),
+		LastTimeoutAt:      int64(sample.LastTimeoutAt),
 	}
 	for _, unproven := range sample.Unproven {
 		stored.Unproven = append(stored.Unproven, &Sample_Unproven{
@@ -41,6 +45,8 @@ func (stored *Sample) toSample() reputation.Sample {
 		Size:               int(stored.GetSize()),
 		DisclosedCount:     int(stored.GetDisclosedCount()),
 		RepetitionCount:    int(stored.GetRepetitionCount()),
+		UnansweredDuration: time.Duration(stored.GetUnansweredNanos()),
+		LastTimeoutAt:      clustertime.Time(stored.GetLastTimeoutAt()),
 	}
 	for _, unproven := range stored.GetUnproven() {
 		sample.Unproven = append(sample.Unproven, reputation.UnprovenChallenge{

@@ -1944,6 +1944,8 @@ type Sample struct {
 	DisclosedCount     uint32                 `protobuf:"varint,8,opt,name=disclosed_count,json=disclosedCount,proto3" json:"disclosed_count,omitempty"`
 	RepetitionCount    uint32                 `protobuf:"varint,9,opt,name=repetition_count,json=repetitionCount,proto3" json:"repetition_count,omitempty"`
 	Unproven           []*Sample_Unproven     `protobuf:"bytes,10,rep,name=unproven,proto3" json:"unproven,omitempty"`
+	UnansweredNanos    int64                  `protobuf:"varint,11,opt,name=unanswered_nanos,json=unansweredNanos,proto3" json:"unanswered_nanos,omitempty"`
+	LastTimeoutAt      int64                  `protobuf:"varint,12,opt,name=last_timeout_at,json=lastTimeoutAt,proto3" json:"last_timeout_at,omitempty"`
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
 }
@@ -2046,6 +2048,20 @@ func (x *Sample) GetUnproven() []*Sample_Unproven {
 		return x.Unproven
 	}
 	return nil
+}
+
+func (x *Sample) GetUnansweredNanos() int64 {
+	if x != nil {
+		return x.UnansweredNanos
+	}
+	return 0
+}
+
+func (x *Sample) GetLastTimeoutAt() int64 {
+	if x != nil {
+		return x.LastTimeoutAt
+	}
+	return 0
 }
 
 // SampleBatch is a row with up to reputation.SampleBatchSize undisclosed challenges of a Sample.
@@ -2655,7 +2671,7 @@ const file_auditpb_state_proto_rawDesc = "" +
 	"\x10exit_piece_count\x18\t \x01(\x03R\x0eexitPieceCount\x122\n" +
 	"\x15has_withdrawn_failure\x18\n" +
 	" \x01(\bR\x13hasWithdrawnFailure\x120\n" +
-	"\x06sample\x18\v \x01(\v2\x18.nimbara.audit.v1.SampleR\x06sample\"\xf6\x03\n" +
+	"\x06sample\x18\v \x01(\v2\x18.nimbara.audit.v1.SampleR\x06sample\"\xc9\x04\n" +
 	"\x06Sample\x12\x14\n" +
 	"\x05stage\x18\x01 \x01(\rR\x05stage\x12!\n" +
 	"\frequested_at\x18\x02 \x01(\x03R\vrequestedAt\x120\n" +
@@ -2669,7 +2685,9 @@ const file_auditpb_state_proto_rawDesc = "" +
 	"\x0fdisclosed_count\x18\b \x01(\rR\x0edisclosedCount\x12)\n" +
 	"\x10repetition_count\x18\t \x01(\rR\x0frepetitionCount\x12=\n" +
 	"\bunproven\x18\n" +
-	" \x03(\v2!.nimbara.audit.v1.Sample.UnprovenR\bunproven\x1a\x80\x01\n" +
+	" \x03(\v2!.nimbara.audit.v1.Sample.UnprovenR\bunproven\x12)\n" +
+	"\x10unanswered_nanos\x18\v \x01(\x03R\x0funansweredNanos\x12&\n" +
+	"\x0flast_timeout_at\x18\f \x01(\x03R\rlastTimeoutAt\x1a\x80\x01\n" +
 	"\bUnproven\x129\n" +
 	"\tchallenge\x18\x01 \x01(\v2\x1b.nimbara.audit.v1.ChallengeR\tchallenge\x12#\n" +
 	"\rattempt_count\x18\x02 \x01(\rR\fattemptCount\x12\x14\n" +

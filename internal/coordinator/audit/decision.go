@@ -123,7 +123,7 @@ func applyDecision(result decision, known evidence) (outcome reputation.Outcome,
 		// A failure counts toward a verdict only if the worker's results are plausible.
 		return known.answer, known.cause != causeCluster && known.cause != causeWorker
 	case decisionTimedOut, decisionNeedsRouteCheck, decisionNeedsConfirmation:
-		// A challenge of a verdict has no clock to advance.
+		// Only a timeout that the coordinators have confirmed advances the clock of a verdict.
 		return reputation.OutcomeUnanswered, !known.kind.decidesVerdict()
 	case decisionAnsweredToCoordinator:
 		return known.fallback.answer, true

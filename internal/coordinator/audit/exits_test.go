@@ -98,7 +98,11 @@ func TestExitEndsSoonAfterADiskThatFailedTheSampleReturns(t *testing.T) {
 			h.removePieces()
 			h.behaviors[subject] = answerAlways(outcome)
 			testcheck.RequireNoError(t, h.service.DiscloseExitSamples(t.Context(), []ids.NodeAlias{subject}))
-			h.runUntil("a suspension", 10*time.Minute, h.isSuspended)
+			timeout := 10 * time.Minute
+			if outcome == reputation.OutcomeUnanswered {
+				timeout += verdictTimeout
+			}
+			h.runUntil("a suspension", timeout, h.isSuspended)
 			h.runFor(time.Hour)
 			clear(h.behaviors)
 			h.runUntil("the exit", 2*time.Minute, func() bool { return h.state.AllowsExit(subject) })

@@ -14,6 +14,9 @@ import (
 	"github.com/nimbara/nimbara/proto/auditpb"
 )
 
+// verdictTimeout is the default of containment.overdue, by which a stalling node postpones its verdict.
+const verdictTimeout = 10 * time.Minute
+
 // newSuspendedHarness returns a harness whose subject has lost every piece, and has its
 // recheck in 5 minutes.
 func newSuspendedHarness(t *testing.T) *harness {
@@ -176,18 +179,40 @@ func TestDisqualificationOfANodeOnASlowLinkIsOverturned(t *testing.T) {
 	testcheck.RequireNoError(t, err)
 }
 
-func TestDiskThatHangsBrieflyAtItsVerdictIsNotDisqualified(t *testing.T) {
-	h := newSuspendedHarness(t)
+// stallUntilDisclosure makes every challenge of the subject time out, and returns when its verdict starts.
+func (h *harness) stallUntilDisclosure() {
+	h.t.Helper()
 	h.behaviors[subject] = answerAlways(reputation.OutcomeUnanswered)
 	h.runUntil("the disclosure", 10*time.Minute, func() bool {
 		return h.getReputation().Sample.Stage == reputation.SampleDisclosed
 	})
-	h.runFor(5 * time.Minute) // This is half of containment.overdue.
-	bug := testcheck.KnownBug{Name: "samples-2", Symptom: errors.New("timeouts of 5 minutes disqualified the node")}
-	testcheck.ExpectFailure(t, bug, func() error {
-		if h.getReputation().Status == reputation.StatusDisqualified {
-			return bug.Symptom
-		}
-		return nil
-	})
+}
+
+func TestDiskThatHangsBrieflyAtItsVerdictIsNotDisqualified(t *testing.T) {
+	for name, values := range map[string]map[string]string{
+		"defaults":             nil,
+		"long offline timeout": {"containment.overdue": "1m", "node.offline_timeout": "10m"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := newSuspendedHarness(t)
+			for setting, value := range values {
+				h.setSetting(setting, value)
+			}
+			h.stallUntilDisclosure()
+			h.runFor(verdictTimeout / 2)
+			delete(h.behaviors, subject)
+			h.runUntil("a verdict", 10*time.Minute, func() bool { return !h.getReputation().IsSuspended() })
+			if actual := h.getReputation(); actual.Status != reputation.StatusGood {
+				t.Fatalf("status is %d (%s), expected %d", actual.Status, actual.StatusReason, reputation.StatusGood)
+			}
+		})
+	}
+}
+
+func TestFailoverDoesNotPostponeTheVerdictOfAStallingNode(t *testing.T) {
+	h := newSuspendedHarness(t)
+	h.stallUntilDisclosure()
+	h.runFor(8 * time.Minute)
+	h.failOver()
+	h.requireDisqualificationByRecheck()
 }

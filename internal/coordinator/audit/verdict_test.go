@@ -54,8 +54,11 @@ func TestPartialLossLeadsToDisqualification(t *testing.T) {
 				h.runFor(time.Minute)
 				h.service.fetchUsage(t.Context(), h.service.term.Load())
 			}
-			h.runUntil("disqualified",
-				15*time.Minute, func() bool { return h.getFacts(subject).HasAny(fleet.Disqualified) })
+			timeout := 15 * time.Minute
+			if name == "newest tenth stalls" {
+				timeout += verdictTimeout
+			}
+			h.runUntil("disqualified", timeout, func() bool { return h.getFacts(subject).HasAny(fleet.Disqualified) })
 			h.requireNoPenalty(subject)
 		})
 	}

@@ -73,6 +73,7 @@ type Policy struct {
 	Overdue           time.Duration
 	Deadline          time.Duration
 	DisqualifyDelay   time.Duration
+	OfflineTimeout    time.Duration
 	AbsenceLimit      time.Duration
 	VettingPasses     uint64
 	VettingPeriod     time.Duration
@@ -93,6 +94,7 @@ func NewPolicy(values settings.Values) *Policy {
 		Overdue:           settings.ContainmentOverdue.Get(values),
 		Deadline:          settings.ContainmentDeadline.Get(values),
 		DisqualifyDelay:   settings.ReputationDisqualifyDelay.Get(values),
+		OfflineTimeout:    settings.NodeOfflineTimeout.Get(values),
 		AbsenceLimit:      settings.NodeOfflineDisqualifyAfter.Get(values),
 		VettingPasses:     uint64(settings.ReputationVettingPasses.Get(values)),
 		VettingPeriod:     settings.ReputationVettingPeriod.Get(values),
@@ -105,6 +107,12 @@ func (policy *Policy) GetRetryInterval(nodeOnline bool) time.Duration {
 		return policy.RetryInterval
 	}
 	return offlineRetryFactor * policy.RetryInterval
+}
+
+// getVerdictTimeout returns the Sample.UnansweredDuration from which timeouts count toward a verdict. A node
+// that has crashed is considered online for OfflineTimeout.
+func (policy *Policy) getVerdictTimeout() time.Duration {
+	return max(policy.Overdue, policy.OfflineTimeout)
 }
 
 // limitClockStep returns the part of elapsed that one attempt adds to a pending challenge's

@@ -2,6 +2,7 @@ package reputation
 
 import (
 	"slices"
+	"time"
 
 	"github.com/nimbara/nimbara/internal/model/clustertime"
 	"github.com/nimbara/nimbara/internal/model/feature"
@@ -48,6 +49,11 @@ type Sample struct {
 	Size, DisclosedCount int
 	// RepetitionCount is the number of times that the node has failed the sample before its verdict was due.
 	RepetitionCount int
+	// UnansweredDuration is the time for which the node, while online, has left challenges of this repetition
+	// unanswered. It is the sum over all batches, so a node that stalls each of them postpones its verdict only once.
+	UnansweredDuration time.Duration
+	// LastTimeoutAt is 0 until the first timeout of the current batch.
+	LastTimeoutAt clustertime.Time
 	// Unproven has the disclosed challenges without a valid proof.
 	Unproven []UnprovenChallenge
 }
@@ -161,7 +167,8 @@ func (record *Record) FindFailure(id ChallengeID) *Failure {
 }
 
 // recordRecheck records an attempt at a challenge that is neither issued nor pending. A valid proof
-// always counts toward a verdict, and any other attempt only if it is attributable.
+// always counts toward a verdict, and any other attempt only if it is attributable. A timeout counts only
+// once Sample.UnansweredDuration has reached Policy.getVerdictTimeout.
 func (record *Record) recordRecheck(policy *Policy, id ChallengeID, attempt Attempt) {
 	failure := record.FindFailure(id)
 	switch {
@@ -170,12 +177,25 @@ func (record *Record) recordRecheck(policy *Policy, id ChallengeID, attempt Atte
 	case !record.isProvingSample():
 		record.recordLateAnswer(policy, id, attempt)
 	case attempt.Outcome != OutcomePassed && !attempt.Attributable:
+	case attempt.Outcome == OutcomeUnanswered && record.Sample.UnansweredDuration < policy.getVerdictTimeout():
+		record.advanceUnansweredDuration(policy, attempt)
 	case failure == nil:
 		record.recordSampleAttempt(policy, id, attempt)
 	case !failure.Cleared:
 		index := slices.IndexFunc(record.Failures, func(other Failure) bool { return other.ID == id })
 		record.applyRecheck(policy, index, attempt)
 	}
+}
+
+func (record *Record) advanceUnansweredDuration(policy *Policy, attempt Attempt) {
+	if !attempt.NodeOnline {
+		return
+	}
+	sample := &record.Sample
+	if sample.LastTimeoutAt != 0 {
+		sample.UnansweredDuration += policy.limitClockStep(attempt.Time.Sub(sample.LastTimeoutAt), true)
+	}
+	sample.LastTimeoutAt = attempt.Time
 }
 
 func (record *Record) recordSampleAttempt(policy *Policy, id ChallengeID, attempt Attempt) {

@@ -32,6 +32,9 @@ func (node *testNode) answerSample(getOutcome func(Challenge) Outcome) {
 		for _, challenge := range node.ListVerdictChallenges() {
 			node.RecordRepeat(policy, challenge.ID, node.newAttempt(getOutcome(challenge)))
 		}
+		if len(node.ListVerdictChallenges()) > 0 {
+			node.now = node.now.Add(policy.RetryInterval)
+		}
 		if err := node.AdvanceVerdict(policy, node.now, node.readBatch); err != nil {
 			panic(err)
 		}
@@ -224,5 +227,55 @@ func TestLateSampleDisqualifiesNoNode(t *testing.T) {
 		if node.Sample.Stage != SampleExitPassed {
 			t.Errorf("stage is %d after Reinstate, expected %d", node.Sample.Stage, SampleExitPassed)
 		}
+	}
+}
+
+func TestStallingEveryBatchPostponesTheVerdictOnce(t *testing.T) {
+	node := &testNode{pieceCount: 360_000}
+	node.recordOutcomes(OutcomeNotFound, 11)
+	node.sealSample(false)
+	dueAt := node.now.Add(policy.DisqualifyDelay)
+	delays := map[ChallengeID]time.Duration{}
+	node.finishSuspension(func(challenge Challenge) Outcome {
+		delays[challenge.ID] += policy.RetryInterval
+		if delays[challenge.ID] < policy.Overdue/2 {
+			return OutcomeUnanswered
+		}
+		return OutcomePassed
+	})
+	elapsed := node.now.Sub(dueAt)
+	if node.Status != StatusDisqualified || elapsed < policy.Overdue || elapsed > 2*policy.Overdue {
+		t.Fatalf("status is %d after %s, expected %d after 1 to 2 times %s",
+			node.Status, elapsed, StatusDisqualified, policy.Overdue)
+	}
+}
+
+func TestOfflinePeriodsNeitherExpireNorResetTheVerdictTimeout(t *testing.T) {
+	node := &testNode{pieceCount: 360_000}
+	node.recordOutcomes(OutcomeNotFound, 11)
+	node.sealSample(false)
+	node.now = node.now.Add(policy.DisqualifyDelay)
+	node.DiscloseSample(policy, false, node.now)
+	maxReturnCount := int(policy.Overdue/policy.RetryInterval) + 2*recheckAttemptLimit
+	returnCount := 0
+	for ; node.Status == StatusSuspended && returnCount < maxReturnCount; returnCount++ {
+		node.now = node.now.Add(time.Hour)
+		for _, isOnline := range []bool{false, true} {
+			attempt := node.newAttempt(OutcomeUnanswered)
+			attempt.NodeOnline = isOnline
+			for _, challenge := range node.ListVerdictChallenges() {
+				node.RecordRepeat(policy, challenge.ID, attempt)
+			}
+		}
+		if returnCount == 1 && node.Sample.UnansweredDuration >= policy.Overdue {
+			t.Fatalf("UnansweredDuration is %s after an hour offline, expected less than %s",
+				node.Sample.UnansweredDuration, policy.Overdue)
+		}
+		if err := node.AdvanceVerdict(policy, node.now, node.readBatch); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if node.Status != StatusDisqualified {
+		t.Fatalf("status is %d after %d returns, expected %d", node.Status, returnCount, StatusDisqualified)
 	}
 }

@@ -25,6 +25,7 @@ func (record *Record) AdvanceVerdict(
 		return nil
 	}
 	sample := &record.Sample
+	sample.LastTimeoutAt = 0
 	if reason := record.findSampleViolation(policy); reason != "" {
 		record.rejectSample(policy, now, reason)
 		return nil
@@ -100,6 +101,7 @@ func (record *Record) rejectSample(policy *Policy, now clustertime.Time, reason 
 			record.setStatus(StatusSuspended, now, reason)
 		}
 		sample.RepetitionCount++
+		sample.UnansweredDuration = 0
 		record.resetRecheckAttempts()
 		for index := range sample.Unproven {
 			sample.Unproven[index].AttemptCount = 0
