@@ -89,6 +89,12 @@ segment, mostly for cache misses. Three changes lowered that to 30 µs, and were
 | Another goroutine fills and submits a call of many writes, so the delivery no longer waits for the session's mutex | 19% |
 | Another goroutine recycles the blocks | 7% |
 
+On the idle cores, f5d0eebc then repaired 11,321, 11,529 and 13,611 segments a second, alternating with 10,085, 14,614 and 14,909 for ad2f78fe.
+The host was noisy in all six runs. **The ratio of the medians is 0.79, and the target at least 0.9.** The worker takes 0.55 instead of 0.48 ms per segment.
+Partitioning the delivery over several goroutines has not been tried.
+
+One lead is unconfirmed. Beside an exiting node that stalled, an honest one that was restarted six times needed over 170 s to exit in 2 of 3 runs, and 41 s in the third.
+
 ## Reading each segment once
 
 A job fixed its outputs before its reads. The nodes of an outage are marked offline over several seconds, so repair started with a part of the losses,
