@@ -12,6 +12,7 @@ import (
 	"github.com/nimbara/nimbara/internal/coding/segment"
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/model/objecterror"
+	"github.com/nimbara/nimbara/internal/rpc/piecerpc"
 	"github.com/nimbara/nimbara/proto/metadatapb"
 )
 
@@ -142,6 +143,7 @@ func (store *Store) Send(ctx context.Context) (*metadatapb.UploadedSegment, erro
 	if err != nil {
 		return nil, err
 	}
+	store.expireBlockingDialFailures(targets)
 	sufficientCount := int(store.request.Begin.GetSufficientReceiptCount())
 	store.quorum = min(max(quorumPieces, sufficientCount), len(targets))
 	if pieceCount, _ := ctx.Value(pieceCountKey{}).(int); pieceCount > 0 {
@@ -175,6 +177,27 @@ func (store *Store) Send(ctx context.Context) (*metadatapb.UploadedSegment, erro
 		)
 	}
 	return store.takeReceipts(), nil
+}
+
+// expireBlockingDialFailures ensures that no cached dial failure refuses an upload that has no spare node.
+// Fewer than ids.TotalPieces targets mean that the coordinator had no further node to select.
+func (store *Store) expireBlockingDialFailures(targets []Holder) {
+	if len(targets) >= ids.TotalPieces {
+		return
+	}
+	pool := store.engine.scheduler.config.Pool
+	connectedCount := 0
+	for _, target := range targets {
+		if pool.GetConnectionStatus(target.Node.ID).State == piecerpc.Connected {
+			connectedCount++
+		}
+	}
+	if connectedCount >= ids.MinimumCommitPieces {
+		return
+	}
+	for _, target := range targets {
+		pool.ExpireDialFailure(target.Node.ID)
+	}
 }
 
 // SendRemaining follows a commit of refused that had too few valid receipts, which only a coordinator can tell.
