@@ -227,9 +227,9 @@ func TestCommitDropsIneligibleAndCollocatedHolders(t *testing.T) {
 
 func TestFleetDeltaThatIsStaleOrLeavesAGapIsIgnored(t *testing.T) {
 	shard := newTestShard(t)
-	stale := newFleetDelta(placement.NewSelector(fleet.View{Nodes: shard.nodes}), 0)
+	stale := newSelectorDelta(placement.NewSelector(fleet.View{Nodes: shard.nodes}), 0)
 	shard.setFacts(1, fleet.Exiting)
-	afterGap := newFleetDelta(
+	afterGap := newSelectorDelta(
 		placement.NewSelector(fleet.View{Nodes: shard.nodes.WithChanges(9, nil)}), 3,
 	)
 	for _, delta := range []*shardpb.Command{stale, afterGap} {

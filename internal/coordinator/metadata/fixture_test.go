@@ -63,7 +63,7 @@ func (shard *testShard) changeNodes(nodes ...fleet.Node) {
 		nodes[index].ChangedAt = since + 1
 	}
 	shard.nodes = shard.nodes.WithChanges(since+1, nodes)
-	delta := newFleetDelta(placement.NewSelector(fleet.View{Nodes: shard.nodes}), since)
+	delta := newSelectorDelta(placement.NewSelector(fleet.View{Nodes: shard.nodes}), since)
 	_, err := Propose(context.Background(), shard, delta)
 	shard.expectError(err, nil)
 }

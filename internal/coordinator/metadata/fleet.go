@@ -32,12 +32,10 @@ func ReadFleetEpoch(store kv.Reader) (fleet.Epoch, error) {
 	return fleet.Epoch(row.GetEpoch()), err
 }
 
-// newFleetDelta returns the command that brings a shard from epoch since to the view of
-// selector. It carries the derived placement rules, so that replicas with different
+// newFleetDelta returns the command that brings a shard from epoch since to view.
+// It carries the derived placement rules, so that replicas with different
 // binaries or defaults still apply entries identically.
-func newFleetDelta(selector *placement.Selector, since fleet.Epoch) *shardpb.Command {
-	view := selector.GetView()
-	rules := selector.GetRules()
+func newFleetDelta(view fleet.View, rules placement.Rules, since fleet.Epoch) *shardpb.Command {
 	trashLifetime := settings.GCInterval.Get(view.Settings) + settings.GCTrashRetention.Get(view.Settings)
 	delta := &shardpb.FleetDelta{SinceEpoch: uint64(since), Fleet: &shardpb.FleetRow{
 		Epoch:               uint64(view.Nodes.GetEpoch()),

@@ -35,10 +35,10 @@ const (
 type Maintainer struct {
 	groups replication.Groups
 	fleet  fleet.Source
-	// selectors derives the placement rules once per view, for all shards.
-	selectors *placement.Cache
-	logger    *slog.Logger
-	feeds     []fleetFeed
+	// rules has a new pointer only for different rules. They may lag the view, so a delta may have earlier ones.
+	rules  *fleet.Derived[*placement.Rules]
+	logger *slog.Logger
+	feeds  []fleetFeed
 }
 
 type fleetFeed struct {
@@ -46,8 +46,8 @@ type fleetFeed struct {
 	proposing *semaphore.Weighted
 	// appliedEpoch is the last epoch that the shard was seen to have applied.
 	appliedEpoch atomic.Uint64
-	// hasCurrentRules is set once the shard was seen to have the placement rules that this program derives.
-	hasCurrentRules atomic.Bool
+	// storedRules is the last value of Maintainer.rules that the shard was seen to have, or nil.
+	storedRules atomic.Pointer[placement.Rules]
 }
 
 // NewMaintainer returns the maintainer of all shards of groups.
@@ -57,17 +57,26 @@ func NewMaintainer(groups replication.Groups, source fleet.Source, logger *slog.
 		feeds[index].proposing = semaphore.NewWeighted(1)
 	}
 	return &Maintainer{
-		groups:    groups,
-		fleet:     source,
-		selectors: placement.NewCache(source),
-		logger:    logger,
-		feeds:     feeds,
+		groups: groups,
+		fleet:  source,
+		rules:  fleet.NewDerived(source, deriveRules),
+		logger: logger,
+		feeds:  feeds,
 	}
+}
+
+func deriveRules(view fleet.View, previous *placement.Rules) *placement.Rules {
+	rules := placement.NewRules(view)
+	if previous != nil && *previous == rules {
+		return previous
+	}
+	return &rules
 }
 
 // Run maintains the shards that this coordinator leads until ctx is canceled.
 func (maintainer *Maintainer) Run(ctx context.Context) error {
 	var loops sync.WaitGroup
+	loops.Go(func() { maintainer.rules.Run(ctx) })
 	loops.Go(func() { replication.RunWhileShardLeader(ctx, maintainer.groups, maintainer.feedFleet) })
 	loops.Go(func() { replication.RunWhileShardLeader(ctx, maintainer.groups, maintainer.sweepShard) })
 	loops.Go(func() { replication.RunWhileShardLeader(ctx, maintainer.groups, maintainer.upgradeRules) })
@@ -107,8 +116,8 @@ func (maintainer *Maintainer) syncEpoch(ctx context.Context, shard ids.ShardID, 
 	if err != nil {
 		return err
 	}
-	if selector := maintainer.selectors.GetSelector(); selector.GetView().Nodes.GetEpoch() > applied {
-		result, err := Propose(ctx, group, newFleetDelta(selector, applied))
+	if view, _ := maintainer.fleet.GetView(); view.Nodes.GetEpoch() > applied {
+		result, err := Propose(ctx, group, newFleetDelta(view, *maintainer.rules.Get(), applied))
 		if err != nil {
 			return err
 		}
@@ -124,6 +133,7 @@ func (maintainer *Maintainer) syncEpoch(ctx context.Context, shard ids.ShardID, 
 func (maintainer *Maintainer) feedFleet(ctx context.Context, shard ids.ShardID) {
 	for {
 		view, changed := maintainer.fleet.GetView()
+		_, rulesChanged := maintainer.rules.Watch()
 		if err := maintainer.SyncFleet(ctx, shard, view.Nodes.GetEpoch()); err != nil {
 			if poll.SleepFor(ctx, sweepInterval) != nil {
 				return
@@ -138,6 +148,7 @@ func (maintainer *Maintainer) feedFleet(ctx context.Context, shard ids.ShardID) 
 		case <-ctx.Done():
 			return
 		case <-changed:
+		case <-rulesChanged:
 		}
 	}
 }

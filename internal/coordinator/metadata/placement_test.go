@@ -168,7 +168,7 @@ func TestHealthySlotsMoveToVettedNodesWithinTheRules(t *testing.T) {
 		machine := NewStateMachine(StateMachineConfig{})
 		shard.Reload(machine)
 		selector := placement.NewSelector(fleet.View{Nodes: shard.nodes})
-		row := newFleetDelta(selector, 0).GetFleetDelta().GetFleet()
+		row := newSelectorDelta(selector, 0).GetFleetDelta().GetFleet()
 		if test.version < feature.Version3 {
 			row.VettingSlotCount = 0
 			row.CommitOwnerCap = 0

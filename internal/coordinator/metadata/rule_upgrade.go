@@ -17,10 +17,10 @@ import (
 // upgradeRules replaces the rules that another release has stored, since the next fleet epoch may never come.
 func (maintainer *Maintainer) upgradeRules(ctx context.Context, shard ids.ShardID) {
 	feed := &maintainer.feeds[shard]
-	feed.hasCurrentRules.Store(false) // Another leader may have stored other rules.
+	feed.storedRules.Store(nil) // Another leader may have stored other rules.
 	// It fails only when the term ends.
 	_ = poll.WaitUntil(ctx, sweepInterval, func() error {
-		if err := maintainer.syncRules(ctx, shard); err != nil || feed.hasCurrentRules.Load() {
+		if err := maintainer.syncRules(ctx, shard); err != nil || feed.storedRules.Load() != nil {
 			return err
 		}
 		return fmt.Errorf("shard %d lacks the current placement rules", shard)
@@ -31,7 +31,7 @@ func (maintainer *Maintainer) upgradeRules(ctx context.Context, shard ids.ShardI
 // those rules, so their commits cannot wait for the next poll of upgradeRules.
 func (maintainer *Maintainer) syncRules(ctx context.Context, shard ids.ShardID) error {
 	feed := &maintainer.feeds[shard]
-	if feed.hasCurrentRules.Load() {
+	if feed.storedRules.Load() == maintainer.rules.Get() {
 		return nil
 	}
 	group := maintainer.groups.GetGroup(shard.Group())
@@ -39,7 +39,8 @@ func (maintainer *Maintainer) syncRules(ctx context.Context, shard ids.ShardID) 
 		return err
 	}
 	defer feed.proposing.Release(1)
-	if feed.hasCurrentRules.Load() {
+	rules := maintainer.rules.Get()
+	if feed.storedRules.Load() == rules {
 		return nil
 	}
 	var stored *shardpb.FleetRow
@@ -47,11 +48,15 @@ func (maintainer *Maintainer) syncRules(ctx context.Context, shard ids.ShardID) 
 		stored, err = readRow[shardpb.FleetRow](store, fleetKey)
 		return err
 	})
-	if err != nil || stored.GetEpoch() == 0 {
-		feed.hasCurrentRules.Store(err == nil) // The first fleet delta will carry them.
+	if err != nil {
 		return err
 	}
-	command := newFleetDelta(maintainer.selectors.GetSelector(), fleet.Epoch(stored.GetEpoch()))
+	if stored.GetEpoch() == 0 {
+		feed.storedRules.Store(rules) // The first fleet delta will carry them.
+		return nil
+	}
+	view, _ := maintainer.fleet.GetView()
+	command := newFleetDelta(view, *rules, fleet.Epoch(stored.GetEpoch()))
 	derived := command.GetFleetDelta().GetFleet()
 	if derived.GetEpoch() < stored.GetEpoch() {
 		return nil // The local view is stale, so a later call compares the rules.
@@ -62,6 +67,6 @@ func (maintainer *Maintainer) syncRules(ctx context.Context, shard ids.ShardID) 
 			return err
 		}
 	}
-	feed.hasCurrentRules.Store(true)
+	feed.storedRules.Store(rules)
 	return nil
 }

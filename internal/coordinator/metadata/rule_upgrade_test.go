@@ -5,6 +5,8 @@ import (
 	"testing"
 	"testing/synctest"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/nimbara/nimbara/internal/base/testcheck"
 	"github.com/nimbara/nimbara/internal/model/fleet"
 	"github.com/nimbara/nimbara/internal/model/fleet/fleettest"
@@ -40,7 +42,7 @@ func TestUpgradedShardGetsItsRulesWithoutANewEpoch(t *testing.T) {
 
 // newOutdatedFleetDelta has the nodes of view, no effective region cap, and no rule of a version after the first.
 func newOutdatedFleetDelta(view fleet.View) *shardpb.Command {
-	command := newFleetDelta(placement.NewSelector(view), 0)
+	command := newSelectorDelta(placement.NewSelector(view), 0)
 	command.GetFleetDelta().Fleet = &shardpb.FleetRow{Epoch: uint64(view.Nodes.GetEpoch()), RegionCap: ids.TotalPieces}
 	return command
 }
@@ -59,4 +61,43 @@ func TestSyncFleetReplacesTheRulesOfVersion2WithinTheEpoch(t *testing.T) {
 	if err != nil || row.GetRegionCap() != 40 {
 		t.Errorf("the rules are %v with error %v, expected a region cap of 40", row, err)
 	}
+}
+
+// newSelectorDelta is newFleetDelta for the view and the rules of selector.
+func newSelectorDelta(selector *placement.Selector, since fleet.Epoch) *shardpb.Command {
+	return newFleetDelta(selector.GetView(), selector.GetRules(), since)
+}
+
+type variableFleet struct{ view fleet.View }
+
+func (source *variableFleet) GetView() (fleet.View, <-chan struct{}) { return source.view, nil }
+
+func TestShardGetsTheRulesThatAreDerivedAfterTheirEpoch(t *testing.T) {
+	groups := replicationtest.NewGroups(1, func(ids.GroupID) replication.StateMachine {
+		return NewStateMachine(StateMachineConfig{})
+	})
+	source := &variableFleet{fleettest.NewView(3000)}
+	maintainer := NewMaintainer(groups, source, slog.New(slog.DiscardHandler))
+	checkStoredRules := func(rules placement.Rules) {
+		t.Helper()
+		testcheck.RequireNoError(t, maintainer.SyncFleet(t.Context(), 0, source.view.Nodes.GetEpoch()))
+		row, err := readRow[shardpb.FleetRow](groups.GetTestGroup(1).CloneStore(), fleetKey)
+		testcheck.RequireNoError(t, err)
+		row.SurvivalRulesSince = 0
+		if expected := newFleetDelta(source.view, rules, 0).GetFleetDelta().GetFleet(); !proto.Equal(row, expected) {
+			t.Fatalf("the shard has %v, expected %v", row, expected)
+		}
+	}
+	earlierRules := placement.NewRules(source.view)
+	checkStoredRules(earlierRules)
+	source.view = fleettest.ModifyNodes(source.view, func(node *fleet.Node) {
+		if node.Alias <= 280 {
+			node.Region = fleet.RegionID(1 + node.Alias%4)
+		}
+	})
+	if placement.NewRules(source.view) == earlierRules {
+		t.Fatal("the new regions change no rule")
+	}
+	checkStoredRules(earlierRules)
+	checkStoredRules(*maintainer.rules.GetCurrent())
 }

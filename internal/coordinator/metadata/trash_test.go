@@ -40,7 +40,7 @@ func TestOverwrittenSegmentsAreTrashUntilNodesPurgeThem(t *testing.T) {
 
 func (shard *testShard) setTrashLifetime(lifetime time.Duration) {
 	selector := placement.NewSelector(fleet.View{Nodes: shard.nodes})
-	command := newFleetDelta(selector, shard.nodes.GetEpoch())
+	command := newSelectorDelta(selector, shard.nodes.GetEpoch())
 	command.GetFleetDelta().Fleet.TrashLifetime = int64(lifetime)
 	_, err := Propose(shard.t.Context(), shard, command)
 	shard.expectError(err, nil)

@@ -118,7 +118,7 @@ func (server *Server) SelectMoreNodes(
 		Excluded:     convertAliases(excluded),
 		IsNewSegment: true,
 	}
-	selector := server.selectors.wholeFleet.GetSelector()
+	selector := server.selectors.getWholeFleet()
 	nodes := server.excludedTargets.restrictSelector(selector).SelectNodes(selection, placement.SharedRandom)
 	return &metadatapb.SelectMoreNodesResponse{Orders: server.signPutOrders(template, numbers, nodes)}, nil
 }

@@ -1,6 +1,7 @@
 package objectapi
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"sync"
@@ -13,15 +14,26 @@ import (
 
 // holderTable has what orders and receipts need of each node of one fleet table. A request
 // reads 80 random nodes, so its cost is cache and TLB misses, which dense arrays minimize.
-// It is immutable, and its slices are indexed by alias.
+// It is immutable.
 type holderTable struct {
-	nodes   *fleet.Table
-	roots   order.RootKeys
-	holders []holder
-	keys    []holderKey
-	// changeEpochs has fleet.Node.ChangedAt.
-	changeEpochs []fleet.Epoch
+	nodes *fleet.Table
+	roots order.RootKeys
+	// pages is indexed by alias / holderPageSize. Successive tables share their unchanged pages.
+	pages []*holderPage
 }
+
+// holderPageSize makes a changed node copy 39 kB, and keeps the list of pages in the first-level cache.
+const holderPageSize = 256
+
+// holderPage has arrays that are indexed by alias % holderPageSize.
+type holderPage struct {
+	keys    [holderPageSize]holderKey
+	holders [holderPageSize]holder
+	// changeEpochs has fleet.Node.ChangedAt.
+	changeEpochs [holderPageSize]fleet.Epoch
+}
+
+var emptyHolderPage = &holderPage{}
 
 // holder is zero for an unknown alias.
 type holder struct {
@@ -38,10 +50,20 @@ type holderKey struct {
 }
 
 func (table *holderTable) getHolder(alias ids.NodeAlias) holder {
-	if int(alias) < len(table.holders) {
-		return table.holders[alias]
+	if index := int(alias / holderPageSize); index < len(table.pages) {
+		return table.pages[index].holders[alias%holderPageSize]
 	}
 	return holder{}
+}
+
+// getKey requires a known alias.
+func (table *holderTable) getKey(alias ids.NodeAlias) *holderKey {
+	return &table.pages[alias/holderPageSize].keys[alias%holderPageSize]
+}
+
+// getChangeEpoch requires a known alias.
+func (table *holderTable) getChangeEpoch(alias ids.NodeAlias) fleet.Epoch {
+	return table.pages[alias/holderPageSize].changeEpochs[alias%holderPageSize]
 }
 
 // getHolders returns the holders of at most ids.TotalPieces aliases. Its loop is short, so that
@@ -53,35 +75,33 @@ func getHolders[Alias ~uint32](table *holderTable, aliases []Alias) (holders [id
 	return holders
 }
 
-// newHolderTable derives only the keys that previous lacks. It shares the array of keys unless
-// one of them has changed, so each table may be passed as previous once.
+// newHolderTable copies only the pages of previous in which a node has changed.
 func newHolderTable(nodes *fleet.Table, keyring *order.Keyring, previous *holderTable) *holderTable {
 	roots := keyring.GetRootKeys()
 	if !maps.Equal(roots, previous.roots) {
-		previous = &holderTable{} // After an override, a key version can recur with another root.
+		previous = &holderTable{nodes: &fleet.Table{}} // After an override, a key version can recur with another root.
 	}
-	aliasLimit := nodes.GetAliasLimit()
-	table := &holderTable{
-		nodes:        nodes,
-		roots:        roots,
-		holders:      make([]holder, aliasLimit),
-		keys:         append(previous.keys, make([]holderKey, max(aliasLimit-len(previous.keys), 0))...),
-		changeEpochs: make([]fleet.Epoch, aliasLimit),
-	}
-	sharedKeyCount := len(previous.keys)
-	for node := range nodes.AllNodes() {
-		alias := node.Alias
-		table.holders[alias] = holder{alias, node.AddressVersion, node.KeyVersion, node.Facts}
-		table.changeEpochs[alias] = node.ChangedAt
-		known := previous.getHolder(alias)
-		if known.alias != 0 && known.keyVersion == node.KeyVersion && table.keys[alias].nodeID == node.ID {
+	table := &holderTable{nodes: nodes, roots: roots, pages: slices.Clone(previous.pages)}
+	var copiedPage *holderPage
+	for before, after := range previous.nodes.AllDifferences(nodes) {
+		alias := cmp.Or(after, before).Alias
+		for len(table.pages) <= int(alias/holderPageSize) {
+			table.pages = append(table.pages, emptyHolderPage)
+		}
+		if page := table.pages[alias/holderPageSize]; page != copiedPage {
+			copiedPage = new(*page)
+			table.pages[alias/holderPageSize] = copiedPage
+		}
+		index := alias % holderPageSize
+		if after == nil {
+			copiedPage.holders[index] = holder{}
 			continue
 		}
-		if int(alias) < sharedKeyCount {
-			table.keys = slices.Clone(table.keys)
-			sharedKeyCount = 0
+		copiedPage.holders[index] = holder{alias, after.AddressVersion, after.KeyVersion, after.Facts}
+		copiedPage.changeEpochs[index] = after.ChangedAt
+		if before == nil || before.KeyVersion != after.KeyVersion || before.ID != after.ID {
+			copiedPage.keys[index] = holderKey{key: order.PrepareKey(keyring.GetKey(after.ID, after.KeyVersion)), nodeID: after.ID}
 		}
-		table.keys[alias] = holderKey{key: order.PrepareKey(keyring.GetKey(node.ID, node.KeyVersion)), nodeID: node.ID}
 	}
 	return table
 }
@@ -96,7 +116,7 @@ type holderCache struct {
 
 func newHolderCache(source fleet.Source, keyring *order.Keyring) *holderCache {
 	cache := &holderCache{source: source, keyring: keyring}
-	cache.table.Store(&holderTable{})
+	cache.table.Store(&holderTable{nodes: &fleet.Table{}})
 	return cache
 }
 

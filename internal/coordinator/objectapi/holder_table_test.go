@@ -82,7 +82,7 @@ func TestHolderTablesKeepTheKeysOfTheirOwnView(t *testing.T) {
 	for epoch, table := range tables {
 		for node := range table.nodes.AllNodes() {
 			expected := holderKey{key: order.PrepareKey(keyring.GetKey(node.ID, node.KeyVersion)), nodeID: node.ID}
-			if actual := table.keys[node.Alias]; actual != expected {
+			if actual := *table.getKey(node.Alias); actual != expected {
 				t.Errorf("node %d has the key %v at epoch %d, expected %v", node.Alias, actual, epoch, expected)
 			}
 		}
@@ -100,7 +100,7 @@ func TestHolderTableFollowsANewRootOfTheSameGeneration(t *testing.T) {
 	roots = order.RootKeys{0: {2}}
 	table := newHolderTable(nodes.WithChanges(2, nil), keyring, previous)
 	expected := order.PrepareKey(keyring.GetKey(node.ID, node.KeyVersion))
-	if actual := table.keys[node.Alias].key; actual != expected {
+	if actual := table.getKey(node.Alias).key; actual != expected {
 		t.Errorf("the key is %v, expected %v", actual, expected)
 	}
 }

@@ -43,7 +43,7 @@ func (server *Server) handleInvalidReceipts(
 		}
 	}
 	if peerauth.GetPeer(ctx).Role == pki.RoleGateway {
-		maxCount := server.selectors.wholeFleet.GetSelector().GetNodeCount() / maxExcludedShareDivisor
+		maxCount := server.selectors.getWholeFleet().GetNodeCount() / maxExcludedShareDivisor
 		server.excludedTargets.addNodes(faultyAliases, maxCount)
 	}
 	server.invalidReceiptLog.Do(func() {

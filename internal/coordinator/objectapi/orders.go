@@ -32,7 +32,7 @@ func (table *holderTable) signOrders(template order.Order, numbers []byte, holde
 		if holder.alias == 0 {
 			continue
 		}
-		keys = append(keys, &table.keys[holder.alias].key)
+		keys = append(keys, &table.getKey(holder.alias).key)
 		orders.PieceNumbers = append(orders.PieceNumbers, numbers[index])
 		orders.Aliases = append(orders.Aliases, uint32(holder.alias))
 		orders.AddressVersions = append(orders.AddressVersions, holder.addressVersion)

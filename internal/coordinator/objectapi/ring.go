@@ -21,8 +21,7 @@ func (service *ringService) ListRingNodes(
 	_ context.Context, request *metadatapb.ListRingNodesRequest,
 ) (*metadatapb.ListRingNodesResponse, error) {
 	nodes := service.server.selectors.listRing(request.GetSubsetSeed(), service.server.getControlTime())
-	view, _ := service.server.config.Fleet.GetView()
-	response := &metadatapb.ListRingNodesResponse{HasTooFewOnlineNodes: hasTooFewOnlineNodes(view.Nodes)}
+	response := &metadatapb.ListRingNodesResponse{HasTooFewOnlineNodes: service.server.selectors.Get().hasTooFewOnlineNodes}
 	for _, node := range nodes[:min(len(nodes), int(min(request.GetCount(), maxRingNodes)))] {
 		response.Nodes = append(response.Nodes, newNodeAddress(node))
 	}

@@ -92,7 +92,7 @@ func (server *Server) fillSlots(verified *verifiedSegment, receipts *metadatapb.
 	expected := metadata.NewExpectedReceipt(verified.record, 0, &fleet.Node{})
 	expected.CommitDeadline = verified.ticket.Deadline
 	getExpected := func(index int) *order.Receipt {
-		expected.Node = table.keys[holders[index].alias].nodeID
+		expected.Node = table.getKey(holders[index].alias).nodeID
 		expected.Piece.Number = ids.PieceNumber(numbers[index])
 		expected.KeyVersion = uint16(receipts.GetKeyVersions()[index])
 		return &expected
@@ -112,7 +112,7 @@ func (server *Server) fillSlots(verified *verifiedSegment, receipts *metadatapb.
 			verified.unknownCount++
 		case uint16(receipts.GetKeyVersions()[index]) == holder.keyVersion:
 			indexes = append(indexes, index)
-			keys = append(keys, &table.keys[holder.alias].key)
+			keys = append(keys, &table.getKey(holder.alias).key)
 			macs = append(macs, mac...)
 		default:
 			receipt := getExpected(index)
@@ -129,7 +129,7 @@ func (server *Server) fillSlots(verified *verifiedSegment, receipts *metadatapb.
 		func(keyIndex int) { fillSlot(indexes[keyIndex]) })
 	for _, slot := range verified.record.Slots {
 		if !slot.IsEmpty() {
-			requiredEpoch = max(requiredEpoch, table.changeEpochs[slot.Alias])
+			requiredEpoch = max(requiredEpoch, table.getChangeEpoch(slot.Alias))
 		}
 	}
 	return requiredEpoch
@@ -171,7 +171,7 @@ func (server *Server) encodeNewSegment(
 // refusal, an uploader that has counted invalid receipts can commit again with more.
 func (server *Server) checkSurvival(segment *record.Segment) error {
 	nodes := server.holders.getTable().nodes
-	occupancy := server.selectors.wholeFleet.GetSelector().GetRules().NewOccupancy()
+	occupancy := server.selectors.getWholeFleet().GetRules().NewOccupancy()
 	var excessNodes []*fleet.Node
 	for _, slot := range segment.Slots {
 		switch node := nodes.GetNode(slot.Alias); {

@@ -1,7 +1,9 @@
 package objectapi
 
 import (
+	"maps"
 	"math/bits"
+	"slices"
 	"sync"
 	"time"
 
@@ -21,56 +23,75 @@ const (
 	subsetStepDuration = time.Minute
 )
 
-// selectorCache provides the selectors of the current fleet view.
-type selectorCache struct {
-	wholeFleet *placement.Cache
+// selectorCache provides the selectors of a recent fleet view.
+type selectorCache struct{ *fleet.Derived[*selectorSet] }
+
+// selectorSet has the selectors of one view.
+type selectorSet struct {
+	wholeFleet           *placement.Selector
+	hasTooFewOnlineNodes bool
 
 	mutex sync.Mutex
-	// subsets were built from base at step.
-	base    *placement.Selector
+	// subsets were built from wholeFleet at step.
 	step    int64
 	subsets map[subsetKey]func() *placement.Selector
 }
 
 type subsetKey struct{ size, seed uint32 }
 
-func newSelectorCache(source fleet.Source) *selectorCache {
-	return &selectorCache{wholeFleet: placement.NewCache(source)}
+func newSelectorCache(source fleet.Source) selectorCache {
+	return selectorCache{fleet.NewDerived(source, newSelectorSet)}
 }
 
-// getSelector returns the selector for a caller with connectionLimit. The subset
-// depends on control time now, so all shard leaders choose the same one.
-func (cache *selectorCache) getSelector(connectionLimit, seed uint32, now clustertime.Time) *placement.Selector {
-	base := cache.wholeFleet.GetSelector()
-	limit := max(connectionLimit, minSubsetSize)
-	if connectionLimit == 0 || int64(limit) >= int64(base.GetNodeCount()) {
-		return base
+// newSelectorSet also builds the subsets that uploads have requested from previous, so that none waits for them.
+func newSelectorSet(view fleet.View, previous *selectorSet) *selectorSet {
+	set := &selectorSet{wholeFleet: placement.NewSelector(view), hasTooFewOnlineNodes: hasTooFewOnlineNodes(view.Nodes)}
+	if previous == nil {
+		return set
 	}
-	key := subsetKey{size: 1 << (bits.Len32(limit) - 1), seed: seed % subsetSeedCount}
-	step := getSubsetStep(now)
+	previous.mutex.Lock()
+	step := previous.step
+	keys := slices.Collect(maps.Keys(previous.subsets))
+	previous.mutex.Unlock()
+	for _, key := range keys {
+		set.getSubset(key, step)
+	}
+	return set
+}
 
-	cache.mutex.Lock()
-	if cache.base != base || cache.step != step {
-		cache.base = base
-		cache.step = step
-		cache.subsets = map[subsetKey]func() *placement.Selector{}
+func (set *selectorSet) getSubset(key subsetKey, step int64) *placement.Selector {
+	set.mutex.Lock()
+	if set.subsets == nil || set.step != step {
+		set.step = step
+		set.subsets = map[subsetKey]func() *placement.Selector{}
 	}
-	getSubset := cache.subsets[key]
+	getSubset := set.subsets[key]
 	if getSubset == nil {
 		getSubset = sync.OnceValue(func() *placement.Selector {
-			return base.NewRotatingSubset(int(key.size), uint64(key.seed), float64(step)/subsetStepCount)
+			return set.wholeFleet.NewRotatingSubset(int(key.size), uint64(key.seed), float64(step)/subsetStepCount)
 		})
-		cache.subsets[key] = getSubset
+		set.subsets[key] = getSubset
 	}
-	cache.mutex.Unlock()
+	set.mutex.Unlock()
 	return getSubset()
 }
 
+func (cache selectorCache) getWholeFleet() *placement.Selector { return cache.Get().wholeFleet }
+
+// getSelector returns the selector for a caller with connectionLimit. The subset
+// depends on control time now, so all shard leaders choose the same one.
+func (cache selectorCache) getSelector(connectionLimit, seed uint32, now clustertime.Time) *placement.Selector {
+	set := cache.Get()
+	limit := max(connectionLimit, minSubsetSize)
+	if connectionLimit == 0 || int64(limit) >= int64(set.wholeFleet.GetNodeCount()) {
+		return set.wholeFleet
+	}
+	return set.getSubset(subsetKey{size: 1 << (bits.Len32(limit) - 1), seed: seed % subsetSeedCount}, getSubsetStep(now))
+}
+
 // listRing returns the selectable nodes. Every subset with seed is a prefix of them.
-func (cache *selectorCache) listRing(seed uint32, now clustertime.Time) []*fleet.Node {
-	return cache.wholeFleet.GetSelector().ListRing(
-		uint64(seed%subsetSeedCount), float64(getSubsetStep(now))/subsetStepCount,
-	)
+func (cache selectorCache) listRing(seed uint32, now clustertime.Time) []*fleet.Node {
+	return cache.getWholeFleet().ListRing(uint64(seed%subsetSeedCount), float64(getSubsetStep(now))/subsetStepCount)
 }
 
 func getSubsetStep(now clustertime.Time) int64 {

@@ -8,6 +8,7 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"sync"
 
 	"golang.org/x/time/rate"
 	"google.golang.org/grpc"
@@ -74,7 +75,7 @@ type Server struct {
 	holders      *holderCache
 	keyWrapper   *segment.KeyWrapper
 	tickets      ticketSigner
-	selectors    *selectorCache
+	selectors    selectorCache
 	reportLimits *reportLimiter
 
 	invalidReceiptLog rate.Sometimes
@@ -105,9 +106,14 @@ func (server *Server) Register(registrar grpc.ServiceRegistrar) {
 	shardpb.RegisterLostObjectsServer(registrar, &lostObjectService{server: server})
 }
 
-// Run feeds fleet changes to, and sweeps, the shards that this coordinator leads,
-// until ctx is canceled.
-func (server *Server) Run(ctx context.Context) error { return server.maintainer.Run(ctx) }
+// Run builds the selectors, and feeds fleet changes to and sweeps the shards that this
+// coordinator leads, until ctx is canceled.
+func (server *Server) Run(ctx context.Context) error {
+	var builder sync.WaitGroup
+	defer builder.Wait()
+	builder.Go(func() { server.selectors.Run(ctx) })
+	return server.maintainer.Run(ctx)
+}
 
 // SyncFleet returns once shard has applied at least epoch. It uses the server's
 // maintainer, so that a coordinator proposes one fleet delta per shard at a time.

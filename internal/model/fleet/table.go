@@ -148,3 +148,32 @@ func (table *Table) WithChanges(epoch Epoch, changes []Node) *Table {
 	}
 	return next
 }
+
+// AllDifferences iterates in alias order over the rows that differ between table and later. A row is nil in the table
+// that lacks it. It skips the pages that both share.
+func (table *Table) AllDifferences(later *Table) iter.Seq2[*Node, *Node] {
+	return func(yield func(before, after *Node) bool) {
+		for pageIndex := range max(len(table.pages), len(later.pages)) {
+			pageBefore := table.getPage(pageIndex)
+			pageAfter := later.getPage(pageIndex)
+			if pageBefore == pageAfter {
+				continue
+			}
+			for index := range uint(pageSize) {
+				before := pageBefore.getNode(index)
+				after := pageAfter.getNode(index)
+				isEqual := before == after || (before != nil && after != nil && *before == *after)
+				if !isEqual && !yield(before, after) {
+					return
+				}
+			}
+		}
+	}
+}
+
+func (table *Table) getPage(index int) *page {
+	if index < len(table.pages) {
+		return table.pages[index]
+	}
+	return emptyPage
+}
