@@ -67,6 +67,7 @@ type Pool struct {
 	stopped    chan struct{}
 	goroutines sync.WaitGroup
 	flushes    flushQueue
+	probes     probeQueue
 
 	mutex    sync.RWMutex
 	isClosed bool

@@ -2,6 +2,7 @@ package piecerpc
 
 import (
 	"context"
+	"fmt"
 	"time"
 )
 
@@ -44,14 +45,24 @@ func (pool *Pool) runMaintenance() {
 }
 
 func (pool *Pool) enforceTimeouts(ctx context.Context) {
+	var stalls []stall
 	for _, connection := range pool.listConnections() {
-		switch _, isWaiting, idleTime := connection.getActivity(); {
-		case isWaiting && connection.isEstablished.Load():
-			pool.handleStalledConnection(ctx, connection, idleTime)
-		case !isWaiting && idleTime >= clientIdleTimeout:
+		progress := connection.lastProgress.Load()
+		activeCount, isWaiting, idleTime := connection.getActivity()
+		if !isWaiting && idleTime >= clientIdleTimeout {
 			pool.handleIdleConnection(connection)
 		}
+		if !isWaiting || !connection.isEstablished.Load() {
+			continue
+		}
+		switch unexplained := idleTime - connection.getExpectedIdleTime(); {
+		case unexplained >= pool.config.StallTimeout:
+			connection.close(fmt.Errorf("no progress for %s: %w", idleTime.Round(time.Millisecond), ErrTimeout))
+		case unexplained >= probeIdleTime:
+			stalls = append(stalls, stall{connection: connection, progress: progress, hasWaitingCaller: activeCount > 0})
+		}
 	}
+	pool.queueProbes(ctx, stalls)
 }
 
 // handleIdleConnection closes connection, or keeps the node from closing a retained one.

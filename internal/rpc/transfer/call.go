@@ -75,6 +75,9 @@ type call struct {
 	downlinkVerdict downlinkVerdict
 	// isStalled is set while the node is silent for far longer than the session's other nodes.
 	isStalled atomic.Bool
+	// isInAdmit is set while the call waits in SessionConfig.Admit, and admitDuration is the time that it has waited.
+	isInAdmit     atomic.Bool
+	admitDuration atomic.Int64
 
 	// mutex guards the following fields. No other mutex is acquired while it is held.
 	mutex          sync.Mutex

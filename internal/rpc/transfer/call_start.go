@@ -132,7 +132,7 @@ func (call *call) waitForAdmission() error {
 		}
 	}
 	if session.config.Admit != nil {
-		if err := session.config.Admit(call.ctx, int64(call.size-len(call.requests)*requestOverhead)); err != nil {
+		if err := call.waitInAdmit(); err != nil {
 			return err
 		}
 	}
@@ -144,6 +144,19 @@ func (call *call) waitForAdmission() error {
 		call.setLease(lease)
 	}
 	return call.ctx.Err()
+}
+
+// waitInAdmit exempts call from reviews meanwhile, because a substitute would wait as long.
+func (call *call) waitInAdmit() error {
+	scheduler := call.session.scheduler
+	startedAt := time.Now()
+	call.isInAdmit.Store(true)
+	scheduler.pendingCallCount.Add(-1)
+	err := call.session.config.Admit(call.ctx, int64(call.size-len(call.requests)*requestOverhead))
+	scheduler.pendingCallCount.Add(1)
+	call.admitDuration.Add(int64(time.Since(startedAt)))
+	call.isInAdmit.Store(false)
+	return err
 }
 
 func (call *call) getWindow() *linkshare.Window {

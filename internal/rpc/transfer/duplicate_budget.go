@@ -3,24 +3,41 @@ package transfer
 import (
 	"sync"
 	"time"
+
+	"github.com/nimbara/nimbara/internal/model/ids"
 )
 
-const (
-	// duplicatePercent of the bytes of first attempts may be transferred a second time.
-	duplicatePercent = 5
-	// The budget starts with initialDuplicateCredit bytes, and saves at most maxDuplicateCredit.
-	initialDuplicateCredit = 1 << 20
-	maxDuplicateCredit     = 32 << 20
-	// duplicateBytesPerSecond is credited without any traffic, so that the last call of a process is not left
+// duplicateLimits are the parameters of a duplicateBudget, in the unit of its costs.
+type duplicateLimits struct {
+	// fraction of the cost of first attempts may be spent on duplicates.
+	fraction float64
+	// The budget starts with initialCredit, and saves at most maxSavedCredit more.
+	initialCredit  float64
+	maxSavedCredit float64
+	// creditPerSecond restores initialCredit without any traffic, so that the last call of a process is not left
 	// with its slow node.
-	duplicateBytesPerSecond = 32 << 10
+	creditPerSecond float64
+}
+
+var (
+	// duplicateByteLimits apply to the calls that are slow but make progress.
+	duplicateByteLimits = duplicateLimits{
+		fraction: 0.05, initialCredit: 1 << 20, maxSavedCredit: 32 << 20, creditPerSecond: 32 << 10,
+	}
+	// stallDuplicateLimits apply to the stalled calls of sessions in which most calls are unanswered. The initial
+	// credit replaces every holder in each range that one download requests at once.
+	stallDuplicateLimits = duplicateLimits{
+		fraction: 0.1, initialCredit: 8 * ids.TotalPieces, maxSavedCredit: 4096, creditPerSecond: ids.RequiredPieces,
+	}
 )
 
-// duplicateBudget bounds the load that hedging adds when every node is slow. The zero value is ready for use.
+// duplicateBudget bounds the load that hedging adds when every node is slow.
 type duplicateBudget struct {
+	limits duplicateLimits
+
 	mutex sync.Mutex
-	// balance excludes initialDuplicateCredit.
-	balance    int
+	// balance excludes limits.initialCredit.
+	balance    float64
 	refilledAt time.Time
 }
 
@@ -30,22 +47,22 @@ func (call *call) getDuplicateCost() int { return max(call.size, maxSmallCallSiz
 func (budget *duplicateBudget) addCredit(firstAttemptCost int) {
 	budget.mutex.Lock()
 	defer budget.mutex.Unlock()
-	budget.balance = min(budget.balance+firstAttemptCost*duplicatePercent/100, maxDuplicateCredit)
+	budget.balance = min(budget.balance+float64(firstAttemptCost)*budget.limits.fraction, budget.limits.maxSavedCredit)
 }
 
-// tryCharge reports whether call may be duplicated.
-func (budget *duplicateBudget) tryCharge(call *call, now time.Time) bool {
+// tryCharge reports whether a duplicate of the given cost may start.
+func (budget *duplicateBudget) tryCharge(cost int, now time.Time) bool {
 	budget.mutex.Lock()
 	defer budget.mutex.Unlock()
 	if elapsed := now.Sub(budget.refilledAt); elapsed > 0 {
 		budget.refilledAt = now
 		if budget.balance < 0 {
-			budget.balance += int(min(float64(-budget.balance), elapsed.Seconds()*duplicateBytesPerSecond))
+			budget.balance = min(0, budget.balance+elapsed.Seconds()*budget.limits.creditPerSecond)
 		}
 	}
-	if budget.balance+initialDuplicateCredit < call.getDuplicateCost() {
+	if budget.balance+budget.limits.initialCredit < float64(cost) {
 		return false
 	}
-	budget.balance -= call.getDuplicateCost()
+	budget.balance -= float64(cost)
 	return true
 }

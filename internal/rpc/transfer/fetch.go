@@ -28,6 +28,8 @@ type Fetch struct {
 	source  *Source
 	session *Session
 	read    Read
+	// stopMeasurement is the result of measureLatency.
+	stopMeasurement func()
 }
 
 // StartFetch requests stripes, which are needed in slack from now. The caller must call Decode once.
@@ -43,6 +45,8 @@ func (source *Source) StartFetch(stripes merkle.StripeRange, slack time.Duration
 			RequiredCount: ids.RequiredPieces,
 		},
 	}
+	_, rangeSize := source.segment.Geometry.GetByteRange(stripes)
+	fetch.stopMeasurement = source.engine.scheduler.measureLatency(directionRead, rangeSize)
 	fetch.session.AddReads(&fetch.read)
 	return fetch
 }
@@ -53,6 +57,7 @@ func (source *Source) StartFetch(stripes merkle.StripeRange, slack time.Duration
 func (fetch *Fetch) Decode(ctx context.Context, getBuffer func() []byte) ([]byte, []BadPiece, error) {
 	source := fetch.source
 	_, err := fetch.session.Wait(ctx)
+	fetch.stopMeasurement()
 	fetch.session.Close()
 	defer fetch.read.Release()
 	badPieces := source.takeBadPieces(fetch.read.Failures)

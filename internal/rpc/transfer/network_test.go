@@ -61,6 +61,8 @@ type simulatedLink struct {
 	dialCount atomic.Int64
 	// dropsDials makes new connections time out.
 	dropsDials atomic.Bool
+	// acceptDelay is the time that an overloaded node takes to accept a connection.
+	acceptDelay atomic.Int64
 
 	accepted chan net.Conn
 	closed   chan struct{}
@@ -112,11 +114,12 @@ func (network *simulatedNetwork) dialNode(ctx context.Context, _, address string
 		<-ctx.Done()
 		return nil, ctx.Err()
 	}
-	time.Sleep(link.roundTrip)
+	subnetIndex := byte(link.dialCount.Add(1))
+	time.Sleep(link.roundTrip + time.Duration(link.acceptDelay.Load()))
 	client, clientPeer := net.Pipe()
 	node, nodePeer := net.Pipe()
 	select {
-	case link.accepted <- acceptedConnection{Conn: node, subnetIndex: byte(link.dialCount.Add(1))}:
+	case link.accepted <- acceptedConnection{Conn: node, subnetIndex: subnetIndex}:
 	case <-link.closed:
 		return nil, net.ErrClosed
 	case <-ctx.Done():

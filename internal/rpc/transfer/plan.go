@@ -119,5 +119,7 @@ func (plan *plan) creditDuplicateBudget() {
 	for _, planned := range plan.calls {
 		cost += planned.call.getDuplicateCost()
 	}
-	plan.session.scheduler.directions[plan.direction].duplicates.addCredit(cost)
+	state := &plan.session.scheduler.directions[plan.direction]
+	state.duplicates.addCredit(cost)
+	state.stallDuplicates.addCredit(len(plan.calls))
 }

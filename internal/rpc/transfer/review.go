@@ -13,11 +13,13 @@ import (
 )
 
 const (
-	// A session reviews its calls at an interval that grows with their number and with its age, which
-	// bounds the share of a core that reviews take.
+	// A session reviews its calls at an interval that grows with their number and with its age.
 	minReviewInterval     = 10 * time.Millisecond
 	maxReviewInterval     = 200 * time.Millisecond
 	reviewIntervalPerCall = 50 * time.Microsecond
+	// The interval is at least reviewIntervalPerCall for each pending call of the process and core, which bounds
+	// the share of the CPU that all reviews take. Up to maxOverloadedReviewInterval, timeouts stay accurate enough.
+	maxOverloadedReviewInterval = time.Second
 
 	// Once most calls of a session are answered, a call may be duplicated at hedgeLatencyFactor times their
 	// mean latency. Until then this process or the whole fleet may be slow, so the other two values apply.
@@ -116,12 +118,18 @@ func (session *Session) reviewCalls() time.Duration {
 		switch call := session.calls[tag]; {
 		case call.isObserved:
 			session.reviewObservedCall(call, plan.now)
-		case !session.isClosed:
+		case !session.isClosed && !call.isInAdmit.Load():
 			session.reviewCall(call, plan)
 		}
 	}
 	session.submitPlan(plan)
-	return min(minReviewInterval+time.Duration(len(session.calls))*reviewIntervalPerCall+age/16, maxReviewInterval)
+	interval := minReviewInterval + time.Duration(len(session.calls))*reviewIntervalPerCall + age/16
+	return max(min(interval, maxReviewInterval), session.scheduler.getMinReviewInterval())
+}
+
+func (scheduler *Scheduler) getMinReviewInterval() time.Duration {
+	interval := time.Duration(scheduler.pendingCallCount.Load()) * reviewIntervalPerCall
+	return min(interval/time.Duration(scheduler.coreCount), maxOverloadedReviewInterval)
 }
 
 func (session *Session) reviewCall(call *call, plan *plan) {
@@ -184,7 +192,7 @@ func (session *Session) detectStall(call *call, forecast callForecast, now time.
 // isOldEnoughToDuplicate compares the time since the creation of call with the session's other calls.
 func (session *Session) isOldEnoughToDuplicate(call *call, now time.Time) bool {
 	meanLatency, isComparable := session.latencies[call.direction].getMeanLatency()
-	age := now.Sub(call.createdAt)
+	age := now.Sub(call.createdAt) - time.Duration(call.admitDuration.Load())
 	switch {
 	case isComparable:
 		return age >= hedgeLatencyFactor*meanLatency
@@ -232,13 +240,13 @@ func (session *Session) replaceSlowRead(call *call, remaining time.Duration, pla
 	}
 }
 
-// approveSubstitute charges the duplicate budget for a substitute that adds to the bytes on the links. That of
+// approveSubstitute charges the budget of bytes for a substitute that adds to the bytes on the links. That of
 // an unsent, a stalled or a trickling call does not.
 func (session *Session) approveSubstitute(call *call, remaining time.Duration, best candidate, now time.Time) bool {
 	phase, _ := call.getPhase()
 	switch {
 	case call.isStalled.Load():
-		return true
+		return session.approveStallDuplicate(call, now)
 	case best.getTier() >= tierFailing && remaining < uncomparedStallTimeout:
 		return false
 	case phase == phaseWaiting:
@@ -249,8 +257,15 @@ func (session *Session) approveSubstitute(call *call, remaining time.Duration, b
 		return true
 	default:
 		hasBandwidth := !call.isThrottled() || session.isDownlinkIdle
-		return hasBandwidth && session.scheduler.directions[directionRead].duplicates.tryCharge(call, now)
+		return hasBandwidth && session.scheduler.directions[directionRead].duplicates.tryCharge(call.getDuplicateCost(), now)
 	}
+}
+
+// approveStallDuplicate takes a stalled call. If most calls of the session have been served, its node is an outlier,
+// and such calls cannot outnumber the served ones. Otherwise all nodes may be overloaded, so a budget applies.
+func (session *Session) approveStallDuplicate(call *call, now time.Time) bool {
+	_, isComparable := session.latencies[call.direction].getMeanLatency()
+	return isComparable || session.scheduler.directions[call.direction].stallDuplicates.tryCharge(1, now)
 }
 
 // isTrickling reports whether call has taken so much longer than most calls of the session that it uses little
@@ -264,16 +279,23 @@ func (session *Session) isTrickling(call *call, now time.Time) bool {
 	return isComparable && call.getAge(now) >= max(trickleLatencyFactor*meanLatency, minAge)
 }
 
+// approveStraggler reports whether the pieces of call may also be sent to other nodes, and charges the budgets for that.
+func (session *Session) approveStraggler(call *call, remaining time.Duration, now time.Time) bool {
+	if call.isStalled.Load() {
+		return session.approveStallDuplicate(call, now)
+	}
+	meanLatency, isComparable := session.latencies[directionWrite].getMeanLatency()
+	if !isComparable || remaining < minStragglerRemainder+stragglerLatencyFactor*meanLatency {
+		return false
+	}
+	phase, _ := call.getPhase()
+	return phase != phaseSent ||
+		session.scheduler.directions[directionWrite].duplicates.tryCharge(call.getDuplicateCost(), now)
+}
+
 func (session *Session) reportSlowWrite(call *call, remaining time.Duration, now time.Time) {
-	if !call.isStalled.Load() {
-		meanLatency, isComparable := session.latencies[directionWrite].getMeanLatency()
-		if !isComparable || remaining < minStragglerRemainder+stragglerLatencyFactor*meanLatency {
-			return
-		}
-		phase, _ := call.getPhase()
-		if phase == phaseSent && !session.scheduler.directions[directionWrite].duplicates.tryCharge(call, now) {
-			return
-		}
+	if !session.approveStraggler(call, remaining, now) {
+		return
 	}
 	call.isReplaced = true
 	for index := range call.requests {

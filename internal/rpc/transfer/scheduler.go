@@ -9,6 +9,7 @@
 package transfer
 
 import (
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -34,6 +35,9 @@ type SchedulerConfig struct {
 	GetControlTime func() clustertime.Time
 	// Recorder, which may be nil, receives the result of every read.
 	Recorder *servicereport.Recorder
+	// RecordCustomerLatency, which may be nil, receives the time in which a fetch has its ranges or a segment its
+	// quorum, up to one second. pieceLength is the bytes for each node. It is called concurrently.
+	RecordCustomerLatency func(isWrite bool, pieceLength int, latency time.Duration)
 	// IsUnreported gives order.UnreportedRead to the get orders that Keys signs.
 	IsUnreported bool
 	// ReceivedSize, if not nil, is that of Pool's configuration. It enables the throttle for downlinks below about
@@ -60,6 +64,9 @@ type Scheduler struct {
 	minRoundTrip       atomic.Int64
 	readThrottle       linkshare.Throttle
 	permitWaiters      permitWaiterCounts
+	// pendingCallCount is the total of the sessions' calls, without those in SessionConfig.Admit.
+	pendingCallCount atomic.Int64
+	coreCount        int
 }
 
 type direction uint8
@@ -74,9 +81,11 @@ const (
 type directionState struct {
 	typical typicalSpeed
 	// ownLink admits the calls of the bulk lanes, and ownWindow those of up to maxWindowedCallSize.
-	ownLink    linkshare.Limiter
-	ownWindow  linkshare.Window
-	duplicates duplicateBudget
+	ownLink   linkshare.Limiter
+	ownWindow linkshare.Window
+	// duplicates counts bytes, and stallDuplicates calls.
+	duplicates      duplicateBudget
+	stallDuplicates duplicateBudget
 }
 
 // NewScheduler returns a scheduler without estimates.
@@ -85,10 +94,13 @@ func NewScheduler(config SchedulerConfig) *Scheduler {
 		config:       config,
 		spareDials:   rate.NewLimiter(spareDialsPerSecond, ids.TotalPieces),
 		observations: semaphore.NewWeighted(maxObservationCount),
+		coreCount:    runtime.GOMAXPROCS(0),
 	}
 	// Too many reads on a slow link only take longer, while too many writes fail.
 	scheduler.directions[directionRead].ownLink.InitialLimit = ids.RequiredPieces
 	for index := range scheduler.directions {
+		scheduler.directions[index].duplicates.limits = duplicateByteLimits
+		scheduler.directions[index].stallDuplicates.limits = stallDuplicateLimits
 		scheduler.directions[index].ownLink.MinLimit = config.MinTransferCount
 		scheduler.directions[index].ownWindow.MinSize = int64(config.MinTransferCount) * linkshare.TargetBytesPerSecond
 	}

@@ -197,9 +197,10 @@ func (session *Session) submitPlan(plan *plan) {
 	}
 	if !session.isLoopRunning {
 		session.isLoopRunning = true
-		go session.runLoop(plan.getFirstReviewDelay())
+		go session.runLoop(max(plan.getFirstReviewDelay(), session.scheduler.getMinReviewInterval()))
 	}
 	session.neededCalls.Add(len(plan.calls))
+	session.scheduler.pendingCallCount.Add(int64(len(plan.calls)))
 	for _, planned := range plan.calls {
 		call := planned.call
 		call.lane = selectLane(call.size)
@@ -237,7 +238,9 @@ func (session *Session) handleCompletions(first *piecerpc.Call) bool {
 	defer session.mutex.Unlock()
 	plan := session.newPlan(directionRead)
 	session.handleCompletion(session.calls[first.Tag], plan)
-	for range len(session.completions) {
+	furtherCount := len(session.completions)
+	session.scheduler.pendingCallCount.Add(int64(-1 - furtherCount))
+	for range furtherCount {
 		completed := <-session.completions
 		session.handleCompletion(session.calls[completed.Tag], plan)
 	}

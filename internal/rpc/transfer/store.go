@@ -157,8 +157,11 @@ func (store *Store) Send(ctx context.Context) (*metadatapb.UploadedSegment, erro
 		store.numbers = append(store.numbers, target.Number)
 	}
 	store.startedAt = time.Now()
+	stopMeasurement := store.engine.scheduler.measureLatency(directionWrite, store.segment.Geometry.PieceLength)
 	store.startPuts(targets)
-	if store.waitForQuorum(ctx) {
+	hasQuorum := store.waitForQuorum(ctx)
+	stopMeasurement()
+	if hasQuorum {
 		store.waitForGrace(ctx)
 	}
 	store.handleEvents()
