@@ -326,6 +326,9 @@ func (selection *selection) findLowestCursor(cursors []regionCursor) (lowest *re
 // and become healthy again, so they count toward maxUploadRegionCap until the other regions have the rest of a
 // segment. Until then, a region with most of the healthy pieces is closed too, because the segment may have empty slots.
 func (selection *selection) isRegionClosed(region fleet.RegionID) bool {
+	if slices.Contains(selection.selector.excludedRegions, region) {
+		return true
+	}
 	if selection.waiver != noCapWaived {
 		return selection.prefersListedSurvival && selection.hasListedMajority(region)
 	}

@@ -105,6 +105,8 @@ type Selector struct {
 	parent *Selector
 	// isExcluded is nil except in a result of WithoutNodes.
 	isExcluded func(ids.NodeAlias) bool
+	// excludedRegions is nil except in a result of WithoutRegions.
+	excludedRegions []fleet.RegionID
 }
 
 // NewSelector returns a selector over all selectable nodes of view.
@@ -168,6 +170,13 @@ func (selector *Selector) buildPools() {
 func (selector *Selector) WithoutNodes(isExcluded func(ids.NodeAlias) bool) *Selector {
 	restricted := *selector
 	restricted.isExcluded = isExcluded
+	return &restricted
+}
+
+// WithoutRegions returns a selector that selects no node of regions.
+func (selector *Selector) WithoutRegions(regions []fleet.RegionID) *Selector {
+	restricted := *selector
+	restricted.excludedRegions = regions
 	return &restricted
 }
 

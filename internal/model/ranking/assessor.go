@@ -93,6 +93,13 @@ func (assessor *Assessor) GetView() fleet.View { return assessor.view }
 // GetRules returns the limits of the failure domains in the view.
 func (assessor *Assessor) GetRules() placement.Rules { return assessor.rules }
 
+// GetHealth returns Counts.Health of a segment whose slots that are not lost name aliases.
+func (assessor *Assessor) GetHealth(aliases []ids.NodeAlias) int {
+	slotCounter := assessor.counters.Get().(*counter)
+	defer assessor.counters.Put(slotCounter)
+	return slotCounter.countAliases(aliases, nil).Health
+}
+
 // AssessHolders counts the slots of a segment and returns the work that it needs. It omits vetted and region
 // moves, which depend on the generations of the slots.
 func (assessor *Assessor) AssessHolders(holders *record.Holders, flags record.Flags) Assessment {

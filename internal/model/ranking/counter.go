@@ -33,26 +33,30 @@ func newCounter(classes *nodeClasses, nodes *fleet.Table, rules placement.Rules)
 // countSlots gives the result of placement.Occupancy. It needs one only for the rare segment
 // that exceeds the limit of a subnet or an owner.
 func (counter *counter) countSlots(holders *record.Holders) Counts {
+	return counter.countAliases(holders.GetAliases(), holders.GetLostAliases())
+}
+
+func (counter *counter) countAliases(aliases, lostAliases []ids.NodeAlias) Counts {
 	classes := counter.classes
 	bucketCounts := counter.bucketCounts
 	tallies := &counter.tallies
 	clear(bucketCounts)
 	var sum tally
-	for _, alias := range holders.GetAliases() {
+	for _, alias := range aliases {
 		if int(alias) < len(classes) {
 			class := classes[alias]
 			sum += tallies[class.getTallyIndex()]
 			bucketCounts[class.getBucket()]++
 		}
 	}
-	for _, alias := range holders.GetLostAliases() {
+	for _, alias := range lostAliases {
 		if int(alias) < len(classes) {
 			sum += tallies[classes[alias].getTallyIndex()] & lostSlotTallies
 		}
 	}
 	counts := sum.unpackCounts()
-	if counter.hasSharedDomains() && counter.exceedsSharedDomain(holders.GetAliases()) {
-		counts.Excess = counter.removeExcessSlots(holders.GetAliases())
+	if counter.hasSharedDomains() && counter.exceedsSharedDomain(aliases) {
+		counts.Excess = counter.removeExcessSlots(aliases)
 	}
 	counter.sumRegions(&counts)
 	return counts
