@@ -54,6 +54,7 @@ func TestFrozenTargetsDelayNoPieceWithAFastTarget(t *testing.T) {
 	const health, fastTargetCount = 30, 4
 	const lastFastAlias = ids.MinimumCommitPieces + fastTargetCount
 	for name, testCase := range map[string]struct{ segmentCount, segmentSize, frozenCount int }{
+		// The index of the pending pieces has room for about 3,060 segments at this budget. The next test exceeds it.
 		"small segments":    {2800, 7000, 1},
 		"large segments":    {100, largeSize, 1},
 		"23 frozen targets": {20, largeSize, 23},
@@ -86,6 +87,44 @@ func TestFrozenTargetsDelayNoPieceWithAFastTarget(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestFullIndexDropsOnlyTheHealthiestPiecesAndBlocksNoLowerHealth(t *testing.T) {
+	const health, fastTargetCount, frozenAlias = 30, 4, ids.MinimumCommitPieces + 5
+	// The index has room for about 760 segments.
+	const memoryBudget, segmentCount, lowerSegmentCount = 4 << 20, 1200, 300
+	runInVirtualTime(t, func(t *testing.T, cluster *virtualCluster) {
+		cluster.workerMemoryBudget = memoryBudget
+		// These lack one holder of the others, and already have a piece on one of the fast targets.
+		for range lowerSegmentCount {
+			cluster.commitSegmentFromAlias(cluster.encodeSegment(7000), 2, ids.MinimumCommitPieces)
+		}
+		cluster.addSegments(segmentCount, 7000, ids.MinimumCommitPieces)
+		cluster.setRangeFacts(health+1, ids.MinimumCommitPieces, fleet.Offline)
+		cluster.setFacts(1, fleet.Full)
+		cluster.setBehavior(frozenAlias, frozenAlias, piecetest.Frozen)
+		cluster.setRangeFacts(frozenAlias+1, slowTargetNodeCount, fleet.Full)
+		cluster.startWorker()
+		time.Sleep(repairTimeout)
+		if cluster.worker.GetSpoolProblem() == "" {
+			t.Error("GetSpoolProblem returned no problem, expected a full index")
+		}
+		for index, actual := range cluster.listHealths() {
+			expected := health + fastTargetCount
+			if index < lowerSegmentCount {
+				expected--
+			}
+			if actual != expected {
+				t.Fatalf("segment %d has health %d, expected %d from the fast targets", index, actual, expected)
+			}
+		}
+
+		// Only their pending pieces can now recover the segments of the lower health.
+		cluster.setRangeFacts(2, 6, fleet.Offline)
+		cluster.setBehavior(frozenAlias, frozenAlias, piecetest.Honest)
+		time.Sleep(repairTimeout)
+		cluster.checkLowestHealth(ids.RequiredPieces)
+	})
 }
 
 // hungSpool blocks every write after the first maxEntryCount, and every read, until the test ends.
@@ -145,8 +184,8 @@ func TestPendingPiecesOutlastTheTimeoutsOfTheirOnlyTargetAndTheCommitWindow(t *t
 }
 
 func TestSlowSourcesThatFillTheMemoryDoNotBlockALowerHealth(t *testing.T) {
-	// The first job takes over 10 s.
-	const health, sourceBytesPerSecond = 38, 10_000
+	// The first job takes over 40 s.
+	const health, sourceBytesPerSecond = 38, 3000
 	runInVirtualTime(t, func(t *testing.T, cluster *virtualCluster) {
 		cluster.workerMemoryBudget = 4 * largeSize
 		cluster.limitUplinks(1, health, sourceBytesPerSecond)
