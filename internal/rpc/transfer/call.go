@@ -75,7 +75,7 @@ type call struct {
 	downlinkVerdict downlinkVerdict
 	// isStalled is set while the node is silent for far longer than the session's other nodes.
 	isStalled atomic.Bool
-	// isInAdmit is set while the call waits in SessionConfig.Admit, and admitDuration is the time that it has waited.
+	// isInAdmit is set while the call waits in SessionConfig.Pace or Admit, and admitDuration is the time that it has waited.
 	isInAdmit     atomic.Bool
 	admitDuration atomic.Int64
 

@@ -48,6 +48,12 @@ func (call *call) createContext() {
 func (call *call) isLargePut() bool { return call.direction == directionWrite && call.lane == laneBulk }
 
 func (call *call) execute() error {
+	if pace := call.session.config.Pace; pace != nil {
+		err := call.waitInAdmit(func(ctx context.Context, byteCount int64) error { return pace(ctx, len(call.requests), byteCount) })
+		if err != nil {
+			return fmt.Errorf("%w: %w", piecerpc.ErrLocal, err)
+		}
+	}
 	if call.isLargePut() {
 		stopWatching := call.watchNode()
 		defer stopWatching()
@@ -132,7 +138,7 @@ func (call *call) waitForAdmission() error {
 		}
 	}
 	if session.config.Admit != nil {
-		if err := call.waitInAdmit(); err != nil {
+		if err := call.waitInAdmit(session.config.Admit); err != nil {
 			return err
 		}
 	}
@@ -147,12 +153,12 @@ func (call *call) waitForAdmission() error {
 }
 
 // waitInAdmit exempts call from reviews meanwhile, because a substitute would wait as long.
-func (call *call) waitInAdmit() error {
+func (call *call) waitInAdmit(admit func(ctx context.Context, byteCount int64) error) error {
 	scheduler := call.session.scheduler
 	startedAt := time.Now()
 	call.isInAdmit.Store(true)
 	scheduler.pendingCallCount.Add(-1)
-	err := call.session.config.Admit(call.ctx, int64(call.size-len(call.requests)*requestOverhead))
+	err := admit(call.ctx, int64(call.size-len(call.requests)*requestOverhead))
 	scheduler.pendingCallCount.Add(1)
 	call.admitDuration.Add(int64(time.Since(startedAt)))
 	call.isInAdmit.Store(false)

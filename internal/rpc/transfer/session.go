@@ -22,6 +22,9 @@ type SessionConfig struct {
 	CallTimeout time.Duration
 	// IdleTimeout, if not 0, ends a call whose node is silent for that long, before the pool's StallTimeout.
 	IdleTimeout time.Duration
+	// Pace, if not nil, is called first for each call, while it holds nothing that a promoted call needs. It is called
+	// concurrently, and may block until ctx ends.
+	Pace func(ctx context.Context, pieceCount int, byteCount int64) error
 	// Admit, if not nil, is called last before each call is sent, with its piece bytes. It is called
 	// concurrently, and may block until ctx ends.
 	Admit func(ctx context.Context, byteCount int64) error
@@ -204,7 +207,7 @@ func (session *Session) submitPlan(plan *plan) {
 	for _, planned := range plan.calls {
 		call := planned.call
 		call.lane = selectLane(call.size)
-		if call.lane == laneBulk || !planned.isConnected || session.config.Admit != nil {
+		if call.lane == laneBulk || !planned.isConnected || session.config.Admit != nil || session.config.Pace != nil {
 			call.ctx, call.cancel = context.WithCancel(context.Background())
 		}
 		if call.isLargePut() && session.probeTrigger == nil {
