@@ -3,7 +3,7 @@
 ## Decision
 
 Customers' writes need a lease from `fleet.GetLeaseQuorum` nodes, and `access unlock` needs `fleet.GetUnlockQuorum` nodes. The two overlap even if
-the lost fleet has grown by a seventh. Only `--old-coordinators-stopped` replaces the second. [Backup](../docs/backup.md#writes-need-the-fleet) has the numbers.
+the lost fleet grows by a seventh beyond the size that the nodes report. Only `--old-coordinators-stopped` replaces the second. [Backup](../docs/backup.md#writes-need-the-fleet) has the numbers.
 
 ## Problem
 
@@ -46,7 +46,8 @@ tickets and repair leases, and requires a reconciliation.
 
 The first plan ended there, and was wrong: the old disk has the current order key, so its order probes renewed the lease. A key rotation would leave
 a window of its grace period. Instead the only coordinator of a cluster probes only the nodes whose heartbeats it has accepted. A cluster of one
-therefore refuses writes while its nodes cannot send heartbeats. A cluster that grew before feature version 4 is not covered.
+therefore refuses writes while its nodes cannot send heartbeats. A cluster that grew before feature version 4 is not covered. Raising the incarnation at every upgrade
+would not help much: an image from that time also has its old program, which gets a lease from order probes.
 
 ## Overrides with a slow clock
 
@@ -57,8 +58,28 @@ leader refuses an incarnation that passes the nodes' while its epoch does not. A
 
 Rejected: stopping a replica that would discard an unlocked history. With correct clocks it sees the same messages, and must rejoin.
 
-What remains: the earlier override reached no node and was never unlocked, the clocks of the admin and of the coordinators are behind it,
-and the operator later unlocks it. That unlock discards the other history.
+That left an earlier override which reached no node. A later one with a slow clock was unlocked and accepted writes, and a late unlock of the first
+discarded them. Two histories without a common observer have no order, so the command now creates that observer. It waits until a lease quorum of the
+nodes follows its incarnation, and records that. Those nodes block the unlock of any lower incarnation. Without the record, the unlock is refused until
+the operator repeats the override, which is a new statement that the others' writes may be lost.
+
+| Option | Result, by reasoning |
+|---|---|
+| Nodes report the incarnation that they left, and the unlock refuses an unknown one | Also refuses the ordinary second override, with correct clocks |
+| An override expires unless it is unlocked in time | Replicated time stands still while the coordinator is stopped |
+| The command fails without the nodes | A history that the nodes refuse must still get its shards back, because its backup is the way out |
+| The command records the confirmation, before it overrides the shards | Chosen. With a lock it continues unconfirmed. Without one it stops, since nothing would keep other replicas from copying those shards |
+
+The command takes longer by up to one heartbeat interval and 1 s. It needs a quarter of a large fleet, and fewer nodes could serve no read.
+
+## A fleet that has grown since the backup
+
+The unlock counted the backup's nodes, so the nodes that joined later could give the old coordinators a lease. Heartbeat replies now state the size of the
+fleet, and nodes save it. A locked cluster states none, so after any number of restores the followers still report the size in the lost history. The unlock
+uses the median of their reports. The size has 6 significant bits, because each new value costs every node a sync.
+
+Rejected: refusing joins without a lease, which would close the last case, nodes that join the isolated old coordinators. A fleet that has lost three
+quarters of its nodes could then not be refilled.
 
 ## Pending challenges
 

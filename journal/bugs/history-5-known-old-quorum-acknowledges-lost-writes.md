@@ -25,7 +25,7 @@ Full, suspended and exiting nodes count, so a full fleet can delete. Repair, aud
 **Second fix.** If 35 nodes stayed with the old coordinators, they kept acknowledging writes. The lease now needs a quarter of a large fleet, and the unlock
 [a quorum that overlaps it](../two-histories.md).
 
-**What remains.** Reads of the old metadata, because reads must work during an outage of the fleet, and a fleet that has grown by over a seventh since the backup.
+**What remains.** Reads of the old metadata, because reads must work during an outage of the fleet, and old coordinators that a seventh more nodes join while they are cut off.
 The lease uses the monotonic clock, which a suspended machine may stop.
 
 **Cost.** Deletes, empty objects and bucket changes fail while the coordinators are cut off from almost all nodes in both directions, and so
@@ -33,4 +33,5 @@ do uploads. After a cold start, writes wait for the heartbeats. Without a contro
 `node.offline_timeout`. An unlock takes that long, 30 s by default. An idle follower calls the leader ten times a second.
 
 **Tests.** `TestWritesNeedTheHeartbeatsOfTheFleet`, `TestFleetLeaseNeedsTheLeaseQuorum`, `TestSilentNodeKeepsTheLeaseWhileItAcceptsOrders`,
-`TestOnlyOneSideOfAPartitionedFleetAcceptsWrites`, and on separate processes `TestRestoreIsNotUnlockedWhileTheOldClusterHasTheNodes`.
+`TestOnlyOneSideOfAPartitionedFleetAcceptsWrites`, and on separate processes `TestRestoreIsNotUnlockedWhileTheOldClusterHasTheNodes`
+and `TestRestoreIsNotUnlockedWithTheNodesOfASmallerFleet`.

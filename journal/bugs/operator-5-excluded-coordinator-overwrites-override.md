@@ -49,4 +49,5 @@ returned. Removing them ends it, as `TestSurvivorsRestartInTurnOnceTheExcludedMe
 
 **Limit.** If the admin's clock is behind the time of an earlier override that no remaining coordinator knows, the order is wrong. Nodes that
 saw the earlier one refuse the later incarnation, so it [acknowledges no write](../two-histories.md#overrides-with-a-slow-clock).
-`TestRepeatedOverrideDoesNotTakeTheNodesOfAHigherEpoch` covers a repetition of the command.
+`TestRepeatedOverrideDoesNotTakeTheNodesOfAHigherEpoch` covers a repetition of the command. An earlier override that no node saw cannot be
+unlocked, as `TestOverrideThatNoNodeFollowedIsUnlockedOnlyAfterItsRepetition` checks.

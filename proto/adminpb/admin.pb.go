@@ -364,9 +364,11 @@ type NodeStatus struct {
 	UsedBytes         int64 `protobuf:"varint,5,opt,name=used_bytes,json=usedBytes,proto3" json:"used_bytes,omitempty"`
 	DuplicateInstance bool  `protobuf:"varint,6,opt,name=duplicate_instance,json=duplicateInstance,proto3" json:"duplicate_instance,omitempty"`
 	// The part of used_bytes that is in the trash.
-	TrashBytes    int64 `protobuf:"varint,30,opt,name=trash_bytes,json=trashBytes,proto3" json:"trash_bytes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	TrashBytes int64 `protobuf:"varint,30,opt,name=trash_bytes,json=trashBytes,proto3" json:"trash_bytes,omitempty"`
+	// As in the node's last heartbeat.
+	KnownFleetSize uint32 `protobuf:"varint,31,opt,name=known_fleet_size,json=knownFleetSize,proto3" json:"known_fleet_size,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *NodeStatus) Reset() {
@@ -451,6 +453,13 @@ func (x *NodeStatus) GetDuplicateInstance() bool {
 func (x *NodeStatus) GetTrashBytes() int64 {
 	if x != nil {
 		return x.TrashBytes
+	}
+	return 0
+}
+
+func (x *NodeStatus) GetKnownFleetSize() uint32 {
+	if x != nil {
+		return x.KnownFleetSize
 	}
 	return 0
 }
@@ -918,7 +927,7 @@ const file_adminpb_admin_proto_rawDesc = "" +
 	"\fcontrol_time\x18\x04 \x01(\x03R\vcontrolTime\x12*\n" +
 	"\x0efleet_revision\x18\x05 \x01(\x06H\x00R\rfleetRevision\x88\x01\x01\x123\n" +
 	"\x16is_fleet_lease_expired\x18\x06 \x01(\bR\x13isFleetLeaseExpiredB\x11\n" +
-	"\x0f_fleet_revision\"\xc8\x02\n" +
+	"\x0f_fleet_revision\"\xf2\x02\n" +
 	"\n" +
 	"NodeStatus\x126\n" +
 	"\x06record\x18\x01 \x01(\v2\x1e.nimbara.control.v1.NodeRecordR\x06record\x12*\n" +
@@ -931,7 +940,8 @@ const file_adminpb_admin_proto_rawDesc = "" +
 	"used_bytes\x18\x05 \x01(\x03R\tusedBytes\x12-\n" +
 	"\x12duplicate_instance\x18\x06 \x01(\bR\x11duplicateInstance\x12\x1f\n" +
 	"\vtrash_bytes\x18\x1e \x01(\x03R\n" +
-	"trashBytes\"\x15\n" +
+	"trashBytes\x12(\n" +
+	"\x10known_fleet_size\x18\x1f \x01(\rR\x0eknownFleetSize\"\x15\n" +
 	"\x13ListAccountsRequest\"O\n" +
 	"\x14ListAccountsResponse\x127\n" +
 	"\baccounts\x18\x01 \x03(\v2\x1b.nimbara.control.v1.AccountR\baccounts\"'\n" +

@@ -1185,8 +1185,10 @@ type ForwardHeartbeatsRequest struct {
 	OmitsIncarnation []bool `protobuf:"varint,31,rep,packed,name=omits_incarnation,json=omitsIncarnation,proto3" json:"omits_incarnation,omitempty"`
 	// The nodes that have just accepted an order of the sender. It is independent of the other lists.
 	AcceptedOrderAliases []uint32 `protobuf:"varint,32,rep,packed,name=accepted_order_aliases,json=acceptedOrderAliases,proto3" json:"accepted_order_aliases,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// Empty below feature version 4.
+	KnownFleetSizes []uint32 `protobuf:"varint,33,rep,packed,name=known_fleet_sizes,json=knownFleetSizes,proto3" json:"known_fleet_sizes,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ForwardHeartbeatsRequest) Reset() {
@@ -1264,6 +1266,13 @@ func (x *ForwardHeartbeatsRequest) GetOmitsIncarnation() []bool {
 func (x *ForwardHeartbeatsRequest) GetAcceptedOrderAliases() []uint32 {
 	if x != nil {
 		return x.AcceptedOrderAliases
+	}
+	return nil
+}
+
+func (x *ForwardHeartbeatsRequest) GetKnownFleetSizes() []uint32 {
+	if x != nil {
+		return x.KnownFleetSizes
 	}
 	return nil
 }
@@ -1408,7 +1417,7 @@ const file_controlpb_services_proto_rawDesc = "" +
 	"\rapplied_index\x18\x01 \x01(\x04R\fappliedIndex\"\x16\n" +
 	"\x14WaitForIndexResponse\"=\n" +
 	"\x16ForwardCommandResponse\x12#\n" +
-	"\rapplied_index\x18\x01 \x01(\x04R\fappliedIndex\"\x99\x02\n" +
+	"\rapplied_index\x18\x01 \x01(\x04R\fappliedIndex\"\xc5\x02\n" +
 	"\x18ForwardHeartbeatsRequest\x12\x18\n" +
 	"\aaliases\x18\x01 \x03(\rR\aaliases\x12\x1d\n" +
 	"\n" +
@@ -1419,7 +1428,8 @@ const file_controlpb_services_proto_rawDesc = "" +
 	"\vtrash_bytes\x18\x1e \x03(\x03R\n" +
 	"trashBytes\x12+\n" +
 	"\x11omits_incarnation\x18\x1f \x03(\bR\x10omitsIncarnation\x124\n" +
-	"\x16accepted_order_aliases\x18  \x03(\rR\x14acceptedOrderAliases\"\xa1\x02\n" +
+	"\x16accepted_order_aliases\x18  \x03(\rR\x14acceptedOrderAliases\x12*\n" +
+	"\x11known_fleet_sizes\x18! \x03(\rR\x0fknownFleetSizes\"\xa1\x02\n" +
 	"\x19ForwardHeartbeatsResponse\x12v\n" +
 	"\x13duplicate_instances\x18\x01 \x03(\v2E.nimbara.control.v1.ForwardHeartbeatsResponse.DuplicateInstancesEntryR\x12duplicateInstances\x12/\n" +
 	"\x11fleet_lease_nanos\x18\x02 \x01(\x03H\x00R\x0ffleetLeaseNanos\x88\x01\x01\x1aE\n" +

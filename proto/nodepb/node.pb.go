@@ -187,11 +187,13 @@ type HeartbeatRequest struct {
 	// Absent if the node's program keeps no store counter.
 	StoreCounter *StoreCounter `protobuf:"bytes,21,opt,name=store_counter,json=storeCounter,proto3" json:"store_counter,omitempty"`
 	// The highest cluster incarnation that the node has seen. It refuses the replies of a lower one.
-	Incarnation   uint64 `protobuf:"varint,22,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
-	PayoutAddress string `protobuf:"bytes,50,opt,name=payout_address,json=payoutAddress,proto3" json:"payout_address,omitempty"`
-	Contact       string `protobuf:"bytes,60,opt,name=contact,proto3" json:"contact,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Incarnation uint64 `protobuf:"varint,22,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	// The last HeartbeatResponse.fleet_size that was not 0.
+	KnownFleetSize uint32 `protobuf:"varint,23,opt,name=known_fleet_size,json=knownFleetSize,proto3" json:"known_fleet_size,omitempty"`
+	PayoutAddress  string `protobuf:"bytes,50,opt,name=payout_address,json=payoutAddress,proto3" json:"payout_address,omitempty"`
+	Contact        string `protobuf:"bytes,60,opt,name=contact,proto3" json:"contact,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *HeartbeatRequest) Reset() {
@@ -283,6 +285,13 @@ func (x *HeartbeatRequest) GetStoreCounter() *StoreCounter {
 func (x *HeartbeatRequest) GetIncarnation() uint64 {
 	if x != nil {
 		return x.Incarnation
+	}
+	return 0
+}
+
+func (x *HeartbeatRequest) GetKnownFleetSize() uint32 {
+	if x != nil {
+		return x.KnownFleetSize
 	}
 	return 0
 }
@@ -438,6 +447,9 @@ type HeartbeatResponse struct {
 	NoticeKey []byte `protobuf:"bytes,32,opt,name=notice_key,json=noticeKey,proto3" json:"notice_key,omitempty"`
 	// The wall clock of the majority of the coordinators, by which the node verifies their certificates.
 	WallUnixNanos int64 `protobuf:"varint,45,opt,name=wall_unix_nanos,json=wallUnixNanos,proto3" json:"wall_unix_nanos,omitempty"`
+	// The number of nodes that the fleet lease is based on, rounded down. It is 0 while access is locked,
+	// so that the unlock learns the size of the fleet in the lost history.
+	FleetSize     uint32 `protobuf:"varint,46,opt,name=fleet_size,json=fleetSize,proto3" json:"fleet_size,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -566,6 +578,13 @@ func (x *HeartbeatResponse) GetNoticeKey() []byte {
 func (x *HeartbeatResponse) GetWallUnixNanos() int64 {
 	if x != nil {
 		return x.WallUnixNanos
+	}
+	return 0
+}
+
+func (x *HeartbeatResponse) GetFleetSize() uint32 {
+	if x != nil {
+		return x.FleetSize
 	}
 	return 0
 }
@@ -1486,7 +1505,7 @@ const file_nodepb_node_proto_rawDesc = "" +
 	"\rrejoin_ticket\x18\x17 \x01(\fR\frejoinTicket\"<\n" +
 	"\fJoinResponse\x12\x14\n" +
 	"\x05alias\x18\x01 \x01(\rR\x05alias\x12\x16\n" +
-	"\x06region\x18\x02 \x01(\tR\x06region\"\x8e\x03\n" +
+	"\x06region\x18\x02 \x01(\tR\x06region\"\xb8\x03\n" +
 	"\x10HeartbeatRequest\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x1d\n" +
 	"\n" +
@@ -1501,7 +1520,8 @@ const file_nodepb_node_proto_rawDesc = "" +
 	"\vtrash_bytes\x18\x14 \x01(\x04R\n" +
 	"trashBytes\x12B\n" +
 	"\rstore_counter\x18\x15 \x01(\v2\x1d.nimbara.node.v1.StoreCounterR\fstoreCounter\x12 \n" +
-	"\vincarnation\x18\x16 \x01(\x04R\vincarnation\x12%\n" +
+	"\vincarnation\x18\x16 \x01(\x04R\vincarnation\x12(\n" +
+	"\x10known_fleet_size\x18\x17 \x01(\rR\x0eknownFleetSize\x12%\n" +
 	"\x0epayout_address\x182 \x01(\tR\rpayoutAddress\x12\x18\n" +
 	"\acontact\x18< \x01(\tR\acontact\"O\n" +
 	"\fStoreCounter\x12\x14\n" +
@@ -1509,7 +1529,7 @@ const file_nodepb_node_proto_rawDesc = "" +
 	"\x10requests_advance\x18\x02 \x01(\bR\x0frequestsAdvance\"6\n" +
 	"\bOrderKey\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x10\n" +
-	"\x03key\x18\x02 \x01(\fR\x03key\"\xf9\x04\n" +
+	"\x03key\x18\x02 \x01(\fR\x03key\"\x98\x05\n" +
 	"\x11HeartbeatResponse\x12!\n" +
 	"\fcontrol_time\x18\x01 \x01(\x03R\vcontrolTime\x128\n" +
 	"\x18heartbeat_interval_nanos\x18\x02 \x01(\x03R\x16heartbeatIntervalNanos\x122\n" +
@@ -1526,7 +1546,9 @@ const file_nodepb_node_proto_rawDesc = "" +
 	"\rrejoin_ticket\x18\x1f \x01(\fR\frejoinTicket\x12\x1d\n" +
 	"\n" +
 	"notice_key\x18  \x01(\fR\tnoticeKey\x12&\n" +
-	"\x0fwall_unix_nanos\x18- \x01(\x03R\rwallUnixNanos\"\x14\n" +
+	"\x0fwall_unix_nanos\x18- \x01(\x03R\rwallUnixNanos\x12\x1d\n" +
+	"\n" +
+	"fleet_size\x18. \x01(\rR\tfleetSize\"\x14\n" +
 	"\x12RequestExitRequest\"\x15\n" +
 	"\x13RequestExitResponse\"\x12\n" +
 	"\x10GetStatusRequest\"\x9c\x01\n" +

@@ -47,8 +47,11 @@ type Incarnation struct {
 	IsTrial bool `protobuf:"varint,10,opt,name=is_trial,json=isTrial,proto3" json:"is_trial,omitempty"`
 	// Whether the lost entries cannot have made a node purge the piece of a pending challenge. Otherwise those are void.
 	KeepsChallenges bool `protobuf:"varint,11,opt,name=keeps_challenges,json=keepsChallenges,proto3" json:"keeps_challenges,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Set by an override until its command has seen nodes follow. Until then only a wall clock orders
+	// this history before or after that of another override.
+	IsUnconfirmed bool `protobuf:"varint,12,opt,name=is_unconfirmed,json=isUnconfirmed,proto3" json:"is_unconfirmed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Incarnation) Reset() {
@@ -158,6 +161,13 @@ func (x *Incarnation) GetKeepsChallenges() bool {
 	return false
 }
 
+func (x *Incarnation) GetIsUnconfirmed() bool {
+	if x != nil {
+		return x.IsUnconfirmed
+	}
+	return false
+}
+
 // Command is a log entry of the control group's incarnation module.
 type Command struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -169,6 +179,7 @@ type Command struct {
 	//	*Command_RecordOneCoordinator
 	//	*Command_VoidChallenges
 	//	*Command_RecordBackup
+	//	*Command_ConfirmIncarnation
 	Operation     isCommand_Operation `protobuf_oneof:"operation"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -265,6 +276,15 @@ func (x *Command) GetRecordBackup() int64 {
 	return 0
 }
 
+func (x *Command) GetConfirmIncarnation() uint64 {
+	if x != nil {
+		if x, ok := x.Operation.(*Command_ConfirmIncarnation); ok {
+			return x.ConfirmIncarnation
+		}
+	}
+	return 0
+}
+
 type isCommand_Operation interface {
 	isCommand_Operation()
 }
@@ -296,6 +316,11 @@ type Command_RecordBackup struct {
 	RecordBackup int64 `protobuf:"varint,6,opt,name=record_backup,json=recordBackup,proto3,oneof"`
 }
 
+type Command_ConfirmIncarnation struct {
+	// The number of the incarnation whose is_unconfirmed is to be cleared.
+	ConfirmIncarnation uint64 `protobuf:"varint,7,opt,name=confirm_incarnation,json=confirmIncarnation,proto3,oneof"`
+}
+
 func (*Command_StartIncarnation) isCommand_Operation() {}
 
 func (*Command_RecordListedNodes) isCommand_Operation() {}
@@ -307,6 +332,8 @@ func (*Command_RecordOneCoordinator) isCommand_Operation() {}
 func (*Command_VoidChallenges) isCommand_Operation() {}
 
 func (*Command_RecordBackup) isCommand_Operation() {}
+
+func (*Command_ConfirmIncarnation) isCommand_Operation() {}
 
 // RecordListedNodes admits nodes to garbage collection, once their pieces have been adopted.
 type RecordListedNodes struct {
@@ -473,7 +500,7 @@ var File_restorepb_incarnation_proto protoreflect.FileDescriptor
 
 const file_restorepb_incarnation_proto_rawDesc = "" +
 	"\n" +
-	"\x1brestorepb/incarnation.proto\x12\x12nimbara.restore.v1\"\xaf\x03\n" +
+	"\x1brestorepb/incarnation.proto\x12\x12nimbara.restore.v1\"\xd6\x03\n" +
 	"\vIncarnation\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x1d\n" +
 	"\n" +
@@ -488,14 +515,16 @@ const file_restorepb_incarnation_proto_rawDesc = "" +
 	"\x15unconfirmed_addresses\x18\t \x03(\tR\x14unconfirmedAddresses\x12\x19\n" +
 	"\bis_trial\x18\n" +
 	" \x01(\bR\aisTrial\x12)\n" +
-	"\x10keeps_challenges\x18\v \x01(\bR\x0fkeepsChallenges\"\xa2\x03\n" +
+	"\x10keeps_challenges\x18\v \x01(\bR\x0fkeepsChallenges\x12%\n" +
+	"\x0eis_unconfirmed\x18\f \x01(\bR\risUnconfirmed\"\xd5\x03\n" +
 	"\aCommand\x12N\n" +
 	"\x11start_incarnation\x18\x01 \x01(\v2\x1f.nimbara.restore.v1.IncarnationH\x00R\x10startIncarnation\x12W\n" +
 	"\x13record_listed_nodes\x18\x02 \x01(\v2%.nimbara.restore.v1.RecordListedNodesH\x00R\x11recordListedNodes\x12W\n" +
 	"\x13record_unread_nodes\x18\x03 \x01(\v2%.nimbara.restore.v1.RecordUnreadNodesH\x00R\x11recordUnreadNodes\x126\n" +
 	"\x16record_one_coordinator\x18\x04 \x01(\bH\x00R\x14recordOneCoordinator\x12)\n" +
 	"\x0fvoid_challenges\x18\x05 \x01(\x04H\x00R\x0evoidChallenges\x12%\n" +
-	"\rrecord_backup\x18\x06 \x01(\x03H\x00R\frecordBackupB\v\n" +
+	"\rrecord_backup\x18\x06 \x01(\x03H\x00R\frecordBackup\x121\n" +
+	"\x13confirm_incarnation\x18\a \x01(\x04H\x00R\x12confirmIncarnationB\v\n" +
 	"\toperation\"\x88\x01\n" +
 	"\x11RecordListedNodes\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x12\x18\n" +
@@ -550,6 +579,7 @@ func file_restorepb_incarnation_proto_init() {
 		(*Command_RecordOneCoordinator)(nil),
 		(*Command_VoidChallenges)(nil),
 		(*Command_RecordBackup)(nil),
+		(*Command_ConfirmIncarnation)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -75,3 +75,44 @@ func TestDiskImageOfTheOnlyCoordinatorAcknowledgesNoWriteAfterAGrowth(t *testing
 		return nil
 	})
 }
+
+// The nodes that joined after the backup are enough for a lease of the old cluster.
+func TestRestoreIsNotUnlockedWithTheNodesOfASmallerFleet(t *testing.T) {
+	t.Parallel()
+	cluster := startRevocationSite(t, "a")
+	cluster.runCommand("nimbara admin set node.offline_timeout=3s --yes")
+	cluster.joinNode("first", cluster.binaryDirectory)
+	cluster.runCommand("nimbara admin backup backup")
+	for _, name := range []string{"second", "third"} {
+		cluster.joinNode(name, cluster.binaryDirectory)
+	}
+	devtest.WaitUntil(t, func(context.Context) error {
+		return cluster.checkFileContent("first/session.json", `"fleet_size":3,`)
+	})
+	for _, name := range []string{"second", "third", "a"} {
+		cluster.stopService(name)
+	}
+	cluster.startRestoredCoordinator("--replace", "b", cluster.hosts["a"])
+	cluster.useRestoredAdmin()
+	requireRefusal(t, cluster.newCommand("nimbara admin access unlock --yes"), "1 of 3 nodes follow this cluster")
+	cluster.runCommand("nimbara admin access unlock --yes --old-coordinators-stopped")
+}
+
+// While no node knows of the override, b could be overridden with a slow clock, be unlocked and accept writes.
+func TestOverrideThatNoNodeFollowedIsUnlockedOnlyAfterItsRepetition(t *testing.T) {
+	t.Parallel()
+	const override = "nimbara admin coordinator override-recovery b --accept-data-loss"
+	cluster := startRevocationSite(t, "a", "b")
+	cluster.runCommand("nimbara admin set node.offline_timeout=3s --yes")
+	cluster.joinNode("node", cluster.binaryDirectory)
+	cluster.stopService("node")
+	cluster.stopCoordinators()
+	cluster.startService("coordinator", "a", cluster.hosts["a"])
+	devtest.WaitUntil(t, func(context.Context) error { return cluster.newCommand(override).Run() })
+
+	cluster.startProcess("node", "nimbara-node run --data-dir node")
+	requireRefusal(t, cluster.newCommand("nimbara admin access unlock --yes"), "too few nodes followed the override")
+	cluster.runCommand(override)
+	cluster.runCommand("nimbara admin access unlock --yes")
+	testcheck.RequireNoError(t, cluster.createBucket(cluster.hosts["a"], "unlocked", devtest.WaitTimeout))
+}

@@ -104,12 +104,25 @@ func (module *incarnationModule) Apply(change *Change, command *restorepb.Comman
 		return nil, nil
 	case *restorepb.Command_VoidChallenges:
 		return module.voidChallenges(change, operation.VoidChallenges)
+	case *restorepb.Command_ConfirmIncarnation:
+		return module.confirmIncarnation(change, operation.ConfirmIncarnation), nil
 	case *restorepb.Command_RecordBackup:
 		module.recordBackup(change, clustertime.Time(operation.RecordBackup))
 		return nil, nil
 	default:
 		return newInvalidArgument("incarnation command has no operation"), nil
 	}
+}
+
+func (module *incarnationModule) confirmIncarnation(change *Change, number uint64) error {
+	record := proto.CloneOf(module.record.Load())
+	if record == nil || number != record.Number {
+		return fmt.Errorf("the confirmed incarnation is %d, expected %d: %w",
+			number, record.GetNumber(), controlerror.ErrConflict)
+	}
+	record.IsUnconfirmed = false
+	module.storeRecord(change, record)
+	return nil
 }
 
 // voidChallenges has an effect at most once in each incarnation.

@@ -57,6 +57,7 @@ func (service adminService) ListNodes(
 				node.FreeBytes = status.FreeBytes
 				node.UsedBytes = status.UsedBytes
 				node.TrashBytes = status.TrashBytes
+				node.KnownFleetSize = status.KnownFleetSize
 			}
 			response.Nodes = append(response.Nodes, node)
 		}

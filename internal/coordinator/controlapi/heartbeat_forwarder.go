@@ -62,6 +62,7 @@ func (forwarder *heartbeatForwarder) enqueueHeartbeat(heartbeat liveness.Heartbe
 	batch.UsedBytes = append(batch.UsedBytes, heartbeat.UsedBytes)
 	batch.TrashBytes = append(batch.TrashBytes, heartbeat.TrashBytes)
 	batch.OmitsIncarnation = append(batch.OmitsIncarnation, heartbeat.OmitsIncarnation)
+	batch.KnownFleetSizes = append(batch.KnownFleetSizes, heartbeat.KnownFleetSize)
 	return nil
 }
 

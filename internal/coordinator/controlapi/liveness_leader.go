@@ -100,6 +100,9 @@ func (leader *livenessLeader) recordHeartbeats(
 			if index < len(batch.TrashBytes) {
 				heartbeat.TrashBytes = batch.TrashBytes[index]
 			}
+			if index < len(batch.KnownFleetSizes) {
+				heartbeat.KnownFleetSize = batch.KnownFleetSizes[index]
+			}
 			heartbeat.OmitsIncarnation = index >= len(batch.OmitsIncarnation) || batch.OmitsIncarnation[index]
 			if instance, isDuplicated := tracker.RecordHeartbeat(heartbeat, view.Settings, now); isDuplicated {
 				response.DuplicateInstances[alias] = instance

@@ -183,6 +183,7 @@ func (service *nodeService) Heartbeat(
 		TrashBytes: clampByteCount(request.TrashBytes),
 
 		OmitsIncarnation: feature.GetCallerVersion(ctx) < feature.Version3,
+		KnownFleetSize:   request.KnownFleetSize,
 	}
 	if service.forwarder.isDuplicate(alias, request.InstanceId) {
 		// The leader must still see this instance, to admit it once the other stops.
@@ -235,6 +236,7 @@ func (service *nodeService) newHeartbeatResponse(node *controlpb.NodeRecord) *no
 		HeartbeatIntervalNanos: int64(min(liveness.GetHeartbeatInterval(view.Settings), maxHeartbeatInterval)),
 		OfflineTimeoutNanos:    int64(settings.NodeOfflineTimeout.Get(view.Settings)),
 		Facts:                  node.Facts,
+		FleetSize:              service.getAnnouncedFleetSize(),
 		OrderKeys:              service.listOrderKeys(node, now),
 		RejoinTicket:           service.rejoinKey.issueTicket(node),
 		NoticeKey:              service.deriveNoticeKey(ids.NodeID(node.Id))[:],

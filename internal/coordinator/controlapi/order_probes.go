@@ -82,13 +82,7 @@ func (server *Server) listProbeCandidates(view fleet.View) (nodes []*fleet.Node)
 
 // getOrderProbeCount returns a sample size that includes the lease quorum if half of the sample accepts its order.
 func getOrderProbeCount(view fleet.View) int {
-	nodeCount := 0
-	for node := range view.Nodes.AllNodes() {
-		if !node.Facts.IsFinal() {
-			nodeCount++
-		}
-	}
-	return max(minOrderProbeCount, 2*fleet.GetLeaseQuorum(nodeCount))
+	return max(minOrderProbeCount, 2*fleet.GetLeaseQuorum(countLeaseNodes(view)))
 }
 
 func (server *Server) probeWithOrders(ctx context.Context) {

@@ -75,6 +75,9 @@ type NodeHooks struct {
 // Server implements the services of packages controlpb and adminpb, and
 // nodepb.NodeService.
 type Server struct {
+	// fleetSize is the last result of countLeaseNodes.
+	fleetSize atomic.Uint32
+
 	// NodeHooks may be set before Run and before the first request.
 	NodeHooks NodeHooks
 
@@ -181,6 +184,7 @@ func (server *Server) Run(ctx context.Context) error {
 	loops.Go(func() { server.replica.group.RunWhileLeader(ctx, server.liveness.runTerm) })
 	loops.Go(func() { server.replica.group.RunWhileLeader(ctx, server.surveyOfflineNodes) })
 	loops.Go(func() { server.runOrderProbes(ctx) })
+	loops.Go(func() { server.trackFleetSize(ctx) })
 	loops.Go(func() { server.reachability.dialNodes(ctx) })
 	loops.Go(func() { server.replica.group.RunWhileLeader(ctx, server.deleter.resumeDeletions) })
 	loops.Go(func() { server.replica.group.RunWhileLeader(ctx, server.publisher.resumePublications) })

@@ -11,7 +11,7 @@ func GetLeaseQuorum(nodeCount int) int {
 // GetUnlockQuorum returns how many of nodeCount nodes must follow a restore or an override for its unlock.
 //
 // Invariant: the other nodes are fewer than GetLeaseQuorum, also together with a seventh of nodeCount that has
-// joined only the lost history.
+// joined the lost history after the followers left it.
 func GetUnlockQuorum(nodeCount int) int {
 	grownCount := nodeCount + nodeCount/7
 	return grownCount - GetLeaseQuorum(grownCount) + 1

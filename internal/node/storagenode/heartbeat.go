@@ -120,7 +120,7 @@ func (loop *heartbeatLoop) sendHeartbeat(ctx context.Context) error {
 		FreeBytes: uint64(usage.FreeBytes), UsedBytes: uint64(usage.DiskBytes), PieceCount: uint64(usage.PieceCount),
 		TrashBytes: uint64(usage.TrashBytes), StoreCounter: n.counter.newReport(current.OfflineTimeout),
 		PayoutAddress: n.config.PayoutAddress, Contact: n.config.Contact,
-		Incarnation: uint64(n.incarnations.GetHighest()),
+		Incarnation: uint64(n.incarnations.GetHighest()), KnownFleetSize: current.FleetSize,
 	}
 	// One interval and two unresponsive coordinators stay within the offline timeout.
 	return loop.client.callAny(

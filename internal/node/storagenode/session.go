@@ -1,6 +1,7 @@
 package storagenode
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -45,6 +46,8 @@ type session struct {
 	WallUnixNanos int64 `json:"wall_unix_nanos,omitempty"`
 	// Incarnation is the highest cluster incarnation that the node has seen.
 	Incarnation ids.Incarnation `json:"incarnation,omitempty"`
+	// FleetSize is the last size that a cluster has announced. The unlock of a restored one needs it.
+	FleetSize uint32 `json:"fleet_size,omitempty"`
 	// ReplacedTokenDigest identifies the join token whose addresses CoordinatorAddresses has replaced.
 	ReplacedTokenDigest string `json:"replaced_token_digest,omitempty"`
 	// RejoinTicket admits the node again if a restore or an override loses its join.
@@ -80,6 +83,7 @@ func (s *session) applyReply(reply *nodepb.HeartbeatResponse) (*session, error) 
 		CoordinatorAddresses: s.CoordinatorAddresses,
 		RejoinTicket:         s.RejoinTicket,
 		NoticeKey:            s.NoticeKey,
+		FleetSize:            cmp.Or(reply.GetFleetSize(), s.FleetSize),
 		OfflineTimeout:       selectInterval(reply.GetOfflineTimeoutNanos(), defaultOfflineTimeout),
 		ControlTime:          clustertime.Time(reply.GetControlTime()),
 		receivedAt:           time.Now(),
@@ -123,7 +127,8 @@ func (s *session) hasSameSettings(other *session) bool {
 	return slices.Equal(s.OrderKeys, other.OrderKeys) && s.OfflineTimeout == other.OfflineTimeout &&
 		slices.Equal(s.CoordinatorAddresses, other.CoordinatorAddresses) && s.Incarnation == other.Incarnation &&
 		s.ReplacedTokenDigest == other.ReplacedTokenDigest && slices.Equal(s.RejoinTicket, other.RejoinTicket) &&
-		slices.Equal(s.NoticeKey, other.NoticeKey) && (s.WallUnixNanos == 0) == (other.WallUnixNanos == 0)
+		slices.Equal(s.NoticeKey, other.NoticeKey) && (s.WallUnixNanos == 0) == (other.WallUnixNanos == 0) &&
+		s.FleetSize == other.FleetSize
 }
 
 func (s *session) isSignedWithNoticeKey(request *order.Order) bool {

@@ -8,8 +8,6 @@ import (
 
 	"github.com/nimbara/nimbara/proto/restorepb"
 
-	"github.com/nimbara/nimbara/internal/model/fleet"
-
 	"github.com/nimbara/nimbara/internal/base/poll"
 	"github.com/nimbara/nimbara/internal/model/settings"
 	"github.com/nimbara/nimbara/proto/adminpb"
@@ -20,9 +18,11 @@ const (
 	// maxKeyDistributionTime is the default of node.offline_timeout, in which a node sends three heartbeats.
 	maxKeyDistributionTime    = 30 * time.Second
 	distributionCheckInterval = 250 * time.Millisecond
-	// minQuorumTimeout exceeds the heartbeat interval of a node that has just started.
-	minQuorumTimeout = 15 * time.Second
 )
+
+var errUnconfirmedOverride = errors.New("too few nodes followed the override while it ran, so other coordinators " +
+	"may have accepted writes under a later one, and an unlock would discard those. If there was no later override, " +
+	`repeat "nimbara admin coordinator override-recovery" while the nodes are online`)
 
 // FetchAccessLock returns nil while access is unlocked.
 func (client *Client) FetchAccessLock(ctx context.Context) (*pb.AccessLock, error) {
@@ -68,7 +68,10 @@ func (client *Client) UnlockAccess(ctx context.Context, options UnlockOptions) e
 		return err
 	}
 	if incarnation := progress.GetIncarnation(); !options.AreOldCoordinatorsStopped && !incarnation.GetIsTrial() {
-		if err := client.waitForUnlockQuorum(ctx, max(lock.LockedAt, incarnation.GetStartedAt())); err != nil {
+		if incarnation.GetIsUnconfirmed() {
+			return errUnconfirmedOverride
+		}
+		if err := client.waitForFollowers(ctx, incarnation.GetStartedAt(), checkUnlockQuorum); err != nil {
 			return err
 		}
 		if err := client.waitForOldFleetLease(ctx); err != nil {
@@ -78,53 +81,6 @@ func (client *Client) UnlockAccess(ctx context.Context, options UnlockOptions) e
 	request := &pb.UnlockAccessRequest{LockedAt: lock.LockedAt}
 	_, err = callControl(ctx, client, pb.NewSecurityClient, pb.SecurityClient.UnlockAccess, request)
 	return err
-}
-
-// waitForUnlockQuorum returns once checkUnlockQuorum succeeds. It waits for node.offline_timeout, in which every
-// node that runs and knows an address of the cluster sends several heartbeats.
-func (client *Client) waitForUnlockQuorum(ctx context.Context, recoveredAt int64) error {
-	values, err := client.fetchSettings(ctx)
-	if err != nil {
-		return err
-	}
-	deadline := time.Now().Add(max(settings.NodeOfflineTimeout.Get(values), minQuorumTimeout))
-	for {
-		request := &adminpb.ListNodesRequest{}
-		list, err := callControl(ctx, client, adminpb.NewAdminClient, adminpb.AdminClient.ListNodes, request)
-		if err != nil {
-			return err
-		}
-		err = checkUnlockQuorum(list, recoveredAt)
-		if err == nil {
-			return nil
-		}
-		if err := checkIncarnation(client.fetchReconciliation(ctx)); err != nil {
-			return err
-		}
-		if time.Now().After(deadline) || poll.SleepFor(ctx, distributionCheckInterval) != nil {
-			return err
-		}
-	}
-}
-
-// checkUnlockQuorum fails unless fleet.GetUnlockQuorum nodes have had a heartbeat since the control time recoveredAt.
-func checkUnlockQuorum(list *adminpb.ListNodesResponse, recoveredAt int64) error {
-	var nodeCount, followerCount int
-	for _, node := range list.Nodes {
-		if fleet.Facts(node.Record.GetFacts()).IsFinal() {
-			continue
-		}
-		nodeCount++
-		if list.HasHeartbeatSince(node, recoveredAt) {
-			followerCount++
-		}
-	}
-	if quorum := fleet.GetUnlockQuorum(nodeCount); followerCount < quorum {
-		return fmt.Errorf("%d of %d nodes follow this cluster, expected %d: old coordinators could still accept writes "+
-			"with the others, and those writes would be lost. Repeat the command once more nodes are online, "+
-			"or stop every old coordinator and pass --old-coordinators-stopped", followerCount, nodeCount, quorum)
-	}
-	return nil
 }
 
 // waitForKeyDistribution returns once each reachable node has had a heartbeat since the start of

@@ -38,6 +38,8 @@ type Heartbeat struct {
 	TrashBytes int64
 	// OmitsIncarnation holds if the node may follow another cluster incarnation without saying so.
 	OmitsIncarnation bool
+	// KnownFleetSize is that of nodepb.HeartbeatRequest.
+	KnownFleetSize uint32
 }
 
 // NodeStatus is the soft state of one node. Times are those passed to the Tracker.
@@ -51,6 +53,8 @@ type NodeStatus struct {
 	TrashBytes    int64
 	// IsDuplicated holds while two processes send heartbeats for the node.
 	IsDuplicated bool
+	// KnownFleetSize is that of the last heartbeat.
+	KnownFleetSize uint32
 }
 
 type nodeState struct {
@@ -130,6 +134,7 @@ func (tracker *Tracker) RecordHeartbeat(
 	}
 	node.HasHeartbeat, node.LastContactAt, node.failedProbe = true, now, false
 	node.omitsIncarnation = heartbeat.OmitsIncarnation
+	node.KnownFleetSize = heartbeat.KnownFleetSize
 	node.IsDuplicated = node.reversals >= duplicateReversals
 	if !node.IsDuplicated || heartbeat.InstanceID == node.olderInstance {
 		node.FreeBytes, node.UsedBytes = heartbeat.FreeBytes, heartbeat.UsedBytes

@@ -32,6 +32,9 @@ import (
 )
 
 const (
+	// overrideTimeout covers two elections and the wait for the nodes' heartbeats.
+	overrideTimeout = 2 * time.Minute
+
 	unlockInstructions = `Access is locked. With this admin bundle, repeat each revocation, key rotation, suspension and
 account deletion that only the excluded coordinators may have had, and run "nimbara admin access unlock --yes".
 `
@@ -59,7 +62,7 @@ The command needs the cluster's secrets, because a coordinator without a quorum 
 	acceptsDataLoss := command.Flags().Bool("accept-data-loss", false, "confirm that acknowledged writes may be lost")
 	secretsDirectory := command.Flags().String("dir", "",
 		"directory of "+clustersetup.AuthorityFileName+" (default: the parent of the admin bundle)")
-	return adminaction.BindConfirmation(command, func(ctx context.Context, run adminaction.Invocation) (string, error) {
+	adminaction.BindConfirmation(command, func(ctx context.Context, run adminaction.Invocation) (string, error) {
 		if !*acceptsDataLoss {
 			return "", errors.New("an override can lose acknowledged writes; confirm it with --accept-data-loss")
 		}
@@ -69,6 +72,8 @@ The command needs the cluster's secrets, because a coordinator without a quorum 
 		}
 		return overrideRecovery(ctx, run, authority)
 	})
+	adminaction.SetDefaultTimeout(command, overrideTimeout)
+	return command
 }
 
 // loadAuthority reads the secrets in directory. Its default is where "cluster init" and "cluster restore" write them.
@@ -139,6 +144,13 @@ func overrideRecovery(ctx context.Context, run adminaction.Invocation, authority
 	if err := current.startIncarnation(ctx, run, incarnation, hasLostControlEntries); err != nil {
 		return "", fmt.Errorf("no shard was overridden, because no cluster incarnation could be started: %w", err)
 	}
+	// Shards of an unconfirmed history may get its epoch only while the lock keeps other histories from copying them.
+	if err := run.Client.ConfirmIncarnation(ctx, incarnation); err != nil {
+		if !hasLostControlEntries {
+			return "", fmt.Errorf("no shard was overridden, because the incarnation could not be confirmed: %w", err)
+		}
+		confirmation += fmt.Sprintf("The incarnation is not confirmed, so the unlock will be refused: %v.\n", err)
+	}
 	if err := current.sendOverride(
 		ctx, run.Router, authority, &pb.OverrideRecoveryRequest{ExcludedMembers: run.Arguments, Epoch: uint64(incarnation)},
 	); err != nil {
@@ -157,7 +169,7 @@ func findAccessLock(ctx context.Context, run adminaction.Invocation) *securitypb
 func (cluster clusterReport) startIncarnation(
 	ctx context.Context, run adminaction.Invocation, number ids.Incarnation, hasLostControlEntries bool,
 ) error {
-	incarnation := &restorepb.Incarnation{Number: uint64(number), LostSince: math.MaxInt64}
+	incarnation := &restorepb.Incarnation{Number: uint64(number), LostSince: math.MaxInt64, IsUnconfirmed: true}
 	for _, report := range cluster.reports {
 		for _, group := range report.GetGroups() {
 			if group.ReplicaId != 0 && group.AppliedIndex != 0 {

@@ -1,0 +1,44 @@
+package controlapi
+
+import (
+	"context"
+	"math/bits"
+	"time"
+
+	"github.com/nimbara/nimbara/internal/base/poll"
+	"github.com/nimbara/nimbara/internal/model/fleet"
+)
+
+const (
+	fleetSizeInterval = time.Second
+	// fleetSizeBits is the precision of the announced size, because every node syncs a file for each new value.
+	fleetSizeBits = 6
+)
+
+// countLeaseNodes returns the argument of fleet.GetLeaseQuorum.
+func countLeaseNodes(view fleet.View) (nodeCount int) {
+	for node := range view.Nodes.AllNodes() {
+		if !node.Facts.IsFinal() {
+			nodeCount++
+		}
+	}
+	return nodeCount
+}
+
+// trackFleetSize keeps the count off the path of a heartbeat.
+func (server *Server) trackFleetSize(ctx context.Context) {
+	poll.RunNowAndAtEachTick(ctx, fleetSizeInterval, func() {
+		view, _ := server.replica.state.GetView()
+		server.fleetSize.Store(uint32(countLeaseNodes(view)))
+	})
+}
+
+// getAnnouncedFleetSize returns nodepb.HeartbeatResponse.FleetSize.
+func (server *Server) getAnnouncedFleetSize() uint32 {
+	if server.replica.state.GetAccessLock() != nil {
+		return 0
+	}
+	size := server.fleetSize.Load()
+	droppedBitCount := max(bits.Len32(size)-fleetSizeBits, 0)
+	return size >> droppedBitCount << droppedBitCount
+}

@@ -1,0 +1,121 @@
+package admin
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/nimbara/nimbara/internal/base/poll"
+	"github.com/nimbara/nimbara/internal/model/fleet"
+	"github.com/nimbara/nimbara/internal/model/ids"
+	"github.com/nimbara/nimbara/internal/model/settings"
+	"github.com/nimbara/nimbara/proto/adminpb"
+	"github.com/nimbara/nimbara/proto/restorepb"
+)
+
+// minQuorumTimeout exceeds the heartbeat interval of a node that has just started.
+const minQuorumTimeout = 15 * time.Second
+
+// followerCounts describes how much of the fleet follows the current cluster incarnation.
+type followerCounts struct {
+	nodeCount     int
+	followerCount int
+	// knownFleetSize is the median of the fleet sizes that the followers have saved, or 0.
+	knownFleetSize int
+}
+
+// countFollowers counts the nodes that have had a heartbeat since the control time startedAt.
+func countFollowers(list *adminpb.ListNodesResponse, startedAt int64) (counts followerCounts) {
+	var knownSizes []uint32
+	for _, node := range list.Nodes {
+		if fleet.Facts(node.Record.GetFacts()).IsFinal() {
+			continue
+		}
+		counts.nodeCount++
+		if !list.HasHeartbeatSince(node, startedAt) {
+			continue
+		}
+		counts.followerCount++
+		if node.KnownFleetSize != 0 {
+			knownSizes = append(knownSizes, node.KnownFleetSize)
+		}
+	}
+	if len(knownSizes) > 0 {
+		slices.Sort(knownSizes)
+		counts.knownFleetSize = int(knownSizes[len(knownSizes)/2])
+	}
+	return counts
+}
+
+// checkUnlockQuorum fails unless the nodes that do not follow are too few for a fleet lease in the lost history.
+func checkUnlockQuorum(counts followerCounts) error {
+	fleetSize := max(counts.nodeCount, counts.knownFleetSize)
+	quorum := fleet.GetUnlockQuorum(fleetSize)
+	if counts.followerCount >= quorum {
+		return nil
+	}
+	remedy := "Repeat the command once more nodes are online, or stop"
+	if quorum > counts.nodeCount {
+		remedy = fmt.Sprintf("This cluster knows only %d of the nodes, so stop", counts.nodeCount)
+	}
+	return fmt.Errorf("%d of %d nodes follow this cluster, expected %d: old coordinators could still accept writes "+
+		"with the others, and those writes would be lost. %s every old coordinator and pass --old-coordinators-stopped",
+		counts.followerCount, fleetSize, quorum, remedy)
+}
+
+// checkLeaseQuorum fails unless the nodes that do not follow are too few for the unlock of another history.
+func checkLeaseQuorum(counts followerCounts) error {
+	if quorum := min(fleet.GetLeaseQuorum(counts.nodeCount), counts.nodeCount); counts.followerCount < quorum {
+		return fmt.Errorf("%d of %d nodes follow this cluster, expected %d", counts.followerCount, counts.nodeCount, quorum)
+	}
+	return nil
+}
+
+// waitForFollowers returns once checkCounts succeeds. It waits for node.offline_timeout, in which every
+// node that runs and knows an address of the cluster sends several heartbeats.
+func (client *Client) waitForFollowers(
+	ctx context.Context, startedAt int64, checkCounts func(followerCounts) error,
+) error {
+	values, err := client.fetchSettings(ctx)
+	if err != nil {
+		return err
+	}
+	deadline := time.Now().Add(max(settings.NodeOfflineTimeout.Get(values), minQuorumTimeout))
+	for {
+		request := &adminpb.ListNodesRequest{}
+		list, err := callControl(ctx, client, adminpb.NewAdminClient, adminpb.AdminClient.ListNodes, request)
+		if err != nil {
+			return err
+		}
+		err = checkCounts(countFollowers(list, startedAt))
+		if err == nil {
+			return nil
+		}
+		if err := checkIncarnation(client.fetchReconciliation(ctx)); err != nil {
+			return err
+		}
+		if time.Now().After(deadline) || poll.SleepFor(ctx, distributionCheckInterval) != nil {
+			return err
+		}
+	}
+}
+
+// ConfirmIncarnation records that a lease quorum of the nodes follows the incarnation number, once it does.
+//
+// Invariant: those nodes refuse every lower incarnation, so none can be unlocked afterwards. A confirmed
+// override therefore discards only histories that were unlocked before its command ended.
+func (client *Client) ConfirmIncarnation(ctx context.Context, number ids.Incarnation) error {
+	progress, err := callControl(ctx, client, restorepb.NewReconciliationClient,
+		restorepb.ReconciliationClient.GetProgress, &restorepb.GetProgressRequest{})
+	if err != nil {
+		return err
+	}
+	if err := client.waitForFollowers(ctx, progress.GetIncarnation().GetStartedAt(), checkLeaseQuorum); err != nil {
+		return err
+	}
+	command := &restorepb.Command{Operation: &restorepb.Command_ConfirmIncarnation{ConfirmIncarnation: uint64(number)}}
+	_, err = callControl(ctx, client, restorepb.NewReconciliationClient,
+		restorepb.ReconciliationClient.ExecuteCommand, command)
+	return err
+}
