@@ -1187,8 +1187,10 @@ type ForwardHeartbeatsRequest struct {
 	AcceptedOrderAliases []uint32 `protobuf:"varint,32,rep,packed,name=accepted_order_aliases,json=acceptedOrderAliases,proto3" json:"accepted_order_aliases,omitempty"`
 	// Empty below feature version 4.
 	KnownFleetSizes []uint32 `protobuf:"varint,33,rep,packed,name=known_fleet_sizes,json=knownFleetSizes,proto3" json:"known_fleet_sizes,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Requests ForwardHeartbeatsResponse.suspect_idle_millis.
+	ListsSuspects bool `protobuf:"varint,34,opt,name=lists_suspects,json=listsSuspects,proto3" json:"lists_suspects,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ForwardHeartbeatsRequest) Reset() {
@@ -1277,14 +1279,23 @@ func (x *ForwardHeartbeatsRequest) GetKnownFleetSizes() []uint32 {
 	return nil
 }
 
+func (x *ForwardHeartbeatsRequest) GetListsSuspects() bool {
+	if x != nil {
+		return x.ListsSuspects
+	}
+	return false
+}
+
 type ForwardHeartbeatsResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Node alias to the instance ID of the later of two processes that run its identity.
 	DuplicateInstances map[uint32]uint64 `protobuf:"bytes,1,rep,name=duplicate_instances,json=duplicateInstances,proto3" json:"duplicate_instances,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
 	// The time for which the caller may acknowledge customers' writes. A caller of version 3 requires its presence.
 	FleetLeaseNanos *int64 `protobuf:"varint,2,opt,name=fleet_lease_nanos,json=fleetLeaseNanos,proto3,oneof" json:"fleet_lease_nanos,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Node alias to its time without a heartbeat, for the online nodes that have used half of node.offline_timeout.
+	SuspectIdleMillis map[uint32]uint32 `protobuf:"bytes,3,rep,name=suspect_idle_millis,json=suspectIdleMillis,proto3" json:"suspect_idle_millis,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *ForwardHeartbeatsResponse) Reset() {
@@ -1329,6 +1340,13 @@ func (x *ForwardHeartbeatsResponse) GetFleetLeaseNanos() int64 {
 		return *x.FleetLeaseNanos
 	}
 	return 0
+}
+
+func (x *ForwardHeartbeatsResponse) GetSuspectIdleMillis() map[uint32]uint32 {
+	if x != nil {
+		return x.SuspectIdleMillis
+	}
+	return nil
 }
 
 var File_controlpb_services_proto protoreflect.FileDescriptor
@@ -1417,7 +1435,7 @@ const file_controlpb_services_proto_rawDesc = "" +
 	"\rapplied_index\x18\x01 \x01(\x04R\fappliedIndex\"\x16\n" +
 	"\x14WaitForIndexResponse\"=\n" +
 	"\x16ForwardCommandResponse\x12#\n" +
-	"\rapplied_index\x18\x01 \x01(\x04R\fappliedIndex\"\xc5\x02\n" +
+	"\rapplied_index\x18\x01 \x01(\x04R\fappliedIndex\"\xec\x02\n" +
 	"\x18ForwardHeartbeatsRequest\x12\x18\n" +
 	"\aaliases\x18\x01 \x03(\rR\aaliases\x12\x1d\n" +
 	"\n" +
@@ -1429,13 +1447,18 @@ const file_controlpb_services_proto_rawDesc = "" +
 	"trashBytes\x12+\n" +
 	"\x11omits_incarnation\x18\x1f \x03(\bR\x10omitsIncarnation\x124\n" +
 	"\x16accepted_order_aliases\x18  \x03(\rR\x14acceptedOrderAliases\x12*\n" +
-	"\x11known_fleet_sizes\x18! \x03(\rR\x0fknownFleetSizes\"\xa1\x02\n" +
+	"\x11known_fleet_sizes\x18! \x03(\rR\x0fknownFleetSizes\x12%\n" +
+	"\x0elists_suspects\x18\" \x01(\bR\rlistsSuspects\"\xdd\x03\n" +
 	"\x19ForwardHeartbeatsResponse\x12v\n" +
 	"\x13duplicate_instances\x18\x01 \x03(\v2E.nimbara.control.v1.ForwardHeartbeatsResponse.DuplicateInstancesEntryR\x12duplicateInstances\x12/\n" +
-	"\x11fleet_lease_nanos\x18\x02 \x01(\x03H\x00R\x0ffleetLeaseNanos\x88\x01\x01\x1aE\n" +
+	"\x11fleet_lease_nanos\x18\x02 \x01(\x03H\x00R\x0ffleetLeaseNanos\x88\x01\x01\x12t\n" +
+	"\x13suspect_idle_millis\x18\x03 \x03(\v2D.nimbara.control.v1.ForwardHeartbeatsResponse.SuspectIdleMillisEntryR\x11suspectIdleMillis\x1aE\n" +
 	"\x17DuplicateInstancesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01B\x14\n" +
+	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\x1aD\n" +
+	"\x16SuspectIdleMillisEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01B\x14\n" +
 	"\x12_fleet_lease_nanos2\xf0\x04\n" +
 	"\aBuckets\x12v\n" +
 	"\x13BeginBucketCreation\x12..nimbara.control.v1.BeginBucketCreationRequest\x1a/.nimbara.control.v1.BeginBucketCreationResponse\x12W\n" +
@@ -1469,7 +1492,7 @@ func file_controlpb_services_proto_rawDescGZIP() []byte {
 	return file_controlpb_services_proto_rawDescData
 }
 
-var file_controlpb_services_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
+var file_controlpb_services_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
 var file_controlpb_services_proto_goTypes = []any{
 	(*BucketInfo)(nil),                  // 0: nimbara.control.v1.BucketInfo
 	(*SetBucketVersioningRequest)(nil),  // 1: nimbara.control.v1.SetBucketVersioningRequest
@@ -1498,51 +1521,53 @@ var file_controlpb_services_proto_goTypes = []any{
 	nil,                                 // 24: nimbara.control.v1.WatchFleetResponse.SettingsEntry
 	nil,                                 // 25: nimbara.control.v1.WatchFleetResponse.OrderRootKeysEntry
 	nil,                                 // 26: nimbara.control.v1.ForwardHeartbeatsResponse.DuplicateInstancesEntry
-	(metadatapb.Versioning)(0),          // 27: nimbara.metadata.v1.Versioning
-	(*NodeRecord)(nil),                  // 28: nimbara.control.v1.NodeRecord
-	(*Region)(nil),                      // 29: nimbara.control.v1.Region
-	(*Command)(nil),                     // 30: nimbara.control.v1.Command
+	nil,                                 // 27: nimbara.control.v1.ForwardHeartbeatsResponse.SuspectIdleMillisEntry
+	(metadatapb.Versioning)(0),          // 28: nimbara.metadata.v1.Versioning
+	(*NodeRecord)(nil),                  // 29: nimbara.control.v1.NodeRecord
+	(*Region)(nil),                      // 30: nimbara.control.v1.Region
+	(*Command)(nil),                     // 31: nimbara.control.v1.Command
 }
 var file_controlpb_services_proto_depIdxs = []int32{
-	27, // 0: nimbara.control.v1.BucketInfo.versioning:type_name -> nimbara.metadata.v1.Versioning
-	27, // 1: nimbara.control.v1.SetBucketVersioningRequest.versioning:type_name -> nimbara.metadata.v1.Versioning
+	28, // 0: nimbara.control.v1.BucketInfo.versioning:type_name -> nimbara.metadata.v1.Versioning
+	28, // 1: nimbara.control.v1.SetBucketVersioningRequest.versioning:type_name -> nimbara.metadata.v1.Versioning
 	0,  // 2: nimbara.control.v1.ListBucketsResponse.buckets:type_name -> nimbara.control.v1.BucketInfo
-	28, // 3: nimbara.control.v1.WatchFleetResponse.nodes:type_name -> nimbara.control.v1.NodeRecord
+	29, // 3: nimbara.control.v1.WatchFleetResponse.nodes:type_name -> nimbara.control.v1.NodeRecord
 	24, // 4: nimbara.control.v1.WatchFleetResponse.settings:type_name -> nimbara.control.v1.WatchFleetResponse.SettingsEntry
-	29, // 5: nimbara.control.v1.WatchFleetResponse.regions:type_name -> nimbara.control.v1.Region
+	30, // 5: nimbara.control.v1.WatchFleetResponse.regions:type_name -> nimbara.control.v1.Region
 	25, // 6: nimbara.control.v1.WatchFleetResponse.order_root_keys:type_name -> nimbara.control.v1.WatchFleetResponse.OrderRootKeysEntry
 	26, // 7: nimbara.control.v1.ForwardHeartbeatsResponse.duplicate_instances:type_name -> nimbara.control.v1.ForwardHeartbeatsResponse.DuplicateInstancesEntry
-	3,  // 8: nimbara.control.v1.Buckets.BeginBucketCreation:input_type -> nimbara.control.v1.BeginBucketCreationRequest
-	5,  // 9: nimbara.control.v1.Buckets.CreateBucket:input_type -> nimbara.control.v1.CreateBucketRequest
-	6,  // 10: nimbara.control.v1.Buckets.ListBuckets:input_type -> nimbara.control.v1.ListBucketsRequest
-	8,  // 11: nimbara.control.v1.Buckets.ResolveBucket:input_type -> nimbara.control.v1.ResolveBucketRequest
-	9,  // 12: nimbara.control.v1.Buckets.DeleteBucket:input_type -> nimbara.control.v1.DeleteBucketRequest
-	1,  // 13: nimbara.control.v1.Buckets.SetBucketVersioning:input_type -> nimbara.control.v1.SetBucketVersioningRequest
-	11, // 14: nimbara.control.v1.Credentials.GetCredential:input_type -> nimbara.control.v1.GetCredentialRequest
-	13, // 15: nimbara.control.v1.Fleet.WatchFleet:input_type -> nimbara.control.v1.WatchFleetRequest
-	15, // 16: nimbara.control.v1.Probes.ExchangeProbe:input_type -> nimbara.control.v1.ExchangeProbeRequest
-	17, // 17: nimbara.control.v1.ControlPeer.GetReadIndex:input_type -> nimbara.control.v1.GetReadIndexRequest
-	19, // 18: nimbara.control.v1.ControlPeer.WaitForIndex:input_type -> nimbara.control.v1.WaitForIndexRequest
-	30, // 19: nimbara.control.v1.ControlPeer.ForwardCommand:input_type -> nimbara.control.v1.Command
-	22, // 20: nimbara.control.v1.ControlPeer.ForwardHeartbeats:input_type -> nimbara.control.v1.ForwardHeartbeatsRequest
-	4,  // 21: nimbara.control.v1.Buckets.BeginBucketCreation:output_type -> nimbara.control.v1.BeginBucketCreationResponse
-	0,  // 22: nimbara.control.v1.Buckets.CreateBucket:output_type -> nimbara.control.v1.BucketInfo
-	7,  // 23: nimbara.control.v1.Buckets.ListBuckets:output_type -> nimbara.control.v1.ListBucketsResponse
-	0,  // 24: nimbara.control.v1.Buckets.ResolveBucket:output_type -> nimbara.control.v1.BucketInfo
-	10, // 25: nimbara.control.v1.Buckets.DeleteBucket:output_type -> nimbara.control.v1.DeleteBucketResponse
-	2,  // 26: nimbara.control.v1.Buckets.SetBucketVersioning:output_type -> nimbara.control.v1.SetBucketVersioningResponse
-	12, // 27: nimbara.control.v1.Credentials.GetCredential:output_type -> nimbara.control.v1.GetCredentialResponse
-	14, // 28: nimbara.control.v1.Fleet.WatchFleet:output_type -> nimbara.control.v1.WatchFleetResponse
-	16, // 29: nimbara.control.v1.Probes.ExchangeProbe:output_type -> nimbara.control.v1.ExchangeProbeResponse
-	18, // 30: nimbara.control.v1.ControlPeer.GetReadIndex:output_type -> nimbara.control.v1.GetReadIndexResponse
-	20, // 31: nimbara.control.v1.ControlPeer.WaitForIndex:output_type -> nimbara.control.v1.WaitForIndexResponse
-	21, // 32: nimbara.control.v1.ControlPeer.ForwardCommand:output_type -> nimbara.control.v1.ForwardCommandResponse
-	23, // 33: nimbara.control.v1.ControlPeer.ForwardHeartbeats:output_type -> nimbara.control.v1.ForwardHeartbeatsResponse
-	21, // [21:34] is the sub-list for method output_type
-	8,  // [8:21] is the sub-list for method input_type
-	8,  // [8:8] is the sub-list for extension type_name
-	8,  // [8:8] is the sub-list for extension extendee
-	0,  // [0:8] is the sub-list for field type_name
+	27, // 8: nimbara.control.v1.ForwardHeartbeatsResponse.suspect_idle_millis:type_name -> nimbara.control.v1.ForwardHeartbeatsResponse.SuspectIdleMillisEntry
+	3,  // 9: nimbara.control.v1.Buckets.BeginBucketCreation:input_type -> nimbara.control.v1.BeginBucketCreationRequest
+	5,  // 10: nimbara.control.v1.Buckets.CreateBucket:input_type -> nimbara.control.v1.CreateBucketRequest
+	6,  // 11: nimbara.control.v1.Buckets.ListBuckets:input_type -> nimbara.control.v1.ListBucketsRequest
+	8,  // 12: nimbara.control.v1.Buckets.ResolveBucket:input_type -> nimbara.control.v1.ResolveBucketRequest
+	9,  // 13: nimbara.control.v1.Buckets.DeleteBucket:input_type -> nimbara.control.v1.DeleteBucketRequest
+	1,  // 14: nimbara.control.v1.Buckets.SetBucketVersioning:input_type -> nimbara.control.v1.SetBucketVersioningRequest
+	11, // 15: nimbara.control.v1.Credentials.GetCredential:input_type -> nimbara.control.v1.GetCredentialRequest
+	13, // 16: nimbara.control.v1.Fleet.WatchFleet:input_type -> nimbara.control.v1.WatchFleetRequest
+	15, // 17: nimbara.control.v1.Probes.ExchangeProbe:input_type -> nimbara.control.v1.ExchangeProbeRequest
+	17, // 18: nimbara.control.v1.ControlPeer.GetReadIndex:input_type -> nimbara.control.v1.GetReadIndexRequest
+	19, // 19: nimbara.control.v1.ControlPeer.WaitForIndex:input_type -> nimbara.control.v1.WaitForIndexRequest
+	31, // 20: nimbara.control.v1.ControlPeer.ForwardCommand:input_type -> nimbara.control.v1.Command
+	22, // 21: nimbara.control.v1.ControlPeer.ForwardHeartbeats:input_type -> nimbara.control.v1.ForwardHeartbeatsRequest
+	4,  // 22: nimbara.control.v1.Buckets.BeginBucketCreation:output_type -> nimbara.control.v1.BeginBucketCreationResponse
+	0,  // 23: nimbara.control.v1.Buckets.CreateBucket:output_type -> nimbara.control.v1.BucketInfo
+	7,  // 24: nimbara.control.v1.Buckets.ListBuckets:output_type -> nimbara.control.v1.ListBucketsResponse
+	0,  // 25: nimbara.control.v1.Buckets.ResolveBucket:output_type -> nimbara.control.v1.BucketInfo
+	10, // 26: nimbara.control.v1.Buckets.DeleteBucket:output_type -> nimbara.control.v1.DeleteBucketResponse
+	2,  // 27: nimbara.control.v1.Buckets.SetBucketVersioning:output_type -> nimbara.control.v1.SetBucketVersioningResponse
+	12, // 28: nimbara.control.v1.Credentials.GetCredential:output_type -> nimbara.control.v1.GetCredentialResponse
+	14, // 29: nimbara.control.v1.Fleet.WatchFleet:output_type -> nimbara.control.v1.WatchFleetResponse
+	16, // 30: nimbara.control.v1.Probes.ExchangeProbe:output_type -> nimbara.control.v1.ExchangeProbeResponse
+	18, // 31: nimbara.control.v1.ControlPeer.GetReadIndex:output_type -> nimbara.control.v1.GetReadIndexResponse
+	20, // 32: nimbara.control.v1.ControlPeer.WaitForIndex:output_type -> nimbara.control.v1.WaitForIndexResponse
+	21, // 33: nimbara.control.v1.ControlPeer.ForwardCommand:output_type -> nimbara.control.v1.ForwardCommandResponse
+	23, // 34: nimbara.control.v1.ControlPeer.ForwardHeartbeats:output_type -> nimbara.control.v1.ForwardHeartbeatsResponse
+	22, // [22:35] is the sub-list for method output_type
+	9,  // [9:22] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_controlpb_services_proto_init() }
@@ -1559,7 +1584,7 @@ func file_controlpb_services_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_controlpb_services_proto_rawDesc), len(file_controlpb_services_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   27,
+			NumMessages:   28,
 			NumExtensions: 0,
 			NumServices:   5,
 		},

@@ -16,6 +16,8 @@ import (
 
 const (
 	forwardInterval = 100 * time.Millisecond
+	// suspectInterval limits the traffic for the list of suspects, which has about 8 bytes for each.
+	suspectInterval = time.Second
 	// maxBatchHeartbeats is above the heartbeats of 100,000 nodes in the timeout of
 	// one forward, and encodes to about 6 MB. Further heartbeats are refused.
 	maxBatchHeartbeats = 200_000
@@ -95,6 +97,8 @@ func (forwarder *heartbeatForwarder) forwardBatches(ctx context.Context) {
 		forwarder.pending = &controlpb.ForwardHeartbeatsRequest{}
 		forwarder.mutex.Unlock()
 		sentAt := time.Now()
+		suspects := forwarder.leader.suspects.Load()
+		batch.ListsSuspects = suspects == nil || sentAt.Sub(suspects.receivedAt) >= suspectInterval
 		response, err := forwarder.sendBatch(ctx, batch)
 		if err != nil && !wasFailing && ctx.Err() == nil {
 			forwarder.logger.Warn("heartbeats do not reach the control leader", "error", err)
@@ -107,6 +111,9 @@ func (forwarder *heartbeatForwarder) forwardBatches(ctx context.Context) {
 			return
 		}
 		forwarder.lease.recordGrant(leaseGrant{requestedAt: sentAt, duration: time.Duration(response.GetFleetLeaseNanos())})
+		if batch.ListsSuspects {
+			forwarder.leader.suspects.Store(&suspectList{receivedAt: time.Now(), idleMillis: response.SuspectIdleMillis})
+		}
 		for _, alias := range batch.Aliases {
 			delete(forwarder.duplicates, ids.NodeAlias(alias))
 		}

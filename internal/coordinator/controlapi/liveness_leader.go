@@ -18,6 +18,7 @@ import (
 	"github.com/nimbara/nimbara/internal/model/fleet"
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/model/rpcerror"
+	"github.com/nimbara/nimbara/internal/model/settings"
 	"github.com/nimbara/nimbara/internal/rpc/dialback"
 	"github.com/nimbara/nimbara/proto/controlpb"
 )
@@ -38,6 +39,13 @@ type livenessLeader struct {
 	hooks   *NodeHooks
 	// term is nil on a follower.
 	term atomic.Pointer[livenessTerm]
+	// suspects is the last list of any leader, or nil. The next term on this coordinator continues their timeouts.
+	suspects atomic.Pointer[suspectList]
+}
+
+type suspectList struct {
+	receivedAt time.Time
+	idleMillis liveness.IdleMillis
 }
 
 // livenessTerm is the soft state of one term.
@@ -89,6 +97,9 @@ func (leader *livenessLeader) recordHeartbeats(
 				tracker.RecordAcceptedOrder(ids.NodeAlias(alias), now-getProbeTimeout(view.Settings), now)
 			}
 		}
+		if batch.ListsSuspects {
+			response.SuspectIdleMillis = tracker.ListSuspects(view, now)
+		}
 		for index, alias := range batch.Aliases {
 			if view.Nodes.GetNode(ids.NodeAlias(alias)) == nil {
 				continue
@@ -112,8 +123,18 @@ func (leader *livenessLeader) recordHeartbeats(
 	return response, nil
 }
 
-func (leader *livenessLeader) runTerm(ctx context.Context) {
+func (leader *livenessLeader) newTerm() *livenessTerm {
 	term := &livenessTerm{startedAt: time.Now(), probes: newProbeExchange()}
+	view, _ := leader.replica.state.GetView()
+	suspects := leader.suspects.Load()
+	if suspects != nil && time.Since(suspects.receivedAt) < settings.NodeOfflineTimeout.Get(view.Settings) {
+		term.tracker.InheritSuspects(suspects.idleMillis, view)
+	}
+	return term
+}
+
+func (leader *livenessLeader) runTerm(ctx context.Context) {
+	term := leader.newTerm()
 	leader.term.Store(term)
 	defer leader.term.Store(nil)
 	var (

@@ -67,6 +67,8 @@ type nodeState struct {
 	omitsIncarnation bool
 	// orderAcceptedAt is the start of the last call in which the node accepted an order, or 0.
 	orderAcceptedAt time.Duration
+	// inheritedIdleTime is the time without a heartbeat that earlier leaders have measured.
+	inheritedIdleTime time.Duration
 	// fullAt is the last time at which the node reported too little space.
 	fullAt time.Duration
 	// olderInstance and newerInstance are the last two instance IDs, in order of appearance.
@@ -177,7 +179,7 @@ func (tracker *Tracker) Evaluate(
 			}
 		} else {
 			onlineCount++
-			idleTime := now - max(node.LastContactAt, tracker.listeningSince)
+			idleTime := tracker.getIdleTime(node, now)
 			if idleTime >= timeout/2 {
 				suspects = append(suspects, alias)
 			}
