@@ -107,7 +107,7 @@ func registerComponents(registrar grpc.ServiceRegistrar, with dependencies) []fu
 		Fallback: auditFallback, Keys: keys, RecordTraffic: ledger.RecordTraffic, Router: peers, Logger: logger,
 	})
 	segmentChecker := checker.New(checker.Config{
-		Groups: host, Fleet: state, Logger: logger,
+		Groups: host, Fleet: state, ReadReplica: host.ReadAppliedReplica, Logger: logger,
 		Observers: []checker.Observer{auditShards, &auditShards.Comparator, auditShards.SampleDrawer},
 	})
 	with.machines.checker.Store(segmentChecker)

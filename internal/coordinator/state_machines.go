@@ -13,7 +13,6 @@ import (
 	"github.com/nimbara/nimbara/internal/coordinator/metadata"
 	"github.com/nimbara/nimbara/internal/model/fleet"
 	"github.com/nimbara/nimbara/internal/model/ids"
-	"github.com/nimbara/nimbara/internal/model/record"
 	"github.com/nimbara/nimbara/internal/model/settings"
 	"github.com/nimbara/nimbara/internal/replication"
 )
@@ -47,15 +46,17 @@ func (machines *stateMachines) getStateMachine(group ids.GroupID) replication.St
 		return machines.control
 	}
 	return metadata.NewStateMachine(metadata.StateMachineConfig{
-		OnSegmentChanged: machines.recordSegmentChange,
-		Tables:           &machines.shardTables,
+		GetObserver: machines.getSegmentObserver,
+		Shard:       group.Shard(),
+		Tables:      &machines.shardTables,
 	})
 }
 
-func (machines *stateMachines) recordSegmentChange(segment record.View) {
+func (machines *stateMachines) getSegmentObserver() metadata.SegmentObserver {
 	if segmentChecker := machines.checker.Load(); segmentChecker != nil {
-		segmentChecker.RecordSegmentChange(segment)
+		return segmentChecker
 	}
+	return nil
 }
 
 // allowsGarbageCollection reports whether the node alias may get filters.

@@ -24,7 +24,8 @@ type UnrecoverableSegment struct {
 type Summary struct {
 	Scan
 	// Assessor is that of Scan.Fleet.
-	Assessor *ranking.Assessor
+	Assessor   *ranking.Assessor
+	fleetState *fleetState
 	// StartedAt precedes the snapshot.
 	StartedAt time.Time
 	// Duration excludes the pauses in favor of requests, and stalls of the process or its disk.
@@ -52,19 +53,23 @@ type Summary struct {
 	Accounts []AccountUsage
 }
 
-// aggregator builds a Summary and offers the segments that need work to the queue.
+// segmentRanker queues a segment if it needs work, and reports whether it is deferred. It must not retain its arguments.
+type segmentRanker func(record.View, *record.Holders, *ranking.Assessment) (isDeferred bool)
+
+// aggregator builds a Summary.
 type aggregator struct {
-	summary  Summary
-	queue    *queue.Queue
-	nodes    *nodeCounter
-	accounts *accountCounter
-	// holders are those of the last segment.
-	holders record.Holders
+	summary     Summary
+	rankSegment segmentRanker
+	nodes       *nodeCounter
+	accounts    *accountCounter
+	// holders and assessment are those of the last segment.
+	holders    record.Holders
+	assessment ranking.Assessment
 }
 
-func newAggregator(scan Scan, assessor *ranking.Assessor, repairQueue *queue.Queue) *aggregator {
+func newAggregator(scan Scan, assessor *ranking.Assessor, rankSegment segmentRanker) *aggregator {
 	return &aggregator{
-		summary: Summary{Scan: scan, Assessor: assessor}, queue: repairQueue,
+		summary: Summary{Scan: scan, Assessor: assessor}, rankSegment: rankSegment,
 		nodes: newNodeCounter(scan.Fleet.Nodes), accounts: newAccountCounter(),
 	}
 }
@@ -75,7 +80,9 @@ func (aggregator *aggregator) observeSegment(segment record.View) {
 	aggregator.nodes.countSlots(segment.GetPieceSize(), &aggregator.holders)
 	summary := &aggregator.summary
 	flags := segment.GetFlags()
-	assessment := summary.Assessor.AssessRecordWithHolders(segment, &aggregator.holders)
+	assessment := &aggregator.assessment
+	*assessment = summary.Assessor.AssessRecordWithHolders(segment, &aggregator.holders)
+	isDeferred := aggregator.rankSegment(segment, &aggregator.holders, assessment)
 	counts := &assessment.Counts
 	summary.HealthHistogram[counts.Health]++
 	if counts.WithoutTwoRegions < placement.GuaranteedPieceCount {
@@ -88,7 +95,7 @@ func (aggregator *aggregator) observeSegment(segment record.View) {
 				UnrecoverableSegment{ID: segment.GetID(), Account: segment.GetAccount(), Bucket: segment.GetBucket()})
 		}
 	}
-	summary.Workload.AddSegment(&summary.Assessor.Policy, &assessment, flags, segment.GetPieceSize())
+	summary.Workload.AddSegment(&summary.Assessor.Policy, assessment, flags, segment.GetPieceSize())
 	if flags&record.InconsistentCoding != 0 {
 		summary.InconsistentCount++
 	}
@@ -96,14 +103,12 @@ func (aggregator *aggregator) observeSegment(segment record.View) {
 	if assessment.Action == ranking.ActionNone {
 		return
 	}
-	summary.Backlog.AddSegment(&assessment, float64(segment.GetPieceSize()))
-	isBlocked := assessment.Action == ranking.ActionWait
-	if isBlocked {
+	summary.Backlog.AddSegment(assessment, float64(segment.GetPieceSize()))
+	isWaiting := assessment.Action == ranking.ActionWait
+	if isWaiting {
 		summary.WaitingCount++
-	} else {
-		isBlocked = aggregator.queue.Offer(NewItem(segment, &assessment))
 	}
-	if isBlocked && counts.Exiting > 0 {
+	if (isWaiting || isDeferred) && counts.Exiting > 0 {
 		aggregator.countBlockedExits(segment)
 	}
 }
@@ -133,10 +138,14 @@ func (aggregator *aggregator) completeSummary() *Summary {
 
 // NewItem returns the queue item of a segment whose action is queued.
 func NewItem(segment record.View, assessment *ranking.Assessment) queue.Item {
-	isInconsistent := assessment.Action == ranking.ActionSalvage && segment.GetFlags()&record.InconsistentCoding != 0
+	return newItem(segment.GetID(), segment.GetFlags(), segment.GetPieceSize(), assessment)
+}
+
+func newItem(id ids.SegmentID, flags record.Flags, pieceSize uint32, assessment *ranking.Assessment) queue.Item {
+	isInconsistent := assessment.Action == ranking.ActionSalvage && flags&record.InconsistentCoding != 0
 	return queue.Item{
-		ID: segment.GetID(), Rank: assessment.Rank,
-		ByteCount: uint32(assessment.CountTransfers()) * segment.GetPieceSize(),
+		ID: id, Rank: assessment.Rank,
+		ByteCount: uint32(assessment.CountTransfers()) * pieceSize,
 		IsExpedited: (assessment.Rank == ranking.RankMove && assessment.Action == ranking.ActionRepair) ||
 			(assessment.Rank == ranking.RankSalvage && !isInconsistent),
 		IsInconsistent: isInconsistent,

@@ -20,6 +20,7 @@ import (
 	"github.com/nimbara/nimbara/internal/model/record"
 	"github.com/nimbara/nimbara/internal/replication"
 	"github.com/nimbara/nimbara/internal/replication/kv"
+	"github.com/nimbara/nimbara/internal/replication/replicationtest"
 	"github.com/nimbara/nimbara/internal/replication/storage"
 	"github.com/nimbara/nimbara/proto/replicationpb"
 )
@@ -102,7 +103,7 @@ func BenchmarkScan(b *testing.B) {
 	ignoreSegment := func(record.View) error { return nil }
 	runScans("iterator", func() error { return metadata.ScanSegments(store, ignoreSegment) })
 	aggregate := func(view fleet.View, repairQueue *queue.Queue, samples *sample.Set) error {
-		counter := newAggregator(Scan{Fleet: view}, ranking.NewAssessor(view), repairQueue)
+		counter := newAggregator(Scan{Fleet: view}, ranking.NewAssessor(view), newQueueRanker(repairQueue))
 		return metadata.ScanSegments(store, func(segment record.View) error {
 			if counter.observeSegment(segment); samples != nil {
 				samples.AddSegment(segment.GetID(), segment.GetPieceSize(), counter.holders.GetAliases())
@@ -149,6 +150,40 @@ func BenchmarkReverseIndex(b *testing.B) {
 			}
 			b.ReportMetric(float64(b.Elapsed())/float64(b.N)/indexedRowCount, "ns/row")
 			b.ReportMetric(float64(writeTime)/indexedRowCount, "write-ns/row")
+		})
+	}
+}
+
+// BenchmarkTablePass ranks the table of a shard of 8 million segments on 50,000 nodes after a loss.
+func BenchmarkTablePass(b *testing.B) {
+	const nodeCount, rowCount = 50_000, 800_000
+	table := newHealthTable()
+	table.capacity = rowCount
+	random := rand.New(rand.NewPCG(1, 2))
+	for index := range rowCount {
+		segment := &record.Segment{ShareSize: 4096, PlaintextSize: 1, PieceSize: testPieceSize}
+		binary.BigEndian.PutUint64(segment.ID[8:], uint64(index))
+		for number := range 52 + index%3 {
+			segment.Slots[number].Alias = ids.NodeAlias(1 + random.IntN(nodeCount/ids.TotalPieces)*ids.TotalPieces + number)
+		}
+		stored := encodeView(b, segment)
+		table.writeSegment(stored, readHolders(stored), func() int { return countHolders(stored) })
+	}
+	for name, offlineCount := range map[string]int{"node": 1, "region": nodeCount * 15 / 100} {
+		source := &fixture{view: fleet.View{Nodes: newOfflineTable(nodeCount, 0)}}
+		groups := replicationtest.NewGroups(replication.DefaultShardCount,
+			func(ids.GroupID) replication.StateMachine { return rowWriter{} })
+		checker := New(Config{Groups: groups, Fleet: source})
+		checker.tables[0].Store(table)
+		ranked := checker.fleet.GetCurrent()
+		source.view.Nodes = newOfflineTable(nodeCount, offlineCount)
+		state := checker.fleet.GetCurrent()
+		b.Run(name, func(b *testing.B) {
+			startTime := readCPUTime(b)
+			for b.Loop() {
+				newTerm(b.Context(), checker, 0, nil).offerRows(state, ranked)
+			}
+			b.ReportMetric(float64(readCPUTime(b)-startTime)/float64(b.N)/rowCount, "cpu-ns/row")
 		})
 	}
 }

@@ -14,9 +14,9 @@ import (
 	"github.com/nimbara/nimbara/internal/model/fleet"
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/model/ranking"
-	"github.com/nimbara/nimbara/internal/model/record"
 	"github.com/nimbara/nimbara/internal/model/rpcerror"
 	"github.com/nimbara/nimbara/internal/replication"
+	"github.com/nimbara/nimbara/internal/replication/kv"
 )
 
 // DefaultQueueCapacity is 25 seconds of work for a whole cluster that repairs 10,000
@@ -31,6 +31,8 @@ type Config struct {
 	Groups    replication.Groups
 	Fleet     fleet.Source
 	Observers []Observer
+	// ReadReplica is replication.Host.ReadAppliedReplica. If it is nil, only leaders scan.
+	ReadReplica func(ids.GroupID, func(kv.Reader) error) error
 	// QueueCapacity bounds the queue of one shard. 0 is DefaultQueueCapacity, or the
 	// shard's part of maxQueuedSegments if that is less.
 	QueueCapacity int
@@ -38,51 +40,73 @@ type Config struct {
 }
 
 // Checker maintains the Summary and the repair queue of each shard that this
-// coordinator leads.
+// coordinator leads, and a healthTable for each of its replicas.
 type Checker struct {
 	config Config
-	// terms is indexed by shard, and has nil for a shard with another leader.
-	terms     []atomic.Pointer[term]
-	assessors assessorCache
-	// periodicLock lets one periodic scan run at a time. cores bounds all scans, and
-	// leaves a quarter of the cores to requests.
-	periodicLock, cores chan struct{}
+	// terms is indexed by shard, and has nil for a shard with another leader. termStartMutex orders
+	// the start of a term and that of a follower's scan.
+	terms          []atomic.Pointer[term]
+	termStartMutex sync.Mutex
+	// tables is indexed by shard.
+	tables []atomic.Pointer[healthTable]
+	fleet  *fleet.Derived[*fleetState]
+	// periodicLock lets one periodic scan run at a time. cores bounds the scans of leaders, and
+	// leaves a quarter of the cores to requests. passCores does the same for the passes over tables.
+	periodicLock, cores, passCores chan struct{}
 }
 
 // New returns a Checker that does nothing until Run.
 func New(config Config) *Checker {
+	shardCount := config.Groups.GetShardCount()
 	if config.QueueCapacity == 0 {
-		config.QueueCapacity = min(DefaultQueueCapacity, maxQueuedSegments/config.Groups.GetShardCount())
+		config.QueueCapacity = min(DefaultQueueCapacity, maxQueuedSegments/shardCount)
 	}
-	return &Checker{
-		config: config,
-		terms:  make([]atomic.Pointer[term], config.Groups.GetShardCount()),
-		assessors: assessorCache{
-			source: config.Fleet, getFeatureVersion: config.Groups.GetGroup(ids.ControlGroup).GetFeatureVersion,
-		},
+	builder := &fleetStateBuilder{getFeatureVersion: config.Groups.GetGroup(ids.ControlGroup).GetFeatureVersion}
+	coreCount := max(1, runtime.GOMAXPROCS(0)*3/4)
+	checker := &Checker{
+		config:       config,
+		terms:        make([]atomic.Pointer[term], shardCount),
+		tables:       make([]atomic.Pointer[healthTable], shardCount),
+		fleet:        fleet.NewDerived(config.Fleet, builder.buildState),
 		periodicLock: make(chan struct{}, 1),
-		cores:        make(chan struct{}, max(1, runtime.GOMAXPROCS(0)*3/4)),
+		cores:        make(chan struct{}, coreCount),
+		passCores:    make(chan struct{}, coreCount),
 	}
+	for shard := range checker.tables {
+		checker.tables[shard].Store(newHealthTable())
+	}
+	return checker
 }
 
-// Run scans the shards that this coordinator leads until ctx is canceled.
+// Run scans the replicas of this coordinator until ctx is canceled.
 func (checker *Checker) Run(ctx context.Context) error {
-	var shards sync.WaitGroup
-	shards.Go(func() { replication.RunWhileShardLeader(ctx, checker.config.Groups, checker.runTerm) })
-	poll.RunNowAndAtEachTick(ctx, scheduleCheckInterval, func() { checker.assessors.refreshAssessor() })
-	shards.Wait()
+	var loops sync.WaitGroup
+	loops.Go(func() { checker.fleet.Run(ctx) })
+	loops.Go(func() { replication.RunWhileShardLeader(ctx, checker.config.Groups, checker.runTerm) })
+	if checker.config.ReadReplica != nil {
+		loops.Go(func() { checker.maintainFollowerTables(ctx) })
+	}
+	poll.RunAtEachTick(ctx, scheduleCheckInterval, checker.fleet.Refresh)
+	loops.Wait()
 	return nil
 }
 
 func (checker *Checker) runTerm(ctx context.Context, shard ids.ShardID) {
 	term := newTerm(ctx, checker, shard, checker.config.Groups.GetGroup(shard.Group()))
+	checker.termStartMutex.Lock()
 	checker.terms[shard].Store(term)
+	checker.termStartMutex.Unlock()
 	defer checker.terms[shard].Store(nil)
+	var ranker sync.WaitGroup
+	defer ranker.Wait()
+	ranker.Go(func() { term.rankTable(ctx) })
 	term.run(ctx)
 }
 
-// GetAssessor returns the Assessor of the current fleet view.
-func (checker *Checker) GetAssessor() *ranking.Assessor { return checker.assessors.getAssessor() }
+func (checker *Checker) getTable(shard ids.ShardID) *healthTable { return checker.tables[shard].Load() }
+
+// GetAssessor returns the Assessor of a recent fleet view, as fleet.Derived.Get defines it.
+func (checker *Checker) GetAssessor() *ranking.Assessor { return checker.fleet.Get().assessor }
 
 // GetShardAssessor is GetAssessor, fitted to the backlog of the last scan of shard. Objects are
 // spread evenly over the shards, so that backlog represents those of the others.
@@ -94,21 +118,6 @@ func (checker *Checker) GetShardAssessor(shard ids.ShardID) *ranking.Assessor {
 		}
 	}
 	return assessor
-}
-
-// RecordSegmentChange queues segment at once if it needs work. It is the
-// OnSegmentChanged hook of the shard state machines.
-func (checker *Checker) RecordSegmentChange(segment record.View) {
-	shard := segment.GetID().Shard()
-	if int(shard) >= len(checker.terms) {
-		return
-	}
-	if term := checker.terms[shard].Load(); term != nil {
-		term.queue.RecordDamage(segment.GetID())
-		if assessment := checker.GetAssessor().AssessRecord(segment); assessment.Action.IsQueued() {
-			term.queue.Offer(NewItem(segment, &assessment))
-		}
-	}
 }
 
 // GetQueue returns the repair queue of shard for the current term. It returns

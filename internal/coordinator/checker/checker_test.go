@@ -73,6 +73,12 @@ func encodeView(t testing.TB, segment *record.Segment) record.View {
 	return view
 }
 
+func newQueueRanker(repairQueue *queue.Queue) segmentRanker {
+	return func(segment record.View, _ *record.Holders, assessment *ranking.Assessment) bool {
+		return assessment.Action.IsQueued() && repairQueue.Offer(NewItem(segment, assessment))
+	}
+}
+
 func TestAggregatorMatchesAssessorAndSlotCounts(t *testing.T) {
 	const nodeCount = 300
 	random := rand.New(rand.NewPCG(1, 2))
@@ -98,7 +104,7 @@ func TestAggregatorMatchesAssessorAndSlotCounts(t *testing.T) {
 		return factChoices[random.IntN(len(factChoices))]
 	})}
 	repairQueue, assessor := queue.New(10_000, time.Now()), ranking.NewAssessor(view)
-	counter := newAggregator(Scan{Fleet: view}, assessor, repairQueue)
+	counter := newAggregator(Scan{Fleet: view}, assessor, newQueueRanker(repairQueue))
 	expected := Summary{Nodes: make([]NodeUsage, nodeCount+1)}
 	var expectedRanks [ranking.RankCount]int64
 	expectedAccount := AccountUsage{Account: 2}
@@ -352,8 +358,8 @@ func TestPauseDuringAScanDoesNotPostponeLaterScans(t *testing.T) {
 func TestFailedScanKeepsTheQueueAndPublishesNothing(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := startFixture(t)
-		f.RecordSegmentChange(f.writeSegment(45))
-		f.RecordSegmentChange(f.writeSegment(60))
+		f.RecordWrite(0, f.writeSegment(45), true)
+		f.RecordWrite(0, f.writeSegment(60), true)
 		f.writeRow(ids.SegmentID{}, []byte("malformed"))
 		time.Sleep(time.Millisecond)
 		if _, err := f.GetSummary(t.Context(), 0, Freshness{IsFresh: true}); !errors.Is(err, record.ErrMalformed) {

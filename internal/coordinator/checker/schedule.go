@@ -3,7 +3,6 @@ package checker
 import (
 	"time"
 
-	"github.com/nimbara/nimbara/internal/model/ranking"
 	"github.com/nimbara/nimbara/internal/model/settings"
 )
 
@@ -39,29 +38,20 @@ func getSettlingDuration(values settings.Values) time.Duration {
 	return settings.NodeOfflineTimeout.Get(values) / 2
 }
 
-func isSameAssessor(before, after *ranking.Assessor) bool {
-	return hasView(before, after.GetView()) && before.Policy == after.Policy
-}
-
-func compareAssessors(before, after *ranking.Assessor) fleetChange {
-	if before.Policy != after.Policy || before.GetRules() != after.GetRules() {
+func compareFleets(before, after *fleetState) fleetChange {
+	if !hasSamePolicy(before.assessor, after.assessor) {
 		return largeChange
 	}
-	nodeCount, changedCount := 0, 0
-	for node := range before.GetView().Nodes.AllNodes() {
-		factsAfter := after.GetView().Nodes.GetFacts(node.Alias)
-		if node.Facts.IsFinal() && factsAfter.IsFinal() {
-			continue
-		}
-		nodeCount++
-		if ranking.AffectsRanking(node.Facts, factsAfter) {
+	changedCount := 0
+	for nodeBefore, nodeAfter := range before.assessor.GetView().Nodes.AllDifferences(after.assessor.GetView().Nodes) {
+		if nodeBefore != nil && affectsRanking(nodeBefore, nodeAfter) {
 			changedCount++
 		}
 	}
 	switch {
 	case changedCount == 0:
 		return noChange
-	case changedCount*largeChangeDivisor < nodeCount:
+	case changedCount*largeChangeDivisor < before.nodeCount:
 		return smallChange
 	default:
 		return largeChange

@@ -105,18 +105,22 @@ func (term *term) waitUntilDue(ctx context.Context) (isPeriodic bool) {
 	}
 	ticker := time.NewTicker(scheduleCheckInterval)
 	defer ticker.Stop()
-	var compared *ranking.Assessor
+	compared := last.summary.fleetState
 	for {
-		view, viewChanged := term.checker.config.Fleet.GetView()
-		if assessor := term.checker.GetAssessor(); !isSameAssessor(compared, assessor) {
-			compared = assessor
-			change := compareAssessors(last.summary.Assessor, assessor)
+		state, stateReplaced := term.checker.fleet.Watch()
+		view := state.assessor.GetView()
+		if state.revision != compared.revision {
+			compared = state
+			change := compareFleets(last.summary.fleetState, state)
 			if change == largeChange {
 				term.settledAt = time.Now().Add(getSettlingDuration(view.Settings))
 			}
 			if change != noChange && last.startedAt.Before(term.settledAt) {
 				return false
 			}
+		}
+		if term.checker.getTable(term.shard).mayOmitInjuredSegments(state) {
+			return false
 		}
 		if time.Duration(term.requiredStart.Load()) > last.startedAt.Sub(term.startedAt) || term.queue.NeedsRefill() {
 			return false
@@ -129,7 +133,7 @@ func (term *term) waitUntilDue(ctx context.Context) (isPeriodic bool) {
 		case periodicLock <- struct{}{}:
 			return true
 		case <-ticker.C:
-		case <-viewChanged:
+		case <-stateReplaced:
 		case <-term.requested:
 		case <-ctx.Done():
 			return false
@@ -179,6 +183,8 @@ func (term *term) logAlerts(previous, next *Summary) {
 func (term *term) scanShard(ctx context.Context) (*Summary, error) {
 	// Segments that the hook offers from here on survive CompleteScan.
 	term.queue.BeginScan()
+	tableScan := term.checker.getTable(term.shard).beginScan(term.checker.fleet.Get())
+	defer tableScan.end()
 	snapshot, err := term.group.OpenSnapshot(ctx)
 	if err != nil {
 		return nil, fmt.Errorf("open snapshot: %w", err)
@@ -192,11 +198,11 @@ func (term *term) scanShard(ctx context.Context) (*Summary, error) {
 	if _, err := fleetwait.WaitForEpoch(ctx, term.checker.config.Fleet, scan.FleetEpoch); err != nil {
 		return nil, err
 	}
-	assessor := term.checker.GetAssessor()
-	scan.Fleet = assessor.GetView()
+	state := term.checker.fleet.GetCurrent()
+	scan.Fleet = state.assessor.GetView()
 
 	yielder := processlimit.NewYielder()
-	counter := newAggregator(scan, assessor, term.queue)
+	counter := newAggregator(scan, state.assessor, term.newSegmentRanker(state, tableScan))
 	var passes []Pass
 	for _, observer := range term.checker.config.Observers {
 		if pass := observer.BeginScan(scan); pass != nil {
@@ -220,7 +226,25 @@ func (term *term) scanShard(ctx context.Context) (*Summary, error) {
 		pass.Complete()
 	}
 	term.queue.CompleteScan()
+	tableScan.complete()
 	summary := counter.completeSummary()
+	summary.fleetState = state
 	summary.Duration = yielder.GetWorkDuration()
 	return summary, nil
+}
+
+// newSegmentRanker passes the segments of a scan under state to the table and the queue. If the fleet changes
+// meanwhile, it queues them by the new state, so that the scan undoes no pass over the table, and finds the lowest
+// health after a loss without a restart.
+func (term *term) newSegmentRanker(state *fleetState, tableScan *tableScan) segmentRanker {
+	var reassessment ranking.Assessment
+	return func(segment record.View, holders *record.Holders, assessment *ranking.Assessment) (isDeferred bool) {
+		hasRow := tableScan.addSegment(segment, holders, assessment.Counts.Health)
+		latest := term.checker.fleet.Get()
+		if latest.revision != state.revision && (hasRow || assessment.Action.IsQueued() || latest.hasLargeChangeSince(state)) {
+			reassessment = latest.assessor.AssessRecordWithHolders(segment, holders)
+			assessment = &reassessment
+		}
+		return assessment.Action.IsQueued() && term.queue.Offer(NewItem(segment, assessment))
+	}
 }

@@ -102,21 +102,26 @@ func (apply *applier) admitSegment(
 	return segment, pieceCount, nil
 }
 
-// writeSegment stores segment. mayNeedRepair calls OnSegmentChanged.
+// writeSegment stores segment. mayNeedRepair is that of SegmentObserver.RecordWrite.
 func (apply *applier) writeSegment(segment *record.Segment, mayNeedRepair bool) error {
 	encoded, err := segment.Encode()
 	if err != nil {
 		return err
 	}
 	apply.store.Set(makeSegmentKey(segment.ID), encoded)
-	if !mayNeedRepair || apply.config.OnSegmentChanged == nil {
+	observer := apply.config.GetObserver()
+	if observer == nil && apply.config.OnSegmentChanged == nil {
 		return nil
 	}
 	view, err := record.NewView(segment.ID, encoded)
 	if err != nil {
 		return err
 	}
-	apply.config.OnSegmentChanged(view)
+	if observer != nil {
+		observer.RecordWrite(apply.config.Shard, view, mayNeedRepair)
+	} else if mayNeedRepair {
+		apply.config.OnSegmentChanged(view)
+	}
 	return nil
 }
 

@@ -22,8 +22,11 @@ import (
 )
 
 const (
-	// fleetDeltaInterval batches the changes of a fleet that changes continuously.
-	fleetDeltaInterval = 20 * time.Millisecond
+	// A delta is an entry in every shard, and a larger fleet changes more often, so the interval between two grows
+	// with the fleet. A commit that needs a later epoch does not wait for it.
+	minFleetDeltaInterval     = 20 * time.Millisecond
+	maxFleetDeltaInterval     = time.Second
+	fleetDeltaIntervalPerNode = 100 * time.Microsecond
 	// sweepInterval is the delay between sweeps, and after a failed proposal.
 	sweepInterval = time.Second
 	// sweepRowLimit keeps the apply time of one sweep at a few milliseconds.
@@ -141,7 +144,8 @@ func (maintainer *Maintainer) feedFleet(ctx context.Context, shard ids.ShardID) 
 			maintainer.logger.Warn("failed to send fleet changes to a shard", "shard", shard, "error", err)
 			continue
 		}
-		if poll.SleepFor(ctx, fleetDeltaInterval) != nil {
+		interval := time.Duration(view.Nodes.GetAliasLimit()) * fleetDeltaIntervalPerNode
+		if poll.SleepFor(ctx, min(max(interval, minFleetDeltaInterval), maxFleetDeltaInterval)) != nil {
 			return
 		}
 		select {

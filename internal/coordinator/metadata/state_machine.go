@@ -20,11 +20,22 @@ import (
 	"github.com/nimbara/nimbara/proto/shardpb"
 )
 
+// SegmentObserver follows the segment records of replicas. Load and Apply call it, the latter before the store
+// has the change. Its methods must not block.
+type SegmentObserver interface {
+	// RecordLoad reports that every record of shard may have changed.
+	RecordLoad(shard ids.ShardID)
+	// RecordWrite must not retain segment. mayNeedRepair holds if it is new, or one of its slots was marked lost.
+	RecordWrite(shard ids.ShardID, segment record.View, mayNeedRepair bool)
+	RecordDeletion(shard ids.ShardID, id ids.SegmentID)
+}
+
 // StateMachineConfig configures a StateMachine. The zero value is valid.
 type StateMachineConfig struct {
-	// OnSegmentChanged, if not nil, is called from Apply on every replica with the
-	// new record, after a segment is created or one of its slots is marked lost. It
-	// must not block or retain the view.
+	// GetObserver may be nil or return nil. Its result receives Shard.
+	GetObserver func() SegmentObserver
+	Shard       ids.ShardID
+	// OnSegmentChanged, if not nil, receives the records that may need repair while there is no observer.
 	OnSegmentChanged func(record.View)
 	// Tables, if not nil, is shared by the shards of one process.
 	Tables *fleet.TableCache
@@ -46,6 +57,9 @@ type StateMachine struct {
 
 // NewStateMachine returns the state machine of an empty shard.
 func NewStateMachine(config StateMachineConfig) *StateMachine {
+	if config.GetObserver == nil {
+		config.GetObserver = func() SegmentObserver { return nil }
+	}
 	if config.Tables == nil {
 		config.Tables = &fleet.TableCache{}
 	}
@@ -54,6 +68,9 @@ func NewStateMachine(config StateMachineConfig) *StateMachine {
 
 // Load implements replication.StateMachine.
 func (machine *StateMachine) Load(store kv.Reader) error {
+	if observer := machine.config.GetObserver(); observer != nil {
+		observer.RecordLoad(machine.config.Shard)
+	}
 	if err := machine.loadFleet(store); err != nil {
 		return fmt.Errorf("load the shard's fleet: %w", err)
 	}

@@ -52,6 +52,9 @@ func (apply *applier) deleteSegment(id ids.SegmentID) error {
 // trashSegment removes the record encoded from tableSegment, and adds its size to the trash of its account.
 func (apply *applier) trashSegment(id ids.SegmentID, encoded []byte) error {
 	apply.store.Delete(makeSegmentKey(id))
+	if observer := apply.config.GetObserver(); observer != nil {
+		observer.RecordDeletion(apply.config.Shard, id)
+	}
 	if apply.trashLifetime <= 0 { // The lifetime is 0 before feature version 2.
 		return nil
 	}

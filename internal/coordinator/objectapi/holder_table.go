@@ -29,7 +29,7 @@ const holderPageSize = 256
 type holderPage struct {
 	keys    [holderPageSize]holderKey
 	holders [holderPageSize]holder
-	// changeEpochs has fleet.Node.ChangedAt.
+	// changeEpochs has an epoch from which a shard judges a commit by the current state of the node.
 	changeEpochs [holderPageSize]fleet.Epoch
 }
 
@@ -98,12 +98,20 @@ func newHolderTable(nodes *fleet.Table, keyring *order.Keyring, previous *holder
 			continue
 		}
 		copiedPage.holders[index] = holder{alias, after.AddressVersion, after.KeyVersion, after.Facts}
-		copiedPage.changeEpochs[index] = after.ChangedAt
+		if before == nil || affectsCommits(before, after) {
+			copiedPage.changeEpochs[index] = after.ChangedAt
+		}
 		if before == nil || before.KeyVersion != after.KeyVersion || before.ID != after.ID {
 			copiedPage.keys[index] = holderKey{key: order.PrepareKey(keyring.GetKey(after.ID, after.KeyVersion)), nodeID: after.ID}
 		}
 	}
 	return table
+}
+
+// affectsCommits is false for the frequent changes of a node's space, since a receipt proves that it had room.
+func affectsCommits(before, after *fleet.Node) bool {
+	return before.Facts|fleet.Full != after.Facts|fleet.Full || before.ID != after.ID ||
+		before.Region != after.Region || before.Subnet != after.Subnet || before.Owner != after.Owner
 }
 
 // holderCache builds one holderTable per view of a fleet.Source, on first use.
