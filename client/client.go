@@ -28,6 +28,7 @@ import (
 	"github.com/nimbara/nimbara/internal/model/config"
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/rpc/admission"
+	"github.com/nimbara/nimbara/internal/rpc/customerload"
 	"github.com/nimbara/nimbara/internal/rpc/overload"
 	"github.com/nimbara/nimbara/internal/rpc/piecerpc"
 	"github.com/nimbara/nimbara/internal/rpc/router"
@@ -135,15 +136,16 @@ type Client struct {
 
 // sharedState is common to a Client and those derived from it.
 type sharedState struct {
-	options    Options
-	router     *router.Router
-	pool       *piecerpc.Pool
-	engine     *transfer.Engine
-	scheduler  *transfer.Scheduler
-	recorder   *servicereport.Recorder
-	reporter   *servicereport.Reporter
-	buckets    bucketCache
-	subsetSeed uint32
+	options      Options
+	router       *router.Router
+	pool         *piecerpc.Pool
+	engine       *transfer.Engine
+	scheduler    *transfer.Scheduler
+	recorder     *servicereport.Recorder
+	customerLoad *customerload.Meter
+	reporter     *servicereport.Reporter
+	buckets      bucketCache
+	subsetSeed   uint32
 	// warmCount is positive during the first pass of KeepConnectionsWarm.
 	warmCount atomic.Uint32
 
@@ -206,16 +208,22 @@ func newWithDialers(
 		ReceivedSize:   receivedSize,
 	})
 	recorder := &servicereport.Recorder{}
-	scheduler := transfer.NewScheduler(transfer.SchedulerConfig{Pool: pool, Recorder: recorder, ReceivedSize: receivedSize})
+	customerLoad := &customerload.Meter{}
+	schedulerConfig := transfer.SchedulerConfig{Pool: pool, Recorder: recorder, ReceivedSize: receivedSize}
+	if options.Certificate != nil {
+		schedulerConfig.RecordCustomerLatency = customerLoad.RecordTransfer
+	}
+	scheduler := transfer.NewScheduler(schedulerConfig)
 	root := Client{shared: &sharedState{
-		options:     options,
-		router:      coordinators,
-		pool:        pool,
-		engine:      transfer.NewEngine(scheduler),
-		scheduler:   scheduler,
-		recorder:    recorder,
-		subsetSeed:  rand.Uint32(),
-		reportSlots: make(chan struct{}, maxConcurrentReports),
+		options:      options,
+		router:       coordinators,
+		pool:         pool,
+		engine:       transfer.NewEngine(scheduler),
+		scheduler:    scheduler,
+		recorder:     recorder,
+		customerLoad: customerLoad,
+		subsetSeed:   rand.Uint32(),
+		reportSlots:  make(chan struct{}, maxConcurrentReports),
 		pollingPermits: map[admission.Phase]*fairshare.Semaphore{
 			admission.PhaseDefault: fairshare.NewSemaphore(maxPollingBulkCalls),
 			admission.PhaseCommit:  fairshare.NewSemaphore(maxPollingBulkCalls),

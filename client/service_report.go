@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"sync"
 
 	"github.com/nimbara/nimbara/internal/rpc/challenge"
 	"github.com/nimbara/nimbara/internal/rpc/servicereport"
@@ -19,7 +20,12 @@ func (shared *sharedState) newServiceReporter() *servicereport.Reporter {
 // ReportService tells the coordinators how the nodes serve this process, and reads the
 // pieces that they ask it to, until ctx ends. It needs a gateway's Options.Certificate, is
 // called once, and must return before Close.
-func (client *Client) ReportService(ctx context.Context) { client.shared.reporter.Run(ctx) }
+func (client *Client) ReportService(ctx context.Context) {
+	var reporters sync.WaitGroup
+	defer reporters.Wait()
+	reporters.Go(func() { client.shared.customerLoad.Run(ctx, client.shared.router) })
+	client.shared.reporter.Run(ctx)
+}
 
 // IsIsolated reports whether the coordinators last told ReportService that most nodes fail
 // this process.

@@ -23,6 +23,9 @@ var audiences = map[string]audience{
 	"nimbara.control.v1.Gateways":    forRoles(pki.RoleGateway),
 	"nimbara.metadata.v1.UploadRing": forRoles(pki.RoleGateway),
 
+	"nimbara.repair.v1.CustomerLoadService": forRoles(pki.RoleGateway),
+	"nimbara.repair.v1.RepairLoadService":   forRoles(pki.RoleWorker),
+
 	"nimbara.cluster.v1.Reachability": forRoles(pki.RoleGateway, pki.RoleWorker),
 
 	"nimbara.audit.v1.AuditWork":        forRoles(pki.RoleWorker),

@@ -35,6 +35,8 @@ const (
 	Bottleneck_BOTTLENECK_SOURCES Bottleneck = 4
 	// Writes to nodes.
 	Bottleneck_BOTTLENECK_TARGETS Bottleneck = 5
+	// The background rate, which follows the customers' latency.
+	Bottleneck_BOTTLENECK_CUSTOMERS Bottleneck = 6
 )
 
 // Enum value maps for Bottleneck.
@@ -46,14 +48,16 @@ var (
 		3: "BOTTLENECK_CPU",
 		4: "BOTTLENECK_SOURCES",
 		5: "BOTTLENECK_TARGETS",
+		6: "BOTTLENECK_CUSTOMERS",
 	}
 	Bottleneck_value = map[string]int32{
-		"BOTTLENECK_NONE":    0,
-		"BOTTLENECK_CAP":     1,
-		"BOTTLENECK_MEMORY":  2,
-		"BOTTLENECK_CPU":     3,
-		"BOTTLENECK_SOURCES": 4,
-		"BOTTLENECK_TARGETS": 5,
+		"BOTTLENECK_NONE":      0,
+		"BOTTLENECK_CAP":       1,
+		"BOTTLENECK_MEMORY":    2,
+		"BOTTLENECK_CPU":       3,
+		"BOTTLENECK_SOURCES":   4,
+		"BOTTLENECK_TARGETS":   5,
+		"BOTTLENECK_CUSTOMERS": 6,
 	}
 )
 
@@ -386,7 +390,7 @@ const file_repairpb_workers_proto_rawDesc = "" +
 	"\x10best_peer_scores\x18\x01 \x01(\v2\x1f.nimbara.repair.v1.WorkerScoresR\x0ebestPeerScores\"\x14\n" +
 	"\x12ListWorkersRequest\"P\n" +
 	"\x13ListWorkersResponse\x129\n" +
-	"\aworkers\x18\x01 \x03(\v2\x1f.nimbara.repair.v1.WorkerReportR\aworkers*\x90\x01\n" +
+	"\aworkers\x18\x01 \x03(\v2\x1f.nimbara.repair.v1.WorkerReportR\aworkers*\xaa\x01\n" +
 	"\n" +
 	"Bottleneck\x12\x13\n" +
 	"\x0fBOTTLENECK_NONE\x10\x00\x12\x12\n" +
@@ -394,7 +398,8 @@ const file_repairpb_workers_proto_rawDesc = "" +
 	"\x11BOTTLENECK_MEMORY\x10\x02\x12\x12\n" +
 	"\x0eBOTTLENECK_CPU\x10\x03\x12\x16\n" +
 	"\x12BOTTLENECK_SOURCES\x10\x04\x12\x16\n" +
-	"\x12BOTTLENECK_TARGETS\x10\x052\xc7\x01\n" +
+	"\x12BOTTLENECK_TARGETS\x10\x05\x12\x18\n" +
+	"\x14BOTTLENECK_CUSTOMERS\x10\x062\xc7\x01\n" +
 	"\rWorkerService\x12X\n" +
 	"\fReportWorker\x12\x1f.nimbara.repair.v1.WorkerReport\x1a'.nimbara.repair.v1.ReportWorkerResponse\x12\\\n" +
 	"\vListWorkers\x12%.nimbara.repair.v1.ListWorkersRequest\x1a&.nimbara.repair.v1.ListWorkersResponseB+Z)github.com/nimbara/nimbara/proto/repairpbb\x06proto3"

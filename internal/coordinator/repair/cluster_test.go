@@ -22,6 +22,7 @@ import (
 	"github.com/nimbara/nimbara/internal/coordinator/checker"
 	"github.com/nimbara/nimbara/internal/coordinator/metadata"
 	"github.com/nimbara/nimbara/internal/coordinator/repair"
+	"github.com/nimbara/nimbara/internal/coordinator/repair/schedule"
 	"github.com/nimbara/nimbara/internal/lab/links"
 	"github.com/nimbara/nimbara/internal/model/clustertime"
 	"github.com/nimbara/nimbara/internal/model/fleet"
@@ -51,6 +52,8 @@ const (
 type testCluster struct {
 	*repair.Service
 	repairpb.ScheduleServiceServer
+	repairpb.CustomerLoadServiceServer
+	repairpb.RepairLoadServiceServer
 	t          testing.TB
 	tasks      sync.WaitGroup
 	groups     *replicationtest.Groups
@@ -137,8 +140,10 @@ func startCluster(t testing.TB, nodeCount, queueCapacity int) *testCluster {
 
 // RegisterService implements grpc.ServiceRegistrar, to obtain the scheduler.
 func (cluster *testCluster) RegisterService(_ *grpc.ServiceDesc, server any) {
-	if scheduler, isScheduler := server.(repairpb.ScheduleServiceServer); isScheduler {
+	if scheduler, isScheduler := server.(*schedule.Service); isScheduler {
 		cluster.ScheduleServiceServer = scheduler
+		cluster.CustomerLoadServiceServer = scheduler
+		cluster.RepairLoadServiceServer = scheduler
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/nimbara/nimbara/internal/base/poll"
+	"github.com/nimbara/nimbara/internal/model/nodeload"
 	"github.com/nimbara/nimbara/proto/repairpb"
 )
 
@@ -19,6 +20,10 @@ const (
 	// cappedBatchSpan is the size of a batch under a bandwidth limit, as time at
 	// the limit. Work that is leased further ahead would weaken the order.
 	cappedBatchSpan = 250 * time.Millisecond
+	// The background rate spaces the calls of a batch, and leaves its size. The next is leased pacedLeaseSpan before the
+	// last of them starts. smallSegmentByteCost is about the nodeload of one byte of a batch of kilobyte pieces.
+	pacedLeaseSpan       = 500 * time.Millisecond
+	smallSegmentByteCost = 8 * time.Nanosecond
 
 	// Several loops lease batches, because one takes two round trips and a linearizable read. The
 	// loop urgentLoopIndex leases only urgent work, so it never waits behind other work. Under a
@@ -85,6 +90,12 @@ func (worker *Worker) newPlanRequest(loopIndex int) *repairpb.PlanBatchRequest {
 	if !worker.hasRoomFor(classUrgent, share) || (!isUrgentOnly && !worker.hasRoomFor(classNormal, share)) {
 		return nil
 	}
+	if !isUrgentOnly && !worker.isWithinBackgroundRate(loopIndex) {
+		if worker.backlogs[classUrgent].isEmpty() {
+			return nil
+		}
+		isUrgentOnly = true
+	}
 	return &repairpb.PlanBatchRequest{
 		WorkerId:        uint64(worker.id),
 		MaxSegments:     maxBatchSegments,
@@ -93,6 +104,13 @@ func (worker *Worker) newPlanRequest(loopIndex int) *repairpb.PlanBatchRequest {
 		SkipsMoves:      !worker.hasRoomFor(classMove, share),
 		SkipsBackground: !worker.hasRoomFor(classBackground, share),
 	}
+}
+
+// isWithinBackgroundRate reports whether the rate admits, within pacedLeaseSpan, the calls that wait and a batch of each
+// loop before loopIndex.
+func (worker *Worker) isWithinBackgroundRate(loopIndex int) bool {
+	batchCost := time.Duration(worker.getBatchByteLimit()) * smallSegmentByteCost
+	return worker.load.getQueueDelay(nodeload.Read, time.Duration(loopIndex-1)*batchCost) < pacedLeaseSpan
 }
 
 // newLowerHealthRequest is the request of the urgent loop while the backlog or the memory is full. It returns nil if

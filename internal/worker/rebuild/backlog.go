@@ -105,6 +105,12 @@ func (backlog *backlog) addWork(load ranking.Load, now time.Time) backlogPositio
 	return backlog.queueEnd
 }
 
+func (backlog *backlog) isEmpty() bool {
+	backlog.mutex.Lock()
+	defer backlog.mutex.Unlock()
+	return backlog.unfinished.SegmentCount == 0
+}
+
 func (backlog *backlog) recordTransfer(now time.Time) {
 	backlog.mutex.Lock()
 	defer backlog.mutex.Unlock()

@@ -25,7 +25,7 @@ type batch struct {
 	divisibleBytes int64
 	// hasTransfers is set once a job has found targets.
 	hasTransfers atomic.Bool
-	// memoryWaiters counts the groups of startJobs that wait for memory.
+	// memoryWaiters counts the groups of startJobs that wait for memory, or have yet to request their ranges.
 	memoryWaiters sync.WaitGroup
 }
 

@@ -9,14 +9,19 @@ import (
 	"github.com/nimbara/nimbara/internal/base/poll"
 	"github.com/nimbara/nimbara/internal/model/clustertime"
 	"github.com/nimbara/nimbara/internal/model/ids"
+	"github.com/nimbara/nimbara/internal/model/nodeload"
 	"github.com/nimbara/nimbara/internal/model/record"
 	"github.com/nimbara/nimbara/internal/model/rpcerror"
 	"github.com/nimbara/nimbara/internal/rpc/workwire"
 	"github.com/nimbara/nimbara/proto/repairpb"
 )
 
-// partialCommitDelay bounds the time for which a slow target delays the other pieces of its segment.
-const partialCommitDelay = time.Second
+const (
+	// partialCommitDelay bounds the time for which a slow target delays the other pieces of its segment.
+	partialCommitDelay = time.Second
+	// maxPacedCommitDelay is far below the time without a commit after which another worker takes a segment over.
+	maxPacedCommitDelay = 5 * time.Second
+)
 
 // receiptList is replacements with one commit deadline, encoded by workwire.
 type receiptList struct {
@@ -52,8 +57,16 @@ func (delivery *delivery) recordReceipt(write *pieceWrite) {
 		delivery.recordFitness(task)
 	}
 	if task.commitDueAt.IsZero() {
-		delivery.scheduleCommit(task, partialCommitDelay)
+		delivery.scheduleCommit(task, delivery.getPartialCommitDelay(task))
 	}
+}
+
+// getPartialCommitDelay adds the time for which the background rate delays the other writes of task.
+func (delivery *delivery) getPartialCommitDelay(task *segmentTask) time.Duration {
+	if task.isUrgent {
+		return partialCommitDelay
+	}
+	return partialCommitDelay + min(delivery.worker.load.getQueueDelay(nodeload.Write, 0), maxPacedCommitDelay)
 }
 
 // scheduleCommit has the changes of task committed within delay, or after the commit of its lease that is in progress.

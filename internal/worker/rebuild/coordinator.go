@@ -19,15 +19,18 @@ const (
 	// leaseTimeout bounds the time for which a shard without a leader delays the
 	// other shards' part of a batch.
 	leaseTimeout = 2 * time.Second
+	// loadReportTimeout ends a report whose content is too old for the control of the rate.
+	loadReportTimeout = time.Second
 	// commitTimeout is long, because a result that is given up must be rebuilt.
 	commitTimeout = 30 * time.Second
 )
 
-// Coordinator is the worker's part of repairpb.ScheduleService and
+// Coordinator is the worker's part of repairpb.ScheduleService, repairpb.RepairLoadService and
 // repairpb.WorkService. Each method retries within its own timeout.
 type Coordinator interface {
 	PlanBatch(context.Context, *repairpb.PlanBatchRequest) (*repairpb.PlanBatchResponse, error)
 	LeaseBytes(context.Context, *repairpb.LeaseBytesRequest) (*repairpb.LeaseBytesResponse, error)
+	ReportRepairLoad(context.Context, *repairpb.RepairLoadReport) (*repairpb.RepairLoadResponse, error)
 	LeaseSegments(context.Context, *repairpb.LeaseSegmentsRequest) (*repairpb.LeaseSegmentsResponse, error)
 	RenewLeases(context.Context, *repairpb.RenewLeasesRequest) (*repairpb.RenewLeasesResponse, error)
 	CommitResults(context.Context, *repairpb.CommitResultsRequest) (*repairpb.CommitResultsResponse, error)
@@ -63,6 +66,20 @@ func (routed routedCoordinator) LeaseBytes(
 		repairpb.NewScheduleServiceClient,
 		repairpb.ScheduleServiceClient.LeaseBytes,
 		request,
+	)
+}
+
+func (routed routedCoordinator) ReportRepairLoad(
+	ctx context.Context, report *repairpb.RepairLoadReport,
+) (*repairpb.RepairLoadResponse, error) {
+	return callLeader(
+		ctx,
+		routed.router,
+		ids.ControlGroup,
+		loadReportTimeout,
+		repairpb.NewRepairLoadServiceClient,
+		repairpb.RepairLoadServiceClient.ReportRepairLoad,
+		report,
 	)
 }
 

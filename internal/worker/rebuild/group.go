@@ -8,6 +8,7 @@ import (
 
 	"github.com/nimbara/nimbara/internal/model/fleet"
 	"github.com/nimbara/nimbara/internal/model/ids"
+	"github.com/nimbara/nimbara/internal/model/nodeload"
 	"github.com/nimbara/nimbara/internal/model/ranking"
 )
 
@@ -48,8 +49,8 @@ func newJobGroup(worker *Worker, jobs []*job) *jobGroup {
 	return group
 }
 
-// runJobs calls notifyRequested when the group has requested its memory, and notifyStarted when it no longer waits for
-// it. It calls each at least once.
+// runJobs calls notifyRequested when the group has requested its memory, and notifyStarted when it has requested its
+// ranges. It calls each at least once.
 func (group *jobGroup) runJobs(notifyRequested, notifyStarted func()) {
 	defer notifyStarted()
 	defer notifyRequested()
@@ -64,9 +65,8 @@ func (group *jobGroup) runJobs(notifyRequested, notifyStarted func()) {
 		group.memory = group.worker.memory.requestBytes(group.getMemorySize(), group.urgentHealth)
 		notifyRequested()
 		err := group.waitForMemory(ctx)
-		notifyStarted()
 		if err == nil {
-			err = group.readSegments(ctx)
+			err = group.readSegments(ctx, notifyStarted)
 		}
 		for _, job := range group.jobs {
 			switch {
@@ -138,14 +138,14 @@ func (group *jobGroup) waitForMemory(ctx context.Context) error {
 
 // readSegments returns nil when every job has ended or the memory is recalled. It returns an error when ctx ends or
 // the segment of a large job has been deleted.
-func (group *jobGroup) readSegments(ctx context.Context) error {
+func (group *jobGroup) readSegments(ctx context.Context, notifyStarted func()) error {
 	worker := group.worker
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	if first := group.jobs[0]; first.isLarge() {
 		worker.goroutines.Go(func() { worker.watchDeletion(ctx, first.segment.ID, cancel) })
 	}
-	group.session = worker.newSession(group.urgentHealth, func() { group.backlog.recordTransfer(time.Now()) })
+	group.session = worker.newSession(nodeload.Read, group.urgentHealth, func() { group.backlog.recordTransfer(time.Now()) })
 	defer group.session.Close()
 	flushTicker := time.NewTicker(flushInterval)
 	defer flushTicker.Stop()
@@ -153,6 +153,7 @@ func (group *jobGroup) readSegments(ctx context.Context) error {
 	group.abandonRevokedJobs()
 	cachedJobs := group.takeCachedSources()
 	group.startReads(group.jobs)
+	notifyStarted()
 	group.rebuildJobs(cachedJobs)
 	hasEnded := func(job *job) bool { return job.phase == phaseEnded }
 	for slices.ContainsFunc(group.jobs, func(job *job) bool { return !hasEnded(job) }) {

@@ -5,22 +5,28 @@ import (
 	"sync/atomic"
 
 	"github.com/nimbara/nimbara/internal/model/bandwidth"
+	"github.com/nimbara/nimbara/internal/model/nodeload"
 	"github.com/nimbara/nimbara/internal/rpc/piecerpc"
 	"github.com/nimbara/nimbara/internal/rpc/transfer"
 )
 
-// pacedSession is a transfer session within repair.bandwidth_limit.
+// pacedSession is a transfer session within repair.bandwidth_limit and, until it is urgent, the background rate.
 type pacedSession struct {
 	*transfer.Session
+	// promoted is closed when isUrgent is set.
 	isUrgent atomic.Bool
+	promoted chan struct{}
 }
 
-// newSession returns a session that calls notifyTransfer, concurrently, before it sends each call.
-func (worker *Worker) newSession(urgentHealth int, notifyTransfer func()) *pacedSession {
-	session := &pacedSession{}
+// newSession returns a session for calls of one direction. It calls notifyTransfer, concurrently, before it sends each.
+func (worker *Worker) newSession(direction nodeload.Direction, urgentHealth int, notifyTransfer func()) *pacedSession {
+	session := &pacedSession{promoted: make(chan struct{})}
 	session.Session = worker.Transfers.NewSession(transfer.SessionConfig{
 		Priority:    piecerpc.Background,
 		MaxCallSize: int(bandwidth.GetLeaseSize(worker.getBandwidthLimit())),
+		Pace: func(ctx context.Context, pieceCount int, byteCount int64) error {
+			return worker.load.admitCall(ctx, direction, nodeload.GetCallCost(direction, pieceCount, byteCount), session.promoted)
+		},
 		Admit: func(ctx context.Context, byteCount int64) error {
 			err := worker.pacer.WaitForLease(ctx, byteCount, session.isUrgent.Load)
 			notifyTransfer()
@@ -33,8 +39,11 @@ func (worker *Worker) newSession(urgentHealth int, notifyTransfer func()) *paced
 
 // setUrgentHealth ignores nonUrgentHealth.
 func (session *pacedSession) setUrgentHealth(health int) {
-	if health != nonUrgentHealth {
-		session.isUrgent.Store(true)
-		session.Promote(health)
+	if health == nonUrgentHealth {
+		return
+	}
+	session.Promote(health)
+	if wasUrgent := session.isUrgent.Swap(true); !wasUrgent {
+		close(session.promoted)
 	}
 }

@@ -63,6 +63,7 @@ type Worker struct {
 	Config
 	id       ranking.WorkerID
 	pacer    *bandwidth.Pacer
+	load     *loadLimiter
 	memory   *memoryBudget
 	cores    *coreLimiter
 	backlogs [workClassCount]backlog
@@ -86,6 +87,7 @@ func NewWorker(config Config) *Worker {
 		Config:         config,
 		id:             ranking.WorkerID(rand.Uint64()),
 		memory:         &memoryBudget{limits: newMemoryLimits(config.MemoryBudget)},
+		load:           newLoadLimiter(),
 		cores:          newCoreLimiter(runtime.GOMAXPROCS(0)),
 		connectionSeed: rand.Uint32(),
 	}
@@ -99,6 +101,7 @@ func (worker *Worker) Run(ctx context.Context) error {
 	goroutines := &worker.goroutines
 	defer goroutines.Wait()
 	goroutines.Go(func() { worker.pacer.Run(ctx) })
+	goroutines.Go(func() { worker.followBackgroundRate(ctx) })
 	goroutines.Go(func() { worker.delivery.run(ctx) })
 	goroutines.Go(func() { worker.renewLeases(ctx) })
 	goroutines.Go(func() { worker.publishStatistics(ctx) })

@@ -8,6 +8,7 @@ import (
 
 	"github.com/nimbara/nimbara/internal/model/fleet"
 	"github.com/nimbara/nimbara/internal/model/ids"
+	"github.com/nimbara/nimbara/internal/model/nodeload"
 	"github.com/nimbara/nimbara/internal/rpc/transfer"
 )
 
@@ -266,7 +267,7 @@ func (delivery *delivery) getSession(call *writeCall) *writeSession {
 	}
 	ctx, stop := context.WithCancel(delivery.ctx)
 	session = &writeSession{
-		pacedSession: delivery.worker.newSession(urgentHealth, func() {}),
+		pacedSession: delivery.worker.newSession(nodeload.Write, urgentHealth, func() {}),
 		urgentHealth: urgentHealth, createdAt: delivery.now, stop: stop,
 	}
 	delivery.sessions.latest[urgentHealth] = session

@@ -1,5 +1,5 @@
 // Package schedule runs on the control leader. It orders repair work across shards
-// and leases the bytes of repair.bandwidth_limit to workers. Its state is soft:
+// and leases the bytes of repair.bandwidth_limit to workers. It also sets the background rate. Its state is soft:
 // shards report again to a new leader within a second.
 package schedule
 
@@ -30,10 +30,12 @@ const (
 	restrictedPlanTimeout = 50 * time.Millisecond
 )
 
-// Service implements repairpb.ScheduleService and repairpb.WorkerService.
+// Service implements ScheduleService, WorkerService, CustomerLoadService and RepairLoadService of package repairpb.
 type Service struct {
 	repairpb.UnimplementedScheduleServiceServer
 	repairpb.UnimplementedWorkerServiceServer
+	repairpb.UnimplementedCustomerLoadServiceServer
+	repairpb.UnimplementedRepairLoadServiceServer
 	groups replication.Groups
 	fleet  fleet.Source
 	// term is nil unless this coordinator leads the control group.
@@ -47,6 +49,9 @@ type term struct {
 	leaseLock chan struct{}
 	allocator *bandwidth.Allocator
 	workers   workerRegistry
+
+	rateMutex sync.Mutex
+	rate      *RateController
 
 	mutex      sync.Mutex
 	planner    *Planner
@@ -65,6 +70,8 @@ func NewService(groups replication.Groups, source fleet.Source) *Service {
 func (service *Service) Register(registrar grpc.ServiceRegistrar) {
 	repairpb.RegisterScheduleServiceServer(registrar, service)
 	repairpb.RegisterWorkerServiceServer(registrar, service)
+	repairpb.RegisterCustomerLoadServiceServer(registrar, service)
+	repairpb.RegisterRepairLoadServiceServer(registrar, service)
 }
 
 // Run returns when ctx is canceled.
@@ -74,12 +81,14 @@ func (service *Service) Run(ctx context.Context) {
 			ended:     leaderContext.Done(),
 			leaseLock: make(chan struct{}, 1),
 			allocator: bandwidth.NewAllocator(time.Now()),
+			rate:      NewRateController(time.Now()),
 			planner:   NewPlanner(service.groups.GetShardCount()),
 			emergency: emergencyTracker{reports: map[ids.ShardID]demandReport{}},
 			reported:  make(chan struct{}),
 		})
 		<-leaderContext.Done()
 		service.term.Store(nil)
+		backgroundRateGauge.Set(0)
 	})
 }
 

@@ -1,0 +1,196 @@
+package schedule
+
+import (
+	"maps"
+	"math"
+	"time"
+
+	"github.com/nimbara/nimbara/internal/model/nodeload"
+	"github.com/nimbara/nimbara/internal/model/ranking"
+	"github.com/nimbara/nimbara/proto/repairpb"
+)
+
+const (
+	// A repair starts at initialCustomerFraction of the customers' load, and at least at minInitialRate.
+	initialCustomerFraction                = 1.0 / 4
+	minInitialRate          nodeload.Cores = 0.25
+	// The rate never falls below minCustomerFraction of the customers' load, nor below minWorkerRate for each active worker.
+	minCustomerFraction                = 1.0 / 16
+	minWorkerRate       nodeload.Cores = 0.02
+	// The customers' latency is a baseline while all repair stays within baselineFactor times the lowest rate. So latency
+	// that repair has not caused holds the rate down only until the gateways have adopted it.
+	baselineFactor = 1.5
+
+	// The rate is steady when targetSlowFraction of the customers' transfers are slow. A report counts with at most
+	// maxSlowFraction, which bounds the effect of one overloaded gateway.
+	targetSlowFraction = 0.01
+	maxSlowFraction    = 0.1
+	// The following are changes of the rate's logarithm in one nodeload.ReportInterval. linearGain applies without slow
+	// transfers, and is lowered by the same amount for each targetSlowFraction of them.
+	linearGain = 0.03
+	// fastGain doubles the rate in 0.6 s. Each consecutive interval with few slow transfers adds gainIncrement toward it.
+	fastGain      = 0.3
+	gainIncrement = 0.002
+
+	// customerLoadSpan is the time constant of the customers' mean load. Without a report for as long, there are none.
+	customerLoadSpan = 2 * time.Second
+	// loadReportLifetime covers a few lost reports of a worker.
+	loadReportLifetime = 2 * time.Second
+	// adoptionDelay is the time in which a new leader collects the workers' rates, and changes none.
+	adoptionDelay = time.Second
+)
+
+// RateController sets the fleet's background rate: the load that repairs and moves may put on the nodes, unless they
+// are urgent. The rate rises while the customers' latency holds, and falls when it rises. journal/background-rate.md has
+// the design. It has no clock and is not safe for concurrent use.
+type RateController struct {
+	createdAt, updatedAt time.Time
+	workers              map[ranking.WorkerID]workerLoad
+	customers            customerSums
+	customerReportedAt   time.Time
+	customerLoad         nodeload.Cores
+	// repairLoad and activeWorkerCount describe workers at updatedAt.
+	repairLoad        nodeload.Cores
+	activeWorkerCount int
+
+	// rate is 0 while there are no customers or no active workers.
+	rate nodeload.Cores
+	// The rate grows by fastGain up to fastGrowthLimit. peakRate is its value after the last interval without a decrease.
+	fastGrowthLimit, peakRate nodeload.Cores
+	// fastIntervalCount counts the increases since the last interval with half of targetSlowFraction.
+	fastIntervalCount int
+}
+
+type workerLoad struct {
+	*repairpb.RepairLoadReport
+	reportedAt time.Time
+}
+
+// customerSums are the gateways' reports since the last update.
+type customerSums struct{ nodeSeconds, sampleCount, slowCount float64 }
+
+// NewRateController returns the controller of a leader that takes over at now.
+func NewRateController(now time.Time) *RateController {
+	return &RateController{createdAt: now, updatedAt: now, workers: map[ranking.WorkerID]workerLoad{}}
+}
+
+// AddCustomerReport takes the report of a gateway.
+func (controller *RateController) AddCustomerReport(
+	report *repairpb.CustomerLoadReport, now time.Time,
+) *repairpb.CustomerLoadResponse {
+	sums := &controller.customers
+	sums.nodeSeconds += report.NodeSeconds
+	sums.sampleCount += float64(report.SampleCount)
+	sums.slowCount += min(float64(report.SlowCount), maxSlowFraction*float64(report.SampleCount))
+	controller.customerReportedAt = now
+	controller.updateIfDue(now)
+	isBaseline := controller.isAdopted(now) && controller.repairLoad <= baselineFactor*controller.getMinRate()
+	return &repairpb.CustomerLoadResponse{IsBaseline: isBaseline}
+}
+
+// AddWorkerReport returns the worker's share of the rate.
+func (controller *RateController) AddWorkerReport(report *repairpb.RepairLoadReport, now time.Time) *repairpb.RepairLoadResponse {
+	controller.workers[ranking.WorkerID(report.WorkerId)] = workerLoad{RepairLoadReport: report, reportedAt: now}
+	controller.updateIfDue(now)
+	var share nodeload.Cores
+	switch {
+	case !controller.isAdopted(now):
+		share = nodeload.Cores(report.Rate)
+	case !controller.hasCustomers(now):
+	case controller.rate == 0:
+		share = controller.getInitialRate() / nodeload.Cores(len(controller.workers))
+	case report.IsActive:
+		share = controller.rate / nodeload.Cores(controller.activeWorkerCount)
+	default:
+		// All idle workers may start before their next reports.
+		share = controller.rate / nodeload.Cores(len(controller.workers))
+	}
+	return &repairpb.RepairLoadResponse{Rate: float64(share)}
+}
+
+// GetRate returns 0 unless a rate applies to running work.
+func (controller *RateController) GetRate() nodeload.Cores { return controller.rate }
+
+func (controller *RateController) isAdopted(now time.Time) bool {
+	return now.Sub(controller.createdAt) >= adoptionDelay
+}
+
+func (controller *RateController) hasCustomers(now time.Time) bool {
+	return now.Sub(controller.customerReportedAt) <= customerLoadSpan
+}
+
+func (controller *RateController) getInitialRate() nodeload.Cores {
+	return max(initialCustomerFraction*controller.customerLoad, minInitialRate, controller.getMinRate())
+}
+
+func (controller *RateController) getMinRate() nodeload.Cores {
+	return max(minCustomerFraction*controller.customerLoad, minWorkerRate*nodeload.Cores(controller.activeWorkerCount))
+}
+
+func (controller *RateController) updateIfDue(now time.Time) {
+	interval := now.Sub(controller.updatedAt)
+	if interval < nodeload.ReportInterval {
+		return
+	}
+	customers := controller.customers
+	controller.customers = customerSums{}
+	controller.updatedAt = now
+	weight := nodeload.Cores(interval.Seconds() / max(min(now.Sub(controller.createdAt), customerLoadSpan), interval).Seconds())
+	controller.customerLoad += weight * (nodeload.Cores(customers.nodeSeconds/interval.Seconds()) - controller.customerLoad)
+
+	maps.DeleteFunc(controller.workers, func(_ ranking.WorkerID, worker workerLoad) bool {
+		return now.Sub(worker.reportedAt) > loadReportLifetime
+	})
+	controller.repairLoad = 0
+	controller.activeWorkerCount = 0
+	var grantedRate nodeload.Cores
+	isRateUsed := false
+	for _, worker := range controller.workers {
+		controller.repairLoad += nodeload.Cores(worker.BackgroundLoad + worker.UrgentLoad)
+		grantedRate += nodeload.Cores(max(worker.Rate, worker.BackgroundLoad))
+		if worker.IsActive {
+			controller.activeWorkerCount++
+			isRateUsed = isRateUsed || worker.BackgroundLoad >= worker.Rate/2
+		}
+	}
+
+	switch {
+	case !controller.isAdopted(now):
+	case controller.activeWorkerCount == 0 || !controller.hasCustomers(now):
+		controller.rate = 0
+		controller.fastGrowthLimit = nodeload.Cores(math.Inf(1))
+	case controller.rate == 0:
+		controller.rate = max(grantedRate, controller.getMinRate())
+		controller.peakRate = controller.rate
+	default:
+		controller.adjustRate(customers.slowCount/max(customers.sampleCount, 1), isRateUsed)
+	}
+}
+
+// adjustRate raises only a rate that is used, because nothing has shown that the nodes could carry another.
+func (controller *RateController) adjustRate(slowFraction float64, isRateUsed bool) {
+	gain := linearGain * (1 - slowFraction/targetSlowFraction)
+	switch {
+	case slowFraction > targetSlowFraction/2:
+		controller.fastIntervalCount = 0
+	case controller.rate < controller.fastGrowthLimit:
+		gain = min(fastGain, gain+math.Log(float64(controller.fastGrowthLimit/controller.rate)))
+	case isRateUsed:
+		controller.fastIntervalCount++
+		gain = min(fastGain, gain+gainIncrement*float64(controller.fastIntervalCount))
+	}
+	if gain < 0 || isRateUsed {
+		controller.rate *= nodeload.Cores(math.Exp(gain))
+	}
+	switch minRate := controller.getMinRate(); {
+	case controller.rate <= minRate:
+		// The latency has had another cause, so nothing is known of the nodes' capacity.
+		controller.rate = minRate
+		controller.fastGrowthLimit = nodeload.Cores(math.Inf(1))
+	case gain < 0:
+		// The reports are late, so the peak was above the capacity, and the rate falls below it while the queues drain.
+		controller.fastGrowthLimit = nodeload.Cores(math.Sqrt(float64(controller.peakRate * controller.rate)))
+	default:
+		controller.peakRate = controller.rate
+	}
+}

@@ -1,0 +1,60 @@
+package customerload
+
+import (
+	"slices"
+	"time"
+)
+
+const (
+	// A period lasts at least minPeriodDuration, and until it has minPeriodSamples. Further samples than
+	// maxPeriodSamples are ignored.
+	minPeriodDuration = 2 * time.Second
+	minPeriodSamples  = 50
+	maxPeriodSamples  = 4096
+	// The baseline is the median p99 of the last retainedPeriodCount periods. It follows a lasting change after half of them.
+	retainedPeriodCount = 9
+	// Periods count under any load until minPeriodCount exist, so that a gateway that starts during a repair has a baseline.
+	minPeriodCount = 3
+	// A transfer is slow beyond the baseline plus half of it, or plus minLatencyIncrease if that is more.
+	minLatencyIncrease = 100 * time.Millisecond
+)
+
+// baseline is the latency of one direction without the load of repair. The zero value has none yet.
+type baseline struct {
+	// latencies are those of the period that began at periodStart.
+	latencies   []time.Duration
+	periodStart time.Time
+	// periodLatencies has the p99 of each retained period, the oldest first.
+	periodLatencies []time.Duration
+	// latencyLimit is 0 until the first period has ended.
+	latencyLimit time.Duration
+}
+
+// addSample extends the current period. isBaseline is false while repair loads the nodes.
+func (baseline *baseline) addSample(latency time.Duration, isBaseline bool, now time.Time) {
+	if !isBaseline && len(baseline.periodLatencies) >= minPeriodCount {
+		return
+	}
+	if len(baseline.latencies) == 0 {
+		baseline.periodStart = now
+	}
+	if len(baseline.latencies) < maxPeriodSamples {
+		baseline.latencies = append(baseline.latencies, latency)
+	}
+	if len(baseline.latencies) >= minPeriodSamples && now.Sub(baseline.periodStart) >= minPeriodDuration {
+		baseline.endPeriod()
+	}
+}
+
+func (baseline *baseline) endPeriod() {
+	slices.Sort(baseline.latencies)
+	if len(baseline.periodLatencies) == retainedPeriodCount {
+		baseline.periodLatencies = slices.Delete(baseline.periodLatencies, 0, 1)
+	}
+	baseline.periodLatencies = append(baseline.periodLatencies, baseline.latencies[len(baseline.latencies)*99/100])
+	baseline.latencies = baseline.latencies[:0]
+
+	sorted := slices.Sorted(slices.Values(baseline.periodLatencies))
+	median := sorted[(len(sorted)-1)/2]
+	baseline.latencyLimit = median + max(median/2, minLatencyIncrease)
+}

@@ -1,0 +1,102 @@
+// Package customerload measures, in a gateway, how much its customers load the nodes and how often the nodes serve them
+// slowly. The control leader derives the fleet's background rate from the reports (journal/background-rate.md).
+//
+// The baseline is kept here, because it differs between gateways and must outlast a change of the control leader.
+package customerload
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/nimbara/nimbara/internal/base/poll"
+	"github.com/nimbara/nimbara/internal/model/ids"
+	"github.com/nimbara/nimbara/internal/model/nodeload"
+	"github.com/nimbara/nimbara/internal/rpc/router"
+	"github.com/nimbara/nimbara/proto/repairpb"
+)
+
+const (
+	// maxSampledPieceLength excludes the transfers whose latency depends on their size, which customers choose.
+	maxSampledPieceLength = 16 << 10
+	// reportTimeout ends a report whose content is too old for the control.
+	reportTimeout = time.Second
+)
+
+// callCounts has the calls of one transfer.
+var callCounts = [nodeload.DirectionCount]time.Duration{nodeload.Read: ids.RequiredPieces, nodeload.Write: ids.TotalPieces}
+
+// Meter sums the transfers of one gateway. It is safe for concurrent use, and the zero value is ready for use.
+type Meter struct {
+	mutex     sync.Mutex
+	baselines [nodeload.DirectionCount]baseline
+	// isUnderRepairLoad is from the last response.
+	isUnderRepairLoad bool
+	// These have not been reported.
+	cost                   time.Duration
+	sampleCount, slowCount uint32
+}
+
+// RecordTransfer adds a customer's read or upload, with pieceLength bytes in each call. latency is the time that it
+// waited for the nodes.
+func (meter *Meter) RecordTransfer(isWrite bool, pieceLength int, latency time.Duration) {
+	direction := nodeload.Read
+	if isWrite {
+		direction = nodeload.Write
+	}
+	meter.mutex.Lock()
+	defer meter.mutex.Unlock()
+	meter.cost += callCounts[direction] * nodeload.GetCallCost(direction, 1, int64(pieceLength))
+	if pieceLength > maxSampledPieceLength {
+		return
+	}
+	baseline := &meter.baselines[direction]
+	if baseline.latencyLimit != 0 {
+		meter.sampleCount++
+		if latency > baseline.latencyLimit {
+			meter.slowCount++
+		}
+	}
+	baseline.addSample(latency, !meter.isUnderRepairLoad, time.Now())
+}
+
+// TakeReport returns the transfers since the previous call, or nil if there were none.
+func (meter *Meter) TakeReport() *repairpb.CustomerLoadReport {
+	meter.mutex.Lock()
+	defer meter.mutex.Unlock()
+	if meter.cost == 0 {
+		return nil
+	}
+	report := &repairpb.CustomerLoadReport{
+		NodeSeconds: meter.cost.Seconds(), SampleCount: meter.sampleCount, SlowCount: meter.slowCount,
+	}
+	meter.cost = 0
+	meter.sampleCount = 0
+	meter.slowCount = 0
+	return report
+}
+
+// ApplyResponse takes the answer to a report.
+func (meter *Meter) ApplyResponse(response *repairpb.CustomerLoadResponse) {
+	meter.mutex.Lock()
+	defer meter.mutex.Unlock()
+	meter.isUnderRepairLoad = !response.IsBaseline
+}
+
+// Run reports to the control leader until ctx is canceled. It needs a gateway's certificate.
+func (meter *Meter) Run(ctx context.Context, coordinators *router.Router) {
+	poll.RunAtEachTick(ctx, nodeload.ReportInterval, func() {
+		report := meter.TakeReport()
+		if report == nil {
+			return
+		}
+		ctx, cancel := context.WithTimeout(ctx, reportTimeout)
+		defer cancel()
+		response, err := router.CallMethod(ctx, coordinators, ids.ControlGroup,
+			repairpb.NewCustomerLoadServiceClient, repairpb.CustomerLoadServiceClient.ReportCustomerLoad, report)
+		// Lost reports only let repair run faster, and the service reporter logs an unreachable leader.
+		if err == nil {
+			meter.ApplyResponse(response)
+		}
+	})
+}

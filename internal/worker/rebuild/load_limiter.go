@@ -1,0 +1,215 @@
+package rebuild
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/nimbara/nimbara/internal/base/poll"
+	"github.com/nimbara/nimbara/internal/model/nodeload"
+	"github.com/nimbara/nimbara/proto/repairpb"
+)
+
+const (
+	// loadBurstSpan is the unused time of the rate that calls may catch up on. It covers the delays of a busy scheduler.
+	loadBurstSpan = 50 * time.Millisecond
+	// A call that waits for the rate checks it again within these bounds. The lower one lets a timer admit many calls.
+	minLoadDelay = 2 * time.Millisecond
+	maxLoadDelay = 50 * time.Millisecond
+	// rateLifetime covers an election. A worker that cannot reach the scheduler for longer has no limit.
+	rateLifetime = 5 * time.Second
+)
+
+// loadLimiter spaces the calls that are not urgent at the worker's share of the fleet's background rate. Writes go before
+// reads, because they finish work. It is safe for concurrent use.
+type loadLimiter struct {
+	// turns has an element while a call of that direction is the first in its queue. The others wait to send one.
+	turns [nodeload.DirectionCount]chan struct{}
+
+	mutex sync.Mutex
+	// rate is 0 if there is no limit.
+	rate nodeload.Cores
+	// credit is the cost that may be admitted at creditAt. A call may make it negative.
+	credit   time.Duration
+	creditAt time.Time
+	// waitingCosts has the calls in waitForTurn.
+	waitingCosts [nodeload.DirectionCount]time.Duration
+	// backgroundCost and urgentCost have been admitted since reportedAt.
+	backgroundCost, urgentCost time.Duration
+	reportedAt                 time.Time
+}
+
+func newLoadLimiter() *loadLimiter {
+	limiter := &loadLimiter{reportedAt: time.Now()}
+	for direction := range limiter.turns {
+		limiter.turns[direction] = make(chan struct{}, 1)
+	}
+	return limiter
+}
+
+// admitCall returns nil when the rate admits a call of cost, or when promoted is closed.
+func (limiter *loadLimiter) admitCall(
+	ctx context.Context, direction nodeload.Direction, cost time.Duration, promoted <-chan struct{},
+) error {
+	select {
+	case <-promoted:
+	default:
+		if limiter.admitOrEnqueue(direction, cost) {
+			return nil
+		}
+		if isAdmitted := limiter.waitForTurn(ctx, direction, cost, promoted); isAdmitted {
+			return nil
+		}
+		limiter.withdrawCall(direction, cost)
+		if ctx.Err() != nil {
+			return ctx.Err()
+		}
+	}
+	limiter.mutex.Lock()
+	defer limiter.mutex.Unlock()
+	limiter.urgentCost += cost
+	return nil
+}
+
+func (limiter *loadLimiter) admitOrEnqueue(direction nodeload.Direction, cost time.Duration) (isAdmitted bool) {
+	limiter.mutex.Lock()
+	defer limiter.mutex.Unlock()
+	if limiter.waitingCosts[direction] == 0 && limiter.getDelay(direction) == 0 {
+		limiter.chargeCall(cost)
+		return true
+	}
+	limiter.waitingCosts[direction] += cost
+	return false
+}
+
+func (limiter *loadLimiter) waitForTurn(
+	ctx context.Context, direction nodeload.Direction, cost time.Duration, promoted <-chan struct{},
+) (isAdmitted bool) {
+	select {
+	case limiter.turns[direction] <- struct{}{}:
+		defer func() { <-limiter.turns[direction] }()
+	case <-promoted:
+		return false
+	case <-ctx.Done():
+		return false
+	}
+	for {
+		delay := limiter.admitFirstCall(direction, cost)
+		if delay == 0 {
+			return true
+		}
+		select {
+		case <-time.After(delay):
+		case <-promoted:
+			return false
+		case <-ctx.Done():
+			return false
+		}
+	}
+}
+
+// admitFirstCall returns 0 if it has admitted the call, and otherwise the time until the next attempt.
+func (limiter *loadLimiter) admitFirstCall(direction nodeload.Direction, cost time.Duration) time.Duration {
+	limiter.mutex.Lock()
+	defer limiter.mutex.Unlock()
+	delay := limiter.getDelay(direction)
+	if delay == 0 {
+		limiter.waitingCosts[direction] -= cost
+		limiter.chargeCall(cost)
+	}
+	return delay
+}
+
+func (limiter *loadLimiter) withdrawCall(direction nodeload.Direction, cost time.Duration) {
+	limiter.mutex.Lock()
+	defer limiter.mutex.Unlock()
+	limiter.waitingCosts[direction] -= cost
+}
+
+// getDelay returns 0 if a call may start now. The mutex is held.
+func (limiter *loadLimiter) getDelay(direction nodeload.Direction) time.Duration {
+	if limiter.rate == 0 {
+		limiter.credit = 0
+		return 0
+	}
+	now := time.Now()
+	earned := limiter.rate.GetCost(min(now.Sub(limiter.creditAt), rateLifetime))
+	limiter.credit = min(limiter.credit+earned, limiter.rate.GetCost(loadBurstSpan))
+	limiter.creditAt = now
+	missing := -limiter.credit
+	if direction == nodeload.Read {
+		missing += limiter.waitingCosts[nodeload.Write]
+	}
+	if missing <= 0 {
+		return 0
+	}
+	return min(max(time.Duration(float64(missing)/float64(limiter.rate)), minLoadDelay), maxLoadDelay)
+}
+
+// chargeCall is called with the mutex held.
+func (limiter *loadLimiter) chargeCall(cost time.Duration) {
+	limiter.credit -= cost
+	limiter.backgroundCost += cost
+}
+
+// getQueueDelay returns the time in which the rate admits the waiting calls of direction, those that precede them, and
+// furtherCost.
+func (limiter *loadLimiter) getQueueDelay(direction nodeload.Direction, furtherCost time.Duration) time.Duration {
+	limiter.mutex.Lock()
+	defer limiter.mutex.Unlock()
+	if limiter.rate == 0 {
+		return 0
+	}
+	cost := limiter.waitingCosts[nodeload.Write] + furtherCost
+	if direction == nodeload.Read {
+		cost += limiter.waitingCosts[nodeload.Read]
+	}
+	return time.Duration(float64(cost) / float64(limiter.rate))
+}
+
+func (limiter *loadLimiter) setRate(rate nodeload.Cores) {
+	limiter.mutex.Lock()
+	defer limiter.mutex.Unlock()
+	limiter.rate = rate
+}
+
+func (limiter *loadLimiter) takeReport(now time.Time) *repairpb.RepairLoadReport {
+	limiter.mutex.Lock()
+	defer limiter.mutex.Unlock()
+	interval := max(now.Sub(limiter.reportedAt), nodeload.ReportInterval)
+	report := &repairpb.RepairLoadReport{
+		BackgroundLoad: float64(nodeload.GetLoad(limiter.backgroundCost, interval)),
+		UrgentLoad:     float64(nodeload.GetLoad(limiter.urgentCost, interval)),
+		Rate:           float64(limiter.rate),
+	}
+	limiter.backgroundCost = 0
+	limiter.urgentCost = 0
+	limiter.reportedAt = now
+	return report
+}
+
+// followBackgroundRate reports the worker's load and applies the scheduler's answers, until ctx is canceled.
+func (worker *Worker) followBackgroundRate(ctx context.Context) {
+	var answeredAt time.Time
+	poll.RunNowAndAtEachTick(ctx, nodeload.ReportInterval, func() {
+		report := worker.load.takeReport(time.Now())
+		report.WorkerId = uint64(worker.id)
+		report.IsActive = report.BackgroundLoad > 0 || worker.hasBackgroundWork()
+		response, err := worker.Coordinator.ReportRepairLoad(ctx, report)
+		if err == nil {
+			answeredAt = time.Now()
+			worker.load.setRate(nodeload.Cores(response.Rate))
+		} else if time.Since(answeredAt) > rateLifetime {
+			worker.load.setRate(0)
+		}
+	})
+}
+
+func (worker *Worker) hasBackgroundWork() bool {
+	for class := classNormal; class < workClassCount; class++ {
+		if !worker.backlogs[class].isEmpty() || worker.delivery.pendingBytes[class].Load() > 0 {
+			return true
+		}
+	}
+	return false
+}
