@@ -37,12 +37,14 @@ type commitKey struct {
 
 func (delivery *delivery) recordReceipt(write *pieceWrite) {
 	task := write.piece.task
-	if len(task.receipts) == 0 || task.receipts[len(task.receipts)-1].commitDeadline != write.CommitDeadline {
-		task.receipts = append(task.receipts, receiptList{
-			commitDeadline: write.CommitDeadline, replacements: make([]byte, 0, len(task.pieces)*workwire.ReplacementSize),
-		})
+	receipts := &task.receipts
+	if receipts.replacements == nil || receipts.commitDeadline != write.CommitDeadline {
+		if receipts.replacements != nil {
+			task.olderReceipts = append(task.olderReceipts, *receipts)
+		}
+		receipts.commitDeadline = write.CommitDeadline
+		receipts.replacements = make([]byte, 0, len(task.pieces)*workwire.ReplacementSize)
 	}
-	receipts := &task.receipts[len(task.receipts)-1]
 	replaced := task.getExpectedSlot(write.Number)
 	receipts.replacements = workwire.AppendReplacement(receipts.replacements, workwire.Replacement{
 		Slot: replaced, Target: write.Node.Alias, KeyVersion: write.Node.KeyVersion, MAC: write.ReceiptMAC,
@@ -138,7 +140,19 @@ func (delivery *delivery) handleEndedCommit(lease *lease) {
 	}
 }
 
-// buildCommitRequests takes the losses and the first receiptList of each of tasks, and schedules the remaining ones.
+// takeOldestReceipts returns the zero value if every receipt has been taken.
+func (task *segmentTask) takeOldestReceipts() receiptList {
+	if len(task.olderReceipts) > 0 {
+		oldest := task.olderReceipts[0]
+		task.olderReceipts = slices.Delete(task.olderReceipts, 0, 1)
+		return oldest
+	}
+	latest := task.receipts
+	task.receipts = receiptList{}
+	return latest
+}
+
+// buildCommitRequests takes the losses and the oldest receiptList of each of tasks, and schedules the remaining ones.
 func (delivery *delivery) buildCommitRequests(
 	lease *lease, tasks []*segmentTask,
 ) map[commitKey]*repairpb.CommitResultsRequest {
@@ -154,16 +168,16 @@ func (delivery *delivery) buildCommitRequests(
 			result.LostFirstStripes = append(result.LostFirstStripes, loss.firstStripe)
 		}
 		task.losses = nil
-		if len(task.receipts) > 0 {
-			key.commitDeadline = task.receipts[0].commitDeadline
-			result.Replacements = task.receipts[0].replacements
-			task.receipts = slices.Delete(task.receipts, 0, 1)
+		if receipts := task.takeOldestReceipts(); receipts.replacements != nil {
+			key.commitDeadline = receipts.commitDeadline
+			result.Replacements = receipts.replacements
 			task.hasCommittedPiece = true
 		}
-		if len(task.receipts) > 0 {
+		hasFurtherReceipts := task.receipts.replacements != nil
+		if hasFurtherReceipts {
 			delivery.scheduleCommit(task, 0)
 		}
-		result.IsPartial = !task.isFinished || len(task.receipts) > 0
+		result.IsPartial = !task.isFinished || hasFurtherReceipts
 		result.IsInconsistent = !result.IsPartial && task.failure == resultInconsistent
 		lease.isCommitted[task.indexInLease].Store(!result.IsPartial)
 		if requests[key] == nil {

@@ -298,7 +298,10 @@ func (delivery *delivery) releaseUnusedBlocks() {
 func (delivery *delivery) endPiece(piece *piece) {
 	task := piece.task
 	piece.hasEnded = true
-	task.pieces = removeElement(task.pieces, piece)
+	lastIndex := len(task.pieces) - 1
+	task.pieces[slices.Index(task.pieces, piece)] = task.pieces[lastIndex]
+	task.pieces[lastIndex] = nil
+	task.pieces = task.pieces[:lastIndex]
 	delivery.queue.removePiece(piece)
 	for _, write := range piece.writes {
 		write.cancel()

@@ -22,56 +22,6 @@ func (task *segmentTask) getQueueKey(threshold int) queueKey {
 
 func (key queueKey) getHealth() int { return int(key >> queueKeyHealthShift) }
 
-// pieceLists orders pieces by the health of their queueKey, and then by insertion, in constant time.
-type pieceLists struct {
-	// heads has the first piece of a circular list for each health. Invariant: those below lowestHealth are nil.
-	heads        [ids.TotalPieces + 1]*piece
-	lowestHealth int
-}
-
-func (lists *pieceLists) appendPiece(piece *piece, key queueKey) {
-	piece.queueKey = key
-	health := key.getHealth()
-	lists.lowestHealth = min(lists.lowestHealth, health)
-	head := lists.heads[health]
-	if head == nil {
-		lists.heads[health] = piece
-		piece.previous = piece
-		piece.next = piece
-		return
-	}
-	piece.previous = head.previous
-	piece.next = head
-	head.previous.next = piece
-	head.previous = piece
-}
-
-func (lists *pieceLists) unlinkPiece(piece *piece) {
-	head := &lists.heads[piece.queueKey.getHealth()]
-	if piece.next == piece {
-		*head = nil
-	} else if *head == piece {
-		*head = piece.next
-	}
-	piece.previous.next = piece.next
-	piece.next.previous = piece.previous
-	piece.previous = nil
-	piece.next = nil
-}
-
-func (lists *pieceLists) setKey(piece *piece, key queueKey) {
-	lists.unlinkPiece(piece)
-	lists.appendPiece(piece, key)
-}
-
-// getHead requires a piece in any list.
-func (lists *pieceLists) getHead() *piece {
-	for lists.heads[lists.lowestHealth] == nil {
-		lists.lowestHealth++
-	}
-	return lists.heads[lists.lowestHealth]
-}
-
 // targetSpeed separates the targets that hold the memory of a write for long from the others.
 type targetSpeed uint8
 
@@ -85,9 +35,8 @@ const (
 
 // targetQueue is the pending pieces and the calls of one node.
 type targetQueue struct {
-	alias ids.NodeAlias
-	// pieces is nil while none is queued.
-	pieces *pieceLists
+	alias  ids.NodeAlias
+	pieces pieceLists
 	// calls are in the order of their start.
 	calls []*writeCall
 	// queuedBytes is the size of pieces, and activeBytes that of calls.
@@ -103,7 +52,7 @@ type targetQueue struct {
 
 // isBusy reports whether a further piece would wait for the target.
 func (target *targetQueue) isBusy() bool {
-	return len(target.calls) > 0 && (target.pieces != nil || target.speed == speedSlow || target.isFailing)
+	return len(target.calls) > 0 && (!target.pieces.isEmpty() || target.speed == speedSlow || target.isFailing)
 }
 
 // pieceQueue is the pieces that wait for a write, in the order of their queueKey. It is indexed by target, so that
@@ -146,9 +95,6 @@ func (queue *pieceQueue) addPiece(piece *piece, key queueKey, now time.Time) {
 	}
 	piece.queue = target
 	piece.queuedAt = now
-	if target.pieces == nil {
-		target.pieces = &pieceLists{lowestHealth: key.getHealth()}
-	}
 	target.pieces.appendPiece(piece, key)
 	target.queuedBytes += piece.task.pieceMemory
 	queue.markChanged(target)
@@ -160,18 +106,15 @@ func (queue *pieceQueue) removePiece(piece *piece) {
 	if target == nil {
 		return
 	}
-	target.pieces.unlinkPiece(piece)
+	target.pieces.removePiece(piece)
 	target.queuedBytes -= piece.task.pieceMemory
-	if target.queuedBytes == 0 {
-		target.pieces = nil
-	}
 	piece.queue = nil
 	queue.markChanged(target)
 }
 
 // getFirstPiece returns nil if no piece waits for target. A receipt raises the keys of its segment's pieces only here.
 func (target *targetQueue) getFirstPiece(threshold int) *piece {
-	for target.pieces != nil {
+	for !target.pieces.isEmpty() {
 		first := target.pieces.getHead()
 		key := first.task.getQueueKey(threshold)
 		if key == first.queueKey {

@@ -30,7 +30,7 @@ type leasedSegment struct {
 	flags        record.Flags
 	layout       segment.Layout
 	segment      transfer.Segment
-	// pieceMemory is the result of computePieceMemory.
+	// pieceMemory is the result of computePieceMemory. It is last, beside the first fields of segmentTask.
 	pieceMemory int64
 }
 
@@ -57,8 +57,10 @@ func computePieceMemory(pieceLength int) int64 {
 // the delivery's goroutine uses the fields outside leasedSegment.
 type segmentTask struct {
 	leasedSegment
-	// slotState includes the stored pieces and the losses that the jobs have found.
-	slotState
+	// The fields up to commitDueAt are adjacent, because each write uses them.
+
+	// health is from the last assessment, plus 1 for each receipt since then.
+	health int
 	// sequence orders the tasks of equal health. It is 0 until the end of the first job.
 	sequence uint64
 	// class is that of the first job.
@@ -71,43 +73,48 @@ type segmentTask struct {
 	hasJob, isFinished bool
 	// isChanged is set while the task is in delivery.changedTasks.
 	isChanged bool
+	// pieces are neither stored nor dropped, and have no order.
+	pieces      []*piece
+	storedCount int
+	// assessedView is the value of delivery.viewNumber at the last assessment. A receipt resets it to 0.
+	assessedView uint64
+	// progressAt is the later of rebuiltAt and the last receipt.
+	progressAt time.Time
+	// receipts has the latest that have not been committed, and olderReceipts those with earlier deadlines.
+	receipts receiptList
+	// commitDueAt is zero unless the task is in lease.uncommittedTasks.
+	commitDueAt   time.Time
+	olderReceipts []receiptList
+	// losses have not been committed.
+	losses []foundLoss
+	// hasCommittedPiece is set once a commit has included a receipt.
+	hasCommittedPiece bool
 
-	// pieces are neither stored nor dropped.
-	pieces []*piece
+	// slotState includes the stored pieces and the losses that the jobs have found.
+	slotState
 	// reportedLosses are lost in the shard's record, and wait for the next assessment.
 	reportedLosses []workwire.Slot
 	// failedTargets have failed a write of this segment.
 	failedTargets []ids.NodeAlias
 	// uncopiedSlots and fallbackSlots are those of the last job.
 	uncopiedSlots, fallbackSlots []ids.PieceNumber
-	storedCount                  int
 	// failure is the result of the task if it stores no piece.
 	failure jobResult
 	// isFitnessRecorded is set once Config.Fitness has counted the task.
 	isFitnessRecorded bool
-	// rebuiltAt is the end of the last job that added pieces, and progressAt the later of that and the last receipt.
-	rebuiltAt, progressAt time.Time
+	// rebuiltAt is the end of the last job that added pieces.
+	rebuiltAt time.Time
 
-	// These fields are from the last assessment, except that each receipt since then has added 1 to health.
-	health                      int
+	// These two are from the last assessment.
 	isUnrecoverable, isRepaired bool
-	// These are the values of delivery.viewNumber at the last assessment, search for targets and check for missing
-	// pieces. A receipt resets assessedView to 0.
-	assessedView, searchedView, projectedView uint64
+	// These are the values of delivery.viewNumber at the last search for targets and check for missing pieces.
+	searchedView, projectedView uint64
 	// In an unchanged view, a failed search for targets is repeated at nextSearchAt. Each doubles searchDelay.
 	nextSearchAt time.Time
 	searchDelay  time.Duration
 	// These are the same for retryFailedTargets.
 	nextRetryAt time.Time
 	retryDelay  time.Duration
-
-	// losses and receipts have not been committed.
-	losses   []foundLoss
-	receipts []receiptList
-	// commitDueAt is zero unless the task is in lease.uncommittedTasks.
-	commitDueAt time.Time
-	// hasCommittedPiece is set once a commit has included a receipt.
-	hasCommittedPiece bool
 }
 
 // foundLoss is a piece that its holder lacks or has corrupted.
@@ -131,10 +138,10 @@ type piece struct {
 
 	// queue is that of target while the piece waits for a write, and otherwise nil.
 	queue *targetQueue
-	// previous and next are the neighbors in queue.pieces.
-	previous, next *piece
-	queueKey       queueKey
-	queuedAt       time.Time
+	// queueIndex is the position in the pieceList of queueKey.
+	queueIndex int
+	queueKey   queueKey
+	queuedAt   time.Time
 	// writes are in progress, and writeCount also counts those that have failed.
 	writes     []*pieceWrite
 	writeCount uint8

@@ -162,6 +162,7 @@ func (delivery *delivery) predictWrite(node *fleet.Node, size int) transfer.Pred
 // startCall binds the first pieces of target to it.
 func (delivery *delivery) startCall(target *targetQueue) {
 	pieces := make([]*piece, 0, maxCallPieces)
+	upcoming := make([]*piece, 0, prefetchChunkSize)
 	piece := target.getFirstPiece(delivery.threshold)
 	call := &writeCall{
 		target:    target,
@@ -173,6 +174,9 @@ func (delivery *delivery) startCall(target *targetQueue) {
 	byteLimit := delivery.estimateCallSize(target)
 	for piece != nil && piece.task.isUrgent == call.isUrgent && len(pieces) < maxCallPieces &&
 		call.activeBytes+piece.task.pieceMemory <= byteLimit {
+		if len(pieces)%prefetchChunkSize == 0 {
+			prefetchPieces(target.pieces.appendFirstPieces(upcoming))
+		}
 		delivery.queue.removePiece(piece)
 		delivery.queue.addActiveBytes(call, piece.task.pieceMemory)
 		pieces = append(pieces, piece)
@@ -293,8 +297,15 @@ func (delivery *delivery) handleWrites(session *writeSession, events transfer.Ev
 		write.piece.task.nextSearchAt = time.Time{}
 		delivery.review.isRequested = true
 	}
-	for _, ended := range events.Writes {
-		delivery.endWrite(ended.Tag.(*pieceWrite))
+	for endedWrites := range slices.Chunk(events.Writes, prefetchChunkSize) {
+		writes := make([]*pieceWrite, 0, prefetchChunkSize)
+		for _, ended := range endedWrites {
+			writes = append(writes, ended.Tag.(*pieceWrite))
+		}
+		prefetchWrites(writes)
+		for _, write := range writes {
+			delivery.endWrite(write)
+		}
 	}
 	session.activeCount -= len(events.Writes)
 }
