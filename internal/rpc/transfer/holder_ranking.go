@@ -18,6 +18,13 @@ const (
 // stallPenalty exceeds the predicted completion at any holder that answers.
 const stallPenalty = time.Hour
 
+// A call costs a node as much as 20 further small pieces. So the reads of a batch prefer a node that already has one,
+// up to maxPreferredCallSize, unless another is sharedCallPreference times as fast.
+const (
+	maxPreferredCallSize = 32 << 10
+	sharedCallPreference = 2
+)
+
 func newCandidate(tier Tier, completion time.Duration, holderIndex int) candidate {
 	microseconds := min(max(completion.Microseconds(), 0), maxCandidateMicroseconds)
 	return candidate(tier)<<candidateTierShift |
@@ -50,6 +57,9 @@ func (plan *plan) rankHolders(storage []candidate, read *Read) []candidate {
 			tier = TierLastResort
 		}
 		completion := node.forecast.predictCompletion(node.plannedSize + read.rangeSize)
+		if node.plannedSize > 0 && node.plannedSize+read.rangeSize <= maxPreferredCallSize {
+			completion = node.forecast.predictCompletion(read.rangeSize) / sharedCallPreference
+		}
 		if busyCount := read.holderStates[index].busyCount; busyCount > 0 {
 			// Near holders look fastest again after each pause, so a read would rotate among busy ones.
 			completion += min(minBusyPause<<busyCount, maxBusyPause)

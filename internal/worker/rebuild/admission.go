@@ -11,12 +11,12 @@ import (
 )
 
 const (
-	maxBatchSegments = 4096
+	maxBatchSegments = 8192
 	// baseBatchBytes is one large segment, or about 1,200 segments of 29 KiB.
 	baseBatchBytes = 64 << 20
 	// A batch of small segments reads from most nodes, with one call each. In a large fleet,
-	// batchBytesPerNode gives such a call about six pieces of 1 KiB.
-	batchBytesPerNode = 8 << 10
+	// batchBytesPerNode gives such a call about 15 pieces of 1 KiB, which cost a node about as much as the call itself.
+	batchBytesPerNode = 20 << 10
 	// cappedBatchSpan is the size of a batch under a bandwidth limit, as time at
 	// the limit. Work that is leased further ahead would weaken the order.
 	cappedBatchSpan = 250 * time.Millisecond
@@ -149,14 +149,10 @@ func (worker *Worker) hasRoomFor(class workClass, share float64) bool {
 }
 
 func (worker *Worker) getBatchByteLimit() int64 {
-	byteLimit := worker.getUncappedBatchByteLimit()
+	view, _ := worker.Fleet.GetView()
+	byteLimit := min(max(baseBatchBytes, batchBytesPerNode*int64(view.Nodes.GetAliasLimit())), worker.memory.limits.group)
 	if limit := worker.getBandwidthLimit(); limit != 0 {
 		return min(byteLimit, int64(float64(limit)*cappedBatchSpan.Seconds()))
 	}
 	return byteLimit
-}
-
-func (worker *Worker) getUncappedBatchByteLimit() int64 {
-	view, _ := worker.Fleet.GetView()
-	return min(max(baseBatchBytes, batchBytesPerNode*int64(view.Nodes.GetAliasLimit())), worker.MemoryBudget/4)
 }

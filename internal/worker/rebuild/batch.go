@@ -47,7 +47,7 @@ func (batch *batch) startJobs() {
 		batch.cancel()
 	}
 	var requesting sync.WaitGroup
-	for _, jobs := range partitionJobs(batch.jobs, worker.getUncappedBatchByteLimit()) {
+	for _, jobs := range partitionJobs(batch.jobs, worker.memory.limits.group) {
 		requesting.Add(1)
 		batch.memoryWaiters.Add(1)
 		group := newJobGroup(worker, jobs)

@@ -339,7 +339,7 @@ func (delivery *delivery) advanceTasks() {
 	delivery.changedTasks = slices.Delete(delivery.changedTasks, 0, len(delivery.changedTasks))
 	worker := delivery.worker
 	for _, batchJobs := range delivery.newJobs {
-		for _, jobs := range partitionJobs(batchJobs, worker.getUncappedBatchByteLimit()) {
+		for _, jobs := range partitionJobs(batchJobs, worker.memory.limits.group) {
 			group := newJobGroup(worker, jobs)
 			worker.goroutines.Go(func() { group.runJobs(func() {}, func() {}) })
 		}

@@ -12,9 +12,13 @@ import (
 	"github.com/nimbara/nimbara/internal/model/ranking"
 )
 
-// flushInterval bounds the wait of a small segment for the others of its group or lease. A write costs a sync at every
-// target, and a commit a log entry, however few their segments are.
-const flushInterval = 200 * time.Millisecond
+const (
+	// flushInterval bounds the wait of a small segment for the others of its group or lease. A write costs a sync at every
+	// target, and a commit a log entry, however few their segments are.
+	flushInterval = 200 * time.Millisecond
+	// Unless it is urgent, it waits for up to maxFlushDelay while most of its group is still being read.
+	maxFlushDelay = time.Second
+)
 
 // jobGroup runs jobs of one batch and one class, whose reads share calls, and passes them to the delivery. One goroutine
 // uses it.
@@ -155,12 +159,14 @@ func (group *jobGroup) readSegments(ctx context.Context, notifyStarted func()) e
 	group.startReads(group.jobs)
 	notifyStarted()
 	group.rebuildJobs(cachedJobs)
+	var firstEndedAt time.Time
 	hasEnded := func(job *job) bool { return job.phase == phaseEnded }
 	for slices.ContainsFunc(group.jobs, func(job *job) bool { return !hasEnded(job) }) {
 		select {
 		case <-group.session.Ready():
 			if !slices.ContainsFunc(group.jobs, hasEnded) {
 				flushTicker.Reset(flushInterval)
+				firstEndedAt = time.Now()
 			}
 			group.backlog.recordRead(group.backlogPosition)
 			group.handleReads(group.session.TakeEvents().Reads)
@@ -173,8 +179,10 @@ func (group *jobGroup) readSegments(ctx context.Context, notifyStarted func()) e
 		case <-flushTicker.C:
 			group.session.CancelCallsToOfflineNodes(view.Nodes) // A read asks them again as its last resort.
 			group.abandonRevokedJobs()
-			group.deliverEndedJobs()
-			group.memory.shrinkTo(group.getMemorySize())
+			if group.isUrgent() || group.hasMostlyEnded() || time.Since(firstEndedAt) >= maxFlushDelay {
+				group.deliverEndedJobs()
+				group.memory.shrinkTo(group.getMemorySize())
+			}
 		case <-group.memory.recalled:
 			return nil
 		case <-ctx.Done():
@@ -182,6 +190,16 @@ func (group *jobGroup) readSegments(ctx context.Context, notifyStarted func()) e
 		}
 	}
 	return nil
+}
+
+func (group *jobGroup) hasMostlyEnded() bool {
+	endedCount := 0
+	for _, job := range group.jobs {
+		if job.phase == phaseEnded {
+			endedCount++
+		}
+	}
+	return 4*endedCount >= 3*len(group.jobs)
 }
 
 // abandonRevokedJobs ends the jobs that have lost their lease.

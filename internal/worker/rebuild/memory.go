@@ -26,10 +26,14 @@ type memoryLimits struct {
 	send int64
 	// reservation is the largest part of shared that one jobGroup reserves.
 	reservation int64
+	// group is the same for a group of small jobs.
+	group int64
 }
 
 func newMemoryLimits(budget int64) memoryLimits {
-	return memoryLimits{shared: budget / 16 * 11, growth: budget / 16, send: budget / 4, reservation: budget / 2}
+	return memoryLimits{
+		shared: budget / 16 * 11, growth: budget / 16, send: budget / 4, reservation: budget / 2, group: budget / 4,
+	}
 }
 
 // memoryBudget grants memoryLimits.shared to jobs by lowest health, and then in the order of their requests. It is safe
