@@ -112,7 +112,10 @@ func (service *Service) measureDemand(
 
 // hasNodeReturned reports whether a node became reachable or selectable.
 func hasNodeReturned(before, after *fleet.Table) bool {
-	for node := range after.AllNodes() {
+	for _, node := range before.AllDifferences(after) {
+		if node == nil {
+			continue
+		}
 		previous := before.GetFacts(node.Alias)
 		if (node.Facts.IsReachable() && !previous.IsReachable()) ||
 			(node.Facts.IsSelectable() && !previous.IsSelectable()) {

@@ -26,8 +26,8 @@ type baseline struct {
 	periodStart time.Time
 	// periodLatencies has the p99 of each retained period, the oldest first.
 	periodLatencies []time.Duration
-	// latencyLimit is 0 until the first period has ended.
-	latencyLimit time.Duration
+	// A transfer is delayed beyond delayedLatency, and slow beyond slowLatency. Both are 0 until the first period ends.
+	delayedLatency, slowLatency time.Duration
 }
 
 // addSample extends the current period. isBaseline is false while repair loads the nodes.
@@ -56,5 +56,7 @@ func (baseline *baseline) endPeriod() {
 
 	sorted := slices.Sorted(slices.Values(baseline.periodLatencies))
 	median := sorted[(len(sorted)-1)/2]
-	baseline.latencyLimit = median + max(median/2, minLatencyIncrease)
+	increase := max(median/2, minLatencyIncrease)
+	baseline.delayedLatency = median + increase/3
+	baseline.slowLatency = median + increase
 }

@@ -33,8 +33,8 @@ type Meter struct {
 	// isUnderRepairLoad is from the last response.
 	isUnderRepairLoad bool
 	// These have not been reported.
-	cost                   time.Duration
-	sampleCount, slowCount uint32
+	cost                                 time.Duration
+	sampleCount, delayedCount, slowCount uint32
 }
 
 // RecordTransfer adds a customer's read or upload, with pieceLength bytes in each call. latency is the time that it
@@ -51,9 +51,12 @@ func (meter *Meter) RecordTransfer(isWrite bool, pieceLength int, latency time.D
 		return
 	}
 	baseline := &meter.baselines[direction]
-	if baseline.latencyLimit != 0 {
+	if baseline.slowLatency != 0 {
 		meter.sampleCount++
-		if latency > baseline.latencyLimit {
+		if latency > baseline.delayedLatency {
+			meter.delayedCount++
+		}
+		if latency > baseline.slowLatency {
 			meter.slowCount++
 		}
 	}
@@ -68,10 +71,11 @@ func (meter *Meter) TakeReport() *repairpb.CustomerLoadReport {
 		return nil
 	}
 	report := &repairpb.CustomerLoadReport{
-		NodeSeconds: meter.cost.Seconds(), SampleCount: meter.sampleCount, SlowCount: meter.slowCount,
+		NodeSeconds: meter.cost.Seconds(), SampleCount: meter.sampleCount, DelayedCount: meter.delayedCount, SlowCount: meter.slowCount,
 	}
 	meter.cost = 0
 	meter.sampleCount = 0
+	meter.delayedCount = 0
 	meter.slowCount = 0
 	return report
 }

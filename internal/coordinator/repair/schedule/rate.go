@@ -27,10 +27,19 @@ const (
 	maxSlowFraction    = 0.1
 	// The following are changes of the rate's logarithm in one nodeload.ReportInterval. linearGain applies without slow
 	// transfers, and is lowered by the same amount for each targetSlowFraction of them.
-	linearGain = 0.03
-	// fastGain doubles the rate in 0.6 s. Each consecutive interval with few slow transfers adds gainIncrement toward it.
+	linearGain = 0.02
+	// proportionalGain lowers the rate likewise, but only for one interval. That drains a queue without lowering the rate
+	// that follows.
+	proportionalGain = 0.1
+	// fastGain doubles the rate in 0.6 s. Each consecutive interval with few delayed transfers adds gainIncrement toward it.
 	fastGain      = 0.3
 	gainIncrement = 0.002
+	// From maxDelayedFraction, queues are forming. Faster growth would fill them before the slow transfers are reported.
+	maxDelayedFraction = 0.04
+	// The rate grows to at most maxUnusedFactor times its used part, because nothing has shown that the nodes can carry more.
+	// That part is the highest recent one, and decays by usedRateDecay in each interval.
+	maxUnusedFactor = 1.6
+	usedRateDecay   = 0.85
 
 	// customerLoadSpan is the time constant of the customers' mean load. Without a report for as long, there are none.
 	customerLoadSpan = 2 * time.Second
@@ -57,7 +66,11 @@ type RateController struct {
 	rate nodeload.Cores
 	// The rate grows by fastGain up to fastGrowthLimit. peakRate is its value after the last interval without a decrease.
 	fastGrowthLimit, peakRate nodeload.Cores
-	// fastIntervalCount counts the increases since the last interval with half of targetSlowFraction.
+	// slowFraction is that of the last interval.
+	slowFraction float64
+	// usedRate is the rate whose share the fastest worker has used.
+	usedRate nodeload.Cores
+	// fastIntervalCount counts the increases since the last interval with maxDelayedFraction.
 	fastIntervalCount int
 }
 
@@ -67,7 +80,7 @@ type workerLoad struct {
 }
 
 // customerSums are the gateways' reports since the last update.
-type customerSums struct{ nodeSeconds, sampleCount, slowCount float64 }
+type customerSums struct{ nodeSeconds, sampleCount, delayedCount, slowCount float64 }
 
 // NewRateController returns the controller of a leader that takes over at now.
 func NewRateController(now time.Time) *RateController {
@@ -81,6 +94,7 @@ func (controller *RateController) AddCustomerReport(
 	sums := &controller.customers
 	sums.nodeSeconds += report.NodeSeconds
 	sums.sampleCount += float64(report.SampleCount)
+	sums.delayedCount += float64(report.DelayedCount)
 	sums.slowCount += min(float64(report.SlowCount), maxSlowFraction*float64(report.SampleCount))
 	controller.customerReportedAt = now
 	controller.updateIfDue(now)
@@ -100,16 +114,22 @@ func (controller *RateController) AddWorkerReport(report *repairpb.RepairLoadRep
 	case controller.rate == 0:
 		share = controller.getInitialRate() / nodeload.Cores(len(controller.workers))
 	case report.IsActive:
-		share = controller.rate / nodeload.Cores(controller.activeWorkerCount)
+		share = controller.GetRate() / nodeload.Cores(controller.activeWorkerCount)
 	default:
 		// All idle workers may start before their next reports.
-		share = controller.rate / nodeload.Cores(len(controller.workers))
+		share = controller.GetRate() / nodeload.Cores(len(controller.workers))
 	}
 	return &repairpb.RepairLoadResponse{Rate: float64(share)}
 }
 
 // GetRate returns 0 unless a rate applies to running work.
-func (controller *RateController) GetRate() nodeload.Cores { return controller.rate }
+func (controller *RateController) GetRate() nodeload.Cores {
+	if controller.rate == 0 {
+		return 0
+	}
+	dampingFactor := nodeload.Cores(math.Exp(-proportionalGain * controller.slowFraction / targetSlowFraction))
+	return max(dampingFactor*controller.rate, controller.getMinRate())
+}
 
 func (controller *RateController) isAdopted(now time.Time) bool {
 	return now.Sub(controller.createdAt) >= adoptionDelay
@@ -135,6 +155,7 @@ func (controller *RateController) updateIfDue(now time.Time) {
 	customers := controller.customers
 	controller.customers = customerSums{}
 	controller.updatedAt = now
+	controller.slowFraction = customers.slowCount / max(customers.sampleCount, 1)
 	weight := nodeload.Cores(interval.Seconds() / max(min(now.Sub(controller.createdAt), customerLoadSpan), interval).Seconds())
 	controller.customerLoad += weight * (nodeload.Cores(customers.nodeSeconds/interval.Seconds()) - controller.customerLoad)
 
@@ -143,16 +164,17 @@ func (controller *RateController) updateIfDue(now time.Time) {
 	})
 	controller.repairLoad = 0
 	controller.activeWorkerCount = 0
-	var grantedRate nodeload.Cores
-	isRateUsed := false
+	var grantedRate, highestLoad nodeload.Cores
 	for _, worker := range controller.workers {
 		controller.repairLoad += nodeload.Cores(worker.BackgroundLoad + worker.UrgentLoad)
 		grantedRate += nodeload.Cores(max(worker.Rate, worker.BackgroundLoad))
+		highestLoad = max(highestLoad, nodeload.Cores(worker.BackgroundLoad))
 		if worker.IsActive {
 			controller.activeWorkerCount++
-			isRateUsed = isRateUsed || worker.BackgroundLoad >= worker.Rate/2
 		}
 	}
+	usedRate := min(highestLoad*nodeload.Cores(controller.activeWorkerCount), controller.rate)
+	controller.usedRate = max(usedRate, usedRateDecay*controller.usedRate)
 
 	switch {
 	case !controller.isAdopted(now):
@@ -163,24 +185,27 @@ func (controller *RateController) updateIfDue(now time.Time) {
 		controller.rate = max(grantedRate, controller.getMinRate())
 		controller.peakRate = controller.rate
 	default:
-		controller.adjustRate(customers.slowCount/max(customers.sampleCount, 1), isRateUsed)
+		controller.adjustRate(customers.delayedCount / max(customers.sampleCount, 1))
 	}
 }
 
-// adjustRate raises only a rate that is used, because nothing has shown that the nodes could carry another.
-func (controller *RateController) adjustRate(slowFraction float64, isRateUsed bool) {
-	gain := linearGain * (1 - slowFraction/targetSlowFraction)
+func (controller *RateController) adjustRate(delayedFraction float64) {
+	gain := linearGain * (1 - controller.slowFraction/targetSlowFraction)
+	maxRate := maxUnusedFactor * controller.usedRate
 	switch {
-	case slowFraction > targetSlowFraction/2:
+	case gain < 0 || delayedFraction >= maxDelayedFraction:
 		controller.fastIntervalCount = 0
 	case controller.rate < controller.fastGrowthLimit:
 		gain = min(fastGain, gain+math.Log(float64(controller.fastGrowthLimit/controller.rate)))
-	case isRateUsed:
+	case controller.rate < maxRate:
 		controller.fastIntervalCount++
 		gain = min(fastGain, gain+gainIncrement*float64(controller.fastIntervalCount))
 	}
-	if gain < 0 || isRateUsed {
-		controller.rate *= nodeload.Cores(math.Exp(gain))
+	factor := nodeload.Cores(math.Exp(gain))
+	if gain < 0 {
+		controller.rate = factor * min(controller.rate, maxRate)
+	} else {
+		controller.rate = max(controller.rate, min(factor*controller.rate, maxRate))
 	}
 	switch minRate := controller.getMinRate(); {
 	case controller.rate <= minRate:

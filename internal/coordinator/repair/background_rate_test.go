@@ -1,0 +1,58 @@
+package repair_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/nimbara/nimbara/internal/base/poll"
+	"github.com/nimbara/nimbara/internal/base/testcheck"
+	"github.com/nimbara/nimbara/internal/model/nodeload"
+	"github.com/nimbara/nimbara/proto/repairpb"
+)
+
+// startSlowRepair starts the repair of segments that are not urgent, beside a gateway whose transfers are all slow. It
+// returns when the background rate is at its lowest, at which the rest takes about a minute.
+func (cluster *virtualCluster) startSlowRepair() {
+	const segmentCount, health = 2500, 50
+	cluster.tasks.Go(func() {
+		poll.RunAtEachTick(cluster.t.Context(), nodeload.ReportInterval, func() {
+			// The error of a scheduler that is starting or stopping loses one report.
+			_, _ = cluster.ReportCustomerLoad(cluster.t.Context(), &repairpb.CustomerLoadReport{
+				NodeSeconds: 0.01, SampleCount: 10, DelayedCount: 10, SlowCount: 10,
+			})
+		})
+	})
+	cluster.startWorker()
+	time.Sleep(3 * time.Second)
+	cluster.addSegments(segmentCount, 7000, health)
+	time.Sleep(10 * time.Second)
+	sum, err := cluster.getTotals()
+	testcheck.RequireNoError(cluster.t, err)
+	if bottleneck := cluster.worker.GetBottleneck(); sum.repaired > segmentCount/2 ||
+		bottleneck != repairpb.Bottleneck_BOTTLENECK_CUSTOMERS {
+		cluster.t.Fatalf("%d segments are repaired and the bottleneck is %s, expected the background rate", sum.repaired, bottleneck)
+	}
+}
+
+func TestSlowCustomersDelayNoUrgentRepairAndStopNoOther(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T, cluster *virtualCluster) {
+		cluster.startSlowRepair()
+		cluster.addSegments(200, smallSize, 36)
+		cluster.addSegments(1, largeSize, 36)
+		time.Sleep(2 * time.Second)
+		cluster.checkLowestHealth(50)
+
+		time.Sleep(90 * time.Second)
+		cluster.checkLowestHealth(60)
+		cluster.checkSegmentsWereReadOnce()
+	})
+}
+
+func TestCallsThatWaitForTheBackgroundRateStartWhenTheirSegmentsBecomeUrgent(t *testing.T) {
+	runInVirtualTime(t, func(_ *testing.T, cluster *virtualCluster) {
+		cluster.startSlowRepair()
+		cluster.setFacts(12, offlineBeyondGrace)
+		time.Sleep(4 * time.Second)
+		cluster.checkLowestHealth(52)
+	})
+}

@@ -1,0 +1,187 @@
+package schedule
+
+import (
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/nimbara/nimbara/internal/model/nodeload"
+	"github.com/nimbara/nimbara/proto/repairpb"
+)
+
+const (
+	simulatedWorkerCount  = 32
+	simulatedGatewayCount = 80
+	// simulatedCustomerLoad and simulatedSampleCount, which is for one report, are those of 16,000 requests a second.
+	simulatedCustomerLoad = 200.0
+	simulatedSampleCount  = 50
+)
+
+// simulatedFleet is nodes with one queue, whose workers always have work. Each party learns of the others one
+// nodeload.ReportInterval late.
+type simulatedFleet struct {
+	controller *RateController
+	now        time.Time
+	random     *rand.Rand
+	// capacity is the repair load that the nodes carry without a queue.
+	capacity float64
+	// workerCapacity is the highest load of one worker.
+	workerCapacity float64
+	// overloadedGatewayCount gateways find every transfer slow.
+	overloadedGatewayCount int
+
+	isActive     bool
+	rates        [simulatedWorkerCount]float64
+	queueSeconds float64
+	isBaseline   bool
+}
+
+func newSimulatedFleet(capacity float64) *simulatedFleet {
+	now := time.Unix(1e9, 0)
+	fleet := &simulatedFleet{
+		controller: NewRateController(now), now: now, random: rand.New(rand.NewPCG(1, 2)),
+		capacity: capacity, workerCapacity: math.Inf(1),
+	}
+	fleet.runFor(5 * time.Second)
+	fleet.isActive = true
+	return fleet
+}
+
+// runFor returns the mean repair load and the longest queue.
+func (fleet *simulatedFleet) runFor(duration time.Duration) (meanLoad, maxQueueSeconds float64) {
+	intervalCount := int(duration / nodeload.ReportInterval)
+	for range intervalCount {
+		fleet.now = fleet.now.Add(nodeload.ReportInterval)
+		fleet.reportCustomers()
+		load := fleet.reportWorkers()
+		fleet.queueSeconds = max(0, fleet.queueSeconds+(load/fleet.capacity-1)*nodeload.ReportInterval.Seconds())
+		meanLoad += load / float64(intervalCount)
+		maxQueueSeconds = max(maxQueueSeconds, fleet.queueSeconds)
+	}
+	return meanLoad, maxQueueSeconds
+}
+
+// reportCustomers draws latencies with a p99 of 150 ms, and adds a fifth of the queue, which is repair's share of a node.
+func (fleet *simulatedFleet) reportCustomers() {
+	for index := range simulatedGatewayCount {
+		report := &repairpb.CustomerLoadReport{
+			NodeSeconds: simulatedCustomerLoad * nodeload.ReportInterval.Seconds() / simulatedGatewayCount,
+			SampleCount: simulatedSampleCount,
+		}
+		for range simulatedSampleCount {
+			seconds := fleet.random.ExpFloat64()*0.15/math.Log(100) + fleet.queueSeconds/5
+			if seconds > 0.183 || index < fleet.overloadedGatewayCount {
+				report.DelayedCount++
+			}
+			if seconds > 0.25 || index < fleet.overloadedGatewayCount {
+				report.SlowCount++
+			}
+		}
+		fleet.isBaseline = fleet.controller.AddCustomerReport(report, fleet.now).IsBaseline
+	}
+}
+
+// reportWorkers returns the load of the next interval.
+func (fleet *simulatedFleet) reportWorkers() (load float64) {
+	for index, rate := range fleet.rates {
+		report := &repairpb.RepairLoadReport{WorkerId: uint64(index), Rate: rate, IsActive: fleet.isActive}
+		if fleet.isActive {
+			report.BackgroundLoad = min(rate, fleet.workerCapacity)
+		}
+		fleet.rates[index] = fleet.controller.AddWorkerReport(report, fleet.now).Rate
+		if fleet.isActive {
+			load += min(fleet.rates[index], fleet.workerCapacity)
+		}
+	}
+	return load
+}
+
+func TestRateUsesTheSpareCapacityWithShortQueues(t *testing.T) {
+	for _, capacity := range []float64{30, 50, 200, 2000} {
+		t.Run(fmt.Sprint(capacity, " cores"), func(t *testing.T) {
+			fleet := newSimulatedFleet(capacity)
+			startLoad, startQueue := fleet.runFor(15 * time.Second)
+			load, queue := fleet.runFor(time.Minute)
+			t.Logf("utilization %.2f, then %.2f; queue %.2f s, then %.2f s", startLoad/capacity, load/capacity, startQueue, queue)
+			if startLoad < 0.6*capacity || load < 0.9*capacity {
+				t.Errorf("the mean load is %.0f and then %.0f, expected most of %.0f", startLoad, load, capacity)
+			}
+			if startQueue > 2 || queue > 1 {
+				t.Errorf("the longest queue is %.2f s and then %.2f s, expected at most 2 s and 1 s", startQueue, queue)
+			}
+		})
+	}
+}
+
+func TestRateFollowsAChangeOfTheCapacity(t *testing.T) {
+	fleet := newSimulatedFleet(100)
+	fleet.runFor(time.Minute)
+	for _, fleet.capacity = range []float64{30, 1000} {
+		fleet.runFor(20 * time.Second)
+		if load, queue := fleet.runFor(20 * time.Second); load < 0.8*fleet.capacity || queue > 1 {
+			t.Errorf("the load is %.0f with a queue of %.2f s, expected about %.0f and at most 1 s", load, queue, fleet.capacity)
+		}
+	}
+}
+
+func TestSlowCustomersCannotStopRepair(t *testing.T) {
+	fleet := newSimulatedFleet(1000)
+	fleet.runFor(10 * time.Second)
+	if fleet.isBaseline {
+		t.Error("isBaseline is true during a repair at full speed")
+	}
+	fleet.overloadedGatewayCount = simulatedGatewayCount
+	fleet.runFor(10 * time.Second)
+	const expected = minCustomerFraction * simulatedCustomerLoad
+	if load, _ := fleet.runFor(time.Minute); math.Abs(load-expected) > 0.01*expected || !fleet.isBaseline {
+		t.Errorf("the load is %.1f and isBaseline is %t, expected %.1f and true", load, fleet.isBaseline, expected)
+	}
+}
+
+func TestOneOverloadedGatewayDoesNotSlowRepair(t *testing.T) {
+	fleet := newSimulatedFleet(100)
+	fleet.overloadedGatewayCount = 1
+	if load, _ := fleet.runFor(time.Minute); load < 0.9*fleet.capacity {
+		t.Errorf("the load is %.0f, expected about %.0f", load, fleet.capacity)
+	}
+}
+
+func TestUnusedRateDoesNotGrow(t *testing.T) {
+	fleet := newSimulatedFleet(1000)
+	fleet.workerCapacity = 2
+	load, _ := fleet.runFor(time.Minute)
+	if rate := float64(fleet.controller.GetRate()); load < 1.95*simulatedWorkerCount || rate > 2*load {
+		t.Errorf("the load is %.1f and the rate %.1f, expected the workers' capacity and at most twice that", load, rate)
+	}
+}
+
+func TestNewLeaderKeepsTheRate(t *testing.T) {
+	for _, capacity := range []float64{20, 500} {
+		fleet := newSimulatedFleet(capacity)
+		fleet.runFor(time.Minute)
+		fleet.controller = NewRateController(fleet.now)
+		if load, queue := fleet.runFor(5 * time.Second); load < 0.8*capacity || queue > 1 {
+			t.Errorf("the load is %.0f with a queue of %.2f s, expected about %.0f and at most 1 s", load, queue, capacity)
+		}
+	}
+}
+
+func TestRateIsUnlimitedWithoutCustomers(t *testing.T) {
+	fleet := newSimulatedFleet(30)
+	fleet.runFor(10 * time.Second)
+	fleet.now = fleet.now.Add(customerLoadSpan + nodeload.ReportInterval)
+	fleet.reportWorkers()
+	if fleet.rates != [simulatedWorkerCount]float64{} {
+		t.Errorf("the rates are %v, expected 0 for each worker", fleet.rates)
+	}
+}
+
+func TestValidateLoadsRejectsValuesThatWouldCorruptTheRate(t *testing.T) {
+	for _, load := range []float64{-1, math.NaN(), math.Inf(1), 1e300} {
+		if validateLoads(1, load) == nil {
+			t.Errorf("validateLoads accepted %v", load)
+		}
+	}
+}
