@@ -24,7 +24,7 @@ const (
 )
 
 // callCounts has the calls of one transfer.
-var callCounts = [nodeload.DirectionCount]time.Duration{nodeload.Read: ids.RequiredPieces, nodeload.Write: ids.TotalPieces}
+var callCounts = [nodeload.DirectionCount]int{nodeload.Read: ids.RequiredPieces, nodeload.Write: ids.TotalPieces}
 
 // Meter sums the transfers of one gateway. It is safe for concurrent use, and the zero value is ready for use.
 type Meter struct {
@@ -46,7 +46,7 @@ func (meter *Meter) RecordTransfer(isWrite bool, pieceLength int, latency time.D
 	}
 	meter.mutex.Lock()
 	defer meter.mutex.Unlock()
-	meter.cost += callCounts[direction] * nodeload.GetCallCost(direction, 1, int64(pieceLength))
+	meter.cost += time.Duration(callCounts[direction]) * nodeload.GetCallCost(direction, 1, int64(pieceLength))
 	if pieceLength > maxSampledPieceLength {
 		return
 	}
