@@ -120,6 +120,7 @@ func (observer *RepairObserver) FollowRepair(ctx context.Context) (detectedAt ti
 	figures := &observer.Figures
 	figures.SecondsToFloor = line.getSecondsToHealth(detectedAt, ids.MinimumCommitPieces)
 	figures.SecondsToNotUrgent = line.getSecondsToHealth(detectedAt, settings.RepairUrgentThreshold.Get(view.Settings))
+	figures.SecondsToNotInjured = line.getSecondsToHealth(detectedAt, settings.RepairThreshold.Get(view.Settings))
 	figures.SecondsToSafe = line.getLast().time.Sub(detectedAt).Seconds()
 	figures.SegmentsPerSecond = float64(figures.InjuredSegments) / figures.SecondsToSafe
 	figures.BytesMoved = line.getLast().transferBytes - observer.first.transferBytes

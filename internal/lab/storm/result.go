@@ -59,11 +59,13 @@ type RepairFigures struct {
 	// UnrecoverableSegments are destroyed by Loss.WipedNodes. They are not part of InjuredSegments,
 	// nor of the counts of lost objects.
 	UnrecoverableSegments int `json:"unrecoverable_segments"`
-	// These end when no segment is below 35, repair.urgent_threshold and repair.threshold.
-	SecondsToFloor     float64 `json:"seconds_to_floor"`
-	SecondsToNotUrgent float64 `json:"seconds_to_not_urgent"`
-	SecondsToSafe      float64 `json:"seconds_to_safe"`
-	SegmentsPerSecond  float64 `json:"segments_per_second"`
+	// These end when no segment is below 35, repair.urgent_threshold and repair.threshold, by scans of up to maxScanAge.
+	SecondsToFloor      float64 `json:"seconds_to_floor"`
+	SecondsToNotUrgent  float64 `json:"seconds_to_not_urgent"`
+	SecondsToNotInjured float64 `json:"seconds_to_not_injured"`
+	// SecondsToSafe also includes the pieces beyond repair.threshold, and a scan that confirms the result.
+	SecondsToSafe     float64 `json:"seconds_to_safe"`
+	SegmentsPerSecond float64 `json:"segments_per_second"`
 
 	BytesMoved         uint64  `json:"bytes_moved"`
 	MinimumBytes       uint64  `json:"minimum_bytes"`
