@@ -156,10 +156,9 @@ type sharedState struct {
 
 	// reportSlots bounds the concurrent reports of bad pieces.
 	reportSlots chan struct{}
-	// listingCalls, keyCalls and lookups are nil in a gateway, which limits its requests by account.
-	listingCalls *callLimit[bulkClass]
-	keyCalls     *callLimit[ids.GroupID]
-	lookups      *lookupLimit
+	// keyCalls and lookups are nil in a gateway, which limits its requests by account.
+	keyCalls *callLimit[ids.GroupID]
+	lookups  *lookupLimit
 	// deletionBatches keeps a burst of bulk deletions from filling the queues to the coordinators.
 	deletionBatches *overload.Gate
 	// pollingPermits has a semaphore for each phase, so that no commit queues behind the start of a write.
@@ -232,7 +231,6 @@ func newWithDialers(
 		getCongestedReadCount: scheduler.GetCongestedReadCount,
 	}}
 	if options.Certificate == nil {
-		root.shared.listingCalls = newCallLimit[bulkClass](maxListingCalls)
 		root.shared.keyCalls = newCallLimit[ids.GroupID](maxKeyCalls)
 		root.shared.lookups = newLookupLimit(receivedSize)
 	}

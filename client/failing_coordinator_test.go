@@ -214,11 +214,11 @@ func TestRateLimitedDeletionsLeavePermitsToAnotherAccount(t *testing.T) {
 			return nil
 		}
 	})
-	coordinator.startCalls(t, make([]string, maxListingCalls), 0, func(ctx context.Context, _ string) {
+	coordinator.startCalls(t, make([]string, maxDeletionBatches), 0, func(ctx context.Context, _ string) {
 		_, _ = coordinator.client.DeleteMany(ctx, testBucket, slices.Repeat([]Deletion{{Key: "limited"}}, 4))
 	})
 	testcheck.WaitUntil(t, "the deletions wait for the rate limit", func() bool {
-		return refusalCount.Load() >= maxListingCalls
+		return refusalCount.Load() >= maxDeletionBatches
 	})
 	otherClient := coordinator.client.WithCredentials(Credentials{AccessKey: "other"})
 	results, err := otherClient.DeleteMany(newTestContext(t), testBucket, []Deletion{{Key: "first"}, {Key: "second"}})

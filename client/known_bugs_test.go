@@ -91,13 +91,13 @@ func TestStalledDeletionsLeavePermitsToTheSameAccount(t *testing.T) {
 		cluster.options.MetadataTimeout = time.Hour
 		coordinator := startFailingCoordinator(t, cluster, faultStalled)
 		stalledKeys := coordinator.makeKeys(1, 2)
-		deletionCount := maxListingCalls / 2 / len(stalledKeys)
+		deletionCount := maxDeletionBatches / 2 / len(stalledKeys)
 		coordinator.startCalls(t, make([]string, deletionCount), int64(deletionCount), func(ctx context.Context, _ string) {
 			_ = coordinator.deleteKeys(ctx, stalledKeys)
 		})
-		expectBlockedOperation(t, "permits-2", func(ctx context.Context) error {
-			return coordinator.deleteKeys(ctx, coordinator.makeKeys(0, 2))
-		})
+		ctx, cancel := context.WithTimeout(t.Context(), 4*time.Second)
+		defer cancel()
+		testcheck.RequireNoError(t, coordinator.deleteKeys(ctx, coordinator.makeKeys(0, 2)))
 	})
 }
 

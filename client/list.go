@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"iter"
 
-	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/model/objectlimit"
 	"github.com/nimbara/nimbara/internal/rpc/admission"
 	"github.com/nimbara/nimbara/proto/metadatapb"
@@ -53,21 +52,7 @@ func (client *Client) List(ctx context.Context, bucket string, options ListOptio
 	if err := options.validate(); err != nil {
 		return ObjectPage{}, wrapError("list", bucket, "", err)
 	}
-	type page = listPage[*metadatapb.Object]
-	merged, err := withListedBucket(ctx, client, bucket, func(resolved resolvedBucket) (page, error) {
-		return mergeShards(
-			ctx,
-			resolved.shardCount,
-			listPosition{key: options.StartAfter},
-			options.getLimit(),
-			func(ctx context.Context, shard ids.ShardID, after listPosition, limit int) (page, error) {
-				request := options.newRequest(resolved, shard, after, limit)
-				response, err := callShard(ctx, client, shard, metadatapb.MetadataClient.ListObjects, request)
-				return newListPage(response.GetObjects(), response.GetCommonPrefixes(), response.GetIsTruncated(),
-					func(object *metadatapb.Object) listPosition { return listPosition{key: object.GetKey()} }), err
-			},
-		)
-	})
+	merged, err := client.listObjects(ctx, bucket, options, listPosition{key: options.StartAfter}, false)
 	if err != nil {
 		return ObjectPage{}, wrapError("list", bucket, "", err)
 	}
@@ -105,35 +90,22 @@ func (client *Client) ListUploads(
 	if err = errors.Join(err, options.validate()); err != nil {
 		return UploadPage{}, wrapError("list uploads in", bucket, "", err)
 	}
-	type page = listPage[*metadatapb.Upload]
-	merged, err := withListedBucket(ctx, client, bucket, func(resolved resolvedBucket) (page, error) {
-		return mergeShards(
-			ctx,
-			resolved.shardCount,
-			listPosition{key: options.StartAfter, uploadID: string(uploadID)},
-			options.getLimit(),
-			func(ctx context.Context, shard ids.ShardID, after listPosition, limit int) (page, error) {
-				response, err := callShard(
-					ctx,
-					client,
-					shard,
-					metadatapb.MetadataClient.ListUploads,
-					&metadatapb.ListUploadsRequest{
-						BucketId:           resolved.id,
-						Shard:              uint32(shard),
-						Prefix:             options.Prefix,
-						Delimiter:          options.Delimiter,
-						StartAfter:         after.key,
-						StartAfterUploadId: []byte(after.uploadID),
-						Limit:              uint32(limit),
-					},
-				)
-				return newListPage(response.GetUploads(), response.GetCommonPrefixes(), response.GetIsTruncated(),
-					func(upload *metadatapb.Upload) listPosition {
-						return listPosition{key: upload.GetKey(), uploadID: string(upload.GetUploadId())}
-					}), err
-			},
-		)
+	start := listPosition{key: options.StartAfter, uploadID: string(uploadID)}
+	merged, err := listBucket(ctx, client, bucket, start, options.getLimit(), listMethod[metadatapb.Upload]{
+		order: func(upload *metadatapb.Upload) listPosition {
+			return listPosition{key: upload.GetKey(), uploadID: string(upload.GetUploadId())}
+		},
+		sendCall: func(ctx context.Context, stub metadatapb.MetadataClient, call listCall) (listPage[metadatapb.Upload], bool, error) {
+			response, err := stub.ListUploads(ctx, &metadatapb.ListUploadsRequest{
+				BucketId: call.bucketID, Shard: call.scope.GetShards()[0], Scope: call.scope, Limit: uint32(call.limit),
+				Prefix: options.Prefix, Delimiter: options.Delimiter,
+				StartAfter: call.after.key, StartAfterUploadId: []byte(call.after.uploadID),
+			})
+			page := newListPage(
+				response.GetUploads(), response.GetCommonPrefixes(), response.GetIsTruncated(), (*metadatapb.Upload).GetKey,
+			)
+			return page, response.GetCoversScope(), err
+		},
 	})
 	if err != nil {
 		return UploadPage{}, wrapError("list uploads in", bucket, "", err)
@@ -159,11 +131,25 @@ func (options ListOptions) getLimit() int {
 	return min(options.Limit, MaxListLimit)
 }
 
-func (options ListOptions) newRequest(
-	bucket resolvedBucket, shard ids.ShardID, after listPosition, limit int,
-) *metadatapb.ListObjectsRequest {
-	return &metadatapb.ListObjectsRequest{
-		BucketId: bucket.id, Shard: uint32(shard), Prefix: options.Prefix, Delimiter: options.Delimiter,
-		StartAfter: after.key, Limit: uint32(limit),
+func (client *Client) listObjects(
+	ctx context.Context, bucket string, options ListOptions, start listPosition, includesVersions bool,
+) (listPage[metadatapb.Object], error) {
+	method := listMethod[metadatapb.Object]{
+		order: func(object *metadatapb.Object) listPosition { return listPosition{key: object.GetKey()} },
+		sendCall: func(ctx context.Context, stub metadatapb.MetadataClient, call listCall) (listPage[metadatapb.Object], bool, error) {
+			response, err := stub.ListObjects(ctx, &metadatapb.ListObjectsRequest{
+				BucketId: call.bucketID, Shard: call.scope.GetShards()[0], Scope: call.scope, Limit: uint32(call.limit),
+				Prefix: options.Prefix, Delimiter: options.Delimiter, IncludesVersions: includesVersions,
+				StartAfter: call.after.key, StartAfterVersionId: call.after.versionID,
+			})
+			page := newListPage(
+				response.GetObjects(), response.GetCommonPrefixes(), response.GetIsTruncated(), (*metadatapb.Object).GetKey,
+			)
+			return page, response.GetCoversScope(), err
+		},
 	}
+	if includesVersions {
+		method.order = getVersionPosition
+	}
+	return listBucket(ctx, client, bucket, start, options.getLimit(), method)
 }

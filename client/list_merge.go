@@ -1,110 +1,127 @@
 package client
 
 import (
-	"cmp"
 	"context"
-	"fmt"
 	"math"
 	"slices"
-	"strings"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/nimbara/nimbara/internal/model/ids"
 )
 
-// maxConcurrentShardCalls bounds the fan-out of one listing or bulk deletion. With the
-// default number of shards, a page takes one round trip.
+// maxConcurrentShardCalls bounds the fan-out of one listing or bulk deletion.
 const maxConcurrentShardCalls = 128
 
-// listPosition orders the entries of a listing.
+// listPosition is that of an entry of a listing.
 type listPosition struct {
 	key string
-	// uploadID is set only for uploads.
-	uploadID string
-	// These are set only for versions. versionID is the form of sequence that a shard takes.
-	sequence  uint64
-	versionID string
+	// uploadID is set only for uploads, and versionID only for versions.
+	uploadID, versionID string
 }
 
-func (position listPosition) compare(other listPosition) int {
-	if order := strings.Compare(position.key, other.key); order != 0 {
-		return order
-	}
-	return cmp.Or(strings.Compare(position.uploadID, other.uploadID), cmp.Compare(other.sequence, position.sequence))
-}
-
+// listEntry is kept small, because a merge copies it.
 type listEntry[Item any] struct {
-	position       listPosition
-	item           Item
-	isCommonPrefix bool
+	// key is a common prefix if item is nil.
+	key  string
+	item *Item
+}
+
+// listOrder returns the position of an item.
+type listOrder[Item any] func(*Item) listPosition
+
+func (order listOrder[Item]) getPosition(entry listEntry[Item]) listPosition {
+	if entry.item == nil {
+		return listPosition{key: entry.key}
+	}
+	return order(entry.item)
 }
 
 // listPage has its entries in ascending order.
 type listPage[Item any] struct {
 	entries     []listEntry[Item]
 	isTruncated bool
+	// last is the position of the last entry of a merged page.
+	last listPosition
+	// shards are those whose entries an unmerged page has.
+	shards []ids.ShardID
 }
 
+// newListPage merges items and commonPrefixes, which are both in ascending order.
 func newListPage[Item any](
-	items []Item, commonPrefixes []string, isTruncated bool, getPosition func(Item) listPosition,
+	items []*Item, commonPrefixes []string, isTruncated bool, getKey func(*Item) string,
 ) listPage[Item] {
 	entries := make([]listEntry[Item], 0, len(items)+len(commonPrefixes))
-	for _, item := range items {
-		entries = append(entries, listEntry[Item]{position: getPosition(item), item: item})
+	for len(items) > 0 || len(commonPrefixes) > 0 {
+		if len(items) == 0 || len(commonPrefixes) > 0 && commonPrefixes[0] < getKey(items[0]) {
+			entries = append(entries, listEntry[Item]{key: commonPrefixes[0]})
+			commonPrefixes = commonPrefixes[1:]
+		} else {
+			entries = append(entries, listEntry[Item]{key: getKey(items[0]), item: items[0]})
+			items = items[1:]
+		}
 	}
-	for _, prefix := range commonPrefixes {
-		entries = append(entries, listEntry[Item]{position: listPosition{key: prefix}, isCommonPrefix: true})
-	}
-	slices.SortFunc(entries, func(left, right listEntry[Item]) int { return left.position.compare(right.position) })
 	return listPage[Item]{entries: entries, isTruncated: isTruncated}
 }
 
 // split separates the kinds of entries, and returns where a truncated page ends.
-func (page listPage[Item]) split() (items []Item, commonPrefixes []string, next listPosition) {
+func (page listPage[Item]) split() (items []*Item, commonPrefixes []string, next listPosition) {
 	for _, entry := range page.entries {
-		if entry.isCommonPrefix {
-			commonPrefixes = append(commonPrefixes, entry.position.key)
+		if entry.item == nil {
+			commonPrefixes = append(commonPrefixes, entry.key)
 		} else {
 			items = append(items, entry.item)
 		}
-		if page.isTruncated {
-			next = entry.position
-		}
+	}
+	if page.isTruncated {
+		next = page.last
 	}
 	return items, commonPrefixes, next
 }
 
-type shardLister[Item any] func(ctx context.Context, shard ids.ShardID, after listPosition, limit int) (listPage[Item], error)
+func (page listPage[Item]) needsRefill() bool { return page.isTruncated && len(page.entries) == 0 }
 
-// mergeShards returns the first limit entries after start of all shards. Keys
-// are hashed to shards, so it first asks each for its expected share plus three
-// standard deviations. A shard needs a second call mainly for common prefixes,
-// which can occur in every shard.
-func mergeShards[Item any](
-	ctx context.Context, shardCount int, start listPosition, limit int, listShard shardLister[Item],
-) (listPage[Item], error) {
-	expectedCount := float64(limit) / float64(shardCount)
-	shardLimit := int(expectedCount+3*math.Sqrt(expectedCount)) + 1
-	unmerged := make([]listPage[Item], shardCount)
-	for shard := range unmerged {
-		unmerged[shard].isTruncated = true
+// newUnreadPage returns a page that needs a refill.
+func newUnreadPage[Item any](shards []ids.ShardID) listPage[Item] {
+	return listPage[Item]{shards: shards, isTruncated: true}
+}
+
+// shardMerge merges the pages of the shards' leaders.
+type shardMerge[Item any] struct {
+	shardCount int
+	order      listOrder[Item]
+	// partitionShards groups shards by leader.
+	partitionShards func(shards []ids.ShardID) [][]ids.ShardID
+	// listShards returns pages that together cover shards. If there are several, any may be unread.
+	listShards func(ctx context.Context, shards []ids.ShardID, after listPosition, limit int) ([]listPage[Item], error)
+}
+
+// mergePages returns the first limit entries after start of all shards. A leader needs a second
+// call mainly for common prefixes and versions, which are not spread evenly.
+func (merge shardMerge[Item]) mergePages(ctx context.Context, start listPosition, limit int) (listPage[Item], error) {
+	allShards := make([]ids.ShardID, merge.shardCount)
+	for index := range allShards {
+		allShards[index] = ids.ShardID(index)
 	}
-	merged := listPage[Item]{entries: make([]listEntry[Item], 0, limit)}
-	for after := start; len(merged.entries) < limit; {
+	unmerged := []listPage[Item]{newUnreadPage[Item](allShards)}
+	merged := listPage[Item]{last: start}
+	for growthFactor := 1; len(merged.entries) < limit; {
 		if slices.ContainsFunc(unmerged, listPage[Item].needsRefill) {
-			err := refillShards(ctx, unmerged, after, min(shardLimit, limit-len(merged.entries)), listShard)
-			if err != nil {
+			getLimit := func(shardCount int) int {
+				return min(growthFactor*merge.estimateShare(limit, shardCount), limit-len(merged.entries))
+			}
+			var err error
+			if unmerged, err = merge.refillPages(ctx, unmerged, merged.last, getLimit); err != nil {
 				return merged, err
 			}
-			shardLimit = min(4*shardLimit, limit)
+			growthFactor = min(4*growthFactor, limit)
 		}
 		entry, exists := popLowestEntry(unmerged)
 		if !exists {
 			break
 		}
 		merged.entries = append(merged.entries, entry)
-		after = entry.position
+		merged.last = merge.order.getPosition(entry)
 	}
 	merged.isTruncated = slices.ContainsFunc(unmerged, func(page listPage[Item]) bool {
 		return page.isTruncated || len(page.entries) > 0
@@ -112,39 +129,52 @@ func mergeShards[Item any](
 	return merged, nil
 }
 
-func (page listPage[Item]) needsRefill() bool { return page.isTruncated && len(page.entries) == 0 }
-
-func refillShards[Item any](
-	ctx context.Context, pages []listPage[Item], after listPosition, limit int, listShard shardLister[Item],
-) error {
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(maxConcurrentShardCalls)
-	for shard := range pages {
-		if !pages[shard].needsRefill() {
-			continue
-		}
-		group.Go(func() (err error) {
-			pages[shard], err = listShard(ctx, ids.ShardID(shard), after, limit)
-			if err == nil && pages[shard].needsRefill() {
-				return fmt.Errorf("shard %d returned a truncated page without entries", shard)
-			}
-			return err
-		})
-	}
-	return group.Wait()
+// estimateShare returns the expected number of keyCount hashed keys in shardCount shards, plus three standard deviations.
+func (merge shardMerge[Item]) estimateShare(keyCount, shardCount int) int {
+	fraction := float64(shardCount) / float64(merge.shardCount)
+	expectedCount := float64(keyCount) * fraction
+	return int(expectedCount+3*math.Sqrt(expectedCount*(1-fraction))) + 1
 }
 
-// popLowestEntry removes the lowest entry from every page that starts with it.
+// refillPages replaces the pages that need a refill, with one call for each leader of their shards.
+func (merge shardMerge[Item]) refillPages(
+	ctx context.Context, pages []listPage[Item], after listPosition, getLimit func(shardCount int) int,
+) ([]listPage[Item], error) {
+	for slices.ContainsFunc(pages, listPage[Item].needsRefill) {
+		var partitions [][]ids.ShardID
+		for _, page := range pages {
+			if page.needsRefill() {
+				partitions = append(partitions, merge.partitionShards(page.shards)...)
+			}
+		}
+		results := make([][]listPage[Item], len(partitions))
+		calls, callContext := errgroup.WithContext(ctx)
+		calls.SetLimit(maxConcurrentShardCalls)
+		for index, shards := range partitions {
+			calls.Go(func() (err error) {
+				results[index], err = merge.listShards(callContext, shards, after, getLimit(len(shards)))
+				return err
+			})
+		}
+		if err := calls.Wait(); err != nil {
+			return nil, err
+		}
+		pages = append(slices.DeleteFunc(pages, listPage[Item].needsRefill), slices.Concat(results...)...)
+	}
+	return pages, nil
+}
+
+// popLowestEntry removes the lowest entry from every page that starts with it. All items of a key are in one page.
 func popLowestEntry[Item any](pages []listPage[Item]) (lowest listEntry[Item], exists bool) {
-	for _, page := range pages {
-		if len(page.entries) > 0 && (!exists || page.entries[0].position.compare(lowest.position) < 0) {
-			lowest = page.entries[0]
+	for index := range pages {
+		if entries := pages[index].entries; len(entries) > 0 && (!exists || entries[0].key < lowest.key) {
+			lowest = entries[0]
 			exists = true
 		}
 	}
-	for index, page := range pages {
-		if len(page.entries) > 0 && page.entries[0].position == lowest.position {
-			pages[index].entries = page.entries[1:]
+	for index := range pages {
+		if entries := pages[index].entries; len(entries) > 0 && entries[0].key == lowest.key {
+			pages[index].entries = entries[1:]
 		}
 	}
 	return lowest, exists

@@ -24,27 +24,35 @@ func groupKeys(keys []string) (names []string) {
 	return slices.Compact(names)
 }
 
-// listAllPages lists keys through mergeShards, and counts the entries that the shards return.
+// listAllPages lists keys through a shardMerge, and counts the entries that the leaders return. The shards have 3 leaders.
 func listAllPages(t *testing.T, keys []string, shardCount, limit int) (names []string, fetchedCount int) {
-	shards := make([][]string, shardCount)
+	shardNames := make([][]string, shardCount)
 	for _, key := range keys {
 		shard := ids.LocateShard(1, key, shardCount)
-		shards[shard] = append(shards[shard], key)
+		shardNames[shard] = append(shardNames[shard], key)
 	}
-	shards = convertAll(shards, groupKeys)
+	shardNames = convertAll(shardNames, groupKeys)
 	var counter atomic.Int64
-	listShard := func(_ context.Context, shard ids.ShardID, after listPosition, limit int) (listPage[string], error) {
-		start, _ := slices.BinarySearch(shards[shard], after.key+"\x00")
-		remaining := shards[shard][start:]
-		page := remaining[:min(limit, len(remaining))]
-		counter.Add(int64(len(page)))
-		return newListPage(page, nil, len(page) < len(remaining), func(name string) listPosition {
-			return listPosition{key: name}
-		}), nil
+	listShards := func(_ context.Context, shards []ids.ShardID, after listPosition, limit int) ([]listPage[string], error) {
+		var remaining []string
+		for _, shard := range shards {
+			start, _ := slices.BinarySearch(shardNames[shard], after.key+"\x00")
+			remaining = append(remaining, shardNames[shard][start:min(start+limit+1, len(shardNames[shard]))]...)
+		}
+		remaining = groupKeys(remaining)
+		pageNames := remaining[:min(limit, len(remaining))]
+		counter.Add(int64(len(pageNames)))
+		page := newListPage[string](nil, pageNames, len(pageNames) < len(remaining), nil)
+		page.shards = shards
+		return []listPage[string]{page}, nil
 	}
+	partitionShards := func(shards []ids.ShardID) [][]ids.ShardID {
+		return slices.Collect(slices.Chunk(shards, (shardCount+2)/3))
+	}
+	merge := shardMerge[string]{shardCount: shardCount, partitionShards: partitionShards, listShards: listShards}
 	for after := (listPosition{}); ; {
-		page := requireValue(mergeShards(t.Context(), shardCount, after, limit, listShard))
-		pageNames, _, next := page.split()
+		page := requireValue(merge.mergePages(t.Context(), after, limit))
+		_, pageNames, next := page.split()
 		if len(pageNames) > limit || (page.isTruncated && len(pageNames) < limit) ||
 			(len(pageNames) == 0 && len(names) > 0) {
 			t.Fatalf("page has %d entries and isTruncated %t, with limit %d", len(pageNames), page.isTruncated, limit)
@@ -76,7 +84,7 @@ func TestMergeFetchesLittleMoreThanItReturns(t *testing.T) {
 	}
 	_, fetchedCount := listAllPages(t, keys, 16, MaxListLimit)
 	t.Logf("fetched %d entries for %d keys", fetchedCount, len(keys))
-	if fetchedCount > len(keys)*3/2 {
-		t.Fatalf("shards returned %d entries, expected at most 1.5 times %d", fetchedCount, len(keys))
+	if fetchedCount > len(keys)*6/5 {
+		t.Fatalf("shards returned %d entries, expected at most 1.2 times %d", fetchedCount, len(keys))
 	}
 }

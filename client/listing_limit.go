@@ -4,39 +4,17 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"math"
 
 	"github.com/nimbara/nimbara/internal/model/ids"
 )
 
-// These limits are about what a customer's connections to the coordinators carry at once. Further calls
+// maxKeyCalls is about what a customer's connections to the coordinators carry at once. Further calls
 // would wait inside gRPC, where no coordinator can refuse them, and make all of the client's calls time out.
-const (
-	// maxListingCalls also counts the calls of bulk deletions.
-	maxListingCalls = 16 * maxConcurrentShardCalls
-	// maxKeyCalls is separate, so that an operation on one key never waits for a listing.
-	maxKeyCalls = 2048
-)
+const maxKeyCalls = 2048
 
-// bulkClass separates the operations on several shards that stall for different reasons. A rate limit
-// stalls one account. An unavailable shard stalls every listing, but only the deletions of its keys.
-type bulkClass struct {
-	accessKey  string
-	isDeletion bool
-}
-
-func (client *Client) getBulkClass(isDeletion bool) bulkClass {
-	return bulkClass{accessKey: cmp.Or(client.credentials.Get(accessKeyHeader)...), isDeletion: isDeletion}
-}
-
-// withListedBucket is withBucket for an operation that calls every shard.
-func withListedBucket[Result any](
-	ctx context.Context, client *Client, name string, operation func(resolvedBucket) (Result, error),
-) (Result, error) {
-	return withCallPermits(ctx, client, name, func(resolved resolvedBucket) (func(), error) {
-		callCount := min(resolved.shardCount, maxConcurrentShardCalls)
-		return acquireCallPermits(ctx, client, client.shared.listingCalls, client.getBulkClass(false), callCount)
-	}, operation)
-}
+// listingClass is the class of all listings in sharedState.keyCalls. No group has that ID.
+const listingClass = ids.GroupID(math.MaxUint32)
 
 // withCallPermits is withBucket for an operation that holds the permits of acquirePermits.
 func withCallPermits[Result any](ctx context.Context, client *Client, name string,
@@ -76,19 +54,13 @@ func (client *Client) cacheBucket(ctx context.Context, name string) error {
 	return err
 }
 
+// acquireKeyPermit refuses an operation that cannot start within MetadataTimeout.
 func (client *Client) acquireKeyPermit(ctx context.Context, group ids.GroupID) (release func(), err error) {
-	return acquireCallPermits(ctx, client, client.shared.keyCalls, group, 1)
-}
-
-// acquireCallPermits refuses an operation that cannot start within MetadataTimeout.
-func acquireCallPermits[Class comparable](
-	ctx context.Context, client *Client, limit *callLimit[Class], class Class, callCount int,
-) (release func(), err error) {
 	timeout := client.shared.options.MetadataTimeout
 	waitContext, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	if limit.acquire(waitContext, class, callCount) != nil {
+	if client.shared.keyCalls.acquire(waitContext, group, 1) != nil {
 		return nil, cmp.Or(ctx.Err(), fmt.Errorf("%w: waited %s for the client's other calls", ErrResourceExhausted, timeout))
 	}
-	return func() { limit.release(class, callCount) }, nil
+	return func() { client.shared.keyCalls.release(group, 1) }, nil
 }

@@ -26,7 +26,7 @@ func TestExcessListingIsRefusedAsOverload(t *testing.T) {
 	cluster.options.MetadataTimeout = 100 * time.Millisecond
 	client := cluster.newClient(t)
 	client.shared.buckets.put(resolvedBucket{name: testBucket, id: cluster.bucketID, shardCount: 1})
-	fillLimit(t, client.shared.listingCalls, client.getBulkClass(false))
+	fillLimit(t, client.shared.keyCalls, listingClass)
 	if _, err := client.List(t.Context(), testBucket, ListOptions{}); !errors.Is(err, ErrResourceExhausted) {
 		t.Errorf("List returned %v, expected %v", err, ErrResourceExhausted)
 	}
@@ -38,12 +38,6 @@ func TestExcessDeletionsAndReadsAreRefusedAsOverload(t *testing.T) {
 	client := cluster.newClient(t)
 	client.shared.buckets.put(resolvedBucket{name: testBucket, id: cluster.bucketID, shardCount: 1})
 	results := map[string]error{}
-	fillLimit(t, client.shared.listingCalls, client.getBulkClass(true))
-	_, results["DeleteMany"] = client.DeleteMany(t.Context(), testBucket, []Deletion{{Key: "first"}, {Key: "second"}})
-
-	// This client has all permits for bulk deletions.
-	client = cluster.newClient(t)
-	client.shared.buckets.put(resolvedBucket{name: testBucket, id: cluster.bucketID, shardCount: 1})
 	fillLimit(t, client.shared.keyCalls, ids.ShardID(0).Group())
 	_, results["Head"] = client.Head(t.Context(), testBucket, "key")
 	results["Delete"] = client.Delete(t.Context(), testBucket, "key", Conditions{})

@@ -182,8 +182,7 @@ func (client *Client) DeleteObjects(ctx context.Context, bucket string, deletion
 		if validCount == 1 {
 			return client.acquireKeyPermit(ctx, resolved.locate(deletions[pendingIndexes[0]].Key).shard.Group())
 		}
-		callCount := min(validCount, resolved.shardCount, maxConcurrentShardCalls)
-		return acquireCallPermits(ctx, client, client.shared.listingCalls, client.getBulkClass(true), callCount)
+		return func() {}, nil // Its batches wait for sharedState.deletionBatches.
 	}
 	_, err := withCallPermits(ctx, client, bucket, acquirePermits, func(resolved resolvedBucket) (struct{}, error) {
 		client.deleteByShard(ctx, resolved, objects, pendingIndexes, results)

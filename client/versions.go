@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"iter"
 
-	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/model/versionid"
 	"github.com/nimbara/nimbara/internal/rpc/admission"
 	"github.com/nimbara/nimbara/proto/controlpb"
@@ -110,19 +109,8 @@ func (client *Client) ListVersions(
 	if err := errors.Join(versionid.Validate(startAfterVersionID), options.validate()); err != nil {
 		return VersionPage{}, wrapError("list versions in", bucket, "", err)
 	}
-	type page = listPage[*metadatapb.Object]
 	start := listPosition{key: options.StartAfter, versionID: startAfterVersionID}
-	merged, err := withListedBucket(ctx, client, bucket, func(resolved resolvedBucket) (page, error) {
-		listShard := func(ctx context.Context, shard ids.ShardID, after listPosition, limit int) (page, error) {
-			request := options.newRequest(resolved, shard, after, limit)
-			request.IncludesVersions = true
-			request.StartAfterVersionId = after.versionID
-			response, err := callShard(ctx, client, shard, metadatapb.MetadataClient.ListObjects, request)
-			return newListPage(response.GetObjects(), response.GetCommonPrefixes(), response.GetIsTruncated(),
-				getVersionPosition), err
-		}
-		return mergeShards(ctx, resolved.shardCount, start, options.getLimit(), listShard)
-	})
+	merged, err := client.listObjects(ctx, bucket, options, start, true)
 	if err != nil {
 		return VersionPage{}, wrapError("list versions in", bucket, "", err)
 	}
@@ -143,7 +131,7 @@ func getVersionPosition(object *metadatapb.Object) listPosition {
 	if id == NullVersionID && (object.GetSequence() != 0 || object.GetIsNoncurrent()) {
 		id = versionid.Format(object.GetSequence(), 0)
 	}
-	return listPosition{key: object.GetKey(), sequence: object.GetSequence(), versionID: id}
+	return listPosition{key: object.GetKey(), versionID: id}
 }
 
 // ListVersionPages iterates over all pages of ListVersions. It stops after an error.

@@ -17,6 +17,7 @@ import (
 	"github.com/nimbara/nimbara/internal/coordinator/security"
 	"github.com/nimbara/nimbara/internal/model/controlerror"
 	"github.com/nimbara/nimbara/internal/model/feature"
+	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/model/rpcerror"
 	"github.com/nimbara/nimbara/internal/rpc/incarnation"
 	"github.com/nimbara/nimbara/proto/adminpb"
@@ -40,6 +41,8 @@ type accessControl struct {
 	checkFresh func() error
 	// isAdmittedByPeer is fence.Fence.IsAdmittedByPeer.
 	isAdmittedByPeer func(name string) bool
+	// identifyAccount is controlapi.Authorizer.IdentifyAccount.
+	identifyAccount func(context.Context) (ids.AccountID, bool)
 }
 
 func getAudience(fullMethod string) audience {

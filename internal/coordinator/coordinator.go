@@ -20,6 +20,7 @@ import (
 	"github.com/nimbara/nimbara/internal/base/processlimit"
 	"github.com/nimbara/nimbara/internal/coordinator/fence"
 	"github.com/nimbara/nimbara/internal/coordinator/grpcserver"
+	"github.com/nimbara/nimbara/internal/coordinator/metadata"
 	"github.com/nimbara/nimbara/internal/coordinator/security"
 	"github.com/nimbara/nimbara/internal/model/config"
 	"github.com/nimbara/nimbara/internal/model/feature"
@@ -83,6 +84,7 @@ func Run(ctx context.Context, settings *config.Coordinator, logger *slog.Logger)
 		ShardCount:      settings.ShardCount,
 		TLS:             routerConfig.TLS,
 		NewStateMachine: machines.getStateMachine,
+		ShardIndex:      metadata.ListingIndex,
 		Logger:          logger,
 		FeatureVersion:  feature.Latest,
 		DialOptions:     []grpc.DialOption{guardOption},
@@ -105,7 +107,7 @@ func Run(ctx context.Context, settings *config.Coordinator, logger *slog.Logger)
 	controlServer := newControlServer(machines.control, host, peers, settings.MasterKey, logger)
 	access := accessControl{
 		state: machines.control, guard: guard, changeLog: changeLog, checkFresh: controlServer.CheckFresh,
-		isAdmittedByPeer: incarnationFence.IsAdmittedByPeer,
+		isAdmittedByPeer: incarnationFence.IsAdmittedByPeer, identifyAccount: controlServer.GetAuthorizer().IdentifyAccount,
 	}
 	grpcServer, err := newServer(settings, access, incarnationFence, clock.getTime)
 	if err != nil {

@@ -3,6 +3,8 @@ package coordinator
 import (
 	"context"
 	"errors"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -10,10 +12,13 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/nimbara/nimbara/internal/base/testcheck"
+	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/rpc/router"
 	"github.com/nimbara/nimbara/proto/metadatapb"
 	"github.com/nimbara/nimbara/proto/nodepb"
 )
+
+func identifyNoAccount(context.Context) (ids.AccountID, bool) { return 0, false }
 
 func callInterceptor(t *testing.T, intercept grpc.UnaryServerInterceptor, method string, handle func()) error {
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
@@ -27,7 +32,7 @@ func callInterceptor(t *testing.T, intercept grpc.UnaryServerInterceptor, method
 
 func TestOverloadRefusesOnlyNewCustomerOperations(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		intercept := newGateInterceptor(0)
+		intercept := newGateInterceptor(0, identifyNoAccount)
 		for method, expected := range map[string]error{
 			metadatapb.Metadata_BeginSegment_FullMethodName: router.ErrOverloaded,
 			metadatapb.Metadata_CommitObject_FullMethodName: context.DeadlineExceeded,
@@ -42,7 +47,7 @@ func TestOverloadRefusesOnlyNewCustomerOperations(t *testing.T) {
 
 func TestFinishedRequestReleasesItsPermit(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		intercept, start := newGateInterceptor(1), time.Now()
+		intercept, start := newGateInterceptor(1, identifyNoAccount), time.Now()
 		for range 2 {
 			testcheck.RequireNoError(
 				t, callInterceptor(t, intercept, metadatapb.Metadata_GetObject_FullMethodName, func() {}),
@@ -56,7 +61,7 @@ func TestFinishedRequestReleasesItsPermit(t *testing.T) {
 
 func TestRequestForAStalledShardCausesNoRefusal(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		intercept := newGateInterceptor(1)
+		intercept := newGateInterceptor(1, identifyNoAccount)
 		callWhileStalled := func() {
 			testcheck.RequireNoError(
 				t, callInterceptor(t, intercept, metadatapb.Metadata_GetObject_FullMethodName, func() {}),
@@ -65,5 +70,29 @@ func TestRequestForAStalledShardCausesNoRefusal(t *testing.T) {
 		testcheck.RequireNoError(
 			t, callInterceptor(t, intercept, metadatapb.Metadata_CommitObject_FullMethodName, callWhileStalled),
 		)
+	})
+}
+
+func TestRequestsOfOneAccountDelayNoOtherAccount(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var account atomic.Uint64
+		intercept := newGateInterceptor(8, func(context.Context) (ids.AccountID, bool) {
+			return ids.AccountID(account.Load()), true
+		})
+		account.Store(1)
+		var requests sync.WaitGroup
+		defer requests.Wait()
+		for range 1000 {
+			requests.Go(func() {
+				_ = callInterceptor(t, intercept, metadatapb.Metadata_ListObjects_FullMethodName, func() { time.Sleep(time.Second) })
+			})
+		}
+		synctest.Wait()
+		account.Store(2)
+		start := time.Now()
+		err := callInterceptor(t, intercept, metadatapb.Metadata_HeadObject_FullMethodName, func() {})
+		if err != nil || time.Since(start) != 0 {
+			t.Errorf("the other account's request returned %v after %s, expected nil at once", err, time.Since(start))
+		}
 	})
 }

@@ -70,7 +70,7 @@ func newServer(
 	if err != nil {
 		return server{}, err
 	}
-	gate := newGateInterceptor(permitsPerProcessor * runtime.GOMAXPROCS(0))
+	gate := newGateInterceptor(permitsPerProcessor*runtime.GOMAXPROCS(0), access.identifyAccount)
 	interceptor := chainInterceptors(
 		interceptUnary, incarnationFence.InterceptUnary, access.logAdminChange, checkOverride, gate,
 	)

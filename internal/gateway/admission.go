@@ -12,14 +12,12 @@ const (
 	// permitsPerCore small requests keep a core busy at a latency of 200 ms to the nodes.
 	permitsPerCore = 64
 	minPermitCount = 256
-	// burstTimeout exceeds the election of a shard's leader.
-	burstTimeout    = 2 * time.Second
-	overloadTimeout = 100 * time.Millisecond
+	// admissionTimeout exceeds the election of a shard's leader.
+	admissionTimeout = 2 * time.Second
 )
 
 func newGate(permitCount int) *overload.Gate {
-	limits := overload.Limits{PermitCount: permitCount, BurstTimeout: burstTimeout, OverloadTimeout: overloadTimeout}
-	return overload.NewGate(limits)
+	return overload.NewGate(overload.Limits{PermitCount: permitCount, Timeout: admissionTimeout})
 }
 
 // admitAccount runs after authentication and before an operation. It charges the request

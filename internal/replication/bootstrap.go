@@ -37,7 +37,7 @@ func foundCluster(
 	if !slices.ContainsFunc(config.Members, func(member Member) bool { return member.Name == name }) {
 		return fmt.Errorf("coordinator %q is not among the founding members", name)
 	}
-	disk, err := openDisk(directory, name, config.ShardCount, bootstrapCacheSize, slog.Default())
+	disk, err := openDisk(directory, name, config.ShardCount, bootstrapCacheSize, nil, slog.Default())
 	if err != nil {
 		return err
 	}

@@ -17,6 +17,7 @@ import (
 	"github.com/nimbara/nimbara/internal/model/clustertime"
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/replication/consensus"
+	"github.com/nimbara/nimbara/internal/replication/kv"
 )
 
 const (
@@ -92,6 +93,8 @@ type Config struct {
 	// local replica. Such a state machine is loaded from an empty store.
 	NewStateMachine func(ids.GroupID) StateMachine
 	Logger          *slog.Logger
+	// ShardIndex, if it is not nil, speeds up ReadShards. Open builds it if it is not stored.
+	ShardIndex *kv.Index
 	// CacheSize is the size of the block cache in bytes; 0 selects DefaultCacheSize.
 	CacheSize int64
 	// RetainedLogBytes bounds the log that all groups keep for lagging replicas; 0 selects retainedLogBytes.

@@ -16,6 +16,7 @@ import (
 	"github.com/nimbara/nimbara/internal/base/atomicfile"
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/replication/consensus"
+	"github.com/nimbara/nimbara/internal/replication/kv"
 	"github.com/nimbara/nimbara/internal/replication/storage"
 )
 
@@ -36,14 +37,17 @@ type disk struct {
 	state *storage.State
 }
 
-func openDisk(directory, name string, shardCount int, cacheSize int64, logger *slog.Logger) (*disk, error) {
+func openDisk(
+	directory, name string, shardCount int, cacheSize int64, index *kv.Index, logger *slog.Logger,
+) (*disk, error) {
 	if err := os.MkdirAll(directory, 0o700); err != nil {
 		return nil, fmt.Errorf("create replication directory: %w", err)
 	}
 	if err := claimDirectory(directory, fmt.Sprintf("coordinator %q with %d shards\n", name, shardCount)); err != nil {
 		return nil, err
 	}
-	state, err := storage.OpenState(vfs.Default, filepath.Join(directory, "state"), shardCount+1, cacheSize, logger)
+	stateDirectory := filepath.Join(directory, "state")
+	state, err := storage.OpenIndexedState(vfs.Default, stateDirectory, shardCount+1, cacheSize, index, logger)
 	if err != nil {
 		return nil, err
 	}

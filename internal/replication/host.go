@@ -86,7 +86,8 @@ func Open(config Config) (*Host, error) {
 	config.Logger = cmp.Or(config.Logger, slog.Default())
 	config.FeatureVersion = max(config.FeatureVersion, feature.Minimum)
 	disk, err := openDisk(
-		config.Directory, config.Name, config.ShardCount, cmp.Or(config.CacheSize, DefaultCacheSize), config.Logger,
+		config.Directory, config.Name, config.ShardCount, cmp.Or(config.CacheSize, DefaultCacheSize),
+		config.ShardIndex, config.Logger,
 	)
 	if err != nil {
 		return nil, err

@@ -1896,7 +1896,8 @@ type ListObjectsRequest struct {
 	// If set, the objects are all versions and delete markers, and the newest of a key is first.
 	IncludesVersions bool `protobuf:"varint,7,opt,name=includes_versions,json=includesVersions,proto3" json:"includes_versions,omitempty"`
 	// If set, the versions of key start_after that are older than this one are returned too.
-	StartAfterVersionId string `protobuf:"bytes,8,opt,name=start_after_version_id,json=startAfterVersionId,proto3" json:"start_after_version_id,omitempty"`
+	StartAfterVersionId string     `protobuf:"bytes,8,opt,name=start_after_version_id,json=startAfterVersionId,proto3" json:"start_after_version_id,omitempty"`
+	Scope               *ListScope `protobuf:"bytes,9,opt,name=scope,proto3" json:"scope,omitempty"`
 	unknownFields       protoimpl.UnknownFields
 	sizeCache           protoimpl.SizeCache
 }
@@ -1987,20 +1988,86 @@ func (x *ListObjectsRequest) GetStartAfterVersionId() string {
 	return ""
 }
 
+func (x *ListObjectsRequest) GetScope() *ListScope {
+	if x != nil {
+		return x.Scope
+	}
+	return nil
+}
+
+// ListScope extends a listing request to several shards of one leader. A coordinator of feature
+// version 3 ignores it.
+type ListScope struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// In ascending order. The request's shard is the first.
+	Shards []uint32 `protobuf:"varint,1,rep,packed,name=shards,proto3" json:"shards,omitempty"`
+	// Random, and equal in all calls of a listing. Overloaded coordinators refuse the lowest first,
+	// so they serve the same listings.
+	AdmissionRank uint32 `protobuf:"fixed32,2,opt,name=admission_rank,json=admissionRank,proto3" json:"admission_rank,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListScope) Reset() {
+	*x = ListScope{}
+	mi := &file_metadatapb_metadata_proto_msgTypes[26]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListScope) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListScope) ProtoMessage() {}
+
+func (x *ListScope) ProtoReflect() protoreflect.Message {
+	mi := &file_metadatapb_metadata_proto_msgTypes[26]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListScope.ProtoReflect.Descriptor instead.
+func (*ListScope) Descriptor() ([]byte, []int) {
+	return file_metadatapb_metadata_proto_rawDescGZIP(), []int{26}
+}
+
+func (x *ListScope) GetShards() []uint32 {
+	if x != nil {
+		return x.Shards
+	}
+	return nil
+}
+
+func (x *ListScope) GetAdmissionRank() uint32 {
+	if x != nil {
+		return x.AdmissionRank
+	}
+	return 0
+}
+
 type ListObjectsResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Both lists are in ascending byte order.
 	Objects        []*Object `protobuf:"bytes,1,rep,name=objects,proto3" json:"objects,omitempty"`
 	CommonPrefixes []string  `protobuf:"bytes,2,rep,name=common_prefixes,json=commonPrefixes,proto3" json:"common_prefixes,omitempty"`
-	// The shard has more entries, all above the ones returned.
-	IsTruncated   bool `protobuf:"varint,3,opt,name=is_truncated,json=isTruncated,proto3" json:"is_truncated,omitempty"`
+	// The shards have more entries, all above the ones returned.
+	IsTruncated bool `protobuf:"varint,3,opt,name=is_truncated,json=isTruncated,proto3" json:"is_truncated,omitempty"`
+	// The page is that of the request's scope, not only of its shard.
+	CoversScope   bool `protobuf:"varint,4,opt,name=covers_scope,json=coversScope,proto3" json:"covers_scope,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ListObjectsResponse) Reset() {
 	*x = ListObjectsResponse{}
-	mi := &file_metadatapb_metadata_proto_msgTypes[26]
+	mi := &file_metadatapb_metadata_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2012,7 +2079,7 @@ func (x *ListObjectsResponse) String() string {
 func (*ListObjectsResponse) ProtoMessage() {}
 
 func (x *ListObjectsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_metadatapb_metadata_proto_msgTypes[26]
+	mi := &file_metadatapb_metadata_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2025,7 +2092,7 @@ func (x *ListObjectsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListObjectsResponse.ProtoReflect.Descriptor instead.
 func (*ListObjectsResponse) Descriptor() ([]byte, []int) {
-	return file_metadatapb_metadata_proto_rawDescGZIP(), []int{26}
+	return file_metadatapb_metadata_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ListObjectsResponse) GetObjects() []*Object {
@@ -2049,6 +2116,13 @@ func (x *ListObjectsResponse) GetIsTruncated() bool {
 	return false
 }
 
+func (x *ListObjectsResponse) GetCoversScope() bool {
+	if x != nil {
+		return x.CoversScope
+	}
+	return false
+}
+
 type ObjectToDelete struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	Key        string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
@@ -2062,7 +2136,7 @@ type ObjectToDelete struct {
 
 func (x *ObjectToDelete) Reset() {
 	*x = ObjectToDelete{}
-	mi := &file_metadatapb_metadata_proto_msgTypes[27]
+	mi := &file_metadatapb_metadata_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2074,7 +2148,7 @@ func (x *ObjectToDelete) String() string {
 func (*ObjectToDelete) ProtoMessage() {}
 
 func (x *ObjectToDelete) ProtoReflect() protoreflect.Message {
-	mi := &file_metadatapb_metadata_proto_msgTypes[27]
+	mi := &file_metadatapb_metadata_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2087,7 +2161,7 @@ func (x *ObjectToDelete) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ObjectToDelete.ProtoReflect.Descriptor instead.
 func (*ObjectToDelete) Descriptor() ([]byte, []int) {
-	return file_metadatapb_metadata_proto_rawDescGZIP(), []int{27}
+	return file_metadatapb_metadata_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ObjectToDelete) GetKey() string {
@@ -2123,7 +2197,7 @@ type DeleteObjectsRequest struct {
 
 func (x *DeleteObjectsRequest) Reset() {
 	*x = DeleteObjectsRequest{}
-	mi := &file_metadatapb_metadata_proto_msgTypes[28]
+	mi := &file_metadatapb_metadata_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2135,7 +2209,7 @@ func (x *DeleteObjectsRequest) String() string {
 func (*DeleteObjectsRequest) ProtoMessage() {}
 
 func (x *DeleteObjectsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_metadatapb_metadata_proto_msgTypes[28]
+	mi := &file_metadatapb_metadata_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2148,7 +2222,7 @@ func (x *DeleteObjectsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteObjectsRequest.ProtoReflect.Descriptor instead.
 func (*DeleteObjectsRequest) Descriptor() ([]byte, []int) {
-	return file_metadatapb_metadata_proto_rawDescGZIP(), []int{28}
+	return file_metadatapb_metadata_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *DeleteObjectsRequest) GetBucketId() uint64 {
@@ -2191,7 +2265,7 @@ type DeleteObjectsResponse struct {
 
 func (x *DeleteObjectsResponse) Reset() {
 	*x = DeleteObjectsResponse{}
-	mi := &file_metadatapb_metadata_proto_msgTypes[29]
+	mi := &file_metadatapb_metadata_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2203,7 +2277,7 @@ func (x *DeleteObjectsResponse) String() string {
 func (*DeleteObjectsResponse) ProtoMessage() {}
 
 func (x *DeleteObjectsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_metadatapb_metadata_proto_msgTypes[29]
+	mi := &file_metadatapb_metadata_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2216,7 +2290,7 @@ func (x *DeleteObjectsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteObjectsResponse.ProtoReflect.Descriptor instead.
 func (*DeleteObjectsResponse) Descriptor() ([]byte, []int) {
-	return file_metadatapb_metadata_proto_rawDescGZIP(), []int{29}
+	return file_metadatapb_metadata_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *DeleteObjectsResponse) GetOutcomes() []DeleteOutcome {
@@ -2257,7 +2331,7 @@ type UpdateObjectRequest struct {
 
 func (x *UpdateObjectRequest) Reset() {
 	*x = UpdateObjectRequest{}
-	mi := &file_metadatapb_metadata_proto_msgTypes[30]
+	mi := &file_metadatapb_metadata_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2269,7 +2343,7 @@ func (x *UpdateObjectRequest) String() string {
 func (*UpdateObjectRequest) ProtoMessage() {}
 
 func (x *UpdateObjectRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_metadatapb_metadata_proto_msgTypes[30]
+	mi := &file_metadatapb_metadata_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2282,7 +2356,7 @@ func (x *UpdateObjectRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateObjectRequest.ProtoReflect.Descriptor instead.
 func (*UpdateObjectRequest) Descriptor() ([]byte, []int) {
-	return file_metadatapb_metadata_proto_rawDescGZIP(), []int{30}
+	return file_metadatapb_metadata_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *UpdateObjectRequest) GetBucketId() uint64 {
@@ -2372,7 +2446,7 @@ type UpdateObjectResponse struct {
 
 func (x *UpdateObjectResponse) Reset() {
 	*x = UpdateObjectResponse{}
-	mi := &file_metadatapb_metadata_proto_msgTypes[31]
+	mi := &file_metadatapb_metadata_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2384,7 +2458,7 @@ func (x *UpdateObjectResponse) String() string {
 func (*UpdateObjectResponse) ProtoMessage() {}
 
 func (x *UpdateObjectResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_metadatapb_metadata_proto_msgTypes[31]
+	mi := &file_metadatapb_metadata_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2397,7 +2471,7 @@ func (x *UpdateObjectResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateObjectResponse.ProtoReflect.Descriptor instead.
 func (*UpdateObjectResponse) Descriptor() ([]byte, []int) {
-	return file_metadatapb_metadata_proto_rawDescGZIP(), []int{31}
+	return file_metadatapb_metadata_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *UpdateObjectResponse) GetObject() *Object {
@@ -2421,7 +2495,7 @@ type CreateUploadRequest struct {
 
 func (x *CreateUploadRequest) Reset() {
 	*x = CreateUploadRequest{}
-	mi := &file_metadatapb_metadata_proto_msgTypes[32]
+	mi := &file_metadatapb_metadata_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2433,7 +2507,7 @@ func (x *CreateUploadRequest) String() string {
 func (*CreateUploadRequest) ProtoMessage() {}
 
 func (x *CreateUploadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_metadatapb_metadata_proto_msgTypes[32]
+	mi := &file_metadatapb_metadata_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2446,7 +2520,7 @@ func (x *CreateUploadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateUploadRequest.ProtoReflect.Descriptor instead.
 func (*CreateUploadRequest) Descriptor() ([]byte, []int) {
-	return file_metadatapb_metadata_proto_rawDescGZIP(), []int{32}
+	return file_metadatapb_metadata_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *CreateUploadRequest) GetBucketId() uint64 {
@@ -2500,7 +2574,7 @@ type CreateUploadResponse struct {
 
 func (x *CreateUploadResponse) Reset() {
 	*x = CreateUploadResponse{}
-	mi := &file_metadatapb_metadata_proto_msgTypes[33]
+	mi := &file_metadatapb_metadata_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2512,7 +2586,7 @@ func (x *CreateUploadResponse) String() string {
 func (*CreateUploadResponse) ProtoMessage() {}
 
 func (x *CreateUploadResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_metadatapb_metadata_proto_msgTypes[33]
+	mi := &file_metadatapb_metadata_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2525,7 +2599,7 @@ func (x *CreateUploadResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateUploadResponse.ProtoReflect.Descriptor instead.
 func (*CreateUploadResponse) Descriptor() ([]byte, []int) {
-	return file_metadatapb_metadata_proto_rawDescGZIP(), []int{33}
+	return file_metadatapb_metadata_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *CreateUploadResponse) GetUploadId() []byte {
@@ -2551,7 +2625,7 @@ type CommitPartRequest struct {
 
 func (x *CommitPartRequest) Reset() {
 	*x = CommitPartRequest{}
-	mi := &file_metadatapb_metadata_proto_msgTypes[34]
+	mi := &file_metadatapb_metadata_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2563,7 +2637,7 @@ func (x *CommitPartRequest) String() string {
 func (*CommitPartRequest) ProtoMessage() {}
 
 func (x *CommitPartRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_metadatapb_metadata_proto_msgTypes[34]
+	mi := &file_metadatapb_metadata_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2576,7 +2650,7 @@ func (x *CommitPartRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitPartRequest.ProtoReflect.Descriptor instead.
 func (*CommitPartRequest) Descriptor() ([]byte, []int) {
-	return file_metadatapb_metadata_proto_rawDescGZIP(), []int{34}
+	return file_metadatapb_metadata_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *CommitPartRequest) GetBucketId() uint64 {
@@ -2645,7 +2719,7 @@ type CommitPartResponse struct {
 
 func (x *CommitPartResponse) Reset() {
 	*x = CommitPartResponse{}
-	mi := &file_metadatapb_metadata_proto_msgTypes[35]
+	mi := &file_metadatapb_metadata_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2657,7 +2731,7 @@ func (x *CommitPartResponse) String() string {
 func (*CommitPartResponse) ProtoMessage() {}
 
 func (x *CommitPartResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_metadatapb_metadata_proto_msgTypes[35]
+	mi := &file_metadatapb_metadata_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2670,7 +2744,7 @@ func (x *CommitPartResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitPartResponse.ProtoReflect.Descriptor instead.
 func (*CommitPartResponse) Descriptor() ([]byte, []int) {
-	return file_metadatapb_metadata_proto_rawDescGZIP(), []int{35}
+	return file_metadatapb_metadata_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *CommitPartResponse) GetPart() *Part {
@@ -2704,7 +2778,7 @@ type ListPartsRequest struct {
 
 func (x *ListPartsRequest) Reset() {
 	*x = ListPartsRequest{}
-	mi := &file_metadatapb_metadata_proto_msgTypes[36]
+	mi := &file_metadatapb_metadata_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2716,7 +2790,7 @@ func (x *ListPartsRequest) String() string {
 func (*ListPartsRequest) ProtoMessage() {}
 
 func (x *ListPartsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_metadatapb_metadata_proto_msgTypes[36]
+	mi := &file_metadatapb_metadata_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2729,7 +2803,7 @@ func (x *ListPartsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPartsRequest.ProtoReflect.Descriptor instead.
 func (*ListPartsRequest) Descriptor() ([]byte, []int) {
-	return file_metadatapb_metadata_proto_rawDescGZIP(), []int{36}
+	return file_metadatapb_metadata_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *ListPartsRequest) GetBucketId() uint64 {
@@ -2787,7 +2861,7 @@ type ListPartsResponse struct {
 
 func (x *ListPartsResponse) Reset() {
 	*x = ListPartsResponse{}
-	mi := &file_metadatapb_metadata_proto_msgTypes[37]
+	mi := &file_metadatapb_metadata_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2799,7 +2873,7 @@ func (x *ListPartsResponse) String() string {
 func (*ListPartsResponse) ProtoMessage() {}
 
 func (x *ListPartsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_metadatapb_metadata_proto_msgTypes[37]
+	mi := &file_metadatapb_metadata_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2812,7 +2886,7 @@ func (x *ListPartsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPartsResponse.ProtoReflect.Descriptor instead.
 func (*ListPartsResponse) Descriptor() ([]byte, []int) {
-	return file_metadatapb_metadata_proto_rawDescGZIP(), []int{37}
+	return file_metadatapb_metadata_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *ListPartsResponse) GetUpload() *Upload {
@@ -2852,14 +2926,15 @@ type ListUploadsRequest struct {
 	StartAfter string                 `protobuf:"bytes,5,opt,name=start_after,json=startAfter,proto3" json:"start_after,omitempty"`
 	Limit      uint32                 `protobuf:"varint,6,opt,name=limit,proto3" json:"limit,omitempty"`
 	// If set, the uploads of key start_after with a higher ID are returned too.
-	StartAfterUploadId []byte `protobuf:"bytes,7,opt,name=start_after_upload_id,json=startAfterUploadId,proto3" json:"start_after_upload_id,omitempty"`
+	StartAfterUploadId []byte     `protobuf:"bytes,7,opt,name=start_after_upload_id,json=startAfterUploadId,proto3" json:"start_after_upload_id,omitempty"`
+	Scope              *ListScope `protobuf:"bytes,8,opt,name=scope,proto3" json:"scope,omitempty"`
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
 }
 
 func (x *ListUploadsRequest) Reset() {
 	*x = ListUploadsRequest{}
-	mi := &file_metadatapb_metadata_proto_msgTypes[38]
+	mi := &file_metadatapb_metadata_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2871,7 +2946,7 @@ func (x *ListUploadsRequest) String() string {
 func (*ListUploadsRequest) ProtoMessage() {}
 
 func (x *ListUploadsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_metadatapb_metadata_proto_msgTypes[38]
+	mi := &file_metadatapb_metadata_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2884,7 +2959,7 @@ func (x *ListUploadsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListUploadsRequest.ProtoReflect.Descriptor instead.
 func (*ListUploadsRequest) Descriptor() ([]byte, []int) {
-	return file_metadatapb_metadata_proto_rawDescGZIP(), []int{38}
+	return file_metadatapb_metadata_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *ListUploadsRequest) GetBucketId() uint64 {
@@ -2936,19 +3011,27 @@ func (x *ListUploadsRequest) GetStartAfterUploadId() []byte {
 	return nil
 }
 
+func (x *ListUploadsRequest) GetScope() *ListScope {
+	if x != nil {
+		return x.Scope
+	}
+	return nil
+}
+
 type ListUploadsResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Ordered by key, then upload ID.
 	Uploads        []*Upload `protobuf:"bytes,1,rep,name=uploads,proto3" json:"uploads,omitempty"`
 	CommonPrefixes []string  `protobuf:"bytes,2,rep,name=common_prefixes,json=commonPrefixes,proto3" json:"common_prefixes,omitempty"`
 	IsTruncated    bool      `protobuf:"varint,3,opt,name=is_truncated,json=isTruncated,proto3" json:"is_truncated,omitempty"`
+	CoversScope    bool      `protobuf:"varint,4,opt,name=covers_scope,json=coversScope,proto3" json:"covers_scope,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ListUploadsResponse) Reset() {
 	*x = ListUploadsResponse{}
-	mi := &file_metadatapb_metadata_proto_msgTypes[39]
+	mi := &file_metadatapb_metadata_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2960,7 +3043,7 @@ func (x *ListUploadsResponse) String() string {
 func (*ListUploadsResponse) ProtoMessage() {}
 
 func (x *ListUploadsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_metadatapb_metadata_proto_msgTypes[39]
+	mi := &file_metadatapb_metadata_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2973,7 +3056,7 @@ func (x *ListUploadsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListUploadsResponse.ProtoReflect.Descriptor instead.
 func (*ListUploadsResponse) Descriptor() ([]byte, []int) {
-	return file_metadatapb_metadata_proto_rawDescGZIP(), []int{39}
+	return file_metadatapb_metadata_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *ListUploadsResponse) GetUploads() []*Upload {
@@ -2993,6 +3076,13 @@ func (x *ListUploadsResponse) GetCommonPrefixes() []string {
 func (x *ListUploadsResponse) GetIsTruncated() bool {
 	if x != nil {
 		return x.IsTruncated
+	}
+	return false
+}
+
+func (x *ListUploadsResponse) GetCoversScope() bool {
+	if x != nil {
+		return x.CoversScope
 	}
 	return false
 }
@@ -3017,7 +3107,7 @@ type CompleteUploadRequest struct {
 
 func (x *CompleteUploadRequest) Reset() {
 	*x = CompleteUploadRequest{}
-	mi := &file_metadatapb_metadata_proto_msgTypes[40]
+	mi := &file_metadatapb_metadata_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3029,7 +3119,7 @@ func (x *CompleteUploadRequest) String() string {
 func (*CompleteUploadRequest) ProtoMessage() {}
 
 func (x *CompleteUploadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_metadatapb_metadata_proto_msgTypes[40]
+	mi := &file_metadatapb_metadata_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3042,7 +3132,7 @@ func (x *CompleteUploadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompleteUploadRequest.ProtoReflect.Descriptor instead.
 func (*CompleteUploadRequest) Descriptor() ([]byte, []int) {
-	return file_metadatapb_metadata_proto_rawDescGZIP(), []int{40}
+	return file_metadatapb_metadata_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *CompleteUploadRequest) GetBucketId() uint64 {
@@ -3118,7 +3208,7 @@ type CompleteUploadResponse struct {
 
 func (x *CompleteUploadResponse) Reset() {
 	*x = CompleteUploadResponse{}
-	mi := &file_metadatapb_metadata_proto_msgTypes[41]
+	mi := &file_metadatapb_metadata_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3130,7 +3220,7 @@ func (x *CompleteUploadResponse) String() string {
 func (*CompleteUploadResponse) ProtoMessage() {}
 
 func (x *CompleteUploadResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_metadatapb_metadata_proto_msgTypes[41]
+	mi := &file_metadatapb_metadata_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3143,7 +3233,7 @@ func (x *CompleteUploadResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompleteUploadResponse.ProtoReflect.Descriptor instead.
 func (*CompleteUploadResponse) Descriptor() ([]byte, []int) {
-	return file_metadatapb_metadata_proto_rawDescGZIP(), []int{41}
+	return file_metadatapb_metadata_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *CompleteUploadResponse) GetObject() *Object {
@@ -3166,7 +3256,7 @@ type AbortUploadRequest struct {
 
 func (x *AbortUploadRequest) Reset() {
 	*x = AbortUploadRequest{}
-	mi := &file_metadatapb_metadata_proto_msgTypes[42]
+	mi := &file_metadatapb_metadata_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3178,7 +3268,7 @@ func (x *AbortUploadRequest) String() string {
 func (*AbortUploadRequest) ProtoMessage() {}
 
 func (x *AbortUploadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_metadatapb_metadata_proto_msgTypes[42]
+	mi := &file_metadatapb_metadata_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3191,7 +3281,7 @@ func (x *AbortUploadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AbortUploadRequest.ProtoReflect.Descriptor instead.
 func (*AbortUploadRequest) Descriptor() ([]byte, []int) {
-	return file_metadatapb_metadata_proto_rawDescGZIP(), []int{42}
+	return file_metadatapb_metadata_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *AbortUploadRequest) GetBucketId() uint64 {
@@ -3237,7 +3327,7 @@ type AbortUploadResponse struct {
 
 func (x *AbortUploadResponse) Reset() {
 	*x = AbortUploadResponse{}
-	mi := &file_metadatapb_metadata_proto_msgTypes[43]
+	mi := &file_metadatapb_metadata_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3249,7 +3339,7 @@ func (x *AbortUploadResponse) String() string {
 func (*AbortUploadResponse) ProtoMessage() {}
 
 func (x *AbortUploadResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_metadatapb_metadata_proto_msgTypes[43]
+	mi := &file_metadatapb_metadata_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3262,7 +3352,7 @@ func (x *AbortUploadResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AbortUploadResponse.ProtoReflect.Descriptor instead.
 func (*AbortUploadResponse) Descriptor() ([]byte, []int) {
-	return file_metadatapb_metadata_proto_rawDescGZIP(), []int{43}
+	return file_metadatapb_metadata_proto_rawDescGZIP(), []int{44}
 }
 
 type ResolveNodesRequest struct {
@@ -3274,7 +3364,7 @@ type ResolveNodesRequest struct {
 
 func (x *ResolveNodesRequest) Reset() {
 	*x = ResolveNodesRequest{}
-	mi := &file_metadatapb_metadata_proto_msgTypes[44]
+	mi := &file_metadatapb_metadata_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3286,7 +3376,7 @@ func (x *ResolveNodesRequest) String() string {
 func (*ResolveNodesRequest) ProtoMessage() {}
 
 func (x *ResolveNodesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_metadatapb_metadata_proto_msgTypes[44]
+	mi := &file_metadatapb_metadata_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3299,7 +3389,7 @@ func (x *ResolveNodesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResolveNodesRequest.ProtoReflect.Descriptor instead.
 func (*ResolveNodesRequest) Descriptor() ([]byte, []int) {
-	return file_metadatapb_metadata_proto_rawDescGZIP(), []int{44}
+	return file_metadatapb_metadata_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *ResolveNodesRequest) GetAliases() []uint32 {
@@ -3321,7 +3411,7 @@ type NodeAddress struct {
 
 func (x *NodeAddress) Reset() {
 	*x = NodeAddress{}
-	mi := &file_metadatapb_metadata_proto_msgTypes[45]
+	mi := &file_metadatapb_metadata_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3333,7 +3423,7 @@ func (x *NodeAddress) String() string {
 func (*NodeAddress) ProtoMessage() {}
 
 func (x *NodeAddress) ProtoReflect() protoreflect.Message {
-	mi := &file_metadatapb_metadata_proto_msgTypes[45]
+	mi := &file_metadatapb_metadata_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3346,7 +3436,7 @@ func (x *NodeAddress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeAddress.ProtoReflect.Descriptor instead.
 func (*NodeAddress) Descriptor() ([]byte, []int) {
-	return file_metadatapb_metadata_proto_rawDescGZIP(), []int{45}
+	return file_metadatapb_metadata_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *NodeAddress) GetAlias() uint32 {
@@ -3387,7 +3477,7 @@ type ResolveNodesResponse struct {
 
 func (x *ResolveNodesResponse) Reset() {
 	*x = ResolveNodesResponse{}
-	mi := &file_metadatapb_metadata_proto_msgTypes[46]
+	mi := &file_metadatapb_metadata_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3399,7 +3489,7 @@ func (x *ResolveNodesResponse) String() string {
 func (*ResolveNodesResponse) ProtoMessage() {}
 
 func (x *ResolveNodesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_metadatapb_metadata_proto_msgTypes[46]
+	mi := &file_metadatapb_metadata_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3412,7 +3502,7 @@ func (x *ResolveNodesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResolveNodesResponse.ProtoReflect.Descriptor instead.
 func (*ResolveNodesResponse) Descriptor() ([]byte, []int) {
-	return file_metadatapb_metadata_proto_rawDescGZIP(), []int{46}
+	return file_metadatapb_metadata_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *ResolveNodesResponse) GetNodes() []*NodeAddress {
@@ -3439,7 +3529,7 @@ type ReportPiecesRequest struct {
 
 func (x *ReportPiecesRequest) Reset() {
 	*x = ReportPiecesRequest{}
-	mi := &file_metadatapb_metadata_proto_msgTypes[47]
+	mi := &file_metadatapb_metadata_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3451,7 +3541,7 @@ func (x *ReportPiecesRequest) String() string {
 func (*ReportPiecesRequest) ProtoMessage() {}
 
 func (x *ReportPiecesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_metadatapb_metadata_proto_msgTypes[47]
+	mi := &file_metadatapb_metadata_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3464,7 +3554,7 @@ func (x *ReportPiecesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportPiecesRequest.ProtoReflect.Descriptor instead.
 func (*ReportPiecesRequest) Descriptor() ([]byte, []int) {
-	return file_metadatapb_metadata_proto_rawDescGZIP(), []int{47}
+	return file_metadatapb_metadata_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *ReportPiecesRequest) GetBucketId() uint64 {
@@ -3517,7 +3607,7 @@ type ReportPiecesResponse struct {
 
 func (x *ReportPiecesResponse) Reset() {
 	*x = ReportPiecesResponse{}
-	mi := &file_metadatapb_metadata_proto_msgTypes[48]
+	mi := &file_metadatapb_metadata_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3529,7 +3619,7 @@ func (x *ReportPiecesResponse) String() string {
 func (*ReportPiecesResponse) ProtoMessage() {}
 
 func (x *ReportPiecesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_metadatapb_metadata_proto_msgTypes[48]
+	mi := &file_metadatapb_metadata_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3542,7 +3632,7 @@ func (x *ReportPiecesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportPiecesResponse.ProtoReflect.Descriptor instead.
 func (*ReportPiecesResponse) Descriptor() ([]byte, []int) {
-	return file_metadatapb_metadata_proto_rawDescGZIP(), []int{48}
+	return file_metadatapb_metadata_proto_rawDescGZIP(), []int{49}
 }
 
 var File_metadatapb_metadata_proto protoreflect.FileDescriptor
@@ -3696,7 +3786,7 @@ const file_metadatapb_metadata_proto_rawDesc = "" +
 	"\n" +
 	"segment_id\x18\x02 \x01(\fR\tsegmentIdJ\x04\b\x03\x10\x04\"L\n" +
 	"\x12GetSegmentResponse\x126\n" +
-	"\asegment\x18\x01 \x01(\v2\x1c.nimbara.metadata.v1.SegmentR\asegment\"\x96\x02\n" +
+	"\asegment\x18\x01 \x01(\v2\x1c.nimbara.metadata.v1.SegmentR\asegment\"\xcc\x02\n" +
 	"\x12ListObjectsRequest\x12\x1b\n" +
 	"\tbucket_id\x18\x01 \x01(\x04R\bbucketId\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\rR\x05shard\x12\x16\n" +
@@ -3706,11 +3796,16 @@ const file_metadatapb_metadata_proto_rawDesc = "" +
 	"startAfter\x12\x14\n" +
 	"\x05limit\x18\x06 \x01(\rR\x05limit\x12+\n" +
 	"\x11includes_versions\x18\a \x01(\bR\x10includesVersions\x123\n" +
-	"\x16start_after_version_id\x18\b \x01(\tR\x13startAfterVersionId\"\x98\x01\n" +
+	"\x16start_after_version_id\x18\b \x01(\tR\x13startAfterVersionId\x124\n" +
+	"\x05scope\x18\t \x01(\v2\x1e.nimbara.metadata.v1.ListScopeR\x05scope\"J\n" +
+	"\tListScope\x12\x16\n" +
+	"\x06shards\x18\x01 \x03(\rR\x06shards\x12%\n" +
+	"\x0eadmission_rank\x18\x02 \x01(\aR\radmissionRank\"\xbb\x01\n" +
 	"\x13ListObjectsResponse\x125\n" +
 	"\aobjects\x18\x01 \x03(\v2\x1b.nimbara.metadata.v1.ObjectR\aobjects\x12'\n" +
 	"\x0fcommon_prefixes\x18\x02 \x03(\tR\x0ecommonPrefixes\x12!\n" +
-	"\fis_truncated\x18\x03 \x01(\bR\visTruncated\"\x82\x01\n" +
+	"\fis_truncated\x18\x03 \x01(\bR\visTruncated\x12!\n" +
+	"\fcovers_scope\x18\x04 \x01(\bR\vcoversScope\"\x82\x01\n" +
 	"\x0eObjectToDelete\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12?\n" +
 	"\n" +
@@ -3783,7 +3878,7 @@ const file_metadatapb_metadata_proto_rawDesc = "" +
 	"\x06upload\x18\x01 \x01(\v2\x1b.nimbara.metadata.v1.UploadR\x06upload\x12/\n" +
 	"\x05parts\x18\x02 \x03(\v2\x19.nimbara.metadata.v1.PartR\x05parts\x12!\n" +
 	"\fis_truncated\x18\x03 \x01(\bR\visTruncated\x123\n" +
-	"\x06object\x18\x04 \x01(\v2\x1b.nimbara.metadata.v1.ObjectR\x06object\"\xe7\x01\n" +
+	"\x06object\x18\x04 \x01(\v2\x1b.nimbara.metadata.v1.ObjectR\x06object\"\x9d\x02\n" +
 	"\x12ListUploadsRequest\x12\x1b\n" +
 	"\tbucket_id\x18\x01 \x01(\x04R\bbucketId\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\rR\x05shard\x12\x16\n" +
@@ -3792,11 +3887,13 @@ const file_metadatapb_metadata_proto_rawDesc = "" +
 	"\vstart_after\x18\x05 \x01(\tR\n" +
 	"startAfter\x12\x14\n" +
 	"\x05limit\x18\x06 \x01(\rR\x05limit\x121\n" +
-	"\x15start_after_upload_id\x18\a \x01(\fR\x12startAfterUploadId\"\x98\x01\n" +
+	"\x15start_after_upload_id\x18\a \x01(\fR\x12startAfterUploadId\x124\n" +
+	"\x05scope\x18\b \x01(\v2\x1e.nimbara.metadata.v1.ListScopeR\x05scope\"\xbb\x01\n" +
 	"\x13ListUploadsResponse\x125\n" +
 	"\auploads\x18\x01 \x03(\v2\x1b.nimbara.metadata.v1.UploadR\auploads\x12'\n" +
 	"\x0fcommon_prefixes\x18\x02 \x03(\tR\x0ecommonPrefixes\x12!\n" +
-	"\fis_truncated\x18\x03 \x01(\bR\visTruncated\"\x94\x03\n" +
+	"\fis_truncated\x18\x03 \x01(\bR\visTruncated\x12!\n" +
+	"\fcovers_scope\x18\x04 \x01(\bR\vcoversScope\"\x94\x03\n" +
 	"\x15CompleteUploadRequest\x12\x1b\n" +
 	"\tbucket_id\x18\x01 \x01(\x04R\bbucketId\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x16\n" +
@@ -3885,7 +3982,7 @@ func file_metadatapb_metadata_proto_rawDescGZIP() []byte {
 }
 
 var file_metadatapb_metadata_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_metadatapb_metadata_proto_msgTypes = make([]protoimpl.MessageInfo, 49)
+var file_metadatapb_metadata_proto_msgTypes = make([]protoimpl.MessageInfo, 50)
 var file_metadatapb_metadata_proto_goTypes = []any{
 	(HolderStatus)(0),               // 0: nimbara.metadata.v1.HolderStatus
 	(DeleteOutcome)(0),              // 1: nimbara.metadata.v1.DeleteOutcome
@@ -3915,36 +4012,37 @@ var file_metadatapb_metadata_proto_goTypes = []any{
 	(*GetSegmentRequest)(nil),       // 25: nimbara.metadata.v1.GetSegmentRequest
 	(*GetSegmentResponse)(nil),      // 26: nimbara.metadata.v1.GetSegmentResponse
 	(*ListObjectsRequest)(nil),      // 27: nimbara.metadata.v1.ListObjectsRequest
-	(*ListObjectsResponse)(nil),     // 28: nimbara.metadata.v1.ListObjectsResponse
-	(*ObjectToDelete)(nil),          // 29: nimbara.metadata.v1.ObjectToDelete
-	(*DeleteObjectsRequest)(nil),    // 30: nimbara.metadata.v1.DeleteObjectsRequest
-	(*DeleteObjectsResponse)(nil),   // 31: nimbara.metadata.v1.DeleteObjectsResponse
-	(*UpdateObjectRequest)(nil),     // 32: nimbara.metadata.v1.UpdateObjectRequest
-	(*UpdateObjectResponse)(nil),    // 33: nimbara.metadata.v1.UpdateObjectResponse
-	(*CreateUploadRequest)(nil),     // 34: nimbara.metadata.v1.CreateUploadRequest
-	(*CreateUploadResponse)(nil),    // 35: nimbara.metadata.v1.CreateUploadResponse
-	(*CommitPartRequest)(nil),       // 36: nimbara.metadata.v1.CommitPartRequest
-	(*CommitPartResponse)(nil),      // 37: nimbara.metadata.v1.CommitPartResponse
-	(*ListPartsRequest)(nil),        // 38: nimbara.metadata.v1.ListPartsRequest
-	(*ListPartsResponse)(nil),       // 39: nimbara.metadata.v1.ListPartsResponse
-	(*ListUploadsRequest)(nil),      // 40: nimbara.metadata.v1.ListUploadsRequest
-	(*ListUploadsResponse)(nil),     // 41: nimbara.metadata.v1.ListUploadsResponse
-	(*CompleteUploadRequest)(nil),   // 42: nimbara.metadata.v1.CompleteUploadRequest
-	(*CompleteUploadResponse)(nil),  // 43: nimbara.metadata.v1.CompleteUploadResponse
-	(*AbortUploadRequest)(nil),      // 44: nimbara.metadata.v1.AbortUploadRequest
-	(*AbortUploadResponse)(nil),     // 45: nimbara.metadata.v1.AbortUploadResponse
-	(*ResolveNodesRequest)(nil),     // 46: nimbara.metadata.v1.ResolveNodesRequest
-	(*NodeAddress)(nil),             // 47: nimbara.metadata.v1.NodeAddress
-	(*ResolveNodesResponse)(nil),    // 48: nimbara.metadata.v1.ResolveNodesResponse
-	(*ReportPiecesRequest)(nil),     // 49: nimbara.metadata.v1.ReportPiecesRequest
-	(*ReportPiecesResponse)(nil),    // 50: nimbara.metadata.v1.ReportPiecesResponse
-	(*Checksum)(nil),                // 51: nimbara.metadata.v1.Checksum
-	(*Attributes)(nil),              // 52: nimbara.metadata.v1.Attributes
-	(*Conditions)(nil),              // 53: nimbara.metadata.v1.Conditions
-	(*Object)(nil),                  // 54: nimbara.metadata.v1.Object
-	(*Part)(nil),                    // 55: nimbara.metadata.v1.Part
-	(*Upload)(nil),                  // 56: nimbara.metadata.v1.Upload
-	(*CompletedPart)(nil),           // 57: nimbara.metadata.v1.CompletedPart
+	(*ListScope)(nil),               // 28: nimbara.metadata.v1.ListScope
+	(*ListObjectsResponse)(nil),     // 29: nimbara.metadata.v1.ListObjectsResponse
+	(*ObjectToDelete)(nil),          // 30: nimbara.metadata.v1.ObjectToDelete
+	(*DeleteObjectsRequest)(nil),    // 31: nimbara.metadata.v1.DeleteObjectsRequest
+	(*DeleteObjectsResponse)(nil),   // 32: nimbara.metadata.v1.DeleteObjectsResponse
+	(*UpdateObjectRequest)(nil),     // 33: nimbara.metadata.v1.UpdateObjectRequest
+	(*UpdateObjectResponse)(nil),    // 34: nimbara.metadata.v1.UpdateObjectResponse
+	(*CreateUploadRequest)(nil),     // 35: nimbara.metadata.v1.CreateUploadRequest
+	(*CreateUploadResponse)(nil),    // 36: nimbara.metadata.v1.CreateUploadResponse
+	(*CommitPartRequest)(nil),       // 37: nimbara.metadata.v1.CommitPartRequest
+	(*CommitPartResponse)(nil),      // 38: nimbara.metadata.v1.CommitPartResponse
+	(*ListPartsRequest)(nil),        // 39: nimbara.metadata.v1.ListPartsRequest
+	(*ListPartsResponse)(nil),       // 40: nimbara.metadata.v1.ListPartsResponse
+	(*ListUploadsRequest)(nil),      // 41: nimbara.metadata.v1.ListUploadsRequest
+	(*ListUploadsResponse)(nil),     // 42: nimbara.metadata.v1.ListUploadsResponse
+	(*CompleteUploadRequest)(nil),   // 43: nimbara.metadata.v1.CompleteUploadRequest
+	(*CompleteUploadResponse)(nil),  // 44: nimbara.metadata.v1.CompleteUploadResponse
+	(*AbortUploadRequest)(nil),      // 45: nimbara.metadata.v1.AbortUploadRequest
+	(*AbortUploadResponse)(nil),     // 46: nimbara.metadata.v1.AbortUploadResponse
+	(*ResolveNodesRequest)(nil),     // 47: nimbara.metadata.v1.ResolveNodesRequest
+	(*NodeAddress)(nil),             // 48: nimbara.metadata.v1.NodeAddress
+	(*ResolveNodesResponse)(nil),    // 49: nimbara.metadata.v1.ResolveNodesResponse
+	(*ReportPiecesRequest)(nil),     // 50: nimbara.metadata.v1.ReportPiecesRequest
+	(*ReportPiecesResponse)(nil),    // 51: nimbara.metadata.v1.ReportPiecesResponse
+	(*Checksum)(nil),                // 52: nimbara.metadata.v1.Checksum
+	(*Attributes)(nil),              // 53: nimbara.metadata.v1.Attributes
+	(*Conditions)(nil),              // 54: nimbara.metadata.v1.Conditions
+	(*Object)(nil),                  // 55: nimbara.metadata.v1.Object
+	(*Part)(nil),                    // 56: nimbara.metadata.v1.Part
+	(*Upload)(nil),                  // 57: nimbara.metadata.v1.Upload
+	(*CompletedPart)(nil),           // 58: nimbara.metadata.v1.CompletedPart
 }
 var file_metadatapb_metadata_proto_depIdxs = []int32{
 	2,  // 0: nimbara.metadata.v1.BeginSegmentResponse.orders:type_name -> nimbara.metadata.v1.Orders
@@ -3953,87 +4051,89 @@ var file_metadatapb_metadata_proto_depIdxs = []int32{
 	10, // 3: nimbara.metadata.v1.Content.segment:type_name -> nimbara.metadata.v1.UploadedSegment
 	10, // 4: nimbara.metadata.v1.CommitSegmentRequest.segment:type_name -> nimbara.metadata.v1.UploadedSegment
 	11, // 5: nimbara.metadata.v1.CommitObjectRequest.content:type_name -> nimbara.metadata.v1.Content
-	51, // 6: nimbara.metadata.v1.CommitObjectRequest.checksum:type_name -> nimbara.metadata.v1.Checksum
-	52, // 7: nimbara.metadata.v1.CommitObjectRequest.attributes:type_name -> nimbara.metadata.v1.Attributes
-	53, // 8: nimbara.metadata.v1.CommitObjectRequest.conditions:type_name -> nimbara.metadata.v1.Conditions
-	54, // 9: nimbara.metadata.v1.CommitObjectResponse.object:type_name -> nimbara.metadata.v1.Object
+	52, // 6: nimbara.metadata.v1.CommitObjectRequest.checksum:type_name -> nimbara.metadata.v1.Checksum
+	53, // 7: nimbara.metadata.v1.CommitObjectRequest.attributes:type_name -> nimbara.metadata.v1.Attributes
+	54, // 8: nimbara.metadata.v1.CommitObjectRequest.conditions:type_name -> nimbara.metadata.v1.Conditions
+	55, // 9: nimbara.metadata.v1.CommitObjectResponse.object:type_name -> nimbara.metadata.v1.Object
 	10, // 10: nimbara.metadata.v1.AddReceiptsRequest.segment:type_name -> nimbara.metadata.v1.UploadedSegment
 	2,  // 11: nimbara.metadata.v1.Segment.orders:type_name -> nimbara.metadata.v1.Orders
-	54, // 12: nimbara.metadata.v1.GetObjectResponse.object:type_name -> nimbara.metadata.v1.Object
+	55, // 12: nimbara.metadata.v1.GetObjectResponse.object:type_name -> nimbara.metadata.v1.Object
 	20, // 13: nimbara.metadata.v1.GetObjectResponse.segment:type_name -> nimbara.metadata.v1.Segment
-	55, // 14: nimbara.metadata.v1.GetObjectResponse.part:type_name -> nimbara.metadata.v1.Part
-	54, // 15: nimbara.metadata.v1.HeadObjectResponse.object:type_name -> nimbara.metadata.v1.Object
-	55, // 16: nimbara.metadata.v1.HeadObjectResponse.part:type_name -> nimbara.metadata.v1.Part
+	56, // 14: nimbara.metadata.v1.GetObjectResponse.part:type_name -> nimbara.metadata.v1.Part
+	55, // 15: nimbara.metadata.v1.HeadObjectResponse.object:type_name -> nimbara.metadata.v1.Object
+	56, // 16: nimbara.metadata.v1.HeadObjectResponse.part:type_name -> nimbara.metadata.v1.Part
 	20, // 17: nimbara.metadata.v1.GetSegmentResponse.segment:type_name -> nimbara.metadata.v1.Segment
-	54, // 18: nimbara.metadata.v1.ListObjectsResponse.objects:type_name -> nimbara.metadata.v1.Object
-	53, // 19: nimbara.metadata.v1.ObjectToDelete.conditions:type_name -> nimbara.metadata.v1.Conditions
-	29, // 20: nimbara.metadata.v1.DeleteObjectsRequest.objects:type_name -> nimbara.metadata.v1.ObjectToDelete
-	1,  // 21: nimbara.metadata.v1.DeleteObjectsResponse.outcomes:type_name -> nimbara.metadata.v1.DeleteOutcome
-	52, // 22: nimbara.metadata.v1.UpdateObjectRequest.attributes:type_name -> nimbara.metadata.v1.Attributes
-	53, // 23: nimbara.metadata.v1.UpdateObjectRequest.conditions:type_name -> nimbara.metadata.v1.Conditions
-	51, // 24: nimbara.metadata.v1.UpdateObjectRequest.checksum:type_name -> nimbara.metadata.v1.Checksum
-	54, // 25: nimbara.metadata.v1.UpdateObjectResponse.object:type_name -> nimbara.metadata.v1.Object
-	52, // 26: nimbara.metadata.v1.CreateUploadRequest.attributes:type_name -> nimbara.metadata.v1.Attributes
-	51, // 27: nimbara.metadata.v1.CreateUploadRequest.checksum:type_name -> nimbara.metadata.v1.Checksum
-	11, // 28: nimbara.metadata.v1.CommitPartRequest.content:type_name -> nimbara.metadata.v1.Content
-	51, // 29: nimbara.metadata.v1.CommitPartRequest.checksum:type_name -> nimbara.metadata.v1.Checksum
-	55, // 30: nimbara.metadata.v1.CommitPartResponse.part:type_name -> nimbara.metadata.v1.Part
-	56, // 31: nimbara.metadata.v1.ListPartsResponse.upload:type_name -> nimbara.metadata.v1.Upload
-	55, // 32: nimbara.metadata.v1.ListPartsResponse.parts:type_name -> nimbara.metadata.v1.Part
-	54, // 33: nimbara.metadata.v1.ListPartsResponse.object:type_name -> nimbara.metadata.v1.Object
-	56, // 34: nimbara.metadata.v1.ListUploadsResponse.uploads:type_name -> nimbara.metadata.v1.Upload
-	57, // 35: nimbara.metadata.v1.CompleteUploadRequest.parts:type_name -> nimbara.metadata.v1.CompletedPart
-	51, // 36: nimbara.metadata.v1.CompleteUploadRequest.checksum:type_name -> nimbara.metadata.v1.Checksum
-	53, // 37: nimbara.metadata.v1.CompleteUploadRequest.conditions:type_name -> nimbara.metadata.v1.Conditions
-	54, // 38: nimbara.metadata.v1.CompleteUploadResponse.object:type_name -> nimbara.metadata.v1.Object
-	47, // 39: nimbara.metadata.v1.ResolveNodesResponse.nodes:type_name -> nimbara.metadata.v1.NodeAddress
-	4,  // 40: nimbara.metadata.v1.Metadata.BeginSegment:input_type -> nimbara.metadata.v1.BeginSegmentRequest
-	6,  // 41: nimbara.metadata.v1.Metadata.SelectMoreNodes:input_type -> nimbara.metadata.v1.SelectMoreNodesRequest
-	8,  // 42: nimbara.metadata.v1.Metadata.BeginMutation:input_type -> nimbara.metadata.v1.BeginMutationRequest
-	12, // 43: nimbara.metadata.v1.Metadata.CommitSegment:input_type -> nimbara.metadata.v1.CommitSegmentRequest
-	14, // 44: nimbara.metadata.v1.Metadata.AbortStream:input_type -> nimbara.metadata.v1.AbortStreamRequest
-	16, // 45: nimbara.metadata.v1.Metadata.CommitObject:input_type -> nimbara.metadata.v1.CommitObjectRequest
-	18, // 46: nimbara.metadata.v1.Metadata.AddReceipts:input_type -> nimbara.metadata.v1.AddReceiptsRequest
-	21, // 47: nimbara.metadata.v1.Metadata.GetObject:input_type -> nimbara.metadata.v1.GetObjectRequest
-	23, // 48: nimbara.metadata.v1.Metadata.HeadObject:input_type -> nimbara.metadata.v1.HeadObjectRequest
-	25, // 49: nimbara.metadata.v1.Metadata.GetSegment:input_type -> nimbara.metadata.v1.GetSegmentRequest
-	27, // 50: nimbara.metadata.v1.Metadata.ListObjects:input_type -> nimbara.metadata.v1.ListObjectsRequest
-	30, // 51: nimbara.metadata.v1.Metadata.DeleteObjects:input_type -> nimbara.metadata.v1.DeleteObjectsRequest
-	32, // 52: nimbara.metadata.v1.Metadata.UpdateObject:input_type -> nimbara.metadata.v1.UpdateObjectRequest
-	34, // 53: nimbara.metadata.v1.Metadata.CreateUpload:input_type -> nimbara.metadata.v1.CreateUploadRequest
-	36, // 54: nimbara.metadata.v1.Metadata.CommitPart:input_type -> nimbara.metadata.v1.CommitPartRequest
-	38, // 55: nimbara.metadata.v1.Metadata.ListParts:input_type -> nimbara.metadata.v1.ListPartsRequest
-	40, // 56: nimbara.metadata.v1.Metadata.ListUploads:input_type -> nimbara.metadata.v1.ListUploadsRequest
-	42, // 57: nimbara.metadata.v1.Metadata.CompleteUpload:input_type -> nimbara.metadata.v1.CompleteUploadRequest
-	44, // 58: nimbara.metadata.v1.Metadata.AbortUpload:input_type -> nimbara.metadata.v1.AbortUploadRequest
-	46, // 59: nimbara.metadata.v1.Metadata.ResolveNodes:input_type -> nimbara.metadata.v1.ResolveNodesRequest
-	49, // 60: nimbara.metadata.v1.Metadata.ReportPieces:input_type -> nimbara.metadata.v1.ReportPiecesRequest
-	5,  // 61: nimbara.metadata.v1.Metadata.BeginSegment:output_type -> nimbara.metadata.v1.BeginSegmentResponse
-	7,  // 62: nimbara.metadata.v1.Metadata.SelectMoreNodes:output_type -> nimbara.metadata.v1.SelectMoreNodesResponse
-	9,  // 63: nimbara.metadata.v1.Metadata.BeginMutation:output_type -> nimbara.metadata.v1.BeginMutationResponse
-	13, // 64: nimbara.metadata.v1.Metadata.CommitSegment:output_type -> nimbara.metadata.v1.CommitSegmentResponse
-	15, // 65: nimbara.metadata.v1.Metadata.AbortStream:output_type -> nimbara.metadata.v1.AbortStreamResponse
-	17, // 66: nimbara.metadata.v1.Metadata.CommitObject:output_type -> nimbara.metadata.v1.CommitObjectResponse
-	19, // 67: nimbara.metadata.v1.Metadata.AddReceipts:output_type -> nimbara.metadata.v1.AddReceiptsResponse
-	22, // 68: nimbara.metadata.v1.Metadata.GetObject:output_type -> nimbara.metadata.v1.GetObjectResponse
-	24, // 69: nimbara.metadata.v1.Metadata.HeadObject:output_type -> nimbara.metadata.v1.HeadObjectResponse
-	26, // 70: nimbara.metadata.v1.Metadata.GetSegment:output_type -> nimbara.metadata.v1.GetSegmentResponse
-	28, // 71: nimbara.metadata.v1.Metadata.ListObjects:output_type -> nimbara.metadata.v1.ListObjectsResponse
-	31, // 72: nimbara.metadata.v1.Metadata.DeleteObjects:output_type -> nimbara.metadata.v1.DeleteObjectsResponse
-	33, // 73: nimbara.metadata.v1.Metadata.UpdateObject:output_type -> nimbara.metadata.v1.UpdateObjectResponse
-	35, // 74: nimbara.metadata.v1.Metadata.CreateUpload:output_type -> nimbara.metadata.v1.CreateUploadResponse
-	37, // 75: nimbara.metadata.v1.Metadata.CommitPart:output_type -> nimbara.metadata.v1.CommitPartResponse
-	39, // 76: nimbara.metadata.v1.Metadata.ListParts:output_type -> nimbara.metadata.v1.ListPartsResponse
-	41, // 77: nimbara.metadata.v1.Metadata.ListUploads:output_type -> nimbara.metadata.v1.ListUploadsResponse
-	43, // 78: nimbara.metadata.v1.Metadata.CompleteUpload:output_type -> nimbara.metadata.v1.CompleteUploadResponse
-	45, // 79: nimbara.metadata.v1.Metadata.AbortUpload:output_type -> nimbara.metadata.v1.AbortUploadResponse
-	48, // 80: nimbara.metadata.v1.Metadata.ResolveNodes:output_type -> nimbara.metadata.v1.ResolveNodesResponse
-	50, // 81: nimbara.metadata.v1.Metadata.ReportPieces:output_type -> nimbara.metadata.v1.ReportPiecesResponse
-	61, // [61:82] is the sub-list for method output_type
-	40, // [40:61] is the sub-list for method input_type
-	40, // [40:40] is the sub-list for extension type_name
-	40, // [40:40] is the sub-list for extension extendee
-	0,  // [0:40] is the sub-list for field type_name
+	28, // 18: nimbara.metadata.v1.ListObjectsRequest.scope:type_name -> nimbara.metadata.v1.ListScope
+	55, // 19: nimbara.metadata.v1.ListObjectsResponse.objects:type_name -> nimbara.metadata.v1.Object
+	54, // 20: nimbara.metadata.v1.ObjectToDelete.conditions:type_name -> nimbara.metadata.v1.Conditions
+	30, // 21: nimbara.metadata.v1.DeleteObjectsRequest.objects:type_name -> nimbara.metadata.v1.ObjectToDelete
+	1,  // 22: nimbara.metadata.v1.DeleteObjectsResponse.outcomes:type_name -> nimbara.metadata.v1.DeleteOutcome
+	53, // 23: nimbara.metadata.v1.UpdateObjectRequest.attributes:type_name -> nimbara.metadata.v1.Attributes
+	54, // 24: nimbara.metadata.v1.UpdateObjectRequest.conditions:type_name -> nimbara.metadata.v1.Conditions
+	52, // 25: nimbara.metadata.v1.UpdateObjectRequest.checksum:type_name -> nimbara.metadata.v1.Checksum
+	55, // 26: nimbara.metadata.v1.UpdateObjectResponse.object:type_name -> nimbara.metadata.v1.Object
+	53, // 27: nimbara.metadata.v1.CreateUploadRequest.attributes:type_name -> nimbara.metadata.v1.Attributes
+	52, // 28: nimbara.metadata.v1.CreateUploadRequest.checksum:type_name -> nimbara.metadata.v1.Checksum
+	11, // 29: nimbara.metadata.v1.CommitPartRequest.content:type_name -> nimbara.metadata.v1.Content
+	52, // 30: nimbara.metadata.v1.CommitPartRequest.checksum:type_name -> nimbara.metadata.v1.Checksum
+	56, // 31: nimbara.metadata.v1.CommitPartResponse.part:type_name -> nimbara.metadata.v1.Part
+	57, // 32: nimbara.metadata.v1.ListPartsResponse.upload:type_name -> nimbara.metadata.v1.Upload
+	56, // 33: nimbara.metadata.v1.ListPartsResponse.parts:type_name -> nimbara.metadata.v1.Part
+	55, // 34: nimbara.metadata.v1.ListPartsResponse.object:type_name -> nimbara.metadata.v1.Object
+	28, // 35: nimbara.metadata.v1.ListUploadsRequest.scope:type_name -> nimbara.metadata.v1.ListScope
+	57, // 36: nimbara.metadata.v1.ListUploadsResponse.uploads:type_name -> nimbara.metadata.v1.Upload
+	58, // 37: nimbara.metadata.v1.CompleteUploadRequest.parts:type_name -> nimbara.metadata.v1.CompletedPart
+	52, // 38: nimbara.metadata.v1.CompleteUploadRequest.checksum:type_name -> nimbara.metadata.v1.Checksum
+	54, // 39: nimbara.metadata.v1.CompleteUploadRequest.conditions:type_name -> nimbara.metadata.v1.Conditions
+	55, // 40: nimbara.metadata.v1.CompleteUploadResponse.object:type_name -> nimbara.metadata.v1.Object
+	48, // 41: nimbara.metadata.v1.ResolveNodesResponse.nodes:type_name -> nimbara.metadata.v1.NodeAddress
+	4,  // 42: nimbara.metadata.v1.Metadata.BeginSegment:input_type -> nimbara.metadata.v1.BeginSegmentRequest
+	6,  // 43: nimbara.metadata.v1.Metadata.SelectMoreNodes:input_type -> nimbara.metadata.v1.SelectMoreNodesRequest
+	8,  // 44: nimbara.metadata.v1.Metadata.BeginMutation:input_type -> nimbara.metadata.v1.BeginMutationRequest
+	12, // 45: nimbara.metadata.v1.Metadata.CommitSegment:input_type -> nimbara.metadata.v1.CommitSegmentRequest
+	14, // 46: nimbara.metadata.v1.Metadata.AbortStream:input_type -> nimbara.metadata.v1.AbortStreamRequest
+	16, // 47: nimbara.metadata.v1.Metadata.CommitObject:input_type -> nimbara.metadata.v1.CommitObjectRequest
+	18, // 48: nimbara.metadata.v1.Metadata.AddReceipts:input_type -> nimbara.metadata.v1.AddReceiptsRequest
+	21, // 49: nimbara.metadata.v1.Metadata.GetObject:input_type -> nimbara.metadata.v1.GetObjectRequest
+	23, // 50: nimbara.metadata.v1.Metadata.HeadObject:input_type -> nimbara.metadata.v1.HeadObjectRequest
+	25, // 51: nimbara.metadata.v1.Metadata.GetSegment:input_type -> nimbara.metadata.v1.GetSegmentRequest
+	27, // 52: nimbara.metadata.v1.Metadata.ListObjects:input_type -> nimbara.metadata.v1.ListObjectsRequest
+	31, // 53: nimbara.metadata.v1.Metadata.DeleteObjects:input_type -> nimbara.metadata.v1.DeleteObjectsRequest
+	33, // 54: nimbara.metadata.v1.Metadata.UpdateObject:input_type -> nimbara.metadata.v1.UpdateObjectRequest
+	35, // 55: nimbara.metadata.v1.Metadata.CreateUpload:input_type -> nimbara.metadata.v1.CreateUploadRequest
+	37, // 56: nimbara.metadata.v1.Metadata.CommitPart:input_type -> nimbara.metadata.v1.CommitPartRequest
+	39, // 57: nimbara.metadata.v1.Metadata.ListParts:input_type -> nimbara.metadata.v1.ListPartsRequest
+	41, // 58: nimbara.metadata.v1.Metadata.ListUploads:input_type -> nimbara.metadata.v1.ListUploadsRequest
+	43, // 59: nimbara.metadata.v1.Metadata.CompleteUpload:input_type -> nimbara.metadata.v1.CompleteUploadRequest
+	45, // 60: nimbara.metadata.v1.Metadata.AbortUpload:input_type -> nimbara.metadata.v1.AbortUploadRequest
+	47, // 61: nimbara.metadata.v1.Metadata.ResolveNodes:input_type -> nimbara.metadata.v1.ResolveNodesRequest
+	50, // 62: nimbara.metadata.v1.Metadata.ReportPieces:input_type -> nimbara.metadata.v1.ReportPiecesRequest
+	5,  // 63: nimbara.metadata.v1.Metadata.BeginSegment:output_type -> nimbara.metadata.v1.BeginSegmentResponse
+	7,  // 64: nimbara.metadata.v1.Metadata.SelectMoreNodes:output_type -> nimbara.metadata.v1.SelectMoreNodesResponse
+	9,  // 65: nimbara.metadata.v1.Metadata.BeginMutation:output_type -> nimbara.metadata.v1.BeginMutationResponse
+	13, // 66: nimbara.metadata.v1.Metadata.CommitSegment:output_type -> nimbara.metadata.v1.CommitSegmentResponse
+	15, // 67: nimbara.metadata.v1.Metadata.AbortStream:output_type -> nimbara.metadata.v1.AbortStreamResponse
+	17, // 68: nimbara.metadata.v1.Metadata.CommitObject:output_type -> nimbara.metadata.v1.CommitObjectResponse
+	19, // 69: nimbara.metadata.v1.Metadata.AddReceipts:output_type -> nimbara.metadata.v1.AddReceiptsResponse
+	22, // 70: nimbara.metadata.v1.Metadata.GetObject:output_type -> nimbara.metadata.v1.GetObjectResponse
+	24, // 71: nimbara.metadata.v1.Metadata.HeadObject:output_type -> nimbara.metadata.v1.HeadObjectResponse
+	26, // 72: nimbara.metadata.v1.Metadata.GetSegment:output_type -> nimbara.metadata.v1.GetSegmentResponse
+	29, // 73: nimbara.metadata.v1.Metadata.ListObjects:output_type -> nimbara.metadata.v1.ListObjectsResponse
+	32, // 74: nimbara.metadata.v1.Metadata.DeleteObjects:output_type -> nimbara.metadata.v1.DeleteObjectsResponse
+	34, // 75: nimbara.metadata.v1.Metadata.UpdateObject:output_type -> nimbara.metadata.v1.UpdateObjectResponse
+	36, // 76: nimbara.metadata.v1.Metadata.CreateUpload:output_type -> nimbara.metadata.v1.CreateUploadResponse
+	38, // 77: nimbara.metadata.v1.Metadata.CommitPart:output_type -> nimbara.metadata.v1.CommitPartResponse
+	40, // 78: nimbara.metadata.v1.Metadata.ListParts:output_type -> nimbara.metadata.v1.ListPartsResponse
+	42, // 79: nimbara.metadata.v1.Metadata.ListUploads:output_type -> nimbara.metadata.v1.ListUploadsResponse
+	44, // 80: nimbara.metadata.v1.Metadata.CompleteUpload:output_type -> nimbara.metadata.v1.CompleteUploadResponse
+	46, // 81: nimbara.metadata.v1.Metadata.AbortUpload:output_type -> nimbara.metadata.v1.AbortUploadResponse
+	49, // 82: nimbara.metadata.v1.Metadata.ResolveNodes:output_type -> nimbara.metadata.v1.ResolveNodesResponse
+	51, // 83: nimbara.metadata.v1.Metadata.ReportPieces:output_type -> nimbara.metadata.v1.ReportPiecesResponse
+	63, // [63:84] is the sub-list for method output_type
+	42, // [42:63] is the sub-list for method input_type
+	42, // [42:42] is the sub-list for extension type_name
+	42, // [42:42] is the sub-list for extension extendee
+	0,  // [0:42] is the sub-list for field type_name
 }
 
 func init() { file_metadatapb_metadata_proto_init() }
@@ -4042,14 +4142,14 @@ func file_metadatapb_metadata_proto_init() {
 		return
 	}
 	file_metadatapb_object_proto_init()
-	file_metadatapb_metadata_proto_msgTypes[40].OneofWrappers = []any{}
+	file_metadatapb_metadata_proto_msgTypes[41].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_metadatapb_metadata_proto_rawDesc), len(file_metadatapb_metadata_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   49,
+			NumMessages:   50,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

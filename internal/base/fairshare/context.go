@@ -31,6 +31,13 @@ func WithAccount(ctx context.Context, accountID uint64) context.Context {
 	return context.WithValue(ctx, requestKey{}, &request{accountID: accountID})
 }
 
+// WithAdmittedAccount is WithAccount for a request that has already had a grant.
+func WithAdmittedAccount(ctx context.Context, accountID uint64) context.Context {
+	ctx = WithAccount(ctx, accountID)
+	findRequest(ctx).markAdmitted()
+	return ctx
+}
+
 // findRequest returns nil for a context without an account. The methods accept nil.
 func findRequest(ctx context.Context) *request {
 	found, _ := ctx.Value(requestKey{}).(*request)

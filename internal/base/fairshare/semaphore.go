@@ -23,7 +23,7 @@ const (
 //   - An account gets more only while it holds at most maxHeldPerFreeUnit times what would
 //     stay free, and less when little is free. So capacity remains for the accounts that arrive later.
 //   - Of the accounts that wait, the one that holds least is served first.
-//   - The requests of one account are served in order of arrival.
+//   - The requests of one account are served in order of arrival, those of AcquireFirst before the others.
 //
 // It is safe for concurrent use.
 type Semaphore struct {
@@ -52,9 +52,19 @@ type account struct {
 
 func (account *account) getFirstWaiter() *waiter { return account.waiters.Front().Value.(*waiter) }
 
+func (account *account) addWaiter(queued *waiter) *list.Element {
+	for element := account.waiters.Front(); queued.isFirst && element != nil; element = element.Next() {
+		if !element.Value.(*waiter).isFirst {
+			return account.waiters.InsertBefore(queued, element)
+		}
+	}
+	return account.waiters.PushBack(queued)
+}
+
 type waiter struct {
 	size         int64
 	arrivalIndex uint64
+	isFirst      bool
 	// granted has a capacity of 1.
 	granted chan *Grant
 }
@@ -98,11 +108,31 @@ func (semaphore *Semaphore) TryAcquire(ctx context.Context, size int64) *Grant {
 // Acquire waits for size units for the account of ctx. A size above the capacity waits for
 // the whole capacity. The error is that of ctx, or wraps ErrTimeout.
 func (semaphore *Semaphore) Acquire(ctx context.Context, size int64) (*Grant, error) {
+	return semaphore.acquireUnits(ctx, size, false)
+}
+
+// AcquireFirst is Acquire that precedes the account's calls of Acquire.
+func (semaphore *Semaphore) AcquireFirst(ctx context.Context, size int64) (*Grant, error) {
+	return semaphore.acquireUnits(ctx, size, true)
+}
+
+// CountWaiters returns the number of waiting requests of the account of ctx, and the number of waiting accounts.
+func (semaphore *Semaphore) CountWaiters(ctx context.Context) (requestCount, accountCount int) {
+	accountID := findRequest(ctx).getAccountID()
+	semaphore.mutex.Lock()
+	defer semaphore.mutex.Unlock()
+	if holder := semaphore.waitingAccounts[accountID]; holder != nil {
+		requestCount = holder.waiters.Len()
+	}
+	return requestCount, len(semaphore.waitingAccounts)
+}
+
+func (semaphore *Semaphore) acquireUnits(ctx context.Context, size int64, isFirst bool) (*Grant, error) {
 	if grant := semaphore.TryAcquire(ctx, size); grant != nil {
 		return grant, nil
 	}
 	request := findRequest(ctx)
-	queued := &waiter{size: semaphore.limitSize(size), granted: make(chan *Grant, 1)}
+	queued := &waiter{size: semaphore.limitSize(size), isFirst: isFirst, granted: make(chan *Grant, 1)}
 	holder, element := semaphore.addWaiter(request.getAccountID(), queued)
 	select {
 	case grant := <-queued.granted:
@@ -123,7 +153,7 @@ func (semaphore *Semaphore) addWaiter(accountID uint64, queued *waiter) (*accoun
 	semaphore.arrivalCount++
 	queued.arrivalIndex = semaphore.arrivalCount
 	holder := semaphore.openAccount(accountID)
-	element := holder.waiters.PushBack(queued)
+	element := holder.addWaiter(queued)
 	semaphore.waitingAccounts[accountID] = holder
 	semaphore.serveWaiters()
 	if contended := semaphore.watchers[holder]; contended != nil && holder.waiters.Len() > 0 {

@@ -11,8 +11,8 @@ import (
 	"github.com/nimbara/nimbara/proto/shardpb"
 )
 
-// ListQuery selects one page of one shard's keys, with the semantics of S3. Its
-// strings are valid UTF-8.
+// ListQuery selects one page of the keys of a shard or of MergeShards, with the semantics
+// of S3. Its strings are valid UTF-8.
 type ListQuery struct {
 	Bucket    ids.BucketID
 	Prefix    string
@@ -83,7 +83,7 @@ func ListUploads(store kv.Reader, query ListQuery, startAfterUploadID []byte) (*
 func (query ListQuery) scanNames(
 	store kv.Reader, start []byte, visit func(key string, rowKey, value []byte) error,
 ) (commonPrefixes []string, isTruncated bool, err error) {
-	if err := checkUnsealed(store, query.Bucket); err != nil {
+	if err := checkAllUnsealed(store, query.Bucket); err != nil {
 		return nil, false, err
 	}
 	table := start[0]

@@ -181,19 +181,3 @@ func (server *Server) ListParts(
 		return metadata.ListUploadParts(store, scope.bucket, request.GetKey(), uploadID, startAfter, limit)
 	})
 }
-
-// ListUploads implements metadatapb.MetadataServer.
-func (server *Server) ListUploads(
-	ctx context.Context, request *metadatapb.ListUploadsRequest,
-) (*metadatapb.ListUploadsResponse, error) {
-	scope, query, err := server.authorizeList(ctx, request)
-	if err != nil {
-		return nil, err
-	}
-	if size := len(request.GetStartAfterUploadId()); size != 0 && size != idSize {
-		return nil, newArgumentError("start_after_upload_id has %d bytes, expected %d", size, idSize)
-	}
-	return readGroup(ctx, scope.group, func(store kv.Reader) (*metadatapb.ListUploadsResponse, error) {
-		return metadata.ListUploads(store, query, request.GetStartAfterUploadId())
-	})
-}

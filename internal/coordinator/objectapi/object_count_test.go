@@ -13,14 +13,14 @@ import (
 )
 
 // stalledGroups has groups whose snapshots block for a minute in each scan.
-type stalledGroups struct{ replication.Groups }
+type stalledGroups struct{ replication.ShardGroups }
 
 type stalledGroup struct{ replication.Group }
 
 type stalledSnapshot struct{ replication.Snapshot }
 
 func (groups stalledGroups) GetGroup(id ids.GroupID) replication.Group {
-	return stalledGroup{groups.Groups.GetGroup(id)}
+	return stalledGroup{groups.ShardGroups.GetGroup(id)}
 }
 
 func (group stalledGroup) OpenSnapshot(ctx context.Context) (replication.Snapshot, error) {

@@ -160,28 +160,3 @@ func (server *Server) GetSegment(
 	described.IsRetained = isRetained
 	return &metadatapb.GetSegmentResponse{Segment: described}, nil
 }
-
-func (server *Server) authorizeList(ctx context.Context, request listRequest) (scope, metadata.ListQuery, error) {
-	scope, err := server.authorizeShard(ctx, request.GetBucketId(), request.GetShard(), controlapi.AccessList)
-	if err != nil {
-		return scope, metadata.ListQuery{}, err
-	}
-	query, err := newListQuery(request)
-	return scope, query, err
-}
-
-// ListObjects implements metadatapb.MetadataServer.
-func (server *Server) ListObjects(
-	ctx context.Context, request *metadatapb.ListObjectsRequest,
-) (*metadatapb.ListObjectsResponse, error) {
-	scope, query, err := server.authorizeList(ctx, request)
-	if err != nil {
-		return nil, err
-	}
-	return readGroup(ctx, scope.group, func(store kv.Reader) (*metadatapb.ListObjectsResponse, error) {
-		if request.GetIncludesVersions() {
-			return metadata.ListVersions(store, query, request.GetStartAfterVersionId())
-		}
-		return metadata.ListObjects(store, query)
-	})
-}

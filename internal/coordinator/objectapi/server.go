@@ -14,6 +14,7 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/nimbara/nimbara/internal/auth/order"
+	"github.com/nimbara/nimbara/internal/base/fairshare"
 	"github.com/nimbara/nimbara/internal/coding/merkle"
 	"github.com/nimbara/nimbara/internal/coding/segment"
 	"github.com/nimbara/nimbara/internal/coordinator/control"
@@ -49,7 +50,7 @@ type Catalog interface {
 type Config struct {
 	Keys *order.Keyring
 	// Groups has a metadata.StateMachine in each shard group.
-	Groups     replication.Groups
+	Groups     replication.ShardGroups
 	Fleet      fleet.Source
 	Authorizer Authorizer
 	Catalog    Catalog
@@ -77,6 +78,7 @@ type Server struct {
 	tickets      ticketSigner
 	selectors    selectorCache
 	reportLimits *reportLimiter
+	scanPermits  *fairshare.Semaphore
 
 	invalidReceiptLog rate.Sometimes
 	excludedTargets   excludedTargets
@@ -92,6 +94,7 @@ func NewServer(config Config) *Server {
 		tickets:      newTicketSigner(config.MasterKey, config.GetIncarnation),
 		selectors:    newSelectorCache(config.Fleet),
 		reportLimits: newReportLimiter(),
+		scanPermits:  newScanPermits(),
 
 		invalidReceiptLog: rate.Sometimes{Interval: invalidReceiptLogInterval},
 	}

@@ -8,7 +8,6 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"github.com/nimbara/nimbara/internal/coordinator/metadata"
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/model/objecterror"
 	"github.com/nimbara/nimbara/internal/model/objectlimit"
@@ -146,30 +145,6 @@ func clampListLimit(limit uint32) int {
 }
 
 // listRequest is a request for one page of one shard's keys.
-type listRequest interface {
-	GetBucketId() uint64
-	GetShard() uint32
-	GetPrefix() string
-	GetDelimiter() string
-	GetStartAfter() string
-	GetLimit() uint32
-}
-
-func newListQuery(request listRequest) (metadata.ListQuery, error) {
-	query := metadata.ListQuery{
-		Bucket:     ids.BucketID(request.GetBucketId()),
-		Prefix:     request.GetPrefix(),
-		Delimiter:  request.GetDelimiter(),
-		StartAfter: request.GetStartAfter(),
-		Limit:      clampListLimit(request.GetLimit()),
-	}
-	return query, cmp.Or(
-		validateName("prefix", query.Prefix),
-		validateName("delimiter", query.Delimiter),
-		validateName("start_after", query.StartAfter),
-	)
-}
-
 func validatePieceNumbers(numbers []byte) error {
 	var isListed [ids.TotalPieces]bool
 	for _, number := range numbers {

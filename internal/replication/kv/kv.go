@@ -49,7 +49,12 @@ func PrefixEnd(prefix []byte) []byte {
 // ScanPrefix calls visit for each key that starts with prefix, in ascending
 // order, and stops at the first error. key and value are valid during the call.
 func ScanPrefix(reader Reader, prefix []byte, visit func(key, value []byte) error) error {
-	iterator, err := reader.NewIterator(prefix, PrefixEnd(prefix))
+	return ScanRange(reader, prefix, PrefixEnd(prefix), visit)
+}
+
+// ScanRange is ScanPrefix for lower <= key < upper.
+func ScanRange(reader Reader, lower, upper []byte, visit func(key, value []byte) error) error {
+	iterator, err := reader.NewIterator(lower, upper)
 	if err != nil {
 		return err
 	}

@@ -26,6 +26,8 @@ type GroupStore struct {
 	// mutex is held across a commit, so that a view's rows match its record.
 	mutex  sync.Mutex
 	record *pb.ReplicaRecord
+	// generation is that of record, or 0 without a replica. Only its writers need mutex.
+	generation atomic.Uint32
 	// shared is the snapshot of the last commit, or nil. Only its writers need mutex.
 	shared atomic.Pointer[sharedSnapshot]
 }
@@ -43,6 +45,7 @@ func (s *GroupStore) replaceRecord(record *pb.ReplicaRecord) (previous *pb.Repli
 	s.shared.Swap(nil).release()
 	previous = s.record
 	s.record = record
+	s.generation.Store(record.Generation)
 	return previous
 }
 
@@ -54,18 +57,21 @@ type Transaction struct {
 	batch  *pebble.Batch
 	// writeError is the first error of Set or Delete. Commit returns it.
 	writeError error
+
+	// index is nil if the rows are not indexed. indexValue is a buffer.
+	index          *kv.Index
+	indexValue     []byte
+	addsIndexEntry bool
+	emptyRanges    *emptyRanges
 }
 
 // Begin starts a transaction, which the caller must close.
 func (s *GroupStore) Begin() *Transaction {
-	batch := s.database.NewIndexedBatch()
 	record := s.GetRecord()
-	return &Transaction{
-		rowReader: s.state.newRowReader(batch, record.Generation),
-		store:     s,
-		record:    record,
-		batch:     batch,
-	}
+	transaction := s.state.newTransaction(s.database.NewIndexedBatch(), record.Generation, s.state.getGroupIndex(s.group))
+	transaction.store = s
+	transaction.record = record
+	return transaction
 }
 
 // GetState returns the applied state at the start of the transaction.
@@ -93,11 +99,17 @@ func (t *Transaction) Set(key, value []byte) {
 	operation := t.batch.SetDeferred(prefixSize+len(key), len(value))
 	copy(operation.Value, value)
 	t.finishOperation(operation, key)
+	if t.isIndexed(key) {
+		t.setIndexEntry(key, value)
+	}
 }
 
 // Delete implements kv.Transaction.
 func (t *Transaction) Delete(key []byte) {
 	t.finishOperation(t.batch.DeleteDeferred(prefixSize+len(key)), key)
+	if t.isIndexed(key) {
+		t.deleteIndexEntry(key)
+	}
 }
 
 func (t *Transaction) finishOperation(operation *pebble.DeferredBatchOp, key []byte) {
@@ -116,7 +128,7 @@ func (t *Transaction) Commit(state *pb.AppliedState) error {
 	}
 	store.mutex.Lock()
 	defer store.mutex.Unlock()
-	if err := t.batch.Commit(pebble.NoSync); err != nil {
+	if err := t.commitBatch(); err != nil {
 		return fmt.Errorf("commit state of group %s: %w", store.group, err)
 	}
 	store.record = record

@@ -1,15 +1,16 @@
 package storage
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
 
-	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/replication/kv"
 )
 
@@ -18,15 +19,23 @@ import (
 type StagedRows struct {
 	state      *State
 	generation uint32
+	// index is nil if the rows are not indexed.
+	index *kv.Index
 }
 
-// Stage stores the rows of dump. It writes tables directly, which bypasses the
-// memtable and compactions and needs a constant amount of memory.
+// Stage stores the rows of dump. It writes tables directly, so only their index entries pass
+// the memtable and compactions. It needs a constant amount of memory.
 func (s *State) Stage(ctx context.Context, dump *DumpReader) (*StagedRows, error) {
-	rows := &StagedRows{state: s, generation: s.lastGeneration.Add(1)}
+	index := s.getGroupIndex(ids.GroupID(dump.Header.Group))
+	rows := &StagedRows{state: s, generation: s.lastGeneration.Add(1), index: index}
 	for hasRow := dump.Next(); hasRow; {
+		firstKey := bytes.Clone(dump.Key())
 		var err error
-		if hasRow, err = rows.ingestTable(ctx, dump); err != nil {
+		hasRow, err = rows.ingestTable(ctx, dump)
+		if err == nil && index != nil {
+			err = s.updateEntries(rows.generation, firstKey, (*Transaction).setIndexEntry)
+		}
+		if err != nil {
 			return nil, errors.Join(fmt.Errorf("stage rows: %w", err), rows.Discard())
 		}
 	}
@@ -66,18 +75,14 @@ func (r *StagedRows) ingestTable(ctx context.Context, dump *DumpReader) (hasRow 
 }
 
 // Discard deletes the rows.
-func (r *StagedRows) Discard() error { return r.state.deleteGenerations(r.generation, r.generation+1) }
+func (r *StagedRows) Discard() error { return r.state.removeGeneration(r.generation) }
 
 // Amend applies the writes of modify to the rows. State.Install makes them durable.
 func (r *StagedRows) Amend(modify func(kv.Transaction) error) error {
-	batch := r.state.database.NewIndexedBatch()
-	transaction := &Transaction{rowReader: r.state.newRowReader(batch, r.generation), batch: batch}
+	transaction := r.state.newTransaction(r.state.database.NewIndexedBatch(), r.generation, r.index)
 	defer transaction.Close()
 	if err := modify(transaction); err != nil {
 		return err
 	}
-	if transaction.writeError != nil {
-		return transaction.writeError
-	}
-	return batch.Commit(pebble.NoSync)
+	return transaction.commitBatch()
 }

@@ -8,6 +8,7 @@ import (
 	"math"
 	"runtime"
 	"slices"
+	"sync"
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -15,6 +16,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/nimbara/nimbara/internal/model/ids"
+	"github.com/nimbara/nimbara/internal/replication/kv"
 	pb "github.com/nimbara/nimbara/proto/replicationpb"
 )
 
@@ -51,11 +53,24 @@ type State struct {
 	// block cache write-locks a part of it. With hundreds of readers, each handover of that
 	// lock waits for the run queue, and so do the reads of transactions, which need no permit.
 	readPermits chan struct{}
+
+	// index is nil if no rows are indexed.
+	index           *kv.Index
+	emptyRanges     emptyRanges
+	backgroundTasks sync.WaitGroup
+	isClosing       atomic.Bool
 }
 
-// OpenState opens or creates the state database in directory.
+// OpenState is OpenIndexedState without an index. It deletes a stored one.
 func OpenState(
 	fileSystem vfs.FS, directory string, groupCount int, cacheSize int64, logger *slog.Logger,
+) (*State, error) {
+	return OpenIndexedState(fileSystem, directory, groupCount, cacheSize, nil, logger)
+}
+
+// OpenIndexedState opens or creates the state database in directory, and builds index if it is not stored.
+func OpenIndexedState(
+	fileSystem vfs.FS, directory string, groupCount int, cacheSize int64, index *kv.Index, logger *slog.Logger,
 ) (*State, error) {
 	failure := newFailureSignal(directory)
 	options := newOptions(fileSystem, failure, logger)
@@ -80,12 +95,13 @@ func OpenState(
 		return nil, fmt.Errorf("open state database %s: %w", directory, err)
 	}
 	state := &State{
-		failureSignal: failure, database: database, options: options,
+		failureSignal: failure, database: database, options: options, index: index,
 		stagingDirectory: fileSystem.PathJoin(directory, "staging"),
 	}
 	state.readPermits = make(chan struct{}, max(minReadPermits, runtime.GOMAXPROCS(0)))
-	if err := state.load(groupCount); err != nil {
-		return nil, errors.Join(fmt.Errorf("open state database %s: %w", directory, err), database.Close())
+	if err := state.load(groupCount, logger); err != nil {
+		err = errors.Join(err, state.runUntilFailure(database.Close))
+		return nil, fmt.Errorf("open state database %s: %w", directory, err)
 	}
 	return state, nil
 }
@@ -96,7 +112,7 @@ func encodeRecordKey(group ids.GroupID) []byte {
 	return binary.BigEndian.AppendUint32(encodePrefix(0), uint32(group))
 }
 
-func (s *State) load(groupCount int) error {
+func (s *State) load(groupCount int, logger *slog.Logger) error {
 	generations := []uint32{0, math.MaxUint32}
 	for group := range ids.GroupID(groupCount) {
 		record := &pb.ReplicaRecord{}
@@ -107,18 +123,36 @@ func (s *State) load(groupCount int) error {
 			return fmt.Errorf("the cluster has %d shards, but the configuration has %d",
 				len(membership.Assignments)-1, groupCount-1)
 		}
-		s.groups = append(s.groups, &GroupStore{database: s.database, state: s, group: group, record: record})
+		s.groups = append(s.groups, &GroupStore{database: s.database, state: s, group: group})
+		s.groups[group].replaceRecord(record)
 		generations = append(generations, record.Generation)
 	}
 	slices.Sort(generations)
 	generations = slices.Compact(generations)
 	s.lastGeneration.Store(generations[len(generations)-2])
+	hasIndex, err := s.hasCompleteIndex()
+	if err != nil {
+		return err
+	}
+	if hasIndex {
+		generations = slices.Insert(generations, len(generations)-1, indexGeneration)
+	}
 	// Unreferenced generations are left by snapshots that a crash interrupted.
-	for index, generation := range generations[1:] {
-		if first := generations[index] + 1; first < generation {
-			if err := s.deleteGenerations(first, generation); err != nil {
-				return err
-			}
+	for index, end := range generations[1:] {
+		first := generations[index] + 1
+		if hasIndex {
+			err = s.deleteEntries(first, end)
+		}
+		if err == nil {
+			err = s.deleteGenerations(first, end)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	if !hasIndex && s.index != nil {
+		if err := s.buildIndex(logger); err != nil {
+			return err
 		}
 	}
 	if err := s.options.FS.RemoveAll(s.stagingDirectory); err != nil {
@@ -127,17 +161,28 @@ func (s *State) load(groupCount int) error {
 	return s.options.FS.MkdirAll(s.stagingDirectory, 0o700)
 }
 
-// deleteGenerations writes a range tombstone only if the range has rows, because
-// each tombstone slows reads until it is compacted.
-func (s *State) deleteGenerations(first, end uint32) error {
+// findGeneration returns the lowest generation from first to before end that has rows.
+func (s *State) findGeneration(first, end uint32) (generation uint32, found bool, err error) {
+	if first >= end {
+		return 0, false, nil
+	}
 	iterator, err := s.database.NewIter(
 		&pebble.IterOptions{LowerBound: encodePrefix(first), UpperBound: encodePrefix(end)},
 	)
 	if err != nil {
-		return err
+		return 0, false, err
 	}
-	hasRows := iterator.First()
-	if err := iterator.Close(); err != nil || !hasRows {
+	found = iterator.First()
+	if found {
+		generation = binary.BigEndian.Uint32(iterator.Key())
+	}
+	return generation, found, iterator.Close()
+}
+
+// deleteGenerations writes a range tombstone only if the range has rows, because
+// each tombstone slows reads until it is compacted.
+func (s *State) deleteGenerations(first, end uint32) error {
+	if _, hasRows, err := s.findGeneration(first, end); err != nil || !hasRows {
 		return err
 	}
 	return s.database.DeleteRange(encodePrefix(first), encodePrefix(end), pebble.NoSync)
@@ -207,7 +252,7 @@ func (s *State) Install(replacements ...Replacement) error {
 	// The old rows are deleted only after no new view can refer to them.
 	for index, replacement := range replacements {
 		if old := s.groups[replacement.Group].replaceRecord(records[index]).Generation; old != 0 {
-			if err := s.deleteGenerations(old, old+1); err != nil {
+			if err := s.removeGeneration(old); err != nil {
 				return fmt.Errorf("delete replaced rows of group %s: %w", replacement.Group, err)
 			}
 		}
@@ -218,6 +263,8 @@ func (s *State) Install(replacements ...Replacement) error {
 
 // Close flushes and releases the database. Every view must be closed.
 func (s *State) Close() error {
+	s.isClosing.Store(true)
+	s.backgroundTasks.Wait()
 	_, err := s.Flush()
 	return errors.Join(err, s.database.Close())
 }

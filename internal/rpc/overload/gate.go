@@ -13,33 +13,49 @@ import (
 )
 
 const (
-	// maxWaitingRequests is about the arrivals of 2 s at a saturated coordinator.
+	// maxWaitingRequests is about the arrivals of 2 s at a saturated coordinator. It is divided between the
+	// waiting accounts.
 	maxWaitingRequests = 1 << 14
 	// permitLease is the longest time for which a request holds a permit. One that takes
 	// longer is a large or slow transfer, or waits for an outage, and uses little CPU.
 	permitLease = time.Second
-	// recoveryDuration is the time without a refusal after which an overload has ended.
-	recoveryDuration = 5 * time.Second
+	// minTimeoutFraction is the part of Limits.Timeout that a request of the lowest rank waits.
+	minTimeoutFraction = 2.0 / 3
+	// predictionDuration is the time after a refusal in which the gate predicts timeouts.
+	predictionDuration = time.Second
 )
 
-// ErrRefused reports that a request could not obtain a permit in time.
+// ErrRefused reports that a request could not obtain its permits in time.
 var ErrRefused = errors.New("no permit is free")
 
 // Limits configures a Gate.
 type Limits struct {
 	PermitCount int
-	// BurstTimeout is the longest wait of a refusable request. It should exceed a failover.
-	BurstTimeout time.Duration
-	// OverloadTimeout replaces BurstTimeout from a refusal until the overload has ended.
-	OverloadTimeout time.Duration
+	// Timeout is the longest wait of a refusable request. It should exceed a failover.
+	Timeout time.Duration
 }
 
-// Gate lets a burst wait, and refuses a lasting overload after a short wait. It divides its
-// permits between the accounts that fairshare.WithAccount names. It is safe for concurrent use.
+// Request describes what a Gate admits.
+type Request struct {
+	// PermitCount is the request's cost.
+	PermitCount int
+	// IsRefusable is false for a request that continues an operation. It precedes its account's others.
+	IsRefusable bool
+	// Rank is from 0 to 1, and a lower one shortens the timeout. An operation that passes several
+	// gates has one random rank, so that overloaded gates all refuse the same operations.
+	Rank float64
+}
+
+// Gate divides its permits between the accounts that fairshare.WithAccount names. It refuses only a request
+// that would wait beyond its timeout, so a past overload does not affect a load that the server can carry.
+// It is safe for concurrent use.
 type Gate struct {
-	limits       Limits
-	permits      *fairshare.Semaphore
-	waitingCount atomic.Int64
+	limits  Limits
+	permits *fairshare.Semaphore
+	// dequeuedCount counts the requests that were admitted after a wait.
+	dequeuedCount atomic.Int64
+	// dequeuedPerTimeout is its growth per Limits.Timeout, during the last long wait.
+	dequeuedPerTimeout atomic.Int64
 	// lastRefusal is nil before the first one.
 	lastRefusal atomic.Pointer[time.Time]
 }
@@ -49,47 +65,64 @@ func NewGate(limits Limits) *Gate {
 	return &Gate{limits: limits, permits: fairshare.NewSemaphore(int64(limits.PermitCount))}
 }
 
-// AcquirePermit waits for a permit, and returns the function that releases it. The error
-// is that of ctx or, only if isRefusable, one that wraps ErrRefused.
+// AcquirePermit is AdmitRequest for one permit and the highest rank.
 func (gate *Gate) AcquirePermit(ctx context.Context, isRefusable bool) (release func(), err error) {
-	permit := gate.permits.TryAcquire(ctx, 1)
-	if permit == nil {
-		if permit, err = gate.waitForPermit(ctx, isRefusable); err != nil {
+	return gate.AdmitRequest(ctx, Request{PermitCount: 1, IsRefusable: isRefusable, Rank: 1})
+}
+
+// AdmitRequest waits for the permits of request, and returns the function that releases them. The error
+// is that of fairshare.Semaphore.Acquire or, only for a refusable request, one that wraps ErrRefused.
+func (gate *Gate) AdmitRequest(ctx context.Context, request Request) (release func(), err error) {
+	grant := gate.permits.TryAcquire(ctx, int64(request.PermitCount))
+	if grant == nil {
+		if grant, err = gate.waitForPermits(ctx, request); err != nil {
 			return nil, err
 		}
 	}
-	lease := time.AfterFunc(permitLease, permit.Release)
+	lease := time.AfterFunc(permitLease, grant.Release)
 	return func() {
 		if lease.Stop() {
-			permit.Release()
+			grant.Release()
 		}
 	}, nil
 }
 
-func (gate *Gate) waitForPermit(ctx context.Context, isRefusable bool) (*fairshare.Grant, error) {
-	waitingCount := gate.waitingCount.Add(1)
-	defer gate.waitingCount.Add(-1)
-	if !isRefusable {
-		return gate.permits.Acquire(ctx, 1)
+func (gate *Gate) waitForPermits(ctx context.Context, request Request) (*fairshare.Grant, error) {
+	if !request.IsRefusable {
+		return gate.permits.AcquireFirst(ctx, int64(request.PermitCount))
 	}
-	if waitingCount > maxWaitingRequests {
+	timeoutFraction := minTimeoutFraction + (1-minTimeoutFraction)*request.Rank
+	requestCount, accountCount := gate.permits.CountWaiters(ctx)
+	if float64(requestCount*accountCount) > timeoutFraction*gate.getQueueLimit() {
 		return nil, gate.refuseRequest()
 	}
-	timeout := gate.limits.BurstTimeout
-	if last := gate.lastRefusal.Load(); last != nil && time.Since(*last) < recoveryDuration {
-		timeout = gate.limits.OverloadTimeout
-	}
-	waitContext, cancel := context.WithTimeout(ctx, timeout)
+	startedAt := time.Now()
+	initialCount := gate.dequeuedCount.Load()
+	waitContext, cancel := context.WithTimeout(ctx, time.Duration(timeoutFraction*float64(gate.limits.Timeout)))
 	defer cancel()
-	permit, err := gate.permits.Acquire(waitContext, 1)
+	grant, err := gate.permits.Acquire(waitContext, int64(request.PermitCount))
+	if err == nil {
+		gate.dequeuedCount.Add(1)
+	}
+	if waitedFraction := float64(time.Since(startedAt)) / float64(gate.limits.Timeout); waitedFraction > 0.25 {
+		gate.dequeuedPerTimeout.Store(int64(float64(gate.dequeuedCount.Load()-initialCount) / waitedFraction))
+	}
 	if err != nil && ctx.Err() == nil {
 		return nil, gate.refuseRequest()
 	}
-	return permit, err
+	return grant, err
+}
+
+// getQueueLimit returns the number of requests behind which one is refused without a wait. It follows
+// the throughput only after a refusal, because that is also low during a failover.
+func (gate *Gate) getQueueLimit() float64 {
+	if last := gate.lastRefusal.Load(); last != nil && time.Since(*last) < predictionDuration {
+		return float64(min(max(gate.dequeuedPerTimeout.Load(), int64(gate.limits.PermitCount)), maxWaitingRequests))
+	}
+	return maxWaitingRequests
 }
 
 func (gate *Gate) refuseRequest() error {
 	gate.lastRefusal.Store(new(time.Now()))
-	return fmt.Errorf("%w: %d requests are executing and %d are waiting",
-		ErrRefused, gate.limits.PermitCount, gate.waitingCount.Load())
+	return fmt.Errorf("%w: the account has its share of %d permits", ErrRefused, gate.limits.PermitCount)
 }

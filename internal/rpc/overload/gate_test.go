@@ -3,6 +3,7 @@ package overload
 import (
 	"context"
 	"errors"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -10,7 +11,7 @@ import (
 	"github.com/nimbara/nimbara/internal/base/testcheck"
 )
 
-var testLimits = Limits{PermitCount: 10, BurstTimeout: 2 * time.Second, OverloadTimeout: 100 * time.Millisecond}
+var testLimits = Limits{PermitCount: 10, Timeout: 2 * time.Second}
 
 // newFullGate returns a gate whose permits are taken and have no lease.
 func newFullGate(t *testing.T) (gate *Gate, releasePermits func()) {
@@ -28,20 +29,10 @@ func expectRefusal(t *testing.T, gate *Gate, expectedWait time.Duration) {
 	}
 }
 
-func TestGateWaitsBrieflyUntilAnOverloadHasEnded(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		gate, _ := newFullGate(t)
-		expectRefusal(t, gate, testLimits.BurstTimeout)
-		expectRefusal(t, gate, testLimits.OverloadTimeout)
-		time.Sleep(recoveryDuration)
-		expectRefusal(t, gate, testLimits.BurstTimeout)
-	})
-}
-
 func TestGateNeverRefusesAContinuation(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		gate, releasePermits := newFullGate(t)
-		expectRefusal(t, gate, testLimits.BurstTimeout)
+		expectRefusal(t, gate, testLimits.Timeout)
 		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 		defer cancel()
 		if _, err := gate.AcquirePermit(ctx, false); !errors.Is(err, context.DeadlineExceeded) {
@@ -56,7 +47,12 @@ func TestGateNeverRefusesAContinuation(t *testing.T) {
 func TestGateRefusesAtOnceBeyondTheWaitingLimit(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		gate, _ := newFullGate(t)
-		gate.waitingCount.Store(maxWaitingRequests)
+		var requests sync.WaitGroup
+		defer requests.Wait()
+		for range maxWaitingRequests + 1 {
+			requests.Go(func() { _, _ = gate.AcquirePermit(t.Context(), true) })
+		}
+		synctest.Wait()
 		expectRefusal(t, gate, 0)
 	})
 }

@@ -1,10 +1,14 @@
 package overload
 
 import (
+	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 )
 
 // gateLoad is open-loop traffic on a gate, in virtual time.
@@ -14,7 +18,7 @@ type gateLoad struct {
 
 	mutex                       sync.Mutex
 	admittedCount, refusedCount int
-	maxDelay                    time.Duration
+	slowRefusalCount            int
 }
 
 func (load *gateLoad) offerRequests(t *testing.T, count int, interval, serviceTime time.Duration) {
@@ -23,9 +27,11 @@ func (load *gateLoad) offerRequests(t *testing.T, count int, interval, serviceTi
 			arrivedAt := time.Now()
 			release, err := load.gate.AcquirePermit(t.Context(), true)
 			load.mutex.Lock()
-			load.maxDelay = max(load.maxDelay, time.Since(arrivedAt))
 			if err != nil {
 				load.refusedCount++
+				if time.Since(arrivedAt) > 0 {
+					load.slowRefusalCount++
+				}
 				load.mutex.Unlock()
 				return
 			}
@@ -41,22 +47,111 @@ func (load *gateLoad) offerRequests(t *testing.T, count int, interval, serviceTi
 func (load *gateLoad) resetCounts() {
 	load.mutex.Lock()
 	defer load.mutex.Unlock()
-	load.admittedCount, load.refusedCount, load.maxDelay = 0, 0, 0
+	load.admittedCount, load.refusedCount, load.slowRefusalCount = 0, 0, 0
 }
 
 func TestOverloadIsRefusedQuicklyAtFullThroughput(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		// The capacity is 100 requests a second, and 200 are offered. The first refusal is due
-		// after 4 s, and the last request with the long timeout has left the queue after 6 s.
+		// The capacity is 100 requests a second, and 1,000 are offered.
 		load := &gateLoad{gate: NewGate(testLimits)}
-		load.offerRequests(t, 1300, 5*time.Millisecond, 100*time.Millisecond)
+		load.offerRequests(t, 6000, time.Millisecond, 100*time.Millisecond)
 		load.resetCounts()
-		load.offerRequests(t, 2000, 5*time.Millisecond, 100*time.Millisecond)
-		load.requests.Wait()
-		if load.maxDelay > testLimits.OverloadTimeout || load.admittedCount < 990 || load.refusedCount < 950 {
-			t.Errorf("%d requests were admitted and %d refused after at most %s, expected 1,000 of each within %s",
-				load.admittedCount, load.refusedCount, load.maxDelay, testLimits.OverloadTimeout)
+		load.offerRequests(t, 10_000, time.Millisecond, 100*time.Millisecond)
+		load.mutex.Lock()
+		if load.admittedCount < 990 || load.refusedCount < 8900 || load.slowRefusalCount > 200 {
+			t.Errorf("%d requests were admitted and %d refused, %d of them after a wait; expected 1,000, 9,000 and at most 200",
+				load.admittedCount, load.refusedCount, load.slowRefusalCount)
 		}
+		load.mutex.Unlock()
+		load.requests.Wait()
+	})
+}
+
+// Each of 100 clients waits 900 ms for a permit, and repeats a refused request after 10 ms.
+func TestRefusalsEndWithTheOverload(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		load := &gateLoad{gate: NewGate(testLimits)}
+		load.offerRequests(t, 6000, time.Millisecond, 100*time.Millisecond)
+		overloadEnd := time.Now()
+		var lateRefusalCount atomic.Int64
+		for range 100 {
+			load.requests.Go(func() {
+				for time.Since(overloadEnd) < 30*time.Second {
+					release, err := load.gate.AcquirePermit(t.Context(), true)
+					if err == nil {
+						time.Sleep(100 * time.Millisecond)
+						release()
+						continue
+					}
+					if time.Since(overloadEnd) > 2*testLimits.Timeout {
+						lateRefusalCount.Add(1)
+					}
+					time.Sleep(10 * time.Millisecond)
+				}
+			})
+		}
+		load.requests.Wait()
+		if count := lateRefusalCount.Load(); count > 0 {
+			t.Errorf("%d requests were refused after the backlog, expected 0", count)
+		}
+	})
+}
+
+// Each operation needs all of 12 gates, and 2.5 times their capacity of 100 a second is offered.
+func TestOverloadedGatesAdmitTheSameOperations(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const duration = 30
+		gates := make([]*Gate, 12)
+		for index := range gates {
+			gates[index] = NewGate(testLimits)
+		}
+		random := rand.New(rand.NewPCG(1, 0))
+		var successCount atomic.Int64
+		var operations sync.WaitGroup
+		for range 250 * duration {
+			request := Request{PermitCount: 1, IsRefusable: true, Rank: random.Float64()}
+			var calls errgroup.Group
+			for _, gate := range gates {
+				networkDelay := time.Duration(random.IntN(20)) * time.Millisecond
+				serviceTime := time.Duration(50+random.IntN(100)) * time.Millisecond
+				calls.Go(func() error {
+					time.Sleep(networkDelay)
+					release, err := gate.AdmitRequest(t.Context(), request)
+					if err == nil {
+						time.Sleep(serviceTime)
+						release()
+					}
+					return err
+				})
+			}
+			operations.Go(func() {
+				if calls.Wait() == nil {
+					successCount.Add(1)
+				}
+			})
+			time.Sleep(4 * time.Millisecond)
+		}
+		goodput := successCount.Load() / duration
+		operations.Wait()
+		t.Logf("%d operations a second succeeded", goodput)
+		if goodput < 70 {
+			t.Errorf("%d operations a second succeeded, expected at least 70", goodput)
+		}
+	})
+}
+
+func TestContinuationPrecedesNewOperations(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		load := &gateLoad{gate: NewGate(testLimits)}
+		load.offerRequests(t, 150, 0, 100*time.Millisecond)
+		synctest.Wait()
+		start := time.Now()
+		release, err := load.gate.AcquirePermit(t.Context(), false)
+		if err != nil || time.Since(start) > 100*time.Millisecond {
+			t.Fatalf("AcquirePermit returned %v after %s, expected nil after one service time", err, time.Since(start))
+		}
+		release()
+		load.requests.Wait()
 	})
 }
 
@@ -65,7 +160,7 @@ func TestBurstsAndSlowTransfersAreNotRefused(t *testing.T) {
 		"bursts of 15 times the permits": func(t *testing.T, load *gateLoad) {
 			for range 3 {
 				load.offerRequests(t, 150, 0, 100*time.Millisecond)
-				time.Sleep(testLimits.BurstTimeout)
+				time.Sleep(testLimits.Timeout)
 			}
 		},
 		"slow transfers": func(t *testing.T, load *gateLoad) {
