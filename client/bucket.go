@@ -28,18 +28,31 @@ type Bucket struct {
 	Name       string
 	CreatedAt  time.Time
 	Versioning Versioning
+	// ObjectLock is nil unless object lock is enabled.
+	ObjectLock *ObjectLock
 }
 
 // CreateBucket creates a bucket. Names follow the S3 rules and are unique in the cluster.
 func (client *Client) CreateBucket(ctx context.Context, name string) (Bucket, error) {
+	return client.CreateBucketWithOptions(ctx, name, BucketOptions{})
+}
+
+// CreateBucketWithOptions is CreateBucket for a bucket that has options from its first write.
+func (client *Client) CreateBucketWithOptions(ctx context.Context, name string, options BucketOptions) (Bucket, error) {
 	ctx = admission.WithOperation(ctx)
 	if !utf8.ValidString(name) {
 		return Bucket{}, wrapError("create bucket", name, "", ErrInvalidBucketName)
 	}
+	changes, err := client.listCreationChanges(ctx, options)
+	if err != nil {
+		return Bucket{}, wrapError("create bucket", name, "", err)
+	}
 	requestID := newIdentifier()
 	info, err := commitBucketChange(ctx, client, controlpb.BucketsClient.CreateBucket,
 		func(applyDeadline int64) *controlpb.CreateBucketRequest {
-			return &controlpb.CreateBucketRequest{Name: name, RequestId: requestID, ApplyDeadline: applyDeadline}
+			return &controlpb.CreateBucketRequest{
+				Name: name, RequestId: requestID, ApplyDeadline: applyDeadline, Changes: changes,
+			}
 		})
 	if err != nil {
 		return Bucket{}, wrapError("create bucket", name, "", err)
@@ -80,7 +93,7 @@ func (client *Client) DeleteBucket(ctx context.Context, name string) error {
 func convertBucket(info *controlpb.BucketInfo) Bucket {
 	return Bucket{
 		Name: info.GetName(), CreatedAt: convertTime(info.GetCreatedAt()),
-		Versioning: convertVersioning(info.GetVersioning()),
+		Versioning: convertVersioning(info.GetVersioning()), ObjectLock: convertObjectLock(info.GetObjectLock()),
 	}
 }
 
@@ -93,10 +106,15 @@ func convertAll[Message, Result any](messages []Message, convert func(Message) R
 }
 
 func (client *Client) fetchBucket(ctx context.Context, name string) (*controlpb.BucketInfo, error) {
-	if !utf8.ValidString(name) {
+	return client.sendResolution(ctx, &controlpb.ResolveBucketRequest{Name: name})
+}
+
+func (client *Client) sendResolution(ctx context.Context, request *controlpb.ResolveBucketRequest,
+) (*controlpb.BucketInfo, error) {
+	if !utf8.ValidString(request.GetName()) {
 		return nil, ErrBucketNotFound
 	}
-	return callControl(ctx, client, controlpb.BucketsClient.ResolveBucket, &controlpb.ResolveBucketRequest{Name: name})
+	return callControl(ctx, client, controlpb.BucketsClient.ResolveBucket, request)
 }
 
 // resolvedBucket is what locates the keys of one incarnation of a bucket.

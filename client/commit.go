@@ -42,12 +42,14 @@ var conclusiveErrors = []error{
 	ErrObjectNotFound, ErrPreconditionFailed, ErrObjectTooLarge, ErrUploadNotFound, ErrInvalidPart, ErrPartTooSmall,
 	ErrSizeMismatch, objecterror.ErrBucketSealed, ErrInvalidArgument, ErrInvalidPartOrder, ErrInvalidTags,
 	ErrMetadataTooLarge, ErrVersionNotFound, ErrVersionIsDeleteMarker, ErrVersionImmutable,
+	ErrObjectLocked, ErrObjectLockDisabled, objecterror.ErrOverwriteDenied,
 }
 
 // bucketRefusals depend on the control state, and no coordinator stores them. So an unanswered
 // attempt can succeed after its repetition has received one, until its apply deadline.
 var bucketRefusals = []error{
 	ErrBucketExists, ErrBucketAlreadyOwned, ErrTooManyBuckets, ErrBucketNotEmpty, ErrInvalidBucketName,
+	ErrInvalidBucketState,
 }
 
 // deadlinePollInterval is a quarter of the interval at which the time of an idle group advances.

@@ -77,6 +77,15 @@ var (
 	ErrUnsupported = feature.ErrUnsupported
 )
 
+// Errors about object lock.
+var (
+	// ErrObjectLocked means that the call would destroy a locked version or weaken its retention.
+	ErrObjectLocked       = objecterror.ErrObjectLocked
+	ErrObjectLockDisabled = objecterror.ErrObjectLockDisabled
+	// ErrInvalidBucketState means that a bucket would have object lock without enabled versioning.
+	ErrInvalidBucketState = controlerror.ErrInvalidBucketState
+)
+
 // Errors about multipart uploads.
 var (
 	ErrUploadNotFound       = objecterror.ErrUploadNotFound
@@ -144,6 +153,9 @@ func wrapError(operation, bucket, key string, err error) error {
 	}
 	if errors.Is(err, ErrRateLimited) && !errors.Is(err, ErrResourceExhausted) {
 		err = fmt.Errorf("%w: %w", ErrResourceExhausted, err)
+	}
+	if errors.Is(err, objecterror.ErrOverwriteDenied) && !errors.Is(err, ErrPermissionDenied) {
+		err = fmt.Errorf("%w: %w", ErrPermissionDenied, err)
 	}
 	if key != "" {
 		operation = fmt.Sprintf("%s %q", operation, bucket+"/"+key)

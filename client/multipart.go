@@ -19,8 +19,16 @@ import (
 func (client *Client) CreateUpload(
 	ctx context.Context, bucket, key string, attributes Attributes, checksum Checksum,
 ) (uploadID string, err error) {
+	return client.CreateLockedUpload(ctx, bucket, key, attributes, checksum, Lock{})
+}
+
+// CreateLockedUpload is CreateUpload for an object that gets lock, as with PutOptions.Lock, when it is completed.
+func (client *Client) CreateLockedUpload(
+	ctx context.Context, bucket, key string, attributes Attributes, checksum Checksum, lock Lock,
+) (uploadID string, err error) {
 	ctx = admission.WithOperation(ctx)
-	if err := attributes.validate(); err != nil {
+	message, err := newAttributes(attributes, lock)
+	if err != nil {
 		return "", wrapError("create upload of", bucket, key, err)
 	}
 	response, err := withTicket(
@@ -33,7 +41,7 @@ func (client *Client) CreateUpload(
 				func(applyDeadline int64) *metadatapb.CreateUploadRequest {
 					return &metadatapb.CreateUploadRequest{
 						BucketId: write.bucketID, Key: key, Ticket: write.ticket, ApplyDeadline: applyDeadline,
-						Attributes: attributes.toProto(), Checksum: checksum.toProto(),
+						Attributes: message, Checksum: checksum.toProto(),
 					}
 				})
 		},

@@ -123,11 +123,13 @@ type Deletion struct {
 	// Otherwise a versioned bucket gets a delete marker, also for an absent key.
 	VersionID  string
 	Conditions Conditions
+	// BypassGovernance is as in RetentionOptions.
+	BypassGovernance bool
 }
 
 // DeletionResult is the result of one Deletion.
 type DeletionResult struct {
-	// Err is ErrObjectNotFound if there was nothing to delete.
+	// Err is ErrObjectNotFound if there was nothing to delete, and ErrObjectLocked for a locked version.
 	Err error
 	// DeleteMarkerID is the version ID of the delete marker that was added or deleted, if any.
 	DeleteMarkerID string
@@ -170,6 +172,7 @@ func (client *Client) DeleteObjects(ctx context.Context, bucket string, deletion
 		if results[index].Err == nil {
 			objects[index] = &metadatapb.ObjectToDelete{
 				Key: deletion.Key, VersionId: deletion.VersionID, Conditions: conditions,
+				BypassesGovernance: deletion.BypassGovernance,
 			}
 			pendingIndexes = append(pendingIndexes, index)
 		}
@@ -315,6 +318,10 @@ func convertDeleteOutcome(outcome metadatapb.DeleteOutcome) error {
 		return ErrObjectNotFound
 	case metadatapb.DeleteOutcome_DELETE_OUTCOME_PRECONDITION_FAILED:
 		return ErrPreconditionFailed
+	case metadatapb.DeleteOutcome_DELETE_OUTCOME_LOCKED:
+		return ErrObjectLocked
+	case metadatapb.DeleteOutcome_DELETE_OUTCOME_DENIED:
+		return fmt.Errorf("the access key lacks the permission or the prefix: %w", ErrPermissionDenied)
 	default:
 		return fmt.Errorf("coordinator returned the unknown outcome %d", outcome)
 	}

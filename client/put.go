@@ -2,7 +2,6 @@ package client
 
 import (
 	"context"
-	"errors"
 	"io"
 	"time"
 
@@ -20,6 +19,8 @@ type PutOptions struct {
 	Checksum   Checksum
 	Attributes Attributes
 	Conditions Conditions
+	// Lock needs a bucket with object lock. Without a retention, the version gets the bucket's default.
+	Lock Lock
 	// StartedAt is the time at which the source was opened, for Object.UploadDate. The default is that of the call.
 	StartedAt time.Time
 	// Finalize, if set, is called once on the calling goroutine, after the body
@@ -49,6 +50,7 @@ func (client *Client) Put(
 		options.StartedAt = time.Now()
 	}
 	var conditions *metadatapb.Conditions
+	var attributes *metadatapb.Attributes
 	var response *metadatapb.CommitObjectResponse
 	pieceCount, err := client.uploadContent(ctx, uploadRequest{
 		bucket: bucket, key: key, body: body, size: size, maxSize: objectlimit.MaxObjectSize,
@@ -58,8 +60,11 @@ func (client *Client) Put(
 					return err
 				}
 			}
-			conditions, err = options.Conditions.toProto()
-			return errors.Join(err, options.Attributes.validate())
+			if conditions, err = options.Conditions.toProto(); err != nil {
+				return err
+			}
+			attributes, err = newAttributes(options.Attributes, options.Lock)
+			return err
 		},
 		commit: func(ctx context.Context, write pendingWrite, content *metadatapb.Content) (_ uint32, err error) {
 			response, err = commitWrite(ctx, client, write, metadatapb.MetadataClient.CommitObject,
@@ -68,7 +73,7 @@ func (client *Client) Put(
 					return &metadatapb.CommitObjectRequest{
 						BucketId: write.bucketID, Key: key, Content: content, ApplyDeadline: applyDeadline,
 						Etag: options.ETag, Checksum: options.Checksum.toProto(),
-						Attributes: options.Attributes.toProto(), Conditions: conditions,
+						Attributes: attributes, Conditions: conditions,
 						StartedUnixNanos: now.Add(options.StartedAt.Sub(now)).UnixNano(), SentUnixNanos: now.UnixNano(),
 					}
 				})

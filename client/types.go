@@ -52,6 +52,10 @@ type Object struct {
 	PartCount int
 	// UpdateCount increases with each Update of this version, from feature version 4.
 	UpdateCount uint64
+	// Lock is set only by Head and Get.
+	Lock Lock
+	// Expiration is set, if a lifecycle rule applies, by a write and by a read without a version ID.
+	Expiration Expiration
 }
 
 // Part describes a part of a multipart upload or of a completed object.
@@ -174,6 +178,8 @@ func convertObject(message *metadatapb.Object) Object {
 		IsDeleteMarker: message.GetIsDeleteMarker(),
 		IsNoncurrent:   message.GetIsNoncurrent(),
 		UpdateCount:    message.GetUpdateCount(),
+		Lock:           convertLock(message.GetAttributes().GetLock()),
+		Expiration:     convertExpiration(message.GetExpiration()),
 	}
 }
 

@@ -9,7 +9,6 @@ import (
 
 	"github.com/nimbara/nimbara/internal/model/versionid"
 	"github.com/nimbara/nimbara/internal/rpc/admission"
-	"github.com/nimbara/nimbara/proto/controlpb"
 	"github.com/nimbara/nimbara/proto/metadatapb"
 )
 
@@ -42,7 +41,6 @@ func convertVersioning(state metadatapb.Versioning) Versioning {
 // SetVersioning enables or suspends versioning. Every write that starts after it has returned nil follows the new
 // state. After ErrUnavailable, the state may take effect later; GetBucket reports VersioningEnabled only once it has.
 func (client *Client) SetVersioning(ctx context.Context, bucket string, versioning Versioning) error {
-	ctx = admission.WithOperation(ctx)
 	state := metadatapb.Versioning_VERSIONING_ENABLED
 	if versioning == VersioningSuspended {
 		state = metadatapb.Versioning_VERSIONING_SUSPENDED
@@ -50,17 +48,11 @@ func (client *Client) SetVersioning(ctx context.Context, bucket string, versioni
 		return fmt.Errorf("versioning is %.64q, expected %q or %q: %w",
 			versioning, VersioningEnabled, VersioningSuspended, ErrInvalidArgument)
 	}
-	info, err := client.fetchBucket(ctx, bucket)
-	if err == nil {
-		requestID := newIdentifier()
-		_, err = commitBucketChange(ctx, client, controlpb.BucketsClient.SetBucketVersioning,
-			func(applyDeadline int64) *controlpb.SetBucketVersioningRequest {
-				return &controlpb.SetBucketVersioningRequest{
-					BucketId: info.GetId(), Versioning: state, RequestId: requestID, ApplyDeadline: applyDeadline,
-				}
-			})
-	}
-	return wrapError("set versioning of", bucket, "", explainUnimplemented(err))
+	return client.configureBucket(ctx, "set versioning of", bucket, newVersioningChange(state))
+}
+
+func newVersioningChange(state metadatapb.Versioning) *metadatapb.BucketChange {
+	return &metadatapb.BucketChange{Part: &metadatapb.BucketChange_Versioning{Versioning: state}}
 }
 
 // DeleteMarkerError is the result of reading a delete marker. It matches ErrVersionIsDeleteMarker if the call

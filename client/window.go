@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"sync/atomic"
@@ -31,8 +32,9 @@ type remoteSegment struct {
 	client   *Client
 	bucketID uint64
 	// offset is the position of the segment in the object.
-	offset int64
-	layout segment.Layout
+	offset    int64
+	layout    segment.Layout
+	keyDigest [sha256.Size]byte
 	// source is replaced when the record is read again.
 	source atomic.Pointer[transfer.Source]
 }
@@ -46,10 +48,11 @@ func (client *Client) newRemoteSegment(
 		return nil, err
 	}
 	remote := &remoteSegment{
-		client:   client,
-		bucketID: bucketID,
-		offset:   int64(response.GetSegmentOffset()),
-		layout:   source.Layout,
+		client:    client,
+		bucketID:  bucketID,
+		offset:    int64(response.GetSegmentOffset()),
+		layout:    source.Layout,
+		keyDigest: sha256.Sum256(response.GetSegment().GetSegmentKey()),
 	}
 	if !remote.contains(position) {
 		return nil, fmt.Errorf("coordinator returned %d bytes at offset %d for offset %d",
@@ -69,7 +72,7 @@ func (remote *remoteSegment) contains(position int64) bool {
 func (remote *remoteSegment) reloadRecord(ctx context.Context) error {
 	client, id := remote.client, remote.source.Load().ID
 	response, err := callShard(ctx, client, id.Shard(), metadatapb.MetadataClient.GetSegment,
-		&metadatapb.GetSegmentRequest{BucketId: remote.bucketID, SegmentId: id[:]})
+		&metadatapb.GetSegmentRequest{BucketId: remote.bucketID, SegmentId: id[:], SegmentKeyDigest: remote.keyDigest[:]})
 	if errors.Is(err, objecterror.ErrSegmentNotFound) {
 		return fmt.Errorf("segment %s no longer exists: %w", id, ErrObjectChanged)
 	} else if err != nil {

@@ -19,6 +19,7 @@ import (
 	"github.com/nimbara/nimbara/internal/coordinator/coordinatormetrics"
 	"github.com/nimbara/nimbara/internal/coordinator/events"
 	"github.com/nimbara/nimbara/internal/coordinator/exit"
+	"github.com/nimbara/nimbara/internal/coordinator/expiry"
 	"github.com/nimbara/nimbara/internal/coordinator/fence"
 	"github.com/nimbara/nimbara/internal/coordinator/gc"
 	"github.com/nimbara/nimbara/internal/coordinator/objectapi"
@@ -135,6 +136,10 @@ func registerComponents(registrar grpc.ServiceRegistrar, with dependencies) []fu
 		Groups: host, Control: state, SynchronizeControl: controlServer.Synchronize, Logger: logger,
 		GetSupersedingIncarnation: with.fence.GetSupersedingIncarnation, ListMembers: host.ListMembers,
 	}
+	lifecycles := &expiry.Service{
+		Groups: host, Control: state, SynchronizeControl: controlServer.Synchronize,
+		CheckWritable: controlServer.CheckFleetLease, Logger: logger,
+	}
 	securityService := &security.Service{
 		State: state, Group: host.GetGroup(ids.ControlGroup), Logger: logger,
 		ListGroups:             func() []replication.GroupStatus { return host.GetStatus().Groups },
@@ -170,7 +175,7 @@ func registerComponents(registrar grpc.ServiceRegistrar, with dependencies) []fu
 	return []func(context.Context) error{
 		controlServer.Run, suspects.Run, objectServer.Run, auditService.Run, auditFallback.Run,
 		segmentChecker.Run, repairService.Run, exits.Run, ledger.Run, collector.Run, reconciler.Run,
-		reconciler.WatchGrowth, securityService.Run, webhooks.Run,
+		reconciler.WatchGrowth, securityService.Run, webhooks.Run, lifecycles.Run,
 		func(ctx context.Context) error {
 			controlServer.RunEmptyNodeProbes(ctx, auditService.IsNodeEmpty)
 			return nil

@@ -103,7 +103,7 @@ type Command struct {
 	//	*Command_MarkExited
 	//	*Command_CreateBucket
 	//	*Command_AdvanceBucketDeletion
-	//	*Command_SetBucketVersioning
+	//	*Command_ConfigureBucket
 	//	*Command_ConfirmBucketConfiguration
 	//	*Command_RaiseStoreCounters
 	//	*Command_SetNodeProfiles
@@ -237,10 +237,10 @@ func (x *Command) GetAdvanceBucketDeletion() *AdvanceBucketDeletion {
 	return nil
 }
 
-func (x *Command) GetSetBucketVersioning() *SetBucketVersioning {
+func (x *Command) GetConfigureBucket() *ConfigureBucket {
 	if x != nil {
-		if x, ok := x.Operation.(*Command_SetBucketVersioning); ok {
-			return x.SetBucketVersioning
+		if x, ok := x.Operation.(*Command_ConfigureBucket); ok {
+			return x.ConfigureBucket
 		}
 	}
 	return nil
@@ -327,8 +327,8 @@ type Command_AdvanceBucketDeletion struct {
 	AdvanceBucketDeletion *AdvanceBucketDeletion `protobuf:"bytes,9,opt,name=advance_bucket_deletion,json=advanceBucketDeletion,proto3,oneof"`
 }
 
-type Command_SetBucketVersioning struct {
-	SetBucketVersioning *SetBucketVersioning `protobuf:"bytes,10,opt,name=set_bucket_versioning,json=setBucketVersioning,proto3,oneof"`
+type Command_ConfigureBucket struct {
+	ConfigureBucket *ConfigureBucket `protobuf:"bytes,10,opt,name=configure_bucket,json=configureBucket,proto3,oneof"`
 }
 
 type Command_ConfirmBucketConfiguration struct {
@@ -367,7 +367,7 @@ func (*Command_CreateBucket) isCommand_Operation() {}
 
 func (*Command_AdvanceBucketDeletion) isCommand_Operation() {}
 
-func (*Command_SetBucketVersioning) isCommand_Operation() {}
+func (*Command_ConfigureBucket) isCommand_Operation() {}
 
 func (*Command_ConfirmBucketConfiguration) isCommand_Operation() {}
 
@@ -969,8 +969,12 @@ func (x *UndeleteAccount) GetName() string {
 
 // Starts the removal of an account whose grace period has ended, and ignores any other.
 type PurgeAccount struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	AccountId     uint64                 `protobuf:"varint,1,opt,name=account_id,json=accountId,proto3" json:"account_id,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	AccountId uint64                 `protobuf:"varint,1,opt,name=account_id,json=accountId,proto3" json:"account_id,omitempty"`
+	// The Account.purge_at for which the proposer has looked for locked versions.
+	ExpectedPurgeAt int64 `protobuf:"varint,2,opt,name=expected_purge_at,json=expectedPurgeAt,proto3" json:"expected_purge_at,omitempty"`
+	// If not 0, it has found some, and the grace period ends after this time instead.
+	Postponement  int64 `protobuf:"varint,3,opt,name=postponement,proto3" json:"postponement,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1012,12 +1016,33 @@ func (x *PurgeAccount) GetAccountId() uint64 {
 	return 0
 }
 
+func (x *PurgeAccount) GetExpectedPurgeAt() int64 {
+	if x != nil {
+		return x.ExpectedPurgeAt
+	}
+	return 0
+}
+
+func (x *PurgeAccount) GetPostponement() int64 {
+	if x != nil {
+		return x.Postponement
+	}
+	return 0
+}
+
 type CreateKey struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
-	AccountName   string                 `protobuf:"bytes,2,opt,name=account_name,json=accountName,proto3" json:"account_name,omitempty"`
-	ReadOnly      bool                   `protobuf:"varint,3,opt,name=read_only,json=readOnly,proto3" json:"read_only,omitempty"`
-	BucketNames   []string               `protobuf:"bytes,4,rep,name=bucket_names,json=bucketNames,proto3" json:"bucket_names,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Id          string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	AccountName string                 `protobuf:"bytes,2,opt,name=account_name,json=accountName,proto3" json:"account_name,omitempty"`
+	ReadOnly    bool                   `protobuf:"varint,3,opt,name=read_only,json=readOnly,proto3" json:"read_only,omitempty"`
+	BucketNames []string               `protobuf:"bytes,4,rep,name=bucket_names,json=bucketNames,proto3" json:"bucket_names,omitempty"`
+	// It excludes read_only. Empty allows everything but PERMISSION_BYPASS_GOVERNANCE, and with a
+	// prefix also not PERMISSION_CONFIGURE.
+	Permissions []Permission `protobuf:"varint,5,rep,packed,name=permissions,proto3,enum=nimbara.control.v1.Permission" json:"permissions,omitempty"`
+	// Allows only the object keys that start with it.
+	Prefix string `protobuf:"bytes,6,opt,name=prefix,proto3" json:"prefix,omitempty"`
+	// 0 is unlimited.
+	Lifetime      int64 `protobuf:"varint,7,opt,name=lifetime,proto3" json:"lifetime,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1080,7 +1105,28 @@ func (x *CreateKey) GetBucketNames() []string {
 	return nil
 }
 
-// Creates new_id with the permissions of old_id, which expires after grace.
+func (x *CreateKey) GetPermissions() []Permission {
+	if x != nil {
+		return x.Permissions
+	}
+	return nil
+}
+
+func (x *CreateKey) GetPrefix() string {
+	if x != nil {
+		return x.Prefix
+	}
+	return ""
+}
+
+func (x *CreateKey) GetLifetime() int64 {
+	if x != nil {
+		return x.Lifetime
+	}
+	return 0
+}
+
+// Creates new_id with the scope and the lifetime of old_id, which expires after grace.
 type RotateKey struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	OldId         string                 `protobuf:"bytes,1,opt,name=old_id,json=oldId,proto3" json:"old_id,omitempty"`
@@ -2243,6 +2289,8 @@ type CreateBucket struct {
 	Name      string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
 	// If not 0, an entry with a later time is rejected.
 	ApplyDeadline int64 `protobuf:"varint,3,opt,name=apply_deadline,json=applyDeadline,proto3" json:"apply_deadline,omitempty"`
+	// The bucket is created with all of them, or not at all.
+	Changes       []*metadatapb.BucketChange `protobuf:"bytes,4,rep,name=changes,proto3" json:"changes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2296,6 +2344,13 @@ func (x *CreateBucket) GetApplyDeadline() int64 {
 		return x.ApplyDeadline
 	}
 	return 0
+}
+
+func (x *CreateBucket) GetChanges() []*metadatapb.BucketChange {
+	if x != nil {
+		return x.Changes
+	}
+	return nil
 }
 
 type AdvanceBucketDeletion struct {
@@ -2368,29 +2423,29 @@ func (x *AdvanceBucketDeletion) GetApplyDeadline() int64 {
 	return 0
 }
 
-type SetBucketVersioning struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	BucketId      uint64                 `protobuf:"varint,1,opt,name=bucket_id,json=bucketId,proto3" json:"bucket_id,omitempty"`
-	Versioning    metadatapb.Versioning  `protobuf:"varint,2,opt,name=versioning,proto3,enum=nimbara.metadata.v1.Versioning" json:"versioning,omitempty"`
-	ApplyDeadline int64                  `protobuf:"varint,3,opt,name=apply_deadline,json=applyDeadline,proto3" json:"apply_deadline,omitempty"`
+type ConfigureBucket struct {
+	state         protoimpl.MessageState   `protogen:"open.v1"`
+	BucketId      uint64                   `protobuf:"varint,1,opt,name=bucket_id,json=bucketId,proto3" json:"bucket_id,omitempty"`
+	Change        *metadatapb.BucketChange `protobuf:"bytes,2,opt,name=change,proto3" json:"change,omitempty"`
+	ApplyDeadline int64                    `protobuf:"varint,3,opt,name=apply_deadline,json=applyDeadline,proto3" json:"apply_deadline,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *SetBucketVersioning) Reset() {
-	*x = SetBucketVersioning{}
+func (x *ConfigureBucket) Reset() {
+	*x = ConfigureBucket{}
 	mi := &file_controlpb_commands_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *SetBucketVersioning) String() string {
+func (x *ConfigureBucket) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*SetBucketVersioning) ProtoMessage() {}
+func (*ConfigureBucket) ProtoMessage() {}
 
-func (x *SetBucketVersioning) ProtoReflect() protoreflect.Message {
+func (x *ConfigureBucket) ProtoReflect() protoreflect.Message {
 	mi := &file_controlpb_commands_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -2402,26 +2457,26 @@ func (x *SetBucketVersioning) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use SetBucketVersioning.ProtoReflect.Descriptor instead.
-func (*SetBucketVersioning) Descriptor() ([]byte, []int) {
+// Deprecated: Use ConfigureBucket.ProtoReflect.Descriptor instead.
+func (*ConfigureBucket) Descriptor() ([]byte, []int) {
 	return file_controlpb_commands_proto_rawDescGZIP(), []int{30}
 }
 
-func (x *SetBucketVersioning) GetBucketId() uint64 {
+func (x *ConfigureBucket) GetBucketId() uint64 {
 	if x != nil {
 		return x.BucketId
 	}
 	return 0
 }
 
-func (x *SetBucketVersioning) GetVersioning() metadatapb.Versioning {
+func (x *ConfigureBucket) GetChange() *metadatapb.BucketChange {
 	if x != nil {
-		return x.Versioning
+		return x.Change
 	}
-	return metadatapb.Versioning(0)
+	return nil
 }
 
-func (x *SetBucketVersioning) GetApplyDeadline() int64 {
+func (x *ConfigureBucket) GetApplyDeadline() int64 {
 	if x != nil {
 		return x.ApplyDeadline
 	}
@@ -2485,7 +2540,7 @@ var File_controlpb_commands_proto protoreflect.FileDescriptor
 
 const file_controlpb_commands_proto_rawDesc = "" +
 	"\n" +
-	"\x18controlpb/commands.proto\x12\x12nimbara.control.v1\x1a\x17controlpb/records.proto\x1a\x17metadatapb/bucket.proto\"\xd6\t\n" +
+	"\x18controlpb/commands.proto\x12\x12nimbara.control.v1\x1a\x17controlpb/records.proto\x1a\x17metadatapb/bucket.proto\"\xc9\t\n" +
 	"\aCommand\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x12%\n" +
@@ -2498,9 +2553,9 @@ const file_controlpb_commands_proto_rawDesc = "" +
 	"\vmark_exited\x18\a \x01(\v2\x1e.nimbara.control.v1.MarkExitedH\x00R\n" +
 	"markExited\x12G\n" +
 	"\rcreate_bucket\x18\b \x01(\v2 .nimbara.control.v1.CreateBucketH\x00R\fcreateBucket\x12c\n" +
-	"\x17advance_bucket_deletion\x18\t \x01(\v2).nimbara.control.v1.AdvanceBucketDeletionH\x00R\x15advanceBucketDeletion\x12]\n" +
-	"\x15set_bucket_versioning\x18\n" +
-	" \x01(\v2'.nimbara.control.v1.SetBucketVersioningH\x00R\x13setBucketVersioning\x12r\n" +
+	"\x17advance_bucket_deletion\x18\t \x01(\v2).nimbara.control.v1.AdvanceBucketDeletionH\x00R\x15advanceBucketDeletion\x12P\n" +
+	"\x10configure_bucket\x18\n" +
+	" \x01(\v2#.nimbara.control.v1.ConfigureBucketH\x00R\x0fconfigureBucket\x12r\n" +
 	"\x1cconfirm_bucket_configuration\x18\v \x01(\v2..nimbara.control.v1.ConfirmBucketConfigurationH\x00R\x1aconfirmBucketConfiguration\x12Z\n" +
 	"\x14raise_store_counters\x18\x14 \x01(\v2&.nimbara.control.v1.RaiseStoreCountersH\x00R\x12raiseStoreCounters\x12Q\n" +
 	"\x11set_node_profiles\x182 \x01(\v2#.nimbara.control.v1.SetNodeProfilesH\x00R\x0fsetNodeProfiles\x12N\n" +
@@ -2556,15 +2611,20 @@ const file_controlpb_commands_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05purge\x18\x02 \x01(\bR\x05purge\"%\n" +
 	"\x0fUndeleteAccount\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\"-\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\"}\n" +
 	"\fPurgeAccount\x12\x1d\n" +
 	"\n" +
-	"account_id\x18\x01 \x01(\x04R\taccountId\"~\n" +
+	"account_id\x18\x01 \x01(\x04R\taccountId\x12*\n" +
+	"\x11expected_purge_at\x18\x02 \x01(\x03R\x0fexpectedPurgeAt\x12\"\n" +
+	"\fpostponement\x18\x03 \x01(\x03R\fpostponement\"\xf4\x01\n" +
 	"\tCreateKey\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12!\n" +
 	"\faccount_name\x18\x02 \x01(\tR\vaccountName\x12\x1b\n" +
 	"\tread_only\x18\x03 \x01(\bR\breadOnly\x12!\n" +
-	"\fbucket_names\x18\x04 \x03(\tR\vbucketNames\"O\n" +
+	"\fbucket_names\x18\x04 \x03(\tR\vbucketNames\x12@\n" +
+	"\vpermissions\x18\x05 \x03(\x0e2\x1e.nimbara.control.v1.PermissionR\vpermissions\x12\x16\n" +
+	"\x06prefix\x18\x06 \x01(\tR\x06prefix\x12\x1a\n" +
+	"\blifetime\x18\a \x01(\x03R\blifetime\"O\n" +
 	"\tRotateKey\x12\x15\n" +
 	"\x06old_id\x18\x01 \x01(\tR\x05oldId\x12\x15\n" +
 	"\x06new_id\x18\x02 \x01(\tR\x05newId\x12\x14\n" +
@@ -2650,22 +2710,21 @@ const file_controlpb_commands_proto_rawDesc = "" +
 	"\n" +
 	"MarkExited\x12\x14\n" +
 	"\x05alias\x18\x01 \x01(\rR\x05alias\x12$\n" +
-	"\x0emin_scan_epoch\x18\x02 \x01(\x04R\fminScanEpoch\"h\n" +
+	"\x0emin_scan_epoch\x18\x02 \x01(\x04R\fminScanEpoch\"\xa5\x01\n" +
 	"\fCreateBucket\x12\x1d\n" +
 	"\n" +
 	"account_id\x18\x01 \x01(\x04R\taccountId\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12%\n" +
-	"\x0eapply_deadline\x18\x03 \x01(\x03R\rapplyDeadline\"\xbc\x01\n" +
+	"\x0eapply_deadline\x18\x03 \x01(\x03R\rapplyDeadline\x12;\n" +
+	"\achanges\x18\x04 \x03(\v2!.nimbara.metadata.v1.BucketChangeR\achanges\"\xbc\x01\n" +
 	"\x15AdvanceBucketDeletion\x12\x1b\n" +
 	"\tbucket_id\x18\x01 \x01(\x04R\bbucketId\x12)\n" +
 	"\x10expected_attempt\x18\x02 \x01(\x04R\x0fexpectedAttempt\x124\n" +
 	"\x04step\x18\x03 \x01(\x0e2 .nimbara.control.v1.DeletionStepR\x04step\x12%\n" +
-	"\x0eapply_deadline\x18\x04 \x01(\x03R\rapplyDeadline\"\x9a\x01\n" +
-	"\x13SetBucketVersioning\x12\x1b\n" +
-	"\tbucket_id\x18\x01 \x01(\x04R\bbucketId\x12?\n" +
-	"\n" +
-	"versioning\x18\x02 \x01(\x0e2\x1f.nimbara.metadata.v1.VersioningR\n" +
-	"versioning\x12%\n" +
+	"\x0eapply_deadline\x18\x04 \x01(\x03R\rapplyDeadline\"\x90\x01\n" +
+	"\x0fConfigureBucket\x12\x1b\n" +
+	"\tbucket_id\x18\x01 \x01(\x04R\bbucketId\x129\n" +
+	"\x06change\x18\x02 \x01(\v2!.nimbara.metadata.v1.BucketChangeR\x06change\x12%\n" +
 	"\x0eapply_deadline\x18\x03 \x01(\x03R\rapplyDeadline\"U\n" +
 	"\x1aConfirmBucketConfiguration\x12\x1b\n" +
 	"\tbucket_id\x18\x01 \x01(\x04R\bbucketId\x12\x1a\n" +
@@ -2724,15 +2783,16 @@ var file_controlpb_commands_proto_goTypes = []any{
 	(*MarkExited)(nil),                 // 28: nimbara.control.v1.MarkExited
 	(*CreateBucket)(nil),               // 29: nimbara.control.v1.CreateBucket
 	(*AdvanceBucketDeletion)(nil),      // 30: nimbara.control.v1.AdvanceBucketDeletion
-	(*SetBucketVersioning)(nil),        // 31: nimbara.control.v1.SetBucketVersioning
+	(*ConfigureBucket)(nil),            // 31: nimbara.control.v1.ConfigureBucket
 	(*ConfirmBucketConfiguration)(nil), // 32: nimbara.control.v1.ConfirmBucketConfiguration
 	nil,                                // 33: nimbara.control.v1.SetSettings.OverridesEntry
 	nil,                                // 34: nimbara.control.v1.SetNodeProfiles.ProfilesEntry
 	(*RegionRule)(nil),                 // 35: nimbara.control.v1.RegionRule
 	(*FleetPrecondition)(nil),          // 36: nimbara.control.v1.FleetPrecondition
-	(*NodeProfile)(nil),                // 37: nimbara.control.v1.NodeProfile
-	(*StoreCounter)(nil),               // 38: nimbara.control.v1.StoreCounter
-	(metadatapb.Versioning)(0),         // 39: nimbara.metadata.v1.Versioning
+	(Permission)(0),                    // 37: nimbara.control.v1.Permission
+	(*NodeProfile)(nil),                // 38: nimbara.control.v1.NodeProfile
+	(*StoreCounter)(nil),               // 39: nimbara.control.v1.StoreCounter
+	(*metadatapb.BucketChange)(nil),    // 40: nimbara.metadata.v1.BucketChange
 }
 var file_controlpb_commands_proto_depIdxs = []int32{
 	2,  // 0: nimbara.control.v1.Command.operator:type_name -> nimbara.control.v1.OperatorCommand
@@ -2743,7 +2803,7 @@ var file_controlpb_commands_proto_depIdxs = []int32{
 	28, // 5: nimbara.control.v1.Command.mark_exited:type_name -> nimbara.control.v1.MarkExited
 	29, // 6: nimbara.control.v1.Command.create_bucket:type_name -> nimbara.control.v1.CreateBucket
 	30, // 7: nimbara.control.v1.Command.advance_bucket_deletion:type_name -> nimbara.control.v1.AdvanceBucketDeletion
-	31, // 8: nimbara.control.v1.Command.set_bucket_versioning:type_name -> nimbara.control.v1.SetBucketVersioning
+	31, // 8: nimbara.control.v1.Command.configure_bucket:type_name -> nimbara.control.v1.ConfigureBucket
 	32, // 9: nimbara.control.v1.Command.confirm_bucket_configuration:type_name -> nimbara.control.v1.ConfirmBucketConfiguration
 	24, // 10: nimbara.control.v1.Command.raise_store_counters:type_name -> nimbara.control.v1.RaiseStoreCounters
 	25, // 11: nimbara.control.v1.Command.set_node_profiles:type_name -> nimbara.control.v1.SetNodeProfiles
@@ -2767,19 +2827,21 @@ var file_controlpb_commands_proto_depIdxs = []int32{
 	7,  // 29: nimbara.control.v1.OperatorCommand.undelete_account:type_name -> nimbara.control.v1.UndeleteAccount
 	36, // 30: nimbara.control.v1.OperatorCommand.precondition:type_name -> nimbara.control.v1.FleetPrecondition
 	33, // 31: nimbara.control.v1.SetSettings.overrides:type_name -> nimbara.control.v1.SetSettings.OverridesEntry
-	37, // 32: nimbara.control.v1.JoinNode.profile:type_name -> nimbara.control.v1.NodeProfile
-	20, // 33: nimbara.control.v1.JoinNode.admission:type_name -> nimbara.control.v1.NodeAdmission
-	23, // 34: nimbara.control.v1.UpdateLiveness.spaces:type_name -> nimbara.control.v1.NodeSpace
-	38, // 35: nimbara.control.v1.RaiseStoreCounters.counters:type_name -> nimbara.control.v1.StoreCounter
-	34, // 36: nimbara.control.v1.SetNodeProfiles.profiles:type_name -> nimbara.control.v1.SetNodeProfiles.ProfilesEntry
-	0,  // 37: nimbara.control.v1.AdvanceBucketDeletion.step:type_name -> nimbara.control.v1.DeletionStep
-	39, // 38: nimbara.control.v1.SetBucketVersioning.versioning:type_name -> nimbara.metadata.v1.Versioning
-	37, // 39: nimbara.control.v1.SetNodeProfiles.ProfilesEntry.value:type_name -> nimbara.control.v1.NodeProfile
-	40, // [40:40] is the sub-list for method output_type
-	40, // [40:40] is the sub-list for method input_type
-	40, // [40:40] is the sub-list for extension type_name
-	40, // [40:40] is the sub-list for extension extendee
-	0,  // [0:40] is the sub-list for field type_name
+	37, // 32: nimbara.control.v1.CreateKey.permissions:type_name -> nimbara.control.v1.Permission
+	38, // 33: nimbara.control.v1.JoinNode.profile:type_name -> nimbara.control.v1.NodeProfile
+	20, // 34: nimbara.control.v1.JoinNode.admission:type_name -> nimbara.control.v1.NodeAdmission
+	23, // 35: nimbara.control.v1.UpdateLiveness.spaces:type_name -> nimbara.control.v1.NodeSpace
+	39, // 36: nimbara.control.v1.RaiseStoreCounters.counters:type_name -> nimbara.control.v1.StoreCounter
+	34, // 37: nimbara.control.v1.SetNodeProfiles.profiles:type_name -> nimbara.control.v1.SetNodeProfiles.ProfilesEntry
+	40, // 38: nimbara.control.v1.CreateBucket.changes:type_name -> nimbara.metadata.v1.BucketChange
+	0,  // 39: nimbara.control.v1.AdvanceBucketDeletion.step:type_name -> nimbara.control.v1.DeletionStep
+	40, // 40: nimbara.control.v1.ConfigureBucket.change:type_name -> nimbara.metadata.v1.BucketChange
+	38, // 41: nimbara.control.v1.SetNodeProfiles.ProfilesEntry.value:type_name -> nimbara.control.v1.NodeProfile
+	42, // [42:42] is the sub-list for method output_type
+	42, // [42:42] is the sub-list for method input_type
+	42, // [42:42] is the sub-list for extension type_name
+	42, // [42:42] is the sub-list for extension extendee
+	0,  // [0:42] is the sub-list for field type_name
 }
 
 func init() { file_controlpb_commands_proto_init() }
@@ -2797,7 +2859,7 @@ func file_controlpb_commands_proto_init() {
 		(*Command_MarkExited)(nil),
 		(*Command_CreateBucket)(nil),
 		(*Command_AdvanceBucketDeletion)(nil),
-		(*Command_SetBucketVersioning)(nil),
+		(*Command_ConfigureBucket)(nil),
 		(*Command_ConfirmBucketConfiguration)(nil),
 		(*Command_RaiseStoreCounters)(nil),
 		(*Command_SetNodeProfiles)(nil),

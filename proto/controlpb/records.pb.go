@@ -77,6 +77,73 @@ func (AccountPhase) EnumDescriptor() ([]byte, []int) {
 	return file_controlpb_records_proto_rawDescGZIP(), []int{0}
 }
 
+type Permission int32
+
+const (
+	Permission_PERMISSION_UNSPECIFIED Permission = 0
+	Permission_PERMISSION_READ        Permission = 1
+	Permission_PERMISSION_LIST        Permission = 2
+	// Adds objects, versions and locks.
+	Permission_PERMISSION_WRITE Permission = 3
+	// Deletes without a version ID, and overwrites where that destroys a version.
+	Permission_PERMISSION_DELETE            Permission = 4
+	Permission_PERMISSION_DELETE_VERSIONS   Permission = 5
+	Permission_PERMISSION_BYPASS_GOVERNANCE Permission = 6
+	// Creates, configures and deletes buckets, and releases legal holds.
+	Permission_PERMISSION_CONFIGURE Permission = 7
+)
+
+// Enum value maps for Permission.
+var (
+	Permission_name = map[int32]string{
+		0: "PERMISSION_UNSPECIFIED",
+		1: "PERMISSION_READ",
+		2: "PERMISSION_LIST",
+		3: "PERMISSION_WRITE",
+		4: "PERMISSION_DELETE",
+		5: "PERMISSION_DELETE_VERSIONS",
+		6: "PERMISSION_BYPASS_GOVERNANCE",
+		7: "PERMISSION_CONFIGURE",
+	}
+	Permission_value = map[string]int32{
+		"PERMISSION_UNSPECIFIED":       0,
+		"PERMISSION_READ":              1,
+		"PERMISSION_LIST":              2,
+		"PERMISSION_WRITE":             3,
+		"PERMISSION_DELETE":            4,
+		"PERMISSION_DELETE_VERSIONS":   5,
+		"PERMISSION_BYPASS_GOVERNANCE": 6,
+		"PERMISSION_CONFIGURE":         7,
+	}
+)
+
+func (x Permission) Enum() *Permission {
+	p := new(Permission)
+	*p = x
+	return p
+}
+
+func (x Permission) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Permission) Descriptor() protoreflect.EnumDescriptor {
+	return file_controlpb_records_proto_enumTypes[1].Descriptor()
+}
+
+func (Permission) Type() protoreflect.EnumType {
+	return &file_controlpb_records_proto_enumTypes[1]
+}
+
+func (x Permission) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Permission.Descriptor instead.
+func (Permission) EnumDescriptor() ([]byte, []int) {
+	return file_controlpb_records_proto_rawDescGZIP(), []int{1}
+}
+
 type BucketPhase int32
 
 const (
@@ -120,11 +187,11 @@ func (x BucketPhase) String() string {
 }
 
 func (BucketPhase) Descriptor() protoreflect.EnumDescriptor {
-	return file_controlpb_records_proto_enumTypes[1].Descriptor()
+	return file_controlpb_records_proto_enumTypes[2].Descriptor()
 }
 
 func (BucketPhase) Type() protoreflect.EnumType {
-	return &file_controlpb_records_proto_enumTypes[1]
+	return &file_controlpb_records_proto_enumTypes[2]
 }
 
 func (x BucketPhase) Number() protoreflect.EnumNumber {
@@ -133,7 +200,7 @@ func (x BucketPhase) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use BucketPhase.Descriptor instead.
 func (BucketPhase) EnumDescriptor() ([]byte, []int) {
-	return file_controlpb_records_proto_rawDescGZIP(), []int{1}
+	return file_controlpb_records_proto_rawDescGZIP(), []int{2}
 }
 
 type NodeRecord struct {
@@ -801,8 +868,10 @@ type Account struct {
 	// The end and the length of the grace period. Both are 0 outside ACCOUNT_PHASE_DELETION_PENDING.
 	PurgeAt       int64 `protobuf:"varint,70,opt,name=purge_at,json=purgeAt,proto3" json:"purge_at,omitempty"`
 	DeletionGrace int64 `protobuf:"varint,71,opt,name=deletion_grace,json=deletionGrace,proto3" json:"deletion_grace,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Set once locked versions have postponed purge_at.
+	HasLockedVersions bool `protobuf:"varint,72,opt,name=has_locked_versions,json=hasLockedVersions,proto3" json:"has_locked_versions,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Account) Reset() {
@@ -919,6 +988,13 @@ func (x *Account) GetDeletionGrace() int64 {
 	return 0
 }
 
+func (x *Account) GetHasLockedVersions() bool {
+	if x != nil {
+		return x.HasLockedVersions
+	}
+	return false
+}
+
 // The secret is derived from id and the master key, and is not stored.
 type AccessKey struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -930,8 +1006,12 @@ type AccessKey struct {
 	// A revoked key is kept, so that its ID and secret are never issued again.
 	Revoked bool `protobuf:"varint,5,opt,name=revoked,proto3" json:"revoked,omitempty"`
 	// 0 is never.
-	ExpiresAt     int64 `protobuf:"varint,6,opt,name=expires_at,json=expiresAt,proto3" json:"expires_at,omitempty"`
-	CreatedAt     int64 `protobuf:"varint,7,opt,name=created_at,json=createdAt,proto3" json:"created_at,omitempty"`
+	ExpiresAt int64 `protobuf:"varint,6,opt,name=expires_at,json=expiresAt,proto3" json:"expires_at,omitempty"`
+	CreatedAt int64 `protobuf:"varint,7,opt,name=created_at,json=createdAt,proto3" json:"created_at,omitempty"`
+	// These three are as in CreateKey.
+	Permissions   []Permission `protobuf:"varint,8,rep,packed,name=permissions,proto3,enum=nimbara.control.v1.Permission" json:"permissions,omitempty"`
+	Prefix        string       `protobuf:"bytes,9,opt,name=prefix,proto3" json:"prefix,omitempty"`
+	Lifetime      int64        `protobuf:"varint,10,opt,name=lifetime,proto3" json:"lifetime,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1015,6 +1095,27 @@ func (x *AccessKey) GetCreatedAt() int64 {
 	return 0
 }
 
+func (x *AccessKey) GetPermissions() []Permission {
+	if x != nil {
+		return x.Permissions
+	}
+	return nil
+}
+
+func (x *AccessKey) GetPrefix() string {
+	if x != nil {
+		return x.Prefix
+	}
+	return ""
+}
+
+func (x *AccessKey) GetLifetime() int64 {
+	if x != nil {
+		return x.Lifetime
+	}
+	return 0
+}
+
 type Bucket struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Id        uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -1032,8 +1133,12 @@ type Bucket struct {
 	IsConfigurationPending bool `protobuf:"varint,9,opt,name=is_configuration_pending,json=isConfigurationPending,proto3" json:"is_configuration_pending,omitempty"`
 	// What customers are told. It is enabled only while that holds in every shard.
 	ReportedVersioning metadatapb.Versioning `protobuf:"varint,10,opt,name=reported_versioning,json=reportedVersioning,proto3,enum=nimbara.metadata.v1.Versioning" json:"reported_versioning,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// That of the last configuration that every shard has applied.
+	ReportedObjectLock *metadatapb.ObjectLock `protobuf:"bytes,11,opt,name=reported_object_lock,json=reportedObjectLock,proto3" json:"reported_object_lock,omitempty"`
+	// A change of its lifecycle rules raises the revision of configuration.
+	Properties    *metadatapb.BucketProperties `protobuf:"bytes,12,opt,name=properties,proto3" json:"properties,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Bucket) Reset() {
@@ -1134,6 +1239,20 @@ func (x *Bucket) GetReportedVersioning() metadatapb.Versioning {
 		return x.ReportedVersioning
 	}
 	return metadatapb.Versioning(0)
+}
+
+func (x *Bucket) GetReportedObjectLock() *metadatapb.ObjectLock {
+	if x != nil {
+		return x.ReportedObjectLock
+	}
+	return nil
+}
+
+func (x *Bucket) GetProperties() *metadatapb.BucketProperties {
+	if x != nil {
+		return x.Properties
+	}
+	return nil
 }
 
 // The counters and the position of the state machine.
@@ -1510,7 +1629,7 @@ const file_controlpb_records_proto_rawDesc = "" +
 	"expires_at\x18\x05 \x01(\x03R\texpiresAt\x12\x1d\n" +
 	"\n" +
 	"created_at\x18\x06 \x01(\x03R\tcreatedAt\x12\x14\n" +
-	"\x05owner\x18\a \x01(\tR\x05owner\"\x9c\x03\n" +
+	"\x05owner\x18\a \x01(\tR\x05owner\"\xcc\x03\n" +
 	"\aAccount\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1c\n" +
@@ -1527,7 +1646,8 @@ const file_controlpb_records_proto_rawDesc = "" +
 	"\x0emetadata_bytes\x18\x1f \x01(\x03R\rmetadataBytes\x126\n" +
 	"\x05phase\x182 \x01(\x0e2 .nimbara.control.v1.AccountPhaseR\x05phase\x12\x19\n" +
 	"\bpurge_at\x18F \x01(\x03R\apurgeAt\x12%\n" +
-	"\x0edeletion_grace\x18G \x01(\x03R\rdeletionGrace\"\xd2\x01\n" +
+	"\x0edeletion_grace\x18G \x01(\x03R\rdeletionGrace\x12.\n" +
+	"\x13has_locked_versions\x18H \x01(\bR\x11hasLockedVersions\"\xc8\x02\n" +
 	"\tAccessKey\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1d\n" +
 	"\n" +
@@ -1538,7 +1658,11 @@ const file_controlpb_records_proto_rawDesc = "" +
 	"\n" +
 	"expires_at\x18\x06 \x01(\x03R\texpiresAt\x12\x1d\n" +
 	"\n" +
-	"created_at\x18\a \x01(\x03R\tcreatedAt\"\xd5\x03\n" +
+	"created_at\x18\a \x01(\x03R\tcreatedAt\x12@\n" +
+	"\vpermissions\x18\b \x03(\x0e2\x1e.nimbara.control.v1.PermissionR\vpermissions\x12\x16\n" +
+	"\x06prefix\x18\t \x01(\tR\x06prefix\x12\x1a\n" +
+	"\blifetime\x18\n" +
+	" \x01(\x03R\blifetime\"\xef\x04\n" +
 	"\x06Bucket\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1d\n" +
@@ -1552,7 +1676,11 @@ const file_controlpb_records_proto_rawDesc = "" +
 	"\rconfiguration\x18\b \x01(\v2(.nimbara.metadata.v1.BucketConfigurationR\rconfiguration\x128\n" +
 	"\x18is_configuration_pending\x18\t \x01(\bR\x16isConfigurationPending\x12P\n" +
 	"\x13reported_versioning\x18\n" +
-	" \x01(\x0e2\x1f.nimbara.metadata.v1.VersioningR\x12reportedVersioning\"\xff\x01\n" +
+	" \x01(\x0e2\x1f.nimbara.metadata.v1.VersioningR\x12reportedVersioning\x12Q\n" +
+	"\x14reported_object_lock\x18\v \x01(\v2\x1f.nimbara.metadata.v1.ObjectLockR\x12reportedObjectLock\x12E\n" +
+	"\n" +
+	"properties\x18\f \x01(\v2%.nimbara.metadata.v1.BucketPropertiesR\n" +
+	"properties\"\xff\x01\n" +
 	"\bCounters\x12#\n" +
 	"\rapplied_index\x18\x01 \x01(\x04R\fappliedIndex\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x1d\n" +
@@ -1585,7 +1713,17 @@ const file_controlpb_records_proto_rawDesc = "" +
 	"\x14ACCOUNT_PHASE_ACTIVE\x10\x00\x12\x1a\n" +
 	"\x16ACCOUNT_PHASE_DELETING\x10\x01\x12\x19\n" +
 	"\x15ACCOUNT_PHASE_DELETED\x10\x02\x12\"\n" +
-	"\x1eACCOUNT_PHASE_DELETION_PENDING\x10\x03*\x91\x01\n" +
+	"\x1eACCOUNT_PHASE_DELETION_PENDING\x10\x03*\xdb\x01\n" +
+	"\n" +
+	"Permission\x12\x1a\n" +
+	"\x16PERMISSION_UNSPECIFIED\x10\x00\x12\x13\n" +
+	"\x0fPERMISSION_READ\x10\x01\x12\x13\n" +
+	"\x0fPERMISSION_LIST\x10\x02\x12\x14\n" +
+	"\x10PERMISSION_WRITE\x10\x03\x12\x15\n" +
+	"\x11PERMISSION_DELETE\x10\x04\x12\x1e\n" +
+	"\x1aPERMISSION_DELETE_VERSIONS\x10\x05\x12 \n" +
+	"\x1cPERMISSION_BYPASS_GOVERNANCE\x10\x06\x12\x18\n" +
+	"\x14PERMISSION_CONFIGURE\x10\a*\x91\x01\n" +
 	"\vBucketPhase\x12\x17\n" +
 	"\x13BUCKET_PHASE_ACTIVE\x10\x00\x12\x18\n" +
 	"\x14BUCKET_PHASE_SEALING\x10\x01\x12\x1a\n" +
@@ -1605,42 +1743,48 @@ func file_controlpb_records_proto_rawDescGZIP() []byte {
 	return file_controlpb_records_proto_rawDescData
 }
 
-var file_controlpb_records_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
+var file_controlpb_records_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
 var file_controlpb_records_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_controlpb_records_proto_goTypes = []any{
 	(AccountPhase)(0),                      // 0: nimbara.control.v1.AccountPhase
-	(BucketPhase)(0),                       // 1: nimbara.control.v1.BucketPhase
-	(*NodeRecord)(nil),                     // 2: nimbara.control.v1.NodeRecord
-	(*NodeProfile)(nil),                    // 3: nimbara.control.v1.NodeProfile
-	(*ClockOffset)(nil),                    // 4: nimbara.control.v1.ClockOffset
-	(*StoreCounter)(nil),                   // 5: nimbara.control.v1.StoreCounter
-	(*Region)(nil),                         // 6: nimbara.control.v1.Region
-	(*RegionRule)(nil),                     // 7: nimbara.control.v1.RegionRule
-	(*JoinToken)(nil),                      // 8: nimbara.control.v1.JoinToken
-	(*Account)(nil),                        // 9: nimbara.control.v1.Account
-	(*AccessKey)(nil),                      // 10: nimbara.control.v1.AccessKey
-	(*Bucket)(nil),                         // 11: nimbara.control.v1.Bucket
-	(*Counters)(nil),                       // 12: nimbara.control.v1.Counters
-	(*SettingOverride)(nil),                // 13: nimbara.control.v1.SettingOverride
-	(*RequestResult)(nil),                  // 14: nimbara.control.v1.RequestResult
-	(*FleetPrecondition)(nil),              // 15: nimbara.control.v1.FleetPrecondition
-	(*metadatapb.BucketConfiguration)(nil), // 16: nimbara.metadata.v1.BucketConfiguration
-	(metadatapb.Versioning)(0),             // 17: nimbara.metadata.v1.Versioning
+	(Permission)(0),                        // 1: nimbara.control.v1.Permission
+	(BucketPhase)(0),                       // 2: nimbara.control.v1.BucketPhase
+	(*NodeRecord)(nil),                     // 3: nimbara.control.v1.NodeRecord
+	(*NodeProfile)(nil),                    // 4: nimbara.control.v1.NodeProfile
+	(*ClockOffset)(nil),                    // 5: nimbara.control.v1.ClockOffset
+	(*StoreCounter)(nil),                   // 6: nimbara.control.v1.StoreCounter
+	(*Region)(nil),                         // 7: nimbara.control.v1.Region
+	(*RegionRule)(nil),                     // 8: nimbara.control.v1.RegionRule
+	(*JoinToken)(nil),                      // 9: nimbara.control.v1.JoinToken
+	(*Account)(nil),                        // 10: nimbara.control.v1.Account
+	(*AccessKey)(nil),                      // 11: nimbara.control.v1.AccessKey
+	(*Bucket)(nil),                         // 12: nimbara.control.v1.Bucket
+	(*Counters)(nil),                       // 13: nimbara.control.v1.Counters
+	(*SettingOverride)(nil),                // 14: nimbara.control.v1.SettingOverride
+	(*RequestResult)(nil),                  // 15: nimbara.control.v1.RequestResult
+	(*FleetPrecondition)(nil),              // 16: nimbara.control.v1.FleetPrecondition
+	(*metadatapb.BucketConfiguration)(nil), // 17: nimbara.metadata.v1.BucketConfiguration
+	(metadatapb.Versioning)(0),             // 18: nimbara.metadata.v1.Versioning
+	(*metadatapb.ObjectLock)(nil),          // 19: nimbara.metadata.v1.ObjectLock
+	(*metadatapb.BucketProperties)(nil),    // 20: nimbara.metadata.v1.BucketProperties
 }
 var file_controlpb_records_proto_depIdxs = []int32{
-	3,  // 0: nimbara.control.v1.NodeRecord.profile:type_name -> nimbara.control.v1.NodeProfile
+	4,  // 0: nimbara.control.v1.NodeRecord.profile:type_name -> nimbara.control.v1.NodeProfile
 	0,  // 1: nimbara.control.v1.Account.phase:type_name -> nimbara.control.v1.AccountPhase
-	1,  // 2: nimbara.control.v1.Bucket.phase:type_name -> nimbara.control.v1.BucketPhase
-	16, // 3: nimbara.control.v1.Bucket.configuration:type_name -> nimbara.metadata.v1.BucketConfiguration
-	17, // 4: nimbara.control.v1.Bucket.reported_versioning:type_name -> nimbara.metadata.v1.Versioning
-	9,  // 5: nimbara.control.v1.RequestResult.account:type_name -> nimbara.control.v1.Account
-	10, // 6: nimbara.control.v1.RequestResult.key:type_name -> nimbara.control.v1.AccessKey
-	8,  // 7: nimbara.control.v1.RequestResult.join_token:type_name -> nimbara.control.v1.JoinToken
-	8,  // [8:8] is the sub-list for method output_type
-	8,  // [8:8] is the sub-list for method input_type
-	8,  // [8:8] is the sub-list for extension type_name
-	8,  // [8:8] is the sub-list for extension extendee
-	0,  // [0:8] is the sub-list for field type_name
+	1,  // 2: nimbara.control.v1.AccessKey.permissions:type_name -> nimbara.control.v1.Permission
+	2,  // 3: nimbara.control.v1.Bucket.phase:type_name -> nimbara.control.v1.BucketPhase
+	17, // 4: nimbara.control.v1.Bucket.configuration:type_name -> nimbara.metadata.v1.BucketConfiguration
+	18, // 5: nimbara.control.v1.Bucket.reported_versioning:type_name -> nimbara.metadata.v1.Versioning
+	19, // 6: nimbara.control.v1.Bucket.reported_object_lock:type_name -> nimbara.metadata.v1.ObjectLock
+	20, // 7: nimbara.control.v1.Bucket.properties:type_name -> nimbara.metadata.v1.BucketProperties
+	10, // 8: nimbara.control.v1.RequestResult.account:type_name -> nimbara.control.v1.Account
+	11, // 9: nimbara.control.v1.RequestResult.key:type_name -> nimbara.control.v1.AccessKey
+	9,  // 10: nimbara.control.v1.RequestResult.join_token:type_name -> nimbara.control.v1.JoinToken
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_controlpb_records_proto_init() }
@@ -1653,7 +1797,7 @@ func file_controlpb_records_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_controlpb_records_proto_rawDesc), len(file_controlpb_records_proto_rawDesc)),
-			NumEnums:      2,
+			NumEnums:      3,
 			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,

@@ -27,8 +27,11 @@ type BucketInfo struct {
 	Id    uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
 	Name  string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
 	// Control time in nanoseconds, which approximates Unix time.
-	CreatedAt     int64                 `protobuf:"varint,3,opt,name=created_at,json=createdAt,proto3" json:"created_at,omitempty"`
-	Versioning    metadatapb.Versioning `protobuf:"varint,4,opt,name=versioning,proto3,enum=nimbara.metadata.v1.Versioning" json:"versioning,omitempty"`
+	CreatedAt  int64                  `protobuf:"varint,3,opt,name=created_at,json=createdAt,proto3" json:"created_at,omitempty"`
+	Versioning metadatapb.Versioning  `protobuf:"varint,4,opt,name=versioning,proto3,enum=nimbara.metadata.v1.Versioning" json:"versioning,omitempty"`
+	ObjectLock *metadatapb.ObjectLock `protobuf:"bytes,5,opt,name=object_lock,json=objectLock,proto3" json:"object_lock,omitempty"`
+	// Set only for ResolveBucketRequest.includes_properties.
+	Properties    *metadatapb.BucketProperties `protobuf:"bytes,6,opt,name=properties,proto3" json:"properties,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -91,10 +94,24 @@ func (x *BucketInfo) GetVersioning() metadatapb.Versioning {
 	return metadatapb.Versioning(0)
 }
 
-type SetBucketVersioningRequest struct {
-	state      protoimpl.MessageState `protogen:"open.v1"`
-	BucketId   uint64                 `protobuf:"varint,1,opt,name=bucket_id,json=bucketId,proto3" json:"bucket_id,omitempty"`
-	Versioning metadatapb.Versioning  `protobuf:"varint,2,opt,name=versioning,proto3,enum=nimbara.metadata.v1.Versioning" json:"versioning,omitempty"`
+func (x *BucketInfo) GetObjectLock() *metadatapb.ObjectLock {
+	if x != nil {
+		return x.ObjectLock
+	}
+	return nil
+}
+
+func (x *BucketInfo) GetProperties() *metadatapb.BucketProperties {
+	if x != nil {
+		return x.Properties
+	}
+	return nil
+}
+
+type ConfigureBucketRequest struct {
+	state    protoimpl.MessageState   `protogen:"open.v1"`
+	BucketId uint64                   `protobuf:"varint,1,opt,name=bucket_id,json=bucketId,proto3" json:"bucket_id,omitempty"`
+	Change   *metadatapb.BucketChange `protobuf:"bytes,2,opt,name=change,proto3" json:"change,omitempty"`
 	// These two are as in CreateBucketRequest.
 	RequestId     []byte `protobuf:"bytes,3,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	ApplyDeadline int64  `protobuf:"varint,4,opt,name=apply_deadline,json=applyDeadline,proto3" json:"apply_deadline,omitempty"`
@@ -102,20 +119,20 @@ type SetBucketVersioningRequest struct {
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *SetBucketVersioningRequest) Reset() {
-	*x = SetBucketVersioningRequest{}
+func (x *ConfigureBucketRequest) Reset() {
+	*x = ConfigureBucketRequest{}
 	mi := &file_controlpb_services_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *SetBucketVersioningRequest) String() string {
+func (x *ConfigureBucketRequest) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*SetBucketVersioningRequest) ProtoMessage() {}
+func (*ConfigureBucketRequest) ProtoMessage() {}
 
-func (x *SetBucketVersioningRequest) ProtoReflect() protoreflect.Message {
+func (x *ConfigureBucketRequest) ProtoReflect() protoreflect.Message {
 	mi := &file_controlpb_services_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -127,59 +144,59 @@ func (x *SetBucketVersioningRequest) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use SetBucketVersioningRequest.ProtoReflect.Descriptor instead.
-func (*SetBucketVersioningRequest) Descriptor() ([]byte, []int) {
+// Deprecated: Use ConfigureBucketRequest.ProtoReflect.Descriptor instead.
+func (*ConfigureBucketRequest) Descriptor() ([]byte, []int) {
 	return file_controlpb_services_proto_rawDescGZIP(), []int{1}
 }
 
-func (x *SetBucketVersioningRequest) GetBucketId() uint64 {
+func (x *ConfigureBucketRequest) GetBucketId() uint64 {
 	if x != nil {
 		return x.BucketId
 	}
 	return 0
 }
 
-func (x *SetBucketVersioningRequest) GetVersioning() metadatapb.Versioning {
+func (x *ConfigureBucketRequest) GetChange() *metadatapb.BucketChange {
 	if x != nil {
-		return x.Versioning
+		return x.Change
 	}
-	return metadatapb.Versioning(0)
+	return nil
 }
 
-func (x *SetBucketVersioningRequest) GetRequestId() []byte {
+func (x *ConfigureBucketRequest) GetRequestId() []byte {
 	if x != nil {
 		return x.RequestId
 	}
 	return nil
 }
 
-func (x *SetBucketVersioningRequest) GetApplyDeadline() int64 {
+func (x *ConfigureBucketRequest) GetApplyDeadline() int64 {
 	if x != nil {
 		return x.ApplyDeadline
 	}
 	return 0
 }
 
-type SetBucketVersioningResponse struct {
+type ConfigureBucketResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *SetBucketVersioningResponse) Reset() {
-	*x = SetBucketVersioningResponse{}
+func (x *ConfigureBucketResponse) Reset() {
+	*x = ConfigureBucketResponse{}
 	mi := &file_controlpb_services_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *SetBucketVersioningResponse) String() string {
+func (x *ConfigureBucketResponse) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*SetBucketVersioningResponse) ProtoMessage() {}
+func (*ConfigureBucketResponse) ProtoMessage() {}
 
-func (x *SetBucketVersioningResponse) ProtoReflect() protoreflect.Message {
+func (x *ConfigureBucketResponse) ProtoReflect() protoreflect.Message {
 	mi := &file_controlpb_services_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -191,8 +208,8 @@ func (x *SetBucketVersioningResponse) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use SetBucketVersioningResponse.ProtoReflect.Descriptor instead.
-func (*SetBucketVersioningResponse) Descriptor() ([]byte, []int) {
+// Deprecated: Use ConfigureBucketResponse.ProtoReflect.Descriptor instead.
+func (*ConfigureBucketResponse) Descriptor() ([]byte, []int) {
 	return file_controlpb_services_proto_rawDescGZIP(), []int{2}
 }
 
@@ -236,8 +253,10 @@ type BeginBucketCreationResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A few seconds ahead, in control time.
 	ApplyDeadline int64 `protobuf:"varint,1,opt,name=apply_deadline,json=applyDeadline,proto3" json:"apply_deadline,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// That of the control group, or 0 from a release that ignores CreateBucketRequest.changes.
+	FeatureVersion uint32 `protobuf:"varint,2,opt,name=feature_version,json=featureVersion,proto3" json:"feature_version,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *BeginBucketCreationResponse) Reset() {
@@ -277,6 +296,13 @@ func (x *BeginBucketCreationResponse) GetApplyDeadline() int64 {
 	return 0
 }
 
+func (x *BeginBucketCreationResponse) GetFeatureVersion() uint32 {
+	if x != nil {
+		return x.FeatureVersion
+	}
+	return 0
+}
+
 type CreateBucketRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -284,6 +310,8 @@ type CreateBucketRequest struct {
 	RequestId []byte `protobuf:"bytes,2,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	// From BeginBucketCreation, or 0. Afterwards the call is APPLY_DEADLINE_EXCEEDED.
 	ApplyDeadline int64 `protobuf:"varint,3,opt,name=apply_deadline,json=applyDeadline,proto3" json:"apply_deadline,omitempty"`
+	// As in CreateBucket.
+	Changes       []*metadatapb.BucketChange `protobuf:"bytes,4,rep,name=changes,proto3" json:"changes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -337,6 +365,13 @@ func (x *CreateBucketRequest) GetApplyDeadline() int64 {
 		return x.ApplyDeadline
 	}
 	return 0
+}
+
+func (x *CreateBucketRequest) GetChanges() []*metadatapb.BucketChange {
+	if x != nil {
+		return x.Changes
+	}
+	return nil
 }
 
 type ListBucketsRequest struct {
@@ -421,10 +456,11 @@ func (x *ListBucketsResponse) GetBuckets() []*BucketInfo {
 }
 
 type ResolveBucketRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state              protoimpl.MessageState `protogen:"open.v1"`
+	Name               string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	IncludesProperties bool                   `protobuf:"varint,2,opt,name=includes_properties,json=includesProperties,proto3" json:"includes_properties,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *ResolveBucketRequest) Reset() {
@@ -462,6 +498,13 @@ func (x *ResolveBucketRequest) GetName() string {
 		return x.Name
 	}
 	return ""
+}
+
+func (x *ResolveBucketRequest) GetIncludesProperties() bool {
+	if x != nil {
+		return x.IncludesProperties
+	}
+	return false
 }
 
 // The ID comes from ResolveBucket, so a retry cannot delete a later bucket of the
@@ -555,6 +598,50 @@ func (*DeleteBucketResponse) Descriptor() ([]byte, []int) {
 	return file_controlpb_services_proto_rawDescGZIP(), []int{10}
 }
 
+type GetCorsRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	BucketName    string                 `protobuf:"bytes,1,opt,name=bucket_name,json=bucketName,proto3" json:"bucket_name,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetCorsRequest) Reset() {
+	*x = GetCorsRequest{}
+	mi := &file_controlpb_services_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetCorsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetCorsRequest) ProtoMessage() {}
+
+func (x *GetCorsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_controlpb_services_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetCorsRequest.ProtoReflect.Descriptor instead.
+func (*GetCorsRequest) Descriptor() ([]byte, []int) {
+	return file_controlpb_services_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *GetCorsRequest) GetBucketName() string {
+	if x != nil {
+		return x.BucketName
+	}
+	return ""
+}
+
 type GetCredentialRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	AccessKey     string                 `protobuf:"bytes,1,opt,name=access_key,json=accessKey,proto3" json:"access_key,omitempty"`
@@ -564,7 +651,7 @@ type GetCredentialRequest struct {
 
 func (x *GetCredentialRequest) Reset() {
 	*x = GetCredentialRequest{}
-	mi := &file_controlpb_services_proto_msgTypes[11]
+	mi := &file_controlpb_services_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -576,7 +663,7 @@ func (x *GetCredentialRequest) String() string {
 func (*GetCredentialRequest) ProtoMessage() {}
 
 func (x *GetCredentialRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_controlpb_services_proto_msgTypes[11]
+	mi := &file_controlpb_services_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -589,7 +676,7 @@ func (x *GetCredentialRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetCredentialRequest.ProtoReflect.Descriptor instead.
 func (*GetCredentialRequest) Descriptor() ([]byte, []int) {
-	return file_controlpb_services_proto_rawDescGZIP(), []int{11}
+	return file_controlpb_services_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *GetCredentialRequest) GetAccessKey() string {
@@ -616,7 +703,7 @@ type GetCredentialResponse struct {
 
 func (x *GetCredentialResponse) Reset() {
 	*x = GetCredentialResponse{}
-	mi := &file_controlpb_services_proto_msgTypes[12]
+	mi := &file_controlpb_services_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -628,7 +715,7 @@ func (x *GetCredentialResponse) String() string {
 func (*GetCredentialResponse) ProtoMessage() {}
 
 func (x *GetCredentialResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_controlpb_services_proto_msgTypes[12]
+	mi := &file_controlpb_services_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -641,7 +728,7 @@ func (x *GetCredentialResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetCredentialResponse.ProtoReflect.Descriptor instead.
 func (*GetCredentialResponse) Descriptor() ([]byte, []int) {
-	return file_controlpb_services_proto_rawDescGZIP(), []int{12}
+	return file_controlpb_services_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *GetCredentialResponse) GetSecretKey() string {
@@ -704,7 +791,7 @@ type WatchFleetRequest struct {
 
 func (x *WatchFleetRequest) Reset() {
 	*x = WatchFleetRequest{}
-	mi := &file_controlpb_services_proto_msgTypes[13]
+	mi := &file_controlpb_services_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -716,7 +803,7 @@ func (x *WatchFleetRequest) String() string {
 func (*WatchFleetRequest) ProtoMessage() {}
 
 func (x *WatchFleetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_controlpb_services_proto_msgTypes[13]
+	mi := &file_controlpb_services_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -729,7 +816,7 @@ func (x *WatchFleetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchFleetRequest.ProtoReflect.Descriptor instead.
 func (*WatchFleetRequest) Descriptor() ([]byte, []int) {
-	return file_controlpb_services_proto_rawDescGZIP(), []int{13}
+	return file_controlpb_services_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *WatchFleetRequest) GetSinceEpoch() uint64 {
@@ -768,7 +855,7 @@ type WatchFleetResponse struct {
 
 func (x *WatchFleetResponse) Reset() {
 	*x = WatchFleetResponse{}
-	mi := &file_controlpb_services_proto_msgTypes[14]
+	mi := &file_controlpb_services_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -780,7 +867,7 @@ func (x *WatchFleetResponse) String() string {
 func (*WatchFleetResponse) ProtoMessage() {}
 
 func (x *WatchFleetResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_controlpb_services_proto_msgTypes[14]
+	mi := &file_controlpb_services_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -793,7 +880,7 @@ func (x *WatchFleetResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchFleetResponse.ProtoReflect.Descriptor instead.
 func (*WatchFleetResponse) Descriptor() ([]byte, []int) {
-	return file_controlpb_services_proto_rawDescGZIP(), []int{14}
+	return file_controlpb_services_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *WatchFleetResponse) GetEpoch() uint64 {
@@ -863,7 +950,7 @@ type ExchangeProbeRequest struct {
 
 func (x *ExchangeProbeRequest) Reset() {
 	*x = ExchangeProbeRequest{}
-	mi := &file_controlpb_services_proto_msgTypes[15]
+	mi := &file_controlpb_services_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -875,7 +962,7 @@ func (x *ExchangeProbeRequest) String() string {
 func (*ExchangeProbeRequest) ProtoMessage() {}
 
 func (x *ExchangeProbeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_controlpb_services_proto_msgTypes[15]
+	mi := &file_controlpb_services_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -888,7 +975,7 @@ func (x *ExchangeProbeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExchangeProbeRequest.ProtoReflect.Descriptor instead.
 func (*ExchangeProbeRequest) Descriptor() ([]byte, []int) {
-	return file_controlpb_services_proto_rawDescGZIP(), []int{15}
+	return file_controlpb_services_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ExchangeProbeRequest) GetRoundId() uint64 {
@@ -918,7 +1005,7 @@ type ExchangeProbeResponse struct {
 
 func (x *ExchangeProbeResponse) Reset() {
 	*x = ExchangeProbeResponse{}
-	mi := &file_controlpb_services_proto_msgTypes[16]
+	mi := &file_controlpb_services_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -930,7 +1017,7 @@ func (x *ExchangeProbeResponse) String() string {
 func (*ExchangeProbeResponse) ProtoMessage() {}
 
 func (x *ExchangeProbeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_controlpb_services_proto_msgTypes[16]
+	mi := &file_controlpb_services_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -943,7 +1030,7 @@ func (x *ExchangeProbeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExchangeProbeResponse.ProtoReflect.Descriptor instead.
 func (*ExchangeProbeResponse) Descriptor() ([]byte, []int) {
-	return file_controlpb_services_proto_rawDescGZIP(), []int{16}
+	return file_controlpb_services_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ExchangeProbeResponse) GetRoundId() uint64 {
@@ -975,7 +1062,7 @@ type GetReadIndexRequest struct {
 
 func (x *GetReadIndexRequest) Reset() {
 	*x = GetReadIndexRequest{}
-	mi := &file_controlpb_services_proto_msgTypes[17]
+	mi := &file_controlpb_services_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -987,7 +1074,7 @@ func (x *GetReadIndexRequest) String() string {
 func (*GetReadIndexRequest) ProtoMessage() {}
 
 func (x *GetReadIndexRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_controlpb_services_proto_msgTypes[17]
+	mi := &file_controlpb_services_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1000,7 +1087,7 @@ func (x *GetReadIndexRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetReadIndexRequest.ProtoReflect.Descriptor instead.
 func (*GetReadIndexRequest) Descriptor() ([]byte, []int) {
-	return file_controlpb_services_proto_rawDescGZIP(), []int{17}
+	return file_controlpb_services_proto_rawDescGZIP(), []int{18}
 }
 
 type GetReadIndexResponse struct {
@@ -1012,7 +1099,7 @@ type GetReadIndexResponse struct {
 
 func (x *GetReadIndexResponse) Reset() {
 	*x = GetReadIndexResponse{}
-	mi := &file_controlpb_services_proto_msgTypes[18]
+	mi := &file_controlpb_services_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1024,7 +1111,7 @@ func (x *GetReadIndexResponse) String() string {
 func (*GetReadIndexResponse) ProtoMessage() {}
 
 func (x *GetReadIndexResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_controlpb_services_proto_msgTypes[18]
+	mi := &file_controlpb_services_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1037,7 +1124,7 @@ func (x *GetReadIndexResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetReadIndexResponse.ProtoReflect.Descriptor instead.
 func (*GetReadIndexResponse) Descriptor() ([]byte, []int) {
-	return file_controlpb_services_proto_rawDescGZIP(), []int{18}
+	return file_controlpb_services_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *GetReadIndexResponse) GetAppliedIndex() uint64 {
@@ -1056,7 +1143,7 @@ type WaitForIndexRequest struct {
 
 func (x *WaitForIndexRequest) Reset() {
 	*x = WaitForIndexRequest{}
-	mi := &file_controlpb_services_proto_msgTypes[19]
+	mi := &file_controlpb_services_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1068,7 +1155,7 @@ func (x *WaitForIndexRequest) String() string {
 func (*WaitForIndexRequest) ProtoMessage() {}
 
 func (x *WaitForIndexRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_controlpb_services_proto_msgTypes[19]
+	mi := &file_controlpb_services_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1081,7 +1168,7 @@ func (x *WaitForIndexRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WaitForIndexRequest.ProtoReflect.Descriptor instead.
 func (*WaitForIndexRequest) Descriptor() ([]byte, []int) {
-	return file_controlpb_services_proto_rawDescGZIP(), []int{19}
+	return file_controlpb_services_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *WaitForIndexRequest) GetAppliedIndex() uint64 {
@@ -1099,7 +1186,7 @@ type WaitForIndexResponse struct {
 
 func (x *WaitForIndexResponse) Reset() {
 	*x = WaitForIndexResponse{}
-	mi := &file_controlpb_services_proto_msgTypes[20]
+	mi := &file_controlpb_services_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1111,7 +1198,7 @@ func (x *WaitForIndexResponse) String() string {
 func (*WaitForIndexResponse) ProtoMessage() {}
 
 func (x *WaitForIndexResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_controlpb_services_proto_msgTypes[20]
+	mi := &file_controlpb_services_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1124,7 +1211,7 @@ func (x *WaitForIndexResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WaitForIndexResponse.ProtoReflect.Descriptor instead.
 func (*WaitForIndexResponse) Descriptor() ([]byte, []int) {
-	return file_controlpb_services_proto_rawDescGZIP(), []int{20}
+	return file_controlpb_services_proto_rawDescGZIP(), []int{21}
 }
 
 type ForwardCommandResponse struct {
@@ -1137,7 +1224,7 @@ type ForwardCommandResponse struct {
 
 func (x *ForwardCommandResponse) Reset() {
 	*x = ForwardCommandResponse{}
-	mi := &file_controlpb_services_proto_msgTypes[21]
+	mi := &file_controlpb_services_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1149,7 +1236,7 @@ func (x *ForwardCommandResponse) String() string {
 func (*ForwardCommandResponse) ProtoMessage() {}
 
 func (x *ForwardCommandResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_controlpb_services_proto_msgTypes[21]
+	mi := &file_controlpb_services_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1162,7 +1249,7 @@ func (x *ForwardCommandResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForwardCommandResponse.ProtoReflect.Descriptor instead.
 func (*ForwardCommandResponse) Descriptor() ([]byte, []int) {
-	return file_controlpb_services_proto_rawDescGZIP(), []int{21}
+	return file_controlpb_services_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ForwardCommandResponse) GetAppliedIndex() uint64 {
@@ -1195,7 +1282,7 @@ type ForwardHeartbeatsRequest struct {
 
 func (x *ForwardHeartbeatsRequest) Reset() {
 	*x = ForwardHeartbeatsRequest{}
-	mi := &file_controlpb_services_proto_msgTypes[22]
+	mi := &file_controlpb_services_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1207,7 +1294,7 @@ func (x *ForwardHeartbeatsRequest) String() string {
 func (*ForwardHeartbeatsRequest) ProtoMessage() {}
 
 func (x *ForwardHeartbeatsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_controlpb_services_proto_msgTypes[22]
+	mi := &file_controlpb_services_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1220,7 +1307,7 @@ func (x *ForwardHeartbeatsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForwardHeartbeatsRequest.ProtoReflect.Descriptor instead.
 func (*ForwardHeartbeatsRequest) Descriptor() ([]byte, []int) {
-	return file_controlpb_services_proto_rawDescGZIP(), []int{22}
+	return file_controlpb_services_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ForwardHeartbeatsRequest) GetAliases() []uint32 {
@@ -1300,7 +1387,7 @@ type ForwardHeartbeatsResponse struct {
 
 func (x *ForwardHeartbeatsResponse) Reset() {
 	*x = ForwardHeartbeatsResponse{}
-	mi := &file_controlpb_services_proto_msgTypes[23]
+	mi := &file_controlpb_services_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1312,7 +1399,7 @@ func (x *ForwardHeartbeatsResponse) String() string {
 func (*ForwardHeartbeatsResponse) ProtoMessage() {}
 
 func (x *ForwardHeartbeatsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_controlpb_services_proto_msgTypes[23]
+	mi := &file_controlpb_services_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1325,7 +1412,7 @@ func (x *ForwardHeartbeatsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForwardHeartbeatsResponse.ProtoReflect.Descriptor instead.
 func (*ForwardHeartbeatsResponse) Descriptor() ([]byte, []int) {
-	return file_controlpb_services_proto_rawDescGZIP(), []int{23}
+	return file_controlpb_services_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ForwardHeartbeatsResponse) GetDuplicateInstances() map[uint32]uint64 {
@@ -1353,7 +1440,7 @@ var File_controlpb_services_proto protoreflect.FileDescriptor
 
 const file_controlpb_services_proto_rawDesc = "" +
 	"\n" +
-	"\x18controlpb/services.proto\x12\x12nimbara.control.v1\x1a\x18controlpb/commands.proto\x1a\x17controlpb/records.proto\x1a\x17metadatapb/bucket.proto\"\x90\x01\n" +
+	"\x18controlpb/services.proto\x12\x12nimbara.control.v1\x1a\x18controlpb/commands.proto\x1a\x17controlpb/records.proto\x1a\x17metadatapb/bucket.proto\"\x99\x02\n" +
 	"\n" +
 	"BucketInfo\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
@@ -1362,33 +1449,42 @@ const file_controlpb_services_proto_rawDesc = "" +
 	"created_at\x18\x03 \x01(\x03R\tcreatedAt\x12?\n" +
 	"\n" +
 	"versioning\x18\x04 \x01(\x0e2\x1f.nimbara.metadata.v1.VersioningR\n" +
-	"versioning\"\xc0\x01\n" +
-	"\x1aSetBucketVersioningRequest\x12\x1b\n" +
-	"\tbucket_id\x18\x01 \x01(\x04R\bbucketId\x12?\n" +
+	"versioning\x12@\n" +
+	"\vobject_lock\x18\x05 \x01(\v2\x1f.nimbara.metadata.v1.ObjectLockR\n" +
+	"objectLock\x12E\n" +
 	"\n" +
-	"versioning\x18\x02 \x01(\x0e2\x1f.nimbara.metadata.v1.VersioningR\n" +
-	"versioning\x12\x1d\n" +
+	"properties\x18\x06 \x01(\v2%.nimbara.metadata.v1.BucketPropertiesR\n" +
+	"properties\"\xb6\x01\n" +
+	"\x16ConfigureBucketRequest\x12\x1b\n" +
+	"\tbucket_id\x18\x01 \x01(\x04R\bbucketId\x129\n" +
+	"\x06change\x18\x02 \x01(\v2!.nimbara.metadata.v1.BucketChangeR\x06change\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x03 \x01(\fR\trequestId\x12%\n" +
-	"\x0eapply_deadline\x18\x04 \x01(\x03R\rapplyDeadline\"\x1d\n" +
-	"\x1bSetBucketVersioningResponse\"\x1c\n" +
-	"\x1aBeginBucketCreationRequest\"D\n" +
+	"\x0eapply_deadline\x18\x04 \x01(\x03R\rapplyDeadline\"\x19\n" +
+	"\x17ConfigureBucketResponse\"\x1c\n" +
+	"\x1aBeginBucketCreationRequest\"m\n" +
 	"\x1bBeginBucketCreationResponse\x12%\n" +
-	"\x0eapply_deadline\x18\x01 \x01(\x03R\rapplyDeadline\"o\n" +
+	"\x0eapply_deadline\x18\x01 \x01(\x03R\rapplyDeadline\x12'\n" +
+	"\x0ffeature_version\x18\x02 \x01(\rR\x0efeatureVersion\"\xac\x01\n" +
 	"\x13CreateBucketRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x02 \x01(\fR\trequestId\x12%\n" +
-	"\x0eapply_deadline\x18\x03 \x01(\x03R\rapplyDeadline\"\x14\n" +
+	"\x0eapply_deadline\x18\x03 \x01(\x03R\rapplyDeadline\x12;\n" +
+	"\achanges\x18\x04 \x03(\v2!.nimbara.metadata.v1.BucketChangeR\achanges\"\x14\n" +
 	"\x12ListBucketsRequest\"O\n" +
 	"\x13ListBucketsResponse\x128\n" +
-	"\abuckets\x18\x01 \x03(\v2\x1e.nimbara.control.v1.BucketInfoR\abuckets\"*\n" +
+	"\abuckets\x18\x01 \x03(\v2\x1e.nimbara.control.v1.BucketInfoR\abuckets\"[\n" +
 	"\x14ResolveBucketRequest\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\"Y\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12/\n" +
+	"\x13includes_properties\x18\x02 \x01(\bR\x12includesProperties\"Y\n" +
 	"\x13DeleteBucketRequest\x12\x1b\n" +
 	"\tbucket_id\x18\x01 \x01(\x04R\bbucketId\x12%\n" +
 	"\x0eapply_deadline\x18\x02 \x01(\x03R\rapplyDeadline\"\x16\n" +
-	"\x14DeleteBucketResponse\"5\n" +
+	"\x14DeleteBucketResponse\"1\n" +
+	"\x0eGetCorsRequest\x12\x1f\n" +
+	"\vbucket_name\x18\x01 \x01(\tR\n" +
+	"bucketName\"5\n" +
 	"\x14GetCredentialRequest\x12\x1d\n" +
 	"\n" +
 	"access_key\x18\x01 \x01(\tR\taccessKey\"\x8d\x02\n" +
@@ -1459,16 +1555,17 @@ const file_controlpb_services_proto_rawDesc = "" +
 	"\x16SuspectIdleMillisEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01B\x14\n" +
-	"\x12_fleet_lease_nanos2\xf0\x04\n" +
+	"\x12_fleet_lease_nanos2\xe4\x04\n" +
 	"\aBuckets\x12v\n" +
 	"\x13BeginBucketCreation\x12..nimbara.control.v1.BeginBucketCreationRequest\x1a/.nimbara.control.v1.BeginBucketCreationResponse\x12W\n" +
 	"\fCreateBucket\x12'.nimbara.control.v1.CreateBucketRequest\x1a\x1e.nimbara.control.v1.BucketInfo\x12^\n" +
 	"\vListBuckets\x12&.nimbara.control.v1.ListBucketsRequest\x1a'.nimbara.control.v1.ListBucketsResponse\x12Y\n" +
 	"\rResolveBucket\x12(.nimbara.control.v1.ResolveBucketRequest\x1a\x1e.nimbara.control.v1.BucketInfo\x12a\n" +
-	"\fDeleteBucket\x12'.nimbara.control.v1.DeleteBucketRequest\x1a(.nimbara.control.v1.DeleteBucketResponse\x12v\n" +
-	"\x13SetBucketVersioning\x12..nimbara.control.v1.SetBucketVersioningRequest\x1a/.nimbara.control.v1.SetBucketVersioningResponse2s\n" +
+	"\fDeleteBucket\x12'.nimbara.control.v1.DeleteBucketRequest\x1a(.nimbara.control.v1.DeleteBucketResponse\x12j\n" +
+	"\x0fConfigureBucket\x12*.nimbara.control.v1.ConfigureBucketRequest\x1a+.nimbara.control.v1.ConfigureBucketResponse2\xbd\x01\n" +
 	"\vCredentials\x12d\n" +
-	"\rGetCredential\x12(.nimbara.control.v1.GetCredentialRequest\x1a).nimbara.control.v1.GetCredentialResponse2d\n" +
+	"\rGetCredential\x12(.nimbara.control.v1.GetCredentialRequest\x1a).nimbara.control.v1.GetCredentialResponse\x12H\n" +
+	"\aGetCors\x12\".nimbara.control.v1.GetCorsRequest\x1a\x19.nimbara.metadata.v1.Cors2d\n" +
 	"\x05Fleet\x12[\n" +
 	"\n" +
 	"WatchFleet\x12%.nimbara.control.v1.WatchFleetRequest\x1a&.nimbara.control.v1.WatchFleetResponse2n\n" +
@@ -1492,11 +1589,11 @@ func file_controlpb_services_proto_rawDescGZIP() []byte {
 	return file_controlpb_services_proto_rawDescData
 }
 
-var file_controlpb_services_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
+var file_controlpb_services_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
 var file_controlpb_services_proto_goTypes = []any{
 	(*BucketInfo)(nil),                  // 0: nimbara.control.v1.BucketInfo
-	(*SetBucketVersioningRequest)(nil),  // 1: nimbara.control.v1.SetBucketVersioningRequest
-	(*SetBucketVersioningResponse)(nil), // 2: nimbara.control.v1.SetBucketVersioningResponse
+	(*ConfigureBucketRequest)(nil),      // 1: nimbara.control.v1.ConfigureBucketRequest
+	(*ConfigureBucketResponse)(nil),     // 2: nimbara.control.v1.ConfigureBucketResponse
 	(*BeginBucketCreationRequest)(nil),  // 3: nimbara.control.v1.BeginBucketCreationRequest
 	(*BeginBucketCreationResponse)(nil), // 4: nimbara.control.v1.BeginBucketCreationResponse
 	(*CreateBucketRequest)(nil),         // 5: nimbara.control.v1.CreateBucketRequest
@@ -1505,69 +1602,79 @@ var file_controlpb_services_proto_goTypes = []any{
 	(*ResolveBucketRequest)(nil),        // 8: nimbara.control.v1.ResolveBucketRequest
 	(*DeleteBucketRequest)(nil),         // 9: nimbara.control.v1.DeleteBucketRequest
 	(*DeleteBucketResponse)(nil),        // 10: nimbara.control.v1.DeleteBucketResponse
-	(*GetCredentialRequest)(nil),        // 11: nimbara.control.v1.GetCredentialRequest
-	(*GetCredentialResponse)(nil),       // 12: nimbara.control.v1.GetCredentialResponse
-	(*WatchFleetRequest)(nil),           // 13: nimbara.control.v1.WatchFleetRequest
-	(*WatchFleetResponse)(nil),          // 14: nimbara.control.v1.WatchFleetResponse
-	(*ExchangeProbeRequest)(nil),        // 15: nimbara.control.v1.ExchangeProbeRequest
-	(*ExchangeProbeResponse)(nil),       // 16: nimbara.control.v1.ExchangeProbeResponse
-	(*GetReadIndexRequest)(nil),         // 17: nimbara.control.v1.GetReadIndexRequest
-	(*GetReadIndexResponse)(nil),        // 18: nimbara.control.v1.GetReadIndexResponse
-	(*WaitForIndexRequest)(nil),         // 19: nimbara.control.v1.WaitForIndexRequest
-	(*WaitForIndexResponse)(nil),        // 20: nimbara.control.v1.WaitForIndexResponse
-	(*ForwardCommandResponse)(nil),      // 21: nimbara.control.v1.ForwardCommandResponse
-	(*ForwardHeartbeatsRequest)(nil),    // 22: nimbara.control.v1.ForwardHeartbeatsRequest
-	(*ForwardHeartbeatsResponse)(nil),   // 23: nimbara.control.v1.ForwardHeartbeatsResponse
-	nil,                                 // 24: nimbara.control.v1.WatchFleetResponse.SettingsEntry
-	nil,                                 // 25: nimbara.control.v1.WatchFleetResponse.OrderRootKeysEntry
-	nil,                                 // 26: nimbara.control.v1.ForwardHeartbeatsResponse.DuplicateInstancesEntry
-	nil,                                 // 27: nimbara.control.v1.ForwardHeartbeatsResponse.SuspectIdleMillisEntry
-	(metadatapb.Versioning)(0),          // 28: nimbara.metadata.v1.Versioning
-	(*NodeRecord)(nil),                  // 29: nimbara.control.v1.NodeRecord
-	(*Region)(nil),                      // 30: nimbara.control.v1.Region
-	(*Command)(nil),                     // 31: nimbara.control.v1.Command
+	(*GetCorsRequest)(nil),              // 11: nimbara.control.v1.GetCorsRequest
+	(*GetCredentialRequest)(nil),        // 12: nimbara.control.v1.GetCredentialRequest
+	(*GetCredentialResponse)(nil),       // 13: nimbara.control.v1.GetCredentialResponse
+	(*WatchFleetRequest)(nil),           // 14: nimbara.control.v1.WatchFleetRequest
+	(*WatchFleetResponse)(nil),          // 15: nimbara.control.v1.WatchFleetResponse
+	(*ExchangeProbeRequest)(nil),        // 16: nimbara.control.v1.ExchangeProbeRequest
+	(*ExchangeProbeResponse)(nil),       // 17: nimbara.control.v1.ExchangeProbeResponse
+	(*GetReadIndexRequest)(nil),         // 18: nimbara.control.v1.GetReadIndexRequest
+	(*GetReadIndexResponse)(nil),        // 19: nimbara.control.v1.GetReadIndexResponse
+	(*WaitForIndexRequest)(nil),         // 20: nimbara.control.v1.WaitForIndexRequest
+	(*WaitForIndexResponse)(nil),        // 21: nimbara.control.v1.WaitForIndexResponse
+	(*ForwardCommandResponse)(nil),      // 22: nimbara.control.v1.ForwardCommandResponse
+	(*ForwardHeartbeatsRequest)(nil),    // 23: nimbara.control.v1.ForwardHeartbeatsRequest
+	(*ForwardHeartbeatsResponse)(nil),   // 24: nimbara.control.v1.ForwardHeartbeatsResponse
+	nil,                                 // 25: nimbara.control.v1.WatchFleetResponse.SettingsEntry
+	nil,                                 // 26: nimbara.control.v1.WatchFleetResponse.OrderRootKeysEntry
+	nil,                                 // 27: nimbara.control.v1.ForwardHeartbeatsResponse.DuplicateInstancesEntry
+	nil,                                 // 28: nimbara.control.v1.ForwardHeartbeatsResponse.SuspectIdleMillisEntry
+	(metadatapb.Versioning)(0),          // 29: nimbara.metadata.v1.Versioning
+	(*metadatapb.ObjectLock)(nil),       // 30: nimbara.metadata.v1.ObjectLock
+	(*metadatapb.BucketProperties)(nil), // 31: nimbara.metadata.v1.BucketProperties
+	(*metadatapb.BucketChange)(nil),     // 32: nimbara.metadata.v1.BucketChange
+	(*NodeRecord)(nil),                  // 33: nimbara.control.v1.NodeRecord
+	(*Region)(nil),                      // 34: nimbara.control.v1.Region
+	(*Command)(nil),                     // 35: nimbara.control.v1.Command
+	(*metadatapb.Cors)(nil),             // 36: nimbara.metadata.v1.Cors
 }
 var file_controlpb_services_proto_depIdxs = []int32{
-	28, // 0: nimbara.control.v1.BucketInfo.versioning:type_name -> nimbara.metadata.v1.Versioning
-	28, // 1: nimbara.control.v1.SetBucketVersioningRequest.versioning:type_name -> nimbara.metadata.v1.Versioning
-	0,  // 2: nimbara.control.v1.ListBucketsResponse.buckets:type_name -> nimbara.control.v1.BucketInfo
-	29, // 3: nimbara.control.v1.WatchFleetResponse.nodes:type_name -> nimbara.control.v1.NodeRecord
-	24, // 4: nimbara.control.v1.WatchFleetResponse.settings:type_name -> nimbara.control.v1.WatchFleetResponse.SettingsEntry
-	30, // 5: nimbara.control.v1.WatchFleetResponse.regions:type_name -> nimbara.control.v1.Region
-	25, // 6: nimbara.control.v1.WatchFleetResponse.order_root_keys:type_name -> nimbara.control.v1.WatchFleetResponse.OrderRootKeysEntry
-	26, // 7: nimbara.control.v1.ForwardHeartbeatsResponse.duplicate_instances:type_name -> nimbara.control.v1.ForwardHeartbeatsResponse.DuplicateInstancesEntry
-	27, // 8: nimbara.control.v1.ForwardHeartbeatsResponse.suspect_idle_millis:type_name -> nimbara.control.v1.ForwardHeartbeatsResponse.SuspectIdleMillisEntry
-	3,  // 9: nimbara.control.v1.Buckets.BeginBucketCreation:input_type -> nimbara.control.v1.BeginBucketCreationRequest
-	5,  // 10: nimbara.control.v1.Buckets.CreateBucket:input_type -> nimbara.control.v1.CreateBucketRequest
-	6,  // 11: nimbara.control.v1.Buckets.ListBuckets:input_type -> nimbara.control.v1.ListBucketsRequest
-	8,  // 12: nimbara.control.v1.Buckets.ResolveBucket:input_type -> nimbara.control.v1.ResolveBucketRequest
-	9,  // 13: nimbara.control.v1.Buckets.DeleteBucket:input_type -> nimbara.control.v1.DeleteBucketRequest
-	1,  // 14: nimbara.control.v1.Buckets.SetBucketVersioning:input_type -> nimbara.control.v1.SetBucketVersioningRequest
-	11, // 15: nimbara.control.v1.Credentials.GetCredential:input_type -> nimbara.control.v1.GetCredentialRequest
-	13, // 16: nimbara.control.v1.Fleet.WatchFleet:input_type -> nimbara.control.v1.WatchFleetRequest
-	15, // 17: nimbara.control.v1.Probes.ExchangeProbe:input_type -> nimbara.control.v1.ExchangeProbeRequest
-	17, // 18: nimbara.control.v1.ControlPeer.GetReadIndex:input_type -> nimbara.control.v1.GetReadIndexRequest
-	19, // 19: nimbara.control.v1.ControlPeer.WaitForIndex:input_type -> nimbara.control.v1.WaitForIndexRequest
-	31, // 20: nimbara.control.v1.ControlPeer.ForwardCommand:input_type -> nimbara.control.v1.Command
-	22, // 21: nimbara.control.v1.ControlPeer.ForwardHeartbeats:input_type -> nimbara.control.v1.ForwardHeartbeatsRequest
-	4,  // 22: nimbara.control.v1.Buckets.BeginBucketCreation:output_type -> nimbara.control.v1.BeginBucketCreationResponse
-	0,  // 23: nimbara.control.v1.Buckets.CreateBucket:output_type -> nimbara.control.v1.BucketInfo
-	7,  // 24: nimbara.control.v1.Buckets.ListBuckets:output_type -> nimbara.control.v1.ListBucketsResponse
-	0,  // 25: nimbara.control.v1.Buckets.ResolveBucket:output_type -> nimbara.control.v1.BucketInfo
-	10, // 26: nimbara.control.v1.Buckets.DeleteBucket:output_type -> nimbara.control.v1.DeleteBucketResponse
-	2,  // 27: nimbara.control.v1.Buckets.SetBucketVersioning:output_type -> nimbara.control.v1.SetBucketVersioningResponse
-	12, // 28: nimbara.control.v1.Credentials.GetCredential:output_type -> nimbara.control.v1.GetCredentialResponse
-	14, // 29: nimbara.control.v1.Fleet.WatchFleet:output_type -> nimbara.control.v1.WatchFleetResponse
-	16, // 30: nimbara.control.v1.Probes.ExchangeProbe:output_type -> nimbara.control.v1.ExchangeProbeResponse
-	18, // 31: nimbara.control.v1.ControlPeer.GetReadIndex:output_type -> nimbara.control.v1.GetReadIndexResponse
-	20, // 32: nimbara.control.v1.ControlPeer.WaitForIndex:output_type -> nimbara.control.v1.WaitForIndexResponse
-	21, // 33: nimbara.control.v1.ControlPeer.ForwardCommand:output_type -> nimbara.control.v1.ForwardCommandResponse
-	23, // 34: nimbara.control.v1.ControlPeer.ForwardHeartbeats:output_type -> nimbara.control.v1.ForwardHeartbeatsResponse
-	22, // [22:35] is the sub-list for method output_type
-	9,  // [9:22] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	29, // 0: nimbara.control.v1.BucketInfo.versioning:type_name -> nimbara.metadata.v1.Versioning
+	30, // 1: nimbara.control.v1.BucketInfo.object_lock:type_name -> nimbara.metadata.v1.ObjectLock
+	31, // 2: nimbara.control.v1.BucketInfo.properties:type_name -> nimbara.metadata.v1.BucketProperties
+	32, // 3: nimbara.control.v1.ConfigureBucketRequest.change:type_name -> nimbara.metadata.v1.BucketChange
+	32, // 4: nimbara.control.v1.CreateBucketRequest.changes:type_name -> nimbara.metadata.v1.BucketChange
+	0,  // 5: nimbara.control.v1.ListBucketsResponse.buckets:type_name -> nimbara.control.v1.BucketInfo
+	33, // 6: nimbara.control.v1.WatchFleetResponse.nodes:type_name -> nimbara.control.v1.NodeRecord
+	25, // 7: nimbara.control.v1.WatchFleetResponse.settings:type_name -> nimbara.control.v1.WatchFleetResponse.SettingsEntry
+	34, // 8: nimbara.control.v1.WatchFleetResponse.regions:type_name -> nimbara.control.v1.Region
+	26, // 9: nimbara.control.v1.WatchFleetResponse.order_root_keys:type_name -> nimbara.control.v1.WatchFleetResponse.OrderRootKeysEntry
+	27, // 10: nimbara.control.v1.ForwardHeartbeatsResponse.duplicate_instances:type_name -> nimbara.control.v1.ForwardHeartbeatsResponse.DuplicateInstancesEntry
+	28, // 11: nimbara.control.v1.ForwardHeartbeatsResponse.suspect_idle_millis:type_name -> nimbara.control.v1.ForwardHeartbeatsResponse.SuspectIdleMillisEntry
+	3,  // 12: nimbara.control.v1.Buckets.BeginBucketCreation:input_type -> nimbara.control.v1.BeginBucketCreationRequest
+	5,  // 13: nimbara.control.v1.Buckets.CreateBucket:input_type -> nimbara.control.v1.CreateBucketRequest
+	6,  // 14: nimbara.control.v1.Buckets.ListBuckets:input_type -> nimbara.control.v1.ListBucketsRequest
+	8,  // 15: nimbara.control.v1.Buckets.ResolveBucket:input_type -> nimbara.control.v1.ResolveBucketRequest
+	9,  // 16: nimbara.control.v1.Buckets.DeleteBucket:input_type -> nimbara.control.v1.DeleteBucketRequest
+	1,  // 17: nimbara.control.v1.Buckets.ConfigureBucket:input_type -> nimbara.control.v1.ConfigureBucketRequest
+	12, // 18: nimbara.control.v1.Credentials.GetCredential:input_type -> nimbara.control.v1.GetCredentialRequest
+	11, // 19: nimbara.control.v1.Credentials.GetCors:input_type -> nimbara.control.v1.GetCorsRequest
+	14, // 20: nimbara.control.v1.Fleet.WatchFleet:input_type -> nimbara.control.v1.WatchFleetRequest
+	16, // 21: nimbara.control.v1.Probes.ExchangeProbe:input_type -> nimbara.control.v1.ExchangeProbeRequest
+	18, // 22: nimbara.control.v1.ControlPeer.GetReadIndex:input_type -> nimbara.control.v1.GetReadIndexRequest
+	20, // 23: nimbara.control.v1.ControlPeer.WaitForIndex:input_type -> nimbara.control.v1.WaitForIndexRequest
+	35, // 24: nimbara.control.v1.ControlPeer.ForwardCommand:input_type -> nimbara.control.v1.Command
+	23, // 25: nimbara.control.v1.ControlPeer.ForwardHeartbeats:input_type -> nimbara.control.v1.ForwardHeartbeatsRequest
+	4,  // 26: nimbara.control.v1.Buckets.BeginBucketCreation:output_type -> nimbara.control.v1.BeginBucketCreationResponse
+	0,  // 27: nimbara.control.v1.Buckets.CreateBucket:output_type -> nimbara.control.v1.BucketInfo
+	7,  // 28: nimbara.control.v1.Buckets.ListBuckets:output_type -> nimbara.control.v1.ListBucketsResponse
+	0,  // 29: nimbara.control.v1.Buckets.ResolveBucket:output_type -> nimbara.control.v1.BucketInfo
+	10, // 30: nimbara.control.v1.Buckets.DeleteBucket:output_type -> nimbara.control.v1.DeleteBucketResponse
+	2,  // 31: nimbara.control.v1.Buckets.ConfigureBucket:output_type -> nimbara.control.v1.ConfigureBucketResponse
+	13, // 32: nimbara.control.v1.Credentials.GetCredential:output_type -> nimbara.control.v1.GetCredentialResponse
+	36, // 33: nimbara.control.v1.Credentials.GetCors:output_type -> nimbara.metadata.v1.Cors
+	15, // 34: nimbara.control.v1.Fleet.WatchFleet:output_type -> nimbara.control.v1.WatchFleetResponse
+	17, // 35: nimbara.control.v1.Probes.ExchangeProbe:output_type -> nimbara.control.v1.ExchangeProbeResponse
+	19, // 36: nimbara.control.v1.ControlPeer.GetReadIndex:output_type -> nimbara.control.v1.GetReadIndexResponse
+	21, // 37: nimbara.control.v1.ControlPeer.WaitForIndex:output_type -> nimbara.control.v1.WaitForIndexResponse
+	22, // 38: nimbara.control.v1.ControlPeer.ForwardCommand:output_type -> nimbara.control.v1.ForwardCommandResponse
+	24, // 39: nimbara.control.v1.ControlPeer.ForwardHeartbeats:output_type -> nimbara.control.v1.ForwardHeartbeatsResponse
+	26, // [26:40] is the sub-list for method output_type
+	12, // [12:26] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_controlpb_services_proto_init() }
@@ -1577,14 +1684,14 @@ func file_controlpb_services_proto_init() {
 	}
 	file_controlpb_commands_proto_init()
 	file_controlpb_records_proto_init()
-	file_controlpb_services_proto_msgTypes[23].OneofWrappers = []any{}
+	file_controlpb_services_proto_msgTypes[24].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_controlpb_services_proto_rawDesc), len(file_controlpb_services_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   28,
+			NumMessages:   29,
 			NumExtensions: 0,
 			NumServices:   5,
 		},

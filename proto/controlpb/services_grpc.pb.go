@@ -8,6 +8,7 @@ package controlpb
 
 import (
 	context "context"
+	metadatapb "github.com/nimbara/nimbara/proto/metadatapb"
 	grpc "google.golang.org/grpc"
 	codes "google.golang.org/grpc/codes"
 	status "google.golang.org/grpc/status"
@@ -24,7 +25,7 @@ const (
 	Buckets_ListBuckets_FullMethodName         = "/nimbara.control.v1.Buckets/ListBuckets"
 	Buckets_ResolveBucket_FullMethodName       = "/nimbara.control.v1.Buckets/ResolveBucket"
 	Buckets_DeleteBucket_FullMethodName        = "/nimbara.control.v1.Buckets/DeleteBucket"
-	Buckets_SetBucketVersioning_FullMethodName = "/nimbara.control.v1.Buckets/SetBucketVersioning"
+	Buckets_ConfigureBucket_FullMethodName     = "/nimbara.control.v1.Buckets/ConfigureBucket"
 )
 
 // BucketsClient is the client API for Buckets service.
@@ -40,8 +41,8 @@ type BucketsClient interface {
 	// Linearizable. A bucket of another account is PERMISSION_DENIED.
 	ResolveBucket(ctx context.Context, in *ResolveBucketRequest, opts ...grpc.CallOption) (*BucketInfo, error)
 	DeleteBucket(ctx context.Context, in *DeleteBucketRequest, opts ...grpc.CallOption) (*DeleteBucketResponse, error)
-	// SetBucketVersioning returns once every shard applies the state. After UNAVAILABLE it may take effect later.
-	SetBucketVersioning(ctx context.Context, in *SetBucketVersioningRequest, opts ...grpc.CallOption) (*SetBucketVersioningResponse, error)
+	// ConfigureBucket returns once every shard follows the change. After UNAVAILABLE it may take effect later.
+	ConfigureBucket(ctx context.Context, in *ConfigureBucketRequest, opts ...grpc.CallOption) (*ConfigureBucketResponse, error)
 }
 
 type bucketsClient struct {
@@ -102,10 +103,10 @@ func (c *bucketsClient) DeleteBucket(ctx context.Context, in *DeleteBucketReques
 	return out, nil
 }
 
-func (c *bucketsClient) SetBucketVersioning(ctx context.Context, in *SetBucketVersioningRequest, opts ...grpc.CallOption) (*SetBucketVersioningResponse, error) {
+func (c *bucketsClient) ConfigureBucket(ctx context.Context, in *ConfigureBucketRequest, opts ...grpc.CallOption) (*ConfigureBucketResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	out := new(SetBucketVersioningResponse)
-	err := c.cc.Invoke(ctx, Buckets_SetBucketVersioning_FullMethodName, in, out, cOpts...)
+	out := new(ConfigureBucketResponse)
+	err := c.cc.Invoke(ctx, Buckets_ConfigureBucket_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -125,8 +126,8 @@ type BucketsServer interface {
 	// Linearizable. A bucket of another account is PERMISSION_DENIED.
 	ResolveBucket(context.Context, *ResolveBucketRequest) (*BucketInfo, error)
 	DeleteBucket(context.Context, *DeleteBucketRequest) (*DeleteBucketResponse, error)
-	// SetBucketVersioning returns once every shard applies the state. After UNAVAILABLE it may take effect later.
-	SetBucketVersioning(context.Context, *SetBucketVersioningRequest) (*SetBucketVersioningResponse, error)
+	// ConfigureBucket returns once every shard follows the change. After UNAVAILABLE it may take effect later.
+	ConfigureBucket(context.Context, *ConfigureBucketRequest) (*ConfigureBucketResponse, error)
 	mustEmbedUnimplementedBucketsServer()
 }
 
@@ -152,8 +153,8 @@ func (UnimplementedBucketsServer) ResolveBucket(context.Context, *ResolveBucketR
 func (UnimplementedBucketsServer) DeleteBucket(context.Context, *DeleteBucketRequest) (*DeleteBucketResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method DeleteBucket not implemented")
 }
-func (UnimplementedBucketsServer) SetBucketVersioning(context.Context, *SetBucketVersioningRequest) (*SetBucketVersioningResponse, error) {
-	return nil, status.Error(codes.Unimplemented, "method SetBucketVersioning not implemented")
+func (UnimplementedBucketsServer) ConfigureBucket(context.Context, *ConfigureBucketRequest) (*ConfigureBucketResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method ConfigureBucket not implemented")
 }
 func (UnimplementedBucketsServer) mustEmbedUnimplementedBucketsServer() {}
 func (UnimplementedBucketsServer) testEmbeddedByValue()                 {}
@@ -266,20 +267,20 @@ func _Buckets_DeleteBucket_Handler(srv interface{}, ctx context.Context, dec fun
 	return interceptor(ctx, in, info, handler)
 }
 
-func _Buckets_SetBucketVersioning_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
-	in := new(SetBucketVersioningRequest)
+func _Buckets_ConfigureBucket_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ConfigureBucketRequest)
 	if err := dec(in); err != nil {
 		return nil, err
 	}
 	if interceptor == nil {
-		return srv.(BucketsServer).SetBucketVersioning(ctx, in)
+		return srv.(BucketsServer).ConfigureBucket(ctx, in)
 	}
 	info := &grpc.UnaryServerInfo{
 		Server:     srv,
-		FullMethod: Buckets_SetBucketVersioning_FullMethodName,
+		FullMethod: Buckets_ConfigureBucket_FullMethodName,
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
-		return srv.(BucketsServer).SetBucketVersioning(ctx, req.(*SetBucketVersioningRequest))
+		return srv.(BucketsServer).ConfigureBucket(ctx, req.(*ConfigureBucketRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -312,8 +313,8 @@ var Buckets_ServiceDesc = grpc.ServiceDesc{
 			Handler:    _Buckets_DeleteBucket_Handler,
 		},
 		{
-			MethodName: "SetBucketVersioning",
-			Handler:    _Buckets_SetBucketVersioning_Handler,
+			MethodName: "ConfigureBucket",
+			Handler:    _Buckets_ConfigureBucket_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},
@@ -322,6 +323,7 @@ var Buckets_ServiceDesc = grpc.ServiceDesc{
 
 const (
 	Credentials_GetCredential_FullMethodName = "/nimbara.control.v1.Credentials/GetCredential"
+	Credentials_GetCors_FullMethodName       = "/nimbara.control.v1.Credentials/GetCors"
 )
 
 // CredentialsClient is the client API for Credentials service.
@@ -332,6 +334,8 @@ const (
 type CredentialsClient interface {
 	// An unknown, revoked or expired key is UNAUTHENTICATED.
 	GetCredential(ctx context.Context, in *GetCredentialRequest, opts ...grpc.CallOption) (*GetCredentialResponse, error)
+	// GetCors is linearizable, and serves requests that have no credential. An unknown bucket has no rules.
+	GetCors(ctx context.Context, in *GetCorsRequest, opts ...grpc.CallOption) (*metadatapb.Cors, error)
 }
 
 type credentialsClient struct {
@@ -352,6 +356,16 @@ func (c *credentialsClient) GetCredential(ctx context.Context, in *GetCredential
 	return out, nil
 }
 
+func (c *credentialsClient) GetCors(ctx context.Context, in *GetCorsRequest, opts ...grpc.CallOption) (*metadatapb.Cors, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(metadatapb.Cors)
+	err := c.cc.Invoke(ctx, Credentials_GetCors_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // CredentialsServer is the server API for Credentials service.
 // All implementations must embed UnimplementedCredentialsServer
 // for forward compatibility.
@@ -360,6 +374,8 @@ func (c *credentialsClient) GetCredential(ctx context.Context, in *GetCredential
 type CredentialsServer interface {
 	// An unknown, revoked or expired key is UNAUTHENTICATED.
 	GetCredential(context.Context, *GetCredentialRequest) (*GetCredentialResponse, error)
+	// GetCors is linearizable, and serves requests that have no credential. An unknown bucket has no rules.
+	GetCors(context.Context, *GetCorsRequest) (*metadatapb.Cors, error)
 	mustEmbedUnimplementedCredentialsServer()
 }
 
@@ -372,6 +388,9 @@ type UnimplementedCredentialsServer struct{}
 
 func (UnimplementedCredentialsServer) GetCredential(context.Context, *GetCredentialRequest) (*GetCredentialResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetCredential not implemented")
+}
+func (UnimplementedCredentialsServer) GetCors(context.Context, *GetCorsRequest) (*metadatapb.Cors, error) {
+	return nil, status.Error(codes.Unimplemented, "method GetCors not implemented")
 }
 func (UnimplementedCredentialsServer) mustEmbedUnimplementedCredentialsServer() {}
 func (UnimplementedCredentialsServer) testEmbeddedByValue()                     {}
@@ -412,6 +431,24 @@ func _Credentials_GetCredential_Handler(srv interface{}, ctx context.Context, de
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Credentials_GetCors_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(GetCorsRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(CredentialsServer).GetCors(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Credentials_GetCors_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(CredentialsServer).GetCors(ctx, req.(*GetCorsRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Credentials_ServiceDesc is the grpc.ServiceDesc for Credentials service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -422,6 +459,10 @@ var Credentials_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "GetCredential",
 			Handler:    _Credentials_GetCredential_Handler,
+		},
+		{
+			MethodName: "GetCors",
+			Handler:    _Credentials_GetCors_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

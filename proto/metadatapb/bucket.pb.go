@@ -74,13 +74,67 @@ func (Versioning) EnumDescriptor() ([]byte, []int) {
 	return file_metadatapb_bucket_proto_rawDescGZIP(), []int{0}
 }
 
+type ObjectOwnership int32
+
+const (
+	ObjectOwnership_OBJECT_OWNERSHIP_BUCKET_OWNER_ENFORCED  ObjectOwnership = 0
+	ObjectOwnership_OBJECT_OWNERSHIP_BUCKET_OWNER_PREFERRED ObjectOwnership = 1
+	ObjectOwnership_OBJECT_OWNERSHIP_OBJECT_WRITER          ObjectOwnership = 2
+	ObjectOwnership_OBJECT_OWNERSHIP_DELETED                ObjectOwnership = 3
+)
+
+// Enum value maps for ObjectOwnership.
+var (
+	ObjectOwnership_name = map[int32]string{
+		0: "OBJECT_OWNERSHIP_BUCKET_OWNER_ENFORCED",
+		1: "OBJECT_OWNERSHIP_BUCKET_OWNER_PREFERRED",
+		2: "OBJECT_OWNERSHIP_OBJECT_WRITER",
+		3: "OBJECT_OWNERSHIP_DELETED",
+	}
+	ObjectOwnership_value = map[string]int32{
+		"OBJECT_OWNERSHIP_BUCKET_OWNER_ENFORCED":  0,
+		"OBJECT_OWNERSHIP_BUCKET_OWNER_PREFERRED": 1,
+		"OBJECT_OWNERSHIP_OBJECT_WRITER":          2,
+		"OBJECT_OWNERSHIP_DELETED":                3,
+	}
+)
+
+func (x ObjectOwnership) Enum() *ObjectOwnership {
+	p := new(ObjectOwnership)
+	*p = x
+	return p
+}
+
+func (x ObjectOwnership) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (ObjectOwnership) Descriptor() protoreflect.EnumDescriptor {
+	return file_metadatapb_bucket_proto_enumTypes[1].Descriptor()
+}
+
+func (ObjectOwnership) Type() protoreflect.EnumType {
+	return &file_metadatapb_bucket_proto_enumTypes[1]
+}
+
+func (x ObjectOwnership) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use ObjectOwnership.Descriptor instead.
+func (ObjectOwnership) EnumDescriptor() ([]byte, []int) {
+	return file_metadatapb_bucket_proto_rawDescGZIP(), []int{1}
+}
+
 // BucketConfiguration is what a shard needs to apply a bucket's writes. The control group
 // stores it, and each shard a copy.
 type BucketConfiguration struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A shard keeps the configuration with the highest revision.
-	Revision      uint64     `protobuf:"varint,1,opt,name=revision,proto3" json:"revision,omitempty"`
-	Versioning    Versioning `protobuf:"varint,2,opt,name=versioning,proto3,enum=nimbara.metadata.v1.Versioning" json:"versioning,omitempty"`
+	Revision   uint64     `protobuf:"varint,1,opt,name=revision,proto3" json:"revision,omitempty"`
+	Versioning Versioning `protobuf:"varint,2,opt,name=versioning,proto3,enum=nimbara.metadata.v1.Versioning" json:"versioning,omitempty"`
+	// Once it is set, it stays set and versioning stays enabled.
+	ObjectLock    *ObjectLock `protobuf:"bytes,3,opt,name=object_lock,json=objectLock,proto3" json:"object_lock,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -129,21 +183,934 @@ func (x *BucketConfiguration) GetVersioning() Versioning {
 	return Versioning_VERSIONING_UNVERSIONED
 }
 
+func (x *BucketConfiguration) GetObjectLock() *ObjectLock {
+	if x != nil {
+		return x.ObjectLock
+	}
+	return nil
+}
+
+// ObjectLock lets the versions of a bucket have locks.
+type ObjectLock struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Unless it is RETENTION_MODE_NONE, a new version without a retention gets this one for days or years.
+	DefaultMode   RetentionMode `protobuf:"varint,1,opt,name=default_mode,json=defaultMode,proto3,enum=nimbara.metadata.v1.RetentionMode" json:"default_mode,omitempty"`
+	DefaultDays   uint32        `protobuf:"varint,2,opt,name=default_days,json=defaultDays,proto3" json:"default_days,omitempty"`
+	DefaultYears  uint32        `protobuf:"varint,3,opt,name=default_years,json=defaultYears,proto3" json:"default_years,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ObjectLock) Reset() {
+	*x = ObjectLock{}
+	mi := &file_metadatapb_bucket_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ObjectLock) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ObjectLock) ProtoMessage() {}
+
+func (x *ObjectLock) ProtoReflect() protoreflect.Message {
+	mi := &file_metadatapb_bucket_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ObjectLock.ProtoReflect.Descriptor instead.
+func (*ObjectLock) Descriptor() ([]byte, []int) {
+	return file_metadatapb_bucket_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *ObjectLock) GetDefaultMode() RetentionMode {
+	if x != nil {
+		return x.DefaultMode
+	}
+	return RetentionMode_RETENTION_MODE_NONE
+}
+
+func (x *ObjectLock) GetDefaultDays() uint32 {
+	if x != nil {
+		return x.DefaultDays
+	}
+	return 0
+}
+
+func (x *ObjectLock) GetDefaultYears() uint32 {
+	if x != nil {
+		return x.DefaultYears
+	}
+	return 0
+}
+
+// BucketProperties is the part of a bucket's configuration that only the control group stores.
+type BucketProperties struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Lifecycle *Lifecycle             `protobuf:"bytes,1,opt,name=lifecycle,proto3" json:"lifecycle,omitempty"`
+	Tags      *BucketTags            `protobuf:"bytes,2,opt,name=tags,proto3" json:"tags,omitempty"`
+	Cors      *Cors                  `protobuf:"bytes,3,opt,name=cors,proto3" json:"cors,omitempty"`
+	// These have no effect: every object is private, encrypted and owned by the bucket's account.
+	PublicAccessBlock  *PublicAccessBlock `protobuf:"bytes,4,opt,name=public_access_block,json=publicAccessBlock,proto3" json:"public_access_block,omitempty"`
+	ObjectOwnership    ObjectOwnership    `protobuf:"varint,5,opt,name=object_ownership,json=objectOwnership,proto3,enum=nimbara.metadata.v1.ObjectOwnership" json:"object_ownership,omitempty"`
+	IsBucketKeyEnabled bool               `protobuf:"varint,6,opt,name=is_bucket_key_enabled,json=isBucketKeyEnabled,proto3" json:"is_bucket_key_enabled,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
+}
+
+func (x *BucketProperties) Reset() {
+	*x = BucketProperties{}
+	mi := &file_metadatapb_bucket_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BucketProperties) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BucketProperties) ProtoMessage() {}
+
+func (x *BucketProperties) ProtoReflect() protoreflect.Message {
+	mi := &file_metadatapb_bucket_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BucketProperties.ProtoReflect.Descriptor instead.
+func (*BucketProperties) Descriptor() ([]byte, []int) {
+	return file_metadatapb_bucket_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *BucketProperties) GetLifecycle() *Lifecycle {
+	if x != nil {
+		return x.Lifecycle
+	}
+	return nil
+}
+
+func (x *BucketProperties) GetTags() *BucketTags {
+	if x != nil {
+		return x.Tags
+	}
+	return nil
+}
+
+func (x *BucketProperties) GetCors() *Cors {
+	if x != nil {
+		return x.Cors
+	}
+	return nil
+}
+
+func (x *BucketProperties) GetPublicAccessBlock() *PublicAccessBlock {
+	if x != nil {
+		return x.PublicAccessBlock
+	}
+	return nil
+}
+
+func (x *BucketProperties) GetObjectOwnership() ObjectOwnership {
+	if x != nil {
+		return x.ObjectOwnership
+	}
+	return ObjectOwnership_OBJECT_OWNERSHIP_BUCKET_OWNER_ENFORCED
+}
+
+func (x *BucketProperties) GetIsBucketKeyEnabled() bool {
+	if x != nil {
+		return x.IsBucketKeyEnabled
+	}
+	return false
+}
+
+// BucketChange replaces one part of a bucket's configuration.
+type BucketChange struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Types that are valid to be assigned to Part:
+	//
+	//	*BucketChange_Versioning
+	//	*BucketChange_ObjectLock
+	//	*BucketChange_Lifecycle
+	//	*BucketChange_Tags
+	//	*BucketChange_Cors
+	//	*BucketChange_PublicAccessBlock
+	//	*BucketChange_ObjectOwnership
+	//	*BucketChange_IsBucketKeyEnabled
+	Part          isBucketChange_Part `protobuf_oneof:"part"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BucketChange) Reset() {
+	*x = BucketChange{}
+	mi := &file_metadatapb_bucket_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BucketChange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BucketChange) ProtoMessage() {}
+
+func (x *BucketChange) ProtoReflect() protoreflect.Message {
+	mi := &file_metadatapb_bucket_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BucketChange.ProtoReflect.Descriptor instead.
+func (*BucketChange) Descriptor() ([]byte, []int) {
+	return file_metadatapb_bucket_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *BucketChange) GetPart() isBucketChange_Part {
+	if x != nil {
+		return x.Part
+	}
+	return nil
+}
+
+func (x *BucketChange) GetVersioning() Versioning {
+	if x != nil {
+		if x, ok := x.Part.(*BucketChange_Versioning); ok {
+			return x.Versioning
+		}
+	}
+	return Versioning_VERSIONING_UNVERSIONED
+}
+
+func (x *BucketChange) GetObjectLock() *ObjectLock {
+	if x != nil {
+		if x, ok := x.Part.(*BucketChange_ObjectLock); ok {
+			return x.ObjectLock
+		}
+	}
+	return nil
+}
+
+func (x *BucketChange) GetLifecycle() *Lifecycle {
+	if x != nil {
+		if x, ok := x.Part.(*BucketChange_Lifecycle); ok {
+			return x.Lifecycle
+		}
+	}
+	return nil
+}
+
+func (x *BucketChange) GetTags() *BucketTags {
+	if x != nil {
+		if x, ok := x.Part.(*BucketChange_Tags); ok {
+			return x.Tags
+		}
+	}
+	return nil
+}
+
+func (x *BucketChange) GetCors() *Cors {
+	if x != nil {
+		if x, ok := x.Part.(*BucketChange_Cors); ok {
+			return x.Cors
+		}
+	}
+	return nil
+}
+
+func (x *BucketChange) GetPublicAccessBlock() *PublicAccessBlock {
+	if x != nil {
+		if x, ok := x.Part.(*BucketChange_PublicAccessBlock); ok {
+			return x.PublicAccessBlock
+		}
+	}
+	return nil
+}
+
+func (x *BucketChange) GetObjectOwnership() ObjectOwnership {
+	if x != nil {
+		if x, ok := x.Part.(*BucketChange_ObjectOwnership); ok {
+			return x.ObjectOwnership
+		}
+	}
+	return ObjectOwnership_OBJECT_OWNERSHIP_BUCKET_OWNER_ENFORCED
+}
+
+func (x *BucketChange) GetIsBucketKeyEnabled() bool {
+	if x != nil {
+		if x, ok := x.Part.(*BucketChange_IsBucketKeyEnabled); ok {
+			return x.IsBucketKeyEnabled
+		}
+	}
+	return false
+}
+
+type isBucketChange_Part interface {
+	isBucketChange_Part()
+}
+
+type BucketChange_Versioning struct {
+	Versioning Versioning `protobuf:"varint,1,opt,name=versioning,proto3,enum=nimbara.metadata.v1.Versioning,oneof"`
+}
+
+type BucketChange_ObjectLock struct {
+	ObjectLock *ObjectLock `protobuf:"bytes,2,opt,name=object_lock,json=objectLock,proto3,oneof"`
+}
+
+type BucketChange_Lifecycle struct {
+	Lifecycle *Lifecycle `protobuf:"bytes,3,opt,name=lifecycle,proto3,oneof"`
+}
+
+type BucketChange_Tags struct {
+	Tags *BucketTags `protobuf:"bytes,4,opt,name=tags,proto3,oneof"`
+}
+
+type BucketChange_Cors struct {
+	Cors *Cors `protobuf:"bytes,5,opt,name=cors,proto3,oneof"`
+}
+
+type BucketChange_PublicAccessBlock struct {
+	PublicAccessBlock *PublicAccessBlock `protobuf:"bytes,6,opt,name=public_access_block,json=publicAccessBlock,proto3,oneof"`
+}
+
+type BucketChange_ObjectOwnership struct {
+	ObjectOwnership ObjectOwnership `protobuf:"varint,7,opt,name=object_ownership,json=objectOwnership,proto3,enum=nimbara.metadata.v1.ObjectOwnership,oneof"`
+}
+
+type BucketChange_IsBucketKeyEnabled struct {
+	IsBucketKeyEnabled bool `protobuf:"varint,8,opt,name=is_bucket_key_enabled,json=isBucketKeyEnabled,proto3,oneof"`
+}
+
+func (*BucketChange_Versioning) isBucketChange_Part() {}
+
+func (*BucketChange_ObjectLock) isBucketChange_Part() {}
+
+func (*BucketChange_Lifecycle) isBucketChange_Part() {}
+
+func (*BucketChange_Tags) isBucketChange_Part() {}
+
+func (*BucketChange_Cors) isBucketChange_Part() {}
+
+func (*BucketChange_PublicAccessBlock) isBucketChange_Part() {}
+
+func (*BucketChange_ObjectOwnership) isBucketChange_Part() {}
+
+func (*BucketChange_IsBucketKeyEnabled) isBucketChange_Part() {}
+
+type Tag struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Value         string                 `protobuf:"bytes,2,opt,name=value,proto3" json:"value,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Tag) Reset() {
+	*x = Tag{}
+	mi := &file_metadatapb_bucket_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Tag) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Tag) ProtoMessage() {}
+
+func (x *Tag) ProtoReflect() protoreflect.Message {
+	mi := &file_metadatapb_bucket_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Tag.ProtoReflect.Descriptor instead.
+func (*Tag) Descriptor() ([]byte, []int) {
+	return file_metadatapb_bucket_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Tag) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *Tag) GetValue() string {
+	if x != nil {
+		return x.Value
+	}
+	return ""
+}
+
+type BucketTags struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Tags          map[string]string      `protobuf:"bytes,1,rep,name=tags,proto3" json:"tags,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BucketTags) Reset() {
+	*x = BucketTags{}
+	mi := &file_metadatapb_bucket_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BucketTags) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BucketTags) ProtoMessage() {}
+
+func (x *BucketTags) ProtoReflect() protoreflect.Message {
+	mi := &file_metadatapb_bucket_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BucketTags.ProtoReflect.Descriptor instead.
+func (*BucketTags) Descriptor() ([]byte, []int) {
+	return file_metadatapb_bucket_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *BucketTags) GetTags() map[string]string {
+	if x != nil {
+		return x.Tags
+	}
+	return nil
+}
+
+type Lifecycle struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Rules         []*LifecycleRule       `protobuf:"bytes,1,rep,name=rules,proto3" json:"rules,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Lifecycle) Reset() {
+	*x = Lifecycle{}
+	mi := &file_metadatapb_bucket_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Lifecycle) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Lifecycle) ProtoMessage() {}
+
+func (x *Lifecycle) ProtoReflect() protoreflect.Message {
+	mi := &file_metadatapb_bucket_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Lifecycle.ProtoReflect.Descriptor instead.
+func (*Lifecycle) Descriptor() ([]byte, []int) {
+	return file_metadatapb_bucket_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Lifecycle) GetRules() []*LifecycleRule {
+	if x != nil {
+		return x.Rules
+	}
+	return nil
+}
+
+// LifecycleRule applies to the versions that meet all of its conditions. An action is absent if its field is 0.
+type LifecycleRule struct {
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	Id              string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	IsDisabled      bool                   `protobuf:"varint,2,opt,name=is_disabled,json=isDisabled,proto3" json:"is_disabled,omitempty"`
+	Prefix          string                 `protobuf:"bytes,3,opt,name=prefix,proto3" json:"prefix,omitempty"`
+	Tags            []*Tag                 `protobuf:"bytes,4,rep,name=tags,proto3" json:"tags,omitempty"`
+	SizeGreaterThan *int64                 `protobuf:"varint,5,opt,name=size_greater_than,json=sizeGreaterThan,proto3,oneof" json:"size_greater_than,omitempty"`
+	SizeLessThan    *int64                 `protobuf:"varint,6,opt,name=size_less_than,json=sizeLessThan,proto3,oneof" json:"size_less_than,omitempty"`
+	// Chosen by the gateway, to return the filter in the syntax in which it was written.
+	FilterSyntax uint32 `protobuf:"varint,7,opt,name=filter_syntax,json=filterSyntax,proto3" json:"filter_syntax,omitempty"`
+	// At most one of these three is set.
+	ExpirationDays        uint32 `protobuf:"varint,8,opt,name=expiration_days,json=expirationDays,proto3" json:"expiration_days,omitempty"`
+	ExpirationUnixSeconds int64  `protobuf:"varint,9,opt,name=expiration_unix_seconds,json=expirationUnixSeconds,proto3" json:"expiration_unix_seconds,omitempty"`
+	RemovesDeleteMarkers  *bool  `protobuf:"varint,10,opt,name=removes_delete_markers,json=removesDeleteMarkers,proto3,oneof" json:"removes_delete_markers,omitempty"`
+	NoncurrentDays        uint32 `protobuf:"varint,11,opt,name=noncurrent_days,json=noncurrentDays,proto3" json:"noncurrent_days,omitempty"`
+	// noncurrent_days spares this many of the newest noncurrent versions of a key.
+	KeptNoncurrentCount uint32 `protobuf:"varint,12,opt,name=kept_noncurrent_count,json=keptNoncurrentCount,proto3" json:"kept_noncurrent_count,omitempty"`
+	AbortUploadDays     uint32 `protobuf:"varint,13,opt,name=abort_upload_days,json=abortUploadDays,proto3" json:"abort_upload_days,omitempty"`
+	// The control time that corresponds to expiration_unix_seconds, in seconds. The coordinator sets it.
+	ExpirationControlSeconds int64 `protobuf:"varint,14,opt,name=expiration_control_seconds,json=expirationControlSeconds,proto3" json:"expiration_control_seconds,omitempty"`
+	unknownFields            protoimpl.UnknownFields
+	sizeCache                protoimpl.SizeCache
+}
+
+func (x *LifecycleRule) Reset() {
+	*x = LifecycleRule{}
+	mi := &file_metadatapb_bucket_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LifecycleRule) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LifecycleRule) ProtoMessage() {}
+
+func (x *LifecycleRule) ProtoReflect() protoreflect.Message {
+	mi := &file_metadatapb_bucket_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LifecycleRule.ProtoReflect.Descriptor instead.
+func (*LifecycleRule) Descriptor() ([]byte, []int) {
+	return file_metadatapb_bucket_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *LifecycleRule) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *LifecycleRule) GetIsDisabled() bool {
+	if x != nil {
+		return x.IsDisabled
+	}
+	return false
+}
+
+func (x *LifecycleRule) GetPrefix() string {
+	if x != nil {
+		return x.Prefix
+	}
+	return ""
+}
+
+func (x *LifecycleRule) GetTags() []*Tag {
+	if x != nil {
+		return x.Tags
+	}
+	return nil
+}
+
+func (x *LifecycleRule) GetSizeGreaterThan() int64 {
+	if x != nil && x.SizeGreaterThan != nil {
+		return *x.SizeGreaterThan
+	}
+	return 0
+}
+
+func (x *LifecycleRule) GetSizeLessThan() int64 {
+	if x != nil && x.SizeLessThan != nil {
+		return *x.SizeLessThan
+	}
+	return 0
+}
+
+func (x *LifecycleRule) GetFilterSyntax() uint32 {
+	if x != nil {
+		return x.FilterSyntax
+	}
+	return 0
+}
+
+func (x *LifecycleRule) GetExpirationDays() uint32 {
+	if x != nil {
+		return x.ExpirationDays
+	}
+	return 0
+}
+
+func (x *LifecycleRule) GetExpirationUnixSeconds() int64 {
+	if x != nil {
+		return x.ExpirationUnixSeconds
+	}
+	return 0
+}
+
+func (x *LifecycleRule) GetRemovesDeleteMarkers() bool {
+	if x != nil && x.RemovesDeleteMarkers != nil {
+		return *x.RemovesDeleteMarkers
+	}
+	return false
+}
+
+func (x *LifecycleRule) GetNoncurrentDays() uint32 {
+	if x != nil {
+		return x.NoncurrentDays
+	}
+	return 0
+}
+
+func (x *LifecycleRule) GetKeptNoncurrentCount() uint32 {
+	if x != nil {
+		return x.KeptNoncurrentCount
+	}
+	return 0
+}
+
+func (x *LifecycleRule) GetAbortUploadDays() uint32 {
+	if x != nil {
+		return x.AbortUploadDays
+	}
+	return 0
+}
+
+func (x *LifecycleRule) GetExpirationControlSeconds() int64 {
+	if x != nil {
+		return x.ExpirationControlSeconds
+	}
+	return 0
+}
+
+type Cors struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Rules         []*CorsRule            `protobuf:"bytes,1,rep,name=rules,proto3" json:"rules,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Cors) Reset() {
+	*x = Cors{}
+	mi := &file_metadatapb_bucket_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Cors) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Cors) ProtoMessage() {}
+
+func (x *Cors) ProtoReflect() protoreflect.Message {
+	mi := &file_metadatapb_bucket_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Cors.ProtoReflect.Descriptor instead.
+func (*Cors) Descriptor() ([]byte, []int) {
+	return file_metadatapb_bucket_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *Cors) GetRules() []*CorsRule {
+	if x != nil {
+		return x.Rules
+	}
+	return nil
+}
+
+type CorsRule struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	// An origin or an allowed header may contain one "*".
+	AllowedOrigins []string `protobuf:"bytes,2,rep,name=allowed_origins,json=allowedOrigins,proto3" json:"allowed_origins,omitempty"`
+	AllowedMethods []string `protobuf:"bytes,3,rep,name=allowed_methods,json=allowedMethods,proto3" json:"allowed_methods,omitempty"`
+	AllowedHeaders []string `protobuf:"bytes,4,rep,name=allowed_headers,json=allowedHeaders,proto3" json:"allowed_headers,omitempty"`
+	ExposedHeaders []string `protobuf:"bytes,5,rep,name=exposed_headers,json=exposedHeaders,proto3" json:"exposed_headers,omitempty"`
+	MaxAgeSeconds  *int32   `protobuf:"varint,6,opt,name=max_age_seconds,json=maxAgeSeconds,proto3,oneof" json:"max_age_seconds,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *CorsRule) Reset() {
+	*x = CorsRule{}
+	mi := &file_metadatapb_bucket_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CorsRule) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CorsRule) ProtoMessage() {}
+
+func (x *CorsRule) ProtoReflect() protoreflect.Message {
+	mi := &file_metadatapb_bucket_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CorsRule.ProtoReflect.Descriptor instead.
+func (*CorsRule) Descriptor() ([]byte, []int) {
+	return file_metadatapb_bucket_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *CorsRule) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *CorsRule) GetAllowedOrigins() []string {
+	if x != nil {
+		return x.AllowedOrigins
+	}
+	return nil
+}
+
+func (x *CorsRule) GetAllowedMethods() []string {
+	if x != nil {
+		return x.AllowedMethods
+	}
+	return nil
+}
+
+func (x *CorsRule) GetAllowedHeaders() []string {
+	if x != nil {
+		return x.AllowedHeaders
+	}
+	return nil
+}
+
+func (x *CorsRule) GetExposedHeaders() []string {
+	if x != nil {
+		return x.ExposedHeaders
+	}
+	return nil
+}
+
+func (x *CorsRule) GetMaxAgeSeconds() int32 {
+	if x != nil && x.MaxAgeSeconds != nil {
+		return *x.MaxAgeSeconds
+	}
+	return 0
+}
+
+// The zero value is that of a new bucket, which blocks everything.
+type PublicAccessBlock struct {
+	state               protoimpl.MessageState `protogen:"open.v1"`
+	IsDeleted           bool                   `protobuf:"varint,1,opt,name=is_deleted,json=isDeleted,proto3" json:"is_deleted,omitempty"`
+	AcceptsPublicAcls   bool                   `protobuf:"varint,2,opt,name=accepts_public_acls,json=acceptsPublicAcls,proto3" json:"accepts_public_acls,omitempty"`
+	HonorsPublicAcls    bool                   `protobuf:"varint,3,opt,name=honors_public_acls,json=honorsPublicAcls,proto3" json:"honors_public_acls,omitempty"`
+	AcceptsPublicPolicy bool                   `protobuf:"varint,4,opt,name=accepts_public_policy,json=acceptsPublicPolicy,proto3" json:"accepts_public_policy,omitempty"`
+	HonorsPublicPolicy  bool                   `protobuf:"varint,5,opt,name=honors_public_policy,json=honorsPublicPolicy,proto3" json:"honors_public_policy,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
+}
+
+func (x *PublicAccessBlock) Reset() {
+	*x = PublicAccessBlock{}
+	mi := &file_metadatapb_bucket_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PublicAccessBlock) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PublicAccessBlock) ProtoMessage() {}
+
+func (x *PublicAccessBlock) ProtoReflect() protoreflect.Message {
+	mi := &file_metadatapb_bucket_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PublicAccessBlock.ProtoReflect.Descriptor instead.
+func (*PublicAccessBlock) Descriptor() ([]byte, []int) {
+	return file_metadatapb_bucket_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *PublicAccessBlock) GetIsDeleted() bool {
+	if x != nil {
+		return x.IsDeleted
+	}
+	return false
+}
+
+func (x *PublicAccessBlock) GetAcceptsPublicAcls() bool {
+	if x != nil {
+		return x.AcceptsPublicAcls
+	}
+	return false
+}
+
+func (x *PublicAccessBlock) GetHonorsPublicAcls() bool {
+	if x != nil {
+		return x.HonorsPublicAcls
+	}
+	return false
+}
+
+func (x *PublicAccessBlock) GetAcceptsPublicPolicy() bool {
+	if x != nil {
+		return x.AcceptsPublicPolicy
+	}
+	return false
+}
+
+func (x *PublicAccessBlock) GetHonorsPublicPolicy() bool {
+	if x != nil {
+		return x.HonorsPublicPolicy
+	}
+	return false
+}
+
 var File_metadatapb_bucket_proto protoreflect.FileDescriptor
 
 const file_metadatapb_bucket_proto_rawDesc = "" +
 	"\n" +
-	"\x17metadatapb/bucket.proto\x12\x13nimbara.metadata.v1\"r\n" +
+	"\x17metadatapb/bucket.proto\x12\x13nimbara.metadata.v1\x1a\x17metadatapb/object.proto\"\xb4\x01\n" +
 	"\x13BucketConfiguration\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12?\n" +
 	"\n" +
 	"versioning\x18\x02 \x01(\x0e2\x1f.nimbara.metadata.v1.VersioningR\n" +
-	"versioning*Z\n" +
+	"versioning\x12@\n" +
+	"\vobject_lock\x18\x03 \x01(\v2\x1f.nimbara.metadata.v1.ObjectLockR\n" +
+	"objectLock\"\x9b\x01\n" +
+	"\n" +
+	"ObjectLock\x12E\n" +
+	"\fdefault_mode\x18\x01 \x01(\x0e2\".nimbara.metadata.v1.RetentionModeR\vdefaultMode\x12!\n" +
+	"\fdefault_days\x18\x02 \x01(\rR\vdefaultDays\x12#\n" +
+	"\rdefault_years\x18\x03 \x01(\rR\fdefaultYears\"\x90\x03\n" +
+	"\x10BucketProperties\x12<\n" +
+	"\tlifecycle\x18\x01 \x01(\v2\x1e.nimbara.metadata.v1.LifecycleR\tlifecycle\x123\n" +
+	"\x04tags\x18\x02 \x01(\v2\x1f.nimbara.metadata.v1.BucketTagsR\x04tags\x12-\n" +
+	"\x04cors\x18\x03 \x01(\v2\x19.nimbara.metadata.v1.CorsR\x04cors\x12V\n" +
+	"\x13public_access_block\x18\x04 \x01(\v2&.nimbara.metadata.v1.PublicAccessBlockR\x11publicAccessBlock\x12O\n" +
+	"\x10object_ownership\x18\x05 \x01(\x0e2$.nimbara.metadata.v1.ObjectOwnershipR\x0fobjectOwnership\x121\n" +
+	"\x15is_bucket_key_enabled\x18\x06 \x01(\bR\x12isBucketKeyEnabled\"\xa7\x04\n" +
+	"\fBucketChange\x12A\n" +
+	"\n" +
+	"versioning\x18\x01 \x01(\x0e2\x1f.nimbara.metadata.v1.VersioningH\x00R\n" +
+	"versioning\x12B\n" +
+	"\vobject_lock\x18\x02 \x01(\v2\x1f.nimbara.metadata.v1.ObjectLockH\x00R\n" +
+	"objectLock\x12>\n" +
+	"\tlifecycle\x18\x03 \x01(\v2\x1e.nimbara.metadata.v1.LifecycleH\x00R\tlifecycle\x125\n" +
+	"\x04tags\x18\x04 \x01(\v2\x1f.nimbara.metadata.v1.BucketTagsH\x00R\x04tags\x12/\n" +
+	"\x04cors\x18\x05 \x01(\v2\x19.nimbara.metadata.v1.CorsH\x00R\x04cors\x12X\n" +
+	"\x13public_access_block\x18\x06 \x01(\v2&.nimbara.metadata.v1.PublicAccessBlockH\x00R\x11publicAccessBlock\x12Q\n" +
+	"\x10object_ownership\x18\a \x01(\x0e2$.nimbara.metadata.v1.ObjectOwnershipH\x00R\x0fobjectOwnership\x123\n" +
+	"\x15is_bucket_key_enabled\x18\b \x01(\bH\x00R\x12isBucketKeyEnabledB\x06\n" +
+	"\x04part\"/\n" +
+	"\x03Tag\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value\"\x84\x01\n" +
+	"\n" +
+	"BucketTags\x12=\n" +
+	"\x04tags\x18\x01 \x03(\v2).nimbara.metadata.v1.BucketTags.TagsEntryR\x04tags\x1a7\n" +
+	"\tTagsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"E\n" +
+	"\tLifecycle\x128\n" +
+	"\x05rules\x18\x01 \x03(\v2\".nimbara.metadata.v1.LifecycleRuleR\x05rules\"\xae\x05\n" +
+	"\rLifecycleRule\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1f\n" +
+	"\vis_disabled\x18\x02 \x01(\bR\n" +
+	"isDisabled\x12\x16\n" +
+	"\x06prefix\x18\x03 \x01(\tR\x06prefix\x12,\n" +
+	"\x04tags\x18\x04 \x03(\v2\x18.nimbara.metadata.v1.TagR\x04tags\x12/\n" +
+	"\x11size_greater_than\x18\x05 \x01(\x03H\x00R\x0fsizeGreaterThan\x88\x01\x01\x12)\n" +
+	"\x0esize_less_than\x18\x06 \x01(\x03H\x01R\fsizeLessThan\x88\x01\x01\x12#\n" +
+	"\rfilter_syntax\x18\a \x01(\rR\ffilterSyntax\x12'\n" +
+	"\x0fexpiration_days\x18\b \x01(\rR\x0eexpirationDays\x126\n" +
+	"\x17expiration_unix_seconds\x18\t \x01(\x03R\x15expirationUnixSeconds\x129\n" +
+	"\x16removes_delete_markers\x18\n" +
+	" \x01(\bH\x02R\x14removesDeleteMarkers\x88\x01\x01\x12'\n" +
+	"\x0fnoncurrent_days\x18\v \x01(\rR\x0enoncurrentDays\x122\n" +
+	"\x15kept_noncurrent_count\x18\f \x01(\rR\x13keptNoncurrentCount\x12*\n" +
+	"\x11abort_upload_days\x18\r \x01(\rR\x0fabortUploadDays\x12<\n" +
+	"\x1aexpiration_control_seconds\x18\x0e \x01(\x03R\x18expirationControlSecondsB\x14\n" +
+	"\x12_size_greater_thanB\x11\n" +
+	"\x0f_size_less_thanB\x19\n" +
+	"\x17_removes_delete_markers\";\n" +
+	"\x04Cors\x123\n" +
+	"\x05rules\x18\x01 \x03(\v2\x1d.nimbara.metadata.v1.CorsRuleR\x05rules\"\xff\x01\n" +
+	"\bCorsRule\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\x12'\n" +
+	"\x0fallowed_origins\x18\x02 \x03(\tR\x0eallowedOrigins\x12'\n" +
+	"\x0fallowed_methods\x18\x03 \x03(\tR\x0eallowedMethods\x12'\n" +
+	"\x0fallowed_headers\x18\x04 \x03(\tR\x0eallowedHeaders\x12'\n" +
+	"\x0fexposed_headers\x18\x05 \x03(\tR\x0eexposedHeaders\x12+\n" +
+	"\x0fmax_age_seconds\x18\x06 \x01(\x05H\x00R\rmaxAgeSeconds\x88\x01\x01B\x12\n" +
+	"\x10_max_age_seconds\"\xf6\x01\n" +
+	"\x11PublicAccessBlock\x12\x1d\n" +
+	"\n" +
+	"is_deleted\x18\x01 \x01(\bR\tisDeleted\x12.\n" +
+	"\x13accepts_public_acls\x18\x02 \x01(\bR\x11acceptsPublicAcls\x12,\n" +
+	"\x12honors_public_acls\x18\x03 \x01(\bR\x10honorsPublicAcls\x122\n" +
+	"\x15accepts_public_policy\x18\x04 \x01(\bR\x13acceptsPublicPolicy\x120\n" +
+	"\x14honors_public_policy\x18\x05 \x01(\bR\x12honorsPublicPolicy*Z\n" +
 	"\n" +
 	"Versioning\x12\x1a\n" +
 	"\x16VERSIONING_UNVERSIONED\x10\x00\x12\x16\n" +
 	"\x12VERSIONING_ENABLED\x10\x01\x12\x18\n" +
-	"\x14VERSIONING_SUSPENDED\x10\x02B-Z+github.com/nimbara/nimbara/proto/metadatapbb\x06proto3"
+	"\x14VERSIONING_SUSPENDED\x10\x02*\xac\x01\n" +
+	"\x0fObjectOwnership\x12*\n" +
+	"&OBJECT_OWNERSHIP_BUCKET_OWNER_ENFORCED\x10\x00\x12+\n" +
+	"'OBJECT_OWNERSHIP_BUCKET_OWNER_PREFERRED\x10\x01\x12\"\n" +
+	"\x1eOBJECT_OWNERSHIP_OBJECT_WRITER\x10\x02\x12\x1c\n" +
+	"\x18OBJECT_OWNERSHIP_DELETED\x10\x03B-Z+github.com/nimbara/nimbara/proto/metadatapbb\x06proto3"
 
 var (
 	file_metadatapb_bucket_proto_rawDescOnce sync.Once
@@ -157,19 +1124,50 @@ func file_metadatapb_bucket_proto_rawDescGZIP() []byte {
 	return file_metadatapb_bucket_proto_rawDescData
 }
 
-var file_metadatapb_bucket_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_metadatapb_bucket_proto_msgTypes = make([]protoimpl.MessageInfo, 1)
+var file_metadatapb_bucket_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
+var file_metadatapb_bucket_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_metadatapb_bucket_proto_goTypes = []any{
 	(Versioning)(0),             // 0: nimbara.metadata.v1.Versioning
-	(*BucketConfiguration)(nil), // 1: nimbara.metadata.v1.BucketConfiguration
+	(ObjectOwnership)(0),        // 1: nimbara.metadata.v1.ObjectOwnership
+	(*BucketConfiguration)(nil), // 2: nimbara.metadata.v1.BucketConfiguration
+	(*ObjectLock)(nil),          // 3: nimbara.metadata.v1.ObjectLock
+	(*BucketProperties)(nil),    // 4: nimbara.metadata.v1.BucketProperties
+	(*BucketChange)(nil),        // 5: nimbara.metadata.v1.BucketChange
+	(*Tag)(nil),                 // 6: nimbara.metadata.v1.Tag
+	(*BucketTags)(nil),          // 7: nimbara.metadata.v1.BucketTags
+	(*Lifecycle)(nil),           // 8: nimbara.metadata.v1.Lifecycle
+	(*LifecycleRule)(nil),       // 9: nimbara.metadata.v1.LifecycleRule
+	(*Cors)(nil),                // 10: nimbara.metadata.v1.Cors
+	(*CorsRule)(nil),            // 11: nimbara.metadata.v1.CorsRule
+	(*PublicAccessBlock)(nil),   // 12: nimbara.metadata.v1.PublicAccessBlock
+	nil,                         // 13: nimbara.metadata.v1.BucketTags.TagsEntry
+	(RetentionMode)(0),          // 14: nimbara.metadata.v1.RetentionMode
 }
 var file_metadatapb_bucket_proto_depIdxs = []int32{
-	0, // 0: nimbara.metadata.v1.BucketConfiguration.versioning:type_name -> nimbara.metadata.v1.Versioning
-	1, // [1:1] is the sub-list for method output_type
-	1, // [1:1] is the sub-list for method input_type
-	1, // [1:1] is the sub-list for extension type_name
-	1, // [1:1] is the sub-list for extension extendee
-	0, // [0:1] is the sub-list for field type_name
+	0,  // 0: nimbara.metadata.v1.BucketConfiguration.versioning:type_name -> nimbara.metadata.v1.Versioning
+	3,  // 1: nimbara.metadata.v1.BucketConfiguration.object_lock:type_name -> nimbara.metadata.v1.ObjectLock
+	14, // 2: nimbara.metadata.v1.ObjectLock.default_mode:type_name -> nimbara.metadata.v1.RetentionMode
+	8,  // 3: nimbara.metadata.v1.BucketProperties.lifecycle:type_name -> nimbara.metadata.v1.Lifecycle
+	7,  // 4: nimbara.metadata.v1.BucketProperties.tags:type_name -> nimbara.metadata.v1.BucketTags
+	10, // 5: nimbara.metadata.v1.BucketProperties.cors:type_name -> nimbara.metadata.v1.Cors
+	12, // 6: nimbara.metadata.v1.BucketProperties.public_access_block:type_name -> nimbara.metadata.v1.PublicAccessBlock
+	1,  // 7: nimbara.metadata.v1.BucketProperties.object_ownership:type_name -> nimbara.metadata.v1.ObjectOwnership
+	0,  // 8: nimbara.metadata.v1.BucketChange.versioning:type_name -> nimbara.metadata.v1.Versioning
+	3,  // 9: nimbara.metadata.v1.BucketChange.object_lock:type_name -> nimbara.metadata.v1.ObjectLock
+	8,  // 10: nimbara.metadata.v1.BucketChange.lifecycle:type_name -> nimbara.metadata.v1.Lifecycle
+	7,  // 11: nimbara.metadata.v1.BucketChange.tags:type_name -> nimbara.metadata.v1.BucketTags
+	10, // 12: nimbara.metadata.v1.BucketChange.cors:type_name -> nimbara.metadata.v1.Cors
+	12, // 13: nimbara.metadata.v1.BucketChange.public_access_block:type_name -> nimbara.metadata.v1.PublicAccessBlock
+	1,  // 14: nimbara.metadata.v1.BucketChange.object_ownership:type_name -> nimbara.metadata.v1.ObjectOwnership
+	13, // 15: nimbara.metadata.v1.BucketTags.tags:type_name -> nimbara.metadata.v1.BucketTags.TagsEntry
+	9,  // 16: nimbara.metadata.v1.Lifecycle.rules:type_name -> nimbara.metadata.v1.LifecycleRule
+	6,  // 17: nimbara.metadata.v1.LifecycleRule.tags:type_name -> nimbara.metadata.v1.Tag
+	11, // 18: nimbara.metadata.v1.Cors.rules:type_name -> nimbara.metadata.v1.CorsRule
+	19, // [19:19] is the sub-list for method output_type
+	19, // [19:19] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_metadatapb_bucket_proto_init() }
@@ -177,13 +1175,26 @@ func file_metadatapb_bucket_proto_init() {
 	if File_metadatapb_bucket_proto != nil {
 		return
 	}
+	file_metadatapb_object_proto_init()
+	file_metadatapb_bucket_proto_msgTypes[3].OneofWrappers = []any{
+		(*BucketChange_Versioning)(nil),
+		(*BucketChange_ObjectLock)(nil),
+		(*BucketChange_Lifecycle)(nil),
+		(*BucketChange_Tags)(nil),
+		(*BucketChange_Cors)(nil),
+		(*BucketChange_PublicAccessBlock)(nil),
+		(*BucketChange_ObjectOwnership)(nil),
+		(*BucketChange_IsBucketKeyEnabled)(nil),
+	}
+	file_metadatapb_bucket_proto_msgTypes[7].OneofWrappers = []any{}
+	file_metadatapb_bucket_proto_msgTypes[9].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_metadatapb_bucket_proto_rawDesc), len(file_metadatapb_bucket_proto_rawDesc)),
-			NumEnums:      1,
-			NumMessages:   1,
+			NumEnums:      2,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

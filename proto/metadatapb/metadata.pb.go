@@ -81,6 +81,9 @@ const (
 	DeleteOutcome_DELETE_OUTCOME_DELETED             DeleteOutcome = 0
 	DeleteOutcome_DELETE_OUTCOME_NOT_FOUND           DeleteOutcome = 1
 	DeleteOutcome_DELETE_OUTCOME_PRECONDITION_FAILED DeleteOutcome = 2
+	DeleteOutcome_DELETE_OUTCOME_LOCKED              DeleteOutcome = 3
+	// The access key lacks the permission or the prefix.
+	DeleteOutcome_DELETE_OUTCOME_DENIED DeleteOutcome = 4
 )
 
 // Enum value maps for DeleteOutcome.
@@ -89,11 +92,15 @@ var (
 		0: "DELETE_OUTCOME_DELETED",
 		1: "DELETE_OUTCOME_NOT_FOUND",
 		2: "DELETE_OUTCOME_PRECONDITION_FAILED",
+		3: "DELETE_OUTCOME_LOCKED",
+		4: "DELETE_OUTCOME_DENIED",
 	}
 	DeleteOutcome_value = map[string]int32{
 		"DELETE_OUTCOME_DELETED":             0,
 		"DELETE_OUTCOME_NOT_FOUND":           1,
 		"DELETE_OUTCOME_PRECONDITION_FAILED": 2,
+		"DELETE_OUTCOME_LOCKED":              3,
+		"DELETE_OUTCOME_DENIED":              4,
 	}
 )
 
@@ -1788,11 +1795,13 @@ func (x *HeadObjectResponse) GetPart() *Part {
 }
 
 type GetSegmentRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	BucketId      uint64                 `protobuf:"varint,1,opt,name=bucket_id,json=bucketId,proto3" json:"bucket_id,omitempty"`
-	SegmentId     []byte                 `protobuf:"bytes,2,opt,name=segment_id,json=segmentId,proto3" json:"segment_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	BucketId  uint64                 `protobuf:"varint,1,opt,name=bucket_id,json=bucketId,proto3" json:"bucket_id,omitempty"`
+	SegmentId []byte                 `protobuf:"bytes,2,opt,name=segment_id,json=segmentId,proto3" json:"segment_id,omitempty"`
+	// The SHA-256 digest of Segment.segment_key. It shows that an access key with a prefix has read the object.
+	SegmentKeyDigest []byte `protobuf:"bytes,4,opt,name=segment_key_digest,json=segmentKeyDigest,proto3" json:"segment_key_digest,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *GetSegmentRequest) Reset() {
@@ -1835,6 +1844,13 @@ func (x *GetSegmentRequest) GetBucketId() uint64 {
 func (x *GetSegmentRequest) GetSegmentId() []byte {
 	if x != nil {
 		return x.SegmentId
+	}
+	return nil
+}
+
+func (x *GetSegmentRequest) GetSegmentKeyDigest() []byte {
+	if x != nil {
+		return x.SegmentKeyDigest
 	}
 	return nil
 }
@@ -2129,9 +2145,11 @@ type ObjectToDelete struct {
 	Conditions *Conditions            `protobuf:"bytes,2,opt,name=conditions,proto3" json:"conditions,omitempty"`
 	// If set, this version is destroyed, and conditions apply to it. Otherwise a versioned
 	// bucket gets a delete marker.
-	VersionId     string `protobuf:"bytes,3,opt,name=version_id,json=versionId,proto3" json:"version_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	VersionId string `protobuf:"bytes,3,opt,name=version_id,json=versionId,proto3" json:"version_id,omitempty"`
+	// It has no effect unless the access key has that permission.
+	BypassesGovernance bool `protobuf:"varint,4,opt,name=bypasses_governance,json=bypassesGovernance,proto3" json:"bypasses_governance,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *ObjectToDelete) Reset() {
@@ -2183,6 +2201,13 @@ func (x *ObjectToDelete) GetVersionId() string {
 		return x.VersionId
 	}
 	return ""
+}
+
+func (x *ObjectToDelete) GetBypassesGovernance() bool {
+	if x != nil {
+		return x.BypassesGovernance
+	}
+	return false
 }
 
 type DeleteObjectsRequest struct {
@@ -2481,6 +2506,146 @@ func (x *UpdateObjectResponse) GetObject() *Object {
 	return nil
 }
 
+type LockObjectRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	BucketId      uint64                 `protobuf:"varint,1,opt,name=bucket_id,json=bucketId,proto3" json:"bucket_id,omitempty"`
+	Key           string                 `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
+	Ticket        []byte                 `protobuf:"bytes,3,opt,name=ticket,proto3" json:"ticket,omitempty"`
+	ApplyDeadline int64                  `protobuf:"varint,4,opt,name=apply_deadline,json=applyDeadline,proto3" json:"apply_deadline,omitempty"`
+	// Empty selects the current version.
+	VersionId string `protobuf:"bytes,5,opt,name=version_id,json=versionId,proto3" json:"version_id,omitempty"`
+	// An absent field is left unchanged. A retention without a mode removes the present one.
+	Lock *Lock `protobuf:"bytes,6,opt,name=lock,proto3" json:"lock,omitempty"`
+	// As in ObjectToDelete.
+	BypassesGovernance bool `protobuf:"varint,7,opt,name=bypasses_governance,json=bypassesGovernance,proto3" json:"bypasses_governance,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
+}
+
+func (x *LockObjectRequest) Reset() {
+	*x = LockObjectRequest{}
+	mi := &file_metadatapb_metadata_proto_msgTypes[33]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LockObjectRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LockObjectRequest) ProtoMessage() {}
+
+func (x *LockObjectRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_metadatapb_metadata_proto_msgTypes[33]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LockObjectRequest.ProtoReflect.Descriptor instead.
+func (*LockObjectRequest) Descriptor() ([]byte, []int) {
+	return file_metadatapb_metadata_proto_rawDescGZIP(), []int{33}
+}
+
+func (x *LockObjectRequest) GetBucketId() uint64 {
+	if x != nil {
+		return x.BucketId
+	}
+	return 0
+}
+
+func (x *LockObjectRequest) GetKey() string {
+	if x != nil {
+		return x.Key
+	}
+	return ""
+}
+
+func (x *LockObjectRequest) GetTicket() []byte {
+	if x != nil {
+		return x.Ticket
+	}
+	return nil
+}
+
+func (x *LockObjectRequest) GetApplyDeadline() int64 {
+	if x != nil {
+		return x.ApplyDeadline
+	}
+	return 0
+}
+
+func (x *LockObjectRequest) GetVersionId() string {
+	if x != nil {
+		return x.VersionId
+	}
+	return ""
+}
+
+func (x *LockObjectRequest) GetLock() *Lock {
+	if x != nil {
+		return x.Lock
+	}
+	return nil
+}
+
+func (x *LockObjectRequest) GetBypassesGovernance() bool {
+	if x != nil {
+		return x.BypassesGovernance
+	}
+	return false
+}
+
+type LockObjectResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Without attributes.
+	Object        *Object `protobuf:"bytes,1,opt,name=object,proto3" json:"object,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LockObjectResponse) Reset() {
+	*x = LockObjectResponse{}
+	mi := &file_metadatapb_metadata_proto_msgTypes[34]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LockObjectResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LockObjectResponse) ProtoMessage() {}
+
+func (x *LockObjectResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_metadatapb_metadata_proto_msgTypes[34]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LockObjectResponse.ProtoReflect.Descriptor instead.
+func (*LockObjectResponse) Descriptor() ([]byte, []int) {
+	return file_metadatapb_metadata_proto_rawDescGZIP(), []int{34}
+}
+
+func (x *LockObjectResponse) GetObject() *Object {
+	if x != nil {
+		return x.Object
+	}
+	return nil
+}
+
 type CreateUploadRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	BucketId      uint64                 `protobuf:"varint,1,opt,name=bucket_id,json=bucketId,proto3" json:"bucket_id,omitempty"`
@@ -2495,7 +2660,7 @@ type CreateUploadRequest struct {
 
 func (x *CreateUploadRequest) Reset() {
 	*x = CreateUploadRequest{}
-	mi := &file_metadatapb_metadata_proto_msgTypes[33]
+	mi := &file_metadatapb_metadata_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2507,7 +2672,7 @@ func (x *CreateUploadRequest) String() string {
 func (*CreateUploadRequest) ProtoMessage() {}
 
 func (x *CreateUploadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_metadatapb_metadata_proto_msgTypes[33]
+	mi := &file_metadatapb_metadata_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2520,7 +2685,7 @@ func (x *CreateUploadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateUploadRequest.ProtoReflect.Descriptor instead.
 func (*CreateUploadRequest) Descriptor() ([]byte, []int) {
-	return file_metadatapb_metadata_proto_rawDescGZIP(), []int{33}
+	return file_metadatapb_metadata_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *CreateUploadRequest) GetBucketId() uint64 {
@@ -2574,7 +2739,7 @@ type CreateUploadResponse struct {
 
 func (x *CreateUploadResponse) Reset() {
 	*x = CreateUploadResponse{}
-	mi := &file_metadatapb_metadata_proto_msgTypes[34]
+	mi := &file_metadatapb_metadata_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2586,7 +2751,7 @@ func (x *CreateUploadResponse) String() string {
 func (*CreateUploadResponse) ProtoMessage() {}
 
 func (x *CreateUploadResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_metadatapb_metadata_proto_msgTypes[34]
+	mi := &file_metadatapb_metadata_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2599,7 +2764,7 @@ func (x *CreateUploadResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateUploadResponse.ProtoReflect.Descriptor instead.
 func (*CreateUploadResponse) Descriptor() ([]byte, []int) {
-	return file_metadatapb_metadata_proto_rawDescGZIP(), []int{34}
+	return file_metadatapb_metadata_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *CreateUploadResponse) GetUploadId() []byte {
@@ -2625,7 +2790,7 @@ type CommitPartRequest struct {
 
 func (x *CommitPartRequest) Reset() {
 	*x = CommitPartRequest{}
-	mi := &file_metadatapb_metadata_proto_msgTypes[35]
+	mi := &file_metadatapb_metadata_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2637,7 +2802,7 @@ func (x *CommitPartRequest) String() string {
 func (*CommitPartRequest) ProtoMessage() {}
 
 func (x *CommitPartRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_metadatapb_metadata_proto_msgTypes[35]
+	mi := &file_metadatapb_metadata_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2650,7 +2815,7 @@ func (x *CommitPartRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitPartRequest.ProtoReflect.Descriptor instead.
 func (*CommitPartRequest) Descriptor() ([]byte, []int) {
-	return file_metadatapb_metadata_proto_rawDescGZIP(), []int{35}
+	return file_metadatapb_metadata_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *CommitPartRequest) GetBucketId() uint64 {
@@ -2719,7 +2884,7 @@ type CommitPartResponse struct {
 
 func (x *CommitPartResponse) Reset() {
 	*x = CommitPartResponse{}
-	mi := &file_metadatapb_metadata_proto_msgTypes[36]
+	mi := &file_metadatapb_metadata_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2731,7 +2896,7 @@ func (x *CommitPartResponse) String() string {
 func (*CommitPartResponse) ProtoMessage() {}
 
 func (x *CommitPartResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_metadatapb_metadata_proto_msgTypes[36]
+	mi := &file_metadatapb_metadata_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2744,7 +2909,7 @@ func (x *CommitPartResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitPartResponse.ProtoReflect.Descriptor instead.
 func (*CommitPartResponse) Descriptor() ([]byte, []int) {
-	return file_metadatapb_metadata_proto_rawDescGZIP(), []int{36}
+	return file_metadatapb_metadata_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *CommitPartResponse) GetPart() *Part {
@@ -2778,7 +2943,7 @@ type ListPartsRequest struct {
 
 func (x *ListPartsRequest) Reset() {
 	*x = ListPartsRequest{}
-	mi := &file_metadatapb_metadata_proto_msgTypes[37]
+	mi := &file_metadatapb_metadata_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2790,7 +2955,7 @@ func (x *ListPartsRequest) String() string {
 func (*ListPartsRequest) ProtoMessage() {}
 
 func (x *ListPartsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_metadatapb_metadata_proto_msgTypes[37]
+	mi := &file_metadatapb_metadata_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2803,7 +2968,7 @@ func (x *ListPartsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPartsRequest.ProtoReflect.Descriptor instead.
 func (*ListPartsRequest) Descriptor() ([]byte, []int) {
-	return file_metadatapb_metadata_proto_rawDescGZIP(), []int{37}
+	return file_metadatapb_metadata_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *ListPartsRequest) GetBucketId() uint64 {
@@ -2861,7 +3026,7 @@ type ListPartsResponse struct {
 
 func (x *ListPartsResponse) Reset() {
 	*x = ListPartsResponse{}
-	mi := &file_metadatapb_metadata_proto_msgTypes[38]
+	mi := &file_metadatapb_metadata_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2873,7 +3038,7 @@ func (x *ListPartsResponse) String() string {
 func (*ListPartsResponse) ProtoMessage() {}
 
 func (x *ListPartsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_metadatapb_metadata_proto_msgTypes[38]
+	mi := &file_metadatapb_metadata_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2886,7 +3051,7 @@ func (x *ListPartsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPartsResponse.ProtoReflect.Descriptor instead.
 func (*ListPartsResponse) Descriptor() ([]byte, []int) {
-	return file_metadatapb_metadata_proto_rawDescGZIP(), []int{38}
+	return file_metadatapb_metadata_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *ListPartsResponse) GetUpload() *Upload {
@@ -2934,7 +3099,7 @@ type ListUploadsRequest struct {
 
 func (x *ListUploadsRequest) Reset() {
 	*x = ListUploadsRequest{}
-	mi := &file_metadatapb_metadata_proto_msgTypes[39]
+	mi := &file_metadatapb_metadata_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2946,7 +3111,7 @@ func (x *ListUploadsRequest) String() string {
 func (*ListUploadsRequest) ProtoMessage() {}
 
 func (x *ListUploadsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_metadatapb_metadata_proto_msgTypes[39]
+	mi := &file_metadatapb_metadata_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2959,7 +3124,7 @@ func (x *ListUploadsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListUploadsRequest.ProtoReflect.Descriptor instead.
 func (*ListUploadsRequest) Descriptor() ([]byte, []int) {
-	return file_metadatapb_metadata_proto_rawDescGZIP(), []int{39}
+	return file_metadatapb_metadata_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *ListUploadsRequest) GetBucketId() uint64 {
@@ -3031,7 +3196,7 @@ type ListUploadsResponse struct {
 
 func (x *ListUploadsResponse) Reset() {
 	*x = ListUploadsResponse{}
-	mi := &file_metadatapb_metadata_proto_msgTypes[40]
+	mi := &file_metadatapb_metadata_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3043,7 +3208,7 @@ func (x *ListUploadsResponse) String() string {
 func (*ListUploadsResponse) ProtoMessage() {}
 
 func (x *ListUploadsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_metadatapb_metadata_proto_msgTypes[40]
+	mi := &file_metadatapb_metadata_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3056,7 +3221,7 @@ func (x *ListUploadsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListUploadsResponse.ProtoReflect.Descriptor instead.
 func (*ListUploadsResponse) Descriptor() ([]byte, []int) {
-	return file_metadatapb_metadata_proto_rawDescGZIP(), []int{40}
+	return file_metadatapb_metadata_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *ListUploadsResponse) GetUploads() []*Upload {
@@ -3088,7 +3253,7 @@ func (x *ListUploadsResponse) GetCoversScope() bool {
 }
 
 // The object's ETag is the MD5 of the parts' binary ETags, "-" and their count.
-// Completing an upload that already is the current object succeeds again.
+// Completing an upload that already is a version of the key succeeds again.
 type CompleteUploadRequest struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	BucketId uint64                 `protobuf:"varint,1,opt,name=bucket_id,json=bucketId,proto3" json:"bucket_id,omitempty"`
@@ -3107,7 +3272,7 @@ type CompleteUploadRequest struct {
 
 func (x *CompleteUploadRequest) Reset() {
 	*x = CompleteUploadRequest{}
-	mi := &file_metadatapb_metadata_proto_msgTypes[41]
+	mi := &file_metadatapb_metadata_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3119,7 +3284,7 @@ func (x *CompleteUploadRequest) String() string {
 func (*CompleteUploadRequest) ProtoMessage() {}
 
 func (x *CompleteUploadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_metadatapb_metadata_proto_msgTypes[41]
+	mi := &file_metadatapb_metadata_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3132,7 +3297,7 @@ func (x *CompleteUploadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompleteUploadRequest.ProtoReflect.Descriptor instead.
 func (*CompleteUploadRequest) Descriptor() ([]byte, []int) {
-	return file_metadatapb_metadata_proto_rawDescGZIP(), []int{41}
+	return file_metadatapb_metadata_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *CompleteUploadRequest) GetBucketId() uint64 {
@@ -3208,7 +3373,7 @@ type CompleteUploadResponse struct {
 
 func (x *CompleteUploadResponse) Reset() {
 	*x = CompleteUploadResponse{}
-	mi := &file_metadatapb_metadata_proto_msgTypes[42]
+	mi := &file_metadatapb_metadata_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3220,7 +3385,7 @@ func (x *CompleteUploadResponse) String() string {
 func (*CompleteUploadResponse) ProtoMessage() {}
 
 func (x *CompleteUploadResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_metadatapb_metadata_proto_msgTypes[42]
+	mi := &file_metadatapb_metadata_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3233,7 +3398,7 @@ func (x *CompleteUploadResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompleteUploadResponse.ProtoReflect.Descriptor instead.
 func (*CompleteUploadResponse) Descriptor() ([]byte, []int) {
-	return file_metadatapb_metadata_proto_rawDescGZIP(), []int{42}
+	return file_metadatapb_metadata_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *CompleteUploadResponse) GetObject() *Object {
@@ -3256,7 +3421,7 @@ type AbortUploadRequest struct {
 
 func (x *AbortUploadRequest) Reset() {
 	*x = AbortUploadRequest{}
-	mi := &file_metadatapb_metadata_proto_msgTypes[43]
+	mi := &file_metadatapb_metadata_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3268,7 +3433,7 @@ func (x *AbortUploadRequest) String() string {
 func (*AbortUploadRequest) ProtoMessage() {}
 
 func (x *AbortUploadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_metadatapb_metadata_proto_msgTypes[43]
+	mi := &file_metadatapb_metadata_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3281,7 +3446,7 @@ func (x *AbortUploadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AbortUploadRequest.ProtoReflect.Descriptor instead.
 func (*AbortUploadRequest) Descriptor() ([]byte, []int) {
-	return file_metadatapb_metadata_proto_rawDescGZIP(), []int{43}
+	return file_metadatapb_metadata_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *AbortUploadRequest) GetBucketId() uint64 {
@@ -3327,7 +3492,7 @@ type AbortUploadResponse struct {
 
 func (x *AbortUploadResponse) Reset() {
 	*x = AbortUploadResponse{}
-	mi := &file_metadatapb_metadata_proto_msgTypes[44]
+	mi := &file_metadatapb_metadata_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3339,7 +3504,7 @@ func (x *AbortUploadResponse) String() string {
 func (*AbortUploadResponse) ProtoMessage() {}
 
 func (x *AbortUploadResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_metadatapb_metadata_proto_msgTypes[44]
+	mi := &file_metadatapb_metadata_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3352,7 +3517,7 @@ func (x *AbortUploadResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AbortUploadResponse.ProtoReflect.Descriptor instead.
 func (*AbortUploadResponse) Descriptor() ([]byte, []int) {
-	return file_metadatapb_metadata_proto_rawDescGZIP(), []int{44}
+	return file_metadatapb_metadata_proto_rawDescGZIP(), []int{46}
 }
 
 type ResolveNodesRequest struct {
@@ -3364,7 +3529,7 @@ type ResolveNodesRequest struct {
 
 func (x *ResolveNodesRequest) Reset() {
 	*x = ResolveNodesRequest{}
-	mi := &file_metadatapb_metadata_proto_msgTypes[45]
+	mi := &file_metadatapb_metadata_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3376,7 +3541,7 @@ func (x *ResolveNodesRequest) String() string {
 func (*ResolveNodesRequest) ProtoMessage() {}
 
 func (x *ResolveNodesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_metadatapb_metadata_proto_msgTypes[45]
+	mi := &file_metadatapb_metadata_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3389,7 +3554,7 @@ func (x *ResolveNodesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResolveNodesRequest.ProtoReflect.Descriptor instead.
 func (*ResolveNodesRequest) Descriptor() ([]byte, []int) {
-	return file_metadatapb_metadata_proto_rawDescGZIP(), []int{45}
+	return file_metadatapb_metadata_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *ResolveNodesRequest) GetAliases() []uint32 {
@@ -3411,7 +3576,7 @@ type NodeAddress struct {
 
 func (x *NodeAddress) Reset() {
 	*x = NodeAddress{}
-	mi := &file_metadatapb_metadata_proto_msgTypes[46]
+	mi := &file_metadatapb_metadata_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3423,7 +3588,7 @@ func (x *NodeAddress) String() string {
 func (*NodeAddress) ProtoMessage() {}
 
 func (x *NodeAddress) ProtoReflect() protoreflect.Message {
-	mi := &file_metadatapb_metadata_proto_msgTypes[46]
+	mi := &file_metadatapb_metadata_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3436,7 +3601,7 @@ func (x *NodeAddress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeAddress.ProtoReflect.Descriptor instead.
 func (*NodeAddress) Descriptor() ([]byte, []int) {
-	return file_metadatapb_metadata_proto_rawDescGZIP(), []int{46}
+	return file_metadatapb_metadata_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *NodeAddress) GetAlias() uint32 {
@@ -3477,7 +3642,7 @@ type ResolveNodesResponse struct {
 
 func (x *ResolveNodesResponse) Reset() {
 	*x = ResolveNodesResponse{}
-	mi := &file_metadatapb_metadata_proto_msgTypes[47]
+	mi := &file_metadatapb_metadata_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3489,7 +3654,7 @@ func (x *ResolveNodesResponse) String() string {
 func (*ResolveNodesResponse) ProtoMessage() {}
 
 func (x *ResolveNodesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_metadatapb_metadata_proto_msgTypes[47]
+	mi := &file_metadatapb_metadata_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3502,7 +3667,7 @@ func (x *ResolveNodesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResolveNodesResponse.ProtoReflect.Descriptor instead.
 func (*ResolveNodesResponse) Descriptor() ([]byte, []int) {
-	return file_metadatapb_metadata_proto_rawDescGZIP(), []int{47}
+	return file_metadatapb_metadata_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *ResolveNodesResponse) GetNodes() []*NodeAddress {
@@ -3529,7 +3694,7 @@ type ReportPiecesRequest struct {
 
 func (x *ReportPiecesRequest) Reset() {
 	*x = ReportPiecesRequest{}
-	mi := &file_metadatapb_metadata_proto_msgTypes[48]
+	mi := &file_metadatapb_metadata_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3541,7 +3706,7 @@ func (x *ReportPiecesRequest) String() string {
 func (*ReportPiecesRequest) ProtoMessage() {}
 
 func (x *ReportPiecesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_metadatapb_metadata_proto_msgTypes[48]
+	mi := &file_metadatapb_metadata_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3554,7 +3719,7 @@ func (x *ReportPiecesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportPiecesRequest.ProtoReflect.Descriptor instead.
 func (*ReportPiecesRequest) Descriptor() ([]byte, []int) {
-	return file_metadatapb_metadata_proto_rawDescGZIP(), []int{48}
+	return file_metadatapb_metadata_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *ReportPiecesRequest) GetBucketId() uint64 {
@@ -3607,7 +3772,7 @@ type ReportPiecesResponse struct {
 
 func (x *ReportPiecesResponse) Reset() {
 	*x = ReportPiecesResponse{}
-	mi := &file_metadatapb_metadata_proto_msgTypes[49]
+	mi := &file_metadatapb_metadata_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3619,7 +3784,7 @@ func (x *ReportPiecesResponse) String() string {
 func (*ReportPiecesResponse) ProtoMessage() {}
 
 func (x *ReportPiecesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_metadatapb_metadata_proto_msgTypes[49]
+	mi := &file_metadatapb_metadata_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3632,7 +3797,7 @@ func (x *ReportPiecesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportPiecesResponse.ProtoReflect.Descriptor instead.
 func (*ReportPiecesResponse) Descriptor() ([]byte, []int) {
-	return file_metadatapb_metadata_proto_rawDescGZIP(), []int{49}
+	return file_metadatapb_metadata_proto_rawDescGZIP(), []int{51}
 }
 
 var File_metadatapb_metadata_proto protoreflect.FileDescriptor
@@ -3780,11 +3945,12 @@ const file_metadatapb_metadata_proto_rawDesc = "" +
 	"\x15accepts_delete_marker\x18\x05 \x01(\bR\x13acceptsDeleteMarker\"x\n" +
 	"\x12HeadObjectResponse\x123\n" +
 	"\x06object\x18\x01 \x01(\v2\x1b.nimbara.metadata.v1.ObjectR\x06object\x12-\n" +
-	"\x04part\x18\x02 \x01(\v2\x19.nimbara.metadata.v1.PartR\x04part\"U\n" +
+	"\x04part\x18\x02 \x01(\v2\x19.nimbara.metadata.v1.PartR\x04part\"\x83\x01\n" +
 	"\x11GetSegmentRequest\x12\x1b\n" +
 	"\tbucket_id\x18\x01 \x01(\x04R\bbucketId\x12\x1d\n" +
 	"\n" +
-	"segment_id\x18\x02 \x01(\fR\tsegmentIdJ\x04\b\x03\x10\x04\"L\n" +
+	"segment_id\x18\x02 \x01(\fR\tsegmentId\x12,\n" +
+	"\x12segment_key_digest\x18\x04 \x01(\fR\x10segmentKeyDigestJ\x04\b\x03\x10\x04\"L\n" +
 	"\x12GetSegmentResponse\x126\n" +
 	"\asegment\x18\x01 \x01(\v2\x1c.nimbara.metadata.v1.SegmentR\asegment\"\xcc\x02\n" +
 	"\x12ListObjectsRequest\x12\x1b\n" +
@@ -3805,14 +3971,15 @@ const file_metadatapb_metadata_proto_rawDesc = "" +
 	"\aobjects\x18\x01 \x03(\v2\x1b.nimbara.metadata.v1.ObjectR\aobjects\x12'\n" +
 	"\x0fcommon_prefixes\x18\x02 \x03(\tR\x0ecommonPrefixes\x12!\n" +
 	"\fis_truncated\x18\x03 \x01(\bR\visTruncated\x12!\n" +
-	"\fcovers_scope\x18\x04 \x01(\bR\vcoversScope\"\x82\x01\n" +
+	"\fcovers_scope\x18\x04 \x01(\bR\vcoversScope\"\xb3\x01\n" +
 	"\x0eObjectToDelete\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12?\n" +
 	"\n" +
 	"conditions\x18\x02 \x01(\v2\x1f.nimbara.metadata.v1.ConditionsR\n" +
 	"conditions\x12\x1d\n" +
 	"\n" +
-	"version_id\x18\x03 \x01(\tR\tversionId\"\xb1\x01\n" +
+	"version_id\x18\x03 \x01(\tR\tversionId\x12/\n" +
+	"\x13bypasses_governance\x18\x04 \x01(\bR\x12bypassesGovernance\"\xb1\x01\n" +
 	"\x14DeleteObjectsRequest\x12\x1b\n" +
 	"\tbucket_id\x18\x01 \x01(\x04R\bbucketId\x12\x16\n" +
 	"\x06ticket\x18\x02 \x01(\fR\x06ticket\x12=\n" +
@@ -3840,6 +4007,17 @@ const file_metadatapb_metadata_proto_rawDesc = "" +
 	"\n" +
 	"version_id\x18\v \x01(\tR\tversionId\"K\n" +
 	"\x14UpdateObjectResponse\x123\n" +
+	"\x06object\x18\x01 \x01(\v2\x1b.nimbara.metadata.v1.ObjectR\x06object\"\x80\x02\n" +
+	"\x11LockObjectRequest\x12\x1b\n" +
+	"\tbucket_id\x18\x01 \x01(\x04R\bbucketId\x12\x10\n" +
+	"\x03key\x18\x02 \x01(\tR\x03key\x12\x16\n" +
+	"\x06ticket\x18\x03 \x01(\fR\x06ticket\x12%\n" +
+	"\x0eapply_deadline\x18\x04 \x01(\x03R\rapplyDeadline\x12\x1d\n" +
+	"\n" +
+	"version_id\x18\x05 \x01(\tR\tversionId\x12-\n" +
+	"\x04lock\x18\x06 \x01(\v2\x19.nimbara.metadata.v1.LockR\x04lock\x12/\n" +
+	"\x13bypasses_governance\x18\a \x01(\bR\x12bypassesGovernance\"I\n" +
+	"\x12LockObjectResponse\x123\n" +
 	"\x06object\x18\x01 \x01(\v2\x1b.nimbara.metadata.v1.ObjectR\x06object\"\xff\x01\n" +
 	"\x13CreateUploadRequest\x12\x1b\n" +
 	"\tbucket_id\x18\x01 \x01(\x04R\bbucketId\x12\x10\n" +
@@ -3938,11 +4116,13 @@ const file_metadatapb_metadata_proto_rawDesc = "" +
 	"\x15HOLDER_STATUS_HEALTHY\x10\x00\x12\x1d\n" +
 	"\x19HOLDER_STATUS_RETRIEVABLE\x10\x01\x12\x19\n" +
 	"\x15HOLDER_STATUS_OFFLINE\x10\x02\x12\x16\n" +
-	"\x12HOLDER_STATUS_LOST\x10\x03*q\n" +
+	"\x12HOLDER_STATUS_LOST\x10\x03*\xa7\x01\n" +
 	"\rDeleteOutcome\x12\x1a\n" +
 	"\x16DELETE_OUTCOME_DELETED\x10\x00\x12\x1c\n" +
 	"\x18DELETE_OUTCOME_NOT_FOUND\x10\x01\x12&\n" +
-	"\"DELETE_OUTCOME_PRECONDITION_FAILED\x10\x022\xb8\x10\n" +
+	"\"DELETE_OUTCOME_PRECONDITION_FAILED\x10\x02\x12\x19\n" +
+	"\x15DELETE_OUTCOME_LOCKED\x10\x03\x12\x19\n" +
+	"\x15DELETE_OUTCOME_DENIED\x10\x042\x97\x11\n" +
 	"\bMetadata\x12c\n" +
 	"\fBeginSegment\x12(.nimbara.metadata.v1.BeginSegmentRequest\x1a).nimbara.metadata.v1.BeginSegmentResponse\x12l\n" +
 	"\x0fSelectMoreNodes\x12+.nimbara.metadata.v1.SelectMoreNodesRequest\x1a,.nimbara.metadata.v1.SelectMoreNodesResponse\x12f\n" +
@@ -3958,7 +4138,9 @@ const file_metadatapb_metadata_proto_rawDesc = "" +
 	"GetSegment\x12&.nimbara.metadata.v1.GetSegmentRequest\x1a'.nimbara.metadata.v1.GetSegmentResponse\x12`\n" +
 	"\vListObjects\x12'.nimbara.metadata.v1.ListObjectsRequest\x1a(.nimbara.metadata.v1.ListObjectsResponse\x12f\n" +
 	"\rDeleteObjects\x12).nimbara.metadata.v1.DeleteObjectsRequest\x1a*.nimbara.metadata.v1.DeleteObjectsResponse\x12c\n" +
-	"\fUpdateObject\x12(.nimbara.metadata.v1.UpdateObjectRequest\x1a).nimbara.metadata.v1.UpdateObjectResponse\x12c\n" +
+	"\fUpdateObject\x12(.nimbara.metadata.v1.UpdateObjectRequest\x1a).nimbara.metadata.v1.UpdateObjectResponse\x12]\n" +
+	"\n" +
+	"LockObject\x12&.nimbara.metadata.v1.LockObjectRequest\x1a'.nimbara.metadata.v1.LockObjectResponse\x12c\n" +
 	"\fCreateUpload\x12(.nimbara.metadata.v1.CreateUploadRequest\x1a).nimbara.metadata.v1.CreateUploadResponse\x12]\n" +
 	"\n" +
 	"CommitPart\x12&.nimbara.metadata.v1.CommitPartRequest\x1a'.nimbara.metadata.v1.CommitPartResponse\x12Z\n" +
@@ -3982,7 +4164,7 @@ func file_metadatapb_metadata_proto_rawDescGZIP() []byte {
 }
 
 var file_metadatapb_metadata_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_metadatapb_metadata_proto_msgTypes = make([]protoimpl.MessageInfo, 50)
+var file_metadatapb_metadata_proto_msgTypes = make([]protoimpl.MessageInfo, 52)
 var file_metadatapb_metadata_proto_goTypes = []any{
 	(HolderStatus)(0),               // 0: nimbara.metadata.v1.HolderStatus
 	(DeleteOutcome)(0),              // 1: nimbara.metadata.v1.DeleteOutcome
@@ -4019,30 +4201,33 @@ var file_metadatapb_metadata_proto_goTypes = []any{
 	(*DeleteObjectsResponse)(nil),   // 32: nimbara.metadata.v1.DeleteObjectsResponse
 	(*UpdateObjectRequest)(nil),     // 33: nimbara.metadata.v1.UpdateObjectRequest
 	(*UpdateObjectResponse)(nil),    // 34: nimbara.metadata.v1.UpdateObjectResponse
-	(*CreateUploadRequest)(nil),     // 35: nimbara.metadata.v1.CreateUploadRequest
-	(*CreateUploadResponse)(nil),    // 36: nimbara.metadata.v1.CreateUploadResponse
-	(*CommitPartRequest)(nil),       // 37: nimbara.metadata.v1.CommitPartRequest
-	(*CommitPartResponse)(nil),      // 38: nimbara.metadata.v1.CommitPartResponse
-	(*ListPartsRequest)(nil),        // 39: nimbara.metadata.v1.ListPartsRequest
-	(*ListPartsResponse)(nil),       // 40: nimbara.metadata.v1.ListPartsResponse
-	(*ListUploadsRequest)(nil),      // 41: nimbara.metadata.v1.ListUploadsRequest
-	(*ListUploadsResponse)(nil),     // 42: nimbara.metadata.v1.ListUploadsResponse
-	(*CompleteUploadRequest)(nil),   // 43: nimbara.metadata.v1.CompleteUploadRequest
-	(*CompleteUploadResponse)(nil),  // 44: nimbara.metadata.v1.CompleteUploadResponse
-	(*AbortUploadRequest)(nil),      // 45: nimbara.metadata.v1.AbortUploadRequest
-	(*AbortUploadResponse)(nil),     // 46: nimbara.metadata.v1.AbortUploadResponse
-	(*ResolveNodesRequest)(nil),     // 47: nimbara.metadata.v1.ResolveNodesRequest
-	(*NodeAddress)(nil),             // 48: nimbara.metadata.v1.NodeAddress
-	(*ResolveNodesResponse)(nil),    // 49: nimbara.metadata.v1.ResolveNodesResponse
-	(*ReportPiecesRequest)(nil),     // 50: nimbara.metadata.v1.ReportPiecesRequest
-	(*ReportPiecesResponse)(nil),    // 51: nimbara.metadata.v1.ReportPiecesResponse
-	(*Checksum)(nil),                // 52: nimbara.metadata.v1.Checksum
-	(*Attributes)(nil),              // 53: nimbara.metadata.v1.Attributes
-	(*Conditions)(nil),              // 54: nimbara.metadata.v1.Conditions
-	(*Object)(nil),                  // 55: nimbara.metadata.v1.Object
-	(*Part)(nil),                    // 56: nimbara.metadata.v1.Part
-	(*Upload)(nil),                  // 57: nimbara.metadata.v1.Upload
-	(*CompletedPart)(nil),           // 58: nimbara.metadata.v1.CompletedPart
+	(*LockObjectRequest)(nil),       // 35: nimbara.metadata.v1.LockObjectRequest
+	(*LockObjectResponse)(nil),      // 36: nimbara.metadata.v1.LockObjectResponse
+	(*CreateUploadRequest)(nil),     // 37: nimbara.metadata.v1.CreateUploadRequest
+	(*CreateUploadResponse)(nil),    // 38: nimbara.metadata.v1.CreateUploadResponse
+	(*CommitPartRequest)(nil),       // 39: nimbara.metadata.v1.CommitPartRequest
+	(*CommitPartResponse)(nil),      // 40: nimbara.metadata.v1.CommitPartResponse
+	(*ListPartsRequest)(nil),        // 41: nimbara.metadata.v1.ListPartsRequest
+	(*ListPartsResponse)(nil),       // 42: nimbara.metadata.v1.ListPartsResponse
+	(*ListUploadsRequest)(nil),      // 43: nimbara.metadata.v1.ListUploadsRequest
+	(*ListUploadsResponse)(nil),     // 44: nimbara.metadata.v1.ListUploadsResponse
+	(*CompleteUploadRequest)(nil),   // 45: nimbara.metadata.v1.CompleteUploadRequest
+	(*CompleteUploadResponse)(nil),  // 46: nimbara.metadata.v1.CompleteUploadResponse
+	(*AbortUploadRequest)(nil),      // 47: nimbara.metadata.v1.AbortUploadRequest
+	(*AbortUploadResponse)(nil),     // 48: nimbara.metadata.v1.AbortUploadResponse
+	(*ResolveNodesRequest)(nil),     // 49: nimbara.metadata.v1.ResolveNodesRequest
+	(*NodeAddress)(nil),             // 50: nimbara.metadata.v1.NodeAddress
+	(*ResolveNodesResponse)(nil),    // 51: nimbara.metadata.v1.ResolveNodesResponse
+	(*ReportPiecesRequest)(nil),     // 52: nimbara.metadata.v1.ReportPiecesRequest
+	(*ReportPiecesResponse)(nil),    // 53: nimbara.metadata.v1.ReportPiecesResponse
+	(*Checksum)(nil),                // 54: nimbara.metadata.v1.Checksum
+	(*Attributes)(nil),              // 55: nimbara.metadata.v1.Attributes
+	(*Conditions)(nil),              // 56: nimbara.metadata.v1.Conditions
+	(*Object)(nil),                  // 57: nimbara.metadata.v1.Object
+	(*Part)(nil),                    // 58: nimbara.metadata.v1.Part
+	(*Lock)(nil),                    // 59: nimbara.metadata.v1.Lock
+	(*Upload)(nil),                  // 60: nimbara.metadata.v1.Upload
+	(*CompletedPart)(nil),           // 61: nimbara.metadata.v1.CompletedPart
 }
 var file_metadatapb_metadata_proto_depIdxs = []int32{
 	2,  // 0: nimbara.metadata.v1.BeginSegmentResponse.orders:type_name -> nimbara.metadata.v1.Orders
@@ -4051,89 +4236,93 @@ var file_metadatapb_metadata_proto_depIdxs = []int32{
 	10, // 3: nimbara.metadata.v1.Content.segment:type_name -> nimbara.metadata.v1.UploadedSegment
 	10, // 4: nimbara.metadata.v1.CommitSegmentRequest.segment:type_name -> nimbara.metadata.v1.UploadedSegment
 	11, // 5: nimbara.metadata.v1.CommitObjectRequest.content:type_name -> nimbara.metadata.v1.Content
-	52, // 6: nimbara.metadata.v1.CommitObjectRequest.checksum:type_name -> nimbara.metadata.v1.Checksum
-	53, // 7: nimbara.metadata.v1.CommitObjectRequest.attributes:type_name -> nimbara.metadata.v1.Attributes
-	54, // 8: nimbara.metadata.v1.CommitObjectRequest.conditions:type_name -> nimbara.metadata.v1.Conditions
-	55, // 9: nimbara.metadata.v1.CommitObjectResponse.object:type_name -> nimbara.metadata.v1.Object
+	54, // 6: nimbara.metadata.v1.CommitObjectRequest.checksum:type_name -> nimbara.metadata.v1.Checksum
+	55, // 7: nimbara.metadata.v1.CommitObjectRequest.attributes:type_name -> nimbara.metadata.v1.Attributes
+	56, // 8: nimbara.metadata.v1.CommitObjectRequest.conditions:type_name -> nimbara.metadata.v1.Conditions
+	57, // 9: nimbara.metadata.v1.CommitObjectResponse.object:type_name -> nimbara.metadata.v1.Object
 	10, // 10: nimbara.metadata.v1.AddReceiptsRequest.segment:type_name -> nimbara.metadata.v1.UploadedSegment
 	2,  // 11: nimbara.metadata.v1.Segment.orders:type_name -> nimbara.metadata.v1.Orders
-	55, // 12: nimbara.metadata.v1.GetObjectResponse.object:type_name -> nimbara.metadata.v1.Object
+	57, // 12: nimbara.metadata.v1.GetObjectResponse.object:type_name -> nimbara.metadata.v1.Object
 	20, // 13: nimbara.metadata.v1.GetObjectResponse.segment:type_name -> nimbara.metadata.v1.Segment
-	56, // 14: nimbara.metadata.v1.GetObjectResponse.part:type_name -> nimbara.metadata.v1.Part
-	55, // 15: nimbara.metadata.v1.HeadObjectResponse.object:type_name -> nimbara.metadata.v1.Object
-	56, // 16: nimbara.metadata.v1.HeadObjectResponse.part:type_name -> nimbara.metadata.v1.Part
+	58, // 14: nimbara.metadata.v1.GetObjectResponse.part:type_name -> nimbara.metadata.v1.Part
+	57, // 15: nimbara.metadata.v1.HeadObjectResponse.object:type_name -> nimbara.metadata.v1.Object
+	58, // 16: nimbara.metadata.v1.HeadObjectResponse.part:type_name -> nimbara.metadata.v1.Part
 	20, // 17: nimbara.metadata.v1.GetSegmentResponse.segment:type_name -> nimbara.metadata.v1.Segment
 	28, // 18: nimbara.metadata.v1.ListObjectsRequest.scope:type_name -> nimbara.metadata.v1.ListScope
-	55, // 19: nimbara.metadata.v1.ListObjectsResponse.objects:type_name -> nimbara.metadata.v1.Object
-	54, // 20: nimbara.metadata.v1.ObjectToDelete.conditions:type_name -> nimbara.metadata.v1.Conditions
+	57, // 19: nimbara.metadata.v1.ListObjectsResponse.objects:type_name -> nimbara.metadata.v1.Object
+	56, // 20: nimbara.metadata.v1.ObjectToDelete.conditions:type_name -> nimbara.metadata.v1.Conditions
 	30, // 21: nimbara.metadata.v1.DeleteObjectsRequest.objects:type_name -> nimbara.metadata.v1.ObjectToDelete
 	1,  // 22: nimbara.metadata.v1.DeleteObjectsResponse.outcomes:type_name -> nimbara.metadata.v1.DeleteOutcome
-	53, // 23: nimbara.metadata.v1.UpdateObjectRequest.attributes:type_name -> nimbara.metadata.v1.Attributes
-	54, // 24: nimbara.metadata.v1.UpdateObjectRequest.conditions:type_name -> nimbara.metadata.v1.Conditions
-	52, // 25: nimbara.metadata.v1.UpdateObjectRequest.checksum:type_name -> nimbara.metadata.v1.Checksum
-	55, // 26: nimbara.metadata.v1.UpdateObjectResponse.object:type_name -> nimbara.metadata.v1.Object
-	53, // 27: nimbara.metadata.v1.CreateUploadRequest.attributes:type_name -> nimbara.metadata.v1.Attributes
-	52, // 28: nimbara.metadata.v1.CreateUploadRequest.checksum:type_name -> nimbara.metadata.v1.Checksum
-	11, // 29: nimbara.metadata.v1.CommitPartRequest.content:type_name -> nimbara.metadata.v1.Content
-	52, // 30: nimbara.metadata.v1.CommitPartRequest.checksum:type_name -> nimbara.metadata.v1.Checksum
-	56, // 31: nimbara.metadata.v1.CommitPartResponse.part:type_name -> nimbara.metadata.v1.Part
-	57, // 32: nimbara.metadata.v1.ListPartsResponse.upload:type_name -> nimbara.metadata.v1.Upload
-	56, // 33: nimbara.metadata.v1.ListPartsResponse.parts:type_name -> nimbara.metadata.v1.Part
-	55, // 34: nimbara.metadata.v1.ListPartsResponse.object:type_name -> nimbara.metadata.v1.Object
-	28, // 35: nimbara.metadata.v1.ListUploadsRequest.scope:type_name -> nimbara.metadata.v1.ListScope
-	57, // 36: nimbara.metadata.v1.ListUploadsResponse.uploads:type_name -> nimbara.metadata.v1.Upload
-	58, // 37: nimbara.metadata.v1.CompleteUploadRequest.parts:type_name -> nimbara.metadata.v1.CompletedPart
-	52, // 38: nimbara.metadata.v1.CompleteUploadRequest.checksum:type_name -> nimbara.metadata.v1.Checksum
-	54, // 39: nimbara.metadata.v1.CompleteUploadRequest.conditions:type_name -> nimbara.metadata.v1.Conditions
-	55, // 40: nimbara.metadata.v1.CompleteUploadResponse.object:type_name -> nimbara.metadata.v1.Object
-	48, // 41: nimbara.metadata.v1.ResolveNodesResponse.nodes:type_name -> nimbara.metadata.v1.NodeAddress
-	4,  // 42: nimbara.metadata.v1.Metadata.BeginSegment:input_type -> nimbara.metadata.v1.BeginSegmentRequest
-	6,  // 43: nimbara.metadata.v1.Metadata.SelectMoreNodes:input_type -> nimbara.metadata.v1.SelectMoreNodesRequest
-	8,  // 44: nimbara.metadata.v1.Metadata.BeginMutation:input_type -> nimbara.metadata.v1.BeginMutationRequest
-	12, // 45: nimbara.metadata.v1.Metadata.CommitSegment:input_type -> nimbara.metadata.v1.CommitSegmentRequest
-	14, // 46: nimbara.metadata.v1.Metadata.AbortStream:input_type -> nimbara.metadata.v1.AbortStreamRequest
-	16, // 47: nimbara.metadata.v1.Metadata.CommitObject:input_type -> nimbara.metadata.v1.CommitObjectRequest
-	18, // 48: nimbara.metadata.v1.Metadata.AddReceipts:input_type -> nimbara.metadata.v1.AddReceiptsRequest
-	21, // 49: nimbara.metadata.v1.Metadata.GetObject:input_type -> nimbara.metadata.v1.GetObjectRequest
-	23, // 50: nimbara.metadata.v1.Metadata.HeadObject:input_type -> nimbara.metadata.v1.HeadObjectRequest
-	25, // 51: nimbara.metadata.v1.Metadata.GetSegment:input_type -> nimbara.metadata.v1.GetSegmentRequest
-	27, // 52: nimbara.metadata.v1.Metadata.ListObjects:input_type -> nimbara.metadata.v1.ListObjectsRequest
-	31, // 53: nimbara.metadata.v1.Metadata.DeleteObjects:input_type -> nimbara.metadata.v1.DeleteObjectsRequest
-	33, // 54: nimbara.metadata.v1.Metadata.UpdateObject:input_type -> nimbara.metadata.v1.UpdateObjectRequest
-	35, // 55: nimbara.metadata.v1.Metadata.CreateUpload:input_type -> nimbara.metadata.v1.CreateUploadRequest
-	37, // 56: nimbara.metadata.v1.Metadata.CommitPart:input_type -> nimbara.metadata.v1.CommitPartRequest
-	39, // 57: nimbara.metadata.v1.Metadata.ListParts:input_type -> nimbara.metadata.v1.ListPartsRequest
-	41, // 58: nimbara.metadata.v1.Metadata.ListUploads:input_type -> nimbara.metadata.v1.ListUploadsRequest
-	43, // 59: nimbara.metadata.v1.Metadata.CompleteUpload:input_type -> nimbara.metadata.v1.CompleteUploadRequest
-	45, // 60: nimbara.metadata.v1.Metadata.AbortUpload:input_type -> nimbara.metadata.v1.AbortUploadRequest
-	47, // 61: nimbara.metadata.v1.Metadata.ResolveNodes:input_type -> nimbara.metadata.v1.ResolveNodesRequest
-	50, // 62: nimbara.metadata.v1.Metadata.ReportPieces:input_type -> nimbara.metadata.v1.ReportPiecesRequest
-	5,  // 63: nimbara.metadata.v1.Metadata.BeginSegment:output_type -> nimbara.metadata.v1.BeginSegmentResponse
-	7,  // 64: nimbara.metadata.v1.Metadata.SelectMoreNodes:output_type -> nimbara.metadata.v1.SelectMoreNodesResponse
-	9,  // 65: nimbara.metadata.v1.Metadata.BeginMutation:output_type -> nimbara.metadata.v1.BeginMutationResponse
-	13, // 66: nimbara.metadata.v1.Metadata.CommitSegment:output_type -> nimbara.metadata.v1.CommitSegmentResponse
-	15, // 67: nimbara.metadata.v1.Metadata.AbortStream:output_type -> nimbara.metadata.v1.AbortStreamResponse
-	17, // 68: nimbara.metadata.v1.Metadata.CommitObject:output_type -> nimbara.metadata.v1.CommitObjectResponse
-	19, // 69: nimbara.metadata.v1.Metadata.AddReceipts:output_type -> nimbara.metadata.v1.AddReceiptsResponse
-	22, // 70: nimbara.metadata.v1.Metadata.GetObject:output_type -> nimbara.metadata.v1.GetObjectResponse
-	24, // 71: nimbara.metadata.v1.Metadata.HeadObject:output_type -> nimbara.metadata.v1.HeadObjectResponse
-	26, // 72: nimbara.metadata.v1.Metadata.GetSegment:output_type -> nimbara.metadata.v1.GetSegmentResponse
-	29, // 73: nimbara.metadata.v1.Metadata.ListObjects:output_type -> nimbara.metadata.v1.ListObjectsResponse
-	32, // 74: nimbara.metadata.v1.Metadata.DeleteObjects:output_type -> nimbara.metadata.v1.DeleteObjectsResponse
-	34, // 75: nimbara.metadata.v1.Metadata.UpdateObject:output_type -> nimbara.metadata.v1.UpdateObjectResponse
-	36, // 76: nimbara.metadata.v1.Metadata.CreateUpload:output_type -> nimbara.metadata.v1.CreateUploadResponse
-	38, // 77: nimbara.metadata.v1.Metadata.CommitPart:output_type -> nimbara.metadata.v1.CommitPartResponse
-	40, // 78: nimbara.metadata.v1.Metadata.ListParts:output_type -> nimbara.metadata.v1.ListPartsResponse
-	42, // 79: nimbara.metadata.v1.Metadata.ListUploads:output_type -> nimbara.metadata.v1.ListUploadsResponse
-	44, // 80: nimbara.metadata.v1.Metadata.CompleteUpload:output_type -> nimbara.metadata.v1.CompleteUploadResponse
-	46, // 81: nimbara.metadata.v1.Metadata.AbortUpload:output_type -> nimbara.metadata.v1.AbortUploadResponse
-	49, // 82: nimbara.metadata.v1.Metadata.ResolveNodes:output_type -> nimbara.metadata.v1.ResolveNodesResponse
-	51, // 83: nimbara.metadata.v1.Metadata.ReportPieces:output_type -> nimbara.metadata.v1.ReportPiecesResponse
-	63, // [63:84] is the sub-list for method output_type
-	42, // [42:63] is the sub-list for method input_type
-	42, // [42:42] is the sub-list for extension type_name
-	42, // [42:42] is the sub-list for extension extendee
-	0,  // [0:42] is the sub-list for field type_name
+	55, // 23: nimbara.metadata.v1.UpdateObjectRequest.attributes:type_name -> nimbara.metadata.v1.Attributes
+	56, // 24: nimbara.metadata.v1.UpdateObjectRequest.conditions:type_name -> nimbara.metadata.v1.Conditions
+	54, // 25: nimbara.metadata.v1.UpdateObjectRequest.checksum:type_name -> nimbara.metadata.v1.Checksum
+	57, // 26: nimbara.metadata.v1.UpdateObjectResponse.object:type_name -> nimbara.metadata.v1.Object
+	59, // 27: nimbara.metadata.v1.LockObjectRequest.lock:type_name -> nimbara.metadata.v1.Lock
+	57, // 28: nimbara.metadata.v1.LockObjectResponse.object:type_name -> nimbara.metadata.v1.Object
+	55, // 29: nimbara.metadata.v1.CreateUploadRequest.attributes:type_name -> nimbara.metadata.v1.Attributes
+	54, // 30: nimbara.metadata.v1.CreateUploadRequest.checksum:type_name -> nimbara.metadata.v1.Checksum
+	11, // 31: nimbara.metadata.v1.CommitPartRequest.content:type_name -> nimbara.metadata.v1.Content
+	54, // 32: nimbara.metadata.v1.CommitPartRequest.checksum:type_name -> nimbara.metadata.v1.Checksum
+	58, // 33: nimbara.metadata.v1.CommitPartResponse.part:type_name -> nimbara.metadata.v1.Part
+	60, // 34: nimbara.metadata.v1.ListPartsResponse.upload:type_name -> nimbara.metadata.v1.Upload
+	58, // 35: nimbara.metadata.v1.ListPartsResponse.parts:type_name -> nimbara.metadata.v1.Part
+	57, // 36: nimbara.metadata.v1.ListPartsResponse.object:type_name -> nimbara.metadata.v1.Object
+	28, // 37: nimbara.metadata.v1.ListUploadsRequest.scope:type_name -> nimbara.metadata.v1.ListScope
+	60, // 38: nimbara.metadata.v1.ListUploadsResponse.uploads:type_name -> nimbara.metadata.v1.Upload
+	61, // 39: nimbara.metadata.v1.CompleteUploadRequest.parts:type_name -> nimbara.metadata.v1.CompletedPart
+	54, // 40: nimbara.metadata.v1.CompleteUploadRequest.checksum:type_name -> nimbara.metadata.v1.Checksum
+	56, // 41: nimbara.metadata.v1.CompleteUploadRequest.conditions:type_name -> nimbara.metadata.v1.Conditions
+	57, // 42: nimbara.metadata.v1.CompleteUploadResponse.object:type_name -> nimbara.metadata.v1.Object
+	50, // 43: nimbara.metadata.v1.ResolveNodesResponse.nodes:type_name -> nimbara.metadata.v1.NodeAddress
+	4,  // 44: nimbara.metadata.v1.Metadata.BeginSegment:input_type -> nimbara.metadata.v1.BeginSegmentRequest
+	6,  // 45: nimbara.metadata.v1.Metadata.SelectMoreNodes:input_type -> nimbara.metadata.v1.SelectMoreNodesRequest
+	8,  // 46: nimbara.metadata.v1.Metadata.BeginMutation:input_type -> nimbara.metadata.v1.BeginMutationRequest
+	12, // 47: nimbara.metadata.v1.Metadata.CommitSegment:input_type -> nimbara.metadata.v1.CommitSegmentRequest
+	14, // 48: nimbara.metadata.v1.Metadata.AbortStream:input_type -> nimbara.metadata.v1.AbortStreamRequest
+	16, // 49: nimbara.metadata.v1.Metadata.CommitObject:input_type -> nimbara.metadata.v1.CommitObjectRequest
+	18, // 50: nimbara.metadata.v1.Metadata.AddReceipts:input_type -> nimbara.metadata.v1.AddReceiptsRequest
+	21, // 51: nimbara.metadata.v1.Metadata.GetObject:input_type -> nimbara.metadata.v1.GetObjectRequest
+	23, // 52: nimbara.metadata.v1.Metadata.HeadObject:input_type -> nimbara.metadata.v1.HeadObjectRequest
+	25, // 53: nimbara.metadata.v1.Metadata.GetSegment:input_type -> nimbara.metadata.v1.GetSegmentRequest
+	27, // 54: nimbara.metadata.v1.Metadata.ListObjects:input_type -> nimbara.metadata.v1.ListObjectsRequest
+	31, // 55: nimbara.metadata.v1.Metadata.DeleteObjects:input_type -> nimbara.metadata.v1.DeleteObjectsRequest
+	33, // 56: nimbara.metadata.v1.Metadata.UpdateObject:input_type -> nimbara.metadata.v1.UpdateObjectRequest
+	35, // 57: nimbara.metadata.v1.Metadata.LockObject:input_type -> nimbara.metadata.v1.LockObjectRequest
+	37, // 58: nimbara.metadata.v1.Metadata.CreateUpload:input_type -> nimbara.metadata.v1.CreateUploadRequest
+	39, // 59: nimbara.metadata.v1.Metadata.CommitPart:input_type -> nimbara.metadata.v1.CommitPartRequest
+	41, // 60: nimbara.metadata.v1.Metadata.ListParts:input_type -> nimbara.metadata.v1.ListPartsRequest
+	43, // 61: nimbara.metadata.v1.Metadata.ListUploads:input_type -> nimbara.metadata.v1.ListUploadsRequest
+	45, // 62: nimbara.metadata.v1.Metadata.CompleteUpload:input_type -> nimbara.metadata.v1.CompleteUploadRequest
+	47, // 63: nimbara.metadata.v1.Metadata.AbortUpload:input_type -> nimbara.metadata.v1.AbortUploadRequest
+	49, // 64: nimbara.metadata.v1.Metadata.ResolveNodes:input_type -> nimbara.metadata.v1.ResolveNodesRequest
+	52, // 65: nimbara.metadata.v1.Metadata.ReportPieces:input_type -> nimbara.metadata.v1.ReportPiecesRequest
+	5,  // 66: nimbara.metadata.v1.Metadata.BeginSegment:output_type -> nimbara.metadata.v1.BeginSegmentResponse
+	7,  // 67: nimbara.metadata.v1.Metadata.SelectMoreNodes:output_type -> nimbara.metadata.v1.SelectMoreNodesResponse
+	9,  // 68: nimbara.metadata.v1.Metadata.BeginMutation:output_type -> nimbara.metadata.v1.BeginMutationResponse
+	13, // 69: nimbara.metadata.v1.Metadata.CommitSegment:output_type -> nimbara.metadata.v1.CommitSegmentResponse
+	15, // 70: nimbara.metadata.v1.Metadata.AbortStream:output_type -> nimbara.metadata.v1.AbortStreamResponse
+	17, // 71: nimbara.metadata.v1.Metadata.CommitObject:output_type -> nimbara.metadata.v1.CommitObjectResponse
+	19, // 72: nimbara.metadata.v1.Metadata.AddReceipts:output_type -> nimbara.metadata.v1.AddReceiptsResponse
+	22, // 73: nimbara.metadata.v1.Metadata.GetObject:output_type -> nimbara.metadata.v1.GetObjectResponse
+	24, // 74: nimbara.metadata.v1.Metadata.HeadObject:output_type -> nimbara.metadata.v1.HeadObjectResponse
+	26, // 75: nimbara.metadata.v1.Metadata.GetSegment:output_type -> nimbara.metadata.v1.GetSegmentResponse
+	29, // 76: nimbara.metadata.v1.Metadata.ListObjects:output_type -> nimbara.metadata.v1.ListObjectsResponse
+	32, // 77: nimbara.metadata.v1.Metadata.DeleteObjects:output_type -> nimbara.metadata.v1.DeleteObjectsResponse
+	34, // 78: nimbara.metadata.v1.Metadata.UpdateObject:output_type -> nimbara.metadata.v1.UpdateObjectResponse
+	36, // 79: nimbara.metadata.v1.Metadata.LockObject:output_type -> nimbara.metadata.v1.LockObjectResponse
+	38, // 80: nimbara.metadata.v1.Metadata.CreateUpload:output_type -> nimbara.metadata.v1.CreateUploadResponse
+	40, // 81: nimbara.metadata.v1.Metadata.CommitPart:output_type -> nimbara.metadata.v1.CommitPartResponse
+	42, // 82: nimbara.metadata.v1.Metadata.ListParts:output_type -> nimbara.metadata.v1.ListPartsResponse
+	44, // 83: nimbara.metadata.v1.Metadata.ListUploads:output_type -> nimbara.metadata.v1.ListUploadsResponse
+	46, // 84: nimbara.metadata.v1.Metadata.CompleteUpload:output_type -> nimbara.metadata.v1.CompleteUploadResponse
+	48, // 85: nimbara.metadata.v1.Metadata.AbortUpload:output_type -> nimbara.metadata.v1.AbortUploadResponse
+	51, // 86: nimbara.metadata.v1.Metadata.ResolveNodes:output_type -> nimbara.metadata.v1.ResolveNodesResponse
+	53, // 87: nimbara.metadata.v1.Metadata.ReportPieces:output_type -> nimbara.metadata.v1.ReportPiecesResponse
+	66, // [66:88] is the sub-list for method output_type
+	44, // [44:66] is the sub-list for method input_type
+	44, // [44:44] is the sub-list for extension type_name
+	44, // [44:44] is the sub-list for extension extendee
+	0,  // [0:44] is the sub-list for field type_name
 }
 
 func init() { file_metadatapb_metadata_proto_init() }
@@ -4142,14 +4331,14 @@ func file_metadatapb_metadata_proto_init() {
 		return
 	}
 	file_metadatapb_object_proto_init()
-	file_metadatapb_metadata_proto_msgTypes[41].OneofWrappers = []any{}
+	file_metadatapb_metadata_proto_msgTypes[43].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_metadatapb_metadata_proto_rawDesc), len(file_metadatapb_metadata_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   50,
+			NumMessages:   52,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -32,6 +32,7 @@ const (
 	Metadata_ListObjects_FullMethodName     = "/nimbara.metadata.v1.Metadata/ListObjects"
 	Metadata_DeleteObjects_FullMethodName   = "/nimbara.metadata.v1.Metadata/DeleteObjects"
 	Metadata_UpdateObject_FullMethodName    = "/nimbara.metadata.v1.Metadata/UpdateObject"
+	Metadata_LockObject_FullMethodName      = "/nimbara.metadata.v1.Metadata/LockObject"
 	Metadata_CreateUpload_FullMethodName    = "/nimbara.metadata.v1.Metadata/CreateUpload"
 	Metadata_CommitPart_FullMethodName      = "/nimbara.metadata.v1.Metadata/CommitPart"
 	Metadata_ListParts_FullMethodName       = "/nimbara.metadata.v1.Metadata/ListParts"
@@ -92,6 +93,8 @@ type MetadataClient interface {
 	// UpdateObject gives VERSION_IMMUTABLE for a change of the metadata or the checksum of a version
 	// that an overwrite would keep.
 	UpdateObject(ctx context.Context, in *UpdateObjectRequest, opts ...grpc.CallOption) (*UpdateObjectResponse, error)
+	// LockObject gives OBJECT_LOCKED for a change that weakens a retention. No quota applies to it.
+	LockObject(ctx context.Context, in *LockObjectRequest, opts ...grpc.CallOption) (*LockObjectResponse, error)
 	CreateUpload(ctx context.Context, in *CreateUploadRequest, opts ...grpc.CallOption) (*CreateUploadResponse, error)
 	// CommitPart replaces any earlier part with the same number.
 	CommitPart(ctx context.Context, in *CommitPartRequest, opts ...grpc.CallOption) (*CommitPartResponse, error)
@@ -246,6 +249,16 @@ func (c *metadataClient) UpdateObject(ctx context.Context, in *UpdateObjectReque
 	return out, nil
 }
 
+func (c *metadataClient) LockObject(ctx context.Context, in *LockObjectRequest, opts ...grpc.CallOption) (*LockObjectResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(LockObjectResponse)
+	err := c.cc.Invoke(ctx, Metadata_LockObject_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *metadataClient) CreateUpload(ctx context.Context, in *CreateUploadRequest, opts ...grpc.CallOption) (*CreateUploadResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(CreateUploadResponse)
@@ -376,6 +389,8 @@ type MetadataServer interface {
 	// UpdateObject gives VERSION_IMMUTABLE for a change of the metadata or the checksum of a version
 	// that an overwrite would keep.
 	UpdateObject(context.Context, *UpdateObjectRequest) (*UpdateObjectResponse, error)
+	// LockObject gives OBJECT_LOCKED for a change that weakens a retention. No quota applies to it.
+	LockObject(context.Context, *LockObjectRequest) (*LockObjectResponse, error)
 	CreateUpload(context.Context, *CreateUploadRequest) (*CreateUploadResponse, error)
 	// CommitPart replaces any earlier part with the same number.
 	CommitPart(context.Context, *CommitPartRequest) (*CommitPartResponse, error)
@@ -438,6 +453,9 @@ func (UnimplementedMetadataServer) DeleteObjects(context.Context, *DeleteObjects
 }
 func (UnimplementedMetadataServer) UpdateObject(context.Context, *UpdateObjectRequest) (*UpdateObjectResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method UpdateObject not implemented")
+}
+func (UnimplementedMetadataServer) LockObject(context.Context, *LockObjectRequest) (*LockObjectResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method LockObject not implemented")
 }
 func (UnimplementedMetadataServer) CreateUpload(context.Context, *CreateUploadRequest) (*CreateUploadResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method CreateUpload not implemented")
@@ -718,6 +736,24 @@ func _Metadata_UpdateObject_Handler(srv interface{}, ctx context.Context, dec fu
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Metadata_LockObject_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(LockObjectRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(MetadataServer).LockObject(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Metadata_LockObject_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(MetadataServer).LockObject(ctx, req.(*LockObjectRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Metadata_CreateUpload_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(CreateUploadRequest)
 	if err := dec(in); err != nil {
@@ -920,6 +956,10 @@ var Metadata_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "UpdateObject",
 			Handler:    _Metadata_UpdateObject_Handler,
+		},
+		{
+			MethodName: "LockObject",
+			Handler:    _Metadata_LockObject_Handler,
 		},
 		{
 			MethodName: "CreateUpload",

@@ -21,6 +21,105 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type RetentionMode int32
+
+const (
+	RetentionMode_RETENTION_MODE_NONE RetentionMode = 0
+	// A key with the permission to bypass it may shorten the retention or delete the version.
+	RetentionMode_RETENTION_MODE_GOVERNANCE RetentionMode = 1
+	RetentionMode_RETENTION_MODE_COMPLIANCE RetentionMode = 2
+)
+
+// Enum value maps for RetentionMode.
+var (
+	RetentionMode_name = map[int32]string{
+		0: "RETENTION_MODE_NONE",
+		1: "RETENTION_MODE_GOVERNANCE",
+		2: "RETENTION_MODE_COMPLIANCE",
+	}
+	RetentionMode_value = map[string]int32{
+		"RETENTION_MODE_NONE":       0,
+		"RETENTION_MODE_GOVERNANCE": 1,
+		"RETENTION_MODE_COMPLIANCE": 2,
+	}
+)
+
+func (x RetentionMode) Enum() *RetentionMode {
+	p := new(RetentionMode)
+	*p = x
+	return p
+}
+
+func (x RetentionMode) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (RetentionMode) Descriptor() protoreflect.EnumDescriptor {
+	return file_metadatapb_object_proto_enumTypes[0].Descriptor()
+}
+
+func (RetentionMode) Type() protoreflect.EnumType {
+	return &file_metadatapb_object_proto_enumTypes[0]
+}
+
+func (x RetentionMode) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use RetentionMode.Descriptor instead.
+func (RetentionMode) EnumDescriptor() ([]byte, []int) {
+	return file_metadatapb_object_proto_rawDescGZIP(), []int{0}
+}
+
+type LegalHold int32
+
+const (
+	LegalHold_LEGAL_HOLD_UNSET LegalHold = 0
+	LegalHold_LEGAL_HOLD_OFF   LegalHold = 1
+	LegalHold_LEGAL_HOLD_ON    LegalHold = 2
+)
+
+// Enum value maps for LegalHold.
+var (
+	LegalHold_name = map[int32]string{
+		0: "LEGAL_HOLD_UNSET",
+		1: "LEGAL_HOLD_OFF",
+		2: "LEGAL_HOLD_ON",
+	}
+	LegalHold_value = map[string]int32{
+		"LEGAL_HOLD_UNSET": 0,
+		"LEGAL_HOLD_OFF":   1,
+		"LEGAL_HOLD_ON":    2,
+	}
+)
+
+func (x LegalHold) Enum() *LegalHold {
+	p := new(LegalHold)
+	*p = x
+	return p
+}
+
+func (x LegalHold) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (LegalHold) Descriptor() protoreflect.EnumDescriptor {
+	return file_metadatapb_object_proto_enumTypes[1].Descriptor()
+}
+
+func (LegalHold) Type() protoreflect.EnumType {
+	return &file_metadatapb_object_proto_enumTypes[1]
+}
+
+func (x LegalHold) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use LegalHold.Descriptor instead.
+func (LegalHold) EnumDescriptor() ([]byte, []int) {
+	return file_metadatapb_object_proto_rawDescGZIP(), []int{1}
+}
+
 // Attributes is what a customer stores with an object besides its bytes.
 type Attributes struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -28,8 +127,11 @@ type Attributes struct {
 	ContentHeaders map[string]string `protobuf:"bytes,1,rep,name=content_headers,json=contentHeaders,proto3" json:"content_headers,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	UserMetadata   map[string]string `protobuf:"bytes,2,rep,name=user_metadata,json=userMetadata,proto3" json:"user_metadata,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	Tags           map[string]string `protobuf:"bytes,3,rep,name=tags,proto3" json:"tags,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Only LockObject changes it. A coordinator refuses unknown fields of this message, so none
+	// stores a version without the lock that its writer requested.
+	Lock          *Lock `protobuf:"bytes,4,opt,name=lock,proto3" json:"lock,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Attributes) Reset() {
@@ -83,6 +185,171 @@ func (x *Attributes) GetTags() map[string]string {
 	return nil
 }
 
+func (x *Attributes) GetLock() *Lock {
+	if x != nil {
+		return x.Lock
+	}
+	return nil
+}
+
+type Retention struct {
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	Mode            RetentionMode          `protobuf:"varint,1,opt,name=mode,proto3,enum=nimbara.metadata.v1.RetentionMode" json:"mode,omitempty"`
+	UntilUnixMillis int64                  `protobuf:"varint,2,opt,name=until_unix_millis,json=untilUnixMillis,proto3" json:"until_unix_millis,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *Retention) Reset() {
+	*x = Retention{}
+	mi := &file_metadatapb_object_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Retention) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Retention) ProtoMessage() {}
+
+func (x *Retention) ProtoReflect() protoreflect.Message {
+	mi := &file_metadatapb_object_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Retention.ProtoReflect.Descriptor instead.
+func (*Retention) Descriptor() ([]byte, []int) {
+	return file_metadatapb_object_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Retention) GetMode() RetentionMode {
+	if x != nil {
+		return x.Mode
+	}
+	return RetentionMode_RETENTION_MODE_NONE
+}
+
+func (x *Retention) GetUntilUnixMillis() int64 {
+	if x != nil {
+		return x.UntilUnixMillis
+	}
+	return 0
+}
+
+// Lock keeps a version from being destroyed. The retention and the legal hold are independent.
+type Lock struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Retention     *Retention             `protobuf:"bytes,1,opt,name=retention,proto3" json:"retention,omitempty"`
+	LegalHold     LegalHold              `protobuf:"varint,2,opt,name=legal_hold,json=legalHold,proto3,enum=nimbara.metadata.v1.LegalHold" json:"legal_hold,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Lock) Reset() {
+	*x = Lock{}
+	mi := &file_metadatapb_object_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Lock) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Lock) ProtoMessage() {}
+
+func (x *Lock) ProtoReflect() protoreflect.Message {
+	mi := &file_metadatapb_object_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Lock.ProtoReflect.Descriptor instead.
+func (*Lock) Descriptor() ([]byte, []int) {
+	return file_metadatapb_object_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Lock) GetRetention() *Retention {
+	if x != nil {
+		return x.Retention
+	}
+	return nil
+}
+
+func (x *Lock) GetLegalHold() LegalHold {
+	if x != nil {
+		return x.LegalHold
+	}
+	return LegalHold_LEGAL_HOLD_UNSET
+}
+
+// Expiration is the earliest time at which a lifecycle rule expires a current version.
+type Expiration struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	UnixSeconds   int64                  `protobuf:"varint,1,opt,name=unix_seconds,json=unixSeconds,proto3" json:"unix_seconds,omitempty"`
+	RuleId        string                 `protobuf:"bytes,2,opt,name=rule_id,json=ruleId,proto3" json:"rule_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Expiration) Reset() {
+	*x = Expiration{}
+	mi := &file_metadatapb_object_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Expiration) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Expiration) ProtoMessage() {}
+
+func (x *Expiration) ProtoReflect() protoreflect.Message {
+	mi := &file_metadatapb_object_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Expiration.ProtoReflect.Descriptor instead.
+func (*Expiration) Descriptor() ([]byte, []int) {
+	return file_metadatapb_object_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Expiration) GetUnixSeconds() int64 {
+	if x != nil {
+		return x.UnixSeconds
+	}
+	return 0
+}
+
+func (x *Expiration) GetRuleId() string {
+	if x != nil {
+		return x.RuleId
+	}
+	return ""
+}
+
 // Checksum is stored as given; coordinators never see the bytes that it covers.
 type Checksum struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -98,7 +365,7 @@ type Checksum struct {
 
 func (x *Checksum) Reset() {
 	*x = Checksum{}
-	mi := &file_metadatapb_object_proto_msgTypes[1]
+	mi := &file_metadatapb_object_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -110,7 +377,7 @@ func (x *Checksum) String() string {
 func (*Checksum) ProtoMessage() {}
 
 func (x *Checksum) ProtoReflect() protoreflect.Message {
-	mi := &file_metadatapb_object_proto_msgTypes[1]
+	mi := &file_metadatapb_object_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -123,7 +390,7 @@ func (x *Checksum) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checksum.ProtoReflect.Descriptor instead.
 func (*Checksum) Descriptor() ([]byte, []int) {
-	return file_metadatapb_object_proto_rawDescGZIP(), []int{1}
+	return file_metadatapb_object_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Checksum) GetAlgorithm() string {
@@ -174,14 +441,16 @@ type Object struct {
 	// Set in a listing of versions unless this is the key's latest. It is not stored.
 	IsNoncurrent bool `protobuf:"varint,13,opt,name=is_noncurrent,json=isNoncurrent,proto3" json:"is_noncurrent,omitempty"`
 	// The number of updates of this version's attributes or checksum, from feature version 4.
-	UpdateCount   uint64 `protobuf:"varint,14,opt,name=update_count,json=updateCount,proto3" json:"update_count,omitempty"`
+	UpdateCount uint64 `protobuf:"varint,14,opt,name=update_count,json=updateCount,proto3" json:"update_count,omitempty"`
+	// Set by a read or a write of the current version. It is not stored.
+	Expiration    *Expiration `protobuf:"bytes,15,opt,name=expiration,proto3" json:"expiration,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Object) Reset() {
 	*x = Object{}
-	mi := &file_metadatapb_object_proto_msgTypes[2]
+	mi := &file_metadatapb_object_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -193,7 +462,7 @@ func (x *Object) String() string {
 func (*Object) ProtoMessage() {}
 
 func (x *Object) ProtoReflect() protoreflect.Message {
-	mi := &file_metadatapb_object_proto_msgTypes[2]
+	mi := &file_metadatapb_object_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -206,7 +475,7 @@ func (x *Object) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Object.ProtoReflect.Descriptor instead.
 func (*Object) Descriptor() ([]byte, []int) {
-	return file_metadatapb_object_proto_rawDescGZIP(), []int{2}
+	return file_metadatapb_object_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Object) GetKey() string {
@@ -307,6 +576,13 @@ func (x *Object) GetUpdateCount() uint64 {
 	return 0
 }
 
+func (x *Object) GetExpiration() *Expiration {
+	if x != nil {
+		return x.Expiration
+	}
+	return nil
+}
+
 type Part struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// In a completed object, parts are renumbered from 1 without gaps.
@@ -323,7 +599,7 @@ type Part struct {
 
 func (x *Part) Reset() {
 	*x = Part{}
-	mi := &file_metadatapb_object_proto_msgTypes[3]
+	mi := &file_metadatapb_object_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -335,7 +611,7 @@ func (x *Part) String() string {
 func (*Part) ProtoMessage() {}
 
 func (x *Part) ProtoReflect() protoreflect.Message {
-	mi := &file_metadatapb_object_proto_msgTypes[3]
+	mi := &file_metadatapb_object_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -348,7 +624,7 @@ func (x *Part) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Part.ProtoReflect.Descriptor instead.
 func (*Part) Descriptor() ([]byte, []int) {
-	return file_metadatapb_object_proto_rawDescGZIP(), []int{3}
+	return file_metadatapb_object_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Part) GetNumber() uint32 {
@@ -410,7 +686,7 @@ type Upload struct {
 
 func (x *Upload) Reset() {
 	*x = Upload{}
-	mi := &file_metadatapb_object_proto_msgTypes[4]
+	mi := &file_metadatapb_object_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -422,7 +698,7 @@ func (x *Upload) String() string {
 func (*Upload) ProtoMessage() {}
 
 func (x *Upload) ProtoReflect() protoreflect.Message {
-	mi := &file_metadatapb_object_proto_msgTypes[4]
+	mi := &file_metadatapb_object_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -435,7 +711,7 @@ func (x *Upload) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Upload.ProtoReflect.Descriptor instead.
 func (*Upload) Descriptor() ([]byte, []int) {
-	return file_metadatapb_object_proto_rawDescGZIP(), []int{4}
+	return file_metadatapb_object_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Upload) GetKey() string {
@@ -490,7 +766,7 @@ type Conditions struct {
 
 func (x *Conditions) Reset() {
 	*x = Conditions{}
-	mi := &file_metadatapb_object_proto_msgTypes[5]
+	mi := &file_metadatapb_object_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -502,7 +778,7 @@ func (x *Conditions) String() string {
 func (*Conditions) ProtoMessage() {}
 
 func (x *Conditions) ProtoReflect() protoreflect.Message {
-	mi := &file_metadatapb_object_proto_msgTypes[5]
+	mi := &file_metadatapb_object_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -515,7 +791,7 @@ func (x *Conditions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Conditions.ProtoReflect.Descriptor instead.
 func (*Conditions) Descriptor() ([]byte, []int) {
-	return file_metadatapb_object_proto_rawDescGZIP(), []int{5}
+	return file_metadatapb_object_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Conditions) GetIfMatch() string {
@@ -558,7 +834,7 @@ type CompletedPart struct {
 
 func (x *CompletedPart) Reset() {
 	*x = CompletedPart{}
-	mi := &file_metadatapb_object_proto_msgTypes[6]
+	mi := &file_metadatapb_object_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -570,7 +846,7 @@ func (x *CompletedPart) String() string {
 func (*CompletedPart) ProtoMessage() {}
 
 func (x *CompletedPart) ProtoReflect() protoreflect.Message {
-	mi := &file_metadatapb_object_proto_msgTypes[6]
+	mi := &file_metadatapb_object_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -583,7 +859,7 @@ func (x *CompletedPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompletedPart.ProtoReflect.Descriptor instead.
 func (*CompletedPart) Descriptor() ([]byte, []int) {
-	return file_metadatapb_object_proto_rawDescGZIP(), []int{6}
+	return file_metadatapb_object_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *CompletedPart) GetNumber() uint32 {
@@ -611,12 +887,13 @@ var File_metadatapb_object_proto protoreflect.FileDescriptor
 
 const file_metadatapb_object_proto_rawDesc = "" +
 	"\n" +
-	"\x17metadatapb/object.proto\x12\x13nimbara.metadata.v1\"\xbe\x03\n" +
+	"\x17metadatapb/object.proto\x12\x13nimbara.metadata.v1\"\xed\x03\n" +
 	"\n" +
 	"Attributes\x12\\\n" +
 	"\x0fcontent_headers\x18\x01 \x03(\v23.nimbara.metadata.v1.Attributes.ContentHeadersEntryR\x0econtentHeaders\x12V\n" +
 	"\ruser_metadata\x18\x02 \x03(\v21.nimbara.metadata.v1.Attributes.UserMetadataEntryR\fuserMetadata\x12=\n" +
-	"\x04tags\x18\x03 \x03(\v2).nimbara.metadata.v1.Attributes.TagsEntryR\x04tags\x1aA\n" +
+	"\x04tags\x18\x03 \x03(\v2).nimbara.metadata.v1.Attributes.TagsEntryR\x04tags\x12-\n" +
+	"\x04lock\x18\x04 \x01(\v2\x19.nimbara.metadata.v1.LockR\x04lock\x1aA\n" +
 	"\x13ContentHeadersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1a?\n" +
@@ -625,11 +902,22 @@ const file_metadatapb_object_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1a7\n" +
 	"\tTagsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"R\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"o\n" +
+	"\tRetention\x126\n" +
+	"\x04mode\x18\x01 \x01(\x0e2\".nimbara.metadata.v1.RetentionModeR\x04mode\x12*\n" +
+	"\x11until_unix_millis\x18\x02 \x01(\x03R\x0funtilUnixMillis\"\x83\x01\n" +
+	"\x04Lock\x12<\n" +
+	"\tretention\x18\x01 \x01(\v2\x1e.nimbara.metadata.v1.RetentionR\tretention\x12=\n" +
+	"\n" +
+	"legal_hold\x18\x02 \x01(\x0e2\x1e.nimbara.metadata.v1.LegalHoldR\tlegalHold\"H\n" +
+	"\n" +
+	"Expiration\x12!\n" +
+	"\funix_seconds\x18\x01 \x01(\x03R\vunixSeconds\x12\x17\n" +
+	"\arule_id\x18\x02 \x01(\tR\x06ruleId\"R\n" +
 	"\bChecksum\x12\x1c\n" +
 	"\talgorithm\x18\x01 \x01(\tR\talgorithm\x12\x12\n" +
 	"\x04type\x18\x02 \x01(\tR\x04type\x12\x14\n" +
-	"\x05value\x18\x03 \x01(\tR\x05value\"\x89\x04\n" +
+	"\x05value\x18\x03 \x01(\tR\x05value\"\xca\x04\n" +
 	"\x06Object\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\fR\aversion\x12\x12\n" +
@@ -649,7 +937,10 @@ const file_metadatapb_object_proto_rawDesc = "" +
 	"\bsequence\x18\v \x01(\x04R\bsequence\x12(\n" +
 	"\x10is_delete_marker\x18\f \x01(\bR\x0eisDeleteMarker\x12#\n" +
 	"\ris_noncurrent\x18\r \x01(\bR\fisNoncurrent\x12!\n" +
-	"\fupdate_count\x18\x0e \x01(\x04R\vupdateCount\"\xc9\x01\n" +
+	"\fupdate_count\x18\x0e \x01(\x04R\vupdateCount\x12?\n" +
+	"\n" +
+	"expiration\x18\x0f \x01(\v2\x1f.nimbara.metadata.v1.ExpirationR\n" +
+	"expiration\"\xc9\x01\n" +
 	"\x04Part\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x04R\x04size\x12\x12\n" +
@@ -676,7 +967,15 @@ const file_metadatapb_object_proto_rawDesc = "" +
 	"\rCompletedPart\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x12\x12\n" +
 	"\x04etag\x18\x02 \x01(\tR\x04etag\x12%\n" +
-	"\x0echecksum_value\x18\x03 \x01(\tR\rchecksumValueB-Z+github.com/nimbara/nimbara/proto/metadatapbb\x06proto3"
+	"\x0echecksum_value\x18\x03 \x01(\tR\rchecksumValue*f\n" +
+	"\rRetentionMode\x12\x17\n" +
+	"\x13RETENTION_MODE_NONE\x10\x00\x12\x1d\n" +
+	"\x19RETENTION_MODE_GOVERNANCE\x10\x01\x12\x1d\n" +
+	"\x19RETENTION_MODE_COMPLIANCE\x10\x02*H\n" +
+	"\tLegalHold\x12\x14\n" +
+	"\x10LEGAL_HOLD_UNSET\x10\x00\x12\x12\n" +
+	"\x0eLEGAL_HOLD_OFF\x10\x01\x12\x11\n" +
+	"\rLEGAL_HOLD_ON\x10\x02B-Z+github.com/nimbara/nimbara/proto/metadatapbb\x06proto3"
 
 var (
 	file_metadatapb_object_proto_rawDescOnce sync.Once
@@ -690,33 +989,44 @@ func file_metadatapb_object_proto_rawDescGZIP() []byte {
 	return file_metadatapb_object_proto_rawDescData
 }
 
-var file_metadatapb_object_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_metadatapb_object_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
+var file_metadatapb_object_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_metadatapb_object_proto_goTypes = []any{
-	(*Attributes)(nil),    // 0: nimbara.metadata.v1.Attributes
-	(*Checksum)(nil),      // 1: nimbara.metadata.v1.Checksum
-	(*Object)(nil),        // 2: nimbara.metadata.v1.Object
-	(*Part)(nil),          // 3: nimbara.metadata.v1.Part
-	(*Upload)(nil),        // 4: nimbara.metadata.v1.Upload
-	(*Conditions)(nil),    // 5: nimbara.metadata.v1.Conditions
-	(*CompletedPart)(nil), // 6: nimbara.metadata.v1.CompletedPart
-	nil,                   // 7: nimbara.metadata.v1.Attributes.ContentHeadersEntry
-	nil,                   // 8: nimbara.metadata.v1.Attributes.UserMetadataEntry
-	nil,                   // 9: nimbara.metadata.v1.Attributes.TagsEntry
+	(RetentionMode)(0),    // 0: nimbara.metadata.v1.RetentionMode
+	(LegalHold)(0),        // 1: nimbara.metadata.v1.LegalHold
+	(*Attributes)(nil),    // 2: nimbara.metadata.v1.Attributes
+	(*Retention)(nil),     // 3: nimbara.metadata.v1.Retention
+	(*Lock)(nil),          // 4: nimbara.metadata.v1.Lock
+	(*Expiration)(nil),    // 5: nimbara.metadata.v1.Expiration
+	(*Checksum)(nil),      // 6: nimbara.metadata.v1.Checksum
+	(*Object)(nil),        // 7: nimbara.metadata.v1.Object
+	(*Part)(nil),          // 8: nimbara.metadata.v1.Part
+	(*Upload)(nil),        // 9: nimbara.metadata.v1.Upload
+	(*Conditions)(nil),    // 10: nimbara.metadata.v1.Conditions
+	(*CompletedPart)(nil), // 11: nimbara.metadata.v1.CompletedPart
+	nil,                   // 12: nimbara.metadata.v1.Attributes.ContentHeadersEntry
+	nil,                   // 13: nimbara.metadata.v1.Attributes.UserMetadataEntry
+	nil,                   // 14: nimbara.metadata.v1.Attributes.TagsEntry
 }
 var file_metadatapb_object_proto_depIdxs = []int32{
-	7, // 0: nimbara.metadata.v1.Attributes.content_headers:type_name -> nimbara.metadata.v1.Attributes.ContentHeadersEntry
-	8, // 1: nimbara.metadata.v1.Attributes.user_metadata:type_name -> nimbara.metadata.v1.Attributes.UserMetadataEntry
-	9, // 2: nimbara.metadata.v1.Attributes.tags:type_name -> nimbara.metadata.v1.Attributes.TagsEntry
-	1, // 3: nimbara.metadata.v1.Object.checksum:type_name -> nimbara.metadata.v1.Checksum
-	0, // 4: nimbara.metadata.v1.Object.attributes:type_name -> nimbara.metadata.v1.Attributes
-	1, // 5: nimbara.metadata.v1.Part.checksum:type_name -> nimbara.metadata.v1.Checksum
-	0, // 6: nimbara.metadata.v1.Upload.attributes:type_name -> nimbara.metadata.v1.Attributes
-	1, // 7: nimbara.metadata.v1.Upload.checksum:type_name -> nimbara.metadata.v1.Checksum
-	8, // [8:8] is the sub-list for method output_type
-	8, // [8:8] is the sub-list for method input_type
-	8, // [8:8] is the sub-list for extension type_name
-	8, // [8:8] is the sub-list for extension extendee
-	0, // [0:8] is the sub-list for field type_name
+	12, // 0: nimbara.metadata.v1.Attributes.content_headers:type_name -> nimbara.metadata.v1.Attributes.ContentHeadersEntry
+	13, // 1: nimbara.metadata.v1.Attributes.user_metadata:type_name -> nimbara.metadata.v1.Attributes.UserMetadataEntry
+	14, // 2: nimbara.metadata.v1.Attributes.tags:type_name -> nimbara.metadata.v1.Attributes.TagsEntry
+	4,  // 3: nimbara.metadata.v1.Attributes.lock:type_name -> nimbara.metadata.v1.Lock
+	0,  // 4: nimbara.metadata.v1.Retention.mode:type_name -> nimbara.metadata.v1.RetentionMode
+	3,  // 5: nimbara.metadata.v1.Lock.retention:type_name -> nimbara.metadata.v1.Retention
+	1,  // 6: nimbara.metadata.v1.Lock.legal_hold:type_name -> nimbara.metadata.v1.LegalHold
+	6,  // 7: nimbara.metadata.v1.Object.checksum:type_name -> nimbara.metadata.v1.Checksum
+	2,  // 8: nimbara.metadata.v1.Object.attributes:type_name -> nimbara.metadata.v1.Attributes
+	5,  // 9: nimbara.metadata.v1.Object.expiration:type_name -> nimbara.metadata.v1.Expiration
+	6,  // 10: nimbara.metadata.v1.Part.checksum:type_name -> nimbara.metadata.v1.Checksum
+	2,  // 11: nimbara.metadata.v1.Upload.attributes:type_name -> nimbara.metadata.v1.Attributes
+	6,  // 12: nimbara.metadata.v1.Upload.checksum:type_name -> nimbara.metadata.v1.Checksum
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_metadatapb_object_proto_init() }
@@ -724,19 +1034,20 @@ func file_metadatapb_object_proto_init() {
 	if File_metadatapb_object_proto != nil {
 		return
 	}
-	file_metadatapb_object_proto_msgTypes[5].OneofWrappers = []any{}
+	file_metadatapb_object_proto_msgTypes[8].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_metadatapb_object_proto_rawDesc), len(file_metadatapb_object_proto_rawDesc)),
-			NumEnums:      0,
-			NumMessages:   10,
+			NumEnums:      2,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
 		GoTypes:           file_metadatapb_object_proto_goTypes,
 		DependencyIndexes: file_metadatapb_object_proto_depIdxs,
+		EnumInfos:         file_metadatapb_object_proto_enumTypes,
 		MessageInfos:      file_metadatapb_object_proto_msgTypes,
 	}.Build()
 	File_metadatapb_object_proto = out.File

@@ -22,13 +22,68 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type ExpireVersions_Action int32
+
+const (
+	// Deletes the key as a customer would without a version ID.
+	ExpireVersions_ACTION_EXPIRE_CURRENT    ExpireVersions_Action = 0
+	ExpireVersions_ACTION_DELETE_NONCURRENT ExpireVersions_Action = 1
+	// Deletes a delete marker that is the key's only version.
+	ExpireVersions_ACTION_DELETE_MARKER ExpireVersions_Action = 2
+	ExpireVersions_ACTION_ABORT_UPLOAD  ExpireVersions_Action = 3
+)
+
+// Enum value maps for ExpireVersions_Action.
+var (
+	ExpireVersions_Action_name = map[int32]string{
+		0: "ACTION_EXPIRE_CURRENT",
+		1: "ACTION_DELETE_NONCURRENT",
+		2: "ACTION_DELETE_MARKER",
+		3: "ACTION_ABORT_UPLOAD",
+	}
+	ExpireVersions_Action_value = map[string]int32{
+		"ACTION_EXPIRE_CURRENT":    0,
+		"ACTION_DELETE_NONCURRENT": 1,
+		"ACTION_DELETE_MARKER":     2,
+		"ACTION_ABORT_UPLOAD":      3,
+	}
+)
+
+func (x ExpireVersions_Action) Enum() *ExpireVersions_Action {
+	p := new(ExpireVersions_Action)
+	*p = x
+	return p
+}
+
+func (x ExpireVersions_Action) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (ExpireVersions_Action) Descriptor() protoreflect.EnumDescriptor {
+	return file_shardpb_commands_proto_enumTypes[0].Descriptor()
+}
+
+func (ExpireVersions_Action) Type() protoreflect.EnumType {
+	return &file_shardpb_commands_proto_enumTypes[0]
+}
+
+func (x ExpireVersions_Action) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use ExpireVersions_Action.Descriptor instead.
+func (ExpireVersions_Action) EnumDescriptor() ([]byte, []int) {
+	return file_shardpb_commands_proto_rawDescGZIP(), []int{7, 0}
+}
+
 type SetSeal_Action int32
 
 const (
 	SetSeal_ACTION_UNSEAL SetSeal_Action = 0
 	SetSeal_ACTION_SEAL   SetSeal_Action = 1
 	SetSeal_ACTION_PURGE  SetSeal_Action = 2
-	// Seals the bucket even if it has objects, and deletes them and its uploads.
+	// Seals the bucket even if it has objects, and deletes them and its uploads. It is rejected
+	// while a version has a compliance retention or a legal hold.
 	SetSeal_ACTION_REMOVE SetSeal_Action = 3
 )
 
@@ -59,11 +114,11 @@ func (x SetSeal_Action) String() string {
 }
 
 func (SetSeal_Action) Descriptor() protoreflect.EnumDescriptor {
-	return file_shardpb_commands_proto_enumTypes[0].Descriptor()
+	return file_shardpb_commands_proto_enumTypes[1].Descriptor()
 }
 
 func (SetSeal_Action) Type() protoreflect.EnumType {
-	return &file_shardpb_commands_proto_enumTypes[0]
+	return &file_shardpb_commands_proto_enumTypes[1]
 }
 
 func (x SetSeal_Action) Number() protoreflect.EnumNumber {
@@ -72,7 +127,7 @@ func (x SetSeal_Action) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use SetSeal_Action.Descriptor instead.
 func (SetSeal_Action) EnumDescriptor() ([]byte, []int) {
-	return file_shardpb_commands_proto_rawDescGZIP(), []int{13, 0}
+	return file_shardpb_commands_proto_rawDescGZIP(), []int{15, 0}
 }
 
 // Command is one entry of a shard's log. Its proposer has authenticated the
@@ -295,9 +350,9 @@ type Mutation struct {
 	Id       []byte `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
 	Deadline int64  `protobuf:"varint,2,opt,name=deadline,proto3" json:"deadline,omitempty"`
 	BucketId uint64 `protobuf:"varint,3,opt,name=bucket_id,json=bucketId,proto3" json:"bucket_id,omitempty"`
-	// Empty for DeleteObjects.
+	// Empty for DeleteObjects and ExpireVersions.
 	Key string `protobuf:"bytes,4,opt,name=key,proto3" json:"key,omitempty"`
-	// The proposer's wall clock, stored for display only.
+	// The wall clock of the majority of the coordinators. It never suffices to end a retention.
 	WallUnixNanos int64 `protobuf:"varint,5,opt,name=wall_unix_nanos,json=wallUnixNanos,proto3" json:"wall_unix_nanos,omitempty"`
 	// Types that are valid to be assigned to Operation:
 	//
@@ -309,6 +364,8 @@ type Mutation struct {
 	//	*Mutation_CommitPart
 	//	*Mutation_CompleteUpload
 	//	*Mutation_AbortUpload
+	//	*Mutation_LockObject
+	//	*Mutation_ExpireVersions
 	Operation isMutation_Operation `protobuf_oneof:"operation"`
 	// If not 0, a later entry is rejected without storing a result.
 	ApplyDeadline int64 `protobuf:"varint,14,opt,name=apply_deadline,json=applyDeadline,proto3" json:"apply_deadline,omitempty"`
@@ -320,8 +377,10 @@ type Mutation struct {
 	// The configuration in the proposer's control replica, which may lag. It is applied like a
 	// ConfigureBucket, in case an override has made the shard lose that entry.
 	BucketConfiguration *metadatapb.BucketConfiguration `protobuf:"bytes,17,opt,name=bucket_configuration,json=bucketConfiguration,proto3" json:"bucket_configuration,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// Set if the access key may not delete. An overwrite that would destroy a version is then rejected.
+	ForbidsDestruction bool `protobuf:"varint,32,opt,name=forbids_destruction,json=forbidsDestruction,proto3" json:"forbids_destruction,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Mutation) Reset() {
@@ -468,6 +527,24 @@ func (x *Mutation) GetAbortUpload() *AbortUpload {
 	return nil
 }
 
+func (x *Mutation) GetLockObject() *LockObject {
+	if x != nil {
+		if x, ok := x.Operation.(*Mutation_LockObject); ok {
+			return x.LockObject
+		}
+	}
+	return nil
+}
+
+func (x *Mutation) GetExpireVersions() *ExpireVersions {
+	if x != nil {
+		if x, ok := x.Operation.(*Mutation_ExpireVersions); ok {
+			return x.ExpireVersions
+		}
+	}
+	return nil
+}
+
 func (x *Mutation) GetApplyDeadline() int64 {
 	if x != nil {
 		return x.ApplyDeadline
@@ -494,6 +571,13 @@ func (x *Mutation) GetBucketConfiguration() *metadatapb.BucketConfiguration {
 		return x.BucketConfiguration
 	}
 	return nil
+}
+
+func (x *Mutation) GetForbidsDestruction() bool {
+	if x != nil {
+		return x.ForbidsDestruction
+	}
+	return false
 }
 
 type isMutation_Operation interface {
@@ -532,6 +616,14 @@ type Mutation_AbortUpload struct {
 	AbortUpload *AbortUpload `protobuf:"bytes,13,opt,name=abort_upload,json=abortUpload,proto3,oneof"`
 }
 
+type Mutation_LockObject struct {
+	LockObject *LockObject `protobuf:"bytes,30,opt,name=lock_object,json=lockObject,proto3,oneof"`
+}
+
+type Mutation_ExpireVersions struct {
+	ExpireVersions *ExpireVersions `protobuf:"bytes,31,opt,name=expire_versions,json=expireVersions,proto3,oneof"`
+}
+
 func (*Mutation_CommitSegment) isMutation_Operation() {}
 
 func (*Mutation_CommitObject) isMutation_Operation() {}
@@ -547,6 +639,10 @@ func (*Mutation_CommitPart) isMutation_Operation() {}
 func (*Mutation_CompleteUpload) isMutation_Operation() {}
 
 func (*Mutation_AbortUpload) isMutation_Operation() {}
+
+func (*Mutation_LockObject) isMutation_Operation() {}
+
+func (*Mutation_ExpireVersions) isMutation_Operation() {}
 
 // NewContent is one segment, whose ID is that of the mutation, or a stream, or
 // empty.
@@ -809,6 +905,113 @@ func (x *DeleteObjects) GetTargets() []*DeleteObjects_Target {
 	return nil
 }
 
+// As in LockObjectRequest.
+type LockObject struct {
+	state              protoimpl.MessageState `protogen:"open.v1"`
+	VersionId          string                 `protobuf:"bytes,1,opt,name=version_id,json=versionId,proto3" json:"version_id,omitempty"`
+	Lock               *metadatapb.Lock       `protobuf:"bytes,2,opt,name=lock,proto3" json:"lock,omitempty"`
+	BypassesGovernance bool                   `protobuf:"varint,3,opt,name=bypasses_governance,json=bypassesGovernance,proto3" json:"bypasses_governance,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
+}
+
+func (x *LockObject) Reset() {
+	*x = LockObject{}
+	mi := &file_shardpb_commands_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LockObject) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LockObject) ProtoMessage() {}
+
+func (x *LockObject) ProtoReflect() protoreflect.Message {
+	mi := &file_shardpb_commands_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LockObject.ProtoReflect.Descriptor instead.
+func (*LockObject) Descriptor() ([]byte, []int) {
+	return file_shardpb_commands_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *LockObject) GetVersionId() string {
+	if x != nil {
+		return x.VersionId
+	}
+	return ""
+}
+
+func (x *LockObject) GetLock() *metadatapb.Lock {
+	if x != nil {
+		return x.Lock
+	}
+	return nil
+}
+
+func (x *LockObject) GetBypassesGovernance() bool {
+	if x != nil {
+		return x.BypassesGovernance
+	}
+	return false
+}
+
+// ExpireVersions applies the lifecycle rules of the mutation's bucket_configuration. It has no
+// effect in a shard with a later revision, nor on a target that has changed since the proposer read it.
+type ExpireVersions struct {
+	state         protoimpl.MessageState   `protogen:"open.v1"`
+	Targets       []*ExpireVersions_Target `protobuf:"bytes,1,rep,name=targets,proto3" json:"targets,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ExpireVersions) Reset() {
+	*x = ExpireVersions{}
+	mi := &file_shardpb_commands_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ExpireVersions) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ExpireVersions) ProtoMessage() {}
+
+func (x *ExpireVersions) ProtoReflect() protoreflect.Message {
+	mi := &file_shardpb_commands_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ExpireVersions.ProtoReflect.Descriptor instead.
+func (*ExpireVersions) Descriptor() ([]byte, []int) {
+	return file_shardpb_commands_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *ExpireVersions) GetTargets() []*ExpireVersions_Target {
+	if x != nil {
+		return x.Targets
+	}
+	return nil
+}
+
 type UpdateObject struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
 	Attributes      *metadatapb.Attributes `protobuf:"bytes,1,opt,name=attributes,proto3" json:"attributes,omitempty"`
@@ -825,7 +1028,7 @@ type UpdateObject struct {
 
 func (x *UpdateObject) Reset() {
 	*x = UpdateObject{}
-	mi := &file_shardpb_commands_proto_msgTypes[6]
+	mi := &file_shardpb_commands_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -837,7 +1040,7 @@ func (x *UpdateObject) String() string {
 func (*UpdateObject) ProtoMessage() {}
 
 func (x *UpdateObject) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_commands_proto_msgTypes[6]
+	mi := &file_shardpb_commands_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -850,7 +1053,7 @@ func (x *UpdateObject) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateObject.ProtoReflect.Descriptor instead.
 func (*UpdateObject) Descriptor() ([]byte, []int) {
-	return file_shardpb_commands_proto_rawDescGZIP(), []int{6}
+	return file_shardpb_commands_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *UpdateObject) GetAttributes() *metadatapb.Attributes {
@@ -915,7 +1118,7 @@ type CreateUpload struct {
 
 func (x *CreateUpload) Reset() {
 	*x = CreateUpload{}
-	mi := &file_shardpb_commands_proto_msgTypes[7]
+	mi := &file_shardpb_commands_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -927,7 +1130,7 @@ func (x *CreateUpload) String() string {
 func (*CreateUpload) ProtoMessage() {}
 
 func (x *CreateUpload) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_commands_proto_msgTypes[7]
+	mi := &file_shardpb_commands_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -940,7 +1143,7 @@ func (x *CreateUpload) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateUpload.ProtoReflect.Descriptor instead.
 func (*CreateUpload) Descriptor() ([]byte, []int) {
-	return file_shardpb_commands_proto_rawDescGZIP(), []int{7}
+	return file_shardpb_commands_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *CreateUpload) GetAttributes() *metadatapb.Attributes {
@@ -978,7 +1181,7 @@ type CommitPart struct {
 
 func (x *CommitPart) Reset() {
 	*x = CommitPart{}
-	mi := &file_shardpb_commands_proto_msgTypes[8]
+	mi := &file_shardpb_commands_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -990,7 +1193,7 @@ func (x *CommitPart) String() string {
 func (*CommitPart) ProtoMessage() {}
 
 func (x *CommitPart) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_commands_proto_msgTypes[8]
+	mi := &file_shardpb_commands_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1003,7 +1206,7 @@ func (x *CommitPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitPart.ProtoReflect.Descriptor instead.
 func (*CommitPart) Descriptor() ([]byte, []int) {
-	return file_shardpb_commands_proto_rawDescGZIP(), []int{8}
+	return file_shardpb_commands_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *CommitPart) GetUploadId() []byte {
@@ -1062,7 +1265,7 @@ type CompleteUpload struct {
 
 func (x *CompleteUpload) Reset() {
 	*x = CompleteUpload{}
-	mi := &file_shardpb_commands_proto_msgTypes[9]
+	mi := &file_shardpb_commands_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1074,7 +1277,7 @@ func (x *CompleteUpload) String() string {
 func (*CompleteUpload) ProtoMessage() {}
 
 func (x *CompleteUpload) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_commands_proto_msgTypes[9]
+	mi := &file_shardpb_commands_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1087,7 +1290,7 @@ func (x *CompleteUpload) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompleteUpload.ProtoReflect.Descriptor instead.
 func (*CompleteUpload) Descriptor() ([]byte, []int) {
-	return file_shardpb_commands_proto_rawDescGZIP(), []int{9}
+	return file_shardpb_commands_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *CompleteUpload) GetUploadId() []byte {
@@ -1141,7 +1344,7 @@ type AbortUpload struct {
 
 func (x *AbortUpload) Reset() {
 	*x = AbortUpload{}
-	mi := &file_shardpb_commands_proto_msgTypes[10]
+	mi := &file_shardpb_commands_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1153,7 +1356,7 @@ func (x *AbortUpload) String() string {
 func (*AbortUpload) ProtoMessage() {}
 
 func (x *AbortUpload) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_commands_proto_msgTypes[10]
+	mi := &file_shardpb_commands_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1166,7 +1369,7 @@ func (x *AbortUpload) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AbortUpload.ProtoReflect.Descriptor instead.
 func (*AbortUpload) Descriptor() ([]byte, []int) {
-	return file_shardpb_commands_proto_rawDescGZIP(), []int{10}
+	return file_shardpb_commands_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *AbortUpload) GetUploadId() []byte {
@@ -1188,7 +1391,7 @@ type ChangeSegments struct {
 
 func (x *ChangeSegments) Reset() {
 	*x = ChangeSegments{}
-	mi := &file_shardpb_commands_proto_msgTypes[11]
+	mi := &file_shardpb_commands_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1200,7 +1403,7 @@ func (x *ChangeSegments) String() string {
 func (*ChangeSegments) ProtoMessage() {}
 
 func (x *ChangeSegments) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_commands_proto_msgTypes[11]
+	mi := &file_shardpb_commands_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1213,7 +1416,7 @@ func (x *ChangeSegments) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeSegments.ProtoReflect.Descriptor instead.
 func (*ChangeSegments) Descriptor() ([]byte, []int) {
-	return file_shardpb_commands_proto_rawDescGZIP(), []int{11}
+	return file_shardpb_commands_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ChangeSegments) GetSegments() []*ChangeSegments_Segment {
@@ -1261,7 +1464,7 @@ type FleetDelta struct {
 
 func (x *FleetDelta) Reset() {
 	*x = FleetDelta{}
-	mi := &file_shardpb_commands_proto_msgTypes[12]
+	mi := &file_shardpb_commands_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1273,7 +1476,7 @@ func (x *FleetDelta) String() string {
 func (*FleetDelta) ProtoMessage() {}
 
 func (x *FleetDelta) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_commands_proto_msgTypes[12]
+	mi := &file_shardpb_commands_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1286,7 +1489,7 @@ func (x *FleetDelta) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FleetDelta.ProtoReflect.Descriptor instead.
 func (*FleetDelta) Descriptor() ([]byte, []int) {
-	return file_shardpb_commands_proto_rawDescGZIP(), []int{12}
+	return file_shardpb_commands_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *FleetDelta) GetSinceEpoch() uint64 {
@@ -1339,17 +1542,19 @@ func (x *FleetDelta) GetOwners() []uint64 {
 }
 
 type SetSeal struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	BucketId      uint64                 `protobuf:"varint,1,opt,name=bucket_id,json=bucketId,proto3" json:"bucket_id,omitempty"`
-	Attempt       uint64                 `protobuf:"varint,2,opt,name=attempt,proto3" json:"attempt,omitempty"`
-	Action        SetSeal_Action         `protobuf:"varint,3,opt,name=action,proto3,enum=nimbara.shard.v1.SetSeal_Action" json:"action,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	BucketId uint64                 `protobuf:"varint,1,opt,name=bucket_id,json=bucketId,proto3" json:"bucket_id,omitempty"`
+	Attempt  uint64                 `protobuf:"varint,2,opt,name=attempt,proto3" json:"attempt,omitempty"`
+	Action   SetSeal_Action         `protobuf:"varint,3,opt,name=action,proto3,enum=nimbara.shard.v1.SetSeal_Action" json:"action,omitempty"`
+	// As in Mutation, for ACTION_REMOVE. The shard's leader sets it.
+	WallUnixNanos int64 `protobuf:"varint,4,opt,name=wall_unix_nanos,json=wallUnixNanos,proto3" json:"wall_unix_nanos,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SetSeal) Reset() {
 	*x = SetSeal{}
-	mi := &file_shardpb_commands_proto_msgTypes[13]
+	mi := &file_shardpb_commands_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1361,7 +1566,7 @@ func (x *SetSeal) String() string {
 func (*SetSeal) ProtoMessage() {}
 
 func (x *SetSeal) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_commands_proto_msgTypes[13]
+	mi := &file_shardpb_commands_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1374,7 +1579,7 @@ func (x *SetSeal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetSeal.ProtoReflect.Descriptor instead.
 func (*SetSeal) Descriptor() ([]byte, []int) {
-	return file_shardpb_commands_proto_rawDescGZIP(), []int{13}
+	return file_shardpb_commands_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *SetSeal) GetBucketId() uint64 {
@@ -1398,6 +1603,13 @@ func (x *SetSeal) GetAction() SetSeal_Action {
 	return SetSeal_ACTION_UNSEAL
 }
 
+func (x *SetSeal) GetWallUnixNanos() int64 {
+	if x != nil {
+		return x.WallUnixNanos
+	}
+	return 0
+}
+
 type ConfigureBucket struct {
 	state         protoimpl.MessageState          `protogen:"open.v1"`
 	BucketId      uint64                          `protobuf:"varint,1,opt,name=bucket_id,json=bucketId,proto3" json:"bucket_id,omitempty"`
@@ -1408,7 +1620,7 @@ type ConfigureBucket struct {
 
 func (x *ConfigureBucket) Reset() {
 	*x = ConfigureBucket{}
-	mi := &file_shardpb_commands_proto_msgTypes[14]
+	mi := &file_shardpb_commands_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1420,7 +1632,7 @@ func (x *ConfigureBucket) String() string {
 func (*ConfigureBucket) ProtoMessage() {}
 
 func (x *ConfigureBucket) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_commands_proto_msgTypes[14]
+	mi := &file_shardpb_commands_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1433,7 +1645,7 @@ func (x *ConfigureBucket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfigureBucket.ProtoReflect.Descriptor instead.
 func (*ConfigureBucket) Descriptor() ([]byte, []int) {
-	return file_shardpb_commands_proto_rawDescGZIP(), []int{14}
+	return file_shardpb_commands_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ConfigureBucket) GetBucketId() uint64 {
@@ -1459,7 +1671,7 @@ type AbortStream struct {
 
 func (x *AbortStream) Reset() {
 	*x = AbortStream{}
-	mi := &file_shardpb_commands_proto_msgTypes[15]
+	mi := &file_shardpb_commands_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1471,7 +1683,7 @@ func (x *AbortStream) String() string {
 func (*AbortStream) ProtoMessage() {}
 
 func (x *AbortStream) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_commands_proto_msgTypes[15]
+	mi := &file_shardpb_commands_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1484,7 +1696,7 @@ func (x *AbortStream) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AbortStream.ProtoReflect.Descriptor instead.
 func (*AbortStream) Descriptor() ([]byte, []int) {
-	return file_shardpb_commands_proto_rawDescGZIP(), []int{15}
+	return file_shardpb_commands_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *AbortStream) GetStreamId() []byte {
@@ -1508,7 +1720,7 @@ type Sweep struct {
 
 func (x *Sweep) Reset() {
 	*x = Sweep{}
-	mi := &file_shardpb_commands_proto_msgTypes[16]
+	mi := &file_shardpb_commands_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1520,7 +1732,7 @@ func (x *Sweep) String() string {
 func (*Sweep) ProtoMessage() {}
 
 func (x *Sweep) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_commands_proto_msgTypes[16]
+	mi := &file_shardpb_commands_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1533,7 +1745,7 @@ func (x *Sweep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sweep.ProtoReflect.Descriptor instead.
 func (*Sweep) Descriptor() ([]byte, []int) {
-	return file_shardpb_commands_proto_rawDescGZIP(), []int{16}
+	return file_shardpb_commands_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Sweep) GetRowLimit() uint32 {
@@ -1567,7 +1779,7 @@ type AdoptPieces struct {
 
 func (x *AdoptPieces) Reset() {
 	*x = AdoptPieces{}
-	mi := &file_shardpb_commands_proto_msgTypes[17]
+	mi := &file_shardpb_commands_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1579,7 +1791,7 @@ func (x *AdoptPieces) String() string {
 func (*AdoptPieces) ProtoMessage() {}
 
 func (x *AdoptPieces) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_commands_proto_msgTypes[17]
+	mi := &file_shardpb_commands_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1592,7 +1804,7 @@ func (x *AdoptPieces) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdoptPieces.ProtoReflect.Descriptor instead.
 func (*AdoptPieces) Descriptor() ([]byte, []int) {
-	return file_shardpb_commands_proto_rawDescGZIP(), []int{17}
+	return file_shardpb_commands_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *AdoptPieces) GetAdoptions() []*Adoption {
@@ -1618,7 +1830,7 @@ type Adoption struct {
 
 func (x *Adoption) Reset() {
 	*x = Adoption{}
-	mi := &file_shardpb_commands_proto_msgTypes[18]
+	mi := &file_shardpb_commands_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1630,7 +1842,7 @@ func (x *Adoption) String() string {
 func (*Adoption) ProtoMessage() {}
 
 func (x *Adoption) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_commands_proto_msgTypes[18]
+	mi := &file_shardpb_commands_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1643,7 +1855,7 @@ func (x *Adoption) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Adoption.ProtoReflect.Descriptor instead.
 func (*Adoption) Descriptor() ([]byte, []int) {
-	return file_shardpb_commands_proto_rawDescGZIP(), []int{18}
+	return file_shardpb_commands_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Adoption) GetSegmentId() []byte {
@@ -1688,19 +1900,22 @@ func (x *Adoption) GetVacatedNumber() uint32 {
 	return 0
 }
 
-// RemoveBucket deletes every row of a bucket that the control group lacks.
+// RemoveBucket deletes every row of a bucket that the control group lacks. While a version has a
+// compliance retention or a legal hold, it only seals the bucket.
 type RemoveBucket struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	BucketId uint64                 `protobuf:"varint,1,opt,name=bucket_id,json=bucketId,proto3" json:"bucket_id,omitempty"`
 	// The bucket's seal outlives the other rows by this long.
 	SealRetentionNanos int64 `protobuf:"varint,2,opt,name=seal_retention_nanos,json=sealRetentionNanos,proto3" json:"seal_retention_nanos,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// As in Mutation.
+	WallUnixNanos int64 `protobuf:"varint,3,opt,name=wall_unix_nanos,json=wallUnixNanos,proto3" json:"wall_unix_nanos,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RemoveBucket) Reset() {
 	*x = RemoveBucket{}
-	mi := &file_shardpb_commands_proto_msgTypes[19]
+	mi := &file_shardpb_commands_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1712,7 +1927,7 @@ func (x *RemoveBucket) String() string {
 func (*RemoveBucket) ProtoMessage() {}
 
 func (x *RemoveBucket) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_commands_proto_msgTypes[19]
+	mi := &file_shardpb_commands_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1725,7 +1940,7 @@ func (x *RemoveBucket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveBucket.ProtoReflect.Descriptor instead.
 func (*RemoveBucket) Descriptor() ([]byte, []int) {
-	return file_shardpb_commands_proto_rawDescGZIP(), []int{19}
+	return file_shardpb_commands_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *RemoveBucket) GetBucketId() uint64 {
@@ -1742,6 +1957,13 @@ func (x *RemoveBucket) GetSealRetentionNanos() int64 {
 	return 0
 }
 
+func (x *RemoveBucket) GetWallUnixNanos() int64 {
+	if x != nil {
+		return x.WallUnixNanos
+	}
+	return 0
+}
+
 // RecordReconciliation states that the shard has removed every bucket that the control group
 // lacks in a cluster incarnation. The shard stores the last one as a row.
 type RecordReconciliation struct {
@@ -1753,7 +1975,7 @@ type RecordReconciliation struct {
 
 func (x *RecordReconciliation) Reset() {
 	*x = RecordReconciliation{}
-	mi := &file_shardpb_commands_proto_msgTypes[20]
+	mi := &file_shardpb_commands_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1765,7 +1987,7 @@ func (x *RecordReconciliation) String() string {
 func (*RecordReconciliation) ProtoMessage() {}
 
 func (x *RecordReconciliation) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_commands_proto_msgTypes[20]
+	mi := &file_shardpb_commands_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1778,7 +2000,7 @@ func (x *RecordReconciliation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordReconciliation.ProtoReflect.Descriptor instead.
 func (*RecordReconciliation) Descriptor() ([]byte, []int) {
-	return file_shardpb_commands_proto_rawDescGZIP(), []int{20}
+	return file_shardpb_commands_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *RecordReconciliation) GetIncarnation() uint64 {
@@ -1789,17 +2011,20 @@ func (x *RecordReconciliation) GetIncarnation() uint64 {
 }
 
 type DeleteObjects_Target struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Key           string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
-	Conditions    *metadatapb.Conditions `protobuf:"bytes,2,opt,name=conditions,proto3" json:"conditions,omitempty"`
-	VersionId     string                 `protobuf:"bytes,3,opt,name=version_id,json=versionId,proto3" json:"version_id,omitempty"`
+	state              protoimpl.MessageState `protogen:"open.v1"`
+	Key                string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	Conditions         *metadatapb.Conditions `protobuf:"bytes,2,opt,name=conditions,proto3" json:"conditions,omitempty"`
+	VersionId          string                 `protobuf:"bytes,3,opt,name=version_id,json=versionId,proto3" json:"version_id,omitempty"`
+	BypassesGovernance bool                   `protobuf:"varint,4,opt,name=bypasses_governance,json=bypassesGovernance,proto3" json:"bypasses_governance,omitempty"`
+	// The target has no effect but its outcome, which a repetition then gets too.
+	IsDenied      bool `protobuf:"varint,5,opt,name=is_denied,json=isDenied,proto3" json:"is_denied,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *DeleteObjects_Target) Reset() {
 	*x = DeleteObjects_Target{}
-	mi := &file_shardpb_commands_proto_msgTypes[21]
+	mi := &file_shardpb_commands_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1811,7 +2036,7 @@ func (x *DeleteObjects_Target) String() string {
 func (*DeleteObjects_Target) ProtoMessage() {}
 
 func (x *DeleteObjects_Target) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_commands_proto_msgTypes[21]
+	mi := &file_shardpb_commands_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1848,6 +2073,105 @@ func (x *DeleteObjects_Target) GetVersionId() string {
 	return ""
 }
 
+func (x *DeleteObjects_Target) GetBypassesGovernance() bool {
+	if x != nil {
+		return x.BypassesGovernance
+	}
+	return false
+}
+
+func (x *DeleteObjects_Target) GetIsDenied() bool {
+	if x != nil {
+		return x.IsDenied
+	}
+	return false
+}
+
+type ExpireVersions_Target struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Action ExpireVersions_Action  `protobuf:"varint,1,opt,name=action,proto3,enum=nimbara.shard.v1.ExpireVersions_Action" json:"action,omitempty"`
+	Key    string                 `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
+	// These are the fields of the Object. For an upload, version is its ID.
+	VersionId     string `protobuf:"bytes,3,opt,name=version_id,json=versionId,proto3" json:"version_id,omitempty"`
+	Version       []byte `protobuf:"bytes,4,opt,name=version,proto3" json:"version,omitempty"`
+	Sequence      uint64 `protobuf:"varint,5,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	UpdateCount   uint64 `protobuf:"varint,6,opt,name=update_count,json=updateCount,proto3" json:"update_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ExpireVersions_Target) Reset() {
+	*x = ExpireVersions_Target{}
+	mi := &file_shardpb_commands_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ExpireVersions_Target) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ExpireVersions_Target) ProtoMessage() {}
+
+func (x *ExpireVersions_Target) ProtoReflect() protoreflect.Message {
+	mi := &file_shardpb_commands_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ExpireVersions_Target.ProtoReflect.Descriptor instead.
+func (*ExpireVersions_Target) Descriptor() ([]byte, []int) {
+	return file_shardpb_commands_proto_rawDescGZIP(), []int{7, 0}
+}
+
+func (x *ExpireVersions_Target) GetAction() ExpireVersions_Action {
+	if x != nil {
+		return x.Action
+	}
+	return ExpireVersions_ACTION_EXPIRE_CURRENT
+}
+
+func (x *ExpireVersions_Target) GetKey() string {
+	if x != nil {
+		return x.Key
+	}
+	return ""
+}
+
+func (x *ExpireVersions_Target) GetVersionId() string {
+	if x != nil {
+		return x.VersionId
+	}
+	return ""
+}
+
+func (x *ExpireVersions_Target) GetVersion() []byte {
+	if x != nil {
+		return x.Version
+	}
+	return nil
+}
+
+func (x *ExpireVersions_Target) GetSequence() uint64 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
+}
+
+func (x *ExpireVersions_Target) GetUpdateCount() uint64 {
+	if x != nil {
+		return x.UpdateCount
+	}
+	return 0
+}
+
 type ChangeSegments_Segment struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	SegmentId []byte                 `protobuf:"bytes,1,opt,name=segment_id,json=segmentId,proto3" json:"segment_id,omitempty"`
@@ -1862,7 +2186,7 @@ type ChangeSegments_Segment struct {
 
 func (x *ChangeSegments_Segment) Reset() {
 	*x = ChangeSegments_Segment{}
-	mi := &file_shardpb_commands_proto_msgTypes[22]
+	mi := &file_shardpb_commands_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1874,7 +2198,7 @@ func (x *ChangeSegments_Segment) String() string {
 func (*ChangeSegments_Segment) ProtoMessage() {}
 
 func (x *ChangeSegments_Segment) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_commands_proto_msgTypes[22]
+	mi := &file_shardpb_commands_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1887,7 +2211,7 @@ func (x *ChangeSegments_Segment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeSegments_Segment.ProtoReflect.Descriptor instead.
 func (*ChangeSegments_Segment) Descriptor() ([]byte, []int) {
-	return file_shardpb_commands_proto_rawDescGZIP(), []int{11, 0}
+	return file_shardpb_commands_proto_rawDescGZIP(), []int{13, 0}
 }
 
 func (x *ChangeSegments_Segment) GetSegmentId() []byte {
@@ -1935,7 +2259,7 @@ const file_shardpb_commands_proto_rawDesc = "" +
 	"\rremove_bucket\x18\x15 \x01(\v2\x1e.nimbara.shard.v1.RemoveBucketH\x00R\fremoveBucket\x12]\n" +
 	"\x15record_reconciliation\x18\x16 \x01(\v2&.nimbara.shard.v1.RecordReconciliationH\x00R\x14recordReconciliation\x12N\n" +
 	"\x10configure_bucket\x18\x1e \x01(\v2!.nimbara.shard.v1.ConfigureBucketH\x00R\x0fconfigureBucketB\t\n" +
-	"\acommand\"\xba\a\n" +
+	"\acommand\"\xf9\b\n" +
 	"\bMutation\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x1a\n" +
 	"\bdeadline\x18\x02 \x01(\x03R\bdeadline\x12\x1b\n" +
@@ -1951,11 +2275,15 @@ const file_shardpb_commands_proto_rawDesc = "" +
 	"\vcommit_part\x18\v \x01(\v2\x1c.nimbara.shard.v1.CommitPartH\x00R\n" +
 	"commitPart\x12K\n" +
 	"\x0fcomplete_upload\x18\f \x01(\v2 .nimbara.shard.v1.CompleteUploadH\x00R\x0ecompleteUpload\x12B\n" +
-	"\fabort_upload\x18\r \x01(\v2\x1d.nimbara.shard.v1.AbortUploadH\x00R\vabortUpload\x12%\n" +
+	"\fabort_upload\x18\r \x01(\v2\x1d.nimbara.shard.v1.AbortUploadH\x00R\vabortUpload\x12?\n" +
+	"\vlock_object\x18\x1e \x01(\v2\x1c.nimbara.shard.v1.LockObjectH\x00R\n" +
+	"lockObject\x12K\n" +
+	"\x0fexpire_versions\x18\x1f \x01(\v2 .nimbara.shard.v1.ExpireVersionsH\x00R\x0eexpireVersions\x12%\n" +
 	"\x0eapply_deadline\x18\x0e \x01(\x03R\rapplyDeadline\x12*\n" +
 	"\x11health_checked_at\x18\x0f \x01(\x03R\x0fhealthCheckedAt\x123\n" +
 	"\x16is_repeated_after_seal\x18\x10 \x01(\bR\x13isRepeatedAfterSeal\x12[\n" +
-	"\x14bucket_configuration\x18\x11 \x01(\v2(.nimbara.metadata.v1.BucketConfigurationR\x13bucketConfigurationB\v\n" +
+	"\x14bucket_configuration\x18\x11 \x01(\v2(.nimbara.metadata.v1.BucketConfigurationR\x13bucketConfiguration\x12/\n" +
+	"\x13forbids_destruction\x18  \x01(\bR\x12forbidsDestructionB\v\n" +
 	"\toperation\"b\n" +
 	"\n" +
 	"NewContent\x12\x16\n" +
@@ -1978,16 +2306,39 @@ const file_shardpb_commands_proto_rawDesc = "" +
 	"\n" +
 	"conditions\x18\x05 \x01(\v2\x1f.nimbara.metadata.v1.ConditionsR\n" +
 	"conditions\x12,\n" +
-	"\x12started_unix_nanos\x18\x06 \x01(\x03R\x10startedUnixNanos\"\xcd\x01\n" +
+	"\x12started_unix_nanos\x18\x06 \x01(\x03R\x10startedUnixNanos\"\x9c\x02\n" +
 	"\rDeleteObjects\x12@\n" +
-	"\atargets\x18\x01 \x03(\v2&.nimbara.shard.v1.DeleteObjects.TargetR\atargets\x1az\n" +
+	"\atargets\x18\x01 \x03(\v2&.nimbara.shard.v1.DeleteObjects.TargetR\atargets\x1a\xc8\x01\n" +
 	"\x06Target\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12?\n" +
 	"\n" +
 	"conditions\x18\x02 \x01(\v2\x1f.nimbara.metadata.v1.ConditionsR\n" +
 	"conditions\x12\x1d\n" +
 	"\n" +
-	"version_id\x18\x03 \x01(\tR\tversionId\"\xe9\x02\n" +
+	"version_id\x18\x03 \x01(\tR\tversionId\x12/\n" +
+	"\x13bypasses_governance\x18\x04 \x01(\bR\x12bypassesGovernance\x12\x1b\n" +
+	"\tis_denied\x18\x05 \x01(\bR\bisDenied\"\x8b\x01\n" +
+	"\n" +
+	"LockObject\x12\x1d\n" +
+	"\n" +
+	"version_id\x18\x01 \x01(\tR\tversionId\x12-\n" +
+	"\x04lock\x18\x02 \x01(\v2\x19.nimbara.metadata.v1.LockR\x04lock\x12/\n" +
+	"\x13bypasses_governance\x18\x03 \x01(\bR\x12bypassesGovernance\"\x9f\x03\n" +
+	"\x0eExpireVersions\x12A\n" +
+	"\atargets\x18\x01 \x03(\v2'.nimbara.shard.v1.ExpireVersions.TargetR\atargets\x1a\xd3\x01\n" +
+	"\x06Target\x12?\n" +
+	"\x06action\x18\x01 \x01(\x0e2'.nimbara.shard.v1.ExpireVersions.ActionR\x06action\x12\x10\n" +
+	"\x03key\x18\x02 \x01(\tR\x03key\x12\x1d\n" +
+	"\n" +
+	"version_id\x18\x03 \x01(\tR\tversionId\x12\x18\n" +
+	"\aversion\x18\x04 \x01(\fR\aversion\x12\x1a\n" +
+	"\bsequence\x18\x05 \x01(\x04R\bsequence\x12!\n" +
+	"\fupdate_count\x18\x06 \x01(\x04R\vupdateCount\"t\n" +
+	"\x06Action\x12\x19\n" +
+	"\x15ACTION_EXPIRE_CURRENT\x10\x00\x12\x1c\n" +
+	"\x18ACTION_DELETE_NONCURRENT\x10\x01\x12\x18\n" +
+	"\x14ACTION_DELETE_MARKER\x10\x02\x12\x17\n" +
+	"\x13ACTION_ABORT_UPLOAD\x10\x03\"\xe9\x02\n" +
 	"\fUpdateObject\x12?\n" +
 	"\n" +
 	"attributes\x18\x01 \x01(\v2\x1f.nimbara.metadata.v1.AttributesR\n" +
@@ -2049,11 +2400,12 @@ const file_shardpb_commands_proto_rawDesc = "" +
 	"\x05facts\x18\x04 \x03(\rR\x05facts\x12\x18\n" +
 	"\aregions\x18\x05 \x03(\rR\aregions\x12\x18\n" +
 	"\asubnets\x18\x06 \x03(\x06R\asubnets\x12\x16\n" +
-	"\x06owners\x18\a \x03(\x06R\x06owners\"\xcd\x01\n" +
+	"\x06owners\x18\a \x03(\x06R\x06owners\"\xf5\x01\n" +
 	"\aSetSeal\x12\x1b\n" +
 	"\tbucket_id\x18\x01 \x01(\x04R\bbucketId\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\x04R\aattempt\x128\n" +
-	"\x06action\x18\x03 \x01(\x0e2 .nimbara.shard.v1.SetSeal.ActionR\x06action\"Q\n" +
+	"\x06action\x18\x03 \x01(\x0e2 .nimbara.shard.v1.SetSeal.ActionR\x06action\x12&\n" +
+	"\x0fwall_unix_nanos\x18\x04 \x01(\x03R\rwallUnixNanos\"Q\n" +
 	"\x06Action\x12\x11\n" +
 	"\rACTION_UNSEAL\x10\x00\x12\x0f\n" +
 	"\vACTION_SEAL\x10\x01\x12\x10\n" +
@@ -2081,10 +2433,11 @@ const file_shardpb_commands_proto_rawDesc = "" +
 	"\n" +
 	"new_holder\x18\x05 \x01(\rR\tnewHolder\x12*\n" +
 	"\x0evacated_number\x18\x06 \x01(\rH\x00R\rvacatedNumber\x88\x01\x01B\x11\n" +
-	"\x0f_vacated_number\"]\n" +
+	"\x0f_vacated_number\"\x85\x01\n" +
 	"\fRemoveBucket\x12\x1b\n" +
 	"\tbucket_id\x18\x01 \x01(\x04R\bbucketId\x120\n" +
-	"\x14seal_retention_nanos\x18\x02 \x01(\x03R\x12sealRetentionNanos\"8\n" +
+	"\x14seal_retention_nanos\x18\x02 \x01(\x03R\x12sealRetentionNanos\x12&\n" +
+	"\x0fwall_unix_nanos\x18\x03 \x01(\x03R\rwallUnixNanos\"8\n" +
 	"\x14RecordReconciliation\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x04R\vincarnationB*Z(github.com/nimbara/nimbara/proto/shardpbb\x06proto3"
 
@@ -2100,86 +2453,96 @@ func file_shardpb_commands_proto_rawDescGZIP() []byte {
 	return file_shardpb_commands_proto_rawDescData
 }
 
-var file_shardpb_commands_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_shardpb_commands_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_shardpb_commands_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
+var file_shardpb_commands_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
 var file_shardpb_commands_proto_goTypes = []any{
-	(SetSeal_Action)(0),                    // 0: nimbara.shard.v1.SetSeal.Action
-	(*Command)(nil),                        // 1: nimbara.shard.v1.Command
-	(*Mutation)(nil),                       // 2: nimbara.shard.v1.Mutation
-	(*NewContent)(nil),                     // 3: nimbara.shard.v1.NewContent
-	(*CommitSegment)(nil),                  // 4: nimbara.shard.v1.CommitSegment
-	(*CommitObject)(nil),                   // 5: nimbara.shard.v1.CommitObject
-	(*DeleteObjects)(nil),                  // 6: nimbara.shard.v1.DeleteObjects
-	(*UpdateObject)(nil),                   // 7: nimbara.shard.v1.UpdateObject
-	(*CreateUpload)(nil),                   // 8: nimbara.shard.v1.CreateUpload
-	(*CommitPart)(nil),                     // 9: nimbara.shard.v1.CommitPart
-	(*CompleteUpload)(nil),                 // 10: nimbara.shard.v1.CompleteUpload
-	(*AbortUpload)(nil),                    // 11: nimbara.shard.v1.AbortUpload
-	(*ChangeSegments)(nil),                 // 12: nimbara.shard.v1.ChangeSegments
-	(*FleetDelta)(nil),                     // 13: nimbara.shard.v1.FleetDelta
-	(*SetSeal)(nil),                        // 14: nimbara.shard.v1.SetSeal
-	(*ConfigureBucket)(nil),                // 15: nimbara.shard.v1.ConfigureBucket
-	(*AbortStream)(nil),                    // 16: nimbara.shard.v1.AbortStream
-	(*Sweep)(nil),                          // 17: nimbara.shard.v1.Sweep
-	(*AdoptPieces)(nil),                    // 18: nimbara.shard.v1.AdoptPieces
-	(*Adoption)(nil),                       // 19: nimbara.shard.v1.Adoption
-	(*RemoveBucket)(nil),                   // 20: nimbara.shard.v1.RemoveBucket
-	(*RecordReconciliation)(nil),           // 21: nimbara.shard.v1.RecordReconciliation
-	(*DeleteObjects_Target)(nil),           // 22: nimbara.shard.v1.DeleteObjects.Target
-	(*ChangeSegments_Segment)(nil),         // 23: nimbara.shard.v1.ChangeSegments.Segment
-	(*metadatapb.BucketConfiguration)(nil), // 24: nimbara.metadata.v1.BucketConfiguration
-	(*metadatapb.Checksum)(nil),            // 25: nimbara.metadata.v1.Checksum
-	(*metadatapb.Attributes)(nil),          // 26: nimbara.metadata.v1.Attributes
-	(*metadatapb.Conditions)(nil),          // 27: nimbara.metadata.v1.Conditions
-	(*metadatapb.CompletedPart)(nil),       // 28: nimbara.metadata.v1.CompletedPart
-	(*FleetRow)(nil),                       // 29: nimbara.shard.v1.FleetRow
+	(ExpireVersions_Action)(0),             // 0: nimbara.shard.v1.ExpireVersions.Action
+	(SetSeal_Action)(0),                    // 1: nimbara.shard.v1.SetSeal.Action
+	(*Command)(nil),                        // 2: nimbara.shard.v1.Command
+	(*Mutation)(nil),                       // 3: nimbara.shard.v1.Mutation
+	(*NewContent)(nil),                     // 4: nimbara.shard.v1.NewContent
+	(*CommitSegment)(nil),                  // 5: nimbara.shard.v1.CommitSegment
+	(*CommitObject)(nil),                   // 6: nimbara.shard.v1.CommitObject
+	(*DeleteObjects)(nil),                  // 7: nimbara.shard.v1.DeleteObjects
+	(*LockObject)(nil),                     // 8: nimbara.shard.v1.LockObject
+	(*ExpireVersions)(nil),                 // 9: nimbara.shard.v1.ExpireVersions
+	(*UpdateObject)(nil),                   // 10: nimbara.shard.v1.UpdateObject
+	(*CreateUpload)(nil),                   // 11: nimbara.shard.v1.CreateUpload
+	(*CommitPart)(nil),                     // 12: nimbara.shard.v1.CommitPart
+	(*CompleteUpload)(nil),                 // 13: nimbara.shard.v1.CompleteUpload
+	(*AbortUpload)(nil),                    // 14: nimbara.shard.v1.AbortUpload
+	(*ChangeSegments)(nil),                 // 15: nimbara.shard.v1.ChangeSegments
+	(*FleetDelta)(nil),                     // 16: nimbara.shard.v1.FleetDelta
+	(*SetSeal)(nil),                        // 17: nimbara.shard.v1.SetSeal
+	(*ConfigureBucket)(nil),                // 18: nimbara.shard.v1.ConfigureBucket
+	(*AbortStream)(nil),                    // 19: nimbara.shard.v1.AbortStream
+	(*Sweep)(nil),                          // 20: nimbara.shard.v1.Sweep
+	(*AdoptPieces)(nil),                    // 21: nimbara.shard.v1.AdoptPieces
+	(*Adoption)(nil),                       // 22: nimbara.shard.v1.Adoption
+	(*RemoveBucket)(nil),                   // 23: nimbara.shard.v1.RemoveBucket
+	(*RecordReconciliation)(nil),           // 24: nimbara.shard.v1.RecordReconciliation
+	(*DeleteObjects_Target)(nil),           // 25: nimbara.shard.v1.DeleteObjects.Target
+	(*ExpireVersions_Target)(nil),          // 26: nimbara.shard.v1.ExpireVersions.Target
+	(*ChangeSegments_Segment)(nil),         // 27: nimbara.shard.v1.ChangeSegments.Segment
+	(*metadatapb.BucketConfiguration)(nil), // 28: nimbara.metadata.v1.BucketConfiguration
+	(*metadatapb.Checksum)(nil),            // 29: nimbara.metadata.v1.Checksum
+	(*metadatapb.Attributes)(nil),          // 30: nimbara.metadata.v1.Attributes
+	(*metadatapb.Conditions)(nil),          // 31: nimbara.metadata.v1.Conditions
+	(*metadatapb.Lock)(nil),                // 32: nimbara.metadata.v1.Lock
+	(*metadatapb.CompletedPart)(nil),       // 33: nimbara.metadata.v1.CompletedPart
+	(*FleetRow)(nil),                       // 34: nimbara.shard.v1.FleetRow
 }
 var file_shardpb_commands_proto_depIdxs = []int32{
-	2,  // 0: nimbara.shard.v1.Command.mutation:type_name -> nimbara.shard.v1.Mutation
-	12, // 1: nimbara.shard.v1.Command.change_segments:type_name -> nimbara.shard.v1.ChangeSegments
-	13, // 2: nimbara.shard.v1.Command.fleet_delta:type_name -> nimbara.shard.v1.FleetDelta
-	14, // 3: nimbara.shard.v1.Command.set_seal:type_name -> nimbara.shard.v1.SetSeal
-	16, // 4: nimbara.shard.v1.Command.abort_stream:type_name -> nimbara.shard.v1.AbortStream
-	17, // 5: nimbara.shard.v1.Command.sweep:type_name -> nimbara.shard.v1.Sweep
-	18, // 6: nimbara.shard.v1.Command.adopt_pieces:type_name -> nimbara.shard.v1.AdoptPieces
-	20, // 7: nimbara.shard.v1.Command.remove_bucket:type_name -> nimbara.shard.v1.RemoveBucket
-	21, // 8: nimbara.shard.v1.Command.record_reconciliation:type_name -> nimbara.shard.v1.RecordReconciliation
-	15, // 9: nimbara.shard.v1.Command.configure_bucket:type_name -> nimbara.shard.v1.ConfigureBucket
-	4,  // 10: nimbara.shard.v1.Mutation.commit_segment:type_name -> nimbara.shard.v1.CommitSegment
-	5,  // 11: nimbara.shard.v1.Mutation.commit_object:type_name -> nimbara.shard.v1.CommitObject
-	6,  // 12: nimbara.shard.v1.Mutation.delete_objects:type_name -> nimbara.shard.v1.DeleteObjects
-	7,  // 13: nimbara.shard.v1.Mutation.update_object:type_name -> nimbara.shard.v1.UpdateObject
-	8,  // 14: nimbara.shard.v1.Mutation.create_upload:type_name -> nimbara.shard.v1.CreateUpload
-	9,  // 15: nimbara.shard.v1.Mutation.commit_part:type_name -> nimbara.shard.v1.CommitPart
-	10, // 16: nimbara.shard.v1.Mutation.complete_upload:type_name -> nimbara.shard.v1.CompleteUpload
-	11, // 17: nimbara.shard.v1.Mutation.abort_upload:type_name -> nimbara.shard.v1.AbortUpload
-	24, // 18: nimbara.shard.v1.Mutation.bucket_configuration:type_name -> nimbara.metadata.v1.BucketConfiguration
-	3,  // 19: nimbara.shard.v1.CommitObject.content:type_name -> nimbara.shard.v1.NewContent
-	25, // 20: nimbara.shard.v1.CommitObject.checksum:type_name -> nimbara.metadata.v1.Checksum
-	26, // 21: nimbara.shard.v1.CommitObject.attributes:type_name -> nimbara.metadata.v1.Attributes
-	27, // 22: nimbara.shard.v1.CommitObject.conditions:type_name -> nimbara.metadata.v1.Conditions
-	22, // 23: nimbara.shard.v1.DeleteObjects.targets:type_name -> nimbara.shard.v1.DeleteObjects.Target
-	26, // 24: nimbara.shard.v1.UpdateObject.attributes:type_name -> nimbara.metadata.v1.Attributes
-	27, // 25: nimbara.shard.v1.UpdateObject.conditions:type_name -> nimbara.metadata.v1.Conditions
-	25, // 26: nimbara.shard.v1.UpdateObject.checksum:type_name -> nimbara.metadata.v1.Checksum
-	26, // 27: nimbara.shard.v1.CreateUpload.attributes:type_name -> nimbara.metadata.v1.Attributes
-	25, // 28: nimbara.shard.v1.CreateUpload.checksum:type_name -> nimbara.metadata.v1.Checksum
-	3,  // 29: nimbara.shard.v1.CommitPart.content:type_name -> nimbara.shard.v1.NewContent
-	25, // 30: nimbara.shard.v1.CommitPart.checksum:type_name -> nimbara.metadata.v1.Checksum
-	28, // 31: nimbara.shard.v1.CompleteUpload.parts:type_name -> nimbara.metadata.v1.CompletedPart
-	25, // 32: nimbara.shard.v1.CompleteUpload.checksum:type_name -> nimbara.metadata.v1.Checksum
-	27, // 33: nimbara.shard.v1.CompleteUpload.conditions:type_name -> nimbara.metadata.v1.Conditions
-	23, // 34: nimbara.shard.v1.ChangeSegments.segments:type_name -> nimbara.shard.v1.ChangeSegments.Segment
-	29, // 35: nimbara.shard.v1.FleetDelta.fleet:type_name -> nimbara.shard.v1.FleetRow
-	0,  // 36: nimbara.shard.v1.SetSeal.action:type_name -> nimbara.shard.v1.SetSeal.Action
-	24, // 37: nimbara.shard.v1.ConfigureBucket.configuration:type_name -> nimbara.metadata.v1.BucketConfiguration
-	19, // 38: nimbara.shard.v1.AdoptPieces.adoptions:type_name -> nimbara.shard.v1.Adoption
-	27, // 39: nimbara.shard.v1.DeleteObjects.Target.conditions:type_name -> nimbara.metadata.v1.Conditions
-	40, // [40:40] is the sub-list for method output_type
-	40, // [40:40] is the sub-list for method input_type
-	40, // [40:40] is the sub-list for extension type_name
-	40, // [40:40] is the sub-list for extension extendee
-	0,  // [0:40] is the sub-list for field type_name
+	3,  // 0: nimbara.shard.v1.Command.mutation:type_name -> nimbara.shard.v1.Mutation
+	15, // 1: nimbara.shard.v1.Command.change_segments:type_name -> nimbara.shard.v1.ChangeSegments
+	16, // 2: nimbara.shard.v1.Command.fleet_delta:type_name -> nimbara.shard.v1.FleetDelta
+	17, // 3: nimbara.shard.v1.Command.set_seal:type_name -> nimbara.shard.v1.SetSeal
+	19, // 4: nimbara.shard.v1.Command.abort_stream:type_name -> nimbara.shard.v1.AbortStream
+	20, // 5: nimbara.shard.v1.Command.sweep:type_name -> nimbara.shard.v1.Sweep
+	21, // 6: nimbara.shard.v1.Command.adopt_pieces:type_name -> nimbara.shard.v1.AdoptPieces
+	23, // 7: nimbara.shard.v1.Command.remove_bucket:type_name -> nimbara.shard.v1.RemoveBucket
+	24, // 8: nimbara.shard.v1.Command.record_reconciliation:type_name -> nimbara.shard.v1.RecordReconciliation
+	18, // 9: nimbara.shard.v1.Command.configure_bucket:type_name -> nimbara.shard.v1.ConfigureBucket
+	5,  // 10: nimbara.shard.v1.Mutation.commit_segment:type_name -> nimbara.shard.v1.CommitSegment
+	6,  // 11: nimbara.shard.v1.Mutation.commit_object:type_name -> nimbara.shard.v1.CommitObject
+	7,  // 12: nimbara.shard.v1.Mutation.delete_objects:type_name -> nimbara.shard.v1.DeleteObjects
+	10, // 13: nimbara.shard.v1.Mutation.update_object:type_name -> nimbara.shard.v1.UpdateObject
+	11, // 14: nimbara.shard.v1.Mutation.create_upload:type_name -> nimbara.shard.v1.CreateUpload
+	12, // 15: nimbara.shard.v1.Mutation.commit_part:type_name -> nimbara.shard.v1.CommitPart
+	13, // 16: nimbara.shard.v1.Mutation.complete_upload:type_name -> nimbara.shard.v1.CompleteUpload
+	14, // 17: nimbara.shard.v1.Mutation.abort_upload:type_name -> nimbara.shard.v1.AbortUpload
+	8,  // 18: nimbara.shard.v1.Mutation.lock_object:type_name -> nimbara.shard.v1.LockObject
+	9,  // 19: nimbara.shard.v1.Mutation.expire_versions:type_name -> nimbara.shard.v1.ExpireVersions
+	28, // 20: nimbara.shard.v1.Mutation.bucket_configuration:type_name -> nimbara.metadata.v1.BucketConfiguration
+	4,  // 21: nimbara.shard.v1.CommitObject.content:type_name -> nimbara.shard.v1.NewContent
+	29, // 22: nimbara.shard.v1.CommitObject.checksum:type_name -> nimbara.metadata.v1.Checksum
+	30, // 23: nimbara.shard.v1.CommitObject.attributes:type_name -> nimbara.metadata.v1.Attributes
+	31, // 24: nimbara.shard.v1.CommitObject.conditions:type_name -> nimbara.metadata.v1.Conditions
+	25, // 25: nimbara.shard.v1.DeleteObjects.targets:type_name -> nimbara.shard.v1.DeleteObjects.Target
+	32, // 26: nimbara.shard.v1.LockObject.lock:type_name -> nimbara.metadata.v1.Lock
+	26, // 27: nimbara.shard.v1.ExpireVersions.targets:type_name -> nimbara.shard.v1.ExpireVersions.Target
+	30, // 28: nimbara.shard.v1.UpdateObject.attributes:type_name -> nimbara.metadata.v1.Attributes
+	31, // 29: nimbara.shard.v1.UpdateObject.conditions:type_name -> nimbara.metadata.v1.Conditions
+	29, // 30: nimbara.shard.v1.UpdateObject.checksum:type_name -> nimbara.metadata.v1.Checksum
+	30, // 31: nimbara.shard.v1.CreateUpload.attributes:type_name -> nimbara.metadata.v1.Attributes
+	29, // 32: nimbara.shard.v1.CreateUpload.checksum:type_name -> nimbara.metadata.v1.Checksum
+	4,  // 33: nimbara.shard.v1.CommitPart.content:type_name -> nimbara.shard.v1.NewContent
+	29, // 34: nimbara.shard.v1.CommitPart.checksum:type_name -> nimbara.metadata.v1.Checksum
+	33, // 35: nimbara.shard.v1.CompleteUpload.parts:type_name -> nimbara.metadata.v1.CompletedPart
+	29, // 36: nimbara.shard.v1.CompleteUpload.checksum:type_name -> nimbara.metadata.v1.Checksum
+	31, // 37: nimbara.shard.v1.CompleteUpload.conditions:type_name -> nimbara.metadata.v1.Conditions
+	27, // 38: nimbara.shard.v1.ChangeSegments.segments:type_name -> nimbara.shard.v1.ChangeSegments.Segment
+	34, // 39: nimbara.shard.v1.FleetDelta.fleet:type_name -> nimbara.shard.v1.FleetRow
+	1,  // 40: nimbara.shard.v1.SetSeal.action:type_name -> nimbara.shard.v1.SetSeal.Action
+	28, // 41: nimbara.shard.v1.ConfigureBucket.configuration:type_name -> nimbara.metadata.v1.BucketConfiguration
+	22, // 42: nimbara.shard.v1.AdoptPieces.adoptions:type_name -> nimbara.shard.v1.Adoption
+	31, // 43: nimbara.shard.v1.DeleteObjects.Target.conditions:type_name -> nimbara.metadata.v1.Conditions
+	0,  // 44: nimbara.shard.v1.ExpireVersions.Target.action:type_name -> nimbara.shard.v1.ExpireVersions.Action
+	45, // [45:45] is the sub-list for method output_type
+	45, // [45:45] is the sub-list for method input_type
+	45, // [45:45] is the sub-list for extension type_name
+	45, // [45:45] is the sub-list for extension extendee
+	0,  // [0:45] is the sub-list for field type_name
 }
 
 func init() { file_shardpb_commands_proto_init() }
@@ -2209,16 +2572,18 @@ func file_shardpb_commands_proto_init() {
 		(*Mutation_CommitPart)(nil),
 		(*Mutation_CompleteUpload)(nil),
 		(*Mutation_AbortUpload)(nil),
+		(*Mutation_LockObject)(nil),
+		(*Mutation_ExpireVersions)(nil),
 	}
-	file_shardpb_commands_proto_msgTypes[9].OneofWrappers = []any{}
-	file_shardpb_commands_proto_msgTypes[18].OneofWrappers = []any{}
+	file_shardpb_commands_proto_msgTypes[11].OneofWrappers = []any{}
+	file_shardpb_commands_proto_msgTypes[20].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_shardpb_commands_proto_rawDesc), len(file_shardpb_commands_proto_rawDesc)),
-			NumEnums:      1,
-			NumMessages:   23,
+			NumEnums:      2,
+			NumMessages:   26,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -46,6 +46,9 @@ const (
 	Rejection_REJECTION_VERSION_NOT_FOUND        Rejection = 17
 	Rejection_REJECTION_VERSION_IMMUTABLE        Rejection = 18
 	Rejection_REJECTION_VERSION_IS_DELETE_MARKER Rejection = 19
+	Rejection_REJECTION_OBJECT_LOCKED            Rejection = 30
+	Rejection_REJECTION_OBJECT_LOCK_DISABLED     Rejection = 31
+	Rejection_REJECTION_DESTRUCTION_FORBIDDEN    Rejection = 32
 )
 
 // Enum value maps for Rejection.
@@ -71,6 +74,9 @@ var (
 		17: "REJECTION_VERSION_NOT_FOUND",
 		18: "REJECTION_VERSION_IMMUTABLE",
 		19: "REJECTION_VERSION_IS_DELETE_MARKER",
+		30: "REJECTION_OBJECT_LOCKED",
+		31: "REJECTION_OBJECT_LOCK_DISABLED",
+		32: "REJECTION_DESTRUCTION_FORBIDDEN",
 	}
 	Rejection_value = map[string]int32{
 		"REJECTION_NONE":                     0,
@@ -93,6 +99,9 @@ var (
 		"REJECTION_VERSION_NOT_FOUND":        17,
 		"REJECTION_VERSION_IMMUTABLE":        18,
 		"REJECTION_VERSION_IS_DELETE_MARKER": 19,
+		"REJECTION_OBJECT_LOCKED":            30,
+		"REJECTION_OBJECT_LOCK_DISABLED":     31,
+		"REJECTION_DESTRUCTION_FORBIDDEN":    32,
 	}
 )
 
@@ -193,8 +202,10 @@ type ObjectRow struct {
 	Content *ContentRef        `protobuf:"bytes,2,opt,name=content,proto3" json:"content,omitempty"`
 	// Identifies the part numbers and conditions of the multipart completion. Absent before feature version 3.
 	CompletionDigest []byte `protobuf:"bytes,3,opt,name=completion_digest,json=completionDigest,proto3" json:"completion_digest,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The end of the object's retention in the shard's elapsed time.
+	RetentionEndMillis int64 `protobuf:"varint,4,opt,name=retention_end_millis,json=retentionEndMillis,proto3" json:"retention_end_millis,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *ObjectRow) Reset() {
@@ -248,6 +259,137 @@ func (x *ObjectRow) GetCompletionDigest() []byte {
 	return nil
 }
 
+func (x *ObjectRow) GetRetentionEndMillis() int64 {
+	if x != nil {
+		return x.RetentionEndMillis
+	}
+	return 0
+}
+
+// LockSummaryRow describes the locks of a bucket that nobody can bypass.
+type LockSummaryRow struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The latest end of a compliance retention, by the wall clock and in elapsed time.
+	UntilUnixMillis    int64  `protobuf:"varint,1,opt,name=until_unix_millis,json=untilUnixMillis,proto3" json:"until_unix_millis,omitempty"`
+	RetentionEndMillis int64  `protobuf:"varint,2,opt,name=retention_end_millis,json=retentionEndMillis,proto3" json:"retention_end_millis,omitempty"`
+	LegalHoldCount     uint64 `protobuf:"varint,3,opt,name=legal_hold_count,json=legalHoldCount,proto3" json:"legal_hold_count,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
+}
+
+func (x *LockSummaryRow) Reset() {
+	*x = LockSummaryRow{}
+	mi := &file_shardpb_rows_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LockSummaryRow) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LockSummaryRow) ProtoMessage() {}
+
+func (x *LockSummaryRow) ProtoReflect() protoreflect.Message {
+	mi := &file_shardpb_rows_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LockSummaryRow.ProtoReflect.Descriptor instead.
+func (*LockSummaryRow) Descriptor() ([]byte, []int) {
+	return file_shardpb_rows_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *LockSummaryRow) GetUntilUnixMillis() int64 {
+	if x != nil {
+		return x.UntilUnixMillis
+	}
+	return 0
+}
+
+func (x *LockSummaryRow) GetRetentionEndMillis() int64 {
+	if x != nil {
+		return x.RetentionEndMillis
+	}
+	return 0
+}
+
+func (x *LockSummaryRow) GetLegalHoldCount() uint64 {
+	if x != nil {
+		return x.LegalHoldCount
+	}
+	return 0
+}
+
+// ClockRow defines the shard's elapsed time, which is its time without the jumps of restores and overrides.
+type ClockRow struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	RecoveryEpoch uint64                 `protobuf:"varint,1,opt,name=recovery_epoch,json=recoveryEpoch,proto3" json:"recovery_epoch,omitempty"`
+	// A recent shard time of that epoch. The next jump counts from here.
+	Checkpoint    int64            `protobuf:"varint,2,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"`
+	Jumps         []*ClockRow_Jump `protobuf:"bytes,3,rep,name=jumps,proto3" json:"jumps,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ClockRow) Reset() {
+	*x = ClockRow{}
+	mi := &file_shardpb_rows_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ClockRow) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ClockRow) ProtoMessage() {}
+
+func (x *ClockRow) ProtoReflect() protoreflect.Message {
+	mi := &file_shardpb_rows_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ClockRow.ProtoReflect.Descriptor instead.
+func (*ClockRow) Descriptor() ([]byte, []int) {
+	return file_shardpb_rows_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *ClockRow) GetRecoveryEpoch() uint64 {
+	if x != nil {
+		return x.RecoveryEpoch
+	}
+	return 0
+}
+
+func (x *ClockRow) GetCheckpoint() int64 {
+	if x != nil {
+		return x.Checkpoint
+	}
+	return 0
+}
+
+func (x *ClockRow) GetJumps() []*ClockRow_Jump {
+	if x != nil {
+		return x.Jumps
+	}
+	return nil
+}
+
 // ArchiveIndexRow locates the archived versions of a key that no version ID does.
 type ArchiveIndexRow struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
@@ -260,7 +402,7 @@ type ArchiveIndexRow struct {
 
 func (x *ArchiveIndexRow) Reset() {
 	*x = ArchiveIndexRow{}
-	mi := &file_shardpb_rows_proto_msgTypes[2]
+	mi := &file_shardpb_rows_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -272,7 +414,7 @@ func (x *ArchiveIndexRow) String() string {
 func (*ArchiveIndexRow) ProtoMessage() {}
 
 func (x *ArchiveIndexRow) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_rows_proto_msgTypes[2]
+	mi := &file_shardpb_rows_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -285,7 +427,7 @@ func (x *ArchiveIndexRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveIndexRow.ProtoReflect.Descriptor instead.
 func (*ArchiveIndexRow) Descriptor() ([]byte, []int) {
-	return file_shardpb_rows_proto_rawDescGZIP(), []int{2}
+	return file_shardpb_rows_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ArchiveIndexRow) GetNewestSequence() uint64 {
@@ -318,7 +460,7 @@ type RetainedRow struct {
 
 func (x *RetainedRow) Reset() {
 	*x = RetainedRow{}
-	mi := &file_shardpb_rows_proto_msgTypes[3]
+	mi := &file_shardpb_rows_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -330,7 +472,7 @@ func (x *RetainedRow) String() string {
 func (*RetainedRow) ProtoMessage() {}
 
 func (x *RetainedRow) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_rows_proto_msgTypes[3]
+	mi := &file_shardpb_rows_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -343,7 +485,7 @@ func (x *RetainedRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetainedRow.ProtoReflect.Descriptor instead.
 func (*RetainedRow) Descriptor() ([]byte, []int) {
-	return file_shardpb_rows_proto_rawDescGZIP(), []int{3}
+	return file_shardpb_rows_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *RetainedRow) GetContent() *ContentRef {
@@ -394,7 +536,7 @@ type TombstoneRow struct {
 
 func (x *TombstoneRow) Reset() {
 	*x = TombstoneRow{}
-	mi := &file_shardpb_rows_proto_msgTypes[4]
+	mi := &file_shardpb_rows_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -406,7 +548,7 @@ func (x *TombstoneRow) String() string {
 func (*TombstoneRow) ProtoMessage() {}
 
 func (x *TombstoneRow) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_rows_proto_msgTypes[4]
+	mi := &file_shardpb_rows_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -419,7 +561,7 @@ func (x *TombstoneRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TombstoneRow.ProtoReflect.Descriptor instead.
 func (*TombstoneRow) Descriptor() ([]byte, []int) {
-	return file_shardpb_rows_proto_rawDescGZIP(), []int{4}
+	return file_shardpb_rows_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *TombstoneRow) GetEarliestDateUnixNanos() int64 {
@@ -437,16 +579,18 @@ func (x *TombstoneRow) GetExpiresAt() int64 {
 }
 
 type PartRow struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Part          *metadatapb.Part       `protobuf:"bytes,1,opt,name=part,proto3" json:"part,omitempty"`
-	Content       *ContentRef            `protobuf:"bytes,2,opt,name=content,proto3" json:"content,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Part    *metadatapb.Part       `protobuf:"bytes,1,opt,name=part,proto3" json:"part,omitempty"`
+	Content *ContentRef            `protobuf:"bytes,2,opt,name=content,proto3" json:"content,omitempty"`
+	// Set in the first completed part to the ID of its version, if that has one.
+	VersionId     string `protobuf:"bytes,3,opt,name=version_id,json=versionId,proto3" json:"version_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PartRow) Reset() {
 	*x = PartRow{}
-	mi := &file_shardpb_rows_proto_msgTypes[5]
+	mi := &file_shardpb_rows_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -458,7 +602,7 @@ func (x *PartRow) String() string {
 func (*PartRow) ProtoMessage() {}
 
 func (x *PartRow) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_rows_proto_msgTypes[5]
+	mi := &file_shardpb_rows_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -471,7 +615,7 @@ func (x *PartRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartRow.ProtoReflect.Descriptor instead.
 func (*PartRow) Descriptor() ([]byte, []int) {
-	return file_shardpb_rows_proto_rawDescGZIP(), []int{5}
+	return file_shardpb_rows_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *PartRow) GetPart() *metadatapb.Part {
@@ -488,6 +632,13 @@ func (x *PartRow) GetContent() *ContentRef {
 	return nil
 }
 
+func (x *PartRow) GetVersionId() string {
+	if x != nil {
+		return x.VersionId
+	}
+	return ""
+}
+
 type UploadRow struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Upload    *metadatapb.Upload     `protobuf:"bytes,1,opt,name=upload,proto3" json:"upload,omitempty"`
@@ -500,7 +651,7 @@ type UploadRow struct {
 
 func (x *UploadRow) Reset() {
 	*x = UploadRow{}
-	mi := &file_shardpb_rows_proto_msgTypes[6]
+	mi := &file_shardpb_rows_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -512,7 +663,7 @@ func (x *UploadRow) String() string {
 func (*UploadRow) ProtoMessage() {}
 
 func (x *UploadRow) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_rows_proto_msgTypes[6]
+	mi := &file_shardpb_rows_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -525,7 +676,7 @@ func (x *UploadRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UploadRow.ProtoReflect.Descriptor instead.
 func (*UploadRow) Descriptor() ([]byte, []int) {
-	return file_shardpb_rows_proto_rawDescGZIP(), []int{6}
+	return file_shardpb_rows_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *UploadRow) GetUpload() *metadatapb.Upload {
@@ -567,7 +718,7 @@ type StreamRow struct {
 
 func (x *StreamRow) Reset() {
 	*x = StreamRow{}
-	mi := &file_shardpb_rows_proto_msgTypes[7]
+	mi := &file_shardpb_rows_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -579,7 +730,7 @@ func (x *StreamRow) String() string {
 func (*StreamRow) ProtoMessage() {}
 
 func (x *StreamRow) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_rows_proto_msgTypes[7]
+	mi := &file_shardpb_rows_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -592,7 +743,7 @@ func (x *StreamRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamRow.ProtoReflect.Descriptor instead.
 func (*StreamRow) Descriptor() ([]byte, []int) {
-	return file_shardpb_rows_proto_rawDescGZIP(), []int{7}
+	return file_shardpb_rows_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *StreamRow) GetIsClosed() bool {
@@ -647,7 +798,7 @@ type SealRow struct {
 
 func (x *SealRow) Reset() {
 	*x = SealRow{}
-	mi := &file_shardpb_rows_proto_msgTypes[8]
+	mi := &file_shardpb_rows_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -659,7 +810,7 @@ func (x *SealRow) String() string {
 func (*SealRow) ProtoMessage() {}
 
 func (x *SealRow) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_rows_proto_msgTypes[8]
+	mi := &file_shardpb_rows_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -672,7 +823,7 @@ func (x *SealRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SealRow.ProtoReflect.Descriptor instead.
 func (*SealRow) Descriptor() ([]byte, []int) {
-	return file_shardpb_rows_proto_rawDescGZIP(), []int{8}
+	return file_shardpb_rows_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *SealRow) GetAttempt() uint64 {
@@ -715,7 +866,7 @@ type FleetRow struct {
 
 func (x *FleetRow) Reset() {
 	*x = FleetRow{}
-	mi := &file_shardpb_rows_proto_msgTypes[9]
+	mi := &file_shardpb_rows_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -727,7 +878,7 @@ func (x *FleetRow) String() string {
 func (*FleetRow) ProtoMessage() {}
 
 func (x *FleetRow) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_rows_proto_msgTypes[9]
+	mi := &file_shardpb_rows_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -740,7 +891,7 @@ func (x *FleetRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FleetRow.ProtoReflect.Descriptor instead.
 func (*FleetRow) Descriptor() ([]byte, []int) {
-	return file_shardpb_rows_proto_rawDescGZIP(), []int{9}
+	return file_shardpb_rows_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *FleetRow) GetEpoch() uint64 {
@@ -837,7 +988,7 @@ type TrashRow struct {
 
 func (x *TrashRow) Reset() {
 	*x = TrashRow{}
-	mi := &file_shardpb_rows_proto_msgTypes[10]
+	mi := &file_shardpb_rows_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -849,7 +1000,7 @@ func (x *TrashRow) String() string {
 func (*TrashRow) ProtoMessage() {}
 
 func (x *TrashRow) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_rows_proto_msgTypes[10]
+	mi := &file_shardpb_rows_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -862,7 +1013,7 @@ func (x *TrashRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrashRow.ProtoReflect.Descriptor instead.
 func (*TrashRow) Descriptor() ([]byte, []int) {
-	return file_shardpb_rows_proto_rawDescGZIP(), []int{10}
+	return file_shardpb_rows_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *TrashRow) GetByteCount() uint64 {
@@ -883,7 +1034,7 @@ type RepairCountersRow struct {
 
 func (x *RepairCountersRow) Reset() {
 	*x = RepairCountersRow{}
-	mi := &file_shardpb_rows_proto_msgTypes[11]
+	mi := &file_shardpb_rows_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -895,7 +1046,7 @@ func (x *RepairCountersRow) String() string {
 func (*RepairCountersRow) ProtoMessage() {}
 
 func (x *RepairCountersRow) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_rows_proto_msgTypes[11]
+	mi := &file_shardpb_rows_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -908,7 +1059,7 @@ func (x *RepairCountersRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RepairCountersRow.ProtoReflect.Descriptor instead.
 func (*RepairCountersRow) Descriptor() ([]byte, []int) {
-	return file_shardpb_rows_proto_rawDescGZIP(), []int{11}
+	return file_shardpb_rows_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *RepairCountersRow) GetSegmentsRepaired() uint64 {
@@ -952,13 +1103,15 @@ type Result struct {
 	FleetEpoch uint64 `protobuf:"varint,9,opt,name=fleet_epoch,json=fleetEpoch,proto3" json:"fleet_epoch,omitempty"`
 	// As in DeleteObjectsResponse.
 	DeleteMarkerIds []string `protobuf:"bytes,10,rep,name=delete_marker_ids,json=deleteMarkerIds,proto3" json:"delete_marker_ids,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Set by ExpireVersions.
+	ExpiredCount  uint32 `protobuf:"varint,30,opt,name=expired_count,json=expiredCount,proto3" json:"expired_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_shardpb_rows_proto_msgTypes[12]
+	mi := &file_shardpb_rows_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -970,7 +1123,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_rows_proto_msgTypes[12]
+	mi := &file_shardpb_rows_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -983,7 +1136,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_shardpb_rows_proto_rawDescGZIP(), []int{12}
+	return file_shardpb_rows_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Result) GetRejection() Rejection {
@@ -1056,6 +1209,13 @@ func (x *Result) GetDeleteMarkerIds() []string {
 	return nil
 }
 
+func (x *Result) GetExpiredCount() uint32 {
+	if x != nil {
+		return x.ExpiredCount
+	}
+	return 0
+}
+
 // HistoryRow records the last restore or override of the shard.
 type HistoryRow struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1068,7 +1228,7 @@ type HistoryRow struct {
 
 func (x *HistoryRow) Reset() {
 	*x = HistoryRow{}
-	mi := &file_shardpb_rows_proto_msgTypes[13]
+	mi := &file_shardpb_rows_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1080,7 +1240,7 @@ func (x *HistoryRow) String() string {
 func (*HistoryRow) ProtoMessage() {}
 
 func (x *HistoryRow) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_rows_proto_msgTypes[13]
+	mi := &file_shardpb_rows_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1093,7 +1253,7 @@ func (x *HistoryRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryRow.ProtoReflect.Descriptor instead.
 func (*HistoryRow) Descriptor() ([]byte, []int) {
-	return file_shardpb_rows_proto_rawDescGZIP(), []int{13}
+	return file_shardpb_rows_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *HistoryRow) GetRecoveryEpoch() uint64 {
@@ -1110,6 +1270,59 @@ func (x *HistoryRow) GetStartedAt() int64 {
 	return 0
 }
 
+type ClockRow_Jump struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The shard time after the jump.
+	EndedAt       int64 `protobuf:"varint,1,opt,name=ended_at,json=endedAt,proto3" json:"ended_at,omitempty"`
+	SizeNanos     int64 `protobuf:"varint,2,opt,name=size_nanos,json=sizeNanos,proto3" json:"size_nanos,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ClockRow_Jump) Reset() {
+	*x = ClockRow_Jump{}
+	mi := &file_shardpb_rows_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ClockRow_Jump) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ClockRow_Jump) ProtoMessage() {}
+
+func (x *ClockRow_Jump) ProtoReflect() protoreflect.Message {
+	mi := &file_shardpb_rows_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ClockRow_Jump.ProtoReflect.Descriptor instead.
+func (*ClockRow_Jump) Descriptor() ([]byte, []int) {
+	return file_shardpb_rows_proto_rawDescGZIP(), []int{3, 0}
+}
+
+func (x *ClockRow_Jump) GetEndedAt() int64 {
+	if x != nil {
+		return x.EndedAt
+	}
+	return 0
+}
+
+func (x *ClockRow_Jump) GetSizeNanos() int64 {
+	if x != nil {
+		return x.SizeNanos
+	}
+	return 0
+}
+
 var File_shardpb_rows_proto protoreflect.FileDescriptor
 
 const file_shardpb_rows_proto_rawDesc = "" +
@@ -1120,11 +1333,26 @@ const file_shardpb_rows_proto_rawDesc = "" +
 	"\n" +
 	"segment_id\x18\x01 \x01(\fR\tsegmentId\x12\x1b\n" +
 	"\tstream_id\x18\x02 \x01(\fR\bstreamId\x12\x1b\n" +
-	"\tupload_id\x18\x03 \x01(\fR\buploadId\"\xa5\x01\n" +
+	"\tupload_id\x18\x03 \x01(\fR\buploadId\"\xd7\x01\n" +
 	"\tObjectRow\x123\n" +
 	"\x06object\x18\x01 \x01(\v2\x1b.nimbara.metadata.v1.ObjectR\x06object\x126\n" +
 	"\acontent\x18\x02 \x01(\v2\x1c.nimbara.shard.v1.ContentRefR\acontent\x12+\n" +
-	"\x11completion_digest\x18\x03 \x01(\fR\x10completionDigest\"_\n" +
+	"\x11completion_digest\x18\x03 \x01(\fR\x10completionDigest\x120\n" +
+	"\x14retention_end_millis\x18\x04 \x01(\x03R\x12retentionEndMillis\"\x98\x01\n" +
+	"\x0eLockSummaryRow\x12*\n" +
+	"\x11until_unix_millis\x18\x01 \x01(\x03R\x0funtilUnixMillis\x120\n" +
+	"\x14retention_end_millis\x18\x02 \x01(\x03R\x12retentionEndMillis\x12(\n" +
+	"\x10legal_hold_count\x18\x03 \x01(\x04R\x0elegalHoldCount\"\xca\x01\n" +
+	"\bClockRow\x12%\n" +
+	"\x0erecovery_epoch\x18\x01 \x01(\x04R\rrecoveryEpoch\x12\x1e\n" +
+	"\n" +
+	"checkpoint\x18\x02 \x01(\x03R\n" +
+	"checkpoint\x125\n" +
+	"\x05jumps\x18\x03 \x03(\v2\x1f.nimbara.shard.v1.ClockRow.JumpR\x05jumps\x1a@\n" +
+	"\x04Jump\x12\x19\n" +
+	"\bended_at\x18\x01 \x01(\x03R\aendedAt\x12\x1d\n" +
+	"\n" +
+	"size_nanos\x18\x02 \x01(\x03R\tsizeNanos\"_\n" +
 	"\x0fArchiveIndexRow\x12'\n" +
 	"\x0fnewest_sequence\x18\x01 \x01(\x04R\x0enewestSequence\x12#\n" +
 	"\rnull_sequence\x18\x02 \x01(\x04R\fnullSequence\"\xc5\x01\n" +
@@ -1138,10 +1366,12 @@ const file_shardpb_rows_proto_rawDesc = "" +
 	"\fTombstoneRow\x127\n" +
 	"\x18earliest_date_unix_nanos\x18\x01 \x01(\x03R\x15earliestDateUnixNanos\x12\x1d\n" +
 	"\n" +
-	"expires_at\x18\x02 \x01(\x03R\texpiresAt\"p\n" +
+	"expires_at\x18\x02 \x01(\x03R\texpiresAt\"\x8f\x01\n" +
 	"\aPartRow\x12-\n" +
 	"\x04part\x18\x01 \x01(\v2\x19.nimbara.metadata.v1.PartR\x04part\x126\n" +
-	"\acontent\x18\x02 \x01(\v2\x1c.nimbara.shard.v1.ContentRefR\acontent\"|\n" +
+	"\acontent\x18\x02 \x01(\v2\x1c.nimbara.shard.v1.ContentRefR\acontent\x12\x1d\n" +
+	"\n" +
+	"version_id\x18\x03 \x01(\tR\tversionId\"|\n" +
 	"\tUploadRow\x123\n" +
 	"\x06upload\x18\x01 \x01(\v2\x1b.nimbara.metadata.v1.UploadR\x06upload\x12\x1d\n" +
 	"\n" +
@@ -1183,7 +1413,7 @@ const file_shardpb_rows_proto_rawDesc = "" +
 	"\x11segments_repaired\x18\x01 \x01(\x04R\x10segmentsRepaired\x12\x1d\n" +
 	"\n" +
 	"bytes_read\x18\x02 \x01(\x04R\tbytesRead\x12#\n" +
-	"\rbytes_written\x18\x03 \x01(\x04R\fbytesWritten\"\x82\x03\n" +
+	"\rbytes_written\x18\x03 \x01(\x04R\fbytesWritten\"\xa7\x03\n" +
 	"\x06Result\x129\n" +
 	"\trejection\x18\x01 \x01(\x0e2\x1b.nimbara.shard.v1.RejectionR\trejection\x12\x16\n" +
 	"\x06detail\x18\x02 \x01(\tR\x06detail\x12\x1c\n" +
@@ -1197,12 +1427,13 @@ const file_shardpb_rows_proto_rawDesc = "" +
 	"\vfleet_epoch\x18\t \x01(\x04R\n" +
 	"fleetEpoch\x12*\n" +
 	"\x11delete_marker_ids\x18\n" +
-	" \x03(\tR\x0fdeleteMarkerIds\"R\n" +
+	" \x03(\tR\x0fdeleteMarkerIds\x12#\n" +
+	"\rexpired_count\x18\x1e \x01(\rR\fexpiredCount\"R\n" +
 	"\n" +
 	"HistoryRow\x12%\n" +
 	"\x0erecovery_epoch\x18\x01 \x01(\x04R\rrecoveryEpoch\x12\x1d\n" +
 	"\n" +
-	"started_at\x18\x02 \x01(\x03R\tstartedAt*\xf4\x04\n" +
+	"started_at\x18\x02 \x01(\x03R\tstartedAt*\xda\x05\n" +
 	"\tRejection\x12\x12\n" +
 	"\x0eREJECTION_NONE\x10\x00\x12\x17\n" +
 	"\x13REJECTION_MALFORMED\x10\x01\x12\x1c\n" +
@@ -1224,7 +1455,10 @@ const file_shardpb_rows_proto_rawDesc = "" +
 	"!REJECTION_APPLY_DEADLINE_EXCEEDED\x10\x10\x12\x1f\n" +
 	"\x1bREJECTION_VERSION_NOT_FOUND\x10\x11\x12\x1f\n" +
 	"\x1bREJECTION_VERSION_IMMUTABLE\x10\x12\x12&\n" +
-	"\"REJECTION_VERSION_IS_DELETE_MARKER\x10\x13B*Z(github.com/nimbara/nimbara/proto/shardpbb\x06proto3"
+	"\"REJECTION_VERSION_IS_DELETE_MARKER\x10\x13\x12\x1b\n" +
+	"\x17REJECTION_OBJECT_LOCKED\x10\x1e\x12\"\n" +
+	"\x1eREJECTION_OBJECT_LOCK_DISABLED\x10\x1f\x12#\n" +
+	"\x1fREJECTION_DESTRUCTION_FORBIDDEN\x10 B*Z(github.com/nimbara/nimbara/proto/shardpbb\x06proto3"
 
 var (
 	file_shardpb_rows_proto_rawDescOnce sync.Once
@@ -1239,42 +1473,46 @@ func file_shardpb_rows_proto_rawDescGZIP() []byte {
 }
 
 var file_shardpb_rows_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_shardpb_rows_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_shardpb_rows_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_shardpb_rows_proto_goTypes = []any{
 	(Rejection)(0),            // 0: nimbara.shard.v1.Rejection
 	(*ContentRef)(nil),        // 1: nimbara.shard.v1.ContentRef
 	(*ObjectRow)(nil),         // 2: nimbara.shard.v1.ObjectRow
-	(*ArchiveIndexRow)(nil),   // 3: nimbara.shard.v1.ArchiveIndexRow
-	(*RetainedRow)(nil),       // 4: nimbara.shard.v1.RetainedRow
-	(*TombstoneRow)(nil),      // 5: nimbara.shard.v1.TombstoneRow
-	(*PartRow)(nil),           // 6: nimbara.shard.v1.PartRow
-	(*UploadRow)(nil),         // 7: nimbara.shard.v1.UploadRow
-	(*StreamRow)(nil),         // 8: nimbara.shard.v1.StreamRow
-	(*SealRow)(nil),           // 9: nimbara.shard.v1.SealRow
-	(*FleetRow)(nil),          // 10: nimbara.shard.v1.FleetRow
-	(*TrashRow)(nil),          // 11: nimbara.shard.v1.TrashRow
-	(*RepairCountersRow)(nil), // 12: nimbara.shard.v1.RepairCountersRow
-	(*Result)(nil),            // 13: nimbara.shard.v1.Result
-	(*HistoryRow)(nil),        // 14: nimbara.shard.v1.HistoryRow
-	(*metadatapb.Object)(nil), // 15: nimbara.metadata.v1.Object
-	(*metadatapb.Part)(nil),   // 16: nimbara.metadata.v1.Part
-	(*metadatapb.Upload)(nil), // 17: nimbara.metadata.v1.Upload
+	(*LockSummaryRow)(nil),    // 3: nimbara.shard.v1.LockSummaryRow
+	(*ClockRow)(nil),          // 4: nimbara.shard.v1.ClockRow
+	(*ArchiveIndexRow)(nil),   // 5: nimbara.shard.v1.ArchiveIndexRow
+	(*RetainedRow)(nil),       // 6: nimbara.shard.v1.RetainedRow
+	(*TombstoneRow)(nil),      // 7: nimbara.shard.v1.TombstoneRow
+	(*PartRow)(nil),           // 8: nimbara.shard.v1.PartRow
+	(*UploadRow)(nil),         // 9: nimbara.shard.v1.UploadRow
+	(*StreamRow)(nil),         // 10: nimbara.shard.v1.StreamRow
+	(*SealRow)(nil),           // 11: nimbara.shard.v1.SealRow
+	(*FleetRow)(nil),          // 12: nimbara.shard.v1.FleetRow
+	(*TrashRow)(nil),          // 13: nimbara.shard.v1.TrashRow
+	(*RepairCountersRow)(nil), // 14: nimbara.shard.v1.RepairCountersRow
+	(*Result)(nil),            // 15: nimbara.shard.v1.Result
+	(*HistoryRow)(nil),        // 16: nimbara.shard.v1.HistoryRow
+	(*ClockRow_Jump)(nil),     // 17: nimbara.shard.v1.ClockRow.Jump
+	(*metadatapb.Object)(nil), // 18: nimbara.metadata.v1.Object
+	(*metadatapb.Part)(nil),   // 19: nimbara.metadata.v1.Part
+	(*metadatapb.Upload)(nil), // 20: nimbara.metadata.v1.Upload
 }
 var file_shardpb_rows_proto_depIdxs = []int32{
-	15, // 0: nimbara.shard.v1.ObjectRow.object:type_name -> nimbara.metadata.v1.Object
+	18, // 0: nimbara.shard.v1.ObjectRow.object:type_name -> nimbara.metadata.v1.Object
 	1,  // 1: nimbara.shard.v1.ObjectRow.content:type_name -> nimbara.shard.v1.ContentRef
-	1,  // 2: nimbara.shard.v1.RetainedRow.content:type_name -> nimbara.shard.v1.ContentRef
-	16, // 3: nimbara.shard.v1.PartRow.part:type_name -> nimbara.metadata.v1.Part
-	1,  // 4: nimbara.shard.v1.PartRow.content:type_name -> nimbara.shard.v1.ContentRef
-	17, // 5: nimbara.shard.v1.UploadRow.upload:type_name -> nimbara.metadata.v1.Upload
-	0,  // 6: nimbara.shard.v1.Result.rejection:type_name -> nimbara.shard.v1.Rejection
-	15, // 7: nimbara.shard.v1.Result.object:type_name -> nimbara.metadata.v1.Object
-	16, // 8: nimbara.shard.v1.Result.part:type_name -> nimbara.metadata.v1.Part
-	9,  // [9:9] is the sub-list for method output_type
-	9,  // [9:9] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	17, // 2: nimbara.shard.v1.ClockRow.jumps:type_name -> nimbara.shard.v1.ClockRow.Jump
+	1,  // 3: nimbara.shard.v1.RetainedRow.content:type_name -> nimbara.shard.v1.ContentRef
+	19, // 4: nimbara.shard.v1.PartRow.part:type_name -> nimbara.metadata.v1.Part
+	1,  // 5: nimbara.shard.v1.PartRow.content:type_name -> nimbara.shard.v1.ContentRef
+	20, // 6: nimbara.shard.v1.UploadRow.upload:type_name -> nimbara.metadata.v1.Upload
+	0,  // 7: nimbara.shard.v1.Result.rejection:type_name -> nimbara.shard.v1.Rejection
+	18, // 8: nimbara.shard.v1.Result.object:type_name -> nimbara.metadata.v1.Object
+	19, // 9: nimbara.shard.v1.Result.part:type_name -> nimbara.metadata.v1.Part
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_shardpb_rows_proto_init() }
@@ -1288,7 +1526,7 @@ func file_shardpb_rows_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_shardpb_rows_proto_rawDesc), len(file_shardpb_rows_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   14,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -197,6 +197,111 @@ func (*ConfigureBucketResponse) Descriptor() ([]byte, []int) {
 	return file_shardpb_services_proto_rawDescGZIP(), []int{3}
 }
 
+type GetLockDurationRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	BucketIds     []uint64               `protobuf:"varint,2,rep,packed,name=bucket_ids,json=bucketIds,proto3" json:"bucket_ids,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetLockDurationRequest) Reset() {
+	*x = GetLockDurationRequest{}
+	mi := &file_shardpb_services_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetLockDurationRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetLockDurationRequest) ProtoMessage() {}
+
+func (x *GetLockDurationRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_shardpb_services_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetLockDurationRequest.ProtoReflect.Descriptor instead.
+func (*GetLockDurationRequest) Descriptor() ([]byte, []int) {
+	return file_shardpb_services_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *GetLockDurationRequest) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *GetLockDurationRequest) GetBucketIds() []uint64 {
+	if x != nil {
+		return x.BucketIds
+	}
+	return nil
+}
+
+type GetLockDurationResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The time until every compliance retention in the buckets has ended, or 0.
+	RetentionMillis int64 `protobuf:"varint,1,opt,name=retention_millis,json=retentionMillis,proto3" json:"retention_millis,omitempty"`
+	HasLegalHold    bool  `protobuf:"varint,2,opt,name=has_legal_hold,json=hasLegalHold,proto3" json:"has_legal_hold,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *GetLockDurationResponse) Reset() {
+	*x = GetLockDurationResponse{}
+	mi := &file_shardpb_services_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetLockDurationResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetLockDurationResponse) ProtoMessage() {}
+
+func (x *GetLockDurationResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_shardpb_services_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetLockDurationResponse.ProtoReflect.Descriptor instead.
+func (*GetLockDurationResponse) Descriptor() ([]byte, []int) {
+	return file_shardpb_services_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *GetLockDurationResponse) GetRetentionMillis() int64 {
+	if x != nil {
+		return x.RetentionMillis
+	}
+	return 0
+}
+
+func (x *GetLockDurationResponse) GetHasLegalHold() bool {
+	if x != nil {
+		return x.HasLegalHold
+	}
+	return false
+}
+
 type ResolveBucketRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -206,7 +311,7 @@ type ResolveBucketRequest struct {
 
 func (x *ResolveBucketRequest) Reset() {
 	*x = ResolveBucketRequest{}
-	mi := &file_shardpb_services_proto_msgTypes[4]
+	mi := &file_shardpb_services_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -218,7 +323,7 @@ func (x *ResolveBucketRequest) String() string {
 func (*ResolveBucketRequest) ProtoMessage() {}
 
 func (x *ResolveBucketRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_services_proto_msgTypes[4]
+	mi := &file_shardpb_services_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -231,7 +336,7 @@ func (x *ResolveBucketRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResolveBucketRequest.ProtoReflect.Descriptor instead.
 func (*ResolveBucketRequest) Descriptor() ([]byte, []int) {
-	return file_shardpb_services_proto_rawDescGZIP(), []int{4}
+	return file_shardpb_services_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ResolveBucketRequest) GetName() string {
@@ -250,7 +355,7 @@ type ResolveBucketResponse struct {
 
 func (x *ResolveBucketResponse) Reset() {
 	*x = ResolveBucketResponse{}
-	mi := &file_shardpb_services_proto_msgTypes[5]
+	mi := &file_shardpb_services_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -262,7 +367,7 @@ func (x *ResolveBucketResponse) String() string {
 func (*ResolveBucketResponse) ProtoMessage() {}
 
 func (x *ResolveBucketResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_services_proto_msgTypes[5]
+	mi := &file_shardpb_services_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -275,7 +380,7 @@ func (x *ResolveBucketResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResolveBucketResponse.ProtoReflect.Descriptor instead.
 func (*ResolveBucketResponse) Descriptor() ([]byte, []int) {
-	return file_shardpb_services_proto_rawDescGZIP(), []int{5}
+	return file_shardpb_services_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ResolveBucketResponse) GetBucketId() uint64 {
@@ -296,7 +401,7 @@ type SegmentRecord struct {
 
 func (x *SegmentRecord) Reset() {
 	*x = SegmentRecord{}
-	mi := &file_shardpb_services_proto_msgTypes[6]
+	mi := &file_shardpb_services_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -308,7 +413,7 @@ func (x *SegmentRecord) String() string {
 func (*SegmentRecord) ProtoMessage() {}
 
 func (x *SegmentRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_services_proto_msgTypes[6]
+	mi := &file_shardpb_services_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -321,7 +426,7 @@ func (x *SegmentRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SegmentRecord.ProtoReflect.Descriptor instead.
 func (*SegmentRecord) Descriptor() ([]byte, []int) {
-	return file_shardpb_services_proto_rawDescGZIP(), []int{6}
+	return file_shardpb_services_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *SegmentRecord) GetSegmentId() []byte {
@@ -353,7 +458,7 @@ type ScanSegmentsRequest struct {
 
 func (x *ScanSegmentsRequest) Reset() {
 	*x = ScanSegmentsRequest{}
-	mi := &file_shardpb_services_proto_msgTypes[7]
+	mi := &file_shardpb_services_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -365,7 +470,7 @@ func (x *ScanSegmentsRequest) String() string {
 func (*ScanSegmentsRequest) ProtoMessage() {}
 
 func (x *ScanSegmentsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_services_proto_msgTypes[7]
+	mi := &file_shardpb_services_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -378,7 +483,7 @@ func (x *ScanSegmentsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanSegmentsRequest.ProtoReflect.Descriptor instead.
 func (*ScanSegmentsRequest) Descriptor() ([]byte, []int) {
-	return file_shardpb_services_proto_rawDescGZIP(), []int{7}
+	return file_shardpb_services_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ScanSegmentsRequest) GetShard() uint32 {
@@ -420,7 +525,7 @@ type ScanSegmentsResponse struct {
 
 func (x *ScanSegmentsResponse) Reset() {
 	*x = ScanSegmentsResponse{}
-	mi := &file_shardpb_services_proto_msgTypes[8]
+	mi := &file_shardpb_services_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -432,7 +537,7 @@ func (x *ScanSegmentsResponse) String() string {
 func (*ScanSegmentsResponse) ProtoMessage() {}
 
 func (x *ScanSegmentsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_services_proto_msgTypes[8]
+	mi := &file_shardpb_services_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -445,7 +550,7 @@ func (x *ScanSegmentsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanSegmentsResponse.ProtoReflect.Descriptor instead.
 func (*ScanSegmentsResponse) Descriptor() ([]byte, []int) {
-	return file_shardpb_services_proto_rawDescGZIP(), []int{8}
+	return file_shardpb_services_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ScanSegmentsResponse) GetSegments() []*SegmentRecord {
@@ -477,7 +582,7 @@ type GetObjectSegmentsRequest struct {
 
 func (x *GetObjectSegmentsRequest) Reset() {
 	*x = GetObjectSegmentsRequest{}
-	mi := &file_shardpb_services_proto_msgTypes[9]
+	mi := &file_shardpb_services_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -489,7 +594,7 @@ func (x *GetObjectSegmentsRequest) String() string {
 func (*GetObjectSegmentsRequest) ProtoMessage() {}
 
 func (x *GetObjectSegmentsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_services_proto_msgTypes[9]
+	mi := &file_shardpb_services_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -502,7 +607,7 @@ func (x *GetObjectSegmentsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetObjectSegmentsRequest.ProtoReflect.Descriptor instead.
 func (*GetObjectSegmentsRequest) Descriptor() ([]byte, []int) {
-	return file_shardpb_services_proto_rawDescGZIP(), []int{9}
+	return file_shardpb_services_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *GetObjectSegmentsRequest) GetBucketId() uint64 {
@@ -553,7 +658,7 @@ type GetObjectSegmentsResponse struct {
 
 func (x *GetObjectSegmentsResponse) Reset() {
 	*x = GetObjectSegmentsResponse{}
-	mi := &file_shardpb_services_proto_msgTypes[10]
+	mi := &file_shardpb_services_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -565,7 +670,7 @@ func (x *GetObjectSegmentsResponse) String() string {
 func (*GetObjectSegmentsResponse) ProtoMessage() {}
 
 func (x *GetObjectSegmentsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_services_proto_msgTypes[10]
+	mi := &file_shardpb_services_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -578,7 +683,7 @@ func (x *GetObjectSegmentsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetObjectSegmentsResponse.ProtoReflect.Descriptor instead.
 func (*GetObjectSegmentsResponse) Descriptor() ([]byte, []int) {
-	return file_shardpb_services_proto_rawDescGZIP(), []int{10}
+	return file_shardpb_services_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *GetObjectSegmentsResponse) GetVersion() []byte {
@@ -622,7 +727,7 @@ type FindAtRiskObjectsRequest struct {
 
 func (x *FindAtRiskObjectsRequest) Reset() {
 	*x = FindAtRiskObjectsRequest{}
-	mi := &file_shardpb_services_proto_msgTypes[11]
+	mi := &file_shardpb_services_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -634,7 +739,7 @@ func (x *FindAtRiskObjectsRequest) String() string {
 func (*FindAtRiskObjectsRequest) ProtoMessage() {}
 
 func (x *FindAtRiskObjectsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_services_proto_msgTypes[11]
+	mi := &file_shardpb_services_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -647,7 +752,7 @@ func (x *FindAtRiskObjectsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindAtRiskObjectsRequest.ProtoReflect.Descriptor instead.
 func (*FindAtRiskObjectsRequest) Descriptor() ([]byte, []int) {
-	return file_shardpb_services_proto_rawDescGZIP(), []int{11}
+	return file_shardpb_services_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *FindAtRiskObjectsRequest) GetShard() uint32 {
@@ -695,7 +800,7 @@ type AtRiskObject struct {
 
 func (x *AtRiskObject) Reset() {
 	*x = AtRiskObject{}
-	mi := &file_shardpb_services_proto_msgTypes[12]
+	mi := &file_shardpb_services_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -707,7 +812,7 @@ func (x *AtRiskObject) String() string {
 func (*AtRiskObject) ProtoMessage() {}
 
 func (x *AtRiskObject) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_services_proto_msgTypes[12]
+	mi := &file_shardpb_services_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -720,7 +825,7 @@ func (x *AtRiskObject) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AtRiskObject.ProtoReflect.Descriptor instead.
 func (*AtRiskObject) Descriptor() ([]byte, []int) {
-	return file_shardpb_services_proto_rawDescGZIP(), []int{12}
+	return file_shardpb_services_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *AtRiskObject) GetAccount() string {
@@ -783,7 +888,7 @@ type FindAtRiskObjectsResponse struct {
 
 func (x *FindAtRiskObjectsResponse) Reset() {
 	*x = FindAtRiskObjectsResponse{}
-	mi := &file_shardpb_services_proto_msgTypes[13]
+	mi := &file_shardpb_services_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -795,7 +900,7 @@ func (x *FindAtRiskObjectsResponse) String() string {
 func (*FindAtRiskObjectsResponse) ProtoMessage() {}
 
 func (x *FindAtRiskObjectsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_services_proto_msgTypes[13]
+	mi := &file_shardpb_services_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -808,7 +913,7 @@ func (x *FindAtRiskObjectsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindAtRiskObjectsResponse.ProtoReflect.Descriptor instead.
 func (*FindAtRiskObjectsResponse) Descriptor() ([]byte, []int) {
-	return file_shardpb_services_proto_rawDescGZIP(), []int{13}
+	return file_shardpb_services_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *FindAtRiskObjectsResponse) GetObjects() []*AtRiskObject {
@@ -836,7 +941,7 @@ type Assumption struct {
 
 func (x *Assumption) Reset() {
 	*x = Assumption{}
-	mi := &file_shardpb_services_proto_msgTypes[14]
+	mi := &file_shardpb_services_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -848,7 +953,7 @@ func (x *Assumption) String() string {
 func (*Assumption) ProtoMessage() {}
 
 func (x *Assumption) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_services_proto_msgTypes[14]
+	mi := &file_shardpb_services_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -861,7 +966,7 @@ func (x *Assumption) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Assumption.ProtoReflect.Descriptor instead.
 func (*Assumption) Descriptor() ([]byte, []int) {
-	return file_shardpb_services_proto_rawDescGZIP(), []int{14}
+	return file_shardpb_services_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Assumption) GetNodes() []*NodeAssumption {
@@ -892,7 +997,7 @@ type NodeAssumption struct {
 
 func (x *NodeAssumption) Reset() {
 	*x = NodeAssumption{}
-	mi := &file_shardpb_services_proto_msgTypes[15]
+	mi := &file_shardpb_services_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -904,7 +1009,7 @@ func (x *NodeAssumption) String() string {
 func (*NodeAssumption) ProtoMessage() {}
 
 func (x *NodeAssumption) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_services_proto_msgTypes[15]
+	mi := &file_shardpb_services_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -917,7 +1022,7 @@ func (x *NodeAssumption) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeAssumption.ProtoReflect.Descriptor instead.
 func (*NodeAssumption) Descriptor() ([]byte, []int) {
-	return file_shardpb_services_proto_rawDescGZIP(), []int{15}
+	return file_shardpb_services_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *NodeAssumption) GetAlias() uint32 {
@@ -969,7 +1074,7 @@ type AssessImpactRequest struct {
 
 func (x *AssessImpactRequest) Reset() {
 	*x = AssessImpactRequest{}
-	mi := &file_shardpb_services_proto_msgTypes[16]
+	mi := &file_shardpb_services_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -981,7 +1086,7 @@ func (x *AssessImpactRequest) String() string {
 func (*AssessImpactRequest) ProtoMessage() {}
 
 func (x *AssessImpactRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_services_proto_msgTypes[16]
+	mi := &file_shardpb_services_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -994,7 +1099,7 @@ func (x *AssessImpactRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AssessImpactRequest.ProtoReflect.Descriptor instead.
 func (*AssessImpactRequest) Descriptor() ([]byte, []int) {
-	return file_shardpb_services_proto_rawDescGZIP(), []int{16}
+	return file_shardpb_services_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *AssessImpactRequest) GetShard() uint32 {
@@ -1056,7 +1161,7 @@ type AssessImpactResponse struct {
 
 func (x *AssessImpactResponse) Reset() {
 	*x = AssessImpactResponse{}
-	mi := &file_shardpb_services_proto_msgTypes[17]
+	mi := &file_shardpb_services_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1068,7 +1173,7 @@ func (x *AssessImpactResponse) String() string {
 func (*AssessImpactResponse) ProtoMessage() {}
 
 func (x *AssessImpactResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_services_proto_msgTypes[17]
+	mi := &file_shardpb_services_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1081,7 +1186,7 @@ func (x *AssessImpactResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AssessImpactResponse.ProtoReflect.Descriptor instead.
 func (*AssessImpactResponse) Descriptor() ([]byte, []int) {
-	return file_shardpb_services_proto_rawDescGZIP(), []int{17}
+	return file_shardpb_services_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *AssessImpactResponse) GetNextCursor() []byte {
@@ -1177,7 +1282,7 @@ type CountObjectsRequest struct {
 
 func (x *CountObjectsRequest) Reset() {
 	*x = CountObjectsRequest{}
-	mi := &file_shardpb_services_proto_msgTypes[18]
+	mi := &file_shardpb_services_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1189,7 +1294,7 @@ func (x *CountObjectsRequest) String() string {
 func (*CountObjectsRequest) ProtoMessage() {}
 
 func (x *CountObjectsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_services_proto_msgTypes[18]
+	mi := &file_shardpb_services_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1202,7 +1307,7 @@ func (x *CountObjectsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CountObjectsRequest.ProtoReflect.Descriptor instead.
 func (*CountObjectsRequest) Descriptor() ([]byte, []int) {
-	return file_shardpb_services_proto_rawDescGZIP(), []int{18}
+	return file_shardpb_services_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *CountObjectsRequest) GetShard() uint32 {
@@ -1221,7 +1326,7 @@ type CountObjectsResponse struct {
 
 func (x *CountObjectsResponse) Reset() {
 	*x = CountObjectsResponse{}
-	mi := &file_shardpb_services_proto_msgTypes[19]
+	mi := &file_shardpb_services_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1233,7 +1338,7 @@ func (x *CountObjectsResponse) String() string {
 func (*CountObjectsResponse) ProtoMessage() {}
 
 func (x *CountObjectsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_services_proto_msgTypes[19]
+	mi := &file_shardpb_services_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1246,7 +1351,7 @@ func (x *CountObjectsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CountObjectsResponse.ProtoReflect.Descriptor instead.
 func (*CountObjectsResponse) Descriptor() ([]byte, []int) {
-	return file_shardpb_services_proto_rawDescGZIP(), []int{19}
+	return file_shardpb_services_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *CountObjectsResponse) GetObjectCount() uint64 {
@@ -1276,7 +1381,7 @@ type DeleteLostObjectRequest struct {
 
 func (x *DeleteLostObjectRequest) Reset() {
 	*x = DeleteLostObjectRequest{}
-	mi := &file_shardpb_services_proto_msgTypes[20]
+	mi := &file_shardpb_services_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1288,7 +1393,7 @@ func (x *DeleteLostObjectRequest) String() string {
 func (*DeleteLostObjectRequest) ProtoMessage() {}
 
 func (x *DeleteLostObjectRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_services_proto_msgTypes[20]
+	mi := &file_shardpb_services_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1301,7 +1406,7 @@ func (x *DeleteLostObjectRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteLostObjectRequest.ProtoReflect.Descriptor instead.
 func (*DeleteLostObjectRequest) Descriptor() ([]byte, []int) {
-	return file_shardpb_services_proto_rawDescGZIP(), []int{20}
+	return file_shardpb_services_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *DeleteLostObjectRequest) GetBucketId() uint64 {
@@ -1364,7 +1469,7 @@ type InvalidPieces struct {
 
 func (x *InvalidPieces) Reset() {
 	*x = InvalidPieces{}
-	mi := &file_shardpb_services_proto_msgTypes[21]
+	mi := &file_shardpb_services_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1376,7 +1481,7 @@ func (x *InvalidPieces) String() string {
 func (*InvalidPieces) ProtoMessage() {}
 
 func (x *InvalidPieces) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_services_proto_msgTypes[21]
+	mi := &file_shardpb_services_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1389,7 +1494,7 @@ func (x *InvalidPieces) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InvalidPieces.ProtoReflect.Descriptor instead.
 func (*InvalidPieces) Descriptor() ([]byte, []int) {
-	return file_shardpb_services_proto_rawDescGZIP(), []int{21}
+	return file_shardpb_services_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *InvalidPieces) GetSegmentId() []byte {
@@ -1414,7 +1519,7 @@ type DeleteLostObjectResponse struct {
 
 func (x *DeleteLostObjectResponse) Reset() {
 	*x = DeleteLostObjectResponse{}
-	mi := &file_shardpb_services_proto_msgTypes[22]
+	mi := &file_shardpb_services_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1426,7 +1531,7 @@ func (x *DeleteLostObjectResponse) String() string {
 func (*DeleteLostObjectResponse) ProtoMessage() {}
 
 func (x *DeleteLostObjectResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_services_proto_msgTypes[22]
+	mi := &file_shardpb_services_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1439,7 +1544,7 @@ func (x *DeleteLostObjectResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteLostObjectResponse.ProtoReflect.Descriptor instead.
 func (*DeleteLostObjectResponse) Descriptor() ([]byte, []int) {
-	return file_shardpb_services_proto_rawDescGZIP(), []int{22}
+	return file_shardpb_services_proto_rawDescGZIP(), []int{24}
 }
 
 var File_shardpb_services_proto protoreflect.FileDescriptor
@@ -1454,7 +1559,14 @@ const file_shardpb_services_proto_rawDesc = "" +
 	"\x16ConfigureBucketRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12;\n" +
 	"\acommand\x18\x02 \x01(\v2!.nimbara.shard.v1.ConfigureBucketR\acommand\"\x19\n" +
-	"\x17ConfigureBucketResponse\"*\n" +
+	"\x17ConfigureBucketResponse\"M\n" +
+	"\x16GetLockDurationRequest\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1d\n" +
+	"\n" +
+	"bucket_ids\x18\x02 \x03(\x04R\tbucketIds\"j\n" +
+	"\x17GetLockDurationResponse\x12)\n" +
+	"\x10retention_millis\x18\x01 \x01(\x03R\x0fretentionMillis\x12$\n" +
+	"\x0ehas_legal_hold\x18\x02 \x01(\bR\fhasLegalHold\"*\n" +
 	"\x14ResolveBucketRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\"4\n" +
 	"\x15ResolveBucketResponse\x12\x1b\n" +
@@ -1567,10 +1679,11 @@ const file_shardpb_services_proto_rawDesc = "" +
 	"\n" +
 	"segment_id\x18\x01 \x01(\fR\tsegmentId\x12\x18\n" +
 	"\aaliases\x18\x02 \x03(\rR\aaliases\"\x1a\n" +
-	"\x18DeleteLostObjectResponse2\xd2\x01\n" +
+	"\x18DeleteLostObjectResponse2\xba\x02\n" +
 	"\x06Shards\x12`\n" +
 	"\rSetBucketSeal\x12&.nimbara.shard.v1.SetBucketSealRequest\x1a'.nimbara.shard.v1.SetBucketSealResponse\x12f\n" +
-	"\x0fConfigureBucket\x12(.nimbara.shard.v1.ConfigureBucketRequest\x1a).nimbara.shard.v1.ConfigureBucketResponse2\xe7\x04\n" +
+	"\x0fConfigureBucket\x12(.nimbara.shard.v1.ConfigureBucketRequest\x1a).nimbara.shard.v1.ConfigureBucketResponse\x12f\n" +
+	"\x0fGetLockDuration\x12(.nimbara.shard.v1.GetLockDurationRequest\x1a).nimbara.shard.v1.GetLockDurationResponse2\xe7\x04\n" +
 	"\n" +
 	"Inspection\x12`\n" +
 	"\rResolveBucket\x12&.nimbara.shard.v1.ResolveBucketRequest\x1a'.nimbara.shard.v1.ResolveBucketResponse\x12]\n" +
@@ -1594,67 +1707,71 @@ func file_shardpb_services_proto_rawDescGZIP() []byte {
 	return file_shardpb_services_proto_rawDescData
 }
 
-var file_shardpb_services_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
+var file_shardpb_services_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
 var file_shardpb_services_proto_goTypes = []any{
 	(*SetBucketSealRequest)(nil),      // 0: nimbara.shard.v1.SetBucketSealRequest
 	(*SetBucketSealResponse)(nil),     // 1: nimbara.shard.v1.SetBucketSealResponse
 	(*ConfigureBucketRequest)(nil),    // 2: nimbara.shard.v1.ConfigureBucketRequest
 	(*ConfigureBucketResponse)(nil),   // 3: nimbara.shard.v1.ConfigureBucketResponse
-	(*ResolveBucketRequest)(nil),      // 4: nimbara.shard.v1.ResolveBucketRequest
-	(*ResolveBucketResponse)(nil),     // 5: nimbara.shard.v1.ResolveBucketResponse
-	(*SegmentRecord)(nil),             // 6: nimbara.shard.v1.SegmentRecord
-	(*ScanSegmentsRequest)(nil),       // 7: nimbara.shard.v1.ScanSegmentsRequest
-	(*ScanSegmentsResponse)(nil),      // 8: nimbara.shard.v1.ScanSegmentsResponse
-	(*GetObjectSegmentsRequest)(nil),  // 9: nimbara.shard.v1.GetObjectSegmentsRequest
-	(*GetObjectSegmentsResponse)(nil), // 10: nimbara.shard.v1.GetObjectSegmentsResponse
-	(*FindAtRiskObjectsRequest)(nil),  // 11: nimbara.shard.v1.FindAtRiskObjectsRequest
-	(*AtRiskObject)(nil),              // 12: nimbara.shard.v1.AtRiskObject
-	(*FindAtRiskObjectsResponse)(nil), // 13: nimbara.shard.v1.FindAtRiskObjectsResponse
-	(*Assumption)(nil),                // 14: nimbara.shard.v1.Assumption
-	(*NodeAssumption)(nil),            // 15: nimbara.shard.v1.NodeAssumption
-	(*AssessImpactRequest)(nil),       // 16: nimbara.shard.v1.AssessImpactRequest
-	(*AssessImpactResponse)(nil),      // 17: nimbara.shard.v1.AssessImpactResponse
-	(*CountObjectsRequest)(nil),       // 18: nimbara.shard.v1.CountObjectsRequest
-	(*CountObjectsResponse)(nil),      // 19: nimbara.shard.v1.CountObjectsResponse
-	(*DeleteLostObjectRequest)(nil),   // 20: nimbara.shard.v1.DeleteLostObjectRequest
-	(*InvalidPieces)(nil),             // 21: nimbara.shard.v1.InvalidPieces
-	(*DeleteLostObjectResponse)(nil),  // 22: nimbara.shard.v1.DeleteLostObjectResponse
-	nil,                               // 23: nimbara.shard.v1.Assumption.SettingsEntry
-	(*SetSeal)(nil),                   // 24: nimbara.shard.v1.SetSeal
-	(*ConfigureBucket)(nil),           // 25: nimbara.shard.v1.ConfigureBucket
+	(*GetLockDurationRequest)(nil),    // 4: nimbara.shard.v1.GetLockDurationRequest
+	(*GetLockDurationResponse)(nil),   // 5: nimbara.shard.v1.GetLockDurationResponse
+	(*ResolveBucketRequest)(nil),      // 6: nimbara.shard.v1.ResolveBucketRequest
+	(*ResolveBucketResponse)(nil),     // 7: nimbara.shard.v1.ResolveBucketResponse
+	(*SegmentRecord)(nil),             // 8: nimbara.shard.v1.SegmentRecord
+	(*ScanSegmentsRequest)(nil),       // 9: nimbara.shard.v1.ScanSegmentsRequest
+	(*ScanSegmentsResponse)(nil),      // 10: nimbara.shard.v1.ScanSegmentsResponse
+	(*GetObjectSegmentsRequest)(nil),  // 11: nimbara.shard.v1.GetObjectSegmentsRequest
+	(*GetObjectSegmentsResponse)(nil), // 12: nimbara.shard.v1.GetObjectSegmentsResponse
+	(*FindAtRiskObjectsRequest)(nil),  // 13: nimbara.shard.v1.FindAtRiskObjectsRequest
+	(*AtRiskObject)(nil),              // 14: nimbara.shard.v1.AtRiskObject
+	(*FindAtRiskObjectsResponse)(nil), // 15: nimbara.shard.v1.FindAtRiskObjectsResponse
+	(*Assumption)(nil),                // 16: nimbara.shard.v1.Assumption
+	(*NodeAssumption)(nil),            // 17: nimbara.shard.v1.NodeAssumption
+	(*AssessImpactRequest)(nil),       // 18: nimbara.shard.v1.AssessImpactRequest
+	(*AssessImpactResponse)(nil),      // 19: nimbara.shard.v1.AssessImpactResponse
+	(*CountObjectsRequest)(nil),       // 20: nimbara.shard.v1.CountObjectsRequest
+	(*CountObjectsResponse)(nil),      // 21: nimbara.shard.v1.CountObjectsResponse
+	(*DeleteLostObjectRequest)(nil),   // 22: nimbara.shard.v1.DeleteLostObjectRequest
+	(*InvalidPieces)(nil),             // 23: nimbara.shard.v1.InvalidPieces
+	(*DeleteLostObjectResponse)(nil),  // 24: nimbara.shard.v1.DeleteLostObjectResponse
+	nil,                               // 25: nimbara.shard.v1.Assumption.SettingsEntry
+	(*SetSeal)(nil),                   // 26: nimbara.shard.v1.SetSeal
+	(*ConfigureBucket)(nil),           // 27: nimbara.shard.v1.ConfigureBucket
 }
 var file_shardpb_services_proto_depIdxs = []int32{
-	24, // 0: nimbara.shard.v1.SetBucketSealRequest.seal:type_name -> nimbara.shard.v1.SetSeal
-	25, // 1: nimbara.shard.v1.ConfigureBucketRequest.command:type_name -> nimbara.shard.v1.ConfigureBucket
-	6,  // 2: nimbara.shard.v1.ScanSegmentsResponse.segments:type_name -> nimbara.shard.v1.SegmentRecord
-	6,  // 3: nimbara.shard.v1.GetObjectSegmentsResponse.segments:type_name -> nimbara.shard.v1.SegmentRecord
-	14, // 4: nimbara.shard.v1.FindAtRiskObjectsRequest.assumption:type_name -> nimbara.shard.v1.Assumption
-	12, // 5: nimbara.shard.v1.FindAtRiskObjectsResponse.objects:type_name -> nimbara.shard.v1.AtRiskObject
-	15, // 6: nimbara.shard.v1.Assumption.nodes:type_name -> nimbara.shard.v1.NodeAssumption
-	23, // 7: nimbara.shard.v1.Assumption.settings:type_name -> nimbara.shard.v1.Assumption.SettingsEntry
-	14, // 8: nimbara.shard.v1.AssessImpactRequest.assumption:type_name -> nimbara.shard.v1.Assumption
-	14, // 9: nimbara.shard.v1.AssessImpactRequest.pending_assumption:type_name -> nimbara.shard.v1.Assumption
-	21, // 10: nimbara.shard.v1.DeleteLostObjectRequest.invalid_pieces:type_name -> nimbara.shard.v1.InvalidPieces
+	26, // 0: nimbara.shard.v1.SetBucketSealRequest.seal:type_name -> nimbara.shard.v1.SetSeal
+	27, // 1: nimbara.shard.v1.ConfigureBucketRequest.command:type_name -> nimbara.shard.v1.ConfigureBucket
+	8,  // 2: nimbara.shard.v1.ScanSegmentsResponse.segments:type_name -> nimbara.shard.v1.SegmentRecord
+	8,  // 3: nimbara.shard.v1.GetObjectSegmentsResponse.segments:type_name -> nimbara.shard.v1.SegmentRecord
+	16, // 4: nimbara.shard.v1.FindAtRiskObjectsRequest.assumption:type_name -> nimbara.shard.v1.Assumption
+	14, // 5: nimbara.shard.v1.FindAtRiskObjectsResponse.objects:type_name -> nimbara.shard.v1.AtRiskObject
+	17, // 6: nimbara.shard.v1.Assumption.nodes:type_name -> nimbara.shard.v1.NodeAssumption
+	25, // 7: nimbara.shard.v1.Assumption.settings:type_name -> nimbara.shard.v1.Assumption.SettingsEntry
+	16, // 8: nimbara.shard.v1.AssessImpactRequest.assumption:type_name -> nimbara.shard.v1.Assumption
+	16, // 9: nimbara.shard.v1.AssessImpactRequest.pending_assumption:type_name -> nimbara.shard.v1.Assumption
+	23, // 10: nimbara.shard.v1.DeleteLostObjectRequest.invalid_pieces:type_name -> nimbara.shard.v1.InvalidPieces
 	0,  // 11: nimbara.shard.v1.Shards.SetBucketSeal:input_type -> nimbara.shard.v1.SetBucketSealRequest
 	2,  // 12: nimbara.shard.v1.Shards.ConfigureBucket:input_type -> nimbara.shard.v1.ConfigureBucketRequest
-	4,  // 13: nimbara.shard.v1.Inspection.ResolveBucket:input_type -> nimbara.shard.v1.ResolveBucketRequest
-	7,  // 14: nimbara.shard.v1.Inspection.ScanSegments:input_type -> nimbara.shard.v1.ScanSegmentsRequest
-	9,  // 15: nimbara.shard.v1.Inspection.GetObjectSegments:input_type -> nimbara.shard.v1.GetObjectSegmentsRequest
-	11, // 16: nimbara.shard.v1.Inspection.FindAtRiskObjects:input_type -> nimbara.shard.v1.FindAtRiskObjectsRequest
-	16, // 17: nimbara.shard.v1.Inspection.AssessImpact:input_type -> nimbara.shard.v1.AssessImpactRequest
-	18, // 18: nimbara.shard.v1.Inspection.CountObjects:input_type -> nimbara.shard.v1.CountObjectsRequest
-	20, // 19: nimbara.shard.v1.LostObjects.DeleteLostObject:input_type -> nimbara.shard.v1.DeleteLostObjectRequest
-	1,  // 20: nimbara.shard.v1.Shards.SetBucketSeal:output_type -> nimbara.shard.v1.SetBucketSealResponse
-	3,  // 21: nimbara.shard.v1.Shards.ConfigureBucket:output_type -> nimbara.shard.v1.ConfigureBucketResponse
-	5,  // 22: nimbara.shard.v1.Inspection.ResolveBucket:output_type -> nimbara.shard.v1.ResolveBucketResponse
-	8,  // 23: nimbara.shard.v1.Inspection.ScanSegments:output_type -> nimbara.shard.v1.ScanSegmentsResponse
-	10, // 24: nimbara.shard.v1.Inspection.GetObjectSegments:output_type -> nimbara.shard.v1.GetObjectSegmentsResponse
-	13, // 25: nimbara.shard.v1.Inspection.FindAtRiskObjects:output_type -> nimbara.shard.v1.FindAtRiskObjectsResponse
-	17, // 26: nimbara.shard.v1.Inspection.AssessImpact:output_type -> nimbara.shard.v1.AssessImpactResponse
-	19, // 27: nimbara.shard.v1.Inspection.CountObjects:output_type -> nimbara.shard.v1.CountObjectsResponse
-	22, // 28: nimbara.shard.v1.LostObjects.DeleteLostObject:output_type -> nimbara.shard.v1.DeleteLostObjectResponse
-	20, // [20:29] is the sub-list for method output_type
-	11, // [11:20] is the sub-list for method input_type
+	4,  // 13: nimbara.shard.v1.Shards.GetLockDuration:input_type -> nimbara.shard.v1.GetLockDurationRequest
+	6,  // 14: nimbara.shard.v1.Inspection.ResolveBucket:input_type -> nimbara.shard.v1.ResolveBucketRequest
+	9,  // 15: nimbara.shard.v1.Inspection.ScanSegments:input_type -> nimbara.shard.v1.ScanSegmentsRequest
+	11, // 16: nimbara.shard.v1.Inspection.GetObjectSegments:input_type -> nimbara.shard.v1.GetObjectSegmentsRequest
+	13, // 17: nimbara.shard.v1.Inspection.FindAtRiskObjects:input_type -> nimbara.shard.v1.FindAtRiskObjectsRequest
+	18, // 18: nimbara.shard.v1.Inspection.AssessImpact:input_type -> nimbara.shard.v1.AssessImpactRequest
+	20, // 19: nimbara.shard.v1.Inspection.CountObjects:input_type -> nimbara.shard.v1.CountObjectsRequest
+	22, // 20: nimbara.shard.v1.LostObjects.DeleteLostObject:input_type -> nimbara.shard.v1.DeleteLostObjectRequest
+	1,  // 21: nimbara.shard.v1.Shards.SetBucketSeal:output_type -> nimbara.shard.v1.SetBucketSealResponse
+	3,  // 22: nimbara.shard.v1.Shards.ConfigureBucket:output_type -> nimbara.shard.v1.ConfigureBucketResponse
+	5,  // 23: nimbara.shard.v1.Shards.GetLockDuration:output_type -> nimbara.shard.v1.GetLockDurationResponse
+	7,  // 24: nimbara.shard.v1.Inspection.ResolveBucket:output_type -> nimbara.shard.v1.ResolveBucketResponse
+	10, // 25: nimbara.shard.v1.Inspection.ScanSegments:output_type -> nimbara.shard.v1.ScanSegmentsResponse
+	12, // 26: nimbara.shard.v1.Inspection.GetObjectSegments:output_type -> nimbara.shard.v1.GetObjectSegmentsResponse
+	15, // 27: nimbara.shard.v1.Inspection.FindAtRiskObjects:output_type -> nimbara.shard.v1.FindAtRiskObjectsResponse
+	19, // 28: nimbara.shard.v1.Inspection.AssessImpact:output_type -> nimbara.shard.v1.AssessImpactResponse
+	21, // 29: nimbara.shard.v1.Inspection.CountObjects:output_type -> nimbara.shard.v1.CountObjectsResponse
+	24, // 30: nimbara.shard.v1.LostObjects.DeleteLostObject:output_type -> nimbara.shard.v1.DeleteLostObjectResponse
+	21, // [21:31] is the sub-list for method output_type
+	11, // [11:21] is the sub-list for method input_type
 	11, // [11:11] is the sub-list for extension type_name
 	11, // [11:11] is the sub-list for extension extendee
 	0,  // [0:11] is the sub-list for field type_name
@@ -1666,14 +1783,14 @@ func file_shardpb_services_proto_init() {
 		return
 	}
 	file_shardpb_commands_proto_init()
-	file_shardpb_services_proto_msgTypes[15].OneofWrappers = []any{}
+	file_shardpb_services_proto_msgTypes[17].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_shardpb_services_proto_rawDesc), len(file_shardpb_services_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   24,
+			NumMessages:   26,
 			NumExtensions: 0,
 			NumServices:   3,
 		},

@@ -21,6 +21,7 @@ const _ = grpc.SupportPackageIsVersion9
 const (
 	Shards_SetBucketSeal_FullMethodName   = "/nimbara.shard.v1.Shards/SetBucketSeal"
 	Shards_ConfigureBucket_FullMethodName = "/nimbara.shard.v1.Shards/ConfigureBucket"
+	Shards_GetLockDuration_FullMethodName = "/nimbara.shard.v1.Shards/GetLockDuration"
 )
 
 // ShardsClient is the client API for Shards service.
@@ -31,6 +32,7 @@ const (
 type ShardsClient interface {
 	SetBucketSeal(ctx context.Context, in *SetBucketSealRequest, opts ...grpc.CallOption) (*SetBucketSealResponse, error)
 	ConfigureBucket(ctx context.Context, in *ConfigureBucketRequest, opts ...grpc.CallOption) (*ConfigureBucketResponse, error)
+	GetLockDuration(ctx context.Context, in *GetLockDurationRequest, opts ...grpc.CallOption) (*GetLockDurationResponse, error)
 }
 
 type shardsClient struct {
@@ -61,6 +63,16 @@ func (c *shardsClient) ConfigureBucket(ctx context.Context, in *ConfigureBucketR
 	return out, nil
 }
 
+func (c *shardsClient) GetLockDuration(ctx context.Context, in *GetLockDurationRequest, opts ...grpc.CallOption) (*GetLockDurationResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(GetLockDurationResponse)
+	err := c.cc.Invoke(ctx, Shards_GetLockDuration_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // ShardsServer is the server API for Shards service.
 // All implementations must embed UnimplementedShardsServer
 // for forward compatibility.
@@ -69,6 +81,7 @@ func (c *shardsClient) ConfigureBucket(ctx context.Context, in *ConfigureBucketR
 type ShardsServer interface {
 	SetBucketSeal(context.Context, *SetBucketSealRequest) (*SetBucketSealResponse, error)
 	ConfigureBucket(context.Context, *ConfigureBucketRequest) (*ConfigureBucketResponse, error)
+	GetLockDuration(context.Context, *GetLockDurationRequest) (*GetLockDurationResponse, error)
 	mustEmbedUnimplementedShardsServer()
 }
 
@@ -84,6 +97,9 @@ func (UnimplementedShardsServer) SetBucketSeal(context.Context, *SetBucketSealRe
 }
 func (UnimplementedShardsServer) ConfigureBucket(context.Context, *ConfigureBucketRequest) (*ConfigureBucketResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ConfigureBucket not implemented")
+}
+func (UnimplementedShardsServer) GetLockDuration(context.Context, *GetLockDurationRequest) (*GetLockDurationResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method GetLockDuration not implemented")
 }
 func (UnimplementedShardsServer) mustEmbedUnimplementedShardsServer() {}
 func (UnimplementedShardsServer) testEmbeddedByValue()                {}
@@ -142,6 +158,24 @@ func _Shards_ConfigureBucket_Handler(srv interface{}, ctx context.Context, dec f
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Shards_GetLockDuration_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(GetLockDurationRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ShardsServer).GetLockDuration(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Shards_GetLockDuration_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ShardsServer).GetLockDuration(ctx, req.(*GetLockDurationRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Shards_ServiceDesc is the grpc.ServiceDesc for Shards service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -156,6 +190,10 @@ var Shards_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "ConfigureBucket",
 			Handler:    _Shards_ConfigureBucket_Handler,
+		},
+		{
+			MethodName: "GetLockDuration",
+			Handler:    _Shards_GetLockDuration_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

@@ -39,6 +39,7 @@ func cloneWithPhase(account *controlpb.Account, phase controlpb.AccountPhase) *c
 	account.Phase = phase
 	account.PurgeAt = 0
 	account.DeletionGrace = 0
+	account.HasLockedVersions = false
 	return account
 }
 
@@ -76,8 +77,10 @@ func (change *Change) deleteAccount(command *controlpb.DeleteAccount) (uint64, e
 		return 0, newInvalidArgument("account %q has %d buckets, expected 0 without purge", account.Name, len(buckets))
 	}
 	grace := settings.AccountDeletionGrace.Get(change.GetSettings())
+	// Only the shards know whether a version is locked, so the proposer of PurgeAccount asks them.
+	mayHaveLocks := len(state.ListLockableBuckets(ids.AccountID(account.Id))) > 0
 	switch {
-	case grace == 0 || change.FeatureVersion < feature.Version4:
+	case grace == 0 && !mayHaveLocks || change.FeatureVersion < feature.Version4:
 		change.purgeAccount(account)
 	case IsAccountActive(account) || int64(change.Time.Add(grace)) < account.PurgeAt:
 		change.startDeletionGrace(account, grace)
@@ -93,12 +96,16 @@ func (change *Change) startDeletionGrace(account *controlpb.Account, grace time.
 }
 
 // ObserveLoss implements LossObserver. Every grace period starts again, because a recovery takes
-// its time from a wall clock, and the lost entries may have canceled the deletion.
+// its time from a wall clock, and the lost entries may have canceled the deletion. Lifecycle
+// rules are paused, because those entries may have removed a rule or extended a retention.
 func (core *coreModule) ObserveLoss(change *Change) error {
 	for _, account := range core.state.accounts.listMatching(isDeletionPending) {
 		change.startDeletionGrace(account, time.Duration(account.DeletionGrace))
 	}
-	return nil
+	if len(core.state.buckets.listMatching(hasLifecycleRules)) == 0 {
+		return nil
+	}
+	return change.setSettings(map[string]string{settings.LifecyclePaused.GetName(): "true"})
 }
 
 func (change *Change) undeleteAccount(command *controlpb.UndeleteAccount) (uint64, error) {
@@ -115,8 +122,15 @@ func (change *Change) undeleteAccount(command *controlpb.UndeleteAccount) (uint6
 
 func (change *Change) purgeAccountIfDue(command *controlpb.PurgeAccount) {
 	account := change.state.GetAccount(ids.AccountID(command.AccountId))
-	if change.state.isPurgeDue(account, change.Time) {
+	switch {
+	case !change.state.isPurgeDue(account, change.Time), account.PurgeAt != command.ExpectedPurgeAt:
+	case command.Postponement == 0:
 		change.purgeAccount(account)
+	default:
+		account = proto.CloneOf(account)
+		account.PurgeAt = int64(change.Time.Add(min(time.Duration(command.Postponement), maxLifetime)))
+		account.HasLockedVersions = true
+		change.state.accounts.put(change.Store, account)
 	}
 }
 

@@ -27,7 +27,8 @@ func createDeletedAccount(control *fixture, name string) uint64 {
 func requirePhaseAfterPurge(control *fixture, accountID uint64, expected pb.AccountPhase) {
 	control.t.Helper()
 	control.reloadState()
-	control.expectResult(nil, &pb.PurgeAccount{AccountId: accountID})
+	purgeAt := control.state.GetAccount(ids.AccountID(accountID)).PurgeAt
+	control.expectResult(nil, &pb.PurgeAccount{AccountId: accountID, ExpectedPurgeAt: purgeAt})
 	if actual := control.state.GetAccount(ids.AccountID(accountID)).Phase; actual != expected {
 		control.t.Fatalf("account %d has phase %s, expected %s", accountID, actual, expected)
 	}

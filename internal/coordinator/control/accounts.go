@@ -2,11 +2,13 @@ package control
 
 import (
 	"fmt"
+	"slices"
 
 	"google.golang.org/protobuf/proto"
 
 	"github.com/nimbara/nimbara/internal/model/clustertime"
 	"github.com/nimbara/nimbara/internal/model/controlerror"
+	"github.com/nimbara/nimbara/internal/model/objectlimit"
 	"github.com/nimbara/nimbara/internal/model/rpcerror"
 	"github.com/nimbara/nimbara/proto/controlpb"
 )
@@ -92,9 +94,29 @@ func (change *Change) createKey(command *controlpb.CreateKey) (uint64, error) {
 			return 0, err
 		}
 	}
+	if err := validateKeyScope(command); err != nil {
+		return 0, err
+	}
 	return account.Id, change.insertKey(&controlpb.AccessKey{
 		Id: command.Id, AccountId: account.Id, ReadOnly: command.ReadOnly, BucketNames: command.BucketNames,
+		Permissions: slices.Compact(slices.Sorted(slices.Values(command.Permissions))),
+		Prefix:      command.Prefix, Lifetime: command.Lifetime,
 	})
+}
+
+func validateKeyScope(command *controlpb.CreateKey) error {
+	switch {
+	case slices.Contains(command.Permissions, controlpb.Permission_PERMISSION_UNSPECIFIED):
+		return newInvalidArgument("a permission is unspecified")
+	case command.ReadOnly && len(command.Permissions) > 0:
+		return newInvalidArgument("a read-only key lists %d permissions, expected none", len(command.Permissions))
+	case len(command.Prefix) > objectlimit.MaxKeySize:
+		return newInvalidArgument("prefix has %d bytes, expected at most %d", len(command.Prefix), objectlimit.MaxKeySize)
+	case command.Prefix != "" && slices.Contains(command.Permissions, controlpb.Permission_PERMISSION_CONFIGURE):
+		return newInvalidArgument("a key with a prefix cannot have the permission configure, which covers whole buckets")
+	default:
+		return validateDuration("key lifetime", command.Lifetime)
+	}
 }
 
 func (change *Change) insertKey(key *controlpb.AccessKey) error {
@@ -105,6 +127,9 @@ func (change *Change) insertKey(key *controlpb.AccessKey) error {
 		return fmt.Errorf("access key %q: %w", key.Id, controlerror.ErrAlreadyExists)
 	}
 	key.CreatedAt = int64(change.Time)
+	if key.Lifetime != 0 {
+		key.ExpiresAt = key.CreatedAt + key.Lifetime
+	}
 	change.state.keys.put(change.Store, key)
 	return nil
 }
@@ -135,6 +160,9 @@ func (change *Change) rotateKey(command *controlpb.RotateKey) (uint64, error) {
 		AccountId:   oldKey.AccountId,
 		ReadOnly:    oldKey.ReadOnly,
 		BucketNames: oldKey.BucketNames,
+		Permissions: oldKey.Permissions,
+		Prefix:      oldKey.Prefix,
+		Lifetime:    oldKey.Lifetime,
 	}
 	if err := change.insertKey(newKey); err != nil {
 		return 0, err

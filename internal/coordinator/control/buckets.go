@@ -39,14 +39,20 @@ func (change *Change) createBucket(command *controlpb.CreateBucket) (uint64, err
 		return 0, fmt.Errorf("create bucket %q: the limit is %d: %w",
 			command.Name, MaxBucketsPerAccount, controlerror.ErrTooManyBuckets)
 	}
-	state.counters.LastBucketId++
-	state.buckets.put(change.Store, &controlpb.Bucket{
-		Id:        state.counters.LastBucketId,
+	bucket := &controlpb.Bucket{
+		Id:        state.counters.LastBucketId + 1,
 		Name:      command.Name,
 		AccountId: command.AccountId,
 		CreatedAt: int64(change.Time),
-	})
-	return state.counters.LastBucketId, nil
+	}
+	for _, requested := range command.Changes {
+		if err := change.applyBucketChange(bucket, requested); err != nil {
+			return 0, fmt.Errorf("create bucket %q: %w", command.Name, err)
+		}
+	}
+	state.counters.LastBucketId = bucket.Id
+	state.buckets.put(change.Store, bucket)
+	return bucket.Id, nil
 }
 
 // advanceBucketDeletion makes one step of the seal protocol. The attempt number and

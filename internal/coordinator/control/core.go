@@ -109,8 +109,8 @@ func (change *Change) executeCommand(command *controlpb.Command) (uint64, error)
 		return change.createBucket(operation.CreateBucket)
 	case *controlpb.Command_AdvanceBucketDeletion:
 		return 0, change.advanceBucketDeletion(operation.AdvanceBucketDeletion)
-	case *controlpb.Command_SetBucketVersioning:
-		return 0, change.setBucketVersioning(operation.SetBucketVersioning)
+	case *controlpb.Command_ConfigureBucket:
+		return 0, change.configureBucket(operation.ConfigureBucket)
 	case *controlpb.Command_ConfirmBucketConfiguration:
 		change.confirmBucketConfiguration(operation.ConfirmBucketConfiguration)
 		return 0, nil

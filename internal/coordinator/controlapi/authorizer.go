@@ -35,19 +35,23 @@ const secretSize = 30
 type Access uint8
 
 const (
-	// AccessRead is allowed to every key.
+	// AccessRead returns an object or its attributes.
 	AccessRead Access = iota + 1
 	// AccessWrite changes or deletes data without adding any. It is refused to a
-	// read-only key.
+	// read-only key. The commit checks the permission of its operation.
 	AccessWrite
 	// AccessUpload is AccessWrite that is also refused to an account over its quota.
 	AccessUpload
-	// AccessList is AccessRead for one shard's part of a listing, which asks all shards at once.
+	// AccessList is one shard's part of a listing, which asks all shards at once.
 	AccessList
 	// AccessAddition is AccessUpload for a commit that adds a row or attributes, but no segment.
 	AccessAddition
 	// AccessDeleteMarker is AccessWrite that is also refused to an account whose object metadata is at its quota.
 	AccessDeleteMarker
+	// AccessDescription describes a bucket, or an upload whose ID the caller knows. It needs no permission.
+	AccessDescription
+	// AccessScopedList is one coordinator's part of a listing, which counts as a whole request.
+	AccessScopedList
 )
 
 // Identity is an authenticated customer. Its records must not be modified.
@@ -116,23 +120,23 @@ func (authorizer *Authorizer) findIdentity(accessKey string) (Identity, error) {
 // Authenticate verifies the credential in the gRPC metadata of ctx, refuses a
 // suspended account, and counts one request toward the account's rate limit.
 func (authorizer *Authorizer) Authenticate(ctx context.Context) (Identity, error) {
-	return authorizer.authorize(ctx, AccessRead, func(Identity) error { return nil })
+	return authorizer.authorize(ctx, AccessDescription, func(Identity) error { return nil })
 }
 
 // AuthorizeBucket is Authenticate for a request on the objects of bucket. It returns
 // controlerror.ErrBucketNotFound for a deleted bucket ID, and
 // rpcerror.ErrPermissionDenied for another account's bucket or an insufficient key.
+// The caller checks the object keys with Identity.CheckKey.
 func (authorizer *Authorizer) AuthorizeBucket(
 	ctx context.Context, bucket ids.BucketID, access Access,
-) (ids.AccountID, error) {
-	identity, err := authorizer.authorize(ctx, access, func(identity Identity) error {
+) (Identity, error) {
+	return authorizer.authorize(ctx, access, func(identity Identity) error {
 		record := authorizer.replica.state.GetBucket(bucket)
 		if record == nil {
 			return fmt.Errorf("bucket ID %d: %w", bucket, controlerror.ErrBucketNotFound)
 		}
 		return identity.checkBucket(record, access)
 	})
-	return ids.AccountID(identity.Account.GetId()), err
 }
 
 func (authorizer *Authorizer) authorize(ctx context.Context, access Access, checkPermission func(Identity) error,
@@ -239,14 +243,15 @@ func (identity Identity) checkBucket(bucket *controlpb.Bucket, access Access) er
 
 // checkAccess applies the limits of the key and the account, but not ownership.
 func (identity Identity) checkAccess(bucketName string, access Access) error {
+	if err := identity.checkAccessPermission(access); err != nil {
+		return err
+	}
 	needsQuota := access == AccessUpload || access == AccessAddition
 	addsMetadata := needsQuota || access == AccessDeleteMarker
 	switch key, account := identity.Key, identity.Account; {
 	case len(key.BucketNames) > 0 && !slices.Contains(key.BucketNames, bucketName):
 		return fmt.Errorf("access key %s does not cover bucket %q: %w",
 			key.Id, bucketName, rpcerror.ErrPermissionDenied)
-	case access != AccessRead && access != AccessList && key.ReadOnly:
-		return fmt.Errorf("access key %s is read-only: %w", key.Id, rpcerror.ErrPermissionDenied)
 	case needsQuota && account.QuotaBytes != 0 && account.UsedBytes >= account.QuotaBytes:
 		return fmt.Errorf("account %q stores %d bytes, and its quota is %d: %w",
 			account.Name, account.UsedBytes, account.QuotaBytes, controlerror.ErrQuotaExceeded)

@@ -62,13 +62,16 @@ func TestVersioningIsReportedOnlyWhileEveryShardHasIt(t *testing.T) {
 	f := newFixture(t, controltest.Options{ConfigureShard: shards.configureShard})
 	key := f.createCustomer("acme")
 	id := f.createBucket(key, "photos", nil)
-	newRequest := func(number byte, versioning metadatapb.Versioning) *controlpb.SetBucketVersioningRequest {
-		return &controlpb.SetBucketVersioningRequest{BucketId: id, Versioning: versioning, RequestId: []byte{15: number}}
+	newRequest := func(number byte, versioning metadatapb.Versioning) *controlpb.ConfigureBucketRequest {
+		return &controlpb.ConfigureBucketRequest{
+			BucketId: id, RequestId: []byte{15: number},
+			Change: &metadatapb.BucketChange{Part: &metadatapb.BucketChange_Versioning{Versioning: versioning}},
+		}
 	}
-	sendRequest := func(request *controlpb.SetBucketVersioningRequest, expected error) {
+	sendRequest := func(request *controlpb.ConfigureBucketRequest, expected error) {
 		t.Helper()
-		_, err := f.buckets.SetBucketVersioning(f.newContext(key), request)
-		expectError(t, "SetBucketVersioning", err, expected)
+		_, err := f.buckets.ConfigureBucket(f.newContext(key), request)
+		expectError(t, "ConfigureBucket", err, expected)
 	}
 	getVersioning := func() metadatapb.Versioning {
 		request := &controlpb.ResolveBucketRequest{Name: "photos"}

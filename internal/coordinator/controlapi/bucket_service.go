@@ -46,7 +46,10 @@ func (service *bucketService) admitChange(identity Identity) error {
 
 func (service *bucketService) newBucketInfo(bucket *controlpb.Bucket) *controlpb.BucketInfo {
 	createdAt := service.replica.state.ToWallTime(bucket.CreatedAt)
-	return &controlpb.BucketInfo{Id: bucket.Id, Name: bucket.Name, CreatedAt: createdAt, Versioning: bucket.ReportedVersioning}
+	return &controlpb.BucketInfo{
+		Id: bucket.Id, Name: bucket.Name, CreatedAt: createdAt,
+		Versioning: bucket.ReportedVersioning, ObjectLock: bucket.ReportedObjectLock,
+	}
 }
 
 func (service *bucketService) BeginBucketCreation(ctx context.Context, _ *controlpb.BeginBucketCreationRequest,
@@ -55,7 +58,9 @@ func (service *bucketService) BeginBucketCreation(ctx context.Context, _ *contro
 		return nil, err
 	}
 	deadline := service.replica.group.GetTime().Add(objectlimit.ApplyTimeout)
-	return &controlpb.BeginBucketCreationResponse{ApplyDeadline: int64(deadline)}, nil
+	return &controlpb.BeginBucketCreationResponse{
+		ApplyDeadline: int64(deadline), FeatureVersion: service.replica.group.GetFeatureVersion(),
+	}, nil
 }
 
 func (service *bucketService) CreateBucket(
@@ -70,13 +75,17 @@ func (service *bucketService) CreateBucket(
 		err,
 		service.validateCreatedName(request.Name),
 		identity.checkAccess(request.Name, AccessWrite),
+		service.checkCreationPermission(identity, request.Name),
 		service.admitChange(identity),
 	)
 	if err != nil {
 		return nil, err
 	}
+	if err := service.prepareChanges(identity, request.Changes...); err != nil {
+		return nil, err
+	}
 	creation := &controlpb.CreateBucket{
-		AccountId: identity.Account.Id, Name: request.Name, ApplyDeadline: request.ApplyDeadline,
+		AccountId: identity.Account.Id, Name: request.Name, ApplyDeadline: request.ApplyDeadline, Changes: request.Changes,
 	}
 	id, err := control.ProposeCore(
 		ctx,
@@ -88,9 +97,33 @@ func (service *bucketService) CreateBucket(
 	if err != nil {
 		return nil, err
 	}
+	if err := service.publisher.publishConfiguration(ctx, ids.BucketID(id)); err != nil {
+		return nil, err
+	}
 	// The record is absent if the bucket was deleted before this retry.
-	createdAt := service.replica.state.GetBucket(ids.BucketID(id)).GetCreatedAt()
-	return service.newBucketInfo(&controlpb.Bucket{Id: id, Name: request.Name, CreatedAt: createdAt}), nil
+	created := cmp.Or(service.replica.state.GetBucket(ids.BucketID(id)), &controlpb.Bucket{Id: id, Name: request.Name})
+	return service.newBucketInfo(created), nil
+}
+
+// checkCreationPermission tells a key that may not create buckets that one of its account exists, as
+// rclone requires before each upload.
+func (service *bucketService) checkCreationPermission(identity Identity, name string) error {
+	denial := identity.CheckPermission(controlpb.Permission_PERMISSION_CONFIGURE)
+	if denial != nil && service.replica.state.FindBucket(name).GetAccountId() == identity.Account.Id {
+		return fmt.Errorf("create bucket %q: %w", name, controlerror.ErrBucketAlreadyOwned)
+	}
+	return denial
+}
+
+// admitConfiguration precedes a change or the deletion of bucket.
+func (service *bucketService) admitConfiguration(identity Identity, bucket *controlpb.Bucket) error {
+	err := cmp.Or(
+		identity.checkBucket(bucket, AccessWrite), identity.CheckPermission(controlpb.Permission_PERMISSION_CONFIGURE),
+	)
+	if err != nil {
+		return err
+	}
+	return service.admitChange(identity)
 }
 
 // validateCreatedName accepts the name of any existing bucket, so that its creation reports
@@ -111,7 +144,7 @@ func (service *bucketService) ListBuckets(
 	}
 	response := &controlpb.ListBucketsResponse{}
 	for _, bucket := range service.replica.state.ListBuckets(ids.AccountID(identity.Account.Id)) {
-		if identity.checkBucket(bucket, AccessRead) == nil {
+		if identity.checkBucket(bucket, AccessDescription) == nil {
 			response.Buckets = append(response.Buckets, service.newBucketInfo(bucket))
 		}
 	}
@@ -132,10 +165,14 @@ func (service *bucketService) ResolveBucket(
 	if bucket == nil {
 		return nil, fmt.Errorf("bucket %.80q: %w", request.Name, controlerror.ErrBucketNotFound)
 	}
-	if err := identity.checkBucket(bucket, AccessRead); err != nil {
+	if err := identity.checkBucket(bucket, AccessDescription); err != nil {
 		return nil, err
 	}
-	return service.newBucketInfo(bucket), nil
+	info := service.newBucketInfo(bucket)
+	if request.IncludesProperties {
+		info.Properties = bucket.Properties
+	}
+	return info, nil
 }
 
 // findSettledBucket waits up to maxSettleWait for a deletion in progress to end, so that
@@ -162,16 +199,16 @@ func (service *bucketService) DeleteBucket(
 	}
 	id := ids.BucketID(request.BucketId)
 	if bucket := service.replica.state.GetBucket(id); bucket != nil {
-		if err = cmp.Or(identity.checkBucket(bucket, AccessWrite), service.admitChange(identity)); err == nil {
+		if err = service.admitConfiguration(identity, bucket); err == nil {
 			err = service.deleter.deleteBucket(ctx, id, request.ApplyDeadline)
 		}
 	}
 	return &controlpb.DeleteBucketResponse{}, err
 }
 
-func (service *bucketService) SetBucketVersioning(
-	ctx context.Context, request *controlpb.SetBucketVersioningRequest,
-) (*controlpb.SetBucketVersioningResponse, error) {
+func (service *bucketService) ConfigureBucket(
+	ctx context.Context, request *controlpb.ConfigureBucketRequest,
+) (*controlpb.ConfigureBucketResponse, error) {
 	identity, err := service.authenticateAtLeader(ctx)
 	if err != nil {
 		return nil, err
@@ -182,17 +219,20 @@ func (service *bucketService) SetBucketVersioning(
 		return nil, fmt.Errorf("bucket ID %d: %w", id, controlerror.ErrBucketNotFound)
 	}
 	requestID, err := scopeRequestID(identity.Account.Id, request.RequestId)
-	if err := cmp.Or(err, identity.checkBucket(bucket, AccessWrite), service.admitChange(identity)); err != nil {
+	if err := cmp.Or(err, service.admitConfiguration(identity, bucket)); err != nil {
+		return nil, err
+	}
+	if err := service.prepareChanges(identity, request.Change); err != nil {
 		return nil, err
 	}
 	_, err = control.ProposeCore(ctx, service.replica.group, &controlpb.Command{
 		RequestId: requestID,
-		Operation: &controlpb.Command_SetBucketVersioning{SetBucketVersioning: &controlpb.SetBucketVersioning{
-			BucketId: request.BucketId, Versioning: request.Versioning, ApplyDeadline: request.ApplyDeadline,
+		Operation: &controlpb.Command_ConfigureBucket{ConfigureBucket: &controlpb.ConfigureBucket{
+			BucketId: request.BucketId, Change: request.Change, ApplyDeadline: request.ApplyDeadline,
 		}},
 	})
 	if err != nil {
 		return nil, err
 	}
-	return &controlpb.SetBucketVersioningResponse{}, service.publisher.publishConfiguration(ctx, id)
+	return &controlpb.ConfigureBucketResponse{}, service.publisher.publishConfiguration(ctx, id)
 }

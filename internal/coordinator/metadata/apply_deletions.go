@@ -37,30 +37,55 @@ func (apply *applier) deleteObjects(
 func (apply *applier) deleteObject(
 	mutation *shardpb.Mutation, target *shardpb.DeleteObjects_Target,
 ) (deletionResult, error) {
+	if target.GetIsDenied() {
+		return deletionResult{outcome: metadatapb.DeleteOutcome_DELETE_OUTCOME_DENIED}, nil
+	}
 	writer, err := apply.newVersionWriter(mutation, target.GetKey())
 	if err != nil {
 		return deletionResult{}, err
 	}
+	return writer.deleteTarget(target)
+}
+
+func (writer *versionWriter) deleteTarget(target *shardpb.DeleteObjects_Target) (deletionResult, error) {
+	if writer.isVersioned() && target.GetVersionId() == "" {
+		return writer.addMarker(target)
+	}
 	row := writer.current
+	var err error
 	if target.GetVersionId() != "" {
 		row, err = writer.findVersion(target.GetVersionId())
 	}
-	addsMarker := writer.isVersioned() && target.GetVersionId() == ""
-	meetsConditions := checkConditions(target.GetConditions(), row.GetObject()) == nil
 	switch {
 	case err != nil:
 		return deletionResult{}, err
-	case addsMarker && meetsConditions:
-		marker := &metadatapb.Object{IsDeleteMarker: true, ModifiedUnixNanos: mutation.GetWallUnixNanos()}
-		err := writer.addVersion(&shardpb.ObjectRow{Object: marker})
-		return deletionResult{markerID: marker.GetVersionId()}, err
 	case row == nil:
 		return deletionResult{outcome: metadatapb.DeleteOutcome_DELETE_OUTCOME_NOT_FOUND}, nil
-	case !meetsConditions:
+	case checkConditions(target.GetConditions(), row.GetObject()) != nil:
 		return deletionResult{outcome: metadatapb.DeleteOutcome_DELETE_OUTCOME_PRECONDITION_FAILED}, nil
+	case isLocked(row, writer.getNow(), target.GetBypassesGovernance()):
+		return deletionResult{outcome: metadatapb.DeleteOutcome_DELETE_OUTCOME_LOCKED}, nil
 	case row.GetObject().GetIsDeleteMarker():
 		return deletionResult{markerID: target.GetVersionId()}, writer.deleteVersion(row)
 	default:
 		return deletionResult{}, writer.deleteVersion(row)
 	}
+}
+
+func (writer *versionWriter) addMarker(target *shardpb.DeleteObjects_Target) (deletionResult, error) {
+	if checkConditions(target.GetConditions(), writer.current.GetObject()) != nil {
+		// As in S3, a delete marker fails a condition, and only a key without any version is not found.
+		latest, err := writer.findVersion("")
+		if latest == nil {
+			return deletionResult{outcome: metadatapb.DeleteOutcome_DELETE_OUTCOME_NOT_FOUND}, err
+		}
+		return deletionResult{outcome: metadatapb.DeleteOutcome_DELETE_OUTCOME_PRECONDITION_FAILED}, err
+	}
+	overwritten, err := writer.findOverwritten()
+	if err != nil || isLocked(overwritten, writer.getNow(), target.GetBypassesGovernance()) {
+		return deletionResult{outcome: metadatapb.DeleteOutcome_DELETE_OUTCOME_LOCKED}, err
+	}
+	marker := &metadatapb.Object{IsDeleteMarker: true, ModifiedUnixNanos: writer.mutation.GetWallUnixNanos()}
+	err = writer.addVersion(&shardpb.ObjectRow{Object: marker})
+	return deletionResult{markerID: marker.GetVersionId()}, err
 }

@@ -2,6 +2,7 @@ package metadata
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/sha256"
 	"fmt"
 	"time"
@@ -10,11 +11,17 @@ import (
 
 	"github.com/nimbara/nimbara/internal/model/feature"
 	"github.com/nimbara/nimbara/internal/model/objectlimit"
+	"github.com/nimbara/nimbara/internal/model/versionid"
 	"github.com/nimbara/nimbara/proto/metadatapb"
 	"github.com/nimbara/nimbara/proto/shardpb"
 )
 
 func (apply *applier) createUpload(mutation *shardpb.Mutation, create *shardpb.CreateUpload) error {
+	if create.GetAttributes().GetLock() != nil {
+		if err := apply.checkLockEnabled(mutation); err != nil {
+			return err
+		}
+	}
 	rowKey := makeUploadKey(getBucket(mutation), mutation.GetKey(), mutation.GetId())
 	expiresAt := apply.addTimeout(time.Duration(create.GetIdleTimeoutNanos()))
 	apply.store.Set(makeTimerKey(expiresAt, timerUploadExpiry, mutation.GetId()), rowKey)
@@ -96,18 +103,25 @@ func (apply *applier) completeUpload(
 	}
 	previous := writer.current
 	// S3 clients repeat a completion whose response was lost, with a new ticket.
-	isRepetition, err := apply.isRepeatedCompletion(complete, previous)
+	completed, err := writer.findCompletedVersion(uploadID)
+	if err != nil {
+		return nil, err
+	}
+	isRepetition, err := apply.isRepeatedCompletion(complete, completed)
 	if err != nil {
 		return nil, err
 	}
 	if isRepetition {
-		return summarizeObject(previous), nil
+		return summarizeObject(completed), nil
 	}
 	uploadKey, upload, err := apply.readUpload(mutation, uploadID)
 	if err != nil {
 		return nil, err
 	}
 	if err := checkConditions(complete.GetConditions(), previous.GetObject()); err != nil {
+		return nil, err
+	}
+	if err := writer.checkCommit(upload.GetUpload().GetAttributes()); err != nil {
 		return nil, err
 	}
 	parts, size, err := apply.readListedParts(complete)
@@ -152,7 +166,24 @@ func (apply *applier) completeUpload(
 		}
 		row.CompletionDigest = computeCompletionDigest(complete)
 	}
-	return writer.commitVersion(row)
+	result, err := writer.commitVersion(row)
+	if err != nil || !writer.isVersioned() {
+		return result, err
+	}
+	parts[0].VersionId = row.GetObject().GetVersionId()
+	return result, writeRow(apply.store, makePartKey(tableCompletedPart, uploadID, 1), parts[0])
+}
+
+// findCompletedVersion returns the only version that the completion of uploadID can have stored, or nil.
+func (writer *versionWriter) findCompletedVersion(uploadID []byte) (*shardpb.ObjectRow, error) {
+	if !writer.isVersioned() {
+		return writer.current, nil
+	}
+	firstPart, err := readRow[shardpb.PartRow](writer.store, makePartKey(tableCompletedPart, uploadID, 1))
+	if err != nil || firstPart == nil {
+		return nil, err
+	}
+	return writer.findVersion(cmp.Or(firstPart.GetVersionId(), versionid.Null))
 }
 
 // computeCompletionDigest covers the parameters of complete that the stored object does not show.

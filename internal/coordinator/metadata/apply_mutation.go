@@ -89,6 +89,10 @@ func (apply *applier) runOperation(mutation *shardpb.Mutation) (*shardpb.Result,
 		return apply.completeUpload(mutation, operation.CompleteUpload)
 	case *shardpb.Mutation_AbortUpload:
 		return &shardpb.Result{}, apply.abortUpload(mutation, operation.AbortUpload.GetUploadId())
+	case *shardpb.Mutation_LockObject:
+		return apply.lockObject(mutation, operation.LockObject)
+	case *shardpb.Mutation_ExpireVersions:
+		return apply.expireVersions(mutation, operation.ExpireVersions)
 	default:
 		return nil, reject(shardpb.Rejection_REJECTION_MALFORMED, "unknown operation")
 	}

@@ -51,8 +51,11 @@ func checkConditions(conditions *metadatapb.Conditions, current *metadatapb.Obje
 	return nil
 }
 
-// commitVersion adds row as the latest version and returns its summary.
+// commitVersion adds row as the latest version and returns its summary. checkCommit precedes it.
 func (writer *versionWriter) commitVersion(row *shardpb.ObjectRow) (*shardpb.Result, error) {
+	if err := writer.lockNewVersion(row); err != nil {
+		return nil, err
+	}
 	if err := writer.addVersion(row); err != nil {
 		return nil, err
 	}
@@ -72,6 +75,9 @@ func (apply *applier) commitObject(mutation *shardpb.Mutation, commit *shardpb.C
 	}
 	previous := writer.current
 	if err := checkConditions(commit.GetConditions(), previous.GetObject()); err != nil {
+		return nil, err
+	}
+	if err := writer.checkCommit(commit.GetAttributes()); err != nil {
 		return nil, err
 	}
 	content, err := apply.createContent(mutation, commit.GetContent())
@@ -142,6 +148,9 @@ func (apply *applier) updateObject(mutation *shardpb.Mutation, update *shardpb.U
 	if update.GetReplaceMetadata() || update.GetChecksum() != nil && apply.featureVersion >= feature.Version3 {
 		if row != writer.current || !writer.isDestroyedByOverwrite(row) {
 			return nil, reject(shardpb.Rejection_REJECTION_VERSION_IMMUTABLE, "the bucket is versioned")
+		}
+		if err := writer.checkOverwrite(row); err != nil {
+			return nil, err
 		}
 		row.Object.ModifiedUnixNanos = mutation.GetWallUnixNanos()
 		row.Object.UploadDateUnixNanos = 0

@@ -10,11 +10,13 @@ import (
 )
 
 // versionWriter changes the versions of one key. addVersion and deleteVersion keep the invariants of keyVersions.
+// Their callers check the lock of the version that they destroy, because a rejection must precede every write.
 type versionWriter struct {
 	keyVersions
-	apply      *applier
-	mutation   *shardpb.Mutation
-	versioning metadatapb.Versioning
+	apply    *applier
+	mutation *shardpb.Mutation
+	// configuration is nil for a bucket that was never configured.
+	configuration *metadatapb.BucketConfiguration
 }
 
 func (apply *applier) newVersionWriter(mutation *shardpb.Mutation, key string) (*versionWriter, error) {
@@ -24,17 +26,17 @@ func (apply *applier) newVersionWriter(mutation *shardpb.Mutation, key string) (
 	}
 	versions, err := readKeyVersions(apply.store, getBucket(mutation), key)
 	return &versionWriter{
-		keyVersions: versions, apply: apply, mutation: mutation, versioning: configuration.GetVersioning(),
+		keyVersions: versions, apply: apply, mutation: mutation, configuration: configuration,
 	}, err
 }
 
 func (writer *versionWriter) isVersioned() bool {
-	return writer.versioning != metadatapb.Versioning_VERSIONING_UNVERSIONED
+	return writer.configuration.GetVersioning() != metadatapb.Versioning_VERSIONING_UNVERSIONED
 }
 
 // isDestroyedByOverwrite reports whether addVersion would destroy row.
 func (writer *versionWriter) isDestroyedByOverwrite(row *shardpb.ObjectRow) bool {
-	return writer.versioning != metadatapb.Versioning_VERSIONING_ENABLED && hasVersionID(row, versionid.Null)
+	return writer.configuration.GetVersioning() != metadatapb.Versioning_VERSIONING_ENABLED && hasVersionID(row, versionid.Null)
 }
 
 // addVersion makes row, which may be a delete marker, the latest version. It assigns its ID and sequence number.
@@ -72,7 +74,7 @@ func (writer *versionWriter) assignID(object *metadatapb.Object) error {
 	latest, err := writer.findVersion("")
 	object.Sequence = max(uint64(writer.apply.now), latest.GetObject().GetSequence()+1)
 	object.VersionId = versionid.Null
-	if writer.versioning == metadatapb.Versioning_VERSIONING_ENABLED {
+	if writer.configuration.GetVersioning() == metadatapb.Versioning_VERSIONING_ENABLED {
 		randomBytes := writer.mutation.GetId()[idSize-8:]
 		object.VersionId = versionid.Format(object.GetSequence(), binary.BigEndian.Uint64(randomBytes))
 	}

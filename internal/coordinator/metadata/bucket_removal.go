@@ -17,7 +17,15 @@ const RemovalAttempt = math.MaxUint64
 // removeBucket deletes all rows of a bucket. The seal is last, because it refuses the
 // writes that were authorized before the bucket's deletion.
 func (apply *applier) removeBucket(command *shardpb.RemoveBucket) error {
-	if err := apply.writeSeal(ids.BucketID(command.GetBucketId()), RemovalAttempt, true); err != nil {
+	bucket := ids.BucketID(command.GetBucketId())
+	isLocked, err := apply.hasLockedVersions(bucket, command.GetWallUnixNanos())
+	if err != nil {
+		return err
+	}
+	if isLocked {
+		return apply.writeSeal(bucket, 0, true) // The leader repeats the command for a seal of any other attempt.
+	}
+	if err := apply.writeSeal(bucket, RemovalAttempt, true); err != nil {
 		return err
 	}
 	id := encodeBucketID(command.GetBucketId())
@@ -27,7 +35,9 @@ func (apply *applier) removeBucket(command *shardpb.RemoveBucket) error {
 }
 
 // startBucketDeletion deletes the objects and uploads of the sealed bucket id, in this and later entries.
+// Its caller has found that hasLockedVersions is false.
 func (apply *applier) startBucketDeletion(id []byte) error {
+	apply.deleteLockSummary(id)
 	if err := apply.startDeletion(timerDeleteObjects, id); err != nil {
 		return err
 	}
@@ -38,6 +48,7 @@ func (apply *applier) startBucketDeletion(id []byte) error {
 func (apply *applier) startBucketPurge(id []byte) error {
 	if apply.featureVersion >= feature.Version4 {
 		apply.store.Delete(makeConfigurationKey(decodeBucketID(id)))
+		apply.deleteLockSummary(id)
 		if err := apply.startDeletion(timerDeleteRetained, id); err != nil {
 			return err
 		}
@@ -45,9 +56,16 @@ func (apply *applier) startBucketPurge(id []byte) error {
 	return apply.startDeletion(timerDeleteUploads, id)
 }
 
+func (apply *applier) deleteLockSummary(id []byte) {
+	if apply.featureVersion >= feature.Version4 {
+		apply.store.Delete(makeLockSummaryKey(decodeBucketID(id)))
+	}
+}
+
 func (apply *applier) deleteBucketObjects(bucket ids.BucketID) (isDone bool, err error) {
-	if !apply.sealedBuckets[bucket] {
-		return true, nil // An override has revived the bucket, which may have new objects.
+	_, hasNewLocks, err := apply.store.Get(makeLockSummaryKey(bucket))
+	if err != nil || hasNewLocks || !apply.sealedBuckets[bucket] {
+		return true, err // An override has revived the bucket, which may have new objects.
 	}
 	// The archive is first, so that the current versions outlast it.
 	for _, table := range []table{tableArchive, tableObject} {

@@ -11,6 +11,9 @@ import (
 
 // ApplyRestoration amends store, a backup of a shard, for a new cluster that starts at now.
 func ApplyRestoration(store kv.Transaction, now clustertime.Time) error {
+	if err := restoreClock(store, now); err != nil {
+		return err
+	}
 	return writeRow(store, historyKey, &shardpb.HistoryRow{StartedAt: int64(now)})
 }
 

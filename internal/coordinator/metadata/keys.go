@@ -19,6 +19,7 @@ const (
 	tableExtent          table = 'e'
 	tableTombstone       table = 'g'
 	tableArchiveIndex    table = 'i'
+	tableLockSummary     table = 'k'
 	tableSingleton       table = 'm'
 	tableNode            table = 'n'
 	tableObject          table = 'o'
@@ -42,6 +43,7 @@ const (
 )
 
 var (
+	clockKey          = []byte{tableSingleton, 'c'}
 	fleetKey          = []byte{tableSingleton, 'f'}
 	historyKey        = []byte{tableSingleton, 'h'}
 	reconciliationKey = []byte{tableSingleton, 'i'}
@@ -65,6 +67,10 @@ func makeSealKey(bucket ids.BucketID) []byte { return makeNamePrefix(tableSeal, 
 
 func makeConfigurationKey(bucket ids.BucketID) []byte {
 	return makeNamePrefix(tableConfiguration, bucket, "")
+}
+
+func makeLockSummaryKey(bucket ids.BucketID) []byte {
+	return makeNamePrefix(tableLockSummary, bucket, "")
 }
 
 func makeNodeKey(alias ids.NodeAlias) []byte {

@@ -168,7 +168,7 @@ func (maintainer *Maintainer) sweepShard(ctx context.Context, shard ids.ShardID)
 }
 
 // proposeSweeps runs the due timers of a shard's group in entries of bounded size. It
-// proposes nothing if none is due.
+// proposes nothing if none is due, unless the clock needs a checkpoint.
 func proposeSweeps(ctx context.Context, group replication.Group, values settings.Values) error {
 	sweep := &shardpb.Sweep{RowLimit: sweepRowLimit}
 	sweep.UploadGraceNanos = int64(settings.UploadMultipartTimeout.Get(values))
@@ -176,6 +176,9 @@ func proposeSweeps(ctx context.Context, group replication.Group, values settings
 	var hasMore bool
 	err := group.Read(ctx, func(store kv.Reader, now clustertime.Time) (err error) {
 		_, hasMore, err = readDueTimers(store, now, 0)
+		if err == nil && !hasMore {
+			hasMore, err = isCheckpointDue(store, now)
+		}
 		return err
 	})
 	for err == nil && hasMore {

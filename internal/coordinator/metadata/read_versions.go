@@ -69,3 +69,10 @@ func (versions *keyVersions) locateArchived(id string) (sequence uint64, mayExis
 func (versions *keyVersions) readIndex() (*shardpb.ArchiveIndexRow, error) {
 	return readRow[shardpb.ArchiveIndexRow](versions.store, makeArchiveIndexKey(versions.bucket, versions.key))
 }
+
+// hasOlderVersion reports whether an archived row has a lower sequence number than sequence.
+func (versions *keyVersions) hasOlderVersion(sequence uint64) (bool, error) {
+	lower := append(makeArchiveKey(versions.bucket, versions.key, sequence), 0)
+	_, hasOlder, err := readRange(versions.store, lower, kv.PrefixEnd(makeArchivePrefix(versions.bucket, versions.key)), 0)
+	return hasOlder, err
+}

@@ -49,6 +49,13 @@ func (apply *applier) setSeal(command *shardpb.SetSeal) error {
 		}
 		return apply.startBucketPurge(encodeBucketID(uint64(bucket)))
 	case shardpb.SetSeal_ACTION_REMOVE:
+		isLocked, err := apply.hasLockedVersions(bucket, command.GetWallUnixNanos())
+		if err != nil {
+			return err
+		}
+		if isLocked {
+			return reject(shardpb.Rejection_REJECTION_OBJECT_LOCKED, "bucket ID %d", bucket)
+		}
 		if err := apply.writeSeal(bucket, max(attempt, row.GetAttempt()), true); err != nil {
 			return err
 		}

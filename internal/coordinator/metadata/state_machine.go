@@ -53,6 +53,7 @@ type StateMachine struct {
 	trashLifetime      time.Duration
 	sealedBuckets      map[ids.BucketID]bool
 	storedResults      resultFilter
+	clock              *shardpb.ClockRow
 }
 
 // NewStateMachine returns the state machine of an empty shard.
@@ -80,6 +81,11 @@ func (machine *StateMachine) Load(store kv.Reader) error {
 	if err := machine.storedResults.loadResults(store); err != nil {
 		return fmt.Errorf("load the shard's mutation results: %w", err)
 	}
+	clock, err := readClock(store)
+	if err != nil {
+		return fmt.Errorf("load the shard's clock: %w", err)
+	}
+	machine.clock = clock
 	return nil
 }
 
@@ -126,6 +132,9 @@ func (machine *StateMachine) Apply(transaction kv.Transaction, entry replication
 func (apply *applier) applyCommand(encoded []byte) (*shardpb.Result, error) {
 	var envelope shardpb.Command
 	if err := feature.DecodeCommand(encoded, &envelope, apply.featureVersion); err != nil {
+		return nil, err
+	}
+	if err := apply.advanceClock(); err != nil {
 		return nil, err
 	}
 	switch command := envelope.GetCommand().(type) {

@@ -74,21 +74,21 @@ func (server *Server) readListing(
 	if err != nil {
 		return err
 	}
-	access := controlapi.AccessRead
+	access := controlapi.AccessScopedList
 	if request.GetScope() == nil {
 		access = controlapi.AccessList
 	}
-	account, err := server.config.Authorizer.AuthorizeBucket(ctx, ids.BucketID(request.GetBucketId()), access)
+	identity, err := server.config.Authorizer.AuthorizeBucket(ctx, ids.BucketID(request.GetBucketId()), access)
 	if err != nil {
 		return err
 	}
 	query, err := newListQuery(request)
-	if err != nil {
+	if err := cmp.Or(err, identity.CheckKey(query.Prefix)); err != nil {
 		return err
 	}
 	groups := server.config.Groups
 	return groups.ReadShards(ctx, shards, func(view kv.ShardsReader) error {
-		permit, err := server.scanPermits.Acquire(fairshare.WithAdmittedAccount(ctx, uint64(account)), 1)
+		permit, err := server.scanPermits.Acquire(fairshare.WithAdmittedAccount(ctx, uint64(identity.GetAccountID())), 1)
 		if err != nil {
 			return err
 		}

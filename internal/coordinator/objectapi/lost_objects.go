@@ -12,6 +12,7 @@ import (
 
 	"github.com/nimbara/nimbara/internal/coordinator/control"
 	"github.com/nimbara/nimbara/internal/coordinator/metadata"
+	"github.com/nimbara/nimbara/internal/model/feature"
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/model/objecterror"
 	"github.com/nimbara/nimbara/internal/model/record"
@@ -67,13 +68,19 @@ func (service *lostObjectService) deleteVersion(ctx context.Context, target scop
 	conditions := &metadatapb.Conditions{IfVersion: version}
 	deletion := &shardpb.DeleteObjects{Targets: []*shardpb.DeleteObjects_Target{
 		{Key: target.keys[0], Conditions: conditions},
-		{Key: target.keys[0], Conditions: conditions, VersionId: convertVersionID(versionID, target)},
+		{
+			Key: target.keys[0], Conditions: conditions, VersionId: convertVersionID(versionID, target),
+			BypassesGovernance: target.group.GetFeatureVersion() >= feature.Version4,
+		},
 	}}
 	issued, _ := service.server.newTicket(mutationTicket, 0, target)
 	mutation := &shardpb.Mutation{Operation: &shardpb.Mutation_DeleteObjects{DeleteObjects: deletion}}
 	result, err := proposeMutation(ctx, target, issued, mutation)
 	hasOutcome := func(outcome metadatapb.DeleteOutcome) bool {
 		return slices.Contains(result.GetOutcomes(), byte(outcome))
+	}
+	if hasOutcome(metadatapb.DeleteOutcome_DELETE_OUTCOME_LOCKED) {
+		return fmt.Errorf("the lost version stays as a noncurrent one: %w", objecterror.ErrObjectLocked)
 	}
 	if hasOutcome(metadatapb.DeleteOutcome_DELETE_OUTCOME_PRECONDITION_FAILED) &&
 		!hasOutcome(metadatapb.DeleteOutcome_DELETE_OUTCOME_DELETED) {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/nimbara/nimbara/internal/coordinator/controlapi"
 	"github.com/nimbara/nimbara/internal/coordinator/metadata"
+	"github.com/nimbara/nimbara/internal/model/lifecycle"
 	"github.com/nimbara/nimbara/internal/model/objecterror"
 	"github.com/nimbara/nimbara/internal/model/objectlimit"
 	"github.com/nimbara/nimbara/internal/model/settings"
@@ -137,6 +138,9 @@ func (server *Server) CompleteUpload(
 	if err != nil {
 		return nil, err
 	}
+	if !lifecycle.DependsOnTags(server.getLifecycleRules(scope.bucket)) { // The result lacks the tags.
+		server.describeExpiration(scope.bucket, result.GetObject(), nil)
+	}
 	return &metadatapb.CompleteUploadResponse{Object: result.GetObject()}, nil
 }
 
@@ -160,11 +164,15 @@ func (server *Server) AbortUpload(
 func (server *Server) ListParts(
 	ctx context.Context, request *metadatapb.ListPartsRequest,
 ) (*metadatapb.ListPartsResponse, error) {
-	scope, err := server.authorizeKey(ctx, request, controlapi.AccessRead)
+	uploadID := request.GetUploadId()
+	access := controlapi.AccessDescription // A key that only writes reads its upload to complete it.
+	if len(uploadID) == 0 {
+		access = controlapi.AccessRead
+	}
+	scope, err := server.authorizeKey(ctx, request, access)
 	if err != nil {
 		return nil, err
 	}
-	uploadID := request.GetUploadId()
 	startAfter := request.GetStartAfterNumber()
 	limit := clampListLimit(request.GetLimit())
 	return readGroup(ctx, scope.group, func(store kv.Reader) (*metadatapb.ListPartsResponse, error) {

@@ -157,6 +157,9 @@ func (server *Server) GetSegment(
 	if err != nil {
 		return nil, err
 	}
+	if err := checkSegmentAccess(scope.identity, request, described.GetSegmentKey()); err != nil {
+		return nil, err
+	}
 	described.IsRetained = isRetained
 	return &metadatapb.GetSegmentResponse{Segment: described}, nil
 }

@@ -41,8 +41,8 @@ func (denyingAuthorizer) Authenticate(context.Context) (controlapi.Identity, err
 
 func (authorizer denyingAuthorizer) AuthorizeBucket(
 	context.Context, ids.BucketID, controlapi.Access,
-) (ids.AccountID, error) {
-	return 0, authorizer.denial
+) (controlapi.Identity, error) {
+	return controlapi.Identity{}, authorizer.denial
 }
 
 func TestDeniedRepetitionGetsTheFirstResult(t *testing.T) {
@@ -86,11 +86,11 @@ type decidingAuthorizer struct {
 
 func (authorizer *decidingAuthorizer) AuthorizeBucket(
 	ctx context.Context, bucket ids.BucketID, access controlapi.Access,
-) (ids.AccountID, error) {
+) (controlapi.Identity, error) {
 	authorizer.callCount++
 	if authorizer.callCount == 2 {
 		if denial := authorizer.decideDeletion(); denial != nil {
-			return 0, denial
+			return controlapi.Identity{}, denial
 		}
 	}
 	return authorizer.Authorizer.AuthorizeBucket(ctx, bucket, access)

@@ -34,7 +34,7 @@ import (
 // Authorizer is the part of controlapi.Authorizer that the server uses.
 type Authorizer interface {
 	Authenticate(ctx context.Context) (controlapi.Identity, error)
-	AuthorizeBucket(ctx context.Context, bucket ids.BucketID, access controlapi.Access) (ids.AccountID, error)
+	AuthorizeBucket(ctx context.Context, bucket ids.BucketID, access controlapi.Access) (controlapi.Identity, error)
 }
 
 // Catalog is the part of control.State that describes buckets and accounts. Its methods
@@ -128,6 +128,8 @@ func (server *Server) SyncFleet(ctx context.Context, shard ids.ShardID, epoch fl
 type scope struct {
 	account ids.AccountID
 	bucket  ids.BucketID
+	// identity is set for a customer's request.
+	identity controlapi.Identity
 	// keys are the object keys that the request names, all in shard.
 	keys  []string
 	shard ids.ShardID
@@ -158,8 +160,11 @@ func (server *Server) authorizeShard(
 	if err != nil {
 		return scope{}, err
 	}
-	account, err := server.config.Authorizer.AuthorizeBucket(ctx, ids.BucketID(bucketID), access)
-	return scope{account: account, bucket: ids.BucketID(bucketID), shard: ids.ShardID(shard), group: group}, err
+	identity, err := server.config.Authorizer.AuthorizeBucket(ctx, ids.BucketID(bucketID), access)
+	return scope{
+		account: identity.GetAccountID(), identity: identity, bucket: ids.BucketID(bucketID),
+		shard: ids.ShardID(shard), group: group,
+	}, err
 }
 
 // keyRequest is a request that names one object key.
@@ -180,6 +185,9 @@ func (server *Server) authorizeKeys(
 		return scope{}, err
 	}
 	authorized, err := server.authorizeShard(ctx, bucketID, uint32(shard), access)
+	if err == nil && len(keys) == 1 { // Only a deletion has several keys, and it denies each by itself.
+		err = authorized.identity.CheckKey(keys[0])
+	}
 	authorized.keys = keys
 	authorized.authorizer = server.config.Authorizer
 	authorized.configuration = server.config.Catalog.GetBucket(ids.BucketID(bucketID)).GetConfiguration()

@@ -27,12 +27,15 @@ import (
 	"github.com/nimbara/nimbara/internal/model/rpcerror"
 	"github.com/nimbara/nimbara/internal/replication"
 	"github.com/nimbara/nimbara/internal/replication/replicationtest"
+	"github.com/nimbara/nimbara/proto/controlpb"
 	"github.com/nimbara/nimbara/proto/metadatapb"
 )
 
 // fixture is a server with one shard, and the fleet and authorizer that it uses.
 // Account N owns bucket N. Run is not called, so the shard learns of nodes only on demand.
 type fixture struct {
+	// accessKey is nil for a key without restrictions.
+	accessKey *controlpb.AccessKey
 	*Server
 	t        testing.TB
 	groups   *replicationtest.Groups
@@ -78,11 +81,12 @@ func (f *fixture) Authenticate(context.Context) (controlapi.Identity, error) {
 	return controlapi.Identity{}, rpcerror.ErrUnauthenticated
 }
 
-func (f *fixture) AuthorizeBucket(_ context.Context, bucket ids.BucketID, _ controlapi.Access) (ids.AccountID, error) {
+func (f *fixture) AuthorizeBucket(_ context.Context, bucket ids.BucketID, _ controlapi.Access,
+) (controlapi.Identity, error) {
 	if uint64(bucket) != uint64(f.account) {
-		return 0, rpcerror.ErrPermissionDenied
+		return controlapi.Identity{}, rpcerror.ErrPermissionDenied
 	}
-	return f.account, nil
+	return controlapi.Identity{Account: &controlpb.Account{Id: uint64(f.account)}, Key: f.accessKey}, nil
 }
 
 func (f *fixture) expectError(actual, expected error) {

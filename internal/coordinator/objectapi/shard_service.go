@@ -7,6 +7,7 @@ import (
 	"github.com/nimbara/nimbara/internal/base/poll"
 	"github.com/nimbara/nimbara/internal/coordinator/metadata"
 	"github.com/nimbara/nimbara/internal/model/clustertime"
+	"github.com/nimbara/nimbara/internal/model/feature"
 	"github.com/nimbara/nimbara/internal/replication"
 	"github.com/nimbara/nimbara/internal/replication/kv"
 	"github.com/nimbara/nimbara/proto/shardpb"
@@ -27,10 +28,14 @@ func (service *shardService) SetBucketSeal(
 	if err != nil {
 		return nil, err
 	}
+	isRemoval := request.GetSeal().GetAction() == shardpb.SetSeal_ACTION_REMOVE
+	if isRemoval && group.GetFeatureVersion() >= feature.Version4 {
+		request.Seal.WallUnixNanos = group.GetWallTime().UnixNano()
+	}
 	_, err = metadata.Propose(
 		ctx, group, &shardpb.Command{Command: &shardpb.Command_SetSeal{SetSeal: request.GetSeal()}},
 	)
-	if err == nil && request.GetSeal().GetAction() == shardpb.SetSeal_ACTION_REMOVE {
+	if err == nil && isRemoval {
 		err = waitForDeletions(ctx, group)
 	}
 	return &shardpb.SetBucketSealResponse{}, err

@@ -93,7 +93,7 @@ func validateAttributes(attributes *metadatapb.Attributes) error {
 			)
 		}
 	}
-	return rejectUnknownFields(attributes)
+	return cmp.Or(validateLock(attributes.GetLock()), rejectUnknownFields(attributes))
 }
 
 func validateDigests(field string, digests ...string) error {

@@ -55,6 +55,9 @@ func (server *Server) readVersion(store kv.Reader, request versionRequest, optio
 	if server.isVersioned(bucket) {
 		object.Info.VersionId = cmp.Or(object.Info.GetVersionId(), versionid.Null)
 	}
+	if request.GetVersionId() == "" {
+		server.describeExpiration(bucket, object.Info, object.Info.GetAttributes())
+	}
 	return object, nil
 }
 

@@ -10,6 +10,7 @@ import (
 	"github.com/nimbara/nimbara/internal/coordinator/controlapi"
 	"github.com/nimbara/nimbara/internal/coordinator/metadata"
 	"github.com/nimbara/nimbara/internal/model/feature"
+	"github.com/nimbara/nimbara/internal/model/lifecycle"
 	"github.com/nimbara/nimbara/internal/model/objectlimit"
 	"github.com/nimbara/nimbara/internal/model/versionid"
 	"github.com/nimbara/nimbara/proto/metadatapb"
@@ -29,6 +30,11 @@ func proposeMutation(
 	}
 	if scope.group.GetFeatureVersion() >= feature.Version4 {
 		mutation.BucketConfiguration = scope.configuration
+	}
+	if scope.authorizer != nil && scope.storedResult == nil {
+		if err := restrictMutation(scope.identity, mutation); err != nil {
+			return nil, err
+		}
 	}
 	if scope.storedResult != nil {
 		result, err = metadata.RepeatResult(mutation, scope.storedResult)
@@ -95,6 +101,7 @@ func (server *Server) CommitObject(
 	if err != nil {
 		return nil, err
 	}
+	server.describeExpiration(scope.bucket, result.GetObject(), request.GetAttributes())
 	return &metadatapb.CommitObjectResponse{Object: result.GetObject(), PieceCount: result.GetPieceCount()}, nil
 }
 
@@ -150,6 +157,7 @@ func (server *Server) DeleteObjects(
 		}
 		command.Targets = append(command.Targets, &shardpb.DeleteObjects_Target{
 			Key: object.GetKey(), Conditions: object.GetConditions(), VersionId: convertVersionID(object.GetVersionId(), scope),
+			BypassesGovernance: object.GetBypassesGovernance(),
 		})
 	}
 	operation := &shardpb.Mutation_DeleteObjects{DeleteObjects: command}
@@ -184,6 +192,15 @@ func (server *Server) UpdateObject(
 	)
 	if err != nil {
 		return nil, err
+	}
+	// A tag can make a lifecycle rule destroy the version.
+	if request.GetReplaceTags() && scope.storedResult == nil && lifecycle.DependsOnTags(server.getLifecycleRules(scope.bucket)) {
+		err := cmp.Or(
+			scope.identity.CheckPermission(permissionDelete), scope.identity.CheckPermission(permissionDeleteVersions),
+		)
+		if err != nil {
+			return nil, err
+		}
 	}
 	operation := &shardpb.Mutation_UpdateObject{UpdateObject: &shardpb.UpdateObject{
 		Attributes:        request.GetAttributes(),

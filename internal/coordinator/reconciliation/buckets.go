@@ -11,6 +11,7 @@ import (
 	"github.com/nimbara/nimbara/internal/base/poll"
 	"github.com/nimbara/nimbara/internal/coordinator/metadata"
 	"github.com/nimbara/nimbara/internal/model/clustertime"
+	"github.com/nimbara/nimbara/internal/model/feature"
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/model/settings"
 	"github.com/nimbara/nimbara/internal/replication"
@@ -137,6 +138,9 @@ func (server *Server) correctBuckets(ctx context.Context, group replication.Grou
 		return errors.New("the local control replica was replaced or deleted during the pass")
 	}
 	for _, command := range commands {
+		if removal := command.GetRemoveBucket(); removal != nil && group.GetFeatureVersion() >= feature.Version4 {
+			removal.WallUnixNanos = group.GetWallTime().UnixNano()
+		}
 		if _, err := metadata.Propose(ctx, group, command); err != nil {
 			return err
 		}

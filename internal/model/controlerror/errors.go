@@ -24,6 +24,10 @@ var (
 	ErrTooManyBuckets    = rpcerror.Define(
 		codes.ResourceExhausted, "TOO_MANY_BUCKETS", "the account has too many buckets",
 	)
+	// ErrInvalidBucketState reports a change that would leave object lock without enabled versioning.
+	ErrInvalidBucketState = rpcerror.Define(
+		codes.FailedPrecondition, "INVALID_BUCKET_STATE", "object lock needs versioning to be enabled",
+	)
 	ErrAccountSuspended = rpcerror.Define(codes.PermissionDenied, "ACCOUNT_SUSPENDED", "the account is suspended")
 	ErrQuotaExceeded    = rpcerror.Define(codes.ResourceExhausted, "QUOTA_EXCEEDED", "storage quota exceeded")
 	ErrRateLimited      = rpcerror.Define(codes.ResourceExhausted, "RATE_LIMITED", "request rate limit exceeded")

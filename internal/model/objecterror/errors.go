@@ -23,6 +23,16 @@ var (
 	ErrVersionImmutable = rpcerror.Define(
 		codes.FailedPrecondition, "VERSION_IMMUTABLE", "only the tags of this version can change",
 	)
+	// ErrObjectLocked is returned for a write that would destroy a locked version or weaken its retention.
+	ErrObjectLocked = rpcerror.Define(
+		codes.FailedPrecondition, "OBJECT_LOCKED", "version is protected by a retention or a legal hold",
+	)
+	// ErrObjectLockDisabled is returned for a lock in a bucket without object lock.
+	ErrObjectLockDisabled = rpcerror.Define(
+		codes.FailedPrecondition, "OBJECT_LOCK_DISABLED", "object lock is not enabled for the bucket",
+	)
+	// ErrOverwriteDenied is returned when an access key that may not delete would destroy a version by a write.
+	ErrOverwriteDenied = rpcerror.Define(codes.FailedPrecondition, "OVERWRITE_DENIED", "overwrite denied")
 	// ErrSegmentNotFound is returned for a segment that was deleted or never committed.
 	ErrSegmentNotFound = rpcerror.Define(codes.NotFound, "SEGMENT_NOT_FOUND", "segment not found")
 	// ErrPreconditionFailed is returned when the Conditions of a write do not hold.

@@ -5,6 +5,8 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"slices"
+	"strings"
 	"time"
 
 	"github.com/nimbara/nimbara/internal/base/poll"
@@ -29,6 +31,10 @@ type Account struct {
 	Deleting bool `json:"deleting"`
 	// PurgeAt is set while the deletion can be canceled, and is the end of that period.
 	PurgeAt time.Time `json:"purge_at,omitzero"`
+	// HasDeletionGrace is false for a deletion that waits only for locked versions.
+	HasDeletionGrace bool `json:"-"`
+	// HasLockedVersions is set once a compliance retention or a legal hold has postponed PurgeAt.
+	HasLockedVersions bool `json:"has_locked_versions,omitzero"`
 	AccountLimits
 	// UsedBytes is the result of the last accounting scan.
 	UsedBytes int64 `json:"used_bytes"`
@@ -53,10 +59,15 @@ type AccountChanges struct {
 	RequestsPerSecond *uint32
 }
 
-// KeyScope restricts a key. The zero value allows everything in the account.
+// KeyScope restricts a key. The zero value allows everything in the account but bypass-governance.
 type KeyScope struct {
 	ReadOnly bool     `json:"read_only"`
 	Buckets  []string `json:"buckets,omitempty"`
+	// Permissions has names such as "delete-versions". In a Key, it includes the defaults.
+	Permissions []string `json:"permissions"`
+	Prefix      string   `json:"prefix,omitempty"`
+	// Lifetime is unlimited if it is 0.
+	Lifetime time.Duration `json:"-"`
 }
 
 // KeyState says whether a key authenticates requests.
@@ -95,6 +106,9 @@ func convertAccount(record *controlpb.Account) Account {
 		CreatedAt:     convertTime(record.GetCreatedAt()),
 		Deleting:      record.GetPhase() != controlpb.AccountPhase_ACCOUNT_PHASE_ACTIVE,
 		PurgeAt:       convertTime(record.GetPurgeAt()),
+
+		HasDeletionGrace:  record.GetDeletionGrace() != 0,
+		HasLockedVersions: record.GetHasLockedVersions(),
 	}
 }
 
@@ -102,9 +116,17 @@ func convertKey(record *controlpb.AccessKey, controlTime int64) Key {
 	key := Key{
 		AccessKey: record.Id,
 		State:     KeyActive,
-		KeyScope:  KeyScope{ReadOnly: record.ReadOnly, Buckets: record.BucketNames},
+		KeyScope: KeyScope{
+			ReadOnly: record.ReadOnly, Buckets: record.BucketNames, Prefix: record.Prefix,
+			Lifetime: time.Duration(record.Lifetime),
+		},
 		CreatedAt: convertTime(record.CreatedAt),
 		ExpiresAt: convertTime(record.ExpiresAt),
+	}
+	for _, permission := range controlpb.AllPermissions {
+		if record.HasPermission(permission) {
+			key.Permissions = append(key.Permissions, permission.GetName())
+		}
 	}
 	if record.Revoked {
 		key.State = KeyRevoked
@@ -166,13 +188,18 @@ func (client *Client) UndeleteAccount(ctx context.Context, name string) (Account
 	return convertAccount(response.GetAccount()), err
 }
 
-// WaitForAccountDeletion returns once the account name, its buckets and their rows are gone.
+// WaitForAccountDeletion returns once the account name, its buckets and their rows are gone. It fails once
+// locked versions have postponed that.
 func (client *Client) WaitForAccountDeletion(ctx context.Context, name string) error {
 	for {
 		account, err := client.GetAccount(ctx, name)
 		// An account that is not being deleted is a new one with the same name.
 		if errors.Is(err, controlerror.ErrNotFound) || err == nil && !account.Deleting {
 			return nil
+		}
+		if account.HasLockedVersions {
+			return fmt.Errorf("account %q is disabled, but has versions under compliance retention or legal hold, "+
+				"so it is not deleted before %s", name, account.PurgeAt.Format(time.RFC3339))
 		}
 		if err == nil {
 			err = poll.SleepFor(ctx, deletionPollInterval)
@@ -213,14 +240,41 @@ func (client *Client) GetAccount(ctx context.Context, name string) (AccountDetai
 // generateAccessKey returns 20 characters, like an AWS key ID, with 90 random bits.
 func generateAccessKey() string { return "NB" + rand.Text()[:18] }
 
+// ListPermissionNames returns the valid elements of KeyScope.Permissions.
+func ListPermissionNames() (names []string) {
+	for _, permission := range controlpb.AllPermissions {
+		names = append(names, permission.GetName())
+	}
+	return names
+}
+
+func parsePermissions(names []string) (permissions []controlpb.Permission, err error) {
+	validNames := ListPermissionNames()
+	for _, name := range names {
+		index := slices.Index(validNames, name)
+		if index < 0 {
+			return nil, fmt.Errorf("permission is %q, expected one of %s", name, strings.Join(validNames, ", "))
+		}
+		permissions = append(permissions, controlpb.AllPermissions[index])
+	}
+	return permissions, nil
+}
+
 // CreateKey returns a new key of the account, with its secret.
 func (client *Client) CreateKey(ctx context.Context, accountName string, scope KeyScope) (Key, error) {
+	permissions, err := parsePermissions(scope.Permissions)
+	if err != nil {
+		return Key{}, err
+	}
 	return client.issueKey(ctx, &controlpb.OperatorCommand{Operation: &controlpb.OperatorCommand_CreateKey{
 		CreateKey: &controlpb.CreateKey{
 			Id:          generateAccessKey(),
 			AccountName: accountName,
 			ReadOnly:    scope.ReadOnly,
 			BucketNames: scope.Buckets,
+			Permissions: permissions,
+			Prefix:      scope.Prefix,
+			Lifetime:    int64(scope.Lifetime),
 		},
 	}})
 }

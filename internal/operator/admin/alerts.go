@@ -79,6 +79,7 @@ func (status *Status) addPauseAlerts(values settings.Values) {
 		{settings.RepairPaused, repairSeverity, "no segment is repaired and no exit advances"},
 		{settings.GCPaused, SeverityWarning, "nodes keep the pieces of deleted objects"},
 		{settings.AccountingPaused, SeverityWarning, "pay, charges and quota usage are not updated"},
+		{settings.LifecyclePaused, SeverityWarning, "customers' lifecycle rules expire nothing"},
 	} {
 		if task.paused.Get(values) {
 			status.addAlertWithSeverity(task.severity, "task_paused", "%s is true: %s",

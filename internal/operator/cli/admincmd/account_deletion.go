@@ -29,7 +29,7 @@ func newAccountDeleteCommand() *cobra.Command {
 		if err != nil {
 			return "", err
 		}
-		if account.PurgeAt.IsZero() {
+		if !account.HasDeletionGrace {
 			return fmt.Sprintf("Deleted account %s.", name), run.Client.WaitForAccountDeletion(ctx, name)
 		}
 		return fmt.Sprintf("Disabled account %s. It is deleted after %s, unless you run: nimbara admin account undelete %[1]s",
@@ -64,6 +64,9 @@ func newAccountUndeleteCommand() *cobra.Command {
 func formatDeletion(account admin.Account) string {
 	if account.PurgeAt.IsZero() {
 		return formatBool(account.Deleting)
+	}
+	if account.HasLockedVersions {
+		return "locked until " + formatExpiry(account.PurgeAt)
 	}
 	return "after " + formatExpiry(account.PurgeAt)
 }

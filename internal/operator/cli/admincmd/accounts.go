@@ -3,8 +3,11 @@ package admincmd
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
+	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/dustin/go-humanize"
@@ -124,19 +127,40 @@ func writeAccountDetails(output io.Writer, details admin.AccountDetails) {
 	cli.WriteRow(output, "\nBuckets: "+cmp.Or(strings.Join(details.Buckets, ", "), "none"))
 }
 
-func newKeyCommand() *cobra.Command {
-	create := &cobra.Command{
+func newKeyCreateCommand() *cobra.Command {
+	command := &cobra.Command{
 		Use:   "create ACCOUNT",
 		Short: "Create an access key and print its secret",
 		Args:  cobra.ExactArgs(1),
 	}
 	var scope admin.KeyScope
-	create.Flags().BoolVar(&scope.ReadOnly, "read-only", false, "refuse writes and deletes")
-	create.Flags().StringArrayVar(&scope.Buckets, "bucket", nil, "allow only this bucket; may be repeated")
-	adminaction.Bind(create, func(ctx context.Context, run adminaction.Invocation) (admin.Key, error) {
+	flags := command.Flags()
+	flags.BoolVar(&scope.ReadOnly, "read-only", false, "refuse writes and deletes")
+	flags.StringArrayVar(&scope.Buckets, "bucket", nil, "allow only this bucket; may be repeated")
+	flags.StringSliceVar(&scope.Permissions, "allow", nil, "grant only these `PERMISSIONS`: all, or some of "+
+		strings.Join(admin.ListPermissionNames(), ",")+" (default: all but bypass-governance)")
+	flags.StringVar(&scope.Prefix, "prefix", "", "allow only the object keys that start with `PREFIX`")
+	flags.Func("expires", "let the key expire after `DURATION`, such as 12h or 90d", func(text string) (err error) {
+		scope.Lifetime, err = settings.ParseDuration(text)
+		if err == nil && scope.Lifetime <= 0 {
+			err = errors.New("expected a positive duration")
+		}
+		return err
+	})
+	command.MarkFlagsMutuallyExclusive("read-only", "allow")
+	return adminaction.Bind(command, func(ctx context.Context, run adminaction.Invocation) (admin.Key, error) {
+		// An unset shell variable must not remove a restriction.
+		if flags.Changed("allow") && len(scope.Permissions) == 0 || flags.Changed("prefix") && scope.Prefix == "" {
+			return admin.Key{}, errors.New("the value of --allow or --prefix is empty")
+		}
+		if slices.Equal(scope.Permissions, []string{"all"}) {
+			scope.Permissions = admin.ListPermissionNames()
+		}
 		return run.Client.CreateKey(ctx, run.Arguments[0], scope)
 	}, writeNewKey)
+}
 
+func newKeyCommand() *cobra.Command {
 	rotate := &cobra.Command{
 		Use:   "rotate ACCESS_KEY",
 		Short: "Create a key with the same scope, and let the old one expire",
@@ -167,7 +191,7 @@ func newKeyCommand() *cobra.Command {
 		},
 		writeKeys,
 	)
-	return cli.NewGroup("key", "Manage access keys", create, rotate, revoke, list)
+	return cli.NewGroup("key", "Manage access keys", newKeyCreateCommand(), rotate, revoke, list)
 }
 
 func writeNewKey(output io.Writer, key admin.Key) {
@@ -177,7 +201,7 @@ func writeNewKey(output io.Writer, key admin.Key) {
 }
 
 func writeKeys(output io.Writer, keys []admin.Key) {
-	cli.WriteRow(output, "ACCESS KEY", "STATE", "READ-ONLY", "BUCKETS", "EXPIRES")
+	cli.WriteRow(output, "ACCESS KEY", "STATE", "READ-ONLY", "BUCKETS", "EXPIRES", "PERMISSIONS", "PREFIX")
 	for _, key := range keys {
 		cli.WriteRow(
 			output,
@@ -186,6 +210,8 @@ func writeKeys(output io.Writer, keys []admin.Key) {
 			formatBool(key.ReadOnly),
 			cmp.Or(strings.Join(key.Buckets, ","), "all"),
 			formatExpiry(key.ExpiresAt),
+			strings.Join(key.Permissions, ","),
+			strconv.Quote(key.Prefix),
 		)
 	}
 }
