@@ -144,8 +144,13 @@ func (service *Service) planRound(
 		current.repeatExpiries, func(_ ids.NodeAlias, expiry clustertime.Time) bool { return now >= expiry },
 	)
 	nodes := make([]schedule.Node, 0, view.Nodes.GetAliasLimit())
+	fleetSize := 0
 	for member := range view.Nodes.AllNodes() {
-		if member.Facts.IsFinal() || !regions[member.Region] {
+		if member.Facts.IsFinal() {
+			continue
+		}
+		fleetSize++
+		if !regions[member.Region] {
 			continue
 		}
 		node := schedule.Node{Alias: member.Alias, Facts: member.Facts, PieceCount: usage.getPieceCount(member.Alias)}
@@ -154,6 +159,7 @@ func (service *Service) planRound(
 		node.IsRepeating = isLeased || current.workers.defersRetries(worker, member)
 		nodes = append(nodes, node)
 	}
+	current.planner.SetFleetSize(fleetSize)
 	plan := current.planner.PlanRound(policy, nodes, now)
 	for _, repeat := range plan.Repeats {
 		current.repeatExpiries[repeat.Alias] = getLeaseExpiry(policy, now)

@@ -31,8 +31,3 @@ func (checker *Checker) RecordWrite(shard ids.ShardID, segment record.View, mayN
 func (checker *Checker) RecordDeletion(shard ids.ShardID, id ids.SegmentID) {
 	checker.getTable(shard).deleteSegment(id)
 }
-
-// RecordSegmentChange is RecordWrite for metadata.StateMachineConfig.OnSegmentChanged.
-func (checker *Checker) RecordSegmentChange(segment record.View) {
-	checker.RecordWrite(segment.GetID().Shard(), segment, true)
-}

@@ -110,18 +110,14 @@ func (apply *applier) writeSegment(segment *record.Segment, mayNeedRepair bool) 
 	}
 	apply.store.Set(makeSegmentKey(segment.ID), encoded)
 	observer := apply.config.GetObserver()
-	if observer == nil && apply.config.OnSegmentChanged == nil {
+	if observer == nil {
 		return nil
 	}
 	view, err := record.NewView(segment.ID, encoded)
 	if err != nil {
 		return err
 	}
-	if observer != nil {
-		observer.RecordWrite(apply.config.Shard, view, mayNeedRepair)
-	} else if mayNeedRepair {
-		apply.config.OnSegmentChanged(view)
-	}
+	observer.RecordWrite(apply.config.Shard, view, mayNeedRepair)
 	return nil
 }
 

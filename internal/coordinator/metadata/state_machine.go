@@ -35,8 +35,6 @@ type StateMachineConfig struct {
 	// GetObserver may be nil or return nil. Its result receives Shard.
 	GetObserver func() SegmentObserver
 	Shard       ids.ShardID
-	// OnSegmentChanged, if not nil, receives the records that may need repair while there is no observer.
-	OnSegmentChanged func(record.View)
 	// Tables, if not nil, is shared by the shards of one process.
 	Tables *fleet.TableCache
 }

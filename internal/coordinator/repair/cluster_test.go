@@ -105,10 +105,14 @@ func startCluster(t testing.TB, nodeCount, queueCapacity int) *testCluster {
 	t.Cleanup(cluster.tasks.Wait)
 	logger := slog.New(slog.DiscardHandler)
 	var scanner *checker.Checker
-	cluster.groups = replicationtest.NewGroups(shardCount, func(ids.GroupID) replication.StateMachine {
-		return metadata.NewStateMachine(metadata.StateMachineConfig{OnSegmentChanged: func(changed record.View) {
-			scanner.RecordSegmentChange(changed)
-		}})
+	getObserver := func() metadata.SegmentObserver {
+		if scanner == nil {
+			return nil
+		}
+		return scanner
+	}
+	cluster.groups = replicationtest.NewGroups(shardCount, func(group ids.GroupID) replication.StateMachine {
+		return metadata.NewStateMachine(metadata.StateMachineConfig{GetObserver: getObserver, Shard: group.Shard()})
 	})
 	cluster.maintainer = metadata.NewMaintainer(cluster.groups, cluster, logger)
 	scanner = checker.New(

@@ -255,9 +255,9 @@ func newMeasurementCommands() []*cobra.Command {
 			"queue",
 			"Time the repair queue after the nodes of region 0 are frozen",
 			func(ctx context.Context, session *Session) (any, error) {
-				injuredCount := session.CountInjured()
-				cli.NewLogger().Info("waiting for the loss of region 0", "injured_segments", injuredCount)
-				return session.MeasureQueue(ctx, injuredCount)
+				loss := session.ComputeLoss()
+				cli.NewLogger().Info("waiting for the loss of region 0", "injured_segments", loss.InjuredCount)
+				return session.MeasureQueue(ctx, loss)
 			},
 		),
 	}

@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"syscall"
 	"time"
@@ -15,6 +16,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/nimbara/nimbara/internal/base/poll"
+	"github.com/nimbara/nimbara/internal/lab/coordinatorbench/dataset"
+	"github.com/nimbara/nimbara/internal/model/ids"
 )
 
 const (
@@ -56,6 +59,8 @@ type Result struct {
 	FailoverSeconds float64 `json:"failover_seconds"`
 	// CatchUpSeconds is the time from its restart with an empty disk until it votes in every group.
 	CatchUpSeconds float64 `json:"catch_up_seconds"`
+	// LeasesAfterFailover counts from the kill of a shard's leader, after the loss of region 0.
+	LeasesAfterFailover []LeaseStep `json:"leases_after_failover"`
 	// MaxRSSBytes is the highest peak resident memory of a coordinator process.
 	MaxRSSBytes int64 `json:"max_rss_bytes"`
 	// TrafficByPhase is the same traffic during each later measurement.
@@ -210,7 +215,7 @@ func (run *localRun) measureFailover(ctx context.Context) error {
 		// The delay includes the operations that are in progress at the kill.
 		err = poll.SleepFor(ctx, time.Second)
 		if err == nil {
-			leaderIndex, err = run.session.findControlLeader(ctx)
+			leaderIndex, err = run.session.findLeader(ctx, ids.ControlGroup)
 		}
 		if err != nil {
 			return err
@@ -237,14 +242,37 @@ func (run *localRun) measureFailover(ctx context.Context) error {
 }
 
 func (run *localRun) measureRegionLoss(ctx context.Context) error {
-	injuredCount := run.session.CountInjured()
-	return run.measureUnderTraffic(ctx, "region_loss", func(ctx context.Context) (err error) {
+	loss := run.session.ComputeLoss()
+	err := run.measureUnderTraffic(ctx, "region_loss", func(ctx context.Context) (err error) {
 		if err := run.processes.running[lostRegionName].Process.Signal(syscall.SIGSTOP); err != nil {
 			return err
 		}
-		run.result.QueueResult, err = run.session.MeasureQueue(ctx, injuredCount)
+		run.result.QueueResult, err = run.session.MeasureQueue(ctx, loss)
 		return err
 	})
+	if err != nil || loss.InjuredCount == 0 {
+		return err
+	}
+	return run.measureLeasesAfterFailover(ctx, loss)
+}
+
+// measureLeasesAfterFailover kills the leader of the shard with the lowest health.
+func (run *localRun) measureLeasesAfterFailover(ctx context.Context, loss dataset.Loss) error {
+	lowestHealth := slices.Min(loss.LowestHealth)
+	shard := ids.ShardID(slices.Index(loss.LowestHealth, lowestHealth))
+	worker, err := run.session.connectWorker(ctx)
+	if err != nil {
+		return err
+	}
+	defer worker.Close()
+	leaderIndex, err := run.session.findLeader(ctx, shard.Group())
+	if err != nil {
+		return err
+	}
+	killedAt := time.Now()
+	run.killCoordinator(leaderIndex)
+	run.result.LeasesAfterFailover, err = run.session.measureLeases(ctx, worker, killedAt, lowestHealth, []ids.ShardID{shard})
+	return errors.Join(err, run.startCoordinator(run.session.Deployment, leaderIndex))
 }
 
 // findBinaryDirectory returns the directory of this program, which must also hold nimbara.

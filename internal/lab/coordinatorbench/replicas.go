@@ -2,7 +2,6 @@ package coordinatorbench
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 
@@ -49,16 +48,16 @@ func (session *Session) checkReplicas(ctx context.Context, name string) error {
 	return nil
 }
 
-// findControlLeader returns the index of the coordinator that leads the control group.
-func (session *Session) findControlLeader(ctx context.Context) (int, error) {
+// findLeader returns the index of the coordinator that leads group.
+func (session *Session) findLeader(ctx context.Context, group ids.GroupID) (int, error) {
 	topology, err := session.router.GetTopology(ctx)
 	if err != nil {
 		return 0, err
 	}
 	for _, coordinator := range topology.Coordinators {
-		if coordinator.LeadsControl {
+		if coordinator.Name == topology.Leaders[group] {
 			return slices.Index(session.Addresses, coordinator.Address), nil
 		}
 	}
-	return 0, errors.New("the control group has no leader")
+	return 0, fmt.Errorf("group %s has no leader", group)
 }

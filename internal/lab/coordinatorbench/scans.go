@@ -4,10 +4,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/nimbara/nimbara/internal/base/poll"
 	"github.com/nimbara/nimbara/internal/coordinator/checker"
+	"github.com/nimbara/nimbara/internal/lab/coordinatorbench/dataset"
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/model/settings"
 	"github.com/nimbara/nimbara/internal/rpc/router"
@@ -103,17 +105,25 @@ type QueueResult struct {
 	// SecondsToQueue is the time from the last offline node until the shards have
 	// completed scans that find exactly InjuredCount segments below the threshold.
 	SecondsToQueue float64 `json:"seconds_to_queue"`
+	// Leases counts from the last offline node, and ends with the lowest health of the loaded segments.
+	Leases []LeaseStep `json:"leases_after_detection"`
 }
 
-// CountInjured returns the number of loaded segments that the loss of region 0 injures.
-func (session *Session) CountInjured() int {
+// ComputeLoss returns the effect of the loss of region 0 on the loaded segments.
+func (session *Session) ComputeLoss() dataset.Loss {
 	view, _ := session.fleet.GetView()
-	return session.Dataset.CountInjured(settings.RepairThreshold.Get(view.Settings))
+	return session.Dataset.ComputeLoss(settings.RepairThreshold.Get(view.Settings))
 }
 
 // MeasureQueue must be called before the first node of region 0 is found offline.
-func (session *Session) MeasureQueue(ctx context.Context, injuredCount int) (QueueResult, error) {
+func (session *Session) MeasureQueue(ctx context.Context, loss dataset.Loss) (QueueResult, error) {
+	injuredCount := loss.InjuredCount
 	result := QueueResult{LostNodeCount: session.GetRegionStart(1), InjuredCount: injuredCount}
+	worker, err := session.connectWorker(ctx)
+	if err != nil {
+		return result, err
+	}
+	defer worker.Close()
 	if err := session.waitForFleet(ctx, func(_, offlineCount int) bool { return offlineCount > 0 }); err != nil {
 		return result, err
 	}
@@ -124,7 +134,13 @@ func (session *Session) MeasureQueue(ctx context.Context, injuredCount int) (Que
 		return result, err
 	}
 	lastDetection := time.Now()
-	err := poll.WaitUntil(ctx, pollInterval, func() error {
+	if injuredCount > 0 {
+		result.Leases, err = session.measureLeases(ctx, worker, lastDetection, slices.Min(loss.LowestHealth), nil)
+		if err != nil {
+			return result, err
+		}
+	}
+	err = poll.WaitUntil(ctx, pollInterval, func() error {
 		reports, err := checker.FetchReports(ctx, session.router, &repairpb.GetShardReportRequest{})
 		var foundCount uint64
 		result.QueuedCount = 0

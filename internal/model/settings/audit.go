@@ -25,7 +25,7 @@ var (
 	}, 0, 60_000)
 	AuditBandwidthLimit = defineBytes(Definition{
 		Name: "audit.bandwidth_limit", Default: "10MB",
-		Help: "Cluster-wide bytes per second of audit traffic; 0 is unlimited.",
+		Help: "Bytes per second of audit traffic for up to 20,000 nodes, and in proportion for more; 0 is unlimited.",
 	})
 	AuditTimeout = defineDuration(Definition{
 		Name: "audit.timeout", Default: "15s", Development: "4s",
@@ -58,3 +58,6 @@ var (
 		Help: "Minimum time from a node's first passed challenge until it is vetted.",
 	}, 0)
 )
+
+// AuditBandwidthNodeCount is the size of the fleet above which AuditBandwidthLimit grows with it.
+const AuditBandwidthNodeCount = 20_000

@@ -8,6 +8,7 @@ import (
 	"github.com/nimbara/nimbara/internal/model/clustertime"
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/model/reputation"
+	"github.com/nimbara/nimbara/internal/model/settings"
 )
 
 const (
@@ -21,7 +22,7 @@ const (
 	// unansweredRepeatCost is the part of ChallengeBytes that a request without an answer takes.
 	unansweredRepeatCost = 0.1
 	// maxChargedFraction of the budget that accrues goes to ChargeBytes. It exceeds the mean traffic of piece
-	// challenges and cross-checks, and leaves the 60% that the coverage floor of 20,000 nodes needs by default.
+	// challenges and cross-checks, and leaves the 60% that the coverage floor needs by default.
 	maxChargedFraction = 0.4
 )
 
@@ -71,13 +72,20 @@ type Planner struct {
 	// a stripe audit can make it negative.
 	challengeCredit float64
 	stripeCredit    float64
+	// budgetFactor multiplies the bandwidth limit.
+	budgetFactor float64
 	// deferredCharge is the traffic of ChargeBytes, in challenges, that is yet to be taken from the budget.
 	deferredCharge float64
 }
 
 // NewPlanner returns a planner whose budget starts to accumulate at now.
 func NewPlanner(random *rand.Rand, now clustertime.Time) *Planner {
-	return &Planner{random: random, plannedAt: now}
+	return &Planner{random: random, plannedAt: now, budgetFactor: 1}
+}
+
+// SetFleetSize makes the budget that of nodeCount nodes.
+func (planner *Planner) SetFleetSize(nodeCount int) {
+	planner.budgetFactor = max(1, float64(nodeCount)/settings.AuditBandwidthNodeCount)
 }
 
 func (planner *Planner) getTimer(alias ids.NodeAlias) *nodeTimer {
@@ -166,7 +174,7 @@ func (planner *Planner) accrueBudget(policy *reputation.Policy, now clustertime.
 		planner.challengeCredit = MaxRoundChallenges
 		planner.deferredCharge = 0
 	} else {
-		rate := float64(policy.BytesPerSecond) / ChallengeBytes
+		rate := planner.budgetFactor * float64(policy.BytesPerSecond) / ChallengeBytes
 		accrued := rate * elapsed.Seconds()
 		charge := min(planner.deferredCharge, maxChargedFraction*accrued)
 		planner.deferredCharge -= charge

@@ -23,6 +23,7 @@ func newNodes(count int, record *reputation.Record) []Node {
 // number of challenges.
 func planFor(policy *reputation.Policy, nodes []Node, duration time.Duration) (drawCounts []int, totalCount int) {
 	planner := NewPlanner(rand.New(rand.NewPCG(1, 2)), 0)
+	planner.SetFleetSize(len(nodes))
 	drawCounts = make([]int, len(nodes)+1)
 	for elapsed := time.Second; elapsed <= duration; elapsed += time.Second {
 		round := planner.PlanRound(policy, nodes, clustertime.Time(elapsed))
@@ -43,6 +44,15 @@ func TestEveryNodeWithAPieceGetsTheCoverageFloor(t *testing.T) {
 		if count := drawCounts[node.Alias]; (node.PieceCount > 0) != (count >= 4500) || count > 5400 {
 			t.Errorf("node %d with %d pieces received %d challenges in a day", node.Alias, node.PieceCount, count)
 		}
+	}
+}
+
+func TestBudgetCoversAFleetOfAnySize(t *testing.T) {
+	const nodeCount, duration = 60_000, 2 * time.Minute
+	policy := reputation.NewPolicy(settings.Values{})
+	_, totalCount := planFor(policy, newNodes(nodeCount, &reputation.Record{}), duration)
+	if minCount := nodeCount * int(duration/policy.CoverageInterval); totalCount < minCount {
+		t.Errorf("%d nodes received %d challenges in %v, expected at least %d", nodeCount, totalCount, duration, minCount)
 	}
 }
 

@@ -77,7 +77,7 @@ func TestDumpsHoldEveryObjectWithinThePlacementRules(t *testing.T) {
 			injuredCount++
 		}
 	}
-	if actual := data.CountInjured(threshold); actual != injuredCount || actual == 0 {
-		t.Errorf("CountInjured is %d, expected the %d of the stored records, and more than 0", actual, injuredCount)
+	if actual := data.ComputeLoss(threshold).InjuredCount; actual != injuredCount || actual == 0 {
+		t.Errorf("InjuredCount is %d, expected the %d of the stored records, and more than 0", actual, injuredCount)
 	}
 }

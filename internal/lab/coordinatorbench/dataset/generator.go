@@ -5,6 +5,7 @@ import (
 	"encoding/hex"
 	"math/rand/v2"
 	"runtime"
+	"slices"
 	"sync"
 
 	"github.com/nimbara/nimbara/internal/coding/segment"
@@ -120,10 +121,19 @@ func (generator *Generator) encodeRecord(content Content, objectIndex int) ([]by
 	return generated.Encode()
 }
 
-// CountInjured returns the number of segments that have fewer than threshold pieces
-// outside region 0. It does not use the checker's code.
-func (data Dataset) CountInjured(threshold int) (injuredCount int) {
-	counts := mapRanges(data.SegmentCount, func(first, end int) (count int) {
+// Loss is the effect of the loss of region 0.
+type Loss struct {
+	InjuredCount int
+	// LowestHealth is indexed by shard. It is that of the injured segments that can be repaired, or the threshold.
+	LowestHealth []int
+}
+
+// ComputeLoss counts the segments that have fewer than threshold pieces outside region 0. It does not use the
+// checker's code.
+func (data Dataset) ComputeLoss(threshold int) Loss {
+	newLoss := func() Loss { return Loss{LowestHealth: slices.Repeat([]int{threshold}, data.ShardCount)} }
+	losses := mapRanges(data.SegmentCount, func(first, end int) Loss {
+		loss := newLoss()
 		generator := NewGenerator(data)
 		var slots record.Slots
 		for objectIndex := first; objectIndex < end; objectIndex++ {
@@ -132,16 +142,25 @@ func (data Dataset) CountInjured(threshold int) (injuredCount int) {
 			for _, pieceCount := range regionCounts[1:] {
 				health += pieceCount
 			}
-			if health < threshold {
-				count++
+			if health >= threshold {
+				continue
+			}
+			loss.InjuredCount++
+			if health >= ids.RequiredPieces {
+				shard := data.LocateObject(objectIndex)
+				loss.LowestHealth[shard] = min(loss.LowestHealth[shard], health)
 			}
 		}
-		return count
+		return loss
 	})
-	for _, count := range counts {
-		injuredCount += count
+	total := newLoss()
+	for _, loss := range losses {
+		total.InjuredCount += loss.InjuredCount
+		for shard, health := range loss.LowestHealth {
+			total.LowestHealth[shard] = min(total.LowestHealth[shard], health)
+		}
 	}
-	return injuredCount
+	return total
 }
 
 // mapRanges splits [0, count) into one range per core, and returns the results in order.
