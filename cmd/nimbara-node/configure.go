@@ -14,6 +14,8 @@ import (
 // maxTokenInput bounds a token that is read from standard input.
 const maxTokenInput = 1 << 20
 
+const defaultStatusAddress = "127.0.0.1:7778"
+
 type configFlag struct {
 	name, usage string
 	field       *string
@@ -29,7 +31,7 @@ func listConfigFlags(config *storagenode.Config) []configFlag {
 			"local HOST:PORT (default: the port of --address on every interface)",
 			&config.ListenAddress,
 		},
-		{"status-address", "loopback HOST:PORT of the status page (default: no page)", &config.StatusAddress},
+		{"status-address", "loopback HOST:PORT of the status page and /metrics; empty disables them", &config.StatusAddress},
 		{"send-limit", "bytes a second that the node may send, such as 5MB (default: 0, no limit)", &config.SendLimit},
 		{"payout-address", "where the network's operator sends the pay, such as an IBAN", &config.PayoutAddress},
 		{"contact", "how the network's operator reaches you, such as an e-mail address", &config.Contact},
@@ -71,7 +73,7 @@ func newInitCommand() *cobra.Command {
 		"init",
 		"Create the identity and the configuration of a new node",
 		func(command *cobra.Command, dataDirectory string) error {
-			var config storagenode.Config
+			config := storagenode.Config{StatusAddress: defaultStatusAddress}
 			if _, err := applyConfigFlags(command, &config); err != nil {
 				return err
 			}
@@ -91,6 +93,7 @@ func newInitCommand() *cobra.Command {
 	)
 	command.Use += " --token TOKEN --address HOST:PORT --allocation SIZE"
 	addConfigFlags(command)
+	command.Flags().Lookup("status-address").DefValue = defaultStatusAddress
 	for _, name := range []string{"token", "address", "allocation"} {
 		cobra.CheckErr(command.MarkFlagRequired(name))
 	}

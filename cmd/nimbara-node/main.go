@@ -26,18 +26,21 @@ func newRootCommand() *cobra.Command {
 
 // newNodeCommand returns a command that requires --data-dir.
 func newNodeCommand(name, summary string, run func(command *cobra.Command, dataDirectory string) error) *cobra.Command {
-	var dataDirectory string
+	var dataDirectories []string
 	command := &cobra.Command{
 		Use: name + " --data-dir DIR", Short: summary, Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			if dataDirectory == "" {
+			if len(dataDirectories) > 1 {
+				return fmt.Errorf("--data-dir is given %d times, expected once: run one node for each disk", len(dataDirectories))
+			}
+			if len(dataDirectories) == 0 || dataDirectories[0] == "" {
 				return fmt.Errorf("--data-dir is empty, expected the node's directory")
 			}
-			return run(command, dataDirectory)
+			return run(command, dataDirectories[0])
 		},
 	}
-	command.Flags().StringVar(
-		&dataDirectory, "data-dir", "", "directory of the node's identity, configuration and pieces",
+	command.Flags().StringArrayVar(
+		&dataDirectories, "data-dir", nil, "`directory` of the node's identity, configuration and pieces",
 	)
 	cobra.CheckErr(command.MarkFlagRequired("data-dir"))
 	cobra.CheckErr(command.MarkFlagDirname("data-dir"))

@@ -3,6 +3,7 @@ package main
 import (
 	"bytes"
 	"encoding/json"
+	"io"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -101,6 +102,16 @@ func TestOwnerCommands(t *testing.T) {
 		if testcheck.RequireNoError(t, err); info.Mode().Perm() != 0o600 {
 			t.Errorf("%s has mode %s, expected 0600", name, info.Mode())
 		}
+	}
+}
+
+func TestSecondDataDirectoryIsRefused(t *testing.T) {
+	root := newRootCommand()
+	root.SetOut(io.Discard)
+	root.SetErr(io.Discard)
+	root.SetArgs([]string{"run", "--data-dir", t.TempDir(), "--data-dir", t.TempDir()})
+	if err := root.ExecuteContext(t.Context()); err == nil || !strings.Contains(err.Error(), "one node for each disk") {
+		t.Errorf("run returned %v, expected the refusal of the second --data-dir", err)
 	}
 }
 

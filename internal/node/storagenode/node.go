@@ -111,11 +111,12 @@ func (n *node) serveRequests(ctx context.Context) error {
 	defer listener.Close()
 	group, ctx := errgroup.WithContext(ctx)
 	if n.config.StatusAddress != "" {
-		statusListener, err := net.Listen("tcp", n.config.StatusAddress)
-		if err != nil {
-			return fmt.Errorf("listen for the status page: %w", err)
+		// The nodes of one machine have the same default address, and each must still serve its pieces.
+		if statusListener, err := net.Listen("tcp", n.config.StatusAddress); err != nil {
+			n.logger.Warn(`no status page; set another address with "nimbara-node configure --status-address"`, "error", err)
+		} else {
+			group.Go(func() error { return n.serveStatusPage(ctx, statusListener) })
 		}
-		group.Go(func() error { return n.serveStatusPage(ctx, statusListener) })
 	}
 	n.logger.Info(
 		"node started",

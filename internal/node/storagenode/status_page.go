@@ -28,11 +28,12 @@ table { border-collapse: collapse; width: 100% }
 th, td { text-align: left; vertical-align: top; padding: .4rem 1rem .4rem 0; border-bottom: 1px solid #8884 }
 th { white-space: nowrap }
 td { overflow-wrap: anywhere }
+.problem { color: light-dark(#b3261e, #ff8a80); font-weight: 600 }
 </style>
 <h1>Nimbara storage node</h1>
 <table>
 `
-	statusPageFooter = "</table>\n<p><a href=\"status.json\">JSON</a></p>\n</html>\n"
+	statusPageFooter = "</table>\n<p><a href=\"status.json\">JSON</a> · <a href=\"metrics\">Metrics</a></p>\n</html>\n"
 )
 
 // serveStatusPage serves the read-only status page until ctx ends.
@@ -48,6 +49,9 @@ func (n *node) serveStatusPage(ctx context.Context, listener net.Listener) error
 	routes.HandleFunc("GET /status.json", func(writer http.ResponseWriter, request *http.Request) {
 		writer.Header().Set("Content-Type", "application/json")
 		_ = json.NewEncoder(writer).Encode(getStatus(request)) // It fails only if the client has left.
+	})
+	routes.HandleFunc("GET /metrics", func(writer http.ResponseWriter, request *http.Request) {
+		newMetricsHandler(getStatus(request)).ServeHTTP(writer, request)
 	})
 	server := &http.Server{
 		Handler:     requireLoopbackHost(routes),
@@ -77,9 +81,14 @@ func requireLoopbackHost(next http.Handler) http.Handler {
 func writeStatusPage(writer io.Writer, status Status) {
 	fmt.Fprint(writer, statusPageHeader)
 	for _, row := range status.listRows() {
+		attributes := ""
+		if row.isProblem {
+			attributes = ` class="problem"`
+		}
 		fmt.Fprintf(
 			writer,
-			"<tr><th scope=\"row\">%s</th><td>%s</td></tr>\n",
+			"<tr%s><th scope=\"row\">%s</th><td>%s</td></tr>\n",
+			attributes,
 			html.EscapeString(row.label),
 			html.EscapeString(row.value),
 		)

@@ -2,6 +2,7 @@ package storagenode
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -11,12 +12,23 @@ import (
 )
 
 // statusRow is one line of the text form, and one row of the status page.
-type statusRow struct{ label, value string }
+type statusRow struct {
+	label, value string
+	// isProblem holds for a condition that costs the owner pieces or pay.
+	isProblem bool
+}
 
 type statusRows []statusRow
 
 func (rows *statusRows) addRow(label, format string, arguments ...any) {
 	*rows = append(*rows, statusRow{label: label, value: fmt.Sprintf(format, arguments...)})
+}
+
+// markProblems sets isProblem in the rows from firstIndex on.
+func (rows *statusRows) markProblems(firstIndex int) {
+	for index := firstIndex; index < len(*rows); index++ {
+		(*rows)[index].isProblem = true
+	}
 }
 
 // String returns the status as a table for a terminal.
@@ -39,12 +51,14 @@ func (status Status) listRows() statusRows {
 	rows.addRow("Node", "%s", status.NodeID)
 	rows.addRow("Process", "%s", process)
 	rows.addRow("Address", "%s", status.Address)
+	firstProblemIndex := len(rows)
 	if status.HeartbeatProblem != "" {
 		rows.addRow("Problem", "%s", status.HeartbeatProblem)
 	}
 	if status.DiskProblem != "" {
 		rows.addRow("Problem", "%s", status.DiskProblem)
 	}
+	rows.markProblems(firstProblemIndex)
 	rows.addRow("Allocation", "%s", formatBytes(status.AllocationBytes))
 	if space := status.Space; space != nil {
 		rows.addRow(
@@ -67,9 +81,13 @@ func (status Status) listRows() statusRows {
 }
 
 func (network *NetworkStatus) addNetworkRows(rows *statusRows) {
+	stateIndex := len(*rows)
 	rows.addRow("State", "%s", network.State)
 	for _, notice := range network.Notices {
 		notice.addRows(rows)
+	}
+	if !slices.Contains([]fleet.State{fleet.StateOnline, fleet.StateExiting, fleet.StateExited}, fleet.State(network.State)) {
+		rows.markProblems(stateIndex)
 	}
 	rows.addRow("Region", "%s", network.Region)
 	rows.addRow("Paid", "%s in %d pieces", formatBytes(network.PaidBytes), network.PaidPieceCount)
@@ -80,7 +98,7 @@ func (network *NetworkStatus) addNetworkRows(rows *statusRows) {
 		rows.addRow(
 			"Vetting",
 			"%d of %d audits passed, at least %s remaining",
-			network.AuditsPassed,
+			min(network.AuditsPassed, network.VettingRequiredPasses),
 			network.VettingRequiredPasses,
 			time.Duration(network.VettingRemainingSeconds)*time.Second,
 		)
