@@ -1,7 +1,7 @@
 # Journal
 
 Each entry records one design decision: the problem, the options with their measurements, and what failed. It starts with the current
-decision, and links to any entry that supersedes it. The rest is history, so its figures, package names and defaults are those of its
+decision, and links to any entry that supersedes it. The rest is history, so its figures, defaults and the names of its packages and tests are those of its
 time. [The manual](../README.md#documentation) describes today's product.
 
 [bugs/](bugs) has one file for each bug that models found by testing the product: its cause, the fix, failed attempts and the cost.

@@ -881,9 +881,12 @@ type FindAtRiskObjectsResponse struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Objects []*AtRiskObject        `protobuf:"bytes,1,rep,name=objects,proto3" json:"objects,omitempty"`
 	// Empty after the last page.
-	NextCursor    []byte `protobuf:"bytes,2,opt,name=next_cursor,json=nextCursor,proto3" json:"next_cursor,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	NextCursor []byte `protobuf:"bytes,2,opt,name=next_cursor,json=nextCursor,proto3" json:"next_cursor,omitempty"`
+	// The unfinished uploads that are at risk, and those of them with too few retrievable pieces. Only the last page has them.
+	AtRiskUploadCount uint32 `protobuf:"varint,3,opt,name=at_risk_upload_count,json=atRiskUploadCount,proto3" json:"at_risk_upload_count,omitempty"`
+	LostUploadCount   uint32 `protobuf:"varint,4,opt,name=lost_upload_count,json=lostUploadCount,proto3" json:"lost_upload_count,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *FindAtRiskObjectsResponse) Reset() {
@@ -928,6 +931,20 @@ func (x *FindAtRiskObjectsResponse) GetNextCursor() []byte {
 		return x.NextCursor
 	}
 	return nil
+}
+
+func (x *FindAtRiskObjectsResponse) GetAtRiskUploadCount() uint32 {
+	if x != nil {
+		return x.AtRiskUploadCount
+	}
+	return 0
+}
+
+func (x *FindAtRiskObjectsResponse) GetLostUploadCount() uint32 {
+	if x != nil {
+		return x.LostUploadCount
+	}
+	return 0
 }
 
 // Assumption is a change of the nodes and the settings that a scan treats as made.
@@ -1613,11 +1630,13 @@ const file_shardpb_services_proto_rawDesc = "" +
 	"min_health\x18\x05 \x01(\rR\tminHealth\x12'\n" +
 	"\x0fmin_retrievable\x18\x06 \x01(\rR\x0eminRetrievable\x12\x1d\n" +
 	"\n" +
-	"version_id\x18\a \x01(\tR\tversionId\"v\n" +
+	"version_id\x18\a \x01(\tR\tversionId\"\xd3\x01\n" +
 	"\x19FindAtRiskObjectsResponse\x128\n" +
 	"\aobjects\x18\x01 \x03(\v2\x1e.nimbara.shard.v1.AtRiskObjectR\aobjects\x12\x1f\n" +
 	"\vnext_cursor\x18\x02 \x01(\fR\n" +
-	"nextCursor\"\xc9\x01\n" +
+	"nextCursor\x12/\n" +
+	"\x14at_risk_upload_count\x18\x03 \x01(\rR\x11atRiskUploadCount\x12*\n" +
+	"\x11lost_upload_count\x18\x04 \x01(\rR\x0flostUploadCount\"\xc9\x01\n" +
 	"\n" +
 	"Assumption\x126\n" +
 	"\x05nodes\x18\x01 \x03(\v2 .nimbara.shard.v1.NodeAssumptionR\x05nodes\x12F\n" +

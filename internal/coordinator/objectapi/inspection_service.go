@@ -186,7 +186,10 @@ func (service *inspectionService) FindAtRiskObjects(
 			return err
 		},
 	)
-	return response, err
+	if err != nil || len(response.NextCursor) > 0 {
+		return response, err
+	}
+	return response, index.countUploads(snapshot, response)
 }
 
 // assessObject reads the records of an object with several segments, which were

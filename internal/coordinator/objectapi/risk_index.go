@@ -53,6 +53,27 @@ func (index riskIndex) findEntry(id ids.SegmentID) *riskEntry {
 	return &index[position]
 }
 
+// countUploads sets the counts of unfinished uploads in response.
+func (index riskIndex) countUploads(store kv.Reader, response *shardpb.FindAtRiskObjectsResponse) error {
+	return metadata.ScanUnfinishedUploads(store, func(upload metadata.UnfinishedUpload) error {
+		isAtRisk, isLost := false, false
+		err := upload.VisitSegments(store, func(view record.View) error {
+			if entry := index.findEntry(view.GetID()); entry != nil {
+				isAtRisk = true
+				isLost = isLost || entry.retrievable < ids.RequiredPieces
+			}
+			return nil
+		})
+		if isAtRisk {
+			response.AtRiskUploadCount++
+		}
+		if isLost {
+			response.LostUploadCount++
+		}
+		return err
+	})
+}
+
 // riskIndexCache keeps the index of each report in progress between its pages.
 type riskIndexCache struct {
 	// indexes maps the result of getRiskIndexKey to a *cachedRiskIndex.

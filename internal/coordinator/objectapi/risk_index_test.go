@@ -49,3 +49,21 @@ func TestAtRiskPagesListEachInjuredObjectOnce(t *testing.T) {
 		}
 	}
 }
+
+func TestAtRiskReportCountsUnfinishedUploads(t *testing.T) {
+	f := newFixture(t, 140)
+	for index, health := range []int{40, 80} {
+		streamID := make([]byte, idSize)
+		streamID[0] = byte(index)
+		_, err := f.CommitSegment(t.Context(), &metadatapb.CommitSegmentRequest{
+			BucketId: 1, Key: "key", StreamId: streamID, Segment: f.storePieces(f.beginSegment(), 0, health),
+		})
+		f.expectError(err, nil)
+	}
+	service := &inspectionService{server: f.Server}
+	page, err := service.FindAtRiskObjects(t.Context(), &shardpb.FindAtRiskObjectsRequest{HealthThreshold: 52})
+	f.expectError(err, nil)
+	if page.GetAtRiskUploadCount() != 1 || page.GetLostUploadCount() != 0 {
+		t.Errorf("the page is %v, expected 1 upload at risk and none lost", page)
+	}
+}

@@ -16,6 +16,8 @@ type RiskQuery struct {
 	Threshold uint32
 	// ObjectLimit bounds RiskReport.Objects.
 	ObjectLimit int
+	// Account, if not empty, limits RiskReport.Objects to that account.
+	Account string
 	// Change, if not nil, is assumed to have been made.
 	Change *Change
 }
@@ -55,6 +57,11 @@ type RiskReport struct {
 	Accounts []AccountRisk `json:"accounts"`
 	// Objects has the worst ones, worst first.
 	Objects []ObjectRisk `json:"objects"`
+	// AtRiskUploads counts the unfinished uploads at risk, and UnreadableUploads those of them that are lost.
+	AtRiskUploads     int `json:"at_risk_uploads"`
+	UnreadableUploads int `json:"unreadable_uploads"`
+	// UnreportedNodes is Status.UnreportedNodes at the start of the scan. Unless it is 0, more may be at risk.
+	UnreportedNodes int `json:"unreported_nodes"`
 }
 
 // FindAtRisk scans the metadata of every shard.
@@ -67,6 +74,11 @@ func (client *Client) FindAtRisk(ctx context.Context, query RiskQuery) (RiskRepo
 		}
 		report.Threshold = uint32(settings.RepairThreshold.Get(values))
 	}
+	nodes, err := client.fetchNodes(ctx)
+	if err != nil {
+		return RiskReport{}, err
+	}
+	report.UnreportedNodes = countUnreportedNodes(convertMembers(nodes))
 	assumption := &shardpb.Assumption{}
 	if change := query.Change; change != nil {
 		pending, err := change.getPendingAssumption()
@@ -81,8 +93,12 @@ func (client *Client) FindAtRisk(ctx context.Context, query RiskQuery) (RiskRepo
 			Shard: shard, Cursor: cursor, Assumption: assumption, HealthThreshold: report.Threshold,
 		}
 	}
-	addPage := func(page *shardpb.FindAtRiskObjectsResponse) { report.addObjects(page.GetObjects(), query.ObjectLimit) }
-	err := scanShards(ctx, client, shardpb.InspectionClient.FindAtRiskObjects, newRequest, addPage)
+	addPage := func(page *shardpb.FindAtRiskObjectsResponse) {
+		report.addObjects(page.GetObjects(), query)
+		report.AtRiskUploads += int(page.GetAtRiskUploadCount())
+		report.UnreadableUploads += int(page.GetLostUploadCount())
+	}
+	err = scanShards(ctx, client, shardpb.InspectionClient.FindAtRiskObjects, newRequest, addPage)
 	return report, err
 }
 
@@ -94,8 +110,8 @@ func (totals *RiskTotals) addObject(object ObjectRisk) {
 	}
 }
 
-// addObjects counts every object, and keeps the objectLimit worst ones.
-func (report *RiskReport) addObjects(objects []*shardpb.AtRiskObject, objectLimit int) {
+// addObjects counts every object, and keeps the worst ones that query selects.
+func (report *RiskReport) addObjects(objects []*shardpb.AtRiskObject, query RiskQuery) {
 	for _, found := range objects {
 		object := ObjectRisk{
 			Account:        found.GetAccount(),
@@ -119,7 +135,9 @@ func (report *RiskReport) addObjects(objects []*shardpb.AtRiskObject, objectLimi
 		}
 		report.Accounts[index].addObject(object)
 		report.addObject(object)
-		report.Objects = append(report.Objects, object)
+		if query.Account == "" || query.Account == object.Account {
+			report.Objects = append(report.Objects, object)
+		}
 	}
 	slices.SortFunc(report.Objects, func(left, right ObjectRisk) int {
 		return cmp.Or(
@@ -130,5 +148,18 @@ func (report *RiskReport) addObjects(objects []*shardpb.AtRiskObject, objectLimi
 			cmp.Compare(left.VersionID, right.VersionID),
 		)
 	})
-	report.Objects = report.Objects[:min(len(report.Objects), objectLimit)]
+	report.Objects = report.Objects[:min(len(report.Objects), query.ObjectLimit)]
+}
+
+// GetTotals returns the totals of account, or of all accounts if it is empty.
+func (report *RiskReport) GetTotals(account string) RiskTotals {
+	if account == "" {
+		return report.RiskTotals
+	}
+	for _, listed := range report.Accounts {
+		if listed.Account == account {
+			return listed.RiskTotals
+		}
+	}
+	return RiskTotals{}
 }

@@ -45,6 +45,9 @@ type Status struct {
 	// OfflineNodes includes the offline nodes that Nodes counts as exiting or suspended.
 	OfflineNodes *int            `json:"offline_nodes"`
 	Capacity     *CapacityStatus `json:"capacity"`
+	// UnreportedNodes count as healthy, but have sent no heartbeat to the present control leader. While there
+	// are any, Segments may overstate the health.
+	UnreportedNodes int `json:"unreported_nodes"`
 	// Objects is also nil, without an alert, until a large shard has completed its first count.
 	Objects *uint64 `json:"objects"`
 }
@@ -75,6 +78,8 @@ type RepairStatus struct {
 	QueuedBytes uint64 `json:"queued_bytes"`
 	// InjuredBytes estimates the traffic that the queued segments below repair.threshold need.
 	InjuredBytes uint64 `json:"injured_bytes"`
+	// InjuredAgeSeconds is the mean age of the scans behind InjuredBytes, weighted by their bytes.
+	InjuredAgeSeconds float64 `json:"-"`
 	// MinSecondsToSafe is InjuredBytes at repair.bandwidth_limit, or nil without a limit.
 	MinSecondsToSafe *float64 `json:"min_seconds_to_safe"`
 	// Waiting divides the segments below repair.threshold by cause.
@@ -231,10 +236,12 @@ func composeStatus(sources statusSources) Status {
 func (status *Status) addReports(reports []*repairpb.ShardReport) {
 	segments := &SegmentStatus{MinHealth: ids.TotalPieces, HealthHistogram: make([]uint64, ids.TotalPieces+1)}
 	repair := &RepairStatus{}
+	injuredByteSeconds := 0.0
 	for _, report := range reports {
 		segments.Total += report.SegmentCount
 		segments.StoredBytes += report.StoredBytes
 		repair.InjuredBytes += report.InjuredBytes
+		injuredByteSeconds += float64(report.InjuredBytes) * float64(report.ScanAgeMs) / 1000
 		segments.BelowThreshold += report.BelowThreshold
 		segments.BelowTwoRegionGuarantee += report.BelowTwoRegionGuarantee
 		segments.Unrecoverable += report.Unrecoverable
@@ -253,6 +260,7 @@ func (status *Status) addReports(reports []*repairpb.ShardReport) {
 		repair.BytesRead += report.Repair.GetBytesRead()
 		repair.BytesWritten += report.Repair.GetBytesWritten()
 	}
+	repair.InjuredAgeSeconds = injuredByteSeconds / float64(max(repair.InjuredBytes, 1))
 	status.Segments = segments
 	status.Repair = repair
 	if segments.Unrecoverable > 0 {
@@ -287,9 +295,19 @@ func (status *Status) addNodes(response *adminpb.ListNodesResponse) {
 	}
 	members := convertMembers(response)
 	status.OfflineNodes = new(len(listActiveWith(members, fleet.Offline)))
+	status.UnreportedNodes = countUnreportedNodes(members)
 	status.Capacity = sumCapacity(response.Nodes)
 	status.addOutageAlerts(members)
 	if duplicateCount > 0 {
 		status.addAlert("duplicate_nodes", "%d node identities each run in two processes", duplicateCount)
 	}
+}
+
+func countUnreportedNodes(members []Member) (count int) {
+	for _, member := range members {
+		if member.Heartbeat == nil && member.Facts.IsHealthy() {
+			count++
+		}
+	}
+	return count
 }

@@ -20,8 +20,8 @@ const (
 	pollInterval = 2 * time.Second
 	// maxDataAge allows a query 3 s. Older data is marked as outdated.
 	maxDataAge = pollInterval + 3*time.Second
-	// nodeReportTimeout covers an election of the control leader.
-	nodeReportTimeout = 10 * time.Second
+	// nodeReportTimeout covers an election of the control leader, and is below the timeout of update.js.
+	nodeReportTimeout = 4 * time.Second
 )
 
 // Config holds the dependencies of a Dashboard.
@@ -41,6 +41,7 @@ type Dashboard struct {
 	latest atomic.Pointer[snapshot]
 	// lastScan is nil before the first request in scanRequests has been served.
 	lastScan     atomic.Pointer[riskScan]
+	isScanning   atomic.Bool
 	scanRequests chan struct{}
 }
 

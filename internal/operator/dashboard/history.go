@@ -102,6 +102,15 @@ func (samples history) getRate() float64 {
 	return float64(lastBytes-min(lastBytes, samples[0].repairBytes)) / samples.getSpan().Seconds()
 }
 
+// sumRepairBytes returns the traffic of the last duration, as far as samples cover it.
+func (samples history) sumRepairBytes(duration time.Duration) float64 {
+	recent := samples.getSuffix(duration, func(candidate sample) bool { return candidate.isKnown })
+	if len(recent) < 2 {
+		return 0
+	}
+	return recent.getRate() * min(duration, recent.getSpan()).Seconds()
+}
+
 // predictRepairRate returns the expected bytes per second, or 0, and the basis of that figure.
 // It excludes the time before the present backlog, pause or bandwidth limit.
 func (samples history) predictRepairRate() (bytesPerSecond float64, basis string) {
@@ -136,7 +145,10 @@ func describeTimeToSafe(status admin.Status, samples history) (value, detail str
 			waiting.SegmentCount,
 		) + " segments " + waiting.Description
 	}
-	detail = formatBytes(status.Repair.InjuredBytes)
+	// Large shards are scanned rarely, and repair continues meanwhile.
+	scanAge := time.Duration(status.Repair.InjuredAgeSeconds * float64(time.Second))
+	remainingBytes := max(float64(status.Repair.InjuredBytes)-samples.sumRepairBytes(scanAge), 0)
+	detail = formatBytes(remainingBytes)
 	bytesPerSecond, basis := samples.predictRepairRate()
 	if bytesPerSecond == 0 {
 		return unknownValue, detail + " remain, and no rate was measured"
@@ -145,7 +157,7 @@ func describeTimeToSafe(status admin.Status, samples history) (value, detail str
 	if otherCount := status.Segments.BelowThreshold - waiting.SegmentCount; otherCount > 0 {
 		detail += ", except for " + formatCount(otherCount) + " segments that wait"
 	}
-	return admin.FormatSeconds(max(1, float64(status.Repair.InjuredBytes)/bytesPerSecond)), detail
+	return admin.FormatSeconds(max(1, remainingBytes/bytesPerSecond)), detail
 }
 
 func summarizeWaitReason(reason admin.WaitReason) string {

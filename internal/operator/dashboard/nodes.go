@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"net/http"
-	"strconv"
 	"strings"
 	"time"
 
@@ -18,6 +17,8 @@ const (
 	nodesPerPage       = 100
 	nodeRefreshSeconds = 10
 )
+
+var errNodeUnavailable = errors.New("the state of this node is unknown, because the coordinators do not answer")
 
 // nodeFilter matches every node in its zero value.
 type nodeFilter struct {
@@ -39,8 +40,7 @@ type nodeListView struct {
 	Regions    []regionRow
 	Members    []admin.Member
 	MatchCount int
-	// Pages are numbered from 1. PreviousPage and NextPage are 0 if there is none.
-	Page, PageCount, PreviousPage, NextPage int
+	pagination
 }
 
 func (dashboard *Dashboard) serveNodeList(response http.ResponseWriter, request *http.Request) {
@@ -58,14 +58,7 @@ func (dashboard *Dashboard) serveNodeList(response http.ResponseWriter, request 
 		}
 	}
 	view.MatchCount = len(matches)
-	view.PageCount = max(1, (len(matches)+nodesPerPage-1)/nodesPerPage)
-	requestedPage, _ := strconv.Atoi(query.Get("page")) // An invalid number selects the nearest page.
-	view.Page = min(max(requestedPage, 1), view.PageCount)
-	view.PreviousPage = view.Page - 1
-	if view.Page < view.PageCount {
-		view.NextPage = view.Page + 1
-	}
-	view.Members = matches[(view.Page-1)*nodesPerPage : min(view.Page*nodesPerPage, len(matches))]
+	view.Members, view.pagination = selectPage(matches, nodesPerPage, query.Get("page"))
 	data := latest.newPage("Nodes")
 	data.RefreshSeconds = nodeRefreshSeconds
 	if latest.overview.Nodes != nil {
@@ -87,6 +80,12 @@ func (dashboard *Dashboard) serveNode(response http.ResponseWriter, request *htt
 	case errors.Is(err, controlerror.ErrNotFound), errors.Is(err, rpcerror.ErrInvalidArgument):
 		writePage(response, http.StatusNotFound, "node.html", page{Title: "Node", Error: err})
 	default:
-		writePage(response, http.StatusServiceUnavailable, "node.html", page{Title: "Node", Error: err})
+		writeUnavailableNode(response, err)
 	}
+}
+
+// writeUnavailableNode writes a page that keeps updating, and so recovers with the cluster.
+func writeUnavailableNode(response http.ResponseWriter, cause error) {
+	data := page{Title: "Node", RefreshSeconds: nodeRefreshSeconds, Error: errNodeUnavailable, ErrorDetail: cause.Error()}
+	writePage(response, http.StatusServiceUnavailable, "node.html", data)
 }

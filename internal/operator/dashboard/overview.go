@@ -78,7 +78,9 @@ func (dashboard *Dashboard) serveOverview(response http.ResponseWriter, request 
 		AllRegions: sumRegions(overview.Members),
 		Exits:      listExits(overview),
 	}
-	if !request.URL.Query().Has("paused") {
+	if request.URL.Query().Has("paused") {
+		data.IsPaused = true
+	} else {
 		data.RefreshSeconds = int(pollInterval.Seconds())
 	}
 	writePage(response, http.StatusOK, "overview.html", data)
@@ -112,30 +114,34 @@ func newHealthView(overview admin.Overview, samples history, isOutdated bool) *h
 	if !isOutdated {
 		timeToSafe.Value, timeToSafe.Detail = describeTimeToSafe(overview.Status, samples)
 	}
-	// A new control leader counts every node as online until node.offline_timeout has passed.
-	if count := countUnreportedNodes(overview.Members); !isOutdated && count > 0 && segments.BelowThreshold == 0 {
-		timeToSafe.Value = unknownValue
-		timeToSafe.Detail = formatCount(count) + " nodes have yet to report"
-	}
 	lowest := limits.classifyHealth(segments.MinHealth)
 	lostSeverity := severityNone
 	if segments.Unrecoverable > 0 {
 		lostSeverity = severityCritical
 	}
+	lowestHealth := tile{
+		Label: "Lowest health", Value: formatCount(segments.MinHealth), Severity: lowest,
+		Detail: "a segment needs " + formatCount(ids.RequiredPieces) + " pieces",
+	}
+	injured := tile{
+		Label: "Below threshold", Value: formatCount(segments.BelowThreshold), Severity: lowest,
+		Detail: "of " + formatCount(segments.Total) + " segments", Link: "/at-risk",
+	}
+	unrecoverable := tile{
+		Label: "Unrecoverable", Value: formatCount(segments.Unrecoverable), Severity: lostSeverity,
+		Detail: "segments that cannot be read", Link: "/at-risk?lost",
+	}
+	// A figure that shows no damage is not yet true if the unreported nodes could change that.
+	worstHealth := segments.MinHealth - overview.UnreportedNodes
+	if overview.UnreportedNodes > 0 && segments.BelowThreshold == 0 && worstHealth < limits.Repair {
+		markUnknown(overview.UnreportedNodes, &lowestHealth, &injured, &timeToSafe)
+	}
+	if overview.UnreportedNodes > 0 && segments.Unrecoverable == 0 && worstHealth < ids.RequiredPieces {
+		markUnknown(overview.UnreportedNodes, &lowestHealth, &unrecoverable)
+	}
 	return &healthView{
 		Tiles: []tile{
-			{
-				Label: "Lowest health", Value: formatCount(segments.MinHealth), Severity: lowest,
-				Detail: "a segment needs " + formatCount(ids.RequiredPieces) + " pieces",
-			},
-			{
-				Label: "Below threshold", Value: formatCount(segments.BelowThreshold), Severity: lowest,
-				Detail: "of " + formatCount(segments.Total) + " segments", Link: "/at-risk",
-			},
-			{
-				Label: "Unrecoverable", Value: formatCount(segments.Unrecoverable), Severity: lostSeverity,
-				Detail: "segments that cannot be read", Link: "/at-risk?lost",
-			},
+			lowestHealth, injured, unrecoverable,
 			{
 				Label: "Repair queue",
 				Value: formatCount(repair.Queued),
@@ -149,6 +155,14 @@ func newHealthView(overview admin.Overview, samples history, isOutdated bool) *h
 		Histogram: newHistogramChart(segments.HealthHistogram, limits),
 		Backlog:   newTimelineChart(samples, samples.getBacklog, 0, formatCount),
 		Traffic:   newTimelineChart(samples, samples.getRepairRate, rateLimit, formatRate),
+	}
+}
+
+func markUnknown(unreportedCount int, tiles ...*tile) {
+	for _, unknown := range tiles {
+		unknown.Value = unknownValue
+		unknown.Detail = formatCount(unreportedCount) + " nodes have yet to report"
+		unknown.Severity = severityWarning
 	}
 }
 
@@ -233,13 +247,4 @@ func listExits(overview admin.Overview) []exitRow {
 		)
 	})
 	return rows[:min(len(rows), maxExitRows)]
-}
-
-func countUnreportedNodes(members []admin.Member) (count int) {
-	for _, member := range members {
-		if member.Heartbeat == nil && member.Facts.IsHealthy() {
-			count++
-		}
-	}
-	return count
 }

@@ -41,9 +41,13 @@ type page struct {
 	// RefreshSeconds is 0 for a page that does not reload.
 	RefreshSeconds int
 	Error          error
+	// ErrorDetail is the technical cause of Error, or empty.
+	ErrorDetail string
 	// IsOutdated holds if Content may no longer be true.
 	IsOutdated bool
-	Content    any
+	// IsPaused holds if the viewer has stopped the updates.
+	IsPaused bool
+	Content  any
 }
 
 // newPage returns a page without Content.

@@ -48,6 +48,9 @@ func writeStatus(output io.Writer, status admin.Status) {
 	if summary := status.Segments; summary != nil {
 		segments = fmt.Sprintf("%d total, %d below the threshold, %d unrecoverable, lowest health %d",
 			summary.Total, summary.BelowThreshold, summary.Unrecoverable, summary.MinHealth)
+		if status.UnreportedNodes > 0 {
+			segments += fmt.Sprintf("; unconfirmed, because %d nodes have yet to report", status.UnreportedNodes)
+		}
 	}
 	if status.Nodes != nil {
 		var counts []string

@@ -20,6 +20,7 @@ type atRiskOptions struct {
 	selector    *adminaction.SelectorFlags
 	threshold   uint32
 	objectLimit uint32
+	account     string
 }
 
 type atRiskReport struct {
@@ -43,11 +44,12 @@ func newAtRiskCommand() *cobra.Command {
 	flags.Uint32Var(&options.threshold, "below", 0, "report health below this number (default: repair.threshold)")
 	flags.Uint32Var(&options.objectLimit, "limit", defaultObjectLimit,
 		"list at most this many objects; the totals cover all")
+	flags.StringVar(&options.account, "account", "", "list only the objects of this account; the totals cover all")
 	flags.SetNormalizeFunc(func(_ *pflag.FlagSet, name string) pflag.NormalizedName {
 		return pflag.NormalizedName(strings.TrimPrefix(name, "without-"))
 	})
 	return bindAction(command, options.findAtRisk, func(report atRiskReport) []string {
-		lines := append(formatAtRisk(report.RiskReport), "")
+		lines := append(formatAtRisk(report.RiskReport, options.account), "")
 		if report.LostUploadCount > 0 {
 			lines = append(lines, report.formatLines(abortAdvice)...)
 			lines = append(lines, "")
@@ -83,7 +85,9 @@ func (options *atRiskOptions) findAtRisk(
 	if err != nil {
 		return report, err
 	}
-	query := admin.RiskQuery{Threshold: options.threshold, ObjectLimit: int(options.objectLimit), Change: change}
+	query := admin.RiskQuery{
+		Threshold: options.threshold, ObjectLimit: int(options.objectLimit), Account: options.account, Change: change,
+	}
 	report.RiskReport, err = client.FindAtRisk(ctx, query)
 	if err != nil {
 		return report, err
@@ -93,9 +97,15 @@ func (options *atRiskOptions) findAtRisk(
 }
 
 // formatAtRisk quotes keys, which may contain tabs and terminal control characters.
-func formatAtRisk(report admin.RiskReport) []string {
+func formatAtRisk(report admin.RiskReport, listedAccount string) []string {
 	lines := []string{fmt.Sprintf("%d objects (%s) are below health %d; %d of them are lost",
 		report.AtRiskObjects, humanize.Bytes(report.AtRiskBytes), report.Threshold, report.LostObjects)}
+	if report.AtRiskUploads > 0 {
+		lines = append(lines, fmt.Sprintf("%d unfinished uploads are below that health too", report.AtRiskUploads))
+	}
+	if report.UnreportedNodes > 0 {
+		lines = append(lines, fmt.Sprintf("More may be at risk: %d nodes have yet to report", report.UnreportedNodes))
+	}
 	if report.AtRiskObjects == 0 {
 		return lines
 	}
@@ -116,7 +126,7 @@ func formatAtRisk(report admin.RiskReport) []string {
 				cmp.Or(object.VersionID, "current")),
 		)
 	}
-	if omittedCount := report.AtRiskObjects - len(report.Objects); omittedCount > 0 {
+	if omittedCount := report.GetTotals(listedAccount).AtRiskObjects - len(report.Objects); omittedCount > 0 {
 		lines = append(lines, "", fmt.Sprintf("%d more objects are not listed; raise --limit.", omittedCount))
 	}
 	return lines

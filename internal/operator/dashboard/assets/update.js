@@ -44,7 +44,9 @@ async function updatePage() {
     // fetch refuses a URL with credentials, which a relative URL would inherit.
     const url = location.origin + location.pathname + location.search;
     const response = await fetch(url, { signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS) });
-    if (!response.ok) throw new Error(`status ${response.status}`);
+    // Status 503 with a page describes an outage of the cluster.
+    const isPage = response.headers.get("Content-Type")?.startsWith("text/html") && response.status === 503;
+    if (!response.ok && !isPage) throw new Error(`status ${response.status}`);
     patchNode(document.body, new DOMParser().parseFromString(await response.text(), "text/html").body);
   } catch {
     document.getElementById("connection-alert")?.removeAttribute("hidden");
