@@ -364,3 +364,9 @@ the full run's combination. In the steady part, each worker repaired 650 a secon
 2. Lower a worker's jobs in progress when the latency of all nodes rises together, and start with few.
 3. Bound the rate of probe dials in a process.
 4. Fewer workers, a `repair.bandwidth_limit` and the 1,048,576 descriptors of the systemd units were not tried at full size.
+
+## The background rate on separate machines
+
+**Question.** Does [the background rate](background-rate.md) hold the customers' p99 when the node machines have their own cores, kernels and network, and at what
+cost in repair time? On one machine the nodes' limit is a signal sent every 2 ms, and they share cores with the workers. The smallest cluster that saturated its
+node machines before is that of rehearsal 2: 2,300 nodes on 100 machines of one core, with four workers.
