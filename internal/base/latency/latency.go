@@ -51,6 +51,9 @@ func (m *Monitor) RecordOperation(duration time.Duration) {
 // TakeSample must be called at a fixed interval of at most a second. now is a monotonic clock, and
 // pendingAge the age of the oldest unfinished operation, or zero.
 func (m *Monitor) TakeSample(now, pendingAge time.Duration) {
+	if now >= m.bucketEnd+bucketCount*bucketDuration {
+		clear(m.buckets[:]) // The process was paused, so no sample is recent.
+	}
 	if now >= m.bucketEnd {
 		m.bucketIndex = (m.bucketIndex + 1) % bucketCount
 		m.buckets[m.bucketIndex] = bucket{}
@@ -64,11 +67,24 @@ func (m *Monitor) TakeSample(now, pendingAge time.Duration) {
 
 // GetLatency returns the sustained latency.
 func (m *Monitor) GetLatency() time.Duration {
-	var means [bucketCount]time.Duration
+	means := m.listMeans()
+	return FindUpperMedian(means[:])
+}
+
+// GetBaselineLatency is at least GetLatency, and also counts the stalls that affect only a minority of the seconds.
+func (m *Monitor) GetBaselineLatency() time.Duration {
+	var sum time.Duration
+	for _, mean := range m.listMeans() {
+		sum += mean
+	}
+	return max(sum/bucketCount, m.GetLatency())
+}
+
+func (m *Monitor) listMeans() (means [bucketCount]time.Duration) {
 	for index, samples := range m.buckets {
 		means[index] = samples.sum / time.Duration(max(samples.sampleCount, 1))
 	}
-	return FindUpperMedian(means[:])
+	return means
 }
 
 // Link is a Monitor of round trips that discounts distance, which is the shortest round trip seen.
@@ -99,8 +115,16 @@ func (l *Link) TakeSample(now, pendingAge time.Duration) {
 func (l *Link) DiscardSamples() { l.monitor = Monitor{} }
 
 // GetExcessDelay returns the part of the sustained round trip that distance does not explain.
-func (l *Link) GetExcessDelay() time.Duration {
-	return max(l.monitor.GetLatency()-min(l.distance, maxDistance), 0)
+func (l *Link) GetExcessDelay() time.Duration { return l.subtractDistance(l.monitor.GetLatency()) }
+
+// GetBaselineDelay is GetExcessDelay for a link with which another is compared. Among links that all stall now and
+// then, the median of one is often high while those of the others are low, but their means are not.
+func (l *Link) GetBaselineDelay() time.Duration {
+	return l.subtractDistance(l.monitor.GetBaselineLatency())
+}
+
+func (l *Link) subtractDistance(roundTrip time.Duration) time.Duration {
+	return max(roundTrip-min(l.distance, maxDistance), 0)
 }
 
 // IsOutlier reports whether latency exceeds outlierFactor times typical by more than tolerance.

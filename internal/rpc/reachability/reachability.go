@@ -18,7 +18,11 @@ import (
 
 const (
 	reportInterval = 250 * time.Millisecond
-	reportTimeout  = 2 * time.Second
+	// A call has failed once another link has completed failureCallCount calls since its start. That takes 2 s in an idle
+	// process. The caller's own load delays all its links, and so lengthens this timeout in proportion.
+	failureCallCount = 8
+	// reportTimeout only bounds a call that no other link overtakes.
+	reportTimeout = time.Minute
 	// delayTolerance is passed to latency.IsOutlier. A report shares its connection with requests, so
 	// this is higher than the tolerance between coordinators.
 	delayTolerance = 50 * time.Millisecond
@@ -46,6 +50,8 @@ type link struct {
 	// callStart is zero between calls.
 	callStart         time.Time
 	hasLastCallFailed bool
+	// recentCallStarts has the start times of the last answered calls, oldest first.
+	recentCallStarts [failureCallCount]time.Time
 }
 
 type reporter struct {
@@ -92,13 +98,23 @@ func (r *reporter) sampleLinks() {
 	}
 }
 
+// hasFailed reports whether the last call of measured returned an error, or the present one has been overtaken.
+func (r *reporter) hasFailed(measured *link) bool {
+	for _, other := range r.links {
+		if !measured.callStart.IsZero() && !other.recentCallStarts[0].Before(measured.callStart) {
+			return true
+		}
+	}
+	return measured.hasLastCallFailed
+}
+
 // listBadLinks finds no slow link while only two coordinators answer. The slower one may be overloaded,
 // and the other could not carry the load of both.
 func (r *reporter) listBadLinks() (names []string) {
 	var delays []time.Duration
 	for _, measured := range r.links {
-		if !measured.hasLastCallFailed {
-			delays = append(delays, measured.GetExcessDelay())
+		if !r.hasFailed(measured) {
+			delays = append(delays, measured.GetBaselineDelay())
 		}
 	}
 	if len(delays) == 0 {
@@ -107,7 +123,7 @@ func (r *reporter) listBadLinks() (names []string) {
 	typicalDelay := latency.FindUpperMedian(delays)
 	for name, measured := range r.links {
 		isSlow := latency.IsOutlier(measured.GetExcessDelay(), typicalDelay, delayTolerance)
-		if measured.hasLastCallFailed || (isSlow && r.scope == FailedAndSlowLinks) {
+		if r.hasFailed(measured) || (isSlow && r.scope == FailedAndSlowLinks) {
 			names = append(names, name)
 		}
 	}
@@ -130,6 +146,8 @@ func (r *reporter) recordCall(measured *link, err error) {
 	defer r.mutex.Unlock()
 	if err == nil {
 		measured.RecordRoundTrip(time.Since(measured.callStart))
+		copy(measured.recentCallStarts[:], measured.recentCallStarts[1:])
+		measured.recentCallStarts[failureCallCount-1] = measured.callStart
 	}
 	measured.hasLastCallFailed = err != nil
 	measured.callStart = time.Time{}

@@ -12,7 +12,6 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"github.com/nimbara/nimbara/internal/base/poll"
 	"github.com/nimbara/nimbara/proto/clusterpb"
 )
 
@@ -26,6 +25,10 @@ type fakeCluster struct {
 	mutex      sync.Mutex
 	faults     map[string]linkFault
 	lastReport []string
+	// reportedCount is the number of reports that named a coordinator.
+	reportedCount int
+	// changed is closed when the faults change, which ends the delays.
+	changed chan struct{}
 }
 
 type fakeConnection struct {
@@ -43,10 +46,17 @@ func (c *fakeCluster) GetConnection(_ context.Context, name string) (grpc.Client
 func (c fakeConnection) Invoke(ctx context.Context, _ string, request, _ any, _ ...grpc.CallOption) error {
 	c.cluster.mutex.Lock()
 	c.cluster.lastReport = request.(*clusterpb.ReportLinksRequest).UnreachableCoordinators
+	if len(c.cluster.lastReport) > 0 {
+		c.cluster.reportedCount++
+	}
 	fault := c.cluster.faults[c.name]
+	changed := c.cluster.changed
 	c.cluster.mutex.Unlock()
-	if err := poll.SleepFor(ctx, time.Millisecond+fault.delay); err != nil {
-		return err
+	select {
+	case <-time.After(time.Millisecond + fault.delay):
+	case <-changed:
+	case <-ctx.Done():
+		return ctx.Err()
 	}
 	return fault.err
 }
@@ -55,6 +65,10 @@ func (c fakeConnection) Invoke(ctx context.Context, _ string, request, _ any, _ 
 func (c *fakeCluster) getReportAfterFaults(faults map[string]linkFault) []string {
 	c.mutex.Lock()
 	c.faults = faults
+	if c.changed != nil {
+		close(c.changed)
+	}
+	c.changed = make(chan struct{})
 	c.mutex.Unlock()
 	time.Sleep(5 * time.Second)
 	c.mutex.Lock()
@@ -94,10 +108,34 @@ func TestWorkerReportsATimeoutButNoDelay(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		cluster := &fakeCluster{}
 		go ReportLinks(t.Context(), cluster, FailedLinks)
-		delayed := cluster.getReportAfterFaults(map[string]linkFault{"b": {delay: reportTimeout / 2}})
+		delayed := cluster.getReportAfterFaults(map[string]linkFault{"b": {delay: time.Second}})
 		timedOut := cluster.getReportAfterFaults(map[string]linkFault{"b": {delay: time.Hour}})
 		if delayed != nil || !slices.Equal(timedOut, []string{"b"}) {
 			t.Errorf("reports were %v and %v, expected [] and [b]", delayed, timedOut)
+		}
+	})
+}
+
+func TestBusyWorkerReportsOnlyALinkThatNeverAnswers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := &fakeCluster{}
+		go ReportLinks(t.Context(), cluster, FailedLinks)
+		// These are round trips of one overloaded worker to healthy coordinators.
+		faults := map[string]linkFault{"a": {delay: 900 * time.Millisecond}, "b": {delay: 4400 * time.Millisecond}}
+		faults["c"] = linkFault{delay: 2100 * time.Millisecond}
+		cluster.getReportAfterFaults(faults)
+		time.Sleep(time.Minute)
+		cluster.mutex.Lock()
+		if cluster.reportedCount != 0 {
+			t.Errorf("%d reports named a coordinator, expected none", cluster.reportedCount)
+		}
+		faults["b"] = linkFault{delay: time.Hour}
+		cluster.mutex.Unlock()
+		time.Sleep(15 * time.Second)
+		cluster.mutex.Lock()
+		defer cluster.mutex.Unlock()
+		if !slices.Equal(cluster.lastReport, []string{"b"}) {
+			t.Errorf("the report is %v, expected [b]", cluster.lastReport)
 		}
 	})
 }
