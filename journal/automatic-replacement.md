@@ -17,6 +17,7 @@ All were judged by analysis, and each chosen rule has a scenario in `internal/re
 | What changes? | Removing the member: its return needs a person. Rebalancing without it: unaffected replicas move too, and again at its return | Pairs of failed voter and substitute. Dropping them restores exactly the earlier voters |
 | Who decides? | The control leader alone: a failover restarts its timer, and a minority that leads control would take every replica when the partition ends | A majority of all members. A cluster that loses half of them replaces nobody |
 | A crash loop? | A timer that each contact resets never expires | Outages add up until a connection lasts a minute. Ten crashes cause one replacement |
+| A hung disk? | Adding up its stalls, like disconnections: syncs of 5 s everywhere would fail every member | Each member gossips the age of its oldest log write or apply. One operation must last for the timeout, and at least 16 s |
 | Where? | Any free member: a zone with a majority acknowledges writes alone, which is worse than a missing voter | Within the zone limit, unless fewer than three zones remain |
 | A full disk? | A check at the assignment alone: the copies themselves fill it | The receiver checks before each snapshot, and the leader reassigns |
 | How fast? | The rule for a new member, one more snapshot a second: a substitute also serves customers | Two snapshots at a time. Control needs none, since every member is its learner, so it is first |
@@ -24,13 +25,14 @@ All were judged by analysis, and each chosen rule has a scenario in `internal/re
 A failed member also stops being a learner of the control group. Otherwise a restart of all survivors would wait for its poll reply.
 A member that an override excluded is still polled, because it may have continued another history.
 
-**Five voters in two zones are 3 and 2,** so one zone can acknowledge a write alone until the third has its replicas again. Four voters would keep every
+**Five voters in two zones are 3 and 2,** so one zone can commit a write alone, and [its acknowledgement waits for the other](zones.md#a-second-zone). Four voters would keep every
 write in both zones, but tolerate only one more failure, and six would copy three replicas of a group in place of two. Five was the stated goal.
 
 ## What failed
 
 - A substitute was not promoted while the returned voter was *healthy*, which uses Raft's replication state. That state is not stable
   while messages are reordered, and 11 of 60 seeds promoted the substitute anyway. The check now uses gossip: 0 of 150.
+- A member with a hung disk was marked as failed and still kept its votes: it was connected, so it counted as a voter that had returned.
 - The first planner ignored where the data was. A member that was added and never started caused 3 needless copies in 9 groups, and a second outage
   during the return 4 or 5. It now prefers a present voter: 0.
 
@@ -50,4 +52,4 @@ Each column is one run. No request failed, and all 4,474 acknowledged objects we
 | Slowest request after one more SIGKILL | 0.16 s | 0.49 s |
 | From the return to the earlier placement, of which 15 s are the wait | 23 s | 23 s |
 
-Copies of large shards under load were not measured. A coordinator that stays connected with a hung disk is not replaced, also as a substitute.
+Copies of large shards under load were not measured.

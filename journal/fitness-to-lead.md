@@ -27,14 +27,16 @@ These were compared by analysis. Only the last was built.
 A mean shows loss, but one pause of a second then looks the same for the whole window. The median of five one-second means
 does both. On real TCP, 20% loss gave 76 to 121 ms against 1 to 2 ms for the peers.
 
+The peers' baseline is the higher of that median and the mean, because [medians alone demoted one of three equally paused members](bugs/known-56-short-pauses-test.md).
+
 **Distance is not delay.** One member at a site 80 ms away looks exactly like one with a fault of 80 ms. Only history tells them
 apart, so each link subtracts its shortest round trip. That is capped at 200 ms, or a restart during a delay would hide it.
 
 **A baseline without the suspect.** Every link has two ends. With three members, half of a peer's links lead to the slow one,
 which would raise the baseline. So each gossip carries the sender's typical delay *without* the link to its receiver.
 
-**One complaint is enough, but not against everyone.** If one of two gateways cannot reach a coordinator, a tenth of all
-requests fail, so a majority of callers cannot be required. Comparing the number of complaints with that of the median member
+**One gateway's report is enough, but not against everyone.** If one of two gateways cannot reach a coordinator, a tenth of all
+requests fail, so a majority of callers cannot be required. Comparing the number of reports with that of the median member
 stops a broken gateway from moving every group to the one coordinator that it reaches.
 
 **No cascade.** An overloaded member looks slow, and its groups would overload the next. A probation therefore ends when most
@@ -48,6 +50,32 @@ clock then gives no wrong time until the next probe.
 
 **Snapshots on a slow link.** The sender's timer measured calls of `Send`, but a window of 4 MiB takes a minute to drain when eight
 snapshots share 4 Mbit/s. Only the receiver measures progress now, in chunks of 32 KiB instead of 512.
+
+## Busy callers
+
+On the full fleet, overloaded workers caused 430 transfers. `storm` with `--node-cores 0 --worker-cores 0.2` [reproduces that](storm-on-one-machine.md).
+A log of each report's duration showed no bad link: all five links of a worker took 0.3 to 5.3 s at the same time, so a timeout of 2 s
+selected coordinators at random. A coordinator cannot see that, since it receives only the names.
+
+| Option | Judgement |
+|---|---|
+| A longer fixed timeout | Slower detection in an idle worker, and still too short in a busier one |
+| No reports from a worker whose run queue is long | A worker that is always busy would never report a real cut |
+| **A call fails when another link has completed 8 calls meanwhile** | Chosen. That is 2 s in an idle process, and grows with the process's own delay |
+| **Workers count only if at least half of them report the member** | Also chosen. Any worker can take a shard's work, and this protects against older workers too |
+
+With both, that storm had **0** leader changes, against 139 in the run before it on the same 4 cores, and was safe after 34 s instead of 46.
+Those are single runs. By the log, the second rule alone would not have sufficed there: two of the three workers named the same member.
+
+## One order for hand-overs
+
+Four predicates chose a successor, each added for one bug, and [verdicts-3](bugs/verdicts-3-relapsed-successor-keeps-groups.md) stayed open because members
+disagreed on who was better. Now each member ranks *itself*, from the highest count that any peer reports about it, and gossips that rank. A leadership moves
+only to a strictly lower rank. From the best: no impairment, a stalled write, probation, workers' links, slowness, gateways' links, unusable, leaving. The number
+of callers breaks ties. A successor ranks as slow while its disk is behind, and as unusable without a current control replica. Those terms only
+raise a successor's rank, so they cannot create a cycle. The scenarios of all five earlier bugs pass unchanged.
+
+I expected the order to close [tally-2](bugs/tally-2-unfit-leader-stays-on-slow-disks.md) too. It changed nothing there: that was a defect of the election timer.
 
 ## A wrong guess
 
@@ -123,7 +151,7 @@ measurement that is much worse than theirs. A cluster that is slow everywhere ha
 | `partitioned` | It has no connection to two or more coordinators that its peers reach. | Unfit |
 | `slow_network` | Most of its links add three times the delay of its peers' links, plus 30 ms. | Unfit |
 | `slow_disk` | A sync of its log takes three times as long as on its peers, plus 50 ms. | Unfit |
-| `caller_link` | More gateways and workers report a broken link to it than to the median coordinator. Gateways also report a slow one. | Unfit |
+| `caller_link` | More gateways, or more workers and at least half of them, report a broken link to it than to the median coordinator. Gateways also report a slow one. | Unfit |
 | `broken_link` | It has no connection to one coordinator that its peers reach. Both ends report this. | Alert only |
 | `clock_skew` | Its wall clock differs from the median by over 2 s. Objects then get the median's time. | Alert only |
 | `disk_space` | Its free space is below 2 GiB plus half the size of its state. | Alert only |
@@ -133,8 +161,8 @@ its leaders, unless it is over about 230 ms from most others. A delay or a slow 
 last five seconds. `slow_network` does not apply for 20 s after all coordinators have lost the same peer, because
 [a failover overloads its survivors unevenly](failover-load.md#a-demotion-after-the-kill).
 
-A symptom that has lasted 2 s makes the coordinator *unfit*. It transfers each of its groups to the fit replica with the
-lowest load, and keeps a group that has none. It still votes and replicates, and campaigns last in an election. After 6 s
+A symptom that has lasted 2 s makes the coordinator *unfit*. It transfers each of its groups to the replica with the
+[lowest rank](#one-order-for-hand-overs) and then the lowest load, and keeps a group that has no better one. It still votes and replicates, and campaigns last in an election. After 6 s
 the symptom raises the alert `coordinator_CAUSE` in `nimbara admin status`, which names the coordinator and the measurement.
 The runbook says what to do.
 

@@ -1,7 +1,7 @@
 # Zones
 
 **Decision.** A coordinator's zone is a field of the replicated member list. The planner that assigns voters limits each zone to a minority of
-every group. A group promotes and demotes voters in turn. Between zones, read rounds overlap and fitness compares only remote links.
+every group. A group moves a voter through a joint configuration, and with two zones left a write waits for both. Between zones, read rounds overlap and fitness compares only remote links.
 [Automatic replacement](automatic-replacement.md) covers long outages.
 
 ## Problem
@@ -27,9 +27,38 @@ Status counts the voters that groups have and that are active, not the intended 
 ## Moving a voter
 
 A group used to promote all new voters before it demoted any. With 2, 2 and 1 voters, a sixth can give one zone half of them, and that lasted
-until the slowest copy ended. Each promotion is now followed by a demotion in the fullest zone, one or two ticks and a commit later.
-The loss of that zone between the two stalls the group, but loses no write. Demoting first has the same gap, with 2 of 4.
-Joint consensus would close it, but polls, grants and overrides all assume one set of voters. **The gap remains.**
+until the slowest copy ended.
+
+| Option | Judgement |
+|---|---|
+| A demotion in the fullest zone after each promotion | Built first. The loss of that zone between the two entries stalled the group |
+| Demote first | The same gap, with 2 of 4 |
+| A temporary voter in the smallest zone | Safe for 5 voters with one more copy. No set of 4 voters in 3 zones is safe, so it fails for 3 |
+| **Joint consensus** | Chosen. The old and the new set are both safe, so their joint quorum is too |
+
+I expected polls, grants and overrides to need a redesign, since they assume one set of voters. They needed no change. Every voter of either set keeps
+`is_voter`, and a second field marks the two that differ. A poll already waits for all replicas, and an override already builds a new set. Only the three
+functions that count a quorum changed, and they became one.
+
+A step is joint only if a single change would depend on one zone while the present and the intended voters do not. So a cluster without zones takes
+the same steps as before. That rule also covers `set-replicas` between 3 and 5, which now changes two voters at once. It needs feature version 4.
+
+## A second zone
+
+Five voters in two zones are 3 and 2, so one zone committed writes alone, a fraction of a millisecond before a 15 to 35 ms link could carry them to the other.
+Before the replacement, a quorum needed both zones, so the replacement made the last writes less safe.
+
+| Option | Judgement (by analysis) |
+|---|---|
+| Four or six voters, half in each zone | Every write is in both. But 3 replicas would become 2 or 4, and the planner needs a second voter count |
+| Always wait for the other zone | With voters 2 and 1, the restart of the single one stops the group, which the replacement exists to prevent |
+| **Wait for the other zone while one of its voters responds and keeps up** | Chosen. It delays only the acknowledgement, so the log and its format are unchanged |
+
+A write then takes the same round trip as with three zones. The rule also applies to a cluster that has only two. A failure of the remote voters
+delays writes by at most 2 s. What remains is inherent: a zone that is cut off from all others must either refuse writes or hold their only copies.
+A read, or the retry of a write whose first attempt timed out, can see a commit up to one round trip before the second zone has it.
+
+`TestDestructionOfASecondZoneLosesNoAcknowledgedWrite` destroys the second zone under 1,000 writes a second, and continues by an override.
 
 ## Distance
 

@@ -8,7 +8,7 @@
 by name. Gateways come first, because their bad links fail customers' requests. The others report `broken_link` and keep leading, so a
 worker may be unable to reach their shards.
 
-**Test.** `TestComplaintsDemoteOnlyAMinority`.
+**Test.** `TestCallerLinksDemoteOnlyAMinority`.
 
 **Overload.** In one run, five coordinators shared one core for 90 s, with 150 simulated nodes, and served 2,800 of 16,000 offered operations
 a second. Three became unfit by their own measurements, each once for about 24 s, and at most two at a time. One of these was the

@@ -11,4 +11,6 @@
 
 **Cost.** As before the fix of stores-2, that worker cannot reach a group until another of its replicas has ended its probation.
 
-**Test.** `TestLeaderThatOnlyAWorkerCannotReachHandsNoGroupToMembersOnProbation`.
+**Replaced** by [one order](../fitness-to-lead.md#one-order-for-hand-overs), in which the successor returns the groups, so that cost is gone.
+
+**Test.** `TestLeaderThatOnlyAWorkerCannotReachLeadsOnceTheGatewayLosesTheOthers`.

@@ -21,4 +21,12 @@ A replica that has joined an election now also waits for two of its own syncs be
 
 **Test.** `TestUnfitMemberHandsOverWhileEveryDiskIsSlow` fails without either change.
 
-**Open.** Those slow elections. `TestHandOverOnSlowDisksEndsWithinTenSeconds` is expected to fail. Waiting for three syncs instead of two changed nothing.
+**The slow elections** had two further causes. Waiting for three syncs instead of two had changed nothing.
+
+| Change, cumulative | Hand-overs after which a group lacked a leader for over 5 s |
+|---|---|
+| None | 8 of 60, up to 16 s |
+| The election timer stops while *any* pending write holds a vote. It checked only the last one, which a log truncation displaced | 1 of 200 |
+| A leader waits two of its successor's syncs before it appends or chooses another. Raft gives up after 1.5 s | 0 of 400; at most 4 s |
+
+`TestHandOverOnSlowDisksEndsWithinTenSeconds` is now a regression test.

@@ -127,6 +127,72 @@ func (CallerKind) EnumDescriptor() ([]byte, []int) {
 	return file_replicationpb_fitness_proto_rawDescGZIP(), []int{1}
 }
 
+// Impairment is ordered by the harm that a coordinator does as a leader.
+type Impairment int32
+
+const (
+	Impairment_IMPAIRMENT_NONE Impairment = 0
+	// A quorum has been ahead of one write for seconds. Only the leader of that group knows it.
+	Impairment_IMPAIRMENT_STALLED_WRITE Impairment = 1
+	// The state is FITNESS_STATE_PROBATION or FITNESS_STATE_PENDING.
+	Impairment_IMPAIRMENT_UNPROVEN     Impairment = 2
+	Impairment_IMPAIRMENT_WORKER_LINKS Impairment = 3
+	// Its disk, its control replica or its links to other coordinators are slow.
+	Impairment_IMPAIRMENT_SLOW          Impairment = 4
+	Impairment_IMPAIRMENT_GATEWAY_LINKS Impairment = 5
+	// It would serve no request.
+	Impairment_IMPAIRMENT_UNUSABLE Impairment = 6
+)
+
+// Enum value maps for Impairment.
+var (
+	Impairment_name = map[int32]string{
+		0: "IMPAIRMENT_NONE",
+		1: "IMPAIRMENT_STALLED_WRITE",
+		2: "IMPAIRMENT_UNPROVEN",
+		3: "IMPAIRMENT_WORKER_LINKS",
+		4: "IMPAIRMENT_SLOW",
+		5: "IMPAIRMENT_GATEWAY_LINKS",
+		6: "IMPAIRMENT_UNUSABLE",
+	}
+	Impairment_value = map[string]int32{
+		"IMPAIRMENT_NONE":          0,
+		"IMPAIRMENT_STALLED_WRITE": 1,
+		"IMPAIRMENT_UNPROVEN":      2,
+		"IMPAIRMENT_WORKER_LINKS":  3,
+		"IMPAIRMENT_SLOW":          4,
+		"IMPAIRMENT_GATEWAY_LINKS": 5,
+		"IMPAIRMENT_UNUSABLE":      6,
+	}
+)
+
+func (x Impairment) Enum() *Impairment {
+	p := new(Impairment)
+	*p = x
+	return p
+}
+
+func (x Impairment) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Impairment) Descriptor() protoreflect.EnumDescriptor {
+	return file_replicationpb_fitness_proto_enumTypes[2].Descriptor()
+}
+
+func (Impairment) Type() protoreflect.EnumType {
+	return &file_replicationpb_fitness_proto_enumTypes[2]
+}
+
+func (x Impairment) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Impairment.Descriptor instead.
+func (Impairment) EnumDescriptor() ([]byte, []int) {
+	return file_replicationpb_fitness_proto_rawDescGZIP(), []int{2}
+}
+
 // FitnessReport is the part of a Gossip against which the receiver judges itself.
 type FitnessReport struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -142,14 +208,19 @@ type FitnessReport struct {
 	DisconnectedMembers []string `protobuf:"bytes,6,rep,name=disconnected_members,json=disconnectedMembers,proto3" json:"disconnected_members,omitempty"`
 	// Some of the gateways and workers that report a bad link to the receiver. Empty unless fewer
 	// report one to the median member.
-	CutOffCallers []string `protobuf:"bytes,7,rep,name=cut_off_callers,json=cutOffCallers,proto3" json:"cut_off_callers,omitempty"`
+	FailingCallers []string `protobuf:"bytes,7,rep,name=failing_callers,json=failingCallers,proto3" json:"failing_callers,omitempty"`
 	// The most important kind of caller with a bad link to the receiver, and to the sender.
-	ReceiverComplaint CallerKind `protobuf:"varint,8,opt,name=receiver_complaint,json=receiverComplaint,proto3,enum=nimbara.replication.v1.CallerKind" json:"receiver_complaint,omitempty"`
-	SenderComplaint   CallerKind `protobuf:"varint,9,opt,name=sender_complaint,json=senderComplaint,proto3,enum=nimbara.replication.v1.CallerKind" json:"sender_complaint,omitempty"`
+	ReceiverCallerKind CallerKind `protobuf:"varint,8,opt,name=receiver_caller_kind,json=receiverCallerKind,proto3,enum=nimbara.replication.v1.CallerKind" json:"receiver_caller_kind,omitempty"`
+	SenderCallerKind   CallerKind `protobuf:"varint,9,opt,name=sender_caller_kind,json=senderCallerKind,proto3,enum=nimbara.replication.v1.CallerKind" json:"sender_caller_kind,omitempty"`
 	// The time in which the sender applies one entry.
 	ApplyLatencyNanos int64 `protobuf:"varint,10,opt,name=apply_latency_nanos,json=applyLatencyNanos,proto3" json:"apply_latency_nanos,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The number of callers of receiver_caller_kind, and of sender_caller_kind, that have such a link.
+	ReceiverCallerCount uint32 `protobuf:"varint,11,opt,name=receiver_caller_count,json=receiverCallerCount,proto3" json:"receiver_caller_count,omitempty"`
+	SenderCallerCount   uint32 `protobuf:"varint,12,opt,name=sender_caller_count,json=senderCallerCount,proto3" json:"sender_caller_count,omitempty"`
+	// The sender's own evaluation. Programs of feature version 3 do not set it.
+	Impairment    Impairment `protobuf:"varint,13,opt,name=impairment,proto3,enum=nimbara.replication.v1.Impairment" json:"impairment,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *FitnessReport) Reset() {
@@ -224,23 +295,23 @@ func (x *FitnessReport) GetDisconnectedMembers() []string {
 	return nil
 }
 
-func (x *FitnessReport) GetCutOffCallers() []string {
+func (x *FitnessReport) GetFailingCallers() []string {
 	if x != nil {
-		return x.CutOffCallers
+		return x.FailingCallers
 	}
 	return nil
 }
 
-func (x *FitnessReport) GetReceiverComplaint() CallerKind {
+func (x *FitnessReport) GetReceiverCallerKind() CallerKind {
 	if x != nil {
-		return x.ReceiverComplaint
+		return x.ReceiverCallerKind
 	}
 	return CallerKind_CALLER_KIND_NONE
 }
 
-func (x *FitnessReport) GetSenderComplaint() CallerKind {
+func (x *FitnessReport) GetSenderCallerKind() CallerKind {
 	if x != nil {
-		return x.SenderComplaint
+		return x.SenderCallerKind
 	}
 	return CallerKind_CALLER_KIND_NONE
 }
@@ -250,6 +321,27 @@ func (x *FitnessReport) GetApplyLatencyNanos() int64 {
 		return x.ApplyLatencyNanos
 	}
 	return 0
+}
+
+func (x *FitnessReport) GetReceiverCallerCount() uint32 {
+	if x != nil {
+		return x.ReceiverCallerCount
+	}
+	return 0
+}
+
+func (x *FitnessReport) GetSenderCallerCount() uint32 {
+	if x != nil {
+		return x.SenderCallerCount
+	}
+	return 0
+}
+
+func (x *FitnessReport) GetImpairment() Impairment {
+	if x != nil {
+		return x.Impairment
+	}
+	return Impairment_IMPAIRMENT_NONE
 }
 
 // Probe measures the round trip to a coordinator, and reads its wall clock.
@@ -416,19 +508,24 @@ var File_replicationpb_fitness_proto protoreflect.FileDescriptor
 
 const file_replicationpb_fitness_proto_rawDesc = "" +
 	"\n" +
-	"\x1breplicationpb/fitness.proto\x12\x16nimbara.replication.v1\"\xca\x04\n" +
+	"\x1breplicationpb/fitness.proto\x12\x16nimbara.replication.v1\"\xf9\x05\n" +
 	"\rFitnessReport\x12:\n" +
 	"\x05state\x18\x01 \x01(\x0e2$.nimbara.replication.v1.FitnessStateR\x05state\x12!\n" +
 	"\faccepts_load\x18\x02 \x01(\bR\vacceptsLoad\x12'\n" +
 	"\x0ffollows_control\x18\x03 \x01(\bR\x0efollowsControl\x12,\n" +
 	"\x12sync_latency_nanos\x18\x04 \x01(\x03R\x10syncLatencyNanos\x12:\n" +
 	"\x17other_links_delay_nanos\x18\x05 \x01(\x03H\x00R\x14otherLinksDelayNanos\x88\x01\x01\x121\n" +
-	"\x14disconnected_members\x18\x06 \x03(\tR\x13disconnectedMembers\x12&\n" +
-	"\x0fcut_off_callers\x18\a \x03(\tR\rcutOffCallers\x12Q\n" +
-	"\x12receiver_complaint\x18\b \x01(\x0e2\".nimbara.replication.v1.CallerKindR\x11receiverComplaint\x12M\n" +
-	"\x10sender_complaint\x18\t \x01(\x0e2\".nimbara.replication.v1.CallerKindR\x0fsenderComplaint\x12.\n" +
+	"\x14disconnected_members\x18\x06 \x03(\tR\x13disconnectedMembers\x12'\n" +
+	"\x0ffailing_callers\x18\a \x03(\tR\x0efailingCallers\x12T\n" +
+	"\x14receiver_caller_kind\x18\b \x01(\x0e2\".nimbara.replication.v1.CallerKindR\x12receiverCallerKind\x12P\n" +
+	"\x12sender_caller_kind\x18\t \x01(\x0e2\".nimbara.replication.v1.CallerKindR\x10senderCallerKind\x12.\n" +
 	"\x13apply_latency_nanos\x18\n" +
-	" \x01(\x03R\x11applyLatencyNanosB\x1a\n" +
+	" \x01(\x03R\x11applyLatencyNanos\x122\n" +
+	"\x15receiver_caller_count\x18\v \x01(\rR\x13receiverCallerCount\x12.\n" +
+	"\x13sender_caller_count\x18\f \x01(\rR\x11senderCallerCount\x12B\n" +
+	"\n" +
+	"impairment\x18\r \x01(\x0e2\".nimbara.replication.v1.ImpairmentR\n" +
+	"impairmentB\x1a\n" +
 	"\x18_other_links_delay_nanos\"H\n" +
 	"\x05Probe\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x1d\n" +
@@ -450,7 +547,16 @@ const file_replicationpb_fitness_proto_rawDesc = "" +
 	"CallerKind\x12\x14\n" +
 	"\x10CALLER_KIND_NONE\x10\x00\x12\x16\n" +
 	"\x12CALLER_KIND_WORKER\x10\x01\x12\x17\n" +
-	"\x13CALLER_KIND_GATEWAY\x10\x02B0Z.github.com/nimbara/nimbara/proto/replicationpbb\x06proto3"
+	"\x13CALLER_KIND_GATEWAY\x10\x02*\xc1\x01\n" +
+	"\n" +
+	"Impairment\x12\x13\n" +
+	"\x0fIMPAIRMENT_NONE\x10\x00\x12\x1c\n" +
+	"\x18IMPAIRMENT_STALLED_WRITE\x10\x01\x12\x17\n" +
+	"\x13IMPAIRMENT_UNPROVEN\x10\x02\x12\x1b\n" +
+	"\x17IMPAIRMENT_WORKER_LINKS\x10\x03\x12\x13\n" +
+	"\x0fIMPAIRMENT_SLOW\x10\x04\x12\x1c\n" +
+	"\x18IMPAIRMENT_GATEWAY_LINKS\x10\x05\x12\x17\n" +
+	"\x13IMPAIRMENT_UNUSABLE\x10\x06B0Z.github.com/nimbara/nimbara/proto/replicationpbb\x06proto3"
 
 var (
 	file_replicationpb_fitness_proto_rawDescOnce sync.Once
@@ -464,26 +570,28 @@ func file_replicationpb_fitness_proto_rawDescGZIP() []byte {
 	return file_replicationpb_fitness_proto_rawDescData
 }
 
-var file_replicationpb_fitness_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
+var file_replicationpb_fitness_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
 var file_replicationpb_fitness_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
 var file_replicationpb_fitness_proto_goTypes = []any{
 	(FitnessState)(0),     // 0: nimbara.replication.v1.FitnessState
 	(CallerKind)(0),       // 1: nimbara.replication.v1.CallerKind
-	(*FitnessReport)(nil), // 2: nimbara.replication.v1.FitnessReport
-	(*Probe)(nil),         // 3: nimbara.replication.v1.Probe
-	(*ProbeReply)(nil),    // 4: nimbara.replication.v1.ProbeReply
-	(*Problem)(nil),       // 5: nimbara.replication.v1.Problem
+	(Impairment)(0),       // 2: nimbara.replication.v1.Impairment
+	(*FitnessReport)(nil), // 3: nimbara.replication.v1.FitnessReport
+	(*Probe)(nil),         // 4: nimbara.replication.v1.Probe
+	(*ProbeReply)(nil),    // 5: nimbara.replication.v1.ProbeReply
+	(*Problem)(nil),       // 6: nimbara.replication.v1.Problem
 }
 var file_replicationpb_fitness_proto_depIdxs = []int32{
 	0, // 0: nimbara.replication.v1.FitnessReport.state:type_name -> nimbara.replication.v1.FitnessState
-	1, // 1: nimbara.replication.v1.FitnessReport.receiver_complaint:type_name -> nimbara.replication.v1.CallerKind
-	1, // 2: nimbara.replication.v1.FitnessReport.sender_complaint:type_name -> nimbara.replication.v1.CallerKind
-	3, // 3: nimbara.replication.v1.ProbeReply.probe:type_name -> nimbara.replication.v1.Probe
-	4, // [4:4] is the sub-list for method output_type
-	4, // [4:4] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	1, // 1: nimbara.replication.v1.FitnessReport.receiver_caller_kind:type_name -> nimbara.replication.v1.CallerKind
+	1, // 2: nimbara.replication.v1.FitnessReport.sender_caller_kind:type_name -> nimbara.replication.v1.CallerKind
+	2, // 3: nimbara.replication.v1.FitnessReport.impairment:type_name -> nimbara.replication.v1.Impairment
+	4, // 4: nimbara.replication.v1.ProbeReply.probe:type_name -> nimbara.replication.v1.Probe
+	5, // [5:5] is the sub-list for method output_type
+	5, // [5:5] is the sub-list for method input_type
+	5, // [5:5] is the sub-list for extension type_name
+	5, // [5:5] is the sub-list for extension extendee
+	0, // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_replicationpb_fitness_proto_init() }
@@ -497,7 +605,7 @@ func file_replicationpb_fitness_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_replicationpb_fitness_proto_rawDesc), len(file_replicationpb_fitness_proto_rawDesc)),
-			NumEnums:      2,
+			NumEnums:      3,
 			NumMessages:   4,
 			NumExtensions: 0,
 			NumServices:   0,

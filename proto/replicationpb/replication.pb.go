@@ -79,6 +79,56 @@ func (ReplicaState) EnumDescriptor() ([]byte, []int) {
 	return file_replicationpb_replication_proto_rawDescGZIP(), []int{0}
 }
 
+// VoterTransition marks the voters that differ between the two sets of a joint Configuration.
+type VoterTransition int32
+
+const (
+	VoterTransition_VOTER_TRANSITION_NONE      VoterTransition = 0
+	VoterTransition_VOTER_TRANSITION_PROMOTION VoterTransition = 1
+	VoterTransition_VOTER_TRANSITION_DEMOTION  VoterTransition = 2
+)
+
+// Enum value maps for VoterTransition.
+var (
+	VoterTransition_name = map[int32]string{
+		0: "VOTER_TRANSITION_NONE",
+		1: "VOTER_TRANSITION_PROMOTION",
+		2: "VOTER_TRANSITION_DEMOTION",
+	}
+	VoterTransition_value = map[string]int32{
+		"VOTER_TRANSITION_NONE":      0,
+		"VOTER_TRANSITION_PROMOTION": 1,
+		"VOTER_TRANSITION_DEMOTION":  2,
+	}
+)
+
+func (x VoterTransition) Enum() *VoterTransition {
+	p := new(VoterTransition)
+	*p = x
+	return p
+}
+
+func (x VoterTransition) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (VoterTransition) Descriptor() protoreflect.EnumDescriptor {
+	return file_replicationpb_replication_proto_enumTypes[1].Descriptor()
+}
+
+func (VoterTransition) Type() protoreflect.EnumType {
+	return &file_replicationpb_replication_proto_enumTypes[1]
+}
+
+func (x VoterTransition) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use VoterTransition.Descriptor instead.
+func (VoterTransition) EnumDescriptor() ([]byte, []int) {
+	return file_replicationpb_replication_proto_rawDescGZIP(), []int{1}
+}
+
 type Acknowledgement struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -744,9 +794,11 @@ type Gossip struct {
 	ReplacesUnfitLeader bool           `protobuf:"varint,9,opt,name=replaces_unfit_leader,json=replacesUnfitLeader,proto3" json:"replaces_unfit_leader,omitempty"`
 	Failures            *FailureReport `protobuf:"bytes,10,opt,name=failures,proto3" json:"failures,omitempty"`
 	// The sender accepts no further replica as a substitute.
-	IsLowOnSpace  bool `protobuf:"varint,11,opt,name=is_low_on_space,json=isLowOnSpace,proto3" json:"is_low_on_space,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsLowOnSpace bool `protobuf:"varint,11,opt,name=is_low_on_space,json=isLowOnSpace,proto3" json:"is_low_on_space,omitempty"`
+	// The age of the sender's oldest unfinished log write or application of entries.
+	DiskStallTicks int64 `protobuf:"varint,12,opt,name=disk_stall_ticks,json=diskStallTicks,proto3" json:"disk_stall_ticks,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Gossip) Reset() {
@@ -854,6 +906,13 @@ func (x *Gossip) GetIsLowOnSpace() bool {
 		return x.IsLowOnSpace
 	}
 	return false
+}
+
+func (x *Gossip) GetDiskStallTicks() int64 {
+	if x != nil {
+		return x.DiskStallTicks
+	}
+	return 0
 }
 
 // FailureReport lists the members whose Member.is_failed the sender would change.
@@ -1390,7 +1449,10 @@ type Replica struct {
 	Member  string `protobuf:"bytes,2,opt,name=member,proto3" json:"member,omitempty"`
 	IsVoter bool   `protobuf:"varint,3,opt,name=is_voter,json=isVoter,proto3" json:"is_voter,omitempty"`
 	// Only this incarnation of the member may create the replica.
-	Incarnation   uint64 `protobuf:"fixed64,4,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	Incarnation uint64 `protobuf:"fixed64,4,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	// Set only on a voter, from feature version 4 on. The configuration is then joint: a quorum is a majority of
+	// the voters without the promoted ones, and also of those without the demoted ones.
+	Transition    VoterTransition `protobuf:"varint,5,opt,name=transition,proto3,enum=nimbara.replication.v1.VoterTransition" json:"transition,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1451,6 +1513,13 @@ func (x *Replica) GetIncarnation() uint64 {
 		return x.Incarnation
 	}
 	return 0
+}
+
+func (x *Replica) GetTransition() VoterTransition {
+	if x != nil {
+		return x.Transition
+	}
+	return VoterTransition_VOTER_TRANSITION_NONE
 }
 
 // Configuration lists the replicas of one group, at most one per member.
@@ -2278,7 +2347,7 @@ const file_replicationpb_replication_proto_rawDesc = "" +
 	"\n" +
 	"replica_id\x18\x02 \x01(\x04R\treplicaId\x12\x14\n" +
 	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12\x12\n" +
-	"\x04term\x18\x04 \x01(\x04R\x04term\"\xaf\x04\n" +
+	"\x04term\x18\x04 \x01(\x04R\x04term\"\xd9\x04\n" +
 	"\x06Gossip\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12'\n" +
@@ -2293,7 +2362,8 @@ const file_replicationpb_replication_proto_rawDesc = "" +
 	"\x15replaces_unfit_leader\x18\t \x01(\bR\x13replacesUnfitLeader\x12A\n" +
 	"\bfailures\x18\n" +
 	" \x01(\v2%.nimbara.replication.v1.FailureReportR\bfailures\x12%\n" +
-	"\x0fis_low_on_space\x18\v \x01(\bR\fisLowOnSpace\"\x8d\x01\n" +
+	"\x0fis_low_on_space\x18\v \x01(\bR\fisLowOnSpace\x12(\n" +
+	"\x10disk_stall_ticks\x18\f \x01(\x03R\x0ediskStallTicks\"\x8d\x01\n" +
 	"\rFailureReport\x12*\n" +
 	"\x11timed_out_members\x18\x01 \x03(\tR\x0ftimedOutMembers\x12+\n" +
 	"\x11recovered_members\x18\x02 \x03(\tR\x10recoveredMembers\x12#\n" +
@@ -2345,12 +2415,15 @@ const file_replicationpb_replication_proto_rawDesc = "" +
 	"match_term\x18\x05 \x01(\x04R\tmatchTerm\" \n" +
 	"\n" +
 	"Nomination\x12\x12\n" +
-	"\x04term\x18\x01 \x01(\x04R\x04term\"n\n" +
+	"\x04term\x18\x01 \x01(\x04R\x04term\"\xb7\x01\n" +
 	"\aReplica\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
 	"\x06member\x18\x02 \x01(\tR\x06member\x12\x19\n" +
 	"\bis_voter\x18\x03 \x01(\bR\aisVoter\x12 \n" +
-	"\vincarnation\x18\x04 \x01(\x06R\vincarnation\"\xdb\x01\n" +
+	"\vincarnation\x18\x04 \x01(\x06R\vincarnation\x12G\n" +
+	"\n" +
+	"transition\x18\x05 \x01(\x0e2'.nimbara.replication.v1.VoterTransitionR\n" +
+	"transition\"\xdb\x01\n" +
 	"\rConfiguration\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x12\n" +
@@ -2433,7 +2506,11 @@ const file_replicationpb_replication_proto_rawDesc = "" +
 	"\x15REPLICA_STATE_LEARNER\x10\x02\x12\x1a\n" +
 	"\x16REPLICA_STATE_FOLLOWER\x10\x03\x12\x1b\n" +
 	"\x17REPLICA_STATE_CANDIDATE\x10\x04\x12\x18\n" +
-	"\x14REPLICA_STATE_LEADER\x10\x052\xce\x01\n" +
+	"\x14REPLICA_STATE_LEADER\x10\x05*k\n" +
+	"\x0fVoterTransition\x12\x19\n" +
+	"\x15VOTER_TRANSITION_NONE\x10\x00\x12\x1e\n" +
+	"\x1aVOTER_TRANSITION_PROMOTION\x10\x01\x12\x1d\n" +
+	"\x19VOTER_TRANSITION_DEMOTION\x10\x022\xce\x01\n" +
 	"\vReplication\x12]\n" +
 	"\bExchange\x12$.nimbara.replication.v1.MessageBatch\x1a'.nimbara.replication.v1.Acknowledgement(\x010\x01\x12`\n" +
 	"\fSendSnapshot\x12%.nimbara.replication.v1.SnapshotChunk\x1a'.nimbara.replication.v1.Acknowledgement(\x01B0Z.github.com/nimbara/nimbara/proto/replicationpbb\x06proto3"
@@ -2450,81 +2527,83 @@ func file_replicationpb_replication_proto_rawDescGZIP() []byte {
 	return file_replicationpb_replication_proto_rawDescData
 }
 
-var file_replicationpb_replication_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
+var file_replicationpb_replication_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
 var file_replicationpb_replication_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
 var file_replicationpb_replication_proto_goTypes = []any{
 	(ReplicaState)(0),       // 0: nimbara.replication.v1.ReplicaState
-	(*Acknowledgement)(nil), // 1: nimbara.replication.v1.Acknowledgement
-	(*Hello)(nil),           // 2: nimbara.replication.v1.Hello
-	(*MessageBatch)(nil),    // 3: nimbara.replication.v1.MessageBatch
-	(*Envelope)(nil),        // 4: nimbara.replication.v1.Envelope
-	(*Signal)(nil),          // 5: nimbara.replication.v1.Signal
-	(*TermQuery)(nil),       // 6: nimbara.replication.v1.TermQuery
-	(*TermReport)(nil),      // 7: nimbara.replication.v1.TermReport
-	(*ReplicaTerm)(nil),     // 8: nimbara.replication.v1.ReplicaTerm
-	(*Gossip)(nil),          // 9: nimbara.replication.v1.Gossip
-	(*FailureReport)(nil),   // 10: nimbara.replication.v1.FailureReport
-	(*GroupReport)(nil),     // 11: nimbara.replication.v1.GroupReport
-	(*Poll)(nil),            // 12: nimbara.replication.v1.Poll
-	(*PollReply)(nil),       // 13: nimbara.replication.v1.PollReply
-	(*Grant)(nil),           // 14: nimbara.replication.v1.Grant
-	(*Nomination)(nil),      // 15: nimbara.replication.v1.Nomination
-	(*Replica)(nil),         // 16: nimbara.replication.v1.Replica
-	(*Configuration)(nil),   // 17: nimbara.replication.v1.Configuration
-	(*Member)(nil),          // 18: nimbara.replication.v1.Member
-	(*Assignment)(nil),      // 19: nimbara.replication.v1.Assignment
-	(*Substitution)(nil),    // 20: nimbara.replication.v1.Substitution
-	(*Membership)(nil),      // 21: nimbara.replication.v1.Membership
-	(*AppliedState)(nil),    // 22: nimbara.replication.v1.AppliedState
-	(*ReplicaRecord)(nil),   // 23: nimbara.replication.v1.ReplicaRecord
-	(*LogHeader)(nil),       // 24: nimbara.replication.v1.LogHeader
-	(*SnapshotHeader)(nil),  // 25: nimbara.replication.v1.SnapshotHeader
-	(*SnapshotChunk)(nil),   // 26: nimbara.replication.v1.SnapshotChunk
-	(*Probe)(nil),           // 27: nimbara.replication.v1.Probe
-	(*ProbeReply)(nil),      // 28: nimbara.replication.v1.ProbeReply
-	(*FitnessReport)(nil),   // 29: nimbara.replication.v1.FitnessReport
+	(VoterTransition)(0),    // 1: nimbara.replication.v1.VoterTransition
+	(*Acknowledgement)(nil), // 2: nimbara.replication.v1.Acknowledgement
+	(*Hello)(nil),           // 3: nimbara.replication.v1.Hello
+	(*MessageBatch)(nil),    // 4: nimbara.replication.v1.MessageBatch
+	(*Envelope)(nil),        // 5: nimbara.replication.v1.Envelope
+	(*Signal)(nil),          // 6: nimbara.replication.v1.Signal
+	(*TermQuery)(nil),       // 7: nimbara.replication.v1.TermQuery
+	(*TermReport)(nil),      // 8: nimbara.replication.v1.TermReport
+	(*ReplicaTerm)(nil),     // 9: nimbara.replication.v1.ReplicaTerm
+	(*Gossip)(nil),          // 10: nimbara.replication.v1.Gossip
+	(*FailureReport)(nil),   // 11: nimbara.replication.v1.FailureReport
+	(*GroupReport)(nil),     // 12: nimbara.replication.v1.GroupReport
+	(*Poll)(nil),            // 13: nimbara.replication.v1.Poll
+	(*PollReply)(nil),       // 14: nimbara.replication.v1.PollReply
+	(*Grant)(nil),           // 15: nimbara.replication.v1.Grant
+	(*Nomination)(nil),      // 16: nimbara.replication.v1.Nomination
+	(*Replica)(nil),         // 17: nimbara.replication.v1.Replica
+	(*Configuration)(nil),   // 18: nimbara.replication.v1.Configuration
+	(*Member)(nil),          // 19: nimbara.replication.v1.Member
+	(*Assignment)(nil),      // 20: nimbara.replication.v1.Assignment
+	(*Substitution)(nil),    // 21: nimbara.replication.v1.Substitution
+	(*Membership)(nil),      // 22: nimbara.replication.v1.Membership
+	(*AppliedState)(nil),    // 23: nimbara.replication.v1.AppliedState
+	(*ReplicaRecord)(nil),   // 24: nimbara.replication.v1.ReplicaRecord
+	(*LogHeader)(nil),       // 25: nimbara.replication.v1.LogHeader
+	(*SnapshotHeader)(nil),  // 26: nimbara.replication.v1.SnapshotHeader
+	(*SnapshotChunk)(nil),   // 27: nimbara.replication.v1.SnapshotChunk
+	(*Probe)(nil),           // 28: nimbara.replication.v1.Probe
+	(*ProbeReply)(nil),      // 29: nimbara.replication.v1.ProbeReply
+	(*FitnessReport)(nil),   // 30: nimbara.replication.v1.FitnessReport
 }
 var file_replicationpb_replication_proto_depIdxs = []int32{
-	2,  // 0: nimbara.replication.v1.MessageBatch.hello:type_name -> nimbara.replication.v1.Hello
-	4,  // 1: nimbara.replication.v1.MessageBatch.envelopes:type_name -> nimbara.replication.v1.Envelope
-	5,  // 2: nimbara.replication.v1.Envelope.signal:type_name -> nimbara.replication.v1.Signal
-	9,  // 3: nimbara.replication.v1.Signal.gossip:type_name -> nimbara.replication.v1.Gossip
-	12, // 4: nimbara.replication.v1.Signal.poll:type_name -> nimbara.replication.v1.Poll
-	13, // 5: nimbara.replication.v1.Signal.poll_reply:type_name -> nimbara.replication.v1.PollReply
-	14, // 6: nimbara.replication.v1.Signal.grant:type_name -> nimbara.replication.v1.Grant
-	15, // 7: nimbara.replication.v1.Signal.nomination:type_name -> nimbara.replication.v1.Nomination
-	27, // 8: nimbara.replication.v1.Signal.probe:type_name -> nimbara.replication.v1.Probe
-	28, // 9: nimbara.replication.v1.Signal.probe_reply:type_name -> nimbara.replication.v1.ProbeReply
-	6,  // 10: nimbara.replication.v1.Signal.term_query:type_name -> nimbara.replication.v1.TermQuery
-	7,  // 11: nimbara.replication.v1.Signal.term_report:type_name -> nimbara.replication.v1.TermReport
-	8,  // 12: nimbara.replication.v1.TermReport.terms:type_name -> nimbara.replication.v1.ReplicaTerm
-	21, // 13: nimbara.replication.v1.Gossip.membership:type_name -> nimbara.replication.v1.Membership
-	11, // 14: nimbara.replication.v1.Gossip.groups:type_name -> nimbara.replication.v1.GroupReport
-	29, // 15: nimbara.replication.v1.Gossip.fitness:type_name -> nimbara.replication.v1.FitnessReport
-	10, // 16: nimbara.replication.v1.Gossip.failures:type_name -> nimbara.replication.v1.FailureReport
+	3,  // 0: nimbara.replication.v1.MessageBatch.hello:type_name -> nimbara.replication.v1.Hello
+	5,  // 1: nimbara.replication.v1.MessageBatch.envelopes:type_name -> nimbara.replication.v1.Envelope
+	6,  // 2: nimbara.replication.v1.Envelope.signal:type_name -> nimbara.replication.v1.Signal
+	10, // 3: nimbara.replication.v1.Signal.gossip:type_name -> nimbara.replication.v1.Gossip
+	13, // 4: nimbara.replication.v1.Signal.poll:type_name -> nimbara.replication.v1.Poll
+	14, // 5: nimbara.replication.v1.Signal.poll_reply:type_name -> nimbara.replication.v1.PollReply
+	15, // 6: nimbara.replication.v1.Signal.grant:type_name -> nimbara.replication.v1.Grant
+	16, // 7: nimbara.replication.v1.Signal.nomination:type_name -> nimbara.replication.v1.Nomination
+	28, // 8: nimbara.replication.v1.Signal.probe:type_name -> nimbara.replication.v1.Probe
+	29, // 9: nimbara.replication.v1.Signal.probe_reply:type_name -> nimbara.replication.v1.ProbeReply
+	7,  // 10: nimbara.replication.v1.Signal.term_query:type_name -> nimbara.replication.v1.TermQuery
+	8,  // 11: nimbara.replication.v1.Signal.term_report:type_name -> nimbara.replication.v1.TermReport
+	9,  // 12: nimbara.replication.v1.TermReport.terms:type_name -> nimbara.replication.v1.ReplicaTerm
+	22, // 13: nimbara.replication.v1.Gossip.membership:type_name -> nimbara.replication.v1.Membership
+	12, // 14: nimbara.replication.v1.Gossip.groups:type_name -> nimbara.replication.v1.GroupReport
+	30, // 15: nimbara.replication.v1.Gossip.fitness:type_name -> nimbara.replication.v1.FitnessReport
+	11, // 16: nimbara.replication.v1.Gossip.failures:type_name -> nimbara.replication.v1.FailureReport
 	0,  // 17: nimbara.replication.v1.GroupReport.state:type_name -> nimbara.replication.v1.ReplicaState
-	17, // 18: nimbara.replication.v1.GroupReport.configuration:type_name -> nimbara.replication.v1.Configuration
-	17, // 19: nimbara.replication.v1.PollReply.configuration:type_name -> nimbara.replication.v1.Configuration
-	17, // 20: nimbara.replication.v1.PollReply.later_configurations:type_name -> nimbara.replication.v1.Configuration
-	16, // 21: nimbara.replication.v1.Configuration.replicas:type_name -> nimbara.replication.v1.Replica
-	20, // 22: nimbara.replication.v1.Assignment.substitutions:type_name -> nimbara.replication.v1.Substitution
-	18, // 23: nimbara.replication.v1.Membership.members:type_name -> nimbara.replication.v1.Member
-	19, // 24: nimbara.replication.v1.Membership.assignments:type_name -> nimbara.replication.v1.Assignment
-	17, // 25: nimbara.replication.v1.AppliedState.configuration:type_name -> nimbara.replication.v1.Configuration
-	21, // 26: nimbara.replication.v1.AppliedState.membership:type_name -> nimbara.replication.v1.Membership
-	22, // 27: nimbara.replication.v1.ReplicaRecord.state:type_name -> nimbara.replication.v1.AppliedState
-	17, // 28: nimbara.replication.v1.ReplicaRecord.tombstone:type_name -> nimbara.replication.v1.Configuration
-	22, // 29: nimbara.replication.v1.SnapshotHeader.state:type_name -> nimbara.replication.v1.AppliedState
-	2,  // 30: nimbara.replication.v1.SnapshotChunk.hello:type_name -> nimbara.replication.v1.Hello
-	3,  // 31: nimbara.replication.v1.Replication.Exchange:input_type -> nimbara.replication.v1.MessageBatch
-	26, // 32: nimbara.replication.v1.Replication.SendSnapshot:input_type -> nimbara.replication.v1.SnapshotChunk
-	1,  // 33: nimbara.replication.v1.Replication.Exchange:output_type -> nimbara.replication.v1.Acknowledgement
-	1,  // 34: nimbara.replication.v1.Replication.SendSnapshot:output_type -> nimbara.replication.v1.Acknowledgement
-	33, // [33:35] is the sub-list for method output_type
-	31, // [31:33] is the sub-list for method input_type
-	31, // [31:31] is the sub-list for extension type_name
-	31, // [31:31] is the sub-list for extension extendee
-	0,  // [0:31] is the sub-list for field type_name
+	18, // 18: nimbara.replication.v1.GroupReport.configuration:type_name -> nimbara.replication.v1.Configuration
+	18, // 19: nimbara.replication.v1.PollReply.configuration:type_name -> nimbara.replication.v1.Configuration
+	18, // 20: nimbara.replication.v1.PollReply.later_configurations:type_name -> nimbara.replication.v1.Configuration
+	1,  // 21: nimbara.replication.v1.Replica.transition:type_name -> nimbara.replication.v1.VoterTransition
+	17, // 22: nimbara.replication.v1.Configuration.replicas:type_name -> nimbara.replication.v1.Replica
+	21, // 23: nimbara.replication.v1.Assignment.substitutions:type_name -> nimbara.replication.v1.Substitution
+	19, // 24: nimbara.replication.v1.Membership.members:type_name -> nimbara.replication.v1.Member
+	20, // 25: nimbara.replication.v1.Membership.assignments:type_name -> nimbara.replication.v1.Assignment
+	18, // 26: nimbara.replication.v1.AppliedState.configuration:type_name -> nimbara.replication.v1.Configuration
+	22, // 27: nimbara.replication.v1.AppliedState.membership:type_name -> nimbara.replication.v1.Membership
+	23, // 28: nimbara.replication.v1.ReplicaRecord.state:type_name -> nimbara.replication.v1.AppliedState
+	18, // 29: nimbara.replication.v1.ReplicaRecord.tombstone:type_name -> nimbara.replication.v1.Configuration
+	23, // 30: nimbara.replication.v1.SnapshotHeader.state:type_name -> nimbara.replication.v1.AppliedState
+	3,  // 31: nimbara.replication.v1.SnapshotChunk.hello:type_name -> nimbara.replication.v1.Hello
+	4,  // 32: nimbara.replication.v1.Replication.Exchange:input_type -> nimbara.replication.v1.MessageBatch
+	27, // 33: nimbara.replication.v1.Replication.SendSnapshot:input_type -> nimbara.replication.v1.SnapshotChunk
+	2,  // 34: nimbara.replication.v1.Replication.Exchange:output_type -> nimbara.replication.v1.Acknowledgement
+	2,  // 35: nimbara.replication.v1.Replication.SendSnapshot:output_type -> nimbara.replication.v1.Acknowledgement
+	34, // [34:36] is the sub-list for method output_type
+	32, // [32:34] is the sub-list for method input_type
+	32, // [32:32] is the sub-list for extension type_name
+	32, // [32:32] is the sub-list for extension extendee
+	0,  // [0:32] is the sub-list for field type_name
 }
 
 func init() { file_replicationpb_replication_proto_init() }
@@ -2550,7 +2629,7 @@ func file_replicationpb_replication_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_replicationpb_replication_proto_rawDesc), len(file_replicationpb_replication_proto_rawDesc)),
-			NumEnums:      1,
+			NumEnums:      2,
 			NumMessages:   26,
 			NumExtensions: 0,
 			NumServices:   1,

@@ -1,12 +1,13 @@
 package consensus
 
 import (
+	"cmp"
 	"slices"
+	"time"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/nimbara/nimbara/internal/replication/fitness"
 	pb "github.com/nimbara/nimbara/proto/replicationpb"
 )
 
@@ -35,18 +36,19 @@ const (
 // balanceLeaders transfers every leadership that this node must give up, or else one for balance.
 func (n *Node) balanceLeaders() {
 	var peerLoads memberLoads
+	nodeRank := n.getDemotedRank()
 	isTransferring := false
 	for _, g := range n.groups {
 		if g.leadership == nil {
 			continue
 		}
-		if g.isLogOpen() && (g.mustHandOver() || fitness.IsDemoted(n.judge.GetState())) {
+		if rank := g.getLeaderRank(nodeRank); rank != (leaderRank{}) && g.isLogOpen() {
 			if peerLoads == nil {
 				peerLoads = n.getPeerLoads()
 			}
-			g.handOver(peerLoads)
+			g.handOver(rank, peerLoads)
 		}
-		isTransferring = isTransferring || g.raft.BasicStatus().LeadTransferee != raft.None
+		isTransferring = isTransferring || g.isTransferring()
 	}
 	if isTransferring || n.tickCount%balanceTicks != 0 {
 		return
@@ -54,49 +56,35 @@ func (n *Node) balanceLeaders() {
 	n.transferLoad()
 }
 
-// mustHandOver reports whether a member that is not fit can be a better leader.
-func (g *group) mustHandOver() bool { return g.isLeaving() || g.isLogStalled(stalledWriteTicks) }
-
-func (g *group) isLeaving() bool {
-	n := g.node
-	return n.isDraining || n.membership != nil && g.getIntendedRole(n.name) != roleVoter
-}
-
-// handOver transfers the leadership if there is a successor, and adds its load to peerLoads.
-func (g *group) handOver(peerLoads memberLoads) {
-	n := g.node
-	successor := g.chooseSuccessor(peerLoads, n.isFit)
-	if successor == nil && g.mustHandOver() {
-		successor = g.chooseSuccessor(peerLoads, func(member string) bool {
-			return n.IsReachable(member) && (g.isLeaving() || n.replacesStalledLeader(member))
-		})
-	}
-	if successor == nil && n.isCutOffFromCallers() {
-		successor = g.chooseVoter(peerLoads, n.replacesUnfitLeader)
-	}
-	if successor == nil && n.isCutOffFromGateways() {
-		successor = g.chooseSuccessor(peerLoads, n.isOnProbation)
-	}
-	if successor != nil {
+// handOver transfers the leadership if a voter ranks lower than rank, and adds the group's load to peerLoads.
+func (g *group) handOver(rank leaderRank, peerLoads memberLoads) {
+	if successor := g.chooseSuccessor(peerLoads, g.node.ranksBelow(rank)); successor != nil {
 		peerLoads[successor.Member] += g.getLoad()
 		g.transferLeadership(successor)
 	}
 }
 
-// replacesStalledLeader reports whether member would serve a group and keep it. A member on probation
-// returns it unless this node is demoted too. Without a successor, mustStepDown applies to a hung disk.
-func (n *Node) replacesStalledLeader(member string) bool {
-	return !fitness.IsDemoted(n.getFitnessState(member)) || n.isOnProbation(member) && fitness.IsDemoted(n.judge.GetState())
-}
-
-func (n *Node) isOnProbation(member string) bool {
-	return n.getFitnessState(member) == pb.FitnessState_FITNESS_STATE_PROBATION
+func (n *Node) ranksBelow(rank leaderRank) func(member string) bool {
+	return func(member string) bool { return n.getSuccessorRank(member).compare(rank) < 0 }
 }
 
 func (g *group) transferLeadership(successor *pb.Replica) {
 	g.logger.Info("transferring leadership", "member", successor.Member)
 	g.raft.TransferLeader(successor.Id)
 	g.markChanged()
+}
+
+func (g *group) isTransferring() bool {
+	return g.raft.BasicStatus().LeadTransferee != raft.None || g.node.tickCount < g.leadership.transferEndTick
+}
+
+// awaitSuccessor extends a transfer beyond Raft's fixed timeout, because member requests votes only after a sync.
+// A further entry would make its log outdated, and a second successor would split the vote.
+func (g *group) awaitSuccessor(member string) {
+	if g.leadership != nil {
+		syncLatency := time.Duration(g.node.getGossip(member).GetFitness().GetSyncLatencyNanos())
+		g.leadership.transferEndTick = g.node.tickCount + getElectionSyncTicks(syncLatency)
+	}
 }
 
 func (g *group) getWriteAgeTicks() int64 {
@@ -149,31 +137,6 @@ func (g *group) isDiskBehind() bool {
 
 func (g *group) isDiskHung() bool { return g.getWriteAgeTicks() >= stepDownTicks }
 
-// isCutOffFromCallers selects the one cause of unfitness that justifies an election on slow disks, which takes
-// about 10 syncs. Slow disks alone can cause the symptoms of the others.
-func (n *Node) isCutOffFromCallers() bool {
-	return slices.ContainsFunc(n.judge.ListUnfitReasons(), func(reason *pb.Problem) bool {
-		return reason.Cause == string(fitness.CauseCallerLink)
-	})
-}
-
-// isCutOffFromGateways justifies a successor on probation. A worker's complaint does not: this node still
-// serves the gateways, and a successor that relapses cannot return the group to an unfit member.
-func (n *Node) isCutOffFromGateways() bool {
-	for _, report := range n.listFitnessReports() {
-		if len(report.CutOffCallers) > 0 && report.ReceiverComplaint != pb.CallerKind_CALLER_KIND_WORKER {
-			return n.isCutOffFromCallers()
-		}
-	}
-	return false
-}
-
-// replacesUnfitLeader also holds for a member that declines leaderships for its disk. A fit member's disk
-// is about as fast as most others, so waiting for a faster one could last as long as all are slow.
-func (n *Node) replacesUnfitLeader(member string) bool {
-	return n.isFit(member) && n.getGossip(member).GetReplacesUnfitLeader()
-}
-
 // isResponsive is false for a failed member before its groups have been taken over,
 // which makes it look underloaded. A transfer to it would block writes for checkQuorumTicks.
 func (n *Node) isResponsive(member string) bool {
@@ -184,15 +147,12 @@ func (n *Node) isResponsive(member string) bool {
 	return n.tickCount-known.lastGossipTick < leaderLeaseTicks && n.isConnected(member)
 }
 
-// chooseSuccessor is chooseVoter among the members that do not decline leaderships.
-func (g *group) chooseSuccessor(peerLoads memberLoads, isEligible func(member string) bool) *pb.Replica {
-	return g.chooseVoter(peerLoads, func(member string) bool {
-		return !g.node.getGossip(member).GetDeclinesLeadership() && isEligible(member)
-	})
-}
-
-// chooseVoter returns the healthy voter with the lowest load among the eligible members, or nil.
-func (g *group) chooseVoter(peerLoads memberLoads, isEligible func(member string) bool) (successor *pb.Replica) {
+// chooseSuccessor returns the eligible, healthy voter with the lowest rank, and then the lowest load, or nil.
+func (g *group) chooseSuccessor(peerLoads memberLoads, isEligible func(member string) bool) (successor *pb.Replica) {
+	compareMembers := func(left, right string) int {
+		rankOrder := g.node.getSuccessorRank(left).compare(g.node.getSuccessorRank(right))
+		return cmp.Or(rankOrder, cmp.Compare(peerLoads[left], peerLoads[right]))
+	}
 	progress := g.getProgress()
 	for _, replica := range g.applied.Configuration.Replicas {
 		member := replica.Member
@@ -200,7 +160,7 @@ func (g *group) chooseVoter(peerLoads memberLoads, isEligible func(member string
 		if !isVoter || !g.node.isResponsive(member) || !g.isHealthy(replica, progress) || !isEligible(member) {
 			continue
 		}
-		if successor == nil || peerLoads[member] < peerLoads[successor.Member] {
+		if successor == nil || compareMembers(member, successor.Member) < 0 {
 			successor = replica
 		}
 	}
@@ -213,6 +173,6 @@ func (n *Node) CanHandOver() bool {
 		if g.leadership == nil {
 			return len(g.proposals) > 0
 		}
-		return g.chooseSuccessor(nil, n.IsReachable) != nil
+		return g.chooseSuccessor(nil, n.ranksBelow(leavingRank)) != nil
 	})
 }

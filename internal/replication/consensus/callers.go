@@ -12,7 +12,7 @@ import (
 const (
 	// callerReportTicks is the lifetime of a caller's report, which covers several report intervals.
 	callerReportTicks = 30
-	// maxNamedCallers bounds FitnessReport.cut_off_callers.
+	// maxNamedCallers bounds FitnessReport.failing_callers.
 	maxNamedCallers = 4
 )
 
@@ -21,6 +21,14 @@ type callerReport struct {
 	kind               pb.CallerKind
 	unreachableMembers []string
 	expiryTick         int64
+}
+
+// badCallerLinks describes the callers of one kind that have a bad link to one member. The zero value is none.
+type badCallerLinks struct {
+	kind        pb.CallerKind
+	callerCount uint32
+	// callerNames has at most maxNamedCallers elements.
+	callerNames []string
 }
 
 // RecordCallerReport replaces the list of members to which caller, a gateway or a worker, has a bad link.
@@ -34,53 +42,68 @@ func (n *Node) expireCallerReports() {
 	})
 }
 
-// listCutOffCallers returns, for each member that more callers fail to reach than the median member,
-// some of those callers, gateways first. So a caller that reaches only a minority makes none unfit.
-func (n *Node) listCutOffCallers() map[string][]string {
-	callers := map[string][]string{}
+// listBadCallerLinks returns the links that the node reports to each member: those of gateways, or else of workers.
+func (n *Node) listBadCallerLinks() map[string]badCallerLinks {
+	links := n.listBadLinksOfKind(pb.CallerKind_CALLER_KIND_WORKER)
+	maps.Copy(links, n.listBadLinksOfKind(pb.CallerKind_CALLER_KIND_GATEWAY))
+	return links
+}
+
+// listBadLinksOfKind has the members that more callers of kind fail to reach than the median member, so a caller that
+// reaches only a minority makes none unfit. Each gateway has its own customers, but any worker can take a shard's
+// work. So workers count only if at least half of them fail.
+func (n *Node) listBadLinksOfKind(kind pb.CallerKind) map[string]badCallerLinks {
+	callerNames := map[string][]string{}
+	reporterCount := 0
 	for caller, report := range n.callerReports {
-		for _, member := range report.unreachableMembers {
-			callers[member] = append(callers[member], caller)
-		}
-	}
-	counts := []int{len(callers[n.name])}
-	for member := range n.listFitnessReports() {
-		counts = append(counts, len(callers[member]))
-	}
-	typicalCount := latency.FindLowerMedian(counts)
-	for member, names := range callers {
-		if len(names) <= typicalCount {
-			delete(callers, member)
+		if report.kind != kind {
 			continue
 		}
-		slices.SortFunc(names, func(left, right string) int {
-			kindOrder := cmp.Compare(n.callerReports[right].kind, n.callerReports[left].kind)
-			return cmp.Or(kindOrder, cmp.Compare(left, right))
-		})
-		callers[member] = names[:min(len(names), maxNamedCallers)]
-	}
-	return callers
-}
-
-// findComplaint returns the most important kind of caller that is cut off from the node, and some of those callers.
-func (n *Node) findComplaint() (kind pb.CallerKind, callers []string) {
-	for _, report := range n.listFitnessReports() {
-		if len(report.CutOffCallers) > 0 && report.ReceiverComplaint > kind {
-			kind = report.ReceiverComplaint
-			callers = report.CutOffCallers
+		reporterCount++
+		for _, member := range report.unreachableMembers {
+			callerNames[member] = append(callerNames[member], caller)
 		}
 	}
-	return kind, callers
+	callerCounts := []int{len(callerNames[n.name])}
+	for member := range n.listFitnessReports() {
+		callerCounts = append(callerCounts, len(callerNames[member]))
+	}
+	minCallerCount := latency.FindLowerMedian(callerCounts) + 1
+	if kind == pb.CallerKind_CALLER_KIND_WORKER {
+		minCallerCount = max(minCallerCount, (reporterCount+1)/2)
+	}
+	links := map[string]badCallerLinks{}
+	for member, names := range callerNames {
+		if len(names) >= minCallerCount {
+			slices.Sort(names)
+			links[member] = badCallerLinks{kind, uint32(len(names)), names[:min(len(names), maxNamedCallers)]}
+		}
+	}
+	return links
 }
 
-// mayYieldToComplaint lets complaints demote a minority of the members, and at most half of the running ones.
+// findOwnBadCallerLinks returns the worst that a peer reports about the node. The node cannot measure them,
+// because it receives nothing from those callers.
+func (n *Node) findOwnBadCallerLinks() (worst badCallerLinks) {
+	for _, report := range n.listFitnessReports() {
+		order := cmp.Or(
+			cmp.Compare(report.ReceiverCallerKind, worst.kind), cmp.Compare(report.ReceiverCallerCount, worst.callerCount),
+		)
+		if order > 0 {
+			worst = badCallerLinks{report.ReceiverCallerKind, report.ReceiverCallerCount, report.FailingCallers}
+		}
+	}
+	return worst
+}
+
+// mayYieldToCallers lets callers' links demote a minority of the members, and at most half of the running ones.
 // Each member hears other callers, so the limit needs a common order: by the kind of caller, then by name.
-func (n *Node) mayYieldToComplaint(kind pb.CallerKind) bool {
+func (n *Node) mayYieldToCallers(kind pb.CallerKind) bool {
 	runningCount := 1
 	precedingCount := 0
 	for member, report := range n.listFitnessReports() {
 		runningCount++
-		if report.SenderComplaint > kind || report.SenderComplaint == kind && member < n.name {
+		if report.SenderCallerKind > kind || report.SenderCallerKind == kind && member < n.name {
 			precedingCount++
 		}
 	}

@@ -46,17 +46,7 @@ func getPosition(configuration *pb.Configuration) position {
 }
 
 func (g *group) isSoleVoter(configuration *pb.Configuration) bool {
-	return getQuorumSize(configuration) == 1 && findReplica(configuration, g.replicaID).GetIsVoter()
-}
-
-func getQuorumSize(configuration *pb.Configuration) int {
-	voterCount := 0
-	for _, replica := range configuration.GetReplicas() {
-		if replica.IsVoter {
-			voterCount++
-		}
-	}
-	return voterCount/2 + 1
+	return countVoters(configuration) == 1 && findReplica(configuration, g.replicaID).GetIsVoter()
 }
 
 // getCommittedConfiguration includes committed entries that are not applied yet.
@@ -103,8 +93,17 @@ func (g *group) previewState(index uint64) *pb.AppliedState {
 }
 
 // applyConfiguration passes the difference between two configurations to Raft.
-// Removals come last, so that there is always a voter.
 func (g *group) applyConfiguration(previous, next *pb.Configuration) {
+	g.node.isGossipDue = true
+	if isJoint(previous) {
+		g.raft.ApplyConfChange(&raftpb.ConfChangeV2{})
+		previous = completeTransitions(previous) // It differs from next only after an override.
+	}
+	if isJoint(next) {
+		g.raft.ApplyConfChange(convertToJointChange(next))
+		return
+	}
+	// Removals come last, so that there is always a voter.
 	applyChange := func(kind raftpb.ConfChangeType, id uint64) {
 		g.raft.ApplyConfChange(&raftpb.ConfChange{Type: kind.Enum(), NodeId: new(id)})
 	}
@@ -122,7 +121,6 @@ func (g *group) applyConfiguration(previous, next *pb.Configuration) {
 			applyChange(raftpb.ConfChangeRemoveNode, replica.Id)
 		}
 	}
-	g.node.isGossipDue = true
 }
 
 // senderTable maps the IDs of the replicas that have sent messages to their

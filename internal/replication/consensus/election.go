@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"slices"
+	"time"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
@@ -53,8 +54,13 @@ func (g *group) awaitElection() {
 	g.election.electionCount = min(g.election.electionCount+1, maxCampaignBackoff)
 	ticks := campaignRetryTicks << g.election.electionCount
 	// The other voters' responses wait for their disks, which are probably as slow as this one.
-	syncTicks := min(int(g.node.syncLatency.GetLatency()/TickInterval), stepDownTicks)
-	g.election.remainingTicks = ticks + g.node.random.IntN(ticks) + 2*syncTicks
+	syncTicks := int(getElectionSyncTicks(g.node.syncLatency.GetLatency()))
+	g.election.remainingTicks = ticks + g.node.random.IntN(ticks) + syncTicks
+}
+
+// getElectionSyncTicks returns how long a message of an election may wait for a disk with syncLatency.
+func getElectionSyncTicks(syncLatency time.Duration) int64 {
+	return 2 * min(int64(syncLatency/TickInterval), stepDownTicks)
 }
 
 // recordContact is called with each message that was passed to Raft.
@@ -69,6 +75,8 @@ func (g *group) recordContact(message *raftpb.Message) {
 func (g *group) recordResponse(message *raftpb.Message) {
 	switch kind := message.GetType(); {
 	case message.GetReject():
+	case kind == raftpb.MsgTimeoutNow:
+		g.awaitSuccessor(g.findMember(message.GetTo()))
 	case kind == raftpb.MsgVoteResp:
 		g.awaitElection()
 	case kind == raftpb.MsgPreVoteResp && !g.node.ignoresProbes(g.findMember(message.GetTo())):
@@ -91,7 +99,7 @@ func (g *group) tickElection() {
 		g.election.remainingTicks = electionTicks - leaderLeaseTicks + 1 + g.getSuccessionRank()*successionTicks
 		_ = g.raft.ForgetLeader() // A follower never returns an error.
 	}
-	if g.leaderID == raft.None && len(g.pendingWrites) > 0 && g.pendingWrites[len(g.pendingWrites)-1].responses != nil {
+	if g.leaderID == raft.None && slices.ContainsFunc(g.pendingWrites, pendingWrite.hasResponses) {
 		return // A vote or a vote request is waiting for the disk.
 	}
 	g.election.remainingTicks--

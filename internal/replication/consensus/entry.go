@@ -74,6 +74,14 @@ func encodeConfigurationEntry(configuration *pb.Configuration) *raftpb.Entry {
 	}
 }
 
+// encodeJointEndEntry is encodeConfigurationEntry for the successor of a joint configuration.
+func encodeJointEndEntry(configuration *pb.Configuration) *raftpb.Entry {
+	return &raftpb.Entry{
+		Type: raftpb.EntryConfChangeV2.Enum(),
+		Data: marshalMessage(&raftpb.ConfChangeV2{Context: marshalMessage(configuration)}),
+	}
+}
+
 func isConfigurationEntry(entry *raftpb.Entry) bool {
 	return entry.GetType() == raftpb.EntryConfChangeV2
 }

@@ -8,12 +8,17 @@ import (
 	pb "github.com/nimbara/nimbara/proto/replicationpb"
 )
 
-// maxRecoveryTicks bounds the time for which a member must stay connected to end its outage.
-const maxRecoveryTicks = int64(time.Minute / TickInterval)
+const (
+	// maxRecoveryTicks bounds the time for which a member must stay connected to end its outage.
+	maxRecoveryTicks = int64(time.Minute / TickInterval)
+	// minHungDiskTicks is the age from which one disk operation is an outage of its member. A write waits for at most
+	// two syncs, and groups keep their leaders up to syncs of maxQuorumLeadTicks.
+	minHungDiskTicks = 2 * maxQuorumLeadTicks
+)
 
 // connectionHistory is a node's own measurement of one member.
 type connectionHistory struct {
-	// connectedTicks is the age of the present connection, or zero.
+	// connectedTicks is the age of the present connection without a hung disk, or zero.
 	connectedTicks int64
 	// outageTicks sums the disconnections since the last connection that lasted getRecoveryTicks,
 	// so a member that fails soon after each restart also times out.
@@ -43,16 +48,37 @@ func (n *Node) SetReplacementTimeout(timeout time.Duration) {
 	n.failures.timeoutTicks = int64(timeout / TickInterval)
 }
 
+// getDiskStallTicks returns the age of the oldest unfinished log write or application of entries on member.
+func (n *Node) getDiskStallTicks(member string) (stallTicks int64) {
+	if member != n.name {
+		return n.getGossip(member).GetDiskStallTicks()
+	}
+	for _, g := range n.groups {
+		stallTicks = max(stallTicks, g.getWriteAgeTicks(), int64(g.getApplyAge()/TickInterval))
+	}
+	return stallTicks
+}
+
+// isOperating reports whether member is connected and its disk is not hung, as of the last Tick.
+func (n *Node) isOperating(member string) bool {
+	return n.failures.histories[member].connectedTicks > 0
+}
+
 func (n *Node) tickFailureDetector() {
 	recoveryTicks := getRecoveryTicks(n.getReplacementTicks())
 	histories := make(map[string]connectionHistory, len(n.failures.histories))
 	for _, member := range n.membership.GetMembers() {
 		history := n.failures.histories[member.Name]
-		if member.Name == n.name || n.isConnected(member.Name) {
-			history.connectedTicks++
-		} else {
+		switch stallTicks := n.getDiskStallTicks(member.Name); {
+		case member.Name != n.name && !n.isConnected(member.Name):
 			history.connectedTicks = 0
 			history.outageTicks++
+		case stallTicks >= minHungDiskTicks:
+			// Stalls do not add up, because disks that are slow everywhere are no reason to copy replicas.
+			history.connectedTicks = 0
+			history.outageTicks = max(history.outageTicks, stallTicks)
+		default:
+			history.connectedTicks++
 		}
 		if history.connectedTicks >= recoveryTicks {
 			history.outageTicks = 0

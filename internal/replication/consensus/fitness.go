@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/nimbara/nimbara/internal/base/latency"
 	"github.com/nimbara/nimbara/internal/replication/fitness"
 	pb "github.com/nimbara/nimbara/proto/replicationpb"
 )
@@ -58,13 +59,20 @@ func (n *Node) sampleApplyLatency() {
 	n.applyLatency.TakeSample(n.environment.GetElapsed(), longest)
 }
 
-// getApplyDurationPerEntry describes the ApplyTask in progress. It is zero for an Install.
-func (g *group) getApplyDurationPerEntry() time.Duration {
+// getApplyAge describes the ApplyTask in progress. It is zero for an Install.
+func (g *group) getApplyAge() time.Duration {
 	if len(g.pendingApplies) == 0 || g.pendingApplies[0].task.Install != nil {
 		return 0
 	}
-	duration := g.node.environment.GetElapsed() - g.applyStartElapsed
-	return duration / time.Duration(len(g.pendingApplies[0].task.Entries))
+	return g.node.environment.GetElapsed() - g.applyStartElapsed
+}
+
+func (g *group) getApplyDurationPerEntry() time.Duration {
+	age := g.getApplyAge()
+	if age == 0 {
+		return 0
+	}
+	return age / time.Duration(len(g.pendingApplies[0].task.Entries))
 }
 
 func (g *group) isCatchingUp() bool {
@@ -100,39 +108,41 @@ func (n *Node) isFit(member string) bool {
 
 func (n *Node) lacksFitPeers() bool {
 	runningCount := 1
-	willingCount := 0
+	eligibleCount := 0
 	for _, member := range n.peerNames {
 		if !n.IsReachable(member) {
 			continue
 		}
 		runningCount++
 		if !fitness.IsDemoted(n.getFitnessState(member)) {
-			willingCount++
+			eligibleCount++
 		}
 	}
-	return 2*willingCount < runningCount
+	return 2*eligibleCount < runningCount
 }
 
 // buildFitnessReports returns the report for each peer.
 func (n *Node) buildFitnessReports() map[string]*pb.FitnessReport {
-	delays := n.getLinkDelays()
+	delays := n.getLinkDelays((*latency.Link).GetBaselineDelay)
 	disconnectedMembers := n.ListDisconnectedMembers()
-	cutOffCallers := n.listCutOffCallers()
-	complaint, _ := n.findComplaint()
+	badCallerLinks := n.listBadCallerLinks()
+	ownCallerLinks := n.findOwnBadCallerLinks()
+	impairment := n.getImpairment(ownCallerLinks.kind)
 	reports := make(map[string]*pb.FitnessReport, len(n.peerNames))
 	for _, member := range n.peerNames {
 		reports[member] = &pb.FitnessReport{
 			State:               n.judge.GetState(),
 			AcceptsLoad:         n.isFit(n.name) && n.tickCount >= n.acceptsLoadTick,
 			FollowsControl:      n.followsControl(),
-			SyncLatencyNanos:    int64(n.syncLatency.GetLatency()),
+			SyncLatencyNanos:    int64(n.syncLatency.GetBaselineLatency()),
 			DisconnectedMembers: disconnectedMembers,
-			CutOffCallers:       cutOffCallers[member],
-			SenderComplaint:     complaint,
-			ApplyLatencyNanos:   int64(n.applyLatency.GetLatency()),
-		}
-		if callers := cutOffCallers[member]; len(callers) > 0 {
-			reports[member].ReceiverComplaint = n.callerReports[callers[0]].kind
+			FailingCallers:      badCallerLinks[member].callerNames,
+			ReceiverCallerKind:  badCallerLinks[member].kind,
+			ReceiverCallerCount: badCallerLinks[member].callerCount,
+			SenderCallerKind:    ownCallerLinks.kind,
+			SenderCallerCount:   ownCallerLinks.callerCount,
+			Impairment:          impairment,
+			ApplyLatencyNanos:   int64(n.applyLatency.GetBaselineLatency()),
 		}
 		if delay, found := delays.findTypicalDelay(member); found {
 			reports[member].OtherLinksDelayNanos = new(int64(delay))

@@ -61,12 +61,13 @@ func (n *Node) sendGossip() {
 	replacesUnfitLeader := !n.isDraining && !slices.ContainsFunc(n.groups, (*group).isDiskHung)
 	fitnessReports := n.buildFitnessReports()
 	failureReport := n.buildFailureReport()
+	diskStallTicks := n.getDiskStallTicks(n.name)
 	for _, member := range n.peerNames {
 		gossip := &pb.Gossip{
 			Incarnation: n.incarnation, Sequence: n.gossipSequence, FeatureVersion: n.featureVersion,
 			DeclinesLeadership: declinesLeadership, MembershipVersion: n.membership.GetVersion(), Groups: reports,
 			Fitness: fitnessReports[member], ReplacesUnfitLeader: replacesUnfitLeader,
-			Failures: failureReport, IsLowOnSpace: n.isLowOnSpace,
+			Failures: failureReport, IsLowOnSpace: n.isLowOnSpace, DiskStallTicks: diskStallTicks,
 		}
 		if n.getGossip(member).GetMembershipVersion() < gossip.MembershipVersion {
 			gossip.Membership = n.membership

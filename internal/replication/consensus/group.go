@@ -272,6 +272,7 @@ func (g *group) step(message *raftpb.Message) {
 func (g *group) flush() {
 	g.processReady()
 	if g.leadership != nil {
+		g.releaseAppliedProposals()
 		g.submitProposals()
 		g.submitReads()
 		g.processReady()

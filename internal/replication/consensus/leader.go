@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/nimbara/nimbara/internal/model/clustertime"
@@ -33,6 +32,10 @@ type leadership struct {
 	lastProposalTick int64
 	// reconfigurationIndex is the index of the last configuration entry proposed.
 	reconfigurationIndex uint64
+	// transferEndTick ends the wait for the vote request of a successor.
+	transferEndTick int64
+	// appliedProposals is in log order.
+	appliedProposals []appliedProposal
 
 	// Reads move from waitingReads to a round in confirmingReads, and then to confirmedReads.
 	// Both are ordered by age.
@@ -102,6 +105,9 @@ func (g *group) endLeadership() {
 	g.publishView() // The completions below read the new leader from the view.
 	g.logger.Info("stopped leading", "term", ended.term)
 	ended.rejectQueue()
+	for _, proposal := range ended.appliedProposals {
+		proposal.complete(nil, ErrOutcomeUnknown)
+	}
 	completeAll(ended.waitingReads, ErrNotLeader)
 	for _, reads := range slices.Concat(ended.confirmingReads, ended.confirmedReads) {
 		completeAll(reads.completions, ErrNotLeader)
@@ -151,7 +157,7 @@ func (g *group) propose(data []byte, complete Completion) {
 // entry until that is applied, so every replica that stores a later entry also
 // stores that the configuration is committed. Polls rely on this.
 func (g *group) isLogOpen() bool {
-	return g.leadership.reconfigurationIndex <= g.applied.Index && g.raft.BasicStatus().LeadTransferee == raft.None
+	return g.leadership.reconfigurationIndex <= g.applied.Index && !g.isTransferring()
 }
 
 func (g *group) submitProposals() {
@@ -185,14 +191,24 @@ func (g *group) appendAsLeader(entries ...*raftpb.Entry) bool {
 }
 
 func (g *group) completeProposals(outcomes []Outcome) {
+	needsSecondZone := len(g.proposals) > 0 && g.hasQuorumInOneZone()
 	for _, outcome := range outcomes {
 		if len(g.proposals) == 0 {
 			return
 		}
-		if next := g.proposals[0]; next.term == outcome.Term && next.id == outcome.ProposalID {
-			g.proposals[0] = pendingProposal{}
-			g.proposals = g.proposals[1:]
+		next := g.proposals[0]
+		if next.term != outcome.Term || next.id != outcome.ProposalID {
+			continue
+		}
+		g.proposals[0] = pendingProposal{}
+		g.proposals = g.proposals[1:]
+		switch l := g.leadership; {
+		case !needsSecondZone:
 			next.complete(outcome.Result, nil)
+		case l == nil:
+			next.complete(nil, ErrOutcomeUnknown)
+		default:
+			l.appliedProposals = append(l.appliedProposals, appliedProposal{outcome.Index, outcome.Result, next.complete})
 		}
 	}
 }

@@ -122,6 +122,6 @@ func (n *Node) evensOutGroupCounts(member string) bool {
 // acceptsLoad reports whether member may receive a leadership for balance.
 func (n *Node) acceptsLoad(member string) bool {
 	known := n.peers[member]
-	report := known.gossip.Fitness
-	return n.tickCount-known.reachableSinceTick >= stableTicks && (report == nil || report.AcceptsLoad)
+	isStable := n.tickCount-known.reachableSinceTick >= stableTicks
+	return isStable && known.gossip.Fitness.GetAcceptsLoad() && !known.gossip.DeclinesLeadership
 }

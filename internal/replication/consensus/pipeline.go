@@ -20,6 +20,8 @@ type pendingWrite struct {
 	responses []*raftpb.Message
 }
 
+func (write pendingWrite) hasResponses() bool { return len(write.responses) > 0 }
+
 type pendingApply struct {
 	task      ApplyTask
 	responses []*raftpb.Message

@@ -107,13 +107,13 @@ type linkDelays map[string]time.Duration
 
 // getLinkDelays omits the links within the node's zone if there are other zones. Otherwise congestion between
 // zones would raise the typical delay of each member, but not the one that most peers report to it.
-func (n *Node) getLinkDelays() linkDelays {
+func (n *Node) getLinkDelays(getDelay func(*latency.Link) time.Duration) linkDelays {
 	delays := linkDelays{}
 	spansZones := n.spansZones()
 	localZone := n.getZone(n.name)
 	for member := range n.listFitnessReports() {
 		if !spansZones || n.getZone(member) != localZone {
-			delays[member] = n.links[member].GetExcessDelay()
+			delays[member] = getDelay(&n.links[member].Link)
 		}
 	}
 	return delays

@@ -35,14 +35,35 @@ func convertToSnapshot(state *pb.AppliedState) *raftpb.Snapshot {
 
 func convertToConfState(configuration *pb.Configuration) *raftpb.ConfState {
 	state := &raftpb.ConfState{AutoLeave: new(false)}
+	hasOutgoingVoters := isJoint(configuration)
 	for _, replica := range configuration.Replicas {
-		if replica.IsVoter {
-			state.Voters = append(state.Voters, replica.Id)
-		} else {
+		switch {
+		case !replica.IsVoter:
 			state.Learners = append(state.Learners, replica.Id)
+		case replica.Transition == transitionDemotion:
+			state.LearnersNext = append(state.LearnersNext, replica.Id)
+		default:
+			state.Voters = append(state.Voters, replica.Id)
+		}
+		if hasOutgoingVoters && replica.IsVoter && replica.Transition != transitionPromotion {
+			state.VotersOutgoing = append(state.VotersOutgoing, replica.Id)
 		}
 	}
 	return state
+}
+
+func convertToJointChange(joint *pb.Configuration) *raftpb.ConfChangeV2 {
+	change := &raftpb.ConfChangeV2{Transition: raftpb.ConfChangeTransitionJointExplicit.Enum()}
+	for _, replica := range joint.Replicas {
+		kind := raftpb.ConfChangeAddNode
+		if replica.Transition == transitionDemotion {
+			kind = raftpb.ConfChangeAddLearnerNode
+		}
+		if replica.Transition != transitionNone {
+			change.Changes = append(change.Changes, &raftpb.ConfChangeSingle{Type: kind.Enum(), NodeId: new(replica.Id)})
+		}
+	}
+	return change
 }
 
 // raftLogger implements raft.Logger. Raft's routine messages go to the debug

@@ -164,13 +164,9 @@ func (g *group) checkReadQuorum() {
 }
 
 func (g *group) isConfirmed(round *readRound) bool {
-	voterCount := 0
-	for _, id := range round.confirmedIDs {
-		if findReplica(g.applied.Configuration, id).GetIsVoter() {
-			voterCount++
-		}
-	}
-	return voterCount >= getQuorumSize(g.applied.Configuration)
+	return hasQuorum(g.applied.Configuration, func(voter *pb.Replica) bool {
+		return slices.Contains(round.confirmedIDs, voter.Id)
+	})
 }
 
 func (g *group) releaseReads() {

@@ -7,6 +7,7 @@ import (
 	"go.etcd.io/raft/v3/tracker"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/nimbara/nimbara/internal/model/feature"
 	"github.com/nimbara/nimbara/internal/model/ids"
 	pb "github.com/nimbara/nimbara/proto/replicationpb"
 )
@@ -76,8 +77,8 @@ func (g *group) isLost(replica *pb.Replica) bool {
 	return gossip.Incarnation != replica.Incarnation
 }
 
-// reconfigure proposes the next step toward the membership. Each step adds or
-// removes at most one voter.
+// reconfigure proposes the next step toward the membership. A step adds or removes at most one voter,
+// unless it starts or ends a joint configuration.
 func (g *group) reconfigure() {
 	if g.node.membership == nil || !g.isLogOpen() {
 		return
@@ -86,8 +87,12 @@ func (g *group) reconfigure() {
 	if next == nil {
 		return
 	}
+	encodeStep := encodeConfigurationEntry
+	if isJoint(g.applied.Configuration) {
+		encodeStep = encodeJointEndEntry
+	}
 	g.processReady()
-	if l := g.leadership; l != nil && g.appendAsLeader(encodeConfigurationEntry(next)) {
+	if l := g.leadership; l != nil && g.appendAsLeader(encodeStep(next)) {
 		l.reconfigurationIndex = g.log.getLast().index + 1
 		voters, learners := listMembers(next)
 		g.logger.Info("changing replicas", "voters", voters, "learners", learners)
@@ -96,6 +101,9 @@ func (g *group) reconfigure() {
 
 func (g *group) planConfiguration() *pb.Configuration {
 	current := g.applied.Configuration
+	if isJoint(current) {
+		return g.planJointEnd()
+	}
 	for index, replica := range current.Replicas {
 		if !replica.IsVoter && g.getIntendedRole(replica.Member) == roleNone {
 			return removeReplica(current, index)
@@ -125,24 +133,60 @@ func (g *group) planConfiguration() *pb.Configuration {
 	return g.planVoterChange()
 }
 
-// planVoterChange alternates between promotions and demotions, because a group with an additional voter can
-// depend on one zone. The leader does not demote itself; balanceLeaders moves the leadership instead.
+// planJointEnd lets a leader that is being demoted hand over first, unless it has become an intended voter again.
+func (g *group) planJointEnd() *pb.Configuration {
+	isBeingDemoted := findReplica(g.applied.Configuration, g.replicaID).Transition == transitionDemotion
+	if isBeingDemoted && g.getIntendedRole(g.node.name) != roleVoter {
+		return nil
+	}
+	return completeTransitions(g.applied.Configuration)
+}
+
+// planVoterChange never makes the group depend on one zone on the way between two sets of voters that do not.
+// Where the change of a single voter would, it changes two through a joint configuration.
 func (g *group) planVoterChange() *pb.Configuration {
-	configuration := g.applied.Configuration
+	n := g.node
+	current := g.applied.Configuration
+	next := g.planSingleVoterChange(current)
+	if next == nil || g.applied.FeatureVersion < feature.Version4 {
+		return next
+	}
+	if !n.dependsOnOneZone(next) || n.dependsOnOneZone(current) || n.dependsOnOneZone(g.buildIntendedConfiguration()) {
+		return next
+	}
+	next = g.planSingleVoterChange(next)
+	if next == nil || n.dependsOnOneZone(next) {
+		return nil
+	}
+	joint := joinConfigurations(current, next)
+	if !g.hasHealthyQuorum(joint, g.getProgress()) {
+		return nil
+	}
+	return joint
+}
+
+// buildIntendedConfiguration has only the members of the intended voters.
+func (g *group) buildIntendedConfiguration() *pb.Configuration {
+	intended := &pb.Configuration{}
+	for _, member := range g.node.getAssignedVoters(g.id) {
+		intended.Replicas = append(intended.Replicas, &pb.Replica{Member: member, IsVoter: true})
+	}
+	return intended
+}
+
+// planSingleVoterChange alternates between promotions and demotions. The leader does not demote itself;
+// balanceLeaders moves the leadership instead.
+func (g *group) planSingleVoterChange(configuration *pb.Configuration) *pb.Configuration {
 	var promotions, demotions []*pb.Replica
-	voterCount := 0
 	for _, replica := range configuration.Replicas {
 		isIntended := g.getIntendedRole(replica.Member) == roleVoter
-		if replica.IsVoter {
-			voterCount++
-		}
 		if isIntended && !replica.IsVoter {
 			promotions = append(promotions, replica)
 		} else if !isIntended && replica.IsVoter {
 			demotions = append(demotions, replica)
 		}
 	}
-	if voterCount <= len(g.node.getAssignedVoters(g.id)) {
+	if countVoters(configuration) <= len(g.node.getAssignedVoters(g.id)) {
 		demotions = nil
 	}
 	if len(promotions)+len(demotions) == 0 {
@@ -152,7 +196,7 @@ func (g *group) planVoterChange() *pb.Configuration {
 	promotions = slices.DeleteFunc(promotions, func(replica *pb.Replica) bool {
 		return !g.isHealthy(replica, progress) || g.replacesReturnedVoter(replica.Member)
 	})
-	g.sortVoterChanges(promotions, demotions, progress)
+	g.sortVoterChanges(configuration, promotions, demotions, progress)
 	if leaderIndex := slices.Index(demotions, findReplica(configuration, g.replicaID)); leaderIndex >= 0 {
 		demotions = demotions[:leaderIndex]
 	}
@@ -171,15 +215,17 @@ func (g *group) planVoterChange() *pb.Configuration {
 func (g *group) replacesReturnedVoter(member string) bool {
 	failedMember := g.findSubstitution(member).GetFailedMember()
 	return slices.ContainsFunc(g.applied.Configuration.Replicas, func(replica *pb.Replica) bool {
-		return replica.Member == failedMember && replica.IsVoter && g.isActive(replica) && g.node.isConnected(failedMember)
+		return replica.Member == failedMember && replica.IsVoter && g.isActive(replica) && g.node.isOperating(failedMember)
 	})
 }
 
 // sortVoterChanges puts first the promotion in the zone with the fewest voters, and the demotion
 // in the zone with the most. Among equal demotions, that of an unhealthy replica is first, and the leader's last.
-func (g *group) sortVoterChanges(promotions, demotions []*pb.Replica, progress map[uint64]tracker.Progress) {
+func (g *group) sortVoterChanges(
+	configuration *pb.Configuration, promotions, demotions []*pb.Replica, progress map[uint64]tracker.Progress,
+) {
 	countZoneVoters := func(replica *pb.Replica) int {
-		return g.node.countZoneVoters(g.applied.Configuration, replica.Member)
+		return g.node.countZoneVoters(configuration, replica.Member)
 	}
 	getHealthRank := func(replica *pb.Replica) int {
 		switch {
@@ -200,13 +246,7 @@ func (g *group) sortVoterChanges(promotions, demotions []*pb.Replica, progress m
 }
 
 func (g *group) hasHealthyQuorum(configuration *pb.Configuration, progress map[uint64]tracker.Progress) bool {
-	healthyCount := 0
-	for _, replica := range configuration.Replicas {
-		if replica.IsVoter && g.isHealthy(replica, progress) {
-			healthyCount++
-		}
-	}
-	return healthyCount >= getQuorumSize(configuration)
+	return hasQuorum(configuration, func(voter *pb.Replica) bool { return g.isHealthy(voter, progress) })
 }
 
 func removeReplica(configuration *pb.Configuration, index int) *pb.Configuration {

@@ -157,5 +157,5 @@ func (g *group) explainWait(leader string) string {
 	}
 	return fmt.Sprintf("this replica lacks contact with a leader; an election needs %d voters, "+
 		"and these are unreachable from it, empty or recovering: %s",
-		getQuorumSize(configuration), strings.Join(missing, ", "))
+		countVoters(configuration)/2+1, strings.Join(missing, ", "))
 }

@@ -171,8 +171,7 @@ func (planner substitutePlanner) addSubstitutions(group *group, assignment *pb.A
 func (planner substitutePlanner) findSubstitute(group *group, voters []string, index int) (name string, found bool) {
 	node := planner.node
 	eligible := slices.DeleteFunc(slices.Clone(planner.candidates), func(name string) bool {
-		isConnected := name == node.name || node.isConnected(name)
-		return !isConnected || !group.fitsOnMember(name) || !planner.maySubstitute(voters, index, name)
+		return !node.isOperating(name) || !group.fitsOnMember(name) || !planner.maySubstitute(voters, index, name)
 	})
 	if len(eligible) == 0 {
 		return "", false

@@ -41,12 +41,12 @@ func (n *Node) findSymptoms() fitness.Symptoms {
 		fitness.CauseSlowDisk:    cmp.Or(n.describeSlowDisk(), n.describeSlowApply()),
 		fitness.CauseClockSkew:   n.describeClockSkew(),
 	}
-	if kind, callers := n.findComplaint(); len(callers) > 0 {
+	if links := n.findOwnBadCallerLinks(); len(links.callerNames) > 0 {
 		cause := fitness.CauseBrokenLink
-		if n.mayYieldToComplaint(kind) {
+		if n.mayYieldToCallers(links.kind) {
 			cause = fitness.CauseCallerLink
 		}
-		symptoms[cause] = "it is unreachable or slow from " + strings.Join(callers, ", ")
+		symptoms[cause] = "it is unreachable or slow from " + strings.Join(links.callerNames, ", ")
 	}
 	// Either end may be the cause of a single broken link. Several have this node in common.
 	if members := n.listBrokenLinks(); len(members) > 0 {
@@ -115,7 +115,7 @@ func (n *Node) describeSlowNetwork() string {
 			peerDelays = append(peerDelays, time.Duration(*report.OtherLinksDelayNanos))
 		}
 	}
-	localDelay, _ := n.getLinkDelays().findTypicalDelay("")
+	localDelay, _ := n.getLinkDelays((*latency.Link).GetExcessDelay).findTypicalDelay("")
 	typical, isOutlier := n.findTypicalLatency(localDelay, peerDelays, linkDelayTolerance)
 	if !isOutlier {
 		return ""

@@ -78,6 +78,14 @@ func (n *Node) countZoneVoters(configuration *pb.Configuration, member string) (
 	return voterCount
 }
 
+// dependsOnOneZone reports whether the loss of some zone would leave configuration without a quorum.
+func (n *Node) dependsOnOneZone(configuration *pb.Configuration) bool {
+	return slices.ContainsFunc(configuration.Replicas, func(replica *pb.Replica) bool {
+		lostZone := n.getZone(replica.Member)
+		return !hasQuorum(configuration, func(voter *pb.Replica) bool { return n.getZone(voter.Member) != lostZone })
+	})
+}
+
 // ListZones returns the zones by name. It counts the voters that the groups have, not the intended ones.
 func (n *Node) ListZones() (zones []*pb.ZoneStatus) {
 	zoneMembers := map[string][]string{}
@@ -89,16 +97,9 @@ func (n *Node) ListZones() (zones []*pb.ZoneStatus) {
 	}
 	for _, group := range n.groups {
 		configuration := group.getKnownConfiguration()
-		activeCount := 0
-		activeCountsByZone := map[string]int{}
-		for _, replica := range configuration.GetReplicas() {
-			if replica.IsVoter && group.isActive(replica) {
-				activeCount++
-				activeCountsByZone[n.getZone(replica.Member)]++
-			}
-		}
 		for _, zone := range zones {
-			if activeCount-activeCountsByZone[zone.Name] < getQuorumSize(configuration) {
+			isSurvivor := func(voter *pb.Replica) bool { return group.isActive(voter) && n.getZone(voter.Member) != zone.Name }
+			if !hasQuorum(configuration, isSurvivor) {
 				zone.DependentGroupCount++
 			}
 		}

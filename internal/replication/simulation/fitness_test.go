@@ -236,6 +236,18 @@ func TestUnfitMemberHandsOverWhileEveryDiskIsSlow(t *testing.T) {
 	})
 }
 
+func TestHandOverOnSlowDisksEndsWithinTenSeconds(t *testing.T) {
+	t.Parallel()
+	runScenarioSeeds(t, 60, 5, 5, fitnessGroupCount, func(s *simulation) {
+		s.advance(adaptationTimeout)
+		s.handOverOnSlowDisks()
+		s.advance(adaptationTimeout)
+		if !s.hasAllLeaders() {
+			failf("a group has no working leader after %s", adaptationTimeout)
+		}
+	})
+}
+
 func TestSlowLeadersReturnNoGroupToAnUnfitMember(t *testing.T) {
 	runFitnessScenario(t, 5, 5, func(s *simulation) {
 		target := s.getControlLeader()

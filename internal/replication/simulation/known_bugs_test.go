@@ -26,21 +26,3 @@ func TestRunningMajorityServesAfterARestart(t *testing.T) {
 		}
 	})
 }
-
-func TestHandOverOnSlowDisksEndsWithinTenSeconds(t *testing.T) {
-	bug := testcheck.KnownBug{Name: "tally-2", Symptom: errors.New("a group has no working leader for 10 s")}
-	testcheck.ExpectFailure(t, bug, func() (err error) {
-		for seed := uint64(1); seed <= 60 && err == nil; seed++ {
-			config := Config{Seed: seed, Workload: ChecksumWorkload{}}
-			_, err = executeScenario(config, 5, 5, fitnessGroupCount, func(s *simulation) {
-				s.advance(adaptationTimeout)
-				s.handOverOnSlowDisks()
-				s.advance(adaptationTimeout)
-				if !s.hasAllLeaders() {
-					failf("%w", bug.Symptom)
-				}
-			})
-		}
-		return err
-	})
-}

@@ -29,6 +29,8 @@ type network struct {
 	blockedUntil map[link]time.Duration
 	// lastArrivals, if it is not nil, makes each link deliver in order, as one connection does.
 	lastArrivals map[link]time.Duration
+	// dropsMessagesOfCrashed discards the messages in transit from a process that has ended.
+	dropsMessagesOfCrashed bool
 	// admitMessage, if it is not nil, sees every message and may drop it.
 	admitMessage func(sender *process, message consensus.Message) bool
 }
@@ -77,7 +79,8 @@ func (p *process) Send(name string, message consensus.Message) {
 			arrivals[link{p.member, target}] = s.now + delay
 		}
 		s.schedule(delay, func() {
-			if receiver := target.process; receiver != nil {
+			isDropped := s.network.dropsMessagesOfCrashed && p.member.process != p
+			if receiver := target.process; receiver != nil && !isDropped {
 				receiver.run(func() { receiver.receive(p, copied) })
 			}
 		})

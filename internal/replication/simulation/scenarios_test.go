@@ -118,12 +118,17 @@ func TestWritesResumeWithinTwoSecondsOfLeaderFreeze(t *testing.T) {
 	})
 }
 
-// runShortPauses returns the number of terms that began meanwhile.
-func (s *simulation) runShortPauses() int {
+const (
+	shortPauseCount    = 30
+	shortPauseInterval = 800 * time.Millisecond
+)
+
+// runShortPauses pauses each of targets in turn, and then all members. It returns the number of terms that began.
+func (s *simulation) runShortPauses(targets []*member) int {
 	termCount := s.report["leader_terms"]
-	for range 30 {
-		s.injectPause(choose(s.random, s.members...), 600*time.Millisecond)
-		s.advance(800 * time.Millisecond)
+	for _, target := range targets {
+		s.injectPause(target, 600*time.Millisecond)
+		s.advance(shortPauseInterval)
 	}
 	for _, member := range s.members {
 		s.injectPause(member, 10*time.Second)
@@ -132,18 +137,43 @@ func (s *simulation) runShortPauses() int {
 	return s.report["leader_terms"] - termCount
 }
 
+// Each round pauses every member once, in a random order, so no member is slower than the others.
 func TestShortPausesCauseNoElection(t *testing.T) {
-	runScenario(t, 3, 3, 3, func(s *simulation) {
-		if added := s.runShortPauses(); added != 0 {
+	runScenarioSeeds(t, 40, 3, 3, 3, func(s *simulation) {
+		var targets []*member
+		for len(targets) < shortPauseCount {
+			for _, index := range s.random.Perm(len(s.members)) {
+				targets = append(targets, s.members[index])
+			}
+		}
+		if added := s.runShortPauses(targets); added != 0 {
 			failf("there were %d elections, expected none", added)
 		}
 	})
 }
 
-// In some seeds, one member is paused so often that it is unfit. Its leaderships, and those that return to it,
-// must move by a transfer and not by a timeout.
+// hasMostRecentPauses reports whether target had most of some seven consecutive pauses. Those span the window
+// in which a link's delay is measured.
+func hasMostRecentPauses(targets []*member, target *member) bool {
+	const windowLength = 7
+	for end := range targets {
+		window := slices.Clone(targets[max(end+1-windowLength, 0) : end+1])
+		if 2*len(slices.DeleteFunc(window, func(other *member) bool { return other != target })) > windowLength {
+			return true
+		}
+	}
+	return false
+}
+
+// Independent draws can give one member most pauses, which makes it unfit. Its leaderships, and those that
+// return to it, must move by a transfer and not by a timeout. No other leadership may move.
 func TestShortPausesMoveOnlyTheLeadershipsOfAnUnfitMember(t *testing.T) {
 	runScenarioSeeds(t, 40, 3, 3, 3, func(s *simulation) {
+		var targets []*member
+		for range shortPauseCount {
+			targets = append(targets, choose(s.random, s.members...))
+		}
+		startTime := s.now
 		transferredTerms := map[[2]uint64]bool{}
 		returnableCounts := map[*member]int{}
 		s.network.admitMessage = func(sender *process, message consensus.Message) bool {
@@ -156,17 +186,19 @@ func TestShortPausesMoveOnlyTheLeadershipsOfAnUnfitMember(t *testing.T) {
 				return true
 			}
 			transferredTerms[term] = true
+			startedTargets := targets[:min(1+int((s.now-startTime)/shortPauseInterval), len(targets))]
+			isDemoted := fitness.IsDemoted(sender.node.GetFitnessStatus().State)
 			switch receiver := s.members[message.Raft.GetTo()-1]; {
-			case fitness.IsDemoted(sender.node.GetFitnessStatus().State):
+			case isDemoted && hasMostRecentPauses(startedTargets, sender.member):
 				returnableCounts[sender.member]++
 			case returnableCounts[receiver] > 0:
 				returnableCounts[receiver]--
 			default:
-				failf("%s is fit and transfers group %s to %s", sender.member.name, message.Group, receiver.name)
+				failf("%s is not slower than the others, and transfers group %s to %s", sender.member.name, message.Group, receiver.name)
 			}
 			return true
 		}
-		if added := s.runShortPauses() - len(transferredTerms); added > 0 {
+		if added := s.runShortPauses(targets) - len(transferredTerms); added > 0 {
 			failf("there were %d elections, expected none", added)
 		}
 	})

@@ -20,8 +20,12 @@ var zoneRoundTrips = [zoneCount][zoneCount]time.Duration{
 	{70 * time.Millisecond, 50 * time.Millisecond, 0},
 }
 
-// outageFactor lengthens a fault, so that it often exceeds parameters.replacementTimeout.
-const outageFactor = 5
+const (
+	// outageFactor lengthens a fault, so that it often exceeds parameters.replacementTimeout.
+	outageFactor = 5
+	// hungDiskDuration exceeds the age from which a write counts as an outage.
+	hungDiskDuration = 18 * time.Second
+)
 
 var zoneFaults = []fault{
 	newZoneFault("zone_crash", (*simulation).injectCrash),
@@ -33,6 +37,9 @@ var zoneFaults = []fault{
 	newLongFault("long_crash", (*simulation).injectCrash),
 	newLongFault("long_isolation", (*simulation).injectIsolation),
 	newLongFault("long_rollback", (*simulation).injectRollback),
+	{"hung_disk", func(s *simulation, target *member, duration time.Duration) bool {
+		return s.injectDiskStall(target, hungDiskDuration+duration)
+	}},
 	{"low_space", func(s *simulation, target *member, duration time.Duration) bool {
 		node := target.process.node
 		node.SetLowOnSpace(true)
@@ -66,6 +73,7 @@ func RunWithZones(config Config) (Report, error) {
 	return s.execute(func() {
 		s.foundCluster(s.parameters.replicaCount + choose(s.random, 1, 2, 3, 4))
 		s.repeat(time.Second, func() { s.report["substitute_voter_seconds"] += s.countSubstituteVoters() })
+		s.repeat(consensus.TickInterval, func() { s.report["joint_configuration_ticks"] += s.countJointConfigurations() })
 		s.runFaults(slices.Concat(faults, zoneFaults), faultDuration)
 		s.heal()
 		s.checkLiveness()
@@ -111,6 +119,16 @@ func (s *simulation) countSubstituteVoters() (voterCount int) {
 		}
 	}
 	return voterCount
+}
+
+func (s *simulation) countJointConfigurations() (groupCount int) {
+	isChanging := func(replica *pb.Replica) bool { return replica.Transition != pb.VoterTransition_VOTER_TRANSITION_NONE }
+	for _, history := range s.histories {
+		if slices.ContainsFunc(history.current.state.Configuration.Replicas, isChanging) {
+			groupCount++
+		}
+	}
+	return groupCount
 }
 
 func (s *simulation) listZoneMembers(zone int) []*member {

@@ -1,12 +1,11 @@
 package simulation
 
 import (
-	"errors"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
 
-	"github.com/nimbara/nimbara/internal/base/testcheck"
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/replication/fitness"
 	pb "github.com/nimbara/nimbara/proto/replicationpb"
@@ -35,7 +34,7 @@ func (s *simulation) listDemotedMembers() (names []string) {
 	return names
 }
 
-func TestLeaderThatOnlyAWorkerCannotReachHandsNoGroupToMembersOnProbation(t *testing.T) {
+func TestLeaderThatOnlyAWorkerCannotReachLeadsOnceTheGatewayLosesTheOthers(t *testing.T) {
 	runFitnessScenario(t, 7, 3, func(s *simulation) {
 		const group = ids.GroupID(1)
 		leader := s.putFollowersOnProbation(group)
@@ -55,31 +54,51 @@ func TestLeaderThatOnlyAWorkerCannotReachHandsNoGroupToMembersOnProbation(t *tes
 }
 
 func TestGroupReturnsToTheMemberThatMostGatewaysReach(t *testing.T) {
-	bug := testcheck.KnownBug{Name: "verdicts-3", Symptom: errors.New("the leader serves the fewest gateways")}
-	testcheck.ExpectFailure(t, bug, func() (err error) {
-		runFitnessScenario(t, 7, 3, func(s *simulation) {
-			const group = ids.GroupID(1)
-			leader := s.putFollowersOnProbation(group)
-			s.cutCaller("gateway-1", pb.CallerKind_CALLER_KIND_GATEWAY, leader.name)
-			s.advance(adaptationTimeout)
-			var followerNames []string
-			for _, replica := range s.histories[group].current.state.Configuration.Replicas {
-				if replica.Member != leader.name {
-					followerNames = append(followerNames, replica.Member)
-				}
+	runFitnessScenario(t, 7, 3, func(s *simulation) {
+		const group = ids.GroupID(1)
+		leader := s.putFollowersOnProbation(group)
+		s.cutCaller("gateway-1", pb.CallerKind_CALLER_KIND_GATEWAY, leader.name)
+		s.advance(adaptationTimeout)
+		var followerNames []string
+		for _, replica := range s.histories[group].current.state.Configuration.Replicas {
+			if replica.Member != leader.name {
+				followerNames = append(followerNames, replica.Member)
 			}
-			s.cutCaller("gateway-2", pb.CallerKind_CALLER_KIND_GATEWAY, followerNames...)
-			s.cutCaller("gateway-3", pb.CallerKind_CALLER_KIND_GATEWAY, followerNames...)
-			s.advance(2 * adaptationTimeout)
-			if s.listLeaders(group)[0].member != leader {
-				err = bug.Symptom
-			}
-		})
-		return err
+		}
+		s.cutCaller("gateway-2", pb.CallerKind_CALLER_KIND_GATEWAY, followerNames...)
+		s.cutCaller("gateway-3", pb.CallerKind_CALLER_KIND_GATEWAY, followerNames...)
+		s.advance(2 * adaptationTimeout)
+		if actual := s.listLeaders(group)[0].member; actual != leader {
+			failf("%s leads group %s, expected %s, which one more gateway reaches", actual.name, group, leader.name)
+		}
+		// The replicas receive nothing from these gateways, so their own counts would differ.
+		for _, name := range []string{"gateway-4", "gateway-5"} {
+			s.cutCaller(name, pb.CallerKind_CALLER_KIND_GATEWAY, append(followerNames, leader.name)...)
+		}
+		s.advance(adaptationTimeout)
+		s.expectNoElectionFor(3 * time.Minute)
 	})
 }
 
-func TestComplaintsDemoteOnlyAMinority(t *testing.T) {
+func TestMinorityOfTheWorkersMovesNoLeader(t *testing.T) {
+	runFitnessScenario(t, 5, 5, func(s *simulation) {
+		for index := range 6 {
+			if index < 2 {
+				s.cutWorker(fmt.Sprintf("worker-%d", index), "member-0")
+			} else {
+				s.cutWorker(fmt.Sprintf("worker-%d", index))
+			}
+		}
+		s.expectNoElectionFor(30 * time.Second)
+		s.cutWorker("worker-6", "member-0")
+		s.cutWorker("worker-7", "member-0")
+		s.waitUntil("the member that half of the workers lack leads nothing", adaptationTimeout, func() bool {
+			return s.members[0].countLedGroups() == 0
+		})
+	})
+}
+
+func TestCallerLinksDemoteOnlyAMinority(t *testing.T) {
 	runFitnessScenario(t, 5, 5, func(s *simulation) {
 		expectDemoted := func(expected ...string) {
 			s.advance(40 * time.Second)
