@@ -129,8 +129,9 @@ func registerComponents(registrar grpc.ServiceRegistrar, with dependencies) []fu
 	collector := gc.NewService(gc.Config{
 		Groups: host, Control: state, State: with.machines.garbage, SynchronizeControl: controlServer.Synchronize,
 		WaitForOpenRounds: with.machines.audits.WaitForOpenRounds,
-		AllowsCollection:  with.machines.allowsGarbageCollection, Build: gc.NewRoutedBuildFunc(peers),
-		ClusterID: with.clusterID, SpoolDirectory: with.dataDirectory, Logger: logger,
+		AllowsCollection:  with.machines.allowsGarbageCollection, Builders: gc.RoutedBuilders{Peers: peers},
+		ListMembers: host.ListMembers,
+		ClusterID:   with.clusterID, SpoolDirectory: with.dataDirectory, Logger: logger,
 	})
 	reconciler := &reconciliation.Server{
 		Groups: host, Control: state, SynchronizeControl: controlServer.Synchronize, Logger: logger,

@@ -5,7 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"runtime"
 
+	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc"
 
 	"github.com/nimbara/nimbara/internal/model/clustertime"
@@ -113,7 +115,8 @@ type RestoreConfig struct {
 	BootstrapConfig
 	// ControlStartTime, unless it is 0, replaces StartTime for the control group.
 	ControlStartTime clustertime.Time
-	OpenDump         func(group ids.GroupID) (io.ReadCloser, error)
+	// OpenDump and Amend are called for several groups at once.
+	OpenDump func(group ids.GroupID) (io.ReadCloser, error)
 	// Amend, if not nil, modifies a group's store before its first start. It must be
 	// deterministic, because each replica runs it separately, and its writes must
 	// fit in memory. now is the group's initial time.
@@ -128,19 +131,25 @@ func Restore(ctx context.Context, directory, name string, config RestoreConfig) 
 		name,
 		config.BootstrapConfig,
 		func(state *storage.State, replicas []storage.Replacement) error {
-			var clusterID uint64
-			for index := range replicas { // The control group is first.
-				replica := &replicas[index]
-				dumped, err := restoreReplica(ctx, state, replica, config)
-				if err != nil {
-					return fmt.Errorf("restore group %s: %w", replica.Group, err)
+			dumped := make([]*pb.AppliedState, len(replicas))
+			errs := make([]error, len(replicas))
+			var restores errgroup.Group
+			restores.SetLimit(runtime.GOMAXPROCS(0))
+			for index := range replicas {
+				restores.Go(func() error {
+					dumped[index], errs[index] = restoreReplica(ctx, state, &replicas[index], config)
+					return nil
+				})
+			}
+			_ = restores.Wait()                    // The error of the first group is reported, whichever fails first.
+			for index, replica := range replicas { // The control group is first.
+				if errs[index] != nil {
+					return fmt.Errorf("restore group %s: %w", replica.Group, errs[index])
 				}
-				if replica.Group == ids.ControlGroup {
-					clusterID = dumped.ClusterId
-				} else if dumped.ClusterId != clusterID {
+				if dumped[index].ClusterId != dumped[0].ClusterId {
 					return fmt.Errorf(
 						"the dump of group %s is from cluster %x, but that of the control group is from %x",
-						replica.Group, dumped.ClusterId, clusterID,
+						replica.Group, dumped[index].ClusterId, dumped[0].ClusterId,
 					)
 				}
 			}
@@ -152,6 +161,9 @@ func Restore(ctx context.Context, directory, name string, config RestoreConfig) 
 func restoreReplica(
 	ctx context.Context, state *storage.State, replica *storage.Replacement, config RestoreConfig,
 ) (dumped *pb.AppliedState, err error) {
+	if err := ctx.Err(); err != nil {
+		return nil, err
+	}
 	source, err := config.OpenDump(replica.Group)
 	if err != nil {
 		return nil, err

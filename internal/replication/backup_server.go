@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc/codes"
 
+	"github.com/nimbara/nimbara/internal/base/poll"
 	"github.com/nimbara/nimbara/internal/model/rpcerror"
 	"github.com/nimbara/nimbara/internal/replication/storage"
 	"github.com/nimbara/nimbara/internal/replication/transport"
@@ -21,6 +22,9 @@ const (
 	// pause is one commit and one round trip to the caller, which raises the timeout only after it has expired.
 	minPauseTimeout = 2 * time.Second
 	maxPauseTimeout = 8 * time.Second
+	// holdTimeout bounds the time for which a lagging follower prolongs a pause.
+	holdTimeout      = 100 * time.Millisecond
+	holdPollInterval = 2 * time.Millisecond
 	// proposalPermitCount is the size of hostedGroup.proposalPermits. A pause takes all of them.
 	proposalPermitCount = math.MaxInt32
 )
@@ -47,10 +51,7 @@ func (s adminServer) SnapshotGroups(stream pb.CoordinatorAdmin_SnapshotGroupsSer
 	return s.host.useStorage(func() error {
 		session := snapshotSession{host: s.host, stream: stream, groups: map[uint32]*groupSnapshot{}}
 		defer session.closeViews()
-		if err := session.selectGroups(); err != nil {
-			return err
-		}
-		if err := session.openViews(); err != nil {
+		if err := session.takeSnapshot(); err != nil {
 			return err
 		}
 		for { // The caller cancels the stream after its last dump.
@@ -59,6 +60,24 @@ func (s adminServer) SnapshotGroups(stream pb.CoordinatorAdmin_SnapshotGroupsSer
 			}
 		}
 	})
+}
+
+func (s *snapshotSession) takeSnapshot() error {
+	request, err := s.stream.Recv()
+	if err != nil {
+		return err
+	}
+	switch step := request.GetStep().(type) {
+	case *pb.SnapshotStep_Hold_:
+		return s.holdViews(step.Hold.GetPositions())
+	case *pb.SnapshotStep_Select_:
+		if err := s.selectGroups(step.Select.GetGroups()); err != nil {
+			return err
+		}
+		return s.openViews()
+	default:
+		return fmt.Errorf("%w: first step is %T, expected select or hold", rpcerror.ErrInvalidArgument, step)
+	}
 }
 
 func receiveStep[Step any](stream pb.CoordinatorAdmin_SnapshotGroupsServer) (Step, error) {
@@ -84,21 +103,64 @@ func (s *snapshotSession) executeStep(ctx context.Context, visit func(*groupSnap
 	if err := visits.Wait(); err != nil {
 		return err
 	}
-	return s.stream.Send(&pb.DumpChunk{})
+	answer := &pb.DumpChunk{}
+	for id, snapshot := range s.groups {
+		if snapshot.view != nil {
+			answer.Positions = append(answer.Positions, newViewPosition(id, snapshot.view.Record.State))
+		}
+	}
+	return s.stream.Send(answer)
+}
+
+func newViewPosition(group uint32, state *pb.AppliedState) *pb.ViewPosition {
+	return &pb.ViewPosition{
+		Group: group, ClusterId: state.GetClusterId(), RecoveryEpoch: state.GetConfiguration().GetEpoch(), Index: state.GetIndex(),
+	}
+}
+
+func (s *snapshotSession) addGroup(id uint32) error {
+	if int(id) >= len(s.host.groups) {
+		return fmt.Errorf("%w: group is %d, expected less than %d", rpcerror.ErrInvalidArgument, id, len(s.host.groups))
+	}
+	s.groups[id] = &groupSnapshot{group: s.host.groups[id]}
+	return nil
+}
+
+// holdViews omits the groups of which this coordinator has no replica, or one that lags for holdTimeout.
+func (s *snapshotSession) holdViews(positions []*pb.ViewPosition) error {
+	expectedPositions := map[*hostedGroup]*pb.ViewPosition{}
+	for _, position := range positions {
+		if err := s.addGroup(position.Group); err != nil {
+			return err
+		}
+		expectedPositions[s.host.groups[position.Group]] = position
+	}
+	ctx, cancel := context.WithTimeout(s.stream.Context(), holdTimeout)
+	defer cancel()
+	return s.executeStep(ctx, func(snapshot *groupSnapshot, ctx context.Context) error {
+		expected := expectedPositions[snapshot.group]
+		for {
+			view := snapshot.group.store.OpenView()
+			actual := newViewPosition(expected.Group, view.Record.State)
+			isSameHistory := actual.ClusterId == expected.ClusterId && actual.RecoveryEpoch == expected.RecoveryEpoch
+			if view.Record.State != nil && isSameHistory && actual.Index >= expected.Index {
+				snapshot.view = view
+				return nil
+			}
+			_ = view.Close() // Closing a view cannot fail.
+			if !isSameHistory || poll.SleepFor(ctx, holdPollInterval) != nil {
+				return nil //nolint:nilerr // The answer omits the group.
+			}
+		}
+	})
 }
 
 // selectGroups confirms the leaderships, so that no coordinator pauses for a snapshot that must fail.
-func (s *snapshotSession) selectGroups() error {
-	step, err := receiveStep[*pb.SnapshotStep_Select_](s.stream)
-	if err != nil {
-		return err
-	}
-	for _, id := range step.Select.GetGroups() {
-		if int(id) >= len(s.host.groups) {
-			return fmt.Errorf("%w: group is %d, expected less than %d",
-				rpcerror.ErrInvalidArgument, id, len(s.host.groups))
+func (s *snapshotSession) selectGroups(groups []uint32) error {
+	for _, id := range groups {
+		if err := s.addGroup(id); err != nil {
+			return err
 		}
-		s.groups[id] = &groupSnapshot{group: s.host.groups[id]}
 	}
 	return s.executeStep(s.stream.Context(), func(snapshot *groupSnapshot, ctx context.Context) error {
 		return ConfirmLeadership(ctx, snapshot.group)
@@ -158,8 +220,8 @@ func (s *snapshotSession) sendDump() error {
 		return err
 	}
 	snapshot := s.groups[step.DumpGroup]
-	if snapshot == nil {
-		return fmt.Errorf("%w: group %d was not selected", rpcerror.ErrInvalidArgument, step.DumpGroup)
+	if snapshot == nil || snapshot.view == nil {
+		return fmt.Errorf("%w: group %d has no view", rpcerror.ErrInvalidArgument, step.DumpGroup)
 	}
 	return snapshot.group.writeView(snapshot.view, transport.ChunkWriter(func(data []byte) error {
 		return s.stream.Send(&pb.DumpChunk{Data: data})

@@ -1,10 +1,13 @@
 package replication_test
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
+	"io"
+	"maps"
+	"os"
+	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
@@ -37,17 +40,69 @@ func (c *testCluster) writeSequence(ctx context.Context) {
 func (c *testCluster) openClusterSnapshot() (snapshot *replication.ClusterSnapshot) {
 	c.waitUntil("the leaders take a snapshot", func() bool {
 		var leaders []grpc.ClientConnInterface
+		connections := map[*testMember]grpc.ClientConnInterface{}
+		for _, member := range c.listRunning() {
+			connections[member] = c.connect(member)
+		}
 		for id := range ids.GroupID(c.config.ShardCount + 1) {
 			leader := c.findLeader(id)
 			if leader == nil {
 				return false
 			}
-			leaders = append(leaders, c.connect(leader))
+			leaders = append(leaders, connections[leader])
 		}
-		snapshot, _ = replication.OpenClusterSnapshot(c.t.Context(), leaders) // A leader may have changed.
+		coordinators := slices.Collect(maps.Values(connections))
+		snapshot, _ = replication.OpenClusterSnapshot(c.t.Context(), leaders, coordinators) // A leader may have changed.
 		return snapshot != nil
 	})
 	return snapshot
+}
+
+// readDumpedNumber returns the last number that writeSequence has stored in group id.
+func readDumpedNumber(t *testing.T, snapshot *replication.ClusterSnapshot, id ids.GroupID) (number int) {
+	dump, err := os.Create(filepath.Join(t.TempDir(), "dump"))
+	testcheck.RequireNoError(t, err)
+	defer dump.Close()
+	_, downloadError := snapshot.DownloadDump(id, dump)
+	_, seekError := dump.Seek(0, io.SeekStart)
+	_, readError := replication.ReadDump(dump, func(_, value []byte) (err error) {
+		number, err = strconv.Atoi(string(value))
+		return err
+	})
+	testcheck.RequireNoError(t, errors.Join(downloadError, seekError, readError))
+	return number
+}
+
+func TestClusterSnapshotOutlastsALeader(t *testing.T) {
+	t.Parallel()
+	const groupCount = 4
+	cluster := startCluster(t, 3, groupCount-1, 3)
+	setNumber := func(number int) {
+		for id := range ids.GroupID(groupCount) {
+			cluster.callLeader(id, func(ctx context.Context, group replication.Group) error {
+				_, err := group.Propose(ctx, fmt.Appendf(nil, "number=%d", number))
+				return err
+			})
+		}
+	}
+	setNumber(1)
+	var snapshot *replication.ClusterSnapshot
+	cluster.waitUntil("the followers hold the snapshot", func() bool {
+		snapshot = cluster.openClusterSnapshot()
+		if snapshot.CountFewestHolders() < 3 {
+			snapshot.Close()
+			return false
+		}
+		return true
+	})
+	defer snapshot.Close()
+	setNumber(2)
+	cluster.stop(cluster.findLeader(1))
+	for id := range ids.GroupID(groupCount) {
+		if number := readDumpedNumber(t, snapshot, id); number != 1 {
+			t.Errorf("the dump of group %s has the number %d, expected 1", id, number)
+		}
+	}
 }
 
 func TestClusterSnapshotIsTheStateOfOneInstant(t *testing.T) {
@@ -65,13 +120,7 @@ func TestClusterSnapshotIsTheStateOfOneInstant(t *testing.T) {
 		var numbers [groupCount]int
 		for id := range ids.GroupID(groupCount) {
 			cluster.putAll("other", deletionValue) // Writes continue while the dumps are downloaded.
-			var dump bytes.Buffer
-			_, downloadError := snapshot.DownloadDump(id, &dump)
-			_, readError := replication.ReadDump(&dump, func(_, value []byte) (err error) {
-				numbers[id], err = strconv.Atoi(string(value))
-				return err
-			})
-			testcheck.RequireNoError(t, errors.Join(downloadError, readError))
+			numbers[id] = readDumpedNumber(t, snapshot, id)
 		}
 		snapshot.Close()
 		if slices.Max(numbers[:])-slices.Min(numbers[:]) >= groupCount {

@@ -22,8 +22,10 @@ const (
 )
 
 type BuildFiltersRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Shard uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	// Accepts a pass of an interrupted cycle, if it is younger than gc.interval.
+	MayResume     bool `protobuf:"varint,2,opt,name=may_resume,json=mayResume,proto3" json:"may_resume,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -63,6 +65,13 @@ func (x *BuildFiltersRequest) GetShard() uint32 {
 		return x.Shard
 	}
 	return 0
+}
+
+func (x *BuildFiltersRequest) GetMayResume() bool {
+	if x != nil {
+		return x.MayResume
+	}
+	return false
 }
 
 type RunCycleRequest struct {
@@ -387,9 +396,11 @@ var File_gcpb_gc_proto protoreflect.FileDescriptor
 
 const file_gcpb_gc_proto_rawDesc = "" +
 	"\n" +
-	"\rgcpb/gc.proto\x12\rnimbara.gc.v1\"+\n" +
+	"\rgcpb/gc.proto\x12\rnimbara.gc.v1\"J\n" +
 	"\x13BuildFiltersRequest\x12\x14\n" +
-	"\x05shard\x18\x01 \x01(\rR\x05shard\"\x11\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1d\n" +
+	"\n" +
+	"may_resume\x18\x02 \x01(\bR\tmayResume\"\x11\n" +
 	"\x0fRunCycleRequest\"\x12\n" +
 	"\x10GetStatusRequest\"\x8f\x02\n" +
 	"\x04Pass\x12\x1d\n" +

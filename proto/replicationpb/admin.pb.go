@@ -718,8 +718,10 @@ func (x *DumpGroupRequest) GetGroup() uint32 {
 }
 
 type DumpChunk struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Data          []byte                 `protobuf:"bytes,1,opt,name=data,proto3" json:"data,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Data  []byte                 `protobuf:"bytes,1,opt,name=data,proto3" json:"data,omitempty"`
+	// The views that the step pause or hold has opened.
+	Positions     []*ViewPosition `protobuf:"bytes,2,rep,name=positions,proto3" json:"positions,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -761,8 +763,84 @@ func (x *DumpChunk) GetData() []byte {
 	return nil
 }
 
+func (x *DumpChunk) GetPositions() []*ViewPosition {
+	if x != nil {
+		return x.Positions
+	}
+	return nil
+}
+
+// ViewPosition is the last entry in a view of a group.
+type ViewPosition struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Group         uint32                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
+	ClusterId     uint64                 `protobuf:"varint,2,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	RecoveryEpoch uint64                 `protobuf:"varint,3,opt,name=recovery_epoch,json=recoveryEpoch,proto3" json:"recovery_epoch,omitempty"`
+	Index         uint64                 `protobuf:"varint,4,opt,name=index,proto3" json:"index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ViewPosition) Reset() {
+	*x = ViewPosition{}
+	mi := &file_replicationpb_admin_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ViewPosition) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ViewPosition) ProtoMessage() {}
+
+func (x *ViewPosition) ProtoReflect() protoreflect.Message {
+	mi := &file_replicationpb_admin_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ViewPosition.ProtoReflect.Descriptor instead.
+func (*ViewPosition) Descriptor() ([]byte, []int) {
+	return file_replicationpb_admin_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *ViewPosition) GetGroup() uint32 {
+	if x != nil {
+		return x.Group
+	}
+	return 0
+}
+
+func (x *ViewPosition) GetClusterId() uint64 {
+	if x != nil {
+		return x.ClusterId
+	}
+	return 0
+}
+
+func (x *ViewPosition) GetRecoveryEpoch() uint64 {
+	if x != nil {
+		return x.RecoveryEpoch
+	}
+	return 0
+}
+
+func (x *ViewPosition) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
 // The steps follow in the order of their fields, and the caller starts one only after every
-// coordinator has answered the previous one. All but dump_group get one empty chunk.
+// coordinator has answered the previous one. All but dump_group get one chunk without data.
 type SnapshotStep struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Types that are valid to be assigned to Step:
@@ -771,6 +849,7 @@ type SnapshotStep struct {
 	//	*SnapshotStep_Pause_
 	//	*SnapshotStep_Resume_
 	//	*SnapshotStep_DumpGroup
+	//	*SnapshotStep_Hold_
 	Step          isSnapshotStep_Step `protobuf_oneof:"step"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -778,7 +857,7 @@ type SnapshotStep struct {
 
 func (x *SnapshotStep) Reset() {
 	*x = SnapshotStep{}
-	mi := &file_replicationpb_admin_proto_msgTypes[10]
+	mi := &file_replicationpb_admin_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -790,7 +869,7 @@ func (x *SnapshotStep) String() string {
 func (*SnapshotStep) ProtoMessage() {}
 
 func (x *SnapshotStep) ProtoReflect() protoreflect.Message {
-	mi := &file_replicationpb_admin_proto_msgTypes[10]
+	mi := &file_replicationpb_admin_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -803,7 +882,7 @@ func (x *SnapshotStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotStep.ProtoReflect.Descriptor instead.
 func (*SnapshotStep) Descriptor() ([]byte, []int) {
-	return file_replicationpb_admin_proto_rawDescGZIP(), []int{10}
+	return file_replicationpb_admin_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *SnapshotStep) GetStep() isSnapshotStep_Step {
@@ -849,6 +928,15 @@ func (x *SnapshotStep) GetDumpGroup() uint32 {
 	return 0
 }
 
+func (x *SnapshotStep) GetHold() *SnapshotStep_Hold {
+	if x != nil {
+		if x, ok := x.Step.(*SnapshotStep_Hold_); ok {
+			return x.Hold
+		}
+	}
+	return nil
+}
+
 type isSnapshotStep_Step interface {
 	isSnapshotStep_Step()
 }
@@ -873,6 +961,12 @@ type SnapshotStep_DumpGroup struct {
 	DumpGroup uint32 `protobuf:"varint,4,opt,name=dump_group,json=dumpGroup,proto3,oneof"`
 }
 
+type SnapshotStep_Hold_ struct {
+	// Replaces the first three steps on a follower, between the leaders' pause and resume. It opens a view of
+	// each group whose replica reaches its position in time.
+	Hold *SnapshotStep_Hold `protobuf:"bytes,5,opt,name=hold,proto3,oneof"`
+}
+
 func (*SnapshotStep_Select_) isSnapshotStep_Step() {}
 
 func (*SnapshotStep_Pause_) isSnapshotStep_Step() {}
@@ -880,6 +974,8 @@ func (*SnapshotStep_Pause_) isSnapshotStep_Step() {}
 func (*SnapshotStep_Resume_) isSnapshotStep_Step() {}
 
 func (*SnapshotStep_DumpGroup) isSnapshotStep_Step() {}
+
+func (*SnapshotStep_Hold_) isSnapshotStep_Step() {}
 
 type ChangeMembershipRequest_Add struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -892,7 +988,7 @@ type ChangeMembershipRequest_Add struct {
 
 func (x *ChangeMembershipRequest_Add) Reset() {
 	*x = ChangeMembershipRequest_Add{}
-	mi := &file_replicationpb_admin_proto_msgTypes[11]
+	mi := &file_replicationpb_admin_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -904,7 +1000,7 @@ func (x *ChangeMembershipRequest_Add) String() string {
 func (*ChangeMembershipRequest_Add) ProtoMessage() {}
 
 func (x *ChangeMembershipRequest_Add) ProtoReflect() protoreflect.Message {
-	mi := &file_replicationpb_admin_proto_msgTypes[11]
+	mi := &file_replicationpb_admin_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -951,7 +1047,7 @@ type ChangeMembershipRequest_Remove struct {
 
 func (x *ChangeMembershipRequest_Remove) Reset() {
 	*x = ChangeMembershipRequest_Remove{}
-	mi := &file_replicationpb_admin_proto_msgTypes[12]
+	mi := &file_replicationpb_admin_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -963,7 +1059,7 @@ func (x *ChangeMembershipRequest_Remove) String() string {
 func (*ChangeMembershipRequest_Remove) ProtoMessage() {}
 
 func (x *ChangeMembershipRequest_Remove) ProtoReflect() protoreflect.Message {
-	mi := &file_replicationpb_admin_proto_msgTypes[12]
+	mi := &file_replicationpb_admin_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1006,7 +1102,7 @@ type ChangeMembershipRequest_Replace struct {
 
 func (x *ChangeMembershipRequest_Replace) Reset() {
 	*x = ChangeMembershipRequest_Replace{}
-	mi := &file_replicationpb_admin_proto_msgTypes[13]
+	mi := &file_replicationpb_admin_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1018,7 +1114,7 @@ func (x *ChangeMembershipRequest_Replace) String() string {
 func (*ChangeMembershipRequest_Replace) ProtoMessage() {}
 
 func (x *ChangeMembershipRequest_Replace) ProtoReflect() protoreflect.Message {
-	mi := &file_replicationpb_admin_proto_msgTypes[13]
+	mi := &file_replicationpb_admin_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1072,7 +1168,7 @@ type ChangeMembershipRequest_SetZones struct {
 
 func (x *ChangeMembershipRequest_SetZones) Reset() {
 	*x = ChangeMembershipRequest_SetZones{}
-	mi := &file_replicationpb_admin_proto_msgTypes[14]
+	mi := &file_replicationpb_admin_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1084,7 +1180,7 @@ func (x *ChangeMembershipRequest_SetZones) String() string {
 func (*ChangeMembershipRequest_SetZones) ProtoMessage() {}
 
 func (x *ChangeMembershipRequest_SetZones) ProtoReflect() protoreflect.Message {
-	mi := &file_replicationpb_admin_proto_msgTypes[14]
+	mi := &file_replicationpb_admin_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1116,7 +1212,7 @@ type SnapshotStep_Select struct {
 
 func (x *SnapshotStep_Select) Reset() {
 	*x = SnapshotStep_Select{}
-	mi := &file_replicationpb_admin_proto_msgTypes[16]
+	mi := &file_replicationpb_admin_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1128,7 +1224,7 @@ func (x *SnapshotStep_Select) String() string {
 func (*SnapshotStep_Select) ProtoMessage() {}
 
 func (x *SnapshotStep_Select) ProtoReflect() protoreflect.Message {
-	mi := &file_replicationpb_admin_proto_msgTypes[16]
+	mi := &file_replicationpb_admin_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1141,7 +1237,7 @@ func (x *SnapshotStep_Select) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotStep_Select.ProtoReflect.Descriptor instead.
 func (*SnapshotStep_Select) Descriptor() ([]byte, []int) {
-	return file_replicationpb_admin_proto_rawDescGZIP(), []int{10, 0}
+	return file_replicationpb_admin_proto_rawDescGZIP(), []int{11, 0}
 }
 
 func (x *SnapshotStep_Select) GetGroups() []uint32 {
@@ -1161,7 +1257,7 @@ type SnapshotStep_Pause struct {
 
 func (x *SnapshotStep_Pause) Reset() {
 	*x = SnapshotStep_Pause{}
-	mi := &file_replicationpb_admin_proto_msgTypes[17]
+	mi := &file_replicationpb_admin_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1173,7 +1269,7 @@ func (x *SnapshotStep_Pause) String() string {
 func (*SnapshotStep_Pause) ProtoMessage() {}
 
 func (x *SnapshotStep_Pause) ProtoReflect() protoreflect.Message {
-	mi := &file_replicationpb_admin_proto_msgTypes[17]
+	mi := &file_replicationpb_admin_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1186,7 +1282,7 @@ func (x *SnapshotStep_Pause) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotStep_Pause.ProtoReflect.Descriptor instead.
 func (*SnapshotStep_Pause) Descriptor() ([]byte, []int) {
-	return file_replicationpb_admin_proto_rawDescGZIP(), []int{10, 1}
+	return file_replicationpb_admin_proto_rawDescGZIP(), []int{11, 1}
 }
 
 func (x *SnapshotStep_Pause) GetTimeoutNanos() int64 {
@@ -1204,7 +1300,7 @@ type SnapshotStep_Resume struct {
 
 func (x *SnapshotStep_Resume) Reset() {
 	*x = SnapshotStep_Resume{}
-	mi := &file_replicationpb_admin_proto_msgTypes[18]
+	mi := &file_replicationpb_admin_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1216,7 +1312,7 @@ func (x *SnapshotStep_Resume) String() string {
 func (*SnapshotStep_Resume) ProtoMessage() {}
 
 func (x *SnapshotStep_Resume) ProtoReflect() protoreflect.Message {
-	mi := &file_replicationpb_admin_proto_msgTypes[18]
+	mi := &file_replicationpb_admin_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1229,7 +1325,51 @@ func (x *SnapshotStep_Resume) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotStep_Resume.ProtoReflect.Descriptor instead.
 func (*SnapshotStep_Resume) Descriptor() ([]byte, []int) {
-	return file_replicationpb_admin_proto_rawDescGZIP(), []int{10, 2}
+	return file_replicationpb_admin_proto_rawDescGZIP(), []int{11, 2}
+}
+
+type SnapshotStep_Hold struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Positions     []*ViewPosition        `protobuf:"bytes,1,rep,name=positions,proto3" json:"positions,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SnapshotStep_Hold) Reset() {
+	*x = SnapshotStep_Hold{}
+	mi := &file_replicationpb_admin_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SnapshotStep_Hold) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SnapshotStep_Hold) ProtoMessage() {}
+
+func (x *SnapshotStep_Hold) ProtoReflect() protoreflect.Message {
+	mi := &file_replicationpb_admin_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SnapshotStep_Hold.ProtoReflect.Descriptor instead.
+func (*SnapshotStep_Hold) Descriptor() ([]byte, []int) {
+	return file_replicationpb_admin_proto_rawDescGZIP(), []int{11, 3}
+}
+
+func (x *SnapshotStep_Hold) GetPositions() []*ViewPosition {
+	if x != nil {
+		return x.Positions
+	}
+	return nil
 }
 
 var File_replicationpb_admin_proto protoreflect.FileDescriptor
@@ -1308,20 +1448,30 @@ const file_replicationpb_admin_proto_rawDesc = "" +
 	"\x18OverrideRecoveryResponse\x12\x16\n" +
 	"\x06groups\x18\x01 \x03(\rR\x06groups\"(\n" +
 	"\x10DumpGroupRequest\x12\x14\n" +
-	"\x05group\x18\x01 \x01(\rR\x05group\"\x1f\n" +
+	"\x05group\x18\x01 \x01(\rR\x05group\"c\n" +
 	"\tDumpChunk\x12\x12\n" +
-	"\x04data\x18\x01 \x01(\fR\x04data\"\xe3\x02\n" +
+	"\x04data\x18\x01 \x01(\fR\x04data\x12B\n" +
+	"\tpositions\x18\x02 \x03(\v2$.nimbara.replication.v1.ViewPositionR\tpositions\"\x80\x01\n" +
+	"\fViewPosition\x12\x14\n" +
+	"\x05group\x18\x01 \x01(\rR\x05group\x12\x1d\n" +
+	"\n" +
+	"cluster_id\x18\x02 \x01(\x04R\tclusterId\x12%\n" +
+	"\x0erecovery_epoch\x18\x03 \x01(\x04R\rrecoveryEpoch\x12\x14\n" +
+	"\x05index\x18\x04 \x01(\x04R\x05index\"\xf0\x03\n" +
 	"\fSnapshotStep\x12E\n" +
 	"\x06select\x18\x01 \x01(\v2+.nimbara.replication.v1.SnapshotStep.SelectH\x00R\x06select\x12B\n" +
 	"\x05pause\x18\x02 \x01(\v2*.nimbara.replication.v1.SnapshotStep.PauseH\x00R\x05pause\x12E\n" +
 	"\x06resume\x18\x03 \x01(\v2+.nimbara.replication.v1.SnapshotStep.ResumeH\x00R\x06resume\x12\x1f\n" +
 	"\n" +
-	"dump_group\x18\x04 \x01(\rH\x00R\tdumpGroup\x1a \n" +
+	"dump_group\x18\x04 \x01(\rH\x00R\tdumpGroup\x12?\n" +
+	"\x04hold\x18\x05 \x01(\v2).nimbara.replication.v1.SnapshotStep.HoldH\x00R\x04hold\x1a \n" +
 	"\x06Select\x12\x16\n" +
 	"\x06groups\x18\x01 \x03(\rR\x06groups\x1a,\n" +
 	"\x05Pause\x12#\n" +
 	"\rtimeout_nanos\x18\x01 \x01(\x03R\ftimeoutNanos\x1a\b\n" +
-	"\x06ResumeB\x06\n" +
+	"\x06Resume\x1aJ\n" +
+	"\x04Hold\x12B\n" +
+	"\tpositions\x18\x01 \x03(\v2$.nimbara.replication.v1.ViewPositionR\tpositionsB\x06\n" +
 	"\x04step2\xb3\x04\n" +
 	"\x10CoordinatorAdmin\x12v\n" +
 	"\x14GetReplicationStatus\x123.nimbara.replication.v1.GetReplicationStatusRequest\x1a).nimbara.replication.v1.ReplicationStatus\x12u\n" +
@@ -1342,7 +1492,7 @@ func file_replicationpb_admin_proto_rawDescGZIP() []byte {
 	return file_replicationpb_admin_proto_rawDescData
 }
 
-var file_replicationpb_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_replicationpb_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_replicationpb_admin_proto_goTypes = []any{
 	(*GetReplicationStatusRequest)(nil),      // 0: nimbara.replication.v1.GetReplicationStatusRequest
 	(*ReplicationStatus)(nil),                // 1: nimbara.replication.v1.ReplicationStatus
@@ -1354,50 +1504,55 @@ var file_replicationpb_admin_proto_goTypes = []any{
 	(*OverrideRecoveryResponse)(nil),         // 7: nimbara.replication.v1.OverrideRecoveryResponse
 	(*DumpGroupRequest)(nil),                 // 8: nimbara.replication.v1.DumpGroupRequest
 	(*DumpChunk)(nil),                        // 9: nimbara.replication.v1.DumpChunk
-	(*SnapshotStep)(nil),                     // 10: nimbara.replication.v1.SnapshotStep
-	(*ChangeMembershipRequest_Add)(nil),      // 11: nimbara.replication.v1.ChangeMembershipRequest.Add
-	(*ChangeMembershipRequest_Remove)(nil),   // 12: nimbara.replication.v1.ChangeMembershipRequest.Remove
-	(*ChangeMembershipRequest_Replace)(nil),  // 13: nimbara.replication.v1.ChangeMembershipRequest.Replace
-	(*ChangeMembershipRequest_SetZones)(nil), // 14: nimbara.replication.v1.ChangeMembershipRequest.SetZones
-	nil,                                      // 15: nimbara.replication.v1.ChangeMembershipRequest.SetZones.ZonesEntry
-	(*SnapshotStep_Select)(nil),              // 16: nimbara.replication.v1.SnapshotStep.Select
-	(*SnapshotStep_Pause)(nil),               // 17: nimbara.replication.v1.SnapshotStep.Pause
-	(*SnapshotStep_Resume)(nil),              // 18: nimbara.replication.v1.SnapshotStep.Resume
-	(*Membership)(nil),                       // 19: nimbara.replication.v1.Membership
-	(FitnessState)(0),                        // 20: nimbara.replication.v1.FitnessState
-	(*Problem)(nil),                          // 21: nimbara.replication.v1.Problem
-	(ReplicaState)(0),                        // 22: nimbara.replication.v1.ReplicaState
+	(*ViewPosition)(nil),                     // 10: nimbara.replication.v1.ViewPosition
+	(*SnapshotStep)(nil),                     // 11: nimbara.replication.v1.SnapshotStep
+	(*ChangeMembershipRequest_Add)(nil),      // 12: nimbara.replication.v1.ChangeMembershipRequest.Add
+	(*ChangeMembershipRequest_Remove)(nil),   // 13: nimbara.replication.v1.ChangeMembershipRequest.Remove
+	(*ChangeMembershipRequest_Replace)(nil),  // 14: nimbara.replication.v1.ChangeMembershipRequest.Replace
+	(*ChangeMembershipRequest_SetZones)(nil), // 15: nimbara.replication.v1.ChangeMembershipRequest.SetZones
+	nil,                                      // 16: nimbara.replication.v1.ChangeMembershipRequest.SetZones.ZonesEntry
+	(*SnapshotStep_Select)(nil),              // 17: nimbara.replication.v1.SnapshotStep.Select
+	(*SnapshotStep_Pause)(nil),               // 18: nimbara.replication.v1.SnapshotStep.Pause
+	(*SnapshotStep_Resume)(nil),              // 19: nimbara.replication.v1.SnapshotStep.Resume
+	(*SnapshotStep_Hold)(nil),                // 20: nimbara.replication.v1.SnapshotStep.Hold
+	(*Membership)(nil),                       // 21: nimbara.replication.v1.Membership
+	(FitnessState)(0),                        // 22: nimbara.replication.v1.FitnessState
+	(*Problem)(nil),                          // 23: nimbara.replication.v1.Problem
+	(ReplicaState)(0),                        // 24: nimbara.replication.v1.ReplicaState
 }
 var file_replicationpb_admin_proto_depIdxs = []int32{
-	19, // 0: nimbara.replication.v1.ReplicationStatus.membership:type_name -> nimbara.replication.v1.Membership
+	21, // 0: nimbara.replication.v1.ReplicationStatus.membership:type_name -> nimbara.replication.v1.Membership
 	3,  // 1: nimbara.replication.v1.ReplicationStatus.groups:type_name -> nimbara.replication.v1.GroupStatus
-	20, // 2: nimbara.replication.v1.ReplicationStatus.fitness:type_name -> nimbara.replication.v1.FitnessState
-	21, // 3: nimbara.replication.v1.ReplicationStatus.problems:type_name -> nimbara.replication.v1.Problem
+	22, // 2: nimbara.replication.v1.ReplicationStatus.fitness:type_name -> nimbara.replication.v1.FitnessState
+	23, // 3: nimbara.replication.v1.ReplicationStatus.problems:type_name -> nimbara.replication.v1.Problem
 	2,  // 4: nimbara.replication.v1.ReplicationStatus.zones:type_name -> nimbara.replication.v1.ZoneStatus
-	22, // 5: nimbara.replication.v1.GroupStatus.state:type_name -> nimbara.replication.v1.ReplicaState
-	11, // 6: nimbara.replication.v1.ChangeMembershipRequest.add:type_name -> nimbara.replication.v1.ChangeMembershipRequest.Add
-	12, // 7: nimbara.replication.v1.ChangeMembershipRequest.remove:type_name -> nimbara.replication.v1.ChangeMembershipRequest.Remove
-	13, // 8: nimbara.replication.v1.ChangeMembershipRequest.replace:type_name -> nimbara.replication.v1.ChangeMembershipRequest.Replace
-	14, // 9: nimbara.replication.v1.ChangeMembershipRequest.set_zones:type_name -> nimbara.replication.v1.ChangeMembershipRequest.SetZones
-	16, // 10: nimbara.replication.v1.SnapshotStep.select:type_name -> nimbara.replication.v1.SnapshotStep.Select
-	17, // 11: nimbara.replication.v1.SnapshotStep.pause:type_name -> nimbara.replication.v1.SnapshotStep.Pause
-	18, // 12: nimbara.replication.v1.SnapshotStep.resume:type_name -> nimbara.replication.v1.SnapshotStep.Resume
-	15, // 13: nimbara.replication.v1.ChangeMembershipRequest.SetZones.zones:type_name -> nimbara.replication.v1.ChangeMembershipRequest.SetZones.ZonesEntry
-	0,  // 14: nimbara.replication.v1.CoordinatorAdmin.GetReplicationStatus:input_type -> nimbara.replication.v1.GetReplicationStatusRequest
-	4,  // 15: nimbara.replication.v1.CoordinatorAdmin.ChangeMembership:input_type -> nimbara.replication.v1.ChangeMembershipRequest
-	6,  // 16: nimbara.replication.v1.CoordinatorAdmin.OverrideRecovery:input_type -> nimbara.replication.v1.OverrideRecoveryRequest
-	8,  // 17: nimbara.replication.v1.CoordinatorAdmin.DumpGroup:input_type -> nimbara.replication.v1.DumpGroupRequest
-	10, // 18: nimbara.replication.v1.CoordinatorAdmin.SnapshotGroups:input_type -> nimbara.replication.v1.SnapshotStep
-	1,  // 19: nimbara.replication.v1.CoordinatorAdmin.GetReplicationStatus:output_type -> nimbara.replication.v1.ReplicationStatus
-	5,  // 20: nimbara.replication.v1.CoordinatorAdmin.ChangeMembership:output_type -> nimbara.replication.v1.ChangeMembershipResponse
-	7,  // 21: nimbara.replication.v1.CoordinatorAdmin.OverrideRecovery:output_type -> nimbara.replication.v1.OverrideRecoveryResponse
-	9,  // 22: nimbara.replication.v1.CoordinatorAdmin.DumpGroup:output_type -> nimbara.replication.v1.DumpChunk
-	9,  // 23: nimbara.replication.v1.CoordinatorAdmin.SnapshotGroups:output_type -> nimbara.replication.v1.DumpChunk
-	19, // [19:24] is the sub-list for method output_type
-	14, // [14:19] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	24, // 5: nimbara.replication.v1.GroupStatus.state:type_name -> nimbara.replication.v1.ReplicaState
+	12, // 6: nimbara.replication.v1.ChangeMembershipRequest.add:type_name -> nimbara.replication.v1.ChangeMembershipRequest.Add
+	13, // 7: nimbara.replication.v1.ChangeMembershipRequest.remove:type_name -> nimbara.replication.v1.ChangeMembershipRequest.Remove
+	14, // 8: nimbara.replication.v1.ChangeMembershipRequest.replace:type_name -> nimbara.replication.v1.ChangeMembershipRequest.Replace
+	15, // 9: nimbara.replication.v1.ChangeMembershipRequest.set_zones:type_name -> nimbara.replication.v1.ChangeMembershipRequest.SetZones
+	10, // 10: nimbara.replication.v1.DumpChunk.positions:type_name -> nimbara.replication.v1.ViewPosition
+	17, // 11: nimbara.replication.v1.SnapshotStep.select:type_name -> nimbara.replication.v1.SnapshotStep.Select
+	18, // 12: nimbara.replication.v1.SnapshotStep.pause:type_name -> nimbara.replication.v1.SnapshotStep.Pause
+	19, // 13: nimbara.replication.v1.SnapshotStep.resume:type_name -> nimbara.replication.v1.SnapshotStep.Resume
+	20, // 14: nimbara.replication.v1.SnapshotStep.hold:type_name -> nimbara.replication.v1.SnapshotStep.Hold
+	16, // 15: nimbara.replication.v1.ChangeMembershipRequest.SetZones.zones:type_name -> nimbara.replication.v1.ChangeMembershipRequest.SetZones.ZonesEntry
+	10, // 16: nimbara.replication.v1.SnapshotStep.Hold.positions:type_name -> nimbara.replication.v1.ViewPosition
+	0,  // 17: nimbara.replication.v1.CoordinatorAdmin.GetReplicationStatus:input_type -> nimbara.replication.v1.GetReplicationStatusRequest
+	4,  // 18: nimbara.replication.v1.CoordinatorAdmin.ChangeMembership:input_type -> nimbara.replication.v1.ChangeMembershipRequest
+	6,  // 19: nimbara.replication.v1.CoordinatorAdmin.OverrideRecovery:input_type -> nimbara.replication.v1.OverrideRecoveryRequest
+	8,  // 20: nimbara.replication.v1.CoordinatorAdmin.DumpGroup:input_type -> nimbara.replication.v1.DumpGroupRequest
+	11, // 21: nimbara.replication.v1.CoordinatorAdmin.SnapshotGroups:input_type -> nimbara.replication.v1.SnapshotStep
+	1,  // 22: nimbara.replication.v1.CoordinatorAdmin.GetReplicationStatus:output_type -> nimbara.replication.v1.ReplicationStatus
+	5,  // 23: nimbara.replication.v1.CoordinatorAdmin.ChangeMembership:output_type -> nimbara.replication.v1.ChangeMembershipResponse
+	7,  // 24: nimbara.replication.v1.CoordinatorAdmin.OverrideRecovery:output_type -> nimbara.replication.v1.OverrideRecoveryResponse
+	9,  // 25: nimbara.replication.v1.CoordinatorAdmin.DumpGroup:output_type -> nimbara.replication.v1.DumpChunk
+	9,  // 26: nimbara.replication.v1.CoordinatorAdmin.SnapshotGroups:output_type -> nimbara.replication.v1.DumpChunk
+	22, // [22:27] is the sub-list for method output_type
+	17, // [17:22] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_replicationpb_admin_proto_init() }
@@ -1414,11 +1569,12 @@ func file_replicationpb_admin_proto_init() {
 		(*ChangeMembershipRequest_ReplicaCount)(nil),
 		(*ChangeMembershipRequest_SetZones_)(nil),
 	}
-	file_replicationpb_admin_proto_msgTypes[10].OneofWrappers = []any{
+	file_replicationpb_admin_proto_msgTypes[11].OneofWrappers = []any{
 		(*SnapshotStep_Select_)(nil),
 		(*SnapshotStep_Pause_)(nil),
 		(*SnapshotStep_Resume_)(nil),
 		(*SnapshotStep_DumpGroup)(nil),
+		(*SnapshotStep_Hold_)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1426,7 +1582,7 @@ func file_replicationpb_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_replicationpb_admin_proto_rawDesc), len(file_replicationpb_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   19,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -9,6 +9,7 @@ import (
 
 	"github.com/nimbara/nimbara/internal/base/testcheck"
 	"github.com/nimbara/nimbara/internal/rpc/router"
+	"github.com/nimbara/nimbara/proto/gcpb"
 )
 
 func TestPassOfAShardWithoutALeaderEndsBeforeItsTimeout(t *testing.T) {
@@ -22,7 +23,7 @@ func TestPassOfAShardWithoutALeaderEndsBeforeItsTimeout(t *testing.T) {
 	defer peers.Close()
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
-	if _, err := NewRoutedBuildFunc(peers)(ctx, 0); err == nil || ctx.Err() != nil {
+	if _, err := (RoutedBuilders{peers}).BuildFilters(ctx, &gcpb.BuildFiltersRequest{}); err == nil || ctx.Err() != nil {
 		t.Fatalf("the pass returned %v with the context error %v, expected an earlier error", err, ctx.Err())
 	}
 }

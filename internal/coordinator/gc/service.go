@@ -29,27 +29,34 @@ var ErrPaused = rpcerror.Define(
 	codes.FailedPrecondition, "GC_PAUSED", "garbage collection is paused by the setting gc.paused",
 )
 
-// BuildFunc runs a pass on the leader of shard.
-type BuildFunc func(ctx context.Context, shard ids.ShardID) (*gcpb.Pass, error)
+// Builders reaches the leaders of the shards.
+type Builders interface {
+	// ListLeaders returns router.Topology.Leaders.
+	ListLeaders(ctx context.Context) ([]string, error)
+	// BuildFilters runs a pass on the leader of the request's shard.
+	BuildFilters(ctx context.Context, request *gcpb.BuildFiltersRequest) (*gcpb.Pass, error)
+}
 
-// NewRoutedBuildFunc returns the BuildFunc that reaches shard leaders through peers.
-func NewRoutedBuildFunc(peers *router.Router) BuildFunc {
-	return func(ctx context.Context, shard ids.ShardID) (*gcpb.Pass, error) {
-		leaderContext, cancel := context.WithTimeout(ctx, leaderTimeout)
-		defer cancel()
-		acceptRoute := func(context.Context, grpc.ClientConnInterface) (struct{}, error) { return struct{}{}, nil }
-		if _, err := router.Call(leaderContext, peers, shard.Group(), acceptRoute); err != nil {
-			return nil, err
-		}
-		return router.CallMethod(
-			ctx,
-			peers,
-			shard.Group(),
-			gcpb.NewFilterBuilderClient,
-			gcpb.FilterBuilderClient.BuildFilters,
-			&gcpb.BuildFiltersRequest{Shard: uint32(shard)},
-		)
+// RoutedBuilders implements Builders with a router to the other coordinators.
+type RoutedBuilders struct{ Peers *router.Router }
+
+// ListLeaders implements Builders.
+func (builders RoutedBuilders) ListLeaders(ctx context.Context) ([]string, error) {
+	topology, err := builders.Peers.GetTopology(ctx)
+	return topology.Leaders, err
+}
+
+// BuildFilters implements Builders.
+func (builders RoutedBuilders) BuildFilters(ctx context.Context, request *gcpb.BuildFiltersRequest) (*gcpb.Pass, error) {
+	group := ids.ShardID(request.Shard).Group()
+	leaderContext, cancel := context.WithTimeout(ctx, leaderTimeout)
+	defer cancel()
+	acceptRoute := func(context.Context, grpc.ClientConnInterface) (struct{}, error) { return struct{}{}, nil }
+	if _, err := router.Call(leaderContext, builders.Peers, group, acceptRoute); err != nil {
+		return nil, err
 	}
+	return router.CallMethod(ctx, builders.Peers, group,
+		gcpb.NewFilterBuilderClient, gcpb.FilterBuilderClient.BuildFilters, request)
 }
 
 // Config holds the dependencies of a Service.
@@ -66,7 +73,9 @@ type Config struct {
 	AllowsCollection func(alias ids.NodeAlias) bool
 	// WaitForOpenRounds is auditstate.State.WaitForOpenRounds.
 	WaitForOpenRounds func(context.Context) (hasChallenge func(ids.NodeAlias) bool)
-	Build             BuildFunc
+	Builders          Builders
+	// ListMembers returns the coordinators, each of which has gc.cpu_budget.
+	ListMembers func() []replication.Member
 	// SpoolDirectory is on a disk with room for the filters of the shards that this coordinator leads.
 	SpoolDirectory string
 	Logger         *slog.Logger

@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"net/netip"
+	"slices"
 	"testing"
 	"time"
 
@@ -97,9 +98,8 @@ func newFixture(t *testing.T) *fixture {
 		WaitForOpenRounds: func(context.Context) func(ids.NodeAlias) bool {
 			return func(ids.NodeAlias) bool { return false }
 		},
-		Build: func(ctx context.Context, shard ids.ShardID) (*gcpb.Pass, error) {
-			return f.BuildFilters(ctx, &gcpb.BuildFiltersRequest{Shard: uint32(shard)})
-		},
+		Builders:    f,
+		ListMembers: func() []replication.Member { return nil },
 	})
 	digest := control.DigestJoinSecret(nil)
 	f.proposeOperatorCommand(
@@ -124,6 +124,8 @@ func newFixture(t *testing.T) *fixture {
 	}
 	return f
 }
+
+func (f *fixture) ListLeaders(context.Context) ([]string, error) { return []string{"a", "a", "a"}, nil }
 
 func (f *fixture) requireNoError(_ any, err error) {
 	f.t.Helper()
@@ -240,7 +242,7 @@ func TestPassCanceledBetweenRangesSendsNothing(t *testing.T) {
 	defer cancel()
 	// The count and the first range complete.
 	f.config.Groups = wrappedGroups{f.groups, &cancelingReader{remainingCount: 3, cancel: cancel}}
-	if pass, err := f.config.Build(ctx, 0); !errors.Is(err, context.Canceled) {
+	if pass, err := f.BuildFilters(ctx, &gcpb.BuildFiltersRequest{}); !errors.Is(err, context.Canceled) {
 		t.Fatalf("the pass returned %v and %v, expected %v", pass, err, context.Canceled)
 	}
 	f.requireFilterCount(1, nil, 0)
@@ -376,10 +378,62 @@ func TestScheduleKeepsToTheCPUBudget(t *testing.T) {
 		{&gcpb.Pass{DurationNanos: int64(2 * time.Hour)}, 40 * time.Hour},
 		{&gcpb.Pass{Error: "failed"}, failureRetryInterval},
 	} {
-		actual := getNextCycleTime(&gcpb.Cycle{Passes: []*gcpb.Pass{test.pass}}, settings.Values{}).Sub(0)
+		actual := getNextCycleTime(&gcpb.Cycle{Passes: []*gcpb.Pass{test.pass}}, settings.Values{}, 3).Sub(0)
 		if actual != test.expected {
 			t.Errorf("the cycle after %v is due in %s, expected %s", test.pass, actual, test.expected)
 		}
+	}
+}
+
+func TestEachCoordinatorHasItsOwnCPUBudget(t *testing.T) {
+	// A shard of 8 million segments takes about a minute.
+	passes := slices.Repeat([]*gcpb.Pass{{DurationNanos: int64(time.Minute), FilterCount: 50_000}}, 128)
+	if actual := getNextCycleTime(&gcpb.Cycle{Passes: passes}, settings.Values{}, 32).Sub(0); actual != 24*time.Hour {
+		t.Errorf("the next cycle is due in %s, expected 24h", actual)
+	}
+}
+
+// interceptedBuilders gives each shard its own leader, and calls intercept in place of each pass.
+type interceptedBuilders struct {
+	intercept func(context.Context, *gcpb.BuildFiltersRequest) (*gcpb.Pass, error)
+}
+
+func (interceptedBuilders) ListLeaders(context.Context) ([]string, error) {
+	return []string{"a", "b", "c"}, nil
+}
+
+func (builders interceptedBuilders) BuildFilters(ctx context.Context, request *gcpb.BuildFiltersRequest) (*gcpb.Pass, error) {
+	return builders.intercept(ctx, request)
+}
+
+func TestInterruptedCycleResumesWithThePassesThatItLacks(t *testing.T) {
+	f := newFixture(t)
+	ctx, interrupt := context.WithCancel(t.Context())
+	defer interrupt()
+	// Shard 1 completes while shard 0 is in progress, so the passes of two leaders overlap.
+	f.config.Builders = interceptedBuilders{func(ctx context.Context, request *gcpb.BuildFiltersRequest) (*gcpb.Pass, error) {
+		if request.Shard == 0 {
+			<-ctx.Done()
+			return nil, ctx.Err()
+		}
+		defer interrupt()
+		return f.BuildFilters(ctx, request)
+	}}
+	f.runCycleIfDue(ctx)
+	completed := f.spools[1].Load()
+	if completed == nil || f.config.State.GetFilterGeneration(1) != 0 {
+		t.Fatal("the interrupted cycle was announced, or has not completed shard 1")
+	}
+	f.config.Builders = f
+	f.runCycleIfDue(t.Context())
+	if f.spools[1].Load() != completed {
+		t.Error("the resumed cycle has repeated the pass of shard 1")
+	}
+	f.requireFilterCount(1, nil, 2)
+	f.groups.AdvanceTime(48 * time.Hour)
+	f.runCycleIfDue(t.Context())
+	if f.spools[1].Load() == completed {
+		t.Error("the next cycle has kept the filters of shard 1")
 	}
 }
 

@@ -59,6 +59,12 @@ func (service *Service) BuildFilters(ctx context.Context, request *gcpb.BuildFil
 		return nil, ErrPaused
 	}
 
+	generation := service.config.State.lastCycle.Load().GetGeneration()
+	if held := service.spools[shard].Load(); request.MayResume && held != nil && held.generation == generation &&
+		held.incarnation == incarnation && time.Since(held.startedAt) < settings.GCInterval.Get(view.Settings) {
+		return held.pass, nil
+	}
+
 	hasEarlierChallenge := service.config.WaitForOpenRounds(ctx)
 	startedAt := time.Now()
 	built, err := newSpool(service.config.SpoolDirectory, shard, tagFilterTime(snapshot.Time(), incarnation))
@@ -80,12 +86,15 @@ func (service *Service) BuildFilters(ctx context.Context, request *gcpb.BuildFil
 		built.closeFile()
 		return nil, fmt.Errorf("build the filters of shard %d: %w", shard, err)
 	}
-	service.spools[shard].Swap(built).closeFile()
 	for range view.Nodes.AllNodes() {
 		pass.FilterCount++
 	}
 	pass.ShardTime = int64(built.shardTime)
 	pass.DurationNanos = int64(time.Since(startedAt))
+	built.pass = pass
+	built.generation = generation
+	built.startedAt = startedAt
+	service.spools[shard].Swap(built).closeFile()
 	return pass, nil
 }
 

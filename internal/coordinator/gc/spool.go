@@ -7,10 +7,12 @@ import (
 	"hash/crc32"
 	"os"
 	"slices"
+	"time"
 
 	"github.com/nimbara/nimbara/internal/coding/bloom"
 	"github.com/nimbara/nimbara/internal/model/clustertime"
 	"github.com/nimbara/nimbara/internal/model/ids"
+	"github.com/nimbara/nimbara/proto/gcpb"
 	"github.com/nimbara/nimbara/proto/nodepb"
 )
 
@@ -20,7 +22,7 @@ var castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
 
 // spool holds the filters of one pass in an unlinked file, so that they take no
 // memory while nodes fetch them and no disk space after a crash. It is immutable
-// after flushWrites.
+// once it is in Service.spools.
 type spool struct {
 	shard     ids.ShardID
 	shardTime clustertime.Time
@@ -33,6 +35,10 @@ type spool struct {
 	unlistedAliases []ids.NodeAlias
 	// hasEarlierChallenge reports whether a node has an issued challenge that may name a piece which its filter lacks.
 	hasEarlierChallenge func(ids.NodeAlias) bool
+	// pass began at startedAt, when generation was that of the last complete cycle.
+	pass       *gcpb.Pass
+	startedAt  time.Time
+	generation uint64
 	// filters is indexed by alias.
 	filters []spooledFilter
 }

@@ -19,7 +19,7 @@ var (
 	GCCPUBudget = defineFloat(Definition{
 		Name:    "gc.cpu_budget",
 		Default: "0.05",
-		Help:    "Average number of coordinator cores for building and sending filters. Cycles that cost more run less often than gc.interval.",
+		Help:    "Average number of cores of each coordinator for building and sending filters. Cycles that cost more run less often than gc.interval.",
 	}, 0.001, 1024)
 	GCMemoryBudget = define(Definition{
 		Name:    "gc.memory_budget",

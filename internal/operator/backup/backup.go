@@ -4,6 +4,7 @@
 package backup
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"encoding/hex"
 	"encoding/json"
@@ -11,7 +12,10 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"runtime"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/replication"
@@ -61,19 +65,30 @@ func Verify(directory string) (Manifest, error) {
 		return manifest, fmt.Errorf("backup %s has format %d and %d dumps, expected format %d and at least 2",
 			directory, manifest.FormatVersion, len(manifest.Dumps), formatVersion)
 	}
+	errs := make([]error, len(manifest.Dumps))
+	var reads errgroup.Group
+	reads.SetLimit(runtime.GOMAXPROCS(0))
 	for index, expected := range manifest.Dumps {
-		path := getDumpPath(directory, ids.GroupID(index))
-		file, err := os.Open(path)
-		if err != nil {
-			return manifest, err
-		}
-		actual, err := replication.ReadDump(file, nil)
-		if err = errors.Join(err, file.Close()); err != nil {
-			return manifest, fmt.Errorf("%s: %w", path, err)
-		}
-		if actual != expected {
-			return manifest, fmt.Errorf("%s is the dump %+v, expected %+v", path, actual, expected)
-		}
+		reads.Go(func() error {
+			errs[index] = verifyDump(getDumpPath(directory, ids.GroupID(index)), expected)
+			return nil
+		})
 	}
-	return manifest, nil
+	_ = reads.Wait() // The error of the first group is reported, whichever fails first.
+	return manifest, cmp.Or(errs...)
+}
+
+func verifyDump(path string, expected replication.DumpInfo) error {
+	file, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	actual, err := replication.ReadDump(file, nil)
+	if err = errors.Join(err, file.Close()); err != nil {
+		return fmt.Errorf("%s: %w", path, err)
+	}
+	if actual != expected {
+		return fmt.Errorf("%s is the dump %+v, expected %+v", path, actual, expected)
+	}
+	return nil
 }

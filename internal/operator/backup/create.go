@@ -13,6 +13,7 @@ import (
 	"github.com/nimbara/nimbara/internal/model/feature"
 	"github.com/nimbara/nimbara/proto/restorepb"
 
+	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -39,7 +40,7 @@ type CreateOptions struct {
 	AuthorityPEM []byte
 }
 
-// Create writes a backup. It starts again if a leader fails meanwhile. The router needs role admin.
+// Create writes a backup. It starts again if every replica of a group fails meanwhile. The router needs role admin.
 func Create(ctx context.Context, coordinators *router.Router, options CreateOptions) (Manifest, error) {
 	if strings.Contains(options.Directory, "://") {
 		// A URL may contain a credential, so the error omits it.
@@ -101,21 +102,31 @@ func dumpCluster(ctx context.Context, coordinators *router.Router, options Creat
 		Addresses:       map[string]string{},
 		Dumps:           make([]replication.DumpInfo, len(leaders)),
 	}
+	var connections []grpc.ClientConnInterface
 	for _, coordinator := range topology.Coordinators {
+		if connection, err := coordinators.GetConnection(ctx, coordinator.Name); err == nil && coordinator.State == router.StateOnline {
+			connections = append(connections, connection)
+		}
 		manifest.Addresses[coordinator.Name] = coordinator.Address
 	}
 
-	snapshot, err := replication.OpenClusterSnapshot(ctx, leaders)
+	snapshot, err := replication.OpenClusterSnapshot(ctx, leaders, connections)
 	if err != nil {
 		return Manifest{}, fmt.Errorf("take a snapshot of all groups: %w", err)
 	}
 	defer snapshot.Close()
-	for index := range leaders {
-		group := ids.GroupID(index)
-		manifest.Dumps[group], err = saveDump(options.Directory, group, snapshot)
-		if err != nil {
-			return Manifest{}, fmt.Errorf("dump group %s: %w", group, rpcerror.FromStatus(err))
-		}
+	dumps, dumpContext := errgroup.WithContext(ctx)
+	defer context.AfterFunc(dumpContext, snapshot.Close)() // One failure ends the other dumps.
+	for group := range ids.GroupID(len(leaders)) {
+		dumps.Go(func() (err error) {
+			if manifest.Dumps[group], err = saveDump(options.Directory, group, snapshot); err != nil {
+				return fmt.Errorf("dump group %s: %w", group, rpcerror.FromStatus(err))
+			}
+			return nil
+		})
+	}
+	if err := dumps.Wait(); err != nil {
+		return Manifest{}, err
 	}
 	return manifest, nil
 }

@@ -43,7 +43,10 @@ func writeEmptyBackup(t *testing.T, authority *clustersetup.Authority, createdAt
 		var dump bytes.Buffer
 		header := &replicationpb.SnapshotHeader{
 			Group: uint32(group),
-			State: &replicationpb.AppliedState{Time: int64(replicationtest.StartTime)},
+			State: &replicationpb.AppliedState{
+				Time:       int64(replicationtest.StartTime),
+				Membership: &replicationpb.Membership{ReplicaCount: 3, Assignments: []*replicationpb.Assignment{{}, {}}},
+			},
 		}
 		testcheck.RequireNoError(t, storage.WriteDump(&dump, header, kv.NewMemory()))
 		testcheck.RequireNoError(t, os.WriteFile(getDumpPath(directory, group), dump.Bytes(), 0o600))

@@ -3,7 +3,6 @@ package clustercmd
 import (
 	"cmp"
 	"errors"
-	"fmt"
 	"path/filepath"
 	"time"
 
@@ -12,7 +11,6 @@ import (
 	"github.com/nimbara/nimbara/internal/auth/pki"
 	"github.com/nimbara/nimbara/internal/operator/backup"
 	"github.com/nimbara/nimbara/internal/operator/clustersetup"
-	"github.com/nimbara/nimbara/internal/replication"
 )
 
 const trialInstructions = `This trial has its own certificate authority, so no process of the live cluster can connect to it.
@@ -46,7 +44,7 @@ func newRestoreCommand(directory *string) *cobra.Command {
 		Long: "Write a new bundle for each coordinator, with the metadata of a backup and the secrets in --dir.\n\n" +
 			"With --replace, changes after the backup are lost, and the old coordinators stop for ever once they learn\n" +
 			"of the new ones. With --trial, the live cluster is not affected.\n" +
-			"--dir and the backup are not modified.",
+			"--dir and the backup are not modified. Repeat the command to resume an interrupted restore.",
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error { return options.restoreCluster(command, *directory) },
 	}
@@ -93,7 +91,11 @@ func (options *restoreOptions) restoreCluster(command *cobra.Command, directory 
 	if err != nil {
 		return err
 	}
-	options.WallTime = time.Now()
+	output, err := backup.OpenOutput(options.outputDirectory, time.Now())
+	if err != nil {
+		return err
+	}
+	options.WallTime = output.GetWallTime()
 	restorer, err := backup.NewRestorer(options.backupDirectory, authority, options.RestoreOptions)
 	if err != nil {
 		return err
@@ -102,28 +104,22 @@ func (options *restoreOptions) restoreCluster(command *cobra.Command, directory 
 	if warning := restorer.GetExpiryWarning(); warning != "" {
 		command.PrintErrf("Warning: %s.\n", warning)
 	}
-	if err := clustersetup.CreateEmptyDirectory(options.outputDirectory); err != nil {
+	if err := output.StageCoordinators(command.Context(), restorer); err != nil {
+		return err
+	}
+	err = output.Complete(restorer, func(bundleDirectory, name string) error {
+		bundle := newBundle(authority, pki.RoleCoordinator, name)
+		bundle.MetricsListen = cmp.Or(options.metricsListen, bundle.MetricsListen)
+		command.Printf("Move %s to the host of %s.\n", bundleDirectory, authority.Members[name])
+		return authority.WriteBundle(bundleDirectory, bundle)
+	})
+	if err != nil {
 		return err
 	}
 	adminDirectory := filepath.Join(options.outputDirectory, string(pki.RoleAdmin))
 	adminBundle := newBundle(authority, pki.RoleAdmin, restorer.GetAdminName())
 	if err := authority.WriteBundle(adminDirectory, adminBundle); err != nil {
 		return err
-	}
-	for _, member := range replication.ListMembers(authority.Members) {
-		bundleDirectory := filepath.Join(options.outputDirectory, member.Name)
-		bundle := newBundle(authority, pki.RoleCoordinator, member.Name)
-		bundle.MetricsListen = cmp.Or(options.metricsListen, bundle.MetricsListen)
-		if err := authority.WriteBundle(bundleDirectory, bundle); err != nil {
-			return err
-		}
-		err = restorer.RestoreCoordinator(
-			command.Context(), filepath.Join(bundleDirectory, clustersetup.DataDirectoryName), member.Name,
-		)
-		if err != nil {
-			return fmt.Errorf("restore coordinator %s: %w", member.Name, err)
-		}
-		command.Printf("Move %s to the host of %s.\n", bundleDirectory, member.Address)
 	}
 	instructions := replaceInstructions
 	if options.IsTrial {
