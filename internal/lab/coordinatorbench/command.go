@@ -43,6 +43,7 @@ func NewCommand() *cobra.Command {
 	addTrafficFlags(flags, &options.Rates, &options.Duration)
 	flags.IntVar(&options.CoordinatorCount, "coordinators", 3, "number of coordinators")
 	flags.BoolVar(&options.SkipFaults, "skip-faults", false, "measure only scans and traffic")
+	flags.StringSliceVar(&options.FaultPhases, "phases", faultPhaseNames, "measurements that follow scans and traffic")
 	flags.StringVar(
 		&options.ParentDirectory, "dir", "", "parent of the deployment's directory (default: the temporary directory)",
 	)

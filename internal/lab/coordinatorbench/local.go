@@ -28,6 +28,9 @@ const (
 	lostRegionName   = "nodes-0"
 )
 
+// faultPhaseNames is in the order of execution.
+var faultPhaseNames = []string{"gc", "failover", "region_loss"}
+
 // LocalOptions configures RunLocal.
 type LocalOptions struct {
 	// Plan.Addresses is ignored.
@@ -38,6 +41,8 @@ type LocalOptions struct {
 	Duration time.Duration
 	// SkipFaults ends the run after that measurement.
 	SkipFaults bool
+	// FaultPhases, if not empty, selects the measurements that follow it from faultPhaseNames.
+	FaultPhases []string
 	// BinaryDirectory holds nimbara and nimbara-lab.
 	BinaryDirectory string
 	ParentDirectory string
@@ -80,6 +85,11 @@ func RunLocal(ctx context.Context, options LocalOptions) (Result, error) {
 		return Result{}, fmt.Errorf("%d coordinators with %d replicas cannot fail over, expected at least 3 of each",
 			options.CoordinatorCount, options.ReplicaCount)
 	}
+	for _, name := range options.FaultPhases {
+		if !slices.Contains(faultPhaseNames, name) {
+			return Result{}, fmt.Errorf("--phases has %q, expected some of %q", name, faultPhaseNames)
+		}
+	}
 	directory, err := os.MkdirTemp(options.ParentDirectory, "nimbara-coordinator-")
 	if err != nil {
 		return Result{}, err
@@ -111,8 +121,11 @@ func RunLocal(ctx context.Context, options LocalOptions) (Result, error) {
 	}
 	defer run.session.Close()
 	steps := []func(context.Context) error{run.joinNodes, run.measureSteadyState}
-	if !options.SkipFaults {
-		steps = append(steps, run.measureCollection, run.measureFailover, run.measureRegionLoss)
+	for index, step := range []func(context.Context) error{run.measureCollection, run.measureFailover, run.measureRegionLoss} {
+		isSelected := len(options.FaultPhases) == 0 || slices.Contains(options.FaultPhases, faultPhaseNames[index])
+		if isSelected && !options.SkipFaults {
+			steps = append(steps, step)
+		}
 	}
 	for _, step := range steps {
 		if err := step(ctx); err != nil {
