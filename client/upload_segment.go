@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/nimbara/nimbara/internal/model/objecterror"
@@ -23,27 +24,46 @@ const (
 	maxTicketDelay = time.Second
 )
 
+// commitFunc commits the receipts of one segment.
+type commitFunc func(context.Context, pendingWrite, *metadatapb.UploadedSegment) (pieceCount uint32, err error)
+
 // storeSegment encodes staged, whose ownership it takes, puts its pieces and
-// passes their receipts to commit.
-func (upload *upload) storeSegment(
-	staged *stagedSegment,
-	commit func(context.Context, pendingWrite, *metadatapb.UploadedSegment) (pieceCount uint32, err error),
-) error {
+// passes their receipts to commit. At most one call of commit takes effect.
+func (upload *upload) storeSegment(staged *stagedSegment, commit commitFunc) error {
+	releasePermit := sync.OnceFunc(func() { <-upload.stagingPermits })
+	for restartCount := 0; ; restartCount++ {
+		rejected, err := upload.storeWithOneTicket(staged, releasePermit, commit)
+		if rejected == nil || restartCount == maxSegmentRestarts {
+			return err
+		}
+		var stagingError error
+		staged, stagingError = upload.client.stageRejectedSegment(upload.ctx, rejected, staged.offset)
+		if stagingError != nil {
+			upload.client.shared.options.Logger.Debug("cannot store a refused segment again", "error", stagingError)
+			return cmp.Or(upload.ctx.Err(), err)
+		}
+	}
+}
+
+// storeWithOneTicket returns a rejectedSegment with ErrTooFewPieces if that is the answer of commit.
+func (upload *upload) storeWithOneTicket(
+	staged *stagedSegment, onEncoded func(), commit commitFunc,
+) (rejected *rejectedSegment, err error) {
 	defer staged.release()
 	// The reservation comes first, so that waiting does not consume the ticket's lifetime.
 	memory := segmentMemory{staged: staged, gate: &upload.stagingGate}
 	defer memory.endSuspension()
 	if err := memory.reserveMemory(upload.ctx); err != nil {
-		return err
+		return nil, err
 	}
 	write, store, err := upload.beginSegment(upload.getCallContext(staged.offset), &memory)
 	if err != nil {
 		memory.releasePieces()
-		return err
+		return nil, err
 	}
 	reservation := *memory.pieces
 	staged.release()
-	<-upload.stagingPermits
+	onEncoded()
 
 	uploaded, err := store.Send(upload.ctx)
 	// A commit that waits for an unavailable shard does not use the uplink.
@@ -53,8 +73,10 @@ func (upload *upload) storeSegment(
 	for uploaded != nil {
 		pieceCount, err = commit(commitContext, write, uploaded)
 		if !errors.Is(err, ErrTooFewPieces) {
+			rejected = nil
 			break
 		}
+		rejected = &rejectedSegment{target: write.location, uploaded: uploaded}
 		uploaded = store.SendRemaining(upload.ctx, uploaded)
 		err = cmp.Or(upload.ctx.Err(), err)
 	}
@@ -65,14 +87,16 @@ func (upload *upload) storeSegment(
 		store.Close()
 		reservation.release()
 	}
-	upload.recordPieceCount(int(pieceCount))
-	return err
+	if err == nil {
+		upload.recordPieceCount(int(pieceCount))
+	}
+	return rejected, err
 }
 
 // requestTicket holds none of memory while it waits for an unavailable shard, and all of it when it succeeds.
 // A ticket that has aged during the new reservation is replaced, because it could expire during the puts.
 func (upload *upload) requestTicket(
-	ctx context.Context, memory *segmentMemory,
+	ctx context.Context, memory *segmentMemory, targetGroup uint64,
 ) (target location, begin *metadatapb.BeginSegmentResponse, err error) {
 	client := upload.client
 	ctx = withRateLimitPause(ctx, memory.yieldMemory)
@@ -84,6 +108,7 @@ func (upload *upload) requestTicket(
 					&metadatapb.BeginSegmentRequest{
 						BucketId: target.bucketID, Key: target.key, MaxSize: uint32(memory.staged.size),
 						ConnectionLimit: client.shared.getUploadNodeLimit(), SubsetSeed: client.shared.subsetSeed,
+						TargetGroup: targetGroup, SuspectedRegions: client.shared.scheduler.ListSuspectedRegions(),
 					})
 			})
 	}
@@ -105,7 +130,11 @@ func (upload *upload) beginSegment(
 	ctx context.Context, memory *segmentMemory,
 ) (write pendingWrite, store *transfer.Store, err error) {
 	client, key := upload.client, upload.request.key
-	target, begin, err := upload.requestTicket(ctx, memory)
+	var targetGroup uint64
+	if isGateway := client.shared.options.Certificate != nil; isGateway {
+		targetGroup = client.shared.engine.AssignTargetGroup(memory.staged.size)
+	}
+	target, begin, err := upload.requestTicket(ctx, memory, targetGroup)
 	if err == nil {
 		err = upload.pinTarget(target)
 	}
@@ -114,7 +143,7 @@ func (upload *upload) beginSegment(
 	}
 	store, err = client.shared.engine.NewStore(transfer.StoreRequest{
 		Begin: begin, Plaintext: memory.staged.buffer.Bytes, ReportMemory: memory.pieces.shrink,
-		Resolve: client.resolveNodes,
+		TargetGroup: targetGroup, Resolve: client.resolveNodes,
 		SelectNodes: func(ctx context.Context, request *metadatapb.SelectMoreNodesRequest) (*metadatapb.Orders, error) {
 			request.BucketId = target.bucketID
 			request.Key = key

@@ -317,8 +317,13 @@ type BeginSegmentRequest struct {
 	// subset_seed, which the caller keeps constant.
 	ConnectionLimit uint32 `protobuf:"varint,4,opt,name=connection_limit,json=connectionLimit,proto3" json:"connection_limit,omitempty"`
 	SubsetSeed      uint32 `protobuf:"varint,5,opt,name=subset_seed,json=subsetSeed,proto3" json:"subset_seed,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The next two fields are ignored unless the caller is a gateway.
+	// Segments that begin at about the same time with the same value, other than 0, get the same nodes.
+	TargetGroup uint64 `protobuf:"fixed64,6,opt,name=target_group,json=targetGroup,proto3" json:"target_group,omitempty"`
+	// Regions that have stopped answering the caller. They get no piece if the others suffice.
+	SuspectedRegions []uint32 `protobuf:"varint,7,rep,packed,name=suspected_regions,json=suspectedRegions,proto3" json:"suspected_regions,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *BeginSegmentRequest) Reset() {
@@ -384,6 +389,20 @@ func (x *BeginSegmentRequest) GetSubsetSeed() uint32 {
 		return x.SubsetSeed
 	}
 	return 0
+}
+
+func (x *BeginSegmentRequest) GetTargetGroup() uint64 {
+	if x != nil {
+		return x.TargetGroup
+	}
+	return 0
+}
+
+func (x *BeginSegmentRequest) GetSuspectedRegions() []uint32 {
+	if x != nil {
+		return x.SuspectedRegions
+	}
+	return nil
 }
 
 type BeginSegmentResponse struct {
@@ -492,8 +511,10 @@ type SelectMoreNodesRequest struct {
 	HolderAliases []uint32 `protobuf:"varint,5,rep,packed,name=holder_aliases,json=holderAliases,proto3" json:"holder_aliases,omitempty"`
 	// Nodes whose put failed.
 	ExcludedAliases []uint32 `protobuf:"varint,6,rep,packed,name=excluded_aliases,json=excludedAliases,proto3" json:"excluded_aliases,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Regions that have stopped answering the caller. They get only the slots that no other can take.
+	SuspectedRegions []uint32 `protobuf:"varint,7,rep,packed,name=suspected_regions,json=suspectedRegions,proto3" json:"suspected_regions,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *SelectMoreNodesRequest) Reset() {
@@ -564,6 +585,13 @@ func (x *SelectMoreNodesRequest) GetHolderAliases() []uint32 {
 func (x *SelectMoreNodesRequest) GetExcludedAliases() []uint32 {
 	if x != nil {
 		return x.ExcludedAliases
+	}
+	return nil
+}
+
+func (x *SelectMoreNodesRequest) GetSuspectedRegions() []uint32 {
+	if x != nil {
+		return x.SuspectedRegions
 	}
 	return nil
 }
@@ -1009,6 +1037,66 @@ func (x *CommitSegmentResponse) GetPieceCount() uint32 {
 	return 0
 }
 
+type GetRejectedSegmentRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	BucketId      uint64                 `protobuf:"varint,1,opt,name=bucket_id,json=bucketId,proto3" json:"bucket_id,omitempty"`
+	Key           string                 `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
+	Segment       *UploadedSegment       `protobuf:"bytes,3,opt,name=segment,proto3" json:"segment,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetRejectedSegmentRequest) Reset() {
+	*x = GetRejectedSegmentRequest{}
+	mi := &file_metadatapb_metadata_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetRejectedSegmentRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetRejectedSegmentRequest) ProtoMessage() {}
+
+func (x *GetRejectedSegmentRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_metadatapb_metadata_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetRejectedSegmentRequest.ProtoReflect.Descriptor instead.
+func (*GetRejectedSegmentRequest) Descriptor() ([]byte, []int) {
+	return file_metadatapb_metadata_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *GetRejectedSegmentRequest) GetBucketId() uint64 {
+	if x != nil {
+		return x.BucketId
+	}
+	return 0
+}
+
+func (x *GetRejectedSegmentRequest) GetKey() string {
+	if x != nil {
+		return x.Key
+	}
+	return ""
+}
+
+func (x *GetRejectedSegmentRequest) GetSegment() *UploadedSegment {
+	if x != nil {
+		return x.Segment
+	}
+	return nil
+}
+
 type AbortStreamRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	BucketId      uint64                 `protobuf:"varint,1,opt,name=bucket_id,json=bucketId,proto3" json:"bucket_id,omitempty"`
@@ -1020,7 +1108,7 @@ type AbortStreamRequest struct {
 
 func (x *AbortStreamRequest) Reset() {
 	*x = AbortStreamRequest{}
-	mi := &file_metadatapb_metadata_proto_msgTypes[12]
+	mi := &file_metadatapb_metadata_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1032,7 +1120,7 @@ func (x *AbortStreamRequest) String() string {
 func (*AbortStreamRequest) ProtoMessage() {}
 
 func (x *AbortStreamRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_metadatapb_metadata_proto_msgTypes[12]
+	mi := &file_metadatapb_metadata_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1045,7 +1133,7 @@ func (x *AbortStreamRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AbortStreamRequest.ProtoReflect.Descriptor instead.
 func (*AbortStreamRequest) Descriptor() ([]byte, []int) {
-	return file_metadatapb_metadata_proto_rawDescGZIP(), []int{12}
+	return file_metadatapb_metadata_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *AbortStreamRequest) GetBucketId() uint64 {
@@ -1077,7 +1165,7 @@ type AbortStreamResponse struct {
 
 func (x *AbortStreamResponse) Reset() {
 	*x = AbortStreamResponse{}
-	mi := &file_metadatapb_metadata_proto_msgTypes[13]
+	mi := &file_metadatapb_metadata_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1089,7 +1177,7 @@ func (x *AbortStreamResponse) String() string {
 func (*AbortStreamResponse) ProtoMessage() {}
 
 func (x *AbortStreamResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_metadatapb_metadata_proto_msgTypes[13]
+	mi := &file_metadatapb_metadata_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1102,7 +1190,7 @@ func (x *AbortStreamResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AbortStreamResponse.ProtoReflect.Descriptor instead.
 func (*AbortStreamResponse) Descriptor() ([]byte, []int) {
-	return file_metadatapb_metadata_proto_rawDescGZIP(), []int{13}
+	return file_metadatapb_metadata_proto_rawDescGZIP(), []int{14}
 }
 
 type CommitObjectRequest struct {
@@ -1126,7 +1214,7 @@ type CommitObjectRequest struct {
 
 func (x *CommitObjectRequest) Reset() {
 	*x = CommitObjectRequest{}
-	mi := &file_metadatapb_metadata_proto_msgTypes[14]
+	mi := &file_metadatapb_metadata_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1138,7 +1226,7 @@ func (x *CommitObjectRequest) String() string {
 func (*CommitObjectRequest) ProtoMessage() {}
 
 func (x *CommitObjectRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_metadatapb_metadata_proto_msgTypes[14]
+	mi := &file_metadatapb_metadata_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1151,7 +1239,7 @@ func (x *CommitObjectRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitObjectRequest.ProtoReflect.Descriptor instead.
 func (*CommitObjectRequest) Descriptor() ([]byte, []int) {
-	return file_metadatapb_metadata_proto_rawDescGZIP(), []int{14}
+	return file_metadatapb_metadata_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *CommitObjectRequest) GetBucketId() uint64 {
@@ -1236,7 +1324,7 @@ type CommitObjectResponse struct {
 
 func (x *CommitObjectResponse) Reset() {
 	*x = CommitObjectResponse{}
-	mi := &file_metadatapb_metadata_proto_msgTypes[15]
+	mi := &file_metadatapb_metadata_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1248,7 +1336,7 @@ func (x *CommitObjectResponse) String() string {
 func (*CommitObjectResponse) ProtoMessage() {}
 
 func (x *CommitObjectResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_metadatapb_metadata_proto_msgTypes[15]
+	mi := &file_metadatapb_metadata_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1261,7 +1349,7 @@ func (x *CommitObjectResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitObjectResponse.ProtoReflect.Descriptor instead.
 func (*CommitObjectResponse) Descriptor() ([]byte, []int) {
-	return file_metadatapb_metadata_proto_rawDescGZIP(), []int{15}
+	return file_metadatapb_metadata_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *CommitObjectResponse) GetObject() *Object {
@@ -1290,7 +1378,7 @@ type AddReceiptsRequest struct {
 
 func (x *AddReceiptsRequest) Reset() {
 	*x = AddReceiptsRequest{}
-	mi := &file_metadatapb_metadata_proto_msgTypes[16]
+	mi := &file_metadatapb_metadata_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1302,7 +1390,7 @@ func (x *AddReceiptsRequest) String() string {
 func (*AddReceiptsRequest) ProtoMessage() {}
 
 func (x *AddReceiptsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_metadatapb_metadata_proto_msgTypes[16]
+	mi := &file_metadatapb_metadata_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1315,7 +1403,7 @@ func (x *AddReceiptsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddReceiptsRequest.ProtoReflect.Descriptor instead.
 func (*AddReceiptsRequest) Descriptor() ([]byte, []int) {
-	return file_metadatapb_metadata_proto_rawDescGZIP(), []int{16}
+	return file_metadatapb_metadata_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *AddReceiptsRequest) GetBucketId() uint64 {
@@ -1348,7 +1436,7 @@ type AddReceiptsResponse struct {
 
 func (x *AddReceiptsResponse) Reset() {
 	*x = AddReceiptsResponse{}
-	mi := &file_metadatapb_metadata_proto_msgTypes[17]
+	mi := &file_metadatapb_metadata_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1360,7 +1448,7 @@ func (x *AddReceiptsResponse) String() string {
 func (*AddReceiptsResponse) ProtoMessage() {}
 
 func (x *AddReceiptsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_metadatapb_metadata_proto_msgTypes[17]
+	mi := &file_metadatapb_metadata_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1373,7 +1461,7 @@ func (x *AddReceiptsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddReceiptsResponse.ProtoReflect.Descriptor instead.
 func (*AddReceiptsResponse) Descriptor() ([]byte, []int) {
-	return file_metadatapb_metadata_proto_rawDescGZIP(), []int{17}
+	return file_metadatapb_metadata_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *AddReceiptsResponse) GetAddedCount() uint32 {
@@ -1404,7 +1492,7 @@ type Segment struct {
 
 func (x *Segment) Reset() {
 	*x = Segment{}
-	mi := &file_metadatapb_metadata_proto_msgTypes[18]
+	mi := &file_metadatapb_metadata_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1416,7 +1504,7 @@ func (x *Segment) String() string {
 func (*Segment) ProtoMessage() {}
 
 func (x *Segment) ProtoReflect() protoreflect.Message {
-	mi := &file_metadatapb_metadata_proto_msgTypes[18]
+	mi := &file_metadatapb_metadata_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1429,7 +1517,7 @@ func (x *Segment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Segment.ProtoReflect.Descriptor instead.
 func (*Segment) Descriptor() ([]byte, []int) {
-	return file_metadatapb_metadata_proto_rawDescGZIP(), []int{18}
+	return file_metadatapb_metadata_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Segment) GetSegmentId() []byte {
@@ -1517,7 +1605,7 @@ type GetObjectRequest struct {
 
 func (x *GetObjectRequest) Reset() {
 	*x = GetObjectRequest{}
-	mi := &file_metadatapb_metadata_proto_msgTypes[19]
+	mi := &file_metadatapb_metadata_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1529,7 +1617,7 @@ func (x *GetObjectRequest) String() string {
 func (*GetObjectRequest) ProtoMessage() {}
 
 func (x *GetObjectRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_metadatapb_metadata_proto_msgTypes[19]
+	mi := &file_metadatapb_metadata_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1542,7 +1630,7 @@ func (x *GetObjectRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetObjectRequest.ProtoReflect.Descriptor instead.
 func (*GetObjectRequest) Descriptor() ([]byte, []int) {
-	return file_metadatapb_metadata_proto_rawDescGZIP(), []int{19}
+	return file_metadatapb_metadata_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *GetObjectRequest) GetBucketId() uint64 {
@@ -1609,7 +1697,7 @@ type GetObjectResponse struct {
 
 func (x *GetObjectResponse) Reset() {
 	*x = GetObjectResponse{}
-	mi := &file_metadatapb_metadata_proto_msgTypes[20]
+	mi := &file_metadatapb_metadata_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1621,7 +1709,7 @@ func (x *GetObjectResponse) String() string {
 func (*GetObjectResponse) ProtoMessage() {}
 
 func (x *GetObjectResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_metadatapb_metadata_proto_msgTypes[20]
+	mi := &file_metadatapb_metadata_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1634,7 +1722,7 @@ func (x *GetObjectResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetObjectResponse.ProtoReflect.Descriptor instead.
 func (*GetObjectResponse) Descriptor() ([]byte, []int) {
-	return file_metadatapb_metadata_proto_rawDescGZIP(), []int{20}
+	return file_metadatapb_metadata_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *GetObjectResponse) GetObject() *Object {
@@ -1679,7 +1767,7 @@ type HeadObjectRequest struct {
 
 func (x *HeadObjectRequest) Reset() {
 	*x = HeadObjectRequest{}
-	mi := &file_metadatapb_metadata_proto_msgTypes[21]
+	mi := &file_metadatapb_metadata_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1691,7 +1779,7 @@ func (x *HeadObjectRequest) String() string {
 func (*HeadObjectRequest) ProtoMessage() {}
 
 func (x *HeadObjectRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_metadatapb_metadata_proto_msgTypes[21]
+	mi := &file_metadatapb_metadata_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1704,7 +1792,7 @@ func (x *HeadObjectRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeadObjectRequest.ProtoReflect.Descriptor instead.
 func (*HeadObjectRequest) Descriptor() ([]byte, []int) {
-	return file_metadatapb_metadata_proto_rawDescGZIP(), []int{21}
+	return file_metadatapb_metadata_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *HeadObjectRequest) GetBucketId() uint64 {
@@ -1752,7 +1840,7 @@ type HeadObjectResponse struct {
 
 func (x *HeadObjectResponse) Reset() {
 	*x = HeadObjectResponse{}
-	mi := &file_metadatapb_metadata_proto_msgTypes[22]
+	mi := &file_metadatapb_metadata_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1764,7 +1852,7 @@ func (x *HeadObjectResponse) String() string {
 func (*HeadObjectResponse) ProtoMessage() {}
 
 func (x *HeadObjectResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_metadatapb_metadata_proto_msgTypes[22]
+	mi := &file_metadatapb_metadata_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1777,7 +1865,7 @@ func (x *HeadObjectResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeadObjectResponse.ProtoReflect.Descriptor instead.
 func (*HeadObjectResponse) Descriptor() ([]byte, []int) {
-	return file_metadatapb_metadata_proto_rawDescGZIP(), []int{22}
+	return file_metadatapb_metadata_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *HeadObjectResponse) GetObject() *Object {
@@ -1806,7 +1894,7 @@ type GetSegmentRequest struct {
 
 func (x *GetSegmentRequest) Reset() {
 	*x = GetSegmentRequest{}
-	mi := &file_metadatapb_metadata_proto_msgTypes[23]
+	mi := &file_metadatapb_metadata_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1818,7 +1906,7 @@ func (x *GetSegmentRequest) String() string {
 func (*GetSegmentRequest) ProtoMessage() {}
 
 func (x *GetSegmentRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_metadatapb_metadata_proto_msgTypes[23]
+	mi := &file_metadatapb_metadata_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1831,7 +1919,7 @@ func (x *GetSegmentRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetSegmentRequest.ProtoReflect.Descriptor instead.
 func (*GetSegmentRequest) Descriptor() ([]byte, []int) {
-	return file_metadatapb_metadata_proto_rawDescGZIP(), []int{23}
+	return file_metadatapb_metadata_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *GetSegmentRequest) GetBucketId() uint64 {
@@ -1864,7 +1952,7 @@ type GetSegmentResponse struct {
 
 func (x *GetSegmentResponse) Reset() {
 	*x = GetSegmentResponse{}
-	mi := &file_metadatapb_metadata_proto_msgTypes[24]
+	mi := &file_metadatapb_metadata_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1876,7 +1964,7 @@ func (x *GetSegmentResponse) String() string {
 func (*GetSegmentResponse) ProtoMessage() {}
 
 func (x *GetSegmentResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_metadatapb_metadata_proto_msgTypes[24]
+	mi := &file_metadatapb_metadata_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1889,7 +1977,7 @@ func (x *GetSegmentResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetSegmentResponse.ProtoReflect.Descriptor instead.
 func (*GetSegmentResponse) Descriptor() ([]byte, []int) {
-	return file_metadatapb_metadata_proto_rawDescGZIP(), []int{24}
+	return file_metadatapb_metadata_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *GetSegmentResponse) GetSegment() *Segment {
@@ -1920,7 +2008,7 @@ type ListObjectsRequest struct {
 
 func (x *ListObjectsRequest) Reset() {
 	*x = ListObjectsRequest{}
-	mi := &file_metadatapb_metadata_proto_msgTypes[25]
+	mi := &file_metadatapb_metadata_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1932,7 +2020,7 @@ func (x *ListObjectsRequest) String() string {
 func (*ListObjectsRequest) ProtoMessage() {}
 
 func (x *ListObjectsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_metadatapb_metadata_proto_msgTypes[25]
+	mi := &file_metadatapb_metadata_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1945,7 +2033,7 @@ func (x *ListObjectsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListObjectsRequest.ProtoReflect.Descriptor instead.
 func (*ListObjectsRequest) Descriptor() ([]byte, []int) {
-	return file_metadatapb_metadata_proto_rawDescGZIP(), []int{25}
+	return file_metadatapb_metadata_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ListObjectsRequest) GetBucketId() uint64 {
@@ -2026,7 +2114,7 @@ type ListScope struct {
 
 func (x *ListScope) Reset() {
 	*x = ListScope{}
-	mi := &file_metadatapb_metadata_proto_msgTypes[26]
+	mi := &file_metadatapb_metadata_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2038,7 +2126,7 @@ func (x *ListScope) String() string {
 func (*ListScope) ProtoMessage() {}
 
 func (x *ListScope) ProtoReflect() protoreflect.Message {
-	mi := &file_metadatapb_metadata_proto_msgTypes[26]
+	mi := &file_metadatapb_metadata_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2051,7 +2139,7 @@ func (x *ListScope) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListScope.ProtoReflect.Descriptor instead.
 func (*ListScope) Descriptor() ([]byte, []int) {
-	return file_metadatapb_metadata_proto_rawDescGZIP(), []int{26}
+	return file_metadatapb_metadata_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ListScope) GetShards() []uint32 {
@@ -2083,7 +2171,7 @@ type ListObjectsResponse struct {
 
 func (x *ListObjectsResponse) Reset() {
 	*x = ListObjectsResponse{}
-	mi := &file_metadatapb_metadata_proto_msgTypes[27]
+	mi := &file_metadatapb_metadata_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2095,7 +2183,7 @@ func (x *ListObjectsResponse) String() string {
 func (*ListObjectsResponse) ProtoMessage() {}
 
 func (x *ListObjectsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_metadatapb_metadata_proto_msgTypes[27]
+	mi := &file_metadatapb_metadata_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2108,7 +2196,7 @@ func (x *ListObjectsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListObjectsResponse.ProtoReflect.Descriptor instead.
 func (*ListObjectsResponse) Descriptor() ([]byte, []int) {
-	return file_metadatapb_metadata_proto_rawDescGZIP(), []int{27}
+	return file_metadatapb_metadata_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ListObjectsResponse) GetObjects() []*Object {
@@ -2154,7 +2242,7 @@ type ObjectToDelete struct {
 
 func (x *ObjectToDelete) Reset() {
 	*x = ObjectToDelete{}
-	mi := &file_metadatapb_metadata_proto_msgTypes[28]
+	mi := &file_metadatapb_metadata_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2166,7 +2254,7 @@ func (x *ObjectToDelete) String() string {
 func (*ObjectToDelete) ProtoMessage() {}
 
 func (x *ObjectToDelete) ProtoReflect() protoreflect.Message {
-	mi := &file_metadatapb_metadata_proto_msgTypes[28]
+	mi := &file_metadatapb_metadata_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2179,7 +2267,7 @@ func (x *ObjectToDelete) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ObjectToDelete.ProtoReflect.Descriptor instead.
 func (*ObjectToDelete) Descriptor() ([]byte, []int) {
-	return file_metadatapb_metadata_proto_rawDescGZIP(), []int{28}
+	return file_metadatapb_metadata_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ObjectToDelete) GetKey() string {
@@ -2222,7 +2310,7 @@ type DeleteObjectsRequest struct {
 
 func (x *DeleteObjectsRequest) Reset() {
 	*x = DeleteObjectsRequest{}
-	mi := &file_metadatapb_metadata_proto_msgTypes[29]
+	mi := &file_metadatapb_metadata_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2234,7 +2322,7 @@ func (x *DeleteObjectsRequest) String() string {
 func (*DeleteObjectsRequest) ProtoMessage() {}
 
 func (x *DeleteObjectsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_metadatapb_metadata_proto_msgTypes[29]
+	mi := &file_metadatapb_metadata_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2247,7 +2335,7 @@ func (x *DeleteObjectsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteObjectsRequest.ProtoReflect.Descriptor instead.
 func (*DeleteObjectsRequest) Descriptor() ([]byte, []int) {
-	return file_metadatapb_metadata_proto_rawDescGZIP(), []int{29}
+	return file_metadatapb_metadata_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *DeleteObjectsRequest) GetBucketId() uint64 {
@@ -2290,7 +2378,7 @@ type DeleteObjectsResponse struct {
 
 func (x *DeleteObjectsResponse) Reset() {
 	*x = DeleteObjectsResponse{}
-	mi := &file_metadatapb_metadata_proto_msgTypes[30]
+	mi := &file_metadatapb_metadata_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2302,7 +2390,7 @@ func (x *DeleteObjectsResponse) String() string {
 func (*DeleteObjectsResponse) ProtoMessage() {}
 
 func (x *DeleteObjectsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_metadatapb_metadata_proto_msgTypes[30]
+	mi := &file_metadatapb_metadata_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2315,7 +2403,7 @@ func (x *DeleteObjectsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteObjectsResponse.ProtoReflect.Descriptor instead.
 func (*DeleteObjectsResponse) Descriptor() ([]byte, []int) {
-	return file_metadatapb_metadata_proto_rawDescGZIP(), []int{30}
+	return file_metadatapb_metadata_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *DeleteObjectsResponse) GetOutcomes() []DeleteOutcome {
@@ -2356,7 +2444,7 @@ type UpdateObjectRequest struct {
 
 func (x *UpdateObjectRequest) Reset() {
 	*x = UpdateObjectRequest{}
-	mi := &file_metadatapb_metadata_proto_msgTypes[31]
+	mi := &file_metadatapb_metadata_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2368,7 +2456,7 @@ func (x *UpdateObjectRequest) String() string {
 func (*UpdateObjectRequest) ProtoMessage() {}
 
 func (x *UpdateObjectRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_metadatapb_metadata_proto_msgTypes[31]
+	mi := &file_metadatapb_metadata_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2381,7 +2469,7 @@ func (x *UpdateObjectRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateObjectRequest.ProtoReflect.Descriptor instead.
 func (*UpdateObjectRequest) Descriptor() ([]byte, []int) {
-	return file_metadatapb_metadata_proto_rawDescGZIP(), []int{31}
+	return file_metadatapb_metadata_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *UpdateObjectRequest) GetBucketId() uint64 {
@@ -2471,7 +2559,7 @@ type UpdateObjectResponse struct {
 
 func (x *UpdateObjectResponse) Reset() {
 	*x = UpdateObjectResponse{}
-	mi := &file_metadatapb_metadata_proto_msgTypes[32]
+	mi := &file_metadatapb_metadata_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2483,7 +2571,7 @@ func (x *UpdateObjectResponse) String() string {
 func (*UpdateObjectResponse) ProtoMessage() {}
 
 func (x *UpdateObjectResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_metadatapb_metadata_proto_msgTypes[32]
+	mi := &file_metadatapb_metadata_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2496,7 +2584,7 @@ func (x *UpdateObjectResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateObjectResponse.ProtoReflect.Descriptor instead.
 func (*UpdateObjectResponse) Descriptor() ([]byte, []int) {
-	return file_metadatapb_metadata_proto_rawDescGZIP(), []int{32}
+	return file_metadatapb_metadata_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *UpdateObjectResponse) GetObject() *Object {
@@ -2524,7 +2612,7 @@ type LockObjectRequest struct {
 
 func (x *LockObjectRequest) Reset() {
 	*x = LockObjectRequest{}
-	mi := &file_metadatapb_metadata_proto_msgTypes[33]
+	mi := &file_metadatapb_metadata_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2536,7 +2624,7 @@ func (x *LockObjectRequest) String() string {
 func (*LockObjectRequest) ProtoMessage() {}
 
 func (x *LockObjectRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_metadatapb_metadata_proto_msgTypes[33]
+	mi := &file_metadatapb_metadata_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2549,7 +2637,7 @@ func (x *LockObjectRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockObjectRequest.ProtoReflect.Descriptor instead.
 func (*LockObjectRequest) Descriptor() ([]byte, []int) {
-	return file_metadatapb_metadata_proto_rawDescGZIP(), []int{33}
+	return file_metadatapb_metadata_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *LockObjectRequest) GetBucketId() uint64 {
@@ -2611,7 +2699,7 @@ type LockObjectResponse struct {
 
 func (x *LockObjectResponse) Reset() {
 	*x = LockObjectResponse{}
-	mi := &file_metadatapb_metadata_proto_msgTypes[34]
+	mi := &file_metadatapb_metadata_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2623,7 +2711,7 @@ func (x *LockObjectResponse) String() string {
 func (*LockObjectResponse) ProtoMessage() {}
 
 func (x *LockObjectResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_metadatapb_metadata_proto_msgTypes[34]
+	mi := &file_metadatapb_metadata_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2636,7 +2724,7 @@ func (x *LockObjectResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockObjectResponse.ProtoReflect.Descriptor instead.
 func (*LockObjectResponse) Descriptor() ([]byte, []int) {
-	return file_metadatapb_metadata_proto_rawDescGZIP(), []int{34}
+	return file_metadatapb_metadata_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *LockObjectResponse) GetObject() *Object {
@@ -2660,7 +2748,7 @@ type CreateUploadRequest struct {
 
 func (x *CreateUploadRequest) Reset() {
 	*x = CreateUploadRequest{}
-	mi := &file_metadatapb_metadata_proto_msgTypes[35]
+	mi := &file_metadatapb_metadata_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2672,7 +2760,7 @@ func (x *CreateUploadRequest) String() string {
 func (*CreateUploadRequest) ProtoMessage() {}
 
 func (x *CreateUploadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_metadatapb_metadata_proto_msgTypes[35]
+	mi := &file_metadatapb_metadata_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2685,7 +2773,7 @@ func (x *CreateUploadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateUploadRequest.ProtoReflect.Descriptor instead.
 func (*CreateUploadRequest) Descriptor() ([]byte, []int) {
-	return file_metadatapb_metadata_proto_rawDescGZIP(), []int{35}
+	return file_metadatapb_metadata_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *CreateUploadRequest) GetBucketId() uint64 {
@@ -2739,7 +2827,7 @@ type CreateUploadResponse struct {
 
 func (x *CreateUploadResponse) Reset() {
 	*x = CreateUploadResponse{}
-	mi := &file_metadatapb_metadata_proto_msgTypes[36]
+	mi := &file_metadatapb_metadata_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2751,7 +2839,7 @@ func (x *CreateUploadResponse) String() string {
 func (*CreateUploadResponse) ProtoMessage() {}
 
 func (x *CreateUploadResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_metadatapb_metadata_proto_msgTypes[36]
+	mi := &file_metadatapb_metadata_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2764,7 +2852,7 @@ func (x *CreateUploadResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateUploadResponse.ProtoReflect.Descriptor instead.
 func (*CreateUploadResponse) Descriptor() ([]byte, []int) {
-	return file_metadatapb_metadata_proto_rawDescGZIP(), []int{36}
+	return file_metadatapb_metadata_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *CreateUploadResponse) GetUploadId() []byte {
@@ -2790,7 +2878,7 @@ type CommitPartRequest struct {
 
 func (x *CommitPartRequest) Reset() {
 	*x = CommitPartRequest{}
-	mi := &file_metadatapb_metadata_proto_msgTypes[37]
+	mi := &file_metadatapb_metadata_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2802,7 +2890,7 @@ func (x *CommitPartRequest) String() string {
 func (*CommitPartRequest) ProtoMessage() {}
 
 func (x *CommitPartRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_metadatapb_metadata_proto_msgTypes[37]
+	mi := &file_metadatapb_metadata_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2815,7 +2903,7 @@ func (x *CommitPartRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitPartRequest.ProtoReflect.Descriptor instead.
 func (*CommitPartRequest) Descriptor() ([]byte, []int) {
-	return file_metadatapb_metadata_proto_rawDescGZIP(), []int{37}
+	return file_metadatapb_metadata_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *CommitPartRequest) GetBucketId() uint64 {
@@ -2884,7 +2972,7 @@ type CommitPartResponse struct {
 
 func (x *CommitPartResponse) Reset() {
 	*x = CommitPartResponse{}
-	mi := &file_metadatapb_metadata_proto_msgTypes[38]
+	mi := &file_metadatapb_metadata_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2896,7 +2984,7 @@ func (x *CommitPartResponse) String() string {
 func (*CommitPartResponse) ProtoMessage() {}
 
 func (x *CommitPartResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_metadatapb_metadata_proto_msgTypes[38]
+	mi := &file_metadatapb_metadata_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2909,7 +2997,7 @@ func (x *CommitPartResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitPartResponse.ProtoReflect.Descriptor instead.
 func (*CommitPartResponse) Descriptor() ([]byte, []int) {
-	return file_metadatapb_metadata_proto_rawDescGZIP(), []int{38}
+	return file_metadatapb_metadata_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *CommitPartResponse) GetPart() *Part {
@@ -2943,7 +3031,7 @@ type ListPartsRequest struct {
 
 func (x *ListPartsRequest) Reset() {
 	*x = ListPartsRequest{}
-	mi := &file_metadatapb_metadata_proto_msgTypes[39]
+	mi := &file_metadatapb_metadata_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2955,7 +3043,7 @@ func (x *ListPartsRequest) String() string {
 func (*ListPartsRequest) ProtoMessage() {}
 
 func (x *ListPartsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_metadatapb_metadata_proto_msgTypes[39]
+	mi := &file_metadatapb_metadata_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2968,7 +3056,7 @@ func (x *ListPartsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPartsRequest.ProtoReflect.Descriptor instead.
 func (*ListPartsRequest) Descriptor() ([]byte, []int) {
-	return file_metadatapb_metadata_proto_rawDescGZIP(), []int{39}
+	return file_metadatapb_metadata_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *ListPartsRequest) GetBucketId() uint64 {
@@ -3026,7 +3114,7 @@ type ListPartsResponse struct {
 
 func (x *ListPartsResponse) Reset() {
 	*x = ListPartsResponse{}
-	mi := &file_metadatapb_metadata_proto_msgTypes[40]
+	mi := &file_metadatapb_metadata_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3038,7 +3126,7 @@ func (x *ListPartsResponse) String() string {
 func (*ListPartsResponse) ProtoMessage() {}
 
 func (x *ListPartsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_metadatapb_metadata_proto_msgTypes[40]
+	mi := &file_metadatapb_metadata_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3051,7 +3139,7 @@ func (x *ListPartsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPartsResponse.ProtoReflect.Descriptor instead.
 func (*ListPartsResponse) Descriptor() ([]byte, []int) {
-	return file_metadatapb_metadata_proto_rawDescGZIP(), []int{40}
+	return file_metadatapb_metadata_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *ListPartsResponse) GetUpload() *Upload {
@@ -3099,7 +3187,7 @@ type ListUploadsRequest struct {
 
 func (x *ListUploadsRequest) Reset() {
 	*x = ListUploadsRequest{}
-	mi := &file_metadatapb_metadata_proto_msgTypes[41]
+	mi := &file_metadatapb_metadata_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3111,7 +3199,7 @@ func (x *ListUploadsRequest) String() string {
 func (*ListUploadsRequest) ProtoMessage() {}
 
 func (x *ListUploadsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_metadatapb_metadata_proto_msgTypes[41]
+	mi := &file_metadatapb_metadata_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3124,7 +3212,7 @@ func (x *ListUploadsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListUploadsRequest.ProtoReflect.Descriptor instead.
 func (*ListUploadsRequest) Descriptor() ([]byte, []int) {
-	return file_metadatapb_metadata_proto_rawDescGZIP(), []int{41}
+	return file_metadatapb_metadata_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *ListUploadsRequest) GetBucketId() uint64 {
@@ -3196,7 +3284,7 @@ type ListUploadsResponse struct {
 
 func (x *ListUploadsResponse) Reset() {
 	*x = ListUploadsResponse{}
-	mi := &file_metadatapb_metadata_proto_msgTypes[42]
+	mi := &file_metadatapb_metadata_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3208,7 +3296,7 @@ func (x *ListUploadsResponse) String() string {
 func (*ListUploadsResponse) ProtoMessage() {}
 
 func (x *ListUploadsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_metadatapb_metadata_proto_msgTypes[42]
+	mi := &file_metadatapb_metadata_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3221,7 +3309,7 @@ func (x *ListUploadsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListUploadsResponse.ProtoReflect.Descriptor instead.
 func (*ListUploadsResponse) Descriptor() ([]byte, []int) {
-	return file_metadatapb_metadata_proto_rawDescGZIP(), []int{42}
+	return file_metadatapb_metadata_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *ListUploadsResponse) GetUploads() []*Upload {
@@ -3272,7 +3360,7 @@ type CompleteUploadRequest struct {
 
 func (x *CompleteUploadRequest) Reset() {
 	*x = CompleteUploadRequest{}
-	mi := &file_metadatapb_metadata_proto_msgTypes[43]
+	mi := &file_metadatapb_metadata_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3284,7 +3372,7 @@ func (x *CompleteUploadRequest) String() string {
 func (*CompleteUploadRequest) ProtoMessage() {}
 
 func (x *CompleteUploadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_metadatapb_metadata_proto_msgTypes[43]
+	mi := &file_metadatapb_metadata_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3297,7 +3385,7 @@ func (x *CompleteUploadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompleteUploadRequest.ProtoReflect.Descriptor instead.
 func (*CompleteUploadRequest) Descriptor() ([]byte, []int) {
-	return file_metadatapb_metadata_proto_rawDescGZIP(), []int{43}
+	return file_metadatapb_metadata_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *CompleteUploadRequest) GetBucketId() uint64 {
@@ -3373,7 +3461,7 @@ type CompleteUploadResponse struct {
 
 func (x *CompleteUploadResponse) Reset() {
 	*x = CompleteUploadResponse{}
-	mi := &file_metadatapb_metadata_proto_msgTypes[44]
+	mi := &file_metadatapb_metadata_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3385,7 +3473,7 @@ func (x *CompleteUploadResponse) String() string {
 func (*CompleteUploadResponse) ProtoMessage() {}
 
 func (x *CompleteUploadResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_metadatapb_metadata_proto_msgTypes[44]
+	mi := &file_metadatapb_metadata_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3398,7 +3486,7 @@ func (x *CompleteUploadResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompleteUploadResponse.ProtoReflect.Descriptor instead.
 func (*CompleteUploadResponse) Descriptor() ([]byte, []int) {
-	return file_metadatapb_metadata_proto_rawDescGZIP(), []int{44}
+	return file_metadatapb_metadata_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *CompleteUploadResponse) GetObject() *Object {
@@ -3421,7 +3509,7 @@ type AbortUploadRequest struct {
 
 func (x *AbortUploadRequest) Reset() {
 	*x = AbortUploadRequest{}
-	mi := &file_metadatapb_metadata_proto_msgTypes[45]
+	mi := &file_metadatapb_metadata_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3433,7 +3521,7 @@ func (x *AbortUploadRequest) String() string {
 func (*AbortUploadRequest) ProtoMessage() {}
 
 func (x *AbortUploadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_metadatapb_metadata_proto_msgTypes[45]
+	mi := &file_metadatapb_metadata_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3446,7 +3534,7 @@ func (x *AbortUploadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AbortUploadRequest.ProtoReflect.Descriptor instead.
 func (*AbortUploadRequest) Descriptor() ([]byte, []int) {
-	return file_metadatapb_metadata_proto_rawDescGZIP(), []int{45}
+	return file_metadatapb_metadata_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *AbortUploadRequest) GetBucketId() uint64 {
@@ -3492,7 +3580,7 @@ type AbortUploadResponse struct {
 
 func (x *AbortUploadResponse) Reset() {
 	*x = AbortUploadResponse{}
-	mi := &file_metadatapb_metadata_proto_msgTypes[46]
+	mi := &file_metadatapb_metadata_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3504,7 +3592,7 @@ func (x *AbortUploadResponse) String() string {
 func (*AbortUploadResponse) ProtoMessage() {}
 
 func (x *AbortUploadResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_metadatapb_metadata_proto_msgTypes[46]
+	mi := &file_metadatapb_metadata_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3517,7 +3605,7 @@ func (x *AbortUploadResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AbortUploadResponse.ProtoReflect.Descriptor instead.
 func (*AbortUploadResponse) Descriptor() ([]byte, []int) {
-	return file_metadatapb_metadata_proto_rawDescGZIP(), []int{46}
+	return file_metadatapb_metadata_proto_rawDescGZIP(), []int{47}
 }
 
 type ResolveNodesRequest struct {
@@ -3529,7 +3617,7 @@ type ResolveNodesRequest struct {
 
 func (x *ResolveNodesRequest) Reset() {
 	*x = ResolveNodesRequest{}
-	mi := &file_metadatapb_metadata_proto_msgTypes[47]
+	mi := &file_metadatapb_metadata_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3541,7 +3629,7 @@ func (x *ResolveNodesRequest) String() string {
 func (*ResolveNodesRequest) ProtoMessage() {}
 
 func (x *ResolveNodesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_metadatapb_metadata_proto_msgTypes[47]
+	mi := &file_metadatapb_metadata_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3554,7 +3642,7 @@ func (x *ResolveNodesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResolveNodesRequest.ProtoReflect.Descriptor instead.
 func (*ResolveNodesRequest) Descriptor() ([]byte, []int) {
-	return file_metadatapb_metadata_proto_rawDescGZIP(), []int{47}
+	return file_metadatapb_metadata_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *ResolveNodesRequest) GetAliases() []uint32 {
@@ -3570,13 +3658,14 @@ type NodeAddress struct {
 	NodeId         []byte                 `protobuf:"bytes,2,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
 	Address        string                 `protobuf:"bytes,3,opt,name=address,proto3" json:"address,omitempty"`
 	AddressVersion uint32                 `protobuf:"varint,4,opt,name=address_version,json=addressVersion,proto3" json:"address_version,omitempty"`
+	Region         uint32                 `protobuf:"varint,5,opt,name=region,proto3" json:"region,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
 
 func (x *NodeAddress) Reset() {
 	*x = NodeAddress{}
-	mi := &file_metadatapb_metadata_proto_msgTypes[48]
+	mi := &file_metadatapb_metadata_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3588,7 +3677,7 @@ func (x *NodeAddress) String() string {
 func (*NodeAddress) ProtoMessage() {}
 
 func (x *NodeAddress) ProtoReflect() protoreflect.Message {
-	mi := &file_metadatapb_metadata_proto_msgTypes[48]
+	mi := &file_metadatapb_metadata_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3601,7 +3690,7 @@ func (x *NodeAddress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeAddress.ProtoReflect.Descriptor instead.
 func (*NodeAddress) Descriptor() ([]byte, []int) {
-	return file_metadatapb_metadata_proto_rawDescGZIP(), []int{48}
+	return file_metadatapb_metadata_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *NodeAddress) GetAlias() uint32 {
@@ -3632,6 +3721,13 @@ func (x *NodeAddress) GetAddressVersion() uint32 {
 	return 0
 }
 
+func (x *NodeAddress) GetRegion() uint32 {
+	if x != nil {
+		return x.Region
+	}
+	return 0
+}
+
 type ResolveNodesResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// In the order of the request.
@@ -3642,7 +3738,7 @@ type ResolveNodesResponse struct {
 
 func (x *ResolveNodesResponse) Reset() {
 	*x = ResolveNodesResponse{}
-	mi := &file_metadatapb_metadata_proto_msgTypes[49]
+	mi := &file_metadatapb_metadata_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3654,7 +3750,7 @@ func (x *ResolveNodesResponse) String() string {
 func (*ResolveNodesResponse) ProtoMessage() {}
 
 func (x *ResolveNodesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_metadatapb_metadata_proto_msgTypes[49]
+	mi := &file_metadatapb_metadata_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3667,7 +3763,7 @@ func (x *ResolveNodesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResolveNodesResponse.ProtoReflect.Descriptor instead.
 func (*ResolveNodesResponse) Descriptor() ([]byte, []int) {
-	return file_metadatapb_metadata_proto_rawDescGZIP(), []int{49}
+	return file_metadatapb_metadata_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *ResolveNodesResponse) GetNodes() []*NodeAddress {
@@ -3694,7 +3790,7 @@ type ReportPiecesRequest struct {
 
 func (x *ReportPiecesRequest) Reset() {
 	*x = ReportPiecesRequest{}
-	mi := &file_metadatapb_metadata_proto_msgTypes[50]
+	mi := &file_metadatapb_metadata_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3706,7 +3802,7 @@ func (x *ReportPiecesRequest) String() string {
 func (*ReportPiecesRequest) ProtoMessage() {}
 
 func (x *ReportPiecesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_metadatapb_metadata_proto_msgTypes[50]
+	mi := &file_metadatapb_metadata_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3719,7 +3815,7 @@ func (x *ReportPiecesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportPiecesRequest.ProtoReflect.Descriptor instead.
 func (*ReportPiecesRequest) Descriptor() ([]byte, []int) {
-	return file_metadatapb_metadata_proto_rawDescGZIP(), []int{50}
+	return file_metadatapb_metadata_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *ReportPiecesRequest) GetBucketId() uint64 {
@@ -3772,7 +3868,7 @@ type ReportPiecesResponse struct {
 
 func (x *ReportPiecesResponse) Reset() {
 	*x = ReportPiecesResponse{}
-	mi := &file_metadatapb_metadata_proto_msgTypes[51]
+	mi := &file_metadatapb_metadata_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3784,7 +3880,7 @@ func (x *ReportPiecesResponse) String() string {
 func (*ReportPiecesResponse) ProtoMessage() {}
 
 func (x *ReportPiecesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_metadatapb_metadata_proto_msgTypes[51]
+	mi := &file_metadatapb_metadata_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3797,7 +3893,7 @@ func (x *ReportPiecesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportPiecesResponse.ProtoReflect.Descriptor instead.
 func (*ReportPiecesResponse) Descriptor() ([]byte, []int) {
-	return file_metadatapb_metadata_proto_rawDescGZIP(), []int{51}
+	return file_metadatapb_metadata_proto_rawDescGZIP(), []int{52}
 }
 
 var File_metadatapb_metadata_proto protoreflect.FileDescriptor
@@ -3819,14 +3915,16 @@ const file_metadatapb_metadata_proto_rawDesc = "" +
 	"\rpiece_numbers\x18\x01 \x01(\fR\fpieceNumbers\x12\x18\n" +
 	"\aaliases\x18\x02 \x03(\rR\aaliases\x12!\n" +
 	"\fkey_versions\x18\x03 \x03(\rR\vkeyVersions\x12\x12\n" +
-	"\x04macs\x18\x04 \x01(\fR\x04macs\"\xab\x01\n" +
+	"\x04macs\x18\x04 \x01(\fR\x04macs\"\xfb\x01\n" +
 	"\x13BeginSegmentRequest\x12\x1b\n" +
 	"\tbucket_id\x18\x01 \x01(\x04R\bbucketId\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x19\n" +
 	"\bmax_size\x18\x03 \x01(\rR\amaxSize\x12)\n" +
 	"\x10connection_limit\x18\x04 \x01(\rR\x0fconnectionLimit\x12\x1f\n" +
 	"\vsubset_seed\x18\x05 \x01(\rR\n" +
-	"subsetSeed\"\xa9\x02\n" +
+	"subsetSeed\x12!\n" +
+	"\ftarget_group\x18\x06 \x01(\x06R\vtargetGroup\x12+\n" +
+	"\x11suspected_regions\x18\a \x03(\rR\x10suspectedRegions\"\xa9\x02\n" +
 	"\x14BeginSegmentResponse\x12\x16\n" +
 	"\x06ticket\x18\x01 \x01(\fR\x06ticket\x12\x1d\n" +
 	"\n" +
@@ -3836,14 +3934,15 @@ const file_metadatapb_metadata_proto_rawDesc = "" +
 	"\x06orders\x18\x04 \x01(\v2\x1b.nimbara.metadata.v1.OrdersR\x06orders\x12#\n" +
 	"\rtimeout_nanos\x18\x05 \x01(\x03R\ftimeoutNanos\x12%\n" +
 	"\x0eapply_deadline\x18\x06 \x01(\x03R\rapplyDeadline\x128\n" +
-	"\x18sufficient_receipt_count\x18\a \x01(\rR\x16sufficientReceiptCount\"\xd6\x01\n" +
+	"\x18sufficient_receipt_count\x18\a \x01(\rR\x16sufficientReceiptCount\"\x83\x02\n" +
 	"\x16SelectMoreNodesRequest\x12\x1b\n" +
 	"\tbucket_id\x18\x01 \x01(\x04R\bbucketId\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x16\n" +
 	"\x06ticket\x18\x03 \x01(\fR\x06ticket\x12#\n" +
 	"\rpiece_numbers\x18\x04 \x01(\fR\fpieceNumbers\x12%\n" +
 	"\x0eholder_aliases\x18\x05 \x03(\rR\rholderAliases\x12)\n" +
-	"\x10excluded_aliases\x18\x06 \x03(\rR\x0fexcludedAliases\"N\n" +
+	"\x10excluded_aliases\x18\x06 \x03(\rR\x0fexcludedAliases\x12+\n" +
+	"\x11suspected_regions\x18\a \x03(\rR\x10suspectedRegions\"N\n" +
 	"\x17SelectMoreNodesResponse\x123\n" +
 	"\x06orders\x18\x01 \x01(\v2\x1b.nimbara.metadata.v1.OrdersR\x06orders\"j\n" +
 	"\x14BeginMutationRequest\x12\x1b\n" +
@@ -3873,7 +3972,11 @@ const file_metadatapb_metadata_proto_rawDesc = "" +
 	"\asegment\x18\x05 \x01(\v2$.nimbara.metadata.v1.UploadedSegmentR\asegment\"8\n" +
 	"\x15CommitSegmentResponse\x12\x1f\n" +
 	"\vpiece_count\x18\x01 \x01(\rR\n" +
-	"pieceCount\"`\n" +
+	"pieceCount\"\x8a\x01\n" +
+	"\x19GetRejectedSegmentRequest\x12\x1b\n" +
+	"\tbucket_id\x18\x01 \x01(\x04R\bbucketId\x12\x10\n" +
+	"\x03key\x18\x02 \x01(\tR\x03key\x12>\n" +
+	"\asegment\x18\x03 \x01(\v2$.nimbara.metadata.v1.UploadedSegmentR\asegment\"`\n" +
 	"\x12AbortStreamRequest\x12\x1b\n" +
 	"\tbucket_id\x18\x01 \x01(\x04R\bbucketId\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x1b\n" +
@@ -4095,12 +4198,13 @@ const file_metadatapb_metadata_proto_rawDesc = "" +
 	"\x0eapply_deadline\x18\x05 \x01(\x03R\rapplyDeadline\"\x15\n" +
 	"\x13AbortUploadResponse\"/\n" +
 	"\x13ResolveNodesRequest\x12\x18\n" +
-	"\aaliases\x18\x01 \x03(\rR\aaliases\"\x7f\n" +
+	"\aaliases\x18\x01 \x03(\rR\aaliases\"\x97\x01\n" +
 	"\vNodeAddress\x12\x14\n" +
 	"\x05alias\x18\x01 \x01(\rR\x05alias\x12\x17\n" +
 	"\anode_id\x18\x02 \x01(\fR\x06nodeId\x12\x18\n" +
 	"\aaddress\x18\x03 \x01(\tR\aaddress\x12'\n" +
-	"\x0faddress_version\x18\x04 \x01(\rR\x0eaddressVersion\"N\n" +
+	"\x0faddress_version\x18\x04 \x01(\rR\x0eaddressVersion\x12\x16\n" +
+	"\x06region\x18\x05 \x01(\rR\x06region\"N\n" +
 	"\x14ResolveNodesResponse\x126\n" +
 	"\x05nodes\x18\x01 \x03(\v2 .nimbara.metadata.v1.NodeAddressR\x05nodes\"\xd6\x01\n" +
 	"\x13ReportPiecesRequest\x12\x1b\n" +
@@ -4122,7 +4226,7 @@ const file_metadatapb_metadata_proto_rawDesc = "" +
 	"\x18DELETE_OUTCOME_NOT_FOUND\x10\x01\x12&\n" +
 	"\"DELETE_OUTCOME_PRECONDITION_FAILED\x10\x02\x12\x19\n" +
 	"\x15DELETE_OUTCOME_LOCKED\x10\x03\x12\x19\n" +
-	"\x15DELETE_OUTCOME_DENIED\x10\x042\x97\x11\n" +
+	"\x15DELETE_OUTCOME_DENIED\x10\x042\x86\x12\n" +
 	"\bMetadata\x12c\n" +
 	"\fBeginSegment\x12(.nimbara.metadata.v1.BeginSegmentRequest\x1a).nimbara.metadata.v1.BeginSegmentResponse\x12l\n" +
 	"\x0fSelectMoreNodes\x12+.nimbara.metadata.v1.SelectMoreNodesRequest\x1a,.nimbara.metadata.v1.SelectMoreNodesResponse\x12f\n" +
@@ -4130,7 +4234,8 @@ const file_metadatapb_metadata_proto_rawDesc = "" +
 	"\rCommitSegment\x12).nimbara.metadata.v1.CommitSegmentRequest\x1a*.nimbara.metadata.v1.CommitSegmentResponse\x12`\n" +
 	"\vAbortStream\x12'.nimbara.metadata.v1.AbortStreamRequest\x1a(.nimbara.metadata.v1.AbortStreamResponse\x12c\n" +
 	"\fCommitObject\x12(.nimbara.metadata.v1.CommitObjectRequest\x1a).nimbara.metadata.v1.CommitObjectResponse\x12`\n" +
-	"\vAddReceipts\x12'.nimbara.metadata.v1.AddReceiptsRequest\x1a(.nimbara.metadata.v1.AddReceiptsResponse\x12Z\n" +
+	"\vAddReceipts\x12'.nimbara.metadata.v1.AddReceiptsRequest\x1a(.nimbara.metadata.v1.AddReceiptsResponse\x12m\n" +
+	"\x12GetRejectedSegment\x12..nimbara.metadata.v1.GetRejectedSegmentRequest\x1a'.nimbara.metadata.v1.GetSegmentResponse\x12Z\n" +
 	"\tGetObject\x12%.nimbara.metadata.v1.GetObjectRequest\x1a&.nimbara.metadata.v1.GetObjectResponse\x12]\n" +
 	"\n" +
 	"HeadObject\x12&.nimbara.metadata.v1.HeadObjectRequest\x1a'.nimbara.metadata.v1.HeadObjectResponse\x12]\n" +
@@ -4164,70 +4269,71 @@ func file_metadatapb_metadata_proto_rawDescGZIP() []byte {
 }
 
 var file_metadatapb_metadata_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_metadatapb_metadata_proto_msgTypes = make([]protoimpl.MessageInfo, 52)
+var file_metadatapb_metadata_proto_msgTypes = make([]protoimpl.MessageInfo, 53)
 var file_metadatapb_metadata_proto_goTypes = []any{
-	(HolderStatus)(0),               // 0: nimbara.metadata.v1.HolderStatus
-	(DeleteOutcome)(0),              // 1: nimbara.metadata.v1.DeleteOutcome
-	(*Orders)(nil),                  // 2: nimbara.metadata.v1.Orders
-	(*Receipts)(nil),                // 3: nimbara.metadata.v1.Receipts
-	(*BeginSegmentRequest)(nil),     // 4: nimbara.metadata.v1.BeginSegmentRequest
-	(*BeginSegmentResponse)(nil),    // 5: nimbara.metadata.v1.BeginSegmentResponse
-	(*SelectMoreNodesRequest)(nil),  // 6: nimbara.metadata.v1.SelectMoreNodesRequest
-	(*SelectMoreNodesResponse)(nil), // 7: nimbara.metadata.v1.SelectMoreNodesResponse
-	(*BeginMutationRequest)(nil),    // 8: nimbara.metadata.v1.BeginMutationRequest
-	(*BeginMutationResponse)(nil),   // 9: nimbara.metadata.v1.BeginMutationResponse
-	(*UploadedSegment)(nil),         // 10: nimbara.metadata.v1.UploadedSegment
-	(*Content)(nil),                 // 11: nimbara.metadata.v1.Content
-	(*CommitSegmentRequest)(nil),    // 12: nimbara.metadata.v1.CommitSegmentRequest
-	(*CommitSegmentResponse)(nil),   // 13: nimbara.metadata.v1.CommitSegmentResponse
-	(*AbortStreamRequest)(nil),      // 14: nimbara.metadata.v1.AbortStreamRequest
-	(*AbortStreamResponse)(nil),     // 15: nimbara.metadata.v1.AbortStreamResponse
-	(*CommitObjectRequest)(nil),     // 16: nimbara.metadata.v1.CommitObjectRequest
-	(*CommitObjectResponse)(nil),    // 17: nimbara.metadata.v1.CommitObjectResponse
-	(*AddReceiptsRequest)(nil),      // 18: nimbara.metadata.v1.AddReceiptsRequest
-	(*AddReceiptsResponse)(nil),     // 19: nimbara.metadata.v1.AddReceiptsResponse
-	(*Segment)(nil),                 // 20: nimbara.metadata.v1.Segment
-	(*GetObjectRequest)(nil),        // 21: nimbara.metadata.v1.GetObjectRequest
-	(*GetObjectResponse)(nil),       // 22: nimbara.metadata.v1.GetObjectResponse
-	(*HeadObjectRequest)(nil),       // 23: nimbara.metadata.v1.HeadObjectRequest
-	(*HeadObjectResponse)(nil),      // 24: nimbara.metadata.v1.HeadObjectResponse
-	(*GetSegmentRequest)(nil),       // 25: nimbara.metadata.v1.GetSegmentRequest
-	(*GetSegmentResponse)(nil),      // 26: nimbara.metadata.v1.GetSegmentResponse
-	(*ListObjectsRequest)(nil),      // 27: nimbara.metadata.v1.ListObjectsRequest
-	(*ListScope)(nil),               // 28: nimbara.metadata.v1.ListScope
-	(*ListObjectsResponse)(nil),     // 29: nimbara.metadata.v1.ListObjectsResponse
-	(*ObjectToDelete)(nil),          // 30: nimbara.metadata.v1.ObjectToDelete
-	(*DeleteObjectsRequest)(nil),    // 31: nimbara.metadata.v1.DeleteObjectsRequest
-	(*DeleteObjectsResponse)(nil),   // 32: nimbara.metadata.v1.DeleteObjectsResponse
-	(*UpdateObjectRequest)(nil),     // 33: nimbara.metadata.v1.UpdateObjectRequest
-	(*UpdateObjectResponse)(nil),    // 34: nimbara.metadata.v1.UpdateObjectResponse
-	(*LockObjectRequest)(nil),       // 35: nimbara.metadata.v1.LockObjectRequest
-	(*LockObjectResponse)(nil),      // 36: nimbara.metadata.v1.LockObjectResponse
-	(*CreateUploadRequest)(nil),     // 37: nimbara.metadata.v1.CreateUploadRequest
-	(*CreateUploadResponse)(nil),    // 38: nimbara.metadata.v1.CreateUploadResponse
-	(*CommitPartRequest)(nil),       // 39: nimbara.metadata.v1.CommitPartRequest
-	(*CommitPartResponse)(nil),      // 40: nimbara.metadata.v1.CommitPartResponse
-	(*ListPartsRequest)(nil),        // 41: nimbara.metadata.v1.ListPartsRequest
-	(*ListPartsResponse)(nil),       // 42: nimbara.metadata.v1.ListPartsResponse
-	(*ListUploadsRequest)(nil),      // 43: nimbara.metadata.v1.ListUploadsRequest
-	(*ListUploadsResponse)(nil),     // 44: nimbara.metadata.v1.ListUploadsResponse
-	(*CompleteUploadRequest)(nil),   // 45: nimbara.metadata.v1.CompleteUploadRequest
-	(*CompleteUploadResponse)(nil),  // 46: nimbara.metadata.v1.CompleteUploadResponse
-	(*AbortUploadRequest)(nil),      // 47: nimbara.metadata.v1.AbortUploadRequest
-	(*AbortUploadResponse)(nil),     // 48: nimbara.metadata.v1.AbortUploadResponse
-	(*ResolveNodesRequest)(nil),     // 49: nimbara.metadata.v1.ResolveNodesRequest
-	(*NodeAddress)(nil),             // 50: nimbara.metadata.v1.NodeAddress
-	(*ResolveNodesResponse)(nil),    // 51: nimbara.metadata.v1.ResolveNodesResponse
-	(*ReportPiecesRequest)(nil),     // 52: nimbara.metadata.v1.ReportPiecesRequest
-	(*ReportPiecesResponse)(nil),    // 53: nimbara.metadata.v1.ReportPiecesResponse
-	(*Checksum)(nil),                // 54: nimbara.metadata.v1.Checksum
-	(*Attributes)(nil),              // 55: nimbara.metadata.v1.Attributes
-	(*Conditions)(nil),              // 56: nimbara.metadata.v1.Conditions
-	(*Object)(nil),                  // 57: nimbara.metadata.v1.Object
-	(*Part)(nil),                    // 58: nimbara.metadata.v1.Part
-	(*Lock)(nil),                    // 59: nimbara.metadata.v1.Lock
-	(*Upload)(nil),                  // 60: nimbara.metadata.v1.Upload
-	(*CompletedPart)(nil),           // 61: nimbara.metadata.v1.CompletedPart
+	(HolderStatus)(0),                 // 0: nimbara.metadata.v1.HolderStatus
+	(DeleteOutcome)(0),                // 1: nimbara.metadata.v1.DeleteOutcome
+	(*Orders)(nil),                    // 2: nimbara.metadata.v1.Orders
+	(*Receipts)(nil),                  // 3: nimbara.metadata.v1.Receipts
+	(*BeginSegmentRequest)(nil),       // 4: nimbara.metadata.v1.BeginSegmentRequest
+	(*BeginSegmentResponse)(nil),      // 5: nimbara.metadata.v1.BeginSegmentResponse
+	(*SelectMoreNodesRequest)(nil),    // 6: nimbara.metadata.v1.SelectMoreNodesRequest
+	(*SelectMoreNodesResponse)(nil),   // 7: nimbara.metadata.v1.SelectMoreNodesResponse
+	(*BeginMutationRequest)(nil),      // 8: nimbara.metadata.v1.BeginMutationRequest
+	(*BeginMutationResponse)(nil),     // 9: nimbara.metadata.v1.BeginMutationResponse
+	(*UploadedSegment)(nil),           // 10: nimbara.metadata.v1.UploadedSegment
+	(*Content)(nil),                   // 11: nimbara.metadata.v1.Content
+	(*CommitSegmentRequest)(nil),      // 12: nimbara.metadata.v1.CommitSegmentRequest
+	(*CommitSegmentResponse)(nil),     // 13: nimbara.metadata.v1.CommitSegmentResponse
+	(*GetRejectedSegmentRequest)(nil), // 14: nimbara.metadata.v1.GetRejectedSegmentRequest
+	(*AbortStreamRequest)(nil),        // 15: nimbara.metadata.v1.AbortStreamRequest
+	(*AbortStreamResponse)(nil),       // 16: nimbara.metadata.v1.AbortStreamResponse
+	(*CommitObjectRequest)(nil),       // 17: nimbara.metadata.v1.CommitObjectRequest
+	(*CommitObjectResponse)(nil),      // 18: nimbara.metadata.v1.CommitObjectResponse
+	(*AddReceiptsRequest)(nil),        // 19: nimbara.metadata.v1.AddReceiptsRequest
+	(*AddReceiptsResponse)(nil),       // 20: nimbara.metadata.v1.AddReceiptsResponse
+	(*Segment)(nil),                   // 21: nimbara.metadata.v1.Segment
+	(*GetObjectRequest)(nil),          // 22: nimbara.metadata.v1.GetObjectRequest
+	(*GetObjectResponse)(nil),         // 23: nimbara.metadata.v1.GetObjectResponse
+	(*HeadObjectRequest)(nil),         // 24: nimbara.metadata.v1.HeadObjectRequest
+	(*HeadObjectResponse)(nil),        // 25: nimbara.metadata.v1.HeadObjectResponse
+	(*GetSegmentRequest)(nil),         // 26: nimbara.metadata.v1.GetSegmentRequest
+	(*GetSegmentResponse)(nil),        // 27: nimbara.metadata.v1.GetSegmentResponse
+	(*ListObjectsRequest)(nil),        // 28: nimbara.metadata.v1.ListObjectsRequest
+	(*ListScope)(nil),                 // 29: nimbara.metadata.v1.ListScope
+	(*ListObjectsResponse)(nil),       // 30: nimbara.metadata.v1.ListObjectsResponse
+	(*ObjectToDelete)(nil),            // 31: nimbara.metadata.v1.ObjectToDelete
+	(*DeleteObjectsRequest)(nil),      // 32: nimbara.metadata.v1.DeleteObjectsRequest
+	(*DeleteObjectsResponse)(nil),     // 33: nimbara.metadata.v1.DeleteObjectsResponse
+	(*UpdateObjectRequest)(nil),       // 34: nimbara.metadata.v1.UpdateObjectRequest
+	(*UpdateObjectResponse)(nil),      // 35: nimbara.metadata.v1.UpdateObjectResponse
+	(*LockObjectRequest)(nil),         // 36: nimbara.metadata.v1.LockObjectRequest
+	(*LockObjectResponse)(nil),        // 37: nimbara.metadata.v1.LockObjectResponse
+	(*CreateUploadRequest)(nil),       // 38: nimbara.metadata.v1.CreateUploadRequest
+	(*CreateUploadResponse)(nil),      // 39: nimbara.metadata.v1.CreateUploadResponse
+	(*CommitPartRequest)(nil),         // 40: nimbara.metadata.v1.CommitPartRequest
+	(*CommitPartResponse)(nil),        // 41: nimbara.metadata.v1.CommitPartResponse
+	(*ListPartsRequest)(nil),          // 42: nimbara.metadata.v1.ListPartsRequest
+	(*ListPartsResponse)(nil),         // 43: nimbara.metadata.v1.ListPartsResponse
+	(*ListUploadsRequest)(nil),        // 44: nimbara.metadata.v1.ListUploadsRequest
+	(*ListUploadsResponse)(nil),       // 45: nimbara.metadata.v1.ListUploadsResponse
+	(*CompleteUploadRequest)(nil),     // 46: nimbara.metadata.v1.CompleteUploadRequest
+	(*CompleteUploadResponse)(nil),    // 47: nimbara.metadata.v1.CompleteUploadResponse
+	(*AbortUploadRequest)(nil),        // 48: nimbara.metadata.v1.AbortUploadRequest
+	(*AbortUploadResponse)(nil),       // 49: nimbara.metadata.v1.AbortUploadResponse
+	(*ResolveNodesRequest)(nil),       // 50: nimbara.metadata.v1.ResolveNodesRequest
+	(*NodeAddress)(nil),               // 51: nimbara.metadata.v1.NodeAddress
+	(*ResolveNodesResponse)(nil),      // 52: nimbara.metadata.v1.ResolveNodesResponse
+	(*ReportPiecesRequest)(nil),       // 53: nimbara.metadata.v1.ReportPiecesRequest
+	(*ReportPiecesResponse)(nil),      // 54: nimbara.metadata.v1.ReportPiecesResponse
+	(*Checksum)(nil),                  // 55: nimbara.metadata.v1.Checksum
+	(*Attributes)(nil),                // 56: nimbara.metadata.v1.Attributes
+	(*Conditions)(nil),                // 57: nimbara.metadata.v1.Conditions
+	(*Object)(nil),                    // 58: nimbara.metadata.v1.Object
+	(*Part)(nil),                      // 59: nimbara.metadata.v1.Part
+	(*Lock)(nil),                      // 60: nimbara.metadata.v1.Lock
+	(*Upload)(nil),                    // 61: nimbara.metadata.v1.Upload
+	(*CompletedPart)(nil),             // 62: nimbara.metadata.v1.CompletedPart
 }
 var file_metadatapb_metadata_proto_depIdxs = []int32{
 	2,  // 0: nimbara.metadata.v1.BeginSegmentResponse.orders:type_name -> nimbara.metadata.v1.Orders
@@ -4235,94 +4341,97 @@ var file_metadatapb_metadata_proto_depIdxs = []int32{
 	3,  // 2: nimbara.metadata.v1.UploadedSegment.receipts:type_name -> nimbara.metadata.v1.Receipts
 	10, // 3: nimbara.metadata.v1.Content.segment:type_name -> nimbara.metadata.v1.UploadedSegment
 	10, // 4: nimbara.metadata.v1.CommitSegmentRequest.segment:type_name -> nimbara.metadata.v1.UploadedSegment
-	11, // 5: nimbara.metadata.v1.CommitObjectRequest.content:type_name -> nimbara.metadata.v1.Content
-	54, // 6: nimbara.metadata.v1.CommitObjectRequest.checksum:type_name -> nimbara.metadata.v1.Checksum
-	55, // 7: nimbara.metadata.v1.CommitObjectRequest.attributes:type_name -> nimbara.metadata.v1.Attributes
-	56, // 8: nimbara.metadata.v1.CommitObjectRequest.conditions:type_name -> nimbara.metadata.v1.Conditions
-	57, // 9: nimbara.metadata.v1.CommitObjectResponse.object:type_name -> nimbara.metadata.v1.Object
-	10, // 10: nimbara.metadata.v1.AddReceiptsRequest.segment:type_name -> nimbara.metadata.v1.UploadedSegment
-	2,  // 11: nimbara.metadata.v1.Segment.orders:type_name -> nimbara.metadata.v1.Orders
-	57, // 12: nimbara.metadata.v1.GetObjectResponse.object:type_name -> nimbara.metadata.v1.Object
-	20, // 13: nimbara.metadata.v1.GetObjectResponse.segment:type_name -> nimbara.metadata.v1.Segment
-	58, // 14: nimbara.metadata.v1.GetObjectResponse.part:type_name -> nimbara.metadata.v1.Part
-	57, // 15: nimbara.metadata.v1.HeadObjectResponse.object:type_name -> nimbara.metadata.v1.Object
-	58, // 16: nimbara.metadata.v1.HeadObjectResponse.part:type_name -> nimbara.metadata.v1.Part
-	20, // 17: nimbara.metadata.v1.GetSegmentResponse.segment:type_name -> nimbara.metadata.v1.Segment
-	28, // 18: nimbara.metadata.v1.ListObjectsRequest.scope:type_name -> nimbara.metadata.v1.ListScope
-	57, // 19: nimbara.metadata.v1.ListObjectsResponse.objects:type_name -> nimbara.metadata.v1.Object
-	56, // 20: nimbara.metadata.v1.ObjectToDelete.conditions:type_name -> nimbara.metadata.v1.Conditions
-	30, // 21: nimbara.metadata.v1.DeleteObjectsRequest.objects:type_name -> nimbara.metadata.v1.ObjectToDelete
-	1,  // 22: nimbara.metadata.v1.DeleteObjectsResponse.outcomes:type_name -> nimbara.metadata.v1.DeleteOutcome
-	55, // 23: nimbara.metadata.v1.UpdateObjectRequest.attributes:type_name -> nimbara.metadata.v1.Attributes
-	56, // 24: nimbara.metadata.v1.UpdateObjectRequest.conditions:type_name -> nimbara.metadata.v1.Conditions
-	54, // 25: nimbara.metadata.v1.UpdateObjectRequest.checksum:type_name -> nimbara.metadata.v1.Checksum
-	57, // 26: nimbara.metadata.v1.UpdateObjectResponse.object:type_name -> nimbara.metadata.v1.Object
-	59, // 27: nimbara.metadata.v1.LockObjectRequest.lock:type_name -> nimbara.metadata.v1.Lock
-	57, // 28: nimbara.metadata.v1.LockObjectResponse.object:type_name -> nimbara.metadata.v1.Object
-	55, // 29: nimbara.metadata.v1.CreateUploadRequest.attributes:type_name -> nimbara.metadata.v1.Attributes
-	54, // 30: nimbara.metadata.v1.CreateUploadRequest.checksum:type_name -> nimbara.metadata.v1.Checksum
-	11, // 31: nimbara.metadata.v1.CommitPartRequest.content:type_name -> nimbara.metadata.v1.Content
-	54, // 32: nimbara.metadata.v1.CommitPartRequest.checksum:type_name -> nimbara.metadata.v1.Checksum
-	58, // 33: nimbara.metadata.v1.CommitPartResponse.part:type_name -> nimbara.metadata.v1.Part
-	60, // 34: nimbara.metadata.v1.ListPartsResponse.upload:type_name -> nimbara.metadata.v1.Upload
-	58, // 35: nimbara.metadata.v1.ListPartsResponse.parts:type_name -> nimbara.metadata.v1.Part
-	57, // 36: nimbara.metadata.v1.ListPartsResponse.object:type_name -> nimbara.metadata.v1.Object
-	28, // 37: nimbara.metadata.v1.ListUploadsRequest.scope:type_name -> nimbara.metadata.v1.ListScope
-	60, // 38: nimbara.metadata.v1.ListUploadsResponse.uploads:type_name -> nimbara.metadata.v1.Upload
-	61, // 39: nimbara.metadata.v1.CompleteUploadRequest.parts:type_name -> nimbara.metadata.v1.CompletedPart
-	54, // 40: nimbara.metadata.v1.CompleteUploadRequest.checksum:type_name -> nimbara.metadata.v1.Checksum
-	56, // 41: nimbara.metadata.v1.CompleteUploadRequest.conditions:type_name -> nimbara.metadata.v1.Conditions
-	57, // 42: nimbara.metadata.v1.CompleteUploadResponse.object:type_name -> nimbara.metadata.v1.Object
-	50, // 43: nimbara.metadata.v1.ResolveNodesResponse.nodes:type_name -> nimbara.metadata.v1.NodeAddress
-	4,  // 44: nimbara.metadata.v1.Metadata.BeginSegment:input_type -> nimbara.metadata.v1.BeginSegmentRequest
-	6,  // 45: nimbara.metadata.v1.Metadata.SelectMoreNodes:input_type -> nimbara.metadata.v1.SelectMoreNodesRequest
-	8,  // 46: nimbara.metadata.v1.Metadata.BeginMutation:input_type -> nimbara.metadata.v1.BeginMutationRequest
-	12, // 47: nimbara.metadata.v1.Metadata.CommitSegment:input_type -> nimbara.metadata.v1.CommitSegmentRequest
-	14, // 48: nimbara.metadata.v1.Metadata.AbortStream:input_type -> nimbara.metadata.v1.AbortStreamRequest
-	16, // 49: nimbara.metadata.v1.Metadata.CommitObject:input_type -> nimbara.metadata.v1.CommitObjectRequest
-	18, // 50: nimbara.metadata.v1.Metadata.AddReceipts:input_type -> nimbara.metadata.v1.AddReceiptsRequest
-	21, // 51: nimbara.metadata.v1.Metadata.GetObject:input_type -> nimbara.metadata.v1.GetObjectRequest
-	23, // 52: nimbara.metadata.v1.Metadata.HeadObject:input_type -> nimbara.metadata.v1.HeadObjectRequest
-	25, // 53: nimbara.metadata.v1.Metadata.GetSegment:input_type -> nimbara.metadata.v1.GetSegmentRequest
-	27, // 54: nimbara.metadata.v1.Metadata.ListObjects:input_type -> nimbara.metadata.v1.ListObjectsRequest
-	31, // 55: nimbara.metadata.v1.Metadata.DeleteObjects:input_type -> nimbara.metadata.v1.DeleteObjectsRequest
-	33, // 56: nimbara.metadata.v1.Metadata.UpdateObject:input_type -> nimbara.metadata.v1.UpdateObjectRequest
-	35, // 57: nimbara.metadata.v1.Metadata.LockObject:input_type -> nimbara.metadata.v1.LockObjectRequest
-	37, // 58: nimbara.metadata.v1.Metadata.CreateUpload:input_type -> nimbara.metadata.v1.CreateUploadRequest
-	39, // 59: nimbara.metadata.v1.Metadata.CommitPart:input_type -> nimbara.metadata.v1.CommitPartRequest
-	41, // 60: nimbara.metadata.v1.Metadata.ListParts:input_type -> nimbara.metadata.v1.ListPartsRequest
-	43, // 61: nimbara.metadata.v1.Metadata.ListUploads:input_type -> nimbara.metadata.v1.ListUploadsRequest
-	45, // 62: nimbara.metadata.v1.Metadata.CompleteUpload:input_type -> nimbara.metadata.v1.CompleteUploadRequest
-	47, // 63: nimbara.metadata.v1.Metadata.AbortUpload:input_type -> nimbara.metadata.v1.AbortUploadRequest
-	49, // 64: nimbara.metadata.v1.Metadata.ResolveNodes:input_type -> nimbara.metadata.v1.ResolveNodesRequest
-	52, // 65: nimbara.metadata.v1.Metadata.ReportPieces:input_type -> nimbara.metadata.v1.ReportPiecesRequest
-	5,  // 66: nimbara.metadata.v1.Metadata.BeginSegment:output_type -> nimbara.metadata.v1.BeginSegmentResponse
-	7,  // 67: nimbara.metadata.v1.Metadata.SelectMoreNodes:output_type -> nimbara.metadata.v1.SelectMoreNodesResponse
-	9,  // 68: nimbara.metadata.v1.Metadata.BeginMutation:output_type -> nimbara.metadata.v1.BeginMutationResponse
-	13, // 69: nimbara.metadata.v1.Metadata.CommitSegment:output_type -> nimbara.metadata.v1.CommitSegmentResponse
-	15, // 70: nimbara.metadata.v1.Metadata.AbortStream:output_type -> nimbara.metadata.v1.AbortStreamResponse
-	17, // 71: nimbara.metadata.v1.Metadata.CommitObject:output_type -> nimbara.metadata.v1.CommitObjectResponse
-	19, // 72: nimbara.metadata.v1.Metadata.AddReceipts:output_type -> nimbara.metadata.v1.AddReceiptsResponse
-	22, // 73: nimbara.metadata.v1.Metadata.GetObject:output_type -> nimbara.metadata.v1.GetObjectResponse
-	24, // 74: nimbara.metadata.v1.Metadata.HeadObject:output_type -> nimbara.metadata.v1.HeadObjectResponse
-	26, // 75: nimbara.metadata.v1.Metadata.GetSegment:output_type -> nimbara.metadata.v1.GetSegmentResponse
-	29, // 76: nimbara.metadata.v1.Metadata.ListObjects:output_type -> nimbara.metadata.v1.ListObjectsResponse
-	32, // 77: nimbara.metadata.v1.Metadata.DeleteObjects:output_type -> nimbara.metadata.v1.DeleteObjectsResponse
-	34, // 78: nimbara.metadata.v1.Metadata.UpdateObject:output_type -> nimbara.metadata.v1.UpdateObjectResponse
-	36, // 79: nimbara.metadata.v1.Metadata.LockObject:output_type -> nimbara.metadata.v1.LockObjectResponse
-	38, // 80: nimbara.metadata.v1.Metadata.CreateUpload:output_type -> nimbara.metadata.v1.CreateUploadResponse
-	40, // 81: nimbara.metadata.v1.Metadata.CommitPart:output_type -> nimbara.metadata.v1.CommitPartResponse
-	42, // 82: nimbara.metadata.v1.Metadata.ListParts:output_type -> nimbara.metadata.v1.ListPartsResponse
-	44, // 83: nimbara.metadata.v1.Metadata.ListUploads:output_type -> nimbara.metadata.v1.ListUploadsResponse
-	46, // 84: nimbara.metadata.v1.Metadata.CompleteUpload:output_type -> nimbara.metadata.v1.CompleteUploadResponse
-	48, // 85: nimbara.metadata.v1.Metadata.AbortUpload:output_type -> nimbara.metadata.v1.AbortUploadResponse
-	51, // 86: nimbara.metadata.v1.Metadata.ResolveNodes:output_type -> nimbara.metadata.v1.ResolveNodesResponse
-	53, // 87: nimbara.metadata.v1.Metadata.ReportPieces:output_type -> nimbara.metadata.v1.ReportPiecesResponse
-	66, // [66:88] is the sub-list for method output_type
-	44, // [44:66] is the sub-list for method input_type
-	44, // [44:44] is the sub-list for extension type_name
-	44, // [44:44] is the sub-list for extension extendee
-	0,  // [0:44] is the sub-list for field type_name
+	10, // 5: nimbara.metadata.v1.GetRejectedSegmentRequest.segment:type_name -> nimbara.metadata.v1.UploadedSegment
+	11, // 6: nimbara.metadata.v1.CommitObjectRequest.content:type_name -> nimbara.metadata.v1.Content
+	55, // 7: nimbara.metadata.v1.CommitObjectRequest.checksum:type_name -> nimbara.metadata.v1.Checksum
+	56, // 8: nimbara.metadata.v1.CommitObjectRequest.attributes:type_name -> nimbara.metadata.v1.Attributes
+	57, // 9: nimbara.metadata.v1.CommitObjectRequest.conditions:type_name -> nimbara.metadata.v1.Conditions
+	58, // 10: nimbara.metadata.v1.CommitObjectResponse.object:type_name -> nimbara.metadata.v1.Object
+	10, // 11: nimbara.metadata.v1.AddReceiptsRequest.segment:type_name -> nimbara.metadata.v1.UploadedSegment
+	2,  // 12: nimbara.metadata.v1.Segment.orders:type_name -> nimbara.metadata.v1.Orders
+	58, // 13: nimbara.metadata.v1.GetObjectResponse.object:type_name -> nimbara.metadata.v1.Object
+	21, // 14: nimbara.metadata.v1.GetObjectResponse.segment:type_name -> nimbara.metadata.v1.Segment
+	59, // 15: nimbara.metadata.v1.GetObjectResponse.part:type_name -> nimbara.metadata.v1.Part
+	58, // 16: nimbara.metadata.v1.HeadObjectResponse.object:type_name -> nimbara.metadata.v1.Object
+	59, // 17: nimbara.metadata.v1.HeadObjectResponse.part:type_name -> nimbara.metadata.v1.Part
+	21, // 18: nimbara.metadata.v1.GetSegmentResponse.segment:type_name -> nimbara.metadata.v1.Segment
+	29, // 19: nimbara.metadata.v1.ListObjectsRequest.scope:type_name -> nimbara.metadata.v1.ListScope
+	58, // 20: nimbara.metadata.v1.ListObjectsResponse.objects:type_name -> nimbara.metadata.v1.Object
+	57, // 21: nimbara.metadata.v1.ObjectToDelete.conditions:type_name -> nimbara.metadata.v1.Conditions
+	31, // 22: nimbara.metadata.v1.DeleteObjectsRequest.objects:type_name -> nimbara.metadata.v1.ObjectToDelete
+	1,  // 23: nimbara.metadata.v1.DeleteObjectsResponse.outcomes:type_name -> nimbara.metadata.v1.DeleteOutcome
+	56, // 24: nimbara.metadata.v1.UpdateObjectRequest.attributes:type_name -> nimbara.metadata.v1.Attributes
+	57, // 25: nimbara.metadata.v1.UpdateObjectRequest.conditions:type_name -> nimbara.metadata.v1.Conditions
+	55, // 26: nimbara.metadata.v1.UpdateObjectRequest.checksum:type_name -> nimbara.metadata.v1.Checksum
+	58, // 27: nimbara.metadata.v1.UpdateObjectResponse.object:type_name -> nimbara.metadata.v1.Object
+	60, // 28: nimbara.metadata.v1.LockObjectRequest.lock:type_name -> nimbara.metadata.v1.Lock
+	58, // 29: nimbara.metadata.v1.LockObjectResponse.object:type_name -> nimbara.metadata.v1.Object
+	56, // 30: nimbara.metadata.v1.CreateUploadRequest.attributes:type_name -> nimbara.metadata.v1.Attributes
+	55, // 31: nimbara.metadata.v1.CreateUploadRequest.checksum:type_name -> nimbara.metadata.v1.Checksum
+	11, // 32: nimbara.metadata.v1.CommitPartRequest.content:type_name -> nimbara.metadata.v1.Content
+	55, // 33: nimbara.metadata.v1.CommitPartRequest.checksum:type_name -> nimbara.metadata.v1.Checksum
+	59, // 34: nimbara.metadata.v1.CommitPartResponse.part:type_name -> nimbara.metadata.v1.Part
+	61, // 35: nimbara.metadata.v1.ListPartsResponse.upload:type_name -> nimbara.metadata.v1.Upload
+	59, // 36: nimbara.metadata.v1.ListPartsResponse.parts:type_name -> nimbara.metadata.v1.Part
+	58, // 37: nimbara.metadata.v1.ListPartsResponse.object:type_name -> nimbara.metadata.v1.Object
+	29, // 38: nimbara.metadata.v1.ListUploadsRequest.scope:type_name -> nimbara.metadata.v1.ListScope
+	61, // 39: nimbara.metadata.v1.ListUploadsResponse.uploads:type_name -> nimbara.metadata.v1.Upload
+	62, // 40: nimbara.metadata.v1.CompleteUploadRequest.parts:type_name -> nimbara.metadata.v1.CompletedPart
+	55, // 41: nimbara.metadata.v1.CompleteUploadRequest.checksum:type_name -> nimbara.metadata.v1.Checksum
+	57, // 42: nimbara.metadata.v1.CompleteUploadRequest.conditions:type_name -> nimbara.metadata.v1.Conditions
+	58, // 43: nimbara.metadata.v1.CompleteUploadResponse.object:type_name -> nimbara.metadata.v1.Object
+	51, // 44: nimbara.metadata.v1.ResolveNodesResponse.nodes:type_name -> nimbara.metadata.v1.NodeAddress
+	4,  // 45: nimbara.metadata.v1.Metadata.BeginSegment:input_type -> nimbara.metadata.v1.BeginSegmentRequest
+	6,  // 46: nimbara.metadata.v1.Metadata.SelectMoreNodes:input_type -> nimbara.metadata.v1.SelectMoreNodesRequest
+	8,  // 47: nimbara.metadata.v1.Metadata.BeginMutation:input_type -> nimbara.metadata.v1.BeginMutationRequest
+	12, // 48: nimbara.metadata.v1.Metadata.CommitSegment:input_type -> nimbara.metadata.v1.CommitSegmentRequest
+	15, // 49: nimbara.metadata.v1.Metadata.AbortStream:input_type -> nimbara.metadata.v1.AbortStreamRequest
+	17, // 50: nimbara.metadata.v1.Metadata.CommitObject:input_type -> nimbara.metadata.v1.CommitObjectRequest
+	19, // 51: nimbara.metadata.v1.Metadata.AddReceipts:input_type -> nimbara.metadata.v1.AddReceiptsRequest
+	14, // 52: nimbara.metadata.v1.Metadata.GetRejectedSegment:input_type -> nimbara.metadata.v1.GetRejectedSegmentRequest
+	22, // 53: nimbara.metadata.v1.Metadata.GetObject:input_type -> nimbara.metadata.v1.GetObjectRequest
+	24, // 54: nimbara.metadata.v1.Metadata.HeadObject:input_type -> nimbara.metadata.v1.HeadObjectRequest
+	26, // 55: nimbara.metadata.v1.Metadata.GetSegment:input_type -> nimbara.metadata.v1.GetSegmentRequest
+	28, // 56: nimbara.metadata.v1.Metadata.ListObjects:input_type -> nimbara.metadata.v1.ListObjectsRequest
+	32, // 57: nimbara.metadata.v1.Metadata.DeleteObjects:input_type -> nimbara.metadata.v1.DeleteObjectsRequest
+	34, // 58: nimbara.metadata.v1.Metadata.UpdateObject:input_type -> nimbara.metadata.v1.UpdateObjectRequest
+	36, // 59: nimbara.metadata.v1.Metadata.LockObject:input_type -> nimbara.metadata.v1.LockObjectRequest
+	38, // 60: nimbara.metadata.v1.Metadata.CreateUpload:input_type -> nimbara.metadata.v1.CreateUploadRequest
+	40, // 61: nimbara.metadata.v1.Metadata.CommitPart:input_type -> nimbara.metadata.v1.CommitPartRequest
+	42, // 62: nimbara.metadata.v1.Metadata.ListParts:input_type -> nimbara.metadata.v1.ListPartsRequest
+	44, // 63: nimbara.metadata.v1.Metadata.ListUploads:input_type -> nimbara.metadata.v1.ListUploadsRequest
+	46, // 64: nimbara.metadata.v1.Metadata.CompleteUpload:input_type -> nimbara.metadata.v1.CompleteUploadRequest
+	48, // 65: nimbara.metadata.v1.Metadata.AbortUpload:input_type -> nimbara.metadata.v1.AbortUploadRequest
+	50, // 66: nimbara.metadata.v1.Metadata.ResolveNodes:input_type -> nimbara.metadata.v1.ResolveNodesRequest
+	53, // 67: nimbara.metadata.v1.Metadata.ReportPieces:input_type -> nimbara.metadata.v1.ReportPiecesRequest
+	5,  // 68: nimbara.metadata.v1.Metadata.BeginSegment:output_type -> nimbara.metadata.v1.BeginSegmentResponse
+	7,  // 69: nimbara.metadata.v1.Metadata.SelectMoreNodes:output_type -> nimbara.metadata.v1.SelectMoreNodesResponse
+	9,  // 70: nimbara.metadata.v1.Metadata.BeginMutation:output_type -> nimbara.metadata.v1.BeginMutationResponse
+	13, // 71: nimbara.metadata.v1.Metadata.CommitSegment:output_type -> nimbara.metadata.v1.CommitSegmentResponse
+	16, // 72: nimbara.metadata.v1.Metadata.AbortStream:output_type -> nimbara.metadata.v1.AbortStreamResponse
+	18, // 73: nimbara.metadata.v1.Metadata.CommitObject:output_type -> nimbara.metadata.v1.CommitObjectResponse
+	20, // 74: nimbara.metadata.v1.Metadata.AddReceipts:output_type -> nimbara.metadata.v1.AddReceiptsResponse
+	27, // 75: nimbara.metadata.v1.Metadata.GetRejectedSegment:output_type -> nimbara.metadata.v1.GetSegmentResponse
+	23, // 76: nimbara.metadata.v1.Metadata.GetObject:output_type -> nimbara.metadata.v1.GetObjectResponse
+	25, // 77: nimbara.metadata.v1.Metadata.HeadObject:output_type -> nimbara.metadata.v1.HeadObjectResponse
+	27, // 78: nimbara.metadata.v1.Metadata.GetSegment:output_type -> nimbara.metadata.v1.GetSegmentResponse
+	30, // 79: nimbara.metadata.v1.Metadata.ListObjects:output_type -> nimbara.metadata.v1.ListObjectsResponse
+	33, // 80: nimbara.metadata.v1.Metadata.DeleteObjects:output_type -> nimbara.metadata.v1.DeleteObjectsResponse
+	35, // 81: nimbara.metadata.v1.Metadata.UpdateObject:output_type -> nimbara.metadata.v1.UpdateObjectResponse
+	37, // 82: nimbara.metadata.v1.Metadata.LockObject:output_type -> nimbara.metadata.v1.LockObjectResponse
+	39, // 83: nimbara.metadata.v1.Metadata.CreateUpload:output_type -> nimbara.metadata.v1.CreateUploadResponse
+	41, // 84: nimbara.metadata.v1.Metadata.CommitPart:output_type -> nimbara.metadata.v1.CommitPartResponse
+	43, // 85: nimbara.metadata.v1.Metadata.ListParts:output_type -> nimbara.metadata.v1.ListPartsResponse
+	45, // 86: nimbara.metadata.v1.Metadata.ListUploads:output_type -> nimbara.metadata.v1.ListUploadsResponse
+	47, // 87: nimbara.metadata.v1.Metadata.CompleteUpload:output_type -> nimbara.metadata.v1.CompleteUploadResponse
+	49, // 88: nimbara.metadata.v1.Metadata.AbortUpload:output_type -> nimbara.metadata.v1.AbortUploadResponse
+	52, // 89: nimbara.metadata.v1.Metadata.ResolveNodes:output_type -> nimbara.metadata.v1.ResolveNodesResponse
+	54, // 90: nimbara.metadata.v1.Metadata.ReportPieces:output_type -> nimbara.metadata.v1.ReportPiecesResponse
+	68, // [68:91] is the sub-list for method output_type
+	45, // [45:68] is the sub-list for method input_type
+	45, // [45:45] is the sub-list for extension type_name
+	45, // [45:45] is the sub-list for extension extendee
+	0,  // [0:45] is the sub-list for field type_name
 }
 
 func init() { file_metadatapb_metadata_proto_init() }
@@ -4331,14 +4440,14 @@ func file_metadatapb_metadata_proto_init() {
 		return
 	}
 	file_metadatapb_object_proto_init()
-	file_metadatapb_metadata_proto_msgTypes[43].OneofWrappers = []any{}
+	file_metadatapb_metadata_proto_msgTypes[44].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_metadatapb_metadata_proto_rawDesc), len(file_metadatapb_metadata_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   52,
+			NumMessages:   53,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -19,28 +19,29 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Metadata_BeginSegment_FullMethodName    = "/nimbara.metadata.v1.Metadata/BeginSegment"
-	Metadata_SelectMoreNodes_FullMethodName = "/nimbara.metadata.v1.Metadata/SelectMoreNodes"
-	Metadata_BeginMutation_FullMethodName   = "/nimbara.metadata.v1.Metadata/BeginMutation"
-	Metadata_CommitSegment_FullMethodName   = "/nimbara.metadata.v1.Metadata/CommitSegment"
-	Metadata_AbortStream_FullMethodName     = "/nimbara.metadata.v1.Metadata/AbortStream"
-	Metadata_CommitObject_FullMethodName    = "/nimbara.metadata.v1.Metadata/CommitObject"
-	Metadata_AddReceipts_FullMethodName     = "/nimbara.metadata.v1.Metadata/AddReceipts"
-	Metadata_GetObject_FullMethodName       = "/nimbara.metadata.v1.Metadata/GetObject"
-	Metadata_HeadObject_FullMethodName      = "/nimbara.metadata.v1.Metadata/HeadObject"
-	Metadata_GetSegment_FullMethodName      = "/nimbara.metadata.v1.Metadata/GetSegment"
-	Metadata_ListObjects_FullMethodName     = "/nimbara.metadata.v1.Metadata/ListObjects"
-	Metadata_DeleteObjects_FullMethodName   = "/nimbara.metadata.v1.Metadata/DeleteObjects"
-	Metadata_UpdateObject_FullMethodName    = "/nimbara.metadata.v1.Metadata/UpdateObject"
-	Metadata_LockObject_FullMethodName      = "/nimbara.metadata.v1.Metadata/LockObject"
-	Metadata_CreateUpload_FullMethodName    = "/nimbara.metadata.v1.Metadata/CreateUpload"
-	Metadata_CommitPart_FullMethodName      = "/nimbara.metadata.v1.Metadata/CommitPart"
-	Metadata_ListParts_FullMethodName       = "/nimbara.metadata.v1.Metadata/ListParts"
-	Metadata_ListUploads_FullMethodName     = "/nimbara.metadata.v1.Metadata/ListUploads"
-	Metadata_CompleteUpload_FullMethodName  = "/nimbara.metadata.v1.Metadata/CompleteUpload"
-	Metadata_AbortUpload_FullMethodName     = "/nimbara.metadata.v1.Metadata/AbortUpload"
-	Metadata_ResolveNodes_FullMethodName    = "/nimbara.metadata.v1.Metadata/ResolveNodes"
-	Metadata_ReportPieces_FullMethodName    = "/nimbara.metadata.v1.Metadata/ReportPieces"
+	Metadata_BeginSegment_FullMethodName       = "/nimbara.metadata.v1.Metadata/BeginSegment"
+	Metadata_SelectMoreNodes_FullMethodName    = "/nimbara.metadata.v1.Metadata/SelectMoreNodes"
+	Metadata_BeginMutation_FullMethodName      = "/nimbara.metadata.v1.Metadata/BeginMutation"
+	Metadata_CommitSegment_FullMethodName      = "/nimbara.metadata.v1.Metadata/CommitSegment"
+	Metadata_AbortStream_FullMethodName        = "/nimbara.metadata.v1.Metadata/AbortStream"
+	Metadata_CommitObject_FullMethodName       = "/nimbara.metadata.v1.Metadata/CommitObject"
+	Metadata_AddReceipts_FullMethodName        = "/nimbara.metadata.v1.Metadata/AddReceipts"
+	Metadata_GetRejectedSegment_FullMethodName = "/nimbara.metadata.v1.Metadata/GetRejectedSegment"
+	Metadata_GetObject_FullMethodName          = "/nimbara.metadata.v1.Metadata/GetObject"
+	Metadata_HeadObject_FullMethodName         = "/nimbara.metadata.v1.Metadata/HeadObject"
+	Metadata_GetSegment_FullMethodName         = "/nimbara.metadata.v1.Metadata/GetSegment"
+	Metadata_ListObjects_FullMethodName        = "/nimbara.metadata.v1.Metadata/ListObjects"
+	Metadata_DeleteObjects_FullMethodName      = "/nimbara.metadata.v1.Metadata/DeleteObjects"
+	Metadata_UpdateObject_FullMethodName       = "/nimbara.metadata.v1.Metadata/UpdateObject"
+	Metadata_LockObject_FullMethodName         = "/nimbara.metadata.v1.Metadata/LockObject"
+	Metadata_CreateUpload_FullMethodName       = "/nimbara.metadata.v1.Metadata/CreateUpload"
+	Metadata_CommitPart_FullMethodName         = "/nimbara.metadata.v1.Metadata/CommitPart"
+	Metadata_ListParts_FullMethodName          = "/nimbara.metadata.v1.Metadata/ListParts"
+	Metadata_ListUploads_FullMethodName        = "/nimbara.metadata.v1.Metadata/ListUploads"
+	Metadata_CompleteUpload_FullMethodName     = "/nimbara.metadata.v1.Metadata/CompleteUpload"
+	Metadata_AbortUpload_FullMethodName        = "/nimbara.metadata.v1.Metadata/AbortUpload"
+	Metadata_ResolveNodes_FullMethodName       = "/nimbara.metadata.v1.Metadata/ResolveNodes"
+	Metadata_ReportPieces_FullMethodName       = "/nimbara.metadata.v1.Metadata/ReportPieces"
 )
 
 // MetadataClient is the client API for Metadata service.
@@ -81,6 +82,9 @@ type MetadataClient interface {
 	CommitObject(ctx context.Context, in *CommitObjectRequest, opts ...grpc.CallOption) (*CommitObjectResponse, error)
 	// AddReceipts fills empty slots with receipts that arrived after the commit.
 	AddReceipts(ctx context.Context, in *AddReceiptsRequest, opts ...grpc.CallOption) (*AddReceiptsResponse, error)
+	// GetRejectedSegment lets an uploader read back a segment whose commit the shard has rejected
+	// with TOO_FEW_PIECES, to store it again with a new ticket. It gives SEGMENT_NOT_FOUND otherwise.
+	GetRejectedSegment(ctx context.Context, in *GetRejectedSegmentRequest, opts ...grpc.CallOption) (*GetSegmentResponse, error)
 	// GetObject returns the object and the segment that covers one offset.
 	GetObject(ctx context.Context, in *GetObjectRequest, opts ...grpc.CallOption) (*GetObjectResponse, error)
 	HeadObject(ctx context.Context, in *HeadObjectRequest, opts ...grpc.CallOption) (*HeadObjectResponse, error)
@@ -183,6 +187,16 @@ func (c *metadataClient) AddReceipts(ctx context.Context, in *AddReceiptsRequest
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(AddReceiptsResponse)
 	err := c.cc.Invoke(ctx, Metadata_AddReceipts_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *metadataClient) GetRejectedSegment(ctx context.Context, in *GetRejectedSegmentRequest, opts ...grpc.CallOption) (*GetSegmentResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(GetSegmentResponse)
+	err := c.cc.Invoke(ctx, Metadata_GetRejectedSegment_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -377,6 +391,9 @@ type MetadataServer interface {
 	CommitObject(context.Context, *CommitObjectRequest) (*CommitObjectResponse, error)
 	// AddReceipts fills empty slots with receipts that arrived after the commit.
 	AddReceipts(context.Context, *AddReceiptsRequest) (*AddReceiptsResponse, error)
+	// GetRejectedSegment lets an uploader read back a segment whose commit the shard has rejected
+	// with TOO_FEW_PIECES, to store it again with a new ticket. It gives SEGMENT_NOT_FOUND otherwise.
+	GetRejectedSegment(context.Context, *GetRejectedSegmentRequest) (*GetSegmentResponse, error)
 	// GetObject returns the object and the segment that covers one offset.
 	GetObject(context.Context, *GetObjectRequest) (*GetObjectResponse, error)
 	HeadObject(context.Context, *HeadObjectRequest) (*HeadObjectResponse, error)
@@ -435,6 +452,9 @@ func (UnimplementedMetadataServer) CommitObject(context.Context, *CommitObjectRe
 }
 func (UnimplementedMetadataServer) AddReceipts(context.Context, *AddReceiptsRequest) (*AddReceiptsResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method AddReceipts not implemented")
+}
+func (UnimplementedMetadataServer) GetRejectedSegment(context.Context, *GetRejectedSegmentRequest) (*GetSegmentResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method GetRejectedSegment not implemented")
 }
 func (UnimplementedMetadataServer) GetObject(context.Context, *GetObjectRequest) (*GetObjectResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetObject not implemented")
@@ -624,6 +644,24 @@ func _Metadata_AddReceipts_Handler(srv interface{}, ctx context.Context, dec fun
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(MetadataServer).AddReceipts(ctx, req.(*AddReceiptsRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Metadata_GetRejectedSegment_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(GetRejectedSegmentRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(MetadataServer).GetRejectedSegment(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Metadata_GetRejectedSegment_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(MetadataServer).GetRejectedSegment(ctx, req.(*GetRejectedSegmentRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -932,6 +970,10 @@ var Metadata_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "AddReceipts",
 			Handler:    _Metadata_AddReceipts_Handler,
+		},
+		{
+			MethodName: "GetRejectedSegment",
+			Handler:    _Metadata_GetRejectedSegment_Handler,
 		},
 		{
 			MethodName: "GetObject",

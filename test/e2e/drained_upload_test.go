@@ -3,6 +3,7 @@ package e2e
 import (
 	"bytes"
 	"crypto/rand"
+	"sync"
 	"testing"
 
 	"github.com/nimbara/nimbara/client"
@@ -71,5 +72,45 @@ func TestUploadsFinishWhileTheirHoldersAreDrained(t *testing.T) {
 		if !bytes.Equal(actual.Bytes(), expected) {
 			t.Errorf("the %d bytes of object %s differ from the %d uploaded", actual.Len(), key, len(expected))
 		}
+	}
+}
+
+func TestUploadIsStoredAgainIfItsTargetsAreDrainedBeforeItsCommit(t *testing.T) {
+	t.Parallel()
+	const bucketName = "drained"
+	const nodeCount, spareCount, drainedCount = 63, 14, 21
+	ctx := t.Context()
+	cluster := devtest.Start(t, devtest.NewShape(nodeCount), map[string]string{"repair.paused": "true"})
+	bucket := newCheckedBucket(t, cluster, bucketName, 1, 0)
+	testcheck.RequireNoError(t, cluster.Kill(formatNodeNames(0, spareCount)...))
+	waitForOfflineCount(t, cluster, spareCount)
+	members, err := cluster.Admin.ListMembers(ctx)
+	testcheck.RequireNoError(t, err)
+	targets := admin.FilterMembers(members, func(member admin.Member) bool { return member.Facts.IsHealthy() })
+
+	// The check runs between the last receipt and the commit.
+	drainTargets := sync.OnceValue(func() error {
+		testcheck.RequireNoError(t, cluster.Start(formatNodeNames(0, spareCount)...))
+		waitForOfflineCount(t, cluster, 0)
+		if err := cluster.Admin.DrainNodes(ctx, targets[:drainedCount]); err != nil {
+			return err
+		}
+		cluster.WaitForStatus(t, "the drain", func(status admin.Status) bool {
+			return status.Nodes[fleet.StateExiting]+status.Nodes[fleet.StateExited] == drainedCount
+		})
+		return nil
+	})
+	// The content has two ranges, and pieces whose memory is freed with their receipts.
+	expected := make([]byte, 5<<20)
+	rand.Read(expected)
+	result, err := cluster.Client.Put(client.WithCommitCheck(ctx, drainTargets), bucketName, "key",
+		bytes.NewReader(expected), int64(len(expected)), client.PutOptions{})
+	if err != nil || result.PieceCount < ids.MinimumCommitPieces {
+		t.Fatalf("Put returned %d pieces and %v, expected at least %d", result.PieceCount, err, ids.MinimumCommitPieces)
+	}
+	var actual bytes.Buffer
+	testcheck.RequireNoError(t, bucket.gateway.Get(ctx, bucketName, "key", &actual))
+	if !bytes.Equal(actual.Bytes(), expected) {
+		t.Errorf("the %d bytes of the object differ from the %d uploaded", actual.Len(), len(expected))
 	}
 }

@@ -65,10 +65,7 @@ func (server *Server) BeginSegment(
 	if err != nil {
 		return nil, err
 	}
-	selector := server.selectors.getSelector(
-		request.GetConnectionLimit(), request.GetSubsetSeed(), server.getControlTime(),
-	)
-	upload, err := server.selectUploadTargets(selector)
+	upload, err := server.selectUploadTargets(ctx, request)
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", err, objecterror.ErrTooFewNodes)
 	}
@@ -112,14 +109,12 @@ func (server *Server) SelectMoreNodes(
 	if err != nil {
 		return nil, err
 	}
-	selection := placement.Request{
+	nodes := server.selectMoreTargets(placement.Request{
 		Count:        len(numbers),
 		Holders:      convertAliases(holders),
 		Excluded:     convertAliases(excluded),
 		IsNewSegment: true,
-	}
-	selector := server.selectors.getWholeFleet()
-	nodes := server.excludedTargets.restrictSelector(selector).SelectNodes(selection, placement.SharedRandom)
+	}, convertRegions(request.GetSuspectedRegions()))
 	return &metadatapb.SelectMoreNodesResponse{Orders: server.signPutOrders(template, numbers, nodes)}, nil
 }
 

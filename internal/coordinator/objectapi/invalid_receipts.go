@@ -91,13 +91,3 @@ func (targets *excludedTargets) restrictSelector(selector *placement.Selector) *
 	}
 	return selector.WithoutNodes(func(alias ids.NodeAlias) bool { return now.Before(current.expiries[alias]) })
 }
-
-// selectUploadTargets ignores the exclusions if they alone would refuse the upload.
-func (server *Server) selectUploadTargets(selector *placement.Selector) (placement.Upload, error) {
-	restricted := server.excludedTargets.restrictSelector(selector)
-	upload, err := restricted.SelectForUpload(placement.SharedRandom)
-	if err != nil && restricted != selector {
-		return selector.SelectForUpload(placement.SharedRandom)
-	}
-	return upload, err
-}

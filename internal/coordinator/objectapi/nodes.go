@@ -46,6 +46,7 @@ func newNodeAddress(node *fleet.Node) *metadatapb.NodeAddress {
 		NodeId:         node.ID[:],
 		Address:        node.Address,
 		AddressVersion: node.AddressVersion,
+		Region:         uint32(node.Region),
 	}
 }
 

@@ -135,6 +135,11 @@ func (connection *clientConnection) recordProgress(now time.Duration) {
 	connection.lastProgress.Store(int64(now))
 }
 
+// recordAnswer follows recordProgress.
+func (connection *clientConnection) recordAnswer() {
+	connection.peer.answeredAt.Store(connection.lastProgress.Load())
+}
+
 func (connection *clientConnection) getProgressTime() time.Time {
 	return convertMonotonicTime(time.Duration(connection.lastProgress.Load()))
 }
@@ -169,6 +174,7 @@ func (connection *clientConnection) dial(ctx context.Context, sessions tls.Clien
 		return
 	}
 	connection.recordProgress(getMonotonicTime())
+	connection.recordAnswer()
 	connection.isEstablished.Store(true)
 	socket.onProgress = connection.sender.onProgress
 	connection.sender.start(socket, stream)
@@ -203,6 +209,7 @@ func (connection *clientConnection) readResponses() error {
 		if err != nil {
 			return err
 		}
+		connection.recordAnswer()
 		if message.isAborted {
 			continue // A refusal follows.
 		}

@@ -89,6 +89,8 @@ type peer struct {
 	retention uint64
 	// nextProbeAt is the monotonic time before which no probe replaces a connection.
 	nextProbeAt atomic.Int64
+	// answeredAt is the monotonic time of the last response or handshake, or 0.
+	answeredAt atomic.Int64
 
 	dialError       error
 	dialErrorExpiry time.Duration
@@ -198,6 +200,8 @@ type ConnectionStatus struct {
 	// ProgressAt is the last time at which the node sent or accepted bytes, or owed no answer. It is
 	// the start of a dial in progress, and zero without one.
 	ProgressAt time.Time
+	// AnsweredAt is the time of the node's last response or handshake on any connection. Without one it is early.
+	AnsweredAt time.Time
 	// HasUnansweredCalls includes canceled ones, which a node answers too. It is set only in the state Connected.
 	HasUnansweredCalls bool
 	// IsUnreachable is set while the connection is stalled, once a further dial has failed too.
@@ -208,22 +212,26 @@ type ConnectionStatus struct {
 func (pool *Pool) GetConnectionStatus(node ids.NodeID) ConnectionStatus {
 	pool.mutex.RLock()
 	defer pool.mutex.RUnlock()
-	switch known := pool.peers[node]; {
-	case known == nil || known.connection == nil && !pool.isRetained(known):
+	known := pool.peers[node]
+	if known == nil {
 		return ConnectionStatus{State: Disconnected}
-	case known.connection == nil:
-		return ConnectionStatus{State: Expected}
-	case known.connection.isEstablished.Load():
-		return ConnectionStatus{
-			State:              Connected,
-			HandshakeDuration:  known.connection.socket.handshakeDuration,
-			ProgressAt:         known.connection.getProgressTime(),
-			HasUnansweredCalls: known.connection.hasUnansweredCalls.Load(),
-			IsUnreachable:      known.connection.isUnreachable(),
-		}
-	default:
-		return ConnectionStatus{State: Expected, ProgressAt: known.connection.getProgressTime()}
 	}
+	status := ConnectionStatus{State: Expected, AnsweredAt: convertMonotonicTime(time.Duration(known.answeredAt.Load()))}
+	connection := known.connection
+	if connection == nil {
+		if !pool.isRetained(known) {
+			status.State = Disconnected
+		}
+		return status
+	}
+	status.ProgressAt = connection.getProgressTime()
+	if connection.isEstablished.Load() {
+		status.State = Connected
+		status.HandshakeDuration = connection.socket.handshakeDuration
+		status.HasUnansweredCalls = connection.hasUnansweredCalls.Load()
+		status.IsUnreachable = connection.isUnreachable()
+	}
+	return status
 }
 
 // GetConnectionCount returns the number of connections, including dials.

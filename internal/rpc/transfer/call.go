@@ -49,6 +49,7 @@ type call struct {
 	session   *Session
 	link      *link
 	node      *fleet.Node
+	region    *regionState
 	direction direction
 	lane      laneKind
 	requests  []request
@@ -66,6 +67,8 @@ type call struct {
 
 	// isReplaced is set once every request is superseded or reported as a straggler. The session's mutex guards it.
 	isReplaced bool
+	// isOverdue is set by detectOverdue. The session's mutex guards it.
+	isOverdue bool
 	// hasSpareDial is set once dialSpareHolder has acted on the call. The session's mutex guards it.
 	hasSpareDial bool
 	// isObserved is set once the call continues only for the recorder. The session's mutex guards it.
@@ -98,6 +101,8 @@ type call struct {
 	// outcome is OutcomeOK if that of any request is, and servedSize is the size of those requests.
 	outcome    Outcome
 	servedSize int
+	// nodeDelay is the part of a served call's duration that exceeds the round trip.
+	nodeDelay time.Duration
 	// completedSizeAtSend is the completed size of the call's window when the call was sent.
 	completedSizeAtSend int64
 
@@ -257,6 +262,7 @@ func (call *call) finish(err error) {
 	}
 	call.items.release()
 	call.summarizeOutcomes()
+	call.recordResponsiveness()
 	call.recordLinkLatency()
 	call.returnPermit()
 	call.returnLease()

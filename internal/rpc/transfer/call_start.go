@@ -86,16 +86,24 @@ func (call *call) sendRequest() error {
 	return call.session.scheduler.config.Pool.Do(context.Background(), &call.rpc)
 }
 
-// waitWhileUnreachable keeps a call from leasing bandwidth that it cannot use. The wait ends when the node
-// responds, or when the pool closes its connection.
-func (call *call) waitWhileUnreachable() error {
-	const pollInterval = 250 * time.Millisecond
+// mustWaitForAnswer reports whether call would lease bandwidth, or hold a permit, that it probably cannot use.
+func (call *call) mustWaitForAnswer(connection piecerpc.ConnectionStatus) bool {
+	if call.session.config.IsCustomer && call.isLargePut() {
+		return call.isBehindOverdueCall(connection)
+	}
+	return connection.IsUnreachable && call.session.config.Admit != nil
+}
+
+// waitForAnswer returns when the node responds, or when the pool closes its connection.
+func (call *call) waitForAnswer() error {
+	const minPollInterval, maxPollInterval = 10 * time.Millisecond, 250 * time.Millisecond
 	pool := call.session.scheduler.config.Pool
 	call.setPhase(phaseDialing)
-	for pool.GetConnectionStatus(call.node.ID).IsUnreachable {
-		if err := poll.SleepFor(call.ctx, pollInterval); err != nil {
+	for interval := minPollInterval; call.mustWaitForAnswer(pool.GetConnectionStatus(call.node.ID)); {
+		if err := poll.SleepFor(call.ctx, interval); err != nil {
 			return err
 		}
+		interval = min(2*interval, maxPollInterval)
 	}
 	call.setPhase(phaseWaiting)
 	call.isStalled.Store(false)
@@ -106,8 +114,8 @@ func (call *call) waitWhileUnreachable() error {
 func (call *call) connectNode() error {
 	pool := call.session.scheduler.config.Pool
 	connection := pool.GetConnectionStatus(call.node.ID)
-	if connection.IsUnreachable && call.session.config.Admit != nil {
-		if err := call.waitWhileUnreachable(); err != nil {
+	if call.mustWaitForAnswer(connection) {
+		if err := call.waitForAnswer(); err != nil {
 			return fmt.Errorf("%w: %w", piecerpc.ErrLocal, err)
 		}
 		connection = pool.GetConnectionStatus(call.node.ID)

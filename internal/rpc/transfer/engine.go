@@ -28,8 +28,9 @@ type Resolver func(ctx context.Context, aliases []uint32) ([]*metadatapb.NodeAdd
 type Engine struct {
 	scheduler      *Scheduler
 	pendingAliases *semaphore.Weighted
+	batcher        uploadBatcher
 
-	// mutex guards nodes, whose values are immutable and have only an alias, an ID and an address.
+	// mutex guards nodes, whose values are immutable and have only an alias, an ID, an address and a region.
 	mutex sync.RWMutex
 	nodes map[uint32]*fleet.Node
 }
@@ -41,7 +42,10 @@ func NewEngine(scheduler *Scheduler) *Engine {
 		aliasLimit = maxPendingAliases
 	}
 	return &Engine{
-		scheduler: scheduler, pendingAliases: semaphore.NewWeighted(aliasLimit), nodes: make(map[uint32]*fleet.Node),
+		scheduler:      scheduler,
+		pendingAliases: semaphore.NewWeighted(aliasLimit),
+		batcher:        uploadBatcher{scheduler: scheduler},
+		nodes:          make(map[uint32]*fleet.Node),
 	}
 }
 
@@ -164,6 +168,7 @@ func (engine *Engine) storeAddresses(aliases []uint32, addresses []*metadatapb.N
 				ID:             id,
 				Address:        address.GetAddress(),
 				AddressVersion: address.GetAddressVersion(),
+				Region:         fleet.RegionID(address.GetRegion()),
 			}
 		}
 	}

@@ -50,7 +50,7 @@ func (plan *plan) rankHolders(storage []candidate, read *Read) []candidate {
 		holder := &read.Holders[index]
 		node := plan.getNode(holder.Node)
 		tier := holder.Tier
-		if node.forecast.isFailing {
+		if node.forecast.isFailing || !node.suspectedAt.IsZero() {
 			tier = max(tier, tierFailing)
 		}
 		if read.Segment.isInvalid(holder.Number) {

@@ -5,6 +5,7 @@ import (
 	"math"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/nimbara/nimbara/internal/rpc/piecerpc"
@@ -31,6 +32,10 @@ type peer struct {
 	mutex     sync.Mutex
 	roundTrip roundTripEstimate
 	links     [directionCount]link
+
+	overdue overdueRun
+	// region caches the result of Scheduler.getRegion.
+	region atomic.Pointer[regionState]
 }
 
 // link is one direction of the path to one node: the unit of flow control.

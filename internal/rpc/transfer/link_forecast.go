@@ -140,6 +140,8 @@ type callForecast struct {
 	roundTrip time.Duration
 	// bytesPerSecond is the link's estimate without regard to overdue calls.
 	bytesPerSecond float64
+	// usualDuration is the time that the call would take by those estimates, if it were alone on the link.
+	usualDuration time.Duration
 }
 
 func (link *link) getCallForecast(call *call, now time.Time) callForecast {
@@ -149,13 +151,17 @@ func (link *link) getCallForecast(call *call, now time.Time) callForecast {
 		roundTrip:      link.getRoundTrip(),
 		bytesPerSecond: link.rate.getRate(link.typical, now),
 	}
+	result.usualDuration = link.latency.getLatency(result.roundTrip, now)
+	if call.lane == laneBulk {
+		result.usualDuration = result.roundTrip + getTransferTime(call.size, result.bytesPerSecond)
+	}
 	lane := &link.lanes[call.lane]
 	activeIndex := slices.Index(lane.active, call)
 	queuedIndex := slices.Index(lane.queued, call)
 	service := link.getBulkService(now)
 	switch {
 	case call.lane == laneSmall && activeIndex >= 0:
-		if age := call.getAge(now); age > 2*link.latency.getLatency(result.roundTrip, now) {
+		if age := call.getAge(now); age > 2*result.usualDuration {
 			result.remaining = age
 		}
 	case call.lane == laneSmall && queuedIndex >= 0:

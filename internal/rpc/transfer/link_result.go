@@ -80,6 +80,7 @@ func (link *link) recordSuccess(call *call) {
 	// The response to a put follows its whole transfer, so it is only an upper bound of the round trip.
 	isRoundTrip := call.wasLinkIdle && call.direction == directionRead
 	link.peer.roundTrip.addSample(call.rpc.RespondedAt.Sub(sentAt), isRoundTrip, now)
+	call.nodeDelay = max(now.Sub(sentAt)-link.getRoundTrip(), 0)
 	if call.lane == laneSmall {
 		link.latency.addSample(now.Sub(sentAt), link.typical, now)
 		lane.lastCompletedAt = now

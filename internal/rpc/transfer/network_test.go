@@ -6,6 +6,7 @@ import (
 	"net"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 )
 
@@ -59,8 +60,9 @@ type simulatedLink struct {
 	// epoch is increased to make all open connections discard their bytes.
 	epoch     atomic.Int64
 	dialCount atomic.Int64
-	// dropsDials makes new connections time out.
-	dropsDials atomic.Bool
+	// dropsDials makes new connections time out, and refusesDials makes them fail after a round trip.
+	dropsDials   atomic.Bool
+	refusesDials atomic.Bool
 	// acceptDelay is the time that an overloaded node takes to accept a connection.
 	acceptDelay atomic.Int64
 
@@ -113,6 +115,10 @@ func (network *simulatedNetwork) dialNode(ctx context.Context, _, address string
 	if link.dropsDials.Load() {
 		<-ctx.Done()
 		return nil, ctx.Err()
+	}
+	if link.refusesDials.Load() {
+		time.Sleep(link.roundTrip)
+		return nil, syscall.ECONNREFUSED
 	}
 	subnetIndex := byte(link.dialCount.Add(1))
 	time.Sleep(link.roundTrip + time.Duration(link.acceptDelay.Load()))

@@ -39,9 +39,14 @@ type plan struct {
 
 type plannedNode struct {
 	link        *link
+	region      *regionState
 	forecast    forecast
 	isConnected bool
-	plannedSize int
+	// suspectedAt is the result of getSuspicionStart.
+	suspectedAt time.Time
+	// isConnectionStalled is set if a call or a dial has made no progress for minStallTimeout.
+	isConnectionStalled bool
+	plannedSize         int
 	// openCall is the last call to the node.
 	openCall *call
 }
@@ -78,11 +83,18 @@ func (plan *plan) getNode(node *fleet.Node) *plannedNode {
 	scheduler := plan.session.scheduler
 	link := &scheduler.getPeer(node.ID).links[plan.direction]
 	connection := scheduler.config.Pool.GetConnectionStatus(node.ID)
+	region := scheduler.getRegion(link.peer, node.Region)
+	isDialing := connection.State != piecerpc.Connected && !connection.ProgressAt.IsZero()
 	plan.nodeIndexes[node.Alias] = len(plan.nodes)
 	plan.nodes = append(plan.nodes, plannedNode{
 		link:        link,
+		region:      region,
+		suspectedAt: getSuspicionStart(link.peer, region, connection, plan.now),
 		forecast:    link.getForecast(connection, plan.lane, plan.session.getRank(), plan.now),
 		isConnected: connection.State == piecerpc.Connected,
+
+		isConnectionStalled: (isDialing || connection.HasUnansweredCalls) &&
+			plan.now.Sub(connection.ProgressAt) >= minStallTimeout,
 	})
 	return &plan.nodes[len(plan.nodes)-1]
 }
@@ -93,6 +105,7 @@ func (plan *plan) addRequest(node *fleet.Node, added request) *call {
 	size := added.getPieceSize() + requestOverhead
 	if planned.openCall == nil || !plan.canExtendCall(planned.openCall, size) {
 		created := newCall(plan.session, planned.link, node)
+		created.region = planned.region
 		created.direction = plan.direction
 		created.rank = plan.session.getRank()
 		created.createdAt = plan.now

@@ -58,7 +58,7 @@ const (
 	TierPreferred Tier = iota
 	// TierFallback is for a holder that is expected to answer, but should be spared.
 	TierFallback
-	// tierFailing replaces the tiers above while the node's link is failing.
+	// tierFailing replaces the tiers above while the node's link is failing, or the node is suspected.
 	tierFailing
 	// TierLastResort is for an offline holder or a lost slot. Its failure is not held against the node.
 	TierLastResort

@@ -17,8 +17,8 @@ const (
 	minReviewInterval     = 10 * time.Millisecond
 	maxReviewInterval     = 200 * time.Millisecond
 	reviewIntervalPerCall = 50 * time.Microsecond
-	// The interval is at least reviewIntervalPerCall for each pending call of the process and core, which bounds
-	// the share of the CPU that all reviews take. Up to maxOverloadedReviewInterval, timeouts stay accurate enough.
+	// With many pending calls in the process, it rises to reviewIntervalPerCall for each of them and core, which bounds
+	// the CPU time of all reviews. Half of the session's age and maxOverloadedReviewInterval bound their delay.
 	maxOverloadedReviewInterval = time.Second
 
 	// Once most calls of a session are answered, a call may be duplicated at hedgeLatencyFactor times their
@@ -76,6 +76,7 @@ type latencySummary struct {
 	pendingCount int
 	servedCount  int
 	latencySum   time.Duration
+	nodeDelaySum time.Duration
 }
 
 func (summary *latencySummary) addCall(ended *call) {
@@ -83,6 +84,7 @@ func (summary *latencySummary) addCall(ended *call) {
 	if ended.outcome == OutcomeOK {
 		summary.servedCount++
 		summary.latencySum += ended.getAge(ended.endedAt)
+		summary.nodeDelaySum += ended.nodeDelay
 	}
 }
 
@@ -100,7 +102,7 @@ func (plan *plan) getFirstReviewDelay() time.Duration {
 	if selectLane(first.size) == laneBulk {
 		return minReviewInterval
 	}
-	return min(max(hedgeLatencyFactor*first.link.typical.getLatency(), minReviewInterval), maxReviewInterval)
+	return min(max(first.link.typical.getLatency()*3/2, minReviewInterval), maxReviewInterval)
 }
 
 // reviewCalls acts on the calls that have fallen behind, and returns the time until the next review.
@@ -124,7 +126,7 @@ func (session *Session) reviewCalls() time.Duration {
 	}
 	session.submitPlan(plan)
 	interval := minReviewInterval + time.Duration(len(session.calls))*reviewIntervalPerCall + age/16
-	return max(min(interval, maxReviewInterval), session.scheduler.getMinReviewInterval())
+	return max(min(interval, maxReviewInterval), min(session.scheduler.getMinReviewInterval(), age/2))
 }
 
 func (scheduler *Scheduler) getMinReviewInterval() time.Duration {
@@ -138,6 +140,7 @@ func (session *Session) reviewCall(call *call, plan *plan) {
 	}
 	forecast := call.link.getCallForecast(call, plan.now)
 	call.reviewDownlink(forecast, plan.now)
+	session.detectOverdue(call, forecast, plan.now)
 	session.detectStall(call, forecast, plan.now)
 	switch {
 	case call.isReplaced:
@@ -207,7 +210,7 @@ func (session *Session) isOldEnoughToDuplicate(call *call, now time.Time) bool {
 // continues, and the first answer is used.
 func (session *Session) replaceSlowRead(call *call, remaining time.Duration, plan *plan) {
 	phase, _ := call.getPhase()
-	if !call.isStalled.Load() {
+	if !call.isStalled.Load() && !call.isOverdue {
 		if remaining < minMoveGain || (phase != phaseWaiting && !session.isOldEnoughToDuplicate(call, plan.now)) {
 			return
 		}
@@ -251,7 +254,7 @@ func (session *Session) approveSubstitute(call *call, remaining time.Duration, b
 		return false
 	case phase == phaseWaiting:
 		return best.getCompletion()+minMoveGain < remaining*4/5
-	case best.getCompletion()*minHedgeSpeedup > remaining:
+	case best.getCompletion()*minHedgeSpeedup > remaining && !call.isOverdue:
 		return false
 	case phase == phaseDialing, session.isTrickling(call, now):
 		return true
@@ -299,7 +302,11 @@ func (session *Session) reportSlowWrite(call *call, remaining time.Duration, now
 	}
 	call.isReplaced = true
 	for index := range call.requests {
-		if write := call.requests[index].write; !write.isCanceled {
+		switch write := call.requests[index].write; {
+		case write.isCanceled:
+		case write.inbox != nil:
+			write.inbox.addEvent(write, writeStraggling)
+		default:
 			session.events.Stragglers = append(session.events.Stragglers, write)
 		}
 	}

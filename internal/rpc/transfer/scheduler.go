@@ -55,6 +55,8 @@ type Scheduler struct {
 	// peers maps ids.NodeID to *peer.
 	peers      sync.Map
 	directions [directionCount]directionState
+	// regions maps fleet.RegionID to *regionState.
+	regions sync.Map
 	// failedTargets maps to its alias each *peer whose write link may still be failing.
 	failedTargets sync.Map
 	// uploadBacklogSizes has the total size of every UploadAdmission, by the lane of its pieces.

@@ -200,7 +200,7 @@ func (session *Session) submitPlan(plan *plan) {
 	}
 	if !session.isLoopRunning {
 		session.isLoopRunning = true
-		go session.runLoop(max(plan.getFirstReviewDelay(), session.scheduler.getMinReviewInterval()))
+		go session.runLoop(plan.getFirstReviewDelay())
 	}
 	session.neededCalls.Add(len(plan.calls))
 	session.scheduler.pendingCallCount.Add(int64(len(plan.calls)))

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -65,7 +66,9 @@ type StoreRequest struct {
 	Begin *metadatapb.BeginSegmentResponse
 	// Plaintext is not referenced after NewStore returns.
 	Plaintext []byte
-	Resolve   Resolver
+	// TargetGroup is the result of AssignTargetGroup that the request for Begin had.
+	TargetGroup uint64
+	Resolve     Resolver
 	// SelectNodes completes request with the bucket and the key, and sends it.
 	SelectNodes func(ctx context.Context, request *metadatapb.SelectMoreNodesRequest) (*metadatapb.Orders, error)
 	// ReportMemory, if not nil, receives the bytes that the pieces still occupy, whenever a receipt has freed
@@ -76,12 +79,16 @@ type StoreRequest struct {
 // Store is the upload of one segment. Its methods are called in this order, not concurrently: Send, then
 // SendRemaining after each refused commit, then CollectLateReceipts if a commit succeeded, then Close.
 type Store struct {
-	engine    *Engine
-	request   StoreRequest
-	segment   Segment
-	encoded   *segment.Encoded
-	session   *Session
-	startedAt time.Time
+	engine  *Engine
+	request StoreRequest
+	segment Segment
+	encoded *segment.Encoded
+	// batch is nil until Send has started the puts.
+	batch *uploadBatch
+	inbox writeInbox
+	// handledEvents is storage for inbox.
+	handledEvents []writeEvent
+	startedAt     time.Time
 	// sendDeadline leaves a quarter of the ticket's lifetime for the commit.
 	sendDeadline time.Time
 
@@ -94,7 +101,11 @@ type Store struct {
 	// slowestPrediction is the longest predicted duration among the confirmed puts.
 	slowestPrediction time.Duration
 	selectionCount    int
-	lastFailure       error
+	// ignoresSuspicion is set once replacing the puts that are only overdue or suspected has been ruled out.
+	ignoresSuspicion bool
+	// hasLateReplacements is set if puts started after half of the quorum, so that the upload is already slow.
+	hasLateReplacements bool
+	lastFailure         error
 	// receipts holds those that have not been returned yet.
 	receipts *metadatapb.Receipts
 }
@@ -120,7 +131,7 @@ func (engine *Engine) NewStore(request StoreRequest) (*Store, error) {
 		request:      request,
 		segment:      Segment{ID: id, Root: encoded.Root, Geometry: encoded.Layout.Geometry},
 		encoded:      encoded,
-		session:      engine.scheduler.NewSession(SessionConfig{Slack: GetSlack(encoded.Layout.PlaintextSize)}),
+		inbox:        writeInbox{ready: make(chan struct{}, 1)},
 		sendDeadline: sendDeadline,
 		receipts:     newReceipts(),
 	}, nil
@@ -156,12 +167,12 @@ func (store *Store) Send(ctx context.Context) (*metadatapb.UploadedSegment, erro
 	for _, target := range targets {
 		store.numbers = append(store.numbers, target.Number)
 	}
-	store.startedAt = time.Now()
+	store.startFirstPuts(targets)
 	stopMeasurement := store.engine.scheduler.measureLatency(directionWrite, store.segment.Geometry.PieceLength)
-	store.startPuts(targets)
 	hasQuorum := store.waitForQuorum(ctx)
 	stopMeasurement()
-	if hasQuorum {
+	if hasQuorum && !store.hasLateReplacements {
+		store.recordNodeDelay()
 		store.waitForGrace(ctx)
 	}
 	store.handleEvents()
@@ -209,6 +220,9 @@ func (store *Store) SendRemaining(ctx context.Context, refused *metadatapb.Uploa
 	store.receipts = proto.CloneOf(refused.GetReceipts())
 	store.quorum = len(store.numbers)
 	refusedCount := store.confirmedCount
+	for _, put := range store.puts {
+		put.suspectedAt = time.Time{} // Each is awaited now.
+	}
 	for {
 		store.waitForQuorum(ctx)
 		switch {
@@ -226,15 +240,16 @@ func (store *Store) parseTargets(ctx context.Context, orders *metadatapb.Orders)
 	return store.engine.parseOrders(ctx, store.request.Resolve, order.ActionPut, store.segment.ID, orders)
 }
 
-// waitForQuorum replaces failed and straggling puts, and reports whether the quorum was reached.
+// waitForQuorum replaces the puts that have failed or are late, and reports whether the quorum was reached.
 func (store *Store) waitForQuorum(ctx context.Context) bool {
 	ctx, cancel := context.WithDeadline(ctx, store.sendDeadline)
 	defer cancel()
 	var quorumTimer, stragglerTimer <-chan time.Time
+	var stragglerTimeout time.Duration
 	isAwaited := (*pieceProgress).isPending
 	hasSpareNodes := true
 	for store.confirmedCount < store.quorum {
-		for hasSpareNodes && store.confirmedCount+store.countPieces((*pieceProgress).isExpected) < store.quorum {
+		for hasSpareNodes && store.needsReplacements() {
 			hasSpareNodes = store.replacePuts(ctx)
 		}
 		if store.countPieces(isAwaited) == 0 {
@@ -242,11 +257,15 @@ func (store *Store) waitForQuorum(ctx context.Context) bool {
 		}
 		if quorumTimer == nil && store.confirmedCount >= ids.MinimumCommitPieces {
 			timeout := quorumTimeoutFactor * time.Since(store.startedAt)
+			stragglerTimeout = max(minStragglerTimeout, timeout)
 			quorumTimer = time.After(max(minQuorumTimeout, timeout))
-			stragglerTimer = time.After(max(minStragglerTimeout, timeout))
+			stragglerTimer = time.After(stragglerTimeout)
+		}
+		if stragglerTimer != nil && store.haveAllPendingPutsTimedOut(stragglerTimeout) {
+			return false
 		}
 		select {
-		case <-store.session.Ready():
+		case <-store.inbox.ready:
 			store.handleEvents()
 		case <-stragglerTimer:
 			isAwaited = (*pieceProgress).isExpected
@@ -274,9 +293,10 @@ func (store *Store) waitForGrace(ctx context.Context) {
 	timer := time.NewTimer(min(grace, time.Until(store.sendDeadline)))
 	defer timer.Stop()
 	maxPrediction := store.slowestPrediction*5/4 + graceMargin
-	for store.hasPutPredictedWithin(maxPrediction) {
+	isAwaited := func(put *piecePut) bool { return !put.isLate && put.predictedDuration <= maxPrediction }
+	for store.hasPendingPut(isAwaited) {
 		select {
-		case <-store.session.Ready():
+		case <-store.inbox.ready:
 			store.handleEvents()
 		case <-timer.C:
 			return
@@ -296,16 +316,17 @@ func (store *Store) CollectLateReceipts(ctx context.Context, memoryNeeded <-chan
 	ctx, cancel := context.WithTimeout(ctx, window)
 	defer cancel()
 	stragglerTimer := time.After(stragglerWindow)
-	for ctx.Err() == nil && store.hasPutPredictedWithin(unpredictable-1) {
+	isPredictable := func(put *piecePut) bool { return put.predictedDuration != unpredictable }
+	for ctx.Err() == nil && store.hasPendingPut(isPredictable) {
 		select {
-		case <-store.session.Ready():
+		case <-store.inbox.ready:
 			store.handleEvents()
 		case <-ctx.Done():
 		}
 	}
 	for ctx.Err() == nil && store.HasPendingPieces() {
 		select {
-		case <-store.session.Ready():
+		case <-store.inbox.ready:
 			store.handleEvents()
 		case <-stragglerTimer:
 			cancel()
@@ -323,8 +344,16 @@ func (store *Store) CollectLateReceipts(ctx context.Context, memoryNeeded <-chan
 
 // Close cancels the remaining puts and releases the pieces.
 func (store *Store) Close() {
-	store.session.Close()
-	store.encoded.Release()
+	if store.batch != nil {
+		store.cancelPuts((*piecePut).isActive)
+		store.batch.leave()
+		store.request.ReportMemory = nil
+		store.handleEvents()
+	}
+	// The call of another store may still read a piece. The garbage collector then frees them.
+	if !slices.ContainsFunc(store.puts, (*piecePut).isActive) {
+		store.encoded.Release()
+	}
 }
 
 func (store *Store) takeReceipts() *metadatapb.UploadedSegment {

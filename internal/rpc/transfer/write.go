@@ -37,8 +37,15 @@ type Write struct {
 	ReceiptMAC order.MAC
 	Err        error
 
-	predictedDuration time.Duration
-	isCanceled        bool
+	// inbox, if not nil, receives the write's events instead of Events.
+	inbox *writeInbox
+	// AddWrites sets these three fields, the last two from a plannedNode.
+	predictedDuration    time.Duration
+	suspectedAt          time.Time
+	wasConnectionStalled bool
+	// nodeDelay is that of the write's call.
+	nodeDelay  time.Duration
+	isCanceled bool
 	// call is nil once the write has ended.
 	call *call
 }
@@ -56,6 +63,8 @@ func (session *Session) AddWrites(writes ...*Write) {
 		write.call = plan.addRequest(write.Node, request{write: write})
 		node := plan.getNode(write.Node)
 		write.predictedDuration = node.forecast.predictCompletion(node.plannedSize) + node.forecast.uncertainty
+		write.suspectedAt = node.suspectedAt
+		write.wasConnectionStalled = node.isConnectionStalled
 		if node.forecast.isFailing {
 			write.predictedDuration = unpredictable
 		}
@@ -86,6 +95,11 @@ func (session *Session) applyWriteResults(call *call) {
 		if write.Outcome == OutcomeOK {
 			write.ReceiptMAC = call.rpc.PutResults[index].Receipt.MAC
 		}
-		session.events.Writes = append(session.events.Writes, write)
+		write.nodeDelay = call.nodeDelay
+		if write.inbox != nil {
+			write.inbox.addEvent(write, writeEnded)
+		} else {
+			session.events.Writes = append(session.events.Writes, write)
+		}
 	}
 }

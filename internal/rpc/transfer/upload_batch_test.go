@@ -1,0 +1,92 @@
+package transfer_test
+
+import (
+	"context"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/nimbara/nimbara/internal/model/ids"
+)
+
+// loadedProfile takes about 10 ms beyond its round trip for a put of 1 KiB.
+var loadedProfile = nodeProfile{bytesPerSecond: 1 * megabit, roundTrip: 10 * time.Millisecond}
+
+// measurePiecesPerCall starts uploadCount uploads of size bytes, 200 a second.
+func (uploader *testUploader) measurePiecesPerCall(uploadCount, size int) float64 {
+	node := uploader.cluster.nodes[0]
+	previousPieceCount, previousCallCount := node.PutCount.Load(), node.PutCallCount.Load()
+	var uploads sync.WaitGroup
+	for range uploadCount {
+		uploads.Go(func() { uploader.timeUpload(size, 60) })
+		time.Sleep(5 * time.Millisecond)
+	}
+	uploads.Wait()
+	return float64(node.PutCount.Load()-previousPieceCount) / float64(node.PutCallCount.Load()-previousCallCount)
+}
+
+func TestUploadsShareCallsOnlyWhileTheyWaitForTheNodes(t *testing.T) {
+	for name, test := range map[string]struct {
+		profile  nodeProfile
+		size     int
+		isShared bool
+	}{
+		"loaded nodes":  {loadedProfile, 10 << 10, true},
+		"distant nodes": {mediumProfile, 10 << 10, false},
+		"large pieces":  {slowProfile, 200 << 10, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runWithFleet(t, ids.TotalPieces, []nodeProfile{test.profile}, func(t *testing.T, cluster *testFleet) {
+				uploader := cluster.newUploader()
+				uploader.connectAll()
+				uploader.measurePiecesPerCall(40, test.size)
+				actual := uploader.measurePiecesPerCall(20, test.size)
+				if test.isShared && actual < 2 || !test.isShared && actual != 1 {
+					t.Errorf("a call has %.2f pieces, expected shared calls: %t", actual, test.isShared)
+				}
+			})
+		})
+	}
+}
+
+func TestSequentialUploadsAreNotDelayed(t *testing.T) {
+	runWithFleet(t, ids.TotalPieces, []nodeProfile{loadedProfile}, func(t *testing.T, cluster *testFleet) {
+		uploader := cluster.newUploader()
+		uploader.connectAll()
+		baseline := uploader.timeUpload(29<<10, 60)
+		for range 40 {
+			if duration := uploader.timeUpload(29<<10, 60); duration > baseline {
+				t.Fatalf("an upload took %s, expected at most the %s of the first", duration, baseline)
+			}
+		}
+		uploader.measurePiecesPerCall(40, 10<<10)
+		time.Sleep(time.Second)
+		checkAtMost(t, "an upload after a burst", uploader.timeUpload(29<<10, 60), baseline)
+	})
+}
+
+func TestCanceledUploadNeitherWaitsForItsBatchNorHarmsIt(t *testing.T) {
+	runWithFleet(t, ids.TotalPieces, []nodeProfile{loadedProfile}, func(t *testing.T, cluster *testFleet) {
+		uploader := cluster.newUploader()
+		uploader.connectAll()
+		uploader.measurePiecesPerCall(60, 10<<10)
+		// The calls of the batch take a second.
+		for _, link := range cluster.links {
+			link.toNode.enqueueBytes(int(loadedProfile.bytesPerSecond))
+		}
+		previousCallCount := cluster.nodes[0].PutCallCount.Load()
+		var uploads sync.WaitGroup
+		uploads.Go(func() { uploader.timeUpload(10<<10, ids.TotalPieces) })
+		ctx, cancel := context.WithTimeout(t.Context(), 100*time.Millisecond)
+		defer cancel()
+		startedAt := time.Now()
+		store := uploader.newStore(10 << 10)
+		if _, err := store.Send(ctx); err == nil {
+			t.Error("Send returned no error, expected that of its context")
+		}
+		store.Close()
+		checkAtMost(t, "the canceled upload", time.Since(startedAt), 100*time.Millisecond)
+		uploads.Wait()
+		checkAtMost(t, "the number of calls", cluster.nodes[0].PutCallCount.Load()-previousCallCount, 1)
+	})
+}
