@@ -165,6 +165,7 @@ func (call *Call) encodePuts() error {
 	}
 	call.responseLimit = len(call.Puts) * maxPutResultSize
 	call.request.parts = parts
+	call.request.hasPieceData = true
 	call.request.header.kind = framePut
 	call.request.header.size = size
 	return nil

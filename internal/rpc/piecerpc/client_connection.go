@@ -177,9 +177,12 @@ func (connection *clientConnection) dial(ctx context.Context, sessions tls.Clien
 	connection.recordAnswer()
 	connection.isEstablished.Store(true)
 	socket.onProgress = connection.sender.onProgress
-	connection.sender.start(socket, stream)
+	connection.sender.start(socket, stream, newDownlink())
 	// A response has no minimum rate. The pool's StallTimeout limits the time without progress.
-	connection.receiver = receiver{stream: stream, admit: connection.admitResponse}
+	connection.receiver = receiver{
+		stream: stream, admit: connection.admitResponse, acknowledger: acknowledger{sender: &connection.sender},
+	}
+	socket.beforeRead = connection.receiver.acknowledger.flushSender
 	// A new goroutine does not keep the stack that the handshake has grown.
 	connection.pool.goroutines.Go(connection.runReader)
 }
@@ -196,6 +199,7 @@ func (connection *clientConnection) tryPauseReader() bool {
 	if !connection.pausesReader {
 		return false
 	}
+	connection.receiver.acknowledger.flushSender()
 	connection.mutex.Lock()
 	defer connection.mutex.Unlock()
 	connection.isReaderPaused = len(connection.calls) == 0

@@ -4,16 +4,27 @@ import (
 	"crypto/tls"
 	"encoding/binary"
 	"fmt"
+
+	"github.com/nimbara/nimbara/internal/rpc/pacing"
 )
 
 const (
-	// protocolName is negotiated with ALPN and versions the wire format.
-	protocolName = "nimbara-piece/1"
+	// These names are negotiated with ALPN and version the wire format. Version 2 adds slices and acknowledgments.
+	pacedProtocolName   = "nimbara-piece/2"
+	unpacedProtocolName = "nimbara-piece/1"
 
 	frameHeaderSize = 1 + 1 + 4 + 4
-	// maxFramePayload bounds how long a large message delays small ones. A longer
-	// message is fragmented; one per direction can be incomplete at a time.
+	// maxFramePayload bounds how long a large message delays small ones. A longer message is fragmented or sliced.
+	// One of either kind can be incomplete in each direction.
 	maxFramePayload = 64 << 10
+	// slicedPrefixSize is the payload of the first frame of a sliced message. It holds the first order.
+	slicedPrefixSize = 64
+)
+
+// The second byte of a header has the priority in its lowest bit.
+const (
+	slicedFlag = 1 << 1
+	ackShift   = 2
 )
 
 type frameKind uint8
@@ -28,45 +39,71 @@ const (
 	frameCancel
 	// frameContinuation carries the next fragment of the incomplete message.
 	frameContinuation
-	// frameAbort discards the incomplete message.
+	// frameAbort discards an incomplete message.
 	frameAbort
+	// frameSlice carries the next size bytes of the sliced message.
+	frameSlice
+	// frameAck has the number of received marks as its callID, and the pacing.Clock of the last as its size. That of
+	// a node without customers has the priority Background.
+	frameAck
 )
 
 type frameHeader struct {
 	kind     frameKind
 	priority Priority
+	// isSliced is set in the first frame of a message that continues in slices.
+	isSliced bool
+	ack      pacing.AckMode
 	callID   uint32
 	// size is that of the whole message, in every fragment.
 	size int
 }
 
 func (header frameHeader) append(destination []byte) []byte {
-	destination = append(destination, byte(header.kind), byte(header.priority))
+	flags := byte(header.priority) | byte(header.ack)<<ackShift
+	if header.isSliced {
+		flags |= slicedFlag
+	}
+	destination = append(destination, byte(header.kind), flags)
 	destination = binary.BigEndian.AppendUint32(destination, header.callID)
 	return binary.BigEndian.AppendUint32(destination, uint32(header.size))
 }
 
 func parseFrameHeader(encoded *[frameHeaderSize]byte) (frameHeader, error) {
-	kind := frameKind(encoded[0])
-	priority := Priority(encoded[1])
+	flags := encoded[1]
 	size := binary.BigEndian.Uint32(encoded[6:])
-	hasPayload := kind == frameGet || kind == framePut || kind == frameResponse || kind == frameContinuation
-	if kind < frameGet || kind > frameAbort || priority > Background || size > MaxMessageSize ||
-		hasPayload != (size > 0) {
-		return frameHeader{}, fmt.Errorf("frame has kind %d, priority %d and size %d: %w",
-			kind, priority, size, ErrProtocol)
-	}
-	return frameHeader{
-		kind:     kind,
-		priority: priority,
+	header := frameHeader{
+		kind:     frameKind(encoded[0]),
+		priority: Priority(flags & 1),
+		isSliced: flags&slicedFlag != 0,
+		ack:      pacing.AckMode(flags >> ackShift),
 		callID:   binary.BigEndian.Uint32(encoded[2:]),
 		size:     int(size),
-	}, nil
+	}
+	if !header.isValid() {
+		return frameHeader{}, fmt.Errorf("frame has kind %d, flags %#x and size %d: %w",
+			header.kind, flags, size, ErrProtocol)
+	}
+	return header, nil
+}
+
+func (header frameHeader) isValid() bool {
+	hasValidSize := header.size > 0 && header.size <= MaxMessageSize
+	switch header.kind {
+	case frameGet, framePut, frameResponse:
+		return hasValidSize && header.ack <= pacing.AckImmediate && (!header.isSliced || header.size > slicedPrefixSize)
+	case frameContinuation, frameSlice:
+		return hasValidSize && header.ack <= pacing.AckImmediate && !header.isSliced
+	case frameRefusal, frameCancel, frameAbort, frameAck:
+		return (header.size == 0 || header.kind == frameAck) && header.ack == pacing.AckNone && !header.isSliced
+	default:
+		return false
+	}
 }
 
 // configureTLS sets the options that both sides need on config, and returns it.
 func configureTLS(config *tls.Config) *tls.Config {
-	config.NextProtos = []string{protocolName}
+	config.NextProtos = []string{pacedProtocolName, unpacedProtocolName}
 	// A message is used only when complete, so short first records only cost CPU.
 	config.DynamicRecordSizingDisabled = true
 	return config

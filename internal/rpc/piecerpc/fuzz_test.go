@@ -10,8 +10,9 @@ import (
 // readAllMessages returns the messages that precede the end or an error of wire.
 func readAllMessages(wire []byte) (messages []incomingMessage) {
 	receiver := receiver{
-		prefix: make([]byte, getItemSize),
-		stream: bytes.NewReader(wire), deadline: new(time.Duration), onFrame: func(time.Duration) {},
+		acknowledger: acknowledger{sender: newPacedSender()},
+		prefix:       make([]byte, getItemSize),
+		stream:       bytes.NewReader(wire), deadline: new(time.Duration), onFrame: func(time.Duration) {},
 		admit: func(header frameHeader) (*buffer, error) { return newBuffer(header.size), nil },
 	}
 	defer receiver.close()
@@ -31,6 +32,9 @@ func FuzzReadMessage(f *testing.F) {
 			kind: frameAbort,
 		}.append(append(frameHeader{kind: framePut, size: 1 << 20}.append(nil), make([]byte, maxFramePayload)...)),
 	)
+	sliced := newPacedSender()
+	sliced.enqueue(newPieceMessage(Background, 1, 20_000))
+	f.Add(frameHeader{kind: frameAck, callID: 1}.append(sliced.appendFrames(nil)))
 	f.Fuzz(func(t *testing.T, wire []byte) {
 		consumedCount := 0
 		for _, message := range readAllMessages(wire) {

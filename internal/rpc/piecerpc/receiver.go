@@ -4,9 +4,11 @@ import (
 	"fmt"
 	"io"
 	"time"
+
+	"github.com/nimbara/nimbara/internal/rpc/pacing"
 )
 
-// minBytesPerSecond is the slowest accepted transfer of a fragmented message,
+// minBytesPerSecond is the slowest accepted transfer of a message of several frames,
 // after an allowance of frameTimeout.
 const minBytesPerSecond = 4 << 10
 
@@ -20,6 +22,33 @@ type incomingMessage struct {
 	startedAt time.Duration
 }
 
+// assembly is a message of which only some frames have arrived, or the zero value.
+type assembly struct {
+	incomingMessage
+	receivedCount int
+	deadline      time.Duration
+}
+
+func (partial *assembly) isInProgress() bool { return partial.header.size > 0 }
+
+func (partial *assembly) hasCall(callID uint32) bool {
+	return partial.isInProgress() && partial.header.callID == callID
+}
+
+func (partial *assembly) getRemainingSize() int { return partial.header.size - partial.receivedCount }
+
+// getFragmentSize returns the payload of the current frame that has not been read.
+func (partial *assembly) getFragmentSize() int {
+	return min(partial.getRemainingSize(), maxFramePayload-partial.receivedCount%maxFramePayload)
+}
+
+func (partial *assembly) abortMessage() incomingMessage {
+	partial.payload.release()
+	message := incomingMessage{header: partial.header, isAborted: true}
+	*partial = assembly{}
+	return message
+}
+
 // receiver reassembles the frames of one connection.
 type receiver struct {
 	stream io.Reader
@@ -27,18 +56,17 @@ type receiver struct {
 	// header.size bytes, or nil to discard the payload.
 	admit func(header frameHeader) (*buffer, error)
 	// prefix, if not empty, receives the start of each payload before admit is called.
-	// It has less than maxFramePayload bytes.
+	// It has at most slicedPrefixSize bytes.
 	prefix []byte
 	// onFrame, if not nil, is called after each frame with the monotonic time.
 	onFrame func(now time.Duration)
 	// deadline, if not nil, receives the monotonic time by which the next read must end.
-	deadline *time.Duration
+	deadline     *time.Duration
+	acknowledger acknowledger
 
 	encodedHeader [frameHeaderSize]byte
-	// incomplete has a nonzero size while a fragmented message is in progress.
-	incomplete      incomingMessage
-	receivedCount   int
-	messageDeadline time.Duration
+	// single is in progress only during the read of its frame.
+	single, fragmented, sliced assembly
 }
 
 // readMessage returns the next complete or aborted message. The caller releases
@@ -55,8 +83,12 @@ func (receiver *receiver) readMessage() (incomingMessage, error) {
 	}
 }
 
-// close releases the incomplete message.
-func (receiver *receiver) close() { receiver.incomplete.payload.release() }
+// close releases the incomplete messages.
+func (receiver *receiver) close() {
+	receiver.single.payload.release()
+	receiver.fragmented.payload.release()
+	receiver.sliced.payload.release()
+}
 
 func (receiver *receiver) setDeadline(deadline time.Duration) {
 	if receiver.deadline != nil {
@@ -65,17 +97,20 @@ func (receiver *receiver) setDeadline(deadline time.Duration) {
 }
 
 // readHeader applies serverIdleTimeout only until the first byte of a message.
-func (receiver *receiver) readHeader(isInProgress bool) (frameHeader, error) {
-	if isInProgress {
-		receiver.setDeadline(min(getMonotonicTime()+frameTimeout, receiver.messageDeadline))
-	} else {
-		receiver.setDeadline(getMonotonicTime() + serverIdleTimeout)
+func (receiver *receiver) readHeader() (frameHeader, error) {
+	now := getMonotonicTime()
+	deadline := now + serverIdleTimeout
+	for _, partial := range [...]*assembly{&receiver.fragmented, &receiver.sliced} {
+		if partial.isInProgress() {
+			deadline = min(deadline, now+frameTimeout, partial.deadline)
+		}
 	}
+	receiver.setDeadline(deadline)
 	size, err := io.ReadAtLeast(receiver.stream, receiver.encodedHeader[:], 1)
 	if err != nil {
 		return frameHeader{}, err
 	}
-	if size < frameHeaderSize && !isInProgress {
+	if size < frameHeaderSize && deadline == now+serverIdleTimeout {
 		receiver.setDeadline(getMonotonicTime() + frameTimeout)
 	}
 	if _, err := io.ReadFull(receiver.stream, receiver.encodedHeader[size:]); err != nil {
@@ -85,8 +120,7 @@ func (receiver *receiver) readHeader(isInProgress bool) (frameHeader, error) {
 }
 
 func (receiver *receiver) readFrame() (message incomingMessage, isComplete bool, err error) {
-	isInProgress := receiver.incomplete.header.size > 0
-	header, err := receiver.readHeader(isInProgress)
+	header, err := receiver.readHeader()
 	if err != nil {
 		return message, false, err
 	}
@@ -96,70 +130,82 @@ func (receiver *receiver) readFrame() (message incomingMessage, isComplete bool,
 	}
 	receiver.setDeadline(now + frameTimeout)
 
-	if header.kind == frameContinuation || header.kind == frameAbort {
-		if !isInProgress || header.callID != receiver.incomplete.header.callID {
-			return message, false, fmt.Errorf("frame of kind %d for call %d continues no message: %w",
-				header.kind, header.callID, ErrProtocol)
-		}
-		if header.kind == frameContinuation {
-			return receiver.readFragment()
-		}
-		receiver.incomplete.payload.release()
-		message = incomingMessage{header: receiver.incomplete.header, isAborted: true}
-		receiver.incomplete = incomingMessage{}
-		return message, true, nil
+	fragmented, sliced := &receiver.fragmented, &receiver.sliced
+	switch kind := header.kind; {
+	case kind == frameAck:
+		return message, false, receiver.acknowledger.handleAck(header)
+	case kind == frameAbort && fragmented.hasCall(header.callID):
+		return fragmented.abortMessage(), true, nil
+	case kind == frameAbort && sliced.hasCall(header.callID):
+		return sliced.abortMessage(), true, nil
+	case kind == frameContinuation && fragmented.hasCall(header.callID):
+		return receiver.readPayload(fragmented, fragmented.getFragmentSize(), header.ack)
+	case kind == frameSlice && sliced.hasCall(header.callID) && header.size <= sliced.getRemainingSize():
+		return receiver.readPayload(sliced, header.size, header.ack)
+	case kind == frameAbort, kind == frameContinuation, kind == frameSlice:
+		return message, false, fmt.Errorf("frame of kind %d and size %d for call %d continues no message: %w",
+			kind, header.size, header.callID, ErrProtocol)
+	default:
+		return receiver.startMessage(header, now)
 	}
-	if header.size > maxFramePayload && isInProgress {
-		return message, false, fmt.Errorf("call %d starts a fragmented message during that of call %d: %w",
-			header.callID, receiver.incomplete.header.callID, ErrProtocol)
+}
+
+func (receiver *receiver) startMessage(
+	header frameHeader, now time.Duration,
+) (message incomingMessage, isComplete bool, err error) {
+	partial := &receiver.single
+	frameSize := min(header.size, maxFramePayload)
+	switch {
+	case header.isSliced:
+		partial = &receiver.sliced
+		frameSize = slicedPrefixSize
+	case header.size > maxFramePayload:
+		partial = &receiver.fragmented
+	}
+	if partial.isInProgress() {
+		return message, false, fmt.Errorf("call %d starts a message of several frames during that of call %d: %w",
+			header.callID, partial.header.callID, ErrProtocol)
 	}
 
-	message.header = header
-	message.startedAt = now
 	prefix := receiver.prefix[:min(len(receiver.prefix), header.size)]
 	if _, err := io.ReadFull(receiver.stream, prefix); err != nil {
 		return message, false, err
 	}
-	if message.payload, err = receiver.admit(header); err != nil {
+	payload, err := receiver.admit(header)
+	if err != nil {
 		return message, false, err
 	}
-	if message.payload != nil {
-		copy(message.payload.Bytes, prefix)
+	if payload != nil {
+		copy(payload.Bytes, prefix)
 	}
-	if header.size > maxFramePayload {
-		receiver.incomplete = message
-		receiver.receivedCount = len(prefix)
-		receiver.messageDeadline = now + frameTimeout + time.Duration(header.size)*time.Second/minBytesPerSecond
-		return receiver.readFragment()
+	*partial = assembly{
+		incomingMessage: incomingMessage{header: header, payload: payload, startedAt: now},
+		receivedCount:   len(prefix),
+		deadline:        now + frameTimeout + time.Duration(header.size)*time.Second/minBytesPerSecond,
 	}
-	if err := receiver.readPayload(message.payload, len(prefix), header.size-len(prefix)); err != nil {
-		message.payload.release()
-		return incomingMessage{}, false, err
-	}
-	return message, true, nil
+	return receiver.readPayload(partial, frameSize-len(prefix), header.ack)
 }
 
-func (receiver *receiver) readFragment() (message incomingMessage, isComplete bool, err error) {
-	size := min(
-		receiver.incomplete.header.size-receiver.receivedCount, maxFramePayload-receiver.receivedCount%maxFramePayload,
-	)
-	if err := receiver.readPayload(receiver.incomplete.payload, receiver.receivedCount, size); err != nil {
-		return message, false, err
-	}
-	receiver.receivedCount += size
-	if receiver.receivedCount < receiver.incomplete.header.size {
-		return message, false, nil
-	}
-	message = receiver.incomplete
-	receiver.incomplete = incomingMessage{}
-	return message, true, nil
-}
-
-func (receiver *receiver) readPayload(payload *buffer, offset, size int) (err error) {
-	if payload == nil {
+// readPayload reads the last size bytes of a frame of partial.
+func (receiver *receiver) readPayload(
+	partial *assembly, size int, ack pacing.AckMode,
+) (message incomingMessage, isComplete bool, err error) {
+	if partial.payload == nil {
 		_, err = io.CopyN(io.Discard, receiver.stream, int64(size))
 	} else {
-		_, err = io.ReadFull(receiver.stream, payload.Bytes[offset:offset+size])
+		_, err = io.ReadFull(receiver.stream, partial.payload.Bytes[partial.receivedCount:][:size])
 	}
-	return err
+	if err != nil {
+		return message, false, err
+	}
+	if ack != pacing.AckNone {
+		receiver.acknowledger.handleMark(ack)
+	}
+	partial.receivedCount += size
+	if partial.getRemainingSize() > 0 {
+		return message, false, nil
+	}
+	message = partial.incomingMessage
+	*partial = assembly{}
+	return message, true, nil
 }

@@ -1,6 +1,7 @@
 package piecerpc
 
 import (
+	"crypto/tls"
 	"io"
 	"slices"
 	"sync"
@@ -14,57 +15,9 @@ const (
 	// maxInlineBytes is the most that flush encrypts on its caller's goroutine.
 	// Above it, the parallelism of a fan-out is worth a goroutine per connection.
 	maxInlineBytes = 20 << 10
-	// backgroundInterval gives background traffic one in that many fragmented messages.
+	// backgroundInterval gives the background traffic to an unpaced peer one in that many fragmented messages.
 	backgroundInterval = 4
 )
-
-// outgoingMessage is a message that references its payload without copying it.
-type outgoingMessage struct {
-	header frameHeader
-	parts  [][]byte
-	// owner, if not nil, is notified once the sender no longer references parts,
-	// unless the message is withdrawn. The sender's mutex is held.
-	owner interface{ releaseMessage() }
-	// transfer, if not nil, passes to the sender with the last frame.
-	transfer *egressTransfer
-
-	// The sender's mutex guards these fields.
-	isQueued   bool
-	sentCount  int
-	partIndex  int
-	partOffset int
-}
-
-// appendFrame appends the next frame and reports whether it was the last.
-func (message *outgoingMessage) appendFrame(batch []byte) ([]byte, bool) {
-	header := message.header
-	if message.sentCount > 0 {
-		header.kind = frameContinuation
-	}
-	batch = header.append(batch)
-	remaining := message.getNextPayloadSize()
-	message.sentCount += remaining
-	for remaining > 0 {
-		part := message.parts[message.partIndex][message.partOffset:]
-		if len(part) > remaining {
-			message.partOffset += remaining
-			return append(batch, part[:remaining]...), false
-		}
-		batch = append(batch, part...)
-		remaining -= len(part)
-		message.partIndex++
-		message.partOffset = 0
-	}
-	return batch, message.sentCount == header.size
-}
-
-func (message *outgoingMessage) getNextPayloadSize() int {
-	return min(message.header.size-message.sentCount, maxFramePayload)
-}
-
-func (message *outgoingMessage) fitsIn(batch []byte) bool {
-	return len(batch)+frameHeaderSize+message.getNextPayloadSize() <= maxBatchSize
-}
 
 // sender multiplexes messages onto one connection. None of its methods blocks on
 // the peer. It has no permanent goroutine: flush writes on the caller's goroutine,
@@ -84,9 +37,13 @@ type sender struct {
 	socket *socket
 	stream io.Writer // nil until start
 	// isDraining is set while one goroutine owns stream and socket.
-	isDraining  bool
-	isClosed    bool
+	isDraining bool
+	isClosed   bool
+	// queuedBytes excludes paced.
 	queuedBytes int
+	paced       pacedQueue
+	// ack is the next acknowledgment, or the zero value.
+	ack frameHeader
 	// control holds encoded cancel and abort frames, which precede all messages.
 	control    []byte
 	small      []*outgoingMessage
@@ -97,12 +54,25 @@ type sender struct {
 	transfers []*egressTransfer
 }
 
-// start attaches the connection. Messages can be queued before it.
-func (sender *sender) start(socket *socket, stream io.Writer) {
+// start attaches the connection. Messages can be queued before it. Background messages are paced
+// if the peer acknowledges.
+func (sender *sender) start(socket *socket, stream *tls.Conn, link *nodeLink) {
 	socket.startBuffering()
+	isPaced := stream.ConnectionState().NegotiatedProtocol == pacedProtocolName
 	sender.mutex.Lock()
 	sender.socket = socket
 	sender.stream = stream
+	sender.paced.link = link
+	if isPaced {
+		sender.paced.flow = link.pacer.NewFlow(sender.resumePacing)
+		queued := slices.Concat(sender.small, sender.fragmented[Background])
+		sender.small = nil
+		sender.fragmented[Background] = nil
+		for _, message := range queued {
+			sender.queuedBytes -= message.header.size
+			sender.addMessage(message)
+		}
+	}
 	sender.mutex.Unlock()
 	sender.flush()
 }
@@ -119,9 +89,13 @@ func (sender *sender) enqueue(message *outgoingMessage) {
 		message.finish()
 		return
 	}
-	queue := sender.getQueue(message)
+	sender.addMessage(message)
+}
+
+func (sender *sender) addMessage(message *outgoingMessage) {
+	queue, unsentSize := sender.getQueue(message)
 	*queue = append(*queue, message)
-	sender.queuedBytes += message.header.size
+	*unsentSize += message.header.size
 }
 
 // enqueueCancel queues a cancel frame until the next flush.
@@ -131,11 +105,16 @@ func (sender *sender) enqueueCancel(callID uint32) {
 	sender.control = frameHeader{kind: frameCancel, callID: callID}.append(sender.control)
 }
 
-func (sender *sender) getQueue(message *outgoingMessage) *[]*outgoingMessage {
-	if message.header.size <= maxFramePayload {
-		return &sender.small
+// getQueue returns the list of message, and the count of unsent bytes that includes it.
+func (sender *sender) getQueue(message *outgoingMessage) (queue *[]*outgoingMessage, unsentSize *int) {
+	switch {
+	case sender.paced.acceptsMessage(message):
+		return sender.paced.getList(message), &sender.paced.size
+	case message.header.size <= maxFramePayload:
+		return &sender.small, &sender.queuedBytes
+	default:
+		return &sender.fragmented[message.header.priority], &sender.queuedBytes
 	}
-	return &sender.fragmented[message.header.priority]
 }
 
 type withdrawal uint8
@@ -155,23 +134,28 @@ func (sender *sender) withdraw(message *outgoingMessage) withdrawal {
 		return notQueued
 	}
 	message.isQueued = false
-	sender.queuedBytes -= message.header.size - message.sentCount
+	queue, unsentSize := sender.getQueue(message)
+	*unsentSize -= message.header.size - message.sentCount
 	if message == sender.current {
 		sender.current = nil
-		sender.control = frameHeader{kind: frameAbort, callID: message.header.callID}.append(sender.control)
-		return withdrawnIncomplete
+	} else {
+		index := slices.Index(*queue, message)
+		*queue = slices.Delete(*queue, index, index+1)
 	}
-	queue := sender.getQueue(message)
-	index := slices.Index(*queue, message)
-	*queue = slices.Delete(*queue, index, index+1)
-	return withdrawnUnsent
+	if message.sentCount == 0 {
+		return withdrawnUnsent
+	}
+	sender.control = frameHeader{kind: frameAbort, callID: message.header.callID}.append(sender.control)
+	return withdrawnIncomplete
 }
 
 // close drops all queued messages.
 func (sender *sender) close() {
 	sender.mutex.Lock()
 	defer sender.mutex.Unlock()
-	for _, message := range slices.Concat(sender.small, sender.fragmented[Foreground], sender.fragmented[Background]) {
+	for _, message := range slices.Concat(
+		sender.small, sender.fragmented[Foreground], sender.fragmented[Background], sender.paced.whole, sender.paced.sliced,
+	) {
 		message.finish()
 	}
 	if sender.current != nil {
@@ -181,6 +165,8 @@ func (sender *sender) close() {
 	sender.current = nil
 	sender.small = nil
 	sender.control = nil
+	sender.paced.whole = nil
+	sender.paced.sliced = nil
 	clear(sender.fragmented[:])
 	for _, transfer := range sender.transfers {
 		transfer.release()
@@ -188,11 +174,14 @@ func (sender *sender) close() {
 	sender.transfers = nil
 }
 
-func (sender *sender) takeTransfer(message *outgoingMessage) {
-	if message.transfer != nil {
-		sender.transfers = append(sender.transfers, message.transfer)
+// endMessage takes a message whose last frame is in the batch.
+func (sender *sender) endMessage(message *outgoingMessage) {
+	// Any other transfer in one frame is a failed read, which says nothing about the link.
+	if transfer := message.transfer; transfer != nil && (transfer.size > maxFramePayload || transfer.witnesses != nil) {
+		sender.transfers = append(sender.transfers, transfer)
 		message.transfer = nil
 	}
+	message.finish()
 }
 
 // completeTransfers is called with mutex held, once the kernel has sent the last batch.
@@ -203,16 +192,12 @@ func (sender *sender) completeTransfers() {
 	sender.transfers = slices.Delete(sender.transfers, 0, len(sender.transfers))
 }
 
-func (message *outgoingMessage) finish() {
-	message.isQueued = false
-	if message.owner != nil {
-		message.owner.releaseMessage()
-	}
+func (sender *sender) hasWork() bool {
+	hasFrames := len(sender.small) > 0 || len(sender.control) > 0 || sender.ack.kind == frameAck
+	return !sender.isClosed && (hasFrames || sender.getReadySize() > 0)
 }
 
-func (sender *sender) hasWork() bool {
-	return !sender.isClosed && (sender.queuedBytes > 0 || len(sender.small) > 0 || len(sender.control) > 0)
-}
+func (sender *sender) getReadySize() int { return sender.queuedBytes + sender.paced.getReadySize() }
 
 // flush starts the transmission of everything queued.
 func (sender *sender) flush() { sender.flushWithLimit(maxInlineBytes) }
@@ -226,7 +211,7 @@ func (sender *sender) flushWithLimit(inlineBytes int) {
 	}
 	sender.isDraining = true
 	isFlushed, err := true, error(nil)
-	if sender.queuedBytes <= inlineBytes {
+	if sender.getReadySize() <= inlineBytes {
 		isFlushed, err = sender.writeBatch()
 	}
 	if sender.isClosed || (isFlushed && err == nil && !sender.hasWork()) {
@@ -265,6 +250,9 @@ func (sender *sender) writeBatch() (isFlushed bool, err error) {
 	batch := bufferpool.Get(maxBatchSize)
 	defer batch.Release()
 	frames := sender.appendFrames(batch.Bytes[:0])
+	if len(frames) == 0 {
+		return true, nil
+	}
 	sender.mutex.Unlock()
 	defer sender.mutex.Lock()
 	if _, err := sender.stream.Write(frames); err != nil {
@@ -273,13 +261,32 @@ func (sender *sender) writeBatch() (isFlushed bool, err error) {
 	return sender.socket.tryFlush(), nil
 }
 
-// appendFrames takes one fragment, then small messages, then further fragments,
-// so that neither kind starves the other.
+// appendFrames takes one fragment, then small messages, then paced ones, then further fragments,
+// so that no kind starves another.
 func (sender *sender) appendFrames(batch []byte) []byte {
+	if sender.ack.kind == frameAck {
+		if !sender.paced.link.hasCustomers() {
+			sender.ack.priority = Background
+		}
+		batch = sender.ack.append(batch)
+		sender.ack = frameHeader{}
+	}
 	batch = append(batch, sender.control...)
 	sender.control = sender.control[:0]
 	batch, _ = sender.appendFragment(batch)
+	batch = sender.appendSmallMessages(batch)
+	sender.paced.addUnpacedBytes(len(batch))
 
+	batch = sender.paced.appendFrames(batch, sender.endMessage)
+	chargedSize := len(batch)
+	for isAppended := true; isAppended; {
+		batch, isAppended = sender.appendFragment(batch)
+	}
+	sender.paced.addUnpacedBytes(len(batch) - chargedSize)
+	return batch
+}
+
+func (sender *sender) appendSmallMessages(batch []byte) []byte {
 	takenCount := 0
 	for _, message := range sender.small {
 		if !message.fitsIn(batch) {
@@ -287,18 +294,10 @@ func (sender *sender) appendFrames(batch []byte) []byte {
 		}
 		batch, _ = message.appendFrame(batch)
 		sender.queuedBytes -= message.header.size
-		// Any other transfer in one frame is a failed read, which says nothing about the link.
-		if message.transfer != nil && message.transfer.witnesses != nil {
-			sender.takeTransfer(message)
-		}
-		message.finish()
+		sender.endMessage(message)
 		takenCount++
 	}
 	sender.small = slices.Delete(sender.small, 0, takenCount)
-
-	for isAppended := true; isAppended; {
-		batch, isAppended = sender.appendFragment(batch)
-	}
 	return batch
 }
 
@@ -322,8 +321,7 @@ func (sender *sender) appendFragment(batch []byte) ([]byte, bool) {
 	sender.queuedBytes -= sender.current.getNextPayloadSize()
 	batch, isLast := sender.current.appendFrame(batch)
 	if isLast {
-		sender.takeTransfer(sender.current)
-		sender.current.finish()
+		sender.endMessage(sender.current)
 		sender.current = nil
 	}
 	return batch, true

@@ -59,6 +59,7 @@ type Server struct {
 	config ServerConfig
 	inline InlineHandler
 	egress egress
+	uplink *nodeLink
 
 	// The two request budgets are separate because a connection can wait for a
 	// single-frame buffer while it holds an incomplete fragmented one.
@@ -83,6 +84,7 @@ func NewServer(config ServerConfig) *Server {
 		config:             config,
 		inline:             inline,
 		egress:             egress{limiter: newSendLimiter(config.SendBytesPerSecond)},
+		uplink:             newUplink(),
 		smallRequestBudget: fairshare.NewSemaphore(config.MemoryLimit / 8),
 		largeRequestBudget: fairshare.NewSemaphore(config.MemoryLimit * 3 / 8),
 		responseBudget:     fairshare.NewSemaphore(config.MemoryLimit / 2),
@@ -170,6 +172,19 @@ func (server *Server) evictConnection(clientID uint64) bool {
 	delete(server.connections, evicted)
 	evicted.cancel()
 	return true
+}
+
+// findLastCustomer corrects the uplink's record from the open connections.
+func (server *Server) findLastCustomer() {
+	server.mutex.Lock()
+	defer server.mutex.Unlock()
+	lastFrame := getMonotonicTime() - customerTimeout
+	for connection := range server.connections {
+		if !connection.hasBackground.Load() {
+			lastFrame = max(lastFrame, time.Duration(connection.lastFrame.Load()))
+		}
+	}
+	server.uplink.recordCustomer(lastFrame)
 }
 
 func (server *Server) remove(connection *serverConnection) {

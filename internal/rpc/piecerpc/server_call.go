@@ -70,6 +70,8 @@ func (call *serverCall) dispatch(message incomingMessage) error {
 		header: frameHeader{kind: frameResponse, priority: priority, callID: call.id},
 		parts:  call.inlineParts[:0],
 		owner:  call,
+
+		hasPieceData: message.header.kind == frameGet,
 	}
 	call.results = call.inlineResult[:0]
 	if message.payload == nil {
@@ -198,7 +200,7 @@ func (call *serverCall) tryServeInline(item *GetItem) bool {
 	}
 	call.appendGetResult(status)
 	call.connection.sender.enqueue(&call.response)
-	call.connection.hasUnflushedResponse = true
+	call.connection.receiver.acknowledger.needsFlush = true
 	return true
 }
 

@@ -33,9 +33,10 @@ type serverConnection struct {
 	firstOrder [order.OrderSize]byte
 	// lastFrame is a monotonic time.
 	lastFrame atomic.Int64
-	// hasUnflushedResponse belongs to the reading goroutine. Inline responses are
-	// flushed before it next waits, so pipelined requests share one write.
-	hasUnflushedResponse bool
+	// receiver belongs to the reading goroutine. Its acknowledger also flushes inline responses.
+	receiver receiver
+	// hasBackground is set from the first background request on.
+	hasBackground atomic.Bool
 
 	// mutex guards calls, which has each request from its first frame until its
 	// response is written. It is acquired after the sender's mutex.
@@ -83,7 +84,7 @@ func (connection *serverConnection) start() {
 		connection.close(err)
 		return
 	}
-	connection.sender.start(connection.socket, stream)
+	connection.sender.start(connection.socket, stream, connection.server.uplink)
 	// A new goroutine does not keep the stack that the handshake has grown.
 	connection.goroutines.Go(func() { connection.close(connection.readRequests(stream)) })
 }
@@ -99,25 +100,19 @@ func (connection *serverConnection) close(cause error) {
 	connection.server.remove(connection)
 }
 
-func (connection *serverConnection) flushInlineResponses() {
-	if connection.hasUnflushedResponse {
-		connection.hasUnflushedResponse = false
-		connection.sender.flush()
-	}
-}
-
 func (connection *serverConnection) readRequests(stream *tls.Conn) error {
-	connection.socket.beforeRead = connection.flushInlineResponses
-	receiver := receiver{
-		stream:   stream,
-		admit:    connection.admitRequest,
-		prefix:   connection.firstOrder[:],
-		onFrame:  connection.recordFrame,
-		deadline: &connection.socket.readDeadline,
+	connection.receiver = receiver{
+		acknowledger: acknowledger{sender: &connection.sender},
+		stream:       stream,
+		admit:        connection.admitRequest,
+		prefix:       connection.firstOrder[:],
+		onFrame:      connection.recordFrame,
+		deadline:     &connection.socket.readDeadline,
 	}
-	defer receiver.close()
+	connection.socket.beforeRead = connection.receiver.acknowledger.flushSender
+	defer connection.receiver.close()
 	for {
-		message, err := receiver.readMessage()
+		message, err := connection.receiver.readMessage()
 		if err != nil {
 			return err
 		}
@@ -147,6 +142,7 @@ func (connection *serverConnection) admitRequest(header frameHeader) (*buffer, e
 	if err := connection.addCall(header.callID); err != nil {
 		return nil, err
 	}
+	connection.classifyClient(header.priority)
 	limits := budgets{connection.server.smallRequestBudget}
 	if header.size > maxFramePayload {
 		limits = budgets{connection.server.largeRequestBudget}
@@ -157,8 +153,21 @@ func (connection *serverConnection) admitRequest(header frameHeader) (*buffer, e
 	if payload := limits.tryAllocate(connection.ctx, header.size, callOverhead); payload != nil {
 		return payload, nil
 	}
-	connection.flushInlineResponses()
+	connection.receiver.acknowledger.flushSender()
 	return limits.allocate(connection.ctx, header.size, callOverhead), nil
+}
+
+// classifyClient takes the priority of a request.
+func (connection *serverConnection) classifyClient(priority Priority) {
+	switch {
+	case connection.hasBackground.Load():
+	case priority == Foreground:
+		connection.server.uplink.recordCustomer(time.Duration(connection.lastFrame.Load()))
+	default:
+		// The earlier requests of this connection were audits.
+		connection.hasBackground.Store(true)
+		connection.server.findLastCustomer()
+	}
 }
 
 func (connection *serverConnection) hasValidFirstOrder(header frameHeader) bool {

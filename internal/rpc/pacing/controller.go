@@ -1,0 +1,139 @@
+package pacing
+
+import "time"
+
+const (
+	// MinBytesPerSecond is sent whatever the delay. It exceeds the default of service.minimum_rate, so a node that
+	// yields still serves, and no other traffic or false acknowledgment stops repair.
+	MinBytesPerSecond = 72 << 10
+	maxBytesPerSecond = 1e10
+
+	// jitterFactor times the mean compression of consecutive frames covers most delays of a busy receiver.
+	jitterFactor    = 4
+	jitterDivisor   = 16
+	maxJitterSample = 50 * time.Millisecond
+
+	// minCongestionDuration is the time for which a queue must last to lower the rate. It is the shortest over which
+	// the delivered rate is measured.
+	minCongestionDuration = 30 * time.Millisecond
+	// drainFactor leaves the new rate below the delivered one, so that the queue empties and shows the base delay.
+	drainFactor = 0.92
+
+	// Until the first congestion, a round trip multiplies the rate by a factor between these bounds.
+	minStartupGain = 1.25
+	maxStartupGain = 6
+	// Afterwards, the first adds initialGrowth, and each further one growthFactor times as much, up to 100%.
+	initialGrowth = 0.015
+	growthFactor  = 1.3
+)
+
+// minDecreaseFactors bounds consecutive decreases of the rate.
+var minDecreaseFactors = [...]float64{0.85, 0.5, 0.25}
+
+// sample is an acknowledged mark.
+type sample struct {
+	mark
+	// queueDelay includes the link time of the frame itself, unless the base delay does too.
+	queueDelay time.Duration
+	// These fields compare the bytes, the departure and the delay with those of the flow's previous sample.
+	gapSize                    int64
+	gapDuration, delayDecrease time.Duration
+}
+
+func (measured *sample) getLinkTime() time.Duration {
+	return getTransferTime(int64(measured.size), measured.bytesPerSecond)
+}
+
+func (measured *sample) getDepartureTime() time.Time { return measured.sentAt.Add(measured.queueDelay) }
+
+// rateController estimates the rate of a link from the samples of all its flows. It changes the rate at most once
+// for each round trip. Any sample without a queue ends a congestion, so a slow peer does not slow the others.
+type rateController struct {
+	tolerance      *tolerance
+	bytesPerSecond float64
+	changedAt      time.Time
+	// growth is the next relative increase, or 0 before the first congestion.
+	growth float64
+	// decreaseCount counts the consecutive decreases.
+	decreaseCount int
+	jitter        time.Duration
+
+	// excessDelay is that of the last sample. While it is positive, the link has been busy since congestionStart.
+	excessDelay     time.Duration
+	congestionStart sample
+}
+
+func (controller *rateController) isStarting() bool { return controller.growth == 0 }
+
+func (controller *rateController) getJitterMargin() time.Duration {
+	return jitterFactor * controller.jitter
+}
+
+// addSample returns the part of the queue that the last two samples both show to be too long, or at most 0.
+func (controller *rateController) addSample(measured sample, now time.Time) (excess time.Duration, isDecreased bool) {
+	// Frames that arrive closer together than the link can send them have waited behind it, as in a busy receiver.
+	gapLinkTime := getTransferTime(measured.gapSize, controller.bytesPerSecond)
+	compression := min(gapLinkTime-measured.gapDuration, measured.delayDecrease, maxJitterSample)
+	controller.jitter += (max(compression, 0) - controller.jitter) / jitterDivisor
+
+	previousExcess := controller.excessDelay
+	allowedDelay := measured.getLinkTime() + controller.tolerance.targetDelay + controller.getJitterMargin()
+	controller.excessDelay = measured.queueDelay - allowedDelay
+	switch {
+	case controller.excessDelay <= 0:
+		controller.decreaseCount = 0
+		if measured.isLimited {
+			controller.increaseRate(measured, now)
+		}
+	case compression > gapLinkTime/2:
+		controller.excessDelay = 0
+	case previousExcess <= 0:
+		controller.congestionStart = measured
+	case measured.sentAt.After(controller.changedAt) || controller.decreaseCount == 0:
+		isDecreased = controller.decreaseRate(measured, now)
+	}
+	return min(previousExcess, controller.excessDelay), isDecreased
+}
+
+// increaseRate takes a sample without a queue.
+func (controller *rateController) increaseRate(measured sample, now time.Time) {
+	if !controller.isStarting() {
+		if measured.sentAt.After(controller.changedAt) {
+			controller.setRate(controller.bytesPerSecond*(1+controller.growth), now)
+			controller.growth = min(controller.growth*growthFactor, 1)
+		}
+		return
+	}
+	// A frame that crosses the idle link in a fraction of its expected time shows how much faster that is.
+	crossingTime := max(measured.queueDelay-controller.getJitterMargin(), time.Microsecond)
+	gain := min(max(measured.getLinkTime().Seconds()/crossingTime.Seconds(), minStartupGain), maxStartupGain)
+	if rate := gain * measured.bytesPerSecond; rate > controller.bytesPerSecond {
+		controller.setRate(rate, now)
+	}
+}
+
+// decreaseRate reports whether the congestion has lasted long enough for that.
+func (controller *rateController) decreaseRate(measured sample, now time.Time) bool {
+	start := &controller.congestionStart
+	duration := measured.getDepartureTime().Sub(start.getDepartureTime())
+	if duration < minCongestionDuration+controller.getJitterMargin() {
+		return false
+	}
+	deliveredRate := float64(measured.totalSize-start.totalSize) / duration.Seconds()
+	// The samples of a short congestion are noisy, and the pacer's pause already bounds the queue. So only repeated
+	// decreases can be large.
+	lowestRate := controller.bytesPerSecond * minDecreaseFactors[min(controller.decreaseCount, len(minDecreaseFactors)-1)]
+	if controller.isStarting() {
+		lowestRate = min(controller.bytesPerSecond, start.bytesPerSecond) / maxStartupGain
+	}
+	controller.decreaseCount++
+	controller.setRate(max(min(deliveredRate, controller.bytesPerSecond)*drainFactor, lowestRate), now)
+	controller.growth = initialGrowth
+	*start = measured
+	return true
+}
+
+func (controller *rateController) setRate(bytesPerSecond float64, now time.Time) {
+	controller.bytesPerSecond = min(max(bytesPerSecond, MinBytesPerSecond), maxBytesPerSecond)
+	controller.changedAt = now
+}
