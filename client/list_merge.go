@@ -99,11 +99,7 @@ type shardMerge[Item any] struct {
 // mergePages returns the first limit entries after start of all shards. A leader needs a second
 // call mainly for common prefixes and versions, which are not spread evenly.
 func (merge shardMerge[Item]) mergePages(ctx context.Context, start listPosition, limit int) (listPage[Item], error) {
-	allShards := make([]ids.ShardID, merge.shardCount)
-	for index := range allShards {
-		allShards[index] = ids.ShardID(index)
-	}
-	unmerged := []listPage[Item]{newUnreadPage[Item](allShards)}
+	unmerged := []listPage[Item]{newUnreadPage[Item](ids.ListShards(merge.shardCount))}
 	merged := listPage[Item]{last: start}
 	for growthFactor := 1; len(merged.entries) < limit; {
 		if slices.ContainsFunc(unmerged, listPage[Item].needsRefill) {

@@ -22,6 +22,8 @@ const (
 	// These numbers of requests in progress saturate a few cores, and none is refused.
 	headConcurrency    = 64
 	listingConcurrency = 8
+	// capacityConcurrency listings saturate the coordinators through all gateways.
+	capacityConcurrency = 256
 )
 
 // Options configures Run.
@@ -30,6 +32,9 @@ type Options struct {
 	LargePrefixCount int
 	// OverloadFactor is the offered rate of listings over their capacity.
 	OverloadFactor float64
+	// CoordinatorCores are reserved for the coordinators in the overload, so that they saturate first.
+	CoordinatorCores   int
+	RepairSegmentCount int
 	// Duration is the length of each phase.
 	Duration time.Duration
 }
@@ -62,24 +67,16 @@ func NewCommand() *cobra.Command {
 	var options Options
 	options.Shape = devcluster.DefaultShape
 	options.ShardCount = replication.DefaultShardCount
-	options.NodeCount = 40 // They store nothing, but a cluster without heartbeats refuses writes.
+	options.NodeCount = 100
 	options.GatewayCount = 9
-	command := &cobra.Command{
-		Use:   "listing",
-		Short: "Measure the cost of listings, and one account's overload through all gateways but one",
-		Args:  cobra.NoArgs,
-		RunE: func(command *cobra.Command, _ []string) error {
-			result, err := Run(command.Context(), options)
-			if err != nil {
-				return err
-			}
-			return testbed.PrintResult(command, result)
-		},
-	}
-	testbed.AddFlags(command, &options.Options)
+	command := testbed.NewCommand("listing",
+		"Measure the cost of listings, and one account's overload through all gateways but one", &options.Options,
+		func(ctx context.Context) (Result, error) { return Run(ctx, options) })
 	flags := command.Flags()
 	flags.IntVar(&options.LargePrefixCount, "prefixes", 300, "number of prefixes, each with 1,000 empty objects")
 	flags.Float64Var(&options.OverloadFactor, "overload", 2.5, "offered listings over the measured capacity")
+	flags.IntVar(&options.CoordinatorCores, "coordinator-cores", 2, "cores that the coordinators share in the overload")
+	flags.IntVar(&options.RepairSegmentCount, "repair-segments", 10_000, "segments to repair alone, and again in the overload")
 	flags.DurationVar(&options.Duration, "duration", 10*time.Second, "length of each phase")
 	return command
 }
@@ -87,9 +84,10 @@ func NewCommand() *cobra.Command {
 // Run executes the benchmark. A wrong answer is an error, as is a failed request outside the overload.
 func Run(ctx context.Context, options Options) (result Result, err error) {
 	if min(options.LargePrefixCount, options.GatewayCount) < 2 || options.LargePrefixCount > maxLargePrefixCount ||
-		!(options.OverloadFactor > 0) || options.Duration <= 0 {
+		min(options.CoordinatorCores, options.RepairSegmentCount) < 1 || !(options.OverloadFactor > 0) || options.Duration <= 0 {
 		return result, fmt.Errorf(
-			"expected 2 to %d --prefixes, at least 2 --gateways, and a positive --overload and --duration",
+			"expected 2 to %d --prefixes, at least 2 --gateways, and a positive "+
+				"--coordinator-cores, --repair-segments, --overload and --duration",
 			maxLargePrefixCount,
 		)
 	}

@@ -1,19 +1,26 @@
 package listing
 
 import (
+	"cmp"
 	"context"
+	"errors"
+	"os"
 	"sync"
 	"time"
 
+	"github.com/nimbara/nimbara/internal/base/poll"
 	"github.com/nimbara/nimbara/internal/lab/measure"
 	"github.com/nimbara/nimbara/internal/lab/s3client"
 	"github.com/nimbara/nimbara/internal/lab/testbed"
 	"github.com/nimbara/nimbara/internal/operator/admin"
+	"github.com/nimbara/nimbara/internal/operator/devcluster"
 )
 
 const (
 	secondAccountName = "second"
 	requestTimeout    = 30 * time.Second
+	// restartDuration covers the elections and the balancing of the leaders.
+	restartDuration = 10 * time.Second
 )
 
 // OverloadResult describes one account that offers too many listings of 10 keys, and a second
@@ -25,6 +32,11 @@ type OverloadResult struct {
 	SecondHeads         StreamResult `json:"second_account_heads"`
 	SecondPuts          StreamResult `json:"second_account_puts"`
 	SecondListings      StreamResult `json:"second_account_listings"`
+	// The repair rates are in segments a second.
+	RepairAlonePerSecond float64 `json:"repair_alone_per_second"`
+	RepairOverAlone      float64 `json:"repair_over_alone"`
+	// Recovery is a load of half the capacity, from the end of the overload's arrivals.
+	Recovery StreamResult `json:"recovery"`
 }
 
 // StreamResult describes the requests of one kind.
@@ -50,21 +62,71 @@ func measureOverload(ctx context.Context, bed *testbed.Testbed, listed bucket, o
 		return OverloadResult{}, err
 	}
 	listed.gateways = bed.Gateways[1:]
-	capacity, err := saturateCluster(ctx, bed, listingConcurrency, options.Duration, listed.listSmallPrefix)
+	if err := isolateCoordinators(ctx, bed, options.CoordinatorCores); err != nil {
+		return OverloadResult{}, err
+	}
+	capacity, err := saturateCluster(ctx, bed, capacityConcurrency, options.Duration, listed.listSmallPrefix)
 	if err != nil {
 		return OverloadResult{}, err
 	}
 	result := OverloadResult{CapacityPerSecond: capacity.OperationsPerSecond}
+	repair := repairLoad{bed: bed, segmentCount: options.RepairSegmentCount, duration: options.Duration}
+	if err := repair.injureSegments(ctx, "alone"); err != nil {
+		return result, err
+	}
+	if result.RepairAlonePerSecond, err = repair.measureRate(ctx); err != nil {
+		return result, err
+	}
+	if err := repair.injureSegments(ctx, "overload"); err != nil {
+		return result, err
+	}
+	return result, result.offerOverload(ctx, listed, second, repair, options)
+}
+
+// offerOverload lasts for two phases. Repair runs in the second, when the queues are full.
+func (result *OverloadResult) offerOverload(
+	ctx context.Context, listed, second bucket, repair repairLoad, options Options,
+) error {
 	offeredRate := options.OverloadFactor * result.CapacityPerSecond
-	bed.Logf("Offering %.0f listings a second through %d gateways", offeredRate, len(listed.gateways))
+	duration := 2 * options.Duration
+	repair.bed.Logf("Offering %.0f listings a second through %d gateways", offeredRate, len(listed.gateways))
 	var streams sync.WaitGroup
-	streams.Go(func() { result.Listings = offerStream(ctx, offeredRate, options.Duration, listed.listSmallPrefix) })
-	streams.Go(func() { result.SecondHeads = offerStream(ctx, 50, options.Duration, second.headKey) })
-	streams.Go(func() { result.SecondPuts = offerStream(ctx, 20, options.Duration, second.overwriteKey) })
-	streams.Go(func() { result.SecondListings = offerStream(ctx, 5, options.Duration, second.listSmallPrefix) })
+	streams.Go(func() { result.Listings = offerStream(ctx, offeredRate, duration, listed.listSmallPrefix) })
+	streams.Go(func() { result.SecondHeads = offerStream(ctx, 50, duration, second.headKey) })
+	streams.Go(func() { result.SecondPuts = offerStream(ctx, 20, duration, second.overwriteKey) })
+	streams.Go(func() { result.SecondListings = offerStream(ctx, 5, duration, second.listSmallPrefix) })
+	streams.Go(func() {
+		if poll.SleepFor(ctx, duration) == nil {
+			result.Recovery = offerStream(ctx, result.CapacityPerSecond/2, options.Duration, listed.listSmallPrefix)
+		}
+	})
+	_ = poll.SleepFor(ctx, options.Duration) // measureRate returns the error of ctx.
+	repairRate, err := repair.measureRate(ctx)
 	streams.Wait()
+	result.RepairOverAlone = repairRate / result.RepairAlonePerSecond
 	result.GoodputOverCapacity = result.Listings.GoodputPerSecond / result.CapacityPerSecond
-	return result, ctx.Err()
+	return cmp.Or(err, ctx.Err())
+}
+
+// isolateCoordinators restarts them on coreCount cores, from which they derive their limits, and moves the
+// other processes to the remaining ones.
+func isolateCoordinators(ctx context.Context, bed *testbed.Testbed, coreCount int) error {
+	otherCores, coordinatorCores, err := testbed.SplitCores(coreCount)
+	if err != nil {
+		return err
+	}
+	names, err := bed.ListNames(func(process devcluster.Process) bool { return process.Role == devcluster.RoleCoordinator })
+	if err != nil {
+		return err
+	}
+	bed.Logf("Restarting the coordinators on %d cores", coordinatorCores.Count())
+	// A child inherits the cores of this process.
+	err = errors.Join(
+		bed.Terminate(names...), testbed.PinProcess(os.Getpid(), coordinatorCores), bed.Start(names...),
+		testbed.PinProcess(os.Getpid(), otherCores),
+		bed.PinProcesses(otherCores, devcluster.RoleNode, devcluster.RoleWorker, devcluster.RoleGateway),
+	)
+	return cmp.Or(err, poll.SleepFor(ctx, restartDuration))
 }
 
 func connectSecondAccount(ctx context.Context, bed *testbed.Testbed) (*s3client.Client, error) {

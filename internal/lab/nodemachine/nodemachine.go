@@ -6,12 +6,9 @@ package nodemachine
 import (
 	"context"
 	"errors"
-	"fmt"
 	"time"
 
-	"github.com/prometheus/procfs"
 	"github.com/spf13/cobra"
-	"golang.org/x/sys/unix"
 
 	"github.com/nimbara/nimbara/internal/lab/measure"
 	"github.com/nimbara/nimbara/internal/lab/testbed"
@@ -52,19 +49,9 @@ func NewCommand() *cobra.Command {
 	options.NodeCount = 23
 	options.CoordinatorCount = 1
 	options.WorkerCount = 0
-	command := &cobra.Command{
-		Use:   "node-machine",
-		Short: "Measure the CPU time of a lightly loaded node for a 1 KiB put, a get and a dial",
-		Args:  cobra.NoArgs,
-		RunE: func(command *cobra.Command, _ []string) error {
-			result, err := Run(command.Context(), options)
-			if err != nil {
-				return err
-			}
-			return testbed.PrintResult(command, result)
-		},
-	}
-	testbed.AddFlags(command, &options.Options)
+	command := testbed.NewCommand("node-machine",
+		"Measure the CPU time of a lightly loaded node for a 1 KiB put, a get and a dial", &options.Options,
+		func(ctx context.Context) (Result, error) { return Run(ctx, options) })
 	flags := command.Flags()
 	flags.IntVar(&options.ClientCount, "clients", 112, "number of connections to each node")
 	flags.Float64Var(&options.CallsPerSecond, "rate", 17, "calls a second to each node")
@@ -120,22 +107,9 @@ func measureCalls(
 }
 
 func pinNodesToLastCore(bed *testbed.Testbed) error {
-	var cores unix.CPUSet
-	nodes, err := bed.ListProcesses(devcluster.RoleNode)
-	if err := errors.Join(err, unix.SchedGetaffinity(0, &cores)); err != nil {
+	_, lastCore, err := testbed.SplitCores(1)
+	if err != nil {
 		return err
 	}
-	for core := 0; cores.Count() > 1; core++ {
-		cores.Clear(core)
-	}
-	for _, node := range nodes {
-		threads, err := procfs.AllThreads(node.PID)
-		for _, thread := range threads {
-			err = errors.Join(err, unix.SchedSetaffinity(thread.PID, &cores))
-		}
-		if err != nil {
-			return fmt.Errorf("pin %s to one core: %w", node.Name, err)
-		}
-	}
-	return nil
+	return bed.PinProcesses(lastCore, devcluster.RoleNode)
 }

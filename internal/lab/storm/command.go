@@ -41,6 +41,7 @@ func NewCommand() *cobra.Command {
 		&options.WriteRate, "uploads", 100, "S3 writes per second: 45% new keys, 45% overwrites, 10% deletes",
 	)
 	flags.Float64Var(&options.ReadRate, "downloads", 300, "S3 reads per second")
+	flags.Float64Var(&options.ListRate, "listings", 10, "S3 listings of 10 keys per second")
 	flags.Var(&options.BandwidthLimit, "bandwidth-limit", "repair.bandwidth_limit in bytes per second (0 is unlimited)")
 	flags.DurationVar(&options.CalmDuration, "calm", 15*time.Second, "duration of the traffic before the loss")
 	flags.DurationVar(

@@ -112,6 +112,7 @@ func (storm *run) summarizeMeasurement(baseline calmPeriod) {
 	result.TrafficFigures = SummarizeTraffic(samples, baseline.start, baseline.end, storm.lostAt, endedAt)
 	result.addPeriod("undetected", samples.SelectInterval(storm.lostAt, detectedAt))
 	result.addPeriod("repair", repairSamples)
+	result.addListings(storm.traffic.Listings.GetSamples(), baseline, storm.lostAt, detectedAt, endedAt)
 	result.RepairP99Milliseconds = repairSamples.GetQuantileMilliseconds(0.99)
 	result.WrongObjects = int(storm.traffic.WrongAnswerCount.Load())
 	result.StabilityFigures = storm.monitor.summarizeStability(storm.lostAt)

@@ -19,6 +19,7 @@ type TrafficFigures struct {
 	Latency             map[string]Quantiles      `json:"latency"`
 	LatencyOverBaseline map[string]QuantileRatios `json:"latency_over_baseline"`
 	ErrorFraction       float64                   `json:"error_fraction"`
+	FailedListingCount  int                       `json:"failed_listings"`
 	// LastFailureSeconds is the time from the loss to the start of the last failed request, or 0.
 	LastFailureSeconds float64 `json:"last_failure_seconds"`
 }
@@ -61,23 +62,33 @@ func SummarizeTraffic(samples measure.Samples, baselineStart, baselineEnd, lostA
 }
 
 func (figures *TrafficFigures) addPeriod(period string, samples measure.Samples) {
-	for suffix, isWrite := range map[string]bool{"_read": false, "_write": true} {
-		selected := samples.SelectOperation(isWrite)
-		quantiles := Quantiles{
-			RequestCount:     len(selected),
-			P50Milliseconds:  selected.GetQuantileMilliseconds(0.5),
-			P95Milliseconds:  selected.GetQuantileMilliseconds(0.95),
-			P99Milliseconds:  selected.GetQuantileMilliseconds(0.99),
-			P999Milliseconds: selected.GetQuantileMilliseconds(0.999),
-		}
-		baseline := figures.Latency[baselinePeriod+suffix]
-		figures.Latency[period+suffix] = quantiles
-		if baseline.RequestCount > 0 && quantiles.RequestCount > 0 {
-			figures.LatencyOverBaseline[period+suffix] = QuantileRatios{
-				P50: quantiles.P50Milliseconds / baseline.P50Milliseconds,
-				P95: quantiles.P95Milliseconds / baseline.P95Milliseconds,
-				P99: quantiles.P99Milliseconds / baseline.P99Milliseconds,
-			}
+	figures.addOperation(period, "_read", samples.SelectOperation(false))
+	figures.addOperation(period, "_write", samples.SelectOperation(true))
+}
+
+// addListings adds the listings, which the other figures do not include.
+func (figures *TrafficFigures) addListings(samples measure.Samples, baseline calmPeriod, lostAt, detectedAt, end time.Time) {
+	figures.addOperation(baselinePeriod, "_list", samples.SelectInterval(baseline.start, baseline.end))
+	figures.addOperation("storm", "_list", samples.SelectInterval(lostAt, end))
+	figures.addOperation("undetected", "_list", samples.SelectInterval(lostAt, detectedAt))
+	figures.FailedListingCount = samples.CountFailures()
+}
+
+func (figures *TrafficFigures) addOperation(period, suffix string, samples measure.Samples) {
+	quantiles := Quantiles{
+		RequestCount:     len(samples),
+		P50Milliseconds:  samples.GetQuantileMilliseconds(0.5),
+		P95Milliseconds:  samples.GetQuantileMilliseconds(0.95),
+		P99Milliseconds:  samples.GetQuantileMilliseconds(0.99),
+		P999Milliseconds: samples.GetQuantileMilliseconds(0.999),
+	}
+	baseline := figures.Latency[baselinePeriod+suffix]
+	figures.Latency[period+suffix] = quantiles
+	if baseline.RequestCount > 0 && quantiles.RequestCount > 0 {
+		figures.LatencyOverBaseline[period+suffix] = QuantileRatios{
+			P50: quantiles.P50Milliseconds / baseline.P50Milliseconds,
+			P95: quantiles.P95Milliseconds / baseline.P95Milliseconds,
+			P99: quantiles.P99Milliseconds / baseline.P99Milliseconds,
 		}
 	}
 }

@@ -28,6 +28,8 @@ const (
 // among the keys that exist at the start, by a Zipf distribution.
 type Traffic struct {
 	measure.Recorder
+	// Listings has the samples of the listings, which Recorder does not.
+	Listings measure.Recorder
 	// WrongAnswerCount is the number of reads that returned ErrWrongAnswer.
 	WrongAnswerCount atomic.Int64
 	// FirstError is the first failure of any request.
@@ -40,13 +42,18 @@ type Traffic struct {
 // TrafficOptions gives the rates of Traffic per second.
 type TrafficOptions struct {
 	WriteRate, ReadRate float64
-	Seed                uint64
+	// ListRate requires stores that implement Lister.
+	ListRate float64
+	Seed     uint64
 }
 
 // StartTraffic spreads requests over stores until Stop. objects must have a key.
 func StartTraffic(ctx context.Context, objects *Objects, stores []Store, options TrafficOptions) *Traffic {
 	arrivalContext, stopArrivals := context.WithCancel(ctx)
 	traffic := &Traffic{stopArrivals: stopArrivals}
+	if options.ListRate > 0 {
+		traffic.requests.Go(func() { traffic.sendListings(ctx, arrivalContext.Done(), objects, stores, options.ListRate) })
+	}
 	totalRate := options.WriteRate + options.ReadRate
 	if totalRate == 0 {
 		return traffic
@@ -79,15 +86,29 @@ func StartTraffic(ctx context.Context, objects *Objects, stores []Store, options
 				if errors.Is(err, ErrWriteInProgress) {
 					err = objects.Put(requestContext, store, objects.AddKey())
 				}
-				traffic.recordResult(scheduledAt, isWrite, err)
+				traffic.Record(scheduledAt, isWrite, err)
+				traffic.recordError(err)
 			})
 		}
 	})
 	return traffic
 }
 
-func (traffic *Traffic) recordResult(scheduledAt time.Time, isWrite bool, err error) {
-	traffic.Record(scheduledAt, isWrite, err)
+func (traffic *Traffic) sendListings(
+	ctx context.Context, stopped <-chan struct{}, objects *Objects, stores []Store, listingsPerSecond float64,
+) {
+	for scheduledAt := range measure.GenerateArrivals(stopped, listingsPerSecond) {
+		traffic.requests.Go(func() {
+			requestContext, cancel := context.WithTimeout(ctx, requestTimeout)
+			defer cancel()
+			err := objects.List(requestContext, stores[rand.IntN(len(stores))].(Lister), rand.IntN(objects.CountKeys()))
+			traffic.Listings.Record(scheduledAt, false, err)
+			traffic.recordError(err)
+		})
+	}
+}
+
+func (traffic *Traffic) recordError(err error) {
 	if err != nil {
 		traffic.FirstError.CompareAndSwap(nil, &err)
 	}

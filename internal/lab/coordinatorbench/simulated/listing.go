@@ -2,11 +2,13 @@ package simulated
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc"
 	grpcmetadata "google.golang.org/grpc/metadata"
 
 	"github.com/nimbara/nimbara/internal/lab/coordinatorbench/dataset"
@@ -16,7 +18,7 @@ import (
 	"github.com/nimbara/nimbara/proto/metadatapb"
 )
 
-// ListRandomBucket asks all shards at once for the loaded objects of one bucket, as a client
+// ListRandomBucket asks all leaders at once for the loaded objects of one bucket, as a client
 // does, and verifies their number.
 func (customers *Customers) ListRandomBucket(ctx context.Context) error {
 	bucket := ids.BucketID(1 + rand.IntN(customers.data.AccountCount))
@@ -27,24 +29,22 @@ func (customers *Customers) ListRandomBucket(ctx context.Context) error {
 	coordinators := customers.routers[rand.IntN(len(customers.routers))]
 	calls, ctx := errgroup.WithContext(grpcmetadata.NewOutgoingContext(ctx, customers.credentials[bucket-1]))
 	var objectCount atomic.Int64
-	for shard := range ids.ShardID(customers.data.ShardCount) {
-		calls.Go(func() error {
-			response, err := router.CallMethod(
-				ctx,
-				coordinators,
-				shard.Group(),
-				metadatapb.NewMetadataClient,
-				metadatapb.MetadataClient.ListObjects,
-				&metadatapb.ListObjectsRequest{
-					BucketId: uint64(bucket),
-					Shard:    uint32(shard),
-					Prefix:   dataset.KeyPrefix,
-				},
-			)
-			objectCount.Add(int64(len(response.GetObjects())))
-			return err
-		})
+	admissionRank := rand.Uint32()
+	var listShards func(shards []ids.ShardID)
+	listShards = func(shards []ids.ShardID) {
+		for _, partition := range coordinators.PartitionShards(shards) {
+			calls.Go(func() error {
+				response, err := callLeader(ctx, coordinators, bucket, partition, admissionRank)
+				if errors.Is(err, router.ErrSeveralLeaders) {
+					listShards(partition)
+					return nil
+				}
+				objectCount.Add(int64(len(response.GetObjects())))
+				return err
+			})
+		}
 	}
+	listShards(ids.ListShards(customers.data.ShardCount))
 	if err := calls.Wait(); err != nil {
 		return fmt.Errorf("list objects: %w", err)
 	}
@@ -52,4 +52,20 @@ func (customers *Customers) ListRandomBucket(ctx context.Context) error {
 		return fmt.Errorf("bucket %d lists %d objects, expected %d: %w", bucket, count, expectedCount, ErrWrongAnswer)
 	}
 	return nil
+}
+
+func callLeader(
+	ctx context.Context, coordinators *router.Router, bucket ids.BucketID, shards []ids.ShardID, admissionRank uint32,
+) (*metadatapb.ListObjectsResponse, error) {
+	request := &metadatapb.ListObjectsRequest{
+		BucketId: uint64(bucket), Shard: uint32(shards[0]), Prefix: dataset.KeyPrefix,
+		Scope: &metadatapb.ListScope{AdmissionRank: admissionRank},
+	}
+	for _, shard := range shards {
+		request.Scope.Shards = append(request.Scope.Shards, uint32(shard))
+	}
+	return router.CallShards(ctx, coordinators, shards,
+		func(ctx context.Context, connection grpc.ClientConnInterface) (*metadatapb.ListObjectsResponse, error) {
+			return metadatapb.NewMetadataClient(connection).ListObjects(ctx, request)
+		})
 }
