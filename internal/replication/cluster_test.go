@@ -193,6 +193,7 @@ func (c *testCluster) newConfig(member *testMember) replication.Config {
 	return replication.Config{
 		Directory: member.directory, Name: member.Name, Members: c.config.Members, ShardCount: c.config.ShardCount,
 		TLS: c.clientTLS, Logger: logger, FeatureVersion: member.featureVersion, RetainedLogBytes: c.retainedLogBytes,
+		ShardIndex:      listedIndex,
 		IsRevoked:       func(name string) bool { return name == "stolen" },
 		NewStateMachine: func(ids.GroupID) replication.StateMachine { return c.stateMachine },
 	}

@@ -121,7 +121,7 @@ type upgrade struct {
 func (cluster upgrade) runUnderTraffic(names []string, runStep func(name string)) {
 	const requestsPerStep = 100
 	t := cluster.t
-	options := workload.TrafficOptions{WriteRate: 25, ReadRate: 50, Seed: 1}
+	options := workload.TrafficOptions{WriteRate: 25, ReadRate: 50, ListRate: 20, Seed: 1}
 	traffic := workload.StartTraffic(t.Context(), cluster.objects, []workload.Store{cluster.store}, options)
 	for _, name := range names {
 		runStep(name)

@@ -2,10 +2,12 @@ package listing
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"strconv"
 	"time"
 
+	"github.com/nimbara/nimbara/client"
 	"github.com/nimbara/nimbara/internal/base/poll"
 	"github.com/nimbara/nimbara/internal/lab/storm"
 	"github.com/nimbara/nimbara/internal/lab/testbed"
@@ -15,7 +17,8 @@ import (
 
 const (
 	// injuredPieceCount makes a repair urgent, so that it does not yield to the customers' latency.
-	injuredPieceCount  = 38
+	injuredPieceCount  = 40
+	maxUploadAttempts  = 10
 	injuredObjectSize  = 1 << 10
 	repairPollInterval = 100 * time.Millisecond
 )
@@ -43,7 +46,13 @@ func (load repairLoad) injureSegments(ctx context.Context, name string) error {
 	}
 	store := workload.ClientStore{Client: load.bed.Client, MaxPieces: injuredPieceCount}
 	return workload.ForEachIndex(load.segmentCount, preloadConcurrency, func(index int) error {
-		return store.Put(ctx, name, strconv.Itoa(index), make([]byte, injuredObjectSize))
+		// So few pieces are sometimes too concentrated in one region.
+		for attemptCount := 1; ; attemptCount++ {
+			err := store.Put(ctx, name, strconv.Itoa(index), make([]byte, injuredObjectSize))
+			if !errors.Is(err, client.ErrTooFewPieces) || attemptCount == maxUploadAttempts {
+				return err
+			}
+		}
 	})
 }
 
