@@ -17,8 +17,8 @@ import (
 )
 
 const (
-	// stallInterval is how often a call without an answer asks for a topology poll.
-	// It adds at most this much to the failover from a frozen leader.
+	// stallInterval is how often a call without an answer asks for a topology poll, unless its
+	// coordinator is unresponsive. It then does so every refreshInterval, from its start.
 	stallInterval = 200 * time.Millisecond
 	// The delay between attempts doubles from minRetryDelay to maxRetryDelay.
 	minRetryDelay = 2 * time.Millisecond
@@ -156,9 +156,11 @@ func callOnce[R any](ctx context.Context, router *Router, selected *route,
 		cancel()
 	}()
 	// A call that is answered within stallInterval costs only this timer.
-	watchdog := time.AfterFunc(stallInterval, func() {
-		ticker := time.NewTicker(stallInterval)
-		defer ticker.Stop()
+	watchdogDelay := stallInterval
+	if selected.endpoint.isUnresponsive() {
+		watchdogDelay = 0
+	}
+	watchdog := time.AfterFunc(watchdogDelay, func() {
 		for {
 			router.requestRefresh()
 			observerMutex.Lock()
@@ -166,8 +168,12 @@ func callOnce[R any](ctx context.Context, router *Router, selected *route,
 				router.reportSilentEndpoint(ctx, selected.endpoint)
 			}
 			observerMutex.Unlock()
+			interval := stallInterval
+			if selected.endpoint.isUnresponsive() {
+				interval = refreshInterval
+			}
 			select {
-			case <-ticker.C:
+			case <-time.After(interval):
 			case <-selected.ctx.Done():
 				cancel()
 				return
@@ -178,6 +184,12 @@ func callOnce[R any](ctx context.Context, router *Router, selected *route,
 	})
 	defer watchdog.Stop()
 	return call(attemptContext, selected.endpoint.connection)
+}
+
+// isUnresponsive reports whether a poll of target has had no answer for stallInterval.
+func (target *endpoint) isUnresponsive() bool {
+	since := target.unansweredSince.Load()
+	return since != nil && time.Since(*since) >= stallInterval
 }
 
 // reportSilentEndpoint reports an outage if target has failed its last poll. A paused or disconnected

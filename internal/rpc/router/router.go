@@ -12,6 +12,7 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc"
@@ -111,6 +112,8 @@ type endpoint struct {
 	rank      uint64
 	isPolling bool
 	wasPolled bool
+	// unansweredSince is the start of the first poll after the last answer, or nil. It needs no mutex.
+	unansweredSince atomic.Pointer[time.Time]
 	// pollLatency is the duration of the last poll.
 	pollLatency time.Duration
 	// answeredName is the coordinator that answered the last poll, or empty.

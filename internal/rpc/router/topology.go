@@ -243,11 +243,15 @@ func (router *Router) pollEndpoint(
 	ctx context.Context, target *endpoint, timeout time.Duration,
 ) *clusterpb.GetTopologyResponse {
 	startedAt := time.Now()
+	target.unansweredSince.CompareAndSwap(nil, &startedAt)
 	pollContext, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	answer, err := clusterpb.NewTopologyClient(target.connection).GetTopology(
 		pollContext, &clusterpb.GetTopologyRequest{},
 	)
+	if err == nil {
+		target.unansweredSince.Store(nil)
+	}
 
 	router.mutex.Lock()
 	defer router.mutex.Unlock()
