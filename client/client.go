@@ -157,7 +157,7 @@ type sharedState struct {
 	// reportSlots bounds the concurrent reports of bad pieces.
 	reportSlots chan struct{}
 	// keyCalls and lookups are nil in a gateway, which limits its requests by account.
-	keyCalls *callLimit[ids.GroupID]
+	keyCalls *fairshare.Semaphore
 	lookups  *lookupLimit
 	// deletionBatches keeps a burst of bulk deletions from filling the queues to the coordinators.
 	deletionBatches *overload.Gate
@@ -231,7 +231,7 @@ func newWithDialers(
 		getCongestedReadCount: scheduler.GetCongestedReadCount,
 	}}
 	if options.Certificate == nil {
-		root.shared.keyCalls = newCallLimit[ids.GroupID](maxKeyCalls)
+		root.shared.keyCalls = newCallLimit(maxKeyCalls)
 		root.shared.lookups = newLookupLimit(receivedSize)
 	}
 	root.shared.createMemoryBudgets()

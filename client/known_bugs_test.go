@@ -15,8 +15,6 @@ import (
 
 const smallObjectSize = 2000
 
-var errHealthyShardBlocked = errors.New("an operation on a healthy shard waited for a stalled shard")
-
 func (coordinator *failingCoordinator) putSmallObject(ctx context.Context, key string) error {
 	content := bytes.NewReader(makeContent(smallObjectSize))
 	_, err := coordinator.client.Put(ctx, testBucket, key, content, smallObjectSize, PutOptions{})
@@ -29,17 +27,11 @@ func (coordinator *failingCoordinator) deleteKeys(ctx context.Context, keys []st
 	return errors.Join(append(results, err)...)
 }
 
-// expectBlockedOperation allows operation twice the time in which the client detects a paused coordinator.
-func expectBlockedOperation(t *testing.T, bugName string, operation func(context.Context) error) {
-	testcheck.ExpectFailure(t, testcheck.KnownBug{Name: bugName, Symptom: errHealthyShardBlocked}, func() error {
-		ctx, cancel := context.WithTimeout(t.Context(), 4*time.Second)
-		defer cancel()
-		err := operation(ctx)
-		if errors.Is(err, context.DeadlineExceeded) {
-			return errHealthyShardBlocked
-		}
-		return err
-	})
+// requireUnblockedOperation allows operation twice the time in which the client detects a paused coordinator.
+func requireUnblockedOperation(t *testing.T, operation func(context.Context) error) {
+	ctx, cancel := context.WithTimeout(t.Context(), 4*time.Second)
+	defer cancel()
+	testcheck.RequireNoError(t, operation(ctx))
 }
 
 func TestUploadsThatWaitForAStalledLeaderDelayNoOthers(t *testing.T) {
@@ -58,7 +50,7 @@ func TestUploadsThatWaitForAStalledLeaderDelayNoOthers(t *testing.T) {
 			}
 			return err != nil || coordinator.failedCallCount.Load() >= 200
 		})
-		expectBlockedOperation(t, "permits-2", func(ctx context.Context) error {
+		requireUnblockedOperation(t, func(ctx context.Context) error {
 			return coordinator.putSmallObject(ctx, coordinator.makeKeys(0, 1)[0])
 		})
 	})
@@ -82,7 +74,7 @@ func TestStalledLeaderDelaysNoDeletionInAnotherShard(t *testing.T) {
 				return nil
 			}
 		})
-		expectBlockedOperation(t, "permits-3", func(ctx context.Context) error { return coordinator.deleteKeys(ctx, keys) })
+		requireUnblockedOperation(t, func(ctx context.Context) error { return coordinator.deleteKeys(ctx, keys) })
 	})
 }
 
@@ -95,9 +87,9 @@ func TestStalledDeletionsLeavePermitsToTheSameAccount(t *testing.T) {
 		coordinator.startCalls(t, make([]string, deletionCount), int64(deletionCount), func(ctx context.Context, _ string) {
 			_ = coordinator.deleteKeys(ctx, stalledKeys)
 		})
-		ctx, cancel := context.WithTimeout(t.Context(), 4*time.Second)
-		defer cancel()
-		testcheck.RequireNoError(t, coordinator.deleteKeys(ctx, coordinator.makeKeys(0, 2)))
+		requireUnblockedOperation(t, func(ctx context.Context) error {
+			return coordinator.deleteKeys(ctx, coordinator.makeKeys(0, 2))
+		})
 	})
 }
 

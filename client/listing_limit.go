@@ -59,8 +59,9 @@ func (client *Client) acquireKeyPermit(ctx context.Context, group ids.GroupID) (
 	timeout := client.shared.options.MetadataTimeout
 	waitContext, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	if client.shared.keyCalls.acquire(waitContext, group, 1) != nil {
+	permit, err := acquireCallPermit(waitContext, client.shared.keyCalls, group)
+	if err != nil {
 		return nil, cmp.Or(ctx.Err(), fmt.Errorf("%w: waited %s for the client's other calls", ErrResourceExhausted, timeout))
 	}
-	return func() { client.shared.keyCalls.release(group, 1) }, nil
+	return permit.Release, nil
 }

@@ -6,19 +6,18 @@ import (
 	"testing"
 	"time"
 
+	"github.com/nimbara/nimbara/internal/base/fairshare"
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/proto/controlpb"
 )
 
-// fillLimit takes every permit that class can get, and returns their number.
-func fillLimit[Class comparable](t *testing.T, limit *callLimit[Class], class Class) (permitCount int) {
-	t.Helper()
+// fillLimit takes every permit that group can get.
+func fillLimit(t *testing.T, limit *fairshare.Semaphore, group ids.GroupID) {
 	ctx, cancel := context.WithCancel(t.Context())
 	cancel() // A call that would wait fails instead.
-	for limit.acquire(ctx, class, 1) == nil {
-		permitCount++
+	for err := error(nil); err == nil; {
+		_, err = acquireCallPermit(ctx, limit, group)
 	}
-	return permitCount
 }
 
 func TestExcessListingIsRefusedAsOverload(t *testing.T) {

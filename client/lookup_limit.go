@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/nimbara/nimbara/internal/base/fairshare"
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/rpc/router"
 	"github.com/nimbara/nimbara/proto/metadatapb"
@@ -30,7 +31,7 @@ const (
 // The wait is bounded: a shard with waiters always has a lookup in progress. Once one has failed as unavailable,
 // the time in which the shard has answered nothing counts toward the timeout of the waiters.
 type lookupLimit struct {
-	calls *callLimit[ids.ShardID]
+	calls *fairshare.Semaphore
 	// receivedSize counts the bytes from the nodes.
 	receivedSize *atomic.Int64
 
@@ -50,7 +51,7 @@ type lookupHistory struct {
 
 func newLookupLimit(receivedSize *atomic.Int64) *lookupLimit {
 	return &lookupLimit{
-		calls: newCallLimit[ids.ShardID](minLookupLimit), minLatency: math.MaxInt64,
+		calls: newCallLimit(minLookupLimit), minLatency: math.MaxInt64,
 		receivedSize: receivedSize, shards: map[ids.ShardID]lookupHistory{},
 	}
 }
@@ -70,10 +71,11 @@ func (client *Client) lookUpObject(
 	timeout := client.shared.options.MetadataTimeout
 	return repeatWithinRateLimit(ctx, client, func(caller *Client) (*metadatapb.GetObjectResponse, error) {
 		queuedAt := time.Now()
-		if err := limit.calls.acquire(ctx, shard, 1); err != nil {
+		permit, err := acquireCallPermit(ctx, limit.calls, shard.Group())
+		if err != nil {
 			return nil, fmt.Errorf("%w: %w while waiting for other downloads", ErrUnavailable, err)
 		}
-		defer limit.calls.release(shard, 1)
+		defer permit.Release()
 		callContext := ctx
 		if silentSince, hasFailed := limit.findOutageStart(shard, queuedAt); hasFailed {
 			var cancel context.CancelFunc
@@ -130,8 +132,8 @@ func (limit *lookupLimit) recordResult(shard ids.ShardID, latency, maxDelay time
 	limit.minLatency = min(limit.minLatency, latency)
 	if latency-limit.minLatency > maxDelay {
 		limit.lateAnswerAt = time.Now()
-		limit.calls.adjustLimit(-1, minLookupLimit, maxKeyCalls)
+		limit.calls.AdjustCapacity(-1, minLookupLimit, maxKeyCalls)
 	} else {
-		limit.calls.adjustLimit(1, minLookupLimit, maxKeyCalls)
+		limit.calls.AdjustCapacity(1, minLookupLimit, maxKeyCalls)
 	}
 }

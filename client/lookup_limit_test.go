@@ -67,19 +67,17 @@ func TestLookupLimitFollowsTheLatency(t *testing.T) {
 	defer waiters.Wait()
 	defer cancel()
 	for range 100 {
-		waiters.Go(func() { _ = limit.calls.acquire(ctx, 0, 1) })
+		waiters.Go(func() { _, _ = acquireCallPermit(ctx, limit.calls, 0) })
 	}
 	testcheck.WaitUntil(t, "fast answers admit every waiter", func() bool {
 		limit.recordResult(0, time.Minute, maxDelay, nil) // A long round trip is no queueing delay.
-		limit.calls.mutex.Lock()
-		defer limit.calls.mutex.Unlock()
-		return limit.calls.activeCount == 100
+		return limit.calls.GetHeldSize() == 100
 	})
 	for range maxKeyCalls {
 		limit.recordResult(0, time.Minute+2*maxDelay, maxDelay, nil)
 	}
-	if limit.calls.limit != minLookupLimit {
-		t.Errorf("the limit is %d after slow answers, expected %d", limit.calls.limit, minLookupLimit)
+	if limit.calls.GetCapacity() != minLookupLimit {
+		t.Errorf("the limit is %d after slow answers, expected %d", limit.calls.GetCapacity(), minLookupLimit)
 	}
 }
 

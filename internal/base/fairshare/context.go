@@ -23,6 +23,8 @@ type requestKey struct{}
 type request struct {
 	accountID  uint64
 	isAdmitted atomic.Bool
+	// isClass holds for a result of WithClass.
+	isClass bool
 }
 
 // WithAccount returns the context of one request of accountID, which must not be 0. A
@@ -36,6 +38,11 @@ func WithAdmittedAccount(ctx context.Context, accountID uint64) context.Context 
 	ctx = WithAccount(ctx, accountID)
 	findRequest(ctx).markAdmitted()
 	return ctx
+}
+
+// WithClass is WithAccount for a semaphore that isolates something other than accounts. The waits have no timeout.
+func WithClass(ctx context.Context, classID uint64) context.Context {
+	return context.WithValue(ctx, requestKey{}, &request{accountID: classID, isClass: true})
 }
 
 // findRequest returns nil for a context without an account. The methods accept nil.
@@ -60,7 +67,7 @@ func (request *request) markAdmitted() {
 // startTimer returns a channel that receives when the request's wait times out.
 func (request *request) startTimer() <-chan time.Time {
 	switch {
-	case request == nil:
+	case request == nil || request.isClass:
 		return nil
 	case request.isAdmitted.Load():
 		return time.After(continuationTimeout)

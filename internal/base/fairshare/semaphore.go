@@ -7,6 +7,7 @@ import (
 	"context"
 	"fmt"
 	"sync"
+	"sync/atomic"
 )
 
 const (
@@ -29,8 +30,12 @@ const (
 type Semaphore struct {
 	// AccountLimit, if not 0, bounds the units of an account with several grants. It is set before the first use.
 	AccountLimit int64
+	// ShareRule, if not nil, replaces the first rule. It reports whether an account that holds heldSize
+	// may get size more, and may allow more than freeSize. It is set before the first use.
+	ShareRule func(heldSize, size, freeSize int64) bool
 
-	capacity int64
+	// capacity is changed only with mutex held.
+	capacity atomic.Int64
 
 	// mutex guards the following fields, and those of every account and waiter.
 	mutex    sync.Mutex
@@ -71,24 +76,44 @@ type waiter struct {
 
 // NewSemaphore returns a semaphore whose capacity is free.
 func NewSemaphore(capacity int64) *Semaphore {
-	return &Semaphore{
-		capacity:        capacity,
+	semaphore := &Semaphore{
 		freeSize:        capacity,
 		accounts:        make(map[uint64]*account),
 		waitingAccounts: make(map[uint64]*account),
 		watchers:        make(map[*account]chan struct{}),
 	}
+	semaphore.capacity.Store(capacity)
+	return semaphore
+}
+
+// GetCapacity returns the current capacity.
+func (semaphore *Semaphore) GetCapacity() int64 { return semaphore.capacity.Load() }
+
+// AdjustCapacity adds delta to the capacity, within minCapacity and maxCapacity. It raises the capacity
+// only while a request waits.
+func (semaphore *Semaphore) AdjustCapacity(delta, minCapacity, maxCapacity int64) {
+	semaphore.mutex.Lock()
+	defer semaphore.mutex.Unlock()
+	if delta > 0 && len(semaphore.waitingAccounts) == 0 {
+		return
+	}
+	capacity := min(max(semaphore.GetCapacity()+delta, minCapacity), maxCapacity)
+	previousCapacity := semaphore.capacity.Swap(capacity)
+	semaphore.freeSize += capacity - previousCapacity
+	semaphore.serveWaiters()
 }
 
 // GetHeldSize returns the total size of all grants.
 func (semaphore *Semaphore) GetHeldSize() int64 {
 	semaphore.mutex.Lock()
 	defer semaphore.mutex.Unlock()
-	return semaphore.capacity - semaphore.freeSize
+	return semaphore.GetCapacity() - semaphore.freeSize
 }
 
 // limitSize keeps at least 1 unit of size, so that a capacity of 0 grants nothing.
-func (semaphore *Semaphore) limitSize(size int64) int64 { return min(size, max(semaphore.capacity, 1)) }
+func (semaphore *Semaphore) limitSize(size int64) int64 {
+	return min(size, max(semaphore.GetCapacity(), 1))
+}
 
 // TryAcquire is Acquire that returns nil instead of waiting.
 func (semaphore *Semaphore) TryAcquire(ctx context.Context, size int64) *Grant {
@@ -140,7 +165,7 @@ func (semaphore *Semaphore) acquireUnits(ctx context.Context, size int64, isFirs
 		return grant, nil
 	case <-request.startTimer():
 		semaphore.cancelWaiter(holder, element)
-		return nil, fmt.Errorf("acquire %d of %d units: %w", size, semaphore.capacity, ErrTimeout)
+		return nil, fmt.Errorf("acquire %d of %d units: %w", size, semaphore.GetCapacity(), ErrTimeout)
 	case <-ctx.Done():
 		semaphore.cancelWaiter(holder, element)
 		return nil, ctx.Err()
@@ -204,7 +229,10 @@ func (semaphore *Semaphore) isWithinShare(holder *account, size int64) bool {
 	if semaphore.exceedsAccountLimit(holder, size) {
 		return false
 	}
-	freeFraction := float64(semaphore.freeSize) / float64(max(semaphore.capacity, 1))
+	if semaphore.ShareRule != nil {
+		return semaphore.ShareRule(holder.heldSize, size, semaphore.freeSize)
+	}
+	freeFraction := float64(semaphore.freeSize) / float64(max(semaphore.GetCapacity(), 1))
 	heldPerFreeUnit := maxHeldPerFreeUnit * min(1, freeFraction/scarceFraction)
 	return size <= semaphore.freeSize && float64(holder.heldSize) <= heldPerFreeUnit*float64(semaphore.freeSize-size)
 }

@@ -70,7 +70,7 @@ func (service *Service) Run(ctx context.Context) error {
 			service.lastError.Store(new(strings.ToValidUTF8(err.Error(), "")))
 			service.Logger.Warn("webhook delivery failed", "error", err, "retry_delay", retryDelay)
 			_ = poll.SleepFor(ctx, retryDelay)
-			retryDelay = min(2*retryDelay, maxRetryDelay)
+			retryDelay = poll.DoubleDelay(retryDelay, pollInterval, maxRetryDelay)
 		})
 	})
 	return nil

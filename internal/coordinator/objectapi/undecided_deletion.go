@@ -30,7 +30,7 @@ func proposeUntilUnsealed(ctx context.Context, scope scope, mutation *shardpb.Mu
 	command := &shardpb.Command{Command: &shardpb.Command_Mutation{Mutation: mutation}}
 	mutation.IsRepeatedAfterSeal = scope.authorizer != nil
 	deadline := time.Now().Add(deletionOutcomeTimeout)
-	for delay := minSealRetryDelay; ; delay = min(2*delay, maxSealRetryDelay) {
+	for delay := minSealRetryDelay; ; delay = poll.DoubleDelay(delay, minSealRetryDelay, maxSealRetryDelay) {
 		result, err := metadata.Propose(ctx, scope.group, command)
 		if !mutation.GetIsRepeatedAfterSeal() || !errors.Is(err, objecterror.ErrBucketSealed) {
 			return result, err

@@ -125,7 +125,7 @@ func (store *Store) runWriteProbes(ctx context.Context) {
 func (store *Store) extendProbeDelay() time.Duration {
 	store.mutex.Lock()
 	defer store.mutex.Unlock()
-	store.faults.probeDelay = min(max(2*store.faults.probeDelay, minProbeDelay), maxProbeDelay)
+	store.faults.probeDelay = poll.DoubleDelay(store.faults.probeDelay, minProbeDelay, maxProbeDelay)
 	return store.faults.probeDelay
 }
 

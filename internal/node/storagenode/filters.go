@@ -66,7 +66,7 @@ func (n *node) runFilterFetches(ctx context.Context) {
 		if retryDelay == 0 {
 			n.logger.Warn("cannot fetch garbage collection filters; retrying", "error", errors.Join(errs...))
 		}
-		retryDelay = min(max(2*retryDelay, current.OfflineTimeout), current.filterPollInterval)
+		retryDelay = poll.DoubleDelay(retryDelay, current.OfflineTimeout, current.filterPollInterval)
 		timer.Reset(retryDelay)
 	}
 }

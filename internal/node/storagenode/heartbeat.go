@@ -88,7 +88,7 @@ func (loop *heartbeatLoop) sendUntilStopped(ctx context.Context) error {
 			retryDelay = minRetryDelay
 		} else {
 			delay = retryDelay/2 + rand.N(retryDelay/2)
-			retryDelay = min(2*retryDelay, current.heartbeatInterval)
+			retryDelay = poll.DoubleDelay(retryDelay, minRetryDelay, current.heartbeatInterval)
 		}
 		if err := n.waitForNextHeartbeat(ctx, delay); err != nil {
 			return err

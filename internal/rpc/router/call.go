@@ -12,6 +12,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/nimbara/nimbara/internal/base/poll"
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/model/rpcerror"
 )
@@ -31,7 +32,8 @@ var ErrClosed = errors.New("the router is closed")
 type outageObserverKey struct{}
 
 // WithOutageObserver returns a context whose calls run reportOutage repeatedly while they wait for a coordinator
-// and not for the link: their attempts have failed repeatedly, or the routed coordinator has failed its last poll.
+// and not for the link: their attempts have failed repeatedly, or the routed coordinator has failed its last poll
+// or answers only polls.
 // reportOutage may run in another goroutine, but not concurrently for one call, and not after that call returns.
 func WithOutageObserver(ctx context.Context, reportOutage func()) context.Context {
 	return context.WithValue(ctx, outageObserverKey{}, reportOutage)
@@ -87,7 +89,7 @@ func callWithRetry[R any](ctx context.Context, router *Router,
 	call func(context.Context, grpc.ClientConnInterface) (R, error), selectRoute func() (*route, error),
 ) (R, error) {
 	var zero R
-	for delay := minRetryDelay; ; delay = min(2*delay, maxRetryDelay) {
+	for delay := minRetryDelay; ; delay = poll.DoubleDelay(delay, minRetryDelay, maxRetryDelay) {
 		router.mutex.RLock()
 		selected, err := selectRoute()
 		if err != nil && router.pollError != nil {
@@ -156,6 +158,7 @@ func callOnce[R any](ctx context.Context, router *Router, selected *route,
 		cancel()
 	}()
 	// A call that is answered within stallInterval costs only this timer.
+	startedAt := time.Now()
 	watchdogDelay := stallInterval
 	if selected.endpoint.isUnresponsive() {
 		watchdogDelay = 0
@@ -166,6 +169,7 @@ func callOnce[R any](ctx context.Context, router *Router, selected *route,
 			observerMutex.Lock()
 			if attemptContext.Err() == nil {
 				router.reportSilentEndpoint(ctx, selected.endpoint)
+				router.reportStalledCall(ctx, selected.endpoint, time.Since(startedAt))
 			}
 			observerMutex.Unlock()
 			interval := stallInterval
@@ -190,6 +194,20 @@ func callOnce[R any](ctx context.Context, router *Router, selected *route,
 func (target *endpoint) isUnresponsive() bool {
 	since := target.unansweredSince.Load()
 	return since != nil && time.Since(*since) >= stallInterval
+}
+
+// reportStalledCall reports an outage if the polls of target overtake a call that has waited for callDuration.
+// They share its link, so the call waits for the coordinator.
+func (router *Router) reportStalledCall(ctx context.Context, target *endpoint, callDuration time.Duration) {
+	if callDuration < pollTimeout || target.isUnresponsive() {
+		return
+	}
+	router.mutex.RLock()
+	isOvertaken := target.pollLatency < stallInterval
+	router.mutex.RUnlock()
+	if isOvertaken {
+		ReportOutage(ctx)
+	}
 }
 
 // reportSilentEndpoint reports an outage if target has failed its last poll. A paused or disconnected

@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"math"
 	"time"
+
+	"github.com/nimbara/nimbara/internal/base/poll"
 )
 
 const (
@@ -85,7 +87,7 @@ func (breaker *circuitBreaker) applyObservation(observation observation, now tim
 func (breaker *circuitBreaker) recordProblem(problem string, now time.Time) {
 	if breaker.problem == "" {
 		if now.Sub(breaker.resumedAt) < maxRecoveryDelay {
-			breaker.recoveryDelay = min(2*breaker.recoveryDelay, maxRecoveryDelay)
+			breaker.recoveryDelay = poll.DoubleDelay(breaker.recoveryDelay, 0, maxRecoveryDelay)
 		} else {
 			breaker.recoveryDelay = minRecoveryDelay
 		}
