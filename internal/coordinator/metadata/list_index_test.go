@@ -6,7 +6,9 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"os"
 	"slices"
+	"syscall"
 	"testing"
 	"time"
 
@@ -178,15 +180,21 @@ func FuzzListedFields(f *testing.F) {
 	})
 }
 
+func readCPUTime(b *testing.B) time.Duration {
+	var usage syscall.Rusage
+	testcheck.RequireNoError(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+}
+
 // BenchmarkListingIndex compares the index with a merge of the shards' rows, on a coordinator that has all 128
 // shards and leads a third of them.
 func BenchmarkListingIndex(b *testing.B) {
 	const shardCount, keyCount, ledCount = 128, 1_300_000, 43
 	formatKey := func(index int) string { return fmt.Sprintf("%04d/%02d/%d", index/1000, index%1000/10, index%10) }
 	reportPerKey := func(name string, count int, run func()) {
-		startedAt := time.Now()
+		initialTime := readCPUTime(b)
 		run()
-		b.Logf("%s: %d ns a key", name, time.Since(startedAt).Nanoseconds()/int64(count))
+		b.Logf("%s: %d ns of CPU time a key", name, (readCPUTime(b)-initialTime).Nanoseconds()/int64(count))
 	}
 	for name, index := range map[string]*kv.Index{"index": ListingIndex, "merge": nil} {
 		directory := b.TempDir()
@@ -201,8 +209,10 @@ func BenchmarkListingIndex(b *testing.B) {
 			testcheck.RequireNoError(b, store.Close())
 		})
 		if index == nil {
+			copied := b.TempDir()
+			testcheck.RequireNoError(b, os.CopyFS(copied, os.DirFS(directory)))
 			reportPerKey("index build", keyCount, func() {
-				testcheck.RequireNoError(b, openShardedStore(b, vfs.Default, directory, shardCount, ListingIndex).Close())
+				testcheck.RequireNoError(b, openShardedStore(b, vfs.Default, copied, shardCount, ListingIndex).Close())
 			})
 		}
 		store = openShardedStore(b, vfs.Default, directory, shardCount, index)
