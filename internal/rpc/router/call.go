@@ -150,6 +150,9 @@ func callOnce[R any](ctx context.Context, router *Router, selected *route,
 	call func(context.Context, grpc.ClientConnInterface) (R, error),
 ) (R, error) {
 	router.reportSilentEndpoint(ctx, selected.endpoint)
+	if selected.isStalled.Load() {
+		ReportOutage(ctx)
+	}
 	attemptContext, cancel := context.WithCancel(ctx)
 	var observerMutex sync.Mutex
 	defer func() {
@@ -169,7 +172,7 @@ func callOnce[R any](ctx context.Context, router *Router, selected *route,
 			observerMutex.Lock()
 			if attemptContext.Err() == nil {
 				router.reportSilentEndpoint(ctx, selected.endpoint)
-				router.reportStalledCall(ctx, selected.endpoint, time.Since(startedAt))
+				router.reportStalledCall(ctx, selected, time.Since(startedAt))
 			}
 			observerMutex.Unlock()
 			interval := stallInterval
@@ -187,7 +190,11 @@ func callOnce[R any](ctx context.Context, router *Router, selected *route,
 		}
 	})
 	defer watchdog.Stop()
-	return call(attemptContext, selected.endpoint.connection)
+	result, err := call(attemptContext, selected.endpoint.connection)
+	if selected.isStalled.Load() && (err == nil || !isTransient(rpcerror.FromStatus(err))) {
+		selected.isStalled.Store(false)
+	}
+	return result, err
 }
 
 // isUnresponsive reports whether a poll of target has had no answer for stallInterval.
@@ -196,16 +203,17 @@ func (target *endpoint) isUnresponsive() bool {
 	return since != nil && time.Since(*since) >= stallInterval
 }
 
-// reportStalledCall reports an outage if the polls of target overtake a call that has waited for callDuration.
-// They share its link, so the call waits for the coordinator.
-func (router *Router) reportStalledCall(ctx context.Context, target *endpoint, callDuration time.Duration) {
-	if callDuration < pollTimeout || target.isUnresponsive() {
+// reportStalledCall reports an outage if polls overtake a call that has waited for callDuration. They share its
+// link, so the call waits for the coordinator.
+func (router *Router) reportStalledCall(ctx context.Context, selected *route, callDuration time.Duration) {
+	if callDuration < pollTimeout || selected.endpoint.isUnresponsive() {
 		return
 	}
 	router.mutex.RLock()
-	isOvertaken := target.pollLatency < stallInterval
+	isOvertaken := selected.endpoint.pollLatency < stallInterval
 	router.mutex.RUnlock()
 	if isOvertaken {
+		selected.isStalled.Store(true)
 		ReportOutage(ctx)
 	}
 }

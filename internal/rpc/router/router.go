@@ -131,6 +131,8 @@ type route struct {
 	term     uint64
 	ctx      context.Context
 	cancel   context.CancelFunc
+	// isStalled holds from reportStalledCall until the next answer.
+	isStalled atomic.Bool
 }
 
 // New returns a router. It connects on the first call.
