@@ -370,3 +370,11 @@ the full run's combination. In the steady part, each worker repaired 650 a secon
 **Question.** Does [the background rate](background-rate.md) hold the customers' p99 when the node machines have their own cores, kernels and network, and at what
 cost in repair time? On one machine the nodes' limit is a signal sent every 2 ms, and they share cores with the workers. The smallest cluster that saturated its
 node machines before is that of rehearsal 2: 2,300 nodes on 100 machines of one core, with four workers.
+
+Each row is one run with 115,000 injured segments and 1,800 requests a second. The lost nodes were frozen with SIGSTOP, the control leader was killed at a third, and
+there were no cheaters. Every key was read back, and a fifth of the segments verified, without a fault. The rows of one cluster had the same machines.
+
+| Cluster | Programs | Safe after detection | p99 before; in the worst 10 s | Node machines busy, median: before; during |
+|---|---|---|---|---|
+| 1 | ad2f78fe | 21.6 s | 135; 1,139 ms | 51; 91% |
+| 1 | 7fa22930: the first background rate, and budgets for probes | 18.0 s | 125; 690 ms | 52; 89% |
