@@ -845,7 +845,7 @@ type FleetRow struct {
 	Epoch           uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	RegionCap       uint32                 `protobuf:"varint,2,opt,name=region_cap,json=regionCap,proto3" json:"region_cap,omitempty"`
 	DistinctSubnets bool                   `protobuf:"varint,3,opt,name=distinct_subnets,json=distinctSubnets,proto3" json:"distinct_subnets,omitempty"`
-	// The other fields of placement.Rules.
+	// The other fields of version3.Rules.
 	OwnerCap            uint32 `protobuf:"varint,4,opt,name=owner_cap,json=ownerCap,proto3" json:"owner_cap,omitempty"`
 	CapWaiverThreshold  uint32 `protobuf:"varint,5,opt,name=cap_waiver_threshold,json=capWaiverThreshold,proto3" json:"cap_waiver_threshold,omitempty"`
 	MustSurviveRegion   bool   `protobuf:"varint,6,opt,name=must_survive_region,json=mustSurviveRegion,proto3" json:"must_survive_region,omitempty"`
@@ -854,14 +854,18 @@ type FleetRow struct {
 	TrashLifetime int64 `protobuf:"varint,8,opt,name=trash_lifetime,json=trashLifetime,proto3" json:"trash_lifetime,omitempty"`
 	// The shard time at which a survival rule last came into force. Apply sets it.
 	SurvivalRulesSince int64 `protobuf:"varint,9,opt,name=survival_rules_since,json=survivalRulesSince,proto3" json:"survival_rules_since,omitempty"`
-	// placement.Rules.VettingSlotCount, from feature version 3 on.
+	// version3.Rules.VettingSlotCount, from feature version 3 on.
 	VettingSlotCount uint32 `protobuf:"varint,10,opt,name=vetting_slot_count,json=vettingSlotCount,proto3" json:"vetting_slot_count,omitempty"`
-	// placement.Rules.CommitOwnerCap, from feature version 3 on.
+	// version3.Rules.CommitOwnerCap, from feature version 3 on.
 	CommitOwnerCap uint32 `protobuf:"varint,11,opt,name=commit_owner_cap,json=commitOwnerCap,proto3" json:"commit_owner_cap,omitempty"`
-	// placement.Rules.SettledHealth, from feature version 3 on.
+	// version3.Rules.SettledHealth, from feature version 3 on.
 	SettledHealth uint32 `protobuf:"varint,12,opt,name=settled_health,json=settledHealth,proto3" json:"settled_health,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The other fields of placement.Goals, from feature version 4 on.
+	HealthRegionCap uint32 `protobuf:"varint,13,opt,name=health_region_cap,json=healthRegionCap,proto3" json:"health_region_cap,omitempty"`
+	HealthOwnerCap  uint32 `protobuf:"varint,14,opt,name=health_owner_cap,json=healthOwnerCap,proto3" json:"health_owner_cap,omitempty"`
+	Failures        uint32 `protobuf:"varint,15,opt,name=failures,proto3" json:"failures,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *FleetRow) Reset() {
@@ -974,6 +978,27 @@ func (x *FleetRow) GetCommitOwnerCap() uint32 {
 func (x *FleetRow) GetSettledHealth() uint32 {
 	if x != nil {
 		return x.SettledHealth
+	}
+	return 0
+}
+
+func (x *FleetRow) GetHealthRegionCap() uint32 {
+	if x != nil {
+		return x.HealthRegionCap
+	}
+	return 0
+}
+
+func (x *FleetRow) GetHealthOwnerCap() uint32 {
+	if x != nil {
+		return x.HealthOwnerCap
+	}
+	return 0
+}
+
+func (x *FleetRow) GetFailures() uint32 {
+	if x != nil {
+		return x.Failures
 	}
 	return 0
 }
@@ -1390,7 +1415,7 @@ const file_shardpb_rows_proto_rawDesc = "" +
 	"\tactive_at\x18\x06 \x01(\x03R\bactiveAt\"@\n" +
 	"\aSealRow\x12\x18\n" +
 	"\aattempt\x18\x01 \x01(\x04R\aattempt\x12\x1b\n" +
-	"\tis_sealed\x18\x02 \x01(\bR\bisSealed\"\xf5\x03\n" +
+	"\tis_sealed\x18\x02 \x01(\bR\bisSealed\"\xe7\x04\n" +
 	"\bFleetRow\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1d\n" +
 	"\n" +
@@ -1405,7 +1430,10 @@ const file_shardpb_rows_proto_rawDesc = "" +
 	"\x12vetting_slot_count\x18\n" +
 	" \x01(\rR\x10vettingSlotCount\x12(\n" +
 	"\x10commit_owner_cap\x18\v \x01(\rR\x0ecommitOwnerCap\x12%\n" +
-	"\x0esettled_health\x18\f \x01(\rR\rsettledHealth\")\n" +
+	"\x0esettled_health\x18\f \x01(\rR\rsettledHealth\x12*\n" +
+	"\x11health_region_cap\x18\r \x01(\rR\x0fhealthRegionCap\x12(\n" +
+	"\x10health_owner_cap\x18\x0e \x01(\rR\x0ehealthOwnerCap\x12\x1a\n" +
+	"\bfailures\x18\x0f \x01(\rR\bfailures\")\n" +
 	"\bTrashRow\x12\x1d\n" +
 	"\n" +
 	"byte_count\x18\x01 \x01(\x04R\tbyteCount\"\x84\x01\n" +

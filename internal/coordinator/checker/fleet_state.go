@@ -51,7 +51,7 @@ type fleetStateBuilder struct {
 	returns           ranking.ReturnMonitor
 }
 
-// buildState must also be called periodically, because Policy.AreNodesReturning and Policy.SkipsCappedRegions end
+// buildState must also be called periodically, because Policy.AreNodesReturning and Policy.KeepsHealthySlots end
 // without a change of the view. It returns previous if nothing has changed.
 func (builder *fleetStateBuilder) buildState(view fleet.View, previous *fleetState) *fleetState {
 	var state fleetState
@@ -67,7 +67,7 @@ func (builder *fleetStateBuilder) buildState(view fleet.View, previous *fleetSta
 		state.applyDifferences(previousNodes, view.Nodes)
 	}
 	assessor.AreNodesReturning = builder.returns.ObserveView(view, time.Now())
-	assessor.SkipsCappedRegions = builder.getFeatureVersion() < feature.Version4
+	assessor.KeepsHealthySlots = builder.getFeatureVersion() < feature.Version4
 	state.assessor = &assessor
 	if previous == nil || !hasSamePolicy(previous.assessor, &assessor) {
 		state.revision++
@@ -79,7 +79,7 @@ func (builder *fleetStateBuilder) buildState(view fleet.View, previous *fleetSta
 }
 
 func hasSamePolicy(before, after *ranking.Assessor) bool {
-	return before.Policy == after.Policy && before.GetRules() == after.GetRules()
+	return before.Policy == after.Policy && before.GetGoals() == after.GetGoals()
 }
 
 func (state *fleetState) applyDifferences(nodesBefore, nodesAfter *fleet.Table) {

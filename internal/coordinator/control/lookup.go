@@ -70,6 +70,9 @@ func (state *State) ListBuckets(account ids.AccountID) []*controlpb.Bucket {
 	return state.buckets.listOwned(uint64(account))
 }
 
+// HasBuckets reports whether any account has a bucket.
+func (state *State) HasBuckets() bool { return !state.buckets.isEmpty() }
+
 // ListBucketsInDeletion returns the buckets whose deletion has neither completed nor been undone.
 func (state *State) ListBucketsInDeletion() []*controlpb.Bucket {
 	return state.buckets.listMatching(func(bucket *controlpb.Bucket) bool {

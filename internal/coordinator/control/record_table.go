@@ -155,3 +155,9 @@ func (table *recordTable[Key, Record]) sortByKey(records []Record) []Record {
 	}
 	return records
 }
+
+func (table *recordTable[Key, Record]) isEmpty() bool {
+	table.mutex.RLock()
+	defer table.mutex.RUnlock()
+	return len(table.byKey) == 0
+}

@@ -194,6 +194,7 @@ func (server *Server) Run(ctx context.Context) error {
 	loops.Go(func() { server.counters.replicateCounters(ctx) })
 	loops.Go(func() { server.profiles.replicateProfiles(ctx) })
 	loops.Go(func() { server.replica.group.RunWhileLeader(ctx, server.trackWallClock) })
+	loops.Go(func() { server.replica.group.RunWhileLeader(ctx, server.retainCaps) })
 	loops.Go(func() { server.addresses.verifyChanges(ctx) })
 	loops.Go(func() { logStateChanges(ctx, server.replica.state, server.config.Logger) })
 	loops.Go(func() { server.replica.runConfirmations(ctx) })

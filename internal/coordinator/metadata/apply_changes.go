@@ -6,10 +6,10 @@ import (
 
 	"github.com/nimbara/nimbara/internal/model/clustertime"
 	"github.com/nimbara/nimbara/internal/model/feature"
-	"github.com/nimbara/nimbara/internal/model/fleet"
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/model/objecterror"
 	"github.com/nimbara/nimbara/internal/model/placement"
+	"github.com/nimbara/nimbara/internal/model/placement/version3"
 	"github.com/nimbara/nimbara/internal/model/record"
 	"github.com/nimbara/nimbara/internal/replication/kv"
 	"github.com/nimbara/nimbara/proto/shardpb"
@@ -93,10 +93,10 @@ type slotEditor struct {
 	// isRepair is set if the replacements have been rebuilt, and verified against the segment root.
 	isRepair bool
 	segment  *record.Segment
-	// occupancy matches the segment's healthy slots while hasOccupancy is set. It may
-	// also list holders that were replaced.
-	occupancy    placement.Occupancy
-	hasOccupancy bool
+	// layout is nil, or has the holders of the segment's slots on healthy nodes.
+	layout *placement.Layout
+	// occupancy replaces it below feature.Version4. It may also list holders that were replaced.
+	occupancy *version3.Occupancy
 
 	hasMarkedLost, hasReplaced, isRepetition bool
 }
@@ -154,129 +154,72 @@ func (editor *slotEditor) setLost(reference SlotRef, isLost bool) SlotOutcome {
 		*flags |= record.HasClearedSlot
 	}
 	slot.Lost = isLost
-	editor.hasOccupancy = false
+	editor.layout = nil
+	editor.occupancy = nil
 	editor.hasMarkedLost = editor.hasMarkedLost || isLost
 	return SlotApplied
 }
 
 func (editor *slotEditor) replaceHolder(change Replacement) SlotOutcome {
 	slot := &editor.segment.Slots[change.Number]
-	node := editor.apply.nodes.GetNode(change.NewHolder)
-	isRestoringMove := node != nil && editor.isRestoringMove(change.Number, node)
-	switch {
-	case !slot.IsEmpty() && slot.Alias == change.NewHolder && int(slot.Generation) == int(change.Generation)+1:
+	if !slot.IsEmpty() && slot.Alias == change.NewHolder && int(slot.Generation) == int(change.Generation)+1 {
 		editor.isRepetition = true
 		return SlotAlreadyApplied
-	case change.SlotRef != NewSlotRef(editor.segment, change.Number):
+	}
+	if change.SlotRef != NewSlotRef(editor.segment, change.Number) {
 		return SlotChanged
-	case !isRestoringMove && editor.isSlotHealthy(change.Number) && !editor.isVettingMove(change):
-		return SlotHealthy
+	}
+	admitHolder := editor.admitHolder
+	if editor.apply.featureVersion < feature.Version4 {
+		admitHolder = editor.admitVersion3Holder
+	}
+	outcome := admitHolder(change)
+	if outcome == SlotApplied {
+		*slot = record.Slot{Alias: change.NewHolder, Generation: slot.Generation + 1}
+		editor.hasReplaced = true
+	}
+	return outcome
+}
+
+// checkReplacement applies the conditions that do not depend on the other slots.
+func (editor *slotEditor) checkReplacement(change Replacement) SlotOutcome {
+	switch {
 	case editor.apply.now > editor.deadline:
 		return SlotDeadlinePassed
-	case node == nil || !node.Facts.IsEligible():
+	case !editor.apply.nodes.GetFacts(change.NewHolder).IsEligible():
 		return SlotNodeIneligible
-	case slot.Generation == record.MaxGeneration:
+	case editor.segment.Slots[change.Number].Generation == record.MaxGeneration:
 		return SlotGenerationExhausted
+	default:
+		return SlotApplied
 	}
-	if isRestoringMove {
-		editor.hasOccupancy = false
-	} else if !editor.reserveRoom(change.Number, node) {
+}
+
+// admitHolder accepts a replacement that adds a piece, or that moves a healthy one and lowers the segment's deficit.
+func (editor *slotEditor) admitHolder(change Replacement) SlotOutcome {
+	if outcome := editor.checkReplacement(change); outcome != SlotApplied {
+		return outcome
+	}
+	nodes := editor.apply.nodes
+	if editor.layout == nil {
+		editor.layout = &editor.apply.layout
+		*editor.layout = editor.apply.goals.NewLayout()
+		var holders record.Holders
+		editor.segment.Slots.ReadHolders(&holders)
+		editor.layout.AddHealthyHolders(nodes, holders.GetAliases())
+	}
+	node := nodes.GetNode(change.NewHolder)
+	heldNumber, isHolder := editor.segment.FindSlot(node.Alias)
+	holdsOtherSlot := isHolder && heldNumber != change.Number
+	if editor.segment.Slots[change.Number].IsOnHealthyNode(nodes) {
+		if holdsOtherSlot || !editor.layout.MovePiece(nodes.GetNode(change.Holder), node) {
+			return SlotHealthy
+		}
+		return SlotApplied
+	}
+	if holdsOtherSlot || !editor.layout.HasRoom(node) {
 		return SlotPlacementViolated
 	}
-	*slot = record.Slot{Alias: node.Alias, Generation: slot.Generation + 1}
-	editor.hasReplaced = true
+	editor.layout.AddHolder(node)
 	return SlotApplied
-}
-
-// isSlotHealthy reports whether slot number must not be replaced.
-func (editor *slotEditor) isSlotHealthy(number ids.PieceNumber) bool {
-	if !editor.segment.Slots[number].IsOnHealthyNode(editor.apply.nodes) {
-		return false
-	}
-	if editor.apply.featureVersion < feature.Version2 {
-		return true
-	}
-	occupancy := editor.apply.rules.NewOccupancy()
-	var state placement.SlotState
-	for _, slot := range editor.segment.Slots[:number+1] {
-		state = occupancy.AddSlot(editor.apply.nodes, slot.Alias, slot.Lost)
-	}
-	return state == placement.SlotHealthy
-}
-
-// isVettingMove reports whether change moves a piece from a vetted to an unvetted node within
-// placement.Rules.VettingSlotCount. It lowers no health, because reserveRoom waives no cap for a healthy slot.
-func (editor *slotEditor) isVettingMove(change Replacement) bool {
-	nodes := editor.apply.nodes
-	if nodes.GetFacts(change.Holder).HasAny(fleet.Unvetted) || !nodes.GetFacts(change.NewHolder).HasAny(fleet.Unvetted) {
-		return false
-	}
-	occupancy := editor.apply.rules.NewOccupancy()
-	for _, slot := range editor.segment.Slots {
-		occupancy.AddSlot(nodes, slot.Alias, slot.Lost)
-	}
-	return occupancy.HasRoomForVetting()
-}
-
-// isRestoringMove reports whether the move ends a dependence on unvetted nodes or on one region, and so may replace a
-// healthy slot.
-func (editor *slotEditor) isRestoringMove(number ids.PieceNumber, node *fleet.Node) bool {
-	if editor.apply.featureVersion < feature.Version3 {
-		return false
-	}
-	rules := editor.apply.rules
-	_, isVettedMove := rules.CheckVettedMove(editor.apply.nodes, &editor.segment.Slots, number, node)
-	if editor.apply.featureVersion < feature.Version4 && !rules.HasUncappedRegion() {
-		return isVettedMove
-	}
-	return isVettedMove || rules.CheckRegionMove(editor.apply.nodes, &editor.segment.Slots, number, node)
-}
-
-// reserveRoom reports whether node may replace the holder of slot number, and if so updates
-// the occupancy.
-func (editor *slotEditor) reserveRoom(number ids.PieceNumber, node *fleet.Node) bool {
-	if !editor.hasOccupancy || editor.occupancy.CheckRoom(node) != nil {
-		if heldNumber, isHolder := editor.segment.FindSlot(node.Alias); isHolder && heldNumber != number {
-			return false
-		}
-		editor.rebuildOccupancy(number)
-		if editor.occupancy.CheckRoom(node) != nil {
-			editor.hasOccupancy = false // It omits a slot that has a holder.
-			return editor.areCapsWaived(number, node) && editor.occupancy.HasRoomBeyondCaps(node)
-		}
-	}
-	editor.occupancy.AddHolder(node)
-	return true
-}
-
-// areCapsWaived reports whether slot number may become excess on node: for an exit, for a segment
-// with few pieces, or to add a vetted piece to a segment with few of those.
-func (editor *slotEditor) areCapsWaived(number ids.PieceNumber, node *fleet.Node) bool {
-	nodes := editor.apply.nodes
-	slot := editor.segment.Slots[number]
-	hasVettedPiece := slot.IsOnHealthyNode(nodes) && !nodes.GetFacts(slot.Alias).HasAny(fleet.Unvetted)
-	addsVettedPiece := !hasVettedPiece && !node.Facts.HasAny(fleet.Unvetted)
-	if editor.apply.featureVersion >= feature.Version3 && addsVettedPiece && editor.occupancy.NeedsVettedPieces() {
-		return true
-	}
-	if editor.apply.featureVersion < feature.Version2 || slot.IsOnHealthyNode(nodes) {
-		return false
-	}
-	return nodes.GetFacts(slot.Alias).HasAny(fleet.Exiting) || editor.occupancy.CountWaivedPieces() > 0
-}
-
-// rebuildOccupancy records every slot except the one that is being replaced.
-func (editor *slotEditor) rebuildOccupancy(omitted ids.PieceNumber) {
-	nodes := editor.apply.nodes
-	editor.occupancy = editor.apply.rules.NewOccupancy()
-	editor.hasOccupancy = true
-	for number, slot := range editor.segment.Slots {
-		switch {
-		case ids.PieceNumber(number) == omitted:
-		case editor.apply.featureVersion < feature.Version2 && slot.IsOnHealthyNode(nodes):
-			editor.occupancy.AddHolder(nodes.GetNode(slot.Alias)) // That version has no excess slots.
-		default:
-			editor.occupancy.AddSlot(nodes, slot.Alias, slot.Lost)
-		}
-	}
 }

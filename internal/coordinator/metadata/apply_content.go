@@ -1,7 +1,6 @@
 package metadata
 
 import (
-	"slices"
 	"time"
 
 	"github.com/nimbara/nimbara/internal/model/feature"
@@ -42,8 +41,7 @@ func (apply *applier) createContent(mutation *shardpb.Mutation, content *shardpb
 	}
 }
 
-// admitSegment decodes a proposed record and empties each slot whose holder is
-// ineligible or violates a placement rule.
+// admitSegment decodes a proposed record and keeps only the holders that placement admits.
 func (apply *applier) admitSegment(
 	mutation *shardpb.Mutation, encoded []byte,
 ) (segment *record.Segment, pieceCount uint32, err error) {
@@ -52,39 +50,17 @@ func (apply *applier) admitSegment(
 			shardpb.Rejection_REJECTION_MALFORMED, "segment %x has an invalid record", mutation.GetId(),
 		)
 	}
-	// This loop is separate, so that the processor overlaps its 80 cache misses.
-	var facts [ids.TotalPieces]fleet.Facts
-	for number := range facts {
-		facts[number] = apply.nodes.GetFacts(segment.Slots[number].Alias)
-	}
-	occupancy := apply.rules.NewOccupancy()
 	receiptCount := 0
-	proposed := segment.Slots
-	var excessNodes []*fleet.Node
-	for number, slot := range &proposed {
-		if slot.IsEmpty() {
-			continue
-		}
-		receiptCount++
-		segment.Slots[number] = record.Slot{}
-		node := apply.nodes.GetNode(slot.Alias)
-		switch {
-		case node == nil || !facts[number].IsEligible():
-		case occupancy.CheckRoom(node) != nil:
-			excessNodes = append(excessNodes, node)
-		default:
-			occupancy.AddHolder(node)
-			segment.Slots[number].Alias = slot.Alias
-			pieceCount++
+	for _, slot := range &segment.Slots {
+		if !slot.IsEmpty() {
+			receiptCount++
 		}
 	}
-	if apply.featureVersion >= feature.Version3 {
-		for _, node := range occupancy.AddWaivedHolders(excessNodes) {
-			number := slices.IndexFunc(proposed[:], func(slot record.Slot) bool { return slot.Alias == node.Alias })
-			segment.Slots[number].Alias = node.Alias
-			pieceCount++
-		}
+	admitHolders := apply.admitHolders
+	if apply.featureVersion < feature.Version4 {
+		admitHolders = apply.admitVersion3Holders
 	}
+	pieceCount, survivalError := admitHolders(&segment.Slots)
 	if pieceCount < ids.MinimumCommitPieces {
 		return nil, 0, reject(
 			shardpb.Rejection_REJECTION_TOO_FEW_PIECES,
@@ -96,10 +72,29 @@ func (apply *applier) admitSegment(
 	}
 	// The growth of a fleet must not fail the uploads whose nodes were selected before it.
 	isBoundByRules := segment.ID.GetCreationMilliseconds() >= apply.survivalRulesSince.Milliseconds()
-	if err := occupancy.CheckSurvival(); err != nil && isBoundByRules {
-		return nil, 0, reject(shardpb.Rejection_REJECTION_TOO_FEW_PIECES, "%v", err)
+	if survivalError != nil && isBoundByRules {
+		return nil, 0, reject(shardpb.Rejection_REJECTION_TOO_FEW_PIECES, "%v", survivalError)
 	}
 	return segment, pieceCount, nil
+}
+
+// admitHolders empties each slot whose holder is ineligible, or shares the subnet of an earlier one.
+func (apply *applier) admitHolders(slots *record.Slots) (pieceCount uint32, survivalError error) {
+	// This loop is separate, so that the processor overlaps its 80 cache misses.
+	var facts [ids.TotalPieces]fleet.Facts
+	for number := range facts {
+		facts[number] = apply.nodes.GetFacts(slots[number].Alias)
+	}
+	layout := apply.goals.NewLayout()
+	for number, slot := range slots {
+		slots[number] = record.Slot{}
+		if node := apply.nodes.GetNode(slot.Alias); facts[number].IsEligible() && layout.HasRoom(node) {
+			layout.AddHolder(node)
+			slots[number].Alias = slot.Alias
+			pieceCount++
+		}
+	}
+	return pieceCount, layout.CheckUpload()
 }
 
 // writeSegment stores segment. mayNeedRepair is that of SegmentObserver.RecordWrite.

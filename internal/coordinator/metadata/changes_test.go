@@ -26,48 +26,8 @@ func (shard *testShard) createSegment(pieceCount int) *record.Segment {
 	return shard.readSegment(put.GetId())
 }
 
-// referenceHealth lists the healthy slots of a segment without a placement.Occupancy.
-type referenceHealth struct {
-	rules   placement.Rules
-	holders map[ids.PieceNumber]*fleet.Node
-	// pieceCount includes the excess slots.
-	pieceCount int
-}
-
-func newReferenceHealth(segment *record.Segment, nodes *fleet.Table) *referenceHealth {
-	health := &referenceHealth{
-		rules: placement.NewRules(fleet.View{Nodes: nodes}), holders: map[ids.PieceNumber]*fleet.Node{},
-	}
-	for number, slot := range segment.Slots {
-		if !slot.IsOnHealthyNode(nodes) {
-			continue
-		}
-		health.pieceCount++
-		if isDistinct, isWithinCaps := health.checkRoom(nodes.GetNode(slot.Alias)); isDistinct && isWithinCaps {
-			health.holders[ids.PieceNumber(number)] = nodes.GetNode(slot.Alias)
-		}
-	}
-	return health
-}
-
-func (health *referenceHealth) checkRoom(node *fleet.Node) (isDistinct, isWithinCaps bool) {
-	regionCount, ownerCount := 0, 0
-	for _, holder := range health.holders {
-		if holder.Subnet == node.Subnet {
-			return false, false
-		}
-		if holder.Region == node.Region {
-			regionCount++
-		}
-		if holder.Owner == node.Owner && node.Owner != fleet.NoOwner {
-			ownerCount++
-		}
-	}
-	return true, regionCount < health.rules.RegionCap && ownerCount < health.rules.OwnerCap
-}
-
-// isReplacementAllowed is the reference for slotEditor.replaceHolder.
-func isReplacementAllowed(segment *record.Segment, nodes *fleet.Table, change Replacement) bool {
+// isReplacementAllowed is the reference for slotEditor.replaceHolder. It keeps no state between replacements.
+func isReplacementAllowed(segment *record.Segment, nodes *fleet.Table, goals placement.Goals, change Replacement) bool {
 	node := nodes.GetNode(change.NewHolder)
 	if change.SlotRef != NewSlotRef(segment, change.Number) || node == nil || !node.Facts.IsEligible() {
 		return false
@@ -75,12 +35,18 @@ func isReplacementAllowed(segment *record.Segment, nodes *fleet.Table, change Re
 	if number, isHolder := segment.FindSlot(node.Alias); isHolder && number != change.Number {
 		return false
 	}
-	health := newReferenceHealth(segment, nodes)
-	slot := segment.Slots[change.Number]
-	areCapsWaived := !slot.IsOnHealthyNode(nodes) &&
-		(nodes.GetFacts(slot.Alias).HasAny(fleet.Exiting) || health.pieceCount < health.rules.CapWaiverThreshold)
-	isDistinct, isWithinCaps := health.checkRoom(node)
-	return health.holders[change.Number] == nil && isDistinct && (isWithinCaps || areCapsWaived)
+	layout := goals.NewLayout()
+	for number, slot := range segment.Slots {
+		if !slot.IsOnHealthyNode(nodes) {
+			continue
+		}
+		holder := nodes.GetNode(slot.Alias)
+		if holder.Subnet == node.Subnet && ids.PieceNumber(number) != change.Number {
+			return false
+		}
+		layout.AddHolder(holder)
+	}
+	return !segment.Slots[change.Number].IsOnHealthyNode(nodes) || layout.MovePiece(nodes.GetNode(change.Holder), node)
 }
 
 func TestStaleSlotChangesMatchTheModel(t *testing.T) {
@@ -99,6 +65,7 @@ func TestStaleSlotChangesMatchTheModel(t *testing.T) {
 					Subnet: fleet.SubnetID(random.IntN(nodeCount)),
 					Facts:  []fleet.Facts{0, 0, fleet.Offline, fleet.Exiting, fleet.Contained}[random.IntN(5)],
 				})
+				goals := placement.NewGoals(fleet.View{Nodes: shard.nodes})
 				stale := &history[len(history)-1-random.IntN(min(len(history), 10))]
 				pickSlot := func() SlotRef { return NewSlotRef(stale, ids.PieceNumber(random.IntN(ids.TotalPieces))) }
 				change := SegmentChange{
@@ -122,7 +89,7 @@ func TestStaleSlotChangesMatchTheModel(t *testing.T) {
 						replacement.NewHolder = replacement.Holder
 					}
 					change.Replacements = append(change.Replacements, replacement)
-					if isReplacementAllowed(expected, shard.nodes, replacement) {
+					if isReplacementAllowed(expected, shard.nodes, goals, replacement) {
 						expected.Slots[replacement.Number] = record.Slot{
 							Alias:      replacement.NewHolder,
 							Generation: replacement.Generation + 1,

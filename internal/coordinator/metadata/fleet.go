@@ -32,24 +32,13 @@ func ReadFleetEpoch(store kv.Reader) (fleet.Epoch, error) {
 	return fleet.Epoch(row.GetEpoch()), err
 }
 
-// newFleetDelta returns the command that brings a shard from epoch since to view.
-// It carries the derived placement rules, so that replicas with different
-// binaries or defaults still apply entries identically.
-func newFleetDelta(view fleet.View, rules placement.Rules, since fleet.Epoch) *shardpb.Command {
-	trashLifetime := settings.GCInterval.Get(view.Settings) + settings.GCTrashRetention.Get(view.Settings)
-	delta := &shardpb.FleetDelta{SinceEpoch: uint64(since), Fleet: &shardpb.FleetRow{
-		Epoch:               uint64(view.Nodes.GetEpoch()),
-		RegionCap:           uint32(rules.RegionCap),
-		DistinctSubnets:     rules.DistinctSubnets,
-		OwnerCap:            uint32(rules.OwnerCap),
-		CapWaiverThreshold:  uint32(rules.CapWaiverThreshold),
-		MustSurviveRegion:   rules.MustSurviveRegion,
-		MustSurviveUnvetted: rules.MustSurviveUnvetted,
-		TrashLifetime:       int64(trashLifetime),
-		VettingSlotCount:    uint32(rules.VettingSlotCount),
-		CommitOwnerCap:      uint32(rules.CommitOwnerCap),
-		SettledHealth:       uint32(rules.SettledHealth),
-	}}
+// newFleetDelta returns the command that brings a shard of featureVersion from epoch since to view. It carries the
+// derived goals, so that replicas with different binaries or defaults still apply entries identically.
+func newFleetDelta(view fleet.View, goals placement.Goals, featureVersion uint32, since fleet.Epoch) *shardpb.Command {
+	row := encodeGoals(goals, featureVersion)
+	row.Epoch = uint64(view.Nodes.GetEpoch())
+	row.TrashLifetime = int64(settings.GCInterval.Get(view.Settings) + settings.GCTrashRetention.Get(view.Settings))
+	delta := &shardpb.FleetDelta{SinceEpoch: uint64(since), Fleet: row}
 	changes := view.Nodes.ListChanges(since)
 	hasOwners := slices.ContainsFunc(changes, func(node fleet.Node) bool { return node.Owner != fleet.NoOwner })
 	for _, node := range changes {
@@ -101,8 +90,7 @@ func (apply *applier) applyFleetDelta(delta *shardpb.FleetDelta) (*shardpb.Resul
 	}
 	row := delta.GetFleet()
 	row.SurvivalRulesSince = int64(apply.survivalRulesSince)
-	if (row.MustSurviveRegion && !apply.rules.MustSurviveRegion) ||
-		(row.MustSurviveUnvetted && !apply.rules.MustSurviveUnvetted) {
+	if apply.tightensUploadRules(decodeGoals(row)) {
 		row.SurvivalRulesSince = int64(apply.now)
 	}
 	previousTrashLifetime := apply.trashLifetime
@@ -113,6 +101,17 @@ func (apply *applier) applyFleetDelta(delta *shardpb.FleetDelta) (*shardpb.Resul
 		}
 	}
 	return &shardpb.Result{FleetEpoch: row.GetEpoch()}, writeRow(apply.store, fleetKey, row)
+}
+
+// tightensUploadRules reports whether goals may refuse an upload that the stored ones accept.
+func (apply *applier) tightensUploadRules(goals placement.Goals) bool {
+	stored := apply.goals
+	addedFailures := goals.UploadFailures &^ stored.UploadFailures
+	if apply.featureVersion < feature.Version4 {
+		return addedFailures.HasAny(placement.RegionFailure | placement.UnvettedFailure)
+	}
+	return addedFailures != 0 || goals.CommitOwnerCap < stored.CommitOwnerCap ||
+		goals.HealthCaps.Region < stored.HealthCaps.Region || goals.HealthCaps.Owner < stored.HealthCaps.Owner
 }
 
 func encodeNodeRow(node *fleet.Node) []byte {
@@ -129,17 +128,8 @@ func (machine *StateMachine) setFleet(base *fleet.Table, row *shardpb.FleetRow, 
 	machine.nodes = machine.config.Tables.ApplyChanges(base, fleet.Epoch(row.GetEpoch()), changes)
 	machine.survivalRulesSince = clustertime.Time(row.GetSurvivalRulesSince())
 	machine.trashLifetime = time.Duration(row.GetTrashLifetime())
-	machine.rules = placement.Rules{
-		RegionCap:           int(row.GetRegionCap()),
-		OwnerCap:            int(row.GetOwnerCap()),
-		CommitOwnerCap:      int(row.GetCommitOwnerCap()),
-		DistinctSubnets:     row.GetDistinctSubnets(),
-		CapWaiverThreshold:  int(row.GetCapWaiverThreshold()),
-		MustSurviveRegion:   row.GetMustSurviveRegion(),
-		MustSurviveUnvetted: row.GetMustSurviveUnvetted(),
-		VettingSlotCount:    int(row.GetVettingSlotCount()),
-		SettledHealth:       int(row.GetSettledHealth()),
-	}
+	machine.goals = decodeGoals(row)
+	machine.rules = decodeVersion3Rules(row)
 }
 
 func (machine *StateMachine) loadFleet(store kv.Reader) error {

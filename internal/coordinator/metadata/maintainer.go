@@ -38,8 +38,8 @@ const (
 type Maintainer struct {
 	groups replication.Groups
 	fleet  fleet.Source
-	// rules has a new pointer only for different rules. They may lag the view, so a delta may have earlier ones.
-	rules  *fleet.Derived[*placement.Rules]
+	// goals has a new pointer only for different goals. They may lag the view, so a delta may have earlier ones.
+	goals  *fleet.Derived[*placement.Goals]
 	logger *slog.Logger
 	feeds  []fleetFeed
 }
@@ -49,8 +49,14 @@ type fleetFeed struct {
 	proposing *semaphore.Weighted
 	// appliedEpoch is the last epoch that the shard was seen to have applied.
 	appliedEpoch atomic.Uint64
-	// storedRules is the last value of Maintainer.rules that the shard was seen to have, or nil.
-	storedRules atomic.Pointer[placement.Rules]
+	// stored is what the shard was last seen to have, or nil.
+	stored atomic.Pointer[storedGoals]
+}
+
+// storedGoals is a value of Maintainer.goals in the encoding of featureVersion.
+type storedGoals struct {
+	goals          *placement.Goals
+	featureVersion uint32
 }
 
 // NewMaintainer returns the maintainer of all shards of groups.
@@ -62,39 +68,39 @@ func NewMaintainer(groups replication.Groups, source fleet.Source, logger *slog.
 	return &Maintainer{
 		groups: groups,
 		fleet:  source,
-		rules:  fleet.NewDerived(source, deriveRules),
+		goals:  fleet.NewDerived(source, deriveGoals),
 		logger: logger,
 		feeds:  feeds,
 	}
 }
 
-func deriveRules(view fleet.View, previous *placement.Rules) *placement.Rules {
-	rules := placement.NewRules(view)
-	if previous != nil && *previous == rules {
+func deriveGoals(view fleet.View, previous *placement.Goals) *placement.Goals {
+	goals := placement.NewGoals(view)
+	if previous != nil && *previous == goals {
 		return previous
 	}
-	return &rules
+	return &goals
 }
 
 // Run maintains the shards that this coordinator leads until ctx is canceled.
 func (maintainer *Maintainer) Run(ctx context.Context) error {
 	var loops sync.WaitGroup
-	loops.Go(func() { maintainer.rules.Run(ctx) })
+	loops.Go(func() { maintainer.goals.Run(ctx) })
 	loops.Go(func() { replication.RunWhileShardLeader(ctx, maintainer.groups, maintainer.feedFleet) })
 	loops.Go(func() { replication.RunWhileShardLeader(ctx, maintainer.groups, maintainer.sweepShard) })
-	loops.Go(func() { replication.RunWhileShardLeader(ctx, maintainer.groups, maintainer.upgradeRules) })
+	loops.Go(func() { replication.RunWhileShardLeader(ctx, maintainer.groups, maintainer.upgradeGoals) })
 	loops.Wait()
 	return nil
 }
 
 // SyncFleet returns once shard has applied at least epoch, which comes from a view
-// of the maintainer's source, and has the placement rules that this program derives.
+// of the maintainer's source, and has the placement goals that this program derives.
 // It costs nothing if that is already known.
 func (maintainer *Maintainer) SyncFleet(ctx context.Context, shard ids.ShardID, epoch fleet.Epoch) error {
 	if err := maintainer.syncEpoch(ctx, shard, epoch); err != nil {
 		return err
 	}
-	return maintainer.syncRules(ctx, shard)
+	return maintainer.syncGoals(ctx, shard)
 }
 
 func (maintainer *Maintainer) syncEpoch(ctx context.Context, shard ids.ShardID, epoch fleet.Epoch) error {
@@ -120,7 +126,7 @@ func (maintainer *Maintainer) syncEpoch(ctx context.Context, shard ids.ShardID, 
 		return err
 	}
 	if view, _ := maintainer.fleet.GetView(); view.Nodes.GetEpoch() > applied {
-		result, err := Propose(ctx, group, newFleetDelta(view, *maintainer.rules.Get(), applied))
+		result, err := Propose(ctx, group, newFleetDelta(view, *maintainer.goals.Get(), group.GetFeatureVersion(), applied))
 		if err != nil {
 			return err
 		}
@@ -136,7 +142,7 @@ func (maintainer *Maintainer) syncEpoch(ctx context.Context, shard ids.ShardID, 
 func (maintainer *Maintainer) feedFleet(ctx context.Context, shard ids.ShardID) {
 	for {
 		view, changed := maintainer.fleet.GetView()
-		_, rulesChanged := maintainer.rules.Watch()
+		_, goalsChanged := maintainer.goals.Watch()
 		if err := maintainer.SyncFleet(ctx, shard, view.Nodes.GetEpoch()); err != nil {
 			if poll.SleepFor(ctx, sweepInterval) != nil {
 				return
@@ -152,7 +158,7 @@ func (maintainer *Maintainer) feedFleet(ctx context.Context, shard ids.ShardID) 
 		case <-ctx.Done():
 			return
 		case <-changed:
-		case <-rulesChanged:
+		case <-goalsChanged:
 		}
 	}
 }

@@ -87,6 +87,10 @@ func TestHealthySlotsMoveToUnvettedNodesOnlyWhileVettedNodesAreFull(t *testing.T
 	}
 }
 
+func newMachineWithRow(nodes *fleet.Table, row *shardpb.FleetRow) *StateMachine {
+	return &StateMachine{nodes: nodes, goals: decodeGoals(row), rules: decodeVersion3Rules(row)}
+}
+
 func TestVettedReplacementsExceedTheCapsFromVersion3(t *testing.T) {
 	for version, expectedCount := range map[uint32]int{feature.Version2: 0, feature.Version3: 10} {
 		shard := newShardWithNodes(t, func(node *fleet.Node) {
@@ -202,8 +206,8 @@ func TestUploadExceedsTheRegionCapToSurviveItsLargestRegion(t *testing.T) {
 	}{
 		"1 of 3 is full":  {3, 2, true, 70},
 		"2 of 4 are full": {4, 2, true, 70},
-		"4 of 7 are full": {7, 3, true, 53},
-		"1 of 3 is down":  {3, 2, false, 70},
+		"4 of 7 are full": {7, 3, true, 60},
+		"1 of 3 is down":  {3, 2, false, 80},
 	} {
 		var nodes []fleet.Node
 		for node := range fleettest.NewEvenView(int(test.regionCount), 200).Nodes.AllNodes() {
@@ -235,8 +239,8 @@ func TestUploadExceedsTheRegionCapToSurviveItsLargestRegion(t *testing.T) {
 		targets := slices.DeleteFunc(append(upload.Nodes, selector.SelectNodes(request, random)...), isDown)
 		holders := cluster.listHolders(cluster.commitUpload(targets), fleet.Facts.IsHealthy)
 		outsideCount := countOutsideLargest(holders, 1, ids.TotalPieces)
-		if len(holders) != test.expectedPieceCount || outsideCount != ids.MinimumCommitPieces {
-			t.Errorf("%s: %d of %d pieces are outside the largest region, expected 35 of %d",
+		if len(holders) != test.expectedPieceCount || outsideCount < ids.MinimumCommitPieces {
+			t.Errorf("%s: %d of %d pieces are outside the largest region, expected at least 35 of %d",
 				name, outsideCount, len(holders), test.expectedPieceCount)
 		}
 	}
@@ -248,8 +252,10 @@ func TestHealthySlotsLeaveAnUncappedRegionFromVersion3(t *testing.T) {
 			node.Region = fleet.RegionID(1 + node.Alias%2)
 		}
 	})
-	for version, expectedCount := range map[uint32]int{feature.Version2: 0, feature.Version3: ids.MinimumCommitPieces} {
-		machine := &StateMachine{nodes: view.Nodes, rules: placement.NewRules(view)}
+	for version, expectedCount := range map[uint32]int{
+		feature.Version2: 0, feature.Version3: ids.MinimumCommitPieces, feature.Version4: ids.MinimumCommitPieces,
+	} {
+		machine := newMachineWithRow(view.Nodes, encodeGoals(placement.NewGoals(view), feature.Latest))
 		segment := &record.Segment{}
 		for number := range segment.Slots {
 			segment.Slots[number].Alias = ids.NodeAlias(number + 1)

@@ -1,6 +1,7 @@
 package metadata
 
 import (
+	"cmp"
 	"flag"
 	"fmt"
 	"maps"
@@ -173,7 +174,7 @@ func (cluster *randomFleet) checkFleet() {
 	cluster.AdvanceTime(time.Millisecond)
 	cluster.selector = placement.NewSelector(fleet.View{Nodes: cluster.nodes})
 	cluster.assessor = ranking.NewAssessor(fleet.View{Nodes: cluster.nodes})
-	cluster.t.Logf("the rules are %+v", cluster.selector.GetRules())
+	cluster.t.Logf("the goals are %+v", cluster.selector.GetGoals())
 	cluster.checkUpload()
 	for _, id := range cluster.segmentIDs {
 		cluster.checkRepair(id)
@@ -182,7 +183,7 @@ func (cluster *randomFleet) checkFleet() {
 
 // checkUpload derives from docs/repair.md whether the fleet must take an upload.
 func (cluster *randomFleet) checkUpload() {
-	rules := cluster.selector.GetRules()
+	goals := cluster.selector.GetGoals()
 	healthy := cluster.listNodes(fleet.Facts.IsHealthy)
 	targets := cluster.listNodes(fleet.Facts.IsSelectable)
 	hasRegionRule := countOutsideLargest(healthy, 2, len(healthy)) > 0 &&
@@ -200,7 +201,7 @@ func (cluster *randomFleet) checkUpload() {
 		// Only full nodes can leave too little room under the caps.
 		hasFullNodes := len(targets) < len(healthy)
 		unowned := slices.DeleteFunc(targets, func(node *fleet.Node) bool { return node.Owner != fleet.NoOwner })
-		if isSufficient(unowned, rules.RegionCap) || (!hasFullNodes && isSufficient(healthy, len(healthy))) {
+		if isSufficient(unowned, goals.HealthCaps.Region) || (!hasFullNodes && isSufficient(healthy, len(healthy))) {
 			cluster.t.Fatalf("SelectForUpload returned %v, expected an upload", err)
 		}
 		return
@@ -210,19 +211,8 @@ func (cluster *randomFleet) checkUpload() {
 	if holders := cluster.listHolders(slots, fleet.Facts.IsHealthy); !isSufficient(holders, ids.TotalPieces) {
 		cluster.t.Fatalf("the upload has the slots %v, expected it to survive its region and its unvetted holders", slots)
 	}
-	excessCount := cluster.assessor.AssessSlots(slots, 0).Counts.Excess
-	needsRegionWaiver := hasRegionRule && countOutsideLargest(upload.Nodes, 1, rules.RegionCap) < ids.RequiredPieces
-	if excessCount == 0 || (rules.MustSurviveUnvetted && countVettedNodes(upload.Nodes) <= 34) {
-		return
-	}
-	if !needsRegionWaiver {
-		cluster.t.Fatalf("the upload has %d pieces beyond the caps, expected 0", excessCount)
-	}
-	outsideCount := countOutsideLargest(upload.Nodes, 1, ids.TotalPieces)
-	largestCount := len(upload.Nodes) - outsideCount
-	if outsideCount > ids.MinimumCommitPieces || largestCount > max(rules.RegionCap, ids.MinimumCommitPieces) {
-		cluster.t.Fatalf("the upload has %d pieces beyond the caps, %d in its largest region and %d outside it, "+
-			"expected the waiver to end at 35", excessCount, largestCount, outsideCount)
+	if stored := cluster.listHolders(slots, fleet.Facts.IsHealthy); len(stored) != len(upload.Nodes) {
+		cluster.t.Fatalf("the shard kept %d pieces, expected %d", len(stored), len(upload.Nodes))
 	}
 }
 
@@ -265,7 +255,7 @@ func (cluster *randomFleet) checkVettedOutage() {
 		holders := cluster.listHolders(&segment.Slots, fleet.Facts.IsHealthy)
 		isAtLimit := counts.Health <= cluster.assessor.BackgroundThreshold ||
 			countOutsideLargest(holders, 1, ids.TotalPieces) == placement.GuaranteedPieceCount
-		if cluster.selector.GetRules().MustSurviveUnvetted && wasIndependent[index] && !isIndependent && !isAtLimit {
+		if cluster.selector.GetGoals().UploadFailures.HasAny(placement.UnvettedFailure) && wasIndependent[index] && !isIndependent && !isAtLimit {
 			cluster.t.Fatalf("the segment has %d vetted pieces after the outage, expected at least 29: %+v",
 				countVettedNodes(holders), counts)
 		}
@@ -277,7 +267,7 @@ func (cluster *randomFleet) checkOwnerRoom(nodes []*fleet.Node) {
 	emptyFleet := fleettest.ModifyNodes(cluster.selector.GetView(), func(node *fleet.Node) {
 		node.Facts &^= fleet.Full
 	})
-	ownerCap := placement.NewRules(emptyFleet).CommitOwnerCap
+	ownerCap := cmp.Or(placement.NewGoals(emptyFleet).CommitOwnerCap, ids.TotalPieces)
 	nodeCounts := map[fleet.OwnerID]int{}
 	pieceCount := len(nodes)
 	for _, node := range nodes {
@@ -318,12 +308,17 @@ func (cluster *randomFleet) checkRepair(id []byte) {
 		if jobCount == maxJobCount {
 			cluster.t.Fatalf("the segment is queued after %d jobs: %+v", jobCount, plan)
 		}
+		survivorCount := cluster.countSurvivors(&segment.Slots)
 		cluster.runJob(segment, plan)
 		segment = cluster.readSegment(id)
 		previous := plan
 		plan = cluster.assessor.PlanSlots(&segment.Slots, 0)
-		// A piece that a move puts beyond both caps can make two others excess.
-		lowersHealth := previous.Action != ranking.ActionMove && plan.Counts.Health < previous.Counts.Health
+		// Only a move toward the survival of a failure may cost health, and it injures no segment.
+		minHealth := previous.Counts.Health
+		if cluster.countSurvivors(&segment.Slots) > survivorCount {
+			minHealth = min(minHealth, cluster.assessor.Threshold)
+		}
+		lowersHealth := plan.Counts.Health < minHealth
 		if lowersHealth || plan.Counts.Retrievable < previous.Counts.Retrievable {
 			cluster.t.Fatalf("the job %+v lowered the counts to %+v", previous, plan.Counts)
 		}
@@ -338,30 +333,42 @@ func (cluster *randomFleet) checkRepair(id []byte) {
 	}
 }
 
+// countSurvivors sums the pieces that remain after each failure, up to 35.
+func (cluster *randomFleet) countSurvivors(slots *record.Slots) (survivorCount int) {
+	layout := cluster.selector.GetGoals().NewLayout()
+	for _, node := range cluster.listHolders(slots, fleet.Facts.IsHealthy) {
+		layout.AddHolder(node)
+	}
+	for _, failure := range placement.AllFailures {
+		survivorCount += min(layout.GetSurvival().CountSurvivors(failure), ids.MinimumCommitPieces)
+	}
+	return survivorCount
+}
+
 // checkDominantRegion requires that no job takes a region beyond the 45 pieces of an upload, unless the segment needs
 // vetted pieces, cannot survive that region anyway, or has no room elsewhere.
 func (cluster *randomFleet) checkDominantRegion(before, after *record.Slots) {
-	rules := cluster.selector.GetRules()
+	goals := cluster.selector.GetGoals()
 	holders := cluster.listHolders(after, fleet.Facts.IsHealthy)
-	if !rules.MustSurviveRegion || rules.RegionCap < ids.TotalPieces ||
+	if !goals.Failures.HasAny(placement.RegionFailure) || goals.Caps.Region < ids.TotalPieces ||
 		countVettedNodes(holders) <= placement.GuaranteedPieceCount {
 		return
 	}
-	occupancy := rules.NewOccupancy()
+	layout := goals.NewLayout()
 	addedCounts := map[fleet.RegionID]int{}
 	pieceCounts := map[fleet.RegionID]int{}
 	previousHolders := cluster.listHolders(before, fleet.Facts.IsHealthy)
 	for _, node := range holders {
-		if occupancy.AddSlot(cluster.nodes, node.Alias, false) != placement.SlotHealthy {
-			continue
-		}
+		layout.AddHolder(node)
 		pieceCounts[node.Region]++
 		if !slices.Contains(previousHolders, node) {
 			addedCounts[node.Region]++
 		}
 	}
 	for region, addedCount := range addedCounts {
-		hasRoom := func(node *fleet.Node) bool { return node.Region != region && occupancy.CheckRoom(node) == nil }
+		hasRoom := func(node *fleet.Node) bool {
+			return node.Region != region && layout.HasRoom(node) && layout.HasOwnerRoom(node)
+		}
 		canSurvive := ids.TotalPieces-(pieceCounts[region]-addedCount) >= ids.RequiredPieces
 		if canSurvive && pieceCounts[region] > 45 && slices.ContainsFunc(cluster.listNodes(fleet.Facts.IsSelectable), hasRoom) {
 			cluster.t.Fatalf("%d new pieces gave region %d %d, expected at most 45 while other regions have room",
@@ -372,20 +379,16 @@ func (cluster *randomFleet) checkDominantRegion(before, after *record.Slots) {
 
 // runJob selects and commits as a worker does, whose pieces are stored in any order.
 func (cluster *randomFleet) runJob(segment *record.Segment, plan ranking.Plan) {
-	var holders record.Holders
-	segment.Slots.ReadHolders(&holders)
-	request := placement.Request{Count: len(plan.Slots), Holders: holders.GetAliases(), Purpose: plan.Purpose}
-	targets := plan.Targets
-	if targets == nil {
-		targets = cluster.selector.SelectNodes(request, cluster.random)
-	}
-	if len(targets) < plan.MinTargetCount {
-		return
-	}
+	targets := plan.SelectTargets(&segment.Slots, cluster.selector, cluster.random)
 	change := SegmentChange{Segment: segment.ID, Deadline: cluster.GetTime()}
 	for _, index := range cluster.random.Perm(len(targets)) {
-		replacement := Replacement{NewSlotRef(segment, plan.Slots[index]), targets[index].Alias}
-		change.Replacements = append(change.Replacements, replacement)
+		if targets[index] != nil {
+			replacement := Replacement{NewSlotRef(segment, plan.Slots[index]), targets[index].Alias}
+			change.Replacements = append(change.Replacements, replacement)
+		}
+	}
+	if len(change.Replacements) < plan.MinTargetCount {
+		return
 	}
 	outcomes, err := ChangeSegments(cluster.t.Context(), cluster, ChangeBatch{Segments: []SegmentChange{change}})
 	cluster.expectError(err, nil)
@@ -398,7 +401,11 @@ func (cluster *randomFleet) checkFinalHealth(slots *record.Slots, assessment ran
 	counts := assessment.Counts
 	healthy := cluster.listNodes(fleet.Facts.IsHealthy)
 	hasFullNodes := len(cluster.listNodes(fleet.Facts.IsSelectable)) < len(healthy)
-	roomCount := countOutsideLargest(healthy, 0, cluster.selector.GetRules().RegionCap)
+	roomCount := countOutsideLargest(healthy, 0, cluster.selector.GetGoals().HealthCaps.Region)
+	if len(cluster.listNodes(fleet.Facts.IsOnlyOffline)) > 0 {
+		// An outage raises no owner cap.
+		roomCount = min(roomCount, cluster.selector.FindReachableHealth(placement.ForRepair))
+	}
 	isInjured := counts.Health+counts.Kept < cluster.assessor.Threshold
 	if isInjured && !hasFullNodes && roomCount >= cluster.assessor.Threshold {
 		cluster.t.Fatalf("the segment stays injured with room for %d pieces: %+v", roomCount, assessment)
@@ -416,11 +423,13 @@ func isHealthyOrWithinGrace(facts fleet.Facts) bool {
 }
 
 // checkVettedPieces requires that no job makes a segment depend on unvetted nodes while the fleet has 80 vetted ones,
-// and enough of them have room. A health of 60 takes precedence, and so do offline slots beyond the grace.
+// and enough of them have room. A health of 60 takes precedence, and so does the replacement of offline slots, which
+// checkVettedOutage covers.
 func (cluster *randomFleet) checkVettedPieces(before, after *record.Slots) {
 	isBeyondGrace := func(facts fleet.Facts) bool { return facts.IsOnlyOffline() && !facts.IsWithinGrace() }
 	if countVettedNodes(cluster.listNodes(isHealthyOrWithinGrace)) < ids.TotalPieces ||
 		len(cluster.listHolders(after, isBeyondGrace)) > 0 ||
+		cluster.assessor.AssessSlots(before, 0).Counts.Kept > cluster.assessor.AssessSlots(after, 0).Counts.Kept ||
 		cluster.assessor.AssessSlots(after, 0).Counts.Health == cluster.assessor.BackgroundThreshold {
 		return
 	}

@@ -14,33 +14,38 @@ import (
 	"github.com/nimbara/nimbara/proto/shardpb"
 )
 
-// upgradeRules replaces the rules that another release has stored, since the next fleet epoch may never come.
-func (maintainer *Maintainer) upgradeRules(ctx context.Context, shard ids.ShardID) {
+// upgradeGoals replaces the goals that another release has stored, since the next fleet epoch may never come.
+func (maintainer *Maintainer) upgradeGoals(ctx context.Context, shard ids.ShardID) {
 	feed := &maintainer.feeds[shard]
-	feed.storedRules.Store(nil) // Another leader may have stored other rules.
+	feed.stored.Store(nil) // Another leader may have stored other goals.
 	// It fails only when the term ends.
 	_ = poll.WaitUntil(ctx, sweepInterval, func() error {
-		if err := maintainer.syncRules(ctx, shard); err != nil || feed.storedRules.Load() != nil {
+		if err := maintainer.syncGoals(ctx, shard); err != nil || feed.stored.Load() != nil {
 			return err
 		}
-		return fmt.Errorf("shard %d lacks the current placement rules", shard)
+		return fmt.Errorf("shard %d lacks the current placement goals", shard)
 	})
 }
 
-// syncRules stores the rules that this program derives in shard. Uploads select their nodes by
-// those rules, so their commits cannot wait for the next poll of upgradeRules.
-func (maintainer *Maintainer) syncRules(ctx context.Context, shard ids.ShardID) error {
+func (feed *fleetFeed) hasStored(expected storedGoals) bool {
+	stored := feed.stored.Load()
+	return stored != nil && *stored == expected
+}
+
+// syncGoals stores the goals that this program derives in shard. Uploads select their nodes by
+// those goals, so their commits cannot wait for the next poll of upgradeGoals.
+func (maintainer *Maintainer) syncGoals(ctx context.Context, shard ids.ShardID) error {
 	feed := &maintainer.feeds[shard]
-	if feed.storedRules.Load() == maintainer.rules.Get() {
+	group := maintainer.groups.GetGroup(shard.Group())
+	if feed.hasStored(storedGoals{maintainer.goals.Get(), group.GetFeatureVersion()}) {
 		return nil
 	}
-	group := maintainer.groups.GetGroup(shard.Group())
 	if err := feed.proposing.Acquire(ctx, 1); err != nil {
 		return err
 	}
 	defer feed.proposing.Release(1)
-	rules := maintainer.rules.Get()
-	if feed.storedRules.Load() == rules {
+	expected := storedGoals{maintainer.goals.Get(), group.GetFeatureVersion()}
+	if feed.hasStored(expected) {
 		return nil
 	}
 	var stored *shardpb.FleetRow
@@ -52,14 +57,14 @@ func (maintainer *Maintainer) syncRules(ctx context.Context, shard ids.ShardID) 
 		return err
 	}
 	if stored.GetEpoch() == 0 {
-		feed.storedRules.Store(rules) // The first fleet delta will carry them.
+		feed.stored.Store(&expected) // The first fleet delta will carry them.
 		return nil
 	}
 	view, _ := maintainer.fleet.GetView()
-	command := newFleetDelta(view, *rules, fleet.Epoch(stored.GetEpoch()))
+	command := newFleetDelta(view, *expected.goals, expected.featureVersion, fleet.Epoch(stored.GetEpoch()))
 	derived := command.GetFleetDelta().GetFleet()
 	if derived.GetEpoch() < stored.GetEpoch() {
-		return nil // The local view is stale, so a later call compares the rules.
+		return nil // The local view is stale, so a later call compares the goals.
 	}
 	stored.SurvivalRulesSince = 0
 	if !proto.Equal(derived, stored) {
@@ -67,6 +72,6 @@ func (maintainer *Maintainer) syncRules(ctx context.Context, shard ids.ShardID) 
 			return err
 		}
 	}
-	feed.storedRules.Store(rules)
+	feed.stored.Store(&expected)
 	return nil
 }

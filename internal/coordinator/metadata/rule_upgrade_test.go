@@ -8,6 +8,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/nimbara/nimbara/internal/base/testcheck"
+	"github.com/nimbara/nimbara/internal/model/feature"
 	"github.com/nimbara/nimbara/internal/model/fleet"
 	"github.com/nimbara/nimbara/internal/model/fleet/fleettest"
 	"github.com/nimbara/nimbara/internal/model/ids"
@@ -65,7 +66,7 @@ func TestSyncFleetReplacesTheRulesOfVersion2WithinTheEpoch(t *testing.T) {
 
 // newSelectorDelta is newFleetDelta for the view and the rules of selector.
 func newSelectorDelta(selector *placement.Selector, since fleet.Epoch) *shardpb.Command {
-	return newFleetDelta(selector.GetView(), selector.GetRules(), since)
+	return newFleetDelta(selector.GetView(), selector.GetGoals(), feature.Latest, since)
 }
 
 type variableFleet struct{ view fleet.View }
@@ -78,26 +79,26 @@ func TestShardGetsTheRulesThatAreDerivedAfterTheirEpoch(t *testing.T) {
 	})
 	source := &variableFleet{fleettest.NewView(3000)}
 	maintainer := NewMaintainer(groups, source, slog.New(slog.DiscardHandler))
-	checkStoredRules := func(rules placement.Rules) {
+	checkStoredGoals := func(goals placement.Goals) {
 		t.Helper()
 		testcheck.RequireNoError(t, maintainer.SyncFleet(t.Context(), 0, source.view.Nodes.GetEpoch()))
 		row, err := readRow[shardpb.FleetRow](groups.GetTestGroup(1).CloneStore(), fleetKey)
 		testcheck.RequireNoError(t, err)
 		row.SurvivalRulesSince = 0
-		if expected := newFleetDelta(source.view, rules, 0).GetFleetDelta().GetFleet(); !proto.Equal(row, expected) {
+		if expected := newFleetDelta(source.view, goals, feature.Latest, 0).GetFleetDelta().GetFleet(); !proto.Equal(row, expected) {
 			t.Fatalf("the shard has %v, expected %v", row, expected)
 		}
 	}
-	earlierRules := placement.NewRules(source.view)
-	checkStoredRules(earlierRules)
+	earlierGoals := placement.NewGoals(source.view)
+	checkStoredGoals(earlierGoals)
 	source.view = fleettest.ModifyNodes(source.view, func(node *fleet.Node) {
 		if node.Alias <= 280 {
 			node.Region = fleet.RegionID(1 + node.Alias%4)
 		}
 	})
-	if placement.NewRules(source.view) == earlierRules {
+	if placement.NewGoals(source.view) == earlierGoals {
 		t.Fatal("the new regions change no rule")
 	}
-	checkStoredRules(earlierRules)
-	checkStoredRules(*maintainer.rules.GetCurrent())
+	checkStoredGoals(earlierGoals)
+	checkStoredGoals(*maintainer.goals.GetCurrent())
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/nimbara/nimbara/internal/model/fleet"
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/model/placement"
+	"github.com/nimbara/nimbara/internal/model/placement/version3"
 	"github.com/nimbara/nimbara/internal/model/record"
 	"github.com/nimbara/nimbara/internal/replication"
 	"github.com/nimbara/nimbara/internal/replication/kv"
@@ -45,7 +46,11 @@ type StateMachine struct {
 	config StateMachineConfig
 	// nodes has only the alias, facts, region, subnet and owner of each node.
 	nodes *fleet.Table
-	rules placement.Rules
+	// goals apply from feature.Version4 on, and rules before.
+	goals placement.Goals
+	rules version3.Rules
+	// layout is the memory of slotEditor.layout.
+	layout placement.Layout
 	// survivalRulesSince and trashLifetime are the fields of shardpb.FleetRow.
 	survivalRulesSince clustertime.Time
 	trashLifetime      time.Duration

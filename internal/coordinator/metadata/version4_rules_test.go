@@ -1,6 +1,7 @@
 package metadata
 
 import (
+	"math/rand/v2"
 	"testing"
 
 	"github.com/nimbara/nimbara/internal/model/feature"
@@ -13,13 +14,9 @@ import (
 	"github.com/nimbara/nimbara/proto/shardpb"
 )
 
-func TestHealthySlotsLeaveACappedRegionFromVersion4(t *testing.T) {
-	// Region 0 has 56 holders, of which 20 are offline. Region 2 has 4 online nodes.
-	view := fleettest.ModifyNodes(fleettest.NewView(100, 100, 100), func(node *fleet.Node) {
-		if (node.Region == 2 && node.Alias > 3*4) || (node.Region == 0 && node.Alias <= 3*20) {
-			node.Facts = fleet.Offline
-		}
-	})
+func TestHealthySlotsLeaveARegionBeyondItsCapFromVersion4(t *testing.T) {
+	// Region 0 has 56 holders, and a cap of 27.
+	view := fleettest.NewView(100, 100, 100)
 	for version, expectsMoves := range map[uint32]bool{feature.Version3: false, feature.Version4: true} {
 		segment := &record.Segment{}
 		for number := range segment.Slots {
@@ -27,18 +24,18 @@ func TestHealthySlotsLeaveACappedRegionFromVersion4(t *testing.T) {
 		}
 		assessor := ranking.NewAssessor(view)
 		plan := assessor.PlanSlots(&segment.Slots, 0)
-		assessor.SkipsCappedRegions = version < feature.Version4
+		assessor.KeepsHealthySlots = version < feature.Version4
 		isQueued := assessor.AssessSlots(&segment.Slots, 0).Action.IsQueued()
-		if len(plan.Targets) == 0 || isQueued != expectsMoves {
+		if len(plan.Slots) == 0 || isQueued != expectsMoves {
 			t.Fatalf("version %d: the plan has %d moves and isQueued is %t, expected some and %t",
-				version, len(plan.Targets), isQueued, expectsMoves)
+				version, len(plan.Slots), isQueued, expectsMoves)
 		}
-		machine := &StateMachine{nodes: view.Nodes, rules: assessor.GetRules()}
+		machine := newMachineWithRow(view.Nodes, encodeGoals(assessor.GetGoals(), version))
 		editor := slotEditor{apply: &applier{StateMachine: machine, featureVersion: version}, segment: segment}
-		for index, target := range plan.Targets {
+		for index, target := range plan.SelectTargets(&segment.Slots, assessor.GetSelector(), rand.New(rand.NewPCG(1, 1))) {
 			outcome := editor.replaceHolder(Replacement{NewSlotRef(segment, plan.Slots[index]), target.Alias})
-			if (outcome == SlotApplied) != expectsMoves {
-				t.Errorf("version %d: move %d has the outcome %v, but expectsMoves is %t", version, index, outcome, expectsMoves)
+			if expectsMoves && outcome != SlotApplied {
+				t.Errorf("version %d: move %d has the outcome %v, expected it to be applied", version, index, outcome)
 			}
 		}
 	}

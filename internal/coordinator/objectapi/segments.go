@@ -170,20 +170,11 @@ func (server *Server) encodeNewSegment(
 // checkSurvival precedes the shard's own check, whose rejection would be final for the ticket. After this
 // refusal, an uploader that has counted invalid receipts can commit again with more.
 func (server *Server) checkSurvival(segment *record.Segment) error {
-	nodes := server.holders.getTable().nodes
-	occupancy := server.selectors.getWholeFleet().GetRules().NewOccupancy()
-	var excessNodes []*fleet.Node
-	for _, slot := range segment.Slots {
-		switch node := nodes.GetNode(slot.Alias); {
-		case node == nil || !node.Facts.IsHealthy():
-		case occupancy.CheckRoom(node) != nil:
-			excessNodes = append(excessNodes, node)
-		default:
-			occupancy.AddHolder(node)
-		}
-	}
-	occupancy.AddWaivedHolders(excessNodes)
-	return occupancy.CheckSurvival()
+	var holders record.Holders
+	segment.Slots.ReadHolders(&holders)
+	layout := server.selectors.getWholeFleet().GetGoals().NewLayout()
+	layout.AddHealthyHolders(server.holders.getTable().nodes, holders.GetAliases())
+	return layout.CheckUpload()
 }
 
 // verifyContent verifies the content of an object or a part of at most maxSize bytes.

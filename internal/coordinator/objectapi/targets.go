@@ -21,7 +21,7 @@ const (
 	targetGroupPeriod = 10 * time.Second
 	// targetGroupDomain starts the input of the MAC with a byte that is no ticketKind.
 	targetGroupDomain = "\x00target group"
-	// minTargetsWithoutRegions is the uploaders' quorum. With fewer, the suspected regions are worth a try.
+	// minTargetsWithoutRegions is the uploaders' quorum. Without a spare target, the suspected regions are worth a try.
 	minTargetsWithoutRegions = 60
 	// maxSuspectedRegions bounds the work for one request.
 	maxSuspectedRegions = 16
@@ -41,7 +41,7 @@ func (server *Server) selectUploadTargets(
 		}
 		if regions := convertRegions(request.GetSuspectedRegions()); len(regions) > 0 {
 			upload, err := restricted.WithoutRegions(regions).SelectForUpload(random)
-			if err == nil && len(upload.Nodes) >= minTargetsWithoutRegions {
+			if err == nil && len(upload.Nodes) > minTargetsWithoutRegions {
 				return upload, nil
 			}
 		}

@@ -2,126 +2,118 @@ package placement
 
 import (
 	"math/rand/v2"
+	"sync"
 
 	"github.com/nimbara/nimbara/internal/model/fleet"
 )
 
-// drawsPerNode bounds rejection sampling. A pool that needs more has few candidates left,
-// and a scan finds those sooner.
-const drawsPerNode = 8
-
 type candidate struct {
 	location
 	node *fleet.Node
-	// subnetRegionCount is the number of regions whose pools of the same tier have a group of the
-	// node's subnet, or 0 if the subnet rule is off.
-	subnetRegionCount int32
 }
 
-// pool is an immutable set of selectable nodes.
-type pool struct {
-	// candidates of one group are adjacent. A group is a subnet, or a single node
-	// if the subnet rule is off.
+// sharedSubnet has the candidates of a pool in a subnet with several selectable nodes.
+type sharedSubnet struct {
 	candidates []candidate
-	// groupStarts has the index of each group's first candidate, then
-	// len(candidates). It is nil if every group has one candidate.
-	groupStarts []int32
+	// poolCount is the number of the tier's pools that have a candidate of the subnet.
+	poolCount *int
 }
 
-func (pool *pool) addNode(node *fleet.Node) {
-	pool.candidates = append(pool.candidates, candidate{location: getLocation(node), node: node})
+// pool is a set of selectable nodes. It is immutable once its selector is built.
+type pool struct {
+	// singles are the only selectable nodes of their subnets.
+	singles []candidate
+	subnets []sharedSubnet
+
+	groupOnce   sync.Once
+	ownerGroups [][]*candidate
 }
 
-// groupBySubnet reorders the candidates with a counting sort.
-func (pool *pool) groupBySubnet() {
-	groupBySubnet := make(map[fleet.SubnetID]int32, len(pool.candidates))
-	groupByCandidate := make([]int32, len(pool.candidates))
-	var groupEnds []int32
-	for index, member := range pool.candidates {
-		group, found := groupBySubnet[member.subnet]
-		if !found {
-			group = int32(len(groupEnds))
-			groupBySubnet[member.subnet] = group
-			groupEnds = append(groupEnds, 0)
-		}
-		groupByCandidate[index] = group
-		groupEnds[group]++
-	}
-	if len(groupEnds) == len(pool.candidates) {
-		return
-	}
-	for group := 1; group < len(groupEnds); group++ {
-		groupEnds[group] += groupEnds[group-1]
-	}
-	// Filling each group backward turns its end index into its start index.
-	sorted := make([]candidate, len(pool.candidates))
-	for index, group := range groupByCandidate {
-		groupEnds[group]--
-		sorted[groupEnds[group]] = pool.candidates[index]
-	}
-	pool.candidates = sorted
-	pool.groupStarts = append(groupEnds, int32(len(sorted)))
-}
+func (pool *pool) getSubnetCount() int { return len(pool.singles) + len(pool.subnets) }
 
-func (pool *pool) getGroupCount() int {
-	if pool.groupStarts == nil {
-		return len(pool.candidates)
-	}
-	return len(pool.groupStarts) - 1
-}
-
-func (pool *pool) getGroup(index int) []candidate {
-	if pool.groupStarts == nil {
-		return pool.candidates[index : index+1]
-	}
-	return pool.candidates[pool.groupStarts[index]:pool.groupStarts[index+1]]
-}
-
-// groupPoolsBySubnet prepares the pools of one tier for the subnet rule.
-func groupPoolsBySubnet(regions []regionPools, poolTier tier) {
-	candidateCount := 0
-	for index := range regions {
-		candidateCount += len(regions[index].pools[poolTier].candidates)
-	}
-	regionCounts := make(map[fleet.SubnetID]int32, candidateCount)
-	for index := range regions {
-		pool := &regions[index].pools[poolTier]
-		pool.groupBySubnet()
-		for group := range pool.getGroupCount() {
-			regionCounts[pool.getGroup(group)[0].subnet]++
-		}
-	}
-	for index := range regions {
-		candidates := regions[index].pools[poolTier].candidates
-		for member := range candidates {
-			candidates[member].subnetRegionCount = regionCounts[candidates[member].subnet]
-		}
-	}
-}
-
-// drawCandidate picks a group uniformly and then a member, so that starting more nodes in one
+// drawCandidate picks a subnet uniformly and then a member, so that starting more nodes in one
 // subnet attracts no more pieces. For the same reason, it may return nil instead of a member of
 // a subnet that spans regions.
 func (pool *pool) drawCandidate(random *rand.Rand) *candidate {
-	group := pool.getGroup(random.IntN(pool.getGroupCount()))
-	member := &group[0]
-	if len(group) > 1 {
-		member = &group[random.IntN(len(group))]
+	index := random.IntN(pool.getSubnetCount())
+	if index < len(pool.singles) {
+		return &pool.singles[index]
 	}
-	if member.subnetRegionCount > 1 && random.Int32N(member.subnetRegionCount) != 0 {
+	subnet := &pool.subnets[index-len(pool.singles)]
+	if random.IntN(*subnet.poolCount) != 0 {
 		return nil
 	}
-	return member
+	return &subnet.candidates[random.IntN(len(subnet.candidates))]
+}
+
+// getOwnerGroups returns all candidates, grouped by owner. Only a pool with few usable candidates needs them.
+func (pool *pool) getOwnerGroups() [][]*candidate {
+	pool.groupOnce.Do(func() {
+		groupIndexes := map[uint64]int32{}
+		addCandidates := func(candidates []candidate) {
+			for index := range candidates {
+				groupIndex := int(internKey(groupIndexes, candidates[index].owner))
+				if groupIndex == len(pool.ownerGroups) {
+					pool.ownerGroups = append(pool.ownerGroups, nil)
+				}
+				pool.ownerGroups[groupIndex] = append(pool.ownerGroups[groupIndex], &candidates[index])
+			}
+		}
+		addCandidates(pool.singles)
+		for _, subnet := range pool.subnets {
+			addCandidates(subnet.candidates)
+		}
+	})
+	return pool.ownerGroups
+}
+
+// poolBuilder adds the candidates of shared subnets to pools.
+type poolBuilder struct {
+	subnetIndexes map[poolSubnet]int
+	poolCounts    map[tierSubnet]*int
+}
+
+type poolSubnet struct {
+	pool   *pool
+	subnet uint64
+}
+
+type tierSubnet struct {
+	tier   tier
+	subnet uint64
+}
+
+func newPoolBuilder() *poolBuilder {
+	return &poolBuilder{subnetIndexes: map[poolSubnet]int{}, poolCounts: map[tierSubnet]*int{}}
+}
+
+func (builder *poolBuilder) addCandidate(target *pool, poolTier tier, member candidate, isSubnetShared bool) {
+	if !isSubnetShared {
+		target.singles = append(target.singles, member)
+		return
+	}
+	index, found := builder.subnetIndexes[poolSubnet{target, member.subnet}]
+	if !found {
+		key := tierSubnet{poolTier, member.subnet}
+		if builder.poolCounts[key] == nil {
+			builder.poolCounts[key] = new(int)
+		}
+		*builder.poolCounts[key]++
+		index = len(target.subnets)
+		builder.subnetIndexes[poolSubnet{target, member.subnet}] = index
+		target.subnets = append(target.subnets, sharedSubnet{poolCount: builder.poolCounts[key]})
+	}
+	target.subnets[index].candidates = append(target.subnets[index].candidates, member)
 }
 
 // DrawPeer returns nil or a node of the same region and tier as node, with the probabilities of SelectNodes. A
 // piece that goes to the peer instead uses the repair reserve and the unvetted share only if it would on node.
 func (selector *Selector) DrawPeer(node *fleet.Node, random *rand.Rand) *fleet.Node {
-	nodeTier := getTier(node, fleet.NewReserve(selector.view.Settings))
+	nodeTier := getTier(node, selector.reserve)
 	for index := range selector.regions {
 		region := &selector.regions[index]
 		peers := &region.pools[nodeTier]
-		if region.id != node.Region || len(peers.candidates) == 0 {
+		if region.id != node.Region || peers.getSubnetCount() == 0 {
 			continue
 		}
 		if peer := peers.drawCandidate(random); peer != nil {
@@ -129,18 +121,4 @@ func (selector *Selector) DrawPeer(node *fleet.Node, random *rand.Rand) *fleet.N
 		}
 	}
 	return nil
-}
-
-// drawCoprime returns a number in [1, modulus] that is coprime to modulus.
-func drawCoprime(modulus int, random *rand.Rand) int {
-	for {
-		value := 1 + random.IntN(modulus)
-		divisor, remainder := modulus, value
-		for remainder != 0 {
-			divisor, remainder = remainder, divisor%remainder
-		}
-		if divisor == 1 {
-			return value
-		}
-	}
 }

@@ -7,6 +7,9 @@ import (
 	"github.com/nimbara/nimbara/internal/model/fleet"
 )
 
+// fibonacciMultiplier is 2^64 divided by the golden ratio.
+const fibonacciMultiplier = 0x9e3779b97f4a7c15
+
 // ringBucketBits gives selectNearest about 20 nodes to sort in a fleet of 20,000.
 const ringBucketBits = 10
 

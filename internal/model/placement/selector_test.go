@@ -33,20 +33,6 @@ func newView(nodeCount, regionCount int, modifyNode func(index int, node *fleet.
 
 func newRandom() *rand.Rand { return rand.New(rand.NewPCG(1, 2)) }
 
-// hasRoom is the reference for Occupancy.
-func hasRoom(rules Rules, listed []ids.NodeAlias, healthy []*fleet.Node, candidate *fleet.Node) bool {
-	regionCount := 0
-	for _, holder := range healthy {
-		if rules.DistinctSubnets && holder.Subnet == candidate.Subnet {
-			return false
-		}
-		if holder.Region == candidate.Region {
-			regionCount++
-		}
-	}
-	return regionCount < rules.RegionCap && !slices.Contains(listed, candidate.Alias)
-}
-
 func TestSelectionIsValidAndMaximal(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		random := rand.New(rand.NewPCG(rapid.Uint64().Draw(t, "seed"), 0))
@@ -75,38 +61,32 @@ func TestSelectionIsValidAndMaximal(t *testing.T) {
 		if random.IntN(2) == 0 {
 			selector = NewSelector(view).NewRandomSubset(random.IntN(2*nodeCount), random.Uint64())
 		}
-		rules := selector.GetRules()
-
-		listed, occupancy := slices.Concat(request.Holders, request.Excluded), rules.NewOccupancy()
-		var healthy []*fleet.Node
-		for index, alias := range listed {
-			isLost := index >= len(request.Holders)
-			occupancy.AddSlot(view.Nodes, alias, isLost)
-			if !isLost && view.Nodes.GetFacts(alias).IsHealthy() &&
-				hasRoom(rules, nil, healthy, view.Nodes.GetNode(alias)) {
-				healthy = append(healthy, view.Nodes.GetNode(alias))
-			}
-		}
+		listed := slices.Concat(request.Holders, request.Excluded)
+		layout := selector.goals.NewLayout()
+		layout.AddHealthyHolders(view.Nodes, request.Holders)
 		selected := selector.SelectNodes(request, random)
 		if len(selected) > request.Count {
 			t.Fatalf("selected %d nodes, expected at most %d", len(selected), request.Count)
 		}
-		for _, node := range selected {
-			if !node.Facts.IsSelectable() || !hasRoom(rules, listed, healthy, node) ||
-				occupancy.CheckRoom(node) != nil {
-				t.Fatalf("selected node %+v violates %+v", node, rules)
-			}
-			occupancy.AddHolder(node)
-			listed, healthy = append(listed, node.Alias), append(healthy, node)
+		isUsable := func(node *fleet.Node) bool {
+			return node.Facts.IsSelectable() && layout.HasRoom(node) && !slices.Contains(listed, node.Alias)
 		}
+		for _, node := range selected {
+			if !isUsable(node) {
+				t.Fatalf("selected node %+v, which adds no piece", node)
+			}
+			layout.AddHolder(node)
+		}
+		health := layout.GetHealth(selector.goals.Caps)
 		for node := range view.Nodes.AllNodes() {
-			expected := hasRoom(rules, listed, healthy, node)
-			if err := occupancy.CheckRoom(node); (err == nil) != expected {
-				t.Fatalf("CheckRoom(%+v) returned %v, expected room: %t", node, err, expected)
+			if len(selected) == request.Count || !isUsable(node) {
+				continue
 			}
-			if expected && node.Facts.IsSelectable() && len(selected) < request.Count {
-				t.Fatalf("selected %d of %d nodes although node %+v has room", len(selected), request.Count, node)
+			layout.AddHolder(node)
+			if layout.GetHealth(selector.goals.Caps) > health || layout.pieceCount <= selector.goals.SettledHealth {
+				t.Fatalf("selected %d of %d nodes although node %+v is useful", len(selected), request.Count, node)
 			}
+			layout.RemoveHolder(node)
 		}
 	})
 }
@@ -128,10 +108,10 @@ func TestRegionCapRelaxesWithUsableRegions(t *testing.T) {
 	for usableCount, expected := range []int{14, 20, 20, 20, 20, 16, 14, 14} {
 		view := newView(140, 7, func(_ int, node *fleet.Node) {
 			if int(node.Region) >= usableCount {
-				node.Facts = fleet.Offline
+				node.Facts = fleet.OfflineBeyondEveryGrace
 			}
 		})
-		if actual := NewRules(view).RegionCap; actual != expected {
+		if actual := NewGoals(view).Caps.Region; actual != expected {
 			t.Errorf("region cap with %d usable regions is %d, expected %d", usableCount, actual, expected)
 		}
 	}
@@ -139,10 +119,11 @@ func TestRegionCapRelaxesWithUsableRegions(t *testing.T) {
 
 // measureShare returns the fraction of selected nodes with an alias up to lastAlias.
 func measureShare(selector *Selector, count int, lastAlias ids.NodeAlias) float64 {
-	const pieceCount = 200_000
+	const pieceCount = 80_000
 	random, matchCount := newRandom(), 0
 	for range pieceCount / count {
-		for _, node := range selector.SelectNodes(Request{Count: count}, random) {
+		holders := listAliases(selector.SelectNodes(Request{Count: min(ids.TotalPieces-count, 40)}, random))
+		for _, node := range selector.SelectNodes(Request{Count: count, Holders: holders}, random) {
 			if node.Alias <= lastAlias {
 				matchCount++
 			}

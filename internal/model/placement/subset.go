@@ -1,9 +1,11 @@
 package placement
 
 import (
-	"slices"
+	"cmp"
+	"math/bits"
 
 	"github.com/nimbara/nimbara/internal/model/fleet"
+	"github.com/nimbara/nimbara/internal/model/ids"
 )
 
 // NewRotatingSubset returns a selector that draws from size nodes. It uses the
@@ -24,34 +26,52 @@ func (selector *Selector) ListRing(seed uint64, phase float64) []*fleet.Node {
 	return newRing(seed, phase).sortNodes(selector.nodes)
 }
 
-// NewRandomSubset returns a selector that draws from size nodes, which seed determines.
-// It uses the remaining nodes only for a segment that the subset cannot complete.
+// NewRandomSubset returns a selector that draws from size nodes, which seed determines. Its cost is proportional to size,
+// and a change of the view changes few of them. It uses the remaining nodes only for a segment that the subset cannot
+// complete.
 //
 // Under the subnet rule, the subset has at most one node of a subnet, and a subnet with
 // many nodes is in no more subsets than a subnet with one.
 func (selector *Selector) NewRandomSubset(size int, seed uint64) *Selector {
-	if !selector.rules.DistinctSubnets || size >= len(selector.nodes) {
-		return selector.NewRotatingSubset(size, seed, 0)
+	if size >= len(selector.nodes) {
+		return selector
 	}
-	// The second seed makes a subnet's position independent of the choice of its node.
-	seenSubnets := make(map[fleet.SubnetID]bool, len(selector.nodes))
-	shuffled := newRing(mixBits(seed), 0).sortNodes(selector.nodes)
-	representatives := slices.DeleteFunc(shuffled, func(node *fleet.Node) bool {
-		isSeen := seenSubnets[node.Subnet]
-		seenSubnets[node.Subnet] = true
-		return isSeen
-	})
-	return selector.restrictTo(newRing(seed, 0).selectNearest(representatives, size))
+	nodes := make([]*fleet.Node, 0, max(size, 0))
+	aliasBits := bits.Len(uint(len(selector.subnetPositions)))
+	for index := uint64(0); index < 1<<aliasBits && len(nodes) < size; index++ {
+		alias := permuteBits(index, aliasBits, seed)
+		if alias >= uint64(len(selector.subnetPositions)) || selector.subnetPositions[alias].size == 0 {
+			continue
+		}
+		position := selector.subnetPositions[alias]
+		node := selector.view.Nodes.GetNode(ids.NodeAlias(alias))
+		if mixBits(seed^uint64(node.Subnet))%uint64(position.size) == uint64(position.rank) {
+			nodes = append(nodes, node)
+		}
+	}
+	return selector.restrictTo(nodes)
+}
+
+// permuteBits is a pseudorandom permutation of the numbers with bitCount bits. Each of its steps is a bijection.
+func permuteBits(value uint64, bitCount int, seed uint64) uint64 {
+	mask := uint64(1)<<bitCount - 1
+	for range 3 {
+		seed = mixBits(seed + fibonacciMultiplier)
+		value = (value*(seed|1) + seed>>32) & mask
+		value ^= value >> ((bitCount + 1) / 2)
+	}
+	return value
 }
 
 func (selector *Selector) restrictTo(nodes []*fleet.Node) *Selector {
-	subset := &Selector{
-		view: selector.view, rules: selector.rules, nodes: nodes, vettedCount: selector.vettedCount, parent: selector,
-	}
+	subset := *selector
+	subset.nodes = nodes
+	subset.parent = cmp.Or(selector.parent, selector)
+	subset.regions = make([]regionPools, len(selector.regions))
 	for index := range selector.regions {
-		region := &selector.regions[index]
-		subset.regions = append(subset.regions, regionPools{id: region.id, pieceCost: region.pieceCost})
+		subset.regions[index].id = selector.regions[index].id
+		subset.regions[index].pieceCost = selector.regions[index].pieceCost
 	}
 	subset.buildPools()
-	return subset
+	return &subset
 }

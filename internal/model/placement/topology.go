@@ -3,13 +3,12 @@ package placement
 import (
 	"slices"
 
-	"github.com/nimbara/nimbara/internal/model/fleet"
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/model/settings"
 )
 
 const (
-	// maxLoadFactor is the multiple of the mean load that the caps may expect of a node.
+	// maxLoadFactor is the load limit: the multiple of the mean load that the caps may expect of a node.
 	// Without it, a few nodes in small regions would each need a piece of every segment.
 	maxLoadFactor = 3
 	// unitsPerNode is the part of a segment that one node can hold. See topology.unitsPerPiece.
@@ -19,95 +18,69 @@ const (
 	minUsableRegionPieces = 5
 )
 
-// topology counts the healthy nodes of a fleet, full or not, by failure domain. Under the
-// subnet rule, it has one node of each subnet.
+// topology counts one node of each subnet by failure domain.
 type topology struct {
+	domains   *Domains
+	classes   nodeClasses
 	nodeCount int
-	// nodeCounts and unownedCounts are indexed by region.
-	nodeCounts    []int
-	unownedCounts []int
-	ownedNodes    []*fleet.Node
-	vettedCount   int
-	// registeredVettedCount is vettedCount with the nodes that are unhealthy, but have not left permanently.
-	registeredVettedCount int
-	// vettedNodes has every vetted node that has not left permanently, so that an outage lowers no cap.
-	vettedNodes []*fleet.Node
-	// vettedTargets has every vetted node that can take an upload.
-	vettedTargets []*fleet.Node
-	// healthyNodes has the nodes of nodeCount, and uploadTargets one node of each subnet that can take an upload.
-	healthyNodes, uploadTargets []*fleet.Node
+	// regionSizes is indexed by region.
+	regionSizes []int
+	owners      ownerSizes
 	// unitsPerPiece expresses fractions of a piece in integers, so that every process derives
-	// the same rules. It is unitsPerNode in a small fleet, where each node can hold a piece of
+	// the same goals. It is unitsPerNode in a small fleet, where each node can hold a piece of
 	// every segment.
 	unitsPerPiece int
 }
 
-// subnetUse records which lists of a topology have a node of one subnet.
-type subnetUse struct{ hasHealthyNode, hasUploadTarget, hasVettedNode bool }
-
-func newTopology(view fleet.View) *topology {
-	result := &topology{nodeCounts: []int{0}, unownedCounts: []int{0}}
-	var seenSubnets map[fleet.SubnetID]subnetUse
-	if settings.PlacementDistinctSubnets.Get(view.Settings) {
-		seenSubnets = make(map[fleet.SubnetID]subnetUse, view.Nodes.GetAliasLimit())
+// newTopology returns the topology of the nodes that have all of classes.
+func (domains *Domains) newTopology(classes nodeClasses) *topology {
+	result := &topology{
+		domains: domains, classes: classes, regionSizes: make([]int, domains.regionCount),
+		owners: make(ownerSizes, domains.OwnerCount),
 	}
-	reserve := fleet.NewReserve(view.Settings)
-	for node := range view.Nodes.AllNodes() {
-		use := seenSubnets[node.Subnet]
-		if !node.Facts.IsFinal() && !node.Facts.HasAny(fleet.Unvetted) {
-			result.vettedNodes = append(result.vettedNodes, node)
-			if !use.hasVettedNode {
-				use.hasVettedNode = true
-				result.registeredVettedCount++
-			}
-		}
-		if node.Facts.IsSelectable() && getTier(node, reserve) == tierVetted {
-			result.vettedTargets = append(result.vettedTargets, node)
-		}
-		if !use.hasHealthyNode && node.Facts.IsHealthy() {
-			use.hasHealthyNode = true
-			result.addNode(node)
-		}
-		if !use.hasUploadTarget && node.Facts.IsSelectable() && !reserve.IsReached(node.Space) {
-			use.hasUploadTarget = true
-			result.uploadTargets = append(result.uploadTargets, node)
-		}
-		if seenSubnets != nil {
-			seenSubnets[node.Subnet] = use
-		}
+	for node := range result.allNodes {
+		result.nodeCount++
+		result.regionSizes[node.region]++
+		result.owners[node.OwnerIndex]++
 	}
 	result.unitsPerPiece = max(result.nodeCount, unitsPerNode)
 	return result
 }
 
-func (topology *topology) addNode(node *fleet.Node) {
-	for len(topology.nodeCounts) <= int(node.Region) {
-		topology.nodeCounts = append(topology.nodeCounts, 0)
-		topology.unownedCounts = append(topology.unownedCounts, 0)
-	}
-	topology.nodeCount++
-	topology.healthyNodes = append(topology.healthyNodes, node)
-	topology.nodeCounts[node.Region]++
-	if node.Owner == fleet.NoOwner {
-		topology.unownedCounts[node.Region]++
-	} else {
-		topology.ownedNodes = append(topology.ownedNodes, node)
-	}
-	if !node.Facts.HasAny(fleet.Unvetted) {
-		topology.vettedCount++
+func (topology *topology) allNodes(yield func(NodeDomains) bool) {
+	isSubnetCounted := make([]bool, topology.domains.SubnetCount)
+	for _, node := range topology.domains.Nodes {
+		if node.classes&topology.classes != topology.classes || isSubnetCounted[node.SubnetIndex] {
+			continue
+		}
+		isSubnetCounted[node.SubnetIndex] = true
+		if !yield(node) {
+			return
+		}
 	}
 }
 
-// getRegionWeight returns the number to which the region's share of a segment is proportional.
-func (topology *topology) getRegionWeight(region fleet.RegionID) float64 {
-	if int(region) >= len(topology.nodeCounts) {
-		return 1
+// countOutsideOwners counts the nodes outside the largest region.
+func (topology *topology) countOutsideOwners() ownerSizes {
+	sizes := make(ownerSizes, len(topology.owners))
+	largestRegion := slices.Index(topology.regionSizes, slices.Max(topology.regionSizes))
+	for node := range topology.allNodes {
+		if int(node.region) != largestRegion {
+			sizes[node.OwnerIndex]++
+		}
 	}
-	return float64(max(topology.nodeCounts[region], 1))
+	return sizes
+}
+
+// hasDominantRegion reports whether the other regions are too small to let every segment survive the largest within
+// the load limit.
+func (topology *topology) hasDominantRegion(regionCap int) bool {
+	return topology.countUsableRegions() < minRegionCount ||
+		topology.countPiecesWithoutLargest(1, regionCap) < ids.MinimumCommitPieces
 }
 
 func (topology *topology) countUsableRegions() (regionCount int) {
-	for _, nodeCount := range topology.nodeCounts {
+	for _, nodeCount := range topology.regionSizes {
 		if nodeCount*unitsPerNode >= minUsableRegionPieces*topology.unitsPerPiece {
 			regionCount++
 		}
@@ -116,7 +89,7 @@ func (topology *topology) countUsableRegions() (regionCount int) {
 }
 
 func (topology *topology) countRegions() (regionCount int) {
-	for _, nodeCount := range topology.nodeCounts {
+	for _, nodeCount := range topology.regionSizes {
 		if nodeCount > 0 {
 			regionCount++
 		}
@@ -124,98 +97,118 @@ func (topology *topology) countRegions() (regionCount int) {
 	return regionCount
 }
 
-// canSurviveRegion reports whether the fleet has enough regions, and the nodes of an upload outside the largest.
-func (topology *topology) canSurviveRegion() bool {
-	outsideCount := topology.nodeCount - slices.Max(topology.nodeCounts)
-	return topology.countRegions() >= minRegionCountForSurvival && outsideCount >= ids.MinimumCommitPieces
+// getNextCap returns the lowest even split of a segment that exceeds domainCap. Caps change in
+// these steps, so that a few nodes that join or leave change none.
+func getNextCap(domainCap int) int {
+	domainCount := max((ids.TotalPieces-1)/domainCap, 1)
+	return (ids.TotalPieces + domainCount - 1) / domainCount
 }
 
-// canSurviveUnvetted reports whether the fleet has enough vetted nodes, and the nodes of an upload among them. An
-// outage of a few must not end the rule, because no repair adds vetted pieces to a segment that has no free slot.
-func (topology *topology) canSurviveUnvetted() bool {
-	return topology.registeredVettedCount >= ids.TotalPieces && topology.vettedCount >= ids.MinimumCommitPieces
-}
-
-// hasDominantRegion reports whether the other regions are too small to let every segment survive the largest within
-// maxLoadFactor.
-func (topology *topology) hasDominantRegion(regionCap int) bool {
-	return topology.countUsableRegions() < minRegionCountForSurvival ||
-		topology.countPiecesWithoutLargest(1, regionCap) < ids.MinimumCommitPieces
-}
-
-// displacesVettedNodes reports whether the fleet has enough vetted nodes, but ownerCap lets them hold too few pieces.
-// As excess slots, those pieces would leave a segment too few others to reach the settled health.
-func (topology *topology) displacesVettedNodes(ownerCap int) bool {
-	rules := Rules{RegionCap: ids.TotalPieces, OwnerCap: ownerCap}
-	isDisplaced := func(nodes []*fleet.Node) bool {
-		return len(nodes) >= ids.MinimumCommitPieces && !hasRoomForUpload(nodes, rules)
-	}
-	// Without room on other nodes, a higher cap would give whole segments to the last owner with free space.
-	areTargetsDisplaced := isDisplaced(topology.vettedTargets) && hasRoomForUpload(topology.uploadTargets, rules)
-	return len(topology.vettedNodes) >= ids.TotalPieces && (isDisplaced(topology.vettedNodes) || areTargetsDisplaced)
-}
-
-func hasRoomForUpload(nodes []*fleet.Node, rules Rules) bool {
-	occupancy := rules.NewOccupancy()
-	for _, node := range nodes {
-		if occupancy.CheckRoom(node) == nil {
-			occupancy.AddHolder(node)
+// findRegionCap returns the lowest cap, from placement.region_cap on, under which the nodes hold a complete segment.
+// Fewer pieces suffice if the regions are numerous enough for the cap but too small, or if the alternative is no cap.
+func (topology *topology) findRegionCap(values settings.Values) int {
+	completeCount := topology.countPiecesWithoutLargest(0, ids.TotalPieces)
+	for regionCap := settings.PlacementRegionCap.Get(values); ; regionCap = getNextCap(regionCap) {
+		requiredCount := completeCount
+		if topology.countUsableRegions()*regionCap >= ids.TotalPieces {
+			requiredCount = min(completeCount, settings.GetMinRestoredHealth(values))
 		}
-		if occupancy.healthyCount == ids.MinimumCommitPieces {
-			return true
+		isLastUsefulCap := getNextCap(regionCap) == ids.TotalPieces && topology.countRegions() >= minRegionCount &&
+			topology.countPiecesWithoutLargest(1, regionCap) >= ids.MinimumCommitPieces
+		if isLastUsefulCap || topology.countPiecesWithoutLargest(0, regionCap) >= requiredCount {
+			return regionCap
 		}
 	}
-	return false
 }
 
-// getUnits returns the part of a segment that nodeCount nodes of one region can hold.
-func (topology *topology) getUnits(nodeCount, regionCap int) int {
-	return min(nodeCount*unitsPerNode, regionCap*topology.unitsPerPiece)
-}
-
-func (topology *topology) sumUnits(nodeCounts []int, regionCap int) (units int) {
-	for _, nodeCount := range nodeCounts {
-		units += topology.getUnits(nodeCount, regionCap)
+// findOwnerCap returns the lowest cap, from placement.owner_cap on, under which a segment is as complete as regionCap
+// allows.
+func (topology *topology) findOwnerCap(values settings.Values, regionCap int) int {
+	ownerCap := settings.PlacementOwnerCap.Get(values)
+	reachableCount := topology.countPiecesWithoutLargest(0, regionCap)
+	for ownerCap < ids.TotalPieces && topology.countPiecesWithinCaps(Caps{regionCap, ownerCap}) < reachableCount {
+		ownerCap = getNextCap(ownerCap)
 	}
-	return units
+	return ownerCap
 }
 
-func (topology *topology) convertToPieces(units int) int {
+// countPiecesWithoutLargest returns the health that segments can reach under regionCap and the load limit, without the
+// lostCount largest regions.
+func (topology *topology) countPiecesWithoutLargest(lostCount, regionCap int) int {
+	ascending := slices.Sorted(slices.Values(topology.regionSizes))
+	units := 0
+	for _, nodeCount := range ascending[:max(len(ascending)-lostCount, 0)] {
+		units += min(nodeCount*unitsPerNode, regionCap*topology.unitsPerPiece)
+	}
 	return min(units/topology.unitsPerPiece, ids.TotalPieces)
 }
 
-// countPieces returns the health that segments can reach under regionCap.
-func (topology *topology) countPieces(regionCap int) int {
-	return topology.convertToPieces(topology.sumUnits(topology.nodeCounts, regionCap))
-}
-
-// countPiecesWithoutLargest is countPieces without the lostCount largest regions.
-func (topology *topology) countPiecesWithoutLargest(lostCount, regionCap int) int {
-	ascending := slices.Sorted(slices.Values(topology.nodeCounts))
-	remaining := ascending[:max(len(ascending)-lostCount, 0)]
-	return topology.convertToPieces(topology.sumUnits(remaining, regionCap))
-}
-
-// countPiecesWithOwnerCap returns a health that segments can reach under both caps. It assigns
-// the pieces greedily, so a higher one may exist. With an ownerCap of ids.TotalPieces, it equals
-// countPieces.
-func (topology *topology) countPiecesWithOwnerCap(regionCap, ownerCap int) int {
-	totalUnits := topology.sumUnits(topology.unownedCounts, regionCap)
-	regionUnits := make([]int, len(topology.unownedCounts))
-	for region, nodeCount := range topology.unownedCounts {
-		regionUnits[region] = topology.getUnits(nodeCount, regionCap)
-	}
-	ownerUnits := map[fleet.OwnerID]int{}
-	for _, node := range topology.ownedNodes {
-		if topology.convertToPieces(totalUnits) == ids.TotalPieces {
-			break
+// countPiecesWithinCaps returns a health that segments can reach under caps and the load limit. It assigns the pieces
+// greedily, so a higher one may exist.
+func (topology *topology) countPiecesWithinCaps(caps Caps) int {
+	regionUnits := make([]int, len(topology.regionSizes))
+	ownerUnits := make([]int, len(topology.owners))
+	totalUnits := 0
+	for _, isOwned := range [...]bool{false, true} {
+		for node := range topology.allNodes {
+			if (node.OwnerIndex != unownedIndex) != isOwned {
+				continue
+			}
+			units := min(unitsPerNode, caps.Region*topology.unitsPerPiece-regionUnits[node.region])
+			if isOwned {
+				units = min(units, caps.Owner*topology.unitsPerPiece-ownerUnits[node.OwnerIndex])
+			}
+			regionUnits[node.region] += units
+			ownerUnits[node.OwnerIndex] += units
+			totalUnits += units
+			if totalUnits >= ids.TotalPieces*topology.unitsPerPiece {
+				return ids.TotalPieces
+			}
 		}
-		regionRoom := regionCap*topology.unitsPerPiece - regionUnits[node.Region]
-		ownerRoom := ownerCap*topology.unitsPerPiece - ownerUnits[node.Owner]
-		units := min(unitsPerNode, regionRoom, ownerRoom)
-		regionUnits[node.Region] += units
-		ownerUnits[node.Owner] += units
-		totalUnits += units
 	}
-	return topology.convertToPieces(totalUnits)
+	return totalUnits / topology.unitsPerPiece
+}
+
+// ownerSizes counts nodes by NodeDomains.OwnerIndex.
+type ownerSizes []int
+
+func (sizes ownerSizes) countNodes() (nodeCount int) {
+	for _, size := range sizes {
+		nodeCount += size
+	}
+	return nodeCount
+}
+
+// findLargest returns the index of the largest owner, or unownedIndex if no node has one.
+func (sizes ownerSizes) findLargest() (largestIndex int) {
+	largestSize := 0
+	for index, size := range sizes {
+		if index != unownedIndex && size > largestSize {
+			largestIndex = index
+			largestSize = size
+		}
+	}
+	return largestIndex
+}
+
+// canLoseLargest reports whether the nodes of an upload remain without the largest owner.
+func (sizes ownerSizes) canLoseLargest() bool {
+	nodeCount := sizes.countNodes()
+	if index := sizes.findLargest(); index != unownedIndex {
+		nodeCount -= sizes[index]
+	}
+	return nodeCount >= ids.MinimumCommitPieces
+}
+
+func (sizes ownerSizes) canHoldUpload(ownerCap int) bool {
+	pieceCount := sizes[unownedIndex]
+	for _, size := range sizes[unownedIndex+1:] {
+		pieceCount += min(size, ownerCap)
+	}
+	return pieceCount >= ids.MinimumCommitPieces
+}
+
+// isCapTooLow reports whether the nodes can hold an upload only under a higher cap.
+func (sizes ownerSizes) isCapTooLow(ownerCap int) bool {
+	return sizes.countNodes() >= ids.MinimumCommitPieces && !sizes.canHoldUpload(ownerCap)
 }

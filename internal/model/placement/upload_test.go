@@ -2,7 +2,6 @@ package placement
 
 import (
 	"flag"
-	"fmt"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -13,21 +12,32 @@ import (
 	"github.com/nimbara/nimbara/internal/model/ids"
 )
 
-var unevenFleetCount = flag.Uint64("fleets", 2000, "number of seeds of TestLaterSelectionsWeakenNoUploadInUnevenFleets")
+var unevenFleetCount = flag.Uint64("fleets", 2000, "number of seeds of TestSufficientReceiptsPassTheCommitInUnevenFleets")
 
-// admitReceipts applies the rules as a shard's commit does.
-func admitReceipts(rules Rules, nodes []*fleet.Node) *Occupancy {
-	occupancy := rules.NewOccupancy()
-	var excessNodes []*fleet.Node
-	for _, node := range nodes {
-		if occupancy.CheckRoom(node) == nil {
-			occupancy.AddHolder(node)
-		} else {
-			excessNodes = append(excessNodes, node)
+func TestUploadSucceedsIfOneOwnerHasTheVettedNodesAndTheSmallRegions(t *testing.T) {
+	selector := NewSelector(fleettest.ModifyNodes(fleettest.NewView(860, 20, 20), func(node *fleet.Node) {
+		node.Owner = 7
+		if node.Region != 0 {
+			node.Facts = fleet.Unvetted
+		} else if node.Alias > 400 {
+			node.Facts = fleet.Unvetted
+			node.Owner = fleet.OwnerID(1 + node.Alias%6)
 		}
-	}
-	occupancy.AddWaivedHolders(excessNodes)
-	return &occupancy
+	}))
+	_, err := selector.SelectForUpload(newRandom())
+	testcheck.RequireNoError(t, err)
+}
+
+func TestUploadReplacesItsTargetsInALostRegionBesideAFullOne(t *testing.T) {
+	// Region 3 is full. Region 2 is down, and all but 10 of its nodes are contained.
+	selector := NewSelector(fleettest.ModifyNodes(fleettest.NewEvenView(4, 40), func(node *fleet.Node) {
+		if node.Region == 3 {
+			node.Facts = fleet.Full
+		} else if node.Region == 2 && node.Alias > 40 {
+			node.Facts = fleet.Contained
+		}
+	}))
+	testcheck.RequireNoError(t, uploadWithoutRegion(t, selector, 2))
 }
 
 // newSelectorWithLostRegion has three regions of 40 nodes. All but targetCount nodes of region 2 are contained.
@@ -41,16 +51,8 @@ func newSelectorWithLostRegion(targetCount int) *Selector {
 
 func TestUploadReplacesItsLastTargetsInALostRegion(t *testing.T) {
 	for targetCount := range 41 {
-		runUpload := func() error {
-			if err := uploadWithoutRegion(t, newSelectorWithLostRegion(targetCount), 2); err != nil {
-				return fmt.Errorf("%w with %d targets in the lost region: %w", errUploadRefused, targetCount, err)
-			}
-			return nil
-		}
-		if targetCount == 2 || targetCount == 3 {
-			testcheck.ExpectFailure(t, testcheck.KnownBug{Name: "spread-1", Symptom: errUploadRefused}, runUpload)
-		} else {
-			testcheck.RequireNoError(t, runUpload())
+		if err := uploadWithoutRegion(t, newSelectorWithLostRegion(targetCount), 2); err != nil {
+			t.Errorf("with %d targets in the lost region, the commit returns %v, expected nil", targetCount, err)
 		}
 	}
 }
@@ -74,14 +76,26 @@ func uploadWithoutRegion(t *testing.T, selector *Selector, lostRegion fleet.Regi
 		}
 		request.Count = len(upload.Nodes) - len(holders)
 	}
-	return admitReceipts(selector.rules, holders).CheckSurvival()
+	return newLayoutOf(selector.goals, holders).CheckUpload()
 }
 
-func TestUploadThatSurvivesItsLargestRegionHasNoTargetBeyondTheCap(t *testing.T) {
-	upload, err := newSelectorWithLostRegion(2).SelectForUpload(newRandom())
+func TestUploadWithTargetsBeyondTheCapReplacesEachFailedPut(t *testing.T) {
+	selector := newSelectorWithLostRegion(2)
+	random := newRandom()
+	upload, err := selector.SelectForUpload(random)
 	testcheck.RequireNoError(t, err)
-	if len(upload.Nodes) != upload.redundancy.healthyCount {
-		t.Errorf("the upload has %d targets, expected only its %d healthy ones", len(upload.Nodes), upload.redundancy.healthyCount)
+	if spareCount := len(upload.Nodes) - upload.SufficientCount; spareCount < 6 {
+		t.Errorf("the upload has %d spare targets, expected at least 6", spareCount)
+	}
+	request := Request{Count: 1, Holders: listAliases(upload.Nodes), IsNewSegment: true}
+	for index := range 6 {
+		request.Excluded = append(request.Excluded, request.Holders[index])
+		request.Holders[index] = 0
+		targets := selector.SelectNodes(request, random)
+		if len(targets) != 1 {
+			t.Fatalf("failed put %d has %d replacements, expected 1", index, len(targets))
+		}
+		request.Holders[index] = targets[0].Alias
 	}
 }
 
@@ -106,45 +120,17 @@ func drawUnevenView(random *rand.Rand) fleet.View {
 	return fleet.View{Nodes: new(fleet.Table).WithChanges(1, nodes)}
 }
 
-func TestLaterSelectionsWeakenNoUploadInUnevenFleets(t *testing.T) {
-	var acceptedCount, firstInjuredCount, finalInjuredCount int
-	// In these seeds, Upload.SufficientCount depends on unvetted nodes beyond the region cap.
-	seeds := []uint64{2748, 3333, 3724, 3728, 10045, 14162}
+func TestSufficientReceiptsPassTheCommitInUnevenFleets(t *testing.T) {
 	for seed := range *unevenFleetCount {
-		seeds = append(seeds, seed)
-	}
-	for _, seed := range seeds {
 		random := rand.New(rand.NewPCG(seed, 0))
 		selector := NewSelector(drawUnevenView(random))
-		firstSelection := selection{selector: selector, random: rand.New(rand.NewPCG(seed, 1))}
-		firstUpload, firstError := firstSelection.selectDiverseUpload()
-		upload, err := selector.SelectForUpload(rand.New(rand.NewPCG(seed, 1)))
-		if (err == nil) != (firstError == nil) {
-			t.Fatalf("seed %d: SelectForUpload returned %v, expected %v", seed, err, firstError)
-		}
-		if err != nil {
-			continue
-		}
-		first := admitReceipts(selector.rules, firstUpload.Nodes).measureRedundancy()
-		final := admitReceipts(selector.rules, upload.Nodes).measureRedundancy()
-		if final.healthyCount < first.healthyCount || final.vettedCount < first.vettedCount ||
-			final.outsideRegionCount < first.outsideRegionCount || final.outsideOwnerCount < first.outsideOwnerCount {
-			t.Errorf("seed %d: the upload has %+v, expected at least %+v", seed, final, first)
-		}
-		for nodes := upload.Nodes; len(nodes) >= min(upload.SufficientCount, len(upload.Nodes)); {
-			if err := admitReceipts(selector.rules, nodes).CheckSurvival(); err != nil {
+		upload, err := selector.SelectForUpload(random)
+		for nodes := upload.Nodes; err == nil && len(nodes) >= upload.SufficientCount; {
+			if err := newLayoutOf(selector.goals, nodes).CheckUpload(); err != nil {
 				t.Errorf("seed %d: a commit of %d receipts returned %v, expected nil", seed, len(nodes), err)
 			}
 			index := random.IntN(len(nodes))
 			nodes = slices.Delete(nodes, index, index+1)
 		}
-		acceptedCount++
-		if first.healthyCount < selector.rules.CapWaiverThreshold {
-			firstInjuredCount++
-		}
-		if final.healthyCount < selector.rules.CapWaiverThreshold {
-			finalInjuredCount++
-		}
 	}
-	t.Logf("%d of %d uploads are injured, and %d first selections", finalInjuredCount, acceptedCount, firstInjuredCount)
 }

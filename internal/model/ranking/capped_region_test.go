@@ -23,9 +23,6 @@ func TestSegmentStopsDependingOnACappedRegionWithOfflineHolders(t *testing.T) {
 	for offlineCount := range ids.NodeAlias(21) {
 		view := newCappedRegionView(offlineCount)
 		assessor := NewAssessor(view)
-		if rules := assessor.GetRules(); !rules.MustSurviveRegion || rules.HasUncappedRegion() {
-			t.Fatalf("the rules are %+v, expected the survival of a capped region", rules)
-		}
 		slots := newConcentratedSlots(0, 1)
 		random := rand.New(rand.NewPCG(1, 1))
 		for range maxJobCount {

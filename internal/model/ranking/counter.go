@@ -4,7 +4,6 @@ import (
 	"github.com/nimbara/nimbara/internal/model/fleet"
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/model/placement"
-	"github.com/nimbara/nimbara/internal/model/record"
 )
 
 // counter holds the memory that counting the slots of one segment needs. It is not safe for
@@ -12,30 +11,26 @@ import (
 type counter struct {
 	*nodeClasses
 	nodes *fleet.Table
-	rules placement.Rules
+	goals placement.Goals
 	// bucketCounts is indexed by nodeClass.getBucket.
 	bucketCounts []uint8
 	// domainCounts is indexed like domainLimits, and is all 0 between calls.
 	domainCounts []uint8
 }
 
-func newCounter(classes *nodeClasses, nodes *fleet.Table, rules placement.Rules) *counter {
+func newCounter(classes *nodeClasses, nodes *fleet.Table, goals placement.Goals) *counter {
 	// Counters of concurrent scans must not share a cache line.
 	const minCapacity = 128
 	bucketCount := classes.regionCount * int(availabilityCount)
 	return &counter{
-		nodeClasses: classes, nodes: nodes, rules: rules,
+		nodeClasses: classes, nodes: nodes, goals: goals,
 		bucketCounts: make([]uint8, bucketCount, max(bucketCount, minCapacity)),
 		domainCounts: make([]uint8, max(len(classes.domainLimits), minCapacity)),
 	}
 }
 
-// countSlots gives the result of placement.Occupancy. It needs one only for the rare segment
+// countAliases gives the results of placement.Layout. It needs one only for the rare segment
 // that exceeds the limit of a subnet or an owner.
-func (counter *counter) countSlots(holders *record.Holders) Counts {
-	return counter.countAliases(holders.GetAliases(), holders.GetLostAliases())
-}
-
 func (counter *counter) countAliases(aliases, lostAliases []ids.NodeAlias) Counts {
 	classes := counter.classes
 	bucketCounts := counter.bucketCounts
@@ -55,10 +50,10 @@ func (counter *counter) countAliases(aliases, lostAliases []ids.NodeAlias) Count
 		}
 	}
 	counts := sum.unpackCounts()
+	counter.sumRegions(&counts, sum.getField(tallyVetted))
 	if counter.hasSharedDomains() && counter.exceedsSharedDomain(aliases) {
-		counts.Excess = counter.removeExcessSlots(aliases)
+		counter.measureLayout(&counts, aliases)
 	}
-	counter.sumRegions(&counts)
 	return counts
 }
 
@@ -86,75 +81,52 @@ func (counter *counter) getSharedDomains(alias ids.NodeAlias) sharedDomains {
 	return counter.sharedDomains[alias]
 }
 
-// removeExcessSlots subtracts from bucketCounts the slots for which a failure domain has no
-// room, and returns the number of those that are on healthy nodes.
-func (counter *counter) removeExcessSlots(aliases []ids.NodeAlias) (excessCount int) {
-	occupancy := counter.rules.NewOccupancy()
-	for level := range unavailable {
-		for _, alias := range aliases {
-			node := counter.nodes.GetNode(alias)
-			if node == nil || counter.classes[alias].getAvailability() != level {
-				continue
-			}
-			if occupancy.CheckRoom(node) == nil {
-				occupancy.AddHolder(node)
-				continue
-			}
-			counter.bucketCounts[counter.classes[alias].getBucket()]--
-			if level == availableNow {
-				excessCount++
-			}
-		}
-	}
-	return excessCount
-}
-
-// getRegionCounts returns the slots of the last segment in one region, by availability.
-func (counter *counter) getRegionCounts(regionIndex int) *[availabilityCount]uint8 {
-	return (*[availabilityCount]uint8)(counter.bucketCounts[regionIndex*int(availabilityCount):])
-}
-
-// dependsOnRegion reports whether the last segment has excess slots, and too few others beside a region that is at its
-// cap. Repair leaves such a segment during an outage of the other regions, which raises the cap.
-func (counter *counter) dependsOnRegion(counts *Counts, holders []ids.NodeAlias) bool {
-	regionCap := counter.rules.RegionCap
-	if counts.Excess == 0 || counts.Health-regionCap >= ids.RequiredPieces {
-		return false
-	}
+// sumRegions derives the healths from bucketCounts, for a segment whose subnets and owners are within their limits.
+func (counter *counter) sumRegions(counts *Counts, vettedCount int) {
+	goals := &counter.goals
+	var total, graceHealth, largest, secondLargest int
 	for regionIndex := range counter.regionCount {
-		if int(counter.getRegionCounts(regionIndex)[availableNow]) < regionCap {
-			continue
-		}
-		outsideCount := counts.Health - regionCap
-		for _, alias := range holders {
-			node := counter.nodes.GetNode(alias)
-			if node != nil && isWithinRetention(node.Facts) && int(counter.classes[alias].getRegionIndex()) != regionIndex {
-				outsideCount++
-			}
-		}
-		if outsideCount < ids.RequiredPieces {
-			return true
-		}
-	}
-	return false
-}
-
-// sumRegions applies the region cap to bucketCounts.
-func (counter *counter) sumRegions(counts *Counts) {
-	regionCap := counter.rules.RegionCap
-	var largest, secondLargest int
-	for regionIndex := range counter.regionCount {
-		slotCounts := counter.getRegionCounts(regionIndex)
+		slotCounts := (*[availabilityCount]uint8)(counter.bucketCounts[regionIndex*int(availabilityCount):])
 		onlineCount := int(slotCounts[availableNow])
 		graceCount := onlineCount + int(slotCounts[availableWithinGrace])
-		backgroundGraceCount := graceCount + int(slotCounts[availableWithinBackgroundGrace])
-		health := min(onlineCount, regionCap)
-		counts.Health += health
-		counts.Excess += onlineCount - health
-		counts.WithinGrace += min(graceCount, regionCap) - health
-		counts.WithinBackgroundGrace += min(backgroundGraceCount, regionCap) - health
-		secondLargest = max(secondLargest, min(largest, health))
-		largest = max(largest, health)
+		total += onlineCount
+		counts.Health += min(onlineCount, goals.HealthCaps.Region)
+		graceHealth += min(graceCount, goals.HealthCaps.Region)
+		counts.goalHealth += min(onlineCount, goals.Caps.Region)
+		counts.backgroundHealth += min(graceCount+int(slotCounts[availableWithinBackgroundGrace]), goals.Caps.Region)
+		secondLargest = max(secondLargest, min(largest, onlineCount))
+		largest = max(largest, onlineCount)
 	}
-	counts.WithoutTwoRegions = counts.Health - largest - secondLargest
+	counts.Excess = total - counts.Health
+	counts.WithinGrace = graceHealth - counts.Health
+	counts.WithoutTwoRegions = total - largest - secondLargest
+	survival := placement.Survival{
+		Total: total, WithoutRegion: total - largest, WithoutOwner: total - goals.Caps.Owner, WithoutUnvetted: vettedCount,
+	}
+	counts.minSurvivors = survival.CountSurvivors(goals.Failures)
+}
+
+// measureLayout replaces the results of sumRegions.
+func (counter *counter) measureLayout(counts *Counts, aliases []ids.NodeAlias) {
+	goals := &counter.goals
+	layout := goals.NewLayout()
+	addHolders := func(level availability) {
+		for _, alias := range aliases {
+			if int(alias) < len(counter.classes) && counter.classes[alias].getAvailability() == level {
+				layout.AddHolder(counter.nodes.GetNode(alias))
+			}
+		}
+	}
+	slotCount := counts.Health + counts.Excess
+	addHolders(availableNow)
+	survival := layout.GetSurvival()
+	counts.Health = layout.GetHealth(goals.HealthCaps)
+	counts.Excess = slotCount - counts.Health
+	counts.WithoutTwoRegions = survival.WithoutTwoRegions
+	counts.goalHealth = layout.GetHealth(goals.Caps)
+	counts.minSurvivors = survival.CountSurvivors(goals.Failures)
+	addHolders(availableWithinGrace)
+	counts.WithinGrace = layout.GetHealth(goals.HealthCaps) - counts.Health
+	addHolders(availableWithinBackgroundGrace)
+	counts.backgroundHealth = layout.GetHealth(goals.Caps)
 }

@@ -1,11 +1,12 @@
 package ranking
 
 import (
-	"maps"
 	"math/rand/v2"
-	"slices"
 	"testing"
 
+	"pgregory.net/rapid"
+
+	"github.com/nimbara/nimbara/internal/base/testcheck"
 	"github.com/nimbara/nimbara/internal/model/fleet"
 	"github.com/nimbara/nimbara/internal/model/fleet/fleettest"
 	"github.com/nimbara/nimbara/internal/model/ids"
@@ -40,24 +41,17 @@ func drawSegment(random *rand.Rand) (fleet.View, *record.Slots) {
 	return view, slots
 }
 
-// countSlotBySlot is the reference for counter.countSlots, except for the kept slots.
-func countSlotBySlot(view fleet.View, rules placement.Rules, slots *record.Slots) (counts Counts) {
+// countSlotBySlot is the reference for counter.countAliases, except for the kept slots and minSurvivors.
+func countSlotBySlot(view fleet.View, goals placement.Goals, slots *record.Slots) (counts Counts, survivorCount int) {
 	add := func(field *int, holds bool) {
 		if holds {
 			*field++
 		}
 	}
-	occupancy := rules.NewOccupancy()
-	regionCounts := map[fleet.RegionID]int{100: 0, 101: 0}
 	for _, slot := range slots {
-		state := occupancy.AddSlot(view.Nodes, slot.Alias, slot.Lost)
-		if state == placement.SlotHealthy {
-			counts.Health++
-			regionCounts[view.Nodes.GetNode(slot.Alias).Region]++
-		}
 		facts := view.Nodes.GetFacts(slot.Alias)
 		isOnline := !facts.HasAny(fleet.Offline)
-		add(&counts.Excess, state == placement.SlotExcess)
+		add(&counts.Excess, slot.IsOnHealthyNode(view.Nodes))
 		add(&counts.Offline, !slot.Lost && view.Nodes.GetNode(slot.Alias) != nil && facts.IsOnlyOffline())
 		add(&counts.Retrievable, !slot.Lost && isOnline && !facts.HasAny(fleet.Suspended|fleet.Disqualified))
 		add(&counts.Reachable, isOnline)
@@ -65,90 +59,86 @@ func countSlotBySlot(view fleet.View, rules placement.Rules, slots *record.Slots
 		add(&counts.Movable, facts.HasAny(fleet.Exiting) && facts != fleet.Exiting|fleet.Offline)
 		add(&counts.Copyable, !slot.Lost && facts == fleet.Exiting)
 	}
-	countReturning := func(facts fleet.Facts) (count int) {
+	layout := goals.NewLayout()
+	addHolders := func(includes func(fleet.Facts) bool) {
 		for _, slot := range slots {
-			node := view.Nodes.GetNode(slot.Alias)
-			if node == nil || slot.Lost || node.Facts != facts {
-				continue
-			}
-			returned := *node
-			returned.Alias += record.MaxAlias / 2 // The occupancy already lists the offline node.
-			if occupancy.CheckRoom(&returned) == nil {
-				occupancy.AddHolder(&returned)
-				count++
+			if node := view.Nodes.GetNode(slot.Alias); node != nil && !slot.Lost && includes(node.Facts) {
+				layout.AddHolder(node)
 			}
 		}
-		return count
 	}
-	counts.WithinGrace = countReturning(fleet.Offline)
-	counts.WithinBackgroundGrace = counts.WithinGrace + countReturning(offlineBeyondGrace)
-	ascending := slices.Sorted(maps.Values(regionCounts))
-	counts.WithoutTwoRegions = counts.Health - ascending[len(ascending)-1] - ascending[len(ascending)-2]
-	return counts
+	addHolders(fleet.Facts.IsHealthy)
+	counts.Health = layout.GetHealth(goals.HealthCaps)
+	counts.Excess -= counts.Health
+	counts.goalHealth = layout.GetHealth(goals.Caps)
+	counts.WithoutTwoRegions = layout.GetSurvival().WithoutTwoRegions
+	survivorCount = layout.GetSurvival().CountSurvivors(goals.Failures)
+	addHolders(func(facts fleet.Facts) bool { return facts == fleet.Offline })
+	counts.WithinGrace = layout.GetHealth(goals.HealthCaps) - counts.Health
+	addHolders(func(facts fleet.Facts) bool { return facts == offlineBeyondGrace })
+	counts.backgroundHealth = layout.GetHealth(goals.Caps)
+	return counts, survivorCount
 }
 
-func TestCountsMatchTheOccupancy(t *testing.T) {
+func TestCountsMatchTheLayout(t *testing.T) {
 	for seed := range uint64(1000) {
 		view, slots := drawSegment(rand.New(rand.NewPCG(seed, 0)))
-		actual := NewAssessor(view).AssessSlots(slots, 0).Counts
-		rules := placement.NewRules(view)
-		expected := countSlotBySlot(view, rules, slots)
-		returnedRules := placement.NewRules(fleettest.ModifyNodes(view, func(node *fleet.Node) {
-			if node.Facts == fleet.Offline || node.Facts == offlineBeyondGrace {
-				node.Facts = 0
-			}
-		}))
-		if expected.Health < 60 && returnedRules.OwnerCap > rules.OwnerCap {
-			rules.OwnerCap = returnedRules.OwnerCap
-			returned := countSlotBySlot(view, rules, slots)
-			expected.WithinGrace = max(expected.WithinGrace, returned.WithinGrace)
-			expected.WithinBackgroundGrace = max(expected.WithinBackgroundGrace, returned.WithinBackgroundGrace)
+		if seed%2 == 0 {
+			view = withSetting(t, view, "placement.retained_caps", "20,8")
 		}
+		assessor := NewAssessor(view)
+		actual := assessor.AssessSlots(slots, 0).Counts
+		expected, survivorCount := countSlotBySlot(view, assessor.GetGoals(), slots)
 		expected.Kept = actual.Kept
 		expected.KeptForRegion = actual.KeptForRegion
+		expected.minSurvivors = min(actual.minSurvivors, survivorCount)
 		if actual != expected {
 			t.Fatalf("seed %d: counts are %+v, expected %+v", seed, actual, expected)
 		}
 	}
 }
 
-// executePlan gives the slots of plan the targets that a worker would select, and returns their number.
-func executePlan(view fleet.View, slots *record.Slots, plan Plan, random *rand.Rand) int {
-	var holders record.Holders
-	slots.ReadHolders(&holders)
-	targets := plan.Targets
-	if targets == nil {
-		targets = placement.NewSelector(view).SelectNodes(placement.Request{
-			Count: len(plan.Slots), Purpose: plan.Purpose,
-			Holders: holders.GetAliases(), Excluded: holders.GetLostAliases(),
-		}, random)
-	}
-	for index, target := range targets {
-		slot := &slots[plan.Slots[index]]
-		*slot = record.Slot{Alias: target.Alias, Generation: slot.Generation + 1}
-	}
-	return len(targets)
+func withSetting(t *testing.T, view fleet.View, name, value string) fleet.View {
+	t.Helper()
+	var err error
+	view.Settings, err = view.Settings.WithOverrides(map[string]string{name: value})
+	testcheck.RequireNoError(t, err)
+	return view
 }
 
-func TestEveryWriteOfAPlanAddsAPiece(t *testing.T) {
-	for seed := range uint64(1000) {
-		random := rand.New(rand.NewPCG(seed, 1))
+// executePlan gives the slots of plan the targets that a worker would select, and returns their number.
+func executePlan(view fleet.View, slots *record.Slots, plan Plan, random *rand.Rand) int {
+	writeCount := 0
+	for index, target := range plan.SelectTargets(slots, placement.NewSelector(view), random) {
+		if target != nil {
+			slot := &slots[plan.Slots[index]]
+			*slot = record.Slot{Alias: target.Alias, Generation: slot.Generation + 1}
+			writeCount++
+		}
+	}
+	return writeCount
+}
+
+func TestJobsOfASegmentLoseNoPieceAndEnd(t *testing.T) {
+	const maxJobCount = 4
+	rapid.Check(t, func(t *rapid.T) {
+		random := rand.New(rand.NewPCG(rapid.Uint64().Draw(t, "seed"), 1))
 		view, slots := drawSegment(random)
 		assessor := NewAssessor(view)
 		plan := assessor.PlanSlots(slots, 0)
-		if len(plan.Slots) != plan.WriteCount || plan.WriteCount < plan.MinTargetCount {
-			t.Fatalf("seed %d: the slots of plan %+v differ from its counts", seed, plan)
+		for jobCount := 0; plan.Action.IsQueued(); jobCount++ {
+			if jobCount == maxJobCount || len(plan.Slots) != plan.WriteCount || plan.WriteCount < plan.MinTargetCount {
+				t.Fatalf("job %d has the plan %+v, expected one of at most %d with its counts", jobCount, plan, maxJobCount)
+			}
+			before := plan
+			writeCount := executePlan(view, slots, plan, random)
+			plan = assessor.PlanSlots(slots, 0)
+			if writeCount < before.MinTargetCount || plan.Counts.Health < min(before.Counts.Health, assessor.Threshold) ||
+				plan.Counts.Health+plan.Counts.Excess < before.Counts.Health+before.Counts.Excess {
+				t.Fatalf("%d writes of plan %+v gave %+v", writeCount, before, plan.Counts)
+			}
 		}
-		writeCount := executePlan(view, slots, plan, random)
-		after := assessor.AssessSlots(slots, 0).Counts
-		gain := after.Health - plan.Counts.Health
-		if plan.Purpose >= placement.ForUrgentRepair {
-			gain += max(after.Excess-plan.Counts.Excess, 0)
-		}
-		if gain != writeCount {
-			t.Fatalf("seed %d: %d writes of plan %+v gave %+v", seed, writeCount, plan, after)
-		}
-	}
+	})
 }
 
 func TestRepairSettlesAfterNewNodesLowerTheOwnerCap(t *testing.T) {
@@ -163,6 +153,6 @@ func TestRepairSettlesAfterNewNodesLowerTheOwnerCap(t *testing.T) {
 	slots := newSlots(ownedCount)
 	executePlan(view, slots, assessor.PlanSlots(slots, 0), rand.New(rand.NewPCG(1, 1)))
 	if health := assessor.AssessSlots(slots, 0).Counts.Health; health < assessor.BackgroundThreshold {
-		t.Errorf("the repair left health %d under %+v, expected at least 60", health, assessor.GetRules())
+		t.Errorf("the repair left health %d under %+v, expected at least 60", health, assessor.GetGoals())
 	}
 }

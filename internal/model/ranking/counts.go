@@ -8,22 +8,15 @@ import (
 // Counts classifies the slots of a segment. Only Reachable, Exiting and Movable include lost
 // slots.
 type Counts struct {
-	// Health counts the slots on healthy nodes within the limits of their failure domains. See
-	// placement.Occupancy.
+	// Health is placement.Layout.GetHealth of the slots on healthy nodes, under placement.Goals.HealthCaps.
 	Health int
-	// Excess counts the other slots on healthy nodes.
+	// Excess is the number of those slots less Health.
 	Excess int
-	// Retained counts the slots of Excess that a repair leaves listed. See Assessor.countRetainedSlots.
-	Retained int
-	// RetainedOffline counts the slots of Kept that no repair replaces. See Assessor.countRetainedSlots.
-	RetainedOffline int
-	// WithoutTwoRegions is Health less the slots of the two regions that have the most.
+	// WithoutTwoRegions is that of their placement.Survival.
 	WithoutTwoRegions int
 	// WithinGrace is the health that returns with the nodes that have been offline for less
 	// than repair.offline_grace.
 	WithinGrace int
-	// WithinBackgroundGrace is the same for repair.background_grace. It includes WithinGrace.
-	WithinBackgroundGrace int
 	// Offline counts the slots on nodes that are healthy if they return.
 	Offline int
 	// Kept counts the slots of Offline within repair.slot_retention, which every repair prefers
@@ -42,6 +35,13 @@ type Counts struct {
 	Movable int
 	// Copyable counts the slots of Movable on online nodes.
 	Copyable int
+
+	// goalHealth is Health under placement.Goals.Caps.
+	goalHealth int
+	// backgroundHealth is goalHealth with the nodes that have been offline for less than repair.background_grace.
+	backgroundHealth int
+	// minSurvivors is at most the number of pieces that each of placement.Goals.Failures leaves.
+	minSurvivors int
 }
 
 // IsUnrecoverable reports whether too few pieces are retrievable to read the segment.
@@ -60,12 +60,14 @@ func isWithinRetention(facts fleet.Facts) bool {
 	return facts.IsWithinBackgroundGrace() || (facts.IsOnlyOffline() && !facts.HasAny(fleet.OfflineBeyondRetention))
 }
 
-// tally packs the fields of Counts that are plain sums into one byte each, so that a scan adds
+// tally packs the fields of Counts that are plain sums into tallyFieldBits each, so that a scan adds
 // a slot with one addition. The sum over ids.TotalPieces slots cannot overflow a field.
 type tally uint64
 
+const tallyFieldBits = 7
+
 const (
-	tallyOffline tally = 1 << (8 * iota)
+	tallyOffline tally = 1 << (tallyFieldBits * iota)
 	tallyKept
 	tallyKeptForRegion
 	tallyRetrievable
@@ -73,6 +75,7 @@ const (
 	tallyExiting
 	tallyMovable
 	tallyCopyable
+	tallyVetted
 
 	lostSlotTallies = tallyReachable | tallyExiting | tallyMovable
 )
@@ -91,10 +94,11 @@ func tallyFacts(facts fleet.Facts, isRegionOffline bool) (sum tally) {
 	add(tallyExiting, IsExitInProgress(facts))
 	add(tallyMovable, isMovable(facts))
 	add(tallyCopyable, isMovable(facts) && facts.IsReachable())
+	add(tallyVetted, facts.IsHealthy() && !facts.HasAny(fleet.Unvetted))
 	return sum
 }
 
-func (sum tally) getField(field tally) int { return int(uint8(sum / field)) }
+func (sum tally) getField(field tally) int { return int(sum / field % (1 << tallyFieldBits)) }
 
 func (sum tally) unpackCounts() Counts {
 	return Counts{

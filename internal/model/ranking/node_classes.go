@@ -1,12 +1,14 @@
 package ranking
 
 import (
+	"slices"
+
 	"github.com/nimbara/nimbara/internal/model/fleet"
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/model/placement"
 )
 
-// availability orders the claims of a segment's slots on the room of their failure domains.
+// availability is the grace within which a holder counts.
 type availability uint8
 
 const (
@@ -40,7 +42,7 @@ func AffectsRanking(before, after fleet.Facts) bool {
 
 // nodeClass is all that a scan reads about a holder. It has 4 bytes, because the cost of a
 // row is its cache misses: the index into nodeClasses.tallies in the lowest byte, and above it
-// the region index times availabilityCount plus the availability.
+// the region times availabilityCount plus the availability.
 type nodeClass uint32
 
 const tallyIndexBits = 8
@@ -48,8 +50,6 @@ const tallyIndexBits = 8
 func (class nodeClass) getTallyIndex() uint8 { return uint8(class) }
 
 func (class nodeClass) getBucket() uint32 { return uint32(class >> tallyIndexBits) }
-
-func (class nodeClass) getRegionIndex() uint32 { return class.getBucket() / uint32(availabilityCount) }
 
 func (class nodeClass) getAvailability() availability {
 	return availability(class.getBucket() % uint32(availabilityCount))
@@ -62,108 +62,91 @@ type sharedDomains [2]uint32
 // nodeClasses is a fleet table reduced to arrays that are indexed by alias. It is immutable.
 type nodeClasses struct {
 	classes []nodeClass
-	// tallies holds the distinct tallies of nodes. There are at most 2^8, one bit per field.
+	// tallies holds the distinct tallies of nodes. Its fields exclude each other enough for this size.
 	tallies       [1 << tallyIndexBits]tally
 	regionCount   int
 	sharedDomains []sharedDomains
 	domainLimits  []uint8
 }
 
-// regionCensus counts the nodes of one region that have not left permanently.
-type regionCensus struct {
-	index        int
-	nodeCount    int
-	offlineCount int
-}
+// regionSize counts the nodes of one region that have not left permanently.
+type regionSize struct{ nodeCount, offlineCount int }
 
-func countRegionNodes(nodes *fleet.Table) map[fleet.RegionID]*regionCensus {
-	regions := map[fleet.RegionID]*regionCensus{}
+func countRegionNodes(nodes *fleet.Table) (regions []regionSize) {
 	for node := range nodes.AllNodes() {
-		region := regions[node.Region]
-		if region == nil {
-			region = &regionCensus{index: len(regions)}
-			regions[node.Region] = region
+		for len(regions) <= int(node.Region) {
+			regions = append(regions, regionSize{})
 		}
 		if node.Facts.IsFinal() {
 			continue
 		}
-		region.nodeCount++
+		regions[node.Region].nodeCount++
 		if node.Facts.HasAny(fleet.Offline) {
-			region.offlineCount++
+			regions[node.Region].offlineCount++
 		}
 	}
 	return regions
 }
 
-func newNodeClasses(nodes *fleet.Table, rules placement.Rules) *nodeClasses {
+func newNodeClasses(selector *placement.Selector) *nodeClasses {
+	nodes := selector.GetView().Nodes
 	regions := countRegionNodes(nodes)
-	result := &nodeClasses{classes: make([]nodeClass, nodes.GetAliasLimit()), regionCount: len(regions)}
+	result := &nodeClasses{classes: make([]nodeClass, nodes.GetAliasLimit()), regionCount: max(len(regions), 1)}
 	for alias := range result.classes {
 		result.classes[alias] = nodeClass(unavailable) << tallyIndexBits
 	}
-	result.indexSharedDomains(nodes, rules)
-	tallyIndexes := map[tally]int{0: 0}
+	distinctTallies := result.tallies[:1]
 	for node := range nodes.AllNodes() {
 		region := regions[node.Region]
 		nodeTally := tallyFacts(node.Facts, 2*region.offlineCount > region.nodeCount)
-		tallyIndex, found := tallyIndexes[nodeTally]
-		if !found {
-			tallyIndex = len(tallyIndexes)
-			tallyIndexes[nodeTally] = tallyIndex
-			result.tallies[tallyIndex] = nodeTally
+		tallyIndex := slices.Index(distinctTallies, nodeTally)
+		if tallyIndex < 0 {
+			tallyIndex = len(distinctTallies)
+			distinctTallies = append(distinctTallies, nodeTally)
 		}
-		bucket := region.index*int(availabilityCount) + int(getAvailability(node.Facts))
+		bucket := int(node.Region)*int(availabilityCount) + int(getAvailability(node.Facts))
 		result.classes[node.Alias] = nodeClass(bucket<<tallyIndexBits | tallyIndex)
 	}
+	result.indexSharedDomains(selector.GetDomains(), selector.GetGoals().Caps.Owner)
 	return result
 }
 
-// indexSharedDomains numbers the subnets and owners that have more nodes than their limit.
-func (classes *nodeClasses) indexSharedDomains(nodes *fleet.Table, rules placement.Rules) {
-	classes.sharedDomains = make([]sharedDomains, nodes.GetAliasLimit())
-	classes.domainLimits = []uint8{0}
-	var subnetMembers, ownerMembers []domainMember
-	for node := range nodes.AllNodes() {
-		if getAvailability(node.Facts) == unavailable {
-			continue
-		}
-		domains := &classes.sharedDomains[node.Alias]
-		if rules.DistinctSubnets {
-			subnetMembers = append(subnetMembers, domainMember{uint64(node.Subnet), &domains[0]})
-		}
-		if node.Owner != fleet.NoOwner {
-			ownerMembers = append(ownerMembers, domainMember{uint64(node.Owner), &domains[1]})
+// indexSharedDomains numbers the subnets and owners that have more available nodes than their limit.
+func (classes *nodeClasses) indexSharedDomains(domains *placement.Domains, ownerCap int) {
+	isAvailable := func(node placement.NodeDomains) bool {
+		return classes.classes[node.Alias].getAvailability() != unavailable
+	}
+	subnetIndexes := make([]uint32, domains.SubnetCount)
+	ownerIndexes := make([]uint32, domains.OwnerCount)
+	for _, node := range domains.Nodes {
+		if isAvailable(node) {
+			subnetIndexes[node.SubnetIndex]++
+			ownerIndexes[node.OwnerIndex]++
 		}
 	}
-	classes.indexDomains(subnetMembers, 1)
-	classes.indexDomains(ownerMembers, rules.OwnerCap)
+	ownerIndexes[0] = 0 // Nodes without an owner have no limit.
+	classes.domainLimits = []uint8{0}
+	classes.convertSizesToIndexes(subnetIndexes, 1)
+	classes.convertSizesToIndexes(ownerIndexes, ownerCap)
+	classes.sharedDomains = make([]sharedDomains, len(classes.classes))
+	for _, node := range domains.Nodes {
+		if isAvailable(node) {
+			classes.sharedDomains[node.Alias] = sharedDomains{subnetIndexes[node.SubnetIndex], ownerIndexes[node.OwnerIndex]}
+		}
+	}
+}
+
+func (classes *nodeClasses) convertSizesToIndexes(domains []uint32, limit int) {
+	for domain, size := range domains {
+		domains[domain] = 0
+		if int(size) > limit {
+			domains[domain] = uint32(len(classes.domainLimits))
+			classes.domainLimits = append(classes.domainLimits, uint8(limit))
+		}
+	}
 }
 
 func (classes *nodeClasses) hasSharedDomains() bool { return len(classes.domainLimits) > 1 }
-
-// domainMember is a node's subnet or owner, and the field that receives its index.
-type domainMember struct {
-	domainID uint64
-	index    *uint32
-}
-
-func (classes *nodeClasses) indexDomains(members []domainMember, limit int) {
-	memberCounts := make(map[uint64]int, len(members))
-	for _, member := range members {
-		memberCounts[member.domainID]++
-	}
-	indexes := map[uint64]uint32{}
-	for _, member := range members {
-		if memberCounts[member.domainID] <= limit {
-			continue
-		}
-		if indexes[member.domainID] == 0 {
-			indexes[member.domainID] = uint32(len(classes.domainLimits))
-			classes.domainLimits = append(classes.domainLimits, uint8(limit))
-		}
-		*member.index = indexes[member.domainID]
-	}
-}
 
 func (classes *nodeClasses) isKeptForRegion(alias ids.NodeAlias) bool {
 	return classes.tallies[classes.classes[alias].getTallyIndex()].getField(tallyKeptForRegion) != 0

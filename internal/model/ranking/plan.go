@@ -1,6 +1,7 @@
 package ranking
 
 import (
+	"math/rand/v2"
 	"slices"
 
 	"github.com/nimbara/nimbara/internal/model/fleet"
@@ -12,13 +13,9 @@ import (
 // Plan is the work of one job.
 type Plan struct {
 	Assessment
-	// Slots has the WriteCount slots to fill, the most important first. They receive the targets
-	// in the order of placement.Selector.SelectNodes.
+	// Slots has the WriteCount slots to fill, the most important first, and those on healthy nodes last. They receive
+	// the targets in the order of placement.Selector.SelectNodes.
 	Slots []ids.PieceNumber
-	// Targets is nil unless the plan depends on the nodes that receive Slots. It then has their first choices.
-	Targets []*fleet.Node
-	// IsExcludedTarget, if not nil, holds for the nodes that a shard would refuse as replacements of Targets.
-	IsExcludedTarget func(ids.NodeAlias) bool
 	// FallbackSlots are copied from their exiting holders if an ActionSalvage stores no piece.
 	FallbackSlots []ids.PieceNumber
 	// Purpose is that of the job's placement.Request.
@@ -41,16 +38,8 @@ const (
 	// replaceKeptUnvetted precedes replaceKept, because a repair may have only unvetted targets.
 	replaceKeptUnvetted
 	replaceKept
-	// replaceExcess is last, so that it never receives a target beyond the caps.
-	replaceExcess
 	replaceNever
 )
-
-// PlanJob returns the work that stored needs.
-func (assessor *Assessor) PlanJob(stored record.View) Plan {
-	slots := decodeSlots(stored)
-	return assessor.PlanSlots(&slots, stored.GetFlags())
-}
 
 func decodeSlots(stored record.View) (slots record.Slots) {
 	for number := range slots {
@@ -59,50 +48,58 @@ func decodeSlots(stored record.View) (slots record.Slots) {
 	return slots
 }
 
-// PlanSlots is PlanJob for decoded slots.
+// PlanSlots returns the work that a segment needs.
 func (assessor *Assessor) PlanSlots(slots *record.Slots, flags record.Flags) Plan {
-	plan := Plan{Assessment: assessor.AssessSlots(slots, flags)}
+	assessment, sources := assessor.assessSlots(slots, flags)
+	plan := Plan{Assessment: assessment}
 	switch {
 	case !plan.Action.IsQueued():
-	case plan.isVettedMove:
-		plan.Purpose = placement.ForVettedMove
-		assessor.planVettedMoves(&plan, *slots)
-		return plan
-	case plan.regionTargets != nil:
-		plan.Slots, plan.Targets = assessor.listRegionMoves(*slots, plan.regionTargets, plan.WriteCount)
-		plan.WriteCount = len(plan.Slots)
-		plan.IsExcludedTarget = plan.regionTargets.isInside
-		return plan
-	case plan.vettingSource != 0:
+	case plan.Rank == RankRestoringMove && plan.movesHealthyPieces:
+		plan.Purpose = placement.ForUpload
+	case plan.movesHealthyPieces:
 		plan.Purpose = placement.ForVetting
-		number := slices.IndexFunc(slots[:], func(slot record.Slot) bool { return slot.Alias == plan.vettingSource })
-		plan.Slots = []ids.PieceNumber{ids.PieceNumber(number)}
+		plan.Priority = PriorityNormal
 	case plan.Action == ActionMove:
 		plan.Purpose = placement.ForExit
+		plan.Priority = PriorityNormal
 		plan.Slots = assessor.listMovedSlots(slots, IsRebuildable(plan.Counts, flags))
 	default:
 		plan.Purpose = GetRepairPurpose(plan.Priority)
-		plan.Slots = assessor.listRepairedSlots(slots, &plan.Assessment)
+		plan.Slots = assessor.listRepairedSlots(slots, plan.WriteCount-len(sources))
+	}
+	for _, source := range sources {
+		number := slices.IndexFunc(slots[:], func(slot record.Slot) bool { return slot.Alias == source })
+		plan.Slots = append(plan.Slots, ids.PieceNumber(number))
 	}
 	if plan.Action == ActionSalvage {
 		plan.FallbackSlots = assessor.listMovedSlots(slots, false)
-	}
-	if plan.Action == ActionMove || plan.Action == ActionSalvage {
 		plan.Priority = PriorityNormal // Such work must not delay urgent repairs.
 	}
 	return plan
 }
 
+// SelectTargets returns the target of each of plan.Slots, or nil where it has none. plan must be that of slots.
+func (plan *Plan) SelectTargets(slots *record.Slots, selector *placement.Selector, random *rand.Rand) []*fleet.Node {
+	var holders record.Holders
+	slots.ReadHolders(&holders)
+	request := placement.Request{Holders: holders.GetAliases(), Excluded: holders.GetLostAliases(), Purpose: plan.Purpose}
+	for _, number := range plan.Slots {
+		if slots[number].IsOnHealthyNode(selector.GetView().Nodes) {
+			request.Sources = append(request.Sources, slots[number].Alias)
+		} else {
+			request.Count++
+		}
+	}
+	targets := selector.SelectNodes(request, random)
+	return append(targets, make([]*fleet.Node, len(plan.Slots)-len(targets))...)
+}
+
 // GetRepairPurpose returns the Plan.Purpose of a repair. A higher priority never has a lower value.
 func GetRepairPurpose(priority Priority) placement.Purpose {
-	switch priority {
-	case PriorityUrgent:
-		return placement.ForUrgentRepair
-	case PriorityBackground:
+	if priority == PriorityBackground {
 		return placement.ForUpload
-	default:
-		return placement.ForRepair
 	}
+	return placement.ForRepair
 }
 
 func (assessor *Assessor) listMovedSlots(slots *record.Slots, isRebuildable bool) (numbers []ids.PieceNumber) {
@@ -116,37 +113,22 @@ func (assessor *Assessor) listMovedSlots(slots *record.Slots, isRebuildable bool
 	return numbers
 }
 
-func (assessor *Assessor) listRepairedSlots(slots *record.Slots, assessment *Assessment) []ids.PieceNumber {
+// listRepairedSlots returns slotCount of the slots that are not on healthy nodes.
+func (assessor *Assessor) listRepairedSlots(slots *record.Slots, slotCount int) []ids.PieceNumber {
 	var orders [ids.TotalPieces]replacementOrder
-	occupancy := assessor.rules.NewOccupancy()
-	var retainedCount, retainedOfflineCount, rewritableCount int
+	var orderCounts [replaceNever + 1]int
 	for number, slot := range slots {
-		state := occupancy.AddSlot(assessor.view.Nodes, slot.Alias, slot.Lost)
-		orders[number] = assessor.getReplacementOrder(slot, state)
-		switch facts := assessor.view.Nodes.GetFacts(slot.Alias); {
-		case orders[number] == replaceRewritable:
-			rewritableCount++
-		case slot.Lost || facts.HasAny(fleet.Unvetted):
-		case state == placement.SlotExcess && retainedCount < assessment.Counts.Retained:
-			orders[number] = replaceNever
-			retainedCount++
-		case facts.IsWithinGrace() && retainedOfflineCount < assessment.Counts.RetainedOffline:
-			orders[number] = replaceNever
-			retainedOfflineCount++
-		}
+		orders[number] = assessor.getReplacementOrder(slot)
+		orderCounts[orders[number]]++
 	}
-	numbers := make([]ids.PieceNumber, 0, assessment.WriteCount)
+	numbers := make([]ids.PieceNumber, 0, slotCount)
 	for order := range replaceNever {
-		maxLength := assessment.WriteCount
-		switch {
-		case order < replaceRewritable:
+		maxLength := slotCount
+		if order < replaceRewritable {
 			// A holder is a target only for its own slot, and the segment may have no other target.
-			maxLength -= rewritableCount
-		case order >= replaceKeptForRegion && order <= replaceKept:
-			// A kept slot is replaced only if the excess slots do not suffice.
-			maxLength -= assessment.Counts.Excess - assessment.Counts.Retained
+			maxLength -= orderCounts[replaceRewritable]
 		}
-		for number := 0; number < len(orders) && len(numbers) < maxLength; number++ {
+		for number := 0; orderCounts[order] > 0 && number < len(orders) && len(numbers) < maxLength; number++ {
 			if orders[number] == order {
 				numbers = append(numbers, ids.PieceNumber(number))
 			}
@@ -155,15 +137,13 @@ func (assessor *Assessor) listRepairedSlots(slots *record.Slots, assessment *Ass
 	return numbers
 }
 
-func (assessor *Assessor) getReplacementOrder(slot record.Slot, state placement.SlotState) replacementOrder {
+func (assessor *Assessor) getReplacementOrder(slot record.Slot) replacementOrder {
 	node := assessor.view.Nodes.GetNode(slot.Alias)
 	switch {
-	case state == placement.SlotHealthy:
-		return replaceNever
-	case state == placement.SlotExcess:
-		return replaceExcess
 	case node == nil || node.Facts.IsFinal():
 		return replaceEmpty
+	case !slot.Lost && node.Facts.IsHealthy():
+		return replaceNever
 	case isMovable(node.Facts):
 		return replaceExiting
 	case slot.Lost && node.Facts.IsSelectable():

@@ -15,8 +15,7 @@ const (
 	ActionNone Action = iota
 	// ActionRepair rebuilds slots that are not healthy.
 	ActionRepair
-	// ActionMove replaces only the slots of exiting nodes, one slot to start the vetting of its target, or slots of
-	// the unvetted nodes or the region on which the segment depends.
+	// ActionMove copies only the pieces of exiting nodes, or only healthy pieces whose move lowers the segment's deficit.
 	ActionMove
 	// ActionWait means that work is needed, but too few holders are reachable or too few nodes
 	// can take a piece.
@@ -55,8 +54,8 @@ type Policy struct {
 	MaxRestoredHealth int
 	// AreNodesReturning postpones each repair that the return of offline nodes would make unnecessary.
 	AreNodesReturning bool
-	// SkipsCappedRegions omits the moves out of a region with a cap, which a shard below feature.Version4 rejects.
-	SkipsCappedRegions bool
+	// KeepsHealthySlots omits the moves that a shard below feature.Version4 rejects.
+	KeepsHealthySlots bool
 }
 
 func newPolicy(values settings.Values, space SpaceBudget) Policy {
@@ -84,7 +83,7 @@ func (policy *Policy) getPriority(counts *Counts) Priority {
 		return PriorityUrgent
 	case counts.Health+counts.WithinGrace < policy.Threshold:
 		return PriorityNormal
-	case counts.Health+counts.WithinBackgroundGrace+counts.Exiting < policy.BackgroundThreshold:
+	case counts.backgroundHealth+counts.Exiting < policy.BackgroundThreshold:
 		return PriorityBackground
 	default:
 		return PriorityNone
@@ -96,7 +95,7 @@ type Assessment struct {
 	Counts   Counts
 	Action   Action
 	Priority Priority
-	// TargetCount estimates the nodes that can take a piece. It is set unless Action is ActionNone.
+	// TargetCount estimates the nodes that can take a piece. It is set for a repair and for an exit.
 	TargetCount int
 	// The remaining fields are set if Action.IsQueued.
 	Rank Rank
@@ -104,12 +103,10 @@ type Assessment struct {
 	MinTargetCount int
 	// WriteCount is the number of slots to fill if targets exist for all.
 	WriteCount int
-	// vettingSource is the holder whose piece moves to an unvetted node, or 0.
-	vettingSource ids.NodeAlias
-	// isVettedMove is set if pieces move from unvetted to vetted nodes. WriteCount is then an estimate, except in a Plan.
-	isVettedMove bool
-	// regionTargets is set, with the same effect, if pieces leave an uncapped region.
-	regionTargets *regionMoveTargets
+	// movesHealthyPieces is set for an ActionMove without an exit.
+	movesHealthyPieces bool
+	// healthGain is the health that a repair can add, whether or not that justifies it.
+	healthGain int
 }
 
 // CountTransfers returns the number of pieces that the work reads plus writes.
@@ -117,60 +114,11 @@ func (assessment *Assessment) CountTransfers() int {
 	switch {
 	case !assessment.Action.IsQueued():
 		return 0
-	case assessment.vettingSource != 0, assessment.isVettedMove, assessment.regionTargets != nil,
+	case assessment.movesHealthyPieces,
 		assessment.Action == ActionMove && assessment.WriteCount == assessment.Counts.Copyable:
 		return 2 * assessment.WriteCount
 	default:
 		return ids.RequiredPieces + assessment.WriteCount
-	}
-}
-
-// chooseWork completes an assessment that has a Priority or movable slots.
-func (policy *Policy) chooseWork(assessment *Assessment, flags record.Flags, targets targetCounts) {
-	targetCount := targets.all
-	withinCapCount := targets.withinCaps
-	counts := &assessment.Counts
-	isRebuildable := IsRebuildable(*counts, flags)
-	minTargetCount := policy.getMinTargetCount(assessment.Priority, counts)
-	repairWriteCount := policy.countRepairWrites(assessment.Priority, counts)
-	maxHealth := min(policy.MaxRestoredHealth, policy.getHealthLimit(counts))
-	hasRepairTargets := min(withinCapCount, maxHealth-counts.Health) >= minTargetCount
-	if assessment.Priority == PriorityUrgent {
-		// A shard moves no excess slot to another node beyond the caps.
-		replacesOnlyExcess := counts.Health+counts.Excess+counts.Kept == ids.TotalPieces &&
-			repairWriteCount <= counts.Excess-counts.Retained
-		hasRepairTargets = withinCapCount > 0 || (targetCount > 0 && !replacesOnlyExcess)
-	}
-	assessment.TargetCount = withinCapCount
-	if assessment.Priority == PriorityUrgent {
-		// An urgent repair exceeds the caps up to the threshold.
-		assessment.TargetCount = max(withinCapCount, min(targetCount, policy.Threshold-counts.Health))
-	}
-	switch {
-	// One job does both, so that neither the exit waits for background work nor the repair for a slow exiting node.
-	case isRebuildable && assessment.Priority == PriorityBackground && hasRepairTargets && counts.Movable > 0:
-		assessment.setWork(ActionRepair, RankMove, repairWriteCount)
-	case isRebuildable && assessment.Priority != PriorityNone && hasRepairTargets:
-		assessment.setWork(ActionRepair, policy.getRank(assessment.Priority, counts), repairWriteCount)
-		// A worker may always find fewer targets than withinCapCount. It must then still settle the segment.
-		assessment.MinTargetCount = max(min(minTargetCount, policy.getSettledHealth()-counts.Health), 1)
-		if targets.areUncertain {
-			assessment.MinTargetCount = 1 // Otherwise the segment could stay queued forever.
-		}
-	case isRebuildable && counts.Movable > 0 && targetCount > 0:
-		assessment.setWork(ActionMove, RankMove, counts.Movable)
-	// Salvage precedes a copy, which may fail for as long as its one source stays online. See Plan.FallbackSlots.
-	case counts.IsUnrecoverable() && counts.Reachable >= ids.RequiredPieces && targetCount > 0:
-		assessment.setWork(ActionSalvage, RankSalvage, repairWriteCount)
-	// The next two have record.InconsistentCoding, which a faulty worker can cause too.
-	case !counts.IsUnrecoverable() && assessment.Priority != PriorityNone && hasRepairTargets:
-		assessment.setWork(ActionSalvage, RankSalvage, repairWriteCount)
-	case !counts.IsUnrecoverable() && counts.Movable > counts.Copyable && targetCount > 0:
-		assessment.setWork(ActionSalvage, RankSalvage, counts.Movable)
-	case counts.Copyable > 0 && targetCount > 0:
-		assessment.setWork(ActionMove, RankMove, counts.Copyable)
-	case assessment.Priority != PriorityBackground:
-		assessment.Action = ActionWait
 	}
 }
 
@@ -181,44 +129,35 @@ func (assessment *Assessment) setWork(action Action, rank Rank, writeCount int) 
 	assessment.MinTargetCount = 1
 }
 
-// setVettingMove ignores a source of 0.
-func (assessment *Assessment) setVettingMove(source ids.NodeAlias) {
-	if source != 0 {
-		assessment.setWork(ActionMove, RankMove, 1)
-		assessment.TargetCount = 1
-		assessment.vettingSource = source
-	}
+// getSlotLimit returns the number of slots that may be on healthy nodes. Those within repair.slot_retention stay listed,
+// except as many as the settled health needs.
+func (policy *Policy) getSlotLimit(counts *Counts) int {
+	return max(ids.TotalPieces-counts.Kept, policy.getSettledHealth())
 }
 
-// getHealthLimit returns the health of a segment in which only the slots that must stay listed are not healthy. Those
-// within repair.slot_retention are among them, except as many as the settled health needs.
-func (policy *Policy) getHealthLimit(counts *Counts) int {
-	healthLimit := ids.TotalPieces - counts.Retained
-	return max(healthLimit-counts.Kept, min(policy.getSettledHealth(), healthLimit-counts.RetainedOffline))
-}
-
-// getMinTargetCount returns the number of writes that justify the reads of a repair.
-func (policy *Policy) getMinTargetCount(priority Priority, counts *Counts) int {
+// getMinHealthGain returns the gain that justifies the reads of a repair.
+func (policy *Policy) getMinHealthGain(priority Priority, counts *Counts) int {
 	switch priority {
 	case PriorityUrgent:
 		return 1
 	case PriorityNormal:
-		// Fewer writes suffice if they make the segment safe.
+		// Less suffices if it makes the segment safe.
 		return min(settings.MinRepairWrites, policy.Threshold-counts.Health)
 	default:
-		return min(settings.MinRepairWrites, max(policy.getHealthLimit(counts)-counts.Health, 1))
+		maxGain := min(policy.getSlotLimit(counts)-counts.Health-counts.Excess, ids.TotalPieces-counts.goalHealth)
+		return min(settings.MinRepairWrites, max(maxGain, 1))
 	}
 }
 
-func (policy *Policy) countRepairWrites(priority Priority, counts *Counts) int {
+// countAdditions returns the number of slots on nodes that are not healthy which a repair should fill.
+func (policy *Policy) countAdditions(priority Priority, counts *Counts) int {
 	// Slots of exiting nodes within the offline grace also stay listed.
-	keptCount := counts.Retained + counts.Kept + counts.Exiting - counts.Movable
+	keptCount := counts.Kept + counts.Exiting - counts.Movable
 	if priority != PriorityBackground {
 		keptCount += counts.KeptForRegion
 	}
-	preferredHealth := max(ids.TotalPieces-keptCount, policy.MinRestoredHealth)
-	restoredHealth := min(preferredHealth, policy.getHealthLimit(counts), policy.MaxRestoredHealth)
-	return max(restoredHealth-counts.Health, counts.Movable)
+	slotCount := min(max(ids.TotalPieces-keptCount, policy.MinRestoredHealth), policy.getSlotLimit(counts))
+	return max(min(slotCount-counts.Health-counts.Excess, policy.MaxRestoredHealth-counts.goalHealth), counts.Movable)
 }
 
 func (policy *Policy) getRank(priority Priority, counts *Counts) Rank {
@@ -228,7 +167,7 @@ func (policy *Policy) getRank(priority Priority, counts *Counts) Rank {
 	case PriorityNormal:
 		return Rank(min(max(counts.Health, policy.UrgentThreshold), policy.Threshold-1))
 	default:
-		return Rank(max(counts.Health, policy.Threshold))
+		return Rank(max(min(counts.Health, policy.getSettledHealth()), policy.Threshold))
 	}
 }
 

@@ -13,7 +13,7 @@ type Rank uint8
 const (
 	// RankSalvage is the rank of every ActionSalvage. The ranks below it are those of repairs.
 	RankSalvage Rank = ids.TotalPieces
-	// RankRestoringMove is the rank of the vetted and the region moves, which are the last background work.
+	// RankRestoringMove is the rank of the moves that lower a deficit, which are the last background work.
 	RankRestoringMove = RankSalvage - 1
 	// RankMove is the rank of every other ActionMove.
 	RankMove = RankSalvage + 1

@@ -6,6 +6,7 @@ import (
 
 	"github.com/nimbara/nimbara/internal/base/testcheck"
 	"github.com/nimbara/nimbara/internal/model/fleet"
+	"github.com/nimbara/nimbara/internal/model/fleet/fleettest"
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/model/placement"
 	"github.com/nimbara/nimbara/internal/model/record"
@@ -54,6 +55,23 @@ func TestUploadBesideAFullRegionReachesTheRepairThreshold(t *testing.T) {
 		assessment := assessor.AssessSlots(newUploadedSlots(t, view, random), 0)
 		if assessment.Counts.Health != 59 || assessment.Action != ActionNone {
 			t.Fatalf("the upload has %+v, expected a health of 59 and no work", assessment)
+		}
+	}
+}
+
+func TestUploadBesideAFullRegionReachesTheRepairThresholdOnUnvettedNodes(t *testing.T) {
+	view := fleettest.ModifyNodes(newViewWithSpanningOwner(), func(node *fleet.Node) {
+		if node.Region == 0 && node.Owner != 13 {
+			node.Facts = fleet.Unvetted
+		}
+	})
+	assessor := NewAssessor(view)
+	random := rand.New(rand.NewPCG(1, 1))
+	for range 20 {
+		slots := newUploadedSlots(t, view, random)
+		executePlan(view, slots, assessor.PlanSlots(slots, 0), random)
+		if after := assessor.AssessSlots(slots, 0); after.Action == ActionWait {
+			t.Fatalf("the segment stays injured with a health of %d", after.Counts.Health)
 		}
 	}
 }

@@ -49,7 +49,9 @@ func (workload *Workload) AddSegment(policy *Policy, assessment *Assessment, fla
 	if assessment.Action == ActionNone {
 		return
 	}
-	if IsRebuildable(*counts, flags) && assessment.TargetCount < max(counts.Movable, policy.Threshold-counts.Health) {
+	lacksTargets := assessment.TargetCount < counts.Movable ||
+		(assessment.Priority >= PriorityNormal && counts.Health+assessment.healthGain < policy.Threshold)
+	if IsRebuildable(*counts, flags) && lacksTargets {
 		workload.WithoutTargetsCount++
 	}
 	if assessment.Action != ActionRepair && assessment.Action != ActionMove {

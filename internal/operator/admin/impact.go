@@ -79,15 +79,16 @@ func (change *Change) canInjureSegments() (bool, error) {
 	if err != nil {
 		return false, err
 	}
-	before := placement.NewRules(change.fleet.view)
-	after := placement.NewRules(assumedView)
+	before := placement.NewGoals(change.fleet.view)
+	after := placement.NewGoals(assumedView)
+	lowersCaps := after.Caps.Region < before.Caps.Region || after.Caps.Owner < before.Caps.Owner ||
+		after.HealthCaps.Region < before.HealthCaps.Region || after.HealthCaps.Owner < before.HealthCaps.Owner
 	raisesThreshold := slices.ContainsFunc(
 		[]settings.Setting[int]{settings.RepairThreshold, settings.RepairBackgroundThreshold},
 		func(threshold settings.Setting[int]) bool {
 			return threshold.Get(assumedView.Settings) > threshold.Get(change.fleet.view.Settings)
 		})
-	return len(change.assumption.Nodes) > 0 || raisesThreshold || after.RegionCap < before.RegionCap ||
-		after.OwnerCap < before.OwnerCap || (after.DistinctSubnets && !before.DistinctSubnets), nil
+	return len(change.assumption.Nodes) > 0 || raisesThreshold || lowersCaps || (after.DistinctSubnets && !before.DistinctSubnets), nil
 }
 
 func (change *Change) listSegmentHazards(segments *SegmentImpact) (hazards []string) {

@@ -25,14 +25,11 @@ const (
 func (job *job) planCopies(nodes *fleet.Table) {
 	job.phase = phaseCopying
 	isRebuildable := job.isRebuildable()
-	for index, number := range job.plan.Slots {
+	for _, number := range job.plan.Slots {
 		slot := job.slots[number]
-		switch {
-		case job.plan.Targets != nil:
-			job.outputs = append(job.outputs, &piece{task: job.task, number: number, target: job.plan.Targets[index]})
-		case isRebuildable && (slot.Lost || !nodes.GetFacts(slot.Alias).IsRetrievable()):
+		if isRebuildable && (slot.Lost || !nodes.GetFacts(slot.Alias).IsRetrievable()) {
 			job.uncopiedSlots = append(job.uncopiedSlots, number)
-		default:
+		} else {
 			job.outputs = append(job.outputs, &piece{task: job.task, number: number})
 		}
 	}

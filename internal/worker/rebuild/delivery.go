@@ -227,7 +227,7 @@ func (delivery *delivery) addJobResult(job *job, policy *targetPolicy) {
 		}
 	}
 	delivery.spool.residentTasks[task] = struct{}{}
-	if isFirstJob && task.isLarge() && job.plan.Targets == nil {
+	if isFirstJob && task.isLarge() {
 		task.balanceTargets(task.pieces, &delivery.balancer, policy)
 	}
 	if job.assessor == nil || job.assessor.GetView().Nodes != delivery.view.Nodes {

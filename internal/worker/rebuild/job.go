@@ -135,7 +135,6 @@ func (job *job) getHeldSlot(number ids.PieceNumber) record.Slot {
 func (job *job) setPlan(plan ranking.Plan, assessor *ranking.Assessor) {
 	job.plan = plan
 	job.purpose = plan.Purpose
-	job.isExcludedTarget = plan.IsExcludedTarget
 	if plan.Action == ranking.ActionRepair {
 		job.assessor = assessor
 	}

@@ -29,7 +29,7 @@ type policyCache struct {
 type targetPolicy struct {
 	view      fleet.View
 	expiresAt time.Time
-	// responsive omits the nodes whose transfers fail, and getFallback includes them. Both have the rules of view,
+	// responsive omits the nodes whose transfers fail, and getFallback includes them. Both have the goals of view,
 	// which the shards enforce.
 	responsive  *placement.Selector
 	getFallback func() *placement.Selector
@@ -69,7 +69,7 @@ func newTargetPolicy(view fleet.View, failingNodes []ids.NodeAlias) *targetPolic
 	return &targetPolicy{
 		view:        view,
 		expiresAt:   time.Now().Add(lifetime),
-		responsive:  placement.NewSelector(responsiveView).WithRules(placement.NewRules(view)),
+		responsive:  placement.NewSelector(responsiveView).WithGoals(placement.NewGoals(view)),
 		getFallback: sync.OnceValue(func() *placement.Selector { return placement.NewSelector(view) }),
 	}
 }

@@ -21,8 +21,8 @@ func TestFailingNodesDoNotChangeTheRulesOfAWorker(t *testing.T) {
 			node.Facts = fleet.Unvetted
 		}
 	})
-	actual := newTargetPolicy(view, failingNodes).responsive.GetRules()
-	if expected := placement.NewRules(view); actual != expected {
+	actual := newTargetPolicy(view, failingNodes).responsive.GetGoals()
+	if expected := placement.NewGoals(view); actual != expected {
 		t.Errorf("the worker selects under %+v, expected the shards' rules %+v", actual, expected)
 	}
 }

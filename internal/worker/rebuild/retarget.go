@@ -184,22 +184,22 @@ func (delivery *delivery) movePiece(piece *piece) bool {
 	piece.target = nil
 	request := task.newPlacementRequest(task.pieces, task.failedTargets)
 	piece.target = previousTarget
-	request.Count = 1
+	task.addToRequest(&request, piece, policy.view.Nodes)
 	// A queue alone justifies no unvetted target, no use of the repair reserve and no piece beyond the caps.
 	isAtRisk := task.isUrgent && task.health < ids.MinimumCommitPieces
-	isRestricted := piece.queue != nil && !piece.queue.isFailing && !isAtRisk &&
-		task.purpose != placement.ForVetting && task.purpose != placement.ForVettedMove
+	isRestricted := piece.queue != nil && !piece.queue.isFailing && !isAtRisk && !task.isMoved(piece, policy.view.Nodes)
 	if isRestricted {
 		request.Purpose = placement.ForUpload
+		request.IsOptional = true
 	}
 	selector := delivery.getPreferredSelector(task, policy).WithoutNodes(func(alias ids.NodeAlias) bool {
 		node := policy.view.Nodes.GetNode(alias)
 		target := delivery.queue.targets[alias]
 		return alias == previousTarget.Alias || node.ChangedAt < minEpoch || (target != nil && target.isBusy()) ||
-			(isRestricted && node.Facts.HasAny(fleet.Unvetted)) || (task.isExcludedTarget != nil && task.isExcludedTarget(alias))
+			(isRestricted && node.Facts.HasAny(fleet.Unvetted))
 	})
 	selected := selector.SelectNodes(request, placement.SharedRandom)
-	if len(selected) == 0 {
+	if len(selected) == 0 || selected[0] == nil {
 		return false
 	}
 	delivery.queue.removePiece(piece)

@@ -47,9 +47,8 @@ type slotState struct {
 	slots record.Slots
 	// isFoundLost is set for the slots that this task has marked as lost.
 	isFoundLost [ids.TotalPieces]bool
-	// purpose and isExcludedTarget are those of a ranking.Plan.
-	purpose          placement.Purpose
-	isExcludedTarget func(ids.NodeAlias) bool
+	// purpose is that of a ranking.Plan.
+	purpose placement.Purpose
 }
 
 func (state *slotState) markLost(number ids.PieceNumber) {
@@ -150,11 +149,11 @@ func (piece *piece) needsTarget() bool { return piece.target == nil }
 func (state *slotState) placePieces(
 	pieces []*piece, excluded []ids.NodeAlias, preferred *placement.Selector, policy *targetPolicy,
 ) {
-	state.selectTargets(pieces, state.newPlacementRequest(pieces, excluded), preferred)
+	state.selectTargets(pieces, excluded, preferred)
 	if !slices.ContainsFunc(pieces, (*piece).needsTarget) {
 		return
 	}
-	state.selectTargets(pieces, state.newPlacementRequest(pieces, excluded), policy.getFallback())
+	state.selectTargets(pieces, excluded, policy.getFallback())
 	// The holder of a lost slot is the last resort of a fleet without spare nodes. A loss that this task has found is
 	// left to the next, because its holder has yet to be challenged.
 	nodes := policy.view.Nodes
@@ -167,49 +166,75 @@ func (state *slotState) placePieces(
 	}
 }
 
-// newPlacementRequest describes the nodes that the segment has, and those that pieces will add.
+// isMoved reports whether piece replaces one on a healthy node.
+func (state *slotState) isMoved(piece *piece, nodes *fleet.Table) bool {
+	return state.slots[piece.number].IsOnHealthyNode(nodes)
+}
+
+// newPlacementRequest describes the segment as it is after pieces have reached their targets, and requests no node.
 func (state *slotState) newPlacementRequest(pieces []*piece, excluded []ids.NodeAlias) placement.Request {
 	request := placement.Request{
-		Holders:  make([]ids.NodeAlias, 0, ids.TotalPieces+len(pieces)),
+		Holders:  make([]ids.NodeAlias, 0, ids.TotalPieces),
 		Excluded: slices.Clone(excluded),
 		Purpose:  state.purpose,
 	}
-	for number, slot := range state.slots {
-		// A vetting move has one piece.
-		isVacated := state.purpose == placement.ForVetting && pieces[0].hasNumber(ids.PieceNumber(number))
-		if slot.Lost || isVacated {
-			request.Excluded = append(request.Excluded, slot.Alias)
-		} else {
-			request.Holders = append(request.Holders, slot.Alias)
-		}
-	}
+	var targets [ids.TotalPieces]*fleet.Node
 	for _, piece := range pieces {
-		if piece.needsTarget() {
-			request.Count++
-		} else {
-			request.Holders = append(request.Holders, piece.target.Alias)
-		}
+		targets[piece.number] = piece.target
 		for _, write := range piece.writes {
 			if write.Node != piece.target {
 				request.Excluded = append(request.Excluded, write.Node.Alias)
 			}
 		}
 	}
+	for number, slot := range state.slots {
+		switch {
+		case targets[number] != nil:
+			request.Holders = append(request.Holders, targets[number].Alias)
+			request.Excluded = append(request.Excluded, slot.Alias)
+		case slot.Lost:
+			request.Excluded = append(request.Excluded, slot.Alias)
+		default:
+			request.Holders = append(request.Holders, slot.Alias)
+		}
+	}
 	return request
 }
 
-func (state *slotState) selectTargets(pieces []*piece, request placement.Request, selector *placement.Selector) {
-	if request.Count == 0 {
+// addToRequest requests a node for piece.
+func (state *slotState) addToRequest(request *placement.Request, piece *piece, nodes *fleet.Table) {
+	if state.isMoved(piece, nodes) {
+		request.Sources = append(request.Sources, state.slots[piece.number].Alias)
+	} else {
+		request.Count++
+	}
+}
+
+func (state *slotState) selectTargets(pieces []*piece, excluded []ids.NodeAlias, selector *placement.Selector) {
+	nodes := selector.GetView().Nodes
+	request := state.newPlacementRequest(pieces, excluded)
+	for _, piece := range pieces {
+		if piece.needsTarget() {
+			state.addToRequest(&request, piece, nodes)
+		}
+	}
+	if request.Count+len(request.Sources) == 0 {
 		return
 	}
-	if state.isExcludedTarget != nil {
-		selector = selector.WithoutNodes(state.isExcludedTarget)
-	}
-	selected := selector.SelectNodes(request, placement.SharedRandom)
+	added := selector.SelectNodes(request, placement.SharedRandom)
+	moved := added[len(added)-len(request.Sources):]
+	added = added[:len(added)-len(moved)]
 	for _, piece := range pieces {
-		if piece.needsTarget() && len(selected) > 0 {
-			piece.target = selected[0]
-			selected = selected[1:]
+		if !piece.needsTarget() {
+			continue
+		}
+		selected := &added
+		if state.isMoved(piece, nodes) {
+			selected = &moved
+		}
+		if len(*selected) > 0 {
+			piece.target = (*selected)[0]
+			*selected = (*selected)[1:]
 		}
 	}
 }
@@ -217,24 +242,19 @@ func (state *slotState) selectTargets(pieces []*piece, request placement.Request
 // balanceTargets lets balancer exchange the target of each of pieces, none of which is queued.
 func (state *slotState) balanceTargets(pieces []*piece, balancer *targetBalancer, policy *targetPolicy) {
 	// An exchange stays within a region. The exchanged target keeps its subnet and its owner occupied.
-	rules := policy.responsive.GetRules()
-	rules.RegionCap = 2 * ids.TotalPieces
-	occupancy := rules.NewOccupancy()
 	request := state.newPlacementRequest(pieces, nil)
-	for _, alias := range request.Holders {
-		occupancy.AddSlot(policy.view.Nodes, alias, false)
+	layout := policy.responsive.GetGoals().NewLayout()
+	layout.AddHealthyHolders(policy.view.Nodes, request.Holders)
+	hasRoom := func(node *fleet.Node) bool {
+		return layout.HasRoom(node) && layout.HasOwnerRoom(node) && !slices.Contains(request.Excluded, node.Alias)
 	}
-	for _, alias := range request.Excluded {
-		occupancy.AddSlot(policy.view.Nodes, alias, true)
-	}
-	hasRoom := func(node *fleet.Node) bool { return occupancy.CheckRoom(node) == nil }
 	for _, piece := range pieces {
-		if piece.needsTarget() {
+		if piece.needsTarget() || state.isMoved(piece, policy.view.Nodes) {
 			continue
 		}
 		selected := balancer.selectTarget(piece.target, piece.task.layout.PieceLength, policy.responsive, hasRoom)
 		if selected != piece.target {
-			occupancy.AddHolder(selected)
+			layout.AddHolder(selected)
 			piece.target = selected
 		}
 	}

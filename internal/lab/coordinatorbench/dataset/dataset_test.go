@@ -8,6 +8,7 @@ import (
 	"github.com/nimbara/nimbara/internal/model/fleet"
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/model/placement"
+	"github.com/nimbara/nimbara/internal/model/record"
 	"github.com/nimbara/nimbara/internal/model/ranking"
 	"github.com/nimbara/nimbara/internal/model/settings"
 	"github.com/nimbara/nimbara/internal/replication"
@@ -63,15 +64,15 @@ func TestDumpsHoldEveryObjectWithinThePlacementRules(t *testing.T) {
 			t.Fatalf("the segment of object %d differs from %s, or cannot be read: %v", objectIndex, expected.ID, err)
 		}
 		stored := view.ToSegment()
-		occupancy := placement.Rules{RegionCap: settings.PlacementRegionCap.Get(settings.Values{})}.NewOccupancy()
-		for _, slot := range stored.Slots {
-			if slot.IsEmpty() {
-				continue
-			}
-			if err := occupancy.CheckRoom(table.GetNode(slot.Alias)); err != nil {
-				t.Fatalf("object %d, alias %d: %v", objectIndex, slot.Alias, err)
-			}
-			occupancy.AddHolder(table.GetNode(slot.Alias))
+		var holders record.Holders
+		stored.Slots.ReadHolders(&holders)
+		layout := placement.Goals{}.NewLayout()
+		for _, alias := range holders.GetAliases() {
+			layout.AddHolder(table.GetNode(alias))
+		}
+		caps := placement.Caps{Region: settings.PlacementRegionCap.Get(settings.Values{}), Owner: ids.TotalPieces}
+		if health := layout.GetHealth(caps); health != len(holders.GetAliases()) {
+			t.Fatalf("object %d has a health of %d, expected its %d holders", objectIndex, health, len(holders.GetAliases()))
 		}
 		if assessor.CountSlots(stored).Health < threshold {
 			injuredCount++

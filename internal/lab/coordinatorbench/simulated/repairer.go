@@ -92,11 +92,12 @@ func (repairer *Repairer) repairBatch(ctx context.Context, shard ids.ShardID, ba
 }
 
 func (repairer *Repairer) encodeReplacements(stored record.View, deadline clustertime.Time) (encoded []byte) {
-	plan := repairer.assessor.PlanJob(stored)
-	var holders record.Holders
-	stored.ReadHolders(&holders)
-	request := placement.Request{Count: len(plan.Slots), Holders: holders.GetAliases(), Purpose: plan.Purpose}
-	for index, target := range repairer.selector.SelectNodes(request, repairer.random) {
+	slots := &stored.ToSegment().Slots
+	plan := repairer.assessor.PlanSlots(slots, stored.GetFlags())
+	for index, target := range plan.SelectTargets(slots, repairer.selector, repairer.random) {
+		if target == nil {
+			continue
+		}
 		number := plan.Slots[index]
 		receipt := order.Receipt{
 			Node:           target.ID,

@@ -5,9 +5,7 @@ import (
 
 	"github.com/nimbara/nimbara/internal/coordinator/repair/schedule"
 	"github.com/nimbara/nimbara/internal/model/fleet"
-	"github.com/nimbara/nimbara/internal/model/placement"
 	"github.com/nimbara/nimbara/internal/model/ranking"
-	"github.com/nimbara/nimbara/internal/model/record"
 )
 
 // segmentsPerBatch is small enough for moves to get their share within one step.
@@ -45,14 +43,20 @@ func (segments *segmentSample) leaseSegments(assignment schedule.Assignment) (in
 func (segments *segmentSample) executeJob(index int) (transferCount int) {
 	slots := &segments.slots[index]
 	plan := segments.assessor.PlanSlots(slots, 0)
-	var holders record.Holders
-	slots.ReadHolders(&holders)
-	request := placement.Request{Count: len(plan.Slots), Holders: holders.GetAliases(), Purpose: plan.Purpose}
-	targets := segments.getSelector().SelectNodes(request, segments.random)
-	if len(targets) < plan.MinTargetCount {
+	targets := plan.SelectTargets(slots, segments.getSelector(), segments.random)
+	targetCount := 0
+	for _, target := range targets {
+		if target != nil {
+			targetCount++
+		}
+	}
+	if targetCount < plan.MinTargetCount {
 		return 0
 	}
 	for targetIndex, target := range targets {
+		if target == nil {
+			continue
+		}
 		slot := &slots[plan.Slots[targetIndex]]
 		previous := &segments.fleet.nodes[slot.Alias]
 		if previous.hasData(segments.now) && !previous.row.Facts.HasAny(fleet.Exiting) {
@@ -64,5 +68,5 @@ func (segments *segmentSample) executeJob(index int) (transferCount int) {
 	if isInjured(&segments.assessments[index]) && !isInjured(&repaired) {
 		segments.injuredCount--
 	}
-	return plan.CountTransfers() - (len(plan.Slots) - len(targets))
+	return plan.CountTransfers() - (len(plan.Slots) - targetCount)
 }

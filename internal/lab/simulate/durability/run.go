@@ -216,7 +216,7 @@ func (run *simulation) accumulateRisk(step time.Duration, isUnsafe bool) {
 	minHealth := histogram.GetQuantile(0)
 	run.result.MinSampledHealth = min(run.result.MinSampledHealth, minHealth)
 	if isUnsafe {
-		maxLostPieces := options.LostRegionCount * run.segments.assessor.GetRules().RegionCap
+		maxLostPieces := options.LostRegionCount * run.segments.assessor.GetGoals().Caps.Region
 		guaranteedHealth := settings.GetSettledHealth(options.Settings) - maxLostPieces
 		histogram[min(minHealth, max(guaranteedHealth, ids.RequiredPieces))] += unseenSampleCount
 	}

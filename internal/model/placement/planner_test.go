@@ -65,7 +65,7 @@ func TestOnlyRepairUsesTheReserveAndOnlyAsALastResort(t *testing.T) {
 	}
 }
 
-func TestOnlyUrgentRepairAndExitsExceedTheCaps(t *testing.T) {
+func TestOnlyExitsAddUselessPiecesBeyondTheSettledHealth(t *testing.T) {
 	view := fleettest.ModifyNodes(fleettest.NewEvenView(7, 100), func(node *fleet.Node) {
 		if node.Region != 0 {
 			node.Facts = fleet.Full
@@ -75,7 +75,7 @@ func TestOnlyUrgentRepairAndExitsExceedTheCaps(t *testing.T) {
 	for alias := range ids.NodeAlias(35) {
 		request.Holders = append(request.Holders, alias+1)
 	}
-	for purpose, expectedCount := range map[Purpose]int{ForRepair: 14 - 5, ForUrgentRepair: 52 - 35, ForExit: 45} {
+	for purpose, expectedCount := range map[Purpose]int{ForRepair: 60 - 35, ForExit: 45} {
 		request.Purpose = purpose
 		if count := len(NewSelector(view).SelectNodes(request, newRandom())); count != expectedCount {
 			t.Errorf("purpose %d selected %d nodes, expected %d", purpose, count, expectedCount)
@@ -110,7 +110,7 @@ func TestRepairAndExitsKeepTheUploadLimitOfADominantRegion(t *testing.T) {
 		}
 		selector := NewSelector(view)
 		random := newRandom()
-		for _, purpose := range slices.Repeat([]Purpose{ForUpload, ForRepair, ForUrgentRepair, ForExit}, 10) {
+		for _, purpose := range slices.Repeat([]Purpose{ForUpload, ForRepair, ForExit}, 10) {
 			request.Purpose = purpose
 			targets := selector.SelectNodes(request, random)
 			addedCount := 0
@@ -141,7 +141,7 @@ func TestOfflineHoldersCountTowardTheLimitOfADominantRegion(t *testing.T) {
 	// With 35 pieces outside the region, the job replaces offline slots.
 	for outsideCount, expectedAddedCount := range map[int]int{27: 0, 32: 5, 35: 8} {
 		request := Request{Count: 8, Holders: slices.Concat(holders[true][:45], holders[false][:outsideCount])}
-		for _, request.Purpose = range []Purpose{ForUpload, ForRepair, ForUrgentRepair, ForExit} {
+		for _, request.Purpose = range []Purpose{ForUpload, ForRepair, ForExit} {
 			targets := selector.SelectNodes(request, newRandom())
 			addedCount := len(slices.DeleteFunc(targets, func(node *fleet.Node) bool { return node.Region != 0 }))
 			if len(targets) != request.Count || addedCount != expectedAddedCount {

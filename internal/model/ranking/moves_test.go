@@ -4,7 +4,6 @@ import (
 	"math/rand/v2"
 	"testing"
 
-	"github.com/nimbara/nimbara/internal/base/testcheck"
 	"github.com/nimbara/nimbara/internal/model/fleet"
 	"github.com/nimbara/nimbara/internal/model/fleet/fleettest"
 	"github.com/nimbara/nimbara/internal/model/ids"
@@ -114,9 +113,9 @@ func TestExitsBeyondTheCapsUseDistinctSubnets(t *testing.T) {
 	}
 }
 
-func TestUrgentWorkUsesTheSubnetOfAnExcessSlotLast(t *testing.T) {
+func TestUrgentWorkAddsNoPieceInTheSubnetOfAnExcessSlot(t *testing.T) {
 	// The segment has a health of 30. The aliases from 81 to 84 are in region 0, which is at its cap.
-	// Only 81 to 83 are targets, and the first 2 share a subnet with the holder 84.
+	// Only 81 to 83 have space, and the first 2 share a subnet with the holder 84.
 	online := fleettest.ModifyNodes(fleettest.NewEvenView(4, 50), func(node *fleet.Node) {
 		if node.Alias > 80 && node.Alias <= 84 {
 			node.Region = 0
@@ -134,7 +133,7 @@ func TestUrgentWorkUsesTheSubnetOfAnExcessSlotLast(t *testing.T) {
 			slots[number].Alias = ids.NodeAlias(number%20*4 + number/20 + 1)
 		}
 		slots[30].Alias = 84
-		for index, expectedSubnet := range []fleet.SubnetID{online.Nodes.GetNode(83).Subnet, 84} {
+		for index, expectedHolder := range []ids.NodeAlias{83, 7} {
 			// An inconsistent segment gains a piece only from an exit.
 			exiting := ids.NodeAlias(4*index + 3)
 			slots[31+index].Alias = exiting
@@ -142,8 +141,8 @@ func TestUrgentWorkUsesTheSubnetOfAnExcessSlotLast(t *testing.T) {
 			plan := NewAssessor(view).PlanSlots(slots, flags)
 			plan.Slots = plan.Slots[:min(len(plan.Slots), 1)]
 			executePlan(view, slots, plan, rand.New(rand.NewPCG(1, 1)))
-			if holder := view.Nodes.GetNode(slots[31+index].Alias); holder.Subnet != expectedSubnet {
-				t.Errorf("flags %d: the holder after %+v is %+v, expected one in subnet %d", flags, plan, holder, expectedSubnet)
+			if holder := slots[31+index].Alias; holder != expectedHolder {
+				t.Errorf("flags %d: the holder after %+v is %d, expected %d", flags, plan, holder, expectedHolder)
 			}
 		}
 	}
@@ -182,11 +181,8 @@ func TestOfflineHoldersInARegionDoNotHideTheDependenceOnIt(t *testing.T) {
 }
 
 func TestRegionMoveLeavesARegionThatIsNotTheLargest(t *testing.T) {
-	view := fleettest.NewView(100, 90, 80)
-	var err error
-	view.Settings, err = view.Settings.WithOverrides(map[string]string{"placement.region_cap": "80"})
-	testcheck.RequireNoError(t, err)
-	if plan := NewAssessor(view).PlanSlots(newConcentratedSlots(1, 0), 0); len(plan.Targets) != 11 {
+	view := withSetting(t, fleettest.NewView(100, 90, 80), "placement.region_cap", "80")
+	if plan := NewAssessor(view).PlanSlots(newConcentratedSlots(1, 0), 0); len(plan.Slots) != 11 {
 		t.Errorf("the plan is %+v, expected 11 moves", plan)
 	}
 }
@@ -217,5 +213,26 @@ func TestExitBeyondTheCapsKeepsASegmentIndependentOfOneRegion(t *testing.T) {
 	}
 	if outsideCount != ids.MinimumCommitPieces {
 		t.Errorf("%d pieces are outside region 0 after %d moves, expected 35", outsideCount, movedCount)
+	}
+}
+
+func TestOutageOfADominantRegionStartsNoRepairWithinTheGrace(t *testing.T) {
+	online := fleettest.NewView(700, 20, 20, 20, 20, 20, 20)
+	// The segment has 30 pieces in region 0, and 7 in each other. The other regions alone would have a cap of 14, not 40.
+	slots := newSlots(49)
+	for number := 49; number < 72; number++ {
+		slots[number].Alias = ids.NodeAlias(number + 100)
+	}
+	if health := NewAssessor(online).AssessSlots(slots, 0).Counts.Health; health != 72 {
+		t.Fatalf("the health before the outage is %d, expected 72", health)
+	}
+	assessor := NewAssessor(fleettest.ModifyNodes(online, func(node *fleet.Node) {
+		if node.Region == 0 {
+			node.Facts = fleet.Offline
+		}
+	}))
+	assessment := assessor.AssessSlots(slots, 0)
+	if assessment.Action.IsQueued() && assessment.Priority != PriorityUrgent {
+		t.Errorf("the assessment is %+v, expected no work within the grace", assessment)
 	}
 }

@@ -28,7 +28,7 @@ func TestRegionCapIsTheLowestThatTheFleetCanFill(t *testing.T) {
 		{[]int{6000, 4000, 3000, 2400, 2000, 1600, 1000}, 14, 80},
 	} {
 		selector := NewSelector(fleettest.NewView(test.regionSizes...))
-		regionCap := selector.GetRules().RegionCap
+		regionCap := selector.GetGoals().Caps.Region
 		pieceCount := len(selector.SelectNodes(Request{Count: ids.TotalPieces}, newRandom()))
 		if regionCap != test.expectedCap || pieceCount != test.expectedPieceCount {
 			t.Errorf("%+v: the cap is %d and an upload has %d pieces", test, regionCap, pieceCount)
@@ -53,7 +53,7 @@ func TestOwnerCapRelaxesOnlyIfTheFleetNeedsIt(t *testing.T) {
 			node.Owner = test.getOwner(node)
 		}))
 		nodes := selector.SelectNodes(Request{Count: ids.TotalPieces}, newRandom())
-		if ownerCap := selector.GetRules().OwnerCap; ownerCap != test.expectedCap || len(nodes) != ids.TotalPieces {
+		if ownerCap := selector.GetGoals().Caps.Owner; ownerCap != test.expectedCap || len(nodes) != ids.TotalPieces {
 			t.Errorf("%s: the cap is %d with %d pieces, expected %d with 80",
 				name, ownerCap, len(nodes), test.expectedCap)
 		}
@@ -77,7 +77,7 @@ func TestUploadMustSurviveItsLargestRegion(t *testing.T) {
 		hasSpace    func(node *fleet.Node) bool
 		facts       fleet.Facts
 	}{
-		"14 nodes can take a piece":  {7, func(node *fleet.Node) bool { return node.Region == 0 }, fleet.Unvetted},
+		"0 of 60 pieces are outside": {7, func(node *fleet.Node) bool { return node.Region == 0 }, fleet.Unvetted},
 		"outside the largest region": {3, hasSpaceBesideOneRegion, 0},
 	} {
 		view := fleettest.ModifyNodes(fleettest.NewEvenView(test.regionCount, 60), func(node *fleet.Node) {
@@ -131,8 +131,8 @@ func TestUploadMustSurviveItsUnvettedHolders(t *testing.T) {
 			}
 		}))
 		upload, err := selector.SelectForUpload(newRandom())
-		if rules := selector.GetRules(); !rules.MustSurviveUnvetted || (err != nil) != test.expectedRefusal {
-			t.Errorf("%s: an upload under %+v returns %v, expected a refusal: %t", name, rules, err, test.expectedRefusal)
+		if goals := selector.GetGoals(); !goals.UploadFailures.HasAny(UnvettedFailure) || (err != nil) != test.expectedRefusal {
+			t.Errorf("%s: an upload under %+v returns %v, expected a refusal: %t", name, goals, err, test.expectedRefusal)
 		}
 		if vetted := slices.DeleteFunc(upload.Nodes, test.isUnvetted); err == nil && len(vetted) < ids.RequiredPieces {
 			t.Errorf("%s: %d nodes are vetted, expected at least %d", name, len(vetted), ids.RequiredPieces)
@@ -145,9 +145,9 @@ func TestUploadSurvivesALargeRegionBesideManySmallOnes(t *testing.T) {
 		selector := NewSelector(fleettest.NewView(regionSizes...))
 		upload, err := selector.SelectForUpload(newRandom())
 		outside := slices.DeleteFunc(upload.Nodes, func(node *fleet.Node) bool { return node.Region == 0 })
-		if err != nil || len(outside) < ids.MinimumCommitPieces || !selector.GetRules().MustSurviveRegion {
-			t.Errorf("%v: %d pieces are outside the largest region, with rules %+v and error %v",
-				regionSizes, len(outside), selector.GetRules(), err)
+		if err != nil || len(outside) < ids.MinimumCommitPieces || !selector.goals.UploadFailures.HasAny(RegionFailure) {
+			t.Errorf("%v: %d pieces are outside the largest region, with goals %+v and error %v",
+				regionSizes, len(outside), selector.GetGoals(), err)
 		}
 	}
 }
@@ -165,7 +165,7 @@ func TestOwnersDoNotReachTheirCapInARegionThatOthersCanFill(t *testing.T) {
 	}
 }
 
-func TestUnavailableVettedNodesDoNotKeepTheOwnerCapLow(t *testing.T) {
+func TestUploadUsesOneVettedOwnerIfTheOthersAreUnavailable(t *testing.T) {
 	for _, facts := range []fleet.Facts{fleet.Offline, fleet.Full, fleet.Suspended, fleet.Exiting} {
 		view := fleettest.ModifyNodes(fleettest.NewEvenView(7, 30), func(node *fleet.Node) {
 			switch {
@@ -177,8 +177,12 @@ func TestUnavailableVettedNodesDoNotKeepTheOwnerCapLow(t *testing.T) {
 				node.Facts = fleet.Unvetted
 			}
 		})
-		if ownerCap := NewRules(view).OwnerCap; ownerCap != 40 {
-			t.Errorf("facts %d: the owner cap is %d, expected 40", facts, ownerCap)
+		selector := NewSelector(view)
+		upload, err := selector.SelectForUpload(newRandom())
+		layout := newLayoutOf(selector.goals, upload.Nodes)
+		if survival := layout.GetSurvival(); err != nil || survival.CountSurvivors(OwnerFailure|UnvettedFailure) < GuaranteedPieceCount ||
+			layout.GetHealth(selector.goals.HealthCaps) < selector.goals.Threshold {
+			t.Errorf("facts %d: the upload has %+v and error %v, expected a safe one with 31 survivors", facts, survival, err)
 		}
 	}
 }
@@ -191,8 +195,8 @@ func TestUploadHasSpareVettedNodesIfTheCapsAdmitExactly29(t *testing.T) {
 		}
 	}))
 	upload, err := selector.SelectForUpload(newRandom())
-	if vetted := slices.DeleteFunc(upload.Nodes, isUnvetted); err != nil || len(vetted) != 34 {
-		t.Errorf("the upload has %d vetted nodes and error %v, expected 34", len(vetted), err)
+	if vetted := slices.DeleteFunc(upload.Nodes, isUnvetted); err != nil || len(vetted) != 35 {
+		t.Errorf("the upload has %d vetted nodes and error %v, expected 35", len(vetted), err)
 	}
 }
 
@@ -215,7 +219,7 @@ func TestOwnerCapRisesUntilAnUploadSurvivesItsLargestRegion(t *testing.T) {
 			node.Owner = fleet.OwnerID(node.Region % 3)
 		}))
 		_, err := selector.SelectForUpload(newRandom())
-		if ownerCap := selector.GetRules().OwnerCap; err != nil || ownerCap != test.expectedCap {
+		if ownerCap := selector.GetGoals().Caps.Owner; err != nil || ownerCap != test.expectedCap {
 			t.Errorf("%s: the cap is %d and an upload returns %v, expected %d and nil",
 				name, ownerCap, err, test.expectedCap)
 		}
@@ -238,12 +242,9 @@ func TestReplacementsOfFailedPutsKeepTheSurvivalRules(t *testing.T) {
 		}
 		holders := slices.DeleteFunc(upload.Nodes, func(node *fleet.Node) bool { return node.Region == 1 })
 		request := Request{Count: ids.TotalPieces - len(holders), Holders: listAliases(holders), IsNewSegment: true}
-		occupancy := selector.GetRules().NewOccupancy()
-		for _, node := range append(holders, selector.SelectNodes(request, newRandom())...) {
-			occupancy.AddHolderBeyondCaps(node)
-		}
-		if err := occupancy.CheckSurvival(); err != nil {
-			t.Errorf("%s: CheckSurvival returned %v after the replacements, expected nil", name, err)
+		layout := newLayoutOf(selector.goals, append(holders, selector.SelectNodes(request, newRandom())...))
+		if err := layout.CheckUpload(); err != nil {
+			t.Errorf("%s: CheckUpload returned %v after the replacements, expected nil", name, err)
 		}
 	}
 }
@@ -259,7 +260,7 @@ func TestFullNodesDoNotGiveUploadsToTheLastOwner(t *testing.T) {
 			}
 		}))
 		_, err := selector.SelectForUpload(newRandom())
-		if ownerCap := selector.GetRules().OwnerCap; err == nil || ownerCap != 6 {
+		if ownerCap := selector.GetGoals().Caps.Owner; err == nil || ownerCap != 6 {
 			t.Errorf("facts %d: the cap is %d and an upload returns %v, expected 6 and a refusal",
 				vettingFacts, ownerCap, err)
 		}
@@ -271,7 +272,8 @@ func TestNewNodesDoNotLetAnUploadDependOnTheLastVettedOwner(t *testing.T) {
 		newNodeCount, newRegionCount int
 		expectedAccepted             bool
 	}{
-		"the owner cap rises": {30, 1, false},
+		"too few others":      {28, 1, false},
+		"the owner cap rises": {30, 1, true},
 		"others have room":    {60, 7, true},
 	} {
 		selector := NewSelector(fleettest.ModifyNodes(fleettest.NewView(116+test.newNodeCount), func(node *fleet.Node) {

@@ -1,4 +1,4 @@
-package placement
+package version3
 
 import (
 	"github.com/nimbara/nimbara/internal/model/fleet"
@@ -47,8 +47,8 @@ func (rules Rules) CheckRegionMove(
 		}
 	}
 	survivesOwner := target.Owner == fleet.NoOwner || target.Owner == source.Owner ||
-		outsideOwnerCount >= GuaranteedPieceCount
-	survivesUnvetted := after.countVettedPieces() >= min(before.countVettedPieces(), GuaranteedPieceCount)
+		outsideOwnerCount >= guaranteedPieceCount
+	survivesUnvetted := after.countVettedPieces() >= min(before.countVettedPieces(), guaranteedPieceCount)
 	isConcentrated := outsideRegionCount < ids.MinimumCommitPieces &&
 		before.countRegionPieces(source.Region) > outsideRegionCount+1
 	return isConcentrated && survivesOwner && survivesUnvetted && before.HasRoomBeyondCaps(target) &&

@@ -1,9 +1,12 @@
-package placement
+// Package version3 has the placement rules with which a shard applies the entries below feature.Version4. Its results
+// must never change, and nothing else uses it.
+package version3
 
 import (
 	"errors"
 	"fmt"
 
+	"github.com/nimbara/nimbara/internal/base/multiset"
 	"github.com/nimbara/nimbara/internal/model/fleet"
 	"github.com/nimbara/nimbara/internal/model/ids"
 )
@@ -11,6 +14,26 @@ import (
 // vettedUploadPieceCount is the number of pieces that an upload gives to vetted nodes if the caps admit fewer, so that
 // some puts may fail. With 14 of them healthy, the other 46 slots still give the default settled health of 60.
 const vettedUploadPieceCount = 34
+
+// guaranteedPieceCount is the number of pieces that a move leaves outside a region or an owner.
+const guaranteedPieceCount = ids.RequiredPieces + 2
+
+// Rules are the fields of shardpb.FleetRow. The zero value of a field other than RegionCap turns its rule off.
+type Rules struct {
+	// RegionCap and OwnerCap are the largest numbers of healthy slots in one region and of one owner.
+	RegionCap, OwnerCap int
+	// CommitOwnerCap bounds the pieces of an upload's largest owner that count toward ids.MinimumCommitPieces.
+	CommitOwnerCap  int
+	DistinctSubnets bool
+	// CapWaiverThreshold is the number of healthy plus excess slots up to which repair may exceed the caps.
+	CapWaiverThreshold int
+	// These refuse an upload that would be lost with its largest region, or with its unvetted holders.
+	MustSurviveRegion, MustSurviveUnvetted bool
+	// VettingSlotCount is the number of slots on unvetted nodes up to which a healthy slot may move to one.
+	VettingSlotCount int
+	// SettledHealth is the health that a move from an unvetted to a vetted node must leave.
+	SettledHealth int
+}
 
 // The errors of Occupancy.CheckRoom.
 var (
@@ -28,12 +51,10 @@ var (
 // holder for which there is room nor removing an excess slot makes a healthy slot excess.
 type Occupancy struct {
 	rules   Rules
-	nodes   keySet
-	subnets keySet
-	regions keySet
-	owners  keySet
-	// excessSubnets has the subnets of the excess slots. It affects neither the health nor what a shard accepts.
-	excessSubnets keySet
+	nodes   multiset.Multiset
+	subnets multiset.Multiset
+	regions multiset.Multiset
+	owners  multiset.Multiset
 	// waivedHolders has the excess slots of AddHolderBeyondCaps.
 	waivedHolders []*fleet.Node
 
@@ -75,7 +96,7 @@ func (occupancy *Occupancy) AddSlot(nodes *fleet.Table, alias ids.NodeAlias, isL
 		}
 	}
 	if alias != 0 {
-		occupancy.nodes.add(uint64(alias))
+		occupancy.nodes.Add(uint64(alias))
 	}
 	return SlotUnhealthy
 }
@@ -94,12 +115,6 @@ func (occupancy *Occupancy) CheckRoom(node *fleet.Node) error {
 // owner cap are waived.
 func (occupancy *Occupancy) HasRoomBeyondCaps(node *fleet.Node) bool {
 	return occupancy.checkDistinct(getLocation(node)) == nil
-}
-
-// IsTargetBeyondCaps is HasRoomBeyondCaps for those who choose or count targets. It also requires a subnet without an
-// excess slot, or each further exit could add a piece to the same one. Only CountWaivedPieces may do without that.
-func (occupancy *Occupancy) IsTargetBeyondCaps(node *fleet.Node) bool {
-	return occupancy.HasRoomBeyondCaps(node) && occupancy.excessSubnets.getCount(uint64(node.Subnet)) == 0
 }
 
 // CountWaivedPieces returns the number of further pieces for which repair may exceed the caps.
@@ -124,7 +139,7 @@ func (occupancy *Occupancy) NeedsVettedPieces() bool {
 // AddHolderBeyondCaps records a slot on node, for which HasRoomBeyondCaps holds.
 func (occupancy *Occupancy) AddHolderBeyondCaps(node *fleet.Node) {
 	if occupancy.addPiece(getLocation(node)) == SlotExcess {
-		occupancy.subnets.add(uint64(node.Subnet))
+		occupancy.subnets.Add(uint64(node.Subnet))
 		occupancy.waivedHolders = append(occupancy.waivedHolders, node)
 	}
 }
@@ -209,7 +224,7 @@ func (occupancy *Occupancy) countLargestOwnerPieces() int {
 
 // countOwnerPieces includes the waivedHolders.
 func (occupancy *Occupancy) countOwnerPieces(owner fleet.OwnerID) int {
-	pieceCount := occupancy.owners.getCount(uint64(owner))
+	pieceCount := occupancy.owners.GetCount(uint64(owner))
 	for _, holder := range occupancy.waivedHolders {
 		if holder.Owner == owner {
 			pieceCount++
@@ -238,21 +253,6 @@ func (occupancy *Occupancy) countLargestRegionPieces() int {
 	return largestCount
 }
 
-// countSufficientPieces returns the size from which every subset of the slots passes CheckSurvival.
-func (occupancy *Occupancy) countSufficientPieces() int {
-	correlatedCount := 0
-	if occupancy.rules.MustSurviveRegion {
-		correlatedCount = occupancy.countLargestRegionPieces()
-	}
-	if occupancy.rules.MustSurviveUnvetted {
-		// The waivedHolders for Occupancy.NeedsRegionWaiver may be unvetted too.
-		unvettedCount := occupancy.healthyCount + len(occupancy.waivedHolders) - occupancy.countVettedPieces()
-		correlatedCount = max(correlatedCount, unvettedCount)
-	}
-	uncountedCount := max(occupancy.countOwnerSurplus(), len(occupancy.waivedHolders))
-	return max(correlatedCount+ids.RequiredPieces, uncountedCount+ids.MinimumCommitPieces)
-}
-
 // location holds the fields of a node that the rules read.
 type location struct {
 	subnet     fleet.SubnetID
@@ -272,10 +272,7 @@ func getLocation(node *fleet.Node) location {
 // addPiece records a piece on a healthy node.
 func (occupancy *Occupancy) addPiece(holder location) SlotState {
 	if occupancy.isSubnetOccupied(holder) || occupancy.checkCaps(holder) != nil {
-		occupancy.nodes.add(uint64(holder.alias))
-		if occupancy.rules.DistinctSubnets {
-			occupancy.excessSubnets.add(uint64(holder.subnet))
-		}
+		occupancy.nodes.Add(uint64(holder.alias))
 		occupancy.excessCount++
 		if !holder.isUnvetted {
 			occupancy.vettedExcessCount++
@@ -287,14 +284,14 @@ func (occupancy *Occupancy) addPiece(holder location) SlotState {
 }
 
 func (occupancy *Occupancy) addHealthyPiece(holder location) {
-	occupancy.nodes.add(uint64(holder.alias))
-	occupancy.regions.add(uint64(holder.region))
+	occupancy.nodes.Add(uint64(holder.alias))
+	occupancy.regions.Add(uint64(holder.region))
 	if occupancy.rules.DistinctSubnets {
-		occupancy.subnets.add(uint64(holder.subnet))
+		occupancy.subnets.Add(uint64(holder.subnet))
 	}
 	if holder.owner != fleet.NoOwner {
-		occupancy.owners.add(uint64(holder.owner))
-		occupancy.largestOwnerCount = max(occupancy.largestOwnerCount, occupancy.owners.getCount(uint64(holder.owner)))
+		occupancy.owners.Add(uint64(holder.owner))
+		occupancy.largestOwnerCount = max(occupancy.largestOwnerCount, occupancy.owners.GetCount(uint64(holder.owner)))
 	}
 	occupancy.healthyCount++
 	occupancy.largestRegionCount = max(occupancy.largestRegionCount, occupancy.countRegionPieces(holder.region))
@@ -304,11 +301,11 @@ func (occupancy *Occupancy) addHealthyPiece(holder location) {
 }
 
 func (occupancy *Occupancy) countRegionPieces(region fleet.RegionID) int {
-	return occupancy.regions.getCount(uint64(region))
+	return occupancy.regions.GetCount(uint64(region))
 }
 
 func (occupancy *Occupancy) isSubnetOccupied(candidate location) bool {
-	return occupancy.rules.DistinctSubnets && occupancy.subnets.getCount(uint64(candidate.subnet)) > 0
+	return occupancy.rules.DistinctSubnets && occupancy.subnets.GetCount(uint64(candidate.subnet)) > 0
 }
 
 func (occupancy *Occupancy) checkRoom(candidate location) error {
@@ -320,7 +317,7 @@ func (occupancy *Occupancy) checkRoom(candidate location) error {
 
 func (occupancy *Occupancy) checkDistinct(candidate location) error {
 	switch {
-	case occupancy.nodes.getCount(uint64(candidate.alias)) > 0:
+	case occupancy.nodes.GetCount(uint64(candidate.alias)) > 0:
 		return ErrAlreadyHolder
 	case occupancy.isSubnetOccupied(candidate):
 		return ErrSubnetOccupied
@@ -329,20 +326,12 @@ func (occupancy *Occupancy) checkDistinct(candidate location) error {
 	}
 }
 
-// ExceedsBothCaps reports whether node's region and owner are both full, with the waivedHolders included. A piece on
-// it can lower the health, by making a later slot of each excess.
-func (occupancy *Occupancy) ExceedsBothCaps(node *fleet.Node) bool {
-	rules := &occupancy.rules
-	return node.Owner != fleet.NoOwner && occupancy.countListedRegionPieces(node.Region) >= rules.RegionCap &&
-		occupancy.countOwnerPieces(node.Owner) >= rules.OwnerCap
-}
-
 func (occupancy *Occupancy) checkCaps(candidate location) error {
 	hasOwnerCap := candidate.owner != fleet.NoOwner && occupancy.rules.OwnerCap > 0
 	switch {
 	case occupancy.countRegionPieces(candidate.region) >= occupancy.rules.RegionCap:
 		return ErrRegionFull
-	case hasOwnerCap && occupancy.owners.getCount(uint64(candidate.owner)) >= occupancy.rules.OwnerCap:
+	case hasOwnerCap && occupancy.owners.GetCount(uint64(candidate.owner)) >= occupancy.rules.OwnerCap:
 		return ErrOwnerFull
 	default:
 		return nil

@@ -1,4 +1,4 @@
-package placement
+package version3
 
 import (
 	"github.com/nimbara/nimbara/internal/model/fleet"
@@ -6,17 +6,9 @@ import (
 	"github.com/nimbara/nimbara/internal/model/record"
 )
 
-// IsVettedMoveSource reports whether slot is a piece on a healthy unvetted node.
-func IsVettedMoveSource(nodes *fleet.Table, slot record.Slot) bool {
+// isVettedMoveSource reports whether slot is a piece on a healthy unvetted node.
+func isVettedMoveSource(nodes *fleet.Table, slot record.Slot) bool {
 	return slot.IsOnHealthyNode(nodes) && nodes.GetFacts(slot.Alias).HasAny(fleet.Unvetted)
-}
-
-// VettedMoveResult describes a segment after a move from an unvetted to a vetted node.
-type VettedMoveResult struct {
-	Health int
-	// SurvivingCount is the number of pieces outside the region or the owner that has gained one, whichever is lower.
-	// It is ids.TotalPieces if neither has.
-	SurvivingCount int
 }
 
 // CheckVettedMove reports whether target may replace the holder of slot number, so that the segment stops depending
@@ -27,10 +19,10 @@ type VettedMoveResult struct {
 // target's region or owner. No piece moves back, because Occupancy.HasRoomForVetting needs more vetted pieces.
 func (rules Rules) CheckVettedMove(
 	nodes *fleet.Table, slots *record.Slots, number ids.PieceNumber, target *fleet.Node,
-) (result VettedMoveResult, isAllowed bool) {
-	if !rules.MustSurviveUnvetted || rules.SettledHealth == 0 || !IsVettedMoveSource(nodes, slots[number]) ||
+) bool {
+	if !rules.MustSurviveUnvetted || rules.SettledHealth == 0 || !isVettedMoveSource(nodes, slots[number]) ||
 		!target.Facts.IsHealthy() || target.Facts.HasAny(fleet.Unvetted) {
-		return result, false
+		return false
 	}
 	occupancy := rules.NewOccupancy()
 	var outsideRegionCount, outsideOwnerCount int
@@ -40,14 +32,14 @@ func (rules Rules) CheckVettedMove(
 			continue
 		}
 		if slot.Alias == target.Alias {
-			return result, false
+			return false
 		}
 		if occupancy.AddSlot(nodes, slot.Alias, slot.Lost) == SlotUnhealthy {
 			continue
 		}
 		holder := nodes.GetNode(slot.Alias)
 		if rules.DistinctSubnets && holder.Subnet == target.Subnet {
-			return result, false
+			return false
 		}
 		if holder.Region != target.Region {
 			outsideRegionCount++
@@ -57,13 +49,13 @@ func (rules Rules) CheckVettedMove(
 		}
 	}
 	source := nodes.GetNode(slots[number].Alias)
-	result = VettedMoveResult{Health: occupancy.healthyCount, SurvivingCount: ids.TotalPieces}
+	survivingCount := ids.TotalPieces
 	if source.Region != target.Region {
-		result.SurvivingCount = outsideRegionCount
+		survivingCount = outsideRegionCount
 	}
 	if source.Owner != target.Owner && target.Owner != fleet.NoOwner {
-		result.SurvivingCount = min(result.SurvivingCount, outsideOwnerCount)
+		survivingCount = min(survivingCount, outsideOwnerCount)
 	}
-	return result, result.Health >= rules.SettledHealth && result.SurvivingCount >= GuaranteedPieceCount &&
-		occupancy.countVettedPieces() <= GuaranteedPieceCount
+	return occupancy.healthyCount >= rules.SettledHealth && survivingCount >= guaranteedPieceCount &&
+		occupancy.countVettedPieces() <= guaranteedPieceCount
 }

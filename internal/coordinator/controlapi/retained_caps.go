@@ -1,0 +1,46 @@
+package controlapi
+
+import (
+	"context"
+	"time"
+
+	"github.com/nimbara/nimbara/internal/base/poll"
+	"github.com/nimbara/nimbara/internal/coordinator/control"
+	"github.com/nimbara/nimbara/internal/model/feature"
+	"github.com/nimbara/nimbara/internal/model/fleet"
+	"github.com/nimbara/nimbara/internal/model/placement"
+	"github.com/nimbara/nimbara/internal/model/settings"
+	"github.com/nimbara/nimbara/proto/controlpb"
+)
+
+const retainedCapsInterval = time.Second
+
+// retainCaps maintains settings.PlacementRetainedCaps. A cluster without a bucket has no segment that lower caps could
+// injure, so its first nodes leave no trace.
+func (server *Server) retainCaps(ctx context.Context) {
+	group := server.replica.group
+	var goals placement.Goals
+	var derivedFrom *fleet.Table
+	poll.RunNowAndAtEachTick(ctx, retainedCapsInterval, func() {
+		if group.GetFeatureVersion() < feature.Version4 || !server.replica.state.HasBuckets() {
+			return
+		}
+		view, _ := server.replica.state.GetView()
+		if view.Nodes != derivedFrom {
+			goals = placement.NewGoals(view)
+			derivedFrom = view.Nodes
+		}
+		text := goals.RetainCaps(view.Settings, group.GetWallTime()).String()
+		if text == settings.PlacementRetainedCaps.Get(view.Settings).String() {
+			return
+		}
+		change := &controlpb.SetSettings{Overrides: map[string]string{settings.PlacementRetainedCaps.GetName(): text}}
+		command := &controlpb.OperatorCommand{Operation: &controlpb.OperatorCommand_SetSettings{SetSettings: change}}
+		_, err := control.ProposeCore(ctx, group, &controlpb.Command{Operation: &controlpb.Command_Operator{Operator: command}})
+		if err == nil {
+			server.config.Logger.Info("changed the retained placement caps", "retained_caps", text)
+		} else if ctx.Err() == nil {
+			server.config.Logger.Warn("cannot change the retained placement caps", "retained_caps", text, "error", err)
+		}
+	})
+}
