@@ -7,6 +7,7 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/valyala/fasthttp"
 	"golang.org/x/net/http/httpguts"
 
 	"github.com/nimbara/nimbara/client"
@@ -30,17 +31,24 @@ var contentHeaderNames = []string{
 	redirectHeader,
 }
 
-// parseAttributes returns the content headers, user metadata and tags of the request. It reads the
+// parseNewVersion returns what source, the headers or the form of the request, states about the version to create.
+func (request *request) parseNewVersion(source *fasthttp.RequestHeader) (client.Attributes, client.Lock, error) {
+	attributes, attributeError := parseAttributes(source)
+	lock, lockError := request.parseLock(source)
+	return attributes, lock, cmp.Or(attributeError, lockError)
+}
+
+// parseAttributes returns the content headers, user metadata and tags in source. It reads the
 // headers that the signature was verified against. versitygw's metadata is from the received bytes.
-func (request *request) parseAttributes() (client.Attributes, error) {
+func parseAttributes(source *fasthttp.RequestHeader) (client.Attributes, error) {
 	headers := make(map[string]string)
 	for _, name := range contentHeaderNames {
-		headers[name] = request.getJoinedHeader(name)
+		headers[name] = joinHeader(source, name)
 	}
 	headers["Content-Encoding"] = removeTransferEncoding(headers["Content-Encoding"])
 	maps.DeleteFunc(headers, func(_, value string) bool { return value == "" })
 	userMetadata := make(map[string]string)
-	for name, value := range request.http.Request.Header.All() {
+	for name, value := range source.All() {
 		if !hasNamePrefix(name, metadataPrefix) {
 			continue
 		}
@@ -50,7 +58,7 @@ func (request *request) parseAttributes() (client.Attributes, error) {
 		}
 		userMetadata[key] += string(value)
 	}
-	tags, err := parseTagHeader(request.getHeader("X-Amz-Tagging"))
+	tags, err := parseTagHeader(string(source.Peek("X-Amz-Tagging")))
 	return client.Attributes{ContentHeaders: headers, UserMetadata: userMetadata, Tags: tags}, err
 }
 

@@ -40,6 +40,20 @@ func (request *request) newHeaderVerifier(isStreamed bool) fiber.Handler {
 		isStreamed, requiresPayloadHeader, acceptsDefaultRegion)
 }
 
+// authenticate follows the choice of the route.
+func (request *request) authenticate(ctx fiber.Ctx) error {
+	if request.route.operation == metrics.ActionPostObject {
+		return request.authenticateForm(ctx)
+	}
+	if err := request.checkAuthorizationScheme(); err != nil {
+		return err
+	}
+	if request.route.hasObjectData() {
+		return request.authenticateObjectData(ctx)
+	}
+	return request.authenticateDocument(ctx)
+}
+
 func (request *request) checkAuthorizationScheme() error {
 	switch authorization := request.getHeader("Authorization"); {
 	case request.isPresigned:

@@ -1,9 +1,9 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
-	"slices"
 	"strings"
 
 	"github.com/aws/aws-sdk-go-v2/service/s3"
@@ -13,7 +13,9 @@ import (
 	"github.com/versity/versitygw/s3err"
 	"github.com/versity/versitygw/s3response"
 
+	"github.com/nimbara/nimbara/client"
 	"github.com/nimbara/nimbara/internal/base/fairshare"
+	"github.com/nimbara/nimbara/internal/model/objectlimit"
 )
 
 // clusterBackend implements versitygw's backend.Backend. An operation that it
@@ -59,11 +61,23 @@ func (*clusterBackend) HeadBucket(ctx context.Context, input *s3.HeadBucketInput
 }
 
 func (*clusterBackend) CreateBucket(ctx context.Context, input *s3.CreateBucketInput, _ []byte) error {
-	if len(input.CreateBucketConfiguration.Tags) > 0 {
-		return newNotImplementedError("Bucket tagging")
-	}
 	request := getRequest(ctx)
-	_, err := request.getClient().CreateBucket(request.ctx, strings.Clone(*input.Bucket))
+	var listed []s3response.Tag
+	for _, tag := range input.CreateBucketConfiguration.Tags {
+		listed = append(listed, s3response.Tag{Key: getValue(tag.Key), Value: getValue(tag.Value)})
+	}
+	tags, err := convertTags(listed, objectlimit.MaxBucketTagCount, s3err.GetAPIError(s3err.ErrDuplicateTagKey))
+	if err != nil {
+		return err
+	}
+	// versitygw derives another default ownership from the ACL "private".
+	options := client.BucketOptions{
+		Tags: tags, ObjectOwnership: client.ObjectOwnership(request.getHeader("X-Amz-Object-Ownership")),
+	}
+	if *input.ObjectLockEnabledForBucket {
+		options.ObjectLock = &client.ObjectLock{}
+	}
+	_, err = request.getClient().CreateBucketWithOptions(request.ctx, strings.Clone(*input.Bucket), options)
 	return request.convertError(err)
 }
 
@@ -72,15 +86,10 @@ func (*clusterBackend) DeleteBucket(ctx context.Context, bucket string) error {
 	return request.convertError(request.getClient().DeleteBucket(request.ctx, strings.Clone(bucket)))
 }
 
-// GetBucketAcl precedes every operation on a bucket. It contacts a coordinator
-// only for the configuration reads below, which make no call of their own.
-func (cluster *clusterBackend) GetBucketAcl(ctx context.Context, input *s3.GetBucketAclInput) ([]byte, error) {
+// GetBucketAcl precedes every operation on a bucket, for the check of its expected owner.
+func (*clusterBackend) GetBucketAcl(ctx context.Context, _ *s3.GetBucketAclInput) ([]byte, error) {
 	request := getRequest(ctx)
-	if slices.Contains(bucketConfigurations, request.route.selector) {
-		if _, err := cluster.HeadBucket(ctx, &s3.HeadBucketInput{Bucket: input.Bucket}); err != nil {
-			return nil, err
-		}
-	} else if request.getHeader("X-Amz-Expected-Bucket-Owner") == "" {
+	if request.getHeader("X-Amz-Expected-Bucket-Owner") == "" {
 		return nil, nil // Nothing reads the ACL.
 	}
 	owner := request.getOwnerID()
@@ -92,6 +101,7 @@ func (cluster *clusterBackend) GetBucketAcl(ctx context.Context, input *s3.GetBu
 	})
 }
 
+// GetBucketPolicy and GetObjectLockConfiguration serve only versitygw's own checks, and turn them off.
 func (*clusterBackend) GetBucketPolicy(context.Context, string) ([]byte, error) {
 	return nil, s3err.GetAPIError(s3err.ErrNoSuchBucketPolicy)
 }
@@ -100,14 +110,9 @@ func (*clusterBackend) GetObjectLockConfiguration(context.Context, string) ([]by
 	return nil, s3err.GetAPIError(s3err.ErrObjectLockConfigurationNotFound)
 }
 
-func (*clusterBackend) GetBucketCors(context.Context, string) ([]byte, error) {
-	return nil, s3err.GetAPIError(s3err.ErrNoSuchCORSConfiguration)
-}
-
-func (*clusterBackend) GetBucketWebsite(context.Context, string) ([]byte, error) {
-	return nil, s3err.GetAPIError(s3err.ErrNoSuchWebsiteConfiguration)
-}
-
-func (*clusterBackend) GetBucketTagging(context.Context, string) (map[string]string, error) {
-	return nil, s3err.GetAPIError(s3err.ErrBucketTaggingNotFound)
+// newAbsenceHandler answers the read of a configuration that no bucket can have.
+func newAbsenceHandler(absence s3err.ErrorCode) handler {
+	return newReadHandler(func(request *request) (any, error) {
+		return nil, cmp.Or[error](request.checkBucket(), s3err.GetAPIError(absence))
+	})
 }

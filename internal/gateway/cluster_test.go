@@ -106,6 +106,11 @@ func TestGateway(t *testing.T) {
 				"GoClientFinishesANoncurrentVersion":    testGoClientFinishesANoncurrentVersion,
 				"InvalidVersioningRequestsAreRefused":   testInvalidVersioningRequestsAreRefused,
 				"RequestIDIsSentOnce":                   testRequestIDIsSentOnce,
+				"EachCallNeedsExactlyItsPermissions":    testEachCallNeedsExactlyItsPermissions,
+				"WriteOnlyKeyDestroysNothing":           testWriteOnlyKeyDestroysNothing,
+				"PrefixKeyStaysInItsPrefix":             testPrefixKeyStaysInItsPrefix,
+				"KeyExpiresAndRotationKeepsItsScope":    testKeyExpiresAndRotationKeepsItsScope,
+				"FormStoresOnlyWhatItsPolicyAllows":     testFormStoresOnlyWhatItsPolicyAllows,
 				"TagsAreOrderedByName":                  testTagsAreOrderedByName,
 			} {
 				t.Run(name, func(t *testing.T) {

@@ -56,6 +56,7 @@ func (*clusterBackend) CompleteMultipartUpload(
 	if err != nil {
 		return output, "", request.convertError(err)
 	}
+	request.reportExpiration(object.Expiration)
 	return output, getCreatedVersionID(object), nil
 }
 

@@ -152,7 +152,7 @@ func (cluster *clusterBackend) CopyObject(
 	request := getRequest(ctx)
 	destination := newObjectName(input.Bucket, input.Key)
 	source, sourceError := request.parseCopySource()
-	attributes, attributeError := request.parseAttributes()
+	attributes, lock, attributeError := request.parseNewVersion(&request.http.Request.Header)
 	conditions, conditionError := request.getWriteConditions()
 	if err := cmp.Or(sourceError, attributeError, conditionError); err != nil {
 		return output, err
@@ -165,6 +165,7 @@ func (cluster *clusterBackend) CopyObject(
 		Conditions:      conditions,
 	}
 	isUpdate, err := request.isCopyOntoItself(source, destination)
+	isUpdate = isUpdate && lock == client.Lock{} // Only a new version takes a lock.
 	switch {
 	case err != nil:
 	case !isUpdate:
@@ -191,7 +192,7 @@ func (cluster *clusterBackend) CopyObject(
 			}
 		}
 		return repeatAfterChange(func() (copyResult, error) {
-			output, err := cluster.copyContent(request, source, destination, changes)
+			output, err := cluster.copyContent(request, source, destination, changes, lock)
 			return copyResult{output}, err
 		})
 	})
@@ -232,7 +233,7 @@ func newCopyOutput(object client.Object, sourceVersionID string) s3response.Copy
 
 // copyContent uploads the bytes again, because a segment belongs to one version, in its key's shard.
 func (cluster *clusterBackend) copyContent(
-	request *request, source copySource, destination objectName, changes client.UpdateOptions,
+	request *request, source copySource, destination objectName, changes client.UpdateOptions, lock client.Lock,
 ) (output s3response.CopyObjectOutput, err error) {
 	err = cluster.readSource(request, source, func(reader *client.Reader) error {
 		attributes := reader.Object.Attributes
@@ -262,7 +263,8 @@ func (cluster *clusterBackend) copyContent(
 			changes.Conditions.IfVersion = reader.Object.Version
 			changes.Conditions.IfUpdateCount = &reader.Object.UpdateCount
 		}
-		object, err := request.putObject(destination, body, reader.Length, attributes, changes.Conditions)
+		object, err := request.putObject(destination, body, reader.Length,
+			client.PutOptions{Attributes: attributes, Conditions: changes.Conditions, Lock: lock})
 		output = newCopyOutput(object, reader.Object.VersionID)
 		return explainChangedSource(err, reader.Object, changes.Conditions)
 	})

@@ -35,6 +35,7 @@ func (*clusterBackend) DeleteObject(ctx context.Context, input *s3.DeleteObjectI
 		return nil, err
 	}
 	deletion := client.Deletion{Key: request.target.key, VersionID: request.getVersionID(), Conditions: conditions}
+	deletion.BypassGovernance = request.bypassesGovernance()
 	result := request.getClient().DeleteObject(request.ctx, request.target.bucket, deletion)
 	return &s3.DeleteObjectOutput{
 		VersionId: new(cmp.Or(result.DeleteMarkerID, deletion.VersionID)), DeleteMarker: new(result.DeleteMarkerID != ""),
@@ -138,6 +139,7 @@ func (request *request) deleteEntries(entries []deleteEntry) ([]client.DeletionR
 	var deletions []client.Deletion
 	for index, entry := range entries {
 		deletion, err := entry.toDeletion()
+		deletion.BypassGovernance = request.bypassesGovernance()
 		outcomes[index].Err = err
 		if err == nil {
 			entryIndexes = append(entryIndexes, index)

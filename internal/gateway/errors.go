@@ -52,6 +52,9 @@ var errorMappings = []struct {
 		client.ErrVersionIsDeleteMarker, // convertVersionError handles a request's own object.
 		newAPIError(http.StatusBadRequest, "InvalidRequest", "The source of a copy must not be a delete marker."),
 	},
+	{client.ErrObjectLocked, s3err.GetAPIError(s3err.ErrObjectLocked)},
+	{client.ErrObjectLockDisabled, s3err.GetAPIError(s3err.ErrMissingObjectLockConfigurationNoSpaces)},
+	{client.ErrInvalidBucketState, s3err.GetAPIError(s3err.ErrObjectLockConfigurationNotAllowed)},
 	{client.ErrUnsupported, newNotImplementedError("Until all coordinators are upgraded, the request")},
 	{client.ErrBucketNotFound, s3err.GetAPIError(s3err.ErrNoSuchBucket)},
 	{client.ErrUploadNotFound, s3err.GetAPIError(s3err.ErrNoSuchUpload)},

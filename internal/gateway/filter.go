@@ -13,6 +13,7 @@ import (
 
 	"github.com/gofiber/fiber/v3"
 	"github.com/valyala/fasthttp"
+	"github.com/versity/versitygw/metrics"
 	"github.com/versity/versitygw/s3api/utils"
 	"golang.org/x/time/rate"
 
@@ -27,6 +28,7 @@ type requestFilter struct {
 	ctx            context.Context
 	cluster        *client.Client
 	credentials    *credentialCache
+	corsRules      *corsCache
 	region         string
 	domain         string
 	stallTimeout   time.Duration
@@ -40,12 +42,14 @@ type requestFilter struct {
 	logLimit *rate.Limiter
 }
 
-func newRequestFilter(ctx context.Context, cluster *client.Client, credentials *credentialCache, settings Config,
+func newRequestFilter(ctx context.Context, cluster *client.Client, credentials *credentialCache,
+	corsRules *corsCache, settings Config,
 ) *requestFilter {
 	return &requestFilter{
 		ctx:             ctx,
 		cluster:         cluster,
 		credentials:     credentials,
+		corsRules:       corsRules,
 		region:          settings.Region,
 		domain:          settings.Domain,
 		stallTimeout:    settings.StallTimeout,
@@ -99,6 +103,7 @@ func (filter *requestFilter) handle(ctx fiber.Ctx) error {
 		err = ctx.Status(refusal.StatusCode()).Send(refusal.XMLBody(request.id, hostID))
 	}
 	request.body.discardRemainder()
+	request.addCORSHeaders()
 	request.completeResponse()
 	filter.recordOutcome(request, time.Since(request.startedAt))
 	return err
@@ -157,6 +162,10 @@ func (filter *requestFilter) serve(ctx fiber.Ctx, request *request) (err error) 
 	if request.target, err = parseTarget(&request.http.Request, filter.domain); err != nil {
 		return err
 	}
+	if request.http.IsOptions() && request.target.bucket != "" {
+		request.route.operation = metrics.ActionOptions
+		return request.answerPreflight()
+	}
 	request.http.URI().SetPath(request.target.signedPath) // versitygw's verifiers encode it again.
 	if err := request.authenticatePresigned(ctx); err != nil {
 		return err
@@ -164,14 +173,7 @@ func (filter *requestFilter) serve(ctx fiber.Ctx, request *request) (err error) 
 	if request.route, err = parseRoute(&request.http.Request, request.target); err != nil {
 		return err
 	}
-	if err := request.checkAuthorizationScheme(); err != nil {
-		return err
-	}
-	authenticate := request.authenticateDocument
-	if request.route.hasObjectData() {
-		authenticate = request.authenticateObjectData
-	}
-	if err := authenticate(ctx); err != nil {
+	if err := request.authenticate(ctx); err != nil {
 		return err
 	}
 	ctx.Path(request.target.getPath())

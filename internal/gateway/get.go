@@ -117,6 +117,8 @@ func (*clusterBackend) GetObject(ctx context.Context, input *s3.GetObjectInput) 
 	}
 	object := selected.object
 	request.reportVersion(object)
+	request.reportLock(object.Lock)
+	request.reportExpiration(object.Expiration)
 	checksum := selected.getChecksum(input.ChecksumMode)
 	output := &s3.GetObjectOutput{
 		Body:               newResponseBody(reader, request),
@@ -200,6 +202,8 @@ func (*clusterBackend) HeadObject(ctx context.Context, input *s3.HeadObjectInput
 	}
 	selected.selectPart(part)
 	request.reportVersion(object)
+	request.reportLock(object.Lock)
+	request.reportExpiration(object.Expiration)
 	checksum := selected.getChecksum(input.ChecksumMode)
 	output := &s3.HeadObjectOutput{
 		AcceptRanges:       new("bytes"),

@@ -55,12 +55,12 @@ func (*clusterBackend) CreateMultipartUpload(
 ) (output s3response.InitiateMultipartUploadResult, err error) {
 	request := getRequest(ctx)
 	name := newObjectName(input.Bucket, input.Key)
-	attributes, err := request.parseAttributes()
+	attributes, lock, err := request.parseNewVersion(&request.http.Request.Header)
 	if err != nil {
 		return output, err
 	}
-	uploadID, err := request.getClient().CreateUpload(request.ctx, name.bucket, name.key, attributes,
-		client.Checksum{Algorithm: string(input.ChecksumAlgorithm), Type: string(input.ChecksumType)})
+	uploadID, err := request.getClient().CreateLockedUpload(request.ctx, name.bucket, name.key, attributes,
+		client.Checksum{Algorithm: string(input.ChecksumAlgorithm), Type: string(input.ChecksumType)}, lock)
 	output = s3response.InitiateMultipartUploadResult{
 		Bucket: name.bucket, Key: request.escapeKey(name.key), UploadId: uploadID,
 	}

@@ -37,7 +37,7 @@ func FuzzRequestHeaders(f *testing.F) {
 		_, _ = current.parseCopySource()
 		_, _, _ = backend.ParseCopySourceRange(100, current.getHeader("X-Amz-Copy-Source-Range"))
 		containsETag(current.getHeader("If-Match"), "a")
-		attributes, _ := current.parseAttributes()
+		attributes, _ := parseAttributes(&current.http.Request.Header)
 		if encoding := attributes.ContentHeaders["Content-Encoding"]; removeTransferEncoding(encoding) != encoding {
 			t.Errorf("the stored Content-Encoding is %q, expected no transfer encoding", encoding)
 		}

@@ -43,6 +43,8 @@ func (request *request) checkDestination(name objectName, conditions client.Cond
 	}
 	object, err := request.getClient().Head(request.ctx, name.bucket, name.key)
 	switch {
+	case errors.Is(err, client.ErrPermissionDenied): // The access key may write but not read.
+		return nil
 	case conditions.IfNoneMatch != "" && errors.Is(err, client.ErrObjectNotFound):
 		return nil
 	case err == nil && !meetsWriteConditions(object, conditions):
@@ -56,7 +58,7 @@ func (*clusterBackend) PutObject(
 	ctx context.Context, input s3response.PutObjectInput,
 ) (output s3response.PutObjectOutput, err error) {
 	request := getRequest(ctx)
-	attributes, attributeError := request.parseAttributes()
+	attributes, lock, attributeError := request.parseNewVersion(&request.http.Request.Header)
 	conditions, conditionError := request.getWriteConditions()
 	body, bodyError := request.newBodyDigestReader(input.Body, getDeclaredChecksum(&input, input.ChecksumAlgorithm))
 	if err := cmp.Or(checkBodySize(*input.ContentLength), attributeError, conditionError, bodyError); err != nil {
@@ -66,10 +68,12 @@ func (*clusterBackend) PutObject(
 	if err := request.checkUpload(name, *input.ContentLength, conditions); err != nil {
 		return output, request.convertError(err)
 	}
-	object, err := request.putObject(name, body, *input.ContentLength, attributes, conditions)
+	object, err := request.putObject(name, body, *input.ContentLength,
+		client.PutOptions{Attributes: attributes, Conditions: conditions, Lock: lock})
 	if err != nil {
 		return output, request.convertError(err)
 	}
+	request.reportExpiration(object.Expiration)
 	output = s3response.PutObjectOutput{
 		ETag:         *quoteETag(object.ETag),
 		Size:         &object.Size,
@@ -80,19 +84,20 @@ func (*clusterBackend) PutObject(
 	return output, nil
 }
 
-func (request *request) putObject(
-	name objectName, body *digestReader, size int64, attributes client.Attributes, conditions client.Conditions,
+// putObject takes the ETag and the checksum from body.
+func (request *request) putObject(name objectName, body *digestReader, size int64, options client.PutOptions,
 ) (client.Object, error) {
-	result, err := request.getClient().Put(request.ctx, name.bucket, name.key, body, size, client.PutOptions{
-		Attributes: attributes,
-		Conditions: conditions,
-		StartedAt:  request.startedAt,
-		Finalize: func(options *client.PutOptions) error {
-			options.ETag, options.Checksum = body.getDigests()
+	checkBody := options.Finalize
+	options.StartedAt = request.startedAt
+	options.Finalize = func(options *client.PutOptions) error {
+		options.ETag, options.Checksum = body.getDigests()
+		if checkBody == nil {
 			return nil
-		},
-	})
-	if err == nil && size > 0 {
+		}
+		return checkBody(options)
+	}
+	result, err := request.getClient().Put(request.ctx, name.bucket, name.key, body, size, options)
+	if err == nil && result.Size > 0 {
 		piecesAtAcknowledgement.Observe(float64(result.PieceCount))
 	}
 	return result.Object, err

@@ -25,16 +25,15 @@ import (
 
 func testUnsupportedFeaturesAreRefused(t *testing.T, f *fixture) {
 	for _, refused := range [][]string{
-		{http.MethodPut, "?lifecycle"},
+		{http.MethodPut, "?replication"},
 		{http.MethodPut, "?policy"},
-		{http.MethodPut, "?object-lock"},
+		{http.MethodPut, "?acl", "X-Amz-Acl", "public-read"},
 		{http.MethodDelete, "?metadataTable"},
-		{http.MethodPost, ""},
+		{http.MethodPut, "?acl"},
 		{http.MethodPut, "/object?renameObject"},
 		{http.MethodPut, "/object?x-amz-acl=public-read"},
 		{http.MethodPut, "/object", "X-Amz-Server-Side-Encryption-Customer-Algorithm", "AES256"},
 		{http.MethodPut, "/object", "X-Amz-Server-Side-Encryption", "aws:kms"},
-		{http.MethodPut, "/object", "X-Amz-Object-Lock-Legal-Hold", "ON"},
 		{http.MethodPut, "/object", "X-Amz-Acl", "public-read"},
 		{http.MethodPut, "/object", "X-Amz-Storage-Class", "GLACIER"},
 		{http.MethodPut, "/object", "X-Amz-Write-Offset-Bytes", "1"},

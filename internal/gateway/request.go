@@ -29,6 +29,8 @@ type request struct {
 	// account is set once the signature is verified.
 	account     auth.Account
 	isPresigned bool
+	// form is set by authenticateForm.
+	form *uploadForm
 	// releasePermit is set by admitAccount.
 	releasePermit func()
 	// copySource is set by hideCopySource.
@@ -59,7 +61,11 @@ func (request *request) getHeader(name string) string {
 
 // getJoinedHeader returns the values of a repeated header as one list, which is how they are signed.
 func (request *request) getJoinedHeader(name string) string {
-	return string(bytes.Join(request.http.Request.Header.PeekAll(name), []byte(",")))
+	return joinHeader(&request.http.Request.Header, name)
+}
+
+func joinHeader(headers *fasthttp.RequestHeader, name string) string {
+	return string(bytes.Join(headers.PeekAll(name), []byte(",")))
 }
 
 func (request *request) isWrite() bool { return !request.http.IsGet() && !request.http.IsHead() }

@@ -23,57 +23,12 @@ type route struct {
 	selector string
 	// operation is one of the metrics.Action constants.
 	operation string
-	handle    func(controller, fiber.Ctx) (*controllers.Response, error)
+	handle    handler
 }
 
 type resource struct {
 	method   string
 	isObject bool
-}
-
-// routes lists the operations of each resource. The first whose selector is present applies.
-var routes = map[resource][]route{
-	{http.MethodGet, false}: {
-		{"location", metrics.ActionGetBucketLocation, controller.GetBucketLocation},
-		{"tagging", metrics.ActionGetBucketTagging, controller.GetBucketTagging},
-		{"versioning", metrics.ActionGetBucketVersioning, handleGetBucketVersioning},
-		{"policy", metrics.ActionGetBucketPolicy, controller.GetBucketPolicy},
-		{"cors", metrics.ActionGetBucketCors, controller.GetBucketCors},
-		{"object-lock", metrics.ActionGetObjectLockConfiguration, controller.GetObjectLockConfiguration},
-		{"acl", metrics.ActionGetBucketAcl, controller.GetBucketAcl},
-		{"uploads", metrics.ActionListMultipartUploads, controller.ListMultipartUploads},
-		{"versions", metrics.ActionListObjectVersions, handleListObjectVersions},
-		{"website", metrics.ActionGetBucketWebsite, controller.GetBucketWebsite},
-		{"", metrics.ActionListObjects, controller.ListObjects},
-	},
-	{http.MethodHead, false}: {{"", metrics.ActionHeadBucket, controller.HeadBucket}},
-	{http.MethodPut, false}: {
-		{"versioning", metrics.ActionPutBucketVersioning, handlePutBucketVersioning},
-		{"", metrics.ActionCreateBucket, controller.CreateBucket},
-	},
-	{http.MethodPost, false}:   {{"delete", metrics.ActionDeleteObjects, handleDeleteObjects}},
-	{http.MethodDelete, false}: {{"", metrics.ActionDeleteBucket, controller.DeleteBucket}},
-	{http.MethodGet, true}: {
-		{"tagging", metrics.ActionGetObjectTagging, handleGetObjectTagging},
-		{"attributes", metrics.ActionGetObjectAttributes, handleGetObjectAttributes},
-		{"uploadId", metrics.ActionListParts, controller.ListParts},
-		{"", metrics.ActionGetObject, controller.GetObject},
-	},
-	{http.MethodHead, true}: {{"", metrics.ActionHeadObject, controller.HeadObject}},
-	{http.MethodPut, true}: {
-		{"tagging", metrics.ActionPutObjectTagging, handlePutObjectTagging},
-		{"uploadId", metrics.ActionUploadPart, controller.UploadPart},
-		{"", metrics.ActionPutObject, controller.PutObject},
-	},
-	{http.MethodPost, true}: {
-		{"uploadId", metrics.ActionCompleteMultipartUpload, controller.CompleteMultipartUpload},
-		{"uploads", metrics.ActionCreateMultipartUpload, controller.CreateMultipartUpload},
-	},
-	{http.MethodDelete, true}: {
-		{"tagging", metrics.ActionDeleteObjectTagging, handleDeleteObjectTagging},
-		{"uploadId", metrics.ActionAbortMultipartUpload, controller.AbortMultipartUpload},
-		{"", metrics.ActionDeleteObject, controller.DeleteObject},
-	},
 }
 
 // hasObjectData reports whether the body of the request is streamed to the cluster.
@@ -97,15 +52,13 @@ func parseRoute(request *fasthttp.Request, target requestTarget) (route, error) 
 	selected, found := findRoute(request, requested)
 	switch {
 	case requested.method == http.MethodOptions:
-		return route{}, errAccessDenied // No bucket has a CORS configuration.
-	case !found && requested == resource{http.MethodPost, false} && target.bucket != "":
-		return route{}, newNotImplementedError("Uploading with an HTML form")
+		return route{}, errAccessDenied // Only a bucket has CORS rules.
 	case !found || target.bucket == "":
 		return route{}, s3err.GetMethodNotAllowedErr(requested.method, s3err.ResourceTypeService, nil)
 	case request.Header.IsGet() || request.Header.IsHead():
 		return selected, nil
 	default:
-		return selected, checkWrite(request, selected)
+		return selected, checkWrite(request, requested, selected)
 	}
 }
 
@@ -130,7 +83,7 @@ func findRoute(request *fasthttp.Request, requested resource) (selected route, f
 // checksumVerifiers has the operations whose bodies versitygw compares with their checksum headers.
 // The arguments state whether the body is streamed, a body is required, and a checksum is required.
 var checksumVerifiers = map[string]fiber.Handler{
-	metrics.ActionCreateBucket:     middlewares.VerifyChecksums(false, false, false),
+	metrics.ActionCreateBucket:     verifyDocumentChecksums,
 	metrics.ActionDeleteObjects:    middlewares.VerifyChecksums(false, true, true),
 	metrics.ActionPutObjectTagging: middlewares.VerifyChecksums(false, true, false),
 	metrics.ActionPutObject:        middlewares.VerifyChecksums(true, false, false),
@@ -138,7 +91,21 @@ var checksumVerifiers = map[string]fiber.Handler{
 
 	metrics.ActionPutBucketVersioning:     middlewares.VerifyChecksums(false, true, false),
 	metrics.ActionCompleteMultipartUpload: verifyCompletionDigest,
+
+	metrics.ActionPutObjectLockConfiguration:      verifyDocumentChecksums,
+	metrics.ActionPutObjectRetention:              verifyDocumentChecksums,
+	metrics.ActionPutObjectLegalHold:              verifyDocumentChecksums,
+	metrics.ActionPutBucketLifecycleConfiguration: verifyDocumentChecksums,
+	metrics.ActionPutBucketTagging:                verifyDocumentChecksums,
+	metrics.ActionPutBucketCors:                   verifyDocumentChecksums,
+	metrics.ActionPutBucketEncryption:             verifyDocumentChecksums,
+	metrics.ActionPutPublicAccessBlock:            verifyDocumentChecksums,
+	metrics.ActionPutBucketOwnershipControls:      verifyDocumentChecksums,
+	metrics.ActionPutBucketAcl:                    verifyDocumentChecksums,
+	metrics.ActionPutObjectAcl:                    verifyDocumentChecksums,
 }
+
+var verifyDocumentChecksums = middlewares.VerifyChecksums(false, false, false)
 
 // newDispatcher returns the handler that executes the route of an authenticated request.
 func newDispatcher(credentials *credentialCache, domain string) fiber.Handler {

@@ -25,7 +25,7 @@ func (listener *failingListener) Accept() (net.Conn, error) {
 func TestAcceptContinuesAfterErrors(t *testing.T) {
 	listener := &failingListener{errors: []error{unix.EMFILE, unix.ENFILE, unix.ENOBUFS, unix.ENOMEM, net.ErrClosed}}
 	settings := Config{Logger: slog.New(slog.DiscardHandler), MaxConnections: 1, MaxActiveRequests: 1}
-	server := &connectionServer{filter: newRequestFilter(t.Context(), nil, nil, settings)}
+	server := &connectionServer{filter: newRequestFilter(t.Context(), nil, nil, nil, settings)}
 	server.acceptConnections(t.Context(), listener)
 	if len(listener.errors) > 0 {
 		t.Errorf("acceptConnections returned before %v, expected it to continue until the close", listener.errors)

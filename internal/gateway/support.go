@@ -21,32 +21,18 @@ const (
 	storageClass        = "STANDARD"
 )
 
-// bucketConfigurations can be read, and are always absent or the default.
-var bucketConfigurations = []string{"acl", "cors", "object-lock", "policy", "tagging", "website"}
-
-// supportedParameters lists the query parameters of each kind of request.
+// supportedParameters lists the query parameters of each kind of request, besides the selectors of its routes.
 // Ignoring an unknown one would execute DELETE /bucket?metadataTable as DeleteBucket.
 var supportedParameters = map[resource][]string{
-	{http.MethodGet, false}: slices.Concat(bucketConfigurations, []string{
-		"location", "uploads", "versions", "list-type", "prefix", "delimiter", "encoding-type", "marker", "start-after",
+	{http.MethodGet, false}: {
+		"list-type", "prefix", "delimiter", "encoding-type", "marker", "start-after",
 		"continuation-token", "fetch-owner", "key-marker", "upload-id-marker", "version-id-marker",
-		"max-keys", "max-uploads", "max-buckets", "bucket-region", "versioning",
-	}),
-	{http.MethodPut, false}:  {"versioning"},
-	{http.MethodPost, false}: {"delete"},
-	{http.MethodGet, true}: {
-		"attributes",
-		"tagging",
-		"uploadId",
-		"max-parts",
-		"part-number-marker",
-		"partNumber",
-		"versionId",
+		"max-keys", "max-uploads", "max-buckets", "bucket-region",
 	},
+	{http.MethodGet, true}:    {"max-parts", "part-number-marker", "partNumber", "versionId"},
 	{http.MethodHead, true}:   {"partNumber", "versionId"},
-	{http.MethodPut, true}:    {"tagging", "uploadId", "partNumber", "versionId"},
-	{http.MethodPost, true}:   {"uploads", "uploadId"},
-	{http.MethodDelete, true}: {"tagging", "uploadId", "versionId"},
+	{http.MethodPut, true}:    {"partNumber", "versionId"},
+	{http.MethodDelete, true}: {"versionId"},
 }
 
 // checkParameters returns an S3 error for a query that names an unsupported operation or is ambiguous.
@@ -87,7 +73,8 @@ func checkPartParameters(target resource, query *fasthttp.Args) error {
 }
 
 func isParameterAccepted(target resource, name string, hasValue bool) bool {
-	if slices.Contains(supportedParameters[target], name) {
+	isSelected := func(candidate route) bool { return candidate.selector == name && name != "" }
+	if slices.Contains(supportedParameters[target], name) || slices.ContainsFunc(routes[target], isSelected) {
 		return true
 	}
 	// versitygw refuses signature version 2 on a bucket with an explanation.
@@ -114,8 +101,7 @@ var unsupportedHeaders = []unsupportedHeader{
 	{"x-amz-server-side-encryption-", "Encryption with customer or KMS keys", nil},
 	{"x-amz-copy-source-server-side-encryption-", "Encryption with customer keys", nil},
 	{"x-amz-server-side-encryption", "Encryption with KMS keys", []string{encryptionAlgorithm}},
-	{"x-amz-object-lock-", "Object lock", nil},
-	{"x-amz-bucket-object-lock-enabled", "Object lock", []string{"false"}},
+	{"x-amz-bucket-object-lock-enabled", "A value other than true or false", []string{"false", "true"}},
 	{"x-amz-acl", "An ACL other than private", []string{"private", "bucket-owner-read", "bucket-owner-full-control"}},
 	{"x-amz-grant-", "An ACL other than private", nil},
 	{"x-amz-storage-class", "A storage class other than " + storageClass, []string{storageClass}},

@@ -3,15 +3,12 @@ package gateway
 import (
 	"encoding/xml"
 	"maps"
-	"net/http"
 	"net/url"
 	"regexp"
 	"slices"
 	"strings"
 	"unicode/utf8"
 
-	"github.com/gofiber/fiber/v3"
-	"github.com/versity/versitygw/s3api/controllers"
 	"github.com/versity/versitygw/s3err"
 	"github.com/versity/versitygw/s3response"
 
@@ -28,8 +25,11 @@ func isTagTextValid(text string, maxLength int) bool {
 }
 
 // convertTags returns repetitionError if two of listed have one name.
-func convertTags(listed []s3response.Tag, repetitionError error) (map[string]string, error) {
-	if len(listed) > objectlimit.MaxTagCount {
+func convertTags(listed []s3response.Tag, maxCount int, repetitionError error) (map[string]string, error) {
+	switch {
+	case len(listed) > maxCount && maxCount == objectlimit.MaxBucketTagCount:
+		return nil, s3err.GetAPIError(s3err.ErrBucketTaggingLimited)
+	case len(listed) > maxCount:
 		return nil, s3err.GetAPIError(s3err.ErrObjectTaggingLimited)
 	}
 	tags := make(map[string]string, len(listed))
@@ -63,43 +63,59 @@ func parseTagHeader(header string) (map[string]string, error) {
 		}
 		listed = append(listed, s3response.Tag{Key: name, Value: value})
 	}
-	return convertTags(listed, malformed)
+	return convertTags(listed, objectlimit.MaxTagCount, malformed)
 }
 
-// handleGetObjectTagging orders the tags by name.
-func handleGetObjectTagging(_ controller, ctx fiber.Ctx) (*controllers.Response, error) {
-	request := getRequest(ctx.RequestCtx())
+func parseTagDocument(body []byte, maxCount int) (map[string]string, error) {
+	var document s3response.Tagging
+	if xml.Unmarshal(body, &document) != nil {
+		return nil, errMalformedXML
+	}
+	return convertTags(document.TagSet.Tags, maxCount, s3err.GetAPIError(s3err.ErrDuplicateTagKey))
+}
+
+func parseObjectTags(body []byte) (map[string]string, error) {
+	return parseTagDocument(body, objectlimit.MaxTagCount)
+}
+
+func parseBucketTags(body []byte) (map[string]string, error) {
+	return parseTagDocument(body, objectlimit.MaxBucketTagCount)
+}
+
+// formatTags orders tags by name.
+func formatTags(tags map[string]string) (document s3response.Tagging) {
+	for _, name := range slices.Sorted(maps.Keys(tags)) {
+		document.TagSet.Tags = append(document.TagSet.Tags, s3response.Tag{Key: name, Value: tags[name]})
+	}
+	return document
+}
+
+func (*request) describeBucketTags(properties client.BucketProperties) (any, error) {
+	if len(properties.Tags) == 0 {
+		return nil, s3err.GetAPIError(s3err.ErrBucketTaggingNotFound)
+	}
+	return formatTags(properties.Tags), nil
+}
+
+func (request *request) setBucketTags(tags map[string]string) error {
+	return request.getClient().SetBucketTags(request.ctx, request.target.bucket, tags)
+}
+
+func (request *request) deleteBucketTags() error { return request.setBucketTags(nil) }
+
+func (request *request) describeObjectTags() (any, error) {
 	object, err := request.headTarget()
 	request.reportVersion(object)
-	var document s3response.Tagging
-	for _, name := range slices.Sorted(maps.Keys(object.Attributes.Tags)) {
-		document.TagSet.Tags = append(document.TagSet.Tags, s3response.Tag{Key: name, Value: object.Attributes.Tags[name]})
-	}
-	return &controllers.Response{Data: document}, request.convertVersionError(err)
+	return formatTags(object.Attributes.Tags), err
 }
 
-func handlePutObjectTagging(_ controller, ctx fiber.Ctx) (*controllers.Response, error) {
-	var document s3response.Tagging
-	if xml.Unmarshal(ctx.BodyRaw(), &document) != nil {
-		return &controllers.Response{}, s3err.GetAPIError(s3err.ErrMalformedXML)
-	}
-	tags, err := convertTags(document.TagSet.Tags, s3err.GetAPIError(s3err.ErrDuplicateTagKey))
-	if err == nil {
-		err = getRequest(ctx.RequestCtx()).replaceTags(tags)
-	}
-	return &controllers.Response{}, err
-}
+func (request *request) deleteObjectTags() error { return request.setObjectTags(nil) }
 
-func handleDeleteObjectTagging(_ controller, ctx fiber.Ctx) (*controllers.Response, error) {
-	response := &controllers.Response{MetaOpts: &controllers.MetaOptions{Status: http.StatusNoContent}}
-	return response, getRequest(ctx.RequestCtx()).replaceTags(nil)
-}
-
-func (request *request) replaceTags(tags map[string]string) error {
+func (request *request) setObjectTags(tags map[string]string) error {
 	changes := client.UpdateOptions{
 		VersionID: request.getVersionID(), Attributes: client.Attributes{Tags: tags}, ReplaceTags: true,
 	}
 	object, err := request.getClient().Update(request.ctx, request.target.bucket, request.target.key, changes)
 	request.reportVersion(object)
-	return request.convertVersionError(err)
+	return err
 }

@@ -110,5 +110,9 @@ func handlePutBucketVersioning(_ controller, ctx fiber.Ctx) (*controllers.Respon
 	if err == nil {
 		err = request.getClient().SetVersioning(request.ctx, request.target.bucket, versioning)
 	}
+	if errors.Is(err, client.ErrInvalidBucketState) {
+		refusal := s3err.GetAPIError(s3err.ErrSuspendedVersioningNotAllowed)
+		err = newAPIError(http.StatusConflict, refusal.Code, refusal.Description)
+	}
 	return &controllers.Response{}, request.convertError(err)
 }

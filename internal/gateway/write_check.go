@@ -33,7 +33,10 @@ var (
 	objectCreations = []string{metrics.ActionPutObject, metrics.ActionCopyObject, metrics.ActionCompleteMultipartUpload}
 	copies          = []string{metrics.ActionCopyObject, metrics.ActionUploadPartCopy}
 	// versionWrites change or delete the version that the request names.
-	versionWrites = []string{metrics.ActionDeleteObject, metrics.ActionPutObjectTagging, metrics.ActionDeleteObjectTagging}
+	versionWrites = []string{
+		metrics.ActionDeleteObject, metrics.ActionPutObjectTagging, metrics.ActionDeleteObjectTagging,
+		metrics.ActionPutObjectRetention, metrics.ActionPutObjectLegalHold, metrics.ActionPutObjectAcl,
+	}
 )
 
 // writeHeaders is searched in order, so specific prefixes precede general ones. Some SDKs send an
@@ -74,9 +77,9 @@ var writeHeaders = []writeHeader{
 }
 
 // checkWrite returns an S3 error unless selected honors all of request.
-func checkWrite(request *fasthttp.Request, selected route) error {
+func checkWrite(request *fasthttp.Request, requested resource, selected route) error {
 	return cmp.Or(
-		checkWriteParameters(request.URI().QueryArgs(), selected),
+		checkWriteParameters(request.URI().QueryArgs(), requested, selected),
 		checkWriteHeaders(&request.Header, selected),
 		checkBodyFraming(&request.Header, selected),
 	)
@@ -85,9 +88,9 @@ func checkWrite(request *fasthttp.Request, selected route) error {
 // getName returns the name of the operation in the S3 API.
 func (route route) getName() string { return strings.TrimPrefix(route.operation, "s3_") }
 
-func checkWriteParameters(query *fasthttp.Args, selected route) error {
-	for _, selector := range []string{"tagging", "uploadId", "uploads"} {
-		if query.Has(selector) && selector != selected.selector {
+func checkWriteParameters(query *fasthttp.Args, requested resource, selected route) error {
+	for _, other := range routes[requested] {
+		if selector := other.selector; selector != "" && selector != selected.selector && query.Has(selector) {
 			return newArgumentError("The query parameters %s and %s exclude each other.", selected.selector, selector)
 		}
 	}

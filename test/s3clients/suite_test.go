@@ -2,16 +2,24 @@ package s3clients
 
 import (
 	"maps"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
 	"os"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
+	"github.com/aws/aws-sdk-go-v2/aws"
+	v4 "github.com/aws/aws-sdk-go-v2/aws/signer/v4"
 	"github.com/versity/versitygw/tests/integration"
 
 	"github.com/nimbara/nimbara/internal/base/testcheck"
 	"github.com/nimbara/nimbara/internal/gateway/gatewaytest"
 	"github.com/nimbara/nimbara/internal/model/config"
+	"github.com/nimbara/nimbara/internal/operator/admin"
 	"github.com/nimbara/nimbara/internal/operator/devcluster/devtest"
 )
 
@@ -50,6 +58,24 @@ var suiteGroups = []string{
 	"PutBucketVersioning",
 	"GetBucketVersioning",
 	"Versioning",
+	"PutObjectLockConfiguration",
+	"GetObjectLockConfiguration",
+	"PutObjectRetention",
+	"GetObjectRetention",
+	"PutObjectLegalHold",
+	"GetObjectLegalHold",
+	"WORMProtection",
+	"PutBucketTagging",
+	"GetBucketTagging",
+	"DeleteBucketTagging",
+	"PutBucketOwnershipControls",
+	"GetBucketOwnershipControls",
+	"DeleteBucketOwnershipControls",
+	"PutBucketCors",
+	"GetBucketCors",
+	"DeleteBucketCors",
+	"PreflightOPTIONS",
+	"PostObject",
 }
 
 func TestMain(m *testing.M) { devtest.RunMain(m) }
@@ -72,6 +98,34 @@ func readExcludedTests(t *testing.T) (names []string) {
 	return names
 }
 
+var lockTestPattern = regexp.MustCompile(`(?i)lock|retention|legal_?hold|worm`)
+
+// startVersionIDProxy removes the empty versionId with which the suite's cleanup names a current version, and
+// signs that request again. The gateway refuses such an ID, as Amazon does.
+func startVersionIDProxy(t *testing.T, gatewayURL string, key admin.Key) (proxyURL string) {
+	target, err := url.Parse(gatewayURL)
+	testcheck.RequireNoError(t, err)
+	signer := v4.NewSigner(func(options *v4.SignerOptions) { options.DisableURIPathEscaping = true })
+	proxy := httptest.NewServer(&httputil.ReverseProxy{Rewrite: func(exchange *httputil.ProxyRequest) {
+		request := exchange.Out
+		exchange.SetURL(target)
+		request.Host = exchange.In.Host
+		query := request.URL.Query()
+		if !query.Has("versionId") || query.Get("versionId") != "" {
+			return
+		}
+		query.Del("versionId")
+		request.URL.RawQuery = query.Encode()
+		credentials := aws.Credentials{AccessKeyID: key.AccessKey, SecretAccessKey: key.SecretKey}
+		digest := request.Header.Get("X-Amz-Content-Sha256")
+		if err := signer.SignHTTP(t.Context(), credentials, request, digest, "s3", config.DefaultRegion, time.Now()); err != nil {
+			t.Errorf("sign %s: %v", request.URL, err)
+		}
+	}})
+	t.Cleanup(proxy.Close)
+	return proxy.URL
+}
+
 func TestVersitySuite(t *testing.T) {
 	// The suite aborts with a CA bundle, and must not read the user's AWS files.
 	for _, name := range []string{"AWS_CA_BUNDLE", "AWS_PROFILE"} {
@@ -81,14 +135,13 @@ func TestVersitySuite(t *testing.T) {
 	t.Setenv("AWS_SHARED_CREDENTIALS_FILE", os.DevNull)
 	t.Setenv("AWS_EC2_METADATA_DISABLED", "true")
 	cluster := startCluster(t)
-	key := cluster.GetCredentials()
-	settings := integration.NewS3Conf(
-		integration.WithEndpoint(gatewaytest.Start(t, cluster, "http", nil).URL),
-		integration.WithRegion(config.DefaultRegion),
-		integration.WithAccess(key.AccessKey),
-		integration.WithSecret(key.SecretKey),
-		integration.WithVersioningEnabled(),
-	)
+	// The suite deletes versions under governance retention.
+	_, err := cluster.Admin.CreateAccount(t.Context(), "suite", admin.AccountLimits{})
+	testcheck.RequireNoError(t, err)
+	key, err := cluster.Admin.CreateKey(t.Context(), "suite", admin.KeyScope{Permissions: admin.ListPermissionNames()})
+	testcheck.RequireNoError(t, err)
+	gatewayURL := gatewaytest.Start(t, cluster, "http", nil).URL
+	proxyURL := startVersionIDProxy(t, gatewayURL, key)
 
 	tests := integration.GetIntTests()
 	for _, name := range readExcludedTests(t) {
@@ -104,7 +157,15 @@ func TestVersitySuite(t *testing.T) {
 				if group != "ListBuckets" {
 					t.Parallel()
 				}
-				testcheck.RequireNoError(t, tests[name](settings))
+				endpoint := gatewayURL
+				if lockTestPattern.MatchString(name) {
+					endpoint = proxyURL
+				}
+				testcheck.RequireNoError(t, tests[name](integration.NewS3Conf(
+					integration.WithEndpoint(endpoint), integration.WithRegion(config.DefaultRegion),
+					integration.WithAccess(key.AccessKey), integration.WithSecret(key.SecretKey),
+					integration.WithVersioningEnabled(),
+				)))
 			})
 		}
 	}

@@ -1,0 +1,102 @@
+package gateway
+
+import (
+	"encoding/xml"
+	"io"
+	"reflect"
+	"strings"
+	"testing"
+)
+
+const lifecycleRuleFormat = "<L><Rule><Status>Enabled</Status><Expiration><Days>1</Days></Expiration>%s</Rule></L>"
+
+func newLifecycleDocument(elements string) []byte {
+	return []byte(strings.Replace(lifecycleRuleFormat, "%s", elements, 1))
+}
+
+// Each of these would otherwise become a rule for more objects than its author meant.
+func TestAmbiguousLifecycleFiltersAreRefused(t *testing.T) {
+	for _, elements := range []string{
+		"",
+		"<Filter>logs/</Filter>",
+		"<Filter><prefix>logs/</prefix></Filter>",
+		"<Filter><Suffix>.log</Suffix></Filter>",
+		"<Filter><Prefix>logs/</Prefix><Prefix></Prefix></Filter>",
+		"<Filter><Prefix>logs/</Prefix></Filter><Filter/>",
+		"<Filter><Prefix><Value>logs/</Value></Prefix></Filter>",
+		"<Filter><Prefix>logs/</Prefix><And/></Filter>",
+		"<Filter><And><And><Prefix>logs/</Prefix></And></And></Filter>",
+		"<Prefix>logs/</Prefix><Filter/>",
+	} {
+		if rules, err := parseLifecycleDocument(newLifecycleDocument(elements)); err == nil {
+			t.Errorf("%q gave the rules %+v, expected an error", elements, rules)
+		}
+	}
+}
+
+func FuzzParseLifecycleDocument(f *testing.F) {
+	for _, elements := range []string{
+		"<Filter/>", "<Prefix>a</Prefix>", "<Filter><Prefix/></Filter><ID>a&amp;b</ID>",
+		"<Filter><And><Tag><Key>a</Key><Value/></Tag><ObjectSizeLessThan>9</ObjectSizeLessThan></And></Filter>",
+		"<Filter/><NoncurrentVersionExpiration><NoncurrentDays>2</NoncurrentDays></NoncurrentVersionExpiration>",
+	} {
+		if _, err := parseLifecycleDocument(newLifecycleDocument(elements)); err != nil {
+			f.Fatalf("%q: %v", elements, err)
+		}
+		f.Add(newLifecycleDocument(elements))
+	}
+	f.Fuzz(func(t *testing.T, body []byte) {
+		rules, err := parseLifecycleDocument(body)
+		if err != nil {
+			return
+		}
+		var document lifecycleDocument
+		for _, rule := range rules {
+			document.Rules = append(document.Rules, formatLifecycleRule(rule))
+		}
+		encoded, encodingError := xml.Marshal(namedDocument{"L", document})
+		reparsed, err := parseLifecycleDocument(encoded)
+		if encodingError != nil || err != nil || !reflect.DeepEqual(reparsed, rules) {
+			t.Errorf("%s gave %+v (errors %v and %v), expected %+v", encoded, reparsed, encodingError, err, rules)
+		}
+	})
+}
+
+func FuzzParseConfigurationDocuments(f *testing.F) {
+	f.Add([]byte("<R><Mode>COMPLIANCE</Mode><RetainUntilDate>2030-01-01T00:00:00Z</RetainUntilDate></R>"))
+	f.Add([]byte("<C><ObjectLockEnabled>Enabled</ObjectLockEnabled><Rule><DefaultRetention><Mode>GOVERNANCE</Mode>" +
+		"<Days>1</Days></DefaultRetention></Rule></C>"))
+	f.Add([]byte("<C><CORSRule><AllowedOrigin>*</AllowedOrigin><AllowedMethod>GET</AllowedMethod></CORSRule></C>"))
+	f.Fuzz(func(t *testing.T, body []byte) {
+		if retention, err := parseRetentionDocument(body); err == nil && retention.Mode == "" && countNodes(body) != 1 {
+			t.Errorf("%q removes a retention, expected that only of an empty document", body)
+		}
+		lock, err := parseObjectLockDocument(body)
+		if err == nil && (lock.DefaultMode == "") != (lock.DefaultDays+lock.DefaultYears == 0) {
+			t.Errorf("%q gave %+v, expected a mode exactly with a period", body, lock)
+		}
+		_, _ = parseLegalHoldDocument(body)
+		_, _ = parseCORSDocument(body)
+		_, _ = parseEncryptionDocument(body)
+		_, _ = parseOwnershipDocument(body)
+		_, _ = parsePublicAccessDocument(body)
+	})
+}
+
+func FuzzParseForm(f *testing.F) {
+	f.Add("--b\r\nContent-Disposition: form-data; name=key\r\n\r\n${filename}\r\n" +
+		"--b\r\nContent-Disposition: form-data; name=file; filename=a\r\n\r\ncontent\r\n--b--\r\n")
+	f.Fuzz(func(t *testing.T, body string) {
+		form, err := parseForm("multipart/form-data; boundary=b", strings.NewReader(body))
+		if err != nil {
+			return
+		}
+		_, _ = form.toHeaders()
+		_, _ = parseFormSignature(form.fields, "region")
+		content, err := io.ReadAll(form.file)
+		if err == nil && len(content) > 0 && !strings.Contains(body, string(content)+"\r\n--b") &&
+			!strings.Contains(body, string(content)+"\n--b") {
+			t.Errorf("the file %q of %q is complete, expected a boundary after it", content, body)
+		}
+	})
+}
