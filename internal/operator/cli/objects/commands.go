@@ -1,4 +1,5 @@
-// Package objects defines the customer's commands: mb, rb, versioning, ls, cp, cat and rm.
+// Package objects defines the customer's commands: mb, rb, versioning, object-lock, ls, cp, cat, rm, retention
+// and legal-hold.
 package objects
 
 import (
@@ -23,10 +24,13 @@ func NewCommands() []*cobra.Command {
 		newMakeBucketCommand(),
 		newRemoveBucketCommand(),
 		newVersioningCommand(),
+		newObjectLockCommand(),
 		newListCommand(),
 		newCopyCommand(),
 		newCatCommand(),
 		newRemoveCommand(),
+		newRetentionCommand(),
+		newLegalHoldCommand(),
 	}
 }
 
@@ -78,14 +82,21 @@ func newBucketCommand(
 }
 
 func newMakeBucketCommand() *cobra.Command {
-	return newBucketCommand(
+	var hasObjectLock bool
+	command := newBucketCommand(
 		"mb",
 		"Create a bucket",
 		func(ctx context.Context, cluster *client.Client, bucket string) error {
-			_, err := cluster.CreateBucket(ctx, bucket)
+			var options client.BucketOptions
+			if hasObjectLock {
+				options.ObjectLock = &client.ObjectLock{}
+			}
+			_, err := cluster.CreateBucketWithOptions(ctx, bucket, options)
 			return err
 		},
 	)
+	command.Flags().BoolVar(&hasObjectLock, "object-lock", false, "enable versioning and object lock, permanently")
+	return command
 }
 
 func newRemoveBucketCommand() *cobra.Command {

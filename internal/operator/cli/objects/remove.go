@@ -12,7 +12,7 @@ import (
 
 func newRemoveCommand() *cobra.Command {
 	var isRecursive, includesVersions bool
-	var versionID string
+	var template client.Deletion
 	command := &cobra.Command{
 		Use:   "rm [-r] nimbara://BUCKET/KEY",
 		Short: "Delete an object, or with -r all objects under KEY/",
@@ -31,10 +31,10 @@ func newRemoveCommand() *cobra.Command {
 			}
 			return withClient(command.Context(), func(cluster *client.Client) error {
 				if !isRecursive {
-					deletion := client.Deletion{Key: path.key, VersionID: versionID}
-					return cluster.DeleteObject(command.Context(), path.bucket, deletion).Err
+					template.Key = path.key
+					return cluster.DeleteObject(command.Context(), path.bucket, template).Err
 				}
-				deletedCount, err := removePrefix(command.Context(), cluster, path.toDirectory(), includesVersions)
+				deletedCount, err := removePrefix(command.Context(), cluster, path.toDirectory(), includesVersions, template)
 				fmt.Fprintf(command.ErrOrStderr(), "Deleted objects: %d\n", deletedCount)
 				return err
 			})
@@ -46,14 +46,17 @@ func newRemoveCommand() *cobra.Command {
 	command.Flags().BoolVar(
 		&includesVersions, "versions", false, "with -r, permanently delete all versions and delete markers",
 	)
-	addVersionIDFlag(command, &versionID, "permanently delete the version or delete marker with this `ID`")
+	addVersionIDFlag(command, &template.VersionID, "permanently delete the version or delete marker with this `ID`")
+	addBypassFlag(command, &template.BypassGovernance)
 	command.MarkFlagsMutuallyExclusive("recursive", "version-id")
 	return command
 }
 
+// removePrefix skips the versions that are locked, and fails at its end if there were any.
 func removePrefix(
-	ctx context.Context, cluster *client.Client, prefix remotePath, includesVersions bool,
+	ctx context.Context, cluster *client.Client, prefix remotePath, includesVersions bool, template client.Deletion,
 ) (deletedCount int, err error) {
+	lockedCount := 0
 	options := client.ListOptions{Prefix: prefix.key}
 	for page, err := range listPages(ctx, cluster, prefix.bucket, options, includesVersions) {
 		if err != nil {
@@ -61,6 +64,7 @@ func removePrefix(
 		}
 		deletions := make([]client.Deletion, len(page.Objects))
 		for index, object := range page.Objects {
+			deletions[index] = template
 			deletions[index].Key = object.Key
 			if includesVersions {
 				deletions[index].VersionID = object.VersionID
@@ -68,15 +72,21 @@ func removePrefix(
 		}
 		results, err := cluster.DeleteMany(ctx, prefix.bucket, deletions)
 		for _, result := range results {
-			if result == nil {
+			switch {
+			case result == nil:
 				deletedCount++
-			} else if !errors.Is(result, client.ErrObjectNotFound) {
+			case errors.Is(result, client.ErrObjectLocked):
+				lockedCount++
+			case !errors.Is(result, client.ErrObjectNotFound):
 				err = result
 			}
 		}
 		if err != nil {
 			return deletedCount, err
 		}
+	}
+	if lockedCount > 0 {
+		return deletedCount, fmt.Errorf("%d versions remain: %w", lockedCount, client.ErrObjectLocked)
 	}
 	return deletedCount, nil
 }
