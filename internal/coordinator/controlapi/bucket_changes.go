@@ -123,8 +123,8 @@ func validateCORS(cors *metadatapb.Cors) error {
 	isHeader := func(pattern string) bool { return isOrigin(pattern) && httpguts.ValidHeaderFieldName(pattern) }
 	isMethod := func(method string) bool { return slices.Contains(corsMethods, method) }
 	for _, rule := range cors.GetRules() {
-		if len(rule.GetAllowedOrigins()) == 0 || len(rule.GetAllowedMethods()) == 0 || rule.GetMaxAgeSeconds() < 0 {
-			return newArgumentError("a CORS rule lacks an origin or a method, or has a negative age")
+		if len(rule.GetAllowedOrigins()) == 0 || len(rule.GetAllowedMethods()) == 0 {
+			return newArgumentError("a CORS rule lacks an origin or a method")
 		}
 		err := cmp.Or(
 			validateCORSValues("origin", rule.GetAllowedOrigins(), isOrigin),

@@ -230,7 +230,7 @@ func (shard *testShard) expectNoDataRows() {
 	shard.t.Helper()
 	for _, table := range []table{
 		tableObject, tableSegment, tableStream, tableExtent, tableUpload, tablePendingPart, tableCompletedPart,
-		tableRetained, tableRetainedSegment, tableArchive, tableArchiveIndex, tableConfiguration,
+		tableRetained, tableRetainedSegment, tableArchive, tableArchiveIndex, tableConfiguration, tableLockSummary,
 	} {
 		if count := shard.countRows(table); count != 0 {
 			shard.t.Fatalf("table %c has %d rows, expected 0", table, count)
