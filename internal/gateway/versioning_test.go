@@ -70,7 +70,7 @@ func testDeleteMarkersAreReported(t *testing.T, f *fixture) {
 	f.fetchHeaders(t, http.MethodPut, "/object?versionId="+markerID, http.StatusBadRequest)
 	source := *f.bucket + "/object?versionId=" + markerID
 	f.checkStatus(t, f.newRequest(t, http.MethodPut, "/copy", nil, "X-Amz-Copy-Source", source), http.StatusBadRequest)
-	f.checkStatus(t, f.newRequest(t, http.MethodDelete, "/object", nil, "If-Match", "*"), http.StatusNotFound)
+	f.checkStatus(t, f.newRequest(t, http.MethodDelete, "/object", nil, "If-Match", "*"), http.StatusPreconditionFailed)
 
 	f.fetchHeaders(t, http.MethodDelete, "/object?versionId="+markerID, http.StatusNoContent)
 	output := f.checkContent(t, "object", s3.GetObjectInput{}, []byte("content"))

@@ -27,6 +27,8 @@ type writeHeader struct {
 	isAlwaysAccepted bool
 	// mayBeEmpty is set if an empty value can only mean the default, or each of operations refuses it.
 	mayBeEmpty bool
+	// isAbsentIfEmpty lets any write have the header without a value.
+	isAbsentIfEmpty bool
 }
 
 var (
@@ -64,7 +66,9 @@ var writeHeaders = []writeHeader{
 	{prefix: "x-amz-bypass-governance-retention", isAlwaysAccepted: true, mayBeEmpty: true},
 	{prefix: "x-amz-grant-", isAlwaysAccepted: true, mayBeEmpty: true},
 	{prefix: "x-amz-mfa", isAlwaysAccepted: true, mayBeEmpty: true},
-	{prefix: "x-amz-object-lock-", isAlwaysAccepted: true, mayBeEmpty: true},
+	{prefix: "x-amz-object-lock-", isAbsentIfEmpty: true, operations: []string{
+		metrics.ActionPutObject, metrics.ActionCopyObject, metrics.ActionCreateMultipartUpload,
+	}},
 	{prefix: "x-amz-object-ownership", isAlwaysAccepted: true, mayBeEmpty: true},
 	{prefix: "x-amz-request-payer", isAlwaysAccepted: true, mayBeEmpty: true},
 	{prefix: "x-amz-security-token", isAlwaysAccepted: true, mayBeEmpty: true},
@@ -113,6 +117,7 @@ func checkWriteHeaders(headers *fasthttp.RequestHeader, selected route) error {
 			continue
 		}
 		switch rule := writeHeaders[index]; {
+		case len(value) == 0 && rule.isAbsentIfEmpty:
 		case !rule.isAlwaysAccepted && !slices.Contains(rule.operations, selected.operation):
 			return newNotImplementedError("%s with the header %.64s", selected.getName(), name)
 		case len(value) == 0 && rule.prefix == "content-md5":
