@@ -85,6 +85,8 @@ var allChecks = []Check{
 	CheckRepairProgress,
 	CheckClusterTime,
 	CheckAvailability,
+	CheckVersionHistory,
+	CheckLockedVersion,
 }
 
 // maxExamples bounds the messages that are kept for one check.

@@ -14,6 +14,7 @@ import (
 	"github.com/nimbara/nimbara/internal/base/poll"
 	"github.com/nimbara/nimbara/internal/coordinator/control"
 	"github.com/nimbara/nimbara/internal/model/ids"
+	"github.com/nimbara/nimbara/internal/model/settings"
 	"github.com/nimbara/nimbara/internal/operator/backup"
 	"github.com/nimbara/nimbara/internal/operator/clustersetup"
 	"github.com/nimbara/nimbara/internal/operator/devcluster"
@@ -168,5 +169,5 @@ func (r *run) resumeFrozenTasks(ctx context.Context) error {
 			return err
 		}
 	}
-	return nil
+	return r.setSetting(ctx, settings.LifecyclePaused.GetName(), "false")
 }

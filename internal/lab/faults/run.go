@@ -59,6 +59,7 @@ var clusterSettings = map[string]string{
 	"upload.commit_timeout":      "12s",
 	"gc.interval":                "4s",
 	"gc.trash_retention":         "2s",
+	"lifecycle.day":              "2s",
 }
 
 // Options configures Run.
@@ -138,6 +139,7 @@ type run struct {
 	environment *environment
 	report      *report
 	history     history.Recorder
+	versions    versionedWorkload
 	// gateways has the endpoint of each gateway.
 	gateways []string
 	nodes    map[ids.NodeAlias]devcluster.Process
@@ -210,6 +212,7 @@ func Run(ctx context.Context, options Options) (Result, error) {
 		r.schedule.Lanes = nil
 		r.schedule.Restore = nil
 	}
+	r.versions.run = r
 	r.report = newReport(func(format string, arguments ...any) { r.Logf(format, arguments...) })
 	startedAt := time.Now()
 	err = r.runInDirectory(ctx, directory)
@@ -346,6 +349,7 @@ func (r *run) runPhases(ctx context.Context) error {
 	r.Logf("Seed %d at %s (trace time %d): the cheaters are %v",
 		r.options.Seed, time.Now().Format(time.RFC3339Nano), trace.GetTime(), r.schedule.Cheaters)
 	if err := errors.Join(
+		r.versions.createBucket(ctx),
 		r.preloadSegments(ctx), poll.SleepFor(ctx, queueDelay), r.setSetting(ctx, "repair.paused", "false"),
 	); err != nil {
 		return fmt.Errorf("preload: %w", err)
@@ -389,6 +393,7 @@ func (r *run) checkRecords() error {
 	for _, key := range verdict.IllegalKeys {
 		r.report.expect(CheckLinearizable, false, "the history of key %s has no linearization", key)
 	}
+	checkVersions(r.report, r.versions.writes, r.versions.listings)
 	checkSuccessRates(r.report, r.outcomes, r.faultsStartedAt)
 	traces, err := r.readTraces()
 	if err != nil {

@@ -152,6 +152,9 @@ func (r *run) runCustomers(ctx context.Context) {
 			return reader.runHead(ctx, hotKeys.getKey(random.IntN(hotKeys.keyCount)))
 		})
 	}
+	for range versionedClientCount {
+		startLoop(r.versions.runRandomCall)
+	}
 	loops.Wait()
 }
 
@@ -227,5 +230,6 @@ func (r *run) checkAvailability(ctx context.Context) {
 			return writer.runPut(ctx, hotKeys.getKey(0), r.allocateSize(smallSize))
 		})
 	}
+	r.versions.checkContents(ctx)
 	_ = calls.Wait() // Failures are violations.
 }
