@@ -56,12 +56,13 @@ func (writer *versionWriter) deleteTarget(target *shardpb.DeleteObjects_Target) 
 	if target.GetVersionId() != "" {
 		row, err = writer.findVersion(target.GetVersionId())
 	}
+	meetsConditions := checkConditions(target.GetConditions(), row.GetObject()) == nil
 	switch {
 	case err != nil:
 		return deletionResult{}, err
 	case row == nil:
 		return deletionResult{outcome: metadatapb.DeleteOutcome_DELETE_OUTCOME_NOT_FOUND}, nil
-	case checkConditions(target.GetConditions(), row.GetObject()) != nil:
+	case !meetsConditions:
 		return deletionResult{outcome: metadatapb.DeleteOutcome_DELETE_OUTCOME_PRECONDITION_FAILED}, nil
 	case isLocked(row, writer.getNow(), target.GetBypassesGovernance()):
 		return deletionResult{outcome: metadatapb.DeleteOutcome_DELETE_OUTCOME_LOCKED}, nil
@@ -73,7 +74,8 @@ func (writer *versionWriter) deleteTarget(target *shardpb.DeleteObjects_Target) 
 }
 
 func (writer *versionWriter) addMarker(target *shardpb.DeleteObjects_Target) (deletionResult, error) {
-	if checkConditions(target.GetConditions(), writer.current.GetObject()) != nil {
+	meetsConditions := checkConditions(target.GetConditions(), writer.current.GetObject()) == nil
+	if !meetsConditions {
 		// As in S3, a delete marker fails a condition, and only a key without any version is not found.
 		latest, err := writer.findVersion("")
 		if latest == nil {
