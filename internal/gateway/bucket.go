@@ -22,11 +22,11 @@ import (
 // does not define is answered with NotImplemented.
 type clusterBackend struct {
 	backend.BackendUnsupported
-	copySlots *fairshare.Semaphore
+	copyCapacity *fairshare.Semaphore
 }
 
 func newBackend() *clusterBackend {
-	return &clusterBackend{copySlots: fairshare.NewSemaphore(maxConcurrentCopies)}
+	return &clusterBackend{copyCapacity: fairshare.NewSemaphore(copyCapacity)}
 }
 
 func (*clusterBackend) String() string { return "Nimbara" }

@@ -23,9 +23,14 @@ import (
 	"github.com/nimbara/nimbara/internal/model/objectlimit"
 )
 
-// maxConcurrentCopies lets one account run 9. A copy holds download memory while it waits
-// for upload memory and the reverse, so many of them would mostly evict each other's windows.
-const maxConcurrentCopies = 12
+// A copy holds download memory while it waits for upload memory and the reverse, so many large ones would
+// mostly evict each other's windows. Each therefore reserves its size, within these limits, of copyCapacity.
+// One account runs 9 large copies or 576 small ones.
+const (
+	minCopyWeight = 64 << 10
+	maxCopyWeight = 4 << 20
+	copyCapacity  = 12 * maxCopyWeight
+)
 
 const copySourceHeader = "X-Amz-Copy-Source"
 
@@ -36,6 +41,8 @@ type copySource struct {
 	conditions readConditions
 	// rangeHeader is empty for the whole object.
 	rangeHeader string
+	// checkedSize is the size of the object that checkSource has found.
+	checkedSize int64
 }
 
 // hideCopySource leaves the source to parseCopySource. versitygw's own check decodes the header
@@ -92,7 +99,7 @@ func (source copySource) checkObject(object client.Object) error {
 
 // checkCopy finds the foreseeable refusals of a copy before any status is sent. The copy checks
 // everything again.
-func (request *request) checkCopy(source copySource, destination objectName, conditions client.Conditions) error {
+func (request *request) checkCopy(source *copySource, destination objectName, conditions client.Conditions) error {
 	var destinationError error
 	var destinationCheck sync.WaitGroup
 	destinationCheck.Go(func() {
@@ -104,16 +111,17 @@ func (request *request) checkCopy(source copySource, destination objectName, con
 	return cmp.Or(sourceError, destinationError)
 }
 
-func (request *request) checkSource(source copySource) (client.Object, error) {
+func (request *request) checkSource(source *copySource) (client.Object, error) {
 	object, _, err := request.getClient().HeadVersion(request.ctx, source.bucket, source.key, source.versionID, 0)
 	if err != nil {
 		return object, err
 	}
+	source.checkedSize = object.Size
 	return object, source.checkObject(object)
 }
 
 // checkUpdate is checkCopy for a copy onto itself, to which no quota applies.
-func (request *request) checkUpdate(source copySource, conditions client.Conditions) error {
+func (request *request) checkUpdate(source *copySource, conditions client.Conditions) error {
 	object, err := request.checkSource(source)
 	if err == nil && !meetsWriteConditions(object, conditions) {
 		return client.ErrPreconditionFailed
@@ -133,7 +141,7 @@ func (cluster *clusterBackend) readSource(
 		}
 		options.Range = &client.Range{Offset: offset, Length: length}
 	}
-	slot, err := cluster.copySlots.Acquire(request.ctx, 1)
+	slot, err := cluster.copyCapacity.Acquire(request.ctx, min(max(source.checkedSize, minCopyWeight), maxCopyWeight))
 	if err != nil {
 		return err
 	}
@@ -169,9 +177,9 @@ func (cluster *clusterBackend) CopyObject(
 	switch {
 	case err != nil:
 	case !isUpdate:
-		err = request.checkCopy(source, destination, conditions)
+		err = request.checkCopy(&source, destination, conditions)
 	case changes.Checksum.Algorithm != "":
-		err = request.checkUpdate(source, conditions)
+		err = request.checkUpdate(&source, conditions)
 	default: // No content is read, so the status waits for the result.
 		var updated client.Object
 		updated, err = cluster.updateInPlace(request, source, changes)
@@ -179,7 +187,7 @@ func (cluster *clusterBackend) CopyObject(
 			return newCopyOutput(updated, updated.VersionID), request.convertError(err)
 		}
 		isUpdate = false
-		err = request.checkCopy(source, destination, conditions)
+		err = request.checkCopy(&source, destination, conditions)
 	}
 	if err != nil {
 		return output, request.convertError(err)
@@ -349,7 +357,7 @@ func (cluster *clusterBackend) UploadPartCopy(
 	name := newUploadName(input.Bucket, input.Key, input.UploadId)
 	upload, err := request.getUpload(name)
 	if err == nil {
-		err = request.checkCopy(source, name.objectName, client.Conditions{})
+		err = request.checkCopy(&source, name.objectName, client.Conditions{})
 	}
 	if err != nil {
 		return output, request.convertError(err)
