@@ -47,6 +47,10 @@ func TestClients(t *testing.T) {
 		t.Skipf("%s is not set", toolsVariable)
 	}
 	cluster := startCluster(t)
+	t.Run("browser", func(t *testing.T) {
+		t.Parallel()
+		testBrowserUploadsFromAnAllowedOrigin(t, cluster)
+	})
 	for _, scheme := range gatewaytest.Schemes {
 		gateway := gatewaytest.Start(t, cluster, scheme, nil)
 		for name, exercise := range map[string]func(*session){
@@ -56,7 +60,8 @@ func TestClients(t *testing.T) {
 			"restic": exerciseRestic,
 			"s3cmd":  exerciseS3cmd,
 
-			"versioning": exerciseVersioning,
+			"versioning":       exerciseVersioning,
+			"protected-restic": exerciseProtectedRestic,
 		} {
 			t.Run(name+"/"+scheme, func(t *testing.T) {
 				t.Parallel()
@@ -99,13 +104,22 @@ func newSession(t *testing.T, cluster *devtest.Cluster, gateway *gatewaytest.Gat
 
 func (session *session) run(tool string, arguments ...string) string {
 	session.Helper()
-	command := exec.CommandContext(session.Context(), filepath.Join(os.Getenv(toolsVariable), tool), arguments...)
-	command.Dir, command.Env = session.directory, session.environment
-	output, err := command.CombinedOutput()
+	output, err := session.tryRun(tool, arguments...)
 	if err != nil {
 		session.Fatalf("%s %s: %v\n%s", tool, strings.Join(arguments, " "), err, output)
 	}
-	return string(output)
+	return output
+}
+
+// tryRun takes the name of a program in toolsVariable, or an absolute path.
+func (session *session) tryRun(tool string, arguments ...string) (output string, err error) {
+	if !filepath.IsAbs(tool) {
+		tool = filepath.Join(os.Getenv(toolsVariable), tool)
+	}
+	command := exec.CommandContext(session.Context(), tool, arguments...)
+	command.Dir, command.Env = session.directory, session.environment
+	combined, err := command.CombinedOutput()
+	return string(combined), err
 }
 
 func (session *session) readTree(name string) map[string][]byte {

@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/nimbara/nimbara/internal/base/browsertest"
 	"github.com/nimbara/nimbara/internal/model/rpcerror"
 	"github.com/nimbara/nimbara/internal/operator/admin"
 )
@@ -25,8 +26,8 @@ setTimeout(() => { document.getElementById("result").textContent = frame.content
 
 // readVisibleText returns the rendered text of path, without that of hidden elements.
 func readVisibleText(t *testing.T, dashboard *Dashboard, path string) string {
-	if os.Getenv(browserVariable) == "" {
-		t.Skip(browserVariable + " is not set")
+	if os.Getenv(browsertest.Variable) == "" {
+		t.Skip(browsertest.Variable + " is not set")
 	}
 	routes := http.NewServeMux()
 	routes.HandleFunc("/phone", func(response http.ResponseWriter, _ *http.Request) {
@@ -41,7 +42,7 @@ func readVisibleText(t *testing.T, dashboard *Dashboard, path string) string {
 	})
 	server := httptest.NewServer(routes)
 	defer server.Close()
-	document := runBrowser(t, server.URL+"/phone#"+path, "--dump-dom", "--virtual-time-budget=30000")
+	document := browsertest.LoadPage(t, server.URL+"/phone#"+path, "--dump-dom", "--virtual-time-budget=30000")
 	text, _, _ := strings.Cut(document, "</pre>")
 	return text
 }

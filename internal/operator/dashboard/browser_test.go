@@ -2,62 +2,26 @@ package dashboard
 
 import (
 	"bytes"
-	"context"
 	"image/color"
 	"image/png"
 	"net/http"
 	"net/http/httptest"
 	"net/url"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"regexp"
 	"strings"
 	"testing"
-	"time"
-)
 
-// browserVariable names a Chromium executable.
-const browserVariable = "NIMBARA_TEST_BROWSER"
+	"github.com/nimbara/nimbara/internal/base/browsertest"
+)
 
 // attributeValue matches quoted values, in which a serialized DOM may leave "<" unescaped.
 var attributeValue = regexp.MustCompile(`="[^"]*"`)
 
-// runBrowser loads address in headless Chromium and returns its standard output.
-func runBrowser(t *testing.T, address string, actions ...string) string {
-	t.Helper()
-	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
-	defer cancel()
-	arguments := []string{
-		"--headless",
-		"--disable-gpu",
-		"--disable-quic",
-		"--no-first-run",
-		"--disable-background-networking",
-		"--disable-component-update",
-		"--disable-sync",
-		"--enable-logging=stderr",
-		"--window-size=1440,1000",
-		"--user-data-dir=" + t.TempDir(),
-		address,
-	}
-	arguments = append(arguments, actions...)
-	if os.Geteuid() == 0 {
-		arguments = append(arguments, "--no-sandbox")
-	}
-	var log bytes.Buffer
-	command := exec.CommandContext(ctx, os.Getenv(browserVariable), arguments...)
-	command.Stderr = &log
-	output, err := command.Output()
-	if err != nil || strings.Contains(log.String(), "Content Security Policy") {
-		t.Fatalf("the browser returned %v, expected success without a policy violation:\n%s", err, &log)
-	}
-	return string(output)
-}
-
 func TestBrowserRendersPagesAndKeepsMarkupAsText(t *testing.T) {
-	if os.Getenv(browserVariable) == "" {
-		t.Skip(browserVariable + " is not set")
+	if os.Getenv(browsertest.Variable) == "" {
+		t.Skip(browsertest.Variable + " is not set")
 	}
 	server := httptest.NewServer(newStormDashboard(t, 20_000))
 	defer server.Close()
@@ -65,13 +29,13 @@ func TestBrowserRendersPagesAndKeepsMarkupAsText(t *testing.T) {
 
 	const escapedMarkup = "&gt;&lt;script&gt;document.title"
 	for path, expected := range map[string]string{"/?paused": "1 min 15 s", "/nodes?state=exiting": ">1 match", "/nodes/000000": "wrong share"} {
-		document := attributeValue.ReplaceAllString(runBrowser(t, origin+path, "--dump-dom"), "")
+		document := attributeValue.ReplaceAllString(browsertest.LoadPage(t, origin+path, "--dump-dom"), "")
 		checkContent(t, path, document, expected, escapedMarkup, " · Nimbara</title>")
 	}
 
 	// The bars have their colors only if the policy admits the style sheet.
 	path := filepath.Join(t.TempDir(), "overview.png")
-	runBrowser(t, origin+"/?paused", "--screenshot="+path)
+	browsertest.LoadPage(t, origin+"/?paused", "--screenshot="+path)
 	content, err := os.ReadFile(path)
 	if err != nil {
 		t.Fatal(err)
@@ -119,8 +83,8 @@ frame.addEventListener("load", () => {
 </script>`
 
 func TestBrowserUpdatesANarrowPageInPlace(t *testing.T) {
-	if os.Getenv(browserVariable) == "" {
-		t.Skip(browserVariable + " is not set")
+	if os.Getenv(browsertest.Variable) == "" {
+		t.Skip(browsertest.Variable + " is not set")
 	}
 	dashboard := newStormDashboard(t, 16)
 	changed := newStormOverview(t, 16, 500e6)
@@ -136,7 +100,7 @@ func TestBrowserUpdatesANarrowPageInPlace(t *testing.T) {
 	})
 	server := httptest.NewServer(routes)
 	defer server.Close()
-	document := runBrowser(t, server.URL+"/phone", "--dump-dom", "--virtual-time-budget=7000")
+	document := browsertest.LoadPage(t, server.URL+"/phone", "--dump-dom", "--virtual-time-budget=7000")
 	const expected = `{"keepsFocus":true,"keepsScroll":true,"showsOffline":true,"hasLegibleLabels":true}`
 	if !strings.Contains(document, expected) {
 		t.Errorf("the document is %.200s, expected the result %s", document, expected)
