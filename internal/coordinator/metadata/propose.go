@@ -5,8 +5,6 @@ import (
 	"context"
 	"fmt"
 
-	"google.golang.org/protobuf/proto"
-
 	"github.com/nimbara/nimbara/internal/model/clustertime"
 	"github.com/nimbara/nimbara/internal/model/feature"
 	"github.com/nimbara/nimbara/internal/model/ids"
@@ -47,12 +45,9 @@ var rejectionErrors = map[shardpb.Rejection]error{
 // corresponding error of package objecterror, and the group's errors unchanged.
 // A command that the group's feature version lacks is refused with feature.ErrUnsupported.
 func Propose(ctx context.Context, group replication.Group, command *shardpb.Command) (*shardpb.Result, error) {
-	if err := feature.CheckCommand(command, group.GetFeatureVersion()); err != nil {
-		return nil, cmp.Or(group.CheckLeader(), err) // The feature version of a follower may lag.
-	}
-	encoded, err := proto.Marshal(command)
+	encoded, err := feature.EncodeCommand(command, group.GetFeatureVersion())
 	if err != nil {
-		return nil, fmt.Errorf("encode shard command: %w", err)
+		return nil, cmp.Or(group.CheckLeader(), err) // The feature version of a follower may lag.
 	}
 	applied, err := group.Propose(ctx, encoded)
 	if err != nil {

@@ -38,11 +38,26 @@ func CheckCommand(command proto.Message, version uint32) error {
 		})
 }
 
+// EncodeCommand returns the encoding of command, or the error of CheckCommand.
+func EncodeCommand(command proto.Message, version uint32) ([]byte, error) {
+	encoded, err := proto.Marshal(command)
+	if err != nil {
+		return nil, fmt.Errorf("encode %T: %w", command, err)
+	}
+	if isEncodingSupported(command.ProtoReflect().Descriptor(), encoded, version) {
+		return encoded, nil
+	}
+	return encoded, CheckCommand(command, version)
+}
+
 // DecodeCommand decodes a committed entry of a group at version. After an error, the
 // replica cannot apply the entry as its peers do, and must stop.
 func DecodeCommand(encoded []byte, command proto.Message, version uint32) error {
 	if err := proto.Unmarshal(encoded, command); err != nil {
 		return fmt.Errorf("decode %T of %d bytes: %w", command, len(encoded), err)
+	}
+	if isEncodingSupported(command.ProtoReflect().Descriptor(), encoded, version) {
+		return nil
 	}
 	if version > Version1 {
 		return CheckCommand(command, version)

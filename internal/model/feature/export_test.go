@@ -1,0 +1,6 @@
+package feature
+
+var (
+	IsEncodingSupported = isEncodingSupported
+	GetWireType         = getWireType
+)
