@@ -57,6 +57,8 @@ type Transaction struct {
 	batch  *pebble.Batch
 	// writeError is the first error of Set or Delete. Commit returns it.
 	writeError error
+	// pointIterator serves every Get, which spares the later ones its construction and the opening of tables.
+	pointIterator *pebble.Iterator
 
 	// index is nil if the rows are not indexed. indexValue is a buffer.
 	index          *kv.Index
@@ -80,18 +82,27 @@ func (t *Transaction) GetState() *pb.AppliedState { return t.record.State }
 // Get implements kv.Reader. Most keys that a command reads do not exist yet, so unlike
 // pebble.Batch.Get it consults the filters of the lowest level before it reads a block.
 func (t *Transaction) Get(key []byte) (value []byte, found bool, err error) {
-	iterator, err := t.batch.NewIter(&pebble.IterOptions{UseL6Filters: true})
-	if err != nil {
+	options := pebble.IterOptions{UseL6Filters: true}
+	if t.pointIterator != nil {
+		t.pointIterator.SetOptions(&options) // It then sees the writes since the last call.
+	} else if t.pointIterator, err = t.batch.NewIter(&options); err != nil {
 		return nil, false, fmt.Errorf("read key %x: %w", key, err)
 	}
-	found = iterator.SeekPrefixGE(t.encodeKey(key))
+	found = t.pointIterator.SeekPrefixGE(t.encodeKey(key))
 	if found {
-		value = append([]byte{}, iterator.Value()...)
+		value = append([]byte{}, t.pointIterator.Value()...)
 	}
-	if err := iterator.Close(); err != nil {
+	if err := t.pointIterator.Error(); err != nil {
 		return nil, false, fmt.Errorf("read key %x: %w", key, err)
 	}
 	return value, found, nil
+}
+
+func (t *Transaction) closePointIterator() {
+	if t.pointIterator != nil {
+		_ = t.pointIterator.Close() // Get has returned its errors.
+		t.pointIterator = nil
+	}
 }
 
 // Set implements kv.Transaction.
@@ -121,6 +132,7 @@ func (t *Transaction) finishOperation(operation *pebble.DeferredBatchOp, key []b
 
 // Commit makes the writes and state visible together, without making them durable.
 func (t *Transaction) Commit(state *pb.AppliedState) error {
+	t.closePointIterator()
 	store := t.store
 	record := &pb.ReplicaRecord{ReplicaId: t.record.ReplicaId, Generation: t.record.Generation, State: state}
 	if err := errors.Join(t.writeError, setMessage(t.batch, encodeRecordKey(store.group), record)); err != nil {
@@ -137,7 +149,10 @@ func (t *Transaction) Commit(state *pb.AppliedState) error {
 }
 
 // Close releases the transaction.
-func (t *Transaction) Close() { _ = t.batch.Close() } // Only a second Close fails.
+func (t *Transaction) Close() {
+	t.closePointIterator()
+	_ = t.batch.Close() // Only a second Close fails.
+}
 
 // emptyGeneration never has rows. It is read in a group without a replica.
 const emptyGeneration = math.MaxUint32 - 1
