@@ -2,8 +2,6 @@ package controlapi
 
 import (
 	"context"
-	"crypto/hmac"
-	"crypto/sha256"
 	"crypto/subtle"
 	"encoding/base64"
 	"fmt"
@@ -14,6 +12,7 @@ import (
 	"google.golang.org/grpc/metadata"
 
 	"github.com/nimbara/nimbara/internal/auth/masterkey"
+	"github.com/nimbara/nimbara/internal/base/macpool"
 	"github.com/nimbara/nimbara/internal/coordinator/control"
 	"github.com/nimbara/nimbara/internal/model/controlerror"
 	"github.com/nimbara/nimbara/internal/model/ids"
@@ -67,33 +66,35 @@ type Authorizer struct {
 	replica    *replica
 	lease      *fleetLease
 	shardCount int
-	// derivationKey is masterkey.AccessKeySecrets.
-	derivationKey [32]byte
-	requestRates  keyedLimiter[uint64]
+	// secretMACs has the key masterkey.AccessKeySecrets.
+	secretMACs   *macpool.Pool
+	requestRates keyedLimiter[uint64]
 	// yieldCycles has a yieldCycle bucket for each account.
 	yieldCycles keyedLimiter[uint64]
 }
 
 // DeriveSecretKey returns the secret of accessKey in the cluster with masterKey.
 func DeriveSecretKey(masterKey [32]byte, accessKey string) string {
-	return deriveSecret(masterkey.DeriveSubkey(masterKey, masterkey.AccessKeySecrets), accessKey)
+	return deriveSecret(newSecretMACs(masterKey), accessKey)
 }
 
-func deriveSecret(derivationKey [32]byte, accessKey string) string {
-	mac := hmac.New(sha256.New, derivationKey[:])
-	mac.Write([]byte(accessKey))
-	return base64.RawURLEncoding.EncodeToString(mac.Sum(nil)[:secretSize])
+func newSecretMACs(masterKey [32]byte) *macpool.Pool {
+	return macpool.New(masterkey.DeriveSubkey(masterKey, masterkey.AccessKeySecrets))
+}
+
+func deriveSecret(secretMACs *macpool.Pool, accessKey string) string {
+	mac := secretMACs.ComputeMAC(func(message []byte) []byte { return append(message, accessKey...) })
+	return base64.RawURLEncoding.EncodeToString(mac[:secretSize])
 }
 
 func newAuthorizer(replica *replica, lease *fleetLease, masterKey [32]byte, shardCount int) *Authorizer {
-	derivationKey := masterkey.DeriveSubkey(masterKey, masterkey.AccessKeySecrets)
-	return &Authorizer{replica: replica, lease: lease, shardCount: shardCount, derivationKey: derivationKey}
+	return &Authorizer{replica: replica, lease: lease, shardCount: shardCount, secretMACs: newSecretMACs(masterKey)}
 }
 
 // getSecret returns the secret of key. Secrets are derived, so neither the log, the
 // store nor a backup contains one.
 func (authorizer *Authorizer) getSecret(key *controlpb.AccessKey) string {
-	return deriveSecret(authorizer.derivationKey, key.Id)
+	return deriveSecret(authorizer.secretMACs, key.Id)
 }
 
 var errInvalidCredential = fmt.Errorf(

@@ -2,8 +2,6 @@ package objectapi
 
 import (
 	"context"
-	"crypto/hmac"
-	"crypto/sha256"
 	"encoding/binary"
 	"math"
 	"math/rand/v2"
@@ -57,11 +55,11 @@ func (server *Server) selectUploadTargets(
 // nodes from the same fleet view. Only a coordinator can predict it.
 func (server *Server) newGroupRandom(gatewayName string, group uint64) *rand.Rand {
 	period := uint64(server.getControlTime()) / uint64(targetGroupPeriod)
-	message := binary.BigEndian.AppendUint64([]byte(targetGroupDomain), period)
-	message = binary.BigEndian.AppendUint64(message, group)
-	mac := hmac.New(sha256.New, server.tickets.key)
-	mac.Write(append(message, gatewayName...))
-	return rand.New(rand.NewChaCha8([sha256.Size]byte(mac.Sum(nil))))
+	seed := server.tickets.macs.ComputeMAC(func(message []byte) []byte {
+		message = binary.BigEndian.AppendUint64(append(message, targetGroupDomain...), period)
+		return append(binary.BigEndian.AppendUint64(message, group), gatewayName...)
+	})
+	return rand.New(rand.NewChaCha8(seed))
 }
 
 func convertRegions(field []uint32) (regions []fleet.RegionID) {

@@ -3,11 +3,11 @@ package objectapi
 import (
 	"bytes"
 	"crypto/hmac"
-	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
 
 	"github.com/nimbara/nimbara/internal/auth/masterkey"
+	"github.com/nimbara/nimbara/internal/base/macpool"
 	"github.com/nimbara/nimbara/internal/coding/segment"
 	"github.com/nimbara/nimbara/internal/model/clustertime"
 	"github.com/nimbara/nimbara/internal/model/ids"
@@ -50,14 +50,14 @@ const (
 // ticketSigner authenticates tickets. The MAC also covers the account, bucket and
 // keys of the scope, which the ticket does not carry.
 type ticketSigner struct {
-	key []byte
+	macs *macpool.Pool
 	// getIncarnation may be nil, for incarnation 0.
 	getIncarnation func() ids.Incarnation
 }
 
 func newTicketSigner(masterKey [32]byte, getIncarnation func() ids.Incarnation) ticketSigner {
-	key := masterkey.DeriveSubkey(masterKey, masterkey.Tickets)
-	return ticketSigner{key: key[:], getIncarnation: getIncarnation}
+	macs := macpool.New(masterkey.DeriveSubkey(masterKey, masterkey.Tickets))
+	return ticketSigner{macs: macs, getIncarnation: getIncarnation}
 }
 
 // encodeIncarnation returns the bytes between the fields and the MAC of a ticket. They are
@@ -80,10 +80,8 @@ func appendScope(message []byte, scope scope) []byte {
 }
 
 func (signer ticketSigner) computeMAC(fields []byte, scope scope) []byte {
-	mac := hmac.New(sha256.New, signer.key)
-	mac.Write(fields)
-	mac.Write(appendScope(make([]byte, 0, 128), scope))
-	return mac.Sum(nil)[:ticketMACSize]
+	mac := signer.macs.ComputeMAC(func(message []byte) []byte { return appendScope(append(message, fields...), scope) })
+	return mac[:ticketMACSize]
 }
 
 func (signer ticketSigner) signTicket(issued ticket, scope scope) []byte {
