@@ -114,7 +114,8 @@ func registerComponents(registrar grpc.ServiceRegistrar, with dependencies) []fu
 	with.machines.checker.Store(segmentChecker)
 	repairService := repair.NewService(repair.Config{
 		Groups: host, Fleet: state, Checker: segmentChecker, Keys: keys, Losses: suspects,
-		SyncFleet: objectServer.SyncFleet, ReportQueue: repair.NewQueueReporter(peers), Logger: logger,
+		VisitCurrentReceipts: objectServer.VisitCurrentReceipts,
+		SyncFleet:            objectServer.SyncFleet, ReportQueue: repair.NewQueueReporter(peers), Logger: logger,
 		GetIncarnation: state.GetIncarnation,
 	})
 	exits := exit.NewMonitor(exit.Config{

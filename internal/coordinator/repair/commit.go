@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/nimbara/nimbara/internal/auth/order"
 	"github.com/nimbara/nimbara/internal/coordinator/metadata"
 	"github.com/nimbara/nimbara/internal/coordinator/repair/queue"
 	"github.com/nimbara/nimbara/internal/coordinator/repair/schedule"
@@ -89,8 +90,10 @@ type commitEntry struct {
 	response   *repairpb.CommitResultsResponse
 	segmentIDs []ids.SegmentID
 	results    []*repairpb.SegmentResult
-	// replacements is reusable memory.
+	// These are reusable memory, with one element for each replacement of a segment.
 	replacements []workwire.Replacement
+	targets      []ids.NodeAlias
+	receipts     []order.Receipt
 }
 
 func (entry *commitEntry) commit(ctx context.Context) error {
@@ -155,29 +158,54 @@ func (entry *commitEntry) verifyResult(
 	if entry.replacements, err = workwire.ParseReplacements(entry.replacements[:0], result.Replacements); err != nil {
 		return change, err
 	}
+	if err := entry.buildReceipts(segment); err != nil {
+		return change, err
+	}
+	config := &entry.service.config
+	var isVerified [ids.TotalPieces]bool
+	if config.VisitCurrentReceipts != nil {
+		config.VisitCurrentReceipts(entry.targets, entry.receipts, func(index int) { isVerified[index] = true })
+	}
 	change.Replacements = make([]metadata.Replacement, 0, len(entry.replacements))
-	controlTime := entry.service.config.Groups.GetGroup(ids.ControlGroup).GetTime()
+	for index, replacement := range entry.replacements {
+		if isVerified[index] || entry.verifyReceipt(segment, index) {
+			change.Replacements = append(
+				change.Replacements, metadata.Replacement{SlotRef: convertSlot(replacement.Slot), NewHolder: replacement.Target},
+			)
+		}
+	}
+	return change, nil
+}
+
+// buildReceipts sets targets and receipts from replacements.
+func (entry *commitEntry) buildReceipts(segment *record.Segment) error {
+	entry.targets = entry.targets[:0]
+	entry.receipts = entry.receipts[:0]
 	for _, replacement := range entry.replacements {
 		target := entry.nodes.GetNode(replacement.Target)
 		if target == nil {
-			return change, fmt.Errorf("target alias %d is unknown at epoch %d",
-				replacement.Target, entry.nodes.GetEpoch())
+			return fmt.Errorf("target alias %d is unknown at epoch %d", replacement.Target, entry.nodes.GetEpoch())
 		}
 		receipt := metadata.NewExpectedReceipt(segment, replacement.Number, target)
-		receipt.CommitDeadline = change.Deadline
+		receipt.CommitDeadline = clustertime.Time(entry.request.CommitDeadline)
 		receipt.KeyVersion = replacement.KeyVersion
 		receipt.MAC = replacement.MAC
-		err := metadata.VerifyReceipt(entry.service.config.Keys, segment, target, &receipt, controlTime)
-		if err != nil {
-			entry.service.config.Logger.Warn("repair receipt rejected",
-				"node", target.ID, "piece", receipt.Piece, "error", err)
-			continue
-		}
-		change.Replacements = append(
-			change.Replacements, metadata.Replacement{SlotRef: convertSlot(replacement.Slot), NewHolder: target.Alias},
-		)
+		entry.targets = append(entry.targets, replacement.Target)
+		entry.receipts = append(entry.receipts, receipt)
 	}
-	return change, nil
+	return nil
+}
+
+// verifyReceipt reports whether receipts[index] is valid, and logs why it is not.
+func (entry *commitEntry) verifyReceipt(segment *record.Segment, index int) bool {
+	config := &entry.service.config
+	target := entry.nodes.GetNode(entry.targets[index])
+	receipt := &entry.receipts[index]
+	err := metadata.VerifyReceipt(config.Keys, segment, target, receipt, config.Groups.GetGroup(ids.ControlGroup).GetTime())
+	if err != nil {
+		config.Logger.Warn("repair receipt rejected", "node", target.ID, "piece", receipt.Piece, "error", err)
+	}
+	return err == nil
 }
 
 func convertSlot(slot workwire.Slot) metadata.SlotRef {

@@ -36,6 +36,8 @@ type Config struct {
 	Fleet   fleet.Source
 	Checker *checker.Checker
 	Keys    *order.Keyring
+	// VisitCurrentReceipts, if not nil, is that of objectapi.Server. It changes only the cost of a commit.
+	VisitCurrentReceipts func(aliases []ids.NodeAlias, receipts []order.Receipt, accept func(index int))
 	// GetIncarnation returns the cluster incarnation, to which leases are bound.
 	GetIncarnation func() ids.Incarnation
 	// SyncFleet returns once a shard has applied at least epoch. It is
