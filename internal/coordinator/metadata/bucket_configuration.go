@@ -2,6 +2,7 @@ package metadata
 
 import (
 	"github.com/nimbara/nimbara/internal/model/ids"
+	"github.com/nimbara/nimbara/internal/replication/kv"
 	"github.com/nimbara/nimbara/proto/metadatapb"
 )
 
@@ -10,10 +11,42 @@ import (
 func (apply *applier) mergeConfiguration(
 	bucket ids.BucketID, proposed *metadatapb.BucketConfiguration,
 ) (*metadatapb.BucketConfiguration, error) {
-	rowKey := makeConfigurationKey(bucket)
-	stored, err := readRow[metadatapb.BucketConfiguration](apply.store, rowKey)
+	stored, err := apply.readConfiguration(bucket)
 	if err != nil || proposed.GetRevision() <= stored.GetRevision() {
 		return stored, err
 	}
-	return proposed, writeRow(apply.store, rowKey, proposed)
+	apply.configuredBuckets.addBucket(bucket)
+	return proposed, writeRow(apply.store, makeConfigurationKey(bucket), proposed)
+}
+
+func (apply *applier) readConfiguration(bucket ids.BucketID) (*metadatapb.BucketConfiguration, error) {
+	if !apply.configuredBuckets.mayContainBucket(bucket) {
+		return nil, nil
+	}
+	return readRow[metadatapb.BucketConfiguration](apply.store, makeConfigurationKey(bucket))
+}
+
+// bucketFilterWords gives a bit to each of 65,536 consecutive bucket IDs.
+const bucketFilterWords = 1024
+
+// bucketFilter spares each write to a bucket without a configuration a lookup on every replica.
+// It has no false negatives, so replicas with different filters apply an entry identically.
+type bucketFilter [bucketFilterWords]uint64
+
+func (filter *bucketFilter) addBucket(bucket ids.BucketID) {
+	filter[bucket/64%bucketFilterWords] |= 1 << (bucket % 64)
+}
+
+func (filter *bucketFilter) mayContainBucket(bucket ids.BucketID) bool {
+	return filter[bucket/64%bucketFilterWords]&(1<<(bucket%64)) != 0
+}
+
+// loadConfigurations replaces the content of filter with the buckets that have a configuration in store.
+func (filter *bucketFilter) loadConfigurations(store kv.Reader) error {
+	clear(filter[:])
+	return kv.ScanPrefix(store, []byte{tableConfiguration}, func(key, _ []byte) error {
+		bucket, _ := parseName(key)
+		filter.addBucket(bucket)
+		return nil
+	})
 }

@@ -56,6 +56,7 @@ type StateMachine struct {
 	trashLifetime      time.Duration
 	sealedBuckets      map[ids.BucketID]bool
 	storedResults      resultFilter
+	configuredBuckets  bucketFilter
 	clock              *shardpb.ClockRow
 }
 
@@ -80,6 +81,9 @@ func (machine *StateMachine) Load(store kv.Reader) error {
 	}
 	if err := machine.loadSeals(store); err != nil {
 		return fmt.Errorf("load the shard's sealed buckets: %w", err)
+	}
+	if err := machine.configuredBuckets.loadConfigurations(store); err != nil {
+		return fmt.Errorf("load the shard's configured buckets: %w", err)
 	}
 	if err := machine.storedResults.loadResults(store); err != nil {
 		return fmt.Errorf("load the shard's mutation results: %w", err)
