@@ -42,6 +42,7 @@ type leadership struct {
 	waitingReads    []Completion
 	confirmingReads []*readRound
 	confirmedReads  []*readRound
+	readQuorum      readQuorum
 
 	// commitSamples has the commit index at the last two multiples of idleTickPeriod, oldest first.
 	commitSamples [2]uint64
@@ -129,6 +130,7 @@ func (g *group) tickLeader() {
 	g.decayRequestRate()
 	g.checkReadQuorum() // The voters may have changed.
 	g.queueTermQueries()
+	g.leadership.readQuorum = g.chooseReadQuorum()
 	if now := g.node.tickCount; now%idleTickPeriod == 0 {
 		g.leadership.commitSamples = [2]uint64{g.leadership.commitSamples[1], g.commitIndex}
 		if version := g.node.getCommonFeatureVersion(); version > g.applied.FeatureVersion {

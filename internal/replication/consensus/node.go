@@ -72,6 +72,8 @@ type Node struct {
 	queriedGroups map[string][]uint32
 	// querySequence is that of the last queries sent.
 	querySequence uint64
+	// readHedges is ordered by the start of the rounds.
+	readHedges []readHedge
 
 	judge *fitness.Judge
 	// isLockedOut is set by SetLockedOut.
@@ -208,6 +210,7 @@ func (n *Node) Flush() {
 		group.isChanged = false
 	}
 	n.changedGroups = n.changedGroups[:0]
+	n.queueReadHedges()
 	n.sendTermQueries()
 	if n.isGossipDue {
 		n.isGossipDue = false

@@ -9,14 +9,19 @@ import (
 	pb "github.com/nimbara/nimbara/proto/replicationpb"
 )
 
-// maxPendingProbes bounds the send times that are kept for a peer that does not answer.
-const maxPendingProbes = 2 * gossipExpiryTicks
+const (
+	// maxPendingProbes bounds the send times that are kept for a peer that does not answer.
+	maxPendingProbes = 2 * gossipExpiryTicks
+	// roundTripSampleCount is the time constant of link.meanRoundTrip.
+	roundTripSampleCount = 8
+)
 
 // link is what probes have measured about one peer. It outlives the peer's restarts.
 type link struct {
 	latency.Link
 	// pendingProbes holds the send times of the unanswered probes, oldest first.
 	pendingProbes []time.Duration
+	meanRoundTrip time.Duration
 	// clock is zero until the peer has answered quickly.
 	clock fitness.ClockOrigin
 }
@@ -80,11 +85,21 @@ func (n *Node) receiveProbeReply(member string, reply *pb.ProbeReply) {
 		return
 	}
 	probed.RecordRoundTrip(now - probed.pendingProbes[0])
+	probed.meanRoundTrip += (now - sentAt - probed.meanRoundTrip) / roundTripSampleCount
 	isAnswered := func(pendingSince time.Duration) bool { return pendingSince <= sentAt }
 	probed.pendingProbes = slices.DeleteFunc(probed.pendingProbes, isAnswered)
 	if roundTrip := now - sentAt; roundTrip < fitness.MaxClockSkew/2 {
 		probed.clock = fitness.NewClockOrigin(time.Unix(0, reply.WallUnixNanos), now-roundTrip/2)
 	}
+}
+
+// estimateRoundTrip requires a member that has sent gossip.
+func (n *Node) estimateRoundTrip(member string) time.Duration {
+	probed := n.links[member]
+	if len(probed.pendingProbes) == 0 {
+		return probed.meanRoundTrip
+	}
+	return max(probed.meanRoundTrip, n.environment.GetElapsed()-probed.pendingProbes[0])
 }
 
 // isConnected reports whether messages pass to and from member.
@@ -131,6 +146,12 @@ func (delays linkDelays) findTypicalDelay(excludedMember string) (typical time.D
 		return 0, false
 	}
 	return latency.FindLowerMedian(values), true
+}
+
+// GetOwnDelay returns the delay that most of the node's links to its peers have beyond their distance.
+func (n *Node) GetOwnDelay() time.Duration {
+	delay, _ := n.getLinkDelays((*latency.Link).GetBaselineDelay).findTypicalDelay("")
+	return delay
 }
 
 func (n *Node) getLocalClock() fitness.ClockOrigin {

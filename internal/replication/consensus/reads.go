@@ -60,7 +60,7 @@ func (g *group) submitReads() {
 	l.confirmingReads = append(l.confirmingReads, round)
 	l.waitingReads = nil
 	g.checkReadQuorum()
-	g.queueTermQueries()
+	g.queueFirstTermQueries(round)
 }
 
 // mayStartReadRound lets rounds overlap only between zones. Within one, a slow round
@@ -84,13 +84,15 @@ func (l *leadership) getNewestReadRound() *readRound {
 
 // queueTermQueries adds the group to the next query of each voter that has yet to confirm its newest round.
 // The report also confirms the older ones. Each tick repeats it, since a query or its report may be lost.
-func (g *group) queueTermQueries() {
+func (g *group) queueTermQueries() { g.queueTermQueriesTo(g.applied.Configuration.Replicas) }
+
+func (g *group) queueTermQueriesTo(replicas []*pb.Replica) {
 	round := g.leadership.getNewestReadRound()
 	if round == nil {
 		return
 	}
 	queriedGroups := g.node.queriedGroups
-	for _, replica := range g.applied.Configuration.Replicas {
+	for _, replica := range replicas {
 		if replica.IsVoter && !slices.Contains(round.confirmedIDs, replica.Id) {
 			queriedGroups[replica.Member] = append(queriedGroups[replica.Member], uint32(g.id))
 		}
