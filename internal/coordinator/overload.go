@@ -60,7 +60,7 @@ func newGateInterceptor(
 	prefix := "/" + metadatapb.Metadata_ServiceDesc.ServiceName + "/"
 	return func(ctx context.Context, request any, info *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (any, error) {
 		if !strings.HasPrefix(info.FullMethod, prefix) {
-			return handler(ctx, request)
+			return handler(replication.MarkBackgroundWork(ctx), request)
 		}
 		accountID := uint64(unidentifiedAccountID)
 		if account, isValid := identifyAccount(ctx); isValid {

@@ -34,6 +34,6 @@ func (service reachabilityService) ReportLinks(ctx context.Context, request *clu
 	if peer.Role == pki.RoleGateway {
 		kind = replicationpb.CallerKind_CALLER_KIND_GATEWAY
 	}
-	service.host.RecordCallerReport(caller, kind, request.UnreachableCoordinators)
-	return &clusterpb.ReportLinksResponse{}, service.checkLeaderCalls()
+	ownDelay := service.host.RecordCallerReport(caller, kind, request.UnreachableCoordinators)
+	return &clusterpb.ReportLinksResponse{OwnDelayNanos: int64(ownDelay)}, service.checkLeaderCalls()
 }

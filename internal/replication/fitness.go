@@ -69,8 +69,21 @@ func (h *Host) tickNode(node *consensus.Node) {
 
 // RecordCallerReport replaces the list of members to which caller, a gateway or a worker, has a bad
 // link. Those members give up their leaderships while the report is repeated.
-func (h *Host) RecordCallerReport(caller string, kind pb.CallerKind, unreachableMembers []string) {
-	h.updateNode(func(node *consensus.Node) { node.RecordCallerReport(caller, kind, unreachableMembers) })
+// It returns consensus.Node.GetOwnDelay.
+func (h *Host) RecordCallerReport(caller string, kind pb.CallerKind, unreachableMembers []string) (ownDelay time.Duration) {
+	h.updateNode(func(node *consensus.Node) {
+		node.RecordCallerReport(caller, kind, unreachableMembers)
+		ownDelay = node.GetOwnDelay()
+	})
+	return ownDelay
+}
+
+type backgroundWorkKey struct{}
+
+// MarkBackgroundWork returns a context whose requests do not count toward the load by which leaders are balanced.
+// Such work moves between shards within seconds, and a transfer would restart it.
+func MarkBackgroundWork(ctx context.Context) context.Context {
+	return context.WithValue(ctx, backgroundWorkKey{}, struct{}{})
 }
 
 // GetWallTime implements Group.

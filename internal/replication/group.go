@@ -32,7 +32,7 @@ type hostedGroup struct {
 	leadership   *Leadership
 	view         atomic.Pointer[consensus.View]
 	appliedState atomic.Pointer[pb.AppliedState]
-	// requestCount counts the reads and writes since the last tick. Leaders are balanced by it.
+	// requestCount counts the reads and writes, without background work, since the last tick. Leaders are balanced by it.
 	requestCount atomic.Int64
 	// proposalPermits lets a backup delay the proposals. Each holds one permit until it returns.
 	proposalPermits *semaphore.Weighted
@@ -107,7 +107,9 @@ func (g *hostedGroup) checkRequest(ctx context.Context) error {
 	if err := ctx.Err(); err != nil {
 		return err
 	}
-	g.requestCount.Add(1)
+	if ctx.Value(backgroundWorkKey{}) == nil {
+		g.requestCount.Add(1)
+	}
 	return g.CheckLeader()
 }
 
@@ -207,7 +209,7 @@ func (g *hostedGroup) CheckCurrent() error {
 }
 
 func (g *hostedGroup) RunWhileLeader(ctx context.Context, task func(context.Context)) {
-	g.leadership.RunWhileLeader(ctx, task)
+	g.leadership.RunWhileLeader(MarkBackgroundWork(ctx), task)
 }
 
 // GetFeatureVersion returns the feature version that the local replica of group id

@@ -67,7 +67,9 @@ func (x *ReportLinksRequest) GetUnreachableCoordinators() []string {
 }
 
 type ReportLinksResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The delay that the coordinator's links to most other coordinators have too, such as that of its own load.
+	OwnDelayNanos int64 `protobuf:"varint,1,opt,name=own_delay_nanos,json=ownDelayNanos,proto3" json:"own_delay_nanos,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -102,14 +104,22 @@ func (*ReportLinksResponse) Descriptor() ([]byte, []int) {
 	return file_clusterpb_reachability_proto_rawDescGZIP(), []int{1}
 }
 
+func (x *ReportLinksResponse) GetOwnDelayNanos() int64 {
+	if x != nil {
+		return x.OwnDelayNanos
+	}
+	return 0
+}
+
 var File_clusterpb_reachability_proto protoreflect.FileDescriptor
 
 const file_clusterpb_reachability_proto_rawDesc = "" +
 	"\n" +
 	"\x1cclusterpb/reachability.proto\x12\x12nimbara.cluster.v1\"O\n" +
 	"\x12ReportLinksRequest\x129\n" +
-	"\x18unreachable_coordinators\x18\x01 \x03(\tR\x17unreachableCoordinators\"\x15\n" +
-	"\x13ReportLinksResponse2n\n" +
+	"\x18unreachable_coordinators\x18\x01 \x03(\tR\x17unreachableCoordinators\"=\n" +
+	"\x13ReportLinksResponse\x12&\n" +
+	"\x0fown_delay_nanos\x18\x01 \x01(\x03R\rownDelayNanos2n\n" +
 	"\fReachability\x12^\n" +
 	"\vReportLinks\x12&.nimbara.cluster.v1.ReportLinksRequest\x1a'.nimbara.cluster.v1.ReportLinksResponseB,Z*github.com/nimbara/nimbara/proto/clusterpbb\x06proto3"
 

@@ -50,6 +50,8 @@ type link struct {
 	// callStart is zero between calls.
 	callStart         time.Time
 	hasLastCallFailed bool
+	// coordinatorDelay is the last clusterpb.ReportLinksResponse.own_delay_nanos.
+	coordinatorDelay time.Duration
 	// recentCallStarts has the start times of the last answered calls, oldest first.
 	recentCallStarts [failureCallCount]time.Time
 }
@@ -77,7 +79,10 @@ func ReportLinks(ctx context.Context, coordinators Coordinators, scope Scope) {
 		for name, measured := range r.links {
 			if measured.callStart.IsZero() {
 				measured.callStart = time.Now()
-				calls.Go(func() { r.recordCall(measured, r.sendReport(ctx, name, request)) })
+				calls.Go(func() {
+					response, err := r.sendReport(ctx, name, request)
+					r.recordCall(measured, response, err)
+				})
 			}
 		}
 	})
@@ -109,7 +114,8 @@ func (r *reporter) hasFailed(measured *link) bool {
 }
 
 // listBadLinks finds no slow link while only two coordinators answer. The slower one may be overloaded,
-// and the other could not carry the load of both.
+// and the other could not carry the load of both. Nor is a link slow if its coordinator is about as slow for the
+// other coordinators, since they evaluate that.
 func (r *reporter) listBadLinks() (names []string) {
 	var delays []time.Duration
 	for _, measured := range r.links {
@@ -122,7 +128,7 @@ func (r *reporter) listBadLinks() (names []string) {
 	}
 	typicalDelay := latency.FindUpperMedian(delays)
 	for name, measured := range r.links {
-		isSlow := latency.IsOutlier(measured.GetExcessDelay(), typicalDelay, delayTolerance)
+		isSlow := latency.IsOutlier(measured.GetExcessDelay(), max(typicalDelay, measured.coordinatorDelay), delayTolerance)
 		if r.hasFailed(measured) || (isSlow && r.scope == FailedAndSlowLinks) {
 			names = append(names, name)
 		}
@@ -130,22 +136,23 @@ func (r *reporter) listBadLinks() (names []string) {
 	return names
 }
 
-func (r *reporter) sendReport(ctx context.Context, name string, request *clusterpb.ReportLinksRequest) error {
+func (r *reporter) sendReport(ctx context.Context, name string, request *clusterpb.ReportLinksRequest,
+) (*clusterpb.ReportLinksResponse, error) {
 	ctx, cancel := context.WithTimeout(ctx, reportTimeout)
 	defer cancel()
 	connection, err := r.coordinators.GetConnection(ctx, name)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	_, err = clusterpb.NewReachabilityClient(connection).ReportLinks(ctx, request)
-	return err
+	return clusterpb.NewReachabilityClient(connection).ReportLinks(ctx, request)
 }
 
-func (r *reporter) recordCall(measured *link, err error) {
+func (r *reporter) recordCall(measured *link, response *clusterpb.ReportLinksResponse, err error) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if err == nil {
 		measured.RecordRoundTrip(time.Since(measured.callStart))
+		measured.coordinatorDelay = time.Duration(response.GetOwnDelayNanos())
 		copy(measured.recentCallStarts[:], measured.recentCallStarts[1:])
 		measured.recentCallStarts[failureCallCount-1] = measured.callStart
 	}

@@ -17,7 +17,9 @@ import (
 
 type linkFault struct {
 	delay time.Duration
-	err   error
+	// ownDelay is what the coordinator states.
+	ownDelay time.Duration
+	err      error
 }
 
 // fakeCluster has the coordinators a, b and c.
@@ -43,7 +45,7 @@ func (c *fakeCluster) GetConnection(_ context.Context, name string) (grpc.Client
 	return fakeConnection{cluster: c, name: name}, nil
 }
 
-func (c fakeConnection) Invoke(ctx context.Context, _ string, request, _ any, _ ...grpc.CallOption) error {
+func (c fakeConnection) Invoke(ctx context.Context, _ string, request, response any, _ ...grpc.CallOption) error {
 	c.cluster.mutex.Lock()
 	c.cluster.lastReport = request.(*clusterpb.ReportLinksRequest).UnreachableCoordinators
 	if len(c.cluster.lastReport) > 0 {
@@ -58,6 +60,7 @@ func (c fakeConnection) Invoke(ctx context.Context, _ string, request, _ any, _ 
 	case <-ctx.Done():
 		return ctx.Err()
 	}
+	response.(*clusterpb.ReportLinksResponse).OwnDelayNanos = int64(fault.ownDelay)
 	return fault.err
 }
 
@@ -87,6 +90,7 @@ func TestOnlyLinksThatAreWorseThanTheOthersAreReported(t *testing.T) {
 		"refusing":        {map[string]linkFault{"b": refusing}, []string{"b"}},
 		"slow":            {map[string]linkFault{"b": slow}, []string{"b"}},
 		"one of two slow": {map[string]linkFault{"a": refusing, "b": slow}, []string{"a"}},
+		"overloaded":      {map[string]linkFault{"b": {delay: slow.delay, ownDelay: slow.delay / 3}}, nil},
 		"all slow":        {map[string]linkFault{"a": slow, "b": slow, "c": slow}, nil},
 	} {
 		t.Run(name, func(t *testing.T) {
