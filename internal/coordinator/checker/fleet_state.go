@@ -15,6 +15,7 @@ type fleetState struct {
 	// revision starts at 1, and increases with each change that can affect the rank of a segment.
 	// policyRevision is that of the last change that can affect every segment.
 	revision, policyRevision uint32
+	revisedAt                time.Time
 	// nodeStates is indexed by alias.
 	nodeStates []nodeState
 	// nodeCount omits the nodes that have left permanently.
@@ -74,6 +75,9 @@ func (builder *fleetStateBuilder) buildState(view fleet.View, previous *fleetSta
 		state.policyRevision = state.revision
 	} else if view.Nodes == previousNodes {
 		return previous
+	}
+	if previous == nil || state.revision != previous.revision {
+		state.revisedAt = time.Now()
 	}
 	return &state
 }

@@ -200,3 +200,26 @@ func TestScanInProgressQueuesByTheLatestLoss(t *testing.T) {
 		test.checkWaiting(36, 7)
 	})
 }
+
+func TestOutdatedScanRestartsOnceAfterTheLossHasEnded(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		test := newRankingFixture(t)
+		test.loadSegments(2*rowsPerRestartCheck, 80, 1)
+		gate := test.holdScans()
+		test.start()
+		for _, lostCount := range []int{25, 50} {
+			test.loseNodes(lostCount)
+			time.Sleep(restartDelay)
+			nextGate := test.holdScans()
+			close(gate)
+			gate = nextGate
+			synctest.Wait()
+		}
+		summary, err := test.GetSummary(t.Context(), 0, Freshness{})
+		testcheck.RequireNoError(t, err)
+		if count := summary.HealthHistogram[55]; count != 2*rowsPerRestartCheck || test.failedCount != 1 {
+			t.Fatalf("the first summary has %d segments of health 55 after %d restarts, expected %d after 1",
+				count, test.failedCount, 2*rowsPerRestartCheck)
+		}
+	})
+}

@@ -2,6 +2,7 @@ package checker
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"sync/atomic"
 	"time"
@@ -22,6 +23,9 @@ const (
 	scheduleCheckInterval = 250 * time.Millisecond
 	// failureDelay follows a failed scan.
 	failureDelay = time.Second
+	// A change has ended after restartDelay without another, which is over two evaluations of liveness.
+	restartDelay        = 500 * time.Millisecond
+	rowsPerRestartCheck = 1024
 )
 
 // term is the state of one shard during one term of leadership.
@@ -144,7 +148,12 @@ func (term *term) waitUntilDue(ctx context.Context) (isPeriodic bool) {
 func (term *term) scanAndPublish(ctx context.Context) {
 	previous := term.result.Load()
 	next := &scanResult{summary: previous.summary, startedAt: time.Now(), replaced: make(chan struct{})}
-	summary, err := term.scanShard(ctx)
+	summary, err := term.scanShard(ctx, true)
+	if errors.Is(err, errScanOutdated) {
+		next.startedAt = time.Now()
+		term.settledAt = next.startedAt.Add(getSettlingDuration(term.checker.GetAssessor().GetView().Settings))
+		summary, err = term.scanShard(ctx, false)
+	}
 	if ctx.Err() != nil {
 		return
 	}
@@ -180,7 +189,10 @@ func (term *term) logAlerts(previous, next *Summary) {
 	}
 }
 
-func (term *term) scanShard(ctx context.Context) (*Summary, error) {
+var errScanOutdated = errors.New("the fleet has changed since the scan began")
+
+// scanShard returns errScanOutdated if mayRestart holds and a large change has ended, which needs another scan anyway.
+func (term *term) scanShard(ctx context.Context, mayRestart bool) (*Summary, error) {
 	// Segments that the hook offers from here on survive CompleteScan.
 	term.queue.BeginScan()
 	tableScan := term.checker.getTable(term.shard).beginScan(term.checker.fleet.Get())
@@ -209,10 +221,17 @@ func (term *term) scanShard(ctx context.Context) (*Summary, error) {
 			passes = append(passes, pass)
 		}
 	}
+	rowCount := 0
 	err = metadata.ScanSegments(snapshot, func(segment record.View) error {
 		counter.observeSegment(segment)
 		for _, pass := range passes {
 			pass.ObserveSegment(segment, counter.holders.GetAliases())
+		}
+		rowCount++
+		if mayRestart && rowCount%rowsPerRestartCheck == 0 {
+			if latest := term.checker.fleet.Get(); latest.hasLargeChangeSince(state) && time.Since(latest.revisedAt) >= restartDelay {
+				return errScanOutdated
+			}
 		}
 		return yielder.CountRow(ctx)
 	})
@@ -234,8 +253,8 @@ func (term *term) scanShard(ctx context.Context) (*Summary, error) {
 }
 
 // newSegmentRanker passes the segments of a scan under state to the table and the queue. If the fleet changes
-// meanwhile, it queues them by the new state, so that the scan undoes no pass over the table, and finds the lowest
-// health after a loss without a restart.
+// meanwhile, it queues them by the new state, so that the scan undoes no pass over the table, and finds low
+// health while a loss is still being detected.
 func (term *term) newSegmentRanker(state *fleetState, tableScan *tableScan) segmentRanker {
 	var reassessment ranking.Assessment
 	return func(segment record.View, holders *record.Holders, assessment *ranking.Assessment) (isDeferred bool) {
