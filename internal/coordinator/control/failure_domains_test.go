@@ -121,7 +121,8 @@ func TestSubnetsFollowADisqualificationAndItsReversal(t *testing.T) {
 func TestSubnetsSeparateWhenTheConnectingNodeHasExited(t *testing.T) {
 	f := newFixture(t, 0)
 	for index, addresses := range [][2]string{
-		{"10.0.1.1:1", "10.0.1.1"}, {"10.0.2.1:1", "10.0.2.1"}, {"10.0.1.2:1", "10.0.2.2"},
+		{"10.0.1.1:1", "10.0.1.1"}, {"10.0.1.2:1", "10.0.2.1"}, {"10.0.1.3:1", "10.0.3.1"}, {"10.0.2.2:1", "10.0.2.2"},
+		{"10.0.1.5:1", "10.0.1.5"},
 	} {
 		join := newJoin(index+1, testDigest)
 		join.Address = addresses[0]
@@ -131,7 +132,7 @@ func TestSubnetsSeparateWhenTheConnectingNodeHasExited(t *testing.T) {
 	isShared := func() bool { return f.getView().Nodes.GetNode(1).Subnet == f.getView().Nodes.GetNode(2).Subnet }
 	f.expectResult(nil, &pb.RequestExit{Alias: 3})
 	if !isShared() {
-		t.Error("aliases 1 and 2 have two subnets while alias 3 connects them, expected one")
+		t.Error("aliases 1 and 2 have two subnets while the serving subnet of alias 2 has more nodes than its source, expected one")
 	}
 	f.expectResult(nil, &pb.MarkExited{Alias: 3, MinScanEpoch: f.state.GetNode(3).ExitEpoch})
 	if isShared() {

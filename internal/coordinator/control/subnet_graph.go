@@ -2,17 +2,20 @@ package control
 
 import (
 	"maps"
+	"math/bits"
 	"slices"
 
 	"github.com/nimbara/nimbara/internal/model/fleet"
 	"github.com/nimbara/nimbara/proto/controlpb"
 )
 
-// subnetGraph has an edge between the source and the serving subnet of each node that connects two.
-// The root of a connected component is its lowest subnet. The graph is derived from the node records,
-// and is accessed only by Load and Apply.
+// subnetGraph has an edge between the source and the serving subnet of each node that connects two. It is derived from
+// the node records, and is accessed only by Load and Apply.
 //
-// Invariant: a record's Subnet is the root of its source subnet, unless its alias is in
+// A node belongs to the one of its subnets that has more nodes. Below feature.Version4 it belongs to the root of its
+// connected component, which is the component's lowest subnet.
+//
+// Invariant: a record's Subnet is the result of getSubnetID, unless its alias is in
 // uncheckedAliases or its component has a subnet of splitSubnets.
 type subnetGraph struct {
 	// vertices has only the subnets with a node or an edge.
@@ -20,14 +23,24 @@ type subnetGraph struct {
 	// splitSubnets has the ends of the removed edges. The roots of their components may be outdated.
 	splitSubnets     map[fleet.SubnetID]bool
 	uncheckedAliases map[uint32]bool
+	// ignoresRoots is set from the first update of feature.Version4 on. The roots are then outdated.
+	ignoresRoots bool
 }
 
 type subnetVertex struct {
 	root fleet.SubnetID
 	// aliases has the nodes with this source subnet.
 	aliases map[uint32]bool
+	// connectedAliases has the other nodes that serve in this subnet.
+	connectedAliases map[uint32]bool
 	// edgeCounts has the number of connecting nodes for each adjacent subnet.
 	edgeCounts map[fleet.SubnetID]int
+}
+
+// getMagnitude returns the bit length of the subnet's number of nodes. Comparing only that keeps the subnets of a growing
+// fleet stable, and the cost of a join constant on average.
+func (vertex *subnetVertex) getMagnitude() int {
+	return bits.Len(uint(len(vertex.aliases) + len(vertex.connectedAliases)))
 }
 
 func newSubnetGraph(nodes []*controlpb.NodeRecord) *subnetGraph {
@@ -48,17 +61,34 @@ func newSubnetGraph(nodes []*controlpb.NodeRecord) *subnetGraph {
 // replaceNode follows the put of node. previous is nil for a new alias.
 func (graph *subnetGraph) replaceNode(previous, node *controlpb.NodeRecord) {
 	source, connected := getNodeSubnets(node)
+	previousSource, previousConnected := source, connected
 	if previous != nil {
 		if previous.Subnet != node.Subnet {
 			graph.uncheckedAliases[node.Alias] = true
 		}
-		previousSource, previousConnected := getNodeSubnets(previous)
+		previousSource, previousConnected = getNodeSubnets(previous)
 		if previousSource == source && previousConnected == connected {
 			return
 		}
+	}
+	subnets := [...]fleet.SubnetID{source, connected, previousSource, previousConnected}
+	var magnitudes [len(subnets)]int
+	for index, subnet := range subnets {
+		magnitudes[index] = graph.ensureVertex(subnet).getMagnitude()
+	}
+	if previous != nil {
 		graph.removeNode(node.Alias, previousSource, previousConnected)
 	}
 	graph.addNode(node.Alias, source, connected)
+	if graph.ignoresRoots {
+		for index, subnet := range subnets {
+			if vertex := graph.vertices[subnet]; vertex != nil && vertex.getMagnitude() != magnitudes[index] {
+				maps.Copy(graph.uncheckedAliases, vertex.aliases)
+				maps.Copy(graph.uncheckedAliases, vertex.connectedAliases)
+			}
+		}
+		return
+	}
 	root := min(graph.vertices[source].root, graph.vertices[connected].root)
 	hasHigherRoot := func(subnet fleet.SubnetID) bool { return graph.vertices[subnet].root > root }
 	graph.setRoot(graph.listReachable(hasHigherRoot, source, connected), root)
@@ -70,13 +100,14 @@ func (graph *subnetGraph) addNode(alias uint32, source, connected fleet.SubnetID
 	if source != connected {
 		graph.ensureVertex(source).edgeCounts[connected]++
 		graph.ensureVertex(connected).edgeCounts[source]++
+		graph.vertices[connected].connectedAliases[alias] = true
 	}
 }
 
 func (graph *subnetGraph) ensureVertex(subnet fleet.SubnetID) *subnetVertex {
 	if graph.vertices[subnet] == nil {
 		graph.vertices[subnet] = &subnetVertex{
-			root: subnet, aliases: map[uint32]bool{}, edgeCounts: map[fleet.SubnetID]int{},
+			root: subnet, aliases: map[uint32]bool{}, connectedAliases: map[uint32]bool{}, edgeCounts: map[fleet.SubnetID]int{},
 		}
 	}
 	return graph.vertices[subnet]
@@ -85,6 +116,7 @@ func (graph *subnetGraph) ensureVertex(subnet fleet.SubnetID) *subnetVertex {
 func (graph *subnetGraph) removeNode(alias uint32, source, connected fleet.SubnetID) {
 	delete(graph.vertices[source].aliases, alias)
 	if source != connected {
+		delete(graph.vertices[connected].connectedAliases, alias)
 		graph.decrementEdge(source, connected)
 		graph.decrementEdge(connected, source)
 		graph.removeUnusedVertex(connected)
@@ -97,7 +129,9 @@ func (graph *subnetGraph) decrementEdge(subnet, adjacent fleet.SubnetID) {
 	edgeCounts[adjacent]--
 	if edgeCounts[adjacent] == 0 {
 		delete(edgeCounts, adjacent)
-		graph.splitSubnets[subnet] = true
+		if !graph.ignoresRoots {
+			graph.splitSubnets[subnet] = true
+		}
 	}
 }
 
@@ -145,6 +179,18 @@ func (graph *subnetGraph) recomputeSplitComponents() {
 	graph.splitSubnets = map[fleet.SubnetID]bool{}
 }
 
+// ignoreRoots changes to the rule of feature.Version4.
+func (graph *subnetGraph) ignoreRoots() {
+	if graph.ignoresRoots {
+		return
+	}
+	graph.ignoresRoots = true
+	clear(graph.splitSubnets)
+	for _, vertex := range graph.vertices {
+		maps.Copy(graph.uncheckedAliases, vertex.aliases)
+	}
+}
+
 // takeUncheckedAliases returns, in ascending order, a superset of the aliases whose Subnet differs
 // from getSubnetID. The caller must correct their records.
 func (graph *subnetGraph) takeUncheckedAliases() []uint32 {
@@ -154,11 +200,15 @@ func (graph *subnetGraph) takeUncheckedAliases() []uint32 {
 	return aliases
 }
 
-// getSubnetID requires splitSubnets to be empty.
+// getSubnetID requires a node of the graph, and splitSubnets to be empty.
 func (graph *subnetGraph) getSubnetID(node *controlpb.NodeRecord) uint64 {
-	source := getSourceSubnet(node)
-	if vertex := graph.vertices[source]; vertex != nil {
-		return uint64(vertex.root)
+	source, connected := getNodeSubnets(node)
+	switch {
+	case !graph.ignoresRoots:
+		return uint64(graph.vertices[source].root)
+	case graph.vertices[connected].getMagnitude() > graph.vertices[source].getMagnitude():
+		return uint64(connected)
+	default:
+		return uint64(source)
 	}
-	return uint64(source)
 }

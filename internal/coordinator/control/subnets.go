@@ -11,9 +11,9 @@ import (
 	"github.com/nimbara/nimbara/proto/controlpb"
 )
 
-// updateSubnets follows a change of the addresses of changed. Nodes that share a subnet by their source
-// or serving addresses, directly or through other nodes, get one subnet ID. So neither proxies for its
-// heartbeats nor relays for its pieces let one machine pass for many subnets.
+// updateSubnets follows a change of the addresses of changed. A node whose source and serving subnets differ gets the ID
+// of the one with more nodes. So neither proxies for its heartbeats nor relays for its pieces let one machine pass for
+// many subnets, and a shared relay or VPN exit does not merge the other nodes in the subnets of its users.
 func (change *Change) updateSubnets(changed ...*controlpb.NodeRecord) {
 	hasServingSubnet := func(node *controlpb.NodeRecord) bool {
 		_, found := getServingSubnet(node)
@@ -23,6 +23,9 @@ func (change *Change) updateSubnets(changed ...*controlpb.NodeRecord) {
 		return
 	}
 	graph := change.state.subnets
+	if change.FeatureVersion >= feature.Version4 {
+		graph.ignoreRoots()
+	}
 	for _, alias := range graph.takeUncheckedAliases() {
 		node := change.state.nodes.get(alias)
 		if subnet := graph.getSubnetID(node); node.Subnet != subnet {
@@ -33,9 +36,11 @@ func (change *Change) updateSubnets(changed ...*controlpb.NodeRecord) {
 	}
 }
 
-// NewSubnetResolver returns the function that gives a record its subnet ID in a fleet of nodes.
+// NewSubnetResolver returns the function that gives each of nodes its subnet ID at feature.Latest.
 func NewSubnetResolver(nodes []*controlpb.NodeRecord) func(*controlpb.NodeRecord) uint64 {
-	return newSubnetGraph(nodes).getSubnetID
+	graph := newSubnetGraph(nodes)
+	graph.ignoreRoots()
+	return graph.getSubnetID
 }
 
 // updateSubnetsAfterVerdicts follows the nodes that the entry has made final or reinstated.

@@ -2,7 +2,10 @@ package control
 
 import (
 	"fmt"
+	"maps"
+	"math/bits"
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"google.golang.org/protobuf/proto"
@@ -37,8 +40,31 @@ func (parents subnetForest) mergeSets(left, right fleet.SubnetID) {
 	}
 }
 
-// computeAllSubnets is the reference for subnetGraph. Release ad2f78fe applied its entries with it.
-func computeAllSubnets(nodes []*pb.NodeRecord) (subnets []uint64) {
+// computeAllSubnets is the reference for subnetGraph.
+func computeAllSubnets(nodes []*pb.NodeRecord, featureVersion uint32) (subnets []uint64) {
+	if featureVersion < feature.Version4 {
+		return computeComponents(nodes)
+	}
+	nodeCounts := map[fleet.SubnetID]uint{}
+	for _, node := range nodes {
+		source, connected := getNodeSubnets(node)
+		nodeCounts[source]++
+		if connected != source {
+			nodeCounts[connected]++
+		}
+	}
+	for _, node := range nodes {
+		subnet, connected := getNodeSubnets(node)
+		if bits.Len(nodeCounts[connected]) > bits.Len(nodeCounts[subnet]) {
+			subnet = connected
+		}
+		subnets = append(subnets, uint64(subnet))
+	}
+	return subnets
+}
+
+// computeComponents is the code with which release ad2f78fe applied its entries.
+func computeComponents(nodes []*pb.NodeRecord) (subnets []uint64) {
 	forest := subnetForest{}
 	for _, node := range nodes {
 		if servingSubnet, found := getServingSubnet(node); found && !fleet.Facts(node.Facts).IsFinal() {
@@ -81,14 +107,18 @@ func TestIncrementalSubnetsEqualTheFullComputation(t *testing.T) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		subnetCount := 2 + random.IntN(30)
 		store, state := kv.NewMemory(), NewState()
+		featureVersion := feature.Version3
 		newChange := func() *Change {
-			change, err := state.newChange(store, replication.Entry{FeatureVersion: feature.Version3})
+			change, err := state.newChange(store, replication.Entry{FeatureVersion: featureVersion})
 			if err != nil {
 				t.Fatal(err)
 			}
 			return change
 		}
 		for step := range 200 {
+			if uint64(step) == seed {
+				featureVersion = feature.Version4
+			}
 			if step == 0 || random.IntN(40) == 0 {
 				if err := state.Load(store); err != nil {
 					t.Fatal(err)
@@ -100,7 +130,7 @@ func TestIncrementalSubnetsEqualTheFullComputation(t *testing.T) {
 			}
 			before, change := state.ListNodes(), newChange()
 			change.updateSubnets(&pb.NodeRecord{Address: "10.0.0.1:1"})
-			for index, expected := range computeAllSubnets(before) {
+			for index, expected := range computeAllSubnets(before, featureVersion) {
 				alias := ids.NodeAlias(before[index].Alias)
 				_, wasPut := change.factsBefore[alias]
 				actual := state.GetNode(alias).Subnet
@@ -111,6 +141,40 @@ func TestIncrementalSubnetsEqualTheFullComputation(t *testing.T) {
 			}
 		}
 	}
+}
+
+// A tenth of the nodes connect through one of 10 VPN exits. Some have neighbors that use none.
+func TestSharedExitsDoNotMergeTheNeighborsOfTheirUsers(t *testing.T) {
+	const nodeCount, exitCount = 20_000, 10
+	random := rand.New(rand.NewPCG(1, 0))
+	var nodes []*pb.NodeRecord
+	for index := range nodeCount {
+		subnet := random.IntN(3 * nodeCount / 2)
+		node := &pb.NodeRecord{Alias: uint32(index + 1), ObservedIp: fmt.Sprintf("10.%d.%d.1", subnet>>8, subnet&255)}
+		node.Address = node.ObservedIp + ":1"
+		if index%10 == 0 {
+			node.ObservedIp = fmt.Sprintf("192.0.%d.1", random.IntN(exitCount))
+		}
+		nodes = append(nodes, node)
+	}
+	countLargestSubnet := func(subnets []uint64) int {
+		sizes := map[uint64]int{}
+		for _, subnet := range subnets {
+			sizes[subnet]++
+		}
+		return slices.Max(slices.Collect(maps.Values(sizes)))
+	}
+	var subnets []uint64
+	getSubnetID := NewSubnetResolver(nodes)
+	for _, node := range nodes {
+		subnets = append(subnets, getSubnetID(node))
+	}
+	const maxExitSize = nodeCount / 10 / exitCount * 5 / 4
+	if size := countLargestSubnet(subnets); size > maxExitSize {
+		t.Errorf("the largest subnet has %d nodes, expected at most the %d of one exit", size, maxExitSize)
+	}
+	t.Logf("the largest subnet has %d nodes, and had %d below feature version 4",
+		countLargestSubnet(subnets), countLargestSubnet(computeComponents(nodes)))
 }
 
 // BenchmarkJoins measures a fleet whose nodes each have their own subnet, and one that connects

@@ -82,12 +82,20 @@ func (targets *excludedTargets) addNodes(aliases []ids.NodeAlias, maxCount int) 
 	targets.current.Store(updated)
 }
 
-// restrictSelector returns selector itself if no node is excluded.
-func (targets *excludedTargets) restrictSelector(selector *placement.Selector) *placement.Selector {
+// getPredicate returns nil if no node is excluded.
+func (targets *excludedTargets) getPredicate() (isExcluded func(ids.NodeAlias) bool) {
 	current := targets.current.Load()
 	now := time.Now()
 	if current == nil || !now.Before(current.lastExpiry) {
-		return selector
+		return nil
 	}
-	return selector.WithoutNodes(func(alias ids.NodeAlias) bool { return now.Before(current.expiries[alias]) })
+	return func(alias ids.NodeAlias) bool { return now.Before(current.expiries[alias]) }
+}
+
+// restrictSelector returns selector itself if no node is excluded.
+func (targets *excludedTargets) restrictSelector(selector *placement.Selector) *placement.Selector {
+	if isExcluded := targets.getPredicate(); isExcluded != nil {
+		return selector.WithoutNodes(isExcluded)
+	}
+	return selector
 }
