@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -112,4 +113,34 @@ func TestUploadWaitsForEnoughPiecesOutsideItsNearestRegion(t *testing.T) {
 		_, err := cluster.Client.Put(t.Context(), "near", "key", strings.NewReader("content"), 7, client.PutOptions{})
 		testcheck.RequireNoError(t, err)
 	}
+}
+
+func TestNewRegionsLowerNoHealthAndReceiveTheirShare(t *testing.T) {
+	t.Parallel()
+	cluster := devtest.Start(t, newRegionShape(42, 42, 42), nil)
+	bucket := newCheckedBucket(t, cluster, "growth", 1000, 20)
+	cluster.WaitForStatus(t, "the retained caps", func(admin.Status) bool {
+		return strings.Contains(string(cluster.Run(t, "nimbara", "admin", "settings")), "27,0")
+	})
+	applyAssignments(t, cluster, "repair.paused=true")
+	nodes, err := cluster.ListProcesses(devcluster.RoleNode)
+	testcheck.RequireNoError(t, err)
+	// The first region stays as it is, so each segment has over 25 pieces there when the cap falls to 14.
+	for region, members := range slices.Collect(slices.Chunk(nodes[42:], 14))[1:] {
+		arguments := []string{"admin", "node", "assign", "--yes", fmt.Sprint("--set-region=new-", region)}
+		for _, node := range members {
+			arguments = append(arguments, node.NodeID)
+		}
+		cluster.Run(t, "nimbara", arguments...)
+	}
+	isUnchanged := func(status admin.Status) bool { return status.Segments.Total == 20 && status.Segments.MinHealth == 80 }
+	waitForScannedStatus(t, cluster, "an unchanged health", isUnchanged)
+
+	applyAssignments(t, cluster, "placement.retained_caps=", "repair.background_threshold=74")
+	waitForScannedStatus(t, cluster, "the health under the lower cap", func(status admin.Status) bool {
+		return status.Segments.MinHealth < 70
+	})
+	applyAssignments(t, cluster, "repair.paused=false")
+	waitForScannedStatus(t, cluster, "rebalanced segments", isUnchanged)
+	bucket.requireAllReadable(t)
 }
