@@ -91,7 +91,15 @@ func (plan *Plan) SelectTargets(slots *record.Slots, selector *placement.Selecto
 		}
 	}
 	targets := selector.SelectNodes(request, random)
-	return append(targets, make([]*fleet.Node, len(plan.Slots)-len(targets))...)
+	targets = append(targets, make([]*fleet.Node, len(plan.Slots)-len(targets))...)
+	// As in a worker, the holder of a lost slot is the last resort.
+	for index, number := range plan.Slots {
+		holder := selector.GetView().Nodes.GetNode(slots[number].Alias)
+		if targets[index] == nil && slots[number].Lost && holder != nil && holder.Facts.IsSelectable() {
+			targets[index] = holder
+		}
+	}
+	return targets
 }
 
 // GetRepairPurpose returns the Plan.Purpose of a repair. A higher priority never has a lower value.

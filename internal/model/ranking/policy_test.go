@@ -234,3 +234,22 @@ func TestTargetsRespectOwnersAndSubnets(t *testing.T) {
 		}
 	}
 }
+
+func TestRepairReplacesOfflinePiecesBeyondTheCapsOfTheRemainingRegions(t *testing.T) {
+	for regionCount := 2; regionCount <= 7; regionCount++ {
+		for lostCount := 1; lostCount <= regionCount/2; lostCount++ {
+			view := fleettest.ModifyNodes(fleettest.NewEvenView(regionCount, 100), func(node *fleet.Node) {
+				if int(node.Region) < lostCount {
+					node.Facts = vanished &^ fleet.OfflineBeyondRetention
+				}
+			})
+			assessor := NewAssessor(view)
+			slots := newSlots(ids.TotalPieces)
+			executePlan(view, slots, assessor.PlanSlots(slots, 0), rand.New(rand.NewPCG(1, 1)))
+			if after := assessor.AssessSlots(slots, 0); after.Counts.Retrievable < 60 || after.Action.IsQueued() {
+				t.Errorf("without %d of %d regions, the repair left %+v, expected 60 pieces and no further job",
+					lostCount, regionCount, after)
+			}
+		}
+	}
+}

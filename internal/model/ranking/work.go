@@ -116,7 +116,8 @@ func (assessor *Assessor) estimateRepair(
 		Holders: aliases, Purpose: purpose, AddCount: estimate.slotCount, MaxAddCount: ids.TotalPieces - healthySlotCount,
 		MayMove: !assessor.KeepsHealthySlots, MaxHealth: assessor.MaxRestoredHealth,
 	}
-	if priority != PriorityUrgent {
+	takesAnyPiece := assessor.takesAnyPiece(priority, counts)
+	if !takesAnyPiece {
 		scope.MinHealthGain = 1
 	}
 	if counts.minSurvivors < ids.RequiredPieces {
@@ -128,11 +129,21 @@ func (assessor *Assessor) estimateRepair(
 		estimate.slotCount = 0
 		minGain = 1
 	}
-	// An urgent segment takes any piece, also one beyond the caps.
-	if estimate.HealthGain >= minGain || estimate.RestoresSurvival || (priority == PriorityUrgent && estimate.AddCount > 0) {
+	if estimate.HealthGain >= minGain || estimate.RestoresSurvival || (takesAnyPiece && estimate.AddCount >= minGain) {
 		estimate.minTargetCount = 1 // A worker draws other targets, and may find fewer.
 	}
 	return estimate
+}
+
+// takesAnyPiece reports whether pieces beyond the caps justify a repair. An outage raises no cap, so they must be able
+// to replace the offline ones.
+func (policy *Policy) takesAnyPiece(priority Priority, counts *Counts) bool {
+	minSlotCount := policy.Threshold
+	if priority == PriorityBackground {
+		minSlotCount = policy.getSettledHealth()
+	}
+	missingCount := minSlotCount - counts.Health - counts.Excess
+	return priority == PriorityUrgent || (missingCount > 0 && missingCount <= counts.Offline)
 }
 
 // countAnyTargets returns the number of nodes, up to maxCount, that can take a piece with or without a gain of health.
