@@ -35,6 +35,9 @@ func (cluster *virtualCluster) startSlowRepair() {
 }
 
 func TestSlowCustomersDelayNoUrgentRepairAndStopNoOther(t *testing.T) {
+	if testing.Short() {
+		t.Skip("the next test suffices for the race detector")
+	}
 	runInVirtualTime(t, func(t *testing.T, cluster *virtualCluster) {
 		cluster.startSlowRepair()
 		cluster.addSegments(200, smallSize, 36)

@@ -28,6 +28,9 @@ type EfficiencyFigures struct {
 	// The remaining figures need emulated links. TimeOverLinks is SecondsToSafe over the time in
 	// which all remaining links together carry UsefulBytes.
 	TimeOverLinks float64 `json:"time_over_links,omitempty"`
+	// TimeOverHolders is the same if no line can send more than the pieces that its nodes hold. Fast lines then idle while
+	// slow ones supply the rest of each segment's 29 pieces.
+	TimeOverHolders float64 `json:"time_over_holders,omitempty"`
 	// LinkBytesOverUseful includes the bytes of customers and audits.
 	LinkBytesOverUseful float64 `json:"link_bytes_over_useful,omitempty"`
 	// SlowestSixthShare is the new bytes of a node among the sixth with the slowest links, over the mean.
@@ -38,6 +41,8 @@ type EfficiencyFigures struct {
 type repairWork struct {
 	readBytes, writtenBytes uint64
 	writtenBytesByNodeID    map[string]uint64
+	// heldBytesByNodeID has the pieces of the repaired segments before the repair.
+	heldBytesByNodeID map[string]uint64
 }
 
 func (storm *run) readRecords(ctx context.Context) (map[ids.SegmentID]record.View, error) {
@@ -49,8 +54,9 @@ func (storm *run) readRecords(ctx context.Context) (map[ids.SegmentID]record.Vie
 // measureWork omits the segments that have been deleted since recordsBefore.
 func (storm *run) measureWork(ctx context.Context, recordsBefore map[ids.SegmentID]record.View) (repairWork, error) {
 	view, _ := storm.Fleet.GetView()
-	work := repairWork{writtenBytesByNodeID: map[string]uint64{}}
+	work := repairWork{writtenBytesByNodeID: map[string]uint64{}, heldBytesByNodeID: map[string]uint64{}}
 	bytesByAlias := make([]uint64, view.Nodes.GetAliasLimit())
+	heldBytesByAlias := make([]uint64, view.Nodes.GetAliasLimit())
 	err := storm.VisitSegments(ctx, func(segment record.View) {
 		before, isOld := recordsBefore[segment.GetID()]
 		pieceSize := uint64(segment.GetPieceSize())
@@ -63,10 +69,14 @@ func (storm *run) measureWork(ctx context.Context, recordsBefore map[ids.Segment
 		}
 		if work.writtenBytes > previousBytes {
 			work.readBytes += ids.RequiredPieces * pieceSize
+			for number := range ids.PieceNumber(ids.TotalPieces) {
+				heldBytesByAlias[before.GetSlot(number).Alias] += pieceSize
+			}
 		}
 	})
 	for node := range view.Nodes.AllNodes() {
 		work.writtenBytesByNodeID[node.ID.String()] = bytesByAlias[node.Alias]
+		work.heldBytesByNodeID[node.ID.String()] = heldBytesByAlias[node.Alias]
 	}
 	return work, err
 }
@@ -105,15 +115,19 @@ func (storm *run) setLinkFigures(work repairWork) {
 	isLost := storm.getFaultyNodeIDs()
 	var loads []linkLoad
 	specsByLine := map[int]links.Spec{}
+	heldBytesByLine := map[int]uint64{}
 	for nodeIndex, link := range storm.Links.ListLinks() {
 		if nodeID := storm.nodes[nodeIndex].NodeID; !isLost[nodeID] {
 			spec := link.GetSpec()
 			loads = append(loads, linkLoad{Spec: spec, writtenBytes: work.writtenBytesByNodeID[nodeID]})
 			specsByLine[link.GetLineIndex()] = spec
+			heldBytesByLine[link.GetLineIndex()] += work.heldBytesByNodeID[nodeID]
 		}
 	}
 	var total links.Spec
-	for _, spec := range specsByLine {
+	var sources []sourceLine
+	for lineIndex, spec := range specsByLine {
+		sources = append(sources, sourceLine{bytesPerSecond: spec.FromNodeBytesPerSecond, heldBytes: float64(heldBytesByLine[lineIndex])})
 		total.ToNodeBytesPerSecond += spec.ToNodeBytesPerSecond
 		total.FromNodeBytesPerSecond += spec.FromNodeBytesPerSecond
 	}
@@ -123,6 +137,7 @@ func (storm *run) setLinkFigures(work repairWork) {
 	readSeconds := float64(work.readBytes) / total.FromNodeBytesPerSecond
 	writeSeconds := float64(work.writtenBytes) / total.ToNodeBytesPerSecond
 	storm.result.TimeOverLinks = storm.result.SecondsToSafe / max(readSeconds, writeSeconds)
+	storm.result.TimeOverHolders = storm.result.SecondsToSafe / max(computeReadSeconds(sources, float64(work.readBytes)), writeSeconds)
 
 	slices.SortStableFunc(loads, func(left, right linkLoad) int {
 		return cmp.Compare(left.ToNodeBytesPerSecond, right.ToNodeBytesPerSecond)
@@ -134,4 +149,27 @@ func (storm *run) setLinkFigures(work repairWork) {
 	}
 	meanBytes := float64(work.writtenBytes) / float64(len(loads))
 	storm.result.SlowestSixthShare = float64(slowestBytes) / float64(len(slowest)) / meanBytes
+}
+
+type sourceLine struct{ bytesPerSecond, heldBytes float64 }
+
+// computeReadSeconds returns the time in which sources send readBytes if each sends at its rate until it has sent all that
+// it holds. No schedule is faster. It reorders sources.
+func computeReadSeconds(sources []sourceLine, readBytes float64) (seconds float64) {
+	slices.SortFunc(sources, func(left, right sourceLine) int {
+		return cmp.Compare(left.heldBytes/left.bytesPerSecond, right.heldBytes/right.bytesPerSecond)
+	})
+	var bytesPerSecond float64
+	for _, source := range sources {
+		bytesPerSecond += source.bytesPerSecond
+	}
+	for _, source := range sources {
+		seconds = readBytes / bytesPerSecond
+		if seconds*source.bytesPerSecond <= source.heldBytes {
+			break
+		}
+		readBytes -= source.heldBytes
+		bytesPerSecond -= source.bytesPerSecond
+	}
+	return seconds
 }

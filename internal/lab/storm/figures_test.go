@@ -73,3 +73,12 @@ func TestInvalidZonesAreRefused(t *testing.T) {
 		}
 	}
 }
+
+func TestReadTimeCountsNoLineBeyondThePiecesThatItHolds(t *testing.T) {
+	for readBytes, expected := range map[float64]float64{55: 0.5, 110: 1, 150: 5} {
+		sources := []sourceLine{{bytesPerSecond: 10, heldBytes: 100}, {bytesPerSecond: 100, heldBytes: 100}}
+		if actual := computeReadSeconds(sources, readBytes); actual != expected {
+			t.Errorf("computeReadSeconds of %v bytes returned %v, expected %v", readBytes, actual, expected)
+		}
+	}
+}
