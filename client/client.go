@@ -142,7 +142,7 @@ type sharedState struct {
 	engine       *transfer.Engine
 	scheduler    *transfer.Scheduler
 	recorder     *servicereport.Recorder
-	customerLoad *customerload.Meter
+	customerLoad customerload.Meter
 	reporter     *servicereport.Reporter
 	buckets      bucketCache
 	subsetSeed   uint32
@@ -207,22 +207,16 @@ func newWithDialers(
 		ReceivedSize:   receivedSize,
 	})
 	recorder := &servicereport.Recorder{}
-	customerLoad := &customerload.Meter{}
-	schedulerConfig := transfer.SchedulerConfig{Pool: pool, Recorder: recorder, ReceivedSize: receivedSize}
-	if options.Certificate != nil {
-		schedulerConfig.RecordCustomerLatency = customerLoad.RecordTransfer
-	}
-	scheduler := transfer.NewScheduler(schedulerConfig)
+	scheduler := transfer.NewScheduler(transfer.SchedulerConfig{Pool: pool, Recorder: recorder, ReceivedSize: receivedSize})
 	root := Client{shared: &sharedState{
-		options:      options,
-		router:       coordinators,
-		pool:         pool,
-		engine:       transfer.NewEngine(scheduler),
-		scheduler:    scheduler,
-		recorder:     recorder,
-		customerLoad: customerLoad,
-		subsetSeed:   rand.Uint32(),
-		reportSlots:  make(chan struct{}, maxConcurrentReports),
+		options:     options,
+		router:      coordinators,
+		pool:        pool,
+		engine:      transfer.NewEngine(scheduler),
+		scheduler:   scheduler,
+		recorder:    recorder,
+		subsetSeed:  rand.Uint32(),
+		reportSlots: make(chan struct{}, maxConcurrentReports),
 		pollingPermits: map[admission.Phase]*fairshare.Semaphore{
 			admission.PhaseDefault: fairshare.NewSemaphore(maxPollingBulkCalls),
 			admission.PhaseCommit:  fairshare.NewSemaphore(maxPollingBulkCalls),

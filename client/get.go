@@ -4,7 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
+	"github.com/nimbara/nimbara/internal/model/nodeload"
 	"github.com/nimbara/nimbara/internal/model/versionid"
 	"github.com/nimbara/nimbara/internal/rpc/admission"
 	"github.com/nimbara/nimbara/proto/metadatapb"
@@ -66,6 +68,7 @@ func (options GetOptions) validate() error {
 func (client *Client) openReader(
 	ctx context.Context, bucket, key string, version []byte, options GetOptions,
 ) (*Reader, error) {
+	startedAt := time.Now()
 	request := &metadatapb.GetObjectRequest{
 		Key: key, PartNumber: uint32(options.PartNumber), Version: version,
 		VersionId: options.VersionID, AcceptsDeleteMarker: true,
@@ -97,6 +100,7 @@ func (client *Client) openReader(
 	if err := reader.open(ctx, client, bucket, target, response); err != nil {
 		return nil, err
 	}
+	client.shared.customerLoad.RecordTransfer(nodeload.Read, reader.Length, time.Since(startedAt))
 	return reader, nil
 }
 

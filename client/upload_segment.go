@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/nimbara/nimbara/internal/model/nodeload"
 	"github.com/nimbara/nimbara/internal/model/objecterror"
 	"github.com/nimbara/nimbara/internal/rpc/admission"
 	"github.com/nimbara/nimbara/internal/rpc/router"
@@ -56,6 +57,8 @@ func (upload *upload) storeWithOneTicket(
 	if err := memory.reserveMemory(upload.ctx); err != nil {
 		return nil, err
 	}
+	startedAt := time.Now()
+	size := int64(staged.size)
 	write, store, err := upload.beginSegment(upload.getCallContext(staged.offset), &memory)
 	if err != nil {
 		memory.releasePieces()
@@ -89,6 +92,7 @@ func (upload *upload) storeWithOneTicket(
 	}
 	if err == nil {
 		upload.recordPieceCount(int(pieceCount))
+		upload.client.shared.customerLoad.RecordTransfer(nodeload.Write, size, time.Since(startedAt))
 	}
 	return rejected, err
 }

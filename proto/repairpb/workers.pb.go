@@ -324,9 +324,10 @@ func (*ListWorkersRequest) Descriptor() ([]byte, []int) {
 type ListWorkersResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Ordered by name.
-	Workers       []*WorkerReport `protobuf:"bytes,1,rep,name=workers,proto3" json:"workers,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Workers        []*WorkerReport `protobuf:"bytes,1,rep,name=workers,proto3" json:"workers,omitempty"`
+	BackgroundRate *RateStatus     `protobuf:"bytes,2,opt,name=background_rate,json=backgroundRate,proto3" json:"background_rate,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ListWorkersResponse) Reset() {
@@ -366,6 +367,101 @@ func (x *ListWorkersResponse) GetWorkers() []*WorkerReport {
 	return nil
 }
 
+func (x *ListWorkersResponse) GetBackgroundRate() *RateStatus {
+	if x != nil {
+		return x.BackgroundRate
+	}
+	return nil
+}
+
+// RateStatus is the state of the background rate, in the units of load.proto.
+type RateStatus struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// 0 is no limit.
+	Rate float64 `protobuf:"fixed64,1,opt,name=rate,proto3" json:"rate,omitempty"`
+	// repair_load includes urgent_load.
+	RepairLoad   float64 `protobuf:"fixed64,2,opt,name=repair_load,json=repairLoad,proto3" json:"repair_load,omitempty"`
+	UrgentLoad   float64 `protobuf:"fixed64,3,opt,name=urgent_load,json=urgentLoad,proto3" json:"urgent_load,omitempty"`
+	CustomerLoad float64 `protobuf:"fixed64,4,opt,name=customer_load,json=customerLoad,proto3" json:"customer_load,omitempty"`
+	// The parts of the customers' sampled transfers. No gateway counts with over a tenth of slow ones.
+	SlowFraction    float64 `protobuf:"fixed64,5,opt,name=slow_fraction,json=slowFraction,proto3" json:"slow_fraction,omitempty"`
+	DelayedFraction float64 `protobuf:"fixed64,6,opt,name=delayed_fraction,json=delayedFraction,proto3" json:"delayed_fraction,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *RateStatus) Reset() {
+	*x = RateStatus{}
+	mi := &file_repairpb_workers_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RateStatus) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RateStatus) ProtoMessage() {}
+
+func (x *RateStatus) ProtoReflect() protoreflect.Message {
+	mi := &file_repairpb_workers_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RateStatus.ProtoReflect.Descriptor instead.
+func (*RateStatus) Descriptor() ([]byte, []int) {
+	return file_repairpb_workers_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *RateStatus) GetRate() float64 {
+	if x != nil {
+		return x.Rate
+	}
+	return 0
+}
+
+func (x *RateStatus) GetRepairLoad() float64 {
+	if x != nil {
+		return x.RepairLoad
+	}
+	return 0
+}
+
+func (x *RateStatus) GetUrgentLoad() float64 {
+	if x != nil {
+		return x.UrgentLoad
+	}
+	return 0
+}
+
+func (x *RateStatus) GetCustomerLoad() float64 {
+	if x != nil {
+		return x.CustomerLoad
+	}
+	return 0
+}
+
+func (x *RateStatus) GetSlowFraction() float64 {
+	if x != nil {
+		return x.SlowFraction
+	}
+	return 0
+}
+
+func (x *RateStatus) GetDelayedFraction() float64 {
+	if x != nil {
+		return x.DelayedFraction
+	}
+	return 0
+}
+
 var File_repairpb_workers_proto protoreflect.FileDescriptor
 
 const file_repairpb_workers_proto_rawDesc = "" +
@@ -388,9 +484,20 @@ const file_repairpb_workers_proto_rawDesc = "" +
 	"\rspool_problem\x18\a \x01(\tR\fspoolProblem\"a\n" +
 	"\x14ReportWorkerResponse\x12I\n" +
 	"\x10best_peer_scores\x18\x01 \x01(\v2\x1f.nimbara.repair.v1.WorkerScoresR\x0ebestPeerScores\"\x14\n" +
-	"\x12ListWorkersRequest\"P\n" +
+	"\x12ListWorkersRequest\"\x98\x01\n" +
 	"\x13ListWorkersResponse\x129\n" +
-	"\aworkers\x18\x01 \x03(\v2\x1f.nimbara.repair.v1.WorkerReportR\aworkers*\xaa\x01\n" +
+	"\aworkers\x18\x01 \x03(\v2\x1f.nimbara.repair.v1.WorkerReportR\aworkers\x12F\n" +
+	"\x0fbackground_rate\x18\x02 \x01(\v2\x1d.nimbara.repair.v1.RateStatusR\x0ebackgroundRate\"\xd7\x01\n" +
+	"\n" +
+	"RateStatus\x12\x12\n" +
+	"\x04rate\x18\x01 \x01(\x01R\x04rate\x12\x1f\n" +
+	"\vrepair_load\x18\x02 \x01(\x01R\n" +
+	"repairLoad\x12\x1f\n" +
+	"\vurgent_load\x18\x03 \x01(\x01R\n" +
+	"urgentLoad\x12#\n" +
+	"\rcustomer_load\x18\x04 \x01(\x01R\fcustomerLoad\x12#\n" +
+	"\rslow_fraction\x18\x05 \x01(\x01R\fslowFraction\x12)\n" +
+	"\x10delayed_fraction\x18\x06 \x01(\x01R\x0fdelayedFraction*\xaa\x01\n" +
 	"\n" +
 	"Bottleneck\x12\x13\n" +
 	"\x0fBOTTLENECK_NONE\x10\x00\x12\x12\n" +
@@ -417,7 +524,7 @@ func file_repairpb_workers_proto_rawDescGZIP() []byte {
 }
 
 var file_repairpb_workers_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_repairpb_workers_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_repairpb_workers_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_repairpb_workers_proto_goTypes = []any{
 	(Bottleneck)(0),              // 0: nimbara.repair.v1.Bottleneck
 	(*WorkerScores)(nil),         // 1: nimbara.repair.v1.WorkerScores
@@ -425,21 +532,23 @@ var file_repairpb_workers_proto_goTypes = []any{
 	(*ReportWorkerResponse)(nil), // 3: nimbara.repair.v1.ReportWorkerResponse
 	(*ListWorkersRequest)(nil),   // 4: nimbara.repair.v1.ListWorkersRequest
 	(*ListWorkersResponse)(nil),  // 5: nimbara.repair.v1.ListWorkersResponse
+	(*RateStatus)(nil),           // 6: nimbara.repair.v1.RateStatus
 }
 var file_repairpb_workers_proto_depIdxs = []int32{
 	1, // 0: nimbara.repair.v1.WorkerReport.scores:type_name -> nimbara.repair.v1.WorkerScores
 	0, // 1: nimbara.repair.v1.WorkerReport.bottleneck:type_name -> nimbara.repair.v1.Bottleneck
 	1, // 2: nimbara.repair.v1.ReportWorkerResponse.best_peer_scores:type_name -> nimbara.repair.v1.WorkerScores
 	2, // 3: nimbara.repair.v1.ListWorkersResponse.workers:type_name -> nimbara.repair.v1.WorkerReport
-	2, // 4: nimbara.repair.v1.WorkerService.ReportWorker:input_type -> nimbara.repair.v1.WorkerReport
-	4, // 5: nimbara.repair.v1.WorkerService.ListWorkers:input_type -> nimbara.repair.v1.ListWorkersRequest
-	3, // 6: nimbara.repair.v1.WorkerService.ReportWorker:output_type -> nimbara.repair.v1.ReportWorkerResponse
-	5, // 7: nimbara.repair.v1.WorkerService.ListWorkers:output_type -> nimbara.repair.v1.ListWorkersResponse
-	6, // [6:8] is the sub-list for method output_type
-	4, // [4:6] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	6, // 4: nimbara.repair.v1.ListWorkersResponse.background_rate:type_name -> nimbara.repair.v1.RateStatus
+	2, // 5: nimbara.repair.v1.WorkerService.ReportWorker:input_type -> nimbara.repair.v1.WorkerReport
+	4, // 6: nimbara.repair.v1.WorkerService.ListWorkers:input_type -> nimbara.repair.v1.ListWorkersRequest
+	3, // 7: nimbara.repair.v1.WorkerService.ReportWorker:output_type -> nimbara.repair.v1.ReportWorkerResponse
+	5, // 8: nimbara.repair.v1.WorkerService.ListWorkers:output_type -> nimbara.repair.v1.ListWorkersResponse
+	7, // [7:9] is the sub-list for method output_type
+	5, // [5:7] is the sub-list for method input_type
+	5, // [5:5] is the sub-list for extension type_name
+	5, // [5:5] is the sub-list for extension extendee
+	0, // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_repairpb_workers_proto_init() }
@@ -453,7 +562,7 @@ func file_repairpb_workers_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_repairpb_workers_proto_rawDesc), len(file_repairpb_workers_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   5,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -20,11 +20,17 @@ func (cluster *virtualCluster) startSlowRepair() {
 			_, _ = cluster.ReportCustomerLoad(cluster.t.Context(), &repairpb.CustomerLoadReport{
 				NodeSeconds: 0.01, SampleCount: 10, DelayedCount: 10, SlowCount: 10,
 			})
+			// These peers take most of the initial rate.
+			for workerID := range uint64(50) {
+				_, _ = cluster.ReportRepairLoad(cluster.t.Context(), &repairpb.RepairLoadReport{WorkerId: workerID, IsActive: true})
+			}
 		})
 	})
+	cluster.publishView(nil, map[string]string{"repair.paused": "true"})
+	cluster.addSegments(segmentCount, 7000, health)
 	cluster.startWorker()
 	time.Sleep(3 * time.Second)
-	cluster.addSegments(segmentCount, 7000, health)
+	cluster.publishView(nil, map[string]string{"repair.paused": "false"})
 	time.Sleep(10 * time.Second)
 	sum, err := cluster.getTotals()
 	testcheck.RequireNoError(cluster.t, err)
@@ -57,5 +63,21 @@ func TestCallsThatWaitForTheBackgroundRateStartWhenTheirSegmentsBecomeUrgent(t *
 		cluster.setFacts(12, offlineBeyondGrace)
 		time.Sleep(4 * time.Second)
 		cluster.checkLowestHealth(52)
+	})
+}
+
+func TestSegmentThatBecomesUrgentExemptsNoOtherOfItsBatchFromTheBackgroundRate(t *testing.T) {
+	const urgentAlias, health = 70, 50
+	runInVirtualTime(t, func(t *testing.T, cluster *virtualCluster) {
+		// Only this segment has the holders that fail.
+		cluster.commitSegmentFromAlias(cluster.encodeSegment(7000), urgentAlias, health-1)
+		cluster.startSlowRepair()
+		getCount, _, _ := cluster.countTransfers()
+		cluster.setRangeFacts(urgentAlias, urgentAlias+10, offlineBeyondGrace)
+		time.Sleep(time.Second)
+		cluster.checkLowestHealth(health)
+		if laterGetCount, _, _ := cluster.countTransfers(); laterGetCount-getCount > 5000 {
+			t.Errorf("%d pieces were read in a second, expected at most the 5,000 of the lowest rate", laterGetCount-getCount)
+		}
 	})
 }

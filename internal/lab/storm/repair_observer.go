@@ -3,6 +3,7 @@ package storm
 import (
 	"context"
 	"fmt"
+	"sync"
 	"time"
 
 	"github.com/nimbara/nimbara/internal/base/poll"
@@ -13,6 +14,7 @@ import (
 	"github.com/nimbara/nimbara/internal/model/ranking"
 	"github.com/nimbara/nimbara/internal/model/record"
 	"github.com/nimbara/nimbara/internal/model/settings"
+	"github.com/nimbara/nimbara/internal/rpc/router"
 	"github.com/nimbara/nimbara/proto/repairpb"
 )
 
@@ -20,7 +22,8 @@ const (
 	observationInterval = 100 * time.Millisecond
 	// maxScanAge keeps the observations from driving the checker: scans are demanded
 	// only to confirm that an empty queue means safety.
-	maxScanAge = time.Second
+	maxScanAge      = time.Second
+	rateLogInterval = time.Second
 )
 
 // NodeIDSet holds node IDs in their text form.
@@ -104,6 +107,13 @@ func (observer *RepairObserver) FollowRepair(ctx context.Context) (detectedAt ti
 		return detectedAt, err
 	}
 	detectedAt = time.Now()
+	logContext, stopLogging := context.WithCancel(ctx)
+	var logger sync.WaitGroup
+	defer logger.Wait()
+	defer stopLogging()
+	logger.Go(func() {
+		poll.RunAtEachTick(logContext, rateLogInterval, func() { observer.logBackgroundRate(logContext) })
+	})
 	observer.session.Logf("The first lost node is offline")
 	if len(observer.loss.WipedNodes) > 0 {
 		resumption := map[string]string{settings.RepairPaused.GetName(): "false"}
@@ -132,6 +142,16 @@ func (observer *RepairObserver) FollowRepair(ctx context.Context) (detectedAt ti
 	}
 	observer.session.Logf("Safe %.1f s after detection", figures.SecondsToSafe)
 	return detectedAt, nil
+}
+
+// logBackgroundRate logs nothing while no rate applies, or the control group has no leader.
+func (observer *RepairObserver) logBackgroundRate(ctx context.Context) {
+	response, _ := router.CallMethod(ctx, observer.session.Router, ids.ControlGroup,
+		repairpb.NewWorkerServiceClient, repairpb.WorkerServiceClient.ListWorkers, &repairpb.ListWorkersRequest{})
+	if status := response.GetBackgroundRate(); status.GetRate() != 0 {
+		observer.session.Logf("  Background rate %.2f cores; load of repair %.2f (%.2f urgent), of customers %.2f; %.1f%% delayed, %.1f%% slow",
+			status.Rate, status.RepairLoad, status.UrgentLoad, status.CustomerLoad, 100*status.DelayedFraction, 100*status.SlowFraction)
+	}
 }
 
 // waitForOffline returns the view in which at least count of nodeIDs are offline.

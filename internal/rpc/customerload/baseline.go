@@ -15,8 +15,9 @@ const (
 	retainedPeriodCount = 9
 	// Periods count under any load until minPeriodCount exist, so that a gateway that starts during a repair has a baseline.
 	minPeriodCount = 3
-	// A transfer is slow beyond the baseline plus half of it, or plus minLatencyIncrease if that is more.
-	minLatencyIncrease = 100 * time.Millisecond
+	// A transfer is slow beyond slowLatencyPercent of the baseline, and at least minSlowLatency.
+	slowLatencyPercent = 175
+	minSlowLatency     = 150 * time.Millisecond
 )
 
 // baseline is the latency of one direction without the load of repair. The zero value has none yet.
@@ -56,7 +57,6 @@ func (baseline *baseline) endPeriod() {
 
 	sorted := slices.Sorted(slices.Values(baseline.periodLatencies))
 	median := sorted[(len(sorted)-1)/2]
-	increase := max(median/2, minLatencyIncrease)
-	baseline.delayedLatency = median + increase/3
-	baseline.slowLatency = median + increase
+	baseline.slowLatency = max(median*slowLatencyPercent/100, minSlowLatency)
+	baseline.delayedLatency = median + (baseline.slowLatency-median)/3
 }

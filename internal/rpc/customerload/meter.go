@@ -1,4 +1,4 @@
-// Package customerload measures, in a gateway, how much its customers load the nodes and how often the nodes serve them
+// Package customerload measures, in a gateway, how much its customers load the nodes and how often they are served
 // slowly. The control leader derives the fleet's background rate from the reports (journal/background-rate.md).
 //
 // The baseline is kept here, because it differs between gateways and must outlast a change of the control leader.
@@ -17,8 +17,8 @@ import (
 )
 
 const (
-	// maxSampledPieceLength excludes the transfers whose latency depends on their size, which customers choose.
-	maxSampledPieceLength = 16 << 10
+	// maxSampledSize excludes the transfers whose latency depends on their size, which customers choose.
+	maxSampledSize = 512 << 10
 	// reportTimeout ends a report whose content is too old for the control.
 	reportTimeout = time.Second
 )
@@ -37,17 +37,15 @@ type Meter struct {
 	sampleCount, delayedCount, slowCount uint32
 }
 
-// RecordTransfer adds a customer's read or upload, with pieceLength bytes in each call. latency is the time that it
-// waited for the nodes.
-func (meter *Meter) RecordTransfer(isWrite bool, pieceLength int, latency time.Duration) {
-	direction := nodeload.Read
-	if isWrite {
-		direction = nodeload.Write
-	}
+// RecordTransfer adds a customer's successful download, or one segment of an upload, of size plaintext bytes. latency
+// includes the calls to the coordinators, and no time of the customer's own link. A download's ends with its first bytes.
+func (meter *Meter) RecordTransfer(direction nodeload.Direction, size int64, latency time.Duration) {
+	// A download may end early, so its first segment stands for it.
+	pieceLength := min(size, ids.MaxSegmentSize) / ids.RequiredPieces
 	meter.mutex.Lock()
 	defer meter.mutex.Unlock()
-	meter.cost += time.Duration(callCounts[direction]) * nodeload.GetCallCost(direction, 1, int64(pieceLength))
-	if pieceLength > maxSampledPieceLength {
+	meter.cost += time.Duration(callCounts[direction]) * nodeload.GetCallCost(direction, 1, pieceLength)
+	if size == 0 || size > maxSampledSize {
 		return
 	}
 	baseline := &meter.baselines[direction]

@@ -5,6 +5,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/nimbara/nimbara/internal/model/nodeload"
 	"github.com/nimbara/nimbara/proto/repairpb"
 )
 
@@ -12,7 +13,7 @@ import (
 func recordReads(meter *Meter, latency, duration time.Duration) *repairpb.CustomerLoadReport {
 	const interval = 10 * time.Millisecond
 	for range duration / interval {
-		meter.RecordTransfer(false, 1000, latency)
+		meter.RecordTransfer(nodeload.Read, 1000, latency)
 		time.Sleep(interval)
 	}
 	return meter.TakeReport()
@@ -25,9 +26,9 @@ func TestTransfersAreComparedWithTheBaselineBeforeTheRepair(t *testing.T) {
 	}{
 		{10 * time.Millisecond, 40 * time.Millisecond, 0, 0},
 		{10 * time.Millisecond, 100 * time.Millisecond, 100, 0},
-		{10 * time.Millisecond, 120 * time.Millisecond, 100, 100},
-		{400 * time.Millisecond, 590 * time.Millisecond, 100, 0},
-		{400 * time.Millisecond, 610 * time.Millisecond, 100, 100},
+		{10 * time.Millisecond, 160 * time.Millisecond, 100, 100},
+		{400 * time.Millisecond, 690 * time.Millisecond, 100, 0},
+		{400 * time.Millisecond, 710 * time.Millisecond, 100, 100},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			var meter Meter
@@ -60,7 +61,7 @@ func TestLargeTransfersCountOnlyAsLoad(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var meter Meter
 		recordReads(&meter, 10*time.Millisecond, time.Minute)
-		meter.RecordTransfer(false, 128<<10, time.Second)
+		meter.RecordTransfer(nodeload.Read, 1<<20, time.Second)
 		if report := meter.TakeReport(); report.NodeSeconds == 0 || report.SampleCount != 0 {
 			t.Errorf("the report is %v, expected a load and no sample", report)
 		}

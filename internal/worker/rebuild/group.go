@@ -18,6 +18,8 @@ const (
 	flushInterval = 200 * time.Millisecond
 	// Unless it is urgent, it waits for up to maxFlushDelay while most of its group is still being read.
 	maxFlushDelay = time.Second
+	// A group repeats the reads of at most one in maxRepeatedDivisor of its jobs, which bounds the unreserved memory.
+	maxRepeatedDivisor = 8
 )
 
 // jobGroup runs jobs of one batch and one class, whose reads share calls, and passes them to the delivery. One goroutine
@@ -32,9 +34,15 @@ type jobGroup struct {
 	// urgentHealth is the lowest health of jobs, or nonUrgentHealth if none has been urgent.
 	urgentHealth int
 	targets      targetSubset
-	// memory and session are those of the current call of readSegments.
-	memory  *reservation
-	session *pacedSession
+	// urgentJobs are those that have become urgent in a group that was not. It is nil once isPromoted is set.
+	urgentJobs []*job
+	// isPromoted is set if all reads are urgent. Otherwise urgentSession repeats those of urgentJobs, so that a few
+	// segments do not exempt thousands from the background rate.
+	isPromoted bool
+	// These are those of the current call of readSegments.
+	memory                 *reservation
+	session, urgentSession *pacedSession
+	isRepeated             map[*job]bool
 }
 
 func newJobGroup(worker *Worker, jobs []*job) *jobGroup {
@@ -46,6 +54,7 @@ func newJobGroup(worker *Worker, jobs []*job) *jobGroup {
 		targets:      targetSubset{seed: rand.Uint64()},
 	}
 	if jobs[0].class == classUrgent {
+		group.isPromoted = true
 		for _, job := range jobs {
 			group.urgentHealth = min(group.urgentHealth, job.plan.Counts.Health)
 		}
@@ -106,20 +115,42 @@ func (group *jobGroup) getMemorySize() (size int64) {
 
 func (group *jobGroup) isUrgent() bool { return group.urgentHealth != nonUrgentHealth }
 
-// updateHealth gives the group the memory, cores and link share of urgent work if one of its segments is urgent in view.
+// updateHealth gives the group the memory and cores of urgent work if one of its segments is urgent in view.
 func (group *jobGroup) updateHealth(view fleet.View) {
 	assessor := group.worker.policies.getAssessor(view)
-	isUrgent := group.isUrgent()
 	lowestHealth := ids.TotalPieces
 	for _, job := range group.jobs {
 		assessment := assessor.AssessSlots(&job.slots, job.flags)
-		isUrgent = isUrgent || classifyWork(&assessment) == classUrgent
 		lowestHealth = min(lowestHealth, assessment.Counts.Health)
+		if !group.isPromoted && classifyWork(&assessment) == classUrgent && !slices.Contains(group.urgentJobs, job) {
+			group.urgentJobs = append(group.urgentJobs, job)
+			// Only the single read of a small repair can be repeated, because the first to arrive ends its job.
+			group.isPromoted = job.assessor == nil || job.isLarge() || len(group.urgentJobs) > len(group.jobs)/maxRepeatedDivisor
+		}
 	}
-	if isUrgent {
+	if group.isPromoted {
+		group.urgentJobs = nil
+	}
+	if group.isPromoted || len(group.urgentJobs) > 0 {
 		group.urgentHealth = lowestHealth
 		group.memory.setHealth(lowestHealth)
 	}
+}
+
+// prioritizeReads applies updateHealth to the sessions.
+func (group *jobGroup) prioritizeReads() {
+	group.urgentSession.setUrgentHealth(group.urgentHealth)
+	if group.isPromoted {
+		group.session.setUrgentHealth(group.urgentHealth)
+	}
+	var repeatedJobs []*job
+	for _, job := range group.urgentJobs {
+		if !group.isRepeated[job] {
+			group.isRepeated[job] = true
+			repeatedJobs = append(repeatedJobs, job)
+		}
+	}
+	group.startReads(group.urgentSession, repeatedJobs)
 }
 
 func (group *jobGroup) waitForMemory(ctx context.Context) error {
@@ -149,37 +180,52 @@ func (group *jobGroup) readSegments(ctx context.Context, notifyStarted func()) e
 	if first := group.jobs[0]; first.isLarge() {
 		worker.goroutines.Go(func() { worker.watchDeletion(ctx, first.segment.ID, cancel) })
 	}
-	group.session = worker.newSession(nodeload.Read, group.urgentHealth, func() { group.backlog.recordTransfer(time.Now()) })
+	recordTransfer := func() { group.backlog.recordTransfer(time.Now()) }
+	group.session = worker.newSession(nodeload.Read, nonUrgentHealth, recordTransfer)
 	defer group.session.Close()
+	group.urgentSession = worker.newSession(nodeload.Read, nonUrgentHealth, recordTransfer)
+	defer group.urgentSession.Close()
+	group.isRepeated = map[*job]bool{}
 	flushTicker := time.NewTicker(flushInterval)
 	defer flushTicker.Stop()
 	view, viewChanged := worker.Fleet.GetView()
 	group.abandonRevokedJobs()
 	cachedJobs := group.takeCachedSources()
-	group.startReads(group.jobs)
+	group.prioritizeReads()
+	group.startReads(group.session, group.jobs)
 	notifyStarted()
 	group.rebuildJobs(cachedJobs)
 	var firstEndedAt time.Time
 	hasEnded := func(job *job) bool { return job.phase == phaseEnded }
+	handleEvents := func(session *pacedSession) {
+		if !slices.ContainsFunc(group.jobs, hasEnded) {
+			flushTicker.Reset(flushInterval)
+			firstEndedAt = time.Now()
+		}
+		group.backlog.recordRead(group.backlogPosition)
+		group.handleReads(session.TakeEvents().Reads)
+	}
+	cancelCallsToOfflineNodes := func() {
+		group.session.CancelCallsToOfflineNodes(view.Nodes)
+		group.urgentSession.CancelCallsToOfflineNodes(view.Nodes)
+	}
 	for slices.ContainsFunc(group.jobs, func(job *job) bool { return !hasEnded(job) }) {
 		select {
 		case <-group.session.Ready():
-			if !slices.ContainsFunc(group.jobs, hasEnded) {
-				flushTicker.Reset(flushInterval)
-				firstEndedAt = time.Now()
-			}
-			group.backlog.recordRead(group.backlogPosition)
-			group.handleReads(group.session.TakeEvents().Reads)
+			handleEvents(group.session)
+		case <-group.urgentSession.Ready():
+			handleEvents(group.urgentSession)
 		case <-viewChanged:
 			view, viewChanged = worker.Fleet.GetView()
 			// The nodes of an outage are marked offline one by one, after its repair has started.
-			group.session.CancelCallsToOfflineNodes(view.Nodes)
+			cancelCallsToOfflineNodes()
 			group.updateHealth(view)
-			group.session.setUrgentHealth(group.urgentHealth)
+			group.prioritizeReads()
 		case <-flushTicker.C:
-			group.session.CancelCallsToOfflineNodes(view.Nodes) // A read asks them again as its last resort.
+			cancelCallsToOfflineNodes() // A read asks them again as its last resort.
 			group.abandonRevokedJobs()
-			if group.isUrgent() || group.hasMostlyEnded() || time.Since(firstEndedAt) >= maxFlushDelay {
+			if group.isPromoted || slices.ContainsFunc(group.urgentJobs, hasEnded) || group.hasMostlyEnded() ||
+				time.Since(firstEndedAt) >= maxFlushDelay {
 				group.deliverEndedJobs()
 				group.memory.shrinkTo(group.getMemorySize())
 			}
@@ -232,6 +278,7 @@ func (group *jobGroup) deliverEndedJobs() {
 		return
 	}
 	group.jobs = runningJobs
+	group.urgentJobs = slices.DeleteFunc(group.urgentJobs, func(job *job) bool { return job.phase == phaseEnded })
 	group.worker.delivery.acceptJobs(endedJobs)
 	group.backlog.removeWork(load, usefulBytes, time.Now())
 	group.worker.statistics.jobCount.Add(-load.SegmentCount)

@@ -27,7 +27,7 @@ func (group *jobGroup) takeCachedSources() (cachedJobs []*job) {
 }
 
 // startReads requests all ranges that the phases of jobs need.
-func (group *jobGroup) startReads(jobs []*job) {
+func (group *jobGroup) startReads(session *pacedSession, jobs []*job) {
 	view, _ := group.worker.Fleet.GetView()
 	now := time.Now()
 	var reads []*transfer.Read
@@ -50,7 +50,7 @@ func (group *jobGroup) startReads(jobs []*job) {
 		case phaseEnded:
 		}
 	}
-	group.session.AddReads(reads...)
+	session.AddReads(reads...)
 }
 
 func (job *job) appendReads(
@@ -119,7 +119,7 @@ func (group *jobGroup) handleReads(reads []*transfer.Read) {
 			reader.endWithFailure(classifyFailedRead(read))
 		case reader.phase == phaseProbing:
 			reader.phase = phaseRebuilding
-			group.startReads([]*job{reader})
+			group.startReads(group.session, []*job{reader})
 		default:
 			reader.sources = append(reader.sources, sourceRange{stripes: read.Stripes, pieces: read.Ranges, read: read})
 			if len(reader.sources) == reader.getRangeCount() {

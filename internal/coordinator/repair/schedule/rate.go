@@ -12,14 +12,14 @@ import (
 
 const (
 	// A repair starts at initialCustomerFraction of the customers' load, and at least at minInitialRate.
-	initialCustomerFraction                = 1.0 / 4
-	minInitialRate          nodeload.Cores = 0.25
+	initialCustomerFraction                = 1.0 / 6
+	minInitialRate          nodeload.Cores = 1
 	// The rate never falls below minCustomerFraction of the customers' load, nor below minWorkerRate for each active worker.
-	minCustomerFraction                = 1.0 / 16
+	minCustomerFraction                = 1.0 / 10
 	minWorkerRate       nodeload.Cores = 0.02
 	// The customers' latency is a baseline while all repair stays within baselineFactor times the lowest rate. So latency
 	// that repair has not caused holds the rate down only until the gateways have adopted it.
-	baselineFactor = 1.5
+	baselineFactor = 1.2
 
 	// The rate is steady when targetSlowFraction of the customers' transfers are slow. A report counts with at most
 	// maxSlowFraction, which bounds the effect of one overloaded gateway.
@@ -58,16 +58,16 @@ type RateController struct {
 	customers            customerSums
 	customerReportedAt   time.Time
 	customerLoad         nodeload.Cores
-	// repairLoad and activeWorkerCount describe workers at updatedAt.
-	repairLoad        nodeload.Cores
-	activeWorkerCount int
+	// These describe workers at updatedAt. repairLoad includes urgentLoad.
+	repairLoad, urgentLoad nodeload.Cores
+	activeWorkerCount      int
 
 	// rate is 0 while there are no customers or no active workers.
 	rate nodeload.Cores
 	// The rate grows by fastGain up to fastGrowthLimit. peakRate is its value after the last interval without a decrease.
 	fastGrowthLimit, peakRate nodeload.Cores
-	// slowFraction is that of the last interval.
-	slowFraction float64
+	// These are of the last interval.
+	slowFraction, delayedFraction float64
 	// usedRate is the rate whose share the fastest worker has used.
 	usedRate nodeload.Cores
 	// fastIntervalCount counts the increases since the last interval with maxDelayedFraction.
@@ -131,6 +131,18 @@ func (controller *RateController) GetRate() nodeload.Cores {
 	return max(dampingFactor*controller.rate, controller.getMinRate())
 }
 
+// GetStatus returns the state after the last interval.
+func (controller *RateController) GetStatus() *repairpb.RateStatus {
+	return &repairpb.RateStatus{
+		Rate:            float64(controller.GetRate()),
+		RepairLoad:      float64(controller.repairLoad),
+		UrgentLoad:      float64(controller.urgentLoad),
+		CustomerLoad:    float64(controller.customerLoad),
+		SlowFraction:    controller.slowFraction,
+		DelayedFraction: controller.delayedFraction,
+	}
+}
+
 func (controller *RateController) isAdopted(now time.Time) bool {
 	return now.Sub(controller.createdAt) >= adoptionDelay
 }
@@ -156,6 +168,7 @@ func (controller *RateController) updateIfDue(now time.Time) {
 	controller.customers = customerSums{}
 	controller.updatedAt = now
 	controller.slowFraction = customers.slowCount / max(customers.sampleCount, 1)
+	controller.delayedFraction = customers.delayedCount / max(customers.sampleCount, 1)
 	weight := nodeload.Cores(interval.Seconds() / max(min(now.Sub(controller.createdAt), customerLoadSpan), interval).Seconds())
 	controller.customerLoad += weight * (nodeload.Cores(customers.nodeSeconds/interval.Seconds()) - controller.customerLoad)
 
@@ -163,10 +176,12 @@ func (controller *RateController) updateIfDue(now time.Time) {
 		return now.Sub(worker.reportedAt) > loadReportLifetime
 	})
 	controller.repairLoad = 0
+	controller.urgentLoad = 0
 	controller.activeWorkerCount = 0
 	var grantedRate, highestLoad nodeload.Cores
 	for _, worker := range controller.workers {
 		controller.repairLoad += nodeload.Cores(worker.BackgroundLoad + worker.UrgentLoad)
+		controller.urgentLoad += nodeload.Cores(worker.UrgentLoad)
 		grantedRate += nodeload.Cores(max(worker.Rate, worker.BackgroundLoad))
 		highestLoad = max(highestLoad, nodeload.Cores(worker.BackgroundLoad))
 		if worker.IsActive {
@@ -185,15 +200,15 @@ func (controller *RateController) updateIfDue(now time.Time) {
 		controller.rate = max(grantedRate, controller.getMinRate())
 		controller.peakRate = controller.rate
 	default:
-		controller.adjustRate(customers.delayedCount / max(customers.sampleCount, 1))
+		controller.adjustRate()
 	}
 }
 
-func (controller *RateController) adjustRate(delayedFraction float64) {
+func (controller *RateController) adjustRate() {
 	gain := linearGain * (1 - controller.slowFraction/targetSlowFraction)
 	maxRate := maxUnusedFactor * controller.usedRate
 	switch {
-	case gain < 0 || delayedFraction >= maxDelayedFraction:
+	case gain < 0 || controller.delayedFraction >= maxDelayedFraction:
 		controller.fastIntervalCount = 0
 	case controller.rate < controller.fastGrowthLimit:
 		gain = min(fastGain, gain+math.Log(float64(controller.fastGrowthLimit/controller.rate)))

@@ -158,7 +158,7 @@ func TestUnusedRateDoesNotGrow(t *testing.T) {
 }
 
 func TestNewLeaderKeepsTheRate(t *testing.T) {
-	for _, capacity := range []float64{20, 500} {
+	for _, capacity := range []float64{30, 500} {
 		fleet := newSimulatedFleet(capacity)
 		fleet.runFor(time.Minute)
 		fleet.controller = NewRateController(fleet.now)

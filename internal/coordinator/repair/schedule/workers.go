@@ -101,5 +101,7 @@ func (service *Service) ListWorkers(
 	slices.SortFunc(reports, func(left, right *repairpb.WorkerReport) int {
 		return cmp.Or(cmp.Compare(left.Name, right.Name), cmp.Compare(left.InstanceId, right.InstanceId))
 	})
-	return &repairpb.ListWorkersResponse{Workers: reports}, nil
+	term.rateMutex.Lock()
+	defer term.rateMutex.Unlock()
+	return &repairpb.ListWorkersResponse{Workers: reports, BackgroundRate: term.rate.GetStatus()}, nil
 }
