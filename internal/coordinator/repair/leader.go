@@ -25,7 +25,7 @@ import (
 const (
 	// queuePollInterval is the delay with which the scheduler learns of new work.
 	queuePollInterval = 50 * time.Millisecond
-	// firstReportDelay lets the workers restore their leases before a new leader offers any segment.
+	// firstReportDelay lets the workers restore their leases before a new leader reports or leases any segment.
 	firstReportDelay = 2 * ranking.LeaseRenewInterval
 	// maintenanceInterval is the precision of lease expiry and of retry delays.
 	maintenanceInterval = 500 * time.Millisecond
@@ -33,9 +33,10 @@ const (
 
 // shardTerm is the state of one shard during one term of leadership.
 type shardTerm struct {
-	shard   ids.ShardID
-	group   replication.Group
-	traffic *trafficMeter
+	shard     ids.ShardID
+	group     replication.Group
+	traffic   *trafficMeter
+	startedAt time.Time
 	// isReportStale is set when a lease may have differed from the scheduler's plan.
 	isReportStale atomic.Bool
 	// leaseAges is the last result of queue.Queue.AgeLeases.
@@ -55,7 +56,7 @@ func (service *Service) leadShard(ctx context.Context, shard ids.ShardID) {
 		}
 		service.config.Logger.Warn("cannot read repair counters", "shard", shard, "error", err)
 	}
-	term := &shardTerm{shard: shard, group: group, traffic: newTrafficMeter(counters)}
+	term := &shardTerm{shard: shard, group: group, traffic: newTrafficMeter(counters), startedAt: time.Now()}
 	term.leaseAges.Store(&map[ranking.WorkerID]time.Duration{})
 	term.demand.Store(&bandwidth.Demand{})
 	service.terms[shard].Store(term)

@@ -56,7 +56,9 @@ func (service *Service) LeaseSegments(
 	view := assessor.GetView()
 	response := &repairpb.LeaseSegmentsResponse{LeaseId: service.newLeaseID(), FleetEpoch: uint64(view.Nodes.GetEpoch())}
 	response.MaxRestoredHealth = uint32(assessor.MaxRestoredHealth)
-	if settings.RepairPaused.Get(view.Settings) {
+	// The scheduler still plans with the previous leader's report.
+	isRestoring := time.Since(term.startedAt) < firstReportDelay
+	if isRestoring || settings.RepairPaused.Get(view.Settings) {
 		return response, nil
 	}
 	leaseID := queue.LeaseID(response.LeaseId)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/nimbara/nimbara/internal/model/fleet"
 	"github.com/nimbara/nimbara/internal/model/ids"
@@ -149,4 +150,27 @@ func TestOneInconsistentResultDoesNotEndTheRepairOfASegment(t *testing.T) {
 	})
 	cluster.startWorker()
 	cluster.waitUntilRepaired()
+}
+
+func TestNewLeaderLeasesNoSegmentBeforeTheWorkersCanRestoreTheirLeases(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T, cluster *virtualCluster) {
+		cluster.limitUplinks(1, slowTargetNodeCount, 10_000)
+		cluster.addSegments(1, largeSize, 50)
+		cluster.startWorker()
+		cluster.waitUntil("the job is reading", func(sum totals) bool { return sum.leased == 1 })
+		shard := cluster.uploads[0].id.Shard()
+		group := cluster.groups.GetTestGroup(shard.Group())
+		group.SetLeader(false)
+		group.SetLeader(true)
+		request := &repairpb.LeaseSegmentsRequest{Shard: uint32(shard), MaxRank: 51, MaxSegments: 1, WorkerId: 1}
+		for range 100 {
+			time.Sleep(10 * time.Millisecond)
+			// The service is unavailable at first.
+			if response, _ := cluster.LeaseSegments(t.Context(), request); len(response.GetRecords()) > 0 {
+				t.Fatal("another worker has leased the segment, expected the running job to keep it")
+			}
+		}
+		cluster.waitUntilRepaired()
+		cluster.checkSegmentsWereReadOnce()
+	})
 }

@@ -22,6 +22,10 @@ import (
 const (
 	// maxLeasesPerRenewal is within the limit of a RenewLeases request.
 	maxLeasesPerRenewal = 1000
+	// A worker renews the leases of about renewedShardsPerTick shards in each ranking.LeaseRenewInterval, but each
+	// after at most maxRenewalTicks of those. A batch can span all shards, and a call costs as much as a small repair.
+	renewedShardsPerTick = 16
+	maxRenewalTicks      = 3
 	// oversizeFactor is the ratio of a batch's bytes to the current batch limit at
 	// which the batch is abandoned, because the bandwidth limit has been lowered.
 	oversizeFactor = 16
@@ -84,6 +88,9 @@ func (lease *lease) getTraffic() *repairpb.Traffic {
 func (worker *Worker) renewLeases(ctx context.Context) {
 	var calls sync.WaitGroup
 	defer calls.Wait()
+	tickCount := 0
+	// renewedTicks has the tickCount of each shard's last renewal.
+	renewedTicks := map[ids.ShardID]int{}
 	poll.RunAtEachTick(ctx, ranking.LeaseRenewInterval, func() {
 		leasesByShard := map[ids.ShardID][]*lease{}
 		for _, lease := range worker.leases.listMembers() {
@@ -92,7 +99,13 @@ func (worker *Worker) renewLeases(ctx context.Context) {
 				leasesByShard[lease.shard] = append(leasesByShard[lease.shard], lease)
 			}
 		}
+		tickCount++
+		period := min(1+len(leasesByShard)/(renewedShardsPerTick+1), maxRenewalTicks)
 		for shard, leases := range leasesByShard {
+			if tickCount-renewedTicks[shard] < period {
+				continue
+			}
+			renewedTicks[shard] = tickCount
 			for chunk := range slices.Chunk(leases, maxLeasesPerRenewal) {
 				calls.Go(func() {
 					// An expired lease costs only duplicate work.
