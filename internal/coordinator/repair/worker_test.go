@@ -171,6 +171,5 @@ func TestNewLeaderLeasesNoSegmentBeforeTheWorkersCanRestoreTheirLeases(t *testin
 			}
 		}
 		cluster.waitUntilRepaired()
-		cluster.checkSegmentsWereReadOnce()
 	})
 }

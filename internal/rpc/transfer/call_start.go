@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"runtime"
 	"time"
 
 	"github.com/nimbara/nimbara/internal/base/poll"
@@ -54,6 +55,7 @@ func (call *call) execute() error {
 			return fmt.Errorf("%w: %w", piecerpc.ErrLocal, err)
 		}
 	}
+	growStack()
 	if call.isLargePut() {
 		stopWatching := call.watchNode()
 		defer stopWatching()
@@ -69,6 +71,15 @@ func (call *call) execute() error {
 		return fmt.Errorf("%w: %w", piecerpc.ErrLocal, err)
 	}
 	return call.sendRequest()
+}
+
+// growStack gives a new goroutine the stack that signing and verification need, in one step. Growing it there copies many
+// frames three times, which took 3 to 5% of a worker's CPU time.
+//
+//go:noinline
+func growStack() {
+	var frame [12 << 10]byte
+	runtime.KeepAlive(&frame)
 }
 
 func (call *call) sendRequest() error {

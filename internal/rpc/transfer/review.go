@@ -17,6 +17,8 @@ const (
 	minReviewInterval     = 10 * time.Millisecond
 	maxReviewInterval     = 200 * time.Millisecond
 	reviewIntervalPerCall = 50 * time.Microsecond
+	// No customer waits for a background session, and the repair of a large segment has hundreds of queued calls.
+	minBackgroundReviewInterval = 100 * time.Millisecond
 	// With many pending calls in the process, it rises to reviewIntervalPerCall for each of them and core, which bounds
 	// the CPU time of all reviews. Half of the session's age and maxOverloadedReviewInterval bound their delay.
 	maxOverloadedReviewInterval = time.Second
@@ -126,6 +128,9 @@ func (session *Session) reviewCalls() time.Duration {
 	}
 	session.submitPlan(plan)
 	interval := minReviewInterval + time.Duration(len(session.calls))*reviewIntervalPerCall + age/16
+	if session.getPriority() == piecerpc.Background {
+		interval = max(interval, minBackgroundReviewInterval)
+	}
 	return max(min(interval, maxReviewInterval), min(session.scheduler.getMinReviewInterval(), age/2))
 }
 

@@ -65,10 +65,11 @@ func (delivery *delivery) recordReceipt(write *pieceWrite) {
 
 // getPartialCommitDelay adds the time for which the background rate delays the other writes of task.
 func (delivery *delivery) getPartialCommitDelay(task *segmentTask) time.Duration {
-	if task.isUrgent {
+	if task.isUrgent || task.isLarge() {
 		return partialCommitDelay
 	}
-	return partialCommitDelay + min(delivery.worker.load.getQueueDelay(nodeload.Write, 0), maxPacedCommitDelay)
+	pendingCost := time.Duration(delivery.pendingBytes[task.class].Load()) * smallSegmentByteCost
+	return partialCommitDelay + min(delivery.worker.load.getQueueDelay(nodeload.Write, pendingCost), maxPacedCommitDelay)
 }
 
 // scheduleCommit has the changes of task committed within delay, or after the commit of its lease that is in progress.

@@ -68,6 +68,10 @@ type pieceQueue struct {
 	// blockedSince is zero unless some target has waited for memoryLimits.send ever since.
 	blockedSince time.Time
 	lastCallAt   time.Time
+	// startedCost is that of the calls since the last tick that are not urgent. They may not have reached the loadLimiter.
+	startedCost time.Duration
+	// pacedAt is when a piece last waited for the background rate.
+	pacedAt time.Time
 }
 
 func newPieceQueue() pieceQueue {

@@ -76,7 +76,7 @@ func (delivery *delivery) mayWaitForTargets(task *segmentTask) bool {
 func (delivery *delivery) isDelayed(piece *piece) bool {
 	switch {
 	case piece.queue != nil:
-		return piece.queue.isFailing || delivery.now.Sub(piece.queuedAt) >= maxQueueWait
+		return piece.queue.isFailing || delivery.getQueueWait(piece) >= maxQueueWait
 	case len(piece.writes) > 0:
 		return piece.writes[len(piece.writes)-1].isStraggler
 	default:

@@ -137,6 +137,9 @@ func (delivery *delivery) assessTask(task *segmentTask) {
 	hasLostHealth := assessment.Counts.Health < task.health
 	task.health = assessment.Counts.Health
 	task.isUrgent = task.isUrgent || (task.isRepair && assessment.Priority == ranking.PriorityUrgent)
+	if task.isUrgent && !task.commitDueAt.IsZero() {
+		delivery.scheduleCommit(task, partialCommitDelay) // The background rate no longer postpones it.
+	}
 	if purpose := ranking.GetRepairPurpose(assessment.Priority); task.isRepair && purpose > task.purpose {
 		task.purpose = purpose
 		task.nextSearchAt = time.Time{}

@@ -30,6 +30,9 @@ const (
 	slowWriteAge = 2 * time.Second
 	// maxSendWait bounds the time for which slow targets keep memoryLimits.send from others.
 	maxSendWait = 500 * time.Millisecond
+	// Calls that are not urgent start while the background rate admits them within maxPacedWriteDelay. The other pieces
+	// stay in the queue, where they hold no memory that urgent writes need, and form larger calls.
+	maxPacedWriteDelay = 200 * time.Millisecond
 	// sessionSpan is the period whose writes share a session, which compares them to find the stragglers.
 	sessionSpan = time.Second
 )
@@ -90,8 +93,8 @@ func (delivery *delivery) startWrites() {
 		return usedBytes == 0 || usedBytes+delivery.estimateCallSize(target) <= limit
 	}
 	for {
-		fastTarget := queue.findReadyTarget(speedFast, delivery.threshold)
-		slowTarget := queue.findReadyTarget(speedSlow, delivery.threshold)
+		fastTarget := delivery.findAdmittedTarget(speedFast)
+		slowTarget := delivery.findAdmittedTarget(speedSlow)
 		target := fastTarget
 		if slowTarget != nil && (fastTarget == nil || slowTarget.readyKey < fastTarget.readyKey) &&
 			(fits(slowTarget, queue.activeBytes[speedSlow], delivery.getSlowSendLimit()) || !delivery.hasLinkRoom(slowTarget)) {
@@ -111,6 +114,25 @@ func (delivery *delivery) startWrites() {
 			return
 		}
 	}
+}
+
+// findAdmittedTarget is pieceQueue.findReadyTarget, unless the first piece must wait for the background rate.
+func (delivery *delivery) findAdmittedTarget(speed targetSpeed) *targetQueue {
+	target := delivery.queue.findReadyTarget(speed, delivery.threshold)
+	if target == nil || target.pieces.getHead().task.isUrgent ||
+		delivery.worker.load.getQueueDelay(nodeload.Write, delivery.queue.startedCost) < maxPacedWriteDelay {
+		return target
+	}
+	delivery.queue.pacedAt = delivery.now
+	return nil
+}
+
+// getQueueWait returns the time for which a queued piece has waited for its target, and not for the background rate.
+func (delivery *delivery) getQueueWait(piece *piece) time.Duration {
+	if piece.task.isUrgent {
+		return delivery.now.Sub(piece.queuedAt)
+	}
+	return min(delivery.now.Sub(piece.queuedAt), delivery.now.Sub(delivery.queue.pacedAt))
 }
 
 func (delivery *delivery) getCallByteLimit() int64 {
@@ -181,6 +203,9 @@ func (delivery *delivery) startCall(target *targetQueue) {
 		delivery.queue.addActiveBytes(call, piece.task.pieceMemory)
 		pieces = append(pieces, piece)
 		piece = target.getFirstPiece(delivery.threshold)
+	}
+	if !call.isUrgent {
+		delivery.queue.startedCost += nodeload.GetCallCost(nodeload.Write, len(pieces), call.activeBytes)
 	}
 	storage := make([]pieceWrite, len(pieces))
 	call.writes = make([]*pieceWrite, len(pieces))
@@ -369,6 +394,7 @@ func (delivery *delivery) reviewWrites() {
 		}
 	}
 	queue := &delivery.queue
+	queue.startedCost = 0
 	isBlocked := !queue.blockedSince.IsZero() && delivery.now.Sub(queue.blockedSince) >= maxSendWait
 	excessBytes := queue.activeBytes[speedSlow] - delivery.getSlowSendLimit()
 	var oldestCalls []*writeCall
@@ -387,7 +413,7 @@ func (delivery *delivery) reviewWrites() {
 			}
 		}
 	}
-	if delivery.now.Sub(queue.lastCallAt) < maxSendWait || queue.findReadyTarget(speedFast, delivery.threshold) == nil {
+	if delivery.now.Sub(queue.lastCallAt) < maxSendWait || delivery.findAdmittedTarget(speedFast) == nil {
 		return
 	}
 	// The latest calls lose the least progress.
