@@ -160,11 +160,11 @@ var servicesByCaller = map[string][]string{
 	"customer": {},
 	"node":     {"NodeService", "FilterService"},
 	"gateway": {
-		"Calls", "Credentials", "Gateways", "Reachability", "ServiceReports", "UploadRing",
+		"Calls", "Credentials", "CustomerLoadService", "Gateways", "Reachability", "ServiceReports", "UploadRing",
 	},
 	"worker": {
 		"AuditSuspects", "AuditWork", "Exits", "Fleet", "Probes", "Reachability",
-		"ReportService", "ScheduleService", "ServiceReports", "WorkService", "WorkerService",
+		"RepairLoadService", "ReportService", "ScheduleService", "ServiceReports", "WorkService", "WorkerService",
 	},
 	"admin": {
 		"Admin",

@@ -10,6 +10,9 @@ import (
 	"github.com/nimbara/nimbara/proto/repairpb"
 )
 
+// urgentThreshold is the default of repair.urgent_threshold.
+const urgentThreshold = 41
+
 // startSlowRepair starts the repair of segments that are not urgent, beside a gateway whose transfers are all slow. It
 // returns when the background rate is at its lowest, at which the rest takes about a minute.
 func (cluster *virtualCluster) startSlowRepair() {
@@ -62,7 +65,7 @@ func TestCallsThatWaitForTheBackgroundRateStartWhenTheirSegmentsBecomeUrgent(t *
 		cluster.startSlowRepair()
 		cluster.setFacts(12, offlineBeyondGrace)
 		time.Sleep(4 * time.Second)
-		cluster.checkLowestHealth(52)
+		cluster.checkLowestHealth(urgentThreshold)
 	})
 }
 
@@ -75,7 +78,7 @@ func TestSegmentThatBecomesUrgentExemptsNoOtherOfItsBatchFromTheBackgroundRate(t
 		getCount, _, _ := cluster.countTransfers()
 		cluster.setRangeFacts(urgentAlias, urgentAlias+10, offlineBeyondGrace)
 		time.Sleep(time.Second)
-		cluster.checkLowestHealth(health)
+		cluster.checkLowestHealth(urgentThreshold)
 		if laterGetCount, _, _ := cluster.countTransfers(); laterGetCount-getCount > 5000 {
 			t.Errorf("%d pieces were read in a second, expected at most the 5,000 of the lowest rate", laterGetCount-getCount)
 		}

@@ -316,7 +316,7 @@ func TestRepairsWithSlowSourcesDoNotCloseTheBacklogToALowerHealth(t *testing.T) 
 	// Each source starts a transfer every 0.6 s, so the backlog is never idle.
 	const health, segmentCount, sourceBytesPerSecond = 38, 45, 250_000
 	runInVirtualTime(t, func(t *testing.T, cluster *virtualCluster) {
-		cluster.limitUplinks(1, health, sourceBytesPerSecond)
+		cluster.limitUplinks(health, sourceBytesPerSecond)
 		cluster.addSegments(segmentCount, largeSize, health)
 		cluster.startWorker()
 		cluster.waitUntil("the worker has leased every segment", func(sum totals) bool {

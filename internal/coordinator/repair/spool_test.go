@@ -188,7 +188,7 @@ func TestSlowSourcesThatFillTheMemoryDoNotBlockALowerHealth(t *testing.T) {
 	const health, sourceBytesPerSecond = 38, 3000
 	runInVirtualTime(t, func(t *testing.T, cluster *virtualCluster) {
 		cluster.workerMemoryBudget = 4 * largeSize
-		cluster.limitUplinks(1, health, sourceBytesPerSecond)
+		cluster.limitUplinks(health, sourceBytesPerSecond)
 		cluster.addSegments(4, largeSize, health)
 		cluster.startWorker()
 		time.Sleep(3 * time.Second)
@@ -222,7 +222,7 @@ func TestSegmentsAreReadOnceWhileAnOutageIsDetectedGradually(t *testing.T) {
 	for name, detectionDelay := range map[string]time.Duration{"during reads": 2 * time.Second, "during writes": 10 * time.Second} {
 		t.Run(name, func(t *testing.T) {
 			runInVirtualTime(t, func(_ *testing.T, cluster *virtualCluster) {
-				cluster.limitUplinks(1, slowTargetNodeCount, bytesPerSecond)
+				cluster.limitUplinks(slowTargetNodeCount, bytesPerSecond)
 				cluster.limitDownlinks(1, slowTargetNodeCount, bytesPerSecond)
 				cluster.addSegments(3, largeSize, health)
 				cluster.setFacts(11, offlineBeyondGrace)

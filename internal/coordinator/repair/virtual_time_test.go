@@ -129,8 +129,8 @@ func (cluster *virtualCluster) limitDownlinks(firstAlias, lastAlias, bytesPerSec
 	}
 }
 
-func (cluster *virtualCluster) limitUplinks(firstAlias, lastAlias, bytesPerSecond int) {
-	for _, node := range cluster.nodes[firstAlias : lastAlias+1] {
+func (cluster *virtualCluster) limitUplinks(lastAlias, bytesPerSecond int) {
+	for _, node := range cluster.nodes[1 : lastAlias+1] {
 		cluster.uplinkRatesByAddress[node.row.Address] = bytesPerSecond
 	}
 }

@@ -154,7 +154,7 @@ func TestOneInconsistentResultDoesNotEndTheRepairOfASegment(t *testing.T) {
 
 func TestNewLeaderLeasesNoSegmentBeforeTheWorkersCanRestoreTheirLeases(t *testing.T) {
 	runInVirtualTime(t, func(t *testing.T, cluster *virtualCluster) {
-		cluster.limitUplinks(1, slowTargetNodeCount, 10_000)
+		cluster.limitUplinks(slowTargetNodeCount, 10_000)
 		cluster.addSegments(1, largeSize, 50)
 		cluster.startWorker()
 		cluster.waitUntil("the job is reading", func(sum totals) bool { return sum.leased == 1 })

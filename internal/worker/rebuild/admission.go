@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/nimbara/nimbara/internal/base/poll"
-	"github.com/nimbara/nimbara/internal/model/nodeload"
 	"github.com/nimbara/nimbara/proto/repairpb"
 )
 
@@ -110,7 +109,7 @@ func (worker *Worker) newPlanRequest(loopIndex int) *repairpb.PlanBatchRequest {
 // loop before loopIndex.
 func (worker *Worker) isWithinBackgroundRate(loopIndex int) bool {
 	batchCost := time.Duration(worker.getBatchByteLimit()) * smallSegmentByteCost
-	return worker.load.getQueueDelay(nodeload.Read, time.Duration(loopIndex-1)*batchCost) < pacedLeaseSpan
+	return worker.load.getQueueDelay(stageStarting, time.Duration(loopIndex-1)*batchCost) < pacedLeaseSpan
 }
 
 // newLowerHealthRequest is the request of the urgent loop while the backlog or the memory is full. It returns nil if

@@ -9,7 +9,6 @@ import (
 	"github.com/nimbara/nimbara/internal/base/poll"
 	"github.com/nimbara/nimbara/internal/model/clustertime"
 	"github.com/nimbara/nimbara/internal/model/ids"
-	"github.com/nimbara/nimbara/internal/model/nodeload"
 	"github.com/nimbara/nimbara/internal/model/record"
 	"github.com/nimbara/nimbara/internal/model/rpcerror"
 	"github.com/nimbara/nimbara/internal/rpc/workwire"
@@ -69,7 +68,7 @@ func (delivery *delivery) getPartialCommitDelay(task *segmentTask) time.Duration
 		return partialCommitDelay
 	}
 	pendingCost := time.Duration(delivery.pendingBytes[task.class].Load()) * smallSegmentByteCost
-	return partialCommitDelay + min(delivery.worker.load.getQueueDelay(nodeload.Write, pendingCost), maxPacedCommitDelay)
+	return partialCommitDelay + min(delivery.worker.load.getQueueDelay(stageFinishing, pendingCost), maxPacedCommitDelay)
 }
 
 // scheduleCommit has the changes of task committed within delay, or after the commit of its lease that is in progress.

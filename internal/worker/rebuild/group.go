@@ -16,7 +16,8 @@ const (
 	// flushInterval bounds the wait of a small segment for the others of its group or lease. A write costs a sync at every
 	// target, and a commit a log entry, however few their segments are.
 	flushInterval = 200 * time.Millisecond
-	// Unless it is urgent, it waits for up to maxFlushDelay while most of its group is still being read.
+	// Unless it is urgent, it waits while the background rate delays a read of its group. It then waits for up to
+	// maxFlushDelay, unless most of the group has ended with it.
 	maxFlushDelay = time.Second
 	// A group repeats the reads of at most one in maxRepeatedDivisor of its jobs, which bounds the unreserved memory.
 	maxRepeatedDivisor = 8
@@ -195,12 +196,13 @@ func (group *jobGroup) readSegments(ctx context.Context, notifyStarted func()) e
 	group.startReads(group.session, group.jobs)
 	notifyStarted()
 	group.rebuildJobs(cachedJobs)
-	var firstEndedAt time.Time
+	var waitStartedAt time.Time
+	initialJobCount := len(group.jobs)
 	hasEnded := func(job *job) bool { return job.phase == phaseEnded }
 	handleEvents := func(session *pacedSession) {
 		if !slices.ContainsFunc(group.jobs, hasEnded) {
 			flushTicker.Reset(flushInterval)
-			firstEndedAt = time.Now()
+			waitStartedAt = time.Now()
 		}
 		group.backlog.recordRead(group.backlogPosition)
 		group.handleReads(session.TakeEvents().Reads)
@@ -224,8 +226,12 @@ func (group *jobGroup) readSegments(ctx context.Context, notifyStarted func()) e
 		case <-flushTicker.C:
 			cancelCallsToOfflineNodes() // A read asks them again as its last resort.
 			group.abandonRevokedJobs()
-			if group.isPromoted || slices.ContainsFunc(group.urgentJobs, hasEnded) || group.hasMostlyEnded() ||
-				time.Since(firstEndedAt) >= maxFlushDelay {
+			isPaced := group.session.pacedCallCount.Load() > 0
+			if isPaced {
+				waitStartedAt = time.Now()
+			}
+			isDue := time.Since(waitStartedAt) >= maxFlushDelay || (!isPaced && 4*group.countEndedJobs() >= 3*initialJobCount)
+			if isDue || group.isPromoted || slices.ContainsFunc(group.urgentJobs, hasEnded) {
 				group.deliverEndedJobs()
 				group.memory.shrinkTo(group.getMemorySize())
 			}
@@ -238,14 +244,13 @@ func (group *jobGroup) readSegments(ctx context.Context, notifyStarted func()) e
 	return nil
 }
 
-func (group *jobGroup) hasMostlyEnded() bool {
-	endedCount := 0
+func (group *jobGroup) countEndedJobs() (endedCount int) {
 	for _, job := range group.jobs {
 		if job.phase == phaseEnded {
 			endedCount++
 		}
 	}
-	return 4*endedCount >= 3*len(group.jobs)
+	return endedCount
 }
 
 // abandonRevokedJobs ends the jobs that have lost their lease.

@@ -20,11 +20,21 @@ const (
 	rateLifetime = 5 * time.Second
 )
 
-// loadLimiter spaces the calls that are not urgent at the worker's share of the fleet's background rate. Writes go before
-// reads, because they finish work. It is safe for concurrent use.
+// callStage orders the calls in a loadLimiter.
+type callStage uint8
+
+const (
+	// stageFinishing goes first. It has the writes, and the reads that follow the first ones of their jobs.
+	stageFinishing callStage = iota
+	stageStarting
+	callStageCount
+)
+
+// loadLimiter spaces the calls that are not urgent at the worker's share of the fleet's background rate. It is
+// safe for concurrent use.
 type loadLimiter struct {
-	// turns has an element while a call of that direction is the first in its queue. The others wait to send one.
-	turns [nodeload.DirectionCount]chan struct{}
+	// turns has an element while a call of that stage is the first in its queue. The others wait to send one.
+	turns [callStageCount]chan struct{}
 
 	mutex sync.Mutex
 	// rate is 0 if there is no limit.
@@ -33,7 +43,7 @@ type loadLimiter struct {
 	credit   time.Duration
 	creditAt time.Time
 	// waitingCosts has the calls in waitForTurn.
-	waitingCosts [nodeload.DirectionCount]time.Duration
+	waitingCosts [callStageCount]time.Duration
 	// backgroundCost and urgentCost have been admitted since reportedAt.
 	backgroundCost, urgentCost time.Duration
 	reportedAt                 time.Time
@@ -41,26 +51,26 @@ type loadLimiter struct {
 
 func newLoadLimiter() *loadLimiter {
 	limiter := &loadLimiter{reportedAt: time.Now()}
-	for direction := range limiter.turns {
-		limiter.turns[direction] = make(chan struct{}, 1)
+	for stage := range limiter.turns {
+		limiter.turns[stage] = make(chan struct{}, 1)
 	}
 	return limiter
 }
 
 // admitCall returns nil when the rate admits a call of cost, or when promoted is closed.
 func (limiter *loadLimiter) admitCall(
-	ctx context.Context, direction nodeload.Direction, cost time.Duration, promoted <-chan struct{},
+	ctx context.Context, stage callStage, cost time.Duration, promoted <-chan struct{},
 ) error {
 	select {
 	case <-promoted:
 	default:
-		if limiter.admitOrEnqueue(direction, cost) {
+		if limiter.admitOrEnqueue(stage, cost) {
 			return nil
 		}
-		if isAdmitted := limiter.waitForTurn(ctx, direction, cost, promoted); isAdmitted {
+		if isAdmitted := limiter.waitForTurn(ctx, stage, cost, promoted); isAdmitted {
 			return nil
 		}
-		limiter.withdrawCall(direction, cost)
+		limiter.withdrawCall(stage, cost)
 		if ctx.Err() != nil {
 			return ctx.Err()
 		}
@@ -71,30 +81,30 @@ func (limiter *loadLimiter) admitCall(
 	return nil
 }
 
-func (limiter *loadLimiter) admitOrEnqueue(direction nodeload.Direction, cost time.Duration) (isAdmitted bool) {
+func (limiter *loadLimiter) admitOrEnqueue(stage callStage, cost time.Duration) (isAdmitted bool) {
 	limiter.mutex.Lock()
 	defer limiter.mutex.Unlock()
-	if limiter.waitingCosts[direction] == 0 && limiter.getDelay(direction) == 0 {
+	if limiter.waitingCosts[stage] == 0 && limiter.getDelay(stage) == 0 {
 		limiter.chargeCall(cost)
 		return true
 	}
-	limiter.waitingCosts[direction] += cost
+	limiter.waitingCosts[stage] += cost
 	return false
 }
 
 func (limiter *loadLimiter) waitForTurn(
-	ctx context.Context, direction nodeload.Direction, cost time.Duration, promoted <-chan struct{},
+	ctx context.Context, stage callStage, cost time.Duration, promoted <-chan struct{},
 ) (isAdmitted bool) {
 	select {
-	case limiter.turns[direction] <- struct{}{}:
-		defer func() { <-limiter.turns[direction] }()
+	case limiter.turns[stage] <- struct{}{}:
+		defer func() { <-limiter.turns[stage] }()
 	case <-promoted:
 		return false
 	case <-ctx.Done():
 		return false
 	}
 	for {
-		delay := limiter.admitFirstCall(direction, cost)
+		delay := limiter.admitFirstCall(stage, cost)
 		if delay == 0 {
 			return true
 		}
@@ -109,25 +119,25 @@ func (limiter *loadLimiter) waitForTurn(
 }
 
 // admitFirstCall returns 0 if it has admitted the call, and otherwise the time until the next attempt.
-func (limiter *loadLimiter) admitFirstCall(direction nodeload.Direction, cost time.Duration) time.Duration {
+func (limiter *loadLimiter) admitFirstCall(stage callStage, cost time.Duration) time.Duration {
 	limiter.mutex.Lock()
 	defer limiter.mutex.Unlock()
-	delay := limiter.getDelay(direction)
+	delay := limiter.getDelay(stage)
 	if delay == 0 {
-		limiter.waitingCosts[direction] -= cost
+		limiter.waitingCosts[stage] -= cost
 		limiter.chargeCall(cost)
 	}
 	return delay
 }
 
-func (limiter *loadLimiter) withdrawCall(direction nodeload.Direction, cost time.Duration) {
+func (limiter *loadLimiter) withdrawCall(stage callStage, cost time.Duration) {
 	limiter.mutex.Lock()
 	defer limiter.mutex.Unlock()
-	limiter.waitingCosts[direction] -= cost
+	limiter.waitingCosts[stage] -= cost
 }
 
 // getDelay returns 0 if a call may start now. The mutex is held.
-func (limiter *loadLimiter) getDelay(direction nodeload.Direction) time.Duration {
+func (limiter *loadLimiter) getDelay(stage callStage) time.Duration {
 	if limiter.rate == 0 {
 		limiter.credit = 0
 		return 0
@@ -137,8 +147,8 @@ func (limiter *loadLimiter) getDelay(direction nodeload.Direction) time.Duration
 	limiter.credit = min(limiter.credit+earned, limiter.rate.GetCost(loadBurstSpan))
 	limiter.creditAt = now
 	missing := -limiter.credit
-	if direction == nodeload.Read {
-		missing += limiter.waitingCosts[nodeload.Write]
+	if stage == stageStarting {
+		missing += limiter.waitingCosts[stageFinishing]
 	}
 	if missing <= 0 {
 		return 0
@@ -152,17 +162,17 @@ func (limiter *loadLimiter) chargeCall(cost time.Duration) {
 	limiter.backgroundCost += cost
 }
 
-// getQueueDelay returns the time in which the rate admits the waiting calls of direction, those that precede them, and
+// getQueueDelay returns the time in which the rate admits the waiting calls of stage, those that precede them, and
 // furtherCost.
-func (limiter *loadLimiter) getQueueDelay(direction nodeload.Direction, furtherCost time.Duration) time.Duration {
+func (limiter *loadLimiter) getQueueDelay(stage callStage, furtherCost time.Duration) time.Duration {
 	limiter.mutex.Lock()
 	defer limiter.mutex.Unlock()
 	if limiter.rate == 0 {
 		return 0
 	}
-	cost := limiter.waitingCosts[nodeload.Write] + furtherCost
-	if direction == nodeload.Read {
-		cost += limiter.waitingCosts[nodeload.Read]
+	cost := limiter.waitingCosts[stageFinishing] + furtherCost
+	if stage == stageStarting {
+		cost += limiter.waitingCosts[stageStarting]
 	}
 	return time.Duration(float64(cost) / float64(limiter.rate))
 }

@@ -137,8 +137,9 @@ func (delivery *delivery) assessTask(task *segmentTask) {
 	hasLostHealth := assessment.Counts.Health < task.health
 	task.health = assessment.Counts.Health
 	task.isUrgent = task.isUrgent || (task.isRepair && assessment.Priority == ranking.PriorityUrgent)
-	if task.isUrgent && !task.commitDueAt.IsZero() {
-		delivery.scheduleCommit(task, partialCommitDelay) // The background rate no longer postpones it.
+	committedHealth := task.health - len(task.receipts.replacements)/workwire.ReplacementSize
+	if hasLostHealth && committedHealth < assessor.UrgentThreshold && !task.commitDueAt.IsZero() {
+		delivery.scheduleCommit(task, 0) // The background rate may have postponed it.
 	}
 	if purpose := ranking.GetRepairPurpose(assessment.Priority); task.isRepair && purpose > task.purpose {
 		task.purpose = purpose

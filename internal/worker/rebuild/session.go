@@ -3,6 +3,7 @@ package rebuild
 import (
 	"context"
 	"sync/atomic"
+	"time"
 
 	"github.com/nimbara/nimbara/internal/model/bandwidth"
 	"github.com/nimbara/nimbara/internal/model/nodeload"
@@ -10,22 +11,34 @@ import (
 	"github.com/nimbara/nimbara/internal/rpc/transfer"
 )
 
+// startingSpan covers the submission of a group's first reads. Later ones replace those, or have waited for their links.
+const startingSpan = 500 * time.Millisecond
+
 // pacedSession is a transfer session within repair.bandwidth_limit and, until it is urgent, the background rate.
 type pacedSession struct {
 	*transfer.Session
 	// promoted is closed when isUrgent is set.
 	isUrgent atomic.Bool
 	promoted chan struct{}
+	// pacedCallCount counts the calls that wait for the background rate.
+	pacedCallCount atomic.Int64
 }
 
 // newSession returns a session for calls of one direction. It calls notifyTransfer, concurrently, before it sends each.
 func (worker *Worker) newSession(direction nodeload.Direction, urgentHealth int, notifyTransfer func()) *pacedSession {
 	session := &pacedSession{promoted: make(chan struct{})}
+	createdAt := time.Now()
 	session.Session = worker.Transfers.NewSession(transfer.SessionConfig{
 		Priority:    piecerpc.Background,
 		MaxCallSize: int(bandwidth.GetLeaseSize(worker.getBandwidthLimit())),
 		Pace: func(ctx context.Context, pieceCount int, byteCount int64) error {
-			return worker.load.admitCall(ctx, direction, nodeload.GetCallCost(direction, pieceCount, byteCount), session.promoted)
+			stage := stageFinishing
+			if direction == nodeload.Read && time.Since(createdAt) < startingSpan {
+				stage = stageStarting
+			}
+			session.pacedCallCount.Add(1)
+			defer session.pacedCallCount.Add(-1)
+			return worker.load.admitCall(ctx, stage, nodeload.GetCallCost(direction, pieceCount, byteCount), session.promoted)
 		},
 		Admit: func(ctx context.Context, byteCount int64) error {
 			err := worker.pacer.WaitForLease(ctx, byteCount, session.isUrgent.Load)

@@ -11,7 +11,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/nimbara/nimbara/internal/base/poll"
-	"github.com/nimbara/nimbara/internal/model/nodeload"
 	"github.com/nimbara/nimbara/proto/repairpb"
 )
 
@@ -133,7 +132,7 @@ func (worker *Worker) sampleBottleneck() repairpb.Bottleneck {
 		return repairpb.Bottleneck_BOTTLENECK_NONE
 	case worker.pacer.GetBacklog(false) > 0:
 		return repairpb.Bottleneck_BOTTLENECK_CAP
-	case worker.load.getQueueDelay(nodeload.Read, 0) > 0:
+	case worker.load.getQueueDelay(stageStarting, 0) > 0:
 		return repairpb.Bottleneck_BOTTLENECK_CUSTOMERS
 	case worker.cores.waiterCount.Load() > 0:
 		return repairpb.Bottleneck_BOTTLENECK_CPU

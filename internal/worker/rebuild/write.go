@@ -120,7 +120,7 @@ func (delivery *delivery) startWrites() {
 func (delivery *delivery) findAdmittedTarget(speed targetSpeed) *targetQueue {
 	target := delivery.queue.findReadyTarget(speed, delivery.threshold)
 	if target == nil || target.pieces.getHead().task.isUrgent ||
-		delivery.worker.load.getQueueDelay(nodeload.Write, delivery.queue.startedCost) < maxPacedWriteDelay {
+		delivery.worker.load.getQueueDelay(stageFinishing, delivery.queue.startedCost) < maxPacedWriteDelay {
 		return target
 	}
 	delivery.queue.pacedAt = delivery.now

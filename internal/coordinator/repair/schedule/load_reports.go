@@ -62,3 +62,9 @@ func (service *Service) ReportRepairLoad(
 	backgroundRateGauge.Set(float64(term.rate.GetRate()))
 	return response, nil
 }
+
+func (term *term) hasCustomers() bool {
+	term.rateMutex.Lock()
+	defer term.rateMutex.Unlock()
+	return term.rate.hasCustomers(time.Now())
+}

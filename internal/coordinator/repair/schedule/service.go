@@ -4,6 +4,7 @@
 package schedule
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math"
@@ -53,10 +54,11 @@ type term struct {
 	rateMutex sync.Mutex
 	rate      *RateController
 
-	mutex      sync.Mutex
-	planner    *Planner
-	background backgroundPacer
-	emergency  emergencyTracker
+	mutex        sync.Mutex
+	planner      *Planner
+	background   backgroundPacer
+	smallBatches smallBatchPacer
+	emergency    emergencyTracker
 	// reported is closed and replaced by each ReportQueue.
 	reported chan struct{}
 }
@@ -172,7 +174,8 @@ func (service *Service) PlanBatch(
 		view, viewChanged := service.fleet.GetView()
 		bounds := getRequestBounds(request, view.Settings)
 		var assignments []Assignment
-		var backgroundDelay time.Duration
+		var backgroundDelay, smallBatchDelay time.Duration
+		hasCustomers := term.hasCustomers()
 		term.mutex.Lock()
 		response.IsEmergency = term.emergency.updateEmergency(view.Settings, time.Now())
 		switch {
@@ -181,6 +184,9 @@ func (service *Service) PlanBatch(
 			assignments = term.planner.PlanTakeover(limit, ranking.WorkerID(request.WorkerId), takeoverAge, time.Now())
 		default:
 			bounds = term.emergency.restrictBounds(bounds, time.Now())
+			if hasCustomers {
+				bounds, smallBatchDelay = term.smallBatches.restrictBounds(term.planner, limit, bounds, time.Now())
+			}
 			assignments, backgroundDelay = term.background.planBatch(term.planner, limit, bounds, time.Now())
 			term.emergency.recordBatch(assignments, view.Settings, time.Now())
 		}
@@ -196,12 +202,12 @@ func (service *Service) PlanBatch(
 		if len(assignments) > 0 {
 			return response, nil
 		}
-		var backgroundDue <-chan time.Time
-		if backgroundDelay > 0 {
-			backgroundDue = time.After(backgroundDelay)
+		var due <-chan time.Time
+		if delay := cmp.Or(smallBatchDelay, backgroundDelay); delay > 0 {
+			due = time.After(delay)
 		}
 		select {
-		case <-backgroundDue:
+		case <-due:
 		case <-reported:
 		case <-viewChanged:
 		case <-timeout:
