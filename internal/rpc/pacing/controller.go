@@ -16,14 +16,18 @@ const (
 	// minCongestionDuration is the time for which a queue must last to lower the rate. It is the shortest over which
 	// the delivered rate is measured.
 	minCongestionDuration = 30 * time.Millisecond
+	// The pacer's pauses hold a queue of less than minCongestionDelay above the target at no cost in throughput, so it
+	// lowers the rate only after maxStandingDuration.
+	minCongestionDelay  = 10 * time.Millisecond
+	maxStandingDuration = time.Second
 	// drainFactor leaves the new rate below the delivered one, so that the queue empties and shows the base delay.
-	drainFactor = 0.92
+	drainFactor = 0.96
 
 	// Until the first congestion, a round trip multiplies the rate by a factor between these bounds.
 	minStartupGain = 1.25
 	maxStartupGain = 6
 	// Afterwards, the first adds initialGrowth, and each further one growthFactor times as much, up to 100%.
-	initialGrowth = 0.015
+	initialGrowth = 0.01
 	growthFactor  = 1.3
 )
 
@@ -90,7 +94,7 @@ func (controller *rateController) addSample(measured sample, now time.Time) (exc
 	case previousExcess <= 0:
 		controller.congestionStart = measured
 	case measured.sentAt.After(controller.changedAt) || controller.decreaseCount == 0:
-		isDecreased = controller.decreaseRate(measured, now)
+		isDecreased = controller.decreaseRate(measured, min(previousExcess, controller.excessDelay), now)
 	}
 	return min(previousExcess, controller.excessDelay), isDecreased
 }
@@ -113,10 +117,14 @@ func (controller *rateController) increaseRate(measured sample, now time.Time) {
 }
 
 // decreaseRate reports whether the congestion has lasted long enough for that.
-func (controller *rateController) decreaseRate(measured sample, now time.Time) bool {
+func (controller *rateController) decreaseRate(measured sample, excessDelay time.Duration, now time.Time) bool {
 	start := &controller.congestionStart
 	duration := measured.getDepartureTime().Sub(start.getDepartureTime())
-	if duration < minCongestionDuration+controller.getJitterMargin() {
+	minDuration := maxStandingDuration
+	if excessDelay >= minCongestionDelay {
+		minDuration = minCongestionDuration + controller.getJitterMargin()
+	}
+	if duration < minDuration {
 		return false
 	}
 	deliveredRate := float64(measured.totalSize-start.totalSize) / duration.Seconds()

@@ -101,7 +101,7 @@ func (pacer *Pacer) addSample(acknowledged sample, now time.Time) {
 	}
 	if isDecreased {
 		// A queue that never empties would become part of the base delay.
-		excessDelay = acknowledged.queueDelay
+		excessDelay = acknowledged.queueDelay - acknowledged.getLinkTime()/2
 		pacer.needsProbe = true
 	}
 	if excessDelay > 0 {

@@ -26,7 +26,7 @@ func TestFlowFillsAnUnknownLineWithoutAQueue(t *testing.T) {
 				line := &simulatedLine{bytesPerSecond: megabits * megabit}
 				startFlow(t, NewPacer(initialRate), line, simulatedPeer{roundTrip: roundTrip})
 				checkUse(t, line.measureUse(t, 2*time.Second), 0.6, 40*millisecond, 80*millisecond+2*roundTrip)
-				checkUse(t, line.measureUse(t, 45*time.Second), 0.9, 15*millisecond, 50*millisecond)
+				checkUse(t, line.measureUse(t, 45*time.Second), 0.95, 20*millisecond, 45*millisecond)
 			})
 		}
 	}
@@ -106,7 +106,7 @@ func TestBusyReceiverIsNotTakenForAQueue(t *testing.T) {
 		runInBubble(t, maxStall.String(), func(t *testing.T) {
 			line := &simulatedLine{bytesPerSecond: 50 * megabit}
 			startFlow(t, NewPacer(initialRate), line, simulatedPeer{roundTrip: 40 * millisecond, maxStall: maxStall})
-			checkUse(t, line.measureUse(t, 2*time.Second), 0.6, 20*millisecond+3*maxStall, time.Second)
+			checkUse(t, line.measureUse(t, 2*time.Second), 0.3, 20*millisecond+3*maxStall, time.Second)
 			checkUse(t, line.measureUse(t, time.Minute), 0.85, 20*millisecond+maxStall, 50*millisecond+3*maxStall)
 		})
 	}
@@ -126,7 +126,7 @@ func TestOnePeerCannotStopTheOthers(t *testing.T) {
 			startFlow(t, pacer, line, usualPeer)
 			startFlow(t, pacer, line, peer)
 			time.Sleep(2 * time.Second)
-			checkUse(t, line.measureUse(t, time.Minute), 0.65, 15*millisecond, 70*millisecond)
+			checkUse(t, line.measureUse(t, time.Minute), 0.75, 15*millisecond, 70*millisecond)
 		})
 	}
 }

@@ -16,7 +16,7 @@ type tolerance struct {
 var (
 	// customerTolerance is about a third of the round trip of a home connection.
 	customerTolerance = tolerance{
-		quantumDuration: 10 * time.Millisecond, targetDelay: 6 * time.Millisecond, ackTimeout: 100 * time.Millisecond,
+		quantumDuration: 8 * time.Millisecond, targetDelay: 2 * time.Millisecond, ackTimeout: 100 * time.Millisecond,
 	}
 	// auditTolerance applies to a link without customers. It needs few writes and acknowledgments, and is far below
 	// the timeout of a challenge.
