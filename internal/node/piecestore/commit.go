@@ -40,6 +40,7 @@ type commitRequest struct {
 // commit deadline and takes it out of the trash. With another root it fails with
 // ErrConflict.
 func (store *Store) Put(pieces []Piece) []error {
+	store.hasRequests.Store(true)
 	storage := recordSlices.Get(len(pieces))
 	defer storage.Release()
 	records := storage.Items

@@ -13,40 +13,64 @@ const (
 	// which uploads stop accepts 15 bytes.
 	garbageDivisor     = 4
 	fullGarbageDivisor = 16
-	// compactionBatchBytes bounds the memory of a compaction, and the delay that it
-	// adds to a put.
-	compactionBatchBytes = 1 << 20
+	// A batch of copies costs a hard disk 50 ms of seeks and flushes, and a request may wait for its whole write. That
+	// takes 250 ms for idleBatchBytes, so after a client's request the next batch has busyBatchBytes.
+	idleBatchBytes = 32 << 20
+	busyBatchBytes = 4 << 20
+	// maxBatchLength bounds the time for which a batch of small records holds the index.
+	maxBatchLength = 4096
 )
 
 // Compact replaces the logs that hold much garbage by copies of their live and
 // trashed records, and writes the missing derived files and the inventory. A log that cannot
 // be compacted is kept and does not stop the others. A filter waits for one log at most.
-func (store *Store) Compact(ctx context.Context) error {
+func (store *Store) Compact(ctx context.Context) error { return store.compactWithPacer(ctx, nil) }
+
+func (store *Store) compactWithPacer(ctx context.Context, pacer *maintenancePacer) error {
 	if store.recoveryFault != nil {
 		return store.recoveryFault
 	}
 	store.compactionMutex.Lock()
 	defer store.compactionMutex.Unlock()
-	compactionError := store.compactLogs(ctx)
+	compactionError := store.compactLogs(ctx, pacer)
 
 	// A crash before these writes restarts the retention of the moved trash.
 	store.maintenanceMutex.Lock()
 	trashError := store.writeStaleTrashFiles()
 	store.maintenanceMutex.Unlock()
 
-	unindexedLogs := store.listLogs(func(log *logFile) bool {
+	indexError := store.maintainLogs(ctx, pacer, "index", store.listUnindexedLogs(), store.writeIndexFile)
+	return errors.Join(compactionError, trashError, indexError,
+		store.removeObsoleteFiles(), store.writeReserveFile(), store.updateCheckpoint(ctx, pacer))
+}
+
+func (store *Store) listUnindexedLogs() []*logFile {
+	return store.listLogs(func(log *logFile) bool {
 		return log != store.activeLog && log.indexFileSize == 0 && !log.isRetained
 	})
-	indexError := store.maintainLogs(ctx, "index", unindexedLogs, store.writeIndexFile)
-	return errors.Join(compactionError, trashError, indexError, store.removeObsoleteFiles(), store.writeReserveFile())
+}
+
+// indexNewLogs writes the index files of the logs from firstNumber on. A paced pass can last for hours, and a restart
+// would have to scan every log that it has filled. The caller holds maintenanceMutex.
+func (store *Store) indexNewLogs(firstNumber logNumber) {
+	for _, log := range store.listUnindexedLogs() {
+		if log.number >= firstNumber {
+			_ = store.writeIndexFile(log) // The end of the pass repeats it, and reports the error.
+		}
+	}
 }
 
 // compactLogs makes further passes on a full disk, for as long as each frees space.
-func (store *Store) compactLogs(ctx context.Context) error {
+func (store *Store) compactLogs(ctx context.Context, pacer *maintenancePacer) error {
 	for {
 		diskBytes := store.GetUsage().DiskBytes
-		err := store.maintainLogs(ctx, "compact", store.listCompactionCandidates(), func(log *logFile) error {
-			return classifyWriteError(store.compactLog(ctx, log))
+		firstNewNumber := store.getActiveLogNumber()
+		err := store.maintainLogs(ctx, pacer, "compact", store.listCompactionCandidates(), func(log *logFile) error {
+			err := store.compactLog(ctx, pacer, log)
+			if err == nil && pacer != nil {
+				store.indexNewLogs(firstNewNumber)
+			}
+			return classifyWriteError(err)
 		})
 		if !errors.Is(err, ErrFull) {
 			return err
@@ -56,6 +80,16 @@ func (store *Store) compactLogs(ctx context.Context) error {
 			return errors.Join(err, releaseError)
 		}
 	}
+}
+
+// getActiveLogNumber returns 0 for a store without logs.
+func (store *Store) getActiveLogNumber() logNumber {
+	store.mutex.RLock()
+	defer store.mutex.RUnlock()
+	if store.activeLog == nil {
+		return 0
+	}
+	return store.activeLog.number
 }
 
 // SetReservedBytes sets the Usage.FreeBytes below which the node receives no upload.
@@ -100,11 +134,11 @@ type damagedRecord struct {
 	cause error
 }
 
-func (store *Store) compactLog(ctx context.Context, log *logFile) error {
+func (store *Store) compactLog(ctx context.Context, pacer *maintenancePacer, log *logFile) error {
 	if err := store.sealLog(log); err != nil {
 		return err
 	}
-	damaged, err := store.copyLogRecords(ctx, log)
+	damaged, err := store.copyLogRecords(ctx, pacer, log)
 	if err != nil {
 		return err
 	}
@@ -115,22 +149,28 @@ func (store *Store) compactLog(ctx context.Context, log *logFile) error {
 	return store.removeLog(log)
 }
 
-// copyLogRecords copies the readable records of log, and returns the others. It starts at
-// the end, so that on a full disk a truncation of log makes room for the next batch. If
-// not even the last record fits, it frees the garbage between the records.
-func (store *Store) copyLogRecords(ctx context.Context, log *logFile) ([]damagedRecord, error) {
-	maxBatchBytes := min(compactionBatchBytes, store.logSizeLimit)
-	batchBytes := maxBatchBytes
+// copyLogRecords copies the readable records of log, and returns the others. Each batch is read in ascending order
+// and synced once. The batches start at the end, so that on a full disk a truncation of log makes room for the next.
+// If not even the last record fits, it frees the garbage between the records. The caller holds maintenanceMutex,
+// which a pause releases.
+func (store *Store) copyLogRecords(ctx context.Context, pacer *maintenancePacer, log *logFile) ([]damagedRecord, error) {
+	batchBytes := store.logSizeLimit
 	remaining := store.listLogEntries(log)
 	var damaged []damagedRecord
 	hasHoles := false
 	for len(remaining) > 0 && ctx.Err() == nil {
-		batch := selectLastEntries(remaining, batchBytes)
+		byteLimit := min(batchBytes, store.selectBatchBytes())
+		batch := selectLastEntries(remaining, byteLimit)
 		damagedInBatch, err := store.copyRecords(log, batch)
 		if err == nil {
 			damaged = append(damaged, damagedInBatch...)
 			remaining = remaining[:len(remaining)-len(batch)]
-			batchBytes = min(2*batchBytes, maxBatchBytes)
+			batchBytes = min(2*batchBytes, store.logSizeLimit)
+			if pacer != nil {
+				store.maintenanceMutex.Unlock()
+				pacer.pauseAfterStep(ctx)
+				store.maintenanceMutex.Lock()
+			}
 			continue
 		}
 		if !errors.Is(err, ErrFull) {
@@ -147,7 +187,7 @@ func (store *Store) copyLogRecords(ctx context.Context, log *logFile) ([]damaged
 				return nil, err
 			}
 		case len(batch) > 1:
-			batchBytes /= 2
+			batchBytes = byteLimit / 2
 		case !hasHoles:
 			if punchError := store.punchHoles(ctx, log, required); punchError != nil {
 				return nil, errors.Join(err, punchError)
@@ -160,11 +200,18 @@ func (store *Store) copyLogRecords(ctx context.Context, log *logFile) ([]damaged
 	return damaged, ctx.Err()
 }
 
+func (store *Store) selectBatchBytes() int64 {
+	if hasRequests := store.hasRequests.Swap(false); hasRequests {
+		return busyBatchBytes
+	}
+	return idleBatchBytes
+}
+
 // selectLastEntries returns the longest suffix of entries within byteLimit, or the last entry.
 func selectLastEntries(entries []entry, byteLimit int64) []entry {
 	start := len(entries) - 1
 	size := entries[start].getRecordSize()
-	for start > 0 && size+entries[start-1].getRecordSize() <= byteLimit {
+	for start > max(len(entries)-maxBatchLength, 0) && size+entries[start-1].getRecordSize() <= byteLimit {
 		start--
 		size += entries[start].getRecordSize()
 	}
@@ -175,7 +222,12 @@ func selectLastEntries(entries []entry, byteLimit int64) []entry {
 func (store *Store) copyRecords(log *logFile, batch []entry) ([]damagedRecord, error) {
 	var copies []pendingRecord
 	var damaged []damagedRecord
-	for _, stored := range batch {
+	for _, listed := range batch {
+		// A filter may have run since the batch was listed.
+		stored, _, found := store.findPiece(listed.getID())
+		if !found || stored.location != listed.location {
+			continue
+		}
 		record, err := store.readForCopy(&stored, log)
 		if isDamage(err) {
 			damaged = append(damaged, damagedRecord{entry: stored, cause: err})

@@ -157,7 +157,7 @@ func TestDiscardOfDamagedRecordKeepsLaterPut(t *testing.T) {
 	flipRecordByte(store, piece.ID, 30)
 	log := store.activeLog
 	testcheck.RequireNoError(t, store.sealLog(log))
-	damaged, err := store.copyLogRecords(t.Context(), log)
+	damaged, err := store.copyLogRecords(t.Context(), nil, log)
 	if err != nil || len(damaged) != 1 {
 		t.Fatalf("copy found %d damaged records and error %v, expected 1", len(damaged), err)
 	}
@@ -198,6 +198,7 @@ func TestOpenOverlapsSeeksAndReportsProgress(t *testing.T) {
 		const logCount = 20 * defaultPrefetchCount
 		const seekTime = time.Second
 		root := newDirectoryOfLogs(t, newPieces(logCount, 10))
+		delete(root.files, checkpointFileName)
 		reportCount := 0
 		startedAt := time.Now()
 		_, err := openDirectory(root, Options{
@@ -234,7 +235,7 @@ func TestEntryBeyondASecondTruncationIsDamagedAndNotMoved(t *testing.T) {
 	if _, err := store.openRecord(&entries[2], log, true); !errors.Is(err, ErrCorrupt) {
 		t.Fatalf("read of a current entry beyond the truncation returned %v, expected %v", err, ErrCorrupt)
 	}
-	testcheck.RequireNoError(t, store.compactLog(t.Context(), log))
+	testcheck.RequireNoError(t, store.compactLog(t.Context(), nil, log))
 	requireStored(t, store, kept...)
 }
 

@@ -50,22 +50,38 @@ func (store *Store) replaceFile(name string, content []byte, recordedSize *int64
 func (store *Store) readDerivedFile(
 	name string, size int64, magic string, fileHeaderSize, rowSize int,
 ) ([]byte, error) {
-	end := int(size) - checksumSize
-	if end < fileHeaderSize || (end-fileHeaderSize)%rowSize != 0 {
-		return nil, fmt.Errorf("read %s: %w: size is %d bytes", name, ErrCorrupt, size)
+	encoded, err := store.readWholeFile(name, size)
+	if err != nil {
+		return nil, err
+	}
+	return parseDerivedFile(name, encoded, magic, fileHeaderSize, rowSize)
+}
+
+func (store *Store) readWholeFile(name string, size int64) ([]byte, error) {
+	if size <= 0 {
+		return nil, nil
 	}
 	handle, err := store.directory.OpenFile(name, false)
 	if err != nil {
 		return nil, err
 	}
 	defer handle.Close()
-	content := make([]byte, size)
-	if _, err := handle.ReadAt(content, 0); err != nil {
+	encoded := make([]byte, size)
+	if _, err := handle.ReadAt(encoded, 0); err != nil {
 		return nil, fmt.Errorf("read %s: %w", name, err)
 	}
-	if string(content[:len(magic)]) != magic ||
-		binary.LittleEndian.Uint32(content[end:]) != computeFileChecksum(name, content[:end]) {
+	return encoded, nil
+}
+
+// parseDerivedFile returns the prefix of encoded that precedes the checksum.
+func parseDerivedFile(name string, encoded []byte, magic string, fileHeaderSize, rowSize int) ([]byte, error) {
+	end := len(encoded) - checksumSize
+	if end < fileHeaderSize || (end-fileHeaderSize)%rowSize != 0 {
+		return nil, fmt.Errorf("read %s: %w: size is %d bytes", name, ErrCorrupt, len(encoded))
+	}
+	if string(encoded[:len(magic)]) != magic ||
+		binary.LittleEndian.Uint32(encoded[end:]) != computeFileChecksum(name, encoded[:end]) {
 		return nil, fmt.Errorf("read %s: %w", name, ErrCorrupt)
 	}
-	return content[:end], nil
+	return encoded[:end], nil
 }

@@ -2,11 +2,12 @@
 //
 // The logs are the only source of truth. Records are ordered by log number and
 // offset, and the last record of a piece supersedes the earlier ones. An index in
-// memory maps each piece to its record. Two kinds of files are derived, and either
+// memory maps each piece to its record. Three kinds of files are derived, and each
 // may be lost or damaged without losing a piece:
 //
 //   - An index file lists the pieces of one sealed log, so that Open need not
 //     read that log.
+//   - The checkpoint has copies of the index files, so that Open need not seek to each.
 //   - A trash file lists the trashed and the purged records of one shard. Without
 //     it those pieces are live until a later filter trashes them again.
 //

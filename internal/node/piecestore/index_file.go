@@ -49,13 +49,23 @@ func (store *Store) writeIndexFile(log *logFile) error {
 	store.mutex.Lock()
 	defer store.mutex.Unlock()
 	log.unindexedPieces = nil
+	log.isInCheckpoint = false
 	return nil
 }
 
 // readIndexFile returns the validated content of the index file of log.
 func (store *Store) readIndexFile(log *logFile, fileSize int64) ([]byte, error) {
+	encoded, err := store.readWholeFile(log.getFileName(indexSuffix), fileSize)
+	if err != nil {
+		return nil, err
+	}
+	return parseIndexFile(log, encoded)
+}
+
+// parseIndexFile returns the prefix of encoded that precedes the checksum.
+func parseIndexFile(log *logFile, encoded []byte) ([]byte, error) {
 	name := log.getFileName(indexSuffix)
-	content, err := store.readDerivedFile(name, fileSize, indexMagic, indexHeaderSize, indexRowSize)
+	content, err := parseDerivedFile(name, encoded, indexMagic, indexHeaderSize, indexRowSize)
 	if err != nil {
 		return nil, err
 	}
@@ -98,7 +108,11 @@ func (store *Store) listLogEntries(log *logFile) []entry {
 	pieces, err := store.listLogPieces(log)
 	if err != nil {
 		store.logger.Warn("searching all pieces instead of a damaged index file", "error", err)
-		return store.listEntries(isInLog)
+		entries := store.listEntries(isInLog)
+		if isDamage(err) {
+			store.discardIndexFile(log, entries)
+		}
+		return entries
 	}
 	var entries []entry
 	for batch := range slices.Chunk(pieces, visitBatchLength) {
@@ -112,6 +126,18 @@ func (store *Store) listLogEntries(log *logFile) []entry {
 	}
 	slices.SortFunc(entries, compareLocations)
 	return slices.Compact(entries) // A piece may have been put twice into one log.
+}
+
+// discardIndexFile makes maintenance replace the damaged index file of log, which has entries. Open does not find
+// the damage of a file that has a copy in the checkpoint.
+func (store *Store) discardIndexFile(log *logFile, entries []entry) {
+	store.mutex.Lock()
+	defer store.mutex.Unlock()
+	for index := range entries {
+		log.unindexedPieces = append(log.unindexedPieces, entries[index].getID())
+	}
+	store.resizeFile(&log.indexFileSize, 0)
+	store.requestMaintenance()
 }
 
 // listLogPieces returns a superset of the pieces whose current record is in log.

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -46,6 +47,8 @@ type logFile struct {
 	liveBytes     int64 // The records that the index names.
 	indexFileSize int64 // 0 if the log has no valid index file.
 	idFileSize    int64
+	// isInCheckpoint is set if the checkpoint has a copy of the current index file.
+	isInCheckpoint bool
 	// unindexedPieces includes every piece of the log while indexFileSize is 0.
 	unindexedPieces []ids.PieceID
 
@@ -66,6 +69,9 @@ func (log *logFile) isTruncatedAt(offset uint32) bool {
 
 // parseLogName returns the log whose file with suffix has name, or nil.
 func parseLogName(name, suffix string) *logFile {
+	if !strings.HasSuffix(name, suffix) {
+		return nil
+	}
 	log := new(logFile)
 	if _, err := fmt.Sscanf(name, "%10d-%8x", &log.number, &log.salt); err != nil || log.getFileName(suffix) != name {
 		return nil

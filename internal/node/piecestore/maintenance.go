@@ -25,8 +25,8 @@ func signalChannel(channel chan<- struct{}) {
 
 func (store *Store) requestMaintenance() { signalChannel(store.maintenanceNeeded) }
 
-// RunMaintenance calls Compact whenever it may have work, and tests a disk that has
-// failed a write, until ctx ends.
+// RunMaintenance does the work of Compact in a fifth of the disk's time whenever there may be any, and
+// tests a disk that has failed a write, until ctx ends.
 func (store *Store) RunMaintenance(ctx context.Context) {
 	var probes sync.WaitGroup
 	defer probes.Wait()
@@ -41,7 +41,7 @@ func (store *Store) RunMaintenance(ctx context.Context) {
 		case <-ticker.C:
 			store.files.closeUnusedFiles()
 		}
-		if err := store.Compact(ctx); err != nil && ctx.Err() == nil {
+		if err := store.compactWithPacer(ctx, newMaintenancePacer()); err != nil && ctx.Err() == nil {
 			store.logger.Warn("compaction failed", "error", err)
 			// A failure may itself request maintenance, which must not retry at once.
 			select {
@@ -55,7 +55,7 @@ func (store *Store) RunMaintenance(ctx context.Context) {
 // maintainLogs calls maintain for each log, with maintenanceMutex held. It returns one of
 // the errors, which is ErrFull if any is.
 func (store *Store) maintainLogs(
-	ctx context.Context, action string, logs []*logFile, maintain func(*logFile) error,
+	ctx context.Context, pacer *maintenancePacer, action string, logs []*logFile, maintain func(*logFile) error,
 ) error {
 	reportProgress := limitProgressReports(func(completedCount int) {
 		store.logger.Info("maintaining the piece store",
@@ -70,6 +70,7 @@ func (store *Store) maintainLogs(
 		store.maintenanceMutex.Lock()
 		err := maintain(log)
 		store.maintenanceMutex.Unlock()
+		pacer.pauseAfterStep(ctx)
 		if err != nil && !errors.Is(selectedError, ErrFull) {
 			selectedError = fmt.Errorf("%s log %s: %w", action, log.getFileName(logSuffix), err)
 		}

@@ -50,7 +50,10 @@ func (store *Store) findPiece(id ids.PieceID) (stored entry, log *logFile, found
 }
 
 // OpenPiece returns a reader of a live or trashed piece. The caller must close it.
-func (store *Store) OpenPiece(id ids.PieceID) (*Reader, error) { return store.openPiece(id, true) }
+func (store *Store) OpenPiece(id ids.PieceID) (*Reader, error) {
+	store.hasRequests.Store(true)
+	return store.openPiece(id, true)
+}
 
 // TryOpenPiece is like OpenPiece, but neither it nor the reader waits for the disk.
 // It returns ErrWouldBlock unless the record is small and in the page cache.
@@ -203,7 +206,7 @@ func (reader *Reader) Close() {
 // ReadPiece returns a whole piece. It returns ErrCorrupt unless every byte of the
 // record matches its checksum.
 func (store *Store) ReadPiece(id ids.PieceID) (Piece, error) {
-	reader, err := store.OpenPiece(id)
+	reader, err := store.openPiece(id, true)
 	if err != nil {
 		return Piece{}, err
 	}

@@ -1,6 +1,7 @@
 package piecestore
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
@@ -79,8 +80,11 @@ func (store *Store) recoverLogs(logs []*logFile, fileSizes map[string]int64, opt
 			options.ReportProgress(completedCount, len(logs))
 		}
 	})
+	store.resizeFile(&store.checkpoint.fileSize, max(fileSizes[checkpointFileName], 0))
+	checkpoint := store.openCheckpoint(store.checkpoint.fileSize)
+	defer checkpoint.close()
 	for batch := range slices.Chunk(logs, cmp.Or(options.prefetchCount, defaultPrefetchCount)) {
-		indexReaders := store.prefetchIndexFiles(batch, fileSizes)
+		indexReaders := store.prefetchIndexFiles(batch, fileSizes, checkpoint)
 		for _, log := range batch {
 			reportProgress(len(store.logs))
 			name := log.getFileName(logSuffix)
@@ -90,17 +94,29 @@ func (store *Store) recoverLogs(logs []*logFile, fileSizes map[string]int64, opt
 			}
 		}
 	}
+	// A checkpoint that is ahead of the logs is cut off by the next append.
+	store.checkpoint.validSize = checkpoint.validSize
+	store.checkpoint.lastLog = checkpoint.lastLog
 	return nil
 }
 
 // prefetchIndexFiles returns a reader for each of logs that has an index file.
-func (store *Store) prefetchIndexFiles(logs []*logFile, fileSizes map[string]int64) map[*logFile]indexReader {
+func (store *Store) prefetchIndexFiles(
+	logs []*logFile, fileSizes map[string]int64, checkpoint *checkpointReader,
+) map[*logFile]indexReader {
 	indexReaders := map[*logFile]indexReader{}
 	var prefetches sync.WaitGroup
 	for _, log := range logs {
 		size, found := fileSizes[log.getFileName(indexSuffix)]
 		if !found {
 			continue
+		}
+		if copied := checkpoint.findCopy(log, size); copied != nil {
+			if content, err := parseIndexFile(log, bytes.Clone(copied)); err == nil {
+				log.isInCheckpoint = true
+				indexReaders[log] = func() ([]byte, error) { return content, nil }
+				continue
+			}
 		}
 		readIndex := sync.OnceValues(func() ([]byte, error) { return store.readIndexFile(log, size) })
 		indexReaders[log] = readIndex
@@ -189,7 +205,7 @@ func isTemporaryFile(name string) bool {
 	}
 	_, isTrashFile := parseTrashFileName(target)
 	return isTrashFile || parseLogName(target, indexSuffix) != nil || target == ManifestFileName ||
-		target == inventoryFileName || target == reserveFileName || name == probeFileName
+		target == inventoryFileName || target == reserveFileName || target == checkpointFileName || name == probeFileName
 }
 
 // resumeActiveLog continues the last log if it ends with a record or with preallocated

@@ -64,6 +64,8 @@ type Options struct {
 
 	// prefetchCount replaces defaultPrefetchCount. 1 makes the order of reads repeatable.
 	prefetchCount int
+	// maxUncopiedCount replaces defaultMaxUncopiedCount.
+	maxUncopiedCount int
 }
 
 // shardState holds the pieces of one metadata shard.
@@ -110,6 +112,7 @@ type Store struct {
 	obsoleteFiles map[string]int64
 	// reserveSize is the size of the reserve file, guarded by compactionMutex.
 	reserveSize int64
+	checkpoint  checkpointState
 	// manifestMutex serializes the writes of the manifest, so none saves an older inventory.
 	manifestMutex sync.Mutex
 	// savedInventory is the content of the inventory file, guarded by manifestMutex.
@@ -127,6 +130,8 @@ type Store struct {
 	commitToken chan struct{}
 	writer      logWriter
 	putCount    atomic.Int64
+	// hasRequests is set by each put and each read of a client, and cleared by compaction.
+	hasRequests atomic.Bool
 
 	// mutex guards the remaining fields. It is never held during I/O.
 	mutex     sync.RWMutex
@@ -197,6 +202,7 @@ func openDirectory(root directory, options Options) (*Store, error) {
 		shards:            map[ids.ShardID]*shardState{},
 		logs:              map[logNumber]*logFile{},
 		obsoleteFiles:     map[string]int64{},
+		checkpoint:        checkpointState{maxUncopiedCount: cmp.Or(options.maxUncopiedCount, defaultMaxUncopiedCount)},
 		damagedPieces:     map[ids.PieceID]struct{}{},
 	}
 	err := store.recoverState(options)

@@ -109,11 +109,11 @@ func (store *Store) discardDamagedRecords(log *logFile, damaged []damagedRecord)
 	return err
 }
 
-// discardRecord removes the piece of record, unless a put has rewritten it meanwhile.
+// discardRecord removes the piece of record, unless it has been rewritten or purged meanwhile.
 func (store *Store) discardRecord(record damagedRecord) {
 	store.mutex.Lock()
 	stored := store.findEntry(record.getID())
-	isCurrent := stored.location == record.location
+	isCurrent := stored != nil && stored.location == record.location
 	if isCurrent {
 		store.removeEntry(stored)
 	}

@@ -1,7 +1,9 @@
 package storagenode
 
 import (
+	"cmp"
 	"context"
+	"slices"
 	"sync"
 	"time"
 
@@ -9,68 +11,143 @@ import (
 )
 
 const (
-	// Background requests wait for the foreground requests in progress for at most
-	// maxYieldDuration, and then start without waiting for backgroundQuantum. They
-	// can therefore start during at least half of the time.
-	maxYieldDuration  = 5 * time.Millisecond
-	backgroundQuantum = 5 * time.Millisecond
+	// A disk serves requests in its own order, so a foreground request may wait for all background ones in progress.
+	// Within foregroundTimeout of the last foreground request, those are limited to maxQueueDuration of work, or one.
+	maxQueueDuration   = 5 * time.Millisecond
+	foregroundTimeout  = 5 * time.Second
+	maxBackgroundCount = 32
+	// While foreground requests are in progress, background work waits yieldFactor times its own duration, and so keeps
+	// a quarter of the time. maxYieldDuration bounds the wait after a stall.
+	yieldFactor      = 3
+	maxYieldDuration = 500 * time.Millisecond
+	// minYieldDuration is not worth a timer. It lets several cached reads share one wait.
+	minYieldDuration   = 3 * time.Millisecond
+	serviceTimeDivisor = 8
 )
 
-// priorityGate delays background requests while foreground requests are in progress.
+// priorityGate keeps the queue of background requests in the node, where foreground requests pass it, instead of in
+// the disk (journal/disk-priority.md). The zero value is ready for use. It is safe for concurrent use.
 type priorityGate struct {
-	mutex           sync.Mutex
-	foregroundCount int
-	// foregroundIdle is non-nil while a background request waits, and is closed when
-	// foregroundCount reaches 0.
-	foregroundIdle chan struct{}
-	// yieldEnd is the end of the current wait, and the start of the quantum after it.
+	mutex                            sync.Mutex
+	foregroundCount, backgroundCount int
+	lastForegroundAt                 time.Time
+	// serviceTime is the mean time between the ends of background requests while any is in progress. serviceStartedAt
+	// is the start of the current interval.
+	serviceTime      time.Duration
+	serviceStartedAt time.Time
+	// yieldEnd is when background work has had no more than its share.
 	yieldEnd time.Time
+	// waiters are closed in order, once they count in backgroundCount.
+	waiters []chan struct{}
+	timer   *time.Timer
 }
 
-// enterRequest returns when a request may start. The caller must call leaveRequest.
+// enterRequest returns when a request may start or ctx has ended. The caller must call leaveRequest.
 func (gate *priorityGate) enterRequest(ctx context.Context, priority piecerpc.Priority) {
-	if priority == piecerpc.Foreground {
-		gate.mutex.Lock()
-		gate.foregroundCount++
-		gate.mutex.Unlock()
+	admitted := gate.addRequest(priority)
+	if admitted == nil {
 		return
 	}
-	if delay, foregroundIdle := gate.getBackgroundDelay(); delay > 0 {
-		timer := time.NewTimer(delay)
-		defer timer.Stop()
-		select {
-		case <-timer.C:
-		case <-foregroundIdle:
-		case <-ctx.Done():
+	select {
+	case <-admitted:
+	case <-ctx.Done():
+		gate.mutex.Lock()
+		defer gate.mutex.Unlock()
+		if index := slices.Index(gate.waiters, admitted); index >= 0 {
+			gate.admitWaiter(index, time.Now())
 		}
 	}
 }
 
-func (gate *priorityGate) getBackgroundDelay() (time.Duration, <-chan struct{}) {
+// addRequest returns nil for a request that need not wait.
+func (gate *priorityGate) addRequest(priority piecerpc.Priority) chan struct{} {
 	gate.mutex.Lock()
 	defer gate.mutex.Unlock()
-	if gate.foregroundCount == 0 {
-		return 0, nil
-	}
 	now := time.Now()
-	if now.Sub(gate.yieldEnd) >= backgroundQuantum {
-		gate.yieldEnd = now.Add(maxYieldDuration)
+	if priority == piecerpc.Foreground {
+		gate.foregroundCount++
+		gate.lastForegroundAt = now
+		return nil
 	}
-	if gate.foregroundIdle == nil {
-		gate.foregroundIdle = make(chan struct{})
+	if len(gate.waiters) == 0 && gate.hasRoom(now) && gate.getYieldDuration(now) == 0 {
+		gate.startBackground(now)
+		return nil
 	}
-	return gate.yieldEnd.Sub(now), gate.foregroundIdle
+	admitted := make(chan struct{})
+	gate.waiters = append(gate.waiters, admitted)
+	gate.admitWaiters(now)
+	return admitted
 }
 
 func (gate *priorityGate) leaveRequest(priority piecerpc.Priority) {
-	if priority != piecerpc.Foreground {
-		return
-	}
 	gate.mutex.Lock()
 	defer gate.mutex.Unlock()
-	gate.foregroundCount--
-	if gate.foregroundCount == 0 && gate.foregroundIdle != nil {
-		close(gate.foregroundIdle)
-		gate.foregroundIdle = nil
+	now := time.Now()
+	if priority == piecerpc.Foreground {
+		gate.foregroundCount--
+	} else {
+		gate.endBackground(now)
 	}
+	gate.admitWaiters(now)
+}
+
+func (gate *priorityGate) startBackground(now time.Time) {
+	if gate.backgroundCount == 0 {
+		gate.serviceStartedAt = now
+	}
+	gate.backgroundCount++
+}
+
+func (gate *priorityGate) endBackground(now time.Time) {
+	duration := now.Sub(gate.serviceStartedAt)
+	gate.backgroundCount--
+	gate.serviceStartedAt = now
+	gate.serviceTime = cmp.Or(gate.serviceTime, min(duration, maxYieldDuration))
+	gate.serviceTime += (min(duration, maxYieldDuration) - gate.serviceTime) / serviceTimeDivisor
+	remaining := time.Duration(0)
+	if gate.foregroundCount > 0 {
+		remaining = max(gate.yieldEnd.Sub(now), 0) + yieldFactor*duration
+	}
+	gate.yieldEnd = now.Add(min(remaining, maxYieldDuration))
+}
+
+func (gate *priorityGate) hasRoom(now time.Time) bool {
+	isShared := gate.foregroundCount > 0 || now.Sub(gate.lastForegroundAt) < foregroundTimeout
+	queueDuration := time.Duration(gate.backgroundCount+1) * gate.serviceTime
+	isQueueShort := gate.serviceTime > 0 && queueDuration <= maxQueueDuration
+	return gate.backgroundCount == 0 || (gate.backgroundCount < maxBackgroundCount && (!isShared || isQueueShort))
+}
+
+func (gate *priorityGate) getYieldDuration(now time.Time) time.Duration {
+	if remaining := gate.yieldEnd.Sub(now); gate.foregroundCount > 0 && remaining >= minYieldDuration {
+		return remaining
+	}
+	return 0
+}
+
+func (gate *priorityGate) admitWaiters(now time.Time) {
+	for len(gate.waiters) > 0 && gate.hasRoom(now) {
+		switch delay := gate.getYieldDuration(now); {
+		case delay == 0:
+			gate.admitWaiter(0, now)
+			continue
+		case gate.timer == nil:
+			gate.timer = time.AfterFunc(delay, gate.handleTimer)
+		default:
+			gate.timer.Reset(delay)
+		}
+		return
+	}
+}
+
+func (gate *priorityGate) admitWaiter(index int, now time.Time) {
+	close(gate.waiters[index])
+	gate.waiters = slices.Delete(gate.waiters, index, index+1)
+	gate.startBackground(now)
+}
+
+func (gate *priorityGate) handleTimer() {
+	gate.mutex.Lock()
+	defer gate.mutex.Unlock()
+	gate.admitWaiters(time.Now())
 }
