@@ -47,6 +47,7 @@ func TestGateway(t *testing.T) {
 				"AttributesAreStored":                   testAttributesAreStored,
 				"ConditionsAreEnforced":                 testConditionsAreEnforced,
 				"ListingsPageThroughAllKeys":            testListingsPageThroughAllKeys,
+				"LongestKeysCanBeListedAndCopied":       testLongestKeysCanBeListedAndCopied,
 				"BucketListingPages":                    testBucketListingPages,
 				"CopiesPreserveBytes":                   testCopiesPreserveBytes,
 				"MultipartUploadsCombineChecksums":      testMultipartUploadsCombineChecksums,

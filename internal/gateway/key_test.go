@@ -3,6 +3,9 @@ package gateway_test
 import (
 	"errors"
 	"net/http"
+	"net/url"
+	"slices"
+	"strings"
 	"testing"
 
 	"github.com/aws/aws-sdk-go-v2/service/s3"
@@ -40,6 +43,34 @@ func testDotIsAValidKey(t *testing.T, f *fixture) {
 		f.checkContent(t, *upload.Key, s3.GetObjectInput{}, content)
 		f.checkStatus(t, f.newRequest(t, http.MethodDelete, "/"+key, nil), http.StatusNoContent)
 		f.checkGetError(t, key, s3.GetObjectInput{}, "NoSuchKey")
+	}
+}
+
+// Each byte of these keys takes three in a URL or a header.
+func testLongestKeysCanBeListedAndCopied(t *testing.T, f *fixture) {
+	prefix := strings.Repeat("é", 511)
+	keys := []string{prefix + "à", prefix + "é", prefix + "ü"}
+	f.put(t, keys[0], []byte("content"))
+	for _, key := range keys[1:] {
+		_, err := f.s3.CopyObject(t.Context(), &s3.CopyObjectInput{
+			Bucket: f.bucket, Key: &key, CopySource: new(*f.bucket + "/" + url.PathEscape(keys[0])),
+			Metadata: map[string]string{"note": strings.Repeat("a", 2000)}, MetadataDirective: types.MetadataDirectiveReplace,
+		})
+		testcheck.RequireNoError(t, err)
+	}
+	pages := s3.NewListObjectsV2Paginator(f.s3, &s3.ListObjectsV2Input{
+		Bucket: f.bucket, Prefix: &prefix, StartAfter: &keys[0], Delimiter: &keys[0], MaxKeys: new(int32(1)),
+	})
+	var listed []string
+	for pages.HasMorePages() {
+		page, err := pages.NextPage(t.Context())
+		testcheck.RequireNoError(t, err)
+		for _, object := range page.Contents {
+			listed = append(listed, *object.Key)
+		}
+	}
+	if !slices.Equal(listed, keys[1:]) {
+		t.Errorf("listed %d keys, expected the 2 copies", len(listed))
 	}
 }
 

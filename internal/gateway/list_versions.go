@@ -69,17 +69,16 @@ func newVersionEntry(object client.Object, encoding keyEncoding, ownerID string)
 
 func handleListObjectVersions(_ controller, ctx fiber.Ctx) (*controllers.Response, error) {
 	request := getRequest(ctx.RequestCtx())
-	getParameter := func(name string) string { return string(request.http.QueryArgs().Peek(name)) }
-	maxKeys, limitError := utils.ParseMaxLimiter(getParameter("max-keys"), utils.LimiterTypeVersionsMaxKeys)
+	maxKeys, limitError := utils.ParseMaxLimiter(request.getParameter("max-keys"), utils.LimiterTypeVersionsMaxKeys)
 	encoding, encodingError := request.getKeyEncoding()
 	if err := cmp.Or(limitError, encodingError); err != nil {
 		return &controllers.Response{}, err
 	}
 	options := client.ListOptions{
-		Prefix: getParameter("prefix"), Delimiter: getParameter("delimiter"), StartAfter: getParameter("key-marker"),
+		Prefix: request.getParameter("prefix"), Delimiter: request.getParameter("delimiter"), StartAfter: request.getParameter("key-marker"),
 		Limit: int(maxKeys),
 	}
-	versionIDMarker := getParameter("version-id-marker")
+	versionIDMarker := request.getParameter("version-id-marker")
 	page, err := request.listVersions(options, versionIDMarker)
 	listing := versionListing{
 		Name: request.target.bucket, MaxKeys: maxKeys, EncodingType: encoding.name, IsTruncated: page.IsTruncated,

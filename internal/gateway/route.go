@@ -68,7 +68,7 @@ func findRoute(request *fasthttp.Request, requested resource) (selected route, f
 		switch {
 		case candidate.selector != "" && !query.Has(candidate.selector):
 		case candidate.operation == metrics.ActionListObjects && string(query.Peek("list-type")) == "2":
-			return route{"", metrics.ActionListObjectsV2, controller.ListObjectsV2}, true
+			return route{"", metrics.ActionListObjectsV2, handleListObjectsV2}, true
 		case candidate.operation == metrics.ActionPutObject && hasHeader(&request.Header, copySourceHeader):
 			return route{"", metrics.ActionCopyObject, controller.CopyObject}, true
 		case candidate.operation == metrics.ActionUploadPart && hasHeader(&request.Header, copySourceHeader):

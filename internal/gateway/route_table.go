@@ -25,7 +25,7 @@ var routes = map[resource][]route{
 		{"website", metrics.ActionGetBucketWebsite, newAbsenceHandler(s3err.ErrNoSuchWebsiteConfiguration)},
 		{"uploads", metrics.ActionListMultipartUploads, controller.ListMultipartUploads},
 		{"versions", metrics.ActionListObjectVersions, handleListObjectVersions},
-		{"", metrics.ActionListObjects, controller.ListObjects},
+		{"", metrics.ActionListObjects, handleListObjects},
 	},
 	{http.MethodHead, false}: {{"", metrics.ActionHeadBucket, controller.HeadBucket}},
 	{http.MethodPut, false}: {

@@ -21,7 +21,8 @@ const (
 	// idleTimeout is above the keep-alive time of the AWS SDKs, so clients close first.
 	idleTimeout     = 2 * time.Minute
 	shutdownTimeout = 10 * time.Second
-	maxHeaderSize   = 8 << 10
+	// maxHeaderSize includes the request line. A listing can have three percent-encoded keys and a token, 11 KiB.
+	maxHeaderSize = 16 << 10
 	// writeBufferSize lets the headers and a small object share one write.
 	writeBufferSize = 32 << 10
 	// Up to maxExcessConnections connections beyond the limit stay open for excessTimeout,
