@@ -1,7 +1,10 @@
 package gateway
 
 import (
+	"slices"
 	"time"
+
+	"github.com/versity/versitygw/metrics"
 
 	"github.com/nimbara/nimbara/internal/base/fairshare"
 	"github.com/nimbara/nimbara/internal/rpc/admission"
@@ -20,6 +23,12 @@ func newGate(permitCount int) *overload.Gate {
 	return overload.NewGate(overload.Limits{PermitCount: permitCount, Timeout: admissionTimeout})
 }
 
+// bucketListings merge the pages of all shards.
+var bucketListings = []string{
+	metrics.ActionListObjects, metrics.ActionListObjectsV2, metrics.ActionListObjectVersions,
+	metrics.ActionListMultipartUploads,
+}
+
 // admitAccount runs after authentication and before an operation. It charges the request
 // to its account's share of the connections and the permits.
 func (request *request) admitAccount() (err error) {
@@ -35,7 +44,11 @@ func (request *request) admitAccount() (err error) {
 		return errSlowDown
 	}
 	request.addCleanup(connection.Release)
-	if request.releasePermit, err = request.filter.gate.AcquirePermit(admissionContext, true); err != nil {
+	gate := request.filter.gate
+	if slices.Contains(bucketListings, request.route.operation) {
+		gate = request.filter.responseMemory.listings
+	}
+	if request.releasePermit, err = gate.AcquirePermit(admissionContext, true); err != nil {
 		overloadCounter.Inc()
 		return errSlowDown
 	}

@@ -8,6 +8,7 @@ import (
 	"github.com/gofiber/fiber/v3"
 
 	"github.com/nimbara/nimbara/internal/base/fairshare"
+	"github.com/nimbara/nimbara/internal/rpc/overload"
 )
 
 const (
@@ -22,14 +23,18 @@ const (
 // reader keeps its part for as long as it likes, so each resource is divided between accounts.
 type responseMemory struct {
 	// documents and copyBuffers count bytes.
-	documents, copyBuffers, listingSlots *fairshare.Semaphore
+	documents, copyBuffers *fairshare.Semaphore
+	// listings admits the bucketListings, instead of the gate of all other requests.
+	listings *overload.Gate
 }
 
 func newResponseMemory(runtimeLimit int64) responseMemory {
 	return responseMemory{
 		documents:    fairshare.NewSemaphore(runtimeLimit / 16),
 		copyBuffers:  fairshare.NewSemaphore(runtimeLimit / 32),
-		listingSlots: fairshare.NewSemaphore(runtimeLimit / memoryPerListing),
+		listings: overload.NewGate(overload.Limits{
+			PermitCount: int(runtimeLimit / memoryPerListing), Timeout: admissionTimeout, KeepsPermits: true,
+		}),
 	}
 }
 

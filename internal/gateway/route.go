@@ -3,7 +3,6 @@ package gateway
 import (
 	"errors"
 	"net/http"
-	"slices"
 
 	"github.com/gofiber/fiber/v3"
 	"github.com/valyala/fasthttp"
@@ -137,20 +136,7 @@ func newDispatcher(credentials *credentialCache, domain string) fiber.Handler {
 	return controllers.ProcessHandlers(execute, "", &controllers.Services{})
 }
 
-// bucketListings merge the pages of all shards.
-var bucketListings = []string{
-	metrics.ActionListObjects, metrics.ActionListObjectsV2, metrics.ActionListObjectVersions,
-	metrics.ActionListMultipartUploads,
-}
-
 func (request *request) runOperation(frontEnd controller, ctx fiber.Ctx) (*controllers.Response, error) {
-	if slices.Contains(bucketListings, request.route.operation) {
-		slot, err := request.filter.responseMemory.listingSlots.Acquire(request.ctx, 1)
-		if err != nil {
-			return &controllers.Response{}, err
-		}
-		defer slot.Release()
-	}
 	request.hideCopySource()
 	response, err := request.route.handle(frontEnd, ctx)
 	if err == nil && response.Data != nil {

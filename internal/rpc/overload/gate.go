@@ -33,6 +33,8 @@ type Limits struct {
 	PermitCount int
 	// Timeout is the longest wait of a refusable request. It should exceed a failover.
 	Timeout time.Duration
+	// KeepsPermits disables permitLease, for permits that stand for memory.
+	KeepsPermits bool
 }
 
 // Request describes what a Gate admits.
@@ -78,6 +80,9 @@ func (gate *Gate) AdmitRequest(ctx context.Context, request Request) (release fu
 		if grant, err = gate.waitForPermits(ctx, request); err != nil {
 			return nil, err
 		}
+	}
+	if gate.limits.KeepsPermits {
+		return grant.Release, nil
 	}
 	lease := time.AfterFunc(permitLease, grant.Release)
 	return func() {
