@@ -216,7 +216,6 @@ func BenchmarkListingIndex(b *testing.B) {
 			})
 		}
 		store = openShardedStore(b, vfs.Default, directory, shardCount, index)
-		b.Logf("%s: %d bytes a key on disk", name, store.GetUsedBytes()/keyCount)
 		listPage := func(query ListQuery) {
 			query.Bucket = testBucket
 			store.readShards(ids.ListShards(ledCount), func(merged kv.Reader) {
