@@ -22,8 +22,6 @@ const (
 	// These numbers of requests in progress saturate a few cores, and none is refused.
 	headConcurrency    = 64
 	listingConcurrency = 8
-	// capacityConcurrency listings saturate the coordinators through all gateways.
-	capacityConcurrency = 256
 )
 
 // Options configures Run.
@@ -35,6 +33,8 @@ type Options struct {
 	// CoordinatorCores are reserved for the coordinators in the overload, so that they saturate first.
 	CoordinatorCores   int
 	RepairSegmentCount int
+	// CapacityConcurrency listings in progress saturate the coordinators, and none is refused.
+	CapacityConcurrency int
 	// Duration is the length of each phase.
 	Duration time.Duration
 }
@@ -77,6 +77,7 @@ func NewCommand() *cobra.Command {
 	flags.Float64Var(&options.OverloadFactor, "overload", 2.5, "offered listings over the measured capacity")
 	flags.IntVar(&options.CoordinatorCores, "coordinator-cores", 2, "cores that the coordinators share in the overload")
 	flags.IntVar(&options.RepairSegmentCount, "repair-segments", 10_000, "segments to repair alone, and again in the overload")
+	flags.IntVar(&options.CapacityConcurrency, "clients", 256, "listings in progress that measure the capacity")
 	flags.DurationVar(&options.Duration, "duration", 10*time.Second, "length of each phase")
 	return command
 }
@@ -84,10 +85,11 @@ func NewCommand() *cobra.Command {
 // Run executes the benchmark. A wrong answer is an error, as is a failed request outside the overload.
 func Run(ctx context.Context, options Options) (result Result, err error) {
 	if min(options.LargePrefixCount, options.GatewayCount) < 2 || options.LargePrefixCount > maxLargePrefixCount ||
-		min(options.CoordinatorCores, options.RepairSegmentCount) < 1 || !(options.OverloadFactor > 0) || options.Duration <= 0 {
+		min(options.CoordinatorCores, options.RepairSegmentCount, options.CapacityConcurrency) < 1 ||
+		!(options.OverloadFactor > 0) || options.Duration <= 0 {
 		return result, fmt.Errorf(
 			"expected 2 to %d --prefixes, at least 2 --gateways, and a positive "+
-				"--coordinator-cores, --repair-segments, --overload and --duration",
+				"--coordinator-cores, --repair-segments, --clients, --overload and --duration",
 			maxLargePrefixCount,
 		)
 	}

@@ -65,7 +65,7 @@ func measureOverload(ctx context.Context, bed *testbed.Testbed, listed bucket, o
 	if err := isolateCoordinators(ctx, bed, options.CoordinatorCores); err != nil {
 		return OverloadResult{}, err
 	}
-	capacity, err := saturateCluster(ctx, bed, capacityConcurrency, options.Duration, listed.listSmallPrefix)
+	capacity, err := saturateCluster(ctx, bed, options.CapacityConcurrency, options.Duration, listed.listSmallPrefix)
 	if err != nil {
 		return OverloadResult{}, err
 	}
