@@ -30,8 +30,8 @@ type responseMemory struct {
 
 func newResponseMemory(runtimeLimit int64) responseMemory {
 	return responseMemory{
-		documents:    fairshare.NewSemaphore(runtimeLimit / 16),
-		copyBuffers:  fairshare.NewSemaphore(runtimeLimit / 32),
+		documents:   fairshare.NewSemaphore(runtimeLimit / 16),
+		copyBuffers: fairshare.NewSemaphore(runtimeLimit / 32),
 		listings: overload.NewGate(overload.Limits{
 			PermitCount: int(runtimeLimit / memoryPerListing), Timeout: admissionTimeout, KeepsPermits: true,
 		}),
