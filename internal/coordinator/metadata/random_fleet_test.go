@@ -201,6 +201,11 @@ func (cluster *randomFleet) checkUpload() {
 		// Only full nodes can leave too little room under the caps.
 		hasFullNodes := len(targets) < len(healthy)
 		unowned := slices.DeleteFunc(targets, func(node *fleet.Node) bool { return node.Owner != fleet.NoOwner })
+		// An outage raises no cap, so the remaining nodes may be too concentrated.
+		if len(cluster.listNodes(fleet.Facts.IsOnlyOffline)) > 0 &&
+			cluster.selector.FindReachableHealth(placement.ForUpload) < ids.MinimumCommitPieces {
+			return
+		}
 		if isSufficient(unowned, goals.HealthCaps.Region) || (!hasFullNodes && isSufficient(healthy, len(healthy))) {
 			cluster.t.Fatalf("SelectForUpload returned %v, expected an upload", err)
 		}
@@ -346,12 +351,11 @@ func (cluster *randomFleet) countSurvivors(slots *record.Slots) (survivorCount i
 }
 
 // checkDominantRegion requires that no job takes a region beyond the 45 pieces of an upload, unless the segment needs
-// vetted pieces, cannot survive that region anyway, or has no room elsewhere.
+// the pieces for another failure, cannot survive that region anyway, or has no room elsewhere.
 func (cluster *randomFleet) checkDominantRegion(before, after *record.Slots) {
 	goals := cluster.selector.GetGoals()
 	holders := cluster.listHolders(after, fleet.Facts.IsHealthy)
-	if !goals.Failures.HasAny(placement.RegionFailure) || goals.Caps.Region < ids.TotalPieces ||
-		countVettedNodes(holders) <= placement.GuaranteedPieceCount {
+	if !goals.Failures.HasAny(placement.RegionFailure) || goals.Caps.Region < ids.TotalPieces {
 		return
 	}
 	layout := goals.NewLayout()
@@ -364,6 +368,9 @@ func (cluster *randomFleet) checkDominantRegion(before, after *record.Slots) {
 		if !slices.Contains(previousHolders, node) {
 			addedCounts[node.Region]++
 		}
+	}
+	if layout.GetSurvival().CountSurvivors(goals.Failures&^placement.RegionFailure) <= ids.MinimumCommitPieces {
+		return
 	}
 	for region, addedCount := range addedCounts {
 		hasRoom := func(node *fleet.Node) bool {

@@ -80,7 +80,9 @@ func (assessor *Assessor) countAliases(aliases, lostAliases []ids.NodeAlias) Cou
 // AssessHolders counts the slots of a segment and returns the work that it needs. It omits the moves that depend on the
 // generations of the slots. See placement.Scope.RepairedHolders.
 func (assessor *Assessor) AssessHolders(holders *record.Holders, flags record.Flags) Assessment {
-	assessment, _ := assessor.assessSegment(holders, flags, func() (slots record.Slots) { return slots })
+	assessment, _ := assessor.assessSegment(&segmentInput{
+		holders: holders, flags: flags, readSlots: func() (slots record.Slots) { return slots },
+	})
 	return assessment
 }
 
@@ -93,20 +95,24 @@ func (assessor *Assessor) AssessRecord(stored record.View) Assessment {
 
 // AssessRecordWithHolders is AssessRecord for a caller that has read the holders of stored.
 func (assessor *Assessor) AssessRecordWithHolders(stored record.View, holders *record.Holders) Assessment {
-	assessment, _ := assessor.assessSegment(holders, stored.GetFlags(), func() record.Slots { return decodeSlots(stored) })
+	assessment, _ := assessor.assessSegment(&segmentInput{
+		holders: holders, flags: stored.GetFlags(), readSlots: func() record.Slots { return decodeSlots(stored) },
+	})
 	return assessment
 }
 
 // AssessSlots is AssessRecord for decoded slots.
 func (assessor *Assessor) AssessSlots(slots *record.Slots, flags record.Flags) Assessment {
-	assessment, _ := assessor.assessSlots(slots, flags)
+	assessment, _ := assessor.assessSlots(slots, flags, false)
 	return assessment
 }
 
-func (assessor *Assessor) assessSlots(slots *record.Slots, flags record.Flags) (_ Assessment, sources []ids.NodeAlias) {
+func (assessor *Assessor) assessSlots(
+	slots *record.Slots, flags record.Flags, needsSources bool,
+) (_ Assessment, sources []ids.NodeAlias) {
 	var holders record.Holders
 	slots.ReadHolders(&holders)
-	return assessor.assessSegment(&holders, flags, func() record.Slots { return *slots })
+	return assessor.assessSegment(&segmentInput{&holders, flags, func() record.Slots { return *slots }, needsSources})
 }
 
 // CountSlots classifies the slots of a decoded record.

@@ -52,6 +52,7 @@ func (counter *counter) countAliases(aliases, lostAliases []ids.NodeAlias) Count
 	counts := sum.unpackCounts()
 	counter.sumRegions(&counts, sum.getField(tallyVetted))
 	if counter.hasSharedDomains() && counter.exceedsSharedDomain(aliases) {
+		counts.exceedsSharedDomain = true
 		counter.measureLayout(&counts, aliases)
 	}
 	return counts

@@ -89,6 +89,7 @@ func TestCountsMatchTheLayout(t *testing.T) {
 		assessor := NewAssessor(view)
 		actual := assessor.AssessSlots(slots, 0).Counts
 		expected, survivorCount := countSlotBySlot(view, assessor.GetGoals(), slots)
+		expected.exceedsSharedDomain = actual.exceedsSharedDomain
 		expected.Kept = actual.Kept
 		expected.KeptForRegion = actual.KeptForRegion
 		expected.minSurvivors = min(actual.minSurvivors, survivorCount)
@@ -126,6 +127,9 @@ func TestJobsOfASegmentLoseNoPieceAndEnd(t *testing.T) {
 		view, slots := drawSegment(random)
 		assessor := NewAssessor(view)
 		plan := assessor.PlanSlots(slots, 0)
+		if assessment := assessor.AssessSlots(slots, 0); assessment.Action.IsQueued() != plan.Action.IsQueued() {
+			t.Fatalf("the checker has %+v, expected the need for work of the worker's %+v", assessment, plan)
+		}
 		for jobCount := 0; plan.Action.IsQueued(); jobCount++ {
 			if jobCount == maxJobCount || len(plan.Slots) != plan.WriteCount || plan.WriteCount < plan.MinTargetCount {
 				t.Fatalf("job %d has the plan %+v, expected one of at most %d with its counts", jobCount, plan, maxJobCount)

@@ -42,6 +42,8 @@ type Counts struct {
 	backgroundHealth int
 	// minSurvivors is at most the number of pieces that each of placement.Goals.Failures leaves.
 	minSurvivors int
+	// exceedsSharedDomain is set if the slots within a grace exceed the limit of a subnet or an owner.
+	exceedsSharedDomain bool
 }
 
 // IsUnrecoverable reports whether too few pieces are retrievable to read the segment.

@@ -50,7 +50,7 @@ func decodeSlots(stored record.View) (slots record.Slots) {
 
 // PlanSlots returns the work that a segment needs.
 func (assessor *Assessor) PlanSlots(slots *record.Slots, flags record.Flags) Plan {
-	assessment, sources := assessor.assessSlots(slots, flags)
+	assessment, sources := assessor.assessSlots(slots, flags, true)
 	plan := Plan{Assessment: assessment}
 	switch {
 	case !plan.Action.IsQueued():

@@ -9,24 +9,29 @@ import (
 	"github.com/nimbara/nimbara/internal/model/record"
 )
 
-// readSlotsFunc decodes the slots of a segment, which only the planner needs.
-type readSlotsFunc func() record.Slots
+// segmentInput is what an assessment reads of a segment.
+type segmentInput struct {
+	holders *record.Holders
+	flags   record.Flags
+	// readSlots decodes the slots, which only the planner needs.
+	readSlots func() record.Slots
+	// needsSources is set for a Plan. Otherwise the write count of a segment beyond the caps may be an estimate.
+	needsSources bool
+}
 
 // assessSegment also returns the healthy holders whose pieces the work replaces.
-func (assessor *Assessor) assessSegment(
-	holders *record.Holders, flags record.Flags, readSlots readSlotsFunc,
-) (assessment Assessment, sources []ids.NodeAlias) {
-	aliases := holders.GetAliases()
-	assessment.Counts = assessor.countAliases(aliases, holders.GetLostAliases())
+func (assessor *Assessor) assessSegment(segment *segmentInput) (assessment Assessment, sources []ids.NodeAlias) {
+	aliases := segment.holders.GetAliases()
+	assessment.Counts = assessor.countAliases(aliases, segment.holders.GetLostAliases())
 	counts := &assessment.Counts
 	assessment.Priority = assessor.getPriority(counts)
 	if assessment.Priority != PriorityNone || counts.Movable > 0 {
-		sources = assessor.chooseWork(&assessment, aliases, flags, readSlots)
+		sources = assessor.chooseWork(&assessment, segment)
 		return assessment, sources
 	}
 	if counts.minSurvivors < ids.RequiredPieces && counts.Health >= assessor.getSettledHealth() &&
-		IsRebuildable(*counts, flags) && assessor.maySurviveAgain(counts, aliases, readSlots) {
-		if repair := assessor.estimateRepair(PriorityBackground, counts, aliases, readSlots); repair.RestoresSurvival {
+		IsRebuildable(*counts, segment.flags) && assessor.maySurviveAgain(counts, segment) {
+		if repair := assessor.estimateRepair(PriorityBackground, counts, segment); repair.RestoresSurvival {
 			assessment.Priority = PriorityBackground
 			assessor.setRepair(&assessment, &repair)
 			return assessment, repair.Sources
@@ -49,9 +54,9 @@ func isListed(facts fleet.Facts) bool { return facts.IsHealthy() || isWithinRete
 // maySurviveAgain reports whether a failure is fatal even after the return of the offline holders, and the segment has
 // enough repaired slots to change that. Free slots count only for a failure that an upload must survive, or new segments
 // would be queued at once.
-func (assessor *Assessor) maySurviveAgain(counts *Counts, aliases []ids.NodeAlias, readSlots readSlotsFunc) bool {
+func (assessor *Assessor) maySurviveAgain(counts *Counts, segment *segmentInput) bool {
 	layout := assessor.goals.NewLayout()
-	for _, alias := range aliases {
+	for _, alias := range segment.holders.GetAliases() {
 		if node := assessor.view.Nodes.GetNode(alias); node != nil && isListed(node.Facts) {
 			layout.AddHolder(node)
 		}
@@ -59,7 +64,7 @@ func (assessor *Assessor) maySurviveAgain(counts *Counts, aliases []ids.NodeAlia
 	if layout.ListFatalFailures() == 0 {
 		return false
 	}
-	repairedCount := len(listRepairedHolders(readSlots))
+	repairedCount := len(segment.listRepairedHolders())
 	return slices.ContainsFunc(placement.AllFailures[:], func(failure placement.Failures) bool {
 		survivorCount := layout.GetSurvival().CountSurvivors(failure) + repairedCount
 		if assessor.goals.UploadFailures.HasAny(failure &^ placement.OwnerFailure) {
@@ -69,8 +74,8 @@ func (assessor *Assessor) maySurviveAgain(counts *Counts, aliases []ids.NodeAlia
 	})
 }
 
-func listRepairedHolders(readSlots readSlotsFunc) (aliases []ids.NodeAlias) {
-	for _, slot := range readSlots() {
+func (segment *segmentInput) listRepairedHolders() (aliases []ids.NodeAlias) {
+	for _, slot := range segment.readSlots() {
 		if slot.Generation > 0 && !slot.Lost {
 			aliases = append(aliases, slot.Alias)
 		}
@@ -90,44 +95,65 @@ func (assessor *Assessor) countUnvettedHolders(aliases []ids.NodeAlias) (holderC
 // repairEstimate is what a repair can do with the current targets.
 type repairEstimate struct {
 	placement.Improvement
-	// slotCount is the number of slots to fill if targets exist for all, without those of Sources.
-	slotCount int
+	// slotCount is the number of slots to fill if targets exist for all. moveCount is that of Sources, or its estimate.
+	slotCount, moveCount int
 	// minTargetCount is 0 if the gain does not justify the transfers.
 	minTargetCount int
 }
 
-// estimateRepair runs the planner, unless the segment is within the caps and the fleet has enough targets for any such.
-func (assessor *Assessor) estimateRepair(
-	priority Priority, counts *Counts, aliases []ids.NodeAlias, readSlots readSlotsFunc,
-) (estimate repairEstimate) {
-	purpose := GetRepairPurpose(priority)
+// estimateRepair runs the planner only as far as it must. A scan after a regional loss needs none.
+func (assessor *Assessor) estimateRepair(priority Priority, counts *Counts, segment *segmentInput) repairEstimate {
 	minGain := assessor.getMinHealthGain(priority, counts)
-	estimate.slotCount = assessor.countAdditions(priority, counts)
 	healthySlotCount := counts.Health + counts.Excess
-	estimate.AddCount = min(estimate.slotCount, assessor.reachableHealths[purpose]-healthySlotCount)
+	excessCount := healthySlotCount - counts.goalHealth
+	scope := placement.Scope{
+		Holders: segment.holders.GetAliases(), Purpose: GetRepairPurpose(priority), MayMove: !assessor.KeepsHealthySlots,
+		AddCount: assessor.countAdditions(priority, counts), MaxAddCount: ids.TotalPieces - healthySlotCount,
+		MaxHealth: assessor.MaxRestoredHealth,
+	}
+	maxGain := min(assessor.reachableHealths[scope.Purpose], scope.MaxHealth) - counts.goalHealth
 	missingCount := assessor.getSettledHealth() - counts.goalHealth
-	if counts.goalHealth == healthySlotCount && missingCount > 0 && estimate.AddCount >= minGain {
-		estimate.HealthGain = estimate.AddCount
-		// The planner omits no piece up to the settled health.
-		estimate.minTargetCount = min(minGain, missingCount)
+	if maxGain < minGain || missingCount <= 0 || (excessCount > 0 && segment.needsSources) {
+		return assessor.planRepair(priority, counts, segment, scope)
+	}
+	estimate := repairEstimate{slotCount: scope.AddCount, minTargetCount: min(minGain, missingCount)}
+	estimate.AddCount = min(scope.AddCount, maxGain)
+	if scope.MayMove {
+		estimate.moveCount = min(excessCount, maxGain-estimate.AddCount)
+	}
+	estimate.HealthGain = estimate.AddCount + estimate.moveCount
+	// Each holder takes the place of at most one target of the reachable health, so the additions are certain. Moves are
+	// only likely, but if their worker finds none they have delayed no repair.
+	areMovesLikely := priority == PriorityBackground && scope.AddCount == 0 && estimate.moveCount > 0 &&
+		assessor.reachableHealths[scope.Purpose] == ids.TotalPieces
+	if (estimate.AddCount >= minGain || areMovesLikely) && !counts.exceedsSharedDomain {
 		return estimate
 	}
-	scope := placement.Scope{
-		Holders: aliases, Purpose: purpose, AddCount: estimate.slotCount, MaxAddCount: ids.TotalPieces - healthySlotCount,
-		MayMove: !assessor.KeepsHealthySlots, MaxHealth: assessor.MaxRestoredHealth,
+	probe := scope
+	probe.AddCount = min(scope.AddCount, minGain)
+	probe.MaxHealth = counts.goalHealth + minGain
+	if !segment.needsSources && estimate.HealthGain >= minGain && assessor.selector.PlanImprovement(probe).HealthGain >= minGain {
+		return estimate
 	}
+	return assessor.planRepair(priority, counts, segment, scope)
+}
+
+func (assessor *Assessor) planRepair(
+	priority Priority, counts *Counts, segment *segmentInput, scope placement.Scope,
+) (estimate repairEstimate) {
 	takesAnyPiece := assessor.takesAnyPiece(priority, counts)
 	if !takesAnyPiece {
 		scope.MinHealthGain = 1
 	}
 	if counts.minSurvivors < ids.RequiredPieces {
-		scope.RepairedHolders = listRepairedHolders(readSlots)
+		scope.RepairedHolders = segment.listRepairedHolders()
 	}
 	estimate.Improvement = assessor.selector.PlanImprovement(scope)
-	estimate.slotCount = max(estimate.slotCount, estimate.AddCount)
-	if estimate.AddCount == 0 {
-		estimate.slotCount = 0
-		minGain = 1
+	estimate.moveCount = len(estimate.Sources)
+	minGain := 1
+	if estimate.AddCount > 0 {
+		estimate.slotCount = max(scope.AddCount, estimate.AddCount)
+		minGain = assessor.getMinHealthGain(priority, counts)
 	}
 	if estimate.HealthGain >= minGain || estimate.RestoresSurvival || (takesAnyPiece && estimate.AddCount >= minGain) {
 		estimate.minTargetCount = 1 // A worker draws other targets, and may find fewer.
@@ -157,7 +183,7 @@ func (assessor *Assessor) countAnyTargets(maxCount int, counts *Counts, aliases 
 
 // setRepair queues a repair. Background work that only replaces healthy slots copies their pieces instead.
 func (assessor *Assessor) setRepair(assessment *Assessment, repair *repairEstimate) {
-	writeCount := repair.slotCount + len(repair.Sources)
+	writeCount := repair.slotCount + repair.moveCount
 	isBackground := assessment.Priority == PriorityBackground
 	switch {
 	case isBackground && repair.slotCount == 0:
@@ -170,26 +196,24 @@ func (assessor *Assessor) setRepair(assessment *Assessment, repair *repairEstima
 		assessment.setWork(ActionRepair, assessor.getRank(assessment.Priority, &assessment.Counts), writeCount)
 		assessment.MinTargetCount = repair.minTargetCount
 	}
-	assessment.TargetCount = max(assessment.TargetCount, repair.AddCount+len(repair.Sources))
+	assessment.TargetCount = max(assessment.TargetCount, repair.AddCount+repair.moveCount)
 }
 
 // chooseWork completes an assessment that has a Priority or movable slots, and returns the sources of its work.
-func (assessor *Assessor) chooseWork(
-	assessment *Assessment, aliases []ids.NodeAlias, flags record.Flags, readSlots readSlotsFunc,
-) (sources []ids.NodeAlias) {
+func (assessor *Assessor) chooseWork(assessment *Assessment, segment *segmentInput) (sources []ids.NodeAlias) {
 	counts := &assessment.Counts
 	var repair repairEstimate
 	if assessment.Priority != PriorityNone && !counts.IsUnrecoverable() {
-		repair = assessor.estimateRepair(assessment.Priority, counts, aliases, readSlots)
+		repair = assessor.estimateRepair(assessment.Priority, counts, segment)
 		assessment.healthGain = repair.HealthGain
 	}
 	isRepairUseful := repair.minTargetCount > 0
 	isSalvageable := counts.IsUnrecoverable() && counts.Reachable >= ids.RequiredPieces
 	if counts.Movable > 0 || isSalvageable {
-		assessment.TargetCount = assessor.countAnyTargets(max(counts.Movable, 1), counts, aliases)
+		assessment.TargetCount = assessor.countAnyTargets(max(counts.Movable, 1), counts, segment.holders.GetAliases())
 	}
 	hasTarget := assessment.TargetCount > 0
-	isRebuildable := IsRebuildable(*counts, flags)
+	isRebuildable := IsRebuildable(*counts, segment.flags)
 	if assessment.Priority == PriorityBackground && counts.Movable > 0 && (!isRebuildable || repair.AddCount == 0) {
 		isRepairUseful = false // Unlike background work, the exit may use the repair reserve.
 	}
@@ -207,7 +231,7 @@ func (assessor *Assessor) chooseWork(
 		assessment.setWork(ActionSalvage, RankSalvage, assessor.countAdditions(assessment.Priority, counts))
 	// The next two have record.InconsistentCoding, which a faulty worker can cause too.
 	case isRepairUseful:
-		assessment.setWork(ActionSalvage, RankSalvage, repair.slotCount+len(repair.Sources))
+		assessment.setWork(ActionSalvage, RankSalvage, repair.slotCount+repair.moveCount)
 		return repair.Sources
 	case !counts.IsUnrecoverable() && counts.Movable > counts.Copyable && hasTarget:
 		assessment.setWork(ActionSalvage, RankSalvage, counts.Movable)
