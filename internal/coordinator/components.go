@@ -155,6 +155,7 @@ func registerComponents(registrar grpc.ServiceRegistrar, with dependencies) []fu
 	}
 	prometheus.MustRegister(webhooks.NewCollector())
 	setNodeHooks(&controlServer.NodeHooks, with.machines, auditService, exits)
+	controlServer.NodeHooks.StatusProviders = append(controlServer.NodeHooks.StatusProviders, objectServer.FillNodeStatus)
 	controlServer.NodeHooks.FindMissingPieces = auditshard.Client{Router: peers}.FindMissingPieces
 
 	prometheus.MustRegister(&coordinatormetrics.Collector{

@@ -95,6 +95,14 @@ func TestUploadsThatWouldNotSurviveARegionAreRefused(t *testing.T) {
 	if !errors.Is(err, client.ErrTooFewNodes) {
 		t.Fatalf("Put with free space in only one region returned %v, expected %v", err, client.ErrTooFewNodes)
 	}
+	nodes, err := cluster.ListProcesses(devcluster.RoleNode)
+	testcheck.RequireNoError(t, err)
+	for index, expectedNotice := range map[int]string{0: "uploads_refused: ", 36: "full: "} {
+		output := string(cluster.Run(t, "nimbara-node", "status", "--data-dir", nodes[index].DataDirectory))
+		if !strings.Contains(output, expectedNotice) {
+			t.Errorf("the status of node %d is %q, expected the notice %q", index, output, expectedNotice)
+		}
+	}
 }
 
 // The first 60 receipts include the 40 of the nearest region, and would not survive its loss.

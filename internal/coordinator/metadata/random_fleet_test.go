@@ -340,12 +340,13 @@ func (cluster *randomFleet) checkRepair(id []byte) {
 
 // countSurvivors sums the pieces that remain after each failure, up to 35.
 func (cluster *randomFleet) countSurvivors(slots *record.Slots) (survivorCount int) {
-	layout := cluster.selector.GetGoals().NewLayout()
+	goals := cluster.selector.GetGoals()
+	layout := goals.NewLayout()
 	for _, node := range cluster.listHolders(slots, fleet.Facts.IsHealthy) {
 		layout.AddHolder(node)
 	}
 	for _, failure := range placement.AllFailures {
-		survivorCount += min(layout.GetSurvival().CountSurvivors(failure), ids.MinimumCommitPieces)
+		survivorCount += min(layout.GetSurvival().CountSurvivors(failure&goals.Failures), ids.MinimumCommitPieces)
 	}
 	return survivorCount
 }

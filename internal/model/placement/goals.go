@@ -168,11 +168,12 @@ func listSurvivableFailures(all, vetted *topology) (failures Failures) {
 	return failures | OwnerFailure
 }
 
-// CheckTwoRegionGuarantee returns an error if the healthy nodes of view prevent that guarantee. Settings
+// CheckTwoRegionGuarantee returns an error if the members or the healthy nodes of view prevent that guarantee. Settings
 // that give it up, such as a higher placement.region_cap, are no error.
 func CheckTwoRegionGuarantee(view fleet.View) error {
-	healthy := NewDomains(view).newTopology(classHealthy)
-	regionCap := healthy.findRegionCap(view.Settings)
+	domains := NewDomains(view)
+	healthy := domains.newTopology(classHealthy)
+	regionCap := max(healthy.findRegionCap(view.Settings), domains.newTopology(classMember).findRegionCap(view.Settings))
 	isRelaxed := regionCap > settings.PlacementRegionCap.Get(view.Settings)
 	if isRelaxed && settings.GetSettledHealth(view.Settings)-2*regionCap < GuaranteedPieceCount {
 		return fmt.Errorf("with %d usable regions, one may hold %d pieces", healthy.countUsableRegions(), regionCap)

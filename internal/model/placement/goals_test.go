@@ -316,3 +316,14 @@ func TestVettedPiecesBeyondTheCapsDoNotCompleteAnUpload(t *testing.T) {
 		}
 	}
 }
+
+func TestOutageOfADominantRegionDoesNotClaimTheTwoRegionGuarantee(t *testing.T) {
+	view := fleettest.ModifyNodes(fleettest.NewView(700, 20, 20, 20, 20, 20, 20), func(node *fleet.Node) {
+		if node.Region == 0 {
+			node.Facts = fleet.Offline
+		}
+	})
+	if err := CheckTwoRegionGuarantee(view); err == nil {
+		t.Errorf("CheckTwoRegionGuarantee returned nil under %+v, expected an error", NewGoals(view).Caps)
+	}
+}

@@ -122,11 +122,10 @@ func (assessor *Assessor) estimateRepair(priority Priority, counts *Counts, segm
 		estimate.moveCount = min(excessCount, maxGain-estimate.AddCount)
 	}
 	estimate.HealthGain = estimate.AddCount + estimate.moveCount
-	// Each holder takes the place of at most one target of the reachable health, so the additions are certain. Moves are
-	// only likely, but if their worker finds none they have delayed no repair.
-	areMovesLikely := priority == PriorityBackground && scope.AddCount == 0 && estimate.moveCount > 0 &&
-		assessor.reachableHealths[scope.Purpose] == ids.TotalPieces
-	if (estimate.AddCount >= minGain || areMovesLikely) && !counts.exceedsSharedDomain {
+	// Each holder takes the place of at most one target of the reachable health, so the additions are certain. A fleet
+	// that reaches the highest health is assumed to have the targets of the moves too.
+	isAmple := assessor.reachableHealths[scope.Purpose] == ids.TotalPieces
+	if (estimate.AddCount >= minGain || (isAmple && estimate.HealthGain >= minGain)) && !counts.exceedsSharedDomain {
 		return estimate
 	}
 	probe := scope
