@@ -59,7 +59,13 @@ func (upload *upload) storeWithOneTicket(
 	}
 	startedAt := time.Now()
 	size := int64(staged.size)
-	write, store, err := upload.beginSegment(upload.getCallContext(staged.offset), &memory)
+	var targetGroup uint64
+	if shared := upload.client.shared; shared.options.Certificate != nil { // Only a gateway's groups are honored.
+		var endSegment func()
+		targetGroup, endSegment = shared.engine.AssignTargetGroup(staged.size)
+		defer endSegment()
+	}
+	write, store, err := upload.beginSegment(upload.getCallContext(staged.offset), &memory, targetGroup)
 	if err != nil {
 		memory.releasePieces()
 		return nil, err
@@ -131,13 +137,9 @@ func (upload *upload) requestTicket(
 }
 
 func (upload *upload) beginSegment(
-	ctx context.Context, memory *segmentMemory,
+	ctx context.Context, memory *segmentMemory, targetGroup uint64,
 ) (write pendingWrite, store *transfer.Store, err error) {
 	client, key := upload.client, upload.request.key
-	var targetGroup uint64
-	if isGateway := client.shared.options.Certificate != nil; isGateway {
-		targetGroup = client.shared.engine.AssignTargetGroup(memory.staged.size)
-	}
 	target, begin, err := upload.requestTicket(ctx, memory, targetGroup)
 	if err == nil {
 		err = upload.pinTarget(target)

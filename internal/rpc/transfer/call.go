@@ -103,6 +103,8 @@ type call struct {
 	servedSize int
 	// nodeDelay is the part of a served call's duration that exceeds the round trip.
 	nodeDelay time.Duration
+	// queueDelay is the result of measureQueueDelay for a served small call.
+	queueDelay time.Duration
 	// completedSizeAtSend is the completed size of the call's window when the call was sent.
 	completedSizeAtSend int64
 

@@ -21,6 +21,9 @@ const (
 	rateHalfLife    = 5 * time.Minute
 	latencyHalfLife = 10 * time.Second
 
+	// minLatencyLifetime outlasts the load of a repair, and lets a longer route be accepted eventually.
+	minLatencyLifetime = 10 * time.Minute
+
 	// A link contributes to the typical speed once per typicalSampleInterval. Otherwise the fastest
 	// nodes, which get the most calls, would define it.
 	typicalSampleInterval = time.Second
@@ -104,6 +107,18 @@ type latencyEstimate struct {
 	mean          time.Duration
 	sampledAt     time.Time
 	contributedAt time.Time
+	// minimum is the lowest latency of a served call, which was at minimumAt.
+	minimum   time.Duration
+	minimumAt time.Time
+}
+
+// measureQueueDelay returns the part of a served call's latency that neither distance nor an idle disk explains.
+func (estimate *latencyEstimate) measureQueueDelay(latency time.Duration, now time.Time) time.Duration {
+	if latency <= estimate.minimum || now.Sub(estimate.minimumAt) >= minLatencyLifetime {
+		estimate.minimum = latency
+		estimate.minimumAt = now
+	}
+	return latency - estimate.minimum
 }
 
 func (estimate *latencyEstimate) addSample(latency time.Duration, typical *typicalSpeed, now time.Time) {

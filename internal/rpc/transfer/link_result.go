@@ -83,6 +83,7 @@ func (link *link) recordSuccess(call *call) {
 	call.nodeDelay = max(now.Sub(sentAt)-link.getRoundTrip(), 0)
 	if call.lane == laneSmall {
 		link.latency.addSample(now.Sub(sentAt), link.typical, now)
+		call.queueDelay = link.latency.measureQueueDelay(now.Sub(sentAt), now)
 		lane.lastCompletedAt = now
 		return
 	}

@@ -172,7 +172,7 @@ func (store *Store) Send(ctx context.Context) (*metadatapb.UploadedSegment, erro
 	hasQuorum := store.waitForQuorum(ctx)
 	stopMeasurement()
 	if hasQuorum && !store.hasLateReplacements {
-		store.recordNodeDelay()
+		store.recordQueueDelay()
 		store.waitForGrace(ctx)
 	}
 	store.handleEvents()

@@ -66,7 +66,7 @@ func (uploader *testUploader) selectNodes(request *metadatapb.SelectMoreNodesReq
 	}
 }
 
-func (uploader *testUploader) newStore(size int) *transfer.Store {
+func (uploader *testUploader) newStore(size int, targetGroup uint64) *transfer.Store {
 	numbers := make([]byte, ids.TotalPieces)
 	for index := range numbers {
 		numbers[index] = byte(index)
@@ -81,7 +81,7 @@ func (uploader *testUploader) newStore(size int) *transfer.Store {
 			TimeoutNanos: int64(time.Hour),
 		},
 		Plaintext:   make([]byte, size),
-		TargetGroup: uploader.engine.AssignTargetGroup(size),
+		TargetGroup: targetGroup,
 		Resolve:     uploader.resolveNodes,
 		SelectNodes: func(_ context.Context, request *metadatapb.SelectMoreNodesRequest) (*metadatapb.Orders, error) {
 			uploader.selectionCount.Add(1)
@@ -96,7 +96,9 @@ func (uploader *testUploader) newStore(size int) *transfer.Store {
 func (uploader *testUploader) timeUpload(size, minReceiptCount int) time.Duration {
 	t := uploader.cluster.t
 	startedAt := time.Now()
-	store := uploader.newStore(size)
+	group, endSegment := uploader.engine.AssignTargetGroup(size)
+	defer endSegment()
+	store := uploader.newStore(size, group)
 	uploaded, err := store.Send(t.Context())
 	if receiptCount := len(uploaded.GetReceipts().GetAliases()); err != nil || receiptCount < minReceiptCount {
 		t.Errorf("Send returned %d receipts and %v, expected at least %d", receiptCount, err, minReceiptCount)

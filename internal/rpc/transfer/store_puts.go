@@ -158,18 +158,18 @@ func (store *Store) markLate(put *piecePut) {
 	put.isLate = true
 }
 
-// recordNodeDelay follows the quorum.
-func (store *Store) recordNodeDelay() {
+// recordQueueDelay follows the quorum.
+func (store *Store) recordQueueDelay() {
 	if store.segment.Geometry.PieceLength > maxSharedPieceLength {
 		return
 	}
 	var delaySum time.Duration
 	for _, put := range store.puts {
 		if put.state == putStored {
-			delaySum += put.nodeDelay
+			delaySum += put.queueDelay
 		}
 	}
-	store.engine.batcher.recordNodeDelay(delaySum / time.Duration(max(store.confirmedCount, 1)))
+	store.engine.batcher.recordQueueDelay(delaySum / time.Duration(max(store.confirmedCount, 1)))
 }
 
 // chargeLatePuts reports whether the budget admits a duplicate of each late put whose node may only be slow.

@@ -113,7 +113,7 @@ func TestRegionWithAnAnsweringNodeIsNotSuspected(t *testing.T) {
 		uploader := cluster.newUploader()
 		uploader.connectAll()
 		cluster.cutOff(func(index int) bool { return index%regionCount == 0 && index > 0 })
-		store := uploader.newStore(1000)
+		store := uploader.newStore(1000, 0)
 		defer store.Close()
 		if _, err := store.Send(t.Context()); err != nil {
 			t.Errorf("Send returned %v", err)
@@ -129,7 +129,7 @@ func TestUploadWithoutSpareNodesDialsANodeThatJustRefused(t *testing.T) {
 	runWithFleet(t, ids.MinimumCommitPieces, []nodeProfile{nearProfile}, func(t *testing.T, cluster *testFleet) {
 		uploader := cluster.newUploader()
 		cluster.links[0].refusesDials.Store(true)
-		store := uploader.newStore(1000)
+		store := uploader.newStore(1000, 0)
 		defer store.Close()
 		if _, err := store.Send(t.Context()); !errors.Is(err, objecterror.ErrTooFewPieces) {
 			t.Errorf("Send returned %v, expected %v", err, objecterror.ErrTooFewPieces)

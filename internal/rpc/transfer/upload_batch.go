@@ -21,11 +21,12 @@ const (
 	maxGroupSizePerNode  = 64 << 10
 	maxGroupAge          = time.Second
 
-	// A batch stays open for as long as a put waits in its node, up to maxBatchDelay. Distance does not count, so
-	// uploads are delayed only while the nodes' processors or disks, or this process, are what they wait for.
-	maxBatchDelay = 40 * time.Millisecond
-	// Segments form batches while at least minCloseFraction of them follow another within that delay. That never
-	// holds for a sequential uploader.
+	// A batch stays open for batchDelayFactor times the mean queue delay of the puts in a quorum, up to maxBatchDelay.
+	// That is about what queues add to an upload, so uploads wait only while the nodes or this process are loaded.
+	batchDelayFactor = 4
+	maxBatchDelay    = 40 * time.Millisecond
+	// Segments form batches while at least minCloseFraction of them follow another within that delay, and overlap
+	// with one. That never holds for a sequential uploader.
 	minCloseFraction = 0.4
 	// batchSampleWeight is that of each segment in the moving averages.
 	batchSampleWeight = 1.0 / 16
@@ -64,9 +65,11 @@ type uploadBatcher struct {
 	scheduler *Scheduler
 
 	mutex sync.Mutex
-	// nodeDelay is the moving average of the time of a small put beyond its round trip.
-	nodeDelay time.Duration
-	// closeFraction is the moving average of the segments that arrived within getDelay of the previous one.
+	// queueDelay is the moving average of the samples of recordQueueDelay.
+	queueDelay time.Duration
+	// segmentCount counts the small segments in progress.
+	segmentCount int
+	// closeFraction is the moving average of the segments that meet the conditions of minCloseFraction.
 	closeFraction float64
 	lastArrivalAt time.Time
 	group         targetGroup
@@ -74,22 +77,30 @@ type uploadBatcher struct {
 	openBatch *uploadBatch
 }
 
-// AssignTargetGroup returns the target group of a new segment of plaintextSize bytes, or 0 for none.
-func (engine *Engine) AssignTargetGroup(plaintextSize int) uint64 {
+// AssignTargetGroup returns the target group of a new segment of plaintextSize bytes, or 0 for none. The caller must
+// call endSegment once, when the segment is committed or has failed.
+func (engine *Engine) AssignTargetGroup(plaintextSize int) (group uint64, endSegment func()) {
 	layout, err := segment.NewLayout(plaintextSize)
 	if err != nil || layout.PieceLength > maxSharedPieceLength {
-		return 0
+		return 0, func() {}
 	}
-	return engine.batcher.assignGroup(layout.PieceLength+requestOverhead, time.Now())
+	return engine.batcher.assignGroup(layout.PieceLength+requestOverhead, time.Now()), engine.batcher.endSegment
+}
+
+func (batcher *uploadBatcher) endSegment() {
+	batcher.mutex.Lock()
+	defer batcher.mutex.Unlock()
+	batcher.segmentCount--
 }
 
 func (batcher *uploadBatcher) assignGroup(sizePerNode int, now time.Time) uint64 {
 	batcher.mutex.Lock()
 	defer batcher.mutex.Unlock()
 	sample := 0.0
-	if now.Sub(batcher.lastArrivalAt) < batcher.getDelay() {
+	if batcher.segmentCount > 0 && now.Sub(batcher.lastArrivalAt) < batcher.getDelay() {
 		sample = 1
 	}
+	batcher.segmentCount++
 	batcher.closeFraction += batchSampleWeight * (sample - batcher.closeFraction)
 	group := &batcher.group
 	isAfterPause := now.Sub(batcher.lastArrivalAt) >= maxGroupAge
@@ -110,15 +121,17 @@ func (batcher *uploadBatcher) assignGroup(sizePerNode int, now time.Time) uint64
 }
 
 // getDelay is called with the mutex held.
-func (batcher *uploadBatcher) getDelay() time.Duration { return min(batcher.nodeDelay, maxBatchDelay) }
+func (batcher *uploadBatcher) getDelay() time.Duration {
+	return min(batchDelayFactor*batcher.queueDelay, maxBatchDelay)
+}
 
-// recordNodeDelay takes the mean over the confirmed puts of a small segment.
-func (batcher *uploadBatcher) recordNodeDelay(sample time.Duration) {
+// recordQueueDelay takes the mean over the confirmed puts of a small segment.
+func (batcher *uploadBatcher) recordQueueDelay(sample time.Duration) {
 	batcher.mutex.Lock()
 	defer batcher.mutex.Unlock()
 	// One outlier must not delay the uploads that follow it.
-	sample = min(sample, 2*maxBatchDelay)
-	batcher.nodeDelay += time.Duration(batchSampleWeight * float64(sample-batcher.nodeDelay))
+	sample = min(sample, 2*maxBatchDelay/batchDelayFactor)
+	batcher.queueDelay += time.Duration(batchSampleWeight * float64(sample-batcher.queueDelay))
 }
 
 // startAlone starts writes in a batch of their own.

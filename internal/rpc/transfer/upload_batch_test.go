@@ -9,7 +9,7 @@ import (
 	"github.com/nimbara/nimbara/internal/model/ids"
 )
 
-// loadedProfile takes about 10 ms beyond its round trip for a put of 1 KiB.
+// loadedProfile is saturated by 200 uploads of 10 KiB a second.
 var loadedProfile = nodeProfile{bytesPerSecond: 1 * megabit, roundTrip: 10 * time.Millisecond}
 
 // measurePiecesPerCall starts uploadCount uploads of size bytes, 200 a second.
@@ -31,9 +31,10 @@ func TestUploadsShareCallsOnlyWhileTheyWaitForTheNodes(t *testing.T) {
 		size     int
 		isShared bool
 	}{
-		"loaded nodes":  {loadedProfile, 10 << 10, true},
-		"distant nodes": {mediumProfile, 10 << 10, false},
-		"large pieces":  {slowProfile, 200 << 10, false},
+		"loaded nodes":     {loadedProfile, 10 << 10, true},
+		"distant nodes":    {mediumProfile, 10 << 10, false},
+		"slow, idle nodes": {nodeProfile{bytesPerSecond: 2 * megabit}, 10 << 10, false},
+		"large pieces":     {slowProfile, 200 << 10, false},
 	} {
 		t.Run(name, func(t *testing.T) {
 			runWithFleet(t, ids.TotalPieces, []nodeProfile{test.profile}, func(t *testing.T, cluster *testFleet) {
@@ -80,7 +81,7 @@ func TestCanceledUploadNeitherWaitsForItsBatchNorHarmsIt(t *testing.T) {
 		ctx, cancel := context.WithTimeout(t.Context(), 100*time.Millisecond)
 		defer cancel()
 		startedAt := time.Now()
-		store := uploader.newStore(10 << 10)
+		store := uploader.newStore(10<<10, 1)
 		if _, err := store.Send(ctx); err == nil {
 			t.Error("Send returned no error, expected that of its context")
 		}

@@ -43,8 +43,8 @@ type Write struct {
 	predictedDuration    time.Duration
 	suspectedAt          time.Time
 	wasConnectionStalled bool
-	// nodeDelay is that of the write's call.
-	nodeDelay  time.Duration
+	// queueDelay is that of the write's call.
+	queueDelay time.Duration
 	isCanceled bool
 	// call is nil once the write has ended.
 	call *call
@@ -95,7 +95,7 @@ func (session *Session) applyWriteResults(call *call) {
 		if write.Outcome == OutcomeOK {
 			write.ReceiptMAC = call.rpc.PutResults[index].Receipt.MAC
 		}
-		write.nodeDelay = call.nodeDelay
+		write.queueDelay = call.queueDelay
 		if write.inbox != nil {
 			write.inbox.addEvent(write, writeEnded)
 		} else {
