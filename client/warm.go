@@ -51,8 +51,9 @@ func (client *Client) listRingNodes(ctx context.Context) ([]piecerpc.Node, error
 	ctx, cancel := context.WithTimeout(ctx, shared.options.MetadataTimeout)
 	defer cancel()
 	request := &metadatapb.ListRingNodesRequest{
-		Count:      uint32(shared.pool.GetMaxRetained()),
-		SubsetSeed: shared.subsetSeed,
+		Count:           uint32(shared.pool.GetMaxRetained()),
+		SubsetSeed:      shared.subsetSeed,
+		ConnectionLimit: uint32(shared.pool.GetMaxConnections()),
 	}
 	response, err := router.CallAny(
 		ctx,

@@ -24,10 +24,13 @@ const (
 type ListRingNodesRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The response has at most count nodes.
-	Count         uint32 `protobuf:"varint,1,opt,name=count,proto3" json:"count,omitempty"`
-	SubsetSeed    uint32 `protobuf:"varint,2,opt,name=subset_seed,json=subsetSeed,proto3" json:"subset_seed,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Count      uint32 `protobuf:"varint,1,opt,name=count,proto3" json:"count,omitempty"`
+	SubsetSeed uint32 `protobuf:"varint,2,opt,name=subset_seed,json=subsetSeed,proto3" json:"subset_seed,omitempty"`
+	// If not 0, the connection_limit of the caller's uploads. The nodes that those do not
+	// need are then replaced by the ones that hold the most, for its downloads.
+	ConnectionLimit uint32 `protobuf:"varint,3,opt,name=connection_limit,json=connectionLimit,proto3" json:"connection_limit,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ListRingNodesRequest) Reset() {
@@ -70,6 +73,13 @@ func (x *ListRingNodesRequest) GetCount() uint32 {
 func (x *ListRingNodesRequest) GetSubsetSeed() uint32 {
 	if x != nil {
 		return x.SubsetSeed
+	}
+	return 0
+}
+
+func (x *ListRingNodesRequest) GetConnectionLimit() uint32 {
+	if x != nil {
+		return x.ConnectionLimit
 	}
 	return 0
 }
@@ -131,11 +141,12 @@ var File_metadatapb_upload_ring_proto protoreflect.FileDescriptor
 
 const file_metadatapb_upload_ring_proto_rawDesc = "" +
 	"\n" +
-	"\x1cmetadatapb/upload_ring.proto\x12\x13nimbara.metadata.v1\x1a\x19metadatapb/metadata.proto\"M\n" +
+	"\x1cmetadatapb/upload_ring.proto\x12\x13nimbara.metadata.v1\x1a\x19metadatapb/metadata.proto\"x\n" +
 	"\x14ListRingNodesRequest\x12\x14\n" +
 	"\x05count\x18\x01 \x01(\rR\x05count\x12\x1f\n" +
 	"\vsubset_seed\x18\x02 \x01(\rR\n" +
-	"subsetSeed\"\x87\x01\n" +
+	"subsetSeed\x12)\n" +
+	"\x10connection_limit\x18\x03 \x01(\rR\x0fconnectionLimit\"\x87\x01\n" +
 	"\x15ListRingNodesResponse\x126\n" +
 	"\x05nodes\x18\x01 \x03(\v2 .nimbara.metadata.v1.NodeAddressR\x05nodes\x126\n" +
 	"\x18has_too_few_online_nodes\x18\x02 \x01(\bR\x14hasTooFewOnlineNodes2t\n" +

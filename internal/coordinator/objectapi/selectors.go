@@ -82,11 +82,20 @@ func (cache selectorCache) getWholeFleet() *placement.Selector { return cache.Ge
 // depends on control time now, so all shard leaders choose the same one.
 func (cache selectorCache) getSelector(connectionLimit, seed uint32, now clustertime.Time) *placement.Selector {
 	set := cache.Get()
-	limit := max(connectionLimit, minSubsetSize)
-	if connectionLimit == 0 || int64(limit) >= int64(set.wholeFleet.GetNodeCount()) {
+	size := getSubsetSize(connectionLimit, set.wholeFleet.GetNodeCount())
+	if size == set.wholeFleet.GetNodeCount() {
 		return set.wholeFleet
 	}
-	return set.getSubset(subsetKey{size: 1 << (bits.Len32(limit) - 1), seed: seed % subsetSeedCount}, getSubsetStep(now))
+	return set.getSubset(subsetKey{size: uint32(size), seed: seed % subsetSeedCount}, getSubsetStep(now))
+}
+
+// getSubsetSize returns how many of nodeCount selectable nodes the uploads of a caller with connectionLimit use.
+func getSubsetSize(connectionLimit uint32, nodeCount int) int {
+	limit := max(connectionLimit, minSubsetSize)
+	if connectionLimit == 0 || int64(limit) >= int64(nodeCount) {
+		return nodeCount
+	}
+	return 1 << (bits.Len32(limit) - 1)
 }
 
 // listRing returns the selectable nodes. Every subset with seed is a prefix of them.
