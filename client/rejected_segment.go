@@ -62,7 +62,8 @@ func (staged *stagedSegment) appendStripes(ctx context.Context, source *transfer
 	_, length := source.Layout.GetPlaintextRange(stripes)
 	buffer := bufferpool.Get(length)
 	defer buffer.Release()
-	plaintext, _, err := source.StartFetch(stripes, 0).Decode(ctx, func() []byte { return buffer.Bytes[:0] })
+	fetch := source.StartFetch(stripes, source.Layout.GetStripeCount(), 0)
+	plaintext, _, err := fetch.Decode(ctx, func() []byte { return buffer.Bytes[:0] })
 	if err != nil {
 		return err
 	}

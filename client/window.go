@@ -120,6 +120,8 @@ type window struct {
 	segment    *remoteSegment
 	stripes    merkle.StripeRange
 	start, end int64
+	// plannedEnd is the stripe after the last that the reader needs from the segment.
+	plannedEnd int
 	// reservation is set before the load, and changed only by the reader.
 	reservation *membudget.Reservation
 	// isInUse is set once the reader has waited for the load.
@@ -141,11 +143,13 @@ type window struct {
 func (remote *remoteSegment) newWindow(start, end int64, maxStripes int) *window {
 	end = min(end, remote.offset+int64(remote.layout.PlaintextSize))
 	stripes := remote.layout.FindStripes(int(start-remote.offset), int(end-start))
+	plannedEnd := stripes.GetEnd()
 	if stripes.Count > maxStripes {
 		stripes.Count = maxStripes - stripes.First%maxStripes
 	}
 	offset, length := remote.layout.GetPlaintextRange(stripes)
-	return &window{segment: remote, stripes: stripes, start: start, end: min(end, remote.offset+int64(offset+length))}
+	end = min(end, remote.offset+int64(offset+length))
+	return &window{segment: remote, stripes: stripes, start: start, end: end, plannedEnd: plannedEnd}
 }
 
 // getPeakMemory returns the size of the responses in bytes. The plaintext is smaller, and exists beside them
@@ -160,7 +164,7 @@ func (window *window) getPeakMemory() int {
 func (window *window) startLoad(ctx context.Context, slack time.Duration) (finishLoad func()) {
 	ctx, window.cancel = context.WithCancel(ctx)
 	window.loaded = make(chan struct{})
-	fetch := window.segment.source.Load().StartFetch(window.stripes, slack)
+	fetch := window.segment.source.Load().StartFetch(window.stripes, window.plannedEnd, slack)
 	return func() {
 		defer close(window.loaded)
 		plaintext, err := window.decodeFetch(ctx, fetch)
@@ -183,7 +187,7 @@ func (window *window) decodeFetch(ctx context.Context, fetch *transfer.Fetch) ([
 		if err := remote.reloadRecord(ctx); err != nil {
 			return nil, err
 		}
-		plaintext, err = window.decodeOnce(ctx, remote.source.Load().StartFetch(window.stripes, 0))
+		plaintext, err = window.decodeOnce(ctx, remote.source.Load().StartFetch(window.stripes, window.plannedEnd, 0))
 	}
 	switch {
 	case errors.Is(err, transfer.ErrSourcesExhausted):

@@ -29,6 +29,10 @@ func (file *delayedFile) TryReadAt(buffer []byte, offset int64) bool {
 	return file.disk.isReadable(file.state.name, offset, len(buffer)) && file.File.TryReadAt(buffer, offset)
 }
 
+func (file *delayedFile) Prefetch(offset, size int64) {
+	file.disk.scheduleRead(file.state.name, offset, int(size))
+}
+
 func (file *delayedFile) WriteAt(buffer []byte, offset int64) (int, error) {
 	byteCount, err := file.File.WriteAt(buffer, offset)
 	file.disk.recordWrite(&file.state, offset, byteCount)

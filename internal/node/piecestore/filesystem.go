@@ -34,6 +34,8 @@ type File interface {
 	io.Closer
 	// TryReadAt reports whether it filled buffer without waiting for the disk.
 	TryReadAt(buffer []byte, offset int64) bool
+	// Prefetch starts to read size bytes at offset into the page cache. It may do nothing.
+	Prefetch(offset, size int64)
 	Truncate(size int64) error
 	// PunchHole frees size bytes at offset, which then read as zeros. Some file systems cannot.
 	PunchHole(offset, size int64) error

@@ -17,6 +17,10 @@ func (f osFile) SyncData() error {
 	}
 }
 
+func (f osFile) Prefetch(offset, size int64) {
+	_ = unix.Fadvise(int(f.Fd()), offset, size, unix.FADV_WILLNEED) // Reads work without it.
+}
+
 func (f osFile) PunchHole(offset, size int64) error {
 	const mode = unix.FALLOC_FL_PUNCH_HOLE | unix.FALLOC_FL_KEEP_SIZE
 	return os.NewSyscallError("fallocate", unix.Fallocate(int(f.Fd()), mode, offset, size))

@@ -204,6 +204,8 @@ func (f *memoryFile) Truncate(size int64) error {
 	})
 }
 
+func (*memoryFile) Prefetch(int64, int64) {}
+
 // PunchHole requires that the holes of a file do not overlap.
 func (f *memoryFile) PunchHole(offset, size int64) error {
 	return f.directory.runOperation("punch hole", func() error {

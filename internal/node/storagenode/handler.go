@@ -47,6 +47,10 @@ func (h *handler) Get(
 	}
 	h.gate.enterRequest(ctx, priority)
 	defer h.gate.leaveRequest(priority)
+	if item.ReadAheadCount > 0 {
+		endStripe := int64(item.FirstStripe) + int64(item.StripeCount) + int64(item.ReadAheadCount)
+		h.store.PrefetchPiece(item.Order.Piece, int64(item.FirstStripe)*merkle.MaxShareSize, endStripe*merkle.MaxShareSize)
+	}
 	reader, err := h.store.OpenPiece(item.Order.Piece)
 	if err != nil {
 		return h.classifyStoreError(err)

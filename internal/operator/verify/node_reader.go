@@ -204,7 +204,8 @@ func (run *verifier) splitReads(node *fleet.Node, reads []pieceRead) (ranges []*
 		for _, part := range transfer.SplitStripes(stripes) {
 			piece.unverifiedCount++
 			ranges = append(ranges, &transfer.Read{
-				Segment: &piece.segment, Stripes: part, Holders: piece.holders[:], RequiredCount: 1, Tag: piece,
+				Segment: &piece.segment, Stripes: part, PlannedEnd: stripes.GetEnd(),
+				Holders: piece.holders[:], RequiredCount: 1, Tag: piece,
 			})
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"time"
 
 	"github.com/nimbara/nimbara/internal/auth/order"
@@ -28,6 +29,20 @@ type pieceRead struct {
 	root     ids.Hash
 	geometry merkle.Geometry
 	stripes  merkle.StripeRange
+	// plannedEnd is the last result of drawPlannedEnd other than 0.
+	plannedEnd int
+}
+
+// drawPlannedEnd returns the transfer.Read.PlannedEnd of the next range. It is that of a short, a partial or a whole
+// download, so that a node cannot neglect any of them. As in a download, only the first range of a plan has one.
+func (read *pieceRead) drawPlannedEnd(stripes merkle.StripeRange) int {
+	if read.plannedEnd >= stripes.GetEnd() {
+		return 0
+	}
+	remainingCount := read.geometry.GetStripeCount() - stripes.GetEnd()
+	readAheadCounts := [...]int{0, rand.N(remainingCount + 1), remainingCount}
+	read.plannedEnd = stripes.GetEnd() + readAheadCounts[rand.N(len(readAheadCounts))]
+	return read.plannedEnd
 }
 
 func parsePieceChallenge(challenge *auditpb.PieceChallenge) (*pieceRead, error) {
@@ -122,6 +137,7 @@ func (reader PieceReader) readRange(
 	ended := reader.Scheduler.RunReads(ctx, newSessionConfig(timeout), &transfer.Read{
 		Segment:       &transfer.Segment{ID: read.order.Piece.Segment, Root: read.root, Geometry: read.geometry},
 		Stripes:       stripes,
+		PlannedEnd:    read.drawPlannedEnd(stripes),
 		Holders:       []transfer.Holder{{Node: &read.node, Number: read.order.Piece.Number, Order: &read.order}},
 		RequiredCount: 1,
 	})

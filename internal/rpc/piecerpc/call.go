@@ -130,10 +130,13 @@ func (call *Call) encodeGets() {
 		encoded = call.pooledEncoding.Bytes[:0]
 	}
 	var responseLimit int64
+	var readAheadCount uint32
 	for index := range call.Gets {
 		encoded = appendGetItem(encoded, &call.Gets[index])
 		responseLimit += getResultHeaderSize + int64(call.Gets[index].Order.SizeLimit) + MaxProofSize
+		readAheadCount = max(readAheadCount, call.Gets[index].ReadAheadCount)
 	}
+	call.request.header.readAheadUnits = encodeReadAhead(readAheadCount)
 	call.responseLimit = int(min(responseLimit, MaxMessageSize))
 	call.request.parts = append(call.inlineParts[:0], encoded)
 	call.request.header.kind = frameGet

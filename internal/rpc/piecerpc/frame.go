@@ -4,12 +4,14 @@ import (
 	"crypto/tls"
 	"encoding/binary"
 	"fmt"
+	"math"
 
 	"github.com/nimbara/nimbara/internal/rpc/pacing"
 )
 
 const (
-	// These names are negotiated with ALPN and version the wire format. Version 2 adds slices and acknowledgments.
+	// These names are negotiated with ALPN and version the wire format. Version 2 adds slices, acknowledgments and
+	// the read-ahead of a get.
 	pacedProtocolName   = "nimbara-piece/2"
 	unpacedProtocolName = "nimbara-piece/1"
 
@@ -25,6 +27,11 @@ const (
 const (
 	slicedFlag = 1 << 1
 	ackShift   = 2
+	ackMask    = 3
+	// The highest 4 bits count units of readAheadUnit stripes. maxReadAheadUnits stands for the rest of the piece.
+	readAheadShift    = 4
+	readAheadUnit     = 32
+	maxReadAheadUnits = 15
 )
 
 type frameKind uint8
@@ -54,13 +61,15 @@ type frameHeader struct {
 	// isSliced is set in the first frame of a message that continues in slices.
 	isSliced bool
 	ack      pacing.AckMode
-	callID   uint32
+	// readAheadUnits is 0 except in a get of version 2.
+	readAheadUnits uint8
+	callID         uint32
 	// size is that of the whole message, in every fragment.
 	size int
 }
 
 func (header frameHeader) append(destination []byte) []byte {
-	flags := byte(header.priority) | byte(header.ack)<<ackShift
+	flags := byte(header.priority) | byte(header.ack)<<ackShift | header.readAheadUnits<<readAheadShift
 	if header.isSliced {
 		flags |= slicedFlag
 	}
@@ -76,9 +85,11 @@ func parseFrameHeader(encoded *[frameHeaderSize]byte) (frameHeader, error) {
 		kind:     frameKind(encoded[0]),
 		priority: Priority(flags & 1),
 		isSliced: flags&slicedFlag != 0,
-		ack:      pacing.AckMode(flags >> ackShift),
+		ack:      pacing.AckMode(flags >> ackShift & ackMask),
 		callID:   binary.BigEndian.Uint32(encoded[2:]),
 		size:     int(size),
+
+		readAheadUnits: flags >> readAheadShift,
 	}
 	if !header.isValid() {
 		return frameHeader{}, fmt.Errorf("frame has kind %d, flags %#x and size %d: %w",
@@ -88,6 +99,9 @@ func parseFrameHeader(encoded *[frameHeaderSize]byte) (frameHeader, error) {
 }
 
 func (header frameHeader) isValid() bool {
+	if header.readAheadUnits != 0 && header.kind != frameGet {
+		return false
+	}
 	hasValidSize := header.size > 0 && header.size <= MaxMessageSize
 	switch header.kind {
 	case frameGet, framePut, frameResponse:
@@ -99,6 +113,17 @@ func (header frameHeader) isValid() bool {
 	default:
 		return false
 	}
+}
+
+func encodeReadAhead(stripeCount uint32) uint8 {
+	return uint8(min((uint64(stripeCount)+readAheadUnit-1)/readAheadUnit, maxReadAheadUnits))
+}
+
+func (header frameHeader) getReadAheadCount() uint32 {
+	if header.readAheadUnits == maxReadAheadUnits {
+		return math.MaxUint32
+	}
+	return uint32(header.readAheadUnits) * readAheadUnit
 }
 
 // configureTLS sets the options that both sides need on config, and returns it.

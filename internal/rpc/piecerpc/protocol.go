@@ -132,6 +132,9 @@ type GetItem struct {
 	// StripeCount is 0 for all stripes from FirstStripe on, so an item with only
 	// an Order requests the whole piece.
 	StripeCount uint32
+	// ReadAheadCount is the number of following stripes that the reader plans to request. A node receives the largest
+	// value of the call, rounded up, or 0 in version 1 of the protocol.
+	ReadAheadCount uint32
 }
 
 // GetResult answers a GetItem. Data and Proof are set only with StatusOK, and

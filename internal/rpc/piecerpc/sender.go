@@ -292,6 +292,9 @@ func (sender *sender) appendSmallMessages(batch []byte) []byte {
 		if !message.fitsIn(batch) {
 			break
 		}
+		if isVersion1 := sender.paced.flow == nil; isVersion1 {
+			message.header.readAheadUnits = 0
+		}
 		batch, _ = message.appendFrame(batch)
 		sender.queuedBytes -= message.header.size
 		sender.endMessage(message)

@@ -89,10 +89,10 @@ func (call *serverCall) dispatch(message incomingMessage) error {
 		}
 		return err
 	}
-	return call.dispatchGets(priority, message.payload.Bytes)
+	return call.dispatchGets(priority, message.payload.Bytes, message.header.getReadAheadCount())
 }
 
-func (call *serverCall) dispatchGets(priority Priority, message []byte) error {
+func (call *serverCall) dispatchGets(priority Priority, message []byte, readAheadCount uint32) error {
 	var pooled *bufferpool.Slice[GetItem]
 	storage := call.inlineItem[:0]
 	if itemCount := min(len(message)/getItemSize, MaxItems); itemCount > 1 {
@@ -103,6 +103,9 @@ func (call *serverCall) dispatchGets(priority Priority, message []byte) error {
 	items, err := parseGetItems(storage, message)
 	if err != nil {
 		return err
+	}
+	for index := range items {
+		items[index].ReadAheadCount = readAheadCount
 	}
 	call.reservedSize = len(items) * getResultHeaderSize
 	if len(items) > 1 || !call.tryServeInline(&items[0]) {

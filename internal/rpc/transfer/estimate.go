@@ -59,6 +59,8 @@ func (mean *geometricMean) addSample(sample float64) {
 type typicalSpeed struct {
 	bytesPerSecond     geometricMean
 	latencyNanoseconds geometricMean
+	// seekNanoseconds has the samples of recordSeekDelay.
+	seekNanoseconds geometricMean
 }
 
 func (typical *typicalSpeed) getRate() float64 {
@@ -72,8 +74,10 @@ func (typical *typicalSpeed) getLatency() time.Duration {
 // rateEstimate is the rate at which a link serves the bulk calls of this process.
 type rateEstimate struct {
 	// byteSum and secondSum decay exponentially. They are 0 before the first sample.
-	byteSum       float64
-	secondSum     float64
+	byteSum   float64
+	secondSum float64
+	// peakRate is the highest value of byteSum over secondSum.
+	peakRate      float64
 	sampledAt     time.Time
 	contributedAt time.Time
 }
@@ -86,6 +90,7 @@ func (estimate *rateEstimate) addSample(byteCount int, duration time.Duration, t
 	weight = min(weight, maxRateHistory.Seconds()/estimate.secondSum)
 	estimate.byteSum = weight*estimate.byteSum + float64(byteCount)
 	estimate.secondSum = weight*estimate.secondSum + max(duration, 10*time.Microsecond).Seconds()
+	estimate.peakRate = max(estimate.peakRate, estimate.byteSum/estimate.secondSum)
 	estimate.sampledAt = now
 	if now.Sub(estimate.contributedAt) >= typicalSampleInterval {
 		estimate.contributedAt = now

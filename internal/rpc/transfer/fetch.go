@@ -32,8 +32,9 @@ type Fetch struct {
 	stopMeasurement func()
 }
 
-// StartFetch requests stripes, which are needed in slack from now. The caller must call Decode once.
-func (source *Source) StartFetch(stripes merkle.StripeRange, slack time.Duration) *Fetch {
+// StartFetch requests stripes, which are needed in slack from now. plannedEnd is that of Read. The caller must call
+// Decode once.
+func (source *Source) StartFetch(stripes merkle.StripeRange, plannedEnd int, slack time.Duration) *Fetch {
 	config := SessionConfig{Slack: slack, IsCustomer: true, IsRetry: source.isRetry}
 	fetch := &Fetch{
 		source:  source,
@@ -41,6 +42,7 @@ func (source *Source) StartFetch(stripes merkle.StripeRange, slack time.Duration
 		read: Read{
 			Segment:       &source.segment,
 			Stripes:       stripes,
+			PlannedEnd:    plannedEnd,
 			Holders:       source.holders,
 			RequiredCount: ids.RequiredPieces,
 		},

@@ -53,7 +53,7 @@ func (plan *plan) rankHolders(storage []candidate, read *Read) []candidate {
 		if node.forecast.isFailing || !node.suspectedAt.IsZero() {
 			tier = max(tier, tierFailing)
 		}
-		if read.Segment.isInvalid(holder.Number) {
+		if read.Segment.invalidPieces.contains(holder.Number) {
 			tier = TierLastResort
 		}
 		completion := node.forecast.predictCompletion(node.plannedSize + read.rangeSize)
@@ -72,5 +72,6 @@ func (plan *plan) rankHolders(storage []candidate, read *Read) []candidate {
 		candidates = append(candidates, newCandidate(tier, completion, index))
 	}
 	slices.Sort(candidates)
+	plan.addSeekPenalties(candidates, read)
 	return candidates
 }

@@ -27,6 +27,8 @@ type forecast struct {
 	// uncertainty is two round trips for a bulk call on a link whose rate is only assumed, and otherwise 0.
 	uncertainty time.Duration
 	isFailing   bool
+	// isSlowLink is set if the link has a rate sample, and has never reached maxSlowLinkRate.
+	isSlowLink bool
 }
 
 func (forecast *forecast) predictCompletion(byteCount int) time.Duration {
@@ -116,6 +118,7 @@ func (link *link) getForecast(connection piecerpc.ConnectionStatus, kind laneKin
 	pause := max(0, lane.pause.endsAt.Sub(now))
 	result.queueDelay += pause
 	result.startDelay += pause + link.getDialDelay(connection, now)
+	result.isSlowLink = link.rate.hasSample() && link.rate.peakRate < maxSlowLinkRate
 	result.isFailing = link.failures.isActive(now)
 	return result
 }

@@ -32,22 +32,17 @@ type Segment struct {
 
 	// ordersReceivedAt is zero unless a Source holds presigned orders for the segment.
 	ordersReceivedAt time.Time
-	// invalidPieces has a bit for each piece number that a read has found missing or corrupt.
-	invalidPieces [(ids.TotalPieces + 63) / 64]atomic.Uint64
+	// invalidPieces have been found missing or corrupt by a read.
+	invalidPieces pieceSet
+	// requestedPieces have had a request that has not failed, prefetchedPieces a response to one with a read-ahead.
+	requestedPieces  pieceSet
+	prefetchedPieces pieceSet
 }
 
 // hasOldOrders reports whether an honest node may find the presigned orders expired.
 func (segment *Segment) hasOldOrders() bool {
 	return !segment.ordersReceivedAt.IsZero() &&
 		time.Since(segment.ordersReceivedAt) >= order.TransferLifetime-orderAgeMargin
-}
-
-func (segment *Segment) markInvalid(number ids.PieceNumber) {
-	segment.invalidPieces[number/64].Or(1 << (number % 64))
-}
-
-func (segment *Segment) isInvalid(number ids.PieceNumber) bool {
-	return segment.invalidPieces[number/64].Load()&(1<<(number%64)) != 0
 }
 
 // Tier is the caller's preference for a holder. Speed decides only within a tier.
@@ -102,6 +97,8 @@ type Read struct {
 	Segment *Segment
 	// Stripes is a valid range of the segment's geometry.
 	Stripes merkle.StripeRange
+	// PlannedEnd is the stripe before which the caller plans to read all, or 0. Holders then read those together.
+	PlannedEnd int
 	// Holders have distinct piece numbers. Reads may share the slice.
 	Holders       []Holder
 	RequiredCount int
@@ -216,6 +213,7 @@ func (session *Session) advanceRead(read *Read, plan *plan) {
 func (plan *plan) requestRange(read *Read, holderIndex uint8) {
 	state := &read.holderStates[holderIndex]
 	state.isTaken = true
+	read.Segment.requestedPieces.add(read.Holders[holderIndex].Number)
 	read.pendingCount++
 	read.expectedCount++
 	isRetry := state.busyCount > 0 || plan.session.config.IsRetry
@@ -258,6 +256,9 @@ func (session *Session) applyReadResults(call *call, plan *plan) {
 			if call.isStalled.Load() {
 				read.holderStates[request.holderIndex].stallCount++
 			}
+			if number := request.getHolder().Number; !read.Segment.prefetchedPieces.contains(number) {
+				read.Segment.requestedPieces.remove(number)
+			}
 			read.addFailure(request, result.Data, session.config.CallTimeout == 0, call.isThrottled())
 		}
 		session.advanceRead(read, plan)
@@ -287,7 +288,7 @@ func (read *Read) addFailure(request *request, data []byte, retriesBusy, retries
 			return
 		}
 	case OutcomeMissing, OutcomeCorrupt:
-		read.Segment.markInvalid(failure.Holder.Number)
+		read.Segment.invalidPieces.add(failure.Holder.Number)
 		if read.Stripes.Count == 1 && len(data) == read.rangeSize {
 			failure.Data = bytes.Clone(data)
 		}

@@ -92,7 +92,8 @@ func (uploader *testUploader) newStore(size int, targetGroup uint64) *transfer.S
 	return store
 }
 
-// timeUpload returns the time until the commit, which must have at least minReceiptCount receipts.
+// timeUpload returns the time until the commit, which must have at least minReceiptCount receipts. Like a client,
+// it then lets the remaining puts finish.
 func (uploader *testUploader) timeUpload(size, minReceiptCount int) time.Duration {
 	t := uploader.cluster.t
 	startedAt := time.Now()
@@ -103,8 +104,10 @@ func (uploader *testUploader) timeUpload(size, minReceiptCount int) time.Duratio
 	if receiptCount := len(uploaded.GetReceipts().GetAliases()); err != nil || receiptCount < minReceiptCount {
 		t.Errorf("Send returned %d receipts and %v, expected at least %d", receiptCount, err, minReceiptCount)
 	}
+	duration := time.Since(startedAt)
+	store.CollectLateReceipts(t.Context(), nil)
 	store.Close()
-	return time.Since(startedAt)
+	return duration
 }
 
 // cutOff makes the nodes for whose index isLost holds drop all packets.

@@ -23,11 +23,11 @@ const (
 
 	// A batch stays open for batchDelayFactor times the mean queue delay of the puts in a quorum, up to maxBatchDelay.
 	// That is about what queues add to an upload, so uploads wait only while the nodes or this process are loaded.
-	batchDelayFactor = 4
+	batchDelayFactor = 2
 	maxBatchDelay    = 40 * time.Millisecond
 	// Segments form batches while at least minCloseFraction of them follow another within that delay, and overlap
 	// with one. That never holds for a sequential uploader.
-	minCloseFraction = 0.4
+	minCloseFraction = 0.5
 	// batchSampleWeight is that of each segment in the moving averages.
 	batchSampleWeight = 1.0 / 16
 )

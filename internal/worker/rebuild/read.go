@@ -60,6 +60,7 @@ func (job *job) appendReads(
 		reads = append(reads, &transfer.Read{
 			Segment:       &job.segment,
 			Stripes:       part,
+			PlannedEnd:    stripes.GetEnd(),
 			Holders:       holders,
 			RequiredCount: requiredCount,
 			Traffic:       &job.lease.bytesRead,

@@ -9,6 +9,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/nimbara/nimbara/internal/auth/order"
 	"github.com/nimbara/nimbara/internal/auth/pki"
@@ -66,6 +67,9 @@ type Node struct {
 	PutCount           atomic.Int64
 	ForegroundPutCount atomic.Int64
 	PutCallCount       atomic.Int64
+	ReadAheadGetCount  atomic.Int64
+	// SeekTime is the delay of each get with a read-ahead, as a time.Duration.
+	SeekTime atomic.Int64
 	// UnavailableCount is the number of further gets that are answered with piecerpc.StatusUnavailable.
 	UnavailableCount atomic.Int64
 
@@ -171,6 +175,10 @@ func (node *Node) Get(
 	ctx context.Context, _ piecerpc.Priority, item *piecerpc.GetItem, output piecerpc.Output,
 ) piecerpc.Status {
 	node.GetCount.Add(1)
+	if item.ReadAheadCount > 0 {
+		node.ReadAheadGetCount.Add(1)
+		time.Sleep(time.Duration(node.SeekTime.Load()))
+	}
 	behavior := node.waitWhileFrozen(ctx)
 	piece, isFound := node.LoadPiece(item.Order.Piece)
 	isUnavailable := node.UnavailableCount.Add(-1) >= 0
