@@ -28,8 +28,6 @@ type Fetch struct {
 	source  *Source
 	session *Session
 	read    Read
-	// stopMeasurement is the result of measureLatency.
-	stopMeasurement func()
 }
 
 // StartFetch requests stripes, which are needed in slack from now. plannedEnd is that of Read. The caller must call
@@ -47,8 +45,6 @@ func (source *Source) StartFetch(stripes merkle.StripeRange, plannedEnd int, sla
 			RequiredCount: ids.RequiredPieces,
 		},
 	}
-	_, rangeSize := source.segment.Geometry.GetByteRange(stripes)
-	fetch.stopMeasurement = source.engine.scheduler.measureLatency(directionRead, rangeSize)
 	fetch.session.AddReads(&fetch.read)
 	return fetch
 }
@@ -59,7 +55,6 @@ func (source *Source) StartFetch(stripes merkle.StripeRange, plannedEnd int, sla
 func (fetch *Fetch) Decode(ctx context.Context, getBuffer func() []byte) ([]byte, []BadPiece, error) {
 	source := fetch.source
 	_, err := fetch.session.Wait(ctx)
-	fetch.stopMeasurement()
 	fetch.session.Close()
 	defer fetch.read.Release()
 	badPieces := source.takeBadPieces(fetch.read.Failures)

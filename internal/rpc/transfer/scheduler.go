@@ -35,9 +35,6 @@ type SchedulerConfig struct {
 	GetControlTime func() clustertime.Time
 	// Recorder, which may be nil, receives the result of every read.
 	Recorder *servicereport.Recorder
-	// RecordCustomerLatency, which may be nil, receives the time in which a fetch has its ranges or a segment its
-	// quorum, up to one second. pieceLength is the bytes for each node. It is called concurrently.
-	RecordCustomerLatency func(isWrite bool, pieceLength int, latency time.Duration)
 	// IsUnreported gives order.UnreportedRead to the get orders that Keys signs.
 	IsUnreported bool
 	// ReceivedSize, if not nil, is that of Pool's configuration. It enables the throttle for downlinks below about

@@ -168,10 +168,7 @@ func (store *Store) Send(ctx context.Context) (*metadatapb.UploadedSegment, erro
 		store.numbers = append(store.numbers, target.Number)
 	}
 	store.startFirstPuts(targets)
-	stopMeasurement := store.engine.scheduler.measureLatency(directionWrite, store.segment.Geometry.PieceLength)
-	hasQuorum := store.waitForQuorum(ctx)
-	stopMeasurement()
-	if hasQuorum && !store.hasLateReplacements {
+	if store.waitForQuorum(ctx) && !store.hasLateReplacements {
 		store.recordQueueDelay()
 		store.waitForGrace(ctx)
 	}
