@@ -30,6 +30,10 @@ const (
 	unansweredHedgeAge  = 5 * time.Second
 	// minHedgeSpeedup is the factor by which a duplicate must be predicted to end sooner.
 	minHedgeSpeedup = 2
+	// The substitutes of a call with minSharedCallRequests are about as many calls, which a busy fleet can least afford.
+	// Background sessions therefore wait minSharedCallDelay for it.
+	minSharedCallRequests = 4
+	minSharedCallDelay    = time.Second
 	// An unsent call moves to a holder that is predicted to end a fifth and minMoveGain sooner.
 	minMoveGain = 10 * time.Millisecond
 
@@ -148,13 +152,19 @@ func (session *Session) reviewCall(call *call, plan *plan) {
 	session.detectOverdue(call, forecast, plan.now)
 	session.detectStall(call, forecast, plan.now)
 	switch {
-	case call.isReplaced:
+	case call.isReplaced, call.isCheaperToAwait(forecast.remaining, plan.now):
 	case call.direction == directionRead:
 		session.dialSpareHolder(call, plan)
 		session.replaceSlowRead(call, forecast.remaining, plan)
 	default:
 		session.reportSlowWrite(call, forecast.remaining, plan.now)
 	}
+}
+
+// isCheaperToAwait reports whether call is a shared one of a background session, and has been delayed only briefly.
+func (call *call) isCheaperToAwait(remaining time.Duration, now time.Time) bool {
+	return len(call.requests) >= minSharedCallRequests && call.session.getPriority() == piecerpc.Background &&
+		max(call.getNodeTime(now), remaining) < minSharedCallDelay
 }
 
 func (session *Session) abortIfExpired(call *call, now time.Time) bool {
