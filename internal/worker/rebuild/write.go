@@ -169,7 +169,10 @@ func (delivery *delivery) hasLinkRoom(target *targetQueue) bool {
 	if callCount == 0 || (mayOvertake && callCount <= maxOvertakenCalls) {
 		return true
 	}
-	return target.speed == speedFast && laterCallBytes <= int64(delivery.worker.Transfers.GetWriteWindow(first.target))
+	window := int64(delivery.worker.Transfers.GetWriteWindow(first.target))
+	// Without a measured rate the target may be slow, and its further call would then be canceled for the memory of others.
+	isMemoryShort := window == 0 && delivery.memoryBytes[memorySending] > delivery.worker.memory.limits.send/2
+	return target.speed == speedFast && laterCallBytes <= window && !isMemoryShort
 }
 
 // predictWrite is transfer.Scheduler.PredictWrite behind the pieces that are queued for node.
