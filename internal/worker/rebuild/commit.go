@@ -58,17 +58,17 @@ func (delivery *delivery) recordReceipt(write *pieceWrite) {
 		delivery.recordFitness(task)
 	}
 	if task.commitDueAt.IsZero() {
-		delivery.scheduleCommit(task, delivery.getPartialCommitDelay(task))
+		delivery.scheduleCommit(task, partialCommitDelay+delivery.getPacedDelay(task))
 	}
 }
 
-// getPartialCommitDelay adds the time for which the background rate delays the other writes of task.
-func (delivery *delivery) getPartialCommitDelay(task *segmentTask) time.Duration {
+// getPacedDelay returns the time for which the background rate delays the writes that could share a commit with task.
+func (delivery *delivery) getPacedDelay(task *segmentTask) time.Duration {
 	if task.isUrgent || task.isLarge() {
-		return partialCommitDelay
+		return 0
 	}
 	pendingCost := time.Duration(delivery.pendingBytes[task.class].Load()) * smallSegmentByteCost
-	return partialCommitDelay + min(delivery.worker.load.getQueueDelay(stageFinishing, pendingCost), maxPacedCommitDelay)
+	return min(delivery.worker.load.getQueueDelay(stageFinishing, pendingCost), maxPacedCommitDelay)
 }
 
 // scheduleCommit has the changes of task committed within delay, or after the commit of its lease that is in progress.
@@ -86,11 +86,22 @@ func (delivery *delivery) scheduleCommit(task *segmentTask, delay time.Duration)
 func (delivery *delivery) commitFinishedTask(task *segmentTask) {
 	delete(task.lease.unfinishedTasks, task.segment.ID)
 	if len(task.lease.unfinishedTasks) > 0 && !task.isLarge() {
-		delivery.scheduleCommit(task, flushInterval)
+		delivery.scheduleCommit(task, flushInterval+delivery.getPacedDelay(task))
 		return
 	}
 	delivery.scheduleCommit(task, 0)
 	delivery.commitIfDue(task.lease)
+}
+
+// expediteFinishedTasks follows a change of the fleet, which may have made their segments urgent in the shards' records.
+func (delivery *delivery) expediteFinishedTasks() {
+	for lease := range delivery.uncommittedLeases {
+		for _, task := range lease.uncommittedTasks {
+			if task.isFinished {
+				delivery.scheduleCommit(task, flushInterval)
+			}
+		}
+	}
 }
 
 func (delivery *delivery) commitDueLeases() {
@@ -107,7 +118,7 @@ func (delivery *delivery) commitIfDue(lease *lease) {
 	}
 	var committedTasks, postponedTasks []*segmentTask
 	for _, task := range lease.uncommittedTasks {
-		if task.commitDueAt.Sub(delivery.now) <= flushInterval {
+		if task.isFinished || task.commitDueAt.Sub(delivery.now) <= flushInterval {
 			task.commitDueAt = time.Time{}
 			committedTasks = append(committedTasks, task)
 		} else {

@@ -172,6 +172,7 @@ func (delivery *delivery) updateView() (viewChanged <-chan struct{}) {
 	delivery.viewNumber++
 	delivery.threshold = settings.RepairThreshold.Get(delivery.view.Settings)
 	delivery.review.isRequested = true
+	delivery.expediteFinishedTasks()
 	for session := range delivery.sessions.open {
 		session.CancelCallsToOfflineNodes(delivery.view.Nodes)
 	}
