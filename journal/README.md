@@ -12,6 +12,7 @@ Older entries say *debt* for a pending challenge, *silence* for a timeout and *b
 |---|---|---|
 | Durability | [Regional readiness](regional-readiness.md) | How does a segment survive two regions, and become safe within hours? |
 | | [Placement](placement.md) | How are nodes selected? |
+| | [Survival model](survival-model.md) | Why one function and one planner, and what did they replace? |
 | | [Repair defaults](repair-defaults.md) | Why these thresholds and grace periods? |
 | | [Repair space](repair-space.md) | How does repair find room in a nearly full fleet? |
 | Repair | [Scan or reverse index](scan-versus-reverse-index.md) | How are injured segments found? |

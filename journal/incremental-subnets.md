@@ -2,6 +2,7 @@
 
 **Decision.** The control group keeps the connected components of the subnets in memory (`subnetGraph`), and a join or an address change rewrites only the
 records whose component has a new root. The stored results are identical, so there is no new feature version.
+From feature version 4, [subnets no longer merge transitively](bugs/subnets-1-shared-exits-merge-honest-nodes.md).
 
 ## The problem
 

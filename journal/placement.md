@@ -1,7 +1,8 @@
 # Node selection
 
 **Decision.** Selection takes the region that is furthest below its share, and then samples a node of it by rejection. The caps relax in even
-splits. [Readiness for a regional loss](regional-readiness.md) has what proportional shares gain.
+splits. [Readiness for a regional loss](regional-readiness.md) has what proportional shares gain. The [survival model](survival-model.md) has since replaced
+`Occupancy` and the waivers, and made the cost of a repair subset independent of the fleet's size.
 
 ## Problem
 

@@ -15,4 +15,6 @@ to about 45 pieces, instead of the second selection, refused them in 14 of 40,00
 
 **Cost.** An upload that gives one owner 40 pieces instead of 6 waits for 69 receipts. One of 50,000 random fleets refuses uploads although no node is full.
 No selection can avoid that: one owner has all vetted nodes, which are in the largest region, and all nodes outside it. So the two survival rules give that owner 58 pieces,
-of which 12 count, and the other 22 slots make 34. `TestUploadSucceedsIfOneOwnerHasTheVettedNodesAndTheSmallRegions` is an expected failure.
+of which 12 count, and the other 22 slots make 34. 
+**Closed** by the [survival model](../survival-model.md). An upload need not survive an owner without which it can survive neither its region nor its unvetted nodes.
+`TestUploadSucceedsIfOneOwnerHasTheVettedNodesAndTheSmallRegions` was an expected failure and now passes. The original scenario is accepted too, with 30 pieces outside the owner.

@@ -10,3 +10,5 @@
 **Tests.** `TestUnavailableVettedNodesDoNotKeepTheOwnerCapLow` and `TestExitsAndALowOwnerCapLeaveEnoughVettedPieces` fail without the fix.
 
 **Cost.** With fewer than 80 vetted nodes of one owner, a segment can stay at a health of 55 until other nodes are vetted. It has all 80 pieces meanwhile.
+
+**Since the [survival model](../survival-model.md).** `TestUploadUsesOneVettedOwnerIfTheOthersAreUnavailable` has the scenario. An outage no longer raises the cap, and the upload exceeds it instead.

@@ -24,3 +24,5 @@ had 31 vetted pieces after an outage beyond the grace, against 20 before, and we
 
 **Cost.** If that region is really lost, segments stay at 49 for 10 minutes, and need a second repair. The moves copy up to 31 pieces, and with one vetted region lower
 the health from 74 to 63. Until an upgrade has finished, shards refuse them, and they can repeat.
+
+**Since the [survival model](../survival-model.md).** Repair no longer retains offline vetted slots for 10 minutes; the moves restore them (`TestVettedSlotsThatAnUrgentRepairReplacedAreRestored`).

@@ -9,6 +9,7 @@ Here the targets were vetted, so the next repair replaced the excess slots too.
 **Failed attempt.** Repair retained one slot fewer for each vetted target with room. In the fleet of the test, it then replaced 1 offline slot instead of 10, and wrote 15 pieces instead of 20.
 But a failed put goes to an unvetted node. With the vetted targets excluded from the selection, as after failed puts, the segment ended with 17 vetted pieces instead of 31, so it depended on unvetted nodes.
 
-**Open.** The attempt was discarded, because the bug costs only repair traffic. An earlier retention that assumed the best placement [left 26 to 28 vetted pieces](placement-random-fleets.md).
+**Postponed.** The attempt was discarded, because the bug costs only repair traffic. An earlier retention that assumed the best placement [left 26 to 28 vetted pieces](placement-random-fleets.md).
 
-**Test.** `TestRepairMovesExcessVettedSlotsBeforeItReplacesOfflineOnes` is an expected failure.
+**Test.** `TestRepairMovesExcessVettedSlotsBeforeItReplacesOfflineOnes` was an expected failure. The [survival model](../survival-model.md) closed it: a plan moves
+pieces beyond the caps before it replaces offline slots, and a shard refuses a move that makes the segment depend on unvetted nodes.

@@ -22,3 +22,5 @@ state machine through six random changes of a fleet. `-fleets N` runs more seeds
 The segment of seed 9917 stays at 58. Its only nodes within the caps are offline or full, and [full nodes raise no owner cap](caps-1-full-nodes-remove-owner-cap.md).
 
 **Not covered.** Shared subnets, other settings than the defaults, and moves for vetting.
+
+**Since the [survival model](../survival-model.md).** Any change of the selection changes the seeds. None of the first 15,000 fails.

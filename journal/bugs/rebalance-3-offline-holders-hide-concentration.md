@@ -23,3 +23,5 @@ With regions of 100, 100 and 4 online nodes, 56 holders in the first, and 12 to 
 
 **Tests.** `TestOfflineHoldersInARegionDoNotHideTheDependenceOnIt` fails without the first fix, and `TestSegmentStopsDependingOnACappedRegionWithOfflineHolders` without the second.
 `TestHealthySlotsLeaveACappedRegionFromVersion4` covers the shard's check.
+
+**Since the [survival model](../survival-model.md).** `TestHealthySlotsLeaveARegionBeyondItsCapFromVersion4` tests the shard.

@@ -10,3 +10,5 @@ With one node of another region killed and one paused, 52 of 80 uploads failed, 
 **Cost.** That case of spread-1 is open.
 
 **Test.** `TestUploadThatSurvivesItsLargestRegionHasNoTargetBeyondTheCap`.
+
+**Since the [survival model](../survival-model.md).** Uploads have spare targets again, and each failed put gets a replacement (`TestUploadWithTargetsBeyondTheCapReplacesEachFailedPut`).

@@ -18,9 +18,10 @@ with 28 targets outside the largest region. [Random fleets](placement-random-fle
 **Regression of the first fix.** The quorum of an upload omitted its unvetted targets beyond the region cap, so a commit at the quorum could be refused for under 29 vetted pieces.
 `TestLaterSelectionsWeakenNoUploadInUnevenFleets` found that in 6 of 50,000 seeds. It was not repeated on processes. The quorum now counts them.
 
-**Open.** After the loss of a region, 1 of 7 uploads still failed before its nodes were offline, against 7 of 7. The targets were 27, 27 and 2, and an uploader replaces only
+**Remainder.** After the loss of a region, 1 of 7 uploads still failed before its nodes were offline, against 7 of 7. The targets were 27, 27 and 2, and an uploader replaces only
 its failed puts, which gives 28 and 28. The same holds for four regions, of which one is full and one is lost.
-`TestUploadReplacesItsLastTargetsInALostRegion` and `TestUploadReplacesItsTargetsInALostRegionBesideAFullOne` have the expected failures.
+`TestUploadReplacesItsLastTargetsInALostRegion` and `TestUploadReplacesItsTargetsInALostRegionBesideAFullOne` were expected failures. The [survival model](../survival-model.md)
+closed it: the planner aims at 35 pieces outside the largest region, and every failed put gets a replacement.
 
 **Undone attempt.** An upload with 56 or 57 targets got spare ones beyond the region cap, up to 58. With the last 2 targets of a region killed, 20 of 20 uploads then succeeded,
 against 0 of 20. But it caused [reselection-1](reselection-1-spare-targets-prevent-replacements.md).

@@ -14,8 +14,9 @@ and no refused upload becomes accepted. It applies from feature version 3.
 **Tests.** `TestUploadBesideAFullRegionReachesTheRepairThreshold` fails without the fix. `TestLaterSelectionsWeakenNoUploadInUnevenFleets` compares each upload with its first selection,
 and passed 50,000 seeds. On 150 node processes, 40 of 40 uploads had a health of 59, and were readable without the largest region. Without the fix, 35 waited for targets.
 
-**Open.** The second selection is no maximum matching. Of 17,562 uploads in those random fleets with distinct subnets, 151 were below 52 although a maximum flow within the caps reaches it, and 70 still are.
+**Remainder.** The second selection is no maximum matching. Of 17,562 uploads in those random fleets with distinct subnets, 151 were below 52 although a maximum flow within the caps reaches it, and 70 still are.
 In 21 of those the second selection reached 52, but had fewer pieces by another count. Vetted nodes also still go first, so an owner spends its cap where the others are unvetted.
-`TestUploadBesideAFullRegionReachesTheRepairThresholdOnUnvettedNodes` is an expected failure. Repairs and the replacements of failed puts make no second selection.
+`TestUploadBesideAFullRegionReachesTheRepairThresholdOnUnvettedNodes` was an expected failure. The [survival model](../survival-model.md) closed it:
+its planner exchanges targets, also in repairs and replacements, and there is no second selection.
 
 **Cost.** Such an upload is selected twice. The owner's nodes in the shared region get few pieces or none, so the other nodes there fill sooner.

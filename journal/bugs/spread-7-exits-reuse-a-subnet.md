@@ -12,3 +12,5 @@
 A segment with fewer than `repair.threshold` healthy and excess pieces now takes them last. `TestUrgentWorkUsesTheSubnetOfAnExcessSlotLast` fails without that.
 
 **Cost.** The exit of a piece of any other segment waits if only such targets remain, as it does for the subnets of healthy slots. So does the restoration of vetted pieces.
+
+**Since the [survival model](../survival-model.md).** No piece is added in an occupied subnet, also for urgent work (`TestUrgentWorkAddsNoPieceInTheSubnetOfAnExcessSlot`).

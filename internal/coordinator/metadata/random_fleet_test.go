@@ -36,7 +36,7 @@ func TestUploadsAndRepairsInRandomFleets(t *testing.T) {
 	// These seeds have shown failures that are rarer than 1 in 300.
 	seeds := []uint64{
 		559, 1363, 1829, 2390, 2581, 2976, 3153, 3175, 3651, 4606, 4867, 6331, 6997, 7124, 8181, 8418, 9917, 10371,
-		11408, 25831, 39551, 80784, 98305, 106966, 133126, 139134,
+		5926, 11408, 11615, 14166, 25831, 39551, 80784, 98305, 106966, 133126, 139134,
 	}
 	for seed := range *randomFleetCount {
 		seeds = append(seeds, seed)
@@ -377,7 +377,9 @@ func (cluster *randomFleet) checkDominantRegion(before, after *record.Slots) {
 		hasRoom := func(node *fleet.Node) bool {
 			return node.Region != region && layout.HasRoom(node) && layout.HasOwnerRoom(node)
 		}
-		canSurvive := ids.TotalPieces-(pieceCounts[region]-addedCount) >= ids.RequiredPieces
+		isOutside := func(node *fleet.Node) bool { return node.Region != region }
+		previousCount := len(slices.DeleteFunc(slices.Clone(previousHolders), isOutside))
+		canSurvive := ids.TotalPieces-previousCount >= ids.RequiredPieces
 		if canSurvive && pieceCounts[region] > 45 && slices.ContainsFunc(cluster.listNodes(fleet.Facts.IsSelectable), hasRoom) {
 			cluster.t.Fatalf("%d new pieces gave region %d %d, expected at most 45 while other regions have room",
 				addedCount, region, pieceCounts[region])

@@ -4,11 +4,13 @@ import (
 	"math/rand/v2"
 	"testing"
 
+	"github.com/nimbara/nimbara/internal/base/testcheck"
 	"github.com/nimbara/nimbara/internal/model/feature"
 	"github.com/nimbara/nimbara/internal/model/fleet"
 	"github.com/nimbara/nimbara/internal/model/fleet/fleettest"
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/model/objecterror"
+	"github.com/nimbara/nimbara/internal/model/placement"
 	"github.com/nimbara/nimbara/internal/model/ranking"
 	"github.com/nimbara/nimbara/internal/model/record"
 	"github.com/nimbara/nimbara/proto/shardpb"
@@ -37,6 +39,43 @@ func TestHealthySlotsLeaveARegionBeyondItsCapFromVersion4(t *testing.T) {
 			if expectsMoves && outcome != SlotApplied {
 				t.Errorf("version %d: move %d has the outcome %v, expected it to be applied", version, index, outcome)
 			}
+		}
+	}
+}
+
+// A new leader stores rules without caps, so that the old apply accepts what the planner selects.
+func TestShardOfVersion3AcceptsEveryPlannedUpload(t *testing.T) {
+	for name, modifyNode := range map[string]func(*fleet.Node){
+		"one vetted region": func(node *fleet.Node) {
+			if node.Region != 0 {
+				node.Facts = fleet.Unvetted
+			}
+		},
+		"four full regions": func(node *fleet.Node) {
+			if node.Region > 2 {
+				node.Facts = fleet.Full
+			}
+		},
+		"one vetted owner": func(node *fleet.Node) {
+			node.Owner = fleet.OwnerID(node.Alias % 2)
+			if node.Owner == fleet.NoOwner {
+				node.Facts = fleet.Unvetted
+			}
+		},
+	} {
+		view := fleettest.ModifyNodes(fleettest.NewEvenView(7, 100), modifyNode)
+		selector := placement.NewSelector(view)
+		upload, err := selector.SelectForUpload(rand.New(rand.NewPCG(1, 1)))
+		testcheck.RequireNoError(t, err)
+		command := newFleetDelta(view, selector.GetGoals(), feature.Version3, 0)
+		testcheck.RequireNoError(t, feature.CheckCommand(command, feature.Version3))
+		apply := &applier{StateMachine: newMachineWithRow(view.Nodes, command.GetFleetDelta().GetFleet()), featureVersion: feature.Version3}
+		var slots record.Slots
+		for number, node := range upload.Nodes[:upload.SufficientCount] {
+			slots[number].Alias = node.Alias
+		}
+		if pieceCount, err := apply.admitVersion3Holders(&slots); err != nil || int(pieceCount) != upload.SufficientCount {
+			t.Errorf("%s: the shard keeps %d pieces with error %v, expected %d", name, pieceCount, err, upload.SufficientCount)
 		}
 	}
 }

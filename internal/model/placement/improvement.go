@@ -21,9 +21,9 @@ type Scope struct {
 	MinHealthGain int
 	// MaxHealth is the health from which no piece moves for the caps.
 	MaxHealth int
-	// RepairedHolders are those that have replaced another. Only their pieces move to make a failure survivable. Otherwise
-	// old segments would fill the few nodes without which uploads are refused.
-	RepairedHolders []ids.NodeAlias
+	// RepairedCount is the number of slots whose first holder has been replaced, and bounds the moves that make a failure
+	// survivable. Otherwise segments that never survived it would fill the few nodes without which uploads are refused.
+	RepairedCount int
 }
 
 // Improvement is the best change within a Scope.
@@ -64,15 +64,15 @@ func (selector *Selector) PlanImprovement(scope Scope) (improvement Improvement)
 
 	planner.addPieces(&request)
 	if scope.MayMove {
-		improvement.Sources = planner.moveStoredPieces(scope.Holders, func(source *fleet.Node) bool {
+		improvement.Sources = planner.moveStoredPieces(scope.Holders, ids.TotalPieces, func(source *fleet.Node) bool {
 			return layout.GetHealth(goals.Caps) < scope.MaxHealth && layout.isExcess(source)
 		})
 	}
 	planner.addPiecesForHealth(scope.MaxAddCount, min(goals.SettledHealth, scope.MaxHealth))
 	improvement.AddCount = len(planner.targets)
 	recordEffect()
-	if fatalFailures := layout.ListFatalFailures(); scope.MayMove && fatalFailures != 0 {
-		sources := planner.moveStoredPieces(scope.RepairedHolders, func(*fleet.Node) bool { return true })
+	if fatalFailures := layout.ListFatalFailures(); scope.MayMove && scope.RepairedCount > 0 && fatalFailures != 0 {
+		sources := planner.moveStoredPieces(scope.Holders, scope.RepairedCount, func(*fleet.Node) bool { return true })
 		if layout.ListFatalFailures() != fatalFailures {
 			improvement.Sources = append(improvement.Sources, sources...)
 			recordEffect()
@@ -114,9 +114,11 @@ func (layout *Layout) isExcess(holder *fleet.Node) bool {
 		layout.owners.pieceCounts.GetCount(piece.owner) > layout.goals.Caps.Owner
 }
 
-// moveStoredPieces moves the pieces of those holders for which mayMove holds while that lowers the deficit, and
+// moveStoredPieces moves the pieces of up to maxCount holders for which mayMove holds while that lowers the deficit, and
 // returns their holders.
-func (planner *planner) moveStoredPieces(holders []ids.NodeAlias, mayMove func(*fleet.Node) bool) (moved []ids.NodeAlias) {
+func (planner *planner) moveStoredPieces(
+	holders []ids.NodeAlias, maxCount int, mayMove func(*fleet.Node) bool,
+) (moved []ids.NodeAlias) {
 	layout := &planner.layout
 	sources := make([]*fleet.Node, 0, ids.TotalPieces)
 	for _, holder := range layout.holders[:layout.holderCount] {
@@ -126,7 +128,7 @@ func (planner *planner) moveStoredPieces(holders []ids.NodeAlias, mayMove func(*
 	}
 	planner.improveHolders(sources, func(index int) bool {
 		source := sources[index]
-		if !mayMove(source) || planner.moveStoredPiece(source) == nil {
+		if len(moved) == maxCount || !mayMove(source) || planner.moveStoredPiece(source) == nil {
 			return false
 		}
 		moved = append(moved, source.Alias)
@@ -165,10 +167,7 @@ func (selector *Selector) FindVettingSource(holders []ids.NodeAlias) ids.NodeAli
 	var regions [inlineRegionCount]regionState
 	planner := planner{selector: selector, random: rand.New(rand.NewPCG(0, 0)), regions: regions[:0]}
 	planner.startRequest(&Request{Holders: holders, Purpose: ForVetting})
-	previousCount := planner.layout.vettedCount
-	moved := planner.moveStoredPieces(holders, func(source *fleet.Node) bool {
-		return planner.layout.vettedCount == previousCount && !source.Facts.HasAny(fleet.Unvetted)
-	})
+	moved := planner.moveStoredPieces(holders, 1, func(source *fleet.Node) bool { return !source.Facts.HasAny(fleet.Unvetted) })
 	if len(moved) == 0 {
 		return 0
 	}

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/nimbara/nimbara/internal/base/testcheck"
 	"github.com/nimbara/nimbara/internal/model/fleet"
 	"github.com/nimbara/nimbara/internal/model/fleet/fleettest"
 	"github.com/nimbara/nimbara/internal/model/ids"
@@ -148,6 +149,41 @@ func TestOfflineHoldersCountTowardTheLimitOfADominantRegion(t *testing.T) {
 				t.Errorf("%d pieces outside: purpose %d has %d of %d targets in region 0, expected %d of %d",
 					outsideCount, request.Purpose, addedCount, len(targets), expectedAddedCount, request.Count)
 			}
+		}
+	}
+}
+
+func TestNoNodeGetsMoreThanItsShareUnlessAGoalNeedsIt(t *testing.T) {
+	const uploadCount = 2000
+	for name, test := range map[string]struct {
+		view          fleet.View
+		maxLoadFactor float64
+	}{
+		"tiny regions beside large ones": {fleettest.NewView(300, 300, 300, 300, 300, 300, 3, 1), 1.1},
+		"unequal regions":                {fleettest.NewView(600, 400, 300, 240, 200, 160, 100), 1.6},
+		"tiny owners beside large ones": {fleettest.ModifyNodes(fleettest.NewEvenView(7, 200), func(node *fleet.Node) {
+			node.Owner = fleet.OwnerID(1 + node.Alias%40)
+			if node.Alias <= 14 {
+				node.Owner = fleet.OwnerID(100 + node.Alias)
+			}
+		}), 1.1},
+		"one owner of half the nodes": {fleettest.ModifyNodes(fleettest.NewEvenView(7, 200), func(node *fleet.Node) {
+			node.Owner = fleet.OwnerID(node.Alias % 2)
+		}), 2},
+	} {
+		selector := NewSelector(test.view)
+		random := newRandom()
+		pieceCounts := make([]int, test.view.Nodes.GetAliasLimit())
+		for range uploadCount {
+			upload, err := selector.SelectForUpload(random)
+			testcheck.RequireNoError(t, err)
+			for _, node := range upload.Nodes {
+				pieceCounts[node.Alias]++
+			}
+		}
+		maxMean := test.maxLoadFactor * uploadCount * ids.TotalPieces / float64(selector.GetNodeCount())
+		if maxCount := slices.Max(pieceCounts); float64(maxCount) > maxMean+4*math.Sqrt(maxMean) {
+			t.Errorf("%s: a node has %d pieces, expected at most %.0f within 4 standard deviations", name, maxCount, maxMean)
 		}
 	}
 }

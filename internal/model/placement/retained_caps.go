@@ -28,7 +28,7 @@ func (goals Goals) RetainCaps(values settings.Values, now time.Time) settings.Re
 		Region: max(stored.Region, required.Region), Owner: max(stored.Owner, required.Owner), EndsAt: stored.EndsAt,
 	}
 	if retained.EndsAt.IsZero() {
-		retained.EndsAt = now.Add(RebalancePeriod)
+		retained.EndsAt = now.Add(RebalancePeriod).UTC()
 	}
 	return retained
 }

@@ -78,7 +78,7 @@ func (assessor *Assessor) countAliases(aliases, lostAliases []ids.NodeAlias) Cou
 }
 
 // AssessHolders counts the slots of a segment and returns the work that it needs. It omits the moves that depend on the
-// generations of the slots. See placement.Scope.RepairedHolders.
+// generations of the slots. See placement.Scope.RepairedCount.
 func (assessor *Assessor) AssessHolders(holders *record.Holders, flags record.Flags) Assessment {
 	assessment, _ := assessor.assessSegment(&segmentInput{
 		holders: holders, flags: flags, readSlots: func() (slots record.Slots) { return slots },

@@ -64,7 +64,7 @@ func (assessor *Assessor) maySurviveAgain(counts *Counts, segment *segmentInput)
 	if layout.ListFatalFailures() == 0 {
 		return false
 	}
-	repairedCount := len(segment.listRepairedHolders())
+	repairedCount := segment.countRepairedSlots()
 	return slices.ContainsFunc(placement.AllFailures[:], func(failure placement.Failures) bool {
 		survivorCount := layout.GetSurvival().CountSurvivors(failure) + repairedCount
 		if assessor.goals.UploadFailures.HasAny(failure &^ placement.OwnerFailure) {
@@ -74,13 +74,13 @@ func (assessor *Assessor) maySurviveAgain(counts *Counts, segment *segmentInput)
 	})
 }
 
-func (segment *segmentInput) listRepairedHolders() (aliases []ids.NodeAlias) {
+func (segment *segmentInput) countRepairedSlots() (slotCount int) {
 	for _, slot := range segment.readSlots() {
 		if slot.Generation > 0 && !slot.Lost {
-			aliases = append(aliases, slot.Alias)
+			slotCount++
 		}
 	}
-	return aliases
+	return slotCount
 }
 
 func (assessor *Assessor) countUnvettedHolders(aliases []ids.NodeAlias) (holderCount int) {
@@ -145,7 +145,7 @@ func (assessor *Assessor) planRepair(
 		scope.MinHealthGain = 1
 	}
 	if counts.minSurvivors < ids.RequiredPieces {
-		scope.RepairedHolders = segment.listRepairedHolders()
+		scope.RepairedCount = segment.countRepairedSlots()
 	}
 	estimate.Improvement = assessor.selector.PlanImprovement(scope)
 	estimate.moveCount = len(estimate.Sources)

@@ -50,7 +50,7 @@ func (caps RetainedCaps) String() string {
 	case caps.EndsAt.IsZero():
 		return fmt.Sprintf("%d,%d", caps.Region, caps.Owner)
 	default:
-		return fmt.Sprintf("%d,%d,%s", caps.Region, caps.Owner, caps.EndsAt.UTC().Format(time.RFC3339))
+		return fmt.Sprintf("%d,%d,%s", caps.Region, caps.Owner, caps.EndsAt.Format(time.RFC3339))
 	}
 }
 
