@@ -256,7 +256,8 @@ func (session *Session) applyReadResults(call *call, plan *plan) {
 			if call.isStalled.Load() {
 				read.holderStates[request.holderIndex].stallCount++
 			}
-			if number := request.getHolder().Number; !read.Segment.prefetchedPieces.contains(number) {
+			number := request.getHolder().Number
+			if request.outcome != OutcomeCanceled && !read.Segment.prefetchedPieces.contains(number) {
 				read.Segment.requestedPieces.remove(number)
 			}
 			read.addFailure(request, result.Data, session.config.CallTimeout == 0, call.isThrottled())

@@ -221,11 +221,14 @@ func (session *Session) isOldEnoughToDuplicate(call *call, now time.Time) bool {
 	}
 }
 
+// delaysCustomer reports whether a read is duplicated without a predicted gain. The session's mutex is held.
+func (call *call) delaysCustomer() bool { return call.isOverdue && call.session.config.IsCustomer }
+
 // replaceSlowRead asks other holders for the ranges of call if that is worthwhile. A call that has been sent
 // continues, and the first answer is used.
 func (session *Session) replaceSlowRead(call *call, remaining time.Duration, plan *plan) {
 	phase, _ := call.getPhase()
-	if !call.isStalled.Load() && !call.isOverdue {
+	if !call.isStalled.Load() && !call.delaysCustomer() {
 		if remaining < minMoveGain || (phase != phaseWaiting && !session.isOldEnoughToDuplicate(call, plan.now)) {
 			return
 		}
@@ -269,7 +272,7 @@ func (session *Session) approveSubstitute(call *call, remaining time.Duration, b
 		return false
 	case phase == phaseWaiting:
 		return best.getCompletion()+minMoveGain < remaining*4/5
-	case best.getCompletion()*minHedgeSpeedup > remaining && !call.isOverdue:
+	case best.getCompletion()*minHedgeSpeedup > remaining && !call.delaysCustomer():
 		return false
 	case phase == phaseDialing, session.isTrickling(call, now):
 		return true

@@ -86,8 +86,9 @@ func TestReadAvoidsASuspectedRegionUntilItAnswers(t *testing.T) {
 		stored := cluster.storeSegment(29 << 10)
 		uploader := cluster.newUploader()
 		uploader.connectAll()
+		config := transfer.SessionConfig{IsCustomer: true}
 		timeRead := func(holders []transfer.Holder) time.Duration {
-			return timeReads(t, uploader.scheduler, foreground, stored.newReads(holders, ids.RequiredPieces)...)
+			return timeReads(t, uploader.scheduler, config, stored.newReads(holders, ids.RequiredPieces)...)
 		}
 		baseline := timeRead(cluster.holders[:40])
 		for index := 0; index < ids.TotalPieces; index += regionCount {
