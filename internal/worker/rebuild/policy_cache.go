@@ -17,44 +17,65 @@ const (
 	targetPolicyLifetimePerNode = 50 * time.Microsecond
 )
 
-// policyCache holds what the jobs derive from one fleet view. A change of settings also
-// replaces the view's table. It is safe for concurrent use.
+// policyCache is the worker's fleet.Source. It shows a view once the assessor and the selector of that view have
+// been built, so a small change of a large fleet delays no job. It is safe for concurrent use.
 type policyCache struct {
-	mutex    sync.Mutex
+	*fleet.Derived[*viewPolicies]
+	listFailingNodes func() []ids.NodeAlias
+}
+
+// viewPolicies is what the jobs derive from one fleet view.
+type viewPolicies struct {
 	assessor *ranking.Assessor
-	targets  *targetPolicy
+	// mutex guards targets, which is replaced when it expires.
+	mutex   sync.Mutex
+	targets *targetPolicy
 }
 
 // targetPolicy is the state from which targets are selected. It is immutable.
 type targetPolicy struct {
 	view      fleet.View
 	expiresAt time.Time
-	// responsive omits the nodes whose transfers fail, and getFallback includes them. Both have the goals of view,
+	// responsive omits the nodes whose transfers fail, and fallback includes them. Both have the goals of view,
 	// which the shards enforce.
-	responsive  *placement.Selector
-	getFallback func() *placement.Selector
+	responsive *placement.Selector
+	fallback   *placement.Selector
 }
 
+func newPolicyCache(source fleet.Source, listFailingNodes func() []ids.NodeAlias) *policyCache {
+	buildPolicies := func(view fleet.View, _ *viewPolicies) *viewPolicies {
+		assessor := ranking.NewAssessor(view)
+		return &viewPolicies{assessor: assessor, targets: newTargetPolicy(assessor.GetSelector(), listFailingNodes())}
+	}
+	return &policyCache{Derived: fleet.NewDerived(source, buildPolicies), listFailingNodes: listFailingNodes}
+}
+
+// GetView implements fleet.Source.
+func (cache *policyCache) GetView() (fleet.View, <-chan struct{}) {
+	policies, replaced := cache.Watch()
+	return policies.assessor.GetView(), replaced
+}
+
+// getAssessor returns the assessor of view, which is a result of GetView, or of a later one.
 func (cache *policyCache) getAssessor(view fleet.View) *ranking.Assessor {
-	cache.mutex.Lock()
-	defer cache.mutex.Unlock()
-	if cache.assessor == nil || cache.assessor.GetView().Nodes != view.Nodes {
-		cache.assessor = ranking.NewAssessor(view)
+	if assessor := cache.Get().assessor; assessor.GetView().Nodes.GetEpoch() >= view.Nodes.GetEpoch() {
+		return assessor
 	}
-	return cache.assessor
+	return cache.GetCurrent().assessor
 }
 
-func (cache *policyCache) getTargetPolicy(view fleet.View, listFailingNodes func() []ids.NodeAlias) *targetPolicy {
-	cache.mutex.Lock()
-	defer cache.mutex.Unlock()
-	cached := cache.targets
-	if cached == nil || cached.view.Nodes != view.Nodes || time.Now().After(cached.expiresAt) {
-		cache.targets = newTargetPolicy(view, listFailingNodes())
+func (cache *policyCache) getTargetPolicy() *targetPolicy {
+	policies := cache.Get()
+	policies.mutex.Lock()
+	defer policies.mutex.Unlock()
+	if time.Now().After(policies.targets.expiresAt) {
+		policies.targets = newTargetPolicy(policies.assessor.GetSelector(), cache.listFailingNodes())
 	}
-	return cache.targets
+	return policies.targets
 }
 
-func newTargetPolicy(view fleet.View, failingNodes []ids.NodeAlias) *targetPolicy {
+func newTargetPolicy(selector *placement.Selector, failingNodes []ids.NodeAlias) *targetPolicy {
+	view := selector.GetView()
 	var changes []fleet.Node
 	for _, alias := range failingNodes {
 		if node := view.Nodes.GetNode(alias); node != nil {
@@ -63,13 +84,17 @@ func newTargetPolicy(view fleet.View, failingNodes []ids.NodeAlias) *targetPolic
 			changes = append(changes, excluded)
 		}
 	}
-	responsiveView := view
-	responsiveView.Nodes = view.Nodes.WithChanges(view.Nodes.GetEpoch(), changes)
+	responsive := selector
+	if len(changes) > 0 {
+		responsiveView := view
+		responsiveView.Nodes = view.Nodes.WithChanges(view.Nodes.GetEpoch(), changes)
+		responsive = placement.NewSelector(responsiveView).WithGoals(selector.GetGoals())
+	}
 	lifetime := max(minTargetPolicyLifetime, time.Duration(view.Nodes.GetAliasLimit())*targetPolicyLifetimePerNode)
 	return &targetPolicy{
-		view:        view,
-		expiresAt:   time.Now().Add(lifetime),
-		responsive:  placement.NewSelector(responsiveView).WithGoals(placement.NewGoals(view)),
-		getFallback: sync.OnceValue(func() *placement.Selector { return placement.NewSelector(view) }),
+		view:       view,
+		expiresAt:  time.Now().Add(lifetime),
+		responsive: responsive,
+		fallback:   selector,
 	}
 }

@@ -38,8 +38,7 @@ func (subset *targetSubset) getSelector(parent *placement.Selector) *placement.S
 }
 
 func (worker *Worker) getTargetPolicy() *targetPolicy {
-	view, _ := worker.Fleet.GetView()
-	return worker.policies.getTargetPolicy(view, worker.Transfers.ListFailingNodes)
+	return worker.policies.getTargetPolicy()
 }
 
 // slotState has what the placement of a segment's pieces depends on.
@@ -153,7 +152,7 @@ func (state *slotState) placePieces(
 	if !slices.ContainsFunc(pieces, (*piece).needsTarget) {
 		return
 	}
-	state.selectTargets(pieces, excluded, policy.getFallback())
+	state.selectTargets(pieces, excluded, policy.fallback)
 	// The holder of a lost slot is the last resort of a fleet without spare nodes. A loss that this task has found is
 	// left to the next, because its holder has yet to be challenged.
 	nodes := policy.view.Nodes

@@ -74,7 +74,8 @@ type Worker struct {
 	// goroutines are those that Run waits for.
 	goroutines sync.WaitGroup
 
-	policies     policyCache
+	// policies replaces Config.Fleet.
+	policies     *policyCache
 	copyFailures copyFailureTracker
 	statistics   statistics
 	// connectionSeed is random, so that workers connect to different nodes first.
@@ -91,6 +92,8 @@ func NewWorker(config Config) *Worker {
 		cores:          newCoreLimiter(runtime.GOMAXPROCS(0)),
 		connectionSeed: rand.Uint32(),
 	}
+	worker.policies = newPolicyCache(config.Fleet, config.Transfers.ListFailingNodes)
+	worker.Fleet = worker.policies
 	worker.pacer = bandwidth.NewPacer(worker.getBandwidthLimit, worker.leaseBytes)
 	worker.delivery = newDelivery(worker)
 	return worker
@@ -100,6 +103,7 @@ func NewWorker(config Config) *Worker {
 func (worker *Worker) Run(ctx context.Context) error {
 	goroutines := &worker.goroutines
 	defer goroutines.Wait()
+	goroutines.Go(func() { worker.policies.Run(ctx) })
 	goroutines.Go(func() { worker.pacer.Run(ctx) })
 	goroutines.Go(func() { worker.followBackgroundRate(ctx) })
 	goroutines.Go(func() { worker.delivery.run(ctx) })
