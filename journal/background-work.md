@@ -31,11 +31,17 @@ A backup is one instant of all groups, held as views on the leaders. Each leader
 
 The command itself does not resume: if it is killed, its views end.
 
+With 3 million segments, three coordinators and the command on 4 shared cores, in memory-backed files, 2.0 GB took 11.6, 10.3 and 12.2 s with the command of 4f7bc215, and 6.6, 6.1 and 6.1 s now. With one
+coordinator killed after 0.8 s, the same snapshot was complete after 8.4 s. The command takes 4.2 CPU-seconds a gigabyte, so 670 GB in 15 minutes needs 3 cores and 750 MB/s into its disk.
+
 ## Restore
 
 Dumps are verified and groups are staged on all cores, for three coordinators at a time. Every coordinator must get the same start time and incarnation, so the output records the wall time
 of the first attempt and a digest of the initial state. A repetition within 2 h keeps the complete coordinators. Letting each coordinator's host restore its own replicas would spare one machine
 2 TB of disk and the copies; it was not built.
+
+That backup became 5.9 GB of replicas in 21.1, 22.6 and 19.9 s before, and in 7.1, 9.8 and 8.2 s now, with the same 23 CPU-seconds on 4 cores. A billion segments would take 7,700 CPU-seconds, so the
+disk decides: 30 minutes needs 1.1 GB/s. With only three coordinators all are in progress at once, so an interruption keeps nothing.
 
 ## Audits
 

@@ -46,5 +46,19 @@ One run each, on 4 cores of a machine with a load average near 50, so only the r
 | 20,000 nodes join, s | 78 | 46 |
 | p99 of uploads; downloads, ms | 370; 268 | 111; 81 |
 
+On an idle machine with 32 AMD EPYC cores, three alternating runs of `--segments 3000000 --uploads 6000 --downloads 18000 --churn 5 --skip-faults --duration 15s`:
+
+| | 4f7bc215 | a8f6db47 | Target |
+|---|---|---|---|
+| 20,000 nodes join, s | 16.2, 12.8, 13.8 | 12.7, 12.5, 12.6 | 20 |
+| p99 of uploads, ms | 18.4, 19.8, 20.0 | 18.4, 15.5, 15.4 | |
+| p99 of all operations, ms | 13.0, 14.4, 14.2 | 13.2, 11.9, 11.8 | 10: missed |
+| Longest upload, ms | 44, 36, 40 | 63, 63, 70 | |
+| Coordinators' cores | 11.1, 11.3, 11.2 | 12.1, 12.2, 11.1 | 5: missed |
+| Largest resident memory, GB | 5.3, 5.2, 5.2 | 5.7, 5.6, 6.0 | |
+
+The gain is much smaller there. We had expected the 47 s of joins to be a cost of the fleet's size, but it was a lack of cores: 4f7bc215 already met the target on 32. The second commit also has the table of
+[ranking from memory](ranking-from-memory.md), the listing index and the new placement, so its higher CPU time, memory and longest upload are not attributed.
+
 Joins are linear: on those cores each 10,000 of 50,000 took 36 to 53 s, with no trend. A simulated join is three TLS handshakes, a log entry and a log line on each coordinator, and
 the handshakes are now the largest part.

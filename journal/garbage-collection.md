@@ -12,7 +12,7 @@ them at their own pace, and a pass must not disturb the coordinator's other work
 
 - **The control leader drives one cycle over all shards.** With a timer per shard, 16 announcements a day would each
   make every node connect to every coordinator, and the CPU budget would need agreement between leaders. One cycle runs
-  one pass at a time and announces once.
+  one pass at a time ([now one on each coordinator](background-work.md)) and announces once.
 - **Filters wait in an unlinked file.** In memory they would take 6.6 GB across the cluster until the last node has
   fetched. The file has a checksum per filter, because one cleared bit trashes live pieces.
 - **A counting scan sizes the filters**, rather than the checker's summary, which is of another snapshot. It also finds

@@ -38,5 +38,5 @@ Three coordinators and 20,000 simulated nodes shared 5 cores of a loaded machine
 The run of ad2f78fe reached its limit of 7 minutes after the joins, whose time is from its log. `BenchmarkJoins` applies one of 20,000 joins in 24 µs, or 34 µs
 behind one proxy, so apply is now about 1% of the 47 s. The rest was not profiled. The target of 20 s, which is for 32 cores, and 50,000 nodes were not run.
 
-`--churn` makes nodes report no free space for one heartbeat. It more than doubled the p99 in this one pair of runs. Each epoch still rebuilds the selector and the
-assessor while requests wait.
+`--churn` makes nodes report no free space for one heartbeat. It more than doubled the p99 in this one pair of runs. Each epoch still rebuilt the selector and the
+assessor while requests waited; see [fleet epochs](fleet-epochs.md).

@@ -1,7 +1,7 @@
 # Scan against reverse index
 
 **Current decision:** scan every record, through Pebble's iterators. The direct scan of the tables
-was [removed](#back-to-iterators).
+was [removed](#back-to-iterators). The lowest tenth is also [ranked from memory](ranking-from-memory.md).
 
 ## Problem
 
