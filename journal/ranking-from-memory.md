@@ -1,0 +1,63 @@
+# Ranking from memory
+
+**Decision.** Every replica keeps the holders of the tenth of its segments with the lowest health (`healthTable`). After a change of the fleet, and at the start of a term, the leader
+queues the affected rows, those with the fewest healthy holders first. The full scan stays behind it.
+
+## The problem
+
+A scan queued segments in the order of their IDs, so the lowest health was known only at its end: 12 s after detection at 90 million segments. A new leader began with an empty queue. A loss
+of under 1% of the nodes waited for the periodic scan, which is up to 51 minutes at a billion segments.
+
+## Options
+
+| Structure | Bytes per segment and replica | Verdict |
+|---|---|---|
+| All holders in memory | 257 | 24 GB on each of 32 coordinators |
+| Posting lists from node to segment | 161 | Exact for any loss, but 15 GB, and each write changes 80 lists |
+| A reverse index in the store | | [Rejected earlier](scan-versus-reverse-index.md) for its writes |
+| The lowest tenth, on the leader only | 10 | A new leader would have nothing, and a lost region may take a data centre with it |
+| The lowest tenth, on every replica | 31 | Chosen |
+
+The first two figures are from prototypes. Which tenth? We simulated 8 million segments with a health of 52 to 80 on seven regions, at most 20 pieces in each. The cells are the share of the
+segments that the table has.
+
+| Order of the table | Lowest omitted health | One region lost: health up to 36; urgent | Two regions: up to 27; urgent | 15% at random: up to 36; urgent |
+|---|---|---|---|---|
+| Health | 54 | 91%; 83% | 82%; 38% | 91%; 83% |
+| Health without the largest region | 52 | 100%; 100% | 99%; 35% | 78%; 71% |
+| Health without two regions | 52 | 100%; 99% | 100%; 33% | 66%; 59% |
+
+An order by survival is exact for one region. But it omits segments at the threshold, so the loss of any single node would need a scan, and the real region cap of 14 leaves it less to gain. Health won.
+
+## What is exact
+
+Each row equals its record, because apply passes every write and deletion to the table, and a restart or a snapshot empties it. A scan refills it in place, and skips the segments that were written
+since it began. A follower opens its view under the apply mutex, since the table learns of an entry before the store does.
+
+The table knows a bound on the health of all that it omits. One lost node costs a segment at most one piece, so the leader scans at once when more nodes are lost than the bound exceeds the threshold. No
+injured segment therefore waits for the periodic scan. Outages within the grace do not count: a large fleet always has more of them than that margin, and it would scan for ever. They matter only for urgency,
+which is at least 12 pieces from a safe segment, so the rule of 1% of the nodes covers them. Background repair of omitted segments still waits for the period.
+
+After a large loss, omitted segments are overtaken for one scan. That scan queues by the newest view, not its own, or it would raise the ranks that the table has just lowered.
+
+## What each part gains
+
+`BenchmarkTablePass` has the table of a shard of 8 million segments on 50,000 nodes. On a loaded machine:
+
+| | Per shard |
+|---|---|
+| A scan, at 1,400 ns a row | 11 s |
+| A pass after the loss of one node: read all holders, assess the affected rows | 77 ms |
+| A pass after the loss of 15%: the same, and stop when the queue is full | 154 ms |
+
+Assessing all 800,000 rows would take about 0.5 s, so a count of healthy holders orders them first. It decides no rank.
+
+## Wrong guesses
+
+- Followers first rescanned at a quarter of the leader's rate, and after each 1% of joins. That took 4% of the coordinators' CPU time under traffic, and 10% during joins. A new leader scans at once
+  anyway, so they now get a sixteenth of the budget, and at most 5% of a core after large changes.
+- We expected a scan that queues by the newest view to need no restart. The queue does not, but the report then took two whole scans. An outdated scan now restarts once, 0.5 s after the last change.
+- A second, faster scan only for ranks was not built: the iterator alone is 580 of the 1,400 ns, and a store larger than the page cache would be read twice.
+
+## Measurements
+
