@@ -5,7 +5,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"strings"
 
 	"github.com/nimbara/nimbara/internal/base/bufferpool"
 )
@@ -116,14 +115,13 @@ func (store *Store) appendRecords(records []*pendingRecord, size int64) error {
 		fileSize += int64(count)
 	}
 	if err == nil {
-		err = commitWithExperiment(handle, unwritten, end-int64(len(unwritten)))
+		err = writeThenSync(handle, unwritten, end-int64(len(unwritten)))
 	}
 	if err != nil {
 		store.abortAppend()
 		return fmt.Errorf("append %d bytes to log %s: %w", size, log.getFileName(logSuffix), err)
 	}
-	if strings.HasSuffix(experiment, "noids") {
-	} else if err := store.appendPieceIDs(records); err != nil {
+	if err := store.appendPieceIDs(records); err != nil {
 		store.logger.Debug("cannot extend the ID file", "error", err)
 	}
 	store.mutex.Lock()
