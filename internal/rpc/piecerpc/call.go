@@ -168,7 +168,7 @@ func (call *Call) encodePuts() error {
 	}
 	call.responseLimit = len(call.Puts) * maxPutResultSize
 	call.request.parts = parts
-	call.request.hasPieceData = true
+	call.request.isPaced = call.Priority == Background
 	call.request.header.kind = framePut
 	call.request.header.size = size
 	return nil

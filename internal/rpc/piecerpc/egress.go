@@ -3,6 +3,7 @@ package piecerpc
 import (
 	"cmp"
 	"context"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -103,6 +104,15 @@ func (egress *egress) admitUnreported(size int64) bool {
 	return egress.witnesses.admitUnreported(&egress.transfers, size, getMonotonicTime())
 }
 
+// mustPaceUnreported reports whether the link may have less than the 2 Mbit/s that a node needs. Its queue could then
+// hide that unreported reads hold the others below service.minimum_rate. A long queue also makes the first transfers
+// look fast, so while several clients read, the pacer's estimate must confirm that.
+func (egress *egress) mustPaceUnreported(uplink *nodeLink) bool {
+	isShared := egress.witnesses.unreportedCount.Load() > maxConnectionTransfers
+	return egress.transfers.GetRate() < initialUplinkBytesPerSecond ||
+		(isShared && uplink.pacer.GetRate() <= initialUplinkBytesPerSecond)
+}
+
 // startResponse waits until the owner's limit allows a response of size bytes that has been read.
 func (egress *egress) startResponse(ctx context.Context, admitted *admission, size int64) (isAdmitted bool) {
 	isAdmitted = egress.limiter.waitForGrant(ctx, admitted.newSendRequest(size))
@@ -138,16 +148,22 @@ func (egress *egress) acquireTransfer(
 		slots[priority].Release(1)
 		return nil, false
 	}
-	return &egressTransfer{slot: slots[priority], permit: permit}, true
+	transfer := &egressTransfer{slot: slots[priority], permit: permit}
+	if admitted.isUnreported {
+		transfer.unreportedCount = &egress.witnesses.unreportedCount
+		transfer.unreportedCount.Add(1)
+	}
+	return transfer, true
 }
 
 // egressTransfer is what a response holds until its bytes have left the socket. Its owner
 // calls either complete or release, once.
 type egressTransfer struct {
 	// Each of these may be nil.
-	slot      *semaphore.Weighted
-	permit    *linkshare.Permit
-	witnesses *witnessShare
+	slot            *semaphore.Weighted
+	permit          *linkshare.Permit
+	witnesses       *witnessShare
+	unreportedCount *atomic.Int64
 
 	size      int
 	startedAt time.Duration
@@ -166,6 +182,9 @@ func (transfer *egressTransfer) release() {
 	transfer.permit.Release()
 	if transfer.slot != nil {
 		transfer.slot.Release(1)
+	}
+	if transfer.unreportedCount != nil {
+		transfer.unreportedCount.Add(-1)
 	}
 	if transfer.witnesses != nil {
 		transfer.witnesses.endResponse(int64(transfer.size), getMonotonicTime())

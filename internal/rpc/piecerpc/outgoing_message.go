@@ -4,8 +4,8 @@ package piecerpc
 type outgoingMessage struct {
 	header frameHeader
 	parts  [][]byte
-	// hasPieceData is set for a put, and for the response to a get. Only those are paced.
-	hasPieceData bool
+	// isPaced is set for piece data that yields the link to other messages.
+	isPaced bool
 	// owner, if not nil, is notified once the sender no longer references parts,
 	// unless the message is withdrawn. The sender's mutex is held.
 	owner interface{ releaseMessage() }

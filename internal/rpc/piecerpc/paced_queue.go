@@ -10,7 +10,7 @@ import (
 // minSliceRoom keeps the end of a batch from taking a turn of the link for a few bytes.
 const minSliceRoom = 16 << 10
 
-// pacedQueue holds the background messages of one connection, which leave at the grants of a pacer. The mutex of
+// pacedQueue holds the paced messages of one connection, which leave at the grants of a pacer. The mutex of
 // its sender guards it. A short message leaves in one frame, and a longer one in slices.
 type pacedQueue struct {
 	// flow is nil if the peer does not acknowledge, and the queue is then unused.
@@ -28,7 +28,7 @@ type pacedQueue struct {
 }
 
 func (queue *pacedQueue) acceptsMessage(message *outgoingMessage) bool {
-	return queue.flow != nil && message.hasPieceData && message.header.priority == Background
+	return queue.flow != nil && message.isPaced
 }
 
 func (queue *pacedQueue) getList(message *outgoingMessage) *[]*outgoingMessage {

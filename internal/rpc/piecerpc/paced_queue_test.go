@@ -64,9 +64,9 @@ func newPacedSender() *sender {
 
 func newPieceMessage(priority Priority, callID uint32, size int) *outgoingMessage {
 	return &outgoingMessage{
-		header:       frameHeader{kind: frameResponse, priority: priority, callID: callID, size: size},
-		parts:        [][]byte{make([]byte, size)},
-		hasPieceData: true,
+		header:  frameHeader{kind: frameResponse, priority: priority, callID: callID, size: size},
+		parts:   [][]byte{make([]byte, size)},
+		isPaced: priority == Background,
 	}
 }
 

@@ -71,7 +71,7 @@ func (call *serverCall) dispatch(message incomingMessage) error {
 		parts:  call.inlineParts[:0],
 		owner:  call,
 
-		hasPieceData: message.header.kind == frameGet,
+		isPaced: message.header.kind == frameGet && priority == Background,
 	}
 	call.results = call.inlineResult[:0]
 	if message.payload == nil {
@@ -166,6 +166,9 @@ func (call *serverCall) serveGets(ctx context.Context, priority Priority, items 
 	if !isAdmitted {
 		call.isBusy = true
 		return
+	}
+	if admitted.isUnreported && egress.mustPaceUnreported(call.connection.server.uplink) {
+		call.response.isPaced = true
 	}
 	call.ctx = ctx
 	call.isStarved = false
@@ -301,6 +304,7 @@ func (call *serverCall) refuse() {
 	call.releaseBuffers()
 	call.response.header = frameHeader{kind: frameRefusal, callID: call.id}
 	call.response.parts = nil
+	call.response.isPaced = false
 	call.connection.sender.enqueue(&call.response)
 	call.connection.sender.flush()
 }

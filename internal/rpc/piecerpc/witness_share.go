@@ -2,6 +2,7 @@ package piecerpc
 
 import (
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/nimbara/nimbara/internal/rpc/linkshare"
@@ -30,8 +31,11 @@ const (
 // witnessBytesPerSecond. The node is scored on those other reads, and unreported load excuses none of them.
 // Times are monotonic. The zero value is ready for use, and is safe for concurrent use.
 type witnessShare struct {
+	// unreportedCount counts the unreported responses that hold a permit.
+	unreportedCount atomic.Int64
+
 	mutex sync.Mutex
-	// Reported responses are tracked only until contendedUntil.
+	// Reported responses are tracked only during unreported ones, and until contendedUntil.
 	contendedUntil time.Duration
 	pendingBytes   int64
 	// dueAt is the time at which the tracked responses end at witnessBytesPerSecond.
@@ -75,6 +79,10 @@ func (share *witnessShare) admitUnreported(link *linkshare.Limiter, size int64, 
 	return true
 }
 
+func (share *witnessShare) isContended(now time.Duration) bool {
+	return now < share.contendedUntil || share.unreportedCount.Load() > 0
+}
+
 func (share *witnessShare) isActive(now time.Duration) bool {
 	return share.pendingBytes > 0 || now < share.lagKeptUntil
 }
@@ -83,14 +91,14 @@ func (share *witnessShare) isActive(now time.Duration) bool {
 func (share *witnessShare) hasRoom(now time.Duration) bool {
 	share.mutex.Lock()
 	defer share.mutex.Unlock()
-	return now < share.contendedUntil && share.pendingBytes < maxWitnessBytes
+	return share.isContended(now) && share.pendingBytes < maxWitnessBytes
 }
 
 // startResponse reports whether it tracks a reported response. If so, endResponse must follow once.
 func (share *witnessShare) startResponse(size int64, now time.Duration) bool {
 	share.mutex.Lock()
 	defer share.mutex.Unlock()
-	if now >= share.contendedUntil {
+	if !share.isContended(now) {
 		return false
 	}
 	if !share.isActive(now) {

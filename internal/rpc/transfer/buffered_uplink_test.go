@@ -1,11 +1,9 @@
 package transfer_test
 
 import (
-	"errors"
 	"testing"
 	"time"
 
-	"github.com/nimbara/nimbara/internal/base/testcheck"
 	"github.com/nimbara/nimbara/internal/rpc/transfer"
 )
 
@@ -20,16 +18,12 @@ func TestUnreportedReadersLeaveTheMinimumRateOnALinkWithALongQueue(t *testing.T)
 			t.Fatal("a piece challenge is unserved without other readers, expected it to be served")
 		}
 		defer cluster.startReaders(t, stored, true)()
-		bug := testcheck.KnownBug{Name: "probes-2", Symptom: errors.New("a piece challenge is unserved")}
-		testcheck.ExpectFailure(t, bug, func() error {
-			for range 6 {
-				time.Sleep(20 * time.Second)
-				if !cluster.isChallengeServed(witness, stored) {
-					return bug.Symptom
-				}
+		for index := range 6 {
+			time.Sleep(20 * time.Second)
+			if !cluster.isChallengeServed(witness, stored) {
+				t.Fatalf("piece challenge %d is unserved, expected it to be served", index)
 			}
-			return nil
-		})
+		}
 	})
 }
 
