@@ -103,7 +103,7 @@ func (plan *plan) getNode(node *fleet.Node) *plannedNode {
 func (plan *plan) addRequest(node *fleet.Node, added request) *call {
 	planned := plan.getNode(node)
 	size := added.getPieceSize() + requestOverhead
-	if planned.openCall == nil || !plan.canExtendCall(planned.openCall, size) {
+	if planned.openCall == nil || !plan.canExtendCall(planned, size) {
 		created := newCall(plan.session, planned.link, node)
 		created.region = planned.region
 		created.direction = plan.direction
@@ -118,8 +118,14 @@ func (plan *plan) addRequest(node *fleet.Node, added request) *call {
 	return planned.openCall
 }
 
-func (plan *plan) canExtendCall(call *call, size int) bool {
+func (plan *plan) canExtendCall(node *plannedNode, size int) bool {
+	call := node.openCall
 	maxSize := maxCallSizes[plan.direction]
+	if plan.session.getPriority() == piecerpc.Background {
+		// Filling the queueTarget of a fast link saves CPU time, but the call ends later if the link's rate has fallen.
+		linkSize := min(node.forecast.bytesPerSecond*queueTarget.Seconds(), float64(maxCallSizes[directionWrite]))
+		maxSize = max(maxSize, int(linkSize))
+	}
 	if configured := plan.session.config.MaxCallSize; configured != 0 {
 		maxSize = min(maxSize, configured)
 	}
