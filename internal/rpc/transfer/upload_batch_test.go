@@ -2,11 +2,13 @@ package transfer_test
 
 import (
 	"context"
+	"math/rand/v2"
 	"sync"
 	"testing"
 	"time"
 
 	"github.com/nimbara/nimbara/internal/model/ids"
+	"github.com/nimbara/nimbara/internal/rpc/piecerpc/piecetest"
 )
 
 // loadedProfile is saturated by 200 uploads of 10 KiB a second.
@@ -89,5 +91,45 @@ func TestCanceledUploadNeitherWaitsForItsBatchNorHarmsIt(t *testing.T) {
 		checkAtMost(t, "the canceled upload", time.Since(startedAt), 100*time.Millisecond)
 		uploads.Wait()
 		checkAtMost(t, "the number of calls", cluster.nodes[0].PutCallCount.Load()-previousCallCount, 1)
+	})
+}
+
+// A piece whose memory is reused too early arrives invalid.
+func TestBatchedUploadsSurviveRandomFreezesAndCancellations(t *testing.T) {
+	runWithFleet(t, 110, []nodeProfile{loadedProfile, nearProfile}, func(t *testing.T, cluster *testFleet) {
+		random := rand.New(rand.NewPCG(1, 2))
+		uploader := cluster.newUploader()
+		// The calls to these nodes reference their pieces for a long time, because they wait for a dial.
+		for _, link := range cluster.links[:10] {
+			link.acceptDelay.Store(int64(500 * time.Millisecond))
+		}
+		var uploads sync.WaitGroup
+		for index := range 120 {
+			if index%30 == 29 {
+				cluster.setBehavior(0, len(cluster.nodes), piecetest.Honest)
+				cluster.setBehavior(random.IntN(50), 28, piecetest.Frozen)
+			}
+			size := 1 + random.IntN(20<<10)
+			timeout := time.Duration(random.IntN(400)) * time.Millisecond
+			uploads.Go(func() {
+				if timeout > 100*time.Millisecond {
+					uploader.timeUpload(size, 60)
+					return
+				}
+				ctx, cancel := context.WithTimeout(t.Context(), timeout)
+				defer cancel()
+				store := uploader.newStore(size, 1)
+				defer store.Close()
+				_, _ = store.Send(ctx) // It may succeed or be canceled.
+			})
+			time.Sleep(5 * time.Millisecond)
+		}
+		uploads.Wait()
+		cluster.setBehavior(0, len(cluster.nodes), piecetest.Honest)
+		for index, node := range cluster.nodes {
+			if count := node.InvalidPieceCount.Load(); count > 0 {
+				t.Errorf("node %d received %d invalid pieces, expected 0", index, count)
+			}
+		}
 	})
 }

@@ -68,6 +68,7 @@ type Node struct {
 	ForegroundPutCount atomic.Int64
 	PutCallCount       atomic.Int64
 	ReadAheadGetCount  atomic.Int64
+	InvalidPieceCount  atomic.Int64
 	// SeekTime is the delay of each get with a read-ahead, as a time.Duration.
 	SeekTime atomic.Int64
 	// UnavailableCount is the number of further gets that are answered with piecerpc.StatusUnavailable.
@@ -224,6 +225,9 @@ func (node *Node) Put(
 	behavior := node.waitWhileFrozen(ctx)
 	for index := range items {
 		results[index] = node.putItem(&items[index], behavior)
+		if results[index].Status == piecerpc.StatusInvalidPiece {
+			node.InvalidPieceCount.Add(1)
+		}
 	}
 }
 
