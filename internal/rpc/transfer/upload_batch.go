@@ -97,7 +97,7 @@ func (batcher *uploadBatcher) assignGroup(sizePerNode int, now time.Time) uint64
 	batcher.mutex.Lock()
 	defer batcher.mutex.Unlock()
 	sample := 0.0
-	if now.Sub(batcher.lastArrivalAt) < batcher.getDelay() {
+	if batcher.segmentCount > 0 && now.Sub(batcher.lastArrivalAt) < batcher.getDelay() {
 		sample = 1
 	}
 	batcher.segmentCount++
@@ -122,7 +122,7 @@ func (batcher *uploadBatcher) assignGroup(sizePerNode int, now time.Time) uint64
 
 // getDelay is called with the mutex held.
 func (batcher *uploadBatcher) getDelay() time.Duration {
-	return maxBatchDelay
+	return min(batchDelayFactor*batcher.queueDelay, maxBatchDelay)
 }
 
 // recordQueueDelay takes the mean over the confirmed puts of a small segment.
