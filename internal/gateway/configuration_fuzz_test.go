@@ -92,6 +92,7 @@ func FuzzParseForm(f *testing.F) {
 			return
 		}
 		_, _ = form.toHeaders()
+		parsePolicyTimeCheck(form.fields["policy"])
 		_, _ = parseFormSignature(form.fields, "region")
 		content, err := io.ReadAll(form.file)
 		if err == nil && len(content) > 0 && !strings.Contains(body, string(content)+"\r\n--b") &&

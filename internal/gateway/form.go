@@ -7,6 +7,7 @@ import (
 	"crypto/sha256"
 	"encoding/base64"
 	"encoding/hex"
+	"encoding/json"
 	"errors"
 	"hash"
 	"io"
@@ -111,13 +112,29 @@ func (request *request) authenticateForm(ctx fiber.Ctx) error {
 	if err != nil {
 		return err
 	}
-	if form.policy, err = auth.ParsePOSTPolicyBase64(form.fields["policy"]); err != nil {
+	form.policy, err = auth.ParsePOSTPolicyBase64(form.fields["policy"])
+	if err := request.filter.credentials.clock.correctVerdict(err, parsePolicyTimeCheck(form.fields["policy"])); err != nil {
 		return err
 	}
 	utils.ContextKeyIsRoot.Set(ctx, false)
 	request.account = account
 	request.form = form
 	return nil
+}
+
+// parsePolicyTimeCheck returns nil for a malformed policy, which versitygw refuses.
+func parsePolicyTimeCheck(policy string) timeCheck {
+	decoded, err := base64.RawStdEncoding.DecodeString(strings.TrimRight(strings.TrimSpace(policy), "="))
+	var document struct{ Expiration time.Time }
+	if err != nil || json.Unmarshal(decoded, &document) != nil {
+		return nil
+	}
+	return func(now time.Time) error {
+		if now.After(document.Expiration) {
+			return s3err.InvalidPolicyDocument.PolicyExpired()
+		}
+		return nil
+	}
 }
 
 // deadlineReader bounds the time for which a request without a credential holds its connection.

@@ -177,7 +177,7 @@ var upgradeCoordinators = []string{"a", "b", "c"}
 func (cluster upgrade) upgradeCoordinator(name string) {
 	t := cluster.t
 	devtest.WaitUntil(t, func(context.Context) error { return cluster.checkFeatureVersion(feature.Minimum) })
-	for _, commandLine := range listNewSettingCommands() {
+	for _, commandLine := range append(listNewSettingCommands(), listScopedKeyCommands()...) {
 		if cluster.newCommand(commandLine).Run() == nil {
 			t.Errorf("%s succeeded before the upgrade of coordinator %s", commandLine, name)
 		}
@@ -252,6 +252,8 @@ func TestRollingUpgradeAndRenewalCauseNoClientError(t *testing.T) {
 	for _, commandLine := range listNewSettingCommands() {
 		cluster.runCommand("%s", commandLine)
 	}
+
+	cluster.checkScopedKeyAtPreviousGateway()
 
 	// A worker of the previous release must not receive those settings.
 	cluster.binaryDirectory = previousBinaries

@@ -31,7 +31,10 @@ type ExpiryScan struct {
 
 // NewExpiryScan returns a scan of the tables and the keys to which policy can apply.
 func NewExpiryScan(bucket ids.BucketID, policy lifecycle.Policy) *ExpiryScan {
-	scan := &ExpiryScan{bucket: bucket, policy: policy, tables: []table{tableArchive}}
+	scan := &ExpiryScan{bucket: bucket, policy: policy}
+	if policy.ExpiresArchivedVersions() {
+		scan.tables = append(scan.tables, tableArchive)
+	}
 	if policy.ExpiresCurrentVersions() {
 		scan.tables = append(scan.tables, tableObject)
 	}

@@ -113,6 +113,13 @@ func (policy Policy) ExpiresCurrentVersions() bool {
 	})
 }
 
+// ExpiresArchivedVersions reports whether IsNoncurrentExpired or IsMarkerExpired can be true.
+func (policy Policy) ExpiresArchivedVersions() bool {
+	return policy.ExpiresCurrentVersions() || slices.ContainsFunc(policy.Rules, func(rule *metadatapb.LifecycleRule) bool {
+		return !rule.GetIsDisabled() && (rule.GetNoncurrentDays() > 0 || rule.GetRemovesDeleteMarkers())
+	})
+}
+
 // GetCommonPrefix returns a prefix of every key to which a rule applies. It may end within a character.
 func (policy Policy) GetCommonPrefix() (prefix string) {
 	for index, rule := range policy.Rules {

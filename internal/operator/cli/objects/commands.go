@@ -1,5 +1,5 @@
-// Package objects defines the customer's commands: mb, rb, versioning, object-lock, ls, cp, cat, rm, retention
-// and legal-hold.
+// Package objects defines the customer's commands: mb, rb, versioning, object-lock, lifecycle, ls, cp, cat, rm,
+// retention and legal-hold.
 package objects
 
 import (
@@ -25,6 +25,7 @@ func NewCommands() []*cobra.Command {
 		newRemoveBucketCommand(),
 		newVersioningCommand(),
 		newObjectLockCommand(),
+		newLifecycleCommand(),
 		newListCommand(),
 		newCopyCommand(),
 		newCatCommand(),

@@ -15,6 +15,7 @@ import (
 
 	"github.com/nimbara/nimbara/client"
 	"github.com/nimbara/nimbara/internal/model/settings"
+	"github.com/nimbara/nimbara/internal/rpc/admission"
 )
 
 const (
@@ -136,7 +137,7 @@ func addLockActions(
 // changePrefix continues after a version whose retention is stricter, and then fails at its end.
 func changePrefix(ctx context.Context, cluster *client.Client, prefix remotePath, change lockChange) (int64, error) {
 	var changedCount, refusedCount atomic.Int64
-	changes, ctx := errgroup.WithContext(ctx)
+	changes, ctx := errgroup.WithContext(admission.WithRetries(ctx))
 	changes.SetLimit(maxConcurrentLockChanges)
 	var listingError error
 	for page, err := range cluster.ListPages(ctx, prefix.bucket, client.ListOptions{Prefix: prefix.key}) {

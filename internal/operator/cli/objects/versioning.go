@@ -43,13 +43,17 @@ func newVersioningCommand() *cobra.Command {
 	}
 }
 
-// addVersionIDFlag refuses an empty value, with which an unset shell variable would select the current version.
 func addVersionIDFlag(command *cobra.Command, versionID *string, usage string) {
-	command.Flags().Func("version-id", usage, func(value string) error {
+	addNonemptyFlag(command, "version-id", versionID, usage)
+}
+
+// addNonemptyFlag refuses an empty value, with which an unset shell variable would select the default.
+func addNonemptyFlag(command *cobra.Command, name string, destination *string, usage string) {
+	command.Flags().Func(name, usage, func(value string) error {
 		if value == "" {
-			return errors.New("the version ID is empty")
+			return errors.New("the value is empty")
 		}
-		*versionID = value
+		*destination = value
 		return nil
 	})
 }
