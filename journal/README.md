@@ -74,6 +74,9 @@ Older entries say *debt* for a pending challenge, *silence* for a timeout and *b
 | | [Copy errors](copy-errors.md) | How does a slow copy report its failure? |
 | | [Retained versions](retained-versions.md) | How does a download finish after an overwrite? |
 | | [Versioning](versioning.md) | How are versions stored and ordered, and when is a bucket versioned? |
+| | [Object lock](object-lock.md) | What keeps a credential, a rule or a clock from removing a version? |
+| | [Scoped keys](scoped-keys.md) | How can a key write without being able to destroy? |
+| | [Lifecycle rules](lifecycle.md) | How are millions of expiries found and paced? |
 | | [Fairness](gateway-fairness.md) | How do accounts share a gateway? |
 | | [Readiness](gateway-readiness.md) | When does a gateway leave the load balancer? |
 | | [Overload](overload.md) | When is a request refused? |

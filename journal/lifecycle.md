@@ -1,0 +1,50 @@
+# Lifecycle rules
+
+**Decision.** The control group stores the rules. Each coordinator scans the shards that it leads, once a day and after a change, in steps that take a
+fifth of its time. It proposes the expiries in batches, and apply checks each target again.
+
+## Problem
+
+With versioning, noncurrent versions are charged until someone deletes them. A rule can make millions of objects due at one instant, and that must
+delay neither repair nor customers.
+
+## Finding what is due
+
+| Option | Cost |
+|---|---|
+| A timer per object, set at its commit | A row for every write. Rules apply to existing objects too, so each change of a rule or a tag needs a scan anyway. |
+| A scan inside apply | Every replica pays for it, and it delays the shard's writes. |
+| **A scan by the leader, with conditions in apply** | Chosen. Ages end at midnight, so one pass a day finds everything. |
+
+Only the chosen design was built. The pass stores nothing, so a new leader repeats it. One read serves many buckets: with a quorum round of 30 ms for
+each of 60,000 buckets in each of 43 shards, a pass would otherwise take days. Rules are not copied to the shards, where 1,000 of them would also
+travel with each write.
+
+## What apply checks
+
+- The configuration's revision. A change of the rules raises it and is published like versioning, so no earlier rule deletes after the call returns.
+- That the version is the same and has had no update, which covers its tags.
+- That it is still current, or noncurrent, or the only version. Removing a delete marker that has older versions would make one of them current.
+- Its lock.
+
+A deletion of a newer version between the scan and the entry can change how many newer noncurrent versions a target has. That is not checked, because
+the result equals that of the expiry running first. Delete markers do not count toward that number, which keeps more.
+
+## Pace
+
+After each step the coordinator waits four times as long as the step took, including its proposals. A fixed rate would need a setting, and would be
+too high for an overloaded shard or too low for an idle one. [Performance](../docs/performance.md#locks-and-lifecycle-rules) has the figures.
+
+## Time and restores
+
+An age needs [both clocks](object-lock.md#time). An object's shard time is its sequence number, or else the time in its mutation's ID, so objects of earlier
+releases have one. A rule with a date also waits for the control time that corresponded to it when the rule was set.
+
+A restore or an override pauses the rules, because the lost entries may have removed one or extended a retention. It does so only if some bucket has
+rules. That needs no branch on the feature version, and raises no alert in a cluster that uses none.
+
+## Parsing
+
+`encoding/xml` ignores unknown elements and keeps the last of repeated ones, so `<Filter><prefix>logs/</prefix></Filter>` would have become a rule for the
+whole bucket. The gateway encodes the parsed document again, and requires as many elements and texts as the request had. It also records the syntax
+of each filter, because tools compare what they read with what they wrote.
