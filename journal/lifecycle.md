@@ -1,7 +1,7 @@
 # Lifecycle rules
 
 **Decision.** The control group stores the rules. Each coordinator scans the shards that it leads, once a day and after a change, in steps that take a
-fifth of its time. It proposes the expiries in batches, and apply checks each target again.
+tenth of its time. It proposes the expiries in batches, and apply checks each target again.
 
 ## Problem
 
@@ -32,8 +32,8 @@ the result equals that of the expiry running first. Delete markers do not count 
 
 ## Pace
 
-After each step the coordinator waits four times as long as the step took, including its proposals. A fixed rate would need a setting, and would be
-too high for an overloaded shard or too low for an idle one. [Performance](../docs/performance.md#locks-and-lifecycle-rules) has the figures.
+After each step the coordinator waits nine times as long as the step took, including its proposals. A fixed rate would need a setting, and would be
+too high for an overloaded shard or too low for an idle one.
 
 ## Time and restores
 
@@ -48,3 +48,15 @@ rules. That needs no branch on the feature version, and raises no alert in a clu
 `encoding/xml` ignores unknown elements and keeps the last of repeated ones, so `<Filter><prefix>logs/</prefix></Filter>` would have become a rule for the
 whole bucket. The gateway encodes the parsed document again, and requires as many elements and texts as the request had. It also records the syntax
 of each filter, because tools compare what they read with what they wrote.
+
+## Measurements
+
+`go test ./test/e2e -run '^$' -bench LocksAndLifecycle -benchtime 1x -protection.count N` expires N empty objects in 128 shards, while another
+customer puts empty objects. Three coordinators, 42 nodes and the client shared 3 cores of a machine with a load average near 100.
+
+| Pause | N | Expiries a second | p50 before, during, after | p99 before, during, after |
+|---|---|---|---|---|
+| 4 steps | 1,000,000 | 4,609 | 2.0, 3.0, 1.9 ms | 15, 39, 13 ms |
+
+The first guess of 4 overlooked that every replica applies the entries of all three leaders, so three fifths of these cores went to the rules.
+That run also polled with a listing, which passed the deleted rows.

@@ -55,7 +55,8 @@ A shard that has locked versions of a bucket which the control group has lost se
 ## Bursts of extensions
 
 An extension is a ticket and one log entry, and rewrites one row in place, so no quota applies. It could skip the ticket, being idempotent, but
-without a version ID a delayed one would lock a later version for good. [Performance](../docs/performance.md#locks-and-lifecycle-rules) has the rate.
+without a version ID a delayed one would lock a later version for good. A million took 247 s, or 4,043 a second, which is
+nine tenths of the rate of empty puts in [the same run](lifecycle.md#measurements).
 
 ## Differences between test suites
 

@@ -68,3 +68,26 @@ the routing, XML and signature code that its integration suite covers. So each i
 | A refused upload is first told to continue | fasthttp answers, and prefetches 8 KiB, before the handler. Its hook runs before authentication. | Hide the header from fasthttp, and answer at the first read. That costs such an upload one coordinator call without a quorum round, and a read if it is conditional. |
 | Another key or part is used | The copy source is decoded before it is split, and a part number is truncated to 32 bits. | Parse both ourselves. |
 | U+0003 is listed as U+FFFD | `encoding/xml` replaces it. | A character reference. A 400 would also be safe, but would fail the whole page for parsers that accept the reference. |
+
+## Admitting copies by size
+
+An account could run 9 copies at a time, however small. A copy now reserves its size, between 64 KiB and 4 MiB, so that 576 small ones can run.
+
+`rclone move --transfers 32` of 2,700 files of 11 kB on average, with rclone, 91 nodes and all other processes on 3 cores of a busy machine:
+
+| Admission | Upload, three alternating runs | Move | Median ratio |
+|---|---|---|---|
+| By count | 13.7, 10.5, 12.6 s | 25.8, 23.3, 26.3 s | 2.09 |
+| By size | 11.4, 10.2, 10.8 s | 23.5, 22.4, 21.0 s | 2.06 |
+
+The target ratio of 1.5 is missed. These cores were saturated, so the limit of 9 cost little, and the ratio is that of the CPU time. For 11,478
+files that was 118 s for the upload and 220 s for the move: 53 against 93 s on the nodes, 27 against 56 s in the coordinators, and 19 against 43 s
+in the gateway. A move reads 29 pieces, stores 80 and deletes the source. A lower ratio there needs a copy that stores no data.
+
+## Forms and CORS
+
+versitygw's verifier of forms lacks signature version 2, which boto3 uses by default, and refuses a form an hour after its date. The gateway reads
+the form with `mime/multipart`, and uses only versitygw's policies. Fields may follow the file, so its size is known only at its end. The policy is
+therefore checked with a lower bound before the upload, and again before the commit. No header of the request counts, since the policy covers none.
+
+A preflight has no credential, so a gateway reads a bucket's CORS rules with its own certificate, and keeps them for 2 s.

@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"context"
+	"errors"
 	"flag"
 	"fmt"
 	"slices"
@@ -53,16 +54,25 @@ func BenchmarkLocksAndLifecycle(b *testing.B) {
 	reportProbeLatency(b, cluster, "during", func() {
 		reportRate("expiries/s", func() {
 			testcheck.RequireNoError(b, cluster.SetLifecycle(ctx, "locked", []client.LifecycleRule{{ExpirationDays: 1}}))
-			for hasObjects := true; hasObjects; {
-				time.Sleep(time.Second)
-				page, err := cluster.List(ctx, "locked", client.ListOptions{Limit: 1})
-				testcheck.RequireNoError(b, err)
-				hasObjects = len(page.Objects) > 0
-			}
+			waitForExpiry(b, cluster)
 		})
 	})
 	testcheck.RequireNoError(b, cluster.SetLifecycle(ctx, "locked", nil))
 	reportProbeLatency(b, cluster, "after", func() { time.Sleep(idleDuration) })
+}
+
+// waitForExpiry samples the keys, because a listing that passes the deleted ones would itself load the coordinators.
+func waitForExpiry(b *testing.B, cluster *client.Client) {
+	const sampleCount = 2000
+	for index := 0; index < *protectedObjectCount; {
+		_, err := cluster.Head(b.Context(), "locked", fmt.Sprint("key-", index))
+		if errors.Is(err, client.ErrObjectNotFound) {
+			index += max(1, *protectedObjectCount/sampleCount)
+			continue
+		}
+		testcheck.RequireNoError(b, err)
+		time.Sleep(100 * time.Millisecond)
+	}
 }
 
 func callForEachKey(b *testing.B, call func(key string) error) {

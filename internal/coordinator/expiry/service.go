@@ -32,8 +32,8 @@ const (
 	stepRowLimit   = 1024
 	maxTargetCount = 128
 	// idleFactor times the duration of a step is the pause after it. A coordinator runs one step at a time,
-	// so the rules take at most a fifth of one core there, and less of a shard whose proposals are slow.
-	idleFactor = 4
+	// so each replica spends at most a tenth of one core on one leader's steps, and less while it is slow.
+	idleFactor = 9
 )
 
 var (
