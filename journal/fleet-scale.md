@@ -378,3 +378,8 @@ there were no cheaters. Every key was read back, and a fifth of the segments ver
 |---|---|---|---|---|
 | 1 | ad2f78fe | 21.6 s | 135; 1,139 ms | 51; 91% |
 | 1 | 7fa22930: the first background rate, and budgets for probes | 18.0 s | 125; 690 ms | 52; 89% |
+| 2 | ceedefb5: the rate follows whole requests, urgency exempts only a segment's own reads, and uploads share calls | 20.6 s | 89; 289 ms | 45; 85% in the first 6 s, then 69% |
+
+The first rate did not hold, although it had on one machine: its signal ended at an upload's quorum and omitted the coordinators, and one urgent segment exempted
+its whole batch. In the last row the worst seconds follow the start. The rate rose from 6 to 21 cores of the nodes' time in 2 s, while workers used only 4 to 9, and
+the first flush of writes then delayed 90% of the requests. The second cluster's machines were faster, so compare each p99 with its own baseline: 8.4, 5.5 and 3.2 times.
