@@ -13,8 +13,70 @@ machines, and raised the customers' p99 from 156 ms to 8.3 s [at full size](flee
 
 | Question | Chosen | Rejected |
 |---|---|---|
-| What is limited? | The rate of calls, weighted by their estimated cost for a node | A window of jobs. A fixed small one failed, because small batches need more calls, and one whole batch is already a burst of 0.7 s for a limited process. A window of calls was not built: it collects at the slowest machine, and a node that stalls holds it |
-| Which latency? | A gateway's wait for the nodes, in reads and uploads with pieces up to 16 KiB | A request's duration, which a slow customer sets. A call's duration, which a few lying nodes set, whereas a transfer avoids them |
+| What is limited? | The rate of calls, weighted by their estimated cost for a node | A window of jobs. A fixed small one failed, because small batches need more calls, and by calculation one whole batch is a burst of 0.7 s for a limited process. A window of calls was not built: it collects at the slowest machine, and a node that stalls holds it |
+| Which latency? | Downloads and uploads of up to 512 KiB, with their calls to the coordinators, and without the customer's own link | The wait for the nodes alone, in 549b0cfd, which [failed](#wrong-guesses). An S3 request's duration, which a slow customer sets. A call's duration, which a few lying nodes set |
 | Where is the baseline? | In each gateway | In the leader, which loses it at a failover, and cannot compare gateways of different zones |
-| Where does a repair start? | At a quarter of the customers' own load | A rate per node, since the nodes of the benchmarks differ a hundredfold |
-| What bounds the harm of slow customers? | A sixteenth of their load, and a baseline that is measured again at that rate | A fixed minimum, which is either too high for a small fleet or takes days in a large one |
+| Where does a repair start? | At a sixth of the customers' own load | A rate per node, since the nodes of the benchmarks differ a hundredfold |
+| What bounds the harm of slow customers? | A tenth of their load, and a baseline that is measured again at that rate | A fixed minimum, which is either too high for a small fleet or takes days in a large one |
+| Where does a call wait? | Before its dial and its permit. A piece waits in the delivery's queue | Beside the bandwidth limit, where it holds a permit and memory that urgent repair needs |
+
+## The control
+
+Gateways and workers report four times a second. The unit is the nodes' estimated cores: 150 µs for a get call, 450 µs for a put call, 7 µs a piece and 1 ns a byte.
+
+A gateway's baseline is the median p99 of nine periods of at least 2 s, for each direction. It stands still while repair exceeds 1.2 times its minimum.
+A transfer is *slow* beyond 1.75 times the baseline and 150 ms, and *delayed* a third of the way there.
+
+- The rate is steady at 1% of slow transfers. It rises by 2% an interval without any, and falls by as much for each further percent.
+- Each percent also lowers it by 10% for one interval. That drains the queues, and keeps the rate that had been found.
+- It rises by 35% an interval at the start, and back to the middle of its last fall, unless 4% of the transfers are delayed. It stays within 1.6 times its used part.
+- One gateway counts with at most 10% of slow transfers, so an overloaded one among 80 changes nothing.
+- A new leader adopts the sum of the rates that the workers report. A worker that gets no answer for 5 s has no limit.
+
+`rate_test.go` has a fluid model with 80 gateways and 32 workers. Without the second rule, it used 89 to 97% of the capacity, with queues of 1.0 to 2.0 s
+of repair work in the steady state. With it, it uses all, with queues of 0.55 s.
+
+## Results on one machine
+
+The command of [the collapse](storm-on-one-machine.md#the-runs): shared processes on 5 cores of a machine whose load average was 40 to 100. Each row is one run, and other changes
+to the nodes and gateways landed between the rows, so only large differences mean anything. No run contained an honest node, changed a leader or failed a request.
+
+| Programs | p99 before; in the worst 10 s | None below 41; safe |
+|---|---|---|
+| ad2f78fe, from that entry. It contained 543 nodes | 41 ms; 21 s | 49 s; 70 s |
+| ad2f78fe without probe dials, from that entry | 30 ms; 5.4 s | 24 s; 26 s |
+| 549b0cfd: the first rate, and the budget of probes | 85; 710 ms | 10 s; 31 s |
+| With the delayed transfers, the bound on the unused rate and larger groups | 54; 428 ms | 9 s; 27 s |
+| ce629e87: whole requests as the signal, and no small batches or flushes | 34; 272 ms | 8 s; 53 s |
+| ad8142e3: fewer substitutes of shared calls | 28; 283 ms | 8 s; 34 s |
+W7ROW
+
+The nodes of the outage go offline over 6 s, so no segment can be known to be urgent much earlier than in these runs.
+
+## Wrong guesses
+
+| Guess | What happened | Change |
+|---|---|---|
+| The wait for the nodes shows what customers see | On 100 node machines, 7fa22930 had a p99 of 690 ms, against 1,139 ms for ad2f78fe, and the nodes were as busy. That run did not log the rate, so this cause and the next are from reading the code. The measurement ended at an upload's quorum, which is its median node, and omitted the coordinators, whose machines were up to 94% busy | The client measures the whole operation |
+| Promoting a group for one urgent segment is rare | Nodes go offline one by one, so 52 urgent segments of 115,000 can promote most batches of the first 6 s | A second session repeats only their reads. In a test, 39,316 pieces were read in the next second before, and under 5,000 now |
+| A rate that is used by one worker may grow | It reached 9 cores at a load of 2, and needed 5 s to return | It stays near its used part |
+| Batches are large in a storm | The first 40 had 1 to 273 segments, at up to 14 read calls each. Under the rate, 13 s repaired 1,000 segments | While there are customers, the scheduler grants one small batch a second |
+| Flushing every second is rare enough | Paced reads take 5 s, and the first jobs end after 3. One worker's put calls had 13 pieces, and were 38% of its load | A group waits for its paced reads, and later reads go first. Put calls have about 45 pieces with the retries |
+| Hedges are cheap within 5% of the bytes | The substitutes of a call with 16 pieces are 16 calls. They added about 50% to the read calls | A shared background call gets 1 s. They add about 10% |
+| A commit can wait for paced writes | The record of a segment could become urgent meanwhile, although the worker had stored enough | A loss of health or a change of the fleet makes the commit due |
+
+## Batches
+
+A batch of 64 MiB needs 77 MB of memory, and groups were limited to the batch's bytes, so each batch was read as two. A batch is now one group, and has 20 KiB for each node
+of the fleet instead of 8. Its reads prefer a node that already has a call. With 3,000 nodes, a call has 16 pieces. For 20,000 nodes that is about 15 by calculation,
+and was not measured. None of the three changes was timed by itself.
+
+A segment is committed 1.15 times on average. A worker with leases on many shards renews each every 600 ms instead of 200, because renewals were about 8% of its CPU time
+with 128 shards. A new shard leader leases nothing for 400 ms, in which the workers restore their leases. Before, the scheduler sent them to it with the previous leader's report.
+
+## Limits
+
+- The baseline only rises during a long repair, up to the day's highest latency. It falls again once repair pauses.
+- Customers with only large objects set the start and the minimum, but never lower the rate. The nodes' pacing protects their links.
+- One customer can make over 1% of the transfers slow, for example by exceeding its rate limit. Repair then runs at its minimum for about 10 s, and afterwards follows the higher baseline.
+- The estimate counts 80 calls for each upload, also when uploads share them.
