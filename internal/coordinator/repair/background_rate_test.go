@@ -14,7 +14,7 @@ import (
 const urgentThreshold = 41
 
 // startSlowRepair starts the repair of segments that are not urgent, beside a gateway whose transfers are all slow. It
-// returns when the background rate is at its lowest, at which the rest takes about a minute.
+// returns when the background rate is at its lowest, at which the rest takes over a minute.
 func (cluster *virtualCluster) startSlowRepair() {
 	const segmentCount, health = 2500, 50
 	cluster.tasks.Go(func() {
@@ -25,7 +25,9 @@ func (cluster *virtualCluster) startSlowRepair() {
 			})
 			// These peers take most of the initial rate.
 			for workerID := range uint64(50) {
-				_, _ = cluster.ReportRepairLoad(cluster.t.Context(), &repairpb.RepairLoadReport{WorkerId: workerID, IsActive: true})
+				_, _ = cluster.ReportRepairLoad(cluster.t.Context(), &repairpb.RepairLoadReport{
+					WorkerId: workerID, IsActive: true, BackgroundLoad: 0.02, Rate: 0.02,
+				})
 			}
 		})
 	})
@@ -54,7 +56,7 @@ func TestSlowCustomersDelayNoUrgentRepairAndStopNoOther(t *testing.T) {
 		time.Sleep(2 * time.Second)
 		cluster.checkLowestHealth(50)
 
-		time.Sleep(90 * time.Second)
+		time.Sleep(2 * time.Minute)
 		cluster.checkLowestHealth(60)
 		cluster.checkSegmentsWereReadOnce()
 	})

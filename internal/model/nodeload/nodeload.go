@@ -22,16 +22,18 @@ const (
 	DirectionCount
 )
 
-const (
-	pieceCost = 7 * time.Microsecond
-	byteCost  = time.Nanosecond
-)
+const byteCost = time.Nanosecond
 
-var callCosts = [DirectionCount]time.Duration{Read: 150 * time.Microsecond, Write: 450 * time.Microsecond}
+var (
+	callCosts = [DirectionCount]time.Duration{Read: 150 * time.Microsecond, Write: 450 * time.Microsecond}
+	// A further piece of a put takes 9 µs, but large puts delay customers about three times as much as their CPU time
+	// predicts (journal/background-rate.md).
+	pieceCosts = [DirectionCount]time.Duration{Read: 7 * time.Microsecond, Write: 22 * time.Microsecond}
+)
 
 // GetCallCost returns the cost of one call with pieceCount pieces or ranges, which have byteCount bytes in all.
 func GetCallCost(direction Direction, pieceCount int, byteCount int64) time.Duration {
-	return callCosts[direction] + time.Duration(pieceCount)*pieceCost + time.Duration(byteCount)*byteCost
+	return callCosts[direction] + time.Duration(pieceCount)*pieceCosts[direction] + time.Duration(byteCount)*byteCost
 }
 
 // GetLoad returns the load of calls that cost as much during interval.

@@ -22,7 +22,7 @@ const (
 	// The background rate spaces the calls of a batch, and leaves its size. The next is leased pacedLeaseSpan before the
 	// last of them starts. smallSegmentByteCost is about the nodeload of one byte of a batch of kilobyte pieces.
 	pacedLeaseSpan       = 500 * time.Millisecond
-	smallSegmentByteCost = 8 * time.Nanosecond
+	smallSegmentByteCost = 12 * time.Nanosecond
 
 	// Several loops lease batches, because one takes two round trips and a linearizable read. The
 	// loop urgentLoopIndex leases only urgent work, so it never waits behind other work. Under a

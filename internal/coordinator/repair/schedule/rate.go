@@ -12,10 +12,10 @@ import (
 
 const (
 	// A repair starts at initialCustomerFraction of the customers' load, and at least at minInitialRate.
-	initialCustomerFraction                = 1.0 / 6
-	minInitialRate          nodeload.Cores = 1
+	initialCustomerFraction                = 1.0 / 4
+	minInitialRate          nodeload.Cores = 1.5
 	// The rate never falls below minCustomerFraction of the customers' load, nor below minWorkerRate for each active worker.
-	minCustomerFraction                = 1.0 / 10
+	minCustomerFraction                = 1.0 / 7
 	minWorkerRate       nodeload.Cores = 0.02
 	// The customers' latency is a baseline while all repair stays within baselineFactor times the lowest rate. So latency
 	// that repair has not caused holds the rate down only until the gateways have adopted it.
@@ -34,12 +34,17 @@ const (
 	// fastGain doubles the rate in 0.6 s. Each consecutive interval with few delayed transfers adds gainIncrement toward it.
 	fastGain      = 0.3
 	gainIncrement = 0.002
-	// From maxDelayedFraction, queues are forming. Faster growth would fill them before the slow transfers are reported.
+	// Delayed transfers show queues before the slow ones are reported. Growth beyond linearGain falls to 0 at
+	// maxDelayedFraction.
 	maxDelayedFraction = 0.04
-	// The rate grows to at most maxUnusedFactor times its used part, because nothing has shown that the nodes can carry more.
-	// That part is the highest recent one, and decays by usedRateDecay in each interval.
-	maxUnusedFactor = 1.6
-	usedRateDecay   = 0.85
+	// The rate exceeds its used part by at most maxUnusedFraction, because nothing has shown that the nodes can carry more.
+	// Delayed transfers lower that to minUnusedFraction. The used part is the highest recent load, and decays by
+	// usedRateDecay in each interval.
+	maxUnusedFraction = 0.8
+	minUnusedFraction = 0.25
+	usedRateDecay     = 0.9
+	// A worker is limited by its share if it uses limitedFraction of it.
+	limitedFraction = 0.75
 
 	// customerLoadSpan is the time constant of the customers' mean load. Without a report for as long, there are none.
 	customerLoadSpan = 2 * time.Second
@@ -58,9 +63,7 @@ type RateController struct {
 	customers            customerSums
 	customerReportedAt   time.Time
 	customerLoad         nodeload.Cores
-	// These describe workers at updatedAt. repairLoad includes urgentLoad.
-	repairLoad, urgentLoad nodeload.Cores
-	activeWorkerCount      int
+	workerSums
 
 	// rate is 0 while there are no customers or no active workers.
 	rate nodeload.Cores
@@ -68,8 +71,7 @@ type RateController struct {
 	fastGrowthLimit, peakRate nodeload.Cores
 	// These are of the last interval.
 	slowFraction, delayedFraction float64
-	// usedRate is the rate whose share the fastest worker has used.
-	usedRate nodeload.Cores
+	usedRate                      nodeload.Cores
 	// fastIntervalCount counts the increases since the last interval with maxDelayedFraction.
 	fastIntervalCount int
 }
@@ -77,6 +79,15 @@ type RateController struct {
 type workerLoad struct {
 	*repairpb.RepairLoadReport
 	reportedAt time.Time
+}
+
+// workerSums describes the workers at the last update.
+type workerSums struct {
+	// repairLoad includes urgentLoad.
+	repairLoad, urgentLoad nodeload.Cores
+	// limitedWorkerCount of the active workers are limited by their shares, and the others have unlimitedLoad.
+	activeWorkerCount, limitedWorkerCount int
+	unlimitedLoad                         nodeload.Cores
 }
 
 // customerSums are the gateways' reports since the last update.
@@ -102,7 +113,7 @@ func (controller *RateController) AddCustomerReport(
 	return &repairpb.CustomerLoadResponse{IsBaseline: isBaseline}
 }
 
-// AddWorkerReport returns the worker's share of the rate.
+// AddWorkerReport returns the worker's share of the rate. The limited workers also divide what the others leave unused.
 func (controller *RateController) AddWorkerReport(report *repairpb.RepairLoadReport, now time.Time) *repairpb.RepairLoadResponse {
 	controller.workers[ranking.WorkerID(report.WorkerId)] = workerLoad{RepairLoadReport: report, reportedAt: now}
 	controller.updateIfDue(now)
@@ -115,11 +126,18 @@ func (controller *RateController) AddWorkerReport(report *repairpb.RepairLoadRep
 		share = controller.getInitialRate() / nodeload.Cores(len(controller.workers))
 	case report.IsActive:
 		share = controller.GetRate() / nodeload.Cores(controller.activeWorkerCount)
+		if isLimited(report) && controller.limitedWorkerCount > 0 {
+			share = max(share, (controller.GetRate()-controller.unlimitedLoad)/nodeload.Cores(controller.limitedWorkerCount))
+		}
 	default:
 		// All idle workers may start before their next reports.
 		share = controller.GetRate() / nodeload.Cores(len(controller.workers))
 	}
 	return &repairpb.RepairLoadResponse{Rate: float64(share)}
+}
+
+func isLimited(report *repairpb.RepairLoadReport) bool {
+	return report.BackgroundLoad > 0 && report.BackgroundLoad >= limitedFraction*report.Rate
 }
 
 // GetRate returns 0 unless a rate applies to running work.
@@ -172,23 +190,8 @@ func (controller *RateController) updateIfDue(now time.Time) {
 	weight := nodeload.Cores(interval.Seconds() / max(min(now.Sub(controller.createdAt), customerLoadSpan), interval).Seconds())
 	controller.customerLoad += weight * (nodeload.Cores(customers.nodeSeconds/interval.Seconds()) - controller.customerLoad)
 
-	maps.DeleteFunc(controller.workers, func(_ ranking.WorkerID, worker workerLoad) bool {
-		return now.Sub(worker.reportedAt) > loadReportLifetime
-	})
-	controller.repairLoad = 0
-	controller.urgentLoad = 0
-	controller.activeWorkerCount = 0
-	var grantedRate, highestLoad nodeload.Cores
-	for _, worker := range controller.workers {
-		controller.repairLoad += nodeload.Cores(worker.BackgroundLoad + worker.UrgentLoad)
-		controller.urgentLoad += nodeload.Cores(worker.UrgentLoad)
-		grantedRate += nodeload.Cores(max(worker.Rate, worker.BackgroundLoad))
-		highestLoad = max(highestLoad, nodeload.Cores(worker.BackgroundLoad))
-		if worker.IsActive {
-			controller.activeWorkerCount++
-		}
-	}
-	usedRate := min(highestLoad*nodeload.Cores(controller.activeWorkerCount), controller.rate)
+	grantedRate := controller.sumWorkers(now)
+	usedRate := min(controller.repairLoad-controller.urgentLoad, controller.rate)
 	controller.usedRate = max(usedRate, usedRateDecay*controller.usedRate)
 
 	switch {
@@ -204,23 +207,50 @@ func (controller *RateController) updateIfDue(now time.Time) {
 	}
 }
 
+// sumWorkers updates the fields that describe the workers, and returns the load that they may cause now.
+func (controller *RateController) sumWorkers(now time.Time) (grantedRate nodeload.Cores) {
+	maps.DeleteFunc(controller.workers, func(_ ranking.WorkerID, worker workerLoad) bool {
+		return now.Sub(worker.reportedAt) > loadReportLifetime
+	})
+	controller.workerSums = workerSums{}
+	for _, worker := range controller.workers {
+		controller.repairLoad += nodeload.Cores(worker.BackgroundLoad + worker.UrgentLoad)
+		controller.urgentLoad += nodeload.Cores(worker.UrgentLoad)
+		grantedRate += nodeload.Cores(max(worker.Rate, worker.BackgroundLoad))
+		if !worker.IsActive {
+			continue
+		}
+		controller.activeWorkerCount++
+		if isLimited(worker.RepairLoadReport) {
+			controller.limitedWorkerCount++
+		} else {
+			controller.unlimitedLoad += nodeload.Cores(worker.BackgroundLoad)
+		}
+	}
+	return grantedRate
+}
+
 func (controller *RateController) adjustRate() {
 	gain := linearGain * (1 - controller.slowFraction/targetSlowFraction)
-	maxRate := maxUnusedFactor * controller.usedRate
+	headroom := max(0, 1-controller.delayedFraction/maxDelayedFraction)
+	maxRate := controller.usedRate * nodeload.Cores(1+max(headroom*maxUnusedFraction, minUnusedFraction))
+	var addedGain float64
 	switch {
-	case gain < 0 || controller.delayedFraction >= maxDelayedFraction:
+	case gain < 0 || headroom == 0:
 		controller.fastIntervalCount = 0
 	case controller.rate < controller.fastGrowthLimit:
-		gain = min(fastGain, gain+math.Log(float64(controller.fastGrowthLimit/controller.rate)))
+		addedGain = math.Log(float64(controller.fastGrowthLimit / controller.rate))
 	case controller.rate < maxRate:
 		controller.fastIntervalCount++
-		gain = min(fastGain, gain+gainIncrement*float64(controller.fastIntervalCount))
+		addedGain = gainIncrement * float64(controller.fastIntervalCount)
 	}
+	gain += min(addedGain, headroom*fastGain)
 	factor := nodeload.Cores(math.Exp(gain))
 	if gain < 0 {
 		controller.rate = factor * min(controller.rate, maxRate)
 	} else {
-		controller.rate = max(controller.rate, min(factor*controller.rate, maxRate))
+		// An unused rate returns to its initial value, because all workers may find work at once.
+		controller.rate = min(factor*controller.rate, max(maxRate, min(controller.rate, controller.getInitialRate())))
 	}
 	switch minRate := controller.getMinRate(); {
 	case controller.rate <= minRate:

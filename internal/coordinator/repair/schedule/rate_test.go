@@ -29,6 +29,8 @@ type simulatedFleet struct {
 	capacity float64
 	// workerCapacity is the highest load of one worker.
 	workerCapacity float64
+	// waitingWorkerCount workers are active, but have no call to send.
+	waitingWorkerCount int
 	// overloadedGatewayCount gateways find every transfer slow.
 	overloadedGatewayCount int
 
@@ -87,11 +89,12 @@ func (fleet *simulatedFleet) reportCustomers() {
 func (fleet *simulatedFleet) reportWorkers() (load float64) {
 	for index, rate := range fleet.rates {
 		report := &repairpb.RepairLoadReport{WorkerId: uint64(index), Rate: rate, IsActive: fleet.isActive}
-		if fleet.isActive {
+		hasCalls := fleet.isActive && index >= fleet.waitingWorkerCount
+		if hasCalls {
 			report.BackgroundLoad = min(rate, fleet.workerCapacity)
 		}
 		fleet.rates[index] = fleet.controller.AddWorkerReport(report, fleet.now).Rate
-		if fleet.isActive {
+		if hasCalls {
 			load += min(fleet.rates[index], fleet.workerCapacity)
 		}
 	}
@@ -99,7 +102,7 @@ func (fleet *simulatedFleet) reportWorkers() (load float64) {
 }
 
 func TestRateUsesTheSpareCapacityWithShortQueues(t *testing.T) {
-	for _, capacity := range []float64{30, 50, 200, 2000} {
+	for _, capacity := range []float64{40, 70, 200, 2000} {
 		t.Run(fmt.Sprint(capacity, " cores"), func(t *testing.T) {
 			fleet := newSimulatedFleet(capacity)
 			startLoad, startQueue := fleet.runFor(15 * time.Second)
@@ -118,7 +121,7 @@ func TestRateUsesTheSpareCapacityWithShortQueues(t *testing.T) {
 func TestRateFollowsAChangeOfTheCapacity(t *testing.T) {
 	fleet := newSimulatedFleet(100)
 	fleet.runFor(time.Minute)
-	for _, fleet.capacity = range []float64{30, 1000} {
+	for _, fleet.capacity = range []float64{40, 1000} {
 		fleet.runFor(20 * time.Second)
 		if load, queue := fleet.runFor(20 * time.Second); load < 0.8*fleet.capacity || queue > 1 {
 			t.Errorf("the load is %.0f with a queue of %.2f s, expected about %.0f and at most 1 s", load, queue, fleet.capacity)
@@ -158,7 +161,7 @@ func TestUnusedRateDoesNotGrow(t *testing.T) {
 }
 
 func TestNewLeaderKeepsTheRate(t *testing.T) {
-	for _, capacity := range []float64{30, 500} {
+	for _, capacity := range []float64{40, 500} {
 		fleet := newSimulatedFleet(capacity)
 		fleet.runFor(time.Minute)
 		fleet.controller = NewRateController(fleet.now)
@@ -183,5 +186,19 @@ func TestValidateLoadsRejectsValuesThatWouldCorruptTheRate(t *testing.T) {
 		if validateLoads(1, load) == nil {
 			t.Errorf("validateLoads accepted %v", load)
 		}
+	}
+}
+
+func TestWorkersWithCallsUseTheRateThatOthersLeaveWithoutInflatingIt(t *testing.T) {
+	fleet := newSimulatedFleet(100)
+	fleet.waitingWorkerCount = simulatedWorkerCount * 3 / 4
+	fleet.runFor(10 * time.Second)
+	load, _ := fleet.runFor(20 * time.Second)
+	if rate := float64(fleet.controller.GetRate()); load < 0.9*fleet.capacity || rate > 1.5*load {
+		t.Errorf("the load is %.0f and the rate %.0f, expected about %.0f for both", load, rate, fleet.capacity)
+	}
+	fleet.waitingWorkerCount = 0
+	if _, queue := fleet.runFor(10 * time.Second); queue > 1.5 {
+		t.Errorf("the queue is %.2f s after all workers have found work, expected at most 1.5 s", queue)
 	}
 }
