@@ -1,0 +1,80 @@
+# Pacing background bytes
+
+**Decision.** Version 2 of the piece protocol slices background messages, and the receiver acknowledges some slices with its clock. The sender
+(`internal/rpc/pacing`) estimates the link's rate from the one-way delay, and sends 8 ms of it at a time. A node paces its responses to all workers together.
+A worker paces its puts to each node. Foreground bytes are never delayed, but background bytes yield the time that they take.
+
+## The problem
+
+On links of 4 Mbit/s, repair tripled the latency of customers' reads. On `--links home` the p95 was 6.7 to 7.3 times its baseline, and 10 of 119 honest nodes
+were contained. Priorities existed, but the queue was in the modem. A prototype with a known rate reached 1.5 times, for 8% more repair time. A real node knows no rate.
+
+The floor is the link time of one write: a read waits for the slowest of 29 nodes, so it meets nearly the longest queue of any.
+
+## Options
+
+| Question | Choice | Alternative |
+|---|---|---|
+| Which signal? | The receiver's clock in an acknowledgment | `TCP_INFO` needs no protocol change. But it sees only as far as the next TCP proxy or tunnel, mixes both directions, and cannot be tested in virtual time |
+| Who paces puts? | The worker, with the same code | Grants from the node would cost every put a round trip. Slow reads of the socket cannot hold back the first window |
+| Which unit? | Slices of any size, beside one fragmented message | With frames of 64 KiB, an audit waits 0.5 s behind one at 1 Mbit/s, and an urgent range behind a whole message |
+| Timer or kernel? | A timer | See below |
+| How low? | 72 KiB/s, above `service.minimum_rate` | Yielding completely to the owner's own uploads would make the node unserving |
+
+## Real TCP
+
+One node and its clients ran in separate network namespaces, with BBR. Between them were a router with `tbf` (a queue of 2 s from the node and 1 s to it) and a delay line of 40 ms.
+The kernel has no `netem` or `fq`. Each worker kept three reads of 128 KiB in progress for 12 s, while a customer made about 120 reads of 4 kB, which take 43 ms on the idle link.
+Each row is one run on a loaded machine, and CPU time is the node's.
+
+| Link and load | Node | Customer's p50, p95, maximum, ms | Repair reads; puts, kB/s | CPU, ms |
+|---|---|---|---|---|
+| 4 Mbit/s, one worker | Unpaced | 128, 158, 239 | 423 | 62 |
+| | `SO_MAX_PACING_RATE` at a known 440 kB/s | 58, 87, 103 | 423 | 61 |
+| | Timer, grants of 40 ms | 68, 112, 159 | 425 | 97 |
+| | **Timer, grants of 8 ms** | 56, 75, 156 | 413 | 173 |
+| Four workers | Unpaced | 204, 323, 368 | 410 | 75 |
+| | `SO_MAX_PACING_RATE` as above | 197, 296, 309 | 410 | 76 |
+| | **Timer** | 58, 75, 160 | 393 | 183 |
+| One worker that also puts at 40 Mbit/s | Unpaced | 126, 154, 274 | 400; 1,328 | 214 |
+| | **Timer** | 62, 106, 163 | 346; 4,171 | 725 |
+| One worker, and another program's endless upload | Unpaced | 163, 217, 313 | 206 | 52 |
+| | **Timer** | 134, 158, 200 | 65 | 116 |
+| 50 Mbit/s, two workers | Unpaced | 116, 120, 123 | 5,754 | 327 |
+| | **Timer** | 47, 59, 88 | 5,817 | 499 |
+
+Kernel pacing is as good for one connection, and free. But it limits each socket, so the node would have to divide the rate among the sockets that have bytes at each moment, and it makes no room
+for a customer's response. It would still need the estimate, and its bytes wait in the socket, ahead of an audit. The timer costs 1 to 1.5% of a core for each paced direction, or 4% with puts.
+The unpaced puts were slow presumably because their TCP acknowledgments waited in the uplink's queue.
+
+## What each change gained
+
+The simulated lines are those of the package's tests, at 4 Mbit/s and 40 ms unless stated.
+
+| Change | Before | After |
+|---|---|---|
+| Empty the queue after each decrease, and then send a short slice. Otherwise the standing queue became part of the base delay | p99 of the wait 57 ms | 30 ms, with the compression rule below |
+| Hold a short queue with pauses, and lower the rate only after a second | Utilization 0.98, p99 32 ms | 1.00, 25 ms, with grants of 8 instead of 10 ms |
+| Bound the first round trips by a window. A token bucket passes the first bytes at once, so the rate grew eightfold twice | Queue of 2.5 s, once | 0.4 s |
+| Mark each flow, not each link. Two flows in turn had given all marks to one | Utilization 0.69 beside a slow peer | 0.94 |
+| Treat slices that arrive closer together than the link can send them as the receiver's delay, and bound the first decrease to 15% | Utilization 0.73 with stalls of 50 ms | 0.94, but with a median wait of 36 ms |
+| Without customers, use grants of 80 ms and a target of 250 ms | Node's CPU time on `internet` links 1.5 times the unpaced | See below |
+
+A node takes every connection without background requests for a customer's, and tells workers in its acknowledgments. That first counted a worker's audits before its first repair, and a gateway's lone
+piece challenge, so a third of the bytes were paced finely in a storm without traffic. Requests must now continue for 2 s.
+
+RESULTS
+
+## Wrong guesses
+
+- A queue confirmed by three samples instead of two was meant to resist noise. It lengthened every queue in the simulation, and lowered the utilization beside a slow peer from 0.88 to 0.62.
+- A slower growth of the rate (0.6% a round trip instead of 1.5%) did not shorten the queue on `--links slow`: the read p50 stayed at 1.72 times, because the queue stood at the threshold for longer.
+- Pacing all unreported reads did not fix [probes-2](bugs/probes-2-go-clients-make-slow-node-unpaid.md), although pacing some of them does.
+
+## Limits
+
+- A busy worker looks like a queue. With stalls of up to 150 ms the link is 89% used, and customers wait about as long as the stalls.
+- A peer that falsifies its clock lowers the node's background rate by up to a fifth in the tests. The floor bounds anything worse.
+- Three nodes on a line of under 2 Mbit/s exceed it with their floors. Each flow then keeps about 12 KiB, or its round trip plus 100 ms, in the queue.
+- Workers pace their puts to one node independently, so several that start together overshoot for a round trip.
+- Peers of version 1 are not paced, and neither is urgent repair. A call that was sent before its segment became urgent stays paced.

@@ -1,0 +1,46 @@
+# Customers first on a saturated disk
+
+**Decision.** While a node has had a foreground request in the last 5 s, it lets only 5 ms of background work, or one request, into the disk's queue. Compaction copies in large batches,
+and maintenance pauses four times as long as it works. All figures are from [emulated disks](disk-model.md).
+
+## Repair
+
+A background request used to wait at most 5 ms for foreground ones, which is half a seek. All of a worker's calls then reached the disk, and a customer queued behind them.
+
+The gate measures the time between the ends of background requests, so a hard disk gets one at a time, and an SSD or the page cache up to 32. Background work waits for the foreground requests in progress, for at most
+three times its own duration. A gate for each file operation was not built: a put's write and sync are one unit, and a get's reads are adjacent.
+
+```
+nimbara-lab storm --nodes 140 --segments 12000 --size 29KiB --traffic-size 29KiB --disks hdd --disk-cache 256KiB --uploads 3 --downloads 15 --calm 10s
+```
+
+| One run each, on 4 loaded cores | Disks busy | Read p50; p99 over the baseline | Write p50; p99 | Safe after |
+|---|---|---|---|---|
+| Before | 97% | 5.2; 8.5 | 4.2; 10.8 | 40.5 s |
+| After, with half an hour of other commits | 92% | 2.3; 2.5 | 2.1; 2.6 | 36.8 s |
+
+The baseline of a read is 15 ms. A seek in progress cannot be interrupted, and one of 29 disks has nearly always just begun one. So about 1.7 times is the floor at full utilization, before repair's puts of 20 to 50 ms.
+
+## A saturated CPU
+
+The node does nothing further about it. A background call of a wide fleet takes under a millisecond, so ordering within the process gains little: customers wait for the other processes of the machine. Pausing background
+work whenever a timer fires late was considered. It would delay calls without removing any, unless a worker's window to that node is full, and in a wide fleet none is. Only the fleet's background rate can lower that load.
+
+## Compaction
+
+It copied 1 MiB at a time from the end of a log, so each mean piece cost three seeks and two flushes. The order of the batches was not the problem: each costs a seek anyway, and going backward is what lets a full
+disk truncate the log. So only their size changed. `BenchmarkCompaction` in `internal/lab/disks` copies one full log of 1.16 MB pieces:
+
+| Disk time for each copied piece | 30% garbage | 60% garbage |
+|---|---|---|
+| Batches of 1 MiB | 66 ms | 67 ms |
+| Batches of 32 MiB | 22 ms | 26 ms |
+| The bytes alone | 15.5 ms | 15.5 ms |
+
+**The target of 20 ms is missed.** Skipping the garbage takes a seek for each run of live pieces, 3 and 6 ms a piece. Reading through a hole of one piece would save only 2.3 ms of that seek.
+
+A batch of 32 MiB holds the disk for 250 ms. So after any client's request the next batch has 4 MiB, which holds it for about 60 ms, and by calculation costs 35 to 40 ms a piece. A node with steady traffic always
+uses the small batches. A separate log for copies would let them be written without a sync, but the last record of a piece must be in the highest log.
+
+A paced pass lasts hours, which had two consequences. Filters and listings waited for a whole log, so a pause releases their lock, and each record is looked up again before its copy. And the logs that
+the pass fills would all have been scanned after a crash, so it writes their index files as it goes.
