@@ -63,7 +63,10 @@ The simulated lines are those of the package's tests, at 4 Mbit/s and 40 ms unle
 A node takes every connection without background requests for a customer's, and tells workers in its acknowledgments. That first counted a worker's audits before its first repair, and a gateway's lone
 piece challenge, so a third of the bytes were paced finely in a storm without traffic. Requests must now continue for 2 s.
 
-RESULTS
+## The storm
+
+`storm --nodes 1008 --segments 300 --size 32MiB --links internet --uploads 0 --downloads 0` on 32 idle cores moved 1,866 MB/s before the first version (3e880734) and 1,846 with it, in one run each.
+The worker's CPU time was 195 and 193 ms a segment.
 
 ## Wrong guesses
 

@@ -51,6 +51,20 @@ garbage collection. io_uring would replace the sync thread exactly, but containe
 The bare process of `nimbara-lab floor` took 137 µs in a separate run, at three times the rate. The rest of the profile is flat: the sync, the write and the
 socket are most of it, and verification is 2%.
 
+io_uring was built later, in commit e7e0f52f: a linked write and sync, awaited in the runtime's poller. These are three alternating runs of `node-machine --clients 30 --duration 5s`, on ext4 without a journal
+and a loaded machine. The variants omit the write to the ID file, which would wake the monitor thread again.
+
+| A node's CPU time, µs | Put | Get |
+|---|---|---|
+| As shipped | 290, 264, 275 | 147, 131, 139 |
+| Without the ID file | 276, 289, 288 | 145, 162, 149 |
+| io_uring | 252, 239, 250 | 137, 129, 127 |
+| Raw calls | 211, 221, 207 | 140, 150, 132 |
+
+The get is the same code in every row, so its spread is the noise. io_uring saves about 10%, because its kernel thread and the poller replace the wake-ups that it removes. That did not justify a second commit path, which
+the fault tests' file wrappers would never exercise. Even the raw calls miss the target of 200 µs. **The targets of 200 and 110 µs stay missed.** In a profile of gets, a third is the kernel, a sixth the scheduler, and no function of
+the node has over 7%. Only calls with several pieces lower these costs.
+
 At the peak of 4,000 uploads a second, each of 20,000 nodes gets 16 puts a second, so the miss costs it 0.2% of a core. An idle node's get has one
 context switch and three system calls, as in a299222, and takes about 110 µs.
 

@@ -19,7 +19,18 @@ The start no longer finds a damaged index file that has a copy. The scrub or com
 
 ## Measurements
 
-RESULTS
+The store had real index files and sparse logs, on a freshly mounted ext4 on a loop device with 128 KiB of read-ahead. Each row is one start with one processor, on a loaded machine.
+`BenchmarkOpenManyLogs -piece-count 17100000` repeats the CPU time.
+
+| Start | Block reads | MB | CPU time | On a hard disk, estimated |
+|---|---|---|---|---|
+| From the index files | 79,192 | 659 | 12.6 s | 13 minutes |
+| From the checkpoint | 3,048 | 599 | 11.7 s | 20 to 45 s |
+| Only `ls -l` of the directory | 2,795 | 45 | | |
+
+The estimate is the CPU time, 4 s of transfer, and the directory's reads. **Those decide whether the target of 30 s is met, and no real disk was measured.** They are directory blocks and inode
+tables, which lie close together in a new file system, and take 28 s if every one is a full seek. The start needs each log's size to detect an incomplete copy. Half of the CPU time is cache misses in the hash
+tables, which have the same size as before.
 
 The tests damage every seventh byte of a checkpoint in four ways, and cut the power at every file operation of an append and of a rewrite. Each compares the index with that of a start without the file.
 

@@ -9,9 +9,12 @@ challenge of a whole piece fails, and so do its follow-ups. No packets were capt
 **Partial fix.** Undoing the change of [probes-1](probes-1-spare-challenges-fill-idle-link.md) makes such a challenge due every 10 hours again, instead of every 10 minutes.
 With 8 loops, no node was then unserving in 12 minutes, but one with 1 Mbit/s had reached a score of 2.4 of 12.
 
-**What remains.** The limit is unchanged, so a routine challenge or a follow-up during such a load can have the same effect.
-`TestUnreportedReadersLeaveTheMinimumRateOnALinkWithALongQueue` in `internal/rpc/transfer` shows the unserved challenge as an expected failure.
-On a simulated link of 1 Mbit/s with 16 unreported readers, 24 of 24 challenges failed with a queue of 1.1 s, and none with 0.6 s or without
-the readers. That the real links failed for the same reason is not confirmed.
+**Fix.** The node saw no lag, because a response counts as sent once it is in the modem's queue. It now [paces](../background-pacing.md) unreported reads while its link has not proved to have 2 Mbit/s, so they
+yield to a challenge. Either of two signs suffices: slow transfers, or three unreported responses at once while the pacer's estimate is low. Unreported responses in progress also count as contention, where only their
+requests did, for 10 s.
 
-**Pay.** It is now [deferred](../deferred-pay.md), and released if the node recovers within a day. The loss of health stays open.
+**Test.** `TestUnreportedReadersLeaveTheMinimumRateOnALinkWithALongQueue` in `internal/rpc/transfer` simulates a link of 1 Mbit/s with a queue of 1.1 s and 16 unreported readers. 24 of 24 challenges
+failed before. Of 240, 30 failed with the first sign alone, 37 when any three concurrent responses were paced, and none with both signs. The run on real links was not repeated, and clients
+of protocol version 1 are not paced.
+
+**Pay.** It is [deferred](../deferred-pay.md), and released if the node recovers within a day.
