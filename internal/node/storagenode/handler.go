@@ -45,7 +45,9 @@ func (h *handler) Get(
 	if piecelist.IsListOrder(&item.Order) {
 		return h.listPieces(&item.Order, output)
 	}
-	h.gate.enterRequest(ctx, priority)
+	if !h.gate.enterRequest(ctx, priority) {
+		return piecerpc.StatusUnavailable
+	}
 	defer h.gate.leaveRequest(priority)
 	if item.ReadAheadCount > 0 {
 		endStripe := int64(item.FirstStripe) + int64(item.StripeCount) + int64(item.ReadAheadCount)

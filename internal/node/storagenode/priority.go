@@ -42,21 +42,25 @@ type priorityGate struct {
 	timer   *time.Timer
 }
 
-// enterRequest returns when a request may start or ctx has ended. The caller must call leaveRequest.
-func (gate *priorityGate) enterRequest(ctx context.Context, priority piecerpc.Priority) {
+// enterRequest waits until a request may start, and reports whether that preceded the end of ctx. If so, the caller
+// must call leaveRequest.
+func (gate *priorityGate) enterRequest(ctx context.Context, priority piecerpc.Priority) (isAdmitted bool) {
 	admitted := gate.addRequest(priority)
 	if admitted == nil {
-		return
+		return true
 	}
 	select {
 	case <-admitted:
+		return true
 	case <-ctx.Done():
-		gate.mutex.Lock()
-		defer gate.mutex.Unlock()
-		if index := slices.Index(gate.waiters, admitted); index >= 0 {
-			gate.admitWaiter(index, time.Now())
-		}
 	}
+	gate.mutex.Lock()
+	defer gate.mutex.Unlock()
+	index := slices.Index(gate.waiters, admitted)
+	if index >= 0 {
+		gate.waiters = slices.Delete(gate.waiters, index, index+1)
+	}
+	return index < 0
 }
 
 // addRequest returns nil for a request that need not wait.
@@ -129,7 +133,9 @@ func (gate *priorityGate) admitWaiters(now time.Time) {
 	for len(gate.waiters) > 0 && gate.hasRoom(now) {
 		switch delay := gate.getYieldDuration(now); {
 		case delay == 0:
-			gate.admitWaiter(0, now)
+			close(gate.waiters[0])
+			gate.waiters = slices.Delete(gate.waiters, 0, 1)
+			gate.startBackground(now)
 			continue
 		case gate.timer == nil:
 			gate.timer = time.AfterFunc(delay, gate.handleTimer)
@@ -138,12 +144,6 @@ func (gate *priorityGate) admitWaiters(now time.Time) {
 		}
 		return
 	}
-}
-
-func (gate *priorityGate) admitWaiter(index int, now time.Time) {
-	close(gate.waiters[index])
-	gate.waiters = slices.Delete(gate.waiters, index, index+1)
-	gate.startBackground(now)
 }
 
 func (gate *priorityGate) handleTimer() {

@@ -21,7 +21,9 @@ type gatedDisk struct {
 }
 
 func (disk *gatedDisk) serveRequest(ctx context.Context, priority piecerpc.Priority) {
-	disk.gate.enterRequest(ctx, priority)
+	if !disk.gate.enterRequest(ctx, priority) {
+		return
+	}
 	defer disk.gate.leaveRequest(priority)
 	disk.mutex.Lock()
 	disk.idleAt = time.Now().Add(max(time.Until(disk.idleAt), 0) + disk.serviceTime)
@@ -79,6 +81,20 @@ func TestBackgroundKeepsAShareOfASaturatedDisk(t *testing.T) {
 		if foregroundCount.Load() < 450 || backgroundCount.Load() < 100 {
 			t.Errorf("the disk served %d foreground and %d background requests, expected at least 450 and 100",
 				foregroundCount.Load(), backgroundCount.Load())
+		}
+	})
+}
+
+func TestCanceledBackgroundRequestNeverReachesTheDisk(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var gate priorityGate
+		gate.enterRequest(t.Context(), piecerpc.Background)
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		gate.enterRequest(t.Context(), piecerpc.Foreground)
+		if gate.enterRequest(ctx, piecerpc.Background) || gate.backgroundCount != 1 || len(gate.waiters) != 0 {
+			t.Errorf("the gate has %d requests and %d waiters after a cancellation, expected 1 and 0",
+				gate.backgroundCount, len(gate.waiters))
 		}
 	})
 }

@@ -19,7 +19,10 @@ var (
 func (h *handler) Put(
 	ctx context.Context, priority piecerpc.Priority, items []piecerpc.PutItem, results []piecerpc.PutResult,
 ) {
-	h.gate.enterRequest(ctx, priority)
+	if !h.gate.enterRequest(ctx, priority) {
+		refusePuts(results)
+		return
+	}
 	defer h.gate.leaveRequest(priority)
 	for start, end := 0, 0; start < len(items); start = end {
 		for end < len(items) && items[end].Order.KeyVersion == items[start].Order.KeyVersion {
@@ -40,9 +43,7 @@ func (h *handler) Put(
 		return
 	}
 	if !h.counter.waitUntilAccepted(ctx) {
-		for index := range results {
-			results[index] = piecerpc.PutResult{Status: piecerpc.StatusUnavailable}
-		}
+		refusePuts(results)
 		return
 	}
 	// A result is sent only after Put returns, so no receipt precedes the sync.
@@ -55,6 +56,12 @@ func (h *handler) Put(
 			results[index] = piecerpc.PutResult{Status: h.classifyStoreError(storeErrors[0])}
 		}
 		storeErrors = storeErrors[1:]
+	}
+}
+
+func refusePuts(results []piecerpc.PutResult) {
+	for index := range results {
+		results[index] = piecerpc.PutResult{Status: piecerpc.StatusUnavailable}
 	}
 }
 
