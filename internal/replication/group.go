@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/nimbara/nimbara/internal/base/batchtask"
 	"github.com/nimbara/nimbara/internal/model/clustertime"
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/replication/consensus"
@@ -48,17 +49,17 @@ type hostedGroup struct {
 
 // future is the outcome of a request to the node.
 type future struct {
-	done   chan struct{}
+	done   *batchtask.Event
 	result any
 	err    error
 }
 
-func newFuture() *future { return &future{done: make(chan struct{})} }
+func newFuture() *future { return &future{done: batchtask.NewEvent()} }
 
 func (f *future) complete(result any, err error) {
 	f.result = result
 	f.err = err
-	close(f.done)
+	f.done.Set()
 }
 
 func newHostedGroup(host *Host, id ids.GroupID) *hostedGroup {
@@ -87,9 +88,10 @@ func (g *hostedGroup) newNotLeaderError() error {
 
 // awaitFuture returns stopError if the host stops first.
 func (g *hostedGroup) awaitFuture(ctx context.Context, pending *future, stopError error) (any, error) {
+	pending.done.Suspend(ctx)
 	err := stopError
 	select {
-	case <-pending.done:
+	case <-pending.done.Done():
 		if err = pending.err; err == nil {
 			return pending.result, nil
 		}
