@@ -38,18 +38,6 @@ var requestSeconds = promauto.NewHistogramVec(prometheus.HistogramOpts{
 	Buckets: prometheus.ExponentialBuckets(0.0005, 3, 10),
 }, []string{"method", "code"})
 
-// shortMethods are nearly all calls of a gateway, and meet the conditions of callstream.NewServer.
-var shortMethods = []string{
-	metadatapb.Metadata_GetObject_FullMethodName,
-	metadatapb.Metadata_BeginSegment_FullMethodName,
-	metadatapb.Metadata_CommitObject_FullMethodName,
-	metadatapb.Metadata_HeadObject_FullMethodName,
-	metadatapb.Metadata_AddReceipts_FullMethodName,
-	metadatapb.Metadata_GetSegment_FullMethodName,
-	metadatapb.Metadata_CommitSegment_FullMethodName,
-	metadatapb.Metadata_BeginMutation_FullMethodName,
-}
-
 // audience is the set of clients that may call a gRPC service.
 type audience struct {
 	// isPublic admits every client; the handler authenticates the request.
@@ -119,7 +107,7 @@ func (s server) RegisterService(description *grpc.ServiceDesc, implementation an
 	s.Server.RegisterService(description, implementation)
 	switch description {
 	case &metadatapb.Metadata_ServiceDesc:
-		callpb.RegisterCallsServer(s, callstream.NewServer(description, implementation, s.unaryInterceptor, shortMethods...))
+		callpb.RegisterCallsServer(s, callstream.NewServer(description, implementation, s.unaryInterceptor))
 	case &nodepb.NodeService_ServiceDesc:
 		heartbeats := selectMethod(*description, path.Base(nodepb.NodeService_Heartbeat_FullMethodName))
 		s.RegisterSerialService(callstream.NewServer(heartbeats, implementation, s.unaryInterceptor))

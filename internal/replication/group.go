@@ -9,7 +9,6 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
-	"github.com/nimbara/nimbara/internal/base/batchtask"
 	"github.com/nimbara/nimbara/internal/model/clustertime"
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/replication/consensus"
@@ -49,17 +48,17 @@ type hostedGroup struct {
 
 // future is the outcome of a request to the node.
 type future struct {
-	done   *batchtask.Event
+	done   chan struct{}
 	result any
 	err    error
 }
 
-func newFuture() *future { return &future{done: batchtask.NewEvent()} }
+func newFuture() *future { return &future{done: make(chan struct{})} }
 
 func (f *future) complete(result any, err error) {
 	f.result = result
 	f.err = err
-	f.done.Set()
+	close(f.done)
 }
 
 func newHostedGroup(host *Host, id ids.GroupID) *hostedGroup {
@@ -88,10 +87,9 @@ func (g *hostedGroup) newNotLeaderError() error {
 
 // awaitFuture returns stopError if the host stops first.
 func (g *hostedGroup) awaitFuture(ctx context.Context, pending *future, stopError error) (any, error) {
-	pending.done.Suspend(ctx)
 	err := stopError
 	select {
-	case <-pending.done.Done():
+	case <-pending.done:
 		if err = pending.err; err == nil {
 			return pending.result, nil
 		}

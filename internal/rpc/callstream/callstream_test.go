@@ -107,9 +107,7 @@ func newFixture(t *testing.T) *fixture {
 	f := &fixture{service: &echoService{blocked: make(chan context.Context)}, sockets: make(chan *faultySocket, 4)}
 	listener := bufconn.Listen(1 << 20)
 	server := grpc.NewServer(grpc.WaitForHandlers(true))
-	callpb.RegisterCallsServer(server, NewServer(
-		&metadatapb.Metadata_ServiceDesc, f.service, nil, metadatapb.Metadata_HeadObject_FullMethodName,
-	))
+	callpb.RegisterCallsServer(server, NewServer(&metadatapb.Metadata_ServiceDesc, f.service, nil))
 	healthpb.RegisterHealthServer(server, delayedHealthService{})
 	go func() { _ = server.Serve(listener) }() // It returns after Stop.
 	t.Cleanup(server.Stop)

@@ -85,7 +85,7 @@ func (session SerialSession) serveCall(ctx context.Context, reader *bufio.Reader
 	reply := &callpb.Reply{}
 	ctx, err := session.Admit(ctx, &tap.Info{FullMethodName: call.Method})
 	if err == nil {
-		reply.Response, err = session.Server.executeCall(addCallMetadata(ctx, call), call)
+		reply.Response, err = session.Server.executeCall(ctx, call)
 	}
 	if err != nil {
 		reply.Status = encodeStatus(err)

@@ -2,8 +2,8 @@ package callstream
 
 import (
 	"context"
-	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc"
@@ -13,13 +13,16 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/nimbara/nimbara/internal/base/batchqueue"
-	"github.com/nimbara/nimbara/internal/base/batchtask"
 	"github.com/nimbara/nimbara/proto/callpb"
 )
 
-// maxActiveCalls bounds the calls of one stream whose replies are unsent, like gRPC's limit
-// on the streams of a connection. At the limit the server stops reading.
-const maxActiveCalls = 4096
+const (
+	// maxActiveCalls bounds the calls of one stream whose replies are unsent, like gRPC's limit
+	// on the streams of a connection. At the limit the server stops reading.
+	maxActiveCalls = 4096
+	// maxIdleWorkers bounds the goroutines that a stream keeps for their grown stacks.
+	maxIdleWorkers = 64
+)
 
 // Server executes the calls of one service. It does not meter their memory, so only
 // the cluster's own processes may use it.
@@ -29,18 +32,11 @@ type Server struct {
 	interceptor    grpc.UnaryServerInterceptor
 	// handlers is keyed by full method name.
 	handlers map[string]grpc.MethodHandler
-	// The calls of shortMethods from all streams are tasks of scheduler. Every other call has a goroutine.
-	shortMethods []string
-	scheduler    batchtask.Scheduler
 }
 
 // NewServer returns a server that passes each call of service through interceptor.
-// A call of one of shortMethods takes a fraction of a millisecond, and uses its context in no other goroutine.
-func NewServer(
-	service *grpc.ServiceDesc, implementation any, interceptor grpc.UnaryServerInterceptor, shortMethods ...string,
-) *Server {
+func NewServer(service *grpc.ServiceDesc, implementation any, interceptor grpc.UnaryServerInterceptor) *Server {
 	server := &Server{
-		shortMethods:   shortMethods,
 		implementation: implementation,
 		interceptor:    interceptor,
 		handlers:       map[string]grpc.MethodHandler{},
@@ -51,11 +47,6 @@ func NewServer(
 	return server
 }
 
-func addCallMetadata(ctx context.Context, call *callpb.Call) context.Context {
-	return metadata.NewIncomingContext(ctx, decodeMetadata(call.Metadata))
-}
-
-// executeCall requires a ctx from addCallMetadata.
 func (server *Server) executeCall(ctx context.Context, call *callpb.Call) ([]byte, error) {
 	handler, found := server.handlers[call.Method]
 	if !found {
@@ -67,6 +58,7 @@ func (server *Server) executeCall(ctx context.Context, call *callpb.Call) ([]byt
 		}
 		return nil
 	}
+	ctx = metadata.NewIncomingContext(ctx, decodeMetadata(call.Metadata))
 	response, err := handler(server.implementation, ctx, decodeRequest, server.interceptor)
 	if err != nil {
 		return nil, err
@@ -82,11 +74,10 @@ func (server *Server) Exchange(exchange callpb.Calls_ExchangeServer) error {
 		exchange: exchange,
 		ctx:      ctx,
 		permits:  make(chan struct{}, maxActiveCalls),
-		tasks:    server.scheduler.NewGroup(),
+		handoff:  make(chan activeCall),
 		replies:  batchqueue.NewPaced[*callpb.Reply](batchInterval),
 		cancels:  map[uint64]context.CancelFunc{},
 	}
-	defer stream.tasks.Close()
 	defer stream.goroutines.Wait()
 	defer cancel()
 	stream.goroutines.Go(func() {
@@ -110,14 +101,21 @@ type serverStream struct {
 	exchange   callpb.Calls_ExchangeServer
 	ctx        context.Context
 	goroutines sync.WaitGroup
-	tasks      *batchtask.Group
 	// permits has one element per call whose reply is unsent.
 	permits chan struct{}
-	replies *batchqueue.Queue[*callpb.Reply]
+	// handoff passes a call to an idle worker.
+	handoff         chan activeCall
+	idleWorkerCount atomic.Int32
+	replies         *batchqueue.Queue[*callpb.Reply]
 
 	mutex sync.Mutex
 	// cancels is keyed by the ID of each executing call.
 	cancels map[uint64]context.CancelFunc
+}
+
+type activeCall struct {
+	*callpb.Call
+	ctx context.Context
 }
 
 func (stream *serverStream) receiveCalls() error {
@@ -152,12 +150,12 @@ func (stream *serverStream) startCall(call *callpb.Call) {
 	stream.mutex.Lock()
 	stream.cancels[call.Id] = cancel
 	stream.mutex.Unlock()
-	ctx = addCallMetadata(ctx, call)
-	if slices.Contains(stream.server.shortMethods, call.Method) {
-		stream.tasks.Go(ctx, func(ctx context.Context) { stream.answerCall(ctx, call) })
-		return
+	active := activeCall{Call: call, ctx: ctx}
+	select {
+	case stream.handoff <- active:
+	default:
+		stream.goroutines.Go(func() { stream.runWorker(active) })
 	}
-	stream.goroutines.Go(func() { stream.answerCall(ctx, call) })
 }
 
 func (stream *serverStream) cancelCall(id uint64) {
@@ -170,14 +168,30 @@ func (stream *serverStream) cancelCall(id uint64) {
 	}
 }
 
-func (stream *serverStream) answerCall(ctx context.Context, call *callpb.Call) {
-	response, err := stream.server.executeCall(ctx, call)
-	stream.cancelCall(call.Id)
-	reply := &callpb.Reply{Id: call.Id, Response: response}
-	if err != nil {
-		reply.Status = encodeStatus(err)
+func (stream *serverStream) runWorker(call activeCall) {
+	for hasCall := true; hasCall; call, hasCall = stream.waitForCall() {
+		response, err := stream.server.executeCall(call.ctx, call.Call)
+		stream.cancelCall(call.Id)
+		reply := &callpb.Reply{Id: call.Id, Response: response}
+		if err != nil {
+			reply.Status = encodeStatus(err)
+		}
+		stream.replies.Push(reply)
 	}
-	stream.replies.Push(reply)
+}
+
+func (stream *serverStream) waitForCall() (call activeCall, hasCall bool) {
+	idleWorkerCount := stream.idleWorkerCount.Add(1)
+	defer stream.idleWorkerCount.Add(-1)
+	if idleWorkerCount > maxIdleWorkers {
+		return activeCall{}, false
+	}
+	select {
+	case call := <-stream.handoff:
+		return call, true
+	case <-stream.ctx.Done():
+		return activeCall{}, false
+	}
 }
 
 func (stream *serverStream) sendReplies(replies []*callpb.Reply) error {
