@@ -134,7 +134,7 @@ func Run(ctx context.Context, settings *config.Coordinator, logger *slog.Logger)
 	runContext, stop := context.WithCancel(context.WithoutCancel(ctx))
 	defer stop()
 	group, runContext := errgroup.WithContext(runContext)
-	for _, run := range append(loops, host.Run, processlimit.PaceCollector, processlimit.ScaleProcessors) {
+	for _, run := range append(loops, host.Run, processlimit.PaceCollector) {
 		group.Go(func() error { return run(runContext) })
 	}
 	group.Go(func() error { return grpcServer.Serve(runContext, listener) })
