@@ -90,7 +90,7 @@ One upload in each of the [design review's](design-review.md) 20,000 random flee
 | Keeps 31 without two regions | 10 | 129 |
 | Gives its largest owner a share that is 5 points higher | 170 | 142 |
 
-The 13 losses were not examined one by one. In the first few, the failure was no goal of that fleet, and the old draw survived it by chance.
+8 of those 13 losses were examined. In each, the failure was no goal of an upload in that fleet, and the old draw survived it by chance.
 
 | Of 14,197 segments | Old | New |
 |---|---|---|

@@ -2,10 +2,13 @@ package controlapi
 
 import (
 	"context"
+	"errors"
+	"math/rand/v2"
 	"time"
 
 	"github.com/nimbara/nimbara/internal/base/poll"
 	"github.com/nimbara/nimbara/internal/coordinator/control"
+	"github.com/nimbara/nimbara/internal/model/controlerror"
 	"github.com/nimbara/nimbara/internal/model/feature"
 	"github.com/nimbara/nimbara/internal/model/fleet"
 	"github.com/nimbara/nimbara/internal/model/placement"
@@ -25,6 +28,8 @@ func (server *Server) retainCaps(ctx context.Context) {
 		if group.GetFeatureVersion() < feature.Version4 || !server.replica.state.HasBuckets() {
 			return
 		}
+		// The precondition keeps a value that an operator sets meanwhile.
+		revision := server.replica.state.GetFleetRevision()
 		view, _ := server.replica.state.GetView()
 		if view.Nodes != derivedFrom {
 			goals = placement.NewGoals(view)
@@ -35,11 +40,14 @@ func (server *Server) retainCaps(ctx context.Context) {
 			return
 		}
 		change := &controlpb.SetSettings{Overrides: map[string]string{settings.PlacementRetainedCaps.GetName(): text}}
-		command := &controlpb.OperatorCommand{Operation: &controlpb.OperatorCommand_SetSettings{SetSettings: change}}
+		command := &controlpb.OperatorCommand{
+			Operation:    &controlpb.OperatorCommand_SetSettings{SetSettings: change},
+			Precondition: &controlpb.FleetPrecondition{ReviewedRevision: revision, NewRevision: rand.Uint64()},
+		}
 		_, err := control.ProposeCore(ctx, group, &controlpb.Command{Operation: &controlpb.Command_Operator{Operator: command}})
 		if err == nil {
 			server.config.Logger.Info("changed the retained placement caps", "retained_caps", text)
-		} else if ctx.Err() == nil {
+		} else if ctx.Err() == nil && !errors.Is(err, controlerror.ErrFleetChanged) {
 			server.config.Logger.Warn("cannot change the retained placement caps", "retained_caps", text, "error", err)
 		}
 	})
