@@ -23,8 +23,8 @@ const (
 	scheduleCheckInterval = 250 * time.Millisecond
 	// failureDelay follows a failed scan.
 	failureDelay = time.Second
-	// A change has ended after restartDelay without another, which is over two evaluations of liveness.
-	restartDelay        = 500 * time.Millisecond
+	// A change has ended after restartDelay without another, which is five evaluations of liveness.
+	restartDelay        = time.Second
 	rowsPerRestartCheck = 1024
 )
 
@@ -189,6 +189,14 @@ func (term *term) logAlerts(previous, next *Summary) {
 	}
 }
 
+func (checker *Checker) hasLargeChangeEnded(since *fleetState) bool {
+	hasEnded := func(state *fleetState) bool {
+		return state.hasLargeChangeSince(since) && time.Since(state.revisedAt) >= restartDelay
+	}
+	// On a busy machine the background build can lag by restartDelay.
+	return hasEnded(checker.fleet.Get()) && hasEnded(checker.fleet.GetCurrent())
+}
+
 var errScanOutdated = errors.New("the fleet has changed since the scan began")
 
 // scanShard returns errScanOutdated if mayRestart holds and a large change has ended, which needs another scan anyway.
@@ -228,10 +236,8 @@ func (term *term) scanShard(ctx context.Context, mayRestart bool) (*Summary, err
 			pass.ObserveSegment(segment, counter.holders.GetAliases())
 		}
 		rowCount++
-		if mayRestart && rowCount%rowsPerRestartCheck == 0 {
-			if latest := term.checker.fleet.Get(); latest.hasLargeChangeSince(state) && time.Since(latest.revisedAt) >= restartDelay {
-				return errScanOutdated
-			}
+		if mayRestart && rowCount%rowsPerRestartCheck == 0 && term.checker.hasLargeChangeEnded(state) {
+			return errScanOutdated
 		}
 		return yielder.CountRow(ctx)
 	})
