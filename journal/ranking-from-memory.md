@@ -56,7 +56,7 @@ Assessing all 800,000 rows would take about 0.5 s, so a count of healthy holders
 
 - Followers first rescanned at a quarter of the leader's rate, and after each 1% of joins. That took 4% of the coordinators' CPU time under traffic, and 10% during joins. A new leader scans at once
   anyway, so they now get a sixteenth of the budget, and at most 5% of a core after large changes.
-- We expected a scan that queues by the newest view to need no restart. The queue does not, but the report then took two whole scans. An outdated scan now restarts once, 0.5 s after the last change.
+- We expected a scan that queues by the newest view to need no restart. The queue does not, but the report then took two whole scans. An outdated scan now restarts once, 1 s after the last change.
 - A second, faster scan only for ranks was not built: the iterator alone is 580 of the 1,400 ns, and a store larger than the page cache would be read twice.
 
 ## Measurements
