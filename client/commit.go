@@ -42,7 +42,7 @@ var conclusiveErrors = []error{
 	ErrObjectNotFound, ErrPreconditionFailed, ErrObjectTooLarge, ErrUploadNotFound, ErrInvalidPart, ErrPartTooSmall,
 	ErrSizeMismatch, objecterror.ErrBucketSealed, ErrInvalidArgument, ErrInvalidPartOrder, ErrInvalidTags,
 	ErrMetadataTooLarge, ErrVersionNotFound, ErrVersionIsDeleteMarker, ErrVersionImmutable,
-	ErrObjectLocked, ErrObjectLockDisabled, objecterror.ErrOverwriteDenied,
+	ErrObjectLocked, ErrObjectLockDisabled,
 }
 
 // bucketRefusals depend on the control state, and no coordinator stores them. So an unanswered

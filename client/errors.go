@@ -154,9 +154,6 @@ func wrapError(operation, bucket, key string, err error) error {
 	if errors.Is(err, ErrRateLimited) && !errors.Is(err, ErrResourceExhausted) {
 		err = fmt.Errorf("%w: %w", ErrResourceExhausted, err)
 	}
-	if errors.Is(err, objecterror.ErrOverwriteDenied) && !errors.Is(err, ErrPermissionDenied) {
-		err = fmt.Errorf("%w: %w", ErrPermissionDenied, err)
-	}
 	if key != "" {
 		operation = fmt.Sprintf("%s %q", operation, bucket+"/"+key)
 	} else if bucket != "" {

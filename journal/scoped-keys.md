@@ -37,3 +37,4 @@ the retry of an upload whose response was lost would be refused. With versioning
 
 No old coordinator can meet a scoped key: its fields are refused until the control group has feature version 4, and an old program stops at that
 version. An old gateway makes no decision of its own. The rolling upgrade test checks both with the programs of ad2f78fe.
+It found that a refused overwrite, which at first had an error of its own, reached that gateway's clients as status 500.

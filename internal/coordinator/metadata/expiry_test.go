@@ -109,6 +109,10 @@ func TestNoncurrentExpirySparesRecentAndLockedVersions(t *testing.T) {
 	shard.advanceBothClocks(2 * day)
 	shard.expectExpiries(4, rule)
 	shard.expectExpiries(0, rule) // Without the marker, the held version would become current.
+	marker, err := ReadVersion(shard.CloneStore(), testBucket, "key", "")
+	shard.expectError(err, nil)
+	markerTarget := newExpiryTarget(shardpb.ExpireVersions_ACTION_DELETE_MARKER, marker.Info)
+	shard.expectExpiredCount(shard.newExpiry([]*shardpb.ExpireVersions_Target{markerTarget}), 0)
 	shard.expectError(shard.changeLock(held, &metadatapb.Lock{LegalHold: metadatapb.LegalHold_LEGAL_HOLD_OFF}, false), nil)
 	shard.expectExpiries(1, rule)
 	shard.expectExpiries(1, rule)

@@ -38,7 +38,7 @@ var rejectionErrors = map[shardpb.Rejection]error{
 	shardpb.Rejection_REJECTION_VERSION_IS_DELETE_MARKER: objecterror.ErrVersionIsDeleteMarker,
 	shardpb.Rejection_REJECTION_OBJECT_LOCKED:            objecterror.ErrObjectLocked,
 	shardpb.Rejection_REJECTION_OBJECT_LOCK_DISABLED:     objecterror.ErrObjectLockDisabled,
-	shardpb.Rejection_REJECTION_DESTRUCTION_FORBIDDEN:    objecterror.ErrOverwriteDenied,
+	shardpb.Rejection_REJECTION_DESTRUCTION_FORBIDDEN:    rpcerror.ErrPermissionDenied,
 }
 
 // Propose replicates command in a shard's group. It returns a rejection as the

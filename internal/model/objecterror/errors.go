@@ -31,8 +31,6 @@ var (
 	ErrObjectLockDisabled = rpcerror.Define(
 		codes.FailedPrecondition, "OBJECT_LOCK_DISABLED", "object lock is not enabled for the bucket",
 	)
-	// ErrOverwriteDenied is returned when an access key that may not delete would destroy a version by a write.
-	ErrOverwriteDenied = rpcerror.Define(codes.FailedPrecondition, "OVERWRITE_DENIED", "overwrite denied")
 	// ErrSegmentNotFound is returned for a segment that was deleted or never committed.
 	ErrSegmentNotFound = rpcerror.Define(codes.NotFound, "SEGMENT_NOT_FOUND", "segment not found")
 	// ErrPreconditionFailed is returned when the Conditions of a write do not hold.

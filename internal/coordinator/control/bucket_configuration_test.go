@@ -1,0 +1,44 @@
+package control
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/nimbara/nimbara/internal/model/controlerror"
+	"github.com/nimbara/nimbara/internal/model/objectlimit"
+	"github.com/nimbara/nimbara/internal/model/rpcerror"
+	pb "github.com/nimbara/nimbara/proto/controlpb"
+	"github.com/nimbara/nimbara/proto/metadatapb"
+)
+
+func TestRefusedChangeCreatesNoBucket(t *testing.T) {
+	control := newFixture(t, 0)
+	accountID := control.expectResult(nil, &pb.CreateAccount{Name: "acme"})
+	lock := &metadatapb.BucketChange{Part: &metadatapb.BucketChange_ObjectLock{ObjectLock: &metadatapb.ObjectLock{}}}
+	control.expectResult(controlerror.ErrInvalidBucketState,
+		&pb.CreateBucket{AccountId: accountID, Name: "vault", Changes: []*metadatapb.BucketChange{lock}})
+	if bucket := control.state.FindBucket("vault"); bucket != nil {
+		t.Errorf("the bucket is %v, expected none", bucket)
+	}
+}
+
+func TestPropertiesOfOneAccountHaveASizeLimit(t *testing.T) {
+	control := newFixture(t, 0)
+	accountID := control.expectResult(nil, &pb.CreateAccount{Name: "acme"})
+	newChange := func(size int) *metadatapb.BucketChange {
+		rules := []*metadatapb.LifecycleRule{{Prefix: strings.Repeat("a", size)}}
+		return &metadatapb.BucketChange{Part: &metadatapb.BucketChange_Lifecycle{Lifecycle: &metadatapb.Lifecycle{Rules: rules}}}
+	}
+	largeChange := newChange(objectlimit.MaxBucketChangeSize - 100)
+	var bucketID uint64
+	for index := range maxPropertiesSize / objectlimit.MaxBucketChangeSize {
+		bucketID = control.expectResult(nil, &pb.CreateBucket{AccountId: accountID, Name: fmt.Sprint("bucket-", index)})
+		control.expectResult(nil, &pb.ConfigureBucket{BucketId: bucketID, Change: largeChange})
+	}
+	control.expectResult(nil, &pb.ConfigureBucket{BucketId: bucketID, Change: largeChange})
+	otherID := control.expectResult(nil, &pb.CreateBucket{AccountId: accountID, Name: "other"})
+	control.expectResult(rpcerror.ErrInvalidArgument, &pb.ConfigureBucket{BucketId: otherID, Change: largeChange})
+	control.expectResult(nil, &pb.ConfigureBucket{BucketId: bucketID, Change: newChange(0)})
+	control.expectResult(nil, &pb.ConfigureBucket{BucketId: otherID, Change: largeChange})
+}
