@@ -57,6 +57,7 @@ customer puts empty objects. Three coordinators, 42 nodes and the client shared 
 | Pause | N | Expiries a second | p50 before, during, after | p99 before, during, after |
 |---|---|---|---|---|
 | 4 steps | 1,000,000 | 4,609 | 2.0, 3.0, 1.9 ms | 15, 39, 13 ms |
+| **9 steps** | 200,000 | 3,626 | 2.1, 2.2, 2.1 ms | 12, 19, 12 ms |
 
 The first guess of 4 overlooked that every replica applies the entries of all three leaders, so three fifths of these cores went to the rules.
-That run also polled with a listing, which passed the deleted rows.
+That run also polled with a listing, which passed the deleted rows, so the second row shows both changes. Each is one run.
