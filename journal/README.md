@@ -79,6 +79,7 @@ Older entries say *debt* for a pending challenge, *silence* for a timeout and *b
 | | [Lifecycle rules](lifecycle.md) | How are millions of expiries found and paced? |
 | | [Fairness](gateway-fairness.md) | How do accounts share a gateway? |
 | | [Readiness](gateway-readiness.md) | When does a gateway leave the load balancer? |
+| | [Listing index](listing-index.md) | How does a listing avoid a call and a seek for each shard? |
 | | [Overload](overload.md) | When is a request refused? |
 | Operations | [Operations](operations.md) | How are the dashboard and the metrics built? |
 | | [Operator safety](operator-safety.md) | Which commands need confirmation? |

@@ -1,7 +1,7 @@
 # Refusing overload
 
-**Decision.** Gateways and coordinators share one queue, `internal/rpc/overload`. It lets a burst wait, refuses a lasting excess
-quickly, and counts a request for at most 1 s.
+**Decision.** Gateways and coordinators share one gate, `internal/rpc/overload`. It has a queue for each authenticated account and one timeout,
+and counts a request for at most 1 s. [Admitting a request once](#admitting-a-request-once) replaced the second, short timeout of the first design.
 
 ## Problem
 
@@ -27,3 +27,42 @@ requests for its healthy shards. A review found that by reading; `TestRequestFor
 A refused request has no effect. A client has a budget of 64 retries, and regains one per 20 successes. Without a retry left, the Go client
 returns `ErrResourceExhausted`, and a gateway answers `SlowDown`. The later segments of an upload or download are retried until their
 timeout, outside that budget.
+
+## Admitting a request once
+
+One account that offered 2.5 times the capacity for listings, through eight gateways, got 7% of it, and 94% of another account's requests failed.
+The collapse outlasted the load. There were three causes.
+
+| Cause | Change |
+|---|---|
+| The coordinator's gate knew no accounts | It verifies the credential first. Invalid ones share one queue, so a caller cannot use another account's. |
+| Each of a listing's 128 calls was refused by itself | A listing makes [one call per coordinator](listing-index.md), and the coordinators refuse the same listings. |
+| One refusal shortened the wait to 25 ms for 5 s, which caused the next refusal | There is one timeout. |
+
+**The same listings.** Twelve gates that each admit 40% at random complete almost none. These designs were compared by analysis:
+
+| Design | Drawback |
+|---|---|
+| One coordinator admits, and the others are called afterwards | A further round trip, and it does not know the others' load |
+| A listing that any coordinator has admitted cannot be refused | One idle coordinator admits everything into the queue of a busy one |
+| Queues ordered by a random rank | Low ranks starve in a backlog that arrival order would have served |
+| **Arrival order, with a timeout from 2 to 3 s by the listing's random rank** | Chosen. A queue's delay settles where just enough timeouts exceed it, and those are the same listings everywhere. |
+
+In `TestOverloadedGatesAdmitTheSameOperations`, twelve gates at 2.5 times their capacity complete 84% of it.
+
+**One timeout.** Every design with a shorter timeout during an overload kept the defect. Clients that wait 900 ms each and retry at once look exactly like
+an excess, until the gate lets them wait. A state that expires regardless only alternates between the two. Entering it at the delay at which it ends has no
+hysteresis, but refuses 1,000 parallel uploads that now succeed. The cost of one timeout is that an overloading account waits 2 to 3 s in each saturated
+process, where it was refused after 25 or 100 ms. Slow refusals would also hold a connection each. So for 1 s after a refusal, the gate refuses on arrival a request
+behind more than it recently served in one timeout. That never refuses what a wait would have served, unless the throughput has just risen.
+
+A commit precedes its account's new operations, because it would otherwise spend its apply deadline in the queue.
+
+**Weights.** A listing's cost is not known before it runs: nearly all ask for 1,000 keys. It takes one permit, plus one per 16 shards for the quorum round. It keeps
+them while it waits for one of the permits that let listings read the store on half of the cores, so an expensive one holds them longer. Repair and heartbeats pass no gate.
+
+**The gateway** admitted a listing twice: at its gate, and then within 20 s for memory. The gate's 1 s lease kept filling the second queue, and no listing succeeded in the
+3 s after an overload. Listings now pass only a gate whose permits are that memory.
+
+The client's separate limit for the calls of listings and bulk deletions is gone, and its other call limits are a `fairshare.Semaphore` with their own share rule.
+[The measurements](listing-index.md#measurements) include the index.

@@ -19,12 +19,13 @@ uploads to healthy shards took at most 0.1 s. So did those behind 5,000 stalled 
 
 **Cost.** A silent coordinator is detected after about 2 s. One shard, or one account's listings, gets 1,024 permits instead of 2,048.
 
-**Open.** Each case has an expected failure against a fake coordinator, which does not occur without the fault. No fix was tried.
+**Second fix.** A leader that answers polls but no calls was not reported, because a late answer alone does not distinguish it from a full link. The polls
+do: they share the call's connection, so a call that has waited 2 s while they take under 200 ms waits for the coordinator. The route then counts as
+stalled until its next answer. Without that memory each wave of uploads waited its own 2 s (`TestUploadsThatWaitForAStalledLeaderDelayNoOthers`).
+The permits for listings and bulk deletions, of which a stalled deletion held all its shards', are gone. Its batches already wait for permits that
+last at most 1 s (`TestStalledDeletionsLeavePermitsToTheSameAccount`).
 
-- A leader that answers polls but no calls is not reported, so its uploads keep the uplink until they time out
-  (`TestUploadsThatWaitForAStalledLeaderDelayNoOthers`). A late answer alone does not distinguish that leader from a full link.
-- An account's bulk deletions wait, and fail after `MetadataTimeout`, once 1,024 shard calls of its earlier ones are stalled
-  (`TestStalledDeletionsLeavePermitsToTheSameAccount`). A deletion holds the permits of all its shards until the last has answered.
-- After an outage, the waiting uploads request their tickets at once, and on a slow link hundreds can time out
-  (`TestUploadsResumeOverASlowLinkAfterAnOutage`). This is a result of the fix. If the fake link also delays the polls for
-  several seconds, it occurs without an outage. Like a deletion, a segment could cancel its request and wait with a small call.
+**Open.** After an outage, the waiting uploads request their tickets at once, and on a slow link hundreds can time out
+(`TestUploadsResumeOverASlowLinkAfterAnOutage`, an expected failure against a fake coordinator). If the fake link also delays the polls for
+several seconds, it occurs without an outage. Canceling the request and waiting with a small call, as a deletion does, passed that test. It was not kept:
+it doubles the calls to a paused coordinator, and failed three other tests, among them `TestUploadOfSmallSegmentsBoundsItsTicketRequestsDuringAnOutage`.

@@ -20,5 +20,5 @@ processes no key of a healthy shard failed with paused, disconnected or killed c
 **Cost.** A failover adds two calls to a batch. If a shard is unavailable for `MetadataTimeout`, its remaining keys fail even if it
 returns during the call.
 
-**Open.** A leader that answers polls but no calls holds the limit until its batch times out, which then removes the limit.
-`TestStalledLeaderDelaysNoDeletionInAnotherShard` is the expected failure. No fix was tried, for the reason in permits-2.
+**Second fix.** A leader that answered polls but no calls held the limit until its batch timed out. The router now reports it after 2 s, as
+permits-2 describes (`TestStalledLeaderDelaysNoDeletionInAnotherShard`).

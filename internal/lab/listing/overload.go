@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"os"
 	"sync"
 	"time"
@@ -46,6 +47,7 @@ type StreamResult struct {
 	GoodputPerSecond float64 `json:"goodput_per_second"`
 	ErrorFraction    float64 `json:"error_fraction"`
 	P99Milliseconds  float64 `json:"p99_ms"`
+	FirstError       string  `json:"first_error,omitempty"`
 }
 
 func measureOverload(ctx context.Context, bed *testbed.Testbed, listed bucket, options Options) (OverloadResult, error) {
@@ -148,8 +150,7 @@ func offerStream(
 	ctx context.Context, requestsPerSecond float64, duration time.Duration, send func(context.Context) error,
 ) StreamResult {
 	end := time.Now().Add(duration)
-	// The failures are part of the result.
-	samples, _ := measure.OfferRequests(ctx, requestsPerSecond, duration, func() error {
+	samples, firstError := measure.OfferRequests(ctx, requestsPerSecond, duration, func() error {
 		ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 		defer cancel()
 		return send(ctx)
@@ -157,7 +158,12 @@ func offerStream(
 	successes := samples.Select(func(sample measure.Sample) bool {
 		return !sample.HasFailed && sample.ScheduledAt.Add(sample.Latency).Before(end)
 	})
+	errorText := ""
+	if firstError != nil {
+		errorText = fmt.Sprintf("%.160v", firstError)
+	}
 	return StreamResult{
+		FirstError:       errorText,
 		OfferedPerSecond: float64(len(samples)) / duration.Seconds(),
 		GoodputPerSecond: float64(len(successes)) / duration.Seconds(),
 		ErrorFraction:    float64(samples.CountFailures()) / float64(max(len(samples), 1)),
