@@ -84,7 +84,8 @@ Reading from a quorum of followers would avoid the election only if none of 43 l
 
 The cause of the other account's remaining failures is not known, because those runs did not record the errors. Its p99 excludes a timeout. The guess is that the load generator, which also
 sends the overload, ran out of descriptors or ports. In three runs on 4 shared cores, with a quarter of the offered rate, none of its requests failed, and 10 keys cost 4.7 to 5.1 HEADs.
-Repair was never the victim: it passes no gate, and kept its rate in the collapse too.
+A run there with 4,000 descriptors exhausted them, but failed only the overloading account's requests, so the guess is unconfirmed. Repair kept 0.56 to 0.86 of its rate in the three runs,
+and 0.44 in that one, with only 500 segments. The collapse did not slow repair either, because it passes no gate.
 
 Each change by itself, on those 4 cores:
 
