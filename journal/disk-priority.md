@@ -23,6 +23,9 @@ The baseline of a read is 15 ms. A seek in progress cannot be interrupted, and o
 
 ## A saturated CPU
 
+With `--nodes 140 --segments 20000 --size 29KiB --node-cores 0.012 --uploads 5 --downloads 15`, the p50 and p99 of reads were 56 and 16 times their baseline without the gate and the fleet's background rate.
+With both they were 6.9 and 4.0 times, and repair took 29 s instead of 7. Those are single runs, whose baselines differed twofold, and the gain is presumably the rate's.
+
 The node does nothing further about it. A background call of a wide fleet takes under a millisecond, so ordering within the process gains little: customers wait for the other processes of the machine. Pausing background
 work whenever a timer fires late was considered. It would delay calls without removing any, unless a worker's window to that node is full, and in a wide fleet none is. Only the fleet's background rate can lower that load.
 
