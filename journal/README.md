@@ -41,11 +41,14 @@ Older entries say *debt* for a pending challenge, *silence* for a timeout and *b
 | | [Cost of a kilobyte put](small-put-cost.md) | Why did small uploads become slower, and what recovered them? |
 | | [Transfer tails](transfer-tails.md) | Why is the slowest request much slower than the median? |
 | | [Node fairness](node-fairness.md) | How does a node keep one client from taking all its resources? |
+| | [Background pacing](background-pacing.md) | How does repair fill a home link without a queue in its modem? |
 | | [Client transfers](client-transfers.md) | How did the client hedge before the scheduler? |
 | Storage node | [Piece store](piece-store.md) | How are pieces kept on disk? |
 | | [Store identity](store-identity.md) | How does a node recognize a wrong or outdated disk? |
 | | [Disk faults](disk-faults.md) | What happens on a full or failing disk? |
 | | [Disk model](disk-model.md) | How do the benchmarks emulate a hard disk, and what does one cost? |
+| | [Disk priority](disk-priority.md) | How do repair and compaction yield a hard disk? |
+| | [Store checkpoint](store-checkpoint.md) | How does a node with 20 TB start without a seek for each log? |
 | | [Garbage collection](garbage-collection.md) | How do nodes learn what to delete? |
 | Metadata | [Metadata sharding](metadata-sharding.md) | How is metadata laid out, and why are retries safe? |
 | | [Metadata replication](metadata-replication.md) | How are the Raft groups stored and run? |
