@@ -111,6 +111,9 @@ After the loss of one or two regions in 12 usual fleets, 120,000 worn segments h
 | Exits | 1 | 0.57; 0.68 | 2.5; 3.2 h | under 1e-56 | 9.64; 9.65 |
 | Nearly full, growing 10% a day | 1 | 1.03; 1.02 | 3.5; 3.7 h | 6.9; 8.2 million, with 758; 760 of the sample | 28.4; 27.8 |
 
+With the default sample of 100,000 and 365 days, seeds 1 to 3 injure 0.89 to 0.98 million segments and are safe after 3.2 to 3.4 hours. The manual had 0.8 to 1.0 million and 3.4 to 3.5 hours
+for the old code, which was not run again at that size. The time without the offline grace, which the last few segments decide, is 17 to 36 hours instead of 17 to 25.
+
 Microseconds with 50,000 nodes of 5,000 owners, the median of three runs on a loaded Xeon, old; new. A repair is its plan and its selection, after the loss of a region.
 
 | Fleet | Upload | Scan of a row | Repair |
