@@ -16,20 +16,21 @@ machines, and raised the customers' p99 from 156 ms to 8.3 s [at full size](flee
 | What is limited? | The rate of calls, weighted by their estimated cost for a node | A window of jobs. A fixed small one failed, because small batches need more calls, and by calculation one whole batch is a burst of 0.7 s for a limited process. A window of calls was not built: it collects at the slowest machine, and a node that stalls holds it |
 | Which latency? | Downloads and uploads of up to 512 KiB, with their calls to the coordinators, and without the customer's own link | The wait for the nodes alone, in 549b0cfd, which [failed](#wrong-guesses). An S3 request's duration, which a slow customer sets. A call's duration, which a few lying nodes set |
 | Where is the baseline? | In each gateway | In the leader, which loses it at a failover, and cannot compare gateways of different zones |
-| Where does a repair start? | At a sixth of the customers' own load | A rate per node, since the nodes of the benchmarks differ a hundredfold |
-| What bounds the harm of slow customers? | A tenth of their load, and a baseline that is measured again at that rate | A fixed minimum, which is either too high for a small fleet or takes days in a large one |
+| Where does a repair start? | At a quarter of the customers' own load | A rate per node, since the nodes of the benchmarks differ a hundredfold |
+| What bounds the harm of slow customers? | A seventh of their load, and a baseline that is measured again at that rate | A fixed minimum, which is either too high for a small fleet or takes days in a large one |
 | Where does a call wait? | Before its dial and its permit. A piece waits in the delivery's queue | Beside the bandwidth limit, where it holds a permit and memory that urgent repair needs |
 
 ## The control
 
-Gateways and workers report four times a second. The unit is the nodes' estimated cores: 150 µs for a get call, 450 µs for a put call, 7 µs a piece and 1 ns a byte.
+Gateways and workers report four times a second. The unit is the nodes' estimated cores: 150 µs for a get call, 450 µs for a put call, 7 µs for each piece of a get, 22 µs for one of a put, and 1 ns a byte.
 
 A gateway's baseline is the median p99 of nine periods of at least 2 s, for each direction. It stands still while repair exceeds 1.2 times its minimum.
 A transfer is *slow* beyond 1.75 times the baseline and 150 ms, and *delayed* a third of the way there.
 
 - The rate is steady at 1% of slow transfers. It rises by 2% an interval without any, and falls by as much for each further percent.
 - Each percent also lowers it by 10% for one interval. That drains the queues, and keeps the rate that had been found.
-- It rises by 35% an interval at the start, and back to the middle of its last fall, unless 4% of the transfers are delayed. It stays within 1.6 times its used part.
+- It rises by up to 38% an interval at the start, and back to the middle of its last fall. That ends gradually at 4% of delayed transfers. It stays within 1.25 to 1.8 times the load.
+- Workers get equal shares, and those that use theirs also divide what the others leave.
 - One gateway counts with at most 10% of slow transfers, so an overloaded one among 80 changes nothing.
 - A new leader adopts the sum of the rates that the workers report. A worker that gets no answer for 5 s has no limit.
 
@@ -49,9 +50,22 @@ to the nodes and gateways landed between the rows, so only large differences mea
 | With the delayed transfers, the bound on the unused rate and larger groups | 54; 428 ms | 9 s; 27 s |
 | ce629e87: whole requests as the signal, and no small batches or flushes | 34; 272 ms | 8 s; 53 s |
 | ad8142e3: fewer substitutes of shared calls | 28; 283 ms | 8 s; 34 s |
-W7ROW
+| 6a1861f1: fewer commits | 28; 289 ms | 7 s; 23 s |
 
 The nodes of the outage go offline over 6 s, so no segment can be known to be urgent much earlier than in these runs.
+
+## Results on separate machines
+
+A tenth of the full fleet: 2,300 nodes on 100 machines of one core, 5 coordinators, 9 gateways with 1,800 requests a second in all, and 4 workers. About 115,000 segments
+were injured, and the control leader was killed. Each row is one run, and the last also has the gateways' shared uploads.
+
+| Programs | p99 before; in the worst 10 s | Safe |
+|---|---|---|
+| ad2f78fe | 135; 1,139 ms | 21.6 s |
+| 7fa22930: the first rate | 125; 690 ms | 18.0 s |
+| ceedefb5: whole requests as the signal, and full calls | 89; 289 ms | 20.6 s |
+
+Most of the last p99 came from the start, as the last two rows below explain. Their changes have not run on separate machines.
 
 ## Wrong guesses
 
@@ -64,12 +78,16 @@ The nodes of the outage go offline over 6 s, so no segment can be known to be ur
 | Flushing every second is rare enough | Paced reads take 5 s, and the first jobs end after 3. One worker's put calls had 13 pieces, and were 38% of its load | A group waits for its paced reads, and later reads go first. Put calls have about 45 pieces with the retries |
 | Hedges are cheap within 5% of the bytes | The substitutes of a call with 16 pieces are 16 calls. They added about 50% to the read calls | A shared background call gets 1 s. They add about 10% |
 | A commit can wait for paced writes | The record of a segment could become urgent meanwhile, although the worker had stored enough | A loss of health or a change of the fleet makes the commit due |
+| The fastest worker stands for all | While the queue filled, some workers had no work. The rate reached 21 cores at a load of 4 to 9, and then all used it | The bound is the sum of the loads |
+| A piece costs the same in both directions | Reads alone delayed 0.5% of the requests at 8.7 cores. With the first writes, 7.7 cores delayed 90%, and 5 were sustainable | A written piece weighs three times as much. The start and the minimum rose from a sixth and a tenth, which keeps them in segments a second |
 
 ## Batches
 
 A batch of 64 MiB needs 77 MB of memory, and groups were limited to the batch's bytes, so each batch was read as two. A batch is now one group, and has 20 KiB for each node
-of the fleet instead of 8. Its reads prefer a node that already has a call. With 3,000 nodes, a call has 16 pieces. For 20,000 nodes that is about 15 by calculation,
-and was not measured. None of the three changes was timed by itself.
+of the fleet instead of 8. Its reads prefer a node that already has a call. With 3,000 nodes, a read call has 16 pieces. None of the three changes was timed by itself.
+
+In one run with 8,000 nodes in shared processes, a batch read from 4,900 of the 6,800 remaining nodes. The queue of 11,153 segments filled too slowly for batches of 2,750, so most had 1,100 to 2,100.
+A segment needed 3.4 read calls and 0.6 put calls. Full batches would need 1.8 read calls at any size of the fleet. 20,000 nodes did not start on the five cores.
 
 A segment is committed 1.15 times on average. A worker with leases on many shards renews each every 600 ms instead of 200, because renewals were about 8% of its CPU time
 with 128 shards. A new shard leader leases nothing for 400 ms, in which the workers restore their leases. Before, the scheduler sent them to it with the previous leader's report.

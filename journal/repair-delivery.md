@@ -91,7 +91,13 @@ segment, mostly for cache misses. Three changes lowered that to 30 µs, and were
 
 On the idle cores, f5d0eebc then repaired 11,321, 11,529 and 13,611 segments a second, alternating with 10,085, 14,614 and 14,909 for ad2f78fe.
 The host was noisy in all six runs. **The ratio of the medians is 0.79, and the target at least 0.9.** The worker takes 0.55 instead of 0.48 ms per segment.
-Partitioning the delivery over several goroutines has not been tried.
+
+Its time was spread over the first access to each piece, write and task, all of which other cores had written. The queue is now an array for each target and health, so the next
+pieces are known in advance, and the delivery reads 32 of them with their tasks in a loop before it uses any. The fields that a receipt changes are adjacent. In one profile
+each, on five cores of a loaded machine, handling the ended writes fell from 441 to 266 samples, and starting calls from 253 to 169, for 27,900 segments.
+
+Partitioning the delivery over several goroutines was not built. The order by health, the memory of writes and the spool would each need coordination between them, and
+the benchmark's machine is three quarters busy.
 
 One lead is unconfirmed. Beside an exiting node that stalled, an honest one that was restarted six times needed over 170 s to exit in 2 of 3 runs, and 41 s in the third.
 
@@ -130,4 +136,8 @@ The reference itself was too strong at first: it chose a segment when the receip
 
 - A restart of the worker loses its pending pieces.
 - Frozen targets can fill the slow targets' memory until their calls time out. That takes 21 of them with the smallest budget and the largest segments, and 174 with the default.
+- The index of the pending pieces takes 1,792 bytes for a segment and 576 for a piece, and may fill 7/16 of the budget. With the default of 2 GiB that is 390,000 segments with one
+  pending piece each, or 49,000 with 30. Beyond it, a job displaces the pieces of the healthiest segments, if those are healthier than its own. They lose only what no worker could
+  have stored yet, but a further failure can then destroy them: in a test with room for 3,060 of 4,000 segments, six further failures left a health of 28.
+  `TestFullIndexDropsOnlyTheHealthiestPiecesAndBlocksNoLowerHealth` checks the order, and fails if it is reversed. An index on disk was not built.
 - The delivery is one goroutine, which can limit the rate of small segments on many cores.

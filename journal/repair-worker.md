@@ -258,6 +258,35 @@ and coding are one-core benchmarks on that machine. AES-GCM and the socket calls
 Huge pages did not remove the cost of new heap on that machine: clearing a page took as long per byte, presumably because the host has to supply it.
 Prefetch instructions in the AVX2 coding kernel gained nothing (3.6 to 4.2 GB/s on cold buffers against 3.7 to 3.8), and were reverted.
 
+### Larger read calls
+
+A call had one range of 128 KiB, so a segment of 32 MiB needed 245. A background call now fills 100 ms of its link, up to 1 MiB, which makes about 100. These are single runs
+of `storm --nodes 140 --segments 100 --size 32MiB --links internet` on five cores of a loaded Xeon with AVX-512.
+
+| Worker | CPU-seconds per GB | Hashing, coding and AES-GCM | Reviews | Stack growth | Peak MiB |
+|---|---|---|---|---|---|
+| Before | 2.36 | 44% | 6.8% | 4.7% | 1,565 |
+| Reviews every 100 ms, one growth of each call's stack, and the nodes' pacing | 2.37 | 44% | 5.4% | 3.4% | 1,776 |
+| Larger calls | 1.93 | 47% | 2.2% | 2.3% | 2,264 |
+
+The shares suggest that only half of the last gain is real. Foreground reads keep small calls: with larger ones, a read after a fall of four links' rates took 372 ms instead of under 300.
+
+The pieces that are coded only for Merkle paths remain. By calculation about half are slots of offline nodes that a repair leaves listed, so reading more paths cannot avoid them. Storing all 80 roots with
+each piece would remove them, and save about 5%, but changes the formats of the nodes and of the protocol.
+
+### Random links
+
+With `--links random`, repair took 2.6 to 4.5 times `time_over_links`, which assumes that all uplinks are busy throughout. They cannot be. A node has one piece of 40% of the segments, and each segment
+needs 29 of its 48, so the fastest nodes run out of pieces while the slow ones supply the rest. No schedule is faster than the time T at which the sum of min(rate × T, held bytes) over all lines
+reaches the bytes to read. `time_over_holders` uses that bound, with the links' final rates, and it is 2.0 to 2.3 times the other.
+
+| `storm --nodes 140 --size 32MiB --links random --uploads 0 --downloads 0`, one run each | Safe, s | Over all links | Over the holders' bound |
+|---|---|---|---|
+| 100 segments, with link seeds 1, 2 and 3 | 24.5, 24.1, 22.8 | 3.09, 2.92, 2.56 | 1.51, 1.29, 1.22 |
+| 30 segments, with link seed 1, before the larger calls | 9.5 | 4.52 | 1.93 |
+
+The bound omits the links' outages and the last writes, which take about 2 s.
+
 ## The order of urgent jobs
 
 Link queues served urgent jobs by age, so [a new one waited for 61 s](scenario-checks.md#time-until-urgent-work-starts) whatever its health.
