@@ -55,6 +55,9 @@ Older entries say *debt* for a pending challenge, *silence* for a timeout and *b
 | | [Coordinator cost](coordinator-cost.md) | What does a request cost a coordinator? |
 | | [Coordinator scale](coordinator-scale.md) | What breaks at 90 million segments? |
 | | [Incremental subnets](incremental-subnets.md) | Why were joins quadratic? |
+| | [Fleet epochs](fleet-epochs.md) | How does a change of one node avoid a pass over all? |
+| | [Ranking from memory](ranking-from-memory.md) | How is the lowest health found within a second? |
+| | [Background work](background-work.md) | How do collection, backup, restore and audits reach a billion segments? |
 | | [Feature versions](feature-versions.md) | How do replicated commands change between releases? |
 | | [Minimum version](minimum-version.md) | Which older programs may take part in a cluster? |
 | | [Dates](wall-clock-dates.md) | How is replicated time shown as a date? |

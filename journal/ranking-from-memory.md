@@ -61,3 +61,24 @@ Assessing all 800,000 rows would take about 0.5 s, so a count of healthy holders
 
 ## Measurements
 
+```
+nimbara-lab coordinator --shards 1 --segments 8000000 --uploads 100 --downloads 300 --churn 5 --phases region_loss [--nodes 50000 --coordinators 5]
+```
+
+Each column is one run, with every process on 4 cores of a machine whose load average was 60 to 100, and the stores in memory-backed files. The loss of 15% injures 2.5 million segments. A simulated worker
+asks the scheduler for leases from the last offline node on, and counts the remaining holders itself.
+
+| | No restart | Restart after 0.5 s | Restart after 1 s, if no change is pending |
+|---|---|---|---|
+| Nodes | 50,000 | 50,000 | 20,000 |
+| Lease of the lowest health, 38, after the last offline node, s | 0.02 | 0.01 | 0.01 |
+| The same after the kill of the leader, s | 0.29 | 0.94 | 0.61 |
+| Exact report of all injured segments, s | 105 | 60 | 24 |
+| A scan before the loss, s | 23 | 16 | 14 |
+
+The first row is so low because the table is ranked during the 6 s over which the nodes are found offline, and because the region cap puts many segments at the lowest health. After a sudden loss it would
+be the assessor's build, a pass and the report to the scheduler, about 0.3 s by their sum. In the second column we suspect that the lagging background build looked like the end of the loss, so the one restart came too
+early; the third checks for that, but also has fewer nodes. Open: a store larger than the page cache, and twelve tables on each of 32 coordinators.
+
+With the default 128 shards, 3 million segments and 10,000 nodes, one run leased the lowest health after 0.04 s and had the exact report after 4.4 s. After the kill of a coordinator, the lease from one chosen
+shard of it took **3.7 s**, which misses the target of 1 s. That includes about 43 elections on saturated cores, and the wait until a batch of 8 names that shard among 128 with the same lowest health. We did not separate these.
