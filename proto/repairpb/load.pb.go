@@ -28,11 +28,13 @@ type CustomerLoadReport struct {
 	NodeSeconds float64 `protobuf:"fixed64,1,opt,name=node_seconds,json=nodeSeconds,proto3" json:"node_seconds,omitempty"`
 	// The transfers that were compared with the gateway's baseline. Slow ones exceeded it by the permitted increase, and
 	// delayed ones, which include those, by a third of that.
-	SampleCount   uint32 `protobuf:"varint,2,opt,name=sample_count,json=sampleCount,proto3" json:"sample_count,omitempty"`
-	SlowCount     uint32 `protobuf:"varint,3,opt,name=slow_count,json=slowCount,proto3" json:"slow_count,omitempty"`
-	DelayedCount  uint32 `protobuf:"varint,4,opt,name=delayed_count,json=delayedCount,proto3" json:"delayed_count,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	SampleCount  uint32 `protobuf:"varint,2,opt,name=sample_count,json=sampleCount,proto3" json:"sample_count,omitempty"`
+	SlowCount    uint32 `protobuf:"varint,3,opt,name=slow_count,json=slowCount,proto3" json:"slow_count,omitempty"`
+	DelayedCount uint32 `protobuf:"varint,4,opt,name=delayed_count,json=delayedCount,proto3" json:"delayed_count,omitempty"`
+	// The permitted increase over the baseline, in the direction where that ratio is lower. It is 0 without a baseline.
+	LatencyHeadroom float64 `protobuf:"fixed64,5,opt,name=latency_headroom,json=latencyHeadroom,proto3" json:"latency_headroom,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *CustomerLoadReport) Reset() {
@@ -89,6 +91,13 @@ func (x *CustomerLoadReport) GetSlowCount() uint32 {
 func (x *CustomerLoadReport) GetDelayedCount() uint32 {
 	if x != nil {
 		return x.DelayedCount
+	}
+	return 0
+}
+
+func (x *CustomerLoadReport) GetLatencyHeadroom() float64 {
+	if x != nil {
+		return x.LatencyHeadroom
 	}
 	return 0
 }
@@ -268,13 +277,14 @@ var File_repairpb_load_proto protoreflect.FileDescriptor
 
 const file_repairpb_load_proto_rawDesc = "" +
 	"\n" +
-	"\x13repairpb/load.proto\x12\x11nimbara.repair.v1\"\x9e\x01\n" +
+	"\x13repairpb/load.proto\x12\x11nimbara.repair.v1\"\xc9\x01\n" +
 	"\x12CustomerLoadReport\x12!\n" +
 	"\fnode_seconds\x18\x01 \x01(\x01R\vnodeSeconds\x12!\n" +
 	"\fsample_count\x18\x02 \x01(\rR\vsampleCount\x12\x1d\n" +
 	"\n" +
 	"slow_count\x18\x03 \x01(\rR\tslowCount\x12#\n" +
-	"\rdelayed_count\x18\x04 \x01(\rR\fdelayedCount\"7\n" +
+	"\rdelayed_count\x18\x04 \x01(\rR\fdelayedCount\x12)\n" +
+	"\x10latency_headroom\x18\x05 \x01(\x01R\x0flatencyHeadroom\"7\n" +
 	"\x14CustomerLoadResponse\x12\x1f\n" +
 	"\vis_baseline\x18\x01 \x01(\bR\n" +
 	"isBaseline\"\xaa\x01\n" +

@@ -29,6 +29,8 @@ type baseline struct {
 	periodLatencies []time.Duration
 	// A transfer is delayed beyond delayedLatency, and slow beyond slowLatency. Both are 0 until the first period ends.
 	delayedLatency, slowLatency time.Duration
+	// headroom is the ratio by which slowLatency exceeds the baseline.
+	headroom float64
 }
 
 // addSample extends the current period. isBaseline is false while repair loads the nodes.
@@ -58,5 +60,6 @@ func (baseline *baseline) endPeriod() {
 	sorted := slices.Sorted(slices.Values(baseline.periodLatencies))
 	median := sorted[(len(sorted)-1)/2]
 	baseline.slowLatency = max(median*slowLatencyPercent/100, minSlowLatency)
+	baseline.headroom = float64(baseline.slowLatency)/float64(max(median, time.Millisecond)) - 1
 	baseline.delayedLatency = median + (baseline.slowLatency-median)/3
 }

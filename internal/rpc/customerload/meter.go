@@ -71,6 +71,11 @@ func (meter *Meter) TakeReport() *repairpb.CustomerLoadReport {
 	report := &repairpb.CustomerLoadReport{
 		NodeSeconds: meter.cost.Seconds(), SampleCount: meter.sampleCount, DelayedCount: meter.delayedCount, SlowCount: meter.slowCount,
 	}
+	for _, baseline := range meter.baselines {
+		if baseline.headroom != 0 && (report.LatencyHeadroom == 0 || baseline.headroom < report.LatencyHeadroom) {
+			report.LatencyHeadroom = baseline.headroom
+		}
+	}
 	meter.cost = 0
 	meter.sampleCount = 0
 	meter.delayedCount = 0

@@ -36,6 +36,9 @@ func TestTransfersAreComparedWithTheBaselineBeforeTheRepair(t *testing.T) {
 			meter.ApplyResponse(&repairpb.CustomerLoadResponse{IsBaseline: false})
 			recordReads(&meter, testCase.latency, time.Minute)
 			report := recordReads(&meter, testCase.latency, time.Second)
+			if expected := float64(max(testCase.baseline*7/4, minSlowLatency))/float64(testCase.baseline) - 1; report.LatencyHeadroom != expected {
+				t.Errorf("LatencyHeadroom is %v, expected %v", report.LatencyHeadroom, expected)
+			}
 			if report.SampleCount != 100 || report.DelayedCount != testCase.delayedCount || report.SlowCount != testCase.slowCount {
 				t.Errorf("the report is %v, expected %+v", report, testCase)
 			}

@@ -37,7 +37,7 @@ func (service *Service) ReportCustomerLoad(
 	if err != nil {
 		return nil, err
 	}
-	if err := validateLoads(report.NodeSeconds); err != nil {
+	if err := validateLoads(report.NodeSeconds, report.LatencyHeadroom); err != nil {
 		return nil, err
 	}
 	term.rateMutex.Lock()

@@ -11,9 +11,12 @@ import (
 )
 
 const (
-	// A repair starts at initialCustomerFraction of the customers' load, and at least at minInitialRate.
-	initialCustomerFraction                = 1.0 / 4
-	minInitialRate          nodeload.Cores = 1.5
+	// A repair starts at a fraction of the customers' load: initialFractionPerHeadroom of their latency's headroom, within
+	// these bounds. It also starts at minInitialRate at least.
+	initialFractionPerHeadroom                = 1.0 / 3
+	minInitialFraction                        = 1.0 / 4
+	maxInitialFraction                        = 1.0
+	minInitialRate             nodeload.Cores = 1
 	// The rate never falls below minCustomerFraction of the customers' load, nor below minWorkerRate for each active worker.
 	minCustomerFraction                = 1.0 / 7
 	minWorkerRate       nodeload.Cores = 0.02
@@ -62,7 +65,8 @@ type RateController struct {
 	workers              map[ranking.WorkerID]workerLoad
 	customers            customerSums
 	customerReportedAt   time.Time
-	customerLoad         nodeload.Cores
+	// These are means over customerLoadSpan. initialLoad is the fraction of customerLoad at which a repair starts.
+	customerLoad, initialLoad nodeload.Cores
 	workerSums
 
 	// rate is 0 while there are no customers or no active workers.
@@ -91,7 +95,7 @@ type workerSums struct {
 }
 
 // customerSums are the gateways' reports since the last update.
-type customerSums struct{ nodeSeconds, sampleCount, delayedCount, slowCount float64 }
+type customerSums struct{ nodeSeconds, initialSeconds, sampleCount, delayedCount, slowCount float64 }
 
 // NewRateController returns the controller of a leader that takes over at now.
 func NewRateController(now time.Time) *RateController {
@@ -104,6 +108,8 @@ func (controller *RateController) AddCustomerReport(
 ) *repairpb.CustomerLoadResponse {
 	sums := &controller.customers
 	sums.nodeSeconds += report.NodeSeconds
+	initialFraction := min(max(initialFractionPerHeadroom*report.LatencyHeadroom, minInitialFraction), maxInitialFraction)
+	sums.initialSeconds += initialFraction * report.NodeSeconds
 	sums.sampleCount += float64(report.SampleCount)
 	sums.delayedCount += float64(report.DelayedCount)
 	sums.slowCount += min(float64(report.SlowCount), maxSlowFraction*float64(report.SampleCount))
@@ -170,7 +176,7 @@ func (controller *RateController) hasCustomers(now time.Time) bool {
 }
 
 func (controller *RateController) getInitialRate() nodeload.Cores {
-	return max(initialCustomerFraction*controller.customerLoad, minInitialRate, controller.getMinRate())
+	return max(controller.initialLoad, minInitialRate, controller.getMinRate())
 }
 
 func (controller *RateController) getMinRate() nodeload.Cores {
@@ -189,6 +195,7 @@ func (controller *RateController) updateIfDue(now time.Time) {
 	controller.delayedFraction = customers.delayedCount / max(customers.sampleCount, 1)
 	weight := nodeload.Cores(interval.Seconds() / max(min(now.Sub(controller.createdAt), customerLoadSpan), interval).Seconds())
 	controller.customerLoad += weight * (nodeload.Cores(customers.nodeSeconds/interval.Seconds()) - controller.customerLoad)
+	controller.initialLoad += weight * (nodeload.Cores(customers.initialSeconds/interval.Seconds()) - controller.initialLoad)
 
 	grantedRate := controller.sumWorkers(now)
 	usedRate := min(controller.repairLoad-controller.urgentLoad, controller.rate)

@@ -28,7 +28,8 @@ type simulatedFleet struct {
 	// capacity is the repair load that the nodes carry without a queue.
 	capacity float64
 	// workerCapacity is the highest load of one worker.
-	workerCapacity float64
+	workerCapacity  float64
+	latencyHeadroom float64
 	// waitingWorkerCount workers are active, but have no call to send.
 	waitingWorkerCount int
 	// overloadedGatewayCount gateways find every transfer slow.
@@ -70,7 +71,7 @@ func (fleet *simulatedFleet) reportCustomers() {
 	for index := range simulatedGatewayCount {
 		report := &repairpb.CustomerLoadReport{
 			NodeSeconds: simulatedCustomerLoad * nodeload.ReportInterval.Seconds() / simulatedGatewayCount,
-			SampleCount: simulatedSampleCount,
+			SampleCount: simulatedSampleCount, LatencyHeadroom: fleet.latencyHeadroom,
 		}
 		for range simulatedSampleCount {
 			seconds := fleet.random.ExpFloat64()*0.15/math.Log(100) + fleet.queueSeconds/5
@@ -200,5 +201,17 @@ func TestWorkersWithCallsUseTheRateThatOthersLeaveWithoutInflatingIt(t *testing.
 	fleet.waitingWorkerCount = 0
 	if _, queue := fleet.runFor(10 * time.Second); queue > 1.5 {
 		t.Errorf("the queue is %.2f s after all workers have found work, expected at most 1.5 s", queue)
+	}
+}
+
+func TestRepairStartsFasterIfTheLatencyHasMoreHeadroom(t *testing.T) {
+	for headroom, expected := range map[float64]float64{0: 50, 0.75: 50, 1.5: 100, 9: 200} {
+		fleet := newSimulatedFleet(1000)
+		fleet.isActive = false
+		fleet.latencyHeadroom = headroom
+		fleet.runFor(20 * time.Second)
+		if rate := fleet.rates[0] * simulatedWorkerCount; math.Abs(rate-expected) > 1 {
+			t.Errorf("the initial rate is %.1f with a headroom of %v, expected %v", rate, headroom, expected)
+		}
 	}
 }
