@@ -17,7 +17,7 @@ machines, and raised the customers' p99 from 156 ms to 8.3 s [at full size](flee
 | Which latency? | Downloads and uploads of up to 512 KiB, with their calls to the coordinators, and without the customer's own link | The wait for the nodes alone, in 549b0cfd, which [failed](#wrong-guesses). An S3 request's duration, which a slow customer sets. A call's duration, which a few lying nodes set |
 | Where is the baseline? | In each gateway | In the leader, which loses it at a failover, and cannot compare gateways of different zones |
 | Where does a repair start? | At a quarter of the customers' own load, and at up to all of it if their baseline is far below the slow latency | A rate per node, since the nodes of the benchmarks differ a hundredfold. Always a quarter, which held a local storm of 7 s back for its first 1.7 s |
-| What bounds the harm of slow customers? | A seventh of their load, and a baseline that is measured again at that rate | A fixed minimum, which is either too high for a small fleet or takes days in a large one |
+| What bounds the harm of slow customers? | A seventh of their load, at least a quarter of a core, and a baseline that is measured again at that rate | Only a fixed minimum, which is either too high for a small fleet or takes days in a large one |
 | Where does a call wait? | Before its dial and its permit. A piece waits in the delivery's queue | Beside the bandwidth limit, where it holds a permit and memory that urgent repair needs |
 
 ## The control

@@ -18,6 +18,8 @@ const (
 	maxInitialFraction                        = 1.0
 	minInitialRate             nodeload.Cores = 1
 	// The rate never falls below minCustomerFraction of the customers' load, nor below minWorkerRate for each active worker.
+	// A load below minFleetRate is under 1% of a core for each of a segment's nodes, so it explains no latency.
+	minFleetRate        nodeload.Cores = 0.25
 	minCustomerFraction                = 1.0 / 7
 	minWorkerRate       nodeload.Cores = 0.02
 	// The customers' latency is a baseline while all repair stays within baselineFactor times the lowest rate. So latency
@@ -180,7 +182,7 @@ func (controller *RateController) getInitialRate() nodeload.Cores {
 }
 
 func (controller *RateController) getMinRate() nodeload.Cores {
-	return max(minCustomerFraction*controller.customerLoad, minWorkerRate*nodeload.Cores(controller.activeWorkerCount))
+	return max(minCustomerFraction*controller.customerLoad, minFleetRate, minWorkerRate*nodeload.Cores(controller.activeWorkerCount))
 }
 
 func (controller *RateController) updateIfDue(now time.Time) {
