@@ -27,17 +27,17 @@ as the representative would let a returning node lower a count.
 
 ## Goals
 
-The caps follow the *members*, which include nodes that have been offline for under 12 hours. A join can still lower a cap, so there are two sets. The planner
-and the background threshold use the current caps. Injury uses the higher ones in `placement.retained_caps`, which the control leader keeps for 7 days after they
-stop being necessary. A setting reaches every process with the fleet view, survives a restore, and gives the operator a command, all without new code.
+The caps are the higher of those that the *members* and the healthy nodes need. Members include nodes that have been offline for under 12 hours, so an outage lowers no cap. A join can still lower a cap, so there are two sets. The planner
+and the background threshold use the current caps. Injury uses the higher ones in `placement.retained_caps`, which the control leader keeps for 7 days after the
+members stop needing them. A setting reaches every process with the fleet view, survives a restore, and gives the operator a command, all without new code.
 
 | Rejected | Why |
 |---|---|
 | Deriving the caps from the vetted nodes | No stored state, but six new regions would not count for a week or more, and their vetting would injure at once |
 | Ending the period when no shard has a segment left to move | Needs a report from every shard, and still a time limit for segments that cannot move |
 | Fixing the upload's requirements too | An outage of 20 of 900 nodes, one of two small regions, would refuse all uploads for 12 hours. They follow the healthy nodes |
-
-The price is that with half of the regions offline, a segment of 60 pieces can count as injured. Uploads are refused if the rest cannot give a health of 35.
+| Caps that follow only the members, so that an outage changes no goal (8230dd30) | A large outage [refused all uploads and left every segment injured](bugs/outage-1-fixed-caps-refuse-uploads.md) |
+| Retaining the caps of an outage too | 80 pieces in two of seven regions would count as safe for 7 days after the others have returned |
 
 **The load limit** stays where it was, in the derivation of the caps. The planner never prefers a small domain for its own sake: it draws uniformly among the nodes that
 are equally useful, from the region furthest below its share. The prototype's tie-break, the sum of squares, would have given every small owner a piece of each segment.
@@ -60,7 +60,7 @@ Against exhaustive search, with 7 pieces on 8 to 13 nodes:
 - **That the bound on greedy draws could go** (`owner_matrix.go`), since the planner exchanges. Without it the owner cap was lower in 162 of 3,000 random fleets, and in 10
   the upgrade injured the stored segments. It is also a load limit: the lower cap needed 40 pieces from 40 of 240 nodes. With it, no cap differs in 20,000 fleets.
 - **That an upload should always need 29 pieces outside its largest owner.** That refused 5 of 2,125 uploads that the old code accepted. The old number stays, and the planner aims higher.
-- **That a piece which adds no health is useless.** Without two of five regions, a segment waited at 48 pieces, because an outage no longer raises the cap.
+- **That an outage need raise no cap, if repair takes pieces that add no health.** Such repairs also used the last targets of an exit.
 - **That only repaired pieces should move** to restore survival, which keeps old data out of small regions. In one of 15,000 fleets those were the pieces that the region's survival needed.
   Their number now bounds the moves.
 - **That the checker could run the planner for every segment beyond a cap.** After a cap falls that is most rows: 52 µs each, against 1.6 µs for the closed form.

@@ -8,7 +8,7 @@
 
 **Failed attempt.** Using both caps of that fleet, also for the excess slots. In 11 of 20,000 [random fleets](placement-random-fleets.md), segments then stayed injured or lost the two-region guarantee.
 
-**Remainder.** An outage of a dominant region, which lowers the region cap, still started repairs early. In the [survival model](../survival-model.md) an outage changes no cap,
+**Remainder.** An outage of a dominant region, which lowers the region cap, still started repairs early. In the [survival model](../survival-model.md) an outage lowers no cap,
 which also removed the fix above. `TestOutageOfADominantRegionStartsNoRepairWithinTheGrace` was an expected failure and now passes.
 
 **Tests.** `TestOutageThatLowersTheOwnerCapStartsNoRepairWithinTheGrace` fails without the fix. The model of `TestCountsMatchTheOccupancy` counts in the same way. The original scenario now repairs nothing.

@@ -22,7 +22,7 @@ const retainedCapsInterval = time.Second
 // injure, so its first nodes leave no trace.
 func (server *Server) retainCaps(ctx context.Context) {
 	group := server.replica.group
-	var goals placement.Goals
+	var caps placement.Caps
 	var derivedFrom *fleet.Table
 	poll.RunNowAndAtEachTick(ctx, retainedCapsInterval, func() {
 		if group.GetFeatureVersion() < feature.Version4 || !server.replica.state.HasBuckets() {
@@ -32,10 +32,10 @@ func (server *Server) retainCaps(ctx context.Context) {
 		revision := server.replica.state.GetFleetRevision()
 		view, _ := server.replica.state.GetView()
 		if view.Nodes != derivedFrom {
-			goals = placement.NewGoals(view)
+			caps = placement.FindMemberCaps(view)
 			derivedFrom = view.Nodes
 		}
-		text := goals.RetainCaps(view.Settings, group.GetWallTime()).String()
+		text := placement.RetainCaps(caps, view.Settings, group.GetWallTime()).String()
 		if text == settings.PlacementRetainedCaps.Get(view.Settings).String() {
 			return
 		}

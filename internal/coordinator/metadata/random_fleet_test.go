@@ -201,11 +201,6 @@ func (cluster *randomFleet) checkUpload() {
 		// Only full nodes can leave too little room under the caps.
 		hasFullNodes := len(targets) < len(healthy)
 		unowned := slices.DeleteFunc(targets, func(node *fleet.Node) bool { return node.Owner != fleet.NoOwner })
-		// An outage raises no cap, so the remaining nodes may be too concentrated.
-		if len(cluster.listNodes(fleet.Facts.IsOnlyOffline)) > 0 &&
-			cluster.selector.FindReachableHealth(placement.ForUpload) < ids.MinimumCommitPieces {
-			return
-		}
 		if isSufficient(unowned, goals.HealthCaps.Region) || (!hasFullNodes && isSufficient(healthy, len(healthy))) {
 			cluster.t.Fatalf("SelectForUpload returned %v, expected an upload", err)
 		}
@@ -218,6 +213,26 @@ func (cluster *randomFleet) checkUpload() {
 	}
 	if stored := cluster.listHolders(slots, fleet.Facts.IsHealthy); len(stored) != len(upload.Nodes) {
 		cluster.t.Fatalf("the shard kept %d pieces, expected %d", len(stored), len(upload.Nodes))
+	}
+	cluster.checkExcessPieces(upload.Nodes)
+}
+
+// checkExcessPieces requires that an upload of over 60 pieces has none that adds neither health nor one of 35 survivors.
+func (cluster *randomFleet) checkExcessPieces(nodes []*fleet.Node) {
+	goals := cluster.selector.GetGoals()
+	layout := goals.NewLayout()
+	for _, node := range nodes {
+		layout.AddHolder(node)
+	}
+	health := layout.GetHealth(goals.Caps)
+	for _, node := range nodes {
+		layout.RemoveHolder(node)
+		survivorCount := layout.GetSurvival().CountSurvivors(goals.UploadFailures)
+		if len(nodes) > goals.SettledHealth && layout.GetHealth(goals.Caps) == health && survivorCount >= ids.MinimumCommitPieces {
+			cluster.t.Fatalf("the upload of %d pieces has a health of %d and %d survivors without node %d, expected no piece there",
+				len(nodes), health, survivorCount, node.Alias)
+		}
+		layout.AddHolder(node)
 	}
 }
 
@@ -412,10 +427,6 @@ func (cluster *randomFleet) checkFinalHealth(slots *record.Slots, assessment ran
 	healthy := cluster.listNodes(fleet.Facts.IsHealthy)
 	hasFullNodes := len(cluster.listNodes(fleet.Facts.IsSelectable)) < len(healthy)
 	roomCount := countOutsideLargest(healthy, 0, cluster.selector.GetGoals().HealthCaps.Region)
-	if len(cluster.listNodes(fleet.Facts.IsOnlyOffline)) > 0 {
-		// An outage raises no owner cap.
-		roomCount = min(roomCount, cluster.selector.FindReachableHealth(placement.ForRepair))
-	}
 	isInjured := counts.Health+counts.Kept < cluster.assessor.Threshold
 	if isInjured && !hasFullNodes && roomCount >= cluster.assessor.Threshold {
 		cluster.t.Fatalf("the segment stays injured with room for %d pieces: %+v", roomCount, assessment)

@@ -34,10 +34,11 @@ var AllFailures = [...]Failures{RegionFailure, OwnerFailure, UnvettedFailure}
 // HasAny reports whether at least one failure of set is included.
 func (failures Failures) HasAny(set Failures) bool { return failures&set != 0 }
 
-// Goals are all that placement knows about the fleet when it judges a segment. They follow its members, so an outage
-// changes only UploadFailures, CommitOwnerCap and VettingSlotCount.
+// Goals are all that placement knows about the fleet when it judges a segment. They follow its members and its
+// healthy nodes, so an outage may raise a cap, but lowers none and changes no element of Failures.
 type Goals struct {
-	// Caps are the lowest that the members can fill within the load limit. The planner aims at them.
+	// Caps are the lowest that both the members and the healthy nodes can fill within the load limit. The planner aims
+	// at them.
 	Caps Caps
 	// HealthCaps define health. They are Caps, or the higher ones of settings.PlacementRetainedCaps, so that a
 	// growing fleet rebalances its segments before they count as injured.
@@ -69,45 +70,62 @@ func isMember(facts fleet.Facts) bool {
 func NewGoals(view fleet.View) Goals { return NewDomains(view).deriveGoals(view.Settings) }
 
 func (domains *Domains) deriveGoals(values settings.Values) Goals {
+	members := domains.deriveLimits(classMember, values)
+	healthy := domains.deriveLimits(classHealthy, values)
 	goals := Goals{
+		Caps:            members.caps.raiseTo(healthy.caps),
+		Failures:        members.failures,
+		UploadFailures:  members.failures & healthy.failures,
 		DistinctSubnets: settings.PlacementDistinctSubnets.Get(values),
 		Threshold:       settings.RepairThreshold.Get(values),
 		SettledHealth:   settings.GetSettledHealth(values),
 		RequiredCount:   ids.RequiredPieces,
 		PreferredCount:  ids.MinimumCommitPieces,
 	}
-	members := domains.newTopology(classMember)
-	healthy := domains.newTopology(classHealthy)
-	goals.Caps.Region = members.findRegionCap(values)
-	goals.Caps.Owner = members.findOwnerCap(values, goals.Caps.Region)
-	goals.Failures = listSurvivableFailures(members, domains.newTopology(classMember|classVetted))
-	// Without a cap, the others would exceed the load limit. Only the survival of one of several regions justifies that.
-	if goals.Caps.Region == ids.TotalPieces && members.countRegions() < minRegionCount {
-		goals.Failures &^= RegionFailure
-	}
-	if goals.Caps.Owner == ids.TotalPieces {
-		goals.Failures &^= OwnerFailure
-	}
-
-	goals.UploadFailures = goals.Failures & listSurvivableFailures(healthy, domains.newTopology(classHealthy|classVetted))
-	if healthy.countRegions() < minRegionCount {
+	retained := settings.PlacementRetainedCaps.Get(values)
+	goals.HealthCaps = goals.Caps.raiseTo(Caps{Region: retained.Region, Owner: retained.Owner})
+	if healthy.regionCount < minRegionCount {
 		goals.UploadFailures &^= RegionFailure
 	}
 	if !domains.hasEnoughVettedNodes() {
 		goals.UploadFailures &^= UnvettedFailure
 	}
 	if goals.UploadFailures.HasAny(OwnerFailure) {
-		goals.CommitOwnerCap = goals.Caps.Owner
+		goals.CommitOwnerCap = max(members.commitOwnerCap, healthy.commitOwnerCap)
 	}
 	if goals.UploadFailures.HasAny(UnvettedFailure) &&
 		domains.newTopology(classUploadTarget|classVetted).nodeCount < ids.MinimumCommitPieces {
 		goals.VettingSlotCount = int(math.Ceil(settings.PlacementUnvettedShare.Get(values) * ids.TotalPieces))
 	}
-
-	goals.Caps.Owner = domains.raiseOwnerCap(&goals, members)
-	retained := settings.PlacementRetainedCaps.Get(values)
-	goals.HealthCaps = Caps{Region: max(goals.Caps.Region, retained.Region), Owner: max(goals.Caps.Owner, retained.Owner)}
 	return goals
+}
+
+// limits describes what one class of nodes can provide without the others.
+type limits struct {
+	// caps are the lowest that the nodes can fill within the load limit.
+	caps Caps
+	// commitOwnerCap is caps.Owner before raiseOwnerCap.
+	commitOwnerCap int
+	failures       Failures
+	regionCount    int
+}
+
+func (domains *Domains) deriveLimits(class nodeClasses, values settings.Values) (result limits) {
+	nodes := domains.newTopology(class)
+	result.regionCount = nodes.countRegions()
+	result.caps.Region = nodes.findRegionCap(values)
+	result.caps.Owner = nodes.findOwnerCap(values, result.caps.Region)
+	result.commitOwnerCap = result.caps.Owner
+	result.failures = listSurvivableFailures(nodes, domains.newTopology(class|classVetted))
+	// Without a cap, the others would exceed the load limit. Only the survival of one of several regions justifies that.
+	if result.caps.Region == ids.TotalPieces && result.regionCount < minRegionCount {
+		result.failures &^= RegionFailure
+	}
+	if result.caps.Owner == ids.TotalPieces {
+		result.failures &^= OwnerFailure
+	}
+	result.caps.Owner = domains.raiseOwnerCap(result, nodes, settings.GetSettledHealth(values))
+	return result
 }
 
 // hasEnoughVettedNodes is false for a new cluster, whose first vetted nodes must not get a third of its data.
@@ -115,31 +133,31 @@ func (domains *Domains) hasEnoughVettedNodes() bool {
 	return domains.newTopology(classVetted).nodeCount >= ids.TotalPieces
 }
 
-// raiseOwnerCap returns the lowest cap, from that of goals on, under which a proportional draw is settled, and the
+// raiseOwnerCap returns the lowest cap, from that of initial on, under which a proportional draw is settled, and the
 // pieces that survive a failure count toward health. Full nodes raise it only if an upload has room without that, so
 // that the last owner with free space does not get whole segments.
-func (domains *Domains) raiseOwnerCap(goals *Goals, members *topology) int {
-	caps := goals.Caps
+func (domains *Domains) raiseOwnerCap(initial limits, nodes *topology, settledHealth int) int {
+	caps := initial.caps
 	if domains.OwnerCount == 1 {
 		return caps.Owner
 	}
-	matrix := members.newOwnerMatrix()
-	withSpace := domains.newTopology(classMember | classWithSpace)
-	mustSurviveRegion := goals.Failures.HasAny(RegionFailure) && members.countRegions() >= minRegionCount
+	matrix := nodes.newOwnerMatrix()
+	withSpace := domains.newTopology(nodes.classes | classWithSpace)
+	mustSurviveRegion := initial.failures.HasAny(RegionFailure) && initial.regionCount >= minRegionCount
 	if mustSurviveRegion {
 		caps.Owner = matrix.raiseCapForSurvival(caps)
 	}
 	var vetted, vettedWithSpace ownerSizes
 	if domains.hasEnoughVettedNodes() {
-		vetted = domains.newTopology(classMember | classVetted).owners
-		vettedWithSpace = domains.newTopology(classMember | classWithSpace | classVetted).owners
+		vetted = domains.newTopology(nodes.classes | classVetted).owners
+		vettedWithSpace = domains.newTopology(nodes.classes | classWithSpace | classVetted).owners
 	}
-	settledCount := min(goals.SettledHealth, members.countPiecesWithoutLargest(0, caps.Region))
+	settledCount := min(settledHealth, nodes.countPiecesWithoutLargest(0, caps.Region))
 	for caps.Owner < ids.TotalPieces && (matrix.countMinPieces(caps) < settledCount || vetted.isCapTooLow(caps.Owner) ||
 		(vettedWithSpace.isCapTooLow(caps.Owner) && withSpace.owners.canHoldUpload(caps.Owner))) {
 		caps.Owner = getNextCap(caps.Owner)
 	}
-	if mustSurviveRegion && members.hasDominantRegion(caps.Region) {
+	if mustSurviveRegion && nodes.hasDominantRegion(caps.Region) {
 		if targets := withSpace.newOwnerMatrix(); targets.countMinPieces(caps) >= ids.MinimumCommitPieces {
 			return targets.raiseCapForSurvival(caps)
 		}

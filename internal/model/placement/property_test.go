@@ -250,7 +250,7 @@ func TestAcceptedMovesTerminateAndDoNoHarm(t *testing.T) {
 }
 
 func retainCaps(t *rapid.T, view fleet.View, now time.Time) fleet.View {
-	retained := NewGoals(view).RetainCaps(view.Settings, now)
+	retained := RetainCaps(FindMemberCaps(view), view.Settings, now)
 	var err error
 	view.Settings, err = view.Settings.WithOverrides(map[string]string{settings.PlacementRetainedCaps.GetName(): retained.String()})
 	if err != nil {
@@ -283,10 +283,11 @@ func TestJoinsLowerNoHealthUntilTheRebalancePeriodEnds(t *testing.T) {
 	})
 }
 
-func TestOutageChangesNoGoalOfAStoredSegment(t *testing.T) {
+func TestOutageLowersNoCapAndRetainsNone(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		nodes := drawNodes(t, 40, 300, 9, true)
 		before := NewGoals(newViewOf(nodes))
+		memberCaps := FindMemberCaps(newViewOf(nodes))
 		lostRegion := fleet.RegionID(rapid.IntRange(0, 2).Draw(t, "lostRegion"))
 		for _, node := range nodes {
 			if node.Region == lostRegion || node.Alias%10 == 0 {
@@ -294,8 +295,11 @@ func TestOutageChangesNoGoalOfAStoredSegment(t *testing.T) {
 			}
 		}
 		after := NewGoals(newViewOf(nodes))
-		if after.Caps != before.Caps || after.HealthCaps != before.HealthCaps || after.Failures != before.Failures {
+		if after.Caps.raiseTo(memberCaps) != after.Caps || after.Failures != before.Failures {
 			t.Fatalf("the outage changed %+v to %+v", before, after)
+		}
+		if actual := FindMemberCaps(newViewOf(nodes)); actual != memberCaps {
+			t.Fatalf("the outage changed the members' caps from %+v to %+v", memberCaps, actual)
 		}
 	})
 }

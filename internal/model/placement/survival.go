@@ -25,6 +25,10 @@ type Survival struct {
 // Caps are the numbers of pieces of one region and of one owner that count toward health.
 type Caps struct{ Region, Owner int }
 
+func (caps Caps) raiseTo(other Caps) Caps {
+	return Caps{Region: max(caps.Region, other.Region), Owner: max(caps.Owner, other.Owner)}
+}
+
 // location is the failure domains of a node.
 type location struct {
 	// subnet is the node's alias if the subnet rule is off.

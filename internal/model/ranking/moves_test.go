@@ -175,8 +175,17 @@ func TestOfflineHoldersInARegionDoNotHideTheDependenceOnIt(t *testing.T) {
 			node.Facts = fleet.Offline
 		}
 	})
-	if assessment := NewAssessor(view).AssessSlots(newConcentratedSlots(0, 1), 0); assessment.Action != ActionRepair {
-		t.Errorf("the assessment is %+v, expected a repair", assessment)
+	slots := newConcentratedSlots(0, 1)
+	plan := NewAssessor(view).PlanSlots(slots, 0)
+	executePlan(view, slots, plan, rand.New(rand.NewPCG(1, 1)))
+	outsideCount := 0
+	for _, slot := range slots {
+		if view.Nodes.GetNode(slot.Alias).Region != 0 {
+			outsideCount++
+		}
+	}
+	if outsideCount < ids.RequiredPieces {
+		t.Errorf("%d pieces are outside region 0 after %+v, expected at least %d", outsideCount, plan, ids.RequiredPieces)
 	}
 }
 

@@ -140,7 +140,8 @@ func (assessor *Assessor) estimateRepair(priority Priority, counts *Counts, segm
 func (assessor *Assessor) planRepair(
 	priority Priority, counts *Counts, segment *segmentInput, scope placement.Scope,
 ) (estimate repairEstimate) {
-	takesAnyPiece := assessor.takesAnyPiece(priority, counts)
+	// Other repairs leave the nodes that add no health to exits and urgent segments.
+	takesAnyPiece := priority == PriorityUrgent
 	if !takesAnyPiece {
 		scope.MinHealthGain = 1
 	}
@@ -158,17 +159,6 @@ func (assessor *Assessor) planRepair(
 		estimate.minTargetCount = 1 // A worker draws other targets, and may find fewer.
 	}
 	return estimate
-}
-
-// takesAnyPiece reports whether pieces beyond the caps justify a repair. An outage raises no cap, so they must be able
-// to replace the offline ones.
-func (policy *Policy) takesAnyPiece(priority Priority, counts *Counts) bool {
-	minSlotCount := policy.Threshold
-	if priority == PriorityBackground {
-		minSlotCount = policy.getSettledHealth()
-	}
-	missingCount := minSlotCount - counts.Health - counts.Excess
-	return priority == PriorityUrgent || (missingCount > 0 && missingCount <= counts.Offline)
 }
 
 // countAnyTargets returns the number of nodes, up to maxCount, that can take a piece with or without a gain of health.
