@@ -27,8 +27,10 @@ travel with each write.
 - That it is still current, or noncurrent, or the only version. Removing a delete marker that has older versions would make one of them current.
 - Its lock.
 
-A deletion of a newer version between the scan and the entry can change how many newer noncurrent versions a target has. That is not checked, because
-the result equals that of the expiry running first. Delete markers do not count toward that number, which keeps more.
+- For a noncurrent version, that no customer has removed a version of its key since the scan began to read them.
+
+The last check was missing at first, on the [wrong argument](bugs/lifecycle-1-expiry-after-a-rollback.md) that the result equals the expiry running first.
+Neither delete markers nor versions that the same pass expires count as newer noncurrent versions, which keeps more.
 
 ## Pace
 

@@ -2092,10 +2092,12 @@ type ExpireVersions_Target struct {
 	Action ExpireVersions_Action  `protobuf:"varint,1,opt,name=action,proto3,enum=nimbara.shard.v1.ExpireVersions_Action" json:"action,omitempty"`
 	Key    string                 `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
 	// These are the fields of the Object. For an upload, version is its ID.
-	VersionId     string `protobuf:"bytes,3,opt,name=version_id,json=versionId,proto3" json:"version_id,omitempty"`
-	Version       []byte `protobuf:"bytes,4,opt,name=version,proto3" json:"version,omitempty"`
-	Sequence      uint64 `protobuf:"varint,5,opt,name=sequence,proto3" json:"sequence,omitempty"`
-	UpdateCount   uint64 `protobuf:"varint,6,opt,name=update_count,json=updateCount,proto3" json:"update_count,omitempty"`
+	VersionId   string `protobuf:"bytes,3,opt,name=version_id,json=versionId,proto3" json:"version_id,omitempty"`
+	Version     []byte `protobuf:"bytes,4,opt,name=version,proto3" json:"version,omitempty"`
+	Sequence    uint64 `protobuf:"varint,5,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	UpdateCount uint64 `protobuf:"varint,6,opt,name=update_count,json=updateCount,proto3" json:"update_count,omitempty"`
+	// For ACTION_DELETE_NONCURRENT, the time of the view in which the proposer began to read the key's versions.
+	ScannedAt     int64 `protobuf:"varint,7,opt,name=scanned_at,json=scannedAt,proto3" json:"scanned_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2168,6 +2170,13 @@ func (x *ExpireVersions_Target) GetSequence() uint64 {
 func (x *ExpireVersions_Target) GetUpdateCount() uint64 {
 	if x != nil {
 		return x.UpdateCount
+	}
+	return 0
+}
+
+func (x *ExpireVersions_Target) GetScannedAt() int64 {
+	if x != nil {
+		return x.ScannedAt
 	}
 	return 0
 }
@@ -2323,9 +2332,9 @@ const file_shardpb_commands_proto_rawDesc = "" +
 	"\n" +
 	"version_id\x18\x01 \x01(\tR\tversionId\x12-\n" +
 	"\x04lock\x18\x02 \x01(\v2\x19.nimbara.metadata.v1.LockR\x04lock\x12/\n" +
-	"\x13bypasses_governance\x18\x03 \x01(\bR\x12bypassesGovernance\"\x9f\x03\n" +
+	"\x13bypasses_governance\x18\x03 \x01(\bR\x12bypassesGovernance\"\xbe\x03\n" +
 	"\x0eExpireVersions\x12A\n" +
-	"\atargets\x18\x01 \x03(\v2'.nimbara.shard.v1.ExpireVersions.TargetR\atargets\x1a\xd3\x01\n" +
+	"\atargets\x18\x01 \x03(\v2'.nimbara.shard.v1.ExpireVersions.TargetR\atargets\x1a\xf2\x01\n" +
 	"\x06Target\x12?\n" +
 	"\x06action\x18\x01 \x01(\x0e2'.nimbara.shard.v1.ExpireVersions.ActionR\x06action\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x1d\n" +
@@ -2333,7 +2342,9 @@ const file_shardpb_commands_proto_rawDesc = "" +
 	"version_id\x18\x03 \x01(\tR\tversionId\x12\x18\n" +
 	"\aversion\x18\x04 \x01(\fR\aversion\x12\x1a\n" +
 	"\bsequence\x18\x05 \x01(\x04R\bsequence\x12!\n" +
-	"\fupdate_count\x18\x06 \x01(\x04R\vupdateCount\"t\n" +
+	"\fupdate_count\x18\x06 \x01(\x04R\vupdateCount\x12\x1d\n" +
+	"\n" +
+	"scanned_at\x18\a \x01(\x03R\tscannedAt\"t\n" +
 	"\x06Action\x12\x19\n" +
 	"\x15ACTION_EXPIRE_CURRENT\x10\x00\x12\x1c\n" +
 	"\x18ACTION_DELETE_NONCURRENT\x10\x01\x12\x18\n" +

@@ -395,7 +395,10 @@ type ArchiveIndexRow struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	NewestSequence uint64                 `protobuf:"varint,1,opt,name=newest_sequence,json=newestSequence,proto3" json:"newest_sequence,omitempty"`
 	// That of the null version that was archived last. Its row may have been removed since.
-	NullSequence  uint64 `protobuf:"varint,2,opt,name=null_sequence,json=nullSequence,proto3" json:"null_sequence,omitempty"`
+	NullSequence uint64 `protobuf:"varint,2,opt,name=null_sequence,json=nullSequence,proto3" json:"null_sequence,omitempty"`
+	// The shard time at which this row was created or a customer last removed a version of the key, other than by
+	// replacing the current one. Only then can a version become younger or newer for a lifecycle rule.
+	ReorderedAt   int64 `protobuf:"varint,3,opt,name=reordered_at,json=reorderedAt,proto3" json:"reordered_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -440,6 +443,13 @@ func (x *ArchiveIndexRow) GetNewestSequence() uint64 {
 func (x *ArchiveIndexRow) GetNullSequence() uint64 {
 	if x != nil {
 		return x.NullSequence
+	}
+	return 0
+}
+
+func (x *ArchiveIndexRow) GetReorderedAt() int64 {
+	if x != nil {
+		return x.ReorderedAt
 	}
 	return 0
 }
@@ -1377,10 +1387,11 @@ const file_shardpb_rows_proto_rawDesc = "" +
 	"\x04Jump\x12\x19\n" +
 	"\bended_at\x18\x01 \x01(\x03R\aendedAt\x12\x1d\n" +
 	"\n" +
-	"size_nanos\x18\x02 \x01(\x03R\tsizeNanos\"_\n" +
+	"size_nanos\x18\x02 \x01(\x03R\tsizeNanos\"\x82\x01\n" +
 	"\x0fArchiveIndexRow\x12'\n" +
 	"\x0fnewest_sequence\x18\x01 \x01(\x04R\x0enewestSequence\x12#\n" +
-	"\rnull_sequence\x18\x02 \x01(\x04R\fnullSequence\"\xc5\x01\n" +
+	"\rnull_sequence\x18\x02 \x01(\x04R\fnullSequence\x12!\n" +
+	"\freordered_at\x18\x03 \x01(\x03R\vreorderedAt\"\xc5\x01\n" +
 	"\vRetainedRow\x126\n" +
 	"\acontent\x18\x01 \x01(\v2\x1c.nimbara.shard.v1.ContentRefR\acontent\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x04R\x04size\x12\x1d\n" +

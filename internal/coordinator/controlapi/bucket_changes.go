@@ -56,14 +56,20 @@ func (service *bucketService) prepareChanges(identity Identity, changes ...*meta
 }
 
 // checkRulePermissions keeps a key from deleting through rule what it may not delete itself.
-func checkRulePermissions(identity Identity, rule *metadatapb.LifecycleRule) (err error) {
-	if rule.GetExpirationDays() != 0 || rule.GetExpirationUnixSeconds() != 0 {
-		err = identity.CheckPermission(controlpb.Permission_PERMISSION_DELETE)
+func checkRulePermissions(identity Identity, rule *metadatapb.LifecycleRule) error {
+	for _, action := range []struct {
+		isPresent  bool
+		permission controlpb.Permission
+	}{
+		{rule.GetExpirationDays() != 0 || rule.GetExpirationUnixSeconds() != 0, controlpb.Permission_PERMISSION_DELETE},
+		{rule.GetNoncurrentDays() != 0 || rule.GetRemovesDeleteMarkers(), controlpb.Permission_PERMISSION_DELETE_VERSIONS},
+		{rule.GetAbortUploadDays() != 0, controlpb.Permission_PERMISSION_WRITE},
+	} {
+		if err := identity.CheckPermission(action.permission); err != nil && action.isPresent {
+			return err
+		}
 	}
-	if err == nil && rule.GetNoncurrentDays() != 0 {
-		err = identity.CheckPermission(controlpb.Permission_PERMISSION_DELETE_VERSIONS)
-	}
-	return err
+	return nil
 }
 
 func validateBucketChange(change *metadatapb.BucketChange) error {

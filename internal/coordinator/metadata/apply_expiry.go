@@ -68,8 +68,13 @@ func (writer *versionWriter) isTargetUnchanged(target *shardpb.ExpireVersions_Ta
 	}
 	latest, err := writer.findVersion("")
 	isLatest := latest.GetObject().GetSequence() == object.GetSequence()
-	if err != nil || target.GetAction() == shardpb.ExpireVersions_ACTION_DELETE_NONCURRENT {
-		return !isLatest, err
+	if err != nil {
+		return false, err
+	}
+	if target.GetAction() == shardpb.ExpireVersions_ACTION_DELETE_NONCURRENT {
+		// An entry that the scan's view lacked has the same or a later time.
+		index, err := writer.readIndex()
+		return !isLatest && index.GetReorderedAt() < target.GetScannedAt(), err
 	}
 	hasOlder, err := writer.hasOlderVersion(object.GetSequence())
 	return isLatest && !hasOlder, err

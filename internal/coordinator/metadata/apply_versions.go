@@ -83,7 +83,10 @@ func (writer *versionWriter) assignID(object *metadatapb.Object) error {
 
 // deleteVersion destroys row, a result of findVersion. If it was the latest version, the next one takes its place.
 func (writer *versionWriter) deleteVersion(row *shardpb.ObjectRow) error {
-	if err := writer.destroyVersion(row); err != nil || writer.current != nil || !writer.isVersioned() {
+	if err := writer.destroyVersion(row); err != nil || !writer.isVersioned() {
+		return err
+	}
+	if err := writer.recordReordering(); err != nil || writer.current != nil {
 		return err
 	}
 	latest, err := writer.findVersion("")
@@ -109,7 +112,26 @@ func (writer *versionWriter) destroyNullVersion() error {
 	if err != nil || row == nil {
 		return err
 	}
+	if row != writer.current {
+		if err := writer.recordReordering(); err != nil {
+			return err
+		}
+	}
 	return writer.destroyVersion(row)
+}
+
+// recordReordering voids the expiries of the key's noncurrent versions that a scan has already selected.
+// A scan accounts for its own deletions.
+func (writer *versionWriter) recordReordering() error {
+	if writer.mutation.GetExpireVersions() != nil {
+		return nil
+	}
+	index, err := writer.readIndex()
+	if err != nil || index == nil {
+		return err
+	}
+	index.ReorderedAt = int64(writer.apply.now)
+	return writeRow(writer.apply.store, makeArchiveIndexKey(writer.bucket, writer.key), index)
 }
 
 func (writer *versionWriter) destroyVersion(row *shardpb.ObjectRow) error {
@@ -140,12 +162,15 @@ func (writer *versionWriter) removeCurrent() error {
 
 // archiveRow takes a row that is newer than all archived ones.
 func (writer *versionWriter) archiveRow(row *shardpb.ObjectRow) error {
-	previous, err := writer.readIndex()
+	index, err := writer.readIndex()
 	if err != nil {
 		return err
 	}
+	if index == nil {
+		index = &shardpb.ArchiveIndexRow{ReorderedAt: int64(writer.apply.now)}
+	}
 	sequence := row.GetObject().GetSequence()
-	index := &shardpb.ArchiveIndexRow{NewestSequence: sequence, NullSequence: previous.GetNullSequence()}
+	index.NewestSequence = sequence
 	if hasVersionID(row, versionid.Null) {
 		index.NullSequence = sequence
 	}

@@ -24,8 +24,9 @@ type ExpiryScan struct {
 
 	// These describe the versions of archivedKey that are newer than the next row of tableArchive.
 	archivedKey string
+	scannedAt   clustertime.Time
 	successor   *metadatapb.Object
-	// newerCount counts the noncurrent ones that are not delete markers.
+	// newerCount counts the noncurrent ones that stay and are not delete markers.
 	newerCount uint32
 }
 
@@ -47,9 +48,10 @@ func (scan *ExpiryScan) IsDone() bool { return len(scan.tables) == 0 }
 
 // expiryView is one view of a shard with its time.
 type expiryView struct {
-	store kv.Reader
-	clock *shardpb.ClockRow
-	now   instant
+	store     kv.Reader
+	clock     *shardpb.ClockRow
+	shardTime clustertime.Time
+	now       instant
 }
 
 // ScanPage reads up to rowLimit rows of one table of store, which is a view at the shard time now.
@@ -59,7 +61,7 @@ func (scan *ExpiryScan) ScanPage(store kv.Reader, now clustertime.Time, rowLimit
 	if err != nil {
 		return nil, 0, err
 	}
-	view := expiryView{store: store, clock: clock, now: newInstant(clock, scan.policy.WallTime.UnixNano(), now)}
+	view := expiryView{store: store, clock: clock, shardTime: now, now: newInstant(clock, scan.policy.WallTime.UnixNano(), now)}
 	prefix := makeNamePrefix(scan.tables[0], scan.bucket, scan.policy.GetCommonPrefix())
 	if scan.cursor == nil {
 		scan.cursor = prefix
@@ -144,22 +146,24 @@ func (scan *ExpiryScan) evaluateArchived(view expiryView, row *shardpb.ObjectRow
 		}
 		scan.archivedKey = object.GetKey()
 		scan.successor = versions.current.GetObject()
+		scan.scannedAt = view.shardTime
 		scan.newerCount = 0
 	}
 	successor := scan.successor
-	newerCount := scan.newerCount
 	scan.successor = object
 	if successor == nil {
 		return scan.evaluateLatestMarker(view, object)
 	}
+	isExpired := scan.policy.IsNoncurrentExpired(object, view.getVersionAge(successor), scan.newerCount)
+	if isExpired && !isLocked(row, view.now, false) {
+		target := newExpiryTarget(shardpb.ExpireVersions_ACTION_DELETE_NONCURRENT, object)
+		target.ScannedAt = int64(scan.scannedAt)
+		return target, nil
+	}
 	if !object.GetIsDeleteMarker() {
 		scan.newerCount++
 	}
-	if isLocked(row, view.now, false) ||
-		!scan.policy.IsNoncurrentExpired(object, view.getVersionAge(successor), newerCount) {
-		return nil, nil
-	}
-	return newExpiryTarget(shardpb.ExpireVersions_ACTION_DELETE_NONCURRENT, object), nil
+	return nil, nil
 }
 
 func (scan *ExpiryScan) evaluateLatestMarker(view expiryView, marker *metadatapb.Object,
