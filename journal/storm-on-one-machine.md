@@ -1,7 +1,7 @@
 # The full fleet's collapse, on one machine
 
 **Decision.** `storm` runs thousands of real nodes in shared processes, under unequal CPU limits. That reproduces each symptom of [the full-size run](fleet-scale.md#the-full-size-at-835e103)
-in about 5 minutes on 5 cores, and separates three causes. None of them is fixed yet.
+in about 5 minutes on 5 cores, and separates three causes. [Budgets](overload-budgets.md) have since removed the second.
 
 1. **Repair saturates the node machines,** which raises the customers' p99 from about 35 ms to 5 s.
 2. **Probe dials make the overload sustain itself.** They turn it into a p99 above 20 s, and take hundreds of honest nodes offline.

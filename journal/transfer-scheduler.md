@@ -3,7 +3,8 @@
 **Decision.** Every piece transfer goes through `internal/rpc/transfer`. It estimates each node's round trip and rate, reads
 128 KiB ranges from the holders with the earliest predicted completion, and times out on silence. One limiter, used by both the
 client and the node, bounds the concurrent transfers on a process's own link. The wire format is unchanged.
-[The rules](#the-rules-in-detail) are below.
+[The rules](#the-rules-in-detail) are below. Later entries add [budgets](overload-budgets.md), [suspected nodes](undetected-loss.md),
+[shared puts](shared-puts.md) and [fewer seeks](read-seeks.md).
 
 ## Problem
 

@@ -13,8 +13,13 @@ An exiting node that is also offline, suspended or unserving does not count.
 **Rejected.**
 
 - *Wait in the completion until repair has moved enough pieces.* A drain can take days, and repair may be paused.
-- *Also accept new receipts from exiting nodes.* The exit relies on no slot being added after the scan. So a segment that is in transfer at the moment of the
-  drain still loses those receipts, and its request fails if fewer than 35 remain.
+- *Also accept new receipts from exiting nodes.* The exit relies on no slot being added after the scan, so every exit would have to outlast the longest ticket.
 
-**Tests.** `TestUploadsFinishWhileTheirHoldersAreDrained` runs both kinds of upload on separate processes, and both fail without the fix.
-`TestCompletionCountsAnExitingHolderOnlyWhileItServes` covers the other node states.
+**A segment in transfer** still loses the receipts of drained nodes, and the shard rejects it if fewer than 35 remain. The uploader no longer has its bytes, because it frees
+each piece at its receipt. So it asks for get orders (`GetRejectedSegment`), reads the segment back from those nodes, and stores it again with a new ticket, at most twice.
+That also covers targets that were contained or suspended meanwhile, if they still answer. The coordinator gives the orders only once the shard has stored the rejection, which
+proves that the first ticket can never commit. Keeping each segment's plaintext until its commit would instead cost every upload that memory.
+
+**Tests.** `TestUploadsFinishWhileTheirHoldersAreDrained` runs both kinds of upload on separate processes, and `TestUploadIsStoredAgainIfItsTargetsAreDrainedBeforeItsCommit` a
+segment in transfer. All fail without their fix. `TestCompletionCountsAnExitingHolderOnlyWhileItServes` covers the other node states, and
+`TestOnlyASegmentWithAStoredRejectionCanBeReadBack` the condition of the orders.
