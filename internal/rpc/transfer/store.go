@@ -169,7 +169,6 @@ func (store *Store) Send(ctx context.Context) (*metadatapb.UploadedSegment, erro
 	}
 	store.startFirstPuts(targets)
 	if store.waitForQuorum(ctx) && !store.hasLateReplacements {
-		store.recordQueueDelay()
 		store.waitForGrace(ctx)
 	}
 	store.handleEvents()
@@ -346,6 +345,7 @@ func (store *Store) Close() {
 		store.batch.leave()
 		store.request.ReportMemory = nil
 		store.handleEvents()
+		store.recordQueueDelay()
 	}
 	// The call of another store may still read a piece. The garbage collector then frees them.
 	if !slices.ContainsFunc(store.puts, (*piecePut).isActive) {

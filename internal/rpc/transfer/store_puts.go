@@ -158,18 +158,18 @@ func (store *Store) markLate(put *piecePut) {
 	put.isLate = true
 }
 
-// recordQueueDelay follows the quorum.
+// recordQueueDelay includes the puts after the quorum, because the slowest machines are the first to be overloaded.
 func (store *Store) recordQueueDelay() {
-	if store.segment.Geometry.PieceLength > maxSharedPieceLength {
+	if store.segment.Geometry.PieceLength > maxSharedPieceLength || store.confirmedCount == 0 {
 		return
 	}
 	var delaySum time.Duration
 	for _, put := range store.puts {
 		if put.state == putStored {
-			delaySum += put.queueDelay
+			delaySum += min(put.queueDelay, maxQueueDelaySample)
 		}
 	}
-	store.engine.batcher.recordQueueDelay(delaySum / time.Duration(max(store.confirmedCount, 1)))
+	store.engine.batcher.recordQueueDelay(delaySum / time.Duration(store.confirmedCount))
 }
 
 // chargeLatePuts reports whether the budget admits a duplicate of each late put whose node may only be slow.

@@ -21,10 +21,12 @@ const (
 	maxGroupSizePerNode  = 64 << 10
 	maxGroupAge          = time.Second
 
-	// A batch stays open for batchDelayFactor times the mean queue delay of the puts in a quorum, up to maxBatchDelay.
+	// A batch stays open for batchDelayFactor times the mean queue delay of recent puts, up to maxBatchDelay.
 	// That is about what queues add to an upload, so uploads wait only while the nodes or this process are loaded.
 	batchDelayFactor = 2
 	maxBatchDelay    = 40 * time.Millisecond
+	// maxQueueDelaySample keeps a few congested links from delaying all uploads.
+	maxQueueDelaySample = 100 * time.Millisecond
 	// Segments form batches while at least minCloseFraction of them follow another within that delay, and overlap
 	// with one. That never holds for a sequential uploader.
 	minCloseFraction = 0.5
