@@ -37,6 +37,8 @@ type Call struct {
 	PutResults []PutResult
 	// RespondedAt is when the first frame of the response arrived.
 	RespondedAt time.Time
+	// HasSeekDelay is the node's statement that a get with a read-ahead has waited as long as for a hard disk.
+	HasSeekDelay bool
 
 	// mutex guards the following fields. It is acquired before the mutexes of the
 	// pool, the connection and the sender.
@@ -189,16 +191,18 @@ func isSmallGet(item *GetItem) bool {
 	return item.Order.SizeLimit <= maxFramePayload || (item.StripeCount > 0 && item.StripeCount <= maxSmallStripeCount)
 }
 
-// succeed completes the call with response, whose ownership it takes. It returns
+// succeed completes the call with message, whose payload it takes. It returns
 // the error of a malformed response.
-func (call *Call) succeed(response *buffer, respondedAt time.Time) (err error) {
+func (call *Call) succeed(message incomingMessage) (err error) {
+	response := message.payload
 	call.mutex.Lock()
 	defer call.mutex.Unlock()
 	if call.isComplete {
 		response.release()
 		return nil
 	}
-	call.RespondedAt = respondedAt
+	call.RespondedAt = convertMonotonicTime(message.startedAt)
+	call.HasSeekDelay = message.header.hasSeekDelay
 	err = call.parseResults(response.Bytes)
 	if err == nil && len(call.Gets) > 0 {
 		call.response = response

@@ -224,7 +224,7 @@ func (connection *clientConnection) readResponses() error {
 		case message.payload == nil:
 			call.fail(ErrBusy)
 		default:
-			if err := call.succeed(message.payload, convertMonotonicTime(message.startedAt)); err != nil {
+			if err := call.succeed(message); err != nil {
 				return err
 			}
 		}

@@ -28,7 +28,9 @@ const (
 	slicedFlag = 1 << 1
 	ackShift   = 2
 	ackMask    = 3
-	// The highest 4 bits count units of readAheadUnit stripes. maxReadAheadUnits stands for the rest of the piece.
+	// seekFlag is for a response, and overlaps with the read-ahead.
+	seekFlag = 1 << 4
+	// In a get, the highest 4 bits count units of readAheadUnit stripes. maxReadAheadUnits stands for the rest of the piece.
 	readAheadShift    = 4
 	readAheadUnit     = 32
 	maxReadAheadUnits = 15
@@ -63,7 +65,9 @@ type frameHeader struct {
 	ack      pacing.AckMode
 	// readAheadUnits is 0 except in a get of version 2.
 	readAheadUnits uint8
-	callID         uint32
+	// hasSeekDelay is Call.HasSeekDelay, in the first frame of a response to a get with a read-ahead.
+	hasSeekDelay bool
+	callID       uint32
 	// size is that of the whole message, in every fragment.
 	size int
 }
@@ -72,6 +76,9 @@ func (header frameHeader) append(destination []byte) []byte {
 	flags := byte(header.priority) | byte(header.ack)<<ackShift | header.readAheadUnits<<readAheadShift
 	if header.isSliced {
 		flags |= slicedFlag
+	}
+	if header.hasSeekDelay && header.kind == frameResponse {
+		flags |= seekFlag
 	}
 	destination = append(destination, byte(header.kind), flags)
 	destination = binary.BigEndian.AppendUint32(destination, header.callID)
@@ -88,9 +95,12 @@ func parseFrameHeader(encoded *[frameHeaderSize]byte) (frameHeader, error) {
 		ack:      pacing.AckMode(flags >> ackShift & ackMask),
 		callID:   binary.BigEndian.Uint32(encoded[2:]),
 		size:     int(size),
-
-		readAheadUnits: flags >> readAheadShift,
 	}
+	if header.kind == frameResponse {
+		header.hasSeekDelay = flags&seekFlag != 0
+		flags &^= seekFlag
+	}
+	header.readAheadUnits = flags >> readAheadShift
 	if !header.isValid() {
 		return frameHeader{}, fmt.Errorf("frame has kind %d, flags %#x and size %d: %w",
 			header.kind, flags, size, ErrProtocol)

@@ -3,6 +3,7 @@ package piecerpc
 import (
 	"context"
 	"runtime"
+	"time"
 
 	"github.com/nimbara/nimbara/internal/base/bufferpool"
 )
@@ -160,6 +161,9 @@ func (call *serverCall) servePuts(ctx context.Context, priority Priority, items 
 	call.appendPart(encoded)
 }
 
+// minSeekDelay is half of the seek time of a hard disk.
+const minSeekDelay = 5 * time.Millisecond
+
 func (call *serverCall) serveGets(ctx context.Context, priority Priority, items []GetItem) {
 	egress := &call.connection.server.egress
 	admitted, isAdmitted := egress.admitResponse(ctx, call.connection, priority, items)
@@ -172,11 +176,13 @@ func (call *serverCall) serveGets(ctx context.Context, priority Priority, items 
 	}
 	call.ctx = ctx
 	call.isStarved = false
+	startedAt := getMonotonicTime()
 	for index := 0; index < len(items) && ctx.Err() == nil; index++ {
 		call.item = &items[index]
 		call.laterItemCount = len(items) - index - 1
 		call.appendGetResult(call.connection.server.config.Handler.Get(ctx, priority, call.item, call))
 	}
+	call.response.header.hasSeekDelay = items[0].ReadAheadCount > 0 && getMonotonicTime()-startedAt >= minSeekDelay
 	size := call.response.header.size
 	if ctx.Err() == nil && len(call.results) > 0 {
 		// A response without data is free, so that a client without orders cannot use up the owner's limit.

@@ -59,8 +59,6 @@ func (mean *geometricMean) addSample(sample float64) {
 type typicalSpeed struct {
 	bytesPerSecond     geometricMean
 	latencyNanoseconds geometricMean
-	// seekNanoseconds has the samples of recordSeekDelay.
-	seekNanoseconds geometricMean
 }
 
 func (typical *typicalSpeed) getRate() float64 {

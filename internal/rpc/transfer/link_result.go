@@ -93,7 +93,7 @@ func (link *link) recordSuccess(call *call) {
 		duration = max(duration, now.Sub(sentAt)/32)
 	}
 	link.rate.addSample(call.servedSize, duration, link.typical, now)
-	link.recordSeekDelay(call, sentAt)
+	call.session.scheduler.seeks.recordCall(call)
 	lane.lastCompletedAt = getLaterTime(lane.lastCompletedAt, now)
 }
 

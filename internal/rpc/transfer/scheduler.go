@@ -63,6 +63,7 @@ type Scheduler struct {
 	minRoundTrip       atomic.Int64
 	readThrottle       linkshare.Throttle
 	permitWaiters      permitWaiterCounts
+	seeks              seekStatistics
 	// pendingCallCount is the total of the sessions' calls, without those in SessionConfig.Admit.
 	pendingCallCount atomic.Int64
 	coreCount        int

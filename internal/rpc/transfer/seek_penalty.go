@@ -1,19 +1,21 @@
 package transfer
 
 import (
+	"math"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/nimbara/nimbara/internal/model/ids"
 )
 
-// A holder reads its part of a long read with one seek. So while the nodes show seek times, the ranges of a segment
+// A holder reads its part of a long read with one seek. So while the nodes report seek times, the ranges of a segment
 // stay with the holders of its earlier ranges, unless one of those is clearly worse (journal/read-seeks.md).
 const (
-	// seekTime is that of a hard disk, which also needs about as long to read a piece. Nodes show seek times while
-	// the first byte of a piece typically takes minSeekDelay beyond the round trip.
-	seekTime     = 10 * time.Millisecond
-	minSeekDelay = seekTime / 2
+	// seekTime is that of a hard disk.
+	seekTime = 10 * time.Millisecond
+	// seekSampleWeight is that of each response in seekStatistics.
+	seekSampleWeight = 1.0 / 16
 	// Up to maxCheapHolderCount holders, whose pieces are 1.2 times the segment, a further one costs only seekTime.
 	// They relieve the slowest of the first 29. Beyond that, one must gain extraHolderPenalty and the time for its whole
 	// piece, which no backlog at an equally fast holder reaches.
@@ -23,23 +25,34 @@ const (
 	maxSlowLinkRate = 1e6
 )
 
-// recordSeekDelay takes a served bulk read that was sent at sentAt. The peer's mutex is held.
-func (link *link) recordSeekDelay(call *call, sentAt time.Time) {
+// seekStatistics tells whether at least a quarter of the recent pieces came from hard disks. Its zero value assumes that they do. A
+// concurrent update may lose a sample.
+type seekStatistics struct{ fastFractionBits atomic.Uint64 }
+
+func (statistics *seekStatistics) getFastFraction() float64 {
+	return math.Float64frombits(statistics.fastFractionBits.Load())
+}
+
+// recordCall takes a served call. One behind another to the same node could find its piece already prefetched.
+func (statistics *seekStatistics) recordCall(call *call) {
 	if !call.wasLinkIdle || !call.hasReadAhead {
 		return
 	}
-	firstRecordTime := getTransferTime(maxSmallCallSize, link.rate.getRate(link.typical, call.endedAt))
-	delay := call.rpc.RespondedAt.Sub(sentAt) - link.getRoundTrip() - firstRecordTime
-	link.typical.seekNanoseconds.addSample(float64(max(delay, time.Millisecond)))
+	fraction := (1 - seekSampleWeight) * statistics.getFastFraction()
+	if !call.rpc.HasSeekDelay {
+		fraction += seekSampleWeight
+	}
+	statistics.fastFractionBits.Store(math.Float64bits(fraction))
 }
+
+func (statistics *seekStatistics) areSeeksUsual() bool { return statistics.getFastFraction() < 0.75 }
 
 // addSeekPenalties takes the sorted candidates of read, and sorts them again.
 func (plan *plan) addSeekPenalties(candidates []candidate, read *Read) {
 	requested := &read.Segment.requestedPieces
 	geometry := read.Segment.Geometry
 	holderCount := requested.getCount()
-	seekDelay := plan.session.scheduler.directions[directionRead].typical.seekNanoseconds.getValue(float64(seekTime))
-	if holderCount == 0 || read.PlannedEnd == 0 || time.Duration(seekDelay) < minSeekDelay {
+	if holderCount == 0 || read.PlannedEnd == 0 || !plan.session.scheduler.seeks.areSeeksUsual() {
 		return
 	}
 	for index, ranked := range candidates {
