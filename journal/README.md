@@ -40,6 +40,11 @@ Older entries say *debt* for a pending challenge, *silence* for a timeout and *b
 | | [Data path speed](data-path-speed.md) | Where do uploads and downloads spend CPU time? |
 | | [Cost of a kilobyte put](small-put-cost.md) | Why did small uploads become slower, and what recovered them? |
 | | [Transfer tails](transfer-tails.md) | Why is the slowest request much slower than the median? |
+| | [Overload budgets](overload-budgets.md) | How do probes, duplicates and reviews avoid sustaining an overload? |
+| | [Undetected loss](undetected-loss.md) | What do requests wait for before dead nodes are offline? |
+| | [Shared puts](shared-puts.md) | When do small uploads share nodes and calls? |
+| | [Read seeks](read-seeks.md) | How does a large read take one seek a piece? |
+| | [Gateway connections](gateway-connections.md) | Which connections does a gateway keep if it cannot keep all? |
 | | [Node fairness](node-fairness.md) | How does a node keep one client from taking all its resources? |
 | | [Background pacing](background-pacing.md) | How does repair fill a home link without a queue in its modem? |
 | | [Client transfers](client-transfers.md) | How did the client hedge before the scheduler? |
