@@ -90,6 +90,9 @@ func TestFrozenTargetsDelayNoPieceWithAFastTarget(t *testing.T) {
 }
 
 func TestFullIndexDropsOnlyTheHealthiestPiecesAndBlocksNoLowerHealth(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it takes half a minute with the race detector")
+	}
 	const health, fastTargetCount, frozenAlias = 30, 4, ids.MinimumCommitPieces + 5
 	// The index has room for about 760 segments.
 	const memoryBudget, segmentCount, lowerSegmentCount = 4 << 20, 1200, 300
