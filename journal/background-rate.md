@@ -24,7 +24,7 @@ machines, and raised the customers' p99 from 156 ms to 8.3 s [at full size](flee
 
 Gateways and workers report four times a second. The unit is the nodes' estimated cores: 150 µs for a get call, 450 µs for a put call, 7 µs for each piece of a get, 22 µs for one of a put, and 1 ns a byte.
 
-A gateway's baseline is the median p99 of nine periods of at least 2 s, for each direction. It stands still while repair exceeds 1.2 times its minimum.
+A gateway's baseline is the median p99 of nine periods of at least 2 s, for each direction. It stands still while repair exceeds 1.2 times its minimum, except for 12 s after it has fallen to that.
 A transfer is *slow* beyond 1.75 times the baseline and 150 ms, and *delayed* a third of the way there.
 
 - The rate is steady at 1% of slow transfers. It rises by 2% an interval without any, and falls by as much for each further percent.
@@ -51,6 +51,7 @@ to the nodes and gateways landed between the rows, so only large differences mea
 | ce629e87: whole requests as the signal, and no small batches or flushes | 34; 272 ms | 8 s; 53 s |
 | ad8142e3: fewer substitutes of shared calls | 28; 283 ms | 8 s; 34 s |
 | 6a1861f1: fewer commits | 28; 289 ms | 7 s; 23 s |
+| b0584320: heavier writes, at a load average of 120 | 61; 460 ms | 8 s; 38 s |
 
 The nodes of the outage go offline over 6 s, so no segment can be known to be urgent much earlier than in these runs.
 
@@ -65,7 +66,7 @@ were injured, and the control leader was killed. Each row is one run, and the la
 | 7fa22930: the first rate | 125; 690 ms | 18.0 s |
 | ceedefb5: whole requests as the signal, and full calls | 89; 289 ms | 20.6 s |
 
-Most of the last p99 came from the start, as the last two rows below explain. Their changes have not run on separate machines.
+Most of the last p99 came from the start, for the reasons in the rows on the fastest worker and on the cost of a piece below. Their changes have not run on separate machines.
 
 ## Wrong guesses
 
@@ -80,6 +81,8 @@ Most of the last p99 came from the start, as the last two rows below explain. Th
 | A commit can wait for paced writes | The record of a segment could become urgent meanwhile, although the worker had stored enough | A loss of health or a change of the fleet makes the commit due |
 | The fastest worker stands for all | While the queue filled, some workers had no work. The rate reached 21 cores at a load of 4 to 9, and then all used it | The bound is the sum of the loads |
 | A piece costs the same in both directions | Reads alone delayed 0.5% of the requests at 8.7 cores. With the first writes, 7.7 cores delayed 90%, and 5 were sustainable | A written piece weighs three times as much. The start and the minimum rose from a sixth and a tenth, which keeps them in segments a second |
+| A slow fraction is meaningful at any traffic | A model that tested the product found that 5 slow requests a second held a simulated fleet at 0.3% of its capacity for minutes. One sample made an interval slow, and a new baseline needed 250 | A fraction is of at least 25 transfers, a slow one ends its period, and the baseline is measured for 12 s |
+| Any minimum above 0 suffices for a small cluster | `faults --partial` reached 0.89 of its bandwidth limit on a loaded machine. That repair is a load of 0.05 to 0.25 cores, and the minimum was near 0.1 | At least 0.25. One repetition reached 0.95 to 0.96 |
 
 ## Batches
 
@@ -96,5 +99,5 @@ with 128 shards. A new shard leader leases nothing for 400 ms, in which the work
 
 - The baseline only rises during a long repair, up to the day's highest latency. It falls again once repair pauses.
 - Customers with only large objects set the start and the minimum, but never lower the rate. The nodes' pacing protects their links.
-- One customer can make over 1% of the transfers slow, for example by exceeding its rate limit. Repair then runs at its minimum for about 10 s, and afterwards follows the higher baseline.
+- One customer can make over 1% of the transfers slow, for example by exceeding its rate limit. Repair then falls to its minimum, and follows the higher baseline about 10 s later. With almost exactly 1% it falls so slowly that it stays low for minutes. Only the minimum is guaranteed.
 - The estimate counts 80 calls for each upload, also when uploads share them.

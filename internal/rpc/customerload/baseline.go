@@ -6,8 +6,8 @@ import (
 )
 
 const (
-	// A period lasts at least minPeriodDuration, and until it has minPeriodSamples. Further samples than
-	// maxPeriodSamples are ignored.
+	// A period lasts at least minPeriodDuration, and until it has minPeriodSamples or a slow one, which is then its p99.
+	// Further samples than maxPeriodSamples are ignored.
 	minPeriodDuration = 2 * time.Second
 	minPeriodSamples  = 50
 	maxPeriodSamples  = 4096
@@ -44,7 +44,8 @@ func (baseline *baseline) addSample(latency time.Duration, isBaseline bool, now 
 	if len(baseline.latencies) < maxPeriodSamples {
 		baseline.latencies = append(baseline.latencies, latency)
 	}
-	if len(baseline.latencies) >= minPeriodSamples && now.Sub(baseline.periodStart) >= minPeriodDuration {
+	isComplete := len(baseline.latencies) >= minPeriodSamples || (baseline.slowLatency != 0 && latency > baseline.slowLatency)
+	if isComplete && now.Sub(baseline.periodStart) >= minPeriodDuration {
 		baseline.endPeriod()
 	}
 }

@@ -25,11 +25,15 @@ const (
 	// The customers' latency is a baseline while all repair stays within baselineFactor times the lowest rate. So latency
 	// that repair has not caused holds the rate down only until the gateways have adopted it.
 	baselineFactor = 1.2
+	// It also is for baselineSpan after the rate has fallen to that, which covers the adoption although the rate fluctuates.
+	baselineSpan = 12 * time.Second
 
 	// The rate is steady when targetSlowFraction of the customers' transfers are slow. A report counts with at most
 	// maxSlowFraction, which bounds the effect of one overloaded gateway.
 	targetSlowFraction = 0.01
 	maxSlowFraction    = 0.1
+	// The fractions are of at least minSampleCount transfers, so a few requests a second cannot lower the rate.
+	minSampleCount = 25
 	// The following are changes of the rate's logarithm in one nodeload.ReportInterval. linearGain applies without slow
 	// transfers, and is lowered by the same amount for each targetSlowFraction of them.
 	linearGain = 0.02
@@ -75,6 +79,7 @@ type RateController struct {
 	rate nodeload.Cores
 	// The rate grows by fastGain up to fastGrowthLimit. peakRate is its value after the last interval without a decrease.
 	fastGrowthLimit, peakRate nodeload.Cores
+	baselineEndsAt            time.Time
 	// These are of the last interval.
 	slowFraction, delayedFraction float64
 	usedRate                      nodeload.Cores
@@ -117,7 +122,9 @@ func (controller *RateController) AddCustomerReport(
 	sums.slowCount += min(float64(report.SlowCount), maxSlowFraction*float64(report.SampleCount))
 	controller.customerReportedAt = now
 	controller.updateIfDue(now)
-	isBaseline := controller.isAdopted(now) && controller.repairLoad <= baselineFactor*controller.getMinRate()
+	isLoadLow := controller.repairLoad <= baselineFactor*controller.getMinRate()
+	wasAtMinimum := now.Before(controller.baselineEndsAt) && controller.urgentLoad <= controller.getMinRate()
+	isBaseline := controller.isAdopted(now) && (isLoadLow || wasAtMinimum)
 	return &repairpb.CustomerLoadResponse{IsBaseline: isBaseline}
 }
 
@@ -193,8 +200,8 @@ func (controller *RateController) updateIfDue(now time.Time) {
 	customers := controller.customers
 	controller.customers = customerSums{}
 	controller.updatedAt = now
-	controller.slowFraction = customers.slowCount / max(customers.sampleCount, 1)
-	controller.delayedFraction = customers.delayedCount / max(customers.sampleCount, 1)
+	controller.slowFraction = customers.slowCount / max(customers.sampleCount, minSampleCount)
+	controller.delayedFraction = customers.delayedCount / max(customers.sampleCount, minSampleCount)
 	weight := nodeload.Cores(interval.Seconds() / max(min(now.Sub(controller.createdAt), customerLoadSpan), interval).Seconds())
 	controller.customerLoad += weight * (nodeload.Cores(customers.nodeSeconds/interval.Seconds()) - controller.customerLoad)
 	controller.initialLoad += weight * (nodeload.Cores(customers.initialSeconds/interval.Seconds()) - controller.initialLoad)
@@ -265,6 +272,9 @@ func (controller *RateController) adjustRate() {
 	case controller.rate <= minRate:
 		// The latency has had another cause, so nothing is known of the nodes' capacity.
 		controller.rate = minRate
+		if gain < 0 && controller.urgentLoad <= minRate {
+			controller.baselineEndsAt = controller.updatedAt.Add(baselineSpan)
+		}
 		controller.fastGrowthLimit = nodeload.Cores(math.Inf(1))
 	case gain < 0:
 		// The reports are late, so the peak was above the capacity, and the rate falls below it while the queues drain.
