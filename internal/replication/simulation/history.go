@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"slices"
 	"time"
@@ -111,7 +112,7 @@ func (p *process) forkHistory(group ids.GroupID, epoch uint64) {
 	for index := parent.initialState.Index + 1; index <= log.header.LastIndex; index++ {
 		entry := log.entries[index]
 		if index <= p.stores[group].state.Index {
-			entry = parent.entries[index]
+			entry = cmp.Or(p.stores[group].history, parent).entries[index]
 		}
 		fork.appendEntry(entry, startTime.Add(s.now))
 	}

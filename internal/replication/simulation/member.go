@@ -20,6 +20,9 @@ type store struct {
 	state     *pb.AppliedState
 	tombstone *pb.Configuration
 	rows      *kv.Memory
+	// history has the applied entries. It is nil until the first one, and after a snapshot. Its epoch is above that
+	// of state between the entries that an override has committed and the override's configuration.
+	history *history
 }
 
 func (s store) clone() store {

@@ -157,6 +157,12 @@ func TestStoreOfASupersededHistoryIsNotContinuedByTheLog(t *testing.T) {
 	testcheck.RequireNoError(t, err)
 }
 
+// In this seed, a store has some entries of an override but not its configuration, and the log is rolled back.
+func TestOverrideContinuesAStoreThatIsBetweenTwoHistories(t *testing.T) {
+	_, err := runRandomOverrides(Config{Seed: 7310084, Workload: ChecksumWorkload{}})
+	testcheck.RequireNoError(t, err)
+}
+
 // A restore starts with the same replica IDs, epoch and positions as the cluster before it.
 func TestLogOfAnotherClusterIsDiscarded(t *testing.T) {
 	var foreignLogs []storedLog

@@ -203,6 +203,7 @@ func (p *process) executeTask(task consensus.ApplyTask) (result consensus.ApplyR
 	history.recordEntries(p.member.name, task.Entries, startTime.Add(s.now))
 	result = applyEntries(p.stateMachines[task.Group], current.rows, current.state, task.Entries)
 	current.state = result.State
+	current.history = history
 	if s.random.IntN(16) == 0 {
 		history.checkStore(p.member.name, *current)
 	}
