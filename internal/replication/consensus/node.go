@@ -74,6 +74,8 @@ type Node struct {
 	querySequence uint64
 	// readHedges is ordered by the start of the rounds.
 	readHedges []readHedge
+	// readRoundCount counts the rounds of all groups since the last Tick.
+	readRoundCount int
 
 	judge *fitness.Judge
 	// isLockedOut is set by SetLockedOut.
@@ -118,6 +120,7 @@ func (n *Node) Tick() {
 	for _, group := range n.groups {
 		group.tick()
 	}
+	n.readRoundCount = 0
 	n.tickFitness()
 	n.tickFailureDetector()
 	n.balanceLeaders()

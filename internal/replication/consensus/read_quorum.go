@@ -8,8 +8,13 @@ import (
 	pb "github.com/nimbara/nimbara/proto/replicationpb"
 )
 
-// readHedgeMargin is added to twice the expected round trip of a read round, after which it asks every voter.
-const readHedgeMargin = 2 * time.Millisecond
+const (
+	// readHedgeMargin is added to twice the expected round trip of a read round, after which it asks every voter.
+	readHedgeMargin = 2 * time.Millisecond
+	// minBusyReadRounds is the number of a node's rounds in one tick from which they use a readQuorum. Below it, the
+	// fastest replies of all voters cost little, and Flush is too rare to notice an overdue round.
+	minBusyReadRounds = 10
+)
 
 // readQuorum is the nearest voters that complete a quorum with the leader. A read round asks only those at first,
 // which halves its messages. Safety does not depend on it. The zero value asks every voter.
@@ -27,6 +32,9 @@ type readHedge struct {
 
 func (g *group) chooseReadQuorum() (quorum readQuorum) {
 	n := g.node
+	if n.readRoundCount < minBusyReadRounds {
+		return readQuorum{}
+	}
 	configuration := g.applied.Configuration
 	candidates := slices.DeleteFunc(slices.Clone(configuration.Replicas), func(replica *pb.Replica) bool {
 		return !replica.IsVoter || replica.Id == g.replicaID || !g.isActive(replica)
@@ -46,6 +54,7 @@ func (g *group) chooseReadQuorum() (quorum readQuorum) {
 
 // queueFirstTermQueries starts round, which must be the newest.
 func (g *group) queueFirstTermQueries(round *readRound) {
+	g.node.readRoundCount++
 	quorum := g.leadership.readQuorum
 	if quorum.voters == nil {
 		g.queueTermQueries()

@@ -7,18 +7,32 @@ import (
 	"github.com/nimbara/nimbara/internal/replication/consensus"
 )
 
-func TestReadAsksOnlyAQuorum(t *testing.T) {
+// measureQueriesPerRead reads group 1 at interval, beside the simulation's own requests.
+func (s *simulation) measureQueriesPerRead(interval time.Duration) float64 {
+	queryCount := 0
+	s.network.admitMessage = func(_ *process, message consensus.Message) bool {
+		queryCount += len(message.Signal.GetTermQuery().GetGroups())
+		return true
+	}
+	leader := s.listLeaders(1)[0]
+	initialReadCount := s.report["reads"]
+	for range 1000 {
+		leader.read(1, func() {})
+		s.advance(interval)
+	}
+	return float64(queryCount) / float64(s.report["reads"]-initialReadCount)
+}
+
+func TestOnlyABusyLeaderAsksTheNearestQuorumFirst(t *testing.T) {
 	runFitnessScenario(t, 5, 5, func(s *simulation) {
-		queryCount := 0
-		s.network.admitMessage = func(_ *process, message consensus.Message) bool {
-			queryCount += len(message.Signal.GetTermQuery().GetGroups())
-			return true
-		}
-		initialReadCount := s.report["reads"]
-		s.advance(time.Minute)
-		// The round trips are exponentially distributed, so some rounds are hedged.
-		if readCount := s.report["reads"] - initialReadCount; queryCount > 5*readCount/2 {
-			failf("%d reads caused %d queries, expected at most 2.5 of 4 for each", readCount, queryCount)
+		s.network.latency = 100 * time.Microsecond
+		s.advance(adaptationTimeout)
+		busyCount := s.measureQueriesPerRead(5 * time.Millisecond)
+		idleCount := s.measureQueriesPerRead(30 * time.Millisecond)
+		// Concurrent reads of a group share their queries.
+		if busyCount > 2.5 || idleCount < 3 {
+			failf("a read took %.2f queries on a busy leader and %.2f on an idle one, expected about 2 and 4",
+				busyCount, idleCount)
 		}
 	})
 }
@@ -31,6 +45,7 @@ func TestReadsOfABusyLeaderHardlyWaitForAFrozenFollower(t *testing.T) {
 			if follower == leader.member {
 				continue
 			}
+			s.measureQueriesPerRead(time.Millisecond)
 			s.injectPause(follower, 500*time.Millisecond)
 			for range 500 {
 				sentAt := s.now
