@@ -4,7 +4,8 @@
 requests of all groups for 2 ms, and confirms their reads with one query per peer. One goroutine applies the entries of several
 shards, on followers every 20 ms. Orders come from a dense table of prepared keys. Nodes send heartbeats over TLS without HTTP/2.
 The process requests huge pages itself, and forces no garbage collection. New clusters have 128 shards.
-The target of 250 µs an operation is **not** reached: it takes [about 430](#what-remains). [Sizing](../docs/sizing.md) has the
+A busy leader confirms a read with the nearest quorum only.
+The target of 5 cores at 24,000 operations a second is **not** reached: they take [11.6](#third-round). [Sizing](../docs/sizing.md) has the
 figures on separate machines.
 
 ## Problem
@@ -201,6 +202,62 @@ bucket occupies would remove the seeks, and every first write to a shard would t
 The fan-out also broke accounts with a low rate limit. On a local cluster with 128 shards and `--rate 20`, every listing failed, and
 `rm -r` deleted none of 200 objects, because its first calls used up the limit of its commits. A listing now counts as at most one second
 of the limit, and the client repeats the refused calls of a bulk deletion or of a listing's later rounds. The deletion took 4 s.
+
+## Third round
+
+The plan was to halve the cost by executing a batch as one unit and by issuing tickets in advance. The result is 5% less. Each row is three alternating
+runs of `nimbara-lab coordinator --segments 3000000 --uploads 6000 --downloads 18000 --skip-faults --duration 15s` on 32 otherwise idle AMD EPYC cores.
+No request failed. The first run of each baseline was the slowest, and only figures within a row are comparable.
+
+| Change | Cores before | Cores after | p99 before; after, ms | Kept |
+|---|---|---|---|---|
+| The six changes below (6b21b707 to f2bad6de) | 13.2, 12.0, 12.2 | 11.6, 11.0, 12.1 | 36, 12, 13; 16, 11, 13 | Yes |
+| A gateway's calls run back to back as coroutines (78097af5) | 13.0, 11.6, 11.6 | 11.4, 12.0, 11.3 | 14, 12, 12; 13, 12, 12 | No |
+| `GOMAXPROCS` follows the use of cores (75f303b6) | 12.2, 11.8, 11.8 | 11.0, 10.8, 10.7 | 12, 12, 12; **29, 28, 27** | No |
+
+The listing index and the health table were added in the same release, and each costs something in every apply. The baseline of the first row has both.
+
+**The wrong guess.** In a local profile, the first point read of a download cost three times as much as the second, so I blamed cold caches: each call woke
+its own goroutine twice, on any thread. The coroutines removed those wake-ups, with a handover to further threads for a call that blocked, and gained 2%, which is noise.
+Fewer processors shorten every chain of goroutines, gRPC's too, and gained 9%. So waking threads is about a tenth of the cost, not half. A saturated
+coordinator has no idle processors, so neither change would have added capacity.
+
+These figures are from profiles at a quarter of the load on 4 shared cores, one run each, where unchanged parts varied by a quarter.
+
+| Change | What it removes | Share before |
+|---|---|---|
+| A filter of the buckets that have a configuration | One of a commit's two point reads, on every replica | 2.4% of the traffic |
+| The feature version is checked on a command's encoding | Reflection over each command, on the proposer and every replica | About 2% |
+| Pooled HMAC states for secrets and tickets | Three key preparations for each upload call, and two for a download | About 1.5% |
+| A busy leader asks the nearest quorum first | Half of the messages of a read round: 4 of 8 with 5 replicas | Counted in the simulation |
+| One iterator for the point reads of a transaction | 127 of 128 iterators of a repair entry | Its reads fell from 6.4 to 5.1 µs for each repair and replica |
+| A repair's receipts are verified together | Key lookups and single MACs on the leader | It fell from 43 to 23 µs for each repair |
+
+**The nearest quorum** matters where nothing is batched. On separate machines, 5 coordinators with 1,800 requests a second were 63% busy, since that network costs
+per packet. A round asks the other voters after twice its expected time plus 2 ms. The first version did this at every rate, but the fastest of four replies is
+earlier than a chosen two, and an idle leader notices an overdue round only at its next tick. So it applies from 100 rounds a second.
+
+**Repair commits** now take about 27 µs on each replica, of which 15 are the placement rules, and about 50 more on the leader, in the same local profile.
+
+**The remaining limit** is a flat profile. Without the background, and with the batch intervals stretched so that batches have their size at full load:
+
+| Part | Share |
+|---|---|
+| gRPC, TLS and system calls on sockets, with the encoding of batches | 20% |
+| Apply on three replicas, half of it Pebble's reads and insertions | 17% |
+| Raft and its log | 14% |
+| Handlers, placement and authorization | 14% |
+| The scheduler | 10% |
+| Protobuf, contexts and interceptors of each call | 10% |
+| Orders and receipts | 7% |
+| Point reads of requests. With 2 million segments instead of 600,000 they cost over twice as much | 6% |
+
+The background takes 1.6 cores, so 5 would leave 140 µs for an operation, a third of today's. No part is above a fifth, so that needs new versions of nearly all
+of them: a transport without gRPC, generated codecs, a log and a store of our own. The floor of 0.8 cores counts only hashes and index lookups.
+
+**Tickets in advance were not built.** A begin is a fifth of the calls, and its placement and 80 orders would only move, so by the table it saves about 4%.
+A ticket is bound to an account, a key and a shard, so a gateway would keep a stock for each active account and shard. Its targets would be seconds old, and could not be
+shared between concurrent uploads. What it would gain is one round trip of a PUT [between zones](zones.md#distance).
 
 ## Tried and reverted
 

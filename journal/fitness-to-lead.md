@@ -65,7 +65,12 @@ selected coordinators at random. A coordinator cannot see that, since it receive
 | **Workers count only if at least half of them report the member** | Also chosen. Any worker can take a shard's work, and this protects against older workers too |
 
 With both, that storm had **0** leader changes, against 139 in the run before it on the same 4 cores, and was safe after 34 s instead of 46.
-Those are single runs. By the log, the second rule alone would not have sufficed there: two of the three workers named the same member.
+Those are single runs, and a later one also had none. By the log, the second rule alone would not have sufficed there: two of the three workers named the same member.
+
+**The storm's own load** moved leaders too. On separate machines with a tenth of the full fleet and none of these changes, a coordinator at about 90% of its CPU became
+unfit on the slow-link reports of gateways, and five transfers for balance preceded that within 5 s. Each reply to a report now states the delay that the coordinator has
+toward its peers, and a gateway reports only a delay far above that. The balance counts only customers' requests. The next run there had no demotion, and two
+transfers, which evened out the groups of the killed leader. Other changes also lowered that run's load.
 
 ## One order for hand-overs
 
@@ -172,7 +177,7 @@ ends early if more than half of the running coordinators are unfit or on probati
 
 ### Balance
 
-The *load* of a group is its reads and writes a second, averaged over 10 s, plus 100 for its scans. A coordinator transfers
+The *load* of a group is its customers' reads and writes a second, averaged over 10 s, plus 100 for its scans. A coordinator transfers
 a shard if the receiver's load then stays below its own. Idle shards therefore spread by count, and a very busy shard
 gets a coordinator to itself. The control group is never moved for balance.
 
