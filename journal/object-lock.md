@@ -58,6 +58,12 @@ An extension is a ticket and one log entry, and rewrites one row in place, so no
 without a version ID a delayed one would lock a later version for good. A million took 247 s, or 4,043 a second, which is
 nine tenths of the rate of empty puts in [the same run](lifecycle.md#measurements).
 
+## Cost in an unversioned bucket
+
+A write gains a few comparisons of its key's scope, and a read one lookup of its bucket. In three alternating runs on one busy core, applying a commit
+took 40.6 to 42.6 µs before and 40.5 to 46.1 µs after, with equal allocations (`BenchmarkApply`). The handlers of a begin, an upload and a get were
+no slower (`BenchmarkHandlers`), but their runs vary by a third.
+
 ## Differences between test suites
 
 - versitygw's cleanup sends an empty `versionId`, which Amazon and the gateway refuse, because an unset variable must not lock the current version.

@@ -112,6 +112,8 @@ func TestGateway(t *testing.T) {
 				"PrefixKeyStaysInItsPrefix":             testPrefixKeyStaysInItsPrefix,
 				"KeyExpiresAndRotationKeepsItsScope":    testKeyExpiresAndRotationKeepsItsScope,
 				"FormStoresOnlyWhatItsPolicyAllows":     testFormStoresOnlyWhatItsPolicyAllows,
+				"LifecycleRulesAreStoredAndReported":    testLifecycleRulesAreStoredAndReported,
+				"CopyBetweenTheLongestKeys":             testCopyBetweenTheLongestKeys,
 				"TagsAreOrderedByName":                  testTagsAreOrderedByName,
 			} {
 				t.Run(name, func(t *testing.T) {

@@ -129,3 +129,15 @@ func testInvalidKeysAndSourcesAreRefused(t *testing.T, f *fixture) {
 	f.completeUpload(t, upload)
 	f.checkContent(t, *upload.Key, s3.GetObjectInput{}, content)
 }
+
+func testCopyBetweenTheLongestKeys(t *testing.T, f *fixture) {
+	source := strings.Repeat("é", 512)
+	destination := strings.Repeat("ü", 512)
+	f.put(t, source, []byte("content"))
+	_, err := f.s3.CopyObject(t.Context(), &s3.CopyObjectInput{
+		Bucket: f.bucket, Key: &destination, CopySource: new(*f.bucket + "/" + url.PathEscape(source)),
+		MetadataDirective: types.MetadataDirectiveReplace, Metadata: map[string]string{"a": strings.Repeat("b", 2000)},
+	})
+	testcheck.RequireNoError(t, err)
+	f.checkContent(t, destination, s3.GetObjectInput{}, []byte("content"))
+}
