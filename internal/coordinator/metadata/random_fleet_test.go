@@ -328,15 +328,20 @@ func (cluster *randomFleet) checkRepair(id []byte) {
 		if jobCount == maxJobCount {
 			cluster.t.Fatalf("the segment is queued after %d jobs: %+v", jobCount, plan)
 		}
-		survivorCount := cluster.countSurvivors(&segment.Slots)
+		previousSlots := &segment.Slots
 		cluster.runJob(segment, plan)
 		segment = cluster.readSegment(id)
 		previous := plan
 		plan = cluster.assessor.PlanSlots(&segment.Slots, 0)
-		// Only a move toward the survival of a failure may cost health, and it injures no segment.
+		// The order of the goals: 31 survivors, a health of 60, 35 survivors, and the highest health.
+		gainsSurvivors := func(maxCount int) bool {
+			return cluster.countSurvivors(&segment.Slots, maxCount) > cluster.countSurvivors(previousSlots, maxCount)
+		}
 		minHealth := previous.Counts.Health
-		if cluster.countSurvivors(&segment.Slots) > survivorCount {
+		if gainsSurvivors(placement.GuaranteedPieceCount) {
 			minHealth = min(minHealth, cluster.assessor.Threshold)
+		} else if gainsSurvivors(ids.MinimumCommitPieces) {
+			minHealth = min(minHealth, cluster.assessor.BackgroundThreshold)
 		}
 		lowersHealth := plan.Counts.Health < minHealth
 		if lowersHealth || plan.Counts.Retrievable < previous.Counts.Retrievable {
@@ -353,15 +358,15 @@ func (cluster *randomFleet) checkRepair(id []byte) {
 	}
 }
 
-// countSurvivors sums the pieces that remain after each failure, up to 35.
-func (cluster *randomFleet) countSurvivors(slots *record.Slots) (survivorCount int) {
+// countSurvivors sums the pieces that remain after each failure, up to maxCount of each.
+func (cluster *randomFleet) countSurvivors(slots *record.Slots, maxCount int) (survivorCount int) {
 	goals := cluster.selector.GetGoals()
 	layout := goals.NewLayout()
 	for _, node := range cluster.listHolders(slots, fleet.Facts.IsHealthy) {
 		layout.AddHolder(node)
 	}
 	for _, failure := range placement.AllFailures {
-		survivorCount += min(layout.GetSurvival().CountSurvivors(failure&goals.Failures), ids.MinimumCommitPieces)
+		survivorCount += min(layout.GetSurvival().CountSurvivors(failure&goals.Failures), maxCount)
 	}
 	return survivorCount
 }
