@@ -53,13 +53,15 @@ coordinators, 70 nodes, timeout 5 s, shared machine, one run each), timed by pol
 ## A change of leader during a detection
 
 A new leader restarted every timeout. In a rehearsal of the fleet benchmark, the control leader was killed 0.7 s after the first of 14 frozen nodes went
-offline, and the last five followed 30 s later. Followers now fetch the leader's suspects and their idle times once a second, and the next leader continues
-those timeouts. It leaves each node at least a quarter of the timeout, because the previous leader may have been the one that was cut off.
+offline, and the last five followed 30 s later. Followers now fetch the leader's suspects once a second, and the next leader leaves
+those nodes half of the timeout. The first design continued their idle times and left a quarter, which
+[marked live nodes offline](bugs/liveness-1-inherited-suspect-is-marked-offline.md).
 
 | Design, with 98 nodes and default timeouts; one run each | Safe after the first detection |
 |---|---|
 | Every timeout restarts | 30.8 s |
-| The next leader inherits the suspects | 8.1 s |
+| The next leader leaves a suspect at least a quarter of the timeout | 8.1 s |
+| It leaves half (chosen) | 7.5 s more, by calculation |
 
 Replicating the suspects was not built: it would add log entries and a stored format for a value that is stale after 15 s. A node that has been idle for less
 than half of the timeout still starts again from zero.

@@ -1274,7 +1274,7 @@ type ForwardHeartbeatsRequest struct {
 	AcceptedOrderAliases []uint32 `protobuf:"varint,32,rep,packed,name=accepted_order_aliases,json=acceptedOrderAliases,proto3" json:"accepted_order_aliases,omitempty"`
 	// Empty below feature version 4.
 	KnownFleetSizes []uint32 `protobuf:"varint,33,rep,packed,name=known_fleet_sizes,json=knownFleetSizes,proto3" json:"known_fleet_sizes,omitempty"`
-	// Requests ForwardHeartbeatsResponse.suspect_idle_millis.
+	// Requests ForwardHeartbeatsResponse.suspect_aliases.
 	ListsSuspects bool `protobuf:"varint,34,opt,name=lists_suspects,json=listsSuspects,proto3" json:"lists_suspects,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1379,10 +1379,10 @@ type ForwardHeartbeatsResponse struct {
 	DuplicateInstances map[uint32]uint64 `protobuf:"bytes,1,rep,name=duplicate_instances,json=duplicateInstances,proto3" json:"duplicate_instances,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
 	// The time for which the caller may acknowledge customers' writes. A caller of version 3 requires its presence.
 	FleetLeaseNanos *int64 `protobuf:"varint,2,opt,name=fleet_lease_nanos,json=fleetLeaseNanos,proto3,oneof" json:"fleet_lease_nanos,omitempty"`
-	// Node alias to its time without a heartbeat, for the online nodes that have used half of node.offline_timeout.
-	SuspectIdleMillis map[uint32]uint32 `protobuf:"bytes,3,rep,name=suspect_idle_millis,json=suspectIdleMillis,proto3" json:"suspect_idle_millis,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The online nodes that have used half of node.offline_timeout.
+	SuspectAliases []uint32 `protobuf:"varint,3,rep,packed,name=suspect_aliases,json=suspectAliases,proto3" json:"suspect_aliases,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ForwardHeartbeatsResponse) Reset() {
@@ -1429,9 +1429,9 @@ func (x *ForwardHeartbeatsResponse) GetFleetLeaseNanos() int64 {
 	return 0
 }
 
-func (x *ForwardHeartbeatsResponse) GetSuspectIdleMillis() map[uint32]uint32 {
+func (x *ForwardHeartbeatsResponse) GetSuspectAliases() []uint32 {
 	if x != nil {
-		return x.SuspectIdleMillis
+		return x.SuspectAliases
 	}
 	return nil
 }
@@ -1544,17 +1544,14 @@ const file_controlpb_services_proto_rawDesc = "" +
 	"\x11omits_incarnation\x18\x1f \x03(\bR\x10omitsIncarnation\x124\n" +
 	"\x16accepted_order_aliases\x18  \x03(\rR\x14acceptedOrderAliases\x12*\n" +
 	"\x11known_fleet_sizes\x18! \x03(\rR\x0fknownFleetSizes\x12%\n" +
-	"\x0elists_suspects\x18\" \x01(\bR\rlistsSuspects\"\xdd\x03\n" +
+	"\x0elists_suspects\x18\" \x01(\bR\rlistsSuspects\"\xca\x02\n" +
 	"\x19ForwardHeartbeatsResponse\x12v\n" +
 	"\x13duplicate_instances\x18\x01 \x03(\v2E.nimbara.control.v1.ForwardHeartbeatsResponse.DuplicateInstancesEntryR\x12duplicateInstances\x12/\n" +
-	"\x11fleet_lease_nanos\x18\x02 \x01(\x03H\x00R\x0ffleetLeaseNanos\x88\x01\x01\x12t\n" +
-	"\x13suspect_idle_millis\x18\x03 \x03(\v2D.nimbara.control.v1.ForwardHeartbeatsResponse.SuspectIdleMillisEntryR\x11suspectIdleMillis\x1aE\n" +
+	"\x11fleet_lease_nanos\x18\x02 \x01(\x03H\x00R\x0ffleetLeaseNanos\x88\x01\x01\x12'\n" +
+	"\x0fsuspect_aliases\x18\x03 \x03(\rR\x0esuspectAliases\x1aE\n" +
 	"\x17DuplicateInstancesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\x1aD\n" +
-	"\x16SuspectIdleMillisEntry\x12\x10\n" +
-	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01B\x14\n" +
+	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01B\x14\n" +
 	"\x12_fleet_lease_nanos2\xe4\x04\n" +
 	"\aBuckets\x12v\n" +
 	"\x13BeginBucketCreation\x12..nimbara.control.v1.BeginBucketCreationRequest\x1a/.nimbara.control.v1.BeginBucketCreationResponse\x12W\n" +
@@ -1589,7 +1586,7 @@ func file_controlpb_services_proto_rawDescGZIP() []byte {
 	return file_controlpb_services_proto_rawDescData
 }
 
-var file_controlpb_services_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
+var file_controlpb_services_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
 var file_controlpb_services_proto_goTypes = []any{
 	(*BucketInfo)(nil),                  // 0: nimbara.control.v1.BucketInfo
 	(*ConfigureBucketRequest)(nil),      // 1: nimbara.control.v1.ConfigureBucketRequest
@@ -1619,62 +1616,60 @@ var file_controlpb_services_proto_goTypes = []any{
 	nil,                                 // 25: nimbara.control.v1.WatchFleetResponse.SettingsEntry
 	nil,                                 // 26: nimbara.control.v1.WatchFleetResponse.OrderRootKeysEntry
 	nil,                                 // 27: nimbara.control.v1.ForwardHeartbeatsResponse.DuplicateInstancesEntry
-	nil,                                 // 28: nimbara.control.v1.ForwardHeartbeatsResponse.SuspectIdleMillisEntry
-	(metadatapb.Versioning)(0),          // 29: nimbara.metadata.v1.Versioning
-	(*metadatapb.ObjectLock)(nil),       // 30: nimbara.metadata.v1.ObjectLock
-	(*metadatapb.BucketProperties)(nil), // 31: nimbara.metadata.v1.BucketProperties
-	(*metadatapb.BucketChange)(nil),     // 32: nimbara.metadata.v1.BucketChange
-	(*NodeRecord)(nil),                  // 33: nimbara.control.v1.NodeRecord
-	(*Region)(nil),                      // 34: nimbara.control.v1.Region
-	(*Command)(nil),                     // 35: nimbara.control.v1.Command
-	(*metadatapb.Cors)(nil),             // 36: nimbara.metadata.v1.Cors
+	(metadatapb.Versioning)(0),          // 28: nimbara.metadata.v1.Versioning
+	(*metadatapb.ObjectLock)(nil),       // 29: nimbara.metadata.v1.ObjectLock
+	(*metadatapb.BucketProperties)(nil), // 30: nimbara.metadata.v1.BucketProperties
+	(*metadatapb.BucketChange)(nil),     // 31: nimbara.metadata.v1.BucketChange
+	(*NodeRecord)(nil),                  // 32: nimbara.control.v1.NodeRecord
+	(*Region)(nil),                      // 33: nimbara.control.v1.Region
+	(*Command)(nil),                     // 34: nimbara.control.v1.Command
+	(*metadatapb.Cors)(nil),             // 35: nimbara.metadata.v1.Cors
 }
 var file_controlpb_services_proto_depIdxs = []int32{
-	29, // 0: nimbara.control.v1.BucketInfo.versioning:type_name -> nimbara.metadata.v1.Versioning
-	30, // 1: nimbara.control.v1.BucketInfo.object_lock:type_name -> nimbara.metadata.v1.ObjectLock
-	31, // 2: nimbara.control.v1.BucketInfo.properties:type_name -> nimbara.metadata.v1.BucketProperties
-	32, // 3: nimbara.control.v1.ConfigureBucketRequest.change:type_name -> nimbara.metadata.v1.BucketChange
-	32, // 4: nimbara.control.v1.CreateBucketRequest.changes:type_name -> nimbara.metadata.v1.BucketChange
+	28, // 0: nimbara.control.v1.BucketInfo.versioning:type_name -> nimbara.metadata.v1.Versioning
+	29, // 1: nimbara.control.v1.BucketInfo.object_lock:type_name -> nimbara.metadata.v1.ObjectLock
+	30, // 2: nimbara.control.v1.BucketInfo.properties:type_name -> nimbara.metadata.v1.BucketProperties
+	31, // 3: nimbara.control.v1.ConfigureBucketRequest.change:type_name -> nimbara.metadata.v1.BucketChange
+	31, // 4: nimbara.control.v1.CreateBucketRequest.changes:type_name -> nimbara.metadata.v1.BucketChange
 	0,  // 5: nimbara.control.v1.ListBucketsResponse.buckets:type_name -> nimbara.control.v1.BucketInfo
-	33, // 6: nimbara.control.v1.WatchFleetResponse.nodes:type_name -> nimbara.control.v1.NodeRecord
+	32, // 6: nimbara.control.v1.WatchFleetResponse.nodes:type_name -> nimbara.control.v1.NodeRecord
 	25, // 7: nimbara.control.v1.WatchFleetResponse.settings:type_name -> nimbara.control.v1.WatchFleetResponse.SettingsEntry
-	34, // 8: nimbara.control.v1.WatchFleetResponse.regions:type_name -> nimbara.control.v1.Region
+	33, // 8: nimbara.control.v1.WatchFleetResponse.regions:type_name -> nimbara.control.v1.Region
 	26, // 9: nimbara.control.v1.WatchFleetResponse.order_root_keys:type_name -> nimbara.control.v1.WatchFleetResponse.OrderRootKeysEntry
 	27, // 10: nimbara.control.v1.ForwardHeartbeatsResponse.duplicate_instances:type_name -> nimbara.control.v1.ForwardHeartbeatsResponse.DuplicateInstancesEntry
-	28, // 11: nimbara.control.v1.ForwardHeartbeatsResponse.suspect_idle_millis:type_name -> nimbara.control.v1.ForwardHeartbeatsResponse.SuspectIdleMillisEntry
-	3,  // 12: nimbara.control.v1.Buckets.BeginBucketCreation:input_type -> nimbara.control.v1.BeginBucketCreationRequest
-	5,  // 13: nimbara.control.v1.Buckets.CreateBucket:input_type -> nimbara.control.v1.CreateBucketRequest
-	6,  // 14: nimbara.control.v1.Buckets.ListBuckets:input_type -> nimbara.control.v1.ListBucketsRequest
-	8,  // 15: nimbara.control.v1.Buckets.ResolveBucket:input_type -> nimbara.control.v1.ResolveBucketRequest
-	9,  // 16: nimbara.control.v1.Buckets.DeleteBucket:input_type -> nimbara.control.v1.DeleteBucketRequest
-	1,  // 17: nimbara.control.v1.Buckets.ConfigureBucket:input_type -> nimbara.control.v1.ConfigureBucketRequest
-	12, // 18: nimbara.control.v1.Credentials.GetCredential:input_type -> nimbara.control.v1.GetCredentialRequest
-	11, // 19: nimbara.control.v1.Credentials.GetCors:input_type -> nimbara.control.v1.GetCorsRequest
-	14, // 20: nimbara.control.v1.Fleet.WatchFleet:input_type -> nimbara.control.v1.WatchFleetRequest
-	16, // 21: nimbara.control.v1.Probes.ExchangeProbe:input_type -> nimbara.control.v1.ExchangeProbeRequest
-	18, // 22: nimbara.control.v1.ControlPeer.GetReadIndex:input_type -> nimbara.control.v1.GetReadIndexRequest
-	20, // 23: nimbara.control.v1.ControlPeer.WaitForIndex:input_type -> nimbara.control.v1.WaitForIndexRequest
-	35, // 24: nimbara.control.v1.ControlPeer.ForwardCommand:input_type -> nimbara.control.v1.Command
-	23, // 25: nimbara.control.v1.ControlPeer.ForwardHeartbeats:input_type -> nimbara.control.v1.ForwardHeartbeatsRequest
-	4,  // 26: nimbara.control.v1.Buckets.BeginBucketCreation:output_type -> nimbara.control.v1.BeginBucketCreationResponse
-	0,  // 27: nimbara.control.v1.Buckets.CreateBucket:output_type -> nimbara.control.v1.BucketInfo
-	7,  // 28: nimbara.control.v1.Buckets.ListBuckets:output_type -> nimbara.control.v1.ListBucketsResponse
-	0,  // 29: nimbara.control.v1.Buckets.ResolveBucket:output_type -> nimbara.control.v1.BucketInfo
-	10, // 30: nimbara.control.v1.Buckets.DeleteBucket:output_type -> nimbara.control.v1.DeleteBucketResponse
-	2,  // 31: nimbara.control.v1.Buckets.ConfigureBucket:output_type -> nimbara.control.v1.ConfigureBucketResponse
-	13, // 32: nimbara.control.v1.Credentials.GetCredential:output_type -> nimbara.control.v1.GetCredentialResponse
-	36, // 33: nimbara.control.v1.Credentials.GetCors:output_type -> nimbara.metadata.v1.Cors
-	15, // 34: nimbara.control.v1.Fleet.WatchFleet:output_type -> nimbara.control.v1.WatchFleetResponse
-	17, // 35: nimbara.control.v1.Probes.ExchangeProbe:output_type -> nimbara.control.v1.ExchangeProbeResponse
-	19, // 36: nimbara.control.v1.ControlPeer.GetReadIndex:output_type -> nimbara.control.v1.GetReadIndexResponse
-	21, // 37: nimbara.control.v1.ControlPeer.WaitForIndex:output_type -> nimbara.control.v1.WaitForIndexResponse
-	22, // 38: nimbara.control.v1.ControlPeer.ForwardCommand:output_type -> nimbara.control.v1.ForwardCommandResponse
-	24, // 39: nimbara.control.v1.ControlPeer.ForwardHeartbeats:output_type -> nimbara.control.v1.ForwardHeartbeatsResponse
-	26, // [26:40] is the sub-list for method output_type
-	12, // [12:26] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	3,  // 11: nimbara.control.v1.Buckets.BeginBucketCreation:input_type -> nimbara.control.v1.BeginBucketCreationRequest
+	5,  // 12: nimbara.control.v1.Buckets.CreateBucket:input_type -> nimbara.control.v1.CreateBucketRequest
+	6,  // 13: nimbara.control.v1.Buckets.ListBuckets:input_type -> nimbara.control.v1.ListBucketsRequest
+	8,  // 14: nimbara.control.v1.Buckets.ResolveBucket:input_type -> nimbara.control.v1.ResolveBucketRequest
+	9,  // 15: nimbara.control.v1.Buckets.DeleteBucket:input_type -> nimbara.control.v1.DeleteBucketRequest
+	1,  // 16: nimbara.control.v1.Buckets.ConfigureBucket:input_type -> nimbara.control.v1.ConfigureBucketRequest
+	12, // 17: nimbara.control.v1.Credentials.GetCredential:input_type -> nimbara.control.v1.GetCredentialRequest
+	11, // 18: nimbara.control.v1.Credentials.GetCors:input_type -> nimbara.control.v1.GetCorsRequest
+	14, // 19: nimbara.control.v1.Fleet.WatchFleet:input_type -> nimbara.control.v1.WatchFleetRequest
+	16, // 20: nimbara.control.v1.Probes.ExchangeProbe:input_type -> nimbara.control.v1.ExchangeProbeRequest
+	18, // 21: nimbara.control.v1.ControlPeer.GetReadIndex:input_type -> nimbara.control.v1.GetReadIndexRequest
+	20, // 22: nimbara.control.v1.ControlPeer.WaitForIndex:input_type -> nimbara.control.v1.WaitForIndexRequest
+	34, // 23: nimbara.control.v1.ControlPeer.ForwardCommand:input_type -> nimbara.control.v1.Command
+	23, // 24: nimbara.control.v1.ControlPeer.ForwardHeartbeats:input_type -> nimbara.control.v1.ForwardHeartbeatsRequest
+	4,  // 25: nimbara.control.v1.Buckets.BeginBucketCreation:output_type -> nimbara.control.v1.BeginBucketCreationResponse
+	0,  // 26: nimbara.control.v1.Buckets.CreateBucket:output_type -> nimbara.control.v1.BucketInfo
+	7,  // 27: nimbara.control.v1.Buckets.ListBuckets:output_type -> nimbara.control.v1.ListBucketsResponse
+	0,  // 28: nimbara.control.v1.Buckets.ResolveBucket:output_type -> nimbara.control.v1.BucketInfo
+	10, // 29: nimbara.control.v1.Buckets.DeleteBucket:output_type -> nimbara.control.v1.DeleteBucketResponse
+	2,  // 30: nimbara.control.v1.Buckets.ConfigureBucket:output_type -> nimbara.control.v1.ConfigureBucketResponse
+	13, // 31: nimbara.control.v1.Credentials.GetCredential:output_type -> nimbara.control.v1.GetCredentialResponse
+	35, // 32: nimbara.control.v1.Credentials.GetCors:output_type -> nimbara.metadata.v1.Cors
+	15, // 33: nimbara.control.v1.Fleet.WatchFleet:output_type -> nimbara.control.v1.WatchFleetResponse
+	17, // 34: nimbara.control.v1.Probes.ExchangeProbe:output_type -> nimbara.control.v1.ExchangeProbeResponse
+	19, // 35: nimbara.control.v1.ControlPeer.GetReadIndex:output_type -> nimbara.control.v1.GetReadIndexResponse
+	21, // 36: nimbara.control.v1.ControlPeer.WaitForIndex:output_type -> nimbara.control.v1.WaitForIndexResponse
+	22, // 37: nimbara.control.v1.ControlPeer.ForwardCommand:output_type -> nimbara.control.v1.ForwardCommandResponse
+	24, // 38: nimbara.control.v1.ControlPeer.ForwardHeartbeats:output_type -> nimbara.control.v1.ForwardHeartbeatsResponse
+	25, // [25:39] is the sub-list for method output_type
+	11, // [11:25] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_controlpb_services_proto_init() }
@@ -1691,7 +1686,7 @@ func file_controlpb_services_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_controlpb_services_proto_rawDesc), len(file_controlpb_services_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   29,
+			NumMessages:   28,
 			NumExtensions: 0,
 			NumServices:   5,
 		},

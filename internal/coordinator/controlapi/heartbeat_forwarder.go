@@ -16,7 +16,7 @@ import (
 
 const (
 	forwardInterval = 100 * time.Millisecond
-	// suspectInterval limits the traffic for the list of suspects, which has about 8 bytes for each.
+	// suspectInterval limits the traffic for the list of suspects, which has up to 3 bytes for each.
 	suspectInterval = time.Second
 	// maxBatchHeartbeats is above the heartbeats of 100,000 nodes in the timeout of
 	// one forward, and encodes to about 6 MB. Further heartbeats are refused.
@@ -112,7 +112,7 @@ func (forwarder *heartbeatForwarder) forwardBatches(ctx context.Context) {
 		}
 		forwarder.lease.recordGrant(leaseGrant{requestedAt: sentAt, duration: time.Duration(response.GetFleetLeaseNanos())})
 		if batch.ListsSuspects {
-			forwarder.leader.suspects.Store(&suspectList{receivedAt: time.Now(), idleMillis: response.SuspectIdleMillis})
+			forwarder.leader.suspects.Store(&suspectList{receivedAt: time.Now(), aliases: response.SuspectAliases})
 		}
 		for _, alias := range batch.Aliases {
 			delete(forwarder.duplicates, ids.NodeAlias(alias))

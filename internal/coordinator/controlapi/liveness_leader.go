@@ -45,7 +45,7 @@ type livenessLeader struct {
 
 type suspectList struct {
 	receivedAt time.Time
-	idleMillis liveness.IdleMillis
+	aliases    []uint32
 }
 
 // livenessTerm is the soft state of one term.
@@ -98,7 +98,7 @@ func (leader *livenessLeader) recordHeartbeats(
 			}
 		}
 		if batch.ListsSuspects {
-			response.SuspectIdleMillis = tracker.ListSuspects(view, now)
+			response.SuspectAliases = tracker.ListSuspects(view, now)
 		}
 		for index, alias := range batch.Aliases {
 			if view.Nodes.GetNode(ids.NodeAlias(alias)) == nil {
@@ -128,7 +128,7 @@ func (leader *livenessLeader) newTerm() *livenessTerm {
 	view, _ := leader.replica.state.GetView()
 	suspects := leader.suspects.Load()
 	if suspects != nil && time.Since(suspects.receivedAt) < settings.NodeOfflineTimeout.Get(view.Settings) {
-		term.tracker.InheritSuspects(suspects.idleMillis, view)
+		term.tracker.InheritSuspects(suspects.aliases, view)
 	}
 	return term
 }

@@ -8,9 +8,6 @@ import (
 	"github.com/nimbara/nimbara/internal/model/settings"
 )
 
-// IdleMillis maps the alias of a node to the milliseconds for which leaders have listened for its heartbeat.
-type IdleMillis = map[uint32]uint32
-
 // getIdleTime omits any time before the last stall of this leader, and any time without a leader.
 func (tracker *Tracker) getIdleTime(node *nodeState, now time.Duration) time.Duration {
 	idleTime := now - max(node.LastContactAt, tracker.listeningSince)
@@ -20,31 +17,30 @@ func (tracker *Tracker) getIdleTime(node *nodeState, now time.Duration) time.Dur
 	return idleTime
 }
 
-// ListSuspects returns the online nodes that have used half of node.offline_timeout.
-func (tracker *Tracker) ListSuspects(view fleet.View, now time.Duration) IdleMillis {
+// ListSuspects returns the aliases of the online nodes that have used half of node.offline_timeout.
+func (tracker *Tracker) ListSuspects(view fleet.View, now time.Duration) (suspects []uint32) {
 	timeout := settings.NodeOfflineTimeout.Get(view.Settings)
-	suspects := IdleMillis{}
 	if now-tracker.evaluatedAt > timeout/3 {
-		return suspects // The next evaluation restarts every timeout.
+		return nil // The next evaluation restarts every timeout.
 	}
 	for row := range view.Nodes.AllNodes() {
 		idleTime := tracker.getIdleTime(tracker.getNode(row.Alias, now), now)
 		if idleTime >= timeout/2 && !row.Facts.HasAny(fleet.Offline) {
-			suspects[uint32(row.Alias)] = uint32(min(idleTime, timeout).Milliseconds())
+			suspects = append(suspects, uint32(row.Alias))
 		}
 	}
 	return suspects
 }
 
-// InheritSuspects continues the timeouts of the previous leader's suspects. It must be called at the start of the term.
+// InheritSuspects leaves the previous leader's suspects half of the timeout. It must be called at the start of the term.
 //
-// Invariant: a quarter of the timeout remains, which exceeds the heartbeat interval. A node that only the
-// previous leader could not hear therefore stays online.
-func (tracker *Tracker) InheritSuspects(suspects IdleMillis, view fleet.View) {
-	maxIdleTime := settings.NodeOfflineTimeout.Get(view.Settings) * 3 / 4
-	for alias, idleMillis := range suspects {
+// Invariant: that exceeds the heartbeat interval plus the timeout of a node's call to the previous leader, which may be
+// frozen. A node whose last heartbeat is newer than the list of suspects therefore stays online.
+func (tracker *Tracker) InheritSuspects(suspects []uint32, view fleet.View) {
+	idleTime := settings.NodeOfflineTimeout.Get(view.Settings) / 2
+	for _, alias := range suspects {
 		if row := view.Nodes.GetNode(ids.NodeAlias(alias)); row != nil {
-			tracker.getNode(row.Alias, 0).inheritedIdleTime = min(time.Duration(idleMillis)*time.Millisecond, maxIdleTime)
+			tracker.getNode(row.Alias, 0).inheritedIdleTime = idleTime
 		}
 	}
 }

@@ -24,10 +24,10 @@ func newSimulationWithSuspects(idleTime time.Duration) *simulation {
 	return s
 }
 
-func TestChangeOfLeaderDuringADetectionCostsAQuarterOfTheTimeout(t *testing.T) {
+func TestChangeOfLeaderDuringADetectionCostsHalfOfTheTimeout(t *testing.T) {
 	s := newSimulationWithSuspects(timeout - interval/2)
 	s.changeLeader()
-	s.advanceTime(timeout/4 + tick)
+	s.advanceTime(timeout/2 + tick)
 	s.expectOffline(t, 60)
 }
 
@@ -36,9 +36,9 @@ func TestChangesOfLeaderDoNotShortenTheTimeout(t *testing.T) {
 	s.changeLeader()
 	s.advanceTime(time.Second)
 	s.changeLeader()
-	s.advanceTime(timeout/2 - interval - time.Second - tick)
+	s.advanceTime(timeout/2 - tick)
 	s.expectOffline(t, 0)
-	s.advanceTime(interval + 2*tick)
+	s.advanceTime(2 * tick)
 	s.expectOffline(t, 60)
 }
 
@@ -50,6 +50,15 @@ func TestNodeThatOnlyThePreviousLeaderDidNotHearStaysOnline(t *testing.T) {
 		s.advanceTime(tick)
 		s.expectOffline(t, 0)
 	}
+}
+
+// The list of suspects predates the node's last heartbeat, and its next one first waits for the frozen leader.
+func TestSuspectThatReturnedJustBeforeTheLeaderFrozeStaysOnline(t *testing.T) {
+	const callTimeout = timeout / 4
+	s := newSimulationWithSuspects(timeout - interval - tick)
+	s.changeLeader()
+	s.advanceTime(interval + callTimeout)
+	s.expectOffline(t, 0)
 }
 
 func TestStalledLeaderPassesOnNoSuspects(t *testing.T) {

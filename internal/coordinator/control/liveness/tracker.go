@@ -67,7 +67,7 @@ type nodeState struct {
 	omitsIncarnation bool
 	// orderAcceptedAt is the start of the last call in which the node accepted an order, or 0.
 	orderAcceptedAt time.Duration
-	// inheritedIdleTime is the time without a heartbeat that earlier leaders have measured.
+	// inheritedIdleTime is a lower bound of the time without a heartbeat that an earlier leader has measured.
 	inheritedIdleTime time.Duration
 	// fullAt is the last time at which the node reported too little space.
 	fullAt time.Duration
