@@ -63,3 +63,5 @@ customer puts empty objects. Three coordinators, 42 nodes and the client shared 
 
 The first guess of 4 overlooked that every replica applies the entries of all three leaders, so three fifths of these cores went to the rules.
 That run also polled with a listing, which passed the deleted rows, so the second row shows both changes. Each is one run.
+
+The effect on repair is not measured: in the one attempt, a backlog of 30,000 segments was repaired before the first window of expiries had ended.

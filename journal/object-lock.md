@@ -75,3 +75,4 @@ no slower (`BenchmarkHandlers`), but their runs vary by a third.
 
 Three clients put, lock, extend, delete and list the versions of five keys during every run, and a lifecycle rule with a day of 2 s expires those of two.
 A lock is checked against the harness's own clock, which no fault moves.
+The check was itself tested once with a build whose retention ends 3 s early: seed 2 reported 34 violations of `locked_version` in 973 checks.
