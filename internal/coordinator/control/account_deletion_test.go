@@ -110,3 +110,20 @@ func TestAccessLockPostponesThePurge(t *testing.T) {
 	testcheck.RequireNoError(t, err)
 	requirePhaseAfterPurge(control, accountID, pb.AccountPhase_ACCOUNT_PHASE_DELETED)
 }
+
+// The account may get locked versions between an undelete and its next deletion.
+func TestPurgeIgnoresTheLockCheckOfAnEarlierDeletion(t *testing.T) {
+	control := newFixture(t, 0)
+	accountID := createDeletedAccount(control, "acme")
+	latePurge := &pb.PurgeAccount{AccountId: accountID, ExpectedPurgeAt: control.state.FindAccount("acme").PurgeAt}
+	control.group.AdvanceTime(defaultDeletionGrace)
+	control.expectResult(nil, &pb.UndeleteAccount{Name: "acme"})
+	control.expectResult(nil, &pb.DeleteAccount{Name: "acme"})
+	control.group.AdvanceTime(defaultDeletionGrace)
+
+	control.expectResult(nil, latePurge)
+	if phase := control.state.FindAccount("acme").GetPhase(); phase != pb.AccountPhase_ACCOUNT_PHASE_DELETION_PENDING {
+		t.Fatalf("the account has phase %s, expected a pending deletion", phase)
+	}
+	requirePhaseAfterPurge(control, accountID, pb.AccountPhase_ACCOUNT_PHASE_DELETED)
+}

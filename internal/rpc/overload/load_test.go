@@ -19,6 +19,7 @@ type gateLoad struct {
 	mutex                       sync.Mutex
 	admittedCount, refusedCount int
 	slowRefusalCount            int
+	maxDelay                    time.Duration
 }
 
 func (load *gateLoad) offerRequests(t *testing.T, count int, interval, serviceTime time.Duration) {
@@ -27,6 +28,7 @@ func (load *gateLoad) offerRequests(t *testing.T, count int, interval, serviceTi
 			arrivedAt := time.Now()
 			release, err := load.gate.AcquirePermit(t.Context(), true)
 			load.mutex.Lock()
+			load.maxDelay = max(load.maxDelay, time.Since(arrivedAt))
 			if err != nil {
 				load.refusedCount++
 				if time.Since(arrivedAt) > 0 {
@@ -64,6 +66,9 @@ func TestOverloadIsRefusedQuicklyAtFullThroughput(t *testing.T) {
 		}
 		load.mutex.Unlock()
 		load.requests.Wait()
+		if load.maxDelay > testLimits.Timeout {
+			t.Errorf("a request waited %s, expected at most %s", load.maxDelay, testLimits.Timeout)
+		}
 	})
 }
 
