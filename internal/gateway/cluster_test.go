@@ -131,6 +131,7 @@ func TestGateway(t *testing.T) {
 	t.Run("StalledClientIsDisconnected", func(t *testing.T) { testStalledClientIsDisconnected(t, cluster) })
 	t.Run("AccountsAreIsolated", func(t *testing.T) { testStalledAccountLeavesCapacityForAnother(t, cluster) })
 	t.Run("SaturatedGatewayAnswersSlowDown", func(t *testing.T) { testSaturatedGatewayAnswersSlowDown(t, cluster) })
+	t.Run("IdleConnectionsBlockNoAccount", func(t *testing.T) { testIdleConnectionsBlockNoAccount(t, cluster) })
 	t.Run("ExcessConnectionBlocksNoOther", func(t *testing.T) { testSilentExcessConnectionBlocksNoOther(t, cluster) })
 	t.Run("UnreadResponsesDoNotDelayTheStop", func(t *testing.T) { testUnreadResponsesDoNotDelayTheStop(t, cluster) })
 	t.Run("UnreadListingsHaveAMemoryLimit", func(t *testing.T) { testUnreadListingsHaveAMemoryLimit(t, cluster) })

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"container/list"
 	"context"
 	"errors"
 	"net"
@@ -52,6 +53,9 @@ type clientConnection struct {
 	hasUnreadBody atomic.Bool
 	// isExcess is set for a connection beyond the limit, whose request is refused.
 	isExcess bool
+	// accountID is that of the last authenticated request, or 0. idleElement is nil outside idleConnections.
+	accountID   uint64
+	idleElement *list.Element
 	// isPolling makes Read time out instead of waiting.
 	isPolling bool
 

@@ -57,3 +57,31 @@ func testStalledAccountLeavesCapacityForAnother(t *testing.T, cluster *devtest.C
 		return nil
 	})
 }
+
+// The connections are twice the limit. After an overload, a client's pool has used ones and unused ones.
+func testIdleConnectionsBlockNoAccount(t *testing.T, cluster *devtest.Cluster) {
+	const maxConnections = 96
+	f := newFixture(t, cluster, gatewaytest.Start(t, cluster, "http", func(config *gateway.Config) {
+		config.MaxConnections = maxConnections
+		config.StallTimeout = time.Hour
+	}))
+	_, err := cluster.Admin.CreateAccount(t.Context(), *f.bucket, admin.AccountLimits{})
+	testcheck.RequireNoError(t, err)
+	other := f.withNewKey(t, *f.bucket, admin.KeyScope{}).withNewBucket(t)
+	openUsedConnection := func(account *fixture) net.Conn {
+		connection := account.sendPrefix(t, account.newRequest(t, http.MethodHead, "", nil), nil, 0)
+		checkEqual(t, "status on a new connection", readStatus(t, connection), http.StatusOK)
+		return connection
+	}
+	oldestConnection := openUsedConnection(other)
+
+	for range maxConnections {
+		unused, err := net.Dial("tcp", f.Address)
+		testcheck.RequireNoError(t, err)
+		t.Cleanup(func() { _ = unused.Close() })
+		openUsedConnection(f)
+	}
+	openUsedConnection(other)
+	testcheck.RequireNoError(t, other.newRequest(t, http.MethodHead, "", nil).Write(oldestConnection))
+	checkEqual(t, "status on the oldest connection", readStatus(t, oldestConnection), http.StatusOK)
+}

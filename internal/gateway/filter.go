@@ -36,6 +36,7 @@ type requestFilter struct {
 	responseMemory responseMemory
 	// busyConnections counts the connections that have an authenticated request in progress.
 	busyConnections *fairshare.Semaphore
+	idleConnections *idleConnections
 	gate            *overload.Gate
 	logger          *slog.Logger
 	// logLimit keeps an outage from logging every request.
@@ -56,6 +57,7 @@ func newRequestFilter(ctx context.Context, cluster *client.Client, credentials *
 		documentMemory:  fairshare.NewSemaphore(documentMemoryLimit),
 		responseMemory:  newResponseMemory(settings.Client.GetRuntimeMemoryLimit()),
 		busyConnections: fairshare.NewSemaphore(int64(settings.MaxConnections)),
+		idleConnections: newIdleConnections(),
 		gate:            newGate(settings.MaxActiveRequests),
 		logger:          settings.Logger,
 		logLimit:        rate.NewLimiter(5, 50),
@@ -68,6 +70,7 @@ func newRequestFilter(ctx context.Context, cluster *client.Client, credentials *
 func (filter *requestFilter) wrapHandler(next fasthttp.RequestHandler) fasthttp.RequestHandler {
 	return func(exchange *fasthttp.RequestCtx) {
 		connection := getClientConnection(exchange)
+		filter.idleConnections.removeConnection(connection)
 		connection.setActive(true)
 		body := newWireBody(exchange, filter.stallTimeout)
 		request := &request{ctx: filter.ctx, http: exchange, body: body, filter: filter, startedAt: time.Now()}

@@ -46,7 +46,7 @@ func newHTTPServer(settings Config, filter *requestFilter) *fasthttp.Server {
 		Handler:           filter.wrapHandler(app.Handler()),
 		ErrorHandler:      handleReadError,
 		HeaderReceived:    hideExpectation,
-		ConnState:         markIdleConnection,
+		ConnState:         filter.markIdleConnection,
 		ReadTimeout:       settings.StallTimeout, // clientConnection times the writes.
 		IdleTimeout:       idleTimeout,
 		ReadBufferSize:    maxHeaderSize,
@@ -125,9 +125,10 @@ func (server *connectionServer) acceptConnections(ctx context.Context, listener 
 func (server *connectionServer) startConnection(ctx context.Context, socket *net.TCPConn) {
 	connection := newClientConnection(socket, server.filter.stallTimeout)
 	switch {
-	case server.servedSlots.TryAcquire(1):
+	case server.servedSlots.TryAcquire(1) || server.evictIdleConnection():
+		server.filter.idleConnections.addConnection(connection)
 		server.connections.Go(func() {
-			defer server.servedSlots.Release(1)
+			defer server.releaseSlot(connection)
 			server.serveConnection(ctx, server.filter.ctx, connection)
 		})
 	case server.excessSlots.TryAcquire(1):
@@ -144,6 +145,24 @@ func (server *connectionServer) startConnection(ctx context.Context, socket *net
 	}
 }
 
+// evictIdleConnection reports whether it has passed the slot of an idle connection to the caller.
+func (server *connectionServer) evictIdleConnection() bool {
+	victim := server.filter.idleConnections.takeVictim()
+	if victim == nil {
+		return false
+	}
+	victim.stopWhenIdle()
+	time.AfterFunc(excessTimeout, func() { _ = victim.socket.Close() }) // Its closing TLS alert can stall.
+	return true
+}
+
+func (server *connectionServer) releaseSlot(connection *clientConnection) {
+	server.filter.idleConnections.removeConnection(connection)
+	if !connection.isExcess { // An evicted connection has lost its slot.
+		server.servedSlots.Release(1)
+	}
+}
+
 // serveConnection reads no further request after the end of ctx, and closes the socket at the end of lifetime.
 func (server *connectionServer) serveConnection(ctx, lifetime context.Context, connection *clientConnection) {
 	defer context.AfterFunc(ctx, connection.stopWhenIdle)()
@@ -155,8 +174,10 @@ func (server *connectionServer) serveConnection(ctx, lifetime context.Context, c
 	_ = server.http.ServeConn(stream) // The error is the client's, which has been answered if that was possible.
 }
 
-func markIdleConnection(stream net.Conn, state fasthttp.ConnState) {
+func (filter *requestFilter) markIdleConnection(stream net.Conn, state fasthttp.ConnState) {
 	if state == fasthttp.StateIdle {
-		unwrapConnection(stream).setActive(false)
+		connection := unwrapConnection(stream)
+		connection.setActive(false)
+		filter.idleConnections.addConnection(connection)
 	}
 }
