@@ -30,12 +30,13 @@ connections fail at once.
 
 ## Measurements
 
-`storm --nodes 140 --segments 2000 --health 70-80 --loss 0.3 --uploads 30 --downloads 60 --calm 10s`, one run a cell, on 5 cores of a loaded machine. Cells are the p50 and p99 of writes
+`storm --nodes 140 --segments 2000 --health 70-80 --loss 0.3 --uploads 30 --downloads 60 --calm 10s`, one run a cell unless stated, on 5 cores of a loaded machine. Cells are the p50 and p99 of writes
 in ms, before the loss and then until its detection. Large objects have 8 MiB, at 4 writes and 6 reads a second, so their p99 is about the slowest request.
+In the first row, the worst p99 was 378 and 18 ms. The other rows are from earlier commits than its 6ceb3e0b.
 
 | Case | 4f7bc215 | With suspicion |
 |---|---|---|
-| Frozen | 7, 13; **350, 376** | 9, 19; **8, 29** (an early version) |
+| Frozen, the median of three alternating runs | 8, 19; **367, 375** | 9, 20; **8, 17** |
 | Frozen, large | 48, 84; 591, 1,185 | 67, 168; 81, 121 |
 | The same, detected after 30 s | | 50, 99; 53, 187 |
 | `--links internet` | 89, 101; 1,041, 1,128 | 87, 96; 89, **314** |
