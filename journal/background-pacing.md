@@ -44,7 +44,7 @@ Each row is one run on a loaded machine, and CPU time is the node's.
 | | **Timer** | 47, 59, 88 | 5,817 | 499 |
 
 Kernel pacing is as good for one connection, and free. But it limits each socket, so the node would have to divide the rate among the sockets that have bytes at each moment, and it makes no room
-for a customer's response. It would still need the estimate, and its bytes wait in the socket, ahead of an audit. The timer costs 1 to 1.5% of a core for each paced direction, or 4% with puts.
+for a customer's response. It would still need the estimate, and its bytes wait in the socket, ahead of an audit. The timer costs about 1% of a core, or 4% with puts.
 The unpaced puts were slow presumably because their TCP acknowledgments waited in the uplink's queue.
 
 ## What each change gained
@@ -58,15 +58,38 @@ The simulated lines are those of the package's tests, at 4 Mbit/s and 40 ms unle
 | Bound the first round trips by a window. A token bucket passes the first bytes at once, so the rate grew eightfold twice | Queue of 2.5 s, once | 0.4 s |
 | Mark each flow, not each link. Two flows in turn had given all marks to one | Utilization 0.69 beside a slow peer | 0.94 |
 | Treat slices that arrive closer together than the link can send them as the receiver's delay, and bound the first decrease to 15% | Utilization 0.73 with stalls of 50 ms | 0.94, but with a median wait of 36 ms |
-| Without customers, use grants of 80 ms and a target of 250 ms | Node's CPU time on `internet` links 1.5 times the unpaced | See below |
+| Without customers, use grants of 80 ms and a target of 250 ms | Node's CPU time on `internet` links 1.5 times the unpaced | No more than the unpaced, in the last run below |
 
 A node takes every connection without background requests for a customer's, and tells workers in its acknowledgments. That first counted a worker's audits before its first repair, and a gateway's lone
 piece challenge, so a third of the bytes were paced finely in a storm without traffic. Requests must now continue for 2 s.
 
 ## The storm
 
+These are three alternating runs of the command in [Performance](../docs/performance.md#repair-on-home-links), each on 16 cores of an otherwise idle machine that ran both profiles at once. Latencies are
+multiples of their baseline. 6e18edfb also has other changes to repair. In two local runs each of e9dabad5 with only protocol version 2 disabled, the read p50 was 3.1 and 3.3 times on `slow`, and 8.3 and 5.8 on `home`.
+
+| | `slow`, 4f7bc215 | `slow`, 6e18edfb | `home`, 4f7bc215 | `home`, 6e18edfb |
+|---|---|---|---|---|
+| Read p50 | 3.17, 3.23, 3.17 | 1.54, 1.48, 1.42 | 9.6, 12.1, 10.6 | 2.07, 2.00, 1.79 |
+| Read p95 | 2.32, 2.47, 1.66 | 1.18, 1.08, 1.21 | 7.9, 9.2, 7.0 | 2.15, 1.64, 1.62 |
+| Read p99 | 2.72, 2.59, 2.27 | 1.22, 1.10, 1.14 | 6.9, 8.2, 8.7 | 2.33, 1.85, 1.53 |
+| Write p50 | 2.59, 2.61, 2.37 | 1.02, 1.07, 0.99 | 6.1, 5.6, 5.8 | 1.14, 1.09, 1.07 |
+| Write p99 | 2.43, 2.66, 2.12 | 1.28, 1.27, 1.26 | 8.7, 8.2, 7.4 | 2.60, 1.35, 1.42 |
+| Time to safe, s | 18.7, 20.5, 19.8 | 21.9, 20.4, 20.9 | 32.6, 32.8, 32.7 | 39.7, 36.0, 39.0 |
+| The same over the links' time | 1.23, 1.20, 1.20 | 1.38, 1.29, 1.32 | 2.39, 2.27, 2.33 | 3.05, 2.64, 2.88 |
+| Honest nodes contained | 0 | 0 | 8, 8, 7 | 0, 3, 2 |
+| Nodes' CPU time, s a segment | 0.40, 0.32, 0.26 | 2.4, 2.1, 1.8 | 0.21, 0.20, 0.20 | 2.5, 2.2, 1.7 |
+| Worker's CPU time, s a segment | 0.66, 0.67, 0.58 | 0.90, 0.97, 0.89 | 0.65, 0.57, 0.52 | 1.08, 1.01, 0.85 |
+
+The first paced run of each profile waited long for its virtual machine's host. The nodes' CPU time is a wake-up for each slice and acknowledgment, and is about 2.5% of a core for each node.
+With customers on loopback, a storm of 32 MiB segments moved 763 instead of 783 MB/s, and cost the nodes 20% more CPU time, in one local run each.
+
+**The target of no contained node is missed on `home`.** In a traced run, those were the three nodes that share one line of 0.85 to 2.1 Mbit/s, where each needs 2. Their round trips reached 3.4 s, and a local
+cluster's `audit.timeout` is 4 s. With the default of 15 s, none was contained in two runs. Their paced bytes were only about 30 kB/s each. The suspect is the worker's piece challenges, which follow slow
+reads, are not paced, and precede audits on their connection. That is not confirmed. Shrinking the window after a round trip of 1.2 s changed nothing (3, 0 and 2 nodes), and was not kept.
+
 `storm --nodes 1008 --segments 300 --size 32MiB --links internet --uploads 0 --downloads 0` on 32 idle cores moved 1,866 MB/s before the first version (3e880734) and 1,846 with it, in one run each.
-The worker's CPU time was 195 and 193 ms a segment.
+The worker's CPU time was 195 and 193 ms a segment, and the nodes' 222 and 156.
 
 ## Wrong guesses
 
@@ -78,6 +101,6 @@ The worker's CPU time was 195 and 193 ms a segment.
 
 - A busy worker looks like a queue. With stalls of up to 150 ms the link is 89% used, and customers wait about as long as the stalls.
 - A peer that falsifies its clock lowers the node's background rate by up to a fifth in the tests. The floor bounds anything worse.
-- Three nodes on a line of under 2 Mbit/s exceed it with their floors. Each flow then keeps about 12 KiB, or its round trip plus 100 ms, in the queue.
+- Three nodes on a line of under 2 Mbit/s exceed it with their floors. Each flow then keeps its lowest recent round trip plus 100 ms in flight, and that round trip can include a queue.
 - Workers pace their puts to one node independently, so several that start together overshoot for a round trip.
 - Peers of version 1 are not paced, and neither is urgent repair. A call that was sent before its segment became urgent stays paced.
