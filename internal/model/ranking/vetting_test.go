@@ -111,12 +111,21 @@ func newMixedSlots(vettedCount, unvettedCount int) *record.Slots {
 	return slots
 }
 
+// newSlotsWithLostVettedPieces is newMixedSlots for a segment that had 29 vetted pieces.
+func newSlotsWithLostVettedPieces(vettedCount, unvettedCount int) *record.Slots {
+	slots := newMixedSlots(ids.RequiredPieces, unvettedCount)
+	for number := vettedCount; number < ids.RequiredPieces; number++ {
+		slots[number].Lost = true
+	}
+	return slots
+}
+
 func TestRepairReplacesLostVettedPiecesOnVettedNodes(t *testing.T) {
 	view := newViewWithOneVettedRegion()
 	assessor := NewAssessor(view)
 	// These need an urgent, a normal, a background and no other repair.
 	for _, unvettedCount := range []int{1, 30, 42, 49} {
-		slots := newMixedSlots(ids.RequiredPieces-1, unvettedCount)
+		slots := newSlotsWithLostVettedPieces(ids.RequiredPieces-1, unvettedCount)
 		executePlan(view, slots, assessor.PlanSlots(slots, 0), rand.New(rand.NewPCG(1, 1)))
 		after := assessor.AssessSlots(slots, 0)
 		vettedCount := countVettedSlots(view, slots)
@@ -146,7 +155,7 @@ func TestVettedSlotsThatAnUrgentRepairReplacedAreRestored(t *testing.T) {
 
 func countVettedSlots(view fleet.View, slots *record.Slots) (vettedCount int) {
 	for _, slot := range slots {
-		if !slot.IsEmpty() && view.Nodes.GetFacts(slot.Alias) == 0 {
+		if !slot.IsEmpty() && !slot.Lost && view.Nodes.GetFacts(slot.Alias) == 0 {
 			vettedCount++
 		}
 	}
@@ -159,7 +168,7 @@ func TestLostVettedPiecesAreReplacedWithoutAnExcessSlot(t *testing.T) {
 			node.Region = 7
 		}
 	})
-	slots := newMixedSlots(24, 46)
+	slots := newSlotsWithLostVettedPieces(24, 46)
 	executePlan(view, slots, NewAssessor(view).PlanSlots(slots, 0), rand.New(rand.NewPCG(1, 1)))
 	if vettedCount := countVettedSlots(view, slots); vettedCount < placement.GuaranteedPieceCount {
 		t.Errorf("the segment has %d vetted pieces, expected at least %d", vettedCount, placement.GuaranteedPieceCount)
@@ -263,5 +272,19 @@ func TestRepairMovesExcessVettedSlotsBeforeItReplacesOfflineOnes(t *testing.T) {
 	}
 	if counts := assessor.AssessSlots(slots, 0).Counts; counts.Kept < 10 && counts.Health > 60 {
 		t.Errorf("the repairs left %+v, expected all 10 offline slots or a health of 60", counts)
+	}
+}
+
+func TestVettingOfTheFirstNodesRepairsNoSegmentWithEmptySlots(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 1))
+	newView := func(vettedCount ids.NodeAlias) fleet.View {
+		return fleettest.SetFacts(fleettest.NewEvenView(7, 60), vettedCount+1, 7*60, fleet.Unvetted)
+	}
+	slots := newUploadedSlots(t, newView(0), random)
+	clear(slots[62:]) // The upload has not waited for its slowest targets.
+	for vettedCount := ids.NodeAlias(70); vettedCount <= 7*60; vettedCount += 35 {
+		if assessment := NewAssessor(newView(vettedCount)).AssessSlots(slots, 0); assessment.Action != ActionNone {
+			t.Errorf("with %d vetted nodes the assessment is %+v, expected no work", vettedCount, assessment)
+		}
 	}
 }

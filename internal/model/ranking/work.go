@@ -52,13 +52,16 @@ func (assessor *Assessor) assessSegment(segment *segmentInput) (assessment Asses
 func isListed(facts fleet.Facts) bool { return facts.IsHealthy() || isWithinRetention(facts) }
 
 // maySurviveAgain reports whether a failure is fatal even after the return of the offline holders, and the segment has
-// enough repaired slots to change that. Free slots count only for a failure that an upload must survive, or new segments
-// would be queued at once.
+// enough repaired or vacated slots to change that. Slots that never had a holder do not count, or the first vetted nodes
+// of a new cluster would get pieces of most segments. Vacated ones count only for a failure that an upload must survive.
 func (assessor *Assessor) maySurviveAgain(counts *Counts, segment *segmentInput) bool {
 	layout := assessor.goals.NewLayout()
+	vacatedCount := len(segment.holders.GetLostAliases())
 	for _, alias := range segment.holders.GetAliases() {
 		if node := assessor.view.Nodes.GetNode(alias); node != nil && isListed(node.Facts) {
 			layout.AddHolder(node)
+		} else {
+			vacatedCount++
 		}
 	}
 	if layout.ListFatalFailures() == 0 {
@@ -68,7 +71,7 @@ func (assessor *Assessor) maySurviveAgain(counts *Counts, segment *segmentInput)
 	return slices.ContainsFunc(placement.AllFailures[:], func(failure placement.Failures) bool {
 		survivorCount := layout.GetSurvival().CountSurvivors(failure) + repairedCount
 		if assessor.goals.UploadFailures.HasAny(failure &^ placement.OwnerFailure) {
-			survivorCount += assessor.countAdditions(PriorityBackground, counts)
+			survivorCount += min(vacatedCount, assessor.countAdditions(PriorityBackground, counts))
 		}
 		return layout.ListFatalFailures().HasAny(failure) && survivorCount >= ids.RequiredPieces
 	})
