@@ -53,11 +53,11 @@ The simulated lines are those of the package's tests, at 4 Mbit/s and 40 ms unle
 
 | Change | Before | After |
 |---|---|---|
-| Empty the queue after each decrease, and then send a short slice. Otherwise the standing queue became part of the base delay | p99 of the wait 57 ms | 30 ms, with the compression rule below |
+| Empty the queue after each decrease, and then send a short slice. Otherwise the standing queue became part of the base delay | p99 of the wait 57 ms | 30 ms, together with a rule that takes slices which arrive closer than the link can send them for the receiver's delay |
 | Hold a short queue with pauses, and lower the rate only after a second | Utilization 0.98, p99 32 ms | 1.00, 25 ms, with grants of 8 instead of 10 ms |
 | Bound the first round trips by a window. A token bucket passes the first bytes at once, so the rate grew eightfold twice | Queue of 2.5 s, once | 0.4 s |
 | Mark each flow, not each link. Two flows in turn had given all marks to one | Utilization 0.69 beside a slow peer | 0.94 |
-| Treat slices that arrive closer together than the link can send them as the receiver's delay, and bound the first decrease to 15% | Utilization 0.73 with stalls of 50 ms | 0.94, but with a median wait of 36 ms |
+| Bound the first decrease to 15%, and measure the delivered rate for longer under jitter | Utilization 0.73 with stalls of 50 ms | 0.94, but with a median wait of 36 ms |
 | Without customers, use grants of 80 ms and a target of 250 ms | Node's CPU time on `internet` links 1.5 times the unpaced | No more than the unpaced, in the last run below |
 
 A node takes every connection without background requests for a customer's, and tells workers in its acknowledgments. That first counted a worker's audits before its first repair, and a gateway's lone
