@@ -288,3 +288,17 @@ func TestVettingOfTheFirstNodesRepairsNoSegmentWithEmptySlots(t *testing.T) {
 		}
 	}
 }
+
+func TestFirstVettedNodesOfANewClusterStartNoMoves(t *testing.T) {
+	for _, vettedNodeCount := range []ids.NodeAlias{35, 79} {
+		view := fleettest.SetFacts(fleettest.NewEvenView(7, 100), vettedNodeCount+1, 700, fleet.Unvetted)
+		slots := newSlots(ids.TotalPieces)
+		for index := range slots {
+			slots[index].Alias += 100
+			slots[index].Generation = 1
+		}
+		if assessment := NewAssessor(view).AssessSlots(slots, 0); assessment.Action != ActionNone {
+			t.Errorf("the assessment is %+v with %d vetted nodes, expected no work", assessment, vettedNodeCount)
+		}
+	}
+}

@@ -69,6 +69,10 @@ func (assessor *Assessor) maySurviveAgain(counts *Counts, segment *segmentInput)
 	}
 	repairedCount := segment.countRepairedSlots()
 	return slices.ContainsFunc(placement.AllFailures[:], func(failure placement.Failures) bool {
+		// The first vetted nodes of a new cluster must not get a third of its data.
+		if failure == placement.UnvettedFailure && !assessor.goals.UploadFailures.HasAny(failure) {
+			return false
+		}
 		survivorCount := layout.GetSurvival().CountSurvivors(failure) + repairedCount
 		if assessor.goals.UploadFailures.HasAny(failure &^ placement.OwnerFailure) {
 			survivorCount += min(vacatedCount, assessor.countAdditions(PriorityBackground, counts))
