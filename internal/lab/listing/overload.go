@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/nimbara/nimbara/internal/base/poll"
+	"github.com/nimbara/nimbara/internal/base/processlimit"
 	"github.com/nimbara/nimbara/internal/lab/measure"
 	"github.com/nimbara/nimbara/internal/lab/s3client"
 	"github.com/nimbara/nimbara/internal/lab/testbed"
@@ -63,7 +64,12 @@ func measureOverload(ctx context.Context, bed *testbed.Testbed, listed bucket, o
 	if err := second.preloadKeys(ctx); err != nil {
 		return OverloadResult{}, err
 	}
-	listed.gateways = bed.Gateways[1:]
+	if listed.gateways, err = connectOverloadingAccount(bed); err != nil {
+		return OverloadResult{}, err
+	}
+	for _, overloading := range listed.gateways {
+		defer overloading.Close()
+	}
 	if err := isolateCoordinators(ctx, bed, options.CoordinatorCores); err != nil {
 		return OverloadResult{}, err
 	}
@@ -129,6 +135,20 @@ func isolateCoordinators(ctx context.Context, bed *testbed.Testbed, coreCount in
 		bed.PinProcesses(otherCores, devcluster.RoleNode, devcluster.RoleWorker, devcluster.RoleGateway),
 	)
 	return cmp.Or(err, poll.SleepFor(ctx, restartDuration))
+}
+
+// connectOverloadingAccount leaves a quarter of the descriptors to the second account, which shares this process.
+func connectOverloadingAccount(bed *testbed.Testbed) (gateways []*s3client.Client, err error) {
+	endpoints, err := bed.ListEndpoints()
+	if err != nil {
+		return nil, err
+	}
+	key := bed.GetCredentials()
+	maxConnectionCount := processlimit.GetDescriptorLimit() / 4 * 3 / len(endpoints[1:])
+	for _, endpoint := range endpoints[1:] {
+		gateways = append(gateways, s3client.NewLimited(endpoint, key.AccessKey, key.SecretKey, maxConnectionCount))
+	}
+	return gateways, nil
 }
 
 func connectSecondAccount(ctx context.Context, bed *testbed.Testbed) (*s3client.Client, error) {
