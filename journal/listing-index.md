@@ -82,10 +82,12 @@ Reading from a quorum of followers would avoid the election only if none of 43 l
 | Repair, over its rate alone | 0.76 to 1.21 | 0.63, 1.17, 0.58 | 0.5 |
 | Failures at half the capacity, in the 4 s after the overload | 100% | 0.2 to 0.7% | |
 
-The cause of the other account's remaining failures is not known, because those runs did not record the errors. Its p99 excludes a timeout. The guess is that the load generator, which also
-sends the overload, ran out of descriptors or ports. In three runs on 4 shared cores, with a quarter of the offered rate, none of its requests failed, and 10 keys cost 4.7 to 5.1 HEADs.
-A run there with 4,000 descriptors exhausted them, but failed only the overloading account's requests, so the guess is unconfirmed. Repair kept 0.56 to 0.86 of its rate in the three runs,
-and 0.44 in that one, with only 500 segments. The collapse did not slow repair either, because it passes no gate.
+Those runs did not record the other account's errors, and its p99 excludes a timeout. The probable cause is the load generator, which has 20,000 descriptors for an overload
+that can hold 24,576 connections. On 4 shared cores with 1,500 descriptors, 0.9% of that account's HEADs failed with `too many open files`, at a p99 of 128 ms. The overload now
+gets three quarters of the descriptors, and in one such run none failed. Nor did any in three runs there with enough descriptors, in which 10 keys cost 4.7 to 5.1 HEADs.
+On a gateway that both accounts share, the failures [were real](bugs/gateway-idle-connections-block-other-accounts.md).
+
+Repair kept 0.56 to 0.86 of its rate in those three runs, and 0.44 to 0.88 in three with at most 500 segments. The collapse did not slow repair either, because it passes no gate.
 
 Each change by itself, on those 4 cores:
 

@@ -37,7 +37,7 @@ func (request *request) admitAccount() (err error) {
 	admissionContext := fairshare.WithAccount(request.ctx, accountID)
 	request.ctx = admission.WithOperation(fairshare.WithAccount(request.ctx, accountID))
 
-	getClientConnection(request.http).accountID = accountID
+	getClientConnection(request.http).owner = connectionOwner{accountID: accountID}
 	connection := request.filter.busyConnections.TryAcquire(admissionContext, 1)
 	if connection == nil {
 		overloadCounter.Inc()

@@ -53,8 +53,8 @@ type clientConnection struct {
 	hasUnreadBody atomic.Bool
 	// isExcess is set for a connection beyond the limit, whose request is refused.
 	isExcess bool
-	// accountID is that of the last authenticated request, or 0. idleElement is nil outside idleConnections.
-	accountID   uint64
+	owner    connectionOwner
+	// idleElement is nil outside idleConnections.
 	idleElement *list.Element
 	// isPolling makes Read time out instead of waiting.
 	isPolling bool
@@ -69,6 +69,7 @@ func newClientConnection(socket *net.TCPConn, stallTimeout time.Duration) *clien
 	limitUnsentBytes(socket)
 	return &clientConnection{
 		Conn: socket, socket: socket, stallTimeout: stallTimeout, deliveries: &deliveryTracker{socket: socket},
+		owner: connectionOwner{address: socket.RemoteAddr().(*net.TCPAddr).AddrPort().Addr()},
 	}
 }
 

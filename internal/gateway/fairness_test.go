@@ -73,7 +73,11 @@ func testIdleConnectionsBlockNoAccount(t *testing.T, cluster *devtest.Cluster) {
 		checkEqual(t, "status on a new connection", readStatus(t, connection), http.StatusOK)
 		return connection
 	}
-	oldestConnection := openUsedConnection(other)
+	otherHost := net.Dialer{LocalAddr: &net.TCPAddr{IP: net.IPv4(127, 0, 0, 2)}}
+	unusedConnection, err := otherHost.Dial("tcp", f.Address)
+	testcheck.RequireNoError(t, err)
+	defer unusedConnection.Close()
+	oldestConnections := []net.Conn{unusedConnection, openUsedConnection(other)}
 
 	for range maxConnections {
 		unused, err := net.Dial("tcp", f.Address)
@@ -82,6 +86,8 @@ func testIdleConnectionsBlockNoAccount(t *testing.T, cluster *devtest.Cluster) {
 		openUsedConnection(f)
 	}
 	openUsedConnection(other)
-	testcheck.RequireNoError(t, other.newRequest(t, http.MethodHead, "", nil).Write(oldestConnection))
-	checkEqual(t, "status on the oldest connection", readStatus(t, oldestConnection), http.StatusOK)
+	for _, connection := range oldestConnections {
+		testcheck.RequireNoError(t, other.newRequest(t, http.MethodHead, "", nil).Write(connection))
+		checkEqual(t, "status on an old connection", readStatus(t, connection), http.StatusOK)
+	}
 }
