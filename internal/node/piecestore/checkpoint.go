@@ -14,7 +14,8 @@ import (
 // each. It has the magic, then a copy of each file in ascending log order: log number, salt, size and content.
 //
 // A copy is used only while its index file exists with that size, and if it passes that file's checksum, which covers
-// its name. Every other index file is read itself. So no state of the checkpoint is wrong, and appends are not synced.
+// its name. Every other index file is read itself, and a log that may have a copy is never appended to. So no state of
+// the checkpoint is wrong, and appends are not synced.
 const (
 	checkpointFileName = "store.checkpoint"
 	checkpointMagic    = "NBC\x01"

@@ -220,6 +220,10 @@ func (store *Store) resumeActiveLog(fileSizes map[string]int64) {
 	if _, hasIndexFile := fileSizes[log.getFileName(indexSuffix)]; hasIndexFile {
 		return
 	}
+	// The unread end of the checkpoint may have a copy for this log, with the records of another copy of the store.
+	if store.checkpoint.validSize < store.checkpoint.fileSize {
+		return
+	}
 	if err := store.attachWriter(log); err != nil {
 		store.logger.Warn("cannot continue the last log", "error", err)
 	}
