@@ -70,6 +70,12 @@ no slower (`BenchmarkHandlers`), but their runs vary by a third.
   The test removes it in a proxy. Eleven of its tests expect object lock without versioning, which Amazon does not have.
 - A default of 0 days is `InvalidArgument`, as versitygw has it. Ceph answers `InvalidRetentionPeriod`.
 - The encryption of a new bucket is reported as `AES256`, as Amazon has done since 2023. Ceph expects no configuration.
+- A 404 for a key without a delete marker has no `x-amz-delete-marker`, as Amazon documents. Ceph expects `false`.
+- A form policy's operators may have any case, and `["starts-with", "$field", ""]` also allows the absence of the field. Ceph's suite expects both
+  of Amazon, and versitygw's evaluator refuses both, so the gateway normalizes the policy and the fields first.
+- Owners have their account's name as `DisplayName`. It was empty in three calls and absent in five, and Ceph's suite compares it between calls.
+- Ceph's cleanup deletes with the governance bypass, and waits at most 60 s for a retention. Its lock tests set retentions of years, so it needs a key
+  with `bypass-governance`. Otherwise one remaining bucket fails the setup of every later test.
 
 ## Fault test
 

@@ -36,7 +36,7 @@ func (*clusterBackend) ListBuckets(
 ) (s3response.ListAllMyBucketsResult, error) {
 	request := getRequest(ctx)
 	result := s3response.ListAllMyBucketsResult{
-		Owner:  s3response.CanonicalUser{ID: request.getOwnerID()},
+		Owner:  s3response.CanonicalUser(request.getOwner()),
 		Prefix: input.Prefix,
 	}
 	buckets, err := request.getClient().ListBuckets(request.ctx)

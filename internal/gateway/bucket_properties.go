@@ -6,6 +6,7 @@ import (
 	"net/http"
 
 	"github.com/versity/versitygw/s3err"
+	"github.com/versity/versitygw/s3response"
 
 	"github.com/nimbara/nimbara/client"
 )
@@ -108,7 +109,7 @@ func (*request) describeOwnership(properties client.BucketProperties) (any, erro
 }
 
 type aclDocument struct {
-	Owner  struct{ ID string }
+	Owner  s3response.Owner
 	Grants []aclGrant `xml:"AccessControlList>Grant"`
 }
 
@@ -116,7 +117,7 @@ type aclGrant struct {
 	Grantee struct {
 		Namespace string `xml:"xmlns:xsi,attr"`
 		Type      string `xml:"xsi:type,attr"`
-		ID        string
+		s3response.Owner
 	}
 	Permission string
 }
@@ -137,10 +138,21 @@ func (request *request) describeACL() (any, error) {
 	grant := aclGrant{Permission: fullControl}
 	grant.Grantee.Namespace = "http://www.w3.org/2001/XMLSchema-instance"
 	grant.Grantee.Type = "CanonicalUser"
-	grant.Grantee.ID = request.getOwnerID()
-	document := aclDocument{Grants: []aclGrant{grant}}
-	document.Owner.ID = request.getOwnerID()
+	grant.Grantee.Owner = request.getOwner()
+	document := aclDocument{Owner: grant.Grantee.Owner, Grants: []aclGrant{grant}}
 	return namedDocument{"AccessControlPolicy", document}, request.checkACLTarget()
+}
+
+var publicACLs = []string{"public-read", "public-read-write", "authenticated-read"}
+
+// refusePublicACL gives S3's error if the bucket blocks public ACLs, which tools check to verify that setting.
+func refusePublicACL(request *request) error {
+	properties, err := request.getClient().GetBucketProperties(request.ctx, request.target.bucket)
+	if err == nil && getValue(properties.PublicAccessBlock).BlockPublicACLs {
+		return newAPIError(http.StatusForbidden, "AccessDenied",
+			"The bucket has BlockPublicAcls. An ACL other than private is not supported in any bucket.")
+	}
+	return cmp.Or[error](err, newNotImplementedError("An ACL other than private"))
 }
 
 // setACL changes nothing, and refuses any ACL but the present one. checkHeaders has done so for a canned one.

@@ -114,6 +114,10 @@ func TestGateway(t *testing.T) {
 				"FormStoresOnlyWhatItsPolicyAllows":     testFormStoresOnlyWhatItsPolicyAllows,
 				"LifecycleRulesAreStoredAndReported":    testLifecycleRulesAreStoredAndReported,
 				"CopyBetweenTheLongestKeys":             testCopyBetweenTheLongestKeys,
+				"FormConditionsMatchAsInS3":             testFormConditionsMatchAsInS3,
+				"OwnerIsNamedByItsAccount":              testOwnerIsNamedByItsAccount,
+				"BlockedPublicACLIsDenied":              testBlockedPublicACLIsDenied,
+				"InvalidEncryptionHeadersAreRefused":    testInvalidEncryptionHeadersAreRefused,
 				"TagsAreOrderedByName":                  testTagsAreOrderedByName,
 			} {
 				t.Run(name, func(t *testing.T) {

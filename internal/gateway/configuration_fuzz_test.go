@@ -1,11 +1,14 @@
 package gateway
 
 import (
+	"encoding/base64"
 	"encoding/xml"
 	"io"
 	"reflect"
 	"strings"
 	"testing"
+
+	"github.com/versity/versitygw/auth"
 )
 
 const lifecycleRuleFormat = "<L><Rule><Status>Enabled</Status><Expiration><Days>1</Days></Expiration>%s</Rule></L>"
@@ -98,6 +101,19 @@ func FuzzParseForm(f *testing.F) {
 		if err == nil && len(content) > 0 && !strings.Contains(body, string(content)+"\r\n--b") &&
 			!strings.Contains(body, string(content)+"\n--b") {
 			t.Errorf("the file %q of %q is complete, expected a boundary after it", content, body)
+		}
+	})
+}
+
+func FuzzParseFormPolicy(f *testing.F) {
+	f.Add(`{"expiration": "2999-01-01T00:00:00Z", "conditions": [{"bucket": "b"}, ["Starts-With", "$a", ""]]}`)
+	f.Add(`{"expiration": "2999-01-01T00:00:00Z", "conditions": [["eq", "$bucket", "b"], ["content-length-range", 0, 1]]}`)
+	f.Fuzz(func(t *testing.T, document string) {
+		encoded := base64.StdEncoding.EncodeToString([]byte(document))
+		policy, err := parseFormPolicy(encoded)
+		if expected, libraryError := auth.ParsePOSTPolicyBase64(encoded); libraryError == nil &&
+			(err != nil || !reflect.DeepEqual(policy.POSTPolicy, expected)) {
+			t.Errorf("parseFormPolicy(%q) returned %v with error %v, expected versitygw's %v", document, policy, err, expected)
 		}
 	})
 }

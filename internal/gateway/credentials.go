@@ -63,8 +63,9 @@ type credentialCache struct {
 }
 
 type cachedCredential struct {
-	account auth.Account
-	expiry  time.Time
+	account     auth.Account
+	accountName string
+	expiry      time.Time
 }
 
 func newCredentialCache(ctx context.Context, fetch credentialFetcher, logger *slog.Logger) *credentialCache {
@@ -81,28 +82,33 @@ func newCredentialCache(ctx context.Context, fetch credentialFetcher, logger *sl
 // account has auth.RoleAdmin, which turns off versitygw's own ACL and policy
 // evaluation; its admin API is not mounted.
 func (cache *credentialCache) GetUserAccount(accessKey string) (auth.Account, error) {
+	credential, err := cache.getCredential(accessKey)
+	return credential.account, err
+}
+
+func (cache *credentialCache) getCredential(accessKey string) (cachedCredential, error) {
 	cache.mutex.RLock()
 	entry, found := cache.entries[accessKey]
 	cache.mutex.RUnlock()
 	if found && time.Now().Before(entry.expiry) {
-		return entry.account, nil
+		return entry, nil
 	}
 	if len(accessKey) > maxAccessKeySize || !utf8.ValidString(accessKey) {
-		return auth.Account{}, auth.ErrNoSuchUser
+		return cachedCredential{}, auth.ErrNoSuchUser
 	}
 	accessKey = strings.Clone(accessKey)
-	account, err, _ := cache.fetches.Do(accessKey, func() (any, error) { return cache.refresh(accessKey) })
+	fetched, err, _ := cache.fetches.Do(accessKey, func() (any, error) { return cache.refresh(accessKey) })
 	if found && err != nil && !errors.Is(err, auth.ErrNoSuchUser) {
-		return entry.account, nil // The secret of a key never changes.
+		return entry, nil // The secret of a key never changes.
 	}
-	return account.(auth.Account), err
+	return fetched.(cachedCredential), err
 }
 
-func (cache *credentialCache) refresh(accessKey string) (auth.Account, error) {
+func (cache *credentialCache) refresh(accessKey string) (cachedCredential, error) {
 	releasePermit, err := cache.gate.AcquirePermit(cache.ctx, true)
 	if err != nil {
 		overloadCounter.Inc()
-		return auth.Account{}, errSlowDown
+		return cachedCredential{}, errSlowDown
 	}
 	defer releasePermit()
 	ctx, cancel := context.WithTimeout(cache.ctx, credentialFetchTimeout)
@@ -110,14 +116,14 @@ func (cache *credentialCache) refresh(accessKey string) (auth.Account, error) {
 	sentAt := time.Now()
 	response, err := cache.fetch(ctx, accessKey)
 	if errors.Is(err, rpcerror.ErrUnauthenticated) {
-		return auth.Account{}, auth.ErrNoSuchUser
+		return cachedCredential{}, auth.ErrNoSuchUser
 	}
 	if err != nil {
 		cache.logger.Warn("access key lookup failed", "error", err)
 		if errors.Is(err, controlerror.ErrAccessLocked) {
-			return auth.Account{}, errAccessLocked
+			return cachedCredential{}, errAccessLocked
 		}
-		return auth.Account{}, errServiceUnavailable
+		return cachedCredential{}, errServiceUnavailable
 	}
 	cache.clock.recordTime(response.GetWallUnixNanos(), sentAt)
 	account := auth.Account{
@@ -135,6 +141,7 @@ func (cache *credentialCache) refresh(accessKey string) (auth.Account, error) {
 		}
 		delete(cache.entries, victim)
 	}
-	cache.entries[accessKey] = cachedCredential{account: account, expiry: time.Now().Add(credentialTTL)}
-	return account, nil
+	entry := cachedCredential{account: account, accountName: response.GetAccountName(), expiry: time.Now().Add(credentialTTL)}
+	cache.entries[accessKey] = entry
+	return entry, nil
 }

@@ -7,11 +7,9 @@ import (
 	"crypto/sha256"
 	"encoding/base64"
 	"encoding/hex"
-	"encoding/json"
 	"errors"
 	"hash"
 	"io"
-	"maps"
 	"math"
 	"mime"
 	"mime/multipart"
@@ -40,7 +38,7 @@ type uploadForm struct {
 	// fields has names in lower case, and "${filename}" replaced in the key.
 	fields map[string]string
 	file   io.Reader
-	policy *auth.POSTPolicy
+	policy formPolicy
 }
 
 // parseForm reads body up to the content of its file.
@@ -112,7 +110,7 @@ func (request *request) authenticateForm(ctx fiber.Ctx) error {
 	if err != nil {
 		return err
 	}
-	form.policy, err = auth.ParsePOSTPolicyBase64(form.fields["policy"])
+	form.policy, err = parseFormPolicy(form.fields["policy"])
 	if err := request.filter.credentials.clock.correctVerdict(err, parsePolicyTimeCheck(form.fields["policy"])); err != nil {
 		return err
 	}
@@ -120,21 +118,6 @@ func (request *request) authenticateForm(ctx fiber.Ctx) error {
 	request.account = account
 	request.form = form
 	return nil
-}
-
-// parsePolicyTimeCheck returns nil for a malformed policy, which versitygw refuses.
-func parsePolicyTimeCheck(policy string) timeCheck {
-	decoded, err := base64.RawStdEncoding.DecodeString(strings.TrimRight(strings.TrimSpace(policy), "="))
-	var document struct{ Expiration time.Time }
-	if err != nil || json.Unmarshal(decoded, &document) != nil {
-		return nil
-	}
-	return func(now time.Time) error {
-		if now.After(document.Expiration) {
-			return s3err.InvalidPolicyDocument.PolicyExpired()
-		}
-		return nil
-	}
 }
 
 // deadlineReader bounds the time for which a request without a credential holds its connection.
@@ -224,14 +207,4 @@ func (request *request) verifyFormSignature(fields map[string]string) (auth.Acco
 	default:
 		return account, nil
 	}
-}
-
-// checkPolicy returns an S3 error unless the policy allows the form in bucket with a file of fileSize bytes.
-func (form *uploadForm) checkPolicy(bucket string, fileSize int64) error {
-	fields := maps.Clone(form.fields)
-	delete(fields, "awsaccesskeyid")
-	delete(fields, "signature")
-	return form.policy.Evaluate(auth.PostPolicyEvalInput{
-		Bucket: bucket, Key: fields["key"], ContentLength: fileSize, Fields: fields,
-	})
 }

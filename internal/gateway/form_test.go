@@ -2,6 +2,7 @@ package gateway_test
 
 import (
 	"bytes"
+	"fmt"
 	"io"
 	"maps"
 	"mime/multipart"
@@ -15,12 +16,14 @@ import (
 )
 
 // sendForm posts the first len(body)-cutSize bytes of a form whose policy allows 10 bytes to 2 segments.
-func (f *fixture) sendForm(t *testing.T, extraFields map[string]string, content []byte, cutSize int) (status int) {
+func (f *fixture) sendForm(t *testing.T, extraFields map[string]string, content []byte, cutSize int, extraConditions ...any,
+) (status int) {
 	presigned, err := s3.NewPresignClient(f.s3).PresignPostObject(t.Context(),
 		&s3.PutObjectInput{Bucket: f.bucket, Key: new("object")}, func(options *s3.PresignPostOptions) {
 			options.Conditions = []any{
 				[]any{"content-length-range", 10, 2 * testSegmentSize}, []any{"starts-with", "$x-amz-meta-color", ""},
 			}
+			options.Conditions = append(options.Conditions, extraConditions...)
 		})
 	testcheck.RequireNoError(t, err)
 	presigned.Values["x-amz-meta-color"] = "red"
@@ -69,4 +72,23 @@ func testFormStoresOnlyWhatItsPolicyAllows(t *testing.T, f *fixture) {
 	output := f.checkContent(t, "object", s3.GetObjectInput{}, content)
 	checkEqual(t, "metadata", output.Metadata, map[string]string{"color": "red"})
 	checkEqual(t, "ETag", *output.ETag, computeETag(content))
+}
+
+func testFormConditionsMatchAsInS3(t *testing.T, f *fixture) {
+	for _, test := range []struct {
+		condition      []any
+		expectedStatus int
+	}{
+		{[]any{"Starts-With", "$X-Amz-Meta-Color", "r"}, http.StatusNoContent},
+		{[]any{"Starts-With", "$X-Amz-Meta-Color", "R"}, http.StatusForbidden},
+		{[]any{"EQ", "$x-amz-meta-color", "blue"}, http.StatusForbidden},
+		{[]any{"Content-Length-Range", 0, 9}, http.StatusBadRequest},
+		{[]any{"starts-with", "$X-Amz-Meta-Absent", ""}, http.StatusNoContent},
+		{[]any{"starts-with", "$x-amz-meta-absent", "a"}, http.StatusForbidden},
+	} {
+		checkEqual(t, fmt.Sprint("status with ", test.condition), f.sendForm(t, nil, newContent(10), 0, test.condition), test.expectedStatus)
+	}
+	output, _, err := f.tryGet(t, "object", s3.GetObjectInput{})
+	testcheck.RequireNoError(t, err)
+	checkEqual(t, "metadata", output.Metadata, map[string]string{"color": "red"})
 }

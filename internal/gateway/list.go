@@ -77,7 +77,7 @@ func (*clusterBackend) ListMultipartUploads(
 		NextKeyMarker:      encoding.encode(page.NextStartAfter),
 		NextUploadIDMarker: page.NextStartAfterUploadID,
 	}
-	owner := s3response.Owner{ID: request.getOwnerID()}
+	owner := request.getOwner()
 	for _, upload := range page.Uploads {
 		result.Uploads = append(result.Uploads, s3response.Upload{
 			Key:               encoding.encode(upload.Key),

@@ -13,6 +13,7 @@ import (
 	"github.com/gofiber/fiber/v3"
 	"github.com/versity/versitygw/s3api/controllers"
 	"github.com/versity/versitygw/s3api/utils"
+	"github.com/versity/versitygw/s3response"
 
 	"github.com/nimbara/nimbara/client"
 )
@@ -54,7 +55,7 @@ func (request *request) getParameter(name string) string {
 func handleListObjects(_ controller, ctx fiber.Ctx) (*controllers.Response, error) {
 	request := getRequest(ctx.RequestCtx())
 	marker := request.getParameter("marker")
-	listing, err := request.listObjects(marker, request.getOwnerID())
+	listing, err := request.listObjects(marker, request.getOwner())
 	if err != nil {
 		return &controllers.Response{}, err
 	}
@@ -70,12 +71,12 @@ func handleListObjectsV2(_ controller, ctx fiber.Ctx) (*controllers.Response, er
 	if err != nil {
 		return &controllers.Response{}, newArgumentError("The continuation token is invalid.")
 	}
-	ownerID := ""
+	var owner s3response.Owner
 	if strings.EqualFold(request.getParameter("fetch-owner"), "true") {
-		ownerID = request.getOwnerID()
+		owner = request.getOwner()
 	}
 	startAfter := request.getParameter("start-after")
-	listing, err := request.listObjects(max(startAfter, string(lastKey)), ownerID)
+	listing, err := request.listObjects(max(startAfter, string(lastKey)), owner)
 	if err != nil {
 		return &controllers.Response{}, err
 	}
@@ -91,8 +92,8 @@ func newListingResponse(ctx fiber.Ctx, listing *objectListing) *controllers.Resp
 	return &controllers.Response{Data: listing, Headers: map[string]*string{"x-amz-bucket-region": &region}}
 }
 
-// listObjects sets the fields that both operations have. An empty ownerID omits the owner.
-func (request *request) listObjects(startAfter, ownerID string) (*objectListing, error) {
+// listObjects sets the fields that both operations have. The zero value of owner is omitted.
+func (request *request) listObjects(startAfter string, owner s3response.Owner) (*objectListing, error) {
 	maxKeys, limitError := utils.ParseMaxLimiter(request.getParameter("max-keys"), utils.LimiterTypeMaxKeys)
 	encoding, encodingError := request.getKeyEncoding()
 	err := cmp.Or(limitError, encodingError)
@@ -112,14 +113,19 @@ func (request *request) listObjects(startAfter, ownerID string) (*objectListing,
 	return &objectListing{
 		Name: request.target.bucket, MaxKeys: maxKeys, EncodingType: encoding.name, IsTruncated: page.IsTruncated,
 		Prefix: encoding.encode(options.Prefix), Delimiter: encoding.encode(options.Delimiter),
-		Entries: encodeEntries(page, encoding, ownerID), page: page, encoding: encoding,
+		Entries: encodeEntries(page, encoding, owner), page: page, encoding: encoding,
 	}, request.convertError(err)
 }
 
 // encodeEntries returns the Contents and CommonPrefixes elements of page. The reflection of
 // encoding/xml would be half of a listing's CPU time in the gateway.
-func encodeEntries(page client.ObjectPage, encoding keyEncoding, ownerID string) []byte {
-	var document elementWriter
+func encodeEntries(page client.ObjectPage, encoding keyEncoding, owner s3response.Owner) []byte {
+	var document, ownerElement elementWriter
+	ownerElement.writeOptional("<Owner><ID>", owner.ID, "</ID>")
+	ownerElement.writeOptional("<DisplayName>", owner.DisplayName, "</DisplayName>")
+	if owner.ID != "" {
+		ownerElement.WriteString("</Owner>")
+	}
 	document.Grow((len(page.Objects) + len(page.CommonPrefixes)/4) * usualEntrySize)
 	for index := range page.Objects {
 		object := &page.Objects[index]
@@ -135,7 +141,7 @@ func encodeEntries(page client.ObjectPage, encoding keyEncoding, ownerID string)
 		document.WriteString("<Size>")
 		document.Write(strconv.AppendInt(document.AvailableBuffer(), object.Size, 10))
 		document.WriteString("</Size>")
-		document.writeOptional("<Owner><ID>", ownerID, "</ID></Owner>")
+		document.Write(ownerElement.Bytes())
 		document.WriteString("<StorageClass>" + storageClass + "</StorageClass></Contents>")
 	}
 	for _, prefix := range page.CommonPrefixes {

@@ -8,6 +8,7 @@ import (
 	"github.com/gofiber/fiber/v3"
 	"github.com/versity/versitygw/s3api/controllers"
 	"github.com/versity/versitygw/s3api/utils"
+	"github.com/versity/versitygw/s3response"
 
 	"github.com/nimbara/nimbara/client"
 )
@@ -44,17 +45,17 @@ type versionEntry struct {
 	ChecksumType      string `xml:",omitempty"`
 	Size              *int64
 	StorageClass      string `xml:",omitempty"`
-	OwnerID           string `xml:"Owner>ID"`
+	Owner             s3response.Owner
 }
 
-func newVersionEntry(object client.Object, encoding keyEncoding, ownerID string) versionEntry {
+func newVersionEntry(object client.Object, encoding keyEncoding, owner s3response.Owner) versionEntry {
 	entry := versionEntry{
 		XMLName:      xml.Name{Local: "DeleteMarker"},
 		Key:          encoding.encode(object.Key),
 		VersionID:    object.VersionID,
 		IsLatest:     !object.IsNoncurrent,
 		LastModified: getLastModified(object).Format(versionDateLayout),
-		OwnerID:      ownerID,
+		Owner:        owner,
 	}
 	if !object.IsDeleteMarker {
 		entry.XMLName.Local = "Version"
@@ -86,9 +87,9 @@ func handleListObjectVersions(_ controller, ctx fiber.Ctx) (*controllers.Respons
 		KeyMarker: encoding.encode(options.StartAfter), VersionIDMarker: versionIDMarker,
 		NextKeyMarker: encoding.encode(page.NextStartAfter), NextVersionIDMarker: page.NextStartAfterVersionID,
 	}
-	ownerID := request.getOwnerID()
+	owner := request.getOwner()
 	for _, version := range page.Versions {
-		listing.Entries = append(listing.Entries, newVersionEntry(version, encoding, ownerID))
+		listing.Entries = append(listing.Entries, newVersionEntry(version, encoding, owner))
 	}
 	for _, prefix := range page.CommonPrefixes {
 		listing.CommonPrefixes = append(listing.CommonPrefixes, types.CommonPrefix{Prefix: new(encoding.encode(prefix))})

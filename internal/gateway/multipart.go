@@ -103,7 +103,7 @@ func (*clusterBackend) ListParts(ctx context.Context, input *s3.ListPartsInput) 
 	marker, _ := strconv.Atoi(*input.PartNumberMarker) // versitygw has validated it; empty is 0.
 	limit := cmp.Or(int(*input.MaxParts), client.MaxListLimit)
 	page, err := request.listParts(name, marker, limit)
-	owner := s3response.Owner{ID: request.getOwnerID()}
+	owner := request.getOwner()
 	output := s3response.ListPartsResult{
 		Bucket:            name.bucket,
 		Key:               request.escapeKey(name.key),

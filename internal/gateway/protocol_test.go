@@ -87,6 +87,7 @@ func (f *fixture) checkStatus(t *testing.T, request *http.Request, expectedStatu
 }
 
 func testPresignedParametersActAsHeaders(t *testing.T, f *fixture) {
+	f.checkStatus(t, f.newRequest(t, http.MethodDelete, "?publicAccessBlock", nil), http.StatusNoContent)
 	content := []byte("content")
 	for query, expectedStatus := range map[string]int{
 		"x-amz-checksum-crc32=AAAAAQ%3D%3D": http.StatusBadRequest,

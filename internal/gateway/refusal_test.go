@@ -24,6 +24,7 @@ import (
 )
 
 func testUnsupportedFeaturesAreRefused(t *testing.T, f *fixture) {
+	f.checkStatus(t, f.newRequest(t, http.MethodDelete, "?publicAccessBlock", nil), http.StatusNoContent)
 	for _, refused := range [][]string{
 		{http.MethodPut, "?replication"},
 		{http.MethodPut, "?policy"},

@@ -9,6 +9,7 @@ import (
 
 	"github.com/valyala/fasthttp"
 	"github.com/versity/versitygw/auth"
+	"github.com/versity/versitygw/s3response"
 
 	"github.com/nimbara/nimbara/client"
 )
@@ -48,6 +49,12 @@ func getRequest(ctx context.Context) *request { return ctx.Value(requestKey{}).(
 
 // getOwnerID returns the S3 owner of everything that the request can access.
 func (request *request) getOwnerID() string { return strconv.Itoa(request.account.UserID) }
+
+// getOwner names the owner by its account. The name is informational, so a failed lookup leaves it empty.
+func (request *request) getOwner() s3response.Owner {
+	credential, _ := request.filter.credentials.getCredential(request.account.Access)
+	return s3response.Owner{ID: request.getOwnerID(), DisplayName: credential.accountName}
+}
 
 // getClient returns a client with the access key that signed the request.
 func (request *request) getClient() *client.Client {

@@ -1,8 +1,10 @@
 package gateway
 
 import (
+	"cmp"
 	"errors"
 	"net/http"
+	"slices"
 
 	"github.com/gofiber/fiber/v3"
 	"github.com/valyala/fasthttp"
@@ -42,13 +44,19 @@ func parseRoute(request *fasthttp.Request, target requestTarget) (route, error) 
 	if err := checkParameters(requested, request.URI().QueryArgs()); err != nil {
 		return route{}, err
 	}
-	if err := checkHeaders(request.Header.All()); err != nil {
+	selected, found := findRoute(request, requested)
+	if found && target.bucket != "" && selected.operation != metrics.ActionCreateBucket &&
+		slices.Contains(publicACLs, string(request.Header.Peek("X-Amz-Acl"))) {
+		// The error depends on the bucket's configuration, so it follows the authentication.
+		selected.handle = newWriteHandler(http.StatusOK, refusePublicACL)
+		return selected, nil
+	}
+	if err := cmp.Or(checkEncryptionHeaders(&request.Header, selected), checkHeaders(request.Header.All())); err != nil {
 		return route{}, err
 	}
 	if target.bucket == "" && requested.method == http.MethodGet {
 		return route{"", metrics.ActionListAllMyBuckets, controller.ListBuckets}, nil
 	}
-	selected, found := findRoute(request, requested)
 	switch {
 	case requested.method == http.MethodOptions:
 		return route{}, errAccessDenied // Only a bucket has CORS rules.

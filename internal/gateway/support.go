@@ -10,6 +10,7 @@ import (
 	"strings"
 
 	"github.com/valyala/fasthttp"
+	"github.com/versity/versitygw/metrics"
 	"github.com/versity/versitygw/s3err"
 )
 
@@ -138,4 +139,25 @@ func checkHeaders(headers iter.Seq2[[]byte, []byte]) error {
 		}
 	}
 	return nil
+}
+
+// checkEncryptionHeaders returns an S3 error for headers that S3 refuses too, whichever encryption is supported.
+func checkEncryptionHeaders(headers *fasthttp.RequestHeader, selected route) error {
+	algorithm := string(headers.Peek(encryptionHeader))
+	usesKMS := strings.HasPrefix(algorithm, "aws:kms")
+	hasCustomerAlgorithm := len(headers.Peek(encryptionHeader+"-Customer-Algorithm")) > 0
+	switch {
+	case algorithm != "" && (selected.operation == metrics.ActionGetObject || selected.operation == metrics.ActionHeadObject):
+		return newArgumentError("The header %s is not valid in a read.", encryptionHeader)
+	case algorithm != "" && !usesKMS && !strings.EqualFold(algorithm, encryptionAlgorithm):
+		return newArgumentError("The header %s is %.64q, expected %s.", encryptionHeader, algorithm, encryptionAlgorithm)
+	case algorithm != "" && hasCustomerAlgorithm:
+		return newArgumentError("The header %s excludes encryption with a customer's key.", encryptionHeader)
+	case !usesKMS && len(headers.Peek(encryptionHeader+"-Aws-Kms-Key-Id")) > 0:
+		return newArgumentError("A KMS key ID needs the algorithm aws:kms, but %s is %.64q.", encryptionHeader, algorithm)
+	case !hasCustomerAlgorithm && len(headers.Peek(encryptionHeader+"-Customer-Key")) > 0:
+		return newArgumentError("A customer's key needs the header %s-Customer-Algorithm.", encryptionHeader)
+	default:
+		return nil
+	}
 }
