@@ -52,6 +52,7 @@ to the nodes and gateways landed between the rows, so only large differences mea
 | ad8142e3: fewer substitutes of shared calls | 28; 283 ms | 8 s; 34 s |
 | 6a1861f1: fewer commits | 28; 289 ms | 7 s; 23 s |
 | b0584320: heavier writes, at a load average of 120 | 61; 460 ms | 8 s; 38 s |
+| d4105c20: a higher minimum | 34; 278 ms | 8 s; 30 s |
 
 The nodes of the outage go offline over 6 s, so no segment can be known to be urgent much earlier than in these runs.
 

@@ -96,6 +96,17 @@ Its time was spread over the first access to each piece, write and task, all of 
 pieces are known in advance, and the delivery reads 32 of them with their tasks in a loop before it uses any. The fields that a receipt changes are adjacent. In one profile
 each, on five cores of a loaded machine, handling the ended writes fell from 441 to 266 samples, and starting calls from 253 to 169, for 27,900 segments.
 
+On the 32 idle cores, alternately, in segments a second. The second comparison includes [the background rate](background-rate.md) in its final form:
+
+| ad2f78fe | Compared build | Ratio of the medians |
+|---|---|---|
+| 8,611, 11,786, 13,534 on a noisy host | 3f52d7d9: 12,162, 13,226, 11,326 | 1.03 |
+| 2,778 on an overloaded host, 14,505, 16,774 | 85ea1185: 12,422, 14,282, 12,840 | **0.89, and the target is 1.0** |
+
+The second is the more reliable. After the first 2 s, the two quiet pairs repaired 15,400 and 16,400 a second against 16,600 and 17,700, with 7 cores idle and the rate
+mostly unused. In the first 2 s they repaired 17,000 against 22,000 and 27,000, which is about half of the difference. The rate's start and the spacing of small batches
+are the likely causes of that, and were not separated. Whether the delivery still limits the rest is unknown. The customers' worst p99 was 60 to 71 ms against 62 and 76.
+
 Partitioning the delivery over several goroutines was not built. The order by health, the memory of writes and the spool would each need coordination between them, and
 the benchmark's machine is three quarters busy.
 

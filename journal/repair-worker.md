@@ -271,6 +271,8 @@ of `storm --nodes 140 --segments 100 --size 32MiB --links internet` on five core
 
 The shares suggest that only half of the last gain is real. Foreground reads keep small calls: with larger ones, a read after a fall of four links' rates took 372 ms instead of under 300.
 
+The storm with 1,008 nodes has not been repeated with the larger calls, so its 3.2 CPU-seconds per GB and 1,971 MB/s stand against targets of 2.0 and 2,500.
+
 The pieces that are coded only for Merkle paths remain. By calculation about half are slots of offline nodes that a repair leaves listed, so reading more paths cannot avoid them. Storing all 80 roots with
 each piece would remove them, and save about 5%, but changes the formats of the nodes and of the protocol.
 
