@@ -49,6 +49,7 @@ type link struct {
 	latency.Link
 	// callStart is zero between calls.
 	callStart         time.Time
+	cancelCall        context.CancelFunc
 	hasLastCallFailed bool
 	// coordinatorDelay is the last clusterpb.ReportLinksResponse.own_delay_nanos.
 	coordinatorDelay time.Duration
@@ -77,10 +78,16 @@ func ReportLinks(ctx context.Context, coordinators Coordinators, scope Scope) {
 		r.sampleLinks()
 		request := &clusterpb.ReportLinksRequest{UnreachableCoordinators: r.listBadLinks()}
 		for name, measured := range r.links {
+			if r.isOvertaken(measured) {
+				measured.cancelCall() // Only a new call can show that the link works again.
+			}
 			if measured.callStart.IsZero() {
+				callContext, cancel := context.WithTimeout(ctx, reportTimeout)
 				measured.callStart = time.Now()
+				measured.cancelCall = cancel
 				calls.Go(func() {
-					response, err := r.sendReport(ctx, name, request)
+					defer cancel()
+					response, err := r.sendReport(callContext, name, request)
 					r.recordCall(measured, response, err)
 				})
 			}
@@ -105,12 +112,17 @@ func (r *reporter) sampleLinks() {
 
 // hasFailed reports whether the last call of measured returned an error, or the present one has been overtaken.
 func (r *reporter) hasFailed(measured *link) bool {
+	return measured.hasLastCallFailed || r.isOvertaken(measured)
+}
+
+// isOvertaken reports whether another link has completed failureCallCount calls during the present call of measured.
+func (r *reporter) isOvertaken(measured *link) bool {
 	for _, other := range r.links {
 		if !measured.callStart.IsZero() && !other.recentCallStarts[0].Before(measured.callStart) {
 			return true
 		}
 	}
-	return measured.hasLastCallFailed
+	return false
 }
 
 // listBadLinks finds no slow link while only two coordinators answer. The slower one may be overloaded,
@@ -138,8 +150,6 @@ func (r *reporter) listBadLinks() (names []string) {
 
 func (r *reporter) sendReport(ctx context.Context, name string, request *clusterpb.ReportLinksRequest,
 ) (*clusterpb.ReportLinksResponse, error) {
-	ctx, cancel := context.WithTimeout(ctx, reportTimeout)
-	defer cancel()
 	connection, err := r.coordinators.GetConnection(ctx, name)
 	if err != nil {
 		return nil, err

@@ -12,6 +12,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/nimbara/nimbara/internal/base/poll"
 	"github.com/nimbara/nimbara/proto/clusterpb"
 )
 
@@ -29,8 +30,6 @@ type fakeCluster struct {
 	lastReport []string
 	// reportedCount is the number of reports that named a coordinator.
 	reportedCount int
-	// changed is closed when the faults change, which ends the delays.
-	changed chan struct{}
 }
 
 type fakeConnection struct {
@@ -52,13 +51,9 @@ func (c fakeConnection) Invoke(ctx context.Context, _ string, request, response 
 		c.cluster.reportedCount++
 	}
 	fault := c.cluster.faults[c.name]
-	changed := c.cluster.changed
 	c.cluster.mutex.Unlock()
-	select {
-	case <-time.After(time.Millisecond + fault.delay):
-	case <-changed:
-	case <-ctx.Done():
-		return ctx.Err()
+	if err := poll.SleepFor(ctx, time.Millisecond+fault.delay); err != nil {
+		return err
 	}
 	response.(*clusterpb.ReportLinksResponse).OwnDelayNanos = int64(fault.ownDelay)
 	return fault.err
@@ -68,10 +63,6 @@ func (c fakeConnection) Invoke(ctx context.Context, _ string, request, response 
 func (c *fakeCluster) getReportAfterFaults(faults map[string]linkFault) []string {
 	c.mutex.Lock()
 	c.faults = faults
-	if c.changed != nil {
-		close(c.changed)
-	}
-	c.changed = make(chan struct{})
 	c.mutex.Unlock()
 	time.Sleep(5 * time.Second)
 	c.mutex.Lock()
