@@ -102,3 +102,17 @@ with 128 shards. A new shard leader leases nothing for 400 ms, in which the work
 - Customers with only large objects set the start and the minimum, but never lower the rate. The nodes' pacing protects their links.
 - One customer can make over 1% of the transfers slow, for example by exceeding its rate limit. Repair then falls to its minimum, and follows the higher baseline about 10 s later. With almost exactly 1% it falls so slowly that it stays low for minutes. Only the minimum is guaranteed.
 - The estimate counts 80 calls for each upload, also when uploads share them.
+
+## Large segments without customers
+
+`storm --nodes 1008 --segments 300 --size 32MiB --links internet --uploads 0 --downloads 0`, alternately on 32 cores. These figures include the survival model, the
+nodes' pacing and the larger read calls. The first run of ad2f78fe had an overloaded host (507 MB/s), and is omitted.
+
+| | ad2f78fe | de518ff1 |
+|---|---|---|
+| Useful MB/s | 1,959, 1,811 | 1,871, 1,993, 1,905 |
+| Worker's CPU-seconds per GB | 3.2, 3.3 | 3.2, 3.1, 3.2 |
+| Share of the slowest sixth of the nodes | 0.87, 0.81 | **0.78, 0.77, 0.69** |
+
+The larger read calls did not lower the CPU time here. The slow nodes' share is below its target of 0.8 in all three runs, and the cause is not isolated. The candidates
+are the pacing of their links, and the single call that an unmeasured target gets while the memory of writes is short.

@@ -37,7 +37,7 @@ func (s *simulation) listDemotedMembers() (names []string) {
 func TestLeaderThatOnlyAWorkerCannotReachLeadsOnceTheGatewayLosesTheOthers(t *testing.T) {
 	runFitnessScenario(t, 7, 3, func(s *simulation) {
 		const group = ids.GroupID(1)
-		leader := s.putFollowersOnProbation(group)
+		leader := s.makeFollowersRecentlyUnfit(group)
 		s.cutWorker("worker-0", leader.name)
 		s.advance(adaptationTimeout)
 		if !leader.hasProblem(fitness.CauseCallerLink) {
@@ -56,7 +56,7 @@ func TestLeaderThatOnlyAWorkerCannotReachLeadsOnceTheGatewayLosesTheOthers(t *te
 func TestGroupReturnsToTheMemberThatMostGatewaysReach(t *testing.T) {
 	runFitnessScenario(t, 7, 3, func(s *simulation) {
 		const group = ids.GroupID(1)
-		leader := s.putFollowersOnProbation(group)
+		leader := s.makeFollowersRecentlyUnfit(group)
 		s.cutCaller("gateway-1", pb.CallerKind_CALLER_KIND_GATEWAY, leader.name)
 		s.advance(adaptationTimeout)
 		var followerNames []string

@@ -276,7 +276,7 @@ func TestUnfitLeaderHandsOverToMembersOnProbation(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			runFitnessScenario(t, 7, 3, func(s *simulation) {
 				const group = ids.GroupID(1)
-				leader := s.putFollowersOnProbation(group)
+				leader := s.makeFollowersRecentlyUnfit(group)
 				leader.degradation = fault
 				s.waitUntil("the unfit member leads nothing", 2*adaptationTimeout, func() bool {
 					leader.process.propose(group, func() {})
@@ -287,8 +287,8 @@ func TestUnfitLeaderHandsOverToMembersOnProbation(t *testing.T) {
 	}
 }
 
-// putFollowersOnProbation demotes them twice, which starts a probation of two minutes. It returns the leader.
-func (s *simulation) putFollowersOnProbation(group ids.GroupID) *member {
+// makeFollowersRecentlyUnfit demotes them twice, which ranks them last for two minutes. It returns the leader.
+func (s *simulation) makeFollowersRecentlyUnfit(group ids.GroupID) *member {
 	leader := s.listLeaders(group)[0].member
 	for _, recoveryTime := range []time.Duration{4 * adaptationTimeout, adaptationTimeout} {
 		for _, replica := range s.histories[group].current.state.Configuration.Replicas {
