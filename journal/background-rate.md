@@ -116,3 +116,14 @@ nodes' pacing and the larger read calls. The first run of ad2f78fe had an overlo
 
 The larger read calls did not lower the CPU time here. The slow nodes' share is below its target of 0.8 in all three runs, and the cause is not isolated. The candidates
 are the pacing of their links, and the single call that an unmeasured target gets while the memory of writes is short.
+
+## Small segments with customers
+
+`storm --nodes 400 --segments 100000 --size 29KiB --calm 5s --dir /dev/shm`, alternately on 32 cores. The host was busiest during the first pair of runs, and quietest during the last.
+
+| | ad2f78fe | 3d299574 |
+|---|---|---|
+| Segments a second | 9,795, 13,811, 15,550 | 13,459, 13,751, 12,793 |
+| Customers' p99 in the worst 10 s, ms | 127, 69, 69 | 68, 67, 66 |
+
+The medians differ by 3%, but the quietest pair by 18%. The delivery is still one goroutine, and the rate needs about 2 s to reach what the fleet can take.
