@@ -1,6 +1,7 @@
 package rebuild
 
 import (
+	"errors"
 	"slices"
 	"sync"
 	"time"
@@ -10,6 +11,7 @@ import (
 	"github.com/nimbara/nimbara/internal/model/placement"
 	"github.com/nimbara/nimbara/internal/model/ranking"
 	"github.com/nimbara/nimbara/internal/model/settings"
+	"github.com/nimbara/nimbara/internal/rpc/piecerpc"
 	"github.com/nimbara/nimbara/internal/rpc/transfer"
 )
 
@@ -82,7 +84,7 @@ func (group *jobGroup) handleCopiedRange(job *job, read *transfer.Read) {
 		job.failure = classifyFailedRead(read)
 		output.releaseBlocks()
 		job.outputs = slices.Delete(job.outputs, index, index+1)
-		if job.isRebuildable() && group.worker.mayRebuildFailedCopy(job, holder) {
+		if job.isRebuildable() && group.worker.mayRebuildFailedCopy(job, read) {
 			job.uncopiedSlots = append(job.uncopiedSlots, holder.Number)
 		}
 	}
@@ -97,7 +99,10 @@ func (group *jobGroup) handleCopiedRange(job *job, read *transfer.Read) {
 // mayRebuildFailedCopy reports whether a piece is rebuilt now, instead of copied later. A holder
 // that neither served it nor admitted its loss has been reported for a challenge. Replacing all its
 // pieces first would void that, and a rebuild reads 29 times as much.
-func (worker *Worker) mayRebuildFailedCopy(job *job, holder transfer.Holder) bool {
+func (worker *Worker) mayRebuildFailedCopy(job *job, read *transfer.Read) bool {
+	holder := read.Holders[0]
+	// The pool repeats a refusal for a while after the node's restart, when the node is still contained for its outage.
+	isRefused := len(read.Failures) > 0 && errors.Is(read.Failures[0].Err, piecerpc.ErrRefused)
 	view, _ := worker.Fleet.GetView()
 	facts := view.Nodes.GetFacts(holder.Node.Alias)
 	switch {
@@ -105,7 +110,7 @@ func (worker *Worker) mayRebuildFailedCopy(job *job, holder transfer.Holder) boo
 		return true
 	case facts.HasAny(fleet.Offline):
 		return false // The next plan applies the offline grace.
-	case facts.HasAny(settledFacts):
+	case facts.HasAny(settledFacts) && !isRefused:
 		return true
 	default:
 		maxWait := challengeWaitFactor * settings.NodeOfflineTimeout.Get(view.Settings)
