@@ -21,3 +21,11 @@ not, refuses all requests. It kept leading its shards until the fix of [procedur
 
 `FuzzParsePieceChallenge` failed once under the race detector: a fixture called `Context` in its server's goroutine, which races with
 `testing.F.Fuzz`. The server fixtures call it before that goroutine starts.
+
+## A lifecycle rule between the backup and the restore
+
+`TestMembershipChangesAndARestoreLoseNothing` once reconciled one unrecoverable segment, with 8 pieces. The backup's dump identified it as a noncurrent version under
+the workload's lifecycle rule, with a compliance retention that ended 0.7 s after the backup. The rule deleted it, and the nodes purged its pieces after the test's
+`gc.trash_retention` of 2 s, 20 s before the restore. The manual states that result for a backup that is older than the retention, and the alert `backup_overdue` was raised.
+The test assumes that nothing is deleted after the backup, which held until it gained a lifecycle rule. It now pauses the rules once the faults have ended, and the check is unchanged.
+The same applies to the override scenarios.

@@ -26,6 +26,7 @@ import (
 	"github.com/nimbara/nimbara/internal/lab/faults/wallclock"
 	"github.com/nimbara/nimbara/internal/lab/testbed"
 	"github.com/nimbara/nimbara/internal/model/ids"
+	"github.com/nimbara/nimbara/internal/model/settings"
 	"github.com/nimbara/nimbara/internal/operator/devcluster"
 	"github.com/nimbara/nimbara/proto/auditpb"
 )
@@ -364,7 +365,12 @@ func (r *run) runPhases(ctx context.Context) error {
 	}
 
 	r.Logf("All faults have ended")
-	err = r.checkHealed(ctx)
+	if r.schedule.Restore != nil || r.plan.afterHealing != nil {
+		// A restore or an override revives the versions that lifecycle rules delete in the lost history. The nodes
+		// purge their pieces within the shortened gc.trash_retention, so no rule may run in that history.
+		err = r.setSetting(ctx, settings.LifecyclePaused.GetName(), "true")
+	}
+	err = errors.Join(err, r.checkHealed(ctx))
 	stopObservers() // Their checks assume one history.
 	if err == nil {
 		err = r.runPhase(ctx, r.plan.afterHealing)
