@@ -10,10 +10,10 @@ A store of 17 million mean pieces has 77,000 logs, and its start read each one's
 |---|---|
 | A snapshot of the hash tables | It would save most of the CPU time. But it is rewritten whole (850 MB), and must agree with the trash files, later compactions and superseded records. A mistake there loses pieces |
 | One file for each 256 logs | Compaction thins out the old ranges, so the number of files grows with the store's age |
-| **Copies of the index files, appended** | A copy is used only if the index file exists with that size, and the copy passes that file's checksum, which covers its name. Recovery after that point is unchanged |
+| **Copies of the index files, appended** | A copy is used only if the index file has that size and modification time, and the copy passes that file's checksum, which covers its name. Recovery after that point is unchanged |
 
 So appends need no sync, and a torn, stale, damaged or missing checkpoint only sends the start back to the index files. Earlier releases ignore it. It is rewritten once a quarter is obsolete
-or 256 logs lack a copy, and a store of up to 256 logs has none. An index file is rewritten only with a subset of its rows, unless its log was scanned again, so an equal size means equal rows or rows that were true earlier.
+or 256 logs lack a copy, and a store of up to 256 logs has none. The size alone [did not identify the file](bugs/checkpoint-1-copy-of-a-running-store-hides-pieces.md).
 
 The start no longer finds a damaged index file that has a copy. The scrub or compaction does, and now has it rewritten instead of searching the whole index each time.
 

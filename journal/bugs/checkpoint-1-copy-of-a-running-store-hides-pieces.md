@@ -6,7 +6,8 @@ Found by reading, and reproduced on a simulated disk.
 that log with other pieces. If the new index file had as many rows, and the node crashed before its next update of the checkpoint, the next start took the
 original's rows for that log. The node then lacked the pieces that it had confirmed since the copy.
 
-**Fix.** A start does not continue the last log if the checkpoint has bytes beyond the copies of the indexed logs. The next put starts a log with a new salt.
-`TestCheckpointThatIsAheadOfTheLogsHidesNoPiece` fails without the fix.
+**A first fix** did not continue the last log while the checkpoint was ahead of it. Release ad2f78fe ignores the checkpoint, so the loss remained if it was the first to run on such a copy.
 
-**Left.** Release ad2f78fe ignores the checkpoint, so it continues the log if it is the first to run on such a copy.
+**Fix.** The cause was that a name and a size do not identify a file. Each copy now also has the modification time of its index file, which the start already got with the size.
+An index file that any release has written since has another time. A copy of the store that drops the times has one slow start. The first fix is deleted.
+`TestCheckpointThatIsAheadOfTheLogsHidesNoPiece` covers both orders, and failed for the second.

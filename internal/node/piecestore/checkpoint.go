@@ -11,15 +11,16 @@ import (
 )
 
 // The checkpoint is a cache of the small index files, with which Open reads them sequentially instead of with a seek
-// each. It has the magic, then a copy of each file in ascending log order: log number, salt, size and content.
+// each. It has the magic, then a copy of each file in ascending log order: log number, salt, size, modification
+// time and content.
 //
-// A copy is used only while its index file exists with that size, and if it passes that file's checksum, which covers
-// its name. Every other index file is read itself, and a log that may have a copy is never appended to. So no state of
-// the checkpoint is wrong, and appends are not synced.
+// A copy is used only while its index file has that size and time, and if it passes that file's checksum, which covers
+// its name. Every other index file is read itself. So no state of the checkpoint is wrong, even one from another copy
+// of the store, and appends are not synced.
 const (
 	checkpointFileName = "store.checkpoint"
-	checkpointMagic    = "NBC\x01"
-	copyHeaderSize     = 4 + 4 + 4
+	checkpointMagic    = "NBC\x02"
+	copyHeaderSize     = 4 + 4 + 4 + 8
 	// checkpointBufferSize takes a hard disk about as long as three seeks.
 	checkpointBufferSize = 4 << 20
 	// defaultMaxUncopiedCount index files, which take a hard disk 2.5 s, may lack a copy.
@@ -77,9 +78,9 @@ func (reader *checkpointReader) discardBytes(size int) {
 	reader.validSize += int64(size)
 }
 
-// findCopy returns the content of the index file of log, which has fileSize bytes, or nil. The content is unverified,
+// findCopy returns the content of the index file of log, which has status, or nil. The content is unverified,
 // and valid until the next call. Calls must be in ascending log order.
-func (reader *checkpointReader) findCopy(log *logFile, fileSize int64) []byte {
+func (reader *checkpointReader) findCopy(log *logFile, status fileStatus) []byte {
 	for reader.input != nil {
 		header, err := reader.input.Peek(copyHeaderSize)
 		if err != nil {
@@ -87,20 +88,23 @@ func (reader *checkpointReader) findCopy(log *logFile, fileSize int64) []byte {
 		}
 		number := logNumber(binary.LittleEndian.Uint32(header))
 		salt := binary.LittleEndian.Uint32(header[4:])
-		size := int64(binary.LittleEndian.Uint32(header[8:]))
-		if number <= reader.lastLog || size > maxPrefetchSize {
+		copied := fileStatus{
+			size:       int64(binary.LittleEndian.Uint32(header[8:])),
+			modifiedAt: int64(binary.LittleEndian.Uint64(header[12:])),
+		}
+		if number <= reader.lastLog || copied.size > maxPrefetchSize {
 			break
 		}
 		if number > log.number {
 			return nil
 		}
-		encoded, err := reader.input.Peek(copyHeaderSize + int(size))
+		encoded, err := reader.input.Peek(copyHeaderSize + int(copied.size))
 		if err != nil {
 			break
 		}
 		reader.discardBytes(len(encoded))
 		reader.lastLog = number
-		if number == log.number && salt == log.salt && size == fileSize {
+		if number == log.number && salt == log.salt && copied == status {
 			return encoded[copyHeaderSize:]
 		}
 	}
@@ -224,10 +228,11 @@ func (writer *checkpointWriter) writeCopies(
 		if ctx.Err() != nil {
 			break
 		}
-		if content := writer.store.fetchIndexCopy(log, previous); content != nil {
+		if content, status := writer.store.fetchIndexCopy(log, previous); content != nil {
 			writer.buffer = binary.LittleEndian.AppendUint32(writer.buffer, uint32(log.number))
 			writer.buffer = binary.LittleEndian.AppendUint32(writer.buffer, log.salt)
-			writer.buffer = binary.LittleEndian.AppendUint32(writer.buffer, uint32(len(content)))
+			writer.buffer = binary.LittleEndian.AppendUint32(writer.buffer, uint32(status.size))
+			writer.buffer = binary.LittleEndian.AppendUint64(writer.buffer, uint64(status.modifiedAt))
 			writer.buffer = append(writer.buffer, content...)
 			writer.logs = append(writer.logs, log)
 		}
@@ -264,20 +269,21 @@ func (writer *checkpointWriter) publishCopies() {
 	store.resizeFile(&store.checkpoint.fileSize, writer.size)
 }
 
-// fetchIndexCopy returns the verified content of the index file of log, with its checksum, or nil.
-func (store *Store) fetchIndexCopy(log *logFile, previous *checkpointReader) []byte {
-	store.mutex.RLock()
-	fileSize := log.indexFileSize
-	isInCheckpoint := log.isInCheckpoint
-	store.mutex.RUnlock()
-	if copied := previous.findCopy(log, fileSize); isInCheckpoint && copied != nil {
+// fetchIndexCopy returns the verified content of the index file of log, with its checksum, or nil. The caller holds
+// compactionMutex, so the file is not replaced meanwhile.
+func (store *Store) fetchIndexCopy(log *logFile, previous *checkpointReader) ([]byte, fileStatus) {
+	status, err := store.directory.GetFileStatus(log.getFileName(indexSuffix))
+	if err != nil || status.size > maxPrefetchSize {
+		return nil, status
+	}
+	if copied := previous.findCopy(log, status); copied != nil {
 		if _, err := parseIndexFile(log, copied); err == nil {
-			return copied
+			return copied, status
 		}
 	}
-	content, err := store.readIndexFile(log, fileSize)
+	content, err := store.readIndexFile(log, status.size)
 	if err != nil {
-		return nil
+		return nil, status
 	}
-	return content[:fileSize]
+	return content[:status.size], status
 }

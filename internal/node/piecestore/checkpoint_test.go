@@ -124,23 +124,30 @@ func TestStaleCheckpointIsIgnored(t *testing.T) {
 
 // A copy of a running store reads the checkpoint last, when the original may have filled and indexed another log.
 func TestCheckpointThatIsAheadOfTheLogsHidesNoPiece(t *testing.T) {
-	original, pieces := newDirectoryWithCheckpoint(t)
-	store, _ := openWithCheckpoint(t, original)
-	lastPiece := newPiece(100, 100)
-	putEachPiece(t, store, lastPiece)
-	copied := original.cloneAfterPowerLoss(nil)
-	putEachPiece(t, store, newPiece(101, 100), newPiece(102, 100))
-	testcheck.RequireNoError(t, store.maintainLogs(t.Context(), nil, "index", store.listUnindexedLogs(), store.writeIndexFile))
-	testcheck.RequireNoError(t, store.updateCheckpoint(t.Context(), nil))
-	copied.files[checkpointFileName].content = bytes.Clone(original.files[checkpointFileName].content)
+	for _, isIgnoredAtFirstStart := range []bool{false, true} { // Release ad2f78fe ignores the checkpoint.
+		original, pieces := newDirectoryWithCheckpoint(t)
+		store, _ := openWithCheckpoint(t, original)
+		lastPiece := newPiece(100, 100)
+		putEachPiece(t, store, lastPiece)
+		copied := original.cloneAfterPowerLoss(nil)
+		putEachPiece(t, store, newPiece(101, 100), newPiece(102, 100))
+		testcheck.RequireNoError(t, store.maintainLogs(t.Context(), nil, "index", store.listUnindexedLogs(), store.writeIndexFile))
+		testcheck.RequireNoError(t, store.updateCheckpoint(t.Context(), nil))
+		checkpoint := copied.files[checkpointFileName]
+		checkpoint.content = bytes.Clone(original.files[checkpointFileName].content)
+		if isIgnoredAtFirstStart {
+			delete(copied.files, checkpointFileName)
+		}
 
-	store, _ = openWithCheckpoint(t, copied)
-	laterPieces := []Piece{lastPiece, newPiece(201, 100), newPiece(202, 100)}
-	putEachPiece(t, store, laterPieces[1:]...)
-	testcheck.RequireNoError(t, store.maintainLogs(t.Context(), nil, "index", store.listUnindexedLogs(), store.writeIndexFile))
-	store, _ = openWithCheckpoint(t, copied)
-	requireStored(t, store, slices.Concat(pieces, laterPieces)...)
-	requireRepairedCheckpoint(t, store, copied)
+		store, _ = openWithCheckpoint(t, copied)
+		laterPieces := []Piece{lastPiece, newPiece(201, 100), newPiece(202, 100)}
+		putEachPiece(t, store, laterPieces[1:]...)
+		testcheck.RequireNoError(t, store.maintainLogs(t.Context(), nil, "index", store.listUnindexedLogs(), store.writeIndexFile))
+		copied.files[checkpointFileName] = checkpoint
+		store, _ = openWithCheckpoint(t, copied)
+		requireStored(t, store, slices.Concat(pieces, laterPieces)...)
+		requireRepairedCheckpoint(t, store, copied)
+	}
 }
 
 func TestDamagedIndexFileBehindTheCheckpointIsReplaced(t *testing.T) {

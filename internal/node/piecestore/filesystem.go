@@ -18,13 +18,21 @@ type directory interface {
 	// created or emptied. Otherwise a file that is not writable is opened for reading.
 	OpenFile(name string, create bool) (File, error)
 	Remove(name string) error
-	// ListFiles returns the size of each file by name, or unknownFileSize after a read fault.
-	ListFiles() (map[string]int64, error)
+	// ListFiles returns each file by name. The size is unknownFileSize after a read fault.
+	ListFiles() (map[string]fileStatus, error)
+	GetFileStatus(name string) (fileStatus, error)
 	Rename(oldName, newName string) error
 	// Sync makes earlier creations, renames and removals durable.
 	Sync() error
 	GetAvailableBytes() (int64, error)
 	Close() error
+}
+
+// fileStatus tells the versions of a file apart without a read of its content.
+type fileStatus struct {
+	size int64
+	// modifiedAt is in nanoseconds since 1970. It is only compared for equality.
+	modifiedAt int64
 }
 
 // File is an open log or derived file of a Store.
@@ -128,25 +136,31 @@ func (d *osDirectory) runSystemCall(operation, name string, call func(directoryD
 	}
 }
 
-func (d *osDirectory) ListFiles() (map[string]int64, error) {
+func (d *osDirectory) ListFiles() (map[string]fileStatus, error) {
 	entries, err := os.ReadDir(d.path)
 	if err != nil {
 		return nil, err
 	}
-	sizes := make(map[string]int64, len(entries))
+	files := make(map[string]fileStatus, len(entries))
 	for _, entry := range entries {
-		// Stat follows a symbolic link, as OpenFile does.
-		info, err := os.Stat(filepath.Join(d.path, entry.Name()))
-		switch {
-		case err == nil:
-			sizes[entry.Name()] = info.Size()
-		case isReadFault(err):
-			sizes[entry.Name()] = unknownFileSize
-		default:
+		status, err := d.GetFileStatus(entry.Name())
+		if isReadFault(err) {
+			status.size = unknownFileSize
+		} else if err != nil {
 			return nil, err
 		}
+		files[entry.Name()] = status
 	}
-	return sizes, nil
+	return files, nil
+}
+
+// GetFileStatus follows a symbolic link, as OpenFile does.
+func (d *osDirectory) GetFileStatus(name string) (fileStatus, error) {
+	var status unix.Stat_t
+	err := d.runSystemCall("stat", name, func(directoryDescriptor int) error {
+		return unix.Fstatat(directoryDescriptor, name, &status, 0)
+	})
+	return fileStatus{size: status.Size, modifiedAt: status.Mtim.Nano()}, err
 }
 
 func (d *osDirectory) Rename(oldName, newName string) error {

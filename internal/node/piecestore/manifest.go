@@ -77,8 +77,8 @@ func parseManifest(content []byte) (Manifest, error) {
 }
 
 // checkIdentity loads the manifest, if the directory has one.
-func (store *Store) checkIdentity(fileSizes map[string]int64, logCount int, required RequiredContent) error {
-	_, hasManifest := fileSizes[ManifestFileName]
+func (store *Store) checkIdentity(files map[string]fileStatus, logCount int, required RequiredContent) error {
+	_, hasManifest := files[ManifestFileName]
 	switch {
 	case hasManifest:
 		return store.loadManifest()

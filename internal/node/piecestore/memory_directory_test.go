@@ -9,12 +9,16 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"syscall"
 )
 
 const sectorSize = 512
 
 var errPowerLoss = errors.New("simulated power loss")
+
+// fileClock gives each created file its own modification time.
+var fileClock atomic.Int64
 
 // memoryDirectory is a directory that distinguishes synced from unsynced state.
 type memoryDirectory struct {
@@ -36,6 +40,7 @@ type memoryFile struct {
 	directory      *memoryDirectory
 	content        []byte
 	syncedContent  []byte
+	modifiedAt     int64
 	unreadableByte int64
 	openError      error
 	holes          []byteRange
@@ -78,6 +83,7 @@ func (d *memoryDirectory) cloneAfterPowerLoss(random *rand.Rand) *memoryDirector
 			}
 		}
 		clone.files[name] = &memoryFile{directory: clone, content: content, syncedContent: bytes.Clone(content)}
+		clone.files[name].modifiedAt = source.modifiedAt
 	}
 	clone.syncedFiles = maps.Clone(clone.files)
 	return clone
@@ -108,7 +114,7 @@ func (d *memoryDirectory) getUsedBytes() (size int64) {
 func (d *memoryDirectory) OpenFile(name string, create bool) (opened File, err error) {
 	err = d.runOperation("open", func() error {
 		if create {
-			d.files[name] = &memoryFile{directory: d}
+			d.files[name] = &memoryFile{directory: d, modifiedAt: fileClock.Add(1)}
 		}
 		if d.files[name] == nil {
 			return fs.ErrNotExist
@@ -133,14 +139,29 @@ func (d *memoryDirectory) Remove(name string) error {
 	})
 }
 
-func (d *memoryDirectory) ListFiles() (map[string]int64, error) {
-	sizes := map[string]int64{}
-	return sizes, d.runOperation("list", func() error {
+func (d *memoryDirectory) ListFiles() (map[string]fileStatus, error) {
+	files := map[string]fileStatus{}
+	return files, d.runOperation("list", func() error {
 		for name, stored := range d.files {
-			sizes[name] = int64(len(stored.content))
+			files[name] = stored.getStatus()
 		}
 		return nil
 	})
+}
+
+func (d *memoryDirectory) GetFileStatus(name string) (status fileStatus, err error) {
+	err = d.runOperation("stat", func() error {
+		if d.files[name] == nil {
+			return fs.ErrNotExist
+		}
+		status = d.files[name].getStatus()
+		return nil
+	})
+	return status, err
+}
+
+func (f *memoryFile) getStatus() fileStatus {
+	return fileStatus{size: int64(len(f.content)), modifiedAt: f.modifiedAt}
 }
 
 func (d *memoryDirectory) Rename(oldName, newName string) error {

@@ -20,41 +20,41 @@ const (
 
 // recoverState builds the index. No other goroutine uses the store yet.
 func (store *Store) recoverState(options Options) error {
-	fileSizes, err := store.directory.ListFiles()
+	files, err := store.directory.ListFiles()
 	if err != nil {
 		return err
 	}
-	logs, err := findLogs(fileSizes)
+	logs, err := findLogs(files)
 	if err != nil {
 		return err
 	}
-	if err := store.checkIdentity(fileSizes, len(logs), options.RequiredContent); err != nil {
+	if err := store.checkIdentity(files, len(logs), options.RequiredContent); err != nil {
 		return err
 	}
 	if options.HasStaleInventory && store.manifest != nil && store.manifest.Logs != nil {
 		store.manifest.Logs = nil
 		store.hasStaleInventory = true
 	}
-	if err := store.recoverLogs(logs, fileSizes, options); err != nil {
+	if err := store.recoverLogs(logs, files, options); err != nil {
 		return err
 	}
-	for _, name := range slices.Sorted(maps.Keys(fileSizes)) {
-		store.recoverOtherFile(name, fileSizes[name])
+	for _, name := range slices.Sorted(maps.Keys(files)) {
+		store.recoverOtherFile(name, files[name].size)
 	}
 	if err := store.checkCompleteness(); err != nil && !options.AcceptsLoss {
 		return err
 	}
 	// A process crash may have preceded the sync of a directory entry.
 	store.recordRecoverySync(store.directory.Sync())
-	store.resumeActiveLog(fileSizes)
+	store.resumeActiveLog(files)
 	return nil
 }
 
 // findLogs returns the logs in order, including those of which only the index file exists.
-func findLogs(fileSizes map[string]int64) ([]*logFile, error) {
-	hasContent := func(log *logFile) bool { return fileSizes[log.getFileName(logSuffix)] != 0 }
+func findLogs(files map[string]fileStatus) ([]*logFile, error) {
+	hasContent := func(log *logFile) bool { return files[log.getFileName(logSuffix)].size != 0 }
 	logs := map[logNumber]*logFile{}
-	for _, name := range slices.Sorted(maps.Keys(fileSizes)) {
+	for _, name := range slices.Sorted(maps.Keys(files)) {
 		log := cmp.Or(parseLogName(name, logSuffix), parseLogName(name, indexSuffix))
 		if log == nil {
 			continue
@@ -74,22 +74,22 @@ func findLogs(fileSizes map[string]int64) ([]*logFile, error) {
 // indexReader returns the result of readIndexFile, and reads the file only once.
 type indexReader func() ([]byte, error)
 
-func (store *Store) recoverLogs(logs []*logFile, fileSizes map[string]int64, options Options) error {
+func (store *Store) recoverLogs(logs []*logFile, files map[string]fileStatus, options Options) error {
 	reportProgress := limitProgressReports(func(completedCount int) {
 		if options.ReportProgress != nil {
 			options.ReportProgress(completedCount, len(logs))
 		}
 	})
-	store.resizeFile(&store.checkpoint.fileSize, max(fileSizes[checkpointFileName], 0))
+	store.resizeFile(&store.checkpoint.fileSize, max(files[checkpointFileName].size, 0))
 	checkpoint := store.openCheckpoint(store.checkpoint.fileSize)
 	defer checkpoint.close()
 	for batch := range slices.Chunk(logs, cmp.Or(options.prefetchCount, defaultPrefetchCount)) {
-		indexReaders := store.prefetchIndexFiles(batch, fileSizes, checkpoint)
+		indexReaders := store.prefetchIndexFiles(batch, files, checkpoint)
 		for _, log := range batch {
 			reportProgress(len(store.logs))
 			name := log.getFileName(logSuffix)
-			store.resizeFile(&log.idFileSize, max(fileSizes[log.getFileName(idFileSuffix)], 0))
-			if err := store.recoverLog(log, fileSizes[name], indexReaders[log]); err != nil {
+			store.resizeFile(&log.idFileSize, max(files[log.getFileName(idFileSuffix)].size, 0))
+			if err := store.recoverLog(log, files[name].size, indexReaders[log]); err != nil {
 				return fmt.Errorf("recover log %s: %w", name, err)
 			}
 		}
@@ -102,25 +102,25 @@ func (store *Store) recoverLogs(logs []*logFile, fileSizes map[string]int64, opt
 
 // prefetchIndexFiles returns a reader for each of logs that has an index file.
 func (store *Store) prefetchIndexFiles(
-	logs []*logFile, fileSizes map[string]int64, checkpoint *checkpointReader,
+	logs []*logFile, files map[string]fileStatus, checkpoint *checkpointReader,
 ) map[*logFile]indexReader {
 	indexReaders := map[*logFile]indexReader{}
 	var prefetches sync.WaitGroup
 	for _, log := range logs {
-		size, found := fileSizes[log.getFileName(indexSuffix)]
+		status, found := files[log.getFileName(indexSuffix)]
 		if !found {
 			continue
 		}
-		if copied := checkpoint.findCopy(log, size); copied != nil {
+		if copied := checkpoint.findCopy(log, status); copied != nil {
 			if content, err := parseIndexFile(log, bytes.Clone(copied)); err == nil {
 				log.isInCheckpoint = true
 				indexReaders[log] = func() ([]byte, error) { return content, nil }
 				continue
 			}
 		}
-		readIndex := sync.OnceValues(func() ([]byte, error) { return store.readIndexFile(log, size) })
+		readIndex := sync.OnceValues(func() ([]byte, error) { return store.readIndexFile(log, status.size) })
 		indexReaders[log] = readIndex
-		if size <= maxPrefetchSize {
+		if status.size <= maxPrefetchSize {
 			prefetches.Go(func() { _, _ = readIndex() }) // The next call returns the error.
 		}
 	}
@@ -211,17 +211,13 @@ func isTemporaryFile(name string) bool {
 // resumeActiveLog continues the last log if it ends with a record or with preallocated
 // zeros. Any other log is left as it is, and the next put starts a new one: recovery
 // never overwrites or truncates bytes that it could not interpret.
-func (store *Store) resumeActiveLog(fileSizes map[string]int64) {
+func (store *Store) resumeActiveLog(files map[string]fileStatus) {
 	log := store.activeLog
 	if log == nil || log.isRetained || len(log.unparsedRanges) > 0 {
 		return
 	}
 	// An index file that is unreadable now may be trusted at the next start.
-	if _, hasIndexFile := fileSizes[log.getFileName(indexSuffix)]; hasIndexFile {
-		return
-	}
-	// The unread end of the checkpoint may have a copy for this log, with the records of another copy of the store.
-	if store.checkpoint.validSize < store.checkpoint.fileSize {
+	if _, hasIndexFile := files[log.getFileName(indexSuffix)]; hasIndexFile {
 		return
 	}
 	if err := store.attachWriter(log); err != nil {
