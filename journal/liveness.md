@@ -66,6 +66,21 @@ those nodes half of the timeout. The first design continued their idle times and
 Replicating the suspects was not built: it would add log entries and a stored format for a value that is stale after 15 s. A node that has been idle for less
 than half of the timeout still starts again from zero.
 
+## Frozen coordinators
+
+A node tried one coordinator after another, for 7.5 s each. When one zone of three freezes, a twelfth of the nodes meet two of its coordinators in a row,
+which outlasts the 15 s of an inherited suspect, and 1.2% meet three, which takes 28.5 of the 30 s.
+
+| Option | Judgement (by analysis) |
+|---|---|
+| A shorter timeout | A congested home link queues for up to 4 s, so its node would never complete a heartbeat |
+| Try another zone second | Needs the zones in every reply, and does nothing for a cluster without zones |
+| Call all coordinators at once after a failure | Nine handshakes per node in the second after a coordinator stalls |
+| **Hedge: start the second attempt after 3.75 s and each further one after 0.94 s, and cancel none before its timeout** | Chosen. Six frozen coordinators in a row take 8.4 s instead of 45 |
+
+A heartbeat that takes longer than 3.75 s on a slow link costs up to four extra handshakes. The first reply wins, so that node keeps its connection.
+Joins and other calls are not hedged, because no timeout of the cluster depends on them.
+
 ## Other rules
 
 - A gap of a third of the timeout between evaluations is a stall of the leader, and restarts every timeout.

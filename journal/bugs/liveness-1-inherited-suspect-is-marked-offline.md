@@ -10,4 +10,6 @@ interval of 6 s, but not the further 7.5 s for which a node waits for the frozen
 A probe of each suspect would avoid that cost, but a probe has 64 nodes and a region 3,000.
 `TestSuspectThatReturnedJustBeforeTheLeaderFrozeStaysOnline` fails without the fix. With it, no node was offline in three runs.
 
-**Left.** Such a node can still be offline for some seconds if the next coordinator that it tries is frozen too.
+**Second fix.** Such a node still went offline if the next coordinator that it tried was frozen too, and any node did after four in a row. Heartbeats are now
+[hedged](../liveness.md#frozen-coordinators). `TestHeartbeatPassesSixFrozenCoordinatorsWithinHalfOfTheOfflineTimeout` fails without that. Nodes of ad2f78fe or earlier
+still try one coordinator at a time.

@@ -1,7 +1,6 @@
 package storagenode
 
 import (
-	"context"
 	"crypto/ed25519"
 	"crypto/sha256"
 	"crypto/tls"
@@ -10,11 +9,8 @@ import (
 	"path/filepath"
 	"slices"
 	"sync/atomic"
-	"time"
 
 	"google.golang.org/grpc"
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
 
 	"github.com/nimbara/nimbara/internal/auth/jointoken"
 	"github.com/nimbara/nimbara/internal/auth/pki"
@@ -25,13 +21,8 @@ import (
 	"github.com/nimbara/nimbara/proto/nodepb"
 )
 
-const (
-	// connectionBufferSize replaces two 32 KiB buffers; most messages are heartbeats.
-	connectionBufferSize = 4 << 10
-	// meanConnectionLifetime spreads the nodes over a restarted or a new coordinator. It
-	// costs a fleet of 20,000 nodes 11 handshakes a second.
-	meanConnectionLifetime = 30 * time.Minute
-)
+// connectionBufferSize replaces two 32 KiB buffers; most messages are heartbeats.
+const connectionBufferSize = 4 << 10
 
 // member is the content of a data directory that every command needs.
 type member struct {
@@ -128,104 +119,3 @@ func (m *member) dialCoordinator(address string) (*callstream.SerialClient, erro
 	const serialMethod = nodepb.NodeService_Heartbeat_FullMethodName
 	return callstream.NewSerialClient(address, serialMethod, m.clientTLS, m.newDialOptions())
 }
-
-// coordinatorClient keeps a connection to the coordinator that last answered, until
-// expiresAt. It is not safe for concurrent use.
-type coordinatorClient struct {
-	member     *member
-	address    string
-	connection *callstream.SerialClient
-	expiresAt  time.Time
-}
-
-// callAny runs call on one coordinator after another, each with timeout, until one
-// succeeds or refuses it. Otherwise it returns the last error.
-func (client *coordinatorClient) callAny(
-	ctx context.Context,
-	current *session,
-	timeout time.Duration,
-	call func(context.Context, nodepb.NodeServiceClient) error,
-) (err error) {
-	attemptCall := func() (isFinal bool) {
-		callContext, cancel := context.WithTimeout(ctx, timeout)
-		defer cancel()
-		if err = call(callContext, nodepb.NewNodeServiceClient(client.connection)); err != nil {
-			err = &coordinatorError{address: client.address, cause: err}
-		}
-		isFinal = err == nil || isRefusal(err) || ctx.Err() != nil
-		if !isFinal {
-			client.closeConnection()
-		}
-		return isFinal
-	}
-	var failedAddress, expiredAddress string
-	if client.connection != nil && time.Now().After(client.expiresAt) {
-		expiredAddress = client.address
-		client.closeConnection()
-	}
-	if client.connection != nil {
-		if attemptCall() {
-			return err
-		}
-		failedAddress = client.address
-	}
-	addresses := client.member.listCoordinators(current)
-	// The expired coordinator is second at the latest, because it may be the only one that
-	// this node can reach, and a timeout for each of the others would make the node offline.
-	if index := slices.Index(addresses, expiredAddress); index > 1 {
-		addresses[1], addresses[index] = addresses[index], addresses[1]
-	}
-	for _, address := range addresses {
-		if address == failedAddress {
-			continue
-		}
-		client.address = address
-		client.expiresAt = time.Now().Add(meanConnectionLifetime/2 + rand.N(meanConnectionLifetime))
-		if client.connection, err = client.member.dialCoordinator(address); err == nil && attemptCall() {
-			return err
-		}
-	}
-	return err
-}
-
-func (client *coordinatorClient) closeConnection() {
-	if client.connection != nil {
-		_ = client.connection.Close() // It fails only for a closed connection.
-		client.connection = nil
-	}
-}
-
-// callOnce is callAny on a temporary connection.
-func (m *member) callOnce(
-	ctx context.Context,
-	current *session,
-	timeout time.Duration,
-	call func(context.Context, nodepb.NodeServiceClient) error,
-) error {
-	client := coordinatorClient{member: m}
-	defer client.closeConnection()
-	return client.callAny(ctx, current, timeout, call)
-}
-
-// isRefusal reports whether err is a coordinator's decision about this node.
-func isRefusal(err error) bool {
-	switch status.Code(err) {
-	case codes.NotFound, codes.AlreadyExists, codes.FailedPrecondition, codes.PermissionDenied,
-		codes.InvalidArgument, codes.OutOfRange:
-		return true
-	default:
-		return false
-	}
-}
-
-// coordinatorError presents a gRPC error to the node's owner.
-type coordinatorError struct {
-	address string
-	cause   error
-}
-
-func (e *coordinatorError) Error() string {
-	return fmt.Sprintf("coordinator %s: %s", e.address, status.Convert(e.cause).Message())
-}
-
-func (e *coordinatorError) Unwrap() error { return e.cause }

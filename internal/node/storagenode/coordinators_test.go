@@ -3,11 +3,14 @@ package storagenode
 import (
 	"context"
 	"crypto/tls"
+	"fmt"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/nimbara/nimbara/internal/base/poll"
 	"github.com/nimbara/nimbara/internal/base/testcheck"
+	"github.com/nimbara/nimbara/internal/rpc/callstream"
 	"github.com/nimbara/nimbara/proto/nodepb"
 )
 
@@ -65,22 +68,65 @@ func TestExpiredConnectionCostsAtMostOneTimeout(t *testing.T) {
 			// The call sends nothing, so no connection is dialed.
 			testcheck.RequireNoError(
 				t,
-				client.callAny(
-					t.Context(),
-					current,
-					timeout,
-					func(ctx context.Context, _ nodepb.NodeServiceClient) error {
-						if client.address != reachableAddress {
-							<-ctx.Done()
-						}
-						return ctx.Err()
-					},
-				),
+				client.runAttempts(t.Context(), current, attemptPolicy{timeout: timeout}, newCallAnsweredBy(reachableAddress)),
 			)
 			if elapsed := time.Since(startedAt); round > 0 && elapsed > timeout {
 				t.Fatalf("call %d took %s, expected at most %s", round, elapsed, timeout)
 			}
 			time.Sleep(2 * meanConnectionLifetime)
+		}
+	})
+}
+
+// newCallAnsweredBy returns a call that sends nothing, and times out at every coordinator except address.
+func newCallAnsweredBy(address string) connectionCall {
+	return func(ctx context.Context, connection *callstream.SerialClient) error {
+		if connection.Target() != "passthrough:///"+address {
+			<-ctx.Done()
+		}
+		return ctx.Err()
+	}
+}
+
+func TestHeartbeatPassesSixFrozenCoordinatorsWithinHalfOfTheOfflineTimeout(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const offlineTimeout = 30 * time.Second
+		const heartbeatInterval = offlineTimeout / 5
+		client := coordinatorClient{member: &member{clientTLS: &tls.Config{MinVersion: tls.VersionTLS13}}}
+		defer client.closeConnection()
+		current := &session{}
+		for port := range 7 {
+			current.CoordinatorAddresses = append(current.CoordinatorAddresses, fmt.Sprint("127.0.0.1:", 1+port))
+		}
+		for round := range 70 {
+			liveAddress := current.CoordinatorAddresses[round%len(current.CoordinatorAddresses)]
+			startedAt := time.Now()
+			err := client.runAttempts(t.Context(), current, newHeartbeatPolicy(offlineTimeout), newCallAnsweredBy(liveAddress))
+			testcheck.RequireNoError(t, err)
+			if idleTime := heartbeatInterval + time.Since(startedAt); idleTime >= offlineTimeout/2 {
+				t.Fatalf("heartbeat %d followed the previous one after %s, expected under %s", round, idleTime, offlineTimeout/2)
+			}
+			if client.address != liveAddress {
+				t.Fatalf("the client keeps a connection to %s, expected %s", client.address, liveAddress)
+			}
+		}
+	})
+}
+
+func TestHedgedCallAcceptsASlowCoordinatorAndKeepsItsConnection(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		policy := newHeartbeatPolicy(30 * time.Second)
+		client := coordinatorClient{member: &member{clientTLS: &tls.Config{MinVersion: tls.VersionTLS13}}}
+		defer client.closeConnection()
+		current := &session{CoordinatorAddresses: []string{"127.0.0.1:1", "127.0.0.1:2", "127.0.0.1:3"}}
+		callSlowly := func(ctx context.Context, _ *callstream.SerialClient) error {
+			return poll.SleepFor(ctx, policy.timeout-time.Millisecond)
+		}
+		testcheck.RequireNoError(t, client.runAttempts(t.Context(), current, policy, callSlowly))
+		firstConnection := client.connection
+		testcheck.RequireNoError(t, client.runAttempts(t.Context(), current, policy, callSlowly))
+		if client.connection != firstConnection {
+			t.Error("the client has replaced the connection that answered first, expected it to be kept")
 		}
 	})
 }

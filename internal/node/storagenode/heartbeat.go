@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"sync"
 	"time"
 
 	"google.golang.org/grpc/codes"
@@ -12,6 +13,7 @@ import (
 
 	"github.com/nimbara/nimbara/internal/base/poll"
 	"github.com/nimbara/nimbara/internal/model/fleet"
+	"github.com/nimbara/nimbara/internal/rpc/callstream"
 	"github.com/nimbara/nimbara/proto/nodepb"
 )
 
@@ -122,41 +124,49 @@ func (loop *heartbeatLoop) sendHeartbeat(ctx context.Context) error {
 		PayoutAddress: n.config.PayoutAddress, Contact: n.config.Contact,
 		Incarnation: uint64(n.incarnations.GetHighest()), KnownFleetSize: current.FleetSize,
 	}
-	// One interval and two unresponsive coordinators stay within the offline timeout.
-	return loop.client.callAny(
-		ctx,
-		current,
-		min(current.OfflineTimeout/4, maxHeartbeatTimeout),
-		func(ctx context.Context, service nodepb.NodeServiceClient) error {
-			reply, err := service.Heartbeat(ctx, request)
+	var firstReply sync.Once
+	return loop.client.runAttempts(ctx, current, newHeartbeatPolicy(current.OfflineTimeout),
+		func(ctx context.Context, connection *callstream.SerialClient) error {
+			reply, err := nodepb.NewNodeServiceClient(connection).Heartbeat(ctx, request)
 			if err != nil {
 				return err
 			}
-			next, err := current.applyReply(reply)
-			if err != nil {
-				return err
+			updated, err := current.applyReply(reply)
+			if err == nil {
+				firstReply.Do(func() { loop.recordReply(current, updated, reply) })
 			}
-			next.Incarnation = n.incarnations.GetHighest()
-			next.WallUnixNanos = n.clock.recordTime(reply.GetWallUnixNanos())
-			if n.isTokenReplaced(current, next.CoordinatorAddresses) {
-				next.ReplacedTokenDigest = n.getTokenDigest()
-			}
-			n.session.Store(next)
-			n.announcedAddresses.Store(nil)
-			n.counter.recordReply(reply)
-			n.store.SetReservedBytes(reply.GetReservedBytes())
-			if next.filterGeneration != current.filterGeneration ||
-				next.filterPollInterval != current.filterPollInterval {
-				signalChannel(n.filtersChanged)
-			}
-			loop.addressError = reply.GetAddressError()
-			if state := fleet.Facts(reply.GetFacts()).Summarize(); state != loop.state {
-				loop.state = state
-				n.logger.Info("network state", "state", state)
-			}
-			return nil
-		},
-	)
+			return err
+		})
+}
+
+// newHeartbeatPolicy lets one heartbeat interval and six unresponsive coordinators in a row take less than half of
+// offlineTimeout, which a new control leader leaves a suspect. The first delay is longer than the queue of a
+// congested link, because each hedge costs a handshake.
+func newHeartbeatPolicy(offlineTimeout time.Duration) attemptPolicy {
+	timeout := min(offlineTimeout/4, maxHeartbeatTimeout)
+	return attemptPolicy{timeout: timeout, firstHedgeDelay: timeout / 2, hedgeDelay: timeout / 8}
+}
+
+// recordReply replaces the session previous with updated, which is the result of reply.
+func (loop *heartbeatLoop) recordReply(previous, updated *session, reply *nodepb.HeartbeatResponse) {
+	n := loop.node
+	updated.Incarnation = n.incarnations.GetHighest()
+	updated.WallUnixNanos = n.clock.recordTime(reply.GetWallUnixNanos())
+	if n.isTokenReplaced(previous, updated.CoordinatorAddresses) {
+		updated.ReplacedTokenDigest = n.getTokenDigest()
+	}
+	n.session.Store(updated)
+	n.announcedAddresses.Store(nil)
+	n.counter.recordReply(reply)
+	n.store.SetReservedBytes(reply.GetReservedBytes())
+	if updated.filterGeneration != previous.filterGeneration || updated.filterPollInterval != previous.filterPollInterval {
+		signalChannel(n.filtersChanged)
+	}
+	loop.addressError = reply.GetAddressError()
+	if state := fleet.Facts(reply.GetFacts()).Summarize(); state != loop.state {
+		loop.state = state
+		n.logger.Info("network state", "state", state)
+	}
 }
 
 func (loop *heartbeatLoop) joinNetwork(ctx context.Context) error {
