@@ -81,6 +81,15 @@ uses the median of their reports. The size has 6 significant bits, because each 
 Rejected: refusing joins without a lease, which would close the last case, nodes that join the isolated old coordinators. A fleet that has lost three
 quarters of its nodes could then not be refilled.
 
+## Old coordinators of version 3
+
+Their lease needs 35 nodes of any fleet, so six sevenths of a large one prove nothing. The manual said so, but the unlock succeeded. Only a cluster at feature
+version 4 now announces its size, and no older program can run in such a cluster. Unless 35 followers report a size, the unlock therefore uses the quorum that overlaps
+the old lease. That is the same up to 125 nodes, and more than all from 245, where it needs `--old-coordinators-stopped`.
+
+Rejected: the backup's feature version. It needs a stored field, and would refuse the backup of a cluster that has been upgraded since.
+The cost is that a large fleet with fewer than 35 upgraded nodes needs the flag although its coordinators are new.
+
 ## Pending challenges
 
 A recovery [dropped every pending challenge](bugs/known-38-restore-drops-challenges.md), because the lost entries may have let the node purge the piece.

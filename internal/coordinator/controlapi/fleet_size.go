@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/nimbara/nimbara/internal/base/poll"
+	"github.com/nimbara/nimbara/internal/model/feature"
 	"github.com/nimbara/nimbara/internal/model/fleet"
 )
 
@@ -33,9 +34,10 @@ func (server *Server) trackFleetSize(ctx context.Context) {
 	})
 }
 
-// getAnnouncedFleetSize returns nodepb.HeartbeatResponse.FleetSize.
+// getAnnouncedFleetSize returns nodepb.HeartbeatResponse.FleetSize. A size proves to a later unlock that no coordinator
+// of this history can run the release of feature.Version3, whose fleet lease needs fewer nodes.
 func (server *Server) getAnnouncedFleetSize() uint32 {
-	if server.replica.state.GetAccessLock() != nil {
+	if server.replica.state.GetAccessLock() != nil || server.replica.group.GetFeatureVersion() < feature.Version4 {
 		return 0
 	}
 	size := server.fleetSize.Load()

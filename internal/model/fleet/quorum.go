@@ -5,14 +5,24 @@ import "github.com/nimbara/nimbara/internal/model/ids"
 // GetLeaseQuorum returns how many of nodeCount nodes must follow a cluster for it to accept customers' writes:
 // a quarter, and at least as many as an upload needs, or a majority of a smaller fleet.
 func GetLeaseQuorum(nodeCount int) int {
-	return max(min(nodeCount/2+1, ids.MinimumCommitPieces), nodeCount/4)
+	return max(getVersion3LeaseQuorum(nodeCount), nodeCount/4)
 }
+
+func getVersion3LeaseQuorum(nodeCount int) int { return min(nodeCount/2+1, ids.MinimumCommitPieces) }
 
 // GetUnlockQuorum returns how many of nodeCount nodes must follow a restore or an override for its unlock.
 //
 // Invariant: the other nodes are fewer than GetLeaseQuorum, also together with a seventh of nodeCount that has
 // joined the lost history after the followers left it.
-func GetUnlockQuorum(nodeCount int) int {
+func GetUnlockQuorum(nodeCount int) int { return getOverlappingQuorum(nodeCount, GetLeaseQuorum) }
+
+// GetVersion3UnlockQuorum is GetUnlockQuorum for a lost history whose coordinators may run the release of feature
+// version 3. From 245 nodes on, it exceeds nodeCount.
+func GetVersion3UnlockQuorum(nodeCount int) int {
+	return getOverlappingQuorum(nodeCount, getVersion3LeaseQuorum)
+}
+
+func getOverlappingQuorum(nodeCount int, getLeaseQuorum func(nodeCount int) int) int {
 	grownCount := nodeCount + nodeCount/7
-	return grownCount - GetLeaseQuorum(grownCount) + 1
+	return grownCount - getLeaseQuorum(grownCount) + 1
 }

@@ -21,8 +21,9 @@ const minQuorumTimeout = 15 * time.Second
 type followerCounts struct {
 	nodeCount     int
 	followerCount int
-	// knownFleetSize is the median of the fleet sizes that the followers have saved, or 0.
+	// knownFleetSize is the median of the fleet sizes that reporterCount followers have saved, or 0.
 	knownFleetSize int
+	reporterCount  int
 }
 
 // countFollowers counts the nodes that have had a heartbeat since the control time startedAt.
@@ -41,6 +42,7 @@ func countFollowers(list *adminpb.ListNodesResponse, startedAt int64) (counts fo
 			knownSizes = append(knownSizes, node.KnownFleetSize)
 		}
 	}
+	counts.reporterCount = len(knownSizes)
 	if len(knownSizes) > 0 {
 		slices.Sort(knownSizes)
 		counts.knownFleetSize = int(knownSizes[len(knownSizes)/2])
@@ -52,6 +54,17 @@ func countFollowers(list *adminpb.ListNodesResponse, startedAt int64) (counts fo
 func checkUnlockQuorum(counts followerCounts) error {
 	fleetSize := max(counts.nodeCount, counts.knownFleetSize)
 	quorum := fleet.GetUnlockQuorum(fleetSize)
+	// Only a cluster at feature.Version4 announces its size, and a few nodes could report one falsely.
+	mayRunVersion3 := counts.reporterCount < ids.MinimumCommitPieces
+	if version3Quorum := fleet.GetVersion3UnlockQuorum(fleetSize); mayRunVersion3 && version3Quorum > quorum {
+		if counts.followerCount >= version3Quorum {
+			return nil
+		}
+		return fmt.Errorf("%d of %d nodes follow this cluster, expected %d: the old coordinators may run release ad2f78fe, "+
+			"which accepts writes with %d nodes, and those writes would be lost. "+
+			"Stop every old coordinator and pass --old-coordinators-stopped",
+			counts.followerCount, fleetSize, version3Quorum, ids.MinimumCommitPieces)
+	}
 	if counts.followerCount >= quorum {
 		return nil
 	}
