@@ -25,7 +25,11 @@ Full, suspended and exiting nodes count, so a full fleet can delete. Repair, aud
 **Second fix.** If 35 nodes stayed with the old coordinators, they kept acknowledging writes. The lease now needs a quarter of a large fleet, and the unlock
 [a quorum that overlaps it](../two-histories.md).
 
+**Third fix.** Old coordinators of ad2f78fe still need only 35 nodes. Unless the nodes prove that the lost history had feature version 4, the unlock now
+[overlaps that lease](../two-histories.md#old-coordinators-of-version-3). `TestUnlockNeedsMoreNodesIfTheLostHistoryMayRunVersion3` covers it.
+
 **What remains.** Reads of the old metadata, because reads must work during an outage of the fleet, and old coordinators that a seventh more nodes join while they are cut off.
+They cannot tell that from the refill of a fleet that was lost. `TestOldCoordinatorThatNewNodesJoinAfterTheUnlockAcknowledgesNoWrite` is the expected failure.
 The lease uses the monotonic clock, which a suspended machine may stop.
 
 **Cost.** Deletes, empty objects and bucket changes fail while the coordinators are cut off from almost all nodes in both directions, and so

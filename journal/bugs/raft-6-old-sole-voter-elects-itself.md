@@ -24,6 +24,9 @@ process acts equally. In the first it must serve, since a cluster continues once
 **Second fix.** The growth [raises the incarnation](../two-histories.md), so the nodes grant the old disk no lease, and it acknowledges no write unless it
 knows no node. It can answer stale reads, as the manual states. `TestDiskImageOfTheOnlyCoordinatorAcknowledgesNoWriteAfterAGrowth` runs on separate processes.
 
+**What remains.** An image from before a growth at feature version 3 or lower has the incarnation and the order key of the live cluster, and its own program.
+No new code runs on it. `TestDiskImageFromBeforeAGrowthAtVersion3AcknowledgesNoWrite` is the expected failure.
+
 **Test.** `TestDiskOfFormerSoleVoterElectsNoLeader` fails in 20 of 20 seeds on the previous code. `TestSoleVoterThatContinuedAloneIsReplaced`
 fails without the first rule.
 

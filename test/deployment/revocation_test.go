@@ -59,7 +59,12 @@ type revocationSite struct {
 }
 
 func startRevocationSite(t *testing.T, coordinators ...string) revocationSite {
-	cluster := revocationSite{site: newSite(t), hosts: map[string]string{}}
+	return newSite(t).startRevocationCluster(coordinators...)
+}
+
+func (site *site) startRevocationCluster(coordinators ...string) revocationSite {
+	t := site.t
+	cluster := revocationSite{site: site, hosts: map[string]string{}}
 	memberFlags := ""
 	for _, name := range coordinators {
 		cluster.hosts[name] = cluster.allocateHost()

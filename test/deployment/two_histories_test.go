@@ -40,14 +40,11 @@ func TestRestoreIsNotUnlockedWhileTheOldClusterHasTheNodes(t *testing.T) {
 	testcheck.RequireNoError(t, err)
 }
 
-func TestDiskImageOfTheOnlyCoordinatorAcknowledgesNoWriteAfterAGrowth(t *testing.T) {
-	t.Parallel()
-	cluster := startRevocationSite(t, "a")
-	cluster.runCommand("nimbara admin set node.offline_timeout=3s --yes")
-	cluster.joinNode("node", cluster.binaryDirectory)
+// growAfterImage copies the data directory of the only coordinator, and then adds a second one.
+func (cluster revocationSite) growAfterImage() {
 	dataDirectory := filepath.Join(cluster.directory, "cluster/a/data")
 	cluster.stopService("a")
-	testcheck.RequireNoError(t, os.CopyFS(dataDirectory+".image", os.DirFS(dataDirectory)))
+	testcheck.RequireNoError(cluster.t, os.CopyFS(dataDirectory+".image", os.DirFS(dataDirectory)))
 	cluster.startCoordinators(cluster.hosts)
 
 	cluster.hosts["b"] = cluster.allocateHost()
@@ -55,14 +52,29 @@ func TestDiskImageOfTheOnlyCoordinatorAcknowledgesNoWriteAfterAGrowth(t *testing
 	cluster.startService("coordinator", "b", cluster.hosts["b"])
 	cluster.runCommand("nimbara admin coordinator add b %s:7100", cluster.hosts["b"])
 	cluster.startCoordinators(nil)
-	testcheck.RequireNoError(t, cluster.createBucket(cluster.hosts["a"], "grown", devtest.WaitTimeout))
+	testcheck.RequireNoError(cluster.t, cluster.createBucket(cluster.hosts["a"], "grown", devtest.WaitTimeout))
+}
+
+// startImageAlone replaces all coordinators with the copy of growAfterImage.
+func (cluster revocationSite) startImageAlone() {
+	dataDirectory := filepath.Join(cluster.directory, "cluster/a/data")
+	cluster.stopCoordinators()
+	err := errors.Join(os.RemoveAll(dataDirectory), os.Rename(dataDirectory+".image", dataDirectory))
+	testcheck.RequireNoError(cluster.t, err)
+	cluster.startCoordinators(map[string]string{"a": cluster.hosts["a"]})
+}
+
+func TestDiskImageOfTheOnlyCoordinatorAcknowledgesNoWriteAfterAGrowth(t *testing.T) {
+	t.Parallel()
+	cluster := startRevocationSite(t, "a")
+	cluster.runCommand("nimbara admin set node.offline_timeout=3s --yes")
+	cluster.joinNode("node", cluster.binaryDirectory)
+	cluster.growAfterImage()
 	devtest.WaitUntil(t, func(context.Context) error {
 		return cluster.checkFileContent("node/session.json", `"incarnation":1,`)
 	})
 
-	cluster.stopCoordinators()
-	testcheck.RequireNoError(t, errors.Join(os.RemoveAll(dataDirectory), os.Rename(dataDirectory+".image", dataDirectory)))
-	cluster.startCoordinators(map[string]string{"a": cluster.hosts["a"]})
+	cluster.startImageAlone()
 	// Each attempt outlasts several heartbeats and order probes.
 	devtest.WaitUntil(t, func(context.Context) error {
 		err := cluster.createBucket(cluster.hosts["a"], "image", 4*time.Second)
