@@ -75,7 +75,8 @@ func TestPromtoolAcceptsTheRules(t *testing.T) {
 }
 
 func TestSystemdAcceptsTheUnits(t *testing.T) {
-	analyzer, binaryDirectory := findProgram(t, "systemd-analyze"), devtest.Reserve(t).BinaryDirectory
+	t.Parallel()
+	analyzer, binaryDirectory := findProgram(t, "systemd-analyze"), devtest.ReserveSmall(t).BinaryDirectory
 	for _, role := range []string{"coordinator", "worker", "gateway", "dashboard", "node"} {
 		name := "nimbara-" + role + ".service"
 		path, unit := filepath.Join(t.TempDir(), name), readRepositoryFile(t, "deploy/systemd/"+name)

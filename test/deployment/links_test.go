@@ -80,6 +80,7 @@ func TestRelativeLinksOfDocumentsResolve(t *testing.T) {
 }
 
 func TestDocumentsNamedInSourceFilesExist(t *testing.T) {
+	t.Parallel()
 	for _, sourcePath := range listRepositoryFiles(t, sourceFileExtensions...) {
 		for _, documentPath := range documentPathPattern.FindAllString(readRepositoryFile(t, sourcePath), -1) {
 			if _, err := fs.Stat(os.DirFS(repositoryRoot), documentPath); err != nil {

@@ -89,6 +89,7 @@ func waitForPage(t *testing.T, address string, expectedTexts ...string) (page st
 }
 
 func TestMetricsAndDashboardDescribeARealCluster(t *testing.T) {
+	t.Parallel()
 	const nodeCount, objectCount = 84, 12
 	cluster := devtest.Start(t, devtest.NewShape(nodeCount), nil)
 	endpoints, err := cluster.ListEndpoints()

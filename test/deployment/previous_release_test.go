@@ -5,9 +5,12 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"sync"
 	"testing"
 
+	"github.com/nimbara/nimbara/internal/base/testcheck"
 	"github.com/nimbara/nimbara/internal/model/feature"
+	"github.com/nimbara/nimbara/internal/operator/devcluster/devtest"
 )
 
 // releaseCommits maps each released feature version to its commit.
@@ -28,10 +31,16 @@ func runForEachRelease(t *testing.T, test func(t *testing.T, version uint32)) {
 	}
 }
 
-// getPreviousBinaryDirectory builds the release of version, unless a variable names its programs.
-// It skips the test in a checkout without that commit.
+// releaseBuilds maps a feature version to the sync.OnceValue function that builds its release.
+var releaseBuilds sync.Map
+
+// getPreviousBinaryDirectory builds the release of version once, unless a variable names its programs.
+// It skips the test under -short, and in a checkout without that commit.
 func getPreviousBinaryDirectory(t *testing.T, version uint32) string {
 	t.Helper()
+	if testing.Short() {
+		t.Skip("builds an earlier release")
+	}
 	previousCommit := releaseCommits[version]
 	previousBinariesVariable := fmt.Sprintf("NIMBARA_TEST_VERSION%d_BINARIES", version)
 	if directory := os.Getenv(previousBinariesVariable); directory != "" {
@@ -40,12 +49,26 @@ func getPreviousBinaryDirectory(t *testing.T, version uint32) string {
 	if exec.Command("git", "-C", repositoryRoot, "cat-file", "-e", previousCommit).Run() != nil {
 		t.Skipf("the checkout lacks commit %s, and %s is not set", previousCommit, previousBinariesVariable)
 	}
-	directory := t.TempDir()
-	archivePath := filepath.Join(directory, "source.tar")
-	runTool(t, exec.Command("git", "-C", repositoryRoot, "archive", "--output", archivePath, previousCommit))
-	runTool(t, exec.Command("tar", "-xf", archivePath, "-C", directory))
-	build := exec.Command("go", "build", "-C", directory, "-o", "bin/", "./cmd/nimbara", "./cmd/nimbara-node")
-	build.Env = append(os.Environ(), "CGO_ENABLED=0")
-	runTool(t, build)
+	directory := filepath.Join(devtest.GetTemporaryDirectory(t), previousCommit)
+	build, _ := releaseBuilds.LoadOrStore(version, sync.OnceValue(func() error {
+		return buildRelease(previousCommit, directory)
+	}))
+	testcheck.RequireNoError(t, build.(func() error)())
 	return filepath.Join(directory, "bin")
+}
+
+// buildRelease writes the source of commit to directory, and its programs to the subdirectory bin.
+func buildRelease(commit, directory string) error {
+	archivePath := directory + ".tar"
+	for _, command := range []*exec.Cmd{
+		exec.Command("git", "-C", repositoryRoot, "archive", "--prefix", commit+"/", "--output", archivePath, commit),
+		exec.Command("tar", "-xf", archivePath, "-C", filepath.Dir(directory)),
+		exec.Command("go", "build", "-C", directory, "-o", "bin/", "./cmd/nimbara", "./cmd/nimbara-node"),
+	} {
+		command.Env = append(os.Environ(), "CGO_ENABLED=0")
+		if output, err := command.CombinedOutput(); err != nil {
+			return fmt.Errorf("%s: %w\n%s", command, err, output)
+		}
+	}
+	return nil
 }

@@ -28,9 +28,6 @@ func expectSymptom(t *testing.T, bugName string, symptom error, checkOutcome fun
 
 func TestVersion2NodeNeedsNoNewToken(t *testing.T) {
 	t.Parallel()
-	if testing.Short() {
-		t.Skip("the test builds an earlier release")
-	}
 	previousBinaries := getPreviousBinaryDirectory(t, feature.Version2)
 	t.Run("after a move of all coordinators", func(t *testing.T) {
 		cluster := startRevocationSite(t, "a")

@@ -72,6 +72,7 @@ func (entry recordedEntry) decodeCommand(t *testing.T) proto.Message {
 
 // During an upgrade, replicas of both releases apply the same entries.
 func TestReleasedLogsProduceTheRecordedStates(t *testing.T) {
+	t.Parallel()
 	// journal/feature-versions.md describes the runs that recorded the logs without a script.
 	for pattern, expectedGroupCount := range map[string]int{
 		"version1/log":               3,

@@ -48,8 +48,9 @@ func (site *site) moveBundle(name, oldHost, newHost string) {
 func TestVersion1NodesFollowARestore(t *testing.T) {
 	t.Parallel()
 	const nodeCount = 40
-	site := newSite(t)
-	currentBinaries, previousBinaries := site.binaryDirectory, getPreviousBinaryDirectory(t, feature.Version1)
+	previousBinaries := getPreviousBinaryDirectory(t, feature.Version1)
+	site := newFleetSite(t)
+	currentBinaries := site.binaryDirectory
 	site.binaryDirectory = previousBinaries
 	hosts, store := site.startCluster([]string{"a"}, nodeCount)
 	defer store.Close()

@@ -8,10 +8,12 @@ import (
 	"os/exec"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"testing"
 
 	"github.com/nimbara/nimbara/internal/base/testcheck"
+	"github.com/nimbara/nimbara/internal/operator/devcluster"
 	"github.com/nimbara/nimbara/internal/operator/devcluster/devtest"
 )
 
@@ -20,19 +22,33 @@ import (
 type site struct {
 	t                          *testing.T
 	directory, binaryDirectory string
-	// addressFormat has a random part, so that concurrent tests use different addresses.
+	// addressFormat differs between all sites of this process.
 	addressFormat string
 	hostCount     int
 	processes     map[string]*exec.Cmd
 }
 
-func newSite(t *testing.T) *site {
+var (
+	// firstSiteIndex separates the addresses of concurrent test processes.
+	firstSiteIndex = rand.Int64N(1 << 32)
+	siteCount      atomic.Int64
+)
+
+// newSite is for a cluster with a few nodes and no traffic.
+func newSite(t *testing.T) *site { return newSiteWithLaunch(t, devtest.ReserveSmall(t)) }
+
+// newFleetSite is for a cluster that stores objects.
+func newFleetSite(t *testing.T) *site { return newSiteWithLaunch(t, devtest.Reserve(t)) }
+
+func newSiteWithLaunch(t *testing.T, launch devcluster.Launch) *site {
+	const octetCount = 254
+	siteIndex := (firstSiteIndex + siteCount.Add(1)) % (octetCount * octetCount)
 	return &site{
 		t:               t,
-		binaryDirectory: devtest.Reserve(t).BinaryDirectory,
+		binaryDirectory: launch.BinaryDirectory,
 		directory:       t.TempDir(),
 		processes:       map[string]*exec.Cmd{},
-		addressFormat:   fmt.Sprintf("127.%d.%%d.%d", 1+rand.IntN(254), 1+rand.IntN(254)),
+		addressFormat:   fmt.Sprintf("127.%d.%%d.%d", 1+siteIndex/octetCount, 1+siteIndex%octetCount),
 	}
 }
 

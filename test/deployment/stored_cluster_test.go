@@ -112,7 +112,7 @@ func (site *site) requireEveryPiece(segmentCount int) {
 func TestReleasedClusterAndBackupOpenWhole(t *testing.T) { runForEachRelease(t, checkStoredCluster) }
 
 func checkStoredCluster(t *testing.T, version uint32) {
-	site := newSite(t)
+	site := newFleetSite(t)
 	storedHost := site.extractStoredCluster(version)
 	site.startService("coordinator", "a", storedHost)
 	site.startService("worker", "worker", storedHost)

@@ -215,9 +215,9 @@ func (cluster upgrade) restartNodes(namePrefix string) {
 // startPreviousCluster stores some objects in a cluster of the release of version.
 func startPreviousCluster(t *testing.T, version uint32, nodeCount int) upgrade {
 	const preloadCount = 40
-	cluster := upgrade{site: newSite(t)}
+	cluster := upgrade{previousBinaries: getPreviousBinaryDirectory(t, version)}
+	cluster.site = newFleetSite(t)
 	currentBinaries := cluster.binaryDirectory
-	cluster.previousBinaries = getPreviousBinaryDirectory(t, version)
 	cluster.binaryDirectory = cluster.previousBinaries
 	cluster.hosts, cluster.store = cluster.startCluster(upgradeCoordinators, nodeCount)
 	t.Cleanup(cluster.store.Close)

@@ -48,6 +48,7 @@ func TestStormRunsSharedProcessesOnEmulatedDisks(t *testing.T) {
 }
 
 func TestLoadChecksEachOperation(t *testing.T) {
+	t.Parallel()
 	for _, operation := range []load.Operation{load.Upload, load.Download, load.Audit} {
 		t.Run(string(operation), func(t *testing.T) {
 			t.Parallel()

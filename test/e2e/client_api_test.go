@@ -24,6 +24,7 @@ func requireErrorIs(t *testing.T, err, expected error) {
 }
 
 func TestClientAPI(t *testing.T) {
+	t.Parallel()
 	cluster := devtest.Start(t, devtest.NewShape(42), nil)
 	for name, test := range map[string]func(*testing.T, *client.Client, string){
 		"conditions": testClientConditions, "multipart": testClientMultipart, "listing": testClientListing,

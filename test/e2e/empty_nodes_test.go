@@ -19,6 +19,7 @@ import (
 
 // While one of three regions counts as online but stores nothing, no upload survives the loss of a region.
 func TestUnreachableNodesWithoutPiecesAreOfflineUntilTheyAnswer(t *testing.T) {
+	t.Parallel()
 	const nodeCount, unreachableCount = 60, 20
 	shape := devtest.NewShape(nodeCount)
 	shape.CoordinatorCount = 1

@@ -16,6 +16,7 @@ import (
 )
 
 func TestCopyWithUnusualPaths(t *testing.T) {
+	t.Parallel()
 	shape := devtest.NewShape(42)
 	shape.CoordinatorCount = 1
 	cluster := devtest.Start(t, shape, nil)

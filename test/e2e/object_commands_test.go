@@ -34,6 +34,7 @@ func readFileTree(t *testing.T, directory string) map[string]string {
 }
 
 func TestObjectCommands(t *testing.T) {
+	t.Parallel()
 	cluster := devtest.Start(t, devtest.NewShape(42), nil)
 	t.Run("Versioning", func(t *testing.T) { testVersioningCommands(t, cluster) })
 	run := func(arguments ...string) []byte { return cluster.Run(t, "nimbara", arguments...) }

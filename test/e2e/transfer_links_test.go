@@ -17,6 +17,7 @@ import (
 )
 
 func TestCopyOverASlowUplinkListsItsLatePieces(t *testing.T) {
+	t.Parallel()
 	shape := devtest.NewShape(84)
 	shape.CoordinatorCount = 1
 	cluster := devtest.StartWithLinks(t, shape, nil, links.Config{Profile: links.Internet})

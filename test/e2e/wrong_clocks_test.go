@@ -76,6 +76,7 @@ func putPresigned(t *testing.T, cluster *devtest.Cluster, address string, signed
 }
 
 func TestWrongClockOfOneProcessChangesNoAnswer(t *testing.T) {
+	t.Parallel()
 	if err := wallclock.CheckSupport(); err != nil {
 		t.Skip(err)
 	}

@@ -29,7 +29,7 @@ const (
 	// WaitTimeout allows for a loaded machine with 2 cores.
 	WaitTimeout  = 3 * time.Minute
 	pollInterval = 200 * time.Millisecond
-	// coresPerCluster bounds the clusters that run at once across all test binaries.
+	// coresPerCluster bounds the clusters of each pool that run at once across all test binaries.
 	coresPerCluster = 4
 )
 
@@ -45,12 +45,13 @@ type Cluster struct {
 }
 
 var (
-	temporaryBinaries string
-	buildBinaries     = sync.OnceValue(func() (err error) {
-		if temporaryBinaries, err = os.MkdirTemp("", "nimbara-bin-"); err != nil {
-			return err
-		}
-		command := exec.Command("go", "build", "-o", temporaryBinaries+"/", "github.com/nimbara/nimbara/cmd/...")
+	temporaryDirectory       string
+	createTemporaryDirectory = sync.OnceValue(func() (err error) {
+		temporaryDirectory, err = os.MkdirTemp("", "nimbara-bin-")
+		return err
+	})
+	buildBinaries = sync.OnceValue(func() error {
+		command := exec.Command("go", "build", "-o", temporaryDirectory+"/", "github.com/nimbara/nimbara/cmd/...")
 		command.Env = append(os.Environ(), "CGO_ENABLED=0")
 		if output, err := command.CombinedOutput(); err != nil {
 			return fmt.Errorf("build the programs: %w\n%s", err, output)
@@ -62,8 +63,15 @@ var (
 // RunMain is the TestMain of a package that calls Start. It removes the built programs.
 func RunMain(m *testing.M) {
 	exitCode := m.Run()
-	_ = os.RemoveAll(temporaryBinaries) // A leftover temporary directory does not fail the tests.
+	_ = os.RemoveAll(temporaryDirectory) // A leftover temporary directory does not fail the tests.
 	os.Exit(exitCode)
+}
+
+// GetTemporaryDirectory returns a directory that all tests of the package share, until RunMain removes it.
+func GetTemporaryDirectory(t testing.TB) string {
+	t.Helper()
+	testcheck.RequireNoError(t, createTemporaryDirectory())
+	return temporaryDirectory
 }
 
 // GetBinaryDirectory returns the directory of the three programs.
@@ -72,8 +80,9 @@ func GetBinaryDirectory(t testing.TB) string {
 	if directory := os.Getenv(BinaryVariable); directory != "" {
 		return directory
 	}
+	directory := GetTemporaryDirectory(t)
 	testcheck.RequireNoError(t, buildBinaries())
-	return temporaryBinaries
+	return directory
 }
 
 // NewShape returns the default shape with nodeCount nodes and 4 shards.
@@ -126,13 +135,26 @@ func StartWithLinks(t testing.TB, shape devcluster.Shape, settings map[string]st
 // Reserve is the first step of Start, for a test that starts its cluster by other means.
 func Reserve(t testing.TB) devcluster.Launch {
 	t.Helper()
+	return reserveSlot(t, "cluster")
+}
+
+// ReserveSmall is Reserve for a cluster with a few nodes and no traffic. It uses about a tenth of a core,
+// so such clusters have their own slots.
+func ReserveSmall(t testing.TB) devcluster.Launch {
+	t.Helper()
+	return reserveSlot(t, "small")
+}
+
+// reserveSlot locks one of the slots of poolName until the end of the test.
+func reserveSlot(t testing.TB, poolName string) devcluster.Launch {
+	t.Helper()
 	if testing.Short() {
 		t.Skip("starts real processes")
 	}
 	launch := devcluster.Launch{BinaryDirectory: GetBinaryDirectory(t)}
 	testcheck.RequireNoError(t, poll.WaitUntil(t.Context(), pollInterval, func() (err error) {
 		for slot := range max(1, runtime.NumCPU()/coresPerCluster) {
-			path := filepath.Join(os.TempDir(), fmt.Sprintf("nimbara-test-%d-%d.lock", os.Getuid(), slot))
+			path := filepath.Join(os.TempDir(), fmt.Sprintf("nimbara-test-%d-%s-%d.lock", os.Getuid(), poolName, slot))
 			lock, openError := os.OpenFile(path, os.O_RDWR|os.O_CREATE|syscall.O_NOFOLLOW, 0o600)
 			testcheck.RequireNoError(t, openError)
 			if err = syscall.Flock(int(lock.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); err == nil {
