@@ -24,10 +24,11 @@ func (g *hostedGroup) applyEntries(entries []*raftpb.Entry) (consensus.ApplyResu
 	transaction := g.store.Begin()
 	defer transaction.Close()
 	hasCommand := false
+	recorder := g.host.changes.newRecorder(transaction)
 	result, err := consensus.ApplyEntries(transaction.GetState(), entries, g.host.config.FeatureVersion,
 		func(state *pb.AppliedState, command []byte) (any, error) {
 			hasCommand = true
-			return g.stateMachine.Apply(transaction, Entry{
+			return g.stateMachine.Apply(recorder.beginEntry(state.Index), Entry{
 				Index: state.Index, Time: clustertime.Time(state.Time), FeatureVersion: state.FeatureVersion,
 				RecoveryEpoch: state.Configuration.GetEpoch(), Command: command,
 			})
@@ -41,6 +42,7 @@ func (g *hostedGroup) applyEntries(entries []*raftpb.Entry) (consensus.ApplyResu
 	if hasCommand {
 		g.changeCount.Add(1)
 	}
+	g.host.changes.addBatch(g.id, &recorder, result.State)
 	g.appliedState.Store(result.State)
 	g.host.recordAppliedBytes(consensus.SumEntrySizes(entries))
 	return result, nil
@@ -68,6 +70,7 @@ func (g *hostedGroup) loadStateMachine() error {
 	if err := g.stateMachine.Load(view); err != nil {
 		return fmt.Errorf("load state machine of group %s: %w", g.id, err)
 	}
+	g.host.changes.resetGroup(g.id, state)
 	if state != nil {
 		g.appliedState.Store(state)
 		g.host.clusterID.CompareAndSwap(0, state.ClusterId)

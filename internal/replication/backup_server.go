@@ -48,6 +48,7 @@ type groupSnapshot struct {
 }
 
 func (s adminServer) SnapshotGroups(stream pb.CoordinatorAdmin_SnapshotGroupsServer) error {
+	s.host.changes.renewSubscription() // An interrupted backup resumes from them.
 	return s.host.useStorage(func() error {
 		session := snapshotSession{host: s.host, stream: stream, groups: map[uint32]*groupSnapshot{}}
 		defer session.closeViews()
@@ -106,13 +107,14 @@ func (s *snapshotSession) executeStep(ctx context.Context, visit func(*groupSnap
 	answer := &pb.DumpChunk{}
 	for id, snapshot := range s.groups {
 		if snapshot.view != nil {
-			answer.Positions = append(answer.Positions, newViewPosition(id, snapshot.view.Record.State))
+			answer.Positions = append(answer.Positions, NewViewPosition(id, snapshot.view.Record.State))
 		}
 	}
 	return s.stream.Send(answer)
 }
 
-func newViewPosition(group uint32, state *pb.AppliedState) *pb.ViewPosition {
+// NewViewPosition returns the position of the last entry in state.
+func NewViewPosition(group uint32, state *pb.AppliedState) *pb.ViewPosition {
 	return &pb.ViewPosition{
 		Group: group, ClusterId: state.GetClusterId(), RecoveryEpoch: state.GetConfiguration().GetEpoch(), Index: state.GetIndex(),
 	}
@@ -141,8 +143,8 @@ func (s *snapshotSession) holdViews(positions []*pb.ViewPosition) error {
 		expected := expectedPositions[snapshot.group]
 		for {
 			view := snapshot.group.store.OpenView()
-			actual := newViewPosition(expected.Group, view.Record.State)
-			isSameHistory := actual.ClusterId == expected.ClusterId && actual.RecoveryEpoch == expected.RecoveryEpoch
+			actual := NewViewPosition(expected.Group, view.Record.State)
+			isSameHistory := IsSameHistory(expected, view.Record.State)
 			if view.Record.State != nil && isSameHistory && actual.Index >= expected.Index {
 				snapshot.view = view
 				return nil

@@ -61,8 +61,9 @@ type testCluster struct {
 	serverTLS, clientTLS *tls.Config
 	members              []*testMember
 	// stateMachine is shared by all replicas.
-	stateMachine     replication.StateMachine
-	retainedLogBytes int
+	stateMachine      replication.StateMachine
+	retainedLogBytes  int
+	changeBufferBytes int
 }
 
 type testMember struct {
@@ -193,9 +194,10 @@ func (c *testCluster) newConfig(member *testMember) replication.Config {
 	return replication.Config{
 		Directory: member.directory, Name: member.Name, Members: c.config.Members, ShardCount: c.config.ShardCount,
 		TLS: c.clientTLS, Logger: logger, FeatureVersion: member.featureVersion, RetainedLogBytes: c.retainedLogBytes,
-		ShardIndex:      listedIndex,
-		IsRevoked:       func(name string) bool { return name == "stolen" },
-		NewStateMachine: func(ids.GroupID) replication.StateMachine { return c.stateMachine },
+		ShardIndex:        listedIndex,
+		ChangeBufferBytes: c.changeBufferBytes,
+		IsRevoked:         func(name string) bool { return name == "stolen" },
+		NewStateMachine:   func(ids.GroupID) replication.StateMachine { return c.stateMachine },
 	}
 }
 

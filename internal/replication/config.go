@@ -99,6 +99,8 @@ type Config struct {
 	CacheSize int64
 	// RetainedLogBytes bounds the log that all groups keep for lagging replicas; 0 selects retainedLogBytes.
 	RetainedLogBytes int
+	// ChangeBufferBytes bounds the changed rows that are kept for backups; 0 selects changeBufferBytes.
+	ChangeBufferBytes int
 	// FeatureVersion is the highest feature version that the state machines
 	// implement; 0 means feature.Minimum. A group adopts it once every member supports it.
 	FeatureVersion uint32

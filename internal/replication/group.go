@@ -129,6 +129,7 @@ func (g *hostedGroup) Propose(ctx context.Context, command []byte) (any, error) 
 	if err := CheckCommandSize(command); err != nil {
 		return nil, err
 	}
+	g.host.waitForProposalDelay()
 	if err := g.proposalPermits.Acquire(ctx, 1); err != nil {
 		return nil, err
 	}

@@ -48,6 +48,9 @@ type Host struct {
 	clusterID atomic.Uint64
 	// majorityClock is a fitness.ClockOrigin.
 	majorityClock atomic.Int64
+	changes       *changeBuffer
+	// proposalDelay may be nil.
+	proposalDelay atomic.Pointer[elapsedInterval]
 
 	requests        *batchqueue.Queue[func(*consensus.Node)]
 	logWrites       *batchqueue.Queue[consensus.LogWrite]
@@ -69,6 +72,8 @@ type Host struct {
 	// newApplies collects the tasks of one updateNode for which requests may wait.
 	newApplies []consensus.ApplyTask
 	diskSpace  DiskSpace
+	// cutWindows has the calls of MarkCut whose window has not ended.
+	cutWindows []*cutWindow
 	// membership is the version that the transport's peers were taken from.
 	membership *pb.Membership
 	// resolvedAddresses has the arguments of ResolveAddressConflict.
@@ -93,7 +98,7 @@ func Open(config Config) (*Host, error) {
 		return nil, err
 	}
 	h := &Host{
-		config: config, disk: disk, startTime: time.Now(),
+		config: config, disk: disk, startTime: time.Now(), changes: newChangeBuffer(config),
 		requests:        batchqueue.NewPaced[func(*consensus.Node)](requestInterval),
 		logWrites:       batchqueue.New[consensus.LogWrite](),
 		followerApplies: batchqueue.NewPaced[consensus.ApplyTask](followerApplyInterval),
@@ -229,6 +234,7 @@ func (h *Host) updateNode(update func(*consensus.Node)) {
 	if h.isStopped {
 		return
 	}
+	h.advanceCutWindows()
 	update(h.node)
 	if h.node.GetMembership() != h.membership {
 		h.updatePeers()

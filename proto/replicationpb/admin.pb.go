@@ -977,6 +977,484 @@ func (*SnapshotStep_DumpGroup) isSnapshotStep_Step() {}
 
 func (*SnapshotStep_Hold_) isSnapshotStep_Step() {}
 
+type PrepareCutRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PrepareCutRequest) Reset() {
+	*x = PrepareCutRequest{}
+	mi := &file_replicationpb_admin_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PrepareCutRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PrepareCutRequest) ProtoMessage() {}
+
+func (x *PrepareCutRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_replicationpb_admin_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PrepareCutRequest.ProtoReflect.Descriptor instead.
+func (*PrepareCutRequest) Descriptor() ([]byte, []int) {
+	return file_replicationpb_admin_proto_rawDescGZIP(), []int{12}
+}
+
+type ClockReading struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Identifies the run of the process.
+	ClockId       int64 `protobuf:"varint,1,opt,name=clock_id,json=clockId,proto3" json:"clock_id,omitempty"`
+	ElapsedNanos  int64 `protobuf:"varint,2,opt,name=elapsed_nanos,json=elapsedNanos,proto3" json:"elapsed_nanos,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ClockReading) Reset() {
+	*x = ClockReading{}
+	mi := &file_replicationpb_admin_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ClockReading) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ClockReading) ProtoMessage() {}
+
+func (x *ClockReading) ProtoReflect() protoreflect.Message {
+	mi := &file_replicationpb_admin_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ClockReading.ProtoReflect.Descriptor instead.
+func (*ClockReading) Descriptor() ([]byte, []int) {
+	return file_replicationpb_admin_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *ClockReading) GetClockId() int64 {
+	if x != nil {
+		return x.ClockId
+	}
+	return 0
+}
+
+func (x *ClockReading) GetElapsedNanos() int64 {
+	if x != nil {
+		return x.ElapsedNanos
+	}
+	return 0
+}
+
+// The instant of the cut is between start_nanos and end_nanos on the clock clock_id.
+type MarkCutRequest struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	ClockId    int64                  `protobuf:"varint,1,opt,name=clock_id,json=clockId,proto3" json:"clock_id,omitempty"`
+	StartNanos int64                  `protobuf:"varint,2,opt,name=start_nanos,json=startNanos,proto3" json:"start_nanos,omitempty"`
+	EndNanos   int64                  `protobuf:"varint,3,opt,name=end_nanos,json=endNanos,proto3" json:"end_nanos,omitempty"`
+	// Proposals from start_nanos on wait until this long after it. The coordinator clamps it to its own limit.
+	DelayNanos int64 `protobuf:"varint,4,opt,name=delay_nanos,json=delayNanos,proto3" json:"delay_nanos,omitempty"`
+	// A group is omitted unless its mark is committed within this time after end_nanos.
+	TimeoutNanos  int64 `protobuf:"varint,5,opt,name=timeout_nanos,json=timeoutNanos,proto3" json:"timeout_nanos,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MarkCutRequest) Reset() {
+	*x = MarkCutRequest{}
+	mi := &file_replicationpb_admin_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MarkCutRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MarkCutRequest) ProtoMessage() {}
+
+func (x *MarkCutRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_replicationpb_admin_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MarkCutRequest.ProtoReflect.Descriptor instead.
+func (*MarkCutRequest) Descriptor() ([]byte, []int) {
+	return file_replicationpb_admin_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *MarkCutRequest) GetClockId() int64 {
+	if x != nil {
+		return x.ClockId
+	}
+	return 0
+}
+
+func (x *MarkCutRequest) GetStartNanos() int64 {
+	if x != nil {
+		return x.StartNanos
+	}
+	return 0
+}
+
+func (x *MarkCutRequest) GetEndNanos() int64 {
+	if x != nil {
+		return x.EndNanos
+	}
+	return 0
+}
+
+func (x *MarkCutRequest) GetDelayNanos() int64 {
+	if x != nil {
+		return x.DelayNanos
+	}
+	return 0
+}
+
+func (x *MarkCutRequest) GetTimeoutNanos() int64 {
+	if x != nil {
+		return x.TimeoutNanos
+	}
+	return 0
+}
+
+type MarkCutResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Marks         []*CutMark             `protobuf:"bytes,1,rep,name=marks,proto3" json:"marks,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MarkCutResponse) Reset() {
+	*x = MarkCutResponse{}
+	mi := &file_replicationpb_admin_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MarkCutResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MarkCutResponse) ProtoMessage() {}
+
+func (x *MarkCutResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_replicationpb_admin_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MarkCutResponse.ProtoReflect.Descriptor instead.
+func (*MarkCutResponse) Descriptor() ([]byte, []int) {
+	return file_replicationpb_admin_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *MarkCutResponse) GetMarks() []*CutMark {
+	if x != nil {
+		return x.Marks
+	}
+	return nil
+}
+
+type CutMark struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Group uint32                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
+	// That of the last entry which was appended before start_nanos. It is committed.
+	State *AppliedState `protobuf:"bytes,2,opt,name=state,proto3" json:"state,omitempty"`
+	// No later command was committed before end_nanos.
+	IsExact       bool `protobuf:"varint,3,opt,name=is_exact,json=isExact,proto3" json:"is_exact,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CutMark) Reset() {
+	*x = CutMark{}
+	mi := &file_replicationpb_admin_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CutMark) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CutMark) ProtoMessage() {}
+
+func (x *CutMark) ProtoReflect() protoreflect.Message {
+	mi := &file_replicationpb_admin_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CutMark.ProtoReflect.Descriptor instead.
+func (*CutMark) Descriptor() ([]byte, []int) {
+	return file_replicationpb_admin_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *CutMark) GetGroup() uint32 {
+	if x != nil {
+		return x.Group
+	}
+	return 0
+}
+
+func (x *CutMark) GetState() *AppliedState {
+	if x != nil {
+		return x.State
+	}
+	return nil
+}
+
+func (x *CutMark) GetIsExact() bool {
+	if x != nil {
+		return x.IsExact
+	}
+	return false
+}
+
+type ReadChangesRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Ranges        []*ChangeRange         `protobuf:"bytes,1,rep,name=ranges,proto3" json:"ranges,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReadChangesRequest) Reset() {
+	*x = ReadChangesRequest{}
+	mi := &file_replicationpb_admin_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReadChangesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReadChangesRequest) ProtoMessage() {}
+
+func (x *ReadChangesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_replicationpb_admin_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReadChangesRequest.ProtoReflect.Descriptor instead.
+func (*ReadChangesRequest) Descriptor() ([]byte, []int) {
+	return file_replicationpb_admin_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *ReadChangesRequest) GetRanges() []*ChangeRange {
+	if x != nil {
+		return x.Ranges
+	}
+	return nil
+}
+
+type ChangeRange struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The last entry that the caller has.
+	After         *ViewPosition `protobuf:"bytes,1,opt,name=after,proto3" json:"after,omitempty"`
+	ThroughIndex  uint64        `protobuf:"varint,2,opt,name=through_index,json=throughIndex,proto3" json:"through_index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ChangeRange) Reset() {
+	*x = ChangeRange{}
+	mi := &file_replicationpb_admin_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ChangeRange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ChangeRange) ProtoMessage() {}
+
+func (x *ChangeRange) ProtoReflect() protoreflect.Message {
+	mi := &file_replicationpb_admin_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ChangeRange.ProtoReflect.Descriptor instead.
+func (*ChangeRange) Descriptor() ([]byte, []int) {
+	return file_replicationpb_admin_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *ChangeRange) GetAfter() *ViewPosition {
+	if x != nil {
+		return x.After
+	}
+	return nil
+}
+
+func (x *ChangeRange) GetThroughIndex() uint64 {
+	if x != nil {
+		return x.ThroughIndex
+	}
+	return 0
+}
+
+type ReadChangesResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Omits the groups of whose range the coordinator lacks the start, and those for which the response has no room.
+	Changes       []*GroupChanges `protobuf:"bytes,1,rep,name=changes,proto3" json:"changes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReadChangesResponse) Reset() {
+	*x = ReadChangesResponse{}
+	mi := &file_replicationpb_admin_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReadChangesResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReadChangesResponse) ProtoMessage() {}
+
+func (x *ReadChangesResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_replicationpb_admin_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReadChangesResponse.ProtoReflect.Descriptor instead.
+func (*ReadChangesResponse) Descriptor() ([]byte, []int) {
+	return file_replicationpb_admin_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *ReadChangesResponse) GetChanges() []*GroupChanges {
+	if x != nil {
+		return x.Changes
+	}
+	return nil
+}
+
+// GroupChanges is the start of a ChangeRange.
+type GroupChanges struct {
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	Group        uint32                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
+	ThroughIndex uint64                 `protobuf:"varint,2,opt,name=through_index,json=throughIndex,proto3" json:"through_index,omitempty"`
+	// The writes in the order of their execution, as kv.AppendChange encodes them.
+	Rows          []byte `protobuf:"bytes,3,opt,name=rows,proto3" json:"rows,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GroupChanges) Reset() {
+	*x = GroupChanges{}
+	mi := &file_replicationpb_admin_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GroupChanges) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GroupChanges) ProtoMessage() {}
+
+func (x *GroupChanges) ProtoReflect() protoreflect.Message {
+	mi := &file_replicationpb_admin_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GroupChanges.ProtoReflect.Descriptor instead.
+func (*GroupChanges) Descriptor() ([]byte, []int) {
+	return file_replicationpb_admin_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *GroupChanges) GetGroup() uint32 {
+	if x != nil {
+		return x.Group
+	}
+	return 0
+}
+
+func (x *GroupChanges) GetThroughIndex() uint64 {
+	if x != nil {
+		return x.ThroughIndex
+	}
+	return 0
+}
+
+func (x *GroupChanges) GetRows() []byte {
+	if x != nil {
+		return x.Rows
+	}
+	return nil
+}
+
 type ChangeMembershipRequest_Add struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -988,7 +1466,7 @@ type ChangeMembershipRequest_Add struct {
 
 func (x *ChangeMembershipRequest_Add) Reset() {
 	*x = ChangeMembershipRequest_Add{}
-	mi := &file_replicationpb_admin_proto_msgTypes[12]
+	mi := &file_replicationpb_admin_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1000,7 +1478,7 @@ func (x *ChangeMembershipRequest_Add) String() string {
 func (*ChangeMembershipRequest_Add) ProtoMessage() {}
 
 func (x *ChangeMembershipRequest_Add) ProtoReflect() protoreflect.Message {
-	mi := &file_replicationpb_admin_proto_msgTypes[12]
+	mi := &file_replicationpb_admin_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1047,7 +1525,7 @@ type ChangeMembershipRequest_Remove struct {
 
 func (x *ChangeMembershipRequest_Remove) Reset() {
 	*x = ChangeMembershipRequest_Remove{}
-	mi := &file_replicationpb_admin_proto_msgTypes[13]
+	mi := &file_replicationpb_admin_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1059,7 +1537,7 @@ func (x *ChangeMembershipRequest_Remove) String() string {
 func (*ChangeMembershipRequest_Remove) ProtoMessage() {}
 
 func (x *ChangeMembershipRequest_Remove) ProtoReflect() protoreflect.Message {
-	mi := &file_replicationpb_admin_proto_msgTypes[13]
+	mi := &file_replicationpb_admin_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1102,7 +1580,7 @@ type ChangeMembershipRequest_Replace struct {
 
 func (x *ChangeMembershipRequest_Replace) Reset() {
 	*x = ChangeMembershipRequest_Replace{}
-	mi := &file_replicationpb_admin_proto_msgTypes[14]
+	mi := &file_replicationpb_admin_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1114,7 +1592,7 @@ func (x *ChangeMembershipRequest_Replace) String() string {
 func (*ChangeMembershipRequest_Replace) ProtoMessage() {}
 
 func (x *ChangeMembershipRequest_Replace) ProtoReflect() protoreflect.Message {
-	mi := &file_replicationpb_admin_proto_msgTypes[14]
+	mi := &file_replicationpb_admin_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1168,7 +1646,7 @@ type ChangeMembershipRequest_SetZones struct {
 
 func (x *ChangeMembershipRequest_SetZones) Reset() {
 	*x = ChangeMembershipRequest_SetZones{}
-	mi := &file_replicationpb_admin_proto_msgTypes[15]
+	mi := &file_replicationpb_admin_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1180,7 +1658,7 @@ func (x *ChangeMembershipRequest_SetZones) String() string {
 func (*ChangeMembershipRequest_SetZones) ProtoMessage() {}
 
 func (x *ChangeMembershipRequest_SetZones) ProtoReflect() protoreflect.Message {
-	mi := &file_replicationpb_admin_proto_msgTypes[15]
+	mi := &file_replicationpb_admin_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1212,7 +1690,7 @@ type SnapshotStep_Select struct {
 
 func (x *SnapshotStep_Select) Reset() {
 	*x = SnapshotStep_Select{}
-	mi := &file_replicationpb_admin_proto_msgTypes[17]
+	mi := &file_replicationpb_admin_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1224,7 +1702,7 @@ func (x *SnapshotStep_Select) String() string {
 func (*SnapshotStep_Select) ProtoMessage() {}
 
 func (x *SnapshotStep_Select) ProtoReflect() protoreflect.Message {
-	mi := &file_replicationpb_admin_proto_msgTypes[17]
+	mi := &file_replicationpb_admin_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1257,7 +1735,7 @@ type SnapshotStep_Pause struct {
 
 func (x *SnapshotStep_Pause) Reset() {
 	*x = SnapshotStep_Pause{}
-	mi := &file_replicationpb_admin_proto_msgTypes[18]
+	mi := &file_replicationpb_admin_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1269,7 +1747,7 @@ func (x *SnapshotStep_Pause) String() string {
 func (*SnapshotStep_Pause) ProtoMessage() {}
 
 func (x *SnapshotStep_Pause) ProtoReflect() protoreflect.Message {
-	mi := &file_replicationpb_admin_proto_msgTypes[18]
+	mi := &file_replicationpb_admin_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1300,7 +1778,7 @@ type SnapshotStep_Resume struct {
 
 func (x *SnapshotStep_Resume) Reset() {
 	*x = SnapshotStep_Resume{}
-	mi := &file_replicationpb_admin_proto_msgTypes[19]
+	mi := &file_replicationpb_admin_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1312,7 +1790,7 @@ func (x *SnapshotStep_Resume) String() string {
 func (*SnapshotStep_Resume) ProtoMessage() {}
 
 func (x *SnapshotStep_Resume) ProtoReflect() protoreflect.Message {
-	mi := &file_replicationpb_admin_proto_msgTypes[19]
+	mi := &file_replicationpb_admin_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1337,7 +1815,7 @@ type SnapshotStep_Hold struct {
 
 func (x *SnapshotStep_Hold) Reset() {
 	*x = SnapshotStep_Hold{}
-	mi := &file_replicationpb_admin_proto_msgTypes[20]
+	mi := &file_replicationpb_admin_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1349,7 +1827,7 @@ func (x *SnapshotStep_Hold) String() string {
 func (*SnapshotStep_Hold) ProtoMessage() {}
 
 func (x *SnapshotStep_Hold) ProtoReflect() protoreflect.Message {
-	mi := &file_replicationpb_admin_proto_msgTypes[20]
+	mi := &file_replicationpb_admin_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1472,13 +1950,46 @@ const file_replicationpb_admin_proto_rawDesc = "" +
 	"\x06Resume\x1aJ\n" +
 	"\x04Hold\x12B\n" +
 	"\tpositions\x18\x01 \x03(\v2$.nimbara.replication.v1.ViewPositionR\tpositionsB\x06\n" +
-	"\x04step2\xb3\x04\n" +
+	"\x04step\"\x13\n" +
+	"\x11PrepareCutRequest\"N\n" +
+	"\fClockReading\x12\x19\n" +
+	"\bclock_id\x18\x01 \x01(\x03R\aclockId\x12#\n" +
+	"\relapsed_nanos\x18\x02 \x01(\x03R\felapsedNanos\"\xaf\x01\n" +
+	"\x0eMarkCutRequest\x12\x19\n" +
+	"\bclock_id\x18\x01 \x01(\x03R\aclockId\x12\x1f\n" +
+	"\vstart_nanos\x18\x02 \x01(\x03R\n" +
+	"startNanos\x12\x1b\n" +
+	"\tend_nanos\x18\x03 \x01(\x03R\bendNanos\x12\x1f\n" +
+	"\vdelay_nanos\x18\x04 \x01(\x03R\n" +
+	"delayNanos\x12#\n" +
+	"\rtimeout_nanos\x18\x05 \x01(\x03R\ftimeoutNanos\"H\n" +
+	"\x0fMarkCutResponse\x125\n" +
+	"\x05marks\x18\x01 \x03(\v2\x1f.nimbara.replication.v1.CutMarkR\x05marks\"v\n" +
+	"\aCutMark\x12\x14\n" +
+	"\x05group\x18\x01 \x01(\rR\x05group\x12:\n" +
+	"\x05state\x18\x02 \x01(\v2$.nimbara.replication.v1.AppliedStateR\x05state\x12\x19\n" +
+	"\bis_exact\x18\x03 \x01(\bR\aisExact\"Q\n" +
+	"\x12ReadChangesRequest\x12;\n" +
+	"\x06ranges\x18\x01 \x03(\v2#.nimbara.replication.v1.ChangeRangeR\x06ranges\"n\n" +
+	"\vChangeRange\x12:\n" +
+	"\x05after\x18\x01 \x01(\v2$.nimbara.replication.v1.ViewPositionR\x05after\x12#\n" +
+	"\rthrough_index\x18\x02 \x01(\x04R\fthroughIndex\"U\n" +
+	"\x13ReadChangesResponse\x12>\n" +
+	"\achanges\x18\x01 \x03(\v2$.nimbara.replication.v1.GroupChangesR\achanges\"]\n" +
+	"\fGroupChanges\x12\x14\n" +
+	"\x05group\x18\x01 \x01(\rR\x05group\x12#\n" +
+	"\rthrough_index\x18\x02 \x01(\x04R\fthroughIndex\x12\x12\n" +
+	"\x04rows\x18\x03 \x01(\fR\x04rows2\xd6\x06\n" +
 	"\x10CoordinatorAdmin\x12v\n" +
 	"\x14GetReplicationStatus\x123.nimbara.replication.v1.GetReplicationStatusRequest\x1a).nimbara.replication.v1.ReplicationStatus\x12u\n" +
 	"\x10ChangeMembership\x12/.nimbara.replication.v1.ChangeMembershipRequest\x1a0.nimbara.replication.v1.ChangeMembershipResponse\x12u\n" +
 	"\x10OverrideRecovery\x12/.nimbara.replication.v1.OverrideRecoveryRequest\x1a0.nimbara.replication.v1.OverrideRecoveryResponse\x12Z\n" +
 	"\tDumpGroup\x12(.nimbara.replication.v1.DumpGroupRequest\x1a!.nimbara.replication.v1.DumpChunk0\x01\x12]\n" +
-	"\x0eSnapshotGroups\x12$.nimbara.replication.v1.SnapshotStep\x1a!.nimbara.replication.v1.DumpChunk(\x010\x01B0Z.github.com/nimbara/nimbara/proto/replicationpbb\x06proto3"
+	"\x0eSnapshotGroups\x12$.nimbara.replication.v1.SnapshotStep\x1a!.nimbara.replication.v1.DumpChunk(\x010\x01\x12]\n" +
+	"\n" +
+	"PrepareCut\x12).nimbara.replication.v1.PrepareCutRequest\x1a$.nimbara.replication.v1.ClockReading\x12Z\n" +
+	"\aMarkCut\x12&.nimbara.replication.v1.MarkCutRequest\x1a'.nimbara.replication.v1.MarkCutResponse\x12f\n" +
+	"\vReadChanges\x12*.nimbara.replication.v1.ReadChangesRequest\x1a+.nimbara.replication.v1.ReadChangesResponseB0Z.github.com/nimbara/nimbara/proto/replicationpbb\x06proto3"
 
 var (
 	file_replicationpb_admin_proto_rawDescOnce sync.Once
@@ -1492,7 +2003,7 @@ func file_replicationpb_admin_proto_rawDescGZIP() []byte {
 	return file_replicationpb_admin_proto_rawDescData
 }
 
-var file_replicationpb_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_replicationpb_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
 var file_replicationpb_admin_proto_goTypes = []any{
 	(*GetReplicationStatusRequest)(nil),      // 0: nimbara.replication.v1.GetReplicationStatusRequest
 	(*ReplicationStatus)(nil),                // 1: nimbara.replication.v1.ReplicationStatus
@@ -1506,53 +2017,74 @@ var file_replicationpb_admin_proto_goTypes = []any{
 	(*DumpChunk)(nil),                        // 9: nimbara.replication.v1.DumpChunk
 	(*ViewPosition)(nil),                     // 10: nimbara.replication.v1.ViewPosition
 	(*SnapshotStep)(nil),                     // 11: nimbara.replication.v1.SnapshotStep
-	(*ChangeMembershipRequest_Add)(nil),      // 12: nimbara.replication.v1.ChangeMembershipRequest.Add
-	(*ChangeMembershipRequest_Remove)(nil),   // 13: nimbara.replication.v1.ChangeMembershipRequest.Remove
-	(*ChangeMembershipRequest_Replace)(nil),  // 14: nimbara.replication.v1.ChangeMembershipRequest.Replace
-	(*ChangeMembershipRequest_SetZones)(nil), // 15: nimbara.replication.v1.ChangeMembershipRequest.SetZones
-	nil,                                      // 16: nimbara.replication.v1.ChangeMembershipRequest.SetZones.ZonesEntry
-	(*SnapshotStep_Select)(nil),              // 17: nimbara.replication.v1.SnapshotStep.Select
-	(*SnapshotStep_Pause)(nil),               // 18: nimbara.replication.v1.SnapshotStep.Pause
-	(*SnapshotStep_Resume)(nil),              // 19: nimbara.replication.v1.SnapshotStep.Resume
-	(*SnapshotStep_Hold)(nil),                // 20: nimbara.replication.v1.SnapshotStep.Hold
-	(*Membership)(nil),                       // 21: nimbara.replication.v1.Membership
-	(FitnessState)(0),                        // 22: nimbara.replication.v1.FitnessState
-	(*Problem)(nil),                          // 23: nimbara.replication.v1.Problem
-	(ReplicaState)(0),                        // 24: nimbara.replication.v1.ReplicaState
+	(*PrepareCutRequest)(nil),                // 12: nimbara.replication.v1.PrepareCutRequest
+	(*ClockReading)(nil),                     // 13: nimbara.replication.v1.ClockReading
+	(*MarkCutRequest)(nil),                   // 14: nimbara.replication.v1.MarkCutRequest
+	(*MarkCutResponse)(nil),                  // 15: nimbara.replication.v1.MarkCutResponse
+	(*CutMark)(nil),                          // 16: nimbara.replication.v1.CutMark
+	(*ReadChangesRequest)(nil),               // 17: nimbara.replication.v1.ReadChangesRequest
+	(*ChangeRange)(nil),                      // 18: nimbara.replication.v1.ChangeRange
+	(*ReadChangesResponse)(nil),              // 19: nimbara.replication.v1.ReadChangesResponse
+	(*GroupChanges)(nil),                     // 20: nimbara.replication.v1.GroupChanges
+	(*ChangeMembershipRequest_Add)(nil),      // 21: nimbara.replication.v1.ChangeMembershipRequest.Add
+	(*ChangeMembershipRequest_Remove)(nil),   // 22: nimbara.replication.v1.ChangeMembershipRequest.Remove
+	(*ChangeMembershipRequest_Replace)(nil),  // 23: nimbara.replication.v1.ChangeMembershipRequest.Replace
+	(*ChangeMembershipRequest_SetZones)(nil), // 24: nimbara.replication.v1.ChangeMembershipRequest.SetZones
+	nil,                                      // 25: nimbara.replication.v1.ChangeMembershipRequest.SetZones.ZonesEntry
+	(*SnapshotStep_Select)(nil),              // 26: nimbara.replication.v1.SnapshotStep.Select
+	(*SnapshotStep_Pause)(nil),               // 27: nimbara.replication.v1.SnapshotStep.Pause
+	(*SnapshotStep_Resume)(nil),              // 28: nimbara.replication.v1.SnapshotStep.Resume
+	(*SnapshotStep_Hold)(nil),                // 29: nimbara.replication.v1.SnapshotStep.Hold
+	(*Membership)(nil),                       // 30: nimbara.replication.v1.Membership
+	(FitnessState)(0),                        // 31: nimbara.replication.v1.FitnessState
+	(*Problem)(nil),                          // 32: nimbara.replication.v1.Problem
+	(ReplicaState)(0),                        // 33: nimbara.replication.v1.ReplicaState
+	(*AppliedState)(nil),                     // 34: nimbara.replication.v1.AppliedState
 }
 var file_replicationpb_admin_proto_depIdxs = []int32{
-	21, // 0: nimbara.replication.v1.ReplicationStatus.membership:type_name -> nimbara.replication.v1.Membership
+	30, // 0: nimbara.replication.v1.ReplicationStatus.membership:type_name -> nimbara.replication.v1.Membership
 	3,  // 1: nimbara.replication.v1.ReplicationStatus.groups:type_name -> nimbara.replication.v1.GroupStatus
-	22, // 2: nimbara.replication.v1.ReplicationStatus.fitness:type_name -> nimbara.replication.v1.FitnessState
-	23, // 3: nimbara.replication.v1.ReplicationStatus.problems:type_name -> nimbara.replication.v1.Problem
+	31, // 2: nimbara.replication.v1.ReplicationStatus.fitness:type_name -> nimbara.replication.v1.FitnessState
+	32, // 3: nimbara.replication.v1.ReplicationStatus.problems:type_name -> nimbara.replication.v1.Problem
 	2,  // 4: nimbara.replication.v1.ReplicationStatus.zones:type_name -> nimbara.replication.v1.ZoneStatus
-	24, // 5: nimbara.replication.v1.GroupStatus.state:type_name -> nimbara.replication.v1.ReplicaState
-	12, // 6: nimbara.replication.v1.ChangeMembershipRequest.add:type_name -> nimbara.replication.v1.ChangeMembershipRequest.Add
-	13, // 7: nimbara.replication.v1.ChangeMembershipRequest.remove:type_name -> nimbara.replication.v1.ChangeMembershipRequest.Remove
-	14, // 8: nimbara.replication.v1.ChangeMembershipRequest.replace:type_name -> nimbara.replication.v1.ChangeMembershipRequest.Replace
-	15, // 9: nimbara.replication.v1.ChangeMembershipRequest.set_zones:type_name -> nimbara.replication.v1.ChangeMembershipRequest.SetZones
+	33, // 5: nimbara.replication.v1.GroupStatus.state:type_name -> nimbara.replication.v1.ReplicaState
+	21, // 6: nimbara.replication.v1.ChangeMembershipRequest.add:type_name -> nimbara.replication.v1.ChangeMembershipRequest.Add
+	22, // 7: nimbara.replication.v1.ChangeMembershipRequest.remove:type_name -> nimbara.replication.v1.ChangeMembershipRequest.Remove
+	23, // 8: nimbara.replication.v1.ChangeMembershipRequest.replace:type_name -> nimbara.replication.v1.ChangeMembershipRequest.Replace
+	24, // 9: nimbara.replication.v1.ChangeMembershipRequest.set_zones:type_name -> nimbara.replication.v1.ChangeMembershipRequest.SetZones
 	10, // 10: nimbara.replication.v1.DumpChunk.positions:type_name -> nimbara.replication.v1.ViewPosition
-	17, // 11: nimbara.replication.v1.SnapshotStep.select:type_name -> nimbara.replication.v1.SnapshotStep.Select
-	18, // 12: nimbara.replication.v1.SnapshotStep.pause:type_name -> nimbara.replication.v1.SnapshotStep.Pause
-	19, // 13: nimbara.replication.v1.SnapshotStep.resume:type_name -> nimbara.replication.v1.SnapshotStep.Resume
-	20, // 14: nimbara.replication.v1.SnapshotStep.hold:type_name -> nimbara.replication.v1.SnapshotStep.Hold
-	16, // 15: nimbara.replication.v1.ChangeMembershipRequest.SetZones.zones:type_name -> nimbara.replication.v1.ChangeMembershipRequest.SetZones.ZonesEntry
-	10, // 16: nimbara.replication.v1.SnapshotStep.Hold.positions:type_name -> nimbara.replication.v1.ViewPosition
-	0,  // 17: nimbara.replication.v1.CoordinatorAdmin.GetReplicationStatus:input_type -> nimbara.replication.v1.GetReplicationStatusRequest
-	4,  // 18: nimbara.replication.v1.CoordinatorAdmin.ChangeMembership:input_type -> nimbara.replication.v1.ChangeMembershipRequest
-	6,  // 19: nimbara.replication.v1.CoordinatorAdmin.OverrideRecovery:input_type -> nimbara.replication.v1.OverrideRecoveryRequest
-	8,  // 20: nimbara.replication.v1.CoordinatorAdmin.DumpGroup:input_type -> nimbara.replication.v1.DumpGroupRequest
-	11, // 21: nimbara.replication.v1.CoordinatorAdmin.SnapshotGroups:input_type -> nimbara.replication.v1.SnapshotStep
-	1,  // 22: nimbara.replication.v1.CoordinatorAdmin.GetReplicationStatus:output_type -> nimbara.replication.v1.ReplicationStatus
-	5,  // 23: nimbara.replication.v1.CoordinatorAdmin.ChangeMembership:output_type -> nimbara.replication.v1.ChangeMembershipResponse
-	7,  // 24: nimbara.replication.v1.CoordinatorAdmin.OverrideRecovery:output_type -> nimbara.replication.v1.OverrideRecoveryResponse
-	9,  // 25: nimbara.replication.v1.CoordinatorAdmin.DumpGroup:output_type -> nimbara.replication.v1.DumpChunk
-	9,  // 26: nimbara.replication.v1.CoordinatorAdmin.SnapshotGroups:output_type -> nimbara.replication.v1.DumpChunk
-	22, // [22:27] is the sub-list for method output_type
-	17, // [17:22] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	26, // 11: nimbara.replication.v1.SnapshotStep.select:type_name -> nimbara.replication.v1.SnapshotStep.Select
+	27, // 12: nimbara.replication.v1.SnapshotStep.pause:type_name -> nimbara.replication.v1.SnapshotStep.Pause
+	28, // 13: nimbara.replication.v1.SnapshotStep.resume:type_name -> nimbara.replication.v1.SnapshotStep.Resume
+	29, // 14: nimbara.replication.v1.SnapshotStep.hold:type_name -> nimbara.replication.v1.SnapshotStep.Hold
+	16, // 15: nimbara.replication.v1.MarkCutResponse.marks:type_name -> nimbara.replication.v1.CutMark
+	34, // 16: nimbara.replication.v1.CutMark.state:type_name -> nimbara.replication.v1.AppliedState
+	18, // 17: nimbara.replication.v1.ReadChangesRequest.ranges:type_name -> nimbara.replication.v1.ChangeRange
+	10, // 18: nimbara.replication.v1.ChangeRange.after:type_name -> nimbara.replication.v1.ViewPosition
+	20, // 19: nimbara.replication.v1.ReadChangesResponse.changes:type_name -> nimbara.replication.v1.GroupChanges
+	25, // 20: nimbara.replication.v1.ChangeMembershipRequest.SetZones.zones:type_name -> nimbara.replication.v1.ChangeMembershipRequest.SetZones.ZonesEntry
+	10, // 21: nimbara.replication.v1.SnapshotStep.Hold.positions:type_name -> nimbara.replication.v1.ViewPosition
+	0,  // 22: nimbara.replication.v1.CoordinatorAdmin.GetReplicationStatus:input_type -> nimbara.replication.v1.GetReplicationStatusRequest
+	4,  // 23: nimbara.replication.v1.CoordinatorAdmin.ChangeMembership:input_type -> nimbara.replication.v1.ChangeMembershipRequest
+	6,  // 24: nimbara.replication.v1.CoordinatorAdmin.OverrideRecovery:input_type -> nimbara.replication.v1.OverrideRecoveryRequest
+	8,  // 25: nimbara.replication.v1.CoordinatorAdmin.DumpGroup:input_type -> nimbara.replication.v1.DumpGroupRequest
+	11, // 26: nimbara.replication.v1.CoordinatorAdmin.SnapshotGroups:input_type -> nimbara.replication.v1.SnapshotStep
+	12, // 27: nimbara.replication.v1.CoordinatorAdmin.PrepareCut:input_type -> nimbara.replication.v1.PrepareCutRequest
+	14, // 28: nimbara.replication.v1.CoordinatorAdmin.MarkCut:input_type -> nimbara.replication.v1.MarkCutRequest
+	17, // 29: nimbara.replication.v1.CoordinatorAdmin.ReadChanges:input_type -> nimbara.replication.v1.ReadChangesRequest
+	1,  // 30: nimbara.replication.v1.CoordinatorAdmin.GetReplicationStatus:output_type -> nimbara.replication.v1.ReplicationStatus
+	5,  // 31: nimbara.replication.v1.CoordinatorAdmin.ChangeMembership:output_type -> nimbara.replication.v1.ChangeMembershipResponse
+	7,  // 32: nimbara.replication.v1.CoordinatorAdmin.OverrideRecovery:output_type -> nimbara.replication.v1.OverrideRecoveryResponse
+	9,  // 33: nimbara.replication.v1.CoordinatorAdmin.DumpGroup:output_type -> nimbara.replication.v1.DumpChunk
+	9,  // 34: nimbara.replication.v1.CoordinatorAdmin.SnapshotGroups:output_type -> nimbara.replication.v1.DumpChunk
+	13, // 35: nimbara.replication.v1.CoordinatorAdmin.PrepareCut:output_type -> nimbara.replication.v1.ClockReading
+	15, // 36: nimbara.replication.v1.CoordinatorAdmin.MarkCut:output_type -> nimbara.replication.v1.MarkCutResponse
+	19, // 37: nimbara.replication.v1.CoordinatorAdmin.ReadChanges:output_type -> nimbara.replication.v1.ReadChangesResponse
+	30, // [30:38] is the sub-list for method output_type
+	22, // [22:30] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_replicationpb_admin_proto_init() }
@@ -1582,7 +2114,7 @@ func file_replicationpb_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_replicationpb_admin_proto_rawDesc), len(file_replicationpb_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   21,
+			NumMessages:   30,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

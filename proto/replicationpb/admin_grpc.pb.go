@@ -24,6 +24,9 @@ const (
 	CoordinatorAdmin_OverrideRecovery_FullMethodName     = "/nimbara.replication.v1.CoordinatorAdmin/OverrideRecovery"
 	CoordinatorAdmin_DumpGroup_FullMethodName            = "/nimbara.replication.v1.CoordinatorAdmin/DumpGroup"
 	CoordinatorAdmin_SnapshotGroups_FullMethodName       = "/nimbara.replication.v1.CoordinatorAdmin/SnapshotGroups"
+	CoordinatorAdmin_PrepareCut_FullMethodName           = "/nimbara.replication.v1.CoordinatorAdmin/PrepareCut"
+	CoordinatorAdmin_MarkCut_FullMethodName              = "/nimbara.replication.v1.CoordinatorAdmin/MarkCut"
+	CoordinatorAdmin_ReadChanges_FullMethodName          = "/nimbara.replication.v1.CoordinatorAdmin/ReadChanges"
 )
 
 // CoordinatorAdminClient is the client API for CoordinatorAdmin service.
@@ -44,6 +47,12 @@ type CoordinatorAdminClient interface {
 	DumpGroup(ctx context.Context, in *DumpGroupRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[DumpChunk], error)
 	// SnapshotGroups is the called coordinator's part in a dump of all groups as of one instant.
 	SnapshotGroups(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[SnapshotStep, DumpChunk], error)
+	// PrepareCut reads the coordinator's monotonic clock, and makes it buffer the changed rows of its replicas.
+	PrepareCut(ctx context.Context, in *PrepareCutRequest, opts ...grpc.CallOption) (*ClockReading, error)
+	// MarkCut returns the position, at a given time, of each group that the coordinator leads.
+	MarkCut(ctx context.Context, in *MarkCutRequest, opts ...grpc.CallOption) (*MarkCutResponse, error)
+	// ReadChanges returns buffered rows. Any replica may answer it.
+	ReadChanges(ctx context.Context, in *ReadChangesRequest, opts ...grpc.CallOption) (*ReadChangesResponse, error)
 }
 
 type coordinatorAdminClient struct {
@@ -116,6 +125,36 @@ func (c *coordinatorAdminClient) SnapshotGroups(ctx context.Context, opts ...grp
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type CoordinatorAdmin_SnapshotGroupsClient = grpc.BidiStreamingClient[SnapshotStep, DumpChunk]
 
+func (c *coordinatorAdminClient) PrepareCut(ctx context.Context, in *PrepareCutRequest, opts ...grpc.CallOption) (*ClockReading, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ClockReading)
+	err := c.cc.Invoke(ctx, CoordinatorAdmin_PrepareCut_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *coordinatorAdminClient) MarkCut(ctx context.Context, in *MarkCutRequest, opts ...grpc.CallOption) (*MarkCutResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(MarkCutResponse)
+	err := c.cc.Invoke(ctx, CoordinatorAdmin_MarkCut_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *coordinatorAdminClient) ReadChanges(ctx context.Context, in *ReadChangesRequest, opts ...grpc.CallOption) (*ReadChangesResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ReadChangesResponse)
+	err := c.cc.Invoke(ctx, CoordinatorAdmin_ReadChanges_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // CoordinatorAdminServer is the server API for CoordinatorAdmin service.
 // All implementations must embed UnimplementedCoordinatorAdminServer
 // for forward compatibility.
@@ -134,6 +173,12 @@ type CoordinatorAdminServer interface {
 	DumpGroup(*DumpGroupRequest, grpc.ServerStreamingServer[DumpChunk]) error
 	// SnapshotGroups is the called coordinator's part in a dump of all groups as of one instant.
 	SnapshotGroups(grpc.BidiStreamingServer[SnapshotStep, DumpChunk]) error
+	// PrepareCut reads the coordinator's monotonic clock, and makes it buffer the changed rows of its replicas.
+	PrepareCut(context.Context, *PrepareCutRequest) (*ClockReading, error)
+	// MarkCut returns the position, at a given time, of each group that the coordinator leads.
+	MarkCut(context.Context, *MarkCutRequest) (*MarkCutResponse, error)
+	// ReadChanges returns buffered rows. Any replica may answer it.
+	ReadChanges(context.Context, *ReadChangesRequest) (*ReadChangesResponse, error)
 	mustEmbedUnimplementedCoordinatorAdminServer()
 }
 
@@ -158,6 +203,15 @@ func (UnimplementedCoordinatorAdminServer) DumpGroup(*DumpGroupRequest, grpc.Ser
 }
 func (UnimplementedCoordinatorAdminServer) SnapshotGroups(grpc.BidiStreamingServer[SnapshotStep, DumpChunk]) error {
 	return status.Error(codes.Unimplemented, "method SnapshotGroups not implemented")
+}
+func (UnimplementedCoordinatorAdminServer) PrepareCut(context.Context, *PrepareCutRequest) (*ClockReading, error) {
+	return nil, status.Error(codes.Unimplemented, "method PrepareCut not implemented")
+}
+func (UnimplementedCoordinatorAdminServer) MarkCut(context.Context, *MarkCutRequest) (*MarkCutResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method MarkCut not implemented")
+}
+func (UnimplementedCoordinatorAdminServer) ReadChanges(context.Context, *ReadChangesRequest) (*ReadChangesResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method ReadChanges not implemented")
 }
 func (UnimplementedCoordinatorAdminServer) mustEmbedUnimplementedCoordinatorAdminServer() {}
 func (UnimplementedCoordinatorAdminServer) testEmbeddedByValue()                          {}
@@ -252,6 +306,60 @@ func _CoordinatorAdmin_SnapshotGroups_Handler(srv interface{}, stream grpc.Serve
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type CoordinatorAdmin_SnapshotGroupsServer = grpc.BidiStreamingServer[SnapshotStep, DumpChunk]
 
+func _CoordinatorAdmin_PrepareCut_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(PrepareCutRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(CoordinatorAdminServer).PrepareCut(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: CoordinatorAdmin_PrepareCut_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(CoordinatorAdminServer).PrepareCut(ctx, req.(*PrepareCutRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _CoordinatorAdmin_MarkCut_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(MarkCutRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(CoordinatorAdminServer).MarkCut(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: CoordinatorAdmin_MarkCut_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(CoordinatorAdminServer).MarkCut(ctx, req.(*MarkCutRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _CoordinatorAdmin_ReadChanges_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ReadChangesRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(CoordinatorAdminServer).ReadChanges(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: CoordinatorAdmin_ReadChanges_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(CoordinatorAdminServer).ReadChanges(ctx, req.(*ReadChangesRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // CoordinatorAdmin_ServiceDesc is the grpc.ServiceDesc for CoordinatorAdmin service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -270,6 +378,18 @@ var CoordinatorAdmin_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "OverrideRecovery",
 			Handler:    _CoordinatorAdmin_OverrideRecovery_Handler,
+		},
+		{
+			MethodName: "PrepareCut",
+			Handler:    _CoordinatorAdmin_PrepareCut_Handler,
+		},
+		{
+			MethodName: "MarkCut",
+			Handler:    _CoordinatorAdmin_MarkCut_Handler,
+		},
+		{
+			MethodName: "ReadChanges",
+			Handler:    _CoordinatorAdmin_ReadChanges_Handler,
 		},
 	},
 	Streams: []grpc.StreamDesc{

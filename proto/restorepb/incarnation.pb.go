@@ -180,6 +180,7 @@ type Command struct {
 	//	*Command_VoidChallenges
 	//	*Command_RecordBackup
 	//	*Command_ConfirmIncarnation
+	//	*Command_RecordRestorePoint
 	Operation     isCommand_Operation `protobuf_oneof:"operation"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -285,6 +286,15 @@ func (x *Command) GetConfirmIncarnation() uint64 {
 	return 0
 }
 
+func (x *Command) GetRecordRestorePoint() int64 {
+	if x != nil {
+		if x, ok := x.Operation.(*Command_RecordRestorePoint); ok {
+			return x.RecordRestorePoint
+		}
+	}
+	return 0
+}
+
 type isCommand_Operation interface {
 	isCommand_Operation()
 }
@@ -321,6 +331,11 @@ type Command_ConfirmIncarnation struct {
 	ConfirmIncarnation uint64 `protobuf:"varint,7,opt,name=confirm_incarnation,json=confirmIncarnation,proto3,oneof"`
 }
 
+type Command_RecordRestorePoint struct {
+	// The control time of a restore point that a continuous backup has stored.
+	RecordRestorePoint int64 `protobuf:"varint,8,opt,name=record_restore_point,json=recordRestorePoint,proto3,oneof"`
+}
+
 func (*Command_StartIncarnation) isCommand_Operation() {}
 
 func (*Command_RecordListedNodes) isCommand_Operation() {}
@@ -334,6 +349,8 @@ func (*Command_VoidChallenges) isCommand_Operation() {}
 func (*Command_RecordBackup) isCommand_Operation() {}
 
 func (*Command_ConfirmIncarnation) isCommand_Operation() {}
+
+func (*Command_RecordRestorePoint) isCommand_Operation() {}
 
 // RecordListedNodes admits nodes to garbage collection, once their pieces have been adopted.
 type RecordListedNodes struct {
@@ -516,7 +533,7 @@ const file_restorepb_incarnation_proto_rawDesc = "" +
 	"\bis_trial\x18\n" +
 	" \x01(\bR\aisTrial\x12)\n" +
 	"\x10keeps_challenges\x18\v \x01(\bR\x0fkeepsChallenges\x12%\n" +
-	"\x0eis_unconfirmed\x18\f \x01(\bR\risUnconfirmed\"\xd5\x03\n" +
+	"\x0eis_unconfirmed\x18\f \x01(\bR\risUnconfirmed\"\x89\x04\n" +
 	"\aCommand\x12N\n" +
 	"\x11start_incarnation\x18\x01 \x01(\v2\x1f.nimbara.restore.v1.IncarnationH\x00R\x10startIncarnation\x12W\n" +
 	"\x13record_listed_nodes\x18\x02 \x01(\v2%.nimbara.restore.v1.RecordListedNodesH\x00R\x11recordListedNodes\x12W\n" +
@@ -524,7 +541,8 @@ const file_restorepb_incarnation_proto_rawDesc = "" +
 	"\x16record_one_coordinator\x18\x04 \x01(\bH\x00R\x14recordOneCoordinator\x12)\n" +
 	"\x0fvoid_challenges\x18\x05 \x01(\x04H\x00R\x0evoidChallenges\x12%\n" +
 	"\rrecord_backup\x18\x06 \x01(\x03H\x00R\frecordBackup\x121\n" +
-	"\x13confirm_incarnation\x18\a \x01(\x04H\x00R\x12confirmIncarnationB\v\n" +
+	"\x13confirm_incarnation\x18\a \x01(\x04H\x00R\x12confirmIncarnation\x122\n" +
+	"\x14record_restore_point\x18\b \x01(\x03H\x00R\x12recordRestorePointB\v\n" +
 	"\toperation\"\x88\x01\n" +
 	"\x11RecordListedNodes\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x12\x18\n" +
@@ -580,6 +598,7 @@ func file_restorepb_incarnation_proto_init() {
 		(*Command_VoidChallenges)(nil),
 		(*Command_RecordBackup)(nil),
 		(*Command_ConfirmIncarnation)(nil),
+		(*Command_RecordRestorePoint)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

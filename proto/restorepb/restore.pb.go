@@ -58,6 +58,50 @@ func (*ExecuteCommandResponse) Descriptor() ([]byte, []int) {
 	return file_restorepb_restore_proto_rawDescGZIP(), []int{0}
 }
 
+type RecordRestorePointRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	ControlTime   int64                  `protobuf:"varint,1,opt,name=control_time,json=controlTime,proto3" json:"control_time,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RecordRestorePointRequest) Reset() {
+	*x = RecordRestorePointRequest{}
+	mi := &file_restorepb_restore_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RecordRestorePointRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RecordRestorePointRequest) ProtoMessage() {}
+
+func (x *RecordRestorePointRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_restorepb_restore_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RecordRestorePointRequest.ProtoReflect.Descriptor instead.
+func (*RecordRestorePointRequest) Descriptor() ([]byte, []int) {
+	return file_restorepb_restore_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *RecordRestorePointRequest) GetControlTime() int64 {
+	if x != nil {
+		return x.ControlTime
+	}
+	return 0
+}
+
 type GetProgressRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -66,7 +110,7 @@ type GetProgressRequest struct {
 
 func (x *GetProgressRequest) Reset() {
 	*x = GetProgressRequest{}
-	mi := &file_restorepb_restore_proto_msgTypes[1]
+	mi := &file_restorepb_restore_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -78,7 +122,7 @@ func (x *GetProgressRequest) String() string {
 func (*GetProgressRequest) ProtoMessage() {}
 
 func (x *GetProgressRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_restorepb_restore_proto_msgTypes[1]
+	mi := &file_restorepb_restore_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -91,7 +135,7 @@ func (x *GetProgressRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetProgressRequest.ProtoReflect.Descriptor instead.
 func (*GetProgressRequest) Descriptor() ([]byte, []int) {
-	return file_restorepb_restore_proto_rawDescGZIP(), []int{1}
+	return file_restorepb_restore_proto_rawDescGZIP(), []int{2}
 }
 
 type Progress struct {
@@ -106,13 +150,15 @@ type Progress struct {
 	FeatureVersion uint32 `protobuf:"varint,4,opt,name=feature_version,json=featureVersion,proto3" json:"feature_version,omitempty"`
 	// The control time of the newest complete backup, or 0.
 	LastBackupTime int64 `protobuf:"varint,5,opt,name=last_backup_time,json=lastBackupTime,proto3" json:"last_backup_time,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// That backup is a restore point of a continuous backup.
+	IsBackupContinuous bool `protobuf:"varint,6,opt,name=is_backup_continuous,json=isBackupContinuous,proto3" json:"is_backup_continuous,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Progress) Reset() {
 	*x = Progress{}
-	mi := &file_restorepb_restore_proto_msgTypes[2]
+	mi := &file_restorepb_restore_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -124,7 +170,7 @@ func (x *Progress) String() string {
 func (*Progress) ProtoMessage() {}
 
 func (x *Progress) ProtoReflect() protoreflect.Message {
-	mi := &file_restorepb_restore_proto_msgTypes[2]
+	mi := &file_restorepb_restore_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -137,7 +183,7 @@ func (x *Progress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Progress.ProtoReflect.Descriptor instead.
 func (*Progress) Descriptor() ([]byte, []int) {
-	return file_restorepb_restore_proto_rawDescGZIP(), []int{2}
+	return file_restorepb_restore_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Progress) GetIncarnation() *Incarnation {
@@ -175,6 +221,13 @@ func (x *Progress) GetLastBackupTime() int64 {
 	return 0
 }
 
+func (x *Progress) GetIsBackupContinuous() bool {
+	if x != nil {
+		return x.IsBackupContinuous
+	}
+	return false
+}
+
 type MarkSlotsLostRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
@@ -185,7 +238,7 @@ type MarkSlotsLostRequest struct {
 
 func (x *MarkSlotsLostRequest) Reset() {
 	*x = MarkSlotsLostRequest{}
-	mi := &file_restorepb_restore_proto_msgTypes[3]
+	mi := &file_restorepb_restore_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -197,7 +250,7 @@ func (x *MarkSlotsLostRequest) String() string {
 func (*MarkSlotsLostRequest) ProtoMessage() {}
 
 func (x *MarkSlotsLostRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_restorepb_restore_proto_msgTypes[3]
+	mi := &file_restorepb_restore_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -210,7 +263,7 @@ func (x *MarkSlotsLostRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MarkSlotsLostRequest.ProtoReflect.Descriptor instead.
 func (*MarkSlotsLostRequest) Descriptor() ([]byte, []int) {
-	return file_restorepb_restore_proto_rawDescGZIP(), []int{3}
+	return file_restorepb_restore_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *MarkSlotsLostRequest) GetShard() uint32 {
@@ -240,7 +293,7 @@ type SegmentSlots struct {
 
 func (x *SegmentSlots) Reset() {
 	*x = SegmentSlots{}
-	mi := &file_restorepb_restore_proto_msgTypes[4]
+	mi := &file_restorepb_restore_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -252,7 +305,7 @@ func (x *SegmentSlots) String() string {
 func (*SegmentSlots) ProtoMessage() {}
 
 func (x *SegmentSlots) ProtoReflect() protoreflect.Message {
-	mi := &file_restorepb_restore_proto_msgTypes[4]
+	mi := &file_restorepb_restore_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -265,7 +318,7 @@ func (x *SegmentSlots) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SegmentSlots.ProtoReflect.Descriptor instead.
 func (*SegmentSlots) Descriptor() ([]byte, []int) {
-	return file_restorepb_restore_proto_rawDescGZIP(), []int{4}
+	return file_restorepb_restore_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *SegmentSlots) GetSegmentId() []byte {
@@ -304,7 +357,7 @@ type MarkSlotsLostResponse struct {
 
 func (x *MarkSlotsLostResponse) Reset() {
 	*x = MarkSlotsLostResponse{}
-	mi := &file_restorepb_restore_proto_msgTypes[5]
+	mi := &file_restorepb_restore_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -316,7 +369,7 @@ func (x *MarkSlotsLostResponse) String() string {
 func (*MarkSlotsLostResponse) ProtoMessage() {}
 
 func (x *MarkSlotsLostResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_restorepb_restore_proto_msgTypes[5]
+	mi := &file_restorepb_restore_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -329,7 +382,7 @@ func (x *MarkSlotsLostResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MarkSlotsLostResponse.ProtoReflect.Descriptor instead.
 func (*MarkSlotsLostResponse) Descriptor() ([]byte, []int) {
-	return file_restorepb_restore_proto_rawDescGZIP(), []int{5}
+	return file_restorepb_restore_proto_rawDescGZIP(), []int{6}
 }
 
 type AdoptPiecesRequest struct {
@@ -342,7 +395,7 @@ type AdoptPiecesRequest struct {
 
 func (x *AdoptPiecesRequest) Reset() {
 	*x = AdoptPiecesRequest{}
-	mi := &file_restorepb_restore_proto_msgTypes[6]
+	mi := &file_restorepb_restore_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -354,7 +407,7 @@ func (x *AdoptPiecesRequest) String() string {
 func (*AdoptPiecesRequest) ProtoMessage() {}
 
 func (x *AdoptPiecesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_restorepb_restore_proto_msgTypes[6]
+	mi := &file_restorepb_restore_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -367,7 +420,7 @@ func (x *AdoptPiecesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdoptPiecesRequest.ProtoReflect.Descriptor instead.
 func (*AdoptPiecesRequest) Descriptor() ([]byte, []int) {
-	return file_restorepb_restore_proto_rawDescGZIP(), []int{6}
+	return file_restorepb_restore_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *AdoptPiecesRequest) GetShard() uint32 {
@@ -395,7 +448,7 @@ type AdoptPiecesResponse struct {
 
 func (x *AdoptPiecesResponse) Reset() {
 	*x = AdoptPiecesResponse{}
-	mi := &file_restorepb_restore_proto_msgTypes[7]
+	mi := &file_restorepb_restore_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -407,7 +460,7 @@ func (x *AdoptPiecesResponse) String() string {
 func (*AdoptPiecesResponse) ProtoMessage() {}
 
 func (x *AdoptPiecesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_restorepb_restore_proto_msgTypes[7]
+	mi := &file_restorepb_restore_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -420,7 +473,7 @@ func (x *AdoptPiecesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdoptPiecesResponse.ProtoReflect.Descriptor instead.
 func (*AdoptPiecesResponse) Descriptor() ([]byte, []int) {
-	return file_restorepb_restore_proto_rawDescGZIP(), []int{7}
+	return file_restorepb_restore_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *AdoptPiecesResponse) GetAdoptedCount() uint32 {
@@ -452,7 +505,7 @@ type FindLostUploadsRequest struct {
 
 func (x *FindLostUploadsRequest) Reset() {
 	*x = FindLostUploadsRequest{}
-	mi := &file_restorepb_restore_proto_msgTypes[8]
+	mi := &file_restorepb_restore_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -464,7 +517,7 @@ func (x *FindLostUploadsRequest) String() string {
 func (*FindLostUploadsRequest) ProtoMessage() {}
 
 func (x *FindLostUploadsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_restorepb_restore_proto_msgTypes[8]
+	mi := &file_restorepb_restore_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -477,7 +530,7 @@ func (x *FindLostUploadsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindLostUploadsRequest.ProtoReflect.Descriptor instead.
 func (*FindLostUploadsRequest) Descriptor() ([]byte, []int) {
-	return file_restorepb_restore_proto_rawDescGZIP(), []int{8}
+	return file_restorepb_restore_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *FindLostUploadsRequest) GetShard() uint32 {
@@ -519,7 +572,7 @@ type FindLostUploadsResponse struct {
 
 func (x *FindLostUploadsResponse) Reset() {
 	*x = FindLostUploadsResponse{}
-	mi := &file_restorepb_restore_proto_msgTypes[9]
+	mi := &file_restorepb_restore_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -531,7 +584,7 @@ func (x *FindLostUploadsResponse) String() string {
 func (*FindLostUploadsResponse) ProtoMessage() {}
 
 func (x *FindLostUploadsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_restorepb_restore_proto_msgTypes[9]
+	mi := &file_restorepb_restore_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -544,7 +597,7 @@ func (x *FindLostUploadsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindLostUploadsResponse.ProtoReflect.Descriptor instead.
 func (*FindLostUploadsResponse) Descriptor() ([]byte, []int) {
-	return file_restorepb_restore_proto_rawDescGZIP(), []int{9}
+	return file_restorepb_restore_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *FindLostUploadsResponse) GetTotalCount() uint64 {
@@ -584,7 +637,7 @@ type LostUpload struct {
 
 func (x *LostUpload) Reset() {
 	*x = LostUpload{}
-	mi := &file_restorepb_restore_proto_msgTypes[10]
+	mi := &file_restorepb_restore_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -596,7 +649,7 @@ func (x *LostUpload) String() string {
 func (*LostUpload) ProtoMessage() {}
 
 func (x *LostUpload) ProtoReflect() protoreflect.Message {
-	mi := &file_restorepb_restore_proto_msgTypes[10]
+	mi := &file_restorepb_restore_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -609,7 +662,7 @@ func (x *LostUpload) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LostUpload.ProtoReflect.Descriptor instead.
 func (*LostUpload) Descriptor() ([]byte, []int) {
-	return file_restorepb_restore_proto_rawDescGZIP(), []int{10}
+	return file_restorepb_restore_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *LostUpload) GetAccount() string {
@@ -652,14 +705,17 @@ var File_restorepb_restore_proto protoreflect.FileDescriptor
 const file_restorepb_restore_proto_rawDesc = "" +
 	"\n" +
 	"\x17restorepb/restore.proto\x12\x12nimbara.restore.v1\x1a\x1brestorepb/incarnation.proto\x1a\x16shardpb/commands.proto\"\x18\n" +
-	"\x16ExecuteCommandResponse\"\x14\n" +
-	"\x12GetProgressRequest\"\x84\x02\n" +
+	"\x16ExecuteCommandResponse\">\n" +
+	"\x19RecordRestorePointRequest\x12!\n" +
+	"\fcontrol_time\x18\x01 \x01(\x03R\vcontrolTime\"\x14\n" +
+	"\x12GetProgressRequest\"\xb6\x02\n" +
 	"\bProgress\x12A\n" +
 	"\vincarnation\x18\x01 \x01(\v2\x1f.nimbara.restore.v1.IncarnationR\vincarnation\x12)\n" +
 	"\x10unlisted_aliases\x18\x02 \x03(\rR\x0funlistedAliases\x127\n" +
 	"\x17superseding_incarnation\x18\x03 \x01(\x04R\x16supersedingIncarnation\x12'\n" +
 	"\x0ffeature_version\x18\x04 \x01(\rR\x0efeatureVersion\x12(\n" +
-	"\x10last_backup_time\x18\x05 \x01(\x03R\x0elastBackupTime\"j\n" +
+	"\x10last_backup_time\x18\x05 \x01(\x03R\x0elastBackupTime\x120\n" +
+	"\x14is_backup_continuous\x18\x06 \x01(\bR\x12isBackupContinuous\"j\n" +
 	"\x14MarkSlotsLostRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12<\n" +
 	"\bsegments\x18\x02 \x03(\v2 .nimbara.restore.v1.SegmentSlotsR\bsegments\"\x8e\x01\n" +
@@ -692,10 +748,11 @@ const file_restorepb_restore_proto_rawDesc = "" +
 	"\x06bucket\x18\x02 \x01(\tR\x06bucket\x12\x10\n" +
 	"\x03key\x18\x03 \x01(\tR\x03key\x12#\n" +
 	"\rsegment_count\x18\x04 \x01(\rR\fsegmentCount\x12'\n" +
-	"\x0fremaining_nanos\x18\x05 \x01(\x03R\x0eremainingNanos2\xf2\x03\n" +
+	"\x0fremaining_nanos\x18\x05 \x01(\x03R\x0eremainingNanos2\xe3\x04\n" +
 	"\x0eReconciliation\x12Y\n" +
 	"\x0eExecuteCommand\x12\x1b.nimbara.restore.v1.Command\x1a*.nimbara.restore.v1.ExecuteCommandResponse\x12S\n" +
-	"\vGetProgress\x12&.nimbara.restore.v1.GetProgressRequest\x1a\x1c.nimbara.restore.v1.Progress\x12^\n" +
+	"\vGetProgress\x12&.nimbara.restore.v1.GetProgressRequest\x1a\x1c.nimbara.restore.v1.Progress\x12o\n" +
+	"\x12RecordRestorePoint\x12-.nimbara.restore.v1.RecordRestorePointRequest\x1a*.nimbara.restore.v1.ExecuteCommandResponse\x12^\n" +
 	"\vAdoptPieces\x12&.nimbara.restore.v1.AdoptPiecesRequest\x1a'.nimbara.restore.v1.AdoptPiecesResponse\x12j\n" +
 	"\x0fFindLostUploads\x12*.nimbara.restore.v1.FindLostUploadsRequest\x1a+.nimbara.restore.v1.FindLostUploadsResponse\x12d\n" +
 	"\rMarkSlotsLost\x12(.nimbara.restore.v1.MarkSlotsLostRequest\x1a).nimbara.restore.v1.MarkSlotsLostResponseB,Z*github.com/nimbara/nimbara/proto/restorepbb\x06proto3"
@@ -712,40 +769,43 @@ func file_restorepb_restore_proto_rawDescGZIP() []byte {
 	return file_restorepb_restore_proto_rawDescData
 }
 
-var file_restorepb_restore_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_restorepb_restore_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_restorepb_restore_proto_goTypes = []any{
-	(*ExecuteCommandResponse)(nil),  // 0: nimbara.restore.v1.ExecuteCommandResponse
-	(*GetProgressRequest)(nil),      // 1: nimbara.restore.v1.GetProgressRequest
-	(*Progress)(nil),                // 2: nimbara.restore.v1.Progress
-	(*MarkSlotsLostRequest)(nil),    // 3: nimbara.restore.v1.MarkSlotsLostRequest
-	(*SegmentSlots)(nil),            // 4: nimbara.restore.v1.SegmentSlots
-	(*MarkSlotsLostResponse)(nil),   // 5: nimbara.restore.v1.MarkSlotsLostResponse
-	(*AdoptPiecesRequest)(nil),      // 6: nimbara.restore.v1.AdoptPiecesRequest
-	(*AdoptPiecesResponse)(nil),     // 7: nimbara.restore.v1.AdoptPiecesResponse
-	(*FindLostUploadsRequest)(nil),  // 8: nimbara.restore.v1.FindLostUploadsRequest
-	(*FindLostUploadsResponse)(nil), // 9: nimbara.restore.v1.FindLostUploadsResponse
-	(*LostUpload)(nil),              // 10: nimbara.restore.v1.LostUpload
-	(*Incarnation)(nil),             // 11: nimbara.restore.v1.Incarnation
-	(*shardpb.AdoptPieces)(nil),     // 12: nimbara.shard.v1.AdoptPieces
-	(*Command)(nil),                 // 13: nimbara.restore.v1.Command
+	(*ExecuteCommandResponse)(nil),    // 0: nimbara.restore.v1.ExecuteCommandResponse
+	(*RecordRestorePointRequest)(nil), // 1: nimbara.restore.v1.RecordRestorePointRequest
+	(*GetProgressRequest)(nil),        // 2: nimbara.restore.v1.GetProgressRequest
+	(*Progress)(nil),                  // 3: nimbara.restore.v1.Progress
+	(*MarkSlotsLostRequest)(nil),      // 4: nimbara.restore.v1.MarkSlotsLostRequest
+	(*SegmentSlots)(nil),              // 5: nimbara.restore.v1.SegmentSlots
+	(*MarkSlotsLostResponse)(nil),     // 6: nimbara.restore.v1.MarkSlotsLostResponse
+	(*AdoptPiecesRequest)(nil),        // 7: nimbara.restore.v1.AdoptPiecesRequest
+	(*AdoptPiecesResponse)(nil),       // 8: nimbara.restore.v1.AdoptPiecesResponse
+	(*FindLostUploadsRequest)(nil),    // 9: nimbara.restore.v1.FindLostUploadsRequest
+	(*FindLostUploadsResponse)(nil),   // 10: nimbara.restore.v1.FindLostUploadsResponse
+	(*LostUpload)(nil),                // 11: nimbara.restore.v1.LostUpload
+	(*Incarnation)(nil),               // 12: nimbara.restore.v1.Incarnation
+	(*shardpb.AdoptPieces)(nil),       // 13: nimbara.shard.v1.AdoptPieces
+	(*Command)(nil),                   // 14: nimbara.restore.v1.Command
 }
 var file_restorepb_restore_proto_depIdxs = []int32{
-	11, // 0: nimbara.restore.v1.Progress.incarnation:type_name -> nimbara.restore.v1.Incarnation
-	4,  // 1: nimbara.restore.v1.MarkSlotsLostRequest.segments:type_name -> nimbara.restore.v1.SegmentSlots
-	12, // 2: nimbara.restore.v1.AdoptPiecesRequest.command:type_name -> nimbara.shard.v1.AdoptPieces
-	10, // 3: nimbara.restore.v1.FindLostUploadsResponse.uploads:type_name -> nimbara.restore.v1.LostUpload
-	13, // 4: nimbara.restore.v1.Reconciliation.ExecuteCommand:input_type -> nimbara.restore.v1.Command
-	1,  // 5: nimbara.restore.v1.Reconciliation.GetProgress:input_type -> nimbara.restore.v1.GetProgressRequest
-	6,  // 6: nimbara.restore.v1.Reconciliation.AdoptPieces:input_type -> nimbara.restore.v1.AdoptPiecesRequest
-	8,  // 7: nimbara.restore.v1.Reconciliation.FindLostUploads:input_type -> nimbara.restore.v1.FindLostUploadsRequest
-	3,  // 8: nimbara.restore.v1.Reconciliation.MarkSlotsLost:input_type -> nimbara.restore.v1.MarkSlotsLostRequest
-	0,  // 9: nimbara.restore.v1.Reconciliation.ExecuteCommand:output_type -> nimbara.restore.v1.ExecuteCommandResponse
-	2,  // 10: nimbara.restore.v1.Reconciliation.GetProgress:output_type -> nimbara.restore.v1.Progress
-	7,  // 11: nimbara.restore.v1.Reconciliation.AdoptPieces:output_type -> nimbara.restore.v1.AdoptPiecesResponse
-	9,  // 12: nimbara.restore.v1.Reconciliation.FindLostUploads:output_type -> nimbara.restore.v1.FindLostUploadsResponse
-	5,  // 13: nimbara.restore.v1.Reconciliation.MarkSlotsLost:output_type -> nimbara.restore.v1.MarkSlotsLostResponse
-	9,  // [9:14] is the sub-list for method output_type
-	4,  // [4:9] is the sub-list for method input_type
+	12, // 0: nimbara.restore.v1.Progress.incarnation:type_name -> nimbara.restore.v1.Incarnation
+	5,  // 1: nimbara.restore.v1.MarkSlotsLostRequest.segments:type_name -> nimbara.restore.v1.SegmentSlots
+	13, // 2: nimbara.restore.v1.AdoptPiecesRequest.command:type_name -> nimbara.shard.v1.AdoptPieces
+	11, // 3: nimbara.restore.v1.FindLostUploadsResponse.uploads:type_name -> nimbara.restore.v1.LostUpload
+	14, // 4: nimbara.restore.v1.Reconciliation.ExecuteCommand:input_type -> nimbara.restore.v1.Command
+	2,  // 5: nimbara.restore.v1.Reconciliation.GetProgress:input_type -> nimbara.restore.v1.GetProgressRequest
+	1,  // 6: nimbara.restore.v1.Reconciliation.RecordRestorePoint:input_type -> nimbara.restore.v1.RecordRestorePointRequest
+	7,  // 7: nimbara.restore.v1.Reconciliation.AdoptPieces:input_type -> nimbara.restore.v1.AdoptPiecesRequest
+	9,  // 8: nimbara.restore.v1.Reconciliation.FindLostUploads:input_type -> nimbara.restore.v1.FindLostUploadsRequest
+	4,  // 9: nimbara.restore.v1.Reconciliation.MarkSlotsLost:input_type -> nimbara.restore.v1.MarkSlotsLostRequest
+	0,  // 10: nimbara.restore.v1.Reconciliation.ExecuteCommand:output_type -> nimbara.restore.v1.ExecuteCommandResponse
+	3,  // 11: nimbara.restore.v1.Reconciliation.GetProgress:output_type -> nimbara.restore.v1.Progress
+	0,  // 12: nimbara.restore.v1.Reconciliation.RecordRestorePoint:output_type -> nimbara.restore.v1.ExecuteCommandResponse
+	8,  // 13: nimbara.restore.v1.Reconciliation.AdoptPieces:output_type -> nimbara.restore.v1.AdoptPiecesResponse
+	10, // 14: nimbara.restore.v1.Reconciliation.FindLostUploads:output_type -> nimbara.restore.v1.FindLostUploadsResponse
+	6,  // 15: nimbara.restore.v1.Reconciliation.MarkSlotsLost:output_type -> nimbara.restore.v1.MarkSlotsLostResponse
+	10, // [10:16] is the sub-list for method output_type
+	4,  // [4:10] is the sub-list for method input_type
 	4,  // [4:4] is the sub-list for extension type_name
 	4,  // [4:4] is the sub-list for extension extendee
 	0,  // [0:4] is the sub-list for field type_name
@@ -763,7 +823,7 @@ func file_restorepb_restore_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_restorepb_restore_proto_rawDesc), len(file_restorepb_restore_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   11,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

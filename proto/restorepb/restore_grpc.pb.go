@@ -19,11 +19,12 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Reconciliation_ExecuteCommand_FullMethodName  = "/nimbara.restore.v1.Reconciliation/ExecuteCommand"
-	Reconciliation_GetProgress_FullMethodName     = "/nimbara.restore.v1.Reconciliation/GetProgress"
-	Reconciliation_AdoptPieces_FullMethodName     = "/nimbara.restore.v1.Reconciliation/AdoptPieces"
-	Reconciliation_FindLostUploads_FullMethodName = "/nimbara.restore.v1.Reconciliation/FindLostUploads"
-	Reconciliation_MarkSlotsLost_FullMethodName   = "/nimbara.restore.v1.Reconciliation/MarkSlotsLost"
+	Reconciliation_ExecuteCommand_FullMethodName     = "/nimbara.restore.v1.Reconciliation/ExecuteCommand"
+	Reconciliation_GetProgress_FullMethodName        = "/nimbara.restore.v1.Reconciliation/GetProgress"
+	Reconciliation_RecordRestorePoint_FullMethodName = "/nimbara.restore.v1.Reconciliation/RecordRestorePoint"
+	Reconciliation_AdoptPieces_FullMethodName        = "/nimbara.restore.v1.Reconciliation/AdoptPieces"
+	Reconciliation_FindLostUploads_FullMethodName    = "/nimbara.restore.v1.Reconciliation/FindLostUploads"
+	Reconciliation_MarkSlotsLost_FullMethodName      = "/nimbara.restore.v1.Reconciliation/MarkSlotsLost"
 )
 
 // ReconciliationClient is the client API for Reconciliation service.
@@ -35,6 +36,8 @@ const (
 type ReconciliationClient interface {
 	ExecuteCommand(ctx context.Context, in *Command, opts ...grpc.CallOption) (*ExecuteCommandResponse, error)
 	GetProgress(ctx context.Context, in *GetProgressRequest, opts ...grpc.CallOption) (*Progress, error)
+	// RecordRestorePoint executes Command.record_restore_point, without an entry in the admin log.
+	RecordRestorePoint(ctx context.Context, in *RecordRestorePointRequest, opts ...grpc.CallOption) (*ExecuteCommandResponse, error)
 	// AdoptPieces is refused if a new holder may be getting garbage collection filters.
 	AdoptPieces(ctx context.Context, in *AdoptPiecesRequest, opts ...grpc.CallOption) (*AdoptPiecesResponse, error)
 	// FindLostUploads finds the unfinished uploads with an unrecoverable segment.
@@ -65,6 +68,16 @@ func (c *reconciliationClient) GetProgress(ctx context.Context, in *GetProgressR
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(Progress)
 	err := c.cc.Invoke(ctx, Reconciliation_GetProgress_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *reconciliationClient) RecordRestorePoint(ctx context.Context, in *RecordRestorePointRequest, opts ...grpc.CallOption) (*ExecuteCommandResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ExecuteCommandResponse)
+	err := c.cc.Invoke(ctx, Reconciliation_RecordRestorePoint_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -110,6 +123,8 @@ func (c *reconciliationClient) MarkSlotsLost(ctx context.Context, in *MarkSlotsL
 type ReconciliationServer interface {
 	ExecuteCommand(context.Context, *Command) (*ExecuteCommandResponse, error)
 	GetProgress(context.Context, *GetProgressRequest) (*Progress, error)
+	// RecordRestorePoint executes Command.record_restore_point, without an entry in the admin log.
+	RecordRestorePoint(context.Context, *RecordRestorePointRequest) (*ExecuteCommandResponse, error)
 	// AdoptPieces is refused if a new holder may be getting garbage collection filters.
 	AdoptPieces(context.Context, *AdoptPiecesRequest) (*AdoptPiecesResponse, error)
 	// FindLostUploads finds the unfinished uploads with an unrecoverable segment.
@@ -131,6 +146,9 @@ func (UnimplementedReconciliationServer) ExecuteCommand(context.Context, *Comman
 }
 func (UnimplementedReconciliationServer) GetProgress(context.Context, *GetProgressRequest) (*Progress, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetProgress not implemented")
+}
+func (UnimplementedReconciliationServer) RecordRestorePoint(context.Context, *RecordRestorePointRequest) (*ExecuteCommandResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method RecordRestorePoint not implemented")
 }
 func (UnimplementedReconciliationServer) AdoptPieces(context.Context, *AdoptPiecesRequest) (*AdoptPiecesResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method AdoptPieces not implemented")
@@ -194,6 +212,24 @@ func _Reconciliation_GetProgress_Handler(srv interface{}, ctx context.Context, d
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(ReconciliationServer).GetProgress(ctx, req.(*GetProgressRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Reconciliation_RecordRestorePoint_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(RecordRestorePointRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ReconciliationServer).RecordRestorePoint(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Reconciliation_RecordRestorePoint_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ReconciliationServer).RecordRestorePoint(ctx, req.(*RecordRestorePointRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -266,6 +302,10 @@ var Reconciliation_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "GetProgress",
 			Handler:    _Reconciliation_GetProgress_Handler,
+		},
+		{
+			MethodName: "RecordRestorePoint",
+			Handler:    _Reconciliation_RecordRestorePoint_Handler,
 		},
 		{
 			MethodName: "AdoptPieces",

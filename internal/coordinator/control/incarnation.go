@@ -26,8 +26,8 @@ type incarnationModule struct {
 	// record is nil in incarnation 0.
 	record atomic.Pointer[restorepb.Incarnation]
 	growth atomic.Pointer[restorepb.Growth]
-	// lastBackupTime is a control time, or 0.
-	lastBackupTime atomic.Int64
+
+	lastFullBackup, lastRestorePoint backupTime
 	// unlistedNodes has the alias of each node that may hold pieces which only the lost
 	// entries listed. It is stored among the core tables.
 	unlistedNodes recordTable[uint32, *wrapperspb.UInt32Value]
@@ -46,7 +46,7 @@ func (module *incarnationModule) Load(store kv.Reader) error {
 		}
 	}
 	module.record.Store(record)
-	return errors.Join(module.loadGrowth(store), module.loadBackupTime(store), module.unlistedNodes.load(store))
+	return errors.Join(module.loadGrowth(store), module.loadBackupTimes(store), module.unlistedNodes.load(store))
 }
 
 func (module *incarnationModule) Apply(change *Change, command *restorepb.Command) (any, error) {
@@ -107,7 +107,10 @@ func (module *incarnationModule) Apply(change *Change, command *restorepb.Comman
 	case *restorepb.Command_ConfirmIncarnation:
 		return module.confirmIncarnation(change, operation.ConfirmIncarnation), nil
 	case *restorepb.Command_RecordBackup:
-		module.recordBackup(change, clustertime.Time(operation.RecordBackup))
+		module.lastFullBackup.record(change, fullBackupKey, clustertime.Time(operation.RecordBackup))
+		return nil, nil
+	case *restorepb.Command_RecordRestorePoint:
+		module.lastRestorePoint.record(change, restorePointKey, clustertime.Time(operation.RecordRestorePoint))
 		return nil, nil
 	default:
 		return newInvalidArgument("incarnation command has no operation"), nil

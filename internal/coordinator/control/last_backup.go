@@ -1,7 +1,9 @@
 package control
 
 import (
+	"errors"
 	"fmt"
+	"sync/atomic"
 
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/wrapperspb"
@@ -10,29 +12,44 @@ import (
 	"github.com/nimbara/nimbara/internal/replication/kv"
 )
 
-var lastBackupKey = []byte{byte(TagIncarnation), 'b'}
+var (
+	fullBackupKey   = []byte{byte(TagIncarnation), 'b'}
+	restorePointKey = []byte{byte(TagIncarnation), 'p'}
+)
 
-func (module *incarnationModule) loadBackupTime(store kv.Reader) error {
-	encoded, _, err := store.Get(lastBackupKey)
+// backupTime is a stored control time, or 0.
+type backupTime struct{ atomic.Int64 }
+
+func (stored *backupTime) load(store kv.Reader, key []byte) error {
+	encoded, _, err := store.Get(key)
 	if err != nil {
 		return err
 	}
-	backupTime := &wrapperspb.Int64Value{}
-	if err := proto.Unmarshal(encoded, backupTime); err != nil {
+	decoded := &wrapperspb.Int64Value{}
+	if err := proto.Unmarshal(encoded, decoded); err != nil {
 		return fmt.Errorf("decode the time of the last backup: %w", err)
 	}
-	module.lastBackupTime.Store(backupTime.Value)
+	stored.Store(decoded.Value)
 	return nil
 }
 
-// recordBackup keeps the newest time, because backups may complete in any order.
-func (module *incarnationModule) recordBackup(change *Change, backupTime clustertime.Time) {
-	newestTime := max(module.lastBackupTime.Load(), int64(min(backupTime, change.Time)))
-	change.Store.Set(lastBackupKey, encodeRecord(wrapperspb.Int64(newestTime)))
-	module.lastBackupTime.Store(newestTime)
+// record keeps the newest time, because backups may complete in any order.
+func (stored *backupTime) record(change *Change, key []byte, reportedTime clustertime.Time) {
+	newestTime := max(stored.Load(), int64(min(reportedTime, change.Time)))
+	change.Store.Set(key, encodeRecord(wrapperspb.Int64(newestTime)))
+	stored.Store(newestTime)
 }
 
-// GetLastBackupTime returns the control time of the newest complete backup, or 0.
+func (module *incarnationModule) loadBackupTimes(store kv.Reader) error {
+	return errors.Join(module.lastFullBackup.load(store, fullBackupKey), module.lastRestorePoint.load(store, restorePointKey))
+}
+
+// GetLastBackupTime returns the control time of the newest complete backup or restore point, or 0.
 func (state *State) GetLastBackupTime() clustertime.Time {
-	return clustertime.Time(state.incarnation.lastBackupTime.Load())
+	return clustertime.Time(max(state.incarnation.lastFullBackup.Load(), state.incarnation.lastRestorePoint.Load()))
+}
+
+// IsBackupContinuous reports whether GetLastBackupTime is that of a continuous backup's restore point.
+func (state *State) IsBackupContinuous() bool {
+	return state.incarnation.lastRestorePoint.Load() > state.incarnation.lastFullBackup.Load()
 }

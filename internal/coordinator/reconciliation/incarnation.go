@@ -25,6 +25,13 @@ func (server *Server) ExecuteCommand(ctx context.Context, command *restorepb.Com
 	return &restorepb.ExecuteCommandResponse{}, err
 }
 
+// RecordRestorePoint implements restorepb.ReconciliationServer.
+func (server *Server) RecordRestorePoint(ctx context.Context, request *restorepb.RecordRestorePointRequest,
+) (*restorepb.ExecuteCommandResponse, error) {
+	operation := &restorepb.Command_RecordRestorePoint{RecordRestorePoint: request.ControlTime}
+	return server.ExecuteCommand(ctx, &restorepb.Command{Operation: operation})
+}
+
 // checkOverrideOrder keeps the order of histories equal for nodes and replicas. Nodes compare incarnations, and
 // replicas compare epochs. If started took the nodes from a history with a higher epoch, this cluster would
 // acknowledge writes that the replicas of that history overwrite when they rejoin. started may be nil.
@@ -47,6 +54,7 @@ func (server *Server) GetProgress(ctx context.Context, _ *restorepb.GetProgressR
 	err := group.Read(ctx, func(kv.Reader, clustertime.Time) error {
 		progress.FeatureVersion = group.GetFeatureVersion()
 		progress.LastBackupTime = int64(server.Control.GetLastBackupTime())
+		progress.IsBackupContinuous = server.Control.IsBackupContinuous()
 		progress.Incarnation = proto.CloneOf(server.Control.GetIncarnationRecord())
 		for _, alias := range server.Control.ListUnlistedNodes() {
 			progress.UnlistedAliases = append(progress.UnlistedAliases, uint32(alias))

@@ -1,0 +1,124 @@
+package replication
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"google.golang.org/grpc"
+
+	"github.com/nimbara/nimbara/internal/model/ids"
+	pb "github.com/nimbara/nimbara/proto/replicationpb"
+)
+
+// ChangeRange asks for the rows that a group's entries after a position have written.
+type ChangeRange struct {
+	// After is advanced by ChangeFetcher.FetchChanges.
+	After        *pb.ViewPosition
+	ThroughIndex uint64
+	// Source names the coordinator to ask first. It has applied ThroughIndex.
+	Source string
+}
+
+// ChangeFetcher reads the change buffers of coordinators.
+type ChangeFetcher struct {
+	// Coordinators is keyed by name, and has connections with the admin role.
+	Coordinators map[string]grpc.ClientConnInterface
+	// Timeout bounds each call, which transfers about changePageBytes.
+	Timeout time.Duration
+	// Store receives the rows of a group in order, as kv.AppendChange encodes them. Its calls do not overlap.
+	Store func(group ids.GroupID, rows []byte) error
+
+	mutex      sync.Mutex
+	storeError error
+}
+
+// FetchChanges passes ranges to Store. It returns the groups whose next entries no coordinator that answers has in
+// its buffer. If the error is nil, all other ranges are complete.
+func (fetcher *ChangeFetcher) FetchChanges(ctx context.Context, ranges []ChangeRange) (lostGroups []ids.GroupID, err error) {
+	bySource := map[string][]ChangeRange{}
+	for _, requested := range ranges {
+		bySource[requested.Source] = append(bySource[requested.Source], requested)
+	}
+	var fetches sync.WaitGroup
+	for source, sourceRanges := range bySource {
+		fetches.Go(func() {
+			sourceLostGroups, sourceError := fetcher.fetchFromAny(ctx, source, sourceRanges)
+			fetcher.mutex.Lock()
+			defer fetcher.mutex.Unlock()
+			lostGroups = append(lostGroups, sourceLostGroups...)
+			err = errors.Join(err, sourceError)
+		})
+	}
+	fetches.Wait()
+	if fetcher.storeError != nil {
+		return nil, fetcher.storeError
+	}
+	return lostGroups, err
+}
+
+// fetchFromAny asks the other coordinators for the entries from before source's last restart or snapshot.
+func (fetcher *ChangeFetcher) fetchFromAny(ctx context.Context, source string, ranges []ChangeRange) ([]ids.GroupID, error) {
+	lostGroups, err := fetcher.fetchFrom(ctx, source, ranges)
+	if err != nil || len(lostGroups) == 0 {
+		return nil, err
+	}
+	for _, name := range slices.Sorted(maps.Keys(fetcher.Coordinators)) {
+		if name != source {
+			_, _ = fetcher.fetchFrom(ctx, name, ranges) // The last call reports what remains.
+		}
+	}
+	return fetcher.fetchFrom(ctx, source, ranges)
+}
+
+// fetchFrom repeats the call while it makes progress, and returns the groups that remain incomplete.
+func (fetcher *ChangeFetcher) fetchFrom(ctx context.Context, name string, ranges []ChangeRange) ([]ids.GroupID, error) {
+	for {
+		request := &pb.ReadChangesRequest{}
+		var incompleteGroups []ids.GroupID
+		for _, requested := range ranges {
+			if requested.After.Index < requested.ThroughIndex {
+				request.Ranges = append(request.Ranges, &pb.ChangeRange{After: requested.After, ThroughIndex: requested.ThroughIndex})
+				incompleteGroups = append(incompleteGroups, ids.GroupID(requested.After.Group))
+			}
+		}
+		if len(incompleteGroups) == 0 {
+			return nil, nil
+		}
+		callContext, cancel := context.WithTimeout(ctx, fetcher.Timeout)
+		response, err := pb.NewCoordinatorAdminClient(fetcher.Coordinators[name]).ReadChanges(callContext, request)
+		cancel()
+		if err == nil {
+			err = fetcher.storeChanges(request.Ranges, response.Changes)
+		}
+		if err != nil {
+			return nil, fmt.Errorf("read the changes of coordinator %s: %w", name, err)
+		}
+		if len(response.Changes) == 0 {
+			return incompleteGroups, nil
+		}
+	}
+}
+
+func (fetcher *ChangeFetcher) storeChanges(ranges []*pb.ChangeRange, received []*pb.GroupChanges) error {
+	fetcher.mutex.Lock()
+	defer fetcher.mutex.Unlock()
+	for _, changes := range received {
+		index := slices.IndexFunc(ranges, func(requested *pb.ChangeRange) bool { return requested.After.Group == changes.Group })
+		if index < 0 || changes.ThroughIndex <= ranges[index].After.Index || changes.ThroughIndex > ranges[index].ThroughIndex {
+			return fmt.Errorf("index %d of group %d is in no requested range", changes.ThroughIndex, changes.Group)
+		}
+		if fetcher.storeError == nil && len(changes.Rows) > 0 {
+			fetcher.storeError = fetcher.Store(ids.GroupID(changes.Group), changes.Rows)
+		}
+		if fetcher.storeError != nil {
+			return fetcher.storeError
+		}
+		ranges[index].After.Index = changes.ThroughIndex
+	}
+	return nil
+}

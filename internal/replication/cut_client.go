@@ -1,0 +1,214 @@
+package replication
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"google.golang.org/grpc"
+
+	"github.com/nimbara/nimbara/internal/model/ids"
+	pb "github.com/nimbara/nimbara/proto/replicationpb"
+)
+
+const (
+	// clockDriftDivisor allows two monotonic clocks to differ in rate by 0.1%, twice the limit of NTP's correction.
+	clockDriftDivisor = 1000
+	// clockSampleCount readings are taken, and the one with the shortest round trip is used.
+	clockSampleCount = 3
+	// cutLeadDivisor is the part of a call's timeout that is left for a request of MarkCut to arrive.
+	cutLeadDivisor = 16
+
+	// A coordinator's proposals are delayed by a fraction of its window, which each inexact mark raises by
+	// delayIncrease. An exact one lowers it by the coordinator's share of delayDecrease, so that about one cut
+	// in 17 is inexact at any cluster size. It starts at minDelayFraction, so that rare failures cause no delay.
+	minDelayFraction = -0.5
+	delayIncrease    = 0.25
+	delayDecrease    = 1.0 / 64
+)
+
+// Cutter takes cuts of a running cluster. It is not safe for concurrent use.
+//
+// A cut is a position in each group's log, as of one instant T on the Cutter's monotonic clock. A round trip
+// bounds each coordinator's clock at T to a window. A leader marks the end of its log at the start of the window, so
+// all entries in the cut were proposed before T. The mark is exact if no later command was committed by the end of
+// the window, so nobody saw or acknowledged one before T. Hence no command in an exact cut can have begun after one
+// outside it became visible.
+//
+// Marks are exact without any waiting if commits take longer than the window. Otherwise the leader delays the
+// proposals at the start of the window by the difference. See journal/continuous-backup.md.
+type Cutter struct {
+	groupCount int
+	// delayFractions is keyed by coordinator name, and is relative to minDelayFraction.
+	delayFractions map[string]float64
+}
+
+// NewCutter returns a Cutter for a cluster of groupCount groups.
+func NewCutter(groupCount int) *Cutter {
+	return &Cutter{groupCount: groupCount, delayFractions: map[string]float64{}}
+}
+
+// Cut is the result of Cutter.TakeCut.
+type Cut struct {
+	// WallTime is the instant T.
+	WallTime time.Time
+	// Marks and Leaders are indexed by group. A group without a confirmed leader has zero values. Every mark is
+	// committed, exact or not.
+	Marks   []*pb.CutMark
+	Leaders []string
+	// Responders names the coordinators that answered.
+	Responders []string
+	// callError joins the failures of the others.
+	callError error
+}
+
+// CheckConsistent returns nil if all groups have exact marks.
+func (cut Cut) CheckConsistent() error {
+	if group := slices.Index(cut.Marks, nil); group >= 0 {
+		return errors.Join(fmt.Errorf("group %s has no confirmed leader", ids.GroupID(group)), cut.callError)
+	}
+	for group, mark := range cut.Marks {
+		if controlID := cut.Marks[ids.ControlGroup].State.ClusterId; mark.State.ClusterId != controlID {
+			return fmt.Errorf("group %s is of cluster %x, expected %x", ids.GroupID(group), mark.State.ClusterId, controlID)
+		}
+		if !mark.IsExact {
+			return fmt.Errorf("group %s committed a command within the uncertainty of its leader's clock", ids.GroupID(group))
+		}
+	}
+	return nil
+}
+
+// clockSample is a reading that a coordinator took between sentAt and receivedAt.
+type clockSample struct {
+	reading            *pb.ClockReading
+	sentAt, receivedAt time.Time
+}
+
+func sampleClock(ctx context.Context, client pb.CoordinatorAdminClient) (sample clockSample, err error) {
+	sample.sentAt = time.Now()
+	sample.reading, err = client.PrepareCut(ctx, &pb.PrepareCutRequest{})
+	sample.receivedAt = time.Now()
+	return sample, err
+}
+
+func (sample clockSample) getRoundTrip() time.Duration { return sample.receivedAt.Sub(sample.sentAt) }
+
+// boundClock returns the values that the coordinator's clock may have at instant, which follows the sample.
+func (sample clockSample) boundClock(instant time.Time) elapsedInterval {
+	elapsed := time.Duration(sample.reading.ElapsedNanos)
+	drift := instant.Sub(sample.sentAt) / clockDriftDivisor
+	return elapsedInterval{elapsed + instant.Sub(sample.receivedAt) - drift, elapsed + instant.Sub(sample.sentAt) + drift}
+}
+
+// cutCall is the part of one coordinator in a cut.
+type cutCall struct {
+	client pb.CoordinatorAdminClient
+	sample clockSample
+	marks  []*pb.CutMark
+	err    error
+}
+
+func (call *cutCall) prepare(ctx context.Context, timeout time.Duration) error {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	for index := range clockSampleCount {
+		sample, err := sampleClock(ctx, call.client)
+		if err != nil {
+			return err
+		}
+		if index == 0 || sample.getRoundTrip() < call.sample.getRoundTrip() {
+			call.sample = sample
+		}
+	}
+	return nil
+}
+
+func (call *cutCall) mark(ctx context.Context, instant time.Time, delayFraction float64, timeout time.Duration) error {
+	ctx, cancel := context.WithDeadline(ctx, instant.Add(timeout))
+	defer cancel()
+	window := call.sample.boundClock(instant)
+	response, err := call.client.MarkCut(ctx, &pb.MarkCutRequest{
+		ClockId:      call.sample.reading.ClockId,
+		StartNanos:   int64(window.start),
+		EndNanos:     int64(window.end),
+		DelayNanos:   int64(float64(window.end-window.start) * delayFraction),
+		TimeoutNanos: int64(timeout / 2),
+	})
+	if err != nil {
+		return err
+	}
+	// A clock that stood still, as in a suspended machine, has moved the window.
+	later, err := sampleClock(ctx, call.client)
+	if err != nil {
+		return err
+	}
+	expected := elapsedInterval{call.sample.boundClock(later.sentAt).start, call.sample.boundClock(later.receivedAt).end}
+	if actual := time.Duration(later.reading.ElapsedNanos); actual < expected.start || actual > expected.end {
+		return fmt.Errorf("its monotonic clock shows %s, expected %s to %s", actual, expected.start, expected.end)
+	}
+	call.marks = response.Marks
+	return nil
+}
+
+// runCalls runs step concurrently for the calls that have not failed.
+func runCalls(calls map[string]*cutCall, step func(name string, call *cutCall) error) {
+	var steps sync.WaitGroup
+	for name, call := range calls {
+		if call.err == nil {
+			steps.Go(func() { call.err = step(name, call) })
+		}
+	}
+	steps.Wait()
+}
+
+// TakeCut returns within about twice timeout. coordinators is keyed by name, and has connections with the admin role.
+func (cutter *Cutter) TakeCut(ctx context.Context, coordinators map[string]grpc.ClientConnInterface, timeout time.Duration) Cut {
+	calls := map[string]*cutCall{}
+	for name, connection := range coordinators {
+		calls[name] = &cutCall{client: pb.NewCoordinatorAdminClient(connection)}
+	}
+	runCalls(calls, func(_ string, call *cutCall) error { return call.prepare(ctx, timeout) })
+	var longestRoundTrip time.Duration
+	for _, call := range calls {
+		if call.err == nil {
+			longestRoundTrip = max(longestRoundTrip, call.sample.getRoundTrip())
+		}
+	}
+	// A window starts up to one round trip before the instant, and its request takes up to another.
+	cut := Cut{
+		WallTime: time.Now().Add(2*longestRoundTrip + timeout/cutLeadDivisor),
+		Marks:    make([]*pb.CutMark, cutter.groupCount),
+		Leaders:  make([]string, cutter.groupCount),
+	}
+	runCalls(calls, func(name string, call *cutCall) error {
+		return call.mark(ctx, cut.WallTime, max(minDelayFraction+cutter.delayFractions[name], 0), timeout)
+	})
+	for _, name := range slices.Sorted(maps.Keys(calls)) {
+		if call := calls[name]; call.err == nil {
+			cutter.addMarks(&cut, name, call.marks, len(calls))
+		} else {
+			cut.callError = errors.Join(cut.callError, fmt.Errorf("coordinator %s: %w", name, call.err))
+		}
+	}
+	return cut
+}
+
+func (cutter *Cutter) addMarks(cut *Cut, name string, marks []*pb.CutMark, coordinatorCount int) {
+	cut.Responders = append(cut.Responders, name)
+	adjustment := -delayDecrease / float64(coordinatorCount)
+	for _, mark := range marks {
+		if int(mark.Group) >= cutter.groupCount || mark.State == nil {
+			continue
+		}
+		cut.Marks[mark.Group] = mark
+		cut.Leaders[mark.Group] = name
+		if !mark.IsExact {
+			adjustment = delayIncrease
+		}
+	}
+	cutter.delayFractions[name] = min(max(cutter.delayFractions[name]+adjustment, 0), 1-minDelayFraction)
+}

@@ -1,0 +1,175 @@
+package replication_test
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"google.golang.org/grpc"
+
+	"github.com/nimbara/nimbara/internal/base/testcheck"
+	"github.com/nimbara/nimbara/internal/model/feature"
+	"github.com/nimbara/nimbara/internal/model/ids"
+	"github.com/nimbara/nimbara/internal/replication"
+	"github.com/nimbara/nimbara/internal/replication/kv"
+	pb "github.com/nimbara/nimbara/proto/replicationpb"
+)
+
+const cutTimeout = 2 * time.Second
+
+// distantConnection delays requests and replies by different times, which its user cannot tell apart.
+type distantConnection struct {
+	grpc.ClientConnInterface
+	requestDelay, replyDelay time.Duration
+}
+
+func (connection distantConnection) Invoke(ctx context.Context, method string, request, reply any, options ...grpc.CallOption) error {
+	time.Sleep(connection.requestDelay)
+	defer time.Sleep(connection.replyDelay)
+	return connection.ClientConnInterface.Invoke(ctx, method, request, reply, options...)
+}
+
+// changeFollower keeps a copy of every group from cuts and changes.
+type changeFollower struct {
+	cluster   *testCluster
+	cutter    *replication.Cutter
+	fetcher   *replication.ChangeFetcher
+	positions []*pb.ViewPosition
+	stores    []map[string]string
+}
+
+// newChangeFollower requires that the groups have no rows.
+func newChangeFollower(cluster *testCluster) *changeFollower {
+	follower := &changeFollower{cluster: cluster, cutter: replication.NewCutter(cluster.config.ShardCount + 1)}
+	follower.fetcher = &replication.ChangeFetcher{
+		Coordinators: map[string]grpc.ClientConnInterface{}, Timeout: testTimeout, Store: follower.storeRows,
+	}
+	for _, member := range cluster.members {
+		follower.fetcher.Coordinators[member.Name] = cluster.connect(member)
+	}
+	for _, mark := range follower.takeConsistentCut().Marks {
+		follower.positions = append(follower.positions, replication.NewViewPosition(mark.Group, mark.State))
+		follower.stores = append(follower.stores, map[string]string{})
+	}
+	return follower
+}
+
+func (follower *changeFollower) storeRows(group ids.GroupID, rows []byte) error {
+	for len(rows) > 0 {
+		change, remainder, err := kv.ParseChange(rows)
+		if err != nil {
+			return err
+		}
+		rows = remainder
+		follower.stores[group][string(change.Key)] = string(change.Value)
+		if change.IsDeletion {
+			delete(follower.stores[group], string(change.Key))
+		}
+	}
+	return nil
+}
+
+func (follower *changeFollower) takeConsistentCut() (cut replication.Cut) {
+	testcheck.WaitForSuccess(follower.cluster.t, testTimeout, time.Millisecond, func(ctx context.Context) error {
+		cut = follower.cutter.TakeCut(ctx, follower.fetcher.Coordinators, cutTimeout)
+		return cut.CheckConsistent()
+	})
+	return cut
+}
+
+// advanceToCut returns the groups whose changes are lost.
+func (follower *changeFollower) advanceToCut() []ids.GroupID {
+	cut := follower.takeConsistentCut()
+	var ranges []replication.ChangeRange
+	for group, mark := range cut.Marks {
+		ranges = append(ranges, replication.ChangeRange{
+			After: follower.positions[group], ThroughIndex: mark.State.Index, Source: cut.Leaders[group],
+		})
+	}
+	lostGroups, err := follower.fetcher.FetchChanges(follower.cluster.t.Context(), ranges)
+	testcheck.RequireNoError(follower.cluster.t, err)
+	return lostGroups
+}
+
+func TestCutIsConsistentDespiteUnequalDelays(t *testing.T) {
+	t.Parallel()
+	const groupCount = 6
+	const delay = 40 * time.Millisecond
+	cluster := startCluster(t, 3, groupCount-1, 3)
+	follower := newChangeFollower(cluster)
+	connections := follower.fetcher.Coordinators
+	for index, member := range cluster.members {
+		requestDelay := delay * time.Duration(index) / 2
+		connections[member.Name] = distantConnection{connections[member.Name], requestDelay, delay - requestDelay}
+	}
+	var writer sync.WaitGroup
+	defer writer.Wait()
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	writer.Go(func() { cluster.writeSequence(ctx) })
+
+	var numbers [groupCount]int
+	for range 4 {
+		if lostGroups := follower.advanceToCut(); len(lostGroups) > 0 {
+			t.Fatalf("the changes of the groups %v are lost", lostGroups)
+		}
+		for group, store := range follower.stores {
+			numbers[group], _ = strconv.Atoi(store["number"])
+		}
+		if slices.Max(numbers[:])-slices.Min(numbers[:]) >= groupCount {
+			t.Fatalf("the cut has the numbers %v, expected consecutive ones", numbers)
+		}
+	}
+	if slices.Min(numbers[:]) == 0 {
+		t.Fatalf("the last cut has the numbers %v, expected a write in each group", numbers)
+	}
+}
+
+func TestChangesOutlastARollingRestart(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, 3, 3, 3)
+	follower := newChangeFollower(cluster)
+	for round, member := range cluster.members {
+		cluster.putAll("deleted", "present")
+		cluster.putAll("before", strconv.Itoa(round))
+		cluster.stop(member)
+		cluster.putAll("deleted", deletionValue)
+		cluster.start(member)
+		cluster.waitUntilRecovered()
+		follower.fetcher.Coordinators[member.Name] = cluster.connect(member)
+		if lostGroups := follower.advanceToCut(); len(lostGroups) > 0 {
+			t.Fatalf("after the restart of %s the changes of the groups %v are lost", member.Name, lostGroups)
+		}
+		for group, store := range follower.stores {
+			if expected := fmt.Sprintf("%d in %s", round, ids.GroupID(group)); len(store) != 1 || store["before"] != expected {
+				t.Fatalf("group %d has the rows %v, expected only the value %q", group, store, expected)
+			}
+		}
+	}
+}
+
+func TestOverflowOfTheChangeBufferIsReported(t *testing.T) {
+	t.Parallel()
+	cluster := newEmptyCluster(t, 1, 1, 1)
+	cluster.changeBufferBytes = 8 << 20
+	cluster.bootstrapMembers(feature.Latest)
+	follower := newChangeFollower(cluster)
+	value := strings.Repeat("x", 600<<10)
+	for index := range 3 {
+		cluster.putAll(strconv.Itoa(index), value)
+	}
+	if lostGroups := follower.advanceToCut(); len(lostGroups) > 0 || len(follower.stores[1]) != 3 {
+		t.Fatalf("several pages gave %d rows and the lost groups %v, expected 3 and none", len(follower.stores[1]), lostGroups)
+	}
+	for index := range 10 {
+		cluster.putAll(strconv.Itoa(index), value)
+	}
+	if lostGroups := follower.advanceToCut(); len(lostGroups) != 2 {
+		t.Fatalf("the lost groups are %v, expected both", lostGroups)
+	}
+}

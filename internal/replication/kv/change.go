@@ -1,0 +1,46 @@
+package kv
+
+import (
+	"encoding/binary"
+	"errors"
+)
+
+// ErrMalformedChange reports bytes that AppendChange did not produce.
+var ErrMalformedChange = errors.New("a changed row is malformed")
+
+// Change is one write to a store.
+type Change struct {
+	Key, Value []byte
+	// IsDeletion implies an empty Value.
+	IsDeletion bool
+}
+
+// AppendChange appends the key's length, the value's length plus 1 or else 0 for a deletion, the key and the
+// value. The lengths are unsigned varints.
+func AppendChange(buffer []byte, change Change) []byte {
+	buffer = binary.AppendUvarint(buffer, uint64(len(change.Key)))
+	if change.IsDeletion {
+		return append(append(buffer, 0), change.Key...)
+	}
+	buffer = binary.AppendUvarint(buffer, uint64(len(change.Value))+1)
+	return append(append(buffer, change.Key...), change.Value...)
+}
+
+// ParseChange decodes the first change in encoded. The results share its memory.
+func ParseChange(encoded []byte) (change Change, remainder []byte, err error) {
+	keySize, keyFieldSize := binary.Uvarint(encoded)
+	if keyFieldSize <= 0 {
+		return Change{}, nil, ErrMalformedChange
+	}
+	valueField, valueFieldSize := binary.Uvarint(encoded[keyFieldSize:])
+	if valueFieldSize <= 0 {
+		return Change{}, nil, ErrMalformedChange
+	}
+	encoded = encoded[keyFieldSize+valueFieldSize:]
+	valueSize := max(valueField, 1) - 1
+	if keySize > uint64(len(encoded)) || valueSize > uint64(len(encoded))-keySize {
+		return Change{}, nil, ErrMalformedChange
+	}
+	end := keySize + valueSize
+	return Change{Key: encoded[:keySize], Value: encoded[keySize:end], IsDeletion: valueField == 0}, encoded[end:], nil
+}
