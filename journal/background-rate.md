@@ -24,7 +24,7 @@ machines, and raised the customers' p99 from 156 ms to 8.3 s [at full size](flee
 
 Gateways and workers report four times a second. The unit is the nodes' estimated cores: 150 µs for a get call, 450 µs for a put call, 7 µs for each piece of a get, 22 µs for one of a put, and 1 ns a byte.
 
-A gateway's baseline is the median p99 of nine periods of at least 2 s, for each direction. It stands still while repair exceeds 1.2 times its minimum, except for 12 s after it has fallen to that.
+A gateway's baseline is the median p99 of nine periods of at least 2 s, for each direction. It stands still while repair exceeds 1.2 times its minimum.
 A transfer is *slow* beyond 1.75 times the baseline and 150 ms, and *delayed* a third of the way there.
 
 - The rate is steady at 1% of slow transfers. It rises by 2% an interval without any, and falls by as much for each further percent.
@@ -36,6 +36,35 @@ A transfer is *slow* beyond 1.75 times the baseline and 150 ms, and *delayed* a 
 
 `rate_test.go` has a fluid model with 80 gateways and 32 workers. Without the second rule, it used 89 to 97% of the capacity, with queues of 1.0 to 2.0 s
 of repair work in the steady state. With it, it uses all, with queues of 0.55 s.
+
+## Latency that repair does not cause
+
+The first controller held the rate wherever 1% of the transfers were slow, whatever the reason ([rate-1](bugs/rate-1-steady-slow-transfers-hold-repair.md)). A p99 is no baseline for
+that case: it flips between the fast and the slow requests. The leader now subtracts the *ambient* fractions of slow and delayed transfers, which are those without repair.
+
+- It averages them while repair is at its minimum or idle, in windows of 1 s and 1,000 transfers, or of 4 s. A window under load can only lower them.
+- Only an experiment shows a cause. After an excess of 40 windows of 1%, a *measurement* lowers the rate to its minimum for one window, and then restores it. At the start of a repair,
+  3 windows suffice, unless one has shown no excess.
+- If the excess remains, a second window confirms it. Above 2% the measurement continues for up to 20 s, in which the gateways adopt a new baseline.
+
+`rate_meter_test.go` has one gateway's meter and the controller in virtual time. The table has the load over the nodes' capacity in the first minute, and in the next four.
+
+| Requests a second | Slow | Since | Before | After |
+|---|---|---|---|---|
+| 4,000 | None | | 0.98, 1.00 | 0.98, 1.00 |
+| 4,000 | 1% | Before the repair | 0.32, 0.91 | 0.98, 1.00 |
+| 4,000 | 1.2% | Its start | 0.15, 0.08 | 0.88, 1.00 |
+| 10 | All | Its start | 0.01, 0.01 | 0.53, 0.98 |
+| 20 | None | | 0.94, 1.00 | 0.87, 0.98 |
+
+Of 216 combinations, 9 stayed below 0.6 after the first minute, and now none. From 100 requests a second, the mean queue at the nodes is unchanged (0.28 and 0.29 s). With 20 it rose
+from 0.56 to 0.99 s, mostly in the cases with many slow requests, and that cause was not found.
+
+| Attempt | What happened |
+|---|---|
+| A measurement after 40 s of excess, at any traffic | At 100 requests a second one takes 5 s, so repair lost 16%. The interval now counts windows |
+| Adopt the first window of a measurement | Where the minimum is 70% of the capacity, repair's own queue had not drained. It became ambient, and the longest queue was 1.2 s instead of under 1 |
+| Halve the rate instead of using the minimum | Not built. After a fall of the capacity, half still overloads the nodes, and each measurement would adopt more of repair's latency |
 
 ## Results on one machine
 
@@ -100,7 +129,7 @@ with 128 shards. A new shard leader leases nothing for 400 ms, in which the work
 
 - The baseline only rises during a long repair, up to the day's highest latency. It falls again once repair pauses.
 - Customers with only large objects set the start and the minimum, but never lower the rate. The nodes' pacing protects their links.
-- One customer can make over 1% of the transfers slow, for example by exceeding its rate limit. Repair then falls to its minimum, and follows the higher baseline about 10 s later. With almost exactly 1% it falls so slowly that it stays low for minutes. Only the minimum is guaranteed.
+- One customer can keep making more transfers slow, for example by exceeding its rate limit. Only the minimum is then guaranteed.
 - The estimate counts 80 calls for each upload, also when uploads share them.
 
 ## Large segments without customers

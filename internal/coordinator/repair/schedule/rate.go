@@ -22,14 +22,11 @@ const (
 	minFleetRate        nodeload.Cores = 0.25
 	minCustomerFraction                = 1.0 / 7
 	minWorkerRate       nodeload.Cores = 0.02
-	// The customers' latency is a baseline while all repair stays within baselineFactor times the lowest rate. So latency
-	// that repair has not caused holds the rate down only until the gateways have adopted it.
+	// The customers' latency is a baseline while all repair stays within baselineFactor times the lowest rate.
 	baselineFactor = 1.2
-	// It also is for baselineSpan after the rate has fallen to that, which covers the adoption although the rate fluctuates.
-	baselineSpan = 12 * time.Second
 
-	// The rate is steady when targetSlowFraction of the customers' transfers are slow. A report counts with at most
-	// maxSlowFraction, which bounds the effect of one overloaded gateway.
+	// The rate is steady when targetSlowFraction of the customers' transfers are slow, beyond the ambient fraction. A report
+	// counts with at most maxSlowFraction, which bounds the effect of one overloaded gateway.
 	targetSlowFraction = 0.01
 	maxSlowFraction    = 0.1
 	// The fractions are of at least minSampleCount transfers, so a few requests a second cannot lower the rate.
@@ -79,10 +76,10 @@ type RateController struct {
 	rate nodeload.Cores
 	// The rate grows by fastGain up to fastGrowthLimit. peakRate is its value after the last interval without a decrease.
 	fastGrowthLimit, peakRate nodeload.Cores
-	baselineEndsAt            time.Time
-	// These are of the last interval.
-	slowFraction, delayedFraction float64
-	usedRate                      nodeload.Cores
+	ambient                   ambientLatency
+	// observed is of the last interval, and excess is its part that neither ambient nor the noise of that explains.
+	observed, excess latencyFractions
+	usedRate         nodeload.Cores
 	// fastIntervalCount counts the increases since the last interval with maxDelayedFraction.
 	fastIntervalCount int
 }
@@ -102,7 +99,10 @@ type workerSums struct {
 }
 
 // customerSums are the gateways' reports since the last update.
-type customerSums struct{ nodeSeconds, initialSeconds, sampleCount, delayedCount, slowCount float64 }
+type customerSums struct {
+	nodeSeconds, initialSeconds float64
+	latencyCounts
+}
 
 // NewRateController returns the controller of a leader that takes over at now.
 func NewRateController(now time.Time) *RateController {
@@ -122,10 +122,11 @@ func (controller *RateController) AddCustomerReport(
 	sums.slowCount += min(float64(report.SlowCount), maxSlowFraction*float64(report.SampleCount))
 	controller.customerReportedAt = now
 	controller.updateIfDue(now)
-	isLoadLow := controller.repairLoad <= baselineFactor*controller.getMinRate()
-	wasAtMinimum := now.Before(controller.baselineEndsAt) && controller.urgentLoad <= controller.getMinRate()
-	isBaseline := controller.isAdopted(now) && (isLoadLow || wasAtMinimum)
-	return &repairpb.CustomerLoadResponse{IsBaseline: isBaseline}
+	return &repairpb.CustomerLoadResponse{IsBaseline: controller.isLoadLow(now) && !controller.ambient.isDraining()}
+}
+
+func (controller *RateController) isLoadLow(now time.Time) bool {
+	return controller.isAdopted(now) && controller.repairLoad <= baselineFactor*controller.getMinRate()
 }
 
 // AddWorkerReport returns the worker's share of the rate. The limited workers also divide what the others leave unused.
@@ -160,7 +161,10 @@ func (controller *RateController) GetRate() nodeload.Cores {
 	if controller.rate == 0 {
 		return 0
 	}
-	dampingFactor := nodeload.Cores(math.Exp(-proportionalGain * controller.slowFraction / targetSlowFraction))
+	if controller.ambient.isMeasuring() {
+		return controller.getMinRate()
+	}
+	dampingFactor := nodeload.Cores(math.Exp(-proportionalGain * controller.excess.slow / targetSlowFraction))
 	return max(dampingFactor*controller.rate, controller.getMinRate())
 }
 
@@ -171,8 +175,8 @@ func (controller *RateController) GetStatus() *repairpb.RateStatus {
 		RepairLoad:      float64(controller.repairLoad),
 		UrgentLoad:      float64(controller.urgentLoad),
 		CustomerLoad:    float64(controller.customerLoad),
-		SlowFraction:    controller.slowFraction,
-		DelayedFraction: controller.delayedFraction,
+		SlowFraction:    controller.observed.slow,
+		DelayedFraction: controller.observed.delayed,
 	}
 }
 
@@ -200,26 +204,47 @@ func (controller *RateController) updateIfDue(now time.Time) {
 	customers := controller.customers
 	controller.customers = customerSums{}
 	controller.updatedAt = now
-	controller.slowFraction = customers.slowCount / max(customers.sampleCount, minSampleCount)
-	controller.delayedFraction = customers.delayedCount / max(customers.sampleCount, minSampleCount)
 	weight := nodeload.Cores(interval.Seconds() / max(min(now.Sub(controller.createdAt), customerLoadSpan), interval).Seconds())
 	controller.customerLoad += weight * (nodeload.Cores(customers.nodeSeconds/interval.Seconds()) - controller.customerLoad)
 	controller.initialLoad += weight * (nodeload.Cores(customers.initialSeconds/interval.Seconds()) - controller.initialLoad)
 
 	grantedRate := controller.sumWorkers(now)
-	usedRate := min(controller.repairLoad-controller.urgentLoad, controller.rate)
-	controller.usedRate = max(usedRate, usedRateDecay*controller.usedRate)
+	controller.updateLatency(customers.latencyCounts, now)
+	if !controller.ambient.isMeasuring() {
+		usedRate := min(controller.repairLoad-controller.urgentLoad, controller.rate)
+		controller.usedRate = max(usedRate, usedRateDecay*controller.usedRate)
+	}
 
 	switch {
 	case !controller.isAdopted(now):
 	case controller.activeWorkerCount == 0 || !controller.hasCustomers(now):
 		controller.rate = 0
 		controller.fastGrowthLimit = nodeload.Cores(math.Inf(1))
+		controller.ambient.recordIdleRepair()
 	case controller.rate == 0:
 		controller.rate = max(grantedRate, controller.getMinRate())
 		controller.peakRate = controller.rate
+	case controller.ambient.isMeasuring():
 	default:
 		controller.adjustRate()
+		// A lower rate would not remove the load of urgent repair.
+		if controller.urgentLoad <= (baselineFactor-1)*controller.getMinRate() {
+			controller.ambient.startMeasurementIfDue(now)
+		}
+	}
+}
+
+func (controller *RateController) updateLatency(counts latencyCounts, now time.Time) {
+	counts.weight = max(counts.sampleCount, minSampleCount)
+	hasOtherCause := controller.ambient.addInterval(counts, controller.isLoadLow(now), now)
+	if hasOtherCause {
+		controller.fastGrowthLimit = nodeload.Cores(math.Inf(1))
+	}
+	observed, ambient := counts.getFractions(), controller.ambient.fractions
+	controller.observed = observed
+	controller.excess = latencyFractions{
+		delayed: max(0, observed.delayed-ambient.delayed-counts.getNoise(ambient.delayed)),
+		slow:    max(0, observed.slow-ambient.slow-counts.getNoise(ambient.slow)),
 	}
 }
 
@@ -247,12 +272,14 @@ func (controller *RateController) sumWorkers(now time.Time) (grantedRate nodeloa
 }
 
 func (controller *RateController) adjustRate() {
-	gain := linearGain * (1 - controller.slowFraction/targetSlowFraction)
-	headroom := max(0, 1-controller.delayedFraction/maxDelayedFraction)
+	// The noise of this difference cancels over the intervals.
+	gain := linearGain * (1 - (controller.observed.slow-controller.ambient.fractions.slow)/targetSlowFraction)
+	isOverloaded := controller.excess.slow > targetSlowFraction
+	headroom := max(0, 1-controller.excess.delayed/maxDelayedFraction)
 	maxRate := controller.usedRate * nodeload.Cores(1+max(headroom*maxUnusedFraction, minUnusedFraction))
 	var addedGain float64
 	switch {
-	case gain < 0 || headroom == 0:
+	case isOverloaded || headroom == 0:
 		controller.fastIntervalCount = 0
 	case controller.rate < controller.fastGrowthLimit:
 		addedGain = math.Log(float64(controller.fastGrowthLimit / controller.rate))
@@ -262,7 +289,7 @@ func (controller *RateController) adjustRate() {
 	}
 	gain += min(addedGain, headroom*fastGain)
 	factor := nodeload.Cores(math.Exp(gain))
-	if gain < 0 {
+	if isOverloaded {
 		controller.rate = factor * min(controller.rate, maxRate)
 	} else {
 		// An unused rate returns to its initial value, because all workers may find work at once.
@@ -272,11 +299,8 @@ func (controller *RateController) adjustRate() {
 	case controller.rate <= minRate:
 		// The latency has had another cause, so nothing is known of the nodes' capacity.
 		controller.rate = minRate
-		if gain < 0 && controller.urgentLoad <= minRate {
-			controller.baselineEndsAt = controller.updatedAt.Add(baselineSpan)
-		}
 		controller.fastGrowthLimit = nodeload.Cores(math.Inf(1))
-	case gain < 0:
+	case isOverloaded:
 		// The reports are late, so the peak was above the capacity, and the rate falls below it while the queues drain.
 		controller.fastGrowthLimit = nodeload.Cores(math.Sqrt(float64(controller.peakRate * controller.rate)))
 	default:
