@@ -46,6 +46,7 @@ var audiences = map[string]audience{
 	"nimbara.gc.v1.GarbageAdmin":              forRoles(pki.RoleAdmin),
 	"nimbara.ledger.v1.Ledger":                forRoles(pki.RoleAdmin),
 	"nimbara.restore.v1.Reconciliation":       forRoles(pki.RoleAdmin),
+	"nimbara.security.v1.Secrets":             forRoles(pki.RoleAdmin),
 	"nimbara.security.v1.Security":            forRoles(pki.RoleAdmin),
 	"nimbara.shard.v1.Inspection":             forRoles(pki.RoleAdmin),
 	"nimbara.shard.v1.LostObjects":            forRoles(pki.RoleAdmin),
@@ -58,5 +59,6 @@ var audiences = map[string]audience{
 	"nimbara.replication.v1.Replication": forRoles(pki.RoleCoordinator),
 	"nimbara.gc.v1.FilterBuilder":        forRoles(pki.RoleCoordinator),
 	"nimbara.security.v1.ChangeLog":      forRoles(pki.RoleCoordinator),
+	"nimbara.security.v1.SecretsPeer":    forRoles(pki.RoleCoordinator),
 	"nimbara.shard.v1.Shards":            forRoles(pki.RoleCoordinator),
 }

@@ -34,9 +34,10 @@ var unlockedMethods = map[string]bool{
 
 // accessControl decides who may call a method, and which calls are logged.
 type accessControl struct {
-	state     *control.State
-	guard     *revocation.Guard
-	changeLog *security.ChangeLog
+	state        *control.State
+	certificates certificatePolicy
+	guard        *revocation.Guard
+	changeLog    *security.ChangeLog
 	// checkFresh is controlapi.Server.CheckFresh.
 	checkFresh func() error
 	// isAdmittedByPeer is fence.Fence.IsAdmittedByPeer.
@@ -68,7 +69,7 @@ func (access accessControl) authorizeRequest(ctx context.Context, request *tap.I
 // checkCertificate refuses a role certificate that is revoked, or whose revocation this coordinator may lack.
 func (access accessControl) checkCertificate(client peerauth.Peer, fullMethod string) error {
 	if client.IsRevoked {
-		return control.NewRevokedError(client.Name)
+		return cmp.Or(access.state.CheckGeneration(client.Name, client.Generation), control.NewRevokedError(client.Name))
 	}
 	if client.Role == "" || unlockedMethods[fullMethod] || getAudience(fullMethod).isPublic {
 		return nil
@@ -78,6 +79,9 @@ func (access accessControl) checkCertificate(client peerauth.Peer, fullMethod st
 		if err := access.checkFresh(); err != nil {
 			return err
 		}
+	}
+	if err := access.state.CheckGeneration(client.Name, client.Generation); err != nil {
+		return err
 	}
 	err := access.state.CheckCertificate(client.Role, client.Name)
 	isReplication := client.Role == pki.RoleCoordinator && incarnation.IsExempt(fullMethod)

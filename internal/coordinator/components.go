@@ -8,6 +8,7 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/nimbara/nimbara/internal/auth/masterkey"
+	"github.com/nimbara/nimbara/internal/auth/pki"
 	"github.com/nimbara/nimbara/internal/auth/revocation"
 	"github.com/nimbara/nimbara/internal/coordinator/accounting"
 	"github.com/nimbara/nimbara/internal/coordinator/audit"
@@ -25,6 +26,7 @@ import (
 	"github.com/nimbara/nimbara/internal/coordinator/objectapi"
 	"github.com/nimbara/nimbara/internal/coordinator/reconciliation"
 	"github.com/nimbara/nimbara/internal/coordinator/repair"
+	"github.com/nimbara/nimbara/internal/coordinator/secrets"
 	"github.com/nimbara/nimbara/internal/coordinator/security"
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/replication"
@@ -43,17 +45,20 @@ type dependencies struct {
 	fence         *fence.Fence
 	guard         *revocation.Guard
 	peers         *router.Router
-	masterKey     [32]byte
+	name          string
+	installed     secrets.Installed
+	masterKeys    *masterkey.Ring
 	clusterID     ids.ClusterID
 	dataDirectory string
 	logger        *slog.Logger
 }
 
 func newControlServer(
-	state *control.State, host *replication.Host, peers *router.Router, masterKey [32]byte, logger *slog.Logger,
+	state *control.State, host *replication.Host, peers *router.Router,
+	masterKeys *masterkey.Ring, authorities pki.Authorities, logger *slog.Logger,
 ) *controlapi.Server {
 	return controlapi.New(controlapi.Config{
-		State: state, Groups: host, Router: peers, MasterKey: masterKey, Logger: logger,
+		State: state, Groups: host, Router: peers, MasterKeys: masterKeys, Authorities: authorities, Logger: logger,
 		GetCoordinatorAddresses: newAddressCache(host).getAddresses,
 		GetClusterID:            host.GetClusterID,
 		FlushState:              host.FlushControlState,
@@ -73,12 +78,12 @@ func registerComponents(registrar grpc.ServiceRegistrar, with dependencies) []fu
 	controlServer := with.controlServer
 
 	suspects := suspect.NewReporter(peers, logger)
-	keys := state.NewKeyring(with.masterKey)
+	keys := state.NewKeyring(with.masterKeys)
 	objectServer := objectapi.NewServer(objectapi.Config{
 		Groups:             host,
 		Fleet:              state,
 		Authorizer:         controlServer.GetAuthorizer(),
-		MasterKey:          with.masterKey,
+		MasterKeys:         with.masterKeys,
 		Logger:             logger,
 		Keys:               keys,
 		Catalog:            state,
@@ -151,7 +156,13 @@ func registerComponents(registrar grpc.ServiceRegistrar, with dependencies) []fu
 	}
 	webhooks := &events.Service{
 		State: with.machines.events, Control: state, Group: host.GetGroup(ids.ControlGroup),
-		MasterKey: with.masterKey, Logger: logger,
+		MasterKeys: with.masterKeys, Logger: logger,
+	}
+	secretsService := &secrets.Service{
+		Name: with.name, Installed: with.installed, MasterKeys: with.masterKeys, State: state, Groups: host, Peers: peers,
+		ListMembers: host.ListMembers, ListOutdatedPeers: with.guard.ListOutdatedPeers,
+		WaitForAllCoordinators: controlServer.WaitForAllCoordinators, FetchReports: fetchReports,
+		HasOutdatedWebhook: webhooks.HasOutdatedSecret, Logger: logger,
 	}
 	prometheus.MustRegister(webhooks.NewCollector())
 	setNodeHooks(&controlServer.NodeHooks, with.machines, auditService, exits)
@@ -167,18 +178,19 @@ func registerComponents(registrar grpc.ServiceRegistrar, with dependencies) []fu
 		host: host, checkLeaderCalls: controlServer.CheckLeaderCalls,
 	})
 	clusterpb.RegisterTopologyServer(registrar, topologyService{
-		host: host, state: state, fence: with.fence, masterKeyFingerprint: masterkey.GetFingerprint(with.masterKey),
+		host: host, state: state, fence: with.fence,
+		masterKeyFingerprint: masterkey.GetFingerprint(with.masterKeys.GetKey(0)),
 	})
 	for _, component := range []interface{ Register(grpc.ServiceRegistrar) }{
 		host, controlServer, objectServer, auditShards, auditService, auditFallback, repairService, ledger, collector, reconciler,
-		with.fence, securityService, webhooks,
+		with.fence, securityService, secretsService, webhooks,
 	} {
 		component.Register(registrar)
 	}
 	return []func(context.Context) error{
 		controlServer.Run, suspects.Run, objectServer.Run, auditService.Run, auditFallback.Run,
 		segmentChecker.Run, repairService.Run, exits.Run, ledger.Run, collector.Run, reconciler.Run,
-		reconciler.WatchGrowth, securityService.Run, webhooks.Run, lifecycles.Run,
+		reconciler.WatchGrowth, securityService.Run, secretsService.Run, webhooks.Run, lifecycles.Run,
 		func(ctx context.Context) error {
 			controlServer.RunEmptyNodeProbes(ctx, auditService.IsNodeEmpty)
 			return nil

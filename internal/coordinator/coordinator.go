@@ -21,6 +21,7 @@ import (
 	"github.com/nimbara/nimbara/internal/coordinator/fence"
 	"github.com/nimbara/nimbara/internal/coordinator/grpcserver"
 	"github.com/nimbara/nimbara/internal/coordinator/metadata"
+	"github.com/nimbara/nimbara/internal/coordinator/secrets"
 	"github.com/nimbara/nimbara/internal/coordinator/security"
 	"github.com/nimbara/nimbara/internal/model/config"
 	"github.com/nimbara/nimbara/internal/model/feature"
@@ -48,6 +49,8 @@ func Run(ctx context.Context, settings *config.Coordinator, logger *slog.Logger)
 		return err
 	}
 	machines := newStateMachines()
+	certificates := certificatePolicy{State: machines.control, authorities: settings.Authorities}
+	pki.RequireEndorsement(routerConfig.TLS, certificates.listRequiredAuthorities)
 	var host *replication.Host
 	incarnationFence, err := fence.New(fence.Config{
 		State:         machines.control,
@@ -62,7 +65,7 @@ func Run(ctx context.Context, settings *config.Coordinator, logger *slog.Logger)
 	if err != nil {
 		return err
 	}
-	guard := revocation.NewGuard(machines.control)
+	guard := revocation.NewGuard(certificates, settings.Authorities)
 	guardOption := grpc.WithTransportCredentials(guard.WrapCredentials(credentials.NewTLS(routerConfig.TLS)))
 	routerConfig.DialOptions = append(routerConfig.DialOptions, incarnationFence.NewDialOption(), guardOption)
 	routerConfig.ListAddresses = func() []string { return listMemberAddresses(host) }
@@ -99,14 +102,16 @@ func Run(ctx context.Context, settings *config.Coordinator, logger *slog.Logger)
 	clock.host.Store(host)
 	resolver := addressResolver{host, routerConfig.TLS, loadAddressFile(settings.DataDirectory, logger)}
 	host.RestoreAddressResolutions(resolver.file.resolutions)
-	keyVerifier := masterKeyVerifier{settings: settings, host: host, peers: peers}
-	if _, err := keyVerifier.checkStoredSegments(); err != nil {
+	keyVerifier := masterKeyVerifier{settings: settings, state: machines.control, host: host, peers: peers}
+	if err := keyVerifier.checkAtStart(); err != nil {
 		return err
 	}
 	changeLog := security.NewChangeLog(host.GetGroup(ids.ControlGroup), peers, logger)
-	controlServer := newControlServer(machines.control, host, peers, settings.MasterKey, logger)
+	masterKeys := machines.control.NewMasterKeys(settings.MasterKeys)
+	controlServer := newControlServer(machines.control, host, peers, masterKeys, settings.Authorities, logger)
 	access := accessControl{
-		state: machines.control, guard: guard, changeLog: changeLog, checkFresh: controlServer.CheckFresh,
+		state: machines.control, certificates: certificates, guard: guard,
+		changeLog: changeLog, checkFresh: controlServer.CheckFresh,
 		isAdmittedByPeer: incarnationFence.IsAdmittedByPeer, identifyAccount: controlServer.GetAuthorizer().IdentifyAccount,
 	}
 	grpcServer, err := newServer(settings, access, incarnationFence, clock.getTime)
@@ -122,12 +127,14 @@ func Run(ctx context.Context, settings *config.Coordinator, logger *slog.Logger)
 		guard:         guard,
 		clusterID:     clusterID,
 		controlServer: controlServer,
-		masterKey:     settings.MasterKey,
+		name:          settings.Name,
+		installed:     secrets.Installed{Keys: settings.MasterKeys, Authorities: settings.Authorities},
+		masterKeys:    masterKeys,
 		dataDirectory: settings.DataDirectory,
 		logger:        logger,
 	})
 
-	loops = append(loops, guard.Run, changeLog.Run, keyVerifier.runUntilVerified)
+	loops = append(loops, guard.Run, changeLog.Run, keyVerifier.runUntilVerified, keyVerifier.watchActivations)
 	loops = append(loops, incarnationFence.Run, resolver.resolveConflicts)
 
 	// The loops outlive ctx, because draining needs replication and the server.

@@ -8,6 +8,7 @@ import (
 
 	"github.com/nimbara/nimbara/internal/auth/masterkey"
 	"github.com/nimbara/nimbara/internal/base/poll"
+	"github.com/nimbara/nimbara/internal/coordinator/control"
 	"github.com/nimbara/nimbara/internal/coordinator/metadata"
 	"github.com/nimbara/nimbara/internal/model/config"
 	"github.com/nimbara/nimbara/internal/model/ids"
@@ -21,15 +22,40 @@ const keyCheckInterval = time.Second
 
 // masterKeyVerifier stops a coordinator whose master key is not the cluster's, which would
 // otherwise issue wrong secrets and order keys. Stored segments decide. A coordinator that
-// has none compares its key with those of the others.
+// has none compares its key with those of the others. After a rotation, the control state has the
+// fingerprint of every key.
 type masterKeyVerifier struct {
 	settings *config.Coordinator
+	state    *control.State
 	host     *replication.Host
 	peers    *router.Router
 }
 
+func (verifier masterKeyVerifier) checkAtStart() error {
+	if err := verifier.state.CheckMasterKeys(verifier.settings.MasterKeys); err != nil {
+		return verifier.addRemedy(err)
+	}
+	_, err := verifier.checkStoredSegments()
+	return err
+}
+
+// watchActivations returns an error once the cluster has activated a key that this coordinator lacks.
+func (verifier masterKeyVerifier) watchActivations(ctx context.Context) error {
+	for {
+		changed := verifier.state.WatchRevocations()
+		if err := verifier.state.CheckMasterKeys(verifier.settings.MasterKeys); err != nil {
+			return verifier.addRemedy(err)
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return nil
+		}
+	}
+}
+
 func (verifier masterKeyVerifier) checkStoredSegments() (isVerified bool, err error) {
-	sample := metadata.NewKeySample(verifier.settings.MasterKey)
+	sample := metadata.NewKeySample(verifier.settings.MasterKeys)
 	for group := ids.ControlGroup + 1; int(group) <= verifier.host.GetShardCount(); group++ {
 		if err := verifier.host.ReadLocalReplica(group, sample.AddStore); err != nil {
 			return false, fmt.Errorf("read the segment keys of group %s: %w", group, err)
@@ -48,7 +74,7 @@ func (verifier masterKeyVerifier) runUntilVerified(ctx context.Context) error {
 		if isVerified || err != nil {
 			return err
 		}
-		if err := masterkey.CheckMajority(verifier.settings.MasterKey, verifier.fetchFingerprints(ctx)); err != nil {
+		if err := masterkey.CheckMajority(verifier.settings.MasterKeys[0], verifier.fetchFingerprints(ctx)); err != nil {
 			return verifier.addRemedy(err)
 		}
 	}

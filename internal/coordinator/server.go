@@ -66,10 +66,7 @@ func newServer(
 	if err != nil {
 		return server{}, err
 	}
-	checkOverride, err := overrideauth.NewInterceptor(settings.AuthorityPEM, settings.Name)
-	if err != nil {
-		return server{}, err
-	}
+	checkOverride := overrideauth.NewInterceptor(access.certificates.getRequiredAuthority, settings.Name)
 	gate := newGateInterceptor(permitsPerProcessor*runtime.GOMAXPROCS(0), access.identifyAccount)
 	interceptor := chainInterceptors(
 		interceptUnary, incarnationFence.InterceptUnary, access.logAdminChange, checkOverride, gate,

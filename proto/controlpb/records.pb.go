@@ -1009,11 +1009,13 @@ type AccessKey struct {
 	ExpiresAt int64 `protobuf:"varint,6,opt,name=expires_at,json=expiresAt,proto3" json:"expires_at,omitempty"`
 	CreatedAt int64 `protobuf:"varint,7,opt,name=created_at,json=createdAt,proto3" json:"created_at,omitempty"`
 	// These three are as in CreateKey.
-	Permissions   []Permission `protobuf:"varint,8,rep,packed,name=permissions,proto3,enum=nimbara.control.v1.Permission" json:"permissions,omitempty"`
-	Prefix        string       `protobuf:"bytes,9,opt,name=prefix,proto3" json:"prefix,omitempty"`
-	Lifetime      int64        `protobuf:"varint,10,opt,name=lifetime,proto3" json:"lifetime,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Permissions []Permission `protobuf:"varint,8,rep,packed,name=permissions,proto3,enum=nimbara.control.v1.Permission" json:"permissions,omitempty"`
+	Prefix      string       `protobuf:"bytes,9,opt,name=prefix,proto3" json:"prefix,omitempty"`
+	Lifetime    int64        `protobuf:"varint,10,opt,name=lifetime,proto3" json:"lifetime,omitempty"`
+	// The generation of the master key from which the secret is derived.
+	SecretsGeneration uint32 `protobuf:"varint,30,opt,name=secrets_generation,json=secretsGeneration,proto3" json:"secrets_generation,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *AccessKey) Reset() {
@@ -1112,6 +1114,13 @@ func (x *AccessKey) GetPrefix() string {
 func (x *AccessKey) GetLifetime() int64 {
 	if x != nil {
 		return x.Lifetime
+	}
+	return 0
+}
+
+func (x *AccessKey) GetSecretsGeneration() uint32 {
+	if x != nil {
+		return x.SecretsGeneration
 	}
 	return 0
 }
@@ -1647,7 +1656,7 @@ const file_controlpb_records_proto_rawDesc = "" +
 	"\x05phase\x182 \x01(\x0e2 .nimbara.control.v1.AccountPhaseR\x05phase\x12\x19\n" +
 	"\bpurge_at\x18F \x01(\x03R\apurgeAt\x12%\n" +
 	"\x0edeletion_grace\x18G \x01(\x03R\rdeletionGrace\x12.\n" +
-	"\x13has_locked_versions\x18H \x01(\bR\x11hasLockedVersions\"\xc8\x02\n" +
+	"\x13has_locked_versions\x18H \x01(\bR\x11hasLockedVersions\"\xf7\x02\n" +
 	"\tAccessKey\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1d\n" +
 	"\n" +
@@ -1662,7 +1671,8 @@ const file_controlpb_records_proto_rawDesc = "" +
 	"\vpermissions\x18\b \x03(\x0e2\x1e.nimbara.control.v1.PermissionR\vpermissions\x12\x16\n" +
 	"\x06prefix\x18\t \x01(\tR\x06prefix\x12\x1a\n" +
 	"\blifetime\x18\n" +
-	" \x01(\x03R\blifetime\"\xef\x04\n" +
+	" \x01(\x03R\blifetime\x12-\n" +
+	"\x12secrets_generation\x18\x1e \x01(\rR\x11secretsGeneration\"\xef\x04\n" +
 	"\x06Bucket\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1d\n" +

@@ -110,9 +110,11 @@ type Webhook struct {
 	// Empty disables the webhook and discards the queue.
 	Url string `protobuf:"bytes,1,opt,name=url,proto3" json:"url,omitempty"`
 	// Random, and the same in every retry. The secret is derived from it and the master key.
-	Id            string `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Id string `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
+	// The generation of that master key. It is ignored in a request.
+	SecretsGeneration uint32 `protobuf:"varint,3,opt,name=secrets_generation,json=secretsGeneration,proto3" json:"secrets_generation,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Webhook) Reset() {
@@ -157,6 +159,13 @@ func (x *Webhook) GetId() string {
 		return x.Id
 	}
 	return ""
+}
+
+func (x *Webhook) GetSecretsGeneration() uint32 {
+	if x != nil {
+		return x.SecretsGeneration
+	}
+	return 0
 }
 
 // The queue holds the events from first_sequence to next_sequence, exclusive.
@@ -428,10 +437,11 @@ const file_eventpb_events_proto_rawDesc = "" +
 	"\vset_webhook\x18\x01 \x01(\v2\x19.nimbara.event.v1.WebhookH\x00R\n" +
 	"setWebhook\x12/\n" +
 	"\x12acknowledge_before\x18\x02 \x01(\x04H\x00R\x11acknowledgeBeforeB\v\n" +
-	"\toperation\"+\n" +
+	"\toperation\"Z\n" +
 	"\aWebhook\x12\x10\n" +
 	"\x03url\x18\x01 \x01(\tR\x03url\x12\x0e\n" +
-	"\x02id\x18\x02 \x01(\tR\x02id\"\xae\x01\n" +
+	"\x02id\x18\x02 \x01(\tR\x02id\x12-\n" +
+	"\x12secrets_generation\x18\x03 \x01(\rR\x11secretsGeneration\"\xae\x01\n" +
 	"\x06Outbox\x123\n" +
 	"\awebhook\x18\x01 \x01(\v2\x19.nimbara.event.v1.WebhookR\awebhook\x12%\n" +
 	"\x0efirst_sequence\x18\x02 \x01(\x04R\rfirstSequence\x12#\n" +

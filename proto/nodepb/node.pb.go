@@ -190,6 +190,8 @@ type HeartbeatRequest struct {
 	Incarnation uint64 `protobuf:"varint,22,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	// The last HeartbeatResponse.fleet_size that was not 0.
 	KnownFleetSize uint32 `protobuf:"varint,23,opt,name=known_fleet_size,json=knownFleetSize,proto3" json:"known_fleet_size,omitempty"`
+	// The number of certificate authorities that the node knows, or 0 if it cannot learn one.
+	AuthorityCount uint32 `protobuf:"varint,24,opt,name=authority_count,json=authorityCount,proto3" json:"authority_count,omitempty"`
 	PayoutAddress  string `protobuf:"bytes,50,opt,name=payout_address,json=payoutAddress,proto3" json:"payout_address,omitempty"`
 	Contact        string `protobuf:"bytes,60,opt,name=contact,proto3" json:"contact,omitempty"`
 	unknownFields  protoimpl.UnknownFields
@@ -292,6 +294,13 @@ func (x *HeartbeatRequest) GetIncarnation() uint64 {
 func (x *HeartbeatRequest) GetKnownFleetSize() uint32 {
 	if x != nil {
 		return x.KnownFleetSize
+	}
+	return 0
+}
+
+func (x *HeartbeatRequest) GetAuthorityCount() uint32 {
+	if x != nil {
+		return x.AuthorityCount
 	}
 	return 0
 }
@@ -449,9 +458,11 @@ type HeartbeatResponse struct {
 	WallUnixNanos int64 `protobuf:"varint,45,opt,name=wall_unix_nanos,json=wallUnixNanos,proto3" json:"wall_unix_nanos,omitempty"`
 	// The number of nodes that the fleet lease is based on, rounded down. It is 0 while access is locked,
 	// so that the unlock learns the size of the fleet in the lost history.
-	FleetSize     uint32 `protobuf:"varint,46,opt,name=fleet_size,json=fleetSize,proto3" json:"fleet_size,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	FleetSize uint32 `protobuf:"varint,46,opt,name=fleet_size,json=fleetSize,proto3" json:"fleet_size,omitempty"`
+	// The DER certificates of the activated authorities that the node lacks, in order.
+	SuccessorAuthorities [][]byte `protobuf:"bytes,47,rep,name=successor_authorities,json=successorAuthorities,proto3" json:"successor_authorities,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *HeartbeatResponse) Reset() {
@@ -587,6 +598,13 @@ func (x *HeartbeatResponse) GetFleetSize() uint32 {
 		return x.FleetSize
 	}
 	return 0
+}
+
+func (x *HeartbeatResponse) GetSuccessorAuthorities() [][]byte {
+	if x != nil {
+		return x.SuccessorAuthorities
+	}
+	return nil
 }
 
 type RequestExitRequest struct {
@@ -1505,7 +1523,7 @@ const file_nodepb_node_proto_rawDesc = "" +
 	"\rrejoin_ticket\x18\x17 \x01(\fR\frejoinTicket\"<\n" +
 	"\fJoinResponse\x12\x14\n" +
 	"\x05alias\x18\x01 \x01(\rR\x05alias\x12\x16\n" +
-	"\x06region\x18\x02 \x01(\tR\x06region\"\xb8\x03\n" +
+	"\x06region\x18\x02 \x01(\tR\x06region\"\xe1\x03\n" +
 	"\x10HeartbeatRequest\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x1d\n" +
 	"\n" +
@@ -1521,7 +1539,8 @@ const file_nodepb_node_proto_rawDesc = "" +
 	"trashBytes\x12B\n" +
 	"\rstore_counter\x18\x15 \x01(\v2\x1d.nimbara.node.v1.StoreCounterR\fstoreCounter\x12 \n" +
 	"\vincarnation\x18\x16 \x01(\x04R\vincarnation\x12(\n" +
-	"\x10known_fleet_size\x18\x17 \x01(\rR\x0eknownFleetSize\x12%\n" +
+	"\x10known_fleet_size\x18\x17 \x01(\rR\x0eknownFleetSize\x12'\n" +
+	"\x0fauthority_count\x18\x18 \x01(\rR\x0eauthorityCount\x12%\n" +
 	"\x0epayout_address\x182 \x01(\tR\rpayoutAddress\x12\x18\n" +
 	"\acontact\x18< \x01(\tR\acontact\"O\n" +
 	"\fStoreCounter\x12\x14\n" +
@@ -1529,7 +1548,7 @@ const file_nodepb_node_proto_rawDesc = "" +
 	"\x10requests_advance\x18\x02 \x01(\bR\x0frequestsAdvance\"6\n" +
 	"\bOrderKey\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x10\n" +
-	"\x03key\x18\x02 \x01(\fR\x03key\"\x98\x05\n" +
+	"\x03key\x18\x02 \x01(\fR\x03key\"\xcd\x05\n" +
 	"\x11HeartbeatResponse\x12!\n" +
 	"\fcontrol_time\x18\x01 \x01(\x03R\vcontrolTime\x128\n" +
 	"\x18heartbeat_interval_nanos\x18\x02 \x01(\x03R\x16heartbeatIntervalNanos\x122\n" +
@@ -1548,7 +1567,8 @@ const file_nodepb_node_proto_rawDesc = "" +
 	"notice_key\x18  \x01(\fR\tnoticeKey\x12&\n" +
 	"\x0fwall_unix_nanos\x18- \x01(\x03R\rwallUnixNanos\x12\x1d\n" +
 	"\n" +
-	"fleet_size\x18. \x01(\rR\tfleetSize\"\x14\n" +
+	"fleet_size\x18. \x01(\rR\tfleetSize\x123\n" +
+	"\x15successor_authorities\x18/ \x03(\fR\x14successorAuthorities\"\x14\n" +
 	"\x12RequestExitRequest\"\x15\n" +
 	"\x13RequestExitResponse\"\x12\n" +
 	"\x10GetStatusRequest\"\x9c\x01\n" +

@@ -34,6 +34,8 @@ type Command struct {
 	//	*Command_LockAccess
 	//	*Command_UnlockAccess
 	//	*Command_ActivateNodeKeys
+	//	*Command_ActivateSecrets
+	//	*Command_RevokeOutdatedKeys
 	Operation     isCommand_Operation `protobuf_oneof:"operation"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -139,6 +141,24 @@ func (x *Command) GetActivateNodeKeys() *ActivateNodeKeys {
 	return nil
 }
 
+func (x *Command) GetActivateSecrets() *Activation {
+	if x != nil {
+		if x, ok := x.Operation.(*Command_ActivateSecrets); ok {
+			return x.ActivateSecrets
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetRevokeOutdatedKeys() *RevokeOutdatedKeysRequest {
+	if x != nil {
+		if x, ok := x.Operation.(*Command_RevokeOutdatedKeys); ok {
+			return x.RevokeOutdatedKeys
+		}
+	}
+	return nil
+}
+
 type isCommand_Operation interface {
 	isCommand_Operation()
 }
@@ -171,6 +191,14 @@ type Command_ActivateNodeKeys struct {
 	ActivateNodeKeys *ActivateNodeKeys `protobuf:"bytes,7,opt,name=activate_node_keys,json=activateNodeKeys,proto3,oneof"`
 }
 
+type Command_ActivateSecrets struct {
+	ActivateSecrets *Activation `protobuf:"bytes,8,opt,name=activate_secrets,json=activateSecrets,proto3,oneof"`
+}
+
+type Command_RevokeOutdatedKeys struct {
+	RevokeOutdatedKeys *RevokeOutdatedKeysRequest `protobuf:"bytes,9,opt,name=revoke_outdated_keys,json=revokeOutdatedKeys,proto3,oneof"`
+}
+
 func (*Command_RevokeCertificate) isCommand_Operation() {}
 
 func (*Command_StartRotation) isCommand_Operation() {}
@@ -184,6 +212,10 @@ func (*Command_LockAccess) isCommand_Operation() {}
 func (*Command_UnlockAccess) isCommand_Operation() {}
 
 func (*Command_ActivateNodeKeys) isCommand_Operation() {}
+
+func (*Command_ActivateSecrets) isCommand_Operation() {}
+
+func (*Command_RevokeOutdatedKeys) isCommand_Operation() {}
 
 // Applies to every past and future certificate with this role and name.
 type Revocation struct {
@@ -525,13 +557,14 @@ func (x *AccessLockResponse) GetLock() *AccessLock {
 	return nil
 }
 
-// Identifies an order root key, which is derived from the master key and created_at.
+// Identifies an order root key, which is derived from the master key of secrets_generation and created_at.
 type OrderKey struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Generation    uint32                 `protobuf:"varint,1,opt,name=generation,proto3" json:"generation,omitempty"`
-	CreatedAt     int64                  `protobuf:"varint,2,opt,name=created_at,json=createdAt,proto3" json:"created_at,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state             protoimpl.MessageState `protogen:"open.v1"`
+	Generation        uint32                 `protobuf:"varint,1,opt,name=generation,proto3" json:"generation,omitempty"`
+	CreatedAt         int64                  `protobuf:"varint,2,opt,name=created_at,json=createdAt,proto3" json:"created_at,omitempty"`
+	SecretsGeneration uint32                 `protobuf:"varint,3,opt,name=secrets_generation,json=secretsGeneration,proto3" json:"secrets_generation,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *OrderKey) Reset() {
@@ -574,6 +607,13 @@ func (x *OrderKey) GetGeneration() uint32 {
 func (x *OrderKey) GetCreatedAt() int64 {
 	if x != nil {
 		return x.CreatedAt
+	}
+	return 0
+}
+
+func (x *OrderKey) GetSecretsGeneration() uint32 {
+	if x != nil {
+		return x.SecretsGeneration
 	}
 	return 0
 }
@@ -1172,7 +1212,7 @@ var File_securitypb_security_proto protoreflect.FileDescriptor
 
 const file_securitypb_security_proto_rawDesc = "" +
 	"\n" +
-	"\x19securitypb/security.proto\x12\x13nimbara.security.v1\"\xbd\x04\n" +
+	"\x19securitypb/security.proto\x12\x13nimbara.security.v1\x1a\x18securitypb/secrets.proto\"\xef\x05\n" +
 	"\aCommand\x12P\n" +
 	"\x12revoke_certificate\x18\x01 \x01(\v2\x1f.nimbara.security.v1.RevocationH\x00R\x11revokeCertificate\x12K\n" +
 	"\x0estart_rotation\x18\x02 \x01(\v2\".nimbara.security.v1.StartRotationH\x00R\rstartRotation\x12Q\n" +
@@ -1181,7 +1221,9 @@ const file_securitypb_security_proto_rawDesc = "" +
 	"\vlock_access\x18\x05 \x01(\v2\x1f.nimbara.security.v1.AccessLockH\x00R\n" +
 	"lockAccess\x12O\n" +
 	"\runlock_access\x18\x06 \x01(\v2(.nimbara.security.v1.UnlockAccessRequestH\x00R\funlockAccess\x12U\n" +
-	"\x12activate_node_keys\x18\a \x01(\v2%.nimbara.security.v1.ActivateNodeKeysH\x00R\x10activateNodeKeysB\v\n" +
+	"\x12activate_node_keys\x18\a \x01(\v2%.nimbara.security.v1.ActivateNodeKeysH\x00R\x10activateNodeKeys\x12L\n" +
+	"\x10activate_secrets\x18\b \x01(\v2\x1f.nimbara.security.v1.ActivationH\x00R\x0factivateSecrets\x12b\n" +
+	"\x14revoke_outdated_keys\x18\t \x01(\v2..nimbara.security.v1.RevokeOutdatedKeysRequestH\x00R\x12revokeOutdatedKeysB\v\n" +
 	"\toperation\"S\n" +
 	"\n" +
 	"Revocation\x12\x12\n" +
@@ -1203,13 +1245,14 @@ const file_securitypb_security_proto_rawDesc = "" +
 	"\tlocked_at\x18\x01 \x01(\x03R\blockedAt\"\x16\n" +
 	"\x14GetAccessLockRequest\"I\n" +
 	"\x12AccessLockResponse\x123\n" +
-	"\x04lock\x18\x01 \x01(\v2\x1f.nimbara.security.v1.AccessLockR\x04lock\"I\n" +
+	"\x04lock\x18\x01 \x01(\v2\x1f.nimbara.security.v1.AccessLockR\x04lock\"x\n" +
 	"\bOrderKey\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\rR\n" +
 	"generation\x12\x1d\n" +
 	"\n" +
-	"created_at\x18\x02 \x01(\x03R\tcreatedAt\"\xd1\x02\n" +
+	"created_at\x18\x02 \x01(\x03R\tcreatedAt\x12-\n" +
+	"\x12secrets_generation\x18\x03 \x01(\rR\x11secretsGeneration\"\xd1\x02\n" +
 	"\tOrderKeys\x127\n" +
 	"\acurrent\x18\x01 \x01(\v2\x1d.nimbara.security.v1.OrderKeyR\acurrent\x121\n" +
 	"\x04next\x18\x02 \x01(\v2\x1d.nimbara.security.v1.OrderKeyR\x04next\x129\n" +
@@ -1274,26 +1317,28 @@ func file_securitypb_security_proto_rawDescGZIP() []byte {
 
 var file_securitypb_security_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_securitypb_security_proto_goTypes = []any{
-	(*Command)(nil),                // 0: nimbara.security.v1.Command
-	(*Revocation)(nil),             // 1: nimbara.security.v1.Revocation
-	(*ListRevocationsRequest)(nil), // 2: nimbara.security.v1.ListRevocationsRequest
-	(*RevocationList)(nil),         // 3: nimbara.security.v1.RevocationList
-	(*AccessLock)(nil),             // 4: nimbara.security.v1.AccessLock
-	(*UnlockAccessRequest)(nil),    // 5: nimbara.security.v1.UnlockAccessRequest
-	(*GetAccessLockRequest)(nil),   // 6: nimbara.security.v1.GetAccessLockRequest
-	(*AccessLockResponse)(nil),     // 7: nimbara.security.v1.AccessLockResponse
-	(*OrderKey)(nil),               // 8: nimbara.security.v1.OrderKey
-	(*OrderKeys)(nil),              // 9: nimbara.security.v1.OrderKeys
-	(*ExpiringOrderKey)(nil),       // 10: nimbara.security.v1.ExpiringOrderKey
-	(*StartRotation)(nil),          // 11: nimbara.security.v1.StartRotation
-	(*AdvanceRotation)(nil),        // 12: nimbara.security.v1.AdvanceRotation
-	(*ActivateNodeKeys)(nil),       // 13: nimbara.security.v1.ActivateNodeKeys
-	(*NextNodeKey)(nil),            // 14: nimbara.security.v1.NextNodeKey
-	(*GetOrderKeysRequest)(nil),    // 15: nimbara.security.v1.GetOrderKeysRequest
-	(*AdminChange)(nil),            // 16: nimbara.security.v1.AdminChange
-	(*RecordChangeResponse)(nil),   // 17: nimbara.security.v1.RecordChangeResponse
-	(*ListChangesRequest)(nil),     // 18: nimbara.security.v1.ListChangesRequest
-	(*ListChangesResponse)(nil),    // 19: nimbara.security.v1.ListChangesResponse
+	(*Command)(nil),                   // 0: nimbara.security.v1.Command
+	(*Revocation)(nil),                // 1: nimbara.security.v1.Revocation
+	(*ListRevocationsRequest)(nil),    // 2: nimbara.security.v1.ListRevocationsRequest
+	(*RevocationList)(nil),            // 3: nimbara.security.v1.RevocationList
+	(*AccessLock)(nil),                // 4: nimbara.security.v1.AccessLock
+	(*UnlockAccessRequest)(nil),       // 5: nimbara.security.v1.UnlockAccessRequest
+	(*GetAccessLockRequest)(nil),      // 6: nimbara.security.v1.GetAccessLockRequest
+	(*AccessLockResponse)(nil),        // 7: nimbara.security.v1.AccessLockResponse
+	(*OrderKey)(nil),                  // 8: nimbara.security.v1.OrderKey
+	(*OrderKeys)(nil),                 // 9: nimbara.security.v1.OrderKeys
+	(*ExpiringOrderKey)(nil),          // 10: nimbara.security.v1.ExpiringOrderKey
+	(*StartRotation)(nil),             // 11: nimbara.security.v1.StartRotation
+	(*AdvanceRotation)(nil),           // 12: nimbara.security.v1.AdvanceRotation
+	(*ActivateNodeKeys)(nil),          // 13: nimbara.security.v1.ActivateNodeKeys
+	(*NextNodeKey)(nil),               // 14: nimbara.security.v1.NextNodeKey
+	(*GetOrderKeysRequest)(nil),       // 15: nimbara.security.v1.GetOrderKeysRequest
+	(*AdminChange)(nil),               // 16: nimbara.security.v1.AdminChange
+	(*RecordChangeResponse)(nil),      // 17: nimbara.security.v1.RecordChangeResponse
+	(*ListChangesRequest)(nil),        // 18: nimbara.security.v1.ListChangesRequest
+	(*ListChangesResponse)(nil),       // 19: nimbara.security.v1.ListChangesResponse
+	(*Activation)(nil),                // 20: nimbara.security.v1.Activation
+	(*RevokeOutdatedKeysRequest)(nil), // 21: nimbara.security.v1.RevokeOutdatedKeysRequest
 }
 var file_securitypb_security_proto_depIdxs = []int32{
 	1,  // 0: nimbara.security.v1.Command.revoke_certificate:type_name -> nimbara.security.v1.Revocation
@@ -1303,39 +1348,41 @@ var file_securitypb_security_proto_depIdxs = []int32{
 	4,  // 4: nimbara.security.v1.Command.lock_access:type_name -> nimbara.security.v1.AccessLock
 	5,  // 5: nimbara.security.v1.Command.unlock_access:type_name -> nimbara.security.v1.UnlockAccessRequest
 	13, // 6: nimbara.security.v1.Command.activate_node_keys:type_name -> nimbara.security.v1.ActivateNodeKeys
-	1,  // 7: nimbara.security.v1.RevocationList.revocations:type_name -> nimbara.security.v1.Revocation
-	4,  // 8: nimbara.security.v1.AccessLockResponse.lock:type_name -> nimbara.security.v1.AccessLock
-	8,  // 9: nimbara.security.v1.OrderKeys.current:type_name -> nimbara.security.v1.OrderKey
-	8,  // 10: nimbara.security.v1.OrderKeys.next:type_name -> nimbara.security.v1.OrderKey
-	8,  // 11: nimbara.security.v1.OrderKeys.previous:type_name -> nimbara.security.v1.OrderKey
-	11, // 12: nimbara.security.v1.OrderKeys.rotation:type_name -> nimbara.security.v1.StartRotation
-	10, // 13: nimbara.security.v1.OrderKeys.expiring:type_name -> nimbara.security.v1.ExpiringOrderKey
-	8,  // 14: nimbara.security.v1.ExpiringOrderKey.key:type_name -> nimbara.security.v1.OrderKey
-	14, // 15: nimbara.security.v1.ActivateNodeKeys.keys:type_name -> nimbara.security.v1.NextNodeKey
-	16, // 16: nimbara.security.v1.ListChangesResponse.changes:type_name -> nimbara.security.v1.AdminChange
-	1,  // 17: nimbara.security.v1.Security.RevokeCertificate:input_type -> nimbara.security.v1.Revocation
-	2,  // 18: nimbara.security.v1.Security.ListRevocations:input_type -> nimbara.security.v1.ListRevocationsRequest
-	11, // 19: nimbara.security.v1.Security.RotateOrderKey:input_type -> nimbara.security.v1.StartRotation
-	15, // 20: nimbara.security.v1.Security.GetOrderKeys:input_type -> nimbara.security.v1.GetOrderKeysRequest
-	18, // 21: nimbara.security.v1.Security.ListChanges:input_type -> nimbara.security.v1.ListChangesRequest
-	4,  // 22: nimbara.security.v1.Security.LockAccess:input_type -> nimbara.security.v1.AccessLock
-	5,  // 23: nimbara.security.v1.Security.UnlockAccess:input_type -> nimbara.security.v1.UnlockAccessRequest
-	6,  // 24: nimbara.security.v1.Security.GetAccessLock:input_type -> nimbara.security.v1.GetAccessLockRequest
-	16, // 25: nimbara.security.v1.ChangeLog.RecordChange:input_type -> nimbara.security.v1.AdminChange
-	3,  // 26: nimbara.security.v1.Security.RevokeCertificate:output_type -> nimbara.security.v1.RevocationList
-	3,  // 27: nimbara.security.v1.Security.ListRevocations:output_type -> nimbara.security.v1.RevocationList
-	9,  // 28: nimbara.security.v1.Security.RotateOrderKey:output_type -> nimbara.security.v1.OrderKeys
-	9,  // 29: nimbara.security.v1.Security.GetOrderKeys:output_type -> nimbara.security.v1.OrderKeys
-	19, // 30: nimbara.security.v1.Security.ListChanges:output_type -> nimbara.security.v1.ListChangesResponse
-	7,  // 31: nimbara.security.v1.Security.LockAccess:output_type -> nimbara.security.v1.AccessLockResponse
-	7,  // 32: nimbara.security.v1.Security.UnlockAccess:output_type -> nimbara.security.v1.AccessLockResponse
-	7,  // 33: nimbara.security.v1.Security.GetAccessLock:output_type -> nimbara.security.v1.AccessLockResponse
-	17, // 34: nimbara.security.v1.ChangeLog.RecordChange:output_type -> nimbara.security.v1.RecordChangeResponse
-	26, // [26:35] is the sub-list for method output_type
-	17, // [17:26] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	20, // 7: nimbara.security.v1.Command.activate_secrets:type_name -> nimbara.security.v1.Activation
+	21, // 8: nimbara.security.v1.Command.revoke_outdated_keys:type_name -> nimbara.security.v1.RevokeOutdatedKeysRequest
+	1,  // 9: nimbara.security.v1.RevocationList.revocations:type_name -> nimbara.security.v1.Revocation
+	4,  // 10: nimbara.security.v1.AccessLockResponse.lock:type_name -> nimbara.security.v1.AccessLock
+	8,  // 11: nimbara.security.v1.OrderKeys.current:type_name -> nimbara.security.v1.OrderKey
+	8,  // 12: nimbara.security.v1.OrderKeys.next:type_name -> nimbara.security.v1.OrderKey
+	8,  // 13: nimbara.security.v1.OrderKeys.previous:type_name -> nimbara.security.v1.OrderKey
+	11, // 14: nimbara.security.v1.OrderKeys.rotation:type_name -> nimbara.security.v1.StartRotation
+	10, // 15: nimbara.security.v1.OrderKeys.expiring:type_name -> nimbara.security.v1.ExpiringOrderKey
+	8,  // 16: nimbara.security.v1.ExpiringOrderKey.key:type_name -> nimbara.security.v1.OrderKey
+	14, // 17: nimbara.security.v1.ActivateNodeKeys.keys:type_name -> nimbara.security.v1.NextNodeKey
+	16, // 18: nimbara.security.v1.ListChangesResponse.changes:type_name -> nimbara.security.v1.AdminChange
+	1,  // 19: nimbara.security.v1.Security.RevokeCertificate:input_type -> nimbara.security.v1.Revocation
+	2,  // 20: nimbara.security.v1.Security.ListRevocations:input_type -> nimbara.security.v1.ListRevocationsRequest
+	11, // 21: nimbara.security.v1.Security.RotateOrderKey:input_type -> nimbara.security.v1.StartRotation
+	15, // 22: nimbara.security.v1.Security.GetOrderKeys:input_type -> nimbara.security.v1.GetOrderKeysRequest
+	18, // 23: nimbara.security.v1.Security.ListChanges:input_type -> nimbara.security.v1.ListChangesRequest
+	4,  // 24: nimbara.security.v1.Security.LockAccess:input_type -> nimbara.security.v1.AccessLock
+	5,  // 25: nimbara.security.v1.Security.UnlockAccess:input_type -> nimbara.security.v1.UnlockAccessRequest
+	6,  // 26: nimbara.security.v1.Security.GetAccessLock:input_type -> nimbara.security.v1.GetAccessLockRequest
+	16, // 27: nimbara.security.v1.ChangeLog.RecordChange:input_type -> nimbara.security.v1.AdminChange
+	3,  // 28: nimbara.security.v1.Security.RevokeCertificate:output_type -> nimbara.security.v1.RevocationList
+	3,  // 29: nimbara.security.v1.Security.ListRevocations:output_type -> nimbara.security.v1.RevocationList
+	9,  // 30: nimbara.security.v1.Security.RotateOrderKey:output_type -> nimbara.security.v1.OrderKeys
+	9,  // 31: nimbara.security.v1.Security.GetOrderKeys:output_type -> nimbara.security.v1.OrderKeys
+	19, // 32: nimbara.security.v1.Security.ListChanges:output_type -> nimbara.security.v1.ListChangesResponse
+	7,  // 33: nimbara.security.v1.Security.LockAccess:output_type -> nimbara.security.v1.AccessLockResponse
+	7,  // 34: nimbara.security.v1.Security.UnlockAccess:output_type -> nimbara.security.v1.AccessLockResponse
+	7,  // 35: nimbara.security.v1.Security.GetAccessLock:output_type -> nimbara.security.v1.AccessLockResponse
+	17, // 36: nimbara.security.v1.ChangeLog.RecordChange:output_type -> nimbara.security.v1.RecordChangeResponse
+	28, // [28:37] is the sub-list for method output_type
+	19, // [19:28] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_securitypb_security_proto_init() }
@@ -1343,6 +1390,7 @@ func file_securitypb_security_proto_init() {
 	if File_securitypb_security_proto != nil {
 		return
 	}
+	file_securitypb_secrets_proto_init()
 	file_securitypb_security_proto_msgTypes[0].OneofWrappers = []any{
 		(*Command_RevokeCertificate)(nil),
 		(*Command_StartRotation)(nil),
@@ -1351,6 +1399,8 @@ func file_securitypb_security_proto_init() {
 		(*Command_LockAccess)(nil),
 		(*Command_UnlockAccess)(nil),
 		(*Command_ActivateNodeKeys)(nil),
+		(*Command_ActivateSecrets)(nil),
+		(*Command_RevokeOutdatedKeys)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

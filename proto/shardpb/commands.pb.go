@@ -147,6 +147,7 @@ type Command struct {
 	//	*Command_RemoveBucket
 	//	*Command_RecordReconciliation
 	//	*Command_ConfigureBucket
+	//	*Command_RewrapKeys
 	Command       isCommand_Command `protobuf_oneof:"command"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -279,6 +280,15 @@ func (x *Command) GetConfigureBucket() *ConfigureBucket {
 	return nil
 }
 
+func (x *Command) GetRewrapKeys() *RewrapKeys {
+	if x != nil {
+		if x, ok := x.Command.(*Command_RewrapKeys); ok {
+			return x.RewrapKeys
+		}
+	}
+	return nil
+}
+
 type isCommand_Command interface {
 	isCommand_Command()
 }
@@ -323,6 +333,10 @@ type Command_ConfigureBucket struct {
 	ConfigureBucket *ConfigureBucket `protobuf:"bytes,30,opt,name=configure_bucket,json=configureBucket,proto3,oneof"`
 }
 
+type Command_RewrapKeys struct {
+	RewrapKeys *RewrapKeys `protobuf:"bytes,45,opt,name=rewrap_keys,json=rewrapKeys,proto3,oneof"`
+}
+
 func (*Command_Mutation) isCommand_Command() {}
 
 func (*Command_ChangeSegments) isCommand_Command() {}
@@ -342,6 +356,8 @@ func (*Command_RemoveBucket) isCommand_Command() {}
 func (*Command_RecordReconciliation) isCommand_Command() {}
 
 func (*Command_ConfigureBucket) isCommand_Command() {}
+
+func (*Command_RewrapKeys) isCommand_Command() {}
 
 // Mutation is a customer's write. It takes effect at most once per id.
 type Mutation struct {
@@ -2010,6 +2026,112 @@ func (x *RecordReconciliation) GetIncarnation() uint64 {
 	return 0
 }
 
+// RewrapKeys continues the rewrap at RewrapRow.cursor, or starts it if generation is above that of the row.
+type RewrapKeys struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Generation    uint32                 `protobuf:"varint,1,opt,name=generation,proto3" json:"generation,omitempty"`
+	Keys          []*RewrappedKey        `protobuf:"bytes,2,rep,name=keys,proto3" json:"keys,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RewrapKeys) Reset() {
+	*x = RewrapKeys{}
+	mi := &file_shardpb_commands_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RewrapKeys) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RewrapKeys) ProtoMessage() {}
+
+func (x *RewrapKeys) ProtoReflect() protoreflect.Message {
+	mi := &file_shardpb_commands_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RewrapKeys.ProtoReflect.Descriptor instead.
+func (*RewrapKeys) Descriptor() ([]byte, []int) {
+	return file_shardpb_commands_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *RewrapKeys) GetGeneration() uint32 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
+func (x *RewrapKeys) GetKeys() []*RewrappedKey {
+	if x != nil {
+		return x.Keys
+	}
+	return nil
+}
+
+type RewrappedKey struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	SegmentId []byte                 `protobuf:"bytes,1,opt,name=segment_id,json=segmentId,proto3" json:"segment_id,omitempty"`
+	// A segment.StoredKey. It is empty if the present one is damaged, which is then kept.
+	StoredKey     []byte `protobuf:"bytes,2,opt,name=stored_key,json=storedKey,proto3" json:"stored_key,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RewrappedKey) Reset() {
+	*x = RewrappedKey{}
+	mi := &file_shardpb_commands_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RewrappedKey) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RewrappedKey) ProtoMessage() {}
+
+func (x *RewrappedKey) ProtoReflect() protoreflect.Message {
+	mi := &file_shardpb_commands_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RewrappedKey.ProtoReflect.Descriptor instead.
+func (*RewrappedKey) Descriptor() ([]byte, []int) {
+	return file_shardpb_commands_proto_rawDescGZIP(), []int{24}
+}
+
+func (x *RewrappedKey) GetSegmentId() []byte {
+	if x != nil {
+		return x.SegmentId
+	}
+	return nil
+}
+
+func (x *RewrappedKey) GetStoredKey() []byte {
+	if x != nil {
+		return x.StoredKey
+	}
+	return nil
+}
+
 type DeleteObjects_Target struct {
 	state              protoimpl.MessageState `protogen:"open.v1"`
 	Key                string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
@@ -2024,7 +2146,7 @@ type DeleteObjects_Target struct {
 
 func (x *DeleteObjects_Target) Reset() {
 	*x = DeleteObjects_Target{}
-	mi := &file_shardpb_commands_proto_msgTypes[23]
+	mi := &file_shardpb_commands_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2036,7 +2158,7 @@ func (x *DeleteObjects_Target) String() string {
 func (*DeleteObjects_Target) ProtoMessage() {}
 
 func (x *DeleteObjects_Target) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_commands_proto_msgTypes[23]
+	mi := &file_shardpb_commands_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2104,7 +2226,7 @@ type ExpireVersions_Target struct {
 
 func (x *ExpireVersions_Target) Reset() {
 	*x = ExpireVersions_Target{}
-	mi := &file_shardpb_commands_proto_msgTypes[24]
+	mi := &file_shardpb_commands_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2116,7 +2238,7 @@ func (x *ExpireVersions_Target) String() string {
 func (*ExpireVersions_Target) ProtoMessage() {}
 
 func (x *ExpireVersions_Target) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_commands_proto_msgTypes[24]
+	mi := &file_shardpb_commands_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2195,7 +2317,7 @@ type ChangeSegments_Segment struct {
 
 func (x *ChangeSegments_Segment) Reset() {
 	*x = ChangeSegments_Segment{}
-	mi := &file_shardpb_commands_proto_msgTypes[25]
+	mi := &file_shardpb_commands_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2207,7 +2329,7 @@ func (x *ChangeSegments_Segment) String() string {
 func (*ChangeSegments_Segment) ProtoMessage() {}
 
 func (x *ChangeSegments_Segment) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_commands_proto_msgTypes[25]
+	mi := &file_shardpb_commands_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2255,7 +2377,7 @@ var File_shardpb_commands_proto protoreflect.FileDescriptor
 
 const file_shardpb_commands_proto_rawDesc = "" +
 	"\n" +
-	"\x16shardpb/commands.proto\x12\x10nimbara.shard.v1\x1a\x17metadatapb/bucket.proto\x1a\x17metadatapb/object.proto\x1a\x12shardpb/rows.proto\"\xc3\x05\n" +
+	"\x16shardpb/commands.proto\x12\x10nimbara.shard.v1\x1a\x17metadatapb/bucket.proto\x1a\x17metadatapb/object.proto\x1a\x12shardpb/rows.proto\"\x84\x06\n" +
 	"\aCommand\x128\n" +
 	"\bmutation\x18\x01 \x01(\v2\x1a.nimbara.shard.v1.MutationH\x00R\bmutation\x12K\n" +
 	"\x0fchange_segments\x18\x02 \x01(\v2 .nimbara.shard.v1.ChangeSegmentsH\x00R\x0echangeSegments\x12?\n" +
@@ -2267,7 +2389,9 @@ const file_shardpb_commands_proto_rawDesc = "" +
 	"\fadopt_pieces\x18\x14 \x01(\v2\x1d.nimbara.shard.v1.AdoptPiecesH\x00R\vadoptPieces\x12E\n" +
 	"\rremove_bucket\x18\x15 \x01(\v2\x1e.nimbara.shard.v1.RemoveBucketH\x00R\fremoveBucket\x12]\n" +
 	"\x15record_reconciliation\x18\x16 \x01(\v2&.nimbara.shard.v1.RecordReconciliationH\x00R\x14recordReconciliation\x12N\n" +
-	"\x10configure_bucket\x18\x1e \x01(\v2!.nimbara.shard.v1.ConfigureBucketH\x00R\x0fconfigureBucketB\t\n" +
+	"\x10configure_bucket\x18\x1e \x01(\v2!.nimbara.shard.v1.ConfigureBucketH\x00R\x0fconfigureBucket\x12?\n" +
+	"\vrewrap_keys\x18- \x01(\v2\x1c.nimbara.shard.v1.RewrapKeysH\x00R\n" +
+	"rewrapKeysB\t\n" +
 	"\acommand\"\xf9\b\n" +
 	"\bMutation\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x1a\n" +
@@ -2450,7 +2574,18 @@ const file_shardpb_commands_proto_rawDesc = "" +
 	"\x14seal_retention_nanos\x18\x02 \x01(\x03R\x12sealRetentionNanos\x12&\n" +
 	"\x0fwall_unix_nanos\x18\x03 \x01(\x03R\rwallUnixNanos\"8\n" +
 	"\x14RecordReconciliation\x12 \n" +
-	"\vincarnation\x18\x01 \x01(\x04R\vincarnationB*Z(github.com/nimbara/nimbara/proto/shardpbb\x06proto3"
+	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\"`\n" +
+	"\n" +
+	"RewrapKeys\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x01 \x01(\rR\n" +
+	"generation\x122\n" +
+	"\x04keys\x18\x02 \x03(\v2\x1e.nimbara.shard.v1.RewrappedKeyR\x04keys\"L\n" +
+	"\fRewrappedKey\x12\x1d\n" +
+	"\n" +
+	"segment_id\x18\x01 \x01(\fR\tsegmentId\x12\x1d\n" +
+	"\n" +
+	"stored_key\x18\x02 \x01(\fR\tstoredKeyB*Z(github.com/nimbara/nimbara/proto/shardpbb\x06proto3"
 
 var (
 	file_shardpb_commands_proto_rawDescOnce sync.Once
@@ -2465,7 +2600,7 @@ func file_shardpb_commands_proto_rawDescGZIP() []byte {
 }
 
 var file_shardpb_commands_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_shardpb_commands_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
+var file_shardpb_commands_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
 var file_shardpb_commands_proto_goTypes = []any{
 	(ExpireVersions_Action)(0),             // 0: nimbara.shard.v1.ExpireVersions.Action
 	(SetSeal_Action)(0),                    // 1: nimbara.shard.v1.SetSeal.Action
@@ -2492,16 +2627,18 @@ var file_shardpb_commands_proto_goTypes = []any{
 	(*Adoption)(nil),                       // 22: nimbara.shard.v1.Adoption
 	(*RemoveBucket)(nil),                   // 23: nimbara.shard.v1.RemoveBucket
 	(*RecordReconciliation)(nil),           // 24: nimbara.shard.v1.RecordReconciliation
-	(*DeleteObjects_Target)(nil),           // 25: nimbara.shard.v1.DeleteObjects.Target
-	(*ExpireVersions_Target)(nil),          // 26: nimbara.shard.v1.ExpireVersions.Target
-	(*ChangeSegments_Segment)(nil),         // 27: nimbara.shard.v1.ChangeSegments.Segment
-	(*metadatapb.BucketConfiguration)(nil), // 28: nimbara.metadata.v1.BucketConfiguration
-	(*metadatapb.Checksum)(nil),            // 29: nimbara.metadata.v1.Checksum
-	(*metadatapb.Attributes)(nil),          // 30: nimbara.metadata.v1.Attributes
-	(*metadatapb.Conditions)(nil),          // 31: nimbara.metadata.v1.Conditions
-	(*metadatapb.Lock)(nil),                // 32: nimbara.metadata.v1.Lock
-	(*metadatapb.CompletedPart)(nil),       // 33: nimbara.metadata.v1.CompletedPart
-	(*FleetRow)(nil),                       // 34: nimbara.shard.v1.FleetRow
+	(*RewrapKeys)(nil),                     // 25: nimbara.shard.v1.RewrapKeys
+	(*RewrappedKey)(nil),                   // 26: nimbara.shard.v1.RewrappedKey
+	(*DeleteObjects_Target)(nil),           // 27: nimbara.shard.v1.DeleteObjects.Target
+	(*ExpireVersions_Target)(nil),          // 28: nimbara.shard.v1.ExpireVersions.Target
+	(*ChangeSegments_Segment)(nil),         // 29: nimbara.shard.v1.ChangeSegments.Segment
+	(*metadatapb.BucketConfiguration)(nil), // 30: nimbara.metadata.v1.BucketConfiguration
+	(*metadatapb.Checksum)(nil),            // 31: nimbara.metadata.v1.Checksum
+	(*metadatapb.Attributes)(nil),          // 32: nimbara.metadata.v1.Attributes
+	(*metadatapb.Conditions)(nil),          // 33: nimbara.metadata.v1.Conditions
+	(*metadatapb.Lock)(nil),                // 34: nimbara.metadata.v1.Lock
+	(*metadatapb.CompletedPart)(nil),       // 35: nimbara.metadata.v1.CompletedPart
+	(*FleetRow)(nil),                       // 36: nimbara.shard.v1.FleetRow
 }
 var file_shardpb_commands_proto_depIdxs = []int32{
 	3,  // 0: nimbara.shard.v1.Command.mutation:type_name -> nimbara.shard.v1.Mutation
@@ -2514,46 +2651,48 @@ var file_shardpb_commands_proto_depIdxs = []int32{
 	23, // 7: nimbara.shard.v1.Command.remove_bucket:type_name -> nimbara.shard.v1.RemoveBucket
 	24, // 8: nimbara.shard.v1.Command.record_reconciliation:type_name -> nimbara.shard.v1.RecordReconciliation
 	18, // 9: nimbara.shard.v1.Command.configure_bucket:type_name -> nimbara.shard.v1.ConfigureBucket
-	5,  // 10: nimbara.shard.v1.Mutation.commit_segment:type_name -> nimbara.shard.v1.CommitSegment
-	6,  // 11: nimbara.shard.v1.Mutation.commit_object:type_name -> nimbara.shard.v1.CommitObject
-	7,  // 12: nimbara.shard.v1.Mutation.delete_objects:type_name -> nimbara.shard.v1.DeleteObjects
-	10, // 13: nimbara.shard.v1.Mutation.update_object:type_name -> nimbara.shard.v1.UpdateObject
-	11, // 14: nimbara.shard.v1.Mutation.create_upload:type_name -> nimbara.shard.v1.CreateUpload
-	12, // 15: nimbara.shard.v1.Mutation.commit_part:type_name -> nimbara.shard.v1.CommitPart
-	13, // 16: nimbara.shard.v1.Mutation.complete_upload:type_name -> nimbara.shard.v1.CompleteUpload
-	14, // 17: nimbara.shard.v1.Mutation.abort_upload:type_name -> nimbara.shard.v1.AbortUpload
-	8,  // 18: nimbara.shard.v1.Mutation.lock_object:type_name -> nimbara.shard.v1.LockObject
-	9,  // 19: nimbara.shard.v1.Mutation.expire_versions:type_name -> nimbara.shard.v1.ExpireVersions
-	28, // 20: nimbara.shard.v1.Mutation.bucket_configuration:type_name -> nimbara.metadata.v1.BucketConfiguration
-	4,  // 21: nimbara.shard.v1.CommitObject.content:type_name -> nimbara.shard.v1.NewContent
-	29, // 22: nimbara.shard.v1.CommitObject.checksum:type_name -> nimbara.metadata.v1.Checksum
-	30, // 23: nimbara.shard.v1.CommitObject.attributes:type_name -> nimbara.metadata.v1.Attributes
-	31, // 24: nimbara.shard.v1.CommitObject.conditions:type_name -> nimbara.metadata.v1.Conditions
-	25, // 25: nimbara.shard.v1.DeleteObjects.targets:type_name -> nimbara.shard.v1.DeleteObjects.Target
-	32, // 26: nimbara.shard.v1.LockObject.lock:type_name -> nimbara.metadata.v1.Lock
-	26, // 27: nimbara.shard.v1.ExpireVersions.targets:type_name -> nimbara.shard.v1.ExpireVersions.Target
-	30, // 28: nimbara.shard.v1.UpdateObject.attributes:type_name -> nimbara.metadata.v1.Attributes
-	31, // 29: nimbara.shard.v1.UpdateObject.conditions:type_name -> nimbara.metadata.v1.Conditions
-	29, // 30: nimbara.shard.v1.UpdateObject.checksum:type_name -> nimbara.metadata.v1.Checksum
-	30, // 31: nimbara.shard.v1.CreateUpload.attributes:type_name -> nimbara.metadata.v1.Attributes
-	29, // 32: nimbara.shard.v1.CreateUpload.checksum:type_name -> nimbara.metadata.v1.Checksum
-	4,  // 33: nimbara.shard.v1.CommitPart.content:type_name -> nimbara.shard.v1.NewContent
-	29, // 34: nimbara.shard.v1.CommitPart.checksum:type_name -> nimbara.metadata.v1.Checksum
-	33, // 35: nimbara.shard.v1.CompleteUpload.parts:type_name -> nimbara.metadata.v1.CompletedPart
-	29, // 36: nimbara.shard.v1.CompleteUpload.checksum:type_name -> nimbara.metadata.v1.Checksum
-	31, // 37: nimbara.shard.v1.CompleteUpload.conditions:type_name -> nimbara.metadata.v1.Conditions
-	27, // 38: nimbara.shard.v1.ChangeSegments.segments:type_name -> nimbara.shard.v1.ChangeSegments.Segment
-	34, // 39: nimbara.shard.v1.FleetDelta.fleet:type_name -> nimbara.shard.v1.FleetRow
-	1,  // 40: nimbara.shard.v1.SetSeal.action:type_name -> nimbara.shard.v1.SetSeal.Action
-	28, // 41: nimbara.shard.v1.ConfigureBucket.configuration:type_name -> nimbara.metadata.v1.BucketConfiguration
-	22, // 42: nimbara.shard.v1.AdoptPieces.adoptions:type_name -> nimbara.shard.v1.Adoption
-	31, // 43: nimbara.shard.v1.DeleteObjects.Target.conditions:type_name -> nimbara.metadata.v1.Conditions
-	0,  // 44: nimbara.shard.v1.ExpireVersions.Target.action:type_name -> nimbara.shard.v1.ExpireVersions.Action
-	45, // [45:45] is the sub-list for method output_type
-	45, // [45:45] is the sub-list for method input_type
-	45, // [45:45] is the sub-list for extension type_name
-	45, // [45:45] is the sub-list for extension extendee
-	0,  // [0:45] is the sub-list for field type_name
+	25, // 10: nimbara.shard.v1.Command.rewrap_keys:type_name -> nimbara.shard.v1.RewrapKeys
+	5,  // 11: nimbara.shard.v1.Mutation.commit_segment:type_name -> nimbara.shard.v1.CommitSegment
+	6,  // 12: nimbara.shard.v1.Mutation.commit_object:type_name -> nimbara.shard.v1.CommitObject
+	7,  // 13: nimbara.shard.v1.Mutation.delete_objects:type_name -> nimbara.shard.v1.DeleteObjects
+	10, // 14: nimbara.shard.v1.Mutation.update_object:type_name -> nimbara.shard.v1.UpdateObject
+	11, // 15: nimbara.shard.v1.Mutation.create_upload:type_name -> nimbara.shard.v1.CreateUpload
+	12, // 16: nimbara.shard.v1.Mutation.commit_part:type_name -> nimbara.shard.v1.CommitPart
+	13, // 17: nimbara.shard.v1.Mutation.complete_upload:type_name -> nimbara.shard.v1.CompleteUpload
+	14, // 18: nimbara.shard.v1.Mutation.abort_upload:type_name -> nimbara.shard.v1.AbortUpload
+	8,  // 19: nimbara.shard.v1.Mutation.lock_object:type_name -> nimbara.shard.v1.LockObject
+	9,  // 20: nimbara.shard.v1.Mutation.expire_versions:type_name -> nimbara.shard.v1.ExpireVersions
+	30, // 21: nimbara.shard.v1.Mutation.bucket_configuration:type_name -> nimbara.metadata.v1.BucketConfiguration
+	4,  // 22: nimbara.shard.v1.CommitObject.content:type_name -> nimbara.shard.v1.NewContent
+	31, // 23: nimbara.shard.v1.CommitObject.checksum:type_name -> nimbara.metadata.v1.Checksum
+	32, // 24: nimbara.shard.v1.CommitObject.attributes:type_name -> nimbara.metadata.v1.Attributes
+	33, // 25: nimbara.shard.v1.CommitObject.conditions:type_name -> nimbara.metadata.v1.Conditions
+	27, // 26: nimbara.shard.v1.DeleteObjects.targets:type_name -> nimbara.shard.v1.DeleteObjects.Target
+	34, // 27: nimbara.shard.v1.LockObject.lock:type_name -> nimbara.metadata.v1.Lock
+	28, // 28: nimbara.shard.v1.ExpireVersions.targets:type_name -> nimbara.shard.v1.ExpireVersions.Target
+	32, // 29: nimbara.shard.v1.UpdateObject.attributes:type_name -> nimbara.metadata.v1.Attributes
+	33, // 30: nimbara.shard.v1.UpdateObject.conditions:type_name -> nimbara.metadata.v1.Conditions
+	31, // 31: nimbara.shard.v1.UpdateObject.checksum:type_name -> nimbara.metadata.v1.Checksum
+	32, // 32: nimbara.shard.v1.CreateUpload.attributes:type_name -> nimbara.metadata.v1.Attributes
+	31, // 33: nimbara.shard.v1.CreateUpload.checksum:type_name -> nimbara.metadata.v1.Checksum
+	4,  // 34: nimbara.shard.v1.CommitPart.content:type_name -> nimbara.shard.v1.NewContent
+	31, // 35: nimbara.shard.v1.CommitPart.checksum:type_name -> nimbara.metadata.v1.Checksum
+	35, // 36: nimbara.shard.v1.CompleteUpload.parts:type_name -> nimbara.metadata.v1.CompletedPart
+	31, // 37: nimbara.shard.v1.CompleteUpload.checksum:type_name -> nimbara.metadata.v1.Checksum
+	33, // 38: nimbara.shard.v1.CompleteUpload.conditions:type_name -> nimbara.metadata.v1.Conditions
+	29, // 39: nimbara.shard.v1.ChangeSegments.segments:type_name -> nimbara.shard.v1.ChangeSegments.Segment
+	36, // 40: nimbara.shard.v1.FleetDelta.fleet:type_name -> nimbara.shard.v1.FleetRow
+	1,  // 41: nimbara.shard.v1.SetSeal.action:type_name -> nimbara.shard.v1.SetSeal.Action
+	30, // 42: nimbara.shard.v1.ConfigureBucket.configuration:type_name -> nimbara.metadata.v1.BucketConfiguration
+	22, // 43: nimbara.shard.v1.AdoptPieces.adoptions:type_name -> nimbara.shard.v1.Adoption
+	26, // 44: nimbara.shard.v1.RewrapKeys.keys:type_name -> nimbara.shard.v1.RewrappedKey
+	33, // 45: nimbara.shard.v1.DeleteObjects.Target.conditions:type_name -> nimbara.metadata.v1.Conditions
+	0,  // 46: nimbara.shard.v1.ExpireVersions.Target.action:type_name -> nimbara.shard.v1.ExpireVersions.Action
+	47, // [47:47] is the sub-list for method output_type
+	47, // [47:47] is the sub-list for method input_type
+	47, // [47:47] is the sub-list for extension type_name
+	47, // [47:47] is the sub-list for extension extendee
+	0,  // [0:47] is the sub-list for field type_name
 }
 
 func init() { file_shardpb_commands_proto_init() }
@@ -2573,6 +2712,7 @@ func file_shardpb_commands_proto_init() {
 		(*Command_RemoveBucket)(nil),
 		(*Command_RecordReconciliation)(nil),
 		(*Command_ConfigureBucket)(nil),
+		(*Command_RewrapKeys)(nil),
 	}
 	file_shardpb_commands_proto_msgTypes[1].OneofWrappers = []any{
 		(*Mutation_CommitSegment)(nil),
@@ -2594,7 +2734,7 @@ func file_shardpb_commands_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_shardpb_commands_proto_rawDesc), len(file_shardpb_commands_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   26,
+			NumMessages:   28,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

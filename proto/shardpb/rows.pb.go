@@ -1305,6 +1305,84 @@ func (x *HistoryRow) GetStartedAt() int64 {
 	return 0
 }
 
+// RewrapRow is the progress of wrapping every segment key under the master key of generation.
+type RewrapRow struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Generation uint32                 `protobuf:"varint,1,opt,name=generation,proto3" json:"generation,omitempty"`
+	// The lowest row key that may have a record of an earlier generation.
+	Cursor         []byte `protobuf:"bytes,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	IsComplete     bool   `protobuf:"varint,3,opt,name=is_complete,json=isComplete,proto3" json:"is_complete,omitempty"`
+	RewrappedCount uint64 `protobuf:"varint,4,opt,name=rewrapped_count,json=rewrappedCount,proto3" json:"rewrapped_count,omitempty"`
+	DamagedCount   uint64 `protobuf:"varint,5,opt,name=damaged_count,json=damagedCount,proto3" json:"damaged_count,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *RewrapRow) Reset() {
+	*x = RewrapRow{}
+	mi := &file_shardpb_rows_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RewrapRow) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RewrapRow) ProtoMessage() {}
+
+func (x *RewrapRow) ProtoReflect() protoreflect.Message {
+	mi := &file_shardpb_rows_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RewrapRow.ProtoReflect.Descriptor instead.
+func (*RewrapRow) Descriptor() ([]byte, []int) {
+	return file_shardpb_rows_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *RewrapRow) GetGeneration() uint32 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
+func (x *RewrapRow) GetCursor() []byte {
+	if x != nil {
+		return x.Cursor
+	}
+	return nil
+}
+
+func (x *RewrapRow) GetIsComplete() bool {
+	if x != nil {
+		return x.IsComplete
+	}
+	return false
+}
+
+func (x *RewrapRow) GetRewrappedCount() uint64 {
+	if x != nil {
+		return x.RewrappedCount
+	}
+	return 0
+}
+
+func (x *RewrapRow) GetDamagedCount() uint64 {
+	if x != nil {
+		return x.DamagedCount
+	}
+	return 0
+}
+
 type ClockRow_Jump struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The shard time after the jump.
@@ -1316,7 +1394,7 @@ type ClockRow_Jump struct {
 
 func (x *ClockRow_Jump) Reset() {
 	*x = ClockRow_Jump{}
-	mi := &file_shardpb_rows_proto_msgTypes[16]
+	mi := &file_shardpb_rows_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1328,7 +1406,7 @@ func (x *ClockRow_Jump) String() string {
 func (*ClockRow_Jump) ProtoMessage() {}
 
 func (x *ClockRow_Jump) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_rows_proto_msgTypes[16]
+	mi := &file_shardpb_rows_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1472,7 +1550,16 @@ const file_shardpb_rows_proto_rawDesc = "" +
 	"HistoryRow\x12%\n" +
 	"\x0erecovery_epoch\x18\x01 \x01(\x04R\rrecoveryEpoch\x12\x1d\n" +
 	"\n" +
-	"started_at\x18\x02 \x01(\x03R\tstartedAt*\xda\x05\n" +
+	"started_at\x18\x02 \x01(\x03R\tstartedAt\"\xb2\x01\n" +
+	"\tRewrapRow\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x01 \x01(\rR\n" +
+	"generation\x12\x16\n" +
+	"\x06cursor\x18\x02 \x01(\fR\x06cursor\x12\x1f\n" +
+	"\vis_complete\x18\x03 \x01(\bR\n" +
+	"isComplete\x12'\n" +
+	"\x0frewrapped_count\x18\x04 \x01(\x04R\x0erewrappedCount\x12#\n" +
+	"\rdamaged_count\x18\x05 \x01(\x04R\fdamagedCount*\xda\x05\n" +
 	"\tRejection\x12\x12\n" +
 	"\x0eREJECTION_NONE\x10\x00\x12\x17\n" +
 	"\x13REJECTION_MALFORMED\x10\x01\x12\x1c\n" +
@@ -1512,7 +1599,7 @@ func file_shardpb_rows_proto_rawDescGZIP() []byte {
 }
 
 var file_shardpb_rows_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_shardpb_rows_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_shardpb_rows_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_shardpb_rows_proto_goTypes = []any{
 	(Rejection)(0),            // 0: nimbara.shard.v1.Rejection
 	(*ContentRef)(nil),        // 1: nimbara.shard.v1.ContentRef
@@ -1531,22 +1618,23 @@ var file_shardpb_rows_proto_goTypes = []any{
 	(*RepairCountersRow)(nil), // 14: nimbara.shard.v1.RepairCountersRow
 	(*Result)(nil),            // 15: nimbara.shard.v1.Result
 	(*HistoryRow)(nil),        // 16: nimbara.shard.v1.HistoryRow
-	(*ClockRow_Jump)(nil),     // 17: nimbara.shard.v1.ClockRow.Jump
-	(*metadatapb.Object)(nil), // 18: nimbara.metadata.v1.Object
-	(*metadatapb.Part)(nil),   // 19: nimbara.metadata.v1.Part
-	(*metadatapb.Upload)(nil), // 20: nimbara.metadata.v1.Upload
+	(*RewrapRow)(nil),         // 17: nimbara.shard.v1.RewrapRow
+	(*ClockRow_Jump)(nil),     // 18: nimbara.shard.v1.ClockRow.Jump
+	(*metadatapb.Object)(nil), // 19: nimbara.metadata.v1.Object
+	(*metadatapb.Part)(nil),   // 20: nimbara.metadata.v1.Part
+	(*metadatapb.Upload)(nil), // 21: nimbara.metadata.v1.Upload
 }
 var file_shardpb_rows_proto_depIdxs = []int32{
-	18, // 0: nimbara.shard.v1.ObjectRow.object:type_name -> nimbara.metadata.v1.Object
+	19, // 0: nimbara.shard.v1.ObjectRow.object:type_name -> nimbara.metadata.v1.Object
 	1,  // 1: nimbara.shard.v1.ObjectRow.content:type_name -> nimbara.shard.v1.ContentRef
-	17, // 2: nimbara.shard.v1.ClockRow.jumps:type_name -> nimbara.shard.v1.ClockRow.Jump
+	18, // 2: nimbara.shard.v1.ClockRow.jumps:type_name -> nimbara.shard.v1.ClockRow.Jump
 	1,  // 3: nimbara.shard.v1.RetainedRow.content:type_name -> nimbara.shard.v1.ContentRef
-	19, // 4: nimbara.shard.v1.PartRow.part:type_name -> nimbara.metadata.v1.Part
+	20, // 4: nimbara.shard.v1.PartRow.part:type_name -> nimbara.metadata.v1.Part
 	1,  // 5: nimbara.shard.v1.PartRow.content:type_name -> nimbara.shard.v1.ContentRef
-	20, // 6: nimbara.shard.v1.UploadRow.upload:type_name -> nimbara.metadata.v1.Upload
+	21, // 6: nimbara.shard.v1.UploadRow.upload:type_name -> nimbara.metadata.v1.Upload
 	0,  // 7: nimbara.shard.v1.Result.rejection:type_name -> nimbara.shard.v1.Rejection
-	18, // 8: nimbara.shard.v1.Result.object:type_name -> nimbara.metadata.v1.Object
-	19, // 9: nimbara.shard.v1.Result.part:type_name -> nimbara.metadata.v1.Part
+	19, // 8: nimbara.shard.v1.Result.object:type_name -> nimbara.metadata.v1.Object
+	20, // 9: nimbara.shard.v1.Result.part:type_name -> nimbara.metadata.v1.Part
 	10, // [10:10] is the sub-list for method output_type
 	10, // [10:10] is the sub-list for method input_type
 	10, // [10:10] is the sub-list for extension type_name
@@ -1565,7 +1653,7 @@ func file_shardpb_rows_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_shardpb_rows_proto_rawDesc), len(file_shardpb_rows_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   17,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

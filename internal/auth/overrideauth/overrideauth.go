@@ -6,9 +6,8 @@ import (
 	"context"
 	"crypto/ed25519"
 	"crypto/x509"
-	"encoding/pem"
-	"errors"
 	"fmt"
+	"slices"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/metadata"
@@ -30,7 +29,8 @@ func formatMessage(coordinatorName string, request *replicationpb.OverrideRecove
 		coordinatorName, request.Epoch, request.IsControlOnly, request.ExcludedMembers)
 }
 
-// SignRequest returns the context with which the coordinator coordinatorName accepts request.
+// SignRequest returns the context with which the coordinator coordinatorName accepts request, if authority is
+// its active one. A context may have the signatures of several authorities.
 func SignRequest(
 	ctx context.Context, authority pki.KeyPair, coordinatorName string, request *replicationpb.OverrideRecoveryRequest,
 ) (context.Context, error) {
@@ -46,16 +46,9 @@ func SignRequest(
 	return metadata.AppendToOutgoingContext(ctx, metadataKey, string(signature)), nil
 }
 
-// NewInterceptor returns the interceptor by which the coordinator coordinatorName refuses unsigned overrides.
-func NewInterceptor(authorityPEM []byte, coordinatorName string) (grpc.UnaryServerInterceptor, error) {
-	block, _ := pem.Decode(authorityPEM)
-	if block == nil {
-		return nil, errors.New("the authority certificate is not in PEM encoding")
-	}
-	authority, err := x509.ParseCertificate(block.Bytes)
-	if err != nil {
-		return nil, fmt.Errorf("parse the authority certificate: %w", err)
-	}
+// NewInterceptor returns the interceptor by which the coordinator coordinatorName refuses an override unless
+// one of its signatures is by the result of getAuthority.
+func NewInterceptor(getAuthority func() *x509.Certificate, coordinatorName string) grpc.UnaryServerInterceptor {
 	return func(ctx context.Context, request any, _ *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (any, error) {
 		override, isOverride := request.(*replicationpb.OverrideRecoveryRequest)
 		if !isOverride {
@@ -63,9 +56,12 @@ func NewInterceptor(authorityPEM []byte, coordinatorName string) (grpc.UnaryServ
 		}
 		signatures := metadata.ValueFromIncomingContext(ctx, metadataKey)
 		message := formatMessage(coordinatorName, override)
-		if len(signatures) != 1 || authority.CheckSignature(x509.PureEd25519, message, []byte(signatures[0])) != nil {
+		isValid := func(signature string) bool {
+			return getAuthority().CheckSignature(x509.PureEd25519, message, []byte(signature)) == nil
+		}
+		if !slices.ContainsFunc(signatures, isValid) {
 			return nil, errUnsigned
 		}
 		return handler(ctx, request)
-	}, nil
+	}
 }

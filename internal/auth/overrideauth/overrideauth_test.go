@@ -2,6 +2,7 @@ package overrideauth
 
 import (
 	"context"
+	"crypto/x509"
 	"errors"
 	"testing"
 	"time"
@@ -18,8 +19,9 @@ func TestOverrideNeedsTheSignatureOfItsRequestByTheAuthority(t *testing.T) {
 	testcheck.RequireNoError(t, err)
 	admin, err := pki.IssueCertificate(authority, pki.RoleAdmin, "admin", time.Now())
 	testcheck.RequireNoError(t, err)
-	intercept, err := NewInterceptor(authority.CertificatePEM, "a")
+	parsed, err := authority.Parse()
 	testcheck.RequireNoError(t, err)
+	intercept := NewInterceptor(func() *x509.Certificate { return parsed.Leaf }, "a")
 	excluded := []string{"b", "c"}
 	request := &pb.OverrideRecoveryRequest{ExcludedMembers: excluded, Epoch: 7}
 	for name, test := range map[string]struct {

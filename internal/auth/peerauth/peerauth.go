@@ -23,7 +23,9 @@ type Peer struct {
 	IsNode  bool
 	NodeID  ids.NodeID
 	Address netip.Addr
-	// IsRevoked replaces Role for a certificate that was revoked before the handshake.
+	// Generation is that of the newest authority that has issued or endorsed a role certificate.
+	Generation ids.SecretsGeneration
+	// IsRevoked replaces Role for a certificate that was revoked or outdated before the handshake.
 	IsRevoked bool
 }
 
@@ -52,8 +54,9 @@ func WithPeer(ctx context.Context, client Peer) context.Context {
 
 type serverCredentials struct {
 	credentials.TransportCredentials
-	authority *x509.CertPool
-	getTime   func() time.Time
+	authority   *x509.CertPool
+	authorities pki.Authorities
+	getTime     func() time.Time
 }
 
 // NewServerCredentials returns credentials that verify the client's certificate
@@ -66,13 +69,17 @@ func NewServerCredentials(
 	if err != nil {
 		return nil, err
 	}
+	authorities, err := pki.ParseAuthorities(authorityPEM)
+	if err != nil {
+		return nil, err
+	}
 	config := pki.NewCoordinatorServerTLS(certificate)
 	config.NextProtos = protocols
-	return serverCredentials{credentials.NewTLS(config), authority, getTime}, nil
+	return serverCredentials{credentials.NewTLS(config), authority, authorities, getTime}, nil
 }
 
 func (server serverCredentials) Clone() credentials.TransportCredentials {
-	return serverCredentials{server.TransportCredentials.Clone(), server.authority, server.getTime}
+	return serverCredentials{server.TransportCredentials.Clone(), server.authority, server.authorities, server.getTime}
 }
 
 func (server serverCredentials) ServerHandshake(rawConnection net.Conn) (net.Conn, credentials.AuthInfo, error) {
@@ -87,6 +94,9 @@ func (server serverCredentials) ServerHandshake(rawConnection net.Conn) (net.Con
 		return nil, nil, err
 	}
 	client := Peer{Role: identity.Role, Name: identity.Name, IsNode: identity.IsNode, NodeID: identity.NodeID}
+	if client.Role != "" {
+		client.Generation = server.authorities.FindGeneration(tlsInfo.State.PeerCertificates)
+	}
 	if address, isTCP := rawConnection.RemoteAddr().(*net.TCPAddr); isTCP {
 		client.Address = address.AddrPort().Addr().Unmap()
 	}

@@ -3,6 +3,7 @@
 package pki
 
 import (
+	"crypto"
 	"crypto/ed25519"
 	"crypto/rand"
 	"crypto/tls"
@@ -70,7 +71,11 @@ func (pair KeyPair) Parse() (tls.Certificate, error) {
 
 // NewAuthority creates the certificate authority of a new cluster.
 func NewAuthority(now time.Time) (KeyPair, error) {
-	return createKeyPair(&x509.Certificate{
+	return createKeyPair(newAuthorityTemplate(now), nil)
+}
+
+func newAuthorityTemplate(now time.Time) *x509.Certificate {
+	return &x509.Certificate{
 		Subject:               pkix.Name{CommonName: "Nimbara cluster " + rand.Text()},
 		NotBefore:             now.Add(-backdating),
 		NotAfter:              now.Add(authorityLifetime),
@@ -78,7 +83,7 @@ func NewAuthority(now time.Time) (KeyPair, error) {
 		IsCA:                  true,
 		BasicConstraintsValid: true,
 		MaxPathLenZero:        true,
-	}, nil)
+	}
 }
 
 // IssueCertificate creates a certificate for the process name in role.
@@ -113,16 +118,24 @@ func createKeyPair(template *x509.Certificate, issuer *tls.Certificate) (KeyPair
 	if issuer == nil {
 		issuer = &tls.Certificate{Leaf: template, PrivateKey: privateKey}
 	}
-	certificate, err := x509.CreateCertificate(rand.Reader, template, issuer.Leaf, publicKey, issuer.PrivateKey)
+	certificatePEM, err := signCertificate(template, publicKey, issuer)
 	if err != nil {
-		return KeyPair{}, fmt.Errorf("sign certificate for %q: %w", template.Subject.CommonName, err)
+		return KeyPair{}, err
 	}
 	key, err := x509.MarshalPKCS8PrivateKey(privateKey)
 	if err != nil {
 		return KeyPair{}, fmt.Errorf("encode key for %q: %w", template.Subject.CommonName, err)
 	}
 	return KeyPair{
-		CertificatePEM: pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: certificate}),
+		CertificatePEM: certificatePEM,
 		KeyPEM:         pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: key}),
 	}, nil
+}
+
+func signCertificate(template *x509.Certificate, publicKey crypto.PublicKey, issuer *tls.Certificate) ([]byte, error) {
+	certificate, err := x509.CreateCertificate(rand.Reader, template, issuer.Leaf, publicKey, issuer.PrivateKey)
+	if err != nil {
+		return nil, fmt.Errorf("sign certificate for %q: %w", template.Subject.CommonName, err)
+	}
+	return pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: certificate}), nil
 }

@@ -27,3 +27,12 @@ func GetClusterID(authorityPEM []byte) (ids.ClusterID, error) {
 	digest := sha256.Sum256(certificate.RawSubjectPublicKeyInfo)
 	return ids.ClusterID(hex.EncodeToString(digest[:clusterIDSize])), nil
 }
+
+// GetFirstAuthority returns authorityPEM without the certificates that rotations have appended.
+func GetFirstAuthority(authorityPEM []byte) []byte {
+	_, rest := pem.Decode(authorityPEM)
+	if block, _ := pem.Decode(rest); block == nil {
+		return authorityPEM
+	}
+	return authorityPEM[:len(authorityPEM)-len(rest)]
+}

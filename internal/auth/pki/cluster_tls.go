@@ -32,13 +32,19 @@ func ParseAuthority(authorityPEM []byte) (*x509.CertPool, error) {
 }
 
 // NewClientTLS returns the configuration for dialing coordinators. certificate is
-// a role certificate, a node's certificate, or nil for a customer.
+// a role certificate, a node's certificate, or nil for a customer. A coordinator needs the
+// endorsement of the newest authority in authorityPEM.
 func NewClientTLS(authorityPEM []byte, certificate *tls.Certificate) (*tls.Config, error) {
 	pool, err := ParseAuthority(authorityPEM)
 	if err != nil {
 		return nil, err
 	}
+	authorities, err := ParseAuthorities(authorityPEM)
+	if err != nil {
+		return nil, err
+	}
 	config := &tls.Config{MinVersion: tls.VersionTLS13, RootCAs: pool, ServerName: coordinatorServerName}
+	RequireEndorsement(config, func() Authorities { return authorities })
 	if certificate != nil {
 		config.Certificates = []tls.Certificate{*certificate}
 	}

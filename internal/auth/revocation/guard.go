@@ -13,19 +13,23 @@ import (
 
 	"github.com/nimbara/nimbara/internal/auth/peerauth"
 	"github.com/nimbara/nimbara/internal/auth/pki"
+	"github.com/nimbara/nimbara/internal/model/ids"
 )
 
 // List is the set of revoked identities.
 type List interface {
 	IsRevoked(role pki.Role, name string) bool
-	// WatchRevocations returns a channel that is closed at the next change of the set.
+	// GetRequiredGeneration returns the lowest generation of a certificate that is not revoked.
+	GetRequiredGeneration() ids.SecretsGeneration
+	// WatchRevocations returns a channel that is closed at the next change of either.
 	WatchRevocations() <-chan struct{}
 }
 
 // Guard closes the inbound and outbound connections of revoked peers, and with them
 // every stream that was authorized before the revocation.
 type Guard struct {
-	list List
+	list        List
+	authorities pki.Authorities
 
 	mutex       sync.Mutex
 	connections map[*connection]struct{}
@@ -34,8 +38,28 @@ type Guard struct {
 }
 
 // NewGuard returns a guard, which needs Run.
-func NewGuard(list List) *Guard {
-	return &Guard{list: list, connections: map[*connection]struct{}{}, connectedNames: map[pki.Role][]string{}}
+func NewGuard(list List, authorities pki.Authorities) *Guard {
+	return &Guard{
+		list: list, authorities: authorities,
+		connections: map[*connection]struct{}{}, connectedNames: map[pki.Role][]string{},
+	}
+}
+
+func (guard *Guard) isRevoked(peer peerauth.Peer) bool {
+	return guard.list.IsRevoked(peer.Role, peer.Name) || peer.Generation < guard.list.GetRequiredGeneration()
+}
+
+// ListOutdatedPeers returns ROLE/NAME for each open connection whose certificate is below generation.
+func (guard *Guard) ListOutdatedPeers(generation ids.SecretsGeneration) (identities []string) {
+	guard.mutex.Lock()
+	defer guard.mutex.Unlock()
+	for tracked := range guard.connections {
+		if tracked.peer.Generation < generation && !guard.isRevoked(tracked.peer) {
+			identities = append(identities, string(tracked.peer.Role)+"/"+tracked.peer.Name)
+		}
+	}
+	slices.Sort(identities)
+	return slices.Compact(identities)
 }
 
 // ListConnectedNames returns the sorted names with role that have had a connection since NewGuard.
@@ -69,16 +93,15 @@ type connection struct {
 	// socket closes at once, whereas closing TLS waits for a peer that does not read.
 	socket net.Conn
 	guard  *Guard
-	role   pki.Role
-	name   string
+	peer   peerauth.Peer
 }
 
-func (guard *Guard) trackConnection(plaintext, socket net.Conn, role pki.Role, name string) net.Conn {
-	tracked := &connection{Conn: plaintext, socket: socket, guard: guard, role: role, name: name}
+func (guard *Guard) trackConnection(plaintext, socket net.Conn, peer peerauth.Peer) net.Conn {
+	tracked := &connection{Conn: plaintext, socket: socket, guard: guard, peer: peer}
 	guard.mutex.Lock()
 	guard.connections[tracked] = struct{}{}
-	if !slices.Contains(guard.connectedNames[role], name) {
-		guard.connectedNames[role] = append(guard.connectedNames[role], name)
+	if !slices.Contains(guard.connectedNames[peer.Role], peer.Name) {
+		guard.connectedNames[peer.Role] = append(guard.connectedNames[peer.Role], peer.Name)
 	}
 	guard.mutex.Unlock()
 	tracked.closeIfRevoked() // Run may have handled a revocation since the handshake's check.
@@ -86,7 +109,7 @@ func (guard *Guard) trackConnection(plaintext, socket net.Conn, role pki.Role, n
 }
 
 func (tracked *connection) closeIfRevoked() {
-	if tracked.guard.list.IsRevoked(tracked.role, tracked.name) {
+	if tracked.guard.isRevoked(tracked.peer) {
 		_ = tracked.socket.Close() // It fails only for a closed socket.
 	}
 }
@@ -123,11 +146,11 @@ func (guarded guardedCredentials) ServerHandshake(socket net.Conn) (net.Conn, cr
 	client := info.(peerauth.AuthInfo)
 	switch {
 	case client.Peer.Role == "":
-	case guarded.guard.list.IsRevoked(client.Peer.Role, client.Peer.Name):
+	case guarded.guard.isRevoked(client.Peer):
 		client.Peer.Role = ""
 		client.Peer.IsRevoked = true
 	default:
-		plaintext = guarded.guard.trackConnection(plaintext, socket, client.Peer.Role, client.Peer.Name)
+		plaintext = guarded.guard.trackConnection(plaintext, socket, client.Peer)
 	}
 	return plaintext, client, nil
 }
@@ -139,10 +162,14 @@ func (guarded guardedCredentials) ClientHandshake(
 	if err != nil {
 		return nil, nil, err
 	}
-	name := info.(credentials.TLSInfo).State.PeerCertificates[0].Subject.CommonName
-	if guarded.guard.list.IsRevoked(pki.RoleCoordinator, name) {
-		_ = socket.Close()
-		return nil, nil, fmt.Errorf("the certificate of coordinator %q is revoked", name)
+	chain := info.(credentials.TLSInfo).State.PeerCertificates
+	server := peerauth.Peer{
+		Role: pki.RoleCoordinator, Name: chain[0].Subject.CommonName,
+		Generation: guarded.guard.authorities.FindGeneration(chain),
 	}
-	return guarded.guard.trackConnection(plaintext, socket, pki.RoleCoordinator, name), info, nil
+	if guarded.guard.isRevoked(server) {
+		_ = socket.Close()
+		return nil, nil, fmt.Errorf("the certificate of coordinator %q is revoked", server.Name)
+	}
+	return guarded.guard.trackConnection(plaintext, socket, server), info, nil
 }

@@ -12,6 +12,7 @@ import (
 
 	"github.com/nimbara/nimbara/internal/auth/pki"
 	"github.com/nimbara/nimbara/internal/base/testcheck"
+	"github.com/nimbara/nimbara/internal/model/ids"
 )
 
 // singleRevocation revokes the name "stolen" once it is closed.
@@ -20,6 +21,8 @@ type singleRevocation chan struct{}
 func (list singleRevocation) IsRevoked(_ pki.Role, name string) bool {
 	return list.WatchRevocations() == nil && name == "stolen"
 }
+
+func (singleRevocation) GetRequiredGeneration() ids.SecretsGeneration { return 0 }
 
 func (list singleRevocation) WatchRevocations() <-chan struct{} {
 	select {
@@ -53,7 +56,7 @@ func dialCoordinator(t *testing.T, guard *Guard, name string) (net.Conn, error) 
 func TestNothingIsSentToARevokedCoordinator(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		list := make(singleRevocation)
-		guard := NewGuard(list)
+		guard := NewGuard(list, pki.Authorities{nil})
 		go func() { _ = guard.Run(t.Context()) }()
 		connections := map[string]net.Conn{}
 		for _, name := range []string{"stolen", "valid"} {

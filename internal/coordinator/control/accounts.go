@@ -127,6 +127,7 @@ func (change *Change) insertKey(key *controlpb.AccessKey) error {
 		return fmt.Errorf("access key %q: %w", key.Id, controlerror.ErrAlreadyExists)
 	}
 	key.CreatedAt = int64(change.Time)
+	key.SecretsGeneration = uint32(change.GetSecretsGeneration())
 	if key.Lifetime != 0 {
 		key.ExpiresAt = key.CreatedAt + key.Lifetime
 	}

@@ -10,6 +10,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/nimbara/nimbara/internal/auth/masterkey"
 	"github.com/nimbara/nimbara/internal/auth/order"
 	"github.com/nimbara/nimbara/internal/model/clustertime"
 	"github.com/nimbara/nimbara/internal/model/controlerror"
@@ -38,7 +39,7 @@ func (state *State) GetOrderKeys() *securitypb.OrderKeys {
 }
 
 // NewKeyring returns a keyring that follows the order keys of state.
-func (state *State) NewKeyring(masterKey [32]byte) *order.Keyring {
+func (state *State) NewKeyring(masterKeys *masterkey.Ring) *order.Keyring {
 	type derivation struct {
 		keys  *securitypb.OrderKeys
 		roots order.RootKeys
@@ -48,24 +49,26 @@ func (state *State) NewKeyring(masterKey [32]byte) *order.Keyring {
 		keys := state.GetOrderKeys()
 		cached := cache.Load()
 		if cached == nil || cached.keys != keys {
-			cached = &derivation{keys, deriveRootKeys(masterKey, keys)}
+			cached = &derivation{keys, deriveRootKeys(masterKeys, keys)}
 			cache.Store(cached)
 		}
 		return cached.roots
 	})
 }
 
-func deriveRootKeys(masterKey [32]byte, keys *securitypb.OrderKeys) order.RootKeys {
-	roots := order.RootKeys{}
+func listAcceptedKeys(keys *securitypb.OrderKeys) []*securitypb.OrderKey {
 	acceptedKeys := []*securitypb.OrderKey{getCurrentKey(keys), keys.Next, keys.Previous}
 	for _, expiring := range keys.Expiring {
 		acceptedKeys = append(acceptedKeys, expiring.Key)
 	}
-	for _, key := range acceptedKeys {
-		if key != nil {
-			createdAt := clustertime.Time(key.CreatedAt)
-			roots[order.Generation(key.Generation)] = order.DeriveRotatedRootKey(masterKey, createdAt)
-		}
+	return slices.DeleteFunc(acceptedKeys, func(key *securitypb.OrderKey) bool { return key == nil })
+}
+
+func deriveRootKeys(masterKeys *masterkey.Ring, keys *securitypb.OrderKeys) order.RootKeys {
+	roots := order.RootKeys{}
+	for _, key := range listAcceptedKeys(keys) {
+		masterKey := masterKeys.GetKey(ids.SecretsGeneration(key.SecretsGeneration))
+		roots[order.Generation(key.Generation)] = order.DeriveRotatedRootKey(masterKey, clustertime.Time(key.CreatedAt))
 	}
 	return roots
 }
@@ -77,14 +80,24 @@ func getCurrentKey(keys *securitypb.OrderKeys) *securitypb.OrderKey {
 // newOrderKey cycles through the generations other than 0.
 func (change *Change) newOrderKey() *securitypb.OrderKey {
 	generation := change.state.GetOrderKeys().GetCurrent().GetGeneration()
-	return &securitypb.OrderKey{Generation: generation%math.MaxUint8 + 1, CreatedAt: int64(change.Time)}
+	return &securitypb.OrderKey{
+		Generation: generation%math.MaxUint8 + 1, CreatedAt: int64(change.Time),
+		SecretsGeneration: uint32(change.GetSecretsGeneration()),
+	}
+}
+
+func validateRotationGrace(nanos int64) error {
+	if grace := time.Duration(nanos); grace < 0 || grace > maxRotationGrace {
+		return newInvalidArgument("grace is %s, expected 0s to %s", grace, maxRotationGrace)
+	}
+	return nil
 }
 
 func (change *Change) startRotation(command *securitypb.StartRotation) error {
 	keys := proto.CloneOf(change.state.GetOrderKeys())
-	switch grace := time.Duration(command.Grace); {
-	case grace < 0 || grace > maxRotationGrace:
-		return newInvalidArgument("grace is %s, expected 0s to %s", grace, maxRotationGrace)
+	switch err := validateRotationGrace(command.Grace); {
+	case err != nil:
+		return err
 	case command.RequestId == "":
 		return newInvalidArgument("request_id is empty")
 	case command.RequestId == keys.GetRotation().GetRequestId():
@@ -93,6 +106,12 @@ func (change *Change) startRotation(command *securitypb.StartRotation) error {
 		return fmt.Errorf("order key generation %d is still being distributed: %w",
 			keys.Next.Generation, controlerror.ErrConflict)
 	}
+	change.distributeOrderKey(keys, command)
+	return nil
+}
+
+// distributeOrderKey stores keys, which has no next key, with a new one.
+func (change *Change) distributeOrderKey(keys *securitypb.OrderKeys, command *securitypb.StartRotation) {
 	if keys.Previous != nil && change.FeatureVersion >= feature.Version3 {
 		expiring := &securitypb.ExpiringOrderKey{Key: keys.Previous, ExpiresAt: keys.Deadline}
 		keys.Expiring = append(keys.Expiring, expiring)
@@ -109,7 +128,6 @@ func (change *Change) startRotation(command *securitypb.StartRotation) error {
 	}
 	keys.Deadline = int64(change.Time.Add(distributionTime))
 	change.putOrderKeys(keys)
-	return nil
 }
 
 // GetKeyDistributionTime returns the least time from the creation of a key to its first use.

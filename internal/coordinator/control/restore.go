@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/nimbara/nimbara/internal/auth/masterkey"
 	"github.com/nimbara/nimbara/internal/model/fleet"
 
 	"google.golang.org/protobuf/proto"
@@ -76,6 +77,8 @@ type Restoration struct {
 	AliasGap uint32
 	// AccessLock names the certificates that the restore issues.
 	AccessLock *securitypb.AccessLock
+	// MasterKeys are those of the restored coordinators.
+	MasterKeys masterkey.Keys
 }
 
 // ApplyRestoration loads the state from store, a backup of the control group, and
@@ -92,6 +95,9 @@ func (state *State) ApplyRestoration(store kv.Transaction, restoration Restorati
 	view, _ := state.GetView()
 	change, err := state.newChange(store, replication.Entry{Time: restoration.Time, FeatureVersion: feature.Latest})
 	if err != nil {
+		return err
+	}
+	if err := change.restoreSecrets(restoration.MasterKeys); err != nil {
 		return err
 	}
 	change.lockAccess(restoration.AccessLock)

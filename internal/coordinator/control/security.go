@@ -15,12 +15,13 @@ import (
 
 const revocationKeyType = 'v'
 
-// securityModule holds the revoked certificates, the access lock, the order keys and the admin log.
+// securityModule holds the revoked certificates, the access lock, the active secrets, the order keys and the admin log.
 type securityModule struct {
 	// revocations is stored among the core tables.
 	revocations       recordTable[string, *securitypb.Revocation]
 	revocationChanges broadcast[struct{}]
 	orderKeys         broadcast[*securitypb.OrderKeys]
+	activeSecrets     atomic.Pointer[securitypb.ActiveSecrets]
 	accessLock        atomic.Pointer[securitypb.AccessLock]
 }
 
@@ -55,6 +56,9 @@ func (module *securityModule) Load(store kv.Reader) error {
 	if err := module.revocations.load(store); err != nil {
 		return err
 	}
+	if err := module.loadActiveSecrets(store); err != nil {
+		return err
+	}
 	if err := module.loadAccessLock(store); err != nil {
 		return err
 	}
@@ -75,6 +79,11 @@ func (module *securityModule) Apply(change *Change, command *securitypb.Command)
 		return nil, nil
 	case *securitypb.Command_ActivateNodeKeys:
 		change.activateNodeKeys(operation.ActivateNodeKeys)
+		return nil, nil
+	case *securitypb.Command_ActivateSecrets:
+		return change.activateSecrets(operation.ActivateSecrets), nil
+	case *securitypb.Command_RevokeOutdatedKeys:
+		change.revokeOutdatedKeys()
 		return nil, nil
 	case *securitypb.Command_LockAccess:
 		change.lockAccess(operation.LockAccess)

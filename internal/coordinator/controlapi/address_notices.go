@@ -84,12 +84,12 @@ func (server *Server) sendAddressNotices(ctx context.Context, nodes []*fleet.Nod
 
 // deriveNoticeKey returns a key that survives the rotations and overrides that the node id may have missed.
 // A restore changes the cluster ID, so its notices reach no node before that node has called it.
-func (server *Server) deriveNoticeKey(id ids.NodeID) *order.Key {
+func (server *Server) deriveNoticeKey(id ids.NodeID, noticeRoot [32]byte) *order.Key {
 	var clusterID uint64
 	if server.config.GetClusterID != nil {
 		clusterID = server.config.GetClusterID()
 	}
-	mac := hmac.New(sha256.New, server.noticeRoot[:])
+	mac := hmac.New(sha256.New, noticeRoot[:])
 	mac.Write(binary.BigEndian.AppendUint64(id[:], clusterID))
 	return (*order.Key)(mac.Sum(nil))
 }
@@ -121,7 +121,12 @@ func (server *Server) sendAddressNotice(
 	target := piecerpc.Node{ID: node.ID, Address: server.findNoticeAddress(ctx, node)}
 	ctx, cancel := context.WithTimeout(ctx, dialBackTimeout)
 	defer cancel()
-	for _, key := range []*order.Key{server.deriveNoticeKey(node.ID), &orderKey} {
+	var keys []*order.Key
+	// The node may have missed any rotation of the secrets.
+	for generation := range server.noticeRoots.GetNewestGeneration() + 1 {
+		keys = append(keys, server.deriveNoticeKey(node.ID, server.noticeRoots.GetValue(generation)))
+	}
+	for _, key := range append(keys, &orderKey) {
 		key.SignOrder(&notice.Order)
 		call := &piecerpc.Call{Node: target, Puts: []piecerpc.PutItem{notice}}
 		if err := pool.Do(ctx, call); err != nil {

@@ -67,7 +67,7 @@ type Authorizer struct {
 	lease      *fleetLease
 	shardCount int
 	// secretMACs has the key masterkey.AccessKeySecrets.
-	secretMACs   *macpool.Pool
+	secretMACs   masterkey.Derived[*macpool.Pool]
 	requestRates keyedLimiter[uint64]
 	// yieldCycles has a yieldCycle bucket for each account.
 	yieldCycles keyedLimiter[uint64]
@@ -87,14 +87,16 @@ func deriveSecret(secretMACs *macpool.Pool, accessKey string) string {
 	return base64.RawURLEncoding.EncodeToString(mac[:secretSize])
 }
 
-func newAuthorizer(replica *replica, lease *fleetLease, masterKey [32]byte, shardCount int) *Authorizer {
-	return &Authorizer{replica: replica, lease: lease, shardCount: shardCount, secretMACs: newSecretMACs(masterKey)}
+func newAuthorizer(replica *replica, lease *fleetLease, masterKeys *masterkey.Ring, shardCount int) *Authorizer {
+	return &Authorizer{
+		replica: replica, lease: lease, shardCount: shardCount, secretMACs: masterkey.Derive(masterKeys, newSecretMACs),
+	}
 }
 
 // getSecret returns the secret of key. Secrets are derived, so neither the log, the
 // store nor a backup contains one.
 func (authorizer *Authorizer) getSecret(key *controlpb.AccessKey) string {
-	return deriveSecret(authorizer.secretMACs, key.Id)
+	return deriveSecret(authorizer.secretMACs.GetValue(ids.SecretsGeneration(key.SecretsGeneration)), key.Id)
 }
 
 var errInvalidCredential = fmt.Errorf(

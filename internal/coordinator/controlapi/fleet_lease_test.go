@@ -100,7 +100,7 @@ func TestSilentNodeKeepsTheLeaseWhileItAcceptsOrders(t *testing.T) {
 
 	state := f.Leader.State
 	keyVersion := uint16(state.FindNode(node.id).KeyVersion)
-	handler.key.Store(new(state.NewKeyring(f.MasterKey).GetKey(node.id, keyVersion)))
+	handler.key.Store(new(state.NewKeyring(f.MasterKeys).GetKey(node.id, keyVersion)))
 	testcheck.WaitUntil(t, "an accepted order allows writes", func() bool {
 		return f.authorizeWrite(f.Follower, key, bucket) == nil
 	})

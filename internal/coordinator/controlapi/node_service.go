@@ -102,7 +102,7 @@ func (service *nodeService) Join(ctx context.Context, request *nodepb.JoinReques
 		if err := state.CheckUnlocked(); err != nil {
 			return err
 		}
-		if service.rejoinKey.verifyTicket(caller.NodeID, request.RejoinTicket) != nil {
+		if service.rejoinKeys.verifyTicket(caller.NodeID, request.RejoinTicket) != nil {
 			return nil
 		}
 		checkTime := state.GetTokenCheckTime(service.replica.group.GetTime(), request.HasJoined || mayHavePieces(ctx, request))
@@ -152,7 +152,7 @@ func (service *nodeService) admitNode(
 			Full:         clampByteCount(request.FreeBytes) < settings.NodeMinimumFreeSpace.Get(view.Settings),
 			NeedsListing: mayHavePieces(ctx, request) && service.replica.state.GetIncarnation() != 0,
 			IsRejoin:     request.HasJoined || mayHavePieces(ctx, request),
-			Admission:    service.rejoinKey.verifyTicket(caller.NodeID, request.RejoinTicket),
+			Admission:    service.rejoinKeys.verifyTicket(caller.NodeID, request.RejoinTicket),
 		}}},
 	)
 }
@@ -190,6 +190,7 @@ func (service *nodeService) Heartbeat(
 		return nil, cmp.Or(service.forwarder.enqueueHeartbeat(heartbeat), errDuplicateInstance)
 	}
 	response := service.newHeartbeatResponse(node)
+	response.SuccessorAuthorities = service.listMissingAuthorities(request.AuthorityCount)
 	response.NextStoreCounter = nextStoreCounter
 	response.ReservedBytes = service.getReservedBytes(heartbeat)
 	isReachable, addressErr := service.addresses.checkLocation(node, request.Address, peerauth.GetPeer(ctx).Address)
@@ -217,6 +218,15 @@ func (service *nodeService) Heartbeat(
 	return response, nil
 }
 
+// listMissingAuthorities omits those that are not active, because some coordinators may lack their endorsement.
+func (service *nodeService) listMissingAuthorities(knownCount uint32) (encodedAuthorities [][]byte) {
+	active := uint32(service.config.MasterKeys.GetUsage().Active)
+	for generation := knownCount; generation > 0 && generation <= active; generation++ {
+		encodedAuthorities = append(encodedAuthorities, service.config.Authorities[generation].Raw)
+	}
+	return encodedAuthorities
+}
+
 // getReservedBytes returns the free space below which the sender of heartbeat receives no upload.
 func (service *nodeService) getReservedBytes(heartbeat liveness.Heartbeat) int64 {
 	view, _ := service.replica.state.GetView()
@@ -238,8 +248,8 @@ func (service *nodeService) newHeartbeatResponse(node *controlpb.NodeRecord) *no
 		Facts:                  node.Facts,
 		FleetSize:              service.getAnnouncedFleetSize(),
 		OrderKeys:              service.listOrderKeys(node, now),
-		RejoinTicket:           service.rejoinKey.issueTicket(node),
-		NoticeKey:              service.deriveNoticeKey(ids.NodeID(node.Id))[:],
+		RejoinTicket:           service.rejoinKeys.issueTicket(node),
+		NoticeKey:              service.deriveNoticeKey(ids.NodeID(node.Id), service.noticeRoots.GetActiveValue())[:],
 	}
 	if getAddresses := service.config.GetCoordinatorAddresses; getAddresses != nil {
 		response.CoordinatorAddresses = getAddresses()

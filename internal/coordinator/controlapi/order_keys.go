@@ -47,6 +47,9 @@ func (server *Server) addRootKeys(ctx context.Context, response *controlpb.Watch
 	if err := server.replica.state.CheckCertificate(caller.Role, caller.Name); err != nil {
 		return err
 	}
+	if err := server.replica.state.CheckGeneration(caller.Name, caller.Generation); err != nil {
+		return err
+	}
 	response.OrderRootKeys = map[uint32][]byte{}
 	for generation, root := range roots {
 		response.OrderRootKeys[uint32(generation)] = root[:]

@@ -6,6 +6,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/nimbara/nimbara/internal/auth/masterkey"
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/proto/controlpb"
 )
@@ -41,4 +42,21 @@ func (key rejoinTicketKey) verifyTicket(id ids.NodeID, ticket []byte) *controlpb
 		return nil
 	}
 	return admission
+}
+
+// rejoinTicketKeys refuses the tickets of earlier generations, with which a thief could admit any node.
+type rejoinTicketKeys struct{ masterkey.Derived[[32]byte] }
+
+func (keys rejoinTicketKeys) issueTicket(node *controlpb.NodeRecord) []byte {
+	return rejoinTicketKey(keys.GetActiveValue()).issueTicket(node)
+}
+
+// verifyTicket accepts a later generation, whose activation an override may have lost.
+func (keys rejoinTicketKeys) verifyTicket(id ids.NodeID, ticket []byte) *controlpb.NodeAdmission {
+	for generation := keys.GetUsage().Active; generation <= keys.GetNewestGeneration(); generation++ {
+		if admission := rejoinTicketKey(keys.GetValue(generation)).verifyTicket(id, ticket); admission != nil {
+			return admission
+		}
+	}
+	return nil
 }

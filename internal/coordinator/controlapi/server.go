@@ -14,6 +14,7 @@ import (
 
 	"github.com/nimbara/nimbara/internal/auth/masterkey"
 	"github.com/nimbara/nimbara/internal/auth/order"
+	"github.com/nimbara/nimbara/internal/auth/pki"
 	"github.com/nimbara/nimbara/internal/coordinator/control"
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/replication"
@@ -27,11 +28,13 @@ import (
 // Config holds the dependencies of a Server.
 type Config struct {
 	// State is the state machine of the control group in Groups.
-	State     *control.State
-	Groups    replication.Groups
-	Router    *router.Router
-	MasterKey [32]byte
-	Logger    *slog.Logger
+	State      *control.State
+	Groups     replication.Groups
+	Router     *router.Router
+	MasterKeys *masterkey.Ring
+	Logger     *slog.Logger
+	// Authorities, if set, has at least the generations that MasterKeys uses.
+	Authorities pki.Authorities
 	// GetCoordinatorAddresses, if set, provides the list in heartbeat replies.
 	GetCoordinatorAddresses func() []string
 	// GetClusterID, if set, is that of replication.Host.
@@ -96,8 +99,8 @@ type Server struct {
 
 	reachability *reachabilityChecker
 	gateways     *gatewayService
-	rejoinKey    rejoinTicketKey
-	noticeRoot   [32]byte
+	rejoinKeys   rejoinTicketKeys
+	noticeRoots  masterkey.Derived[[32]byte]
 
 	// hasStagedSilence is the last result of surveyOfflineNodes.
 	hasStagedSilence atomic.Bool
@@ -128,8 +131,8 @@ func New(config Config) *Server {
 	server := &Server{
 		config:     config,
 		replica:    local,
-		authorizer: newAuthorizer(local, lease, config.MasterKey, config.Groups.GetShardCount()),
-		keyring:    config.State.NewKeyring(config.MasterKey),
+		authorizer: newAuthorizer(local, lease, config.MasterKeys, config.Groups.GetShardCount()),
+		keyring:    config.State.NewKeyring(config.MasterKeys),
 		liveness:   leader,
 		forwarder:  newHeartbeatForwarder(local, leader, lease, config.Logger),
 		addresses:  newAddressVerifier(local, config.Dial, config.Resolver),
@@ -146,8 +149,8 @@ func New(config Config) *Server {
 	server.flusher = &accessFlusher{state: config.State, flushState: config.FlushState}
 	server.publisher = newBucketPublisher(local, config)
 	server.gateways = newGatewayService(local)
-	server.rejoinKey = masterkey.DeriveSubkey(config.MasterKey, masterkey.RejoinTickets)
-	server.noticeRoot = masterkey.DeriveSubkey(config.MasterKey, masterkey.AddressNotices)
+	server.rejoinKeys = rejoinTicketKeys{masterkey.DeriveSubkeys(config.MasterKeys, masterkey.RejoinTickets)}
+	server.noticeRoots = masterkey.DeriveSubkeys(config.MasterKeys, masterkey.AddressNotices)
 	leader.hooks = &server.NodeHooks
 	return server
 }

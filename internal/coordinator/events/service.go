@@ -14,6 +14,7 @@ import (
 
 	"github.com/nimbara/nimbara/internal/auth/masterkey"
 	"github.com/nimbara/nimbara/internal/coordinator/control"
+	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/model/rpcerror"
 	"github.com/nimbara/nimbara/internal/replication"
 	pb "github.com/nimbara/nimbara/proto/eventpb"
@@ -25,11 +26,11 @@ const maxURLLength = 2048
 type Service struct {
 	pb.UnimplementedWebhooksServer
 	// State is a module of Group, the control group.
-	State     *State
-	Control   *control.State
-	Group     replication.Group
-	MasterKey [32]byte
-	Logger    *slog.Logger
+	State      *State
+	Control    *control.State
+	Group      replication.Group
+	MasterKeys *masterkey.Ring
+	Logger     *slog.Logger
 
 	// lastError is nil unless the last attempt failed.
 	lastError atomic.Pointer[string]
@@ -101,7 +102,14 @@ func (service *Service) GetDelivery(ctx context.Context, _ *pb.GetWebhookRequest
 	return status, nil
 }
 
+// HasOutdatedSecret reports whether the webhook's secret is derived from an earlier master key.
+func (service *Service) HasOutdatedSecret() bool {
+	webhook := service.State.outbox.Load().GetWebhook()
+	return webhook.GetUrl() != "" && webhook.SecretsGeneration < uint32(service.Control.GetSecretsGeneration())
+}
+
 func (service *Service) deriveSecret(webhook *pb.Webhook) string {
-	secret := masterkey.DeriveSubkey(service.MasterKey, masterkey.WebhookSecrets+masterkey.Purpose(" "+webhook.Id))
+	masterKey := service.MasterKeys.GetKey(ids.SecretsGeneration(webhook.SecretsGeneration))
+	secret := masterkey.DeriveSubkey(masterKey, masterkey.WebhookSecrets+masterkey.Purpose(" "+webhook.Id))
 	return hex.EncodeToString(secret[:])
 }

@@ -69,6 +69,7 @@ func (state *State) Apply(change *control.Change, command *pb.Command) (any, err
 	switch operation := command.Operation.(type) {
 	case *pb.Command_SetWebhook:
 		outbox.Webhook = operation.SetWebhook
+		outbox.Webhook.SecretsGeneration = uint32(change.GetSecretsGeneration())
 		if outbox.Webhook.GetUrl() == "" {
 			removeEvents(change.Store, outbox, outbox.NextSequence)
 		}

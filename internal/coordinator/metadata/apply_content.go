@@ -104,6 +104,9 @@ func (apply *applier) writeSegment(segment *record.Segment, mayNeedRepair bool) 
 		return err
 	}
 	apply.store.Set(makeSegmentKey(segment.ID), encoded)
+	if err := apply.rewindRewrap(segment); err != nil {
+		return err
+	}
 	observer := apply.config.GetObserver()
 	if observer == nil {
 		return nil

@@ -16,16 +16,16 @@ const keySampleSize = 64
 // ErrSampleComplete ends a scan once a KeySample has enough segments.
 var ErrSampleComplete = errors.New("the sample of segment keys is complete")
 
-// KeySample tests a master key against stored segment keys, which are authenticated under the correct one.
+// KeySample tests master keys against stored segment keys, which are authenticated under the correct one.
 type KeySample struct {
-	wrapper      *segment.KeyWrapper
+	wrappers     segment.KeyWrappers
 	segmentCount int
 	failureCount int
 }
 
-// NewKeySample returns an empty sample for masterKey.
-func NewKeySample(masterKey [32]byte) *KeySample {
-	return &KeySample{wrapper: segment.NewKeyWrapper(masterKey)}
+// NewKeySample returns an empty sample for keys.
+func NewKeySample(keys masterkey.Keys) *KeySample {
+	return &KeySample{wrappers: segment.NewKeyWrappers(masterkey.NewFixedRing(keys...))}
 }
 
 func (sample *KeySample) addSegment(view record.View) error {
@@ -33,11 +33,11 @@ func (sample *KeySample) addSegment(view record.View) error {
 		return ErrSampleComplete
 	}
 	wrappedKey := view.GetWrappedKey()
-	if len(wrappedKey) != segment.WrappedKeySize {
+	if len(wrappedKey) < segment.WrappedKeySize {
 		return nil
 	}
 	sample.segmentCount++
-	if _, err := sample.wrapper.Unwrap(view.GetID(), segment.WrappedKey(wrappedKey)); err != nil {
+	if _, err := sample.wrappers.Unwrap(view.GetID(), wrappedKey); err != nil {
 		sample.failureCount++
 	}
 	return nil

@@ -58,6 +58,7 @@ type StateMachine struct {
 	storedResults      resultFilter
 	configuredBuckets  bucketFilter
 	clock              *shardpb.ClockRow
+	rewrapGeneration   uint32
 }
 
 // NewStateMachine returns the state machine of an empty shard.
@@ -87,6 +88,9 @@ func (machine *StateMachine) Load(store kv.Reader) error {
 	}
 	if err := machine.storedResults.loadResults(store); err != nil {
 		return fmt.Errorf("load the shard's mutation results: %w", err)
+	}
+	if err := machine.loadRewrapGeneration(store); err != nil {
+		return fmt.Errorf("load the shard's rewrap: %w", err)
 	}
 	clock, err := readClock(store)
 	if err != nil {
@@ -165,6 +169,8 @@ func (apply *applier) applyCommand(encoded []byte) (*shardpb.Result, error) {
 		return &shardpb.Result{}, apply.removeBucket(command.RemoveBucket)
 	case *shardpb.Command_RecordReconciliation:
 		return &shardpb.Result{}, writeRow(apply.store, reconciliationKey, command.RecordReconciliation)
+	case *shardpb.Command_RewrapKeys:
+		return &shardpb.Result{}, apply.rewrapKeys(command.RewrapKeys)
 	case *shardpb.Command_Sweep:
 		apply.sweep = command.Sweep
 		if err := apply.loadUploadGrace(time.Duration(command.Sweep.GetUploadGraceNanos())); err != nil {

@@ -23,10 +23,11 @@ func (server *Server) newTicket(kind ticketKind, maxSize uint32, scope scope) (t
 	timeout += time.Duration(3 * float64(timeout) * float64(min(maxSize, ids.MaxSegmentSize)) / ids.MaxSegmentSize)
 	now := scope.group.GetTime()
 	return ticket{
-		Kind:     kind,
-		ID:       ids.NewSegmentID(scope.shard, now),
-		Deadline: now.Add(timeout),
-		MaxSize:  maxSize,
+		Kind:       kind,
+		ID:         ids.NewSegmentID(scope.shard, now),
+		Deadline:   now.Add(timeout),
+		MaxSize:    maxSize,
+		Generation: server.config.MasterKeys.GetUsage().Active,
 	}, timeout
 }
 
@@ -70,7 +71,7 @@ func (server *Server) BeginSegment(
 		return nil, fmt.Errorf("%w: %w", err, objecterror.ErrTooFewNodes)
 	}
 	key := segment.NewKey()
-	issued.WrappedKey = server.keyWrapper.Wrap(issued.ID, key)
+	issued.WrappedKey = server.keyWrappers.GetValue(issued.Generation).Wrap(issued.ID, key)
 	return &metadatapb.BeginSegmentResponse{
 		Ticket:                 server.tickets.signTicket(issued, scope),
 		SegmentId:              issued.ID[:],

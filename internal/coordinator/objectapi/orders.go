@@ -87,12 +87,8 @@ func (server *Server) newPutTemplate(issued ticket, scope scope) (order.Order, e
 
 // describeSegment returns what a customer needs to download the segment.
 func (server *Server) describeSegment(ctx context.Context, view record.View) (*metadatapb.Segment, error) {
-	id, root, wrappedKey := view.GetID(), view.GetRoot(), view.GetWrappedKey()
-	if len(wrappedKey) != segment.WrappedKeySize {
-		return nil, fmt.Errorf("segment %s has a wrapped key of %d bytes, expected %d",
-			id, len(wrappedKey), segment.WrappedKeySize)
-	}
-	key, err := server.keyWrapper.Unwrap(id, segment.WrappedKey(wrappedKey))
+	id, root := view.GetID(), view.GetRoot()
+	key, err := server.keyWrappers.Unwrap(id, view.GetWrappedKey())
 	if err != nil {
 		return nil, fmt.Errorf("unwrap the key of segment %s: %w", id, err)
 	}

@@ -57,7 +57,7 @@ func newSegmentRecord(uploaded *metadatapb.UploadedSegment, issued ticket, scope
 		Account:       scope.account,
 		Bucket:        scope.bucket,
 		Root:          root,
-		WrappedKey:    issued.WrappedKey[:],
+		WrappedKey:    segment.NewStoredKey(issued.WrappedKey, issued.Generation),
 	}, nil
 }
 
@@ -71,6 +71,11 @@ func (server *Server) verifySegment(
 		return verified, err
 	}
 	if verified.record, err = newSegmentRecord(uploaded, verified.ticket, scope); err != nil {
+		return verified, err
+	}
+	verified.record.WrappedKey, err = server.keyWrappers.Rewrap(
+		verified.record.ID, verified.record.WrappedKey, server.keyWrappers.GetUsage().Active)
+	if err != nil {
 		return verified, err
 	}
 	receipts := uploaded.GetReceipts()

@@ -13,6 +13,7 @@ import (
 	"golang.org/x/time/rate"
 	"google.golang.org/grpc"
 
+	"github.com/nimbara/nimbara/internal/auth/masterkey"
 	"github.com/nimbara/nimbara/internal/auth/order"
 	"github.com/nimbara/nimbara/internal/base/fairshare"
 	"github.com/nimbara/nimbara/internal/coding/merkle"
@@ -54,7 +55,7 @@ type Config struct {
 	Fleet      fleet.Source
 	Authorizer Authorizer
 	Catalog    Catalog
-	MasterKey  [32]byte
+	MasterKeys *masterkey.Ring
 	Logger     *slog.Logger
 	// GetIncarnation, if not nil, returns the cluster incarnation, to which tickets are bound.
 	GetIncarnation func() ids.Incarnation
@@ -74,7 +75,7 @@ type Server struct {
 	config       Config
 	maintainer   *metadata.Maintainer
 	holders      *holderCache
-	keyWrapper   *segment.KeyWrapper
+	keyWrappers  segment.KeyWrappers
 	tickets      ticketSigner
 	selectors    selectorCache
 	reportLimits *reportLimiter
@@ -90,8 +91,8 @@ func NewServer(config Config) *Server {
 		config:       config,
 		maintainer:   metadata.NewMaintainer(config.Groups, config.Fleet, config.Logger),
 		holders:      newHolderCache(config.Fleet, config.Keys),
-		keyWrapper:   segment.NewKeyWrapper(config.MasterKey),
-		tickets:      newTicketSigner(config.MasterKey, config.GetIncarnation),
+		keyWrappers:  segment.NewKeyWrappers(config.MasterKeys),
+		tickets:      newTicketSigner(config.MasterKeys, config.GetIncarnation),
 		selectors:    newSelectorCache(config.Fleet),
 		reportLimits: newReportLimiter(),
 		scanPermits:  newScanPermits(),

@@ -13,6 +13,7 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/nimbara/nimbara/internal/auth/masterkey"
 	"github.com/nimbara/nimbara/internal/auth/order"
 	"github.com/nimbara/nimbara/internal/auth/peerauth"
 	"github.com/nimbara/nimbara/internal/auth/pki"
@@ -66,6 +67,7 @@ func newFixture(t testing.TB, nodeCount int) *fixture {
 			Authorizer: f,
 			Catalog:    ownerCatalog{},
 			Logger:     slog.Default(),
+			MasterKeys: masterkey.NewFixedRing([32]byte{}),
 			ReportSuspect: func(alias ids.NodeAlias, _ ids.PieceID, _ merkle.StripeRange) {
 				f.suspects = append(f.suspects, alias)
 			},

@@ -55,7 +55,7 @@ func (server *Server) selectUploadTargets(
 // nodes from the same fleet view. Only a coordinator can predict it.
 func (server *Server) newGroupRandom(gatewayName string, group uint64) *rand.Rand {
 	period := uint64(server.getControlTime()) / uint64(targetGroupPeriod)
-	seed := server.tickets.macs.ComputeMAC(func(message []byte) []byte {
+	seed := server.tickets.macs.GetActiveValue().ComputeMAC(func(message []byte) []byte {
 		message = binary.BigEndian.AppendUint64(append(message, targetGroupDomain...), period)
 		return append(binary.BigEndian.AppendUint64(message, group), gatewayName...)
 	})

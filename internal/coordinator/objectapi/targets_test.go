@@ -5,6 +5,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/nimbara/nimbara/internal/auth/masterkey"
 	"github.com/nimbara/nimbara/internal/auth/peerauth"
 	"github.com/nimbara/nimbara/internal/auth/pki"
 	"github.com/nimbara/nimbara/internal/model/fleet"
@@ -41,7 +42,7 @@ func TestOnlyOneGroupOfOneGatewaySharesTargets(t *testing.T) {
 	if actual := second.selectTargets(gateway, 1); !slices.Equal(actual, expected) {
 		t.Errorf("another coordinator selected %v, expected %v", actual, expected)
 	}
-	second.tickets = newTicketSigner([32]byte{1}, nil)
+	second.tickets = newTicketSigner(masterkey.NewFixedRing([32]byte{1}), nil)
 	for name, pair := range map[string][2][]uint32{
 		"another group":      {expected, first.selectTargets(gateway, 2)},
 		"another gateway":    {expected, first.selectTargets(newNamedGatewayContext(t, "other"), 1)},

@@ -35,6 +35,8 @@ type ticket struct {
 	// MaxSize and WrappedKey are zero in a mutationTicket.
 	MaxSize    uint32
 	WrappedKey segment.WrappedKey
+	// Generation is that of the master key behind both the MAC and WrappedKey. It is not encoded.
+	Generation ids.SecretsGeneration
 }
 
 // Byte offsets of the fields in an encoded ticket.
@@ -50,13 +52,15 @@ const (
 // ticketSigner authenticates tickets. The MAC also covers the account, bucket and
 // keys of the scope, which the ticket does not carry.
 type ticketSigner struct {
-	macs *macpool.Pool
+	macs masterkey.Derived[*macpool.Pool]
 	// getIncarnation may be nil, for incarnation 0.
 	getIncarnation func() ids.Incarnation
 }
 
-func newTicketSigner(masterKey [32]byte, getIncarnation func() ids.Incarnation) ticketSigner {
-	macs := macpool.New(masterkey.DeriveSubkey(masterKey, masterkey.Tickets))
+func newTicketSigner(masterKeys *masterkey.Ring, getIncarnation func() ids.Incarnation) ticketSigner {
+	macs := masterkey.Derive(masterKeys, func(masterKey [32]byte) *macpool.Pool {
+		return macpool.New(masterkey.DeriveSubkey(masterKey, masterkey.Tickets))
+	})
 	return ticketSigner{macs: macs, getIncarnation: getIncarnation}
 }
 
@@ -79,9 +83,27 @@ func appendScope(message []byte, scope scope) []byte {
 	return message
 }
 
-func (signer ticketSigner) computeMAC(fields []byte, scope scope) []byte {
-	mac := signer.macs.ComputeMAC(func(message []byte) []byte { return appendScope(append(message, fields...), scope) })
+func (signer ticketSigner) computeMAC(generation ids.SecretsGeneration, fields []byte, scope scope) []byte {
+	mac := signer.macs.GetValue(generation).ComputeMAC(func(message []byte) []byte {
+		return appendScope(append(message, fields...), scope)
+	})
 	return mac[:ticketMACSize]
+}
+
+// findGeneration returns the accepted generation under which encoded, a ticket of kind, has a valid MAC.
+func (signer ticketSigner) findGeneration(
+	encoded []byte, kind ticketKind, scope scope,
+) (generation ids.SecretsGeneration, isValid bool) {
+	macOffset := len(encoded) - ticketMACSize
+	if macOffset < ticketOffsetIncarnation || len(encoded) > maxTicketSize || ticketKind(encoded[0]) != kind {
+		return 0, false
+	}
+	for generation = signer.macs.GetUsage().Oldest; generation <= signer.macs.GetNewestGeneration(); generation++ {
+		if hmac.Equal(encoded[macOffset:], signer.computeMAC(generation, encoded[:macOffset], scope)) {
+			return generation, true
+		}
+	}
+	return 0, false
 }
 
 func (signer ticketSigner) signTicket(issued ticket, scope scope) []byte {
@@ -89,20 +111,19 @@ func (signer ticketSigner) signTicket(issued ticket, scope scope) []byte {
 	encoded = binary.BigEndian.AppendUint64(encoded, uint64(issued.Deadline))
 	encoded = append(binary.BigEndian.AppendUint32(encoded, issued.MaxSize), issued.WrappedKey[:]...)
 	encoded = append(encoded, signer.encodeIncarnation()...)
-	return append(encoded, signer.computeMAC(encoded, scope)...)
+	return append(encoded, signer.computeMAC(issued.Generation, encoded, scope)...)
 }
 
 // verifyTicket returns a ticket of kind that was issued for scope and has not
 // expired on this replica. The state machine checks the deadline again.
 func (signer ticketSigner) verifyTicket(encoded []byte, kind ticketKind, scope scope) (ticket, error) {
-	macOffset := len(encoded) - ticketMACSize
-	if macOffset < ticketOffsetIncarnation || len(encoded) > maxTicketSize || ticketKind(encoded[0]) != kind ||
-		!hmac.Equal(encoded[macOffset:], signer.computeMAC(encoded[:macOffset], scope)) {
+	generation, isValid := signer.findGeneration(encoded, kind, scope)
+	if !isValid {
 		return ticket{}, fmt.Errorf("the ticket was not issued for this account, bucket, key and kind of write: %w",
 			objecterror.ErrInvalidTicket)
 	}
 	// The lost entries of an earlier incarnation may have used the ticket.
-	if !bytes.Equal(encoded[ticketOffsetIncarnation:macOffset], signer.encodeIncarnation()) {
+	if !bytes.Equal(encoded[ticketOffsetIncarnation:len(encoded)-ticketMACSize], signer.encodeIncarnation()) {
 		return ticket{}, fmt.Errorf("the ticket is from another cluster incarnation: %w", objecterror.ErrTicketExpired)
 	}
 	verified := ticket{
@@ -111,6 +132,7 @@ func (signer ticketSigner) verifyTicket(encoded []byte, kind ticketKind, scope s
 		Deadline:   clustertime.Time(binary.BigEndian.Uint64(encoded[ticketOffsetDeadline:])),
 		MaxSize:    binary.BigEndian.Uint32(encoded[ticketOffsetMaxSize:]),
 		WrappedKey: segment.WrappedKey(encoded[ticketOffsetWrappedKey:]),
+		Generation: generation,
 	}
 	if now := scope.group.GetTime(); now > verified.Deadline {
 		return ticket{}, fmt.Errorf("the deadline passed %s ago: %w",

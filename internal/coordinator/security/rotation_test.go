@@ -10,6 +10,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/nimbara/nimbara/internal/auth/masterkey"
 	"github.com/nimbara/nimbara/internal/auth/order"
 	"github.com/nimbara/nimbara/internal/base/testcheck"
 	"github.com/nimbara/nimbara/internal/coordinator/control"
@@ -50,7 +51,7 @@ func (f rotationFixture) expectKeysAfter(delay time.Duration, current uint32, ac
 	f.service.advanceRotation(f.t.Context())
 	state := f.service.State
 	actualCurrent := state.GetOrderKeys().GetCurrent().GetGeneration()
-	actualAccepted := slices.Sorted(maps.Keys(state.NewKeyring([32]byte{}).GetRootKeys()))
+	actualAccepted := slices.Sorted(maps.Keys(state.NewKeyring(masterkey.NewFixedRing([32]byte{})).GetRootKeys()))
 	if actualCurrent != current || !slices.Equal(actualAccepted, accepted) {
 		f.t.Fatalf("generation %d of %v is current, expected %d of %v", actualCurrent, actualAccepted, current, accepted)
 	}

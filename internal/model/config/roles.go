@@ -75,13 +75,15 @@ type Coordinator struct {
 	Service
 	Listen        string `toml:"listen" comment:"HOST:PORT for clients, nodes and the other coordinators."`
 	DataDirectory string `toml:"data_dir" comment:"Directory of the Raft log and the metadata."`
-	MasterKeyFile string `toml:"master_key_file" comment:"The cluster's master key. No object can be decrypted without it."`
+	MasterKeyFile string `toml:"master_key_file" comment:"The cluster's master keys. No object can be decrypted without them."`
 	ShardCount    int    `toml:"shard_count" comment:"Fixed at cluster creation."`
 	// Members replaces Connection.Coordinators.
 	Members map[string]string `toml:"members" comment:"Name and HOST:PORT of the coordinators to contact, this one included."`
 
-	Name      string   `toml:"-"`
-	MasterKey [32]byte `toml:"-"`
+	Name string `toml:"-"`
+	// MasterKeys and Authorities have the same length.
+	MasterKeys  masterkey.Keys  `toml:"-"`
+	Authorities pki.Authorities `toml:"-"`
 }
 
 // LoadCoordinator reads a Coordinator file.
@@ -101,16 +103,34 @@ func LoadCoordinator(path string) (*Coordinator, error) {
 			return err
 		}
 		coordinator.Name = coordinator.Certificate.Leaf.Subject.CommonName
-		content, err := readFile("master_key_file", directory, &coordinator.MasterKeyFile)
-		if err != nil {
-			return err
-		}
-		coordinator.MasterKey, err = masterkey.ParseKey(string(content))
-		if err != nil {
-			return fmt.Errorf("master_key_file %s: %w", coordinator.MasterKeyFile, err)
-		}
-		return nil
+		return coordinator.loadSecrets(directory)
 	})
+}
+
+func (coordinator *Coordinator) loadSecrets(directory string) error {
+	content, err := readFile("master_key_file", directory, &coordinator.MasterKeyFile)
+	if err != nil {
+		return err
+	}
+	if coordinator.MasterKeys, err = masterkey.ParseKeys(string(content)); err != nil {
+		return fmt.Errorf("master_key_file %s: %w", coordinator.MasterKeyFile, err)
+	}
+	if coordinator.Authorities, err = pki.ParseAuthorities(coordinator.AuthorityPEM); err != nil {
+		return fmt.Errorf("authority_file %s: %w", coordinator.AuthorityFile, err)
+	}
+	chain, err := pki.ParseChain(coordinator.Certificate.Certificate)
+	if err != nil {
+		return fmt.Errorf("certificate_file %s: %w", coordinator.CertificateFile, err)
+	}
+	keyGeneration := coordinator.MasterKeys.GetNewestGeneration()
+	authorityGeneration := coordinator.Authorities.GetNewestGeneration()
+	certificateGeneration := coordinator.Authorities.FindGeneration(chain)
+	if keyGeneration != authorityGeneration || certificateGeneration != authorityGeneration {
+		return fmt.Errorf("master_key_file, authority_file and certificate_file have the generations %d, %d and %d, "+
+			"expected one; install all files of \"nimbara cluster renew --output DIR\"",
+			keyGeneration, authorityGeneration, certificateGeneration)
+	}
+	return nil
 }
 
 // Worker configures a repair and audit worker.

@@ -49,6 +49,8 @@ var (
 		"another command has changed nodes or settings")
 	// ErrExitBlocked reports that a condition for starting or completing an exit does not hold.
 	ErrExitBlocked = rpcerror.Define(codes.FailedPrecondition, "EXIT_BLOCKED", "the exit is blocked")
+	// ErrRotationRefused reports that a condition for activating new secrets does not hold.
+	ErrRotationRefused = rpcerror.Define(codes.FailedPrecondition, "ROTATION_REFUSED", "the rotation is refused")
 	// ErrRevocationIncomplete reports a committed revocation that some coordinators have not confirmed.
 	ErrRevocationIncomplete = rpcerror.Define(codes.FailedPrecondition, "REVOCATION_INCOMPLETE",
 		"the revocation is in effect only on the other coordinators")

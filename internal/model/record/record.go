@@ -103,7 +103,7 @@ type Segment struct {
 	Account   ids.AccountID
 	Bucket    ids.BucketID
 	Root      ids.Hash
-	// WrappedKey is the segment key, encrypted under the cluster's master key.
+	// WrappedKey is the segment key, encrypted under a master key, as a segment.StoredKey.
 	WrappedKey []byte
 	Slots      Slots
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"fmt"
+	"slices"
 
 	"github.com/nimbara/nimbara/internal/model/ids"
 )
@@ -78,8 +79,11 @@ func (view View) GetWrappedKey() []byte { return view.encoded[offsetWrappedKey:]
 
 // EncodeWithoutKey returns a copy of the record with an empty wrapped key, for
 // readers that only verify or rebuild pieces.
-func (view View) EncodeWithoutKey() []byte {
-	return append(view.encoded[:offsetWrappedKeySize:offsetWrappedKeySize], 0)
+func (view View) EncodeWithoutKey() []byte { return view.EncodeWithKey(nil) }
+
+// EncodeWithKey returns a copy of the record with wrappedKey, which has at most MaxWrappedKeySize bytes.
+func (view View) EncodeWithKey(wrappedKey []byte) []byte {
+	return slices.Concat(view.encoded[:offsetWrappedKeySize], []byte{byte(len(wrappedKey))}, wrappedKey)
 }
 
 // GetSlot returns the slot of piece number, which must be below ids.TotalPieces.

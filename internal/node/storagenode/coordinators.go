@@ -33,6 +33,8 @@ type member struct {
 	certificate   tls.Certificate
 	clientTLS     *tls.Config
 	clock         *certificateClock
+	// authorities are those of the token and of the heartbeat replies. Coordinators need the endorsement of the last.
+	authorities atomic.Pointer[pki.Authorities]
 	// incarnations refuses superseded coordinators, whose filters lack the newer pieces.
 	incarnations incarnation.Tracker
 	// announcedAddresses is from the last address notice. It is nil after each accepted heartbeat.
@@ -66,7 +68,7 @@ func loadMember(dataDirectory string) (*member, error) {
 		return nil, err
 	}
 	loaded.clock = newCertificateClock(loaded.clientTLS, saved.WallUnixNanos)
-	return loaded, nil
+	return loaded, loaded.loadAuthorities(saved)
 }
 
 func (m *member) getPath(name string) string { return filepath.Join(m.dataDirectory, name) }

@@ -123,6 +123,7 @@ func (loop *heartbeatLoop) sendHeartbeat(ctx context.Context) error {
 		TrashBytes: uint64(usage.TrashBytes), StoreCounter: n.counter.newReport(current.OfflineTimeout),
 		PayoutAddress: n.config.PayoutAddress, Contact: n.config.Contact,
 		Incarnation: uint64(n.incarnations.GetHighest()), KnownFleetSize: current.FleetSize,
+		AuthorityCount: uint32(len(n.getAuthorities())),
 	}
 	var firstReply sync.Once
 	return loop.client.runAttempts(ctx, current, newHeartbeatPolicy(current.OfflineTimeout),
@@ -151,6 +152,7 @@ func newHeartbeatPolicy(offlineTimeout time.Duration) attemptPolicy {
 func (loop *heartbeatLoop) recordReply(previous, updated *session, reply *nodepb.HeartbeatResponse) {
 	n := loop.node
 	updated.Incarnation = n.incarnations.GetHighest()
+	updated.SuccessorAuthorities = n.learnAuthorities(reply.GetSuccessorAuthorities())
 	updated.WallUnixNanos = n.clock.recordTime(reply.GetWallUnixNanos())
 	if n.isTokenReplaced(previous, updated.CoordinatorAddresses) {
 		updated.ReplacedTokenDigest = n.getTokenDigest()

@@ -54,6 +54,8 @@ type session struct {
 	RejoinTicket []byte `json:"rejoin_ticket,omitempty"`
 	// NoticeKey authenticates address notices, whatever order keys the node has missed. It may be empty.
 	NoticeKey []byte `json:"notice_key,omitempty"`
+	// SuccessorAuthorities has the DER certificate of each certificate authority after the cluster's first.
+	SuccessorAuthorities [][]byte `json:"successor_authorities,omitempty"`
 
 	// receivedAt is used only for its monotonic reading.
 	receivedAt         time.Time
@@ -128,7 +130,7 @@ func (s *session) hasSameSettings(other *session) bool {
 		slices.Equal(s.CoordinatorAddresses, other.CoordinatorAddresses) && s.Incarnation == other.Incarnation &&
 		s.ReplacedTokenDigest == other.ReplacedTokenDigest && slices.Equal(s.RejoinTicket, other.RejoinTicket) &&
 		slices.Equal(s.NoticeKey, other.NoticeKey) && (s.WallUnixNanos == 0) == (other.WallUnixNanos == 0) &&
-		s.FleetSize == other.FleetSize
+		s.FleetSize == other.FleetSize && len(s.SuccessorAuthorities) == len(other.SuccessorAuthorities)
 }
 
 func (s *session) isSignedWithNoticeKey(request *order.Order) bool {

@@ -17,6 +17,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/nimbara/nimbara/internal/auth/pki"
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/replication"
 )
@@ -31,7 +32,7 @@ type Manifest struct {
 	FormatVersion int `json:"format_version"`
 	// CreatedAt is the wall clock time before the first dump.
 	CreatedAt time.Time `json:"created_at"`
-	// AuthorityDigest identifies the cluster's secrets by the SHA-256 of its CA certificate.
+	// AuthorityDigest identifies the cluster's secrets by the SHA-256 of its first CA certificate.
 	AuthorityDigest string `json:"authority_digest"`
 	// Addresses maps each coordinator to its address. Backups of feature.Version1 lack it.
 	Addresses map[string]string `json:"addresses,omitempty"`
@@ -42,7 +43,7 @@ type Manifest struct {
 }
 
 func digestAuthority(authorityPEM []byte) string {
-	digest := sha256.Sum256(authorityPEM)
+	digest := sha256.Sum256(pki.GetFirstAuthority(authorityPEM))
 	return hex.EncodeToString(digest[:])
 }
 

@@ -10,13 +10,9 @@ import (
 	"github.com/nimbara/nimbara/internal/replication"
 )
 
-// checkMasterKey returns an error unless encodedKey decrypts the segment keys of the backup in directory.
-func checkMasterKey(directory string, manifest Manifest, encodedKey string) error {
-	masterKey, err := masterkey.ParseKey(encodedKey)
-	if err != nil {
-		return err
-	}
-	sample := metadata.NewKeySample(masterKey)
+// checkMasterKey returns an error unless masterKeys decrypt the segment keys of the backup in directory.
+func checkMasterKey(directory string, manifest Manifest, masterKeys masterkey.Keys) error {
+	sample := metadata.NewKeySample(masterKeys)
 	for _, shardDump := range manifest.Dumps[1:] {
 		if err := sampleDump(getDumpPath(directory, shardDump.Group), sample); err != nil {
 			return err

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/nimbara/nimbara/internal/auth/masterkey"
 	"github.com/nimbara/nimbara/internal/model/settings"
 
 	"github.com/nimbara/nimbara/internal/coordinator/events"
@@ -48,6 +49,7 @@ type Restorer struct {
 	aliasGap    uint32
 	incarnation *restorepb.Incarnation
 	accessLock  *securitypb.AccessLock
+	masterKeys  masterkey.Keys
 	backupTime  time.Time
 	// controlStartTime is the control group's initial time. bootstrap has that of the shards.
 	controlStartTime  clustertime.Time
@@ -85,7 +87,11 @@ func NewRestorer(directory string, authority *clustersetup.Authority, options Re
 		return nil, fmt.Errorf("backup %s is of the cluster with authority %.12s, but the secrets are those of %.12s",
 			directory, manifest.AuthorityDigest, digest)
 	}
-	if err := checkMasterKey(directory, manifest, authority.MasterKey); err != nil {
+	masterKeys, err := authority.GetMasterKeys()
+	if err == nil {
+		err = checkMasterKey(directory, manifest, masterKeys)
+	}
+	if err != nil {
 		return nil, fmt.Errorf("check master_key of %s: %w", clustersetup.AuthorityFileName, err)
 	}
 	if options.WallTime.Before(manifest.CreatedAt) {
@@ -129,17 +135,15 @@ func NewRestorer(directory string, authority *clustersetup.Authority, options Re
 		return nil, err
 	}
 	if options.IsTrial {
-		pair, err := pki.NewAuthority(options.WallTime)
-		if err != nil {
+		if err := authority.ReplaceAuthorities(options.WallTime); err != nil {
 			return nil, err
 		}
-		authority.CertificatePEM = string(pair.CertificatePEM)
-		authority.KeyPEM = string(pair.KeyPEM)
 	}
 	return &Restorer{
 		directory:         directory,
 		bootstrap:         authority.GetBootstrapConfig(),
 		aliasGap:          options.AliasGap,
+		masterKeys:        masterKeys,
 		backupTime:        manifest.CreatedAt,
 		controlStartTime:  chooseControlStartTime(manifest, options.WallTime),
 		controlBackupTime: manifest.Dumps[ids.ControlGroup].Time,
@@ -238,6 +242,6 @@ func (restorer *Restorer) amendControl(store kv.Transaction, now clustertime.Tim
 	accounting.Register(core)
 	return core.ApplyRestoration(store, control.Restoration{
 		Time: now, AliasGap: restorer.aliasGap, Incarnation: restorer.incarnation, AccessLock: restorer.accessLock,
-		BackupTime: restorer.controlBackupTime,
+		BackupTime: restorer.controlBackupTime, MasterKeys: restorer.masterKeys,
 	})
 }

@@ -3,8 +3,6 @@
 package clustersetup
 
 import (
-	"crypto/rand"
-	"encoding/hex"
 	"errors"
 	"fmt"
 	"maps"
@@ -14,7 +12,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/nimbara/nimbara/internal/auth/masterkey"
 	"github.com/nimbara/nimbara/internal/auth/pki"
 	"github.com/nimbara/nimbara/internal/base/tomlfile"
 	"github.com/nimbara/nimbara/internal/model/clustertime"
@@ -46,6 +43,8 @@ type Authority struct {
 	CertificatePEM string            `toml:"authority_certificate,multiline"`
 	KeyPEM         string            `toml:"authority_key,multiline"`
 	Members        map[string]string `toml:"members" comment:"Name and HOST:PORT of each coordinator."`
+	// Rotations follows the three secrets above, which are generation 0.
+	Rotations []Rotation `toml:"rotations,omitempty" comment:"Later generations. Earlier backups and old nodes need the earlier ones."`
 
 	// zones is not stored, because only the founders need it. The cluster has the current zones.
 	zones map[string]string
@@ -74,13 +73,11 @@ func NewAuthority(members map[string]string, shardCount, replicaCount int) (*Aut
 	if err != nil {
 		return nil, err
 	}
-	var masterKey [32]byte
-	_, _ = rand.Read(masterKey[:]) // crypto/rand.Read never returns an error.
 	authority := &Authority{
 		ShardCount:     shardCount,
 		ReplicaCount:   replicaCount,
 		StartTime:      clustertime.Time(now.UnixNano()),
-		MasterKey:      hex.EncodeToString(masterKey[:]),
+		MasterKey:      generateMasterKey(),
 		CertificatePEM: string(pair.CertificatePEM),
 		KeyPEM:         string(pair.KeyPEM),
 		Members:        map[string]string{},
@@ -115,16 +112,10 @@ func (authority *Authority) checkFields() error {
 			return err
 		}
 	}
-	if _, err := masterkey.ParseKey(authority.MasterKey); err != nil {
-		return fmt.Errorf("master_key: %w", err)
-	}
-	if _, err := authority.GetKeyPair().Parse(); err != nil {
-		return fmt.Errorf("authority_certificate and authority_key: %w", err)
-	}
-	return nil
+	return authority.checkGenerations()
 }
 
-// GetKeyPair returns the certificate authority.
+// GetKeyPair returns the certificate authority of generation 0.
 func (authority *Authority) GetKeyPair() pki.KeyPair {
 	return pki.KeyPair{CertificatePEM: []byte(authority.CertificatePEM), KeyPEM: []byte(authority.KeyPEM)}
 }

@@ -46,7 +46,7 @@ type Bundle struct {
 
 // WriteBundle creates directory. A coordinator starts from it without replicas.
 func (authority *Authority) WriteBundle(directory string, bundle Bundle) error {
-	certificate, err := authority.IssueCertificate(bundle.Role, bundle.Name)
+	err := pki.CheckIdentity(bundle.Role, bundle.Name)
 	if err != nil {
 		return err
 	}
@@ -65,7 +65,6 @@ func (authority *Authority) WriteBundle(directory string, bundle Bundle) error {
 			Service: service, Listen: bundle.Listen, DataDirectory: DataDirectoryName, MasterKeyFile: masterKeyFileName,
 			ShardCount: authority.ShardCount, Members: authority.Members,
 		}
-		err = atomicfile.Write(filepath.Join(directory, masterKeyFileName), []byte(authority.MasterKey+"\n"))
 	case pki.RoleWorker:
 		content = config.Worker{Service: service}
 	case pki.RoleGateway:
@@ -88,8 +87,7 @@ func (authority *Authority) WriteBundle(directory string, bundle Bundle) error {
 		content = config.Client{Connection: service.Connection}
 	}
 	return errors.Join(err,
-		atomicfile.Write(filepath.Join(directory, authorityFileName), []byte(authority.CertificatePEM)),
-		atomicfile.Write(filepath.Join(directory, CertificateFileName), certificate),
+		authority.WriteCredentials(directory, bundle.Role, bundle.Name),
 		tomlfile.Save(filepath.Join(directory, ConfigFileName), content))
 }
 
@@ -114,8 +112,8 @@ func (authority *Authority) WriteFounderBundle(directory string, bundle Bundle) 
 }
 
 // IssueCertificate returns the content of a certificate file: a new certificate
-// followed by its private key.
+// followed by its endorsements and its private key.
 func (authority *Authority) IssueCertificate(role pki.Role, name string) ([]byte, error) {
-	pair, err := pki.IssueCertificate(authority.GetKeyPair(), role, name, time.Now())
+	pair, err := pki.IssueEndorsedCertificate(authority.ListKeyPairs(), role, name, time.Now())
 	return append(pair.CertificatePEM, pair.KeyPEM...), err
 }

@@ -15,6 +15,7 @@ import (
 
 	"google.golang.org/grpc"
 
+	"github.com/nimbara/nimbara/internal/auth/masterkey"
 	"github.com/nimbara/nimbara/internal/auth/peerauth"
 	"github.com/nimbara/nimbara/internal/auth/pki"
 	"github.com/nimbara/nimbara/internal/coordinator/control"
@@ -43,9 +44,9 @@ type Coordinator struct {
 type Cluster struct {
 	Leader, Follower Coordinator
 	// Group is the leader's control group.
-	Group     *replicationtest.Group
-	Authority pki.KeyPair
-	MasterKey [32]byte
+	Group      *replicationtest.Group
+	Authority  pki.KeyPair
+	MasterKeys *masterkey.Ring
 
 	t   testing.TB
 	log *delayedLog
@@ -76,7 +77,7 @@ func Must[T any](value T, err error) T {
 // NewCluster starts a cluster without accounts or nodes.
 func NewCluster(t testing.TB, options Options) *Cluster {
 	t.Helper()
-	cluster := &Cluster{t: t, Authority: Must(pki.NewAuthority(time.Now())), MasterKey: [32]byte{1}}
+	cluster := &Cluster{t: t, Authority: Must(pki.NewAuthority(time.Now())), MasterKeys: masterkey.NewFixedRing([32]byte{1})}
 	cluster.Leader.State, cluster.Follower.State = control.NewState(), control.NewState()
 	cluster.log = &delayedLog{
 		State:         cluster.Leader.State,
@@ -99,14 +100,14 @@ func (cluster *Cluster) startCoordinator(
 	name string, coordinator *Coordinator, listener net.Listener, group replication.Group, options Options,
 ) {
 	coordinator.Server = controlapi.New(controlapi.Config{
-		State:     coordinator.State,
-		Groups:    singleGroup{group},
-		Router:    cluster.NewRouter(pki.RoleCoordinator),
-		MasterKey: cluster.MasterKey,
-		Logger:    slog.New(slog.DiscardHandler),
-		SetSeal:   options.SetSeal,
-		Dial:      options.Dial,
-		Resolver:  options.Resolver,
+		State:      coordinator.State,
+		Groups:     singleGroup{group},
+		Router:     cluster.NewRouter(pki.RoleCoordinator),
+		MasterKeys: cluster.MasterKeys,
+		Logger:     slog.New(slog.DiscardHandler),
+		SetSeal:    options.SetSeal,
+		Dial:       options.Dial,
+		Resolver:   options.Resolver,
 
 		ConfigureShard:          options.ConfigureShard,
 		GetCoordinatorAddresses: options.GetCoordinatorAddresses,

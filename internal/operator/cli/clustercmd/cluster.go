@@ -46,6 +46,7 @@ func NewCommand() *cobra.Command {
 		newInitCommand(&directory),
 		newJoinCommand(&directory),
 		newRenewCommand(&directory),
+		newRotateCommand(&directory),
 		newRestoreCommand(&directory),
 	)
 	return command
@@ -175,7 +176,7 @@ func checkOptionalAddress(flagName, address string) error {
 
 func newRenewCommand(directory *string) *cobra.Command {
 	var role pki.Role
-	var name string
+	var name, outputDirectory string
 	command := &cobra.Command{
 		Use:   "renew",
 		Short: "Write a new certificate to DIR/NAME.pem; install it as certificate_file and restart the process",
@@ -188,6 +189,13 @@ func newRenewCommand(directory *string) *cobra.Command {
 			if _, isMember := authority.Members[name]; role == pki.RoleCoordinator && !isMember {
 				return fmt.Errorf("--name is %q, expected one of the coordinators %v",
 					name, slices.Sorted(maps.Keys(authority.Members)))
+			}
+			if outputDirectory != "" {
+				if err := authority.WriteCredentials(outputDirectory, role, name); err != nil {
+					return err
+				}
+				command.Printf("Install the files of %s in the bundle of %s, and restart it.\n", outputDirectory, name)
+				return nil
 			}
 			certificate, err := authority.IssueCertificate(role, name)
 			if err != nil {
@@ -202,5 +210,7 @@ func newRenewCommand(directory *string) *cobra.Command {
 		},
 	}
 	addIdentityFlags(command, &role, &name)
+	command.Flags().StringVar(&outputDirectory, "output", "",
+		"write every file that a rotation changes to this directory instead, which may be the bundle itself")
 	return command
 }

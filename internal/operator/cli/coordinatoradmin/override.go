@@ -66,32 +66,32 @@ The command needs the cluster's secrets, because a coordinator without a quorum 
 		if !*acceptsDataLoss {
 			return "", errors.New("an override can lose acknowledged writes; confirm it with --accept-data-loss")
 		}
-		authority, err := loadAuthority(*secretsDirectory, run.AuthorityPEM)
+		authorities, err := loadAuthorities(*secretsDirectory, run.AuthorityPEM)
 		if err != nil {
 			return "", err
 		}
-		return overrideRecovery(ctx, run, authority)
+		return overrideRecovery(ctx, run, authorities)
 	})
 	adminaction.SetDefaultTimeout(command, overrideTimeout)
 	return command
 }
 
-// loadAuthority reads the secrets in directory. Its default is where "cluster init" and "cluster restore" write them.
-func loadAuthority(directory string, authorityPEM []byte) (pki.KeyPair, error) {
+// loadAuthorities reads the secrets in directory. Its default is where "cluster init" and "cluster restore" write them.
+func loadAuthorities(directory string, authorityPEM []byte) ([]pki.KeyPair, error) {
 	directory = cmp.Or(directory, filepath.Join(filepath.Dir(os.Getenv(config.ClientVariable)), ".."))
 	authority, err := clustersetup.LoadAuthority(directory)
 	if err != nil {
-		return pki.KeyPair{}, fmt.Errorf("an override needs the cluster's secrets; pass their directory as --dir: %w", err)
+		return nil, fmt.Errorf("an override needs the cluster's secrets; pass their directory as --dir: %w", err)
 	}
-	if strings.TrimSpace(authority.CertificatePEM) != strings.TrimSpace(string(authorityPEM)) {
-		return pki.KeyPair{}, fmt.Errorf("the secrets in %s and the admin bundle belong to different clusters", directory)
+	if strings.TrimSpace(authority.CertificatePEM) != strings.TrimSpace(string(pki.GetFirstAuthority(authorityPEM))) {
+		return nil, fmt.Errorf("the secrets in %s and the admin bundle belong to different clusters", directory)
 	}
-	return authority.GetKeyPair(), nil
+	return authority.ListKeyPairs(), nil
 }
 
 // overrideRecovery recovers the control group and commits the pause before any shard is
 // overridden, so an interrupted command leaves no revived segment open to audits.
-func overrideRecovery(ctx context.Context, run adminaction.Invocation, authority pki.KeyPair) (string, error) {
+func overrideRecovery(ctx context.Context, run adminaction.Invocation, authorities []pki.KeyPair) (string, error) {
 	current, err := fetchClusterReport(ctx, run.Router)
 	if err != nil {
 		return "", err
@@ -111,7 +111,7 @@ func overrideRecovery(ctx context.Context, run adminaction.Invocation, authority
 	controlGroup := current.groups[ids.ControlGroup]
 	// A group with a leader only ends an unfinished upgrade, without the excluded coordinators.
 	if controlGroup.Leader == "" || controlGroup.FeatureVersion < feature.Latest {
-		if err := current.sendOverride(ctx, run.Router, authority, &pb.OverrideRecoveryRequest{
+		if err := current.sendOverride(ctx, run.Router, authorities, &pb.OverrideRecoveryRequest{
 			ExcludedMembers: run.Arguments, Epoch: uint64(controlEpoch), IsControlOnly: true,
 		}); err != nil {
 			return "", err
@@ -152,7 +152,7 @@ func overrideRecovery(ctx context.Context, run adminaction.Invocation, authority
 		confirmation += fmt.Sprintf("The incarnation is not confirmed, so the unlock will be refused: %v.\n", err)
 	}
 	if err := current.sendOverride(
-		ctx, run.Router, authority, &pb.OverrideRecoveryRequest{ExcludedMembers: run.Arguments, Epoch: uint64(incarnation)},
+		ctx, run.Router, authorities, &pb.OverrideRecoveryRequest{ExcludedMembers: run.Arguments, Epoch: uint64(incarnation)},
 	); err != nil {
 		return "", err
 	}
@@ -217,10 +217,10 @@ func (cluster clusterReport) checkPrograms() error {
 
 // sendOverride sends request to every coordinator that has a report.
 func (cluster clusterReport) sendOverride(
-	ctx context.Context, coordinators *router.Router, authority pki.KeyPair, request *pb.OverrideRecoveryRequest,
+	ctx context.Context, coordinators *router.Router, authorities []pki.KeyPair, request *pb.OverrideRecoveryRequest,
 ) error {
 	for name := range cluster.reports {
-		signedContext, err := overrideauth.SignRequest(ctx, authority, name, request)
+		signedContext, err := signOverride(ctx, authorities, name, request)
 		if err != nil {
 			return err
 		}
@@ -233,4 +233,18 @@ func (cluster clusterReport) sendOverride(
 		}
 	}
 	return nil
+}
+
+// signOverride signs with every generation, because the coordinator name may not have activated the newest.
+func signOverride(
+	ctx context.Context, authorities []pki.KeyPair, name string, request *pb.OverrideRecoveryRequest,
+) (context.Context, error) {
+	if len(authorities) == 0 {
+		return ctx, nil
+	}
+	signedContext, err := overrideauth.SignRequest(ctx, authorities[0], name, request)
+	if err != nil {
+		return nil, err
+	}
+	return signOverride(signedContext, authorities[1:], name, request)
 }

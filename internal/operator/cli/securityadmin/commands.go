@@ -1,4 +1,4 @@
-// Package securityadmin defines "nimbara admin certificate", "access", "order-key" and "log".
+// Package securityadmin defines "nimbara admin certificate", "access", "order-key", "secrets" and "log".
 package securityadmin
 
 import (
@@ -34,7 +34,7 @@ func NewCommands() []*cobra.Command {
 		cli.NewGroup("access", "End the lock that follows a restore or an override", newUnlockCommand()),
 		cli.NewGroup("order-key", "Rotate the key that authorizes access to pieces",
 			newRotateCommand(), newRotationStatusCommand()),
-		newLogCommand(),
+		newSecretsCommand(), newLogCommand(),
 	}
 }
 
@@ -92,7 +92,7 @@ func newUnlockCommand() *cobra.Command {
 	adminaction.BindConfirmation(command, func(ctx context.Context, run adminaction.Invocation) (string, error) {
 		if !*isConfirmed {
 			return "", adminaction.NewUnconfirmedError(
-				"each revocation, key rotation, suspension and account deletion " +
+				"each revocation, key rotation, activation of secrets, suspension and account deletion " +
 					"that the restore or override has lost is undone, unless you have repeated it",
 			)
 		}

@@ -1,0 +1,113 @@
+package admin
+
+import (
+	"context"
+	"time"
+
+	pb "github.com/nimbara/nimbara/proto/securitypb"
+)
+
+// InstalledSecrets describes the secrets in the files of one coordinator.
+type InstalledSecrets struct {
+	Name       string `json:"name"`
+	Generation uint32 `json:"generation"`
+	// Error is set if the coordinator has not answered.
+	Error string `json:"error,omitempty"`
+}
+
+// SecretsStatus is the progress of a rotation of the master key and the certificate authority.
+// securitypb.SecretsStatus describes the fields.
+type SecretsStatus struct {
+	ActiveGeneration uint32 `json:"active_generation"`
+	// IsRetired holds if a rotation has been activated, and nothing stored or accepted depends on an earlier generation.
+	IsRetired bool `json:"is_retired"`
+	// HasPendingGeneration holds if a coordinator has secrets that are not active yet.
+	HasPendingGeneration bool               `json:"has_pending_generation"`
+	ActivationError      string             `json:"activation_error,omitempty"`
+	Coordinators         []InstalledSecrets `json:"coordinators"`
+
+	ShardCount             uint32 `json:"shard_count"`
+	RewrappedShardCount    uint32 `json:"rewrapped_shard_count"`
+	SegmentCount           uint64 `json:"segment_count"`
+	RewrappedKeyCount      uint64 `json:"rewrapped_key_count"`
+	DamagedKeyCount        uint64 `json:"damaged_key_count"`
+	OutdatedAccessKeyCount uint64 `json:"outdated_access_key_count"`
+	HasOutdatedOrderKey    bool   `json:"has_outdated_order_key"`
+	HasOutdatedWebhook     bool   `json:"has_outdated_webhook"`
+}
+
+// GetSecretsStatus returns the progress of the last rotation.
+func (client *Client) GetSecretsStatus(ctx context.Context) (SecretsStatus, error) {
+	request := &pb.GetSecretsStatusRequest{}
+	reply, err := callControl(ctx, client, pb.NewSecretsClient, pb.SecretsClient.GetSecretsStatus, request)
+	if err != nil {
+		return SecretsStatus{}, err
+	}
+	status := SecretsStatus{
+		ActiveGeneration:       reply.ActiveGeneration,
+		ShardCount:             reply.ShardCount,
+		RewrappedShardCount:    reply.RewrappedShardCount,
+		SegmentCount:           reply.SegmentCount,
+		RewrappedKeyCount:      reply.RewrappedKeyCount,
+		DamagedKeyCount:        reply.DamagedKeyCount,
+		OutdatedAccessKeyCount: reply.OutdatedAccessKeyCount,
+		HasOutdatedOrderKey:    reply.HasOutdatedOrderKey,
+		HasOutdatedWebhook:     reply.HasOutdatedWebhook,
+	}
+	status.IsRetired = status.ActiveGeneration > 0 && status.RewrappedShardCount == status.ShardCount &&
+		status.OutdatedAccessKeyCount == 0 && !status.HasOutdatedOrderKey && !status.HasOutdatedWebhook
+	for _, installed := range reply.Coordinators {
+		status.Coordinators = append(
+			status.Coordinators, InstalledSecrets{installed.Name, installed.Generation, installed.Error},
+		)
+		if installed.Generation > status.ActiveGeneration {
+			status.HasPendingGeneration = true
+			status.ActivationError = reply.ActivationError
+		}
+	}
+	return status, nil
+}
+
+// ActivationOptions configures ActivateSecrets.
+type ActivationOptions struct {
+	// Grace is that of RotateOrderKey. It also applies to tickets.
+	Grace time.Duration
+	// DisconnectsOutdated allows an activation that cuts off connected workers, gateways, admins or viewers.
+	DisconnectsOutdated bool
+}
+
+// ActivateSecrets activates the newest secrets in the coordinators' files, and returns their generation.
+func (client *Client) ActivateSecrets(ctx context.Context, options ActivationOptions) (uint32, error) {
+	request := &pb.ActivateSecretsRequest{Grace: int64(options.Grace), DisconnectsOutdated: options.DisconnectsOutdated}
+	reply, err := callControl(ctx, client, pb.NewSecretsClient, pb.SecretsClient.ActivateSecrets, request)
+	return reply.GetGeneration(), err
+}
+
+// OutdatedKey is a valid access key whose secret is derived from an earlier master key.
+type OutdatedKey struct {
+	AccessKey string `json:"access_key"`
+	Account   string `json:"account"`
+}
+
+// ListOutdatedKeys returns the keys in order of their IDs.
+func (client *Client) ListOutdatedKeys(ctx context.Context) ([]OutdatedKey, error) {
+	keys := []OutdatedKey{}
+	request := &pb.ListOutdatedKeysRequest{}
+	for {
+		page, err := callControl(ctx, client, pb.NewSecretsClient, pb.SecretsClient.ListOutdatedKeys, request)
+		if err != nil || len(page.Keys) == 0 {
+			return keys, err
+		}
+		for _, key := range page.Keys {
+			keys = append(keys, OutdatedKey{AccessKey: key.Id, Account: key.AccountName})
+			request.AfterId = key.Id
+		}
+	}
+}
+
+// RevokeOutdatedKeys revokes every key of ListOutdatedKeys.
+func (client *Client) RevokeOutdatedKeys(ctx context.Context) error {
+	request := &pb.RevokeOutdatedKeysRequest{}
+	_, err := callControl(ctx, client, pb.NewSecretsClient, pb.SecretsClient.RevokeOutdatedKeys, request)
+	return err
+}
