@@ -100,6 +100,7 @@ Older entries say *debt* for a pending challenge, *silence* for a timeout and *b
 | | [Deferred pay](deferred-pay.md) | What does a timeout cost a node? |
 | Security | [Input limits](input-limits.md) | How is untrusted input bounded? |
 | | [Stolen host](stolen-host.md) | How are credentials revoked? |
+| | [Rotation of the secrets](secrets-rotation.md) | How are the master key and the authority replaced online? |
 | Verification | [Fault testing](fault-testing.md) | How are faults injected, and can the checks fail? |
 | | [Power loss](power-loss.md) | Does acknowledged data survive a real power cut? |
 | | [Fleet scale](fleet-scale.md) | What breaks at 20,000 nodes? |

@@ -66,4 +66,4 @@ limit would let a thief push out the evidence.
 
 ## Not solved
 
-The master key and the authority cannot be rotated, so a stolen coordinator needs a new cluster. Nodes and gateways do not learn revocations.
+Nodes and gateways do not learn revocations. A stolen coordinator needs a [rotation of the secrets](secrets-rotation.md).
