@@ -173,7 +173,9 @@ func (cluster rotationSite) waitForSecrets(isExpected func(admin.SecretsStatus) 
 	})
 }
 
-func isRewrapped(status admin.SecretsStatus) bool { return status.RewrappedShardCount == status.ShardCount }
+func isRewrapped(status admin.SecretsStatus) bool {
+	return status.RewrappedShardCount == status.ShardCount
+}
 
 // replaceAccessKeys returns a client with a new key and the new authority file.
 func (cluster rotationSite) replaceAccessKeys() workload.ClientStore {
