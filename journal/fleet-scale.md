@@ -383,3 +383,10 @@ there were no cheaters. Every key was read back, and a fifth of the segments ver
 The first rate did not hold, although it had on one machine: its signal ended at an upload's quorum and omitted the coordinators, and one urgent segment exempted
 its whole batch. In the last row the worst seconds follow the start. The rate rose from 6 to 21 cores of the nodes' time in 2 s, while workers used only 4 to 9, and
 the first flush of writes then delayed 90% of the requests. The second cluster's machines were faster, so compare each p99 with its own baseline: 8.4, 5.5 and 3.2 times.
+
+## The full width at half the load
+
+**Question.** What limits repair among 20,000 nodes, now that the rate follows the customers' latency? With 2,300 nodes a call carries nine times as many pieces, and a
+process keeps a ninth of the connections, so that run cannot tell. One machine cannot hold 20,000 nodes with their own CPU time. The smallest cluster that can has
+half of every role's cores and half the load: 47 nodes on each of 428 cores, 6 coordinators, 40 gateways and 16 workers. With four cores a machine, that is
+170 machines, below the 256 at which the test network delays first packets.
