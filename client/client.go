@@ -88,7 +88,7 @@ type Options struct {
 	// NodeTimeout is how long a node may make no progress. The default is 10 s.
 	// Transfers usually switch to other nodes much earlier.
 	NodeTimeout time.Duration
-	// Logger receives the failures of background calls. The default discards them.
+	// Logger receives the failures of background calls, and the cause of each slow transfer. The default discards them.
 	Logger *slog.Logger
 }
 

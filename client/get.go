@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync"
 	"time"
 
 	"github.com/nimbara/nimbara/internal/model/nodeload"
@@ -49,10 +50,16 @@ func (client *Client) Get(ctx context.Context, bucket, key string, options GetOp
 	if err = errors.Join(err, options.validate()); err != nil {
 		return nil, wrapError("get", bucket, key, err)
 	}
+	ctx, finishTrace := client.traceTransfer(ctx, "get", bucket, key)
 	for attempt := 1; ; attempt++ {
 		reader, err := client.openReader(ctx, bucket, key, version, options)
+		if err == nil {
+			reader.finishTrace = sync.OnceFunc(func() { finishTrace(0) })
+			return reader, nil
+		}
 		if !errors.Is(err, ErrObjectChanged) || version != nil || attempt == maxGetAttempts {
-			return reader, wrapError("get", bucket, key, client.shared.explainClosure(err))
+			finishTrace(0)
+			return nil, wrapError("get", bucket, key, client.shared.explainClosure(err))
 		}
 	}
 }

@@ -65,6 +65,7 @@ func (client *Client) lookUpObject(
 		return callShard(ctx, client, shard, metadatapb.MetadataClient.GetObject, request)
 	}
 	getObject := func(ctx context.Context) (*metadatapb.GetObjectResponse, error) {
+		defer traceShard(ctx, shard, time.Now())
 		return router.CallMethod(ctx, client.shared.router, shard.Group(), metadatapb.NewMetadataClient,
 			metadatapb.MetadataClient.GetObject, request)
 	}

@@ -13,6 +13,7 @@ import (
 
 	"github.com/nimbara/nimbara/internal/base/fairshare"
 	"github.com/nimbara/nimbara/internal/base/poll"
+	"github.com/nimbara/nimbara/internal/base/requesttrace"
 	"github.com/nimbara/nimbara/internal/rpc/admission"
 )
 
@@ -127,6 +128,7 @@ func withoutRateLimitWait(ctx context.Context) context.Context {
 }
 
 func pauseForRateLimit(ctx context.Context) error {
+	defer requesttrace.BeginSpan(ctx, requesttrace.RateLimit).End()
 	pause := func() error { return poll.SleepFor(ctx, rand.N(maxRateLimitDelay)) }
 	if runPause, hasRunner := ctx.Value(pauseRunnerKey{}).(pauseRunner); hasRunner {
 		return runPause(ctx, pause)

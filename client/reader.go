@@ -48,6 +48,8 @@ type Reader struct {
 	version   []byte
 	ctx       context.Context
 	cancel    context.CancelFunc
+	// finishTrace is set by Get, and is idempotent.
+	finishTrace func()
 	// isEvictable is false if a gateway could not load a discarded window again after an overwrite.
 	isEvictable bool
 
@@ -142,6 +144,7 @@ func (reader *Reader) Close() error {
 	reader.mutex.Lock()
 	defer reader.mutex.Unlock()
 	reader.fail(fmt.Errorf("reader is %w", ErrClosed))
+	reader.finishTrace()
 	return nil
 }
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/rand"
 	"fmt"
+	"time"
 	"unicode/utf8"
 
 	"google.golang.org/grpc"
@@ -37,6 +38,7 @@ func callShard[Request, Response any](ctx context.Context, client *Client, shard
 	call method[metadatapb.MetadataClient, Request, Response], request Request,
 ) (Response, error) {
 	return callWithinRateLimit(ctx, client, func(ctx context.Context) (Response, error) {
+		defer traceShard(ctx, shard, time.Now())
 		return router.CallMethod(ctx, client.shared.router, shard.Group(), metadatapb.NewMetadataClient, call, request)
 	})
 }
@@ -45,6 +47,7 @@ func callControl[Request, Response any](ctx context.Context, client *Client,
 	call method[controlpb.BucketsClient, Request, Response], request Request,
 ) (Response, error) {
 	return callWithinRateLimit(ctx, client, func(ctx context.Context) (Response, error) {
+		defer traceControlGroup(ctx, time.Now())
 		return router.CallMethod(ctx, client.shared.router, ids.ControlGroup, controlpb.NewBucketsClient, call, request)
 	})
 }

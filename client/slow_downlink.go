@@ -3,6 +3,8 @@ package client
 import (
 	"context"
 	"errors"
+
+	"github.com/nimbara/nimbara/internal/base/requesttrace"
 )
 
 // maxCongestedAttempts at the default MetadataTimeout outlast the reads that began before the throttle applied.
@@ -26,6 +28,7 @@ func (shared *sharedState) watchCongestedReads() (wasCongested func() bool) {
 func callUntilUncongested[Response any](ctx context.Context, client *Client,
 	watchCongestion func() (wasCongested func() bool), call func(context.Context) (Response, error),
 ) (Response, error) {
+	defer requesttrace.BeginSpan(ctx, requesttrace.Metadata).End()
 	for attemptCount := 1; ; attemptCount++ {
 		wasCongested := watchCongestion()
 		callContext, cancel := client.newCallContext(ctx)

@@ -74,13 +74,15 @@ func (client *Client) uploadContent(ctx context.Context, request uploadRequest) 
 	if request.size > request.maxSize {
 		return 0, fmt.Errorf("size is %d, expected at most %d: %w", request.size, request.maxSize, ErrObjectTooLarge)
 	}
+	ctx, finishTrace := client.traceTransfer(ctx, "put", request.bucket, request.key)
+	upload := &upload{client: client, request: request}
+	defer func() { finishTrace(upload.readSize) }()
 	// An invalid key or an unknown bucket is refused before the body is read.
 	if _, err := withKey(
 		ctx, client, request.bucket, request.key, func(target location) (location, error) { return target, nil },
 	); err != nil {
 		return 0, err
 	}
-	upload := &upload{client: client, request: request}
 	upload.stagingPermits = make(chan struct{}, client.shared.getMaxStagedSegments())
 	upload.ctx, upload.cancel = context.WithCancelCause(ctx)
 	isCommitted := false

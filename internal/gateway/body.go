@@ -10,6 +10,7 @@ import (
 
 	"github.com/nimbara/nimbara/client"
 	"github.com/nimbara/nimbara/internal/base/bufferpool"
+	"github.com/nimbara/nimbara/internal/base/requesttrace"
 )
 
 const (
@@ -51,6 +52,7 @@ type wireBody struct {
 	declaredSize int64
 	readCount    int64
 	timer        stallTimer
+	trace        *requesttrace.Trace
 	isDraining   bool
 	err          error
 }
@@ -86,7 +88,9 @@ func (body *wireBody) Read(destination []byte) (int, error) {
 	if !body.isDraining {
 		body.timer.extend()
 	}
+	span := body.trace.BeginSpan(requesttrace.ReceiveBody)
 	readCount, err := body.stream.Read(destination)
+	span.End()
 	body.readCount += int64(readCount)
 	switch {
 	case err == nil || (errors.Is(err, io.EOF) && body.readCount >= body.declaredSize):
@@ -133,7 +137,8 @@ func (body *responseBody) Read(destination []byte) (int, error) {
 	if err != nil && !errors.Is(err, io.EOF) {
 		abortedResponseCounter.Inc()
 		body.deliveries.markAborted()
-		body.request.filter.logFailure("response aborted", err)
+		body.request.failure = err
+		body.request.filter.logFailure("response aborted", err, "request_id", body.request.id)
 	}
 	return readCount, err
 }
@@ -148,7 +153,23 @@ func (body *responseBody) WriteTo(destination io.Writer) (int64, error) {
 	chunk := bufferpool.Get(int(chunkSize))
 	defer chunk.Release()
 	// The wrappers hide WriteTo and ReadFrom, so that the copy uses chunk.
-	return io.CopyBuffer(struct{ io.Writer }{destination}, struct{ io.Reader }{body}, chunk.Bytes)
+	return io.CopyBuffer(responseWriter{destination, body.request}, struct{ io.Reader }{body}, chunk.Bytes)
+}
+
+// responseWriter records the writes of a streamed body for the access log.
+type responseWriter struct {
+	destination io.Writer
+	request     *request
+}
+
+func (writer responseWriter) Write(data []byte) (int, error) {
+	defer writer.request.trace.BeginSpan(requesttrace.SendBody).End()
+	writtenSize, err := writer.destination.Write(data)
+	writer.request.entry.sentSize += int64(writtenSize)
+	if err != nil {
+		writer.request.failure = err
+	}
+	return writtenSize, err
 }
 
 func (body *responseBody) Close() error {

@@ -45,7 +45,9 @@ func listenWithKeepAlive(ctx context.Context, address string) (net.Listener, err
 type clientConnection struct {
 	// Conn is socket without ReadFrom, which would bypass Write.
 	net.Conn
-	socket       *net.TCPConn
+	socket *net.TCPConn
+	// address is the client's IP address and port.
+	address      string
 	stallTimeout time.Duration
 	deliveries   *deliveryTracker
 	// isStalled makes the writes after a timeout, such as the closing TLS alert, fail at once.
@@ -69,7 +71,8 @@ func newClientConnection(socket *net.TCPConn, stallTimeout time.Duration) *clien
 	limitUnsentBytes(socket)
 	return &clientConnection{
 		Conn: socket, socket: socket, stallTimeout: stallTimeout, deliveries: &deliveryTracker{socket: socket},
-		owner: connectionOwner{address: socket.RemoteAddr().(*net.TCPAddr).AddrPort().Addr()},
+		address: socket.RemoteAddr().String(),
+		owner:   connectionOwner{address: socket.RemoteAddr().(*net.TCPAddr).AddrPort().Addr()},
 	}
 }
 

@@ -75,6 +75,7 @@ func (request *request) parseCopySource() (source copySource, err error) {
 		return source, checkVersionID(versionID)
 	}
 	source.versionID = versionID
+	request.entry.source = source
 	source.rangeHeader = request.getHeader(copySourceHeader + "-Range")
 	source.conditions, err = request.getReadConditions(copySourceHeader + "-")
 	return source, err

@@ -86,6 +86,13 @@ func (cache *credentialCache) GetUserAccount(accessKey string) (auth.Account, er
 	return credential.account, err
 }
 
+// getAccountName never waits. It returns an empty name if the key has been evicted since its use.
+func (cache *credentialCache) getAccountName(accessKey string) string {
+	cache.mutex.RLock()
+	defer cache.mutex.RUnlock()
+	return cache.entries[accessKey].accountName
+}
+
 func (cache *credentialCache) getCredential(accessKey string) (cachedCredential, error) {
 	cache.mutex.RLock()
 	entry, found := cache.entries[accessKey]

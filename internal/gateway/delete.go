@@ -147,6 +147,7 @@ func (request *request) deleteEntries(entries []deleteEntry) ([]client.DeletionR
 		}
 	}
 	results, err := request.getClient().DeleteObjects(request.ctx, request.target.bucket, deletions)
+	request.logDeletions(deletions, results)
 	if err = cmp.Or(err, findCommonFailure(results)); err != nil {
 		return nil, err
 	}

@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -19,6 +18,7 @@ import (
 
 	"github.com/nimbara/nimbara/client"
 	"github.com/nimbara/nimbara/internal/base/fairshare"
+	"github.com/nimbara/nimbara/internal/base/requesttrace"
 	"github.com/nimbara/nimbara/internal/rpc/overload"
 )
 
@@ -39,6 +39,8 @@ type requestFilter struct {
 	idleConnections *idleConnections
 	gate            *overload.Gate
 	logger          *slog.Logger
+	// accessLog may be nil.
+	accessLog *slog.Logger
 	// logLimit keeps an outage from logging every request.
 	logLimit *rate.Limiter
 }
@@ -60,6 +62,7 @@ func newRequestFilter(ctx context.Context, cluster *client.Client, credentials *
 		idleConnections: newIdleConnections(),
 		gate:            newGate(settings.MaxActiveRequests),
 		logger:          settings.Logger,
+		accessLog:       settings.AccessLog,
 		logLimit:        rate.NewLimiter(5, 50),
 	}
 }
@@ -73,12 +76,17 @@ func (filter *requestFilter) wrapHandler(next fasthttp.RequestHandler) fasthttp.
 		filter.idleConnections.removeConnection(connection)
 		connection.setActive(true)
 		body := newWireBody(exchange, filter.stallTimeout)
-		request := &request{ctx: filter.ctx, http: exchange, body: body, filter: filter, startedAt: time.Now()}
+		request := &request{http: exchange, body: body, filter: filter, startedAt: time.Now()}
+		request.ctx = requesttrace.WithTrace(filter.ctx, &request.trace)
+		body.trace = &request.trace
 		exchange.SetUserValue(requestKey{}, request)
 		if request.isWrite() {
 			request.cancelOnDisconnect()
 		}
 		next(exchange)
+		if filter.accessLog != nil {
+			request.scheduleAccessLine()
+		}
 		if !exchange.Response.IsBodyStream() {
 			request.runCleanups()
 		}
@@ -102,6 +110,7 @@ func (filter *requestFilter) handle(ctx fiber.Ctx) error {
 	if err != nil {
 		_, hostID := utils.EnsureRequestIDs(ctx)
 		refusal := findS3Error(err)
+		request.entry.errorCode = refusal.BaseError().Code
 		request.http.SetContentType(fiber.MIMEApplicationXML)
 		err = ctx.Status(refusal.StatusCode()).Send(refusal.XMLBody(request.id, hostID))
 	}
@@ -130,7 +139,7 @@ func (request *request) completeResponse() {
 
 func (filter *requestFilter) recordOutcome(request *request, duration time.Duration) {
 	status := request.http.Response.StatusCode()
-	operation := cmp.Or(request.route.operation, "refused")
+	operation := request.getOperationName()
 	requestCounter.WithLabelValues(operation, strconv.Itoa(status)).Inc()
 	requestSeconds.WithLabelValues(operation).Observe(duration.Seconds())
 	switch {
@@ -170,17 +179,22 @@ func (filter *requestFilter) serve(ctx fiber.Ctx, request *request) (err error) 
 		return request.answerPreflight()
 	}
 	request.http.URI().SetPath(request.target.signedPath) // versitygw's verifiers encode it again.
+	if err := request.routeAndAuthenticate(ctx); err != nil {
+		return err
+	}
+	ctx.Path(request.target.getPath())
+	return ctx.Next()
+}
+
+func (request *request) routeAndAuthenticate(ctx fiber.Ctx) (err error) {
+	defer request.trace.BeginSpan(requesttrace.Authentication).End()
 	if err := request.authenticatePresigned(ctx); err != nil {
 		return err
 	}
 	if request.route, err = parseRoute(&request.http.Request, request.target); err != nil {
 		return err
 	}
-	if err := request.authenticate(ctx); err != nil {
-		return err
-	}
-	ctx.Path(request.target.getPath())
-	return ctx.Next()
+	return request.authenticate(ctx)
 }
 
 // recoverPanic, if it is deferred, makes a panic the error of one request.

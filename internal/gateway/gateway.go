@@ -53,6 +53,8 @@ type Config struct {
 	// progress. It defaults to 30 s.
 	StallTimeout time.Duration
 	Logger       *slog.Logger
+	// AccessLog, if set, receives a record for each request, whatever its level is. It must not block.
+	AccessLog *slog.Logger
 	// OnListen, if set, receives the bound address before requests are served.
 	OnListen func(address net.Addr)
 	// OnReadiness, if set, enables the self-test, and receives nil or the reason why the gateway is

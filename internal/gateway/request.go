@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"slices"
 	"strconv"
@@ -12,6 +13,7 @@ import (
 	"github.com/versity/versitygw/s3response"
 
 	"github.com/nimbara/nimbara/client"
+	"github.com/nimbara/nimbara/internal/base/requesttrace"
 )
 
 type requestKey struct{}
@@ -40,8 +42,12 @@ type request struct {
 	// slowResponse, if set, replaces the body that versitygw has written.
 	slowResponse *slowResponse
 	cleanups     []func()
-	// failure is the cause of a 5xx response.
+	// onCompletion, if set, follows the cleanups.
+	onCompletion func()
+	// failure is the cause of a 5xx response, or of an incomplete one.
 	failure error
+	trace   requesttrace.Trace
+	entry   accessEntry
 }
 
 // getRequest returns the request of a context that versitygw passed to the backend.
@@ -50,10 +56,11 @@ func getRequest(ctx context.Context) *request { return ctx.Value(requestKey{}).(
 // getOwnerID returns the S3 owner of everything that the request can access.
 func (request *request) getOwnerID() string { return strconv.Itoa(request.account.UserID) }
 
-// getOwner names the owner by its account. The name is informational, so a failed lookup leaves it empty.
+// getOwner names the owner by its account.
 func (request *request) getOwner() s3response.Owner {
-	credential, _ := request.filter.credentials.getCredential(request.account.Access)
-	return s3response.Owner{ID: request.getOwnerID(), DisplayName: credential.accountName}
+	return s3response.Owner{
+		ID: request.getOwnerID(), DisplayName: request.filter.credentials.getAccountName(request.account.Access),
+	}
 }
 
 // getClient returns a client with the access key that signed the request.
@@ -75,6 +82,8 @@ func joinHeader(headers *fasthttp.RequestHeader, name string) string {
 	return string(bytes.Join(headers.PeekAll(name), []byte(",")))
 }
 
+func (request *request) getOperationName() string { return cmp.Or(request.route.operation, "refused") }
+
 func (request *request) isWrite() bool { return !request.http.IsGet() && !request.http.IsHead() }
 
 // addCleanup registers a function that runs when the response is complete.
@@ -88,4 +97,8 @@ func (request *request) runCleanups() {
 		cleanup()
 	}
 	request.cleanups = nil
+	if request.onCompletion != nil {
+		request.onCompletion()
+		request.onCompletion = nil
+	}
 }

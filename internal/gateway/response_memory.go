@@ -88,6 +88,7 @@ type documentBody struct {
 }
 
 func (body documentBody) Close() error {
+	body.request.entry.sentSize = body.Size() - int64(body.Len())
 	body.request.runCleanups()
 	return nil
 }

@@ -141,7 +141,14 @@ func newDispatcher(credentials *credentialCache, domain string) fiber.Handler {
 		}
 		return response, err
 	}
-	return controllers.ProcessHandlers(execute, "", &controllers.Services{})
+	recordError := func(ctx fiber.Ctx) (*controllers.Response, error) {
+		response, err := execute(ctx)
+		if err != nil {
+			getRequest(ctx.RequestCtx()).entry.errorCode = findS3Error(err).BaseError().Code
+		}
+		return response, err
+	}
+	return controllers.ProcessHandlers(recordError, "", &controllers.Services{})
 }
 
 func (request *request) runOperation(frontEnd controller, ctx fiber.Ctx) (*controllers.Response, error) {

@@ -86,7 +86,7 @@ func serve(ctx context.Context, filter *requestFilter, settings Config) error {
 		server.tls = &tls.Config{Certificates: []tls.Certificate{*settings.Certificate}, MinVersion: tls.VersionTLS12}
 	}
 	settings.Logger.Info("serving S3",
-		"address", listener.Addr(), "https", settings.Certificate != nil, "region", settings.Region)
+		"address", listener.Addr().String(), "https", settings.Certificate != nil, "region", settings.Region)
 	if settings.OnListen != nil {
 		settings.OnListen(listener.Addr())
 	}

@@ -81,7 +81,9 @@ func (response *slowResponse) Read(destination []byte) (int, error) {
 			}
 		}
 	}
-	return response.unsent.Read(destination)
+	readCount, err := response.unsent.Read(destination)
+	response.request.entry.sentSize += int64(readCount)
+	return readCount, err
 }
 
 func (response *slowResponse) writeDocument(destination io.Writer) error {
@@ -90,6 +92,7 @@ func (response *slowResponse) writeDocument(destination io.Writer) error {
 	}
 	request := response.request
 	refusal := findS3Error(request.convertError(response.err))
+	request.entry.errorCode = refusal.BaseError().Code
 	if request.failure != nil {
 		abortedResponseCounter.Inc()
 		request.filter.logFailure("copy failed after its headers", request.failure, "request_id", request.id)

@@ -8,6 +8,8 @@ import (
 	"fmt"
 	"sync"
 	"sync/atomic"
+
+	"github.com/nimbara/nimbara/internal/base/requesttrace"
 )
 
 const (
@@ -156,6 +158,7 @@ func (semaphore *Semaphore) acquireUnits(ctx context.Context, size int64, isFirs
 	if grant := semaphore.TryAcquire(ctx, size); grant != nil {
 		return grant, nil
 	}
+	defer requesttrace.BeginSpan(ctx, requesttrace.Queue).End()
 	request := findRequest(ctx)
 	queued := &waiter{size: semaphore.limitSize(size), isFirst: isFirst, granted: make(chan *Grant, 1)}
 	holder, element := semaphore.addWaiter(request.getAccountID(), queued)

@@ -97,6 +97,7 @@ func (service *bucketService) CreateBucket(
 	if err != nil {
 		return nil, err
 	}
+	LogCustomerChange(ctx, service.config.Logger, identity, "CreateBucket", nil, "bucket", request.Name)
 	if err := service.publisher.publishConfiguration(ctx, ids.BucketID(id)); err != nil {
 		return nil, err
 	}
@@ -201,6 +202,7 @@ func (service *bucketService) DeleteBucket(
 	if bucket := service.replica.state.GetBucket(id); bucket != nil {
 		if err = service.admitConfiguration(identity, bucket); err == nil {
 			err = service.deleter.deleteBucket(ctx, id, request.ApplyDeadline)
+			LogCustomerChange(ctx, service.config.Logger, identity, "DeleteBucket", err, "bucket", bucket.Name)
 		}
 	}
 	return &controlpb.DeleteBucketResponse{}, err
@@ -231,6 +233,8 @@ func (service *bucketService) ConfigureBucket(
 			BucketId: request.BucketId, Change: request.Change, ApplyDeadline: request.ApplyDeadline,
 		}},
 	})
+	LogCustomerChange(ctx, service.config.Logger, identity, "ConfigureBucket", err,
+		"bucket", bucket.Name, "change", listChangedFields(request.Change))
 	if err != nil {
 		return nil, err
 	}

@@ -82,6 +82,7 @@ type Server struct {
 	scanPermits  *fairshare.Semaphore
 
 	invalidReceiptLog rate.Sometimes
+	deletionLog       controlapi.DeletionLog
 	excludedTargets   excludedTargets
 }
 

@@ -165,6 +165,10 @@ func (server *Server) DeleteObjects(
 	if err != nil {
 		return nil, err
 	}
+	if server.deletionLog.AdmitLine(ctx, scope.identity, request.GetBucketId()) {
+		controlapi.LogCustomerChange(ctx, server.config.Logger, scope.identity, "DeleteObjects", nil,
+			"bucket", server.config.Catalog.GetBucket(scope.bucket).GetName(), "first_key", keys[0], "key_count", len(keys))
+	}
 	response := &metadatapb.DeleteObjectsResponse{DeleteMarkerIds: result.GetDeleteMarkerIds()}
 	for _, outcome := range result.GetOutcomes() {
 		response.Outcomes = append(response.Outcomes, metadatapb.DeleteOutcome(outcome))

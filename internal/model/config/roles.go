@@ -1,6 +1,7 @@
 package config
 
 import (
+	"cmp"
 	"crypto/x509"
 	"errors"
 	"fmt"
@@ -186,6 +187,29 @@ type Gateway struct {
 	MemoryLimit        string `toml:"memory_limit,omitempty" comment:"Intended memory of the process, such as 8GiB."`
 	// MemoryLimitBytes is the parsed MemoryLimit, or 0 for the default.
 	MemoryLimitBytes int64 `toml:"-"`
+	// AccessLog is AccessLogOff, AccessLogStandardOutput or, once loaded, the path of a file.
+	AccessLog     string `toml:"access_log,omitempty" comment:"File of the access log, or stdout or off."`
+	AccessLogSize string `toml:"access_log_size,omitempty" comment:"Limit of the access log with its rotated files."`
+	// AccessLogBytes is the parsed AccessLogSize.
+	AccessLogBytes int64 `toml:"-"`
+}
+
+// The values of Gateway.AccessLog that name no file.
+const (
+	AccessLogOff            = "off"
+	AccessLogStandardOutput = "stdout"
+)
+
+// minAccessLogSize makes each rotated file larger than one write.
+const minAccessLogSize = 64 << 20
+
+func (gateway *Gateway) resolveAccessLog(directory string) (err error) {
+	gateway.AccessLog = cmp.Or(gateway.AccessLog, "access.log")
+	gateway.AccessLogBytes, err = parseMemorySize("access_log_size", cmp.Or(gateway.AccessLogSize, "2GB"), minAccessLogSize)
+	if err != nil || gateway.AccessLog == AccessLogOff || gateway.AccessLog == AccessLogStandardOutput {
+		return err
+	}
+	return resolvePath("access_log", directory, &gateway.AccessLog)
 }
 
 // minGatewayMemoryLimit is the lowest limit at which uploads have segments of the largest size.
@@ -204,7 +228,7 @@ func LoadGateway(path string) (*Gateway, error) {
 		var err error
 		gateway.MemoryLimitBytes, err = parseMemorySize("memory_limit", gateway.MemoryLimit, minGatewayMemoryLimit)
 		err = errors.Join(err, gateway.CheckRole(pki.RoleGateway), CheckAddress("listen", gateway.Listen),
-			gateway.normalizeDomain())
+			gateway.normalizeDomain(), gateway.resolveAccessLog(directory))
 		if gateway.TLSCertificateFile != "" || gateway.TLSKeyFile != "" {
 			err = errors.Join(err, resolvePath("tls_certificate_file", directory, &gateway.TLSCertificateFile),
 				resolvePath("tls_key_file", directory, &gateway.TLSKeyFile))

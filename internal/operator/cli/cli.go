@@ -4,23 +4,13 @@ package cli
 
 import (
 	"context"
-	"fmt"
-	"log/slog"
 	"os"
 	"os/signal"
 	"runtime/debug"
 	"syscall"
-	"time"
 
 	"github.com/spf13/cobra"
-
-	"github.com/nimbara/nimbara/internal/base/logwriter"
 )
-
-// flushTimeout is the time for which a blocked standard error delays the end of the process.
-const flushTimeout = 2 * time.Second
-
-var errorOutput = logwriter.New(os.Stderr)
 
 // version is set by the linker in the builds of the Makefile.
 var version string
@@ -43,22 +33,17 @@ func Execute(root *cobra.Command) {
 	root.SilenceErrors = true
 	root.SetOut(os.Stdout)
 	explainUsageErrors(root)
+	err := addLogFlags(root)
+	if err == nil {
+		err = root.ExecuteContext(ctx)
+	}
 	exitStatus := 0
-	if err := root.ExecuteContext(ctx); err != nil {
-		fmt.Fprintf(errorOutput, "%s: %v\n", root.Name(), err)
+	if err != nil {
+		reportFailure(root.Name(), err)
 		exitStatus = 1
 	}
-	errorOutput.Flush(flushTimeout)
+	errorOutput.Flush(FlushTimeout)
 	os.Exit(exitStatus)
-}
-
-// NewLogger returns the logger of a long-running process. It writes to standard error, and
-// also takes over the default logger of the libraries. A blocked or closed pipe stops no work.
-func NewLogger() *slog.Logger {
-	signal.Notify(make(chan os.Signal, 1), syscall.SIGPIPE)
-	logger := slog.New(slog.NewTextHandler(errorOutput, nil))
-	slog.SetDefault(logger)
-	return logger
 }
 
 // NewGroup returns a command that only holds subcommands.

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/nimbara/nimbara/internal/base/requesttrace"
 	"github.com/nimbara/nimbara/internal/coding/merkle"
 	"github.com/nimbara/nimbara/internal/coding/segment"
 	"github.com/nimbara/nimbara/internal/model/ids"
@@ -54,13 +55,16 @@ func (source *Source) StartFetch(stripes merkle.StripeRange, plannedEnd int, sla
 // The errors are ErrSourcesExhausted, segment.ErrAuthentication and that of ctx.
 func (fetch *Fetch) Decode(ctx context.Context, getBuffer func() []byte) ([]byte, []BadPiece, error) {
 	source := fetch.source
+	span := requesttrace.BeginSpan(ctx, requesttrace.ReadPieces)
 	_, err := fetch.session.Wait(ctx)
+	span.End()
 	fetch.session.Close()
 	defer fetch.read.Release()
 	badPieces := source.takeBadPieces(fetch.read.Failures)
 	if err != nil {
 		return nil, badPieces, err
 	}
+	fetch.traceSlowestHolder(ctx)
 	if !fetch.read.IsComplete() {
 		return nil, badPieces, fetch.newExhaustionError()
 	}

@@ -10,6 +10,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/nimbara/nimbara/internal/auth/order"
+	"github.com/nimbara/nimbara/internal/base/requesttrace"
 	"github.com/nimbara/nimbara/internal/coding/segment"
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/model/objecterror"
@@ -167,8 +168,11 @@ func (store *Store) Send(ctx context.Context) (*metadatapb.UploadedSegment, erro
 	for _, target := range targets {
 		store.numbers = append(store.numbers, target.Number)
 	}
+	defer requesttrace.BeginSpan(ctx, requesttrace.WritePieces).End()
 	store.startFirstPuts(targets)
-	if store.waitForQuorum(ctx) && !store.hasLateReplacements {
+	hasQuorum := store.waitForQuorum(ctx)
+	store.traceSlowestTarget(ctx)
+	if hasQuorum && !store.hasLateReplacements {
 		store.waitForGrace(ctx)
 	}
 	store.handleEvents()
@@ -215,6 +219,7 @@ func (store *Store) expireBlockingDialFailures(targets []Holder) {
 func (store *Store) SendRemaining(ctx context.Context, refused *metadatapb.UploadedSegment) *metadatapb.UploadedSegment {
 	store.receipts = proto.CloneOf(refused.GetReceipts())
 	store.quorum = len(store.numbers)
+	defer requesttrace.BeginSpan(ctx, requesttrace.WritePieces).End()
 	refusedCount := store.confirmedCount
 	for _, put := range store.puts {
 		put.suspectedAt = time.Time{} // Each is awaited now.

@@ -16,6 +16,7 @@ import (
 	"github.com/nimbara/nimbara/client"
 	"github.com/nimbara/nimbara/internal/base/processlimit"
 	"github.com/nimbara/nimbara/internal/model/config"
+	"github.com/nimbara/nimbara/internal/operator/cli"
 )
 
 // NewCommands returns the object commands.
@@ -49,6 +50,7 @@ func withClient(ctx context.Context, operation func(*client.Client) error) error
 		return fmt.Errorf("%s (from %s) has no access_key or no secret_key; \"nimbara admin key create\" issues them",
 			os.Getenv(config.ClientVariable), config.ClientVariable)
 	}
+	options.Logger = cli.NewCommandLogger()
 	debug.SetMemoryLimit(min(debug.SetMemoryLimit(-1), options.GetRuntimeMemoryLimit()))
 	processlimit.DelayNextCollection()
 	cluster, err := client.New(options)

@@ -24,6 +24,9 @@ func runGateway(ctx context.Context, settings *config.Gateway, logger *slog.Logg
 	if gatewayConfig.Certificate != nil {
 		monitoring.PublishCertificate(monitoring.HTTPSCertificate, gatewayConfig.Certificate.Leaf)
 	}
+	var flushAccessLog func()
+	gatewayConfig.AccessLog, flushAccessLog = openAccessLog(settings, logger)
+	defer flushAccessLog()
 	var isListening atomic.Bool
 	var readiness atomic.Pointer[error]
 	readiness.Store(new(errors.New("the connections to the nodes are still being opened")))
