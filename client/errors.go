@@ -37,6 +37,9 @@ var (
 	ErrAccountSuspended  = controlerror.ErrAccountSuspended
 	ErrQuotaExceeded     = controlerror.ErrQuotaExceeded
 	ErrRateLimited       = controlerror.ErrRateLimited
+	// ErrKeyNotFound means that the client's key manages no access key with an ID.
+	ErrKeyNotFound = controlerror.ErrKeyNotFound
+	ErrTooManyKeys = controlerror.ErrTooManyKeys
 )
 
 // Errors about buckets.

@@ -12,6 +12,7 @@ func forRoles(roles ...pki.Role) audience { return audience{roles: roles} }
 // audiences says who may call each gRPC service of a coordinator. adminMethods adds role viewer.
 var audiences = map[string]audience{
 	"nimbara.cluster.v1.Topology":  forAnyone,
+	"nimbara.control.v1.Accounts":  forAnyone,
 	"nimbara.control.v1.Buckets":   forAnyone,
 	"nimbara.metadata.v1.Metadata": forAnyone,
 

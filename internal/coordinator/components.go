@@ -165,6 +165,7 @@ func registerComponents(registrar grpc.ServiceRegistrar, with dependencies) []fu
 		HasOutdatedWebhook: webhooks.HasOutdatedSecret, Logger: logger,
 	}
 	prometheus.MustRegister(webhooks.NewCollector())
+	controlServer.ListCharges = ledger.ListCharges
 	setNodeHooks(&controlServer.NodeHooks, with.machines, auditService, exits)
 	controlServer.NodeHooks.StatusProviders = append(controlServer.NodeHooks.StatusProviders, objectServer.FillNodeStatus)
 	controlServer.NodeHooks.FindMissingPieces = auditshard.Client{Router: peers}.FindMissingPieces

@@ -118,6 +118,8 @@ func TestGateway(t *testing.T) {
 				"OwnerIsNamedByItsAccount":              testOwnerIsNamedByItsAccount,
 				"BlockedPublicACLIsDenied":              testBlockedPublicACLIsDenied,
 				"InvalidEncryptionHeadersAreRefused":    testInvalidEncryptionHeadersAreRefused,
+				"CustomerManagesKeys":                   testCustomerManagesKeys,
+				"AccountCallsNeedTheirPermission":       testAccountCallsNeedTheirPermission,
 				"TagsAreOrderedByName":                  testTagsAreOrderedByName,
 			} {
 				t.Run(name, func(t *testing.T) {

@@ -66,6 +66,8 @@ var errorMappings = []struct {
 		client.ErrTooManyBuckets,
 		newAPIError(http.StatusBadRequest, "TooManyBuckets", "The account has reached its bucket limit."),
 	},
+	{client.ErrKeyNotFound, newAPIError(http.StatusNotFound, "NoSuchEntity", "The access key manages no key with that ID.")},
+	{client.ErrTooManyKeys, newAPIError(http.StatusConflict, "LimitExceeded", "The account has reached its limit of keys.")},
 	{client.ErrPreconditionFailed, s3err.GetAPIError(s3err.ErrPreconditionFailed)},
 	{client.ErrObjectTooLarge, s3err.GetAPIError(s3err.ErrEntityTooLarge)},
 	{client.ErrKeyTooLong, s3err.GetAPIError(s3err.ErrKeyTooLong)},

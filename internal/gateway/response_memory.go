@@ -66,13 +66,16 @@ func (request *request) setDocument(result any) error {
 	if request.hasReferences {
 		encoded = completeReferences(encoded)
 	}
-	document := slices.Concat([]byte(xml.Header), encoded)
+	return request.setBody(fiber.MIMEApplicationXML, slices.Concat([]byte(xml.Header), encoded))
+}
+
+func (request *request) setBody(contentType string, document []byte) error {
 	if !request.isWrite() {
 		if err := request.reserveResponseMemory(len(document)); err != nil {
 			return err
 		}
 	}
-	request.http.SetContentType(fiber.MIMEApplicationXML)
+	request.http.SetContentType(contentType)
 	if len(document) <= smallResponseSize {
 		request.http.Response.SetBodyRaw(document)
 	} else {

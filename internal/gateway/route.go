@@ -40,6 +40,9 @@ func (route route) hasObjectData() bool {
 // parseRoute returns the operation of request, or an S3 error if the gateway would not execute
 // exactly what its query and headers ask for.
 func parseRoute(request *fasthttp.Request, target requestTarget) (route, error) {
+	if target.bucket == "" && request.URI().QueryArgs().Has(accountParameter) {
+		return findAccountRoute(request)
+	}
 	requested := resource{method: string(request.Header.Method()), isObject: target.key != ""}
 	if err := checkParameters(requested, request.URI().QueryArgs()); err != nil {
 		return route{}, err

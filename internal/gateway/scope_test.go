@@ -15,6 +15,7 @@ import (
 
 	"github.com/nimbara/nimbara/client"
 	"github.com/nimbara/nimbara/internal/base/testcheck"
+	"github.com/nimbara/nimbara/internal/model/accesskey"
 	"github.com/nimbara/nimbara/internal/operator/admin"
 	"github.com/nimbara/nimbara/internal/operator/devcluster"
 	"github.com/nimbara/nimbara/internal/operator/devcluster/devtest"
@@ -103,7 +104,7 @@ func testEachCallNeedsExactlyItsPermissions(t *testing.T, plain *fixture) {
 	for index, test := range calls {
 		required := strings.Split(test.permissions, ",")
 		for _, missing := range required {
-			others := slices.DeleteFunc(admin.ListPermissionNames(), func(name string) bool { return name == missing })
+			others := slices.DeleteFunc(accesskey.ListPermissionNames(), func(name string) bool { return name == missing })
 			expected := client.ErrPermissionDenied
 			if missing == "bypass-governance" {
 				expected = client.ErrObjectLocked
@@ -201,7 +202,7 @@ func testKeyExpiresAndRotationKeepsItsScope(t *testing.T, f *fixture) {
 	key := f.withNewKey(t, devcluster.AccountName, scope).key
 	rotated, err := f.cluster.Admin.RotateKey(t.Context(), key.AccessKey, time.Minute)
 	testcheck.RequireNoError(t, err)
-	checkEqual(t, "scope after a rotation", rotated.KeyScope, scope)
+	checkEqual(t, "scope after a rotation", rotated.Scope, scope)
 	checkEqual(t, "lifetime after a rotation", rotated.ExpiresAt.Sub(rotated.CreatedAt), time.Hour)
 
 	expiring := f.withNewKey(t, devcluster.AccountName, admin.KeyScope{Lifetime: time.Second})

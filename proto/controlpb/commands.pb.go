@@ -109,6 +109,7 @@ type Command struct {
 	//	*Command_SetNodeProfiles
 	//	*Command_RecordWallTime
 	//	*Command_PurgeAccount
+	//	*Command_ChangeCustomerKey
 	Operation     isCommand_Operation `protobuf_oneof:"operation"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -291,6 +292,15 @@ func (x *Command) GetPurgeAccount() *PurgeAccount {
 	return nil
 }
 
+func (x *Command) GetChangeCustomerKey() *ChangeCustomerKey {
+	if x != nil {
+		if x, ok := x.Operation.(*Command_ChangeCustomerKey); ok {
+			return x.ChangeCustomerKey
+		}
+	}
+	return nil
+}
+
 type isCommand_Operation interface {
 	isCommand_Operation()
 }
@@ -351,6 +361,10 @@ type Command_PurgeAccount struct {
 	PurgeAccount *PurgeAccount `protobuf:"bytes,75,opt,name=purge_account,json=purgeAccount,proto3,oneof"`
 }
 
+type Command_ChangeCustomerKey struct {
+	ChangeCustomerKey *ChangeCustomerKey `protobuf:"bytes,76,opt,name=change_customer_key,json=changeCustomerKey,proto3,oneof"`
+}
+
 func (*Command_Operator) isCommand_Operation() {}
 
 func (*Command_JoinNode) isCommand_Operation() {}
@@ -378,6 +392,8 @@ func (*Command_SetNodeProfiles) isCommand_Operation() {}
 func (*Command_RecordWallTime) isCommand_Operation() {}
 
 func (*Command_PurgeAccount) isCommand_Operation() {}
+
+func (*Command_ChangeCustomerKey) isCommand_Operation() {}
 
 // The commands that the admin service accepts.
 type OperatorCommand struct {
@@ -1036,8 +1052,8 @@ type CreateKey struct {
 	AccountName string                 `protobuf:"bytes,2,opt,name=account_name,json=accountName,proto3" json:"account_name,omitempty"`
 	ReadOnly    bool                   `protobuf:"varint,3,opt,name=read_only,json=readOnly,proto3" json:"read_only,omitempty"`
 	BucketNames []string               `protobuf:"bytes,4,rep,name=bucket_names,json=bucketNames,proto3" json:"bucket_names,omitempty"`
-	// It excludes read_only. Empty allows everything but PERMISSION_BYPASS_GOVERNANCE, and with a
-	// prefix also not PERMISSION_CONFIGURE.
+	// It excludes read_only. Empty allows everything but PERMISSION_BYPASS_GOVERNANCE, PERMISSION_MANAGE_KEYS
+	// and PERMISSION_USAGE, and with a prefix also not PERMISSION_CONFIGURE.
 	Permissions []Permission `protobuf:"varint,5,rep,packed,name=permissions,proto3,enum=nimbara.control.v1.Permission" json:"permissions,omitempty"`
 	// Allows only the object keys that start with it.
 	Prefix string `protobuf:"bytes,6,opt,name=prefix,proto3" json:"prefix,omitempty"`
@@ -1187,6 +1203,7 @@ func (x *RotateKey) GetGrace() int64 {
 	return 0
 }
 
+// Also revokes the keys that were created with id.
 type RevokeKey struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Id            string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -1231,6 +1248,158 @@ func (x *RevokeKey) GetId() string {
 	return ""
 }
 
+// ChangeCustomerKey is refused unless the access key caller_id may make the change when it is applied.
+type ChangeCustomerKey struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	CallerId      string                 `protobuf:"bytes,1,opt,name=caller_id,json=callerId,proto3" json:"caller_id,omitempty"`
+	Operation     *KeyOperation          `protobuf:"bytes,2,opt,name=operation,proto3" json:"operation,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ChangeCustomerKey) Reset() {
+	*x = ChangeCustomerKey{}
+	mi := &file_controlpb_commands_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ChangeCustomerKey) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ChangeCustomerKey) ProtoMessage() {}
+
+func (x *ChangeCustomerKey) ProtoReflect() protoreflect.Message {
+	mi := &file_controlpb_commands_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ChangeCustomerKey.ProtoReflect.Descriptor instead.
+func (*ChangeCustomerKey) Descriptor() ([]byte, []int) {
+	return file_controlpb_commands_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *ChangeCustomerKey) GetCallerId() string {
+	if x != nil {
+		return x.CallerId
+	}
+	return ""
+}
+
+func (x *ChangeCustomerKey) GetOperation() *KeyOperation {
+	if x != nil {
+		return x.Operation
+	}
+	return nil
+}
+
+// The proposer chooses the ID of a new key. CreateKey.account_name is ignored.
+type KeyOperation struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Types that are valid to be assigned to Operation:
+	//
+	//	*KeyOperation_CreateKey
+	//	*KeyOperation_RotateKey
+	//	*KeyOperation_RevokeKey
+	Operation     isKeyOperation_Operation `protobuf_oneof:"operation"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *KeyOperation) Reset() {
+	*x = KeyOperation{}
+	mi := &file_controlpb_commands_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *KeyOperation) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*KeyOperation) ProtoMessage() {}
+
+func (x *KeyOperation) ProtoReflect() protoreflect.Message {
+	mi := &file_controlpb_commands_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use KeyOperation.ProtoReflect.Descriptor instead.
+func (*KeyOperation) Descriptor() ([]byte, []int) {
+	return file_controlpb_commands_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *KeyOperation) GetOperation() isKeyOperation_Operation {
+	if x != nil {
+		return x.Operation
+	}
+	return nil
+}
+
+func (x *KeyOperation) GetCreateKey() *CreateKey {
+	if x != nil {
+		if x, ok := x.Operation.(*KeyOperation_CreateKey); ok {
+			return x.CreateKey
+		}
+	}
+	return nil
+}
+
+func (x *KeyOperation) GetRotateKey() *RotateKey {
+	if x != nil {
+		if x, ok := x.Operation.(*KeyOperation_RotateKey); ok {
+			return x.RotateKey
+		}
+	}
+	return nil
+}
+
+func (x *KeyOperation) GetRevokeKey() *RevokeKey {
+	if x != nil {
+		if x, ok := x.Operation.(*KeyOperation_RevokeKey); ok {
+			return x.RevokeKey
+		}
+	}
+	return nil
+}
+
+type isKeyOperation_Operation interface {
+	isKeyOperation_Operation()
+}
+
+type KeyOperation_CreateKey struct {
+	CreateKey *CreateKey `protobuf:"bytes,1,opt,name=create_key,json=createKey,proto3,oneof"`
+}
+
+type KeyOperation_RotateKey struct {
+	RotateKey *RotateKey `protobuf:"bytes,2,opt,name=rotate_key,json=rotateKey,proto3,oneof"`
+}
+
+type KeyOperation_RevokeKey struct {
+	RevokeKey *RevokeKey `protobuf:"bytes,3,opt,name=revoke_key,json=revokeKey,proto3,oneof"`
+}
+
+func (*KeyOperation_CreateKey) isKeyOperation_Operation() {}
+
+func (*KeyOperation_RotateKey) isKeyOperation_Operation() {}
+
+func (*KeyOperation_RevokeKey) isKeyOperation_Operation() {}
+
 type CreateJoinToken struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Digest  string                 `protobuf:"bytes,1,opt,name=digest,proto3" json:"digest,omitempty"`
@@ -1245,7 +1414,7 @@ type CreateJoinToken struct {
 
 func (x *CreateJoinToken) Reset() {
 	*x = CreateJoinToken{}
-	mi := &file_controlpb_commands_proto_msgTypes[11]
+	mi := &file_controlpb_commands_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1257,7 +1426,7 @@ func (x *CreateJoinToken) String() string {
 func (*CreateJoinToken) ProtoMessage() {}
 
 func (x *CreateJoinToken) ProtoReflect() protoreflect.Message {
-	mi := &file_controlpb_commands_proto_msgTypes[11]
+	mi := &file_controlpb_commands_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1270,7 +1439,7 @@ func (x *CreateJoinToken) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateJoinToken.ProtoReflect.Descriptor instead.
 func (*CreateJoinToken) Descriptor() ([]byte, []int) {
-	return file_controlpb_commands_proto_rawDescGZIP(), []int{11}
+	return file_controlpb_commands_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *CreateJoinToken) GetDigest() string {
@@ -1317,7 +1486,7 @@ type RevokeJoinToken struct {
 
 func (x *RevokeJoinToken) Reset() {
 	*x = RevokeJoinToken{}
-	mi := &file_controlpb_commands_proto_msgTypes[12]
+	mi := &file_controlpb_commands_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1329,7 +1498,7 @@ func (x *RevokeJoinToken) String() string {
 func (*RevokeJoinToken) ProtoMessage() {}
 
 func (x *RevokeJoinToken) ProtoReflect() protoreflect.Message {
-	mi := &file_controlpb_commands_proto_msgTypes[12]
+	mi := &file_controlpb_commands_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1342,7 +1511,7 @@ func (x *RevokeJoinToken) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeJoinToken.ProtoReflect.Descriptor instead.
 func (*RevokeJoinToken) Descriptor() ([]byte, []int) {
-	return file_controlpb_commands_proto_rawDescGZIP(), []int{12}
+	return file_controlpb_commands_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *RevokeJoinToken) GetDigest() string {
@@ -1361,7 +1530,7 @@ type RotateNodeKey struct {
 
 func (x *RotateNodeKey) Reset() {
 	*x = RotateNodeKey{}
-	mi := &file_controlpb_commands_proto_msgTypes[13]
+	mi := &file_controlpb_commands_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1373,7 +1542,7 @@ func (x *RotateNodeKey) String() string {
 func (*RotateNodeKey) ProtoMessage() {}
 
 func (x *RotateNodeKey) ProtoReflect() protoreflect.Message {
-	mi := &file_controlpb_commands_proto_msgTypes[13]
+	mi := &file_controlpb_commands_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1386,7 +1555,7 @@ func (x *RotateNodeKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RotateNodeKey.ProtoReflect.Descriptor instead.
 func (*RotateNodeKey) Descriptor() ([]byte, []int) {
-	return file_controlpb_commands_proto_rawDescGZIP(), []int{13}
+	return file_controlpb_commands_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *RotateNodeKey) GetNodeId() []byte {
@@ -1410,7 +1579,7 @@ type AssignNodes struct {
 
 func (x *AssignNodes) Reset() {
 	*x = AssignNodes{}
-	mi := &file_controlpb_commands_proto_msgTypes[14]
+	mi := &file_controlpb_commands_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1422,7 +1591,7 @@ func (x *AssignNodes) String() string {
 func (*AssignNodes) ProtoMessage() {}
 
 func (x *AssignNodes) ProtoReflect() protoreflect.Message {
-	mi := &file_controlpb_commands_proto_msgTypes[14]
+	mi := &file_controlpb_commands_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1435,7 +1604,7 @@ func (x *AssignNodes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AssignNodes.ProtoReflect.Descriptor instead.
 func (*AssignNodes) Descriptor() ([]byte, []int) {
-	return file_controlpb_commands_proto_rawDescGZIP(), []int{14}
+	return file_controlpb_commands_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *AssignNodes) GetAliases() []uint32 {
@@ -1469,7 +1638,7 @@ type DrainNodes struct {
 
 func (x *DrainNodes) Reset() {
 	*x = DrainNodes{}
-	mi := &file_controlpb_commands_proto_msgTypes[15]
+	mi := &file_controlpb_commands_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1481,7 +1650,7 @@ func (x *DrainNodes) String() string {
 func (*DrainNodes) ProtoMessage() {}
 
 func (x *DrainNodes) ProtoReflect() protoreflect.Message {
-	mi := &file_controlpb_commands_proto_msgTypes[15]
+	mi := &file_controlpb_commands_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1494,7 +1663,7 @@ func (x *DrainNodes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainNodes.ProtoReflect.Descriptor instead.
 func (*DrainNodes) Descriptor() ([]byte, []int) {
-	return file_controlpb_commands_proto_rawDescGZIP(), []int{15}
+	return file_controlpb_commands_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *DrainNodes) GetAliases() []uint32 {
@@ -1515,7 +1684,7 @@ type RetireNodes struct {
 
 func (x *RetireNodes) Reset() {
 	*x = RetireNodes{}
-	mi := &file_controlpb_commands_proto_msgTypes[16]
+	mi := &file_controlpb_commands_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1527,7 +1696,7 @@ func (x *RetireNodes) String() string {
 func (*RetireNodes) ProtoMessage() {}
 
 func (x *RetireNodes) ProtoReflect() protoreflect.Message {
-	mi := &file_controlpb_commands_proto_msgTypes[16]
+	mi := &file_controlpb_commands_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1540,7 +1709,7 @@ func (x *RetireNodes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetireNodes.ProtoReflect.Descriptor instead.
 func (*RetireNodes) Descriptor() ([]byte, []int) {
-	return file_controlpb_commands_proto_rawDescGZIP(), []int{16}
+	return file_controlpb_commands_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *RetireNodes) GetAliases() []uint32 {
@@ -1568,7 +1737,7 @@ type SetMaintenance struct {
 
 func (x *SetMaintenance) Reset() {
 	*x = SetMaintenance{}
-	mi := &file_controlpb_commands_proto_msgTypes[17]
+	mi := &file_controlpb_commands_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1580,7 +1749,7 @@ func (x *SetMaintenance) String() string {
 func (*SetMaintenance) ProtoMessage() {}
 
 func (x *SetMaintenance) ProtoReflect() protoreflect.Message {
-	mi := &file_controlpb_commands_proto_msgTypes[17]
+	mi := &file_controlpb_commands_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1593,7 +1762,7 @@ func (x *SetMaintenance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetMaintenance.ProtoReflect.Descriptor instead.
 func (*SetMaintenance) Descriptor() ([]byte, []int) {
-	return file_controlpb_commands_proto_rawDescGZIP(), []int{17}
+	return file_controlpb_commands_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *SetMaintenance) GetAliases() []uint32 {
@@ -1632,7 +1801,7 @@ type JoinNode struct {
 
 func (x *JoinNode) Reset() {
 	*x = JoinNode{}
-	mi := &file_controlpb_commands_proto_msgTypes[18]
+	mi := &file_controlpb_commands_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1644,7 +1813,7 @@ func (x *JoinNode) String() string {
 func (*JoinNode) ProtoMessage() {}
 
 func (x *JoinNode) ProtoReflect() protoreflect.Message {
-	mi := &file_controlpb_commands_proto_msgTypes[18]
+	mi := &file_controlpb_commands_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1657,7 +1826,7 @@ func (x *JoinNode) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JoinNode.ProtoReflect.Descriptor instead.
 func (*JoinNode) Descriptor() ([]byte, []int) {
-	return file_controlpb_commands_proto_rawDescGZIP(), []int{18}
+	return file_controlpb_commands_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *JoinNode) GetNodeId() []byte {
@@ -1742,7 +1911,7 @@ type NodeAdmission struct {
 
 func (x *NodeAdmission) Reset() {
 	*x = NodeAdmission{}
-	mi := &file_controlpb_commands_proto_msgTypes[19]
+	mi := &file_controlpb_commands_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1754,7 +1923,7 @@ func (x *NodeAdmission) String() string {
 func (*NodeAdmission) ProtoMessage() {}
 
 func (x *NodeAdmission) ProtoReflect() protoreflect.Message {
-	mi := &file_controlpb_commands_proto_msgTypes[19]
+	mi := &file_controlpb_commands_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1767,7 +1936,7 @@ func (x *NodeAdmission) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeAdmission.ProtoReflect.Descriptor instead.
 func (*NodeAdmission) Descriptor() ([]byte, []int) {
-	return file_controlpb_commands_proto_rawDescGZIP(), []int{19}
+	return file_controlpb_commands_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *NodeAdmission) GetTokenDigest() string {
@@ -1806,7 +1975,7 @@ type ChangeNodeAddress struct {
 
 func (x *ChangeNodeAddress) Reset() {
 	*x = ChangeNodeAddress{}
-	mi := &file_controlpb_commands_proto_msgTypes[20]
+	mi := &file_controlpb_commands_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1818,7 +1987,7 @@ func (x *ChangeNodeAddress) String() string {
 func (*ChangeNodeAddress) ProtoMessage() {}
 
 func (x *ChangeNodeAddress) ProtoReflect() protoreflect.Message {
-	mi := &file_controlpb_commands_proto_msgTypes[20]
+	mi := &file_controlpb_commands_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1831,7 +2000,7 @@ func (x *ChangeNodeAddress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeNodeAddress.ProtoReflect.Descriptor instead.
 func (*ChangeNodeAddress) Descriptor() ([]byte, []int) {
-	return file_controlpb_commands_proto_rawDescGZIP(), []int{20}
+	return file_controlpb_commands_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ChangeNodeAddress) GetAlias() uint32 {
@@ -1890,7 +2059,7 @@ type UpdateLiveness struct {
 
 func (x *UpdateLiveness) Reset() {
 	*x = UpdateLiveness{}
-	mi := &file_controlpb_commands_proto_msgTypes[21]
+	mi := &file_controlpb_commands_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1902,7 +2071,7 @@ func (x *UpdateLiveness) String() string {
 func (*UpdateLiveness) ProtoMessage() {}
 
 func (x *UpdateLiveness) ProtoReflect() protoreflect.Message {
-	mi := &file_controlpb_commands_proto_msgTypes[21]
+	mi := &file_controlpb_commands_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1915,7 +2084,7 @@ func (x *UpdateLiveness) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateLiveness.ProtoReflect.Descriptor instead.
 func (*UpdateLiveness) Descriptor() ([]byte, []int) {
-	return file_controlpb_commands_proto_rawDescGZIP(), []int{21}
+	return file_controlpb_commands_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *UpdateLiveness) GetOnline() []uint32 {
@@ -1992,7 +2161,7 @@ type NodeSpace struct {
 
 func (x *NodeSpace) Reset() {
 	*x = NodeSpace{}
-	mi := &file_controlpb_commands_proto_msgTypes[22]
+	mi := &file_controlpb_commands_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2004,7 +2173,7 @@ func (x *NodeSpace) String() string {
 func (*NodeSpace) ProtoMessage() {}
 
 func (x *NodeSpace) ProtoReflect() protoreflect.Message {
-	mi := &file_controlpb_commands_proto_msgTypes[22]
+	mi := &file_controlpb_commands_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2017,7 +2186,7 @@ func (x *NodeSpace) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeSpace.ProtoReflect.Descriptor instead.
 func (*NodeSpace) Descriptor() ([]byte, []int) {
-	return file_controlpb_commands_proto_rawDescGZIP(), []int{22}
+	return file_controlpb_commands_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *NodeSpace) GetAlias() uint32 {
@@ -2051,7 +2220,7 @@ type RaiseStoreCounters struct {
 
 func (x *RaiseStoreCounters) Reset() {
 	*x = RaiseStoreCounters{}
-	mi := &file_controlpb_commands_proto_msgTypes[23]
+	mi := &file_controlpb_commands_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2063,7 +2232,7 @@ func (x *RaiseStoreCounters) String() string {
 func (*RaiseStoreCounters) ProtoMessage() {}
 
 func (x *RaiseStoreCounters) ProtoReflect() protoreflect.Message {
-	mi := &file_controlpb_commands_proto_msgTypes[23]
+	mi := &file_controlpb_commands_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2076,7 +2245,7 @@ func (x *RaiseStoreCounters) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaiseStoreCounters.ProtoReflect.Descriptor instead.
 func (*RaiseStoreCounters) Descriptor() ([]byte, []int) {
-	return file_controlpb_commands_proto_rawDescGZIP(), []int{23}
+	return file_controlpb_commands_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *RaiseStoreCounters) GetCounters() []*StoreCounter {
@@ -2096,7 +2265,7 @@ type SetNodeProfiles struct {
 
 func (x *SetNodeProfiles) Reset() {
 	*x = SetNodeProfiles{}
-	mi := &file_controlpb_commands_proto_msgTypes[24]
+	mi := &file_controlpb_commands_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2108,7 +2277,7 @@ func (x *SetNodeProfiles) String() string {
 func (*SetNodeProfiles) ProtoMessage() {}
 
 func (x *SetNodeProfiles) ProtoReflect() protoreflect.Message {
-	mi := &file_controlpb_commands_proto_msgTypes[24]
+	mi := &file_controlpb_commands_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2121,7 +2290,7 @@ func (x *SetNodeProfiles) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetNodeProfiles.ProtoReflect.Descriptor instead.
 func (*SetNodeProfiles) Descriptor() ([]byte, []int) {
-	return file_controlpb_commands_proto_rawDescGZIP(), []int{24}
+	return file_controlpb_commands_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *SetNodeProfiles) GetProfiles() map[uint32]*NodeProfile {
@@ -2143,7 +2312,7 @@ type RecordWallTime struct {
 
 func (x *RecordWallTime) Reset() {
 	*x = RecordWallTime{}
-	mi := &file_controlpb_commands_proto_msgTypes[25]
+	mi := &file_controlpb_commands_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2155,7 +2324,7 @@ func (x *RecordWallTime) String() string {
 func (*RecordWallTime) ProtoMessage() {}
 
 func (x *RecordWallTime) ProtoReflect() protoreflect.Message {
-	mi := &file_controlpb_commands_proto_msgTypes[25]
+	mi := &file_controlpb_commands_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2168,7 +2337,7 @@ func (x *RecordWallTime) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordWallTime.ProtoReflect.Descriptor instead.
 func (*RecordWallTime) Descriptor() ([]byte, []int) {
-	return file_controlpb_commands_proto_rawDescGZIP(), []int{25}
+	return file_controlpb_commands_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *RecordWallTime) GetWallUnixNanos() int64 {
@@ -2194,7 +2363,7 @@ type RequestExit struct {
 
 func (x *RequestExit) Reset() {
 	*x = RequestExit{}
-	mi := &file_controlpb_commands_proto_msgTypes[26]
+	mi := &file_controlpb_commands_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2206,7 +2375,7 @@ func (x *RequestExit) String() string {
 func (*RequestExit) ProtoMessage() {}
 
 func (x *RequestExit) ProtoReflect() protoreflect.Message {
-	mi := &file_controlpb_commands_proto_msgTypes[26]
+	mi := &file_controlpb_commands_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2219,7 +2388,7 @@ func (x *RequestExit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RequestExit.ProtoReflect.Descriptor instead.
 func (*RequestExit) Descriptor() ([]byte, []int) {
-	return file_controlpb_commands_proto_rawDescGZIP(), []int{26}
+	return file_controlpb_commands_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *RequestExit) GetAlias() uint32 {
@@ -2241,7 +2410,7 @@ type MarkExited struct {
 
 func (x *MarkExited) Reset() {
 	*x = MarkExited{}
-	mi := &file_controlpb_commands_proto_msgTypes[27]
+	mi := &file_controlpb_commands_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2253,7 +2422,7 @@ func (x *MarkExited) String() string {
 func (*MarkExited) ProtoMessage() {}
 
 func (x *MarkExited) ProtoReflect() protoreflect.Message {
-	mi := &file_controlpb_commands_proto_msgTypes[27]
+	mi := &file_controlpb_commands_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2266,7 +2435,7 @@ func (x *MarkExited) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MarkExited.ProtoReflect.Descriptor instead.
 func (*MarkExited) Descriptor() ([]byte, []int) {
-	return file_controlpb_commands_proto_rawDescGZIP(), []int{27}
+	return file_controlpb_commands_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *MarkExited) GetAlias() uint32 {
@@ -2297,7 +2466,7 @@ type CreateBucket struct {
 
 func (x *CreateBucket) Reset() {
 	*x = CreateBucket{}
-	mi := &file_controlpb_commands_proto_msgTypes[28]
+	mi := &file_controlpb_commands_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2309,7 +2478,7 @@ func (x *CreateBucket) String() string {
 func (*CreateBucket) ProtoMessage() {}
 
 func (x *CreateBucket) ProtoReflect() protoreflect.Message {
-	mi := &file_controlpb_commands_proto_msgTypes[28]
+	mi := &file_controlpb_commands_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2322,7 +2491,7 @@ func (x *CreateBucket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateBucket.ProtoReflect.Descriptor instead.
 func (*CreateBucket) Descriptor() ([]byte, []int) {
-	return file_controlpb_commands_proto_rawDescGZIP(), []int{28}
+	return file_controlpb_commands_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *CreateBucket) GetAccountId() uint64 {
@@ -2367,7 +2536,7 @@ type AdvanceBucketDeletion struct {
 
 func (x *AdvanceBucketDeletion) Reset() {
 	*x = AdvanceBucketDeletion{}
-	mi := &file_controlpb_commands_proto_msgTypes[29]
+	mi := &file_controlpb_commands_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2379,7 +2548,7 @@ func (x *AdvanceBucketDeletion) String() string {
 func (*AdvanceBucketDeletion) ProtoMessage() {}
 
 func (x *AdvanceBucketDeletion) ProtoReflect() protoreflect.Message {
-	mi := &file_controlpb_commands_proto_msgTypes[29]
+	mi := &file_controlpb_commands_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2392,7 +2561,7 @@ func (x *AdvanceBucketDeletion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdvanceBucketDeletion.ProtoReflect.Descriptor instead.
 func (*AdvanceBucketDeletion) Descriptor() ([]byte, []int) {
-	return file_controlpb_commands_proto_rawDescGZIP(), []int{29}
+	return file_controlpb_commands_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *AdvanceBucketDeletion) GetBucketId() uint64 {
@@ -2434,7 +2603,7 @@ type ConfigureBucket struct {
 
 func (x *ConfigureBucket) Reset() {
 	*x = ConfigureBucket{}
-	mi := &file_controlpb_commands_proto_msgTypes[30]
+	mi := &file_controlpb_commands_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2446,7 +2615,7 @@ func (x *ConfigureBucket) String() string {
 func (*ConfigureBucket) ProtoMessage() {}
 
 func (x *ConfigureBucket) ProtoReflect() protoreflect.Message {
-	mi := &file_controlpb_commands_proto_msgTypes[30]
+	mi := &file_controlpb_commands_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2459,7 +2628,7 @@ func (x *ConfigureBucket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfigureBucket.ProtoReflect.Descriptor instead.
 func (*ConfigureBucket) Descriptor() ([]byte, []int) {
-	return file_controlpb_commands_proto_rawDescGZIP(), []int{30}
+	return file_controlpb_commands_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ConfigureBucket) GetBucketId() uint64 {
@@ -2494,7 +2663,7 @@ type ConfirmBucketConfiguration struct {
 
 func (x *ConfirmBucketConfiguration) Reset() {
 	*x = ConfirmBucketConfiguration{}
-	mi := &file_controlpb_commands_proto_msgTypes[31]
+	mi := &file_controlpb_commands_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2506,7 +2675,7 @@ func (x *ConfirmBucketConfiguration) String() string {
 func (*ConfirmBucketConfiguration) ProtoMessage() {}
 
 func (x *ConfirmBucketConfiguration) ProtoReflect() protoreflect.Message {
-	mi := &file_controlpb_commands_proto_msgTypes[31]
+	mi := &file_controlpb_commands_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2519,7 +2688,7 @@ func (x *ConfirmBucketConfiguration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmBucketConfiguration.ProtoReflect.Descriptor instead.
 func (*ConfirmBucketConfiguration) Descriptor() ([]byte, []int) {
-	return file_controlpb_commands_proto_rawDescGZIP(), []int{31}
+	return file_controlpb_commands_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *ConfirmBucketConfiguration) GetBucketId() uint64 {
@@ -2540,7 +2709,8 @@ var File_controlpb_commands_proto protoreflect.FileDescriptor
 
 const file_controlpb_commands_proto_rawDesc = "" +
 	"\n" +
-	"\x18controlpb/commands.proto\x12\x12nimbara.control.v1\x1a\x17controlpb/records.proto\x1a\x17metadatapb/bucket.proto\"\xc9\t\n" +
+	"\x18controlpb/commands.proto\x12\x12nimbara.control.v1\x1a\x17controlpb/records.proto\x1a\x17metadatapb/bucket.proto\"\xa2\n" +
+	"\n" +
 	"\aCommand\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x12%\n" +
@@ -2560,7 +2730,8 @@ const file_controlpb_commands_proto_rawDesc = "" +
 	"\x14raise_store_counters\x18\x14 \x01(\v2&.nimbara.control.v1.RaiseStoreCountersH\x00R\x12raiseStoreCounters\x12Q\n" +
 	"\x11set_node_profiles\x182 \x01(\v2#.nimbara.control.v1.SetNodeProfilesH\x00R\x0fsetNodeProfiles\x12N\n" +
 	"\x10record_wall_time\x183 \x01(\v2\".nimbara.control.v1.RecordWallTimeH\x00R\x0erecordWallTime\x12G\n" +
-	"\rpurge_account\x18K \x01(\v2 .nimbara.control.v1.PurgeAccountH\x00R\fpurgeAccountB\v\n" +
+	"\rpurge_account\x18K \x01(\v2 .nimbara.control.v1.PurgeAccountH\x00R\fpurgeAccount\x12W\n" +
+	"\x13change_customer_key\x18L \x01(\v2%.nimbara.control.v1.ChangeCustomerKeyH\x00R\x11changeCustomerKeyB\v\n" +
 	"\toperation\"\x80\n" +
 	"\n" +
 	"\x0fOperatorCommand\x12D\n" +
@@ -2630,7 +2801,18 @@ const file_controlpb_commands_proto_rawDesc = "" +
 	"\x06new_id\x18\x02 \x01(\tR\x05newId\x12\x14\n" +
 	"\x05grace\x18\x03 \x01(\x03R\x05grace\"\x1b\n" +
 	"\tRevokeKey\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\tR\x02id\"\x8e\x01\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\"p\n" +
+	"\x11ChangeCustomerKey\x12\x1b\n" +
+	"\tcaller_id\x18\x01 \x01(\tR\bcallerId\x12>\n" +
+	"\toperation\x18\x02 \x01(\v2 .nimbara.control.v1.KeyOperationR\toperation\"\xdb\x01\n" +
+	"\fKeyOperation\x12>\n" +
+	"\n" +
+	"create_key\x18\x01 \x01(\v2\x1d.nimbara.control.v1.CreateKeyH\x00R\tcreateKey\x12>\n" +
+	"\n" +
+	"rotate_key\x18\x02 \x01(\v2\x1d.nimbara.control.v1.RotateKeyH\x00R\trotateKey\x12>\n" +
+	"\n" +
+	"revoke_key\x18\x03 \x01(\v2\x1d.nimbara.control.v1.RevokeKeyH\x00R\trevokeKeyB\v\n" +
+	"\toperation\"\x8e\x01\n" +
 	"\x0fCreateJoinToken\x12\x16\n" +
 	"\x06digest\x18\x01 \x01(\tR\x06digest\x12\x16\n" +
 	"\x06region\x18\x02 \x01(\tR\x06region\x12\x19\n" +
@@ -2750,7 +2932,7 @@ func file_controlpb_commands_proto_rawDescGZIP() []byte {
 }
 
 var file_controlpb_commands_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_controlpb_commands_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
+var file_controlpb_commands_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
 var file_controlpb_commands_proto_goTypes = []any{
 	(DeletionStep)(0),                  // 0: nimbara.control.v1.DeletionStep
 	(*Command)(nil),                    // 1: nimbara.control.v1.Command
@@ -2764,84 +2946,91 @@ var file_controlpb_commands_proto_goTypes = []any{
 	(*CreateKey)(nil),                  // 9: nimbara.control.v1.CreateKey
 	(*RotateKey)(nil),                  // 10: nimbara.control.v1.RotateKey
 	(*RevokeKey)(nil),                  // 11: nimbara.control.v1.RevokeKey
-	(*CreateJoinToken)(nil),            // 12: nimbara.control.v1.CreateJoinToken
-	(*RevokeJoinToken)(nil),            // 13: nimbara.control.v1.RevokeJoinToken
-	(*RotateNodeKey)(nil),              // 14: nimbara.control.v1.RotateNodeKey
-	(*AssignNodes)(nil),                // 15: nimbara.control.v1.AssignNodes
-	(*DrainNodes)(nil),                 // 16: nimbara.control.v1.DrainNodes
-	(*RetireNodes)(nil),                // 17: nimbara.control.v1.RetireNodes
-	(*SetMaintenance)(nil),             // 18: nimbara.control.v1.SetMaintenance
-	(*JoinNode)(nil),                   // 19: nimbara.control.v1.JoinNode
-	(*NodeAdmission)(nil),              // 20: nimbara.control.v1.NodeAdmission
-	(*ChangeNodeAddress)(nil),          // 21: nimbara.control.v1.ChangeNodeAddress
-	(*UpdateLiveness)(nil),             // 22: nimbara.control.v1.UpdateLiveness
-	(*NodeSpace)(nil),                  // 23: nimbara.control.v1.NodeSpace
-	(*RaiseStoreCounters)(nil),         // 24: nimbara.control.v1.RaiseStoreCounters
-	(*SetNodeProfiles)(nil),            // 25: nimbara.control.v1.SetNodeProfiles
-	(*RecordWallTime)(nil),             // 26: nimbara.control.v1.RecordWallTime
-	(*RequestExit)(nil),                // 27: nimbara.control.v1.RequestExit
-	(*MarkExited)(nil),                 // 28: nimbara.control.v1.MarkExited
-	(*CreateBucket)(nil),               // 29: nimbara.control.v1.CreateBucket
-	(*AdvanceBucketDeletion)(nil),      // 30: nimbara.control.v1.AdvanceBucketDeletion
-	(*ConfigureBucket)(nil),            // 31: nimbara.control.v1.ConfigureBucket
-	(*ConfirmBucketConfiguration)(nil), // 32: nimbara.control.v1.ConfirmBucketConfiguration
-	nil,                                // 33: nimbara.control.v1.SetSettings.OverridesEntry
-	nil,                                // 34: nimbara.control.v1.SetNodeProfiles.ProfilesEntry
-	(*RegionRule)(nil),                 // 35: nimbara.control.v1.RegionRule
-	(*FleetPrecondition)(nil),          // 36: nimbara.control.v1.FleetPrecondition
-	(Permission)(0),                    // 37: nimbara.control.v1.Permission
-	(*NodeProfile)(nil),                // 38: nimbara.control.v1.NodeProfile
-	(*StoreCounter)(nil),               // 39: nimbara.control.v1.StoreCounter
-	(*metadatapb.BucketChange)(nil),    // 40: nimbara.metadata.v1.BucketChange
+	(*ChangeCustomerKey)(nil),          // 12: nimbara.control.v1.ChangeCustomerKey
+	(*KeyOperation)(nil),               // 13: nimbara.control.v1.KeyOperation
+	(*CreateJoinToken)(nil),            // 14: nimbara.control.v1.CreateJoinToken
+	(*RevokeJoinToken)(nil),            // 15: nimbara.control.v1.RevokeJoinToken
+	(*RotateNodeKey)(nil),              // 16: nimbara.control.v1.RotateNodeKey
+	(*AssignNodes)(nil),                // 17: nimbara.control.v1.AssignNodes
+	(*DrainNodes)(nil),                 // 18: nimbara.control.v1.DrainNodes
+	(*RetireNodes)(nil),                // 19: nimbara.control.v1.RetireNodes
+	(*SetMaintenance)(nil),             // 20: nimbara.control.v1.SetMaintenance
+	(*JoinNode)(nil),                   // 21: nimbara.control.v1.JoinNode
+	(*NodeAdmission)(nil),              // 22: nimbara.control.v1.NodeAdmission
+	(*ChangeNodeAddress)(nil),          // 23: nimbara.control.v1.ChangeNodeAddress
+	(*UpdateLiveness)(nil),             // 24: nimbara.control.v1.UpdateLiveness
+	(*NodeSpace)(nil),                  // 25: nimbara.control.v1.NodeSpace
+	(*RaiseStoreCounters)(nil),         // 26: nimbara.control.v1.RaiseStoreCounters
+	(*SetNodeProfiles)(nil),            // 27: nimbara.control.v1.SetNodeProfiles
+	(*RecordWallTime)(nil),             // 28: nimbara.control.v1.RecordWallTime
+	(*RequestExit)(nil),                // 29: nimbara.control.v1.RequestExit
+	(*MarkExited)(nil),                 // 30: nimbara.control.v1.MarkExited
+	(*CreateBucket)(nil),               // 31: nimbara.control.v1.CreateBucket
+	(*AdvanceBucketDeletion)(nil),      // 32: nimbara.control.v1.AdvanceBucketDeletion
+	(*ConfigureBucket)(nil),            // 33: nimbara.control.v1.ConfigureBucket
+	(*ConfirmBucketConfiguration)(nil), // 34: nimbara.control.v1.ConfirmBucketConfiguration
+	nil,                                // 35: nimbara.control.v1.SetSettings.OverridesEntry
+	nil,                                // 36: nimbara.control.v1.SetNodeProfiles.ProfilesEntry
+	(*RegionRule)(nil),                 // 37: nimbara.control.v1.RegionRule
+	(*FleetPrecondition)(nil),          // 38: nimbara.control.v1.FleetPrecondition
+	(Permission)(0),                    // 39: nimbara.control.v1.Permission
+	(*NodeProfile)(nil),                // 40: nimbara.control.v1.NodeProfile
+	(*StoreCounter)(nil),               // 41: nimbara.control.v1.StoreCounter
+	(*metadatapb.BucketChange)(nil),    // 42: nimbara.metadata.v1.BucketChange
 }
 var file_controlpb_commands_proto_depIdxs = []int32{
 	2,  // 0: nimbara.control.v1.Command.operator:type_name -> nimbara.control.v1.OperatorCommand
-	19, // 1: nimbara.control.v1.Command.join_node:type_name -> nimbara.control.v1.JoinNode
-	21, // 2: nimbara.control.v1.Command.change_node_address:type_name -> nimbara.control.v1.ChangeNodeAddress
-	22, // 3: nimbara.control.v1.Command.update_liveness:type_name -> nimbara.control.v1.UpdateLiveness
-	27, // 4: nimbara.control.v1.Command.request_exit:type_name -> nimbara.control.v1.RequestExit
-	28, // 5: nimbara.control.v1.Command.mark_exited:type_name -> nimbara.control.v1.MarkExited
-	29, // 6: nimbara.control.v1.Command.create_bucket:type_name -> nimbara.control.v1.CreateBucket
-	30, // 7: nimbara.control.v1.Command.advance_bucket_deletion:type_name -> nimbara.control.v1.AdvanceBucketDeletion
-	31, // 8: nimbara.control.v1.Command.configure_bucket:type_name -> nimbara.control.v1.ConfigureBucket
-	32, // 9: nimbara.control.v1.Command.confirm_bucket_configuration:type_name -> nimbara.control.v1.ConfirmBucketConfiguration
-	24, // 10: nimbara.control.v1.Command.raise_store_counters:type_name -> nimbara.control.v1.RaiseStoreCounters
-	25, // 11: nimbara.control.v1.Command.set_node_profiles:type_name -> nimbara.control.v1.SetNodeProfiles
-	26, // 12: nimbara.control.v1.Command.record_wall_time:type_name -> nimbara.control.v1.RecordWallTime
+	21, // 1: nimbara.control.v1.Command.join_node:type_name -> nimbara.control.v1.JoinNode
+	23, // 2: nimbara.control.v1.Command.change_node_address:type_name -> nimbara.control.v1.ChangeNodeAddress
+	24, // 3: nimbara.control.v1.Command.update_liveness:type_name -> nimbara.control.v1.UpdateLiveness
+	29, // 4: nimbara.control.v1.Command.request_exit:type_name -> nimbara.control.v1.RequestExit
+	30, // 5: nimbara.control.v1.Command.mark_exited:type_name -> nimbara.control.v1.MarkExited
+	31, // 6: nimbara.control.v1.Command.create_bucket:type_name -> nimbara.control.v1.CreateBucket
+	32, // 7: nimbara.control.v1.Command.advance_bucket_deletion:type_name -> nimbara.control.v1.AdvanceBucketDeletion
+	33, // 8: nimbara.control.v1.Command.configure_bucket:type_name -> nimbara.control.v1.ConfigureBucket
+	34, // 9: nimbara.control.v1.Command.confirm_bucket_configuration:type_name -> nimbara.control.v1.ConfirmBucketConfiguration
+	26, // 10: nimbara.control.v1.Command.raise_store_counters:type_name -> nimbara.control.v1.RaiseStoreCounters
+	27, // 11: nimbara.control.v1.Command.set_node_profiles:type_name -> nimbara.control.v1.SetNodeProfiles
+	28, // 12: nimbara.control.v1.Command.record_wall_time:type_name -> nimbara.control.v1.RecordWallTime
 	8,  // 13: nimbara.control.v1.Command.purge_account:type_name -> nimbara.control.v1.PurgeAccount
-	3,  // 14: nimbara.control.v1.OperatorCommand.set_settings:type_name -> nimbara.control.v1.SetSettings
-	4,  // 15: nimbara.control.v1.OperatorCommand.create_account:type_name -> nimbara.control.v1.CreateAccount
-	5,  // 16: nimbara.control.v1.OperatorCommand.update_account:type_name -> nimbara.control.v1.UpdateAccount
-	9,  // 17: nimbara.control.v1.OperatorCommand.create_key:type_name -> nimbara.control.v1.CreateKey
-	10, // 18: nimbara.control.v1.OperatorCommand.rotate_key:type_name -> nimbara.control.v1.RotateKey
-	11, // 19: nimbara.control.v1.OperatorCommand.revoke_key:type_name -> nimbara.control.v1.RevokeKey
-	12, // 20: nimbara.control.v1.OperatorCommand.create_join_token:type_name -> nimbara.control.v1.CreateJoinToken
-	13, // 21: nimbara.control.v1.OperatorCommand.revoke_join_token:type_name -> nimbara.control.v1.RevokeJoinToken
-	35, // 22: nimbara.control.v1.OperatorCommand.set_region_rule:type_name -> nimbara.control.v1.RegionRule
-	14, // 23: nimbara.control.v1.OperatorCommand.rotate_node_key:type_name -> nimbara.control.v1.RotateNodeKey
-	15, // 24: nimbara.control.v1.OperatorCommand.assign_nodes:type_name -> nimbara.control.v1.AssignNodes
-	16, // 25: nimbara.control.v1.OperatorCommand.drain_nodes:type_name -> nimbara.control.v1.DrainNodes
-	17, // 26: nimbara.control.v1.OperatorCommand.retire_nodes:type_name -> nimbara.control.v1.RetireNodes
-	18, // 27: nimbara.control.v1.OperatorCommand.set_maintenance:type_name -> nimbara.control.v1.SetMaintenance
-	6,  // 28: nimbara.control.v1.OperatorCommand.delete_account:type_name -> nimbara.control.v1.DeleteAccount
-	7,  // 29: nimbara.control.v1.OperatorCommand.undelete_account:type_name -> nimbara.control.v1.UndeleteAccount
-	36, // 30: nimbara.control.v1.OperatorCommand.precondition:type_name -> nimbara.control.v1.FleetPrecondition
-	33, // 31: nimbara.control.v1.SetSettings.overrides:type_name -> nimbara.control.v1.SetSettings.OverridesEntry
-	37, // 32: nimbara.control.v1.CreateKey.permissions:type_name -> nimbara.control.v1.Permission
-	38, // 33: nimbara.control.v1.JoinNode.profile:type_name -> nimbara.control.v1.NodeProfile
-	20, // 34: nimbara.control.v1.JoinNode.admission:type_name -> nimbara.control.v1.NodeAdmission
-	23, // 35: nimbara.control.v1.UpdateLiveness.spaces:type_name -> nimbara.control.v1.NodeSpace
-	39, // 36: nimbara.control.v1.RaiseStoreCounters.counters:type_name -> nimbara.control.v1.StoreCounter
-	34, // 37: nimbara.control.v1.SetNodeProfiles.profiles:type_name -> nimbara.control.v1.SetNodeProfiles.ProfilesEntry
-	40, // 38: nimbara.control.v1.CreateBucket.changes:type_name -> nimbara.metadata.v1.BucketChange
-	0,  // 39: nimbara.control.v1.AdvanceBucketDeletion.step:type_name -> nimbara.control.v1.DeletionStep
-	40, // 40: nimbara.control.v1.ConfigureBucket.change:type_name -> nimbara.metadata.v1.BucketChange
-	38, // 41: nimbara.control.v1.SetNodeProfiles.ProfilesEntry.value:type_name -> nimbara.control.v1.NodeProfile
-	42, // [42:42] is the sub-list for method output_type
-	42, // [42:42] is the sub-list for method input_type
-	42, // [42:42] is the sub-list for extension type_name
-	42, // [42:42] is the sub-list for extension extendee
-	0,  // [0:42] is the sub-list for field type_name
+	12, // 14: nimbara.control.v1.Command.change_customer_key:type_name -> nimbara.control.v1.ChangeCustomerKey
+	3,  // 15: nimbara.control.v1.OperatorCommand.set_settings:type_name -> nimbara.control.v1.SetSettings
+	4,  // 16: nimbara.control.v1.OperatorCommand.create_account:type_name -> nimbara.control.v1.CreateAccount
+	5,  // 17: nimbara.control.v1.OperatorCommand.update_account:type_name -> nimbara.control.v1.UpdateAccount
+	9,  // 18: nimbara.control.v1.OperatorCommand.create_key:type_name -> nimbara.control.v1.CreateKey
+	10, // 19: nimbara.control.v1.OperatorCommand.rotate_key:type_name -> nimbara.control.v1.RotateKey
+	11, // 20: nimbara.control.v1.OperatorCommand.revoke_key:type_name -> nimbara.control.v1.RevokeKey
+	14, // 21: nimbara.control.v1.OperatorCommand.create_join_token:type_name -> nimbara.control.v1.CreateJoinToken
+	15, // 22: nimbara.control.v1.OperatorCommand.revoke_join_token:type_name -> nimbara.control.v1.RevokeJoinToken
+	37, // 23: nimbara.control.v1.OperatorCommand.set_region_rule:type_name -> nimbara.control.v1.RegionRule
+	16, // 24: nimbara.control.v1.OperatorCommand.rotate_node_key:type_name -> nimbara.control.v1.RotateNodeKey
+	17, // 25: nimbara.control.v1.OperatorCommand.assign_nodes:type_name -> nimbara.control.v1.AssignNodes
+	18, // 26: nimbara.control.v1.OperatorCommand.drain_nodes:type_name -> nimbara.control.v1.DrainNodes
+	19, // 27: nimbara.control.v1.OperatorCommand.retire_nodes:type_name -> nimbara.control.v1.RetireNodes
+	20, // 28: nimbara.control.v1.OperatorCommand.set_maintenance:type_name -> nimbara.control.v1.SetMaintenance
+	6,  // 29: nimbara.control.v1.OperatorCommand.delete_account:type_name -> nimbara.control.v1.DeleteAccount
+	7,  // 30: nimbara.control.v1.OperatorCommand.undelete_account:type_name -> nimbara.control.v1.UndeleteAccount
+	38, // 31: nimbara.control.v1.OperatorCommand.precondition:type_name -> nimbara.control.v1.FleetPrecondition
+	35, // 32: nimbara.control.v1.SetSettings.overrides:type_name -> nimbara.control.v1.SetSettings.OverridesEntry
+	39, // 33: nimbara.control.v1.CreateKey.permissions:type_name -> nimbara.control.v1.Permission
+	13, // 34: nimbara.control.v1.ChangeCustomerKey.operation:type_name -> nimbara.control.v1.KeyOperation
+	9,  // 35: nimbara.control.v1.KeyOperation.create_key:type_name -> nimbara.control.v1.CreateKey
+	10, // 36: nimbara.control.v1.KeyOperation.rotate_key:type_name -> nimbara.control.v1.RotateKey
+	11, // 37: nimbara.control.v1.KeyOperation.revoke_key:type_name -> nimbara.control.v1.RevokeKey
+	40, // 38: nimbara.control.v1.JoinNode.profile:type_name -> nimbara.control.v1.NodeProfile
+	22, // 39: nimbara.control.v1.JoinNode.admission:type_name -> nimbara.control.v1.NodeAdmission
+	25, // 40: nimbara.control.v1.UpdateLiveness.spaces:type_name -> nimbara.control.v1.NodeSpace
+	41, // 41: nimbara.control.v1.RaiseStoreCounters.counters:type_name -> nimbara.control.v1.StoreCounter
+	36, // 42: nimbara.control.v1.SetNodeProfiles.profiles:type_name -> nimbara.control.v1.SetNodeProfiles.ProfilesEntry
+	42, // 43: nimbara.control.v1.CreateBucket.changes:type_name -> nimbara.metadata.v1.BucketChange
+	0,  // 44: nimbara.control.v1.AdvanceBucketDeletion.step:type_name -> nimbara.control.v1.DeletionStep
+	42, // 45: nimbara.control.v1.ConfigureBucket.change:type_name -> nimbara.metadata.v1.BucketChange
+	40, // 46: nimbara.control.v1.SetNodeProfiles.ProfilesEntry.value:type_name -> nimbara.control.v1.NodeProfile
+	47, // [47:47] is the sub-list for method output_type
+	47, // [47:47] is the sub-list for method input_type
+	47, // [47:47] is the sub-list for extension type_name
+	47, // [47:47] is the sub-list for extension extendee
+	0,  // [0:47] is the sub-list for field type_name
 }
 
 func init() { file_controlpb_commands_proto_init() }
@@ -2865,6 +3054,7 @@ func file_controlpb_commands_proto_init() {
 		(*Command_SetNodeProfiles)(nil),
 		(*Command_RecordWallTime)(nil),
 		(*Command_PurgeAccount)(nil),
+		(*Command_ChangeCustomerKey)(nil),
 	}
 	file_controlpb_commands_proto_msgTypes[1].OneofWrappers = []any{
 		(*OperatorCommand_SetSettings)(nil),
@@ -2885,14 +3075,19 @@ func file_controlpb_commands_proto_init() {
 		(*OperatorCommand_UndeleteAccount)(nil),
 	}
 	file_controlpb_commands_proto_msgTypes[4].OneofWrappers = []any{}
-	file_controlpb_commands_proto_msgTypes[14].OneofWrappers = []any{}
+	file_controlpb_commands_proto_msgTypes[12].OneofWrappers = []any{
+		(*KeyOperation_CreateKey)(nil),
+		(*KeyOperation_RotateKey)(nil),
+		(*KeyOperation_RevokeKey)(nil),
+	}
+	file_controlpb_commands_proto_msgTypes[16].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_controlpb_commands_proto_rawDesc), len(file_controlpb_commands_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   34,
+			NumMessages:   36,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -91,6 +91,10 @@ const (
 	Permission_PERMISSION_BYPASS_GOVERNANCE Permission = 6
 	// Creates, configures and deletes buckets, and releases legal holds.
 	Permission_PERMISSION_CONFIGURE Permission = 7
+	// Creates, lists, rotates and revokes keys, within the key's own scope.
+	Permission_PERMISSION_MANAGE_KEYS Permission = 8
+	// Reads the usage, the limits and the charges of the whole account.
+	Permission_PERMISSION_USAGE Permission = 9
 )
 
 // Enum value maps for Permission.
@@ -104,6 +108,8 @@ var (
 		5: "PERMISSION_DELETE_VERSIONS",
 		6: "PERMISSION_BYPASS_GOVERNANCE",
 		7: "PERMISSION_CONFIGURE",
+		8: "PERMISSION_MANAGE_KEYS",
+		9: "PERMISSION_USAGE",
 	}
 	Permission_value = map[string]int32{
 		"PERMISSION_UNSPECIFIED":       0,
@@ -114,6 +120,8 @@ var (
 		"PERMISSION_DELETE_VERSIONS":   5,
 		"PERMISSION_BYPASS_GOVERNANCE": 6,
 		"PERMISSION_CONFIGURE":         7,
+		"PERMISSION_MANAGE_KEYS":       8,
+		"PERMISSION_USAGE":             9,
 	}
 )
 
@@ -1012,6 +1020,12 @@ type AccessKey struct {
 	Permissions []Permission `protobuf:"varint,8,rep,packed,name=permissions,proto3,enum=nimbara.control.v1.Permission" json:"permissions,omitempty"`
 	Prefix      string       `protobuf:"bytes,9,opt,name=prefix,proto3" json:"prefix,omitempty"`
 	Lifetime    int64        `protobuf:"varint,10,opt,name=lifetime,proto3" json:"lifetime,omitempty"`
+	// The key whose revocation also revokes this one, or empty.
+	ParentId string `protobuf:"bytes,11,opt,name=parent_id,json=parentId,proto3" json:"parent_id,omitempty"`
+	// The latest key that has replaced this one through rotations of a key by itself, or empty.
+	SuccessorId string `protobuf:"bytes,12,opt,name=successor_id,json=successorId,proto3" json:"successor_id,omitempty"`
+	// Such a key may be deleted once it is invalid.
+	IsCustomerIssued bool `protobuf:"varint,13,opt,name=is_customer_issued,json=isCustomerIssued,proto3" json:"is_customer_issued,omitempty"`
 	// The generation of the master key from which the secret is derived.
 	SecretsGeneration uint32 `protobuf:"varint,30,opt,name=secrets_generation,json=secretsGeneration,proto3" json:"secrets_generation,omitempty"`
 	unknownFields     protoimpl.UnknownFields
@@ -1116,6 +1130,27 @@ func (x *AccessKey) GetLifetime() int64 {
 		return x.Lifetime
 	}
 	return 0
+}
+
+func (x *AccessKey) GetParentId() string {
+	if x != nil {
+		return x.ParentId
+	}
+	return ""
+}
+
+func (x *AccessKey) GetSuccessorId() string {
+	if x != nil {
+		return x.SuccessorId
+	}
+	return ""
+}
+
+func (x *AccessKey) GetIsCustomerIssued() bool {
+	if x != nil {
+		return x.IsCustomerIssued
+	}
+	return false
 }
 
 func (x *AccessKey) GetSecretsGeneration() uint32 {
@@ -1656,7 +1691,7 @@ const file_controlpb_records_proto_rawDesc = "" +
 	"\x05phase\x182 \x01(\x0e2 .nimbara.control.v1.AccountPhaseR\x05phase\x12\x19\n" +
 	"\bpurge_at\x18F \x01(\x03R\apurgeAt\x12%\n" +
 	"\x0edeletion_grace\x18G \x01(\x03R\rdeletionGrace\x12.\n" +
-	"\x13has_locked_versions\x18H \x01(\bR\x11hasLockedVersions\"\xf7\x02\n" +
+	"\x13has_locked_versions\x18H \x01(\bR\x11hasLockedVersions\"\xe5\x03\n" +
 	"\tAccessKey\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1d\n" +
 	"\n" +
@@ -1671,7 +1706,10 @@ const file_controlpb_records_proto_rawDesc = "" +
 	"\vpermissions\x18\b \x03(\x0e2\x1e.nimbara.control.v1.PermissionR\vpermissions\x12\x16\n" +
 	"\x06prefix\x18\t \x01(\tR\x06prefix\x12\x1a\n" +
 	"\blifetime\x18\n" +
-	" \x01(\x03R\blifetime\x12-\n" +
+	" \x01(\x03R\blifetime\x12\x1b\n" +
+	"\tparent_id\x18\v \x01(\tR\bparentId\x12!\n" +
+	"\fsuccessor_id\x18\f \x01(\tR\vsuccessorId\x12,\n" +
+	"\x12is_customer_issued\x18\r \x01(\bR\x10isCustomerIssued\x12-\n" +
 	"\x12secrets_generation\x18\x1e \x01(\rR\x11secretsGeneration\"\xef\x04\n" +
 	"\x06Bucket\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
@@ -1723,7 +1761,7 @@ const file_controlpb_records_proto_rawDesc = "" +
 	"\x14ACCOUNT_PHASE_ACTIVE\x10\x00\x12\x1a\n" +
 	"\x16ACCOUNT_PHASE_DELETING\x10\x01\x12\x19\n" +
 	"\x15ACCOUNT_PHASE_DELETED\x10\x02\x12\"\n" +
-	"\x1eACCOUNT_PHASE_DELETION_PENDING\x10\x03*\xdb\x01\n" +
+	"\x1eACCOUNT_PHASE_DELETION_PENDING\x10\x03*\x8d\x02\n" +
 	"\n" +
 	"Permission\x12\x1a\n" +
 	"\x16PERMISSION_UNSPECIFIED\x10\x00\x12\x13\n" +
@@ -1733,7 +1771,9 @@ const file_controlpb_records_proto_rawDesc = "" +
 	"\x11PERMISSION_DELETE\x10\x04\x12\x1e\n" +
 	"\x1aPERMISSION_DELETE_VERSIONS\x10\x05\x12 \n" +
 	"\x1cPERMISSION_BYPASS_GOVERNANCE\x10\x06\x12\x18\n" +
-	"\x14PERMISSION_CONFIGURE\x10\a*\x91\x01\n" +
+	"\x14PERMISSION_CONFIGURE\x10\a\x12\x1a\n" +
+	"\x16PERMISSION_MANAGE_KEYS\x10\b\x12\x14\n" +
+	"\x10PERMISSION_USAGE\x10\t*\x91\x01\n" +
 	"\vBucketPhase\x12\x17\n" +
 	"\x13BUCKET_PHASE_ACTIVE\x10\x00\x12\x18\n" +
 	"\x14BUCKET_PHASE_SEALING\x10\x01\x12\x1a\n" +

@@ -18,6 +18,7 @@ import (
 
 	"github.com/nimbara/nimbara/internal/base/testcheck"
 	"github.com/nimbara/nimbara/internal/gateway/gatewaytest"
+	"github.com/nimbara/nimbara/internal/model/accesskey"
 	"github.com/nimbara/nimbara/internal/model/config"
 	"github.com/nimbara/nimbara/internal/operator/admin"
 	"github.com/nimbara/nimbara/internal/operator/devcluster/devtest"
@@ -138,7 +139,7 @@ func TestVersitySuite(t *testing.T) {
 	// The suite deletes versions under governance retention.
 	_, err := cluster.Admin.CreateAccount(t.Context(), "suite", admin.AccountLimits{})
 	testcheck.RequireNoError(t, err)
-	key, err := cluster.Admin.CreateKey(t.Context(), "suite", admin.KeyScope{Permissions: admin.ListPermissionNames()})
+	key, err := cluster.Admin.CreateKey(t.Context(), "suite", admin.KeyScope{Permissions: accesskey.ListPermissionNames()})
 	testcheck.RequireNoError(t, err)
 	gatewayURL := gatewaytest.Start(t, cluster, "http", nil).URL
 	proxyURL := startVersionIDProxy(t, gatewayURL, key)

@@ -9,7 +9,6 @@ import (
 	"github.com/nimbara/nimbara/internal/model/clustertime"
 	"github.com/nimbara/nimbara/internal/model/controlerror"
 	"github.com/nimbara/nimbara/internal/model/objectlimit"
-	"github.com/nimbara/nimbara/internal/model/rpcerror"
 	"github.com/nimbara/nimbara/proto/controlpb"
 )
 
@@ -85,23 +84,28 @@ func (change *Change) createKey(command *controlpb.CreateKey) (uint64, error) {
 	if err != nil {
 		return 0, err
 	}
+	key, err := newKeyRecord(account.Id, command)
+	if err != nil {
+		return 0, err
+	}
+	return account.Id, change.insertKey(key)
+}
+
+func newKeyRecord(account uint64, command *controlpb.CreateKey) (*controlpb.AccessKey, error) {
 	if len(command.BucketNames) > MaxBucketsPerKey {
-		return 0, newInvalidArgument("key names %d buckets, expected at most %d",
+		return nil, newInvalidArgument("key names %d buckets, expected at most %d",
 			len(command.BucketNames), MaxBucketsPerKey)
 	}
 	for _, name := range command.BucketNames {
 		if err := ValidateBucketName(name); err != nil {
-			return 0, err
+			return nil, err
 		}
 	}
-	if err := validateKeyScope(command); err != nil {
-		return 0, err
-	}
-	return account.Id, change.insertKey(&controlpb.AccessKey{
-		Id: command.Id, AccountId: account.Id, ReadOnly: command.ReadOnly, BucketNames: command.BucketNames,
+	return &controlpb.AccessKey{
+		Id: command.Id, AccountId: account, ReadOnly: command.ReadOnly, BucketNames: command.BucketNames,
 		Permissions: slices.Compact(slices.Sorted(slices.Values(command.Permissions))),
 		Prefix:      command.Prefix, Lifetime: command.Lifetime,
-	})
+	}, validateKeyScope(command)
 }
 
 func validateKeyScope(command *controlpb.CreateKey) error {
@@ -119,6 +123,7 @@ func validateKeyScope(command *controlpb.CreateKey) error {
 	}
 }
 
+// insertKey gives key the earliest of its own ExpiresAt, the end of its lifetime and the expiry of its parent.
 func (change *Change) insertKey(key *controlpb.AccessKey) error {
 	if err := validateName("access key ID", key.Id); err != nil {
 		return err
@@ -127,36 +132,46 @@ func (change *Change) insertKey(key *controlpb.AccessKey) error {
 		return fmt.Errorf("access key %q: %w", key.Id, controlerror.ErrAlreadyExists)
 	}
 	key.CreatedAt = int64(change.Time)
-	key.SecretsGeneration = uint32(change.GetSecretsGeneration())
-	if key.Lifetime != 0 {
-		key.ExpiresAt = key.CreatedAt + key.Lifetime
+	if !key.IsCustomerIssued {
+		key.SecretsGeneration = uint32(change.GetSecretsGeneration())
 	}
+	if key.Lifetime != 0 {
+		limitExpiry(key, key.CreatedAt+key.Lifetime)
+	}
+	limitExpiry(key, change.state.GetKey(key.ParentId).GetExpiresAt())
 	change.state.keys.put(change.Store, key)
 	return nil
 }
 
-// cloneKey returns a modifiable copy of the key with id.
-func (change *Change) cloneKey(id string) (*controlpb.AccessKey, error) {
+func (change *Change) requireKey(id string) (*controlpb.AccessKey, error) {
 	key := change.state.GetKey(id)
 	if key == nil {
 		return nil, fmt.Errorf("access key %q: %w", id, controlerror.ErrNotFound)
 	}
-	return proto.CloneOf(key), nil
+	return key, nil
 }
 
 func (change *Change) rotateKey(command *controlpb.RotateKey) (uint64, error) {
-	oldKey, err := change.cloneKey(command.OldId)
+	oldKey, err := change.requireKey(command.OldId)
 	if err != nil {
 		return 0, err
 	}
-	if !IsKeyValid(oldKey, change.Time) {
-		return 0, fmt.Errorf("rotate access key %q: it is revoked or expired: %w",
-			oldKey.Id, rpcerror.ErrPermissionDenied)
-	}
-	if err := validateDuration("rotation grace", command.Grace); err != nil {
+	newKey, err := change.newRotatedKey(oldKey, command)
+	if err != nil {
 		return 0, err
 	}
-	newKey := &controlpb.AccessKey{
+	if err := change.insertKey(newKey); err != nil {
+		return 0, err
+	}
+	change.retireKey(oldKey, newKey, command.Grace)
+	return oldKey.AccountId, nil
+}
+
+func (change *Change) newRotatedKey(oldKey *controlpb.AccessKey, command *controlpb.RotateKey) (*controlpb.AccessKey, error) {
+	if !IsKeyValid(oldKey, change.Time) {
+		return nil, newDenial("rotate access key %q: it is revoked or expired", oldKey.Id)
+	}
+	return &controlpb.AccessKey{
 		Id:          command.NewId,
 		AccountId:   oldKey.AccountId,
 		ReadOnly:    oldKey.ReadOnly,
@@ -164,24 +179,15 @@ func (change *Change) rotateKey(command *controlpb.RotateKey) (uint64, error) {
 		Permissions: oldKey.Permissions,
 		Prefix:      oldKey.Prefix,
 		Lifetime:    oldKey.Lifetime,
-	}
-	if err := change.insertKey(newKey); err != nil {
-		return 0, err
-	}
-	// A second rotation never extends the life of the old key.
-	if expiresAt := int64(change.Time) + command.Grace; oldKey.ExpiresAt == 0 || expiresAt < oldKey.ExpiresAt {
-		oldKey.ExpiresAt = expiresAt
-	}
-	change.state.keys.put(change.Store, oldKey)
-	return oldKey.AccountId, nil
+		ParentId:    oldKey.ParentId,
+	}, validateDuration("rotation grace", command.Grace)
 }
 
 func (change *Change) revokeKey(command *controlpb.RevokeKey) (uint64, error) {
-	key, err := change.cloneKey(command.Id)
+	key, err := change.requireKey(command.Id)
 	if err != nil {
 		return 0, err
 	}
-	key.Revoked = true
-	change.state.keys.put(change.Store, key)
+	change.revokeSubtree(key, "")
 	return key.AccountId, nil
 }

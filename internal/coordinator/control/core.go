@@ -105,6 +105,8 @@ func (change *Change) executeCommand(command *controlpb.Command) (uint64, error)
 	case *controlpb.Command_PurgeAccount:
 		change.purgeAccountIfDue(operation.PurgeAccount)
 		return 0, nil
+	case *controlpb.Command_ChangeCustomerKey:
+		return 0, change.changeCustomerKey(operation.ChangeCustomerKey)
 	case *controlpb.Command_CreateBucket:
 		return change.createBucket(operation.CreateBucket)
 	case *controlpb.Command_AdvanceBucketDeletion:

@@ -28,6 +28,8 @@ func (core *coreModule) executeOnce(change *Change, command *controlpb.Command) 
 	result := &controlpb.RequestResult{Value: value}
 	if err != nil {
 		result.RejectionReason = rpcerror.GetReason(err)
+	} else if keyChange := command.GetChangeCustomerKey(); keyChange != nil {
+		result.Key = core.state.GetKey(GetNewKeyID(keyChange.Operation))
 	} else if hasDigest {
 		result = core.state.DescribeResult(command.GetOperator(), value)
 	}
@@ -66,7 +68,14 @@ func (state *State) DescribeResult(command *controlpb.OperatorCommand, value uin
 	}
 }
 
+// KeyCommand is a *controlpb.OperatorCommand or a *controlpb.KeyOperation.
+type KeyCommand interface {
+	GetCreateKey() *controlpb.CreateKey
+	GetRotateKey() *controlpb.RotateKey
+	GetRevokeKey() *controlpb.RevokeKey
+}
+
 // GetNewKeyID returns the ID of the access key that command creates, or an empty string.
-func GetNewKeyID(command *controlpb.OperatorCommand) string {
+func GetNewKeyID(command KeyCommand) string {
 	return cmp.Or(command.GetCreateKey().GetId(), command.GetRotateKey().GetNewId())
 }

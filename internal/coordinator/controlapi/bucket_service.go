@@ -26,11 +26,11 @@ type bucketService struct {
 }
 
 // authenticateAtLeader returns the caller once the state is linearizable.
-func (service *bucketService) authenticateAtLeader(ctx context.Context) (Identity, error) {
-	if err := service.replica.readAtLeader(ctx); err != nil {
+func (server *Server) authenticateAtLeader(ctx context.Context) (Identity, error) {
+	if err := server.replica.readAtLeader(ctx); err != nil {
 		return Identity{}, err
 	}
-	return service.authorizer.Authenticate(ctx)
+	return server.authorizer.Authenticate(ctx)
 }
 
 func (service *bucketService) admitChange(identity Identity) error {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/nimbara/nimbara/internal/auth/pki"
 	"github.com/nimbara/nimbara/internal/base/poll"
+	"github.com/nimbara/nimbara/internal/coordinator/control"
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/rpc/router"
 	"github.com/nimbara/nimbara/proto/clusterpb"
@@ -24,11 +25,14 @@ const (
 // revokesAccess reports whether a coordinator that lacks command could accept a key that others
 // refuse. That excludes join tokens, which are checked when a join is applied.
 func revokesAccess(command *controlpb.OperatorCommand) bool {
+	return revokesKey(command) || command.GetDeleteAccount() != nil || command.GetUpdateAccount().GetSuspended()
+}
+
+func revokesKey(command control.KeyCommand) bool {
 	if rotation := command.GetRotateKey(); rotation != nil {
 		return time.Duration(rotation.Grace) < maxRevocationDelay
 	}
-	return command.GetRevokeKey() != nil || command.GetDeleteAccount() != nil ||
-		command.GetUpdateAccount().GetSuspended()
+	return command.GetRevokeKey() != nil
 }
 
 // CheckFresh returns rpcerror.ErrUnavailable if the local state may lack an acknowledged revocation.

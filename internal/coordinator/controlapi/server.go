@@ -83,6 +83,8 @@ type Server struct {
 
 	// NodeHooks may be set before Run and before the first request.
 	NodeHooks NodeHooks
+	// ListCharges may be set at the same time. It reads the ledger.
+	ListCharges func(context.Context, ids.AccountID) ([]*controlpb.Charge, error)
 
 	config     Config
 	replica    *replica
@@ -170,6 +172,7 @@ func (server *Server) ListNodes(ctx context.Context) (*adminpb.ListNodesResponse
 
 // Register adds the services. Their .proto files say which roles may call each.
 func (server *Server) Register(registrar grpc.ServiceRegistrar) {
+	controlpb.RegisterAccountsServer(registrar, &accountService{Server: server})
 	controlpb.RegisterBucketsServer(registrar, &bucketService{Server: server})
 	controlpb.RegisterCredentialsServer(registrar, credentialService{Server: server})
 	controlpb.RegisterGatewaysServer(registrar, server.gateways)

@@ -28,6 +28,8 @@ var (
 	ErrInvalidBucketState = rpcerror.Define(
 		codes.FailedPrecondition, "INVALID_BUCKET_STATE", "object lock needs versioning to be enabled",
 	)
+	ErrKeyNotFound      = rpcerror.Define(codes.NotFound, "ACCESS_KEY_NOT_FOUND", "access key not found")
+	ErrTooManyKeys      = rpcerror.Define(codes.ResourceExhausted, "TOO_MANY_KEYS", "the account has too many access keys")
 	ErrAccountSuspended = rpcerror.Define(codes.PermissionDenied, "ACCOUNT_SUSPENDED", "the account is suspended")
 	ErrQuotaExceeded    = rpcerror.Define(codes.ResourceExhausted, "QUOTA_EXCEEDED", "storage quota exceeded")
 	ErrRateLimited      = rpcerror.Define(codes.ResourceExhausted, "RATE_LIMITED", "request rate limit exceeded")

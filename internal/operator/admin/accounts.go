@@ -2,14 +2,12 @@ package admin
 
 import (
 	"context"
-	"crypto/rand"
 	"errors"
 	"fmt"
-	"slices"
-	"strings"
 	"time"
 
 	"github.com/nimbara/nimbara/internal/base/poll"
+	"github.com/nimbara/nimbara/internal/model/accesskey"
 	"github.com/nimbara/nimbara/internal/model/controlerror"
 	"github.com/nimbara/nimbara/proto/adminpb"
 	"github.com/nimbara/nimbara/proto/controlpb"
@@ -59,37 +57,11 @@ type AccountChanges struct {
 	RequestsPerSecond *uint32
 }
 
-// KeyScope restricts a key. The zero value allows everything in the account but bypass-governance.
-type KeyScope struct {
-	ReadOnly bool     `json:"read_only"`
-	Buckets  []string `json:"buckets,omitempty"`
-	// Permissions has names such as "delete-versions". In a Key, it includes the defaults.
-	Permissions []string `json:"permissions"`
-	Prefix      string   `json:"prefix,omitempty"`
-	// Lifetime is unlimited if it is 0.
-	Lifetime time.Duration `json:"-"`
-}
-
-// KeyState says whether a key authenticates requests.
-type KeyState string
-
-// The key states.
-const (
-	KeyActive  KeyState = "active"
-	KeyExpired KeyState = "expired"
-	KeyRevoked KeyState = "revoked"
-)
+// KeyScope restricts a key.
+type KeyScope = accesskey.Scope
 
 // Key is an access key.
-type Key struct {
-	AccessKey string `json:"access_key"`
-	// SecretKey is set only by CreateKey and RotateKey.
-	SecretKey string   `json:"secret_key,omitempty"`
-	State     KeyState `json:"state"`
-	KeyScope
-	CreatedAt time.Time `json:"created_at"`
-	ExpiresAt time.Time `json:"expires_at,omitzero"`
-}
+type Key = accesskey.Key
 
 func convertAccount(record *controlpb.Account) Account {
 	return Account{
@@ -110,30 +82,6 @@ func convertAccount(record *controlpb.Account) Account {
 		HasDeletionGrace:  record.GetDeletionGrace() != 0,
 		HasLockedVersions: record.GetHasLockedVersions(),
 	}
-}
-
-func convertKey(record *controlpb.AccessKey, controlTime int64) Key {
-	key := Key{
-		AccessKey: record.Id,
-		State:     KeyActive,
-		KeyScope: KeyScope{
-			ReadOnly: record.ReadOnly, Buckets: record.BucketNames, Prefix: record.Prefix,
-			Lifetime: time.Duration(record.Lifetime),
-		},
-		CreatedAt: convertTime(record.CreatedAt),
-		ExpiresAt: convertTime(record.ExpiresAt),
-	}
-	for _, permission := range controlpb.AllPermissions {
-		if record.HasPermission(permission) {
-			key.Permissions = append(key.Permissions, permission.GetName())
-		}
-	}
-	if record.Revoked {
-		key.State = KeyRevoked
-	} else if record.ExpiresAt != 0 && controlTime >= record.ExpiresAt {
-		key.State = KeyExpired
-	}
-	return key
 }
 
 // CreateAccount fails with controlerror.ErrAlreadyExists if name is in use.
@@ -229,7 +177,7 @@ func (client *Client) GetAccount(ctx context.Context, name string) (AccountDetai
 	)
 	details := AccountDetails{Account: convertAccount(response.GetAccount()), Keys: []Key{}, Buckets: []string{}}
 	for _, record := range response.GetKeys() {
-		details.Keys = append(details.Keys, convertKey(record, response.ControlTime))
+		details.Keys = append(details.Keys, accesskey.ConvertRecord(record, response.ControlTime))
 	}
 	for _, bucket := range response.GetBuckets() {
 		details.Buckets = append(details.Buckets, bucket.Name)
@@ -237,52 +185,21 @@ func (client *Client) GetAccount(ctx context.Context, name string) (AccountDetai
 	return details, err
 }
 
-// generateAccessKey returns 20 characters, like an AWS key ID, with 90 random bits.
-func generateAccessKey() string { return "NB" + rand.Text()[:18] }
-
-// ListPermissionNames returns the valid elements of KeyScope.Permissions.
-func ListPermissionNames() (names []string) {
-	for _, permission := range controlpb.AllPermissions {
-		names = append(names, permission.GetName())
-	}
-	return names
-}
-
-func parsePermissions(names []string) (permissions []controlpb.Permission, err error) {
-	validNames := ListPermissionNames()
-	for _, name := range names {
-		index := slices.Index(validNames, name)
-		if index < 0 {
-			return nil, fmt.Errorf("permission is %q, expected one of %s", name, strings.Join(validNames, ", "))
-		}
-		permissions = append(permissions, controlpb.AllPermissions[index])
-	}
-	return permissions, nil
-}
-
 // CreateKey returns a new key of the account, with its secret.
 func (client *Client) CreateKey(ctx context.Context, accountName string, scope KeyScope) (Key, error) {
-	permissions, err := parsePermissions(scope.Permissions)
+	command, err := accesskey.NewCommand(scope)
 	if err != nil {
 		return Key{}, err
 	}
-	return client.issueKey(ctx, &controlpb.OperatorCommand{Operation: &controlpb.OperatorCommand_CreateKey{
-		CreateKey: &controlpb.CreateKey{
-			Id:          generateAccessKey(),
-			AccountName: accountName,
-			ReadOnly:    scope.ReadOnly,
-			BucketNames: scope.Buckets,
-			Permissions: permissions,
-			Prefix:      scope.Prefix,
-			Lifetime:    int64(scope.Lifetime),
-		},
-	}})
+	command.Id = accesskey.GenerateID()
+	command.AccountName = accountName
+	return client.issueKey(ctx, &controlpb.OperatorCommand{Operation: &controlpb.OperatorCommand_CreateKey{CreateKey: command}})
 }
 
 // RotateKey returns a new key with the scope of accessKey, which expires after grace.
 func (client *Client) RotateKey(ctx context.Context, accessKey string, grace time.Duration) (Key, error) {
 	return client.issueKey(ctx, &controlpb.OperatorCommand{Operation: &controlpb.OperatorCommand_RotateKey{
-		RotateKey: &controlpb.RotateKey{OldId: accessKey, NewId: generateAccessKey(), Grace: int64(grace)},
+		RotateKey: &controlpb.RotateKey{OldId: accessKey, NewId: accesskey.GenerateID(), Grace: int64(grace)},
 	}})
 }
 
@@ -291,12 +208,10 @@ func (client *Client) issueKey(ctx context.Context, command *controlpb.OperatorC
 	if err != nil {
 		return Key{}, err
 	}
-	key := convertKey(response.Key, response.Key.CreatedAt)
-	key.SecretKey = response.SecretKey
-	return key, nil
+	return accesskey.ConvertNewRecord(response.Key, response.SecretKey), nil
 }
 
-// RevokeKey disables accessKey permanently.
+// RevokeKey permanently disables accessKey, and the keys that were created with it.
 func (client *Client) RevokeKey(ctx context.Context, accessKey string) error {
 	_, err := client.executeCommand(ctx, &controlpb.OperatorCommand{Operation: &controlpb.OperatorCommand_RevokeKey{
 		RevokeKey: &controlpb.RevokeKey{Id: accessKey},

@@ -3,11 +3,8 @@ package admincmd
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"io"
-	"slices"
-	"strconv"
 	"strings"
 
 	"github.com/dustin/go-humanize"
@@ -17,6 +14,7 @@ import (
 	"github.com/nimbara/nimbara/internal/operator/admin"
 	"github.com/nimbara/nimbara/internal/operator/cli"
 	"github.com/nimbara/nimbara/internal/operator/cli/adminaction"
+	"github.com/nimbara/nimbara/internal/operator/cli/keyformat"
 )
 
 func newAccountCommand() *cobra.Command {
@@ -123,7 +121,7 @@ func writeAccounts(output io.Writer, accounts []admin.Account) {
 func writeAccountDetails(output io.Writer, details admin.AccountDetails) {
 	writeAccount(output, details.Account)
 	cli.WriteRow(output)
-	writeKeys(output, details.Keys)
+	keyformat.WriteKeys(output, details.Keys)
 	cli.WriteRow(output, "\nBuckets: "+cmp.Or(strings.Join(details.Buckets, ", "), "none"))
 }
 
@@ -133,31 +131,14 @@ func newKeyCreateCommand() *cobra.Command {
 		Short: "Create an access key and print its secret",
 		Args:  cobra.ExactArgs(1),
 	}
-	var scope admin.KeyScope
-	flags := command.Flags()
-	flags.BoolVar(&scope.ReadOnly, "read-only", false, "refuse writes and deletes")
-	flags.StringArrayVar(&scope.Buckets, "bucket", nil, "allow only this bucket; may be repeated")
-	flags.StringSliceVar(&scope.Permissions, "allow", nil, "grant only these `PERMISSIONS`: all, or some of "+
-		strings.Join(admin.ListPermissionNames(), ",")+" (default: all but bypass-governance)")
-	flags.StringVar(&scope.Prefix, "prefix", "", "allow only the object keys that start with `PREFIX`")
-	flags.Func("expires", "let the key expire after `DURATION`, such as 12h or 90d", func(text string) (err error) {
-		scope.Lifetime, err = settings.ParseDuration(text)
-		if err == nil && scope.Lifetime <= 0 {
-			err = errors.New("expected a positive duration")
-		}
-		return err
-	})
-	command.MarkFlagsMutuallyExclusive("read-only", "allow")
+	readScope := keyformat.AddScopeFlags(command)
 	return adminaction.Bind(command, func(ctx context.Context, run adminaction.Invocation) (admin.Key, error) {
-		// An unset shell variable must not remove a restriction.
-		if flags.Changed("allow") && len(scope.Permissions) == 0 || flags.Changed("prefix") && scope.Prefix == "" {
-			return admin.Key{}, errors.New("the value of --allow or --prefix is empty")
-		}
-		if slices.Equal(scope.Permissions, []string{"all"}) {
-			scope.Permissions = admin.ListPermissionNames()
+		scope, err := readScope()
+		if err != nil {
+			return admin.Key{}, err
 		}
 		return run.Client.CreateKey(ctx, run.Arguments[0], scope)
-	}, writeNewKey)
+	}, keyformat.WriteNewKey)
 }
 
 func newKeyCommand() *cobra.Command {
@@ -166,17 +147,17 @@ func newKeyCommand() *cobra.Command {
 		Short: "Create a key with the same scope, and let the old one expire",
 		Args:  cobra.ExactArgs(1),
 	}
-	grace := rotate.Flags().String("grace", "24h", "time for which the old key remains valid, such as 0s, 24h or 7d")
+	readGrace := keyformat.AddGraceFlag(rotate)
 	adminaction.Bind(rotate, func(ctx context.Context, run adminaction.Invocation) (admin.Key, error) {
-		duration, err := settings.ParseDuration(*grace)
+		duration, err := readGrace()
 		if err != nil {
 			return admin.Key{}, err
 		}
 		return run.Client.RotateKey(ctx, run.Arguments[0], duration)
-	}, writeNewKey)
+	}, keyformat.WriteNewKey)
 
 	revoke := adminaction.BindConfirmation(
-		&cobra.Command{Use: "revoke ACCESS_KEY", Short: "Disable a key permanently", Args: cobra.ExactArgs(1)},
+		&cobra.Command{Use: "revoke ACCESS_KEY", Short: "Permanently disable a key and those that it created", Args: cobra.ExactArgs(1)},
 		func(ctx context.Context, run adminaction.Invocation) (string, error) {
 			return fmt.Sprintf("Revoked access key %s.", run.Arguments[0]), run.Client.RevokeKey(ctx, run.Arguments[0])
 		},
@@ -189,29 +170,7 @@ func newKeyCommand() *cobra.Command {
 			details, err := run.Client.GetAccount(ctx, run.Arguments[0])
 			return details.Keys, err
 		},
-		writeKeys,
+		keyformat.WriteKeys,
 	)
 	return cli.NewGroup("key", "Manage access keys", newKeyCreateCommand(), rotate, revoke, list)
-}
-
-func writeNewKey(output io.Writer, key admin.Key) {
-	cli.WriteRow(output, "Access key:", key.AccessKey)
-	cli.WriteRow(output, "Secret key:", key.SecretKey)
-	cli.WriteRow(output, "\nStore the secret key now. No command prints it again.")
-}
-
-func writeKeys(output io.Writer, keys []admin.Key) {
-	cli.WriteRow(output, "ACCESS KEY", "STATE", "READ-ONLY", "BUCKETS", "EXPIRES", "PERMISSIONS", "PREFIX")
-	for _, key := range keys {
-		cli.WriteRow(
-			output,
-			key.AccessKey,
-			key.State,
-			formatBool(key.ReadOnly),
-			cmp.Or(strings.Join(key.Buckets, ","), "all"),
-			formatExpiry(key.ExpiresAt),
-			strings.Join(key.Permissions, ","),
-			strconv.Quote(key.Prefix),
-		)
-	}
 }

@@ -64,14 +64,12 @@ type Settlement struct {
 	PayoutAddress  string      `json:"payout_address"`
 }
 
-func formatQuotient(numerator *big.Int, denominator int64, fractionDigits int) json.Number {
-	return json.Number(new(big.Rat).SetFrac(numerator, big.NewInt(denominator)).FloatString(fractionDigits))
+func formatAmount(microunits *big.Int) json.Number {
+	return json.Number(accounting.FormatAmount(microunits))
 }
 
-func formatAmount(microunits *big.Int) json.Number { return formatQuotient(microunits, 1e6, 6) }
-
 func formatHours(milliseconds *big.Int) json.Number {
-	return formatQuotient(milliseconds, accounting.MillisecondsPerHour, 3)
+	return json.Number(accounting.FormatHours(milliseconds))
 }
 
 // fetchStatement starts again if the period gains an interval between two pages.

@@ -1,5 +1,5 @@
 // Package objects defines the customer's commands: mb, rb, versioning, object-lock, lifecycle, ls, cp, cat, rm,
-// retention and legal-hold.
+// retention, legal-hold, key and usage.
 package objects
 
 import (
@@ -33,6 +33,8 @@ func NewCommands() []*cobra.Command {
 		newRemoveCommand(),
 		newRetentionCommand(),
 		newLegalHoldCommand(),
+		newKeyCommand(),
+		newUsageCommand(),
 	}
 }
 

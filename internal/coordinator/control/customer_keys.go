@@ -1,0 +1,168 @@
+package control
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/nimbara/nimbara/internal/model/controlerror"
+	"github.com/nimbara/nimbara/internal/model/ids"
+	"github.com/nimbara/nimbara/internal/model/rpcerror"
+	"github.com/nimbara/nimbara/proto/controlpb"
+)
+
+const (
+	// MaxCustomerKeys bounds the records that an account adds to the memory of every coordinator.
+	MaxCustomerKeys = 1000
+	// minSelfRotationGrace exceeds the retries of a call. A caller whose response was lost needs its old key to
+	// fetch the new secret.
+	minSelfRotationGrace = 5 * time.Minute
+)
+
+// CheckKeyManager returns rpcerror.ErrPermissionDenied unless key may manage keys.
+func CheckKeyManager(key *controlpb.AccessKey) error {
+	switch {
+	case !key.HasPermission(controlpb.Permission_PERMISSION_MANAGE_KEYS):
+		return newDenial("access key %s lacks the permission manage-keys", key.Id)
+	case key.SuccessorId != "":
+		return newDenial("access key %s has been rotated, and %s manages its keys", key.Id, key.SuccessorId)
+	default:
+		return nil
+	}
+}
+
+func newDenial(format string, arguments ...any) error {
+	return fmt.Errorf("%s: %w", fmt.Sprintf(format, arguments...), rpcerror.ErrPermissionDenied)
+}
+
+// changeCustomerKey authorizes the caller again, so that no change follows its revocation in the log.
+func (change *Change) changeCustomerKey(command *controlpb.ChangeCustomerKey) error {
+	caller := change.state.GetKey(command.CallerId)
+	account := change.state.GetAccount(ids.AccountID(caller.GetAccountId()))
+	if !IsKeyValid(caller, change.Time) || !IsAccountActive(account) {
+		return fmt.Errorf("access key %q is revoked or expired: %w", command.CallerId, rpcerror.ErrUnauthenticated)
+	}
+	if account.Suspended {
+		return fmt.Errorf("account %q: %w", account.Name, controlerror.ErrAccountSuspended)
+	}
+	if err := CheckKeyManager(caller); err != nil {
+		return err
+	}
+	switch operation := command.GetOperation().GetOperation().(type) {
+	case *controlpb.KeyOperation_CreateKey:
+		return change.createCustomerKey(caller, operation.CreateKey)
+	case *controlpb.KeyOperation_RotateKey:
+		return change.rotateCustomerKey(caller, operation.RotateKey)
+	case *controlpb.KeyOperation_RevokeKey:
+		key, err := change.findManagedKey(caller, operation.RevokeKey.Id)
+		if err == nil {
+			change.revokeSubtree(key, caller.Id)
+		}
+		return err
+	default:
+		return newInvalidArgument("key change has no known operation")
+	}
+}
+
+// findManagedKey does not reveal whether any other key exists.
+func (change *Change) findManagedKey(caller *controlpb.AccessKey, id string) (*controlpb.AccessKey, error) {
+	for _, key := range change.state.ListManagedKeys(caller) {
+		if key.Id == id {
+			return key, nil
+		}
+	}
+	return nil, fmt.Errorf("access key %s manages no key with that ID: %w", caller.Id, controlerror.ErrKeyNotFound)
+}
+
+// createCustomerKey gives the restrictions that command omits the values of caller.
+func (change *Change) createCustomerKey(caller *controlpb.AccessKey, command *controlpb.CreateKey) error {
+	command = proto.CloneOf(command)
+	command.Prefix = cmp.Or(command.Prefix, caller.Prefix)
+	if len(command.BucketNames) == 0 {
+		command.BucketNames = caller.BucketNames
+	}
+	key, err := newKeyRecord(caller.AccountId, command)
+	if err != nil {
+		return err
+	}
+	if len(key.Permissions) == 0 && !key.ReadOnly {
+		key.Permissions = slices.DeleteFunc(key.ListPermissions(), func(permission controlpb.Permission) bool {
+			return !caller.HasPermission(permission)
+		})
+		if len(key.Permissions) == 0 {
+			return newInvalidArgument("access key %s has none of the default permissions, expected a list", caller.Id)
+		}
+	}
+	if !isScopeWithin(key, caller) {
+		return newDenial("the new key would have a permission, a bucket or a prefix outside those of access key %s", caller.Id)
+	}
+	if key.Lifetime != 0 && expiresLater(int64(change.Time)+key.Lifetime, caller.ExpiresAt) {
+		return newDenial("key lifetime is %s, but access key %s expires in %s", time.Duration(key.Lifetime), caller.Id,
+			time.Duration(caller.ExpiresAt-int64(change.Time)).Truncate(time.Second))
+	}
+	key.ParentId = caller.Id
+	return change.insertCustomerKey(caller, key)
+}
+
+func (change *Change) rotateCustomerKey(caller *controlpb.AccessKey, command *controlpb.RotateKey) error {
+	oldKey, err := change.findManagedKey(caller, command.OldId)
+	if err != nil {
+		return err
+	}
+	newKey, err := change.newRotatedKey(oldKey, command)
+	if err != nil {
+		return err
+	}
+	isSelfRotation := oldKey.Id == caller.Id
+	switch {
+	case isSelfRotation && time.Duration(command.Grace) < minSelfRotationGrace:
+		return newInvalidArgument("the grace of the calling key is %s, expected at least %s; revoke it with the new key",
+			time.Duration(command.Grace), minSelfRotationGrace)
+	case expiresLater(oldKey.ExpiresAt, caller.ExpiresAt):
+		return newDenial("access key %s expires after the calling key %s", oldKey.Id, caller.Id)
+	case !change.state.findDescendants(caller)[oldKey.Id]:
+		newKey.ParentId = caller.Id // A revocation of caller must reach each secret that it has learned.
+	}
+	if err := change.insertCustomerKey(caller, newKey); err != nil {
+		return err
+	}
+	change.retireKey(oldKey, newKey, command.Grace)
+	if isSelfRotation {
+		change.updateKeys(caller.AccountId,
+			func(key *controlpb.AccessKey) bool { return key.Id == caller.Id || key.SuccessorId == caller.Id },
+			func(key *controlpb.AccessKey) { key.SuccessorId = newKey.Id })
+	}
+	return nil
+}
+
+// insertCustomerKey adds key, which expires no later than caller. At the limit it deletes the oldest invalid key.
+// Coordinators choose the IDs of customers' keys at random, so that one is never issued again.
+func (change *Change) insertCustomerKey(caller, key *controlpb.AccessKey) error {
+	keyCount := 0
+	var oldestInvalid *controlpb.AccessKey
+	for _, other := range change.state.ListKeys(ids.AccountID(caller.AccountId)) {
+		if !other.IsCustomerIssued {
+			continue
+		}
+		keyCount++
+		if !IsKeyValid(other, change.Time) && (oldestInvalid == nil || other.CreatedAt < oldestInvalid.CreatedAt) {
+			oldestInvalid = other
+		}
+	}
+	if keyCount >= MaxCustomerKeys && oldestInvalid == nil {
+		return fmt.Errorf("%d keys are valid, expected fewer than %d: %w", keyCount, MaxCustomerKeys, controlerror.ErrTooManyKeys)
+	}
+	key.IsCustomerIssued = true
+	key.ExpiresAt = caller.ExpiresAt
+	key.SecretsGeneration = caller.SecretsGeneration // A thief of that master key must gain no key of the next.
+	if err := change.insertKey(key); err != nil {
+		return err
+	}
+	if keyCount >= MaxCustomerKeys {
+		change.state.keys.remove(change.Store, oldestInvalid)
+	}
+	return nil
+}

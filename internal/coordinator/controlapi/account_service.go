@@ -1,0 +1,186 @@
+package controlapi
+
+import (
+	"context"
+	"crypto/sha256"
+	"fmt"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/nimbara/nimbara/internal/coordinator/control"
+	"github.com/nimbara/nimbara/internal/model/accesskey"
+	"github.com/nimbara/nimbara/internal/model/controlerror"
+	"github.com/nimbara/nimbara/internal/model/ids"
+	"github.com/nimbara/nimbara/internal/model/rpcerror"
+	"github.com/nimbara/nimbara/proto/controlpb"
+)
+
+// maxKeyOperationSize holds a prefix and control.MaxBucketsPerKey bucket names.
+const maxKeyOperationSize = 16 << 10
+
+// These limits bound the control log entries, and the reads of all keys, that one account causes.
+var (
+	keyChangeLimit   = rateLimit{perSecond: 10, burst: control.MaxCustomerKeys}
+	accountReadLimit = rateLimit{perSecond: 20, burst: 100}
+)
+
+// keyChangeSource separates the keys that the operator has issued from the others, so that a stolen
+// key cannot use up the tokens of the key that revokes it.
+type keyChangeSource struct {
+	accountID uint64
+	rootKeyID string
+}
+
+type accountService struct {
+	controlpb.UnimplementedAccountsServer
+	*Server
+	changeRates keyedLimiter[keyChangeSource]
+	readRates   keyedLimiter[uint64]
+}
+
+func (service *accountService) ChangeKey(
+	ctx context.Context, request *controlpb.ChangeKeyRequest,
+) (*controlpb.ChangeKeyResponse, error) {
+	identity, err := service.authenticateAtLeader(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if err := service.admitKeyChange(identity, request.Operation); err != nil {
+		return nil, err
+	}
+	command, err := newKeyCommand(identity, request)
+	if err != nil {
+		return nil, err
+	}
+	_, err = control.ProposeCore(ctx, service.replica.group, command)
+	newKey := service.replica.state.GetRequestResult(command.RequestId).GetKey()
+	service.logKeyChange(ctx, identity, request.Operation, newKey, err)
+	if err != nil {
+		return nil, err
+	}
+	if revokesKey(request.Operation) {
+		if _, err := service.WaitForAllCoordinators(ctx); err != nil {
+			return nil, err
+		}
+	}
+	if newKey == nil {
+		return &controlpb.ChangeKeyResponse{}, nil
+	}
+	return &controlpb.ChangeKeyResponse{
+		Key: service.convertKeyTimes(newKey), SecretKey: service.authorizer.getSecret(newKey),
+	}, nil
+}
+
+// admitKeyChange only keeps useless entries out of the log. Apply authorizes the change.
+func (service *accountService) admitKeyChange(identity Identity, operation *controlpb.KeyOperation) error {
+	if err := identity.CheckPermission(controlpb.Permission_PERMISSION_MANAGE_KEYS); err != nil {
+		return err
+	}
+	if size := proto.Size(operation); size > maxKeyOperationSize {
+		return fmt.Errorf("key change has %d bytes, expected at most %d: %w",
+			size, maxKeyOperationSize, rpcerror.ErrInvalidArgument)
+	}
+	source := keyChangeSource{accountID: identity.Account.Id}
+	if identity.Key.ParentId == "" {
+		source.rootKeyID = identity.Key.Id
+	}
+	if operation.GetRevokeKey() == nil {
+		source.rootKeyID = "" // Each rotation of a root key would otherwise bring new tokens.
+		if err := service.CheckFleetLease(); err != nil {
+			return err
+		}
+	}
+	if !service.changeRates.takeToken(source, keyChangeLimit) {
+		return fmt.Errorf("an account may change %v keys a second: %w", keyChangeLimit.perSecond, controlerror.ErrRateLimited)
+	}
+	return nil
+}
+
+// newKeyCommand replaces the ID of a new key. A secret is derived from its ID, so a caller that could choose one
+// could learn the secret of a key that a restore has lost.
+func newKeyCommand(identity Identity, request *controlpb.ChangeKeyRequest) (*controlpb.Command, error) {
+	requestID, err := scopeRequestID(identity.Account.Id, request.RequestId)
+	if err != nil {
+		return nil, err
+	}
+	encoded, err := proto.MarshalOptions{Deterministic: true}.Marshal(request.Operation)
+	if err != nil {
+		return nil, fmt.Errorf("encode the key change of %s: %w", identity.Key.Id, err)
+	}
+	digest := sha256.Sum256(encoded)
+	operation := proto.CloneOf(request.Operation)
+	if creation := operation.GetCreateKey(); creation != nil {
+		creation.Id = accesskey.GenerateID()
+	}
+	if rotation := operation.GetRotateKey(); rotation != nil {
+		rotation.NewId = accesskey.GenerateID()
+	}
+	return &controlpb.Command{
+		// With the key's ID, no other key of the account can fetch the result, which gives a secret.
+		RequestId: requestID + "/" + identity.Key.Id, RequestDigest: digest[:],
+		Operation: &controlpb.Command_ChangeCustomerKey{
+			ChangeCustomerKey: &controlpb.ChangeCustomerKey{CallerId: identity.Key.Id, Operation: operation},
+		},
+	}, nil
+}
+
+func (service *accountService) logKeyChange(
+	ctx context.Context, identity Identity, operation *controlpb.KeyOperation, newKey *controlpb.AccessKey, err error,
+) {
+	// A target is logged only if it exists, because a caller may have passed a secret instead of an ID.
+	getTargetID := func(id string) string { return service.replica.state.GetKey(id).GetId() }
+	logger := service.config.Logger
+	switch {
+	case operation.GetRotateKey() != nil:
+		LogCustomerChange(ctx, logger, identity, "RotateKey", err,
+			"target_key_id", getTargetID(operation.GetRotateKey().OldId), "new_key_id", newKey.GetId())
+	case operation.GetRevokeKey() != nil:
+		LogCustomerChange(ctx, logger, identity, "RevokeKey", err,
+			"target_key_id", getTargetID(operation.GetRevokeKey().Id))
+	default:
+		LogCustomerChange(ctx, logger, identity, "CreateKey", err, "new_key_id", newKey.GetId())
+	}
+}
+
+// authenticateReader returns a caller that has permission.
+func (service *accountService) authenticateReader(ctx context.Context, permission controlpb.Permission) (Identity, error) {
+	identity, err := service.authenticateAtLeader(ctx)
+	if err == nil {
+		err = identity.CheckPermission(permission)
+	}
+	if err == nil && !service.readRates.takeToken(identity.Account.Id, accountReadLimit) {
+		err = fmt.Errorf("an account may read its keys and usage %v times a second: %w",
+			accountReadLimit.perSecond, controlerror.ErrRateLimited)
+	}
+	return identity, err
+}
+
+func (service *accountService) ListKeys(ctx context.Context, _ *controlpb.ListKeysRequest,
+) (*controlpb.ListKeysResponse, error) {
+	identity, err := service.authenticateReader(ctx, controlpb.Permission_PERMISSION_MANAGE_KEYS)
+	if err != nil {
+		return nil, err
+	}
+	if err := control.CheckKeyManager(identity.Key); err != nil {
+		return nil, err
+	}
+	state := service.replica.state
+	response := &controlpb.ListKeysResponse{UnixNanos: state.ToWallTime(int64(service.replica.group.GetTime()))}
+	for _, key := range state.ListManagedKeys(identity.Key) {
+		response.Keys = append(response.Keys, service.convertKeyTimes(key))
+	}
+	return response, nil
+}
+
+func (service *accountService) GetUsage(ctx context.Context, _ *controlpb.GetUsageRequest,
+) (*controlpb.GetUsageResponse, error) {
+	identity, err := service.authenticateReader(ctx, controlpb.Permission_PERMISSION_USAGE)
+	if err != nil {
+		return nil, err
+	}
+	response := &controlpb.GetUsageResponse{Account: service.convertAccountTimes(identity.Account)}
+	if service.ListCharges != nil {
+		response.Charges, err = service.ListCharges(ctx, ids.AccountID(identity.Account.Id))
+	}
+	return response, err
+}
