@@ -5,8 +5,8 @@ import (
 	"log/slog"
 	"time"
 
-	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/base/requesttrace"
+	"github.com/nimbara/nimbara/internal/model/ids"
 )
 
 const (

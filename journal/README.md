@@ -87,6 +87,8 @@ Older entries say *debt* for a pending challenge, *silence* for a timeout and *b
 | | [Versioning](versioning.md) | How are versions stored and ordered, and when is a bucket versioned? |
 | | [Object lock](object-lock.md) | What keeps a credential, a rule or a clock from removing a version? |
 | | [Scoped keys](scoped-keys.md) | How can a key write without being able to destroy? |
+| | [Customers' keys](customer-keys.md) | How do customers create keys, and what does a revocation reach? |
+| | [Access log](access-log.md) | How is one request explained, and what does that cost? |
 | | [Lifecycle rules](lifecycle.md) | How are millions of expiries found and paced? |
 | | [Fairness](gateway-fairness.md) | How do accounts share a gateway? |
 | | [Readiness](gateway-readiness.md) | When does a gateway leave the load balancer? |

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"math/big"
+	"slices"
 	"testing"
 
 	"github.com/nimbara/nimbara/client"
@@ -68,6 +69,7 @@ func TestAccountingRecordsEachIntervalOnceAcrossFailovers(t *testing.T) {
 	if len(accounts.Lines) != 1 || accounts.Lines[0].ByteMilliseconds.Cmp(expected) != 0 {
 		t.Fatalf("the account statement is %+v, expected one line of %d byte-milliseconds", accounts, expected)
 	}
+	checkCustomerCharge(t, cluster.Cluster, period.Number, accounts.Lines[0])
 	pieceBytes := map[string]int64{}
 	for _, node := range cluster.waitForAllNodes("a record", nil, func(admin.Node) bool { return true }) {
 		pieceBytes[node.NodeID.String()] = int64(node.PieceBytes)
@@ -97,6 +99,21 @@ func TestAccountingRecordsEachIntervalOnceAcrossFailovers(t *testing.T) {
 		int64(status.PaidBytes) != expected ||
 		status.Earnings.ClosedMicrounits <= 0 {
 		t.Fatalf("node status is %+v, expected %d paid bytes and earnings", status.NetworkStatus, expected)
+	}
+}
+
+// checkCustomerCharge compares what a customer is shown with the operator's statement.
+func checkCustomerCharge(t *testing.T, cluster *devtest.Cluster, periodNumber uint64, expected ledgeradmin.Line) {
+	key, err := cluster.Admin.CreateKey(t.Context(), expected.Name, admin.KeyScope{Permissions: []string{"usage"}})
+	testcheck.RequireNoError(t, err)
+	customer := cluster.Client.WithCredentials(client.Credentials{AccessKey: key.AccessKey, SecretKey: key.SecretKey})
+	usage, err := customer.GetUsage(t.Context())
+	testcheck.RequireNoError(t, err)
+	hasLine := slices.ContainsFunc(usage.Charges, func(charge client.Charge) bool {
+		return charge.Period == periodNumber && charge.Amount == expected.Amount && charge.ByteHours == expected.ByteHours
+	})
+	if !hasLine || usage.UsedBytes != auditObjectCount*auditObjectSize {
+		t.Errorf("the usage is %+v, expected the line %+v and %d bytes", usage, expected, auditObjectCount*auditObjectSize)
 	}
 }
 

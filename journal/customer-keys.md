@@ -1,0 +1,52 @@
+# Customers' keys
+
+**Decision.** The keys of an account form a forest. Apply keeps each key within its parent's scope and expiry, and a revocation marks the whole
+subtree in one entry. The permissions `manage-keys` and `usage` are granted only by name.
+
+## Problem
+
+A leaked key stayed valid until the operator acted, and a customer could see neither quota nor charges. Self-service must not help a thief.
+
+## Who may manage keys
+
+| Option | Result |
+|---|---|
+| Every unrestricted key | The restic keys of an upgraded cluster are such keys. A thief would create others that survive the revocation. |
+| The default of new keys only | The same `admin key create acme` that made those keys would make more of them. |
+| **Only a key that lists the permission** | Chosen. The operator issues one such key to each existing customer, once. |
+
+Usage has its own permission, so that a monitor needs no right to create keys, and a stolen backup key does not reveal the bill.
+
+A key that manages only its descendants could not revoke the existing restic key, which is the case that matters. So a key without a parent also
+manages the keys within its scope. A child has no such right, or it could revoke its parent.
+
+## What a revocation reaches
+
+| Option | Result |
+|---|---|
+| Only the key | The keys that a thief has created stay valid. |
+| Check the chain of parents on each request | A lookup per level on the hottest path of the coordinators. |
+| **Mark the descendants in apply** | Chosen. It visits the account's keys once, and requests cost what they did. |
+
+Rotation is the difficult part. If children ended with the old key, a routine rotation would stop every backup, so they move to the new one. A thief can
+rotate the stolen key itself, so the old record names its successor, and a revocation follows that link unless the successor is the revoker. The old
+key stops managing, because revoking itself would otherwise lock its owner out.
+
+All predecessors name the latest successor, so that deleting an invalid record cannot break the chain. The first version then missed the keys in
+between, which were still in their grace. The property test found that in its 30th case. It lets a thief make 20 random changes, enumerates each new key's rights
+without the production comparison, and revokes the stolen key.
+
+## Secrets
+
+A secret is derived from its key's ID. A customer who chose IDs could therefore obtain the secret of a key that a restore has lost, so the coordinator
+chooses them, and a retry reads the first one from the stored result. Only the same calling key can read that result. Random IDs also let invalid
+records be deleted, which bounds an account at 1,000 records. A key inherits its creator's [generation of the master key](secrets-rotation.md).
+
+## Customers with only the S3 endpoint
+
+IAM's `CreateAccessKey` has no scope: that takes users and policy documents, of which the gateway could honour a small part. Five JSON calls with
+SigV4 need only curl, and reuse the Go client, so they add no authorization code.
+
+## Open
+
+A restore loses the revocations that followed its backup. The operator repeats customers' ones from the coordinators' logs, like any other.
