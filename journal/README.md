@@ -46,6 +46,7 @@ Older entries say *debt* for a pending challenge, *silence* for a timeout and *b
 | | [Read seeks](read-seeks.md) | How does a large read take one seek a piece? |
 | | [Gateway connections](gateway-connections.md) | Which connections does a gateway keep if it cannot keep all? |
 | | [Node fairness](node-fairness.md) | How does a node keep one client from taking all its resources? |
+| | [Shared lines](shared-lines.md) | How does a node on a slow, shared line avoid a penalty for the load of repair and of its challenges? |
 | | [Background pacing](background-pacing.md) | How does repair fill a home link without a queue in its modem? |
 | | [Client transfers](client-transfers.md) | How did the client hedge before the scheduler? |
 | Storage node | [Piece store](piece-store.md) | How are pieces kept on disk? |

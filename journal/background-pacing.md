@@ -19,7 +19,7 @@ The floor is the link time of one write: a read waits for the slowest of 29 node
 | Who paces puts? | The worker, with the same code | Grants from the node would cost every put a round trip. Slow reads of the socket cannot hold back the first window |
 | Which unit? | Slices of any size, beside one fragmented message | With frames of 64 KiB, an audit waits 0.5 s behind one at 1 Mbit/s, and an urgent range behind a whole message |
 | Timer or kernel? | A timer | See below |
-| How low? | 72 KiB/s, above `service.minimum_rate` | Yielding completely to the owner's own uploads would make the node unserving |
+| How low? | 24 KiB/s | Yielding completely to the owner's own uploads would stop repair. The first floor, 72 KiB/s, was above `service.minimum_rate`, but [filled shared lines](shared-lines.md) |
 
 ## Real TCP
 
@@ -84,9 +84,9 @@ multiples of their baseline. 6e18edfb also has other changes to repair. In two l
 The first paced run of each profile waited long for its virtual machine's host. The nodes' CPU time is a wake-up for each slice and acknowledgment, and is about 2.5% of a core for each node.
 With customers on loopback, a storm of 32 MiB segments moved 763 instead of 783 MB/s, and cost the nodes 20% more CPU time, in one local run each.
 
-**The target of no contained node is missed on `home`.** In a traced run, those were the three nodes that share one line of 0.85 to 2.1 Mbit/s, where each needs 2. Their round trips reached 3.4 s, and a local
+**The target of no contained node was missed on `home`.** In a traced run, those were the three nodes that share one line of 0.85 to 2.1 Mbit/s, where each needs 2. Their round trips reached 3.4 s, and a local
 cluster's `audit.timeout` is 4 s. With the default of 15 s, none was contained in two runs. Their paced bytes were only about 30 kB/s each. The suspect is the worker's piece challenges, which follow slow
-reads, are not paced, and precede audits on their connection. That is not confirmed. Shrinking the window after a round trip of 1.2 s changed nothing (3, 0 and 2 nodes), and was not kept.
+reads, are not paced, and precede audits on their connection. [A later trace](shared-lines.md) confirmed that, and the causes are removed. Shrinking the window after a round trip of 1.2 s changed nothing (3, 0 and 2 nodes), and was not kept.
 
 `storm --nodes 1008 --segments 300 --size 32MiB --links internet --uploads 0 --downloads 0` on 32 idle cores moved 1,866 MB/s before the first version (3e880734) and 1,846 with it, in one run each.
 The worker's CPU time was 195 and 193 ms a segment, and the nodes' 222 and 156.
@@ -101,6 +101,6 @@ The worker's CPU time was 195 and 193 ms a segment, and the nodes' 222 and 156.
 
 - A busy worker looks like a queue. With stalls of up to 150 ms the link is 89% used, and customers wait about as long as the stalls.
 - A peer that falsifies its clock lowers the node's background rate by up to a fifth in the tests. The floor bounds anything worse.
-- Three nodes on a line of under 2 Mbit/s exceed it with their floors. Each flow then keeps its lowest recent round trip plus 100 ms in flight, and that round trip can include a queue.
+- Three nodes on a line of under 0.6 Mbit/s exceed it with their floors. Each flow then keeps its lowest recent round trip plus 100 ms in flight, and that round trip can include a queue.
 - Workers pace their puts to one node independently, so several that start together overshoot for a round trip.
 - Peers of version 1 are not paced, and neither is urgent repair. A call that was sent before its segment became urgent stays paced.

@@ -125,10 +125,12 @@ type NodeReads struct {
 	CustomerBytes uint64 `protobuf:"varint,7,opt,name=customer_bytes,json=customerBytes,proto3" json:"customer_bytes,omitempty"`
 	OtherBytes    uint64 `protobuf:"varint,8,opt,name=other_bytes,json=otherBytes,proto3" json:"other_bytes,omitempty"`
 	// The part of unserved_count and unserved_bytes that the node answered with an error or with wrong bytes.
-	RefusedCount  uint64 `protobuf:"varint,9,opt,name=refused_count,json=refusedCount,proto3" json:"refused_count,omitempty"`
-	RefusedBytes  uint64 `protobuf:"varint,10,opt,name=refused_bytes,json=refusedBytes,proto3" json:"refused_bytes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	RefusedCount uint64 `protobuf:"varint,9,opt,name=refused_count,json=refusedCount,proto3" json:"refused_count,omitempty"`
+	RefusedBytes uint64 `protobuf:"varint,10,opt,name=refused_bytes,json=refusedBytes,proto3" json:"refused_bytes,omitempty"`
+	// Received bytes of responses with background priority, complete or not. They are not verified, and not paid.
+	BackgroundBytes uint64 `protobuf:"varint,11,opt,name=background_bytes,json=backgroundBytes,proto3" json:"background_bytes,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *NodeReads) Reset() {
@@ -227,6 +229,13 @@ func (x *NodeReads) GetRefusedCount() uint64 {
 func (x *NodeReads) GetRefusedBytes() uint64 {
 	if x != nil {
 		return x.RefusedBytes
+	}
+	return 0
+}
+
+func (x *NodeReads) GetBackgroundBytes() uint64 {
+	if x != nil {
+		return x.BackgroundBytes
 	}
 	return 0
 }
@@ -585,7 +594,7 @@ const file_auditpb_service_report_proto_rawDesc = "" +
 	"\x05nodes\x18\x03 \x03(\v2\x1b.nimbara.audit.v1.NodeReadsR\x05nodes\x12S\n" +
 	"\x11challenge_results\x18\x04 \x03(\v2&.nimbara.audit.v1.PieceChallengeResultR\x10challengeResults\x12!\n" +
 	"\fis_congested\x18\x05 \x01(\bR\visCongested\x12:\n" +
-	"\tdownloads\x182 \x01(\v2\x1c.nimbara.ledger.v1.DownloadsR\tdownloads\"\xe6\x02\n" +
+	"\tdownloads\x182 \x01(\v2\x1c.nimbara.ledger.v1.DownloadsR\tdownloads\"\x91\x03\n" +
 	"\tNodeReads\x12\x14\n" +
 	"\x05alias\x18\x01 \x01(\rR\x05alias\x12!\n" +
 	"\fserved_count\x18\x02 \x01(\x04R\vservedCount\x12%\n" +
@@ -599,7 +608,8 @@ const file_auditpb_service_report_proto_rawDesc = "" +
 	"otherBytes\x12#\n" +
 	"\rrefused_count\x18\t \x01(\x04R\frefusedCount\x12#\n" +
 	"\rrefused_bytes\x18\n" +
-	" \x01(\x04R\frefusedBytes\"\x90\x02\n" +
+	" \x01(\x04R\frefusedBytes\x12)\n" +
+	"\x10background_bytes\x18\v \x01(\x04R\x0fbackgroundBytes\"\x90\x02\n" +
 	"\x15ReportServiceResponse\x12%\n" +
 	"\x0einterval_nanos\x18\x01 \x01(\x03R\rintervalNanos\x12@\n" +
 	"\n" +

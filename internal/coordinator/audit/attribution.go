@@ -14,6 +14,7 @@ import (
 type roundConditions struct {
 	breaker            schedule.BreakerState
 	reachedAliases     map[ids.NodeAlias]bool
+	sendingAliases     map[ids.NodeAlias]bool
 	unreachableRegions []fleet.RegionID
 }
 
@@ -32,6 +33,8 @@ func (conditions *roundConditions) findCause(attempt *reportedAttempt) timeoutCa
 		return causeOffline
 	case attempt.confirmation == unconfirmed:
 		return causeRoute
+	case attempt.kind == kindIssued && conditions.sendingAliases[attempt.node.Alias]:
+		return causeLoad
 	case slices.Contains(conditions.unreachableRegions, attempt.node.Region):
 		return causeRegion
 	default:
@@ -48,6 +51,7 @@ func (service *Service) attributeAttempts(
 	servicePolicy := servicescore.NewPolicy(view.Settings)
 	conditions := roundConditions{
 		reachedAliases:     map[ids.NodeAlias]bool{},
+		sendingAliases:     map[ids.NodeAlias]bool{},
 		unreachableRegions: schedule.ListUnreachableRegions(view.Nodes),
 	}
 	current.mutex.Lock()
@@ -58,6 +62,8 @@ func (service *Service) attributeAttempts(
 		current.scoreAttempt(servicePolicy, worker, attempt)
 		if attempt.Outcome == reputation.OutcomePassed {
 			conditions.reachedAliases[attempt.node.Alias] = true
+		} else if current.scores.IsSending(attempt.node, attempt.Time) {
+			conditions.sendingAliases[attempt.node.Alias] = true
 		}
 	}
 	conditions.breaker = current.breaker.GetState(policy, service.getTime(current))

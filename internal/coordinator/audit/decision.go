@@ -38,6 +38,8 @@ const (
 	causeOffline
 	// causeRoute means that another worker has yet to attempt the challenge.
 	causeRoute
+	// causeLoad means that this is the first attempt, and that the node's link carries the cluster's other reads.
+	causeLoad
 	// causeRegion means that most online nodes of the node's region are contained.
 	causeRegion
 )
@@ -85,7 +87,7 @@ func decideAttempt(known evidence) decision {
 		return decisionAnswered
 	}
 	switch known.cause {
-	case causeCluster, causeWorker, causeRoute:
+	case causeCluster, causeWorker, causeRoute, causeLoad:
 		return decisionExcused
 	case causeOffline:
 		return decisionTimedOut

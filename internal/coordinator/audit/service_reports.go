@@ -101,6 +101,9 @@ func (current *term) recordServiceReport(
 			continue
 		}
 		current.scores.RecordLoad(policy, witness.Role, node, sums.CustomerBytes+sums.OtherBytes, now)
+		if witness.Role == servicescore.RoleWorker {
+			current.scores.RecordBackgroundLoad(policy, node, sums.BackgroundBytes, now)
+		}
 		current.scores.RecordReads(policy, witness, node, servicescore.Reads{
 			ServedCount: sums.ServedCount, UnservedCount: sums.UnservedCount + sums.BusyCount,
 			ServedBytes: sums.ServedBytes, UnservedBytes: sums.UnservedBytes,

@@ -3,9 +3,9 @@ package pacing
 import "time"
 
 const (
-	// MinBytesPerSecond is sent whatever the delay. It exceeds the default of service.minimum_rate, so a node that
-	// yields still serves, and no other traffic or false acknowledgment stops repair.
-	MinBytesPerSecond = 72 << 10
+	// MinBytesPerSecond is sent whatever the delay, so no other traffic or false acknowledgment stops repair. Three nodes
+	// that share a line of 0.8 Mbit/s do not fill it with that, and the service score accepts far less.
+	MinBytesPerSecond = 24 << 10
 	maxBytesPerSecond = 1e10
 
 	// jitterFactor times the mean compression of consecutive frames covers most delays of a busy receiver.

@@ -89,6 +89,17 @@ func TestPacersShareALine(t *testing.T) {
 	})
 }
 
+func TestFloorsOfThreePacersDoNotFillASlowLine(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		line := &simulatedLine{bytesPerSecond: 0.85 * megabit}
+		for range 3 {
+			startFlow(t, NewPacer(initialRate), line, simulatedPeer{roundTrip: 100 * millisecond})
+		}
+		time.Sleep(5 * time.Minute)
+		checkUse(t, line.measureUse(t, time.Minute), 0.85, 150*millisecond, 300*millisecond)
+	})
+}
+
 func TestManyFlowsKeepOneShortQueue(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		line := &simulatedLine{bytesPerSecond: 4 * megabit}

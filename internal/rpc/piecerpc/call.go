@@ -39,6 +39,9 @@ type Call struct {
 	RespondedAt time.Time
 	// HasSeekDelay is the node's statement that a get with a read-ahead has waited as long as for a hard disk.
 	HasSeekDelay bool
+	// BackgroundSize is set also with Err. For a background get, it is the bytes of all background responses, complete
+	// or not, that its connection has received since the previous such call ended.
+	BackgroundSize int64
 
 	// mutex guards the following fields. It is acquired before the mutexes of the
 	// pool, the connection and the sender.
@@ -90,6 +93,7 @@ func (call *Call) Reset() {
 	call.mutex.Lock()
 	defer call.mutex.Unlock()
 	call.Err = nil
+	call.BackgroundSize = 0
 	call.isComplete = false
 	call.isRetried = false
 	call.done = nil
@@ -249,6 +253,9 @@ func (call *Call) fail(err error) {
 // complete is called with mutex held, once.
 func (call *Call) complete(err error) {
 	call.isComplete = true
+	if call.connection != nil && call.Priority == Background && len(call.Gets) > 0 {
+		call.BackgroundSize = call.connection.backgroundSize.Swap(0)
+	}
 	call.connection = nil
 	call.request.parts = nil
 	clear(call.inlineParts[:])

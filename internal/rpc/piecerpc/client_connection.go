@@ -37,6 +37,8 @@ type clientConnection struct {
 	// failedProbeProgress is the value of lastProgress at the last probe whose dial failed.
 	failedProbeProgress atomic.Int64
 	sender              sender
+	// backgroundSize counts the received bytes that no Call.BackgroundSize has reported.
+	backgroundSize atomic.Int64
 	// isFlushQueued is set while the connection is in Pool.flushes.
 	isFlushQueued atomic.Bool
 	// receiver belongs to the goroutine of readResponses.
@@ -181,6 +183,7 @@ func (connection *clientConnection) dial(ctx context.Context, sessions tls.Clien
 	// A response has no minimum rate. The pool's StallTimeout limits the time without progress.
 	connection.receiver = receiver{
 		stream: stream, admit: connection.admitResponse, acknowledger: acknowledger{sender: &connection.sender},
+		backgroundSize: &connection.backgroundSize,
 	}
 	socket.beforeRead = connection.receiver.acknowledger.flushSender
 	// A new goroutine does not keep the stack that the handshake has grown.

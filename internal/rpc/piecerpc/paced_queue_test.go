@@ -3,11 +3,13 @@ package piecerpc
 import (
 	"bytes"
 	"crypto/tls"
+	"io"
 	"slices"
 	"sync"
 	"testing"
 	"time"
 
+	"github.com/nimbara/nimbara/internal/base/testcheck"
 	"github.com/nimbara/nimbara/internal/rpc/pacing"
 )
 
@@ -23,6 +25,29 @@ func putThenGet(t *testing.T, pool *Pool, node Node, priority Priority, item Put
 	}
 	if !bytes.Equal(get.GetResults[0].Data, item.Data) {
 		t.Errorf("the piece of %d bytes at priority %d was returned with other data", len(item.Data), priority)
+	}
+}
+
+func TestCanceledCallReportsThePartOfABackgroundResponseThatArrived(t *testing.T) {
+	const sliceSize = 5000
+	node := startScriptedNode(t, func(stream *tls.Conn) {
+		_, _ = io.ReadFull(stream, make([]byte, frameHeaderSize+getItemSize)) // A failure shows in the call.
+		message := newPieceMessage(Background, 1, 100_000)
+		_, _ = stream.Write(message.appendGrant(nil, pacing.Grant{Size: slicedPrefixSize + sliceSize, Ack: pacing.AckImmediate}, false))
+		_, _ = io.Copy(io.Discard, stream)
+	})
+	pool := newTestPool(t, PoolConfig{})
+	call := newBlockingGet(node, 100_000)
+	call.Priority = Background
+	pool.Start(t.Context(), call, make(chan *Call, 1))
+	testcheck.WaitUntil(t, "the slice arrives", func() bool {
+		call.mutex.Lock()
+		defer call.mutex.Unlock()
+		return call.connection != nil && call.connection.backgroundSize.Load() >= sliceSize
+	})
+	call.Cancel()
+	if call.BackgroundSize < sliceSize || call.BackgroundSize > slicedPrefixSize+sliceSize {
+		t.Errorf("BackgroundSize is %d, expected about %d", call.BackgroundSize, sliceSize)
 	}
 }
 

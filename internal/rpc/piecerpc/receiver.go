@@ -3,6 +3,7 @@ package piecerpc
 import (
 	"fmt"
 	"io"
+	"sync/atomic"
 	"time"
 
 	"github.com/nimbara/nimbara/internal/rpc/pacing"
@@ -63,6 +64,8 @@ type receiver struct {
 	// deadline, if not nil, receives the monotonic time by which the next read must end.
 	deadline     *time.Duration
 	acknowledger acknowledger
+	// backgroundSize, if not nil, is increased by the payload of each frame with background priority.
+	backgroundSize *atomic.Int64
 
 	encodedHeader [frameHeaderSize]byte
 	// single is in progress only during the read of its frame.
@@ -200,6 +203,9 @@ func (receiver *receiver) readPayload(
 	}
 	if ack != pacing.AckNone {
 		receiver.acknowledger.handleMark(ack)
+	}
+	if receiver.backgroundSize != nil && partial.header.priority == Background {
+		receiver.backgroundSize.Add(int64(size))
 	}
 	partial.receivedCount += size
 	if partial.getRemainingSize() > 0 {

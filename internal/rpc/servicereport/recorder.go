@@ -98,6 +98,17 @@ func (recorder *Recorder) RecordRead(alias ids.NodeAlias, read Read) {
 	}
 }
 
+// RecordBackgroundBytes adds the piecerpc.Call.BackgroundSize of a call to the node alias.
+func (recorder *Recorder) RecordBackgroundBytes(alias ids.NodeAlias, byteCount int64) {
+	if recorder == nil || byteCount == 0 {
+		return
+	}
+	partition := &recorder.partitions[alias%partitionCount]
+	partition.mutex.Lock()
+	defer partition.mutex.Unlock()
+	partition.getSums(alias).BackgroundBytes += uint64(byteCount)
+}
+
 func (partition *partition) getSums(alias ids.NodeAlias) *auditpb.NodeReads {
 	if partition.nodes == nil {
 		partition.nodes = map[ids.NodeAlias]*auditpb.NodeReads{}

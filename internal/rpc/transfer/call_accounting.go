@@ -32,6 +32,7 @@ func (call *call) recordService() {
 			call.observeDial()
 		}
 	}
+	recorder.RecordBackgroundBytes(call.node.Alias, call.rpc.BackgroundSize)
 	isSlow := recorder.IsSlow(call.size, call.getOccupancy(call.getAge(call.endedAt)))
 	for index := range call.requests {
 		request := &call.requests[index]

@@ -50,6 +50,7 @@ func (tracker *Tracker) RecordChallenge(
 		if result.RequestedBytes >= score.unservedChallengeBytes {
 			score.unservedChallengeBytes = 0
 		}
+		score.withdrawSlowChallenges(result)
 	default:
 		score.recordUnservedChallenge(result)
 		if result.IsRefused {
@@ -61,6 +62,12 @@ func (tracker *Tracker) RecordChallenge(
 			// A node that fails slowly does not delay its next challenge by that.
 			score.earliestChallengeAt = score.challengedAt.Add(policy.Interval * 3 / 4)
 		}
+	}
+	if result.isSlow() {
+		score.slow.verifiedBytes = result.VerifiedBytes
+	}
+	if score.slow.verifiedBytes > 0 {
+		state.lineIdleUntil = now.Add(tracker.drawIdleDuration(policy, score, result, now))
 	}
 }
 
@@ -89,6 +96,7 @@ func getRequiredBytes(unserved ChallengeResult) uint64 {
 }
 
 func (score *roleScore) recordUnservedChallenge(result ChallengeResult) {
+	score.slow.isOnlyFailure = result.isSlow() && (score.slow.isOnlyFailure || !score.hasUnservedChallenge)
 	score.hasUnservedChallenge = true
 	score.unservedChallengeBytes = max(score.unservedChallengeBytes, getRequiredBytes(result))
 	score.excusedUntil = 0

@@ -166,7 +166,7 @@ func (tracker *Tracker) listCandidates(
 		}
 		var order challengeOrder
 		switch {
-		case state.awaitsChallengeResult(witness.Role, now):
+		case state.awaitsChallengeResult(witness.Role, now), now < state.lineIdleUntil:
 			continue
 		case state.isChallengeDue(witness.Role, now):
 			order = score.getChallengeOrder(state.hasCommonCause(node))
@@ -197,14 +197,17 @@ func (tracker *Tracker) listCandidates(
 
 // awaitsChallengeResult keeps two challenges from competing for the node's link.
 func (state *nodeState) awaitsChallengeResult(role Role, now clustertime.Time) bool {
-	usesLink := func(score *roleScore) bool { return now < score.challengedUntil && !score.expectsNoBytes }
-	return now < state.scores[role].challengedUntil || state.hasScore(usesLink)
+	return now < state.scores[role].challengedUntil || state.hasChallengeTraffic(now)
+}
+
+func (state *nodeState) hasChallengeTraffic(now clustertime.Time) bool {
+	return state.hasScore(func(score *roleScore) bool { return now < score.challengedUntil && !score.expectsNoBytes })
 }
 
 // isChallengeDue ignores range challenges.
 func (state *nodeState) isChallengeDue(role Role, now clustertime.Time) bool {
 	score := &state.scores[role]
-	if score.hasExcusedRead && (now >= score.excusedUntil || !state.isExcused(role, now)) {
+	if score.hasExcusedRead && (now >= score.excusedUntil || !state.isRealReadExcused(role, now)) {
 		return true
 	}
 	return now >= score.earliestChallengeAt && (score.needsFollowUp() || now >= score.routineChallengeAt)

@@ -139,6 +139,7 @@ type roleScore struct {
 	// unservedChallengeBytes. The next one is charged as a share, so
 	// the budget does not delay the end of a large outage.
 	expectsNoBytes bool
+	slow           slowChallenges
 
 	// lastAccuser is the last witness with failing reads since the score was 0, and
 	// hasSecondAccuser is set once another has had some.
@@ -217,6 +218,9 @@ func (score *roleScore) closeInterval(conditions intervalConditions) (isFailing 
 	case score.hasUnservedChallenge && !score.hasLargeRead:
 		// No number of small reads outweighs the only large one.
 		score.allReads.reads = Reads{UnservedCount: 1}
+		if score.slow.isOnlyFailure {
+			weight = slowChallengeWeight
+		}
 		score.servedStreak = 0
 		isFailing = true
 	case score.allReads.reads.isFailing() || score.realReads.reads.isFailing():
@@ -232,7 +236,9 @@ func (score *roleScore) closeInterval(conditions intervalConditions) (isFailing 
 		score.baseline = 0
 	}
 	tolerated := toleratedFraction + baselineFactor*score.baseline
+	previousValue := score.allReads.value
 	score.allReads.addInterval(tolerated, weight, limit)
+	score.slow.closeInterval(score.allReads.value - previousValue)
 	score.realReads.addInterval(tolerated, 1, limit)
 	score.baseline = 0
 	score.hasLargeRead = false
@@ -276,6 +282,7 @@ func (score *roleScore) getValue() float64 { return max(score.allReads.value, sc
 func (score *roleScore) lowerValues() {
 	score.allReads.value = min(score.allReads.value, ScoreLimit/2)
 	score.realReads.value = min(score.realReads.value, ScoreLimit/2)
+	score.slow.value = 0
 }
 
 func (score *roleScore) updateVerdict() {
@@ -296,5 +303,6 @@ func (score *roleScore) updateVerdict() {
 		score.hasSecondAccuser = false
 		score.includesCongestion = false
 		score.relapseCount = 0
+		score.slow = slowChallenges{}
 	}
 }

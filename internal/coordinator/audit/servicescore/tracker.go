@@ -13,6 +13,10 @@ import (
 // are reported when a read ends, and 30 readers of 128 KiB take this long at 1 Mbit/s.
 const maxLoadCredit = 32 * time.Second
 
+// Background responses yield to all other traffic on a node's line, which other nodes may share. So they need only
+// 1/backgroundRateDivisor of the minimum rate. By default that is a sixth of pacing.MinBytesPerSecond.
+const backgroundRateDivisor = 16
+
 // Fleet is the nodes as the control leader knows them.
 type Fleet struct {
 	Nodes         *fleet.Table
@@ -31,6 +35,10 @@ type nodeState struct {
 	// loadedUntil is the time until which the bytes of the node's real reads would have
 	// occupied a link of the minimum rate.
 	loadedUntil clustertime.Time
+	// backgroundLoadedUntil is the same for background responses and their minimum rate.
+	backgroundLoadedUntil clustertime.Time
+	// No piece challenge starts before lineIdleUntil.
+	lineIdleUntil clustertime.Time
 	// offlineAt is the end of the last interval at which the node was offline.
 	offlineAt clustertime.Time
 	// gatewayServedAt is the time of the last bytes that a gateway received.
@@ -107,11 +115,32 @@ func (tracker *Tracker) RecordLoad(
 		return
 	}
 	state := tracker.getNode(node)
-	start := max(state.loadedUntil, now.Add(-policy.GetReportInterval()))
-	state.loadedUntil = min(start.Add(policy.GetTransferTime(byteCount)), now.Add(maxLoadCredit))
+	state.loadedUntil = addLoadCredit(policy, state.loadedUntil, policy.GetTransferTime(byteCount), now)
 	if role == RoleGateway {
 		state.gatewayServedAt = now
 	}
+}
+
+// RecordBackgroundLoad records the bytes of background responses that a worker has received.
+func (tracker *Tracker) RecordBackgroundLoad(policy *Policy, node *fleet.Node, byteCount uint64, now clustertime.Time) {
+	if byteCount == 0 {
+		return
+	}
+	state := tracker.getNode(node)
+	credit := backgroundRateDivisor * policy.GetTransferTime(byteCount)
+	state.backgroundLoadedUntil = addLoadCredit(policy, state.backgroundLoadedUntil, credit, now)
+}
+
+// addLoadCredit returns the new value of loadedUntil.
+func addLoadCredit(policy *Policy, loadedUntil clustertime.Time, credit time.Duration, now clustertime.Time) clustertime.Time {
+	start := max(loadedUntil, now.Add(-policy.GetReportInterval()))
+	return min(start.Add(credit), now.Add(maxLoadCredit))
+}
+
+// IsSending reports whether real reads or a piece challenge may have queued bytes on the link of node.
+func (tracker *Tracker) IsSending(node *fleet.Node, now clustertime.Time) bool {
+	state := tracker.getNode(node)
+	return state.isRealReadExcused(RoleWorker, now) || state.hasChallengeTraffic(now)
 }
 
 // IsLoaded reports whether node delivers at least the minimum rate to all readers together.
@@ -124,6 +153,11 @@ func (tracker *Tracker) IsLoaded(node *fleet.Node, now clustertime.Time) bool {
 func (state *nodeState) isExcused(role Role, now clustertime.Time) bool {
 	servesGateways := state.gatewayServedAt != 0 && now.Sub(state.gatewayServedAt) <= maxLoadCredit
 	return now < state.loadedUntil && (role != RoleGateway || servesGateways)
+}
+
+// isRealReadExcused extends isExcused to the reads of repair that wait behind background responses.
+func (state *nodeState) isRealReadExcused(role Role, now clustertime.Time) bool {
+	return state.isExcused(role, now) || (role == RoleWorker && now < state.backgroundLoadedUntil)
 }
 
 // RecordReads records real reads of witness at node, after RecordLoad for their bytes.
@@ -163,6 +197,9 @@ func (tracker *Tracker) addReads(
 	state := tracker.getNode(node)
 	isExcusable := source != sourceExtendedChallenge
 	isExcused := isExcusable && state.isExcused(witness.Role, now)
+	if source == sourceRealRead {
+		isExcused = state.isRealReadExcused(witness.Role, now)
+	}
 	isOutweighed := !reads.isFailing() && reads.hasLargerUnservedReads()
 	if isOutweighed || isExcused && reads.isFailing() && reads.UnservedCount > reads.RefusedCount {
 		state.scores[witness.Role].hasExcusedRead = true

@@ -1,0 +1,69 @@
+package servicescore
+
+import (
+	"time"
+
+	"github.com/nimbara/nimbara/internal/model/clustertime"
+)
+
+// Nodes may share a line, which their addresses need not show. Their challenges then slow each other below the minimum
+// rate, and each failure causes the next challenge. So a node with a slow challenge is challenged at random times, and
+// only an unbroken series of slow ones makes it unserving (journal/shared-lines.md).
+
+const (
+	// A challenge is followed by a mean idle time of one of these factors times its duration. servedIdleFactor leaves the
+	// line to the nodes that have yet to serve one.
+	slowIdleFactor   = 0.8
+	servedIdleFactor = 8
+	// slowChallengeWeight is the number of intervals for which a slow challenge counts, so the idle times delay no verdict.
+	slowChallengeWeight = 2
+)
+
+// slowChallenges describes the slow challenges of one role since its score was 0. It is not part of a checkpoint.
+type slowChallenges struct {
+	// verifiedBytes is that of the last one, or 0 without any.
+	verifiedBytes uint64
+	// value is the part of the score that a served challenge withdraws.
+	value float64
+	// isOnlyFailure is set if the current interval has an unserved challenge, and all of them were slow.
+	isOnlyFailure bool
+}
+
+// isSlow reports whether the challenge missed a deadline after it had received a range in time.
+func (result ChallengeResult) isSlow() bool {
+	return result.VerifiedBytes > 0 && result.VerifiedBytes < result.RequestedBytes && !result.IsRefused
+}
+
+// closeInterval takes the change of the score in the interval.
+func (slow *slowChallenges) closeInterval(increase float64) {
+	if slow.isOnlyFailure {
+		slow.value += max(increase, 0)
+	}
+	slow.isOnlyFailure = false
+}
+
+// isRefutedBy reports whether result is a served challenge that has passed the offset at which the last slow one failed.
+func (slow *slowChallenges) isRefutedBy(result ChallengeResult) bool {
+	return result.VerifiedBytes == result.RequestedBytes && result.VerifiedBytes > slow.verifiedBytes
+}
+
+func (score *roleScore) withdrawSlowChallenges(served ChallengeResult) {
+	if score.slow.isRefutedBy(served) && !score.isUnserving {
+		score.allReads.value = max(score.allReads.value-score.slow.value, 0)
+		score.slow.value = 0
+	}
+}
+
+// drawIdleDuration returns a random multiple of the duration of the challenge that has ended.
+func (tracker *Tracker) drawIdleDuration(policy *Policy, score *roleScore, ended ChallengeResult, now clustertime.Time) time.Duration {
+	maxDuration := policy.ResponseTimeout + policy.GetTransferTime(ended.VerifiedBytes+rangeBytes)
+	duration := min(now.Sub(score.challengedAt), maxDuration)
+	var meanFactor float64
+	switch {
+	case ended.isSlow():
+		meanFactor = slowIdleFactor
+	case score.slow.isRefutedBy(ended):
+		meanFactor = servedIdleFactor
+	}
+	return time.Duration(2 * meanFactor * tracker.random.Float64() * float64(duration))
+}
