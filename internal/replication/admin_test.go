@@ -158,7 +158,7 @@ func (c *testCluster) downloadDumps() (dumps [][]byte, infos []replication.DumpI
 				return false
 			}
 			var dump bytes.Buffer
-			info, err := replication.DownloadDump(context.Background(), c.connect(leader), id, &dump)
+			info, err := replication.DownloadDump(context.Background(), c.connect(leader), id, &dump, func(*pb.AppliedState) {})
 			if err == nil {
 				dumps, infos = append(dumps, dump.Bytes()), append(infos, info)
 			}

@@ -50,6 +50,10 @@ func ReadDump(source io.Reader, visit func(key, value []byte) error) (DumpInfo, 
 	if err != nil {
 		return DumpInfo{}, err
 	}
+	return readRows(dump, visit)
+}
+
+func readRows(dump *storage.DumpReader, visit func(key, value []byte) error) (DumpInfo, error) {
 	state := dump.Header.State
 	info := DumpInfo{
 		ClusterID: state.ClusterId,
@@ -69,9 +73,11 @@ func ReadDump(source io.Reader, visit func(key, value []byte) error) (DumpInfo, 
 
 // DownloadDump writes a verified, linearizable dump of group to destination.
 // connection must have the admin role and lead to the group's leader. After an
-// error, the caller must discard what was written before it retries.
+// error, the caller must discard what was written before it retries. observeState is called with the dump's
+// state as soon as that arrives.
 func DownloadDump(
 	ctx context.Context, connection grpc.ClientConnInterface, group ids.GroupID, destination io.Writer,
+	observeState func(*pb.AppliedState),
 ) (DumpInfo, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -79,7 +85,12 @@ func DownloadDump(
 	if err != nil {
 		return DumpInfo{}, err
 	}
-	return ReadDump(&dumpStream{stream: stream, destination: destination}, nil)
+	dump, err := storage.NewDumpReader(&dumpStream{stream: stream, destination: destination})
+	if err != nil {
+		return DumpInfo{}, err
+	}
+	observeState(dump.Header.State)
+	return readRows(dump, nil)
 }
 
 // dumpStream reads the chunks of a stream, and copies each to destination on arrival.

@@ -45,8 +45,9 @@ type snapshotCall struct {
 	connection grpc.ClientConnInterface
 	groups     []uint32
 	stream     pb.CoordinatorAdmin_SnapshotGroupsClient
-	// positions is the answer to the last step.
+	// positions and states are the answer to the last step.
 	positions []*pb.ViewPosition
+	states    []*pb.AppliedState
 
 	// mutex is held during a dump, and guards dumpError, after which the stream is unusable.
 	mutex     sync.Mutex
@@ -173,7 +174,19 @@ func (call *snapshotCall) runStep(step *pb.SnapshotStep) error {
 	_ = call.stream.Send(step) // Recv returns the cause of a failure.
 	answer, err := call.stream.Recv()
 	call.positions = answer.GetPositions()
+	call.states = answer.GetStates()
 	return err
+}
+
+// GetState returns the header of the dump of group, or nil if its leader runs release ad2f78fe.
+func (snapshot *ClusterSnapshot) GetState(group ids.GroupID) *pb.AppliedState {
+	leaderCall := snapshot.holders[group][0]
+	for index, state := range leaderCall.states {
+		if index < len(leaderCall.positions) && leaderCall.positions[index].Group == uint32(group) {
+			return state
+		}
+	}
+	return nil
 }
 
 // DumpDestination is a file, or its equivalent.

@@ -108,6 +108,7 @@ func (s *snapshotSession) executeStep(ctx context.Context, visit func(*groupSnap
 	for id, snapshot := range s.groups {
 		if snapshot.view != nil {
 			answer.Positions = append(answer.Positions, NewViewPosition(id, snapshot.view.Record.State))
+			answer.States = append(answer.States, snapshot.view.Record.State)
 		}
 	}
 	return s.stream.Send(answer)

@@ -721,7 +721,9 @@ type DumpChunk struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Data  []byte                 `protobuf:"bytes,1,opt,name=data,proto3" json:"data,omitempty"`
 	// The views that the step pause or hold has opened.
-	Positions     []*ViewPosition `protobuf:"bytes,2,rep,name=positions,proto3" json:"positions,omitempty"`
+	Positions []*ViewPosition `protobuf:"bytes,2,rep,name=positions,proto3" json:"positions,omitempty"`
+	// The headers of their dumps, in the same order. Release ad2f78fe omits them.
+	States        []*AppliedState `protobuf:"bytes,3,rep,name=states,proto3" json:"states,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -766,6 +768,13 @@ func (x *DumpChunk) GetData() []byte {
 func (x *DumpChunk) GetPositions() []*ViewPosition {
 	if x != nil {
 		return x.Positions
+	}
+	return nil
+}
+
+func (x *DumpChunk) GetStates() []*AppliedState {
+	if x != nil {
+		return x.States
 	}
 	return nil
 }
@@ -1926,10 +1935,11 @@ const file_replicationpb_admin_proto_rawDesc = "" +
 	"\x18OverrideRecoveryResponse\x12\x16\n" +
 	"\x06groups\x18\x01 \x03(\rR\x06groups\"(\n" +
 	"\x10DumpGroupRequest\x12\x14\n" +
-	"\x05group\x18\x01 \x01(\rR\x05group\"c\n" +
+	"\x05group\x18\x01 \x01(\rR\x05group\"\xa1\x01\n" +
 	"\tDumpChunk\x12\x12\n" +
 	"\x04data\x18\x01 \x01(\fR\x04data\x12B\n" +
-	"\tpositions\x18\x02 \x03(\v2$.nimbara.replication.v1.ViewPositionR\tpositions\"\x80\x01\n" +
+	"\tpositions\x18\x02 \x03(\v2$.nimbara.replication.v1.ViewPositionR\tpositions\x12<\n" +
+	"\x06states\x18\x03 \x03(\v2$.nimbara.replication.v1.AppliedStateR\x06states\"\x80\x01\n" +
 	"\fViewPosition\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x1d\n" +
 	"\n" +
@@ -2053,38 +2063,39 @@ var file_replicationpb_admin_proto_depIdxs = []int32{
 	23, // 8: nimbara.replication.v1.ChangeMembershipRequest.replace:type_name -> nimbara.replication.v1.ChangeMembershipRequest.Replace
 	24, // 9: nimbara.replication.v1.ChangeMembershipRequest.set_zones:type_name -> nimbara.replication.v1.ChangeMembershipRequest.SetZones
 	10, // 10: nimbara.replication.v1.DumpChunk.positions:type_name -> nimbara.replication.v1.ViewPosition
-	26, // 11: nimbara.replication.v1.SnapshotStep.select:type_name -> nimbara.replication.v1.SnapshotStep.Select
-	27, // 12: nimbara.replication.v1.SnapshotStep.pause:type_name -> nimbara.replication.v1.SnapshotStep.Pause
-	28, // 13: nimbara.replication.v1.SnapshotStep.resume:type_name -> nimbara.replication.v1.SnapshotStep.Resume
-	29, // 14: nimbara.replication.v1.SnapshotStep.hold:type_name -> nimbara.replication.v1.SnapshotStep.Hold
-	16, // 15: nimbara.replication.v1.MarkCutResponse.marks:type_name -> nimbara.replication.v1.CutMark
-	34, // 16: nimbara.replication.v1.CutMark.state:type_name -> nimbara.replication.v1.AppliedState
-	18, // 17: nimbara.replication.v1.ReadChangesRequest.ranges:type_name -> nimbara.replication.v1.ChangeRange
-	10, // 18: nimbara.replication.v1.ChangeRange.after:type_name -> nimbara.replication.v1.ViewPosition
-	20, // 19: nimbara.replication.v1.ReadChangesResponse.changes:type_name -> nimbara.replication.v1.GroupChanges
-	25, // 20: nimbara.replication.v1.ChangeMembershipRequest.SetZones.zones:type_name -> nimbara.replication.v1.ChangeMembershipRequest.SetZones.ZonesEntry
-	10, // 21: nimbara.replication.v1.SnapshotStep.Hold.positions:type_name -> nimbara.replication.v1.ViewPosition
-	0,  // 22: nimbara.replication.v1.CoordinatorAdmin.GetReplicationStatus:input_type -> nimbara.replication.v1.GetReplicationStatusRequest
-	4,  // 23: nimbara.replication.v1.CoordinatorAdmin.ChangeMembership:input_type -> nimbara.replication.v1.ChangeMembershipRequest
-	6,  // 24: nimbara.replication.v1.CoordinatorAdmin.OverrideRecovery:input_type -> nimbara.replication.v1.OverrideRecoveryRequest
-	8,  // 25: nimbara.replication.v1.CoordinatorAdmin.DumpGroup:input_type -> nimbara.replication.v1.DumpGroupRequest
-	11, // 26: nimbara.replication.v1.CoordinatorAdmin.SnapshotGroups:input_type -> nimbara.replication.v1.SnapshotStep
-	12, // 27: nimbara.replication.v1.CoordinatorAdmin.PrepareCut:input_type -> nimbara.replication.v1.PrepareCutRequest
-	14, // 28: nimbara.replication.v1.CoordinatorAdmin.MarkCut:input_type -> nimbara.replication.v1.MarkCutRequest
-	17, // 29: nimbara.replication.v1.CoordinatorAdmin.ReadChanges:input_type -> nimbara.replication.v1.ReadChangesRequest
-	1,  // 30: nimbara.replication.v1.CoordinatorAdmin.GetReplicationStatus:output_type -> nimbara.replication.v1.ReplicationStatus
-	5,  // 31: nimbara.replication.v1.CoordinatorAdmin.ChangeMembership:output_type -> nimbara.replication.v1.ChangeMembershipResponse
-	7,  // 32: nimbara.replication.v1.CoordinatorAdmin.OverrideRecovery:output_type -> nimbara.replication.v1.OverrideRecoveryResponse
-	9,  // 33: nimbara.replication.v1.CoordinatorAdmin.DumpGroup:output_type -> nimbara.replication.v1.DumpChunk
-	9,  // 34: nimbara.replication.v1.CoordinatorAdmin.SnapshotGroups:output_type -> nimbara.replication.v1.DumpChunk
-	13, // 35: nimbara.replication.v1.CoordinatorAdmin.PrepareCut:output_type -> nimbara.replication.v1.ClockReading
-	15, // 36: nimbara.replication.v1.CoordinatorAdmin.MarkCut:output_type -> nimbara.replication.v1.MarkCutResponse
-	19, // 37: nimbara.replication.v1.CoordinatorAdmin.ReadChanges:output_type -> nimbara.replication.v1.ReadChangesResponse
-	30, // [30:38] is the sub-list for method output_type
-	22, // [22:30] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	34, // 11: nimbara.replication.v1.DumpChunk.states:type_name -> nimbara.replication.v1.AppliedState
+	26, // 12: nimbara.replication.v1.SnapshotStep.select:type_name -> nimbara.replication.v1.SnapshotStep.Select
+	27, // 13: nimbara.replication.v1.SnapshotStep.pause:type_name -> nimbara.replication.v1.SnapshotStep.Pause
+	28, // 14: nimbara.replication.v1.SnapshotStep.resume:type_name -> nimbara.replication.v1.SnapshotStep.Resume
+	29, // 15: nimbara.replication.v1.SnapshotStep.hold:type_name -> nimbara.replication.v1.SnapshotStep.Hold
+	16, // 16: nimbara.replication.v1.MarkCutResponse.marks:type_name -> nimbara.replication.v1.CutMark
+	34, // 17: nimbara.replication.v1.CutMark.state:type_name -> nimbara.replication.v1.AppliedState
+	18, // 18: nimbara.replication.v1.ReadChangesRequest.ranges:type_name -> nimbara.replication.v1.ChangeRange
+	10, // 19: nimbara.replication.v1.ChangeRange.after:type_name -> nimbara.replication.v1.ViewPosition
+	20, // 20: nimbara.replication.v1.ReadChangesResponse.changes:type_name -> nimbara.replication.v1.GroupChanges
+	25, // 21: nimbara.replication.v1.ChangeMembershipRequest.SetZones.zones:type_name -> nimbara.replication.v1.ChangeMembershipRequest.SetZones.ZonesEntry
+	10, // 22: nimbara.replication.v1.SnapshotStep.Hold.positions:type_name -> nimbara.replication.v1.ViewPosition
+	0,  // 23: nimbara.replication.v1.CoordinatorAdmin.GetReplicationStatus:input_type -> nimbara.replication.v1.GetReplicationStatusRequest
+	4,  // 24: nimbara.replication.v1.CoordinatorAdmin.ChangeMembership:input_type -> nimbara.replication.v1.ChangeMembershipRequest
+	6,  // 25: nimbara.replication.v1.CoordinatorAdmin.OverrideRecovery:input_type -> nimbara.replication.v1.OverrideRecoveryRequest
+	8,  // 26: nimbara.replication.v1.CoordinatorAdmin.DumpGroup:input_type -> nimbara.replication.v1.DumpGroupRequest
+	11, // 27: nimbara.replication.v1.CoordinatorAdmin.SnapshotGroups:input_type -> nimbara.replication.v1.SnapshotStep
+	12, // 28: nimbara.replication.v1.CoordinatorAdmin.PrepareCut:input_type -> nimbara.replication.v1.PrepareCutRequest
+	14, // 29: nimbara.replication.v1.CoordinatorAdmin.MarkCut:input_type -> nimbara.replication.v1.MarkCutRequest
+	17, // 30: nimbara.replication.v1.CoordinatorAdmin.ReadChanges:input_type -> nimbara.replication.v1.ReadChangesRequest
+	1,  // 31: nimbara.replication.v1.CoordinatorAdmin.GetReplicationStatus:output_type -> nimbara.replication.v1.ReplicationStatus
+	5,  // 32: nimbara.replication.v1.CoordinatorAdmin.ChangeMembership:output_type -> nimbara.replication.v1.ChangeMembershipResponse
+	7,  // 33: nimbara.replication.v1.CoordinatorAdmin.OverrideRecovery:output_type -> nimbara.replication.v1.OverrideRecoveryResponse
+	9,  // 34: nimbara.replication.v1.CoordinatorAdmin.DumpGroup:output_type -> nimbara.replication.v1.DumpChunk
+	9,  // 35: nimbara.replication.v1.CoordinatorAdmin.SnapshotGroups:output_type -> nimbara.replication.v1.DumpChunk
+	13, // 36: nimbara.replication.v1.CoordinatorAdmin.PrepareCut:output_type -> nimbara.replication.v1.ClockReading
+	15, // 37: nimbara.replication.v1.CoordinatorAdmin.MarkCut:output_type -> nimbara.replication.v1.MarkCutResponse
+	19, // 38: nimbara.replication.v1.CoordinatorAdmin.ReadChanges:output_type -> nimbara.replication.v1.ReadChangesResponse
+	31, // [31:39] is the sub-list for method output_type
+	23, // [23:31] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_replicationpb_admin_proto_init() }

@@ -77,7 +77,7 @@ func TestPromtoolAcceptsTheRules(t *testing.T) {
 func TestSystemdAcceptsTheUnits(t *testing.T) {
 	t.Parallel()
 	analyzer, binaryDirectory := findProgram(t, "systemd-analyze"), devtest.ReserveSmall(t).BinaryDirectory
-	for _, role := range []string{"coordinator", "worker", "gateway", "dashboard", "node"} {
+	for _, role := range []string{"coordinator", "worker", "gateway", "dashboard", "backup", "node"} {
 		name := "nimbara-" + role + ".service"
 		path, unit := filepath.Join(t.TempDir(), name), readRepositoryFile(t, "deploy/systemd/"+name)
 		testcheck.RequireNoError(

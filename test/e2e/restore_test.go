@@ -82,6 +82,14 @@ func deleteAndCountPieces(t *testing.T, cluster *devtest.Cluster, firstIndex, en
 // restoreCoordinators leaves the coordinators in omittedNames untouched and out of the new cluster.
 func restoreCoordinators(t *testing.T, cluster *devtest.Cluster, backupDirectory string, omittedNames ...string) {
 	t.Helper()
+	restoreCoordinatorsWith(t, cluster, backupDirectory, nil, omittedNames...)
+}
+
+// restoreCoordinatorsWith passes extraArguments to the command, and returns what that prints.
+func restoreCoordinatorsWith(
+	t testing.TB, cluster *devtest.Cluster, backupDirectory string, extraArguments []string, omittedNames ...string,
+) string {
+	t.Helper()
 	coordinators, err := cluster.ListProcesses(devcluster.RoleCoordinator)
 	testcheck.RequireNoError(t, err)
 	coordinators = slices.DeleteFunc(coordinators, func(process devcluster.Process) bool {
@@ -104,7 +112,10 @@ func restoreCoordinators(t *testing.T, cluster *devtest.Cluster, backupDirectory
 		testcheck.RequireNoError(t, cluster.Kill(coordinator.Name))
 		testcheck.RequireNoError(t, os.RemoveAll(coordinator.DataDirectory))
 	}
-	cluster.Run(t, "nimbara", arguments...)
+	output, err := cluster.NewCommand(t, "nimbara", append(arguments, extraArguments...)...).CombinedOutput()
+	if err != nil {
+		t.Fatalf("the restore printed %q and returned %v", output, err)
+	}
 	for _, coordinator := range coordinators {
 		testcheck.RequireNoError(
 			t,
@@ -125,6 +136,7 @@ func restoreCoordinators(t *testing.T, cluster *devtest.Cluster, backupDirectory
 	testcheck.RequireNoError(t, err)
 	options := admin.UnlockOptions{AreOldCoordinatorsStopped: len(omittedNames) == 0}
 	testcheck.RequireNoError(t, errors.Join(clients.Admin.UnlockAccess(t.Context(), options), clients.Close()))
+	return string(output)
 }
 
 // The objects below purgedEnd are deleted and purged after the backup. Those from there

@@ -114,10 +114,11 @@ func (r *run) restoreDataDirectories(ctx context.Context, backupDirectory string
 		return err
 	}
 	options := backup.RestoreOptions{AliasGap: backup.DefaultAliasGap, WallTime: time.Now()}
-	restorer, err := backup.NewRestorer(backupDirectory, authority, options)
+	restorer, err := backup.NewRestorer(ctx, backupDirectory, authority, options)
 	if err != nil {
 		return err
 	}
+	defer restorer.Close()
 	for _, name := range coordinators {
 		path := r.getDiskPath(name)
 		if err := errors.Join(os.RemoveAll(path), restorer.RestoreCoordinator(ctx, path, name)); err != nil {

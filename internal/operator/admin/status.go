@@ -50,6 +50,8 @@ type Status struct {
 	UnreportedNodes int `json:"unreported_nodes"`
 	// Objects is also nil, without an alert, until a large shard has completed its first count.
 	Objects *uint64 `json:"objects"`
+	// Backup is also nil, without an alert, until the cluster has feature.Version4.
+	Backup *BackupStatus `json:"backup"`
 }
 
 // SegmentStatus sums the last scan of every shard.
@@ -225,7 +227,7 @@ func composeStatus(sources statusSources) Status {
 	status.addZones(summarizeZones(sources.coordinators))
 	status.addAccessLockAlert(sources.accessLock)
 	status.addReconciliationAlert(sources.reconciliation, sources.nodes)
-	status.addBackupAlert(sources)
+	status.addBackup(sources)
 	status.addGatewayAlerts(sources.gateways)
 	status.addWorkers(sources.workers)
 	status.addWebhookAlert(sources.delivery)

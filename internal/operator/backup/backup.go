@@ -51,9 +51,7 @@ func getDumpPath(directory string, group ids.GroupID) string {
 	return filepath.Join(directory, group.String()+".dump")
 }
 
-// Verify reads the whole backup in directory, and returns its manifest if every dump
-// has a valid checksum and is the one that the manifest lists.
-func Verify(directory string) (Manifest, error) {
+func readManifest(directory string) (Manifest, error) {
 	var manifest Manifest
 	content, err := os.ReadFile(filepath.Join(directory, manifestFileName))
 	if err == nil {
@@ -65,6 +63,16 @@ func Verify(directory string) (Manifest, error) {
 	if manifest.FormatVersion != formatVersion || len(manifest.Dumps) < 2 {
 		return manifest, fmt.Errorf("backup %s has format %d and %d dumps, expected format %d and at least 2",
 			directory, manifest.FormatVersion, len(manifest.Dumps), formatVersion)
+	}
+	return manifest, nil
+}
+
+// Verify reads the whole full backup in directory, and returns its manifest if every dump
+// has a valid checksum and is the one that the manifest lists.
+func Verify(directory string) (Manifest, error) {
+	manifest, err := readManifest(directory)
+	if err != nil {
+		return manifest, err
 	}
 	errs := make([]error, len(manifest.Dumps))
 	var reads errgroup.Group

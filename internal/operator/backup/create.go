@@ -5,9 +5,10 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"maps"
 	"os"
 	"path/filepath"
-	"strings"
+	"slices"
 	"time"
 
 	"github.com/nimbara/nimbara/internal/model/feature"
@@ -22,7 +23,6 @@ import (
 	"github.com/nimbara/nimbara/internal/base/poll"
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/model/rpcerror"
-	"github.com/nimbara/nimbara/internal/operator/clustersetup"
 	"github.com/nimbara/nimbara/internal/replication"
 	"github.com/nimbara/nimbara/internal/rpc/router"
 )
@@ -35,20 +35,19 @@ const (
 
 // CreateOptions configures Create.
 type CreateOptions struct {
-	// Directory must be empty or new.
+	// Directory must be empty or new, or hold an interrupted backup.
 	Directory    string
 	AuthorityPEM []byte
 }
 
-// Create writes a backup. It starts again if every replica of a group fails meanwhile. The router needs role admin.
+// Create writes a backup. If every replica of a group fails meanwhile, it resumes from a new snapshot. The router
+// needs role admin.
 func Create(ctx context.Context, coordinators *router.Router, options CreateOptions) (Manifest, error) {
-	if strings.Contains(options.Directory, "://") {
-		// A URL may contain a credential, so the error omits it.
-		return Manifest{}, errors.New("the destination is a URL, expected a local directory: copy the backup from there")
-	}
-	if err := clustersetup.CreateEmptyDirectory(options.Directory); err != nil {
+	lock, err := lockDestination(options.Directory, isDumpFile)
+	if err != nil {
 		return Manifest{}, err
 	}
+	defer lock.Close()
 	for delay := minRetryDelay; ; delay = min(2*delay, maxRetryDelay) {
 		manifest, err := dumpCluster(ctx, coordinators, options)
 		if err == nil {
@@ -64,6 +63,10 @@ func Create(ctx context.Context, coordinators *router.Router, options CreateOpti
 // completeBackup writes the manifest first, so that the cluster records no incomplete backup.
 func completeBackup(ctx context.Context, coordinators *router.Router, directory string, manifest Manifest) error {
 	if err := writeManifest(directory, manifest); err != nil {
+		return err
+	}
+	// The manifest excludes other writers from now on.
+	if err := os.Remove(filepath.Join(directory, lockFileName)); err != nil {
 		return err
 	}
 	progress, err := fetchProgress(ctx, coordinators)
@@ -102,24 +105,35 @@ func dumpCluster(ctx context.Context, coordinators *router.Router, options Creat
 		Addresses:       map[string]string{},
 		Dumps:           make([]replication.DumpInfo, len(leaders)),
 	}
-	var connections []grpc.ClientConnInterface
+	connections := map[string]grpc.ClientConnInterface{}
 	for _, coordinator := range topology.Coordinators {
 		if connection, err := coordinators.GetConnection(ctx, coordinator.Name); err == nil && coordinator.State == router.StateOnline {
-			connections = append(connections, connection)
+			connections[coordinator.Name] = connection
 		}
 		manifest.Addresses[coordinator.Name] = coordinator.Address
 	}
 
-	snapshot, err := replication.OpenClusterSnapshot(ctx, leaders, connections)
+	snapshot, err := replication.OpenClusterSnapshot(ctx, leaders, slices.Collect(maps.Values(connections)))
 	if err != nil {
 		return Manifest{}, fmt.Errorf("take a snapshot of all groups: %w", err)
 	}
 	defer snapshot.Close()
+	earlierDumps, err := fetchChangesOfEarlierDumps(ctx, options.Directory, snapshot, topology.Leaders, connections)
+	if err != nil {
+		return Manifest{}, err
+	}
+	defer earlierDumps.overlay.Close()
 	dumps, dumpContext := errgroup.WithContext(ctx)
 	defer context.AfterFunc(dumpContext, snapshot.Close)() // One failure ends the other dumps.
 	for group := range ids.GroupID(len(leaders)) {
 		dumps.Go(func() (err error) {
-			if manifest.Dumps[group], err = saveDump(options.Directory, group, snapshot); err != nil {
+			manifest.Dumps[group], err = saveDump(options.Directory, group, func(file *os.File) (replication.DumpInfo, error) {
+				if info, err := earlierDumps.advanceDump(dumpContext, group, file); err == nil {
+					return info, nil
+				}
+				return snapshot.DownloadDump(group, file)
+			})
+			if err != nil {
 				return fmt.Errorf("dump group %s: %w", group, rpcerror.FromStatus(err))
 			}
 			return nil
@@ -147,15 +161,22 @@ func connectToLeaders(ctx context.Context, coordinators *router.Router, topology
 	return leaders, nil
 }
 
-func saveDump(directory string, group ids.GroupID, snapshot *replication.ClusterSnapshot) (replication.DumpInfo, error) {
-	file, err := os.OpenFile(getDumpPath(directory, group), os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
+// saveDump gives the dump its name only when it is complete.
+func saveDump(
+	directory string, group ids.GroupID, write func(*os.File) (replication.DumpInfo, error),
+) (replication.DumpInfo, error) {
+	path := getDumpPath(directory, group)
+	file, err := os.OpenFile(path+partialSuffix, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
 	if err != nil {
 		return replication.DumpInfo{}, err
 	}
 	defer file.Close()
-	info, err := snapshot.DownloadDump(group, file)
-	if err != nil {
-		return info, err
+	info, err := write(file)
+	if err == nil {
+		err = file.Sync()
 	}
-	return info, file.Sync()
+	if err != nil {
+		return info, errors.Join(err, os.Remove(file.Name()))
+	}
+	return info, os.Rename(file.Name(), path)
 }

@@ -3,33 +3,33 @@ package backup
 import (
 	"errors"
 	"fmt"
-	"os"
 
 	"github.com/nimbara/nimbara/internal/auth/masterkey"
 	"github.com/nimbara/nimbara/internal/coordinator/metadata"
+	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/replication"
 )
 
-// checkMasterKey returns an error unless masterKeys decrypt the segment keys of the backup in directory.
-func checkMasterKey(directory string, manifest Manifest, masterKeys masterkey.Keys) error {
+// checkMasterKey returns an error unless masterKeys decrypt the segment keys of backup.
+func checkMasterKey(backup *source, masterKeys masterkey.Keys) error {
 	sample := metadata.NewKeySample(masterKeys)
-	for _, shardDump := range manifest.Dumps[1:] {
-		if err := sampleDump(getDumpPath(directory, shardDump.Group), sample); err != nil {
+	for _, shardDump := range backup.manifest.Dumps[1:] {
+		if err := sampleDump(backup, shardDump.Group, sample); err != nil {
 			return err
 		}
 	}
 	return sample.CheckKey()
 }
 
-func sampleDump(path string, sample *metadata.KeySample) error {
-	file, err := os.Open(path)
+func sampleDump(backup *source, group ids.GroupID, sample *metadata.KeySample) error {
+	file, err := backup.openDump(group)
 	if err != nil {
 		return err
 	}
 	defer file.Close()
 	_, err = replication.ReadDump(file, sample.AddRow)
 	if err != nil && !errors.Is(err, metadata.ErrSampleComplete) {
-		return fmt.Errorf("%s: %w", path, err)
+		return fmt.Errorf("group %s: %w", group, err)
 	}
 	return nil
 }

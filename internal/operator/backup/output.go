@@ -66,6 +66,17 @@ func OpenOutput(directory string, now time.Time) (*Output, error) {
 // GetWallTime returns RestoreOptions.WallTime, which is that of the first attempt.
 func (output *Output) GetWallTime() time.Time { return output.progress.WallTime }
 
+// FindExistingDirectory returns the output directory, or else its nearest ancestor that exists.
+func (output *Output) FindExistingDirectory() string {
+	directory := output.directory
+	for {
+		if _, err := os.Stat(directory); err == nil || filepath.Dir(directory) == directory {
+			return directory
+		}
+		directory = filepath.Dir(directory)
+	}
+}
+
 func (output *Output) getStagingPath(name string) string {
 	return filepath.Join(output.directory, stagingDirectoryName, name)
 }

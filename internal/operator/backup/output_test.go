@@ -21,7 +21,7 @@ func TestInterruptedRestoreResumesWithTheMissingCoordinators(t *testing.T) {
 		if err != nil {
 			return nil, nil, err
 		}
-		restorer, err := NewRestorer(backupDirectory, new(secrets), RestoreOptions{
+		restorer, err := NewRestorer(t.Context(), backupDirectory, new(secrets), RestoreOptions{
 			WallTime: output.GetWallTime(), AliasGap: aliasGap,
 			Members: map[string]string{"a": "a:1", "b": "b:1", "c": "c:1"},
 		})

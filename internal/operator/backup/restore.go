@@ -3,10 +3,9 @@ package backup
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
-	"io"
 	"maps"
-	"os"
 	"slices"
 	"time"
 
@@ -44,7 +43,7 @@ const (
 
 // Restorer writes the data directories of the founders of one restored cluster.
 type Restorer struct {
-	directory   string
+	source      *source
 	bootstrap   replication.BootstrapConfig
 	aliasGap    uint32
 	incarnation *restorepb.Incarnation
@@ -74,32 +73,50 @@ type RestoreOptions struct {
 	PreviousIncarnation ids.Incarnation
 	// WallTime is the current time.
 	WallTime time.Time
+	// Until, unless it is zero, selects the last restore point up to that time from a continuous backup.
+	Until time.Time
+	// TemporaryDirectory receives the sorted changes of a continuous backup. If it is empty, os.TempDir does.
+	TemporaryDirectory string
 }
 
 // NewRestorer verifies the backup in directory against authority, and changes
-// authority to describe the restored cluster.
-func NewRestorer(directory string, authority *clustersetup.Authority, options RestoreOptions) (*Restorer, error) {
-	manifest, err := Verify(directory)
+// authority to describe the restored cluster. The caller must close the result.
+func NewRestorer(ctx context.Context, directory string, authority *clustersetup.Authority, options RestoreOptions) (*Restorer, error) {
+	backup, err := openSource(ctx, directory, options)
 	if err != nil {
 		return nil, err
 	}
+	restorer, err := planRestore(backup, authority, options)
+	if err != nil {
+		return nil, errors.Join(err, backup.close())
+	}
+	return restorer, nil
+}
+
+// Close releases the backup.
+func (restorer *Restorer) Close() error { return restorer.source.close() }
+
+// ListWarnings describes the damage of the backup that the restore has avoided.
+func (restorer *Restorer) ListWarnings() []string { return restorer.source.warnings }
+
+func planRestore(backup *source, authority *clustersetup.Authority, options RestoreOptions) (*Restorer, error) {
+	manifest := backup.manifest
 	if digest := digestAuthority([]byte(authority.CertificatePEM)); digest != manifest.AuthorityDigest {
 		return nil, fmt.Errorf("backup %s is of the cluster with authority %.12s, but the secrets are those of %.12s",
-			directory, manifest.AuthorityDigest, digest)
+			backup.directory, manifest.AuthorityDigest, digest)
 	}
 	masterKeys, err := authority.GetMasterKeys()
 	if err == nil {
-		err = checkMasterKey(directory, manifest, masterKeys)
+		err = checkMasterKey(backup, masterKeys)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("check master_key of %s: %w", clustersetup.AuthorityFileName, err)
 	}
 	if options.WallTime.Before(manifest.CreatedAt) {
-		return nil, fmt.Errorf("the clock shows %s, before the backup at %s: correct it first",
-			options.WallTime.UTC().Format(time.RFC3339), manifest.CreatedAt.Format(time.RFC3339))
+		return nil, newSlowClockError(options.WallTime, manifest.CreatedAt)
 	}
 	authority.StartTime = chooseShardStartTime(manifest, authority, options.WallTime)
-	summary, err := readControlSummary(directory)
+	summary, err := readControlSummary(backup)
 	if err != nil {
 		return nil, err
 	}
@@ -140,7 +157,7 @@ func NewRestorer(directory string, authority *clustersetup.Authority, options Re
 		}
 	}
 	return &Restorer{
-		directory:         directory,
+		source:            backup,
 		bootstrap:         authority.GetBootstrapConfig(),
 		aliasGap:          options.AliasGap,
 		masterKeys:        masterKeys,
@@ -218,9 +235,7 @@ func (restorer *Restorer) RestoreCoordinator(ctx context.Context, dataDirectory,
 	return replication.Restore(ctx, dataDirectory, name, replication.RestoreConfig{
 		BootstrapConfig:  restorer.bootstrap,
 		ControlStartTime: restorer.controlStartTime,
-		OpenDump: func(group ids.GroupID) (io.ReadCloser, error) {
-			return os.Open(getDumpPath(restorer.directory, group))
-		},
+		OpenDump:         restorer.source.openDump,
 		Amend: func(group ids.GroupID, store kv.Transaction, now clustertime.Time) error {
 			if group != ids.ControlGroup {
 				// Each shard's leader reconciles its buckets, as after an override.

@@ -62,7 +62,7 @@ func TestNewRestorerChecksTheBackup(t *testing.T) {
 	createdAt := time.Unix(1_900_000_000, 0)
 	authority := &clustersetup.Authority{CertificatePEM: "first", MasterKey: strings.Repeat("0", 64)}
 	_, err := NewRestorer(
-		writeEmptyBackup(t, authority, createdAt), authority, RestoreOptions{WallTime: createdAt.Add(time.Hour)},
+		t.Context(), writeEmptyBackup(t, authority, createdAt), authority, RestoreOptions{WallTime: createdAt.Add(time.Hour)},
 	)
 	testcheck.RequireNoError(t, err)
 	for expected, damage := range map[string]func(directory string) error{
@@ -77,13 +77,13 @@ func TestNewRestorerChecksTheBackup(t *testing.T) {
 	} {
 		directory := writeEmptyBackup(t, authority, createdAt)
 		testcheck.RequireNoError(t, damage(directory))
-		_, err := NewRestorer(directory, authority, RestoreOptions{WallTime: createdAt.Add(-time.Second)})
+		_, err := NewRestorer(t.Context(), directory, authority, RestoreOptions{WallTime: createdAt.Add(-time.Second)})
 		if err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("NewRestorer returned %v, expected an error with %q", err, expected)
 		}
 	}
 	_, err = NewRestorer(
-		writeEmptyBackup(t, authority, createdAt),
+		t.Context(), writeEmptyBackup(t, authority, createdAt),
 		&clustersetup.Authority{CertificatePEM: "second"},
 		RestoreOptions{WallTime: createdAt},
 	)
@@ -116,7 +116,7 @@ func TestRestoredShardsStartAfterTheTimeOfEveryLostHistory(t *testing.T) {
 		for range overrideCount {
 			lostTime = max(lostTime, clustertime.Time(now.UnixNano())).Add(time.Hour)
 		}
-		_, err := NewRestorer(directory, secrets, RestoreOptions{WallTime: now})
+		_, err := NewRestorer(t.Context(), directory, secrets, RestoreOptions{WallTime: now})
 		testcheck.RequireNoError(t, err)
 		if secrets.StartTime <= lostTime {
 			return fmt.Errorf("%w by %s after %d overrides", errBehind, lostTime.Sub(secrets.StartTime), overrideCount)
@@ -196,7 +196,7 @@ func newRestorerOfAge(t *testing.T, age time.Duration, options RestoreOptions) (
 	createdAt := time.Unix(1_900_000_000, 0)
 	authority := &clustersetup.Authority{CertificatePEM: "first", MasterKey: strings.Repeat("0", 64)}
 	options.WallTime = createdAt.Add(age)
-	return NewRestorer(writeEmptyBackup(t, authority, createdAt), authority, options)
+	return NewRestorer(t.Context(), writeEmptyBackup(t, authority, createdAt), authority, options)
 }
 
 func TestRestoreKeepsThePendingChallengesOfARecentBackup(t *testing.T) {

@@ -3,7 +3,6 @@ package backup
 import (
 	"bytes"
 	"cmp"
-	"os"
 
 	"github.com/nimbara/nimbara/internal/model/settings"
 
@@ -23,8 +22,8 @@ type controlSummary struct {
 	revocations []*securitypb.Revocation
 }
 
-func readControlSummary(directory string) (controlSummary, error) {
-	file, err := os.Open(getDumpPath(directory, ids.ControlGroup))
+func readControlSummary(backup *source) (controlSummary, error) {
+	file, err := backup.openDump(ids.ControlGroup)
 	if err != nil {
 		return controlSummary{}, err
 	}

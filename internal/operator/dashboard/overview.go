@@ -6,6 +6,7 @@ import (
 	"math"
 	"net/http"
 	"slices"
+	"strings"
 
 	"github.com/nimbara/nimbara/internal/model/fleet"
 	"github.com/nimbara/nimbara/internal/model/ids"
@@ -73,7 +74,7 @@ func (dashboard *Dashboard) serveOverview(response http.ResponseWriter, request 
 	data.Content = overviewView{
 		Status:     overview.Status,
 		Health:     newHealthView(overview, latest.history, data.IsOutdated),
-		Storage:    listStorageTiles(overview.Status),
+		Storage:    append(listStorageTiles(overview.Status), newBackupTile(overview.Status)),
 		Regions:    listRegions(overview.Members),
 		AllRegions: sumRegions(overview.Members),
 		Exits:      listExits(overview),
@@ -183,6 +184,26 @@ func listStorageTiles(status admin.Status) []tile {
 		free.Value = formatBytes(status.Capacity.FreeBytes)
 	}
 	return []tile{stored, objects, used, free}
+}
+
+func newBackupTile(status admin.Status) tile {
+	backup := tile{Label: "Last restore point", Value: unknownValue}
+	switch {
+	case status.Backup == nil:
+	case status.Backup.AgeSeconds == nil:
+		backup.Value = "None"
+		backup.Detail = "the metadata has no backup"
+	default:
+		backup.Value = status.Backup.GetAge().String() + " ago"
+		backup.Detail = "full backup"
+		if status.Backup.IsContinuous {
+			backup.Detail = "continuous backup"
+		}
+	}
+	if slices.ContainsFunc(status.Alerts, func(alert admin.Alert) bool { return strings.HasPrefix(alert.Name, "backup_") }) {
+		backup.Severity = severityWarning
+	}
+	return backup
 }
 
 func listRegions(members []admin.Member) (rows []regionRow) {

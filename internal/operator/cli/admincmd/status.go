@@ -80,6 +80,7 @@ func writeStatus(output io.Writer, status admin.Status) {
 			summary.BelowTwoRegionGuarantee, placement.GuaranteedPieceCount))
 	}
 	cli.WriteRow(output, "Zones:", status.Zones.DescribeSurvival())
+	cli.WriteRow(output, "Backup:", status.Backup.DescribeAge())
 	writeStorage(output, status)
 	cli.WriteRow(output, "Nodes:", nodes)
 	cli.WriteRow(output, "Repair:", repair)

@@ -3,6 +3,7 @@ package clustercmd
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"path/filepath"
 	"time"
 
@@ -10,6 +11,7 @@ import (
 
 	"github.com/nimbara/nimbara/internal/auth/pki"
 	"github.com/nimbara/nimbara/internal/operator/backup"
+	"github.com/nimbara/nimbara/internal/operator/backup/archive"
 	"github.com/nimbara/nimbara/internal/operator/clustersetup"
 )
 
@@ -31,15 +33,15 @@ Garbage collection, audits and accounting stay paused. Once the nodes are online
 `
 
 type restoreOptions struct {
-	backupDirectory, outputDirectory, metricsListen string
-	replacesCluster                                 bool
+	backupDirectory, outputDirectory, metricsListen, until string
+	replacesCluster                                        bool
 	backup.RestoreOptions
 }
 
 func newRestoreCommand(directory *string) *cobra.Command {
 	var options restoreOptions
 	command := &cobra.Command{
-		Use:   "restore (--replace | --trial) --backup BACKUP --output OUTPUT",
+		Use:   "restore (--replace | --trial) --backup BACKUP --output OUTPUT [--until TIME]",
 		Short: "Write a new bundle for each coordinator, with the metadata of a backup",
 		Long: "Write a new bundle for each coordinator, with the metadata of a backup and the secrets in --dir.\n\n" +
 			"With --replace, changes after the backup are lost, and the old coordinators stop for ever once they learn\n" +
@@ -55,6 +57,8 @@ func newRestoreCommand(directory *string) *cobra.Command {
 	command.Flags().BoolVar(&options.AcceptsExpiredBackup, "accept-expired-backup", false,
 		"replace the cluster although the backup is older than gc.trash_retention, so that some objects may be unreadable")
 	command.Flags().StringVar(&options.backupDirectory, "backup", "", "directory that \"nimbara admin backup\" wrote")
+	command.Flags().StringVar(&options.until, "until", "",
+		"restore a continuous backup to its last point up to this time, such as "+backup.TimeExamples+" (default: its newest point)")
 	command.Flags().StringVar(
 		&options.outputDirectory,
 		"output",
@@ -96,10 +100,18 @@ func (options *restoreOptions) restoreCluster(command *cobra.Command, directory 
 		return err
 	}
 	options.WallTime = output.GetWallTime()
-	restorer, err := backup.NewRestorer(options.backupDirectory, authority, options.RestoreOptions)
+	if command.Flags().Changed("until") {
+		if options.Until, err = backup.ParseTime(options.until, options.WallTime.Local()); err != nil { //nolint:gosmopolitan // The operator types local time.
+			return fmt.Errorf("--until: %w", err)
+		}
+	}
+	options.TemporaryDirectory = output.FindExistingDirectory()
+	restorer, err := backup.NewRestorer(command.Context(), options.backupDirectory, authority, options.RestoreOptions)
 	if err != nil {
 		return err
 	}
+	defer restorer.Close()
+	options.printRestorePoint(command, restorer)
 	printZoneWarning(command, authority)
 	if warning := restorer.GetExpiryWarning(); warning != "" {
 		command.PrintErrf("Warning: %s.\n", warning)
@@ -127,4 +139,21 @@ func (options *restoreOptions) restoreCluster(command *cobra.Command, directory 
 	}
 	command.Printf(instructions, adminDirectory, restorer.GetBackupTime().Format(time.RFC3339))
 	return authority.Save(options.outputDirectory)
+}
+
+func (options *restoreOptions) printRestorePoint(command *cobra.Command, restorer *backup.Restorer) {
+	warnings := restorer.ListWarnings()
+	for _, warning := range warnings {
+		command.PrintErrf("Warning: %s.\n", warning)
+	}
+	kind := "restore point"
+	if len(warnings) > 0 {
+		kind = "last whole restore point"
+	}
+	pointTime := restorer.GetBackupTime()
+	distance := fmt.Sprintf("%s ago", options.WallTime.Sub(pointTime).Round(time.Second))
+	if !options.Until.IsZero() {
+		distance = fmt.Sprintf("%s before %s", options.Until.Sub(pointTime).Round(time.Millisecond), archive.FormatTime(options.Until))
+	}
+	command.Printf("Restoring the %s of %s, %s.\n", kind, archive.FormatTime(pointTime), distance)
 }

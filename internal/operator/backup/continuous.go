@@ -1,0 +1,212 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/grpc"
+
+	"github.com/nimbara/nimbara/internal/base/poll"
+	"github.com/nimbara/nimbara/internal/model/feature"
+	"github.com/nimbara/nimbara/internal/model/ids"
+	"github.com/nimbara/nimbara/internal/model/settings"
+	"github.com/nimbara/nimbara/internal/operator/admin"
+	"github.com/nimbara/nimbara/internal/operator/backup/archive"
+	"github.com/nimbara/nimbara/internal/rpc/router"
+	"github.com/nimbara/nimbara/proto/backuppb"
+	"github.com/nimbara/nimbara/proto/restorepb"
+)
+
+const (
+	topologyInterval = time.Second
+	settingsInterval = time.Minute
+	// backgroundCallTimeout bounds a call that no round waits for.
+	backgroundCallTimeout = 20 * time.Second
+	// sessionRetryDelay follows a failure of the destination.
+	sessionRetryDelay = time.Second
+	// behindLogInterval is the interval of the warnings while there is no new restore point.
+	behindLogInterval = 10 * time.Second
+)
+
+var errOtherCluster = errors.New("the directory holds the continuous backup of another cluster")
+
+// ContinuousOptions configures RunContinuous.
+type ContinuousOptions struct {
+	// Directory must be empty or new, or hold a backup of the same cluster.
+	Directory    string
+	AuthorityPEM []byte
+	// Limits has gc.trash_retention as its Retention if that is zero.
+	Limits archive.Limits
+	// Coordinators and DumpCoordinators need role admin. The second has its own connections, so that no cut waits
+	// behind a dump.
+	Coordinators, DumpCoordinators *router.Router
+	Logger                         *slog.Logger
+}
+
+// continuousBackup is the state of RunContinuous that outlasts a failure of the destination.
+type continuousBackup struct {
+	ContinuousOptions
+	// cluster is nil until a coordinator has answered.
+	cluster atomic.Pointer[clusterView]
+	// trashRetention is a time.Duration, and 0 while it is unknown.
+	trashRetention atomic.Int64
+	// unreportedPoint has the newest restore point that the cluster has yet to learn of.
+	unreportedPoint chan *backuppb.Checkpoint
+	// dumpRetryDelay is 0 after a complete dump. No dump starts before nextDumpAt.
+	dumpRetryDelay time.Duration
+	nextDumpAt     time.Time
+
+	logMutex sync.Mutex
+	// lastPointAt is the start of the process before the first restore point.
+	lastPointAt, lastWarningAt time.Time
+	isCurrent                  bool
+}
+
+// clusterView is the result of one poll of the coordinators. Its maps are keyed by coordinator name.
+type clusterView struct {
+	groupCount int
+	addresses  map[string]string
+	// connections omits the coordinators that do not answer.
+	connections map[string]grpc.ClientConnInterface
+}
+
+// RunContinuous adds a restore point to the archive in options.Directory every few seconds, until ctx ends, which
+// returns nil. It retries after every failure of the cluster or the destination.
+func RunContinuous(ctx context.Context, options ContinuousOptions) error {
+	lock, err := lockDestination(options.Directory, func(name string) bool {
+		return archive.IsArchiveFile(name) || isDumpFile(name) || name == manifestFileName
+	})
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
+	backup := &continuousBackup{
+		ContinuousOptions: options, unreportedPoint: make(chan *backuppb.Checkpoint, 1), lastPointAt: time.Now(),
+	}
+	if _, err := backup.readLastCheckpoint(); err != nil {
+		return err
+	}
+	var tasks sync.WaitGroup
+	defer tasks.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	tasks.Go(func() { poll.RunNowAndAtEachTick(ctx, topologyInterval, func() { backup.pollCoordinators(ctx) }) })
+	tasks.Go(func() { poll.RunNowAndAtEachTick(ctx, settingsInterval, func() { backup.fetchTrashRetention(ctx) }) })
+	tasks.Go(func() { backup.reportPoints(ctx) })
+	for backup.cluster.Load() == nil && ctx.Err() == nil {
+		_ = poll.SleepFor(ctx, topologyInterval/20) // The loop checks ctx.
+	}
+	for ctx.Err() == nil {
+		if err := backup.runSession(ctx); errors.Is(err, errOtherCluster) {
+			return err
+		} else if ctx.Err() == nil {
+			backup.logFailure(err)
+		}
+		_ = poll.SleepFor(ctx, sessionRetryDelay) // The loop checks ctx.
+	}
+	return nil
+}
+
+func (backup *continuousBackup) readLastCheckpoint() (*backuppb.Checkpoint, error) {
+	last, err := archive.ReadLastCheckpoint(backup.Directory)
+	if digest := digestAuthority(backup.AuthorityPEM); last != nil && last.AuthorityDigest != digest {
+		return nil, fmt.Errorf("%w: %s has authority %.12s, expected %.12s", errOtherCluster, backup.Directory, last.AuthorityDigest, digest)
+	}
+	return last, err
+}
+
+func (backup *continuousBackup) pollCoordinators(ctx context.Context) {
+	pollContext, cancel := context.WithTimeout(ctx, archive.MaxPointInterval)
+	defer cancel()
+	topology, err := backup.Coordinators.GetTopology(pollContext)
+	if err != nil {
+		if ctx.Err() == nil {
+			backup.logFailure(err)
+		}
+		return
+	}
+	view := &clusterView{
+		groupCount: len(topology.Leaders), addresses: map[string]string{}, connections: map[string]grpc.ClientConnInterface{},
+	}
+	for _, coordinator := range topology.Coordinators {
+		view.addresses[coordinator.Name] = coordinator.Address
+		connection, err := backup.Coordinators.GetConnection(pollContext, coordinator.Name)
+		if err == nil && coordinator.State != router.StateUnreachable {
+			view.connections[coordinator.Name] = connection
+		}
+	}
+	backup.cluster.Store(view)
+}
+
+// fetchTrashRetention keeps the previous value after a failure.
+func (backup *continuousBackup) fetchTrashRetention(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, backgroundCallTimeout)
+	defer cancel()
+	if values, err := admin.New(backup.Coordinators).FetchSettings(ctx); err == nil {
+		backup.trashRetention.Store(int64(max(settings.GCTrashRetention.Get(values), minExpiredBackupAge)))
+	}
+}
+
+// getLimits keeps by default exactly the restore points that a restore accepts without AcceptsExpiredBackup.
+func (backup *continuousBackup) getLimits() archive.Limits {
+	limits := backup.Limits
+	if limits.Retention == 0 {
+		limits.Retention = time.Duration(backup.trashRetention.Load())
+	}
+	return limits
+}
+
+// recordPoint follows each durable restore point.
+func (backup *continuousBackup) recordPoint(point *backuppb.Checkpoint) {
+	select {
+	case <-backup.unreportedPoint:
+	default:
+	}
+	backup.unreportedPoint <- point
+	backup.logMutex.Lock()
+	defer backup.logMutex.Unlock()
+	backup.lastPointAt = time.Now()
+	if !backup.isCurrent {
+		backup.Logger.Info("the backup is current", "restore_point", archive.FormatTime(archive.GetWallTime(point)))
+	}
+	backup.isCurrent = true
+}
+
+func (backup *continuousBackup) reportPoints(ctx context.Context) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case point := <-backup.unreportedPoint:
+			if point.FeatureVersion < feature.Version4 {
+				continue
+			}
+			callContext, cancel := context.WithTimeout(ctx, backgroundCallTimeout)
+			_, err := CallReconciliation(callContext, backup.Coordinators, ids.ControlGroup,
+				restorepb.ReconciliationClient.RecordRestorePoint, &restorepb.RecordRestorePointRequest{ControlTime: point.ControlTime})
+			cancel()
+			if err != nil && ctx.Err() == nil {
+				backup.Logger.Warn("the cluster has not recorded a restore point", "error", err)
+			}
+		}
+	}
+}
+
+// logFailure logs only a failure that has kept the backup from its target.
+func (backup *continuousBackup) logFailure(cause error) {
+	backup.Logger.Debug("the backup has failed to add a restore point", "cause", cause)
+	backup.logMutex.Lock()
+	defer backup.logMutex.Unlock()
+	delay := time.Since(backup.lastPointAt)
+	if delay < archive.MaxPointInterval || time.Since(backup.lastWarningAt) < behindLogInterval {
+		return
+	}
+	backup.lastWarningAt = time.Now()
+	backup.isCurrent = false
+	backup.Logger.Warn("the backup is behind", "without_restore_point", delay.Round(time.Second), "cause", cause)
+}

@@ -1,0 +1,281 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/nimbara/nimbara/internal/model/ids"
+	"github.com/nimbara/nimbara/internal/operator/backup/archive"
+	"github.com/nimbara/nimbara/internal/replication"
+	"github.com/nimbara/nimbara/proto/backuppb"
+	"github.com/nimbara/nimbara/proto/replicationpb"
+)
+
+const (
+	// roundInterval leaves time for a failover and a repeated round within archive.MaxPointInterval.
+	roundInterval = 2 * time.Second
+	// retryDelayDivisor is the part of the timeout after which a failed round is repeated.
+	retryDelayDivisor = 8
+	// The timeout of a round's calls doubles after each failureCountPerTimeout failed rounds, and halves after a
+	// success. So a frozen coordinator costs minCallTimeout, and an overloaded cluster is still backed up.
+	minCallTimeout         = 2 * time.Second
+	maxCallTimeout         = 16 * time.Second
+	failureCountPerTimeout = 4
+	maxInspectionInterval  = time.Minute
+)
+
+// session is a continuous backup from the opening of its archive to the first failure of that. One goroutine
+// alternates between rounds and the starts of dumps, so every dump precedes the later cuts.
+type session struct {
+	*continuousBackup
+	writer    *archive.Writer
+	cutter    *replication.Cutter
+	clusterID uint64
+	groups    []groupProgress
+
+	callTimeout      time.Duration
+	failedRoundCount int
+	nextInspectionAt time.Time
+
+	// runningDumps has the name of the coordinator that sends each.
+	runningDumps  map[ids.GroupID]string
+	finishedDumps chan dumpResult
+	dumpTasks     sync.WaitGroup
+}
+
+// groupProgress is the part of a group that the archive has.
+type groupProgress struct {
+	// position is nil, and chainStart 0, without a chain.
+	position   *replicationpb.ViewPosition
+	chainStart int64
+	// dump is the newest in the chain.
+	dump archive.Dump
+	// leader is that of the last round, or empty.
+	leader string
+}
+
+func (group *groupProgress) endChain() { *group = groupProgress{leader: group.leader} }
+
+// runSession never returns nil.
+func (backup *continuousBackup) runSession(ctx context.Context) error {
+	current, err := backup.openSession()
+	if err != nil {
+		return err
+	}
+	defer current.writer.Close()
+	defer current.dumpTasks.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	for nextRoundAt := time.Now(); err == nil; {
+		if !time.Now().Before(nextRoundAt) {
+			nextRoundAt, err = current.runRound(ctx)
+		} else if group, isDue := current.findDueDump(); isDue {
+			err = current.startDump(ctx, group)
+		} else {
+			select {
+			case result := <-current.finishedDumps:
+				current.finishDump(result)
+			case <-time.After(time.Until(nextRoundAt)):
+			case <-ctx.Done():
+			}
+		}
+		err = errors.Join(err, ctx.Err())
+	}
+	return err
+}
+
+func (backup *continuousBackup) openSession() (*session, error) {
+	last, err := backup.readLastCheckpoint()
+	if err != nil {
+		return nil, err
+	}
+	groupCount := backup.cluster.Load().groupCount
+	opened := &session{
+		continuousBackup: backup, cutter: replication.NewCutter(groupCount), clusterID: last.GetClusterId(),
+		groups: make([]groupProgress, groupCount), callTimeout: minCallTimeout,
+		runningDumps: map[ids.GroupID]string{}, finishedDumps: make(chan dumpResult, groupCount),
+	}
+	if last != nil {
+		if len(last.ChainStarts) != groupCount {
+			return nil, fmt.Errorf("%w: it has %d shards, expected %d", errOtherCluster, len(last.ChainStarts)-1, groupCount-1)
+		}
+		for group, chainStart := range last.ChainStarts {
+			if chainStart != 0 {
+				opened.groups[group] = groupProgress{position: archive.GetPosition(last, ids.GroupID(group)), chainStart: chainStart}
+			}
+		}
+		// On a full disk, the removal of expired files must precede the first write.
+		if err := opened.inspectArchive(last); err != nil {
+			return nil, err
+		}
+	}
+	opened.writer, err = archive.OpenWriter(backup.Directory, last)
+	return opened, err
+}
+
+// inspectArchive applies the limits, and forgets the dumps that a missing or truncated file has made unusable.
+func (current *session) inspectArchive(last *backuppb.Checkpoint) error {
+	limits := current.getLimits()
+	current.nextInspectionAt = time.Now().Add(min(maxInspectionInterval, limits.GetSegmentDuration()))
+	size, err := archive.Prune(current.Directory, limits)
+	if err != nil {
+		return err
+	}
+	if limits.MaxSize != 0 && size > limits.MaxSize {
+		current.Logger.Warn("the newest restore points alone exceed --max-size", "size_bytes", size, "max_size_bytes", limits.MaxSize)
+	}
+	dumps, err := archive.ListDumps(current.Directory, last)
+	for group, dump := range dumps {
+		current.groups[group].dump = dump
+	}
+	return err
+}
+
+// runRound returns an error only if the archive has failed.
+func (current *session) runRound(ctx context.Context) (nextRoundAt time.Time, err error) {
+	startedAt := time.Now()
+	cluster := current.cluster.Load()
+	cut := current.cutter.TakeCut(ctx, cluster.connections, current.callTimeout)
+	clusterError, err := current.appendChanges(ctx, cluster, cut)
+	if err != nil {
+		return time.Time{}, err
+	}
+	if clusterError == nil {
+		clusterError = cut.CheckConsistent()
+	}
+	current.adaptCallTimeout(clusterError)
+	failure := clusterError
+	if failure == nil {
+		failure = current.checkChains(cut)
+	}
+	checkpoint := current.newCheckpoint(cut)
+	if failure == nil {
+		describeRestorePoint(checkpoint, cut, cluster)
+	}
+	if slices.Max(checkpoint.ChainStarts) != 0 && len(cut.Responders) > 0 {
+		if err := current.storeCheckpoint(checkpoint); err != nil {
+			return time.Time{}, err
+		}
+	}
+	if failure == nil {
+		current.recordPoint(checkpoint)
+		return startedAt.Add(roundInterval), nil
+	}
+	if ctx.Err() == nil {
+		current.logFailure(failure)
+	}
+	return time.Now().Add(current.callTimeout / retryDelayDivisor), nil
+}
+
+func (current *session) storeCheckpoint(checkpoint *backuppb.Checkpoint) error {
+	if err := current.writer.CheckFiles(); err != nil {
+		return err
+	}
+	if err := current.writer.AppendCheckpoint(checkpoint, current.getLimits()); err != nil {
+		return err
+	}
+	if time.Now().Before(current.nextInspectionAt) {
+		return nil
+	}
+	return current.inspectArchive(checkpoint)
+}
+
+func (current *session) adaptCallTimeout(clusterError error) {
+	if clusterError == nil {
+		current.failedRoundCount = 0
+		current.callTimeout = max(current.callTimeout/2, minCallTimeout)
+		return
+	}
+	current.failedRoundCount++
+	if current.failedRoundCount%failureCountPerTimeout == 0 {
+		current.callTimeout = min(2*current.callTimeout, maxCallTimeout)
+	}
+}
+
+// appendChanges advances each group that has a mark, also in an inconsistent cut, because the coordinators' buffers are
+// limited. It ends the chains that cannot reach their marks.
+func (current *session) appendChanges(ctx context.Context, cluster *clusterView, cut replication.Cut) (clusterError, archiveError error) {
+	if control := cut.Marks[ids.ControlGroup]; control != nil && control.State.ClusterId != current.clusterID {
+		if current.clusterID != 0 {
+			current.Logger.Info("the cluster has been restored, so all groups are dumped again")
+		}
+		current.clusterID = control.State.ClusterId
+		clear(current.groups)
+	}
+	var ranges []replication.ChangeRange
+	for id, mark := range cut.Marks {
+		group := &current.groups[id]
+		group.leader = ""
+		if mark == nil || mark.State.ClusterId != current.clusterID {
+			continue
+		}
+		group.leader = cut.Leaders[id]
+		if group.position != nil && replication.IsSameHistory(group.position, mark.State) && group.position.Index <= mark.State.Index {
+			ranges = append(ranges, replication.ChangeRange{After: group.position, ThroughIndex: mark.State.Index, Source: group.leader})
+		} else {
+			group.endChain()
+		}
+	}
+	fetcher := replication.ChangeFetcher{Coordinators: cluster.connections, Timeout: current.callTimeout}
+	fetcher.Store = func(group ids.GroupID, rows []byte) error {
+		archiveError = current.writer.AppendChanges(group, rows)
+		return archiveError
+	}
+	lostGroups, clusterError := fetcher.FetchChanges(ctx, ranges)
+	for _, group := range lostGroups {
+		current.groups[group].endChain()
+	}
+	if len(lostGroups) > 0 {
+		current.Logger.Info("the coordinators no longer have the next changes of some groups, which are dumped again",
+			"group_count", len(lostGroups))
+	}
+	return clusterError, archiveError
+}
+
+// checkChains returns nil if each group has a dump, and the changes from that to its mark.
+func (current *session) checkChains(cut replication.Cut) error {
+	missingCount := 0
+	for id, group := range current.groups {
+		if group.dump.Offset == 0 || group.position.GetIndex() != cut.Marks[id].State.Index {
+			missingCount++
+		}
+	}
+	if missingCount > 0 {
+		return fmt.Errorf("%d of %d groups have yet to be dumped", missingCount, len(current.groups))
+	}
+	return nil
+}
+
+func (current *session) newCheckpoint(cut replication.Cut) *backuppb.Checkpoint {
+	checkpoint := &backuppb.Checkpoint{
+		// Rounded up, so that no write in the cut begins after its stated time.
+		WallTime:        cut.WallTime.Truncate(time.Millisecond).Add(time.Millisecond).UnixNano(),
+		AuthorityDigest: digestAuthority(current.AuthorityPEM),
+		ClusterId:       current.clusterID,
+	}
+	for _, group := range current.groups {
+		checkpoint.ChainStarts = append(checkpoint.ChainStarts, group.chainStart)
+		checkpoint.RecoveryEpochs = append(checkpoint.RecoveryEpochs, group.position.GetRecoveryEpoch())
+		checkpoint.Indexes = append(checkpoint.Indexes, group.position.GetIndex())
+	}
+	return checkpoint
+}
+
+func describeRestorePoint(checkpoint *backuppb.Checkpoint, cut replication.Cut, cluster *clusterView) {
+	control := cut.Marks[ids.ControlGroup].State
+	checkpoint.IsRestorePoint = true
+	checkpoint.ControlTime = control.Time
+	checkpoint.Addresses = cluster.addresses
+	checkpoint.Membership = proto.CloneOf(control.Membership)
+	checkpoint.Membership.Assignments = nil
+	for _, mark := range cut.Marks {
+		checkpoint.TimeOffsets = append(checkpoint.TimeOffsets, mark.State.Time-control.Time)
+		checkpoint.FeatureVersion = max(checkpoint.FeatureVersion, mark.State.FeatureVersion)
+	}
+}
