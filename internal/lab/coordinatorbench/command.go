@@ -79,7 +79,7 @@ func addPlanFlags(flags *pflag.FlagSet, plan *Plan) {
 func addTrafficFlags(flags *pflag.FlagSet, rates *Rates, duration *time.Duration) {
 	flags.Float64Var(&rates.Uploads, "uploads", 4000, "offered uploads a second")
 	flags.Float64Var(&rates.Downloads, "downloads", 12_000, "offered downloads a second")
-	flags.Float64Var(&rates.Listings, "listings", 0, "listings of a whole bucket a second")
+	flags.Float64Var(&rates.Listings, "listings", 0, "listings of a prefix with 10 keys a second")
 	flags.Float64Var(
 		&rates.Repairs, "repairs", 0, "repairs a second, of the segments that a --min-health below 52 injures",
 	)
@@ -195,14 +195,18 @@ func newNodesCommand() *cobra.Command {
 
 func newSessionCommand(name, summary string, measure func(context.Context, *Session) (any, error)) *cobra.Command {
 	return newDeploymentCommand(name, summary, func(command *cobra.Command, deployment *Deployment) error {
-		return runMeasurement(command, func(ctx context.Context) (any, error) {
-			session, err := deployment.Connect(ctx, cli.NewLogger())
-			if err != nil {
-				return nil, err
-			}
-			defer session.Close()
-			return measure(ctx, session)
-		})
+		return runSession(command, deployment, measure)
+	})
+}
+
+func runSession(command *cobra.Command, deployment *Deployment, measure func(context.Context, *Session) (any, error)) error {
+	return runMeasurement(command, func(ctx context.Context) (any, error) {
+		session, err := deployment.Connect(ctx, cli.NewLogger())
+		if err != nil {
+			return nil, err
+		}
+		defer session.Close()
+		return measure(ctx, session)
 	})
 }
 
@@ -252,14 +256,18 @@ func newMeasurementCommands() []*cobra.Command {
 				return session.MeasureCollection(ctx)
 			},
 		),
-		newSessionCommand(
-			"queue",
-			"Time the repair queue after the nodes of region 0 are frozen",
-			func(ctx context.Context, session *Session) (any, error) {
-				loss := session.ComputeLoss()
-				cli.NewLogger().Info("waiting for the loss of region 0", "injured_segments", loss.InjuredCount)
-				return session.MeasureQueue(ctx, loss)
-			},
-		),
+		newDeploymentCommand("queue", "Time the repair queue after the nodes of region 0 are frozen", runQueueCommand),
 	}
+}
+
+// runQueueCommand computes the expected result before it connects, so it can start while the coordinators are loaded.
+func runQueueCommand(command *cobra.Command, deployment *Deployment) error {
+	loss, err := deployment.ComputeLoss()
+	if err != nil {
+		return err
+	}
+	return runSession(command, deployment, func(ctx context.Context, session *Session) (any, error) {
+		cli.NewLogger().Info("waiting for the loss of region 0", "injured_segments", loss.InjuredCount)
+		return session.MeasureQueue(ctx, loss)
+	})
 }

@@ -3,7 +3,6 @@ package coordinatorbench
 import (
 	"context"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/nimbara/nimbara/internal/auth/pki"
@@ -14,6 +13,8 @@ import (
 	"github.com/nimbara/nimbara/internal/rpc/router"
 )
 
+// leaseProbeInterval is the resolution of measureLeases. Successive batches go to the shards of equal rank in turn,
+// so the probe for one shard asks for a batch per shard in this time.
 const leaseProbeInterval = 20 * time.Millisecond
 
 // LeaseStep is the first lease of a health that is lower than all before it.
@@ -41,13 +42,15 @@ func (session *Session) measureLeases(
 	ctx context.Context, worker *router.Router, startedAt time.Time, lowestHealth int, shards []ids.ShardID,
 ) (steps []LeaseStep, err error) {
 	leasedHealth := ids.TotalPieces + 1
-	err = poll.WaitUntil(ctx, leaseProbeInterval, func() error {
-		segments, err := simulated.LeasePlannedSegments(ctx, worker)
+	interval := leaseProbeInterval
+	if len(shards) > 0 {
+		interval /= time.Duration(session.ShardCount)
+	}
+	err = poll.WaitUntil(ctx, interval, func() error {
+		segments, err := simulated.LeasePlannedSegments(ctx, worker, shards)
 		previousHealth := leasedHealth
 		for _, segment := range segments {
-			if len(shards) == 0 || slices.Contains(shards, segment.GetID().Shard()) {
-				leasedHealth = min(leasedHealth, session.countRemainingHolders(segment))
-			}
+			leasedHealth = min(leasedHealth, session.countRemainingHolders(segment))
 		}
 		if leasedHealth < previousHealth {
 			steps = append(steps, LeaseStep{Seconds: time.Since(startedAt).Seconds(), Health: leasedHealth})

@@ -255,8 +255,11 @@ func (run *localRun) measureFailover(ctx context.Context) error {
 }
 
 func (run *localRun) measureRegionLoss(ctx context.Context) error {
-	loss := run.session.ComputeLoss()
-	err := run.measureUnderTraffic(ctx, "region_loss", func(ctx context.Context) (err error) {
+	loss, err := run.session.ComputeLoss()
+	if err != nil {
+		return err
+	}
+	err = run.measureUnderTraffic(ctx, "region_loss", func(ctx context.Context) (err error) {
 		if err := run.processes.running[lostRegionName].Process.Signal(syscall.SIGSTOP); err != nil {
 			return err
 		}

@@ -110,9 +110,12 @@ type QueueResult struct {
 }
 
 // ComputeLoss returns the effect of the loss of region 0 on the loaded segments.
-func (session *Session) ComputeLoss() dataset.Loss {
-	view, _ := session.fleet.GetView()
-	return session.Dataset.ComputeLoss(settings.RepairThreshold.Get(view.Settings))
+func (deployment *Deployment) ComputeLoss() (dataset.Loss, error) {
+	values, err := settings.Values{}.WithOverrides(deployment.Settings)
+	if err != nil {
+		return dataset.Loss{}, err
+	}
+	return deployment.Dataset.ComputeLoss(settings.RepairThreshold.Get(values)), nil
 }
 
 // MeasureQueue must be called before the first node of region 0 is found offline.

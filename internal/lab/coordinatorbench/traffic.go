@@ -62,6 +62,7 @@ type TrafficResult struct {
 	WorstP99Milliseconds    float64 `json:"worst_5s_p99_ms"`
 	UploadP99Milliseconds   float64 `json:"upload_p99_ms"`
 	DownloadP99Milliseconds float64 `json:"download_p99_ms"`
+	ListingsPerSecond       float64 `json:"listings_per_second,omitempty"`
 	ListingP50Milliseconds  float64 `json:"listing_p50_ms,omitempty"`
 	ListingP99Milliseconds  float64 `json:"listing_p99_ms,omitempty"`
 	MaxUploadMilliseconds   float64 `json:"max_upload_ms"`
@@ -147,6 +148,7 @@ func (session *Session) MeasureTraffic(
 
 	result := summarizeSamples(run.recorder.GetSamples().SelectInterval(start, end), start, end)
 	if listings := run.listings.GetSamples().SelectInterval(start, end); len(listings) > 0 {
+		result.ListingsPerSecond = float64(len(listings)-listings.CountFailures()) / result.Seconds
 		result.ListingP50Milliseconds = listings.GetQuantileMilliseconds(0.5)
 		result.ListingP99Milliseconds = listings.GetQuantileMilliseconds(0.99)
 		result.ErrorCount += listings.CountFailures()
@@ -171,7 +173,7 @@ func (run *trafficRun) offerListings(ctx context.Context, stop <-chan struct{}, 
 		listings.Go(func() error {
 			ctx, cancel := context.WithTimeout(ctx, operationTimeout)
 			defer cancel()
-			err := run.customers.ListRandomBucket(ctx)
+			err := run.customers.ListRandomPrefix(ctx)
 			run.listings.Record(scheduledAt, false, err)
 			run.recordError(err)
 			return nil

@@ -104,19 +104,23 @@ func (data Dataset) GetJoinSecret(region int) []byte {
 // GetAccessKey returns the ID of the access key of the account that owns bucket.
 func GetAccessKey(bucket ids.BucketID) string { return fmt.Sprintf("BENCH%015d", bucket) }
 
-// KeyPrefix starts the key of every loaded object.
-const KeyPrefix = "archive/"
+// keyPrefix starts the key of every loaded object.
+const keyPrefix = "archive/"
 
-// CountObjects returns the number of loaded objects in bucket.
-func (data Dataset) CountObjects(bucket ids.BucketID) int {
-	return (data.SegmentCount + data.AccountCount - int(bucket)) / data.AccountCount
+// GetSiblingPrefix returns the prefix that the key of the object with objectIndex shares with at most 9 others
+// of its bucket, and the number of those keys, its own included.
+func (data Dataset) GetSiblingPrefix(objectIndex int) (bucket ids.BucketID, prefix string, objectCount int) {
+	bucket, key := data.GetObjectName(objectIndex)
+	bucketObjectCount := (data.SegmentCount + data.AccountCount - int(bucket)) / data.AccountCount
+	firstNumber := objectIndex / data.AccountCount / 10 * 10
+	return bucket, key[:len(key)-len("0.tar")], min(bucketObjectCount-firstNumber, 10)
 }
 
 // GetObjectName returns the bucket and the key of the object with objectIndex. The
 // bucket's account has the same ID. Within a bucket, keys sort by objectIndex.
 func (data Dataset) GetObjectName(objectIndex int) (bucket ids.BucketID, key string) {
-	name := []byte(KeyPrefix + "0000000000.tar")
-	for position, rest := len(KeyPrefix+"0000000000")-1, objectIndex/data.AccountCount; rest > 0; position, rest = position-1, rest/10 {
+	name := []byte(keyPrefix + "0000000000.tar")
+	for position, rest := len(keyPrefix+"0000000000")-1, objectIndex/data.AccountCount; rest > 0; position, rest = position-1, rest/10 {
 		name[position] += byte(rest % 10)
 	}
 	return ids.BucketID(1 + objectIndex%data.AccountCount), string(name)

@@ -3,6 +3,7 @@ package simulated
 import (
 	"context"
 	"math"
+	"slices"
 
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/model/record"
@@ -13,9 +14,11 @@ import (
 // probeBatchSize keeps the leases of a probe a negligible part of a queue.
 const probeBatchSize = 8
 
-// LeasePlannedSegments leases a small batch as a worker does, and lets the leases expire. coordinators needs the
-// worker role.
-func LeasePlannedSegments(ctx context.Context, coordinators *router.Router) (segments []record.View, err error) {
+// LeasePlannedSegments leases a small batch as a worker does, and lets the leases expire. It skips the assignments
+// outside shards, unless that is empty. coordinators needs the worker role.
+func LeasePlannedSegments(
+	ctx context.Context, coordinators *router.Router, shards []ids.ShardID,
+) (segments []record.View, err error) {
 	plan, err := router.CallMethod(ctx, coordinators, ids.ControlGroup,
 		repairpb.NewScheduleServiceClient, repairpb.ScheduleServiceClient.PlanBatch,
 		&repairpb.PlanBatchRequest{MaxSegments: probeBatchSize, MaxBytes: math.MaxInt64})
@@ -23,6 +26,9 @@ func LeasePlannedSegments(ctx context.Context, coordinators *router.Router) (seg
 		return nil, err
 	}
 	for _, assignment := range plan.Assignments {
+		if len(shards) > 0 && !slices.Contains(shards, ids.ShardID(assignment.Shard)) {
+			continue
+		}
 		lease, err := router.CallMethod(ctx, coordinators, ids.ShardID(assignment.Shard).Group(),
 			repairpb.NewWorkServiceClient, repairpb.WorkServiceClient.LeaseSegments, assignment)
 		if err != nil {

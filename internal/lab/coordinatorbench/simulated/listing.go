@@ -11,21 +11,15 @@ import (
 	"google.golang.org/grpc"
 	grpcmetadata "google.golang.org/grpc/metadata"
 
-	"github.com/nimbara/nimbara/internal/lab/coordinatorbench/dataset"
 	"github.com/nimbara/nimbara/internal/model/ids"
-	"github.com/nimbara/nimbara/internal/model/objectlimit"
 	"github.com/nimbara/nimbara/internal/rpc/router"
 	"github.com/nimbara/nimbara/proto/metadatapb"
 )
 
-// ListRandomBucket asks all leaders at once for the loaded objects of one bucket, as a client
+// ListRandomPrefix asks all leaders at once for a prefix with up to 10 loaded objects, as a client
 // does, and verifies their number.
-func (customers *Customers) ListRandomBucket(ctx context.Context) error {
-	bucket := ids.BucketID(1 + rand.IntN(customers.data.AccountCount))
-	expectedCount := customers.data.CountObjects(bucket)
-	if expectedCount > objectlimit.MaxListEntries {
-		return fmt.Errorf("bucket %d has %d objects, expected at most one page", bucket, expectedCount)
-	}
+func (customers *Customers) ListRandomPrefix(ctx context.Context) error {
+	bucket, prefix, expectedCount := customers.data.GetSiblingPrefix(rand.IntN(customers.data.SegmentCount))
 	coordinators := customers.routers[rand.IntN(len(customers.routers))]
 	calls, ctx := errgroup.WithContext(grpcmetadata.NewOutgoingContext(ctx, customers.credentials[bucket-1]))
 	var objectCount atomic.Int64
@@ -34,7 +28,7 @@ func (customers *Customers) ListRandomBucket(ctx context.Context) error {
 	listShards = func(shards []ids.ShardID) {
 		for _, partition := range coordinators.PartitionShards(shards) {
 			calls.Go(func() error {
-				response, err := callLeader(ctx, coordinators, bucket, partition, admissionRank)
+				response, err := callLeader(ctx, coordinators, bucket, prefix, partition, admissionRank)
 				if errors.Is(err, router.ErrSeveralLeaders) {
 					listShards(partition)
 					return nil
@@ -49,16 +43,18 @@ func (customers *Customers) ListRandomBucket(ctx context.Context) error {
 		return fmt.Errorf("list objects: %w", err)
 	}
 	if count := int(objectCount.Load()); count != expectedCount {
-		return fmt.Errorf("bucket %d lists %d objects, expected %d: %w", bucket, count, expectedCount, ErrWrongAnswer)
+		return fmt.Errorf("prefix %q of bucket %d lists %d objects, expected %d: %w",
+			prefix, bucket, count, expectedCount, ErrWrongAnswer)
 	}
 	return nil
 }
 
 func callLeader(
-	ctx context.Context, coordinators *router.Router, bucket ids.BucketID, shards []ids.ShardID, admissionRank uint32,
+	ctx context.Context, coordinators *router.Router, bucket ids.BucketID, prefix string, shards []ids.ShardID,
+	admissionRank uint32,
 ) (*metadatapb.ListObjectsResponse, error) {
 	request := &metadatapb.ListObjectsRequest{
-		BucketId: uint64(bucket), Shard: uint32(shards[0]), Prefix: dataset.KeyPrefix,
+		BucketId: uint64(bucket), Shard: uint32(shards[0]), Prefix: prefix,
 		Scope: &metadatapb.ListScope{AdmissionRank: admissionRank},
 	}
 	for _, shard := range shards {
