@@ -11,7 +11,7 @@ import (
 // afterwards, so a successor that cannot win does not delay the others.
 const suspicionTicks = 3
 
-// suspicion is the state of a follower whose leader refused a connection or is overdue. It only
+// suspicion is the state of a follower whose leader refused a connection. It only
 // decides when the replica campaigns. A pre-vote still needs a quorum that has lost
 // the leader, so a false suspicion on a minority changes no leader.
 //

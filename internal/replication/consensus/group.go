@@ -234,9 +234,6 @@ func (g *group) receiveRaft(member string, envelope Message) {
 		g.logger.Error("the log lacks acknowledged entries", "leader_commit_index", message.GetCommit())
 		g.becomePassive()
 	case g.admitMessage(message):
-		if message.GetType() == raftpb.MsgPreVote {
-			g.suspectOverdueLeader()
-		}
 		g.senders.remember(message.GetFrom(), member)
 		g.step(message)
 		g.recordContact(message)

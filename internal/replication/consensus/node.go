@@ -121,7 +121,6 @@ func (n *Node) Tick() {
 		group.tick()
 	}
 	n.readRoundCount = 0
-	n.suspectOverdueMembers()
 	n.tickFitness()
 	n.tickFailureDetector()
 	n.balanceLeaders()
@@ -137,7 +136,6 @@ func (n *Node) Receive(member string, message Message) {
 	if int(message.Group) >= len(n.groups) || n.isUnsupported(member) && message.Signal.GetGossip() == nil {
 		return
 	}
-	n.recordArrival(member)
 	group := n.groups[message.Group]
 	if message.Raft != nil {
 		group.receiveRaft(member, message)

@@ -24,14 +24,13 @@ type link struct {
 	meanRoundTrip time.Duration
 	// clock is zero until the peer has answered quickly.
 	clock fitness.ClockOrigin
-	gaps  messageGaps
 }
 
 // reopenLink resumes the probes after a restart or a timeout of member. The samples of a silent
 // member are kept, because heavy packet loss makes a member silent repeatedly.
 func (n *Node) reopenLink(member string, hasRestarted bool) {
 	if n.links[member] == nil {
-		n.links[member] = &link{gaps: n.newMessageGaps()}
+		n.links[member] = &link{}
 	}
 	if hasRestarted {
 		n.links[member].DiscardSamples()
