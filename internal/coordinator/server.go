@@ -69,7 +69,7 @@ func newServer(
 	checkOverride := overrideauth.NewInterceptor(access.certificates.getRequiredAuthority, settings.Name)
 	gate := newGateInterceptor(permitsPerProcessor*runtime.GOMAXPROCS(0), access.identifyAccount)
 	interceptor := chainInterceptors(
-		interceptUnary, incarnationFence.InterceptUnary, access.logAdminChange, checkOverride, gate,
+		interceptUnary, incarnationFence.InterceptUnary, access.logAdminChange, checkOverride, gate, allowFollowerRead,
 	)
 	return server{unaryInterceptor: interceptor, Server: grpcserver.NewServer(grpcserver.Config{
 		Credentials: access.guard.WrapCredentials(credentials),

@@ -38,7 +38,9 @@ func (service topologyService) GetTopology(
 		response.Members = append(response.Members, &clusterpb.Member{Name: member.Name, Address: member.Address})
 	}
 	for _, group := range topology.Groups {
-		response.Groups = append(response.Groups, &clusterpb.Leadership{Leader: group.Leader, Term: group.Term})
+		response.Groups = append(response.Groups, &clusterpb.Leadership{
+			Leader: group.Leader, Term: group.Term, AcceptsFollowerReads: group.AcceptsFollowerReads,
+		})
 	}
 	return response, nil
 }

@@ -157,10 +157,7 @@ func (g *hostedGroup) joinRead() *future {
 }
 
 func (g *hostedGroup) openView(ctx context.Context) (*storage.View, error) {
-	if err := g.checkRequest(ctx); err != nil {
-		return nil, err
-	}
-	if _, err := g.awaitFuture(ctx, g.joinRead(), consensus.ErrNotLeader); err != nil {
+	if err := g.confirmRead(ctx); err != nil {
 		return nil, err
 	}
 	view := g.store.OpenView()

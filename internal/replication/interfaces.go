@@ -51,7 +51,7 @@ type Snapshot interface {
 
 // Group is the local replica of one Raft group. Its methods are safe for
 // concurrent use. Propose, Read and OpenSnapshot return *NotLeaderError unless
-// the replica leads the group.
+// the replica leads the group. WithFollowerReads lifts that for the latter two.
 type Group interface {
 	// Propose replicates command and returns the result of StateMachine.Apply once
 	// a quorum has synced the entry and Read observes it. After ErrOutcomeUnknown

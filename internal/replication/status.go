@@ -103,10 +103,12 @@ type Topology struct {
 	IsDemoted bool
 }
 
-// GroupLeader has the fields of GroupStatus with the same names.
+// GroupLeader is the part of Topology for one group. Leader and Term are those of GroupStatus.
 type GroupLeader struct {
 	Leader string
 	Term   uint64
+	// AcceptsFollowerReads reports that the local replica is a follower that serves WithFollowerReads.
+	AcceptsFollowerReads bool
 }
 
 // GetTopology is much cheaper than GetStatus. Every router polls it during a failover or an overload.
@@ -118,7 +120,7 @@ func (h *Host) GetTopology() Topology {
 	topology.IsDemoted = fitness.IsDemoted(h.node.GetFitnessStatus().State)
 	for id := range ids.GroupID(len(h.groups)) {
 		leader, term := h.node.GetLeader(id)
-		topology.Groups[id] = GroupLeader{Leader: leader, Term: term}
+		topology.Groups[id] = GroupLeader{Leader: leader, Term: term, AcceptsFollowerReads: h.node.AcceptsFollowerReads(id)}
 	}
 	return topology
 }

@@ -336,10 +336,12 @@ func (x *Member) GetAddress() string {
 type Leadership struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Empty if the coordinator knows no leader.
-	Leader        string `protobuf:"bytes,1,opt,name=leader,proto3" json:"leader,omitempty"`
-	Term          uint64 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Leader string `protobuf:"bytes,1,opt,name=leader,proto3" json:"leader,omitempty"`
+	Term   uint64 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
+	// Whether the coordinator that answers is a follower that can serve linearizable reads of the group.
+	AcceptsFollowerReads bool `protobuf:"varint,3,opt,name=accepts_follower_reads,json=acceptsFollowerReads,proto3" json:"accepts_follower_reads,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *Leadership) Reset() {
@@ -386,6 +388,13 @@ func (x *Leadership) GetTerm() uint64 {
 	return 0
 }
 
+func (x *Leadership) GetAcceptsFollowerReads() bool {
+	if x != nil {
+		return x.AcceptsFollowerReads
+	}
+	return false
+}
+
 var File_clusterpb_cluster_proto protoreflect.FileDescriptor
 
 const file_clusterpb_cluster_proto_rawDesc = "" +
@@ -413,11 +422,12 @@ const file_clusterpb_cluster_proto_rawDesc = "" +
 	"cluster_id\x18\x0e \x01(\x04R\tclusterIdJ\x04\b\v\x10\fJ\x04\b\f\x10\rJ\x04\b\r\x10\x0e\"<\n" +
 	"\x06Member\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
-	"\aaddress\x18\x02 \x01(\tR\aaddressJ\x04\b\x03\x10\x04\"8\n" +
+	"\aaddress\x18\x02 \x01(\tR\aaddressJ\x04\b\x03\x10\x04\"n\n" +
 	"\n" +
 	"Leadership\x12\x16\n" +
 	"\x06leader\x18\x01 \x01(\tR\x06leader\x12\x12\n" +
-	"\x04term\x18\x02 \x01(\x04R\x04term2j\n" +
+	"\x04term\x18\x02 \x01(\x04R\x04term\x124\n" +
+	"\x16accepts_follower_reads\x18\x03 \x01(\bR\x14acceptsFollowerReads2j\n" +
 	"\bTopology\x12^\n" +
 	"\vGetTopology\x12&.nimbara.cluster.v1.GetTopologyRequest\x1a'.nimbara.cluster.v1.GetTopologyResponse2Y\n" +
 	"\aFencing\x12N\n" +

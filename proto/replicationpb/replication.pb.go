@@ -585,8 +585,10 @@ type TermQuery struct {
 	// The sender's Gossip.incarnation.
 	Incarnation uint64 `protobuf:"fixed64,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	// Orders the queries of one incarnation.
-	Sequence      uint64   `protobuf:"varint,2,opt,name=sequence,proto3" json:"sequence,omitempty"`
-	Groups        []uint32 `protobuf:"varint,3,rep,packed,name=groups,proto3" json:"groups,omitempty"`
+	Sequence uint64   `protobuf:"varint,2,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	Groups   []uint32 `protobuf:"varint,3,rep,packed,name=groups,proto3" json:"groups,omitempty"`
+	// Asks for ReplicaTerm.synced_index, for the reads of groups that the sender follows. From feature version 4 on.
+	IncludesLogs  bool `protobuf:"varint,4,opt,name=includes_logs,json=includesLogs,proto3" json:"includes_logs,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -640,6 +642,13 @@ func (x *TermQuery) GetGroups() []uint32 {
 		return x.Groups
 	}
 	return nil
+}
+
+func (x *TermQuery) GetIncludesLogs() bool {
+	if x != nil {
+		return x.IncludesLogs
+	}
+	return false
 }
 
 // TermReport answers the TermQuery with the same incarnation and sequence.
@@ -708,8 +717,12 @@ type ReplicaTerm struct {
 	Group     uint32                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
 	ReplicaId uint64                 `protobuf:"varint,2,opt,name=replica_id,json=replicaId,proto3" json:"replica_id,omitempty"`
 	// The replica's Configuration.epoch.
-	Epoch         uint64 `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	Term          uint64 `protobuf:"varint,4,opt,name=term,proto3" json:"term,omitempty"`
+	Epoch uint64 `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Term  uint64 `protobuf:"varint,4,opt,name=term,proto3" json:"term,omitempty"`
+	// The last entry of the durable log. It is set only for TermQuery.includes_logs, and only if it is of term.
+	SyncedIndex uint64 `protobuf:"varint,5,opt,name=synced_index,json=syncedIndex,proto3" json:"synced_index,omitempty"`
+	// The highest synced_index that the replica has stated in term. A follower may have applied that entry.
+	ReadFloor     uint64 `protobuf:"varint,6,opt,name=read_floor,json=readFloor,proto3" json:"read_floor,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -768,6 +781,20 @@ func (x *ReplicaTerm) GetEpoch() uint64 {
 func (x *ReplicaTerm) GetTerm() uint64 {
 	if x != nil {
 		return x.Term
+	}
+	return 0
+}
+
+func (x *ReplicaTerm) GetSyncedIndex() uint64 {
+	if x != nil {
+		return x.SyncedIndex
+	}
+	return 0
+}
+
+func (x *ReplicaTerm) GetReadFloor() uint64 {
+	if x != nil {
+		return x.ReadFloor
 	}
 	return 0
 }
@@ -2332,22 +2359,26 @@ const file_replicationpb_replication_proto_rawDesc = "" +
 	"term_query\x18\b \x01(\v2!.nimbara.replication.v1.TermQueryH\x00R\ttermQuery\x12E\n" +
 	"\vterm_report\x18\t \x01(\v2\".nimbara.replication.v1.TermReportH\x00R\n" +
 	"termReportB\x06\n" +
-	"\x04kind\"a\n" +
+	"\x04kind\"\x86\x01\n" +
 	"\tTermQuery\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x16\n" +
-	"\x06groups\x18\x03 \x03(\rR\x06groups\"\x85\x01\n" +
+	"\x06groups\x18\x03 \x03(\rR\x06groups\x12#\n" +
+	"\rincludes_logs\x18\x04 \x01(\bR\fincludesLogs\"\x85\x01\n" +
 	"\n" +
 	"TermReport\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x129\n" +
-	"\x05terms\x18\x03 \x03(\v2#.nimbara.replication.v1.ReplicaTermR\x05terms\"l\n" +
+	"\x05terms\x18\x03 \x03(\v2#.nimbara.replication.v1.ReplicaTermR\x05terms\"\xae\x01\n" +
 	"\vReplicaTerm\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x1d\n" +
 	"\n" +
 	"replica_id\x18\x02 \x01(\x04R\treplicaId\x12\x14\n" +
 	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12\x12\n" +
-	"\x04term\x18\x04 \x01(\x04R\x04term\"\xd9\x04\n" +
+	"\x04term\x18\x04 \x01(\x04R\x04term\x12!\n" +
+	"\fsynced_index\x18\x05 \x01(\x04R\vsyncedIndex\x12\x1d\n" +
+	"\n" +
+	"read_floor\x18\x06 \x01(\x04R\treadFloor\"\xd9\x04\n" +
 	"\x06Gossip\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12'\n" +

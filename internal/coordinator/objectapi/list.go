@@ -70,7 +70,7 @@ func (server *Server) ListUploads(
 func (server *Server) readListing(
 	ctx context.Context, request listRequest, read func(kv.Reader, metadata.ListQuery) error,
 ) error {
-	shards, err := server.getLedShards(request)
+	shards, err := server.getListedShards(ctx, request)
 	if err != nil {
 		return err
 	}
@@ -97,8 +97,8 @@ func (server *Server) readListing(
 	})
 }
 
-// getLedShards precedes the authorization, so that a misrouted attempt does not count toward the rate limit.
-func (server *Server) getLedShards(request listRequest) ([]ids.ShardID, error) {
+// getListedShards precedes the authorization, so that a misrouted attempt does not count toward the rate limit.
+func (server *Server) getListedShards(ctx context.Context, request listRequest) ([]ids.ShardID, error) {
 	numbers := request.GetScope().GetShards()
 	if len(numbers) == 0 {
 		numbers = []uint32{request.GetShard()}
@@ -108,7 +108,7 @@ func (server *Server) getLedShards(request listRequest) ([]ids.ShardID, error) {
 		if index > 0 && number <= numbers[index-1] {
 			return nil, newArgumentError("shard %d follows shard %d, expected ascending order", number, numbers[index-1])
 		}
-		if _, err := server.getLedGroup(number); err != nil {
+		if _, err := server.getRequestGroup(ctx, number); err != nil {
 			return nil, err
 		}
 		shards = append(shards, ids.ShardID(number))

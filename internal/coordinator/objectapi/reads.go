@@ -12,6 +12,7 @@ import (
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/model/objecterror"
 	"github.com/nimbara/nimbara/internal/model/record"
+	"github.com/nimbara/nimbara/internal/replication"
 	"github.com/nimbara/nimbara/internal/replication/kv"
 	"github.com/nimbara/nimbara/proto/metadatapb"
 )
@@ -19,6 +20,14 @@ import (
 // mayReadRetained admits only gateways, which read a destroyed version only to finish a response. They cannot report
 // its loss except by closing the connection, after which some S3 tools append the rest of the new version.
 func mayReadRetained(ctx context.Context) bool { return peerauth.GetPeer(ctx).Role == pki.RoleGateway }
+
+// getRequestGroup is getLedGroup, except for a read that was sent to a follower.
+func (server *Server) getRequestGroup(ctx context.Context, shard uint32) (replication.Group, error) {
+	if replication.AllowsFollowerReads(ctx) {
+		return replication.GetShardGroup(server.config.Groups, shard)
+	}
+	return server.getLedGroup(shard)
+}
 
 // resolveOffset converts an offset within size bytes, negative from their end, to
 // one from their start.

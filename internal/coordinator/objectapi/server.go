@@ -158,7 +158,7 @@ func (server *Server) getLedGroup(shard uint32) (replication.Group, error) {
 func (server *Server) authorizeShard(
 	ctx context.Context, bucketID uint64, shard uint32, access controlapi.Access,
 ) (scope, error) {
-	group, err := server.getLedGroup(shard)
+	group, err := server.getRequestGroup(ctx, shard)
 	if err != nil {
 		return scope{}, err
 	}

@@ -80,7 +80,8 @@ type group struct {
 	// requestedOverride is an override that the replica may still join.
 	requestedOverride *override
 	// leadership is set while the replica leads and has applied an entry of its term.
-	leadership *leadership
+	leadership    *leadership
+	followerReads followerReads
 	// proposals are in the log and await their outcome, in log order.
 	proposals         []pendingProposal
 	leadershipEndTick int64
@@ -219,6 +220,7 @@ func (g *group) tick() {
 		g.tickLeader()
 	default:
 		g.tickElection()
+		g.queueLogQueries()
 	}
 }
 
@@ -277,6 +279,7 @@ func (g *group) flush() {
 		g.submitReads()
 		g.processReady()
 	}
+	g.advanceFollowerReads()
 	g.publishView()
 }
 

@@ -70,6 +70,8 @@ type Node struct {
 	isGossipDue    bool
 	// queriedGroups has, per member, the groups of the pb.TermQuery that the next Flush sends.
 	queriedGroups map[string][]uint32
+	// logQueriedGroups is the same for the reads of followers.
+	logQueriedGroups map[string][]uint32
 	// querySequence is that of the last queries sent.
 	querySequence uint64
 	// readHedges is ordered by the start of the rounds.
@@ -101,7 +103,8 @@ func NewNode(config Config) *Node {
 		retainedLogBytes: config.RetainedLogBytes, random: config.Random, environment: config.Environment,
 		logger: config.Logger, seeds: config.Seeds, peers: map[string]*peer{}, isGossipDue: true,
 		judge: fitness.NewJudge(), links: map[string]*link{}, callerReports: map[string]callerReport{},
-		queriedGroups: map[string][]uint32{}, departureDeadlines: map[string]int64{},
+		queriedGroups: map[string][]uint32{}, logQueriedGroups: map[string][]uint32{},
+		departureDeadlines: map[string]int64{},
 	}
 	node.majorityClock = node.getLocalClock()
 	node.setMembership(nil)

@@ -22,7 +22,8 @@ const (
 // store has the entries that were committed when it arrived. One pb.TermQuery asks a member
 // for its terms in all groups with such reads.
 type readRound struct {
-	completions  []Completion
+	completions []Completion
+	// commitIndex includes the read floors of confirmedIDs, since a follower may commit before the leader.
 	commitIndex  uint64
 	startElapsed time.Duration
 	// firstSequence is that of the first query which was sent after the reads arrived.
@@ -52,7 +53,7 @@ func (g *group) submitReads() {
 	}
 	round := &readRound{
 		completions:   l.waitingReads,
-		commitIndex:   g.commitIndex,
+		commitIndex:   max(g.commitIndex, g.getReadFloor()),
 		startElapsed:  now,
 		firstSequence: g.node.querySequence + 1,
 		confirmedIDs:  append(make([]uint64, 0, len(g.applied.Configuration.Replicas)), g.replicaID),
@@ -100,15 +101,22 @@ func (g *group) queueTermQueriesTo(replicas []*pb.Replica) {
 }
 
 func (n *Node) sendTermQueries() {
-	if len(n.queriedGroups) == 0 {
+	n.sendQueries(n.queriedGroups, false)
+	n.sendQueries(n.logQueriedGroups, true)
+}
+
+func (n *Node) sendQueries(groupsByMember map[string][]uint32, includesLogs bool) {
+	if len(groupsByMember) == 0 {
 		return
 	}
 	n.querySequence++
-	for _, member := range slices.Sorted(maps.Keys(n.queriedGroups)) {
-		query := &pb.TermQuery{Incarnation: n.incarnation, Sequence: n.querySequence, Groups: n.queriedGroups[member]}
+	for _, member := range slices.Sorted(maps.Keys(groupsByMember)) {
+		query := &pb.TermQuery{
+			Incarnation: n.incarnation, Sequence: n.querySequence, Groups: groupsByMember[member], IncludesLogs: includesLogs,
+		}
 		n.environment.Send(member, Message{Signal: &pb.Signal{Kind: &pb.Signal_TermQuery{TermQuery: query}}})
 	}
-	clear(n.queriedGroups)
+	clear(groupsByMember)
 }
 
 // answerTermQuery omits a replica that exchanges no Raft messages, because it may have lost its term.
@@ -122,6 +130,10 @@ func (n *Node) answerTermQuery(member string, query *pb.TermQuery) {
 		if int(id) < len(n.groups) && n.groups[id].raft != nil {
 			g := n.groups[id]
 			term := &pb.ReplicaTerm{Group: id, ReplicaId: g.replicaID, Epoch: g.epoch, Term: g.term}
+			if query.IncludesLogs {
+				term.SyncedIndex = g.reportSyncedIndex()
+			}
+			term.ReadFloor = g.getReadFloor()
 			report.Terms = append(report.Terms, term)
 		}
 	}
@@ -135,6 +147,7 @@ func (n *Node) receiveTermReport(report *pb.TermReport) {
 	for _, reported := range report.Terms {
 		if int(reported.Group) < len(n.groups) {
 			n.groups[reported.Group].receiveTerm(reported, report.Sequence)
+			n.groups[reported.Group].receiveSyncedIndex(reported, report.Sequence)
 		}
 	}
 }
@@ -147,6 +160,7 @@ func (g *group) receiveTerm(reported *pb.ReplicaTerm, sequence uint64) {
 	for _, round := range l.confirmingReads {
 		if sequence >= round.firstSequence && !slices.Contains(round.confirmedIDs, reported.ReplicaId) {
 			round.confirmedIDs = append(round.confirmedIDs, reported.ReplicaId)
+			round.commitIndex = max(round.commitIndex, reported.ReadFloor)
 		}
 	}
 	g.checkReadQuorum()

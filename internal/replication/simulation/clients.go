@@ -39,6 +39,9 @@ func (s *simulation) submitRequest() {
 	if len(targets) == 0 {
 		return
 	}
+	if s.random.IntN(4) == 0 {
+		choose(s.random, s.listProcesses()...).readOnAnyVoter(group, func() {})
+	}
 	target := choose(s.random, targets...)
 	for range choose(s.random, 1, 1, 4) {
 		if s.random.IntN(3) == 0 {
@@ -74,16 +77,31 @@ func (p *process) propose(group ids.GroupID, onSuccess func()) {
 	})
 }
 
-// read checks linearizability: the store must reflect everything that any replica
-// had applied, and so every write and read that had completed, at the invocation.
-// That is the call of Node.Read, which a pause defers. Only a leader accepts a read, and
-// the end of its leadership fails it, so no read may succeed in another epoch.
 func (p *process) read(group ids.GroupID, onSuccess func()) {
+	p.checkRead((*consensus.Node).Read, group, onSuccess)
+}
+
+func (p *process) readOnAnyVoter(group ids.GroupID, onSuccess func()) {
+	p.checkRead((*consensus.Node).ReadOnAnyVoter, group, func() {
+		if p.views[group].LeaderTerm == 0 {
+			p.simulation.report["follower_reads"]++
+		}
+		onSuccess()
+	})
+}
+
+// checkRead checks linearizability: the store must reflect everything that any replica
+// had applied, and so every write and read that had completed, at the invocation.
+// That is the call of startRead, which a pause defers. The end of a term fails
+// its reads, so no read may succeed in another epoch.
+func (p *process) checkRead(
+	startRead func(*consensus.Node, ids.GroupID, consensus.Completion), group ids.GroupID, onSuccess func(),
+) {
 	s := p.simulation
 	p.run(func() {
 		history := s.histories[group]
 		requiredIndex := history.current.state.Index
-		p.node.Read(group, func(_ any, err error) {
+		startRead(p.node, group, func(_ any, err error) {
 			if err != nil {
 				return
 			}

@@ -53,23 +53,30 @@ func ReportOutage(ctx context.Context) {
 func Call[R any](ctx context.Context, router *Router, group ids.GroupID,
 	call func(ctx context.Context, connection grpc.ClientConnInterface) (R, error),
 ) (R, error) {
-	return callWithRetry(ctx, router, call, func() (*route, error) {
-		if int(group) >= len(router.leaders) || router.leaders[group] == nil {
-			return nil, fmt.Errorf("no leader of group %s is known", group)
-		}
-		return router.leaders[group], nil
-	})
+	return callWithRetry(ctx, router, call, func() (*route, error) { return router.selectLeaderRoute(group) })
+}
+
+// selectLeaderRoute requires mutex.
+func (router *Router) selectLeaderRoute(group ids.GroupID) (*route, error) {
+	if int(group) >= len(router.leaders) || router.leaders[group] == nil {
+		return nil, fmt.Errorf("no leader of group %s is known", group)
+	}
+	return router.leaders[group], nil
 }
 
 // CallMethod is Call for one unary method, such as gcpb.GarbageAdminClient.GetStatus,
-// of the stub that newStub creates.
+// of the stub that newStub creates. It uses CallRead for the requests that a follower can answer.
 func CallMethod[Stub, Request, Response any](ctx context.Context, router *Router, group ids.GroupID,
 	newStub func(grpc.ClientConnInterface) Stub,
 	method func(Stub, context.Context, Request, ...grpc.CallOption) (Response, error), request Request,
 ) (Response, error) {
-	return Call(ctx, router, group, func(ctx context.Context, connection grpc.ClientConnInterface) (Response, error) {
+	call := func(ctx context.Context, connection grpc.ClientConnInterface) (Response, error) {
 		return method(newStub(connection), ctx, request)
-	})
+	}
+	if IsFollowerRead(request) {
+		return CallRead(ctx, router, group, call)
+	}
+	return Call(ctx, router, group, call)
 }
 
 // CallAny is Call for a request that every current coordinator can answer.
@@ -191,8 +198,9 @@ func callOnce[R any](ctx context.Context, router *Router, selected *route,
 	})
 	defer watchdog.Stop()
 	result, err := call(attemptContext, selected.endpoint.connection)
-	if selected.isStalled.Load() && (err == nil || !isTransient(rpcerror.FromStatus(err))) {
-		selected.isStalled.Store(false)
+	if err == nil || !isTransient(rpcerror.FromStatus(err)) {
+		selected.endpoint.answers.recordAnswer(startedAt)
+		selected.isStalled.CompareAndSwap(true, false)
 	}
 	return result, err
 }

@@ -13,13 +13,14 @@ import (
 // ErrSeveralLeaders reports that the shards of CallShards do not have one leader. The call had no result.
 var ErrSeveralLeaders = errors.New("the shards have several leaders")
 
-// PartitionShards groups shards by their routed leader, and keeps their order. Those without one form a group.
+// PartitionShards groups shards by the coordinator that CallRead would ask,
+// and keeps their order. Those without one form a group.
 func (router *Router) PartitionShards(shards []ids.ShardID) (partitions [][]ids.ShardID) {
 	router.mutex.RLock()
 	defer router.mutex.RUnlock()
 	var leaders []*endpoint
 	for _, shard := range shards {
-		leader := router.findLeader(shard)
+		leader := router.findReader(shard.Group())
 		index := slices.Index(leaders, leader)
 		if index < 0 {
 			index = len(leaders)
@@ -31,20 +32,12 @@ func (router *Router) PartitionShards(shards []ids.ShardID) (partitions [][]ids.
 	return partitions
 }
 
-// findLeader requires mutex. It returns nil for a shard without a route.
-func (router *Router) findLeader(shard ids.ShardID) *endpoint {
-	if group := int(shard.Group()); group < len(router.leaders) && router.leaders[group] != nil {
-		return router.leaders[group].endpoint
-	}
-	return nil
-}
-
-// CallShards is Call for the common leader of shards, which must not be empty. After ErrSeveralLeaders,
+// CallShards is CallRead for the common coordinator of shards, which must not be empty. After ErrSeveralLeaders,
 // the caller repeats it for each result of PartitionShards.
 func CallShards[R any](ctx context.Context, router *Router, shards []ids.ShardID,
 	call func(ctx context.Context, connection grpc.ClientConnInterface) (R, error),
 ) (R, error) {
-	return Call(ctx, router, shards[0].Group(), func(ctx context.Context, connection grpc.ClientConnInterface) (R, error) {
+	return CallRead(ctx, router, shards[0].Group(), func(ctx context.Context, connection grpc.ClientConnInterface) (R, error) {
 		if !router.hasOneLeader(shards) {
 			var zero R
 			return zero, ErrSeveralLeaders
@@ -56,6 +49,6 @@ func CallShards[R any](ctx context.Context, router *Router, shards []ids.ShardID
 func (router *Router) hasOneLeader(shards []ids.ShardID) bool {
 	router.mutex.RLock()
 	defer router.mutex.RUnlock()
-	leader := router.findLeader(shards[0])
-	return !slices.ContainsFunc(shards, func(shard ids.ShardID) bool { return router.findLeader(shard) != leader })
+	leader := router.findReader(shards[0].Group())
+	return !slices.ContainsFunc(shards, func(shard ids.ShardID) bool { return router.findReader(shard.Group()) != leader })
 }

@@ -25,6 +25,7 @@ import (
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/rpc/callstream"
 	"github.com/nimbara/nimbara/internal/rpc/incarnation"
+	"github.com/nimbara/nimbara/proto/clusterpb"
 	"github.com/nimbara/nimbara/proto/metadatapb"
 )
 
@@ -122,6 +123,9 @@ type endpoint struct {
 	isCurrent bool
 	// isDemoted holds if the coordinator last reported that it is unfit to lead.
 	isDemoted bool
+	// groups is that of the last poll, or nil if it failed.
+	groups  []*clusterpb.Leadership
+	answers answerHistory
 }
 
 // route is one choice of endpoint. Its context is canceled when the choice is
@@ -133,6 +137,8 @@ type route struct {
 	cancel   context.CancelFunc
 	// isStalled holds from reportStalledCall until the next answer.
 	isStalled atomic.Bool
+	// isFollower holds for the route of one attempt of CallRead.
+	isFollower bool
 }
 
 // New returns a router. It connects on the first call.

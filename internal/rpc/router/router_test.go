@@ -17,6 +17,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/health/grpc_health_v1"
+	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/test/bufconn"
 
 	"github.com/nimbara/nimbara/internal/auth/pki"
@@ -44,6 +45,8 @@ type fakeCluster struct {
 	leader  string
 	term    uint64
 	frozen  string
+	// follower also answers a health check with FollowerReadHeader.
+	follower string
 	// memberLists replaces members in the answers of the coordinators that are its keys.
 	memberLists map[string][]*clusterpb.Member
 	// restored answers late, as the only member of restoredIncarnation.
@@ -73,7 +76,10 @@ func (coordinator *fakeCoordinator) readState() (leadership *clusterpb.Leadershi
 	cluster := coordinator.cluster
 	cluster.mutex.Lock()
 	defer cluster.mutex.Unlock()
-	return &clusterpb.Leadership{Leader: cluster.leader, Term: cluster.term}, cluster.frozen == coordinator.name
+	leadership = &clusterpb.Leadership{
+		Leader: cluster.leader, Term: cluster.term, AcceptsFollowerReads: cluster.follower == coordinator.name,
+	}
+	return leadership, cluster.frozen == coordinator.name
 }
 
 const (
@@ -130,6 +136,8 @@ func (coordinator *fakeCoordinator) Check(
 		coordinator.cluster.frozenCalls <- struct{}{}
 		<-ctx.Done()
 		return nil, ctx.Err()
+	case leadership.GetAcceptsFollowerReads() && len(metadata.ValueFromIncomingContext(ctx, FollowerReadHeader)) > 0:
+		return &grpc_health_v1.HealthCheckResponse{Status: followerStatus}, nil
 	case leadership.GetLeader() != coordinator.name:
 		return nil, rpcerror.ToStatus(rpcerror.ErrUnavailable)
 	case request.GetService() != "":

@@ -251,6 +251,7 @@ func (router *Router) pollEndpoint(
 	)
 	if err == nil {
 		target.unansweredSince.Store(nil)
+		target.answers.recordAnswer(startedAt)
 	}
 
 	router.mutex.Lock()
@@ -265,6 +266,7 @@ func (router *Router) pollEndpoint(
 	}
 	target.answeredName = answer.GetName()
 	target.isCurrent = answer.GetCurrent()
+	target.groups = answer.GetGroups()
 	target.isDemoted = answer.GetDemoted()
 	if err != nil {
 		router.pollError = fmt.Errorf("coordinator %s: %s", target.address, status.Convert(err).Message())
@@ -299,6 +301,7 @@ func (router *Router) observeIncarnation(answer *clusterpb.GetTopologyResponse) 
 	}
 	for _, target := range router.endpoints {
 		target.isCurrent = false
+		target.groups = nil
 	}
 	return nil
 }

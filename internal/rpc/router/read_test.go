@@ -1,0 +1,80 @@
+package router
+
+import (
+	"context"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/health/grpc_health_v1"
+
+	"github.com/nimbara/nimbara/internal/base/testcheck"
+	"github.com/nimbara/nimbara/internal/model/ids"
+)
+
+// followerStatus marks the answers of fakeCluster.follower.
+const followerStatus = grpc_health_v1.HealthCheckResponse_NOT_SERVING
+
+// expectRead makes a read that first waits for callDelay, and checks who answers it and when.
+func expectRead(t *testing.T, router *Router, callDelay time.Duration, expectsFollower bool, maxDuration time.Duration) {
+	t.Helper()
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	startedAt := time.Now()
+	response, err := CallRead(ctx, router, ids.ControlGroup,
+		func(ctx context.Context, connection grpc.ClientConnInterface) (*grpc_health_v1.HealthCheckResponse, error) {
+			time.Sleep(callDelay)
+			return grpc_health_v1.NewHealthClient(connection).Check(ctx, &grpc_health_v1.HealthCheckRequest{})
+		})
+	testcheck.RequireNoError(t, err)
+	isFollower := response.GetStatus() == followerStatus
+	if duration := time.Since(startedAt); isFollower != expectsFollower || duration > maxDuration {
+		t.Fatalf("the read took %s and its use of the follower is %t, expected at most %s and %t",
+			duration, isFollower, maxDuration, expectsFollower)
+	}
+}
+
+func runWithFollower(t *testing.T, scenario func(*testing.T, *fakeCluster, *Router)) {
+	t.Helper()
+	testcheck.SerializeVirtualTimers(t)
+	synctest.Test(t, func(t *testing.T) {
+		cluster, router := startFakeCluster(t)
+		cluster.follower = "c"
+		cluster.setState("b", "")
+		expectRead(t, router, 0, false, time.Second)
+		time.Sleep(time.Second)
+		scenario(t, cluster, router)
+	})
+}
+
+func TestOnlyTheFirstReadWaitsForAFrozenLeader(t *testing.T) {
+	runWithFollower(t, func(t *testing.T, cluster *fakeCluster, router *Router) {
+		cluster.setState("b", "b")
+		expectRead(t, router, 0, true, 2*readTimeoutMargin+2*readCheckInterval)
+		for range 10 { // The poll of the leader times out meanwhile.
+			time.Sleep(pollTimeout / 4)
+			expectRead(t, router, 0, true, 0)
+		}
+		time.Sleep(time.Second)
+		cluster.setState("a", "b")
+		expectRead(t, router, 0, true, 0)
+		time.Sleep(refreshInterval)
+		expectRead(t, router, 0, false, 0)
+	})
+}
+
+func TestSlowReadStaysWithALeaderThatAnswersPolls(t *testing.T) {
+	runWithFollower(t, func(t *testing.T, _ *fakeCluster, router *Router) {
+		expectRead(t, router, time.Second, false, time.Second)
+	})
+}
+
+func TestSlowLinkMovesNoRead(t *testing.T) {
+	runWithFollower(t, func(t *testing.T, cluster *fakeCluster, router *Router) {
+		cluster.pollDelay.Store(int64(500 * time.Millisecond))
+		for range 5 {
+			expectRead(t, router, 700*time.Millisecond, false, 700*time.Millisecond)
+		}
+	})
+}
