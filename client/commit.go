@@ -127,6 +127,14 @@ func (write pendingWrite) checkVersionID(id string) error {
 	return feature.Require("a version ID", feature.Version4, max(write.featureVersion, feature.Minimum))
 }
 
+// checkConditions refuses the conditions that a coordinator could ignore.
+func (write pendingWrite) checkConditions(conditions *metadatapb.Conditions) error {
+	if conditions.IfSize == nil && conditions.IfDateUnixSeconds == nil {
+		return nil
+	}
+	return feature.Require("a condition on the size or the date", feature.Version4, max(write.featureVersion, feature.Minimum))
+}
+
 // beginWrite begins a write of keys, which are all in the shard of target.
 func (client *Client) beginWrite(ctx context.Context, target location, keys ...string) (pendingWrite, error) {
 	response, err := callShard(ctx, client, target.shard, metadatapb.MetadataClient.BeginMutation,

@@ -123,8 +123,24 @@ type Deletion struct {
 	// Otherwise a versioned bucket gets a delete marker, also for an absent key.
 	VersionID  string
 	Conditions Conditions
+	// IfSize and IfDate, unless nil, are further conditions. IfDate is compared to the second with
+	// Object.UploadDate or, if that is zero, with Object.ModifiedAt.
+	IfSize *uint64
+	IfDate *time.Time
 	// BypassGovernance is as in RetentionOptions.
 	BypassGovernance bool
+}
+
+func (deletion Deletion) convertConditions() (*metadatapb.Conditions, error) {
+	conditions, err := deletion.Conditions.toProto()
+	if err != nil {
+		return nil, err
+	}
+	conditions.IfSize = deletion.IfSize
+	if deletion.IfDate != nil {
+		conditions.IfDateUnixSeconds = new(deletion.IfDate.Unix())
+	}
+	return conditions, nil
 }
 
 // DeletionResult is the result of one Deletion.
@@ -167,7 +183,7 @@ func (client *Client) DeleteObjects(ctx context.Context, bucket string, deletion
 	objects := make([]*metadatapb.ObjectToDelete, len(deletions))
 	var pendingIndexes []int
 	for index, deletion := range deletions {
-		conditions, err := deletion.Conditions.toProto()
+		conditions, err := deletion.convertConditions()
 		results[index].Err = errors.Join(err, validateKey(deletion.Key), versionid.Validate(deletion.VersionID))
 		if results[index].Err == nil {
 			objects[index] = &metadatapb.ObjectToDelete{
@@ -285,7 +301,7 @@ func (client *Client) deleteBatch(
 		return nil, err
 	}
 	for _, object := range objects {
-		if err := write.checkVersionID(object.GetVersionId()); err != nil {
+		if err := cmp.Or(write.checkVersionID(object.GetVersionId()), write.checkConditions(object.Conditions)); err != nil {
 			return nil, err
 		}
 	}

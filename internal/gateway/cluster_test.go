@@ -120,6 +120,7 @@ func TestGateway(t *testing.T) {
 				"InvalidEncryptionHeadersAreRefused":    testInvalidEncryptionHeadersAreRefused,
 				"CustomerManagesKeys":                   testCustomerManagesKeys,
 				"AccountCallsNeedTheirPermission":       testAccountCallsNeedTheirPermission,
+				"DeletesCompareSizeAndDate":             testDeletesCompareSizeAndDate,
 				"TagsAreOrderedByName":                  testTagsAreOrderedByName,
 			} {
 				t.Run(name, func(t *testing.T) {

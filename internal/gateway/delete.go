@@ -6,6 +6,7 @@ import (
 	"encoding/xml"
 	"errors"
 	"slices"
+	"strconv"
 	"strings"
 	"unicode/utf8"
 
@@ -20,7 +21,41 @@ import (
 	"github.com/nimbara/nimbara/internal/model/objectlimit"
 )
 
-// convertDeleteError makes the unconditional deletion of a missing object succeed.
+const (
+	sizeConditionHeader = "x-amz-if-match-size"
+	dateConditionHeader = "x-amz-if-match-last-modified-time"
+)
+
+// addSizeAndDate sets the conditions of deletion from the values that a request has for each.
+func addSizeAndDate(deletion *client.Deletion, sizes, dates []string) error {
+	if len(sizes) > 1 || len(dates) > 1 {
+		return newArgumentError("A condition on the size or the time is repeated.")
+	}
+	if len(sizes) == 1 {
+		size, err := strconv.ParseUint(sizes[0], 10, 63)
+		if err != nil {
+			return newArgumentError("The size of the condition is %.64q, expected a number of bytes.", sizes[0])
+		}
+		deletion.IfSize = &size
+	}
+	if len(dates) == 1 {
+		deletion.IfDate = parseDate(dates[0])
+		if deletion.IfDate == nil {
+			return newArgumentError("The time of the condition is %.64q, expected an HTTP date.", dates[0])
+		}
+	}
+	return nil
+}
+
+// listHeader returns the value of the header name, if the request has it.
+func (request *request) listHeader(name string) []string {
+	if !hasHeader(&request.http.Request.Header, name) {
+		return nil
+	}
+	return []string{request.getHeader(name)}
+}
+
+// convertDeleteError makes the deletion of a missing object succeed, unless it is conditional on an ETag.
 func (request *request) convertDeleteError(err error, conditions client.Conditions) error {
 	if errors.Is(err, client.ErrObjectNotFound) && conditions == (client.Conditions{}) {
 		return nil
@@ -35,6 +70,10 @@ func (*clusterBackend) DeleteObject(ctx context.Context, input *s3.DeleteObjectI
 		return nil, err
 	}
 	deletion := client.Deletion{Key: request.target.key, VersionID: request.getVersionID(), Conditions: conditions}
+	err = addSizeAndDate(&deletion, request.listHeader(sizeConditionHeader), request.listHeader(dateConditionHeader))
+	if err != nil {
+		return nil, err
+	}
 	deletion.BypassGovernance = request.bypassesGovernance()
 	result := request.getClient().DeleteObject(request.ctx, request.target.bucket, deletion)
 	return &s3.DeleteObjectOutput{
@@ -53,7 +92,9 @@ type deleteEntry struct {
 	Keys       []string `xml:"Key"`
 	VersionIDs []string `xml:"VersionId"`
 	ETags      []string `xml:"ETag"`
-	// Others are conditions on the size or the time, or unknown.
+	Sizes      []string `xml:"Size"`
+	Dates      []string `xml:"LastModifiedTime"`
+	// Others may be unknown conditions.
 	Others []struct{ XMLName xml.Name } `xml:",any"`
 }
 
@@ -81,6 +122,9 @@ func (entry deleteEntry) toDeletion() (deletion client.Deletion, err error) {
 	}
 	if err == nil && deletion.VersionID != "" {
 		err = checkVersionID(deletion.VersionID)
+	}
+	if err == nil {
+		err = addSizeAndDate(&deletion, entry.Sizes, entry.Dates)
 	}
 	return deletion, err
 }

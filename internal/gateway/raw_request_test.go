@@ -165,7 +165,8 @@ func testBatchDeleteRefusesAmbiguousConditions(t *testing.T, f *fixture) {
 	for _, condition := range []string{
 		"<ETag/>", `<ETag>""</ETag>`, "<ETag>other</ETag><ETag>*</ETag>", "<Etag>other</Etag>",
 		"<LastModifiedTime>Wed, 01 Jan 2020 00:00:00 GMT</LastModifiedTime>", "<VersionId>other</VersionId>",
-		"<VersionId/><VersionId>other</VersionId>",
+		"<VersionId/><VersionId>other</VersionId>", "<Size/>", "<Size>-7</Size>", "<Size>7</Size><Size>8</Size>",
+		"<LastModifiedTime>today</LastModifiedTime>",
 	} {
 		body := f.checkStatus(t, f.newBatchDelete(t, "<Object><Key>object</Key>"+condition+"</Object>"), http.StatusOK)
 		checkEqual(t, "error count for "+condition, strings.Count(body, "<Error>"), 1)

@@ -22,6 +22,8 @@ import (
 // writeHeader describes the headers with a prefix, which can change the meaning of a write.
 type writeHeader struct {
 	prefix string
+	// isExact excludes the longer names.
+	isExact bool
 	// operations lists the writes that honor the header, unless isAlwaysAccepted. The others refuse it.
 	operations       []string
 	isAlwaysAccepted bool
@@ -47,6 +49,8 @@ var writeHeaders = []writeHeader{
 	{prefix: "if-match", operations: append([]string{metrics.ActionDeleteObject}, objectCreations...)},
 	{prefix: "if-none-match", operations: objectCreations},
 	{prefix: "if-"},
+	{prefix: sizeConditionHeader, operations: []string{metrics.ActionDeleteObject}, isExact: true},
+	{prefix: dateConditionHeader, operations: []string{metrics.ActionDeleteObject}, isExact: true},
 	{prefix: "x-amz-if-"},
 	{prefix: "content-range"},
 	{prefix: "x-amz-rename-"},
@@ -112,7 +116,9 @@ func checkWriteParameters(query *fasthttp.Args, requested resource, selected rou
 func checkWriteHeaders(headers *fasthttp.RequestHeader, selected route) error {
 	seenNames := make([][]byte, 0, 16)
 	for name, value := range headers.All() {
-		index := slices.IndexFunc(writeHeaders, func(rule writeHeader) bool { return hasNamePrefix(name, rule.prefix) })
+		index := slices.IndexFunc(writeHeaders, func(rule writeHeader) bool {
+			return hasNamePrefix(name, rule.prefix) && (!rule.isExact || len(name) == len(rule.prefix))
+		})
 		if index < 0 || hasNamePrefix(name, metadataPrefix) {
 			continue
 		}

@@ -760,8 +760,12 @@ type Conditions struct {
 	IfVersion []byte `protobuf:"bytes,3,opt,name=if_version,json=ifVersion,proto3" json:"if_version,omitempty"`
 	// Object.update_count that the current object must have.
 	IfUpdateCount *uint64 `protobuf:"varint,4,opt,name=if_update_count,json=ifUpdateCount,proto3,oneof" json:"if_update_count,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Object.size that the current object must have.
+	IfSize *uint64 `protobuf:"varint,5,opt,name=if_size,json=ifSize,proto3,oneof" json:"if_size,omitempty"`
+	// The date that S3 shows for it: Object.upload_date_unix_nanos, or else modified_unix_nanos.
+	IfDateUnixSeconds *int64 `protobuf:"varint,6,opt,name=if_date_unix_seconds,json=ifDateUnixSeconds,proto3,oneof" json:"if_date_unix_seconds,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Conditions) Reset() {
@@ -818,6 +822,20 @@ func (x *Conditions) GetIfVersion() []byte {
 func (x *Conditions) GetIfUpdateCount() uint64 {
 	if x != nil && x.IfUpdateCount != nil {
 		return *x.IfUpdateCount
+	}
+	return 0
+}
+
+func (x *Conditions) GetIfSize() uint64 {
+	if x != nil && x.IfSize != nil {
+		return *x.IfSize
+	}
+	return 0
+}
+
+func (x *Conditions) GetIfDateUnixSeconds() int64 {
+	if x != nil && x.IfDateUnixSeconds != nil {
+		return *x.IfDateUnixSeconds
 	}
 	return 0
 }
@@ -955,15 +973,20 @@ const file_metadatapb_object_proto_rawDesc = "" +
 	"\n" +
 	"attributes\x18\x04 \x01(\v2\x1f.nimbara.metadata.v1.AttributesR\n" +
 	"attributes\x129\n" +
-	"\bchecksum\x18\x05 \x01(\v2\x1d.nimbara.metadata.v1.ChecksumR\bchecksum\"\xab\x01\n" +
+	"\bchecksum\x18\x05 \x01(\v2\x1d.nimbara.metadata.v1.ChecksumR\bchecksum\"\xa4\x02\n" +
 	"\n" +
 	"Conditions\x12\x19\n" +
 	"\bif_match\x18\x01 \x01(\tR\aifMatch\x12\"\n" +
 	"\rif_none_match\x18\x02 \x01(\tR\vifNoneMatch\x12\x1d\n" +
 	"\n" +
 	"if_version\x18\x03 \x01(\fR\tifVersion\x12+\n" +
-	"\x0fif_update_count\x18\x04 \x01(\x04H\x00R\rifUpdateCount\x88\x01\x01B\x12\n" +
-	"\x10_if_update_count\"b\n" +
+	"\x0fif_update_count\x18\x04 \x01(\x04H\x00R\rifUpdateCount\x88\x01\x01\x12\x1c\n" +
+	"\aif_size\x18\x05 \x01(\x04H\x01R\x06ifSize\x88\x01\x01\x124\n" +
+	"\x14if_date_unix_seconds\x18\x06 \x01(\x03H\x02R\x11ifDateUnixSeconds\x88\x01\x01B\x12\n" +
+	"\x10_if_update_countB\n" +
+	"\n" +
+	"\b_if_sizeB\x17\n" +
+	"\x15_if_date_unix_seconds\"b\n" +
 	"\rCompletedPart\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x12\x12\n" +
 	"\x04etag\x18\x02 \x01(\tR\x04etag\x12%\n" +

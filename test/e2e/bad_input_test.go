@@ -185,7 +185,7 @@ var servicesByCaller = map[string][]string{
 }
 
 var (
-	publicServices = []string{"Topology", "Buckets", "Metadata"}
+	publicServices = []string{"Topology", "Accounts", "Buckets", "Metadata"}
 	// sharedCoordinatorServices are the services of other callers that coordinators use too.
 	sharedCoordinatorServices = []string{"AuditSuspects", "Exits", "ScheduleService", "ReportService", "ServiceReports"}
 )

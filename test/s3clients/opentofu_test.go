@@ -17,6 +17,7 @@ func TestOpenTofuManagesBucketResources(t *testing.T) {
 	if prefix == "" {
 		t.Skipf("%s is not set", openTofuVariable)
 	}
+	t.Parallel() // The provider mostly sleeps.
 	cluster := startCluster(t)
 	session := newSession(t, cluster, gatewaytest.Start(t, cluster, "http", nil), "managed")
 	configuration, err := os.ReadFile("testdata/buckets.tf")

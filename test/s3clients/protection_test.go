@@ -80,6 +80,7 @@ func TestKopiaRestoresAfterItsKeyDeletedEverythingAndARegionWasLost(t *testing.T
 	if kopia == "" || os.Getenv(toolsVariable) == "" {
 		t.Skipf("%s or %s is not set", kopiaVariable, toolsVariable)
 	}
+	t.Parallel()
 	cluster := devtest.Start(t, devtest.NewShape(105), map[string]string{"repair.threshold": "75"})
 	session := newSession(t, cluster, gatewaytest.Start(t, cluster, "http", nil), "kopia")
 	session.configureRclone()

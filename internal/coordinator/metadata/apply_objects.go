@@ -18,8 +18,10 @@ func checkConditions(conditions *metadatapb.Conditions, current *metadatapb.Obje
 	ifNoneMatch := conditions.GetIfNoneMatch()
 	ifVersion := conditions.GetIfVersion()
 	hasUpdateCount := conditions != nil && conditions.IfUpdateCount != nil
+	hasSize := conditions != nil && conditions.IfSize != nil
+	hasDate := conditions != nil && conditions.IfDateUnixSeconds != nil
 	if current == nil {
-		if ifMatch != "" || len(ifVersion) > 0 || hasUpdateCount {
+		if ifMatch != "" || len(ifVersion) > 0 || hasUpdateCount || hasSize || hasDate {
 			return reject(shardpb.Rejection_REJECTION_OBJECT_NOT_FOUND, "the conditions require an existing object")
 		}
 		return nil
@@ -47,8 +49,18 @@ func checkConditions(conditions *metadatapb.Conditions, current *metadatapb.Obje
 	case hasUpdateCount && conditions.GetIfUpdateCount() != current.GetUpdateCount():
 		return reject(shardpb.Rejection_REJECTION_PRECONDITION_FAILED,
 			"update count is %d, expected %d", current.GetUpdateCount(), conditions.GetIfUpdateCount())
+	case hasSize && (current.GetIsDeleteMarker() || conditions.GetIfSize() != current.GetSize()):
+		return reject(shardpb.Rejection_REJECTION_PRECONDITION_FAILED,
+			"size is %d, expected an object of %d bytes", current.GetSize(), conditions.GetIfSize())
+	case hasDate && conditions.GetIfDateUnixSeconds() != getDateUnixSeconds(current):
+		return reject(shardpb.Rejection_REJECTION_PRECONDITION_FAILED,
+			"date is %d, expected %d", getDateUnixSeconds(current), conditions.GetIfDateUnixSeconds())
 	}
 	return nil
+}
+
+func getDateUnixSeconds(object *metadatapb.Object) int64 {
+	return time.Unix(0, cmp.Or(object.GetUploadDateUnixNanos(), object.GetModifiedUnixNanos())).Unix()
 }
 
 // commitVersion adds row as the latest version and returns its summary. checkCommit precedes it.
@@ -122,9 +134,9 @@ func (writer *versionWriter) findUpdateTarget(update *shardpb.UpdateObject) (*sh
 	if err := checkConditions(update.GetConditions(), row.GetObject()); err != nil {
 		return nil, err
 	}
-	date := time.Unix(0, cmp.Or(row.GetObject().GetUploadDateUnixNanos(), row.GetObject().GetModifiedUnixNanos()))
-	if expected := update.GetIfDateUnixSeconds(); expected != 0 && expected != date.Unix() {
-		return nil, reject(shardpb.Rejection_REJECTION_PRECONDITION_FAILED, "date is %d, expected %d", date.Unix(), expected)
+	date := getDateUnixSeconds(row.GetObject())
+	if expected := update.GetIfDateUnixSeconds(); expected != 0 && expected != date {
+		return nil, reject(shardpb.Rejection_REJECTION_PRECONDITION_FAILED, "date is %d, expected %d", date, expected)
 	}
 	return row, nil
 }
