@@ -32,6 +32,16 @@ import (
 
 const rotationBucket = "rotation"
 
+// clientStore deletes like S3, because the traffic also deletes keys that it has already deleted.
+type clientStore struct{ workload.ClientStore }
+
+func (store clientStore) Delete(ctx context.Context, bucket, key string) error {
+	if err := store.ClientStore.Delete(ctx, bucket, key); !errors.Is(err, client.ErrObjectNotFound) {
+		return err
+	}
+	return nil
+}
+
 // rotationSite is a cluster with objects. The directory "stolen" has its secrets and a bundle of coordinator "a"
 // and of an admin, all from before the rotation.
 type rotationSite struct {
@@ -43,7 +53,7 @@ type rotationSite struct {
 	key       admin.Key
 	s3Store   *s3client.Client
 	// goStore has the authority file from before the rotation.
-	goStore workload.ClientStore
+	goStore clientStore
 }
 
 func (site *site) prepareRotation(hosts map[string]string) rotationSite {
@@ -77,7 +87,7 @@ func (cluster rotationSite) getPath(elements ...string) string {
 }
 
 // newGoStore returns a client with the coordinators and the authority file of bundleDirectory.
-func (cluster rotationSite) newGoStore(bundleDirectory string, key admin.Key) workload.ClientStore {
+func (cluster rotationSite) newGoStore(bundleDirectory string, key admin.Key) clientStore {
 	bundle, err := config.LoadClientFile(cluster.getPath(bundleDirectory, "nimbara.toml"))
 	testcheck.RequireNoError(cluster.t, err)
 	customer, err := client.New(client.Options{
@@ -86,7 +96,7 @@ func (cluster rotationSite) newGoStore(bundleDirectory string, key admin.Key) wo
 	})
 	testcheck.RequireNoError(cluster.t, err)
 	cluster.t.Cleanup(func() { _ = customer.Close() })
-	return workload.ClientStore{Client: customer}
+	return clientStore{workload.ClientStore{Client: customer}}
 }
 
 // runWithTraffic fails the test if a request to stores fails before, during or after runStep.
@@ -178,7 +188,7 @@ func isRewrapped(status admin.SecretsStatus) bool {
 }
 
 // replaceAccessKeys returns a client with a new key and the new authority file.
-func (cluster rotationSite) replaceAccessKeys() workload.ClientStore {
+func (cluster rotationSite) replaceAccessKeys() clientStore {
 	t := cluster.t
 	outdated := admin.OutdatedKey{AccessKey: cluster.key.AccessKey, Account: "customer"}
 	newKey := runAdminJSON[admin.Key](cluster.site, "key rotate "+cluster.key.AccessKey)

@@ -182,6 +182,7 @@ func (cluster upgrade) upgradeCoordinator(name string) {
 			t.Errorf("%s succeeded before the upgrade of coordinator %s", commandLine, name)
 		}
 	}
+	requireRefusal(t, cluster.newCommand("nimbara admin secrets activate"), "needs feature version 4")
 	configPath := cluster.renewCertificate("coordinator", name)
 	cluster.runCommand("nimbara admin coordinator safe-to-stop %s", name)
 	cluster.stopService(name)

@@ -178,6 +178,7 @@ var servicesByCaller = map[string][]string{
 		"LostObjects",
 		"Reconciliation",
 		"ReportService",
+		"Secrets",
 		"Security",
 		"Webhooks",
 		"WorkerService",

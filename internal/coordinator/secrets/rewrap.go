@@ -20,7 +20,7 @@ const (
 	rewrapStepTimeout = 10 * time.Second
 	// idleFactor times the duration of a step is the pause after it. A coordinator runs one step at a time, and a
 	// step waits in the same queues as the commits of customers and repair, so their load lowers its rate.
-	idleFactor = 4
+	idleFactor = 9
 )
 
 // Run rewraps the segment keys of the shards that this coordinator leads, until ctx is canceled. The progress

@@ -6,6 +6,7 @@ import (
 	"bytes"
 	"context"
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"log/slog"
 	"slices"
@@ -17,6 +18,7 @@ import (
 	"github.com/nimbara/nimbara/internal/auth/masterkey"
 	"github.com/nimbara/nimbara/internal/auth/peerauth"
 	"github.com/nimbara/nimbara/internal/auth/pki"
+	"github.com/nimbara/nimbara/internal/base/poll"
 	"github.com/nimbara/nimbara/internal/coordinator/control"
 	"github.com/nimbara/nimbara/internal/model/controlerror"
 	"github.com/nimbara/nimbara/internal/model/feature"
@@ -27,8 +29,11 @@ import (
 	pb "github.com/nimbara/nimbara/proto/securitypb"
 )
 
-// installationTimeout bounds the wait for one coordinator's GetInstallation.
-const installationTimeout = 5 * time.Second
+const (
+	// installationTimeout bounds the attempts at one coordinator's GetInstallation.
+	installationTimeout       = 5 * time.Second
+	installationRetryInterval = 100 * time.Millisecond
+)
 
 // Installed is the content of a coordinator's files. Keys and Authorities have the same length.
 type Installed struct {
@@ -91,15 +96,19 @@ func (service *Service) fetchInstallations(ctx context.Context) []*pb.Installati
 	members := slices.DeleteFunc(slices.Clone(service.ListMembers()), func(member replication.Member) bool {
 		return service.State.IsRevoked(pki.RoleCoordinator, member.Name)
 	})
+	request := &pb.GetInstallationRequest{}
 	installations := make([]*pb.Installation, len(members))
 	var calls sync.WaitGroup
 	for index, member := range members {
 		calls.Go(func() {
-			connection, err := service.Peers.GetConnection(ctx, member.Name)
-			if err == nil {
-				installations[index], err = pb.NewSecretsPeerClient(connection).GetInstallation(
-					ctx, &pb.GetInstallationRequest{}, grpc.WaitForReady(true))
-			}
+			// The router may have yet to learn of a new member.
+			err := poll.WaitUntil(ctx, installationRetryInterval, func() error {
+				connection, err := service.Peers.GetConnection(ctx, member.Name)
+				if err == nil {
+					installations[index], err = pb.NewSecretsPeerClient(connection).GetInstallation(ctx, request)
+				}
+				return err
+			})
 			if err != nil {
 				installations[index] = &pb.Installation{Name: member.Name, Error: err.Error()}
 			}
@@ -142,7 +151,7 @@ func (state activationState) checkActivation() error {
 	slices.Sort(outdatedPeers)
 	switch {
 	case state.local.Generation == 0:
-		return errNoNewSecrets
+		return errors.New(`the coordinators have no new secrets; run "nimbara cluster rotate" and renew their bundles`)
 	case uint32(state.callerGeneration) < state.local.Generation:
 		return fmt.Errorf("the caller's certificate has generation %d, expected %d; renew its bundle",
 			state.callerGeneration, state.local.Generation)
@@ -154,15 +163,8 @@ func (state activationState) checkActivation() error {
 	}
 }
 
-var errNoNewSecrets = fmt.Errorf(`the coordinators have no new secrets; run %q and renew their bundles`,
-	"nimbara cluster rotate")
-
 func checkFeatureVersion(version uint32) error {
-	if version < feature.Version4 {
-		return fmt.Errorf("a rotation of the secrets needs feature version %d and the cluster has %d; "+
-			"upgrade every coordinator first", feature.Version4, version)
-	}
-	return nil
+	return feature.Require("a rotation of the secrets", feature.Version4, version)
 }
 
 // fetchActivationState does not call the other coordinators below feature.Version4, where they may lack the service.
@@ -174,7 +176,7 @@ func (service *Service) fetchActivationState(ctx context.Context) (activationSta
 		featureVersion: service.getControlGroup().GetFeatureVersion(), callerGeneration: peerauth.GetPeer(ctx).Generation,
 	}
 	if err := checkFeatureVersion(state.featureVersion); err != nil {
-		return state, nil, fmt.Errorf("%w: %w", controlerror.ErrRotationRefused, err)
+		return state, nil, err
 	}
 	state.local, _ = service.GetInstallation(ctx, nil) // It returns no error.
 	state.installations = service.fetchInstallations(ctx)

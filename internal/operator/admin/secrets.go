@@ -2,10 +2,30 @@ package admin
 
 import (
 	"context"
+	"google.golang.org/grpc"
 	"time"
 
 	pb "github.com/nimbara/nimbara/proto/securitypb"
+
+	"github.com/nimbara/nimbara/internal/model/feature"
+	"github.com/nimbara/nimbara/proto/restorepb"
 )
+
+// callSecrets checks the feature version first, because a control leader of an earlier release lacks the service.
+func callSecrets[Request, Response any](ctx context.Context, client *Client,
+	method func(pb.SecretsClient, context.Context, Request, ...grpc.CallOption) (*Response, error), request Request,
+) (*Response, error) {
+	progress, err := callControl(ctx, client, restorepb.NewReconciliationClient,
+		restorepb.ReconciliationClient.GetProgress, &restorepb.GetProgressRequest{})
+	if err != nil {
+		return nil, err
+	}
+	version := max(progress.FeatureVersion, feature.Minimum)
+	if err := feature.Require("a rotation of the secrets", feature.Version4, version); err != nil {
+		return nil, err
+	}
+	return callControl(ctx, client, pb.NewSecretsClient, method, request)
+}
 
 // InstalledSecrets describes the secrets in the files of one coordinator.
 type InstalledSecrets struct {
@@ -39,7 +59,7 @@ type SecretsStatus struct {
 // GetSecretsStatus returns the progress of the last rotation.
 func (client *Client) GetSecretsStatus(ctx context.Context) (SecretsStatus, error) {
 	request := &pb.GetSecretsStatusRequest{}
-	reply, err := callControl(ctx, client, pb.NewSecretsClient, pb.SecretsClient.GetSecretsStatus, request)
+	reply, err := callSecrets(ctx, client, pb.SecretsClient.GetSecretsStatus, request)
 	if err != nil {
 		return SecretsStatus{}, err
 	}
@@ -79,7 +99,7 @@ type ActivationOptions struct {
 // ActivateSecrets activates the newest secrets in the coordinators' files, and returns their generation.
 func (client *Client) ActivateSecrets(ctx context.Context, options ActivationOptions) (uint32, error) {
 	request := &pb.ActivateSecretsRequest{Grace: int64(options.Grace), DisconnectsOutdated: options.DisconnectsOutdated}
-	reply, err := callControl(ctx, client, pb.NewSecretsClient, pb.SecretsClient.ActivateSecrets, request)
+	reply, err := callSecrets(ctx, client, pb.SecretsClient.ActivateSecrets, request)
 	return reply.GetGeneration(), err
 }
 
@@ -94,7 +114,7 @@ func (client *Client) ListOutdatedKeys(ctx context.Context) ([]OutdatedKey, erro
 	keys := []OutdatedKey{}
 	request := &pb.ListOutdatedKeysRequest{}
 	for {
-		page, err := callControl(ctx, client, pb.NewSecretsClient, pb.SecretsClient.ListOutdatedKeys, request)
+		page, err := callSecrets(ctx, client, pb.SecretsClient.ListOutdatedKeys, request)
 		if err != nil || len(page.Keys) == 0 {
 			return keys, err
 		}
@@ -108,6 +128,6 @@ func (client *Client) ListOutdatedKeys(ctx context.Context) ([]OutdatedKey, erro
 // RevokeOutdatedKeys revokes every key of ListOutdatedKeys.
 func (client *Client) RevokeOutdatedKeys(ctx context.Context) error {
 	request := &pb.RevokeOutdatedKeysRequest{}
-	_, err := callControl(ctx, client, pb.NewSecretsClient, pb.SecretsClient.RevokeOutdatedKeys, request)
+	_, err := callSecrets(ctx, client, pb.SecretsClient.RevokeOutdatedKeys, request)
 	return err
 }

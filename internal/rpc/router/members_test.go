@@ -110,3 +110,20 @@ func TestRepeatedTopologyFollowsAMoveOfAllMembers(t *testing.T) {
 		})
 	})
 }
+
+func TestConnectionToANewMemberIsFoundWithoutAnyCall(t *testing.T) {
+	testcheck.SerializeVirtualTimers(t)
+	synctest.Test(t, func(t *testing.T) {
+		cluster, router := startFakeCluster(t)
+		cluster.setMemberList(cluster.members[:2], "a", "b", "c")
+		_, err := router.GetTopology(t.Context())
+		testcheck.RequireNoError(t, err)
+		time.Sleep(time.Minute)
+
+		cluster.setMemberList(nil)
+		testcheck.WaitForSuccess(t, 30*time.Second, 10*time.Millisecond, func(ctx context.Context) error {
+			_, err := router.GetConnection(ctx, "c")
+			return err
+		})
+	})
+}

@@ -152,6 +152,7 @@ func (router *Router) GetConnection(ctx context.Context, name string) (grpc.Clie
 	defer router.mutex.RUnlock()
 	target, found := router.endpoints[router.members[name]]
 	if !found {
+		router.requestRefresh() // No failed call does that for a new member that leads no group.
 		return nil, fmt.Errorf("unknown coordinator %q, expected one of %s",
 			name, strings.Join(slices.Sorted(maps.Keys(router.members)), ", "))
 	}
