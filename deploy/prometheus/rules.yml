@@ -271,6 +271,14 @@ groups:
           summary: "{{ $value }} online nodes have not been reconciled since a restore or an override."
           runbook: docs/runbooks.md#reconciliationpending
 
+      - alert: BackupBehind
+        expr: max(nimbara_backup_age_seconds and nimbara_backup_continuous == 1) > 30
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "The last restore point of the continuous backup is {{ $value | humanizeDuration }} old."
+          runbook: docs/runbooks.md#backupbehind
+
       - alert: BackupOverdue
         expr: max(nimbara_backup_age_seconds) > max(nimbara_gc_trash_retention_seconds) / 2
         for: 1h

@@ -157,6 +157,23 @@ tests:
               summary: The lowest segment health is 33, and a segment needs 29 pieces.
               runbook: docs/runbooks.md#segmentsatrisk
 
+  - name: an old restore point raises an alert only while the backup is continuous
+    interval: 1m
+    input_series:
+      - {series: 'nimbara_backup_age_seconds{instance="a"}', values: 120+0x10}
+      - {series: 'nimbara_backup_continuous{instance="a"}', values: 0+0x4 1+0x5}
+    alert_rule_test:
+      - eval_time: 4m
+        alertname: BackupBehind
+        exp_alerts: []
+      - eval_time: 9m
+        alertname: BackupBehind
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations:
+              summary: The last restore point of the continuous backup is 2m 0s old.
+              runbook: docs/runbooks.md#backupbehind
+
   - name: a backup beyond half of the trash retention raises an alert
     interval: 1m
     input_series:

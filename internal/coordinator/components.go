@@ -174,6 +174,7 @@ func registerComponents(registrar grpc.ServiceRegistrar, with dependencies) []fu
 		GetReplicationStatus: host.GetStatus, Fleet: state, GetShardReport: repairService.GetShardReport,
 		ListNodes: controlServer.ListNodes, GetGarbageStatus: collector.GetStatus,
 		ListUnlistedNodes: state.ListUnlistedNodes, GetLastBackupTime: state.GetLastBackupTime,
+		IsBackupContinuous: state.IsBackupContinuous,
 	})
 	clusterpb.RegisterReachabilityServer(registrar, reachabilityService{
 		host: host, checkLeaderCalls: controlServer.CheckLeaderCalls,

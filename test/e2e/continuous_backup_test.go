@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"context"
+	"errors"
 	"flag"
 	"fmt"
 	"math/rand/v2"
@@ -121,9 +122,7 @@ func (cluster *backedUpCluster) restoreAndCheck(pointTime time.Time, arguments .
 	if !strings.Contains(output, "restore point of "+archive.FormatTime(pointTime)) {
 		cluster.t.Fatalf("the restore printed %q, expected the restore point of %s", output, archive.FormatTime(pointTime))
 	}
-	cluster.WaitForStatus(cluster.t, "all nodes are online", func(status admin.Status) bool {
-		return status.Nodes[fleet.StateOnline] == backupNodeCount && status.UnreportedNodes == 0
-	})
+	waitForBackupNodes(cluster.t, cluster.Cluster)
 	return requireWritersState(cluster.t, cluster.Client, cluster.writers, pointTime)
 }
 
@@ -162,6 +161,45 @@ func TestContinuousBackupRestoresEachPointExactly(t *testing.T) {
 	if earlyObjectCount == 0 || earlyObjectCount >= objectCount {
 		t.Errorf("the early point has %d objects and the last one %d, expected some and then more", earlyObjectCount, objectCount)
 	}
+}
+
+// The files of a backup without its manifest and one dump are those that an interruption leaves.
+func TestInterruptedFullBackupResumes(t *testing.T) {
+	t.Parallel()
+	cluster := devtest.Start(t, devtest.NewShape(backupNodeCount), nil)
+	writer := &sequentialWriter{}
+	executeSteps := func(count int) {
+		for range count {
+			begunAt := time.Now()
+			testcheck.RequireNoError(t, writer.executeStep(t.Context(), cluster.Client, len(writer.steps)))
+			writer.steps = append(writer.steps, stepTimes{begunAt, time.Now()})
+		}
+	}
+	directory := filepath.Join(t.TempDir(), "backup")
+	executeSteps(14)
+	cluster.Run(t, "nimbara", "admin", "backup", directory)
+	damagedDump, err := os.Stat(filepath.Join(directory, "shard-2.dump"))
+	testcheck.RequireNoError(t, err)
+	testcheck.RequireNoError(t, errors.Join(
+		os.Remove(filepath.Join(directory, "manifest.json")),
+		os.Rename(filepath.Join(directory, "shard-1.dump"), filepath.Join(directory, "shard-1.dump~")),
+		os.Truncate(filepath.Join(directory, "shard-2.dump"), damagedDump.Size()-1),
+	))
+	executeSteps(20)
+	manifest := decodeAdminOutput[backup.Manifest](t, cluster, "backup", directory)
+	if expected := len(manifest.Dumps) - 2; manifest.ResumedGroupCount != expected {
+		t.Errorf("the backup kept %d groups, expected %d", manifest.ResumedGroupCount, expected)
+	}
+	restoreCoordinators(t, cluster, directory)
+	waitForBackupNodes(t, cluster)
+	requireWritersState(t, cluster.Client, []*sequentialWriter{writer}, time.Now())
+}
+
+func waitForBackupNodes(t testing.TB, cluster *devtest.Cluster) {
+	t.Helper()
+	cluster.WaitForStatus(t, "all nodes are online", func(status admin.Status) bool {
+		return status.Nodes[fleet.StateOnline] == backupNodeCount && status.UnreportedNodes == 0
+	})
 }
 
 // injectFault returns after the fault has ended.

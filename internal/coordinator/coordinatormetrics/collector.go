@@ -35,6 +35,7 @@ type Collector struct {
 	ListNodes            func(context.Context) (*adminpb.ListNodesResponse, error)
 	ListUnlistedNodes    func() []ids.NodeAlias
 	GetLastBackupTime    func() clustertime.Time
+	IsBackupContinuous   func() bool
 	GetGarbageStatus     func(context.Context, *gcpb.GetStatusRequest) (*gcpb.Status, error)
 }
 

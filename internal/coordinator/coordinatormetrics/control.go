@@ -42,8 +42,9 @@ var (
 	unlistedNodes = describeMetric("nimbara_unlisted_online_nodes",
 		"Online nodes that reconciliation has yet to reach.")
 	backupAge = describeMetric("nimbara_backup_age_seconds",
-		"Age of the last backup, or else the time since the first node joined.")
-	trashRetention = describeMetric("nimbara_gc_trash_retention_seconds", "The setting gc.trash_retention.")
+		"Age of the last backup or restore point, or else the time since the first node joined.")
+	backupContinuous = describeMetric("nimbara_backup_continuous", "1 if a continuous backup made the last restore point.")
+	trashRetention   = describeMetric("nimbara_gc_trash_retention_seconds", "The setting gc.trash_retention.")
 )
 
 var pauseSettings = map[string]settings.Setting[bool]{
@@ -81,6 +82,7 @@ func (collector *Collector) collectControl(ctx context.Context, output sink) {
 	}
 	output.addGauge(unlistedNodes, float64(unlistedCount))
 	output.addGauge(backupAge, nodes.GetBackupAge(int64(collector.GetLastBackupTime())).Seconds())
+	output.addFlag(backupContinuous, collector.IsBackupContinuous())
 	output.addGauge(trashRetention, settings.GCTrashRetention.Get(view.Settings).Seconds())
 
 	if garbage, err := collector.GetGarbageStatus(ctx, &gcpb.GetStatusRequest{}); err == nil {

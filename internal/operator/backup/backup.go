@@ -38,6 +38,8 @@ type Manifest struct {
 	Addresses map[string]string `json:"addresses,omitempty"`
 	// IsConsistent holds if all dumps are of one instant. Release 7556186 and earlier dump the groups in turn.
 	IsConsistent bool `json:"is_consistent"`
+	// ResumedGroupCount dumps were advanced from those of an interrupted backup, instead of being downloaded.
+	ResumedGroupCount int `json:"resumed_group_count,omitempty"`
 	// Dumps is indexed by group.
 	Dumps []replication.DumpInfo `json:"dumps"`
 }

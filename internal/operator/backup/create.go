@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/nimbara/nimbara/internal/model/feature"
@@ -123,12 +124,14 @@ func dumpCluster(ctx context.Context, coordinators *router.Router, options Creat
 		return Manifest{}, err
 	}
 	defer earlierDumps.overlay.Close()
+	var resumedCount atomic.Int64
 	dumps, dumpContext := errgroup.WithContext(ctx)
 	defer context.AfterFunc(dumpContext, snapshot.Close)() // One failure ends the other dumps.
 	for group := range ids.GroupID(len(leaders)) {
 		dumps.Go(func() (err error) {
 			manifest.Dumps[group], err = saveDump(options.Directory, group, func(file *os.File) (replication.DumpInfo, error) {
 				if info, err := earlierDumps.advanceDump(dumpContext, group, file); err == nil {
+					resumedCount.Add(1)
 					return info, nil
 				}
 				return snapshot.DownloadDump(group, file)
@@ -142,6 +145,7 @@ func dumpCluster(ctx context.Context, coordinators *router.Router, options Creat
 	if err := dumps.Wait(); err != nil {
 		return Manifest{}, err
 	}
+	manifest.ResumedGroupCount = int(resumedCount.Load())
 	return manifest, nil
 }
 

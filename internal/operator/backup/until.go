@@ -30,7 +30,14 @@ func ParseTime(text string, now time.Time) (time.Time, error) {
 	if !isValid {
 		instant, isValid = parseCalendarTime(normalized, now)
 	}
-	if !isValid || instant.Year() < 1970 {
+	// These are the forms of date(1) and of HTTP. The name of any other zone is ambiguous.
+	for _, layout := range []string{"Mon Jan 2 15:04:05 utc 2006", "Mon, 02 Jan 2006 15:04:05 gmt"} {
+		if parsed, err := time.Parse(layout, normalized); err == nil {
+			instant = parsed
+			isValid = true
+		}
+	}
+	if !isValid || instant.Unix() < 0 {
 		return time.Time{}, fmt.Errorf("time is %q, expected a form such as %s", text, TimeExamples)
 	}
 	return instant, nil

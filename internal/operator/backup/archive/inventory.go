@@ -19,7 +19,6 @@ import (
 	"regexp"
 	"slices"
 	"strconv"
-	"strings"
 	"time"
 
 	"github.com/nimbara/nimbara/internal/model/ids"
@@ -36,11 +35,8 @@ const (
 	pointsMagic  = "nimbara points 1\n"
 )
 
-var (
-	fileNamePattern = regexp.MustCompile(`^([0-7][0-9a-f]{15})(\.changes|\.points|\.([0-9]{1,4})\.dump(\.partial)?)$`)
-	// laterPointsMagic is the start of a file of another format version.
-	laterPointsMagic = regexp.MustCompile(`^nimbara points [2-9]\n`)
-)
+// fileNamePattern defines the format: a later one must use other names, so that no damaged byte can imitate it.
+var fileNamePattern = regexp.MustCompile(`^([0-7][0-9a-f]{15})(\.changes|\.points|\.([0-9]{1,4})\.dump(\.partial)?)$`)
 
 // IsArchiveFile reports whether name is that of a file which a Writer creates.
 func IsArchiveFile(name string) bool { return fileNamePattern.MatchString(name) }
@@ -176,13 +172,8 @@ func readCheckpoints(stored storedFile) (checkpoints []*backuppb.Checkpoint, err
 
 func parseCheckpoints(source io.Reader, offset int64) (checkpoints []*backuppb.Checkpoint, err error) {
 	frames := frameReader{source: bufio.NewReader(source), offset: offset + int64(len(pointsMagic))}
-	magic := make([]byte, len(pointsMagic))
-	if _, err := io.ReadFull(frames.source, magic); err != nil {
-		return nil, convertShortRead(err, io.ErrUnexpectedEOF, io.EOF)
-	}
-	if laterPointsMagic.Match(magic) {
-		return nil, fmt.Errorf("it has the format %q, expected %q: use a newer release",
-			strings.TrimSpace(string(magic)), strings.TrimSpace(pointsMagic))
+	if _, err := frames.source.Discard(len(pointsMagic)); err != nil {
+		return nil, convertShortRead(err, io.EOF)
 	}
 	for {
 		payload, err := frames.readFrame()

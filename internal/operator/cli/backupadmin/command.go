@@ -76,6 +76,9 @@ func writeManifestSummary(output io.Writer, manifest backup.Manifest) {
 	for _, dump := range manifest.Dumps {
 		rowCount += dump.RowCount
 	}
+	if manifest.ResumedGroupCount > 0 {
+		cli.WriteRow(output, fmt.Sprintf("Kept %d groups of the interrupted backup, and added their changes.", manifest.ResumedGroupCount))
+	}
 	cli.WriteRow(output, fmt.Sprintf("Wrote %d rows of %d groups. A restore also needs %s, which is not in the backup.",
 		rowCount, len(manifest.Dumps), clustersetup.AuthorityFileName))
 }
