@@ -38,17 +38,27 @@ func CallShards[R any](ctx context.Context, router *Router, shards []ids.ShardID
 	call func(ctx context.Context, connection grpc.ClientConnInterface) (R, error),
 ) (R, error) {
 	return CallRead(ctx, router, shards[0].Group(), func(ctx context.Context, connection grpc.ClientConnInterface) (R, error) {
-		if !router.hasOneLeader(shards) {
+		hasOneReader, needsFollower := router.describeReaders(shards)
+		if !hasOneReader {
 			var zero R
 			return zero, ErrSeveralLeaders
+		}
+		if needsFollower { // The coordinator may lead the first shard, and follow others.
+			ctx = router.markFollowerRead(ctx)
 		}
 		return call(ctx, connection)
 	})
 }
 
-func (router *Router) hasOneLeader(shards []ids.ShardID) bool {
+func (router *Router) describeReaders(shards []ids.ShardID) (hasOneReader, needsFollower bool) {
 	router.mutex.RLock()
 	defer router.mutex.RUnlock()
-	leader := router.findReader(shards[0].Group())
-	return !slices.ContainsFunc(shards, func(shard ids.ShardID) bool { return router.findReader(shard.Group()) != leader })
+	reader := router.findReader(shards[0].Group())
+	for _, shard := range shards {
+		if router.findReader(shard.Group()) != reader {
+			return false, false
+		}
+		needsFollower = needsFollower || reader != nil && router.leaders[shard.Group()].endpoint != reader
+	}
+	return true, needsFollower
 }

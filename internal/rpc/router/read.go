@@ -72,8 +72,7 @@ func CallRead[R any](ctx context.Context, router *Router, group ids.GroupID,
 	}
 	return callWithRetry(ctx, router, func(ctx context.Context, connection grpc.ClientConnInterface) (R, error) {
 		if selected.isFollower {
-			router.requestRefresh()
-			ctx = metadata.AppendToOutgoingContext(ctx, FollowerReadHeader, "1")
+			ctx = router.markFollowerRead(ctx)
 		}
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
@@ -85,6 +84,12 @@ func CallRead[R any](ctx context.Context, router *Router, group ids.GroupID,
 		defer watchdog.Stop()
 		return call(ctx, connection)
 	}, selectRoute)
+}
+
+// markFollowerRead also requests a poll, because no refusal will reveal the next leader.
+func (router *Router) markFollowerRead(ctx context.Context) context.Context {
+	router.requestRefresh()
+	return metadata.AppendToOutgoingContext(ctx, FollowerReadHeader, "1")
 }
 
 // waitForOtherReadRoute returns when ctx ends, or target has stopped answering and the reads of group go elsewhere.

@@ -8,9 +8,11 @@ import (
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/health/grpc_health_v1"
+	"google.golang.org/grpc/metadata"
 
 	"github.com/nimbara/nimbara/internal/base/testcheck"
 	"github.com/nimbara/nimbara/internal/model/ids"
+	"github.com/nimbara/nimbara/proto/clusterpb"
 )
 
 // followerStatus marks the answers of fakeCluster.follower.
@@ -75,6 +77,31 @@ func TestSlowLinkMovesNoRead(t *testing.T) {
 		cluster.pollDelay.Store(int64(500 * time.Millisecond))
 		for range 5 {
 			expectRead(t, router, 700*time.Millisecond, false, 700*time.Millisecond)
+		}
+	})
+}
+
+func TestListingJoinsTheShardsOfAFrozenLeaderToThoseOfAFollower(t *testing.T) {
+	testcheck.SerializeVirtualTimers(t)
+	synctest.Test(t, func(t *testing.T) {
+		cluster, router := startFakeCluster(t)
+		cluster.follower = "c"
+		cluster.furtherShards = []*clusterpb.Leadership{{Leader: "c"}}
+		cluster.setState("b", "")
+		expectRead(t, router, 0, false, time.Second)
+		cluster.setState("b", "b")
+		expectRead(t, router, 0, true, time.Second)
+
+		shards := []ids.ShardID{1, 0}
+		if partitions := router.PartitionShards(shards); len(partitions) != 1 {
+			t.Fatalf("PartitionShards returned %v, expected one partition", partitions)
+		}
+		headers, err := CallShards(t.Context(), router, shards, func(ctx context.Context, _ grpc.ClientConnInterface) ([]string, error) {
+			outgoing, _ := metadata.FromOutgoingContext(ctx)
+			return outgoing.Get(FollowerReadHeader), nil
+		})
+		if err != nil || len(headers) == 0 {
+			t.Errorf("the call has the headers %q and the error %v, expected %s", headers, err, FollowerReadHeader)
 		}
 	})
 }

@@ -47,6 +47,8 @@ type fakeCluster struct {
 	frozen  string
 	// follower also answers a health check with FollowerReadHeader.
 	follower string
+	// furtherShards follow shard 0 in every topology. They never change.
+	furtherShards []*clusterpb.Leadership
 	// memberLists replaces members in the answers of the coordinators that are its keys.
 	memberLists map[string][]*clusterpb.Member
 	// restored answers late, as the only member of restoredIncarnation.
@@ -120,7 +122,7 @@ func (coordinator *fakeCoordinator) GetTopology(
 		Name:    coordinator.name,
 		Current: true,
 		Members: members,
-		Groups:  []*clusterpb.Leadership{leadership, leadership},
+		Groups:  append([]*clusterpb.Leadership{leadership, leadership}, coordinator.cluster.furtherShards...),
 	}, nil
 }
 
