@@ -16,7 +16,7 @@ stall it is. Refusals, and timeouts at any other witness, end the pay after 14 m
 Discarding the timeouts instead would keep stalling nodes
 healthy during every uncapped repair.
 
-**Tests.** `TestStalledConnectionsOfCongestedWitnessesCostNoNodeItsPay`, whose stalls are modelled,
+**Tests.** `TestStalledConnectionsOfCongestedWitnessesMakeNoNodeUnserving`, whose stalls are modelled,
 `TestCongestionKeepsNoFailingNodeHealthyOrPaid` and `TestOnlyAFullDownlinkIsReportedAsCongestion`.
 On the real links, up to 5 of 48 nodes were unserving at once in 10 minutes, and none was unpaid.
 
@@ -49,4 +49,17 @@ With 24 packets, the highest score in 200 s was 3.5 without the change and 1.5 w
 so their reads counted neither for nor against any node. The scores fell again about 90 s after the links' limits were raised.
 
 **Replaced.** The pay of every unserving node is now [deferred](../deferred-pay.md) and released by its recovery, whether or not a reader reports congestion. The report only
-shortens the recovery. That an honest node becomes unserving stays open.
+shortens the recovery.
+
+**Withdrawal.** A served challenge now withdraws what the timeouts of congested witnesses have added to the sum that includes challenges, as for [shared lines](../shared-lines.md). The sum of real
+reads is unchanged. The verdicts of honest nodes in the test above fell from 128 to 0. That was not run on real links, which no longer reproduce the bug.
+
+The price is paid only while the witnesses report congestion. These are the median and the longest time to unserving in 20 simulated trials:
+
+| Stalled large reads | Before | With withdrawal |
+|---|---|---|
+| All | 2.5; 2.7 min | 2.5; 2.7 min |
+| Half | 5.2; 8.0 min | 10; 15 min |
+| 30% | 11; 15 min | 22; 33 min |
+
+Challenges cannot tell those nodes from honest ones, a third of whose pieces are late on such a link. The promise to honest nodes takes precedence.

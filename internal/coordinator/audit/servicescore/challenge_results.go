@@ -49,8 +49,8 @@ func (tracker *Tracker) RecordChallenge(
 		}
 		if result.RequestedBytes >= score.unservedChallengeBytes {
 			score.unservedChallengeBytes = 0
+			score.withdrawSlowChallenges(result)
 		}
-		score.withdrawSlowChallenges(result)
 	default:
 		score.recordUnservedChallenge(result)
 		if result.IsRefused {

@@ -3,7 +3,7 @@ package servicescore
 import "github.com/nimbara/nimbara/internal/model/clustertime"
 
 // On a full downlink single connections stall for minutes, which no witness can tell from nodes that stall.
-// Timeouts at a congested witness therefore cost a node its health only until it serves a piece.
+// A served piece therefore withdraws the failed challenges of a congested witness, and ends a verdict that they caused.
 
 // failureCause explains the failing reads of one interval. A higher value replaces a lower one.
 type failureCause uint8

@@ -238,7 +238,7 @@ func (score *roleScore) closeInterval(conditions intervalConditions) (isFailing 
 	tolerated := toleratedFraction + baselineFactor*score.baseline
 	previousValue := score.allReads.value
 	score.allReads.addInterval(tolerated, weight, limit)
-	score.slow.closeInterval(score.allReads.value - previousValue)
+	score.slow.closeInterval(score.allReads.value-previousValue, score.failureCause)
 	score.realReads.addInterval(tolerated, 1, limit)
 	score.baseline = 0
 	score.hasLargeRead = false

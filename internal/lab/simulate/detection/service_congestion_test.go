@@ -1,14 +1,11 @@
 package detection
 
 import (
-	"errors"
 	"math/rand/v2"
 	"testing"
 	"time"
 
-	"github.com/nimbara/nimbara/internal/base/testcheck"
 	"github.com/nimbara/nimbara/internal/coordinator/audit/servicescore"
-	"github.com/nimbara/nimbara/internal/model/fleet"
 	"github.com/nimbara/nimbara/internal/model/ids"
 )
 
@@ -23,7 +20,7 @@ func (model *serviceFleet) runWithCongestedWitnesses(duration time.Duration, con
 }
 
 // On a full downlink, about 3% of a witness's connections are stalled, each for a minute on average.
-func TestStalledConnectionsOfCongestedWitnessesCostNoNodeItsPay(t *testing.T) {
+func TestStalledConnectionsOfCongestedWitnessesMakeNoNodeUnserving(t *testing.T) {
 	const stallProbability, resumeProbability = 0.005, 0.16
 	type connection struct {
 		alias   ids.NodeAlias
@@ -36,7 +33,6 @@ func TestStalledConnectionsOfCongestedWitnessesCostNoNodeItsPay(t *testing.T) {
 		// A third of the whole pieces miss the minimum rate.
 		return isStalled[connection{alias, witness}] || byteCount > rangeBytes && random.IntN(3) == 0
 	})
-	unservingTimes := map[ids.NodeAlias]time.Duration{}
 	for range 2 * time.Hour / nodes.policy.Interval {
 		for node := range nodes.members.Nodes.AllNodes() {
 			for _, witness := range nodes.witnesses {
@@ -46,33 +42,25 @@ func TestStalledConnectionsOfCongestedWitnessesCostNoNodeItsPay(t *testing.T) {
 			}
 		}
 		nodes.runWithCongestedWitnesses(nodes.policy.Interval, nodes.witnesses)
-		for node := range nodes.members.Nodes.AllNodes() {
-			if node.Facts.HasAny(fleet.Unserving) {
-				unservingTimes[node.Alias] += nodes.policy.Interval
-			}
-		}
 	}
 	endCongestion()
 	nodes.runFor(time.Hour, 0)
-	var totalTime time.Duration
-	for alias, unservingTime := range unservingTimes {
-		totalTime += unservingTime
-		if !nodes.members.Nodes.GetFacts(alias).IsHealthy() {
-			t.Errorf("node %d is still unserving, expected a recovery that releases its deferred pay", alias)
-		}
+	if nodes.unservingCount > 0 {
+		t.Errorf("honest nodes got %d verdicts, expected 0", nodes.unservingCount)
 	}
-	t.Logf("there were %d verdicts, which lasted %s in total", nodes.unservingCount, totalTime)
-	if limit := serviceTestNodeCount * 2 * time.Hour / 25; totalTime > limit {
-		t.Errorf("nodes were unserving for %s in total, expected at most %s", totalTime, limit)
-	}
+}
 
-	bug := testcheck.KnownBug{Name: "fleet-7", Symptom: errors.New("honest nodes became unserving")}
-	testcheck.ExpectFailure(t, bug, func() error {
-		if nodes.unservingCount > 0 {
-			return bug.Symptom
-		}
-		return nil
+func TestNodeThatStallsHalfOfTheReadsOfCongestedWitnessesIsFound(t *testing.T) {
+	const cheater = 1
+	random := rand.New(rand.NewPCG(3, 4))
+	nodes := newTestServiceFleet()
+	nodes.stallReads(func(alias ids.NodeAlias, _ servicescore.Witness, byteCount uint64) bool {
+		return alias == cheater && byteCount > shareBytes && random.IntN(2) == 0
 	})
+	nodes.runWithCongestedWitnesses(20*time.Minute, nodes.witnesses)
+	if nodes.unservingCount == 0 {
+		t.Error("there is no verdict after 20 minutes, expected one")
+	}
 }
 
 func TestCongestionKeepsNoFailingNodeHealthyOrPaid(t *testing.T) {
