@@ -17,7 +17,7 @@ machines, and raised the customers' p99 from 156 ms to 8.3 s [at full size](flee
 | Which latency? | Downloads and uploads of up to 512 KiB, with their calls to the coordinators, and without the customer's own link | The wait for the nodes alone, in 549b0cfd, which [failed](#wrong-guesses). An S3 request's duration, which a slow customer sets. A call's duration, which a few lying nodes set |
 | Where is the baseline? | In each gateway | In the leader, which loses it at a failover, and cannot compare gateways of different zones |
 | Where does a repair start? | At a quarter of the customers' own load, and at up to all of it if their baseline is far below the slow latency | A rate per node, since the nodes of the benchmarks differ a hundredfold. Always a quarter, which held a local storm of 7 s back for its first 1.7 s |
-| What bounds the harm of slow customers? | A seventh of their load, at least a quarter of a core, and a baseline that is measured again at that rate | Only a fixed minimum, which is either too high for a small fleet or takes days in a large one |
+| What bounds the harm of slow customers? | A fourteenth of their load, at least a quarter of a core, and a baseline that is measured again at that rate | Only a fixed minimum, which is either too high for a small fleet or takes days in a large one |
 | Where does a call wait? | Before its dial and its permit. A piece waits in the delivery's queue | Beside the bandwidth limit, where it holds a permit and memory that urgent repair needs |
 
 ## The control
@@ -111,6 +111,7 @@ Most of the last p99 came from the start, for the reasons in the rows on the fas
 | A commit can wait for paced writes | The record of a segment could become urgent meanwhile, although the worker had stored enough | A loss of health or a change of the fleet makes the commit due |
 | The fastest worker stands for all | While the queue filled, some workers had no work. The rate reached 21 cores at a load of 4 to 9, and then all used it | The bound is the sum of the loads |
 | A piece costs the same in both directions | Reads alone delayed 0.5% of the requests at 8.7 cores. With the first writes, 7.7 cores delayed 90%, and 5 were sustainable | A written piece weighs three times as much. The start and the minimum rose from a sixth and a tenth, which keeps them in segments a second |
+| A seventh of the customers' load is harmless | With 20,120 nodes and half of the full load, the rate sat at that minimum for 8 s while the p99 of reads reached 1.07 s. The nodes were as idle as before the loss. But the last phase of a repair only writes, so that rate finished 20,000 segments a second, and commits on two of five coordinators went from 60 ms to 1 to 3 s | A fourteenth. A cost for each commit would do the same, but would also slow the start and small clusters |
 | A slow fraction is meaningful at any traffic | A model that tested the product found that 5 slow requests a second held a simulated fleet at 0.3% of its capacity for minutes. One sample made an interval slow, and a new baseline needed 250 | A fraction is of at least 25 transfers, a slow one ends its period, and the baseline is measured for 12 s |
 | Any minimum above 0 suffices for a small cluster | `faults --partial` reached 0.89 of its bandwidth limit on a loaded machine. That repair is a load of 0.05 to 0.25 cores, and the minimum was near 0.1 | At least 0.25. One repetition reached 0.95 to 0.96 |
 

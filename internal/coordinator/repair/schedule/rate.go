@@ -20,7 +20,7 @@ const (
 	// The rate never falls below minCustomerFraction of the customers' load, nor below minWorkerRate for each active worker.
 	// A load below minFleetRate is under 1% of a core for each of a segment's nodes, so it explains no latency.
 	minFleetRate        nodeload.Cores = 0.25
-	minCustomerFraction                = 1.0 / 7
+	minCustomerFraction                = 1.0 / 14
 	minWorkerRate       nodeload.Cores = 0.02
 	// The customers' latency is a baseline while all repair stays within baselineFactor times the lowest rate.
 	baselineFactor = 1.2
