@@ -33,11 +33,13 @@ const (
 	// gcPercent lets the heap reach its limit with 2 collections instead of 7, which
 	// would all fall into the first second of a repair.
 	gcPercent = 400
-	// warmDialsPerSecond opens 13,500 connections in 54 s. A worker that dials them when
+	// warmDialsPerSecond opens 15,000 connections in a minute. A worker that dials them when
 	// a repair starts makes no progress for seconds, and delays customers at the nodes.
 	warmDialsPerSecond = 250
 	// warmInterval is the delay after which offline sources are replaced by others.
 	warmInterval = 2 * time.Second
+	// reservedDescriptors serve the coordinators, the spool and the probes. A worker accepts no customers.
+	reservedDescriptors = 1024
 )
 
 // Run works until ctx is canceled. It waits for the coordinators without a time limit.
@@ -49,7 +51,13 @@ func Run(ctx context.Context, settings *config.Worker, logger *slog.Logger) erro
 	if err := processlimit.RequestHugePages(); err != nil {
 		logger.Warn("running without huge pages", "error", err)
 	}
-	return RunWithPool(ctx, settings, piecerpc.PoolConfig{}, logger)
+	poolConfig := piecerpc.PoolConfig{MaxConnections: getConnectionLimit(processlimit.GetDescriptorLimit())}
+	return RunWithPool(ctx, settings, poolConfig, logger)
+}
+
+// getConnectionLimit returns the number of node connections. Each node without one costs a handshake in most batches.
+func getConnectionLimit(descriptorLimit int) int {
+	return descriptorLimit - min(reservedDescriptors, descriptorLimit/4)
 }
 
 // RunWithPool is Run with a configuration for the connections to the nodes.

@@ -9,9 +9,9 @@ import (
 )
 
 const (
-	// retainedPercent of a pool may be retained. The rest serves the calls to other
+	// A tenth of a pool, up to maxUnretainedCount connections, serves the calls to other
 	// nodes, which would otherwise evict retained connections.
-	retainedPercent = 90
+	maxUnretainedCount = 512
 	// warmRedialInterval is the shortest time between two dials of one node by
 	// WarmConnections, which bounds the cost of an unreachable or full node.
 	warmRedialInterval = 30 * time.Second
@@ -20,7 +20,9 @@ const (
 )
 
 // GetMaxRetained returns the number of nodes that WarmConnections accepts.
-func (pool *Pool) GetMaxRetained() int { return pool.config.MaxConnections * retainedPercent / 100 }
+func (pool *Pool) GetMaxRetained() int {
+	return max(pool.config.MaxConnections*9/10, pool.config.MaxConnections-maxUnretainedCount)
+}
 
 // WarmConnections retains the first GetMaxRetained of nodes, instead of those of its
 // last call: their connections have no idle timeout and are evicted last. It then dials
