@@ -343,6 +343,12 @@ completed 103,000 of 110,000, and 102,000 of 160,000.
 - Profiles need `metrics_listen` on a loopback address, and `scan` needs to reach it from another machine. Run scans first.
 - A failed repair batch discards the whole result of `traffic`, so I ran `--repairs` in a process of its own.
 
+## A billion rows, and twelve coordinators
+
+**Questions.** Are a billion real rows ranked in 30 s on 256 cores, with the lowest health leased in 2 s, when they exceed the page cache? They take 770 GB for each
+replica, which no single machine here has. Only leaders rank, so the smallest cluster that answers it has one replica of each shard, on 43 machines of 4 cores.
+And do twelve coordinators of 8 cores carry 160,000 operations and 2,000 listings a second with 50,000 nodes? That needs their 96 cores, and as many for the load.
+
 ## Open
 
 The fourth round left refusals after a kill, and 1,471 operations that timed out in 10 minutes without a fault.

@@ -390,3 +390,13 @@ the first flush of writes then delayed 90% of the requests. The second cluster's
 process keeps a ninth of the connections, so that run cannot tell. One machine cannot hold 20,000 nodes with their own CPU time. The smallest cluster that can has
 half of every role's cores and half the load: 47 nodes on each of 428 cores, 6 coordinators, 40 gateways and 16 workers. With four cores a machine, that is
 170 machines, below the 256 at which the test network delays first packets.
+
+One run at f21967bf, with the lost nodes frozen, the control leader killed at a third and four faulty nodes: 518,640 injured segments were **safe after 39.9 s**. The customers' p99 was
+185 ms before the loss and **828 ms** in the worst 10 s. No request failed, and none of 674,000 keys was lost or wrong. Up to 64% of some machines' time was stolen.
+
+| Observation | Cause |
+|---|---|
+| The workers' machines were 95% busy, but the process used 2 of 4 cores, for 900 segments a second | The kernel's and the tunnel's time for each packet. Node machines had 8 to 15% user time and 26 to 37% system time |
+| 3,000 segments were committed in the first 5 s, and 243 urgent ones needed 18 s | Workers read a large batch before they write any of it |
+| The reads' p99 was highest, 1,068 ms, while the rate was at its floor and the nodes were idle | Commits of repairs queued in the apply path of two coordinators: 1.2 to 3.0 s a call, from 60 ms |
+| Handshakes took 7% of a worker's CPU time | It kept 15,000 connections for 17,100 live nodes, although it had 20,000 descriptors |
