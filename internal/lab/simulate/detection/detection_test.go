@@ -17,6 +17,7 @@ func newTestModel() (*Model, *rand.Rand) {
 }
 
 func TestSamplerDrawsByCountAndByBytes(t *testing.T) {
+	t.Parallel()
 	model, _ := newTestModel()
 	// The reference is the middle age of the largest class. The second class has an
 	// eighth of its size.
@@ -38,6 +39,7 @@ func TestSamplerDrawsByCountAndByBytes(t *testing.T) {
 }
 
 func TestTotalLossIsSuspendedAfterElevenChallenges(t *testing.T) {
+	t.Parallel()
 	model, random := newTestModel()
 	result := model.MeasureDetection(Cheater{360_000, 100, SelectRandom, RespondNotFound}, 100, random)
 	if expected := (Quantiles{11, 11, 11}); result.Challenges != expected {
@@ -46,6 +48,7 @@ func TestTotalLossIsSuspendedAfterElevenChallenges(t *testing.T) {
 }
 
 func TestEvasionEndsPayWithinTheTarget(t *testing.T) {
+	t.Parallel()
 	model, random := newTestModel()
 	for _, response := range []Response{RespondNotFound, RespondStall, RespondOffline} {
 		result := model.MeasureDetection(Cheater{360_000, 10, SelectRandom, response}, 100, random)
@@ -57,6 +60,7 @@ func TestEvasionEndsPayWithinTheTarget(t *testing.T) {
 }
 
 func TestNaiveSamplingMatchesItsChallengeRate(t *testing.T) {
+	t.Parallel()
 	model, random := newTestModel()
 	// 23.4 challenges a day, of which the sixth suspends: the median of Gamma(6) is 5.67.
 	expected := 5.67 / 23.4 * population.Day.Seconds()
@@ -68,6 +72,7 @@ func TestNaiveSamplingMatchesItsChallengeRate(t *testing.T) {
 }
 
 func TestHonestModelDisqualifiesOnlyHeavyLoss(t *testing.T) {
+	t.Parallel()
 	const nodeCount = 50
 	model, random := newTestModel()
 	var light, heavy HonestResult

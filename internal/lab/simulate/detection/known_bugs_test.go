@@ -20,6 +20,7 @@ var errStalledNodeHealthy = errors.New("a node that stalls reads is healthy")
 
 // The nodes' behavior equals that of a broken route of the role, for which no node may lose health or pay.
 func TestMajorityThatStallsOneRoleKeepsHealthAndPay(t *testing.T) {
+	t.Parallel()
 	const stalledCount = 70
 	for _, role := range []servicescore.Role{servicescore.RoleWorker, servicescore.RoleGateway} {
 		t.Run(role.String(), func(t *testing.T) {
@@ -65,12 +66,14 @@ func detectUnreadStall(nodeCount int, maxServedBytes uint64) error {
 }
 
 func TestUnreadNodeThatStallsLargeReadsLosesHealthInMinutes(t *testing.T) {
+	t.Parallel()
 	for _, nodeCount := range []int{serviceTestNodeCount, 4000} {
 		testcheck.RequireNoError(t, detectUnreadStall(nodeCount, shareBytes))
 	}
 }
 
 func TestUnreadNodeThatStallsOnlyWholePiecesLosesHealthInMinutes(t *testing.T) {
+	t.Parallel()
 	testcheck.ExpectFailure(t, testcheck.KnownBug{Name: "known-4", Symptom: errStalledNodeHealthy}, func() error {
 		return detectUnreadStall(serviceTestNodeCount, rangeBytes)
 	})
@@ -79,6 +82,7 @@ func TestUnreadNodeThatStallsOnlyWholePiecesLosesHealthInMinutes(t *testing.T) {
 // The node's owner keeps it loaded. It delays every other read beyond its deadline, but within the timeout
 // of an extended challenge.
 func TestLoadedNodeThatDelaysEveryRangeByAMinuteLosesHealth(t *testing.T) {
+	t.Parallel()
 	const cheater, bytesPerStep = 1, 1 << 20
 	nodes := newTestServiceFleet()
 	deliverHonestly := nodes.deliver

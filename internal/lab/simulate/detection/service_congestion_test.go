@@ -21,6 +21,7 @@ func (model *serviceFleet) runWithCongestedWitnesses(duration time.Duration, con
 
 // On a full downlink, about 3% of a witness's connections are stalled, each for a minute on average.
 func TestStalledConnectionsOfCongestedWitnessesMakeNoNodeUnserving(t *testing.T) {
+	t.Parallel()
 	const stallProbability, resumeProbability = 0.005, 0.16
 	type connection struct {
 		alias   ids.NodeAlias
@@ -51,6 +52,7 @@ func TestStalledConnectionsOfCongestedWitnessesMakeNoNodeUnserving(t *testing.T)
 }
 
 func TestNodeThatStallsHalfOfTheReadsOfCongestedWitnessesIsFound(t *testing.T) {
+	t.Parallel()
 	const cheater = 1
 	random := rand.New(rand.NewPCG(3, 4))
 	nodes := newTestServiceFleet()
@@ -64,6 +66,7 @@ func TestNodeThatStallsHalfOfTheReadsOfCongestedWitnessesIsFound(t *testing.T) {
 }
 
 func TestCongestionKeepsNoFailingNodeHealthyOrPaid(t *testing.T) {
+	t.Parallel()
 	const cheater = 1
 	for name, test := range map[string]struct {
 		answer         delivery
@@ -96,6 +99,7 @@ func TestCongestionKeepsNoFailingNodeHealthyOrPaid(t *testing.T) {
 
 // Without real reads the gateway reports no congestion, so its own challenges must not fill its downlink.
 func TestChallengesDoNotFillTheDownlinkOfAnIdleGateway(t *testing.T) {
+	t.Parallel()
 	const downlinkBytesPerSecond = 250_000
 	nodes := newTestServiceFleet()
 	nodes.witnesses = nodes.witnesses[:2]
@@ -114,6 +118,7 @@ func TestChallengesDoNotFillTheDownlinkOfAnIdleGateway(t *testing.T) {
 }
 
 func TestOneCongestedGatewayDoesNotDelayTheEndOfPay(t *testing.T) {
+	t.Parallel()
 	const cheater = 1
 	const payLimit = 6 * time.Minute // This is twice the time without congestion.
 	nodes := newTestServiceFleet()

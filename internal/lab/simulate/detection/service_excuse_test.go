@@ -30,6 +30,7 @@ func (model *serviceFleet) stallReads(
 }
 
 func TestLoadDoesNotExcuseANodeThatServesNoOtherPiece(t *testing.T) {
+	t.Parallel()
 	const cheater, bytesPerStep = 1, 1 << 20
 	for name, readBytes := range map[string]uint64{"small object": shareBytes, "large object": rangeBytes} {
 		t.Run(name, func(t *testing.T) {
@@ -52,6 +53,7 @@ func TestLoadDoesNotExcuseANodeThatServesNoOtherPiece(t *testing.T) {
 }
 
 func TestMajorityThatServesOnlyTheCoordinatorsLosesOnlyHealth(t *testing.T) {
+	t.Parallel()
 	const stalledCount = 70
 	nodes := newTestServiceFleet()
 	endFault := nodes.stallReads(func(alias ids.NodeAlias, witness servicescore.Witness, _ uint64) bool {
@@ -63,6 +65,7 @@ func TestMajorityThatServesOnlyTheCoordinatorsLosesOnlyHealth(t *testing.T) {
 }
 
 func TestRestartsDoNotCorroborateOneWorkersBrokenRoute(t *testing.T) {
+	t.Parallel()
 	unrouted := servicescore.Witness{Role: servicescore.RoleWorker, Name: "first"}
 	nodes := newTestServiceFleet()
 	nodes.stallReads(func(alias ids.NodeAlias, witness servicescore.Witness, _ uint64) bool {
@@ -89,6 +92,7 @@ func TestRestartsDoNotCorroborateOneWorkersBrokenRoute(t *testing.T) {
 }
 
 func TestRegionOfAFullFleetRecoversInMinutes(t *testing.T) {
+	t.Parallel()
 	const nodeCount, stalledCount = 20_000, 3000
 	nodes := newServiceFleet(rand.New(rand.NewPCG(1, 2)), settings.Values{}, nodeCount)
 	nodes.runFor(time.Minute, 0)

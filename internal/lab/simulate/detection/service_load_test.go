@@ -25,6 +25,7 @@ func (model *serviceFleet) setBehaviors(behaviors map[ids.NodeAlias]faultynode.B
 
 // Customers read single shares from the node at far more than service.minimum_rate.
 func TestServingSmallReadsDoesNotConcealRefusedPieces(t *testing.T) {
+	t.Parallel()
 	const cheater, honest, readsPerStep = 1, 2, 5000
 	nodes := newTestServiceFleet()
 	nodes.setBehaviors(map[ids.NodeAlias]faultynode.Behavior{cheater: faultynode.BehaviorAuditOnly})
@@ -44,6 +45,7 @@ func TestServingSmallReadsDoesNotConcealRefusedPieces(t *testing.T) {
 
 // The follow-up challenges of the slow nodes alone would exceed the budget of piece challenges.
 func TestUnservingNodesDoNotStarveOtherChallenges(t *testing.T) {
+	t.Parallel()
 	const nodeCount, slowCount, recovering, lateCheater = 700, 150, 699, 700
 	nodes := newServiceFleet(rand.New(rand.NewPCG(1, 2)), settings.Values{}, nodeCount)
 	behaviors := map[ids.NodeAlias]faultynode.Behavior{recovering: faultynode.BehaviorAuditOnly}
@@ -76,6 +78,7 @@ func (model *serviceFleet) runWithOverload(alias ids.NodeAlias, duration time.Du
 }
 
 func TestTwoOutagesDoNotMakeALoadedNodeUnserving(t *testing.T) {
+	t.Parallel()
 	const honest = 2
 	offlineTimeout := settings.NodeOfflineTimeout.Get(settings.Values{})
 	for _, outageDuration := range []time.Duration{70 * time.Second, 5 * time.Minute} {
@@ -102,6 +105,7 @@ func TestTwoOutagesDoNotMakeALoadedNodeUnserving(t *testing.T) {
 }
 
 func TestOutagesDoNotExcuseExtendedChallenges(t *testing.T) {
+	t.Parallel()
 	const cheater = 1
 	nodes := newTestServiceFleet()
 	nodes.stallReads(func(alias ids.NodeAlias, _ servicescore.Witness, byteCount uint64) bool {

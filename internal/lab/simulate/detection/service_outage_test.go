@@ -35,6 +35,7 @@ func (model *serviceFleet) runUntilUnserving(t *testing.T, expectedCount int, li
 }
 
 func TestHealthFollowsAnOutageOfMostNodesOfAFullFleet(t *testing.T) {
+	t.Parallel()
 	const nodeCount, stalledCount = 20_000, 14_000
 	nodes := newServiceFleet(rand.New(rand.NewPCG(1, 2)), settings.Values{}, nodeCount)
 	nodes.runFor(time.Minute, 0)
@@ -66,6 +67,7 @@ func (model *serviceFleet) runWithCongestion(random *rand.Rand, duration time.Du
 }
 
 func TestCongestionOfTheClustersOwnLinkMakesNoNodeUnserving(t *testing.T) {
+	t.Parallel()
 	random := rand.New(rand.NewPCG(3, 4))
 	for _, lostFraction := range []float64{0.25, 0.5, 0.75} {
 		nodes := newTestServiceFleet()
@@ -79,6 +81,7 @@ func TestCongestionOfTheClustersOwnLinkMakesNoNodeUnserving(t *testing.T) {
 
 // Unserving nodes cause repair, which would prolong the congestion.
 func TestNodesRecoverFromAnOutageOfTheClustersOwnLinkWhileItIsCongested(t *testing.T) {
+	t.Parallel()
 	const nodeCount = 2000
 	for _, lostFraction := range []float64{0.25, 0.5} {
 		random := rand.New(rand.NewPCG(3, 4))
@@ -92,6 +95,7 @@ func TestNodesRecoverFromAnOutageOfTheClustersOwnLinkWhileItIsCongested(t *testi
 }
 
 func TestMajorityThatAnswersOnlySharesLosesHealth(t *testing.T) {
+	t.Parallel()
 	nodes := newTestServiceFleet()
 	isCheater := func(node *fleet.Node) bool { return node.Alias%5 != 0 }
 	deliverHonestly := nodes.deliver

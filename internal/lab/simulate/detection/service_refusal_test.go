@@ -11,6 +11,7 @@ import (
 
 // With a wrong order key or clock every read is refused, and with faulty memory a random part.
 func TestRefusalsThatTheGatewaysCauseMakeNoNodeUnserving(t *testing.T) {
+	t.Parallel()
 	random := rand.New(rand.NewPCG(3, 4))
 	for _, refusedFraction := range []float64{1, 0.25} {
 		for _, readsPerStep := range []int{0, 1, 20} {

@@ -41,6 +41,7 @@ func (model *serviceFleet) requireUnserving(t *testing.T, isExpected func(*fleet
 }
 
 func TestSelectiveNodesAreFoundWithinTheTargets(t *testing.T) {
+	t.Parallel()
 	for _, behavior := range faultynode.SelectiveBehaviors {
 		for hasFailedRead, limit := range map[bool]time.Duration{true: 15 * time.Minute, false: 12 * time.Hour} {
 			cheater := ServiceCheater{Behavior: behavior, HasFailedRead: hasFailedRead}
@@ -53,6 +54,7 @@ func TestSelectiveNodesAreFoundWithinTheTargets(t *testing.T) {
 }
 
 func TestManySelectiveNodesAreFoundAndRecover(t *testing.T) {
+	t.Parallel()
 	for _, behavior := range faultynode.SelectiveBehaviors {
 		for name, test := range map[string]struct {
 			isCheater    func(*fleet.Node) bool
@@ -89,6 +91,7 @@ func TestManySelectiveNodesAreFoundAndRecover(t *testing.T) {
 }
 
 func TestFaultOfAWitnessMakesNoNodeUnserving(t *testing.T) {
+	t.Parallel()
 	random := rand.New(rand.NewPCG(3, 4))
 	for name, test := range map[string]struct {
 		fails              func(node *fleet.Node, witnessName string) bool
@@ -136,6 +139,7 @@ func TestFaultOfAWitnessMakesNoNodeUnserving(t *testing.T) {
 }
 
 func TestHonestSlowNodesNeverBecomeUnserving(t *testing.T) {
+	t.Parallel()
 	result := (&Model{}).SimulateHonestService(40, 4*population.Day, rand.New(rand.NewPCG(1, 2)))
 	if result.UnservingCount > 0 || result.Overloads < 100 || result.Outages < 50 {
 		t.Fatalf("result is %+v, expected overloads, outages and no unserving node", result)
@@ -144,6 +148,7 @@ func TestHonestSlowNodesNeverBecomeUnserving(t *testing.T) {
 
 // The node tells challenges from real reads by their size, and is read once in 5 minutes.
 func TestServingEveryChallengeDoesNotConcealUnservedReads(t *testing.T) {
+	t.Parallel()
 	const cheater, readCount = 1, 288
 	nodes := newTestServiceFleet()
 	deliverHonestly := nodes.deliver

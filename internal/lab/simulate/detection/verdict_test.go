@@ -47,6 +47,7 @@ func (model *Model) runVerdictTrial(test verdictCase, maxUnprovenCount int64, ra
 }
 
 func TestSampleSeparatesBitRotFromDroppedPieces(t *testing.T) {
+	t.Parallel()
 	const trialCount = 200
 	model, _ := newTestModel()
 	limit := reputation.NewPolicy(settings.Values{}).MaxUnprovenCount

@@ -14,6 +14,7 @@ import (
 )
 
 func TestLossProbabilityEqualsTheBinomialSum(t *testing.T) {
+	t.Parallel()
 	for _, fraction := range []float64{1e-4, 0.15} {
 		for health := ids.RequiredPieces; health <= ids.TotalPieces; health++ {
 			expected, term := 0.0, math.Pow(1-fraction, float64(health))
@@ -31,6 +32,7 @@ func TestLossProbabilityEqualsTheBinomialSum(t *testing.T) {
 }
 
 func TestStormRespectsTheRegionCapAndTheBandwidthLimit(t *testing.T) {
+	t.Parallel()
 	const limit, pieceBytes = 10_000, 1000
 	values, err := settings.Values{}.WithOverrides(map[string]string{
 		"repair.bandwidth_limit": "10000", "repair.offline_grace": "0s",
@@ -90,6 +92,7 @@ func runSmallFleet(t *testing.T, options Options) Result {
 }
 
 func TestTheTwoLargestUnequalRegionsCanBeDestroyed(t *testing.T) {
+	t.Parallel()
 	result := runSmallFleet(t, Options{Regions: UnequalRegions, LostRegionCount: 2})
 	if result.SampledSegmentsLost > 0 || result.MinSampledHealth < placement.GuaranteedPieceCount {
 		t.Errorf("%d segments are lost and the lowest health is %d, expected none and at least 31",
@@ -98,6 +101,7 @@ func TestTheTwoLargestUnequalRegionsCanBeDestroyed(t *testing.T) {
 }
 
 func TestReturningRegionLeavesLittleGarbageAndNoBacklog(t *testing.T) {
+	t.Parallel()
 	storm := runSmallFleet(t, Options{OutageDuration: 6 * time.Hour}).Storm
 	if storm.GarbageBytes >= storm.BytesMoved/10 || storm.SecondsToSettled < 0 || storm.SecondsToSettled > 7*3600 {
 		t.Errorf("%g of %g bytes replaced existing pieces, and repair ended after %g s; expected under 10%% and 7 h",
@@ -106,6 +110,7 @@ func TestReturningRegionLeavesLittleGarbageAndNoBacklog(t *testing.T) {
 }
 
 func TestUploadsLeaveRoomForRepair(t *testing.T) {
+	t.Parallel()
 	result := runSmallFleet(t, Options{CapacityPerSegment: 71 / 0.8, UploadsPerSecond: 5})
 	if result.AcceptedUploads == 0 || result.InjuredAtEnd > 0 || result.Storm.SecondsToSafe < 0 {
 		t.Errorf("%g uploads left %g injured segments, expected some and none",
@@ -114,6 +119,7 @@ func TestUploadsLeaveRoomForRepair(t *testing.T) {
 }
 
 func TestUnusedBandwidthIsNotSafety(t *testing.T) {
+	t.Parallel()
 	result := runSmallFleet(t, Options{CapacityPerSegment: 55, DrawInitialHealth: func(*rand.Rand) int { return 52 }})
 	if result.InjuredAtEnd == 0 || result.Storm.SecondsToSafe != notReached {
 		t.Errorf("a fleet without room has %g injured segments and is safe after %g s, expected some and never",
