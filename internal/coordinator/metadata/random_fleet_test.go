@@ -371,8 +371,9 @@ func (cluster *randomFleet) countSurvivors(slots *record.Slots, maxCount int) (s
 	return survivorCount
 }
 
-// checkDominantRegion requires that no job takes a region beyond the 45 pieces of an upload, unless the segment needs
-// the pieces for another failure, cannot survive that region anyway, or has no room elsewhere.
+// checkDominantRegion requires that no job takes a region beyond the 45 pieces of an upload, or beyond 49 for the
+// last of 35 survivors of another failure. It exempts a segment that needs the pieces for the first 31 of those, cannot
+// survive that region anyway, or has no room elsewhere.
 func (cluster *randomFleet) checkDominantRegion(before, after *record.Slots) {
 	goals := cluster.selector.GetGoals()
 	holders := cluster.listHolders(after, fleet.Facts.IsHealthy)
@@ -390,8 +391,12 @@ func (cluster *randomFleet) checkDominantRegion(before, after *record.Slots) {
 			addedCounts[node.Region]++
 		}
 	}
-	if layout.GetSurvival().CountSurvivors(goals.Failures&^placement.RegionFailure) <= ids.MinimumCommitPieces {
+	maxPieceCount := ids.TotalPieces - ids.MinimumCommitPieces
+	switch survivorCount := layout.GetSurvival().CountSurvivors(goals.Failures &^ placement.RegionFailure); {
+	case survivorCount <= placement.GuaranteedPieceCount:
 		return
+	case survivorCount <= ids.MinimumCommitPieces:
+		maxPieceCount = ids.TotalPieces - placement.GuaranteedPieceCount
 	}
 	for region, addedCount := range addedCounts {
 		hasRoom := func(node *fleet.Node) bool {
@@ -400,9 +405,9 @@ func (cluster *randomFleet) checkDominantRegion(before, after *record.Slots) {
 		isOutside := func(node *fleet.Node) bool { return node.Region != region }
 		previousCount := len(slices.DeleteFunc(slices.Clone(previousHolders), isOutside))
 		canSurvive := ids.TotalPieces-previousCount >= ids.RequiredPieces
-		if canSurvive && pieceCounts[region] > 45 && slices.ContainsFunc(cluster.listNodes(fleet.Facts.IsSelectable), hasRoom) {
-			cluster.t.Fatalf("%d new pieces gave region %d %d, expected at most 45 while other regions have room",
-				addedCount, region, pieceCounts[region])
+		if canSurvive && pieceCounts[region] > maxPieceCount && slices.ContainsFunc(cluster.listNodes(fleet.Facts.IsSelectable), hasRoom) {
+			cluster.t.Fatalf("%d new pieces gave region %d %d, expected at most %d while other regions have room",
+				addedCount, region, pieceCounts[region], maxPieceCount)
 		}
 	}
 }
@@ -449,13 +454,11 @@ func isHealthyOrWithinGrace(facts fleet.Facts) bool {
 }
 
 // checkVettedPieces requires that no job makes a segment depend on unvetted nodes while the fleet has 80 vetted ones,
-// and enough of them have room. A health of 60 takes precedence, and so does the replacement of offline slots, which
-// checkVettedOutage covers.
+// and enough of them have room. A health of 60 takes precedence, and so do offline slots beyond the grace.
 func (cluster *randomFleet) checkVettedPieces(before, after *record.Slots) {
 	isBeyondGrace := func(facts fleet.Facts) bool { return facts.IsOnlyOffline() && !facts.IsWithinGrace() }
 	if countVettedNodes(cluster.listNodes(isHealthyOrWithinGrace)) < ids.TotalPieces ||
 		len(cluster.listHolders(after, isBeyondGrace)) > 0 ||
-		cluster.assessor.AssessSlots(before, 0).Counts.Kept > cluster.assessor.AssessSlots(after, 0).Counts.Kept ||
 		cluster.assessor.AssessSlots(after, 0).Counts.Health == cluster.assessor.BackgroundThreshold {
 		return
 	}
