@@ -20,6 +20,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/nimbara/nimbara/internal/base/poll"
 	"github.com/nimbara/nimbara/internal/coordinator/control"
 	"github.com/nimbara/nimbara/internal/model/feature"
 	"github.com/nimbara/nimbara/internal/model/ids"
@@ -34,6 +35,8 @@ import (
 const (
 	// overrideTimeout covers two elections and the wait for the nodes' heartbeats.
 	overrideTimeout = 2 * time.Minute
+	// stepDownTimeout is several times the election timeout, after which a leader without a quorum steps down.
+	stepDownTimeout = 15 * time.Second
 
 	unlockInstructions = `Access is locked. With this admin bundle, repeat each revocation, key rotation, suspension and
 account deletion that only the excluded coordinators may have had, and run "nimbara admin access unlock --yes".
@@ -92,11 +95,10 @@ func loadAuthorities(directory string, authorityPEM []byte) ([]pki.KeyPair, erro
 // overrideRecovery recovers the control group and commits the pause before any shard is
 // overridden, so an interrupted command leaves no revived segment open to audits.
 func overrideRecovery(ctx context.Context, run adminaction.Invocation, authorities []pki.KeyPair) (string, error) {
-	current, err := fetchClusterReport(ctx, run.Router)
+	current, err := fetchReportAfterStepDown(ctx, func(ctx context.Context) (clusterReport, error) {
+		return fetchClusterReport(ctx, run.Router)
+	}, run.Arguments)
 	if err != nil {
-		return "", err
-	}
-	if err := current.checkOverride(run.Arguments); err != nil {
 		return "", err
 	}
 	if current.checkLeaders() == nil && findAccessLock(ctx, run) == nil {
@@ -157,6 +159,39 @@ func overrideRecovery(ctx context.Context, run adminaction.Invocation, authoriti
 		return "", err
 	}
 	return confirmation + resumeInstructions, waitForReport(ctx, run.Router, clusterReport.checkLeaders)
+}
+
+// fetchReportAfterStepDown returns a report that passes checkOverride. It waits up to stepDownTimeout for the leaders
+// that have just lost their quorum, because the override would skip their groups and then wait for them.
+func fetchReportAfterStepDown(
+	ctx context.Context, fetchReport func(context.Context) (clusterReport, error), excluded []string,
+) (clusterReport, error) {
+	deadline := time.Now().Add(stepDownTimeout)
+	for {
+		report, err := fetchReport(ctx)
+		if err == nil {
+			err = report.checkOverride(excluded)
+		}
+		if err != nil || !report.hasLeaderWithoutQuorum() || time.Now().After(deadline) {
+			return report, err
+		}
+		if err := poll.SleepFor(ctx, pollInterval); err != nil {
+			return report, err
+		}
+	}
+}
+
+// hasLeaderWithoutQuorum reports whether a group has a leader although at most half of its voters answer and have recovered.
+func (cluster clusterReport) hasLeaderWithoutQuorum() bool {
+	for id, group := range cluster.groups {
+		activeVoters := slices.DeleteFunc(slices.Clone(group.Voters), func(name string) bool {
+			return cluster.reports[name] == nil || !cluster.reports[name].Groups[id].IsActiveVoter
+		})
+		if group.Leader != "" && 2*len(activeVoters) <= len(group.Voters) {
+			return true
+		}
+	}
+	return false
 }
 
 // findAccessLock returns the lock of an interrupted run, or nil.
