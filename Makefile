@@ -8,12 +8,14 @@ PROTO = proto
 # "make fuzz" runs each Fuzz test of FUZZ_PACKAGES for FUZZTIME.
 FUZZTIME = 10s
 FUZZ_PACKAGES = ./...
+RACE_TEST = CGO_ENABLED=1 go test -race -short -timeout 30m
+SERIAL_PACKAGES = ./client ./internal/coordinator/repair ./internal/rpc/transfer ./internal/replication/simulation
 
 VERSION ?= $(shell git describe --tags --always --dirty 2>/dev/null || echo unknown)
 VERSION_FLAG = -X github.com/nimbara/nimbara/internal/operator/cli.version=$(VERSION)
 DIST_ARCHITECTURES = amd64 arm64
 
-.PHONY: build dist demo test test-race fuzz lint generate clean
+.PHONY: build dist demo test test-race test-race-others test-race-part1 test-race-part2 test-race-part3 fuzz lint generate clean
 
 build:
 	go build -ldflags '$(VERSION_FLAG)' -o bin/ ./cmd/...
@@ -36,8 +38,22 @@ demo: build
 test:
 	go test -timeout 120m ./...
 
+# Tests with virtual timers use one processor under the race detector, so three processes share those of SERIAL_PACKAGES.
 test-race:
-	CGO_ENABLED=1 go test -race -short -timeout 30m ./...
+	CGO_ENABLED=1 go build -race ./...
+	$(MAKE) --jobs 4 --keep-going --output-sync test-race-others test-race-part1 test-race-part2 test-race-part3
+
+test-race-others:
+	$(RACE_TEST) $(filter-out $(shell go list $(SERIAL_PACKAGES)),$(shell go list ./...))
+
+test-race-part1:
+	$(RACE_TEST) -run '^Test[A-O]' $(SERIAL_PACKAGES)
+
+test-race-part2:
+	$(RACE_TEST) -run '^Test[P-R]' $(SERIAL_PACKAGES)
+
+test-race-part3:
+	$(RACE_TEST) -skip '^Test[A-R]' $(SERIAL_PACKAGES)
 
 fuzz:
 	status=0; for directory in $$(go list -f '{{.Dir}}' $(FUZZ_PACKAGES)); do \
