@@ -77,6 +77,7 @@ Older entries say *debt* for a pending challenge, *silence* for a timeout and *b
 | | [Automatic replacement](automatic-replacement.md) | When do others take over a coordinator's replicas? |
 | | [Storage faults](coordinator-storage-faults.md) | What happens on a full or corrupt disk? |
 | | [Restore](restore.md) | How is a backup reconciled with the nodes? |
+| | [Continuous backup](continuous-backup.md) | How is a consistent cut of 129 groups taken every 2 s, without a pause? |
 | | [Cluster incarnation](cluster-incarnation.md) | What stops the coordinators from before a restore? |
 | | [Declared restore](declared-restore.md) | What keeps a trial restore from affecting the live cluster? |
 | | [Two histories](two-histories.md) | What keeps old and restored coordinators from both accepting writes? |

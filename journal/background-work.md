@@ -29,7 +29,7 @@ A backup is one instant of all groups, held as views on the leaders. Each leader
 | Archive the log, and roll every shard forward | That is a continuous backup, and far more code |
 | Followers open views during the same pause | Chosen. No command commits during the pause, so a follower at the leader's index or beyond has the same rows. It costs a second round trip of pause, and up to 300 ms if a follower is frozen |
 
-The command itself does not resume: if it is killed, its views end.
+The command itself did not resume at first: if it is killed, its views end. It now [advances its complete dumps](continuous-backup.md#resuming-a-full-backup).
 
 With 3 million segments, three coordinators and the command on 4 shared cores, in memory-backed files, 2.0 GB took 11.6, 10.3 and 12.2 s with the command of 4f7bc215, and 6.6, 6.1 and 6.1 s now. With one
 coordinator killed after 0.8 s, the same snapshot was complete after 8.4 s. The command takes 4.2 CPU-seconds a gigabyte, so 670 GB in 15 minutes needs 3 cores and 750 MB/s into its disk.

@@ -4,7 +4,7 @@
 
 A restore and an override run one procedure, `startIncarnation`. The incarnation is a Unix time in seconds. Every counter that
 another process may have cached restarts at a floor derived from it. Replies and tickets carry it, and coordinators exchange it
-twice a second. [Backup](../docs/backup.md#cluster-incarnations) has the rules.
+twice a second. [Backup](../docs/recovery.md#cluster-incarnations) has the rules.
 
 ## Problem
 

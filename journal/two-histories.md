@@ -3,7 +3,7 @@
 ## Decision
 
 Customers' writes need a lease from `fleet.GetLeaseQuorum` nodes, and `access unlock` needs `fleet.GetUnlockQuorum` nodes. The two overlap even if
-the lost fleet grows by a seventh beyond the size that the nodes report. Only `--old-coordinators-stopped` replaces the second. [Backup](../docs/backup.md#writes-need-the-fleet) has the numbers.
+the lost fleet grows by a seventh beyond the size that the nodes report. Only `--old-coordinators-stopped` replaces the second. [The manual](../docs/recovery.md#writes-need-the-fleet) has the numbers.
 
 ## Problem
 

@@ -1,5 +1,5 @@
 // Package fence takes a coordinator out of service once a restore or a recovery override
-// has superseded its cluster incarnation. docs/backup.md describes the rules.
+// has superseded its cluster incarnation. docs/recovery.md describes the rules.
 package fence
 
 import (

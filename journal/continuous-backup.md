@@ -1,0 +1,75 @@
+# Continuous backup
+
+**Decision.** Every replica buffers the rows that its latest entries wrote. Every 2 s the backup takes a cut that it verifies afterwards, instead of pausing
+writes for it, and appends the rows up to that cut. Groups are dumped independently, and a restore merges each dump with the later rows.
+
+## Problem
+
+The only backup was a full one. At 4,000 uploads a second, each hour since it cost 14 million acknowledged writes, and undoing one mistake returned all customers to
+the last night. A full backup of a billion segments has 670 GB, so more frequent ones are no answer. The target is a loss of at most 10 s, for under 10% of the
+coordinators' CPU time.
+
+## What is shipped
+
+Only the chosen design was built. The other rows are computed from the measurements that they name.
+
+| Option | Coordinators | Restore of one day at 4,000 uploads a second | Other costs |
+|---|---|---|---|
+| Log entries, replayed by the restore | No hook in apply, and the log survives a restart. But it is truncated once all replicas have flushed, so the backup must hold it back | 346 million commits at [41 µs](object-lock.md#cost-in-an-unversioned-bucket) are 4 CPU-hours for each replica, with point reads | The restore runs every state machine of every feature version, and an entry that crashes the coordinators crashes it too |
+| The difference of two views, as snapshots send it | A scan of each shard for each point: 1,000 CPU-seconds at a billion segments | A merge | Impossible every 2 s |
+| Changed keys, with the values read from a view | Point reads for each key | A merge | A view exists only between two batches of apply, and a cut is not there |
+| **Changed rows of each entry** | One copy of each row, on every replica | A sort and a merge of 270 GB | The buffer is in memory, so a longer outage needs new dumps |
+
+Rows hold whole values, so applying one twice is harmless. That is what allows a dump at any index, while the group's changes keep flowing. No instant has to be
+held open for the 15 minutes of a large dump, and a gap in one group costs a dump of only that group.
+
+Followers buffer too. A new leader, or one that has just restarted, lacks the start of the range, and the backup then asks the others. Nothing is buffered unless a backup has called within
+the last hour. A group without commands in that time has no gap, since the index of its last unbuffered command is always tracked.
+
+## How a cut is formed
+
+A restore point must not have a write while it lacks one that was acknowledged, or seen, before that began. Customers carry such dependencies between shards, so the
+coordinators cannot track them.
+
+| Option | Result |
+|---|---|
+| Read each group's index, the control group last | Keeps the references to buckets and nodes intact, but a manifest can be present without the object that it names |
+| Pause all proposals, as the full backup does | Two round trips of the slowest coordinator in every 2 s, and up to 8 s if one freezes |
+| Markers, as in Chandy and Lamport's algorithm | Orders only what passes through the coordinators |
+| Timestamps from wall clocks | Wrong by their skew, which nothing bounds. One commit takes 2 ms |
+| Hold the acknowledgements until all leaders have answered | Overlaps with replication, but reads and the control group's followers would see a held write, and a frozen coordinator delays all others |
+| **Mark at an announced instant, and verify** | Chosen |
+
+The backup chooses an instant on its own monotonic clock. A round trip to each coordinator bounds that coordinator's clock at the instant to a window as long as the round trip.
+A leader notes the end of each log at the window's start, and at its end checks that no later command has been committed. Then everything in the cut was proposed before the
+instant, and everything outside it became visible after it. A quorum confirms the leadership afterwards. The only assumption is that monotonic clocks agree in rate within
+0.1% for that moment, and a second reading detects one that stood still.
+
+No timer has to be punctual. Logs and commit indexes change only under one mutex, so the first update after either end of the window takes the note before it runs.
+
+If a commit takes longer than the window, the check passes and no write waits. Between zones that holds for a backup in the central zone, because each leader's nearest quorum is then at least as far away as the backup. If the backup is farther, some
+write always falls into the window. That leader then delays the proposals at the window's start, by a fraction of the window that rises with failures.
+The proof does not rely on that delay. With the check removed, `TestCutIsConsistentDespiteUnequalDelays` got a cut with the sequence numbers 798 to 896 in six groups, where six consecutive ones are right.
+
+The first controller lowered each coordinator's fraction by a constant after a success. Each then fails one cut in 17, so with 32 coordinators only 14% of the cuts would have succeeded. That was found by
+calculation, and the step is now divided by their number.
+
+A group without a leader stops all restore points. It cannot be proved to commit nothing. The other groups are still fetched meanwhile, so their buffers do not overflow.
+
+## The archive
+
+All groups share one stream, so a round costs two syncs instead of 129. A file's name is its offset in the stream, so the directory listing alone shows a missing or truncated
+file, and a restarted backup reads only its last checkpoints. Each checkpoint is complete in itself, which lets a reader start anywhere.
+
+A group is dumped again once the stream has grown by the size of all dumps. Merging old dumps locally would spare the link, but would keep any damage for ever and be a second way to make a
+dump. A daily dump would add 4.7 TB a week at a billion segments, whatever the traffic.
+
+The retention is `gc.trash_retention`, since an older point can name purged pieces and a restore refuses it by default. It counts back from the newest point, on both the wall clock and control time,
+so neither a stalled backup nor a wrong clock removes anything. A full disk removes nothing either: whatever filled it would otherwise erase the history.
+
+The format version was first a digit in each file's header. One flipped bit would then have made the reader refuse the whole archive as too new, so the names carry the version.
+
+## Resuming a full backup
+
+A repeated command takes a new snapshot, fetches the rows between each complete dump and that snapshot, and merges them locally. The result has the same format as before. A group whose changes have left the buffers is downloaded again.
+Ending a continuous backup at its first point would have removed the pause and much code, but coordinators of ad2f78fe cannot serve that, and a backup precedes each upgrade.
