@@ -10,13 +10,13 @@ import (
 )
 
 const (
-	// slowWaitDuration is the wait for one node or shard from which a transfer is logged.
+	// slowWaitDuration is the duration of one call or one range from which a transfer is logged.
 	slowWaitDuration = 5 * time.Second
 	// slowUploadRate, in bytes of plaintext a second, extends that for an upload, whose pieces are sent whole.
 	slowUploadRate = 50_000
 )
 
-// traceTransfer returns a function that logs the transfer if it has waited too long for a node or a shard.
+// traceTransfer returns a function that logs the transfer if it has waited too long for the nodes or the coordinators.
 // A caller that has its own trace, as the gateway does, reports that itself.
 func (client *Client) traceTransfer(ctx context.Context, operation, bucket, key string,
 ) (_ context.Context, finishTrace func(uploadedSize int64)) {
@@ -29,7 +29,8 @@ func (client *Client) traceTransfer(ctx context.Context, operation, bucket, key 
 	object := bucket + "/" + key // A copy, because the caller may reuse the strings' memory.
 	return requesttrace.WithTrace(ctx, trace), func(uploadedSize int64) {
 		segmentSize := min(uploadedSize, int64(client.shared.options.SegmentSize))
-		if trace.GetLongestPeerWait() < slowWaitDuration+time.Duration(segmentSize/slowUploadRate)*time.Second {
+		longestWait := trace.GetLongestSpan(requesttrace.Metadata, requesttrace.ReadPieces, requesttrace.WritePieces)
+		if longestWait < slowWaitDuration+time.Duration(segmentSize/slowUploadRate)*time.Second {
 			return
 		}
 		logger.LogAttrs(ctx, slog.LevelWarn, "slow transfer", trace.AppendAttributes([]slog.Attr{

@@ -43,8 +43,9 @@ type stageState struct {
 	// duration is the time during which at least one span was open, so concurrent spans count once.
 	duration time.Duration
 	// openedAt is valid while openCount is positive.
-	openedAt  time.Time
-	openCount int
+	openedAt    time.Time
+	openCount   int
+	longestSpan time.Duration
 	// peer describes the longest call of RecordPeer, and peerDuration is its length.
 	peer         []slog.Attr
 	peerDuration time.Duration
@@ -71,8 +72,9 @@ func FindTrace(ctx context.Context) *Trace {
 
 // Span is one wait. The caller ends it once.
 type Span struct {
-	trace *Trace
-	stage Stage
+	trace     *Trace
+	stage     Stage
+	startedAt time.Time
 }
 
 // BeginSpan starts a wait of the request of ctx.
@@ -85,12 +87,13 @@ func (trace *Trace) BeginSpan(stage Stage) Span {
 	}
 	trace.mutex.Lock()
 	defer trace.mutex.Unlock()
+	now := time.Now()
 	state := &trace.stages[stage]
 	if state.openCount == 0 {
-		state.openedAt = time.Now()
+		state.openedAt = now
 	}
 	state.openCount++
-	return Span{trace: trace, stage: stage}
+	return Span{trace: trace, stage: stage, startedAt: now}
 }
 
 // End finishes the wait.
@@ -101,9 +104,11 @@ func (span Span) End() {
 	span.trace.mutex.Lock()
 	defer span.trace.mutex.Unlock()
 	state := &span.trace.stages[span.stage]
+	duration := time.Since(span.startedAt)
+	state.longestSpan = max(state.longestSpan, duration)
 	state.openCount--
 	if state.openCount == 0 {
-		state.duration += time.Since(state.openedAt)
+		state.duration += span.startedAt.Sub(state.openedAt) + duration
 	}
 }
 
@@ -125,12 +130,12 @@ func RecordPeer(ctx context.Context, stage Stage, duration time.Duration, peer .
 	}
 }
 
-// GetLongestPeerWait returns the largest duration that RecordPeer has received.
-func (trace *Trace) GetLongestPeerWait() (longest time.Duration) {
+// GetLongestSpan returns the duration of the longest span of stages that has ended.
+func (trace *Trace) GetLongestSpan(stages ...Stage) (longest time.Duration) {
 	trace.mutex.Lock()
 	defer trace.mutex.Unlock()
-	for index := range trace.stages {
-		longest = max(longest, trace.stages[index].peerDuration)
+	for _, stage := range stages {
+		longest = max(longest, trace.stages[stage].longestSpan)
 	}
 	return longest
 }
