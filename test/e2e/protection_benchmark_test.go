@@ -15,7 +15,6 @@ import (
 
 	"github.com/nimbara/nimbara/client"
 	"github.com/nimbara/nimbara/internal/base/testcheck"
-	"github.com/nimbara/nimbara/internal/operator/admin"
 	"github.com/nimbara/nimbara/internal/operator/devcluster"
 	"github.com/nimbara/nimbara/internal/operator/devcluster/devtest"
 	"github.com/nimbara/nimbara/internal/rpc/transfer"
@@ -127,7 +126,7 @@ func measureProbeLatency(b *testing.B, cluster *client.Client, run func()) []tim
 func BenchmarkRepairDuringExpiries(b *testing.B) {
 	const (
 		windowCount    = 8
-		windowDuration = 8 * time.Second
+		windowDuration = 3 * time.Second
 		// injuredPieceCount is below repair.threshold.
 		injuredPieceCount = 45
 	)
@@ -152,7 +151,12 @@ func BenchmarkRepairDuringExpiries(b *testing.B) {
 	})
 	testcheck.RequireNoError(b, cluster.Client.SetLifecycle(ctx, "expired", []client.LifecycleRule{{ExpirationDays: 1}}))
 	testcheck.RequireNoError(b, cluster.Admin.SetSettings(ctx, map[string]string{"repair.paused": "false"}))
-	cluster.WaitForStatus(b, "a repair", func(status admin.Status) bool { return status.Repair.SegmentsRepaired > 0 })
+	devtest.WaitUntil(b, func(context.Context) error {
+		if repairedCount, _ := readWorkCounters(b, cluster); repairedCount == 0 {
+			return errors.New("no segment has been repaired")
+		}
+		return nil
+	})
 	for index := range windowCount {
 		isPaused := index%2 == 0
 		testcheck.RequireNoError(b, cluster.Admin.SetSettings(ctx, map[string]string{"lifecycle.paused": fmt.Sprint(isPaused)}))

@@ -59,12 +59,12 @@ func (fetch *Fetch) Decode(ctx context.Context, getBuffer func() []byte) ([]byte
 	_, err := fetch.session.Wait(ctx)
 	span.End()
 	fetch.session.Close()
+	fetch.session.traceSlowestHolder(ctx)
 	defer fetch.read.Release()
 	badPieces := source.takeBadPieces(fetch.read.Failures)
 	if err != nil {
 		return nil, badPieces, err
 	}
-	fetch.traceSlowestHolder(ctx)
 	if !fetch.read.IsComplete() {
 		return nil, badPieces, fetch.newExhaustionError()
 	}

@@ -82,6 +82,8 @@ type Session struct {
 	lastTag   int
 	latencies [directionCount]latencySummary
 	events    Events
+	// longestRead covers the calls of a customer's reads that have been delivered.
+	longestRead nodeWait
 	// hasObsoleteRequests is set when a read ends before all of its requests have.
 	hasObsoleteRequests bool
 	// isDownlinkFast is set once a read has exceeded maxSlowDownlinkRate by itself.
@@ -272,6 +274,9 @@ func (session *Session) handleCompletion(call *call, plan *plan) {
 		session.recordPutResult(call)
 	}
 	if call.direction == directionRead {
+		if session.config.IsCustomer {
+			session.longestRead.addCall(call, call.endedAt)
+		}
 		session.applyReadResults(call, plan)
 	} else {
 		session.applyWriteResults(call)

@@ -13,23 +13,30 @@ func traceNode(ctx context.Context, stage requesttrace.Stage, node *fleet.Node, 
 	requesttrace.RecordPeer(ctx, stage, duration, slog.Any("node", &node.ID), slog.String("node_address", node.Address))
 }
 
-// traceSlowestHolder records the holder whose range took the longest, or whose failure has ended the read.
-func (fetch *Fetch) traceSlowestHolder(ctx context.Context) {
-	read := &fetch.read
-	if !read.IsComplete() {
-		if len(read.Failures) > 0 {
-			node := read.Failures[len(read.Failures)-1].Holder.Node
-			traceNode(ctx, requesttrace.ReadPieces, node, time.Since(fetch.session.createdAt))
-		}
-		return
+// nodeWait is the time for which a call has waited for its node.
+type nodeWait struct {
+	node     *fleet.Node
+	duration time.Duration
+}
+
+func (longest *nodeWait) addCall(call *call, now time.Time) {
+	if duration := call.getNodeTime(now); duration > longest.duration {
+		*longest = nodeWait{node: call.node, duration: duration}
 	}
-	slowest := &read.Ranges[0]
-	for index := range read.Ranges {
-		if read.Ranges[index].NodeTime > slowest.NodeTime {
-			slowest = &read.Ranges[index]
-		}
+}
+
+// traceSlowestHolder follows Close. A holder that stalled and was replaced counts too, because it caused the delay.
+func (session *Session) traceSlowestHolder(ctx context.Context) {
+	session.mutex.Lock()
+	longest := session.longestRead
+	now := time.Now()
+	for _, observed := range session.calls {
+		longest.addCall(observed, now)
 	}
-	traceNode(ctx, requesttrace.ReadPieces, slowest.call.node, slowest.NodeTime)
+	session.mutex.Unlock()
+	if longest.node != nil {
+		traceNode(ctx, requesttrace.ReadPieces, longest.node, longest.duration)
+	}
 }
 
 // traceSlowestTarget follows waitForQuorum. It records the node that completed the quorum, or else the first that
