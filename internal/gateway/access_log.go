@@ -77,9 +77,16 @@ func (request *request) scheduleAccessLine() {
 	if request.form != nil {
 		name.key = request.form.fields["key"]
 	}
-	line.addObject("", name, cmp.Or(findVersionHeader(&response.Header), request.getVersionID()))
-	line.addObject("source_", request.entry.source.objectName, request.entry.source.versionID)
-	line.addText("upload_id", string(request.http.QueryArgs().Peek("uploadId")), maxLoggedTextSize)
+	if request.account.Access == "" {
+		// A presigned URL that was encoded twice has its signature in the key, or in another parameter.
+		name.key, _, _ = strings.Cut(name.key, "?")
+		name.bucket, _, _ = strings.Cut(name.bucket, "?")
+		line.addObject("", name, "")
+	} else {
+		line.addObject("", name, cmp.Or(findVersionHeader(&response.Header), request.getVersionID()))
+		line.addObject("source_", request.entry.source.objectName, request.entry.source.versionID)
+		line.addText("upload_id", string(request.http.QueryArgs().Peek("uploadId")), maxLoggedTextSize)
+	}
 	line = append(line, slog.Int("status", response.StatusCode()), slog.Int64("received_bytes", request.body.readCount))
 	if !response.IsBodyStream() && !request.http.IsHead() {
 		request.entry.sentSize = int64(len(response.Body()))

@@ -136,6 +136,10 @@ func TestLogsExplainRequests(t *testing.T) {
 			waitForLogLine(t, accessLog, logLine{"error_code": code, "status": 403, "key_id": nil})
 		}
 		waitForLogLine(t, accessLog, logLine{"unverified_key_id": credentials.AccessKey})
+		response, err := server.HTTP.Get(strings.Replace(presigned.URL, "?", "%3F", 1)) //nolint:noctx // As above.
+		testcheck.RequireNoError(t, err)
+		testcheck.RequireNoError(t, response.Body.Close())
+		waitForLogLine(t, accessLog, logLine{"request_id": response.Header.Get("X-Amz-Request-Id"), "key": *key})
 	})
 
 	t.Run("DeletionsNameTheirKey", func(t *testing.T) {
