@@ -42,6 +42,12 @@ A secret is derived from its key's ID. A customer who chose IDs could therefore 
 chooses them, and a retry reads the first one from the stored result. Only the same calling key can read that result. Random IDs also let invalid
 records be deleted, which bounds an account at 1,000 records. A key inherits its creator's [generation of the master key](secrets-rotation.md).
 
+## Cost in the control group
+
+A rotation rewrites the children of its key. With a limit of 1,000 keys alone, a customer could give each 100 bucket names and a long prefix, and make one entry write 7.5 MB
+and take 57 ms, ten times a second. The keys of an account are therefore limited to 256 KiB too, and apply compares the scope of the target only.
+The worst entry now takes 4 ms, with 1,000 small keys (`BenchmarkRotateKeyWithChildren`, one run of 20).
+
 ## Customers with only the S3 endpoint
 
 IAM's `CreateAccessKey` has no scope: that takes users and policy documents, of which the gateway could honour a small part. Five JSON calls with

@@ -17,6 +17,8 @@ import (
 const (
 	// MaxCustomerKeys bounds the records that an account adds to the memory of every coordinator.
 	MaxCustomerKeys = 1000
+	// maxCustomerKeysSize bounds their bytes, which one entry can rewrite. A usual key has 150, and the largest 7,500.
+	maxCustomerKeysSize = 256 << 10
 	// minSelfRotationGrace exceeds the retries of a call. A caller whose response was lost needs its old key to
 	// fetch the new secret.
 	minSelfRotationGrace = 5 * time.Minute
@@ -69,10 +71,9 @@ func (change *Change) changeCustomerKey(command *controlpb.ChangeCustomerKey) er
 
 // findManagedKey does not reveal whether any other key exists.
 func (change *Change) findManagedKey(caller *controlpb.AccessKey, id string) (*controlpb.AccessKey, error) {
-	for _, key := range change.state.ListManagedKeys(caller) {
-		if key.Id == id {
-			return key, nil
-		}
+	key := change.state.GetKey(id)
+	if key.GetAccountId() == caller.AccountId && change.state.newManagementCheck(caller)(key) {
+		return key, nil
 	}
 	return nil, fmt.Errorf("access key %s manages no key with that ID: %w", caller.Id, controlerror.ErrKeyNotFound)
 }
@@ -138,22 +139,11 @@ func (change *Change) rotateCustomerKey(caller *controlpb.AccessKey, command *co
 	return nil
 }
 
-// insertCustomerKey adds key, which expires no later than caller. At the limit it deletes the oldest invalid key.
-// Coordinators choose the IDs of customers' keys at random, so that one is never issued again.
+// insertCustomerKey adds key, which expires no later than caller.
 func (change *Change) insertCustomerKey(caller, key *controlpb.AccessKey) error {
-	keyCount := 0
-	var oldestInvalid *controlpb.AccessKey
-	for _, other := range change.state.ListKeys(ids.AccountID(caller.AccountId)) {
-		if !other.IsCustomerIssued {
-			continue
-		}
-		keyCount++
-		if !IsKeyValid(other, change.Time) && (oldestInvalid == nil || other.CreatedAt < oldestInvalid.CreatedAt) {
-			oldestInvalid = other
-		}
-	}
-	if keyCount >= MaxCustomerKeys && oldestInvalid == nil {
-		return fmt.Errorf("%d keys are valid, expected fewer than %d: %w", keyCount, MaxCustomerKeys, controlerror.ErrTooManyKeys)
+	evictedKeys, err := change.selectEvictedKeys(key)
+	if err != nil {
+		return err
 	}
 	key.IsCustomerIssued = true
 	key.ExpiresAt = caller.ExpiresAt
@@ -161,8 +151,39 @@ func (change *Change) insertCustomerKey(caller, key *controlpb.AccessKey) error 
 	if err := change.insertKey(key); err != nil {
 		return err
 	}
-	if keyCount >= MaxCustomerKeys {
-		change.state.keys.remove(change.Store, oldestInvalid)
+	for _, evicted := range evictedKeys {
+		change.state.keys.remove(change.Store, evicted)
 	}
 	return nil
+}
+
+// selectEvictedKeys returns the oldest invalid keys whose deletion makes room for newKey. Coordinators choose the
+// IDs of customers' keys at random, so none is issued again.
+func (change *Change) selectEvictedKeys(newKey *controlpb.AccessKey) ([]*controlpb.AccessKey, error) {
+	keyCount := 1
+	totalSize := proto.Size(newKey)
+	var invalidKeys []*controlpb.AccessKey
+	for _, key := range change.state.ListKeys(ids.AccountID(newKey.AccountId)) {
+		if !key.IsCustomerIssued {
+			continue
+		}
+		keyCount++
+		totalSize += proto.Size(key)
+		if !IsKeyValid(key, change.Time) {
+			invalidKeys = append(invalidKeys, key)
+		}
+	}
+	slices.SortStableFunc(invalidKeys, func(left, right *controlpb.AccessKey) int {
+		return cmp.Compare(left.CreatedAt, right.CreatedAt)
+	})
+	evictedCount := 0
+	for ; keyCount > MaxCustomerKeys || totalSize > maxCustomerKeysSize; evictedCount++ {
+		if evictedCount == len(invalidKeys) {
+			return nil, fmt.Errorf("%d valid keys would have %d bytes, expected at most %d and %d: %w",
+				keyCount, totalSize, MaxCustomerKeys, maxCustomerKeysSize, controlerror.ErrTooManyKeys)
+		}
+		keyCount--
+		totalSize -= proto.Size(invalidKeys[evictedCount])
+	}
+	return invalidKeys[:evictedCount], nil
 }

@@ -189,3 +189,63 @@ func TestStolenKeyGainsNothingAndEndsWithItsRevocation(t *testing.T) {
 		}
 	})
 }
+
+// fillWithLargeKeys creates keys of the largest size below "team" until that is refused, and then revokes two.
+func fillWithLargeKeys(control *fixture) {
+	var bucketNames []string
+	for index := range MaxBucketsPerKey {
+		bucketNames = append(bucketNames, fmt.Sprintf("%063d", index))
+	}
+	control.expectResult(nil, &pb.CreateKey{
+		Id: "manager", AccountName: "acme", Permissions: managerPermissions, BucketNames: bucketNames,
+	})
+	control.expectResult(nil, newKeyChange("manager", &pb.CreateKey{Id: "team", Permissions: managerPermissions}))
+	for index := 0; ; index++ {
+		creation := newKeyChange("team", &pb.CreateKey{Id: fmt.Sprint("key", index), Prefix: strings.Repeat("p", 1024)})
+		if _, err := ProposeCore(control.t.Context(), control.group, wrapOperation(creation)); err != nil {
+			break
+		}
+	}
+	control.expectResult(nil, newKeyChange("team", &pb.RevokeKey{Id: "key0"}))
+	control.expectResult(nil, newKeyChange("team", &pb.RevokeKey{Id: "key1"}))
+}
+
+func TestLargeKeysReachTheLimitSooner(t *testing.T) {
+	control := newKeyFixture(t)
+	fillWithLargeKeys(control)
+	control.expectResult(nil, newKeyChange("manager", &pb.RotateKey{OldId: "team", NewId: "rotated"}))
+	size := 0
+	for _, key := range control.state.ListKeys(1) {
+		if key.IsCustomerIssued {
+			size += proto.Size(key)
+		}
+	}
+	if size > maxCustomerKeysSize*101/100 {
+		t.Errorf("the keys have %d bytes, expected about %d", size, maxCustomerKeysSize)
+	}
+}
+
+// BenchmarkRotateKeyWithChildren is the most expensive entry that a customer can cause.
+func BenchmarkRotateKeyWithChildren(b *testing.B) {
+	for name, fill := range map[string]func(*fixture){
+		"large": fillWithLargeKeys,
+		"many": func(control *fixture) {
+			control.expectResult(nil, &pb.CreateKey{Id: "manager", AccountName: "acme", Permissions: managerPermissions})
+			control.expectResult(nil, newKeyChange("manager", &pb.CreateKey{Id: "team", Permissions: managerPermissions}))
+			for index := range MaxCustomerKeys - 2 {
+				control.expectResult(nil, newKeyChange("team", &pb.CreateKey{Id: fmt.Sprint("key", index)}))
+			}
+		},
+	} {
+		b.Run(name, func(b *testing.B) {
+			control := newKeyFixture(b)
+			fill(control)
+			oldID := "team"
+			for index := 0; b.Loop(); index++ {
+				newID := fmt.Sprint("team", index)
+				control.expectResult(nil, newKeyChange("manager", &pb.RotateKey{OldId: oldID, NewId: newID}))
+				oldID = newID
+			}
+		})
+	}
+}

@@ -55,13 +55,20 @@ func (state *State) findDescendants(root *controlpb.AccessKey) map[string]bool {
 	return descendants
 }
 
-// ListManagedKeys returns the keys that manager may list, rotate and revoke: itself, its descendants, the keys that
-// it has replaced and, if the operator issued it, every key within its scope.
-func (state *State) ListManagedKeys(manager *controlpb.AccessKey) []*controlpb.AccessKey {
+// newManagementCheck returns a function that reports whether manager may list, rotate and revoke a key of its account:
+// itself, a descendant, a key that it has replaced or, if the operator issued it, any key within its scope.
+func (state *State) newManagementCheck(manager *controlpb.AccessKey) func(*controlpb.AccessKey) bool {
 	descendants := state.findDescendants(manager)
+	return func(key *controlpb.AccessKey) bool {
+		return descendants[key.Id] || key.SuccessorId == manager.Id || manager.ParentId == "" && isScopeWithin(key, manager)
+	}
+}
+
+// ListManagedKeys returns the keys that manager may list, rotate and revoke.
+func (state *State) ListManagedKeys(manager *controlpb.AccessKey) []*controlpb.AccessKey {
+	isManaged := state.newManagementCheck(manager)
 	return slices.DeleteFunc(state.ListKeys(ids.AccountID(manager.AccountId)), func(key *controlpb.AccessKey) bool {
-		isCovered := manager.ParentId == "" && isScopeWithin(key, manager)
-		return !descendants[key.Id] && key.SuccessorId != manager.Id && !isCovered
+		return !isManaged(key)
 	})
 }
 
@@ -86,7 +93,9 @@ func (change *Change) revokeSubtree(root *controlpb.AccessKey, revokerID string)
 		maps.Copy(revokedIDs, change.state.findDescendants(&controlpb.AccessKey{Id: root.SuccessorId, AccountId: root.AccountId}))
 	}
 	change.updateKeys(root.AccountId,
-		func(key *controlpb.AccessKey) bool { return revokedIDs[key.Id] || revokedIDs[key.SuccessorId] },
+		func(key *controlpb.AccessKey) bool {
+			return !key.Revoked && (revokedIDs[key.Id] || revokedIDs[key.SuccessorId])
+		},
 		func(key *controlpb.AccessKey) { key.Revoked = true })
 }
 

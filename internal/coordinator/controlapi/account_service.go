@@ -20,7 +20,7 @@ const maxKeyOperationSize = 16 << 10
 
 // These limits bound the control log entries, and the reads of all keys, that one account causes.
 var (
-	keyChangeLimit   = rateLimit{perSecond: 10, burst: control.MaxCustomerKeys}
+	keyChangeLimit   = rateLimit{perSecond: 10, burst: 100}
 	accountReadLimit = rateLimit{perSecond: 20, burst: 100}
 )
 
