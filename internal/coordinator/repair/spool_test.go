@@ -58,6 +58,8 @@ func TestFrozenTargetsDelayNoPieceWithAFastTarget(t *testing.T) {
 		"small segments":    {2800, 7000, 1},
 		"large segments":    {100, largeSize, 1},
 		"23 frozen targets": {20, largeSize, 23},
+		// A job reserves half of the budget, so it needs the memory that the first writes have borrowed.
+		"borrowed memory": {6, 2 * largeSize, 27},
 	} {
 		t.Run(name, func(t *testing.T) {
 			runInVirtualTime(t, func(t *testing.T, cluster *virtualCluster) {

@@ -14,7 +14,11 @@ import (
 const (
 	// alternativeCount nodes are compared with the node that placement drew.
 	alternativeCount = 4
-	// A surplus costs as much as the queue delay in which surplusBytesPerSecond would transfer it.
+	// A queue delay costs nothing up to freeQueueDelay, so a slow node has its next piece before its link is idle. Beyond
+	// that it costs queueDelayWeight times its duration, because the longest queue delays the end of a repair.
+	freeQueueDelay   = 400 * time.Millisecond
+	queueDelayWeight = 3
+	// A surplus costs the time in which surplusBytesPerSecond would transfer it.
 	surplusBytesPerSecond = 8 << 20
 	// maxDeficitBytes bounds a node's deficit, and so the queue that the deficit outweighs. A
 	// node whose link cannot carry its share gets what the link carries.
@@ -64,5 +68,6 @@ func (balancer *targetBalancer) selectTarget(
 
 func (balancer *targetBalancer) getCost(node *fleet.Node, size int) time.Duration {
 	surplusCost := time.Duration(balancer.surpluses[node.Alias]) * (time.Second / surplusBytesPerSecond)
-	return balancer.predictWrite(node, size).QueueDelay + surplusCost
+	excessDelay := max(0, balancer.predictWrite(node, size).QueueDelay-freeQueueDelay)
+	return queueDelayWeight*excessDelay + surplusCost
 }

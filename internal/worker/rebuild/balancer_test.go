@@ -63,6 +63,25 @@ func TestBalancerShortensQueuesAndKeepsTheDrawnShares(t *testing.T) {
 	}
 }
 
+func TestSlowNodeKeepsThePieceThatWaitsForOneOther(t *testing.T) {
+	const pieceSize, queueDelay = 1 << 20, 350 * time.Millisecond
+	view := fleettest.NewView(100)
+	slowNode := view.Nodes.GetNode(1)
+	balancer := targetBalancer{
+		random: rand.New(rand.NewPCG(1, 0)),
+		predictWrite: func(node *fleet.Node, _ int) transfer.Prediction {
+			if node == slowNode {
+				return transfer.Prediction{QueueDelay: queueDelay}
+			}
+			return transfer.Prediction{}
+		},
+	}
+	selected := balancer.selectTarget(slowNode, pieceSize, placement.NewSelector(view), func(*fleet.Node) bool { return true })
+	if selected != slowNode {
+		t.Errorf("node %d got the piece, expected node %d", selected.Alias, slowNode.Alias)
+	}
+}
+
 // countExchangedTargets balances pieceCount pieces, which placement has drawn for the overloaded node 1 of view.
 // It returns the number that went to the aliases from firstCountedAlias on.
 func countExchangedTargets(t *testing.T, view fleet.View, pieceCount int, firstCountedAlias ids.NodeAlias) (count int) {

@@ -32,7 +32,7 @@ const (
 	memoryUnused memoryUse = iota
 	// memoryWaiting is part of memoryLimits.shared.
 	memoryWaiting
-	// memorySending is part of memoryLimits.send.
+	// memorySending is part of memoryLimits.send, and beyond that of memoryLimits.borrowable.
 	memorySending
 	memoryUseCount
 )
@@ -181,7 +181,7 @@ func (delivery *delivery) updateView() (viewChanged <-chan struct{}) {
 
 func (delivery *delivery) publishUsage() {
 	worker := delivery.worker
-	worker.memory.setPendingBytes(delivery.memoryBytes[memoryWaiting] + delivery.overheadBytes)
+	worker.memory.setPendingBytes(delivery.memoryBytes[memoryWaiting] + delivery.getBorrowedBytes() + delivery.overheadBytes)
 	worker.statistics.sendingBytes.Store(delivery.memoryBytes[memorySending])
 	worker.statistics.deliveringCount.Store(int64(len(delivery.tasks)))
 }

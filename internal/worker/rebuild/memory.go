@@ -24,6 +24,8 @@ type memoryLimits struct {
 	growth int64
 	// send holds the pieces with a write in progress. No job waits for it.
 	send int64
+	// borrowable is the part of shared that further writes may use, until a job lacks it and they are slow.
+	borrowable int64
 	// reservation is the largest part of shared that one jobGroup reserves.
 	reservation int64
 	// group is the same for a group of small jobs.
@@ -32,7 +34,8 @@ type memoryLimits struct {
 
 func newMemoryLimits(budget int64) memoryLimits {
 	return memoryLimits{
-		shared: budget / 16 * 11, growth: budget / 16, send: budget / 4, reservation: budget / 2, group: budget / 4,
+		shared: budget / 16 * 11, growth: budget / 16, send: budget / 4, borrowable: budget / 4,
+		reservation: budget / 2, group: budget / 4,
 	}
 }
 

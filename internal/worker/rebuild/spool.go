@@ -111,6 +111,7 @@ func (delivery *delivery) freeMemory() {
 
 	// The pieces that cannot be spooled leave the jobs at least a quarter of the budget.
 	excessBytes := status.pendingBytes + max(status.waiterSize, delivery.worker.MemoryBudget/4) - memory.limits.shared
+	excessBytes -= delivery.getBorrowedBytes()
 	if err == nil {
 		excessBytes -= delivery.memoryBytes[memoryWaiting]
 	}

@@ -3,7 +3,7 @@
 // pending pieces, lowest health first, and commits the slot changes per shard. Package transfer schedules the reads and
 // the writes.
 //
-// No write holds memory that a job waits for: writes have their own part of the budget, and the other pending pieces
+// No slow write holds memory that a job waits for: those have their own part of the budget, and the other pending pieces
 // move to a spool file. journal/repair-delivery.md has the design.
 //
 // The order of the durable steps makes a crash at any point safe: pieces are stored

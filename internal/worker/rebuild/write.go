@@ -28,7 +28,7 @@ const (
 	maxOvertakenCalls = 2
 	// slowWriteAge is the duration of a call from which its target has speedSlow.
 	slowWriteAge = 2 * time.Second
-	// maxSendWait bounds the time for which slow targets keep memoryLimits.send from others.
+	// maxSendWait bounds the time for which slow targets keep memory from other targets and from jobs.
 	maxSendWait = 500 * time.Millisecond
 	// Calls that are not urgent start while the background rate admits them within maxPacedWriteDelay. The other pieces
 	// stay in the queue, where they hold no memory that urgent writes need, and form larger calls.
@@ -86,7 +86,28 @@ type writeSessions struct {
 // getSlowSendLimit returns the part of memoryLimits.send in which slow targets start calls.
 func (delivery *delivery) getSlowSendLimit() int64 { return delivery.worker.memory.limits.send / 4 * 3 }
 
-// startWrites starts calls, in the order of the queue, while a link and memoryLimits.send have room.
+// getSendLimit returns the size of all writes up to which the first piece of target may start one. A large piece that is in
+// memory may exceed memoryLimits.send, because memoryLimits.shared counts it already.
+func (delivery *delivery) getSendLimit(target *targetQueue) int64 {
+	limits := &delivery.worker.memory.limits
+	if first := target.pieces.getHead(); first.task.isLarge() && first.memoryUse == memoryWaiting {
+		return limits.send + limits.borrowable
+	}
+	return limits.send
+}
+
+// getBorrowedBytes returns the part of memoryLimits.shared that writes use.
+func (delivery *delivery) getBorrowedBytes() int64 {
+	return max(0, delivery.memoryBytes[memorySending]-delivery.worker.memory.limits.send)
+}
+
+// isBlockingJob reports whether a job has waited maxSendWait for memory while writes use a part of it.
+func (delivery *delivery) isBlockingJob() bool {
+	status := delivery.worker.memory.getStatus()
+	return delivery.getBorrowedBytes() > 0 && status.waiterSize > 0 && delivery.now.Sub(status.blockedSince) >= maxSendWait
+}
+
+// startWrites starts calls, in the order of the queue, while a link and the memory of writes have room.
 func (delivery *delivery) startWrites() {
 	queue := &delivery.queue
 	fits := func(target *targetQueue, usedBytes, limit int64) bool {
@@ -103,7 +124,7 @@ func (delivery *delivery) startWrites() {
 		switch {
 		case target != nil && !delivery.hasLinkRoom(target):
 			queue.markFull(target)
-		case target != nil && fits(target, delivery.memoryBytes[memorySending], delivery.worker.memory.limits.send):
+		case target != nil && fits(target, delivery.memoryBytes[memorySending], delivery.getSendLimit(target)):
 			delivery.startCall(target)
 			queue.lastCallAt = delivery.now
 		case fastTarget == nil && slowTarget == nil:
@@ -386,9 +407,9 @@ func (delivery *delivery) retryPiece(write *pieceWrite) {
 	delivery.markChanged(task)
 }
 
-// reviewWrites closes the sessions that have ended, and finds the slow targets. While writes wait for memory, it
-// reduces those to one call each, and to getSlowSendLimit in all if a fast target waits and no call starts any longer. It
-// cancels no call before slowWriteAge, which bounds the repetitions.
+// reviewWrites closes the sessions that have ended, and finds the slow targets. While writes or jobs wait for the
+// memory of writes, it reduces those to one call each. It reduces them to getSlowSendLimit in all if a job waits, or if a
+// fast target waits and no call starts any longer. It cancels no call before slowWriteAge, which bounds the repetitions.
 func (delivery *delivery) reviewWrites() {
 	for session := range delivery.sessions.open {
 		if session.activeCount == 0 && delivery.now.Sub(session.createdAt) >= sessionSpan {
@@ -398,7 +419,8 @@ func (delivery *delivery) reviewWrites() {
 	}
 	queue := &delivery.queue
 	queue.startedCost = 0
-	isBlocked := !queue.blockedSince.IsZero() && delivery.now.Sub(queue.blockedSince) >= maxSendWait
+	isBlockingJob := delivery.isBlockingJob()
+	isBlocked := isBlockingJob || (!queue.blockedSince.IsZero() && delivery.now.Sub(queue.blockedSince) >= maxSendWait)
 	excessBytes := queue.activeBytes[speedSlow] - delivery.getSlowSendLimit()
 	var oldestCalls []*writeCall
 	for target := range queue.activeTargets {
@@ -416,7 +438,7 @@ func (delivery *delivery) reviewWrites() {
 			}
 		}
 	}
-	if delivery.now.Sub(queue.lastCallAt) < maxSendWait || delivery.findAdmittedTarget(speedFast) == nil {
+	if !isBlockingJob && (delivery.now.Sub(queue.lastCallAt) < maxSendWait || delivery.findAdmittedTarget(speedFast) == nil) {
 		return
 	}
 	// The latest calls lose the least progress.
