@@ -6,15 +6,15 @@ const (
 	groupOrder      = 255
 )
 
-// exponentials covers two periods, so the sum of two logarithms is a valid
+// exponentials covers three periods, so the sum of three logarithms is a valid
 // index. logarithms[0] is 0.
 var exponentials, logarithms = buildFieldTables()
 
-func buildFieldTables() (exponentials [2 * groupOrder]byte, logarithms [256]byte) {
+func buildFieldTables() (exponentials [3 * groupOrder]byte, logarithms [256]byte) {
 	element := 1
-	for power := range groupOrder {
-		exponentials[power], exponentials[power+groupOrder] = byte(element), byte(element)
-		logarithms[element] = byte(power)
+	for power := range exponentials {
+		exponentials[power] = byte(element)
+		logarithms[element] = byte(power % groupOrder)
 		element <<= 1
 		if element > 0xFF {
 			element ^= fieldPolynomial

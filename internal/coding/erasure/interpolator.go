@@ -49,9 +49,9 @@ func (interpolator *Interpolator) Reset(sources *Sources, targets []ids.PieceNum
 			panic(fmt.Sprintf("erasure: target %d is one of the sources %v", target, *sources))
 		}
 		logNumerator := sumLogDifferences(target, sources[:]) + 2*groupOrder
+		row := &interpolator.rows[targetIndex]
 		for index, source := range sources {
-			power := logNumerator - int(logarithms[target^source]) - logDenominators[index]
-			interpolator.rows[targetIndex][index] = exponentials[power%groupOrder]
+			row[index] = exponentials[logNumerator-int(logarithms[target^source])-logDenominators[index]]
 		}
 	}
 	interpolator.targetCount = len(targets)

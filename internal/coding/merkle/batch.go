@@ -32,6 +32,23 @@ func AppendStripeLeaves(leaves []byte, stripeIndex int, numbers []ids.PieceNumbe
 	return leaves
 }
 
+// appendPieceRoots appends, for each i, the result of hashLeaves for piece numbers[i] with the leaf hashes leaves[i].
+func appendPieceRoots(pieceRoots []byte, geometry Geometry, numbers []ids.PieceNumber, leaves [][]byte) []byte {
+	for batch := range slices.Chunk(numbers, laneCount) {
+		prefixes := make([]byte, 0, laneCount*rootPrefixSize)
+		var treeRoots [laneCount]ids.Hash
+		var bodies [laneCount][]byte
+		for index, number := range batch {
+			prefixes = appendRootPrefix(prefixes, geometry, number)
+			treeRoots[index] = hashSubtree(leaves[index], 0, geometry.GetStripeCount())
+			bodies[index] = treeRoots[index][:]
+		}
+		pieceRoots = sha256batch.AppendDigests(pieceRoots, prefixes, bodies[:len(batch)])
+		leaves = leaves[len(batch):]
+	}
+	return pieceRoots
+}
+
 // appendPieceLeaves appends the leaf hashes of data, the consecutive shares of piece
 // number from stripe stripeIndex on.
 func appendPieceLeaves(leaves []byte, number ids.PieceNumber, stripeIndex, shareSize int, data []byte) []byte {

@@ -30,7 +30,7 @@ func TestBatchedHashesEqualTheDefinitionForEveryStripeCount(t *testing.T) {
 			geometry := Geometry{PieceLength: length, ShareSize: shareSize}
 			expected := bindPieceRoot(geometry, number, hashSharesOneByOne(geometry, number, data, 0, stripeCount))
 			fromData := HashPiece(geometry, number, data[:length])
-			fromLeaves := HashLeaves(geometry, number, AppendLeaves(nil, geometry, number, data[:length]))
+			fromLeaves := hashLeaves(geometry, number, AppendLeaves(nil, geometry, number, data[:length]))
 			if fromData != expected || fromLeaves != expected {
 				t.Fatalf("roots of %+v are %s and %s, expected %s", geometry, fromData, fromLeaves, expected)
 			}

@@ -29,6 +29,7 @@ const (
 	MaxProofSize = 2*maxPieceTreeHeight*HashSize + PathSize
 
 	leafPrefixSize = 6
+	rootPrefixSize = 10
 
 	segmentTreeHeight  = 7  // ceil(log2(ids.TotalPieces))
 	maxPieceTreeHeight = 10 // ceil(log2(MaxStripeCount))
@@ -66,12 +67,14 @@ func hashChildren(domain byte, left, right ids.Hash) ids.Hash {
 	return sha256.Sum256(input[:])
 }
 
+func appendRootPrefix(prefix []byte, geometry Geometry, number ids.PieceNumber) []byte {
+	prefix = binary.BigEndian.AppendUint32(append(prefix, domainPieceRoot, byte(number)), uint32(geometry.PieceLength))
+	return binary.BigEndian.AppendUint32(prefix, uint32(geometry.ShareSize))
+}
+
 func bindPieceRoot(geometry Geometry, number ids.PieceNumber, treeRoot ids.Hash) ids.Hash {
-	input := [10 + HashSize]byte{domainPieceRoot, byte(number)}
-	binary.BigEndian.PutUint32(input[2:], uint32(geometry.PieceLength))
-	binary.BigEndian.PutUint32(input[6:], uint32(geometry.ShareSize))
-	copy(input[10:], treeRoot[:])
-	return sha256.Sum256(input[:])
+	input := appendRootPrefix(make([]byte, 0, rootPrefixSize+HashSize), geometry, number)
+	return sha256.Sum256(append(input, treeRoot[:]...))
 }
 
 func getHash(hashes []byte, index int) ids.Hash { return ids.Hash(hashes[index*HashSize:]) }

@@ -77,8 +77,6 @@ func TestProofSizeIsBounded(t *testing.T) {
 
 func TestEveryChangedByteIsDetected(t *testing.T) {
 	segment := newTestSegment(Geometry{PieceLength: 85, ShareSize: 8})
-	var tree SegmentTree
-	tree.Reset(segment.root)
 	for _, number := range []ids.PieceNumber{0, 1, 37, 79, 64} {
 		for _, stripes := range []StripeRange{{3, 2}, {10, 1}, {0, 11}} {
 			data, proof := segment.readRange(t, number, stripes)
@@ -89,7 +87,6 @@ func TestEveryChangedByteIsDetected(t *testing.T) {
 					for _, err := range []error{
 						pieceErr,
 						VerifyRange(segment.root, segment.geometry, number, stripes, data, proof),
-						tree.AddPiece(segment.geometry, number, data, proof),
 					} {
 						if !errors.Is(err, ErrInvalidProof) {
 							t.Fatalf("piece %d, range %+v, byte %d: error is %v, expected %v",
@@ -100,8 +97,31 @@ func TestEveryChangedByteIsDetected(t *testing.T) {
 				}
 			}
 		}
-		if err := tree.AddPiece(segment.geometry, number, segment.pieces[number], segment.paths[number]); err != nil {
-			t.Fatalf("AddPiece(%d) after rejected inputs: %v", number, err)
+	}
+}
+
+func TestSegmentTreeHashesEveryRecordedPieceRootIntoItsRoot(t *testing.T) {
+	segment := newTestSegment(Geometry{PieceLength: 32, ShareSize: 8})
+	for changed := range ids.PieceNumber(ids.TotalPieces) {
+		var tree SegmentTree
+		for _, number := range []ids.PieceNumber{0, 37, 79} {
+			tree.AddPath(number, HashPiece(segment.geometry, number, segment.pieces[number]), segment.paths[number])
+		}
+		var numbers []ids.PieceNumber
+		var leaves [][]byte
+		start, end := tree.GetGroup(changed)
+		for number := start; number < end; number++ {
+			numbers = append(numbers, number)
+			leaves = append(leaves, AppendLeaves(nil, segment.geometry, number, segment.pieces[number]))
+		}
+		tree.SetPieceRoots(segment.geometry, numbers, leaves)
+		if root := tree.ComputeRoot(); root != segment.root || !bytes.Equal(tree.AppendPath(nil, changed), segment.paths[changed]) {
+			t.Fatalf("piece %d has another path, or the root is %s, expected %s", changed, root, segment.root)
+		}
+		leaves[changed-start][0] ^= 1
+		tree.SetPieceRoots(segment.geometry, numbers, leaves)
+		if tree.ComputeRoot() == segment.root {
+			t.Fatalf("a change of piece %d leaves the root unchanged", changed)
 		}
 	}
 }

@@ -29,7 +29,7 @@ func proveWholePiece(
 		return leaves, ids.Hash{}, err
 	}
 	extended := AppendLeaves(leaves, geometry, number, data)
-	pieceRoot := HashLeaves(geometry, number, extended[len(leaves):])
+	pieceRoot := hashLeaves(geometry, number, extended[len(leaves):])
 	if err := verifyPath(root, number, pieceRoot, path); err != nil {
 		return leaves, ids.Hash{}, err
 	}
@@ -101,8 +101,8 @@ func AppendLeaves(leaves []byte, geometry Geometry, number ids.PieceNumber, data
 	)
 }
 
-// HashLeaves returns the piece root of a piece with the given leaf hashes.
-func HashLeaves(geometry Geometry, number ids.PieceNumber, leaves []byte) ids.Hash {
+// hashLeaves returns the piece root of a piece with the given leaf hashes.
+func hashLeaves(geometry Geometry, number ids.PieceNumber, leaves []byte) ids.Hash {
 	return bindPieceRoot(geometry, number, hashSubtree(leaves, 0, geometry.GetStripeCount()))
 }
 

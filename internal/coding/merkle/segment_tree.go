@@ -2,7 +2,10 @@ package merkle
 
 import (
 	"fmt"
+	"math/bits"
+	"slices"
 
+	"github.com/nimbara/nimbara/internal/coding/sha256batch"
 	"github.com/nimbara/nimbara/internal/model/ids"
 )
 
@@ -17,138 +20,131 @@ const (
 // PieceRoots holds piece roots, indexed by piece number.
 type PieceRoots [ids.TotalPieces]ids.Hash
 
-// SegmentTree holds the nodes of a segment tree that are known to be consistent
-// with its root. It is not safe for concurrent use.
+// SegmentTree computes the paths of pieces, from all piece roots or from the paths of other pieces. The zero value is
+// empty. It is not safe for concurrent use.
 type SegmentTree struct {
-	hashes [2 * firstLeafNode]ids.Hash
-	// Invariant: the parent and the sibling of a known node are known.
+	// hashes is indexed by node. That of a known node with known children is valid only after ComputeRoot.
+	hashes [2 * firstLeafNode * HashSize]byte
+	// Invariant: the parent of a known node is known or the root, and its sibling is known or padding.
 	known [2 * firstLeafNode]bool
 }
 
 // Build replaces the tree with the complete tree over pieceRoots and returns the
 // segment root.
 func (tree *SegmentTree) Build(pieceRoots *PieceRoots) ids.Hash {
-	root := tree.computeSubtree(rootNode, pieceRoots)
-	tree.markSubtreeKnown(rootNode)
-	return root
+	tree.Reset()
+	for number := range ids.PieceNumber(ids.TotalPieces) {
+		tree.setPieceRoot(number, pieceRoots[number])
+	}
+	return tree.ComputeRoot()
 }
 
-// Reset replaces the tree with one of which only root is known.
-func (tree *SegmentTree) Reset(root ids.Hash) {
-	clear(tree.known[:])
-	tree.hashes[rootNode] = root
-	tree.known[rootNode] = true
-}
+// Reset empties the tree.
+func (tree *SegmentTree) Reset() { clear(tree.known[:]) }
 
-// AddPiece checks a whole piece and its path against the root, like VerifyPiece,
-// and on success records the nodes of the path. Nodes that are already known are
-// compared instead of hashed.
-func (tree *SegmentTree) AddPiece(geometry Geometry, number ids.PieceNumber, data, path []byte) error {
-	if err := geometry.Validate(); err != nil {
-		return err
+// AddPath records a piece root and its path without checking them. number must be below ids.TotalPieces, and path must
+// have PathSize bytes.
+func (tree *SegmentTree) AddPath(number ids.PieceNumber, pieceRoot ids.Hash, path []byte) {
+	node := firstLeafNode + int(number)
+	copy(tree.getNodeHash(node), pieceRoot[:])
+	for ; node > rootNode && !tree.known[node]; node /= 2 {
+		copy(tree.getNodeHash(node^1), path[:HashSize])
+		path = path[HashSize:]
+		tree.known[node] = true
+		tree.known[node^1] = true
 	}
-	if err := validateInput(geometry, number, geometry.GetFullRange(), data, path); err != nil {
-		return err
-	}
-	return tree.AddPieceRoot(number, HashPiece(geometry, number, data), path)
-}
-
-// AddPieceRoot is AddPiece for a caller that has hashed the piece. number must be below
-// ids.TotalPieces, and path must have PathSize bytes.
-func (tree *SegmentTree) AddPieceRoot(number ids.PieceNumber, pieceRoot ids.Hash, path []byte) error {
-	leafNode := firstLeafNode + int(number)
-	hash := pieceRoot
-	node := leafNode
-	level := 0
-	for ; !tree.known[node]; node, level = node/2, level+1 {
-		sibling := getHash(path, level)
-		tree.hashes[node], tree.hashes[node^1] = hash, sibling
-		hash = hashParent(node, hash, sibling)
-	}
-	isValid := hash == tree.hashes[node]
-	for level := range segmentTreeHeight {
-		sibling := leafNode>>level ^ 1
-		isValid = isValid && getHash(path, level) == tree.hashes[sibling] && isCanonical(sibling, tree.hashes[sibling])
-	}
-	if !isValid {
-		return fmt.Errorf("piece %d of root %s: %w", number, tree.hashes[rootNode], ErrInvalidProof)
-	}
-	for node := leafNode; !tree.known[node]; node /= 2 {
-		tree.known[node], tree.known[node^1] = true, true
-	}
-	return nil
 }
 
 // GetGroup returns the piece numbers [start, end) under the lowest known node at
 // or above piece number. The roots of exactly these pieces are needed to check
 // that piece and to produce its path.
 func (tree *SegmentTree) GetGroup(number ids.PieceNumber) (start, end ids.PieceNumber) {
-	node, height := tree.findKnownAncestor(number)
+	node := firstLeafNode + int(number)
+	height := 0
+	for ; node > rootNode && !tree.known[node]; node /= 2 {
+		height++
+	}
 	first := node<<height - firstLeafNode
 	return ids.PieceNumber(first), ids.PieceNumber(min(first+1<<height, ids.TotalPieces))
 }
 
-// AddGroup checks the roots of the pieces in GetGroup(number) against the root,
-// and on success records them. Other entries of pieceRoots are not read. It
-// returns ErrInvalidProof if they do not match.
-func (tree *SegmentTree) AddGroup(number ids.PieceNumber, pieceRoots *PieceRoots) error {
-	node, _ := tree.findKnownAncestor(number)
-	expected := tree.hashes[node]
-	if tree.computeSubtree(node, pieceRoots) != expected {
-		tree.hashes[node] = expected
-		return fmt.Errorf("group of piece %d of root %s: %w", number, tree.hashes[rootNode], ErrInvalidProof)
+// SetPieceRoots records, for each i, the root of piece numbers[i] with the leaf hashes leaves[i]. numbers consists of whole
+// groups.
+func (tree *SegmentTree) SetPieceRoots(geometry Geometry, numbers []ids.PieceNumber, leaves [][]byte) {
+	pieceRoots := appendPieceRoots(make([]byte, 0, ids.TotalPieces*HashSize), geometry, numbers, leaves)
+	for index, number := range numbers {
+		tree.setPieceRoot(number, getHash(pieceRoots, index))
 	}
-	tree.markSubtreeKnown(node)
-	return nil
 }
 
-// AppendPath appends the path of piece number, whose root must be known, to path.
+func (tree *SegmentTree) setPieceRoot(number ids.PieceNumber, pieceRoot ids.Hash) {
+	node := firstLeafNode + int(number)
+	copy(tree.getNodeHash(node), pieceRoot[:])
+	for ; node > rootNode && !tree.known[node]; node /= 2 {
+		tree.known[node] = true
+	}
+}
+
+// ComputeRoot hashes every node above a recorded piece root. If the result is the segment root, all recorded piece roots
+// and their paths are valid. It panics if a group is incomplete, and returns the zero hash for an empty tree.
+func (tree *SegmentTree) ComputeRoot() ids.Hash {
+	clear(tree.getNodeHash(rootNode))
+	for firstNode := firstLeafNode / 2; firstNode >= rootNode; firstNode /= 2 {
+		nodes := make([]int, 0, firstLeafNode/2)
+		for node := firstNode; node < 2*firstNode; node++ {
+			if tree.prepareChildren(node) {
+				nodes = append(nodes, node)
+			}
+		}
+		for batch := range slices.Chunk(nodes, laneCount) {
+			tree.hashNodes(batch)
+		}
+	}
+	return ids.Hash(tree.getNodeHash(rootNode))
+}
+
+// prepareChildren reports whether the children of node are known, and clears one that is padding.
+func (tree *SegmentTree) prepareChildren(node int) bool {
+	left, right := 2*node, 2*node+1
+	if tree.known[left] && isPadding(right) {
+		clear(tree.getNodeHash(right))
+		return true
+	}
+	if tree.known[left] != tree.known[right] {
+		panic(fmt.Sprintf("merkle: node %d of the segment tree has one known child, expected 0 or 2", node))
+	}
+	return tree.known[left]
+}
+
+func (tree *SegmentTree) hashNodes(nodes []int) {
+	var pairs [laneCount][]byte
+	for index, node := range nodes {
+		pairs[index] = tree.hashes[2*node*HashSize:][:2*HashSize]
+	}
+	hashes := sha256batch.AppendDigests(make([]byte, 0, laneCount*HashSize), segmentNodePrefixes[:len(nodes)], pairs[:len(nodes)])
+	for index, node := range nodes {
+		copy(tree.getNodeHash(node), hashes[index*HashSize:])
+	}
+}
+
+// AppendPath appends the path of piece number, whose root must be recorded, to path. It follows ComputeRoot.
 func (tree *SegmentTree) AppendPath(path []byte, number ids.PieceNumber) []byte {
 	node := firstLeafNode + int(number)
 	if !tree.known[node] {
 		panic(fmt.Sprintf("merkle: the root of piece %d is unknown", number))
 	}
 	for ; node > rootNode; node /= 2 {
-		path = append(path, tree.hashes[node^1][:]...)
+		path = append(path, tree.getNodeHash(node^1)...)
 	}
 	return path
 }
 
-func (tree *SegmentTree) findKnownAncestor(number ids.PieceNumber) (node, height int) {
-	for node = firstLeafNode + int(number); !tree.known[node]; node /= 2 {
-		height++
-	}
-	return node, height
-}
-
-func (tree *SegmentTree) computeSubtree(node int, pieceRoots *PieceRoots) (hash ids.Hash) {
-	switch {
-	case isPadding(node):
-	case node >= firstLeafNode:
-		hash = pieceRoots[node-firstLeafNode]
-	default:
-		hash = hashChildren(
-			domainSegmentNode, tree.computeSubtree(2*node, pieceRoots), tree.computeSubtree(2*node+1, pieceRoots),
-		)
-	}
-	tree.hashes[node] = hash
-	return hash
-}
-
-func (tree *SegmentTree) markSubtreeKnown(node int) {
-	for width := 1; node < len(tree.known); node, width = 2*node, 2*width {
-		for index := range width {
-			tree.known[node+index] = true
-		}
-	}
-}
+func (tree *SegmentTree) getNodeHash(node int) []byte { return tree.hashes[node*HashSize:][:HashSize] }
 
 // isPadding reports whether the subtree of node contains no piece.
 func isPadding(node int) bool {
-	for node < firstLeafNode {
-		node *= 2
-	}
-	return node-firstLeafNode >= ids.TotalPieces
+	height := segmentTreeHeight + 1 - bits.Len(uint(node))
+	return node<<height-firstLeafNode >= ids.TotalPieces
 }
 
 func isCanonical(node int, hash ids.Hash) bool { return !isPadding(node) || hash == ids.Hash{} }

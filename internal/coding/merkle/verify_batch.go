@@ -58,12 +58,11 @@ func verifySingleShares(batch []Verification) bool {
 		bodies = append(bodies, batch[index].Data)
 	}
 	leaves := AppendStripeLeaves(make([]byte, 0, len(batch)*HashSize), 0, numbers, bodies)
-	hashes := make([]byte, 0, laneCount*HashSize)
-	var pieceRoots [laneCount]ids.Hash
-	for index, number := range numbers {
-		pieceRoots[index] = bindPieceRoot(batch[index].Geometry, number, getHash(leaves, index))
-		hashes = append(hashes, pieceRoots[index][:]...)
+	for index := range batch {
+		bodies[index] = leaves[index*HashSize:][:HashSize]
 	}
+	pieceRoots := appendPieceRoots(make([]byte, 0, laneCount*HashSize), batch[0].Geometry, numbers, bodies)
+	hashes := append(make([]byte, 0, laneCount*HashSize), pieceRoots...)
 	var pairs [laneCount][2 * HashSize]byte
 	for level := range segmentTreeHeight {
 		for index, number := range numbers {
@@ -73,8 +72,8 @@ func verifySingleShares(batch []Verification) bool {
 				return false
 			}
 			bodies[index] = pairs[index][:]
-			copy(bodies[index][node%2*HashSize:], hashes[index*HashSize:][:HashSize])
-			copy(bodies[index][(node^1)%2*HashSize:], sibling[:])
+			*(*ids.Hash)(bodies[index][node&1*HashSize:]) = getHash(hashes, index)
+			*(*ids.Hash)(bodies[index][(node^1)&1*HashSize:]) = sibling
 		}
 		hashes = sha256batch.AppendDigests(hashes[:0], segmentNodePrefixes[:len(batch)], bodies)
 	}
@@ -85,7 +84,7 @@ func verifySingleShares(batch []Verification) bool {
 	}
 	for index := range batch {
 		batch[index].Leaves = leaves[index*HashSize:][:HashSize:HashSize]
-		batch[index].PieceRoot = pieceRoots[index]
+		batch[index].PieceRoot = getHash(pieceRoots, index)
 		batch[index].Err = nil
 	}
 	return true

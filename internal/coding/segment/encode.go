@@ -135,12 +135,9 @@ func encodeWith(key Key, id ids.SegmentID, plaintext []byte, encodeParity parity
 		return nil, fmt.Errorf("encode segment %s: this machine may have faulty memory: %w", id, ErrInconsistentUpload)
 	}
 
-	var pieceRoots merkle.PieceRoots
-	for number := range ids.PieceNumber(ids.TotalPieces) {
-		pieceRoots[number] = merkle.HashLeaves(layout.Geometry, number, encoder.leaves[number])
-	}
 	var tree merkle.SegmentTree
-	encoded.Root = tree.Build(&pieceRoots)
+	tree.SetPieceRoots(layout.Geometry, allPieceNumbers[:], encoder.leaves[:])
+	encoded.Root = tree.ComputeRoot()
 	for number := range ids.PieceNumber(ids.TotalPieces) {
 		encoded.Pieces[number].Path = tree.AppendPath(takePrefix(&unused, merkle.PathSize)[:0], number)
 	}

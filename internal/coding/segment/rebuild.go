@@ -21,7 +21,7 @@ var ErrInconsistentUpload = errors.New("the uploaded pieces are not one codeword
 //
 //	rebuilder.Reset(root, layout, numbers)
 //	for each range, in any order {
-//		err := rebuilder.AddSource(number, pieceRoot, path) // for each input
+//		rebuilder.AddSource(number, pieceRoot, path) // for each input
 //		err := rebuilder.RebuildRange(stripes, inputs, outputs)
 //	}
 //	paths, err := rebuilder.VerifyOutputs()
@@ -29,6 +29,7 @@ var ErrInconsistentUpload = errors.New("the uploaded pieces are not one codeword
 // A piece's path needs the roots of its neighbors in the segment tree. Those that the
 // sources' paths do not contain are rebuilt too, one share at a time, and discarded.
 type Rebuilder struct {
+	root    ids.Hash
 	layout  Layout
 	tree    merkle.SegmentTree
 	numbers []ids.PieceNumber
@@ -42,15 +43,15 @@ func (rebuilder *Rebuilder) Reset(root ids.Hash, layout Layout, numbers []ids.Pi
 	rebuilder.layout = layout
 	rebuilder.numbers = numbers
 	rebuilder.rebuiltStripeCount = 0
-	rebuilder.tree.Reset(root)
+	rebuilder.root = root
+	rebuilder.tree.Reset()
 	rebuilder.leaves.Release()
 	rebuilder.leaves = bufferpool.Get(ids.TotalPieces * layout.GetLeavesSize())
 }
 
-// AddSource records the root and the path of a piece that is an input of the next range.
-// It returns merkle.ErrInvalidProof if they do not match the segment root.
-func (rebuilder *Rebuilder) AddSource(number ids.PieceNumber, pieceRoot ids.Hash, path []byte) error {
-	return rebuilder.tree.AddPieceRoot(number, pieceRoot, path)
+// AddSource records the verified root and path of a piece that is an input of the next range.
+func (rebuilder *Rebuilder) AddSource(number ids.PieceNumber, pieceRoot ids.Hash, path []byte) {
+	rebuilder.tree.AddPath(number, pieceRoot, path)
 }
 
 // RebuildRange overwrites outputs, which has a slice of the range's length for each number
@@ -141,20 +142,13 @@ func (rebuilder *Rebuilder) VerifyOutputs() ([]byte, error) {
 			rebuilder.rebuiltStripeCount, expected, merkle.ErrInvalidGeometry)
 	}
 	hashed := rebuilder.appendHashedPieces(make([]ids.PieceNumber, 0, ids.TotalPieces))
-	var pieceRoots merkle.PieceRoots
-	for _, number := range hashed {
-		pieceRoots[number] = merkle.HashLeaves(rebuilder.layout.Geometry, number, rebuilder.getLeaves(number))
+	var leaves [ids.TotalPieces][]byte
+	for index, number := range hashed {
+		leaves[index] = rebuilder.getLeaves(number)
 	}
-	// AddGroup shrinks the groups that it verifies, so each is verified once.
-	var groupEnd ids.PieceNumber
-	for _, number := range hashed {
-		if number < groupEnd {
-			continue
-		}
-		_, groupEnd = rebuilder.tree.GetGroup(number)
-		if err := rebuilder.tree.AddGroup(number, &pieceRoots); err != nil {
-			return nil, fmt.Errorf("rebuild piece %d: %w", number, ErrInconsistentUpload)
-		}
+	rebuilder.tree.SetPieceRoots(rebuilder.layout.Geometry, hashed, leaves[:len(hashed)])
+	if rebuilder.tree.ComputeRoot() != rebuilder.root {
+		return nil, fmt.Errorf("rebuild %d pieces of root %s: %w", len(rebuilder.numbers), rebuilder.root, ErrInconsistentUpload)
 	}
 	paths := make([]byte, 0, len(rebuilder.numbers)*merkle.PathSize)
 	for _, number := range rebuilder.numbers {

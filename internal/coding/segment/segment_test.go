@@ -148,7 +148,7 @@ func TestRebuildDetectsInconsistentUpload(t *testing.T) {
 		}
 		var rebuilder Rebuilder
 		rebuilder.Reset(encoded.Root, encoded.Layout, numbers[29:30])
-		addSources(t, &rebuilder, encoded, numbers[:29])
+		addSources(&rebuilder, encoded, numbers[:29])
 		stripes := encoded.Layout.GetFullRange()
 		outputs := allocateRanges(numbers[29:30], encoded.Layout.PieceLength)
 		err := rebuilder.RebuildRange(stripes, selectRanges(encoded, numbers[:29], stripes), outputs)
@@ -222,7 +222,7 @@ func BenchmarkSegment(b *testing.B) {
 		outputs := allocateRanges(numbers[48:], layout.PieceLength)
 		runBenchmark("verify and rebuild 32", func() error {
 			rebuilder.Reset(encoded.Root, layout, numbers[48:])
-			addSources(b, &rebuilder, encoded, numbers[:ids.RequiredPieces])
+			addSources(&rebuilder, encoded, numbers[:ids.RequiredPieces])
 			if err := rebuilder.RebuildRange(layout.GetFullRange(), ranges, outputs); err != nil {
 				return err
 			}

@@ -7,7 +7,7 @@ import (
 )
 
 // MaxHMACMessageSize is the longest message whose padded form has two blocks.
-const MaxHMACMessageSize = 2*blockSize - 1 - lengthSize
+const MaxHMACMessageSize = maxShortMessageSize
 
 // The bytes with which RFC 2104 masks the key.
 const (
@@ -83,7 +83,7 @@ func (mac *HMAC) ComputeMACs(messages *HMACMessages, messageSize int) {
 // hashAfterKeyBlock continues state, which has absorbed one block, with messageSize
 // bytes of each lane, and writes the digests over them.
 func hashAfterKeyBlock(state laneState, messages *HMACMessages, messageSize int) {
-	blockCount := (messageSize + 1 + lengthSize + blockSize - 1) / blockSize
+	blockCount := countPaddedBlocks(messageSize)
 	var pointers [LaneCount]*byte
 	for lane := range messages {
 		padding := messages[lane][messageSize : blockCount*blockSize]
@@ -94,8 +94,6 @@ func hashAfterKeyBlock(state laneState, messages *HMACMessages, messageSize int)
 	}
 	compressBlocks(&state, &pointers, blockCount, LaneCount)
 	for lane := range messages {
-		for word := range state {
-			binary.BigEndian.PutUint32(messages[lane][4*word:], state[word][lane])
-		}
+		state.storeDigest((*[sha256.Size]byte)(messages[lane][:]), lane)
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
+	"slices"
 )
 
 const (
@@ -18,6 +19,8 @@ const (
 
 	blockSize  = sha256.BlockSize
 	lengthSize = 8
+	// maxShortMessageSize is the longest message whose padded form has two blocks.
+	maxShortMessageSize = 2*blockSize - 1 - lengthSize
 )
 
 // laneState holds each word of the hash state for all lanes.
@@ -43,10 +46,12 @@ func AppendDigests(digests, prefixes []byte, bodies [][]byte) []byte {
 		)
 	}
 	prefixSize := len(prefixes) / len(bodies)
-	isVectorized := hasKernel && len(bodies) >= MinLaneCount && prefixSize < blockSize &&
-		prefixSize+len(bodies[0]) >= blockSize
+	isVectorized := hasKernel && len(bodies) >= MinLaneCount && prefixSize < blockSize
 	for _, body := range bodies {
 		isVectorized = isVectorized && len(body) == len(bodies[0])
+	}
+	if isVectorized && prefixSize+len(bodies[0]) <= maxShortMessageSize {
+		return appendShortDigests(digests, prefixes, prefixSize, bodies)
 	}
 	if isVectorized {
 		return appendLaneDigests(digests, prefixes, prefixSize, bodies)
@@ -61,13 +66,59 @@ func AppendDigests(digests, prefixes []byte, bodies [][]byte) []byte {
 	return digests
 }
 
+// appendShortDigests copies whole messages, and calls the kernel once.
+func appendShortDigests(digests, prefixes []byte, prefixSize int, bodies [][]byte) []byte {
+	messageSize := prefixSize + len(bodies[0])
+	blockCount := countPaddedBlocks(messageSize)
+	var messages [LaneCount][2 * blockSize]byte
+	var pointers [LaneCount]*byte
+	for lane := range messages {
+		pointers[lane] = &messages[lane][0]
+	}
+	for lane, body := range bodies {
+		message := &messages[lane]
+		copy(message[:], prefixes[lane*prefixSize:][:prefixSize])
+		copy(message[prefixSize:], body)
+		message[messageSize] = 0x80
+		binary.BigEndian.PutUint64(message[blockCount*blockSize-lengthSize:], 8*uint64(messageSize))
+	}
+	state := initialState
+	compressBlocks(&state, &pointers, blockCount, len(bodies))
+	return state.appendDigests(digests, len(bodies))
+}
+
+func countPaddedBlocks(byteCount int) int {
+	return (byteCount + 1 + lengthSize + blockSize - 1) / blockSize
+}
+
+// appendDigests appends the digests of the first laneCount lanes.
+func (state *laneState) appendDigests(digests []byte, laneCount int) []byte {
+	start := len(digests)
+	digests = slices.Grow(digests, laneCount*sha256.Size)[:start+laneCount*sha256.Size]
+	for lane := range min(laneCount, LaneCount) {
+		state.storeDigest((*[sha256.Size]byte)(digests[start+lane*sha256.Size:]), lane)
+	}
+	return digests
+}
+
+func (state *laneState) storeDigest(digest *[sha256.Size]byte, lane int) {
+	binary.BigEndian.PutUint32(digest[0:], state[0][lane])
+	binary.BigEndian.PutUint32(digest[4:], state[1][lane])
+	binary.BigEndian.PutUint32(digest[8:], state[2][lane])
+	binary.BigEndian.PutUint32(digest[12:], state[3][lane])
+	binary.BigEndian.PutUint32(digest[16:], state[4][lane])
+	binary.BigEndian.PutUint32(digest[20:], state[5][lane])
+	binary.BigEndian.PutUint32(digest[24:], state[6][lane])
+	binary.BigEndian.PutUint32(digest[28:], state[7][lane])
+}
+
 // appendLaneDigests copies only the first block and the padded end of each message.
 func appendLaneDigests(digests, prefixes []byte, prefixSize int, bodies [][]byte) []byte {
 	messageSize := prefixSize + len(bodies[0])
 	headSize := blockSize - prefixSize
 	tailSize := messageSize % blockSize
 	middleBlockCount := messageSize/blockSize - 1
-	tailBlockCount := (tailSize + 1 + lengthSize + blockSize - 1) / blockSize
+	tailBlockCount := countPaddedBlocks(tailSize)
 
 	var heads [LaneCount][blockSize]byte
 	var tails [LaneCount][2 * blockSize]byte
@@ -92,10 +143,5 @@ func appendLaneDigests(digests, prefixes []byte, prefixSize int, bodies [][]byte
 		compressBlocks(&state, &middlePointers, middleBlockCount, len(bodies))
 	}
 	compressBlocks(&state, &tailPointers, tailBlockCount, len(bodies))
-	for lane := range bodies {
-		for index := range state {
-			digests = binary.BigEndian.AppendUint32(digests, state[index][lane])
-		}
-	}
-	return digests
+	return state.appendDigests(digests, len(bodies))
 }

@@ -160,9 +160,7 @@ func (input sample) rebuildPieces() error {
 	for _, piece := range pieces[:ids.RequiredPieces] {
 		inputs[piece.Number] = piece.Data
 		pieceRoot := merkle.HashPiece(layout.Geometry, piece.Number, piece.Data)
-		if err := rebuilder.AddSource(piece.Number, pieceRoot, piece.Path); err != nil {
-			return err
-		}
+		rebuilder.AddSource(piece.Number, pieceRoot, piece.Path)
 	}
 	if err := rebuilder.RebuildRange(layout.GetFullRange(), &inputs, &outputs); err != nil {
 		return err

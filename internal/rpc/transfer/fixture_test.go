@@ -189,12 +189,10 @@ func checkRanges(t *testing.T, read *transfer.Read) {
 	var isSeen [ids.TotalPieces]bool
 	for _, actual := range read.Ranges {
 		expected := read.Tag.(*testSegment).encoded.Pieces[actual.Number]
-		var tree merkle.SegmentTree
-		tree.Reset(read.Segment.Root)
-		err := tree.AddPieceRoot(actual.Number, actual.PieceRoot, actual.Path)
-		if err != nil || isSeen[actual.Number] || !bytes.Equal(actual.Data, expected.Data[offset:][:length]) {
-			t.Errorf("stripes %v of piece %d are wrong or repeated, with path error %v",
-				read.Stripes, actual.Number, err)
+		isProofValid := bytes.Equal(actual.Path, expected.Path) &&
+			actual.PieceRoot == merkle.HashPiece(read.Segment.Geometry, actual.Number, expected.Data)
+		if !isProofValid || isSeen[actual.Number] || !bytes.Equal(actual.Data, expected.Data[offset:][:length]) {
+			t.Errorf("stripes %v of piece %d are wrong or repeated, and isProofValid is %t", read.Stripes, actual.Number, isProofValid)
 		}
 		isSeen[actual.Number] = true
 	}

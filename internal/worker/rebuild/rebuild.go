@@ -65,8 +65,8 @@ func (job *job) rebuildOutputs(keepsSources bool) error {
 	rebuilder.Reset(job.segment.Root, job.layout, numbers)
 	// Each path that is known in advance spares the coding of pieces that only the outputs' paths need.
 	for index := range job.sources {
-		if err := job.sources[index].addPaths(rebuilder); err != nil {
-			return err
+		for _, input := range job.sources[index].pieces {
+			rebuilder.AddSource(input.Number, input.PieceRoot, input.Path)
 		}
 	}
 	for index := range job.sources {
@@ -91,20 +91,6 @@ func (job *job) rebuildOutputs(keepsSources bool) error {
 	}
 	for index, output := range job.outputs {
 		copy(output.path[:], paths[index*merkle.PathSize:])
-	}
-	return nil
-}
-
-func (source *sourceRange) addPaths(rebuilder *segment.Rebuilder) error {
-	// The paths lie in 29 responses. Copying them first overlaps their cache misses.
-	var paths [ids.RequiredPieces][merkle.PathSize]byte
-	for index := range paths {
-		copy(paths[index][:], source.pieces[index].Path)
-	}
-	for index, input := range source.pieces[:len(paths)] {
-		if err := rebuilder.AddSource(input.Number, input.PieceRoot, paths[index][:]); err != nil {
-			return err
-		}
 	}
 	return nil
 }
