@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/nimbara/nimbara/internal/base/poll"
+	"github.com/nimbara/nimbara/internal/coding/sha256batch"
 	"github.com/nimbara/nimbara/internal/rpc/linkshare"
 	"github.com/nimbara/nimbara/internal/rpc/piecerpc"
 )
@@ -55,7 +56,7 @@ func (call *call) execute() error {
 			return fmt.Errorf("%w: %w", piecerpc.ErrLocal, err)
 		}
 	}
-	growStack()
+	call.growStack()
 	if call.isLargePut() {
 		stopWatching := call.watchNode()
 		defer stopWatching()
@@ -74,12 +75,23 @@ func (call *call) execute() error {
 }
 
 // growStack gives a new goroutine the stack that signing and verification need, in one step. Growing it there copies many
-// frames three times, which took 3 to 5% of a worker's CPU time.
+// frames three times, which took 3 to 5% of a worker's CPU time. A small call of few pieces hashes no batch.
+func (call *call) growStack() {
+	if call.lane == laneSmall && len(call.requests) < sha256batch.MinLaneCount {
+		reserveFrame[[5 << 10]byte](false)
+	} else {
+		reserveFrame[[12 << 10]byte](false)
+	}
+}
+
+// reserveFrame has a Frame in its stack frame. Unless clearsFrame is set, it does not touch that memory.
 //
 //go:noinline
-func growStack() {
-	var frame [12 << 10]byte
-	runtime.KeepAlive(&frame)
+func reserveFrame[Frame any](clearsFrame bool) {
+	if clearsFrame {
+		var frame Frame
+		runtime.KeepAlive(&frame)
+	}
 }
 
 func (call *call) sendRequest() error {
