@@ -108,6 +108,7 @@ func TestNodeThatTheBackupLacksIsReconciledWheneverItRejoins(t *testing.T) {
 	testcheck.RequireNoError(t, err)
 	startLateNode := func() (kill func()) {
 		command := cluster.NewCommand(t, "nimbara-node", "run", "--data-dir", directory)
+		command.Stderr = t.Output()
 		testcheck.RequireNoError(t, command.Start())
 		return func() {
 			testcheck.RequireNoError(t, command.Process.Kill())

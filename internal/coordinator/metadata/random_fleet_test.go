@@ -36,7 +36,7 @@ func TestUploadsAndRepairsInRandomFleets(t *testing.T) {
 	// These seeds have shown failures that are rarer than 1 in 300.
 	seeds := []uint64{
 		559, 1363, 1829, 2390, 2581, 2976, 3153, 3175, 3651, 4606, 4867, 6331, 6997, 7124, 8181, 8418, 9917, 10371,
-		5926, 11408, 11615, 14166, 25831, 39551, 80784, 98305, 106966, 133126, 139134,
+		3268, 5346, 5926, 11408, 11615, 14166, 25831, 39551, 80784, 98305, 106966, 133126, 139134,
 	}
 	for seed := range *randomFleetCount {
 		seeds = append(seeds, seed)
@@ -454,11 +454,15 @@ func isHealthyOrWithinGrace(facts fleet.Facts) bool {
 }
 
 // checkVettedPieces requires that no job makes a segment depend on unvetted nodes while the fleet has 80 vetted ones,
-// and enough of them have room. A health of 60 takes precedence, and so do offline slots beyond the grace.
+// and enough of them have room. A health of 60 takes precedence, and so do offline slots beyond the grace or those
+// that an urgent repair replaces. checkVettedOutage covers their return.
 func (cluster *randomFleet) checkVettedPieces(before, after *record.Slots) {
 	isBeyondGrace := func(facts fleet.Facts) bool { return facts.IsOnlyOffline() && !facts.IsWithinGrace() }
+	previous := cluster.assessor.AssessSlots(before, 0)
+	hasReplacedSlotsUrgently := previous.Priority == ranking.PriorityUrgent &&
+		previous.Counts.Kept > cluster.assessor.AssessSlots(after, 0).Counts.Kept
 	if countVettedNodes(cluster.listNodes(isHealthyOrWithinGrace)) < ids.TotalPieces ||
-		len(cluster.listHolders(after, isBeyondGrace)) > 0 ||
+		len(cluster.listHolders(after, isBeyondGrace)) > 0 || hasReplacedSlotsUrgently ||
 		cluster.assessor.AssessSlots(after, 0).Counts.Health == cluster.assessor.BackgroundThreshold {
 		return
 	}
