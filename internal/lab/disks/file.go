@@ -7,7 +7,8 @@ import (
 )
 
 // delayedFile passes a method that it does not override to the real file, at no cost. A new
-// method of piecestore.File that reads or syncs must be added here.
+// method of piecestore.File that reads or syncs must be added here. Prefetch has no effect on the
+// model, so the read that follows it takes the whole time.
 type delayedFile struct {
 	piecestore.File
 	disk  *Disk
@@ -27,10 +28,6 @@ func (file *delayedFile) ReadAt(buffer []byte, offset int64) (int, error) {
 
 func (file *delayedFile) TryReadAt(buffer []byte, offset int64) bool {
 	return file.disk.isReadable(file.state.name, offset, len(buffer)) && file.File.TryReadAt(buffer, offset)
-}
-
-func (file *delayedFile) Prefetch(offset, size int64) {
-	file.disk.scheduleRead(file.state.name, offset, int(size))
 }
 
 func (file *delayedFile) WriteAt(buffer []byte, offset int64) (int, error) {

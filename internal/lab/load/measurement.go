@@ -55,6 +55,7 @@ type measurement struct {
 	loop    measure.ClosedLoop
 	objects *workload.Objects
 
+	downloadOrder []int
 	downloadCount atomic.Int64
 }
 
@@ -65,7 +66,7 @@ func measureCluster(
 	if err != nil {
 		return Result{}, err
 	}
-	run := &measurement{bed: bed, options: options, loop: loop, objects: objects}
+	run := &measurement{bed: bed, options: options, loop: loop, objects: objects, downloadOrder: rand.Perm(options.getPreloadCount())}
 	if options.Operation != Upload {
 		if err := run.preloadObjects(ctx); err != nil {
 			return Result{}, err
@@ -136,9 +137,10 @@ func (run *measurement) newOperation(
 		return func() error { return objects.Put(ctx, store, objects.AddKey()) }
 	}
 	if run.options.HasHardDisks {
-		// Reading the objects in turn gives the disks' caches the most time to evict each.
+		// Reading the objects in turn gives the disks' caches the most time to evict each. In the order of their
+		// uploads, a disk's head would already be at the next piece.
 		return func() error {
-			return objects.Get(ctx, store, int(run.downloadCount.Add(1))%run.options.getPreloadCount())
+			return objects.Get(ctx, store, run.downloadOrder[int(run.downloadCount.Add(1))%len(run.downloadOrder)])
 		}
 	}
 	return func() error { return objects.Get(ctx, store, rand.IntN(run.options.getPreloadCount())) }

@@ -6,6 +6,7 @@ import (
 	"io"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/nimbara/nimbara/internal/model/ids"
 )
@@ -30,12 +31,15 @@ const maxNonBlockingRead = 1 << 20
 // purged meanwhile. It verifies only the record's header; clients verify shares.
 type Reader struct {
 	header header
-	files  *fileCache
+	store  *Store
 	log    *logFile
 	handle File
 	offset int64
 	// prefix holds the first bytes of the record.
 	prefix []byte
+	// extent may be nil. servedSize counts the bytes of ReadData.
+	extent     *extent
+	servedSize int64
 }
 
 var readers = sync.Pool{New: func() any { return new(Reader) }}
@@ -84,7 +88,15 @@ func (store *Store) openRecord(stored *entry, log *logFile, mayBlock bool) (*Rea
 	if !mayBlock && stored.getRecordSize() > maxNonBlockingRecord {
 		return nil, ErrWouldBlock
 	}
-	prefixSize := getPrefixSize(int(stored.getRecordSize()))
+	reader, err := store.newReader(stored, log, mayBlock)
+	if err != nil {
+		return nil, err
+	}
+	return reader.readHeader(stored, mayBlock)
+}
+
+// newReader returns a reader that has read nothing.
+func (store *Store) newReader(stored *entry, log *logFile, mayBlock bool) (*Reader, error) {
 	handle, err := store.files.acquireFile(log, mayBlock)
 	if err != nil {
 		return nil, err
@@ -96,20 +108,30 @@ func (store *Store) openRecord(stored *entry, log *logFile, mayBlock bool) (*Rea
 	}
 	reader := readers.Get().(*Reader)
 	*reader = Reader{
-		files:  &store.files,
+		store:  store,
 		log:    log,
 		handle: handle,
 		offset: int64(stored.location.offset),
 		prefix: reader.prefix[:0],
 	}
+	return reader, nil
+}
+
+// readHeader returns reader, or closes it.
+func (reader *Reader) readHeader(stored *entry, mayBlock bool) (*Reader, error) {
+	prefixSize := getPrefixSize(int(stored.getRecordSize()))
+	var err error
 	if mayBlock {
 		err = reader.extendPrefix(prefixSize)
-	} else if reader.prefix = slices.Grow(reader.prefix, prefixSize)[:prefixSize]; !handle.TryReadAt(reader.prefix, reader.offset) {
-		err = ErrWouldBlock
+	} else {
+		reader.prefix = slices.Grow(reader.prefix, prefixSize)[:prefixSize]
+		if !reader.handle.TryReadAt(reader.prefix, reader.offset) {
+			err = ErrWouldBlock
+		}
 	}
 	if err == nil {
 		var valid bool
-		reader.header, valid = parseHeader(reader.prefix, log.salt, reader.offset)
+		reader.header, valid = parseHeader(reader.prefix, reader.log.salt, reader.offset)
 		if !valid || reader.header.ID != stored.getID() ||
 			int64(reader.header.getRecordSize()) != stored.getRecordSize() {
 			err = reader.wrapError(ErrCorrupt)
@@ -127,10 +149,15 @@ func (reader *Reader) wrapError(err error) error {
 }
 
 func (reader *Reader) readRecordAt(buffer []byte, recordOffset int) error {
+	if reader.extent.copyBytes(buffer, recordOffset) {
+		return nil
+	}
 	if len(buffer) <= maxNonBlockingRead && reader.handle.TryReadAt(buffer, reader.offset+int64(recordOffset)) {
 		return nil
 	}
+	startedAt := time.Now()
 	_, err := reader.handle.ReadAt(buffer, reader.offset+int64(recordOffset))
+	reader.store.readAhead.seeks.recordRead(time.Since(startedAt))
 	if errors.Is(err, io.EOF) {
 		err = fmt.Errorf("%w: the log is truncated", ErrCorrupt)
 	}
@@ -179,6 +206,7 @@ func (reader *Reader) ReadData(buffer []byte, offset int) error {
 		return fmt.Errorf("read %d bytes at offset %d of piece %s: size is %d",
 			len(buffer), offset, reader.header.ID, reader.header.dataSize)
 	}
+	reader.servedSize += int64(len(buffer))
 	start := reader.getDataOffset() + offset
 	if start+len(buffer) <= len(reader.prefix) {
 		copy(buffer, reader.prefix[start:])
@@ -198,7 +226,10 @@ func (reader *Reader) readBody() ([]byte, error) {
 
 // Close releases the reader, which must not be used again.
 func (reader *Reader) Close() {
-	reader.files.releaseFile(reader.log)
+	if reader.extent != nil {
+		reader.store.readAhead.releaseExtent(reader.extent, reader.servedSize, int64(reader.header.dataSize))
+	}
+	reader.store.files.releaseFile(reader.log)
 	*reader = Reader{prefix: reader.prefix}
 	readers.Put(reader)
 }

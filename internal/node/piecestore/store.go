@@ -95,6 +95,7 @@ type shardState struct {
 type Store struct {
 	directory    directory
 	files        fileCache
+	readAhead    readAheadCache
 	logger       *slog.Logger
 	allocation   int64
 	logSizeLimit int64
@@ -191,6 +192,7 @@ func openDirectory(root directory, options Options) (*Store, error) {
 	store := &Store{
 		directory:         root,
 		files:             fileCache{directory: root},
+		readAhead:         readAheadCache{loadSlots: make(chan struct{}, maxLoadCount)},
 		logger:            cmp.Or(options.Logger, slog.New(slog.DiscardHandler)),
 		allocation:        options.Allocation,
 		logSizeLimit:      getLogSizeLimit(options.Allocation),

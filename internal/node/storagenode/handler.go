@@ -1,9 +1,11 @@
 package storagenode
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
+	"math"
 	"sync/atomic"
 	"time"
 
@@ -49,11 +51,10 @@ func (h *handler) Get(
 		return piecerpc.StatusUnavailable
 	}
 	defer h.gate.leaveRequest(priority)
-	if item.ReadAheadCount > 0 {
-		endStripe := int64(item.FirstStripe) + int64(item.StripeCount) + int64(item.ReadAheadCount)
-		h.store.PrefetchPiece(item.Order.Piece, int64(item.FirstStripe)*merkle.MaxShareSize, endStripe*merkle.MaxShareSize)
-	}
-	reader, err := h.store.OpenPiece(item.Order.Piece)
+	// Every piece of several stripes has shares of the maximum size.
+	start := int64(item.FirstStripe) * merkle.MaxShareSize
+	end := start + int64(cmp.Or(item.StripeCount, math.MaxUint32))*merkle.MaxShareSize
+	reader, err := h.store.OpenRange(item.Order.Piece, start, end, end+int64(item.ReadAheadCount)*merkle.MaxShareSize)
 	if err != nil {
 		return h.classifyStoreError(err)
 	}

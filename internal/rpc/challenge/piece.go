@@ -29,15 +29,15 @@ type pieceRead struct {
 	root     ids.Hash
 	geometry merkle.Geometry
 	stripes  merkle.StripeRange
-	// plannedEnd is the last result of drawPlannedEnd other than 0.
+	// plannedEnd is the last result of drawPlannedEnd.
 	plannedEnd int
 }
 
 // drawPlannedEnd returns the transfer.Read.PlannedEnd of the next range. It is that of a short, a partial or a whole
-// download, so that a node cannot neglect any of them. As in a download, only the first range of a plan has one.
+// download, so that a node cannot neglect any of them.
 func (read *pieceRead) drawPlannedEnd(stripes merkle.StripeRange) int {
 	if read.plannedEnd >= stripes.GetEnd() {
-		return 0
+		return read.plannedEnd
 	}
 	remainingCount := read.geometry.GetStripeCount() - stripes.GetEnd()
 	readAheadCounts := [...]int{0, rand.N(remainingCount + 1), remainingCount}

@@ -94,7 +94,7 @@ type call struct {
 	// These fields belong to the goroutine that runs the call, until the call is delivered.
 	rpc               piecerpc.Call
 	items             callItems
-	hasReadAhead      bool
+	startsReadAhead   bool
 	permit            *linkshare.Permit
 	handshakeDuration time.Duration
 	endedAt           time.Time

@@ -39,10 +39,9 @@ func (call *call) buildGets() {
 			FirstStripe: uint32(read.Stripes.First),
 			StripeCount: uint32(read.Stripes.Count),
 		}
-		// A node whose cache is too small would otherwise read the piece again for each range.
-		if !read.Segment.prefetchedPieces.contains(holder.Number) {
-			items[index].ReadAheadCount = uint32(max(read.PlannedEnd-read.Stripes.GetEnd(), 0))
-			call.hasReadAhead = call.hasReadAhead || items[index].ReadAheadCount > 0
+		items[index].ReadAheadCount = uint32(read.getReadAheadCount(holder.Number))
+		if items[index].ReadAheadCount > 0 && !read.Segment.servedPieces.contains(holder.Number) {
+			call.startsReadAhead = true
 		}
 		if holder.Order == nil && call.session.scheduler.config.IsUnreported {
 			items[index].Order.CommitDeadline = order.UnreportedRead
@@ -134,9 +133,7 @@ func (call *call) verifyRanges() {
 		if !call.checkStatus(request, result.Status, number) {
 			continue
 		}
-		if call.rpc.Gets[index].ReadAheadCount > 0 {
-			segment.prefetchedPieces.add(number)
-		}
+		segment.servedPieces.add(number)
 		if len(call.requests) > 1 && segment.Geometry.GetStripeCount() == 1 {
 			batchedRequests = append(batchedRequests, request)
 			verifications = append(verifications, merkle.Verification{

@@ -74,8 +74,9 @@ type rateEstimate struct {
 	// byteSum and secondSum decay exponentially. They are 0 before the first sample.
 	byteSum   float64
 	secondSum float64
-	// peakRate is the highest value of byteSum over secondSum.
+	// peakRate is the highest value of byteSum over secondSum, or of one whole call.
 	peakRate      float64
+	sampleCount   int
 	sampledAt     time.Time
 	contributedAt time.Time
 }
@@ -89,11 +90,17 @@ func (estimate *rateEstimate) addSample(byteCount int, duration time.Duration, t
 	estimate.byteSum = weight*estimate.byteSum + float64(byteCount)
 	estimate.secondSum = weight*estimate.secondSum + max(duration, 10*time.Microsecond).Seconds()
 	estimate.peakRate = max(estimate.peakRate, estimate.byteSum/estimate.secondSum)
+	estimate.sampleCount++
 	estimate.sampledAt = now
 	if now.Sub(estimate.contributedAt) >= typicalSampleInterval {
 		estimate.contributedAt = now
 		typical.bytesPerSecond.addSample(estimate.byteSum / estimate.secondSum)
 	}
+}
+
+// raisePeak takes a served call. It shows the rate of the link even if the other calls wait for a busy disk.
+func (estimate *rateEstimate) raisePeak(byteCount int, duration time.Duration) {
+	estimate.peakRate = max(estimate.peakRate, float64(byteCount)/max(duration, time.Microsecond).Seconds())
 }
 
 func (estimate *rateEstimate) getRate(typical *typicalSpeed, now time.Time) float64 {

@@ -40,8 +40,26 @@ func (candidate candidate) getCompletion() time.Duration {
 
 func (candidate candidate) getHolderIndex() uint8 { return uint8(candidate) }
 
+func (node *plannedNode) getTier(read *Read, holder *Holder) Tier {
+	switch {
+	case read.Segment.invalidPieces.contains(holder.Number):
+		return TierLastResort
+	case node.forecast.isFailing, !node.suspectedAt.IsZero():
+		return max(holder.Tier, tierFailing)
+	default:
+		return holder.Tier
+	}
+}
+
 // rankHolders returns the holders that read may ask, best first. It uses the capacity of storage.
 func (plan *plan) rankHolders(storage []candidate, read *Read) []candidate {
+	candidates := plan.rankBySize(storage, read, read.rangeSize)
+	plan.addSeekPenalties(candidates, read)
+	return candidates
+}
+
+// rankBySize orders the holders that read may ask by their predicted completion of size bytes.
+func (plan *plan) rankBySize(storage []candidate, read *Read, size int) []candidate {
 	candidates := storage[:0]
 	for index := range read.Holders {
 		if read.holderStates[index].isTaken {
@@ -49,16 +67,9 @@ func (plan *plan) rankHolders(storage []candidate, read *Read) []candidate {
 		}
 		holder := &read.Holders[index]
 		node := plan.getNode(holder.Node)
-		tier := holder.Tier
-		if node.forecast.isFailing || !node.suspectedAt.IsZero() {
-			tier = max(tier, tierFailing)
-		}
-		if read.Segment.invalidPieces.contains(holder.Number) {
-			tier = TierLastResort
-		}
-		completion := node.forecast.predictCompletion(node.plannedSize + read.rangeSize)
-		if node.plannedSize > 0 && node.plannedSize+read.rangeSize <= maxPreferredCallSize {
-			completion = node.forecast.predictCompletion(read.rangeSize) / sharedCallPreference
+		completion := node.forecast.predictCompletion(node.plannedSize + size)
+		if node.plannedSize > 0 && node.plannedSize+size <= maxPreferredCallSize {
+			completion = node.forecast.predictCompletion(size) / sharedCallPreference
 		}
 		if busyCount := read.holderStates[index].busyCount; busyCount > 0 {
 			// Near holders look fastest again after each pause, so a read would rotate among busy ones.
@@ -69,9 +80,8 @@ func (plan *plan) rankHolders(storage []candidate, read *Read) []candidate {
 		// Up to 6%, fixed per session and node, spreads the sessions over equally fast nodes.
 		jitter := (uint32(holder.Node.Alias) ^ plan.session.seed) * 0x9e3779b1 >> 24
 		completion += completion >> 12 * time.Duration(jitter)
-		candidates = append(candidates, newCandidate(tier, completion, index))
+		candidates = append(candidates, newCandidate(node.getTier(read, holder), completion, index))
 	}
 	slices.Sort(candidates)
-	plan.addSeekPenalties(candidates, read)
 	return candidates
 }

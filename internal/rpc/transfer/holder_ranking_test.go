@@ -56,7 +56,7 @@ func TestStalledReadMovesToAConnectedHolderOnlyAfterCongestion(t *testing.T) {
 		read := &Read{Segment: &Segment{}, Holders: holders, holderStates: make([]holderState, len(holders))}
 		stalled := &call{session: session, phase: phaseSent, requests: []request{{read: read}}}
 		stalled.isStalled.Store(true)
-		session.replaceSlowRead(stalled, 0, plan)
+		session.replaceSlowRead(stalled, callForecast{}, plan)
 		if !read.holderStates[expectedIndex].isTaken {
 			t.Errorf("with congestion %t, the holder states are %+v, expected a request to holder %d",
 				wasCongested, read.holderStates, expectedIndex)

@@ -27,7 +27,7 @@ type forecast struct {
 	// uncertainty is two round trips for a bulk call on a link whose rate is only assumed, and otherwise 0.
 	uncertainty time.Duration
 	isFailing   bool
-	// isSlowLink is set if the link has a rate sample, and has never reached maxSlowLinkRate.
+	// isSlowLink is the result of link.isSlow.
 	isSlowLink bool
 }
 
@@ -118,7 +118,7 @@ func (link *link) getForecast(connection piecerpc.ConnectionStatus, kind laneKin
 	pause := max(0, lane.pause.endsAt.Sub(now))
 	result.queueDelay += pause
 	result.startDelay += pause + link.getDialDelay(connection, now)
-	result.isSlowLink = link.rate.hasSample() && link.rate.peakRate < maxSlowLinkRate
+	result.isSlowLink = link.isSlow()
 	result.isFailing = link.failures.isActive(now)
 	return result
 }
@@ -145,6 +145,8 @@ type callForecast struct {
 	bytesPerSecond float64
 	// usualDuration is the time that the call would take by those estimates, if it were alone on the link.
 	usualDuration time.Duration
+	// oldestAge is the age of the oldest active call of the lane, or 0.
+	oldestAge time.Duration
 }
 
 func (link *link) getCallForecast(call *call, now time.Time) callForecast {
@@ -159,6 +161,9 @@ func (link *link) getCallForecast(call *call, now time.Time) callForecast {
 		result.usualDuration = result.roundTrip + getTransferTime(call.size, result.bytesPerSecond)
 	}
 	lane := &link.lanes[call.lane]
+	if len(lane.active) > 0 {
+		result.oldestAge = lane.active[0].getAge(now)
+	}
 	activeIndex := slices.Index(lane.active, call)
 	queuedIndex := slices.Index(lane.queued, call)
 	service := link.getBulkService(now)

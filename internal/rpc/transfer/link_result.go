@@ -93,6 +93,7 @@ func (link *link) recordSuccess(call *call) {
 		duration = max(duration, now.Sub(sentAt)/32)
 	}
 	link.rate.addSample(call.servedSize, duration, link.typical, now)
+	link.rate.raisePeak(call.servedSize, now.Sub(sentAt))
 	call.session.scheduler.seeks.recordCall(call)
 	lane.lastCompletedAt = getLaterTime(lane.lastCompletedAt, now)
 }

@@ -1,7 +1,6 @@
 package transfer
 
 import (
-	"math/bits"
 	"sync/atomic"
 
 	"github.com/nimbara/nimbara/internal/model/ids"
@@ -16,11 +15,4 @@ func (set *pieceSet) remove(number ids.PieceNumber) { set[number/64].And(^(1 << 
 
 func (set *pieceSet) contains(number ids.PieceNumber) bool {
 	return set[number/64].Load()&(1<<(number%64)) != 0
-}
-
-func (set *pieceSet) getCount() (count int) {
-	for index := range set {
-		count += bits.OnesCount64(set[index].Load())
-	}
-	return count
 }

@@ -34,9 +34,11 @@ type Segment struct {
 	ordersReceivedAt time.Time
 	// invalidPieces have been found missing or corrupt by a read.
 	invalidPieces pieceSet
-	// requestedPieces have had a request that has not failed, prefetchedPieces a response to one with a read-ahead.
-	requestedPieces  pieceSet
-	prefetchedPieces pieceSet
+	// requestedPieces have had a request that has not failed, servedPieces a response.
+	requestedPieces pieceSet
+	servedPieces    pieceSet
+	// holderPlan is nil unless a long read is from hard disks.
+	holderPlan atomic.Pointer[holderPlan]
 }
 
 // hasOldOrders reports whether an honest node may find the presigned orders expired.
@@ -171,6 +173,8 @@ func (session *Session) AddReads(reads ...*Read) {
 	}
 	plan.lane = selectLane(totalSize)
 	for _, read := range reads {
+		plan.planHolders(read)
+		plan.requestPlannedRanges(read)
 		session.advanceRead(read, plan)
 	}
 	plan.creditDuplicateBudget()
@@ -257,7 +261,7 @@ func (session *Session) applyReadResults(call *call, plan *plan) {
 				read.holderStates[request.holderIndex].stallCount++
 			}
 			number := request.getHolder().Number
-			if request.outcome != OutcomeCanceled && !read.Segment.prefetchedPieces.contains(number) {
+			if request.outcome != OutcomeCanceled && !read.Segment.servedPieces.contains(number) {
 				read.Segment.requestedPieces.remove(number)
 			}
 			read.addFailure(request, result.Data, session.config.CallTimeout == 0, call.isThrottled())

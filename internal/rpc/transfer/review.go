@@ -155,7 +155,7 @@ func (session *Session) reviewCall(call *call, plan *plan) {
 	case call.isReplaced, call.isCheaperToAwait(forecast.remaining, plan.now):
 	case call.direction == directionRead:
 		session.dialSpareHolder(call, plan)
-		session.replaceSlowRead(call, forecast.remaining, plan)
+		session.replaceSlowRead(call, forecast, plan)
 	default:
 		session.reportSlowWrite(call, forecast.remaining, plan.now)
 	}
@@ -226,10 +226,14 @@ func (call *call) delaysCustomer() bool { return call.isOverdue && call.session.
 
 // replaceSlowRead asks other holders for the ranges of call if that is worthwhile. A call that has been sent
 // continues, and the first answer is used.
-func (session *Session) replaceSlowRead(call *call, remaining time.Duration, plan *plan) {
+func (session *Session) replaceSlowRead(call *call, forecast callForecast, plan *plan) {
+	remaining := forecast.remaining
 	phase, _ := call.getPhase()
 	if !call.isStalled.Load() && !call.delaysCustomer() {
 		if remaining < minMoveGain || (phase != phaseWaiting && !session.isOldEnoughToDuplicate(call, plan.now)) {
+			return
+		}
+		if plan.keepsPlannedHolder(call, forecast) {
 			return
 		}
 	}
@@ -274,7 +278,7 @@ func (session *Session) approveSubstitute(call *call, remaining time.Duration, b
 		return best.getCompletion()+minMoveGain < remaining*4/5
 	case best.getCompletion()*minHedgeSpeedup > remaining && !call.delaysCustomer():
 		return false
-	case phase == phaseDialing, session.isTrickling(call, now):
+	case phase == phaseDialing, session.isTrickling(call, call.getAge(now)):
 		return true
 	default:
 		hasBandwidth := !call.isThrottled() || session.isDownlinkIdle
@@ -289,15 +293,15 @@ func (session *Session) approveStallDuplicate(call *call, now time.Time) bool {
 	return isComparable || session.scheduler.directions[call.direction].stallDuplicates.tryCharge(1, now)
 }
 
-// isTrickling reports whether call has taken so much longer than most calls of the session that it uses little
+// isTrickling reports whether age is so much longer than most calls of the session take that call uses little
 // of any link. Nodes that send just enough to avoid a stall could otherwise exhaust the duplicate budget.
-func (session *Session) isTrickling(call *call, now time.Time) bool {
+func (session *Session) isTrickling(call *call, age time.Duration) bool {
 	meanLatency, isComparable := session.latencies[call.direction].getMeanLatency()
 	minAge := minTrickleAge
 	if call.lane == laneSmall {
 		minAge = minSmallTrickleAge
 	}
-	return isComparable && call.getAge(now) >= max(trickleLatencyFactor*meanLatency, minAge)
+	return isComparable && age >= max(trickleLatencyFactor*meanLatency, minAge)
 }
 
 // approveStraggler reports whether the pieces of call may also be sent to other nodes, and charges the budgets for that.
