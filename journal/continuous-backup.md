@@ -24,7 +24,7 @@ Rows hold whole values, so applying one twice is harmless. That is what allows a
 held open for the 15 minutes of a large dump, and a gap in one group costs a dump of only that group.
 
 Followers buffer too. A new leader, or one that has just restarted, lacks the start of the range, and the backup then asks the others. Nothing is buffered unless a backup has called within
-the last hour. A group without commands in that time has no gap, since the index of its last unbuffered command is always tracked.
+the last hour. A coordinator also buffers for 20 s after its start, so the replay of its log closes the gap after a crash of all replicas. A group without commands in that time has no gap, since the index of its last unbuffered command is always tracked.
 
 ## How a cut is formed
 
@@ -73,3 +73,29 @@ The format version was first a digit in each file's header. One flipped bit woul
 
 A repeated command takes a new snapshot, fetches the rows between each complete dump and that snapshot, and merges them locally. The result has the same format as before. A group whose changes have left the buffers is downloaded again.
 Ending a continuous backup at its first point would have removed the pause and much code, but coordinators of ad2f78fe cannot serve that, and a backup precedes each upgrade.
+
+## Measurements
+
+[Sizing](../docs/sizing.md#backups) has the runs. The coordinators' mean CPU time was 51.5 s both without and with a current backup, and 53.1 s while it also dumped all groups. Identical runs differ by 8%, so
+the cost is below what these runs resolve. At 3,000 uploads a second, which nearly saturated the three cores, all 32 rounds gave a restore point, so no write was delayed. The backup then used 1.5% of a core.
+
+`go test ./test/e2e -run '^$' -bench ContinuousBackup -benchtime 1x` has eight sequential writers on 128 shards. It kills, freezes and restarts the coordinators and the backup, and ends by
+killing all coordinators right after a fault. It then requires that each writer's buckets and objects are exactly a prefix of its steps that fits the point's time, and reads every byte.
+
+| Seed | Duration | Faults | Objects | Worst age of the newest point | Lost |
+|---|---|---|---|---|---|
+| 1 | 3 minutes | 28 | 27,761 | 5.4 s | 5.4 s |
+
+One run of a script put a single backup process through the following, with a writer through S3. The final restore had exactly the 1,257 writes that were acknowledged before its point.
+
+| Event | Next restore point after its end |
+|---|---|
+| A rolling upgrade from ad2f78fe | 2.6 s |
+| A full file system for 35 s | 0.5 s |
+| A coordinator's disk is wiped | 1.9 s |
+| All coordinators are killed and started | 2.3 s |
+| The file that it appends to is truncated | 2.1 s |
+| A recovery override with one of three coordinators | 1.9 s |
+| A restore from this backup | 3.2 s |
+
+Not measured: a large cluster, and the delay of writes with a distant backup, which only a unit test exercises.

@@ -22,6 +22,8 @@ const (
 	bufferedEntryOverhead = 48
 	// subscriptionDuration is the time after a backup's last call for which changes are buffered.
 	subscriptionDuration = time.Hour
+	// startupSubscriptionDuration covers the replay of the logs, from which a backup continues after all replicas have crashed.
+	startupSubscriptionDuration = 20 * time.Second
 	// changePageBytes is exceeded by at most one entry in a response of ReadChanges.
 	changePageBytes = 1 << 20
 	// maxEntryChangeBytes keeps that response below the limit of a gRPC message.
@@ -57,10 +59,12 @@ type bufferedEntry struct {
 }
 
 func newChangeBuffer(config Config) *changeBuffer {
-	return &changeBuffer{
+	buffer := &changeBuffer{
 		byteLimit: cmp.Or(config.ChangeBufferBytes, changeBufferBytes),
 		groups:    make([]groupChanges, config.ShardCount+1),
 	}
+	buffer.subscriptionEnd.Store(new(time.Now().Add(startupSubscriptionDuration)))
+	return buffer
 }
 
 func (buffer *changeBuffer) renewSubscription() {

@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"github.com/nimbara/nimbara/internal/model/ids"
 	pb "github.com/nimbara/nimbara/proto/replicationpb"
@@ -62,14 +64,17 @@ type Cut struct {
 	Leaders []string
 	// Responders names the coordinators that answered.
 	Responders []string
-	// callError joins the failures of the others.
+	// callError is the failure of the first other one, or nil.
 	callError error
 }
 
 // CheckConsistent returns nil if all groups have exact marks.
 func (cut Cut) CheckConsistent() error {
 	if group := slices.Index(cut.Marks, nil); group >= 0 {
-		return errors.Join(fmt.Errorf("group %s has no confirmed leader", ids.GroupID(group)), cut.callError)
+		if cut.callError != nil {
+			return fmt.Errorf("group %s has no confirmed leader, and a call has failed: %w", ids.GroupID(group), cut.callError)
+		}
+		return fmt.Errorf("group %s has no confirmed leader", ids.GroupID(group))
 	}
 	for group, mark := range cut.Marks {
 		if controlID := cut.Marks[ids.ControlGroup].State.ClusterId; mark.State.ClusterId != controlID {
@@ -117,7 +122,9 @@ func (call *cutCall) prepare(ctx context.Context, timeout time.Duration) error {
 	defer cancel()
 	for index := range clockSampleCount {
 		sample, err := sampleClock(ctx, call.client)
-		if err != nil {
+		if status.Code(err) == codes.Unimplemented {
+			return errors.New("its release has no continuous backup: upgrade it")
+		} else if err != nil {
 			return err
 		}
 		if index == 0 || sample.getRoundTrip() < call.sample.getRoundTrip() {
@@ -190,8 +197,8 @@ func (cutter *Cutter) TakeCut(ctx context.Context, coordinators map[string]grpc.
 	for _, name := range slices.Sorted(maps.Keys(calls)) {
 		if call := calls[name]; call.err == nil {
 			cutter.addMarks(&cut, name, call.marks, len(calls))
-		} else {
-			cut.callError = errors.Join(cut.callError, fmt.Errorf("coordinator %s: %w", name, call.err))
+		} else if cut.callError == nil {
+			cut.callError = fmt.Errorf("coordinator %s: %w", name, call.err)
 		}
 	}
 	return cut
