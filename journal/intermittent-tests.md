@@ -29,3 +29,20 @@ the workload's lifecycle rule, with a compliance retention that ended 0.7 s afte
 `gc.trash_retention` of 2 s, 20 s before the restore. The manual states that result for a backup that is older than the retention, and the alert `backup_overdue` was raised.
 The test assumes that nothing is deleted after the backup, which held until it gained a lifecycle rule. It now pauses the rules once the faults have ended, and the check is unchanged.
 The same applies to the override scenarios.
+
+## The wall time of the suite
+
+A model ran the real-process tests one by one, on 4 cores of a machine with a load average of 50 to 900.
+
+| Finding | Change |
+|---|---|
+| A deployment test without a fleet uses about 1 s of CPU time in 15 s, but held one of the slots of 4 cores | Such tests have their own slots |
+| Each upgrade test built its earlier release again, most of them while they held a slot | One build for each release |
+| Three tests of overrides took 127 to 136 s, and now take 11 to 21 | [A bug of the command](bugs/override-waits-for-a-leader-without-a-quorum.md) |
+| Eleven tests ran serially, before all others of their package | They are parallel |
+| Under the race detector, five packages took 210 to 310 s each, mostly on one core | The simulator's tests are parallel, and three processes share the tests of the others |
+| Two sites drew the same loopback addresses with a probability of 1 in 64,516, or about 0.5% for a whole run | A counter assigns them |
+
+One failure was [a race in the node](bugs/first-receipt-precedes-the-manifest.md). Two came from the shared machine. Clusters with different temporary directories do not share
+their port reservations, and one lost a port. In fault seed 31003, two nodes ended by a SIGKILL for which the schedule had no cause, as in [seed 7045](fault-testing.md#a-node-that-disappeared).
+The sender was not identified.

@@ -2,6 +2,7 @@ package storagenode
 
 import (
 	"context"
+	"slices"
 
 	"github.com/nimbara/nimbara/internal/auth/order"
 	"github.com/nimbara/nimbara/internal/base/bufferpool"
@@ -47,7 +48,7 @@ func (h *handler) Put(
 		return
 	}
 	// A result is sent only after Put returns, so no receipt precedes the sync.
-	storeErrors := h.store.Put(pieces)
+	storeErrors := h.storePieces(pieces)
 	for index := range items {
 		if results[index].Status != piecerpc.StatusOK {
 			continue
@@ -57,6 +58,17 @@ func (h *handler) Put(
 		}
 		storeErrors = storeErrors[1:]
 	}
+}
+
+// storePieces returns the error of each piece. The manifest precedes the first one, because a node
+// whose pieces have none does not rejoin after a restore.
+func (h *handler) storePieces(pieces []piecestore.Piece) []error {
+	if _, isBound := h.store.GetManifest(); !isBound {
+		if err := h.store.SaveManifest(0); err != nil {
+			return slices.Repeat([]error{err}, len(pieces))
+		}
+	}
+	return h.store.Put(pieces)
 }
 
 func refusePuts(results []piecerpc.PutResult) {

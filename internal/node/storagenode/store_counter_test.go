@@ -3,7 +3,9 @@ package storagenode_test
 import (
 	"context"
 	"os"
+	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -12,6 +14,7 @@ import (
 
 	"github.com/nimbara/nimbara/internal/base/testcheck"
 	"github.com/nimbara/nimbara/internal/model/ids"
+	"github.com/nimbara/nimbara/internal/node/piecestore"
 	"github.com/nimbara/nimbara/internal/node/storagenode"
 	"github.com/nimbara/nimbara/internal/node/storagenode/nodetest"
 	"github.com/nimbara/nimbara/internal/rpc/piecelist"
@@ -97,4 +100,28 @@ func TestNodeConfirmsNoPieceBeforeItsStoreIsAccepted(t *testing.T) {
 	}
 	coordinator.IsFrozen.Store(false)
 	testcheck.WaitUntil(t, "a put succeeds", func() bool { return sendPut() == piecerpc.StatusOK })
+}
+
+// slowManifestFile delays the save of a manifest far beyond a put.
+type slowManifestFile struct{ piecestore.File }
+
+func (file slowManifestFile) SyncData() error {
+	time.Sleep(2 * time.Second)
+	return file.File.SyncData()
+}
+
+// A store with pieces but no manifest cannot rejoin a cluster that is restored from an older backup.
+func TestNewNodeConfirmsNoPieceBeforeItsManifestIsDurable(t *testing.T) {
+	t.Parallel()
+	node := nodetest.NewNetwork(t, 1).InitNode(t)
+	node.Start(t, storagenode.Options{WrapFile: func(name string, opened piecestore.File) piecestore.File {
+		if strings.Contains(name, piecestore.ManifestFileName) {
+			return slowManifestFile{opened}
+		}
+		return opened
+	}})
+	node.WaitForKeys(t)
+	node.StorePieces(t, node.NewPut(t, 1000))
+	_, err := os.Stat(filepath.Join(node.DataDirectory, "pieces", piecestore.ManifestFileName))
+	testcheck.RequireNoError(t, err)
 }
