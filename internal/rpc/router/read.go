@@ -20,8 +20,9 @@ const (
 	// readTimeoutMargin is added to two round trips, after which a coordinator without any answer is polled. After
 	// as long again, its reads go to a follower. A busy coordinator answers other calls meanwhile.
 	readTimeoutMargin = 50 * time.Millisecond
-	// readCheckInterval is the period in which a late read looks for a follower.
-	readCheckInterval = 20 * time.Millisecond
+	// A late read looks for a follower again after this fraction of its age, or after all of its age if the
+	// coordinator answers others. The thousands of reads of an overload then cost little.
+	readCheckDivisor = 4
 )
 
 // IsFollowerRead reports whether a follower can answer request. These write nothing, and need only the store of
@@ -94,8 +95,11 @@ func (router *Router) markFollowerRead(ctx context.Context) context.Context {
 
 // waitForOtherReadRoute returns when ctx ends, or target has stopped answering and the reads of group go elsewhere.
 func (router *Router) waitForOtherReadRoute(ctx context.Context, group ids.GroupID, target *endpoint) {
-	for {
+	var delay time.Duration
+	for age := target.answers.getReadTimeout(); ; age += delay {
+		delay = age
 		if !target.answers.hasAnswerSince(time.Now().Add(-target.answers.getReadTimeout())) {
+			delay /= readCheckDivisor
 			router.requestRefresh()
 			router.mutex.RLock()
 			hasMoved := router.findReader(group) != target
@@ -104,7 +108,7 @@ func (router *Router) waitForOtherReadRoute(ctx context.Context, group ids.Group
 				return
 			}
 		}
-		if poll.SleepFor(ctx, readCheckInterval) != nil {
+		if poll.SleepFor(ctx, delay) != nil {
 			return
 		}
 	}

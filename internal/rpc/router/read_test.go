@@ -53,7 +53,7 @@ func runWithFollower(t *testing.T, scenario func(*testing.T, *fakeCluster, *Rout
 func TestOnlyTheFirstReadWaitsForAFrozenLeader(t *testing.T) {
 	runWithFollower(t, func(t *testing.T, cluster *fakeCluster, router *Router) {
 		cluster.setState("b", "b")
-		expectRead(t, router, 0, true, 2*readTimeoutMargin+2*readCheckInterval)
+		expectRead(t, router, 0, true, 3*readTimeoutMargin)
 		for range 10 { // The poll of the leader times out meanwhile.
 			time.Sleep(pollTimeout / 4)
 			expectRead(t, router, 0, true, 0)
