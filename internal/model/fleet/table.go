@@ -74,6 +74,8 @@ type Table struct {
 	aliasLimit int
 	// pages is indexed by alias / pageSize, and has no nil.
 	pages []*page
+	// digest is the sum of hashNode over the nodes.
+	digest uint64
 }
 
 // GetEpoch returns the epoch of the last change in the table.
@@ -130,8 +132,9 @@ func (table *Table) ListChanges(since Epoch) []Node {
 
 // WithChanges returns a copy of the table at epoch, with changes applied.
 func (table *Table) WithChanges(epoch Epoch, changes []Node) *Table {
-	next := &Table{epoch: epoch, aliasLimit: table.aliasLimit, pages: slices.Clone(table.pages)}
+	next := &Table{epoch: epoch, aliasLimit: table.aliasLimit, pages: slices.Clone(table.pages), digest: table.digest}
 	for _, node := range changes {
+		next.digest += hashNode(&node) - hashNode(next.GetNode(node.Alias))
 		next.aliasLimit = max(next.aliasLimit, int(node.Alias)+1)
 		index := int(node.Alias / pageSize)
 		for len(next.pages) <= index {

@@ -16,7 +16,10 @@ func TestCachedTablesEqualUncachedOnes(t *testing.T) {
 	for step := range 5000 {
 		base := tables[random.IntN(len(tables))]
 		epoch := Epoch(random.IntN(2))
-		changes := []Node{{Alias: ids.NodeAlias(1 + pageSize*random.IntN(2)), Facts: Facts(random.IntN(2))}}
+		changes := make([]Node, 1+random.IntN(2))
+		for index := range changes {
+			changes[index] = Node{Alias: ids.NodeAlias(1 + pageSize*random.IntN(2)), Facts: Facts(random.IntN(2))}
+		}
 		actual := cache.ApplyChanges(base, epoch, changes)
 		if !reflect.DeepEqual(actual, base.WithChanges(epoch, changes)) {
 			t.Fatalf("step %d: the table after changes %v at epoch %d differs from WithChanges", step, changes, epoch)
@@ -33,7 +36,7 @@ func TestHolderThatSkipsAnEpochSharesTheTable(t *testing.T) {
 	if actual := cache.ApplyChanges(&Table{}, 2, nodes); actual != expected {
 		t.Errorf("the table is at %p, expected %p", actual, expected)
 	}
-	if count := testing.AllocsPerRun(10, func() { cache.ApplyChanges(intermediate, 2, nodes[1:]) }); count > 0 {
-		t.Errorf("a repeated transition made %v allocations, expected none", count)
+	if count := testing.AllocsPerRun(10, func() { cache.ApplyChanges(intermediate, 2, nodes) }); count > 0 {
+		t.Errorf("another transition to a cached table made %v allocations, expected none", count)
 	}
 }

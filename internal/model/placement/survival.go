@@ -153,9 +153,16 @@ func (layout *Layout) AddHolder(node *fleet.Node) { layout.addLocation(layout.lo
 
 // AddHealthyHolders adds those of aliases that name a healthy node.
 func (layout *Layout) AddHealthyHolders(nodes *fleet.Table, aliases []ids.NodeAlias) {
-	for _, alias := range aliases {
-		if node := nodes.GetNode(alias); node != nil && node.Facts.IsHealthy() {
-			layout.AddHolder(node)
+	// The first loop has no unpredictable branch, so that the processor overlaps its cache misses.
+	var facts [ids.TotalPieces]fleet.Facts
+	for chunk := range slices.Chunk(aliases, len(facts)) {
+		for index, alias := range chunk {
+			facts[index] = nodes.GetFacts(alias)
+		}
+		for index, alias := range chunk {
+			if facts[index].IsHealthy() {
+				layout.AddHolder(nodes.GetNode(alias))
+			}
 		}
 	}
 }
