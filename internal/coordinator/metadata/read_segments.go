@@ -37,19 +37,27 @@ func ReadSegment(store kv.Reader, id ids.SegmentID) (*record.Segment, error) {
 	return view.ToSegment(), nil
 }
 
-// GetSegments reads records in one linearizable view of the shard's group. The
-// result has nil for a segment that does not exist.
-func GetSegments(ctx context.Context, group replication.Group, segmentIDs []ids.SegmentID) ([]*record.Segment, error) {
-	segments := make([]*record.Segment, len(segmentIDs))
-	return segments, group.Read(ctx, func(store kv.Reader, _ clustertime.Time) (err error) {
-		for index, id := range segmentIDs {
-			segments[index], err = ReadSegment(store, id)
-			if err != nil && !errors.Is(err, objecterror.ErrSegmentNotFound) {
-				return err
-			}
-		}
-		return nil
+// GetSegments is ReadSegments in one linearizable view of the shard's group.
+func GetSegments(
+	ctx context.Context, group replication.Group, segmentIDs []ids.SegmentID,
+) (segments []*record.Segment, err error) {
+	err = group.Read(ctx, func(store kv.Reader, _ clustertime.Time) (err error) {
+		segments, err = ReadSegments(store, segmentIDs)
+		return err
 	})
+	return segments, err
+}
+
+// ReadSegments returns nil for a segment that does not exist.
+func ReadSegments(store kv.Reader, segmentIDs []ids.SegmentID) (segments []*record.Segment, err error) {
+	segments = make([]*record.Segment, len(segmentIDs))
+	for index, id := range segmentIDs {
+		segments[index], err = ReadSegment(store, id)
+		if err != nil && !errors.Is(err, objecterror.ErrSegmentNotFound) {
+			return nil, err
+		}
+	}
+	return segments, nil
 }
 
 // ScanSegments calls visit for every segment record, pending ones included, in ID

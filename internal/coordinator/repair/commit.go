@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/nimbara/nimbara/internal/auth/order"
+	"github.com/nimbara/nimbara/internal/base/processlimit"
 	"github.com/nimbara/nimbara/internal/coordinator/metadata"
 	"github.com/nimbara/nimbara/internal/coordinator/repair/queue"
 	"github.com/nimbara/nimbara/internal/coordinator/repair/schedule"
@@ -16,6 +17,7 @@ import (
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/model/record"
 	"github.com/nimbara/nimbara/internal/model/rpcerror"
+	"github.com/nimbara/nimbara/internal/replication/kv"
 	"github.com/nimbara/nimbara/internal/rpc/workwire"
 	"github.com/nimbara/nimbara/proto/repairpb"
 )
@@ -23,6 +25,9 @@ import (
 // segmentsPerEntry bounds the time for which a customer's write waits behind the apply
 // of a repair entry to a few milliseconds.
 const segmentsPerEntry = schedule.SegmentsPerQuantum
+
+// minVerificationPermits lets a saturated coordinator commit about 6,000 segments a second.
+const minVerificationPermits = 2
 
 // CommitResults implements repairpb.WorkServiceServer.
 func (service *Service) CommitResults(
@@ -97,24 +102,19 @@ type commitEntry struct {
 }
 
 func (entry *commitEntry) commit(ctx context.Context) error {
-	// Only the immutable fields of these records are used. Apply checks the slots.
-	segments, err := metadata.GetSegments(ctx, entry.shard.group, entry.segmentIDs)
+	var segments []*record.Segment
+	var batch metadata.ChangeBatch
+	err := entry.shard.group.Read(ctx, func(store kv.Reader, _ clustertime.Time) error {
+		return entry.service.runBehindCustomers(ctx, func() (err error) {
+			// Only the immutable fields of these records are used. Apply checks the slots.
+			if segments, err = metadata.ReadSegments(store, entry.segmentIDs); err == nil {
+				batch, err = entry.verifyResults(segments)
+			}
+			return err
+		})
+	})
 	if err != nil {
 		return err
-	}
-	batch := metadata.ChangeBatch{IsRepair: entry.request.IsRepair}
-	for index, result := range entry.results {
-		if segments[index] == nil {
-			entry.response.DeletedSegmentIds = append(entry.response.DeletedSegmentIds, result.SegmentId...)
-			continue
-		}
-		change, err := entry.verifyResult(segments[index], result)
-		if err != nil {
-			return fmt.Errorf("%w: result of segment %s: %w", rpcerror.ErrInvalidArgument, entry.segmentIDs[index], err)
-		}
-		if len(change.MarkLost) > 0 || len(change.Replacements) > 0 || change.FlagInconsistent {
-			batch.Segments = append(batch.Segments, change)
-		}
 	}
 	hasProgressed := make(map[ids.SegmentID]bool, len(batch.Segments))
 	if len(batch.Segments) > 0 {
@@ -133,6 +133,38 @@ func (entry *commitEntry) commit(ctx context.Context) error {
 		entry.reportLosses(ctx, segments, batch.Segments, outcomes)
 	}
 	return entry.updateQueue(ctx, hasProgressed)
+}
+
+// runBehindCustomers bounds the processors that verify results, and keeps one idle for up to nine times as long
+// while the process is saturated. That also paces the entries, whose application on every replica has no priority.
+func (service *Service) runBehindCustomers(ctx context.Context, verify func() error) error {
+	select {
+	case service.verificationPermits <- struct{}{}:
+		defer func() { <-service.verificationPermits }()
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	defer processlimit.NewYielder().FinishWork()
+	return verify()
+}
+
+// verifyResults takes the records of segmentIDs, with nil for a deleted one.
+func (entry *commitEntry) verifyResults(segments []*record.Segment) (metadata.ChangeBatch, error) {
+	batch := metadata.ChangeBatch{IsRepair: entry.request.IsRepair}
+	for index, result := range entry.results {
+		if segments[index] == nil {
+			entry.response.DeletedSegmentIds = append(entry.response.DeletedSegmentIds, result.SegmentId...)
+			continue
+		}
+		change, err := entry.verifyResult(segments[index], result)
+		if err != nil {
+			return batch, fmt.Errorf("%w: result of segment %s: %w", rpcerror.ErrInvalidArgument, entry.segmentIDs[index], err)
+		}
+		if len(change.MarkLost) > 0 || len(change.Replacements) > 0 || change.FlagInconsistent {
+			batch.Segments = append(batch.Segments, change)
+		}
+	}
+	return batch, nil
 }
 
 // verifyResult omits the replacements whose receipts are invalid.

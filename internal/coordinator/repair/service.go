@@ -9,6 +9,7 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -75,6 +76,8 @@ type Service struct {
 	scheduler *schedule.Service
 	// terms is indexed by shard, and has nil for a shard with another leader.
 	terms []atomic.Pointer[shardTerm]
+	// verificationPermits has one element for each commit that verifies its results.
+	verificationPermits chan struct{}
 }
 
 // NewService returns a Service that serves while Run is active.
@@ -83,6 +86,8 @@ func NewService(config Config) *Service {
 		config:    config,
 		scheduler: schedule.NewService(config.Groups, config.Fleet),
 		terms:     make([]atomic.Pointer[shardTerm], config.Groups.GetShardCount()),
+
+		verificationPermits: make(chan struct{}, max(minVerificationPermits, runtime.GOMAXPROCS(0)/4)),
 	}
 }
 
