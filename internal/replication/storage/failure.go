@@ -38,21 +38,24 @@ func (s *failureSignal) WatchFailure() <-chan struct{} { return s.ctx.Done() }
 func (s *failureSignal) GetFailure() error { return context.Cause(s.ctx) }
 
 // runUntilFailure returns the result of task, or the first failure without waiting for task.
-// Pebble reports some failed writes with a panic.
 func (s *failureSignal) runUntilFailure(task func() error) error {
 	result := make(chan error, 1)
-	go func() {
-		defer func() {
-			if cause := recover(); cause != nil {
-				s.reportFailure(fmt.Errorf("%v", cause))
-			}
-		}()
-		result <- task()
-	}()
+	go func() { result <- s.runAndRecover(task) }()
 	select {
 	case err := <-result:
 		return err
 	case <-s.WatchFailure():
 		return s.GetFailure()
 	}
+}
+
+// runAndRecover returns the result of task. Pebble reports some failed writes with a panic.
+func (s *failureSignal) runAndRecover(task func() error) (err error) {
+	defer func() {
+		if cause := recover(); cause != nil {
+			s.reportFailure(fmt.Errorf("%v", cause))
+			err = s.GetFailure()
+		}
+	}()
+	return task()
 }

@@ -77,7 +77,7 @@ func TestLogWriteOnFullDiskReturnsFailure(t *testing.T) {
 	defer log.Close()
 
 	isFull.Store(true)
-	err = log.Write([]consensus.LogWrite{{Header: &pb.LogHeader{Term: 1}}})
+	err = log.runUntilFailure(func() error { return log.Write([]consensus.LogWrite{{Header: &pb.LogHeader{Term: 1}}}) })
 	expectFailure(t, err, "no space left on device")
 }
 

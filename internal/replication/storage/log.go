@@ -64,7 +64,7 @@ func appendEntryKey(buffer []byte, group ids.GroupID, index uint64) []byte {
 	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint32(append(buffer, entryTag), uint32(group)), index)
 }
 
-// Write stores writes atomically with one sync.
+// Write stores writes atomically with one sync. After a failure it may never return, so the caller uses WatchFailure.
 func (l *Log) Write(writes []consensus.LogWrite) error {
 	batch := l.database.NewBatch()
 	headers := map[ids.GroupID]*pb.LogHeader{}
@@ -84,7 +84,7 @@ func (l *Log) Write(writes []consensus.LogWrite) error {
 
 // commitBatch closes batch only after a success, because Pebble may still refer to it after a failure.
 func (l *Log) commitBatch(batch *pebble.Batch) error {
-	if err := l.runUntilFailure(func() error { return batch.Commit(pebble.Sync) }); err != nil {
+	if err := l.runAndRecover(func() error { return batch.Commit(pebble.Sync) }); err != nil {
 		return fmt.Errorf("sync log: %w", err)
 	}
 	return batch.Close()
