@@ -138,7 +138,7 @@ func (stream *clientStream) sendEvents(exchange callpb.Calls_ExchangeClient, eve
 			return err
 		}
 	}
-	for batch := range splitBySize(calls) {
+	for batch := range splitBySize(calls, getCallSize) {
 		if err := exchange.Send(&callpb.CallBatch{Calls: batch}); err != nil {
 			return err
 		}

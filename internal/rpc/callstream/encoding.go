@@ -25,13 +25,18 @@ const (
 	batchInterval = time.Millisecond
 )
 
+func getCallSize(call *callpb.Call) int { return proto.Size(call) }
+
+// getReplySize omits a few bytes of framing.
+func getReplySize(reply *callpb.Reply) int { return len(reply.Response) + len(reply.Status) }
+
 // splitBySize yields consecutive batches of messages.
-func splitBySize[Message proto.Message](messages []Message) iter.Seq[[]Message] {
+func splitBySize[Message any](messages []Message, getSize func(Message) int) iter.Seq[[]Message] {
 	return func(yield func([]Message) bool) {
 		firstIndex := 0
 		batchSize := 0
 		for index, message := range messages {
-			batchSize += proto.Size(message)
+			batchSize += getSize(message)
 			if batchSize < maxBatchSize && index < len(messages)-1 {
 				continue
 			}

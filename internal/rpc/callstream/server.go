@@ -20,8 +20,9 @@ const (
 	// maxActiveCalls bounds the calls of one stream whose replies are unsent, like gRPC's limit
 	// on the streams of a connection. At the limit the server stops reading.
 	maxActiveCalls = 4096
-	// maxIdleWorkers bounds the goroutines that a stream keeps for their grown stacks.
-	maxIdleWorkers = 64
+	// maxIdleWorkers bounds the goroutines that all streams keep for their grown stacks. It covers the calls
+	// that a saturated coordinator executes at once.
+	maxIdleWorkers = 2048
 )
 
 // Server executes the calls of one service. It does not meter their memory, so only
@@ -31,7 +32,8 @@ type Server struct {
 	implementation any
 	interceptor    grpc.UnaryServerInterceptor
 	// handlers is keyed by full method name.
-	handlers map[string]grpc.MethodHandler
+	handlers        map[string]grpc.MethodHandler
+	idleWorkerCount atomic.Int32
 }
 
 // NewServer returns a server that passes each call of service through interceptor.
@@ -73,12 +75,13 @@ func (server *Server) Exchange(exchange callpb.Calls_ExchangeServer) error {
 		server:   server,
 		exchange: exchange,
 		ctx:      ctx,
+		values:   context.WithoutCancel(ctx),
 		permits:  make(chan struct{}, maxActiveCalls),
-		handoff:  make(chan activeCall),
 		replies:  batchqueue.NewPaced[*callpb.Reply](batchInterval),
 		cancels:  map[uint64]context.CancelFunc{},
 	}
 	defer stream.goroutines.Wait()
+	defer stream.endCalls()
 	defer cancel()
 	stream.goroutines.Go(func() {
 		_ = stream.replies.Consume(ctx, stream.sendReplies) // A failed Send ends the stream, and Recv reports it.
@@ -97,25 +100,29 @@ func (callTransport) SetTrailer(metadata.MD) error { return nil }
 
 // serverStream is the state of one call of Exchange.
 type serverStream struct {
-	server     *Server
-	exchange   callpb.Calls_ExchangeServer
-	ctx        context.Context
+	server   *Server
+	exchange callpb.Calls_ExchangeServer
+	ctx      context.Context
+	// values is ctx without its cancellation, for which each call would have to register.
+	values     context.Context
 	goroutines sync.WaitGroup
 	// permits has one element per call whose reply is unsent.
 	permits chan struct{}
-	// handoff passes a call to an idle worker.
-	handoff         chan activeCall
-	idleWorkerCount atomic.Int32
-	replies         *batchqueue.Queue[*callpb.Reply]
+	replies *batchqueue.Queue[*callpb.Reply]
 
+	// mutex guards the fields below.
 	mutex sync.Mutex
 	// cancels is keyed by the ID of each executing call.
 	cancels map[uint64]context.CancelFunc
+	// idleWorkers is a stack, so that the next call runs where the processor's cache is warm.
+	idleWorkers []chan activeCall
+	hasEnded    bool
 }
 
 type activeCall struct {
 	*callpb.Call
-	ctx context.Context
+	ctx    context.Context
+	cancel context.CancelFunc
 }
 
 func (stream *serverStream) receiveCalls() error {
@@ -140,62 +147,85 @@ func (stream *serverStream) receiveCalls() error {
 
 func (stream *serverStream) newCallContext(call *callpb.Call) (context.Context, context.CancelFunc) {
 	if call.TimeoutNanos == 0 {
-		return context.WithCancel(stream.ctx)
+		return context.WithCancel(stream.values)
 	}
-	return context.WithTimeout(stream.ctx, time.Duration(call.TimeoutNanos))
+	return context.WithTimeout(stream.values, time.Duration(call.TimeoutNanos))
 }
 
 func (stream *serverStream) startCall(call *callpb.Call) {
 	ctx, cancel := stream.newCallContext(call)
 	stream.mutex.Lock()
 	stream.cancels[call.Id] = cancel
+	worker := stream.popIdleWorker()
 	stream.mutex.Unlock()
-	active := activeCall{Call: call, ctx: ctx}
-	select {
-	case stream.handoff <- active:
-	default:
-		stream.goroutines.Go(func() { stream.runWorker(active) })
+	if worker == nil {
+		worker = make(chan activeCall, 1)
+		stream.goroutines.Go(func() { stream.runWorker(worker) })
 	}
+	worker <- activeCall{Call: call, ctx: ctx, cancel: cancel}
+}
+
+// popIdleWorker requires mutex. It returns nil if no worker is idle.
+func (stream *serverStream) popIdleWorker() chan activeCall {
+	if len(stream.idleWorkers) == 0 {
+		return nil
+	}
+	lastIndex := len(stream.idleWorkers) - 1
+	worker := stream.idleWorkers[lastIndex]
+	stream.idleWorkers = stream.idleWorkers[:lastIndex]
+	stream.server.idleWorkerCount.Add(-1)
+	return worker
 }
 
 func (stream *serverStream) cancelCall(id uint64) {
 	stream.mutex.Lock()
-	cancel := stream.cancels[id]
-	delete(stream.cancels, id)
-	stream.mutex.Unlock()
-	if cancel != nil {
+	defer stream.mutex.Unlock()
+	if cancel := stream.cancels[id]; cancel != nil {
 		cancel()
 	}
 }
 
-func (stream *serverStream) runWorker(call activeCall) {
-	for hasCall := true; hasCall; call, hasCall = stream.waitForCall() {
+// endCalls follows the last startCall.
+func (stream *serverStream) endCalls() {
+	stream.mutex.Lock()
+	defer stream.mutex.Unlock()
+	stream.hasEnded = true
+	for _, cancel := range stream.cancels {
+		cancel()
+	}
+	for len(stream.idleWorkers) > 0 {
+		close(stream.popIdleWorker())
+	}
+}
+
+func (stream *serverStream) runWorker(worker chan activeCall) {
+	for call := range worker {
 		response, err := stream.server.executeCall(call.ctx, call.Call)
-		stream.cancelCall(call.Id)
 		reply := &callpb.Reply{Id: call.Id, Response: response}
 		if err != nil {
 			reply.Status = encodeStatus(err)
 		}
+		call.cancel()
+		stream.finishCall(call.Id, worker)
 		stream.replies.Push(reply)
 	}
 }
 
-func (stream *serverStream) waitForCall() (call activeCall, hasCall bool) {
-	idleWorkerCount := stream.idleWorkerCount.Add(1)
-	defer stream.idleWorkerCount.Add(-1)
-	if idleWorkerCount > maxIdleWorkers {
-		return activeCall{}, false
+// finishCall makes worker idle, or closes it.
+func (stream *serverStream) finishCall(id uint64, worker chan activeCall) {
+	stream.mutex.Lock()
+	defer stream.mutex.Unlock()
+	delete(stream.cancels, id)
+	if stream.hasEnded || stream.server.idleWorkerCount.Load() >= maxIdleWorkers {
+		close(worker)
+		return
 	}
-	select {
-	case call := <-stream.handoff:
-		return call, true
-	case <-stream.ctx.Done():
-		return activeCall{}, false
-	}
+	stream.server.idleWorkerCount.Add(1)
+	stream.idleWorkers = append(stream.idleWorkers, worker)
 }
 
 func (stream *serverStream) sendReplies(replies []*callpb.Reply) error {
-	for batch := range splitBySize(replies) {
+	for batch := range splitBySize(replies, getReplySize) {
 		if err := stream.exchange.Send(&callpb.ReplyBatch{Replies: batch}); err != nil {
 			return err
 		}
