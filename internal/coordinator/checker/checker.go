@@ -136,7 +136,8 @@ type Freshness struct {
 	// IsFresh requires a scan that starts after the call.
 	IsFresh bool
 	// MaxAge, if not 0, requires a scan that started at most this long before the
-	// call, unless the last scan took longer than MaxAge / maxAgePerScanDuration.
+	// call, unless the last scan took longer than MaxAge / maxAgePerScanDuration. It is raised to the
+	// time that one core needs for all shards, so that callers who poll cause no more load than that.
 	MaxAge time.Duration
 }
 
@@ -158,7 +159,7 @@ func (checker *Checker) GetSummary(ctx context.Context, shard ids.ShardID, fresh
 			return nil, fmt.Errorf("scan shard %d: %w", shard, last.err)
 		case summary == nil:
 		case freshness.IsFresh && summary.StartedAt.Before(calledAt):
-		case calledAt.Sub(summary.StartedAt) > freshness.MaxAge && summary.Duration*maxAgePerScanDuration < freshness.MaxAge:
+		case checker.isTooOld(summary, calledAt, freshness.MaxAge):
 		default:
 			return summary, nil
 		}
@@ -171,6 +172,11 @@ func (checker *Checker) GetSummary(ctx context.Context, shard ids.ShardID, fresh
 			return nil, ctx.Err()
 		}
 	}
+}
+
+func (checker *Checker) isTooOld(summary *Summary, now time.Time, maxAge time.Duration) bool {
+	clusterDuration := summary.Duration * time.Duration(len(checker.terms))
+	return now.Sub(summary.StartedAt) > max(maxAge, clusterDuration) && summary.Duration*maxAgePerScanDuration < maxAge
 }
 
 func (checker *Checker) getTerm(shard ids.ShardID) (*term, error) {

@@ -377,7 +377,12 @@ func TestFailedScanKeepsTheQueueAndPublishesNothing(t *testing.T) {
 }
 
 func TestScanPeriodFollowsTheCPUBudget(t *testing.T) {
-	if period, expected := getScanPeriod(3*time.Second, 16, settings.Values{}), 96*time.Second; period != expected {
-		t.Fatalf("period is %v, expected %v", period, expected)
+	for scanDuration, expected := range map[time.Duration]time.Duration{
+		time.Millisecond: time.Second, 100 * time.Millisecond: 16 * time.Second,
+		time.Second: time.Minute, 3 * time.Second: 96 * time.Second,
+	} {
+		if period := getScanPeriod(scanDuration, 16, settings.Values{}); period != expected {
+			t.Errorf("period of scans of %v is %v, expected %v", scanDuration, period, expected)
+		}
 	}
 }

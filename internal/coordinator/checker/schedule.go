@@ -9,16 +9,21 @@ import (
 const (
 	// minScanPeriod applies to shards so small that the CPU budget allows more scans.
 	minScanPeriod = time.Second
+	// Up to a period of freshScanPeriod, periodic scans use one part in frequentScanDivisor of their budget.
+	// No repair waits for them, and audits renew their samples no more often.
+	freshScanPeriod     = time.Minute
+	frequentScanDivisor = 5
 	// A change to one in largeChangeDivisor nodes is large. It costs the average
 	// segment 0.8 pieces, of the 23 between the threshold and the loss of data.
 	largeChangeDivisor = 100
 )
 
-// getScanPeriod returns the period at which scans of scanDuration use one shard's part
+// getScanPeriod returns the period at which scans of scanDuration use at most one shard's part
 // of checker.cpu_budget.
 func getScanPeriod(scanDuration time.Duration, shardCount int, values settings.Values) time.Duration {
 	coresPerShard := settings.CheckerCPUBudget.Get(values) / float64(shardCount)
-	return max(minScanPeriod, time.Duration(float64(scanDuration)/coresPerShard))
+	shortestPeriod := time.Duration(float64(scanDuration) / coresPerShard)
+	return max(minScanPeriod, shortestPeriod, min(frequentScanDivisor*shortestPeriod, freshScanPeriod))
 }
 
 // fleetChange grades how outdated the ranking of a scan is under a later fleet view.
