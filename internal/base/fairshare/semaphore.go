@@ -2,7 +2,6 @@
 package fairshare
 
 import (
-	"cmp"
 	"container/list"
 	"context"
 	"fmt"
@@ -45,6 +44,9 @@ type Semaphore struct {
 	// accounts has those that hold or wait, and waitingAccounts those that wait.
 	accounts        map[uint64]*account
 	waitingAccounts map[uint64]*account
+	// queue has the waiting accounts, except those whose first waiter exceeds AccountLimit. No release by
+	// another account can admit that.
+	queue accountQueue
 	// watchers has an open channel for each uncontended account whose contention is watched.
 	watchers     map[*account]chan struct{}
 	arrivalCount uint64
@@ -55,6 +57,9 @@ type account struct {
 	heldSize int64
 	// waiters has elements of type *waiter.
 	waiters list.List
+	// queueIndex and firstArrivalIndex belong to accountQueue.
+	queueIndex        int
+	firstArrivalIndex uint64
 }
 
 func (account *account) getFirstWaiter() *waiter { return account.waiters.Front().Value.(*waiter) }
@@ -124,7 +129,7 @@ func (semaphore *Semaphore) TryAcquire(ctx context.Context, size int64) *Grant {
 	semaphore.mutex.Lock()
 	defer semaphore.mutex.Unlock()
 	holder := semaphore.openAccount(request.getAccountID())
-	defer semaphore.removeIfIdle(holder)
+	defer semaphore.updateAccount(holder)
 	if !semaphore.isWithinShare(holder, size) || semaphore.isContended(holder) {
 		return nil
 	}
@@ -183,6 +188,7 @@ func (semaphore *Semaphore) addWaiter(accountID uint64, queued *waiter) (*accoun
 	holder := semaphore.openAccount(accountID)
 	element := holder.addWaiter(queued)
 	semaphore.waitingAccounts[accountID] = holder
+	semaphore.updateAccount(holder)
 	semaphore.serveWaiters()
 	if contended := semaphore.watchers[holder]; contended != nil && holder.waiters.Len() > 0 {
 		close(contended)
@@ -208,13 +214,19 @@ func (semaphore *Semaphore) cancelWaiter(holder *account, element *list.Element)
 func (semaphore *Semaphore) openAccount(id uint64) *account {
 	holder := semaphore.accounts[id]
 	if holder == nil {
-		holder = &account{id: id}
+		holder = &account{id: id, queueIndex: notQueued}
 		semaphore.accounts[id] = holder
 	}
 	return holder
 }
 
-func (semaphore *Semaphore) removeIfIdle(holder *account) {
+// updateAccount follows each change of the held size or the waiters of holder. It forgets an idle one.
+func (semaphore *Semaphore) updateAccount(holder *account) {
+	if holder.waiters.Len() > 0 && !semaphore.exceedsAccountLimit(holder, holder.getFirstWaiter().size) {
+		semaphore.queue.placeAccount(holder)
+		return
+	}
+	semaphore.queue.removeAccount(holder)
 	if holder.waiters.Len() > 0 || semaphore.accounts[holder.id] != holder {
 		return
 	}
@@ -254,28 +266,16 @@ func (semaphore *Semaphore) newGrant(holder *account, size int64) *Grant {
 func (semaphore *Semaphore) releaseUnits(holder *account, size int64) {
 	semaphore.freeSize += size
 	holder.heldSize -= size
-	semaphore.removeIfIdle(holder)
+	semaphore.updateAccount(holder)
 	semaphore.serveWaiters()
 }
 
 // selectAccount returns the waiting account to serve next, or nil if none waits.
-func (semaphore *Semaphore) selectAccount() (selected *account) {
-	for _, candidate := range semaphore.waitingAccounts {
-		if semaphore.exceedsAccountLimit(candidate, candidate.getFirstWaiter().size) {
-			continue // No release by another account can admit it.
-		}
-		if selected == nil || compareAccounts(candidate, selected) < 0 {
-			selected = candidate
-		}
+func (semaphore *Semaphore) selectAccount() *account {
+	if len(semaphore.queue) == 0 {
+		return nil
 	}
-	return selected
-}
-
-func compareAccounts(left, right *account) int {
-	return cmp.Or(
-		cmp.Compare(left.heldSize, right.heldSize),
-		cmp.Compare(left.getFirstWaiter().arrivalIndex, right.getFirstWaiter().arrivalIndex),
-	)
+	return semaphore.queue[0]
 }
 
 func (semaphore *Semaphore) serveWaiters() {
@@ -287,7 +287,7 @@ func (semaphore *Semaphore) serveWaiters() {
 		}
 		holder.waiters.Remove(holder.waiters.Front())
 		first.granted <- semaphore.newGrant(holder, first.size)
-		semaphore.removeIfIdle(holder)
+		semaphore.updateAccount(holder)
 	}
 }
 

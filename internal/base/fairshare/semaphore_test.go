@@ -118,7 +118,7 @@ func TestRandomUseKeepsTheCapacityAndLeaksNothing(t *testing.T) {
 			})
 		}
 		users.Wait()
-		accountCount := len(semaphore.accounts) + len(semaphore.waitingAccounts)
+		accountCount := len(semaphore.accounts) + len(semaphore.waitingAccounts) + len(semaphore.queue)
 		if semaphore.GetHeldSize() != 0 || accountCount != 0 {
 			t.Errorf("%d units and %d accounts remain, expected none", semaphore.GetHeldSize(), accountCount)
 		}
@@ -143,4 +143,47 @@ func TestWaiterAtItsAccountLimitContendsOnlyWithItsAccount(t *testing.T) {
 			t.Error("the waiter timed out, expected a grant after its account's release")
 		}
 	})
+}
+
+func TestManyAccountsAreServedByHeldSizeAndThenByArrival(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const accountCount = 300
+		semaphore := NewSemaphore(accountCount)
+		semaphore.ShareRule = func(_, size, freeSize int64) bool { return size <= freeSize }
+		var holdingWaiters, otherWaiters []chan *Grant
+		for id := uint64(3); id <= accountCount; id += 3 {
+			semaphore.TryAcquire(WithAccount(t.Context(), id), 1)
+		}
+		blocker := semaphore.TryAcquire(t.Context(), accountCount-semaphore.GetHeldSize())
+		for id := uint64(accountCount); id > 0; id-- {
+			if granted := startWaiter(t, semaphore, id, 1); id%3 == 0 {
+				holdingWaiters = append(holdingWaiters, granted)
+			} else {
+				otherWaiters = append(otherWaiters, granted)
+			}
+		}
+		blocker.Shrink(int(blocker.size) - 1)
+		for index, granted := range append(otherWaiters, holdingWaiters...) {
+			synctest.Wait()
+			if len(granted) == 0 {
+				t.Fatalf("waiter %d of the expected order has no grant", index)
+			}
+			(<-granted).Release()
+		}
+	})
+}
+
+// BenchmarkReleaseAmongWaitingAccounts passes one permit along 10,000 accounts.
+func BenchmarkReleaseAmongWaitingAccounts(b *testing.B) {
+	semaphore := NewSemaphore(1)
+	grant := semaphore.TryAcquire(b.Context(), 1)
+	granted := make(chan *Grant, 1)
+	for id := range uint64(10_000) {
+		semaphore.addWaiter(id+1, &waiter{size: 1, granted: granted})
+	}
+	for b.Loop() {
+		grant.Release()
+		grant = <-granted
+		semaphore.addWaiter(grant.holder.id, &waiter{size: 1, granted: granted})
+	}
 }
