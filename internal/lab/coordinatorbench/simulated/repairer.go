@@ -4,10 +4,11 @@ import (
 	"context"
 	"math"
 	"math/rand/v2"
-	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/nimbara/nimbara/internal/auth/order"
-	"github.com/nimbara/nimbara/internal/base/poll"
+	"github.com/nimbara/nimbara/internal/lab/measure"
 	"github.com/nimbara/nimbara/internal/model/clustertime"
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/model/placement"
@@ -19,7 +20,11 @@ import (
 	"github.com/nimbara/nimbara/proto/repairpb"
 )
 
-const repairBatchInterval = 50 * time.Millisecond
+const (
+	// repairBatchSize and maxPendingRepairBatches are about those of the commits of a fleet of workers.
+	repairBatchSize         = 20
+	maxPendingRepairBatches = 512
+)
 
 // Repairer leases queued segments, and commits receipts that it signs itself. It plans with
 // the fleet as of its creation.
@@ -28,7 +33,6 @@ type Repairer struct {
 	keys         *order.Keyring
 	assessor     *ranking.Assessor
 	selector     *placement.Selector
-	random       *rand.Rand
 }
 
 // NewRepairer returns a repairer. coordinators needs the worker role.
@@ -39,32 +43,35 @@ func NewRepairer(coordinators *router.Router, fleet *fleetwatch.Watcher) *Repair
 		keys:         fleet.GetKeyring(),
 		assessor:     ranking.NewAssessor(view),
 		selector:     placement.NewSelector(view),
-		random:       rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
 	}
 }
 
 // Run takes up to segmentsPerSecond from the shards in turn, until ctx ends. It returns the
-// error of the last batch that failed, whose segments the coordinator leases again.
-func (repairer *Repairer) Run(ctx context.Context, shardCount int, segmentsPerSecond float64) (lastError error) {
-	batchSize := uint32(math.Ceil(segmentsPerSecond * repairBatchInterval.Seconds()))
+// error of the first batch that failed, whose segments the coordinator leases again.
+func (repairer *Repairer) Run(ctx context.Context, shardCount int, segmentsPerSecond float64) error {
+	var batches errgroup.Group
+	batches.SetLimit(maxPendingRepairBatches)
 	batchCount := 0
-	poll.RunAtEachTick(ctx, repairBatchInterval, func() {
-		err := repairer.repairBatch(ctx, ids.ShardID(batchCount%shardCount), batchSize)
-		if err != nil && ctx.Err() == nil {
-			lastError = err
-		}
+	for range measure.GenerateArrivals(ctx.Done(), segmentsPerSecond/repairBatchSize) {
+		shard := ids.ShardID(batchCount % shardCount)
 		batchCount++
-	})
-	return lastError
+		batches.TryGo(func() error {
+			if err := repairer.repairBatch(ctx, shard); ctx.Err() == nil {
+				return err
+			}
+			return nil
+		})
+	}
+	return batches.Wait()
 }
 
-func (repairer *Repairer) repairBatch(ctx context.Context, shard ids.ShardID, batchSize uint32) error {
+func (repairer *Repairer) repairBatch(ctx context.Context, shard ids.ShardID) error {
 	lease, err := router.CallMethod(ctx, repairer.coordinators, shard.Group(),
 		repairpb.NewWorkServiceClient, repairpb.WorkServiceClient.LeaseSegments,
 		&repairpb.LeaseSegmentsRequest{
 			Shard:       uint32(shard),
 			MaxRank:     uint32(ranking.RankSalvage - 1),
-			MaxSegments: batchSize,
+			MaxSegments: repairBatchSize,
 			MaxBytes:    math.MaxInt64,
 		})
 	if err != nil || len(lease.Records) == 0 {
@@ -93,8 +100,9 @@ func (repairer *Repairer) repairBatch(ctx context.Context, shard ids.ShardID, ba
 
 func (repairer *Repairer) encodeReplacements(stored record.View, deadline clustertime.Time) (encoded []byte) {
 	slots := &stored.ToSegment().Slots
+	random := rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))
 	plan := repairer.assessor.PlanSlots(slots, stored.GetFlags())
-	for index, target := range plan.SelectTargets(slots, repairer.selector, repairer.random) {
+	for index, target := range plan.SelectTargets(slots, repairer.selector, random) {
 		if target == nil {
 			continue
 		}
