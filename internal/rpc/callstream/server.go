@@ -199,6 +199,7 @@ func (stream *serverStream) endCalls() {
 }
 
 func (stream *serverStream) runWorker(worker chan activeCall) {
+	growStack(0)
 	for call := range worker {
 		response, err := stream.server.executeCall(call.ctx, call.Call)
 		reply := &callpb.Reply{Id: call.Id, Response: response}
@@ -209,6 +210,15 @@ func (stream *serverStream) runWorker(worker chan activeCall) {
 		stream.finishCall(call.Id, worker)
 		stream.replies.Push(reply)
 	}
+}
+
+// growStack gives the goroutine a stack that suffices for a read of the store. That copies two frames once,
+// where growth on demand copies a deep stack several times.
+//
+//go:noinline
+func growStack(index int) byte {
+	var frame [12 << 10]byte
+	return frame[index]
 }
 
 // finishCall makes worker idle, or closes it.
