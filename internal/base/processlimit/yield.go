@@ -50,9 +50,6 @@ func (yielder *Yielder) CountRow(ctx context.Context) error {
 	return ctx.Err()
 }
 
-// FinishWork pauses after a short computation, as CountRow does within a long one.
-func (yielder *Yielder) FinishWork() { yielder.yieldProcessor() }
-
 // yieldProcessor pauses while goroutines wait for a processor.
 func (yielder *Yielder) yieldProcessor() {
 	pausedAt := time.Now()

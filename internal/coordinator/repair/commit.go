@@ -3,11 +3,13 @@ package repair
 import (
 	"context"
 	"fmt"
+	"runtime"
 	"slices"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/nimbara/nimbara/internal/auth/order"
-	"github.com/nimbara/nimbara/internal/base/processlimit"
 	"github.com/nimbara/nimbara/internal/coordinator/metadata"
 	"github.com/nimbara/nimbara/internal/coordinator/repair/queue"
 	"github.com/nimbara/nimbara/internal/coordinator/repair/schedule"
@@ -17,7 +19,6 @@ import (
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/model/record"
 	"github.com/nimbara/nimbara/internal/model/rpcerror"
-	"github.com/nimbara/nimbara/internal/replication/kv"
 	"github.com/nimbara/nimbara/internal/rpc/workwire"
 	"github.com/nimbara/nimbara/proto/repairpb"
 )
@@ -26,8 +27,14 @@ import (
 // of a repair entry to a few milliseconds.
 const segmentsPerEntry = schedule.SegmentsPerQuantum
 
-// minVerificationPermits lets a saturated coordinator commit about 6,000 segments a second.
-const minVerificationPermits = 2
+// windowSegmentsPerProcessor bounds the segments between their verification and the application of their entry.
+// Goroutines have no priorities, so each step of a customer's request may wait for that work: about 15 ms on all
+// replicas. With a quorum 60 ms away, a processor can still commit 1,000 segments a second.
+const windowSegmentsPerProcessor = 64
+
+func newCommitWindow() *semaphore.Weighted {
+	return semaphore.NewWeighted(int64(max(windowSegmentsPerProcessor*runtime.GOMAXPROCS(0), segmentsPerEntry)))
+}
 
 // CommitResults implements repairpb.WorkServiceServer.
 func (service *Service) CommitResults(
@@ -102,50 +109,50 @@ type commitEntry struct {
 }
 
 func (entry *commitEntry) commit(ctx context.Context) error {
-	var segments []*record.Segment
-	var batch metadata.ChangeBatch
-	err := entry.shard.group.Read(ctx, func(store kv.Reader, _ clustertime.Time) error {
-		return entry.service.runBehindCustomers(ctx, func() (err error) {
-			// Only the immutable fields of these records are used. Apply checks the slots.
-			if segments, err = metadata.ReadSegments(store, entry.segmentIDs); err == nil {
-				batch, err = entry.verifyResults(segments)
-			}
-			return err
-		})
-	})
+	segments, changes, outcomes, err := entry.replicateResults(ctx)
 	if err != nil {
 		return err
 	}
-	hasProgressed := make(map[ids.SegmentID]bool, len(batch.Segments))
-	if len(batch.Segments) > 0 {
-		traffic := entry.shard.traffic.takeUnreplicated()
-		batch.BytesRead = traffic.read
-		batch.BytesWritten = traffic.written
-		outcomes, err := metadata.ChangeSegments(ctx, entry.shard.group, batch)
-		if err != nil {
-			return err
-		}
-		for index, outcome := range outcomes {
-			// The next job may store a newly lost piece on its holder again.
-			hasProgressed[batch.Segments[index].Segment] =
-				outcome.CountReplaced() > 0 || slices.Contains(outcome.MarkLost, metadata.SlotApplied)
-		}
-		entry.reportLosses(ctx, segments, batch.Segments, outcomes)
+	hasProgressed := make(map[ids.SegmentID]bool, len(changes))
+	for index, outcome := range outcomes {
+		// The next job may store a newly lost piece on its holder again.
+		hasProgressed[changes[index].Segment] =
+			outcome.CountReplaced() > 0 || slices.Contains(outcome.MarkLost, metadata.SlotApplied)
+	}
+	if len(changes) > 0 {
+		entry.reportLosses(ctx, segments, changes, outcomes)
 	}
 	return entry.updateQueue(ctx, hasProgressed)
 }
 
-// runBehindCustomers bounds the processors that verify results, and keeps one idle for up to nine times as long
-// while the process is saturated. That also paces the entries, whose application on every replica has no priority.
-func (service *Service) runBehindCustomers(ctx context.Context, verify func() error) error {
-	select {
-	case service.verificationPermits <- struct{}{}:
-		defer func() { <-service.verificationPermits }()
-	case <-ctx.Done():
-		return ctx.Err()
+// replicateResults returns the previous records, and an outcome for each change. It enters the service's window
+// after the read's quorum round, so that it holds its part for only one round trip.
+func (entry *commitEntry) replicateResults(ctx context.Context) (
+	segments []*record.Segment, changes []metadata.SegmentChange, outcomes []metadata.SegmentOutcome, err error,
+) {
+	snapshot, err := entry.shard.group.OpenSnapshot(ctx)
+	if err != nil {
+		return nil, nil, nil, err
 	}
-	defer processlimit.NewYielder().FinishWork()
-	return verify()
+	defer snapshot.Close()
+	segmentCount := int64(len(entry.segmentIDs))
+	if err := entry.service.commitWindow.Acquire(ctx, segmentCount); err != nil {
+		return nil, nil, nil, err
+	}
+	defer entry.service.commitWindow.Release(segmentCount)
+	// Only the immutable fields of these records are used. Apply checks the slots.
+	if segments, err = metadata.ReadSegments(snapshot, entry.segmentIDs); err != nil {
+		return nil, nil, nil, err
+	}
+	batch, err := entry.verifyResults(segments)
+	if err != nil || len(batch.Segments) == 0 {
+		return segments, nil, nil, err
+	}
+	traffic := entry.shard.traffic.takeUnreplicated()
+	batch.BytesRead = traffic.read
+	batch.BytesWritten = traffic.written
+	outcomes, err = metadata.ChangeSegments(ctx, entry.shard.group, batch)
+	return segments, batch.Segments, outcomes, err
 }
 
 // verifyResults takes the records of segmentIDs, with nil for a deleted one.

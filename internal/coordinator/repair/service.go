@@ -9,11 +9,11 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
-	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
 	"google.golang.org/grpc"
 
 	"github.com/nimbara/nimbara/internal/auth/order"
@@ -76,8 +76,8 @@ type Service struct {
 	scheduler *schedule.Service
 	// terms is indexed by shard, and has nil for a shard with another leader.
 	terms []atomic.Pointer[shardTerm]
-	// verificationPermits has one element for each commit that verifies its results.
-	verificationPermits chan struct{}
+	// commitWindow has a unit for each segment of a commit in progress.
+	commitWindow *semaphore.Weighted
 }
 
 // NewService returns a Service that serves while Run is active.
@@ -87,7 +87,7 @@ func NewService(config Config) *Service {
 		scheduler: schedule.NewService(config.Groups, config.Fleet),
 		terms:     make([]atomic.Pointer[shardTerm], config.Groups.GetShardCount()),
 
-		verificationPermits: make(chan struct{}, max(minVerificationPermits, runtime.GOMAXPROCS(0)/4)),
+		commitWindow: newCommitWindow(),
 	}
 }
 
