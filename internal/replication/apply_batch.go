@@ -3,6 +3,8 @@ package replication
 import (
 	"context"
 	"fmt"
+	"runtime"
+	"slices"
 	"time"
 
 	"github.com/nimbara/nimbara/internal/model/ids"
@@ -22,14 +24,24 @@ const (
 	maxApplyBatchDuration = 2 * time.Millisecond
 )
 
+// newFollowerApplyPermits bounds the batches of followed shards that run at once. A coordinator that is slower than
+// the quorum cannot slow their leaders, and each step of its own requests would wait for a time slice of every batch.
+func newFollowerApplyPermits() chan struct{} {
+	return make(chan struct{}, max(2, runtime.GOMAXPROCS(0)/2))
+}
+
+// mayAwaitApply reports whether a request or an election may wait for task.
+func (h *Host) mayAwaitApply(task consensus.ApplyTask) bool {
+	leader := h.groups[task.Group].view.Load().Leader
+	return task.Group == ids.ControlGroup || task.Install != nil || leader == "" || leader == h.config.Name
+}
+
 // queueApply requires h.mutex. updateNode dispatches the queued tasks.
 func (h *Host) queueApply(task consensus.ApplyTask) {
-	group := h.groups[task.Group]
-	leader := group.view.Load().Leader
 	switch {
 	case task.Group == ids.ControlGroup || task.Install != nil:
-		group.applyBatches <- []consensus.ApplyTask{task}
-	case leader == "" || leader == h.config.Name:
+		h.groups[task.Group].applyBatches <- []consensus.ApplyTask{task}
+	case h.mayAwaitApply(task):
 		h.newApplies = append(h.newApplies, task)
 	default:
 		h.followerApplies.Push(task)
@@ -83,6 +95,10 @@ func (h *Host) runApplyBatches(ctx context.Context, batches <-chan []consensus.A
 // applyBatch passes the tasks that it has not started within maxApplyBatchDuration to the
 // goroutines of their groups.
 func (h *Host) applyBatch(batch []consensus.ApplyTask) error {
+	if !slices.ContainsFunc(batch, h.mayAwaitApply) {
+		h.followerApplyPermits <- struct{}{}
+		defer func() { <-h.followerApplyPermits }()
+	}
 	startedAt := time.Now()
 	results := make([]consensus.ApplyResult, 0, len(batch))
 	for _, task := range batch {

@@ -56,6 +56,8 @@ type Host struct {
 	logWrites       *batchqueue.Queue[consensus.LogWrite]
 	followerApplies *batchqueue.Queue[consensus.ApplyTask]
 	snapshotSends   *batchqueue.Queue[snapshotSend]
+	// followerApplyPermits has an element for each running batch of followed shards.
+	followerApplyPermits chan struct{}
 	// unflushedBytes counts the entries applied since the last flush.
 	unflushedBytes atomic.Int64
 	flushRequests  chan struct{}
@@ -104,7 +106,8 @@ func Open(config Config) (*Host, error) {
 		followerApplies: batchqueue.NewPaced[consensus.ApplyTask](followerApplyInterval),
 		snapshotSends:   batchqueue.New[snapshotSend](),
 		flushRequests:   make(chan struct{}, 1), stopped: make(chan struct{}),
-		resolvedAddresses: map[AddressConflict]string{}, announcedAddresses: map[string]string{},
+		followerApplyPermits: newFollowerApplyPermits(),
+		resolvedAddresses:    map[AddressConflict]string{}, announcedAddresses: map[string]string{},
 	}
 	h.transport = transport.New(transport.Config{
 		Name:        config.Name,
