@@ -28,3 +28,17 @@ func TestLargeApplyTaskDelaysNoOtherGroup(t *testing.T) {
 		t.Errorf("the batches have the groups %v, expected %v", actual, expected)
 	}
 }
+
+func TestOnlyTheTasksOfFollowedShardsNeedAPermit(t *testing.T) {
+	host := &Host{config: Config{Name: "local"}}
+	for _, leader := range []string{"other", "other", "local", ""} {
+		group := &hostedGroup{}
+		group.view.Store(&consensus.View{Leader: leader})
+		host.groups = append(host.groups, group)
+	}
+	for group, expected := range []bool{true, false, true, true} {
+		if actual := host.mayAwaitApply(consensus.ApplyTask{Group: ids.GroupID(group)}); actual != expected {
+			t.Errorf("mayAwaitApply is %t for group %d, expected %t", actual, group, expected)
+		}
+	}
+}

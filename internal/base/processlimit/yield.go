@@ -73,6 +73,13 @@ func (yielder *Yielder) GetWorkDuration() time.Duration {
 	return yielder.workDuration + yielder.getStepDuration(time.Now())
 }
 
+// WaitForIdleProcessor returns once no goroutine waits for a processor, and within about timeout.
+func WaitForIdleProcessor(timeout time.Duration) {
+	for startedAt := time.Now(); time.Since(startedAt)+yieldInterval <= timeout && areProcessorsSaturated(); {
+		time.Sleep(yieldInterval)
+	}
+}
+
 func areProcessorsSaturated() bool {
 	samples := [...]metrics.Sample{
 		{Name: "/sched/goroutines/running:goroutines"},

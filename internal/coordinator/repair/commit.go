@@ -3,11 +3,8 @@ package repair
 import (
 	"context"
 	"fmt"
-	"runtime"
 	"slices"
 	"time"
-
-	"golang.org/x/sync/semaphore"
 
 	"github.com/nimbara/nimbara/internal/auth/order"
 	"github.com/nimbara/nimbara/internal/coordinator/metadata"
@@ -26,15 +23,6 @@ import (
 // segmentsPerEntry bounds the time for which a customer's write waits behind the apply
 // of a repair entry to a few milliseconds.
 const segmentsPerEntry = schedule.SegmentsPerQuantum
-
-// windowSegmentsPerProcessor bounds the segments between their verification and the application of their entry.
-// Goroutines have no priorities, so each step of a customer's request may wait for that work: about 15 ms on all
-// replicas. With a quorum 60 ms away, a processor can still commit 1,000 segments a second.
-const windowSegmentsPerProcessor = 64
-
-func newCommitWindow() *semaphore.Weighted {
-	return semaphore.NewWeighted(int64(max(windowSegmentsPerProcessor*runtime.GOMAXPROCS(0), segmentsPerEntry)))
-}
 
 // CommitResults implements repairpb.WorkServiceServer.
 func (service *Service) CommitResults(
@@ -135,11 +123,11 @@ func (entry *commitEntry) replicateResults(ctx context.Context) (
 		return nil, nil, nil, err
 	}
 	defer snapshot.Close()
-	segmentCount := int64(len(entry.segmentIDs))
-	if err := entry.service.commitWindow.Acquire(ctx, segmentCount); err != nil {
+	leaveWindow, err := entry.service.commitWindow.admitSegments(ctx, len(entry.segmentIDs))
+	if err != nil {
 		return nil, nil, nil, err
 	}
-	defer entry.service.commitWindow.Release(segmentCount)
+	defer leaveWindow()
 	// Only the immutable fields of these records are used. Apply checks the slots.
 	if segments, err = metadata.ReadSegments(snapshot, entry.segmentIDs); err != nil {
 		return nil, nil, nil, err

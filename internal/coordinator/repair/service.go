@@ -13,7 +13,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/semaphore"
 	"google.golang.org/grpc"
 
 	"github.com/nimbara/nimbara/internal/auth/order"
@@ -75,9 +74,8 @@ type Service struct {
 	config    Config
 	scheduler *schedule.Service
 	// terms is indexed by shard, and has nil for a shard with another leader.
-	terms []atomic.Pointer[shardTerm]
-	// commitWindow has a unit for each segment of a commit in progress.
-	commitWindow *semaphore.Weighted
+	terms        []atomic.Pointer[shardTerm]
+	commitWindow *commitWindow
 }
 
 // NewService returns a Service that serves while Run is active.
