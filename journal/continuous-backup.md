@@ -42,7 +42,7 @@ coordinators cannot track them.
 
 The backup chooses an instant on its own monotonic clock. A round trip to each coordinator bounds that coordinator's clock at the instant to a window as long as the round trip.
 A leader notes the end of each log at the window's start, and at its end checks that no later command has been committed. Then everything in the cut was proposed before the
-instant, and everything outside it became visible after it. A quorum confirms the leadership afterwards. The only assumption is that monotonic clocks agree in rate within
+instant, and everything outside it became visible after it. A quorum confirms the leadership afterwards, and reports the entries that [followers may have read](follower-reads.md) before the leader committed them. The only assumption is that monotonic clocks agree in rate within
 0.1% for that moment, and a second reading detects one that stood still.
 
 No timer has to be punctual. Logs and commit indexes change only under one mutex, so the first update after either end of the window takes the note before it runs.

@@ -38,7 +38,7 @@ const (
 // A cut is a position in each group's log, as of one instant T on the Cutter's monotonic clock. A round trip
 // bounds each coordinator's clock at T to a window. A leader marks the end of its log at the start of the window, so
 // all entries in the cut were proposed before T. The mark is exact if no later command was committed by the end of
-// the window, so nobody saw or acknowledged one before T. Hence no command in an exact cut can have begun after one
+// the window, by the leader or for a follower's read, so nobody saw or acknowledged one before T. Hence no command in an exact cut can have begun after one
 // outside it became visible.
 //
 // Marks are exact without any waiting if commits take longer than the window. Otherwise the leader delays the

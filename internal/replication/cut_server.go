@@ -102,7 +102,13 @@ func (server adminServer) MarkCut(ctx context.Context, request *pb.MarkCutReques
 		})
 	}
 	confirmations.Wait()
-	return &pb.MarkCutResponse{Marks: slices.DeleteFunc(window.marks, func(mark *pb.CutMark) bool { return mark == nil })}, nil
+	marks := slices.DeleteFunc(window.marks, func(mark *pb.CutMark) bool { return mark == nil })
+	host.mutex.Lock()
+	defer host.mutex.Unlock()
+	for _, mark := range marks {
+		mark.IsExact = mark.IsExact && host.node.IsLastCommandReadByFollowers(ids.GroupID(mark.Group), mark.State)
+	}
+	return &pb.MarkCutResponse{Marks: marks}, nil
 }
 
 // observeCutWindow returns nil once window has ended, after which the host does not refer to it.

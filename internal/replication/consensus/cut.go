@@ -22,12 +22,22 @@ func (n *Node) PreviewLogEnd(id ids.GroupID) *pb.AppliedState {
 // IsLastCommittedCommand reports whether the leader that returned logEnd from PreviewLogEnd still leads, and
 // has committed no later command.
 func (n *Node) IsLastCommittedCommand(id ids.GroupID, logEnd *pb.AppliedState) bool {
+	return n.groups[id].isLastCommandThrough(logEnd, n.groups[id].commitIndex)
+}
+
+// IsLastCommandReadByFollowers is IsLastCommittedCommand for the entries that followers may have committed
+// by themselves. It covers the time before the start of the leader's last completed Read.
+func (n *Node) IsLastCommandReadByFollowers(id ids.GroupID, logEnd *pb.AppliedState) bool {
 	group := n.groups[id]
-	isSameLeader := group.isServing() && group.term == logEnd.Term && group.epoch == logEnd.Configuration.GetEpoch()
-	if !isSameLeader || logEnd.Index < group.log.base.index {
+	return group.isServing() && group.isLastCommandThrough(logEnd, max(group.leadership.readFloor, group.getReadFloor()))
+}
+
+func (g *group) isLastCommandThrough(logEnd *pb.AppliedState, index uint64) bool {
+	isSameLeader := g.isServing() && g.term == logEnd.Term && g.epoch == logEnd.Configuration.GetEpoch()
+	if !isSameLeader || logEnd.Index < g.log.base.index {
 		return false
 	}
-	laterEntries := group.log.getRange(logEnd.Index, max(logEnd.Index, group.commitIndex))
+	laterEntries := g.log.getRange(logEnd.Index, max(logEnd.Index, index))
 	return !slices.ContainsFunc(laterEntries, isCommandEntry)
 }
 

@@ -43,6 +43,8 @@ type leadership struct {
 	confirmingReads []*readRound
 	confirmedReads  []*readRound
 	readQuorum      readQuorum
+	// readFloor is the highest that a voter has reported.
+	readFloor uint64
 
 	// commitSamples has the commit index at the last two multiples of idleTickPeriod, oldest first.
 	commitSamples [2]uint64

@@ -157,6 +157,7 @@ func (g *group) receiveTerm(reported *pb.ReplicaTerm, sequence uint64) {
 	if l == nil || reported.Epoch != g.epoch || reported.Term != l.term {
 		return
 	}
+	l.readFloor = max(l.readFloor, reported.ReadFloor)
 	for _, round := range l.confirmingReads {
 		if sequence >= round.firstSequence && !slices.Contains(round.confirmedIDs, reported.ReplicaId) {
 			round.confirmedIDs = append(round.confirmedIDs, reported.ReplicaId)

@@ -79,3 +79,26 @@ func TestFollowerReadWaitsForAnEntryThatOnlyOthersHave(t *testing.T) {
 		}
 	})
 }
+
+func TestCutLearnsOfACommandThatOnlyAFollowerHasCommitted(t *testing.T) {
+	runFollowerScenario(t, func(s *simulation, leader, follower *member) {
+		node := leader.process.node
+		logEnd := node.PreviewLogEnd(ids.ControlGroup)
+		leader.process.propose(ids.ControlGroup, func() {})
+		s.advance(50 * time.Millisecond)
+		for _, sender := range s.members {
+			s.network.blockedUntil[link{sender, leader}] = s.now + 40*time.Millisecond
+		}
+		wasRead := false
+		follower.process.readOnAnyVoter(ids.ControlGroup, func() { wasRead = true })
+		s.advance(50 * time.Millisecond)
+		if !node.IsLastCommittedCommand(ids.ControlGroup, logEnd) {
+			failf("the leader has committed the later command, expected it to lack acknowledgements")
+		}
+		s.network.admitMessage = nil
+		s.waitUntilServed(ids.ControlGroup, time.Second, (*process).read)
+		if isLast := node.IsLastCommandReadByFollowers(ids.ControlGroup, logEnd); wasRead && isLast {
+			failf("the mark at index %d is exact, expected the follower's read to make it inexact", logEnd.Index)
+		}
+	})
+}
