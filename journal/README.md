@@ -69,6 +69,7 @@ Older entries say *debt* for a pending challenge, *silence* for a timeout and *b
 | | [Dates](wall-clock-dates.md) | How is replicated time shown as a date? |
 | | [Wrong clocks](wrong-clocks.md) | Which answers depend on the wall clock of one process? |
 | Coordinator failures | [Failover](failover.md) | How fast is a dead leader replaced? |
+| | [Follower reads](follower-reads.md) | Who answers a read while its leader is frozen? |
 | | [Load after a failover](failover-load.md) | Why did a kill overload the survivors? |
 | | [Stalled call streams](call-stream-stalls.md) | Why did one connection hang for 20 s? |
 | | [Fitness to lead](fitness-to-lead.md) | What happens to a slow or partly reachable leader? |

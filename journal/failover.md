@@ -61,7 +61,7 @@ one follower behind, every group had a leader within 150 ms in 200 seeds each fo
 
 ## Limits
 
-- A frozen process, a dead machine and a partition still take the election timeout.
+- A frozen process, a dead machine and a partition still take the election timeout. [Reads](follower-reads.md) do not wait for it.
 - The kernel closes a killed process's sockets after it has freed its memory. With 3 GiB resident, all groups had leaders after 79 to 141 ms.
 - A proxy that accepts connections for a dead coordinator hides the refusal.
 - If the follower of rank 0 is passive or dead too, the next campaigns after about 0.5 s.

@@ -63,7 +63,7 @@ Only a faster detection and election would lower it.
 What remained to gain was the router's delay. Every call waited 200 ms before it looked for a new leader, and a listing did so again for each shard that moved. Calls to a coordinator with an unanswered
 poll now look at once and every 50 ms. In virtual time a listing ends under 60 ms after the last election, instead of 170 ms.
 
-Reading from a quorum of followers would avoid the election only if none of 43 logs had an entry of unknown outcome, which under load is never so.
+We thought that a quorum of followers could not answer either. That was wrong, and [follower reads](follower-reads.md) now avoid the wait.
 
 ## Measurements
 
