@@ -15,8 +15,9 @@ const (
 	// connectionMemory covers the largest TLS buffers and the goroutine of one node
 	// connection, and the garbage collector's headroom for them.
 	connectionMemory = 64 << 10
-	// headroomPercent of the live memory is allocated between two collections.
-	headroomPercent    = 25
+	// headroomPercent of the live memory is allocated between two collections. With 25, a worker with 15,000 connections
+	// spent 14% of its CPU time on them.
+	headroomPercent    = 60
 	adjustmentInterval = 100 * time.Millisecond
 )
 

@@ -16,7 +16,7 @@ func TestLimitRisesOnlyAsFarAsConnectionsNeed(t *testing.T) {
 	}{
 		{300 << 20, 15_000, baseLimit},
 		{800 << 20, 0, baseLimit},
-		{800 << 20, 15_000, 1000 << 20},
+		{800 << 20, 15_000, 1280 << 20},
 		{4 << 30, 1024, baseLimit + 64<<20},
 	} {
 		if actual := computeLimit(baseLimit, test.liveSize, test.connectionCount); actual != test.expected {
@@ -43,7 +43,7 @@ func TestLimitFollowsTheLiveHeapUnlessTheEnvironmentSetsIt(t *testing.T) {
 	if limit := applyOnce("1GiB"); limit != initialLimit {
 		t.Errorf("limit is %d with GOMEMLIMIT, expected the unchanged %d", limit, initialLimit)
 	}
-	if limit := applyOnce(""); limit < liveSize*5/4 || limit > 2*liveSize {
-		t.Errorf("limit is %d, expected a quarter above the live %d bytes", limit, liveSize)
+	if limit := applyOnce(""); limit < liveSize*8/5 || limit > 5*liveSize/2 {
+		t.Errorf("limit is %d, expected 60%% above the live %d bytes", limit, liveSize)
 	}
 }
