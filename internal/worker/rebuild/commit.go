@@ -86,7 +86,7 @@ func (delivery *delivery) scheduleCommit(task *segmentTask, delay time.Duration)
 func (delivery *delivery) commitFinishedTask(task *segmentTask) {
 	delete(task.lease.unfinishedTasks, task.segment.ID)
 	if len(task.lease.unfinishedTasks) > 0 && !task.isLarge() {
-		delivery.scheduleCommit(task, flushInterval+delivery.getPacedDelay(task))
+		delivery.scheduleCommit(task, flushInterval+min(delivery.getPacedDelay(task), partialCommitDelay))
 		return
 	}
 	delivery.scheduleCommit(task, 0)

@@ -2,7 +2,6 @@ package rebuild
 
 import (
 	"context"
-	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -34,7 +33,6 @@ type jobGroup struct {
 	backlogPosition backlogPosition
 	// urgentHealth is the lowest health of jobs, or nonUrgentHealth if none has been urgent.
 	urgentHealth int
-	targets      targetSubset
 	// urgentJobs are those that have become urgent in a group that was not. It is nil once isPromoted is set.
 	urgentJobs []*job
 	// isPromoted is set if all reads are urgent. Otherwise urgentSession repeats those of urgentJobs, so that a few
@@ -52,7 +50,6 @@ func newJobGroup(worker *Worker, jobs []*job) *jobGroup {
 		jobs:         jobs,
 		backlog:      &worker.backlogs[jobs[0].class],
 		urgentHealth: nonUrgentHealth,
-		targets:      targetSubset{seed: rand.Uint64()},
 	}
 	if jobs[0].class == classUrgent {
 		group.isPromoted = true
@@ -194,6 +191,7 @@ func (group *jobGroup) readSegments(ctx context.Context, notifyStarted func()) e
 	cachedJobs := group.takeCachedSources()
 	group.prioritizeReads()
 	group.startReads(group.session, group.jobs)
+	group.session.submittedAt.Store(new(time.Now()))
 	notifyStarted()
 	group.rebuildJobs(cachedJobs)
 	var waitStartedAt time.Time
@@ -231,10 +229,12 @@ func (group *jobGroup) readSegments(ctx context.Context, notifyStarted func()) e
 				waitStartedAt = time.Now()
 			}
 			isDue := time.Since(waitStartedAt) >= maxFlushDelay || (!isPaced && 4*group.countEndedJobs() >= 3*initialJobCount)
-			if isDue || group.isPromoted || slices.ContainsFunc(group.urgentJobs, hasEnded) {
+			if isDue || group.isPromoted {
 				group.deliverEndedJobs()
-				group.memory.shrinkTo(group.getMemorySize())
+			} else if slices.ContainsFunc(group.urgentJobs, hasEnded) {
+				group.deliverJobs(func(job *job) bool { return hasEnded(job) && group.isRepeated[job] })
 			}
+			group.memory.shrinkTo(group.getMemorySize())
 		case <-group.memory.recalled:
 			return nil
 		case <-ctx.Done():
@@ -262,13 +262,18 @@ func (group *jobGroup) abandonRevokedJobs() {
 	}
 }
 
-// deliverEndedJobs returns when the delivery accounts for their memory.
 func (group *jobGroup) deliverEndedJobs() {
+	group.deliverJobs(func(job *job) bool { return job.phase == phaseEnded })
+}
+
+// deliverJobs passes on the jobs for which isDelivered holds, all of which have ended. It returns when the delivery
+// accounts for their memory.
+func (group *jobGroup) deliverJobs(isDelivered func(*job) bool) {
 	var endedJobs, runningJobs []*job
 	var load ranking.Load
 	var usefulBytes int64
 	for _, job := range group.jobs {
-		if job.phase != phaseEnded {
+		if !isDelivered(job) {
 			runningJobs = append(runningJobs, job)
 			continue
 		}
@@ -283,7 +288,7 @@ func (group *jobGroup) deliverEndedJobs() {
 		return
 	}
 	group.jobs = runningJobs
-	group.urgentJobs = slices.DeleteFunc(group.urgentJobs, func(job *job) bool { return job.phase == phaseEnded })
+	group.urgentJobs = slices.DeleteFunc(group.urgentJobs, isDelivered)
 	group.worker.delivery.acceptJobs(endedJobs)
 	group.backlog.removeWork(load, usefulBytes, time.Now())
 	group.worker.statistics.jobCount.Add(-load.SegmentCount)

@@ -45,6 +45,8 @@ type job struct {
 	assessor *ranking.Assessor
 	class    workClass
 
+	// targets is nil if the job is alone in its group.
+	targets *targetSubset
 	phase   jobPhase
 	outputs []*piece
 	// sources are the ranges that phaseRebuilding has read.

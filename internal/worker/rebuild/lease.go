@@ -45,6 +45,8 @@ type lease struct {
 	commitWindow   time.Duration
 	// maxRestoredHealth is the argument of ranking.Assessor.LimitRestoredHealth for the jobs.
 	maxRestoredHealth int
+	// urgentThreshold is repair.urgent_threshold at the time of the lease.
+	urgentThreshold int
 	// trialEndsAt is zero unless the lease is a takeover.
 	trialEndsAt             time.Time
 	hasStoredPiece          atomic.Bool
@@ -248,6 +250,7 @@ func (batch *batch) leaseJobs(assignment *repairpb.LeaseSegmentsRequest, lease *
 		return nil, err
 	}
 	assessor := worker.policies.getAssessor(view).LimitRestoredHealth(lease.maxRestoredHealth)
+	lease.urgentThreshold = assessor.UrgentThreshold
 	jobs := make([]*job, len(response.Records))
 	tasks := make(map[ids.SegmentID]*segmentTask, len(jobs))
 	for index, encoded := range response.Records {

@@ -15,9 +15,13 @@ type queueKey uint64
 const queueKeyHealthShift = 56
 
 // getQueueKey orders the segments that are not injured only by age, so that new ones do not delay their last pieces
-// without bound.
+// without bound. A small segment that is not urgent keeps its position after a receipt, so it is committed once.
 func (task *segmentTask) getQueueKey(threshold int) queueKey {
-	return queueKey(min(task.health, threshold))<<queueKeyHealthShift | queueKey(task.sequence)
+	health := task.health
+	if !task.isUrgent && !task.isLarge() {
+		health = max(health-task.storedCount, task.lease.urgentThreshold)
+	}
+	return queueKey(min(health, threshold))<<queueKeyHealthShift | queueKey(task.sequence)
 }
 
 func (key queueKey) getHealth() int { return int(key >> queueKeyHealthShift) }

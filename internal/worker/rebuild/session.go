@@ -11,7 +11,8 @@ import (
 	"github.com/nimbara/nimbara/internal/rpc/transfer"
 )
 
-// startingSpan covers the submission of a group's first reads. Later ones replace those, or have waited for their links.
+// startingSpan follows the submission of a group's first reads, and covers the start of their goroutines. Later reads
+// replace those, or have waited for their links.
 const startingSpan = 500 * time.Millisecond
 
 // pacedSession is a transfer session within repair.bandwidth_limit and, until it is urgent, the background rate.
@@ -22,20 +23,26 @@ type pacedSession struct {
 	promoted chan struct{}
 	// pacedCallCount counts the calls that wait for the background rate.
 	pacedCallCount atomic.Int64
+	// submittedAt is nil until the first reads have been submitted, which takes a busy worker seconds.
+	submittedAt atomic.Pointer[time.Time]
+}
+
+func (session *pacedSession) getStage(direction nodeload.Direction) callStage {
+	submittedAt := session.submittedAt.Load()
+	if direction == nodeload.Read && (submittedAt == nil || time.Since(*submittedAt) < startingSpan) {
+		return stageStarting
+	}
+	return stageFinishing
 }
 
 // newSession returns a session for calls of one direction. It calls notifyTransfer, concurrently, before it sends each.
 func (worker *Worker) newSession(direction nodeload.Direction, urgentHealth int, notifyTransfer func()) *pacedSession {
 	session := &pacedSession{promoted: make(chan struct{})}
-	createdAt := time.Now()
 	session.Session = worker.Transfers.NewSession(transfer.SessionConfig{
 		Priority:    piecerpc.Background,
 		MaxCallSize: int(bandwidth.GetLeaseSize(worker.getBandwidthLimit())),
 		Pace: func(ctx context.Context, pieceCount int, byteCount int64) error {
-			stage := stageFinishing
-			if direction == nodeload.Read && time.Since(createdAt) < startingSpan {
-				stage = stageStarting
-			}
+			stage := session.getStage(direction)
 			session.pacedCallCount.Add(1)
 			defer session.pacedCallCount.Add(-1)
 			return worker.load.admitCall(ctx, stage, nodeload.GetCallCost(direction, pieceCount, byteCount), session.promoted)

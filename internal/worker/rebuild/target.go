@@ -1,6 +1,7 @@
 package rebuild
 
 import (
+	"math/rand/v2"
 	"slices"
 
 	"github.com/nimbara/nimbara/internal/model/fleet"
@@ -19,7 +20,7 @@ const (
 	minSubsetSize = ids.TotalPieces * 6 / 5
 )
 
-// targetSubset is the targets of one group of small jobs. Its seed is constant, so that the
+// targetSubset is the targets of consecutive small jobs of a group. Its seed is constant, so that the
 // replacements of failed targets share the calls to the others.
 type targetSubset struct {
 	seed uint64
@@ -63,13 +64,13 @@ func (state *slotState) getExpectedSlot(number ids.PieceNumber) workwire.Slot {
 // placeJobs selects targets before anything is read. A job with too few ends, and costs neither memory nor a read.
 func (group *jobGroup) placeJobs() {
 	policy := group.worker.getTargetPolicy()
-	preferred := group.getPreferredSelector(policy)
+	group.assignTargetSubsets()
 	for _, job := range group.jobs {
 		if len(job.outputs) == 0 {
 			job.endWithFailure(resultAbandoned)
 			continue
 		}
-		job.placePieces(job.outputs, job.failedTargets, preferred, policy)
+		job.placePieces(job.outputs, job.failedTargets, job.getPreferredSelector(policy), policy)
 		job.outputs = slices.DeleteFunc(job.outputs, (*piece).needsTarget)
 		if len(job.outputs) < max(job.plan.MinTargetCount, 1) {
 			job.endWithFailure(resultTooFewTargets)
@@ -108,7 +109,7 @@ func (group *jobGroup) replanRepair(job *job, policy *targetPolicy) bool {
 		return true
 	}
 	outputs := job.newOutputs(plan.Slots)
-	job.placePieces(outputs, job.failedTargets, group.getPreferredSelector(policy), policy)
+	job.placePieces(outputs, job.failedTargets, job.getPreferredSelector(policy), policy)
 	outputs = slices.DeleteFunc(outputs, (*piece).needsTarget)
 	if len(outputs) == 0 {
 		return false
@@ -126,18 +127,31 @@ func (job *job) addLostOutputs() {
 	}
 }
 
-func (group *jobGroup) getPreferredSelector(policy *targetPolicy) *placement.Selector {
-	if group.targets.size == 0 {
-		if len(group.jobs) == 1 {
-			return policy.responsive
-		}
-		pieceCount := 0
-		for _, job := range group.jobs {
-			pieceCount += len(job.outputs)
-		}
-		group.targets.size = max(pieceCount/piecesPerTarget, minSubsetSize)
+// assignTargetSubsets divides the jobs into runs that fill the calls of the smallest subset. Each run is stored and
+// committed by itself. With one subset, no segment would be complete before the last calls of the whole group.
+func (group *jobGroup) assignTargetSubsets() {
+	if len(group.jobs) == 1 {
+		return
 	}
-	return group.targets.getSelector(policy.responsive)
+	pieceCount := 0
+	for _, job := range group.jobs {
+		pieceCount += len(job.outputs)
+	}
+	subsetCount := max(pieceCount/(piecesPerTarget*minSubsetSize), 1)
+	size := max(pieceCount/subsetCount/piecesPerTarget, minSubsetSize)
+	for jobs := range slices.Chunk(group.jobs, (len(group.jobs)+subsetCount-1)/subsetCount) {
+		targets := &targetSubset{seed: rand.Uint64(), size: size}
+		for _, job := range jobs {
+			job.targets = targets
+		}
+	}
+}
+
+func (job *job) getPreferredSelector(policy *targetPolicy) *placement.Selector {
+	if job.targets == nil {
+		return policy.responsive
+	}
+	return job.targets.getSelector(policy.responsive)
 }
 
 func (piece *piece) hasNumber(number ids.PieceNumber) bool { return piece.number == number }
