@@ -2,8 +2,9 @@ package admin
 
 import (
 	"context"
-	"google.golang.org/grpc"
 	"time"
+
+	"google.golang.org/grpc"
 
 	pb "github.com/nimbara/nimbara/proto/securitypb"
 
