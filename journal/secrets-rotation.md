@@ -56,6 +56,27 @@ for all tickets to expire would depend on clocks. An upload in flight is rewrapp
 
 The pass reads the two tables with segment records, so it needs no knowledge of versions, locks, parts or streams.
 
+### Rate
+
+A coordinator runs one step of 1,024 records at a time, and then pauses for a multiple of that step's duration. Three coordinators shared three cores of a
+loaded machine with the load generator, at 128 shards, 3 replicas, 500 simulated nodes and 800 operations a second (`nimbara-lab coordinator prepare`,
+`load`, `nodes` and `traffic`). No operation failed.
+
+| Variant | Keys | Duration | Written by all three | p99 before | p99 during |
+|---|---|---|---|---|---|
+| Shards in turn, pause of 4 steps (fff23a74) | 806,000 | 18 s | 3.9 GB | 12 ms | 33 ms |
+| Shards in turn, pause of 9 (817dec9a) | 609,000 | 25, 23 and 26 s | 4.1, 4.2 and 3.8 GB | 9, 11 and 14 ms | 36, 36 and 39 ms |
+| One shard after another, pause of 9: chosen | 609,000 | 27, 25 and 28 s | 4.2, 4.1 and 4.2 GB | 10, 9 and 10 ms | 40, 33 and 50 ms |
+| The same, with 4,000 operations a second for the first half | 637,000 | 38 s | 3.0 GB | 27 ms | 84 ms |
+
+Two guesses were wrong. The longer pause did not lower the p99, and neither did writing one range of the store at a time. Both left the bytes written
+at over four times the size of the rewritten records. The likely cause, which was not profiled, is that a store this small is one level, which each compaction
+rewrites whole, on the cores that serve requests. The longer pause stays, because the rewrap is not urgent: the thief already has the keys that it covers. The
+sequential order stays because it is the shorter code. Neither a store with several levels nor a coordinator with spare cores was measured.
+
+That is 7,600 keys a second for each coordinator, at a quarter of a core. By extrapolation, a billion segments on 32 coordinators take 70 minutes. A step also
+waits for two round trips, so with 50 ms between zones it is 900 keys a second each, and 10 hours. The pause, not the hardware, sets both figures.
+
 ## Retirement
 
 Removing old keys from the coordinators was rejected. Earlier backups need them, a restored cluster needs them until its rewrap ends, and a missing key
@@ -66,3 +87,9 @@ Access keys cannot be rotated without their customers. Every credential that a c
 the generation of the calling key, and only the operator issues one of the new generation.
 
 A restore activates the newest generation in the secrets file, since the backup may be older than the theft.
+
+## Tests
+
+`TestRotationFailsNoRequestAndEndsTheEarlierSecrets` runs the procedure under traffic, and then tries each stolen secret. `-rotation.faults` adds two longer tests:
+a replaced, a frozen and a killed coordinator, nodes of all three releases, two rotations in a row, an override, and a restore of an earlier backup. The first run
+found that a router never polled for an unknown name, so an activation after the replacement of a coordinator was refused.

@@ -28,33 +28,32 @@ const (
 func (service *Service) Run(ctx context.Context) error {
 	wrappers := segment.NewKeyWrappers(service.MasterKeys)
 	poll.RunAtEachTick(ctx, rewrapCheckInterval, func() {
-		for hasProgress := wrappers.GetUsage().Active > 0; hasProgress; {
-			hasProgress = service.stepLedShards(ctx, wrappers)
+		if wrappers.GetUsage().Active == 0 {
+			return
+		}
+		for shard := range ids.ShardID(service.Groups.GetShardCount()) {
+			group := service.Groups.GetGroup(shard.Group())
+			if err := rewrapShard(ctx, group, wrappers); err != nil && ctx.Err() == nil && group.CheckLeader() == nil {
+				service.Logger.Warn("failed to rewrap segment keys", "shard", shard, "error", err)
+			}
 		}
 	})
 	return nil
 }
 
-// stepLedShards runs one step in each shard, which spreads the load over their apply loops.
-func (service *Service) stepLedShards(ctx context.Context, wrappers segment.KeyWrappers) (hasProgress bool) {
-	for shard := range ids.ShardID(service.Groups.GetShardCount()) {
-		group := service.Groups.GetGroup(shard.Group())
-		if group.CheckLeader() != nil {
-			continue
-		}
+// rewrapShard returns nil once group needs no further step, or has another leader.
+func rewrapShard(ctx context.Context, group replication.Group, wrappers segment.KeyWrappers) error {
+	for group.CheckLeader() == nil {
 		startedAt := time.Now()
 		isProposed, err := stepShard(ctx, group, wrappers)
-		if err != nil && ctx.Err() == nil && group.CheckLeader() == nil {
-			service.Logger.Warn("failed to rewrap segment keys", "shard", shard, "error", err)
+		if err != nil || !isProposed {
+			return err
 		}
-		if isProposed && err == nil {
-			hasProgress = true
-			if poll.SleepFor(ctx, idleFactor*time.Since(startedAt)) != nil {
-				return false
-			}
+		if err := poll.SleepFor(ctx, idleFactor*time.Since(startedAt)); err != nil {
+			return err
 		}
 	}
-	return hasProgress
+	return nil
 }
 
 func stepShard(ctx context.Context, group replication.Group, wrappers segment.KeyWrappers) (isProposed bool, err error) {
