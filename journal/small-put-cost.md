@@ -1,7 +1,7 @@
 # The CPU cost of a kilobyte put
 
-**Decision.** A node syncs with an ordinary `fdatasync`. Its handlers yield once before the sync and once before the socket write, so that
-all runnable puts share both. A put to an idle node stays about 22% more expensive than in a299222, because each known remedy is unsafe or not portable.
+**Decision.** A node's handlers yield once before the sync and once before the socket write, so that all runnable puts share both. While its disk is fast and mostly idle, it writes and
+syncs small appends with [raw system calls](#raw-calls-within-a-budget). The targets of 200 µs for a put and 110 µs for a get are still missed.
 
 ## Problem
 
@@ -62,10 +62,31 @@ and a loaded machine. The variants omit the write to the ID file, which would wa
 | Raw calls | 211, 221, 207 | 140, 150, 132 |
 
 The get is the same code in every row, so its spread is the noise. io_uring saves about 10%, because its kernel thread and the poller replace the wake-ups that it removes. That did not justify a second commit path, which
-the fault tests' file wrappers would never exercise. Even the raw calls miss the target of 200 µs. **The targets of 200 and 110 µs stay missed.** In a profile of gets, a third is the kernel, a sixth the scheduler, and no function of
+the fault tests' file wrappers would never exercise. Even the raw calls miss the target of 200 µs. In a profile of gets, a third is the kernel, a sixth the scheduler, and no function of
 the node has over 7%. Only calls with several pieces lower these costs.
 
 At the peak of 4,000 uploads a second, each of 20,000 nodes gets 16 puts a second, so the miss costs it 0.2% of a core. An idle node's get has one
 context switch and three system calls, as in a299222, and takes about 110 µs.
 
 The client takes 0.2 ms more per upload than in a299222. Its profile is flat too: no function has 5% of the samples by itself.
+
+## Raw calls within a budget
+
+In the full fleet 23 nodes share a core, and three quarters of their time is the kernel's, so the wake-ups matter there. Raw calls had been rejected because a slow disk would stop the node. But that needs only a
+limit, not a second commit path: the same `WriteAt` and `SyncData` choose the kind of call. It is raw for at most 64 KiB, while the mean sync takes at most 2 ms and syncs take at most an eighth of the time. A hard disk
+never qualifies. A busy node returns to ordinary calls, which overlap the disk with its other work, and which cost it little, because its monitor thread is awake anyway.
+
+These are three alternating runs of `node-machine --duration 8s` on ext4 without a journal, at a load average near 100. The get is the same code in both rows.
+
+| A node's CPU time, µs | Put | Get |
+|---|---|---|
+| Ordinary calls | 284, 310, 320 | 124, 133, 127 |
+| Raw calls within the budget | 241, 248, 212 | 133, 133, 130 |
+
+An earlier series, on cores that ran other tests too, gave 331, 332 and 262 against 291, 323 and 225.
+
+**The cost.** A get that arrives during a raw sync waits for it, which at 17 puts a second is at most 3% of them, for about a millisecond. If a fast disk suddenly hangs in a raw call, the whole process pauses until the call
+returns, where before it kept its heartbeats and its cached reads. To the cluster that is a paused node, which goes offline and has no failure on its return. The hang then raises the mean, so the next calls are ordinary.
+
+**What remains.** Of a put, 21% is the sync, a third of that the inode's modification time, which no open flag suppresses. 14% is the reply, 14% the request, 10% the runtime's poller, 5% the log's write and 3% the ID file's.
+No function of the node has over 3% by itself, in a put or a get. Every call finds the CPU caches filled by the other 22 processes.

@@ -8,11 +8,11 @@ func computeAvailableBytes(statistics *unix.Statfs_t) int64 {
 	return int64(statistics.Bsize) * int64(statistics.Bavail)
 }
 
-func (f osFile) SyncData() error { return f.Sync() }
+func (f *osFile) SyncData() error { return f.Sync() }
 
-func (osFile) Prefetch(int64, int64) {}
+func (*osFile) Prefetch(int64, int64) {}
 
-func (osFile) PunchHole(int64, int64) error { return unix.ENOTSUP }
+func (*osFile) PunchHole(int64, int64) error { return unix.ENOTSUP }
 
 // TryReadAt always fails, because only Linux has a non-blocking file read.
-func (osFile) TryReadAt([]byte, int64) bool { return false }
+func (*osFile) TryReadAt([]byte, int64) bool { return false }

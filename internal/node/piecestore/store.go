@@ -48,6 +48,9 @@ type Options struct {
 	// Allocation is the number of bytes that the store's files may occupy.
 	Allocation int64
 	Logger     *slog.Logger
+	// OwnsProcess lets small writes to a fast disk block a scheduler processor, which saves CPU time (rawCallBudget).
+	// It is off by default because it would delay the other stores of a process.
+	OwnsProcess bool
 	// WrapFile, if set, decorates every file that the store opens.
 	WrapFile func(name string, opened File) File
 	// Owner must be the owner in the store's manifest, if it has one.
@@ -177,6 +180,9 @@ func Open(path string, options Options) (*Store, error) {
 	locked, err := lockDirectory(path)
 	if err != nil {
 		return nil, fmt.Errorf("open piece store %s: %w", path, err)
+	}
+	if options.OwnsProcess {
+		locked.rawCalls = newRawCallBudget()
 	}
 	store, err := openDirectory(locked, options)
 	if err != nil {
