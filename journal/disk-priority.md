@@ -34,13 +34,15 @@ work whenever a timer fires late was considered. It would delay calls without re
 It copied 1 MiB at a time from the end of a log, so each mean piece cost three seeks and two flushes. The order of the batches was not the problem: each costs a seek anyway, and going backward is what lets a full
 disk truncate the log. So only their size changed. `BenchmarkCompaction` in `internal/lab/disks` copies one full log of 1.16 MB pieces:
 
-| Disk time for each copied piece | 30% garbage | 60% garbage |
-|---|---|---|
-| Batches of 1 MiB | 66 ms | 67 ms |
-| Batches of 32 MiB | 22 ms | 26 ms |
-| The bytes alone | 15.5 ms | 15.5 ms |
+| Disk time for each copied piece | 25% garbage | 30% | 60% |
+|---|---|---|---|
+| Batches of 1 MiB | | 66 ms | 67 ms |
+| Batches of 32 MiB | | 22 ms | 26 ms |
+| The same, reading through holes of one piece | 20.2 ms | 20.9 ms | 24.6 ms |
+| The bytes and the holes alone, calculated | 17.6 ms | 18.0 ms | 20.9 ms |
 
-**The target of 20 ms is missed.** Skipping the garbage takes a seek for each run of live pieces, 3 and 6 ms a piece. Reading through a hole of one piece would save only 2.3 ms of that seek.
+**The target of 20 ms is missed by 1% where compaction starts, at 25%.** With 60% of garbage at random positions no method reaches it: each hole costs its transfer or a seek. The rest is 1.8 ms for the batch's seeks and
+flushes, and the log's removal. Batches of 64 MiB would save 0.9 ms, but a customer's first request could wait half a second for one.
 
 A batch of 32 MiB holds the disk for 250 ms. So after any client's request the next batch has 4 MiB, which holds it for about 60 ms, and by calculation costs 35 to 40 ms a piece. A node with steady traffic always
 uses the small batches. A separate log for copies would let them be written without a sync, but the last record of a piece must be in the highest log.

@@ -16,7 +16,7 @@ import (
 // BenchmarkCompaction reports the disk time for each copied piece of the mean size, from one full log.
 func BenchmarkCompaction(b *testing.B) {
 	const pieceCount = 220
-	for _, garbagePercent := range []int{30, 60} {
+	for _, garbagePercent := range []int{25, 30, 60} {
 		b.Run(fmt.Sprintf("garbage=%d", garbagePercent), func(b *testing.B) {
 			for b.Loop() {
 				state, err := OpenState(filepath.Join(b.TempDir(), "state"))

@@ -16,6 +16,8 @@ import (
 
 var benchmarkPieceCount = flag.Int("piece-count", 1_000_000, "pieces in the store of BenchmarkLargeStore")
 
+var benchmarkDirectory = flag.String("store-directory", "", "empty directory in which BenchmarkOpenManyLogs leaves its store")
+
 func openBenchmarkStore(b *testing.B, path string) *Store {
 	store, err := Open(path, Options{Allocation: 1 << 40})
 	testcheck.RequireNoError(b, err)

@@ -45,6 +45,8 @@ type checkpointReader struct {
 	// validSize is the end of the last copy that has been passed, whose log is lastLog.
 	validSize int64
 	lastLog   logNumber
+	// retained is reused, so that a start leaves no garbage of the size of the checkpoint.
+	retained []byte
 }
 
 // openCheckpoint returns a reader of the first size bytes. The caller must close it.
@@ -111,6 +113,14 @@ func (reader *checkpointReader) findCopy(log *logFile, status fileStatus) []byte
 	reader.input = nil
 	return nil
 }
+
+// retainCopy returns a clone of content that is valid until releaseCopies.
+func (reader *checkpointReader) retainCopy(content []byte) []byte {
+	reader.retained = append(reader.retained, content...)
+	return reader.retained[len(reader.retained)-len(content):]
+}
+
+func (reader *checkpointReader) releaseCopies() { reader.retained = reader.retained[:0] }
 
 // hasSmallIndexFile requires that the caller holds Store.mutex.
 func (log *logFile) hasSmallIndexFile() bool {

@@ -2,6 +2,7 @@ package piecestore
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -204,8 +205,9 @@ func FuzzCheckpoint(f *testing.F) {
 
 // BenchmarkOpenManyLogs starts a store of -piece-count pieces of the mean size. Its logs are sparse files.
 func BenchmarkOpenManyLogs(b *testing.B) {
-	const piecesPerLog, recordSize, shardCount = 223, 1_200_000, 128
-	path := b.TempDir()
+	const recordSize, shardCount = 1_200_000, 128
+	piecesPerLog := int(getLogSizeLimit(int64(*benchmarkPieceCount)*recordSize) / recordSize)
+	path := cmp.Or(*benchmarkDirectory, b.TempDir())
 	root, err := lockDirectory(path)
 	testcheck.RequireNoError(b, err)
 	writeFile := func(name string, content []byte, size int) {
@@ -216,7 +218,7 @@ func BenchmarkOpenManyLogs(b *testing.B) {
 	}
 	for number := range *benchmarkPieceCount / piecesPerLog {
 		log := logFile{number: logNumber(1 + number)}
-		content := binary.LittleEndian.AppendUint64([]byte(indexMagic), piecesPerLog*recordSize)
+		content := binary.LittleEndian.AppendUint64([]byte(indexMagic), uint64(piecesPerLog*recordSize))
 		for index := range piecesPerLog {
 			content = appendPieceID(content, newPieceID(ids.ShardID(index*shardCount/piecesPerLog), number*piecesPerLog+index))
 			content = binary.LittleEndian.AppendUint32(content, uint32(index*recordSize))

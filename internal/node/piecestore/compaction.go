@@ -5,6 +5,8 @@ import (
 	"context"
 	"errors"
 	"slices"
+
+	"github.com/nimbara/nimbara/internal/base/bufferpool"
 )
 
 const (
@@ -222,7 +224,10 @@ func selectLastEntries(entries []entry, byteLimit int64) []entry {
 func (store *Store) copyRecords(log *logFile, batch []entry) ([]damagedRecord, error) {
 	var copies []pendingRecord
 	var damaged []damagedRecord
-	for _, listed := range batch {
+	for index, listed := range batch {
+		if index > 0 {
+			store.readThroughGap(log, byteRange{start: batch[index-1].getRange().end, end: listed.getRange().start})
+		}
 		// A filter may have run since the batch was listed.
 		stored, _, found := store.findPiece(listed.getID())
 		if !found || stored.location != listed.location {
@@ -244,6 +249,22 @@ func (store *Store) copyRecords(log *logFile, batch []entry) ([]damagedRecord, e
 		copies = append(copies, record)
 	}
 	return damaged, store.commitCopies(copies)
+}
+
+// readThroughGap keeps a hard disk's head moving over the garbage between two records, if that is faster than a seek.
+func (store *Store) readThroughGap(log *logFile, gap byteRange) {
+	size := gap.end - gap.start
+	if size <= maxPrefetchedRecord || size > maxGapSize || !store.readAhead.seeks.hasSeeks() {
+		return
+	}
+	handle, err := store.files.acquireFile(log, true)
+	if err != nil {
+		return // The read of the next record reports it.
+	}
+	defer store.files.releaseFile(log)
+	buffer := bufferpool.Get(int(size))
+	defer buffer.Release()
+	_, _ = handle.ReadAt(buffer.Bytes, gap.start) // The content is not needed.
 }
 
 // listRequiredRanges returns the parts of log that have no copy, in ascending order.

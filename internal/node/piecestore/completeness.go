@@ -92,7 +92,7 @@ func (store *Store) loadExpectedSizes(summary *LogSummary) (map[logNumber]int64,
 	tombstones := store.findObsoleteFiles(tombstoneSuffix)
 	expectedSizes := map[logNumber]int64{logNumber(summary.LastLog): summary.LastLogSize}
 	if err := store.loadInventoryFile(summary, expectedSizes); err != nil {
-		totalSize := int64(len(tombstones)) * maxLogSizeLimit
+		totalSize := int64(len(tombstones)) * max(store.logSizeLimit, usualLogSizeLimit)
 		for _, log := range store.logs {
 			totalSize += log.getPresentSize()
 		}

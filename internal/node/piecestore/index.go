@@ -2,6 +2,8 @@ package piecestore
 
 import (
 	"hash/maphash"
+	"math/bits"
+	"slices"
 
 	"github.com/nimbara/nimbara/internal/model/clustertime"
 	"github.com/nimbara/nimbara/internal/model/ids"
@@ -58,6 +60,8 @@ const (
 type pieceIndex struct {
 	chunks []*[chunkLength]entry
 	count  int
+	// stagedCount entries follow the first count, and have no slot. Only recovery stages any.
+	stagedCount int
 	// slots has a power of two as its length, and at most 3/4 are in use. The bits
 	// below that length hold 0, or 1 plus the position of an entry. The other bits
 	// hold a tag from the hash, which saves a cache miss for most collisions.
@@ -111,9 +115,7 @@ func (index *pieceIndex) setEntry(value entry) (previous entry, replaced bool) {
 	slot, tag := index.findSlot(value.getID())
 	replaced = index.slots[slot] != 0
 	if !replaced {
-		if index.count == len(index.chunks)*chunkLength {
-			index.chunks = append(index.chunks, new([chunkLength]entry))
-		}
+		index.reserveEntry(index.count)
 		index.count++
 		index.slots[slot] = tag | uint32(index.count)
 	}
@@ -121,6 +123,37 @@ func (index *pieceIndex) setEntry(value entry) (previous entry, replaced bool) {
 	previous = *target
 	*target = value
 	return previous, replaced
+}
+
+func (index *pieceIndex) reserveEntry(position int) *entry {
+	if position == len(index.chunks)*chunkLength {
+		index.chunks = append(index.chunks, new([chunkLength]entry))
+	}
+	return index.getEntry(position)
+}
+
+// stageEntry defers a setEntry until insertStagedEntries, which must precede any other call.
+func (index *pieceIndex) stageEntry(value entry) {
+	*index.reserveEntry(index.count + index.stagedCount) = value
+	index.stagedCount++
+}
+
+// insertStagedEntries sizes the slots once, and fills them while they are in the CPU cache.
+func (index *pieceIndex) insertStagedEntries(handleReplacement func(previous, value entry)) {
+	end := index.count + index.stagedCount
+	if end > len(index.slots)/4*3 {
+		index.resizeSlots(max(1<<bits.Len(uint(end*4/3)), minSlotCount))
+	}
+	// setEntry writes at or before position.
+	for position := index.count; position < end; position++ {
+		value := *index.getEntry(position)
+		if previous, isReplaced := index.setEntry(value); isReplaced {
+			handleReplacement(previous, value)
+		}
+	}
+	index.stagedCount = 0
+	chunkCount := (index.count + chunkLength - 1) / chunkLength
+	index.chunks = slices.Delete(index.chunks, chunkCount, len(index.chunks))
 }
 
 func (index *pieceIndex) resizeSlots(slotCount int) {

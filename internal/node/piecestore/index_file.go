@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"encoding/binary"
 	"fmt"
+	"maps"
 	"slices"
 
 	"github.com/nimbara/nimbara/internal/model/clustertime"
@@ -77,20 +78,28 @@ func parseIndexFile(log *logFile, encoded []byte) ([]byte, error) {
 	return content, nil
 }
 
-// loadIndexRows adds the pieces of log to the index. content is from readIndexFile.
-func (store *Store) loadIndexRows(log *logFile, content []byte) {
+// stageIndexRows counts the pieces of log, which the index has after insertStagedEntries. content is from readIndexFile.
+func (store *Store) stageIndexRows(log *logFile, content []byte) {
 	log.size = int64(binary.LittleEndian.Uint64(content[len(indexMagic):]))
 	for row := range slices.Chunk(content[indexHeaderSize:], indexRowSize) {
 		fields := row[pieceIDSize:]
 		at := location{log: log.number, offset: binary.LittleEndian.Uint32(fields)}
 		size := binary.LittleEndian.Uint32(fields[4:])
 		deadline := clustertime.Time(binary.LittleEndian.Uint64(fields[8:]))
-		previous, isReplaced := store.setEntry(newEntry(parsePieceID(row), at, int(size), deadline))
-		if isReplaced {
-			store.recordSupersession(previous, log)
-		}
+		value := newEntry(parsePieceID(row), at, int(size), deadline)
+		store.getShard(value.segment.Shard()).index.stageEntry(value)
+		store.countEntry(&value, 1)
 	}
 	store.resizeFile(&log.indexFileSize, int64(len(content)+checksumSize))
+}
+
+func (store *Store) insertStagedEntries() {
+	for _, id := range slices.Sorted(maps.Keys(store.shards)) {
+		store.shards[id].index.insertStagedEntries(func(previous, value entry) {
+			store.countEntry(&previous, -1)
+			store.recordSupersession(previous, store.logs[value.location.log])
+		})
+	}
 }
 
 // addUnindexedEntry is setEntry for a record of a log without an index file. The caller

@@ -2,8 +2,11 @@ package piecestore
 
 import (
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"unsafe"
+
+	"pgregory.net/rapid"
 
 	"github.com/nimbara/nimbara/internal/model/ids"
 )
@@ -52,4 +55,31 @@ func TestIndexUsesAtMost64BytesPerPiece(t *testing.T) {
 		index.removeEntry(newPieceID(0, serial))
 		checkSize()
 	}
+}
+
+func TestStagedEntriesGiveTheIndexOfSingleInsertions(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		var staged, expected pieceIndex
+		var replacements, expectedReplacements []entry
+		for _, batch := range rapid.SliceOfN(rapid.SliceOfN(rapid.IntRange(0, 400), 0, 300), 1, 4).Draw(t, "batches") {
+			for offset, serial := range batch {
+				value := newEntry(newPieceID(0, serial), location{offset: uint32(offset)}, headerSize, 0)
+				staged.stageEntry(value)
+				if previous, isReplaced := expected.setEntry(value); isReplaced {
+					expectedReplacements = append(expectedReplacements, previous, value)
+				}
+			}
+			staged.insertStagedEntries(func(previous, value entry) { replacements = append(replacements, previous, value) })
+		}
+		if staged.count != expected.count || len(staged.chunks) != len(expected.chunks) || !slices.Equal(replacements, expectedReplacements) {
+			t.Fatalf("the index has %d entries in %d chunks after %v, expected %d in %d after %v",
+				staged.count, len(staged.chunks), replacements, expected.count, len(expected.chunks), expectedReplacements)
+		}
+		for position := range expected.count {
+			value := expected.getEntry(position)
+			if found := staged.findEntry(value.getID()); found == nil || *found != *value {
+				t.Fatalf("piece %s has entry %v, expected %v", value.getID(), found, *value)
+			}
+		}
+	})
 }

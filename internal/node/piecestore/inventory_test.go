@@ -156,7 +156,7 @@ func TestDamagedInventoryFileIsRebuilt(t *testing.T) {
 func TestManifestSizeIsIndependentOfTheLogCount(t *testing.T) {
 	store, root, _ := newStoreWithInventory(t)
 	for number := logNumber(12); number < 100_000; number += 2 {
-		store.logs[number] = &logFile{number: number, size: maxLogSizeLimit, fileSize: maxLogSizeLimit}
+		store.logs[number] = &logFile{number: number, size: usualLogSizeLimit, fileSize: usualLogSizeLimit}
 	}
 	testcheck.RequireNoError(t, store.SaveInventory())
 	if size := len(root.files[ManifestFileName].content); size > 512 {

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -69,14 +70,17 @@ func (log *logFile) isTruncatedAt(offset uint32) bool {
 
 // parseLogName returns the log whose file with suffix has name, or nil.
 func parseLogName(name, suffix string) *logFile {
-	if !strings.HasSuffix(name, suffix) {
+	stem, hasSuffix := strings.CutSuffix(name, suffix)
+	numberText, saltText, _ := strings.Cut(stem, "-")
+	if !hasSuffix || len(numberText) != 10 || len(saltText) != 8 || saltText != strings.ToLower(saltText) {
 		return nil
 	}
-	log := new(logFile)
-	if _, err := fmt.Sscanf(name, "%10d-%8x", &log.number, &log.salt); err != nil || log.getFileName(suffix) != name {
+	number, numberError := strconv.ParseUint(numberText, 10, 32)
+	salt, saltError := strconv.ParseUint(saltText, 16, 32)
+	if numberError != nil || saltError != nil {
 		return nil
 	}
-	return log
+	return &logFile{number: logNumber(number), salt: uint32(salt)}
 }
 
 // fileCache opens logs on demand, and closes the earliest opened ones.

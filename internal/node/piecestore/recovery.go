@@ -1,7 +1,6 @@
 package piecestore
 
 import (
-	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
@@ -94,17 +93,20 @@ func (store *Store) recoverLogs(logs []*logFile, files map[string]fileStatus, op
 			}
 		}
 	}
+	store.insertStagedEntries()
 	// A checkpoint that is ahead of the logs is cut off by the next append.
 	store.checkpoint.validSize = checkpoint.validSize
 	store.checkpoint.lastLog = checkpoint.lastLog
 	return nil
 }
 
-// prefetchIndexFiles returns a reader for each of logs that has an index file.
+// prefetchIndexFiles returns a reader for each of logs that has an index file. Those of the previous call
+// become invalid.
 func (store *Store) prefetchIndexFiles(
 	logs []*logFile, files map[string]fileStatus, checkpoint *checkpointReader,
 ) map[*logFile]indexReader {
 	indexReaders := map[*logFile]indexReader{}
+	checkpoint.releaseCopies()
 	var prefetches sync.WaitGroup
 	for _, log := range logs {
 		status, found := files[log.getFileName(indexSuffix)]
@@ -112,7 +114,7 @@ func (store *Store) prefetchIndexFiles(
 			continue
 		}
 		if copied := checkpoint.findCopy(log, status); copied != nil {
-			if content, err := parseIndexFile(log, bytes.Clone(copied)); err == nil {
+			if content, err := parseIndexFile(log, checkpoint.retainCopy(copied)); err == nil {
 				log.isInCheckpoint = true
 				indexReaders[log] = func() ([]byte, error) { return content, nil }
 				continue
@@ -136,7 +138,7 @@ func (store *Store) recoverLog(log *logFile, fileSize int64, readIndex indexRead
 	if readIndex != nil {
 		content, err := readIndex()
 		if err == nil {
-			store.loadIndexRows(log, content)
+			store.stageIndexRows(log, content)
 			log.isRetained = fileSize == unknownFileSize
 			return nil
 		}
@@ -156,6 +158,7 @@ func (store *Store) recoverLog(log *logFile, fileSize int64, readIndex indexRead
 	}
 	// After a process crash, complete records may exist only in the page cache.
 	store.recordRecoverySync(handle.SyncData())
+	store.insertStagedEntries()
 	if err := store.scanLog(log, handle); err != nil {
 		return err
 	}

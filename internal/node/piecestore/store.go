@@ -36,7 +36,11 @@ const (
 	// is kept free for compaction, and recovery reads one log.
 	logsPerAllocation = 32
 	minLogSizeLimit   = 64 << 10
-	maxLogSizeLimit   = 256 << 20
+	usualLogSizeLimit = 256 << 20
+	// A start takes a hard disk a seek for each 30 logs in the directory. So the logs of a store
+	// above 4 TiB are larger, up to maxLogSizeLimit, whose scan after a crash takes 7 s.
+	maxLogCount     = 16 << 10
+	maxLogSizeLimit = 1 << 30
 	// visitBatchLength bounds the time for which an index scan blocks other callers.
 	visitBatchLength = 2048
 	// growthSignalsPerAllocation makes a step a fifth of the space reserved for repair.
@@ -264,7 +268,8 @@ func (store *Store) recordGrowth(size int64) {
 }
 
 func getLogSizeLimit(allocation int64) int64 {
-	return min(max(allocation/logsPerAllocation, minLogSizeLimit), maxLogSizeLimit)
+	limit := min(max(allocation/logsPerAllocation, minLogSizeLimit), usualLogSizeLimit)
+	return min(max(limit, allocation/maxLogCount), maxLogSizeLimit)
 }
 
 func getCompactionReserve(logSizeLimit int64) int64 { return logSizeLimit + logSizeLimit/2 }
@@ -304,14 +309,13 @@ func (store *Store) getShard(id ids.ShardID) *shardState {
 	return store.shards[id]
 }
 
-// setEntry inserts or replaces an entry, and returns the replaced one. The caller holds mutex.
-func (store *Store) setEntry(value entry) (previous entry, isReplaced bool) {
-	previous, isReplaced = store.getShard(value.segment.Shard()).index.setEntry(value)
+// setEntry inserts or replaces an entry. The caller holds mutex.
+func (store *Store) setEntry(value entry) {
+	previous, isReplaced := store.getShard(value.segment.Shard()).index.setEntry(value)
 	if isReplaced {
 		store.countEntry(&previous, -1)
 	}
 	store.countEntry(&value, 1)
-	return previous, isReplaced
 }
 
 // removeEntry removes an entry of the index. The caller holds mutex.
