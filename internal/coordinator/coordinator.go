@@ -38,6 +38,9 @@ func Run(ctx context.Context, settings *config.Coordinator, logger *slog.Logger)
 	if err := processlimit.RequestHugePages(); err != nil {
 		logger.Warn("running without huge pages", "error", err)
 	}
+	if err := processlimit.CollapseProgramPages(); err != nil {
+		logger.Debug("running without huge pages for the program", "error", err)
+	}
 	routerConfig, err := settings.GetRouterConfig()
 	if err != nil {
 		return err

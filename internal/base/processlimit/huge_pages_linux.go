@@ -2,6 +2,7 @@ package processlimit
 
 import (
 	"fmt"
+	"os"
 	"runtime/debug"
 	"strings"
 	"unsafe"
@@ -29,6 +30,33 @@ func RequestHugePages() error {
 	}
 	if err := unix.Madvise(allocateUntouched(int(size)), unix.MADV_HUGEPAGE); err != nil {
 		return fmt.Errorf("request huge pages for %d bytes: %w", size, err)
+	}
+	return nil
+}
+
+// CollapseProgramPages asks the kernel to map the program's code and constants with huge pages. Each request runs code
+// all over them, mostly after another process has had the processor. Kernels before 6.1, and many file systems, refuse.
+func CollapseProgramPages() error {
+	mappings, err := os.ReadFile("/proc/self/maps")
+	if err != nil {
+		return err
+	}
+	executable, err := os.Executable()
+	if err != nil {
+		return err
+	}
+	for line := range strings.Lines(string(mappings)) {
+		var start, end uintptr
+		var permissions string
+		if _, err := fmt.Sscanf(line, "%x-%x %s", &start, &end, &permissions); err != nil {
+			return fmt.Errorf("parse mapping %q: %w", line, err)
+		}
+		if !strings.HasSuffix(line, " "+executable+"\n") || strings.Contains(permissions, "w") {
+			continue
+		}
+		if _, _, errno := unix.Syscall(unix.SYS_MADVISE, start, end-start, unix.MADV_COLLAPSE); errno != 0 {
+			return fmt.Errorf("request huge pages for %d bytes of the program: %w", end-start, errno)
+		}
 	}
 	return nil
 }
