@@ -83,3 +83,33 @@ rejected because a paused leader would then give wrong answers.
 survivors report `slow_network`. Each had 3 remote links of 5, so its median was remote. A remote peer's report omits the link to its receiver,
 which leaves 2 of 4, so that median was local. Any congestion between the zones made everybody an outlier: 20 of 20 seeds with a mean
 queue of 25 ms. With only remote links compared, none of 20 fails, and a single slow member is still demoted.
+
+## The storm
+
+`storm --zones 3 --nodes 140 --segments 25000 --calm 3s` ran at 54b5ee2b on an idle machine with 32 cores. About 23,100 segments were injured.
+
+| Run, in order | Detection, s | Safe, s | Background rate in successive samples, cores |
+|---|---|---|---|
+| Region alone | 4.3 | 5.5 | 1.9, 6.9, 6.3, 7.9, 8.5 |
+| Zone 0 frozen | 6.2 | **12.7** | 1.3 to 1.6 for 7 s, then up to 3.1 |
+| Region alone | 4.4 | 4.7 | 1.6, 4.2, 8.9, 17 |
+| Zone 1 destroyed | 4.3 | 4.8 | 2.2, 5.3, 13, 15 |
+| Region alone | 4.5 | 5.1 | 2.1, 6.8, 12, 19 |
+| Zone 2 frozen | 4.3 | 4.2 | 2.2, 5.4, 14, 20 |
+
+I expected the lost worker and its leases to cost most. They cost nothing here, since a lease ends before the detection and the cores are shared. The miss comes from the
+[background rate](background-rate.md). Zones 1 and 2 are 70 ms apart, so the loss of zone 0 raised the p99 of reads from 145 to 205 ms and of writes from 210 to 360, before any repair.
+A gateway's baseline follows that within about 10 s, but stands still once repair runs. The transfers then count as delayed, which ends the fast growth of the rate. They recover
+when the substitutes give one zone a majority.
+
+One run each on 4 shared cores supports that: at the first sample after the detection, 23% of the transfers were delayed with an offline timeout of 5 s, and none with the default of 30 s.
+The second time to safe is not comparable, because containment had started the repair earlier. So the miss should need a short timeout, or a zone that fails during a repair.
+Not built: a baseline that adopts a rise after two periods. It would also adopt noise, and its cost for customers' latency was not measured.
+
+The other three combinations ran once each with 100 nodes and 5,000 segments on 4 shared cores, and so did zone 2 frozen with 128 shards. None had a group without a quorum, a failed request,
+a demoted coordinator, or an honest node that was offline or contained. Five voters were back 3.5 to 5.5 s after the timeout, and 10 s after it with 128 shards.
+
+With each worker limited to 0.2 cores, that small storm took 13.0 s with the region alone, 16.2 s with zone 0 frozen and 28.8 s with zone 1 destroyed, at a load average of 500 to 900. In the last run
+the workers together used little more than one worker's limit for 15 s. That storm has four batches, so probably one worker had leased the rest. A long storm with limited workers was not measured.
+
+An earlier attempt with 400 nodes, 128 shards and 50,000 segments ran into a time limit of 100 s in all six runs, and gave no figures.
