@@ -21,7 +21,7 @@ import (
 	"github.com/nimbara/nimbara/internal/operator/devcluster/devtest"
 )
 
-var runsRotationFaults = flag.Bool("rotation.faults", false, "run the tests of rotations under faults, for about 4 minutes")
+var runsRotationFaults = flag.Bool("rotation.faults", false, "run the tests of rotations under faults, for about 6 minutes")
 
 // startReleasedNodes adds nodes of each released version, named node-old-VERSION-INDEX.
 func (site *site) startReleasedNodes(binaryDirectories map[uint32]string, firstIndex, count int) {
@@ -81,6 +81,22 @@ func (cluster rotationSite) waitForOnlineNodes(expectedCount int) {
 	})
 }
 
+// replaceCluster restores backupDirectory. It names the coordinators, because a backup may have the stolen one.
+func (cluster rotationSite) replaceCluster(backupDirectory string, coordinators []string) {
+	memberFlags := ""
+	restoredHosts := map[string]string{}
+	for _, name := range coordinators {
+		cluster.stopService(name)
+		restoredHosts[name] = cluster.hosts[name]
+		memberFlags += fmt.Sprintf(" --coordinator %s=%s:7100", name, cluster.hosts[name])
+	}
+	lostDirectory := "lost-for-" + backupDirectory
+	testcheck.RequireNoError(cluster.t, os.Rename(cluster.getPath("cluster"), cluster.getPath(lostDirectory)))
+	cluster.runCommand("nimbara cluster restore --replace --dir %s --backup %s --output cluster %s",
+		lostDirectory, backupDirectory, memberFlags)
+	cluster.startCoordinators(restoredHosts)
+}
+
 // It follows docs/security.md for a stolen coordinator, with the default timeouts and nodes of every release.
 func TestRotationUnderFaults(t *testing.T) {
 	if !*runsRotationFaults {
@@ -100,6 +116,8 @@ func TestRotationUnderFaults(t *testing.T) {
 	nodes := runAdminJSON[[]admin.Node](site, "nodes")
 	checkVersionsAndParts := storeVersionsAndParts(t, cluster.goStore.Client)
 	cluster.runCommand("nimbara admin backup before")
+	const backupCommand = "nimbara admin backup archive --continuous"
+	cluster.startProcess("backup", backupCommand)
 	objectCountAtBackup := cluster.objects.CountKeys()
 	stores := []workload.Store{cluster.s3Store, cluster.goStore}
 
@@ -122,6 +140,8 @@ func TestRotationUnderFaults(t *testing.T) {
 		cluster.waitForCoordinators()
 	}, stores...)
 	cluster.renewEverything(coordinators)
+	cluster.stopService("backup")
+	cluster.startProcess("backup", backupCommand)
 
 	cluster.runWithTraffic("activation", func() {
 		leader := cluster.getControlLeader()
@@ -155,17 +175,13 @@ func TestRotationUnderFaults(t *testing.T) {
 	cluster.checkStolenSecrets(nodes, "node-0-0")
 	cluster.startProcess("node-0-0", "nimbara-node run --data-dir node-0-0")
 
-	// The backup precedes the theft, so the restore must leave out coordinator "a".
-	memberFlags := ""
-	restoredHosts := map[string]string{}
-	for _, name := range coordinators {
-		cluster.stopService(name)
-		restoredHosts[name] = hosts[name]
-		memberFlags += fmt.Sprintf(" --coordinator %s=%s:7100", name, hosts[name])
-	}
-	testcheck.RequireNoError(t, os.Rename(cluster.getPath("cluster"), cluster.getPath("lost")))
-	cluster.runCommand("nimbara cluster restore --replace --dir lost --backup before --output cluster %s", memberFlags)
-	cluster.startCoordinators(restoredHosts)
+	cluster.stopService("backup")
+	cluster.replaceCluster("archive", coordinators)
+	cluster.runCommand("nimbara admin access unlock --yes")
+	cluster.waitForSecrets(func(status admin.SecretsStatus) bool { return status.IsRetired })
+	cluster.requireEveryObject(newStore)
+
+	cluster.replaceCluster("before", coordinators)
 	cluster.runCommand("nimbara admin secrets revoke-keys --yes")
 	cluster.runCommand("nimbara admin access unlock --yes")
 	cluster.waitForSecrets(func(status admin.SecretsStatus) bool { return status.IsRetired })

@@ -23,11 +23,14 @@ import (
 	"github.com/nimbara/nimbara/internal/lab/s3client"
 	"github.com/nimbara/nimbara/internal/lab/workload"
 	"github.com/nimbara/nimbara/internal/model/config"
+	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/model/rpcerror"
 	"github.com/nimbara/nimbara/internal/operator/admin"
 	"github.com/nimbara/nimbara/internal/operator/clustersetup"
 	"github.com/nimbara/nimbara/internal/operator/devcluster/devtest"
 	"github.com/nimbara/nimbara/internal/rpc/piecerpc"
+	"github.com/nimbara/nimbara/internal/rpc/router"
+	"github.com/nimbara/nimbara/proto/securitypb"
 )
 
 const rotationBucket = "rotation"
@@ -267,10 +270,27 @@ func (cluster rotationSite) offerStolenCertificate(name string) error {
 	return handshakeErr
 }
 
+// callAsStolenCoordinator calls a method that only coordinators may call.
+func (cluster rotationSite) callAsStolenCoordinator() error {
+	stolen, err := config.LoadCoordinator(cluster.getPath("stolen/a/nimbara.toml"))
+	testcheck.RequireNoError(cluster.t, err)
+	coordinators, err := stolen.NewRouter()
+	testcheck.RequireNoError(cluster.t, err)
+	defer coordinators.Close()
+	ctx, cancel := context.WithTimeout(cluster.t.Context(), devtest.WaitTimeout)
+	defer cancel()
+	_, err = router.CallMethod(ctx, coordinators, ids.ControlGroup, securitypb.NewSecretsPeerClient,
+		securitypb.SecretsPeerClient.GetInstallation, &securitypb.GetInstallationRequest{})
+	return err
+}
+
 // checkStolenSecrets requires a cluster whose earlier secrets are retired. The node name was offline at the activation.
 func (cluster rotationSite) checkStolenSecrets(nodes []admin.Node, name string) {
 	t := cluster.t
 	requireRefusal(t, cluster.newCommandAs("stolen/thief", "nimbara admin backup theft"), "before the last rotation")
+	if err := cluster.callAsStolenCoordinator(); !errors.Is(err, rpcerror.ErrPermissionDenied) {
+		t.Errorf("the stolen coordinator certificate received %v, expected %v", err, rpcerror.ErrPermissionDenied)
+	}
 	devtest.WaitUntil(t, func(context.Context) error {
 		if count := cluster.countNodesWithStolenKey(nodes); count != 0 {
 			return fmt.Errorf("%d nodes accept the stolen order key, expected 0", count)
@@ -304,6 +324,7 @@ func TestRotationFailsNoRequestAndEndsTheEarlierSecrets(t *testing.T) {
 	}
 	cluster.runCommand("nimbara admin backup before")
 	testcheck.RequireNoError(t, cluster.offerStolenCertificate(offlineNode))
+	testcheck.RequireNoError(t, cluster.callAsStolenCoordinator())
 
 	cluster.renewEverything(coordinators)
 	cluster.runWithTraffic("activation", func() {

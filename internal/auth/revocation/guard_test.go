@@ -76,3 +76,32 @@ func TestNothingIsSentToARevokedCoordinator(t *testing.T) {
 		}
 	})
 }
+
+// singleActivation revokes no name, and requires generation 1 once it is closed.
+type singleActivation struct{ singleRevocation }
+
+func (singleActivation) IsRevoked(pki.Role, string) bool { return false }
+
+func (list singleActivation) GetRequiredGeneration() ids.SecretsGeneration {
+	if list.WatchRevocations() == nil {
+		return 1
+	}
+	return 0
+}
+
+func TestNothingIsSentToACoordinatorOfAnEarlierGeneration(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		list := singleActivation{make(singleRevocation)}
+		guard := NewGuard(list, pki.Authorities{nil})
+		go func() { _ = guard.Run(t.Context()) }()
+		plaintext, err := dialCoordinator(t, guard, "outdated")
+		testcheck.RequireNoError(t, err)
+
+		close(list.singleRevocation)
+		synctest.Wait()
+		_, writeErr := plaintext.Write([]byte("entry"))
+		if _, dialErr := dialCoordinator(t, guard, "outdated"); writeErr == nil || dialErr == nil {
+			t.Errorf("write returned %v and dial %v, expected two errors", writeErr, dialErr)
+		}
+	})
+}
