@@ -15,6 +15,7 @@ import (
 
 	"github.com/nimbara/nimbara/client"
 	"github.com/nimbara/nimbara/internal/base/testcheck"
+	"github.com/nimbara/nimbara/internal/lab/measure"
 	"github.com/nimbara/nimbara/internal/operator/devcluster"
 	"github.com/nimbara/nimbara/internal/operator/devcluster/devtest"
 	"github.com/nimbara/nimbara/internal/rpc/transfer"
@@ -22,6 +23,7 @@ import (
 
 var (
 	protectedObjectCount = flag.Int("protection.count", 100_000, "the number of objects that expire in the benchmarks")
+	expiryWindowCount    = flag.Int("protection.windows", 8, "the number of windows of BenchmarkRepairDuringExpiries")
 	injuredSegmentCount  = flag.Int("protection.injured", 60_000, "the backlog of BenchmarkRepairDuringExpiries")
 )
 
@@ -125,7 +127,6 @@ func measureProbeLatency(b *testing.B, cluster *client.Client, run func()) []tim
 // paused and running. It logs each window.
 func BenchmarkRepairDuringExpiries(b *testing.B) {
 	const (
-		windowCount    = 8
 		windowDuration = 3 * time.Second
 		// injuredPieceCount is below repair.threshold.
 		injuredPieceCount = 45
@@ -157,18 +158,23 @@ func BenchmarkRepairDuringExpiries(b *testing.B) {
 		}
 		return nil
 	})
-	for index := range windowCount {
+	meter := measure.NewCPUMeter(cluster)
+	for index := range *expiryWindowCount {
 		isPaused := index%2 == 0
 		testcheck.RequireNoError(b, cluster.Admin.SetSettings(ctx, map[string]string{"lifecycle.paused": fmt.Sprint(isPaused)}))
 		time.Sleep(time.Second) // The rules are checked once a second.
 		repairedBefore, expiredBefore := readWorkCounters(b, cluster)
+		cpuBefore, err := meter.Read()
+		testcheck.RequireNoError(b, err)
 		startTime := time.Now()
 		latencies := measureProbeLatency(b, cluster.Client, func() { time.Sleep(windowDuration) })
 		repaired, expired := readWorkCounters(b, cluster)
 		seconds := time.Since(startTime).Seconds()
-		b.Logf("rules paused: %t, expiries/s: %.0f, repairs/s: %.0f (%.0f in total), p50: %s, p99: %s", isPaused,
+		cpuAfter, err := meter.Read()
+		testcheck.RequireNoError(b, err)
+		b.Logf("rules paused: %t, expiries/s: %.0f, repairs/s: %.0f (%.0f in total), p50: %s, p99: %s, CPU: %v", isPaused,
 			(expired-expiredBefore)/seconds, (repaired-repairedBefore)/seconds, repaired,
-			latencies[len(latencies)/2], latencies[len(latencies)*99/100])
+			latencies[len(latencies)/2], latencies[len(latencies)*99/100], cpuAfter.Subtract(cpuBefore, 1))
 	}
 }
 
