@@ -84,6 +84,34 @@ The target ratio of 1.5 is missed. These cores were saturated, so the limit of 9
 files that was 118 s for the upload and 220 s for the move: 53 against 93 s on the nodes, 27 against 56 s in the coordinators, and 19 against 43 s
 in the gateway. A move reads 29 pieces, stores 80 and deletes the source. A lower ratio there needs a copy that stores no data.
 
+### The floor of a rename
+
+The access log shows what rclone sends. To upload a file it sends a PUT and a HEAD. To move one it sends two HEADs, a copy and a delete, and a listing for each
+directory. With 1,500 files of 11 kB on average in 167 directories, and everything on two cores, in three alternating runs:
+
+| Files | Upload | Move | CPU time of the upload: client, gateway, coordinators, nodes | The same of the move |
+|---|---|---|---|---|
+| With content | 7.3, 5.9, 6.2 s | 14.0, 12.2, 12.1 s | 2.1, 2.3, 2.9, 4.0 s | 2.9, 5.1, 6.2, 8.2 s |
+| Empty | 3.4, 2.3, 3.4 s | 5.7, 6.3, 6.1 s | 1.6, 1.1, 2.2, 0.5 s | 2.7, 2.6, 4.5, 0.8 s |
+
+The requests alone, without any piece, make a move take 6.1 s, which is one whole upload. Storing the pieces again adds the 2.8 s by which an upload exceeds an empty one. So
+**a copy that stores data has a floor of 1.43 if its read is free**, and the read costs another 3.3 s. It is dearer than the write, because concurrent small
+uploads share their calls to a node, and each download makes its own 29.
+
+| Change | Ratio |
+|---|---|
+| None | 1.95, 1.65, 2.18 |
+| Without the two coordinator calls that find a refusal before the status is sent | 1.66, 2.06, 1.97. The gain is below the noise, so they stay. |
+| A copy that shares the source's segments (not built) | About 1.0, by the empty move |
+
+The target of 1.5 therefore needs references between shards, which end the rule that each write is one log entry.
+
+## Deletes conditional on size and time
+
+Amazon has them only for directory buckets, but its SDKs send them to any endpoint, and they were refused. They are two more fields of the conditions that apply
+checks. A HEAD in the gateway followed by a delete of that version would have needed the permission to read, and a call for each key of a batch.
+`If-None-Match` with an ETag stays refused for writes, as at Amazon, although seven tests of Ceph's suite expect it to work.
+
 ## Forms and CORS
 
 versitygw's verifier of forms lacks signature version 2, which boto3 uses by default, and refuses a form an hour after its date. The gateway reads
