@@ -34,6 +34,9 @@ const (
 	// idleFactor times the duration of a step is the pause after it. A coordinator runs one step at a time,
 	// so each replica spends at most a tenth of one core on one leader's steps, and less while it is slow.
 	idleFactor = 9
+	// maxPauseCount pauses follow a step while segments are injured, because repair then takes the idle time.
+	// The rules still progress in a cluster that never becomes safe.
+	maxPauseCount = 10
 )
 
 var (
@@ -58,7 +61,9 @@ type Service struct {
 	SynchronizeControl func(context.Context) error
 	// CheckWritable returns an error while the coordinator may not acknowledge a customer's write.
 	CheckWritable func() error
-	Logger        *slog.Logger
+	// HasInjuredSegments is checker.Checker.HasInjuredSegments.
+	HasInjuredSegments func() bool
+	Logger             *slog.Logger
 }
 
 // progress describes the completed passes over one shard.
@@ -137,7 +142,17 @@ func (service *Service) runPass(ctx context.Context, shard ids.ShardID, buckets 
 		if err := pass.runStep(ctx); err != nil {
 			return err
 		}
-		if err := poll.SleepFor(ctx, min(idleFactor*time.Since(startedAt), objectlimit.ApplyTimeout)); err != nil {
+		if err := service.pauseAfterStep(ctx, time.Since(startedAt)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (service *Service) pauseAfterStep(ctx context.Context, stepDuration time.Duration) error {
+	for range maxPauseCount {
+		err := poll.SleepFor(ctx, min(idleFactor*stepDuration, objectlimit.ApplyTimeout))
+		if err != nil || !service.HasInjuredSegments() {
 			return err
 		}
 	}
