@@ -145,7 +145,7 @@ func registerComponents(registrar grpc.ServiceRegistrar, with dependencies) []fu
 	}
 	lifecycles := &expiry.Service{
 		Groups: host, Control: state, SynchronizeControl: controlServer.Synchronize,
-		CheckWritable: controlServer.CheckFleetLease, HasInjuredSegments: segmentChecker.HasInjuredSegments, Logger: logger,
+		CheckWritable: controlServer.CheckFleetLease, Logger: logger,
 	}
 	securityService := &security.Service{
 		State: state, Group: host.GetGroup(ids.ControlGroup), Logger: logger,

@@ -34,9 +34,6 @@ const (
 	// idleFactor times the duration of a step is the pause after it. A coordinator runs one step at a time,
 	// so each replica spends at most a tenth of one core on one leader's steps, and less while it is slow.
 	idleFactor = 9
-	// maxPauseCount pauses follow a step while segments are injured, because repair then takes the idle time.
-	// The rules still progress in a cluster that never becomes safe.
-	maxPauseCount = 10
 )
 
 var (
@@ -61,9 +58,7 @@ type Service struct {
 	SynchronizeControl func(context.Context) error
 	// CheckWritable returns an error while the coordinator may not acknowledge a customer's write.
 	CheckWritable func() error
-	// HasInjuredSegments is checker.Checker.HasInjuredSegments.
-	HasInjuredSegments func() bool
-	Logger             *slog.Logger
+	Logger        *slog.Logger
 }
 
 // progress describes the completed passes over one shard.
@@ -142,17 +137,7 @@ func (service *Service) runPass(ctx context.Context, shard ids.ShardID, buckets 
 		if err := pass.runStep(ctx); err != nil {
 			return err
 		}
-		if err := service.pauseAfterStep(ctx, time.Since(startedAt)); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-func (service *Service) pauseAfterStep(ctx context.Context, stepDuration time.Duration) error {
-	for range maxPauseCount {
-		err := poll.SleepFor(ctx, min(idleFactor*stepDuration, objectlimit.ApplyTimeout))
-		if err != nil || !service.HasInjuredSegments() {
+		if err := poll.SleepFor(ctx, min(idleFactor*time.Since(startedAt), objectlimit.ApplyTimeout)); err != nil {
 			return err
 		}
 	}
