@@ -64,4 +64,22 @@ customer puts empty objects. Three coordinators, 42 nodes and the client shared 
 The first guess of 4 overlooked that every replica applies the entries of all three leaders, so three fifths of these cores went to the rules.
 That run also polled with a listing, which passed the deleted rows, so the second row shows both changes. Each is one run.
 
-The effect on repair is not measured: in the one attempt, a backlog of 30,000 segments was repaired before the first window of expiries had ended.
+### Beside repair
+
+`BenchmarkRepairDuringExpiries` pauses and resumes the rules in alternating windows, while a customer writes and a backlog of small segments is repaired. Three coordinators, 91 nodes,
+the worker and the client shared 2 cores of a busy machine. The table has medians, and the ranges of the windows.
+
+| Load | Rules | Expiries a second | Repairs a second | p50 | p99 |
+|---|---|---|---|---|---|
+| 250,000 due, no repair, 10 windows each | Paused | 0 | | 2.2 ms (1.8 to 3.0) | 11 ms (5 to 22) |
+| | Running | 6,257 | | 2.5 ms (2.1 to 2.9) | 18 ms (13 to 23) |
+| 100,000 and 300,000 due, saturated by repair, 7 windows each | Paused | 0 | 1,346 (653 to 3,500) | 6.3 ms (3.0 to 224) | 133 ms (65 to 383) |
+| | Running | 622 | 1,433 (893 to 2,635) | 14 ms (5.7 to 30) | 298 ms (189 to 630) |
+| 1,000,000 due, saturated by repair, one window each | Paused | 0 | 1,884 | 6.4 ms | 179 ms |
+| | Running | 1,690 | 1,695 | 4.5 ms | 92 ms |
+
+An expiry costs the three coordinators 45 µs together. When repair takes the cores, the rules slow to a tenth by themselves, and no loss of repair's rate shows beside its variation.
+
+The second pair suggested that expiries double customers' latency on saturated cores. So the commit "Slow the lifecycle rules while segments are injured" made the pauses ten
+times as long during repair. Two of its three running windows then had no expiry at all, and still a p99 of 319 and 438 ms. So the rate of expiries does not explain that
+latency, and the change was reverted. The bursts of repair may align with the windows; the cause was not isolated.
