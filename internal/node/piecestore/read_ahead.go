@@ -20,8 +20,8 @@ const (
 	maxExtentSize = 3 << 20
 	// maxLoadCount extents are read at once. The others have no memory yet, and smaller requests pass them.
 	maxLoadCount = 8
-	// extentTimeout drops an extent whose reader has stopped.
-	extentTimeout = 5 * time.Second
+	// extentTimeout drops an extent whose reader has stopped. It outlasts the queues of a saturated fleet.
+	extentTimeout = 15 * time.Second
 	// A range of up to maxDirectRangeSize without a read-ahead creates no extent.
 	maxDirectRangeSize = 32 << 10
 	// The hashes and the data of an extent are one read if the gap between them is at most gapFactor times the data,
