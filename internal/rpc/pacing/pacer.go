@@ -14,6 +14,8 @@ import (
 
 const (
 	minQuantumSize = 2 << 10
+	// usualMaxGrantSize is what a connection writes at once. A larger quantum is several grants without a pause.
+	usualMaxGrantSize = 128 << 10
 	// timerSlack is the error of a timer that costs no throughput, in either direction.
 	timerSlack = 2 * time.Millisecond
 	// maxUnpacedDelay bounds the pause for unpaced bytes, because the rate may be underestimated.
@@ -86,7 +88,14 @@ func (pacer *Pacer) getQuantumSize() int {
 
 func (pacer *Pacer) getDueTime() time.Time { return getEarlierTime(pacer.idleAt, pacer.floorDueAt) }
 
-func (pacer *Pacer) isDue(now time.Time) bool { return pacer.getDueTime().Sub(now) < timerSlack }
+func (pacer *Pacer) isDue(now time.Time) bool {
+	slack := timerSlack
+	// The first round trips need a sample from each grant.
+	if !pacer.controller.isStarting() {
+		slack += max(pacer.controller.tolerance.quantumDuration-pacer.getLinkTime(usualMaxGrantSize), 0)
+	}
+	return pacer.getDueTime().Sub(now) < slack
+}
 
 // addSample takes the queue delay of an acknowledged mark.
 func (pacer *Pacer) addSample(acknowledged sample, now time.Time) {
