@@ -18,6 +18,9 @@ const (
 	// A transfer is slow beyond slowLatencyPercent of the baseline, and at least minSlowLatency.
 	slowLatencyPercent = 175
 	minSlowLatency     = 150 * time.Millisecond
+	// A transfer is late beyond lateLatencyFactor times the baseline's p75, and at least minLateDelay more than that.
+	lateLatencyFactor = 3
+	minLateDelay      = 30 * time.Millisecond
 )
 
 // baseline is the latency of one direction without the load of repair. The zero value has none yet.
@@ -25,8 +28,9 @@ type baseline struct {
 	// latencies are those of the period that began at periodStart.
 	latencies   []time.Duration
 	periodStart time.Time
-	// periodLatencies has the p99 of each retained period, the oldest first.
-	periodLatencies []time.Duration
+	// These have the p99 and the p75 of each retained period, the oldest first.
+	periodLatencies, periodQuartiles []time.Duration
+	lateLatency                      time.Duration
 	// A transfer is delayed beyond delayedLatency, and slow beyond slowLatency. Both are 0 until the first period ends.
 	delayedLatency, slowLatency time.Duration
 	// headroom is the ratio by which slowLatency exceeds the baseline.
@@ -52,15 +56,26 @@ func (baseline *baseline) addSample(latency time.Duration, isBaseline bool, now 
 
 func (baseline *baseline) endPeriod() {
 	slices.Sort(baseline.latencies)
-	if len(baseline.periodLatencies) == retainedPeriodCount {
-		baseline.periodLatencies = slices.Delete(baseline.periodLatencies, 0, 1)
-	}
-	baseline.periodLatencies = append(baseline.periodLatencies, baseline.latencies[len(baseline.latencies)*99/100])
+	baseline.periodLatencies = appendPeriod(baseline.periodLatencies, baseline.latencies[len(baseline.latencies)*99/100])
+	baseline.periodQuartiles = appendPeriod(baseline.periodQuartiles, baseline.latencies[len(baseline.latencies)*3/4])
 	baseline.latencies = baseline.latencies[:0]
 
-	sorted := slices.Sorted(slices.Values(baseline.periodLatencies))
-	median := sorted[(len(sorted)-1)/2]
+	quartile := getMedian(baseline.periodQuartiles)
+	baseline.lateLatency = max(lateLatencyFactor*quartile, quartile+minLateDelay)
+	median := getMedian(baseline.periodLatencies)
 	baseline.slowLatency = max(median*slowLatencyPercent/100, minSlowLatency)
 	baseline.headroom = float64(baseline.slowLatency)/float64(max(median, time.Millisecond)) - 1
 	baseline.delayedLatency = median + (baseline.slowLatency-median)/3
+}
+
+func appendPeriod(periods []time.Duration, latency time.Duration) []time.Duration {
+	if len(periods) == retainedPeriodCount {
+		periods = slices.Delete(periods, 0, 1)
+	}
+	return append(periods, latency)
+}
+
+func getMedian(latencies []time.Duration) time.Duration {
+	sorted := slices.Sorted(slices.Values(latencies))
+	return sorted[(len(sorted)-1)/2]
 }

@@ -6,6 +6,7 @@ package customerload
 
 import (
 	"context"
+	"math"
 	"sync"
 	"time"
 
@@ -21,6 +22,10 @@ const (
 	maxSampledSize = 512 << 10
 	// reportTimeout ends a report whose content is too old for the control.
 	reportTimeout = time.Second
+	// Late transfers beyond toleratedLateFraction count as lateWeight slow ones each. So saturated nodes lower the rate even
+	// if their queues are shorter than minSlowLatency.
+	toleratedLateFraction = 0.25
+	lateWeight            = 0.2
 )
 
 // callCounts has the calls of one transfer.
@@ -33,8 +38,10 @@ type Meter struct {
 	// isUnderRepairLoad is from the last response.
 	isUnderRepairLoad bool
 	// These have not been reported.
-	cost                                 time.Duration
-	sampleCount, delayedCount, slowCount uint32
+	cost                                            time.Duration
+	sampleCount, delayedCount, slowCount, lateCount uint32
+	// lateRemainder is the part of a slow transfer that earlier reports have left. It is less than 1.
+	lateRemainder float64
 }
 
 // RecordTransfer adds a customer's successful download, or one segment of an upload, of size plaintext bytes. latency
@@ -57,6 +64,9 @@ func (meter *Meter) RecordTransfer(direction nodeload.Direction, size int64, lat
 		if latency > baseline.slowLatency {
 			meter.slowCount++
 		}
+		if latency > baseline.lateLatency {
+			meter.lateCount++
+		}
 	}
 	baseline.addSample(latency, !meter.isUnderRepairLoad, time.Now())
 }
@@ -68,8 +78,12 @@ func (meter *Meter) TakeReport() *repairpb.CustomerLoadReport {
 	if meter.cost == 0 {
 		return nil
 	}
+	excessLateCount := max(float64(meter.lateCount)-toleratedLateFraction*float64(meter.sampleCount), 0)
+	equivalentCount, remainder := math.Modf(meter.lateRemainder + lateWeight*excessLateCount)
+	meter.lateRemainder = remainder
 	report := &repairpb.CustomerLoadReport{
-		NodeSeconds: meter.cost.Seconds(), SampleCount: meter.sampleCount, DelayedCount: meter.delayedCount, SlowCount: meter.slowCount,
+		NodeSeconds: meter.cost.Seconds(), SampleCount: meter.sampleCount, DelayedCount: meter.delayedCount,
+		SlowCount: max(meter.slowCount, uint32(equivalentCount)),
 	}
 	for _, baseline := range meter.baselines {
 		if baseline.headroom != 0 && (report.LatencyHeadroom == 0 || baseline.headroom < report.LatencyHeadroom) {
@@ -80,6 +94,7 @@ func (meter *Meter) TakeReport() *repairpb.CustomerLoadReport {
 	meter.sampleCount = 0
 	meter.delayedCount = 0
 	meter.slowCount = 0
+	meter.lateCount = 0
 	return report
 }
 

@@ -25,7 +25,9 @@ func TestTransfersAreComparedWithTheBaselineBeforeTheRepair(t *testing.T) {
 		delayedCount, slowCount uint32
 	}{
 		{10 * time.Millisecond, 40 * time.Millisecond, 0, 0},
-		{10 * time.Millisecond, 100 * time.Millisecond, 100, 0},
+		{10 * time.Millisecond, 45 * time.Millisecond, 0, 15},
+		{10 * time.Millisecond, 100 * time.Millisecond, 100, 15},
+		{50 * time.Millisecond, 140 * time.Millisecond, 100, 0},
 		{10 * time.Millisecond, 160 * time.Millisecond, 100, 100},
 		{400 * time.Millisecond, 690 * time.Millisecond, 100, 0},
 		{400 * time.Millisecond, 710 * time.Millisecond, 100, 100},
