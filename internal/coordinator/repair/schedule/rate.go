@@ -15,7 +15,7 @@ const (
 	// these bounds. It also starts at minInitialRate at least.
 	initialFractionPerHeadroom                = 1.0 / 3
 	minInitialFraction                        = 1.0 / 4
-	maxInitialFraction                        = 3.0
+	maxInitialFraction                        = 1.0
 	minInitialRate             nodeload.Cores = 1
 	// The rate never falls below minCustomerFraction of the customers' load, nor below minWorkerRate for each active worker.
 	// A load below minFleetRate is under 1% of a core for each of a segment's nodes, so it explains no latency.

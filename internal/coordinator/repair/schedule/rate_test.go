@@ -205,7 +205,7 @@ func TestWorkersWithCallsUseTheRateThatOthersLeaveWithoutInflatingIt(t *testing.
 }
 
 func TestRepairStartsFasterIfTheLatencyHasMoreHeadroom(t *testing.T) {
-	for headroom, expected := range map[float64]float64{0: 50, 0.75: 50, 1.5: 100, 3: 200, 20: 600} {
+	for headroom, expected := range map[float64]float64{0: 50, 0.75: 50, 1.5: 100, 9: 200} {
 		fleet := newSimulatedFleet(1000)
 		fleet.isActive = false
 		fleet.latencyHeadroom = headroom
