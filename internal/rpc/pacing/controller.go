@@ -65,6 +65,8 @@ type rateController struct {
 	// excessDelay is that of the last sample. While it is positive, the link has been busy since congestionStart.
 	excessDelay     time.Duration
 	congestionStart sample
+	// previous is the last sample of any flow.
+	previous sample
 }
 
 func (controller *rateController) isStarting() bool { return controller.growth == 0 }
@@ -81,6 +83,10 @@ func (controller *rateController) addSample(measured sample, now time.Time) (exc
 	controller.jitter += (max(compression, 0) - controller.jitter) / jitterDivisor
 
 	previousExcess := controller.excessDelay
+	if controller.wasIdleBefore(measured) {
+		previousExcess = 0
+	}
+	controller.previous = measured
 	allowedDelay := measured.getLinkTime() + controller.tolerance.targetDelay + controller.getJitterMargin()
 	controller.excessDelay = measured.queueDelay - allowedDelay
 	switch {
@@ -97,6 +103,14 @@ func (controller *rateController) addSample(measured sample, now time.Time) (exc
 		isDecreased = controller.decreaseRate(measured, min(previousExcess, controller.excessDelay), now)
 	}
 	return min(previousExcess, controller.excessDelay), isDecreased
+}
+
+// wasIdleBefore reports whether the link had the time to send all earlier bytes before measured was sent. The rate
+// between two such samples is that of the flows' demand, and says nothing about the link.
+func (controller *rateController) wasIdleBefore(measured sample) bool {
+	previous := &controller.previous
+	linkTime := getTransferTime(max(measured.totalSize-int64(measured.size)-previous.totalSize, 0), controller.bytesPerSecond)
+	return measured.sentAt.Sub(previous.getDepartureTime()) > linkTime+minCongestionDuration
 }
 
 // increaseRate takes a sample without a queue.

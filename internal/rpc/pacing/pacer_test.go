@@ -123,6 +123,29 @@ func TestBusyReceiverIsNotTakenForAQueue(t *testing.T) {
 	}
 }
 
+// The link is idle between the responses, so their rate says nothing about it.
+func TestLateReceiverOfSparseResponsesDoesNotLowerTheRate(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const responseSize = 20 << 10
+		pacer := NewPacer(initialRate)
+		flow := pacer.NewFlow(func() {})
+		var markCount uint32
+		for index := range 100 {
+			grant := flow.RequestGrant(Request{MinSize: responseSize, MaxSize: responseSize, BacklogSize: responseSize, HasCustomers: true})
+			delay := time.Duration(min(index, 1)) * 150 * millisecond
+			time.Sleep(delay)
+			if grant.Ack != AckNone {
+				markCount++
+				flow.HandleAck(markCount, ReadClock())
+			}
+			time.Sleep(280*millisecond - delay)
+			if rate := pacer.GetRate(); rate < initialRate {
+				t.Fatalf("the rate is %.0f after %d responses, expected at least %d", rate, index+1, initialRate)
+			}
+		}
+	})
+}
+
 func TestOnePeerCannotStopTheOthers(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 2))
 	for name, peer := range map[string]simulatedPeer{
