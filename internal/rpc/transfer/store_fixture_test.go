@@ -3,6 +3,7 @@ package transfer_test
 import (
 	"context"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -25,6 +26,9 @@ type testUploader struct {
 	engine         *transfer.Engine
 	segmentCount   atomic.Int64
 	selectionCount atomic.Int64
+	// selectedAliases has a key for each node that any upload has had as a target.
+	selectedAliases    sync.Map
+	selectedAliasCount atomic.Int64
 }
 
 func (cluster *testFleet) newUploader() *testUploader {
@@ -56,6 +60,11 @@ func (uploader *testUploader) selectNodes(request *metadatapb.SelectMoreNodesReq
 		}
 	}
 	count := min(len(aliases), len(request.PieceNumbers))
+	for _, alias := range aliases[:count] {
+		if _, isKnown := uploader.selectedAliases.LoadOrStore(alias, true); !isKnown {
+			uploader.selectedAliasCount.Add(1)
+		}
+	}
 	return &metadatapb.Orders{
 		PieceNumbers:    request.PieceNumbers[:count],
 		Aliases:         aliases[:count],

@@ -41,7 +41,16 @@ func TestOnlyTheFirstUploadWaitsForLostNodes(t *testing.T) {
 				}
 				cluster.cutOff(isInLostThird)
 				checkAtMost(t, "the first upload", uploader.timeUpload(size, 60), 3*baseline)
-				for range 5 {
+				// Puts that become overdue at one instant are handled in any order, so the first upload may have
+				// needed fewer replacements than the second. The second then is the first to call some lost nodes.
+				time.Sleep(3 * time.Second)
+				knownCount := uploader.selectedAliasCount.Load()
+				duration, limit := uploader.timeUpload(size, 60), baseline*3/2
+				if uploader.selectedAliasCount.Load() > knownCount {
+					limit = 2 * baseline
+				}
+				checkAtMost(t, "the second upload", duration, limit)
+				for range 4 {
 					time.Sleep(3 * time.Second)
 					checkAtMost(t, "a later upload", uploader.timeUpload(size, 60), baseline*3/2)
 				}
