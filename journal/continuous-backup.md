@@ -77,7 +77,11 @@ Ending a continuous backup at its first point would have removed the pause and m
 ## Measurements
 
 [Sizing](../docs/sizing.md#backups) has the runs. The coordinators' mean CPU time was 51.5 s both without and with a current backup, and 53.1 s while it also dumped all groups. Identical runs differ by 8%, so
-the cost is below what these runs resolve. At 3,000 uploads a second, which nearly saturated the three cores, all 32 rounds gave a restore point, so no write was delayed. The backup then used 1.5% of a core.
+the cost is below what these runs resolve. At 3,000 uploads a second, which nearly saturated the three cores, all 32 rounds gave a restore point, so no leader had to delay writes. The backup then used 1.5% of a core.
+
+The worst case is a small cluster with only uploads, whose groups are soon dumped again. With 10,000 segments and 1,200 uploads a second for 65 s, alternating runs took 125, 116 and 124 CPU-seconds without
+the backup and 127, 127 and 125 with it, which is 4% more. The p99 was 22, 19 and 33 ms without it, and 26, 28 and 34 ms with it. Those archives were in memory. One earlier run of 150 s, with the archive on the
+coordinators' disk, had a p99 of 214 ms. It had no control, and other programs shared that disk, so its cause is not known. With `--keep 1m` that archive held 63 s of points at the end.
 
 `go test ./test/e2e -run '^$' -bench ContinuousBackup -benchtime 1x` has eight sequential writers on 128 shards. It kills, freezes and restarts the coordinators and the backup, and ends by
 killing all coordinators right after a fault. It then requires that each writer's buckets and objects are exactly a prefix of its steps that fits the point's time, and reads every byte.
@@ -85,6 +89,7 @@ killing all coordinators right after a fault. It then requires that each writer'
 | Seed | Duration | Faults | Objects | Worst age of the newest point | Lost |
 |---|---|---|---|---|---|
 | 1 | 3 minutes | 28 | 27,761 | 5.4 s | 5.4 s |
+| 2 | 75 s | 11 | 18,237 | 4.5 s | 1.3 s |
 
 One run of a script put a single backup process through the following, with a writer through S3. The final restore had exactly the 1,257 writes that were acknowledged before its point.
 
