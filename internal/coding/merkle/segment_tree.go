@@ -20,6 +20,9 @@ const (
 // PieceRoots holds piece roots, indexed by piece number.
 type PieceRoots [ids.TotalPieces]ids.Hash
 
+// GetSibling returns the piece whose root is the first hash of the path of piece number.
+func GetSibling(number ids.PieceNumber) ids.PieceNumber { return number ^ 1 }
+
 // SegmentTree computes the paths of pieces, from all piece roots or from the paths of other pieces. The zero value is
 // empty. It is not safe for concurrent use.
 type SegmentTree struct {

@@ -3,6 +3,8 @@ package transfer
 import (
 	"slices"
 	"time"
+
+	"github.com/nimbara/nimbara/internal/rpc/piecerpc"
 )
 
 // candidate packs a holder's tier, its predicted completion in microseconds and its index, from the most
@@ -24,6 +26,17 @@ const (
 	maxPreferredCallSize = 32 << 10
 	sharedCallPreference = 2
 )
+
+// In a background session, neededRootPercent scales the predicted completion of the first range from a holder with
+// Holder.HasNeededRoot.
+const neededRootPercent = 40
+
+// prefersForRoot is false for a holder plan, which needs the true completions, and for a small piece that would need a
+// call of its own.
+func (node *plannedNode) prefersForRoot(read *Read, holder *Holder, size int) bool {
+	return holder.HasNeededRoot && size == read.rangeSize && (node.plannedSize > 0 || size > maxPreferredCallSize) &&
+		!read.Segment.requestedPieces.contains(holder.Number)
+}
 
 func newCandidate(tier Tier, completion time.Duration, holderIndex int) candidate {
 	microseconds := min(max(completion.Microseconds(), 0), maxCandidateMicroseconds)
@@ -60,6 +73,7 @@ func (plan *plan) rankHolders(storage []candidate, read *Read) []candidate {
 
 // rankBySize orders the holders that read may ask by their predicted completion of size bytes.
 func (plan *plan) rankBySize(storage []candidate, read *Read, size int) []candidate {
+	isBackground := plan.session.getPriority() == piecerpc.Background
 	candidates := storage[:0]
 	for index := range read.Holders {
 		if read.holderStates[index].isTaken {
@@ -70,6 +84,9 @@ func (plan *plan) rankBySize(storage []candidate, read *Read, size int) []candid
 		completion := node.forecast.predictCompletion(node.plannedSize + size)
 		if node.plannedSize > 0 && node.plannedSize+size <= maxPreferredCallSize {
 			completion = node.forecast.predictCompletion(size) / sharedCallPreference
+		}
+		if isBackground && node.prefersForRoot(read, holder, size) {
+			completion = completion / 100 * neededRootPercent
 		}
 		if busyCount := read.holderStates[index].busyCount; busyCount > 0 {
 			// Near holders look fastest again after each pause, so a read would rotate among busy ones.

@@ -63,3 +63,23 @@ func TestStalledReadMovesToAConnectedHolderOnlyAfterCongestion(t *testing.T) {
 		}
 	}
 }
+
+func TestHolderWithANeededRootRanksFirstUntilItHasARequest(t *testing.T) {
+	pool := piecerpc.NewPool(piecerpc.PoolConfig{})
+	defer pool.Close()
+	plan := NewScheduler(SchedulerConfig{Pool: pool}).NewSession(SessionConfig{Priority: piecerpc.Background}).newPlan(directionRead)
+	const neededIndex = 1
+	holders := []Holder{
+		{Node: &fleet.Node{Alias: 1, ID: ids.NodeID{1}}, Number: 1},
+		{Node: &fleet.Node{Alias: 2, ID: ids.NodeID{2}}, Number: 2, HasNeededRoot: true},
+	}
+	plan.getNode(holders[0].Node).forecast.startDelay = time.Second
+	plan.getNode(holders[neededIndex].Node).forecast.startDelay = 1300 * time.Millisecond
+	read := &Read{Segment: &Segment{}, Holders: holders, holderStates: make([]holderState, len(holders)), rangeSize: 128 << 10}
+	for _, expectedIndex := range []uint8{neededIndex, 0} {
+		if bestIndex := plan.rankHolders(nil, read)[0].getHolderIndex(); bestIndex != expectedIndex {
+			t.Errorf("holder %d ranks first, expected %d", bestIndex, expectedIndex)
+		}
+		read.Segment.requestedPieces.add(holders[neededIndex].Number)
+	}
+}

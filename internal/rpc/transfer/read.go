@@ -68,6 +68,8 @@ type Holder struct {
 	Order  *order.Order
 	Number ids.PieceNumber
 	Tier   Tier
+	// HasNeededRoot is set if a range from this holder spares the caller the computation of its piece root.
+	HasNeededRoot bool
 }
 
 // Range is the verified shares of one piece. Its slices are valid until Read.Release.

@@ -72,10 +72,15 @@ func (job *job) appendReads(
 
 // listHolders returns every online holder. Any may serve, since every range is verified.
 func (job *job) listHolders(nodes *fleet.Table) []transfer.Holder {
+	// The path of an output has the root of its sibling, which the job must otherwise rebuild and discard.
+	var isNeeded [ids.TotalPieces]bool
+	for _, output := range job.outputs {
+		isNeeded[merkle.GetSibling(output.number)] = true
+	}
 	holders := make([]transfer.Holder, 0, ids.TotalPieces)
 	for number := range ids.PieceNumber(ids.TotalPieces) {
 		slot := job.getHeldSlot(number)
-		holder := transfer.Holder{Node: nodes.GetNode(slot.Alias), Number: number}
+		holder := transfer.Holder{Node: nodes.GetNode(slot.Alias), Number: number, HasNeededRoot: isNeeded[number]}
 		switch {
 		case holder.Node == nil || !holder.Node.Facts.IsReachable():
 			continue
