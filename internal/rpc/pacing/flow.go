@@ -122,7 +122,7 @@ func (flow *Flow) RequestGrant(request Request) Grant {
 	size := pacer.getQuantumSize()
 	lacksBase := len(flow.marks) == 0 && !flow.baseDelay.isValid(now)
 	probeSize := size / probeDivisor
-	isProbe := (lacksBase || pacer.needsProbe) && size < request.BacklogSize && probeSize < request.MaxSize
+	isProbe := (lacksBase || pacer.needsProbe) && size < request.BacklogSize && max(probeSize, request.MinSize) < request.MaxSize
 	pacer.needsProbe = false
 	if isProbe {
 		size = probeSize

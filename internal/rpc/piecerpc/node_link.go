@@ -11,6 +11,9 @@ const (
 	// The initial rates are those of a slow home connection. The first round trips raise them.
 	initialUplinkBytesPerSecond   = 256 << 10
 	initialDownlinkBytesPerSecond = 2 << 20
+	// maxWholeResponseSize covers the call of a repair batch in a wide fleet. Each slice or acknowledgment of it would
+	// cost both machines about as much as the call.
+	maxWholeResponseSize = 40 << 10
 	// A node has customers if their requests have continued for minCustomerDuration, which exceeds a lone piece
 	// challenge, without a gap of customerTimeout.
 	minCustomerDuration = 2 * time.Second
@@ -32,7 +35,7 @@ type nodeLink struct {
 }
 
 func newUplink() *nodeLink {
-	return &nodeLink{pacer: pacing.NewPacer(initialUplinkBytesPerSecond), maxWholeSize: maxSmallTransferSize}
+	return &nodeLink{pacer: pacing.NewPacer(initialUplinkBytesPerSecond), maxWholeSize: maxWholeResponseSize}
 }
 
 func newDownlink() *nodeLink {
