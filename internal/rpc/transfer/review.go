@@ -119,6 +119,7 @@ func (session *Session) reviewCalls() time.Duration {
 		// This goroutine is late, not a node.
 		return time.Millisecond
 	}
+	session.abortObsoleteCalls()
 	plan := session.newPlan(directionRead)
 	age := plan.now.Sub(session.createdAt)
 	// The oldest call gets the best substitute.

@@ -249,15 +249,25 @@ func (session *Session) handleCompletions(first *piecerpc.Call) bool {
 		completed := <-session.completions
 		session.handleCompletion(session.calls[completed.Tag], plan)
 	}
-	if session.hasObsoleteRequests {
-		session.hasObsoleteRequests = false
-		for _, call := range session.calls {
-			call.abortIfObsolete()
-		}
+	if len(session.calls) <= maxImmediateAbortCalls {
+		session.abortObsoleteCalls()
 	}
 	session.submitPlan(plan)
 	session.isLoopRunning = len(session.calls) > 0
 	return session.isLoopRunning
+}
+
+// maxImmediateAbortCalls keeps the completions of a batch from visiting all of its calls each. Beyond it, a review does.
+const maxImmediateAbortCalls = 512
+
+func (session *Session) abortObsoleteCalls() {
+	if !session.hasObsoleteRequests {
+		return
+	}
+	session.hasObsoleteRequests = false
+	for _, call := range session.calls {
+		call.abortIfObsolete()
+	}
 }
 
 func (session *Session) handleCompletion(call *call, plan *plan) {
