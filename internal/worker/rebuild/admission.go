@@ -23,6 +23,8 @@ const (
 	// last of them starts. smallSegmentByteCost is about the nodeload of one byte of a batch of kilobyte pieces.
 	pacedLeaseSpan       = 500 * time.Millisecond
 	smallSegmentByteCost = 12 * time.Nanosecond
+	// The first loop leases earlier by the time that the last batch took until its first read, up to maxSetupDuration.
+	maxSetupDuration = 3 * time.Second
 
 	// Several loops lease batches, because one takes two round trips and a linearizable read. The
 	// loop urgentLoopIndex leases only urgent work, so it never waits behind other work. Under a
@@ -67,6 +69,7 @@ func (worker *Worker) runLeaseLoop(ctx context.Context, loopIndex int) {
 			// and one from each other loop.
 			if loopIndex != urgentLoopIndex {
 				batch.memoryWaiters.Wait()
+				worker.setupDuration.Store(int64(min(time.Since(batch.startedAt), maxSetupDuration)))
 			}
 		}
 		if err != nil && ctx.Err() == nil {
@@ -105,11 +108,16 @@ func (worker *Worker) newPlanRequest(loopIndex int) *repairpb.PlanBatchRequest {
 	}
 }
 
-// isWithinBackgroundRate reports whether the rate admits, within pacedLeaseSpan, the calls that wait and a batch of each
-// loop before loopIndex.
+// isWithinBackgroundRate reports whether the rate admits, within pacedLeaseSpan, the calls and the pieces that wait
+// for it, and a batch of each loop before loopIndex.
 func (worker *Worker) isWithinBackgroundRate(loopIndex int) bool {
 	batchCost := time.Duration(worker.getBatchByteLimit()) * smallSegmentByteCost
-	return worker.load.getQueueDelay(stageStarting, time.Duration(loopIndex-1)*batchCost) < pacedLeaseSpan
+	cost := time.Duration(loopIndex-1)*batchCost + time.Duration(worker.delivery.pacedCost.Load())
+	span := pacedLeaseSpan
+	if loopIndex == 1 {
+		span += time.Duration(worker.setupDuration.Load())
+	}
+	return worker.load.getQueueDelay(stageStarting, cost) < span
 }
 
 // newLowerHealthRequest is the request of the urgent loop while the backlog or the memory is full. It returns nil if

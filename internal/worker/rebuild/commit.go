@@ -67,7 +67,8 @@ func (delivery *delivery) getPacedDelay(task *segmentTask) time.Duration {
 	if task.isUrgent || task.isLarge() {
 		return 0
 	}
-	pendingCost := time.Duration(delivery.pendingBytes[task.class].Load()) * smallSegmentByteCost
+	// The reads of the next batch take up to as much of the rate.
+	pendingCost := 2 * time.Duration(delivery.pendingBytes[task.class].Load()) * smallSegmentByteCost
 	return min(delivery.worker.load.getQueueDelay(stageFinishing, pendingCost), maxPacedCommitDelay)
 }
 

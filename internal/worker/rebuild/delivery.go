@@ -48,6 +48,8 @@ type delivery struct {
 	// pendingBytes has the size of the pending pieces and their overhead, by segmentTask.class.
 	pendingBytes [workClassCount]atomic.Int64
 	durations    [workClassCount]durationMeter
+	// pacedCost is pieceQueue.queuedCost while pieces wait for the background rate, and otherwise 0.
+	pacedCost atomic.Int64
 
 	ctx context.Context
 	// now is the start of the current iteration of run.
@@ -182,6 +184,11 @@ func (delivery *delivery) updateView() (viewChanged <-chan struct{}) {
 func (delivery *delivery) publishUsage() {
 	worker := delivery.worker
 	worker.memory.setPendingBytes(delivery.memoryBytes[memoryWaiting] + delivery.getBorrowedBytes() + delivery.overheadBytes)
+	var pacedCost time.Duration
+	if delivery.now.Sub(delivery.queue.pacedAt) < maxPacedWriteDelay {
+		pacedCost = delivery.queue.queuedCost
+	}
+	delivery.pacedCost.Store(int64(pacedCost))
 	worker.statistics.sendingBytes.Store(delivery.memoryBytes[memorySending])
 	worker.statistics.deliveringCount.Store(int64(len(delivery.tasks)))
 }

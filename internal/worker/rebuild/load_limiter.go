@@ -20,15 +20,18 @@ const (
 	rateLifetime = 5 * time.Second
 )
 
-// callStage orders the calls in a loadLimiter.
+// callStage is a queue of a loadLimiter. While both have calls, each gets half of the rate: reads need most of a worker's
+// CPU time and writes most of its rate, so they must overlap.
 type callStage uint8
 
 const (
-	// stageFinishing goes first. It has the writes, and the reads that follow the first ones of their jobs.
+	// stageFinishing has the writes, and the reads that follow the first ones of their jobs.
 	stageFinishing callStage = iota
 	stageStarting
 	callStageCount
 )
+
+func (stage callStage) getOther() callStage { return callStageCount - 1 - stage }
 
 // loadLimiter spaces the calls that are not urgent at the worker's share of the fleet's background rate. It is
 // safe for concurrent use.
@@ -44,6 +47,8 @@ type loadLimiter struct {
 	creditAt time.Time
 	// waitingCosts has the calls in waitForTurn.
 	waitingCosts [callStageCount]time.Duration
+	// leadCosts has the cost that each stage has been admitted beyond the other, while that had calls. Their sum is 0.
+	leadCosts [callStageCount]time.Duration
 	// backgroundCost and urgentCost have been admitted since reportedAt.
 	backgroundCost, urgentCost time.Duration
 	reportedAt                 time.Time
@@ -85,7 +90,7 @@ func (limiter *loadLimiter) admitOrEnqueue(stage callStage, cost time.Duration) 
 	limiter.mutex.Lock()
 	defer limiter.mutex.Unlock()
 	if limiter.waitingCosts[stage] == 0 && limiter.getDelay(stage) == 0 {
-		limiter.chargeCall(cost)
+		limiter.chargeCall(stage, cost)
 		return true
 	}
 	limiter.waitingCosts[stage] += cost
@@ -125,7 +130,7 @@ func (limiter *loadLimiter) admitFirstCall(stage callStage, cost time.Duration) 
 	delay := limiter.getDelay(stage)
 	if delay == 0 {
 		limiter.waitingCosts[stage] -= cost
-		limiter.chargeCall(cost)
+		limiter.chargeCall(stage, cost)
 	}
 	return delay
 }
@@ -146,10 +151,7 @@ func (limiter *loadLimiter) getDelay(stage callStage) time.Duration {
 	earned := limiter.rate.GetCost(min(now.Sub(limiter.creditAt), rateLifetime))
 	limiter.credit = min(limiter.credit+earned, limiter.rate.GetCost(loadBurstSpan))
 	limiter.creditAt = now
-	missing := -limiter.credit
-	if stage == stageStarting {
-		missing += limiter.waitingCosts[stageFinishing]
-	}
+	missing := min(max(limiter.leadCosts[stage], 0), limiter.waitingCosts[stage.getOther()]) - limiter.credit
 	if missing <= 0 {
 		return 0
 	}
@@ -157,13 +159,19 @@ func (limiter *loadLimiter) getDelay(stage callStage) time.Duration {
 }
 
 // chargeCall is called with the mutex held.
-func (limiter *loadLimiter) chargeCall(cost time.Duration) {
+func (limiter *loadLimiter) chargeCall(stage callStage, cost time.Duration) {
+	if other := stage.getOther(); limiter.waitingCosts[other] > 0 {
+		limiter.leadCosts[stage] += cost
+		limiter.leadCosts[other] -= cost
+	} else {
+		clear(limiter.leadCosts[:])
+	}
 	limiter.credit -= cost
 	limiter.backgroundCost += cost
 }
 
-// getQueueDelay returns the time in which the rate admits the waiting calls of stage, those that precede them, and
-// furtherCost.
+// getQueueDelay returns the time in which the rate admits furtherCost and the waiting calls of stageFinishing, and
+// with stageStarting also of that.
 func (limiter *loadLimiter) getQueueDelay(stage callStage, furtherCost time.Duration) time.Duration {
 	limiter.mutex.Lock()
 	defer limiter.mutex.Unlock()

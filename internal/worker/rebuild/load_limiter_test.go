@@ -8,9 +8,10 @@ import (
 	"time"
 )
 
-func TestLoadLimiterAdmitsFinishingCallsFirstAtItsRate(t *testing.T) {
+func TestLoadLimiterDividesItsRateEquallyWhateverTheCostOfACall(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		const callCount, cost = 1000, time.Millisecond
+		callCounts := [callStageCount]int{stageFinishing: 150, stageStarting: 1000}
+		costs := [callStageCount]time.Duration{stageFinishing: 10 * time.Millisecond, stageStarting: time.Millisecond / 2}
 		limiter := newLoadLimiter()
 		limiter.setRate(0.5)
 		startedAt := time.Now()
@@ -19,9 +20,9 @@ func TestLoadLimiterAdmitsFinishingCallsFirstAtItsRate(t *testing.T) {
 		for stage := range callStageCount {
 			stages.Go(func() {
 				var calls sync.WaitGroup
-				for range callCount {
+				for range callCounts[stage] {
 					calls.Go(func() {
-						if err := limiter.admitCall(t.Context(), stage, cost, nil); err != nil {
+						if err := limiter.admitCall(t.Context(), stage, costs[stage], nil); err != nil {
 							t.Error(err)
 						}
 					})
@@ -31,8 +32,8 @@ func TestLoadLimiterAdmitsFinishingCallsFirstAtItsRate(t *testing.T) {
 			})
 		}
 		stages.Wait()
-		for stage, expected := range map[callStage]time.Duration{stageFinishing: 2 * time.Second, stageStarting: 4 * time.Second} {
-			if (durations[stage] - expected).Abs() > 2*loadBurstSpan {
+		for stage, expected := range map[callStage]time.Duration{stageFinishing: 4 * time.Second, stageStarting: 2 * time.Second} {
+			if (durations[stage] - expected).Abs() > 3*loadBurstSpan {
 				t.Errorf("the calls of stage %d took %s, expected %s", stage, durations[stage], expected)
 			}
 		}

@@ -6,6 +6,7 @@ import (
 	"github.com/google/btree"
 
 	"github.com/nimbara/nimbara/internal/model/ids"
+	"github.com/nimbara/nimbara/internal/model/nodeload"
 )
 
 // queueKey orders the pending pieces. From its most significant bits, it has a health and a segmentTask.sequence.
@@ -74,6 +75,8 @@ type pieceQueue struct {
 	lastCallAt   time.Time
 	// startedCost is that of the calls since the last tick that are not urgent. They may not have reached the loadLimiter.
 	startedCost time.Duration
+	// queuedCost is that of the queued pieces, without their calls.
+	queuedCost time.Duration
 	// pacedAt is when a piece last waited for the background rate.
 	pacedAt time.Time
 }
@@ -105,7 +108,12 @@ func (queue *pieceQueue) addPiece(piece *piece, key queueKey, now time.Time) {
 	piece.queuedAt = now
 	target.pieces.appendPiece(piece, key)
 	target.queuedBytes += piece.task.pieceMemory
+	queue.queuedCost += piece.task.getPieceCost()
 	queue.markChanged(target)
+}
+
+func (task *segmentTask) getPieceCost() time.Duration {
+	return nodeload.GetCallCost(nodeload.Write, 1, task.pieceMemory) - nodeload.GetCallCost(nodeload.Write, 0, 0)
 }
 
 // removePiece ignores a piece that is not queued.
@@ -116,6 +124,7 @@ func (queue *pieceQueue) removePiece(piece *piece) {
 	}
 	target.pieces.removePiece(piece)
 	target.queuedBytes -= piece.task.pieceMemory
+	queue.queuedCost -= piece.task.getPieceCost()
 	piece.queue = nil
 	queue.markChanged(target)
 }

@@ -71,6 +71,8 @@ type Worker struct {
 	delivery *delivery
 	// isEmergency is from the scheduler's last response. It only sizes the requests, because the scheduler enforces the limit.
 	isEmergency atomic.Bool
+	// setupDuration is the time from the plan of the last batch until it had requested its ranges.
+	setupDuration atomic.Int64
 	// goroutines are those that Run waits for.
 	goroutines sync.WaitGroup
 
