@@ -91,6 +91,24 @@ reads, are not paced, and precede audits on their connection. [A later trace](sh
 `storm --nodes 1008 --segments 300 --size 32MiB --links internet --uploads 0 --downloads 0` on 32 idle cores moved 1,866 MB/s before the first version (3e880734) and 1,846 with it, in one run each.
 The worker's CPU time was 195 and 193 ms a segment, and the nodes' 222 and 156.
 
+## Busy workers and CPU time
+
+A worker that is short of CPU time reads its sockets late, and so its clock shows a queue. In a wide fleet a node's responses are sparse. The pacer measured the delivered rate between two of them, which was
+only that of the demand, and adopted it. A congestion now ends wherever the link had the time to become idle. These are counts of the nodes, in one storm each with 1,500 nodes in shared processes and a worker limited to 0.3 cores.
+
+| | Before | After |
+|---|---|---|
+| Grants; those at a rate below the initial one | 66,600; 20,500 | 44,600; 2,800 |
+| Marks | 52,400 | 35,700 |
+
+On loopback with 32 MiB segments, 40 segments took 13,100 grants, 7,000 pauses and 5,500 marks. A grant is at most one write, so links above 16 MB/s paused every 2 or 3 ms. They now send the whole quantum.
+
+| Attempt | Result |
+|---|---|
+| The whole quantum, together with the next row | 5,600 pauses, and 1,100 instead of 2,900 above 16 MB/s. In the startup it halved the use of a simulated gigabit link, so it applies only afterwards |
+| A quantum as long as the receiver's jitter, up to 24 ms | No fewer marks. Not kept |
+| One mark for three grants instead of two | The queue after a tenfold fall of the rate lasted up to 3.3 s instead of 2.9. With the short interval during a congestion, a false clock got more samples than an honest one, and lowered the utilization to 0.71. Not kept |
+
 ## Wrong guesses
 
 - A queue confirmed by three samples instead of two was meant to resist noise. It lengthened every queue in the simulation, and lowered the utilization beside a slow peer from 0.88 to 0.62.

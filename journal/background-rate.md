@@ -66,6 +66,11 @@ from 0.56 to 0.99 s, mostly in the cases with many slow requests, and that cause
 | Adopt the first window of a measurement | Where the minimum is 70% of the capacity, repair's own queue had not drained. It became ambient, and the longest queue was 1.2 s instead of under 1 |
 | Halve the rate instead of using the minimum | Not built. After a fall of the capacity, half still overloads the nodes, and each measurement would adopt more of repair's latency |
 
+## Saturated nodes with short queues
+
+With each node limited to about 0.012 cores, repair raised the p50 of reads from 6 to 91 ms. Almost no transfer reached 150 ms, so the rate stayed at the nodes' capacity. A transfer is now also *late* beyond
+3 times the baseline's p75, and 30 ms more than it. Late transfers beyond a quarter count as a fifth of a slow one each. The full fleet's slow transfers reach their limit long before that.
+
 ## Results on one machine
 
 The command of [the collapse](storm-on-one-machine.md#the-runs): shared processes on 5 cores of a machine whose load average was 40 to 100. Each row is one run, and other changes
@@ -112,6 +117,7 @@ Most of the last p99 came from the start, for the reasons in the rows on the fas
 | The fastest worker stands for all | While the queue filled, some workers had no work. The rate reached 21 cores at a load of 4 to 9, and then all used it | The bound is the sum of the loads |
 | A piece costs the same in both directions | Reads alone delayed 0.5% of the requests at 8.7 cores. With the first writes, 7.7 cores delayed 90%, and 5 were sustainable | A written piece weighs three times as much. The start and the minimum rose from a sixth and a tenth, which keeps them in segments a second |
 | A seventh of the customers' load is harmless | With 20,120 nodes and half of the full load, the rate sat at that minimum for 8 s while the p99 of reads reached 1.07 s. The nodes were as idle as before the loss. But the last phase of a repair only writes, so that rate finished 20,000 segments a second, and commits on two of five coordinators went from 60 ms to 1 to 3 s | A fourteenth. A cost for each commit would do the same, but would also slow the start and small clusters |
+| A faster start shortens the storm with small segments | Starting at up to 3 times the customers' load instead of once gave 15,410, 12,790 and 12,630 segments a second, against 9,040, 13,470 and 14,560, on 32 cores | Reverted. The commit is "Start repair faster where the customers' latency has much headroom" |
 | A slow fraction is meaningful at any traffic | A model that tested the product found that 5 slow requests a second held a simulated fleet at 0.3% of its capacity for minutes. One sample made an interval slow, and a new baseline needed 250 | A fraction is of at least 25 transfers, a slow one ends its period, and the baseline is measured for 12 s |
 | Any minimum above 0 suffices for a small cluster | `faults --partial` reached 0.89 of its bandwidth limit on a loaded machine. That repair is a load of 0.05 to 0.25 cores, and the minimum was near 0.1 | At least 0.25. One repetition reached 0.95 to 0.96 |
 

@@ -36,6 +36,20 @@ The fourth link needs no repair. In the simulator with the default settings, an 
 | Eight durations after a served challenge | The same | 1 of 50 | 2 of 1,000, and none at 150 kB/s |
 | The three together | Highest score in a storm of 60 segments on `home`, of the limit of 12; contained nodes. One run each | 11.1; 1 | 4.2; 0 |
 
+## Result
+
+These are three runs each on 8 cores of an otherwise idle machine, with the command of [Performance](../docs/performance.md#repair-on-home-links). The second column has another draw of the lines in each run.
+
+| `--links home` | Seed 1 | Other seeds |
+|---|---|---|
+| Honest nodes contained or unserving | 0, 0, 0 | 0, 0, 0 |
+| Read p50 over its baseline | 1.80, 1.97, 1.97 | 1.67, 1.53, 1.50 |
+| Read p95 | 1.84, 1.77, 1.78 | 1.57, 1.81, 1.48 |
+| Read p99 | 2.88, 2.21, 1.97 | 1.70, 2.15, 1.86 |
+| Time to safe, s | 35.6, 41.9, 34.9 | 31.2, 33.9, 25.5 |
+
+On `--links random`, one node was contained in each of three runs. That profile takes links down for up to 6 s, against the local `audit.timeout` of 4 s, but those runs were not traced.
+
 ## The cost for detection
 
 A slow challenge counts for two intervals, which pays for its idle time. The simulated node that trickles at 50 kB/s is unserving 364 s after its failed read in the median and 448 s at the 99th percentile,
