@@ -43,6 +43,7 @@ The first controller held the rate wherever 1% of the transfers were slow, whate
 that case: it flips between the fast and the slow requests. The leader now subtracts the *ambient* fractions of slow and delayed transfers, which are those without repair.
 
 - It averages them while repair is at its minimum or idle, in windows of 1 s and 1,000 transfers, or of 4 s. A window under load can only lower them.
+  For delayed transfers, the last such window counts alone. A mean over 10 s, with a limit of 20%, held the rate near its start after the loss of a zone, which lengthens every quorum.
 - Only an experiment shows a cause. After an excess of 40 windows of 1%, a *measurement* lowers the rate to its minimum for one window, and then restores it. At the start of a repair,
   3 windows suffice, unless one has shown no excess.
 - If the excess remains, a second window confirms it. Above 2% the measurement continues for up to 20 s, in which the gateways adopt a new baseline.
@@ -64,6 +65,7 @@ from 0.56 to 0.99 s, mostly in the cases with many slow requests, and that cause
 |---|---|
 | A measurement after 40 s of excess, at any traffic | At 100 requests a second one takes 5 s, so repair lost 16%. The interval now counts windows |
 | Adopt the first window of a measurement | Where the minimum is 70% of the capacity, repair's own queue had not drained. It became ambient, and the longest queue was 1.2 s instead of under 1 |
+| Let the baseline adopt a rise after two periods instead of five | A slow transfer ends a period, so that took 2.3 s. Any short disturbance before a repair would have raised its limit. Not kept |
 | Halve the rate instead of using the minimum | Not built. After a fall of the capacity, half still overloads the nodes, and each measurement would adopt more of repair's latency |
 
 ## Saturated nodes with short queues

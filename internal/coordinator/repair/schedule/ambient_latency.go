@@ -12,12 +12,11 @@ const (
 	minWindowSampleCount = 1000
 	// settlingDuration separates the start or the end of repair's load from the next window.
 	settlingDuration = 500 * time.Millisecond
-	// ambientSpan is the time constant of the means while repair is idle.
+	// ambientSpan is the time constant of the mean slow fraction while repair is idle.
 	ambientSpan = 10 * time.Second
 	// Beyond maxAmbientSlowFraction the gateways' p99 has changed, so they adopt a new baseline instead. Subtracting
 	// larger fractions would conceal the latency of repair.
-	maxAmbientSlowFraction    = 0.02
-	maxAmbientDelayedFraction = 0.2
+	maxAmbientSlowFraction = 0.02
 
 	// A measurement is due when the excess of slow transfers sums to measurementWindowCount windows of targetSlowFraction,
 	// so it costs a few percent of a repair. firstMeasurementWindowCount applies until a window has shown no such excess.
@@ -134,7 +133,8 @@ func (ambient *ambientLatency) endWindow(duration time.Duration) {
 		ambient.endMeasurementWindow(excess)
 	case ambient.isLoadLow:
 		weight := min(duration.Seconds()/ambientSpan.Seconds(), 1)
-		fractions.delayed += weight * (measured.delayed - fractions.delayed)
+		// The cause of a repair can add delay just before it. An overestimate only lets the rate rise faster.
+		fractions.delayed = measured.delayed
 		fractions.slow += weight * excess
 		ambient.excessSum += excess / targetSlowFraction
 	case excess+window.getNoise(targetSlowFraction) < targetSlowFraction:
@@ -143,7 +143,7 @@ func (ambient *ambientLatency) endWindow(duration time.Duration) {
 		ambient.excessSum += max(excess, 0) / targetSlowFraction
 	}
 	// Repair lowers no latency, so a window under any load is an upper bound.
-	fractions.delayed = min(fractions.delayed, measured.delayed+window.getNoise(fractions.delayed), maxAmbientDelayedFraction)
+	fractions.delayed = min(fractions.delayed, measured.delayed+window.getNoise(fractions.delayed))
 	fractions.slow = min(fractions.slow, measured.slow+window.getNoise(fractions.slow), window.getMaxAmbientSlowFraction())
 }
 

@@ -34,6 +34,8 @@ type simulatedFleet struct {
 	waitingWorkerCount int
 	// overloadedGatewayCount gateways find every transfer slow.
 	overloadedGatewayCount int
+	// distantGatewayCount gateways find every transfer delayed.
+	distantGatewayCount int
 
 	isActive     bool
 	rates        [simulatedWorkerCount]float64
@@ -75,7 +77,7 @@ func (fleet *simulatedFleet) reportCustomers() {
 		}
 		for range simulatedSampleCount {
 			seconds := fleet.random.ExpFloat64()*0.15/math.Log(100) + fleet.queueSeconds/5
-			if seconds > 0.183 || index < fleet.overloadedGatewayCount {
+			if seconds > 0.183 || index < max(fleet.overloadedGatewayCount, fleet.distantGatewayCount) {
 				report.DelayedCount++
 			}
 			if seconds > 0.25 || index < fleet.overloadedGatewayCount {
@@ -149,6 +151,19 @@ func TestOneOverloadedGatewayDoesNotSlowRepair(t *testing.T) {
 	fleet.overloadedGatewayCount = 1
 	if load, _ := fleet.runFor(time.Minute); load < 0.9*fleet.capacity {
 		t.Errorf("the load is %.0f, expected about %.0f", load, fleet.capacity)
+	}
+}
+
+// After the loss of a zone, quorums are farther away before repair starts.
+func TestDelayThatPrecedesARepairDoesNotSlowItsStart(t *testing.T) {
+	fleet := newSimulatedFleet(1000)
+	fleet.isActive = false
+	fleet.runFor(time.Minute)
+	fleet.distantGatewayCount = simulatedGatewayCount / 3
+	fleet.runFor(4 * time.Second)
+	fleet.isActive = true
+	if load, queue := fleet.runFor(15 * time.Second); load < 0.7*fleet.capacity || queue > 2 {
+		t.Errorf("the load is %.0f with a queue of %.2f s, expected most of %.0f and at most 2 s", load, queue, fleet.capacity)
 	}
 }
 
