@@ -5,7 +5,6 @@ import (
 	"runtime"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/nimbara/nimbara/internal/base/bufferpool"
@@ -29,27 +28,6 @@ const (
 	gapFactor  = 4
 	maxGapSize = 1280 << 10
 )
-
-// seekDetector tells whether the reads that miss the page cache take as long as on a hard disk. Its zero value assumes
-// that they do. A concurrent update may lose a sample.
-type seekDetector struct{ fastScore atomic.Int32 }
-
-const (
-	minSeekTime  = 5 * time.Millisecond
-	maxFastScore = 16
-	// slowReadWeight makes a fifth of slow reads enough, because a hard disk also has cached and sequential ones.
-	slowReadWeight = 4
-)
-
-func (detector *seekDetector) recordRead(duration time.Duration) {
-	step := int32(1)
-	if duration >= minSeekTime {
-		step = -slowReadWeight
-	}
-	detector.fastScore.Store(min(max(detector.fastScore.Load()+step, 0), maxFastScore))
-}
-
-func (detector *seekDetector) hasSeeks() bool { return detector.fastScore.Load() <= maxFastScore/2 }
 
 // extent is the hashes and a part of the data of one record. The fields are guarded by readAheadCache.mutex, except
 // that parts is read without it after loaded is closed.
@@ -171,7 +149,7 @@ func (cache *readAheadCache) loadExtent(loading *extent, reader *Reader, recordS
 		// Without the prefetch, Linux would read as much again.
 		reader.handle.Prefetch(reader.offset+part.start, part.end-part.start)
 		_, err := reader.handle.ReadAt(buffer.Bytes, reader.offset+part.start)
-		cache.seeks.recordRead(time.Since(startedAt))
+		cache.seeks.recordRead(len(buffer.Bytes), time.Since(startedAt))
 		if err != nil {
 			buffer.Release()
 			break

@@ -137,11 +137,8 @@ func TestShortRangeReadsLittleMoreThanItself(t *testing.T) {
 func TestDiskWithoutSeeksReadsNothingAhead(t *testing.T) {
 	runWithUncachedDisk(t, 1, func(t *testing.T, disk *uncachedDisk, pieces []Piece) {
 		disk.readTime = 0
-		for range maxFastScore {
-			testcheck.RequireNoError(t, disk.readRange(t, pieces[0], 0, 1))
-		}
-		disk.readCount.Store(0)
-		disk.readBytes.Store(0)
+		testcheck.RequireNoError(t, disk.readRange(t, pieces[0], 0, 1))
+		disk.checkReads(t, 1, 1)
 		testcheck.RequireNoError(t, disk.readRange(t, pieces[0], 0, 9))
 		disk.checkReads(t, 2, 1)
 	})

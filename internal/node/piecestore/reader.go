@@ -157,7 +157,7 @@ func (reader *Reader) readRecordAt(buffer []byte, recordOffset int) error {
 	}
 	startedAt := time.Now()
 	_, err := reader.handle.ReadAt(buffer, reader.offset+int64(recordOffset))
-	reader.store.readAhead.seeks.recordRead(time.Since(startedAt))
+	reader.store.readAhead.seeks.recordRead(len(buffer), time.Since(startedAt))
 	if errors.Is(err, io.EOF) {
 		err = fmt.Errorf("%w: the log is truncated", ErrCorrupt)
 	}
