@@ -20,6 +20,7 @@ Older entries say *debt* for a pending challenge, *silence* for a timeout and *b
 | | [Bandwidth cap](bandwidth-cap.md) | How do many workers keep one limit? |
 | | [Repair worker](repair-worker.md) | How does a worker repair large segments over slow links? |
 | | [Rebuild, then deliver](repair-delivery.md) | How does a slow target or source delay no other segment, and why is a segment read once? |
+| | [Worker throughput](worker-throughput.md) | What limits one worker, on large segments and in a wide fleet? |
 | | [The background rate](background-rate.md) | How fast may repair run before customers notice? |
 | | [Worker fitness](worker-fitness.md) | When does a worker stop taking work? |
 | | [Repair batching](repair-batching.md), [repair speed](repair-speed.md) | What makes the repair of small segments cheap? |

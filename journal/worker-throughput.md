@@ -1,0 +1,116 @@
+# What limits a worker's rate
+
+**Decision.** Large writes may borrow the memory of waiting pieces, and the balancer ignores short queues. A large batch of small segments is stored and committed in
+runs of about 1,500, while the next batch is read. A rebuild hashes each node of the segment tree once, and prefers the holders whose roots it needs.
+
+## Large segments
+
+`storm --nodes 1008 --segments 300 --size 32MiB --links internet --uploads 0 --downloads 0 --calm 5s` moved 1,905 MB/s at 3.2 CPU-seconds per GB, against targets of 2,500 and 2.0. The slowest
+sixth of the nodes got 0.69 to 0.78 of the mean share, against 0.8.
+
+Two models at a sixth of that size (168 nodes, 47 segments, 341 MiB) have the same load on each link. One ran the real worker, protocol and pacing in virtual time, where computation is
+free. The other ran real processes on 6 cores.
+
+### The share
+
+Even in virtual time the share was 0.71 to 0.79, and a storm took 5.7 to 6.3 s. The writes' quarter of the budget was full from the first second to the last, while as many bytes
+waited beside it. A piece that waited for that memory counted as a queue of its target, and one queued piece makes a slow node look 620 ms late, so the balancer gave its pieces away. That limit
+came with [the delivery](repair-delivery.md), at the same time as the two suspects: the nodes' pacing, and the single call of an unmeasured target. Both are unchanged.
+
+| Virtual time, three seeds, cumulative | Seconds | Share |
+|---|---|---|
+| Writes borrow up to a further quarter | 5.5, 5.4, 5.7 | 0.77, 0.79, 0.87 |
+| **A queue is free up to 400 ms, and costs three times its excess** | 5.5, 5.4, 5.4 | 0.86, 0.86, 0.81 |
+| Not adopted: the excess costs once | 5.7, 5.7, 5.6 | 0.92, 0.85, 0.87 |
+| Not adopted: free up to 250 ms, then twice | 5.4, 5.4, 5.4 | 0.82, 0.81, 0.82 |
+
+The figures before the change are from an earlier model, whose worker measured half of each round trip. There, borrowing alone gained 0.1 s and no share.
+
+A borrowing write adds no memory, because its piece was counted already. It only cannot be spooled. So once a job has waited 500 ms, the calls that are older than 2 s are canceled down to their own limit.
+A first version borrowed only for calls that were predicted to be short. It needed a second counter, and gave the same times.
+
+On 32 idle cores (AMD EPYC without AVX-512), alternately:
+
+| | 6e94297b | With both changes |
+|---|---|---|
+| Share of the slowest sixth | 0.87 (a first run on a new machine), 0.76, 0.74 | 0.82, 0.86, 0.83 |
+| Useful MB/s | 1,613, 1,874, 2,008 | 2,000, 1,861, 2,019 |
+| Worker's CPU-seconds per GB | 4.07, 3.35, 3.25 | 3.20, 3.26, 3.29 |
+
+### The rate
+
+**The benchmark's machine is the limit.** In virtual time the storm moves 3,200 MB/s, and the real sixth 2,550 to 2,890 when multiplied by 6. At full size a segment costs the machine 640 ms: 190 in the worker,
+157 in the nodes, 118 in the link emulator, and the rest is the idle load of 1,008 nodes. The steady 46 segments a second therefore use 29 of its 32 cores. The first read and the last writes add 2.2 s,
+so 2,500 MB/s needs 61 a second, or 39 cores.
+
+The worker's profile at a sixth of the size, with `GODEBUG=cpu.avx512f=off` on a loaded Xeon:
+
+| Stage | CPU-seconds per GB | Floor | What remains |
+|---|---|---|---|
+| SHA-256 | 0.85 | 0.44 | The kernel is the same. The floor is from a core without a busy sibling thread |
+| Coding | 0.57 | 0.27 | The same, and 12% of further pieces |
+| AES-GCM | 0.27 | 0.27 | |
+| Copies | 0.25 | 0.08 | `crypto/tls` copies each record in and out |
+| Page clearing | 0.13 | 0 | The first use of the heap. No buffer is cleared for its reuse |
+| System calls, scheduling and the rest | 0.78 | 0.35 | About 100 read calls a segment. The loopback's receive path is a third of it |
+| Total | 2.85 | 1.4 | |
+
+| Not built | Estimated gain | Why not |
+|---|---|---|
+| Verify only the outputs, which implies that the inputs were right | 0.4 | Service reports would count unverified bytes, and a failure needs the inputs that the outputs have replaced, or a second read. One bad node would end the gain |
+| Store all 80 piece roots with each piece | 0.08 | New formats of the nodes and of the protocol |
+| Split the inputs' nibbles once for all rows of the AVX2 kernel | 0.06 | 32 instead of 38 vector operations, but more loads |
+| An additive FFT | None | About 4,300 vector operations for a column, against 3,500 |
+| A record layer of our own | 0.15 | It would replace `crypto/tls` after the handshake |
+
+**A wrong lead:** the first real runs ended with 3 s of writes to one slow node. Their fleet was being vetted, so the first vetted nodes got a piece of every segment. `--calm 14s` removed that.
+
+## Pieces that are coded only for their roots
+
+The path of an output has the root of its sibling. If that piece is not read, it must be rebuilt. A background read now takes 40% of the predicted time of such a holder, until it has one
+range. A small piece gets that preference only at a node that has a call anyway.
+
+| Coded pieces for each output | Before | With 60% | **With 40%** | Floor |
+|---|---|---|---|---|
+| 32 MiB, virtual time | 1.18 | 1.13 | 1.12 | About 1.1: the siblings on offline nodes |
+| 29 KiB, 400 nodes | 1.45 | 1.29 | | 1.20, simulated |
+| 29 KiB, 14 pieces a call | 1.46, simulated | | 1.38 | |
+
+With 400 nodes, rebuilding fell from 30 to 27% of the worker's CPU time.
+
+## Hashing of small segments
+
+A rebuild checked the 29 paths of its sources again, one hash at a time. It now records them, and hashes the at most 81 nodes of the tree level by level, 16 at once. The result must be the segment root.
+Messages of up to 119 bytes take one call of the kernel, and piece roots are hashed together. The three were timed together, as the best of 7 runs on a loaded Xeon:
+
+| µs, before and after | AVX-512 | Without |
+|---|---|---|
+| Hash 29 inputs and rebuild 32 pieces | 119, 97 | 148, 133 |
+| Verify 256 pieces | 387, 322 | 551, 507 |
+| Encode 29 KiB | 121, 101 | 170, 165 |
+
+**Rejected:** the kernel of two lanes for calls of 2 to 7 pieces. It gained 15% with 6 pieces, nothing with 2, and lost 6 to 17% with 3.
+
+## The wide fleet
+
+With 20,120 nodes and 16 workers, the run took 40 s. Its calls were near their design: 2.4 gets and 0.3 puts a segment in a local storm of the same proportions. But one worker finished no segment for 15 s,
+and 21,000 in its last 7 s.
+
+| Cause | Change | Measured locally, one run each |
+|---|---|---|
+| Planning 7,200 reads took longer than the 500 ms for which they count as first reads. They then went ahead of all writes, and three batches waited in memory | The period starts after the submission | These three together, with batches of 6,900 on a starved worker: 26.4 s and 0.59 partial commits a segment before, 22.6 s and 0.20 after |
+| A segment's pieces were spread over all 550 targets of its batch, so none ended before the last calls | Each run of jobs has 96 targets of its own | |
+| Each receipt moved a segment behind those without one | A small segment that is not urgent keeps its position | |
+| With writes first, the worker's CPU was the limit during the reads and its rate during the writes | Each gets half of the rate while both wait. The pieces that wait delay the next lease, and a slow setup advances it | 16.2 s before and 15.5 s after, where the rate allows 13.1. The earlier lease alone gained nothing |
+| A response of 20 KB left as a probe and several slices, each acknowledged | A node sends up to 40 KiB whole. On an uplink of 4 Mbit/s a customer can then wait 80 ms instead of 32 | 6.6 write system calls a segment before and 4.0 after, for 2.8 calls. The nodes took 0.56 and 0.37 ms |
+| Collection took 14% of the CPU time, with 25% of headroom | 60%, within the same 64 KiB a connection | Not measured |
+| Each completion visited all calls of its batch: 1.7% | Beyond 512 calls, the review does | Not measured |
+| Each call grew a stack of 16 KiB and cleared 12: 5.3% | 8 KiB for a small call, and nothing is cleared | 3.6% |
+
+**Rejected:** adding 50 ms to every prediction of a batch, so that noise would not outweigh the preference for nodes that have a call. A batch of 600 segments made 950 instead of 980 calls.
+
+## Limits
+
+- A worker's first reads start over a second after the lease of a full batch, because one goroutine places and plans it.
+- The delivery is still one goroutine. It takes about 25 µs a segment, which allows 40,000 a second.
+- In that run, 243 urgent segments needed 18 s, of which 6 are the detection. The cause of the rest was not isolated.
