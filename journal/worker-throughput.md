@@ -13,18 +13,19 @@ free. The other ran real processes on 6 cores.
 
 ### The share
 
-Even in virtual time the share was 0.71 to 0.79, and a storm took 5.7 to 6.3 s. The writes' quarter of the budget was full from the first second to the last, while as many bytes
-waited beside it. A piece that waited for that memory counted as a queue of its target, and one queued piece makes a slow node look 620 ms late, so the balancer gave its pieces away. That limit
-came with [the delivery](repair-delivery.md), at the same time as the two suspects: the nodes' pacing, and the single call of an unmeasured target. Both are unchanged.
+The virtual time reproduces it. Both suspects contribute, the pacing about 0.05 and the single call of an unmeasured target about 0.02, because each lengthens the first writes. But the share was marginal
+without them. The writes' quarter of the budget was full from the first second to the last, while as many bytes waited beside it. A piece that waited for that memory counted as a queue of its target,
+and one queued piece makes a slow node look 620 ms late. So the balancer gave its pieces away while its link was idle. The suspects are unchanged.
 
-| Virtual time, three seeds, cumulative | Seconds | Share |
+| Virtual time, three seeds | Seconds | Share |
 |---|---|---|
+| 6e94297b | 5.9, 6.1, 5.9 | 0.71, 0.78, 0.80 |
+| The same with two calls for an unmeasured target | 6.0, 6.2, 6.0 | 0.75, 0.80, 0.80 |
+| The same with only the pacing disabled | 5.5, 5.8, 6.0 | 0.76, 0.83, 0.83 |
 | Writes borrow up to a further quarter | 5.5, 5.4, 5.7 | 0.77, 0.79, 0.87 |
-| **A queue is free up to 400 ms, and costs three times its excess** | 5.5, 5.4, 5.4 | 0.86, 0.86, 0.81 |
+| **Also, a queue is free up to 400 ms, and costs three times its excess** | 5.5, 5.4, 5.4 | 0.86, 0.86, 0.81 |
 | Not adopted: the excess costs once | 5.7, 5.7, 5.6 | 0.92, 0.85, 0.87 |
 | Not adopted: free up to 250 ms, then twice | 5.4, 5.4, 5.4 | 0.82, 0.81, 0.82 |
-
-The figures before the change are from an earlier model, whose worker measured half of each round trip. There, borrowing alone gained 0.1 s and no share.
 
 A borrowing write adds no memory, because its piece was counted already. It only cannot be spooled. So once a job has waited 500 ms, the calls that are older than 2 s are canceled down to their own limit.
 A first version borrowed only for calls that were predicted to be short. It needed a second counter, and gave the same times.

@@ -154,3 +154,18 @@ func TestOnlyContinuedRequestsCountAsCustomers(t *testing.T) {
 		}
 	}
 }
+
+func TestLoneResponseToABatchLeavesInOneFrameWithoutAnImmediateAck(t *testing.T) {
+	const size = 26 << 10
+	link := newUplink()
+	link.firstRequestAt.Store(int64(getMonotonicTime() - minCustomerDuration))
+	link.lastRequestAt.Store(int64(getMonotonicTime()))
+	sender := &sender{paced: pacedQueue{link: link, flow: link.pacer.NewFlow(func() {})}}
+	sender.enqueue(newPieceMessage(Background, 1, size))
+	wire := sender.appendFrames(nil)
+	header, err := parseFrameHeader((*[frameHeaderSize]byte)(wire))
+	testcheck.RequireNoError(t, err)
+	if len(wire) != frameHeaderSize+size || header.ack == pacing.AckImmediate {
+		t.Errorf("%d bytes leave with the header %+v, expected one frame of %d", len(wire), header, size)
+	}
+}
