@@ -67,6 +67,10 @@ dump. A daily dump would add 4.7 TB a week at a billion segments, whatever the t
 The retention is `gc.trash_retention`, since an older point can name purged pieces and a restore refuses it by default. It counts back from the newest point, on both the wall clock and control time,
 so neither a stalled backup nor a wrong clock removes anything. A full disk removes nothing either: whatever filled it would otherwise erase the history.
 
+A restarted backup removes what follows its last checkpoint and reuses those offsets. A copy that is updated without deletions, as `rsync` does by default, keeps a removed dump. A restore took that for
+the group's newest, and silently skipped the rows before its offset. It now requires the frame that marks the dump's start. Keeping the tail instead would not help a copy of a directory that was
+emptied and filled again.
+
 The format version was first a digit in each file's header. One flipped bit would then have made the reader refuse the whole archive as too new, so the names carry the version.
 
 ## Resuming a full backup

@@ -378,3 +378,25 @@ func TestOverlayMergesManyRuns(t *testing.T) {
 		t.Errorf("the merge of %d runs is %q, expected %q", runCount, actualDump.Bytes(), expectedDump.Bytes())
 	}
 }
+
+// A tool that updates a copy of the archive without deleting files keeps the dumps that OpenWriter has removed.
+func TestCopyWithARemovedDumpHasEveryRow(t *testing.T) {
+	t.Parallel()
+	for markerCount := range 8 {
+		model := newModelBackup(t)
+		for range markerCount {
+			model.addDump(2)
+		}
+		model.addDump(0)
+		path := model.listPaths(".0" + dumpSuffix)[1]
+		content, err := os.ReadFile(path)
+		testcheck.RequireNoError(t, err)
+		model.reopen()
+		testcheck.RequireNoError(t, os.WriteFile(path, content, 0o600))
+		model.writeRow(0, "key", "written while the backup was stopped")
+		pointTime := model.addPoint()
+		if warnings := model.requirePoint(pointTime, pointTime); len(warnings) != 1 || !strings.Contains(warnings[0], path) {
+			t.Errorf("the warnings are %q, expected one that names %s", warnings, path)
+		}
+	}
+}

@@ -1,9 +1,9 @@
 // Package archive stores a continuous backup in a directory. docs/formats.md specifies its files.
 //
-// The changed rows of all groups form one stream, in which an offset is never reused. Each dump of a group has the
-// offset at which it began. A group's state at a restore point is any dump in its chain from before the point,
-// followed by the group's rows from that dump's offset to the point's. Rows hold whole values, so it does not matter
-// that a dump already has some of them.
+// The changed rows of all groups form one stream, in which no offset before a checkpoint is reused. Each dump of a
+// group has the offset at which it began. A group's state at a restore point is any dump in its chain from before the
+// point, followed by the group's rows from that dump's offset to the point's. Rows hold whole values, so it does not
+// matter that a dump already has some of them.
 package archive
 
 import (

@@ -2,6 +2,7 @@ package archive
 
 import (
 	"bufio"
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -156,6 +157,9 @@ func (search *loader) verifyDumps(ctx context.Context, point *Point) (areIntact 
 		if !search.verifiedDumps[dump.path] {
 			reads.Go(func() error {
 				errs[group] = point.readDump(ids.GroupID(group), func(rows *storage.DumpReader) error {
+					if err := search.files.checkDumpStart(ids.GroupID(group), dump.offset); err != nil {
+						return err
+					}
 					for ctx.Err() == nil && rows.Next() { //nolint:revive // Reading a row verifies it.
 					}
 					return rows.GetError()
@@ -173,6 +177,31 @@ func (search *loader) verifyDumps(ctx context.Context, point *Point) (areIntact 
 		}
 	}
 	return cmp.Or(errs...) == nil && ctx.Err() == nil
+}
+
+// checkDumpStart requires the frame that CreateDump has written at offset. A copy of the archive can keep a dump that
+// OpenWriter has removed. The stream has then continued differently, and may have later rows of group before offset.
+func (files *inventory) checkDumpStart(group ids.GroupID, offset int64) error {
+	expected := appendFrame(nil, offset, encodeChanges(group, nil))
+	actual := make([]byte, len(expected))
+	for _, stored := range slices.Backward(files.changes) {
+		if stored.offset > offset {
+			continue
+		}
+		file, err := os.Open(stored.path)
+		if err != nil {
+			return err
+		}
+		_, err = file.ReadAt(actual, offset-stored.offset)
+		if err := errors.Join(err, file.Close()); err != nil {
+			return err
+		}
+		break
+	}
+	if !bytes.Equal(actual, expected) {
+		return fmt.Errorf("the changes have no start of this dump at offset %d, so it is ignored", offset)
+	}
+	return nil
 }
 
 // readDump calls read if the header of the dump of group precedes the point in its history.
