@@ -5,7 +5,7 @@ requests of all groups for 2 ms, and confirms their reads with one query per pee
 shards, on followers every 20 ms. Orders come from a dense table of prepared keys. Nodes send heartbeats over TLS without HTTP/2.
 The process requests huge pages itself, and forces no garbage collection. New clusters have 128 shards.
 A busy leader confirms a read with the nearest quorum only.
-The target of 5 cores at 24,000 operations a second is **not** reached: they take [11.6](#third-round). [Sizing](../docs/sizing.md) has the
+The target of 5 cores at 24,000 operations a second is **not** reached: they take [10.9](#fourth-round). [Sizing](../docs/sizing.md) has the
 figures on separate machines.
 
 ## Problem
@@ -258,6 +258,65 @@ of them: a transport without gRPC, generated codecs, a log and a store of our ow
 **Tickets in advance were not built.** A begin is a fifth of the calls, and its placement and 80 orders would only move, so by the table it saves about 4%.
 A ticket is bound to an account, a key and a shard, so a gateway would keep a stock for each active account and shard. Its targets would be seconds old, and could not be
 shared between concurrent uploads. What it would gain is one round trip of a PUT [between zones](zones.md#distance).
+
+## Fourth round
+
+This round first accounted for every core, and then removed what the account named. The result is 6% less. The benchmark is that of the third round.
+
+| Three alternating runs | 6e94297b | c1aa1607 | Target |
+|---|---|---|---|
+| Cores | 12.4, 11.3, 11.6 | 11.6, 10.9, 10.8 | 5 |
+| p99, ms | 15.9, 13.6, 12.2 | 13.4, 11.8, 11.2 | 10 |
+
+### What the cores depend on
+
+This is one `perf` profile of 6e94297b, with the kernel. Three coordinators used 3.4 of 5 shared Intel cores for 8,000 operations a second, 10,000 nodes and a million segments.
+
+| Grows with | Share | Parts |
+|---|---|---|
+| Operations, on the leader | 34% | Point reads 6.7, MACs 6.1, handlers 5.2, streams 5.6, interceptors 3.3, authorization 2.4, protobuf 2.3, placement 1.8 |
+| Entries, on three replicas | 14% | Insertions 3.8, point reads 3.2, admission 2.4, and the rest of apply |
+| Raft messages | 9% | The state machine 5.6, sending and receiving 3.7 |
+| Wake-ups | 22% | gRPC's reader and writer 9.8, the scheduler 5.9, the log and its sync 5.8 |
+| Segments | 12% | Scans |
+| Nodes | 6% | Heartbeats |
+| Groups and ticks | 0.3% | |
+| Compactions | 0.5% | 8 to 14% during a mass repair. A short run flatters this |
+
+Only the wake-ups fall with batching. They took 0.80 cores at 4,000 operations a second, 0.72 at 8,000, and 0.23 at saturation, where an operation took 250 µs.
+So even a saturated coordinator needs 6 cores for 24,000. A repair takes about as much as an operation, over all replicas.
+
+### Changes
+
+| Change | What it gained by itself |
+|---|---|
+| The admission gate keeps its waiting accounts in a heap | A release among 10,000 of them takes 1.1 µs instead of 1.5 ms. The loop took up to 30% of an overloaded coordinator, which then completed as little as a quarter of its capacity |
+| Huge pages for the program's text | 4%: 1.41 to 1.36 and 1.41 to 1.34 cores, in two pairs of runs |
+| Periodic scans use a fifth of their budget, up to a period of a minute | Four fifths of the periodic scans of a small cluster. Nothing in a large one |
+| Call streams keep more workers, reuse the last one first, and grow its stack once | Stack growth was 6% at saturation |
+| Shards share the node table of one transition by its digest | It was 3.9% during a storm on a large fleet, under a mutex |
+| The log syncs without a new goroutine | Not measured alone |
+
+### Repair commits
+
+With one core for each coordinator, 12,000 repairs and 1,000 operations were offered a second. Customers' requests waited behind runnable repair goroutines.
+The rows are cumulative, except for the second.
+
+| Variant | Customers' p50, ms |
+|---|---|
+| Unchanged, at 9,000 to 10,500 repairs a second | 51 to 83 |
+| A yield after each verification, which was dropped | 60 |
+| At most 64 segments for each processor between verification and apply | 49 to 69 |
+| Followers apply on at most half of the processors | 42 to 49, which is within the noise |
+| **A commit waits for an idle processor**, above 1,000 segments a second for each | **5.3**, at 5,400 repairs a second |
+
+A bound on concurrency gains nothing, because one runnable goroutine is enough to delay the poll of the network. The cost is that a saturated coordinator repairs more slowly.
+The p99 stayed at 0.8 to 1 s, during Pebble's flush on the only processor.
+
+### Rejected
+
+Profile-guided optimization adds 270 CPU-seconds to a cold build, and was not evaluated again. Tickets in advance, a transport without gRPC, a lazily updated third replica and a filter of object keys
+were not built: by the table, each saves 3 to 9%, and all together would not reach the target.
 
 ## Tried and reverted
 

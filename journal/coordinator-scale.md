@@ -349,6 +349,16 @@ completed 103,000 of 110,000, and 102,000 of 160,000.
 replica, which no single machine here has. Only leaders rank, so the smallest cluster that answers it has one replica of each shard, on 43 machines of 4 cores.
 And do twelve coordinators of 8 cores carry 160,000 operations and 2,000 listings a second with 50,000 nodes? That needs their 96 cores, and as many for the load.
 
+**Answers.** [Sizing](../docs/sizing.md#one-billion-segments) has the figures of one run each. The lease meets its target, and the ranking misses it with 99 s.
+We had extrapolated 1,000 to 1,800 CPU-seconds for a scan from one shard in memory, and it took 2,600. It is bound by the CPU, not the disk: the iterator is 26% of it, and the upkeep of the health table 15%.
+Garbage collection did not finish in 280 s. Each coordinator scans its three shards one after another, and at least twice.
+
+The second question is **not answered**, because the host took 3.6 to 4.9 of one coordinator's 8 cores. About that coordinator's share was refused at 110,000. Moving leadership away from an overloaded
+coordinator was not built: when all are near saturation, it would overload the next.
+
+That run leased the lowest health after 19.6 s, at the end of the full scan. It omitted the step `scan`, so we suspect that ranks from before the nodes had joined took the probe's leases.
+That is not verified. Followers renew such tables at 5% of a core, which is slow after a mass return.
+
 ## Open
 
 The fourth round left refusals after a kill, and 1,471 operations that timed out in 10 minutes without a fault.

@@ -85,9 +85,12 @@ We thought that a quorum of followers could not answer either. That was wrong, a
 Those runs did not record the other account's errors, and its p99 excludes a timeout. The probable cause is the load generator, which has 20,000 descriptors for an overload
 that can hold 24,576 connections. On 4 shared cores with 1,500 descriptors, 0.9% of that account's HEADs failed with `too many open files`, at a p99 of 128 ms. The overload now
 gets three quarters of the descriptors, and in one such run none failed. Nor did any in three runs there with enough descriptors, in which 10 keys cost 4.7 to 5.1 HEADs.
+On 32 idle cores, c1aa1607 then had **no failure of that account** in three runs, at a p99 of 61 to 89 ms. But its goodput was 71%, 71% and 96%, and repair kept 0.54, 0.61 and 0.46.
+Two changes may contribute, and neither was ablated: repair commits now [wait for a processor](coordinator-cost.md#repair-commits), and a coordinator that answers nothing for 100 ms
+gets its reads repeated on [followers](follower-reads.md). The second happened 2,229 times in one overload of 12,000 listings on a saturated machine.
 On a gateway that both accounts share, the failures [were real](bugs/gateway-idle-connections-block-other-accounts.md).
 
-Repair kept 0.56 to 0.86 of its rate in those three runs, and 0.44 to 0.88 in three with at most 500 segments. The collapse did not slow repair either, because it passes no gate.
+Repair kept 0.56 to 0.86 of its rate in the three runs on shared cores, and 0.44 to 0.88 in three with at most 500 segments. The collapse did not slow repair either, because it passes no gate.
 
 Each change by itself, on those 4 cores:
 
