@@ -104,6 +104,7 @@ and 21,000 in its last 7 s.
 | Each receipt moved a segment behind those without one | A small segment that is not urgent keeps its position | |
 | With writes first, the worker's CPU was the limit during the reads and its rate during the writes | Each gets half of the rate while both wait. The pieces that wait delay the next lease, and a slow setup advances it | 16.2 s before and 15.5 s after, where the rate allows 13.1. The earlier lease alone gained nothing |
 | A response of 20 KB left as a probe and several slices, each acknowledged | A node sends up to 40 KiB whole. On an uplink of 4 Mbit/s a customer can then wait 80 ms instead of 32 | 6.6 write system calls a segment before and 4.0 after, for 2.8 calls. The nodes took 0.56 and 0.37 ms |
+| Urgent calls and audits waited for the window of small calls behind all of a batch's. This is from reading the code | They go first | Not measured |
 | Collection took 14% of the CPU time, with 25% of headroom | 60%, within the same 64 KiB a connection | Not measured |
 | Each completion visited all calls of its batch: 1.7% | Beyond 512 calls, the review does | Not measured |
 | Each call grew a stack of 16 KiB and cleared 12: 5.3% | 8 KiB for a small call, and nothing is cleared | 3.6% |
@@ -114,4 +115,4 @@ and 21,000 in its last 7 s.
 
 - A worker's first reads start over a second after the lease of a full batch, because one goroutine places and plans it.
 - The delivery is still one goroutine. It takes about 25 µs a segment, which allows 40,000 a second.
-- In that run, 243 urgent segments needed 18 s, of which 6 are the detection. The cause of the rest was not isolated.
+- In that run, 243 urgent segments needed 18 s, of which 6 are the detection. The window above is one cause of the rest, of unknown size.

@@ -36,7 +36,7 @@ func (throttle *Throttle) Acquire(ctx context.Context) (Lease, error) {
 	if !throttle.IsLimiting() {
 		return Lease{}, nil
 	}
-	return throttle.slots.Acquire(ctx, 1)
+	return throttle.slots.Acquire(ctx, 1, false)
 }
 
 // LowerLimit records a transfer that the link has delayed.

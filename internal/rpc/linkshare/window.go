@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"sort"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -41,15 +42,17 @@ type Window struct {
 	// congestedDuration is the duration of the last transfer that showed congestion, or 0 after a fast one.
 	congestedDuration atomic.Int64
 
-	mutex   sync.Mutex
+	mutex sync.Mutex
+	// waiters starts with those that are urgent.
 	waiters []*windowWaiter
 	// hasWaiters is stored before activeSize is read, and read after that has decreased. So no wakeup is lost.
 	hasWaiters atomic.Bool
 }
 
 type windowWaiter struct {
-	size    int
-	granted chan Lease
+	size     int
+	isUrgent bool
+	granted  chan Lease
 }
 
 // Lease is a part of a Window. It is returned once, with Release or Complete. The zero value has no effect.
@@ -70,13 +73,20 @@ func (window *Window) TryAcquire(size int) (lease Lease, isGranted bool) {
 	return window.grantLease(size), true
 }
 
-// Acquire waits for a lease of size bytes until ctx ends. Waiters are admitted in the order of their arrival.
-func (window *Window) Acquire(ctx context.Context, size int) (Lease, error) {
+// Acquire waits for a lease of size bytes until ctx ends. Urgent waiters are admitted first, and each kind in the order
+// of its arrival.
+func (window *Window) Acquire(ctx context.Context, size int, isUrgent bool) (Lease, error) {
 	if lease, isGranted := window.TryAcquire(size); isGranted {
 		return lease, nil
 	}
-	waiter := &windowWaiter{size: size, granted: make(chan Lease, 1)}
-	window.updateWaiters(func() { window.waiters = append(window.waiters, waiter) })
+	waiter := &windowWaiter{size: size, isUrgent: isUrgent, granted: make(chan Lease, 1)}
+	window.updateWaiters(func() {
+		index := len(window.waiters)
+		if isUrgent {
+			index = sort.Search(index, func(index int) bool { return !window.waiters[index].isUrgent })
+		}
+		window.waiters = slices.Insert(window.waiters, index, waiter)
+	})
 	select {
 	case lease := <-waiter.granted:
 		return lease, nil

@@ -174,7 +174,7 @@ func (call *call) waitForAdmission() error {
 		}
 	}
 	if call.size <= maxWindowedCallSize {
-		lease, err := call.getWindow().Acquire(call.ctx, call.size)
+		lease, err := call.getWindow().Acquire(call.ctx, call.size, session.getPriority() == piecerpc.Foreground)
 		if err != nil {
 			return err
 		}
