@@ -350,8 +350,9 @@ replica, which no single machine here has. Only leaders rank, so the smallest cl
 And do twelve coordinators of 8 cores carry 160,000 operations and 2,000 listings a second with 50,000 nodes? That needs their 96 cores, and as many for the load.
 
 **Answers.** [Sizing](../docs/sizing.md#one-billion-segments) has the figures of one run each. The lease meets its target, and the ranking misses it with 99 s.
-We had extrapolated 1,000 to 1,800 CPU-seconds for a scan from one shard in memory, and it took 2,600. It is bound by the CPU, not the disk: the iterator is 26% of it, and the upkeep of the health table 15%.
-Garbage collection did not finish in 280 s. Each coordinator scans its three shards one after another, and at least twice.
+We had extrapolated 1,000 to 1,800 CPU-seconds for a scan from one shard in memory, and it took 2,600. The two sampled machines used about 3 cores and waited 1% for their disks. The iterator is 26% of the profile, and the upkeep of the health table 15%.
+An average coordinator therefore needs 20 s for its three shards, and the measured 61 s are those of the slowest, which we did not sample.
+Garbage collection did not finish in 280 s. Each coordinator scans its three shards one after another, and at least twice. One was idle for the first minute, perhaps while it waited for open audit rounds.
 
 The second question is **not answered**, because the host took 3.6 to 4.9 of one coordinator's 8 cores. About that coordinator's share was refused at 110,000. Moving leadership away from an overloaded
 coordinator was not built: when all are near saturation, it would overload the next.
