@@ -115,4 +115,4 @@ and 21,000 in its last 7 s.
 
 - A worker's first reads start over a second after the lease of a full batch, because one goroutine places and plans it.
 - The delivery is still one goroutine. It takes about 25 µs a segment, which allows 40,000 a second.
-- In that run, 243 urgent segments needed 18 s, of which 6 are the detection. The window above is one cause of the rest, of unknown size.
+- In that run, 243 urgent segments needed 18 s, of which 6 are the detection. The cause of the rest was not isolated: the one profile shows few waiters for the window of small calls.

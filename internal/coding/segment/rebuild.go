@@ -24,7 +24,8 @@ var ErrInconsistentUpload = errors.New("the uploaded pieces are not one codeword
 //		rebuilder.AddSource(number, pieceRoot, path) // for each input
 //		err := rebuilder.RebuildRange(stripes, inputs, outputs)
 //	}
-//	paths, err := rebuilder.VerifyOutputs()
+//	err := rebuilder.VerifyOutputs()
+//	path = rebuilder.AppendPath(path, number) // for each output
 //
 // A piece's path needs the roots of its neighbors in the segment tree. Those that the
 // sources' paths do not contain are rebuilt too, one share at a time, and discarded.
@@ -135,10 +136,10 @@ func (rebuilder *Rebuilder) getLeaves(number ids.PieceNumber) []byte {
 }
 
 // VerifyOutputs checks the rebuilt pieces against the segment root, once every stripe has been
-// rebuilt. It returns their concatenated paths in the order of Reset, or ErrInconsistentUpload.
-func (rebuilder *Rebuilder) VerifyOutputs() ([]byte, error) {
+// rebuilt. It returns ErrInconsistentUpload if they do not match.
+func (rebuilder *Rebuilder) VerifyOutputs() error {
 	if expected := rebuilder.layout.GetStripeCount(); rebuilder.rebuiltStripeCount != expected {
-		return nil, fmt.Errorf("%d stripes were rebuilt, expected %d: %w",
+		return fmt.Errorf("%d stripes were rebuilt, expected %d: %w",
 			rebuilder.rebuiltStripeCount, expected, merkle.ErrInvalidGeometry)
 	}
 	hashed := rebuilder.appendHashedPieces(make([]ids.PieceNumber, 0, ids.TotalPieces))
@@ -148,11 +149,12 @@ func (rebuilder *Rebuilder) VerifyOutputs() ([]byte, error) {
 	}
 	rebuilder.tree.SetPieceRoots(rebuilder.layout.Geometry, hashed, leaves[:len(hashed)])
 	if rebuilder.tree.ComputeRoot() != rebuilder.root {
-		return nil, fmt.Errorf("rebuild %d pieces of root %s: %w", len(rebuilder.numbers), rebuilder.root, ErrInconsistentUpload)
+		return fmt.Errorf("rebuild %d pieces of root %s: %w", len(rebuilder.numbers), rebuilder.root, ErrInconsistentUpload)
 	}
-	paths := make([]byte, 0, len(rebuilder.numbers)*merkle.PathSize)
-	for _, number := range rebuilder.numbers {
-		paths = rebuilder.tree.AppendPath(paths, number)
-	}
-	return paths, nil
+	return nil
+}
+
+// AppendPath appends the path of an output to path, after VerifyOutputs has succeeded.
+func (rebuilder *Rebuilder) AppendPath(path []byte, number ids.PieceNumber) []byte {
+	return rebuilder.tree.AppendPath(path, number)
 }

@@ -50,10 +50,9 @@ func TestRangesFromDifferentSourcesRebuildTheOriginals(t *testing.T) {
 					}
 				}
 			}
-			paths, err := rebuilder.VerifyOutputs()
-			testcheck.RequireNoError(t, err)
+			testcheck.RequireNoError(t, rebuilder.VerifyOutputs())
 			for _, number := range numbers {
-				if !bytes.Equal(takePrefix(&paths, merkle.PathSize), encoded.Pieces[number].Path) {
+				if !bytes.Equal(rebuilder.AppendPath(nil, number), encoded.Pieces[number].Path) {
 					t.Fatalf("size %d: the path of piece %d differs from the original", size, number)
 				}
 			}
@@ -72,7 +71,7 @@ func TestIncompleteRebuildIsNotAnInconsistentUpload(t *testing.T) {
 	if !errors.Is(err, ErrTooFewPieces) {
 		t.Errorf("RebuildRange from 28 pieces returned %v, expected %v", err, ErrTooFewPieces)
 	}
-	if _, err := rebuilder.VerifyOutputs(); !errors.Is(err, merkle.ErrInvalidGeometry) {
+	if err := rebuilder.VerifyOutputs(); !errors.Is(err, merkle.ErrInvalidGeometry) {
 		t.Errorf("VerifyOutputs returned %v, expected %v", err, merkle.ErrInvalidGeometry)
 	}
 }

@@ -153,7 +153,7 @@ func TestRebuildDetectsInconsistentUpload(t *testing.T) {
 		outputs := allocateRanges(numbers[29:30], encoded.Layout.PieceLength)
 		err := rebuilder.RebuildRange(stripes, selectRanges(encoded, numbers[:29], stripes), outputs)
 		if err == nil {
-			_, err = rebuilder.VerifyOutputs()
+			err = rebuilder.VerifyOutputs()
 		}
 		if !errors.Is(err, ErrInconsistentUpload) {
 			t.Fatalf("iteration %d: the rebuild returned %v, expected %v", iteration, err, ErrInconsistentUpload)
@@ -226,8 +226,7 @@ func BenchmarkSegment(b *testing.B) {
 			if err := rebuilder.RebuildRange(layout.GetFullRange(), ranges, outputs); err != nil {
 				return err
 			}
-			_, err := rebuilder.VerifyOutputs()
-			return err
+			return rebuilder.VerifyOutputs()
 		})
 	}
 }

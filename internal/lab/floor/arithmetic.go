@@ -165,8 +165,7 @@ func (input sample) rebuildPieces() error {
 	if err := rebuilder.RebuildRange(layout.GetFullRange(), &inputs, &outputs); err != nil {
 		return err
 	}
-	_, err := rebuilder.VerifyOutputs()
-	return err
+	return rebuilder.VerifyOutputs()
 }
 
 // memoryStore keeps the first content that it is given, and serves it for every key.

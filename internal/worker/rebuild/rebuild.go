@@ -6,7 +6,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/nimbara/nimbara/internal/coding/merkle"
 	"github.com/nimbara/nimbara/internal/coding/segment"
 	"github.com/nimbara/nimbara/internal/model/ids"
 )
@@ -85,12 +84,11 @@ func (job *job) rebuildOutputs(keepsSources bool) error {
 			source.release()
 		}
 	}
-	paths, err := rebuilder.VerifyOutputs()
-	if err != nil {
+	if err := rebuilder.VerifyOutputs(); err != nil {
 		return err
 	}
-	for index, output := range job.outputs {
-		copy(output.path[:], paths[index*merkle.PathSize:])
+	for _, output := range job.outputs {
+		rebuilder.AppendPath(output.path[:0], output.number)
 	}
 	return nil
 }
