@@ -400,3 +400,12 @@ One run at f21967bf, with the lost nodes frozen, the control leader killed at a 
 | 3,000 segments were committed in the first 5 s, and 243 urgent ones needed 18 s | Workers read a large batch before they write any of it |
 | The reads' p99 was highest, 1,068 ms, while the rate was at its floor and the nodes were idle | Commits of repairs queued in the apply path of two coordinators: 1.2 to 3.0 s a call, from 60 ms |
 | Handshakes took 7% of a worker's CPU time | It kept 15,000 connections for 17,100 live nodes, although it had 20,000 descriptors |
+
+A second run, at ee4d3854, had those four changed: batches are [stored and committed in parts](repair-batching.md), commits wait behind customers, responses leave in fewer packets, and a
+worker connects to every live node. 511,200 segments were **safe after 28.6 s**, at a p99 of **198 ms**, from 132 ms before the loss. No request failed, and none of 651,875 keys was lost or wrong.
+Less time was stolen than in the first run, so the gain of each change is not separated from that. The workers' machines were still 95% busy, and 126 urgent segments needed 13.3 s.
+
+## The full size again
+
+**Question.** Do the targets hold with twice that load, on the 1,000 machines of the first run? Machines of one core share no idle time, and 80 gateways and 32 workers divide each node's
+pieces between twice as many calls, so the half cannot tell.
