@@ -73,6 +73,15 @@ from 0.56 to 0.99 s, mostly in the cases with many slow requests, and that cause
 With each node limited to about 0.012 cores, repair raised the p50 of reads from 6 to 91 ms. Almost no transfer reached 150 ms, so the rate stayed at the nodes' capacity. A transfer is now also *late* beyond
 3 times the baseline's p75, and 30 ms more than it. Late transfers beyond a quarter count as a fifth of a slow one each. The full fleet's slow transfers reach their limit long before that.
 
+The table has storms of 29 KiB segments with 140 nodes on 4 cores of a loaded machine. The rule trades repair time for the median, and its effect on the p99 is within the noise.
+
+| `--node-cores`; requests a second | Read p50 over its baseline, before; after | Read p99 | Time to safe, s |
+|---|---|---|---|
+| 0.012; 20, one run each | 16; 6.3 | 4.7; 2.4 | 14; 22 |
+| 0.025; 100, three pairs | 4.0, 2.5, 3.6; 2.6, 1.8, 2.5 | 6.9, 4.0, 2.3; 10, 1.2, 3.1 | 8.2, 7.1, 5.3; 13.9, 7.1, 6.6 |
+
+In the first row, much of the gain came from a measurement, which takes 5 to 9 s at that traffic. The limit stops a process for 100 ms or more after any burst of 2 ms, so no order of work within the node could help.
+
 ## Results on one machine
 
 The command of [the collapse](storm-on-one-machine.md#the-runs): shared processes on 5 cores of a machine whose load average was 40 to 100. Each row is one run, and other changes

@@ -123,7 +123,8 @@ and a second repair read the segment again. The same happened for each few nodes
 
 With 112 nodes on links of 3 Mbit/s and three of seven regions killed, ad2f78fe repaired 56 segments of 4 MiB 106 times in 27 s, and read 1.91 times the
 minimum. Now it is 56 times in 19 s, and 1.01 times. Each is one run.
-With three nodes joining every 5 s, in virtual time, repair read 6.0 times the minimum before, and now stays within 1.1. The cache belongs to one worker,
+With three nodes joining every 5 s, in virtual time, repair read 6.0 times the minimum before, and now stays within 1.1. On real processes behind links of 3 Mbit/s, three runs of the first case read 1.01 times the minimum each, in
+56 repairs and 18 s. Three in which 21 nodes returned in groups of three, every 5 s, read 1.00 to 1.01 times. The cache belongs to one worker,
 and the scheduler does not know it, so several workers save less.
 
 ## The reference test, and wrong guesses

@@ -287,6 +287,9 @@ reaches the bytes to read. `time_over_holders` uses that bound, with the links' 
 | 100 segments, with link seeds 1, 2 and 3 | 24.5, 24.1, 22.8 | 3.09, 2.92, 2.56 | 1.51, 1.29, 1.22 |
 | 30 segments, with link seed 1, before the larger calls | 9.5 | 4.52 | 1.93 |
 
+With 30 segments and customers, three runs on 8 cores took 4.7, 5.0 and 4.2 times the links' time, and 2.1, 2.3 and 1.9 times the holders' bound. That bound was itself 2.2 times the links' time in each, so no schedule
+can reach 1.6. In a traced run, the reads took 1.4 times the bound, and the last writes 2.5 s more.
+
 The bound omits the links' outages and the last writes, which take about 2 s.
 
 ## The order of urgent jobs

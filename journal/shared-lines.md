@@ -48,7 +48,7 @@ These are three runs each on 8 cores of an otherwise idle machine, with the comm
 | Read p99 | 2.88, 2.21, 1.97 | 1.70, 2.15, 1.86 |
 | Time to safe, s | 35.6, 41.9, 34.9 | 31.2, 33.9, 25.5 |
 
-On `--links random`, one node was contained in each of three runs. That profile takes links down for up to 6 s, against the local `audit.timeout` of 4 s, but those runs were not traced.
+On `--links random`, one node was contained in each of three runs. That profile takes links down for up to 6 s, against the local `audit.timeout` of 4 s. In a fourth, traced run, the node's link was down for 5.5 s before repair began.
 
 ## The cost for detection
 
