@@ -11,7 +11,10 @@ FUZZ_PACKAGES = ./...
 RACE_TEST = CGO_ENABLED=1 go test -race -short -timeout 30m
 SERIAL_PACKAGES = ./client ./internal/coordinator/repair ./internal/rpc/transfer ./internal/replication/simulation
 
-VERSION ?= $(shell git describe --tags --always --dirty 2>/dev/null || echo unknown)
+# RELEASE is the newest release in CHANGELOG.md. A Git tag on the commit takes precedence.
+RELEASE = v0.4.0
+VERSION ?= $(shell git describe --tags --exact-match --dirty 2>/dev/null || \
+	echo $(RELEASE)+$$(git describe --always --dirty --exclude "*" 2>/dev/null || echo unknown))
 VERSION_FLAG = -X github.com/nimbara/nimbara/internal/operator/cli.version=$(VERSION)
 DIST_ARCHITECTURES = amd64 arm64
 

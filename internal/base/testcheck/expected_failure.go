@@ -5,7 +5,7 @@ import (
 	"testing"
 )
 
-// KnownBug identifies an open bug that README.md lists under "Known issues".
+// KnownBug identifies an open bug that README.md or docs/known-issues.md lists.
 type KnownBug struct {
 	// Name is the start of the name of the bug's file in journal/bugs.
 	Name string

@@ -93,7 +93,7 @@ func addZoneFlags(command *cobra.Command, zones *ZoneOptions) {
 	flags.Lookup("lose-zone").NoOptDefVal = formatZoneName(0)
 	flags.BoolVar(&zones.IsDestroyed, "destroy-zone", false, "kill the processes of --lose-zone and delete their data")
 	flags.BoolVar(&zones.IsUndeclared, "undeclared-zones", false,
-		"do not tell the cluster its zones, as release ad2f78fe requires")
+		"do not tell the cluster its zones, as release v0.3.0 requires")
 }
 
 func scaleShapeToZones(command *cobra.Command, options *Options) {

@@ -31,6 +31,6 @@ func CheckProgram(program string, version uint32) error {
 	if version >= Minimum {
 		return nil
 	}
-	return fmt.Errorf("%s has feature version %d, and the minimum is %d (release ad2f78fe); upgrade it",
+	return fmt.Errorf("%s has feature version %d, and the minimum is %d (release v0.3.0); upgrade it",
 		program, version, Minimum)
 }

@@ -3,13 +3,13 @@
 package feature
 
 const (
-	// Version1 is the version of the release at commit a299222.
+	// Version1 is the version of release v0.1.0.
 	Version1 uint32 = 1
-	// Version2 is the version of the release at commit 7556186.
+	// Version2 is the version of release v0.2.0.
 	Version2 uint32 = 2
-	// Version3 is the version of the release at commit ad2f78fe.
+	// Version3 is the version of release v0.3.0.
 	Version3 uint32 = 3
-	// Version4 has the changes that CHANGELOG.md lists since that release.
+	// Version4 is the version of release v0.4.0. CHANGELOG.md has the commit of each release.
 	Version4 uint32 = 4
 	// Minimum is the lowest version of a program that may take part in a cluster, unless it is a storage node.
 	// A leader raises its group to it before it serves a request, so only stored data has a lower version.

@@ -11,6 +11,8 @@ func TestVersionsAreOrderedByRelease(t *testing.T) {
 		{"v1.10.0", "1.10", false},
 		{"v1.10.0-rc.1", "v1.10.0", true},
 		{"v1.10.0-4-gabc1234-dirty", "v1.10.0", false},
+		{"v0.4.0+01234567-dirty", "v0.4.0", false},
+		{"v0.4.0+01234567", "v0.4.1", true},
 		{"(devel)", "v0.1.0", true},
 		{"1234567", "v0.1.0", true},
 		{"", "v0.1.0", true},

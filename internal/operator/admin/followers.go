@@ -60,7 +60,7 @@ func checkUnlockQuorum(counts followerCounts) error {
 		if counts.followerCount >= version3Quorum {
 			return nil
 		}
-		return fmt.Errorf("%d of %d nodes follow this cluster, expected %d: the old coordinators may run release ad2f78fe, "+
+		return fmt.Errorf("%d of %d nodes follow this cluster, expected %d: the old coordinators may run release v0.3.0, "+
 			"which accepts writes with %d nodes, and those writes would be lost. "+
 			"Stop every old coordinator and pass --old-coordinators-stopped",
 			counts.followerCount, fleetSize, version3Quorum, ids.MinimumCommitPieces)
