@@ -90,3 +90,9 @@ load average of 100, used 6.4 ms in the worker, 1.9 ms in the coordinators and 1
 | After a failure | One a second, until the node has passed 255 more |
 | After a download or a repair could not read a piece | One for that piece, even if that repair has replaced it, and 64 random ones |
 | When a node requests an exit | 64, of which 16 are sent before the exit starts |
+
+## Stripe audits
+
+At `audit.stripes_per_minute`, a worker challenges all holders of a random segment for the same stripe, and uses the code's redundancy to locate wrong shares.
+Only the Merkle proof fails a node, because a colluding majority could present another codeword. If shares with valid proofs are not one codeword, the segment is
+flagged as inconsistent.

@@ -26,7 +26,7 @@ The bucket alone admits 0.96 x (10 + 0.25 + 0.1) s of the limit plus one lease i
 is 99.9%. It was 95% until a storm of 64 MiB segments took 1.099 times bytes / limit, with no margin to its target. That bound fails when one piece exceeds 50 ms of the limit. I first planned to pace inside
 a piece, but a paused message would block the other large messages of its connection. So the leader
 also keeps a sliding window of its leases, and refuses one that would exceed it. A new leader does
-not inherit that window; docs/repair.md states the resulting limit.
+not inherit that window; docs/guarantees.md states the resulting limit.
 
 Order is separate from bytes. Under a limit a batch is 250 ms of it, and a worker takes another only
 when less than one batch waits for leases, so little work is leased ahead of more urgent work.

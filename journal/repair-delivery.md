@@ -153,3 +153,12 @@ The reference itself was too strong at first: it chose a segment when the receip
   have stored yet, but a further failure can then destroy them: in a test with room for 3,060 of 4,000 segments, six further failures left a health of 28.
   `TestFullIndexDropsOnlyTheHealthiestPiecesAndBlocksNoLowerHealth` checks the order, and fails if it is reversed. An index on disk was not built.
 - The delivery is one goroutine, which can limit the rate of small segments on many cores.
+
+## The timeouts
+
+| Situation | What happens |
+|---|---|
+| A target is slow or fails | The worker sends the piece to another node. If none has room, the piece waits and other segments continue. It gives up such a piece once its segment has a health of 60 and needs no more work, or after 10 minutes without any target. For an unrecoverable segment that is 24 hours. |
+| More nodes fail, or new ones join | The worker adds their pieces to the repair. While it has free memory, it keeps the sources of slowly read and partly repaired segments for 10 minutes. |
+| The worker stores no piece of an urgent segment for 10 s, or of another injured one for a minute | An idle or much faster worker tries too, and takes the segment over if it stores a piece. Waiting for the bandwidth limit extends those times. |
+| The worker stops | Its segments return to the queue after 3 s, and its undelivered pieces are lost. |

@@ -99,3 +99,11 @@ Keeping a node contained while a timeout is withdrawable would stop repair from 
 because of one hung sector, and needs a timer to end. The proof of a twice replaced slot is [accepted instead](bugs/backlog-4-proof-rejected-after-two-replacements.md).
 
 A sampled challenge that fails marks no slot lost. The node is suspended or has no slots, and routine challenges find up to 6 such pieces of a reinstated one.
+
+## The rules in detail
+
+- An exit moves pieces only while it has a sample that is still secret, but repair does not wait.
+- A suspended node is also asked for its sample once it has withdrawn the failures that suspended it. Every node is asked again for its recent failures.
+- It fails if over 6 challenges stay unproven and indicate a loss above 0.6%, or if the unproven pieces reach the percentages that suspend a node. A suspended node
+  must also prove over half of its challenges.
+- Timeouts count only after the node has been online without answering for a total of 10 minutes, the longer of `containment.overdue` and `node.offline_timeout`.

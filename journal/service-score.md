@@ -4,7 +4,7 @@
 
 Gateways and workers report first attempts and verified bytes per node. The control leader keeps a CUSUM score per node and role in
 memory, and replicates the resulting fact, `Unserving`, and a [checkpoint](mass-failure.md#failovers). Piece challenges fill the gaps between real reads. They are returned in
-the reply to a report, so gateways execute them too. [Audits](../docs/audits.md#service) has the rules.
+the reply to a report, so gateways execute them too. [Audits](../docs/audits.md#service) summarizes [the rules](#the-rules-in-detail).
 
 ## The problem
 

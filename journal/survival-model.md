@@ -133,3 +133,15 @@ A subset of 96 nodes takes 33 µs instead of 20 ms, because it walks a permutati
 `placement` and `ranking` had 4,391 lines without tests. They have about 4,130, of which 130 are new features (a node's notices and the retained caps), and 456 more replay old logs.
 The estimate was 3,100. It omitted the derivation of the caps (530 lines), which the load limit and an upgrade without repairs both need, and the search that makes the planner cheap.
 What went is the waivers, the repeated selections, three of the four planners of moves and the checker's own count of targets.
+
+## The rules in detail
+
+Where a proportional draw is not enough, uploads, repair, exits and moves follow one order of goals. First, 31 pieces should remain without the segment's
+largest region, without its largest owner, and without its unvetted nodes. Next comes a health of 60, then 35 pieces after each of those failures, and
+then the highest health. A piece exceeds a cap only for these goals, for an exit, or while the segment has fewer than 60. A healthy piece moves only if
+that brings its segment closer to them, and a move ends as soon as its segment is injured.
+
+- A cap rises if the fleet cannot fill 80 slots under it without giving some nodes over 3 times the mean load. The owner cap also rises until the goals fit together.
+- An outage raises the caps in the same way, and lowers none. If it ends within `repair.slot_retention`, they fall at once, and repair spreads the segments that were written meanwhile.
+- If the vetted nodes are full, up to 4 pieces of a segment move to new nodes, so that audits can vet them.
+- A node that connects from one subnet and serves in another belongs to the one that has more nodes.

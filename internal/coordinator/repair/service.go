@@ -2,7 +2,7 @@
 // segments of the checker's queue to workers, verifies and commits their results, and
 // reports the queue to the scheduler on the control leader.
 //
-// docs/repair.md describes the whole path. The worker side is package rebuild.
+// docs/repair.md describes the behavior. The worker side is package rebuild.
 package repair
 
 import (
