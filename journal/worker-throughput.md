@@ -109,10 +109,13 @@ and 21,000 in its last 7 s.
 | Each completion visited all calls of its batch: 1.7% | Beyond 512 calls, the review does | Not measured |
 | Each call grew a stack of 16 KiB and cleared 12: 5.3% | 8 KiB for a small call, and nothing is cleared | 3.6% |
 
+The next run of that size took 28.6 s at a p99 of 198 ms, against 39.9 s and 828 ms. It also had changes to the coordinators, the pool and the pacing, and quieter machines are possible. Its 126 urgent segments
+needed 13.3 s. About 6 of those are the detection and 3 the age of the observed scan. An urgent segment waited a further second for its slowest target, so the receipt that ends its urgency now makes the commit due in 200 ms.
+
 **Rejected:** adding 50 ms to every prediction of a batch, so that noise would not outweigh the preference for nodes that have a call. A batch of 600 segments made 950 instead of 980 calls.
 
 ## Limits
 
 - A worker's first reads start over a second after the lease of a full batch, because one goroutine places and plans it.
 - The delivery is still one goroutine. It takes about 25 µs a segment, which allows 40,000 a second.
-- In that run, 243 urgent segments needed 18 s, of which 6 are the detection. The cause of the rest was not isolated: the one profile shows few waiters for the window of small calls.
+- A worker whose rate exceeds its CPU has over 20,000 goroutines, and an urgent call waits for a processor behind them.

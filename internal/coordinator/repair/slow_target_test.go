@@ -360,3 +360,16 @@ func TestWritesToSlowTargetsDoNotKeepTheWorkersUplinkFromALowerHealth(t *testing
 		testcheck.RequireNoError(t, cluster.repairLargerSegment())
 	})
 }
+
+func TestFrozenTargetDoesNotDelayTheCommitThatEndsTheUrgency(t *testing.T) {
+	const health, frozenAlias = 38, 50
+	runInVirtualTime(t, func(t *testing.T, cluster *virtualCluster) {
+		cluster.addSegments(1, smallSize, health)
+		cluster.nodes[frozenAlias].SetBehavior(piecetest.Frozen)
+		cluster.setRangeFacts(frozenAlias+1, slowTargetNodeCount, fleet.Full)
+		cluster.startWorker()
+		cluster.waitUntil("a target has received a piece", func(totals) bool { return cluster.nodes[health+1].PutCount.Load() > 0 })
+		time.Sleep(400 * time.Millisecond)
+		cluster.checkLowestHealth(urgentThreshold)
+	})
+}

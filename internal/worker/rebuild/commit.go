@@ -60,6 +60,9 @@ func (delivery *delivery) recordReceipt(write *pieceWrite) {
 	if task.commitDueAt.IsZero() {
 		delivery.scheduleCommit(task, partialCommitDelay+delivery.getPacedDelay(task))
 	}
+	if task.isUrgent && task.health == task.lease.urgentThreshold {
+		delivery.scheduleCommit(task, flushInterval) // This receipt ends the urgency.
+	}
 }
 
 // getPacedDelay returns the time for which the background rate delays the writes that could share a commit with task.
