@@ -53,3 +53,10 @@ Each column is one run. No request failed, and all 4,474 acknowledged objects we
 | From the return to the earlier placement, of which 15 s are the wait | 23 s | 23 s |
 
 Copies of large shards under load were not measured.
+
+## The rules in detail
+
+- A member that has been connected for a minute again copies its replicas back. `remove` keeps its substitutes.
+- The control group is first. A substitute gets its vote before the failed coordinator loses its own.
+- A substitute gives no zone a majority while three zones have coordinators. With two, each has the majority of some groups until
+  the third has its replicas again. A write then also waits for the other zone, unless the group's replicas there have failed.

@@ -112,3 +112,11 @@ Each coordinator also limits these rates.
 | Exit, status and damage calls of a node | 5 a second, with 1,024 pieces in a report |
 | Downloads of a garbage collection filter by a node | One at a time |
 | Failed joins from a subnet | 2 a second |
+
+## The gateway's limits in detail
+
+A gateway accepts 4,096 connections and runs 12 copies at a time. A request waits up to 20 s for memory. Of each resource, one account gets
+at most three quarters of what the others leave, and less when little is left. A limit on open files below 16,384 lowers the connections
+to a quarter of it. When all are in use, a new one replaces the oldest idle one of the account, or else the address, with the most.
+Listings that clients have yet to read take at most 6% of `memory_limit`. XML bodies above 16 KiB
+share 64 MiB. Requests beyond these limits get `SlowDown`. A slow but steady transfer keeps its memory until it ends.

@@ -93,3 +93,7 @@ A restore activates the newest generation in the secrets file, since the backup 
 `TestRotationFailsNoRequestAndEndsTheEarlierSecrets` runs the procedure under traffic, and then tries each stolen secret. `-rotation.faults` adds two longer tests:
 a replaced, a frozen and a killed coordinator, nodes of all three releases, two rotations in a row, an override, and a restore of an earlier backup. The first run
 found that a router never polled for an unknown name, so an activation after the replacement of a coordinator was refused.
+
+## A wrong master key
+
+A coordinator without segments has no key to decrypt, so it exits if most coordinators have another master key. A backup without segments has nothing to check the key against.

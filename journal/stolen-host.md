@@ -67,3 +67,10 @@ limit would let a thief push out the evidence.
 ## Not solved
 
 Nodes and gateways do not learn revocations. A stolen coordinator needs a [rotation of the secrets](secrets-rotation.md).
+
+## The rules in detail
+
+- The revocation of an admin is enforced at once by the coordinators that have it. The thief cannot override one that lacks it, because that needs the cluster's secrets.
+- A new order key takes over after a minute, once every online node has it and at most a third are offline. `--grace` also applies to all older keys.
+- The admin log has only the start of a reconciliation's piece lists. A request of over 2 MiB as JSON is refused, except the statement of `ledger resume`, which is truncated.
+- A node accepts its previous key for 24 hours. A `node rotate-key` waits for an online node's heartbeat. For an offline node, it waits while over a third of the nodes are offline.

@@ -178,7 +178,7 @@ func (call *snapshotCall) runStep(step *pb.SnapshotStep) error {
 	return err
 }
 
-// GetState returns the header of the dump of group, or nil if its leader runs release ad2f78fe.
+// GetState returns the header of the dump of group, or nil if its leader runs release v0.3.0.
 func (snapshot *ClusterSnapshot) GetState(group ids.GroupID) *pb.AppliedState {
 	leaderCall := snapshot.holders[group][0]
 	for index, state := range leaderCall.states {

@@ -722,7 +722,7 @@ type DumpChunk struct {
 	Data  []byte                 `protobuf:"bytes,1,opt,name=data,proto3" json:"data,omitempty"`
 	// The views that the step pause or hold has opened.
 	Positions []*ViewPosition `protobuf:"bytes,2,rep,name=positions,proto3" json:"positions,omitempty"`
-	// The headers of their dumps, in the same order. Release ad2f78fe omits them.
+	// The headers of their dumps, in the same order. Release v0.3.0 omits them.
 	States        []*AppliedState `protobuf:"bytes,3,rep,name=states,proto3" json:"states,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

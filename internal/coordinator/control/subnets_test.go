@@ -63,7 +63,7 @@ func computeAllSubnets(nodes []*pb.NodeRecord, featureVersion uint32) (subnets [
 	return subnets
 }
 
-// computeComponents is the code with which release ad2f78fe applied its entries.
+// computeComponents is the code with which release v0.3.0 applied its entries.
 func computeComponents(nodes []*pb.NodeRecord) (subnets []uint64) {
 	forest := subnetForest{}
 	for _, node := range nodes {

@@ -125,7 +125,7 @@ func TestStaleCheckpointIsIgnored(t *testing.T) {
 
 // A copy of a running store reads the checkpoint last, when the original may have filled and indexed another log.
 func TestCheckpointThatIsAheadOfTheLogsHidesNoPiece(t *testing.T) {
-	for _, isIgnoredAtFirstStart := range []bool{false, true} { // Release ad2f78fe ignores the checkpoint.
+	for _, isIgnoredAtFirstStart := range []bool{false, true} { // Release v0.3.0 ignores the checkpoint.
 		original, pieces := newDirectoryWithCheckpoint(t)
 		store, _ := openWithCheckpoint(t, original)
 		lastPiece := newPiece(100, 100)

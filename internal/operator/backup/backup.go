@@ -36,7 +36,7 @@ type Manifest struct {
 	AuthorityDigest string `json:"authority_digest"`
 	// Addresses maps each coordinator to its address. Backups of feature.Version1 lack it.
 	Addresses map[string]string `json:"addresses,omitempty"`
-	// IsConsistent holds if all dumps are of one instant. Release 7556186 and earlier dump the groups in turn.
+	// IsConsistent holds if all dumps are of one instant. Release v0.2.0 and earlier dump the groups in turn.
 	IsConsistent bool `json:"is_consistent"`
 	// ResumedGroupCount dumps were advanced from those of an interrupted backup, instead of being downloaded.
 	ResumedGroupCount int `json:"resumed_group_count,omitempty"`

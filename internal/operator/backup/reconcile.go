@@ -108,7 +108,7 @@ func Reconcile(ctx context.Context, coordinators *router.Router, config verify.C
 		HasMarkedAbsentPieces: progress.Incarnation != nil && isAuditPaused && result.UncheckedPieces == 0,
 	}
 	for _, alias := range progress.UnlistedAliases {
-		// A node of release a299222 cannot list, and may hold the last pieces of a segment. It waits for its upgrade.
+		// A node of release v0.1.0 cannot list, and may hold the last pieces of a segment. It waits for its upgrade.
 		if run.listErrors[ids.NodeAlias(alias)] == nil && !run.isDeferred[ids.NodeAlias(alias)] {
 			listed.Aliases = append(listed.Aliases, alias)
 		}

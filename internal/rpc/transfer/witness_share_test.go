@@ -64,7 +64,7 @@ func (cluster *testFleet) startReaders(t *testing.T, stored *testSegment, isUnre
 	}
 }
 
-// A node of a299222 ignores order.UnreportedRead, so readers without that mark model its Go clients.
+// A node of v0.1.0 ignores order.UnreportedRead, so readers without that mark model its Go clients.
 func TestNodeThatIgnoresTheUnreportedMarkLeavesTheMinimumRateToAWitness(t *testing.T) {
 	profile := nodeProfile{bytesPerSecond: 1 * megabit, roundTrip: 40 * time.Millisecond}
 	runWithFleet(t, 1, []nodeProfile{profile}, func(t *testing.T, cluster *testFleet) {
