@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"sync"
@@ -95,7 +96,8 @@ func (client *Client) uploadContent(ctx context.Context, request uploadRequest) 
 	if isCommitted {
 		return upload.minPieceCount, nil
 	}
-	if cause := context.Cause(upload.ctx); cause != nil && ctx.Err() == nil {
+	// The upload's own cancellation stands for its cause, also if the deadline of ctx has passed since.
+	if cause := context.Cause(upload.ctx); cause != nil && !errors.Is(upload.ctx.Err(), ctx.Err()) {
 		err = cause
 	}
 	return 0, client.shared.explainClosure(upload.explainRefusedBucket(ctx, err))

@@ -2,11 +2,13 @@ package client
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"io"
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/nimbara/nimbara/internal/base/testcheck"
 	"github.com/nimbara/nimbara/internal/model/ids"
@@ -63,6 +65,31 @@ func TestIdleUploadWithoutTemporaryFileFailsInsteadOfBlockingOthers(t *testing.T
 		t.Errorf("Get of the failed upload returned %v, expected %v", err, ErrObjectNotFound)
 	}
 	requireMemoryReleased(t, client)
+}
+
+func TestFailedSegmentIsNotReportedAsCancellationAfterTheDeadline(t *testing.T) {
+	t.Parallel()
+	cluster := startFakeCluster(t, 40)
+	cluster.options.SegmentSize = readBufferSize * 3 / 4
+	cluster.runLocked(func() {
+		cluster.admitRequest = func(request any) error {
+			if _, isCommit := request.(*metadatapb.CommitSegmentRequest); isCommit {
+				return ErrPermissionDenied
+			}
+			return nil
+		}
+	})
+	client := cluster.newClient(t)
+	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+	defer cancel()
+	// The first segment fails while Put waits for the end of the body.
+	remainder, writer := io.Pipe()
+	context.AfterFunc(ctx, func() { _ = writer.Close() })
+	body := io.MultiReader(bytes.NewReader(makeContent(readBufferSize)), remainder)
+	_, err := client.Put(ctx, testBucket, "key", body, UnknownSize, PutOptions{})
+	if !errors.Is(err, ErrPermissionDenied) && !errors.Is(err, context.DeadlineExceeded) {
+		t.Errorf("Put returned %v, expected %v or %v", err, ErrPermissionDenied, context.DeadlineExceeded)
+	}
 }
 
 func TestTransfersInterruptedByCloseReturnErrClosed(t *testing.T) {
