@@ -80,6 +80,12 @@ func (plan *plan) planHolders(read *Read) {
 	rangeCount := len(SplitStripes(stripes))
 	_, size := segment.Geometry.GetByteRange(stripes)
 	candidates := plan.rankBySize(make([]candidate, 0, ids.TotalPieces), read, size)
+	// A holder whose rate is only assumed could delay all of its ranges.
+	for index, ranked := range candidates {
+		uncertainty := plan.getNode(read.Holders[ranked.getHolderIndex()].Node).forecast.uncertainty
+		candidates[index] = newCandidate(ranked.getTier(), ranked.getCompletion()+uncertainty, int(ranked.getHolderIndex()))
+	}
+	slices.Sort(candidates)
 	var quotas []holderQuota
 	for _, ranked := range candidates[:min(len(candidates), read.RequiredCount+maxExtraHolderCount)] {
 		if len(quotas) >= read.RequiredCount && ranked.getTier() > min(candidates[read.RequiredCount-1].getTier(), TierFallback) {
