@@ -21,10 +21,10 @@ starts within 16 KiB of the end of the previous one in the same file. A read tha
 the sync. If the file has grown, the sync also commits the journal, with a further seek and flush.
 
 The page cache has 4 MiB (`--disk-cache`). A real node caches far more, but a far smaller share of its pieces: a node of these benchmarks stores about 20 MB.
-`load` reads its objects in turn, so that the cache has evicted each before its next read.
+`load` reads its objects in turn, in a shuffled order, so that the cache has evicted each before its next read.
 
 It omits request reordering, which would help a saturated disk, and directory syncs, inode reads, fragmentation and the node's files outside the piece store,
-which would not. A new method of `piecestore.File`, such as a prefetch, is free until `delayedFile` overrides it.
+which would not. A new method of `piecestore.File` is free until `delayedFile` overrides it.
 
 ## Comparison with ext4
 

@@ -38,14 +38,36 @@ disk truncate the log. So only their size changed. `BenchmarkCompaction` in `int
 |---|---|---|---|
 | Batches of 1 MiB | | 66 ms | 67 ms |
 | Batches of 32 MiB | | 22 ms | 26 ms |
-| The same, reading through holes of one piece | 20.2 ms | 20.9 ms | 24.6 ms |
+| The same, reading through holes of one piece | 19.9 ms | 20.6 ms | 24.2 ms |
 | The bytes and the holes alone, calculated | 17.6 ms | 18.0 ms | 20.9 ms |
 
-**The target of 20 ms is missed by 1% where compaction starts, at 25%.** With 60% of garbage at random positions no method reaches it: each hole costs its transfer or a seek. The rest is 1.8 ms for the batch's seeks and
+**An idle node meets the target of 20 ms where compaction starts, at 25%.** With 60% of garbage at random positions no method reaches it: each hole costs its transfer or a seek. The rest is 1.8 ms for the batch's seeks and
 flushes, and the log's removal. Batches of 64 MiB would save 0.9 ms, but a customer's first request could wait half a second for one.
 
-A batch of 32 MiB holds the disk for 250 ms. So after any client's request the next batch has 4 MiB, which holds it for about 60 ms, and by calculation costs 35 to 40 ms a piece. A node with steady traffic always
-uses the small batches. A separate log for copies would let them be written without a sync, but the last record of a piece must be in the highest log.
+A batch of 32 MiB holds the disk for 250 ms, so after any client's request the next batch has 4 MiB. `BenchmarkReadsDuringCompaction` has paced maintenance, 25% of garbage and two runs a row:
+
+| Reads a second | Disk time for each copied piece | Compaction's share of the time | Slowest read |
+|---|---|---|---|
+| 1 | 22.6, 21.7 ms | 18, 16% | 18, 74 ms |
+| 1, with small batches for 10 s after a request (rejected) | 34.5, 35.1 ms | 18, 18% | 72, 72 ms |
+| 20 | 35.1, 35.8 ms | 17, 17% | 73, 72 ms |
+
+**A busy node misses the target.** Even a batch without flushes needs two seeks, so 20 ms would take batches that hold the disk for over 200 ms. Customers go first instead, and the share of the time is the same either way.
+A separate log for copies would let them be written without a sync, but the last record of a piece must be in the highest log.
 
 A paced pass lasts hours, which had two consequences. Filters and listings waited for a whole log, so a pause releases their lock, and each record is looked up again before its copy. And the logs that
 the pass fills would all have been scanned after a crash, so it writes their index files as it goes.
+
+## Everything at once
+
+```
+nimbara-lab storm --nodes 140 --disks hdd --segments 60 --size mixed --garbage 0.5 --scrub-interval 3m --links home --traffic-size 256KiB --uploads 4 --downloads 12 --calm 30s --timeout 6m
+```
+
+| One run each, on 5 loaded cores | Logs compacted | Read p95 over the baseline | Write p95; p99 | Honest nodes contained | Safe after |
+|---|---|---|---|---|---|
+| ad2f78fe | 135 | 5.5 | 7.4 | 10 of 119 | 41 s |
+| bc657e6c | 118 | 1.06 | 1.3; 1.9 | 0 | 43 s |
+
+No request failed. The disks were 13% busy, so most of that gain is the [pacing of the links](background-pacing.md). No segment was urgent, and a node's store is so small that its compaction lasts seconds. The benchmark
+above covers a long one: it delays a read by under 0.1 s, where an audit has seconds.
