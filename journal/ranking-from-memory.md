@@ -81,4 +81,5 @@ be the assessor's build, a pass and the report to the scheduler, about 0.3 s by 
 early; the third checks for that, but also has fewer nodes. [A billion rows](../docs/sizing.md#one-billion-segments) took 0.02 and 99 s. Open: twelve tables on each of 32 coordinators.
 
 With the default 128 shards, 3 million segments and 10,000 nodes, one run leased the lowest health after 0.04 s and had the exact report after 4.4 s. After the kill of a coordinator, the lease from one chosen
-shard of it took **3.7 s**, which misses the target of 1 s. That includes about 43 elections on saturated cores, and the wait until a batch of 8 names that shard among 128 with the same lowest health. We did not separate these.
+shard of it took **3.7 s**, which misses the target of 1 s. That includes about 43 elections on saturated cores, and the wait until a batch of 8 names that shard among 128 with the same lowest health. That wait was an error of the probe, which paused for 20 ms after each batch of another shard.
+Without the pause, three runs with a million segments on 5 shared cores of an overloaded machine took **0.53, 0.61 and 1.16 s**. The product did not change: its floor is an election and the 0.4 s before a new leader's first report.
