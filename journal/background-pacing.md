@@ -109,6 +109,10 @@ On loopback with 32 MiB segments, 40 segments took 13,100 grants, 7,000 pauses a
 | A quantum as long as the receiver's jitter, up to 24 ms | No fewer marks. Not kept |
 | One mark for three grants instead of two | The queue after a tenfold fall of the rate lasted up to 3.3 s instead of 2.9. With the short interval during a congestion, a false clock got more samples than an honest one, and lowered the utilization to 0.71. Not kept |
 
+With both changes, `storm --nodes 140 --segments 100 --size 32MiB --traffic-size 256KiB --uploads 4 --downloads 12` on loopback and 32 cores cost the nodes 145, 135 and 190 ms a segment. Alternating runs with version 2 of the
+protocol disabled took 282, 138 and 131 ms. The highest of each waited for the machine's host. The others differ by about 4%, where earlier runs on 4 saturated cores differed by 20 to 30%. The paced code without the changes did not run on
+32 cores, so part of that difference may be the machine's.
+
 ## Wrong guesses
 
 - A queue confirmed by three samples instead of two was meant to resist noise. It lengthened every queue in the simulation, and lowered the utilization beside a slow peer from 0.88 to 0.62.

@@ -102,6 +102,9 @@ I expected the lost worker and its leases to cost most. They cost nothing here, 
 A gateway's baseline follows that within about 10 s, but stands still once repair runs. The transfers then count as delayed, which ends the fast growth of the rate. They recover
 when the substitutes give one zone a majority.
 
+The controller now subtracts the [delay that precedes a repair](background-rate.md#latency-that-repair-does-not-cause). Three runs without zone 0 were then safe after 9.9, 8.9 and 5.6 s, with a worst p99 of 795, 571 and 413 ms.
+The region alone was not timed again, and the rate was not logged, so what limits the slower two is unknown.
+
 One run each on 4 shared cores supports that: at the first sample after the detection, 23% of the transfers were delayed with an offline timeout of 5 s, and none with the default of 30 s.
 The second time to safe is not comparable, because containment had started the repair earlier. So the miss should need a short timeout, or a zone that fails during a repair.
 Not built: a baseline that adopts a rise after two periods. It would also adopt noise, and its cost for customers' latency was not measured.
