@@ -44,6 +44,17 @@ func (module *incarnationModule) loadBackupTimes(store kv.Reader) error {
 	return errors.Join(module.lastFullBackup.load(store, fullBackupKey), module.lastRestorePoint.load(store, restorePointKey))
 }
 
+// recordRestoredBackup does not change IsBackupContinuous, so a continuous backup that fails to follow the restored
+// cluster raises its alert.
+func (change *Change) recordRestoredBackup(restoredTime clustertime.Time) {
+	module := &change.state.incarnation
+	if change.state.IsBackupContinuous() {
+		module.lastRestorePoint.record(change, restorePointKey, restoredTime)
+	} else {
+		module.lastFullBackup.record(change, fullBackupKey, restoredTime)
+	}
+}
+
 // GetLastBackupTime returns the control time of the newest complete backup or restore point, or 0.
 func (state *State) GetLastBackupTime() clustertime.Time {
 	return clustertime.Time(max(state.incarnation.lastFullBackup.Load(), state.incarnation.lastRestorePoint.Load()))

@@ -106,7 +106,7 @@ func (state *State) ApplyRestoration(store kv.Transaction, restoration Restorati
 	if err := change.startIncarnation(restoration.Incarnation); err != nil {
 		return err
 	}
-	state.incarnation.lastFullBackup.record(change, fullBackupKey, restoration.BackupTime)
+	change.recordRestoredBackup(restoration.BackupTime)
 	store.Delete(growthKey) // The restored cluster has its own coordinators.
 	if restoration.Incarnation.IsTrial {
 		// No coordinator dials an offline node.

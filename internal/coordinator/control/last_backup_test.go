@@ -1,0 +1,33 @@
+package control
+
+import (
+	"testing"
+
+	"google.golang.org/protobuf/types/known/wrapperspb"
+
+	"github.com/nimbara/nimbara/internal/base/testcheck"
+	"github.com/nimbara/nimbara/internal/model/clustertime"
+	"github.com/nimbara/nimbara/internal/replication/kv"
+	"github.com/nimbara/nimbara/proto/restorepb"
+	"github.com/nimbara/nimbara/proto/securitypb"
+)
+
+// The alert for a continuous backup that does not reach the restored cluster depends on IsBackupContinuous.
+func TestRestoreKeepsTheKindOfTheLastBackup(t *testing.T) {
+	const backupTime clustertime.Time = 200
+	for _, isContinuous := range []bool{false, true} {
+		store := kv.NewMemory()
+		if isContinuous {
+			store.Set(restorePointKey, encodeRecord(wrapperspb.Int64(100)))
+		}
+		testcheck.RequireNoError(t, NewState().ApplyRestoration(store, Restoration{
+			Time: 300, BackupTime: backupTime, Incarnation: &restorepb.Incarnation{Number: 1}, AccessLock: &securitypb.AccessLock{},
+		}))
+		state := NewState()
+		testcheck.RequireNoError(t, state.Load(store))
+		if state.IsBackupContinuous() != isContinuous || state.GetLastBackupTime() != backupTime {
+			t.Errorf("IsBackupContinuous is %t and GetLastBackupTime %d, expected %t and %d",
+				state.IsBackupContinuous(), state.GetLastBackupTime(), isContinuous, backupTime)
+		}
+	}
+}
