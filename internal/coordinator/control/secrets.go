@@ -19,6 +19,9 @@ import (
 
 var activeSecretsKey = []byte{byte(TagSecurity), 'g'}
 
+// IsActiveSecretsKey reports whether the store keeps the active generation under key.
+func IsActiveSecretsKey(key []byte) bool { return bytes.Equal(key, activeSecretsKey) }
+
 func (module *securityModule) loadActiveSecrets(store kv.Reader) error {
 	secrets := &securitypb.ActiveSecrets{}
 	encoded, _, err := store.Get(activeSecretsKey)

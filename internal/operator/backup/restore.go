@@ -55,6 +55,8 @@ type Restorer struct {
 	controlBackupTime clustertime.Time
 	// expiryWarning is empty unless the backup is older than its gc.trash_retention.
 	expiryWarning string
+	// backupGeneration is the generation of the secrets that was active at the time of the backup.
+	backupGeneration ids.SecretsGeneration
 }
 
 // RestoreOptions configures NewRestorer.
@@ -165,6 +167,7 @@ func planRestore(backup *source, authority *clustersetup.Authority, options Rest
 		controlStartTime:  chooseControlStartTime(manifest, options.WallTime),
 		controlBackupTime: manifest.Dumps[ids.ControlGroup].Time,
 		expiryWarning:     expiryWarning,
+		backupGeneration:  summary.generation,
 		accessLock: &securitypb.AccessLock{
 			// No earlier certificate has this name, so no lost entry has revoked it.
 			AdminName:        fmt.Sprintf("%s-%d", pki.RoleAdmin, authority.Incarnation),
@@ -191,6 +194,18 @@ func formatExpiryWarning(backupAge time.Duration, values settings.Values) string
 
 // GetExpiryWarning returns "" unless the backup is older than its gc.trash_retention.
 func (restorer *Restorer) GetExpiryWarning() string { return restorer.expiryWarning }
+
+// GetGenerationWarning returns "" unless the restore replaces the cluster, and activates secrets that were not active
+// at the time of the backup.
+func (restorer *Restorer) GetGenerationWarning() string {
+	generation := restorer.masterKeys.GetNewestGeneration()
+	if restorer.incarnation.IsTrial || generation <= restorer.backupGeneration {
+		return ""
+	}
+	return fmt.Sprintf(`the restore activates generation %d of the secrets, and the backup has %d: run "nimbara cluster renew" `+
+		`for each gateway, worker and other bundle that lacks it, and check "nimbara admin secrets list-keys" before the unlock`,
+		generation, restorer.backupGeneration)
+}
 
 func isCoordinatorRevoked(revocations []*securitypb.Revocation, name string) bool {
 	return slices.ContainsFunc(revocations, func(revocation *securitypb.Revocation) bool {

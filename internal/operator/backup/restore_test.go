@@ -264,3 +264,22 @@ func TestCreateRefusesAURL(t *testing.T) {
 		t.Errorf("Create returned %v and wrote %v, expected an error and no file", err, entries)
 	}
 }
+
+func TestRestoreWarnsWhenItActivatesAGeneration(t *testing.T) {
+	createdAt := time.Unix(1_900_000_000, 0)
+	for _, test := range []struct {
+		rotationCount          int
+		isTrial, expectWarning bool
+	}{{0, false, false}, {1, false, true}, {1, true, false}} {
+		authority := &clustersetup.Authority{CertificatePEM: "first", MasterKey: strings.Repeat("0", 64)}
+		for range test.rotationCount {
+			authority.Rotations = append(authority.Rotations, clustersetup.Rotation{MasterKey: strings.Repeat("1", 64)})
+		}
+		options := RestoreOptions{WallTime: createdAt, IsTrial: test.isTrial}
+		restorer, err := NewRestorer(t.Context(), writeEmptyBackup(t, authority, createdAt), authority, options)
+		testcheck.RequireNoError(t, err)
+		if warning := restorer.GetGenerationWarning(); strings.Contains(warning, "generation 1") != test.expectWarning {
+			t.Errorf("the warning for %+v is %q, expected one only if expectWarning is set", test, warning)
+		}
+	}
+}

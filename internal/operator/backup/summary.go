@@ -20,6 +20,7 @@ type controlSummary struct {
 	incarnation ids.Incarnation
 	settings    settings.Values
 	revocations []*securitypb.Revocation
+	generation  ids.SecretsGeneration
 }
 
 func readControlSummary(backup *source) (controlSummary, error) {
@@ -36,7 +37,7 @@ func readControlSummary(backup *source) (controlSummary, error) {
 	summaryRows := kv.NewMemory()
 	for dump.Next() {
 		if bytes.HasPrefix(dump.Key(), []byte{byte(control.TagIncarnation)}) ||
-			control.IsRevocationKey(dump.Key()) || state.IsSettingKey(dump.Key()) {
+			control.IsRevocationKey(dump.Key()) || control.IsActiveSecretsKey(dump.Key()) || state.IsSettingKey(dump.Key()) {
 			summaryRows.Set(bytes.Clone(dump.Key()), bytes.Clone(dump.Value()))
 		}
 	}
@@ -52,6 +53,7 @@ func readControlSummary(backup *source) (controlSummary, error) {
 		membership:  dump.Header.State.GetMembership(),
 		incarnation: state.GetAnnouncedIncarnation(),
 		revocations: state.ListRevocations(),
+		generation:  state.GetSecretsGeneration(),
 	}, nil
 }
 

@@ -113,8 +113,10 @@ func (options *restoreOptions) restoreCluster(command *cobra.Command, directory 
 	defer restorer.Close()
 	options.printRestorePoint(command, restorer)
 	printZoneWarning(command, authority)
-	if warning := restorer.GetExpiryWarning(); warning != "" {
-		command.PrintErrf("Warning: %s.\n", warning)
+	for _, warning := range []string{restorer.GetExpiryWarning(), restorer.GetGenerationWarning()} {
+		if warning != "" {
+			command.PrintErrf("Warning: %s.\n", warning)
+		}
 	}
 	if err := output.StageCoordinators(command.Context(), restorer); err != nil {
 		return err
