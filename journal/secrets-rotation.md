@@ -45,7 +45,8 @@ not change, and a node can miss any number of rotations. Each generation adds ab
 
 A node learns the successor from a heartbeat, and only if its predecessor has signed it. Otherwise the holder of a stolen certificate could bind the node
 to an authority of their own. It is sent only after the activation, so an abandoned rotation strands no node. An empty coordinator requires its newest
-authority, because it has no state that could say otherwise.
+authority, because it has no state that could say otherwise. It refuses each request for that, as unavailable. It first marked the connection as revoked, so a
+gateway or admin that was not yet renewed stayed refused after the state had arrived, and `coordinator wait` never returned.
 
 ## Rewrapping
 

@@ -71,6 +71,9 @@ func (access accessControl) checkCertificate(client peerauth.Peer, fullMethod st
 	if client.IsRevoked {
 		return cmp.Or(access.state.CheckGeneration(client.Name, client.Generation), control.NewRevokedError(client.Name))
 	}
+	if err := access.certificates.checkWhileEmpty(client); err != nil {
+		return err
+	}
 	if client.Role == "" || unlockedMethods[fullMethod] || getAudience(fullMethod).isPublic {
 		return nil
 	}

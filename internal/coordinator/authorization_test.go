@@ -25,6 +25,7 @@ func newLockedAccess(t *testing.T, lock *securitypb.AccessLock) accessControl {
 	testcheck.RequireNoError(t, err)
 	return accessControl{
 		state:            state,
+		certificates:     certificatePolicy{state, pki.Authorities{nil}},
 		checkFresh:       func() error { return nil },
 		isAdmittedByPeer: func(name string) bool { return name == "admitted" },
 	}
@@ -32,6 +33,7 @@ func newLockedAccess(t *testing.T, lock *securitypb.AccessLock) accessControl {
 
 func TestCertificatesAreRefusedWhileARevocationMayBeMissing(t *testing.T) {
 	stale := accessControl{state: control.NewState(), checkFresh: func() error { return rpcerror.ErrUnavailable }}
+	stale.certificates = certificatePolicy{stale.state, pki.Authorities{nil}}
 	locked := newLockedAccess(t, &securitypb.AccessLock{AdminName: "new", CoordinatorNames: []string{"a"}})
 	unavailable := rpcerror.ErrUnavailable
 	lockError := controlerror.ErrAccessLocked
@@ -60,6 +62,28 @@ func TestCertificatesAreRefusedWhileARevocationMayBeMissing(t *testing.T) {
 		}
 		if err := locked.checkCertificate(client, call.method); !errors.Is(err, call.lockedError) {
 			t.Errorf("a locked coordinator returned %v for %+v, expected lockedError", err, call)
+		}
+	}
+}
+
+func TestEarlierGenerationIsUnavailableOnlyWhileTheReplicaIsEmpty(t *testing.T) {
+	filled := newLockedAccess(t, &securitypb.AccessLock{CoordinatorNames: []string{"a"}})
+	empty := filled
+	empty.state = control.NewState()
+	for _, method := range []string{
+		replicationpb.Replication_Exchange_FullMethodName, clusterpb.Fencing_ExchangeIdentity_FullMethodName,
+	} {
+		for _, test := range []struct {
+			access     accessControl
+			generation ids.SecretsGeneration
+			expected   error
+		}{{empty, 0, rpcerror.ErrUnavailable}, {empty, 1, nil}, {filled, 0, nil}} {
+			test.access.certificates = certificatePolicy{test.access.state, pki.Authorities{nil, nil}}
+			client := peerauth.Peer{Role: pki.RoleCoordinator, Name: "a", Generation: test.generation}
+			if err := test.access.checkCertificate(client, method); !errors.Is(err, test.expected) {
+				t.Errorf("%s at applied index %d returned %v for generation %d, expected %v",
+					method, test.access.state.GetAppliedIndex(), err, test.generation, test.expected)
+			}
 		}
 	}
 }

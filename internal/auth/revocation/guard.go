@@ -19,9 +19,11 @@ import (
 // List is the set of revoked identities.
 type List interface {
 	IsRevoked(role pki.Role, name string) bool
-	// GetRequiredGeneration returns the lowest generation of a certificate that is not revoked.
+	// GetActiveGeneration returns the lowest generation of a certificate that is not revoked.
+	GetActiveGeneration() ids.SecretsGeneration
+	// GetRequiredGeneration is at least that, and may decrease. So it decides no property of an open connection.
 	GetRequiredGeneration() ids.SecretsGeneration
-	// WatchRevocations returns a channel that is closed at the next change of either.
+	// WatchRevocations returns a channel that is closed at the next revocation or activation.
 	WatchRevocations() <-chan struct{}
 }
 
@@ -46,7 +48,7 @@ func NewGuard(list List, authorities pki.Authorities) *Guard {
 }
 
 func (guard *Guard) isRevoked(peer peerauth.Peer) bool {
-	return guard.list.IsRevoked(peer.Role, peer.Name) || peer.Generation < guard.list.GetRequiredGeneration()
+	return guard.list.IsRevoked(peer.Role, peer.Name) || peer.Generation < guard.list.GetActiveGeneration()
 }
 
 // ListOutdatedPeers returns ROLE/NAME for each open connection whose certificate is below generation.
@@ -167,7 +169,7 @@ func (guarded guardedCredentials) ClientHandshake(
 		Role: pki.RoleCoordinator, Name: chain[0].Subject.CommonName,
 		Generation: guarded.guard.authorities.FindGeneration(chain),
 	}
-	if guarded.guard.isRevoked(server) {
+	if guarded.guard.isRevoked(server) || server.Generation < guarded.guard.list.GetRequiredGeneration() {
 		_ = socket.Close()
 		return nil, nil, fmt.Errorf("the certificate of coordinator %q is revoked", server.Name)
 	}

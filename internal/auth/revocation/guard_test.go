@@ -10,6 +10,7 @@ import (
 
 	"google.golang.org/grpc/credentials"
 
+	"github.com/nimbara/nimbara/internal/auth/peerauth"
 	"github.com/nimbara/nimbara/internal/auth/pki"
 	"github.com/nimbara/nimbara/internal/base/testcheck"
 	"github.com/nimbara/nimbara/internal/model/ids"
@@ -23,6 +24,8 @@ func (list singleRevocation) IsRevoked(_ pki.Role, name string) bool {
 }
 
 func (singleRevocation) GetRequiredGeneration() ids.SecretsGeneration { return 0 }
+
+func (singleRevocation) GetActiveGeneration() ids.SecretsGeneration { return 0 }
 
 func (list singleRevocation) WatchRevocations() <-chan struct{} {
 	select {
@@ -89,6 +92,10 @@ func (list singleActivation) GetRequiredGeneration() ids.SecretsGeneration {
 	return 0
 }
 
+func (list singleActivation) GetActiveGeneration() ids.SecretsGeneration {
+	return list.GetRequiredGeneration()
+}
+
 func TestNothingIsSentToACoordinatorOfAnEarlierGeneration(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		list := singleActivation{make(singleRevocation)}
@@ -104,4 +111,33 @@ func TestNothingIsSentToACoordinatorOfAnEarlierGeneration(t *testing.T) {
 			t.Errorf("write returned %v and dial %v, expected two errors", writeErr, dialErr)
 		}
 	})
+}
+
+// emptyReplica has been renewed to generation 1, and has yet to learn that generation 0 is active.
+type emptyReplica struct{ singleRevocation }
+
+func (emptyReplica) GetRequiredGeneration() ids.SecretsGeneration { return 1 }
+
+// gatewayCredentials accept any connection as that of a gateway of generation 0.
+type gatewayCredentials struct {
+	credentials.TransportCredentials
+}
+
+func (gatewayCredentials) ServerHandshake(socket net.Conn) (net.Conn, credentials.AuthInfo, error) {
+	return socket, peerauth.AuthInfo{Peer: peerauth.Peer{Role: pki.RoleGateway, Name: "gateway"}}, nil
+}
+
+func TestConnectionToAnEmptyReplicaKeepsItsRole(t *testing.T) {
+	guard := NewGuard(emptyReplica{make(singleRevocation)}, pki.Authorities{nil})
+	socket, _ := net.Pipe()
+	defer socket.Close()
+	plaintext, info, err := guard.WrapCredentials(gatewayCredentials{}).ServerHandshake(socket)
+	testcheck.RequireNoError(t, err)
+	testcheck.RequireNoError(t, plaintext.SetDeadline(time.Time{})) // It fails for a closed pipe.
+	if client := info.(peerauth.AuthInfo).Peer; client.IsRevoked || client.Role != pki.RoleGateway {
+		t.Errorf("the peer is %+v, expected a gateway that is not revoked", client)
+	}
+	if _, err := dialCoordinator(t, guard, "outdated"); err == nil {
+		t.Error("the dial of a coordinator of generation 0 succeeded, expected an error")
+	}
 }
