@@ -59,8 +59,8 @@ A first version also gave the long idle time to a served piece that was too smal
 
 ## Limits
 
-- A node can serve the first range of most challenges and every sixth challenge whole. Its real reads have their own score, from which nothing is withdrawn.
-- A node that serves everything else can limit repair that is not urgent to 4 kB/s.
+- A node can serve the first range of most challenges and [every seventh challenge whole](bugs/shared-lines-1-served-piece-withdraws-stalls.md). Its real reads have their own score, from which nothing is withdrawn.
+- A node that serves everything else can limit repair that is not urgent to 4 kB/s. Reports have no priorities, so those bytes also excuse the timeouts of urgent reads.
 - A node that sends to repair and stalls audits is contained one retry later, which is 45 s. With several workers that was already so.
 - A change of the control leader makes the slow challenges so far final. They then decay like other failures.
 - Seven slow challenges in a row can still be an accident, as in those 2 of 1,000 trials. The node's pay is then deferred, and released when it recovers.
