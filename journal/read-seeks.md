@@ -26,6 +26,8 @@ and 87 MB a download. With a cache of 256 KiB even a lone one took 586 seeks and
 
 The node now holds up to 64 MiB of *extents*. That alone gave 39 seeks for the 32 downloads.
 
+- An extent counts until its last reader closes. The first version forgot those that it had dropped, and a handler keeps its reader for up to 2 s while it waits for the memory of its
+  response: by calculation, 300 MB of a hard disk's reads. While readers hold the whole limit, further ones now read only their own range.
 - An extent is dropped once it has served as many bytes as it holds. It is no cache: 64 MiB would hold a benchmark's whole store, and hide every seek.
 - Handlers start in any order, and Go runs the last one first. So the ranges that arrive before the read starts extend one extent.
 - A node whose uncached reads take under half as long as a hard disk's creates none. It reads only what it sends, where the prefetch read a whole piece for each range's holder.

@@ -12,8 +12,8 @@ import (
 )
 
 const (
-	// maxReadAheadBytes is a second of a hard disk's reads of mean pieces. Beyond it the least recently used extent is
-	// dropped.
+	// maxReadAheadBytes is a second of a hard disk's reads of mean pieces. Beyond it the least recently used extent
+	// without a reader is dropped, and no load starts until that suffices.
 	maxReadAheadBytes = 64 << 20
 	// maxExtentSize exceeds the pieces of the largest segment.
 	maxExtentSize = 3 << 20
@@ -61,7 +61,7 @@ type readAheadCache struct {
 	mutex sync.Mutex
 	// extents ends with the most recently used one.
 	extents []*extent
-	// size is that of the buffers of extents.
+	// size is that of the buffers of all loaded extents, also those that only readers retain.
 	size int64
 }
 
@@ -138,9 +138,9 @@ func (cache *readAheadCache) loadExtent(loading *extent, reader *Reader, recordS
 	runtime.Gosched()
 	cache.loadSlots <- struct{}{}
 	defer func() { <-cache.loadSlots }()
-	cache.mutex.Lock()
-	loading.isLoading = true
-	cache.mutex.Unlock()
+	if !cache.startLoad(loading) {
+		return
+	}
 
 	var parts []extentPart
 	for _, part := range listExtentRanges(loading.data, recordSize) {
@@ -160,11 +160,30 @@ func (cache *readAheadCache) loadExtent(loading *extent, reader *Reader, recordS
 	cache.mutex.Lock()
 	defer cache.mutex.Unlock()
 	loading.parts = parts
-	if slices.Contains(cache.extents, loading) {
-		cache.size += loading.getSize()
+	cache.size += loading.getSize()
+	cache.evictExtents()
+}
+
+// startLoad fixes the range of loading, and reports whether the cache has room for it. Otherwise it drops loading.
+func (cache *readAheadCache) startLoad(loading *extent) (hasRoom bool) {
+	cache.mutex.Lock()
+	defer cache.mutex.Unlock()
+	loading.isLoading = true
+	cache.evictExtents()
+	hasRoom = cache.size <= maxReadAheadBytes
+	if !hasRoom {
+		cache.dropExtent(loading)
 	}
+	return hasRoom
+}
+
+// evictExtents keeps the extents with a reader, since dropping them frees nothing. The caller holds mutex.
+func (cache *readAheadCache) evictExtents() {
 	for cache.size > maxReadAheadBytes {
-		oldest := slices.IndexFunc(cache.extents, func(listed *extent) bool { return len(listed.parts) > 0 })
+		oldest := slices.IndexFunc(cache.extents, func(listed *extent) bool { return listed.referenceCount == 1 })
+		if oldest < 0 {
+			return
+		}
 		cache.dropExtent(cache.extents[oldest])
 	}
 }
@@ -210,7 +229,7 @@ func (cache *readAheadCache) releaseExtent(released *extent, servedSize, dataSiz
 	if released.servedSize >= min(released.data.end, dataSize)-released.data.start {
 		cache.dropExtent(released)
 	}
-	released.removeReference()
+	cache.removeReference(released)
 }
 
 func (cache *readAheadCache) expireExtent(expired *extent) {
@@ -223,16 +242,16 @@ func (cache *readAheadCache) expireExtent(expired *extent) {
 func (cache *readAheadCache) dropExtent(dropped *extent) {
 	if index := slices.Index(cache.extents, dropped); index >= 0 {
 		cache.extents = slices.Delete(cache.extents, index, index+1)
-		cache.size -= dropped.getSize()
 		dropped.timer.Stop()
-		dropped.removeReference()
+		cache.removeReference(dropped)
 	}
 }
 
-func (extent *extent) removeReference() {
-	extent.referenceCount--
-	if extent.referenceCount == 0 {
-		for _, part := range extent.parts {
+func (cache *readAheadCache) removeReference(released *extent) {
+	released.referenceCount--
+	if released.referenceCount == 0 {
+		cache.size -= released.getSize()
+		for _, part := range released.parts {
 			part.buffer.Release()
 		}
 	}

@@ -156,6 +156,23 @@ func TestAbandonedExtentsStayWithinTheMemoryLimit(t *testing.T) {
 	})
 }
 
+// A handler keeps its reader while it waits for the memory of its response.
+func TestExtentsOfOpenReadersStayWithinTheMemoryLimit(t *testing.T) {
+	runWithUncachedDisk(t, maxReadAheadBytes/testDataSize+8, func(t *testing.T, disk *uncachedDisk, pieces []Piece) {
+		var heldSize int64
+		for _, piece := range pieces {
+			reader, err := disk.store.OpenRange(piece.ID, 0, testRangeSize, testDataSize)
+			testcheck.RequireNoError(t, err)
+			defer reader.Close()
+			heldSize += reader.extent.getSize()
+		}
+		if limit := int64(maxReadAheadBytes + 2*testDataSize); heldSize > limit {
+			t.Errorf("the readers hold %d bytes, expected at most %d", heldSize, limit)
+		}
+		testcheck.RequireNoError(t, disk.readRange(t, pieces[len(pieces)-1], 1, 9))
+	})
+}
+
 func TestBadSectorFailsOnlyItsOwnRange(t *testing.T) {
 	runWithUncachedDisk(t, 1, func(t *testing.T, disk *uncachedDisk, pieces []Piece) {
 		disk.root.files[disk.store.activeLog.getFileName(logSuffix)].unreadableByte = 4*testRangeSize + testRangeSize/2
