@@ -409,3 +409,31 @@ Less time was stolen than in the first run, so the gain of each change is not se
 
 **Question.** Do the targets hold with twice that load, on the 1,000 machines of the first run? Machines of one core share no idle time, and 80 gateways and 32 workers divide each node's
 pieces between twice as many calls, so the half cannot tell.
+
+No more than 500 machines were available, so the nodes ran on 219 machines of four cores, with 23 pinned to each core: 344 machines with the same 1,423 cores. Their tunnels and kernels can
+use any of the four, so this does not answer the question for machines of one core. [The manual](../docs/fleet-benchmark.md#results) has the figures of the one run, at bda89f37.
+
+| | 835e103, on 1,000 machines | bda89f37, on 344 |
+|---|---|---|
+| Safe after detection | 74.3 s | 39.8 s |
+| p99 before the loss; in the worst 10 s | 156; 8,294 ms | 364; 441 ms |
+| Worst over the baseline | 53 | 1.2 |
+| Shard leader transfers during the repair | 430 | 9, all after the kill |
+| Honest nodes contained or offline during the repair | 270 | 0 |
+| Bytes moved over `minimum_bytes` | 1.04 | 0.83 |
+
+| Seconds after the first offline node | Repaired by the end | Limit |
+|---|---|---|
+| 0 to 6 | 14,000 | The other nodes go offline, and the first batches are read |
+| 6 to 19 | 387,000 | The workers' machines, at 95%. The rate allowed 75 to 125 cores of the nodes' time, and repair used about 62 |
+| 19 to 28.5 | 892,000 | Customers slowed after the kill of a coordinator at 16 s, and the rate fell to between 21 and 41 cores |
+| 28.5 to 35 | 932,000 | A tail, with almost no load on the nodes |
+| 35 to 39.8 | 932,000 | Only the report: it still counted 195,000 injured segments at 37 s |
+
+The baseline is the hosts' contention, as far as one run can tell. The median gateway or node machine lost 8 to 10% of its time, the worst tenth over 40%, and one coordinator 55%. Two coordinators were
+unfit to lead during the repair, for their delays. The half-size run, with less steal, had a baseline of 132 ms. No run of v0.3.0 on these machines separates the hosts from the code.
+
+The first packet to an idle machine cost little at this size: 186 simultaneous connections from one idle machine took 67 ms in the median and 136 ms at the 99th percentile, against 5 and 49 ms when repeated.
+
+The preload has no rate limit and saturates the node machines. Eight honest nodes were briefly contained during it, and none was penalised. One gateway, whose preload was the slowest, made at least three
+coordinators unfit for `caller_link`, two of them for two minutes. A single slow caller should not; that is open.
