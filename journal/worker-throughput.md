@@ -114,6 +114,21 @@ needed 13.3 s. About 6 of those are the detection and 3 the age of the observed 
 
 **Rejected:** adding 50 ms to every prediction of a batch, so that noise would not outweigh the preference for nodes that have a call. A batch of 600 segments made 950 instead of 980 calls.
 
+## Against ad2f78fe
+
+Both storms ran alternately on 32 cores of an overloaded host, so **the ratio is not established**. Every run passed its verification.
+
+| Run | Wait for the host's CPUs, s | 29 KiB: segments a second; customers' p99, ms | 32 MiB: MB/s; CPU-seconds per GB; slowest sixth |
+|---|---|---|---|
+| ad2f78fe | 3,894 | 5,658; 361 | 1,134; 4.24; 0.96 |
+| 47c51f2f | 3,211 | 2,769; 296 | 1,055; 4.48; 0.97 |
+| ad2f78fe | 1,617 | 8,977; 214 | 1,449; 4.36; 0.95 |
+| 47c51f2f | 778 | 10,595; 85 | 1,507; 3.89; 0.98 |
+| ad2f78fe | 1,378 | 6,336; 255 | 1,345; 3.71; 0.90 |
+| 47c51f2f | 183 | 13,464; 59 | 2,100; 3.15; 0.91 |
+
+In the second row, the background rate stayed near its minimum for over 10 s. The last run repaired 21,000 small segments a second between its start and its end, at 0.45 ms of the worker's CPU time each.
+
 ## Limits
 
 - A worker's first reads start over a second after the lease of a full batch, because one goroutine places and plans it.
