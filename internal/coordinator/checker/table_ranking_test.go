@@ -12,6 +12,7 @@ import (
 	"github.com/nimbara/nimbara/internal/model/fleet"
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/model/record"
+	"github.com/nimbara/nimbara/internal/model/settings"
 	"github.com/nimbara/nimbara/internal/replication"
 	"github.com/nimbara/nimbara/internal/replication/kv"
 	"github.com/nimbara/nimbara/internal/replication/replicationtest"
@@ -201,25 +202,39 @@ func TestScanInProgressQueuesByTheLatestLoss(t *testing.T) {
 	})
 }
 
-func TestOutdatedScanRestartsOnceAfterTheLossHasEnded(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		test := newRankingFixture(t)
-		test.loadSegments(2*rowsPerRestartCheck, 80, 1)
-		gate := test.holdScans()
-		test.start()
-		for _, lostCount := range []int{25, 50} {
-			test.loseNodes(lostCount)
-			time.Sleep(restartDelay)
-			nextGate := test.holdScans()
-			close(gate)
-			gate = nextGate
-			synctest.Wait()
-		}
-		summary, err := test.GetSummary(t.Context(), 0, Freshness{})
-		testcheck.RequireNoError(t, err)
-		if count := summary.HealthHistogram[55]; count != 2*rowsPerRestartCheck || test.failedCount != 1 {
-			t.Fatalf("the first summary has %d segments of health 55 after %d restarts, expected %d after 1",
-				count, test.failedCount, 2*rowsPerRestartCheck)
-		}
-	})
+func TestOutdatedScanRestartsAfterEachPartOfALossWithinTheSettlingDuration(t *testing.T) {
+	for name, scenario := range map[string]struct {
+		pause                                time.Duration
+		expectedHealth, expectedRestartCount int
+	}{
+		"one loss with pauses": {restartDelay, 30, 2},
+		"separate losses":      {getSettlingDuration(settings.Values{}), 55, 1},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				test := newRankingFixture(t)
+				test.loadSegments(2*rowsPerRestartCheck, 80, 1)
+				gate := test.holdScans()
+				test.start()
+				for _, lostCount := range []int{25, 50} {
+					test.loseNodes(lostCount)
+					time.Sleep(scenario.pause)
+					nextGate := test.holdScans()
+					close(gate)
+					gate = nextGate
+					synctest.Wait()
+				}
+				if scenario.expectedRestartCount > 1 {
+					close(gate)
+				}
+				summary, err := test.GetSummary(t.Context(), 0, Freshness{})
+				testcheck.RequireNoError(t, err)
+				count := summary.HealthHistogram[scenario.expectedHealth]
+				if count != 2*rowsPerRestartCheck || test.failedCount != scenario.expectedRestartCount {
+					t.Fatalf("the first summary has %d segments of health %d after %d restarts, expected %d after %d",
+						count, scenario.expectedHealth, test.failedCount, 2*rowsPerRestartCheck, scenario.expectedRestartCount)
+				}
+			})
+		})
+	}
 }

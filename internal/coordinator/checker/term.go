@@ -148,11 +148,13 @@ func (term *term) waitUntilDue(ctx context.Context) (isPeriodic bool) {
 func (term *term) scanAndPublish(ctx context.Context) {
 	previous := term.result.Load()
 	next := &scanResult{summary: previous.summary, startedAt: time.Now(), replaced: make(chan struct{})}
-	summary, err := term.scanShard(ctx, true)
-	if errors.Is(err, errScanOutdated) {
+	summary, err := term.scanShard(ctx, func() bool { return true })
+	// The detection of one loss can pause for restartDelay several times, but not beyond the settling duration.
+	settlingDuration := getSettlingDuration(term.checker.GetAssessor().GetView().Settings)
+	for restartDeadline := time.Now().Add(settlingDuration); errors.Is(err, errScanOutdated); {
 		next.startedAt = time.Now()
-		term.settledAt = next.startedAt.Add(getSettlingDuration(term.checker.GetAssessor().GetView().Settings))
-		summary, err = term.scanShard(ctx, false)
+		term.settledAt = next.startedAt.Add(settlingDuration)
+		summary, err = term.scanShard(ctx, func() bool { return time.Now().Before(restartDeadline) })
 	}
 	if ctx.Err() != nil {
 		return
@@ -200,7 +202,7 @@ func (checker *Checker) hasLargeChangeEnded(since *fleetState) bool {
 var errScanOutdated = errors.New("the fleet has changed since the scan began")
 
 // scanShard returns errScanOutdated if mayRestart holds and a large change has ended, which needs another scan anyway.
-func (term *term) scanShard(ctx context.Context, mayRestart bool) (*Summary, error) {
+func (term *term) scanShard(ctx context.Context, mayRestart func() bool) (*Summary, error) {
 	// Segments that the hook offers from here on survive CompleteScan.
 	term.queue.BeginScan()
 	tableScan := term.checker.getTable(term.shard).beginScan(term.checker.fleet.Get())
@@ -236,7 +238,7 @@ func (term *term) scanShard(ctx context.Context, mayRestart bool) (*Summary, err
 			pass.ObserveSegment(segment, counter.holders.GetAliases())
 		}
 		rowCount++
-		if mayRestart && rowCount%rowsPerRestartCheck == 0 && term.checker.hasLargeChangeEnded(state) {
+		if rowCount%rowsPerRestartCheck == 0 && mayRestart() && term.checker.hasLargeChangeEnded(state) {
 			return errScanOutdated
 		}
 		return yielder.CountRow(ctx)
