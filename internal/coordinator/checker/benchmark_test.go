@@ -28,8 +28,8 @@ import (
 // The benchmarks compare the scan with a node-to-segment index, which the product does
 // not have. journal/scan-versus-reverse-index.md has the results.
 const (
-	benchmarkNodeCount    = 20_000
-	benchmarkOfflineCount = 3000
+	benchmarkNodeCount    = 50_000
+	benchmarkOfflineCount = 7500
 	benchmarkRowCount     = 1_400_000
 	// The index is built for fewer rows, because it takes 80 writes a row.
 	indexedRowCount = 50_000

@@ -32,7 +32,7 @@ type healthTable struct {
 	// A row keeps its rowIndex until it is removed.
 	chunks      []*[rowsPerChunk]tableRow
 	freeIndexes []rowIndex
-	indexes     map[ids.SegmentID]rowIndex
+	indexes     rowMap
 	// rowsByHealth is indexed by tableRow.health. Its lists above highestHealth are empty.
 	rowsByHealth  [ids.TotalPieces + 1][]rowIndex
 	highestHealth int
@@ -59,11 +59,15 @@ type tableRow struct {
 }
 
 func newHealthTable() *healthTable {
-	return &healthTable{capacity: minTableCapacity, indexes: map[ids.SegmentID]rowIndex{}}
+	return &healthTable{capacity: minTableCapacity, indexes: newRowMap()}
 }
 
 func (table *healthTable) getRow(index rowIndex) *tableRow {
 	return &table.chunks[index/rowsPerChunk][index%rowsPerChunk]
+}
+
+func (table *healthTable) findRow(id ids.SegmentID) (index rowIndex, found bool) {
+	return table.indexes.findRow(table.indexes.hashID(id), func(index rowIndex) bool { return table.getRow(index).id == id })
 }
 
 // getBound returns the fields of the invariant.
@@ -95,14 +99,14 @@ func (table *healthTable) invalidateSegment(id ids.SegmentID) {
 	if table.scan != nil {
 		table.scan.changedIDs[id] = struct{}{}
 	}
-	if index, found := table.indexes[id]; found {
+	if index, found := table.findRow(id); found {
 		table.removeRow(index)
 	}
 }
 
 // admitHealth reports whether a segment of health belongs in the table, and otherwise records its omission.
 func (table *healthTable) admitHealth(health int) bool {
-	if len(table.indexes) < table.capacity || health < table.findHighestHealth() {
+	if table.indexes.rowCount < table.capacity || health < table.findHighestHealth() {
 		return true
 	}
 	table.lowerBound(health)
@@ -126,7 +130,7 @@ func (table *healthTable) lowerBound(omittedHealth int) {
 
 // addRow requires a segment without a row. In a full table it replaces a row of the highest health.
 func (table *healthTable) addRow(segment record.View, holders *record.Holders, health int) {
-	if len(table.indexes) >= table.capacity {
+	if table.indexes.rowCount >= table.capacity {
 		highest := table.rowsByHealth[table.findHighestHealth()]
 		table.lowerBound(table.highestHealth)
 		table.removeRow(highest[len(highest)-1])
@@ -145,7 +149,7 @@ func (table *healthTable) addRow(segment record.View, holders *record.Holders, h
 	row.flags = segment.GetFlags()
 	row.isUsed = true
 	row.holders.Pack(holders)
-	table.indexes[row.id] = index
+	table.indexes.insertRow(table.indexes.hashID(row.id), index)
 	table.linkRow(index, health)
 }
 
@@ -153,7 +157,7 @@ func (table *healthTable) removeRow(index rowIndex) {
 	row := table.getRow(index)
 	table.unlinkRow(row)
 	row.isUsed = false
-	delete(table.indexes, row.id)
+	table.indexes.deleteRow(table.indexes.hashID(row.id), index)
 	table.freeIndexes = append(table.freeIndexes, index)
 }
 

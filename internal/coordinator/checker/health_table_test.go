@@ -26,7 +26,8 @@ func checkInvariant(t *rapid.T, table *healthTable, store map[ids.SegmentID]reco
 	table.visitChunks(func(index rowIndex, row *tableRow) {
 		rowCount++
 		stored, found := store[row.id]
-		if !found || table.indexes[row.id] != index || table.rowsByHealth[row.health][row.position] != index {
+		mappedIndex, isMapped := table.findRow(row.id)
+		if !found || !isMapped || mappedIndex != index || table.rowsByHealth[row.health][row.position] != index {
 			t.Fatalf("row %d of segment %s is deleted or not indexed", index, row.id)
 		}
 		var actual record.Holders
@@ -37,12 +38,12 @@ func checkInvariant(t *rapid.T, table *healthTable, store map[ids.SegmentID]reco
 			t.Fatalf("segment %s has the holders %v, expected %v", row.id, actual, *expected)
 		}
 	}, func() {})
-	if rowCount != len(table.indexes) || rowCount > table.capacity {
+	if rowCount != table.indexes.rowCount || rowCount > table.capacity {
 		t.Fatalf("the table has %d rows and %d indexes, expected equal counts up to %d",
-			rowCount, len(table.indexes), table.capacity)
+			rowCount, table.indexes.rowCount, table.capacity)
 	}
 	for id, stored := range store {
-		if _, hasRow := table.indexes[id]; !hasRow && table.baseline != nil && countHolders(stored) < table.healthBound {
+		if _, hasRow := table.findRow(id); !hasRow && table.baseline != nil && countHolders(stored) < table.healthBound {
 			t.Fatalf("segment %s of health %d has no row, although the bound is %d",
 				id, countHolders(stored), table.healthBound)
 		}
@@ -133,8 +134,8 @@ func TestScansConvergeOnTheLowestTenth(t *testing.T) {
 		scan.complete()
 		scan.end()
 	}
-	if len(table.indexes) != 2*segmentsPerHealth || table.findHighestHealth() != 51 || table.healthBound != 52 {
+	if table.indexes.rowCount != 2*segmentsPerHealth || table.findHighestHealth() != 51 || table.healthBound != 52 {
 		t.Fatalf("the table has %d rows up to health %d and the bound %d, expected %d, 51 and 52",
-			len(table.indexes), table.findHighestHealth(), table.healthBound, 2*segmentsPerHealth)
+			table.indexes.rowCount, table.findHighestHealth(), table.healthBound, 2*segmentsPerHealth)
 	}
 }

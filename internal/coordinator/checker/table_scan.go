@@ -46,7 +46,7 @@ func (scan *tableScan) addSegment(segment record.View, holders *record.Holders, 
 	if _, isChanged := scan.changedIDs[segment.GetID()]; isChanged {
 		return false
 	}
-	if index, found := table.indexes[segment.GetID()]; found {
+	if index, found := table.findRow(segment.GetID()); found {
 		table.unlinkRow(table.getRow(index))
 		table.linkRow(index, health)
 		return true
