@@ -56,7 +56,7 @@ Assessing all 800,000 rows would take about 0.5 s, so a count of healthy holders
 
 - Followers first rescanned at a quarter of the leader's rate, and after each 1% of joins. That took 4% of the coordinators' CPU time under traffic, and 10% during joins. A new leader scans at once
   anyway, so they now get a sixteenth of the budget, and at most 5% of a core after large changes.
-- We expected a scan that queues by the newest view to need no restart. The queue does not, but the report then took two whole scans. An outdated scan now restarts once, 1 s after the last change.
+- We expected a scan that queues by the newest view to need no restart. The queue does not, but the report then took two whole scans. An outdated scan now [restarts](#the-scan-of-a-billion-rows) 1 s after the last change.
 - A second, faster scan only for ranks was not built: the iterator alone is 580 of the 1,400 ns, and a store larger than the page cache would be read twice.
 
 ## Measurements
@@ -83,3 +83,25 @@ early; the third checks for that, but also has fewer nodes. [A billion rows](../
 With the default 128 shards, 3 million segments and 10,000 nodes, one run leased the lowest health after 0.04 s and had the exact report after 4.4 s. After the kill of a coordinator, the lease from one chosen
 shard of it took **3.7 s**, which misses the target of 1 s. That includes about 43 elections on saturated cores, and the wait until a batch of 8 names that shard among 128 with the same lowest health. That wait was an error of the probe, which paused for 20 ms after each batch of another shard.
 Without the pause, three runs with a million segments on 5 shared cores of an overloaded machine took **0.53, 0.61 and 1.16 s**. The product did not change: its floor is an election and the 0.4 s before a new leader's first report.
+
+## The scan of a billion rows
+
+A billion rows were ranked 99 s after the loss, and a plain scan took 61 s, at 2.6 µs of CPU time a row. **Neither was measured again after the changes below, so the target of 30 s is not shown.**
+
+**The roofline**, by calculation. A row of about 0.5 KB is copied and checksummed in 0.08 µs. Decoding 80 slots and reading three tables for each of 66 holders takes about 3,000 instructions, or 0.25 µs.
+That is 2.6 s for a shard. A store beyond the page cache needs 17 GB/s for 30 s, or 0.5 GB/s on each of 32 coordinators. The target allows 3.8 µs a row, since one goroutine scans each of 128 shards.
+
+So one scan at 2.6 µs would meet it, if every shard had a core throughout. That run's 2,600 CPU-seconds in 61 s are 43 cores, of the 129 that scans might use. We suspect the slowest machines,
+which lost up to half of their cores to the host. The time of each shard was not recorded.
+
+| Change | Gain by itself |
+|---|---|
+| A scan restarts after each pause in the detection of a loss, for half an offline timeout after its first restart | One pause of 1 s used up the only restart, and the exact report then took two scans. A test shows it; whether the run above had such a pause is unknown. A rest of under 1% of the nodes still needs a second scan |
+| The table finds rows through a flat hash table of 8 bytes a slot (`rowMap`) | `BenchmarkTableScan`, ns a row in three alternating runs. After a loss: 314, 309, 300 to 246, 249, 211. First scan: 301, 280, 283 to 228, 209, 170. Periodic: 132, 128, 121 to 110, 112, 95 |
+| Loading the classes of all holders before counting them. Dropped | `BenchmarkObserveSegment`, medians of seven alternating runs: 906 and 881 ns, within ranges of 200 |
+
+The second change is about 4% of a scan after a loss. On 5 shared cores, one run each with 1.4 million rows in one shard and 10,000 nodes scanned 721,000 rows per CPU-second before both changes, and 780,000 after.
+The exact report took 2.5 s before and 3.9 s after; one pair does not tell that from noise. Both counts of injured segments equaled the generator's.
+
+The rest is flat. With 50,000 nodes, `BenchmarkScan` takes 1,520 ns a row without the table: Pebble 545, counting by region 230, decoding 120, sums by node 115, samples up to 200 and the queue's map 85.
+Not built: a second goroutine that iterates, which would shorten a shard's scan by up to a third but save no CPU time.
