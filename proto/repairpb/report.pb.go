@@ -135,8 +135,11 @@ type ShardReport struct {
 	// below_threshold by ranking.WaitReason.
 	WaitReasonCounts []uint64 `protobuf:"varint,21,rep,packed,name=wait_reason_counts,json=waitReasonCounts,proto3" json:"wait_reason_counts,omitempty"`
 	// Estimated bytes to read and write for the repairable part of below_threshold.
-	InjuredBytes uint64        `protobuf:"varint,22,opt,name=injured_bytes,json=injuredBytes,proto3" json:"injured_bytes,omitempty"`
-	Repair       *RepairStatus `protobuf:"bytes,11,opt,name=repair,proto3" json:"repair,omitempty"`
+	InjuredBytes uint64 `protobuf:"varint,22,opt,name=injured_bytes,json=injuredBytes,proto3" json:"injured_bytes,omitempty"`
+	// Set if segment_count, health_histogram, below_threshold, unrecoverable, wait_reason_counts and injured_bytes
+	// count the segments that the scan found below the threshold by their current records.
+	AreInjuriesCurrent bool          `protobuf:"varint,40,opt,name=are_injuries_current,json=areInjuriesCurrent,proto3" json:"are_injuries_current,omitempty"`
+	Repair             *RepairStatus `protobuf:"bytes,11,opt,name=repair,proto3" json:"repair,omitempty"`
 	// Exiting nodes that the snapshot names in at least one slot.
 	Exits []*ExitBacklog `protobuf:"bytes,12,rep,name=exits,proto3" json:"exits,omitempty"`
 	// Exiting nodes that the snapshot names in no slot.
@@ -275,6 +278,13 @@ func (x *ShardReport) GetInjuredBytes() uint64 {
 		return x.InjuredBytes
 	}
 	return 0
+}
+
+func (x *ShardReport) GetAreInjuriesCurrent() bool {
+	if x != nil {
+		return x.AreInjuriesCurrent
+	}
+	return false
 }
 
 func (x *ShardReport) GetRepair() *RepairStatus {
@@ -615,7 +625,7 @@ const file_repairpb_report_proto_rawDesc = "" +
 	"max_age_ms\x18\x03 \x01(\rR\bmaxAgeMs\x12#\n" +
 	"\rinclude_nodes\x18\x04 \x01(\bR\fincludeNodes\x12)\n" +
 	"\x10include_accounts\x18\x05 \x01(\bR\x0fincludeAccounts\x12.\n" +
-	"\x13measured_bucket_ids\x18\x06 \x03(\x04R\x11measuredBucketIds\"\xaa\x06\n" +
+	"\x13measured_bucket_ids\x18\x06 \x03(\x04R\x11measuredBucketIds\"\xdc\x06\n" +
 	"\vShardReport\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1b\n" +
 	"\tscan_time\x18\x02 \x01(\x03R\bscanTime\x12\x1f\n" +
@@ -632,7 +642,8 @@ const file_repairpb_report_proto_rawDesc = "" +
 	"\x1abelow_two_region_guarantee\x18\x0f \x01(\x04R\x17belowTwoRegionGuarantee\x12!\n" +
 	"\fstored_bytes\x18\x14 \x01(\x04R\vstoredBytes\x12,\n" +
 	"\x12wait_reason_counts\x18\x15 \x03(\x04R\x10waitReasonCounts\x12#\n" +
-	"\rinjured_bytes\x18\x16 \x01(\x04R\finjuredBytes\x127\n" +
+	"\rinjured_bytes\x18\x16 \x01(\x04R\finjuredBytes\x120\n" +
+	"\x14are_injuries_current\x18( \x01(\bR\x12areInjuriesCurrent\x127\n" +
 	"\x06repair\x18\v \x01(\v2\x1f.nimbara.repair.v1.RepairStatusR\x06repair\x124\n" +
 	"\x05exits\x18\f \x03(\v2\x1e.nimbara.repair.v1.ExitBacklogR\x05exits\x12'\n" +
 	"\x0fvacated_aliases\x18\x1e \x03(\rR\x0evacatedAliases\x122\n" +

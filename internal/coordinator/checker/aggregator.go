@@ -26,6 +26,7 @@ type Summary struct {
 	// Assessor is that of Scan.Fleet.
 	Assessor   *ranking.Assessor
 	fleetState *fleetState
+	tracker    *injuryTracker
 	// StartedAt precedes the snapshot.
 	StartedAt time.Time
 	// Duration excludes the pauses in favor of requests, and stalls of the process or its disk.

@@ -18,7 +18,11 @@ func (checker *Checker) RecordWrite(shard ids.ShardID, segment record.View, mayN
 		return checker.GetAssessor().GetHealth(holders.GetAliases())
 	})
 	term := checker.terms[shard].Load()
-	if term == nil || !mayNeedRepair {
+	if term == nil {
+		return
+	}
+	term.trackWrite(segment)
+	if !mayNeedRepair {
 		return
 	}
 	term.queue.RecordDamage(segment.GetID())
@@ -30,4 +34,7 @@ func (checker *Checker) RecordWrite(shard ids.ShardID, segment record.View, mayN
 // RecordDeletion implements metadata.SegmentObserver.
 func (checker *Checker) RecordDeletion(shard ids.ShardID, id ids.SegmentID) {
 	checker.getTable(shard).deleteSegment(id)
+	if term := checker.terms[shard].Load(); term != nil {
+		term.trackDeletion(id)
+	}
 }

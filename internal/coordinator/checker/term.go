@@ -37,6 +37,8 @@ type term struct {
 	ended     <-chan struct{}
 	startedAt time.Time
 	result    atomic.Pointer[scanResult]
+	// scanTracker is that of the scan in progress until its result is published, or nil.
+	scanTracker atomic.Pointer[injuryTracker]
 	// requiredStart is the offset from startedAt after which a scan must start.
 	requiredStart atomic.Int64
 	requested     chan struct{}
@@ -146,6 +148,7 @@ func (term *term) waitUntilDue(ctx context.Context) (isPeriodic bool) {
 }
 
 func (term *term) scanAndPublish(ctx context.Context) {
+	defer term.scanTracker.Store(nil)
 	previous := term.result.Load()
 	next := &scanResult{summary: previous.summary, startedAt: time.Now(), replaced: make(chan struct{})}
 	summary, err := term.scanShard(ctx, func() bool { return true })
@@ -205,6 +208,8 @@ var errScanOutdated = errors.New("the fleet has changed since the scan began")
 func (term *term) scanShard(ctx context.Context, mayRestart func() bool) (*Summary, error) {
 	// Segments that the hook offers from here on survive CompleteScan.
 	term.queue.BeginScan()
+	tracker := newInjuryTracker(term.checker.config.QueueCapacity)
+	term.scanTracker.Store(tracker)
 	tableScan := term.checker.getTable(term.shard).beginScan(term.checker.fleet.Get())
 	defer tableScan.end()
 	snapshot, err := term.group.OpenSnapshot(ctx)
@@ -222,6 +227,7 @@ func (term *term) scanShard(ctx context.Context, mayRestart func() bool) (*Summa
 	}
 	state := term.checker.fleet.GetCurrent()
 	scan.Fleet = state.assessor.GetView()
+	tracker.setAssessor(state.assessor)
 
 	yielder := processlimit.NewYielder()
 	counter := newAggregator(scan, state.assessor, term.newSegmentRanker(state, tableScan))
@@ -234,6 +240,7 @@ func (term *term) scanShard(ctx context.Context, mayRestart func() bool) (*Summa
 	rowCount := 0
 	err = metadata.ScanSegments(snapshot, func(segment record.View) error {
 		counter.observeSegment(segment)
+		tracker.addScannedSegment(segment, &counter.assessment)
 		for _, pass := range passes {
 			pass.ObserveSegment(segment, counter.holders.GetAliases())
 		}
@@ -256,6 +263,8 @@ func (term *term) scanShard(ctx context.Context, mayRestart func() bool) (*Summa
 	tableScan.complete()
 	summary := counter.completeSummary()
 	summary.fleetState = state
+	summary.tracker = tracker
+	tracker.completeScan(summary.GetInjuries())
 	summary.Duration = yielder.GetWorkDuration()
 	return summary, nil
 }

@@ -35,6 +35,11 @@ func (service *Service) GetShardReport(
 	}
 	traffic := term.traffic.getTotal()
 	report := convertSummary(summary, request)
+	if !request.Fresh {
+		if injuries, isCurrent := service.config.Checker.GetCurrentInjuries(summary); isCurrent {
+			setCurrentInjuries(report, &injuries)
+		}
+	}
 	if !request.Fresh && report.BelowThreshold == 0 {
 		// Commits and the scan in progress queue injured segments that the last complete scan lacks.
 		injured := repairQueue.SumLoadBelow(ranking.Rank(summary.Assessor.Threshold))
@@ -57,6 +62,16 @@ func (service *Service) GetShardReport(
 		report.Repair.QueuedBytes += uint64(load.ByteCount)
 	}
 	return report, nil
+}
+
+func setCurrentInjuries(report *repairpb.ShardReport, injuries *checker.Injuries) {
+	report.AreInjuriesCurrent = true
+	report.SegmentCount = injuries.SegmentCount
+	report.HealthHistogram = injuries.HealthHistogram[:]
+	report.BelowThreshold = injuries.BelowThresholdCount
+	report.Unrecoverable = injuries.WaitReasonCounts[ranking.WaitForSources]
+	report.WaitReasonCounts = injuries.WaitReasonCounts[:]
+	report.InjuredBytes = injuries.InjuredBytes
 }
 
 // addQuotaUsage sets the sizes in usage that only quotas depend on.

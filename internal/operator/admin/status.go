@@ -54,7 +54,7 @@ type Status struct {
 	Backup *BackupStatus `json:"backup"`
 }
 
-// SegmentStatus sums the last scan of every shard.
+// SegmentStatus sums the last scan of every shard, and the later repairs of the segments that it found injured.
 type SegmentStatus struct {
 	Total          uint64 `json:"total"`
 	BelowThreshold uint64 `json:"below_threshold"`
@@ -80,7 +80,7 @@ type RepairStatus struct {
 	QueuedBytes uint64 `json:"queued_bytes"`
 	// InjuredBytes estimates the traffic that the queued segments below repair.threshold need.
 	InjuredBytes uint64 `json:"injured_bytes"`
-	// InjuredAgeSeconds is the mean age of the scans behind InjuredBytes, weighted by their bytes.
+	// InjuredAgeSeconds is the mean age of the shards' parts of InjuredBytes, weighted by their bytes.
 	InjuredAgeSeconds float64 `json:"-"`
 	// MinSecondsToSafe is InjuredBytes at repair.bandwidth_limit, or nil without a limit.
 	MinSecondsToSafe *float64 `json:"min_seconds_to_safe"`
@@ -243,7 +243,9 @@ func (status *Status) addReports(reports []*repairpb.ShardReport) {
 		segments.Total += report.SegmentCount
 		segments.StoredBytes += report.StoredBytes
 		repair.InjuredBytes += report.InjuredBytes
-		injuredByteSeconds += float64(report.InjuredBytes) * float64(report.ScanAgeMs) / 1000
+		if !report.AreInjuriesCurrent {
+			injuredByteSeconds += float64(report.InjuredBytes) * float64(report.ScanAgeMs) / 1000
+		}
 		segments.BelowThreshold += report.BelowThreshold
 		segments.BelowTwoRegionGuarantee += report.BelowTwoRegionGuarantee
 		segments.Unrecoverable += report.Unrecoverable

@@ -129,6 +129,15 @@ func (queue *Queue) RecordDamage(segment ids.SegmentID) {
 	}
 }
 
+// RecordRecovery states that segment has reached repair.threshold. Its job may continue to store pieces.
+func (queue *Queue) RecordRecovery(segment ids.SegmentID) {
+	queue.mutex.Lock()
+	defer queue.mutex.Unlock()
+	if index, found := queue.indexes[segment]; found {
+		queue.arena.entries[index].hasRecovered = true
+	}
+}
+
 // TakeDamagedSegments returns up to maxCount of the segments of lease id for which RecordDamage was called.
 func (queue *Queue) TakeDamagedSegments(id LeaseID, maxCount int) (segments []ids.SegmentID) {
 	queue.mutex.Lock()

@@ -44,6 +44,8 @@ type entry struct {
 	isRetryEarly bool
 	// wasInconsistent is set once an attempt has found the segment's pieces inconsistent.
 	wasInconsistent bool
+	// hasRecovered is set from RecordRecovery until the next Offer or change of state.
+	hasRecovered bool
 }
 
 // list is a doubly linked list of entries of one arena.

@@ -70,6 +70,7 @@ func (queue *Queue) offerItem(item Item) (isDeferred bool) {
 	if index, found := queue.indexes[item.ID]; found {
 		offered := &queue.arena.entries[index]
 		offered.scanGeneration = queue.scanGeneration
+		offered.hasRecovered = false
 		nextState := offered.state
 		needsMorePieces := item.IsInconsistent && item.ByteCount > offered.byteCount
 		if nextState == stateDeferred && (item.Rank < offered.rank || needsMorePieces) {
@@ -162,7 +163,7 @@ func (queue *Queue) GetStatus() Status {
 }
 
 // SumLoadBelow returns the waiting and leased work with a rank below end. It omits the leased segments that the last
-// complete scan did not offer, because their ranks are outdated.
+// complete scan did not offer or that have recovered, because their ranks are outdated.
 func (queue *Queue) SumLoadBelow(end ranking.Rank) (sum ranking.Load) {
 	queue.mutex.Lock()
 	defer queue.mutex.Unlock()
@@ -171,7 +172,8 @@ func (queue *Queue) SumLoadBelow(end ranking.Rank) (sum ranking.Load) {
 		sum.ByteCount += waiting.load.ByteCount
 	}
 	for index := queue.leased.head; index != 0; index = queue.arena.entries[index].next {
-		if leased := &queue.arena.entries[index]; leased.rank < end && leased.scanGeneration >= queue.completedGeneration {
+		leased := &queue.arena.entries[index]
+		if leased.rank < end && leased.scanGeneration >= queue.completedGeneration && !leased.hasRecovered {
 			sum.SegmentCount++
 			sum.ByteCount += int64(leased.byteCount)
 		}
@@ -250,6 +252,7 @@ func (queue *Queue) getList(member *entry) *list {
 func (queue *Queue) linkEntry(index entryIndex, next state) {
 	entry := &queue.arena.entries[index]
 	entry.state = next
+	entry.hasRecovered = false
 	target := queue.getList(entry)
 	previous := target.tail
 	if entry.isExpedited {
