@@ -65,6 +65,7 @@ Older entries say *debt* for a pending challenge, *silence* for a timeout and *b
 | | [Incremental subnets](incremental-subnets.md) | Why were joins quadratic? |
 | | [Fleet epochs](fleet-epochs.md) | How does a change of one node avoid a pass over all? |
 | | [Ranking from memory](ranking-from-memory.md) | How is the lowest health found within a second? |
+| | [Figures that follow the repair](current-injuries.md) | Why did status lag in a storm, and what did its last segments wait for? |
 | | [Background work](background-work.md) | How do collection, backup, restore and audits reach a billion segments? |
 | | [Feature versions](feature-versions.md) | How do replicated commands change between releases? |
 | | [Minimum version](minimum-version.md) | Which older programs may take part in a cluster? |
