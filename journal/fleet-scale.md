@@ -427,8 +427,8 @@ use any of the four, so this does not answer the question for machines of one co
 | 0 to 6 | 14,000 | The other nodes go offline, and the first batches are read |
 | 6 to 19 | 387,000 | The workers' machines, at 95%. The rate allowed 75 to 125 cores of the nodes' time, and repair used about 62 |
 | 19 to 28.5 | 892,000 | Customers slowed after the kill of a coordinator at 16 s, and the rate fell to between 21 and 41 cores |
-| 28.5 to 35 | 932,000 | A tail, with almost no load on the nodes |
-| 35 to 39.8 | 932,000 | Only the report: it still counted 195,000 injured segments at 37 s |
+| 28.5 to 35 | 932,000 | [The backlog of three slow workers](current-injuries.md), with almost no load on the nodes |
+| 35 to 39.8 | 932,000 | The last of those workers, and the confirming scan. The report still counted 195,000 injured segments at 37 s |
 
 The baseline is the hosts' contention, as far as one run can tell. The median gateway or node machine lost 8 to 10% of its time, the worst tenth over 40%, and one coordinator 55%. Two coordinators were
 unfit to lead during the repair, for their delays. The half-size run, with less steal, had a baseline of 132 ms. No run of v0.3.0 on these machines separates the hosts from the code.
