@@ -86,7 +86,7 @@ Those runs did not record the other account's errors, and its p99 excludes a tim
 that can hold 24,576 connections. On 4 shared cores with 1,500 descriptors, 0.9% of that account's HEADs failed with `too many open files`, at a p99 of 128 ms. The overload now
 gets three quarters of the descriptors, and in one such run none failed. Nor did any in three runs there with enough descriptors, in which 10 keys cost 4.7 to 5.1 HEADs.
 On 32 idle cores, c1aa1607 then had **no failure of that account** in three runs, at a p99 of 61 to 89 ms. But its goodput was 71%, 71% and 96%, and repair kept 0.54, 0.61 and 0.46.
-Two changes may contribute, and neither was ablated: repair commits now [wait for a processor](coordinator-cost.md#repair-commits), and a coordinator that answers nothing for 100 ms
+Two changes contribute, as [measured below](#goodput-with-and-without-follower-reads): repair commits now [wait for a processor](coordinator-cost.md#repair-commits), and a coordinator that answers nothing for 100 ms
 gets its reads repeated on [followers](follower-reads.md). The second happened 2,229 times in one overload of 12,000 listings on a saturated machine.
 On a gateway that both accounts share, the failures [were real](bugs/gateway-idle-connections-block-other-accounts.md).
 
@@ -104,3 +104,21 @@ Each change by itself, on those 4 cores:
 
 A gateway's own overload is still handled poorly, and now slightly worse. With 3,500 connections that offered three times its capacity in HEADs, the goodput was 28% of the capacity in two runs, and 32 to 34% before.
 Both reach the account's share of connections first, and that refusal closes the connection.
+
+## Goodput with and without follower reads
+
+Each variant ran three times with `--duration 4s --repair-segments 6000 --prefixes 20`. Two clusters ran side by side on 16 dedicated cores each, so only these rows are comparable.
+The host delayed the first run of the first two rows most.
+
+| Variant | Goodput, % | Repair, over its rate alone | Reads sent to followers | Another account's p99 of HEADs, ms |
+|---|---|---|---|---|
+| Unchanged | 64, 77, 78 | 0.33, 0.53, 0.57 | 1,102, 0, 0 | 955, 488, 278 |
+| A read's timeout is at least the mean latency of recent reads. Dropped | 65, 83, 74 | 0.71, 0.62, 0.71 | 850, 0, 76 | 982, 190, 331 |
+| No follower reads | 82, 82, 78 | 0.58, 0.58, 0.48 | | 226, 120, 179 |
+| Nor a wait of repair commits for a processor | 71, 78, 83 | 0.53, 0.75, 0.77 | | 237, 302, 163 |
+
+Six further pairs ran on a contended host. In four, the processors waited for it for 500 s or more, and three of those timed out; one cluster with follower reads then moved 30,000 reads and had a goodput of 10%.
+The other two pairs had 57 and 64% with follower reads, of which about 1,000 were sent, and 64 and 70% without.
+
+So follower reads probably cost about 5 points, and more when coordinators stall. **That is not fixed:** the longer timeout still moved reads, and how they cost goodput in runs that moved none is unexplained.
+Even without them the goodput only equals its target. The wait for a processor lowers repair's share, as intended, and does not lower the goodput.
