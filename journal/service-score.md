@@ -94,7 +94,8 @@ unserving node is shown as `contained`. It is unpaid, receives no new pieces, an
 served intervals in a row, and is never disqualified for its service. Each relapse doubles the shortest time for which it stays
 unserving, up to 7 hours. A node that has no piece left cannot be tested, so its intervals count as served.
 
-Both scores are also kept for real reads alone. So a node gains nothing by recognizing piece challenges and serving only those.
+Both scores are also kept for real reads alone. So a node gains nothing by recognizing piece challenges and serving only those. A third sum has the
+[first challenges](shared-lines.md#first-challenges) of each series of slow ones.
 The control leader replicates changed scores, relapse penalties and challenge times after each interval, so a new leader continues from them.
 
 ### Load

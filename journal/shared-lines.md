@@ -1,7 +1,7 @@
 # Honest nodes on slow, shared lines
 
 **Decision.** Background responses may yield down to 24 KiB/s, and the service score accepts 4 kB/s of them. A piece challenge that is only slow is repeated at a random time, and a served one
-withdraws it. The first timeout of an audit contains no node whose link carries the cluster's other reads.
+withdraws it, except from the score of [first challenges](#first-challenges). The first timeout of an audit contains no node whose link carries the cluster's other reads.
 
 ## Problem
 
@@ -23,7 +23,7 @@ The fourth link needs no repair. In the simulator with the default settings, an 
 | One challenge at a time in each subnet | Not built. Nodes that share a bottleneck need not share an address, and it would delay the verdicts on a cheater with many nodes |
 | A lower `service.minimum_rate` | Rejected. It is what a customer's download needs from each of 29 holders |
 | Ignore a background read whose connection made progress | Rejected. It does not cover "busy" at a second worker, and a node could stall chosen ranges without an extended challenge |
-| **Count received background bytes as load, at a sixteenth of the rate** | Chosen. It excuses only real reads of workers, and the node must still serve an extended challenge every 5 minutes |
+| **Count received background bytes as load, at a sixteenth of the rate** | Chosen. It excuses only background reads of workers, and the node must still serve an extended challenge every 5 minutes |
 | **Random idle times, and withdrawal** | Chosen. It needs no knowledge of who shares a line. A node that has served once leaves the line to the others |
 
 ## What each change gained
@@ -57,10 +57,44 @@ against 411 and 460 s. The other four selective behaviors have identical times.
 
 A first version also gave the long idle time to a served piece that was too small to show anything. That raised the 99th percentile to 771 s.
 
+## First challenges
+
+Withdrawal let an unread node [serve one challenge in seven](bugs/shared-lines-1-served-piece-withdraws-stalls.md). One challenge cannot tell that node from an honest one. But
+collisions depend on how often we challenge, and stalls do not. So a third sum has only the challenges that repeat no slow one. Nothing is withdrawn from it, and
+audits do not lower it. While it is positive, the node gets a challenge at random times, with a mean distance of 2 minutes times 1 plus the sum.
+Timeouts of a congested witness do not raise it.
+
+| Option | Verdict |
+|---|---|
+| Keep a part of each slow challenge | Not built. By calculation, the audits during the idle time remove half of its weight |
+| Count a slow challenge that overlapped with no other | Not built. In a large fleet all overlap, and two cheaters would exempt each other |
+| Lengthen the idle time of the node with the sum | Not built. It would suspend all challenges of a cheater for hours |
+| **A sum of first challenges, with a backoff** | Chosen |
+
+| Simulated trials with a verdict on an honest node, after an outage of the line | Before | After |
+|---|---|---|
+| 3 nodes on 106 kB/s, for 1 hour | 2 of 1,000 | 1 of 1,000 |
+| The same for 24 hours | 0 of 100 | 0 of 100 |
+| 3 nodes on 150 kB/s, for 1 hour | 0 of 1,000 | 0 of 1,000 |
+| 6 nodes on 150 kB/s, for 4 hours | 99 of 200 | 97 of 200 |
+| 10 nodes on 250 kB/s, for 4 hours | 126 of 200 | 131 of 200 |
+
+A verdict needs the doubling of relapses, because the sum takes hours to return to the limit. So relapses are kept while it is at least 3. On its second and
+third day, a node that serves 1 in 2 is then unserving for 51 to 93% of the time, and one that serves 1 in 7 for at least 97% (8 trials each).
+
+A first version also summed the challenges of unserving nodes, and kept relapses at any positive sum. Of 29 nodes that had trickled for 12 hours, some then
+took over 30 minutes to recover in 4 of 12 trials. That still happens in 10 of 40, against 1 of 40 without the sum. In the one traced case, the node had 5 relapses.
+
+A second version reset the last failing witness with the sums of reads. A node with a slow route to one of two gateways then got 4 verdicts in 72 simulated hours, because half of
+its first challenges took that route. Now the other gateway sends them until the sum is 0.
+
 ## Limits
 
-- A node can serve the first range of most challenges and [every seventh challenge whole](bugs/shared-lines-1-served-piece-withdraws-stalls.md). Its real reads have their own score, from which nothing is withdrawn.
-- A node that serves everything else can limit repair that is not urgent to 4 kB/s. Reports have no priorities, so those bytes also excuse the timeouts of urgent reads.
+- With 6 or 10 nodes on a line of 25 kB/s per node, an outage of the line still ends in a verdict in about half of the trials.
+- Urgent repair is not paced. With `--set repair.urgent_threshold=48`, which makes half of the segments urgent, one storm on `home` contained 5 honest nodes before reports had
+  priorities, and one contained 3 with them. Both ran on 5 loaded cores, and no node became unserving. The cause was not traced.
+- A change of the control leader resets the sum of first challenges. The node is then tested again by its next routine challenge.
+- A node that serves everything else can limit repair that is not urgent to 4 kB/s.
 - A node that sends to repair and stalls audits is contained one retry later, which is 45 s. With several workers that was already so.
 - A change of the control leader makes the slow challenges so far final. They then decay like other failures.
 - Seven slow challenges in a row can still be an accident, as in those 2 of 1,000 trials. The node's pay is then deferred, and released when it recovers.

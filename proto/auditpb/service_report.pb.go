@@ -129,8 +129,11 @@ type NodeReads struct {
 	RefusedBytes uint64 `protobuf:"varint,10,opt,name=refused_bytes,json=refusedBytes,proto3" json:"refused_bytes,omitempty"`
 	// Received bytes of responses with background priority, complete or not. They are not verified, and not paid.
 	BackgroundBytes uint64 `protobuf:"varint,11,opt,name=background_bytes,json=backgroundBytes,proto3" json:"background_bytes,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The part of the unserved and busy first attempts, and of unserved_bytes, that had background priority and was not refused.
+	UnservedBackgroundCount uint64 `protobuf:"varint,12,opt,name=unserved_background_count,json=unservedBackgroundCount,proto3" json:"unserved_background_count,omitempty"`
+	UnservedBackgroundBytes uint64 `protobuf:"varint,13,opt,name=unserved_background_bytes,json=unservedBackgroundBytes,proto3" json:"unserved_background_bytes,omitempty"`
+	unknownFields           protoimpl.UnknownFields
+	sizeCache               protoimpl.SizeCache
 }
 
 func (x *NodeReads) Reset() {
@@ -236,6 +239,20 @@ func (x *NodeReads) GetRefusedBytes() uint64 {
 func (x *NodeReads) GetBackgroundBytes() uint64 {
 	if x != nil {
 		return x.BackgroundBytes
+	}
+	return 0
+}
+
+func (x *NodeReads) GetUnservedBackgroundCount() uint64 {
+	if x != nil {
+		return x.UnservedBackgroundCount
+	}
+	return 0
+}
+
+func (x *NodeReads) GetUnservedBackgroundBytes() uint64 {
+	if x != nil {
+		return x.UnservedBackgroundBytes
 	}
 	return 0
 }
@@ -594,7 +611,7 @@ const file_auditpb_service_report_proto_rawDesc = "" +
 	"\x05nodes\x18\x03 \x03(\v2\x1b.nimbara.audit.v1.NodeReadsR\x05nodes\x12S\n" +
 	"\x11challenge_results\x18\x04 \x03(\v2&.nimbara.audit.v1.PieceChallengeResultR\x10challengeResults\x12!\n" +
 	"\fis_congested\x18\x05 \x01(\bR\visCongested\x12:\n" +
-	"\tdownloads\x182 \x01(\v2\x1c.nimbara.ledger.v1.DownloadsR\tdownloads\"\x91\x03\n" +
+	"\tdownloads\x182 \x01(\v2\x1c.nimbara.ledger.v1.DownloadsR\tdownloads\"\x89\x04\n" +
 	"\tNodeReads\x12\x14\n" +
 	"\x05alias\x18\x01 \x01(\rR\x05alias\x12!\n" +
 	"\fserved_count\x18\x02 \x01(\x04R\vservedCount\x12%\n" +
@@ -609,7 +626,9 @@ const file_auditpb_service_report_proto_rawDesc = "" +
 	"\rrefused_count\x18\t \x01(\x04R\frefusedCount\x12#\n" +
 	"\rrefused_bytes\x18\n" +
 	" \x01(\x04R\frefusedBytes\x12)\n" +
-	"\x10background_bytes\x18\v \x01(\x04R\x0fbackgroundBytes\"\x90\x02\n" +
+	"\x10background_bytes\x18\v \x01(\x04R\x0fbackgroundBytes\x12:\n" +
+	"\x19unserved_background_count\x18\f \x01(\x04R\x17unservedBackgroundCount\x12:\n" +
+	"\x19unserved_background_bytes\x18\r \x01(\x04R\x17unservedBackgroundBytes\"\x90\x02\n" +
 	"\x15ReportServiceResponse\x12%\n" +
 	"\x0einterval_nanos\x18\x01 \x01(\x03R\rintervalNanos\x12@\n" +
 	"\n" +

@@ -108,6 +108,7 @@ func (current *term) recordServiceReport(
 			ServedCount: sums.ServedCount, UnservedCount: sums.UnservedCount + sums.BusyCount,
 			ServedBytes: sums.ServedBytes, UnservedBytes: sums.UnservedBytes,
 			RefusedCount: sums.RefusedCount, RefusedBytes: sums.RefusedBytes,
+			BackgroundCount: sums.UnservedBackgroundCount, BackgroundBytes: sums.UnservedBackgroundBytes,
 		}, now)
 		servedReadsTotal.Add(float64(sums.ServedCount))
 		unservedReadsTotal.Add(float64(sums.UnservedCount))

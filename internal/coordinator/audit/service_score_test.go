@@ -63,3 +63,20 @@ func TestRegularFailoversDoNotConcealABrokenRoute(t *testing.T) {
 		}
 	}, worker)
 }
+
+func TestBackgroundBytesExemptOnlyTimeoutsOfBackgroundReads(t *testing.T) {
+	const readBytes = 128 << 10
+	for name, backgroundCount := range map[string]uint64{"urgent": 0, "background": 1} {
+		t.Run(name, func(t *testing.T) {
+			h := newHarness(t, 50)
+			worker := &testWorker{name: "only", reads: []*auditpb.NodeReads{{
+				Alias: uint32(subject), BackgroundBytes: 100_000, UnservedCount: 1, UnservedBytes: readBytes,
+				UnservedBackgroundCount: backgroundCount, UnservedBackgroundBytes: backgroundCount * readBytes,
+			}}}
+			h.runWorkers(5*time.Minute, func() {}, worker)
+			if actual := h.getFacts(subject).HasAny(fleet.Unserving); actual != (backgroundCount == 0) {
+				t.Errorf("unserving is %t, expected %t", actual, !actual)
+			}
+		})
+	}
+}

@@ -40,7 +40,9 @@ type Read struct {
 	IsSlow bool
 	// IsCustomer is set for a customer's download.
 	IsCustomer bool
-	Stripes    merkle.StripeRange
+	// IsBackground is set if the request had background priority.
+	IsBackground bool
+	Stripes      merkle.StripeRange
 	// EndsPiece is set if Stripes includes the last stripe of the piece.
 	EndsPiece bool
 	// RequestedBytes and VerifiedBytes count whole shares, without proofs.
@@ -139,6 +141,10 @@ func addFirstAttempt(sums *auditpb.NodeReads, read Read) {
 		sums.BusyCount++
 		sums.UnservedBytes += uint64(read.RequestedBytes)
 	case Abandoned:
+	}
+	if read.IsBackground && (read.Result == Unserved || read.Result == Busy) {
+		sums.UnservedBackgroundCount++
+		sums.UnservedBackgroundBytes += uint64(read.RequestedBytes)
 	}
 }
 

@@ -41,6 +41,7 @@ func (call *call) recordService() {
 			IsRetry:        request.isRetry,
 			IsSlow:         isSlow,
 			IsCustomer:     call.session.config.IsCustomer,
+			IsBackground:   call.getPriority() == piecerpc.Background,
 			Stripes:        request.read.Stripes,
 			EndsPiece:      request.read.Stripes.GetEnd() == request.read.Segment.Geometry.GetStripeCount(),
 			RequestedBytes: request.getPieceSize(),
@@ -50,6 +51,14 @@ func (call *call) recordService() {
 		}
 		recorder.RecordRead(call.node.Alias, read)
 	}
+}
+
+// getPriority returns the priority with which the call was sent, or else that of its session.
+func (call *call) getPriority() piecerpc.Priority {
+	if phase, _ := call.getPhase(); phase == phaseSent {
+		return call.rpc.Priority
+	}
+	return call.session.getPriority()
 }
 
 func (call *call) getServiceResult(index int) servicereport.Result {

@@ -67,3 +67,25 @@ func TestExpiryOfAnOrderThatWasJustReceivedIsARefusal(t *testing.T) {
 		}
 	})
 }
+
+func TestUnservedReadIsRecordedWithItsPriority(t *testing.T) {
+	for name, injectFault := range map[string]func(*testFleet){
+		"stalled read": func(cluster *testFleet) { cluster.setBehavior(0, 1, piecetest.Frozen) },
+		"stalled dial": func(cluster *testFleet) { cluster.links[0].dropsDials.Store(true) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			for expectedCount, config := range []transfer.SessionConfig{foreground, background} {
+				runWithFleet(t, 1, []nodeProfile{fastProfile}, func(t *testing.T, cluster *testFleet) {
+					stored := cluster.storeSegment(4 << 20)
+					injectFault(cluster)
+					recorder := new(servicereport.Recorder)
+					cluster.newScheduler(recorder).RunReads(t.Context(), config, stored.newShareRead(cluster.holders[0]))
+					sums := takeFirstNodeSums(recorder)
+					if sums.GetUnservedCount() != 1 || sums.GetUnservedBackgroundCount() != uint64(expectedCount) {
+						t.Errorf("the recorder has %v, expected 1 unserved read and %d with background priority", sums, expectedCount)
+					}
+				})
+			}
+		})
+	}
+}

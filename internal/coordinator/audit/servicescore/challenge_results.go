@@ -63,6 +63,13 @@ func (tracker *Tracker) RecordChallenge(
 			score.earliestChallengeAt = score.challengedAt.Add(policy.Interval * 3 / 4)
 		}
 	}
+	if isCounted {
+		score.recordFirstChallenge(result)
+	}
+	if !score.isRangeChallenge && (result.isSlow() || score.firstChallenges.value > 0) {
+		maxBackoff := getMaxBackoff(policy, score.firstChallenges.value)
+		score.backoffUntil = now.Add(time.Duration(tracker.random.Float64() * float64(maxBackoff)))
+	}
 	if result.isSlow() {
 		score.slow.verifiedBytes = result.VerifiedBytes
 	}

@@ -210,7 +210,8 @@ func (state *nodeState) isChallengeDue(role Role, now clustertime.Time) bool {
 	if score.hasExcusedRead && (now >= score.excusedUntil || !state.isRealReadExcused(role, now)) {
 		return true
 	}
-	return now >= score.earliestChallengeAt && (score.needsFollowUp() || now >= score.routineChallengeAt)
+	hasBackoffEnded := score.firstChallenges.value > 0 && now >= score.backoffUntil
+	return now >= score.earliestChallengeAt && (score.needsFollowUp() || hasBackoffEnded || now >= score.routineChallengeAt)
 }
 
 func (score *roleScore) getChallengeOrder(hasCommonCause bool) challengeOrder {

@@ -18,6 +18,7 @@ func (tracker *Tracker) limitDeadlines(policy *Policy, now clustertime.Time) {
 			score.routineChallengeAt = tracker.redrawIfLate(score.routineChallengeAt, policy.ChallengeInterval, now)
 			score.rangeChallengeAt = tracker.redrawIfLate(score.rangeChallengeAt, rangeIntervalCount*policy.Interval, now)
 			score.earliestChallengeAt = min(score.earliestChallengeAt, now.Add(policy.Interval))
+			score.backoffUntil = min(score.backoffUntil, now.Add(getMaxBackoff(policy, ScoreLimit)))
 			score.excusedUntil = min(score.excusedUntil, now.Add(excusedIntervalCount*policy.Interval))
 			score.challengedUntil = min(score.challengedUntil, now.Add(maxChallengeDuration))
 		}

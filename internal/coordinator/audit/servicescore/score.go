@@ -18,6 +18,9 @@ const (
 	recoveryCount = 20
 	// Each relapse doubles the time for which a node is unserving, maxDoublingCount times at most.
 	maxDoublingCount = 7
+	// Relapses are kept while roleScore.firstChallenges is at least relapseResetLimit. That is half of its value after
+	// the recovery from a verdict that it caused.
+	relapseResetLimit = ScoreLimit / 4
 	// largeReadBytes is the mean size from which real reads replace a piece challenge.
 	largeReadBytes = 64 << 10
 	// refusalLimit consecutive refused piece challenges distinguish a node from the random
@@ -43,6 +46,8 @@ type Reads struct {
 	// The refused reads are those of the unserved ones that the node answered with an error
 	// or with wrong bytes. Load explains neither.
 	RefusedCount, RefusedBytes uint64
+	// The background reads are those of the unserved ones that had background priority, and were not refused.
+	BackgroundCount, BackgroundBytes uint64
 }
 
 // NewSingleRead returns the Reads of one request for byteCount bytes.
@@ -116,6 +121,9 @@ type roleScore struct {
 	// allReads includes challenges. realReads does not, so a node that recognizes
 	// challenges cannot cancel its unserved reads by serving them.
 	allReads, realReads cusum
+	// firstChallenges has the slow and the served piece challenges that repeat no slow one. Nothing is withdrawn
+	// from it, and audits do not lower it. It is not part of a checkpoint.
+	firstChallenges cusum
 	// isUnserving holds from ScoreLimit until servedStreak reaches recoveryCount, and at
 	// least for penaltyIntervalCount more intervals.
 	isUnserving          bool
@@ -165,6 +173,8 @@ type roleScore struct {
 	routineChallengeAt, rangeChallengeAt clustertime.Time
 	// No piece challenge is sent before earliestChallengeAt.
 	earliestChallengeAt clustertime.Time
+	// firstChallenges causes no challenge before backoffUntil.
+	backoffUntil clustertime.Time
 	// While the node is loaded, hasExcusedRead causes no challenge before excusedUntil.
 	excusedUntil clustertime.Time
 	// The last piece challenge runs from challengedAt to challengedUntil, and chargedBytes is its expected traffic.
@@ -240,6 +250,10 @@ func (score *roleScore) closeInterval(conditions intervalConditions) (isFailing 
 	score.allReads.addInterval(tolerated, weight, limit)
 	score.slow.closeInterval(score.allReads.value-previousValue, score.failureCause)
 	score.realReads.addInterval(tolerated, 1, limit)
+	if score.failureCause == causeCongestion {
+		score.firstChallenges.reads = Reads{}
+	}
+	score.firstChallenges.addInterval(tolerated, 1, limit)
 	score.baseline = 0
 	score.hasLargeRead = false
 	score.hasUnservedChallenge = false
@@ -254,6 +268,7 @@ func (score *roleScore) closeInterval(conditions intervalConditions) (isFailing 
 func (score *roleScore) discardReads() {
 	score.allReads.reads = Reads{}
 	score.realReads.reads = Reads{}
+	score.firstChallenges.reads = Reads{}
 }
 
 // isRecovering reports whether an unserving node has served its last piece challenge.
@@ -276,12 +291,19 @@ func (score *roleScore) refusesPieces() bool { return score.refusedStreak >= ref
 // isFailing reports whether no large read has followed the last failing interval.
 func (score *roleScore) isFailing() bool { return score.getValue() > 0 && score.servedStreak == 0 }
 
-func (score *roleScore) getValue() float64 { return max(score.allReads.value, score.realReads.value) }
+func (score *roleScore) getValue() float64 {
+	return max(score.getReadValue(), score.firstChallenges.value)
+}
+
+func (score *roleScore) getReadValue() float64 {
+	return max(score.allReads.value, score.realReads.value)
+}
 
 // lowerValues follows a recovery. A node that relapses reaches the limit in half the time.
 func (score *roleScore) lowerValues() {
 	score.allReads.value = min(score.allReads.value, ScoreLimit/2)
 	score.realReads.value = min(score.realReads.value, ScoreLimit/2)
+	score.firstChallenges.value = min(score.firstChallenges.value, ScoreLimit/2)
 	score.slow.value = 0
 }
 
@@ -298,11 +320,16 @@ func (score *roleScore) updateVerdict() {
 		score.expectsNoBytes = true
 		score.penaltyIntervalCount = recoveryCount << min(score.relapseCount, maxDoublingCount)
 		score.relapseCount++
-	case score.getValue() == 0:
-		score.lastAccuser = ""
-		score.hasSecondAccuser = false
+	case score.getReadValue() == 0:
+		// awaitsSecondWitness keeps the slow route of one witness from raising firstChallenges.
+		if score.firstChallenges.value == 0 {
+			score.lastAccuser = ""
+			score.hasSecondAccuser = false
+		}
 		score.includesCongestion = false
-		score.relapseCount = 0
 		score.slow = slowChallenges{}
+		if score.firstChallenges.value < relapseResetLimit {
+			score.relapseCount = 0
+		}
 	}
 }

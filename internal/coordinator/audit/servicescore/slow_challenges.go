@@ -8,7 +8,11 @@ import (
 
 // Nodes may share a line, which their addresses need not show. Their challenges then slow each other below the minimum
 // rate, and each failure causes the next challenge. So a node with a slow challenge is challenged at random times, and
-// only an unbroken series of slow ones makes it unserving (journal/shared-lines.md).
+// a served one withdraws the series of slow ones before it.
+//
+// The first challenge of a series is not caused by a slow one, so it stays in roleScore.firstChallenges. That score
+// lengthens the time between the challenges that it causes. Collisions on a shared line thus become rarer as it rises,
+// and the stalls of a node do not (journal/shared-lines.md).
 
 const (
 	// A challenge is followed by a mean idle time of one of these factors times its duration. servedIdleFactor leaves the
@@ -17,9 +21,11 @@ const (
 	servedIdleFactor = 8
 	// slowChallengeWeight is the number of intervals for which a slow challenge counts, so the idle times delay no verdict.
 	slowChallengeWeight = 2
+	// The mean time between two first challenges is backoffIntervalCount intervals times 1 plus their score.
+	backoffIntervalCount = 12
 )
 
-// slowChallenges describes the slow challenges of one role since its score was 0. It is not part of a checkpoint.
+// slowChallenges describes the slow challenges of one role since its scores of reads were 0. It is not part of a checkpoint.
 type slowChallenges struct {
 	// verifiedBytes is that of the last one, or 0 without any.
 	verifiedBytes uint64
@@ -27,6 +33,8 @@ type slowChallenges struct {
 	value float64
 	// isOnlyFailure is set if the current interval has an unserved challenge, and all of them were slow.
 	isOnlyFailure bool
+	// isInSeries holds from a slow challenge until a served one.
+	isInSeries bool
 }
 
 // isSlow reports whether the challenge missed a deadline after it had received a range in time.
@@ -52,6 +60,23 @@ func (score *roleScore) withdrawSlowChallenges(served ChallengeResult) {
 		score.allReads.value = max(score.allReads.value-score.slow.value, 0)
 		score.slow.value = 0
 	}
+}
+
+// recordFirstChallenge takes a result that counts, and scores it unless a slow challenge or a verdict has caused it.
+func (score *roleScore) recordFirstChallenge(result ChallengeResult) {
+	isServed := result.VerifiedBytes == result.RequestedBytes
+	if score.isRangeChallenge || !isServed && !result.isSlow() {
+		return
+	}
+	if !score.slow.isInSeries && !score.isUnserving {
+		score.firstChallenges.reads.addReads(NewSingleRead(result.RequestedBytes, isServed))
+	}
+	score.slow.isInSeries = !isServed
+}
+
+// getMaxBackoff bounds the random time from a challenge to the next one that a firstChallenges of value causes.
+func getMaxBackoff(policy *Policy, value float64) time.Duration {
+	return time.Duration(2 * backoffIntervalCount * (1 + value) * float64(policy.Interval))
 }
 
 // drawIdleDuration returns a random multiple of the duration of the challenge that has ended.

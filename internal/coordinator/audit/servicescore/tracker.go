@@ -155,9 +155,23 @@ func (state *nodeState) isExcused(role Role, now clustertime.Time) bool {
 	return now < state.loadedUntil && (role != RoleGateway || servesGateways)
 }
 
-// isRealReadExcused extends isExcused to the reads of repair that wait behind background responses.
+// isRealReadExcused extends isExcused to the background reads of repair.
 func (state *nodeState) isRealReadExcused(role Role, now clustertime.Time) bool {
 	return state.isExcused(role, now) || (role == RoleWorker && now < state.backgroundLoadedUntil)
+}
+
+// removeExcusedReads returns reads without the unserved ones that the node's load explains. Load explains only
+// the reads that wait behind it, so background load explains no read with foreground priority.
+func (state *nodeState) removeExcusedReads(role Role, reads Reads, now clustertime.Time) Reads {
+	switch {
+	case state.isExcused(role, now):
+		reads.UnservedCount = reads.RefusedCount
+		reads.UnservedBytes = reads.RefusedBytes
+	case state.isRealReadExcused(role, now):
+		reads.UnservedCount -= min(reads.BackgroundCount, reads.UnservedCount)
+		reads.UnservedBytes -= min(reads.BackgroundBytes, reads.UnservedBytes)
+	}
+	return reads
 }
 
 // RecordReads records real reads of witness at node, after RecordLoad for their bytes.
@@ -196,18 +210,17 @@ func (tracker *Tracker) addReads(
 	reporter := tracker.findWitness(witness)
 	state := tracker.getNode(node)
 	isExcusable := source != sourceExtendedChallenge
-	isExcused := isExcusable && state.isExcused(witness.Role, now)
-	if source == sourceRealRead {
-		isExcused = state.isRealReadExcused(witness.Role, now)
+	countedReads := reads
+	if isExcusable {
+		countedReads = state.removeExcusedReads(witness.Role, reads, now)
 	}
 	isOutweighed := !reads.isFailing() && reads.hasLargerUnservedReads()
-	if isOutweighed || isExcused && reads.isFailing() && reads.UnservedCount > reads.RefusedCount {
+	if isOutweighed || reads.isFailing() && reads.UnservedCount > countedReads.UnservedCount {
 		state.scores[witness.Role].hasExcusedRead = true
 	}
-	if isExcused {
-		reads.UnservedCount = reads.RefusedCount
-		reads.UnservedBytes = reads.RefusedBytes
-	}
+	reads = countedReads
+	reads.BackgroundCount = 0
+	reads.BackgroundBytes = 0
 	if reporter == nil || reads == (Reads{}) || isExcusable && node.Facts.HasAny(fleet.Offline) {
 		return nil
 	}

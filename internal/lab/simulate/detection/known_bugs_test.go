@@ -9,7 +9,6 @@ import (
 
 	"github.com/nimbara/nimbara/internal/base/testcheck"
 	"github.com/nimbara/nimbara/internal/coordinator/audit/servicescore"
-	"github.com/nimbara/nimbara/internal/model/clustertime"
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/model/settings"
 )
@@ -77,39 +76,6 @@ func TestUnreadNodeThatStallsOnlyWholePiecesLosesHealthInMinutes(t *testing.T) {
 	t.Parallel()
 	testcheck.ExpectFailure(t, testcheck.KnownBug{Name: "known-4", Symptom: errStalledNodeHealthy}, func() error {
 		return detectUnreadStall(serviceTestNodeCount, rangeBytes)
-	})
-}
-
-// The node sends only the first range of every other piece challenge, as an honest one on a shared line does.
-func TestUnreadNodeThatStallsEveryOtherPieceLosesHealth(t *testing.T) {
-	t.Parallel()
-	testcheck.ExpectFailure(t, testcheck.KnownBug{Name: "shared-lines-1", Symptom: errStalledNodeHealthy}, func() error {
-		const cheater, detectionLimit = 1, 24 * time.Hour
-		nodes := newServiceFleet(rand.New(rand.NewPCG(1, 2)), settings.Values{}, 4*serviceRegionCount)
-		lastEndTimes := map[*modelWitness]clustertime.Time{}
-		challengeCount := 0
-		for range detectionLimit / nodes.getStep() {
-			nodes.runStep()
-			if nodes.unservingCount > 0 {
-				return nil
-			}
-			for _, witness := range nodes.witnesses {
-				for index := range witness.challenges {
-					challenge := &witness.challenges[index]
-					if challenge.alias != cheater || challenge.result.RequestedBytes <= rangeBytes ||
-						challenge.endsAt == lastEndTimes[witness] {
-						continue
-					}
-					challengeCount++
-					if challengeCount%2 == 1 {
-						challenge.result.VerifiedBytes = rangeBytes
-						challenge.endsAt = nodes.now.Add(nodes.policy.ResponseTimeout + nodes.policy.GetTransferTime(2*rangeBytes))
-					}
-					lastEndTimes[witness] = challenge.endsAt
-				}
-			}
-		}
-		return fmt.Errorf("%w after %d piece challenges in %s", errStalledNodeHealthy, challengeCount, detectionLimit)
 	})
 }
 

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/nimbara/nimbara/internal/coordinator/audit/servicescore"
+	"github.com/nimbara/nimbara/internal/model/clustertime"
 	"github.com/nimbara/nimbara/internal/model/fleet"
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/model/settings"
@@ -61,24 +62,68 @@ func (line *sharedLine) runStep(model *serviceFleet) {
 	}
 }
 
-// The line serves one challenge at a time above service.minimum_rate. Its outage gives all its nodes a score.
+// hasVerdictOnSharedLine starts with an outage of the line, which gives all its nodes a score.
+func hasVerdictOnSharedLine(seed uint64, lastAlias ids.NodeAlias, bytesPerSecond float64, duration time.Duration) bool {
+	nodes := newServiceFleet(rand.New(rand.NewPCG(seed, 2)), settings.Values{}, 4*serviceRegionCount)
+	nodes.runFor(time.Minute, 0)
+	endOutage := nodes.stallReads(func(alias ids.NodeAlias, _ servicescore.Witness, _ uint64) bool {
+		return alias <= lastAlias
+	})
+	nodes.runFor(25*time.Second, 5)
+	endOutage()
+	line := sharedLine{lastAlias, bytesPerSecond, map[lineTransferKey]*lineTransfer{}}
+	for range duration / nodes.getStep() {
+		line.runStep(nodes)
+	}
+	return nodes.unservingCount > 0
+}
+
+// measureStallDetection returns the time to the verdict on an unread node, or limit. The node sends only the
+// first range of its piece challenges, except for one in servedPeriod.
+func measureStallDetection(seed uint64, servedPeriod int, limit time.Duration) time.Duration {
+	const cheater = 1
+	nodes := newServiceFleet(rand.New(rand.NewPCG(seed, 2)), settings.Values{}, 4*serviceRegionCount)
+	lastEndTimes := map[*modelWitness]clustertime.Time{}
+	challengeCount := 0
+	for nodes.now.Sub(0) < limit && !nodes.members.Nodes.GetFacts(cheater).HasAny(fleet.Unserving) {
+		nodes.runStep()
+		for _, witness := range nodes.witnesses {
+			for index := range witness.challenges {
+				challenge := &witness.challenges[index]
+				if challenge.alias != cheater || challenge.result.RequestedBytes <= rangeBytes ||
+					challenge.endsAt == lastEndTimes[witness] {
+					continue
+				}
+				challengeCount++
+				if challengeCount%servedPeriod != 0 {
+					challenge.result.VerifiedBytes = rangeBytes
+					challenge.endsAt = nodes.now.Add(nodes.policy.ResponseTimeout + nodes.policy.GetTransferTime(2*rangeBytes))
+				}
+				lastEndTimes[witness] = challenge.endsAt
+			}
+		}
+	}
+	return min(nodes.now.Sub(0), limit)
+}
+
+// Each single challenge of the node looks like one of an honest node on a shared line.
+func TestUnreadNodeThatStallsEveryOtherPieceLosesHealth(t *testing.T) {
+	t.Parallel()
+	const detectionLimit = 24 * time.Hour
+	for _, servedPeriod := range []int{2, 3, 5, 6, 7} {
+		if measureStallDetection(1, servedPeriod, detectionLimit) == detectionLimit {
+			t.Errorf("a node that serves 1 in %d piece challenges is healthy after %s, expected a verdict", servedPeriod, detectionLimit)
+		}
+	}
+}
+
+// The line serves one challenge at a time above service.minimum_rate.
 func TestChallengesOfNodesThatShareALineDoNotMakeThemUnserving(t *testing.T) {
 	const lineNodeCount, trialCount = 3, 50
 	for _, bytesPerSecond := range []float64{106_000, 150_000, 250_000} {
 		failedTrialCount := 0
 		for trial := range uint64(trialCount) {
-			nodes := newServiceFleet(rand.New(rand.NewPCG(trial, 2)), settings.Values{}, 4*serviceRegionCount)
-			nodes.runFor(time.Minute, 0)
-			endOutage := nodes.stallReads(func(alias ids.NodeAlias, _ servicescore.Witness, _ uint64) bool {
-				return alias <= lineNodeCount
-			})
-			nodes.runFor(25*time.Second, 5)
-			endOutage()
-			line := sharedLine{lineNodeCount, bytesPerSecond, map[lineTransferKey]*lineTransfer{}}
-			for range time.Hour / nodes.getStep() {
-				line.runStep(nodes)
-			}
-			if nodes.unservingCount > 0 {
+			if hasVerdictOnSharedLine(trial, lineNodeCount, bytesPerSecond, time.Hour) {
 				failedTrialCount++
 			}
 		}
@@ -92,12 +137,13 @@ func TestChallengesOfNodesThatShareALineDoNotMakeThemUnserving(t *testing.T) {
 func TestBackgroundReadsMayYieldButNotStall(t *testing.T) {
 	const subject = 1
 	for name, test := range map[string]struct {
-		backgroundBytesPerSecond float64
-		servesRanges, isServing  bool
+		backgroundBytesPerSecond          float64
+		servesRanges, isUrgent, isServing bool
 	}{
-		"yields":                   {8000, true, true},
-		"trickles":                 {2000, true, false},
-		"stalls challenged ranges": {8000, false, false},
+		"yields":                   {8000, true, false, true},
+		"stalls urgent reads":      {8000, true, true, false},
+		"trickles":                 {2000, true, false, false},
+		"stalls challenged ranges": {8000, false, false, false},
 	} {
 		t.Run(name, func(t *testing.T) {
 			nodes := newTestServiceFleet()
@@ -110,9 +156,31 @@ func TestBackgroundReadsMayYieldButNotStall(t *testing.T) {
 				worker := servicescore.Witness{Role: servicescore.RoleWorker, Name: []string{"first", "second"}[index%2]}
 				byteCount := uint64(test.backgroundBytesPerSecond * nodes.getStep().Seconds())
 				nodes.tracker.RecordBackgroundLoad(nodes.policy, node, byteCount, nodes.now)
-				nodes.tracker.RecordReads(nodes.policy, worker, node, servicescore.NewSingleRead(rangeBytes, false), nodes.now)
+				read := servicescore.NewSingleRead(rangeBytes, false)
+				if !test.isUrgent {
+					read.BackgroundCount = read.UnservedCount
+					read.BackgroundBytes = read.UnservedBytes
+				}
+				nodes.tracker.RecordReads(nodes.policy, worker, node, read, nodes.now)
 			}
 			nodes.requireUnserving(t, func(node *fleet.Node) bool { return node.Alias == subject && !test.isServing })
 		})
+	}
+}
+
+func TestSlowRouteOfOneGatewayMakesNoNodeUnserving(t *testing.T) {
+	t.Parallel()
+	const subject = 1
+	nodes := newServiceFleet(rand.New(rand.NewPCG(1, 2)), settings.Values{}, 4*serviceRegionCount)
+	deliverHonestly := nodes.deliver
+	nodes.deliver = func(alias ids.NodeAlias, witness servicescore.Witness, byteCount uint64) delivery {
+		if alias == subject && witness == firstGateway {
+			return delivery{bytesPerSecond: trickleBytesPerSecond / 2}
+		}
+		return deliverHonestly(alias, witness, byteCount)
+	}
+	nodes.runFor(72*time.Hour, 0)
+	if nodes.unservingCount > 0 {
+		t.Errorf("honest nodes got %d verdicts, expected 0", nodes.unservingCount)
 	}
 }
