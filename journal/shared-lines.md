@@ -90,7 +90,7 @@ its first challenges took that route. Now the other gateway sends them until the
 
 ## Limits
 
-- With 6 or 10 nodes on a line of 25 kB/s per node, an outage of the line still ends in a verdict in about half of the trials.
+- With 6 or 10 nodes on a line of 25 kB/s per node, an outage of the line still ends in a verdict in about half of the trials. That is bug shared-lines-2, with an expected-failure test.
 - Urgent repair is not paced. With `--set repair.urgent_threshold=48`, which makes half of the segments urgent, one storm on `home` contained 5 honest nodes before reports had
   priorities, and one contained 3 with them. Both ran on 5 loaded cores, and no node became unserving. The cause was not traced.
 - A change of the control leader resets the sum of first challenges. The node is then tested again by its next routine challenge.

@@ -134,3 +134,6 @@ In the second row, the background rate stayed near its minimum for over 10 s. Th
 - A worker's first reads start over a second after the lease of a full batch, because one goroutine places and plans it.
 - The delivery is still one goroutine. It takes about 25 µs a segment, which allows 40,000 a second.
 - A worker whose rate exceeds its CPU has over 20,000 goroutines, and an urgent call waits for a processor behind them.
+
+A later comparison of the 29 KiB storm, ad2f78fe against 1eb259af, gave 6,324, 6,740 and 14,059 segments a second against 7,086, 12,729 and 14,008. Only the last pair had an idle host
+(waits of 14 and 1 s), and there the rates are equal.

@@ -1,10 +1,13 @@
 package detection
 
 import (
+	"errors"
+	"fmt"
 	"math/rand/v2"
 	"testing"
 	"time"
 
+	"github.com/nimbara/nimbara/internal/base/testcheck"
 	"github.com/nimbara/nimbara/internal/coordinator/audit/servicescore"
 	"github.com/nimbara/nimbara/internal/model/clustertime"
 	"github.com/nimbara/nimbara/internal/model/fleet"
@@ -131,6 +134,20 @@ func TestChallengesOfNodesThatShareALineDoNotMakeThemUnserving(t *testing.T) {
 			t.Errorf("nodes on a line of %.0f B/s became unserving in %d of %d trials, expected 0", bytesPerSecond, failedTrialCount, trialCount)
 		}
 	}
+}
+
+// About half of the trials end in a verdict (journal/shared-lines.md).
+func TestChallengesOfSixNodesThatShareASlowLineDoNotMakeThemUnserving(t *testing.T) {
+	const lineNodeCount, bytesPerSecond, trialCount = 6, 150_000, 40
+	errUnserving := errors.New("an honest node is unserving")
+	testcheck.ExpectFailure(t, testcheck.KnownBug{Name: "shared-lines-2", Symptom: errUnserving}, func() error {
+		for trial := range uint64(trialCount) {
+			if hasVerdictOnSharedLine(trial, lineNodeCount, bytesPerSecond, 4*time.Hour) {
+				return fmt.Errorf("trial %d: %w", trial, errUnserving)
+			}
+		}
+		return nil
+	})
 }
 
 // The workers' reads of the node time out, while they receive backgroundBytesPerSecond of repair's responses.
