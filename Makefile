@@ -66,9 +66,14 @@ fuzz:
 		done; \
 	done; exit $$status
 
+# Identifiers and comments use the technical term in place of these words. Released names keep theirs.
+REJECTED_WORDS := witness|accuser|testify|excus|corroborat|complaint|probation|relapse|census|survey|hopeless|doubtful|symptom|judge
+RELEASED_NAMES := WitnessCheckpoint|FaultyWitnesses|faulty_witnesses|JudgeExits|STATE_PROBATION|"probation"
+
 lint: $(TOOLS)
 	go vet ./...
 	bin/tools/golangci-lint run
+	! grep -rniE --include='*.go' --exclude='*.pb.go' '$(REJECTED_WORDS)' client cmd internal test | grep -vE '$(RELEASED_NAMES)'
 
 generate: $(TOOLS)
 	bin/tools/buf generate $(if $(filter proto,$(PROTO)),,--path $(PROTO))

@@ -40,10 +40,10 @@ func TestSlowBodyWaitsForMemoryBeforeItsLastByte(t *testing.T) {
 	if waitDuration := measureMemoryWaitAfterBody(t, fastWriteInterval); waitDuration != 0 {
 		t.Fatalf("a fast segment waited %s for memory after its last byte, expected 0s", waitDuration)
 	}
-	bug := testcheck.KnownBug{Name: "staging-1", Symptom: errors.New("the wait for memory followed the last byte")}
+	bug := testcheck.KnownBug{Name: "staging-1", ExpectedError: errors.New("the wait for memory followed the last byte")}
 	testcheck.ExpectFailure(t, bug, func() error {
 		if waitDuration := measureMemoryWaitAfterBody(t, slowWriteInterval); waitDuration != 0 {
-			return fmt.Errorf("%w: it took %s, expected 0s", bug.Symptom, waitDuration)
+			return fmt.Errorf("%w: it took %s, expected 0s", bug.ExpectedError, waitDuration)
 		}
 		return nil
 	})

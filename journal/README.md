@@ -7,7 +7,7 @@ time. [The manual](../README.md#documentation) describes today's product.
 [bugs/](bugs) has one file for each bug that models found by testing the product: its cause, the fix, failed attempts and the cost.
 
 Entries name releases by their commits, which [the changelog](../CHANGELOG.md#releases) maps to version numbers.
-Older entries say *debt* for a pending challenge, *silence* for a timeout and *brake* for the circuit breaker.
+Older entries say *witness* for a reporter, *excused* for exempt, *probation* for hold-down, *debt* for a pending challenge, *silence* for a timeout and *brake* for the circuit breaker.
 
 | Topic | Entry | Question |
 |---|---|---|

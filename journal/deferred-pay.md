@@ -30,7 +30,7 @@ A limit per ledger period was not built. It would depend on the length of the pe
 ## What could not be deleted
 
 The first attempt also deleted the readers' reports of congestion, on the guess that they only protected pay. They also ended a verdict with the node's first served piece.
-The table is for the 84 honest nodes of `TestStalledConnectionsOfCongestedWitnessesMakeNoNodeUnserving`, over 2 hours, with one seed.
+The table is for the 84 honest nodes of `TestStalledConnectionsOfCongestedReportersMakeNoNodeUnserving`, over 2 hours, with one seed.
 
 | Variant | Verdicts | Unserving time of all nodes |
 |---|---|---|

@@ -17,7 +17,7 @@ None loses data or returns wrong bytes. Each test but that of bug 4 failed befor
    deferred while over half of a region's online nodes are contained, with an alert.
    Rejected: treating those attempts as unattributable. A colluding region would then stay healthy and paid forever.
    With the chosen fix its debts still age, so it is unpaid and repaired.
-   Test: `TestUnreachableRegionIsJudgedOnlyAtTheAbsenceLimit`.
+   Test: `TestUnreachableRegionIsEvaluatedOnlyAtTheAbsenceLimit`.
 2. **A node could void every audit with its address.** The dialer classified `EADDRNOTAVAIL` as a local error, and a
    local error voids a challenge. That error also depends on the dialed address, such as IPv6 on a worker without it,
    and the node chooses its address. It stayed online, healthy and paid. The error now creates a debt.
@@ -394,11 +394,11 @@ The checks are those of `nimbara-lab faults`.
 | A download returns the uploaded bytes or an error | `TestReadsNeedExactly29GoodPieces`, `TestSourcesAreReplacedMidStream`, `TestReaderNeverMixesVersions` |  | `exact_bytes` |
 | Reads see every acknowledged write | `TestClientInvariantsHoldWhileProcessesFail`, `TestMergedPagesEqualSortedKeys`, `TestOutdatedBucketIDIsResolvedAgain`, `TestBucketDeletionIsUndoneOrResumed`, `TestRetriedDeleteDoesNotApplyToRecreatedBucket` |  | `linearizable`, `no_wrong_refusal`, `availability` |
 | Going offline does not escape an audit | `TestRefusingWorkersDoesNotEscapeAnAudit`, `TestWipedNodeIsDisqualifiedAlthoughRepairRefillsIt`, `TestWipedNodeCannotExitAndIntactNodeCanReturn` | 1 to 4 and 6 | `challenge_kept`, `cheater_caught` |
-| A piece is healthy only while its node serves it | `TestNodesThatServeSelectivelyLoseHealthAndPay`, `TestManySelectiveNodesAreFoundAndRecover`, `TestServingEveryChallengeDoesNotConcealUnservedReads`, `TestServingSmallReadsDoesNotConcealRefusedPieces`, `TestUnservingNodesDoNotStarveOtherChallenges`, `TestFailingMajorityLosesHealthAndIsRepaired`, `TestUnresponsiveMajorityLosesOnlyHealthAndRecovers`, `TestLoadExcusesNothingAfterItHasEnded`, `TestRegularFailoversDoNotConcealACheater` |  | `cheater_caught` |
+| A piece is healthy only while its node serves it | `TestNodesThatServeSelectivelyLoseHealthAndPay`, `TestManySelectiveNodesAreFoundAndRecover`, `TestServingEveryChallengeDoesNotConcealUnservedReads`, `TestServingSmallReadsDoesNotConcealRefusedPieces`, `TestUnservingNodesDoNotStarveOtherChallenges`, `TestFailingMajorityLosesHealthAndIsRepaired`, `TestUnresponsiveMajorityLosesOnlyHealthAndRecovers`, `TestLoadExemptsNothingAfterItHasEnded`, `TestRegularFailoversDoNotConcealACheater` |  | `cheater_caught` |
 | A node exits only after its pieces are replaced | `TestNodeExitsOnlyWhenNothingBlocksIt`, `TestExitConditionsAreCheckedAtApply`, `TestExitCopiesPiecesOfSegmentsThatCannotBeRebuilt` | 3 and 16 | `exit_after_replacement`, `fence` |
 | A stale writer drops no good piece and revives no deleted one | `TestGateway`, `TestNoWriteIsAppliedAfterItsApplyDeadline`, `TestColdStartWithoutOneCoordinatorNeedsOverride`, `TestDeleteOfTheLostHistoryIsNotReplayed`, `TestCoordinatorsThatMissedARestoreServeNothing`, `TestVersion1NodesFollowARestore`, `TestReconcileAdoptsPiecesRebuiltAfterTheBackup`, `TestOverrideReusesNoIdentifierOfTheLostEntries`, `TestOverrideContinuesWithOneSurvivor` | 11 to 14 and 20 | `no_revival`, `good_piece_kept`, `linearizable` |
 | Repair is capped, ordered and leaves room for uploads | `TestLimitHoldsInEveryWindow`, `TestCappedRepairLeasesLowestHealthFirst`, `TestPlannerServesLowestRankFirstAcrossShards`, `TestStormRepairsEveryInjuredSegment` |  | `repair_cap`, `repair_order` |
-| An honest node is not penalised for another party's fault | `TestUnreportedReadersLeaveTheMinimumRateToAWitness`, `TestWorkersRouteDisqualifiesCheatersAndNoHonestNode`, `TestNodeThatOnlyCoordinatorsReachIsUnpaidButNeverFails`, `TestUnreachableRegionIsJudgedOnlyAtTheAbsenceLimit`, `TestOneWorkersBrokenRouteContainsNoNode`, `TestNodeWithADeadAddressCountsAsOffline`, `TestFaultOfAWitnessMakesNoNodeUnserving`, `TestMajorityThatFailsAuditsLosesOnlyHealth`, `TestRefusalsThatTheGatewaysCauseMakeNoNodeUnserving`, `TestLoadExcusesTimeoutsUntilTheyAreOverdue` | 5, 7 to 10, 15 and 19 | `honest_node`, `honest_service` |
+| An honest node is not penalised for another party's fault | `TestUnreportedReadersLeaveTheMinimumRateToAReporter`, `TestWorkersRouteDisqualifiesCheatersAndNoHonestNode`, `TestNodeThatOnlyCoordinatorsReachIsUnpaidButNeverFails`, `TestUnreachableRegionIsEvaluatedOnlyAtTheAbsenceLimit`, `TestOneWorkersBrokenRouteContainsNoNode`, `TestNodeWithADeadAddressCountsAsOffline`, `TestFaultOfAReporterMakesNoNodeUnserving`, `TestMajorityThatFailsAuditsLosesOnlyHealth`, `TestRefusalsThatTheGatewaysCauseMakeNoNodeUnserving`, `TestLoadExcusesTimeoutsUntilTheyAreOverdue` | 5, 7 to 10, 15 and 19 | `honest_node`, `honest_service` |
 | A stale replica neither votes nor answers | `TestMemberWithEmptyDiskRejoins`, `TestRolledBackMemberWaitsForTheOnlyOtherCopy`, `TestEmptyDisksNeverBootstrap`, `TestGuaranteesHoldUnderFaults`, `TestRefusalsDoNotEndPassivity`, `TestSimulationDetectsRemovalOfPassivity` |  | `linearizable` |
 | A segment that needs no repair survives any two regions. Its healthy pieces are in distinct subnets, at most 14 in a region and 6 with one owner. | `TestSelectionIsValidAndMaximal`, `TestSegmentsSurviveTheTwoLargestRegionsAfterChangesOfTopology`, `TestUploadsThatWouldNotSurviveARegionAreRefused` | | |
 | Uploads leave space for repair, and trash counts against a quota. | `TestRepairHasRoomAfterARegionOfANearlyFullFleetIsLost`, `TestOverwrittenDataCountsAgainstTheQuotaUntilItIsPurged` | | |
@@ -424,10 +424,10 @@ The checks are those of `nimbara-lab faults`.
 | | Fault | Outcome | Tests |
 | --- | --- | --- | --- |
 | 1 | A node that lacks a piece stalls or goes offline, across a failover. | It is asked for the same share on return. If it never returns, it is disqualified. | `TestOfflineNodeIsAskedForTheSamePieceOnReturn`, `TestNodeThatNeverAnswersAPendingChallengeIsDisqualified`, `TestPendingChallengesSurviveFailover` |
-| 2 | A node has pending challenges for one piece that it holds and one that it lost. | It stays contained, and fails the second. | `TestAnsweringOnePendingChallengeDoesNotExcuseAnother` |
+| 2 | A node has pending challenges for one piece that it holds and one that it lost. | It stays contained, and fails the second. | `TestAnsweringOnePendingChallengeDoesNotExemptAnother` |
 | 3 | A wiped node asks to exit and returns only errors. | It is disqualified, not exited, and its pieces are rebuilt. | `TestExitDoesNotEndPendingChallenges`, `TestExitOfWipedNodeEndsInDisqualification` |
 | 4 | A node loses only its newest pieces, or damages only last shares. | Sampling finds both at the predicted rate. | `TestPartialLossLeadsToDisqualification`, `TestDrawsFollowTheWeighting`, `TestCheatersAreDetectedWithinTheTargets`, `TestAuditsDisqualifyCheatersAndNoHonestNode` |
-| 5 | A challenged piece is deleted, replaced or collected before the verdict. | The challenge is void. A change to another slot excuses nothing. | `TestChallengeForARemovedPieceIsVoid`, `TestOnlyDeletionExcusesAFailedChallenge`, `TestFiltersAreWithheld`, `TestCollectionBetweenSamplingAndVerdictCostsNoReputation` |
+| 5 | A challenged piece is deleted, replaced or collected before the verdict. | The challenge is void. A change to another slot excuses nothing. | `TestChallengeForARemovedPieceIsVoid`, `TestOnlyDeletionExemptsAFailedChallenge`, `TestFiltersAreWithheld`, `TestCollectionBetweenSamplingAndVerdictCostsNoReputation` |
 | 6 | The leader crashes while it records a failed audit. | One failure counts, and the slot is marked lost. | `TestFailureCountsOnceAcrossACrash` |
 | 7 | An honest node's disk hangs for hours. | It gets no uploads, then answers its pending challenges without penalty. | `TestNodeWithAHungDiskRecoversWithoutPenalty` |
 | 8 | Workers are down, or cannot reach most nodes. | An alert fires, nobody is penalised, and the audits run later. | `TestDisconnectedWorkerPenalizesNobody`, `TestPendingChallengesDoNotAgeWithoutWorkers`, `TestAuditsPenalizeNobodyInOutages` |

@@ -9,6 +9,6 @@ s.
 one. Otherwise it falls. Each challenge goes to another witness than the last accuser, and one witness's timeouts do not interrupt a
 recovery.
 
-**Test.** `TestRestartsDoNotCorroborateOneWorkersBrokenRoute`.
+**Test.** `TestRestartsDoNotConfirmOneWorkersBrokenRoute`.
 
 **Cost.** The stored field `first_accuser` holds the last accuser.

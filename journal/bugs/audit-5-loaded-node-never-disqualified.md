@@ -7,6 +7,6 @@ A model that tested the product found it. A suspended node stalled its recheck w
 **Fix.** Load excuses no challenge of a share. Instead the worker repeats a request that gets "busy" until `audit.timeout`, and [the node
 keeps room for it](node-2-send-limit-fails-audits.md).
 
-**Test.** `TestLoadExcusesNoPendingChallengeAndNoRecheck`. The real cheater was disqualified 34 s after its suspension.
+**Test.** `TestLoadExemptsNoPendingChallengeAndNoRecheck`. The real cheater was disqualified 34 s after its suspension.
 
 **Cost.** A node that cannot deliver a share within 15 s gets no new pieces until its retry, even if it is loaded.

@@ -7,6 +7,6 @@ A model that tested the product found it. Requests of about 2 kB/s made three id
 **Fix.** In [the limiter](node-2-send-limit-fails-audits.md), a response starts only once its bytes are granted, and a canceled one returns
 them.
 
-**Test.** `TestOtherReadersLeaveWitnessesTheirPartOfTheSendLimit`.
+**Test.** `TestOtherReadersLeaveReportersTheirPartOfTheSendLimit`.
 
 **Cost.** A response above the burst of one second waits for its bytes before it starts.

@@ -9,6 +9,6 @@ before the node was offline.
 **Fix.** It counts as 2 if the node was offline meanwhile. No verdict followed in 900 runs with outages of 40 s to 5 minutes. A weight of 0
 would let a node [time its outages](audit-8-timed-outages-escape-containment.md).
 
-**Tests.** `TestTwoOutagesDoNotMakeALoadedNodeUnserving` and `TestOutagesDoNotExcuseExtendedChallenges`.
+**Tests.** `TestTwoOutagesDoNotMakeALoadedNodeUnserving` and `TestOutagesDoNotExemptExtendedChallenges`.
 
 **Cost.** A loaded cheater that is offline during each extended challenge needs about 8 of them for its verdict, instead of 2.

@@ -16,7 +16,7 @@ stall it is. Refusals, and timeouts at any other witness, end the pay after 14 m
 Discarding the timeouts instead would keep stalling nodes
 healthy during every uncapped repair.
 
-**Tests.** `TestStalledConnectionsOfCongestedWitnessesMakeNoNodeUnserving`, whose stalls are modelled,
+**Tests.** `TestStalledConnectionsOfCongestedReportersMakeNoNodeUnserving`, whose stalls are modelled,
 `TestCongestionKeepsNoFailingNodeHealthyOrPaid` and `TestOnlyAFullDownlinkIsReportedAsCongestion`.
 On the real links, up to 5 of 48 nodes were unserving at once in 10 minutes, and none was unpaid.
 

@@ -14,4 +14,4 @@ probes took over 2 s. In the case of hosts-3, there were 378 transfers, and 0.8%
 
 **Cost.** None measured.
 
-**Test.** `TestUnfitLeaderHandsOverToMembersOnProbation`.
+**Test.** `TestUnfitLeaderHandsOverToMembersInHoldDown`.

@@ -11,7 +11,7 @@ failures make the node unserving but paid. Until it serves one, reads that its o
 every worker and every gateway, the witnesses' own challenges replace the cross-checks. Rejected by reasoning: counting ordinary challenges
 after some time. An honest node with 30 readers fails those, and the repair of its pieces would add load.
 
-**Test.** `TestLoadDoesNotExcuseANodeThatServesNoOtherPiece` and `TestMajorityThatServesOnlyTheCoordinatorsLosesOnlyHealth`.
+**Test.** `TestLoadDoesNotExemptANodeThatServesNoOtherPiece` and `TestMajorityThatServesOnlyTheCoordinatorsLosesOnlyHealth`.
 `TestHonestSlowNodesNeverBecomeUnserving` passes unchanged.
 
 **Cost.** A cluster whose workers and gateways all lose their route reports its nodes as unhealthy until it returns. Piece challenges have
@@ -21,7 +21,7 @@ new fields, which an older witness ignores.
 a single gateway looks like, and the pieces are readable, so it only raises an alert.
 
 **Failed attempt.** The witnesses' challenges replaced the cross-checks as soon as most nodes failed every witness of one role. The 70 cheaters
-below then lost their health. So did 76 honest nodes of 84 in `TestFaultOfAWitnessMakesNoNodeUnserving`, whose workers or gateways had lost a
+below then lost their health. So did 76 honest nodes of 84 in `TestFaultOfAReporterMakesNoNodeUnserving`, whose workers or gateways had lost a
 shared route, and the alert that names those witnesses ended. That would stop all uploads for a fault of the workers' network.
 
 **Why no rule separates them.** A node that drops a role's packets and a router that drops them produce the same observations in every

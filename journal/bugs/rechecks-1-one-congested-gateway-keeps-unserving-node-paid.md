@@ -8,7 +8,7 @@ Two witnesses alternate, so the count never rose.
 
 **Fix.** The offset is removed. The run of fleet-7 on real links had passed without it.
 
-**Test.** `TestTimeoutsAtACongestedWitnessDoNotOffsetThoseAtAnother`.
+**Test.** `TestTimeoutsAtACongestedReporterDoNotOffsetThoseAtAnother`.
 
 **Cost.** An honest node is unpaid if, during one verdict, it times out in 14 intervals for a witness that does not notice its full link.
 

@@ -11,4 +11,4 @@
 **Cost.** A member on probation can lead again, so its relapse costs one more transfer. The first fix also applied to a worker's complaint,
 which caused [rollouts-1](rollouts-1-worker-complaint-hands-groups-to-probation.md).
 
-**Test.** `TestUnfitLeaderHandsOverToMembersOnProbation`.
+**Test.** `TestUnfitLeaderHandsOverToMembersInHoldDown`.

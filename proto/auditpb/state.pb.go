@@ -845,7 +845,7 @@ type ServiceCheckpoint struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Nodes []*NodeCheckpoint      `protobuf:"bytes,1,rep,name=nodes,proto3" json:"nodes,omitempty"`
 	// A command omits it if it has not changed.
-	Witnesses     *WitnessCheckpoints `protobuf:"bytes,2,opt,name=witnesses,proto3" json:"witnesses,omitempty"`
+	Reporters     *WitnessCheckpoints `protobuf:"bytes,2,opt,name=reporters,proto3" json:"reporters,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -887,9 +887,9 @@ func (x *ServiceCheckpoint) GetNodes() []*NodeCheckpoint {
 	return nil
 }
 
-func (x *ServiceCheckpoint) GetWitnesses() *WitnessCheckpoints {
+func (x *ServiceCheckpoint) GetReporters() *WitnessCheckpoints {
 	if x != nil {
-		return x.Witnesses
+		return x.Reporters
 	}
 	return nil
 }
@@ -1015,15 +1015,15 @@ type ScoreCheckpoint struct {
 	RealReads            float64                `protobuf:"fixed64,2,opt,name=real_reads,json=realReads,proto3" json:"real_reads,omitempty"`
 	IsUnserving          bool                   `protobuf:"varint,3,opt,name=is_unserving,json=isUnserving,proto3" json:"is_unserving,omitempty"`
 	PenaltyIntervalCount uint32                 `protobuf:"varint,4,opt,name=penalty_interval_count,json=penaltyIntervalCount,proto3" json:"penalty_interval_count,omitempty"`
-	RelapseCount         uint32                 `protobuf:"varint,5,opt,name=relapse_count,json=relapseCount,proto3" json:"relapse_count,omitempty"`
+	RecurrenceCount      uint32                 `protobuf:"varint,5,opt,name=recurrence_count,json=recurrenceCount,proto3" json:"recurrence_count,omitempty"`
 	ServedStreak         uint32                 `protobuf:"varint,6,opt,name=served_streak,json=servedStreak,proto3" json:"served_streak,omitempty"`
 	RefusedStreak        uint32                 `protobuf:"varint,7,opt,name=refused_streak,json=refusedStreak,proto3" json:"refused_streak,omitempty"`
-	// roleScore.lastAccuser.
-	FirstAccuser         string `protobuf:"bytes,8,opt,name=first_accuser,json=firstAccuser,proto3" json:"first_accuser,omitempty"`
-	HasSecondAccuser     bool   `protobuf:"varint,9,opt,name=has_second_accuser,json=hasSecondAccuser,proto3" json:"has_second_accuser,omitempty"`
-	HasExcusedRead       bool   `protobuf:"varint,10,opt,name=has_excused_read,json=hasExcusedRead,proto3" json:"has_excused_read,omitempty"`
-	RoutineChallengeAt   int64  `protobuf:"varint,11,opt,name=routine_challenge_at,json=routineChallengeAt,proto3" json:"routine_challenge_at,omitempty"`
-	IsolatedFailureCount uint32 `protobuf:"varint,12,opt,name=isolated_failure_count,json=isolatedFailureCount,proto3" json:"isolated_failure_count,omitempty"`
+	// roleScore.lastFailingReporter.
+	FirstFailingReporter     string `protobuf:"bytes,8,opt,name=first_failing_reporter,json=firstFailingReporter,proto3" json:"first_failing_reporter,omitempty"`
+	HasSecondFailingReporter bool   `protobuf:"varint,9,opt,name=has_second_failing_reporter,json=hasSecondFailingReporter,proto3" json:"has_second_failing_reporter,omitempty"`
+	HasExemptRead            bool   `protobuf:"varint,10,opt,name=has_exempt_read,json=hasExemptRead,proto3" json:"has_exempt_read,omitempty"`
+	RoutineChallengeAt       int64  `protobuf:"varint,11,opt,name=routine_challenge_at,json=routineChallengeAt,proto3" json:"routine_challenge_at,omitempty"`
+	IsolatedFailureCount     uint32 `protobuf:"varint,12,opt,name=isolated_failure_count,json=isolatedFailureCount,proto3" json:"isolated_failure_count,omitempty"`
 	// From feature version 3.
 	IncludesCongestion bool `protobuf:"varint,13,opt,name=includes_congestion,json=includesCongestion,proto3" json:"includes_congestion,omitempty"`
 	unknownFields      protoimpl.UnknownFields
@@ -1088,9 +1088,9 @@ func (x *ScoreCheckpoint) GetPenaltyIntervalCount() uint32 {
 	return 0
 }
 
-func (x *ScoreCheckpoint) GetRelapseCount() uint32 {
+func (x *ScoreCheckpoint) GetRecurrenceCount() uint32 {
 	if x != nil {
-		return x.RelapseCount
+		return x.RecurrenceCount
 	}
 	return 0
 }
@@ -1109,23 +1109,23 @@ func (x *ScoreCheckpoint) GetRefusedStreak() uint32 {
 	return 0
 }
 
-func (x *ScoreCheckpoint) GetFirstAccuser() string {
+func (x *ScoreCheckpoint) GetFirstFailingReporter() string {
 	if x != nil {
-		return x.FirstAccuser
+		return x.FirstFailingReporter
 	}
 	return ""
 }
 
-func (x *ScoreCheckpoint) GetHasSecondAccuser() bool {
+func (x *ScoreCheckpoint) GetHasSecondFailingReporter() bool {
 	if x != nil {
-		return x.HasSecondAccuser
+		return x.HasSecondFailingReporter
 	}
 	return false
 }
 
-func (x *ScoreCheckpoint) GetHasExcusedRead() bool {
+func (x *ScoreCheckpoint) GetHasExemptRead() bool {
 	if x != nil {
-		return x.HasExcusedRead
+		return x.HasExemptRead
 	}
 	return false
 }
@@ -2580,7 +2580,7 @@ const file_auditpb_state_proto_rawDesc = "" +
 	"checkpoint\"\x8f\x01\n" +
 	"\x11ServiceCheckpoint\x126\n" +
 	"\x05nodes\x18\x01 \x03(\v2 .nimbara.audit.v1.NodeCheckpointR\x05nodes\x12B\n" +
-	"\twitnesses\x18\x02 \x01(\v2$.nimbara.audit.v1.WitnessCheckpointsR\twitnesses\"\xaf\x01\n" +
+	"\treporters\x18\x02 \x01(\v2$.nimbara.audit.v1.WitnessCheckpointsR\treporters\"\xaf\x01\n" +
 	"\x0eNodeCheckpoint\x12\x14\n" +
 	"\x05alias\x18\x01 \x01(\rR\x05alias\x129\n" +
 	"\x06scores\x18\x02 \x03(\v2!.nimbara.audit.v1.ScoreCheckpointR\x06scores\x12L\n" +
@@ -2588,20 +2588,20 @@ const file_auditpb_state_proto_rawDesc = "" +
 	"\x16VerificationCheckpoint\x12\x14\n" +
 	"\x05score\x18\x01 \x01(\rR\x05score\x12\x1d\n" +
 	"\n" +
-	"has_failed\x18\x02 \x01(\bR\thasFailed\"\xad\x04\n" +
+	"has_failed\x18\x02 \x01(\bR\thasFailed\"\xd3\x04\n" +
 	"\x0fScoreCheckpoint\x12\x1b\n" +
 	"\tall_reads\x18\x01 \x01(\x01R\ballReads\x12\x1d\n" +
 	"\n" +
 	"real_reads\x18\x02 \x01(\x01R\trealReads\x12!\n" +
 	"\fis_unserving\x18\x03 \x01(\bR\visUnserving\x124\n" +
-	"\x16penalty_interval_count\x18\x04 \x01(\rR\x14penaltyIntervalCount\x12#\n" +
-	"\rrelapse_count\x18\x05 \x01(\rR\frelapseCount\x12#\n" +
+	"\x16penalty_interval_count\x18\x04 \x01(\rR\x14penaltyIntervalCount\x12)\n" +
+	"\x10recurrence_count\x18\x05 \x01(\rR\x0frecurrenceCount\x12#\n" +
 	"\rserved_streak\x18\x06 \x01(\rR\fservedStreak\x12%\n" +
-	"\x0erefused_streak\x18\a \x01(\rR\rrefusedStreak\x12#\n" +
-	"\rfirst_accuser\x18\b \x01(\tR\ffirstAccuser\x12,\n" +
-	"\x12has_second_accuser\x18\t \x01(\bR\x10hasSecondAccuser\x12(\n" +
-	"\x10has_excused_read\x18\n" +
-	" \x01(\bR\x0ehasExcusedRead\x120\n" +
+	"\x0erefused_streak\x18\a \x01(\rR\rrefusedStreak\x124\n" +
+	"\x16first_failing_reporter\x18\b \x01(\tR\x14firstFailingReporter\x12=\n" +
+	"\x1bhas_second_failing_reporter\x18\t \x01(\bR\x18hasSecondFailingReporter\x12&\n" +
+	"\x0fhas_exempt_read\x18\n" +
+	" \x01(\bR\rhasExemptRead\x120\n" +
 	"\x14routine_challenge_at\x18\v \x01(\x03R\x12routineChallengeAt\x124\n" +
 	"\x16isolated_failure_count\x18\f \x01(\rR\x14isolatedFailureCount\x12/\n" +
 	"\x13includes_congestion\x18\r \x01(\bR\x12includesCongestion\"S\n" +
@@ -2807,7 +2807,7 @@ var file_auditpb_state_proto_depIdxs = []int32{
 	32, // 15: nimbara.audit.v1.ChangeSuspension.precondition:type_name -> nimbara.control.v1.FleetPrecondition
 	8,  // 16: nimbara.audit.v1.UpdateService.checkpoint:type_name -> nimbara.audit.v1.ServiceCheckpoint
 	9,  // 17: nimbara.audit.v1.ServiceCheckpoint.nodes:type_name -> nimbara.audit.v1.NodeCheckpoint
-	12, // 18: nimbara.audit.v1.ServiceCheckpoint.witnesses:type_name -> nimbara.audit.v1.WitnessCheckpoints
+	12, // 18: nimbara.audit.v1.ServiceCheckpoint.reporters:type_name -> nimbara.audit.v1.WitnessCheckpoints
 	11, // 19: nimbara.audit.v1.NodeCheckpoint.scores:type_name -> nimbara.audit.v1.ScoreCheckpoint
 	10, // 20: nimbara.audit.v1.NodeCheckpoint.verification:type_name -> nimbara.audit.v1.VerificationCheckpoint
 	13, // 21: nimbara.audit.v1.WitnessCheckpoints.entries:type_name -> nimbara.audit.v1.WitnessCheckpoint

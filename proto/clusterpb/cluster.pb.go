@@ -185,7 +185,7 @@ type GetTopologyResponse struct {
 	Groups []*Leadership `protobuf:"bytes,4,rep,name=groups,proto3" json:"groups,omitempty"`
 	// The cluster incarnation of its control replica.
 	Incarnation uint64 `protobuf:"varint,10,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
-	// Whether the coordinator is unfit to lead or on probation, so that callers should prefer another.
+	// Whether the coordinator is unfit to lead or in hold-down, so that callers should prefer another.
 	Demoted bool `protobuf:"varint,6,opt,name=demoted,proto3" json:"demoted,omitempty"`
 	// Equal for coordinators with the same master key. It reveals nothing of that key.
 	MasterKeyFingerprint []byte `protobuf:"bytes,20,opt,name=master_key_fingerprint,json=masterKeyFingerprint,proto3" json:"master_key_fingerprint,omitempty"`

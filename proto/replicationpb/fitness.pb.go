@@ -25,12 +25,12 @@ type FitnessState int32
 
 const (
 	// The coordinator keeps its leaderships and receives none for balance: it is catching up, or has
-	// a symptom that is not confirmed yet.
+	// a fault signal that is not confirmed yet.
 	FitnessState_FITNESS_STATE_PENDING FitnessState = 0
 	FitnessState_FITNESS_STATE_FIT     FitnessState = 1
-	// The coordinator has a confirmed symptom, and transfers its leaderships.
+	// The coordinator has a confirmed fault signal, and transfers its leaderships.
 	FitnessState_FITNESS_STATE_UNFIT FitnessState = 2
-	// As FITNESS_STATE_UNFIT, but the symptom has ended.
+	// As FITNESS_STATE_UNFIT, but the fault signal has ended.
 	FitnessState_FITNESS_STATE_PROBATION FitnessState = 3
 )
 
@@ -193,7 +193,7 @@ func (Impairment) EnumDescriptor() ([]byte, []int) {
 	return file_replicationpb_fitness_proto_rawDescGZIP(), []int{2}
 }
 
-// FitnessReport is the part of a Gossip against which the receiver judges itself.
+// FitnessReport is the part of a Gossip against which the receiver evaluates itself.
 type FitnessReport struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	State FitnessState           `protobuf:"varint,1,opt,name=state,proto3,enum=nimbara.replication.v1.FitnessState" json:"state,omitempty"`

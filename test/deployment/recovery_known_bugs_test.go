@@ -11,13 +11,13 @@ import (
 	"github.com/nimbara/nimbara/internal/operator/devcluster/devtest"
 )
 
-// expectSymptom waits until checkOutcome returns nil or symptom, and expects the latter.
-func expectSymptom(t *testing.T, bugName string, symptom error, checkOutcome func() error) {
+// expectKnownError waits until checkOutcome returns nil or expectedError, and expects the latter.
+func expectKnownError(t *testing.T, bugName string, expectedError error, checkOutcome func() error) {
 	t.Helper()
-	testcheck.ExpectFailure(t, testcheck.KnownBug{Name: bugName, Symptom: symptom}, func() (outcome error) {
+	testcheck.ExpectFailure(t, testcheck.KnownBug{Name: bugName, ExpectedError: expectedError}, func() (outcome error) {
 		devtest.WaitUntil(t, func(context.Context) error {
 			outcome = checkOutcome()
-			if errors.Is(outcome, symptom) {
+			if errors.Is(outcome, expectedError) {
 				return nil
 			}
 			return outcome
@@ -47,7 +47,7 @@ func TestVersion2NodeNeedsNoNewToken(t *testing.T) {
 		cluster.restoreBackup(cluster.hosts)
 		cluster.runCommand("nimbara admin access unlock --yes")
 		errRefused := errors.New("the restored cluster refuses the node's token")
-		expectSymptom(t, "operator-4", errRefused, func() error {
+		expectKnownError(t, "operator-4", errRefused, func() error {
 			if cluster.checkFileContent("previous-*.log", "join with address.*join token") == nil {
 				return errRefused
 			}
@@ -61,7 +61,7 @@ func TestVersion2NodeNeedsNoNewToken(t *testing.T) {
 
 func (cluster revocationSite) expectDisconnectedNode(bugName, nodeName string) {
 	errDisconnected := errors.New("the node has not learned the new address")
-	testcheck.ExpectFailure(cluster.t, testcheck.KnownBug{Name: bugName, Symptom: errDisconnected}, func() error {
+	testcheck.ExpectFailure(cluster.t, testcheck.KnownBug{Name: bugName, ExpectedError: errDisconnected}, func() error {
 		cluster.runCommand("nimbara admin coordinator announce-addresses")
 		if cluster.checkSessionWithinTimeout(nodeName) != nil {
 			return errDisconnected

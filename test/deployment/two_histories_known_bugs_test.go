@@ -18,7 +18,7 @@ import (
 // expectLostWrite expects that coordinator a, whose history has been discarded, acknowledges a write.
 func (cluster revocationSite) expectLostWrite(bugName string) {
 	errAcknowledged := errors.New("the discarded history has acknowledged a write")
-	testcheck.ExpectFailure(cluster.t, testcheck.KnownBug{Name: bugName, Symptom: errAcknowledged}, func() error {
+	testcheck.ExpectFailure(cluster.t, testcheck.KnownBug{Name: bugName, ExpectedError: errAcknowledged}, func() error {
 		ctx, cancel := context.WithTimeout(cluster.t.Context(), time.Minute)
 		defer cancel()
 		attemptCount := 0

@@ -32,7 +32,7 @@ func TestFailingMajorityLosesHealthAndIsRepaired(t *testing.T) {
 			}
 			cluster.Run(t, "nimbara", "admin", "set", "audit.paused=false")
 			startTime := time.Now()
-			cluster.WaitForStatus(t, "every segment injured and no faulty witness", func(status admin.Status) bool {
+			cluster.WaitForStatus(t, "every segment injured and no faulty reporter", func(status admin.Status) bool {
 				return status.IsComplete() && status.Segments.BelowThreshold == auditObjectCount &&
 					hasAlert(status, "reads unserved") && !hasAlert(status, "failed to read")
 			})

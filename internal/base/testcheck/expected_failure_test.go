@@ -14,22 +14,22 @@ type failureRecorder struct {
 
 func (recorder *failureRecorder) Errorf(string, ...any) { recorder.hasFailed = true }
 
-func TestExpectFailureAcceptsOnlyTheSymptom(t *testing.T) {
-	errSymptom := errors.New("symptom")
+func TestExpectFailureAcceptsOnlyTheExpectedError(t *testing.T) {
+	errExpected := errors.New("expected error")
 	errUnrelated := errors.New("unrelated")
 	for name, test := range map[string]struct {
 		result         error
 		isIntermittent bool
 		expectsFailure bool
 	}{
-		"symptom":                       {result: fmt.Errorf("read: %w", errSymptom)},
+		"expected error":                {result: fmt.Errorf("read: %w", errExpected)},
 		"another error":                 {result: errUnrelated, expectsFailure: true},
 		"fixed":                         {expectsFailure: true},
 		"intermittent without an error": {isIntermittent: true},
 		"intermittent, another error":   {result: errUnrelated, isIntermittent: true, expectsFailure: true},
 	} {
 		recorder := &failureRecorder{TB: t}
-		bug := KnownBug{Name: "example", Symptom: errSymptom, IsIntermittent: test.isIntermittent}
+		bug := KnownBug{Name: "example", ExpectedError: errExpected, IsIntermittent: test.isIntermittent}
 		ExpectFailure(recorder, bug, func() error { return test.result })
 		if recorder.hasFailed != test.expectsFailure {
 			t.Errorf("%s: failure is %t, expected %t", name, recorder.hasFailed, test.expectsFailure)

@@ -41,7 +41,7 @@ func listAlerts(status *auditpb.AuditStatus, sinceLastLease time.Duration) (aler
 }
 
 func (service *Service) listRouteAlerts(
-	unreachable []fleet.RegionID, faults []servicescore.WitnessFault,
+	unreachable []fleet.RegionID, faults []servicescore.ReporterFault,
 ) (alerts []string) {
 	for _, region := range unreachable {
 		alerts = append(

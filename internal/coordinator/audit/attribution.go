@@ -130,7 +130,7 @@ func (current *term) scoreAttempt(policy *servicescore.Policy, worker string, at
 	if attempt.Outcome.IsFailure() {
 		reads = reads.MarkRefused()
 	}
-	current.scores.RecordShare(policy, newWorkerWitness(worker), attempt.node, reads, attempt.Time)
+	current.scores.RecordShare(policy, newWorkerReporter(worker), attempt.node, reads, attempt.Time)
 }
 
 func (attempt *reportedAttempt) collectEvidence(

@@ -90,7 +90,7 @@ func TestOutageOfMostNodesDoesNotCountTowardTheAbsenceLimit(t *testing.T) {
 }
 
 // Challenges for a held piece and for a lost piece both time out, in either order.
-func TestAnsweringOnePendingChallengeDoesNotExcuseAnother(t *testing.T) {
+func TestAnsweringOnePendingChallengeDoesNotExemptAnother(t *testing.T) {
 	for name, lostIndex := range map[string]int{"lost piece first": 0, "held piece first": 1} {
 		t.Run(name, func(t *testing.T) {
 			h := newHarness(t, 200)
@@ -286,7 +286,7 @@ func TestUnreportedRoundIsLeasedAgain(t *testing.T) {
 
 // The worker has no route to one region, whose nodes still send heartbeats. They are too
 // few to open the circuit breaker.
-func TestUnreachableRegionIsJudgedOnlyAtTheAbsenceLimit(t *testing.T) {
+func TestUnreachableRegionIsEvaluatedOnlyAtTheAbsenceLimit(t *testing.T) {
 	const regionSize = 25
 	for name, isRouteRestored := range map[string]bool{"the route returns": true, "the nodes never answer": false} {
 		t.Run(name, func(t *testing.T) {

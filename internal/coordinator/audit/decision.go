@@ -65,8 +65,8 @@ type decision int
 const (
 	// decisionAnswered records the node's answer to the worker.
 	decisionAnswered decision = iota + 1
-	// decisionExcused keeps the challenge open, contains no node and advances no clock.
-	decisionExcused
+	// decisionExempt keeps the challenge open, contains no node and advances no clock.
+	decisionExempt
 	// decisionTimedOut keeps the challenge open, contains the node and advances the clocks.
 	decisionTimedOut
 	// decisionNeedsRouteCheck is decisionTimedOut, and has the coordinators make one
@@ -88,7 +88,7 @@ func decideAttempt(known evidence) decision {
 	}
 	switch known.cause {
 	case causeCluster, causeWorker, causeRoute, causeLoad:
-		return decisionExcused
+		return decisionExempt
 	case causeOffline:
 		return decisionTimedOut
 	case causeNode, causeRegion:
@@ -102,7 +102,7 @@ func decideAttempt(known evidence) decision {
 		return decisionTimedOut
 	case known.fallback.answer == reputation.OutcomePassed && known.kind == kindPending:
 		// The challenge stays open, so a node that refuses only the workers stays contained.
-		return decisionExcused
+		return decisionExempt
 	case known.fallback.answer != reputation.OutcomeVoid:
 		return decisionAnsweredToCoordinator
 	case canFail && known.fallback.timeoutCount >= fallbackAttemptLimit:

@@ -46,24 +46,24 @@ func TestDecideAttempt(t *testing.T) {
 		{recheck, passed, causeCluster, untried, decisionAnswered, passed, false},
 
 		{issued, timeout, causeNode, untried, decisionTimedOut, timeout, true},
-		{issued, timeout, causeWorker, untried, decisionExcused, timeout, false},
-		{issued, timeout, causeRoute, untried, decisionExcused, timeout, false},
+		{issued, timeout, causeWorker, untried, decisionExempt, timeout, false},
+		{issued, timeout, causeRoute, untried, decisionExempt, timeout, false},
 		{recent, timeout, causeNode, untried, decisionTimedOut, timeout, true},
 
 		{overdue, timeout, causeNode, untried, decisionNeedsRouteCheck, timeout, true},
 		{overdue, timeout, causeNode, running, decisionTimedOut, timeout, true},
 		{overdue, timeout, causeNode, exhausted, decisionTimedOut, timeout, true},
-		{overdue, timeout, causeNode, proven, decisionExcused, timeout, false},
+		{overdue, timeout, causeNode, proven, decisionExempt, timeout, false},
 		{overdue, timeout, causeNode, denied, decisionAnsweredToCoordinator, notFound, true},
 
 		{expired, timeout, causeNode, tried, decisionNeedsConfirmation, timeout, true},
 		{expired, timeout, causeNode, running, decisionTimedOut, timeout, true},
 		{expired, timeout, causeNode, exhausted, decisionExpired, withheld, true},
-		{expired, timeout, causeNode, proven, decisionExcused, timeout, false},
+		{expired, timeout, causeNode, proven, decisionExempt, timeout, false},
 		{expired, timeout, causeRegion, untried, decisionNeedsRouteCheck, timeout, true},
 		{expired, timeout, causeRegion, exhausted, decisionTimedOut, timeout, true},
 		{expired, timeout, causeOffline, exhausted, decisionTimedOut, timeout, true},
-		{expired, timeout, causeCluster, exhausted, decisionExcused, timeout, false},
+		{expired, timeout, causeCluster, exhausted, decisionExempt, timeout, false},
 
 		{recheck, timeout, causeNode, tried, decisionNeedsConfirmation, timeout, false},
 		{recheck, timeout, causeNode, exhausted, decisionExpired, timeout, true},
@@ -90,7 +90,7 @@ func TestFindCause(t *testing.T) {
 		expected timeoutCause
 		change   change
 	}{
-		"no excuse":       {causeNode, func(*roundConditions, *reportedAttempt) {}},
+		"no exemption":    {causeNode, func(*roundConditions, *reportedAttempt) {}},
 		"breaker open":    {causeCluster, func(round *roundConditions, _ *reportedAttempt) { round.breaker.Open = true }},
 		"reached no node": {causeWorker, func(round *roundConditions, _ *reportedAttempt) { clear(round.reachedAliases) }},
 		"node offline":    {causeOffline, func(_ *roundConditions, attempt *reportedAttempt) { attempt.NodeOnline = false }},

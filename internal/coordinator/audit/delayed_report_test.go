@@ -9,7 +9,7 @@ import (
 
 func TestDelayedScrubReportDoesNotMarkARewrittenPiece(t *testing.T) {
 	h := newHarness(t, 20)
-	bug := testcheck.KnownBug{Name: "backlog-5", Symptom: errors.New("the rewritten piece is marked lost")}
+	bug := testcheck.KnownBug{Name: "backlog-5", ExpectedError: errors.New("the rewritten piece is marked lost")}
 	testcheck.ExpectFailure(t, bug, func() error {
 		_, held := h.listPieces(subject)
 		h.replaceSlot(held[0])
@@ -17,7 +17,7 @@ func TestDelayedScrubReportDoesNotMarkARewrittenPiece(t *testing.T) {
 			return err
 		}
 		if lost, _ := h.listPieces(subject); len(lost) > 0 {
-			return bug.Symptom
+			return bug.ExpectedError
 		}
 		return nil
 	})

@@ -66,7 +66,7 @@ func TestRefusingWorkersDoesNotEscapeAnAudit(t *testing.T) {
 	}
 }
 
-func TestProofToCoordinatorExcusesNoOtherPendingChallenge(t *testing.T) {
+func TestProofToCoordinatorExemptsNoOtherPendingChallenge(t *testing.T) {
 	h := newUnroutedHarness(t, func(challenge reputation.Challenge) reputation.Outcome {
 		if getSegmentIndex(challenge)%2 == 0 {
 			return reputation.OutcomePassed

@@ -39,7 +39,7 @@ var (
 		"Online nodes that leave too many reads unserved.")
 	massUnservingGauge = newGauge("nimbara_audit_mass_unserving",
 		"1 while at least 5 nodes, and 1% of all, are unserving.")
-	faultyWitnessesGauge = newGauge("nimbara_audit_faulty_witnesses",
+	faultyReportersGauge = newGauge("nimbara_audit_faulty_witnesses",
 		"Gateways and workers that fail to read from most nodes, or from a region that their peers reach.")
 	massVerdictGauge = newGauge("nimbara_audit_mass_verdict",
 		"1 while at least 5 nodes, and 1% of all, were suspended or disqualified in the last hour.")
@@ -69,5 +69,5 @@ func publishStatus(status *auditpb.AuditStatus) {
 	unroutedNodesGauge.Set(float64(status.UnroutedNodes))
 	pendingChallengesGauge.Set(float64(status.OwedChallenges))
 	unservingNodesGauge.Set(float64(status.UnservingNodes))
-	faultyWitnessesGauge.Set(float64(status.FaultyWitnesses))
+	faultyReportersGauge.Set(float64(status.FaultyWitnesses))
 }

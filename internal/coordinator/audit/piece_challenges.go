@@ -15,15 +15,15 @@ import (
 	"github.com/nimbara/nimbara/proto/auditpb"
 )
 
-// drawPieceChallenges returns the reads that are due from witness. They are not replicated:
+// drawPieceChallenges returns the reads that are due from reporter. They are not replicated:
 // one that is lost is planned again, and no single one decides anything.
 func (service *Service) drawPieceChallenges(
-	ctx context.Context, current *term, policy *servicescore.Policy, witness servicescore.Witness,
+	ctx context.Context, current *term, policy *servicescore.Policy, reporter servicescore.Reporter,
 ) []*auditpb.PieceChallenge {
 	view, _ := service.config.Control.GetView()
 	members := servicescore.Fleet{Nodes: view.Nodes, GetPieceCount: current.usage.Load().getPieceCount}
 	current.mutex.Lock()
-	planned, expectedBytes := current.scores.PlanChallenges(policy, witness, members, service.getTime(current))
+	planned, expectedBytes := current.scores.PlanChallenges(policy, reporter, members, service.getTime(current))
 	current.planner.ChargeBytes(expectedBytes)
 	current.mutex.Unlock()
 	return service.drawPieces(ctx, current, policy, planned)

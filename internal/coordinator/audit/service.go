@@ -112,7 +112,7 @@ type term struct {
 
 	scores            *servicescore.Tracker
 	intervalStartedAt clustertime.Time
-	lastReports       map[reporterID]lastReport
+	lastReports       map[reporterProcess]lastReport
 }
 
 func newTerm(now clustertime.Time) *term {
@@ -131,7 +131,7 @@ func newTerm(now clustertime.Time) *term {
 		auditableSince:    map[ids.NodeAlias]clustertime.Time{},
 		scores:            scores,
 		intervalStartedAt: now,
-		lastReports:       map[reporterID]lastReport{},
+		lastReports:       map[reporterProcess]lastReport{},
 	}
 	current.usage.Store(&usageTable{})
 	return current

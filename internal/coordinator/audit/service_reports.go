@@ -18,9 +18,9 @@ import (
 // sequenceRetention is the time for which the sequence number of a stopped reporter is kept.
 const sequenceRetention = time.Hour
 
-// reporterID identifies one run of a gateway or a worker.
-type reporterID struct {
-	witness     servicescore.Witness
+// reporterProcess identifies one run of a gateway or a worker.
+type reporterProcess struct {
+	reporter    servicescore.Reporter
 	incarnation uint64
 }
 
@@ -49,13 +49,13 @@ func (service *Service) ReportService(
 		response.Challenges = service.exchangeCrossChecks(ctx, current, policy, request.ChallengeResults)
 		return response, nil
 	}
-	witness := newWorkerWitness(caller.Name)
+	reporter := newWorkerReporter(caller.Name)
 	if caller.Role == pki.RoleGateway {
-		witness.Role = servicescore.RoleGateway
+		reporter.Role = servicescore.RoleGateway
 	}
 	current.mutex.Lock()
-	current.recordServiceReport(policy, view.Nodes, witness, request, service.getTime(current))
-	response.IsIsolated = current.scores.IsIsolated(witness)
+	current.recordServiceReport(policy, view.Nodes, reporter, request, service.getTime(current))
+	response.IsIsolated = current.scores.IsIsolated(reporter)
 	current.mutex.Unlock()
 	if recordTraffic := service.config.RecordTraffic; recordTraffic != nil {
 		if err := recordTraffic(ctx, extractTraffic(request)); err != nil {
@@ -63,7 +63,7 @@ func (service *Service) ReportService(
 		}
 	}
 	if !settings.AuditPaused.Get(view.Settings) {
-		response.Challenges = service.drawPieceChallenges(ctx, current, policy, witness)
+		response.Challenges = service.drawPieceChallenges(ctx, current, policy, reporter)
 	}
 	return response, nil
 }
@@ -83,28 +83,28 @@ func extractTraffic(request *auditpb.ReportServiceRequest) *ledgerpb.RecordTraff
 
 // recordServiceReport ignores a report that this term has already recorded. It requires current.mutex.
 func (current *term) recordServiceReport(
-	policy *servicescore.Policy, nodes *fleet.Table, witness servicescore.Witness,
+	policy *servicescore.Policy, nodes *fleet.Table, reporter servicescore.Reporter,
 	request *auditpb.ReportServiceRequest, now clustertime.Time,
 ) {
-	current.scores.RecordReport(witness, now)
-	reporter := reporterID{witness, request.Incarnation}
-	if request.Sequence <= current.lastReports[reporter].sequence {
+	current.scores.RecordReport(reporter, now)
+	process := reporterProcess{reporter, request.Incarnation}
+	if request.Sequence <= current.lastReports[process].sequence {
 		return
 	}
-	current.lastReports[reporter] = lastReport{request.Sequence, now}
+	current.lastReports[process] = lastReport{request.Sequence, now}
 	if request.IsCongested {
-		current.scores.RecordCongestion(policy, witness, now)
+		current.scores.RecordCongestion(policy, reporter, now)
 	}
 	for _, sums := range request.Nodes {
 		node := nodes.GetNode(ids.NodeAlias(sums.Alias))
 		if node == nil {
 			continue
 		}
-		current.scores.RecordLoad(policy, witness.Role, node, sums.CustomerBytes+sums.OtherBytes, now)
-		if witness.Role == servicescore.RoleWorker {
+		current.scores.RecordLoad(policy, reporter.Role, node, sums.CustomerBytes+sums.OtherBytes, now)
+		if reporter.Role == servicescore.RoleWorker {
 			current.scores.RecordBackgroundLoad(policy, node, sums.BackgroundBytes, now)
 		}
-		current.scores.RecordReads(policy, witness, node, servicescore.Reads{
+		current.scores.RecordReads(policy, reporter, node, servicescore.Reads{
 			ServedCount: sums.ServedCount, UnservedCount: sums.UnservedCount + sums.BusyCount,
 			ServedBytes: sums.ServedBytes, UnservedBytes: sums.UnservedBytes,
 			RefusedCount: sums.RefusedCount, RefusedBytes: sums.RefusedBytes,
@@ -119,7 +119,7 @@ func (current *term) recordServiceReport(
 		if node == nil {
 			continue
 		}
-		current.scores.RecordChallenge(policy, witness, node, decodeChallengeResult(result), now)
+		current.scores.RecordChallenge(policy, reporter, node, decodeChallengeResult(result), now)
 		pieceChallengeBytesTotal.Add(float64(result.VerifiedBytes))
 	}
 }

@@ -10,7 +10,7 @@ import (
 	"github.com/nimbara/nimbara/proto/auditpb"
 )
 
-func TestLoadExcusesNothingAfterItHasEnded(t *testing.T) {
+func TestLoadExemptsNothingAfterItHasEnded(t *testing.T) {
 	h := newHarness(t, 50)
 	worker := &testWorker{name: "only", refusesPieces: isSubject, reads: []*auditpb.NodeReads{{
 		Alias: uint32(subject), ServedCount: 5, BusyCount: 20,

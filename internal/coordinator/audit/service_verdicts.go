@@ -63,7 +63,7 @@ func (service *Service) closeServiceInterval(
 		return servicescore.Changes{}, nil
 	}
 	current.intervalStartedAt = now
-	maps.DeleteFunc(current.lastReports, func(_ reporterID, report lastReport) bool {
+	maps.DeleteFunc(current.lastReports, func(_ reporterProcess, report lastReport) bool {
 		return now.Sub(report.receivedAt) > sequenceRetention
 	})
 	auditPolicy := reputation.NewPolicy(view.Settings)

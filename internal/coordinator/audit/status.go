@@ -30,7 +30,7 @@ func (service *Service) computeStatus(current *term) *auditpb.AuditStatus {
 	current.mutex.Lock()
 	breaker := current.breaker.GetState(policy, now)
 	lastLeaseAt := current.lastLeaseAt
-	faults := current.scores.ListWitnessFaults(servicescore.NewPolicy(view.Settings))
+	faults := current.scores.ListReporterFaults(servicescore.NewPolicy(view.Settings))
 	service.countNodes(current, policy, status, now)
 	current.mutex.Unlock()
 

@@ -117,7 +117,7 @@ func TestChallengeForARemovedPieceIsVoid(t *testing.T) {
 }
 
 // The record changes between the read that confirms a challenge and its verdict.
-func TestOnlyDeletionExcusesAFailedChallenge(t *testing.T) {
+func TestOnlyDeletionExemptsAFailedChallenge(t *testing.T) {
 	for name, test := range map[string]struct {
 		change         func(*harness, ids.PieceID)
 		expectedFailed uint64

@@ -15,7 +15,7 @@ import (
 // workerSet decides which worker audits which node, so that one worker's broken route
 // contains no node that another reaches. It is not safe for concurrent use.
 type workerSet struct {
-	witnesses *servicescore.Tracker
+	reporters *servicescore.Tracker
 	// leasedAt has the time of the last lease of each running worker, by name.
 	leasedAt map[string]clustertime.Time
 	// lastTimeouts names, for each node with an unanswered challenge, the worker that
@@ -40,17 +40,17 @@ const (
 	alreadyConfirmed
 )
 
-func newWorkerSet(witnesses *servicescore.Tracker) *workerSet {
+func newWorkerSet(reporters *servicescore.Tracker) *workerSet {
 	return &workerSet{
-		witnesses:    witnesses,
+		reporters:    reporters,
 		leasedAt:     map[string]clustertime.Time{},
 		lastTimeouts: map[ids.NodeAlias]string{},
 		timeouts:     map[reputation.ChallengeID]challengeTimeout{},
 	}
 }
 
-func newWorkerWitness(name string) servicescore.Witness {
-	return servicescore.Witness{Role: servicescore.RoleWorker, Name: name}
+func newWorkerReporter(name string) servicescore.Reporter {
+	return servicescore.Reporter{Role: servicescore.RoleWorker, Name: name}
 }
 
 func (workers *workerSet) recordLease(policy *reputation.Policy, worker string, now clustertime.Time) {
@@ -63,7 +63,7 @@ func (workers *workerSet) recordLease(policy *reputation.Policy, worker string, 
 // hasAlternative reports whether a running worker other than worker has a route to region.
 func (workers *workerSet) hasAlternative(worker string, region fleet.RegionID) bool {
 	for other := range workers.leasedAt {
-		if other != worker && workers.witnesses.HasRoute(newWorkerWitness(other), region) {
+		if other != worker && workers.reporters.HasRoute(newWorkerReporter(other), region) {
 			return true
 		}
 	}
@@ -72,7 +72,7 @@ func (workers *workerSet) hasAlternative(worker string, region fleet.RegionID) b
 
 // isExcluded reports whether another worker audits region instead of worker.
 func (workers *workerSet) isExcluded(worker string, region fleet.RegionID) bool {
-	return !workers.witnesses.HasRoute(newWorkerWitness(worker), region) && workers.hasAlternative(worker, region)
+	return !workers.reporters.HasRoute(newWorkerReporter(worker), region) && workers.hasAlternative(worker, region)
 }
 
 // defersRetries reports whether the next retries of node are left to another worker.

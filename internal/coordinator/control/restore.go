@@ -186,7 +186,7 @@ func (state *State) amendAfterOverride(store kv.Transaction, entry replication.E
 // GetRecoveryEpoch returns the replication.Entry.RecoveryEpoch of the last applied command.
 func (state *State) GetRecoveryEpoch() uint64 { return state.recoveryEpoch.Load() }
 
-// amendAfterLoss freezes the actions that would judge nodes by outdated metadata.
+// amendAfterLoss freezes the actions that would evaluate nodes by outdated metadata.
 func (change *Change) amendAfterLoss(addressVersionGap uint32) error {
 	state := change.state
 	if err := change.setSettings(NewFreezeOverrides()); err != nil {

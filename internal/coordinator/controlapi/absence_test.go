@@ -12,9 +12,9 @@ import (
 )
 
 func TestOfflineNodeWithAnUnexpiredAbsenceIsNotDisqualified(t *testing.T) {
-	const excusedAlias, expiredAlias = 1, 2
+	const exemptAlias, expiredAlias = 1, 2
 	f := newFixture(t, controltest.Options{NodeHooks: controlapi.NodeHooks{
-		HasUnexpiredAbsence: func(alias ids.NodeAlias) bool { return alias == excusedAlias },
+		HasUnexpiredAbsence: func(alias ids.NodeAlias) bool { return alias == exemptAlias },
 	}})
 	f.allowLoopbackNodes("1s")
 	for range 2 {
@@ -35,9 +35,9 @@ func TestOfflineNodeWithAnUnexpiredAbsenceIsNotDisqualified(t *testing.T) {
 			return fleet.Facts(f.Leader.State.GetNode(alias).Facts).HasAny(fact)
 		})
 	}
-	waitForFact(excusedAlias, fleet.Offline, 0)
+	waitForFact(exemptAlias, fleet.Offline, 0)
 	waitForFact(expiredAlias, fleet.Disqualified, 31*24*time.Hour)
-	if facts := fleet.Facts(f.Leader.State.GetNode(excusedAlias).Facts); facts.IsFinal() {
+	if facts := fleet.Facts(f.Leader.State.GetNode(exemptAlias).Facts); facts.IsFinal() {
 		t.Fatalf("facts are %b, expected no disqualification", facts)
 	}
 }

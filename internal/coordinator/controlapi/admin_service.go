@@ -44,7 +44,7 @@ func (service adminService) ListNodes(
 	response.Regions = service.replica.state.ListRegions()
 	response.IsFleetLeaseExpired = service.CheckFleetLease() != nil
 	term.withTracker(func(tracker *liveness.Tracker, now time.Duration) {
-		response.MassSilence = tracker.IsMassTimeoutContradicted() || service.hasStagedSilence.Load()
+		response.MassSilence = tracker.IsMassTimeoutContradicted() || service.hasStagedOutage.Load()
 		for _, record := range records {
 			node := &adminpb.NodeStatus{
 				Record:          record,

@@ -104,8 +104,8 @@ type Server struct {
 	rejoinKeys   rejoinTicketKeys
 	noticeRoots  masterkey.Derived[[32]byte]
 
-	// hasStagedSilence is the last result of surveyOfflineNodes.
-	hasStagedSilence atomic.Bool
+	// hasStagedOutage is the last result of sampleOfflineNodes.
+	hasStagedOutage atomic.Bool
 }
 
 // New returns a server, which needs both Register and Run.
@@ -188,7 +188,7 @@ func (server *Server) Register(registrar grpc.ServiceRegistrar) {
 func (server *Server) Run(ctx context.Context) error {
 	var loops sync.WaitGroup
 	loops.Go(func() { server.replica.group.RunWhileLeader(ctx, server.liveness.runTerm) })
-	loops.Go(func() { server.replica.group.RunWhileLeader(ctx, server.surveyOfflineNodes) })
+	loops.Go(func() { server.replica.group.RunWhileLeader(ctx, server.sampleOfflineNodes) })
 	loops.Go(func() { server.runOrderProbes(ctx) })
 	loops.Go(func() { server.trackFleetSize(ctx) })
 	loops.Go(func() { server.reachability.dialNodes(ctx) })

@@ -21,7 +21,7 @@ var (
 	coordinatorProblem = describeMetric("nimbara_coordinator_problem",
 		"1 while this coordinator has the problem.", "cause")
 	coordinatorDemoted = describeMetric("nimbara_coordinator_demoted",
-		"1 while this coordinator is unfit or on probation.")
+		"1 while this coordinator is unfit, or in the hold-down period after that.")
 	diskFreeBytes = describeMetric("nimbara_coordinator_disk_free_bytes", "Free space for the data directory.")
 )
 

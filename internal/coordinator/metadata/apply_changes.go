@@ -86,7 +86,7 @@ func (apply *applier) changeSegments(command *shardpb.ChangeSegments) (*shardpb.
 	return result, apply.addRepairCounters(counters)
 }
 
-// slotEditor judges the changes to one segment.
+// slotEditor evaluates the changes to one segment.
 type slotEditor struct {
 	apply    *applier
 	deadline clustertime.Time

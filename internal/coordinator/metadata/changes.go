@@ -37,7 +37,7 @@ type Replacement struct {
 	NewHolder ids.NodeAlias
 }
 
-// SegmentChange lists changes to one segment. They are judged one by one, in the
+// SegmentChange lists changes to one segment. They are evaluated one by one, in the
 // order of the fields. Marking and clearing leave the generation unchanged.
 type SegmentChange struct {
 	Segment  ids.SegmentID

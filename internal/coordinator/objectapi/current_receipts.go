@@ -6,7 +6,7 @@ import (
 )
 
 // VisitCurrentReceipts calls accept with the index of each receipt that node aliases[index] has signed under its current
-// key. It is several times faster than metadata.VerifyReceipt, which must judge the others. There are at most
+// key. It is several times faster than metadata.VerifyReceipt, which must evaluate the others. There are at most
 // ids.TotalPieces aliases.
 func (server *Server) VisitCurrentReceipts(aliases []ids.NodeAlias, receipts []order.Receipt, accept func(index int)) {
 	table := server.holders.getTable()

@@ -29,7 +29,7 @@ const holderPageSize = 256
 type holderPage struct {
 	keys    [holderPageSize]holderKey
 	holders [holderPageSize]holder
-	// changeEpochs has an epoch from which a shard judges a commit by the current state of the node.
+	// changeEpochs has an epoch from which a shard evaluates a commit by the current state of the node.
 	changeEpochs [holderPageSize]fleet.Epoch
 }
 

@@ -100,7 +100,7 @@ func TestNodeThatGivesAGatewayAnInvalidReceiptStopsReceivingUploads(t *testing.T
 }
 
 func TestNodeThatGivesOnlyCustomersInvalidReceiptsStopsReceivingUploads(t *testing.T) {
-	testcheck.ExpectFailure(t, testcheck.KnownBug{Name: "datapath-3", Symptom: errStillSelected}, func() error {
+	testcheck.ExpectFailure(t, testcheck.KnownBug{Name: "datapath-3", ExpectedError: errStillSelected}, func() error {
 		return newFixture(t, 140).commitWithFaultyNode(t.Context(), 100)
 	})
 }

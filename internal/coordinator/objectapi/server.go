@@ -1,7 +1,7 @@
 // Package objectapi serves the gRPC services of the shards: Metadata for customers,
 // UploadRing for gateways, Shards for other coordinators and Inspection for administrators.
 // It authorizes and validates requests, issues tickets and orders, and verifies receipts; package
-// metadata judges everything that depends on a shard's state.
+// metadata evaluates everything that depends on a shard's state.
 package objectapi
 
 import (

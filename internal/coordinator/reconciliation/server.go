@@ -22,10 +22,10 @@ import (
 	"github.com/nimbara/nimbara/proto/shardpb"
 )
 
-// ErrAuditsRunning refuses a reconciliation outside a restore, where it would excuse
+// ErrAuditsRunning refuses a reconciliation outside a restore, where it would exempt
 // nodes that have dropped pieces.
 var ErrAuditsRunning = rpcerror.Define(
-	codes.FailedPrecondition, "AUDITS_RUNNING", "reconciliation excuses missing pieces and requires audit.paused=true",
+	codes.FailedPrecondition, "AUDITS_RUNNING", "reconciliation penalizes no node for missing pieces, and requires audit.paused=true",
 )
 
 // Server implements restorepb.ReconciliationServer.

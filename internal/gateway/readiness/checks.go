@@ -64,7 +64,7 @@ func (monitor *monitor) checkLocalState(now time.Time) error {
 	}
 }
 
-// isRefused reports whether the role certificate is revoked, which no other gateway's state excuses.
+// isRefused reports whether the role certificate is revoked, whatever the state of the other gateways.
 func (monitor *monitor) isRefused() bool {
 	return errors.Is(monitor.reportError, rpcerror.ErrPermissionDenied)
 }

@@ -20,7 +20,7 @@ func expectViolations(t *testing.T, name string, collected *report, expected ...
 	}
 }
 
-func TestShardObserverJudgesEachSlotChange(t *testing.T) {
+func TestShardObserverEvaluatesEachSlotChange(t *testing.T) {
 	const healthy, spare, offline, returned, exiting, exited, damaged = 1, 2, 3, 4, 5, 6, 7
 	nodes := (&fleet.Table{}).WithChanges(2, []fleet.Node{
 		{

@@ -12,8 +12,8 @@ import (
 // CheckHonestNode cannot detect that, because the fact is cleared before the run ends.
 const CheckHonestService Check = "honest_service"
 
-// maxExcusedOutages is the number of a node's own outages that must not make it unserving.
-const maxExcusedOutages = 1
+// maxExemptOutages is the number of a node's own outages that must not make it unserving.
+const maxExemptOutages = 1
 
 // observeService reports its cases when ctx ends.
 func (r *run) observeService(ctx context.Context) {
@@ -34,7 +34,7 @@ func (r *run) checkHonestService(observedFacts map[ids.NodeAlias]fleet.Facts) {
 	outageCounts := r.schedule.CountNodeOutages()
 	for alias, facts := range observedFacts {
 		name := r.nodes[alias].Name
-		if r.isDamaged[alias] || outageCounts[name] > maxExcusedOutages {
+		if r.isDamaged[alias] || outageCounts[name] > maxExemptOutages {
 			continue
 		}
 		r.report.expect(CheckHonestService, !facts.HasAny(fleet.Unserving),

@@ -76,7 +76,7 @@ func (r *run) injectPartialFault(ctx context.Context, kind schedule.Kind, random
 	if err := end(); err != nil || fault.role != devcluster.RoleCoordinator {
 		return errors.Join(err, r.waitForRecovery(ctx, targets.target))
 	}
-	// A restart ends the probation, which would grow with each fault.
+	// A restart ends the hold-down, which would grow with each fault.
 	return errors.Join(r.Terminate(targets.target), r.Start(targets.target), r.waitForRecovery(ctx, targets.target))
 }
 

@@ -34,7 +34,7 @@ var AllFailures = [...]Failures{RegionFailure, OwnerFailure, UnvettedFailure}
 // HasAny reports whether at least one failure of set is included.
 func (failures Failures) HasAny(set Failures) bool { return failures&set != 0 }
 
-// Goals are all that placement knows about the fleet when it judges a segment. They follow its members and its
+// Goals are all that placement knows about the fleet when it evaluates a segment. They follow its members and its
 // healthy nodes, so an outage may raise a cap, but lowers none and changes no element of Failures.
 type Goals struct {
 	// Caps are the lowest that both the members and the healthy nodes can fill within the load limit. The planner aims

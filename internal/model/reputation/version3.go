@@ -27,8 +27,8 @@ const (
 	withdrawalReason = "it has proven the pieces for which it had timed out"
 )
 
-// JudgeVersion3Exit suspends a node that has no pieces left, if its score exceeds maxExitScore.
-func (record *Record) JudgeVersion3Exit(now clustertime.Time) {
+// EvaluateVersion3Exit suspends a node that has no pieces left, if its score exceeds maxExitScore.
+func (record *Record) EvaluateVersion3Exit(now clustertime.Time) {
 	if record.Status == StatusGood && record.Score > maxExitScore {
 		record.setStatus(StatusSuspended, now, fmt.Sprintf("audit score is %.1f at its exit", record.Score.ToFloat()))
 	}

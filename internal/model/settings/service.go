@@ -18,6 +18,6 @@ var (
 	}, 100*time.Millisecond)
 	ServiceMinimumRate = define(Definition{
 		Name: "service.minimum_rate", Default: "64kB",
-		Help: "Load excuses timeouts, but no errors, while a node delivers this many bytes per second to all readers.",
+		Help: "Timeouts do not count, but errors do, while a node delivers this many bytes per second to all readers.",
 	}, restrictRange(ParseBytes, 1000, 1<<40))
 )

@@ -62,7 +62,7 @@ func TestStoredPiecesHaveReceiptsAndProofs(t *testing.T) {
 	}
 }
 
-func TestBatchPutJudgesEachItem(t *testing.T) {
+func TestBatchPutEvaluatesEachItem(t *testing.T) {
 	t.Parallel()
 	node, _ := startJoinedNode(t, 1)
 	existing := node.NewPut(t, 1000)

@@ -127,7 +127,7 @@ func TestRestoredShardsStartAfterTheTimeOfEveryLostHistory(t *testing.T) {
 	for _, overrideCount := range []int{1, 0, 4, 1} {
 		testcheck.RequireNoError(t, restoreAfterOverrides(overrideCount))
 	}
-	testcheck.ExpectFailure(t, testcheck.KnownBug{Name: "drills-1", Symptom: errBehind}, func() error {
+	testcheck.ExpectFailure(t, testcheck.KnownBug{Name: "drills-1", ExpectedError: errBehind}, func() error {
 		return restoreAfterOverrides(5)
 	})
 }

@@ -10,7 +10,7 @@ import (
 	pb "github.com/nimbara/nimbara/proto/replicationpb"
 )
 
-// tickFitness takes the node's measurements, and judges them against the reports of its peers.
+// tickFitness takes the node's measurements, and evaluates them against the reports of its peers.
 func (n *Node) tickFitness() {
 	for _, member := range n.peerNames {
 		n.sendProbe(member)
@@ -20,23 +20,23 @@ func (n *Node) tickFitness() {
 	n.expireCallerReports()
 	n.updateMajorityClock()
 
-	previousState := n.judge.GetState()
-	n.judge.RecordObservation(TickInterval, fitness.Observation{
-		Symptoms:      n.findSymptoms(),
+	previousState := n.evaluator.GetState()
+	n.evaluator.RecordObservation(TickInterval, fitness.Observation{
+		FaultSignals:  n.findFaultSignals(),
 		IsCatchingUp:  slices.ContainsFunc(n.groups, (*group).isCatchingUp),
 		IsLeading:     slices.ContainsFunc(n.groups, func(g *group) bool { return g.leadership != nil }),
 		LacksFitPeers: n.lacksFitPeers(),
 	})
-	state := n.judge.GetState()
+	state := n.evaluator.GetState()
 	if state == previousState {
 		return
 	}
 	n.isGossipDue = true
 	if state == pb.FitnessState_FITNESS_STATE_UNFIT {
-		reason := n.judge.ListUnfitReasons()[0]
+		reason := n.evaluator.ListUnfitReasons()[0]
 		n.logger.Warn("unfit to lead", "cause", reason.Cause, "detail", reason.Detail)
 	} else if fitness.IsDemoted(previousState) && !fitness.IsDemoted(state) {
-		n.logger.Info("probation has ended")
+		n.logger.Info("hold-down has ended")
 	}
 }
 
@@ -94,7 +94,7 @@ func (n *Node) listFitnessReports() iter.Seq2[string, *pb.FitnessReport] {
 // getFitnessState counts an unreachable member as fit.
 func (n *Node) getFitnessState(member string) pb.FitnessState {
 	if member == n.name {
-		return n.judge.GetState()
+		return n.evaluator.GetState()
 	}
 	if report := n.getGossip(member).GetFitness(); report != nil {
 		return report.State
@@ -131,7 +131,7 @@ func (n *Node) buildFitnessReports() map[string]*pb.FitnessReport {
 	reports := make(map[string]*pb.FitnessReport, len(n.peerNames))
 	for _, member := range n.peerNames {
 		reports[member] = &pb.FitnessReport{
-			State:               n.judge.GetState(),
+			State:               n.evaluator.GetState(),
 			AcceptsLoad:         n.isFit(n.name) && n.tickCount >= n.acceptsLoadTick,
 			FollowsControl:      n.followsControl(),
 			SyncLatencyNanos:    int64(n.syncLatency.GetBaselineLatency()),
@@ -151,7 +151,7 @@ func (n *Node) buildFitnessReports() map[string]*pb.FitnessReport {
 	return reports
 }
 
-// FitnessStatus is a node's judgement of itself.
+// FitnessStatus is a node's evaluation of itself.
 type FitnessStatus struct {
 	State pb.FitnessState
 	// UnfitReasons is empty unless State is FITNESS_STATE_UNFIT.
@@ -160,9 +160,9 @@ type FitnessStatus struct {
 	Problems []*pb.Problem
 }
 
-// GetFitnessStatus returns the judgement as of the last Tick.
+// GetFitnessStatus returns the evaluation as of the last Tick.
 func (n *Node) GetFitnessStatus() FitnessStatus {
 	return FitnessStatus{
-		State: n.judge.GetState(), UnfitReasons: n.judge.ListUnfitReasons(), Problems: n.judge.ListProblems(),
+		State: n.evaluator.GetState(), UnfitReasons: n.evaluator.ListUnfitReasons(), Problems: n.evaluator.ListProblems(),
 	}
 }

@@ -35,7 +35,7 @@ func (rank leaderRank) compare(other leaderRank) int {
 
 // getImpairment returns the node's worst one. callerKind is that of its bad links, if it has any.
 func (n *Node) getImpairment(callerKind pb.CallerKind) pb.Impairment {
-	isSlow := slices.ContainsFunc(n.judge.ListUnfitReasons(), func(reason *pb.Problem) bool {
+	isSlow := slices.ContainsFunc(n.evaluator.ListUnfitReasons(), func(reason *pb.Problem) bool {
 		return reason.Cause != string(fitness.CauseCallerLink)
 	})
 	switch {
@@ -54,7 +54,7 @@ func (n *Node) getImpairment(callerKind pb.CallerKind) pb.Impairment {
 
 // getDemotedRank returns the node's rank as a leader. Its impairment moves no leadership before it is demoted.
 func (n *Node) getDemotedRank() leaderRank {
-	if !fitness.IsDemoted(n.judge.GetState()) {
+	if !fitness.IsDemoted(n.evaluator.GetState()) {
 		return leaderRank{}
 	}
 	links := n.findOwnBadCallerLinks()

@@ -79,7 +79,7 @@ type Node struct {
 	// readRoundCount counts the rounds of all groups since the last Tick.
 	readRoundCount int
 
-	judge *fitness.Judge
+	evaluator *fitness.Evaluator
 	// isLockedOut is set by SetLockedOut.
 	isLockedOut bool
 	// links has an element for each key of peers.
@@ -102,7 +102,7 @@ func NewNode(config Config) *Node {
 		name: config.Name, incarnation: config.Random.Uint64() | 1, featureVersion: config.FeatureVersion,
 		retainedLogBytes: config.RetainedLogBytes, random: config.Random, environment: config.Environment,
 		logger: config.Logger, seeds: config.Seeds, peers: map[string]*peer{}, isGossipDue: true,
-		judge: fitness.NewJudge(), links: map[string]*link{}, callerReports: map[string]callerReport{},
+		evaluator: fitness.NewEvaluator(), links: map[string]*link{}, callerReports: map[string]callerReport{},
 		queriedGroups: map[string][]uint32{}, logQueriedGroups: map[string][]uint32{},
 		departureDeadlines: map[string]int64{},
 	}

@@ -48,7 +48,7 @@ func (g *group) sendGrant(member string, replicaID uint64, record *restart) {
 	}}})
 }
 
-// receiveGrant ends the silence, unless the log lacks entries that the leader
+// receiveGrant ends the abstention, unless the log lacks entries that the leader
 // counts as acknowledged. Raft never lowers a match index within a term, so the
 // replica then asks, through gossip, to rejoin under a new ID.
 func (g *group) receiveGrant(member string, grant *pb.Grant) {

@@ -154,7 +154,7 @@ func TestEveryLinkBetweenMembersCanBeCutInTurn(t *testing.T) {
 					failf("%s and %s do not both report their link", first.name, second.name)
 				}
 				first.degradation = degradation{}
-				for _, restarted := range []*member{first, second} { // A restart ends the probation.
+				for _, restarted := range []*member{first, second} { // A restart ends the hold-down.
 					s.injectCrash(restarted, 0)
 					s.checkLiveness()
 				}
@@ -269,7 +269,7 @@ func TestSlowLeadersReturnNoGroupToAnUnfitMember(t *testing.T) {
 	})
 }
 
-func TestUnfitLeaderHandsOverToMembersOnProbation(t *testing.T) {
+func TestUnfitLeaderHandsOverToMembersInHoldDown(t *testing.T) {
 	for name, fault := range map[string]degradation{
 		"slow_disk": {syncDelay: 1500 * time.Millisecond}, "gateway_cut": {isCutFromGateway: true},
 	} {
@@ -299,7 +299,7 @@ func (s *simulation) makeFollowersRecentlyUnfit(group ids.GroupID) *member {
 		s.advance(recoveryTime)
 	}
 	if len(s.listLeaders(group)) == 0 || s.listLeaders(group)[0].member != leader {
-		failf("%s does not lead group %s while the other replicas are on probation", leader.name, group)
+		failf("%s does not lead group %s while the other replicas are in hold-down", leader.name, group)
 	}
 	return leader
 }
@@ -323,7 +323,7 @@ func TestMemberAtADistantSiteKeepsItsLeaders(t *testing.T) {
 	})
 }
 
-func TestProbationGrowsWithEachRelapse(t *testing.T) {
+func TestHoldDownGrowsWithEachRecurrence(t *testing.T) {
 	runFitnessScenario(t, 3, 3, func(s *simulation) {
 		// The disk is slow only under a leader's load.
 		target := s.members[0]
@@ -406,7 +406,7 @@ func TestControlLeaderThatLosesTwoLinksGivesUpItsGroups(t *testing.T) {
 	})
 }
 
-func TestProbationEndsWhenMostMembersAreDemoted(t *testing.T) {
+func TestHoldDownEndsWhenMostMembersAreDemoted(t *testing.T) {
 	runFitnessScenario(t, 3, 3, func(s *simulation) {
 		for _, target := range s.members[:2] {
 			s.heal()

@@ -16,13 +16,13 @@ func expectKnownBug(t *testing.T, bug testcheck.KnownBug, memberCount int, scena
 }
 
 func TestRunningMajorityServesAfterARestart(t *testing.T) {
-	bug := testcheck.KnownBug{Name: "history-6", Symptom: errors.New("two of three replicas elect no leader")}
+	bug := testcheck.KnownBug{Name: "history-6", ExpectedError: errors.New("two of three replicas elect no leader")}
 	expectKnownBug(t, bug, 3, func(s *simulation) {
 		s.members[0].crash()
 		s.injectCrash(s.members[1], 0)
 		s.advance(45 * time.Second)
 		if !s.hasAllLeaders() {
-			failf("%w", bug.Symptom)
+			failf("%w", bug.ExpectedError)
 		}
 	})
 }

@@ -84,12 +84,12 @@ func TestStallTimeoutFallsAfterASlowHandshake(t *testing.T) {
 }
 
 func TestFastRepliesLowerARaisedStallTimeout(t *testing.T) {
-	bug := testcheck.KnownBug{Name: "refusals-4", Symptom: errors.New("the second stall was detected late")}
+	bug := testcheck.KnownBug{Name: "refusals-4", ExpectedError: errors.New("the second stall was detected late")}
 	testcheck.SerializeVirtualTimers(t)
 	synctest.Test(t, func(t *testing.T) {
 		testcheck.ExpectFailure(t, bug, func() error {
 			f := newFixture(t)
-			for _, detectionError := range []error{errors.New("the first stall was not detected"), bug.Symptom} {
+			for _, detectionError := range []error{errors.New("the first stall was not detected"), bug.ExpectedError} {
 				for range 30 {
 					testcheck.RequireNoError(t, f.checkEcho(t.Context(), "key", "account"))
 					time.Sleep(time.Second)

@@ -92,7 +92,7 @@ func (auditor *Auditor) AuditStripe(ctx context.Context, stripe *Stripe, now clu
 		})
 	}
 	auditor.collectAnswers(ctx, reads, timeout)
-	result := judgeStripe(stripe, answers)
+	result := evaluateStripe(stripe, answers)
 	for index, answer := range answers {
 		if answer.nodeTime > settings.ServiceResponseTimeout.Get(view.Settings) {
 			result.LateAliases = append(result.LateAliases, stripe.Holders[index].Alias)
@@ -173,9 +173,9 @@ func getAnswer(read *transfer.Read) answer {
 	return answer{outcome: failure.Outcome, data: failure.Data, isRefused: failure.IsRefused}
 }
 
-// judgeStripe takes the answers of the holders of stripe, in their order. Only the
+// evaluateStripe takes the answers of the holders of stripe, in their order. Only the
 // Merkle proof fails a node, so neither the uploader nor other nodes can cause that.
-func judgeStripe(stripe *Stripe, answers []answer) Result {
+func evaluateStripe(stripe *Stripe, answers []answer) Result {
 	result := Result{Outcomes: make([]reputation.Outcome, len(answers))}
 	var receivedShares, provenShares []erasure.Share
 	for index, answer := range answers {

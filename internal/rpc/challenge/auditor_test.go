@@ -147,7 +147,7 @@ func TestOnlyDefiniteAnswersAreFailures(t *testing.T) {
 		transfer.OutcomeUnanswered: reputation.OutcomeUnanswered,
 		transfer.OutcomeLocal:      reputation.OutcomeVoid,
 	} {
-		if actual := judgeStripe(stripe, []answer{{outcome: outcome}}).Outcomes[0]; actual != expected {
+		if actual := evaluateStripe(stripe, []answer{{outcome: outcome}}).Outcomes[0]; actual != expected {
 			t.Errorf("transfer outcome %d gives %s, expected %s", outcome, actual, expected)
 		}
 	}

@@ -30,7 +30,7 @@ var maxEgressDelays = [...]time.Duration{Foreground: 1250 * time.Millisecond, Ba
 // of one frame at once, and others while each transfer keeps a useful rate, foreground first.
 type egress struct {
 	transfers linkshare.Limiter
-	witnesses witnessShare
+	reporters reporterShare
 	// limiter applies the owner's limit, and is nil without one.
 	limiter *sendLimiter
 }
@@ -89,8 +89,8 @@ func (egress *egress) admitResponse(
 		if !egress.admitUnreported(size) {
 			return admitted, false
 		}
-	case size > maxSmallTransferSize && egress.witnesses.hasRoom(getMonotonicTime()):
-		admitted.maxDelay = maxWitnessLag
+	case size > maxSmallTransferSize && egress.reporters.hasRoom(getMonotonicTime()):
+		admitted.maxDelay = maxReporterLag
 		needsPermit = false
 	}
 	isAdmitted = egress.limiter.hasRoom(admitted.newSendRequest(size))
@@ -101,14 +101,14 @@ func (egress *egress) admitResponse(
 }
 
 func (egress *egress) admitUnreported(size int64) bool {
-	return egress.witnesses.admitUnreported(&egress.transfers, size, getMonotonicTime())
+	return egress.reporters.admitUnreported(&egress.transfers, size, getMonotonicTime())
 }
 
 // mustPaceUnreported reports whether the link may have less than the 2 Mbit/s that a node needs. Its queue could then
 // hide that unreported reads hold the others below service.minimum_rate. A long queue also makes the first transfers
 // look fast, so while several clients read, the pacer's estimate must confirm that.
 func (egress *egress) mustPaceUnreported(uplink *nodeLink) bool {
-	isShared := egress.witnesses.unreportedCount.Load() > maxConnectionTransfers
+	isShared := egress.reporters.unreportedCount.Load() > maxConnectionTransfers
 	return egress.transfers.GetRate() < initialUplinkBytesPerSecond ||
 		(isShared && uplink.pacer.GetRate() <= initialUplinkBytesPerSecond)
 }
@@ -120,9 +120,9 @@ func (egress *egress) startResponse(ctx context.Context, admitted *admission, si
 		return false
 	}
 	isTrackable := !admitted.isUnreported && size > maxSmallTransferSize
-	if isTrackable && egress.witnesses.startResponse(size, getMonotonicTime()) {
+	if isTrackable && egress.reporters.startResponse(size, getMonotonicTime()) {
 		admitted.transfer = cmp.Or(admitted.transfer, &egressTransfer{})
-		admitted.transfer.witnesses = &egress.witnesses
+		admitted.transfer.reporters = &egress.reporters
 	}
 	return true
 }
@@ -140,7 +140,7 @@ func (egress *egress) acquireTransfer(
 	defer cancel()
 	acquirePermit := egress.transfers.AcquireForClient
 	if admitted.isUnreported {
-		// Transfers in progress cannot yield. Beyond the limit they would make a witness miss its first deadline.
+		// Transfers in progress cannot yield. Beyond the limit they would make a reporter miss its first deadline.
 		acquirePermit = egress.transfers.AcquireWithoutReserve
 	}
 	permit, err := acquirePermit(ctx, admitted.connection.clientID, priority == Foreground)
@@ -150,7 +150,7 @@ func (egress *egress) acquireTransfer(
 	}
 	transfer := &egressTransfer{slot: slots[priority], permit: permit}
 	if admitted.isUnreported {
-		transfer.unreportedCount = &egress.witnesses.unreportedCount
+		transfer.unreportedCount = &egress.reporters.unreportedCount
 		transfer.unreportedCount.Add(1)
 	}
 	return transfer, true
@@ -162,7 +162,7 @@ type egressTransfer struct {
 	// Each of these may be nil.
 	slot            *semaphore.Weighted
 	permit          *linkshare.Permit
-	witnesses       *witnessShare
+	reporters       *reporterShare
 	unreportedCount *atomic.Int64
 
 	size      int
@@ -186,7 +186,7 @@ func (transfer *egressTransfer) release() {
 	if transfer.unreportedCount != nil {
 		transfer.unreportedCount.Add(-1)
 	}
-	if transfer.witnesses != nil {
-		transfer.witnesses.endResponse(int64(transfer.size), getMonotonicTime())
+	if transfer.reporters != nil {
+		transfer.reporters.endResponse(int64(transfer.size), getMonotonicTime())
 	}
 }

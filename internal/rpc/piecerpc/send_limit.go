@@ -19,7 +19,7 @@ const (
 )
 
 // sendWeights divide the limit between the classes that have a backlog. At the lowest limit, 250 kB/s,
-// large reads of witnesses keep 150 kB/s, which is over twice the default of service.minimum_rate.
+// large reads of reporters keep 150 kB/s, which is over twice the default of service.minimum_rate.
 var sendWeights = [sendClassCount]float64{
 	classReportedSmall: 2, classReportedLarge: 6, classUnreportedSmall: 1, classUnreportedLarge: 1,
 }
@@ -115,8 +115,8 @@ func (limiter *sendLimiter) admitsRequest(request *sendRequest) bool {
 		}
 	}
 	classRate := limiter.bytesPerSecond * sendWeights[request.class] / totalWeight
-	// "Busy" lets the reader turn to another holder, which a long silence would delay.
-	endsInTime := float64(min(request.size, maxTurnSize)) <= classRate*maxWitnessLag.Seconds()
+	// "Busy" lets the reader turn to another holder, which a long wait would delay.
+	endsInTime := float64(min(request.size, maxTurnSize)) <= classRate*maxReporterLag.Seconds()
 	return endsInTime && float64(backlogSize) <= classRate*request.maxDelay.Seconds()
 }
 

@@ -177,7 +177,7 @@ func (sender *sender) close() {
 // endMessage takes a message whose last frame is in the batch.
 func (sender *sender) endMessage(message *outgoingMessage) {
 	// Any other transfer in one frame is a failed read, which says nothing about the link.
-	if transfer := message.transfer; transfer != nil && (transfer.size > maxFramePayload || transfer.witnesses != nil) {
+	if transfer := message.transfer; transfer != nil && (transfer.size > maxFramePayload || transfer.reporters != nil) {
 		sender.transfers = append(sender.transfers, transfer)
 		message.transfer = nil
 	}

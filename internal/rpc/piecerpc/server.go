@@ -35,7 +35,7 @@ type ServerConfig struct {
 	// TLS is from pki.NewNodeServerTLS.
 	TLS     *tls.Config
 	Handler Handler
-	// IsOrderValid, if not nil, judges the first order of each request before memory is
+	// IsOrderValid, if not nil, evaluates the first order of each request before memory is
 	// reserved. Requests that fail share a sixteenth of MemoryLimit, so that clients
 	// without an order cannot take the memory of others by stalling. It must not block.
 	IsOrderValid func(first order.Order, action order.Action) bool

@@ -3,11 +3,11 @@ package servicereport
 import "github.com/nimbara/nimbara/proto/auditpb"
 
 const (
-	// minRouteCheckCount results are judged together. A round has one for each region.
+	// minRouteCheckCount results are evaluated together. A round has one for each region.
 	minRouteCheckCount = 5
-	// A process recovers when recoveredFraction of them are served, and relapses below relapsedFraction.
+	// A process recovers when recoveredFraction of them are served, and is isolated again below isolatedFraction.
 	recoveredFraction = 0.75
-	relapsedFraction  = 0.5
+	isolatedFraction  = 0.5
 )
 
 // isolationTracker ends an isolation as soon as random nodes serve the process again. The
@@ -35,7 +35,7 @@ func (tracker *isolationTracker) recordReport(results []*auditpb.PieceChallengeR
 	if tracker.checkCount >= minRouteCheckCount {
 		requiredFraction := recoveredFraction
 		if tracker.hasRecovered {
-			requiredFraction = relapsedFraction
+			requiredFraction = isolatedFraction
 		}
 		servedFraction := float64(tracker.servedCount) / float64(tracker.checkCount)
 		*tracker = isolationTracker{hasRecovered: servedFraction >= requiredFraction}

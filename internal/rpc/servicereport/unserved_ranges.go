@@ -106,7 +106,7 @@ func (recorder *Recorder) deleteUnservedRange(alias ids.NodeAlias, served unserv
 
 // readChallengedRanges executes challenge. After a served extended challenge, it also reads from the same piece
 // one range that the node has left unserved in a real read, and returns that result if it is a failure.
-// Load would otherwise excuse every range that the leader does not draw.
+// Load would otherwise exempt every range that the leader does not draw.
 func (reporter *Reporter) readChallengedRanges(
 	ctx context.Context, challenge *auditpb.PieceChallenge,
 ) (*auditpb.PieceChallengeResult, error) {

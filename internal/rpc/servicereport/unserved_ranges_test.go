@@ -120,10 +120,10 @@ func TestOwnersUnservedReadsDoNotConcealARangeOfAWholeDownload(t *testing.T) {
 }
 
 func TestOwnersUnservedReadsDoNotConcealTheEdgeOfAPartialDownload(t *testing.T) {
-	bug := testcheck.KnownBug{Name: "service-2", Symptom: errors.New("every extended challenge is served")}
+	bug := testcheck.KnownBug{Name: "service-2", ExpectedError: errors.New("every extended challenge is served")}
 	testcheck.ExpectFailure(t, bug, func() error {
 		if countFailuresAmongDecoys(t, merkle.StripeRange{First: 70, Count: 10}) == 0 {
-			return bug.Symptom
+			return bug.ExpectedError
 		}
 		return nil
 	})

@@ -300,7 +300,7 @@ func (call *call) summarizeOutcomes() {
 		request := &call.requests[index]
 		if request.outcome == OutcomeOK {
 			call.servedSize += request.getPieceSize() + requestOverhead
-		} else if !call.isFailureExcused(index) {
+		} else if !call.isFailureExempt(index) {
 			call.outcome = request.outcome
 		}
 	}

@@ -65,7 +65,7 @@ func (call *call) getServiceResult(index int) servicereport.Result {
 	switch outcome := call.requests[index].outcome; {
 	case outcome == OutcomeOK:
 		return servicereport.Served
-	case outcome == OutcomeLocal || call.isFailureExcused(index):
+	case outcome == OutcomeLocal || call.isFailureExempt(index):
 		return servicereport.Abandoned
 	case outcome == OutcomeCanceled && (!call.isStalled.Load() || call.getAge(call.endedAt) < minUnservedAge):
 		return servicereport.Abandoned
@@ -78,9 +78,9 @@ func (call *call) getServiceResult(index int) servicereport.Result {
 	}
 }
 
-// isFailureExcused reports whether the failure of a request says nothing new about the node. The node's
+// isFailureExempt reports whether the failure of a request says nothing new about the node. The node's
 // statement that an order has expired is believed only if the order's age confirms it.
-func (call *call) isFailureExcused(index int) bool {
+func (call *call) isFailureExempt(index int) bool {
 	if call.direction != directionRead {
 		return false
 	}

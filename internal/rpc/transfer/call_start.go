@@ -145,7 +145,7 @@ func (call *call) connectNode() error {
 	}
 	if connection.State != piecerpc.Connected {
 		if call.session.config.CallTimeout != 0 {
-			// The node is judged by this call, so an earlier dial does not stand in for it.
+			// The node is evaluated by this call, so an earlier dial does not stand in for it.
 			pool.ExpireDialFailure(call.node.ID)
 		}
 		call.setPhase(phaseDialing)

@@ -52,7 +52,7 @@ func (link *link) completeCall(completed *call) {
 }
 
 // retainWaitingCalls returns the small calls that wait for the process's own link, each with a reference.
-// It omits those by which the node is judged, for which the failure of another call does not stand in.
+// It omits those by which the node is evaluated, for which the failure of another call does not stand in.
 func (lane *lane) retainWaitingCalls() (waiting []*call) {
 	for _, call := range lane.active {
 		phase, _ := call.getPhase()

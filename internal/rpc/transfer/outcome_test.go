@@ -6,8 +6,8 @@ import (
 	"github.com/nimbara/nimbara/internal/rpc/piecerpc"
 )
 
-// Audits fail a node for OutcomeMissing and OutcomeCorrupt, and excuse it for OutcomeLocal.
-func TestIndefiniteAnswersNeitherBlameNorExcuseANode(t *testing.T) {
+// Audits fail a node for OutcomeMissing and OutcomeCorrupt, and exempt it for OutcomeLocal.
+func TestIndefiniteAnswersNeitherBlameNorExemptANode(t *testing.T) {
 	for _, status := range []piecerpc.Status{
 		piecerpc.StatusInvalidOrder, piecerpc.StatusExpiredOrder, piecerpc.StatusUnavailable, piecerpc.StatusInternal,
 	} {

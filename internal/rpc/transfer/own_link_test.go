@@ -126,11 +126,11 @@ func TestSmallCallsToSilentNodesTimeOutConcurrently(t *testing.T) {
 func TestSmallCallsToSilentNodesNeedOnlyOneTimeout(t *testing.T) {
 	// The pool's StallTimeout is 10 s.
 	const maxDuration = 15 * time.Second
-	bug := testcheck.KnownBug{Name: "client-small-calls", Symptom: errors.New("the calls timed out in two batches")}
+	bug := testcheck.KnownBug{Name: "client-small-calls", ExpectedError: errors.New("the calls timed out in two batches")}
 	for _, isRead := range []bool{false, true} {
 		testcheck.ExpectFailure(t, bug, func() error {
 			if duration := timeSmallCallsToSilentNodes(t, isRead); duration > maxDuration {
-				return fmt.Errorf("isRead=%t: failed after %s, expected at most %s: %w", isRead, duration, maxDuration, bug.Symptom)
+				return fmt.Errorf("isRead=%t: failed after %s, expected at most %s: %w", isRead, duration, maxDuration, bug.ExpectedError)
 			}
 			return nil
 		})

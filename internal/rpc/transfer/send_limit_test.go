@@ -10,7 +10,7 @@ import (
 	"github.com/nimbara/nimbara/internal/rpc/transfer"
 )
 
-func TestOtherReadersLeaveWitnessesTheirPartOfTheSendLimit(t *testing.T) {
+func TestOtherReadersLeaveReportersTheirPartOfTheSendLimit(t *testing.T) {
 	const minimumBytesPerSecond, responseTimeout = 64_000, 5 * time.Second
 	for name, load := range map[string]struct {
 		readerCount, stripeCount int
@@ -48,15 +48,15 @@ func TestOtherReadersLeaveWitnessesTheirPartOfTheSendLimit(t *testing.T) {
 					})
 				}
 				time.Sleep(10 * time.Second)
-				witness := cluster.newScheduler(nil)
+				reporter := cluster.newScheduler(nil)
 				config := transfer.SessionConfig{CallTimeout: responseTimeout}
 				for range 20 {
-					timeReads(t, witness, config, stored.newShareRead(cluster.holders[0]))
+					timeReads(t, reporter, config, stored.newShareRead(cluster.holders[0]))
 				}
 				for _, read := range stored.newReads(cluster.holders, 1) {
 					_, size := stored.Geometry.GetByteRange(read.Stripes)
 					config.CallTimeout += getLinkTime(size, minimumBytesPerSecond)
-					config.CallTimeout -= timeReads(t, witness, config, read)
+					config.CallTimeout -= timeReads(t, reporter, config, read)
 				}
 			})
 		})

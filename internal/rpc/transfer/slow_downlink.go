@@ -26,7 +26,7 @@ const (
 type downlinkVerdict uint8
 
 const (
-	downlinkUnjudged downlinkVerdict = iota
+	downlinkUnevaluated downlinkVerdict = iota
 	downlinkCongested
 	downlinkUncongested
 )
@@ -81,7 +81,7 @@ func (call *call) releaseThrottle() {
 	lease.Release()
 }
 
-// reviewDownlink judges the downlink by its rate during a late read. The session's mutex is held.
+// reviewDownlink evaluates the downlink by its rate during a late read. The session's mutex is held.
 func (call *call) reviewDownlink(forecast callForecast, now time.Time) {
 	counter := call.session.scheduler.config.ReceivedSize
 	previous := call.downlinkSample
@@ -118,7 +118,7 @@ func (call *call) recordServedRead() {
 
 // recordDownlinkVerdict counts only the first verdict of a read. The session's mutex is held.
 func (call *call) recordDownlinkVerdict(verdict downlinkVerdict) {
-	if call.downlinkVerdict != downlinkUnjudged {
+	if call.downlinkVerdict != downlinkUnevaluated {
 		return
 	}
 	call.downlinkVerdict = verdict

@@ -15,7 +15,7 @@ func TestWorkShareFollowsResultsRelativeToPeers(t *testing.T) {
 		expectedShare float64
 	}
 	for name, steps := range map[string][]step{
-		"an isolated worker returns gradually, and later after a relapse": {
+		"an isolated worker returns gradually, and later after a recurrence": {
 			{0, healthy, 1},
 			{0, isolated, 0},
 			{minRecoveryDelay - 1, healthy, 0},

@@ -156,7 +156,7 @@ func (update *update) executeCommand(command *auditpb.Command) (any, error) {
 		update.discloseSamples(operation.DiscloseSamples)
 		return nil, nil
 	case *auditpb.Command_JudgeExits:
-		update.judgeExits(operation.JudgeExits)
+		update.evaluateExits(operation.JudgeExits)
 		return nil, nil
 	case *auditpb.Command_RecordExitPieceCounts:
 		update.recordExitPieceCounts(operation.RecordExitPieceCounts)
@@ -337,9 +337,9 @@ func (update *update) commit() (err error) {
 		putRow(keyServiceScores, uint64(node.GetAlias()), node)
 		state.serviceScores[ids.NodeAlias(node.GetAlias())] = node
 	}
-	if witnesses := update.checkpoint.GetWitnesses(); witnesses != nil {
-		putRow(keyWitnesses, 0, witnesses)
-		state.witnesses = witnesses
+	if reporters := update.checkpoint.GetReporters(); reporters != nil {
+		putRow(keyReporters, 0, reporters)
+		state.reporters = reporters
 	}
 	if round := update.issuedRound; round != nil {
 		putRow(keyRound, uint64(round.ID), &auditpb.Round{Stripes: round.Stripes})

@@ -29,7 +29,7 @@ const (
 	keyHistory       = 'h'
 	keyRound         = 'r'
 	keyServiceScores = 's'
-	keyWitnesses     = 'w'
+	keyReporters     = 'w'
 	keySize          = 2 + 8
 )
 
@@ -47,9 +47,9 @@ type State struct {
 	rounds      map[RoundID]*Round
 	// issuingRounds has the round of each of a node's issued challenges.
 	issuingRounds map[ids.NodeAlias][]RoundID
-	// serviceScores and witnesses are the parts of the service checkpoint.
+	// serviceScores and reporters are the parts of the service checkpoint.
 	serviceScores map[ids.NodeAlias]*auditpb.NodeCheckpoint
-	witnesses     *auditpb.WitnessCheckpoints
+	reporters     *auditpb.WitnessCheckpoints
 }
 
 // Register adds the audit module to core, before core is loaded, and returns it.
@@ -77,7 +77,7 @@ func (state *State) Load(store kv.Reader) error {
 	clear(state.rounds)
 	clear(state.issuingRounds)
 	clear(state.serviceScores)
-	state.witnesses = nil
+	state.reporters = nil
 	return kv.ScanPrefix(store, []byte{byte(control.TagAudit)}, func(key, value []byte) error {
 		if err := state.loadRow(key, value); err != nil {
 			return fmt.Errorf("load audit row %x: %w", key, err)
@@ -106,9 +106,9 @@ func (state *State) loadRow(key, value []byte) error {
 		node := &auditpb.NodeCheckpoint{}
 		state.serviceScores[ids.NodeAlias(id)] = node
 		return proto.Unmarshal(value, node)
-	case keyWitnesses:
-		state.witnesses = &auditpb.WitnessCheckpoints{}
-		return proto.Unmarshal(value, state.witnesses)
+	case keyReporters:
+		state.reporters = &auditpb.WitnessCheckpoints{}
+		return proto.Unmarshal(value, state.reporters)
 	case keyRound:
 		message := &auditpb.Round{}
 		if err := proto.Unmarshal(value, message); err != nil {
@@ -195,7 +195,7 @@ func (state *State) GetServiceCheckpoint() *auditpb.ServiceCheckpoint {
 	defer state.mutex.RUnlock()
 	return &auditpb.ServiceCheckpoint{
 		Nodes:     slices.Collect(maps.Values(state.serviceScores)),
-		Witnesses: state.witnesses,
+		Reporters: state.reporters,
 	}
 }
 

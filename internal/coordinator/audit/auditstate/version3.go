@@ -10,10 +10,10 @@ import (
 	"github.com/nimbara/nimbara/proto/auditpb"
 )
 
-func (update *update) judgeExits(command *auditpb.JudgeExits) {
+func (update *update) evaluateExits(command *auditpb.JudgeExits) {
 	for _, alias := range command.GetAliases() {
 		if update.isMember(ids.NodeAlias(alias)) {
-			update.editReputation(ids.NodeAlias(alias)).JudgeVersion3Exit(update.change.Time)
+			update.editReputation(ids.NodeAlias(alias)).EvaluateVersion3Exit(update.change.Time)
 		}
 	}
 }

@@ -94,7 +94,7 @@ func TestCheatersAreDetectedWithinTheTargets(t *testing.T) {
 					t.Parallel()
 					facts := fleet.Suspended
 					if lossPercent == 100 && outcome == reputation.OutcomeUnanswered {
-						// Silence on everything is also what a hung disk produces. The node is
+						// A timeout of every request is also what a hung disk produces. The node is
 						// unpaid and unhealthy like a suspended one, until the deadline decides.
 						facts = fleet.ContainmentOverdue
 					}

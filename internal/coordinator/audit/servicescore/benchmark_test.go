@@ -19,7 +19,7 @@ func BenchmarkFullFleet(b *testing.B) {
 	policy := NewPolicy(settings.Values{})
 	members := newTestFleet(nodeCount, 0)
 	tracker := NewTracker(rand.New(rand.NewPCG(1, 2)), now)
-	gateway := Witness{RoleGateway, "gateway-0"}
+	gateway := Reporter{RoleGateway, "gateway-0"}
 	handleReport := func() {
 		tracker.RecordReport(gateway, now)
 		for node := range members.Nodes.AllNodes() {

@@ -8,10 +8,10 @@ import (
 	"github.com/nimbara/nimbara/internal/model/fleet"
 )
 
-// RecordChallenge records the result of a challenge that witness has executed. Its bytes
-// are not load: a node cannot excuse unserved reads by serving challenges.
+// RecordChallenge records the result of a challenge that reporter has executed. Its bytes
+// are not load: a node cannot exempt unserved reads by serving challenges.
 func (tracker *Tracker) RecordChallenge(
-	policy *Policy, witness Witness, node *fleet.Node, result ChallengeResult, now clustertime.Time,
+	policy *Policy, reporter Reporter, node *fleet.Node, result ChallengeResult, now clustertime.Time,
 ) {
 	isServed := result.VerifiedBytes == result.RequestedBytes
 	read := NewSingleRead(result.RequestedBytes, isServed)
@@ -22,25 +22,25 @@ func (tracker *Tracker) RecordChallenge(
 	if result.IsExtended {
 		source = sourceExtendedChallenge
 	}
-	tracker.recordDelegatedCrossCheck(policy, witness, node, result, now)
-	isCounted := tracker.addReads(policy, witness, node, read, source, now) != nil
+	tracker.recordDelegatedCrossCheck(policy, reporter, node, result, now)
+	isCounted := tracker.addReads(policy, reporter, node, read, source, now) != nil
 	if result.IsRouteCheck {
 		return
 	}
 	state := tracker.getNode(node)
-	score := &state.scores[witness.Role]
+	score := &state.scores[reporter.Role]
 	tracker.settleBudget(score, result)
 	score.challengedUntil = now
 	score.expectsNoBytes =
 		result.VerifiedBytes < max(1, score.unservedChallengeBytes)
-	score.hasExcusedRead = !isServed && !result.IsRefused && state.isExcused(witness.Role, now)
+	score.hasExemptRead = !isServed && !result.IsRefused && state.isExempt(reporter.Role, now)
 	// The next report gets the next challenge, whose result then falls into the next interval.
 	score.earliestChallengeAt = now.Add(policy.GetReportInterval() / 2)
 	switch {
 	case !isCounted && !isServed && score.isRecovering():
 		// A failure that is too uncertain to raise the score still pauses a recovery.
 		score.unservedChallengeBytes = getRequiredBytes(result)
-		score.lastAccuser = witness.Name
+		score.lastFailingReporter = reporter.Name
 	case !isCounted:
 	case isServed:
 		tracker.recordLargeRead(policy, score, now)
@@ -54,7 +54,7 @@ func (tracker *Tracker) RecordChallenge(
 	default:
 		score.recordUnservedChallenge(result)
 		if result.IsRefused {
-			tracker.recordRefusal(witness.Role, score, now)
+			tracker.recordRefusal(reporter.Role, score, now)
 		} else if result.IsExtended {
 			score.unservedExtendedWeight = state.getExtendedFailureWeight(node, score.challengedAt)
 		}
@@ -106,9 +106,9 @@ func (score *roleScore) recordUnservedChallenge(result ChallengeResult) {
 	score.slow.isOnlyFailure = result.isSlow() && (score.slow.isOnlyFailure || !score.hasUnservedChallenge)
 	score.hasUnservedChallenge = true
 	score.unservedChallengeBytes = max(score.unservedChallengeBytes, getRequiredBytes(result))
-	score.excusedUntil = 0
-	// awaitsSecondWitness has kept the challenge from the previous accuser.
-	score.isCorroborated = true
+	score.exemptUntil = 0
+	// awaitsSecondReporter has kept the challenge from the previous failing reporter.
+	score.isConfirmed = true
 }
 
 // settleBudget returns the bytes that a challenge was charged and cannot have received, and updates meanPieceBytes.
@@ -130,7 +130,7 @@ func (tracker *Tracker) settleBudget(score *roleScore, result ChallengeResult) {
 
 func (tracker *Tracker) recordRefusal(role Role, score *roleScore, now clustertime.Time) {
 	if score.refusedStreak == 0 {
-		for range surveyNodeCount {
+		for range sampledNodeCount {
 			tracker.nodes[tracker.random.IntN(len(tracker.nodes))].scores[role].routineChallengeAt = now
 		}
 	}

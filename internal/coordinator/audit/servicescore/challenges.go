@@ -21,16 +21,16 @@ const (
 	// An extended challenge adds extendedIntervalCount intervals to Policy.ResponseTimeout. By default that is
 	// the minute for which a download waits for a holder that it needs.
 	extendedIntervalCount = 6
-	// excusedIntervalCount intervals separate the extended challenges that a loaded node serves.
+	// exemptIntervalCount intervals separate the extended challenges that a loaded node serves.
 	// Immediate repeats would add to its load and use up the budget.
-	excusedIntervalCount = 30
+	exemptIntervalCount = 30
 	// rangeBytes is the most that one request of a challenge reads.
 	rangeBytes = 128 << 10
 	// rangeIntervalCount intervals without a large read make a range challenge due.
 	rangeIntervalCount = 60
-	// surveyNodeCount random nodes are challenged after a node's first refusal. If over a quarter
+	// sampledNodeCount random nodes are challenged after a node's first refusal. If over a quarter
 	// refuse, this reaches nearly all before the first verdict, which depends on their number.
-	surveyNodeCount = 4
+	sampledNodeCount = 4
 )
 
 // challengeOrder decides which due challenges are sent if the budget does not cover all.
@@ -52,13 +52,13 @@ const (
 	challengeOrderCount
 )
 
-// Challenge asks a witness to read from a random piece of a node.
+// Challenge asks a reporter to read from a random piece of a node.
 type Challenge struct {
 	Alias ids.NodeAlias
 	// IsRouteCheck is set for the read of one share from a random node of a region, which
-	// tests the witness. Otherwise the whole piece is read, which tests the node.
+	// tests the reporter. Otherwise the whole piece is read, which tests the node.
 	IsRouteCheck bool
-	// IsExtended is set if load would excuse an ordinary challenge. The witness then reads one range, and
+	// IsExtended is set if load would exempt an ordinary challenge. The reporter then reads one range, and
 	// repeats its request for Policy.GetExtendedTimeout. An honest node serves that on a full link.
 	IsExtended bool
 	// IsRange limits the challenge to one range. Such challenges use spare budget, and postpone no other.
@@ -73,36 +73,36 @@ type ChallengeResult struct {
 	IsRefused bool
 }
 
-// PlanChallenges returns the challenges that witness is to execute, and their expected traffic
+// PlanChallenges returns the challenges that reporter is to execute, and their expected traffic
 // minus that which earlier challenges have not used.
 func (tracker *Tracker) PlanChallenges(
-	policy *Policy, witness Witness, members Fleet, now clustertime.Time,
+	policy *Policy, reporter Reporter, members Fleet, now clustertime.Time,
 ) (challenges []Challenge, expectedBytes float64) {
-	reporter := tracker.findWitness(witness)
-	if reporter == nil {
+	tracked := tracker.findReporter(reporter)
+	if tracked == nil {
 		return nil, 0
 	}
 	tracker.accrueCredit(policy, now)
-	challenges = tracker.planRouteChecks(policy, reporter, members, now)
+	challenges = tracker.planRouteChecks(policy, tracked, members, now)
 	expectedBytes = float64(len(challenges)) * schedule.ChallengeBytes
-	candidates, reservedCount := tracker.listCandidates(policy, reporter, members, now)
+	candidates, reservedCount := tracker.listCandidates(policy, tracked, members, now)
 	for index, node := range candidates[:min(len(candidates), maxPieceChallenges)] {
-		// Otherwise a witness that always reports just after another could find no credit at any report.
+		// Otherwise a reporter that always reports just after another could find no credit at any report.
 		isReserved := index < reservedCount
-		isRange := !tracker.getNode(node).isChallengeDue(witness.Role, now)
+		isRange := !tracker.getNode(node).isChallengeDue(reporter.Role, now)
 		credit := tracker.challengeCredit
 		if isRange {
-			credit -= policy.getCreditLimit() / 2 // The next witness may have more urgent challenges.
+			credit -= policy.getCreditLimit() / 2 // The next reporter may have more urgent challenges.
 		}
 		if policy.ChallengeBytesPerSecond > 0 && expectedBytes >= credit && !isReserved {
 			break
 		}
-		challenges = append(challenges, tracker.startChallenge(policy, witness.Role, node, isRange, now))
-		expectedBytes += tracker.getNode(node).scores[witness.Role].chargedBytes
+		challenges = append(challenges, tracker.startChallenge(policy, reporter.Role, node, isRange, now))
+		expectedBytes += tracker.getNode(node).scores[reporter.Role].chargedBytes
 	}
 	tracker.challengeCredit -= expectedBytes
-	if tracker.crossChecks.areDelegated && reporter.isIsolated() {
-		challenges = append(challenges, tracker.drawCrossChecks(reporter, now)...)
+	if tracker.crossChecks.areDelegated && tracked.isIsolated() {
+		challenges = append(challenges, tracker.drawCrossChecks(tracked, now)...)
 	}
 	deductedBytes := min(tracker.refundedBytes, expectedBytes)
 	tracker.refundedBytes -= deductedBytes
@@ -115,7 +115,7 @@ func (tracker *Tracker) startChallenge(
 	state := tracker.getNode(node)
 	score := &state.scores[role]
 	challenge := Challenge{Alias: node.Alias, IsRange: isRange}
-	challenge.IsExtended = score.hasExcusedRead || state.isExcused(role, now)
+	challenge.IsExtended = score.hasExemptRead || state.isExempt(role, now)
 	score.isRangeChallenge = isRange
 	timeout := policy.ResponseTimeout
 	score.chargedBytes = tracker.meanPieceBytes
@@ -124,10 +124,10 @@ func (tracker *Tracker) startChallenge(
 	}
 	if challenge.IsExtended {
 		timeout = policy.GetExtendedTimeout()
-		score.excusedUntil = now.Add(excusedIntervalCount * policy.Interval)
+		score.exemptUntil = now.Add(exemptIntervalCount * policy.Interval)
 	}
 	score.challengedAt = now
-	// The result ends this wait. It runs out only if the witness stops.
+	// The result ends this wait. It runs out only if the reporter stops.
 	score.challengedUntil = now.Add(timeout + policy.GetTransferTime(uint64(score.chargedBytes)) + policy.Interval)
 	if score.expectsNoBytes {
 		score.chargedBytes = schedule.ChallengeBytes
@@ -147,7 +147,7 @@ func (tracker *Tracker) accrueCredit(policy *Policy, now clustertime.Time) {
 // listCandidates returns the nodes whose piece challenge is due, by challengeOrder and
 // otherwise in random order. The first reservedCount have orderOutage.
 func (tracker *Tracker) listCandidates(
-	policy *Policy, witness *witnessState, members Fleet, now clustertime.Time,
+	policy *Policy, reporter *reporterState, members Fleet, now clustertime.Time,
 ) (due []*fleet.Node, reservedCount int) {
 	var candidates [challengeOrderCount][]*fleet.Node
 	for node := range members.Nodes.AllNodes() {
@@ -155,7 +155,7 @@ func (tracker *Tracker) listCandidates(
 			continue
 		}
 		state := tracker.getNode(node)
-		score := &state.scores[witness.Role]
+		score := &state.scores[reporter.Role]
 		if score.routineChallengeAt == 0 {
 			score.routineChallengeAt = now.Add(
 				time.Duration(tracker.random.Float64() * float64(policy.ChallengeInterval)),
@@ -166,17 +166,17 @@ func (tracker *Tracker) listCandidates(
 		}
 		var order challengeOrder
 		switch {
-		case state.awaitsChallengeResult(witness.Role, now), now < state.lineIdleUntil:
+		case state.awaitsChallengeResult(reporter.Role, now), now < state.lineIdleUntil:
 			continue
-		case state.isChallengeDue(witness.Role, now):
+		case state.isChallengeDue(reporter.Role, now):
 			order = score.getChallengeOrder(state.hasCommonCause(node))
 		case now >= score.rangeChallengeAt && !score.needsFollowUp():
 			order = orderRange
 		default:
 			continue
 		}
-		isReachable := witness.hasRouteTo(node.Region) || tracker.canEndVerdict(policy, witness, node, now)
-		if isReachable && !tracker.awaitsSecondWitness(witness, node, score) {
+		isReachable := reporter.hasRouteTo(node.Region) || tracker.canEndVerdict(policy, reporter, node, now)
+		if isReachable && !tracker.awaitsSecondReporter(reporter, node, score) {
 			candidates[order] = append(candidates[order], node)
 		}
 	}
@@ -185,7 +185,7 @@ func (tracker *Tracker) listCandidates(
 	}
 	outageCount := maxOutageChallenges
 	if policy.ChallengeBytesPerSecond > 0 {
-		reportBytes := policy.getCreditLimit() / float64(len(tracker.witnesses))
+		reportBytes := policy.getCreditLimit() / float64(len(tracker.reporters))
 		outageCount = min(outageCount, max(1, int(reportBytes/2/schedule.ChallengeBytes)))
 	}
 	if failed := candidates[orderOutage]; len(failed) > outageCount {
@@ -207,7 +207,7 @@ func (state *nodeState) hasChallengeTraffic(now clustertime.Time) bool {
 // isChallengeDue ignores range challenges.
 func (state *nodeState) isChallengeDue(role Role, now clustertime.Time) bool {
 	score := &state.scores[role]
-	if score.hasExcusedRead && (now >= score.excusedUntil || !state.isRealReadExcused(role, now)) {
+	if score.hasExemptRead && (now >= score.exemptUntil || !state.isRealReadExempt(role, now)) {
 		return true
 	}
 	hasBackoffEnded := score.firstChallenges.value > 0 && now >= score.backoffUntil
@@ -229,28 +229,28 @@ func (score *roleScore) getChallengeOrder(hasCommonCause bool) challengeOrder {
 	}
 }
 
-// awaitsSecondWitness reports whether witness is the node's last accuser, and another
-// witness of its role can challenge the node instead.
-func (tracker *Tracker) awaitsSecondWitness(witness *witnessState, node *fleet.Node, score *roleScore) bool {
-	if score.lastAccuser != witness.Name {
+// awaitsSecondReporter reports whether reporter is the node's last failing reporter, and another
+// reporter of its role can challenge the node instead.
+func (tracker *Tracker) awaitsSecondReporter(reporter *reporterState, node *fleet.Node, score *roleScore) bool {
+	if score.lastFailingReporter != reporter.Name {
 		return false
 	}
-	return slices.ContainsFunc(tracker.witnesses, func(other *witnessState) bool {
-		return other != witness && other.Role == witness.Role && other.hasRouteTo(node.Region)
+	return slices.ContainsFunc(tracker.reporters, func(other *reporterState) bool {
+		return other != reporter && other.Role == reporter.Role && other.hasRouteTo(node.Region)
 	})
 }
 
-// planRouteChecks returns a check of each region once per interval, while any witness has
-// failures. A witness with few reads then still shows which regions it reaches.
+// planRouteChecks returns a check of each region once per interval, while any reporter has
+// failures. A reporter with few reads then still shows which regions it reaches.
 func (tracker *Tracker) planRouteChecks(
-	policy *Policy, witness *witnessState, members Fleet, now clustertime.Time,
+	policy *Policy, reporter *reporterState, members Fleet, now clustertime.Time,
 ) (checks []Challenge) {
-	hasFailures := func(other *witnessState) bool { return len(other.failedAt) > 0 || other.faultyIntervalCount > 0 }
-	if now < witness.nextRouteCheckAt || !slices.ContainsFunc(tracker.witnesses, hasFailures) {
+	hasFailures := func(other *reporterState) bool { return len(other.failedAt) > 0 || other.faultyIntervalCount > 0 }
+	if now < reporter.nextRouteCheckAt || !slices.ContainsFunc(tracker.reporters, hasFailures) {
 		return nil
 	}
 	// Reports arrive twice per interval, and the margin selects every second one.
-	witness.nextRouteCheckAt = now.Add(policy.Interval * 3 / 4)
+	reporter.nextRouteCheckAt = now.Add(policy.Interval * 3 / 4)
 	var nodes []*fleet.Node
 	for node := range members.Nodes.AllNodes() {
 		if isComparable(node.Facts) && members.GetPieceCount(node.Alias) > 0 {

@@ -32,12 +32,12 @@ func (tracker *Tracker) DiffCheckpoint(policy *Policy, stored *auditpb.ServiceCh
 		}
 		changed.Nodes = append(changed.Nodes, node)
 	}
-	witnesses := &auditpb.WitnessCheckpoints{}
-	for _, witness := range tracker.witnesses {
-		witnesses.Entries = append(witnesses.Entries, encodeWitness(witness))
+	reporters := &auditpb.WitnessCheckpoints{}
+	for _, reporter := range tracker.reporters {
+		reporters.Entries = append(reporters.Entries, encodeReporter(reporter))
 	}
-	if !proto.Equal(witnesses, &auditpb.WitnessCheckpoints{Entries: stored.GetWitnesses().GetEntries()}) {
-		changed.Witnesses = witnesses
+	if !proto.Equal(reporters, &auditpb.WitnessCheckpoints{Entries: stored.GetReporters().GetEntries()}) {
+		changed.Reporters = reporters
 	}
 	return changed
 }
@@ -60,9 +60,9 @@ func (state *nodeState) isStored(policy *Policy, stored *auditpb.NodeCheckpoint)
 
 // LoadCheckpoint makes a new tracker continue from stored.
 func (tracker *Tracker) LoadCheckpoint(stored *auditpb.ServiceCheckpoint, nodes *fleet.Table, now clustertime.Time) {
-	for _, witness := range stored.GetWitnesses().GetEntries() {
-		if witness.GetRole() < uint32(roleCount) {
-			tracker.loadWitness(witness, now)
+	for _, reporter := range stored.GetReporters().GetEntries() {
+		if reporter.GetRole() < uint32(roleCount) {
+			tracker.loadReporter(reporter, now)
 		}
 	}
 	for _, storedNode := range stored.GetNodes() {
@@ -77,41 +77,41 @@ func (tracker *Tracker) LoadCheckpoint(stored *auditpb.ServiceCheckpoint, nodes 
 			continue
 		}
 		*tracker.getNode(node) = loaded
-		for _, witness := range tracker.witnesses {
+		for _, reporter := range tracker.reporters {
 			// Without a route the score does not change, and would renew the fault at every failover.
-			if witness.hasRouteTo(node.Region) {
-				witness.inheritFailure(node.Alias, &loaded.scores[witness.Role], now)
+			if reporter.hasRouteTo(node.Region) {
+				reporter.inheritFailure(node.Alias, &loaded.scores[reporter.Role], now)
 			}
 		}
 	}
 }
 
-// inheritFailure keeps the follow-up challenges of a failing node out of the witness's samples.
-func (witness *witnessState) inheritFailure(alias ids.NodeAlias, score *roleScore, now clustertime.Time) {
-	isAccuser := score.hasSecondAccuser || score.lastAccuser == witness.Name
-	if !score.isFailing() || !isAccuser {
+// inheritFailure keeps the follow-up challenges of a failing node out of the reporter's samples.
+func (reporter *reporterState) inheritFailure(alias ids.NodeAlias, score *roleScore, now clustertime.Time) {
+	isFailingReporter := score.hasSecondFailingReporter || score.lastFailingReporter == reporter.Name
+	if !score.isFailing() || !isFailingReporter {
 		return
 	}
-	witness.failedAt[alias] = now
+	reporter.failedAt[alias] = now
 	if score.refusedStreak == 0 {
-		witness.unansweredAt[alias] = now
+		reporter.unansweredAt[alias] = now
 	}
 }
 
 func encodeScore(score *roleScore) *auditpb.ScoreCheckpoint {
 	encoded := &auditpb.ScoreCheckpoint{
-		AllReads:             score.allReads.value,
-		RealReads:            score.realReads.value,
-		IsUnserving:          score.isUnserving,
-		PenaltyIntervalCount: uint32(score.penaltyIntervalCount),
-		RelapseCount:         uint32(score.relapseCount),
-		RefusedStreak:        uint32(score.refusedStreak),
-		IsolatedFailureCount: uint32(score.isolatedFailureCount),
-		FirstAccuser:         score.lastAccuser,
-		HasSecondAccuser:     score.hasSecondAccuser,
-		IncludesCongestion:   score.includesCongestion,
-		HasExcusedRead:       score.hasExcusedRead,
-		RoutineChallengeAt:   int64(score.routineChallengeAt),
+		AllReads:                 score.allReads.value,
+		RealReads:                score.realReads.value,
+		IsUnserving:              score.isUnserving,
+		PenaltyIntervalCount:     uint32(score.penaltyIntervalCount),
+		RecurrenceCount:          uint32(score.recurrenceCount),
+		RefusedStreak:            uint32(score.refusedStreak),
+		IsolatedFailureCount:     uint32(score.isolatedFailureCount),
+		FirstFailingReporter:     score.lastFailingReporter,
+		HasSecondFailingReporter: score.hasSecondFailingReporter,
+		IncludesCongestion:       score.includesCongestion,
+		HasExemptRead:            score.hasExemptRead,
+		RoutineChallengeAt:       int64(score.routineChallengeAt),
 	}
 	// The streak of any other node has no effect, and would change in every interval.
 	if score.isUnserving || score.getValue() > 0 {
@@ -122,20 +122,20 @@ func encodeScore(score *roleScore) *auditpb.ScoreCheckpoint {
 
 func decodeScore(stored *auditpb.ScoreCheckpoint) roleScore {
 	return roleScore{
-		allReads:             cusum{value: stored.GetAllReads()},
-		realReads:            cusum{value: stored.GetRealReads()},
-		isUnserving:          stored.GetIsUnserving(),
-		expectsNoBytes:       stored.GetIsUnserving(),
-		penaltyIntervalCount: int(stored.GetPenaltyIntervalCount()),
-		relapseCount:         int(stored.GetRelapseCount()),
-		servedStreak:         int(stored.GetServedStreak()),
-		refusedStreak:        int(stored.GetRefusedStreak()),
-		isolatedFailureCount: int(stored.GetIsolatedFailureCount()),
-		lastAccuser:          stored.GetFirstAccuser(),
-		hasSecondAccuser:     stored.GetHasSecondAccuser(),
-		includesCongestion:   stored.GetIncludesCongestion(),
-		hasExcusedRead:       stored.GetHasExcusedRead(),
-		routineChallengeAt:   clustertime.Time(stored.GetRoutineChallengeAt()),
+		allReads:                 cusum{value: stored.GetAllReads()},
+		realReads:                cusum{value: stored.GetRealReads()},
+		isUnserving:              stored.GetIsUnserving(),
+		expectsNoBytes:           stored.GetIsUnserving(),
+		penaltyIntervalCount:     int(stored.GetPenaltyIntervalCount()),
+		recurrenceCount:          int(stored.GetRecurrenceCount()),
+		servedStreak:             int(stored.GetServedStreak()),
+		refusedStreak:            int(stored.GetRefusedStreak()),
+		isolatedFailureCount:     int(stored.GetIsolatedFailureCount()),
+		lastFailingReporter:      stored.GetFirstFailingReporter(),
+		hasSecondFailingReporter: stored.GetHasSecondFailingReporter(),
+		includesCongestion:       stored.GetIncludesCongestion(),
+		hasExemptRead:            stored.GetHasExemptRead(),
+		routineChallengeAt:       clustertime.Time(stored.GetRoutineChallengeAt()),
 	}
 }
 
@@ -146,37 +146,37 @@ func decodeScores(stored *auditpb.NodeCheckpoint) (scores [roleCount]roleScore) 
 	return scores
 }
 
-func encodeWitness(witness *witnessState) *auditpb.WitnessCheckpoint {
+func encodeReporter(reporter *reporterState) *auditpb.WitnessCheckpoint {
 	encoded := &auditpb.WitnessCheckpoint{
-		Role:            uint32(witness.Role),
-		Name:            witness.Name,
-		BaselinePercent: uint32(math.Round(100 * witness.baseline)),
+		Role:            uint32(reporter.Role),
+		Name:            reporter.Name,
+		BaselinePercent: uint32(math.Round(100 * reporter.baseline)),
 		RouteSamples:    map[uint32]uint32{},
-		IsIsolated:      witness.failsOnMostNodes,
-		CongestedUntil:  int64(witness.congestedUntil),
+		IsIsolated:      reporter.failsOnMostNodes,
+		CongestedUntil:  int64(reporter.congestedUntil),
 	}
-	for region, route := range witness.routes {
+	for region, route := range reporter.routes {
 		if route.samples != 0 {
 			encoded.RouteSamples[uint32(region)] = uint32(route.samples)
 		}
 	}
-	for _, region := range witness.listFaultyRegions() {
+	for _, region := range reporter.listFaultyRegions() {
 		encoded.FaultyRegions = append(encoded.FaultyRegions, uint32(region))
 	}
 	return encoded
 }
 
-func (tracker *Tracker) loadWitness(stored *auditpb.WitnessCheckpoint, now clustertime.Time) {
-	identity := Witness{Role: Role(stored.GetRole()), Name: stored.GetName()}
+func (tracker *Tracker) loadReporter(stored *auditpb.WitnessCheckpoint, now clustertime.Time) {
+	identity := Reporter{Role: Role(stored.GetRole()), Name: stored.GetName()}
 	tracker.RecordReport(identity, now)
-	witness := tracker.findWitness(identity)
-	witness.baseline = float64(stored.GetBaselinePercent()) / 100
-	witness.failsOnMostNodes = stored.GetIsIsolated()
-	witness.congestedUntil = clustertime.Time(stored.GetCongestedUntil())
+	reporter := tracker.findReporter(identity)
+	reporter.baseline = float64(stored.GetBaselinePercent()) / 100
+	reporter.failsOnMostNodes = stored.GetIsIsolated()
+	reporter.congestedUntil = clustertime.Time(stored.GetCongestedUntil())
 	for region, samples := range stored.GetRouteSamples() {
-		witness.getRoute(fleet.RegionID(region)).samples = uint8(samples)
+		reporter.getRoute(fleet.RegionID(region)).samples = uint8(samples)
 	}
 	for _, region := range stored.GetFaultyRegions() {
-		witness.getRoute(fleet.RegionID(region)).isFaulty = true
+		reporter.getRoute(fleet.RegionID(region)).isFaulty = true
 	}
 }

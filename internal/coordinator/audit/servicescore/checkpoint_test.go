@@ -12,14 +12,14 @@ import (
 	"github.com/nimbara/nimbara/proto/auditpb"
 )
 
-func TestCheckpointKeepsScoresAndRelapsePenalties(t *testing.T) {
+func TestCheckpointKeepsScoresAndRecurrencePenalties(t *testing.T) {
 	policy := NewPolicy(settings.Values{})
 	nodes := (&fleet.Table{}).WithChanges(1, []fleet.Node{{Alias: 1, Facts: fleet.Unserving}})
 	expected := roleScore{
 		allReads: cusum{value: 11.5}, realReads: cusum{value: 3.25},
-		isUnserving: true, expectsNoBytes: true, penaltyIntervalCount: 600, relapseCount: 6,
-		servedStreak: 4, refusedStreak: 2, isolatedFailureCount: 5, hasExcusedRead: true,
-		lastAccuser: "first", hasSecondAccuser: true, routineChallengeAt: 7,
+		isUnserving: true, expectsNoBytes: true, penaltyIntervalCount: 600, recurrenceCount: 6,
+		servedStreak: 4, refusedStreak: 2, isolatedFailureCount: 5, hasExemptRead: true,
+		lastFailingReporter: "first", hasSecondFailingReporter: true, routineChallengeAt: 7,
 	}
 	random := rand.New(rand.NewPCG(1, 2))
 	oldLeader := NewTracker(random, 0)
@@ -47,7 +47,7 @@ func TestNewLeaderKeepsVerdictsThatTheCheckpointLacks(t *testing.T) {
 		}
 		tracker := NewTracker(rand.New(rand.NewPCG(1, 2)), 0)
 		tracker.LoadCheckpoint(stored, members.Nodes, 1)
-		tracker.RecordReport(Witness{RoleWorker, "only"}, 1)
+		tracker.RecordReport(Reporter{RoleWorker, "only"}, 1)
 		if changes := tracker.CloseInterval(policy, members, 2); !reflect.DeepEqual(changes, Changes{}) {
 			t.Errorf("changes are %+v for a node with the facts %b, expected none", changes, facts)
 		}

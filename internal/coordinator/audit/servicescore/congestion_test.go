@@ -9,24 +9,24 @@ import (
 	"github.com/nimbara/nimbara/internal/model/settings"
 )
 
-func TestTimeoutsAtACongestedWitnessDoNotOffsetThoseAtAnother(t *testing.T) {
+func TestTimeoutsAtACongestedReporterDoNotOffsetThoseAtAnother(t *testing.T) {
 	const nodeCount = 20
 	policy := NewPolicy(settings.Values{})
 	members := newTestFleet(nodeCount, 0)
 	tracker := NewTracker(rand.New(rand.NewPCG(1, 2)), 0)
-	busy := Witness{RoleWorker, "busy"}
-	accusers := []Witness{busy, busy, {RoleWorker, "idle"}}
+	busy := Reporter{RoleWorker, "busy"}
+	failingReporters := []Reporter{busy, busy, {RoleWorker, "idle"}}
 	var now clustertime.Time
 	var changes Changes
 	for index := range 200 {
 		now = now.Add(policy.Interval)
-		accuser := accusers[index%len(accusers)]
-		tracker.RecordReport(accuser, now)
+		failingReporter := failingReporters[index%len(failingReporters)]
+		tracker.RecordReport(failingReporter, now)
 		tracker.RecordCongestion(policy, busy, now)
 		for alias := ids.NodeAlias(2); alias <= nodeCount; alias++ {
-			tracker.RecordReads(policy, accuser, members.Nodes.GetNode(alias), NewSingleRead(1, true), now)
+			tracker.RecordReads(policy, failingReporter, members.Nodes.GetNode(alias), NewSingleRead(1, true), now)
 		}
-		tracker.RecordReads(policy, accuser, members.Nodes.GetNode(1), NewSingleRead(rangeBytes, false), now)
+		tracker.RecordReads(policy, failingReporter, members.Nodes.GetNode(1), NewSingleRead(rangeBytes, false), now)
 		changes = tracker.CloseInterval(policy, members, now)
 	}
 	if node := members.Nodes.GetNode(1); len(changes.Unserving) != 1 || tracker.getNode(node).hasCommonCause(node) {
@@ -34,18 +34,18 @@ func TestTimeoutsAtACongestedWitnessDoNotOffsetThoseAtAnother(t *testing.T) {
 	}
 }
 
-// The witness reports its congestion only once, because it has too few reads for another estimate.
+// The reporter reports its congestion only once, because it has too few reads for another estimate.
 func TestNewLeaderKeepsTheShortRecoveryOfANodeThatTimesOutUnderCongestion(t *testing.T) {
 	const nodeCount = 20
 	policy := NewPolicy(settings.Values{})
-	witness := Witness{RoleWorker, "only"}
+	reporter := Reporter{RoleWorker, "only"}
 	for name, failoverIndex := range map[string]int{"before the first timeout": 0, "after the congestion": 11} {
 		members := newTestFleet(nodeCount, 0)
 		random := rand.New(rand.NewPCG(1, 2))
 		tracker := NewTracker(random, 0)
 		now := clustertime.Time(1)
-		tracker.RecordReport(witness, now)
-		tracker.RecordCongestion(policy, witness, now)
+		tracker.RecordReport(reporter, now)
+		tracker.RecordCongestion(policy, reporter, now)
 		var changes Changes
 		for index := 0; index < 30 && len(changes.Unserving) == 0; index++ {
 			if index == failoverIndex {
@@ -54,9 +54,9 @@ func TestNewLeaderKeepsTheShortRecoveryOfANodeThatTimesOutUnderCongestion(t *tes
 				tracker.LoadCheckpoint(stored, members.Nodes, now)
 			}
 			now = now.Add(policy.Interval)
-			tracker.RecordReport(witness, now)
+			tracker.RecordReport(reporter, now)
 			for alias := ids.NodeAlias(nodeCount); alias >= 1; alias-- {
-				tracker.RecordReads(policy, witness, members.Nodes.GetNode(alias), NewSingleRead(1, alias != 1), now)
+				tracker.RecordReads(policy, reporter, members.Nodes.GetNode(alias), NewSingleRead(1, alias != 1), now)
 			}
 			changes = tracker.CloseInterval(policy, members, now)
 		}

@@ -20,15 +20,15 @@ const (
 )
 
 // crossChecks holds the results of the coordinators' piece challenges at nodes that fail a
-// witness which most nodes fail. Heartbeats show that those nodes have a route to the
-// coordinators. So if they fail these too, the witness is not at fault.
+// reporter which most nodes fail. Heartbeats show that those nodes have a route to the
+// coordinators. So if they fail these too, the reporter is not at fault.
 type crossChecks struct {
 	// results has one bit for each of the last 32, and 1 is a failure.
 	results uint32
 	// No cross-check is planned before nextAt.
 	nextAt clustertime.Time
 	// areDelegated is set while most nodes fail every worker and every gateway. Nobody can then read
-	// those pieces, whatever the coordinators receive, so the witnesses' own challenges supply the results.
+	// those pieces, whatever the coordinators receive, so the reporters' own challenges supply the results.
 	areDelegated bool
 }
 
@@ -37,19 +37,19 @@ func (tracker *Tracker) PlanCrossChecks(now clustertime.Time) []Challenge {
 	if tracker.crossChecks.areDelegated {
 		return nil
 	}
-	for _, index := range tracker.random.Perm(len(tracker.witnesses)) {
-		if witness := tracker.witnesses[index]; witness.failsOnMostNodes {
-			return tracker.drawCrossChecks(witness, now)
+	for _, index := range tracker.random.Perm(len(tracker.reporters)) {
+		if reporter := tracker.reporters[index]; reporter.failsOnMostNodes {
+			return tracker.drawCrossChecks(reporter, now)
 		}
 	}
 	return nil
 }
 
-func (tracker *Tracker) drawCrossChecks(witness *witnessState, now clustertime.Time) (challenges []Challenge) {
+func (tracker *Tracker) drawCrossChecks(reporter *reporterState, now clustertime.Time) (challenges []Challenge) {
 	if now < tracker.crossChecks.nextAt {
 		return nil
 	}
-	aliases := witness.listUnansweredAliases()
+	aliases := reporter.listUnansweredAliases()
 	for _, index := range tracker.random.Perm(len(aliases))[:min(len(aliases), crossChecksPerReport)] {
 		alias := aliases[index]
 		challenges = append(challenges, Challenge{Alias: alias, IsExtended: now < tracker.nodes[alias].loadedUntil})
@@ -57,29 +57,29 @@ func (tracker *Tracker) drawCrossChecks(witness *witnessState, now clustertime.T
 	return challenges
 }
 
-// recordDelegatedCrossCheck counts a piece challenge at a node that has failed witness before.
+// recordDelegatedCrossCheck counts a piece challenge at a node that has failed reporter before.
 func (tracker *Tracker) recordDelegatedCrossCheck(
-	policy *Policy, witness Witness, node *fleet.Node, result ChallengeResult, now clustertime.Time,
+	policy *Policy, reporter Reporter, node *fleet.Node, result ChallengeResult, now clustertime.Time,
 ) {
-	reporter := tracker.findWitness(witness)
-	if !tracker.crossChecks.areDelegated || result.IsRouteCheck || reporter == nil {
+	tracked := tracker.findReporter(reporter)
+	if !tracker.crossChecks.areDelegated || result.IsRouteCheck || tracked == nil {
 		return
 	}
-	if _, wasUnanswered := reporter.unansweredAt[node.Alias]; wasUnanswered {
+	if _, wasUnanswered := tracked.unansweredAt[node.Alias]; wasUnanswered {
 		tracker.RecordCrossCheck(policy, node, result, now)
 	}
 }
 
-// failsEveryWitness reports whether most nodes fail each witness, and both roles have one.
-func (tracker *Tracker) failsEveryWitness() bool {
-	var hasWitness [roleCount]bool
-	for _, witness := range tracker.witnesses {
-		if !witness.failsOnMostNodes {
+// failsEveryReporter reports whether most nodes fail each reporter, and both roles have one.
+func (tracker *Tracker) failsEveryReporter() bool {
+	var hasReporter [roleCount]bool
+	for _, reporter := range tracker.reporters {
+		if !reporter.failsOnMostNodes {
 			return false
 		}
-		hasWitness[witness.Role] = true
+		hasReporter[reporter.Role] = true
 	}
-	return hasWitness[RoleWorker] && hasWitness[RoleGateway]
+	return hasReporter[RoleWorker] && hasReporter[RoleGateway]
 }
 
 // RecordCrossCheck records the result of a challenge of PlanCrossChecks. It changes no node's score.
@@ -91,29 +91,29 @@ func (tracker *Tracker) RecordCrossCheck(
 		seconds := float64(result.VerifiedBytes) / (crossCheckBudgetShare * policy.ChallengeBytesPerSecond)
 		checks.nextAt = max(checks.nextAt, now).Add(time.Duration(seconds * float64(time.Second)))
 	}
-	isExcusedByLoad := !result.IsRefused && !result.IsExtended && tracker.IsLoaded(node, now)
-	isExcused := node.Facts.HasAny(fleet.Offline) || isExcusedByLoad
+	isExemptByLoad := !result.IsRefused && !result.IsExtended && tracker.IsLoaded(node, now)
+	isExempt := node.Facts.HasAny(fleet.Offline) || isExemptByLoad
 	checks.results <<= 1
-	if result.VerifiedBytes != result.RequestedBytes && !isExcused {
+	if result.VerifiedBytes != result.RequestedBytes && !isExempt {
 		checks.results |= 1
 	}
 }
 
-// applyCrossChecks sets isConfirmed for each witness.
+// applyCrossChecks sets isConfirmed for each reporter.
 func (tracker *Tracker) applyCrossChecks(policy *Policy, now clustertime.Time) {
-	if !slices.ContainsFunc(tracker.witnesses, func(witness *witnessState) bool { return witness.failsOnMostNodes }) {
+	if !slices.ContainsFunc(tracker.reporters, func(reporter *reporterState) bool { return reporter.failsOnMostNodes }) {
 		tracker.crossChecks.results = 0
 	}
-	tracker.crossChecks.areDelegated = tracker.failsEveryWitness()
+	tracker.crossChecks.areDelegated = tracker.failsEveryReporter()
 	isOutageConfirmed := bits.OnesCount32(tracker.crossChecks.results) >= confirmingFailureCount
-	isServed := func(witness *witnessState) bool { return policy.isRecent(witness.servedAt, now) }
-	isAnyServed := slices.ContainsFunc(tracker.witnesses, isServed)
-	for _, witness := range tracker.witnesses {
-		// The outage does not explain why the remaining nodes serve only other witnesses.
-		hasOwnFault := isAnyServed && !isServed(witness)
-		witness.isConfirmed = isOutageConfirmed && witness.failsOnMostNodes && !hasOwnFault
-		if witness.isConfirmed {
-			witness.baseline = 0
+	isServed := func(reporter *reporterState) bool { return policy.isRecent(reporter.servedAt, now) }
+	isAnyServed := slices.ContainsFunc(tracker.reporters, isServed)
+	for _, reporter := range tracker.reporters {
+		// The outage does not explain why the remaining nodes serve only other reporters.
+		hasOwnFault := isAnyServed && !isServed(reporter)
+		reporter.isConfirmed = isOutageConfirmed && reporter.failsOnMostNodes && !hasOwnFault
+		if reporter.isConfirmed {
+			reporter.baseline = 0
 		}
 	}
 }

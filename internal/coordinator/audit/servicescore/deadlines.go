@@ -19,13 +19,13 @@ func (tracker *Tracker) limitDeadlines(policy *Policy, now clustertime.Time) {
 			score.rangeChallengeAt = tracker.redrawIfLate(score.rangeChallengeAt, rangeIntervalCount*policy.Interval, now)
 			score.earliestChallengeAt = min(score.earliestChallengeAt, now.Add(policy.Interval))
 			score.backoffUntil = min(score.backoffUntil, now.Add(getMaxBackoff(policy, ScoreLimit)))
-			score.excusedUntil = min(score.excusedUntil, now.Add(excusedIntervalCount*policy.Interval))
+			score.exemptUntil = min(score.exemptUntil, now.Add(exemptIntervalCount*policy.Interval))
 			score.challengedUntil = min(score.challengedUntil, now.Add(maxChallengeDuration))
 		}
 	}
-	for _, witness := range tracker.witnesses {
-		witness.nextRouteCheckAt = min(witness.nextRouteCheckAt, now.Add(policy.Interval))
-		witness.congestedUntil = min(witness.congestedUntil, now.Add(failureIntervals*policy.Interval))
+	for _, reporter := range tracker.reporters {
+		reporter.nextRouteCheckAt = min(reporter.nextRouteCheckAt, now.Add(policy.Interval))
+		reporter.congestedUntil = min(reporter.congestedUntil, now.Add(failureIntervals*policy.Interval))
 	}
 }
 

@@ -1,5 +1,5 @@
-// Package servicescore decides from the reads of gateways and workers, the witnesses,
-// which nodes serve their pieces, which witnesses have a faulty route, and which nodes are
+// Package servicescore decides from the reads of gateways and workers, the reporters,
+// which nodes serve their pieces, which reporters have a faulty route, and which nodes are
 // sent piece challenges. docs/audits.md describes the rules.
 //
 // The package is pure: time and randomness are parameters.
@@ -37,11 +37,11 @@ func NewPolicy(values settings.Values) *Policy {
 	}
 }
 
-// maxReportInterval bounds the metered traffic that a killed witness loses, and the time until
+// maxReportInterval bounds the metered traffic that a killed reporter loses, and the time until
 // it learns of a shorter interval.
 const maxReportInterval = 5 * time.Second
 
-// GetReportInterval returns the time between two reports of a witness.
+// GetReportInterval returns the time between two reports of a reporter.
 func (policy *Policy) GetReportInterval() time.Duration {
 	return min(policy.Interval/2, maxReportInterval)
 }

@@ -23,7 +23,7 @@ func TestRevertedIntervalsPostponeNoChallenge(t *testing.T) {
 	raised.Interval = year
 	raised.ChallengeInterval = year
 	members := newTestFleet(1, 0)
-	worker := Witness{RoleWorker, "only"}
+	worker := Reporter{RoleWorker, "only"}
 	tracker := NewTracker(rand.New(rand.NewPCG(1, 2)), 0)
 	now := clustertime.Time(1)
 	tracker.RecordReport(worker, now)

@@ -5,7 +5,7 @@ import "github.com/nimbara/nimbara/internal/model/clustertime"
 const (
 	// toleratedFraction is the part of its reads that a node may leave unserved.
 	toleratedFraction = 0.1
-	// baselineFactor times the witnesses' own failures are tolerated too. Random failures
+	// baselineFactor times the reporters' own failures are tolerated too. Random failures
 	// raise Reads.getUnservedFraction by up to twice their rate.
 	baselineFactor = 2
 	// ScoreLimit makes a node unserving. It takes 14 intervals without a served read, and
@@ -16,21 +16,21 @@ const (
 	// node needs.
 	followUpCount = 8
 	recoveryCount = 20
-	// Each relapse doubles the time for which a node is unserving, maxDoublingCount times at most.
+	// Each recurrence doubles the time for which a node is unserving, maxDoublingCount times at most.
 	maxDoublingCount = 7
-	// Relapses are kept while roleScore.firstChallenges is at least relapseResetLimit. That is half of its value after
+	// Recurrences are kept while roleScore.firstChallenges is at least recurrenceResetLimit. That is half of its value after
 	// the recovery from a verdict that it caused.
-	relapseResetLimit = ScoreLimit / 4
+	recurrenceResetLimit = ScoreLimit / 4
 	// largeReadBytes is the mean size from which real reads replace a piece challenge.
 	largeReadBytes = 64 << 10
 	// refusalLimit consecutive refused piece challenges distinguish a node from the random
-	// errors of a witness. The score then needs about 12 more.
+	// errors of a reporter. The score then needs about 12 more.
 	refusalLimit = 3
 	// isolatedFailureLimit failing intervals, as many as reach ScoreLimit, end hasCommonCause.
 	isolatedFailureLimit = 14
-	// uncorroboratedLimit is the score up to which the timeouts of one of several witnesses count.
+	// unconfirmedLimit is the score up to which the timeouts of one of several reporters count.
 	// A crash does not take a node from there to ScoreLimit.
-	uncorroboratedLimit = ScoreLimit / 2
+	unconfirmedLimit = ScoreLimit / 2
 	// An unserved extended challenge counts for the intervals that it and its report take, so
 	// the second one reaches ScoreLimit.
 	extendedFailureWeight = extendedIntervalCount + 2
@@ -116,7 +116,7 @@ func (sum *cusum) addInterval(tolerated, weight, limit float64) {
 	sum.reads = Reads{}
 }
 
-// roleScore is the service of one node to the witnesses of one Role.
+// roleScore is the service of one node to the reporters of one Role.
 type roleScore struct {
 	// allReads includes challenges. realReads does not, so a node that recognizes
 	// challenges cannot cancel its unserved reads by serving them.
@@ -128,8 +128,8 @@ type roleScore struct {
 	// least for penaltyIntervalCount more intervals.
 	isUnserving          bool
 	penaltyIntervalCount int
-	// relapseCount counts the times that it became unserving since its score was 0.
-	relapseCount int
+	// recurrenceCount counts the times that it became unserving since its score was 0.
+	recurrenceCount int
 	// servedStreak counts the intervals with hasLargeRead since the last failing one. While isRecovering, it
 	// counts every interval, so that a short challenge budget does not delay the recovery.
 	servedStreak int
@@ -138,8 +138,8 @@ type roleScore struct {
 	// isolatedFailureCount counts the failing intervals of an unserving node since most nodes
 	// last failed, up to isolatedFailureLimit. It omits those with causeCongestion.
 	isolatedFailureCount int
-	// hasExcusedRead holds from an unserved read that did not count until a piece challenge is served or refused.
-	hasExcusedRead bool
+	// hasExemptRead holds from an unserved read that did not count until a piece challenge is served or refused.
+	hasExemptRead bool
 	// unservedChallengeBytes is the size of the largest piece challenge that failed, up to largeReadBytes, until
 	// one of that size is served. Meanwhile real reads, which the node's owner can choose, replace no challenge.
 	unservedChallengeBytes uint64
@@ -149,10 +149,10 @@ type roleScore struct {
 	expectsNoBytes bool
 	slow           slowChallenges
 
-	// lastAccuser is the last witness with failing reads since the score was 0, and
-	// hasSecondAccuser is set once another has had some.
-	lastAccuser      string
-	hasSecondAccuser bool
+	// lastFailingReporter is the last reporter with failing reads since the score was 0, and
+	// hasSecondFailingReporter is set once another has had some.
+	lastFailingReporter      string
+	hasSecondFailingReporter bool
 	// includesCongestion is set if an interval has had causeCongestion since the score was 0.
 	includesCongestion bool
 
@@ -162,10 +162,10 @@ type roleScore struct {
 	hasUnservedChallenge bool
 	// unservedExtendedWeight is 0 without an unserved extended challenge.
 	unservedExtendedWeight float64
-	// isCorroborated is set by a failure that the route of lastAccuser does not explain.
-	isCorroborated bool
-	failureCause   failureCause
-	// baseline is the highest fraction that a witness of these reads fails to read from
+	// isConfirmed is set by a failure that the route of lastFailingReporter does not explain.
+	isConfirmed  bool
+	failureCause failureCause
+	// baseline is the highest fraction that a reporter of these reads fails to read from
 	// other nodes. It is not held against this one.
 	baseline float64
 
@@ -175,20 +175,20 @@ type roleScore struct {
 	earliestChallengeAt clustertime.Time
 	// firstChallenges causes no challenge before backoffUntil.
 	backoffUntil clustertime.Time
-	// While the node is loaded, hasExcusedRead causes no challenge before excusedUntil.
-	excusedUntil clustertime.Time
+	// While the node is loaded, hasExemptRead causes no challenge before exemptUntil.
+	exemptUntil clustertime.Time
 	// The last piece challenge runs from challengedAt to challengedUntil, and chargedBytes is its expected traffic.
 	challengedAt, challengedUntil clustertime.Time
 	chargedBytes                  float64
 	isRangeChallenge              bool
 }
 
-func (score *roleScore) addAccuser(name string) {
-	if score.lastAccuser != "" && score.lastAccuser != name {
-		score.hasSecondAccuser = true
-		score.isCorroborated = true
+func (score *roleScore) addFailingReporter(name string) {
+	if score.lastFailingReporter != "" && score.lastFailingReporter != name {
+		score.hasSecondFailingReporter = true
+		score.isConfirmed = true
 	}
-	score.lastAccuser = name
+	score.lastFailingReporter = name
 }
 
 // needsFollowUp reports whether the node is sent a piece challenge in each interval.
@@ -201,8 +201,8 @@ func (score *roleScore) needsFollowUp() bool {
 
 // intervalConditions describes one node and one role at the end of an interval.
 type intervalConditions struct {
-	// witnessCount is the number of the role's witnesses that can testify about the node.
-	witnessCount       int
+	// reporterCount is the number of the role's reporters whose reports are valid for the node.
+	reporterCount      int
 	isChallengeRunning bool
 	// acceptsChallenges is not set while the node is offline or suspended, or audits are paused.
 	acceptsChallenges bool
@@ -210,10 +210,10 @@ type intervalConditions struct {
 
 // closeInterval adds the current interval to the score, and returns whether it was failing.
 func (score *roleScore) closeInterval(conditions intervalConditions) (isFailing bool) {
-	// Of several witnesses, two must keep agreeing.
+	// Of several reporters, two must keep agreeing.
 	limit := ScoreLimit
-	if !score.isCorroborated && conditions.witnessCount != 1 {
-		limit = uncorroboratedLimit
+	if !score.isConfirmed && conditions.reporterCount != 1 {
+		limit = unconfirmedLimit
 		if score.isUnserving {
 			score.discardReads()
 		}
@@ -258,7 +258,7 @@ func (score *roleScore) closeInterval(conditions intervalConditions) (isFailing 
 	score.hasLargeRead = false
 	score.hasUnservedChallenge = false
 	score.unservedExtendedWeight = 0
-	score.isCorroborated = false
+	score.isConfirmed = false
 	score.includesCongestion = score.includesCongestion || score.failureCause == causeCongestion
 	score.failureCause = causeNone
 	score.updateVerdict()
@@ -278,10 +278,10 @@ func (score *roleScore) isRecovering() bool {
 
 // shortenRecovery lets one served interval end a verdict with hasCommonCause. recoveryCount pieces
 // from each node would take the budget of days, and repair would rebuild intact pieces meanwhile.
-// A relapse keeps its penalty.
+// A recurrence keeps its penalty.
 func (score *roleScore) shortenRecovery() {
 	score.servedStreak = recoveryCount
-	if score.relapseCount <= 1 {
+	if score.recurrenceCount <= 1 {
 		score.penaltyIntervalCount = 0
 	}
 }
@@ -299,7 +299,7 @@ func (score *roleScore) getReadValue() float64 {
 	return max(score.allReads.value, score.realReads.value)
 }
 
-// lowerValues follows a recovery. A node that relapses reaches the limit in half the time.
+// lowerValues follows a recovery. A node that fails again reaches the limit in half the time.
 func (score *roleScore) lowerValues() {
 	score.allReads.value = min(score.allReads.value, ScoreLimit/2)
 	score.realReads.value = min(score.realReads.value, ScoreLimit/2)
@@ -318,18 +318,18 @@ func (score *roleScore) updateVerdict() {
 	case score.getValue() == ScoreLimit:
 		score.isUnserving = true
 		score.expectsNoBytes = true
-		score.penaltyIntervalCount = recoveryCount << min(score.relapseCount, maxDoublingCount)
-		score.relapseCount++
+		score.penaltyIntervalCount = recoveryCount << min(score.recurrenceCount, maxDoublingCount)
+		score.recurrenceCount++
 	case score.getReadValue() == 0:
-		// awaitsSecondWitness keeps the slow route of one witness from raising firstChallenges.
+		// awaitsSecondReporter keeps the slow route of one reporter from raising firstChallenges.
 		if score.firstChallenges.value == 0 {
-			score.lastAccuser = ""
-			score.hasSecondAccuser = false
+			score.lastFailingReporter = ""
+			score.hasSecondFailingReporter = false
 		}
 		score.includesCongestion = false
 		score.slow = slowChallenges{}
-		if score.firstChallenges.value < relapseResetLimit {
-			score.relapseCount = 0
+		if score.firstChallenges.value < recurrenceResetLimit {
+			score.recurrenceCount = 0
 		}
 	}
 }

@@ -42,7 +42,7 @@ func (result ChallengeResult) isSlow() bool {
 	return result.VerifiedBytes > 0 && result.VerifiedBytes < result.RequestedBytes && !result.IsRefused
 }
 
-// closeInterval takes the change of the score in the interval. A full downlink of the witness is a shared line too.
+// closeInterval takes the change of the score in the interval. A full downlink of the reporter is a shared line too.
 func (slow *slowChallenges) closeInterval(increase float64, cause failureCause) {
 	if slow.isOnlyFailure || cause == causeCongestion {
 		slow.value += max(increase, 0)

@@ -45,13 +45,13 @@ type nodeState struct {
 	gatewayServedAt clustertime.Time
 }
 
-// Tracker holds the service scores and the state of the witnesses. A new leader
+// Tracker holds the service scores and the state of the reporters. A new leader
 // continues from a checkpoint. It is not safe for concurrent use.
 type Tracker struct {
 	random *rand.Rand
 	// nodes is indexed by alias.
 	nodes       []nodeState
-	witnesses   []*witnessState
+	reporters   []*reporterState
 	crossChecks crossChecks
 	// challengeCredit is the unspent budget of piece challenges in bytes, as of creditedAt.
 	challengeCredit float64
@@ -62,7 +62,7 @@ type Tracker struct {
 	meanPieceBytes float64
 }
 
-// NewTracker returns a tracker that knows no witness.
+// NewTracker returns a tracker that knows no reporter.
 func NewTracker(random *rand.Rand, now clustertime.Time) *Tracker {
 	return &Tracker{random: random, creditedAt: now, meanPieceBytes: ids.MaxSegmentSize / ids.RequiredPieces}
 }
@@ -82,32 +82,32 @@ func (tracker *Tracker) getNode(node *fleet.Node) *nodeState {
 	return state
 }
 
-func (tracker *Tracker) findWitness(witness Witness) *witnessState {
-	for _, state := range tracker.witnesses {
-		if state.Witness == witness {
+func (tracker *Tracker) findReporter(reporter Reporter) *reporterState {
+	for _, state := range tracker.reporters {
+		if state.Reporter == reporter {
 			return state
 		}
 	}
 	return nil
 }
 
-// RecordReport records that witness runs and executes piece challenges. The other methods
-// ignore the reads of a witness without a recent report.
-func (tracker *Tracker) RecordReport(witness Witness, now clustertime.Time) {
-	state := tracker.findWitness(witness)
+// RecordReport records that reporter runs and executes piece challenges. The other methods
+// ignore the reads of a reporter without a recent report.
+func (tracker *Tracker) RecordReport(reporter Reporter, now clustertime.Time) {
+	state := tracker.findReporter(reporter)
 	if state == nil {
-		state = &witnessState{
-			Witness:      witness,
+		state = &reporterState{
+			Reporter:     reporter,
 			failedAt:     map[ids.NodeAlias]clustertime.Time{},
 			unansweredAt: map[ids.NodeAlias]clustertime.Time{},
 			routes:       map[fleet.RegionID]*route{},
 		}
-		tracker.witnesses = append(tracker.witnesses, state)
+		tracker.reporters = append(tracker.reporters, state)
 	}
 	state.reportedAt = now
 }
 
-// RecordLoad records the verified bytes of real reads that a witness of role has reported.
+// RecordLoad records the verified bytes of real reads that a reporter of role has reported.
 func (tracker *Tracker) RecordLoad(
 	policy *Policy, role Role, node *fleet.Node, byteCount uint64, now clustertime.Time,
 ) {
@@ -140,7 +140,7 @@ func addLoadCredit(policy *Policy, loadedUntil clustertime.Time, credit time.Dur
 // IsSending reports whether real reads or a piece challenge may have queued bytes on the link of node.
 func (tracker *Tracker) IsSending(node *fleet.Node, now clustertime.Time) bool {
 	state := tracker.getNode(node)
-	return state.isRealReadExcused(RoleWorker, now) || state.hasChallengeTraffic(now)
+	return state.isRealReadExempt(RoleWorker, now) || state.hasChallengeTraffic(now)
 }
 
 // IsLoaded reports whether node delivers at least the minimum rate to all readers together.
@@ -148,38 +148,38 @@ func (tracker *Tracker) IsLoaded(node *fleet.Node, now clustertime.Time) bool {
 	return now < tracker.getNode(node).loadedUntil
 }
 
-// isExcused reports whether the node's load explains a timeout or "busy" at a read of role.
+// isExempt reports whether the node's load explains a timeout or "busy" at a read of role.
 // No load explains that the gateways receive nothing.
-func (state *nodeState) isExcused(role Role, now clustertime.Time) bool {
+func (state *nodeState) isExempt(role Role, now clustertime.Time) bool {
 	servesGateways := state.gatewayServedAt != 0 && now.Sub(state.gatewayServedAt) <= maxLoadCredit
 	return now < state.loadedUntil && (role != RoleGateway || servesGateways)
 }
 
-// isRealReadExcused extends isExcused to the background reads of repair.
-func (state *nodeState) isRealReadExcused(role Role, now clustertime.Time) bool {
-	return state.isExcused(role, now) || (role == RoleWorker && now < state.backgroundLoadedUntil)
+// isRealReadExempt extends isExempt to the background reads of repair.
+func (state *nodeState) isRealReadExempt(role Role, now clustertime.Time) bool {
+	return state.isExempt(role, now) || (role == RoleWorker && now < state.backgroundLoadedUntil)
 }
 
-// removeExcusedReads returns reads without the unserved ones that the node's load explains. Load explains only
+// removeExemptReads returns reads without the unserved ones that the node's load explains. Load explains only
 // the reads that wait behind it, so background load explains no read with foreground priority.
-func (state *nodeState) removeExcusedReads(role Role, reads Reads, now clustertime.Time) Reads {
+func (state *nodeState) removeExemptReads(role Role, reads Reads, now clustertime.Time) Reads {
 	switch {
-	case state.isExcused(role, now):
+	case state.isExempt(role, now):
 		reads.UnservedCount = reads.RefusedCount
 		reads.UnservedBytes = reads.RefusedBytes
-	case state.isRealReadExcused(role, now):
+	case state.isRealReadExempt(role, now):
 		reads.UnservedCount -= min(reads.BackgroundCount, reads.UnservedCount)
 		reads.UnservedBytes -= min(reads.BackgroundBytes, reads.UnservedBytes)
 	}
 	return reads
 }
 
-// RecordReads records real reads of witness at node, after RecordLoad for their bytes.
+// RecordReads records real reads of reporter at node, after RecordLoad for their bytes.
 func (tracker *Tracker) RecordReads(
-	policy *Policy, witness Witness, node *fleet.Node, reads Reads, now clustertime.Time,
+	policy *Policy, reporter Reporter, node *fleet.Node, reads Reads, now clustertime.Time,
 ) {
 	isLarge := reads.ServedCount > 0 && reads.ServedBytes/reads.ServedCount >= largeReadBytes
-	score := tracker.addReads(policy, witness, node, reads, sourceRealRead, now)
+	score := tracker.addReads(policy, reporter, node, reads, sourceRealRead, now)
 	if score != nil && isLarge && score.unservedChallengeBytes == 0 {
 		tracker.recordLargeRead(policy, score, now)
 		score.routineChallengeAt = tracker.drawChallengeTime(policy.ChallengeInterval, now)
@@ -187,11 +187,11 @@ func (tracker *Tracker) RecordReads(
 	}
 }
 
-// RecordShare records the first attempt of witness at a challenge of one share.
+// RecordShare records the first attempt of reporter at a challenge of one share.
 func (tracker *Tracker) RecordShare(
-	policy *Policy, witness Witness, node *fleet.Node, read Reads, now clustertime.Time,
+	policy *Policy, reporter Reporter, node *fleet.Node, read Reads, now clustertime.Time,
 ) {
-	tracker.addReads(policy, witness, node, read, sourceChallenge, now)
+	tracker.addReads(policy, reporter, node, read, sourceChallenge, now)
 }
 
 type readSource int
@@ -199,49 +199,49 @@ type readSource int
 const (
 	sourceRealRead readSource = iota
 	sourceChallenge
-	// sourceExtendedChallenge lasts so long that neither load nor the moment of an outage excuses it.
+	// sourceExtendedChallenge lasts so long that neither load nor the moment of an outage exempts it.
 	sourceExtendedChallenge
 )
 
 // addReads returns the score to which it has added reads, or nil if they do not count.
 func (tracker *Tracker) addReads(
-	policy *Policy, witness Witness, node *fleet.Node, reads Reads, source readSource, now clustertime.Time,
+	policy *Policy, reporter Reporter, node *fleet.Node, reads Reads, source readSource, now clustertime.Time,
 ) *roleScore {
-	reporter := tracker.findWitness(witness)
+	tracked := tracker.findReporter(reporter)
 	state := tracker.getNode(node)
-	isExcusable := source != sourceExtendedChallenge
+	isExemptible := source != sourceExtendedChallenge
 	countedReads := reads
-	if isExcusable {
-		countedReads = state.removeExcusedReads(witness.Role, reads, now)
+	if isExemptible {
+		countedReads = state.removeExemptReads(reporter.Role, reads, now)
 	}
 	isOutweighed := !reads.isFailing() && reads.hasLargerUnservedReads()
 	if isOutweighed || reads.isFailing() && reads.UnservedCount > countedReads.UnservedCount {
-		state.scores[witness.Role].hasExcusedRead = true
+		state.scores[reporter.Role].hasExemptRead = true
 	}
 	reads = countedReads
 	reads.BackgroundCount = 0
 	reads.BackgroundBytes = 0
-	if reporter == nil || reads == (Reads{}) || isExcusable && node.Facts.HasAny(fleet.Offline) {
+	if tracked == nil || reads == (Reads{}) || isExemptible && node.Facts.HasAny(fleet.Offline) {
 		return nil
 	}
-	reporter.recordReads(policy, node, reads, now)
-	if !reporter.canTestify(policy, node.Region, now) {
-		if reads.ServedCount == 0 || !tracker.canEndVerdict(policy, reporter, node, now) {
+	tracked.recordReads(policy, node, reads, now)
+	if !tracked.areReportsValid(policy, node.Region, now) {
+		if reads.ServedCount == 0 || !tracker.canEndVerdict(policy, tracked, node, now) {
 			return nil
 		}
 		reads = Reads{ServedCount: reads.ServedCount, ServedBytes: reads.ServedBytes}
 	}
-	score := &state.scores[witness.Role]
+	score := &state.scores[reporter.Role]
 	score.allReads.reads.addReads(reads)
 	if source == sourceRealRead {
 		score.realReads.reads.addReads(reads)
 	}
-	score.baseline = max(score.baseline, reporter.baseline)
-	score.failureCause = max(score.failureCause, reporter.findFailureCause(reads, now))
+	score.baseline = max(score.baseline, tracked.baseline)
+	score.failureCause = max(score.failureCause, tracked.findFailureCause(reads, now))
 	if reads.isFailing() {
-		score.addAccuser(witness.Name)
+		score.addFailingReporter(reporter.Name)
 		// A refusal proves the route.
-		score.isCorroborated = score.isCorroborated || reads.RefusedCount > 0
+		score.isConfirmed = score.isConfirmed || reads.RefusedCount > 0
 	}
 	return score
 }

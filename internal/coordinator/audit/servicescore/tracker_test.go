@@ -11,9 +11,9 @@ import (
 	"github.com/nimbara/nimbara/internal/model/settings"
 )
 
-// report is what a witness sees of the first node in every interval. The others serve it.
+// report is what a reporter sees of the first node in every interval. The others serve it.
 type report struct {
-	witness        Witness
+	reporter       Reporter
 	reads          Reads
 	bytesPerSecond uint64
 }
@@ -37,13 +37,13 @@ func countIntervalsToUnserving(reports []report) int {
 	for count := 1; count <= 200; count++ {
 		now = now.Add(policy.Interval)
 		for _, report := range reports {
-			tracker.RecordReport(report.witness, now)
+			tracker.RecordReport(report.reporter, now)
 			for index := 1; index < len(nodes); index++ {
-				tracker.RecordReads(policy, report.witness, nodes[index], NewSingleRead(1, true), now)
+				tracker.RecordReads(policy, report.reporter, nodes[index], NewSingleRead(1, true), now)
 			}
 			byteCount := report.bytesPerSecond * uint64(policy.Interval.Seconds())
-			tracker.RecordLoad(policy, report.witness.Role, nodes[0], byteCount, now)
-			tracker.RecordReads(policy, report.witness, nodes[0], report.reads, now)
+			tracker.RecordLoad(policy, report.reporter.Role, nodes[0], byteCount, now)
+			tracker.RecordReads(policy, report.reporter, nodes[0], report.reads, now)
 		}
 		if slices.Contains(tracker.CloseInterval(policy, members, now).Unserving, nodes[0].Alias) {
 			return count
@@ -53,9 +53,9 @@ func countIntervalsToUnserving(reports []report) int {
 }
 
 func TestIntervalsUntilANodeIsUnserving(t *testing.T) {
-	worker := Witness{RoleWorker, "first"}
-	gateway := Witness{RoleGateway, "first"}
-	otherGateway := Witness{RoleGateway, "second"}
+	worker := Reporter{RoleWorker, "first"}
+	gateway := Reporter{RoleGateway, "first"}
+	otherGateway := Reporter{RoleGateway, "second"}
 	served := NewSingleRead(1<<20, true)
 	refused := NewSingleRead(1<<20, false)
 	half := Reads{ServedCount: 1, UnservedCount: 1, ServedBytes: 1, UnservedBytes: 1}
@@ -90,7 +90,7 @@ func TestNodeThatRecoversWithoutAReaderIsChallengedWhenOneReturns(t *testing.T) 
 		now = now.Add(policy.Interval)
 		tracker.CloseInterval(policy, members, now)
 	}
-	worker := Witness{RoleWorker, "only"}
+	worker := Reporter{RoleWorker, "only"}
 	tracker.RecordReport(worker, now)
 	if challenges, _ := tracker.PlanChallenges(policy, worker, newTestFleet(1, 0), now); len(challenges) != 1 {
 		t.Errorf("PlanChallenges returned %v, expected one challenge", challenges)
@@ -101,7 +101,7 @@ func TestOnlyAPieceOfTheRefusedSizeEndsAVerdictOfAMassFailure(t *testing.T) {
 	policy := NewPolicy(settings.Values{})
 	members := newTestFleet(1, verdictFacts)
 	tracker := NewTracker(rand.New(rand.NewPCG(1, 2)), 0)
-	worker := Witness{RoleWorker, "only"}
+	worker := Reporter{RoleWorker, "only"}
 	var now clustertime.Time
 	for _, step := range []struct {
 		result      ChallengeResult

@@ -16,7 +16,7 @@ type Changes struct {
 	Unserving, PayProtected, Serving []ids.NodeAlias
 }
 
-// CloseInterval updates the scores and the faults of the witnesses. The caller calls it
+// CloseInterval updates the scores and the faults of the reporters. The caller calls it
 // once per Policy.Interval.
 func (tracker *Tracker) CloseInterval(policy *Policy, members Fleet, now clustertime.Time) (changes Changes) {
 	tracker.limitDeadlines(policy, now)
@@ -26,9 +26,9 @@ func (tracker *Tracker) CloseInterval(policy *Policy, members Fleet, now cluster
 			nodeCounts[node.Region]++
 		}
 	}
-	tracker.compareWitnesses(policy, members.Nodes, nodeCounts, now)
+	tracker.compareReporters(policy, members.Nodes, nodeCounts, now)
 	isMassFailure := members.IsBreakerOpen || tracker.isMajorityFailing(members) ||
-		slices.ContainsFunc(tracker.witnesses, func(witness *witnessState) bool { return witness.isConfirmed })
+		slices.ContainsFunc(tracker.reporters, func(reporter *reporterState) bool { return reporter.isConfirmed })
 	for node := range members.Nodes.AllNodes() {
 		if node.Facts.IsFinal() {
 			continue
@@ -52,7 +52,7 @@ func (tracker *Tracker) CloseInterval(policy *Policy, members Fleet, now cluster
 	return changes
 }
 
-// hasCommonCause reports whether node is unserving because of a mass failure or a congested witness. It then
+// hasCommonCause reports whether node is unserving because of a mass failure or a congested reporter. It then
 // recovers with its first served piece, because the repair of intact pieces would prolong that fault.
 func (state *nodeState) hasCommonCause(node *fleet.Node) bool {
 	mayBeCongestion := state.hasScore(func(score *roleScore) bool { return score.isUnserving && score.includesCongestion })
@@ -110,10 +110,10 @@ func (state *nodeState) decideFacts(node *fleet.Node, members Fleet, isMassFailu
 
 func (tracker *Tracker) closeNodeInterval(node *fleet.Node, members Fleet, isMassFailure bool, now clustertime.Time) {
 	var runningCounts, routedCounts [roleCount]int
-	for _, witness := range tracker.witnesses {
-		runningCounts[witness.Role]++
-		if witness.hasRouteTo(node.Region) {
-			routedCounts[witness.Role]++
+	for _, reporter := range tracker.reporters {
+		runningCounts[reporter.Role]++
+		if reporter.hasRouteTo(node.Region) {
+			routedCounts[reporter.Role]++
 		}
 	}
 	state := tracker.getNode(node)
@@ -138,7 +138,7 @@ func (tracker *Tracker) closeNodeInterval(node *fleet.Node, members Fleet, isMas
 		}
 		cause := score.failureCause
 		isFailing := score.closeInterval(intervalConditions{
-			witnessCount:       routedCounts[role],
+			reporterCount:      routedCounts[role],
 			isChallengeRunning: now < score.challengedUntil,
 			acceptsChallenges:  isComparable(node.Facts&^fleet.Unserving) && !members.IsPaused,
 		})

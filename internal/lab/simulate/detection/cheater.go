@@ -81,7 +81,7 @@ func (model *Model) newCheaterNode(cheater Cheater, random *rand.Rand) *modelNod
 	}
 }
 
-// newSingleAuditor returns an auditor of one node. Stripe audits and witness draws,
+// newSingleAuditor returns an auditor of one node. Stripe audits and reporter draws,
 // which add challenges in a fleet, do not occur.
 func (model *Model) newSingleAuditor(node *modelNode, pieceCount int64, random *rand.Rand) *auditor {
 	audits := newAuditor(random, model.values)

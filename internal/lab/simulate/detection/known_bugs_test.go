@@ -25,8 +25,8 @@ func TestMajorityThatStallsOneRoleKeepsHealthAndPay(t *testing.T) {
 	for _, role := range []servicescore.Role{servicescore.RoleWorker, servicescore.RoleGateway} {
 		t.Run(role.String(), func(t *testing.T) {
 			nodes := newTestServiceFleet()
-			nodes.stallReads(func(alias ids.NodeAlias, witness servicescore.Witness, _ uint64) bool {
-				return alias <= stalledCount && witness.Role == role && witness.Name != coordinatorName
+			nodes.stallReads(func(alias ids.NodeAlias, reporter servicescore.Reporter, _ uint64) bool {
+				return alias <= stalledCount && reporter.Role == role && reporter.Name != coordinatorName
 			})
 			nodes.runFor(stallDetectionLimit, 20)
 			for node := range nodes.members.Nodes.AllNodes() {
@@ -46,10 +46,10 @@ func detectUnreadStall(nodeCount int, maxServedBytes uint64) error {
 	nodes := newServiceFleet(rand.New(rand.NewPCG(1, 2)), settings.Values{}, nodeCount)
 	nodes.runFor(time.Minute, 0)
 	// Served reads just before the fault postpone the challenges.
-	for _, witness := range nodes.witnesses {
-		nodes.readPiece(stalledAlias, witness.Witness, rangeBytes)
+	for _, reporter := range nodes.reporters {
+		nodes.readPiece(stalledAlias, reporter.Reporter, rangeBytes)
 	}
-	nodes.stallReads(func(alias ids.NodeAlias, _ servicescore.Witness, byteCount uint64) bool {
+	nodes.stallReads(func(alias ids.NodeAlias, _ servicescore.Reporter, byteCount uint64) bool {
 		return alias == stalledAlias && byteCount > maxServedBytes
 	})
 	startTime := nodes.now
@@ -74,7 +74,7 @@ func TestUnreadNodeThatStallsLargeReadsLosesHealthInMinutes(t *testing.T) {
 
 func TestUnreadNodeThatStallsOnlyWholePiecesLosesHealthInMinutes(t *testing.T) {
 	t.Parallel()
-	testcheck.ExpectFailure(t, testcheck.KnownBug{Name: "known-4", Symptom: errStalledNodeHealthy}, func() error {
+	testcheck.ExpectFailure(t, testcheck.KnownBug{Name: "known-4", ExpectedError: errStalledNodeHealthy}, func() error {
 		return detectUnreadStall(serviceTestNodeCount, rangeBytes)
 	})
 }
@@ -86,8 +86,8 @@ func TestLoadedNodeThatDelaysEveryRangeByAMinuteLosesHealth(t *testing.T) {
 	const cheater, bytesPerStep = 1, 1 << 20
 	nodes := newTestServiceFleet()
 	deliverHonestly := nodes.deliver
-	nodes.deliver = func(alias ids.NodeAlias, witness servicescore.Witness, byteCount uint64) delivery {
-		answer := deliverHonestly(alias, witness, byteCount)
+	nodes.deliver = func(alias ids.NodeAlias, reporter servicescore.Reporter, byteCount uint64) delivery {
+		answer := deliverHonestly(alias, reporter, byteCount)
 		if alias == cheater && byteCount > shareBytes {
 			answer.delay = nodes.policy.GetExtendedTimeout() - time.Second
 		}
@@ -98,7 +98,7 @@ func TestLoadedNodeThatDelaysEveryRangeByAMinuteLosesHealth(t *testing.T) {
 		nodes.tracker.RecordLoad(nodes.policy, servicescore.RoleGateway, node, bytesPerStep, nodes.now)
 		nodes.runFor(nodes.getStep(), 20)
 	}
-	testcheck.ExpectFailure(t, testcheck.KnownBug{Name: "service-2", Symptom: errStalledNodeHealthy}, func() error {
+	testcheck.ExpectFailure(t, testcheck.KnownBug{Name: "service-2", ExpectedError: errStalledNodeHealthy}, func() error {
 		if nodes.members.Nodes.GetFacts(cheater).IsHealthy() {
 			return fmt.Errorf("%w after %s", errStalledNodeHealthy, stallDetectionLimit)
 		}

@@ -61,23 +61,23 @@ func (model *Model) MeasureServiceDetection(cheater ServiceCheater, trialCount i
 func (model *Model) runServiceTrial(cheater ServiceCheater, random *rand.Rand) time.Duration {
 	const cheaterAlias, honestAlias = 1, 2
 	nodes := newServiceFleet(random, model.values, 2*serviceRegionCount)
-	for range len(nodes.witnesses) + random.IntN(100) {
+	for range len(nodes.reporters) + random.IntN(100) {
 		nodes.runStep()
 	}
 	// Served reads just before the start put the routine challenges as late as possible.
-	for _, witness := range nodes.witnesses {
-		nodes.readPiece(honestAlias, witness.Witness, rangeBytes)
-		nodes.readPiece(cheaterAlias, witness.Witness, rangeBytes)
+	for _, reporter := range nodes.reporters {
+		nodes.readPiece(honestAlias, reporter.Reporter, rangeBytes)
+		nodes.readPiece(cheaterAlias, reporter.Reporter, rangeBytes)
 	}
 	deliverHonestly := nodes.deliver
-	nodes.deliver = func(alias ids.NodeAlias, witness servicescore.Witness, byteCount uint64) delivery {
+	nodes.deliver = func(alias ids.NodeAlias, reporter servicescore.Reporter, byteCount uint64) delivery {
 		if alias != cheaterAlias {
-			return deliverHonestly(alias, witness, byteCount)
+			return deliverHonestly(alias, reporter, byteCount)
 		}
-		return deliverSelectively(cheater.Behavior, witness.Role, byteCount, nodes.now)
+		return deliverSelectively(cheater.Behavior, reporter.Role, byteCount, nodes.now)
 	}
 	if cheater.HasFailedRead {
-		gateway := servicescore.Witness{Role: servicescore.RoleGateway, Name: "first"}
+		gateway := servicescore.Reporter{Role: servicescore.RoleGateway, Name: "first"}
 		failedRead := servicescore.NewSingleRead(rangeBytes, false)
 		nodes.tracker.RecordReads(
 			nodes.policy, gateway, nodes.members.Nodes.GetNode(cheaterAlias), failedRead, nodes.now,

@@ -9,40 +9,40 @@ import (
 	"github.com/nimbara/nimbara/internal/model/ids"
 )
 
-// runWithCongestedWitnesses has each of congested report a full downlink in every interval.
-func (model *serviceFleet) runWithCongestedWitnesses(duration time.Duration, congested []*modelWitness) {
+// runWithCongestedReporters has each of congested report a full downlink in every interval.
+func (model *serviceFleet) runWithCongestedReporters(duration time.Duration, congested []*modelReporter) {
 	for range duration / model.policy.Interval {
-		for _, witness := range congested {
-			model.tracker.RecordCongestion(model.policy, witness.Witness, model.now)
+		for _, reporter := range congested {
+			model.tracker.RecordCongestion(model.policy, reporter.Reporter, model.now)
 		}
 		model.runFor(model.policy.Interval, 5)
 	}
 }
 
-// On a full downlink, about 3% of a witness's connections are stalled, each for a minute on average.
-func TestStalledConnectionsOfCongestedWitnessesMakeNoNodeUnserving(t *testing.T) {
+// On a full downlink, about 3% of a reporter's connections are stalled, each for a minute on average.
+func TestStalledConnectionsOfCongestedReportersMakeNoNodeUnserving(t *testing.T) {
 	t.Parallel()
 	const stallProbability, resumeProbability = 0.005, 0.16
 	type connection struct {
-		alias   ids.NodeAlias
-		witness servicescore.Witness
+		alias    ids.NodeAlias
+		reporter servicescore.Reporter
 	}
 	random := rand.New(rand.NewPCG(3, 4))
 	nodes := newTestServiceFleet()
 	isStalled := map[connection]bool{}
-	endCongestion := nodes.stallReads(func(alias ids.NodeAlias, witness servicescore.Witness, byteCount uint64) bool {
+	endCongestion := nodes.stallReads(func(alias ids.NodeAlias, reporter servicescore.Reporter, byteCount uint64) bool {
 		// A third of the whole pieces miss the minimum rate.
-		return isStalled[connection{alias, witness}] || byteCount > rangeBytes && random.IntN(3) == 0
+		return isStalled[connection{alias, reporter}] || byteCount > rangeBytes && random.IntN(3) == 0
 	})
 	for range 2 * time.Hour / nodes.policy.Interval {
 		for node := range nodes.members.Nodes.AllNodes() {
-			for _, witness := range nodes.witnesses {
-				key := connection{node.Alias, witness.Witness}
+			for _, reporter := range nodes.reporters {
+				key := connection{node.Alias, reporter.Reporter}
 				draw := random.Float64()
 				isStalled[key] = draw < stallProbability || isStalled[key] && draw < 1-resumeProbability
 			}
 		}
-		nodes.runWithCongestedWitnesses(nodes.policy.Interval, nodes.witnesses)
+		nodes.runWithCongestedReporters(nodes.policy.Interval, nodes.reporters)
 	}
 	endCongestion()
 	nodes.runFor(time.Hour, 0)
@@ -51,15 +51,15 @@ func TestStalledConnectionsOfCongestedWitnessesMakeNoNodeUnserving(t *testing.T)
 	}
 }
 
-func TestNodeThatStallsHalfOfTheReadsOfCongestedWitnessesIsFound(t *testing.T) {
+func TestNodeThatStallsHalfOfTheReadsOfCongestedReportersIsFound(t *testing.T) {
 	t.Parallel()
 	const cheater = 1
 	random := rand.New(rand.NewPCG(3, 4))
 	nodes := newTestServiceFleet()
-	nodes.stallReads(func(alias ids.NodeAlias, _ servicescore.Witness, byteCount uint64) bool {
+	nodes.stallReads(func(alias ids.NodeAlias, _ servicescore.Reporter, byteCount uint64) bool {
 		return alias == cheater && byteCount > shareBytes && random.IntN(2) == 0
 	})
-	nodes.runWithCongestedWitnesses(20*time.Minute, nodes.witnesses)
+	nodes.runWithCongestedReporters(20*time.Minute, nodes.reporters)
 	if nodes.unservingCount == 0 {
 		t.Error("there is no verdict after 20 minutes, expected one")
 	}
@@ -72,20 +72,20 @@ func TestCongestionKeepsNoFailingNodeHealthyOrPaid(t *testing.T) {
 		answer         delivery
 		congestedCount int
 	}{
-		"stalls congested witnesses":  {delivery{}, 4},
+		"stalls congested reporters":  {delivery{}, 4},
 		"stalls an idle gateway too":  {delivery{}, 3},
-		"refuses congested witnesses": {delivery{isRefused: true}, 4},
+		"refuses congested reporters": {delivery{isRefused: true}, 4},
 	} {
 		t.Run(name, func(t *testing.T) {
 			nodes := newTestServiceFleet()
 			deliverHonestly := nodes.deliver
-			nodes.deliver = func(alias ids.NodeAlias, witness servicescore.Witness, byteCount uint64) delivery {
+			nodes.deliver = func(alias ids.NodeAlias, reporter servicescore.Reporter, byteCount uint64) delivery {
 				if alias == cheater && byteCount > shareBytes {
 					return test.answer
 				}
-				return deliverHonestly(alias, witness, byteCount)
+				return deliverHonestly(alias, reporter, byteCount)
 			}
-			nodes.runWithCongestedWitnesses(stallDetectionLimit, nodes.witnesses[:test.congestedCount])
+			nodes.runWithCongestedReporters(stallDetectionLimit, nodes.reporters[:test.congestedCount])
 			if facts := nodes.members.Nodes.GetFacts(cheater); !facts.IsPayDeferred() {
 				t.Fatalf("facts are %b, expected an unserving node with deferred pay", facts)
 			}
@@ -102,12 +102,12 @@ func TestChallengesDoNotFillTheDownlinkOfAnIdleGateway(t *testing.T) {
 	t.Parallel()
 	const downlinkBytesPerSecond = 250_000
 	nodes := newTestServiceFleet()
-	nodes.witnesses = nodes.witnesses[:2]
-	gateway := nodes.witnesses[1]
+	nodes.reporters = nodes.reporters[:2]
+	gateway := nodes.reporters[1]
 	deliverHonestly := nodes.deliver
-	nodes.deliver = func(alias ids.NodeAlias, witness servicescore.Witness, byteCount uint64) delivery {
-		if witness != gateway.Witness {
-			return deliverHonestly(alias, witness, byteCount)
+	nodes.deliver = func(alias ids.NodeAlias, reporter servicescore.Reporter, byteCount uint64) delivery {
+		if reporter != gateway.Reporter {
+			return deliverHonestly(alias, reporter, byteCount)
 		}
 		return delivery{bytesPerSecond: downlinkBytesPerSecond / float64(1+len(gateway.challenges))}
 	}
@@ -123,9 +123,9 @@ func TestOneCongestedGatewayDoesNotDelayTheEndOfPay(t *testing.T) {
 	const payLimit = 6 * time.Minute // This is twice the time without congestion.
 	nodes := newTestServiceFleet()
 	deliverHonestly := nodes.deliver
-	nodes.deliver = func(alias ids.NodeAlias, witness servicescore.Witness, byteCount uint64) delivery {
-		answer := deliverHonestly(alias, witness, byteCount)
-		if alias == cheater && witness.Role == servicescore.RoleGateway {
+	nodes.deliver = func(alias ids.NodeAlias, reporter servicescore.Reporter, byteCount uint64) delivery {
+		answer := deliverHonestly(alias, reporter, byteCount)
+		if alias == cheater && reporter.Role == servicescore.RoleGateway {
 			answer.delay = time.Hour
 		}
 		return answer

@@ -33,11 +33,11 @@ type delivery struct {
 	isRefused bool
 }
 
-// deliverFunc returns how the node alias answers a read of byteCount bytes by witness.
-type deliverFunc func(alias ids.NodeAlias, witness servicescore.Witness, byteCount uint64) delivery
+// deliverFunc returns how the node alias answers a read of byteCount bytes by reporter.
+type deliverFunc func(alias ids.NodeAlias, reporter servicescore.Reporter, byteCount uint64) delivery
 
-type modelWitness struct {
-	servicescore.Witness
+type modelReporter struct {
+	servicescore.Reporter
 	challenges []runningChallenge
 }
 
@@ -56,7 +56,7 @@ type serviceFleet struct {
 	tracker          *servicescore.Tracker
 	members          servicescore.Fleet
 	deliver          deliverFunc
-	witnesses        []*modelWitness
+	reporters        []*modelReporter
 
 	now, intervalEndsAt clustertime.Time
 	reportCount         int
@@ -81,14 +81,14 @@ func newServiceFleet(random *rand.Rand, values settings.Values, nodeCount int) *
 			Nodes:         (&fleet.Table{}).WithChanges(1, nodes),
 			GetPieceCount: func(ids.NodeAlias) int64 { return NewNodePieceCount },
 		},
-		deliver: func(ids.NodeAlias, servicescore.Witness, uint64) delivery {
+		deliver: func(ids.NodeAlias, servicescore.Reporter, uint64) delivery {
 			return delivery{bytesPerSecond: slowBytesPerSecond}
 		},
 	}
 	for _, name := range []string{"first", "second"} {
 		for _, role := range []servicescore.Role{servicescore.RoleWorker, servicescore.RoleGateway} {
-			model.witnesses = append(
-				model.witnesses, &modelWitness{Witness: servicescore.Witness{Role: role, Name: name}},
+			model.reporters = append(
+				model.reporters, &modelReporter{Reporter: servicescore.Reporter{Role: role, Name: name}},
 			)
 		}
 	}
@@ -96,7 +96,7 @@ func newServiceFleet(random *rand.Rand, values settings.Values, nodeCount int) *
 }
 
 func (model *serviceFleet) getStep() time.Duration {
-	return model.policy.GetReportInterval() / time.Duration(len(model.witnesses))
+	return model.policy.GetReportInterval() / time.Duration(len(model.reporters))
 }
 
 func (model *serviceFleet) setFact(alias ids.NodeAlias, fact fleet.Facts, holds bool) {
@@ -111,21 +111,21 @@ func (model *serviceFleet) setFact(alias ids.NodeAlias, fact fleet.Facts, holds 
 // coordinator charges for its piece challenges.
 func (model *serviceFleet) runStep() (expectedBytes float64) {
 	model.now = model.now.Add(model.getStep())
-	witness := model.witnesses[model.reportCount%len(model.witnesses)]
+	reporter := model.reporters[model.reportCount%len(model.reporters)]
 	model.reportCount++
-	model.tracker.RecordReport(witness.Witness, model.now)
-	model.sendShareChallenges(witness.Witness)
+	model.tracker.RecordReport(reporter.Reporter, model.now)
+	model.sendShareChallenges(reporter.Reporter)
 	hasEnded := func(challenge runningChallenge) bool { return challenge.endsAt <= model.now }
-	for _, challenge := range witness.challenges {
+	for _, challenge := range reporter.challenges {
 		if hasEnded(challenge) {
 			node := model.members.Nodes.GetNode(challenge.alias)
-			model.tracker.RecordChallenge(model.policy, witness.Witness, node, challenge.result, model.now)
+			model.tracker.RecordChallenge(model.policy, reporter.Reporter, node, challenge.result, model.now)
 		}
 	}
-	witness.challenges = slices.DeleteFunc(witness.challenges, hasEnded)
-	planned, expectedBytes := model.tracker.PlanChallenges(model.policy, witness.Witness, model.members, model.now)
+	reporter.challenges = slices.DeleteFunc(reporter.challenges, hasEnded)
+	planned, expectedBytes := model.tracker.PlanChallenges(model.policy, reporter.Reporter, model.members, model.now)
 	for _, challenge := range planned {
-		witness.challenges = append(witness.challenges, model.startChallenge(witness.Witness, challenge))
+		reporter.challenges = append(reporter.challenges, model.startChallenge(reporter.Reporter, challenge))
 	}
 	if model.now >= model.intervalEndsAt {
 		model.runCrossChecks()
@@ -136,7 +136,7 @@ func (model *serviceFleet) runStep() (expectedBytes float64) {
 
 // runCrossChecks plays one coordinator, which a node cannot tell from a worker.
 func (model *serviceFleet) runCrossChecks() {
-	coordinator := servicescore.Witness{Role: servicescore.RoleWorker, Name: coordinatorName}
+	coordinator := servicescore.Reporter{Role: servicescore.RoleWorker, Name: coordinatorName}
 	for _, challenge := range model.tracker.PlanCrossChecks(model.now) {
 		result := model.startChallenge(coordinator, challenge).result
 		model.tracker.RecordCrossCheck(model.policy, model.members.Nodes.GetNode(challenge.Alias), result, model.now)
@@ -165,17 +165,17 @@ func (model *serviceFleet) drawAlias() ids.NodeAlias {
 	return ids.NodeAlias(1 + model.random.IntN(model.members.Nodes.GetAliasLimit()-1))
 }
 
-func (model *serviceFleet) sendShareChallenges(witness servicescore.Witness) {
+func (model *serviceFleet) sendShareChallenges(reporter servicescore.Reporter) {
 	nodeCount := model.members.Nodes.GetAliasLimit() - 1
 	model.dueShareCount += float64(nodeCount) * float64(model.getStep()) / float64(model.coverageInterval)
-	for ; witness.Role == servicescore.RoleWorker && model.dueShareCount >= 1; model.dueShareCount-- {
-		model.readPiece(model.drawAlias(), witness, shareBytes)
+	for ; reporter.Role == servicescore.RoleWorker && model.dueShareCount >= 1; model.dueShareCount-- {
+		model.readPiece(model.drawAlias(), reporter, shareBytes)
 	}
 }
 
 // readPiece records a first attempt at once. One of shareBytes is a challenge.
-func (model *serviceFleet) readPiece(alias ids.NodeAlias, witness servicescore.Witness, byteCount uint64) {
-	answer := model.deliver(alias, witness, byteCount)
+func (model *serviceFleet) readPiece(alias ids.NodeAlias, reporter servicescore.Reporter, byteCount uint64) {
+	answer := model.deliver(alias, reporter, byteCount)
 	verifiedBytes, _ := model.transferBytes(answer, byteCount, model.policy.ResponseTimeout)
 	reads := servicescore.NewSingleRead(byteCount, verifiedBytes == byteCount)
 	if answer.isRefused {
@@ -185,11 +185,11 @@ func (model *serviceFleet) readPiece(alias ids.NodeAlias, witness servicescore.W
 	if byteCount == shareBytes {
 		recordRead = model.tracker.RecordShare
 	}
-	recordRead(model.policy, witness, model.members.Nodes.GetNode(alias), reads, model.now)
+	recordRead(model.policy, reporter, model.members.Nodes.GetNode(alias), reads, model.now)
 }
 
 func (model *serviceFleet) startChallenge(
-	witness servicescore.Witness, challenge servicescore.Challenge,
+	reporter servicescore.Reporter, challenge servicescore.Challenge,
 ) runningChallenge {
 	byteCount := uint64(shareBytes)
 	if !challenge.IsRouteCheck {
@@ -205,7 +205,7 @@ func (model *serviceFleet) startChallenge(
 	if challenge.IsExtended {
 		responseTimeout = model.policy.GetExtendedTimeout()
 	}
-	answer := model.deliver(challenge.Alias, witness, byteCount)
+	answer := model.deliver(challenge.Alias, reporter, byteCount)
 	verifiedBytes, duration := model.transferBytes(answer, byteCount, responseTimeout)
 	if challenge.IsExtended && verifiedBytes == 0 && !answer.isRefused {
 		duration = responseTimeout + model.policy.GetTransferTime(byteCount)

@@ -84,25 +84,25 @@ func (model *Model) SimulateHonestService(
 			nodes[index].bytesPerSecond = slowestBytesPerSecond
 		}
 	}
-	scores.deliver = func(alias ids.NodeAlias, _ servicescore.Witness, _ uint64) delivery {
+	scores.deliver = func(alias ids.NodeAlias, _ servicescore.Reporter, _ uint64) delivery {
 		return nodes[alias-1].deliverRead(scores.now)
 	}
 	var dueReadCount float64
 	for scores.now.Sub(0) < duration {
 		scores.runStep()
-		witness := scores.witnesses[random.IntN(len(scores.witnesses))].Witness
+		reporter := scores.reporters[random.IntN(len(scores.reporters))].Reporter
 		for index := range nodes {
 			node := &nodes[index]
 			alias := ids.NodeAlias(index + 1)
 			node.drawEvents(random, scores.now, &result)
 			scores.setFact(alias, fleet.Offline, scores.now.Sub(node.outage.start) >= offlineTimeout)
 			if node.overload.containsTime(scores.now) && !node.outage.containsTime(scores.now) {
-				scores.reportOverload(alias, witness, node.bytesPerSecond)
+				scores.reportOverload(alias, reporter, node.bytesPerSecond)
 			}
 		}
 		dueReadCount += 2 * calmReadsPerDay * float64(nodeCount) * float64(scores.getStep()) / float64(population.Day)
 		for ; dueReadCount >= 1; dueReadCount-- {
-			scores.readPiece(scores.drawAlias(), witness, uint64(population.GetMeanPieceBytes()))
+			scores.readPiece(scores.drawAlias(), reporter, uint64(population.GetMeanPieceBytes()))
 		}
 	}
 	result.UnservingCount = scores.unservingCount
@@ -110,10 +110,10 @@ func (model *Model) SimulateHonestService(
 }
 
 // reportOverload records one step of a node whose link is full.
-func (model *serviceFleet) reportOverload(alias ids.NodeAlias, witness servicescore.Witness, bytesPerSecond float64) {
+func (model *serviceFleet) reportOverload(alias ids.NodeAlias, reporter servicescore.Reporter, bytesPerSecond float64) {
 	node := model.members.Nodes.GetNode(alias)
 	byteCount := uint64(bytesPerSecond * model.getStep().Seconds())
 	reads := servicescore.Reads{ServedCount: 1, UnservedCount: 1, ServedBytes: byteCount, UnservedBytes: byteCount}
-	model.tracker.RecordLoad(model.policy, witness.Role, node, byteCount, model.now)
-	model.tracker.RecordReads(model.policy, witness, node, reads, model.now)
+	model.tracker.RecordLoad(model.policy, reporter.Role, node, byteCount, model.now)
+	model.tracker.RecordReads(model.policy, reporter, node, reads, model.now)
 }

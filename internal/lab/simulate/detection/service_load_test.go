@@ -15,11 +15,11 @@ import (
 // setBehaviors makes the nodes of behaviors misbehave, as long as they are in the map.
 func (model *serviceFleet) setBehaviors(behaviors map[ids.NodeAlias]faultynode.Behavior) {
 	deliverHonestly := model.deliver
-	model.deliver = func(alias ids.NodeAlias, witness servicescore.Witness, byteCount uint64) delivery {
+	model.deliver = func(alias ids.NodeAlias, reporter servicescore.Reporter, byteCount uint64) delivery {
 		if behavior, found := behaviors[alias]; found {
-			return deliverSelectively(behavior, witness.Role, byteCount, model.now)
+			return deliverSelectively(behavior, reporter.Role, byteCount, model.now)
 		}
-		return deliverHonestly(alias, witness, byteCount)
+		return deliverHonestly(alias, reporter, byteCount)
 	}
 }
 
@@ -29,7 +29,7 @@ func TestServingSmallReadsDoesNotConcealRefusedPieces(t *testing.T) {
 	const cheater, honest, readsPerStep = 1, 2, 5000
 	nodes := newTestServiceFleet()
 	nodes.setBehaviors(map[ids.NodeAlias]faultynode.Behavior{cheater: faultynode.BehaviorAuditOnly})
-	gateway := servicescore.Witness{Role: servicescore.RoleGateway, Name: "first"}
+	gateway := servicescore.Reporter{Role: servicescore.RoleGateway, Name: "first"}
 	nodes.readPiece(honest, gateway, rangeBytes)
 	nodes.readPiece(cheater, gateway, rangeBytes)
 	nodes.runFor(2*nodes.policy.Interval, 0)
@@ -72,8 +72,8 @@ func TestUnservingNodesDoNotStarveOtherChallenges(t *testing.T) {
 func (model *serviceFleet) runWithOverload(alias ids.NodeAlias, duration time.Duration) {
 	for range duration / model.getStep() {
 		model.runFor(model.getStep(), 1)
-		witness := model.witnesses[model.random.IntN(len(model.witnesses))]
-		model.reportOverload(alias, witness.Witness, slowestBytesPerSecond)
+		reporter := model.reporters[model.random.IntN(len(model.reporters))]
+		model.reportOverload(alias, reporter.Reporter, slowestBytesPerSecond)
 	}
 }
 
@@ -86,7 +86,7 @@ func TestTwoOutagesDoNotMakeALoadedNodeUnserving(t *testing.T) {
 			nodes := newTestServiceFleet()
 			nodes.runWithOverload(honest, time.Minute+offset)
 			for range 2 {
-				endOutage := nodes.stallReads(func(alias ids.NodeAlias, _ servicescore.Witness, _ uint64) bool {
+				endOutage := nodes.stallReads(func(alias ids.NodeAlias, _ servicescore.Reporter, _ uint64) bool {
 					return alias == honest
 				})
 				nodes.runFor(offlineTimeout, 20)
@@ -104,11 +104,11 @@ func TestTwoOutagesDoNotMakeALoadedNodeUnserving(t *testing.T) {
 	}
 }
 
-func TestOutagesDoNotExcuseExtendedChallenges(t *testing.T) {
+func TestOutagesDoNotExemptExtendedChallenges(t *testing.T) {
 	t.Parallel()
 	const cheater = 1
 	nodes := newTestServiceFleet()
-	nodes.stallReads(func(alias ids.NodeAlias, _ servicescore.Witness, byteCount uint64) bool {
+	nodes.stallReads(func(alias ids.NodeAlias, _ servicescore.Reporter, byteCount uint64) bool {
 		return alias == cheater && byteCount > shareBytes
 	})
 	for startTime := nodes.now; nodes.now.Sub(startTime) < stallDetectionLimit; {

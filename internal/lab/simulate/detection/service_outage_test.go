@@ -40,11 +40,11 @@ func TestHealthFollowsAnOutageOfMostNodesOfAFullFleet(t *testing.T) {
 	nodes := newServiceFleet(rand.New(rand.NewPCG(1, 2)), settings.Values{}, nodeCount)
 	nodes.runFor(time.Minute, 0)
 	deliverHonestly := nodes.deliver
-	nodes.deliver = func(alias ids.NodeAlias, witness servicescore.Witness, byteCount uint64) delivery {
+	nodes.deliver = func(alias ids.NodeAlias, reporter servicescore.Reporter, byteCount uint64) delivery {
 		if alias <= stalledCount {
 			return delivery{}
 		}
-		return deliverHonestly(alias, witness, byteCount)
+		return deliverHonestly(alias, reporter, byteCount)
 	}
 	detectionTime := nodes.runUntilUnserving(t, stalledCount, 30*time.Minute)
 	nodes.requireUnserving(t, func(node *fleet.Node) bool { return node.Alias <= stalledCount })
@@ -56,11 +56,11 @@ func TestHealthFollowsAnOutageOfMostNodesOfAFullFleet(t *testing.T) {
 // runWithCongestion loses reads at random, as a saturated link does that all readers and the coordinators share.
 func (model *serviceFleet) runWithCongestion(random *rand.Rand, duration time.Duration, lostFraction float64) {
 	deliverHonestly := model.deliver
-	model.deliver = func(alias ids.NodeAlias, witness servicescore.Witness, byteCount uint64) delivery {
+	model.deliver = func(alias ids.NodeAlias, reporter servicescore.Reporter, byteCount uint64) delivery {
 		if random.Float64() < lostFraction {
 			return delivery{}
 		}
-		return deliverHonestly(alias, witness, byteCount)
+		return deliverHonestly(alias, reporter, byteCount)
 	}
 	model.runFor(duration, 20)
 	model.deliver = deliverHonestly
@@ -99,11 +99,11 @@ func TestMajorityThatAnswersOnlySharesLosesHealth(t *testing.T) {
 	nodes := newTestServiceFleet()
 	isCheater := func(node *fleet.Node) bool { return node.Alias%5 != 0 }
 	deliverHonestly := nodes.deliver
-	nodes.deliver = func(alias ids.NodeAlias, witness servicescore.Witness, byteCount uint64) delivery {
+	nodes.deliver = func(alias ids.NodeAlias, reporter servicescore.Reporter, byteCount uint64) delivery {
 		if isCheater(nodes.members.Nodes.GetNode(alias)) && byteCount > shareBytes {
 			return delivery{}
 		}
-		return deliverHonestly(alias, witness, byteCount)
+		return deliverHonestly(alias, reporter, byteCount)
 	}
 	nodes.runFor(15*time.Minute, 20)
 	nodes.requireUnserving(t, isCheater)

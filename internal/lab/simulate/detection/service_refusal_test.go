@@ -17,14 +17,14 @@ func TestRefusalsThatTheGatewaysCauseMakeNoNodeUnserving(t *testing.T) {
 		for _, readsPerStep := range []int{0, 1, 20} {
 			nodes := newTestServiceFleet()
 			deliverHonestly := nodes.deliver
-			nodes.deliver = func(alias ids.NodeAlias, witness servicescore.Witness, byteCount uint64) delivery {
-				if witness.Role == servicescore.RoleGateway && random.Float64() < refusedFraction {
+			nodes.deliver = func(alias ids.NodeAlias, reporter servicescore.Reporter, byteCount uint64) delivery {
+				if reporter.Role == servicescore.RoleGateway && random.Float64() < refusedFraction {
 					return delivery{isRefused: true}
 				}
-				return deliverHonestly(alias, witness, byteCount)
+				return deliverHonestly(alias, reporter, byteCount)
 			}
 			nodes.runFor(2*time.Hour, readsPerStep)
-			faults := nodes.tracker.ListWitnessFaults(nodes.policy)
+			faults := nodes.tracker.ListReporterFaults(nodes.policy)
 			if nodes.unservingCount > 0 || refusedFraction == 1 && len(faults) != 2 {
 				t.Errorf("with %v of %d reads per step refused, %d nodes became unserving, expected 0; faults are %v",
 					refusedFraction, readsPerStep, nodes.unservingCount, faults)

@@ -23,8 +23,8 @@ type sharedLine struct {
 }
 
 type lineTransferKey struct {
-	alias   ids.NodeAlias
-	witness servicescore.Witness
+	alias    ids.NodeAlias
+	reporter servicescore.Reporter
 }
 
 type lineTransfer struct {
@@ -36,12 +36,12 @@ type lineTransfer struct {
 func (line *sharedLine) runStep(model *serviceFleet) {
 	model.runStep()
 	running := map[lineTransferKey]*runningChallenge{}
-	for _, witness := range model.witnesses {
-		for index := range witness.challenges {
-			challenge := &witness.challenges[index]
+	for _, reporter := range model.reporters {
+		for index := range reporter.challenges {
+			challenge := &reporter.challenges[index]
 			isUnfinished := challenge.endsAt > model.now && challenge.result.RequestedBytes > rangeBytes
 			if challenge.alias <= line.lastAlias && isUnfinished {
-				running[lineTransferKey{challenge.alias, witness.Witness}] = challenge
+				running[lineTransferKey{challenge.alias, reporter.Reporter}] = challenge
 			}
 		}
 	}
@@ -69,7 +69,7 @@ func (line *sharedLine) runStep(model *serviceFleet) {
 func hasVerdictOnSharedLine(seed uint64, lastAlias ids.NodeAlias, bytesPerSecond float64, duration time.Duration) bool {
 	nodes := newServiceFleet(rand.New(rand.NewPCG(seed, 2)), settings.Values{}, 4*serviceRegionCount)
 	nodes.runFor(time.Minute, 0)
-	endOutage := nodes.stallReads(func(alias ids.NodeAlias, _ servicescore.Witness, _ uint64) bool {
+	endOutage := nodes.stallReads(func(alias ids.NodeAlias, _ servicescore.Reporter, _ uint64) bool {
 		return alias <= lastAlias
 	})
 	nodes.runFor(25*time.Second, 5)
@@ -86,15 +86,15 @@ func hasVerdictOnSharedLine(seed uint64, lastAlias ids.NodeAlias, bytesPerSecond
 func measureStallDetection(seed uint64, servedPeriod int, limit time.Duration) time.Duration {
 	const cheater = 1
 	nodes := newServiceFleet(rand.New(rand.NewPCG(seed, 2)), settings.Values{}, 4*serviceRegionCount)
-	lastEndTimes := map[*modelWitness]clustertime.Time{}
+	lastEndTimes := map[*modelReporter]clustertime.Time{}
 	challengeCount := 0
 	for nodes.now.Sub(0) < limit && !nodes.members.Nodes.GetFacts(cheater).HasAny(fleet.Unserving) {
 		nodes.runStep()
-		for _, witness := range nodes.witnesses {
-			for index := range witness.challenges {
-				challenge := &witness.challenges[index]
+		for _, reporter := range nodes.reporters {
+			for index := range reporter.challenges {
+				challenge := &reporter.challenges[index]
 				if challenge.alias != cheater || challenge.result.RequestedBytes <= rangeBytes ||
-					challenge.endsAt == lastEndTimes[witness] {
+					challenge.endsAt == lastEndTimes[reporter] {
 					continue
 				}
 				challengeCount++
@@ -102,7 +102,7 @@ func measureStallDetection(seed uint64, servedPeriod int, limit time.Duration) t
 					challenge.result.VerifiedBytes = rangeBytes
 					challenge.endsAt = nodes.now.Add(nodes.policy.ResponseTimeout + nodes.policy.GetTransferTime(2*rangeBytes))
 				}
-				lastEndTimes[witness] = challenge.endsAt
+				lastEndTimes[reporter] = challenge.endsAt
 			}
 		}
 	}
@@ -140,7 +140,7 @@ func TestChallengesOfNodesThatShareALineDoNotMakeThemUnserving(t *testing.T) {
 func TestChallengesOfSixNodesThatShareASlowLineDoNotMakeThemUnserving(t *testing.T) {
 	const lineNodeCount, bytesPerSecond, trialCount = 6, 150_000, 40
 	errUnserving := errors.New("an honest node is unserving")
-	testcheck.ExpectFailure(t, testcheck.KnownBug{Name: "shared-lines-2", Symptom: errUnserving}, func() error {
+	testcheck.ExpectFailure(t, testcheck.KnownBug{Name: "shared-lines-2", ExpectedError: errUnserving}, func() error {
 		for trial := range uint64(trialCount) {
 			if hasVerdictOnSharedLine(trial, lineNodeCount, bytesPerSecond, 4*time.Hour) {
 				return fmt.Errorf("trial %d: %w", trial, errUnserving)
@@ -164,13 +164,13 @@ func TestBackgroundReadsMayYieldButNotStall(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			nodes := newTestServiceFleet()
-			nodes.stallReads(func(alias ids.NodeAlias, _ servicescore.Witness, byteCount uint64) bool {
+			nodes.stallReads(func(alias ids.NodeAlias, _ servicescore.Reporter, byteCount uint64) bool {
 				return alias == subject && byteCount > shareBytes && !test.servesRanges
 			})
 			for index := range 6 * time.Minute / nodes.getStep() {
 				nodes.runStep()
 				node := nodes.members.Nodes.GetNode(subject)
-				worker := servicescore.Witness{Role: servicescore.RoleWorker, Name: []string{"first", "second"}[index%2]}
+				worker := servicescore.Reporter{Role: servicescore.RoleWorker, Name: []string{"first", "second"}[index%2]}
 				byteCount := uint64(test.backgroundBytesPerSecond * nodes.getStep().Seconds())
 				nodes.tracker.RecordBackgroundLoad(nodes.policy, node, byteCount, nodes.now)
 				read := servicescore.NewSingleRead(rangeBytes, false)
@@ -190,11 +190,11 @@ func TestSlowRouteOfOneGatewayMakesNoNodeUnserving(t *testing.T) {
 	const subject = 1
 	nodes := newServiceFleet(rand.New(rand.NewPCG(1, 2)), settings.Values{}, 4*serviceRegionCount)
 	deliverHonestly := nodes.deliver
-	nodes.deliver = func(alias ids.NodeAlias, witness servicescore.Witness, byteCount uint64) delivery {
-		if alias == subject && witness == firstGateway {
+	nodes.deliver = func(alias ids.NodeAlias, reporter servicescore.Reporter, byteCount uint64) delivery {
+		if alias == subject && reporter == firstGateway {
 			return delivery{bytesPerSecond: trickleBytesPerSecond / 2}
 		}
-		return deliverHonestly(alias, witness, byteCount)
+		return deliverHonestly(alias, reporter, byteCount)
 	}
 	nodes.runFor(72*time.Hour, 0)
 	if nodes.unservingCount > 0 {

@@ -21,12 +21,12 @@ func newTestServiceFleet() *serviceFleet {
 	return nodes
 }
 
-// runFor has each witness read readsPerStep ranges from random nodes in every step.
+// runFor has each reporter read readsPerStep ranges from random nodes in every step.
 func (model *serviceFleet) runFor(duration time.Duration, readsPerStep int) {
 	for range duration / model.getStep() {
 		model.runStep()
-		for index := range readsPerStep * len(model.witnesses) {
-			model.readPiece(model.drawAlias(), model.witnesses[index%len(model.witnesses)].Witness, rangeBytes)
+		for index := range readsPerStep * len(model.reporters) {
+			model.readPiece(model.drawAlias(), model.reporters[index%len(model.reporters)].Reporter, rangeBytes)
 		}
 	}
 }
@@ -69,11 +69,11 @@ func TestManySelectiveNodesAreFoundAndRecover(t *testing.T) {
 					nodes.setFact(serviceTestNodeCount-offset, fleet.Offline, true)
 				}
 				deliverHonestly := nodes.deliver
-				nodes.deliver = func(alias ids.NodeAlias, witness servicescore.Witness, byteCount uint64) delivery {
+				nodes.deliver = func(alias ids.NodeAlias, reporter servicescore.Reporter, byteCount uint64) delivery {
 					if test.isCheater(nodes.members.Nodes.GetNode(alias)) {
-						return deliverSelectively(behavior, witness.Role, byteCount, nodes.now)
+						return deliverSelectively(behavior, reporter.Role, byteCount, nodes.now)
 					}
-					return deliverHonestly(alias, witness, byteCount)
+					return deliverHonestly(alias, reporter, byteCount)
 				}
 				// A single range at the trickle's rate arrives in time, so only a routine challenge finds it.
 				if behavior == faultynode.BehaviorTrickle {
@@ -90,11 +90,11 @@ func TestManySelectiveNodesAreFoundAndRecover(t *testing.T) {
 	}
 }
 
-func TestFaultOfAWitnessMakesNoNodeUnserving(t *testing.T) {
+func TestFaultOfAReporterMakesNoNodeUnserving(t *testing.T) {
 	t.Parallel()
 	random := rand.New(rand.NewPCG(3, 4))
 	for name, test := range map[string]struct {
-		fails              func(node *fleet.Node, witnessName string) bool
+		fails              func(node *fleet.Node, reporterName string) bool
 		expectedFaultCount int
 	}{
 		"one reaches no node": {func(_ *fleet.Node, name string) bool { return name == "first" }, 1},
@@ -112,15 +112,15 @@ func TestFaultOfAWitnessMakesNoNodeUnserving(t *testing.T) {
 				for _, readsPerStep := range []int{0, 1, 20} {
 					nodes := newTestServiceFleet()
 					deliverHonestly := nodes.deliver
-					nodes.deliver = func(alias ids.NodeAlias, witness servicescore.Witness, byteCount uint64) delivery {
-						isAffected := witness.Role == role && witness.Name != coordinatorName
-						if isAffected && test.fails(nodes.members.Nodes.GetNode(alias), witness.Name) {
+					nodes.deliver = func(alias ids.NodeAlias, reporter servicescore.Reporter, byteCount uint64) delivery {
+						isAffected := reporter.Role == role && reporter.Name != coordinatorName
+						if isAffected && test.fails(nodes.members.Nodes.GetNode(alias), reporter.Name) {
 							return delivery{}
 						}
-						return deliverHonestly(alias, witness, byteCount)
+						return deliverHonestly(alias, reporter, byteCount)
 					}
 					nodes.runFor(2*time.Hour, readsPerStep)
-					faults := nodes.tracker.ListWitnessFaults(nodes.policy)
+					faults := nodes.tracker.ListReporterFaults(nodes.policy)
 					if nodes.unservingCount > 0 || readsPerStep == 20 && len(faults) != test.expectedFaultCount {
 						t.Errorf(
 							"with %d reads per step, %d nodes became unserving and the faults are %v, expected 0 and %d",
@@ -129,7 +129,7 @@ func TestFaultOfAWitnessMakesNoNodeUnserving(t *testing.T) {
 					}
 					nodes.deliver = deliverHonestly
 					nodes.runFor(5*time.Minute, readsPerStep)
-					if faults := nodes.tracker.ListWitnessFaults(nodes.policy); len(faults) > 0 {
+					if faults := nodes.tracker.ListReporterFaults(nodes.policy); len(faults) > 0 {
 						t.Errorf("faults are %v after the route has returned, expected none", faults)
 					}
 				}
@@ -152,15 +152,15 @@ func TestServingEveryChallengeDoesNotConcealUnservedReads(t *testing.T) {
 	const cheater, readCount = 1, 288
 	nodes := newTestServiceFleet()
 	deliverHonestly := nodes.deliver
-	nodes.deliver = func(alias ids.NodeAlias, witness servicescore.Witness, byteCount uint64) delivery {
+	nodes.deliver = func(alias ids.NodeAlias, reporter servicescore.Reporter, byteCount uint64) delivery {
 		if alias == cheater && byteCount == rangeBytes {
 			return delivery{}
 		}
-		return deliverHonestly(alias, witness, byteCount)
+		return deliverHonestly(alias, reporter, byteCount)
 	}
 	healthyCount := 0
 	for index := range readCount {
-		worker := servicescore.Witness{Role: servicescore.RoleWorker, Name: []string{"first", "second"}[index%2]}
+		worker := servicescore.Reporter{Role: servicescore.RoleWorker, Name: []string{"first", "second"}[index%2]}
 		nodes.readPiece(cheater, worker, rangeBytes)
 		nodes.runFor(5*time.Minute, 0)
 		if nodes.members.Nodes.GetFacts(cheater).IsHealthy() {

@@ -27,7 +27,7 @@ type coordinatorRow struct {
 	Name    string `json:"name"`
 	Address string `json:"address"`
 	Zone    string `json:"zone"`
-	// State is active, recovering, unfit, probation, leaving or down.
+	// State is "active", "recovering", "unfit", "probation", "leaving" or "down".
 	State          string `json:"state"`
 	VoterCount     int    `json:"voting_replicas"`
 	LedCount       int    `json:"groups_led"`

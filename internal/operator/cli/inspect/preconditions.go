@@ -8,7 +8,7 @@ import (
 )
 
 // checkRouteToNodes returns an error if nodes are online, but none of the first concurrentProbeCount accepts a
-// connection. Their silence is then no evidence about their pieces.
+// connection. Their timeouts are then no evidence about their pieces.
 func (cluster cluster) checkRouteToNodes(ctx context.Context) error {
 	pool := piecerpc.NewPool(piecerpc.PoolConfig{MaxConcurrentDials: concurrentProbeCount})
 	defer pool.Close()

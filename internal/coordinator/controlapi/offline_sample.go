@@ -13,14 +13,14 @@ import (
 	"github.com/nimbara/nimbara/internal/rpc/dialback"
 )
 
-const silenceSurveyInterval = 2 * time.Second
+const offlineSampleInterval = 2 * time.Second
 
-// surveyOfflineNodes detects a mass silence that began in stages. The liveness tracker misses
+// sampleOfflineNodes detects a mass silence that began in stages. The liveness tracker misses
 // it, because each stage goes offline before the next becomes silent.
-func (server *Server) surveyOfflineNodes(ctx context.Context) {
-	defer server.hasStagedSilence.Store(false)
-	poll.RunAtEachTick(ctx, silenceSurveyInterval, func() {
-		server.hasStagedSilence.Store(server.probeOfflineNodes(ctx))
+func (server *Server) sampleOfflineNodes(ctx context.Context) {
+	defer server.hasStagedOutage.Store(false)
+	poll.RunAtEachTick(ctx, offlineSampleInterval, func() {
+		server.hasStagedOutage.Store(server.probeOfflineNodes(ctx))
 	})
 }
 

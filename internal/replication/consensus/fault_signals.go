@@ -29,13 +29,13 @@ const (
 	failoverLoadTicks = 200
 )
 
-// findSymptoms compares the node with its peers, so a fault that all of them share is no symptom.
-func (n *Node) findSymptoms() fitness.Symptoms {
+// findFaultSignals compares the node with its peers, so a fault that all of them share is no signal.
+func (n *Node) findFaultSignals() fitness.FaultSignals {
 	if n.isLockedOut {
 		// The lock makes every comparison invalid.
-		return fitness.Symptoms{fitness.CauseLockedOut: `its peers refuse it until "nimbara admin access unlock"`}
+		return fitness.FaultSignals{fitness.CauseLockedOut: `its peers refuse it until "nimbara admin access unlock"`}
 	}
-	symptoms := fitness.Symptoms{
+	signals := fitness.FaultSignals{
 		fitness.CauseControlLag:  n.describeControlLag(),
 		fitness.CauseSlowNetwork: n.describeSlowNetwork(),
 		fitness.CauseSlowDisk:    cmp.Or(n.describeSlowDisk(), n.describeSlowApply()),
@@ -46,7 +46,7 @@ func (n *Node) findSymptoms() fitness.Symptoms {
 		if n.mayYieldToCallers(links.kind) {
 			cause = fitness.CauseCallerLink
 		}
-		symptoms[cause] = "it is unreachable or slow from " + strings.Join(links.callerNames, ", ")
+		signals[cause] = "it is unreachable or slow from " + strings.Join(links.callerNames, ", ")
 	}
 	// Either end may be the cause of a single broken link. Several have this node in common.
 	if members := n.listBrokenLinks(); len(members) > 0 {
@@ -54,10 +54,10 @@ func (n *Node) findSymptoms() fitness.Symptoms {
 		if len(members) > 1 {
 			cause = fitness.CausePartitioned
 		}
-		symptoms[cause] = fmt.Sprintf("it has no connection to %s, which others reach", strings.Join(members, ", "))
+		signals[cause] = fmt.Sprintf("it has no connection to %s, which others reach", strings.Join(members, ", "))
 	}
-	maps.DeleteFunc(symptoms, func(_ fitness.Cause, detail string) bool { return detail == "" })
-	return symptoms
+	maps.DeleteFunc(signals, func(_ fitness.Cause, detail string) bool { return detail == "" })
+	return signals
 }
 
 func (n *Node) followsControl() bool {
@@ -83,7 +83,7 @@ func (n *Node) findTypicalLatency(localLatency time.Duration, peerLatencies []ti
 	if len(peerLatencies) == 0 {
 		return 0, false
 	}
-	if fitness.IsDemoted(n.judge.GetState()) {
+	if fitness.IsDemoted(n.evaluator.GetState()) {
 		tolerance /= demotedToleranceDivisor
 	}
 	typical = latency.FindUpperMedian(peerLatencies)

@@ -14,7 +14,7 @@ import (
 const minimumBytesPerSecond, responseTimeout = 64_000, 5 * time.Second
 
 // Like a piece challenge, the reported read has one range in progress and takes "busy" as final.
-func TestUnreportedReadersLeaveTheMinimumRateToAWitness(t *testing.T) {
+func TestUnreportedReadersLeaveTheMinimumRateToAReporter(t *testing.T) {
 	for name, profile := range map[string]nodeProfile{
 		"slow link":     {bytesPerSecond: 1 * megabit, roundTrip: 40 * time.Millisecond},
 		"owner's limit": {bytesPerSecond: 50 * megabit, roundTrip: 40 * time.Millisecond, sendLimit: 1 * megabit},
@@ -23,18 +23,18 @@ func TestUnreportedReadersLeaveTheMinimumRateToAWitness(t *testing.T) {
 			runWithFleet(t, 1, []nodeProfile{profile}, func(t *testing.T, cluster *testFleet) {
 				stored := cluster.storeSegment(segmentSize)
 				defer cluster.startReaders(t, stored, true)()
-				witness := cluster.newScheduler(nil)
+				reporter := cluster.newScheduler(nil)
 				for range 5 {
 					receivedSize := cluster.getReceivedSize()
 					time.Sleep(20 * time.Second)
 					// The throttle leaves the unreported readers a quarter of the link.
 					idleTime := 20*time.Second - getLinkTime(cluster.getReceivedSize()-receivedSize, 1*megabit)
-					checkAtMost(t, "the link's idle time without a witness", idleTime, 16*time.Second)
+					checkAtMost(t, "the link's idle time without a reporter", idleTime, 16*time.Second)
 					config := transfer.SessionConfig{CallTimeout: responseTimeout}
 					for _, read := range stored.newReads(cluster.holders, 1) {
 						_, size := stored.Geometry.GetByteRange(read.Stripes)
 						config.CallTimeout += getLinkTime(size, minimumBytesPerSecond)
-						config.CallTimeout -= timeReads(t, witness, config, read)
+						config.CallTimeout -= timeReads(t, reporter, config, read)
 					}
 				}
 			})
@@ -65,23 +65,23 @@ func (cluster *testFleet) startReaders(t *testing.T, stored *testSegment, isUnre
 }
 
 // A node of v0.1.0 ignores order.UnreportedRead, so readers without that mark model its Go clients.
-func TestNodeThatIgnoresTheUnreportedMarkLeavesTheMinimumRateToAWitness(t *testing.T) {
+func TestNodeThatIgnoresTheUnreportedMarkLeavesTheMinimumRateToAReporter(t *testing.T) {
 	profile := nodeProfile{bytesPerSecond: 1 * megabit, roundTrip: 40 * time.Millisecond}
 	runWithFleet(t, 1, []nodeProfile{profile}, func(t *testing.T, cluster *testFleet) {
 		stored := cluster.storeSegment(segmentSize)
 		defer cluster.startReaders(t, stored, false)()
 		time.Sleep(20 * time.Second)
 		timeout := responseTimeout + getLinkTime(stored.Geometry.PieceLength, minimumBytesPerSecond)
-		bug := testcheck.KnownBug{Name: "node-2", Symptom: errors.New("a piece challenge is unserved")}
+		bug := testcheck.KnownBug{Name: "node-2", ExpectedError: errors.New("a piece challenge is unserved")}
 		testcheck.ExpectFailure(t, bug, func() error {
 			startedAt := time.Now()
-			witness := cluster.newScheduler(nil)
+			reporter := cluster.newScheduler(nil)
 			for _, read := range stored.newReads(cluster.holders, 1) {
-				witness.RunReads(t.Context(), transfer.SessionConfig{CallTimeout: timeout}, read)
+				reporter.RunReads(t.Context(), transfer.SessionConfig{CallTimeout: timeout}, read)
 				isServed := read.IsComplete() && time.Since(startedAt) <= timeout
 				read.Release()
 				if !isServed {
-					return bug.Symptom
+					return bug.ExpectedError
 				}
 			}
 			return nil

@@ -11,31 +11,31 @@ import (
 	"github.com/nimbara/nimbara/internal/model/settings"
 )
 
-var firstGateway = servicescore.Witness{Role: servicescore.RoleGateway, Name: "first"}
+var firstGateway = servicescore.Reporter{Role: servicescore.RoleGateway, Name: "first"}
 
 func isNoNode(*fleet.Node) bool { return false }
 
 // stallReads makes the reads that isStalled selects time out, until the result is called.
 func (model *serviceFleet) stallReads(
-	isStalled func(alias ids.NodeAlias, witness servicescore.Witness, byteCount uint64) bool,
+	isStalled func(alias ids.NodeAlias, reporter servicescore.Reporter, byteCount uint64) bool,
 ) (endFault func()) {
 	previous := model.deliver
-	model.deliver = func(alias ids.NodeAlias, witness servicescore.Witness, byteCount uint64) delivery {
-		if isStalled(alias, witness, byteCount) {
+	model.deliver = func(alias ids.NodeAlias, reporter servicescore.Reporter, byteCount uint64) delivery {
+		if isStalled(alias, reporter, byteCount) {
 			return delivery{}
 		}
-		return previous(alias, witness, byteCount)
+		return previous(alias, reporter, byteCount)
 	}
 	return func() { model.deliver = previous }
 }
 
-func TestLoadDoesNotExcuseANodeThatServesNoOtherPiece(t *testing.T) {
+func TestLoadDoesNotExemptANodeThatServesNoOtherPiece(t *testing.T) {
 	t.Parallel()
 	const cheater, bytesPerStep = 1, 1 << 20
 	for name, readBytes := range map[string]uint64{"small object": shareBytes, "large object": rangeBytes} {
 		t.Run(name, func(t *testing.T) {
 			nodes := newTestServiceFleet()
-			nodes.stallReads(func(alias ids.NodeAlias, _ servicescore.Witness, byteCount uint64) bool {
+			nodes.stallReads(func(alias ids.NodeAlias, _ servicescore.Reporter, byteCount uint64) bool {
 				return alias == cheater && byteCount > shareBytes
 			})
 			load := servicescore.Reads{ServedCount: bytesPerStep / readBytes, ServedBytes: bytesPerStep}
@@ -56,23 +56,23 @@ func TestMajorityThatServesOnlyTheCoordinatorsLosesOnlyHealth(t *testing.T) {
 	t.Parallel()
 	const stalledCount = 70
 	nodes := newTestServiceFleet()
-	endFault := nodes.stallReads(func(alias ids.NodeAlias, witness servicescore.Witness, _ uint64) bool {
-		return alias <= stalledCount && witness.Name != coordinatorName
+	endFault := nodes.stallReads(func(alias ids.NodeAlias, reporter servicescore.Reporter, _ uint64) bool {
+		return alias <= stalledCount && reporter.Name != coordinatorName
 	})
 	nodes.runUntilUnserving(t, stalledCount, 15*time.Minute)
 	endFault()
 	nodes.runUntilUnserving(t, 0, 5*time.Minute)
 }
 
-func TestRestartsDoNotCorroborateOneWorkersBrokenRoute(t *testing.T) {
+func TestRestartsDoNotConfirmOneWorkersBrokenRoute(t *testing.T) {
 	t.Parallel()
-	unrouted := servicescore.Witness{Role: servicescore.RoleWorker, Name: "first"}
+	unrouted := servicescore.Reporter{Role: servicescore.RoleWorker, Name: "first"}
 	nodes := newTestServiceFleet()
-	nodes.stallReads(func(alias ids.NodeAlias, witness servicescore.Witness, _ uint64) bool {
-		return alias == 1 && witness == unrouted
+	nodes.stallReads(func(alias ids.NodeAlias, reporter servicescore.Reporter, _ uint64) bool {
+		return alias == 1 && reporter == unrouted
 	})
 	stopNode := func(duration time.Duration) {
-		startNode := nodes.stallReads(func(alias ids.NodeAlias, _ servicescore.Witness, _ uint64) bool {
+		startNode := nodes.stallReads(func(alias ids.NodeAlias, _ servicescore.Reporter, _ uint64) bool {
 			return alias == 1
 		})
 		nodes.runFor(duration, 20)
@@ -96,7 +96,7 @@ func TestRegionOfAFullFleetRecoversInMinutes(t *testing.T) {
 	const nodeCount, stalledCount = 20_000, 3000
 	nodes := newServiceFleet(rand.New(rand.NewPCG(1, 2)), settings.Values{}, nodeCount)
 	nodes.runFor(time.Minute, 0)
-	endFault := nodes.stallReads(func(alias ids.NodeAlias, _ servicescore.Witness, _ uint64) bool {
+	endFault := nodes.stallReads(func(alias ids.NodeAlias, _ servicescore.Reporter, _ uint64) bool {
 		return alias <= stalledCount
 	})
 	nodes.runFor(12*time.Minute, 200)

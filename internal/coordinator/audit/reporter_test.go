@@ -87,7 +87,7 @@ func TestSecondWorkerConfirmsATimeout(t *testing.T) {
 	}
 }
 
-func TestLoadExcusesNoPendingChallengeAndNoRecheck(t *testing.T) {
+func TestLoadExemptsNoPendingChallengeAndNoRecheck(t *testing.T) {
 	h := newHarness(t, 50)
 	worker := &testWorker{name: "only", reads: []*auditpb.NodeReads{{
 		Alias: uint32(subject), ServedCount: 5, BusyCount: 20,
