@@ -6,6 +6,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/nimbara/nimbara/internal/base/poll"
 )
 
 const (
@@ -134,7 +136,7 @@ func (tracker *deliveryTracker) finishChunks() {
 	}
 	tracker.addWrittenBytes(1) // The FIN has a sequence number.
 	deadline := time.Now().Add(finalAcknowledgementTimeout)
-	for delay := time.Millisecond; time.Now().Before(deadline); delay *= 2 {
+	for delay := time.Millisecond; time.Now().Before(deadline); delay = poll.DoubleDelay(delay, 0, finalAcknowledgementTimeout) {
 		time.Sleep(delay)
 		isClosed := isPeerClosed(tracker.socket)
 		if tracker.recordAcknowledgedChunks() == 0 || isClosed {

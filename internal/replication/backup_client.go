@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc"
 
+	"github.com/nimbara/nimbara/internal/base/poll"
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/model/rpcerror"
 	pb "github.com/nimbara/nimbara/proto/replicationpb"
@@ -63,7 +64,7 @@ type snapshotCallKey struct {
 // connections with the admin role. The replicas on coordinators also hold it, for the case that a leader
 // fails. The caller may retry after rpcerror.ErrUnavailable.
 func OpenClusterSnapshot(ctx context.Context, leaders, coordinators []grpc.ClientConnInterface) (*ClusterSnapshot, error) {
-	for pauseTimeout := minPauseTimeout; ; pauseTimeout *= 2 {
+	for pauseTimeout := minPauseTimeout; ; pauseTimeout = poll.DoubleDelay(pauseTimeout, minPauseTimeout, maxPauseTimeout) {
 		snapshot, err := attemptClusterSnapshot(ctx, leaders, coordinators, pauseTimeout)
 		if !errors.Is(err, errPauseExpired) || pauseTimeout >= maxPauseTimeout {
 			return snapshot, err

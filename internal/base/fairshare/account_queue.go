@@ -43,7 +43,7 @@ func (queue *accountQueue) Pop() any {
 
 // placeAccount inserts holder, which has a waiter, or restores the order after a change of it.
 func (queue *accountQueue) placeAccount(holder *account) {
-	holder.firstArrivalIndex = holder.getFirstWaiter().arrivalIndex
+	holder.firstArrivalIndex = holder.getFirstRequest().arrivalIndex
 	if holder.queueIndex == notQueued {
 		heap.Push(queue, holder)
 	} else {

@@ -2,13 +2,13 @@
 package fairshare
 
 import (
-	"container/list"
 	"context"
 	"fmt"
 	"sync"
 	"sync/atomic"
 
 	"github.com/nimbara/nimbara/internal/base/requesttrace"
+	"github.com/nimbara/nimbara/internal/base/waitqueue"
 )
 
 const (
@@ -55,30 +55,20 @@ type Semaphore struct {
 type account struct {
 	id       uint64
 	heldSize int64
-	// waiters has elements of type *waiter.
-	waiters list.List
+	waiters  waitqueue.Queue[pendingRequest]
 	// queueIndex and firstArrivalIndex belong to accountQueue.
 	queueIndex        int
 	firstArrivalIndex uint64
 }
 
-func (account *account) getFirstWaiter() *waiter { return account.waiters.Front().Value.(*waiter) }
+func (account *account) getFirstRequest() *pendingRequest { return &account.waiters.GetFirst().Request }
 
-func (account *account) addWaiter(queued *waiter) *list.Element {
-	for element := account.waiters.Front(); queued.isFirst && element != nil; element = element.Next() {
-		if !element.Value.(*waiter).isFirst {
-			return account.waiters.InsertBefore(queued, element)
-		}
-	}
-	return account.waiters.PushBack(queued)
-}
-
-type waiter struct {
-	size         int64
+type pendingRequest struct {
+	size int64
+	// arrivalIndex orders the requests of all accounts.
 	arrivalIndex uint64
-	isFirst      bool
-	// granted has a capacity of 1.
-	granted chan *Grant
+	// grant is set at the admission.
+	grant *Grant
 }
 
 // NewSemaphore returns a semaphore whose capacity is free.
@@ -165,28 +155,26 @@ func (semaphore *Semaphore) acquireUnits(ctx context.Context, size int64, isFirs
 	}
 	defer requesttrace.BeginSpan(ctx, requesttrace.Queue).End()
 	request := findRequest(ctx)
-	queued := &waiter{size: semaphore.limitSize(size), isFirst: isFirst, granted: make(chan *Grant, 1)}
-	holder, element := semaphore.addWaiter(request.getAccountID(), queued)
+	holder, waiter := semaphore.addWaiter(request.getAccountID(), semaphore.limitSize(size), isFirst)
 	select {
-	case grant := <-queued.granted:
+	case <-waiter.WatchAdmission():
 		request.markAdmitted()
-		return grant, nil
+		return waiter.Request.grant, nil
 	case <-request.startTimer():
-		semaphore.cancelWaiter(holder, element)
+		semaphore.cancelWaiter(holder, waiter)
 		return nil, fmt.Errorf("acquire %d of %d units: %w", size, semaphore.GetCapacity(), ErrTimeout)
 	case <-ctx.Done():
-		semaphore.cancelWaiter(holder, element)
+		semaphore.cancelWaiter(holder, waiter)
 		return nil, ctx.Err()
 	}
 }
 
-func (semaphore *Semaphore) addWaiter(accountID uint64, queued *waiter) (*account, *list.Element) {
+func (semaphore *Semaphore) addWaiter(accountID uint64, size int64, isFirst bool) (*account, *waitqueue.Waiter[pendingRequest]) {
 	semaphore.mutex.Lock()
 	defer semaphore.mutex.Unlock()
 	semaphore.arrivalCount++
-	queued.arrivalIndex = semaphore.arrivalCount
 	holder := semaphore.openAccount(accountID)
-	element := holder.addWaiter(queued)
+	waiter := holder.waiters.Add(pendingRequest{size: size, arrivalIndex: semaphore.arrivalCount}, waitqueue.GetUrgencyRank(isFirst))
 	semaphore.waitingAccounts[accountID] = holder
 	semaphore.updateAccount(holder)
 	semaphore.serveWaiters()
@@ -194,18 +182,16 @@ func (semaphore *Semaphore) addWaiter(accountID uint64, queued *waiter) (*accoun
 		close(contended)
 		delete(semaphore.watchers, holder)
 	}
-	return holder, element
+	return holder, waiter
 }
 
-func (semaphore *Semaphore) cancelWaiter(holder *account, element *list.Element) {
+func (semaphore *Semaphore) cancelWaiter(holder *account, waiter *waitqueue.Waiter[pendingRequest]) {
 	semaphore.mutex.Lock()
 	defer semaphore.mutex.Unlock()
-	select {
-	case grant := <-element.Value.(*waiter).granted:
-		semaphore.releaseUnits(holder, grant.size)
-	default:
-		holder.waiters.Remove(element)
+	if holder.waiters.Remove(waiter) {
 		semaphore.releaseUnits(holder, 0)
+	} else {
+		semaphore.releaseUnits(holder, waiter.Request.size)
 	}
 }
 
@@ -222,7 +208,7 @@ func (semaphore *Semaphore) openAccount(id uint64) *account {
 
 // updateAccount follows each change of the held size or the waiters of holder. It forgets an idle one.
 func (semaphore *Semaphore) updateAccount(holder *account) {
-	if holder.waiters.Len() > 0 && !semaphore.exceedsAccountLimit(holder, holder.getFirstWaiter().size) {
+	if holder.waiters.Len() > 0 && !semaphore.exceedsAccountLimit(holder, holder.getFirstRequest().size) {
 		semaphore.queue.placeAccount(holder)
 		return
 	}
@@ -280,13 +266,13 @@ func (semaphore *Semaphore) selectAccount() *account {
 
 func (semaphore *Semaphore) serveWaiters() {
 	for holder := semaphore.selectAccount(); holder != nil; holder = semaphore.selectAccount() {
-		first := holder.getFirstWaiter()
+		first := holder.getFirstRequest()
 		if !semaphore.isWithinShare(holder, first.size) {
 			semaphore.notifyWatchers(holder.heldSize)
 			return
 		}
-		holder.waiters.Remove(holder.waiters.Front())
-		first.granted <- semaphore.newGrant(holder, first.size)
+		first.grant = semaphore.newGrant(holder, first.size)
+		holder.waiters.Admit(holder.waiters.GetFirst())
 		semaphore.updateAccount(holder)
 	}
 }

@@ -177,13 +177,13 @@ func TestManyAccountsAreServedByHeldSizeAndThenByArrival(t *testing.T) {
 func BenchmarkReleaseAmongWaitingAccounts(b *testing.B) {
 	semaphore := NewSemaphore(1)
 	grant := semaphore.TryAcquire(b.Context(), 1)
-	granted := make(chan *Grant, 1)
 	for id := range uint64(10_000) {
-		semaphore.addWaiter(id+1, &waiter{size: 1, granted: granted})
+		semaphore.addWaiter(id+1, 1, false)
 	}
 	for b.Loop() {
+		next := semaphore.selectAccount().getFirstRequest()
 		grant.Release()
-		grant = <-granted
-		semaphore.addWaiter(grant.holder.id, &waiter{size: 1, granted: granted})
+		grant = next.grant
+		semaphore.addWaiter(grant.holder.id, 1, false)
 	}
 }

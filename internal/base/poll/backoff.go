@@ -7,3 +7,11 @@ import "time"
 func DoubleDelay(previous, minDelay, maxDelay time.Duration) time.Duration {
 	return min(max(2*previous, minDelay), maxDelay)
 }
+
+// GetBackoffDelay returns minDelay doubled doublingCount times, and at most maxDelay.
+func GetBackoffDelay(doublingCount int, minDelay, maxDelay time.Duration) time.Duration {
+	if minDelay > maxDelay>>doublingCount {
+		return maxDelay
+	}
+	return minDelay << doublingCount
+}

@@ -2,11 +2,11 @@ package bandwidth
 
 import (
 	"context"
-	"slices"
 	"sync"
 	"time"
 
 	"github.com/nimbara/nimbara/internal/base/poll"
+	"github.com/nimbara/nimbara/internal/base/waitqueue"
 )
 
 // retryDelay follows a lease request that failed or whose lease arrived expired.
@@ -20,12 +20,12 @@ const admissionRateFactor = 1.2
 // caller's monotonic clock.
 type LeaseFunc func(ctx context.Context, byteCount int64) (expiry time.Time, err error)
 
-type waiter struct {
-	ctx       context.Context
+type transfer struct {
 	byteCount int64
 	isUrgent  func() bool
-	admitted  chan struct{}
 }
+
+type waiter = waitqueue.Waiter[transfer]
 
 // Pacer admits the transfers of one worker: urgent ones first, and otherwise in arrival order. It
 // leases exactly the bytes of transfers that already wait, so no leased byte expires unused.
@@ -35,7 +35,7 @@ type Pacer struct {
 	arrived  chan struct{}
 
 	mutex   sync.Mutex
-	waiters []*waiter
+	waiters waitqueue.Queue[transfer]
 }
 
 // NewPacer returns a Pacer. getLimit returns the current limit in bytes per second,
@@ -50,29 +50,29 @@ func (pacer *Pacer) WaitForLease(ctx context.Context, byteCount int64, isUrgent 
 	if pacer.getLimit() == 0 {
 		return nil
 	}
-	waiter := &waiter{ctx: ctx, byteCount: byteCount, isUrgent: isUrgent, admitted: make(chan struct{})}
 	pacer.mutex.Lock()
-	pacer.waiters = append(pacer.waiters, waiter)
+	waiter := pacer.waiters.Add(transfer{byteCount: byteCount, isUrgent: isUrgent}, waitqueue.GetUrgencyRank(false))
 	pacer.mutex.Unlock()
 	select {
 	case pacer.arrived <- struct{}{}:
 	default:
 	}
-	select {
-	case <-waiter.admitted:
-		return nil
-	case <-ctx.Done():
-		return ctx.Err()
+	err := waiter.WaitForAdmission(ctx)
+	if err != nil {
+		pacer.mutex.Lock()
+		defer pacer.mutex.Unlock()
+		pacer.waiters.Remove(waiter)
 	}
+	return err
 }
 
 // GetBacklog returns the waiting bytes that would precede a transfer of the given urgency.
 func (pacer *Pacer) GetBacklog(isUrgent bool) (byteCount int64) {
 	pacer.mutex.Lock()
 	defer pacer.mutex.Unlock()
-	for _, waiter := range pacer.waiters {
-		if !isUrgent || waiter.isUrgent() {
-			byteCount += waiter.byteCount
+	for waiter := range pacer.waiters.IterateUnordered() {
+		if !isUrgent || waiter.Request.isUrgent() {
+			byteCount += waiter.Request.byteCount
 		}
 	}
 	return byteCount
@@ -114,13 +114,11 @@ func (pacer *Pacer) admitWaiters(ctx context.Context, selected []*waiter, expiry
 			return
 		}
 		pacer.mutex.Lock()
-		index := slices.Index(pacer.waiters, waiter)
-		pacer.waiters = slices.Delete(pacer.waiters, index, index+1)
+		pacer.waiters.Admit(waiter)
 		pacer.mutex.Unlock()
-		close(waiter.admitted)
 		if bytesPerSecond != 0 {
 			admissionTime = admissionTime.Add(
-				time.Duration(float64(waiter.byteCount) / bytesPerSecond * float64(time.Second)),
+				time.Duration(float64(waiter.Request.byteCount) / bytesPerSecond * float64(time.Second)),
 			)
 		}
 	}
@@ -131,21 +129,13 @@ func (pacer *Pacer) selectWaiters() (selected []*waiter, byteCount int64) {
 	leaseSize := GetLeaseSize(pacer.getLimit())
 	pacer.mutex.Lock()
 	defer pacer.mutex.Unlock()
-	pacer.waiters = slices.DeleteFunc(pacer.waiters, func(waiter *waiter) bool { return waiter.ctx.Err() != nil })
-	var urgent, nonUrgent []*waiter
-	for _, waiter := range pacer.waiters {
-		if waiter.isUrgent() {
-			urgent = append(urgent, waiter)
-		} else {
-			nonUrgent = append(nonUrgent, waiter)
-		}
-	}
-	for _, waiter := range append(urgent, nonUrgent...) {
-		if len(selected) > 0 && byteCount+waiter.byteCount > leaseSize {
+	pacer.waiters.UpdateRanks(func(request transfer) waitqueue.Rank { return waitqueue.GetUrgencyRank(request.isUrgent()) })
+	for _, waiter := range pacer.waiters.ListInOrder() {
+		if len(selected) > 0 && byteCount+waiter.Request.byteCount > leaseSize {
 			break
 		}
 		selected = append(selected, waiter)
-		byteCount += waiter.byteCount
+		byteCount += waiter.Request.byteCount
 	}
 	return selected, byteCount
 }

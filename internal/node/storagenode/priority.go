@@ -3,10 +3,10 @@ package storagenode
 import (
 	"cmp"
 	"context"
-	"slices"
 	"sync"
 	"time"
 
+	"github.com/nimbara/nimbara/internal/base/waitqueue"
 	"github.com/nimbara/nimbara/internal/rpc/piecerpc"
 )
 
@@ -37,34 +37,25 @@ type priorityGate struct {
 	serviceStartedAt time.Time
 	// yieldEnd is when background work has had no more than its share.
 	yieldEnd time.Time
-	// waiters are closed in order, once they count in backgroundCount.
-	waiters []chan struct{}
+	// waiters count in backgroundCount from their admission.
+	waiters waitqueue.Queue[struct{}]
 	timer   *time.Timer
 }
 
 // enterRequest waits until a request may start, and reports whether that preceded the end of ctx. If so, the caller
 // must call leaveRequest.
 func (gate *priorityGate) enterRequest(ctx context.Context, priority piecerpc.Priority) (isAdmitted bool) {
-	admitted := gate.addRequest(priority)
-	if admitted == nil {
+	waiter := gate.addRequest(priority)
+	if waiter == nil || waiter.WaitForAdmission(ctx) == nil {
 		return true
-	}
-	select {
-	case <-admitted:
-		return true
-	case <-ctx.Done():
 	}
 	gate.mutex.Lock()
 	defer gate.mutex.Unlock()
-	index := slices.Index(gate.waiters, admitted)
-	if index >= 0 {
-		gate.waiters = slices.Delete(gate.waiters, index, index+1)
-	}
-	return index < 0
+	return !gate.waiters.Remove(waiter)
 }
 
 // addRequest returns nil for a request that need not wait.
-func (gate *priorityGate) addRequest(priority piecerpc.Priority) chan struct{} {
+func (gate *priorityGate) addRequest(priority piecerpc.Priority) *waitqueue.Waiter[struct{}] {
 	gate.mutex.Lock()
 	defer gate.mutex.Unlock()
 	now := time.Now()
@@ -73,14 +64,13 @@ func (gate *priorityGate) addRequest(priority piecerpc.Priority) chan struct{} {
 		gate.lastForegroundAt = now
 		return nil
 	}
-	if len(gate.waiters) == 0 && gate.hasRoom(now) && gate.getYieldDuration(now) == 0 {
+	if gate.waiters.Len() == 0 && gate.hasRoom(now) && gate.getYieldDuration(now) == 0 {
 		gate.startBackground(now)
 		return nil
 	}
-	admitted := make(chan struct{})
-	gate.waiters = append(gate.waiters, admitted)
+	waiter := gate.waiters.Add(struct{}{}, 0)
 	gate.admitWaiters(now)
-	return admitted
+	return waiter
 }
 
 func (gate *priorityGate) leaveRequest(priority piecerpc.Priority) {
@@ -130,11 +120,10 @@ func (gate *priorityGate) getYieldDuration(now time.Time) time.Duration {
 }
 
 func (gate *priorityGate) admitWaiters(now time.Time) {
-	for len(gate.waiters) > 0 && gate.hasRoom(now) {
+	for gate.waiters.Len() > 0 && gate.hasRoom(now) {
 		switch delay := gate.getYieldDuration(now); {
 		case delay == 0:
-			close(gate.waiters[0])
-			gate.waiters = slices.Delete(gate.waiters, 0, 1)
+			gate.waiters.Admit(gate.waiters.GetFirst())
 			gate.startBackground(now)
 			continue
 		case gate.timer == nil:

@@ -92,9 +92,9 @@ func TestCanceledBackgroundRequestNeverReachesTheDisk(t *testing.T) {
 		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 		defer cancel()
 		gate.enterRequest(t.Context(), piecerpc.Foreground)
-		if gate.enterRequest(ctx, piecerpc.Background) || gate.backgroundCount != 1 || len(gate.waiters) != 0 {
+		if gate.enterRequest(ctx, piecerpc.Background) || gate.backgroundCount != 1 || gate.waiters.Len() != 0 {
 			t.Errorf("the gate has %d requests and %d waiters after a cancellation, expected 1 and 0",
-				gate.backgroundCount, len(gate.waiters))
+				gate.backgroundCount, gate.waiters.Len())
 		}
 	})
 }

@@ -49,7 +49,7 @@ func Create(ctx context.Context, coordinators *router.Router, options CreateOpti
 		return Manifest{}, err
 	}
 	defer lock.Close()
-	for delay := minRetryDelay; ; delay = min(2*delay, maxRetryDelay) {
+	for delay := minRetryDelay; ; delay = poll.DoubleDelay(delay, minRetryDelay, maxRetryDelay) {
 		manifest, err := dumpCluster(ctx, coordinators, options)
 		if err == nil {
 			return manifest, completeBackup(ctx, coordinators, options.Directory, manifest)

@@ -10,6 +10,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/nimbara/nimbara/internal/base/poll"
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/operator/backup/archive"
 	"github.com/nimbara/nimbara/internal/replication"
@@ -194,7 +195,7 @@ func (current *session) adaptCallTimeout(clusterError error) {
 	}
 	current.failedRoundCount++
 	if current.failedRoundCount%failureCountPerTimeout == 0 {
-		current.callTimeout = min(2*current.callTimeout, maxCallTimeout)
+		current.callTimeout = poll.DoubleDelay(current.callTimeout, 0, maxCallTimeout)
 	}
 }
 

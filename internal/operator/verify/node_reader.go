@@ -114,7 +114,7 @@ func (run *verifier) readWithRetries(
 			!run.getNode(node.Alias).Facts.IsReachable() {
 			return err
 		}
-		if err := poll.SleepFor(ctx, run.config.RetryDelay<<(attempt-1)); err != nil {
+		if err := poll.SleepFor(ctx, poll.GetBackoffDelay(attempt-1, run.config.RetryDelay, time.Minute)); err != nil {
 			return err
 		}
 		// The node may have moved or rotated its key.

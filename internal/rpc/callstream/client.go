@@ -146,7 +146,7 @@ func (client *Client) getStream() (*clientStream, error) {
 			if err := client.replaceConnection(); err != nil {
 				return nil, err
 			}
-			stallTimeout = min(2*stall.timeout, maxStallTimeout)
+			stallTimeout = poll.DoubleDelay(stall.timeout, 0, maxStallTimeout)
 		}
 	}
 	stream := newClientStream(stallTimeout)

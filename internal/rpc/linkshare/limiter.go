@@ -6,9 +6,10 @@ package linkshare
 import (
 	"cmp"
 	"context"
-	"slices"
 	"sync"
 	"time"
+
+	"github.com/nimbara/nimbara/internal/base/waitqueue"
 )
 
 const (
@@ -50,8 +51,8 @@ type Limiter struct {
 	activeCount int
 	// activeCounts has the clients that hold a permit.
 	activeCounts map[uint64]int
-	// waiters has the non-empty queue of each client, in the order of admission.
-	waiters      map[uint64][]*Permit
+	// waiters has the non-empty queue of each client.
+	waiters      map[uint64]*waitqueue.Queue[*Permit]
 	arrivalCount uint64
 	// activeSeconds is the integral of activeCount until integratedAt.
 	activeSeconds float64
@@ -67,7 +68,7 @@ type Permit struct {
 	arrivalIndex uint64
 	isUrgent     bool
 	usesReserve  bool
-	granted      chan struct{}
+	waiter       *waitqueue.Waiter[*Permit]
 
 	// The limiter's mutex guards these fields.
 	isActive             bool
@@ -92,11 +93,10 @@ func (limiter *Limiter) AcquireWithoutReserve(ctx context.Context, clientID uint
 
 func (limiter *Limiter) waitForPermit(ctx context.Context, permit *Permit) (*Permit, error) {
 	permit.limiter = limiter
-	permit.granted = make(chan struct{})
 	limiter.addWaiter(permit)
 	for {
 		select {
-		case <-permit.granted:
+		case <-permit.waiter.WatchAdmission():
 			return permit, nil
 		case <-time.After(probeDelay):
 			limiter.admitProbe()
@@ -111,17 +111,15 @@ func (limiter *Limiter) addWaiter(permit *Permit) {
 	limiter.mutex.Lock()
 	defer limiter.mutex.Unlock()
 	if limiter.waiters == nil {
-		limiter.waiters = make(map[uint64][]*Permit)
+		limiter.waiters = make(map[uint64]*waitqueue.Queue[*Permit])
 		limiter.activeCounts = make(map[uint64]int)
 	}
 	limiter.arrivalCount++
 	permit.arrivalIndex = limiter.arrivalCount
-	queue := limiter.waiters[permit.clientID]
-	index := len(queue)
-	for permit.isUrgent && index > 0 && !queue[index-1].isUrgent {
-		index--
+	if limiter.waiters[permit.clientID] == nil {
+		limiter.waiters[permit.clientID] = &waitqueue.Queue[*Permit]{}
 	}
-	limiter.waiters[permit.clientID] = slices.Insert(queue, index, permit)
+	permit.waiter = limiter.waiters[permit.clientID].Add(permit, waitqueue.GetUrgencyRank(permit.isUrgent))
 	limiter.admitWaiters(time.Now())
 }
 
@@ -229,8 +227,9 @@ func (limiter *Limiter) isWithinLimit(permit *Permit) bool {
 // selectWaiter returns the next to admit among the eligible first waiters of all clients, or nil.
 func (limiter *Limiter) selectWaiter(isEligible func(*Permit) bool) (selected *Permit) {
 	for _, queue := range limiter.waiters {
-		if isEligible(queue[0]) && (selected == nil || limiter.hasPrecedence(queue[0], selected)) {
-			selected = queue[0]
+		first := queue.GetFirst().Request
+		if isEligible(first) && (selected == nil || limiter.hasPrecedence(first, selected)) {
+			selected = first
 		}
 	}
 	return selected
@@ -247,23 +246,23 @@ func (limiter *Limiter) hasPrecedence(permit, other *Permit) bool {
 }
 
 func (limiter *Limiter) admitWaiter(permit *Permit, now time.Time) {
-	limiter.removeWaiter(permit)
 	limiter.addActiveCount(permit.clientID, 1, now)
 	permit.isActive = true
 	permit.grantedAt = now
 	permit.activeSecondsAtGrant = limiter.activeSeconds
-	close(permit.granted)
+	limiter.waiters[permit.clientID].Admit(permit.waiter)
+	limiter.removeWaiter(permit)
 }
 
-// removeWaiter has no effect if permit is not waiting.
+// removeWaiter also deletes the queue of the client if it is empty. permit need not be waiting.
 func (limiter *Limiter) removeWaiter(permit *Permit) {
 	queue := limiter.waiters[permit.clientID]
-	switch index := slices.Index(queue, permit); {
-	case index < 0:
-	case len(queue) == 1:
+	if queue == nil {
+		return
+	}
+	queue.Remove(permit.waiter)
+	if queue.Len() == 0 {
 		delete(limiter.waiters, permit.clientID)
-	default:
-		limiter.waiters[permit.clientID] = slices.Delete(queue, index, index+1)
 	}
 }
 

@@ -3,11 +3,11 @@ package linkshare
 import (
 	"cmp"
 	"context"
-	"slices"
-	"sort"
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/nimbara/nimbara/internal/base/waitqueue"
 )
 
 const (
@@ -42,17 +42,16 @@ type Window struct {
 	// congestedDuration is the duration of the last transfer that showed congestion, or 0 after a fast one.
 	congestedDuration atomic.Int64
 
-	mutex sync.Mutex
-	// waiters starts with those that are urgent.
-	waiters []*windowWaiter
+	mutex   sync.Mutex
+	waiters waitqueue.Queue[leaseRequest]
 	// hasWaiters is stored before activeSize is read, and read after that has decreased. So no wakeup is lost.
 	hasWaiters atomic.Bool
 }
 
-type windowWaiter struct {
-	size     int
-	isUrgent bool
-	granted  chan Lease
+type leaseRequest struct {
+	size int
+	// lease is set at the admission.
+	lease Lease
 }
 
 // Lease is a part of a Window. It is returned once, with Release or Complete. The zero value has no effect.
@@ -79,25 +78,13 @@ func (window *Window) Acquire(ctx context.Context, size int, isUrgent bool) (Lea
 	if lease, isGranted := window.TryAcquire(size); isGranted {
 		return lease, nil
 	}
-	waiter := &windowWaiter{size: size, isUrgent: isUrgent, granted: make(chan Lease, 1)}
-	window.updateWaiters(func() {
-		index := len(window.waiters)
-		if isUrgent {
-			index = sort.Search(index, func(index int) bool { return !window.waiters[index].isUrgent })
-		}
-		window.waiters = slices.Insert(window.waiters, index, waiter)
-	})
-	select {
-	case lease := <-waiter.granted:
-		return lease, nil
-	case <-ctx.Done():
+	var waiter *waitqueue.Waiter[leaseRequest]
+	window.updateWaiters(func() { waiter = window.waiters.Add(leaseRequest{size: size}, waitqueue.GetUrgencyRank(isUrgent)) })
+	if waiter.WaitForAdmission(ctx) == nil {
+		return waiter.Request.lease, nil
 	}
-	window.updateWaiters(func() {
-		window.waiters = slices.DeleteFunc(window.waiters, func(other *windowWaiter) bool { return other == waiter })
-		close(waiter.granted)
-	})
-	unusedLease := <-waiter.granted
-	unusedLease.Release()
+	window.updateWaiters(func() { window.waiters.Remove(waiter) })
+	waiter.Request.lease.Release()
 	return Lease{}, ctx.Err()
 }
 
@@ -137,18 +124,18 @@ func (window *Window) updateWaiters(change func()) {
 	window.mutex.Lock()
 	defer window.mutex.Unlock()
 	change()
-	window.hasWaiters.Store(len(window.waiters) > 0)
-	for len(window.waiters) > 0 && window.hasCapacity() {
+	window.hasWaiters.Store(window.waiters.Len() > 0)
+	for window.waiters.Len() > 0 && window.hasCapacity() {
 		window.admitFirstWaiter()
 	}
-	window.hasWaiters.Store(len(window.waiters) > 0)
+	window.hasWaiters.Store(window.waiters.Len() > 0)
 }
 
 // admitFirstWaiter is called with the mutex held.
 func (window *Window) admitFirstWaiter() {
-	waiter := window.waiters[0]
-	window.waiters = window.waiters[1:]
-	waiter.granted <- window.grantLease(waiter.size)
+	waiter := window.waiters.GetFirst()
+	waiter.Request.lease = window.grantLease(waiter.Request.size)
+	window.waiters.Admit(waiter)
 }
 
 // GetCompletedSize returns the total bytes of the completed transfers.
@@ -162,7 +149,7 @@ func (window *Window) AdmitAllWaiters() {
 	window.updateWaiters(func() {
 		// The admitted transfers must not take each other for congestion.
 		window.hasWaiters.Store(false)
-		for len(window.waiters) > 0 {
+		for window.waiters.Len() > 0 {
 			window.admitFirstWaiter()
 		}
 	})

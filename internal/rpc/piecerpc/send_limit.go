@@ -2,9 +2,10 @@ package piecerpc
 
 import (
 	"context"
-	"slices"
 	"sync"
 	"time"
+
+	"github.com/nimbara/nimbara/internal/base/waitqueue"
 )
 
 // sendClass separates the responses that must not wait for each other under the owner's limit.
@@ -52,13 +53,14 @@ type sendRequest struct {
 	// maxDelay is the expected wait for earlier responses beyond which it is refused.
 	maxDelay time.Duration
 
-	// grantedSize is guarded by the limiter's mutex. granted is closed when it reaches size.
+	// grantedSize is guarded by the limiter's mutex. The request is admitted when it reaches size.
 	grantedSize int64
-	granted     chan struct{}
 }
 
+type sendWaiter = waitqueue.Waiter[sendRequest]
+
 type sendQueue struct {
-	requests []*sendRequest
+	waiters waitqueue.Queue[sendRequest]
 	// virtualTime advances by the granted bytes divided by the weight of the class.
 	virtualTime float64
 }
@@ -100,7 +102,8 @@ func (limiter *sendLimiter) hasRoom(request sendRequest) bool {
 func (limiter *sendLimiter) admitsRequest(request *sendRequest) bool {
 	var backlogSize int64
 	isFirstOfConnection := true
-	for _, queued := range limiter.queues[request.class].requests {
+	for waiter := range limiter.queues[request.class].waiters.IterateUnordered() {
+		queued := &waiter.Request
 		backlogSize += min(queued.size-queued.grantedSize, maxTurnSize)
 		isFirstOfConnection = isFirstOfConnection && queued.connection != request.connection
 	}
@@ -110,7 +113,7 @@ func (limiter *sendLimiter) admitsRequest(request *sendRequest) bool {
 	}
 	var totalWeight float64
 	for class := range sendClassCount {
-		if class == request.class || len(limiter.queues[class].requests) > 0 {
+		if class == request.class || limiter.queues[class].waiters.Len() > 0 {
 			totalWeight += sendWeights[class]
 		}
 	}
@@ -121,43 +124,39 @@ func (limiter *sendLimiter) admitsRequest(request *sendRequest) bool {
 }
 
 // waitForGrant reports whether the response may be sent. It returns false at once for a full queue.
-func (limiter *sendLimiter) waitForGrant(ctx context.Context, parameters sendRequest) bool {
+func (limiter *sendLimiter) waitForGrant(ctx context.Context, request sendRequest) bool {
 	if limiter == nil {
 		return true
 	}
-	request := limiter.enqueueRequest(parameters)
-	if request == nil {
+	waiter := limiter.enqueueRequest(request)
+	if waiter == nil {
 		return false
 	}
-	select {
-	case <-request.granted:
-		return true
-	case <-ctx.Done():
-		limiter.cancelRequest(request)
+	if waiter.WaitForAdmission(ctx) != nil {
+		limiter.cancelRequest(waiter)
 		return false
 	}
+	return true
 }
 
-func (limiter *sendLimiter) enqueueRequest(request sendRequest) *sendRequest {
+func (limiter *sendLimiter) enqueueRequest(request sendRequest) *sendWaiter {
 	limiter.mutex.Lock()
 	defer limiter.mutex.Unlock()
 	if !limiter.admitsRequest(&request) {
 		return nil
 	}
-	request.granted = make(chan struct{})
 	queue := &limiter.queues[request.class]
 	queue.virtualTime = max(queue.virtualTime, limiter.virtualTime)
-	queue.requests = append(queue.requests, &request)
+	waiter := queue.waiters.Add(request, 0)
 	limiter.grantTokens()
-	return &request
+	return waiter
 }
 
-func (limiter *sendLimiter) cancelRequest(request *sendRequest) {
+func (limiter *sendLimiter) cancelRequest(waiter *sendWaiter) {
 	limiter.mutex.Lock()
 	defer limiter.mutex.Unlock()
-	queue := &limiter.queues[request.class]
-	queue.requests = slices.DeleteFunc(queue.requests, func(queued *sendRequest) bool { return queued == request })
-	limiter.tokens += float64(request.grantedSize)
+	limiter.queues[waiter.Request.class].waiters.Remove(waiter)
+	limiter.tokens += float64(waiter.Request.grantedSize)
 	limiter.grantTokens()
 }
 
@@ -193,7 +192,7 @@ func (limiter *sendLimiter) handleTimer() {
 func (limiter *sendLimiter) selectQueue() (selected *sendQueue, weight float64) {
 	for class := range sendClassCount {
 		queue := &limiter.queues[class]
-		if len(queue.requests) > 0 && (selected == nil || queue.virtualTime < selected.virtualTime) {
+		if queue.waiters.Len() > 0 && (selected == nil || queue.virtualTime < selected.virtualTime) {
 			selected = queue
 			weight = sendWeights[class]
 		}
@@ -203,7 +202,8 @@ func (limiter *sendLimiter) selectQueue() (selected *sendQueue, weight float64) 
 
 // grantBytes grants the first request, or one share of it if it is large, and returns that size.
 func (queue *sendQueue) grantBytes() int64 {
-	request := queue.requests[0]
+	waiter := queue.waiters.GetFirst()
+	request := &waiter.Request
 	size := min(request.size-request.grantedSize, maxShareSize)
 	if request.size <= maxSmallTransferSize {
 		size = request.size
@@ -211,10 +211,9 @@ func (queue *sendQueue) grantBytes() int64 {
 	request.grantedSize += size
 	switch {
 	case request.grantedSize == request.size:
-		close(request.granted)
-		queue.requests = slices.Delete(queue.requests, 0, 1)
+		queue.waiters.Admit(waiter)
 	case request.grantedSize%maxTurnSize == 0:
-		queue.requests = append(slices.Delete(queue.requests, 0, 1), request)
+		queue.waiters.MoveToBack(waiter)
 	}
 	return size
 }

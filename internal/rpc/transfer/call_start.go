@@ -126,7 +126,7 @@ func (call *call) waitForAnswer() error {
 		if err := poll.SleepFor(call.ctx, interval); err != nil {
 			return err
 		}
-		interval = min(2*interval, maxPollInterval)
+		interval = poll.DoubleDelay(interval, minPollInterval, maxPollInterval)
 	}
 	call.setPhase(phaseWaiting)
 	call.isStalled.Store(false)

@@ -5,6 +5,8 @@ import (
 	"math/rand/v2"
 	"sync/atomic"
 	"time"
+
+	"github.com/nimbara/nimbara/internal/base/poll"
 )
 
 const (
@@ -193,7 +195,7 @@ func (backoff *backoff) isActive(now time.Time) bool { return now.Before(backoff
 // extendPeriod randomizes the end, so that processes that saw the same event do not return together.
 func (backoff *backoff) extendPeriod(minPeriod, maxPeriod time.Duration, now time.Time) {
 	if !backoff.isActive(now) {
-		backoff.period = min(max(2*backoff.period, minPeriod), maxPeriod)
+		backoff.period = poll.DoubleDelay(backoff.period, minPeriod, maxPeriod)
 		backoff.endsAt = now.Add(backoff.period*3/4 + rand.N(backoff.period/2))
 	}
 }

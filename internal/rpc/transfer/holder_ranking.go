@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/nimbara/nimbara/internal/base/poll"
 	"github.com/nimbara/nimbara/internal/rpc/piecerpc"
 )
 
@@ -90,7 +91,7 @@ func (plan *plan) rankBySize(storage []candidate, read *Read, size int) []candid
 		}
 		if busyCount := read.holderStates[index].busyCount; busyCount > 0 {
 			// Near holders look fastest again after each pause, so a read would rotate among busy ones.
-			completion += min(minBusyPause<<busyCount, maxBusyPause)
+			completion += poll.GetBackoffDelay(int(busyCount), minBusyPause, maxBusyPause)
 		}
 		// A silent holder has no rate sample, so it would look faster than any that served over a slow link.
 		completion += time.Duration(read.holderStates[index].stallCount) * stallPenalty

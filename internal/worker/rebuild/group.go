@@ -158,7 +158,7 @@ func (group *jobGroup) waitForMemory(ctx context.Context) error {
 	}
 	for {
 		select {
-		case <-group.memory.granted:
+		case <-group.memory.waiter.WatchAdmission():
 			return nil
 		case <-viewChanged:
 			view, viewChanged = group.worker.Fleet.GetView()

@@ -1,11 +1,11 @@
 package rebuild
 
 import (
-	"cmp"
 	"slices"
 	"sync"
 	"time"
 
+	"github.com/nimbara/nimbara/internal/base/waitqueue"
 	"github.com/nimbara/nimbara/internal/model/ids"
 )
 
@@ -46,8 +46,10 @@ type memoryBudget struct {
 
 	// mutex guards the following fields and those of each reservation.
 	mutex sync.Mutex
-	// waiters and grants are in the order of their insertion.
-	waiters, grants []*reservation
+	// waiters has the health of a reservation as its rank.
+	waiters waitqueue.Queue[*reservation]
+	// grants are in the order of their admission.
+	grants []*reservation
 	// grantedBytes is the size of grants, and pendingBytes the argument of setPendingBytes.
 	grantedBytes, pendingBytes int64
 	// firstWaiter has been the next to be granted since blockedSince. It is nil if waiters is empty.
@@ -62,10 +64,11 @@ type reservation struct {
 	budget *memoryBudget
 	size   int64
 	health int
-	// granted is closed when isGranted is set, and recalled when isRecalled is. The owner of a recalled reservation
-	// must release it.
+	// waiter is admitted when isGranted is set, and recalled is closed when isRecalled is. The owner of a recalled
+	// reservation must release it.
 	isGranted, isRecalled bool
-	granted, recalled     chan struct{}
+	waiter                *waitqueue.Waiter[*reservation]
+	recalled              chan struct{}
 }
 
 // applyChange runs change with the mutex held, and then grants the reservations that fit.
@@ -75,11 +78,10 @@ func (budget *memoryBudget) applyChange(change func()) {
 	change()
 	first := budget.findFirstWaiter()
 	for first != nil && first.size <= budget.getFreeBytes() {
-		budget.waiters = removeElement(budget.waiters, first)
 		budget.grants = append(budget.grants, first)
 		budget.grantedBytes += first.size
 		first.isGranted = true
-		close(first.granted)
+		budget.waiters.Admit(first.waiter)
 		first = budget.findFirstWaiter()
 	}
 	if first != budget.firstWaiter {
@@ -102,21 +104,19 @@ func (budget *memoryBudget) getFreeBytes() int64 {
 }
 
 func (budget *memoryBudget) findFirstWaiter() *reservation {
-	if len(budget.waiters) == 0 {
-		return nil
+	if first := budget.waiters.GetFirst(); first != nil {
+		return first.Request
 	}
-	return slices.MinFunc(budget.waiters, func(left, right *reservation) int {
-		return cmp.Compare(left.health, right.health)
-	})
+	return nil
 }
 
 // requestBytes does not wait. The caller must release the result.
 func (budget *memoryBudget) requestBytes(size int64, health int) *reservation {
 	requested := &reservation{
 		budget: budget, size: min(size, budget.limits.reservation), health: health,
-		granted: make(chan struct{}), recalled: make(chan struct{}),
+		recalled: make(chan struct{}),
 	}
-	budget.applyChange(func() { budget.waiters = append(budget.waiters, requested) })
+	budget.applyChange(func() { requested.waiter = budget.waiters.Add(requested, waitqueue.Rank(health)) })
 	return requested
 }
 
@@ -202,7 +202,10 @@ func (budget *memoryBudget) recallSlowReads(now time.Time) {
 }
 
 func (reservation *reservation) setHealth(health int) {
-	reservation.budget.applyChange(func() { reservation.health = health })
+	reservation.budget.applyChange(func() {
+		reservation.health = health
+		reservation.budget.waiters.SetRank(reservation.waiter, waitqueue.Rank(health))
+	})
 }
 
 // tryGrow adds byteCount to a granted reservation, unless that exceeds memoryLimits.growth.
@@ -227,7 +230,7 @@ func (reservation *reservation) release() {
 	budget := reservation.budget
 	budget.applyChange(func() {
 		reservation.setSize(0)
-		budget.waiters = removeElement(budget.waiters, reservation)
+		budget.waiters.Remove(reservation.waiter)
 		budget.grants = removeElement(budget.grants, reservation)
 	})
 }

@@ -3,6 +3,7 @@ package queue
 import (
 	"time"
 
+	"github.com/nimbara/nimbara/internal/base/poll"
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/model/ranking"
 )
@@ -262,13 +263,13 @@ func (queue *Queue) Advance(now time.Time) {
 
 func (deferred *entry) getRetryDelay() time.Duration {
 	if deferred.isInconsistent {
-		return min(salvageDelayFactor*minRetryDelay<<(deferred.failureCount-1), maxInconsistentRetryDelay)
+		return poll.GetBackoffDelay(int(deferred.failureCount-1), salvageDelayFactor*minRetryDelay, maxInconsistentRetryDelay)
 	}
 	limit := maxRetryDelay
 	if deferred.isRetryEarly {
 		limit = maxEarlyRetryDelay
 	}
-	delay := min(minRetryDelay<<(deferred.failureCount-1), limit)
+	delay := poll.GetBackoffDelay(int(deferred.failureCount-1), minRetryDelay, limit)
 	if deferred.rank == ranking.RankSalvage {
 		return min(salvageDelayFactor*delay, maxRetryDelay)
 	}
