@@ -71,6 +71,21 @@ A restarted backup removes what follows its last checkpoint and reuses those off
 the group's newest, and silently skipped the rows before its offset. It now requires the frame that marks the dump's start. Keeping the tail instead would not help a copy of a directory that was
 emptied and filled again.
 
+That check was half a fix, and three more wrong restores from copies were then reproduced. A restarted backup can begin a dump of the same group at the same offset, so the stale file had the
+new one's name and a valid frame, and the rows between the two were lost without a warning. A stale file of changes passed under a new checkpoint whenever the frames had equal sizes. And after a
+directory was emptied and refilled, the old files had the higher offsets, so the copy gave the old archive's last point. The cause was one: an offset does not identify content.
+
+| Option | Result |
+|---|---|
+| A hash of each dump in the checkpoint | 4 kB more every 2 s, no substitute for a damaged dump, and nothing for the changes |
+| A hash chain over the frames | Two attempts write the same empty frame for different dumps, so it needs a nonce anyway |
+| An ID of the writer in every name | The reader must then choose among several streams |
+| **A random ID in each frame, with that of its predecessor** | Chosen. 16 bytes a frame. A dump's name and a checkpoint each name one frame, and the reader requires an unbroken chain between them |
+
+A new stream also starts at the Unix time in nanoseconds instead of 0, so it follows an earlier one in a copy. That adds at most 0.8 kB to a checkpoint of 129 groups, by calculation. `copy_test.go` has
+the three cases, and a property test that mixes the files of two continuations of one archive. One case remains: if a backup is continued from an older copy, and then merged into a newer one without deletions,
+a restore can select the last point of the abandoned continuation. That point is whole, and the restore prints its time.
+
 The format version was first a digit in each file's header. One flipped bit would then have made the reader refuse the whole archive as too new, so the names carry the version.
 
 ## Resuming a full backup

@@ -33,6 +33,9 @@ type Checkpoint struct {
 	IsRestorePoint  bool   `protobuf:"varint,3,opt,name=is_restore_point,json=isRestorePoint,proto3" json:"is_restore_point,omitempty"`
 	AuthorityDigest string `protobuf:"bytes,4,opt,name=authority_digest,json=authorityDigest,proto3" json:"authority_digest,omitempty"`
 	ClusterId       uint64 `protobuf:"fixed64,5,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	// The last frame before changes_end.
+	LastFrameOffset int64  `protobuf:"varint,14,opt,name=last_frame_offset,json=lastFrameOffset,proto3" json:"last_frame_offset,omitempty"`
+	LastFrameId     uint64 `protobuf:"fixed64,15,opt,name=last_frame_id,json=lastFrameId,proto3" json:"last_frame_id,omitempty"`
 	// These are indexed by group. A chain starts at the offset of its first dump, and 0 is a group without a chain.
 	ChainStarts    []int64  `protobuf:"varint,6,rep,packed,name=chain_starts,json=chainStarts,proto3" json:"chain_starts,omitempty"`
 	RecoveryEpochs []uint64 `protobuf:"varint,7,rep,packed,name=recovery_epochs,json=recoveryEpochs,proto3" json:"recovery_epochs,omitempty"`
@@ -116,6 +119,20 @@ func (x *Checkpoint) GetClusterId() uint64 {
 	return 0
 }
 
+func (x *Checkpoint) GetLastFrameOffset() int64 {
+	if x != nil {
+		return x.LastFrameOffset
+	}
+	return 0
+}
+
+func (x *Checkpoint) GetLastFrameId() uint64 {
+	if x != nil {
+		return x.LastFrameId
+	}
+	return 0
+}
+
 func (x *Checkpoint) GetChainStarts() []int64 {
 	if x != nil {
 		return x.ChainStarts
@@ -176,7 +193,7 @@ var File_backuppb_archive_proto protoreflect.FileDescriptor
 
 const file_backuppb_archive_proto_rawDesc = "" +
 	"\n" +
-	"\x16backuppb/archive.proto\x12\x11nimbara.backup.v1\x1a\x1freplicationpb/replication.proto\"\xe1\x04\n" +
+	"\x16backuppb/archive.proto\x12\x11nimbara.backup.v1\x1a\x1freplicationpb/replication.proto\"\xb1\x05\n" +
 	"\n" +
 	"Checkpoint\x12\x1b\n" +
 	"\twall_time\x18\x01 \x01(\x03R\bwallTime\x12\x1f\n" +
@@ -185,7 +202,9 @@ const file_backuppb_archive_proto_rawDesc = "" +
 	"\x10is_restore_point\x18\x03 \x01(\bR\x0eisRestorePoint\x12)\n" +
 	"\x10authority_digest\x18\x04 \x01(\tR\x0fauthorityDigest\x12\x1d\n" +
 	"\n" +
-	"cluster_id\x18\x05 \x01(\x06R\tclusterId\x12!\n" +
+	"cluster_id\x18\x05 \x01(\x06R\tclusterId\x12*\n" +
+	"\x11last_frame_offset\x18\x0e \x01(\x03R\x0flastFrameOffset\x12\"\n" +
+	"\rlast_frame_id\x18\x0f \x01(\x06R\vlastFrameId\x12!\n" +
 	"\fchain_starts\x18\x06 \x03(\x03R\vchainStarts\x12'\n" +
 	"\x0frecovery_epochs\x18\a \x03(\x04R\x0erecoveryEpochs\x12\x18\n" +
 	"\aindexes\x18\b \x03(\x04R\aindexes\x12!\n" +

@@ -260,7 +260,7 @@ func TestDamagedDumpIsReplacedByAnEarlierOne(t *testing.T) {
 	model.writeRow(1, "key", "value")
 	model.addDump(1)
 	lastTime := model.addPoint()
-	damagedPath := model.listPaths(".1" + dumpSuffix)[1]
+	damagedPath := model.listPaths(".1.*" + dumpSuffix)[1]
 	testcheck.RequireNoError(t, os.Truncate(damagedPath, 40))
 	if warnings := model.requirePoint(lastTime, lastTime); len(warnings) != 1 || !strings.Contains(warnings[0], damagedPath) {
 		t.Errorf("the warnings are %q, expected one about %s", warnings, damagedPath)
@@ -272,7 +272,7 @@ func TestWriterNeedsNewDumpsAfterATruncation(t *testing.T) {
 	model := newModelBackup(t)
 	model.writeRow(1, "key", "value")
 	model.addPoint()
-	testcheck.RequireNoError(t, os.Truncate(model.listPaths(changesSuffix)[0], model.writer.GetEnd()-1))
+	testcheck.RequireNoError(t, os.Truncate(model.listPaths(changesSuffix)[0], model.writer.GetEnd()-model.writer.changes.start-1))
 	if model.writer.CheckFiles() == nil {
 		t.Error("CheckFiles accepted a truncated file")
 	}
@@ -388,12 +388,12 @@ func TestCopyWithARemovedDumpHasEveryRow(t *testing.T) {
 			model.addDump(2)
 		}
 		model.addDump(0)
-		path := model.listPaths(".0" + dumpSuffix)[1]
+		path := model.listPaths(".0.*" + dumpSuffix)[1]
 		content, err := os.ReadFile(path)
 		testcheck.RequireNoError(t, err)
 		model.reopen()
 		testcheck.RequireNoError(t, os.WriteFile(path, content, 0o600))
-		model.writeRow(0, "key", "written while the backup was stopped")
+		model.writeRow(0, "key", strings.Repeat("written while the backup was stopped", 8))
 		pointTime := model.addPoint()
 		if warnings := model.requirePoint(pointTime, pointTime); len(warnings) != 1 || !strings.Contains(warnings[0], path) {
 			t.Errorf("the warnings are %q, expected one that names %s", warnings, path)

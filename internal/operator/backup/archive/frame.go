@@ -19,8 +19,9 @@ import (
 
 const (
 	frameHeaderSize = 8
-	// maxFrameSize bounds the allocation that a damaged length can cause. A frame is at most one gRPC response.
-	maxFrameSize   = replication.MaxMessageSize
+	frameIDSize     = 8
+	// maxFrameSize bounds the allocation that a damaged length can cause. A frame is at most one gRPC response and two IDs.
+	maxFrameSize   = replication.MaxMessageSize + 2*frameIDSize
 	readBufferSize = 1 << 20
 )
 
@@ -77,21 +78,51 @@ func convertShortRead(err error, shortReadErrors ...error) error {
 	return err
 }
 
-func encodeChanges(group ids.GroupID, rows []byte) []byte {
-	return append(binary.AppendUvarint(make([]byte, 0, binary.MaxVarintLen32+len(rows)), uint64(group)), rows...)
+// frameReference names one frame of the change stream. The offset alone does not, because a copy of the archive can
+// keep files that OpenWriter has since removed or truncated. id is random.
+type frameReference struct {
+	offset int64
+	id     uint64
 }
 
-func parseChanges(payload []byte, groupCount int) (group ids.GroupID, rows []byte, err error) {
-	number, size := binary.Uvarint(payload)
-	if size <= 0 || number >= uint64(groupCount) {
-		return 0, nil, errDamagedFrame
+// changeFrame is the payload of a frame of the change stream. It links to its predecessor, so its id identifies the
+// whole stream up to it.
+type changeFrame struct {
+	id, previousID uint64
+	group          ids.GroupID
+	rows           []byte
+}
+
+func (frame changeFrame) encodePayload() []byte {
+	payload := make([]byte, 0, 2*frameIDSize+binary.MaxVarintLen32+len(frame.rows))
+	payload = binary.BigEndian.AppendUint64(payload, frame.id)
+	payload = binary.BigEndian.AppendUint64(payload, frame.previousID)
+	payload = binary.AppendUvarint(payload, uint64(frame.group))
+	return append(payload, frame.rows...)
+}
+
+func parseChangeFrame(payload []byte, groupCount int) (frame changeFrame, err error) {
+	if len(payload) < 2*frameIDSize {
+		return changeFrame{}, errDamagedFrame
 	}
-	for remainder := payload[size:]; len(remainder) > 0; {
+	group, size := binary.Uvarint(payload[2*frameIDSize:])
+	if size <= 0 || group >= uint64(groupCount) {
+		return changeFrame{}, errDamagedFrame
+	}
+	frame = changeFrame{
+		id: binary.BigEndian.Uint64(payload), previousID: binary.BigEndian.Uint64(payload[frameIDSize:]),
+		group: ids.GroupID(group), rows: payload[2*frameIDSize+size:],
+	}
+	for remainder := frame.rows; len(remainder) > 0; {
 		if _, remainder, err = kv.ParseChange(remainder); err != nil {
-			return 0, nil, fmt.Errorf("%w: %w", errDamagedFrame, err)
+			return changeFrame{}, fmt.Errorf("%w: %w", errDamagedFrame, err)
 		}
 	}
-	return ids.GroupID(number), payload[size:], nil
+	return frame, nil
+}
+
+func getLastFrame(checkpoint *backuppb.Checkpoint) frameReference {
+	return frameReference{offset: checkpoint.GetLastFrameOffset(), id: checkpoint.GetLastFrameId()}
 }
 
 func parseCheckpoint(payload []byte) (*backuppb.Checkpoint, error) {

@@ -23,15 +23,16 @@ import (
 // FuzzLoad gives the payloads valid checksums unless areFramed is set, so that the input reaches every parser.
 func FuzzLoad(f *testing.F) {
 	const firstOffset = int64(len(changesMagic))
-	markers := appendFrame(nil, firstOffset, encodeChanges(0, nil))
+	markers := appendFrame(nil, firstOffset, changeFrame{id: 1}.encodePayload())
 	secondOffset := firstOffset + int64(len(markers))
-	markers = appendFrame(markers, secondOffset, encodeChanges(1, nil))
+	markers = appendFrame(markers, secondOffset, changeFrame{id: 2, previousID: 1, group: 1}.encodePayload())
 	changesOffset := firstOffset + int64(len(markers))
 
 	rows := kv.AppendChange(kv.AppendChange(nil, kv.Change{Key: []byte("a"), Value: []byte("1")}), kv.Change{IsDeletion: true})
-	changesSeed := encodeChanges(1, rows)
+	changesSeed := changeFrame{id: 3, previousID: 2, group: 1, rows: rows}.encodePayload()
 	checkpointSeed, err := proto.Marshal(&backuppb.Checkpoint{
 		IsRestorePoint: true, ChangesEnd: changesOffset + int64(frameHeaderSize+len(changesSeed)),
+		LastFrameOffset: changesOffset, LastFrameId: 3,
 		ChainStarts: []int64{firstOffset, secondOffset}, RecoveryEpochs: []uint64{0, 0}, Indexes: []uint64{1, 2}, TimeOffsets: []int64{0, 0},
 	})
 	testcheck.RequireNoError(f, err)
@@ -46,10 +47,10 @@ func FuzzLoad(f *testing.F) {
 		}
 		directory := t.TempDir()
 		for name, content := range map[string][]byte{
-			formatFileName(0, changesSuffix):              append(append([]byte(changesMagic), markers...), changes...),
-			formatFileName(0, pointsSuffix):               append([]byte(pointsMagic), checkpoint...),
-			formatFileName(firstOffset, ".0"+dumpSuffix):  encodeEmptyDump(t, 0),
-			formatFileName(secondOffset, ".1"+dumpSuffix): encodeEmptyDump(t, 1),
+			formatFileName(0, changesSuffix):                   append(append([]byte(changesMagic), markers...), changes...),
+			formatFileName(0, pointsSuffix):                    append([]byte(pointsMagic), checkpoint...),
+			formatDumpName(0, frameReference{firstOffset, 1}):  encodeEmptyDump(t, 0),
+			formatDumpName(1, frameReference{secondOffset, 2}): encodeEmptyDump(t, 1),
 		} {
 			testcheck.RequireNoError(t, os.WriteFile(filepath.Join(directory, name), content, 0o600))
 		}

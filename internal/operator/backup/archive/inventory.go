@@ -3,7 +3,8 @@
 // The changed rows of all groups form one stream, in which no offset before a checkpoint is reused. Each dump of a
 // group has the offset at which it began. A group's state at a restore point is any dump in its chain from before the
 // point, followed by the group's rows from that dump's offset to the point's. Rows hold whole values, so it does not
-// matter that a dump already has some of them.
+// matter that a dump already has some of them. Dumps and checkpoints name their frames by a frameReference, so no mix of
+// files from different states of the directory gives wrong rows.
 package archive
 
 import (
@@ -36,7 +37,7 @@ const (
 )
 
 // fileNamePattern defines the format: a later one must use other names, so that no damaged byte can imitate it.
-var fileNamePattern = regexp.MustCompile(`^([0-7][0-9a-f]{15})(\.changes|\.points|\.([0-9]{1,4})\.dump(\.partial)?)$`)
+var fileNamePattern = regexp.MustCompile(`^([0-7][0-9a-f]{15})(\.changes|\.points|\.([0-9]{1,4})\.([0-9a-f]{16})\.dump(\.partial)?)$`)
 
 // IsArchiveFile reports whether name is that of a file which a Writer creates.
 func IsArchiveFile(name string) bool { return fileNamePattern.MatchString(name) }
@@ -45,11 +46,17 @@ func formatFileName(offset int64, suffix string) string {
 	return fmt.Sprintf("%016x%s", offset, suffix)
 }
 
+func formatDumpName(group ids.GroupID, start frameReference) string {
+	return formatFileName(start.offset, fmt.Sprintf(".%d.%016x%s", uint32(group), start.id, dumpSuffix))
+}
+
 // storedFile is a file of the archive. offset is a position in the change stream.
 type storedFile struct {
 	path         string
 	offset, size int64
 	modifiedAt   time.Time
+	// startFrameID is that of the frame at offset, if the file is a dump.
+	startFrameID uint64
 }
 
 func (file storedFile) getEnd() int64 { return file.offset + file.size }
@@ -84,7 +91,8 @@ func readInventory(directory string) (*inventory, error) {
 		}
 		offset, _ := strconv.ParseInt(match[1], 16, 64) // The pattern admits only numbers.
 		group, _ := strconv.ParseUint(match[3], 10, 16)
-		files.addFile(storedFile{filepath.Join(directory, entry.Name()), offset, info.Size(), info.ModTime()}, ids.GroupID(group))
+		startFrameID, _ := strconv.ParseUint(match[4], 16, 64)
+		files.addFile(storedFile{filepath.Join(directory, entry.Name()), offset, info.Size(), info.ModTime(), startFrameID}, ids.GroupID(group))
 	}
 	var end int64
 	for _, file := range files.changes {

@@ -2,9 +2,9 @@ package archive
 
 import (
 	"bufio"
-	"bytes"
 	"cmp"
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
@@ -26,6 +26,9 @@ import (
 
 // ErrNoRestorePoint reports an archive from which nothing can be restored.
 var ErrNoRestorePoint = errors.New("the continuous backup has no whole restore point")
+
+// errOtherStream reports files that were copied from the archive at different times, and do not belong together.
+var errOtherStream = errors.New("the changes are damaged or from another copy of the backup")
 
 // LoadOptions configures Load.
 type LoadOptions struct {
@@ -109,6 +112,8 @@ func (search *loader) findPoint() (point *backuppb.Checkpoint, warnings []string
 			case !isRestorable && checkpoint.IsRestorePoint:
 				incompleteCount++
 			case !isRestorable:
+			case search.files.checkFrame(getLastFrame(checkpoint)) != nil:
+				incompleteCount++
 			case search.RefusesLaterTime && !hasLaterPoint && search.Until.Sub(GetWallTime(checkpoint)) > MaxPointInterval:
 				return nil, nil, search.newRangeError()
 			default:
@@ -157,7 +162,7 @@ func (search *loader) verifyDumps(ctx context.Context, point *Point) (areIntact 
 		if !search.verifiedDumps[dump.path] {
 			reads.Go(func() error {
 				errs[group] = point.readDump(ids.GroupID(group), func(rows *storage.DumpReader) error {
-					if err := search.files.checkDumpStart(ids.GroupID(group), dump.offset); err != nil {
+					if err := search.files.checkFrame(frameReference{dump.offset, dump.startFrameID}); err != nil {
 						return err
 					}
 					for ctx.Err() == nil && rows.Next() { //nolint:revive // Reading a row verifies it.
@@ -179,27 +184,25 @@ func (search *loader) verifyDumps(ctx context.Context, point *Point) (areIntact 
 	return cmp.Or(errs...) == nil && ctx.Err() == nil
 }
 
-// checkDumpStart requires the frame that CreateDump has written at offset. A copy of the archive can keep a dump that
-// OpenWriter has removed. The stream has then continued differently, and may have later rows of group before offset.
-func (files *inventory) checkDumpStart(group ids.GroupID, offset int64) error {
-	expected := appendFrame(nil, offset, encodeChanges(group, nil))
-	actual := make([]byte, len(expected))
+// checkFrame returns nil if the stream has the ID of expected at its offset.
+func (files *inventory) checkFrame(expected frameReference) error {
+	var id [frameIDSize]byte
 	for _, stored := range slices.Backward(files.changes) {
-		if stored.offset > offset {
+		if stored.offset > expected.offset {
 			continue
 		}
 		file, err := os.Open(stored.path)
 		if err != nil {
 			return err
 		}
-		_, err = file.ReadAt(actual, offset-stored.offset)
+		_, err = file.ReadAt(id[:], expected.offset-stored.offset+frameHeaderSize)
 		if err := errors.Join(err, file.Close()); err != nil {
 			return err
 		}
 		break
 	}
-	if !bytes.Equal(actual, expected) {
-		return fmt.Errorf("the changes have no start of this dump at offset %d, so it is ignored", offset)
+	if actual := binary.BigEndian.Uint64(id[:]); actual != expected.id {
+		return fmt.Errorf("%w: the frame at offset %d has ID %016x, expected %016x", errOtherStream, expected.offset, actual, expected.id)
 	}
 	return nil
 }
@@ -231,8 +234,18 @@ func GetPosition(checkpoint *backuppb.Checkpoint, group ids.GroupID) *replicatio
 	}
 }
 
+// streamReader passes the frames from a point's first dump to its checkpoint to its overlay.
+type streamReader struct {
+	*Point
+	// lastFrame is zero before the first frame.
+	lastFrame frameReference
+	// dumpStartCount is the number of the point's dumps whose frame has been read.
+	dumpStartCount int
+}
+
 func (search *loader) readChanges(ctx context.Context, point *Point) (areIntact bool) {
 	start := slices.MinFunc(point.dumps, func(left, right storedFile) int { return cmp.Compare(left.offset, right.offset) }).offset
+	stream := &streamReader{Point: point}
 	for index, file := range search.files.changes {
 		end := min(file.getEnd(), point.Checkpoint.ChangesEnd)
 		if index+1 < len(search.files.changes) {
@@ -242,20 +255,29 @@ func (search *loader) readChanges(ctx context.Context, point *Point) (areIntact 
 		if frames.offset >= end {
 			continue
 		}
-		if failedOffset, err := point.addChanges(ctx, file, frames, end); err != nil {
-			search.warnings = append(search.warnings, fmt.Sprintf("%s at byte %d: %v", file.path, failedOffset-file.offset, err))
-			search.files.damagedRanges = append(search.files.damagedRanges, offsetRange{failedOffset, failedOffset + 1})
+		if damaged, err := stream.readFile(ctx, file, frames, end); err != nil {
+			search.recordDamage(damaged, fmt.Errorf("%s at byte %d: %w", file.path, damaged.start-file.offset, err))
 			return false
 		}
+	}
+	// The calls of checkFrame do not suffice, because a file may have been replaced since.
+	if end := point.Checkpoint.ChangesEnd; stream.lastFrame != getLastFrame(point.Checkpoint) || stream.dumpStartCount != len(point.dumps) {
+		search.recordDamage(offsetRange{end - 1, end}, fmt.Errorf("offsets %d to %d: %w", start, end, errOtherStream))
+		return false
 	}
 	return true
 }
 
-// addChanges passes the frames of stored up to end to the overlay.
-func (point *Point) addChanges(ctx context.Context, stored storedFile, frames *frameReader, end int64) (failedOffset int64, err error) {
+func (search *loader) recordDamage(damaged offsetRange, cause error) {
+	search.warnings = append(search.warnings, cause.Error())
+	search.files.damagedRanges = append(search.files.damagedRanges, damaged)
+}
+
+// readFile reads the frames of stored up to end. The damaged range between two intact frames of different streams is empty.
+func (stream *streamReader) readFile(ctx context.Context, stored storedFile, frames *frameReader, end int64) (damaged offsetRange, err error) {
 	file, err := os.Open(stored.path)
 	if err != nil {
-		return frames.offset, err
+		return offsetRange{frames.offset, frames.offset + 1}, err
 	}
 	defer file.Close()
 	frames.source = bufio.NewReaderSize(io.NewSectionReader(file, frames.offset-stored.offset, end-frames.offset), readBufferSize)
@@ -263,17 +285,23 @@ func (point *Point) addChanges(ctx context.Context, stored storedFile, frames *f
 		offset := frames.offset
 		payload, err := frames.readFrame()
 		if err = cmp.Or(err, ctx.Err()); err != nil {
-			return offset, err
+			return offsetRange{offset, offset + 1}, err
 		}
-		group, rows, err := parseChanges(payload, len(point.dumps))
+		frame, err := parseChangeFrame(payload, len(stream.dumps))
 		if err != nil {
-			return offset, err
+			return offsetRange{offset, offset + 1}, err
 		}
-		if offset > point.dumps[group].offset {
-			point.overlay.AddRows(group, rows)
+		if stream.lastFrame != (frameReference{}) && frame.previousID != stream.lastFrame.id {
+			return offsetRange{offset, offset}, errOtherStream
+		}
+		stream.lastFrame = frameReference{offset, frame.id}
+		if dump := stream.dumps[frame.group]; offset > dump.offset {
+			stream.overlay.AddRows(frame.group, frame.rows)
+		} else if stream.lastFrame == (frameReference{dump.offset, dump.startFrameID}) {
+			stream.dumpStartCount++
 		}
 	}
-	return 0, nil
+	return offsetRange{}, nil
 }
 
 // WriteDump writes the dump of group at the point.

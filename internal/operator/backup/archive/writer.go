@@ -3,6 +3,7 @@ package archive
 import (
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"slices"
@@ -20,6 +21,7 @@ type Writer struct {
 	directory       string
 	changes, points *appendFile
 	segmentStartAt  time.Time
+	lastFrame       frameReference
 }
 
 // appendFile is a file of frames. The offset of its first byte is start.
@@ -65,7 +67,11 @@ func OpenWriter(directory string, last *backuppb.Checkpoint) (*Writer, error) {
 			return nil, err
 		}
 	}
-	writer := &Writer{directory: directory}
+	if last == nil {
+		// The stream grows by less than a byte per nanosecond, so it follows any that the directory held before.
+		end = max(time.Now().UnixNano(), 0)
+	}
+	writer := &Writer{directory: directory, lastFrame: getLastFrame(last)}
 	if err := writer.startSegment(end); err != nil {
 		return nil, errors.Join(err, writer.Close())
 	}
@@ -119,12 +125,16 @@ func (writer *Writer) GetEnd() int64 { return writer.changes.end }
 
 // AppendChanges adds rows, a sequence from kv.AppendChange. They count from the next checkpoint on.
 func (writer *Writer) AppendChanges(group ids.GroupID, rows []byte) error {
-	return writer.changes.writeFrame(encodeChanges(group, rows))
+	frame := changeFrame{id: rand.Uint64(), previousID: writer.lastFrame.id, group: group, rows: rows}
+	writer.lastFrame = frameReference{offset: writer.changes.end, id: frame.id}
+	return writer.changes.writeFrame(frame.encodePayload())
 }
 
-// AppendCheckpoint sets checkpoint.ChangesEnd, and makes it durable after the changes that it covers.
+// AppendCheckpoint sets the end and the last frame of checkpoint, and makes it durable after the changes that it covers.
 func (writer *Writer) AppendCheckpoint(checkpoint *backuppb.Checkpoint, limits Limits) error {
 	checkpoint.ChangesEnd = writer.changes.end
+	checkpoint.LastFrameOffset = writer.lastFrame.offset
+	checkpoint.LastFrameId = writer.lastFrame.id
 	payload, err := proto.Marshal(checkpoint)
 	if err != nil {
 		return err
@@ -202,16 +212,15 @@ type PartialDump struct {
 
 // CreateDump must precede the opening of the dump's view, and that the next cut of the group.
 func (writer *Writer) CreateDump(group ids.GroupID) (*PartialDump, error) {
-	offset := writer.changes.end
 	if err := writer.AppendChanges(group, nil); err != nil { // This separates the earlier checkpoints from the later ones.
 		return nil, err
 	}
-	path := filepath.Join(writer.directory, formatFileName(offset, fmt.Sprintf(".%d%s", uint32(group), dumpSuffix)))
+	path := filepath.Join(writer.directory, formatDumpName(group, writer.lastFrame))
 	file, err := createExclusive(path + partialSuffix)
 	if err != nil {
 		return nil, err
 	}
-	return &PartialDump{File: file, Offset: offset, path: path}, nil
+	return &PartialDump{File: file, Offset: writer.lastFrame.offset, path: path}, nil
 }
 
 // Finish adds the dump to the archive if writeError is nil, and removes it otherwise.
