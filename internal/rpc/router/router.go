@@ -237,19 +237,3 @@ func (router *Router) newConnection(address string) (coordinatorConnection, erro
 	}
 	return dial()
 }
-
-// replaceRoute requires mutex. target may be nil.
-func (router *Router) replaceRoute(slot **route, target *endpoint, term uint64) {
-	if previous := *slot; previous != nil {
-		if previous.endpoint == target {
-			previous.term = term
-			return
-		}
-		previous.cancel()
-	}
-	*slot = nil
-	if target != nil {
-		ctx, cancel := context.WithCancel(router.ctx)
-		*slot = &route{endpoint: target, term: term, ctx: ctx, cancel: cancel}
-	}
-}

@@ -1,0 +1,64 @@
+package controlapi
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/nimbara/nimbara/internal/model/ids"
+	"github.com/nimbara/nimbara/internal/model/rpcerror"
+	"github.com/nimbara/nimbara/internal/rpc/piecelist"
+	"github.com/nimbara/nimbara/proto/nodepb"
+)
+
+const maxDamagedPieces = 1024
+
+func (service *nodeService) ReportDamagedPieces(
+	ctx context.Context, request *nodepb.ReportDamagedPiecesRequest,
+) (*nodepb.ReportDamagedPiecesResponse, error) {
+	node, err := service.findCaller(ctx, &service.requestRates, nodeRequestLimit)
+	if err != nil {
+		return nil, err
+	}
+	pieces, err := parsePieceIDs(request.PieceIds, service.config.Groups.GetShardCount())
+	if err != nil {
+		return nil, err
+	}
+	if service.NodeHooks.MarkPiecesLost == nil {
+		return service.UnimplementedNodeServiceServer.ReportDamagedPieces(ctx, request)
+	}
+	return &nodepb.ReportDamagedPiecesResponse{}, service.NodeHooks.MarkPiecesLost(
+		ctx, ids.NodeAlias(node.Alias), pieces,
+	)
+}
+
+func (service *nodeService) FindMissingPieces(
+	ctx context.Context, request *nodepb.FindMissingPiecesRequest,
+) (*nodepb.FindMissingPiecesResponse, error) {
+	node, err := service.findCaller(ctx, &service.requestRates, nodeRequestLimit)
+	if err != nil {
+		return nil, err
+	}
+	if service.NodeHooks.FindMissingPieces == nil {
+		return service.UnimplementedNodeServiceServer.FindMissingPieces(ctx, request)
+	}
+	if shardCount := uint32(service.config.Groups.GetShardCount()); request.Shard >= shardCount {
+		return nil, fmt.Errorf("shard is %d, expected less than %d: %w",
+			request.Shard, shardCount, rpcerror.ErrInvalidArgument)
+	}
+	return service.NodeHooks.FindMissingPieces(ctx, ids.NodeAlias(node.Alias), request)
+}
+
+func parsePieceIDs(encoded []byte, shardCount int) ([]ids.PieceID, error) {
+	if len(encoded)%piecelist.PieceIDSize != 0 || len(encoded) > maxDamagedPieces*piecelist.PieceIDSize {
+		return nil, fmt.Errorf("piece_ids has %d bytes, expected at most %d entries of %d bytes: %w",
+			len(encoded), maxDamagedPieces, piecelist.PieceIDSize, rpcerror.ErrInvalidArgument)
+	}
+	pieces := piecelist.ParsePieceIDs(encoded)
+	for _, piece := range pieces {
+		if piece.Number >= ids.TotalPieces || int(piece.Segment.Shard()) >= shardCount {
+			return nil, fmt.Errorf("piece %s is outside %d pieces and %d shards: %w",
+				piece, ids.TotalPieces, shardCount, rpcerror.ErrInvalidArgument)
+		}
+	}
+	return pieces, nil
+}
