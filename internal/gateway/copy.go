@@ -5,22 +5,15 @@ import (
 	"context"
 	"encoding/xml"
 	"errors"
-	"io"
 	"maps"
-	"math"
-	"net/url"
 	"strings"
 	"sync"
 
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
-	"github.com/versity/versitygw/backend"
-	"github.com/versity/versitygw/s3api/utils"
-	"github.com/versity/versitygw/s3err"
 	"github.com/versity/versitygw/s3response"
 
 	"github.com/nimbara/nimbara/client"
-	"github.com/nimbara/nimbara/internal/model/objectlimit"
 )
 
 // A copy holds download memory while it waits for upload memory and the reverse, so many large ones would
@@ -31,72 +24,6 @@ const (
 	maxCopyWeight = 4 << 20
 	copyCapacity  = 12 * maxCopyWeight
 )
-
-const copySourceHeader = "X-Amz-Copy-Source"
-
-type copySource struct {
-	objectName
-	// versionID is empty for the current version.
-	versionID  string
-	conditions readConditions
-	// rangeHeader is empty for the whole object.
-	rangeHeader string
-	// checkedSize is the size of the object that checkSource has found.
-	checkedSize int64
-}
-
-// hideCopySource leaves the source to parseCopySource. versitygw's own check decodes the header
-// before it splits it, and so refuses valid keys.
-func (request *request) hideCopySource() {
-	request.copySource = request.getHeader(copySourceHeader)
-	if request.copySource != "" {
-		request.http.Request.Header.Set(copySourceHeader, "hidden/source")
-	}
-}
-
-func (request *request) parseCopySource() (source copySource, err error) {
-	expectedOwner := request.getHeader("X-Amz-Source-Expected-Bucket-Owner")
-	if expectedOwner != "" && expectedOwner != request.getOwnerID() {
-		return source, errAccessDenied
-	}
-	// The version is cut off before decoding, because an encoded question mark is part of the key.
-	header := strings.TrimPrefix(request.copySource, "/")
-	escapedPath, versionID, hasVersion := strings.Cut(header, "?versionId=")
-	path, err := url.QueryUnescape(escapedPath)
-	source.bucket, source.key, _ = strings.Cut(path, "/")
-	switch {
-	case err != nil:
-		return source, s3err.GetInvalidArgumentErr(s3err.InvalidArgCopySourceEncoding, header)
-	case !utils.IsValidBucketName(source.bucket):
-		return source, s3err.GetInvalidArgumentErr(s3err.InvalidArgCopySourceBucket, header)
-	case !isValidKey(source.key):
-		return source, s3err.GetInvalidArgumentErr(s3err.InvalidArgCopySourceObject, source.key)
-	case hasVersion && checkVersionID(versionID) != nil:
-		return source, checkVersionID(versionID)
-	}
-	source.versionID = versionID
-	request.entry.source = source
-	source.rangeHeader = request.getHeader(copySourceHeader + "-Range")
-	source.conditions, err = request.getReadConditions(copySourceHeader + "-")
-	return source, err
-}
-
-func (source copySource) checkConditions(object client.Object) error {
-	err := source.conditions.evaluate(object)
-	if errors.Is(err, errNotModified) {
-		return s3err.GetAPIError(s3err.ErrPreconditionFailed)
-	}
-	return err
-}
-
-// checkObject returns an error unless object meets the conditions and has the range of source.
-func (source copySource) checkObject(object client.Object) error {
-	offset, length, err := backend.ParseCopySourceRange(object.Size, source.rangeHeader)
-	if err == nil && min(length, object.Size-offset) > objectlimit.MaxPartSize {
-		err = s3err.GetCopySourceObjectTooLargeErr(objectlimit.MaxPartSize)
-	}
-	return cmp.Or(source.checkConditions(object), err)
-}
 
 // checkCopy finds the foreseeable refusals of a copy before any status is sent. The copy checks
 // everything again.
@@ -110,49 +37,6 @@ func (request *request) checkCopy(source *copySource, destination objectName, co
 	_, sourceError := request.checkSource(source)
 	destinationCheck.Wait()
 	return cmp.Or(sourceError, destinationError)
-}
-
-func (request *request) checkSource(source *copySource) (client.Object, error) {
-	object, _, err := request.getClient().HeadVersion(request.ctx, source.bucket, source.key, source.versionID, 0)
-	if err != nil {
-		return object, err
-	}
-	source.checkedSize = object.Size
-	return object, source.checkObject(object)
-}
-
-// checkUpdate is checkCopy for a copy onto itself, to which no quota applies.
-func (request *request) checkUpdate(source *copySource, conditions client.Conditions) error {
-	object, err := request.checkSource(source)
-	if err == nil && !meetsWriteConditions(object, conditions) {
-		return client.ErrPreconditionFailed
-	}
-	return err
-}
-
-// readSource calls consume with the bytes of source.
-func (cluster *clusterBackend) readSource(
-	request *request, source copySource, consume func(reader *client.Reader) error,
-) error {
-	options := client.GetOptions{VersionID: source.versionID, Check: source.checkObject}
-	if source.rangeHeader != "" {
-		offset, length, err := backend.ParseCopySourceRange(math.MaxInt64-1, source.rangeHeader)
-		if err != nil {
-			return err
-		}
-		options.Range = &client.Range{Offset: offset, Length: length}
-	}
-	slot, err := cluster.copyCapacity.Acquire(request.ctx, min(max(source.checkedSize, minCopyWeight), maxCopyWeight))
-	if err != nil {
-		return err
-	}
-	defer slot.Release()
-	reader, err := request.getClient().Get(request.ctx, source.bucket, source.key, options)
-	if err != nil {
-		return err
-	}
-	defer reader.Close()
-	return consume(reader)
 }
 
 func (cluster *clusterBackend) CopyObject(
@@ -209,16 +93,6 @@ func (cluster *clusterBackend) CopyObject(
 		result.output.CopyObjectResult = &s3response.CopyObjectResult{}
 	}
 	return result.output, err
-}
-
-// isCopyOntoItself reports whether the copy may be an update. A copy from a named version restores
-// it, except that "null" in an unversioned bucket names the object itself.
-func (request *request) isCopyOntoItself(source copySource, destination objectName) (bool, error) {
-	if source.objectName != destination || source.versionID != client.NullVersionID {
-		return source.objectName == destination && source.versionID == "", nil
-	}
-	bucket, err := request.getClient().GetBucket(request.ctx, source.bucket)
-	return bucket.Versioning == client.Unversioned, err
 }
 
 // copyResult is encoded as the document of its output, whose other fields are headers.
@@ -301,50 +175,6 @@ func explainChangedSource(err error, source client.Object, conditions client.Con
 		return errors.Join(client.ErrUnavailable, client.ErrObjectChanged)
 	}
 	return err
-}
-
-// updateInPlace stores no piece.
-func (cluster *clusterBackend) updateInPlace(
-	request *request, source copySource, changes client.UpdateOptions,
-) (client.Object, error) {
-	return repeatAfterChange(func() (client.Object, error) {
-		return cluster.updateCurrentVersion(request, source, changes)
-	})
-}
-
-// updateCurrentVersion reads the content only for a new checksum.
-func (cluster *clusterBackend) updateCurrentVersion(
-	request *request, source copySource, changes client.UpdateOptions,
-) (object client.Object, err error) {
-	switch {
-	case !changes.ReplaceMetadata && changes.Attributes.ContentHeaders[redirectHeader] != "":
-		err = newNotImplementedError("A copy onto itself with %s and without the directive REPLACE", redirectHeader)
-	case changes.Checksum.Algorithm != "":
-		err = cluster.readSource(request, source, func(reader *client.Reader) error {
-			body, err := newDigestReader(reader, changes.Checksum, "")
-			if err == nil {
-				_, err = io.Copy(io.Discard, body)
-				_, changes.Checksum = body.getDigests()
-				object = reader.Object
-			}
-			return err
-		})
-	case !changes.ReplaceMetadata:
-		err = s3err.GetAPIError(s3err.ErrInvalidCopyDest)
-	case source.conditions != readConditions{}:
-		if object, err = request.getClient().Head(request.ctx, source.bucket, source.key); err == nil {
-			err = source.checkConditions(object)
-		}
-	}
-	if err != nil {
-		return client.Object{}, err
-	}
-	changes.Conditions.IfVersion = object.Version
-	if source.conditions.ifUnmodifiedSince != nil || source.conditions.ifModifiedSince != nil {
-		changes.IfDate = getLastModified(object) // Another update changes the date and keeps the version.
-	}
-	updated, err := request.getClient().Update(request.ctx, source.bucket, source.key, changes)
-	return updated, explainChangedSource(err, object, changes.Conditions)
 }
 
 func (cluster *clusterBackend) UploadPartCopy(

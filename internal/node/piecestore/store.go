@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -164,21 +163,6 @@ type Store struct {
 	unsignaledBytes int64
 }
 
-// Usage is the store's account of its space.
-type Usage struct {
-	// PieceCount and PieceBytes include the trash. PieceBytes includes record
-	// headers and hashes.
-	PieceCount int64 `json:"piece_count"`
-	PieceBytes int64 `json:"piece_bytes"`
-	TrashCount int64 `json:"trash_count"`
-	TrashBytes int64 `json:"trash_bytes"`
-	// DiskBytes is the size of all files, with the space that compaction can reclaim.
-	DiskBytes int64 `json:"disk_bytes"`
-	// FreeBytes is what puts can still add, within the allocation and the disk. It is 0
-	// while writes fail.
-	FreeBytes int64 `json:"free_bytes"`
-}
-
 // Open locks and recovers the store in the existing directory path.
 func Open(path string, options Options) (*Store, error) {
 	locked, err := lockDirectory(path)
@@ -238,143 +222,6 @@ func (store *Store) Close() error {
 	return store.directory.Close()
 }
 
-// GetUsage returns the current usage, and measures the disk's free space again.
-func (store *Store) GetUsage() Usage {
-	availableBytes, err := store.directory.GetAvailableBytes()
-	if err != nil {
-		store.logger.Warn("free disk space is unknown; refusing new pieces", "error", err)
-	}
-	store.mutex.Lock()
-	defer store.mutex.Unlock()
-	store.availableBytes = availableBytes
-	usage := store.usage
-	if store.faults.write == nil {
-		usage.FreeBytes = store.getFreeBytes()
-	}
-	return usage
-}
-
-// GetGrowthSignal returns a channel that receives whenever appends have taken another
-// 1/growthSignalsPerAllocation of the allocation.
-func (store *Store) GetGrowthSignal() <-chan struct{} { return store.growthSignal }
-
-// recordGrowth counts an append of size bytes. The caller holds mutex.
-func (store *Store) recordGrowth(size int64) {
-	store.unsignaledBytes += size
-	if store.unsignaledBytes >= store.allocation/growthSignalsPerAllocation {
-		store.unsignaledBytes = 0
-		signalChannel(store.growthSignal)
-	}
-}
-
-func getLogSizeLimit(allocation int64) int64 {
-	limit := min(max(allocation/logsPerAllocation, minLogSizeLimit), usualLogSizeLimit)
-	return min(max(limit, allocation/maxLogCount), maxLogSizeLimit)
-}
-
-func getCompactionReserve(logSizeLimit int64) int64 { return logSizeLimit + logSizeLimit/2 }
-
-// GetUsableBytes returns the Usage.FreeBytes of an empty store on a disk larger than allocation.
-func GetUsableBytes(allocation int64) int64 {
-	return max(allocation-getCompactionReserve(getLogSizeLimit(allocation)), 0)
-}
-
-// getFreeBytes keeps room for the copy of one log, and for the derived files that
-// are not written yet. The caller holds mutex.
-func (store *Store) getFreeBytes() int64 {
-	reserve := getCompactionReserve(store.logSizeLimit)
-	return max(min(store.allocation-store.usage.DiskBytes, store.availableBytes)-reserve, 0)
-}
-
-// resizeFile sets a file's recorded size. The caller holds mutex.
-func (store *Store) resizeFile(recordedSize *int64, size int64) {
-	store.usage.DiskBytes += size - *recordedSize
-	store.availableBytes -= size - *recordedSize
-	*recordedSize = size
-}
-
-// findEntry returns the entry of id, or nil. The caller holds mutex.
-func (store *Store) findEntry(id ids.PieceID) *entry {
-	if shard := store.shards[id.Segment.Shard()]; shard != nil {
-		return shard.index.findEntry(id)
-	}
-	return nil
-}
-
-// getShard returns the state of id, creating it if needed. The caller holds mutex.
-func (store *Store) getShard(id ids.ShardID) *shardState {
-	if store.shards[id] == nil {
-		store.shards[id] = new(shardState)
-	}
-	return store.shards[id]
-}
-
-// setEntry inserts or replaces an entry. The caller holds mutex.
-func (store *Store) setEntry(value entry) {
-	previous, isReplaced := store.getShard(value.segment.Shard()).index.setEntry(value)
-	if isReplaced {
-		store.countEntry(&previous, -1)
-	}
-	store.countEntry(&value, 1)
-}
-
-// removeEntry removes an entry of the index. The caller holds mutex.
-func (store *Store) removeEntry(stored *entry) {
-	store.countEntry(stored, -1)
-	store.shards[stored.segment.Shard()].index.removeEntry(stored.getID())
-}
-
-// countEntry adds (sign 1) or subtracts (sign -1) an entry in all totals.
-func (store *Store) countEntry(value *entry, sign int64) {
-	size := sign * value.getRecordSize()
-	store.logs[value.location.log].liveBytes += size
-	store.usage.PieceCount += sign
-	store.usage.PieceBytes += size
-	if value.trashEpoch != 0 {
-		store.usage.TrashCount += sign
-		store.usage.TrashBytes += size
-	}
-}
-
-// visitShard calls visit, with mutex held, once for each entry that shard had at
-// the start. visit may change or remove that entry. The caller holds
-// maintenanceMutex, so no other goroutine removes an entry.
-func (store *Store) visitShard(shard *shardState, visit func(*entry)) {
-	store.mutex.Lock()
-	defer store.mutex.Unlock()
-	for position := shard.index.count - 1; position >= 0; position-- {
-		visit(shard.index.getEntry(position))
-		if position%visitBatchLength == 0 {
-			store.mutex.Unlock()
-			store.mutex.Lock() // Releasing the mutex has admitted waiting readers.
-		}
-	}
-}
-
-// listEntries returns the selected entries in location order. The caller holds
-// maintenanceMutex.
-func (store *Store) listEntries(isSelected func(*entry) bool) []entry {
-	store.mutex.RLock()
-	shards := slices.Collect(maps.Values(store.shards))
-	store.mutex.RUnlock()
-	var entries []entry
-	for _, shard := range shards {
-		store.visitShard(shard, func(stored *entry) {
-			if isSelected(stored) {
-				entries = append(entries, *stored)
-			}
-		})
-	}
-	slices.SortFunc(entries, compareLocations)
-	return entries
-}
-
-func compareLocations(left, right entry) int {
-	return cmp.Or(
-		cmp.Compare(left.location.log, right.location.log), cmp.Compare(left.location.offset, right.location.offset),
-	)
-}
-
 // listLogs returns the selected logs in order. isSelected runs with mutex held.
 func (store *Store) listLogs(isSelected func(*logFile) bool) []*logFile {
 	store.mutex.RLock()
@@ -390,21 +237,3 @@ func (store *Store) listLogs(isSelected func(*logFile) bool) []*logFile {
 }
 
 func compareLogs(left, right *logFile) int { return cmp.Compare(left.number, right.number) }
-
-// Summary describes a stored piece.
-type Summary struct {
-	ID         ids.PieceID
-	RecordSize int64
-}
-
-// ListPieces returns all pieces, trashed ones included, in the order of their records.
-func (store *Store) ListPieces() []Summary {
-	store.maintenanceMutex.Lock()
-	defer store.maintenanceMutex.Unlock()
-	entries := store.listEntries(func(*entry) bool { return true })
-	summaries := make([]Summary, len(entries))
-	for index := range entries {
-		summaries[index] = Summary{ID: entries[index].getID(), RecordSize: entries[index].getRecordSize()}
-	}
-	return summaries
-}

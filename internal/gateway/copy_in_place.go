@@ -1,0 +1,72 @@
+package gateway
+
+import (
+	"io"
+
+	"github.com/versity/versitygw/s3err"
+
+	"github.com/nimbara/nimbara/client"
+)
+
+// checkUpdate is checkCopy for a copy onto itself, to which no quota applies.
+func (request *request) checkUpdate(source *copySource, conditions client.Conditions) error {
+	object, err := request.checkSource(source)
+	if err == nil && !meetsWriteConditions(object, conditions) {
+		return client.ErrPreconditionFailed
+	}
+	return err
+}
+
+// isCopyOntoItself reports whether the copy may be an update. A copy from a named version restores
+// it, except that "null" in an unversioned bucket names the object itself.
+func (request *request) isCopyOntoItself(source copySource, destination objectName) (bool, error) {
+	if source.objectName != destination || source.versionID != client.NullVersionID {
+		return source.objectName == destination && source.versionID == "", nil
+	}
+	bucket, err := request.getClient().GetBucket(request.ctx, source.bucket)
+	return bucket.Versioning == client.Unversioned, err
+}
+
+// updateInPlace stores no piece.
+func (cluster *clusterBackend) updateInPlace(
+	request *request, source copySource, changes client.UpdateOptions,
+) (client.Object, error) {
+	return repeatAfterChange(func() (client.Object, error) {
+		return cluster.updateCurrentVersion(request, source, changes)
+	})
+}
+
+// updateCurrentVersion reads the content only for a new checksum.
+func (cluster *clusterBackend) updateCurrentVersion(
+	request *request, source copySource, changes client.UpdateOptions,
+) (object client.Object, err error) {
+	switch {
+	case !changes.ReplaceMetadata && changes.Attributes.ContentHeaders[redirectHeader] != "":
+		err = newNotImplementedError("A copy onto itself with %s and without the directive REPLACE", redirectHeader)
+	case changes.Checksum.Algorithm != "":
+		err = cluster.readSource(request, source, func(reader *client.Reader) error {
+			body, err := newDigestReader(reader, changes.Checksum, "")
+			if err == nil {
+				_, err = io.Copy(io.Discard, body)
+				_, changes.Checksum = body.getDigests()
+				object = reader.Object
+			}
+			return err
+		})
+	case !changes.ReplaceMetadata:
+		err = s3err.GetAPIError(s3err.ErrInvalidCopyDest)
+	case source.conditions != readConditions{}:
+		if object, err = request.getClient().Head(request.ctx, source.bucket, source.key); err == nil {
+			err = source.checkConditions(object)
+		}
+	}
+	if err != nil {
+		return client.Object{}, err
+	}
+	changes.Conditions.IfVersion = object.Version
+	if source.conditions.ifUnmodifiedSince != nil || source.conditions.ifModifiedSince != nil {
+		changes.IfDate = getLastModified(object) // Another update changes the date and keeps the version.
+	}
+	updated, err := request.getClient().Update(request.ctx, source.bucket, source.key, changes)
+	return updated, explainChangedSource(err, object, changes.Conditions)
+}
