@@ -67,6 +67,8 @@ type inventory struct {
 	dumps                         map[ids.GroupID][]storedFile
 	// damagedRanges has the parts of the change stream that are known to be unreadable.
 	damagedRanges []offsetRange
+	// missingFrames has the last frames of checkpoints that the stream is known to lack.
+	missingFrames map[frameReference]bool
 }
 
 // offsetRange excludes end.
@@ -77,7 +79,7 @@ func readInventory(directory string) (*inventory, error) {
 	if err != nil {
 		return nil, err
 	}
-	files := &inventory{dumps: map[ids.GroupID][]storedFile{}}
+	files := &inventory{dumps: map[ids.GroupID][]storedFile{}, missingFrames: map[frameReference]bool{}}
 	for _, entry := range entries {
 		match := fileNamePattern.FindStringSubmatch(entry.Name())
 		if match == nil {
@@ -161,7 +163,8 @@ func (files *inventory) selectDumps(checkpoint *backuppb.Checkpoint) []storedFil
 }
 
 func (files *inventory) isRestorable(checkpoint *backuppb.Checkpoint) bool {
-	return checkpoint.IsRestorePoint && !slices.Contains(files.selectDumps(checkpoint), storedFile{})
+	return checkpoint.IsRestorePoint && !files.missingFrames[getLastFrame(checkpoint)] &&
+		!slices.Contains(files.selectDumps(checkpoint), storedFile{})
 }
 
 // readCheckpoints also returns the checkpoints that precede an errDamagedFrame.

@@ -113,6 +113,7 @@ func (search *loader) findPoint() (point *backuppb.Checkpoint, warnings []string
 				incompleteCount++
 			case !isRestorable:
 			case search.files.checkFrame(getLastFrame(checkpoint)) != nil:
+				search.files.missingFrames[getLastFrame(checkpoint)] = true
 				incompleteCount++
 			case search.RefusesLaterTime && !hasLaterPoint && search.Until.Sub(GetWallTime(checkpoint)) > MaxPointInterval:
 				return nil, nil, search.newRangeError()
