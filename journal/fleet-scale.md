@@ -437,3 +437,9 @@ The first packet to an idle machine cost little at this size: 186 simultaneous c
 
 The preload has no rate limit and saturates the node machines. Eight honest nodes were briefly contained during it, and none was penalised. One gateway, whose preload was the slowest, made at least three
 coordinators unfit for `caller_link`, two of them for two minutes. A single slow caller should not; that is open.
+
+## The full size without the tail
+
+**Question.** Once a slow worker no longer holds the last segments, is the full size safe within 30 s, and what limits it then? The tail came from the
+slowest of 32 workers on unequal hosts, and the burst of commits from all of them reaching their writes together. The half size showed neither, and one machine
+can imitate them only with causes that are already known. The run has the shape of the previous one.
