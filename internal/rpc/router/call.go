@@ -21,6 +21,8 @@ const (
 	// stallInterval is how often a call without an answer asks for a topology poll, unless its
 	// coordinator is unresponsive. It then does so every refreshInterval, from its start.
 	stallInterval = 200 * time.Millisecond
+	// busyRefreshInterval is the lowest interval of the polls for calls whose route answers other calls.
+	busyRefreshInterval = time.Second
 	// The delay between attempts doubles from minRetryDelay to maxRetryDelay.
 	minRetryDelay = 2 * time.Millisecond
 	maxRetryDelay = 100 * time.Millisecond
@@ -173,9 +175,16 @@ func callOnce[R any](ctx context.Context, router *Router, selected *route,
 	if selected.endpoint.isUnresponsive() {
 		watchdogDelay = 0
 	}
+	answerCount := selected.answerCount.Load()
 	watchdog := time.AfterFunc(watchdogDelay, func() {
 		for {
-			router.requestRefresh()
+			previousCount := answerCount
+			answerCount = selected.answerCount.Load()
+			if answerCount == previousCount {
+				router.requestRefresh()
+			} else {
+				router.requestRefreshAfter(busyRefreshInterval)
+			}
 			observerMutex.Lock()
 			if attemptContext.Err() == nil {
 				router.reportSilentEndpoint(ctx, selected.endpoint)
@@ -200,6 +209,7 @@ func callOnce[R any](ctx context.Context, router *Router, selected *route,
 	result, err := call(attemptContext, selected.endpoint.connection)
 	if err == nil || !isTransient(rpcerror.FromStatus(err)) {
 		selected.endpoint.answers.recordAnswer(startedAt)
+		selected.answerCount.Add(1)
 		selected.isStalled.CompareAndSwap(true, false)
 	}
 	return result, err

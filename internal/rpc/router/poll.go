@@ -33,6 +33,15 @@ func (router *Router) requestRefresh() {
 	}
 }
 
+// requestRefreshAfter has no effect until interval has passed since the last polls began.
+func (router *Router) requestRefreshAfter(interval time.Duration) {
+	router.mutex.RLock()
+	defer router.mutex.RUnlock()
+	if time.Since(router.lastRefreshTime) >= interval {
+		router.requestRefresh()
+	}
+}
+
 // runRefreshLoop polls the coordinators independently, so that a frozen one does
 // not delay the answers of the others.
 func (router *Router) runRefreshLoop() {

@@ -23,6 +23,8 @@ const (
 	// A late read looks for a follower again after this fraction of its age, or after all of its age if the
 	// coordinator answers others. The thousands of reads of an overload then cost little.
 	readCheckDivisor = 4
+	// readLatencyLifetime is the time for which a read's latency represents the queues of its coordinator.
+	readLatencyLifetime = time.Second
 )
 
 // IsFollowerRead reports whether a follower can answer request. These write nothing, and need only the store of
@@ -42,6 +44,20 @@ type answerHistory struct {
 	lastTime atomic.Pointer[time.Time]
 	// minLatency is a time.Duration, and zero before the first answer.
 	minLatency atomic.Int64
+	lastRead   atomic.Pointer[completedRead]
+}
+
+type completedRead struct {
+	startedAt, endedAt time.Time
+}
+
+// getReadLatency returns that of the last read, or zero after readLatencyLifetime.
+func (history *answerHistory) getReadLatency() time.Duration {
+	read := history.lastRead.Load()
+	if read == nil || time.Since(read.endedAt) > readLatencyLifetime {
+		return 0
+	}
+	return read.endedAt.Sub(read.startedAt)
 }
 
 func (history *answerHistory) recordAnswer(startedAt time.Time) {
@@ -83,7 +99,12 @@ func CallRead[R any](ctx context.Context, router *Router, group ids.GroupID,
 			cancel()
 		})
 		defer watchdog.Stop()
-		return call(ctx, connection)
+		startedAt := time.Now()
+		result, err := call(ctx, connection)
+		if err == nil {
+			target.answers.lastRead.Store(&completedRead{startedAt, time.Now()})
+		}
+		return result, err
 	}, selectRoute)
 }
 
@@ -159,12 +180,12 @@ func (target *endpoint) checkStopped() (stoppedSince time.Time, hasStopped bool)
 }
 
 // mayReplaceReader requires the router's mutex. A follower must have been much faster than the leader of group, so
-// that a slow link of the caller moves no read.
+// that neither a slow link of the caller nor an overload of all coordinators moves a read.
 func (target *endpoint) mayReplaceReader(group ids.GroupID, leaderStoppedSince time.Time) bool {
 	if int(group) >= len(target.groups) || !target.groups[group].GetAcceptsFollowerReads() {
 		return false
 	}
 	_, hasStopped := target.checkStopped()
 	return !hasStopped && target.answers.hasAnswerSince(leaderStoppedSince) &&
-		time.Since(leaderStoppedSince) >= 2*target.pollLatency
+		time.Since(leaderStoppedSince) >= 2*max(target.pollLatency, target.answers.getReadLatency())
 }

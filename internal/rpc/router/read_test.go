@@ -2,6 +2,7 @@ package router
 
 import (
 	"context"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -10,6 +11,7 @@ import (
 	"google.golang.org/grpc/health/grpc_health_v1"
 	"google.golang.org/grpc/metadata"
 
+	"github.com/nimbara/nimbara/internal/base/poll"
 	"github.com/nimbara/nimbara/internal/base/testcheck"
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/proto/clusterpb"
@@ -103,5 +105,57 @@ func TestListingJoinsTheShardsOfAFrozenLeaderToThoseOfAFollower(t *testing.T) {
 		if err != nil || len(headers) == 0 {
 			t.Errorf("the call has the headers %q and the error %v, expected %s", headers, err, FollowerReadHeader)
 		}
+	})
+}
+
+// sleepInRead makes a read of group that its coordinator answers after latency, and reports whether it was moved.
+func sleepInRead(t *testing.T, router *Router, group ids.GroupID, latency time.Duration) (wasMoved bool) {
+	t.Helper()
+	_, err := CallRead(t.Context(), router, group, func(ctx context.Context, _ grpc.ClientConnInterface) (any, error) {
+		outgoing, _ := metadata.FromOutgoingContext(ctx)
+		wasMoved = wasMoved || len(outgoing.Get(FollowerReadHeader)) > 0
+		return nil, poll.SleepFor(ctx, latency)
+	})
+	if err != nil {
+		t.Errorf("CallRead returned %v, expected nil", err)
+	}
+	return wasMoved
+}
+
+func TestQueuedReadsOfABusyLeaderCauseFewPolls(t *testing.T) {
+	runWithFollower(t, func(t *testing.T, cluster *fakeCluster, router *Router) {
+		var reads sync.WaitGroup
+		defer reads.Wait()
+		offerReads := func(duration time.Duration) {
+			for end := time.Now().Add(duration); time.Now().Before(end); time.Sleep(10 * time.Millisecond) {
+				reads.Go(func() { sleepInRead(t, router, ids.ControlGroup, 3*stallInterval) })
+			}
+		}
+		offerReads(time.Second)
+		cluster.pollCount.Store(0)
+		const intervalCount, coordinatorCount = 5, 3
+		offerReads(intervalCount * busyRefreshInterval)
+		if pollCount := cluster.pollCount.Load(); pollCount == 0 || pollCount > 2*intervalCount*coordinatorCount {
+			t.Errorf("the coordinators received %d polls, expected 1 to %d", pollCount, 2*intervalCount*coordinatorCount)
+		}
+	})
+}
+
+func TestPauseOfALeaderMovesNoReadToAnOverloadedFollower(t *testing.T) {
+	testcheck.SerializeVirtualTimers(t)
+	synctest.Test(t, func(t *testing.T) {
+		const readLatency = 400 * time.Millisecond
+		cluster, router := startFakeCluster(t)
+		cluster.follower = "c"
+		cluster.furtherShards = []*clusterpb.Leadership{{Leader: "c"}}
+		cluster.setState("b", "")
+		expectRead(t, router, 0, false, time.Second)
+		sleepInRead(t, router, ids.ShardID(1).Group(), readLatency)
+		time.Sleep(refreshInterval)
+		cluster.setState("b", "b")
+		if sleepInRead(t, router, ids.ControlGroup, readLatency) {
+			t.Errorf("a pause of %s moved a read to a follower with that latency, expected no move", readLatency)
+		}
+		expectRead(t, router, 0, true, 3*readLatency)
 	})
 }

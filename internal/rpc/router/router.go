@@ -137,6 +137,8 @@ type route struct {
 	cancel   context.CancelFunc
 	// isStalled holds from reportStalledCall until the next answer.
 	isStalled atomic.Bool
+	// answerCount counts the calls that endpoint has answered on this route.
+	answerCount atomic.Uint64
 	// isFollower holds for the route of one attempt of CallRead.
 	isFollower bool
 }

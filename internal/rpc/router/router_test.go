@@ -56,6 +56,7 @@ type fakeCluster struct {
 	restoredCallCount atomic.Int32
 	// pollDelay is the time.Duration by which every coordinator delays its topology.
 	pollDelay atomic.Int64
+	pollCount atomic.Int64
 	// frozenCalls receives one value for each health check that the frozen coordinator holds.
 	frozenCalls chan struct{}
 }
@@ -98,6 +99,7 @@ func (coordinator *fakeCoordinator) isRestored() bool {
 func (coordinator *fakeCoordinator) GetTopology(
 	ctx context.Context, _ *clusterpb.GetTopologyRequest,
 ) (*clusterpb.GetTopologyResponse, error) {
+	coordinator.cluster.pollCount.Add(1)
 	if err := poll.SleepFor(ctx, time.Duration(coordinator.cluster.pollDelay.Load())); err != nil {
 		return nil, err
 	}
