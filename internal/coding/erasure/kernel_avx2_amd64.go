@@ -31,9 +31,19 @@ func buildNibbleTables() (tables [256]nibbleTable) {
 
 // multiplyRowsAVX2 computes the first length byte columns, a multiple of kernelVectorSize.
 func multiplyRowsAVX2(rows []coefficientRow, inputs *Inputs, outputs [][]byte, length int) {
+	subfieldLength := 0
+	if len(rows) >= minSubfieldRowCount && length >= subfieldBlockSize {
+		subfieldLength = length &^ (subfieldBlockSize - 1)
+		multiplyRowsInSubfield(rows, inputs, outputs, subfieldLength)
+	}
+	multiplyRowsByNibbles(rows, inputs, outputs, subfieldLength, length)
+}
+
+// multiplyRowsByNibbles computes the byte columns from first to length, both multiples of kernelVectorSize.
+func multiplyRowsByNibbles(rows []coefficientRow, inputs *Inputs, outputs [][]byte, first, length int) {
 	var tables [ids.RequiredPieces][avx2RowCount]nibbleTable
 	var group [avx2RowCount][]byte
-	for start := 0; start < length; start += kernelChunkSize {
+	for start := first; start < length; start += kernelChunkSize {
 		for firstRow := 0; firstRow < len(rows); firstRow += avx2RowCount {
 			for groupIndex := range group {
 				// An incomplete group repeats its last row.

@@ -4,6 +4,7 @@ package erasure
 
 import (
 	"bytes"
+	"fmt"
 	"math/rand/v2"
 	"testing"
 
@@ -29,5 +30,28 @@ func TestAVX2KernelMatchesPortableKernel(t *testing.T) {
 				t.Fatalf("output %d of %d with %d bytes differs from the portable kernel's", index, targetCount, length)
 			}
 		}
+	}
+}
+
+func BenchmarkAVX2Kernels(b *testing.B) {
+	if !hasAVX2 {
+		b.Skip("the processor has no AVX2")
+	}
+	const length = 4 << 10
+	codeword := makeCodeword(rand.New(rand.NewPCG(9, 0)), length)
+	inputs := (*Inputs)(codeword[:ids.RequiredPieces])
+	for _, rowCount := range []int{4, 8, 12, 26, 51} {
+		rows := parityInterpolator.rows[:rowCount]
+		outputs := codeword[ids.RequiredPieces:][:rowCount]
+		b.Run(fmt.Sprintf("%d rows/nibbles", rowCount), func(b *testing.B) {
+			for b.Loop() {
+				multiplyRowsByNibbles(rows, inputs, outputs, 0, length)
+			}
+		})
+		b.Run(fmt.Sprintf("%d rows/subfield", rowCount), func(b *testing.B) {
+			for b.Loop() {
+				multiplyRowsInSubfield(rows, inputs, outputs, length)
+			}
+		})
 	}
 }
