@@ -28,7 +28,7 @@ var ErrInconsistentUpload = errors.New("the uploaded pieces are not one codeword
 //	path = rebuilder.AppendPath(path, number) // for each output
 //
 // A piece's path needs the roots of its neighbors in the segment tree. Those that the
-// sources' paths do not contain are rebuilt too, one share at a time, and discarded.
+// sources' paths do not contain are rebuilt too, one range at a time, and discarded.
 type Rebuilder struct {
 	root    ids.Hash
 	layout  Layout
@@ -75,11 +75,28 @@ func (rebuilder *Rebuilder) RebuildRange(stripes merkle.StripeRange, inputs, out
 	}
 	var interpolator erasure.Interpolator
 	interpolator.Reset(&sources, interpolated)
-	scratch := bufferpool.Get(len(interpolated) * min(rangeLength, ShareSize))
+	// pieces has the range of each hashed piece. The queue reads a share after later stripes have been coded.
+	pieces := *outputs
+	discardedCount := 0
+	for _, number := range hashed {
+		if inputs[number] != nil {
+			pieces[number] = inputs[number]
+		} else if outputs[number] == nil {
+			discardedCount++
+		}
+	}
+	scratch := bufferpool.Get(discardedCount * rangeLength)
 	defer scratch.Release()
+	unused := scratch.Bytes
+	for _, number := range interpolated {
+		if pieces[number] == nil {
+			pieces[number] = takePrefix(&unused, rangeLength)
+		}
+	}
 
+	var queue merkle.LeafQueue
 	var sourceShares erasure.Inputs
-	var shareByNumber, shares [ids.TotalPieces][]byte
+	var shares [ids.TotalPieces][]byte
 	for stripeIndex := stripes.First; stripeIndex < stripes.GetEnd(); stripeIndex++ {
 		offset, length := layout.GetByteRange(merkle.StripeRange{First: stripeIndex, Count: 1})
 		offset -= rangeOffset
@@ -87,21 +104,15 @@ func (rebuilder *Rebuilder) RebuildRange(stripes merkle.StripeRange, inputs, out
 			sourceShares[index] = inputs[number][offset:][:length]
 		}
 		for index, number := range interpolated {
-			shares[index] = scratch.Bytes[index*length:][:length]
-			if outputs[number] != nil {
-				shares[index] = outputs[number][offset:][:length]
-			}
-			shareByNumber[number] = shares[index]
+			shares[index] = pieces[number][offset:][:length]
 		}
 		interpolator.Interpolate(&sourceShares, shares[:len(interpolated)])
-		for index, number := range hashed {
-			shares[index] = shareByNumber[number]
-			if inputs[number] != nil {
-				shares[index] = inputs[number][offset:][:length]
-			}
+		for _, number := range hashed {
+			leaf := (*ids.Hash)(rebuilder.getLeaves(number)[stripeIndex*merkle.HashSize:])
+			queue.AddShare(leaf, number, stripeIndex, pieces[number][offset:][:length])
 		}
-		rebuilder.hashStripe(stripeIndex, hashed, shares[:len(hashed)])
 	}
+	queue.Flush()
 	rebuilder.rebuiltStripeCount += stripes.Count
 	return nil
 }
@@ -121,13 +132,6 @@ func (rebuilder *Rebuilder) appendHashedPieces(hashed []ids.PieceNumber) []ids.P
 		}
 	}
 	return hashed
-}
-
-func (rebuilder *Rebuilder) hashStripe(stripeIndex int, numbers []ids.PieceNumber, shares [][]byte) {
-	leaves := merkle.AppendStripeLeaves(make([]byte, 0, ids.TotalPieces*merkle.HashSize), stripeIndex, numbers, shares)
-	for _, number := range numbers {
-		copy(rebuilder.getLeaves(number)[stripeIndex*merkle.HashSize:], takePrefix(&leaves, merkle.HashSize))
-	}
 }
 
 func (rebuilder *Rebuilder) getLeaves(number ids.PieceNumber) []byte {
