@@ -14,6 +14,8 @@ const (
 	laneCount = sha256batch.LaneCount
 	// minBatchedLeafCount is the smallest subtree whose lowest level fills a batch.
 	minBatchedLeafCount = 2 * sha256batch.MinLaneCount
+	// maxBatchedLeafCount keeps the verification of a range within a stack of 16 KiB, the largest that the runtime caches.
+	maxBatchedLeafCount = 128
 )
 
 var pieceNodePrefixes = slices.Repeat([]byte{domainPieceNode}, laneCount)
@@ -68,7 +70,7 @@ func appendPieceLeaves(leaves []byte, number ids.PieceNumber, stripeIndex, share
 	return leaves
 }
 
-// hashLevels returns the root of the tree over leaves. Pairing the nodes of each level,
+// hashLevels returns the root of the tree over at most maxBatchedLeafCount leaves. Pairing the nodes of each level,
 // and promoting an unpaired last one, gives the same tree as splitSubtree. Inlining would add
 // levelStorage to each stack frame of hashSubtree, which grows a new goroutine's stack even for one leaf.
 //
@@ -82,7 +84,7 @@ func hashLevels(leaves []byte) ids.Hash {
 }
 
 // levelStorage holds one level of a piece tree above the leaves.
-type levelStorage [(MaxStripeCount + 1) / 2 * HashSize]byte
+type levelStorage [maxBatchedLeafCount / 2 * HashSize]byte
 
 // hashLevel returns the parents of nodes. It overwrites its previous result, which
 // nodes may be.

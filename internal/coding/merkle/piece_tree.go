@@ -136,7 +136,7 @@ func hashSubtree(leaves []byte, start, end int) ids.Hash {
 	if end-start == 1 {
 		return getHash(leaves, start)
 	}
-	if end-start >= minBatchedLeafCount {
+	if end-start >= minBatchedLeafCount && end-start <= maxBatchedLeafCount {
 		return hashLevels(leaves[start*HashSize : end*HashSize])
 	}
 	middle := splitSubtree(start, end)
