@@ -72,6 +72,9 @@ func (tracker *Tracker) RecordChallenge(
 	}
 	if result.isSlow() {
 		score.slow.verifiedBytes = result.VerifiedBytes
+		score.slow.isUnrefuted = true
+	} else if score.slow.isRefutedBy(result) {
+		score.slow.isUnrefuted = false
 	}
 	if score.slow.verifiedBytes > 0 {
 		state.lineIdleUntil = now.Add(tracker.drawIdleDuration(policy, score, result, now))

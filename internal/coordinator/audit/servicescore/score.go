@@ -271,9 +271,10 @@ func (score *roleScore) discardReads() {
 	score.firstChallenges.reads = Reads{}
 }
 
-// isRecovering reports whether an unserving node has served its last piece challenge.
+// isRecovering reports whether an unserving node has served its last piece challenge. After a slow one that must have been
+// longer, because a small piece arrives in time below the minimum rate.
 func (score *roleScore) isRecovering() bool {
-	return score.isUnserving && !score.expectsNoBytes && score.unservedChallengeBytes == 0
+	return score.isUnserving && !score.expectsNoBytes && score.unservedChallengeBytes == 0 && !score.slow.isUnrefuted
 }
 
 // shortenRecovery lets one served interval end a verdict with hasCommonCause. recoveryCount pieces

@@ -35,6 +35,8 @@ type slowChallenges struct {
 	isOnlyFailure bool
 	// isInSeries holds from a slow challenge until a served one.
 	isInSeries bool
+	// isUnrefuted holds from a slow challenge until one for which isRefutedBy holds.
+	isUnrefuted bool
 }
 
 // isSlow reports whether the challenge missed a deadline after it had received a range in time.

@@ -1,6 +1,7 @@
 package detection
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"testing"
 	"time"
@@ -15,8 +16,10 @@ import (
 
 const serviceTestNodeCount = 84
 
-func newTestServiceFleet() *serviceFleet {
-	nodes := newServiceFleet(rand.New(rand.NewPCG(1, 2)), settings.Values{}, serviceTestNodeCount)
+func newTestServiceFleet() *serviceFleet { return newSeededServiceFleet(1) }
+
+func newSeededServiceFleet(seed uint64) *serviceFleet {
+	nodes := newServiceFleet(rand.New(rand.NewPCG(seed, 2)), settings.Values{}, serviceTestNodeCount)
 	nodes.runFor(time.Minute, 0)
 	return nodes
 }
@@ -55,6 +58,18 @@ func TestSelectiveNodesAreFoundWithinTheTargets(t *testing.T) {
 
 func TestManySelectiveNodesAreFoundAndRecover(t *testing.T) {
 	t.Parallel()
+	checkManySelectiveNodes(t, 1, 13*time.Minute)
+}
+
+// The last intermittent node takes 10 to 14 minutes, so the limit for any seed is the target of 15.
+func TestManySelectiveNodesAreFoundAndRecoverWithOtherSeeds(t *testing.T) {
+	t.Parallel()
+	for seed := uint64(2); seed <= 4; seed++ {
+		checkManySelectiveNodes(t, seed, 15*time.Minute)
+	}
+}
+
+func checkManySelectiveNodes(t *testing.T, seed uint64, detectionLimit time.Duration) {
 	for _, behavior := range faultynode.SelectiveBehaviors {
 		for name, test := range map[string]struct {
 			isCheater    func(*fleet.Node) bool
@@ -63,8 +78,8 @@ func TestManySelectiveNodesAreFoundAndRecover(t *testing.T) {
 			"half of the online nodes": {func(node *fleet.Node) bool { return node.Alias <= 29 }, 26},
 			"three of seven regions":   {func(node *fleet.Node) bool { return node.Region < 3 }, 0},
 		} {
-			t.Run(string(behavior)+" in "+name, func(t *testing.T) {
-				nodes := newTestServiceFleet()
+			t.Run(fmt.Sprintf("%s in %s with seed %d", behavior, name, seed), func(t *testing.T) {
+				nodes := newSeededServiceFleet(seed)
 				for offset := range test.offlineCount {
 					nodes.setFact(serviceTestNodeCount-offset, fleet.Offline, true)
 				}
@@ -79,7 +94,7 @@ func TestManySelectiveNodesAreFoundAndRecover(t *testing.T) {
 				if behavior == faultynode.BehaviorTrickle {
 					nodes.runFor(12*time.Hour, 0)
 				} else {
-					nodes.runFor(13*time.Minute, 1)
+					nodes.runFor(detectionLimit, 1)
 				}
 				nodes.requireUnserving(t, test.isCheater)
 				nodes.deliver = deliverHonestly
