@@ -84,7 +84,7 @@ func mergeFiles(
 	}
 	calmStart := lostAt.Add(-calmDuration)
 	stormDuration := max(
-		result.DetectedAt.Sub(lostAt)+time.Duration(result.SecondsToSafe*float64(time.Second)), storm.Window,
+		result.DetectedAt.Sub(lostAt)+time.Duration(result.SecondsToFinished*float64(time.Second)), storm.Window,
 	)
 	stormEnd := lostAt.Add(stormDuration)
 

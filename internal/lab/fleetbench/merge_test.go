@@ -31,7 +31,7 @@ func TestMergeMeasuresFromTheCalmUntilSafety(t *testing.T) {
 	observationPath := filepath.Join(directory, "observation")
 	samplePaths := []string{filepath.Join(directory, "reads"), filepath.Join(directory, "writes")}
 	encoded, err := json.Marshal(
-		observation{DetectedAt: lostAt.Add(5 * time.Second), RepairFigures: storm.RepairFigures{SecondsToSafe: 25}},
+		observation{DetectedAt: lostAt.Add(5 * time.Second), RepairFigures: storm.RepairFigures{SecondsToFinished: 25}},
 	)
 	err = errors.Join(
 		err,

@@ -19,13 +19,13 @@ type EfficiencyFigures struct {
 	// UsefulBytes counts 29 pieces for each repaired segment, and each piece that repair has listed.
 	UsefulBytes              uint64  `json:"useful_bytes"`
 	UsefulMegabytesPerSecond float64 `json:"useful_mb_per_second"`
-	// TimeOverUseful is SecondsToSafe over UsefulBytes at the bandwidth limit.
+	// TimeOverUseful is SecondsToFinished over UsefulBytes at the bandwidth limit.
 	TimeOverUseful float64 `json:"time_over_useful,omitempty"`
 	// WorkerPeakMebibytes is the highest resident size of any worker.
 	WorkerPeakMebibytes         int64   `json:"worker_peak_mib"`
 	WorkerCPUSecondsPerGigabyte float64 `json:"worker_cpu_seconds_per_gb"`
 
-	// The remaining figures need emulated links. TimeOverLinks is SecondsToSafe over the time in
+	// The remaining figures need emulated links. TimeOverLinks is SecondsToFinished over the time in
 	// which all remaining links together carry UsefulBytes.
 	TimeOverLinks float64 `json:"time_over_links,omitempty"`
 	// TimeOverHolders is the same if no line can send more than the pieces that its nodes hold. Fast lines then idle while
@@ -89,8 +89,8 @@ func (storm *run) setEfficiency(work repairWork, workerCPU time.Duration, linkBy
 		return nil
 	}
 	usefulBytes := float64(result.UsefulBytes)
-	result.UsefulMegabytesPerSecond = usefulBytes / 1e6 / result.SecondsToSafe
-	result.TimeOverUseful = result.SecondsToSafe * float64(storm.options.BandwidthLimit) / usefulBytes
+	result.UsefulMegabytesPerSecond = usefulBytes / 1e6 / result.SecondsToFinished
+	result.TimeOverUseful = result.SecondsToFinished * float64(storm.options.BandwidthLimit) / usefulBytes
 	result.WorkerCPUSecondsPerGigabyte = workerCPU.Seconds() / (usefulBytes / 1e9)
 	result.LinkBytesOverUseful = float64(linkBytes) / usefulBytes
 	storm.setLinkFigures(work)
@@ -136,8 +136,8 @@ func (storm *run) setLinkFigures(work repairWork) {
 	}
 	readSeconds := float64(work.readBytes) / total.FromNodeBytesPerSecond
 	writeSeconds := float64(work.writtenBytes) / total.ToNodeBytesPerSecond
-	storm.result.TimeOverLinks = storm.result.SecondsToSafe / max(readSeconds, writeSeconds)
-	storm.result.TimeOverHolders = storm.result.SecondsToSafe / max(computeReadSeconds(sources, float64(work.readBytes)), writeSeconds)
+	storm.result.TimeOverLinks = storm.result.SecondsToFinished / max(readSeconds, writeSeconds)
+	storm.result.TimeOverHolders = storm.result.SecondsToFinished / max(computeReadSeconds(sources, float64(work.readBytes)), writeSeconds)
 
 	slices.SortStableFunc(loads, func(left, right linkLoad) int {
 		return cmp.Compare(left.ToNodeBytesPerSecond, right.ToNodeBytesPerSecond)

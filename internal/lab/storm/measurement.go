@@ -108,7 +108,7 @@ func (storm *run) summarizeMeasurement(baseline calmPeriod) {
 		return start.Add(time.Duration(seconds * float64(time.Second)))
 	}
 	detectedAt := getPeriodEnd(storm.lostAt, result.DetectionSeconds)
-	repairSamples := samples.SelectInterval(detectedAt, getPeriodEnd(detectedAt, result.SecondsToSafe))
+	repairSamples := samples.SelectInterval(detectedAt, getPeriodEnd(detectedAt, result.SecondsToFinished))
 	result.TrafficFigures = SummarizeTraffic(samples, baseline.start, baseline.end, storm.lostAt, endedAt)
 	result.addPeriod("undetected", samples.SelectInterval(storm.lostAt, detectedAt))
 	result.addPeriod("repair", repairSamples)

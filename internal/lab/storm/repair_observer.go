@@ -21,9 +21,10 @@ import (
 const (
 	observationInterval = 100 * time.Millisecond
 	// maxScanAge keeps the observations from driving the checker: scans are demanded
-	// only to confirm that an empty queue means safety.
-	maxScanAge      = time.Second
-	rateLogInterval = time.Second
+	// only to confirm safety.
+	maxScanAge          = time.Second
+	rateLogInterval     = time.Second
+	progressLogInterval = time.Second
 )
 
 // NodeIDSet holds node IDs in their text form.
@@ -122,7 +123,7 @@ func (observer *RepairObserver) FollowRepair(ctx context.Context) (detectedAt ti
 		}
 	}
 	observer.first.time = detectedAt
-	line, err := observer.recordTimeline(ctx)
+	line, safeAt, err := observer.recordTimeline(ctx)
 	observer.observations = line
 	if err != nil {
 		return detectedAt, err
@@ -131,16 +132,17 @@ func (observer *RepairObserver) FollowRepair(ctx context.Context) (detectedAt ti
 	figures.SecondsToFloor = line.getSecondsToHealth(detectedAt, ids.MinimumCommitPieces)
 	figures.SecondsToNotUrgent = line.getSecondsToHealth(detectedAt, settings.RepairUrgentThreshold.Get(view.Settings))
 	figures.SecondsToNotInjured = line.getSecondsToHealth(detectedAt, settings.RepairThreshold.Get(view.Settings))
-	figures.SecondsToSafe = line.getLast().time.Sub(detectedAt).Seconds()
-	figures.SegmentsPerSecond = float64(figures.InjuredSegments) / figures.SecondsToSafe
+	figures.SecondsToSafe = safeAt.Sub(detectedAt).Seconds()
+	figures.SecondsToFinished = line.getLast().time.Sub(detectedAt).Seconds()
+	figures.SegmentsPerSecond = float64(figures.InjuredSegments) / figures.SecondsToFinished
 	figures.BytesMoved = line.getLast().transferBytes - observer.first.transferBytes
 	figures.PeakBytesPerSecond = line.getPeakBytesPerSecond(Window)
 	if figures.MinimumBytes > 0 {
-		figures.TimeOverMinimum = figures.SecondsToSafe * float64(
+		figures.TimeOverMinimum = figures.SecondsToFinished * float64(
 			settings.RepairBandwidthLimit.Get(view.Settings),
 		) / float64(figures.MinimumBytes)
 	}
-	observer.session.Logf("Safe %.1f s after detection", figures.SecondsToSafe)
+	observer.session.Logf("Safe %.1f s after detection, and finished after %.1f s", figures.SecondsToSafe, figures.SecondsToFinished)
 	return detectedAt, nil
 }
 
@@ -175,46 +177,67 @@ func (observer *RepairObserver) waitForOffline(ctx context.Context, nodeIDs Node
 	}
 }
 
-// recordTimeline observes until a scan whose view has every lost node finds no segment
-// below the threshold.
-func (observer *RepairObserver) recordTimeline(ctx context.Context) (timeline, error) {
-	line, loggedAt := timeline{observer.first}, time.Now()
+// recordTimeline observes until the queues are empty and fresh scans, whose view has every lost node, find no segment
+// below the threshold. safeAt is the end of the first such scans after which no report had one.
+func (observer *RepairObserver) recordTimeline(ctx context.Context) (line timeline, safeAt time.Time, err error) {
+	line = timeline{observer.first}
+	loggedAt := time.Now()
 	hasSecondFault := observer.loss.InjectSecondFault != nil
+	// An unrecoverable segment may stay queued for further attempts.
+	unrecoverableCount := uint64(observer.Figures.UnrecoverableSegments)
 	for {
 		if err := poll.SleepFor(ctx, observationInterval); err != nil {
-			return line, fmt.Errorf("%d segments are still below the threshold: %w", line.getLast().belowThreshold, err)
+			return line, safeAt, fmt.Errorf("%d segments are still below the threshold: %w", line.getLast().belowThreshold, err)
 		}
-		current, err := observe(ctx, observer.session, false)
+		latest, err := observe(ctx, observer.session, false)
 		if err != nil {
-			return line, err
+			return line, safeAt, err
 		}
-		repairedCount := int(current.repaired - line[0].repaired)
+		repairedCount := int(latest.repaired - line[0].repaired)
 		if hasSecondFault &&
-			(3*repairedCount >= observer.Figures.InjuredSegments || (repairedCount > 0 && current.queued == 0)) {
+			(3*repairedCount >= observer.Figures.InjuredSegments || (repairedCount > 0 && latest.queued == 0)) {
 			hasSecondFault = false
 			if err := observer.loss.InjectSecondFault(ctx); err != nil {
-				return line, err
+				return line, safeAt, err
 			}
 		}
-		// An unrecoverable segment may stay queued for further attempts.
-		unrecoverableCount := uint64(observer.Figures.UnrecoverableSegments)
-		if current.queued <= unrecoverableCount && !hasSecondFault {
-			view, err := observer.waitForOffline(ctx, observer.loss.AllNodes, len(observer.loss.AllNodes))
-			if err != nil {
-				return line, err
+		if latest.belowThreshold > unrecoverableCount {
+			safeAt = time.Time{}
+		}
+		hasEmptyQueues := latest.queued <= unrecoverableCount
+		mayBeSafe := safeAt.IsZero() && repairedCount > 0 && latest.belowThreshold <= unrecoverableCount
+		if !hasSecondFault && (hasEmptyQueues || mayBeSafe) {
+			var isSafe bool
+			if latest, isSafe, err = observer.confirmSafety(ctx); err != nil {
+				return line, safeAt, err
 			}
-			if current, err = observe(ctx, observer.session, true); err != nil {
-				return line, err
+			if !isSafe {
+				safeAt = time.Time{}
+			} else if safeAt.IsZero() {
+				safeAt = latest.time
 			}
-			if current.fleetEpoch >= view.Nodes.GetEpoch() && current.belowThreshold <= unrecoverableCount {
-				return append(line, current), nil
+			if isSafe && (hasEmptyQueues || latest.queued <= unrecoverableCount) {
+				return append(line, latest), safeAt, nil
 			}
 		}
-		line = append(line, current)
-		if time.Since(loggedAt) >= 2*time.Second {
+		line = append(line, latest)
+		if time.Since(loggedAt) >= progressLogInterval {
 			loggedAt = time.Now()
-			observer.session.Logf("  %d repaired, %d queued, %d below the threshold",
-				repairedCount, current.queued, current.belowThreshold)
+			observer.session.Logf("  %d repaired, %d queued, %d below the threshold, lowest health %d",
+				repairedCount, latest.queued, latest.belowThreshold, latest.minHealth)
 		}
 	}
+}
+
+// confirmSafety returns the result of fresh scans that start once every lost node is offline.
+func (observer *RepairObserver) confirmSafety(ctx context.Context) (scanned observation, isSafe bool, err error) {
+	view, err := observer.waitForOffline(ctx, observer.loss.AllNodes, len(observer.loss.AllNodes))
+	if err != nil {
+		return scanned, false, err
+	}
+	if scanned, err = observe(ctx, observer.session, true); err != nil {
+		return scanned, false, err
+	}
+	hasInjuredSegments := scanned.belowThreshold > uint64(observer.Figures.UnrecoverableSegments)
+	return scanned, scanned.fleetEpoch >= view.Nodes.GetEpoch() && !hasInjuredSegments, nil
 }

@@ -63,14 +63,16 @@ type RepairFigures struct {
 	SecondsToFloor      float64 `json:"seconds_to_floor"`
 	SecondsToNotUrgent  float64 `json:"seconds_to_not_urgent"`
 	SecondsToNotInjured float64 `json:"seconds_to_not_injured"`
-	// SecondsToSafe also includes the pieces beyond repair.threshold, and a scan that confirms the result.
-	SecondsToSafe     float64 `json:"seconds_to_safe"`
+	// SecondsToSafe ends when fresh scans, whose view has every lost node, have found no segment below repair.threshold.
+	SecondsToSafe float64 `json:"seconds_to_safe"`
+	// SecondsToFinished also includes the pieces beyond repair.threshold. All rates and ratios use it.
+	SecondsToFinished float64 `json:"seconds_to_finished"`
 	SegmentsPerSecond float64 `json:"segments_per_second"`
 
 	BytesMoved         uint64  `json:"bytes_moved"`
 	MinimumBytes       uint64  `json:"minimum_bytes"`
 	PeakBytesPerSecond float64 `json:"peak_bytes_per_second"`
-	// TimeOverMinimum is SecondsToSafe over MinimumBytes at the bandwidth limit.
+	// TimeOverMinimum is SecondsToFinished over MinimumBytes at the bandwidth limit.
 	TimeOverMinimum float64 `json:"time_over_minimum,omitempty"`
 }
 
