@@ -114,6 +114,8 @@ func RunWithPool(
 		MemoryBudget:  memoryBudget,
 		Spool:         spillfile.NewSpool(spoolDirectory, spoolCapacity),
 		Logger:        logger,
+
+		AreProcessorsSaturated: processlimit.AreProcessorsSaturated,
 	})
 
 	group, ctx := errgroup.WithContext(ctx)

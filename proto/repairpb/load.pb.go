@@ -158,7 +158,9 @@ type RepairLoadReport struct {
 	// The rate in force, or 0 for none.
 	Rate float64 `protobuf:"fixed64,4,opt,name=rate,proto3" json:"rate,omitempty"`
 	// The worker has work that is not urgent.
-	IsActive      bool `protobuf:"varint,5,opt,name=is_active,json=isActive,proto3" json:"is_active,omitempty"`
+	IsActive bool `protobuf:"varint,5,opt,name=is_active,json=isActive,proto3" json:"is_active,omitempty"`
+	// Absent while the worker accepts no work.
+	Backlog       *Backlog `protobuf:"bytes,6,opt,name=backlog,proto3" json:"backlog,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -228,17 +230,89 @@ func (x *RepairLoadReport) GetIsActive() bool {
 	return false
 }
 
+func (x *RepairLoadReport) GetBacklog() *Backlog {
+	if x != nil {
+		return x.Backlog
+	}
+	return nil
+}
+
+// Backlog describes a worker's repairs of injured segments, in the bytes of LeaseSegmentsRequest.max_bytes.
+type Backlog struct {
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	UnfinishedBytes uint64                 `protobuf:"varint,1,opt,name=unfinished_bytes,json=unfinishedBytes,proto3" json:"unfinished_bytes,omitempty"`
+	// The recent rate while the worker had such work, or 0 if it is unknown.
+	BytesPerSecond uint64 `protobuf:"varint,2,opt,name=bytes_per_second,json=bytesPerSecond,proto3" json:"bytes_per_second,omitempty"`
+	// The worker's goroutines wait for its processors.
+	IsSaturated   bool `protobuf:"varint,3,opt,name=is_saturated,json=isSaturated,proto3" json:"is_saturated,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Backlog) Reset() {
+	*x = Backlog{}
+	mi := &file_repairpb_load_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Backlog) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Backlog) ProtoMessage() {}
+
+func (x *Backlog) ProtoReflect() protoreflect.Message {
+	mi := &file_repairpb_load_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Backlog.ProtoReflect.Descriptor instead.
+func (*Backlog) Descriptor() ([]byte, []int) {
+	return file_repairpb_load_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Backlog) GetUnfinishedBytes() uint64 {
+	if x != nil {
+		return x.UnfinishedBytes
+	}
+	return 0
+}
+
+func (x *Backlog) GetBytesPerSecond() uint64 {
+	if x != nil {
+		return x.BytesPerSecond
+	}
+	return 0
+}
+
+func (x *Backlog) GetIsSaturated() bool {
+	if x != nil {
+		return x.IsSaturated
+	}
+	return false
+}
+
 type RepairLoadResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The limit of the worker's background_load, or 0 for none.
-	Rate          float64 `protobuf:"fixed64,1,opt,name=rate,proto3" json:"rate,omitempty"`
+	Rate float64 `protobuf:"fixed64,1,opt,name=rate,proto3" json:"rate,omitempty"`
+	// The part of Backlog.unfinished_bytes that other workers would finish sooner.
+	ExcessBytes   uint64 `protobuf:"varint,2,opt,name=excess_bytes,json=excessBytes,proto3" json:"excess_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RepairLoadResponse) Reset() {
 	*x = RepairLoadResponse{}
-	mi := &file_repairpb_load_proto_msgTypes[3]
+	mi := &file_repairpb_load_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -250,7 +324,7 @@ func (x *RepairLoadResponse) String() string {
 func (*RepairLoadResponse) ProtoMessage() {}
 
 func (x *RepairLoadResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_repairpb_load_proto_msgTypes[3]
+	mi := &file_repairpb_load_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -263,12 +337,19 @@ func (x *RepairLoadResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RepairLoadResponse.ProtoReflect.Descriptor instead.
 func (*RepairLoadResponse) Descriptor() ([]byte, []int) {
-	return file_repairpb_load_proto_rawDescGZIP(), []int{3}
+	return file_repairpb_load_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *RepairLoadResponse) GetRate() float64 {
 	if x != nil {
 		return x.Rate
+	}
+	return 0
+}
+
+func (x *RepairLoadResponse) GetExcessBytes() uint64 {
+	if x != nil {
+		return x.ExcessBytes
 	}
 	return 0
 }
@@ -287,16 +368,22 @@ const file_repairpb_load_proto_rawDesc = "" +
 	"\x10latency_headroom\x18\x05 \x01(\x01R\x0flatencyHeadroom\"7\n" +
 	"\x14CustomerLoadResponse\x12\x1f\n" +
 	"\vis_baseline\x18\x01 \x01(\bR\n" +
-	"isBaseline\"\xaa\x01\n" +
+	"isBaseline\"\xe0\x01\n" +
 	"\x10RepairLoadReport\x12\x1b\n" +
 	"\tworker_id\x18\x01 \x01(\x06R\bworkerId\x12'\n" +
 	"\x0fbackground_load\x18\x02 \x01(\x01R\x0ebackgroundLoad\x12\x1f\n" +
 	"\vurgent_load\x18\x03 \x01(\x01R\n" +
 	"urgentLoad\x12\x12\n" +
 	"\x04rate\x18\x04 \x01(\x01R\x04rate\x12\x1b\n" +
-	"\tis_active\x18\x05 \x01(\bR\bisActive\"(\n" +
+	"\tis_active\x18\x05 \x01(\bR\bisActive\x124\n" +
+	"\abacklog\x18\x06 \x01(\v2\x1a.nimbara.repair.v1.BacklogR\abacklog\"\x81\x01\n" +
+	"\aBacklog\x12)\n" +
+	"\x10unfinished_bytes\x18\x01 \x01(\x04R\x0funfinishedBytes\x12(\n" +
+	"\x10bytes_per_second\x18\x02 \x01(\x04R\x0ebytesPerSecond\x12!\n" +
+	"\fis_saturated\x18\x03 \x01(\bR\visSaturated\"K\n" +
 	"\x12RepairLoadResponse\x12\x12\n" +
-	"\x04rate\x18\x01 \x01(\x01R\x04rate2{\n" +
+	"\x04rate\x18\x01 \x01(\x01R\x04rate\x12!\n" +
+	"\fexcess_bytes\x18\x02 \x01(\x04R\vexcessBytes2{\n" +
 	"\x13CustomerLoadService\x12d\n" +
 	"\x12ReportCustomerLoad\x12%.nimbara.repair.v1.CustomerLoadReport\x1a'.nimbara.repair.v1.CustomerLoadResponse2s\n" +
 	"\x11RepairLoadService\x12^\n" +
@@ -314,23 +401,25 @@ func file_repairpb_load_proto_rawDescGZIP() []byte {
 	return file_repairpb_load_proto_rawDescData
 }
 
-var file_repairpb_load_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_repairpb_load_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_repairpb_load_proto_goTypes = []any{
 	(*CustomerLoadReport)(nil),   // 0: nimbara.repair.v1.CustomerLoadReport
 	(*CustomerLoadResponse)(nil), // 1: nimbara.repair.v1.CustomerLoadResponse
 	(*RepairLoadReport)(nil),     // 2: nimbara.repair.v1.RepairLoadReport
-	(*RepairLoadResponse)(nil),   // 3: nimbara.repair.v1.RepairLoadResponse
+	(*Backlog)(nil),              // 3: nimbara.repair.v1.Backlog
+	(*RepairLoadResponse)(nil),   // 4: nimbara.repair.v1.RepairLoadResponse
 }
 var file_repairpb_load_proto_depIdxs = []int32{
-	0, // 0: nimbara.repair.v1.CustomerLoadService.ReportCustomerLoad:input_type -> nimbara.repair.v1.CustomerLoadReport
-	2, // 1: nimbara.repair.v1.RepairLoadService.ReportRepairLoad:input_type -> nimbara.repair.v1.RepairLoadReport
-	1, // 2: nimbara.repair.v1.CustomerLoadService.ReportCustomerLoad:output_type -> nimbara.repair.v1.CustomerLoadResponse
-	3, // 3: nimbara.repair.v1.RepairLoadService.ReportRepairLoad:output_type -> nimbara.repair.v1.RepairLoadResponse
-	2, // [2:4] is the sub-list for method output_type
-	0, // [0:2] is the sub-list for method input_type
-	0, // [0:0] is the sub-list for extension type_name
-	0, // [0:0] is the sub-list for extension extendee
-	0, // [0:0] is the sub-list for field type_name
+	3, // 0: nimbara.repair.v1.RepairLoadReport.backlog:type_name -> nimbara.repair.v1.Backlog
+	0, // 1: nimbara.repair.v1.CustomerLoadService.ReportCustomerLoad:input_type -> nimbara.repair.v1.CustomerLoadReport
+	2, // 2: nimbara.repair.v1.RepairLoadService.ReportRepairLoad:input_type -> nimbara.repair.v1.RepairLoadReport
+	1, // 3: nimbara.repair.v1.CustomerLoadService.ReportCustomerLoad:output_type -> nimbara.repair.v1.CustomerLoadResponse
+	4, // 4: nimbara.repair.v1.RepairLoadService.ReportRepairLoad:output_type -> nimbara.repair.v1.RepairLoadResponse
+	3, // [3:5] is the sub-list for method output_type
+	1, // [1:3] is the sub-list for method input_type
+	1, // [1:1] is the sub-list for extension type_name
+	1, // [1:1] is the sub-list for extension extendee
+	0, // [0:1] is the sub-list for field type_name
 }
 
 func init() { file_repairpb_load_proto_init() }
@@ -344,7 +433,7 @@ func file_repairpb_load_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_repairpb_load_proto_rawDesc), len(file_repairpb_load_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   4,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

@@ -36,7 +36,7 @@ type Yielder struct {
 
 // NewYielder returns the Yielder of a computation that starts now.
 func NewYielder() *Yielder {
-	return &Yielder{isSaturated: areProcessorsSaturated, resumedAt: time.Now()}
+	return &Yielder{isSaturated: AreProcessorsSaturated, resumedAt: time.Now()}
 }
 
 // CountRow follows each row of a scan. The first of every rowsPerYield calls may pause, and returns
@@ -75,12 +75,13 @@ func (yielder *Yielder) GetWorkDuration() time.Duration {
 
 // WaitForIdleProcessor returns once no goroutine waits for a processor, and within about timeout.
 func WaitForIdleProcessor(timeout time.Duration) {
-	for startedAt := time.Now(); time.Since(startedAt)+yieldInterval <= timeout && areProcessorsSaturated(); {
+	for startedAt := time.Now(); time.Since(startedAt)+yieldInterval <= timeout && AreProcessorsSaturated(); {
 		time.Sleep(yieldInterval)
 	}
 }
 
-func areProcessorsSaturated() bool {
+// AreProcessorsSaturated reports whether a goroutine waits for a processor now.
+func AreProcessorsSaturated() bool {
 	samples := [...]metrics.Sample{
 		{Name: "/sched/goroutines/running:goroutines"},
 		{Name: "/sched/goroutines/runnable:goroutines"},

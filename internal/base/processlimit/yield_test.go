@@ -40,7 +40,7 @@ func TestSaturationFollowsTheBusyGoroutines(t *testing.T) {
 	defer cancel()
 	waitForSaturation := func(expected bool) error {
 		return poll.WaitUntil(ctx, time.Millisecond, func() error {
-			if areProcessorsSaturated() != expected {
+			if AreProcessorsSaturated() != expected {
 				return errors.New("the saturation has not changed")
 			}
 			return nil

@@ -72,6 +72,8 @@ type testCluster struct {
 	reportedShardMask atomic.Uint32
 	// workerMemoryBudget is rebuild.Config.MemoryBudget.
 	workerMemoryBudget int64
+	// areWorkersSaturated is rebuild.Config.AreProcessorsSaturated.
+	areWorkersSaturated atomic.Bool
 	// spool is rebuild.Config.Spool.
 	spool rebuild.Spool
 	// worker is the last one that was started.
@@ -191,6 +193,8 @@ func (cluster *testCluster) startWorkerWithPool(poolConfig piecerpc.PoolConfig) 
 		Spool:         cluster.spool,
 		Logger:        slog.New(slog.DiscardHandler),
 		ReportSuspect: func(alias ids.NodeAlias, _ ids.PieceID) { cluster.suspects.Store(alias, true) },
+
+		AreProcessorsSaturated: cluster.areWorkersSaturated.Load,
 	})
 	cluster.worker = worker
 	cluster.tasks.Go(func() {

@@ -153,14 +153,17 @@ func (service *Service) RenewLeases(
 	if err != nil {
 		return nil, err
 	}
-	if len(request.Leases) > maxRenewedLeases {
+	if leaseCount := max(len(request.Leases), len(request.ReleasedLeaseIds)); leaseCount > maxRenewedLeases {
 		return nil, fmt.Errorf("request has %d leases, expected at most %d: %w",
-			len(request.Leases), maxRenewedLeases, rpcerror.ErrInvalidArgument)
+			leaseCount, maxRenewedLeases, rpcerror.ErrInvalidArgument)
 	}
 	if request.RestoredLease != nil && !service.isLeaseSuperseded(request.RestoredLease.LeaseId) {
 		if err := service.restoreLease(ctx, term, repairQueue, request.RestoredLease); err != nil {
 			return nil, err
 		}
+	}
+	for _, leaseID := range request.ReleasedLeaseIds {
+		repairQueue.Release(queue.LeaseID(leaseID), &service.config.Checker.GetAssessor().Policy)
 	}
 	now := time.Now()
 	response := &repairpb.RenewLeasesResponse{RevokedSegmentIds: map[uint64][]byte{}}

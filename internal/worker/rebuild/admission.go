@@ -92,7 +92,7 @@ func (worker *Worker) newPlanRequest(loopIndex int) *repairpb.PlanBatchRequest {
 	if !worker.hasRoomFor(classUrgent, share) || (!isUrgentOnly && !worker.hasRoomFor(classNormal, share)) {
 		return nil
 	}
-	if !isUrgentOnly && !worker.isWithinBackgroundRate(loopIndex) {
+	if !isUrgentOnly && (worker.isOverloaded.Load() || !worker.isWithinBackgroundRate(loopIndex)) {
 		if worker.backlogs[classUrgent].isEmpty() {
 			return nil
 		}

@@ -16,6 +16,7 @@ import (
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/model/ranking"
 	"github.com/nimbara/nimbara/internal/model/record"
+	"github.com/nimbara/nimbara/internal/model/settings"
 	"github.com/nimbara/nimbara/proto/repairpb"
 )
 
@@ -47,6 +48,10 @@ type lease struct {
 	maxRestoredHealth int
 	// urgentThreshold is repair.urgent_threshold at the time of the lease.
 	urgentThreshold int
+	// plannedBytes is the scheduler's estimate of the lease's transfers. It is 0 unless the segments are injured.
+	plannedBytes int64
+	// isReleased is set once the worker offers the segments to others.
+	isReleased atomic.Bool
 	// trialEndsAt is zero unless the lease is a takeover.
 	trialEndsAt             time.Time
 	hasStoredPiece          atomic.Bool
@@ -88,8 +93,6 @@ func (lease *lease) getTraffic() *repairpb.Traffic {
 
 // renewLeases runs until ctx is canceled. A shard without a leader delays no other.
 func (worker *Worker) renewLeases(ctx context.Context) {
-	var calls sync.WaitGroup
-	defer calls.Wait()
 	tickCount := 0
 	// renewedTicks has the tickCount of each shard's last renewal.
 	renewedTicks := map[ids.ShardID]int{}
@@ -108,16 +111,20 @@ func (worker *Worker) renewLeases(ctx context.Context) {
 				continue
 			}
 			renewedTicks[shard] = tickCount
-			for chunk := range slices.Chunk(leases, maxLeasesPerRenewal) {
-				calls.Go(func() {
-					// An expired lease costs only duplicate work.
-					if err := worker.renewShardLeases(ctx, shard, chunk); err != nil {
-						worker.Logger.Debug("cannot renew repair leases", "shard", shard, "error", err)
-					}
-				})
-			}
+			worker.startRenewals(ctx, shard, leases)
 		}
 	})
+}
+
+func (worker *Worker) startRenewals(ctx context.Context, shard ids.ShardID, leases []*lease) {
+	for chunk := range slices.Chunk(leases, maxLeasesPerRenewal) {
+		worker.goroutines.Go(func() {
+			// An expired lease costs only duplicate work.
+			if err := worker.renewShardLeases(ctx, shard, chunk); err != nil {
+				worker.Logger.Debug("cannot renew repair leases", "shard", shard, "error", err)
+			}
+		})
+	}
 }
 
 // renewShardLeases also restores the leases that the shard's leader does not know.
@@ -125,6 +132,9 @@ func (worker *Worker) renewShardLeases(ctx context.Context, shard ids.ShardID, l
 	request := &repairpb.RenewLeasesRequest{Shard: uint32(shard), IsUnthrottled: worker.pacer.GetBacklog(false) == 0}
 	for _, lease := range leases {
 		request.Leases = append(request.Leases, lease.getTraffic())
+		if lease.isReleased.Load() {
+			request.ReleasedLeaseIds = append(request.ReleasedLeaseIds, lease.id)
+		}
 	}
 	response, err := worker.Coordinator.RenewLeases(ctx, request)
 	if err != nil {
@@ -189,6 +199,10 @@ func (worker *Worker) leaseBatch(ctx context.Context, request *repairpb.PlanBatc
 		return nil, nil
 	}
 	batch := newBatch(ctx, worker, plan.Assignments)
+	for index, assignment := range plan.Assignments {
+		batch.leases[index].plannedBytes = worker.getInjuredBytes(assignment)
+		worker.leasingBytes.Add(batch.leases[index].plannedBytes)
+	}
 	jobsByShard := make([][]*job, len(plan.Assignments))
 	errs := make([]error, len(plan.Assignments))
 	var calls sync.WaitGroup
@@ -207,6 +221,15 @@ func (worker *Worker) leaseBatch(ctx context.Context, request *repairpb.PlanBatc
 	return batch, errors.Join(errs...)
 }
 
+// getInjuredBytes returns 0 unless assignment is a plan for injured segments.
+func (worker *Worker) getInjuredBytes(assignment *repairpb.LeaseSegmentsRequest) int64 {
+	view, _ := worker.Fleet.GetView()
+	if assignment.TakeoverAgeMs != 0 || int(assignment.MaxRank) >= settings.RepairThreshold.Get(view.Settings) {
+		return 0
+	}
+	return int64(assignment.MaxBytes)
+}
+
 // limitAssignments restricts assignments of urgent work, whose rank is its health, to the segments below healthLimit.
 func limitAssignments(assignments []*repairpb.LeaseSegmentsRequest, healthLimit int) []*repairpb.LeaseSegmentsRequest {
 	if healthLimit == 0 {
@@ -222,6 +245,7 @@ func limitAssignments(assignments []*repairpb.LeaseSegmentsRequest, healthLimit 
 func (batch *batch) leaseJobs(assignment *repairpb.LeaseSegmentsRequest, lease *lease) ([]*job, error) {
 	worker := batch.worker
 	response, err := worker.Coordinator.LeaseSegments(batch.ctx, assignment)
+	worker.leasingBytes.Add(-lease.plannedBytes)
 	if err != nil || len(response.Records) == 0 {
 		return nil, err
 	}
@@ -232,6 +256,7 @@ func (batch *batch) leaseJobs(assignment *repairpb.LeaseSegmentsRequest, lease *
 	lease.shard = ids.ShardID(assignment.Shard)
 	lease.id = response.LeaseId
 	lease.maxRank = ranking.Rank(assignment.MaxRank)
+	lease.plannedBytes = lease.plannedBytes * int64(len(response.Records)) / int64(max(assignment.MaxSegments, 1))
 	lease.commitDeadline = clustertime.Time(response.CommitDeadline)
 	lease.maxRestoredHealth = int(response.MaxRestoredHealth)
 	lease.commitWindow = time.Duration(response.CommitWindowMs) * time.Millisecond

@@ -206,17 +206,20 @@ func (limiter *loadLimiter) takeReport(now time.Time) *repairpb.RepairLoadReport
 	return report
 }
 
-// followBackgroundRate reports the worker's load and applies the scheduler's answers, until ctx is canceled.
-func (worker *Worker) followBackgroundRate(ctx context.Context) {
+// reportLoad reports the worker's load and backlog, and applies the scheduler's answers, until ctx is canceled.
+func (worker *Worker) reportLoad(ctx context.Context) {
+	var progress progressMeter
 	var answeredAt time.Time
 	poll.RunNowAndAtEachTick(ctx, nodeload.ReportInterval, func() {
 		report := worker.load.takeReport(time.Now())
 		report.WorkerId = uint64(worker.id)
 		report.IsActive = report.BackgroundLoad > 0 || worker.hasBackgroundWork()
+		report.Backlog = worker.measureBacklog(&progress)
 		response, err := worker.Coordinator.ReportRepairLoad(ctx, report)
 		if err == nil {
 			answeredAt = time.Now()
 			worker.load.setRate(nodeload.Cores(response.Rate))
+			worker.releaseLeases(ctx, progress.selectExcessLeases(int64(response.ExcessBytes)))
 		} else if time.Since(answeredAt) > rateLifetime {
 			worker.load.setRate(0)
 		}

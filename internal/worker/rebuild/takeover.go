@@ -87,8 +87,9 @@ func waitForBatches(batches []*batch, timeout time.Duration) bool {
 // revokeSegments handles the segments that the shard has taken from lease. revokedIDs has their concatenated IDs.
 func (worker *Worker) revokeSegments(lease *lease, revokedIDs []byte) {
 	lease.markRevoked(revokedIDs)
-	// Only a takeover revokes a repair of that age. Other work is also revoked by a change of health.
-	if lease.maxRank < ranking.RankRestoringMove && time.Since(lease.batch.startedAt) >= 2*ranking.LeaseDuration {
+	// Only a takeover or a release revokes a repair of that age. Other work is also revoked by a change of health.
+	if lease.maxRank < ranking.RankRestoringMove && !lease.isReleased.Load() &&
+		time.Since(lease.batch.startedAt) >= 2*ranking.LeaseDuration {
 		worker.Fitness.RecordJobs(0, len(revokedIDs)/idSize)
 	}
 }

@@ -51,6 +51,8 @@ type Config struct {
 	// ReportSuspect receives failed reads, which are reasons to challenge a node. It
 	// is called concurrently and must not block.
 	ReportSuspect func(ids.NodeAlias, ids.PieceID)
+	// AreProcessorsSaturated is that of package processlimit outside tests.
+	AreProcessorsSaturated func() bool
 	// MemoryBudget bounds the piece bytes in memory.
 	MemoryBudget int64
 	// Spool holds the pending pieces that MemoryBudget has no room for.
@@ -73,6 +75,10 @@ type Worker struct {
 	isEmergency atomic.Bool
 	// setupDuration is the time from the plan of the last batch until it had requested its ranges.
 	setupDuration atomic.Int64
+	// isOverloaded is set while the worker's backlog exceeds maxSaturatedBacklog.
+	isOverloaded atomic.Bool
+	// leasingBytes is the lease.plannedBytes of the LeaseSegments calls in progress.
+	leasingBytes atomic.Int64
 	// goroutines are those that Run waits for.
 	goroutines sync.WaitGroup
 
@@ -107,7 +113,7 @@ func (worker *Worker) Run(ctx context.Context) error {
 	defer goroutines.Wait()
 	goroutines.Go(func() { worker.policies.Run(ctx) })
 	goroutines.Go(func() { worker.pacer.Run(ctx) })
-	goroutines.Go(func() { worker.followBackgroundRate(ctx) })
+	goroutines.Go(func() { worker.reportLoad(ctx) })
 	goroutines.Go(func() { worker.delivery.run(ctx) })
 	goroutines.Go(func() { worker.renewLeases(ctx) })
 	goroutines.Go(func() { worker.publishStatistics(ctx) })

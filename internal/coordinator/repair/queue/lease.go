@@ -120,6 +120,29 @@ func (queue *Queue) Renew(id LeaseID, now time.Time) (revoked []ids.SegmentID, i
 	return revoked, true
 }
 
+// Release returns the injured segments of lease id to the waiting state, and revokes them. It leaves the urgent ones,
+// whose rebuilt pieces may be their last, and releases a segment only once, which bounds the repeated reads.
+func (queue *Queue) Release(id LeaseID, policy *ranking.Policy) {
+	queue.mutex.Lock()
+	defer queue.mutex.Unlock()
+	held := queue.leases[id]
+	if held == nil {
+		return
+	}
+	for _, segment := range held.segments {
+		index, found := queue.findLeased(id, segment)
+		if !found {
+			continue
+		}
+		leased := &queue.arena.entries[index]
+		if !leased.wasReleased && !leased.hasRecovered && policy.GetRankPriority(leased.rank) == ranking.PriorityNormal {
+			leased.wasReleased = true
+			queue.revokeEntry(index)
+			queue.updateEntry(index, queue.getItem(index), stateWaiting)
+		}
+	}
+}
+
 // RecordDamage states that a slot of segment may have been marked lost. It ignores a segment that is not leased.
 func (queue *Queue) RecordDamage(segment ids.SegmentID) {
 	queue.mutex.Lock()

@@ -44,6 +44,8 @@ type entry struct {
 	isRetryEarly bool
 	// wasInconsistent is set once an attempt has found the segment's pieces inconsistent.
 	wasInconsistent bool
+	// wasReleased is set once Release has taken the segment from a lease.
+	wasReleased bool
 	// hasRecovered is set from RecordRecovery until the next Offer or change of state.
 	hasRecovered bool
 }

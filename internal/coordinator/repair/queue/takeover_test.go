@@ -153,3 +153,23 @@ func TestLateRestorationEndsTheDuplicateJobOnlyJustAfterAFailover(t *testing.T) 
 		checkRevoked(t, queue, 2, expected...)
 	}
 }
+
+func TestReleaseRequeuesInjuredSegmentsOnce(t *testing.T) {
+	policy := &ranking.Policy{UrgentThreshold: 41, Threshold: 52}
+	queue := New(10, origin)
+	urgent, injured, recovered, background := newItem(0, 40), newItem(1, 45), newItem(2, 46), newItem(3, 52)
+	for _, item := range []Item{urgent, injured, recovered, background} {
+		queue.Offer(item)
+	}
+	queue.Lease(1, allRepairs, origin)
+	queue.RecordRecovery(recovered.ID)
+	queue.Release(1, policy)
+	checkRevoked(t, queue, 1, injured.ID)
+	if segments := queue.Lease(2, allRepairs, origin); !slices.Equal(segments, []ids.SegmentID{injured.ID}) {
+		t.Fatalf("the next lease has %v, expected %v", segments, injured.ID)
+	}
+	queue.Release(1, policy)
+	queue.Release(2, policy)
+	checkRevoked(t, queue, 1)
+	checkRevoked(t, queue, 2)
+}

@@ -8,6 +8,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"github.com/nimbara/nimbara/internal/model/ranking"
 	"github.com/nimbara/nimbara/internal/model/rpcerror"
 	"github.com/nimbara/nimbara/proto/repairpb"
 )
@@ -56,9 +57,12 @@ func (service *Service) ReportRepairLoad(
 	if err := validateLoads(report.BackgroundLoad, report.UrgentLoad, report.Rate); err != nil {
 		return nil, err
 	}
+	view, _ := service.fleet.GetView()
+	excessBytes := term.addBacklog(ranking.WorkerID(report.WorkerId), report.Backlog, view.Settings)
 	term.rateMutex.Lock()
 	defer term.rateMutex.Unlock()
 	response := term.rate.AddWorkerReport(report, time.Now())
+	response.ExcessBytes = uint64(excessBytes)
 	backgroundRateGauge.Set(float64(term.rate.GetRate()))
 	return response, nil
 }

@@ -17,6 +17,7 @@ import (
 	"github.com/nimbara/nimbara/internal/model/bandwidth"
 	"github.com/nimbara/nimbara/internal/model/fleet"
 	"github.com/nimbara/nimbara/internal/model/ids"
+	"github.com/nimbara/nimbara/internal/model/nodeload"
 	"github.com/nimbara/nimbara/internal/model/ranking"
 	"github.com/nimbara/nimbara/internal/model/rpcerror"
 	"github.com/nimbara/nimbara/internal/model/settings"
@@ -58,6 +59,7 @@ type term struct {
 	planner      *Planner
 	background   backgroundPacer
 	smallBatches smallBatchPacer
+	balancer     *backlogBalancer
 	emergency    emergencyTracker
 	// reported is closed and replaced by each ReportQueue.
 	reported chan struct{}
@@ -85,6 +87,7 @@ func (service *Service) Run(ctx context.Context) {
 			allocator: bandwidth.NewAllocator(time.Now()),
 			rate:      NewRateController(time.Now()),
 			planner:   NewPlanner(service.groups.GetShardCount()),
+			balancer:  newBacklogBalancer(),
 			emergency: emergencyTracker{reports: map[ids.ShardID]demandReport{}},
 			reported:  make(chan struct{}),
 		})
@@ -174,7 +177,7 @@ func (service *Service) PlanBatch(
 		view, viewChanged := service.fleet.GetView()
 		bounds := getRequestBounds(request, view.Settings)
 		var assignments []Assignment
-		var backgroundDelay, smallBatchDelay time.Duration
+		var delay time.Duration
 		hasCustomers := term.hasCustomers()
 		term.mutex.Lock()
 		response.IsEmergency = term.emergency.updateEmergency(view.Settings, time.Now())
@@ -184,10 +187,7 @@ func (service *Service) PlanBatch(
 			assignments = term.planner.PlanTakeover(limit, ranking.WorkerID(request.WorkerId), takeoverAge, time.Now())
 		default:
 			bounds = term.emergency.restrictBounds(bounds, time.Now())
-			if hasCustomers {
-				bounds, smallBatchDelay = term.smallBatches.restrictBounds(term.planner, limit, bounds, time.Now())
-			}
-			assignments, backgroundDelay = term.background.planBatch(term.planner, limit, bounds, time.Now())
+			assignments, delay = term.planBatch(ranking.WorkerID(request.WorkerId), limit, bounds, hasCustomers, time.Now())
 			term.emergency.recordBatch(assignments, view.Settings, time.Now())
 		}
 		reported := term.reported
@@ -203,7 +203,7 @@ func (service *Service) PlanBatch(
 			return response, nil
 		}
 		var due <-chan time.Time
-		if delay := cmp.Or(smallBatchDelay, backgroundDelay); delay > 0 {
+		if delay > 0 {
 			due = time.After(delay)
 		}
 		select {
@@ -218,6 +218,49 @@ func (service *Service) PlanBatch(
 			return nil, ctx.Err()
 		}
 	}
+}
+
+// planBatch is called with the mutex held. delay is the time after which withheld work may be due, or 0.
+func (term *term) planBatch(
+	worker ranking.WorkerID, limit ranking.Load, bounds RankBounds, hasCustomers bool, now time.Time,
+) (assignments []Assignment, delay time.Duration) {
+	injuredEnd := bounds.NormalEnd
+	requestedBytes := limit.ByteCount
+	isBalanced := false
+	if bounds.NormalEnd > bounds.UrgentEnd && term.planner.sumLoad(0, bounds.UrgentEnd, now).SegmentCount == 0 {
+		waiting := term.planner.sumLoad(bounds.UrgentEnd, bounds.NormalEnd, now)
+		limit.ByteCount, isBalanced = term.balancer.getByteLimit(worker, requestedBytes, waiting.ByteCount, now)
+	}
+	if isBalanced && limit.ByteCount == 0 {
+		return nil, nodeload.ReportInterval
+	}
+	if hasCustomers && !isBalanced {
+		bounds, delay = term.smallBatches.restrictBounds(term.planner, limit, bounds, now)
+	}
+	assignments, backgroundDelay := term.background.planBatch(term.planner, limit, bounds, now)
+	var injuredBytes int64
+	for _, assignment := range assignments {
+		if assignment.MaxRank < injuredEnd {
+			injuredBytes += assignment.Load.ByteCount
+		}
+	}
+	if injuredBytes > 0 {
+		term.balancer.recordBatch(worker, injuredBytes, limit.ByteCount < requestedBytes, now)
+	}
+	return assignments, cmp.Or(delay, backgroundDelay)
+}
+
+// addBacklog is backlogBalancer.addReport.
+func (term *term) addBacklog(worker ranking.WorkerID, backlog *repairpb.Backlog, values settings.Values) (excessBytes int64) {
+	term.mutex.Lock()
+	defer term.mutex.Unlock()
+	now := time.Now()
+	waiting := term.planner.sumLoad(0, NewRankBounds(values).NormalEnd, now)
+	excessBytes = term.balancer.addReport(worker, backlog, waiting.ByteCount, now)
+	if settings.RepairPaused.Get(values) {
+		return 0
+	}
+	return excessBytes
 }
 
 // getRequestBounds excludes the ranks that the caller does not accept.

@@ -1,0 +1,184 @@
+package schedule
+
+import (
+	"maps"
+	"time"
+
+	"github.com/nimbara/nimbara/internal/model/ranking"
+	"github.com/nimbara/nimbara/proto/repairpb"
+)
+
+const (
+	// minBatchDivisor bounds the reduction of a batch. In a wide fleet, its calls cost almost as much as those of a full one.
+	minBatchDivisor = 8
+	// reducedBatchInterval spaces the reduced batches of one worker, for the same reason.
+	reducedBatchInterval = time.Second
+	// A worker may have been slow only for the nodes of its last jobs, so it counts with at least the mean rate over
+	// minRateDivisor when it asks for work.
+	minRateDivisor = 4
+	// maxReservedDuration bounds the time for which work waits for workers that do not ask for their part of it.
+	maxReservedDuration = 2 * time.Second
+	// A report that arrives within reportDelay of a plan may omit that batch.
+	reportDelay = 500 * time.Millisecond
+	// The work is growing if it exceeds growthFactor times its size of one to two growthInterval ago.
+	growthFactor   = 1.1
+	growthInterval = time.Second
+
+	// A worker with less than idleDuration of work has unused capacity.
+	idleDuration = time.Second
+	// handoverDuration is about the time in which another worker repairs a released segment. A release must gain at least
+	// minReleaseGain beyond it.
+	handoverDuration = 2 * time.Second
+	minReleaseGain   = time.Second
+)
+
+// workerBacklog is the last repairpb.Backlog of a worker, with the batches and releases since then.
+type workerBacklog struct {
+	unfinishedBytes float64
+	// bytesPerSecond is 0 if it is unknown.
+	bytesPerSecond                    float64
+	reportedAt, plannedAt             time.Time
+	nextReducedBatchAt, nextReleaseAt time.Time
+}
+
+// backlogBalancer divides the repairs of injured segments among the workers in proportion to their rates, so that all
+// finish together. journal/repair-tail.md has the measurements. It has no clock and is not safe for concurrent use.
+type backlogBalancer struct {
+	workers map[ranking.WorkerID]*workerBacklog
+	// progressAt is when a batch was last planned, or no work was waiting.
+	progressAt time.Time
+	// totalBytes has the last two samples of the waiting and unfinished work, the older one first.
+	totalBytes [2]float64
+	sampledAt  time.Time
+}
+
+func newBacklogBalancer() *backlogBalancer {
+	return &backlogBalancer{workers: map[ranking.WorkerID]*workerBacklog{}}
+}
+
+// backlogSums describes all workers.
+type backlogSums struct {
+	// totalBytes is the waiting and the unfinished work.
+	totalBytes float64
+	// meanRate stands in for the unknown rates, also in totalRate. It is 1 if no rate is known.
+	meanRate, totalRate float64
+}
+
+func (sums backlogSums) getRate(worker *workerBacklog) float64 {
+	if worker.bytesPerSecond == 0 {
+		return sums.meanRate
+	}
+	return worker.bytesPerSecond
+}
+
+// sumBacklogs also removes the workers that have stopped reporting, and samples the total.
+func (balancer *backlogBalancer) sumBacklogs(waitingBytes int64, now time.Time) backlogSums {
+	maps.DeleteFunc(balancer.workers, func(_ ranking.WorkerID, worker *workerBacklog) bool {
+		return now.Sub(worker.reportedAt) > ReportLifetime
+	})
+	sums := backlogSums{totalBytes: float64(waitingBytes), meanRate: 1}
+	var knownRate, knownCount float64
+	for _, worker := range balancer.workers {
+		sums.totalBytes += worker.unfinishedBytes
+		if worker.bytesPerSecond > 0 {
+			knownRate += worker.bytesPerSecond
+			knownCount++
+		}
+	}
+	if knownCount > 0 {
+		sums.meanRate = knownRate / knownCount
+	}
+	sums.totalRate = sums.meanRate * float64(len(balancer.workers))
+	if waitingBytes == 0 {
+		balancer.progressAt = now
+	}
+	if now.Sub(balancer.sampledAt) >= growthInterval {
+		balancer.totalBytes = [2]float64{balancer.totalBytes[1], sums.totalBytes}
+		balancer.sampledAt = now
+	}
+	return sums
+}
+
+// addReport takes a nil backlog for a worker that accepts no work. It returns the bytes that the worker must release:
+// those that it would finish well after the others, if its processors are saturated and another worker is idle.
+func (balancer *backlogBalancer) addReport(
+	id ranking.WorkerID, backlog *repairpb.Backlog, waitingBytes int64, now time.Time,
+) (excessBytes int64) {
+	if backlog == nil {
+		delete(balancer.workers, id)
+		return 0
+	}
+	worker := balancer.workers[id]
+	if worker == nil {
+		worker = &workerBacklog{}
+		balancer.workers[id] = worker
+	}
+	unfinishedBytes := float64(clampCount(backlog.UnfinishedBytes))
+	if now.Sub(worker.plannedAt) < reportDelay {
+		unfinishedBytes = max(unfinishedBytes, worker.unfinishedBytes)
+	}
+	worker.unfinishedBytes = unfinishedBytes
+	worker.bytesPerSecond = float64(clampCount(backlog.BytesPerSecond))
+	worker.reportedAt = now
+	sums := balancer.sumBacklogs(waitingBytes, now)
+	if !backlog.IsSaturated || worker.bytesPerSecond == 0 || waitingBytes > 0 || now.Before(worker.nextReleaseAt) ||
+		!balancer.hasIdleWorker(sums) {
+		return 0
+	}
+	keptSeconds := sums.totalBytes/sums.totalRate + handoverDuration.Seconds()
+	excess := worker.unfinishedBytes - worker.bytesPerSecond*keptSeconds
+	if excess < worker.bytesPerSecond*minReleaseGain.Seconds() {
+		return 0
+	}
+	worker.unfinishedBytes -= excess
+	worker.nextReleaseAt = now.Add(handoverDuration)
+	return int64(excess)
+}
+
+func (balancer *backlogBalancer) hasIdleWorker(sums backlogSums) bool {
+	for _, worker := range balancer.workers {
+		if worker.unfinishedBytes < sums.getRate(worker)*idleDuration.Seconds() {
+			return true
+		}
+	}
+	return false
+}
+
+// getByteLimit returns the size of the next batch of worker id, which is 0 if it has its part of the work. isBalanced is
+// false if the size is unchanged because the worker or the extent of the work is unknown.
+func (balancer *backlogBalancer) getByteLimit(
+	id ranking.WorkerID, requestedBytes, waitingBytes int64, now time.Time,
+) (byteLimit int64, isBalanced bool) {
+	sums := balancer.sumBacklogs(waitingBytes, now)
+	worker := balancer.workers[id]
+	if worker == nil || len(balancer.workers) == 1 || waitingBytes == 0 {
+		return requestedBytes, false
+	}
+	rate := max(sums.getRate(worker), sums.meanRate/minRateDivisor)
+	missingBytes := sums.totalBytes*rate/sums.totalRate - worker.unfinishedBytes
+	switch {
+	case missingBytes <= 0 && now.Sub(balancer.progressAt) < maxReservedDuration:
+		return 0, true
+	case sums.totalBytes > growthFactor*balancer.totalBytes[0]:
+		return requestedBytes, false
+	case missingBytes >= float64(min(requestedBytes, waitingBytes)):
+		return requestedBytes, true
+	case now.Before(worker.nextReducedBatchAt):
+		return 0, true
+	}
+	return max(int64(missingBytes), requestedBytes/minBatchDivisor, 1), true
+}
+
+// recordBatch takes the bytes of a plan for injured segments. isReduced is set if getByteLimit has reduced it.
+func (balancer *backlogBalancer) recordBatch(id ranking.WorkerID, byteCount int64, isReduced bool, now time.Time) {
+	balancer.progressAt = now
+	worker := balancer.workers[id]
+	if worker == nil {
+		return
+	}
+	worker.unfinishedBytes += float64(byteCount)
+	worker.plannedAt = now
+	if isReduced {
+		worker.nextReducedBatchAt = now.Add(reducedBatchInterval)
+	}
+}

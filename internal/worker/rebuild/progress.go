@@ -1,0 +1,145 @@
+package rebuild
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"time"
+
+	"github.com/nimbara/nimbara/internal/model/ids"
+	"github.com/nimbara/nimbara/proto/repairpb"
+)
+
+const (
+	// rateSpan is the time constant of the rate, in time with unfinished work. It spans the reads and the writes of a batch.
+	rateSpan = 6 * time.Second
+	// minMeasuredDuration covers the setup of the first batch, which transfers nothing.
+	minMeasuredDuration = 2 * time.Second
+	// saturationSpan is the time constant of the fraction of samples with saturated processors.
+	saturationSpan        = 2 * time.Second
+	minSaturationFraction = 0.3
+	// A worker with saturated processors gains nothing from more than maxSaturatedBacklog of work, which covers the
+	// setup of the next batch. More would cost memory, and delay its commits.
+	maxSaturatedBacklog = 3 * time.Second
+	// The planned size of a lease is an estimate, so its transfers account for at most maxTransferredFraction of it.
+	maxTransferredFraction = 7.0 / 8
+)
+
+// progressMeter measures the backlog and the rate of the repairs of injured segments, in the bytes of the scheduler's
+// plans. One goroutine uses it.
+type progressMeter struct {
+	// unfinishedBytes has the leases of the last sample.
+	unfinishedBytes map[*lease]int64
+	sampledAt       time.Time
+	// finishedBytes and busySeconds decay with the time constant rateSpan.
+	finishedBytes, busySeconds float64
+	saturatedFraction          float64
+}
+
+// getUnfinishedBytes estimates the work that remains.
+func (lease *lease) getUnfinishedBytes() int64 {
+	openCount := 0
+	for index := range lease.isCommitted {
+		if !lease.isCommitted[index].Load() && !lease.isRevoked[index].Load() {
+			openCount++
+		}
+	}
+	plannedBytes := float64(lease.plannedBytes)
+	transferredBytes := min(float64(lease.bytesRead.Load()+lease.bytesWritten.Load()), maxTransferredFraction*plannedBytes)
+	return int64(min(plannedBytes-transferredBytes, plannedBytes*float64(openCount)/float64(len(lease.isCommitted))))
+}
+
+// addSample takes all leases of the worker.
+func (meter *progressMeter) addSample(leases []*lease, isSaturated bool, now time.Time) *repairpb.Backlog {
+	backlog := &repairpb.Backlog{}
+	previous := meter.unfinishedBytes
+	meter.unfinishedBytes = map[*lease]int64{}
+	for _, lease := range leases {
+		if lease.plannedBytes > 0 && lease.batch.ctx.Err() == nil {
+			meter.unfinishedBytes[lease] = lease.getUnfinishedBytes()
+			backlog.UnfinishedBytes += uint64(meter.unfinishedBytes[lease])
+		}
+	}
+	elapsed := now.Sub(meter.sampledAt)
+	meter.sampledAt = now
+	if len(previous) > 0 {
+		decayFactor := getDecayFactor(elapsed, rateSpan)
+		meter.busySeconds = meter.busySeconds*decayFactor + elapsed.Seconds()
+		meter.finishedBytes *= decayFactor
+	}
+	for lease, previousBytes := range previous {
+		if !lease.isReleased.Load() {
+			meter.finishedBytes += float64(previousBytes - meter.unfinishedBytes[lease])
+		}
+	}
+	hasFinished := backlog.UnfinishedBytes == 0 && meter.finishedBytes > 0
+	if hasFinished || meter.busySeconds >= minMeasuredDuration.Seconds() {
+		backlog.BytesPerSecond = uint64(max(meter.finishedBytes/meter.busySeconds, 1))
+	}
+	decayFactor := getDecayFactor(elapsed, saturationSpan)
+	meter.saturatedFraction *= decayFactor
+	if isSaturated {
+		meter.saturatedFraction += 1 - decayFactor
+	}
+	backlog.IsSaturated = meter.saturatedFraction >= minSaturationFraction
+	return backlog
+}
+
+// measureBacklog returns nil while the worker accepts no work.
+func (worker *Worker) measureBacklog(meter *progressMeter) *repairpb.Backlog {
+	backlog := meter.addSample(worker.leases.listMembers(), worker.AreProcessorsSaturated(), time.Now())
+	backlog.UnfinishedBytes += uint64(worker.leasingBytes.Load())
+	worker.isOverloaded.Store(backlog.IsSaturated && backlog.BytesPerSecond > 0 &&
+		float64(backlog.UnfinishedBytes) > float64(backlog.BytesPerSecond)*maxSaturatedBacklog.Seconds())
+	if worker.Fitness.GetWorkShare() == 0 {
+		return nil
+	}
+	return backlog
+}
+
+// selectExcessLeases returns the least advanced leases of the last sample, with about excessBytes of unfinished work.
+func (meter *progressMeter) selectExcessLeases(excessBytes int64) (selected []*lease) {
+	if excessBytes == 0 {
+		return nil
+	}
+	var candidates []*lease
+	for lease, unfinishedBytes := range meter.unfinishedBytes {
+		if unfinishedBytes > 0 && !lease.isReleased.Load() {
+			candidates = append(candidates, lease)
+		}
+	}
+	getUnfinishedFraction := func(lease *lease) float64 {
+		return float64(meter.unfinishedBytes[lease]) / float64(lease.plannedBytes)
+	}
+	// Whole batches go first, because only that ends their calls.
+	slices.SortFunc(candidates, func(left, right *lease) int {
+		return cmp.Or(
+			right.batch.startedAt.Compare(left.batch.startedAt),
+			cmp.Compare(getUnfinishedFraction(right), getUnfinishedFraction(left)),
+		)
+	})
+	for _, lease := range candidates {
+		if 2*excessBytes < meter.unfinishedBytes[lease] {
+			break
+		}
+		excessBytes -= meter.unfinishedBytes[lease]
+		selected = append(selected, lease)
+	}
+	return selected
+}
+
+// releaseLeases offers the segments of leases to other workers. The shards revoke those that they accept.
+func (worker *Worker) releaseLeases(ctx context.Context, leases []*lease) {
+	if len(leases) == 0 {
+		return
+	}
+	worker.Logger.Info("releasing repair work to faster workers", "lease_count", len(leases))
+	leasesByShard := map[ids.ShardID][]*lease{}
+	for _, lease := range leases {
+		lease.isReleased.Store(true)
+		leasesByShard[lease.shard] = append(leasesByShard[lease.shard], lease)
+	}
+	for shard, leases := range leasesByShard {
+		worker.startRenewals(ctx, shard, leases)
+	}
+}
