@@ -52,12 +52,26 @@ func TestBaselineAdoptsALatencyThatRepairHasNotCaused(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var meter Meter
 		recordReads(&meter, 10*time.Millisecond, time.Minute)
-		if report := recordReads(&meter, 500*time.Millisecond, 5*time.Second); report.SlowCount != report.SampleCount {
+		if report := recordReads(&meter, 500*time.Millisecond, minPeriodDuration); report.SlowCount != report.SampleCount {
 			t.Errorf("the report is %v, expected only slow transfers", report)
 		}
-		recordReads(&meter, 500*time.Millisecond, 6*time.Second)
-		if report := recordReads(&meter, 500*time.Millisecond, time.Second); report.DelayedCount != 0 {
+		recordReads(&meter, 500*time.Millisecond, 3*time.Second)
+		meter.ApplyResponse(&repairpb.CustomerLoadResponse{IsBaseline: false})
+		if report := recordReads(&meter, 500*time.Millisecond, time.Minute); report.DelayedCount != 0 {
 			t.Errorf("the report is %v, expected no delayed transfer", report)
+		}
+	})
+}
+
+func TestBaselineDropsARiseThatEndsDuringTheRepair(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var meter Meter
+		recordReads(&meter, 10*time.Millisecond, time.Minute)
+		recordReads(&meter, 500*time.Millisecond, 6*time.Second)
+		meter.ApplyResponse(&repairpb.CustomerLoadResponse{IsBaseline: false})
+		recordReads(&meter, 10*time.Millisecond, time.Second)
+		if report := recordReads(&meter, 200*time.Millisecond, time.Minute); report.SlowCount != report.SampleCount {
+			t.Errorf("the report is %v, expected only slow transfers", report)
 		}
 	})
 }

@@ -22,6 +22,10 @@ const (
 	// so it costs a few percent of a repair. firstMeasurementWindowCount applies until a window has shown no such excess.
 	measurementWindowCount      = 40
 	firstMeasurementWindowCount = 3
+	// The excess must also last minExcessWindowCount consecutive windows, because the rate follows a shorter one by itself.
+	minExcessWindowCount = 2
+	// A measurement's first window ends early when the excess under test would have caused decisiveSlowCount slow transfers.
+	decisiveSlowCount = 10
 	// maxMeasurementDuration covers the adoption of a new baseline.
 	maxMeasurementDuration = 20 * time.Second
 )
@@ -64,6 +68,9 @@ type ambientLatency struct {
 
 	// excessSum is in windows of targetSlowFraction.
 	excessSum float64
+	// The last excessWindowCount windows had an excess of slow transfers. lastExcess is that of the last one.
+	excessWindowCount int
+	lastExcess        float64
 	// measurementStart is zero except during a measurement. isConfirming is set from its second window on.
 	measurementStart time.Time
 	isConfirming     bool
@@ -84,7 +91,7 @@ func (ambient *ambientLatency) recordIdleRepair() {
 
 // startMeasurementIfDue is called while the lowest rate would make the load low.
 func (ambient *ambientLatency) startMeasurementIfDue(now time.Time) {
-	if ambient.excessSum >= measurementWindowCount {
+	if ambient.excessSum >= measurementWindowCount && ambient.excessWindowCount >= minExcessWindowCount {
 		ambient.measurementStart = now
 	}
 }
@@ -110,13 +117,17 @@ func (ambient *ambientLatency) addInterval(counts latencyCounts, isLoadLow bool,
 		return false
 	}
 	ambient.window.addCounts(counts)
-	hasEnoughSamples := duration >= minWindowDuration && ambient.window.sampleCount >= minWindowSampleCount
-	if hasEnoughSamples || duration >= maxWindowDuration {
+	if (duration >= minWindowDuration && ambient.hasEnoughSamples()) || duration >= maxWindowDuration {
 		hasOtherCause = ambient.isConfirming && ambient.window.getFractions().slow-ambient.fractions.slow >= targetSlowFraction/2
 		ambient.endWindow(duration)
 		ambient.startWindow(now)
 	}
 	return hasOtherCause
+}
+
+func (ambient *ambientLatency) hasEnoughSamples() bool {
+	sampleCount := ambient.window.sampleCount
+	return sampleCount >= minWindowSampleCount || (ambient.isDraining() && sampleCount*ambient.lastExcess >= decisiveSlowCount)
 }
 
 func (ambient *ambientLatency) startWindow(start time.Time) {
@@ -128,6 +139,11 @@ func (ambient *ambientLatency) endWindow(duration time.Duration) {
 	window, fractions := &ambient.window, &ambient.fractions
 	measured := window.getFractions()
 	excess := measured.slow - fractions.slow
+	ambient.lastExcess = excess
+	ambient.excessWindowCount++
+	if excess < targetSlowFraction/2 {
+		ambient.excessWindowCount = 0
+	}
 	switch {
 	case ambient.isLoadLow && ambient.isMeasuring():
 		ambient.endMeasurementWindow(excess)

@@ -43,6 +43,10 @@ const (
 	// Delayed transfers show queues before the slow ones are reported. Growth beyond linearGain falls to 0 at
 	// maxDelayedFraction.
 	maxDelayedFraction = 0.04
+	// A load of refutationFactor times overloadRate, with less than 1-minRefutationHeadroom of maxDelayedFraction, shows
+	// that the last decrease had another cause than the nodes' capacity. Fast growth then resumes.
+	refutationFactor      = 1.1
+	minRefutationHeadroom = 0.5
 	// The rate exceeds its used part by at most maxUnusedFraction, because nothing has shown that the nodes can carry more.
 	// Delayed transfers lower that to minUnusedFraction. The used part is the highest recent load, and decays by
 	// usedRateDecay in each interval.
@@ -76,7 +80,9 @@ type RateController struct {
 	rate nodeload.Cores
 	// The rate grows by fastGain up to fastGrowthLimit. peakRate is its value after the last interval without a decrease.
 	fastGrowthLimit, peakRate nodeload.Cores
-	ambient                   ambientLatency
+	// overloadRate is the peakRate before the last decrease.
+	overloadRate nodeload.Cores
+	ambient      ambientLatency
 	// observed is of the last interval, and excess is its part that neither ambient nor the noise of that explains.
 	observed, excess latencyFractions
 	usedRate         nodeload.Cores
@@ -227,8 +233,8 @@ func (controller *RateController) updateIfDue(now time.Time) {
 	case controller.ambient.isMeasuring():
 	default:
 		controller.adjustRate()
-		// A lower rate would not remove the load of urgent repair.
-		if controller.urgentLoad <= (baselineFactor-1)*controller.getMinRate() {
+		// A lower rate would not remove the load of urgent repair, and shows nothing about an excess that has ended.
+		if controller.excess.slow > 0 && controller.urgentLoad <= (baselineFactor-1)*controller.getMinRate() {
 			controller.ambient.startMeasurementIfDue(now)
 		}
 	}
@@ -301,9 +307,13 @@ func (controller *RateController) adjustRate() {
 		controller.rate = minRate
 		controller.fastGrowthLimit = nodeload.Cores(math.Inf(1))
 	case isOverloaded:
+		controller.overloadRate = controller.peakRate
 		// The reports are late, so the peak was above the capacity, and the rate falls below it while the queues drain.
 		controller.fastGrowthLimit = nodeload.Cores(math.Sqrt(float64(controller.peakRate * controller.rate)))
 	default:
 		controller.peakRate = controller.rate
+		if headroom > minRefutationHeadroom && controller.usedRate > refutationFactor*controller.overloadRate {
+			controller.fastGrowthLimit = nodeload.Cores(math.Inf(1))
+		}
 	}
 }

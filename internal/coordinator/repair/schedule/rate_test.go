@@ -230,3 +230,46 @@ func TestRepairStartsFasterIfTheLatencyHasMoreHeadroom(t *testing.T) {
 		}
 	}
 }
+
+func TestShortDisturbanceDoesNotEndFastGrowth(t *testing.T) {
+	fleet := newSimulatedFleet(2000)
+	fleet.runFor(time.Second)
+	fleet.overloadedGatewayCount = simulatedGatewayCount / 2
+	fleet.runFor(500 * time.Millisecond)
+	fleet.overloadedGatewayCount = 0
+	fleet.runFor(8 * time.Second)
+	if load, _ := fleet.runFor(5 * time.Second); load < 0.7*fleet.capacity {
+		t.Errorf("the load is %.0f, expected most of %.0f", load, fleet.capacity)
+	}
+}
+
+// runWindows passes 250 transfers a second, of which slowFraction are slow, and starts a measurement when it is due.
+func runWindows(ambient *ambientLatency, now *time.Time, duration time.Duration, slowFraction float64) {
+	const sampleCount = 62.5
+	for range duration / nodeload.ReportInterval {
+		*now = now.Add(nodeload.ReportInterval)
+		counts := latencyCounts{sampleCount: sampleCount, weight: sampleCount, slowCount: slowFraction * sampleCount}
+		ambient.addInterval(counts, ambient.isMeasuring(), *now)
+		if !ambient.isMeasuring() {
+			ambient.startMeasurementIfDue(*now)
+		}
+	}
+}
+
+func TestMeasurementNeedsALastingExcessAndEndsOnceTheExcessIsGone(t *testing.T) {
+	now := time.Unix(1e9, 0)
+	ambient := &ambientLatency{windowStart: now}
+	ambient.recordIdleRepair()
+	runWindows(ambient, &now, maxWindowDuration, 0.05)
+	if ambient.isMeasuring() {
+		t.Fatal("a measurement started after one window, expected two")
+	}
+	runWindows(ambient, &now, maxWindowDuration, 0.05)
+	if !ambient.isMeasuring() {
+		t.Fatal("no measurement started after two windows with an excess")
+	}
+	runWindows(ambient, &now, 2*time.Second, 0)
+	if ambient.isMeasuring() {
+		t.Error("the measurement continues after 2 s without slow transfers, expected its end")
+	}
+}
