@@ -72,6 +72,19 @@ unfit on the slow-link reports of gateways, and five transfers for balance prece
 toward its peers, and a gateway reports only a delay far above that. The balance counts only customers' requests. The next run there had no demotion, and two
 transfers, which evened out the groups of the killed leader. Other changes also lowered that run's load.
 
+## One slow gateway
+
+During the preload of the full fleet, one overloaded gateway of 80 made five of twelve coordinators unfit, four of them within a second. Its self-test failed soon afterwards, so a
+load balancer would have removed it. "One gateway's report is enough" had been decided for two gateways. Three rules now apply, each with a test that fails without it:
+
+| Rule | Case that only it covers |
+|---|---|
+| An eighth of the gateways must report the member | One of 80 names one member after another, and their hold-downs overlap |
+| A gateway that names several running members needs a second gateway's report, unless it is the only one | One of three stalls on several links |
+| A gateway whose median link is delayed by over 50 ms reports only failed links | Many gateways are overloaded at once, and each finds outliers by chance |
+
+The cost is that a gateway which is really cut off in the first two cases stays not ready until its route is repaired. The rules have run in the simulation only.
+
 ## One order for hand-overs
 
 Four predicates chose a successor, each added for one bug, and [verdicts-3](bugs/verdicts-3-relapsed-successor-keeps-groups.md) stayed open because members
@@ -156,7 +169,7 @@ measurement that is much worse than theirs. A cluster that is slow everywhere ha
 | `partitioned` | It has no connection to two or more coordinators that its peers reach. | Unfit |
 | `slow_network` | Most of its links add three times the delay of its peers' links, plus 30 ms. | Unfit |
 | `slow_disk` | A sync of its log takes three times as long as on its peers, plus 50 ms. | Unfit |
-| `caller_link` | More gateways, or more workers and at least half of them, report a broken link to it than to the median coordinator. Gateways also report a slow one. | Unfit |
+| `caller_link` | More gateways and at least an eighth of them, or more workers and at least half of them, report a broken link to it than to the median coordinator. Gateways also report a slow one. [One gateway](#one-slow-gateway) demotes no more than one at a time. | Unfit |
 | `broken_link` | It has no connection to one coordinator that its peers reach. Both ends report this. | Alert only |
 | `clock_skew` | Its wall clock differs from the median by over 2 s. Objects then get the median's time. | Alert only |
 | `disk_space` | Its free space is below 2 GiB plus half the size of its state. | Alert only |

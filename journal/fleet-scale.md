@@ -436,7 +436,7 @@ unfit to lead during the repair, for their delays. The half-size run, with less 
 The first packet to an idle machine cost little at this size: 186 simultaneous connections from one idle machine took 67 ms in the median and 136 ms at the 99th percentile, against 5 and 49 ms when repeated.
 
 The preload has no rate limit and saturates the node machines. Eight honest nodes were briefly contained during it, and none was penalised. One gateway, whose preload was the slowest, made at least three
-coordinators unfit for `caller_link`, two of them for two minutes. A single slow caller should not; that is open.
+coordinators unfit for `caller_link`, two of them for two minutes. A single slow caller [no longer can](fitness-to-lead.md#one-slow-gateway).
 
 ## The full size without the tail
 

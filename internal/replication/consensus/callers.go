@@ -14,6 +14,10 @@ const (
 	callerReportTicks = 30
 	// maxNamedCallers bounds FitnessReport.failing_callers.
 	maxNamedCallers = 4
+	// Bad links count if one in so many callers has them. A gateway that reaches no leader of a group reports itself not
+	// ready, and the others can take the customers of so few. Any worker can take a shard's work.
+	gatewaysPerBadLink = 8
+	workersPerBadLink  = 2
 )
 
 // callerReport is the latest report of one gateway or worker.
@@ -50,8 +54,7 @@ func (n *Node) listBadCallerLinks() map[string]badCallerLinks {
 }
 
 // listBadLinksOfKind has the members that more callers of kind fail to reach than the median member, so a caller that
-// reaches only a minority makes none unfit. Each gateway has its own customers, but any worker can take a shard's
-// work. So workers count only if at least half of them fail.
+// reaches only a minority makes none unfit.
 func (n *Node) listBadLinksOfKind(kind pb.CallerKind) map[string]badCallerLinks {
 	callerNames := map[string][]string{}
 	reporterCount := 0
@@ -68,18 +71,31 @@ func (n *Node) listBadLinksOfKind(kind pb.CallerKind) map[string]badCallerLinks 
 	for member := range n.listFitnessReports() {
 		callerCounts = append(callerCounts, len(callerNames[member]))
 	}
-	minCallerCount := latency.FindLowerMedian(callerCounts) + 1
+	callersPerBadLink := gatewaysPerBadLink
 	if kind == pb.CallerKind_CALLER_KIND_WORKER {
-		minCallerCount = max(minCallerCount, (reporterCount+1)/2)
+		callersPerBadLink = workersPerBadLink
 	}
+	minCallerCount := max(latency.FindLowerMedian(callerCounts)+1, (reporterCount+callersPerBadLink-1)/callersPerBadLink)
 	links := map[string]badCallerLinks{}
 	for member, names := range callerNames {
-		if len(names) >= minCallerCount {
+		// Several bad links that no other gateway has are that gateway's fault.
+		isCallerFault := kind == pb.CallerKind_CALLER_KIND_GATEWAY && len(names) == 1 && reporterCount > 1 &&
+			n.countRunningMembers(n.callerReports[names[0]].unreachableMembers) > 1
+		if len(names) >= minCallerCount && !isCallerFault {
 			slices.Sort(names)
 			links[member] = badCallerLinks{kind, uint32(len(names)), names[:min(len(names), maxNamedCallers)]}
 		}
 	}
 	return links
+}
+
+func (n *Node) countRunningMembers(members []string) (runningCount int) {
+	for _, member := range members {
+		if n.IsReachable(member) {
+			runningCount++
+		}
+	}
+	return runningCount
 }
 
 // findOwnBadCallerLinks returns the worst that a peer reports about the node. The node cannot measure them,

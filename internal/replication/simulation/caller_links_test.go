@@ -116,3 +116,31 @@ func TestCallerLinksDemoteOnlyAMinority(t *testing.T) {
 		expectDemoted("member-0", "member-3")
 	})
 }
+
+func TestOneGatewayWithSeveralBadLinksDemotesNoMember(t *testing.T) {
+	runFitnessScenario(t, 7, 3, func(s *simulation) {
+		s.cutCaller("gateway-1", pb.CallerKind_CALLER_KIND_GATEWAY)
+		s.cutCaller("gateway-2", pb.CallerKind_CALLER_KIND_GATEWAY, "member-0", "member-1", "member-2")
+		s.expectNoElectionFor(30 * time.Second)
+		s.cutCaller("gateway-3", pb.CallerKind_CALLER_KIND_GATEWAY, "member-1")
+		s.advance(adaptationTimeout)
+		if actual := s.listDemotedMembers(); !slices.Equal(actual, []string{"member-1"}) {
+			failf("the demoted members are %v, expected member-1, which two gateways report", actual)
+		}
+	})
+}
+
+func TestSmallFractionOfTheGatewaysDemotesNoMember(t *testing.T) {
+	runFitnessScenario(t, 5, 5, func(s *simulation) {
+		for index := range 12 {
+			s.cutCaller(fmt.Sprintf("healthy-gateway-%d", index), pb.CallerKind_CALLER_KIND_GATEWAY)
+		}
+		s.advance(time.Second)
+		s.cutCaller("gateway-1", pb.CallerKind_CALLER_KIND_GATEWAY, "member-0")
+		s.expectNoElectionFor(30 * time.Second)
+		s.cutCaller("gateway-2", pb.CallerKind_CALLER_KIND_GATEWAY, "member-0")
+		s.waitUntil("the member that two gateways report leads nothing", adaptationTimeout, func() bool {
+			return s.members[0].countLedGroups() == 0
+		})
+	})
+}

@@ -127,7 +127,7 @@ func (r *reporter) isOvertaken(measured *link) bool {
 
 // listBadLinks finds no slow link while only two coordinators answer. The slower one may be overloaded,
 // and the other could not carry the load of both. Nor is a link slow if its coordinator is about as slow for the
-// other coordinators, since they evaluate that.
+// other coordinators, since they evaluate that, or if most links are delayed, which is the caller's fault.
 func (r *reporter) listBadLinks() (names []string) {
 	var delays []time.Duration
 	for _, measured := range r.links {
@@ -139,9 +139,10 @@ func (r *reporter) listBadLinks() (names []string) {
 		return nil
 	}
 	typicalDelay := latency.FindUpperMedian(delays)
+	reportsSlowLinks := r.scope == FailedAndSlowLinks && typicalDelay <= delayTolerance
 	for name, measured := range r.links {
 		isSlow := latency.IsOutlier(measured.GetExcessDelay(), max(typicalDelay, measured.coordinatorDelay), delayTolerance)
-		if r.hasFailed(measured) || (isSlow && r.scope == FailedAndSlowLinks) {
+		if r.hasFailed(measured) || (isSlow && reportsSlowLinks) {
 			names = append(names, name)
 		}
 	}

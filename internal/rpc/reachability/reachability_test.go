@@ -77,12 +77,13 @@ func TestOnlyLinksThatAreWorseThanTheOthersAreReported(t *testing.T) {
 		faults   map[string]linkFault
 		expected []string
 	}{
-		"silent":          {map[string]linkFault{"b": {delay: time.Hour}}, []string{"b"}},
-		"refusing":        {map[string]linkFault{"b": refusing}, []string{"b"}},
-		"slow":            {map[string]linkFault{"b": slow}, []string{"b"}},
-		"one of two slow": {map[string]linkFault{"a": refusing, "b": slow}, []string{"a"}},
-		"overloaded":      {map[string]linkFault{"b": {delay: slow.delay, ownDelay: slow.delay / 3}}, nil},
-		"all slow":        {map[string]linkFault{"a": slow, "b": slow, "c": slow}, nil},
+		"silent":             {map[string]linkFault{"b": {delay: time.Hour}}, []string{"b"}},
+		"refusing":           {map[string]linkFault{"b": refusing}, []string{"b"}},
+		"slow":               {map[string]linkFault{"b": slow}, []string{"b"}},
+		"one of two slow":    {map[string]linkFault{"a": refusing, "b": slow}, []string{"a"}},
+		"overloaded":         {map[string]linkFault{"b": {delay: slow.delay, ownDelay: slow.delay / 3}}, nil},
+		"all slow, unevenly": {map[string]linkFault{"a": slow, "b": slow, "c": {delay: 4 * slow.delay}}, nil},
+		"all slow":           {map[string]linkFault{"a": slow, "b": slow, "c": slow}, nil},
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
