@@ -24,7 +24,7 @@ machines, and raised the customers' p99 from 156 ms to 8.3 s [at full size](flee
 
 Gateways and workers report four times a second. The unit is the nodes' estimated cores: 150 µs for a get call, 450 µs for a put call, 7 µs for each piece of a get, 22 µs for one of a put, and 1 ns a byte.
 
-A gateway's baseline is the median p99 of nine periods of at least 2 s, for each direction. It stands still while repair exceeds 1.2 times its minimum.
+A gateway's baseline is the median p99 of nine periods of at least 2 s, for each direction, or the lower of the last two if that is higher. It cannot rise while repair exceeds 1.2 times its minimum.
 A transfer is *slow* beyond 1.75 times the baseline and 150 ms, and *delayed* a third of the way there.
 
 - The rate is steady at 1% of slow transfers. It rises by 2% an interval without any, and falls by as much for each further percent.
@@ -65,8 +65,37 @@ from 0.56 to 0.99 s, mostly in the cases with many slow requests, and that cause
 |---|---|
 | A measurement after 40 s of excess, at any traffic | At 100 requests a second one takes 5 s, so repair lost 16%. The interval now counts windows |
 | Adopt the first window of a measurement | Where the minimum is 70% of the capacity, repair's own queue had not drained. It became ambient, and the longest queue was 1.2 s instead of under 1 |
-| Let the baseline adopt a rise after two periods instead of five | A slow transfer ends a period, so that took 2.3 s. Any short disturbance before a repair would have raised its limit. Not kept |
+| Let the baseline adopt a rise after two periods instead of five | A slow transfer ends a period, so that took 2.3 s. Any short disturbance before a repair would have raised its limit. Kept only [later](#short-repairs), once a loaded period could undo it |
 | Halve the rate instead of using the minimum | Not built. After a fall of the capacity, half still overloads the nodes, and each measurement would adopt more of repair's latency |
+
+## Short repairs
+
+Those rules were tuned for minutes. Three short repairs still lost much of their time: one after the loss of a zone, one on an overloaded host, and one on the full fleet. I expected one flaw, a controller
+that does not check whether yielding helps. A trace of the zone's loss showed that the check itself cost most: 2 s of slow transfers, at the time of the replicas' replacement, started a measurement 3 s after they had ended,
+and it held repair at its minimum for the last 5 of 15 s.
+
+| Change | Case in which it gains most | Share of the capacity used in the first 10 s, before; with only this change |
+|---|---|---|
+| A gateway adopts a rise after two periods. Any later period of 250 ms that is lower undoes that, also under load | 200 ms more for every request, from 6 s before the repair | 0.30; 0.82 |
+| A load above that of the last decrease, without delay, resumes fast growth | 5% of slow requests for 1.5 s, in the repair's second second | 0.22; 0.37 to 0.42, at factors of 1.2 to 1.0 |
+| A measurement's first window ends once the tested excess would have caused 10 slow transfers | The capacity is twice the initial rate | 0.63; 0.80 |
+| A measurement starts only while there is an excess | No disturbance | 0.65; 0.68 |
+| It also needs two windows with an excess | The capacity is twice the initial rate | 0.63; 0.85 with the other four |
+
+The figures are means of 40 seeds, for one gateway's meter and the controller in virtual time, with 300 requests a second. Together the changes raise the p99 of a repair without disturbances from 295 to 303 ms,
+and that after a fall of the capacity from 447 to 487 ms. An adopted rise also raises the limit by 1.75 times its amount, as it did before after 10 s.
+
+| Attempt | What happened |
+|---|---|
+| Undo an adopted rise only with periods of 2 s | After a disturbance that ends as the repair starts, the rate overshot before the first period had ended. The p99 rose from 554 to 1,095 ms. With 250 ms it is 513 |
+| Shift the baseline by the rise of the p75 | No better than the p99, and blind to a rise that affects few requests |
+| End fast growth only at an excess beyond the sampling noise | No gain from 300 requests a second, and at 20 the p99 rose by up to a quarter |
+| Limit the weight of each window toward a measurement | A steady 2 to 3% of slow requests then held repair at half of the capacity, because measurements were too rare |
+
+**The fall on the full fleet was repair's own.** It followed the kill of a coordinator, but also the point at which most batches began to commit: 53,000 segments a second instead of 27,000. The median coordinator went from 70 to 81% busy, and
+to 60% when the commits ended, still without the killed one. Delayed transfers then fell from 10 to 0.2% within 2 s. A controller should yield to that, so it still does.
+
+A rise that starts during a repair, and leaves about 1% of the transfers slow, still holds the rate low for about a minute.
 
 ## Saturated nodes with short queues
 
@@ -145,7 +174,7 @@ with 128 shards. A new shard leader leases nothing for 400 ms, in which the work
 
 ## Limits
 
-- The baseline only rises during a long repair, up to the day's highest latency. It falls again once repair pauses.
+- The baseline's median only rises during a long repair, up to the day's highest latency. It falls again once repair pauses.
 - Customers with only large objects set the start and the minimum, but never lower the rate. The nodes' pacing protects their links.
 - One customer can keep making more transfers slow, for example by exceeding its rate limit. Only the minimum is then guaranteed.
 - The estimate counts 80 calls for each upload, also when uploads share them.

@@ -237,8 +237,8 @@ func TestShortDisturbanceDoesNotEndFastGrowth(t *testing.T) {
 	fleet.overloadedGatewayCount = simulatedGatewayCount / 2
 	fleet.runFor(500 * time.Millisecond)
 	fleet.overloadedGatewayCount = 0
-	fleet.runFor(8 * time.Second)
-	if load, _ := fleet.runFor(5 * time.Second); load < 0.7*fleet.capacity {
+	fleet.runFor(7 * time.Second)
+	if load, _ := fleet.runFor(2 * time.Second); load < 0.7*fleet.capacity {
 		t.Errorf("the load is %.0f, expected most of %.0f", load, fleet.capacity)
 	}
 }
