@@ -243,7 +243,7 @@ type Backlog struct {
 	UnfinishedBytes uint64                 `protobuf:"varint,1,opt,name=unfinished_bytes,json=unfinishedBytes,proto3" json:"unfinished_bytes,omitempty"`
 	// The recent rate while the worker had such work, or 0 if it is unknown.
 	BytesPerSecond uint64 `protobuf:"varint,2,opt,name=bytes_per_second,json=bytesPerSecond,proto3" json:"bytes_per_second,omitempty"`
-	// The worker's goroutines wait for its processors.
+	// More work would not raise the rate: goroutines wait for processors, or thousands of segments are in progress.
 	IsSaturated   bool `protobuf:"varint,3,opt,name=is_saturated,json=isSaturated,proto3" json:"is_saturated,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -32,6 +32,9 @@ const (
 	leaseLoopCount       = 5
 	urgentLoopIndex      = 0
 	cappedLeaseLoopCount = 2
+	// A further loop runs only if the batches of the previous ones sum to at most maxConcurrentPlanBytes. They can all
+	// arrive at once, and in a wide fleet one of them has nearly maxBacklogJobs.
+	maxConcurrentPlanBytes = (leaseLoopCount - 2) * baseBatchBytes
 
 	// admissionPollInterval is short against cappedBatchSpan.
 	admissionPollInterval = 10 * time.Millisecond
@@ -47,7 +50,7 @@ func (worker *Worker) runLeaseLoop(ctx context.Context, loopIndex int) {
 	var emptyBatchAt time.Time
 	for delay := time.Duration(0); poll.SleepFor(ctx, delay) == nil && ctx.Err() == nil; {
 		isCapped := worker.getBandwidthLimit() != 0
-		if isCapped && loopIndex >= cappedLeaseLoopCount {
+		if (isCapped && loopIndex >= cappedLeaseLoopCount) || int64(loopIndex-1)*worker.getBatchByteLimit() > maxConcurrentPlanBytes {
 			delay = cappedBatchSpan
 			continue
 		}

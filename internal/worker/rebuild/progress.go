@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/nimbara/nimbara/internal/model/ids"
+	"github.com/nimbara/nimbara/internal/model/nodeload"
 	"github.com/nimbara/nimbara/proto/repairpb"
 )
 
@@ -18,9 +19,11 @@ const (
 	// saturationSpan is the time constant of the fraction of samples with saturated processors.
 	saturationSpan        = 2 * time.Second
 	minSaturationFraction = 0.3
-	// A worker with saturated processors gains nothing from more than maxSaturatedBacklog of work, which covers the
-	// setup of the next batch. More would cost memory, and delay its commits.
-	maxSaturatedBacklog = 3 * time.Second
+	// minSaturatingSegments in progress have a piece queued on every link of the largest fleet.
+	minSaturatingSegments = 2048
+	// A saturated worker gains nothing from more than maxSaturatedBacklog of work beyond the setup of the next batch.
+	// Further reads would cost memory, and postpone the commits of all workers to the end of a storm.
+	maxSaturatedBacklog = 2 * time.Second
 	// The planned size of a lease is an estimate, so its transfers account for at most maxTransferredFraction of it.
 	maxTransferredFraction = 7.0 / 8
 )
@@ -34,6 +37,8 @@ type progressMeter struct {
 	// finishedBytes and busySeconds decay with the time constant rateSpan.
 	finishedBytes, busySeconds float64
 	saturatedFraction          float64
+	// bytesPerSecond is also set while it is too uncertain for a report.
+	bytesPerSecond float64
 }
 
 // getUnfinishedBytes estimates the work that remains.
@@ -50,14 +55,16 @@ func (lease *lease) getUnfinishedBytes() int64 {
 }
 
 // addSample takes all leases of the worker.
-func (meter *progressMeter) addSample(leases []*lease, isSaturated bool, now time.Time) *repairpb.Backlog {
+func (meter *progressMeter) addSample(leases []*lease, areProcessorsSaturated bool, now time.Time) *repairpb.Backlog {
 	backlog := &repairpb.Backlog{}
 	previous := meter.unfinishedBytes
 	meter.unfinishedBytes = map[*lease]int64{}
+	var segmentCount float64
 	for _, lease := range leases {
 		if lease.plannedBytes > 0 && lease.batch.ctx.Err() == nil {
 			meter.unfinishedBytes[lease] = lease.getUnfinishedBytes()
 			backlog.UnfinishedBytes += uint64(meter.unfinishedBytes[lease])
+			segmentCount += meter.getUnfinishedFraction(lease) * float64(len(lease.isCommitted))
 		}
 	}
 	elapsed := now.Sub(meter.sampledAt)
@@ -72,25 +79,31 @@ func (meter *progressMeter) addSample(leases []*lease, isSaturated bool, now tim
 			meter.finishedBytes += float64(previousBytes - meter.unfinishedBytes[lease])
 		}
 	}
+	meter.bytesPerSecond = max(meter.finishedBytes/max(meter.busySeconds, nodeload.ReportInterval.Seconds()), 1)
 	hasFinished := backlog.UnfinishedBytes == 0 && meter.finishedBytes > 0
 	if hasFinished || meter.busySeconds >= minMeasuredDuration.Seconds() {
-		backlog.BytesPerSecond = uint64(max(meter.finishedBytes/meter.busySeconds, 1))
+		backlog.BytesPerSecond = uint64(meter.bytesPerSecond)
 	}
 	decayFactor := getDecayFactor(elapsed, saturationSpan)
 	meter.saturatedFraction *= decayFactor
-	if isSaturated {
+	if areProcessorsSaturated {
 		meter.saturatedFraction += 1 - decayFactor
 	}
-	backlog.IsSaturated = meter.saturatedFraction >= minSaturationFraction
+	backlog.IsSaturated = segmentCount >= minSaturatingSegments ||
+		(backlog.BytesPerSecond > 0 && meter.saturatedFraction >= minSaturationFraction)
 	return backlog
 }
 
-// measureBacklog returns nil while the worker accepts no work.
+func (meter *progressMeter) getUnfinishedFraction(lease *lease) float64 {
+	return float64(meter.unfinishedBytes[lease]) / float64(lease.plannedBytes)
+}
+
+// measureBacklog updates Worker.isOverloaded. It returns nil while the worker accepts no work.
 func (worker *Worker) measureBacklog(meter *progressMeter) *repairpb.Backlog {
 	backlog := meter.addSample(worker.leases.listMembers(), worker.AreProcessorsSaturated(), time.Now())
 	backlog.UnfinishedBytes += uint64(worker.leasingBytes.Load())
-	worker.isOverloaded.Store(backlog.IsSaturated && backlog.BytesPerSecond > 0 &&
-		float64(backlog.UnfinishedBytes) > float64(backlog.BytesPerSecond)*maxSaturatedBacklog.Seconds())
+	maxDuration := maxSaturatedBacklog + time.Duration(worker.setupDuration.Load())
+	worker.isOverloaded.Store(backlog.IsSaturated && float64(backlog.UnfinishedBytes) > meter.bytesPerSecond*maxDuration.Seconds())
 	if worker.Fitness.GetWorkShare() == 0 {
 		return nil
 	}
@@ -108,14 +121,11 @@ func (meter *progressMeter) selectExcessLeases(excessBytes int64) (selected []*l
 			candidates = append(candidates, lease)
 		}
 	}
-	getUnfinishedFraction := func(lease *lease) float64 {
-		return float64(meter.unfinishedBytes[lease]) / float64(lease.plannedBytes)
-	}
 	// Whole batches go first, because only that ends their calls.
 	slices.SortFunc(candidates, func(left, right *lease) int {
 		return cmp.Or(
 			right.batch.startedAt.Compare(left.batch.startedAt),
-			cmp.Compare(getUnfinishedFraction(right), getUnfinishedFraction(left)),
+			cmp.Compare(meter.getUnfinishedFraction(right), meter.getUnfinishedFraction(left)),
 		)
 	})
 	for _, lease := range candidates {

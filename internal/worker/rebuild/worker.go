@@ -75,7 +75,7 @@ type Worker struct {
 	isEmergency atomic.Bool
 	// setupDuration is the time from the plan of the last batch until it had requested its ranges.
 	setupDuration atomic.Int64
-	// isOverloaded is set while the worker's backlog exceeds maxSaturatedBacklog.
+	// isOverloaded is set while the worker is saturated, and its backlog exceeds maxSaturatedBacklog.
 	isOverloaded atomic.Bool
 	// leasingBytes is the lease.plannedBytes of the LeaseSegments calls in progress.
 	leasingBytes atomic.Int64

@@ -100,7 +100,7 @@ func (balancer *backlogBalancer) sumBacklogs(waitingBytes int64, now time.Time) 
 }
 
 // addReport takes a nil backlog for a worker that accepts no work. It returns the bytes that the worker must release:
-// those that it would finish well after the others, if its processors are saturated and another worker is idle.
+// those that it would finish well after the others, if it is saturated and another worker is idle.
 func (balancer *backlogBalancer) addReport(
 	id ranking.WorkerID, backlog *repairpb.Backlog, waitingBytes int64, now time.Time,
 ) (excessBytes int64) {
