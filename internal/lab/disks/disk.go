@@ -157,18 +157,35 @@ func (disk *Disk) recordTruncation(file *fileState, size int64) {
 	file.hasDirtyMetadata = true
 }
 
+// enqueueDirtyPages requires that the caller holds mutex.
+func (disk *Disk) enqueueDirtyPages(file *fileState) {
+	indexes := slices.Sorted(maps.Keys(file.dirtyPages))
+	file.dirtyPages = map[int64]bool{}
+	if !disk.isEnabled() {
+		return
+	}
+	for _, index := range indexes {
+		disk.enqueueTransfer(pageAddress{file.name, index}, Usage{WrittenBytes: pageSize})
+	}
+}
+
+// scheduleWriteBack returns the time at which the disk has received the writes to file.
+func (disk *Disk) scheduleWriteBack(file *fileState) time.Time {
+	disk.mutex.Lock()
+	defer disk.mutex.Unlock()
+	disk.enqueueDirtyPages(file)
+	return disk.idleAt
+}
+
 // scheduleSync returns the time at which the writes to file are durable.
 func (disk *Disk) scheduleSync(file *fileState) time.Time {
 	disk.mutex.Lock()
 	defer disk.mutex.Unlock()
-	indexes, needsCommit := slices.Sorted(maps.Keys(file.dirtyPages)), file.hasDirtyMetadata
-	file.dirtyPages = map[int64]bool{}
+	disk.enqueueDirtyPages(file)
+	needsCommit := file.hasDirtyMetadata
 	file.hasDirtyMetadata = false
 	if !disk.isEnabled() {
 		return time.Time{}
-	}
-	for _, index := range indexes {
-		disk.enqueueTransfer(pageAddress{file.name, index}, Usage{WrittenBytes: pageSize})
 	}
 	if needsCommit {
 		commit := Usage{WrittenBytes: journalPageCount * pageSize, FlushCount: 1}

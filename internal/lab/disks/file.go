@@ -41,6 +41,14 @@ func (file *delayedFile) Truncate(size int64) error {
 	return file.File.Truncate(size)
 }
 
+// WriteBack covers all dirty pages of the file.
+func (file *delayedFile) WriteBack(offset, size int64) error {
+	writtenAt := file.disk.scheduleWriteBack(&file.state)
+	err := file.File.WriteBack(offset, size)
+	time.Sleep(time.Until(writtenAt))
+	return err
+}
+
 func (file *delayedFile) SyncData() error {
 	durableAt := file.disk.scheduleSync(&file.state)
 	err := file.File.SyncData()

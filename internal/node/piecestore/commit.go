@@ -17,7 +17,7 @@ const maxGroupBytes = 1 << 30
 type pendingRecord struct {
 	header header
 	body   [3][]byte
-	// source is set for a copy made by compaction. The copy is skipped if the piece
+	// source is set for a copy made by compaction. commitCopies skips it if the piece
 	// is no longer at that location.
 	source *location
 	// location is set once the record has been passed to the writer.
@@ -93,18 +93,19 @@ func (store *Store) commitRecords(records []pendingRecord) {
 			// With one processor, the other puts of the same socket read are runnable but
 			// not queued yet. Without the yield they would need a second sync.
 			runtime.Gosched()
-			store.commitGroup(store.dequeueGroup())
+			store.commitGroup(store.dequeueGroup(store.logSizeLimit, 1))
 		}
 		<-store.commitToken
 	}
 }
 
-// dequeueGroup takes the requests that fit in the active log, and at least one.
-func (store *Store) dequeueGroup() []*commitRequest {
+// dequeueGroup takes the requests that fit in maxSize bytes, and at least minCount.
+func (store *Store) dequeueGroup(maxSize int64, minCount int) []*commitRequest {
 	store.queueMutex.Lock()
 	defer store.queueMutex.Unlock()
-	count, size := 1, store.queue[0].size
-	for count < len(store.queue) && size+store.queue[count].size <= store.logSizeLimit {
+	var count int
+	var size int64
+	for count < len(store.queue) && (count < minCount || size+store.queue[count].size <= maxSize) {
 		size += store.queue[count].size
 		count++
 	}
@@ -115,11 +116,11 @@ func (store *Store) dequeueGroup() []*commitRequest {
 
 // commitGroup writes, syncs and publishes a group. The caller holds the commit token.
 func (store *Store) commitGroup(group []*commitRequest) {
-	admitted, superseded, size := store.admitGroup(group)
+	admitted, size := store.admitGroup(group)
 	if len(admitted) > 0 {
 		if err := classifyWriteError(store.appendRecords(admitted, size)); err != nil {
 			store.recordWriteFault(err)
-			for _, record := range append(admitted, superseded...) {
+			for _, record := range admitted {
 				record.err = err
 			}
 		}
@@ -129,9 +130,8 @@ func (store *Store) commitGroup(group []*commitRequest) {
 	}
 }
 
-// admitGroup returns the records to write and their total size. superseded has the
-// copies that are unnecessary only if those records are written.
-func (store *Store) admitGroup(group []*commitRequest) (admitted, superseded []*pendingRecord, size int64) {
+// admitGroup returns the records to write and their total size. Copies precede all puts.
+func (store *Store) admitGroup(group []*commitRequest) (admitted []*pendingRecord, size int64) {
 	store.mutex.RLock()
 	freeBytes := store.getFreeBytes()
 	store.mutex.RUnlock()
@@ -144,14 +144,7 @@ func (store *Store) admitGroup(group []*commitRequest) (admitted, superseded []*
 			id := record.header.ID
 			recordSize := int64(record.header.getRecordSize())
 			switch {
-			case record.err != nil:
-			case record.source != nil && latest[id] != nil:
-				superseded = append(superseded, record)
-				continue
-			case record.source != nil:
-				if !store.isLocatedAt(id, *record.source) {
-					continue
-				}
+			case record.err != nil, record.source != nil:
 			case size+recordSize > freeBytes:
 				record.err = fmt.Errorf("%w: record has %d bytes, %d are free",
 					ErrFull, recordSize, max(freeBytes-size, 0))
@@ -165,7 +158,7 @@ func (store *Store) admitGroup(group []*commitRequest) (admitted, superseded []*
 			}
 		}
 	}
-	return admitted, superseded, size
+	return admitted, size
 }
 
 func (store *Store) isLocatedAt(id ids.PieceID, at location) bool {

@@ -5,8 +5,6 @@ import (
 	"context"
 	"errors"
 	"slices"
-
-	"github.com/nimbara/nimbara/internal/base/bufferpool"
 )
 
 const (
@@ -15,10 +13,8 @@ const (
 	// which uploads stop accepts 15 bytes.
 	garbageDivisor     = 4
 	fullGarbageDivisor = 16
-	// A batch of copies costs a hard disk 50 ms of seeks and flushes, and a request may wait for its whole write. That
-	// takes 250 ms for idleBatchBytes, so after a client's request the next batch has busyBatchBytes.
-	idleBatchBytes = 32 << 20
-	busyBatchBytes = 4 << 20
+	// A batch of copies is held in memory, and costs a hard disk 50 ms of seeks and flushes.
+	maxBatchBytes = 32 << 20
 	// maxBatchLength bounds the time for which a batch of small records holds the index.
 	maxBatchLength = 4096
 )
@@ -161,7 +157,7 @@ func (store *Store) copyLogRecords(ctx context.Context, pacer *maintenancePacer,
 	var damaged []damagedRecord
 	hasHoles := false
 	for len(remaining) > 0 && ctx.Err() == nil {
-		byteLimit := min(batchBytes, store.selectBatchBytes())
+		byteLimit := min(batchBytes, maxBatchBytes)
 		batch := selectLastEntries(remaining, byteLimit)
 		damagedInBatch, err := store.copyRecords(log, batch)
 		if err == nil {
@@ -202,13 +198,6 @@ func (store *Store) copyLogRecords(ctx context.Context, pacer *maintenancePacer,
 	return damaged, ctx.Err()
 }
 
-func (store *Store) selectBatchBytes() int64 {
-	if hasRequests := store.hasRequests.Swap(false); hasRequests {
-		return busyBatchBytes
-	}
-	return idleBatchBytes
-}
-
 // selectLastEntries returns the longest suffix of entries within byteLimit, or the last entry.
 func selectLastEntries(entries []entry, byteLimit int64) []entry {
 	start := len(entries) - 1
@@ -218,53 +207,6 @@ func selectLastEntries(entries []entry, byteLimit int64) []entry {
 		size += entries[start].getRecordSize()
 	}
 	return entries[start:]
-}
-
-// copyRecords commits copies of the readable records of batch, and returns the others.
-func (store *Store) copyRecords(log *logFile, batch []entry) ([]damagedRecord, error) {
-	var copies []pendingRecord
-	var damaged []damagedRecord
-	for index, listed := range batch {
-		if index > 0 {
-			store.readThroughGap(log, byteRange{start: batch[index-1].getRange().end, end: listed.getRange().start})
-		}
-		// A filter may have run since the batch was listed.
-		stored, _, found := store.findPiece(listed.getID())
-		if !found || stored.location != listed.location {
-			continue
-		}
-		record, err := store.readForCopy(&stored, log)
-		if isDamage(err) {
-			damaged = append(damaged, damagedRecord{entry: stored, cause: err})
-			continue
-		}
-		if err != nil {
-			return nil, err
-		}
-		if stored.trashEpoch != 0 {
-			store.mutex.RLock()
-			store.shards[stored.segment.Shard()].isTrashFileStale = true
-			store.mutex.RUnlock()
-		}
-		copies = append(copies, record)
-	}
-	return damaged, store.commitCopies(copies)
-}
-
-// readThroughGap keeps a hard disk's head moving over the garbage between two records, if that is faster than a seek.
-func (store *Store) readThroughGap(log *logFile, gap byteRange) {
-	size := gap.end - gap.start
-	if size <= maxPrefetchedRecord || size > maxGapSize || !store.readAhead.seeks.hasSeeks() {
-		return
-	}
-	handle, err := store.files.acquireFile(log, true)
-	if err != nil {
-		return // The read of the next record reports it.
-	}
-	defer store.files.releaseFile(log)
-	buffer := bufferpool.Get(int(size))
-	defer buffer.Release()
-	_, _ = handle.ReadAt(buffer.Bytes, gap.start) // The content is not needed.
 }
 
 // listRequiredRanges returns the parts of log that have no copy, in ascending order.
@@ -285,31 +227,4 @@ func (store *Store) sealLog(log *logFile) error {
 		return nil
 	}
 	return store.startLog()
-}
-
-// readForCopy keeps the body's checksum, so a damaged body stays detectable. It also verifies
-// that checksum, because the copy lies beyond the end of the current scrub pass.
-func (store *Store) readForCopy(stored *entry, log *logFile) (pendingRecord, error) {
-	reader, err := store.openRecord(stored, log, true)
-	if err != nil {
-		return pendingRecord{}, err
-	}
-	defer reader.Close()
-	body, err := reader.readBody()
-	if err == nil && stored.trashEpoch == 0 && !reader.header.matchesBody(body) {
-		store.recordDamage(stored, reader.wrapError(ErrCorrupt))
-	}
-	return pendingRecord{header: reader.header, body: [3][]byte{body}, source: &stored.location}, err
-}
-
-func (store *Store) commitCopies(records []pendingRecord) error {
-	if len(records) > 0 {
-		store.commitRecords(records)
-	}
-	for index := range records {
-		if records[index].err != nil {
-			return records[index].err
-		}
-	}
-	return nil
 }

@@ -54,11 +54,19 @@ func TestCompactionFreesSpaceOnFullDisk(t *testing.T) {
 }
 
 func TestPowerLossDuringCompactionOfFullDiskLosesNoPiece(t *testing.T) {
+	var operationCount int
+	countedRoot := newMemoryDirectory()
+	countedStore, _, _ := newStoreOnFullDisk(t, countedRoot, 2)
+	countedRoot.injectFault = func(string) error {
+		operationCount++
+		return nil
+	}
+	testcheck.RequireNoError(t, countedStore.Compact(t.Context()))
 	for seed := range uint64(50) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		root := newMemoryDirectory()
 		store, kept, _ := newStoreOnFullDisk(t, root, 2)
-		remainingCount := random.IntN(400)
+		remainingCount := random.IntN(operationCount)
 		root.injectFault = func(string) error {
 			remainingCount--
 			if remainingCount < 0 {

@@ -48,6 +48,9 @@ type File interface {
 	Truncate(size int64) error
 	// PunchHole frees size bytes at offset, which then read as zeros. Some file systems cannot.
 	PunchHole(offset, size int64) error
+	// WriteBack waits until the disk has received size bytes at offset, which need not make them durable. It may
+	// consume the error of a failed write, which SyncData then does not report.
+	WriteBack(offset, size int64) error
 	// SyncData makes the content and the size durable.
 	SyncData() error
 }

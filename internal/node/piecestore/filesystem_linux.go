@@ -1,6 +1,7 @@
 package piecestore
 
 import (
+	"errors"
 	"os"
 	"syscall"
 	"time"
@@ -35,6 +36,14 @@ func (f *osFile) SyncData() error {
 			return os.NewSyscallError("fdatasync", errno)
 		}
 	}
+}
+
+func (f *osFile) WriteBack(offset, size int64) error {
+	err := unix.SyncFileRange(int(f.Fd()), offset, size, unix.SYNC_FILE_RANGE_WRITE_AND_WAIT)
+	if errors.Is(err, errors.ErrUnsupported) {
+		return f.SyncData()
+	}
+	return os.NewSyscallError("sync_file_range", err)
 }
 
 func (f *osFile) Prefetch(offset, size int64) {

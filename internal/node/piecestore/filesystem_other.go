@@ -10,6 +10,8 @@ func computeAvailableBytes(statistics *unix.Statfs_t) int64 {
 
 func (f *osFile) SyncData() error { return f.Sync() }
 
+func (f *osFile) WriteBack(int64, int64) error { return f.Sync() }
+
 func (*osFile) Prefetch(int64, int64) {}
 
 func (*osFile) PunchHole(int64, int64) error { return unix.ENOTSUP }

@@ -25,7 +25,7 @@ func (file slowFile) SyncData() error {
 	return file.File.SyncData()
 }
 
-// newStoreWithGarbage returns a log of 48 MiB in which half of the pieces are purged. The syncs of its logs are slow.
+// newStoreWithGarbage returns a log in which 40 of 60 pieces of 1 MiB remain, which is two batches. The syncs of its logs are slow.
 func newStoreWithGarbage(t *testing.T) (store *Store, root *memoryDirectory, kept []Piece, syncCount *atomic.Int64) {
 	root, syncCount = newMemoryDirectory(), new(atomic.Int64)
 	store, err := openDirectory(root, Options{Allocation: 1 << 40, WrapFile: func(name string, opened File) File {
@@ -35,11 +35,11 @@ func newStoreWithGarbage(t *testing.T) (store *Store, root *memoryDirectory, kep
 		return opened
 	}})
 	testcheck.RequireNoError(t, err)
-	pieces := newPieces(48, 1<<20-1000)
+	pieces := newPieces(60, 1<<20-1000)
 	testcheck.RequireNoError(t, errors.Join(store.Put(pieces)...))
-	testcheck.RequireNoError(t, store.Purge(listPieceIDs(pieces[24:]...)))
+	testcheck.RequireNoError(t, store.Purge(listPieceIDs(pieces[40:]...)))
 	syncCount.Store(0)
-	return store, root, pieces[:24], syncCount
+	return store, root, pieces[:40], syncCount
 }
 
 func TestCompactionSyncsOncePerBatchInAFifthOfTheTime(t *testing.T) {
@@ -47,7 +47,6 @@ func TestCompactionSyncsOncePerBatchInAFifthOfTheTime(t *testing.T) {
 		store, _, kept, syncCount := newStoreWithGarbage(t)
 		startedAt := time.Now()
 		testcheck.RequireNoError(t, store.compactWithPacer(t.Context(), newMaintenancePacer()))
-		// The first batch follows a put.
 		if count, elapsed := syncCount.Load(), time.Since(startedAt); count != 2 || elapsed != 5*2*testSyncTime {
 			t.Errorf("compaction took %d syncs and %s, expected 2 and %s", count, elapsed, 5*2*testSyncTime)
 		}
@@ -61,18 +60,18 @@ func TestFiltersAndRequestsRunInThePausesOfCompaction(t *testing.T) {
 		result := make(chan error)
 		go func() { result <- store.compactWithPacer(t.Context(), newMaintenancePacer()) }()
 		time.Sleep(2 * testSyncTime)
-		testcheck.RequireNoError(t, store.Purge(listPieceIDs(kept[0], kept[23])))
-		requireFilterResult(t, store, newFilter(200, kept[2:22]...), FilterResult{TrashedCount: 2})
+		testcheck.RequireNoError(t, store.Purge(listPieceIDs(kept[0], kept[39])))
+		requireFilterResult(t, store, newFilter(200, kept[2:38]...), FilterResult{TrashedCount: 2})
 		reader, err := store.OpenPiece(kept[2].ID)
 		testcheck.RequireNoError(t, err)
 		reader.Close()
 		testcheck.RequireNoError(t, <-result)
-		if count := syncCount.Load(); count != 3 {
-			t.Errorf("compaction took %d syncs, expected a short batch after each request, and one more", count)
+		if count := syncCount.Load(); count != 2 {
+			t.Errorf("compaction took %d syncs, expected one for each of 2 batches", count)
 		}
 		store = openTestStore(t, root.cloneAfterPowerLoss(nil), store.allocation)
-		requireStored(t, store, kept[1:23]...)
-		requireReadError(t, store, ErrNotFound, kept[0], kept[23])
+		requireStored(t, store, kept[1:39]...)
+		requireReadError(t, store, ErrNotFound, kept[0], kept[39])
 		requireTrashCount(t, store, 2)
 	})
 }

@@ -225,6 +225,11 @@ func (f *memoryFile) Truncate(size int64) error {
 	})
 }
 
+// WriteBack makes nothing durable, because the disk's cache is volatile.
+func (f *memoryFile) WriteBack(int64, int64) error {
+	return f.directory.runOperation("write back", func() error { return nil })
+}
+
 func (*memoryFile) Prefetch(int64, int64) {}
 
 // PunchHole requires that the holes of a file do not overlap.

@@ -132,8 +132,7 @@ func (reader *Reader) readHeader(stored *entry, mayBlock bool) (*Reader, error) 
 	if err == nil {
 		var valid bool
 		reader.header, valid = parseHeader(reader.prefix, reader.log.salt, reader.offset)
-		if !valid || reader.header.ID != stored.getID() ||
-			int64(reader.header.getRecordSize()) != stored.getRecordSize() {
+		if !valid || !reader.header.matchesEntry(stored) {
 			err = reader.wrapError(ErrCorrupt)
 		}
 	}
@@ -142,6 +141,10 @@ func (reader *Reader) readHeader(stored *entry, mayBlock bool) (*Reader, error) 
 		return nil, err
 	}
 	return reader, nil
+}
+
+func (parsed *header) matchesEntry(stored *entry) bool {
+	return parsed.ID == stored.getID() && int64(parsed.getRecordSize()) == stored.getRecordSize()
 }
 
 func (reader *Reader) wrapError(err error) error {

@@ -72,6 +72,8 @@ type Options struct {
 	prefetchCount int
 	// maxUncopiedCount replaces defaultMaxUncopiedCount.
 	maxUncopiedCount int
+	// stepBytes replaces defaultStepBytes.
+	stepBytes int64
 }
 
 // shardState holds the pieces of one metadata shard.
@@ -105,6 +107,7 @@ type Store struct {
 	logger       *slog.Logger
 	allocation   int64
 	logSizeLimit int64
+	stepBytes    int64
 	owner        Owner
 	// recoveryFault is set if Open could not sync what it recovered. The index may then
 	// name records that are not durable, so no log is written or removed.
@@ -137,7 +140,7 @@ type Store struct {
 	commitToken chan struct{}
 	writer      logWriter
 	putCount    atomic.Int64
-	// hasRequests is set by each put and each read of a client, and cleared by compaction.
+	// hasRequests is set by each put and each read of a client, and cleared by each read of compaction.
 	hasRequests atomic.Bool
 
 	// mutex guards the remaining fields. It is never held during I/O.
@@ -190,6 +193,7 @@ func openDirectory(root directory, options Options) (*Store, error) {
 		logger:            cmp.Or(options.Logger, slog.New(slog.DiscardHandler)),
 		allocation:        options.Allocation,
 		logSizeLimit:      getLogSizeLimit(options.Allocation),
+		stepBytes:         cmp.Or(options.stepBytes, defaultStepBytes),
 		owner:             options.Owner,
 		maintenanceNeeded: make(chan struct{}, 1),
 		growthSignal:      make(chan struct{}, 1),

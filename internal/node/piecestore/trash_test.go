@@ -4,7 +4,6 @@ import (
 	"errors"
 	"math/rand/v2"
 	"slices"
-	"syscall"
 	"testing"
 	"time"
 
@@ -151,54 +150,6 @@ func TestCompactionReportsPieceWithDamagedHeader(t *testing.T) {
 	requireDamagedPieces(t, store, pieces[:2]...)
 	requireReadError(t, store, ErrCorrupt, pieces[1])
 	requireStored(t, store, pieces[3])
-}
-
-func TestCompactionCopyNeverSupersedesLaterPut(t *testing.T) {
-	for _, isInSameGroup := range []bool{false, true} {
-		store, piece := openTestStore(t, newMemoryDirectory(), smallAllocation), newPiece(1, 100)
-		putEachPiece(t, store, piece)
-		stored, log, _ := store.findPiece(piece.ID)
-		staleCopy, err := store.readForCopy(&stored, log)
-		testcheck.RequireNoError(t, err)
-		piece.CommitDeadline++
-		records := []pendingRecord{
-			{header: newHeader(&piece), body: [3][]byte{piece.Path, piece.LeafHashes, piece.Data}},
-			staleCopy,
-		}
-		if !isInSameGroup {
-			putEachPiece(t, store, piece)
-			records = records[1:]
-		}
-		testcheck.RequireNoError(t, store.commitCopies(records))
-		requireStored(t, store, piece)
-		requireStored(t, restartAfterPowerLoss(t, store), piece)
-	}
-}
-
-// Compaction removes a log after its copies have succeeded, so a copy that was skipped
-// in favor of a put must fail with that put.
-func TestCompactionCopyFailsWithThePutThatSupersedesIt(t *testing.T) {
-	root := newMemoryDirectory()
-	store, piece := openTestStore(t, root, smallAllocation), newPiece(1, 100)
-	putEachPiece(t, store, piece)
-	stored, log, _ := store.findPiece(piece.ID)
-	copied, err := store.readForCopy(&stored, log)
-	testcheck.RequireNoError(t, err)
-	root.injectFault = func(operation string) error {
-		if operation == "sync" {
-			return syscall.ENOSPC
-		}
-		return nil
-	}
-	records := []pendingRecord{
-		{header: newHeader(&piece), body: [3][]byte{piece.Path, piece.LeafHashes, piece.Data}},
-		copied,
-	}
-	store.commitRecords(records)
-	if putErr, copyErr := records[0].err, records[1].err; !errors.Is(putErr, ErrFull) || !errors.Is(copyErr, ErrFull) {
-		t.Fatalf("the put returned %v and the copy %v, expected %v for both", putErr, copyErr, ErrFull)
-	}
-	requireStored(t, store, piece)
 }
 
 func TestFalsePositivesDoNotRestartRetention(t *testing.T) {

@@ -89,16 +89,22 @@ func (store *Store) startLog() error {
 	return store.attachWriter(log)
 }
 
-// appendRecords makes records, of size bytes in all, durable and visible. After an
-// error none of them is visible.
-func (store *Store) appendRecords(records []*pendingRecord, size int64) error {
+// prepareAppend gives the writer a log that is empty or has room for size bytes.
+func (store *Store) prepareAppend(size int64) error {
 	if store.recoveryFault != nil {
 		return store.recoveryFault
 	}
 	if log := store.writer.log; log == nil || (log.size > 0 && log.size+size > store.logSizeLimit) {
-		if err := store.startLog(); err != nil {
-			return err
-		}
+		return store.startLog()
+	}
+	return nil
+}
+
+// appendRecords makes records, of size bytes in all, durable and visible. After an
+// error none of them is visible.
+func (store *Store) appendRecords(records []*pendingRecord, size int64) error {
+	if err := store.prepareAppend(size); err != nil {
+		return err
 	}
 	log, handle := store.writer.log, store.writer.handle
 	end := log.size + size
@@ -191,7 +197,7 @@ func (store *Store) abortAppend() {
 
 // writeRecords writes records at the end of log and sets their locations. It leaves
 // their last bytes in buffer, which is empty and has a capacity of at least
-// maxGatheredPartSize.
+// maxGatheredPartSize. It skips the first records if an earlier call has written them.
 func writeRecords(handle File, log *logFile, records []*pendingRecord, buffer []byte) (unwritten []byte, err error) {
 	offset := log.size
 	writeBytes := func(content []byte) {
@@ -207,6 +213,10 @@ func writeRecords(handle File, log *logFile, records []*pendingRecord, buffer []
 		}
 	}
 	for _, record := range records {
+		if len(buffer) == 0 && record.location == (location{log: log.number, offset: uint32(offset)}) {
+			offset += int64(record.header.getRecordSize())
+			continue
+		}
 		reserveSpace(headerSize)
 		recordOffset := offset + int64(len(buffer))
 		record.location = location{log: log.number, offset: uint32(recordOffset)}
