@@ -88,7 +88,7 @@ func countExchangedTargets(t *testing.T, view fleet.View, pieceCount int, firstC
 	layout, err := segment.NewLayout(ids.MaxSegmentSize)
 	testcheck.RequireNoError(t, err)
 	task := &segmentTask{leasedSegment: leasedSegment{layout: layout}}
-	policy := newTargetPolicy(placement.NewSelector(view), nil)
+	policy := newTargetPolicy(placement.NewSelector(view), nil, nil)
 	overloadedNode := view.Nodes.GetNode(1)
 	balancer := &targetBalancer{
 		random: rand.New(rand.NewPCG(1, 0)),

@@ -1,6 +1,7 @@
 package rebuild
 
 import (
+	"slices"
 	"sync"
 	"time"
 
@@ -27,6 +28,7 @@ type policyCache struct {
 // viewPolicies is what the jobs derive from one fleet view.
 type viewPolicies struct {
 	assessor *ranking.Assessor
+	outages  regionOutages
 	// mutex guards targets, which is replaced when it expires.
 	mutex   sync.Mutex
 	targets *targetPolicy
@@ -36,16 +38,23 @@ type viewPolicies struct {
 type targetPolicy struct {
 	view      fleet.View
 	expiresAt time.Time
-	// responsive omits the nodes whose transfers fail, and fallback includes them. Both have the goals of view,
-	// which the shards enforce.
+	// failingRegions is the result of regionOutages.listFailingRegions.
+	failingRegions []fleet.RegionID
+	// responsive omits those and the nodes whose transfers fail, and fallback includes them. Both have the goals of
+	// view, which the shards enforce.
 	responsive *placement.Selector
 	fallback   *placement.Selector
 }
 
 func newPolicyCache(source fleet.Source, listFailingNodes func() []ids.NodeAlias) *policyCache {
-	buildPolicies := func(view fleet.View, _ *viewPolicies) *viewPolicies {
-		assessor := ranking.NewAssessor(view)
-		return &viewPolicies{assessor: assessor, targets: newTargetPolicy(assessor.GetSelector(), listFailingNodes())}
+	buildPolicies := func(view fleet.View, previous *viewPolicies) *viewPolicies {
+		policies := &viewPolicies{assessor: ranking.NewAssessor(view)}
+		if previous != nil {
+			policies.outages = previous.outages
+		}
+		policies.outages = policies.outages.withNodes(view.Nodes, time.Now())
+		policies.updateTargets(listFailingNodes())
+		return policies
 	}
 	return &policyCache{Derived: fleet.NewDerived(source, buildPolicies), listFailingNodes: listFailingNodes}
 }
@@ -69,16 +78,27 @@ func (cache *policyCache) getTargetPolicy() *targetPolicy {
 	policies.mutex.Lock()
 	defer policies.mutex.Unlock()
 	if time.Now().After(policies.targets.expiresAt) {
-		policies.targets = newTargetPolicy(policies.assessor.GetSelector(), cache.listFailingNodes())
+		policies.updateTargets(cache.listFailingNodes())
 	}
 	return policies.targets
 }
 
-func newTargetPolicy(selector *placement.Selector, failingNodes []ids.NodeAlias) *targetPolicy {
+func (policies *viewPolicies) updateTargets(failingNodes []ids.NodeAlias) {
+	policies.targets = newTargetPolicy(policies.assessor.GetSelector(), failingNodes, policies.outages.listFailingRegions(time.Now()))
+}
+
+func newTargetPolicy(selector *placement.Selector, failingNodes []ids.NodeAlias, failingRegions []fleet.RegionID) *targetPolicy {
 	view := selector.GetView()
+	if len(failingRegions) > 0 {
+		for node := range view.Nodes.AllNodes() {
+			if slices.Contains(failingRegions, node.Region) {
+				failingNodes = append(failingNodes, node.Alias)
+			}
+		}
+	}
 	var changes []fleet.Node
 	for _, alias := range failingNodes {
-		if node := view.Nodes.GetNode(alias); node != nil {
+		if node := view.Nodes.GetNode(alias); node != nil && node.Facts.IsSelectable() {
 			excluded := *node
 			excluded.Facts |= fleet.Full
 			changes = append(changes, excluded)
@@ -92,9 +112,10 @@ func newTargetPolicy(selector *placement.Selector, failingNodes []ids.NodeAlias)
 	}
 	lifetime := max(minTargetPolicyLifetime, time.Duration(view.Nodes.GetAliasLimit())*targetPolicyLifetimePerNode)
 	return &targetPolicy{
-		view:       view,
-		expiresAt:  time.Now().Add(lifetime),
-		responsive: responsive,
-		fallback:   selector,
+		view:           view,
+		expiresAt:      time.Now().Add(lifetime),
+		failingRegions: failingRegions,
+		responsive:     responsive,
+		fallback:       selector,
 	}
 }

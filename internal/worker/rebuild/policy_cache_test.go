@@ -21,7 +21,7 @@ func TestFailingNodesDoNotChangeTheRulesOfAWorker(t *testing.T) {
 			node.Facts = fleet.Unvetted
 		}
 	})
-	actual := newTargetPolicy(placement.NewSelector(view), failingNodes).responsive.GetGoals()
+	actual := newTargetPolicy(placement.NewSelector(view), failingNodes, nil).responsive.GetGoals()
 	if expected := placement.NewGoals(view); actual != expected {
 		t.Errorf("the worker selects under %+v, expected the shards' rules %+v", actual, expected)
 	}

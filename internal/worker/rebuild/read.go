@@ -2,6 +2,7 @@ package rebuild
 
 import (
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/nimbara/nimbara/internal/coding/merkle"
@@ -28,7 +29,11 @@ func (group *jobGroup) takeCachedSources() (cachedJobs []*job) {
 
 // startReads requests all ranges that the phases of jobs need.
 func (group *jobGroup) startReads(session *pacedSession, jobs []*job) {
+	if len(jobs) == 0 {
+		return
+	}
 	view, _ := group.worker.Fleet.GetView()
+	failingRegions := group.worker.getTargetPolicy().failingRegions
 	now := time.Now()
 	var reads []*transfer.Read
 	for _, job := range jobs {
@@ -45,7 +50,7 @@ func (group *jobGroup) startReads(session *pacedSession, jobs []*job) {
 		case phaseRebuilding:
 			if job.sources == nil {
 				job.readStartedAt = now
-				reads = job.appendReads(reads, job.layout.GetFullRange(), job.listHolders(view.Nodes), ids.RequiredPieces)
+				reads = job.appendReads(reads, job.layout.GetFullRange(), job.listHolders(view.Nodes, failingRegions), ids.RequiredPieces)
 			}
 		case phaseEnded:
 		}
@@ -71,7 +76,7 @@ func (job *job) appendReads(
 }
 
 // listHolders returns every online holder. Any may serve, since every range is verified.
-func (job *job) listHolders(nodes *fleet.Table) []transfer.Holder {
+func (job *job) listHolders(nodes *fleet.Table, failingRegions []fleet.RegionID) []transfer.Holder {
 	// The path of an output has the root of its sibling, which the job must otherwise rebuild and discard.
 	var isNeeded [ids.TotalPieces]bool
 	for _, output := range job.outputs {
@@ -86,7 +91,7 @@ func (job *job) listHolders(nodes *fleet.Table) []transfer.Holder {
 			continue
 		case slot.Lost || !holder.Node.Facts.IsRetrievable():
 			holder.Tier = transfer.TierLastResort
-		case !holder.Node.Facts.IsHealthy():
+		case !holder.Node.Facts.IsHealthy() || slices.Contains(failingRegions, holder.Node.Region):
 			holder.Tier = transfer.TierFallback
 		}
 		holders = append(holders, holder)
@@ -98,7 +103,7 @@ func (job *job) listHolders(nodes *fleet.Table) []transfer.Holder {
 // them the segment needs. Asking them first keeps a failing attempt from reading whole pieces.
 func (job *job) listUnconfirmedHolders(nodes *fleet.Table) (holders []transfer.Holder, requiredCount int) {
 	requiredCount = ids.RequiredPieces
-	for _, holder := range job.listHolders(nodes) {
+	for _, holder := range job.listHolders(nodes, nil) {
 		if holder.Tier != transfer.TierLastResort {
 			requiredCount--
 		} else {

@@ -95,8 +95,8 @@ func (delivery *delivery) mayUseNewTarget(piece *piece) bool {
 		delivery.now.Sub(call.startedAt) >= minOverdueAge
 }
 
-// searchTargets gives other targets to the pieces of task that need them, and reports whether it has searched.
-func (delivery *delivery) searchTargets(task *segmentTask) (hasSearched bool) {
+// searchTargets gives other targets to the pieces of task that need them, and returns the number of its selections.
+func (delivery *delivery) searchTargets(task *segmentTask) (selectionCount int) {
 	if task.searchedView != delivery.viewNumber {
 		task.searchedView = delivery.viewNumber
 		task.nextSearchAt = time.Time{}
@@ -110,13 +110,15 @@ func (delivery *delivery) searchTargets(task *segmentTask) (hasSearched bool) {
 	}
 	needsSearch := func(piece *piece) bool { return delivery.isDelayed(piece) || delivery.mayUseNewTarget(piece) }
 	if delivery.now.Before(task.nextSearchAt) || !slices.ContainsFunc(task.pieces, needsSearch) {
-		return false
+		return 0
 	}
 	delivery.enqueuePieces(task)
+	selectionCount++
 	failedCount := 0
 	for _, index := range rand.Perm(len(task.pieces)) {
 		piece := task.pieces[index]
 		if failedCount < maxFailedSelections && !piece.needsTarget() && piece.writeCount < maxWritesPerPiece && needsSearch(piece) {
+			selectionCount++
 			isMoved := delivery.movePiece(piece)
 			if !isMoved {
 				failedCount++
@@ -127,7 +129,7 @@ func (delivery *delivery) searchTargets(task *segmentTask) (hasSearched bool) {
 		task.searchDelay = min(max(2*task.searchDelay, minSearchDelay), maxSearchDelay)
 		task.nextSearchAt = delivery.now.Add(task.searchDelay)
 	}
-	return true
+	return selectionCount
 }
 
 // retryFailedTargets periodically gives the pieces without a target all nodes that a new task could select.

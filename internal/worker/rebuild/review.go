@@ -16,8 +16,8 @@ import (
 const (
 	// reviewInterval spaces the reviews of a task while neither the fleet changes nor a write straggles.
 	reviewInterval = time.Second
-	// A review costs 1, or searchCost with a search for targets. maxReviewCost keeps a tick near 10 ms.
-	searchCost    = 8
+	// A review costs 1, and selectionCost for each selection of targets. maxReviewCost keeps a tick near 10 ms.
+	selectionCost = 4
 	maxReviewCost = 4096
 	// minOverdueAge is the time after a job from which its task acts without the remaining pieces.
 	minOverdueAge = 4 * time.Second
@@ -63,10 +63,8 @@ func (delivery *delivery) reviewTasks() {
 		if len(task.pieces) == 0 {
 			continue
 		}
-		hasSearched := delivery.reviewTask(task)
-		if hasSearched {
-			cost += searchCost
-		}
+		selectionCount := delivery.reviewTask(task)
+		cost += selectionCount * selectionCost
 	}
 	if len(review.remainingTasks) == 0 {
 		delivery.updateSessionHealths()
@@ -74,21 +72,21 @@ func (delivery *delivery) reviewTasks() {
 }
 
 // reviewTask applies the changes of the fleet and the passing of time to a task with pending pieces.
-func (delivery *delivery) reviewTask(task *segmentTask) (hasSearched bool) {
+func (delivery *delivery) reviewTask(task *segmentTask) (selectionCount int) {
 	delivery.assessTask(task)
 	// The segment may become unrecoverable before another worker has read it. During a trial, one holds it.
 	mayHaveLastPieces := task.isRepair && task.health < ids.MinimumCommitPieces && !task.lease.isTrial()
 	if task.isAbandoned() && !mayHaveLastPieces {
 		delivery.dropPieces(task, func(*piece) bool { return true })
-		return false
+		return 0
 	}
 	hasLastPieces := task.isUnrecoverable && task.isRepair
 	if task.isRevoked() && !hasLastPieces {
 		// The segment is deleted or has another task. The shard accepts only one replacement of a slot.
 		delivery.dropPieces(task, func(piece *piece) bool { return len(piece.writes) == 0 || delivery.isDelayed(piece) })
-		return false
+		return 0
 	}
-	hasSearched = delivery.searchTargets(task)
+	selectionCount = delivery.searchTargets(task)
 	age := delivery.now.Sub(task.rebuiltAt)
 	switch {
 	case !task.isRepair || task.isAbandoned() || age < minOverdueAge:
@@ -98,7 +96,7 @@ func (delivery *delivery) reviewTask(task *segmentTask) (hasSearched bool) {
 	case age >= minOverdueAge+overdueFactor*task.progressAt.Sub(task.rebuiltAt):
 		delivery.dropPieces(task, delivery.isDelayed)
 	}
-	return hasSearched
+	return selectionCount
 }
 
 // addReportedLosses has the next review treat the slots that audits or readers found lost like a change of the fleet.
