@@ -1,7 +1,5 @@
 package rebuild
 
-import ()
-
 // memoryUse says which limit counts the data of a pending piece.
 type memoryUse uint8
 
