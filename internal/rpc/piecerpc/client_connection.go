@@ -185,6 +185,7 @@ func (connection *clientConnection) dial(ctx context.Context, sessions tls.Clien
 		stream: stream, admit: connection.admitResponse, acknowledger: acknowledger{sender: &connection.sender},
 		backgroundSize: &connection.backgroundSize,
 	}
+	socket.stagesReads = true
 	socket.beforeRead = connection.receiver.acknowledger.flushSender
 	// A new goroutine does not keep the stack that the handshake has grown.
 	connection.pool.goroutines.Go(connection.runReader)
@@ -206,6 +207,9 @@ func (connection *clientConnection) tryPauseReader() bool {
 	connection.mutex.Lock()
 	defer connection.mutex.Unlock()
 	connection.isReaderPaused = len(connection.calls) == 0
+	if connection.isReaderPaused {
+		connection.socket.releaseStaging()
+	}
 	return connection.isReaderPaused
 }
 

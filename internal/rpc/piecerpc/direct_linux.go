@@ -8,6 +8,8 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/nimbara/nimbara/internal/base/bufferpool"
 )
 
 // unsentLowWatermark bounds the bytes that wait in a socket, apart from those in flight. The rest waits in the
@@ -35,6 +37,9 @@ type directIO struct {
 	reading, writing systemCall
 	// rawReadCount counts the reads since the socket was last empty.
 	rawReadCount int
+	// pooledSize is not 0 during readPooled, and pooled is its result.
+	pooledSize int
+	pooled     *bufferpool.Buffer
 }
 
 // systemCall holds the arguments and results of callback, which is allocated once.
@@ -70,29 +75,65 @@ func (direct *directIO) initialize(connection net.Conn) {
 	if direct.raw != nil {
 		_ = direct.raw.Control(setSocketOptions)
 	}
-	direct.reading.callback = func(descriptor uintptr) bool {
-		direct.reading.invoke(syscall.SYS_READ, descriptor)
-		if direct.reading.errno != syscall.EAGAIN {
-			return true
-		}
-		direct.rawReadCount = 0
-		return false
-	}
+	direct.reading.callback = direct.tryRead
 	direct.writing.callback = func(descriptor uintptr) bool {
 		direct.writing.invoke(syscall.SYS_WRITE, descriptor)
 		return true
 	}
 }
 
+// tryRead reports whether the socket had bytes or an error.
+func (direct *directIO) tryRead(descriptor uintptr) bool {
+	if direct.pooledSize > 0 {
+		direct.pooled = bufferpool.Get(direct.pooledSize)
+		direct.reading.data = direct.pooled.Bytes
+	}
+	direct.reading.invoke(syscall.SYS_READ, descriptor)
+	if direct.reading.errno != syscall.EAGAIN {
+		return true
+	}
+	direct.rawReadCount = 0
+	if direct.pooled != nil {
+		direct.pooled.Release()
+		direct.pooled = nil
+		direct.reading.data = nil
+	}
+	return false
+}
+
+// canReadPooled reports whether the next read can be readPooled.
+func (direct *directIO) canReadPooled() bool {
+	return direct.raw != nil && direct.rawReadCount < maxRawReadCount
+}
+
+// readPooled returns 1 to maxSize bytes, or an error. It holds no buffer while it waits.
+func (direct *directIO) readPooled(maxSize int) (*bufferpool.Buffer, error) {
+	direct.pooledSize = maxSize
+	size, err := direct.readRaw()
+	received := direct.pooled
+	direct.pooledSize = 0
+	direct.pooled = nil
+	if err != nil {
+		received.Release()
+		return nil, err
+	}
+	received.Bytes = received.Bytes[:size]
+	return received, nil
+}
+
 // read is equivalent to net.Conn.Read.
 func (direct *directIO) read(destination []byte) (int, error) {
-	direct.rawReadCount++
-	if direct.raw == nil || len(destination) == 0 || direct.rawReadCount > maxRawReadCount {
+	if direct.raw == nil || len(destination) == 0 || direct.rawReadCount >= maxRawReadCount {
 		direct.rawReadCount = 0
 		return direct.connection.Read(destination)
 	}
+	direct.reading.data = destination
+	return direct.readRaw()
+}
+
+func (direct *directIO) readRaw() (int, error) {
+	direct.rawReadCount++
 	call := &direct.reading
-	call.data = destination
 	err := direct.raw.Read(call.callback)
 	call.data = nil
 	switch {

@@ -2,7 +2,12 @@
 
 package piecerpc
 
-import "net"
+import (
+	"errors"
+	"net"
+
+	"github.com/nimbara/nimbara/internal/base/bufferpool"
+)
 
 // directIO uses the ordinary net.Conn path on this platform: tryWrite writes
 // nothing, so every write blocks on the sender's goroutine.
@@ -12,6 +17,9 @@ func (direct *directIO) initialize(connection net.Conn) { direct.connection = co
 func (direct *directIO) read(destination []byte) (int, error) {
 	return direct.connection.Read(destination)
 }
+func (*directIO) readPooled(int) (*bufferpool.Buffer, error) { return nil, errors.ErrUnsupported }
+
+func (*directIO) canReadPooled() bool     { return false }
 func (*directIO) tryWrite([]byte) int     { return 0 }
 func (*directIO) isDrained() bool         { return true }
 func (*directIO) waitUntilDrained() error { return nil }

@@ -39,6 +39,8 @@ type sender struct {
 	// isDraining is set while one goroutine owns stream and socket.
 	isDraining bool
 	isClosed   bool
+	// usesShortRecords is set for a node until its first message of several frames, which is worth a long input buffer.
+	usesShortRecords bool
 	// queuedBytes excludes paced.
 	queuedBytes int
 	paced       pacedQueue
@@ -88,6 +90,9 @@ func (sender *sender) enqueue(message *outgoingMessage) {
 	if sender.isClosed {
 		message.finish()
 		return
+	}
+	if message.header.size > maxFramePayload {
+		sender.usesShortRecords = false
 	}
 	sender.addMessage(message)
 }
@@ -253,10 +258,16 @@ func (sender *sender) writeBatch() (isFlushed bool, err error) {
 	if len(frames) == 0 {
 		return true, nil
 	}
+	writeSize := len(frames)
+	if sender.usesShortRecords {
+		writeSize = shortRecordPayload
+	}
 	sender.mutex.Unlock()
 	defer sender.mutex.Lock()
-	if _, err := sender.stream.Write(frames); err != nil {
-		return false, err
+	for plaintext := range slices.Chunk(frames, writeSize) {
+		if _, err := sender.stream.Write(plaintext); err != nil {
+			return false, err
+		}
 	}
 	return sender.socket.tryFlush(), nil
 }

@@ -60,6 +60,7 @@ func newServerConnection(
 	}
 	connection.ctx, connection.cancel = context.WithCancel(fairshare.WithAccount(ctx, connection.clientID))
 	connection.sender.goroutines = handlers.goroutines
+	connection.sender.usesShortRecords = true
 	connection.sender.onError = func(error) { connection.cancel() }
 	connection.recordFrame(getMonotonicTime())
 	context.AfterFunc(connection.ctx, func() { _ = accepted.Close() })

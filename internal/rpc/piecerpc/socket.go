@@ -17,9 +17,9 @@ const (
 	frameTimeout = 15 * time.Second
 	// progressInterval is how often a blocked write reports the bytes that the peer has accepted.
 	progressInterval = 200 * time.Millisecond
-	// maxPendingBytes holds one encrypted batch plus the records that TLS sends
-	// by itself.
-	maxPendingBytes = maxBatchSize + 4<<10
+	// maxPendingBytes holds one encrypted batch, which grows by 2 KiB in short records, plus the records that TLS
+	// sends by itself.
+	maxPendingBytes = maxBatchSize + 6<<10
 )
 
 var processStart = time.Now()
@@ -49,6 +49,11 @@ type socket struct {
 	appliedDeadline time.Duration
 	beforeRead      func()
 	records         tlsRecordTracker
+	// stagesReads is set for a client after the handshake.
+	stagesReads bool
+	// unread has been received, but not passed to TLS. It is the end of staging, unless that is nil.
+	unread  []byte
+	staging *bufferpool.Buffer
 
 	mutex       sync.Mutex
 	isBuffering bool
@@ -72,36 +77,77 @@ func (socket *socket) startBuffering() {
 	socket.isBuffering = true
 }
 
-// Read applies readDeadline lazily and with a tolerance of an eighth, because
-// moving a runtime timer can wake a thread.
 func (socket *socket) Read(destination []byte) (int, error) {
+	if len(socket.unread) > 0 {
+		return socket.takeRecord(destination), nil
+	}
 	if socket.beforeRead != nil {
 		socket.beforeRead()
 	}
+	if err := socket.applyReadDeadline(); err != nil {
+		return 0, err
+	}
+	// A longer destination has already grown for long records, which are not worth a further copy.
+	if !socket.stagesReads || len(destination) >= maxRecordPayload/2 || !socket.direct.canReadPooled() {
+		size, err := socket.direct.read(destination)
+		socket.countReceivedBytes(size)
+		socket.records.addBytes(destination[:size])
+		return size, err
+	}
+	staging, err := socket.direct.readPooled(stagingSize)
+	if err != nil {
+		return 0, err
+	}
+	socket.staging = staging
+	socket.unread = staging.Bytes
+	socket.countReceivedBytes(len(staging.Bytes))
+	return socket.takeRecord(destination), nil
+}
+
+// takeRecord moves unread bytes to destination, at most to the end of their first record.
+func (socket *socket) takeRecord(destination []byte) int {
+	size := socket.records.addRecordBytes(socket.unread[:min(len(socket.unread), len(destination))])
+	copy(destination, socket.unread[:size])
+	socket.unread = socket.unread[size:]
+	if len(socket.unread) == 0 {
+		socket.releaseStaging()
+	}
+	return size
+}
+
+// releaseStaging keeps a copy of the unread bytes.
+func (socket *socket) releaseStaging() {
+	socket.unread = append([]byte(nil), socket.unread...)
+	socket.staging.Release()
+	socket.staging = nil
+}
+
+// applyReadDeadline has a tolerance of an eighth, because moving a runtime timer can wake a thread.
+func (socket *socket) applyReadDeadline() error {
 	// TLS hides the start of a frame from the receiver until its record is complete.
 	if socket.readDeadline != 0 && socket.records.hasIncompleteRecord() {
 		socket.readDeadline = min(socket.readDeadline, getMonotonicTime()+frameTimeout)
 	}
-	if deadline := socket.readDeadline; deadline != socket.appliedDeadline &&
-		(deadline == 0 || (deadline-socket.appliedDeadline).Abs() > (deadline-getMonotonicTime())/8) {
-		var expiry time.Time
-		if deadline != 0 {
-			expiry = convertMonotonicTime(deadline)
-		}
-		if err := socket.SetReadDeadline(expiry); err != nil {
-			return 0, err
-		}
-		socket.appliedDeadline = deadline
+	deadline := socket.readDeadline
+	if deadline == socket.appliedDeadline ||
+		(deadline != 0 && (deadline-socket.appliedDeadline).Abs() <= (deadline-getMonotonicTime())/8) {
+		return nil
 	}
-	size, err := socket.direct.read(destination)
+	var expiry time.Time
+	if deadline != 0 {
+		expiry = convertMonotonicTime(deadline)
+	}
+	socket.appliedDeadline = deadline
+	return socket.SetReadDeadline(expiry)
+}
+
+func (socket *socket) countReceivedBytes(size int) {
 	if size > 0 {
 		socket.reportProgress()
 	}
 	if socket.receivedSize != nil {
-		socket.receivedSize.Add(int64(max(size, 0)))
+		socket.receivedSize.Add(int64(size))
 	}
-	socket.records.addBytes(destination[:max(size, 0)])
-	return size, err
 }
 
 func (socket *socket) reportProgress() {
