@@ -45,10 +45,12 @@ type Call struct {
 
 	// mutex guards the following fields. It is acquired before the mutexes of the
 	// pool, the connection and the sender.
-	mutex       sync.Mutex
-	isComplete  bool
-	isRetried   bool
+	mutex      sync.Mutex
+	isComplete bool
+	isRetried  bool
+	// At most one of done and onDone is set.
 	done        chan<- *Call
+	onDone      func()
 	stopContext func() bool
 	connection  *clientConnection
 	response    *buffer
@@ -97,6 +99,7 @@ func (call *Call) Reset() {
 	call.isComplete = false
 	call.isRetried = false
 	call.done = nil
+	call.onDone = nil
 }
 
 // Release recycles the memory of the results. It is optional, and allowed only
@@ -271,12 +274,16 @@ func (call *Call) complete(err error) {
 	if call.stopContext != nil {
 		call.stopContext()
 	}
-	if call.done != nil {
+	if call.done != nil || call.onDone != nil {
 		call.deliver()
 	}
 }
 
 func (call *Call) deliver() {
+	if call.onDone != nil {
+		go call.onDone()
+		return
+	}
 	select {
 	case call.done <- call:
 	default:

@@ -151,6 +151,18 @@ func (pool *Pool) Close() {
 func (pool *Pool) Start(ctx context.Context, call *Call, done chan<- *Call) {
 	call.mutex.Lock()
 	call.done = done
+	pool.startAndUnlock(ctx, call)
+}
+
+// StartFunc is like Start, but runs onDone on a new goroutine, so that the caller needs none meanwhile.
+func (pool *Pool) StartFunc(ctx context.Context, call *Call, onDone func()) {
+	call.mutex.Lock()
+	call.onDone = onDone
+	pool.startAndUnlock(ctx, call)
+}
+
+// startAndUnlock is called with the mutex of call held.
+func (pool *Pool) startAndUnlock(ctx context.Context, call *Call) {
 	if call.isComplete { // Cancel preceded Start.
 		call.deliver()
 		call.mutex.Unlock()

@@ -96,6 +96,7 @@ type call struct {
 	items             callItems
 	startsReadAhead   bool
 	permit            *linkshare.Permit
+	stopWatching      func()
 	handshakeDuration time.Duration
 	endedAt           time.Time
 	err               error

@@ -31,10 +31,7 @@ func (call *call) start() {
 		}
 		call.createContext()
 	}
-	go func() {
-		call.finish(call.execute())
-		call.session.completions <- &call.rpc
-	}()
+	go call.execute()
 }
 
 // createContext lets abort end the wait of a call that was expected to need none.
@@ -49,29 +46,58 @@ func (call *call) createContext() {
 
 func (call *call) isLargePut() bool { return call.direction == directionWrite && call.lane == laneBulk }
 
-func (call *call) execute() error {
-	if pace := call.session.config.Pace; pace != nil {
-		err := call.waitInAdmit(func(ctx context.Context, byteCount int64) error { return pace(ctx, len(call.requests), byteCount) })
-		if err != nil {
-			return fmt.Errorf("%w: %w", piecerpc.ErrLocal, err)
-		}
+// execute ends once the request is sent, and handleResponse continues on another goroutine. So only running
+// goroutines have a grown stack, and not the 10,000 calls that a worker has in progress.
+func (call *call) execute() {
+	err := call.waitForPace()
+	if err == nil && call.isLargePut() {
+		call.stopWatching = call.watchNode()
 	}
-	call.growStack()
-	if call.isLargePut() {
-		stopWatching := call.watchNode()
-		defer stopWatching()
+	if err == nil {
+		err = call.waitForThrottle()
 	}
-	if err := call.waitForThrottle(); err != nil {
-		return err
+	if err == nil {
+		err = call.sendRequest(call.handleResponse)
 	}
-	err := call.sendRequest()
-	if err == nil || !call.mayHaveFailedInUplinkQueue() {
-		return err
+	if err != nil {
+		call.deliverResult(err)
 	}
-	if err := call.waitForDrainedUplink(); err != nil {
+}
+
+func (call *call) waitForPace() error {
+	pace := call.session.config.Pace
+	if pace == nil {
+		return nil
+	}
+	err := call.waitInAdmit(func(ctx context.Context, byteCount int64) error { return pace(ctx, len(call.requests), byteCount) })
+	if err != nil {
 		return fmt.Errorf("%w: %w", piecerpc.ErrLocal, err)
 	}
-	return call.sendRequest()
+	return nil
+}
+
+// handleResponse takes the completion of the first request, which it may repeat.
+func (call *call) handleResponse() {
+	if call.rpc.Err == nil || !call.mayHaveFailedInUplinkQueue() {
+		call.deliverResult(call.rpc.Err)
+		return
+	}
+	if err := call.waitForDrainedUplink(); err != nil {
+		call.deliverResult(fmt.Errorf("%w: %w", piecerpc.ErrLocal, err))
+		return
+	}
+	if err := call.sendRequest(func() { call.deliverResult(call.rpc.Err) }); err != nil {
+		call.deliverResult(err)
+	}
+}
+
+func (call *call) deliverResult(err error) {
+	call.growStack()
+	if call.stopWatching != nil {
+		call.stopWatching()
+	}
+	call.finish(err)
+	call.session.completions <- &call.rpc
 }
 
 // growStack gives a new goroutine the stack that signing and verification need, in one step. Growing it there copies many
@@ -94,7 +120,8 @@ func reserveFrame[Frame any](clearsFrame bool) {
 	}
 }
 
-func (call *call) sendRequest() error {
+// sendRequest either returns an error or passes the call to onDone.
+func (call *call) sendRequest(onDone func()) error {
 	if err := call.connectNode(); err != nil {
 		return err
 	}
@@ -104,9 +131,11 @@ func (call *call) sendRequest() error {
 	if call.isLargePut() {
 		call.rpc.ExpectedIdleTime = call.getUnobservedTime(call.link.getCallForecast(call, time.Now()))
 	}
+	call.growStack()
 	call.prepareSend()
 	// abort cancels the call, which is cheaper than a registration with ctx.
-	return call.session.scheduler.config.Pool.Do(context.Background(), &call.rpc)
+	call.session.scheduler.config.Pool.StartFunc(context.Background(), &call.rpc, onDone)
+	return nil
 }
 
 // mustWaitForAnswer reports whether call would lease bandwidth, or hold a permit, that it probably cannot use.
