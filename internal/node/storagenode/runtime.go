@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/nimbara/nimbara/internal/base/poll"
+	"github.com/nimbara/nimbara/internal/base/processlimit"
 )
 
 const (
@@ -27,6 +28,9 @@ const (
 // runTuning keeps the process near the size of its live data, and its processor count
 // near its load, until ctx ends.
 func (n *node) runTuning(ctx context.Context) {
+	if err := processlimit.CollapseProgramPages(); err != nil {
+		n.logger.Debug("running without huge pages for the program", "error", err)
+	}
 	allocated := []metrics.Sample{{Name: "/gc/heap/allocs:bytes"}}
 	var allocatedAtRelease uint64
 	var processors processorTuner
