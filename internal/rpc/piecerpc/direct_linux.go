@@ -82,6 +82,17 @@ func (direct *directIO) initialize(connection net.Conn) {
 	}
 }
 
+// resumeDelayedAcks sends the pending TCP acknowledgment, and lets later ones travel with the responses. The
+// kernel would stop delaying them once the timer of that one has expired. Errors cost one packet.
+func (direct *directIO) resumeDelayedAcks() {
+	if direct.raw != nil {
+		_ = direct.raw.Control(func(descriptor uintptr) {
+			_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_QUICKACK, 1)
+			_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_QUICKACK, 0)
+		})
+	}
+}
+
 // tryRead reports whether the socket had bytes or an error.
 func (direct *directIO) tryRead(descriptor uintptr) bool {
 	if direct.pooledSize > 0 {

@@ -19,6 +19,7 @@ func (direct *directIO) read(destination []byte) (int, error) {
 }
 func (*directIO) readPooled(int) (*bufferpool.Buffer, error) { return nil, errors.ErrUnsupported }
 
+func (*directIO) resumeDelayedAcks()      {}
 func (*directIO) canReadPooled() bool     { return false }
 func (*directIO) tryWrite([]byte) int     { return 0 }
 func (*directIO) isDrained() bool         { return true }

@@ -85,6 +85,7 @@ func (connection *serverConnection) start() {
 		connection.close(err)
 		return
 	}
+	connection.socket.direct.resumeDelayedAcks()
 	connection.sender.start(connection.socket, stream, connection.server.uplink)
 	// A new goroutine does not keep the stack that the handshake has grown.
 	connection.goroutines.Go(func() { connection.close(connection.readRequests(stream)) })
