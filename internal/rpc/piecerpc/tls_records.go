@@ -6,7 +6,7 @@ import "encoding/binary"
 const tlsHeaderSize = 5
 
 // The input buffer of crypto/tls grows to hold its incomplete record plus 512 bytes, and never shrinks. The
-// buffers of a client with 17,000 connections stay at 2 KiB if nodes send records of 1,536 bytes, and if
+// buffers of a client with 17,000 connections stay near 2 KiB if nodes send records of 1,536 bytes, and if
 // socket.Read returns one record at a time (journal/small-call-cost.md).
 const (
 	// shortRecordPayload excludes the header, the content type and the authentication tag.

@@ -29,8 +29,8 @@ func TestInputBufferGrowsOnlyForMessagesOfSeveralFrames(t *testing.T) {
 		testcheck.RequireNoError(t, putAndGet(t.Context(), pool, node.Node, Foreground, newPutItem(size, size)))
 	}
 	connection := pool.findConnection(node.Node)
-	if size := getInputBufferSize(t, connection); size > 4<<10 {
-		t.Errorf("the input buffer has %d bytes after short responses, expected at most 4 KiB", size)
+	if size := getInputBufferSize(t, connection); size > 3<<10 {
+		t.Errorf("the input buffer has %d bytes after short responses, expected at most 3 KiB", size)
 	}
 	testcheck.RequireNoError(t, putAndGet(t.Context(), pool, node.Node, Foreground, newPutItem(0, largestPieceSize)))
 	if size := getInputBufferSize(t, connection); size < maxRecordPayload {
