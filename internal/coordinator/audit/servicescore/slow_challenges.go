@@ -19,6 +19,10 @@ const (
 	// line to the nodes that have yet to serve one.
 	slowIdleFactor   = 0.8
 	servedIdleFactor = 8
+	// Any other contender may share the line, and adds contenderIdleFactor to slowIdleFactor. maxContenderCount bounds the
+	// time by which nodes that trickle together delay their verdicts.
+	contenderIdleFactor = 0.4
+	maxContenderCount   = 3
 	// slowChallengeWeight is the number of intervals for which a slow challenge counts, so the idle times delay no verdict.
 	slowChallengeWeight = 2
 	// The mean time between two first challenges is backoffIntervalCount intervals times 1 plus their score.
@@ -88,9 +92,12 @@ func (tracker *Tracker) drawIdleDuration(policy *Policy, score *roleScore, ended
 	var meanFactor float64
 	switch {
 	case ended.isSlow():
-		meanFactor = slowIdleFactor
+		meanFactor = slowIdleFactor + contenderIdleFactor*float64(min(max(tracker.contenderCount-1, 0), maxContenderCount))
 	case score.slow.isRefutedBy(ended):
 		meanFactor = servedIdleFactor
 	}
 	return time.Duration(2 * meanFactor * tracker.random.Float64() * float64(duration))
 }
+
+// isContender reports whether the node's challenges may be colliding with those of other nodes.
+func (score *roleScore) isContender() bool { return score.slow.isInSeries }

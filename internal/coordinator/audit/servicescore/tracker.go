@@ -60,6 +60,8 @@ type Tracker struct {
 	refundedBytes float64
 	// meanPieceBytes is a moving average of the sizes of the challenged pieces.
 	meanPieceBytes float64
+	// contenderCount is the number of nodes with isContender at the end of the last interval.
+	contenderCount int
 }
 
 // NewTracker returns a tracker that knows no reporter.

@@ -21,9 +21,13 @@ type Changes struct {
 func (tracker *Tracker) CloseInterval(policy *Policy, members Fleet, now clustertime.Time) (changes Changes) {
 	tracker.limitDeadlines(policy, now)
 	nodeCounts := map[fleet.RegionID]int{}
+	tracker.contenderCount = 0
 	for node := range members.Nodes.AllNodes() {
 		if isComparable(node.Facts) && members.GetPieceCount(node.Alias) > 0 {
 			nodeCounts[node.Region]++
+			if tracker.getNode(node).hasScore((*roleScore).isContender) {
+				tracker.contenderCount++
+			}
 		}
 	}
 	tracker.compareReporters(policy, members.Nodes, nodeCounts, now)

@@ -136,18 +136,48 @@ func TestChallengesOfNodesThatShareALineDoNotMakeThemUnserving(t *testing.T) {
 	}
 }
 
-// About half of the trials end in a verdict (journal/shared-lines.md).
-func TestChallengesOfSixNodesThatShareASlowLineDoNotMakeThemUnserving(t *testing.T) {
-	const lineNodeCount, bytesPerSecond, trialCount = 6, 150_000, 40
-	errUnserving := errors.New("an honest node is unserving")
-	testcheck.ExpectFailure(t, testcheck.KnownBug{Name: "shared-lines-2", ExpectedError: errUnserving}, func() error {
-		for trial := range uint64(trialCount) {
-			if hasVerdictOnSharedLine(trial, lineNodeCount, bytesPerSecond, 4*time.Hour) {
-				return fmt.Errorf("trial %d: %w", trial, errUnserving)
-			}
+// findVerdictOnSharedLine returns errUnserving if any of 40 trials of 4 hours has a verdict.
+func findVerdictOnSharedLine(lineNodeCount ids.NodeAlias, bytesPerSecond float64) error {
+	for trial := range uint64(40) {
+		if hasVerdictOnSharedLine(trial, lineNodeCount, bytesPerSecond, 4*time.Hour) {
+			return fmt.Errorf("trial %d: %w", trial, errUnserving)
 		}
-		return nil
+	}
+	return nil
+}
+
+var errUnserving = errors.New("an honest node is unserving")
+
+func TestChallengesOfSixNodesThatShareASlowLineDoNotMakeThemUnserving(t *testing.T) {
+	t.Parallel()
+	if err := findVerdictOnSharedLine(6, 150_000); err != nil {
+		t.Error(err)
+	}
+}
+
+// The line carries only one challenge at service.minimum_rate (journal/shared-lines.md).
+func TestChallengesOfTenNodesOnALineForOneDoNotMakeThemUnserving(t *testing.T) {
+	testcheck.ExpectFailure(t, testcheck.KnownBug{Name: "shared-lines-3", ExpectedError: errUnserving}, func() error {
+		return findVerdictOnSharedLine(10, 110_000)
 	})
+}
+
+func TestNodesThatTrickleTogetherAreUnservingWithinHalfAnHour(t *testing.T) {
+	const lastCheater = 12
+	nodes := newServiceFleet(rand.New(rand.NewPCG(1, 2)), settings.Values{}, 8*serviceRegionCount)
+	nodes.runFor(time.Minute, 0)
+	endOutage := nodes.stallReads(func(alias ids.NodeAlias, _ servicescore.Reporter, _ uint64) bool { return alias <= lastCheater })
+	nodes.runFor(25*time.Second, 5)
+	endOutage()
+	deliverHonestly := nodes.deliver
+	nodes.deliver = func(alias ids.NodeAlias, reporter servicescore.Reporter, byteCount uint64) delivery {
+		if alias <= lastCheater {
+			return delivery{bytesPerSecond: trickleBytesPerSecond}
+		}
+		return deliverHonestly(alias, reporter, byteCount)
+	}
+	nodes.runFor(30*time.Minute, 0)
+	nodes.requireUnserving(t, func(node *fleet.Node) bool { return node.Alias <= lastCheater })
 }
 
 // The workers' reads of the node time out, while they receive backgroundBytesPerSecond of repair's responses.
