@@ -132,8 +132,10 @@ type NodeReads struct {
 	// The part of the unserved and busy first attempts, and of unserved_bytes, that had background priority and was not refused.
 	UnservedBackgroundCount uint64 `protobuf:"varint,12,opt,name=unserved_background_count,json=unservedBackgroundCount,proto3" json:"unserved_background_count,omitempty"`
 	UnservedBackgroundBytes uint64 `protobuf:"varint,13,opt,name=unserved_background_bytes,json=unservedBackgroundBytes,proto3" json:"unserved_background_bytes,omitempty"`
-	unknownFields           protoimpl.UnknownFields
-	sizeCache               protoimpl.SizeCache
+	// The bytes that all attempts of urgent repair requested, whatever their results.
+	UrgentBytes   uint64 `protobuf:"varint,14,opt,name=urgent_bytes,json=urgentBytes,proto3" json:"urgent_bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *NodeReads) Reset() {
@@ -253,6 +255,13 @@ func (x *NodeReads) GetUnservedBackgroundCount() uint64 {
 func (x *NodeReads) GetUnservedBackgroundBytes() uint64 {
 	if x != nil {
 		return x.UnservedBackgroundBytes
+	}
+	return 0
+}
+
+func (x *NodeReads) GetUrgentBytes() uint64 {
+	if x != nil {
+		return x.UrgentBytes
 	}
 	return 0
 }
@@ -611,7 +620,7 @@ const file_auditpb_service_report_proto_rawDesc = "" +
 	"\x05nodes\x18\x03 \x03(\v2\x1b.nimbara.audit.v1.NodeReadsR\x05nodes\x12S\n" +
 	"\x11challenge_results\x18\x04 \x03(\v2&.nimbara.audit.v1.PieceChallengeResultR\x10challengeResults\x12!\n" +
 	"\fis_congested\x18\x05 \x01(\bR\visCongested\x12:\n" +
-	"\tdownloads\x182 \x01(\v2\x1c.nimbara.ledger.v1.DownloadsR\tdownloads\"\x89\x04\n" +
+	"\tdownloads\x182 \x01(\v2\x1c.nimbara.ledger.v1.DownloadsR\tdownloads\"\xac\x04\n" +
 	"\tNodeReads\x12\x14\n" +
 	"\x05alias\x18\x01 \x01(\rR\x05alias\x12!\n" +
 	"\fserved_count\x18\x02 \x01(\x04R\vservedCount\x12%\n" +
@@ -628,7 +637,8 @@ const file_auditpb_service_report_proto_rawDesc = "" +
 	" \x01(\x04R\frefusedBytes\x12)\n" +
 	"\x10background_bytes\x18\v \x01(\x04R\x0fbackgroundBytes\x12:\n" +
 	"\x19unserved_background_count\x18\f \x01(\x04R\x17unservedBackgroundCount\x12:\n" +
-	"\x19unserved_background_bytes\x18\r \x01(\x04R\x17unservedBackgroundBytes\"\x90\x02\n" +
+	"\x19unserved_background_bytes\x18\r \x01(\x04R\x17unservedBackgroundBytes\x12!\n" +
+	"\furgent_bytes\x18\x0e \x01(\x04R\vurgentBytes\"\x90\x02\n" +
 	"\x15ReportServiceResponse\x12%\n" +
 	"\x0einterval_nanos\x18\x01 \x01(\x03R\rintervalNanos\x12@\n" +
 	"\n" +

@@ -2,6 +2,7 @@ package audit
 
 import (
 	"slices"
+	"time"
 
 	"github.com/nimbara/nimbara/internal/coordinator/audit/schedule"
 	"github.com/nimbara/nimbara/internal/coordinator/audit/servicescore"
@@ -10,11 +11,23 @@ import (
 	"github.com/nimbara/nimbara/internal/model/reputation"
 )
 
+// Urgent repair is not paced, and no node can cause it. So a challenge that it may have delayed contains no node.
+const (
+	// maxUrgentExemption applies to a node that urgent repair reads. It covers dozens of attempts, and stops a repair that
+	// is retried forever from protecting a node that withholds a piece.
+	maxUrgentExemption = time.Hour
+	// sharedLineTimeoutCount times audit.timeout applies to every other node. It may share a line with such a node, or its
+	// own reads may not have ended yet.
+	sharedLineTimeoutCount = 4
+)
+
 // roundConditions is what all attempts of one report have in common.
 type roundConditions struct {
-	breaker            schedule.BreakerState
-	reachedAliases     map[ids.NodeAlias]bool
-	sendingAliases     map[ids.NodeAlias]bool
+	breaker        schedule.BreakerState
+	reachedAliases map[ids.NodeAlias]bool
+	sendingAliases map[ids.NodeAlias]bool
+	// urgentExemptions has the age up to which urgent repair explains the timeouts of a challenge.
+	urgentExemptions   map[ids.NodeAlias]time.Duration
 	unreachableRegions []fleet.RegionID
 }
 
@@ -35,10 +48,33 @@ func (conditions *roundConditions) findCause(attempt *reportedAttempt) timeoutCa
 		return causeRoute
 	case attempt.kind == kindIssued && conditions.sendingAliases[attempt.node.Alias]:
 		return causeLoad
+	case attempt.isOpenForLessThan(conditions.urgentExemptions[attempt.node.Alias]):
+		return causeLoad
 	case slices.Contains(conditions.unreachableRegions, attempt.node.Region):
 		return causeRegion
 	default:
 		return causeNode
+	}
+}
+
+// isOpenForLessThan is false for a challenge that already contains its node, or that decides a verdict.
+func (attempt *reportedAttempt) isOpenForLessThan(maxAge time.Duration) bool {
+	if attempt.kind == kindIssued {
+		return maxAge > 0
+	}
+	pending := attempt.nodeReputation.FindPending(attempt.challenge.ID)
+	return pending != nil && !pending.Attributed && max(attempt.Time.Sub(pending.OpenedAt), 0) < maxAge
+}
+
+// getUrgentExemption requires current.mutex.
+func (current *term) getUrgentExemption(policy *reputation.Policy, attempt *reportedAttempt) time.Duration {
+	switch {
+	case current.scores.HasUrgentLoad(attempt.node, attempt.Time):
+		return maxUrgentExemption
+	case current.scores.HasAnyUrgentLoad(attempt.Time):
+		return sharedLineTimeoutCount * policy.Timeout
+	default:
+		return 0
 	}
 }
 
@@ -52,6 +88,7 @@ func (service *Service) attributeAttempts(
 	conditions := roundConditions{
 		reachedAliases:     map[ids.NodeAlias]bool{},
 		sendingAliases:     map[ids.NodeAlias]bool{},
+		urgentExemptions:   map[ids.NodeAlias]time.Duration{},
 		unreachableRegions: schedule.ListUnreachableRegions(view.Nodes),
 	}
 	current.mutex.Lock()
@@ -64,6 +101,9 @@ func (service *Service) attributeAttempts(
 			conditions.reachedAliases[attempt.node.Alias] = true
 		} else if current.scores.IsSending(attempt.node, attempt.Time) {
 			conditions.sendingAliases[attempt.node.Alias] = true
+		}
+		if attempt.Outcome == reputation.OutcomeUnanswered {
+			conditions.urgentExemptions[attempt.node.Alias] = current.getUrgentExemption(policy, attempt)
 		}
 	}
 	conditions.breaker = current.breaker.GetState(policy, service.getTime(current))

@@ -103,6 +103,7 @@ func (current *term) recordServiceReport(
 		current.scores.RecordLoad(policy, reporter.Role, node, sums.CustomerBytes+sums.OtherBytes, now)
 		if reporter.Role == servicescore.RoleWorker {
 			current.scores.RecordBackgroundLoad(policy, node, sums.BackgroundBytes, now)
+			current.scores.RecordUrgentLoad(policy, node, sums.UrgentBytes, now)
 		}
 		current.scores.RecordReads(policy, reporter, node, servicescore.Reads{
 			ServedCount: sums.ServedCount, UnservedCount: sums.UnservedCount + sums.BusyCount,

@@ -42,7 +42,9 @@ type Read struct {
 	IsCustomer bool
 	// IsBackground is set if the request had background priority.
 	IsBackground bool
-	Stripes      merkle.StripeRange
+	// IsUrgent is set for a request of urgent repair, which is not paced.
+	IsUrgent bool
+	Stripes  merkle.StripeRange
 	// EndsPiece is set if Stripes includes the last stripe of the piece.
 	EndsPiece bool
 	// RequestedBytes and VerifiedBytes count whole shares, without proofs.
@@ -77,7 +79,7 @@ func (recorder *Recorder) RecordRead(alias ids.NodeAlias, read Read) {
 		return
 	}
 	isScored := !read.IsRetry && read.Result != Abandoned
-	if !isScored && read.VerifiedBytes == 0 {
+	if !isScored && !read.IsUrgent && read.VerifiedBytes == 0 {
 		return
 	}
 	partition := &recorder.partitions[alias%partitionCount]
@@ -88,6 +90,9 @@ func (recorder *Recorder) RecordRead(alias ids.NodeAlias, read Read) {
 		sums.CustomerBytes += uint64(read.VerifiedBytes)
 	} else {
 		sums.OtherBytes += uint64(read.VerifiedBytes)
+	}
+	if read.IsUrgent {
+		sums.UrgentBytes += uint64(read.RequestedBytes)
 	}
 	if read.IsSlow {
 		partition.slowBytes[alias] += uint64(read.VerifiedBytes)

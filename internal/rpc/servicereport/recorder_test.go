@@ -18,6 +18,7 @@ func TestRecorderScoresOnlyFirstAttempts(t *testing.T) {
 		{Result: Served, IsRetry: true, RequestedBytes: 10, VerifiedBytes: 10},
 		{Result: Unserved, IsRetry: true, RequestedBytes: 100},
 		{Result: Abandoned, RequestedBytes: 2000, VerifiedBytes: 1000},
+		{Result: Abandoned, IsUrgent: true, RequestedBytes: 3000},
 	} {
 		recorder.RecordRead(7, read)
 	}
@@ -25,7 +26,7 @@ func TestRecorderScoresOnlyFirstAttempts(t *testing.T) {
 	expected := &auditpb.NodeReads{
 		Alias: 7, ServedCount: 1, UnservedCount: 2, BusyCount: 1, RefusedCount: 1, RefusedBytes: 5,
 		ServedBytes: 1, UnservedBytes: 115, CustomerBytes: 1, OtherBytes: 1010,
-		UnservedBackgroundCount: 1, UnservedBackgroundBytes: 100,
+		UnservedBackgroundCount: 1, UnservedBackgroundBytes: 100, UrgentBytes: 3000,
 	}
 	if actual := recorder.TakeSums(); len(actual) != 1 || !proto.Equal(actual[0], expected) {
 		t.Fatalf("sums are %v, expected %v", actual, expected)

@@ -42,6 +42,7 @@ func (call *call) recordService() {
 			IsSlow:         isSlow,
 			IsCustomer:     call.session.config.IsCustomer,
 			IsBackground:   call.getPriority() == piecerpc.Background,
+			IsUrgent:       call.session.isPromoted.Load(),
 			Stripes:        request.read.Stripes,
 			EndsPiece:      request.read.Stripes.GetEnd() == request.read.Segment.Geometry.GetStripeCount(),
 			RequestedBytes: request.getPieceSize(),

@@ -37,6 +37,8 @@ type nodeState struct {
 	loadedUntil clustertime.Time
 	// backgroundLoadedUntil is the same for background responses and their minimum rate.
 	backgroundLoadedUntil clustertime.Time
+	// urgentLoadedUntil is the same for the bytes that urgent repair has requested, at that rate.
+	urgentLoadedUntil clustertime.Time
 	// No piece challenge starts before lineIdleUntil.
 	lineIdleUntil clustertime.Time
 	// offlineAt is the end of the last interval at which the node was offline.
@@ -60,6 +62,8 @@ type Tracker struct {
 	refundedBytes float64
 	// meanPieceBytes is a moving average of the sizes of the challenged pieces.
 	meanPieceBytes float64
+	// urgentLoadedUntil is the latest of any node.
+	urgentLoadedUntil clustertime.Time
 	// contenderCount is the number of nodes with isContender at the end of the last interval.
 	contenderCount int
 }
@@ -131,6 +135,27 @@ func (tracker *Tracker) RecordBackgroundLoad(policy *Policy, node *fleet.Node, b
 	state := tracker.getNode(node)
 	credit := backgroundRateDivisor * policy.GetTransferTime(byteCount)
 	state.backgroundLoadedUntil = addLoadCredit(policy, state.backgroundLoadedUntil, credit, now)
+}
+
+// RecordUrgentLoad records the bytes that a worker has requested for urgent repair. They exempt no read from the score.
+func (tracker *Tracker) RecordUrgentLoad(policy *Policy, node *fleet.Node, byteCount uint64, now clustertime.Time) {
+	if byteCount == 0 {
+		return
+	}
+	state := tracker.getNode(node)
+	credit := backgroundRateDivisor * policy.GetTransferTime(byteCount)
+	state.urgentLoadedUntil = addLoadCredit(policy, state.urgentLoadedUntil, credit, now)
+	tracker.urgentLoadedUntil = max(tracker.urgentLoadedUntil, state.urgentLoadedUntil)
+}
+
+// HasUrgentLoad reports whether the reads of urgent repair may fill the link of node.
+func (tracker *Tracker) HasUrgentLoad(node *fleet.Node, now clustertime.Time) bool {
+	return now < tracker.getNode(node).urgentLoadedUntil
+}
+
+// HasAnyUrgentLoad reports whether HasUrgentLoad holds for any node.
+func (tracker *Tracker) HasAnyUrgentLoad(now clustertime.Time) bool {
+	return now < tracker.urgentLoadedUntil
 }
 
 // addLoadCredit returns the new value of loadedUntil.
