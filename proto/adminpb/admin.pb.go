@@ -268,10 +268,9 @@ type ListNodesResponse struct {
 	Nodes   []*NodeStatus       `protobuf:"bytes,1,rep,name=nodes,proto3" json:"nodes,omitempty"`
 	Regions []*controlpb.Region `protobuf:"bytes,2,rep,name=regions,proto3" json:"regions,omitempty"`
 	// Whether offline transitions are waiting for a probe of silent nodes.
-	MassSilence bool `protobuf:"varint,3,opt,name=mass_silence,json=massSilence,proto3" json:"mass_silence,omitempty"`
-	// 0 from a coordinator of feature version 1.
+	MassSilence bool  `protobuf:"varint,3,opt,name=mass_silence,json=massSilence,proto3" json:"mass_silence,omitempty"`
 	ControlTime int64 `protobuf:"varint,4,opt,name=control_time,json=controlTime,proto3" json:"control_time,omitempty"`
-	// For a FleetPrecondition. It is absent below feature version 3.
+	// For a FleetPrecondition.
 	FleetRevision *uint64 `protobuf:"fixed64,5,opt,name=fleet_revision,json=fleetRevision,proto3,oneof" json:"fleet_revision,omitempty"`
 	// Whether the control leader refuses writes, because too few nodes have been in contact.
 	IsFleetLeaseExpired bool `protobuf:"varint,6,opt,name=is_fleet_lease_expired,json=isFleetLeaseExpired,proto3" json:"is_fleet_lease_expired,omitempty"`
@@ -354,7 +353,7 @@ func (x *ListNodesResponse) GetIsFleetLeaseExpired() bool {
 type NodeStatus struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Record *controlpb.NodeRecord  `protobuf:"bytes,1,opt,name=record,proto3" json:"record,omitempty"`
-	// record.joined_at on the wall clock. 0 from a coordinator of feature version 1.
+	// record.joined_at on the wall clock.
 	JoinedUnixNanos int64 `protobuf:"varint,50,opt,name=joined_unix_nanos,json=joinedUnixNanos,proto3" json:"joined_unix_nanos,omitempty"`
 	// The remaining fields are set if the current leader has received a heartbeat.
 	HasHeartbeat bool `protobuf:"varint,2,opt,name=has_heartbeat,json=hasHeartbeat,proto3" json:"has_heartbeat,omitempty"`

@@ -1266,9 +1266,8 @@ type ForwardHeartbeatsRequest struct {
 	FreeBytes   []int64                `protobuf:"varint,2,rep,packed,name=free_bytes,json=freeBytes,proto3" json:"free_bytes,omitempty"`
 	UsedBytes   []int64                `protobuf:"varint,3,rep,packed,name=used_bytes,json=usedBytes,proto3" json:"used_bytes,omitempty"`
 	InstanceIds []uint64               `protobuf:"fixed64,4,rep,packed,name=instance_ids,json=instanceIds,proto3" json:"instance_ids,omitempty"`
-	// Empty if the sender has feature version 1.
-	TrashBytes []int64 `protobuf:"varint,30,rep,packed,name=trash_bytes,json=trashBytes,proto3" json:"trash_bytes,omitempty"`
-	// Whether the node's release does not state the cluster incarnation that it follows. Empty below feature version 3.
+	TrashBytes  []int64                `protobuf:"varint,30,rep,packed,name=trash_bytes,json=trashBytes,proto3" json:"trash_bytes,omitempty"`
+	// Whether the node's release does not state the cluster incarnation that it follows.
 	OmitsIncarnation []bool `protobuf:"varint,31,rep,packed,name=omits_incarnation,json=omitsIncarnation,proto3" json:"omits_incarnation,omitempty"`
 	// The nodes that have just accepted an order of the sender. It is independent of the other lists.
 	AcceptedOrderAliases []uint32 `protobuf:"varint,32,rep,packed,name=accepted_order_aliases,json=acceptedOrderAliases,proto3" json:"accepted_order_aliases,omitempty"`

@@ -84,7 +84,8 @@ func (leader *livenessLeader) recordHeartbeats(
 		return nil, err
 	}
 	count := len(batch.Aliases)
-	if len(batch.FreeBytes) != count || len(batch.UsedBytes) != count || len(batch.InstanceIds) != count {
+	if len(batch.FreeBytes) != count || len(batch.UsedBytes) != count || len(batch.InstanceIds) != count ||
+		len(batch.TrashBytes) != count || len(batch.OmitsIncarnation) != count {
 		return nil, fmt.Errorf("heartbeat batch has arrays of different lengths, expected %d each: %w",
 			count, rpcerror.ErrInvalidArgument)
 	}
@@ -106,15 +107,12 @@ func (leader *livenessLeader) recordHeartbeats(
 			}
 			heartbeat := liveness.Heartbeat{
 				Alias: ids.NodeAlias(alias), InstanceID: batch.InstanceIds[index],
-				FreeBytes: batch.FreeBytes[index], UsedBytes: batch.UsedBytes[index],
-			}
-			if index < len(batch.TrashBytes) {
-				heartbeat.TrashBytes = batch.TrashBytes[index]
+				FreeBytes: batch.FreeBytes[index], UsedBytes: batch.UsedBytes[index], TrashBytes: batch.TrashBytes[index],
+				OmitsIncarnation: batch.OmitsIncarnation[index],
 			}
 			if index < len(batch.KnownFleetSizes) {
 				heartbeat.KnownFleetSize = batch.KnownFleetSizes[index]
 			}
-			heartbeat.OmitsIncarnation = index >= len(batch.OmitsIncarnation) || batch.OmitsIncarnation[index]
 			if instance, isDuplicated := tracker.RecordHeartbeat(heartbeat, view.Settings, now); isDuplicated {
 				response.DuplicateInstances[alias] = instance
 			}

@@ -138,7 +138,7 @@ func convertMembers(response *adminpb.ListNodesResponse) []Member {
 			Owner:              status.Record.Owner,
 			Address:            node.Address,
 			Profile:            convertProfile(status.Record),
-			JoinedAt:           convertTime(cmp.Or(status.JoinedUnixNanos, status.Record.JoinedAt)),
+			JoinedAt:           convertTime(status.JoinedUnixNanos),
 			Offline:            node.Facts.HasAny(fleet.Offline),
 			ObservedIP:         observedIP.Unmap(),
 			RegionPinned:       status.Record.TokenRegion != "",
