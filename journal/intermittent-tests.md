@@ -30,6 +30,20 @@ the workload's lifecycle rule, with a compliance retention that ended 0.7 s afte
 The test assumes that nothing is deleted after the backup, which held until it gained a lifecycle rule. It now pauses the rules once the faults have ended, and the check is unchanged.
 The same applies to the override scenarios.
 
+## Open-loop traffic during the rolling upgrade
+
+`TestRollingUpgradeAndRenewalCauseNoClientError` failed when other clusters shared its cores. Its requests arrived at fixed rates that need about one core, most of it for 20 listings a
+second through the previous release's gateway. With less, the backlog grew until the gateway answered `SlowDown` or a request reached its 30 s. That is the specified result of an
+overload, and the gateway is released code, so the test was wrong: its result depended on the machine's speed.
+
+| Traffic | Result |
+|---|---|
+| No limit | Failed, with four clusters on three cores |
+| At most 2 listings in progress | Failed there too, by the reads and writes alone |
+| Also at most 32 reads and writes | Passed twice on one core that it shared with two busy loops. The slowest request took 3.3 s |
+
+The rates are the same, and any failed request still fails the test. A limit takes effect only once the requests have slowed to 100 and 430 ms. Each step now also requires 20 finished listings.
+
 ## The wall time of the suite
 
 A model ran the real-process tests one by one, on 4 cores of a machine with a load average of 50 to 900.

@@ -119,16 +119,23 @@ type upgrade struct {
 
 // runUnderTraffic calls each step, and fails the test if a customer's request fails meanwhile.
 func (cluster upgrade) runUnderTraffic(names []string, runStep func(name string)) {
-	const requestsPerStep = 100
+	const requestsPerStep, listingsPerStep = 100, 20
 	t := cluster.t
-	options := workload.TrafficOptions{WriteRate: 25, ReadRate: 50, ListRate: 20, Seed: 1}
+	// These rates need about one core. The limits keep a machine without one from an overload, which is rightly refused.
+	options := workload.TrafficOptions{
+		WriteRate: 25, ReadRate: 50, ListRate: 20, MaxConcurrentRequests: 32, MaxConcurrentListings: 2, Seed: 1,
+	}
 	traffic := workload.StartTraffic(t.Context(), cluster.objects, []workload.Store{cluster.store}, options)
 	for _, name := range names {
 		runStep(name)
 		requiredCount := len(traffic.GetSamples()) + requestsPerStep
+		requiredListingCount := len(traffic.Listings.GetSamples()) + listingsPerStep
 		devtest.WaitUntil(t, func(context.Context) error {
 			if count := len(traffic.GetSamples()); count < requiredCount {
 				return fmt.Errorf("%d requests have finished, expected %d", count, requiredCount)
+			}
+			if count := len(traffic.Listings.GetSamples()); count < requiredListingCount {
+				return fmt.Errorf("%d listings have finished, expected %d", count, requiredListingCount)
 			}
 			return nil
 		})

@@ -1,6 +1,7 @@
 package workload
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math"
@@ -9,6 +10,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/nimbara/nimbara/internal/base/poll"
 	"github.com/nimbara/nimbara/internal/lab/measure"
@@ -44,7 +47,10 @@ type TrafficOptions struct {
 	WriteRate, ReadRate float64
 	// ListRate requires stores that implement Lister.
 	ListRate float64
-	Seed     uint64
+	// An arrival is omitted while MaxConcurrentRequests reads and writes, or MaxConcurrentListings listings, are in
+	// progress. 0 is no limit, which a measurement of latency requires.
+	MaxConcurrentRequests, MaxConcurrentListings int
+	Seed                  uint64
 }
 
 // StartTraffic spreads requests over stores until Stop. objects must have a key.
@@ -52,7 +58,7 @@ func StartTraffic(ctx context.Context, objects *Objects, stores []Store, options
 	arrivalContext, stopArrivals := context.WithCancel(ctx)
 	traffic := &Traffic{stopArrivals: stopArrivals}
 	if options.ListRate > 0 {
-		traffic.requests.Go(func() { traffic.sendListings(ctx, arrivalContext.Done(), objects, stores, options.ListRate) })
+		traffic.requests.Go(func() { traffic.sendListings(ctx, arrivalContext.Done(), objects, stores, options) })
 	}
 	totalRate := options.WriteRate + options.ReadRate
 	if totalRate == 0 {
@@ -61,25 +67,31 @@ func StartTraffic(ctx context.Context, objects *Objects, stores []Store, options
 	random := rand.New(rand.NewPCG(options.Seed, 0))
 	drawKey := newZipfSampler(objects.CountKeys(), random)
 	traffic.requests.Go(func() {
+		var requests errgroup.Group
+		requests.SetLimit(cmp.Or(options.MaxConcurrentRequests, -1))
 		for nextArrival := time.Now(); ; {
 			nextArrival = nextArrival.Add(time.Duration(random.ExpFloat64() / totalRate * float64(time.Second)))
 			if poll.SleepFor(arrivalContext, time.Until(nextArrival)) != nil {
-				return
+				break
 			}
 			scheduledAt := nextArrival
 			store := stores[random.IntN(len(stores))]
 			index := drawKey()
 			isWrite := random.Float64()*totalRate < options.WriteRate
 			operation := objects.Get
+			isNewKey := false
 			if isWrite {
 				operation = objects.Put
 				if kind := random.Float64(); kind < deleteShare {
 					operation = objects.Delete
-				} else if kind >= deleteShare+overwriteShare {
-					index = objects.AddKey()
+				} else {
+					isNewKey = kind >= deleteShare+overwriteShare
 				}
 			}
-			traffic.requests.Go(func() {
+			requests.TryGo(func() error {
+				if isNewKey {
+					index = objects.AddKey()
+				}
 				requestContext, cancel := context.WithTimeout(ctx, requestTimeout)
 				defer cancel()
 				err := operation(requestContext, store, index)
@@ -88,24 +100,30 @@ func StartTraffic(ctx context.Context, objects *Objects, stores []Store, options
 				}
 				traffic.Record(scheduledAt, isWrite, err)
 				traffic.recordError(err)
+				return nil
 			})
 		}
+		_ = requests.Wait() // traffic has the errors.
 	})
 	return traffic
 }
 
 func (traffic *Traffic) sendListings(
-	ctx context.Context, stopped <-chan struct{}, objects *Objects, stores []Store, listingsPerSecond float64,
+	ctx context.Context, stopped <-chan struct{}, objects *Objects, stores []Store, options TrafficOptions,
 ) {
-	for scheduledAt := range measure.GenerateArrivals(stopped, listingsPerSecond) {
-		traffic.requests.Go(func() {
+	var listings errgroup.Group
+	listings.SetLimit(cmp.Or(options.MaxConcurrentListings, -1))
+	for scheduledAt := range measure.GenerateArrivals(stopped, options.ListRate) {
+		listings.TryGo(func() error {
 			requestContext, cancel := context.WithTimeout(ctx, requestTimeout)
 			defer cancel()
 			err := objects.List(requestContext, stores[rand.IntN(len(stores))].(Lister), rand.IntN(objects.CountKeys()))
 			traffic.Listings.Record(scheduledAt, false, err)
 			traffic.recordError(err)
+			return nil
 		})
 	}
+	_ = listings.Wait() // traffic has the errors.
 }
 
 func (traffic *Traffic) recordError(err error) {
