@@ -33,10 +33,12 @@ const (
 // that parts is read without it after loaded is closed.
 type extent struct {
 	record location
-	// data is relative to the piece's data. It can grow until isLoading is set.
-	data      byteRange
-	isLoading bool
-	loaded    chan struct{}
+	// data is relative to the piece's data, and has what its readers plan to request. Once isLoading is set, it can grow
+	// only down to loadedStart.
+	data        byteRange
+	loadedStart int64
+	isLoading   bool
+	loaded      chan struct{}
 	// parts lacks what could not be read. Readers then read their own bytes.
 	parts []extentPart
 	// servedSize counts the data that readers have taken.
@@ -108,7 +110,7 @@ func (cache *readAheadCache) acquireExtent(record location, requested byteRange,
 	cache.mutex.Lock()
 	defer cache.mutex.Unlock()
 	index := slices.IndexFunc(cache.extents, func(listed *extent) bool {
-		isCovered := listed.data.start <= requested.start && requested.end <= listed.data.end
+		isCovered := listed.loadedStart <= requested.start && requested.end <= listed.data.end
 		return listed.record == record && (isCovered || !listed.isLoading)
 	})
 	planned := byteRange{start: requested.start, end: plannedEnd}
@@ -123,8 +125,9 @@ func (cache *readAheadCache) acquireExtent(record location, requested byteRange,
 	default:
 		return nil, false
 	}
+	acquired.data.start = min(acquired.data.start, planned.start)
 	if !acquired.isLoading {
-		acquired.data = byteRange{start: min(acquired.data.start, planned.start), end: max(acquired.data.end, planned.end)}
+		acquired.data.end = max(acquired.data.end, planned.end)
 	}
 	acquired.referenceCount++
 	cache.extents = append(cache.extents, acquired)
@@ -138,12 +141,9 @@ func (cache *readAheadCache) loadExtent(loading *extent, reader *Reader, recordS
 	runtime.Gosched()
 	cache.loadSlots <- struct{}{}
 	defer func() { <-cache.loadSlots }()
-	if !cache.startLoad(loading) {
-		return
-	}
 
 	var parts []extentPart
-	for _, part := range listExtentRanges(loading.data, recordSize) {
+	for _, part := range cache.startLoad(loading, recordSize) {
 		buffer := bufferpool.Get(int(part.end - part.start))
 		startedAt := time.Now()
 		// Without the prefetch, Linux would read as much again.
@@ -164,17 +164,19 @@ func (cache *readAheadCache) loadExtent(loading *extent, reader *Reader, recordS
 	cache.evictExtents()
 }
 
-// startLoad fixes the range of loading, and reports whether the cache has room for it. Otherwise it drops loading.
-func (cache *readAheadCache) startLoad(loading *extent) (hasRoom bool) {
+// startLoad returns the parts of the record to read for loading. If the cache has no room, it drops loading and returns none.
+func (cache *readAheadCache) startLoad(loading *extent, recordSize int64) []byteRange {
 	cache.mutex.Lock()
 	defer cache.mutex.Unlock()
 	loading.isLoading = true
 	cache.evictExtents()
-	hasRoom = cache.size <= maxReadAheadBytes
-	if !hasRoom {
+	if cache.size > maxReadAheadBytes {
 		cache.dropExtent(loading)
+		return nil
 	}
-	return hasRoom
+	ranges := listExtentRanges(loading.data, recordSize)
+	loading.loadedStart = ranges[len(ranges)-1].start
+	return ranges
 }
 
 // evictExtents keeps the extents with a reader, since dropping them frees nothing. The caller holds mutex.

@@ -123,6 +123,16 @@ func TestRangesThatWaitForTheDiskShareOneReadInAnyOrder(t *testing.T) {
 	})
 }
 
+func TestRangeThatArrivesAfterALaterOneUsesItsRead(t *testing.T) {
+	runWithUncachedDisk(t, 1, func(t *testing.T, disk *uncachedDisk, pieces []Piece) {
+		for _, index := range []int64{2, 0, 1, 3, 4, 5, 6, 7, 8} {
+			testcheck.RequireNoError(t, disk.readRange(t, pieces[0], index, 9))
+		}
+		disk.checkReads(t, 1, 9)
+		disk.checkCacheIsEmpty(t)
+	})
+}
+
 func TestShortRangeReadsLittleMoreThanItself(t *testing.T) {
 	runWithUncachedDisk(t, 1, func(t *testing.T, disk *uncachedDisk, pieces []Piece) {
 		testcheck.RequireNoError(t, disk.readRange(t, pieces[0], 0, 1))
