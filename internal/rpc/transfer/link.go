@@ -43,9 +43,10 @@ type link struct {
 	peer    *peer
 	typical *typicalSpeed
 
-	lanes   [laneCount]lane
-	rate    rateEstimate
-	latency latencyEstimate
+	lanes     [laneCount]lane
+	rate      rateEstimate
+	responses responseRate
+	latency   latencyEstimate
 	// failures is active while the node is a last choice.
 	failures        backoff
 	dialObservation observationState

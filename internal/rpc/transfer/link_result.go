@@ -94,6 +94,9 @@ func (link *link) recordSuccess(call *call) {
 	}
 	link.rate.addSample(call.servedSize, duration, link.typical, now)
 	link.rate.raisePeak(call.servedSize, now.Sub(sentAt))
+	if call.direction == directionRead {
+		link.responses.addResponse(call)
+	}
 	call.session.scheduler.seeks.recordCall(call)
 	lane.lastCompletedAt = getLaterTime(lane.lastCompletedAt, now)
 }

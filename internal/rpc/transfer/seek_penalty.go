@@ -22,11 +22,23 @@ const (
 	minSlowLinkSampleCount = 4
 )
 
-// isSlow reports whether the link has never reached maxSlowLinkRate. Few samples may have measured the disk instead,
-// so they count only if the typical link is slow too. The mutex is held.
+// responseRate is the rate at which responses arrive once they have begun, which excludes the wait for the node's disk.
+// It is a mean, because a retransmission or a pause of this process makes a single response arrive at once.
+type responseRate struct{ byteSum, secondSum float64 }
+
+// addResponse takes a served bulk get.
+func (rate *responseRate) addResponse(served *call) {
+	const earlierWeight = 0.9
+	rate.byteSum = earlierWeight*rate.byteSum + float64(max(served.servedSize-unobservedSizes[directionRead], 0))
+	rate.secondSum = earlierWeight*rate.secondSum + served.endedAt.Sub(served.rpc.RespondedAt).Seconds()
+}
+
+// isSlow reports whether the link has never reached maxSlowLinkRate, and its responses arrive no faster. Few samples count
+// only if the typical link is slow too. The mutex is held.
 func (link *link) isSlow() bool {
 	isCertain := link.rate.sampleCount >= minSlowLinkSampleCount || link.typical.getRate() < maxSlowLinkRate
-	return isCertain && link.rate.hasSample() && link.rate.peakRate < maxSlowLinkRate
+	hasSlowResponses := link.responses.byteSum <= maxSlowLinkRate*link.responses.secondSum
+	return isCertain && link.rate.hasSample() && link.rate.peakRate < maxSlowLinkRate && hasSlowResponses
 }
 
 // seekStatistics tells whether at least a quarter of the recent pieces came from hard disks. Its zero value assumes that they do. A

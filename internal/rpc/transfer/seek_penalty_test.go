@@ -41,6 +41,32 @@ func TestLongReadFromHardDisksKeepsItsHolders(t *testing.T) {
 	}
 }
 
+// Each call takes as long as on a link of 2 Mbit/s.
+func TestSaturatedDisksAreNotTakenForSlowLinks(t *testing.T) {
+	runWithFleet(t, ids.TotalPieces, []nodeProfile{mediumProfile}, func(t *testing.T, cluster *testFleet) {
+		stored := cluster.storeSegment(segmentSize)
+		scheduler := cluster.newScheduler(nil)
+		for _, node := range cluster.nodes {
+			node.SeekTime.Store(int64(500 * time.Millisecond))
+		}
+		// A node's first background responses are slow, until its pacer has found the link's rate.
+		for range 6 {
+			sampling := stored.newPlannedReads(cluster.holders)[0]
+			sampling.RequiredCount = ids.TotalPieces
+			timeReads(t, scheduler, background, sampling)
+		}
+		for _, node := range cluster.nodes {
+			node.GetCount.Store(0)
+		}
+		timeReads(t, scheduler, background, stored.newPlannedReads(cluster.holders)...)
+		usedCount := 0
+		for _, node := range cluster.nodes {
+			usedCount += int(min(node.GetCount.Load(), 1))
+		}
+		checkAtMost(t, "the number of holders", usedCount, 34)
+	})
+}
+
 func TestLongReadSpreadsWhereSeeksCostNothing(t *testing.T) {
 	if usedCount, _ := countHolders(t, 0, mediumProfile); usedCount < 70 {
 		t.Errorf("a read without seek times used %d holders, expected at least 70", usedCount)
