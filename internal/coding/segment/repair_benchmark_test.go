@@ -21,8 +21,8 @@ const (
 	repairedPieceCount  = 24
 	rangeStripeCount    = 32
 	tlsRecordSize       = 16 << 10
-	// coldCopyCount copies of the pieces for each goroutine exceed its share of any processor's cache.
-	coldCopyCount = 4
+	// minFixtureCount fixtures have 1 GB, which exceeds the cache of a processor.
+	minFixtureCount = 16
 )
 
 // repairFixture has the sources and the outputs of one segment in the ranges that a worker transfers.
@@ -39,7 +39,7 @@ type repairRange struct {
 }
 
 // newRepairFixture prefers the siblings of the outputs as sources, as a worker does.
-func newRepairFixture(b *testing.B, encoded *Encoded, random *rand.Rand) *repairFixture {
+func newRepairFixture(b *testing.B, encoded *Encoded, leaves *[ids.TotalPieces][]byte, random *rand.Rand) *repairFixture {
 	const offlineCount = 8
 	numbers := permuteNumbers(random)
 	fixture := &repairFixture{encoded: encoded, outputs: numbers[:repairedPieceCount]}
@@ -59,8 +59,7 @@ func newRepairFixture(b *testing.B, encoded *Encoded, random *rand.Rand) *repair
 		for _, number := range fixture.sources {
 			piece := encoded.Pieces[number]
 			part.inputs[number] = slices.Clone(piece.Data[offset:][:length])
-			leaves := merkle.AppendLeaves(nil, layout.Geometry, number, piece.Data)
-			proof, err := merkle.AppendProof(nil, layout.Geometry, part.stripes, leaves, piece.Path)
+			proof, err := merkle.AppendProof(nil, layout.Geometry, part.stripes, leaves[number], piece.Path)
 			if err != nil {
 				b.Fatal(err)
 			}
@@ -127,7 +126,9 @@ func getProcessTime(b *testing.B) time.Duration {
 func BenchmarkRepairStages(b *testing.B) {
 	_, encoded := encodeTestSegment(b, repairedSegmentSize)
 	var pieceRoots [ids.TotalPieces]ids.Hash
+	var leaves [ids.TotalPieces][]byte
 	for number, piece := range encoded.Pieces {
+		leaves[number] = merkle.AppendLeaves(nil, encoded.Layout.Geometry, ids.PieceNumber(number), piece.Data)
 		pieceRoots[number] = merkle.HashPiece(encoded.Layout.Geometry, ids.PieceNumber(number), piece.Data)
 	}
 	block, err := aes.NewCipher(make([]byte, 16))
@@ -139,9 +140,9 @@ func BenchmarkRepairStages(b *testing.B) {
 		b.Fatal(err)
 	}
 	random := rand.New(rand.NewPCG(10, 0))
-	fixtures := make(chan *repairFixture, coldCopyCount*runtime.NumCPU())
+	fixtures := make(chan *repairFixture, max(minFixtureCount, runtime.NumCPU()))
 	for range cap(fixtures) {
-		fixtures <- newRepairFixture(b, encoded, random)
+		fixtures <- newRepairFixture(b, encoded, &leaves, random)
 	}
 	usefulSize := (ids.RequiredPieces + repairedPieceCount) * encoded.Layout.PieceLength
 	runStage := func(name string, stage func(*repairFixture, *Rebuilder) error) {
