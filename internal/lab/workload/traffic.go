@@ -50,7 +50,7 @@ type TrafficOptions struct {
 	// An arrival is omitted while MaxConcurrentRequests reads and writes, or MaxConcurrentListings listings, are in
 	// progress. 0 is no limit, which a measurement of latency requires.
 	MaxConcurrentRequests, MaxConcurrentListings int
-	Seed                  uint64
+	Seed                                         uint64
 }
 
 // StartTraffic spreads requests over stores until Stop. objects must have a key.
