@@ -17,6 +17,7 @@ import (
 	"github.com/nimbara/nimbara/internal/lab/testbed"
 	"github.com/nimbara/nimbara/internal/model/settings"
 	"github.com/nimbara/nimbara/internal/operator/devcluster"
+	"github.com/nimbara/nimbara/internal/replication"
 )
 
 const (
@@ -64,6 +65,8 @@ func NewCommand() *cobra.Command {
 	var options Options
 	options.Shape = devcluster.DefaultShape
 	options.NodeCount = 100
+	// Listings and deletions cost a call per shard, so the smaller count of a local cluster would understate them.
+	options.ShardCount = replication.DefaultShardCount
 	var sizes []string
 	command := &cobra.Command{
 		Use:   "breadth",
