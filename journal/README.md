@@ -114,5 +114,6 @@ Older entries say *witness* for a reporter, *excused* for exempt, *probation* fo
 | | [Fleet scale](fleet-scale.md) | What breaks at 20,000 nodes? |
 | | [The storm on one machine](storm-on-one-machine.md) | What causes the collapse of the full fleet under repair? |
 | | [Review of the guarantees](promise-review.md), [design review](design-review.md) | What did the reviews find? |
-| | [Baseline](baseline.md), [speed comparison](speed-comparison.md) | What did the speed work up to a299222 gain? |
+| | [Baseline](baseline.md), [speed comparison](speed-comparison.md) | What did each release gain? |
+| | [Breadth](breadth.md) | Where do S3, the Go client and the CLI differ in speed? |
 | | [Cost of the fixes](cost-of-fixes.md), [intermittent tests](intermittent-tests.md) | What did the fixes after 7556186 cost, and why did tests fail at random? |

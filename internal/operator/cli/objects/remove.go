@@ -4,11 +4,16 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"iter"
 
 	"github.com/spf13/cobra"
 
 	"github.com/nimbara/nimbara/client"
 )
+
+// deletionBatchSize is the number of objects that a recursive removal deletes together. A deletion costs one
+// replicated command for each shard that it touches, and one page of a listing already touches all 128.
+const deletionBatchSize = 16_000
 
 func newRemoveCommand() *cobra.Command {
 	var isRecursive, includesVersions bool
@@ -57,13 +62,13 @@ func removePrefix(
 	ctx context.Context, cluster *client.Client, prefix remotePath, includesVersions bool, template client.Deletion,
 ) (deletedCount int, err error) {
 	lockedCount := 0
-	options := client.ListOptions{Prefix: prefix.key}
-	for page, err := range listPages(ctx, cluster, prefix.bucket, options, includesVersions) {
+	pages := listPages(ctx, cluster, prefix.bucket, client.ListOptions{Prefix: prefix.key}, includesVersions)
+	for objects, err := range mergePages(pages, deletionBatchSize) {
 		if err != nil {
 			return deletedCount, err
 		}
-		deletions := make([]client.Deletion, len(page.Objects))
-		for index, object := range page.Objects {
+		deletions := make([]client.Deletion, len(objects))
+		for index, object := range objects {
 			deletions[index] = template
 			deletions[index].Key = object.Key
 			if includesVersions {
@@ -89,4 +94,33 @@ func removePrefix(
 		return deletedCount, fmt.Errorf("%d versions remain: %w", lockedCount, client.ErrObjectLocked)
 	}
 	return deletedCount, nil
+}
+
+// mergePages yields the objects of consecutive pages once there are at least minCount, and the remainder at the end
+// or before an error.
+func mergePages(pages iter.Seq2[client.ObjectPage, error], minCount int) iter.Seq2[[]client.Object, error] {
+	return func(yield func([]client.Object, error) bool) {
+		var objects []client.Object
+		var listError error
+		for page, err := range pages {
+			if err != nil {
+				listError = err
+				break
+			}
+			objects = append(objects, page.Objects...)
+			if len(objects) < minCount {
+				continue
+			}
+			if !yield(objects, nil) {
+				return
+			}
+			objects = nil
+		}
+		if len(objects) > 0 && !yield(objects, nil) {
+			return
+		}
+		if listError != nil {
+			yield(nil, listError)
+		}
+	}
 }
