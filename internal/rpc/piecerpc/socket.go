@@ -87,8 +87,8 @@ func (socket *socket) Read(destination []byte) (int, error) {
 	if err := socket.applyReadDeadline(); err != nil {
 		return 0, err
 	}
-	// A longer destination has already grown for long records, which are not worth a further copy.
-	if !socket.stagesReads || len(destination) >= maxRecordPayload/2 || !socket.direct.canReadPooled() {
+	// After a full record the input buffer has grown, and staging would only add a copy.
+	if !socket.stagesReads || socket.records.hasFullRecord || !socket.direct.canReadPooled() {
 		size, err := socket.direct.read(destination)
 		socket.countReceivedBytes(size)
 		socket.records.addBytes(destination[:size])

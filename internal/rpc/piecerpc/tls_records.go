@@ -22,6 +22,8 @@ type tlsRecordTracker struct {
 	header             [tlsHeaderSize]byte
 	receivedHeaderSize int
 	remainingBodySize  int
+	// hasFullRecord is set from the first record of the maximum size on.
+	hasFullRecord bool
 }
 
 func (tracker *tlsRecordTracker) addBytes(received []byte) {
@@ -40,6 +42,7 @@ func (tracker *tlsRecordTracker) addRecordBytes(received []byte) (size int) {
 		}
 		tracker.receivedHeaderSize = 0
 		tracker.remainingBodySize = int(binary.BigEndian.Uint16(tracker.header[tlsHeaderSize-2:]))
+		tracker.hasFullRecord = tracker.hasFullRecord || tracker.remainingBodySize >= maxRecordPayload
 	}
 	bodySize := min(tracker.remainingBodySize, len(received)-size)
 	tracker.remainingBodySize -= bodySize
