@@ -105,17 +105,22 @@ func (n *Node) hasRecentlyLostMember() bool {
 	return len(lostMembers) > 0
 }
 
-func (n *Node) describeSlowNetwork() string {
-	if n.hasRecentlyLostMember() {
-		return ""
-	}
-	var peerDelays []time.Duration
+// listLinkDelays returns the typical excess delay of the node's links, and that of each peer's other links.
+func (n *Node) listLinkDelays() (localDelay time.Duration, peerDelays []time.Duration) {
 	for _, report := range n.listFitnessReports() {
 		if report.OtherLinksDelayNanos != nil {
 			peerDelays = append(peerDelays, time.Duration(*report.OtherLinksDelayNanos))
 		}
 	}
-	localDelay, _ := n.getLinkDelays((*latency.Link).GetExcessDelay).findTypicalDelay("")
+	localDelay, _ = n.getLinkDelays((*latency.Link).GetExcessDelay).findTypicalDelay("")
+	return localDelay, peerDelays
+}
+
+func (n *Node) describeSlowNetwork() string {
+	if n.hasRecentlyLostMember() {
+		return ""
+	}
+	localDelay, peerDelays := n.listLinkDelays()
 	typical, isOutlier := n.findTypicalLatency(localDelay, peerDelays, linkDelayTolerance)
 	if !isOutlier {
 		return ""

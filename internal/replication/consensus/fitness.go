@@ -19,6 +19,7 @@ func (n *Node) tickFitness() {
 	n.sampleApplyLatency()
 	n.expireCallerReports()
 	n.updateMajorityClock()
+	n.updateLeaderLimit()
 
 	previousState := n.evaluator.GetState()
 	n.evaluator.RecordObservation(TickInterval, fitness.Observation{
@@ -128,11 +129,12 @@ func (n *Node) buildFitnessReports() map[string]*pb.FitnessReport {
 	badCallerLinks := n.listBadCallerLinks()
 	ownCallerLinks := n.findOwnBadCallerLinks()
 	impairment := n.getImpairment(ownCallerLinks.kind)
+	acceptsLoad := n.isFit(n.name) && n.tickCount >= n.acceptsLoadTick && n.mayLeadMoreShards(1)
 	reports := make(map[string]*pb.FitnessReport, len(n.peerNames))
 	for _, member := range n.peerNames {
 		reports[member] = &pb.FitnessReport{
 			State:               n.evaluator.GetState(),
-			AcceptsLoad:         n.isFit(n.name) && n.tickCount >= n.acceptsLoadTick,
+			AcceptsLoad:         acceptsLoad,
 			FollowsControl:      n.followsControl(),
 			SyncLatencyNanos:    int64(n.syncLatency.GetBaselineLatency()),
 			DisconnectedMembers: disconnectedMembers,

@@ -62,11 +62,8 @@ func (n *Node) planLoadTransfer() (best *group, bestSuccessor *pb.Replica) {
 	}
 	peerLoads := n.getPeerLoads()
 	for _, g := range n.groups[ids.ControlGroup+1:] {
-		if g.leadership == nil || !g.isLogOpen() || n.tickCount-g.leadership.startTick < stableTicks {
-			continue
-		}
-		successor := g.chooseSuccessor(peerLoads, n.acceptsLoad)
-		if successor == nil || g.isSendingSnapshot() {
+		successor := g.chooseLoadSuccessor(peerLoads)
+		if successor == nil {
 			continue
 		}
 		margin := idleGroupLoad / 2
@@ -87,8 +84,22 @@ func (n *Node) planLoadTransfer() (best *group, bestSuccessor *pb.Replica) {
 	return best, bestSuccessor
 }
 
-// transferLoad makes the transfer that planLoadTransfer selects, if any.
+// chooseLoadSuccessor returns nil unless the node leads the group, and may transfer it for balance now.
+func (g *group) chooseLoadSuccessor(peerLoads memberLoads) *pb.Replica {
+	if g.leadership == nil || !g.isLogOpen() || g.node.tickCount-g.leadership.startTick < stableTicks || g.isSendingSnapshot() {
+		return nil
+	}
+	return g.chooseSuccessor(peerLoads, g.node.acceptsLoad)
+}
+
+// transferLoad makes at most one transfer: of a shard beyond the node's limit, or else that of planLoadTransfer.
 func (n *Node) transferLoad() {
+	if !n.mayLeadMoreShards(0) {
+		if g, successor := n.planExcessTransfer(); g != nil {
+			g.transferLeadership(successor)
+		}
+		return
+	}
 	g, successor := n.planLoadTransfer()
 	if g == nil {
 		return

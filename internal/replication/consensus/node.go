@@ -79,7 +79,8 @@ type Node struct {
 	// readRoundCount counts the rounds of all groups since the last Tick.
 	readRoundCount int
 
-	evaluator *fitness.Evaluator
+	evaluator   *fitness.Evaluator
+	leaderLimit fitness.LeaderLimit
 	// isLockedOut is set by SetLockedOut.
 	isLockedOut bool
 	// links has an element for each key of peers.

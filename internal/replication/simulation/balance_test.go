@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -23,5 +24,65 @@ func TestHotKeyThatChangesItsShardMovesFewLeaders(t *testing.T) {
 		if electionCount := s.report["leader_terms"] - termCount; electionCount > maxElectionCount {
 			failf("there were %d elections in the second minute, expected at most %d", electionCount, maxElectionCount)
 		}
+	})
+}
+
+// runLoadScenario gives each shard 1,000 requests a second. A member delays its messages by delayPerShard for each
+// shard that it leads beyond its element of capacities, up to a delay that does not make it unfit.
+func runLoadScenario(t *testing.T, memberCount int, scenario func(s *simulation, capacities map[*member]int)) {
+	const shardsPerMember, delayPerShard, maxDelay = 10, 7 * time.Millisecond, 25 * time.Millisecond
+	t.Parallel()
+	groupCount := memberCount * shardsPerMember
+	runScenarioSeeds(t, 1, memberCount, 3, groupCount, func(s *simulation) {
+		capacities := map[*member]int{}
+		s.repeat(50*time.Millisecond, func() {
+			for group := range ids.GroupID(groupCount) {
+				for _, leader := range s.listLeaders(group) {
+					leader.node.RecordRequests(group, 50)
+				}
+			}
+			for limited, capacity := range capacities {
+				excessCount := max(limited.countLedGroups()-capacity, 0)
+				limited.degradation.sendDelay = min(time.Duration(excessCount)*delayPerShard, maxDelay)
+			}
+		})
+		s.advance(30 * time.Second)
+		scenario(s, capacities)
+	})
+}
+
+func TestSlowerMemberLeadsFewerShardsUntilItIsFastAgain(t *testing.T) {
+	for _, memberCount := range []int{3, 5} {
+		t.Run(fmt.Sprintf("%d_members", memberCount), func(t *testing.T) {
+			runLoadScenario(t, memberCount, func(s *simulation, capacities map[*member]int) {
+				const capacity = 5
+				target := s.chooseMemberExcept(s.getControlLeader())
+				capacities[target] = capacity
+				s.advance(25 * time.Second)
+				if count := target.countLedGroups(); count < capacity-1 || count > capacity+1 {
+					failf("%s leads %d groups, expected about its capacity of %d", target.name, count, capacity)
+				}
+				s.advance(time.Minute)
+				s.expectNoElectionFor(time.Minute)
+				capacities[target] = 2 * len(s.histories)
+				s.waitUntil("it has its share again", 2*time.Minute, func() bool { return target.countLedGroups() >= 9 })
+			})
+		})
+	}
+}
+
+func TestEquallyBusyMembersKeepTheirShards(t *testing.T) {
+	runLoadScenario(t, 3, func(s *simulation, capacities map[*member]int) {
+		for _, busy := range s.members {
+			capacities[busy] = 5
+		}
+		s.expectNoElectionFor(time.Minute)
+	})
+}
+
+func TestSlowerMemberWithoutRequestsKeepsItsShards(t *testing.T) {
+	runFitnessScenario(t, 3, 3, func(s *simulation) {
+		s.members[0].degradation.sendDelay = 25 * time.Millisecond
+		s.expectNoElectionFor(time.Minute)
 	})
 }

@@ -1,0 +1,60 @@
+package consensus
+
+import (
+	"github.com/nimbara/nimbara/internal/base/latency"
+	"github.com/nimbara/nimbara/internal/model/ids"
+	"github.com/nimbara/nimbara/internal/replication/fitness"
+	pb "github.com/nimbara/nimbara/proto/replicationpb"
+)
+
+// minLimitedRequestRate is the rate of customers' requests below which a slow node keeps its shards. A transfer
+// discards a shard's repair queue, which a lower delay of so few requests does not justify.
+const minLimitedRequestRate load = 200
+
+// updateLeaderLimit must be called at each tick.
+func (n *Node) updateLeaderLimit() {
+	localDelay, peerDelays := n.listLinkDelays()
+	if len(peerDelays) == 0 {
+		return
+	}
+	shardCount, requestRate := n.measureLedShards()
+	observation := fitness.LoadObservation{
+		LocalDelay: localDelay, PeerDelay: latency.FindUpperMedian(peerDelays), LedShardCount: shardCount,
+		MayReduce: requestRate >= minLimitedRequestRate && !n.hasRecentlyLostMember(),
+	}
+	previousLimit := n.leaderLimit.GetMaxShardCount()
+	n.leaderLimit.RecordObservation(TickInterval, observation)
+	if limit := n.leaderLimit.GetMaxShardCount(); limit != previousLimit {
+		n.logger.Info("limit of led shards changed", "limit", limit, "led_shards", shardCount,
+			"delay", observation.LocalDelay, "peer_delay", observation.PeerDelay)
+	}
+}
+
+func (n *Node) measureLedShards() (shardCount int, requestRate load) {
+	for _, g := range n.groups[ids.ControlGroup+1:] {
+		if g.leadership != nil {
+			shardCount++
+			requestRate += g.requestRate
+		}
+	}
+	return shardCount, requestRate
+}
+
+// mayLeadMoreShards reports whether the limit allows addedCount shards besides those that the node leads.
+func (n *Node) mayLeadMoreShards(addedCount int) bool {
+	shardCount, _ := n.measureLedShards()
+	return n.leaderLimit.AllowsShardCount(shardCount + addedCount)
+}
+
+// planExcessTransfer returns the transfer of a shard to the peer with the lowest load, or nil.
+func (n *Node) planExcessTransfer() (best *group, bestSuccessor *pb.Replica) {
+	peerLoads := n.getPeerLoads()
+	for _, g := range n.groups[ids.ControlGroup+1:] {
+		successor := g.chooseLoadSuccessor(peerLoads)
+		if successor != nil && (best == nil || peerLoads[successor.Member] < peerLoads[bestSuccessor.Member]) {
+			best = g
+			bestSuccessor = successor
+		}
+	}
+	return best, bestSuccessor
+}
