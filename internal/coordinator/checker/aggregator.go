@@ -63,9 +63,6 @@ type aggregator struct {
 	rankSegment segmentRanker
 	nodes       *nodeCounter
 	accounts    *accountCounter
-	// holders and assessment are those of the last segment.
-	holders    record.Holders
-	assessment ranking.Assessment
 }
 
 func newAggregator(scan Scan, assessor *ranking.Assessor, rankSegment segmentRanker) *aggregator {
@@ -75,15 +72,14 @@ func newAggregator(scan Scan, assessor *ranking.Assessor, rankSegment segmentRan
 	}
 }
 
-func (aggregator *aggregator) observeSegment(segment record.View) {
-	segment.ReadHolders(&aggregator.holders)
+func (aggregator *aggregator) observeRow(row *assessedRow) {
+	segment := row.segment
 	aggregator.accounts.countSegment(segment.GetAccount(), segment.GetPlaintextSize())
-	aggregator.nodes.countSlots(segment.GetPieceSize(), &aggregator.holders)
+	aggregator.nodes.countSlots(segment.GetPieceSize(), &row.holders)
 	summary := &aggregator.summary
 	flags := segment.GetFlags()
-	assessment := &aggregator.assessment
-	*assessment = summary.Assessor.AssessRecordWithHolders(segment, &aggregator.holders)
-	isDeferred := aggregator.rankSegment(segment, &aggregator.holders, assessment)
+	assessment := &row.assessment
+	isDeferred := aggregator.rankSegment(segment, &row.holders, assessment)
 	counts := &assessment.Counts
 	summary.HealthHistogram[counts.Health]++
 	if counts.WithoutTwoRegions < placement.GuaranteedPieceCount {

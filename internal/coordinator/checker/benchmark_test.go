@@ -103,10 +103,11 @@ func BenchmarkScan(b *testing.B) {
 	ignoreSegment := func(record.View) error { return nil }
 	runScans("iterator", func() error { return metadata.ScanSegments(store, ignoreSegment) })
 	aggregate := func(view fleet.View, repairQueue *queue.Queue, samples *sample.Set) error {
+		var row assessedRow
 		counter := newAggregator(Scan{Fleet: view}, ranking.NewAssessor(view), newQueueRanker(repairQueue))
 		return metadata.ScanSegments(store, func(segment record.View) error {
-			if counter.observeSegment(segment); samples != nil {
-				samples.AddSegment(segment.GetID(), segment.GetPieceSize(), counter.holders.GetAliases())
+			if observeSegment(counter, &row, segment); samples != nil {
+				samples.AddSegment(segment.GetID(), segment.GetPieceSize(), row.holders.GetAliases())
 			}
 			return nil
 		})

@@ -50,7 +50,7 @@ type Checker struct {
 	// tables is indexed by shard.
 	tables []atomic.Pointer[healthTable]
 	fleet  *fleet.Derived[*fleetState]
-	// periodicLock lets one periodic scan run at a time. cores bounds the scans of leaders, and
+	// periodicLock lets one periodic scan run at a time. cores bounds the goroutines of leaders' scans, and
 	// leaves a quarter of the cores to requests. passCores does the same for the passes over tables.
 	periodicLock, cores, passCores chan struct{}
 }

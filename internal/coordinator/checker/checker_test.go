@@ -79,6 +79,12 @@ func newQueueRanker(repairQueue *queue.Queue) segmentRanker {
 	}
 }
 
+// observeSegment overwrites row.
+func observeSegment(counter *aggregator, row *assessedRow, segment record.View) {
+	row.assessSegment(counter.summary.Assessor, segment)
+	counter.observeRow(row)
+}
+
 func TestAggregatorMatchesAssessorAndSlotCounts(t *testing.T) {
 	const nodeCount = 300
 	random := rand.New(rand.NewPCG(1, 2))
@@ -104,6 +110,7 @@ func TestAggregatorMatchesAssessorAndSlotCounts(t *testing.T) {
 		return factChoices[random.IntN(len(factChoices))]
 	})}
 	repairQueue, assessor := queue.New(10_000, time.Now()), ranking.NewAssessor(view)
+	var row assessedRow
 	counter := newAggregator(Scan{Fleet: view}, assessor, newQueueRanker(repairQueue))
 	expected := Summary{Nodes: make([]NodeUsage, nodeCount+1)}
 	var expectedRanks [ranking.RankCount]int64
@@ -123,7 +130,7 @@ func TestAggregatorMatchesAssessorAndSlotCounts(t *testing.T) {
 			}
 		}
 		stored := encodeView(t, segment)
-		counter.observeSegment(stored)
+		observeSegment(counter, &row, stored)
 		assessment := assessor.AssessSlots(&segment.Slots, 0)
 		expected.HealthHistogram[assessment.Counts.Health]++
 		if assessment.Counts.IsUnrecoverable() {

@@ -128,7 +128,7 @@ func (tracker *injuryTracker) assessSegment(segment record.View) segmentFigures 
 	return newSegmentFigures(&tracker.assessor.Policy, segment, &assessment)
 }
 
-// addScannedSegment takes a record of the snapshot, on the goroutine that has called setAssessor.
+// addScannedSegment takes a record of the snapshot. It follows setAssessor.
 func (tracker *injuryTracker) addScannedSegment(segment record.View, assessment *ranking.Assessment) {
 	if assessment.Counts.Health >= tracker.assessor.Threshold {
 		return

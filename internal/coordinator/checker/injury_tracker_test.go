@@ -52,11 +52,12 @@ func TestTrackerEqualsAFullScanWhileWritesInterleaveWithItsScan(t *testing.T) {
 		snapshot := maps.Clone(store)
 		changeRecords()
 		tracker.setAssessor(assessor)
+		var row assessedRow
 		counter := newTestAggregator(assessor)
 		for index := range segmentCount + 2 {
 			if segment, exists := snapshot[ids.SegmentID{15: byte(index)}]; exists {
-				counter.observeSegment(segment)
-				tracker.addScannedSegment(segment, &counter.assessment)
+				observeSegment(counter, &row, segment)
+				tracker.addScannedSegment(segment, &row.assessment)
 			}
 			changeRecords()
 		}
@@ -70,7 +71,7 @@ func TestTrackerEqualsAFullScanWhileWritesInterleaveWithItsScan(t *testing.T) {
 					segment, exists = store[id]
 				}
 				if exists {
-					fullScan.observeSegment(segment)
+					observeSegment(fullScan, &row, segment)
 				}
 			}
 			current, _, isComplete := tracker.getInjuries()

@@ -32,7 +32,7 @@ type Observer interface {
 	BeginScan(scan Scan) Pass
 }
 
-// Pass receives one scan on one goroutine: ObserveSegment for each row in
+// Pass receives one scan in calls that never overlap: ObserveSegment for each row in
 // ascending order of segment ID, then exactly one of Complete and Fail.
 type Pass interface {
 	// ObserveSegment must not block or retain its arguments. holders omits the empty

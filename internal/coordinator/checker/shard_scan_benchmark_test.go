@@ -116,9 +116,10 @@ func BenchmarkShardScan(b *testing.B) {
 		groups := replicationtest.NewGroups(replication.DefaultShardCount,
 			func(ids.GroupID) replication.StateMachine { return rowWriter{} })
 		checker := New(Config{Groups: groups, Fleet: source, Observers: []Observer{&sampleObserver{}}})
+		checker.cores <- struct{}{}
 		shardTerm := newTerm(b.Context(), checker, 0, storedGroup{store: store})
 		scanShard := func() error {
-			_, err := shardTerm.scanShard(b.Context(), func() bool { return false })
+			_, err := shardTerm.scanShard(b.Context(), checker.cores, func() bool { return false })
 			return err
 		}
 		measureScan("iterator", func() error {

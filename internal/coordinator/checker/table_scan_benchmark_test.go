@@ -59,11 +59,12 @@ func BenchmarkObserveSegment(b *testing.B) {
 		rows[index] = encodeView(b, newRandomSegment(random, benchmarkNodeCount, 66, 60_000))
 	}
 	view := fleet.View{Nodes: newOfflineTable(benchmarkNodeCount, benchmarkOfflineCount)}
+	var row assessedRow
 	counter := newAggregator(Scan{Fleet: view}, ranking.NewAssessor(view),
 		func(record.View, *record.Holders, *ranking.Assessment) bool { return false })
 	startTime := readCPUTime(b)
 	for index := 0; b.Loop(); index++ {
-		counter.observeSegment(rows[index%rowCount])
+		observeSegment(counter, &row, rows[index%rowCount])
 	}
 	b.ReportMetric(float64(readCPUTime(b)-startTime)/float64(b.N), "cpu-ns/row")
 }

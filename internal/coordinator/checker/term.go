@@ -85,7 +85,7 @@ func (term *term) run(ctx context.Context) {
 		isPeriodic := term.waitUntilDue(ctx)
 		select {
 		case term.checker.cores <- struct{}{}:
-			term.scanAndPublish(ctx)
+			term.scanAndPublish(ctx, isPeriodic)
 			<-term.checker.cores
 		case <-ctx.Done():
 		}
@@ -147,17 +147,21 @@ func (term *term) waitUntilDue(ctx context.Context) (isPeriodic bool) {
 	}
 }
 
-func (term *term) scanAndPublish(ctx context.Context) {
+func (term *term) scanAndPublish(ctx context.Context, isPeriodic bool) {
 	defer term.scanTracker.Store(nil)
+	var spareCores chan struct{}
+	if !isPeriodic {
+		spareCores = term.checker.cores
+	}
 	previous := term.result.Load()
 	next := &scanResult{summary: previous.summary, startedAt: time.Now(), replaced: make(chan struct{})}
-	summary, err := term.scanShard(ctx, func() bool { return true })
+	summary, err := term.scanShard(ctx, spareCores, func() bool { return true })
 	// The detection of one loss can pause for restartDelay several times, but not beyond the settling duration.
 	settlingDuration := getSettlingDuration(term.checker.GetAssessor().GetView().Settings)
 	for restartDeadline := time.Now().Add(settlingDuration); errors.Is(err, errScanOutdated); {
 		next.startedAt = time.Now()
 		term.settledAt = next.startedAt.Add(settlingDuration)
-		summary, err = term.scanShard(ctx, func() bool { return time.Now().Before(restartDeadline) })
+		summary, err = term.scanShard(ctx, term.checker.cores, func() bool { return time.Now().Before(restartDeadline) })
 	}
 	if ctx.Err() != nil {
 		return
@@ -205,7 +209,8 @@ func (checker *Checker) hasLargeChangeEnded(since *fleetState) bool {
 var errScanOutdated = errors.New("the fleet has changed since the scan began")
 
 // scanShard returns errScanOutdated if mayRestart holds and a large change has ended, which needs another scan anyway.
-func (term *term) scanShard(ctx context.Context, mayRestart func() bool) (*Summary, error) {
+// spareCores is scanPipeline.cores.
+func (term *term) scanShard(ctx context.Context, spareCores chan struct{}, mayRestart func() bool) (*Summary, error) {
 	// Segments that the hook offers from here on survive CompleteScan.
 	term.queue.BeginScan()
 	tracker := newInjuryTracker(term.checker.config.QueueCapacity)
@@ -237,19 +242,23 @@ func (term *term) scanShard(ctx context.Context, mayRestart func() bool) (*Summa
 			passes = append(passes, pass)
 		}
 	}
+	pipeline := newScanPipeline(state.assessor, spareCores, func(row *assessedRow) {
+		counter.observeRow(row)
+		tracker.addScannedSegment(row.segment, &row.assessment)
+		for _, pass := range passes {
+			pass.ObserveSegment(row.segment, row.holders.GetAliases())
+		}
+	})
 	rowCount := 0
 	err = metadata.ScanSegments(snapshot, func(segment record.View) error {
-		counter.observeSegment(segment)
-		tracker.addScannedSegment(segment, &counter.assessment)
-		for _, pass := range passes {
-			pass.ObserveSegment(segment, counter.holders.GetAliases())
-		}
+		pipeline.addSegment(segment)
 		rowCount++
 		if rowCount%rowsPerRestartCheck == 0 && mayRestart() && term.checker.hasLargeChangeEnded(state) {
 			return errScanOutdated
 		}
 		return yielder.CountRow(ctx)
 	})
+	helperDuration := pipeline.finish()
 	if err != nil {
 		for _, pass := range passes {
 			pass.Fail(err)
@@ -265,7 +274,7 @@ func (term *term) scanShard(ctx context.Context, mayRestart func() bool) (*Summa
 	summary.fleetState = state
 	summary.tracker = tracker
 	tracker.completeScan(summary.GetInjuries())
-	summary.Duration = yielder.GetWorkDuration()
+	summary.Duration = yielder.GetWorkDuration() + helperDuration
 	return summary, nil
 }
 

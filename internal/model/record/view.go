@@ -43,6 +43,12 @@ func (view View) GetID() ids.SegmentID { return view.id }
 // GetBytes returns the encoded record, which aliases the view.
 func (view View) GetBytes() []byte { return view.encoded }
 
+// CopyTo appends the record to buffer, and returns the view of that copy.
+func (view View) CopyTo(buffer []byte) (copied View, extended []byte) {
+	extended = append(buffer, view.encoded...)
+	return View{id: view.id, encoded: slices.Clip(extended[len(buffer):])}, extended
+}
+
 // GetFlags returns Segment.Flags.
 func (view View) GetFlags() Flags { return Flags(view.encoded[offsetFlags]) }
 
