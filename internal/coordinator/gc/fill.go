@@ -32,6 +32,8 @@ type pieceBuffer struct {
 	filters    []*bloom.Filter
 	segments   []bloom.SegmentHash
 	partitions [][]bufferedPiece
+	// loadedBits keeps the compiler from removing the reads of loadFilter.
+	loadedBits byte
 }
 
 // fillFilters adds the slots of alias firstAlias+index to filters[index], which has seed.
@@ -43,27 +45,56 @@ func fillFilters(
 		if len(buffer.segments) == rowsPerBatch {
 			buffer.flushPieces()
 		}
-		row := uint16(len(buffer.segments))
-		buffer.segments = append(buffer.segments, bloom.HashSegment(seed, segment.GetID()))
-		for number := range ids.PieceNumber(ids.TotalPieces) {
-			// An alias below firstAlias wraps to a large index.
-			alias := segment.GetSlot(number).Alias
-			if index := uint(alias - firstAlias); index < uint(len(filters)) && alias != 0 {
-				partition := &buffer.partitions[index/filtersPerPartition]
-				*partition = append(
-					*partition, bufferedPiece{row: row, filter: uint8(index % filtersPerPartition), number: number},
-				)
-			}
-		}
+		buffer.addSegment(segment, seed, firstAlias)
 		return nil
 	})
 	buffer.flushPieces()
 	return err
 }
 
+func (buffer *pieceBuffer) addSegment(segment record.View, seed uint64, firstAlias ids.NodeAlias) {
+	row := uint16(len(buffer.segments))
+	buffer.segments = append(buffer.segments, bloom.HashSegment(seed, segment.GetID()))
+	// Whether a slot is empty or in the range is unpredictable, so the first loop stores each and has no branch.
+	lowestAlias := max(firstAlias, 1)
+	aliasCount := firstAlias + ids.NodeAlias(len(buffer.filters)) - lowestAlias
+	var numbers [ids.TotalPieces]ids.PieceNumber
+	selectedCount := 0
+	for number := range ids.PieceNumber(ids.TotalPieces) {
+		numbers[selectedCount] = number
+		increment := 0
+		if segment.GetSlot(number).Alias-lowestAlias < aliasCount { // A lower alias wraps to a large difference.
+			increment = 1
+		}
+		selectedCount += increment
+	}
+	for _, number := range numbers[:selectedCount] {
+		index := segment.GetSlot(number).Alias - firstAlias
+		partition := &buffer.partitions[index/filtersPerPartition]
+		*partition = append(*partition, bufferedPiece{row: row, filter: uint8(index % filtersPerPartition), number: number})
+	}
+}
+
+// loadFilter reads filter in order if pieceCount pieces touch most of its cache lines. That is faster than their misses.
+func (buffer *pieceBuffer) loadFilter(filter *bloom.Filter, pieceCount int) {
+	const cacheLineSize = 64
+	_, hashCount, bitArray := filter.Encode()
+	if pieceCount*int(hashCount) < len(bitArray)/cacheLineSize {
+		return
+	}
+	var union byte
+	for offset := 0; offset < len(bitArray); offset += cacheLineSize {
+		union |= bitArray[offset]
+	}
+	buffer.loadedBits = union
+}
+
 func (buffer *pieceBuffer) flushPieces() {
 	for index, partition := range buffer.partitions {
 		filters := buffer.filters[index*filtersPerPartition:]
+		for _, filter := range filters[:min(len(filters), filtersPerPartition)] {
+			buffer.loadFilter(filter, len(partition)/filtersPerPartition)
+		}
 		for _, piece := range partition {
 			filters[piece.filter].AddHashed(buffer.segments[piece.row], piece.number)
 		}
