@@ -169,9 +169,9 @@ func newNodesCommand() *cobra.Command {
 		"nodes",
 		"Run a range of simulated nodes until interrupted",
 		func(command *cobra.Command, deployment *Deployment) error {
-			if config.First < 0 || config.Count < 1 {
-				return fmt.Errorf("--first is %d and --count is %d, expected at least 0 and 1",
-					config.First, config.Count)
+			if config.First < 0 || config.Count < 1 || config.ConcurrentJoinCount < 1 {
+				return fmt.Errorf("--first is %d, --count %d and --concurrent-joins %d, expected at least 0, 1 and 1",
+					config.First, config.Count, config.ConcurrentJoinCount)
 			}
 			config.Dataset = deployment.Dataset
 			config.ChangesPerSecond = deployment.ChangesPerSecond * float64(config.Count) / float64(deployment.NodeCount)
@@ -189,7 +189,9 @@ func newNodesCommand() *cobra.Command {
 		&config.Host, "host", "127.0.0.1", "this machine's name or address, at which coordinators dial back",
 	)
 	command.Flags().StringVar(&config.ListenHost, "listen-host", "", "address to bind (default: --host)")
-	command.Flags().IntVar(&config.FirstPort, "first-port", 0, "first of 64 consecutive ports to bind (default: any)")
+	command.Flags().IntVar(&config.FirstPort, "first-port", 0, "first of the consecutive ports to bind (default: any)")
+	command.Flags().IntVar(&config.ConcurrentJoinCount, "concurrent-joins", simulated.DefaultConcurrentJoinCount,
+		"joins in progress, each of which takes a port")
 	return command
 }
 

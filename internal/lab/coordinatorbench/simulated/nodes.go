@@ -30,9 +30,9 @@ import (
 )
 
 const (
-	// listenerCount is the number of concurrent joins. A listener presents the
-	// certificate of the node that is joining through it.
-	listenerCount = 64
+	// DefaultConcurrentJoinCount is half of what one coordinator accepts. With 64, the ten round trips of a join
+	// limited the rate, and not the coordinators.
+	DefaultConcurrentJoinCount = 256
 	// callTimeout is a real node's at the default offline timeout.
 	callTimeout          = 7500 * time.Millisecond
 	retryDelay           = 500 * time.Millisecond
@@ -54,6 +54,8 @@ type NodesConfig struct {
 	// ports from FirstPort, or at any ports if that is 0.
 	Host, ListenHost string
 	FirstPort        int
+	// ConcurrentJoinCount is the number of listeners. Each presents the certificate of the node that is joining through it.
+	ConcurrentJoinCount int
 	// ChangesPerSecond is the rate at which these nodes become full or get space again, once all have joined.
 	ChangesPerSecond float64
 	Logger           *slog.Logger
@@ -80,13 +82,13 @@ type joinListener struct {
 func RunNodes(ctx context.Context, config NodesConfig) error {
 	host := &nodeHost{
 		NodesConfig:  config,
-		listeners:    make(chan *joinListener, listenerCount),
+		listeners:    make(chan *joinListener, config.ConcurrentJoinCount),
 		fetchPermits: make(chan struct{}, maxFilterFetches),
 	}
 	defer host.goroutines.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	for index := range listenerCount {
+	for index := range config.ConcurrentJoinCount {
 		if err := host.startListener(ctx, index); err != nil {
 			return err
 		}
@@ -96,7 +98,7 @@ func RunNodes(ctx context.Context, config NodesConfig) error {
 	}
 	startedAt, end := time.Now(), config.First+config.Count
 	var joins errgroup.Group
-	joins.SetLimit(listenerCount)
+	joins.SetLimit(config.ConcurrentJoinCount)
 	for nodeIndex := config.First; nodeIndex < end; nodeIndex++ {
 		// The last node of the process tells the next process that all have joined.
 		startsRegion := nodeIndex <= config.Dataset.NodeCount && nodeIndex > 0 &&
