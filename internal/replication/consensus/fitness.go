@@ -19,7 +19,6 @@ func (n *Node) tickFitness() {
 	n.sampleApplyLatency()
 	n.expireCallerReports()
 	n.updateMajorityClock()
-	n.updateLeaderLimit()
 
 	previousState := n.evaluator.GetState()
 	n.evaluator.RecordObservation(TickInterval, fitness.Observation{
@@ -28,6 +27,7 @@ func (n *Node) tickFitness() {
 		IsLeading:     slices.ContainsFunc(n.groups, func(g *group) bool { return g.leadership != nil }),
 		LacksFitPeers: n.lacksFitPeers(),
 	})
+	n.updateLeaderLimit(previousState)
 	state := n.evaluator.GetState()
 	if state == previousState {
 		return

@@ -1,6 +1,8 @@
 package consensus
 
 import (
+	"slices"
+
 	"github.com/nimbara/nimbara/internal/base/latency"
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/replication/fitness"
@@ -11,10 +13,11 @@ import (
 // discards a shard's repair queue, which a lower delay of so few requests does not justify.
 const minLimitedRequestRate load = 200
 
-// updateLeaderLimit must be called at each tick.
-func (n *Node) updateLeaderLimit() {
+// updateLeaderLimit follows the evaluation of each tick. The limit of a node that was demoted before does not change,
+// because its delay is not that of a leader.
+func (n *Node) updateLeaderLimit(previousState pb.FitnessState) {
 	localDelay, peerDelays := n.listLinkDelays()
-	if len(peerDelays) == 0 {
+	if len(peerDelays) == 0 || fitness.IsDemoted(previousState) {
 		return
 	}
 	shardCount, requestRate := n.measureLedShards()
@@ -23,7 +26,12 @@ func (n *Node) updateLeaderLimit() {
 		MayReduce: requestRate >= minLimitedRequestRate && !n.hasRecentlyLostMember(),
 	}
 	previousLimit := n.leaderLimit.GetMaxShardCount()
-	n.leaderLimit.RecordObservation(TickInterval, observation)
+	isDelay := func(reason *pb.Problem) bool { return reason.Cause == string(fitness.CauseSlowNetwork) }
+	if slices.ContainsFunc(n.evaluator.ListUnfitReasons(), isDelay) {
+		n.leaderLimit.RecordDemotion(observation)
+	} else {
+		n.leaderLimit.RecordObservation(TickInterval, observation)
+	}
 	if limit := n.leaderLimit.GetMaxShardCount(); limit != previousLimit {
 		n.logger.Info("limit of led shards changed", "limit", limit, "led_shards", shardCount,
 			"delay", observation.LocalDelay, "peer_delay", observation.PeerDelay)

@@ -29,7 +29,7 @@ type LoadObservation struct {
 	MayReduce bool
 }
 
-// LeaderLimit bounds the shards that a coordinator leads while it is slower than most of its peers, but not unfit. The
+// LeaderLimit bounds the shards that a coordinator leads while it is slower than most of its peers. The
 // zero value has no limit. It is not safe for concurrent use.
 type LeaderLimit struct {
 	// maxShardCount is 0 without a limit.
@@ -49,7 +49,7 @@ func (limit *LeaderLimit) RecordObservation(interval time.Duration, observation 
 	limit.fastEvidence = addEvidence(limit.fastEvidence, interval, isFast)
 	switch {
 	case limit.slowEvidence >= reductionDelay:
-		limit.reduceLimit(observation.LedShardCount)
+		limit.reduceLimit(observation.LedShardCount - getLimitStep(observation.LedShardCount))
 	case limit.maxShardCount > 0 && limit.fastEvidence >= limit.increaseDelay:
 		limit.increaseLimit(observation.LedShardCount)
 	case limit.maxShardCount == 0 && limit.fastEvidence >= maxIncreaseDelay:
@@ -66,12 +66,20 @@ func addEvidence(evidence, interval time.Duration, holds bool) time.Duration {
 
 func getLimitStep(shardCount int) int { return (shardCount + limitStepDivisor - 1) / limitStepDivisor }
 
-func (limit *LeaderLimit) reduceLimit(ledShardCount int) {
+// RecordDemotion follows observation if its delay has made the coordinator unfit. It then regains only half of its
+// shards at once, because all would overload it again.
+func (limit *LeaderLimit) RecordDemotion(observation LoadObservation) {
+	if observation.MayReduce {
+		limit.reduceLimit(observation.LedShardCount / 2)
+	}
+}
+
+func (limit *LeaderLimit) reduceLimit(maxShardCount int) {
 	if limit.wasIncreased {
 		limit.increaseDelay = min(increaseDelayFactor*limit.increaseDelay, maxIncreaseDelay)
 	}
 	*limit = LeaderLimit{
-		maxShardCount: max(ledShardCount-getLimitStep(ledShardCount), 1),
+		maxShardCount: max(maxShardCount, 1),
 		increaseDelay: max(limit.increaseDelay, minIncreaseDelay),
 	}
 }

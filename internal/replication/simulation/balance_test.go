@@ -27,10 +27,14 @@ func TestHotKeyThatChangesItsShardMovesFewLeaders(t *testing.T) {
 	})
 }
 
-// runLoadScenario gives each shard 1,000 requests a second. A member delays its messages by delayPerShard for each
-// shard that it leads beyond its element of capacities, up to a delay that does not make it unfit.
-func runLoadScenario(t *testing.T, memberCount int, scenario func(s *simulation, capacities map[*member]int)) {
-	const shardsPerMember, delayPerShard, maxDelay = 10, 7 * time.Millisecond, 25 * time.Millisecond
+// fitDelay does not make a member unfit.
+const fitDelay = 25 * time.Millisecond
+
+// runLoadScenario gives each shard 1,000 requests a second. A member delays its messages by a third of maxDelay for each
+// shard that it leads beyond its element of capacities, up to maxDelay.
+func runLoadScenario(t *testing.T, memberCount int, maxDelay time.Duration, scenario func(*simulation, map[*member]int)) {
+	const shardsPerMember = 10
+	delayPerShard := maxDelay / 3
 	t.Parallel()
 	groupCount := memberCount * shardsPerMember
 	runScenarioSeeds(t, 1, memberCount, 3, groupCount, func(s *simulation) {
@@ -54,7 +58,7 @@ func runLoadScenario(t *testing.T, memberCount int, scenario func(s *simulation,
 func TestSlowerMemberLeadsFewerShardsUntilItIsFastAgain(t *testing.T) {
 	for _, memberCount := range []int{3, 5} {
 		t.Run(fmt.Sprintf("%d_members", memberCount), func(t *testing.T) {
-			runLoadScenario(t, memberCount, func(s *simulation, capacities map[*member]int) {
+			runLoadScenario(t, memberCount, fitDelay, func(s *simulation, capacities map[*member]int) {
 				const capacity = 5
 				target := s.chooseMemberExcept(s.getControlLeader())
 				capacities[target] = capacity
@@ -71,8 +75,22 @@ func TestSlowerMemberLeadsFewerShardsUntilItIsFastAgain(t *testing.T) {
 	}
 }
 
+func TestMemberThatOverloadHasDemotedRegainsHalfOfItsShards(t *testing.T) {
+	runLoadScenario(t, 3, 200*time.Millisecond, func(s *simulation, capacities map[*member]int) {
+		target := s.chooseMemberExcept(s.getControlLeader())
+		capacities[target] = 7
+		s.waitUntil("it leads nothing", adaptationTimeout, func() bool { return target.countLedGroups() == 0 })
+		s.waitUntil("it leads again", time.Minute, func() bool { return target.countLedGroups() >= 4 })
+		s.advance(5 * time.Second)
+		s.expectNoElectionFor(15 * time.Second)
+		if count := target.countLedGroups(); count < 4 || count > 6 {
+			failf("%s leads %d groups, expected half of its 10", target.name, count)
+		}
+	})
+}
+
 func TestEquallyBusyMembersKeepTheirShards(t *testing.T) {
-	runLoadScenario(t, 3, func(s *simulation, capacities map[*member]int) {
+	runLoadScenario(t, 3, fitDelay, func(s *simulation, capacities map[*member]int) {
 		for _, busy := range s.members {
 			capacities[busy] = 5
 		}
@@ -82,7 +100,7 @@ func TestEquallyBusyMembersKeepTheirShards(t *testing.T) {
 
 func TestSlowerMemberWithoutRequestsKeepsItsShards(t *testing.T) {
 	runFitnessScenario(t, 3, 3, func(s *simulation) {
-		s.members[0].degradation.sendDelay = 25 * time.Millisecond
+		s.members[0].degradation.sendDelay = fitDelay
 		s.expectNoElectionFor(time.Minute)
 	})
 }
