@@ -1,7 +1,7 @@
 # Customers first on a saturated disk
 
-**Decision.** While a node has had a foreground request in the last 5 s, it lets only 5 ms of background work, or one request, into the disk's queue. Compaction copies in large batches,
-and maintenance pauses four times as long as it works. All figures are from [emulated disks](disk-model.md).
+**Decision.** While a node has had a foreground request in the last 5 s, it lets only 5 ms of background work, or one request, into the disk's queue. Compaction syncs large batches,
+lets requests pass between their steps, and maintenance pauses four times as long as it works. All figures are from [emulated disks](disk-model.md).
 
 ## Repair
 
@@ -42,18 +42,41 @@ disk truncate the log. So only their size changed. `BenchmarkCompaction` in `int
 | The bytes and the holes alone, calculated | 17.6 ms | 18.0 ms | 20.9 ms |
 
 **An idle node meets the target of 20 ms where compaction starts, at 25%.** With 60% of garbage at random positions no method reaches it: each hole costs its transfer or a seek. The rest is 1.8 ms for the batch's seeks and
-flushes, and the log's removal. Batches of 64 MiB would save 0.9 ms, but a customer's first request could wait half a second for one.
+flushes, and the log's removal.
 
-A batch of 32 MiB holds the disk for 250 ms, so after any client's request the next batch has 4 MiB. `BenchmarkReadsDuringCompaction` has paced maintenance, 25% of garbage and two runs a row:
+### With traffic
 
-| Reads a second | Disk time for each copied piece | Compaction's share of the time | Slowest read |
-|---|---|---|---|
-| 1 | 22.6, 21.7 ms | 18, 16% | 18, 74 ms |
-| 1, with small batches for 10 s after a request (rejected) | 34.5, 35.1 ms | 18, 18% | 72, 72 ms |
-| 20 | 35.1, 35.8 ms | 17, 17% | 73, 72 ms |
+A batch of 32 MiB held the disk for 250 ms, so after any client's request the next batch had 4 MiB. That took 37 ms a piece. This entry concluded that 20 ms would need such long holds, **which was wrong**: it treated
+the unit of the sync as the unit of the disk's queue. It had also measured only reads. With puts the cost was 57 ms, because each batch made the next put commit the journal again.
 
-**A busy node misses the target.** Even a batch without flushes needs two seeks, so 20 ms would take batches that hold the disk for over 200 ms. Customers go first instead, and the share of the time is the same either way.
-A separate log for copies would let them be written without a sync, but the last record of a piece must be in the highest log.
+Every batch now has 32 MiB, and no request to the disk has over 8 MiB.
+
+- **A read is one run of live records.** The gap after it costs a seek or its transfer anyway, so a customer who is served there costs almost nothing.
+- **A write is written back without a flush** (`sync_file_range`). A customer between two steps costs one seek, where a batch cost 50 ms.
+- **A waiting put ends the batch,** and is appended before its sync. Compaction holds the commit token throughout, so no unsynced record outlives a commit, and recovery is unchanged.
+
+`BenchmarkTrafficDuringCompaction` has paced maintenance and 25% of garbage. It charges compaction all disk time beyond that of the same traffic alone. Each cell is the median (worst) of three runs, or one run:
+
+| Disk time for each copied piece, ms | 1 read a second | 20 reads | 20 reads, 5 puts | 20 reads, 19 puts (the peak) |
+|---|---|---|---|---|
+| Batches of 4 MiB after a request | 22.8 (22.8) | 37.4 (37.4) | 44.5 (44.7) | 57.2 (60.2) |
+| **Steps of 8 MiB** | **20.2** (20.3) | **21.1** (21.3) | **23.1** (23.2) | **25.2** (26.2) |
+| The same in batches of 64 MiB | 19.3 (19.4) | 20.8 (20.9) | 22.4 (23.2) | 25.2 (26.5) |
+| Steps of 4 MiB | 20.0 | 22.0 | 24.4 | 29.4 |
+| One step of 32 MiB | 20.1 | 20.0 | 21.3 | 21.2 |
+
+| At the peak | Compaction's share of the time | One log, s | Read p95; slowest, ms | Put p95; slowest, ms |
+|---|---|---|---|---|
+| Batches of 4 MiB | 16% | 58 | 59; 148 | 94; 253 |
+| **Steps of 8 MiB** | 12% | 34 | 64; 100 | 115; 194 |
+| Steps of 4 MiB | 10% | 47 | 51; 81 | 98; 164 |
+| One step of 32 MiB | 13% | 27 | 86; 232 | 148; 365 |
+
+**A busy node still misses the target, by 6 to 26%.** The floor is 18 ms. A put must be durable soon, and a sync of a growing file costs a journal commit, so each put that meets a step adds 30 ms to 7 pieces.
+The remaining choice is between that and the customers' wait: only steps that hold the disk for 230 ms come near 20 ms. Larger batches double the memory for 0.3 ms.
+
+On a real ext4, the same compaction read 244 MB and wrote 196, where the model has 236 and 196. It flushed 24 times for 6 batches, the directory's syncs included, so its 24 steps cannot have had one each.
+A file system that bypasses the page cache, such as ZFS, presumably ignores the write-back, and a put then waits for a whole batch. That was not measured.
 
 A paced pass lasts hours, which had two consequences. Filters and listings waited for a whole log, so a pause releases their lock, and each record is looked up again before its copy. And the logs that
 the pass fills would all have been scanned after a crash, so it writes their index files as it goes.
@@ -70,4 +93,4 @@ nimbara-lab storm --nodes 140 --disks hdd --segments 60 --size mixed --garbage 0
 | bc657e6c | 118 | 1.06 | 1.3; 1.9 | 0 | 43 s |
 
 No request failed. The disks were 13% busy, so most of that gain is the [pacing of the links](background-pacing.md). No segment was urgent, and a node's store is so small that its compaction lasts seconds. The benchmark
-above covers a long one: it delays a read by under 0.1 s, where an audit has seconds.
+above covers a long one: it delays a read by about 0.1 s, where an audit has seconds.

@@ -96,10 +96,28 @@ Other transfers did not get slower. These runs alternated on 5 loaded cores, and
 | A lone one on `internet` links, without it | 121, 121, 118 | 131, 125, 121 |
 | A lone one on `random` links, with it | 631, 673, 571 | 617, 546, 526 |
 
+## The bytes of repair
+
+One of those repair storms read 1.27 times its bytes. With disks that are 8 times slower, 4 workers and 60 segments, every run did. The plans were not the cause: they had 30.6 holders and 1.03 times the bytes.
+A trace of the nodes' requests and of each moved call showed two others.
+
+- **Ranges arrive out of order,** because each call starts on its own goroutine. A read for range 1 starts at the hashes and so contains range 0, but the extent did not count that as covered. Range 0 then read the piece again.
+- **Saturated disks still looked like slow links,** which are exempt from the plan. One fast call disproves a slow link, but under saturation no call is fast. Of 1,976 moved ranges, 1,812 had that reason, and each new
+  holder read its whole piece for a few of them. A link is now slow only if its responses also arrive slowly once they have begun. That rate is a mean and not a peak, since a retransmission delivers one response at once.
+
+| Three runs each, alternating | MB read for a repair | Over its bytes | Seeks of reads |
+|---|---|---|---|
+| Before | 44.2, 45.5, 41.9 | 1.32 (1.36) | 37, 39, 36 |
+| An extent covers all that it has read | 40.4, 41.1, 41.2 | 1.22 (1.23) | 35, 35, 36 |
+| **Also, the rate of responses** | 37.4, 37.5, 37.2 | **1.11** (1.12) | 32, 32, 32 |
+
+A node's first background responses are slow until its pacer has found the link's rate, so a new worker still takes links with long round trips for slow during its first calls.
+
 ## Wrong guesses
 
+- **The scrub inflates the bytes of repair,** because its first step falls into the benchmark. Without it, a repair read 43.3 MB instead of 43.6 and 42.9.
 - **A fixed penalty keeps the holders.** Under saturation every estimate grows past it. A factor of 2 or 4 did not help either, and neither did ignoring a short suspicion of the holder.
-- **The link's rate tells a slow link from a busy disk.** Saturated disks made links look slow, which spread the reads and saturated them further. One fast call now disproves it.
+- **The link's rate tells a slow link from a busy disk.** Saturated disks made links look slow, which spread the reads and saturated them further. One fast call now disproves it, and so do [fast responses](#the-bytes-of-repair).
 - **Only the first request should carry the read-ahead.** That was right for the page cache, where repeating it read 129 MB a download. An extent may end before its reader does, so every range carries it now.
 - **The client can infer seeks from the time to the first byte** (7dfdcded). It found them on emulated links without disks, and a lone download took 182 ms instead of 132. The node now states it in the response.
 - **Repair used too many holders, with 44 to 55 seeks.** About 10 of those were audits, which the meter counts too.
