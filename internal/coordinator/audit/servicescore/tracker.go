@@ -137,7 +137,7 @@ func (tracker *Tracker) RecordBackgroundLoad(policy *Policy, node *fleet.Node, b
 	state.backgroundLoadedUntil = addLoadCredit(policy, state.backgroundLoadedUntil, credit, now)
 }
 
-// RecordUrgentLoad records the bytes that a worker has requested for urgent repair. They exempt no read from the score.
+// RecordUrgentLoad records the bytes that a worker has requested for urgent repair.
 func (tracker *Tracker) RecordUrgentLoad(policy *Policy, node *fleet.Node, byteCount uint64, now clustertime.Time) {
 	if byteCount == 0 {
 		return
@@ -179,7 +179,7 @@ func (tracker *Tracker) IsLoaded(node *fleet.Node, now clustertime.Time) bool {
 // No load explains that the gateways receive nothing.
 func (state *nodeState) isExempt(role Role, now clustertime.Time) bool {
 	servesGateways := state.gatewayServedAt != 0 && now.Sub(state.gatewayServedAt) <= maxLoadCredit
-	return now < state.loadedUntil && (role != RoleGateway || servesGateways)
+	return now < max(state.loadedUntil, state.urgentLoadedUntil) && (role != RoleGateway || servesGateways)
 }
 
 // isRealReadExempt extends isExempt to the background reads of repair.

@@ -231,3 +231,22 @@ func TestSlowRouteOfOneGatewayMakesNoNodeUnserving(t *testing.T) {
 		t.Errorf("honest nodes got %d verdicts, expected 0", nodes.unservingCount)
 	}
 }
+
+// The reads of urgent repair time out at the node, as on a line that they fill.
+func TestUrgentRepairMakesOnlyANodeUnservingThatStallsExtendedChallenges(t *testing.T) {
+	const subject = 1
+	for _, servesRanges := range []bool{true, false} {
+		nodes := newTestServiceFleet()
+		nodes.stallReads(func(alias ids.NodeAlias, _ servicescore.Reporter, byteCount uint64) bool {
+			return alias == subject && byteCount > shareBytes && !servesRanges
+		})
+		for index := range 6 * time.Minute / nodes.getStep() {
+			nodes.runStep()
+			node := nodes.members.Nodes.GetNode(subject)
+			worker := servicescore.Reporter{Role: servicescore.RoleWorker, Name: []string{"first", "second"}[index%2]}
+			nodes.tracker.RecordUrgentLoad(nodes.policy, node, rangeBytes, nodes.now)
+			nodes.tracker.RecordReads(nodes.policy, worker, node, servicescore.NewSingleRead(rangeBytes, false), nodes.now)
+		}
+		nodes.requireUnserving(t, func(node *fleet.Node) bool { return node.Alias == subject && !servesRanges })
+	}
+}
