@@ -88,11 +88,42 @@ took over 30 minutes to recover in 4 of 12 trials. That still happens in 10 of 4
 A second version reset the last failing witness with the sums of reads. A node with a slow route to one of two gateways then got 4 verdicts in 72 simulated hours, because half of
 its first challenges took that route. Now the other gateway sends them until the sum is 0.
 
+## More nodes on a line
+
+With a mean idle time of 0.8 durations, six nodes keep 3.3 challenges running, and a line of 150 kB/s carries two. That was bug shared-lines-2. The idle factor now grows by 0.4 for each other
+node whose last challenge was slow, anywhere in the fleet, since nothing shows who shares a line. Nodes that trickle together gain the same time, so the growth is bounded.
+
+| Growth for each other node; their limit | Trials of 200 with a verdict: 6 nodes on 150 kB/s | 10 on 250 | 16 on 400 | 6 on 110 | 10 on 180 | Mean minutes to the verdict on 1; 2; 12 nodes that trickle |
+|---|---|---|---|---|---|---|
+| None | 97 | 131 | 185 | 199 | 200 | 6.6; 6.8; 8.7 |
+| **0.4; 3** | 0 | 0 | 1 | 89 | 58 | 6.6; 7.5; 15.7 |
+| 0.4; 5 | 0 | 0 | 0 | 42 | 6 | 6.6; 7.5; 23.4 |
+| 0.25; 9 | 1 | 0 | 0 | 103 | 13 | 6.6; 7.4; 23.3 |
+
+A large fleet probably always has three such nodes, so the last figure then applies to a single node too.
+
+## Urgent repair
+
+Urgent repair is not paced. With `--links home --set repair.urgent_threshold=48`, half of the segments are urgent, and some lines answered no audit for 30 s. A trace showed two ways to containment.
+A first attempt timed out before any read of that node had ended, so the node did not count as loaded. And load exempts no second attempt, because a node's owner can cause load.
+
+No node can cause urgent repair. Workers therefore report the bytes that it *requests* of each node, whatever arrives.
+
+| Storms of 30 segments on 4 loaded cores, seeds 1 to 3 | Honest nodes contained | Unserving | Seconds until none is urgent |
+|---|---|---|---|
+| Before | 4, 4, 4 | 1, 2, 0 | 28, 33, 17 |
+| Urgent reads exempt a node's timeouts for an hour, and every node's first attempt | 0, 1, 0 | 0, 1, 0 | 16, 29, 21 |
+| And every node's attempts for 4 times `audit.timeout`, because the contained node had had no urgent read | 0, 0, 0 | 0, 2, 3 | 25, 24, 24 |
+| And they count as load in the service score. Seven runs | 0 in all | 0 in all | 19 to 25, and once 50 |
+
+In that slow run, one urgent segment finished 9 s after all others. Its cause was not traced. Pacing urgent reads was not tried, because it would slow them.
+
 ## Limits
 
-- With 6 or 10 nodes on a line of 25 kB/s per node, an outage of the line still ends in a verdict in about half of the trials. That is bug shared-lines-2, with an expected-failure test.
-- Urgent repair is not paced. With `--set repair.urgent_threshold=48`, which makes half of the segments urgent, one storm on `home` contained 5 honest nodes before reports had
-  priorities, and one contained 3 with them. Both ran on 5 loaded cores, and no node became unserving. The cause was not traced.
+- With 18 kB/s for each of 6 or 10 nodes, an outage of the line still ends in a verdict in 29 to 45% of the trials, and with 11 kB/s in all. That is bug shared-lines-3, with an expected-failure test.
+- A node that stalls urgent repair stays healthy if it serves the stalled ranges within 65 s. Its owner could already achieve that with downloads.
+- After an accidental slow challenge, a node must serve nine whole pieces to clear its sum of first challenges. If that happened to most of a large fleet, and no reporter found itself congested,
+  they would compete with routine challenges for the budget. This is from a review of the code, and was not simulated.
 - A change of the control leader resets the sum of first challenges. The node is then tested again by its next routine challenge.
 - A node that serves everything else can limit repair that is not urgent to 4 kB/s.
 - A node that sends to repair and stalls audits is contained one retry later, which is 45 s. With several workers that was already so.
