@@ -9,8 +9,9 @@ import (
 )
 
 const (
-	// rowsPerBatch is about 0.5 ms of each stage of a scanPipeline, in 600 KB.
-	rowsPerBatch = 512
+	// rowsPerBatch is about 2 ms of each stage of a scanPipeline, in 2.4 MB. Each batch may run on another core, whose
+	// cache lacks the counters. With 512 rows, that cost a tenth more CPU time.
+	rowsPerBatch = 2048
 	// maxBatchDuration keeps a pause of the process out of Summary.Duration.
 	maxBatchDuration = 50 * time.Millisecond
 )

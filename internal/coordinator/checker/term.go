@@ -25,7 +25,7 @@ const (
 	failureDelay = time.Second
 	// A change has ended after restartDelay without another, which is five evaluations of liveness.
 	restartDelay        = time.Second
-	rowsPerRestartCheck = 1024
+	rowsPerRestartCheck = rowsPerBatch
 )
 
 // term is the state of one shard during one term of leadership.
