@@ -38,8 +38,8 @@ overload, and the gateway is released code, so the test was wrong: its result de
 
 | Traffic | Result |
 |---|---|
-| No limit | Failed, with four clusters on three cores |
-| At most 2 listings in progress | Failed there too, by the reads and writes alone |
+| No limit | Failed with four clusters on three cores, and on one core with two busy loops |
+| At most 2 listings in progress | Failed with the four clusters, by the reads and writes |
 | Also at most 32 reads and writes | Passed twice on one core that it shared with two busy loops. The slowest request took 3.3 s |
 
 The rates are the same, and any failed request still fails the test. A limit takes effect only once the requests have slowed to 100 and 430 ms. Each step now also requires 20 finished listings.
