@@ -54,10 +54,3 @@ func (budget *rawCallBudget) recordSync(size int64, startedAt time.Time) {
 	excess := min(max(budget.balancedAt.Sub(startedAt), 0), 2*rawTimeDivisor*maxRawBurstTime)
 	budget.balancedAt = startedAt.Add(excess + rawTimeDivisor*duration)
 }
-
-// CanPutWithRawCalls reports whether a Put of size bytes would now wait for no other append, and keep its
-// scheduler processor. Another goroutine would then overlap no work with it.
-func (store *Store) CanPutWithRawCalls(size int) bool {
-	root, isUnwrapped := store.directory.(*osDirectory)
-	return isUnwrapped && len(store.commitToken) == 0 && root.rawCalls.permitsCall(int64(size))
-}

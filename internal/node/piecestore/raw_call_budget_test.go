@@ -61,21 +61,3 @@ func TestPiecesWrittenWithRawCallsAreStored(t *testing.T) {
 	defer store.Close()
 	requireStored(t, store, pieces...)
 }
-
-func TestPutIsRawOnlyOnAFastDiskWithoutAnotherAppend(t *testing.T) {
-	store, err := Open(t.TempDir(), Options{Allocation: largeAllocation, OwnsProcess: true})
-	testcheck.RequireNoError(t, err)
-	defer store.Close()
-	requireResult := func(state string, expected bool) {
-		t.Helper()
-		if actual := store.CanPutWithRawCalls(1000); actual != expected {
-			t.Errorf("CanPutWithRawCalls is %t %s, expected %t", actual, state, expected)
-		}
-	}
-	requireResult("before the first sync", false)
-	*store.directory.(*osDirectory).rawCalls = rawCallBudget{}
-	requireResult("after fast syncs", true)
-	store.commitToken <- struct{}{}
-	requireResult("during another append", false)
-	<-store.commitToken
-}

@@ -60,10 +60,6 @@ func (h *handler) Put(
 	}
 }
 
-func (h *handler) CanPutInline(size int) bool {
-	return h.counter.isAccepted() && h.store.CanPutWithRawCalls(size)
-}
-
 // storePieces returns the error of each piece. The manifest precedes the first one, because a node
 // whose pieces have none does not rejoin after a restore.
 func (h *handler) storePieces(pieces []piecestore.Piece) []error {

@@ -45,8 +45,6 @@ func (constantHandler) Get(_ context.Context, _ Priority, item *GetItem, output 
 
 type inlineConstantHandler struct{ constantHandler }
 
-func (inlineConstantHandler) CanPutInline(int) bool { return false }
-
 func (handler inlineConstantHandler) TryGet(item *GetItem, output Output) (Status, bool) {
 	return handler.Get(context.Background(), Foreground, item, output), true
 }

@@ -39,7 +39,6 @@ type memoryHandler struct {
 	answeredCount atomic.Int64
 	// beforeServe, if not nil, runs at the start of Get and Put.
 	beforeServe func()
-	putsInline  bool
 }
 
 func (handler *memoryHandler) waitIfBlocking(ctx context.Context, piece ids.PieceID) {
@@ -69,8 +68,6 @@ func (handler *memoryHandler) TryGet(item *GetItem, output Output) (Status, bool
 	}
 	return status, true
 }
-
-func (handler *memoryHandler) CanPutInline(int) bool { return handler.putsInline }
 
 func (handler *memoryHandler) readPiece(item *GetItem, output Output) Status {
 	value, found := handler.pieces.Load(item.Order.Piece)

@@ -15,17 +15,14 @@ type Handler interface {
 	Put(ctx context.Context, priority Priority, items []PutItem, results []PutResult)
 }
 
-// InlineHandler is an optional extension of Handler. It lets the server handle a small
-// single-item get, and a small foreground put, on the connection's reading goroutine,
-// which saves a goroutine and a thread wake-up.
+// InlineHandler is an optional extension of Handler. For a small single-item
+// get the server calls TryGet on the connection's reading goroutine, which saves
+// a goroutine and a thread wake-up.
 type InlineHandler interface {
 	// TryGet is like Handler.Get, but no other request of the connection is read
 	// until it returns. If it would have to wait, it returns served == false, and
 	// the server calls Get on another goroutine.
 	TryGet(item *GetItem, output Output) (status Status, served bool)
-	// CanPutInline reports whether a foreground Put of size bytes would start at once, and end so soon
-	// that the other requests of the connection may wait for it. It must not block.
-	CanPutInline(size int) bool
 }
 
 // Output provides the memory for the result of one GetItem.

@@ -15,9 +15,6 @@ const (
 	maxSharedResultSize = maxSharedBufferSize / 8
 )
 
-// maxInlinePutSize is the largest request whose verification takes less than a fast sync.
-const maxInlinePutSize = 16 << 10
-
 var (
 	getItemSlices bufferpool.SlicePool[GetItem]
 	putItemSlices bufferpool.SlicePool[PutItem]
@@ -83,29 +80,17 @@ func (call *serverCall) dispatch(message incomingMessage) error {
 		return nil
 	}
 	if message.header.kind == framePut {
-		return call.dispatchPuts(priority, message.payload.Bytes)
-	}
-	return call.dispatchGets(priority, message.payload.Bytes, message.header.getReadAheadCount())
-}
-
-func (call *serverCall) dispatchPuts(priority Priority, message []byte) error {
-	pooled := putItemSlices.Get(countPutItems(message))
-	items, err := parsePutItems(pooled.Items[:0], message)
-	if err != nil {
+		pooled := putItemSlices.Get(countPutItems(message.payload.Bytes))
+		items, err := parsePutItems(pooled.Items[:0], message.payload.Bytes)
+		if err == nil {
+			call.startHandler(func(ctx context.Context) {
+				defer pooled.Release()
+				call.servePuts(ctx, priority, items)
+			})
+		}
 		return err
 	}
-	handler := call.connection.server.inline
-	if handler != nil && priority == Foreground && len(message) <= maxInlinePutSize && handler.CanPutInline(len(message)) {
-		call.servePuts(call.connection.ctx, priority, items)
-		pooled.Release()
-		call.enqueueInlineResponse()
-		return nil
-	}
-	call.startHandler(func(ctx context.Context) {
-		defer pooled.Release()
-		call.servePuts(ctx, priority, items)
-	})
-	return nil
+	return call.dispatchGets(priority, message.payload.Bytes, message.header.getReadAheadCount())
 }
 
 func (call *serverCall) dispatchGets(priority Priority, message []byte, readAheadCount uint32) error {
@@ -226,14 +211,9 @@ func (call *serverCall) tryServeInline(item *GetItem) bool {
 		return false
 	}
 	call.appendGetResult(status)
-	call.enqueueInlineResponse()
-	return true
-}
-
-// enqueueInlineResponse sends the response before the reading goroutine next waits.
-func (call *serverCall) enqueueInlineResponse() {
 	call.connection.sender.enqueue(&call.response)
 	call.connection.receiver.acknowledger.needsFlush = true
+	return true
 }
 
 // Allocate implements Output.
