@@ -92,10 +92,20 @@ and that after a fall of the capacity from 447 to 487 ms. An adopted rise also r
 | End fast growth only at an excess beyond the sampling noise | No gain from 300 requests a second, and at 20 the p99 rose by up to a quarter |
 | Limit the weight of each window toward a measurement | A steady 2 to 3% of slow requests then held repair at half of the capacity, because measurements were too rare |
 
+Real processes ran alternately on 4 cores of a machine with a load average over 100, so only the first row's times differ beyond the noise.
+
+| Storm of 29 KiB segments | Safe, s: before; after | p99 during the repair, ms |
+|---|---|---|
+| 5,000 segments, 140 nodes with `--node-utilization 0.5`, 100 requests a second | 14.0, 11.9, 12.7; 9.8, 8.7, 10.1 | 553, 328, 376; 247, 419, 478 |
+| 10,000 segments, 100 nodes, zone 0 lost, 200 requests a second | 8.5, 10.7, 7.0; 7.8, 9.6, 5.3 | 521, 495, 436; 398, 485, 366 |
+
 **The fall on the full fleet was repair's own.** It followed the kill of a coordinator, but also the point at which most batches began to commit: 53,000 segments a second instead of 27,000. The median coordinator went from 70 to 81% busy, and
 to 60% when the commits ended, still without the killed one. Delayed transfers then fell from 10 to 0.2% within 2 s. A controller should yield to that, so it still does.
 
-A rise that starts during a repair, and leaves about 1% of the transfers slow, still holds the rate low for about a minute.
+In the next run of the full fleet, calls waited for the rate in 38% of the workers' samples, although almost no transfer was delayed: a batch's calls come in bursts, and the rate stays within 1.8 times
+the load. That cost no visible throughput. The third of the workers that waited most were 6% idle, and the third that waited least 8%. So the bound was kept.
+
+A rise that starts during a repair, and leaves about 1% of the transfers slow, still held the model at a third of the capacity for the 30 s that it ran.
 
 ## Saturated nodes with short queues
 

@@ -107,7 +107,7 @@ The region alone was not timed again, and the rate was not logged, so what limit
 
 One run each on 4 shared cores supports that: at the first sample after the detection, 23% of the transfers were delayed with an offline timeout of 5 s, and none with the default of 30 s.
 The second time to safe is not comparable, because containment had started the repair earlier. So the miss should need a short timeout, or a zone that fails during a repair.
-Not built: a baseline that adopts a rise after two periods. It would also adopt noise, and its cost for customers' latency was not measured.
+The baseline now [adopts a rise after two periods](background-rate.md#short-repairs).
 
 The other three combinations ran once each with 100 nodes and 5,000 segments on 4 shared cores, and so did zone 2 frozen with 128 shards. None had a group without a quorum, a failed request,
 a demoted coordinator, or an honest node that was offline or contained. Five voters were back 3.5 to 5.5 s after the timeout, and 10 s after it with 128 shards.
