@@ -110,7 +110,9 @@ func (x *ReportQueueRequest) GetInjuredBytes() uint64 {
 }
 
 type ReportQueueResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// No injured segment waits in any shard, most workers are idle, and the leased work is a small rest or has stalled.
+	IsInTail      bool `protobuf:"varint,1,opt,name=is_in_tail,json=isInTail,proto3" json:"is_in_tail,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -143,6 +145,13 @@ func (x *ReportQueueResponse) ProtoReflect() protoreflect.Message {
 // Deprecated: Use ReportQueueResponse.ProtoReflect.Descriptor instead.
 func (*ReportQueueResponse) Descriptor() ([]byte, []int) {
 	return file_repairpb_work_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *ReportQueueResponse) GetIsInTail() bool {
+	if x != nil {
+		return x.IsInTail
+	}
+	return false
 }
 
 type PlanBatchRequest struct {
@@ -1173,8 +1182,10 @@ const file_repairpb_work_proto_rawDesc = "" +
 	"\rinjured_bytes\x18\x06 \x01(\x04R\finjuredBytes\x1a>\n" +
 	"\x10LeaseAgesMsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\x15\n" +
-	"\x13ReportQueueResponse\"\x89\x02\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"3\n" +
+	"\x13ReportQueueResponse\x12\x1c\n" +
+	"\n" +
+	"is_in_tail\x18\x01 \x01(\bR\bisInTail\"\x89\x02\n" +
 	"\x10PlanBatchRequest\x12!\n" +
 	"\fmax_segments\x18\x01 \x01(\rR\vmaxSegments\x12\x1b\n" +
 	"\tmax_bytes\x18\x02 \x01(\x04R\bmaxBytes\x12$\n" +

@@ -41,6 +41,8 @@ type shardTerm struct {
 	isReportStale atomic.Bool
 	// leaseAges is the last result of queue.Queue.AgeLeases.
 	leaseAges atomic.Pointer[map[ranking.WorkerID]time.Duration]
+	// isInTail is from the scheduler's last response since the leases were aged.
+	isInTail atomic.Bool
 	// demand is the last result of measureDemand.
 	demand atomic.Pointer[bandwidth.Demand]
 }
@@ -80,13 +82,16 @@ func (service *Service) leadShard(ctx context.Context, shard ids.ShardID) {
 		repairQueue.Advance(now)
 		term.traffic.expireLeases(now)
 		// Ticks are counted instead of time, because no lease can commit while this process is paused.
-		policy := &service.config.Checker.GetAssessor().Policy
-		bandwidthLimit := settings.RepairBandwidthLimit.Get(view.Settings)
-		leaseAges := repairQueue.AgeLeases(maintenanceInterval, policy, bandwidthLimit, now)
+		leaseAges := repairQueue.AgeLeases(maintenanceInterval, queue.AgingRules{
+			Policy:         &service.config.Checker.GetAssessor().Policy,
+			BandwidthLimit: settings.RepairBandwidthLimit.Get(view.Settings),
+			IsInTail:       term.isInTail.Swap(false),
+		}, now)
 		previousAges := term.leaseAges.Swap(&leaseAges)
 		demand := service.measureDemand(ctx, shard, repairQueue, view.Settings)
 		previousDemand := term.demand.Swap(&demand)
-		if len(leaseAges)+len(*previousAges) > 0 || demand.InjuredBytes+previousDemand.InjuredBytes > 0 {
+		hasInjuredSegments := repairQueue.SumLoadBelow(schedule.NewRankBounds(view.Settings).NormalEnd).SegmentCount > 0
+		if hasInjuredSegments || len(leaseAges)+len(*previousAges) > 0 || demand.InjuredBytes+previousDemand.InjuredBytes > 0 {
 			term.isReportStale.Store(true)
 		}
 	}
@@ -160,13 +165,14 @@ func (service *Service) reportQueue(ctx context.Context, term *shardTerm) {
 			request.ByteCounts = append(request.ByteCounts, uint64(load.ByteCount))
 		}
 		callContext, cancel := context.WithTimeout(ctx, reportTimeout)
-		_, err = service.config.ReportQueue(callContext, request)
+		response, err := service.config.ReportQueue(callContext, request)
 		cancel()
 		if err != nil {
 			service.config.Logger.Debug("cannot report the repair queue", "shard", term.shard, "error", err)
 			term.isReportStale.Store(true)
 			continue
 		}
+		term.isInTail.Store(response.GetIsInTail())
 		reported = waiting
 		reportedAt = time.Now()
 	}

@@ -3,11 +3,15 @@ package repair_test
 import (
 	"context"
 	"net"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/nimbara/nimbara/internal/base/testcheck"
+	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/rpc/piecerpc"
+	"github.com/nimbara/nimbara/proto/repairpb"
 )
 
 func TestOnlyASaturatedWorkerReleasesItsBacklog(t *testing.T) {
@@ -41,4 +45,37 @@ func TestOnlyASaturatedWorkerReleasesItsBacklog(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestIdleWorkerTakesOverSmallRepairsFromAStalledOne(t *testing.T) {
+	const segmentCount = 20
+	// A takeover by age alone needs a minute.
+	const maxDuration = 8 * time.Second
+	runInVirtualTime(t, func(t *testing.T, cluster *virtualCluster) {
+		cluster.addSegments(segmentCount, smallSize, 45)
+		var stalledLeases sync.Map
+		var isStalling atomic.Bool
+		isStalling.Store(true)
+		// The first worker renews its leases, and never completes a commit.
+		cluster.setCommitHook(func(ctx context.Context, request *repairpb.CommitResultsRequest) error {
+			if isStalling.Load() {
+				stalledLeases.Store(request.Lease.LeaseId, true)
+			}
+			if _, isStalled := stalledLeases.Load(request.Lease.LeaseId); isStalled {
+				<-ctx.Done()
+			}
+			return ctx.Err()
+		})
+		cluster.startWorker()
+		cluster.waitUntil("the first worker has every lease", func(sum totals) bool { return sum.leased == segmentCount })
+		time.Sleep(2 * time.Second)
+		isStalling.Store(false)
+		startedAt := time.Now()
+		cluster.startWorker()
+		cluster.waitUntilRepaired()
+		if duration := time.Since(startedAt); duration > maxDuration {
+			t.Errorf("the repair took %v, expected at most %v", duration, maxDuration)
+		}
+		cluster.checkPieces(ids.TotalPieces)
+	})
 }

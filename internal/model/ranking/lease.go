@@ -15,6 +15,8 @@ const (
 	// MinTakeoverAge is the lease age from which a faster worker may take over a segment. The lease age is the time
 	// since the segment was leased or last gained a piece, scaled by Priority.ScaleLeaseAge.
 	MinTakeoverAge = 10 * time.Second
+	// MaxCheapRepairBytes is the most that a repair transfers whose duplicate costs less than waiting for a slow worker.
+	MaxCheapRepairBytes = 256 << 10
 	// normalLeaseAgeDivisor gives a repair that is not urgent a minute.
 	normalLeaseAgeDivisor = 6
 )

@@ -34,6 +34,9 @@ const (
 	// Background sessions therefore wait minSharedCallDelay for it.
 	minSharedCallRequests = 4
 	minSharedCallDelay    = time.Second
+	// A background session of minWideSessionCalls takes seconds in any case, and a ranking of its holders visits most of the
+	// fleet. It waits as long for any call, and at least stallLatencyFactor times its mean latency.
+	minWideSessionCalls = 4096
 	// An unsent call moves to a holder that is predicted to end a fifth and minMoveGain sooner.
 	minMoveGain = 10 * time.Millisecond
 
@@ -162,10 +165,18 @@ func (session *Session) reviewCall(call *call, plan *plan) {
 	}
 }
 
-// isCheaperToAwait reports whether call is a shared one of a background session, and has been delayed only briefly.
+// isCheaperToAwait reports whether call is a shared one of a background session, or any of a wide one, and has been
+// delayed only briefly. The session's mutex is held.
 func (call *call) isCheaperToAwait(remaining time.Duration, now time.Time) bool {
-	return len(call.requests) >= minSharedCallRequests && call.session.getPriority() == piecerpc.Background &&
-		max(call.getNodeTime(now), remaining) < minSharedCallDelay
+	session := call.session
+	if session.getPriority() != piecerpc.Background {
+		return false
+	}
+	if call.direction == directionRead && session.lastTag >= minWideSessionCalls {
+		meanLatency, _ := session.latencies[directionRead].getMeanLatency()
+		return max(call.getNodeTime(now), remaining/2) < max(minSharedCallDelay, stallLatencyFactor*meanLatency)
+	}
+	return len(call.requests) >= minSharedCallRequests && max(call.getNodeTime(now), remaining) < minSharedCallDelay
 }
 
 func (session *Session) abortIfExpired(call *call, now time.Time) bool {

@@ -14,8 +14,8 @@ const (
 	// baseBatchBytes is one large segment, or about 1,200 segments of 29 KiB.
 	baseBatchBytes = 64 << 20
 	// A batch of small segments reads from most nodes, with one call each. In a large fleet,
-	// batchBytesPerNode gives such a call about 15 pieces of 1 KiB, which cost a node about as much as the call itself.
-	batchBytesPerNode = 20 << 10
+	// batchBytesPerNode gives such a call about 18 pieces of 1 KiB, which cost a node about as much as the call itself.
+	batchBytesPerNode = 26 << 10
 	// cappedBatchSpan is the size of a batch under a bandwidth limit, as time at
 	// the limit. Work that is leased further ahead would weaken the order.
 	cappedBatchSpan = 250 * time.Millisecond

@@ -23,7 +23,7 @@ const (
 	minSaturatingSegments = 2048
 	// A saturated worker gains nothing from more than maxSaturatedBacklog of work beyond the setup of the next batch.
 	// Further reads would cost memory, and postpone the commits of all workers to the end of a storm.
-	maxSaturatedBacklog = 2 * time.Second
+	maxSaturatedBacklog = time.Second
 	// The planned size of a lease is an estimate, so its transfers account for at most maxTransferredFraction of it.
 	maxTransferredFraction = 7.0 / 8
 )

@@ -190,6 +190,9 @@ func (delivery *delivery) movePiece(piece *piece) bool {
 	// A queue alone justifies no unvetted target, no use of the repair reserve and no piece beyond the caps.
 	isAtRisk := task.isUrgent && task.health < ids.MinimumCommitPieces
 	isRestricted := piece.queue != nil && !piece.queue.isFailing && !isAtRisk && !task.isMoved(piece, policy.view.Nodes)
+	if isRestricted && delivery.review.visitedNodeCount >= maxVisitedNodes {
+		return false
+	}
 	if isRestricted {
 		request.Purpose = placement.ForUpload
 		request.IsOptional = true
@@ -202,6 +205,7 @@ func (delivery *delivery) movePiece(piece *piece) bool {
 	})
 	selected := selector.SelectNodes(request, placement.SharedRandom)
 	if len(selected) == 0 || selected[0] == nil {
+		delivery.review.visitedNodeCount += policy.view.Nodes.GetAliasLimit()
 		return false
 	}
 	delivery.queue.removePiece(piece)

@@ -19,6 +19,11 @@ const (
 	// A review costs 1, and selectionCost for each selection of targets. maxReviewCost keeps a tick near 10 ms.
 	selectionCost = 4
 	maxReviewCost = 4096
+	// maxReviewDuration ends a tick whose selections cost more, so that the writes continue.
+	maxReviewDuration = 20 * time.Millisecond
+	// A selection that fails has visited every node. After maxVisitedNodes in one pass, pieces that merely wait in a queue
+	// keep their targets until the next.
+	maxVisitedNodes = 200_000
 	// minOverdueAge is the time after a job from which its task acts without the remaining pieces.
 	minOverdueAge = 4 * time.Second
 	// The last pieces of a repaired segment get overdueFactor times the delay of its latest receipt beyond that.
@@ -32,6 +37,8 @@ type reviewState struct {
 	// remainingTasks are in ascending order of health.
 	remainingTasks []*segmentTask
 	startedAt      time.Time
+	// visitedNodeCount is the sum for maxVisitedNodes.
+	visitedNodeCount int
 	// isRequested starts the next pass before reviewInterval has elapsed.
 	isRequested bool
 }
@@ -65,6 +72,9 @@ func (delivery *delivery) reviewTasks() {
 		}
 		selectionCount := delivery.reviewTask(task)
 		cost += selectionCount * selectionCost
+		if selectionCount > 0 && time.Since(delivery.now) >= maxReviewDuration {
+			break
+		}
 	}
 	if len(review.remainingTasks) == 0 {
 		delivery.updateSessionHealths()

@@ -13,8 +13,14 @@ const (
 	// A worker takes over a segment only at takeoverSpeedup times the duration of its own jobs. If the nodes'
 	// links or the bandwidth limit make all workers slow, none does.
 	takeoverSpeedup = 4
+	// Idle workers take over the cheap repairs of any worker that finishes last. That counts against its fitness only from
+	// minCheapFailureAge.
+	minCheapFailureAge = 30 * time.Second
 	// maxTakeoverBatches of baseBatchBytes exceed what a worker with the default memory budget holds.
 	maxTakeoverBatches = 64
+	// A batch has one shard, so a round continues up to maxSmallTakeoverBatches while it has under minTakeoverRoundBytes.
+	maxSmallTakeoverBatches = 8
+	minTakeoverRoundBytes   = 16 << 20
 )
 
 // runTakeoverLoop takes over the segments on which other workers are much slower than this one, until ctx is
@@ -31,9 +37,10 @@ func (worker *Worker) runTakeoverLoop(ctx context.Context) {
 	}
 }
 
-// takeOverBatches starts up to batchLimit batches.
+// takeOverBatches starts up to batchLimit batches, or more small ones.
 func (worker *Worker) takeOverBatches(ctx context.Context, batchLimit int) (batches []*batch) {
-	for len(batches) < batchLimit {
+	var roundBytes int64
+	for len(batches) < batchLimit || (len(batches) < maxSmallTakeoverBatches && roundBytes < minTakeoverRoundBytes) {
 		request := worker.newPlanRequest(urgentLoopIndex)
 		if request == nil {
 			break
@@ -41,6 +48,9 @@ func (worker *Worker) takeOverBatches(ctx context.Context, batchLimit int) (batc
 		request.TakeoverAgeMs = uint64(worker.getTakeoverAge(time.Now()).Milliseconds())
 		batch, err := worker.leaseBatch(ctx, request)
 		if batch != nil {
+			for _, job := range batch.jobs {
+				roundBytes += job.getMemorySize()
+			}
 			batch.startJobs()
 			batch.memoryWaiters.Wait()
 			batches = append(batches, batch)
@@ -88,10 +98,18 @@ func waitForBatches(batches []*batch, timeout time.Duration) bool {
 func (worker *Worker) revokeSegments(lease *lease, revokedIDs []byte) {
 	lease.markRevoked(revokedIDs)
 	// Only a takeover or a release revokes a repair of that age. Other work is also revoked by a change of health.
-	if lease.maxRank < ranking.RankRestoringMove && !lease.isReleased.Load() &&
-		time.Since(lease.batch.startedAt) >= 2*ranking.LeaseDuration {
+	minAge := 2 * ranking.LeaseDuration
+	if lease.isCheap() {
+		minAge = minCheapFailureAge
+	}
+	if lease.maxRank < ranking.RankRestoringMove && !lease.isReleased.Load() && time.Since(lease.batch.startedAt) >= minAge {
 		worker.Fitness.RecordJobs(0, len(revokedIDs)/idSize)
 	}
+}
+
+// isCheap reports whether the segments of lease are injured, and on average within ranking.MaxCheapRepairBytes.
+func (lease *lease) isCheap() bool {
+	return lease.plannedBytes > 0 && lease.plannedBytes <= ranking.MaxCheapRepairBytes*int64(len(lease.isCommitted))
 }
 
 func (lease *lease) markRevoked(revokedIDs []byte) {

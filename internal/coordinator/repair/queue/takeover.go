@@ -18,25 +18,55 @@ const (
 	// A segment's next trial starts after trialPeriodFactor times the duration of the last. That bounds what
 	// trials take from the holder of the lease if both use the same slow link.
 	trialPeriodFactor = 4
+	// A cheap repair of an injured segment ages tailAgeFactor times as fast as time passes in the tail. An urgent one
+	// ages urgentAgeFactor times as fast while its shard has at most maxCheapUrgentCount urgent segments. After
+	// maxEarlyTakeovers, the cause is not the worker.
+	maxEarlyTakeovers   = 2
+	tailAgeFactor       = 10
+	urgentAgeFactor     = 4
+	maxCheapUrgentCount = 16
 	// maxTakeoverCount keeps the doubling inside a time.Duration.
 	maxTakeoverCount = 16
 )
 
-// AgeLeases adds elapsed to the lease age of each leased segment, scaled by policy for its current rank. It returns
-// the highest age of each worker that has reached ranking.MinTakeoverAge. A bandwidthLimit of 0 is unlimited.
-func (queue *Queue) AgeLeases(
-	elapsed time.Duration, policy *ranking.Policy, bandwidthLimit int64, now time.Time,
-) map[ranking.WorkerID]time.Duration {
+// AgingRules are the inputs of AgeLeases.
+type AgingRules struct {
+	Policy *ranking.Policy
+	// BandwidthLimit is in bytes per second, or 0.
+	BandwidthLimit int64
+	// IsInTail is that of the scheduler's last response.
+	IsInTail bool
+}
+
+// scaleElapsed returns the lease age that leased gains in elapsed.
+func (rules AgingRules) scaleElapsed(leased *entry, elapsed time.Duration, urgentCount int64) time.Duration {
+	priority := rules.Policy.GetRankPriority(leased.rank)
+	isCheap := leased.byteCount <= ranking.MaxCheapRepairBytes && !leased.hasRecovered &&
+		priority >= ranking.PriorityNormal && leased.takeoverCount < maxEarlyTakeovers
+	switch {
+	case isCheap && rules.IsInTail:
+		return tailAgeFactor * elapsed
+	case isCheap && priority == ranking.PriorityUrgent && urgentCount <= maxCheapUrgentCount:
+		return urgentAgeFactor * elapsed
+	default:
+		return priority.ScaleLeaseAge(elapsed)
+	}
+}
+
+// AgeLeases adds elapsed to the lease age of each leased segment, scaled by rules for its current rank. It returns
+// the highest age of each worker that has reached ranking.MinTakeoverAge.
+func (queue *Queue) AgeLeases(elapsed time.Duration, rules AgingRules, now time.Time) map[ranking.WorkerID]time.Duration {
+	urgentCount := queue.SumLoadBelow(ranking.Rank(rules.Policy.UrgentThreshold)).SegmentCount
 	queue.mutex.Lock()
 	defer queue.mutex.Unlock()
 	highestAges := map[ranking.WorkerID]time.Duration{}
 	for index := queue.leased.head; index != 0; index = queue.arena.entries[index].next {
 		leased := &queue.arena.entries[index]
 		held := queue.leases[leased.lease]
-		if held.isThrottled(bandwidthLimit, now) {
+		if held.isThrottled(rules.BandwidthLimit, now) {
 			continue
 		}
-		leased.leaseAge += policy.GetRankPriority(leased.rank).ScaleLeaseAge(elapsed)
+		leased.leaseAge += rules.scaleElapsed(leased, elapsed, urgentCount)
 		if leased.leaseAge >= ranking.MinTakeoverAge {
 			highestAges[held.worker] = max(highestAges[held.worker], leased.leaseAge)
 		}

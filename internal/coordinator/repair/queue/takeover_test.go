@@ -18,17 +18,53 @@ func checkRevoked(t *testing.T, queue *Queue, id LeaseID, expected ...ids.Segmen
 
 // countSecondsUntilTakeover ages the leases until worker takes over a segment, under a lease with its own ID. It
 // returns 0 if that does not happen within an hour.
-func countSecondsUntilTakeover(queue *Queue, worker ranking.WorkerID, bandwidthLimit int64) int {
-	policy := &ranking.Policy{UrgentThreshold: 41, Threshold: 52}
+func countSecondsUntilTakeover(queue *Queue, worker ranking.WorkerID, rules AgingRules) int {
+	rules.Policy = &ranking.Policy{UrgentThreshold: 41, Threshold: 52}
 	for second := 1; second <= 3600; second++ {
 		now := origin.Add(time.Duration(second) * time.Second)
-		queue.AgeLeases(time.Second, policy, bandwidthLimit, now)
+		queue.AgeLeases(time.Second, rules, now)
 		segments, _ := queue.TakeOver(LeaseID(worker), Limit{Worker: worker, Load: allRepairs.Load}, 0, now)
 		if len(segments) > 0 {
 			return second
 		}
 	}
 	return 0
+}
+
+const largeItemBytes = 1_000_000
+
+func newLargeItem(rank ranking.Rank) Item {
+	item := newItem(0, rank)
+	item.ByteCount = largeItemBytes
+	return item
+}
+
+func TestOnlyCheapRepairsAreTakenOverEarlyAndOnlyTwice(t *testing.T) {
+	for name, test := range map[string]struct {
+		item            Item
+		otherCount      int
+		isInTail        bool
+		expectedSeconds []int
+	}{
+		"in the tail":     {newItem(0, 45), 0, true, []int{1, 2, 241}},
+		"before the tail": {newItem(0, 45), 0, false, []int{61}},
+		"large":           {newLargeItem(45), 0, true, []int{61}},
+		"not injured":     {newItem(0, 55), 0, true, []int{0}},
+		"few urgent":      {newItem(0, 35), 0, false, []int{3, 5, 40}},
+		"many urgent":     {newItem(0, 35), maxCheapUrgentCount, false, []int{10}},
+	} {
+		queue := New(100, origin)
+		queue.Offer(test.item)
+		queue.Lease(1, allRepairs, origin)
+		for index := range test.otherCount {
+			queue.Offer(newItem(1+index, test.item.Rank))
+		}
+		for index, expected := range test.expectedSeconds {
+			if seconds := countSecondsUntilTakeover(queue, ranking.WorkerID(index+2), AgingRules{IsInTail: test.isInTail}); seconds != expected {
+				t.Errorf("%s: takeover %d after %d s, expected %d", name, index+1, seconds, expected)
+			}
+		}
+	}
 }
 
 func TestTakeoverFollowsRankAndBandwidthLimit(t *testing.T) {
@@ -42,13 +78,13 @@ func TestTakeoverFollowsRankAndBandwidthLimit(t *testing.T) {
 		"injured":           {41, 2, 0, 61},
 		"background":        {52, 2, 0, 0},
 		"by the holder":     {40, 0, 0, 0},
-		"under a low limit": {40, 2, 10, 169},
+		"under a low limit": {40, 2, largeItemBytes / 10, 169},
 	} {
 		queue := New(10, origin)
-		queue.Offer(newItem(0, 59))
+		queue.Offer(newLargeItem(59))
 		queue.Lease(1, allRepairs, origin)
-		queue.Offer(newItem(0, test.rank))
-		seconds := countSecondsUntilTakeover(queue, test.worker, test.bandwidthLimit)
+		queue.Offer(newLargeItem(test.rank))
+		seconds := countSecondsUntilTakeover(queue, test.worker, AgingRules{BandwidthLimit: test.bandwidthLimit})
 		if seconds != test.expectedSeconds {
 			t.Errorf("%s: takeover after %d s, expected %d", name, seconds, test.expectedSeconds)
 		}
@@ -57,11 +93,11 @@ func TestTakeoverFollowsRankAndBandwidthLimit(t *testing.T) {
 
 func TestHolderKeepsItsLeaseUntilATakeoverStoresAPiece(t *testing.T) {
 	queue := New(10, origin)
-	item := newItem(0, 30)
+	item := newLargeItem(30)
 	queue.Offer(item)
 	queue.Lease(1, allRepairs, origin)
 	for index, expectedSeconds := range []int{10, 20, 40, 80} {
-		if seconds := countSecondsUntilTakeover(queue, ranking.WorkerID(index+2), 0); seconds != expectedSeconds {
+		if seconds := countSecondsUntilTakeover(queue, ranking.WorkerID(index+2), AgingRules{}); seconds != expectedSeconds {
 			t.Fatalf("takeover %d after %d s, expected %d", index+1, seconds, expectedSeconds)
 		}
 		checkRevoked(t, queue, 1)
@@ -120,10 +156,10 @@ func TestSalvageThatStoresPiecesKeepsItsLease(t *testing.T) {
 
 func TestUnusedBandwidthLimitDoesNotDelayATakeover(t *testing.T) {
 	queue := New(10, origin)
-	queue.Offer(newItem(0, 40))
+	queue.Offer(newLargeItem(40))
 	queue.Lease(1, allRepairs, origin)
 	queue.SetUnthrottled(1, true)
-	if seconds := countSecondsUntilTakeover(queue, 2, 10); seconds != 10 {
+	if seconds := countSecondsUntilTakeover(queue, 2, AgingRules{BandwidthLimit: largeItemBytes / 10}); seconds != 10 {
 		t.Errorf("takeover after %d s, expected 10", seconds)
 	}
 }

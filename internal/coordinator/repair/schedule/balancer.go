@@ -2,6 +2,7 @@ package schedule
 
 import (
 	"maps"
+	"math"
 	"time"
 
 	"github.com/nimbara/nimbara/internal/model/ranking"
@@ -26,6 +27,12 @@ const (
 
 	// A worker with less than idleDuration of work has unused capacity.
 	idleDuration = time.Second
+	// A repair is in its tail while idleFraction of the workers are idle, and the unfinished work has not fallen for
+	// maxStallDuration or is at most maxTailFraction of the plans of about plannedSpan. That bounds the duplicate work.
+	idleFraction     = 0.5
+	maxStallDuration = 3 * time.Second
+	maxTailFraction  = 0.08
+	plannedSpan      = time.Minute
 	// handoverDuration is about the time in which another worker repairs a released segment. A release must gain at least
 	// minReleaseGain beyond it.
 	handoverDuration = 2 * time.Second
@@ -50,6 +57,11 @@ type backlogBalancer struct {
 	// totalBytes has the last two samples of the waiting and unfinished work, the older one first.
 	totalBytes [2]float64
 	sampledAt  time.Time
+	// changedAt is when the unfinished work of any worker last changed.
+	changedAt time.Time
+	// plannedBytes has decayed until plannedAt.
+	plannedBytes float64
+	plannedAt    time.Time
 }
 
 func newBacklogBalancer() *backlogBalancer {
@@ -62,6 +74,7 @@ type backlogSums struct {
 	totalBytes float64
 	// meanRate stands in for the unknown rates, also in totalRate. It is 1 if no rate is known.
 	meanRate, totalRate float64
+	idleCount           int
 }
 
 func (sums backlogSums) getRate(worker *workerBacklog) float64 {
@@ -71,12 +84,16 @@ func (sums backlogSums) getRate(worker *workerBacklog) float64 {
 	return worker.bytesPerSecond
 }
 
-// sumBacklogs also removes the workers that have stopped reporting, and samples the total.
-func (balancer *backlogBalancer) sumBacklogs(waitingBytes int64, now time.Time) backlogSums {
+func (sums backlogSums) isIdle(worker *workerBacklog) bool {
+	return worker.unfinishedBytes < sums.getRate(worker)*idleDuration.Seconds()
+}
+
+// sumWorkers also removes the workers that have stopped reporting. Its totalBytes omits the waiting work.
+func (balancer *backlogBalancer) sumWorkers(now time.Time) backlogSums {
 	maps.DeleteFunc(balancer.workers, func(_ ranking.WorkerID, worker *workerBacklog) bool {
 		return now.Sub(worker.reportedAt) > ReportLifetime
 	})
-	sums := backlogSums{totalBytes: float64(waitingBytes), meanRate: 1}
+	sums := backlogSums{meanRate: 1}
 	var knownRate, knownCount float64
 	for _, worker := range balancer.workers {
 		sums.totalBytes += worker.unfinishedBytes
@@ -89,6 +106,18 @@ func (balancer *backlogBalancer) sumBacklogs(waitingBytes int64, now time.Time) 
 		sums.meanRate = knownRate / knownCount
 	}
 	sums.totalRate = sums.meanRate * float64(len(balancer.workers))
+	for _, worker := range balancer.workers {
+		if sums.isIdle(worker) {
+			sums.idleCount++
+		}
+	}
+	return sums
+}
+
+// sumBacklogs is sumWorkers with the waiting work, and samples the total.
+func (balancer *backlogBalancer) sumBacklogs(waitingBytes int64, now time.Time) backlogSums {
+	sums := balancer.sumWorkers(now)
+	sums.totalBytes += float64(waitingBytes)
 	if waitingBytes == 0 {
 		balancer.progressAt = now
 	}
@@ -117,12 +146,15 @@ func (balancer *backlogBalancer) addReport(
 	if now.Sub(worker.plannedAt) < reportDelay {
 		unfinishedBytes = max(unfinishedBytes, worker.unfinishedBytes)
 	}
+	if unfinishedBytes != worker.unfinishedBytes {
+		balancer.changedAt = now
+	}
 	worker.unfinishedBytes = unfinishedBytes
 	worker.bytesPerSecond = float64(clampCount(backlog.BytesPerSecond))
 	worker.reportedAt = now
 	sums := balancer.sumBacklogs(waitingBytes, now)
 	if !backlog.IsSaturated || worker.bytesPerSecond == 0 || waitingBytes > 0 || now.Before(worker.nextReleaseAt) ||
-		!balancer.hasIdleWorker(sums) {
+		sums.idleCount == 0 {
 		return 0
 	}
 	keptSeconds := sums.totalBytes/sums.totalRate + handoverDuration.Seconds()
@@ -135,13 +167,28 @@ func (balancer *backlogBalancer) addReport(
 	return int64(excess)
 }
 
-func (balancer *backlogBalancer) hasIdleWorker(sums backlogSums) bool {
-	for _, worker := range balancer.workers {
-		if worker.unfinishedBytes < sums.getRate(worker)*idleDuration.Seconds() {
-			return true
-		}
+func (balancer *backlogBalancer) getPlannedBytes(now time.Time) float64 {
+	return balancer.plannedBytes * math.Exp(-now.Sub(balancer.plannedAt).Seconds()/plannedSpan.Seconds())
+}
+
+// isInTail does not consider the waiting work.
+func (balancer *backlogBalancer) isInTail(now time.Time) bool {
+	sums := balancer.sumWorkers(now)
+	if sums.idleCount == 0 || float64(sums.idleCount) < idleFraction*float64(len(balancer.workers)) {
+		return false
 	}
-	return false
+	return sums.totalBytes <= maxTailFraction*balancer.getPlannedBytes(now) || now.Sub(balancer.changedAt) >= maxStallDuration
+}
+
+// mayTakeOver is false for a busy worker in the tail, or if it has under half of the mean rate. Its trial would
+// postpone that of a faster one.
+func (balancer *backlogBalancer) mayTakeOver(id ranking.WorkerID, now time.Time) bool {
+	sums := balancer.sumWorkers(now)
+	worker := balancer.workers[id]
+	if worker == nil || sums.isIdle(worker) {
+		return true
+	}
+	return sums.getRate(worker) >= sums.meanRate/2 && !balancer.isInTail(now)
 }
 
 // getByteLimit returns the size of the next batch of worker id, which is 0 if it has its part of the work. isBalanced is
@@ -172,6 +219,9 @@ func (balancer *backlogBalancer) getByteLimit(
 // recordBatch takes the bytes of a plan for injured segments. isReduced is set if getByteLimit has reduced it.
 func (balancer *backlogBalancer) recordBatch(id ranking.WorkerID, byteCount int64, isReduced bool, now time.Time) {
 	balancer.progressAt = now
+	balancer.changedAt = now
+	balancer.plannedBytes = balancer.getPlannedBytes(now) + float64(byteCount)
+	balancer.plannedAt = now
 	worker := balancer.workers[id]
 	if worker == nil {
 		return

@@ -149,3 +149,29 @@ func TestWorkerWithItsPartStillGetsUrgentAndUnclaimedWork(t *testing.T) {
 		}
 	}
 }
+
+func TestTailHasIdleWorkersAndASmallOrStalledRest(t *testing.T) {
+	const plannedBytes, busyWorker, otherWorker = 1000, 1, 2
+	for name, test := range map[string]struct {
+		restBytes, otherBytes uint64
+		elapsed               time.Duration
+		isInTail              bool
+	}{
+		"small rest":     {restBytes: 50, isInTail: true},
+		"large rest":     {restBytes: 500},
+		"stalled rest":   {restBytes: 500, elapsed: maxStallDuration, isInTail: true},
+		"no idle worker": {restBytes: 20, otherBytes: 20, elapsed: maxStallDuration},
+	} {
+		balancer := newBacklogBalancer()
+		now := time.Unix(1e9, 0)
+		balancer.recordBatch(busyWorker, plannedBytes, false, now)
+		for _, reportedAt := range []time.Time{now, now.Add(test.elapsed)} {
+			balancer.addReport(busyWorker, &repairpb.Backlog{UnfinishedBytes: test.restBytes, BytesPerSecond: 10}, 0, reportedAt)
+			balancer.addReport(otherWorker, &repairpb.Backlog{UnfinishedBytes: test.otherBytes, BytesPerSecond: 10}, 0, reportedAt)
+		}
+		now = now.Add(test.elapsed)
+		if isInTail := balancer.isInTail(now); isInTail != test.isInTail || balancer.mayTakeOver(busyWorker, now) == isInTail {
+			t.Errorf("%s: isInTail is %t, expected %t and takeovers by the busy worker only before", name, isInTail, test.isInTail)
+		}
+	}
+}

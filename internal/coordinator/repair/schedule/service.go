@@ -152,7 +152,8 @@ func (service *Service) ReportQueue(
 	}
 	close(term.reported)
 	term.reported = make(chan struct{})
-	return &repairpb.ReportQueueResponse{}, nil
+	view, _ := service.fleet.GetView()
+	return &repairpb.ReportQueueResponse{IsInTail: term.isInTail(view.Settings, time.Now())}, nil
 }
 
 // clampCount converts a wire count, leaving room to add and multiply a few of them.
@@ -183,6 +184,7 @@ func (service *Service) PlanBatch(
 		response.IsEmergency = term.emergency.updateEmergency(view.Settings, time.Now())
 		switch {
 		case settings.RepairPaused.Get(view.Settings):
+		case takeoverAge != 0 && !term.balancer.mayTakeOver(ranking.WorkerID(request.WorkerId), time.Now()):
 		case takeoverAge != 0:
 			assignments = term.planner.PlanTakeover(limit, ranking.WorkerID(request.WorkerId), takeoverAge, time.Now())
 		default:
@@ -248,6 +250,11 @@ func (term *term) planBatch(
 		term.balancer.recordBatch(worker, injuredBytes, limit.ByteCount < requestedBytes, now)
 	}
 	return assignments, cmp.Or(delay, backgroundDelay)
+}
+
+// isInTail is called with the mutex held.
+func (term *term) isInTail(values settings.Values, now time.Time) bool {
+	return term.balancer.isInTail(now) && !term.planner.hasWork(0, NewRankBounds(values).NormalEnd)
 }
 
 // addBacklog is backlogBalancer.addReport.
