@@ -286,6 +286,31 @@ This is one `perf` profile of 6e94297b, with the kernel. Three coordinators used
 Only the wake-ups fall with batching. They took 0.80 cores at 4,000 operations a second, 0.72 at 8,000, and 0.23 at saturation, where an operation took 250 µs.
 So even a saturated coordinator needs 6 cores for 24,000. A repair takes about as much as an operation, over all replicas.
 
+### What remains at the real size
+
+This is one `perf` profile of a saturated coordinator: one of twelve with 90 million segments and 50,000 nodes, at 110,000 operations a second. It used 5.0 cores, or about 550 µs for each of its operations.
+Each sample counts once.
+
+| Part | Share | What would remove it |
+|---|---|---|
+| gRPC, TLS and sockets | 14% | A transport of our own |
+| Point reads of requests, most of which miss the block cache | 13% | One row for a small object instead of two: half |
+| Apply on three replicas | 11% | |
+| Flushes and compactions | 8% | |
+| Protobuf, contexts and interceptors of each call | 8% | Generated codecs |
+| The admission gate, with thousands of waiting accounts | 7% | It costs that only while requests wait |
+| Handlers and authorization; orders and receipts; placement | 7%; 3%; 1.5% | |
+| Raft and its log | 6% | |
+| The collector; the scheduler | 5%; 4% | |
+| Listings; scans | 3% each | |
+| Rebuilding selectors after five changes of nodes a second; heartbeats; other | 3%; 2%; 2% | |
+
+Five cores at 24,000 a second need 55% less. Removing the four largest parts entirely would give 46%. The one cheap item that we found was the [topology polls of an overload](listing-index.md#goodput-with-and-without-follower-reads),
+which do not occur at 24,000 a second.
+
+**Repair commits on the full fleet** are as flat. In the twelve coordinators' profiles of a storm, the leaders' verification was 2% and apply 23%: Pebble's read of the record 10, the placement rules 7, the health table 2.5.
+Followers could skip the read only if each entry carried the record and a proof that it is current, which is a new format.
+
 ### Changes
 
 | Change | What it gained by itself |

@@ -354,11 +354,70 @@ We had extrapolated 1,000 to 1,800 CPU-seconds for a scan from one shard in memo
 An average coordinator therefore needs 20 s for its three shards, and the measured 61 s are those of the slowest, which we did not sample.
 Garbage collection did not finish in 280 s. Each coordinator scans its three shards one after another, and at least twice. One was idle for the first minute, perhaps while it waited for open audit rounds.
 
-The second question is **not answered**, because the host took 3.6 to 4.9 of one coordinator's 8 cores. About that coordinator's share was refused at 110,000. Moving leadership away from an overloaded
-coordinator was not built: when all are near saturation, it would overload the next.
+The second question is **not answered**, because the host took 3.6 to 4.9 of one coordinator's 8 cores. About that coordinator's share was refused at 110,000. A slower coordinator now
+[gives up shards](fitness-to-lead.md#a-limit-for-slower-coordinators).
 
 That run leased the lowest health after 19.6 s, at the end of the full scan. It omitted the step `scan`, so we suspect that ranks from before the nodes had joined took the probe's leases.
-That is not verified. Followers renew such tables at 5% of a core, which is slow after a mass return.
+A small cluster confirmed half of that. After slow joins, one of its shards had 131,442 queued segments, of which none was injured: a join causes no scan, because in production no row names a node before
+it has joined. But those ranks were not below the lowest real one, and the lease took 0.49 s, against 14.5 s for the scans. Followers renew such tables at 5% of a core, which is slow after a mass return.
+
+## The cost of a row
+
+`BenchmarkShardScan` runs the complete scans of one shard: 6 million rows in Pebble, 50,000 nodes, the health table, the queue and audit samples. The shared Intel machine had a load average
+above 100, and identical runs differed by a quarter.
+
+| Part of 1,900 ns a row | ns | Its floor |
+|---|---|---|
+| Pebble's iterator | 540 | 140 for the kernel's copy and the checksum. It allocates each block and inserts it into its cache, and has no public way to avoid that |
+| Health of 66 holders, and the choice of work | 450 | About 100 for each of these four passes over the holders, at four instructions a slot |
+| Audit samples | 160 | |
+| Decoding the holders | 120 | |
+| Usage of the nodes | 115 | |
+| Health table; queue | 160; 130 | One cache miss each for the rows that they keep |
+| Validation, accounts and totals | 225 | |
+
+The floors are estimates, and sum to about 700 ns. Reaching them needs vector kernels and a reader of our own, which [we have removed once](scan-versus-reverse-index.md#back-to-iterators) because it hid corruption.
+So the cost of a row stayed, and we went after the other factor: 128 shards on 256 cores used half of them, and a shard of 8 million rows took 16 to 20 s on the best machine.
+
+| Option | Result |
+|---|---|
+| Scan ranges of a shard in parallel | Not built. Every observer would need a merge, and is promised the rows in order |
+| **Two stages: read and assess a batch, then count and queue it** | Chosen. The second takes a core for one batch at a time if the limit of scans has room, so spare cores are shared between the shards. Periodic scans take none |
+| More than three quarters of the cores after a large loss | Not built. With four shards on 8 cores it would add one core, and take it from requests at the worst time |
+
+| The first scan after the loss of a region, ns a row | Elapsed | CPU time |
+|---|---|---|
+| One goroutine; alternating with the next row | 1,934, 2,161, 1,635 | 1,997, 2,217, 1,673 |
+| Two stages, batches of 512 rows | 1,451, 1,402, 1,417 | 2,449, 2,363, 2,387 |
+| Later, side by side: one goroutine | 2,582 | 2,578 |
+| Batches of 512; of 2,048, on one core | 2,556; 2,431 | 2,551; 2,428 |
+| Batches of 512 on two cores | 1,882, 2,092 | 2,697, 2,738 |
+| **Batches of 2,048 on two cores** | 1,492, 1,500 | 2,403, 2,416 |
+| With the tables dropped from the page cache every second: one goroutine; two stages | 2,355; 1,615 | 2,281; 2,519 |
+
+**The wrong guess** was that a batch must fit in the L2 cache. Its size made no difference on one core. On two, each batch may start on a core that lacks the 600 KB of counters, so larger ones are cheaper.
+The disk added 5 to 10% to the bare iterator here, but it reads ahead by 8 MiB, and its host may have cached the data. A shard needs 300 MB/s to keep two cores busy.
+
+**Garbage collection** of that shard took 43 s: one scan to count, and one for each 256 MiB of filters. A third was cache misses in the filters, and a fifth a mispredicted test of each slot's range.
+A selection without branches, and reading each filter in order before its pieces are added, made that 33 s with identical filters (one run each). The two changes were not timed separately; in the profiles the
+filters fell from 18 to 12 s and the selection from 10 to 7. A daily cycle allows a hundred times as much, so a coordinator still builds one shard at a time.
+
+## Joins
+
+In the runs above, each block of 8,500 nodes took 10 to 18 s, the last no longer than the first. So joins are linear, and 62 to 84 s was 80 to 110 ms for each of the benchmark's 64 concurrent joins.
+A join has about ten round trips: two TLS connections, the forwarding to the leader, and the log. Real nodes do not wait for each other, and a coordinator accepts 512 joins at once.
+**We changed the benchmark, not the product:** it now makes 256 at once, and `nodes --concurrent-joins 64` repeats the old load. On 5 shared cores the CPU is the limit, and 20,000 joins took 41 s. There TLS was 22% of the coordinators' time,
+rebuilding selectors and assessors 17%, flushes and compactions 15%, mostly of the 128 shards' copies of the node table, and scans 8%.
+
+## The second run at these sizes
+
+**Questions.** Each needs more cores or disk than one machine has.
+
+1. Are a billion rows ranked in 30 s on the target's 256 cores, now that [a scan can use two](#the-cost-of-a-row)? The slowest machine decides that, so a part of the shards does not answer it.
+   The smallest cluster has one replica of each shard, on 64 machines of 4 cores. How long does its garbage collection take?
+2. What do twelve coordinators of 8 cores carry with 50,000 nodes, when [a slower one gives up shards](fitness-to-lead.md#a-limit-for-slower-coordinators)? Does that limit stay unused while all are equally busy?
+3. Do they lease the lowest health within 1 s when the step `scan` precedes the loss?
+4. Do 50,000 nodes join in 60 s when [the benchmark does not limit them](#joins)?
 
 ## Open
 

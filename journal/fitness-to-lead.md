@@ -85,6 +85,32 @@ load balancer would have removed it. "One gateway's report is enough" had been d
 
 The cost is that a gateway which is really cut off in the first two cases stays not ready until its route is repaired. The rules have run in the simulation only.
 
+## A limit for slower coordinators
+
+Fitness is all or nothing. At 110,000 operations a second, one of twelve coordinators had half of its cores, stayed below the threshold, and refused 12% of all requests. At 60,000 one passed it,
+gave up every shard, and got all back 20 s later. On the full fleet, repair commits took 1.2 to 1.8 s on two such machines.
+
+| Option | Judgement |
+|---|---|
+| A lower threshold of fitness | It moves all shards of a coordinator that could carry most of them, and overloads the others sooner |
+| Balance by load over a gossiped capacity | A coordinator of the last release would ignore the capacity, and return the shards |
+| The scheduling latency of the Go runtime as the signal | Logged beside the probes: 2.7 to 5 ms on the starved coordinator, and 0.1 on the others. It separates them no better, needs a new field, and does not see a starved tunnel |
+| **A limit on the led shards, from the delay of the probes** | Chosen. The coordinator hands over its excess, and says in the existing gossip that it accepts no more |
+
+| Rule | Reason |
+|---|---|
+| After 4 s above twice the peers' delay plus 8 ms, the limit is four fifths of the led shards | The median of the last five seconds then shows the previous step. Equally busy coordinators have no outlier |
+| Only with 200 customers' requests a second, and not for 20 s after the loss of a member | A transfer discards a repair queue, so it needs a gain for customers. Idle coordinators on a noisy host move nothing |
+| After 30 s within 3 ms of the peers, it rises by a fifth | Between the two thresholds nothing moves |
+| A reduction after an increase makes that wait four times as long, up to 30 minutes | A coordinator whose delay jumps at its capacity then causes at most 12 transfers an hour |
+| A demotion for delay halves the limit | We first left demotions alone. Real runs then had a second demotion about a minute after the first. In the simulation, the member regained every shard and lost them again |
+
+In the simulation, a member with half the capacity goes from 10 groups to between 4 and 6 within 25 s, and then stays. With three real coordinators of one core each, and two busy loops on the core of one,
+that one went from 11 shards to 8 and 6 in 24 s, and its delay from 17 to 26 ms to 3 to 13.
+
+Three alternating pairs of that setup, at 8,000 operations a second for 40 s and before the last rule, had 61,583, 24,055 and 0 failed operations without the limit, and 6,961, 6,703 and 4,093 with it.
+Compilers shared those cores, and demotions occurred in five of the six runs, so **the pairs establish no gain**. The first 10 s of an overload are not helped.
+
 ## One order for hand-overs
 
 Four predicates chose a successor, each added for one bug, and [verdicts-3](bugs/verdicts-3-relapsed-successor-keeps-groups.md) stayed open because members

@@ -41,6 +41,7 @@ The random simulation sends a read to any replica with a quarter of its requests
 |---|---|
 | A read polls the topology after 50 ms plus two round trips, if its coordinator has answered nothing in that time | A saturated coordinator answers other calls, and polls would add to its load |
 | After as long again without any answer, reads go to a follower that has answered its poll at least twice as fast | On a slow link all coordinators are late together |
+| That follower's last read took under half of the leader's pause | [In an overload](listing-index.md#goodput-with-and-without-follower-reads) all coordinators pause now and then, and none has room for more |
 | Later reads go there at once, and keep polling | No refusal would reveal the next leader |
 | Only a marked call may be answered by a follower | An ordinary refusal is what corrects an outdated route |
 
@@ -62,5 +63,7 @@ Every process shared 5 cores of a loaded machine. The first three runs of each a
 | Their p99.9 | 930 to 946 | 121 to 134 |
 | p99 of GETs | 871, 963, 885 | 40, 24, 42, 29, 65, 24 |
 | p99 of writes | 843 to 878 | 814 to 974 |
+
+With the rule on the follower's last read, three further runs had a p99 of 15, 18 and 34 ms for listings, and of 19, 20 and 108 ms for GETs. Their p99.9 was at most 150 ms.
 
 Without the fault, listings had a p99 of 13 to 31 ms in both builds.

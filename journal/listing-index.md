@@ -120,5 +120,24 @@ The host delayed the first run of the first two rows most.
 Six further pairs ran on a contended host. In four, the processors waited for it for 500 s or more, and three of those timed out; one cluster with follower reads then moved 30,000 reads and had a goodput of 10%.
 The other two pairs had 57 and 64% with follower reads, of which about 1,000 were sent, and 64 and 70% without.
 
-So follower reads probably cost about 5 points, and more when coordinators stall. **That is not fixed:** the longer timeout still moved reads, and how they cost goodput in runs that moved none is unexplained.
-Even without them the goodput only equals its target. The wait for a processor lowers repair's share, as intended, and does not lower the goodput.
+So follower reads probably cost about 5 points, and more when coordinators stall. The wait for a processor lowers repair's share, as intended, and does not lower the goodput.
+
+**The cause** was an older rule. A call without an answer for 200 ms made its router poll every coordinator each 50 ms, and in an overload there is always such a call. Those polls took 2% of the
+coordinators' time in their handler alone. And since a poll was always open, a gap of 50 ms in a coordinator's answers counted as a freeze, where the design had meant 100 ms. Its reads then went to
+followers that were as busy. Two changes went in together, and were not timed separately:
+
+| Change | Its own test, in virtual time |
+|---|---|
+| A call whose route answers other calls polls once a second | 5 s of queued reads cause at most 30 polls instead of 300 |
+| A follower gets reads only if its last one took under half of the time for which the leader has been stopped | A pause of 400 ms moves no read to a follower with that latency. A freeze still does |
+
+| Two clusters side by side, three alternating runs, `--prefixes 2` | Before | After |
+|---|---|---|
+| Goodput, % | 63, 68; 72, 83; 72, 77 | 77, 71; 76, 84; 80, 89 |
+| Listings a second in the overload, mean | 2,848 | 3,638 |
+| Capacity, mean | 3,925 | 4,549 |
+| Repair, over its rate alone | 0.58 to 0.80 | 0.46 to 0.77 |
+| Another account's p99 of HEADs, ms. None failed | 87 to 2,027 | 143 to 563 |
+
+The host delayed the first run most, and became quieter throughout, which favors the second column. The mean is now 80%, as it was without follower reads, and **half of the runs still miss that target**.
+Most of the rest is by design: repairing 6,000 segments takes 0.9 to 1.5 s when it has the coordinators to itself, which is up to 11 to 18% of the 8 s.
