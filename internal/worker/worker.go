@@ -51,6 +51,9 @@ func Run(ctx context.Context, settings *config.Worker, logger *slog.Logger) erro
 	if err := processlimit.RequestHugePages(); err != nil {
 		logger.Warn("running without huge pages", "error", err)
 	}
+	if err := processlimit.CollapseProgramPages(); err != nil {
+		logger.Debug("running without huge pages for the program", "error", err)
+	}
 	poolConfig := piecerpc.PoolConfig{MaxConnections: getConnectionLimit(processlimit.GetDescriptorLimit())}
 	return RunWithPool(ctx, settings, poolConfig, logger)
 }
