@@ -24,6 +24,8 @@ type pool struct {
 	// singles are the only selectable nodes of their subnets.
 	singles []candidate
 	subnets []sharedSubnet
+	// singleCount is the final length of singles, and is set before the first is added.
+	singleCount int
 
 	groupOnce   sync.Once
 	ownerGroups [][]*candidate
@@ -89,6 +91,9 @@ func newPoolBuilder() *poolBuilder {
 
 func (builder *poolBuilder) addCandidate(target *pool, poolTier tier, member candidate, isSubnetShared bool) {
 	if !isSubnetShared {
+		if target.singles == nil {
+			target.singles = make([]candidate, 0, target.singleCount)
+		}
 		target.singles = append(target.singles, member)
 		return
 	}

@@ -154,24 +154,18 @@ func (selector *Selector) buildPools() {
 	regionsByID := make([]*regionPools, selector.domains.regionCount)
 	for index := range selector.regions {
 		region := &selector.regions[index]
-		region.pools[tierVetted].singles = make([]candidate, 0, len(selector.nodes)/len(selector.regions))
 		regionsByID[region.id] = region
 	}
 	selector.unvetted = &pool{}
+	selector.visitMembers(regionsByID, func(target *pool, _ tier, _ *fleet.Node, isShared bool) {
+		if !isShared {
+			target.singleCount++
+		}
+	})
 	builder := newPoolBuilder()
-	for _, node := range selector.nodes {
-		member := candidate{getLocation(node, selector.goals.DistinctSubnets), node}
-		isShared := selector.subnetPositions[node.Alias].size > 1
-		pools := &regionsByID[node.Region].pools
-		nodeTier := getTier(node, selector.reserve)
-		builder.addCandidate(&pools[nodeTier], nodeTier, member, isShared)
-		if nodeTier == tierUnvetted {
-			builder.addCandidate(selector.unvetted, tierCount, member, isShared)
-		}
-		if selector.goals.VettingSlotCount > 0 && needsVettingPieces(node) {
-			builder.addCandidate(&pools[tierVetting], tierVetting, member, isShared)
-		}
-	}
+	selector.visitMembers(regionsByID, func(target *pool, poolTier tier, node *fleet.Node, isShared bool) {
+		builder.addCandidate(target, poolTier, candidate{getLocation(node, selector.goals.DistinctSubnets), node}, isShared)
+	})
 	// The share is also limited to the unvetted fraction of the fleet. Otherwise a
 	// single new node would receive a piece of every segment.
 	unvettedCount := selector.unvetted.getSubnetCount()
@@ -181,6 +175,24 @@ func (selector *Selector) buildPools() {
 	}
 	unvettedFraction := float64(unvettedCount) / float64(max(subnetCount, 1))
 	selector.unvettedShare = min(settings.PlacementUnvettedShare.Get(selector.view.Settings), unvettedFraction)
+}
+
+// visitMembers calls visit for each node of the selector and each pool that it belongs to.
+func (selector *Selector) visitMembers(
+	regionsByID []*regionPools, visit func(target *pool, poolTier tier, node *fleet.Node, isSubnetShared bool),
+) {
+	for _, node := range selector.nodes {
+		isShared := selector.subnetPositions[node.Alias].size > 1
+		pools := &regionsByID[node.Region].pools
+		nodeTier := getTier(node, selector.reserve)
+		visit(&pools[nodeTier], nodeTier, node, isShared)
+		if nodeTier == tierUnvetted {
+			visit(selector.unvetted, tierCount, node, isShared)
+		}
+		if selector.goals.VettingSlotCount > 0 && needsVettingPieces(node) {
+			visit(&pools[tierVetting], tierVetting, node, isShared)
+		}
+	}
 }
 
 // WithoutNodes returns a selector that selects no node for which isExcluded holds.
