@@ -52,6 +52,8 @@ type clientConnection struct {
 	closeError     error
 	lastCallID     uint32
 	isReaderPaused bool
+	// isWatched is set while the connection is in Pool.watched, or about to be passed to renewWatch.
+	isWatched bool
 	// calls has every request that the node has yet to answer. An abandoned one
 	// maps to nil, and activeCount counts the others.
 	calls       map[uint32]*Call
@@ -77,6 +79,10 @@ func (connection *clientConnection) enqueue(call *Call) (callCount int, err erro
 		connection.recordProgress(getMonotonicTime())
 		connection.busySince = getMonotonicTime()
 		connection.hasUnansweredCalls.Store(true)
+	}
+	if !connection.isWatched {
+		connection.isWatched = true
+		connection.pool.watched.addConnection(connection)
 	}
 	for isUsed := true; isUsed; {
 		connection.lastCallID++

@@ -68,6 +68,7 @@ type Pool struct {
 	goroutines sync.WaitGroup
 	flushes    flushQueue
 	probes     probeQueue
+	watched    watchList
 
 	mutex    sync.RWMutex
 	isClosed bool

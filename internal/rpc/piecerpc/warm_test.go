@@ -107,7 +107,7 @@ func TestOnlyRetainedConnectionsOutlastTheIdleTimeout(t *testing.T) {
 	for _, connection := range pool.listConnections() {
 		connection.recordProgress(getMonotonicTime() - clientIdleTimeout)
 	}
-	pool.enforceTimeouts(t.Context())
+	pool.enforceIdleTimeouts()
 	if header := <-keepAlives; header.kind != frameCancel {
 		t.Errorf("the idle retained connection sent %+v, expected a cancel frame", header)
 	}
