@@ -51,6 +51,7 @@ type Call struct {
 	// At most one of done and onDone is set.
 	done        chan<- *Call
 	onDone      func()
+	callbacks   *handlerPool
 	stopContext func() bool
 	connection  *clientConnection
 	response    *buffer
@@ -281,7 +282,7 @@ func (call *Call) complete(err error) {
 
 func (call *Call) deliver() {
 	if call.onDone != nil {
-		go call.onDone()
+		call.callbacks.startTask(call.onDone)
 		return
 	}
 	select {

@@ -1,7 +1,6 @@
 package piecerpc
 
 import (
-	"context"
 	"sync"
 	"sync/atomic"
 )
@@ -11,28 +10,35 @@ import (
 const maxIdleHandlers = 64
 
 // handlerPool runs each task on a goroutine of its own, and reuses finished ones. A
-// new goroutine would copy its growing stack several times during one put.
+// new goroutine would copy its growing stack several times during one put or verification.
 type handlerPool struct {
-	// ctx ends the idle goroutines.
-	ctx        context.Context
+	// Closing stopped ends the idle goroutines.
+	stopped <-chan struct{}
+	// goroutines is nil if nothing waits for the tasks.
 	goroutines *sync.WaitGroup
 	tasks      chan func()
 	idleCount  atomic.Int32
 }
 
-func newHandlerPool(ctx context.Context, goroutines *sync.WaitGroup) *handlerPool {
-	return &handlerPool{ctx: ctx, goroutines: goroutines, tasks: make(chan func())}
+func newHandlerPool(stopped <-chan struct{}, goroutines *sync.WaitGroup) *handlerPool {
+	return &handlerPool{stopped: stopped, goroutines: goroutines, tasks: make(chan func())}
 }
 
 func (pool *handlerPool) startTask(task func()) {
 	select {
 	case pool.tasks <- task:
 	default:
-		pool.goroutines.Go(func() {
-			for ; task != nil; task = pool.waitForTask() {
-				task()
-			}
-		})
+		if pool.goroutines == nil {
+			go pool.runTasks(task)
+		} else {
+			pool.goroutines.Go(func() { pool.runTasks(task) })
+		}
+	}
+}
+
+func (pool *handlerPool) runTasks(first func()) {
+	for task := first; task != nil; task = pool.waitForTask() {
+		task()
 	}
 }
 
@@ -42,7 +48,7 @@ func (pool *handlerPool) waitForTask() (task func()) {
 	if pool.idleCount.Add(1) <= maxIdleHandlers {
 		select {
 		case task = <-pool.tasks:
-		case <-pool.ctx.Done():
+		case <-pool.stopped:
 		}
 	}
 	return task

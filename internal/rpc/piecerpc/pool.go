@@ -68,7 +68,9 @@ type Pool struct {
 	goroutines sync.WaitGroup
 	flushes    flushQueue
 	probes     probeQueue
-	watched    watchList
+	// callbacks runs the arguments of StartFunc. They belong to the callers, so Close does not wait for them.
+	callbacks *handlerPool
+	watched   watchList
 
 	mutex    sync.RWMutex
 	isClosed bool
@@ -123,6 +125,7 @@ func NewPool(config PoolConfig) *Pool {
 		peers:     make(map[ids.NodeID]*peer),
 		retention: 1,
 	}
+	pool.callbacks = newHandlerPool(pool.stopped, nil)
 	pool.flushes.goroutines = &pool.goroutines
 	pool.goroutines.Go(pool.runMaintenance)
 	return pool
@@ -155,11 +158,16 @@ func (pool *Pool) Start(ctx context.Context, call *Call, done chan<- *Call) {
 	pool.startAndUnlock(ctx, call)
 }
 
-// StartFunc is like Start, but runs onDone on a new goroutine, so that the caller needs none meanwhile.
-func (pool *Pool) StartFunc(ctx context.Context, call *Call, onDone func()) {
-	call.mutex.Lock()
-	call.onDone = onDone
-	pool.startAndUnlock(ctx, call)
+// StartFunc runs prepare, starts call, and runs onDone once it has completed. All of that happens on reused
+// goroutines, so a call in progress needs none, and few stacks grow. Both functions may block.
+func (pool *Pool) StartFunc(call *Call, prepare, onDone func()) {
+	pool.callbacks.startTask(func() {
+		prepare()
+		call.mutex.Lock()
+		call.onDone = onDone
+		call.callbacks = pool.callbacks
+		pool.startAndUnlock(context.Background(), call)
+	})
 }
 
 // startAndUnlock is called with the mutex of call held.

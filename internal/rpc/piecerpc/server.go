@@ -104,7 +104,7 @@ func (server *Server) Serve(ctx context.Context, listener net.Listener) error {
 		<-ctx.Done()
 		_ = listener.Close()
 	})
-	handlers := newHandlerPool(ctx, &goroutines)
+	handlers := newHandlerPool(ctx.Done(), &goroutines)
 	for ctx.Err() == nil {
 		accepted, err := listener.Accept()
 		switch {

@@ -4,11 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"runtime"
 	"time"
 
 	"github.com/nimbara/nimbara/internal/base/poll"
-	"github.com/nimbara/nimbara/internal/coding/sha256batch"
 	"github.com/nimbara/nimbara/internal/rpc/linkshare"
 	"github.com/nimbara/nimbara/internal/rpc/piecerpc"
 )
@@ -46,8 +44,8 @@ func (call *call) createContext() {
 
 func (call *call) isLargePut() bool { return call.direction == directionWrite && call.lane == laneBulk }
 
-// execute ends once the request is sent, and handleResponse continues on another goroutine. So only running
-// goroutines have a grown stack, and not the 10,000 calls that a worker has in progress.
+// execute ends once the call is admitted. The pool's goroutines sign, send and verify it, so only they have a
+// grown stack, and not the 10,000 calls that a worker has in progress.
 func (call *call) execute() {
 	err := call.waitForPace()
 	if err == nil && call.isLargePut() {
@@ -92,32 +90,11 @@ func (call *call) handleResponse() {
 }
 
 func (call *call) deliverResult(err error) {
-	call.growStack()
 	if call.stopWatching != nil {
 		call.stopWatching()
 	}
 	call.finish(err)
 	call.session.completions <- &call.rpc
-}
-
-// growStack gives a new goroutine the stack that signing and verification need, in one step. Growing it there copies many
-// frames three times, which took 3 to 5% of a worker's CPU time. A small call of few pieces hashes no batch.
-func (call *call) growStack() {
-	if call.lane == laneSmall && len(call.requests) < sha256batch.MinLaneCount {
-		reserveFrame[[5 << 10]byte](false)
-	} else {
-		reserveFrame[[12 << 10]byte](false)
-	}
-}
-
-// reserveFrame has a Frame in its stack frame. Unless clearsFrame is set, it does not touch that memory.
-//
-//go:noinline
-func reserveFrame[Frame any](clearsFrame bool) {
-	if clearsFrame {
-		var frame Frame
-		runtime.KeepAlive(&frame)
-	}
 }
 
 // sendRequest either returns an error or passes the call to onDone.
@@ -131,10 +108,7 @@ func (call *call) sendRequest(onDone func()) error {
 	if call.isLargePut() {
 		call.rpc.ExpectedIdleTime = call.getUnobservedTime(call.link.getCallForecast(call, time.Now()))
 	}
-	call.growStack()
-	call.prepareSend()
-	// abort cancels the call, which is cheaper than a registration with ctx.
-	call.session.scheduler.config.Pool.StartFunc(context.Background(), &call.rpc, onDone)
+	call.session.scheduler.config.Pool.StartFunc(&call.rpc, call.prepareSend, onDone)
 	return nil
 }
 
