@@ -59,6 +59,8 @@ type backlogBalancer struct {
 	sampledAt  time.Time
 	// changedAt is when the unfinished work of any worker last changed.
 	changedAt time.Time
+	// unknownWorkerAt is when a worker without a report last asked for work. One of feature version 3 never reports.
+	unknownWorkerAt time.Time
 	// plannedBytes has decayed until plannedAt.
 	plannedBytes float64
 	plannedAt    time.Time
@@ -171,10 +173,17 @@ func (balancer *backlogBalancer) getPlannedBytes(now time.Time) float64 {
 	return balancer.plannedBytes * math.Exp(-now.Sub(balancer.plannedAt).Seconds()/plannedSpan.Seconds())
 }
 
+func (balancer *backlogBalancer) recordRequest(id ranking.WorkerID, now time.Time) {
+	if balancer.workers[id] == nil {
+		balancer.unknownWorkerAt = now
+	}
+}
+
 // isInTail does not consider the waiting work.
 func (balancer *backlogBalancer) isInTail(now time.Time) bool {
 	sums := balancer.sumWorkers(now)
-	if sums.idleCount == 0 || float64(sums.idleCount) < idleFraction*float64(len(balancer.workers)) {
+	if sums.idleCount == 0 || float64(sums.idleCount) < idleFraction*float64(len(balancer.workers)) ||
+		now.Sub(balancer.unknownWorkerAt) < ReportLifetime {
 		return false
 	}
 	return sums.totalBytes <= maxTailFraction*balancer.getPlannedBytes(now) || now.Sub(balancer.changedAt) >= maxStallDuration

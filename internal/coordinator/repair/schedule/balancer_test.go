@@ -153,11 +153,12 @@ func TestWorkerWithItsPartStillGetsUrgentAndUnclaimedWork(t *testing.T) {
 func TestTailHasIdleWorkersAndASmallOrStalledRest(t *testing.T) {
 	const plannedBytes, busyWorker, otherWorker = 1000, 1, 2
 	for name, test := range map[string]struct {
-		restBytes, otherBytes uint64
-		elapsed               time.Duration
-		isInTail              bool
+		restBytes, otherBytes  uint64
+		elapsed                time.Duration
+		isInTail, hasOldWorker bool
 	}{
 		"small rest":     {restBytes: 50, isInTail: true},
+		"old worker":     {restBytes: 50, hasOldWorker: true},
 		"large rest":     {restBytes: 500},
 		"stalled rest":   {restBytes: 500, elapsed: maxStallDuration, isInTail: true},
 		"no idle worker": {restBytes: 20, otherBytes: 20, elapsed: maxStallDuration},
@@ -170,6 +171,9 @@ func TestTailHasIdleWorkersAndASmallOrStalledRest(t *testing.T) {
 			balancer.addReport(otherWorker, &repairpb.Backlog{UnfinishedBytes: test.otherBytes, BytesPerSecond: 10}, 0, reportedAt)
 		}
 		now = now.Add(test.elapsed)
+		if test.hasOldWorker {
+			balancer.recordRequest(otherWorker+1, now)
+		}
 		if isInTail := balancer.isInTail(now); isInTail != test.isInTail || balancer.mayTakeOver(busyWorker, now) == isInTail {
 			t.Errorf("%s: isInTail is %t, expected %t and takeovers by the busy worker only before", name, isInTail, test.isInTail)
 		}

@@ -226,6 +226,7 @@ func (service *Service) PlanBatch(
 func (term *term) planBatch(
 	worker ranking.WorkerID, limit ranking.Load, bounds RankBounds, hasCustomers bool, now time.Time,
 ) (assignments []Assignment, delay time.Duration) {
+	term.balancer.recordRequest(worker, now)
 	injuredEnd := bounds.NormalEnd
 	requestedBytes := limit.ByteCount
 	isBalanced := false
