@@ -41,6 +41,7 @@ Older entries say *witness* for a reporter, *excused* for exempt, *probation* fo
 | | [Real TCP](real-tcp.md) | What did real links show that emulated ones did not? |
 | | [Data path speed](data-path-speed.md) | Where do uploads and downloads spend CPU time? |
 | | [Cost of a kilobyte put](small-put-cost.md) | Why did small uploads become slower, and what recovered them? |
+| | [Cost of a small call](small-call-cost.md) | What do packets, buffers and stacks cost a client with 17,000 connections? |
 | | [Transfer tails](transfer-tails.md) | Why is the slowest request much slower than the median? |
 | | [Overload budgets](overload-budgets.md) | How do probes, duplicates and reviews avoid sustaining an overload? |
 | | [Undetected loss](undetected-loss.md) | What do requests wait for before dead nodes are offline? |

@@ -1,7 +1,7 @@
 # The CPU cost of a kilobyte put
 
 **Decision.** A node's handlers yield once before the sync and once before the socket write, so that all runnable puts share both. While its disk is fast and mostly idle, it writes and
-syncs small appends with [raw system calls](#raw-calls-within-a-budget). The targets of 200 µs for a put and 110 µs for a get are still missed.
+syncs small appends with [raw system calls](#raw-calls-within-a-budget). [A later entry](small-call-cost.md#the-node) has the current figures.
 
 ## Problem
 
