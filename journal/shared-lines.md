@@ -107,7 +107,8 @@ A large fleet probably always has three such nodes, so the last figure then appl
 Urgent repair is not paced. With `--links home --set repair.urgent_threshold=48`, half of the segments are urgent, and some lines answered no audit for 30 s. A trace showed two ways to containment.
 A first attempt timed out before any read of that node had ended, so the node did not count as loaded. And load exempts no second attempt, because a node's owner can cause load.
 
-No node can cause urgent repair. Workers therefore report the bytes that it *requests* of each node, whatever arrives.
+Workers now report the bytes that urgent repair *requests* of each node, whatever arrives. I assumed that no node can cause those, and allowed an hour. A review showed that an owner who is also a customer can,
+by committing segments with 35 to 40 pieces. The limit is therefore 20 times `audit.timeout`, or 5 minutes. The longest series of timeouts in the traced storms lasted 10 times it.
 
 | Storms of 30 segments on 4 loaded cores, seeds 1 to 3 | Honest nodes contained | Unserving | Seconds until none is urgent |
 |---|---|---|---|
@@ -121,6 +122,7 @@ In that slow run, one urgent segment finished 9 s after all others. Its cause wa
 ## Limits
 
 - With 18 kB/s for each of 6 or 10 nodes, an outage of the line still ends in a verdict in 29 to 45% of the trials, and with 11 kB/s in all. That is bug shared-lines-3, with an expected-failure test.
+- An owner who keeps urgent repair running delays the containment of a node, and so its loss of health and pay, by up to 5 minutes.
 - A node that stalls urgent repair stays healthy if it serves the stalled ranges within 65 s. Its owner could already achieve that with downloads.
 - After an accidental slow challenge, a node must serve nine whole pieces to clear its sum of first challenges. If that happened to most of a large fleet, and no reporter found itself congested,
   they would compete with routine challenges for the budget. This is from a review of the code, and was not simulated.

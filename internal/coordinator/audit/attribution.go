@@ -11,11 +11,11 @@ import (
 	"github.com/nimbara/nimbara/internal/model/reputation"
 )
 
-// Urgent repair is not paced, and no node can cause it. So a challenge that it may have delayed contains no node.
+// Urgent repair is not paced, so a challenge that it may have delayed contains no node. A customer can cause urgent
+// repair by committing few pieces, so both limits are below the default of containment.overdue.
 const (
-	// maxUrgentExemption applies to a node that urgent repair reads. It covers dozens of attempts, and stops a repair that
-	// is retried forever from protecting a node that withholds a piece.
-	maxUrgentExemption = time.Hour
+	// urgentTimeoutCount times audit.timeout applies to a node that urgent repair reads.
+	urgentTimeoutCount = 20
 	// sharedLineTimeoutCount times audit.timeout applies to every other node. It may share a line with such a node, or its
 	// own reads may not have ended yet.
 	sharedLineTimeoutCount = 4
@@ -70,7 +70,7 @@ func (attempt *reportedAttempt) isOpenForLessThan(maxAge time.Duration) bool {
 func (current *term) getUrgentExemption(policy *reputation.Policy, attempt *reportedAttempt) time.Duration {
 	switch {
 	case current.scores.HasUrgentLoad(attempt.node, attempt.Time):
-		return maxUrgentExemption
+		return urgentTimeoutCount * policy.Timeout
 	case current.scores.HasAnyUrgentLoad(attempt.Time):
 		return sharedLineTimeoutCount * policy.Timeout
 	default:

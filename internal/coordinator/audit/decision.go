@@ -38,8 +38,8 @@ const (
 	causeOffline
 	// causeRoute means that another worker has yet to attempt the challenge.
 	causeRoute
-	// causeLoad means that the node's link carries the cluster's other reads. A node's owner can cause most of them, so
-	// only those of urgent repair explain more than the first attempt.
+	// causeLoad means that the node's link carries the cluster's other reads. Only those of urgent repair, which
+	// are not paced, explain more than the first attempt.
 	causeLoad
 	// causeRegion means that most online nodes of the node's region are contained.
 	causeRegion

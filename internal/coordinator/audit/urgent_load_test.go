@@ -29,7 +29,7 @@ func (h *harness) requireContainment(isExpected bool) {
 
 func TestUrgentRepairPostponesContainmentUntilItEnds(t *testing.T) {
 	h, worker := startAuditTimeouts(t, &auditpb.NodeReads{Alias: uint32(subject), UrgentBytes: lineBytesPerReport})
-	h.runWorkers(5*time.Minute, func() { h.requireContainment(false) }, worker)
+	h.runWorkers(4*time.Minute, func() { h.requireContainment(false) }, worker)
 	if len(h.getReputation().Pending) == 0 {
 		t.Fatal("no challenge is pending, expected those that timed out")
 	}
@@ -40,7 +40,7 @@ func TestUrgentRepairPostponesContainmentUntilItEnds(t *testing.T) {
 
 func TestEndlessUrgentRepairDoesNotPreventContainment(t *testing.T) {
 	h, worker := startAuditTimeouts(t, &auditpb.NodeReads{Alias: uint32(subject), UrgentBytes: lineBytesPerReport})
-	h.runWorkers(maxUrgentExemption+5*time.Minute, func() {}, worker)
+	h.runWorkers(7*time.Minute, func() {}, worker)
 	h.requireContainment(true)
 }
 
