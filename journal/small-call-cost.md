@@ -26,6 +26,7 @@ system calls are from `strace` under `node-machine`, and the clients' from trace
 The three are the request, the response and the client's acknowledgment of it. TCP cannot defer that one beyond the retransmission timeout, and a gateway's next call to the node is seconds away.
 Headers and bodies already shared one write, and an idle connection sends one frame in five minutes. A paced put's further packets are the [pacer's](background-pacing.md) slices and acknowledgments.
 In all, a repaired segment took 15 packets.
+The fleet's workers counted about 97 TCP segments for each, although their MSS was 15,948. The test network is a tunnel over links of 1,400 bytes, whose own segments are probably counted too.
 
 A node's extra calls are a read that finds the socket empty, a poll without a timeout, and for a put the ID file. The runtime discards a socket's readiness before each read, so the first cannot be
 skipped without a poller of our own. A gateway makes 1 write, 1.9 reads, 1.4 polls and 1.2 futex calls for each piece, with 2.9 context switches on shared cores. A node has 1.3 to 1.9 switches for a get and 5 for a put.
