@@ -51,7 +51,7 @@ output. The code and its bytes are unchanged.
 | 51 rows (an upload) | 7,163, 5,308 | 117, **94** |
 
 So the first kernel stays for up to 8 rows, and for a last block of 64 bytes. The new one reads each input once, and prefetches. On cold memory, a rebuild with its hashing fell from 0.90 to 0.80
-CPU-seconds per GB (medians of six alternating runs).
+CPU-seconds per GB (medians of six alternating runs). On an EPYC without GFNI, together with fuller batches of hashes, it [gained](worker-throughput.md#the-floor-on-that-machine) 14% on one thread, but only 4% with all threads busy.
 
 - **A first version gained little at 26 rows.** Its pooled workspace had pointers, so the allocator prepended a header of 8 bytes, and every second vector crossed a cache line.
 - **Prefetching in the GFNI kernel** changed nothing, at distances of 256 and 4,096 bytes: 0.48 before, and 0.46 after within a spread of 0.08.

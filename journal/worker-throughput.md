@@ -60,11 +60,71 @@ The worker's profile at a sixth of the size, with `GODEBUG=cpu.avx512f=off` on a
 |---|---|---|
 | Verify only the outputs, which implies that the inputs were right | 0.4 | Service reports would count unverified bytes, and a failure needs the inputs that the outputs have replaced, or a second read. One bad node would end the gain |
 | Store all 80 piece roots with each piece | 0.08 | New formats of the nodes and of the protocol |
-| Split the inputs' nibbles once for all rows of the AVX2 kernel | 0.06 | 32 instead of 38 vector operations, but more loads |
 | An additive FFT | None | About 4,300 vector operations for a column, against 3,500 |
 | A record layer of our own | 0.15 | It would replace `crypto/tls` after the handshake |
 
 **A wrong lead:** the first real runs ended with 3 s of writes to one slow node. Their fleet was being vetted, so the first vetted nodes got a piece of every segment. `--calm 14s` removed that.
+
+### The floor on that machine
+
+The floor of 1.4 above came from a core without a busy sibling thread, and the storm fills all 32 threads. `BenchmarkRepairStages` in `internal/coding/segment` runs only a repair's arithmetic, on cold memory and without
+any transfer. These are medians of three alternating runs on the benchmark's EPYC. The stages that did not change show the noise.
+
+| CPU-seconds per GB | One thread: 44c2fd4f; f690a14b | 32 threads: 44c2fd4f; f690a14b |
+|---|---|---|
+| Verify 29 pieces | 0.24; 0.24 | 0.33; 0.32 |
+| Code and hash 24 pieces and their neighbors | 0.56; **0.48** | 0.83; **0.80** |
+| AES-GCM of both | 0.23; 0.24 | 0.39; 0.40 |
+| Total | 1.03; 0.96 | 1.55; **1.52** |
+| The storm's worker, two runs each | | 4.36 (a first run on a new machine), 3.51; 3.41, 3.44 |
+| Its MB/s | | 1,587, 1,873; 1,900, 1,724 (the host was contended) |
+
+**Both targets are missed, and the storm's gain is within its noise.** A target of 2.0 leaves 0.48 for all but the arithmetic. The socket calls and the copies of `crypto/tls` alone take 0.47 on the Xeon below.
+
+This is `perf` on four loaded cores of that Xeon, with `GODEBUG=cpu.avx512f=off`. The first run had 140 nodes and 2.3 GB, and the second 504 nodes and 7.4 GB, which fills the memory budget. They are single runs, and the host's load
+moved the same code by 25% between others, so AES-GCM serves as the control.
+
+| CPU-seconds per GB | Before | After | What it is |
+|---|---|---|---|
+| SHA-256 | 0.91 | 0.81 | 0.43 for the inputs. The outputs are now hashed in full batches across stripes: alone, that took a rebuild from 0.54 to 0.48 with AVX-512 |
+| Coding | 0.51 | 0.37 | [Products in the subfield](erasure-kernel.md#products-in-the-subfield). With their hashing, the discarded neighbors are about 0.08 |
+| AES-GCM | 0.28 | 0.26 | |
+| System calls and interrupts | 0.27 | 0.27 | A read has 20 KB on average, and a write 44 KB. Writes are 0.15, with the loopback's delivery |
+| Copies, and the rest of `crypto/tls` | 0.20 | 0.20 | 0.12 is the one pass from or to cold memory |
+| Planning, reviews, frames and pacing | 0.22 | 0.21 | No function has over 0.04 |
+| Page faults and clearing | 0.12 | 0.05 | The first use of the heap, so the longer run explains the difference |
+| Collection and allocation | 0.06 | 0.06 | 5 collections during the repair |
+| Scheduler and stack growth | 0.10 | 0.04 | A verification now fits in a stack of 16 KiB. Calls also [end their goroutine](small-call-cost.md) earlier, and the two were not timed apart |
+| Total | 2.68 | 2.27 | With AVX-512 and GFNI, the first run took 2.15 |
+
+The arithmetic is 1.44 here and 1.52 on the EPYC, but the rest is 0.83 here and **1.9 there**. That machine was not profiled. The link emulator does no arithmetic, and it costs the same 2.3 times as much there: 120 ms a segment
+against 52. So the inference is that system calls, wake-ups and cold caches cost that much more among 1,008 processes on that machine, and that the worker has no further stage. With 32 scheduler processors on the four cores, the worker's
+scheduling rose by under 0.1.
+
+**The rate** needs a quarter less of the whole machine's CPU time. That is 680 ms a segment: 200 in the worker, 165 in the nodes, 120 in the emulator, and 195 of idle load. Removing all of the worker's time above its arithmetic would save 110.
+
+| On the Xeon, in CPU-seconds per GB | Composition |
+|---|---|
+| Nodes, 2.5 | SHA-256 0.45, AES-GCM 0.30, sockets 0.30, copies and TLS 0.32, tmpfs 0.37, wake-ups 0.33 |
+| Emulator, 1.04 | 0.71 in system calls, of which 0.24 are its two copies |
+| Idle load, 5 ms a second for each node | Over half is the coordinators and the gateway. An eighth is TLS handshakes between nodes and coordinators, under the short intervals of a local cluster |
+
+| Tried without a gain | Result |
+|---|---|
+| Reads of up to 128 KiB into a pooled buffer below TLS | 2.55, 2.95 and 2.62 against 2.09, 2.49 and 2.66. It adds a copy, and the read calls were only 0.10 |
+| Raw system calls in the emulator | 46, 58 and 48 ms a segment against 45, 57 and 60. Both changes together had won three pairs in a row by 4 to 14%, which these runs did not confirm |
+| Prefetching in the kernel of two SHA-256 lanes | 0.45 against 0.47, within the noise |
+| **A wrong lead:** the collector runs continuously at the memory limit | With a sixth of the budget it ran 8 times a second and took 0.14. That was the model's small headroom: with the real budget it takes 0.03 |
+
+| Not built | Estimated gain on the Xeon | Why not |
+|---|---|---|
+| Hash only 29 pieces of the codeword: the outputs, and enough inputs. Any 29 that match imply that all inputs were right | 0.4 | It leaves the holders' proofs unchecked, and has the faults of verifying only the outputs |
+| Do not hash an output whose root a source's path contains, since its target verifies it | 0.2 | The worker would send unverified pieces, and would have to hash a refused one to tell an inconsistent upload from a lying node |
+| A record layer with VAES, which encrypts from and to the pieces' own memory | 0.25, and as much in the nodes | It is cryptographic code of our own. This machine's kernel has no TLS support |
+| Pass a large frame to TLS without the batch's copy | 0.02 to 0.05 | A payload may be referenced only under the sender's mutex |
+| `splice` in the emulator | 0.24 of the emulator's | Every chunk in transit would need a pipe |
+
+Even the first and the third together would leave an estimated 2.7 on the EPYC.
 
 ## Pieces that are coded only for their roots
 
