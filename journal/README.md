@@ -20,6 +20,7 @@ Older entries say *witness* for a reporter, *excused* for exempt, *probation* fo
 | | [Repair progress](repair-progress.md) | What counts as healthy, and what must not use up the bandwidth? |
 | | [Bandwidth cap](bandwidth-cap.md) | How do many workers keep one limit? |
 | | [Repair worker](repair-worker.md) | How does a worker repair large segments over slow links? |
+| | [The tail of a storm](repair-tail.md) | How do unequal workers finish together? |
 | | [Rebuild, then deliver](repair-delivery.md) | How does a slow target or source delay no other segment, and why is a segment read once? |
 | | [Worker throughput](worker-throughput.md) | What limits one worker, on large segments and in a wide fleet? |
 | | [The background rate](background-rate.md) | How fast may repair run before customers notice? |

@@ -49,7 +49,4 @@ From 30.6 s to the end, the queue held the leases of two or three workers. The e
 | 29 workers were nearly idle by 29 s. One worked until 31 s, one until 35 s with over half of its time stolen, and one until 38 s with 17 to 30% | The tail is the backlog of the slowest workers |
 | From 35 to 37 s, the queue fell by 3,299 without a further repair | Those jobs had already committed pieces. The observer waits for an empty queue, and may have waited for segments that were safe |
 
-Another worker takes over a repair that is not urgent only after 60 s without a stored piece, one shard at a time, so none did. **This is not fixed.** Idle workers could take over a slow worker's unstarted jobs, or leases
-could shrink as the queue drains. Why the last worker kept its machine busy for 4 s at a reported load near 0 is unknown.
-
-`seconds_to_safe` still waits for an empty queue and a fresh scan. `seconds_to_not_injured` and `seconds_to_not_urgent` now follow the commits. They have not been measured at full size.
+Another worker takes over a repair that is not urgent only after 60 s without a stored piece, one shard at a time, so none did. [The tail of a storm](repair-tail.md) has the fixes.
