@@ -443,3 +443,9 @@ coordinators unfit for `caller_link`, two of them for two minutes. A single slow
 **Question.** Once a slow worker no longer holds the last segments, is the full size safe within 30 s, and what limits it then? The tail came from the
 slowest of 32 workers on unequal hosts, and the burst of commits from all of them reaching their writes together. The half size showed neither, and one machine
 can imitate them only with causes that are already known. The run has the shape of the previous one.
+
+One run at fa84df88, with [leases divided by the workers' rates](repair-tail.md): 99% of 997,834 injured segments were safe after 28.9 s, but the last 156 only after **44.7 s**. The p99 was
+256 ms before the loss and 295 ms in the worst 10 s, and no request failed. The keys were not read back. One worker sent nothing for 17 s, and a worker that
+has stalled cannot release its leases. So the first design, in which the slow worker acts, was not enough.
+
+**Question.** Does a takeover without the holder's help end that tail?
