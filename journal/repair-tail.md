@@ -89,3 +89,9 @@ The kernel and the test network's tunnel take nearly as much as the process. Two
 - A session with over 4,096 calls ranks the holders of a slow call only after four mean latencies. Those rankings were 4.8%, and the substitutes that they led to 0.3%.
 
 **Not built:** choosing sources to cover a batch with fewer nodes. A segment needs 29 of its 45 holders, and the present greedy choice already uses only three quarters of the nodes.
+
+## The full fleet with all changes
+
+One run at 8fda35be was safe and finished after 29.3 s. Its timeline and the customers' latencies were not kept. Each worker's metrics show 16,000 to 38,000 segments, by its speed, and all workers
+ended within about 4 s. The rankings for slow calls fell only from 4.8 to 2.9% of the CPU time. Most workers now had calls that waited for the background rate for most of the run, so
+less CPU time alone may not shorten it.
