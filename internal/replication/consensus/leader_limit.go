@@ -23,7 +23,8 @@ func (n *Node) updateLeaderLimit(previousState pb.FitnessState) {
 	shardCount, requestRate := n.measureLedShards()
 	observation := fitness.LoadObservation{
 		LocalDelay: localDelay, PeerDelay: latency.FindUpperMedian(peerDelays), LedShardCount: shardCount,
-		MayReduce: requestRate >= minLimitedRequestRate && !n.hasRecentlyLostMember(),
+		EvenShardCount: n.getEvenShardCount(),
+		MayReduce:      requestRate >= minLimitedRequestRate && !n.hasRecentlyLostMember(),
 	}
 	previousLimit := n.leaderLimit.GetMaxShardCount()
 	isDelay := func(reason *pb.Problem) bool { return reason.Cause == string(fitness.CauseSlowNetwork) }
@@ -36,6 +37,14 @@ func (n *Node) updateLeaderLimit(previousState pb.FitnessState) {
 		n.logger.Info("limit of led shards changed", "limit", limit, "led_shards", shardCount,
 			"delay", observation.LocalDelay, "peer_delay", observation.PeerDelay)
 	}
+}
+
+func (n *Node) getEvenShardCount() int {
+	memberCount := 1
+	for range n.listFitnessReports() {
+		memberCount++
+	}
+	return (len(n.groups) - 1) / memberCount
 }
 
 func (n *Node) measureLedShards() (shardCount int, requestRate load) {
@@ -54,12 +63,17 @@ func (n *Node) mayLeadMoreShards(addedCount int) bool {
 	return n.leaderLimit.AllowsShardCount(shardCount + addedCount)
 }
 
-// planExcessTransfer returns the transfer of a shard to the peer with the lowest load, or nil.
+// planExcessTransfer returns the transfer of a shard to the peer with the lowest load, or nil. No peer gets more
+// than half as much again as an even share, because only two replicas may be able to take all of the node's shards.
 func (n *Node) planExcessTransfer() (best *group, bestSuccessor *pb.Replica) {
 	peerLoads := n.getPeerLoads()
+	maxGroupCount := n.getEvenShardCount() * 3 / 2
 	for _, g := range n.groups[ids.ControlGroup+1:] {
 		successor := g.chooseLoadSuccessor(peerLoads)
-		if successor != nil && (best == nil || peerLoads[successor.Member] < peerLoads[bestSuccessor.Member]) {
+		if successor == nil || n.countLedGroups(successor.Member) >= maxGroupCount {
+			continue
+		}
+		if best == nil || peerLoads[successor.Member] < peerLoads[bestSuccessor.Member] {
 			best = g
 			bestSuccessor = successor
 		}

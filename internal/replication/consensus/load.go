@@ -116,18 +116,22 @@ func (n *Node) hasRateTransferBudget() bool {
 
 // evensOutGroupCounts reports whether the node leads at least two groups more than member.
 func (n *Node) evensOutGroupCounts(member string) bool {
-	surplusCount := 0
+	ledCount := 0
 	for _, g := range n.groups {
 		if g.leadership != nil {
-			surplusCount++
+			ledCount++
 		}
 	}
-	for _, report := range n.getGossip(member).GetGroups() {
+	return ledCount-n.countLedGroups(member) >= 2
+}
+
+func (n *Node) countLedGroups(peerName string) (groupCount int) {
+	for _, report := range n.getGossip(peerName).GetGroups() {
 		if report.State == pb.ReplicaState_REPLICA_STATE_LEADER {
-			surplusCount--
+			groupCount++
 		}
 	}
-	return surplusCount >= 2
+	return groupCount
 }
 
 // acceptsLoad reports whether member may receive a leadership for balance.

@@ -25,6 +25,8 @@ type LoadObservation struct {
 	// A shortage of processor time delays every message of a process.
 	LocalDelay, PeerDelay time.Duration
 	LedShardCount         int
+	// EvenShardCount is the mean number of shards that the reachable members lead.
+	EvenShardCount int
 	// MayReduce is false while fewer shards would not lower LocalDelay, or while its cause is temporary.
 	MayReduce bool
 }
@@ -49,7 +51,7 @@ func (limit *LeaderLimit) RecordObservation(interval time.Duration, observation 
 	limit.fastEvidence = addEvidence(limit.fastEvidence, interval, isFast)
 	switch {
 	case limit.slowEvidence >= reductionDelay:
-		limit.reduceLimit(observation.LedShardCount - getLimitStep(observation.LedShardCount))
+		limit.reduceLimit(observation, getLimitStep(observation.LedShardCount))
 	case limit.maxShardCount > 0 && limit.fastEvidence >= limit.increaseDelay:
 		limit.increaseLimit(observation.LedShardCount)
 	case limit.maxShardCount == 0 && limit.fastEvidence >= maxIncreaseDelay:
@@ -70,16 +72,18 @@ func getLimitStep(shardCount int) int { return (shardCount + limitStepDivisor - 
 // shards at once, because all would overload it again.
 func (limit *LeaderLimit) RecordDemotion(observation LoadObservation) {
 	if observation.MayReduce {
-		limit.reduceLimit(observation.LedShardCount / 2)
+		limit.reduceLimit(observation, observation.LedShardCount/2)
 	}
 }
 
-func (limit *LeaderLimit) reduceLimit(maxShardCount int) {
+// reduceLimit leaves half of an even share. A host that withholds processor time delays an idle process too, so the
+// delay need not fall with the load.
+func (limit *LeaderLimit) reduceLimit(observation LoadObservation, step int) {
 	if limit.wasIncreased {
 		limit.increaseDelay = min(increaseDelayFactor*limit.increaseDelay, maxIncreaseDelay)
 	}
 	*limit = LeaderLimit{
-		maxShardCount: max(maxShardCount, 1),
+		maxShardCount: max(observation.LedShardCount-step, observation.EvenShardCount/2, 1),
 		increaseDelay: max(limit.increaseDelay, minIncreaseDelay),
 	}
 }

@@ -89,6 +89,18 @@ func TestMemberThatOverloadHasDemotedRegainsHalfOfItsShards(t *testing.T) {
 	})
 }
 
+func TestMemberWhoseDelayDoesNotFallKeepsHalfOfItsShare(t *testing.T) {
+	runLoadScenario(t, 5, fitDelay, func(s *simulation, capacities map[*member]int) {
+		target := s.chooseMemberExcept(s.getControlLeader())
+		capacities[target] = -3
+		s.advance(30 * time.Second)
+		s.expectNoElectionFor(30 * time.Second)
+		if count := target.countLedGroups(); count < 4 || count > 5 {
+			failf("%s leads %d groups, expected half of its 10", target.name, count)
+		}
+	})
+}
+
 func TestEquallyBusyMembersKeepTheirShards(t *testing.T) {
 	runLoadScenario(t, 3, fitDelay, func(s *simulation, capacities map[*member]int) {
 		for _, busy := range s.members {
