@@ -404,7 +404,7 @@ filters fell from 18 to 12 s and the selection from 10 to 7. A daily cycle allow
 
 ## Joins
 
-In the runs above, each block of 8,500 nodes took 10 to 18 s, the last no longer than the first. So joins are linear, and 62 to 84 s was 80 to 110 ms for each of the benchmark's 64 concurrent joins.
+In the runs above, each block of 8,500 nodes took 10 to 18 s, with no clear trend. So joins are about linear, and 62 to 84 s was 80 to 110 ms for each of the benchmark's 64 concurrent joins.
 A join has about ten round trips: two TLS connections, the forwarding to the leader, and the log. Real nodes do not wait for each other, and a coordinator accepts 512 joins at once.
 **We changed the benchmark, not the product:** it now makes 256 at once, and `nodes --concurrent-joins 64` repeats the old load. On 5 shared cores the CPU is the limit, and 20,000 joins took 41 s. There TLS was 22% of the coordinators' time,
 rebuilding selectors and assessors 17%, flushes and compactions 15%, mostly of the 128 shards' copies of the node table, and scans 8%.
@@ -418,6 +418,16 @@ rebuilding selectors and assessors 17%, flushes and compactions 15%, mostly of t
 2. What do twelve coordinators of 8 cores carry with 50,000 nodes, when [a slower one gives up shards](fitness-to-lead.md#a-limit-for-slower-coordinators)? Does that limit stay unused while all are equally busy?
 3. Do they lease the lowest health within 1 s when the step `scan` precedes the loss?
 4. Do 50,000 nodes join in 60 s when [the benchmark does not limit them](#joins)?
+
+**Twelve coordinators,** one run of fd4212c8. The hosts took 12 to 21 of the coordinators' 96 cores, up to 4.9 of one machine's 8, and starved some generators too.
+
+- **Question 2 is not answered.** At 110,000 a second, 57,000 were completed and 18% refused. The five generators that kept their schedule completed 66%, against 68 to 73% in the first run.
+  160,000 was not offered. [The limit of shards](fitness-to-lead.md#a-limit-for-slower-coordinators) chose the right machines and went too far.
+- **Whether the gate's 1,024 permits or the processors were the limit is open.** The unaffected coordinators kept 1.5 to 2 idle cores. So did saturated ones [before the gate existed](#the-request-path), which speaks against
+  the permits. But with both followers starved, 15,000 calls a second that each wait 70 ms would use all of them. The run did not record how long a permit was held.
+- **The lowest health was leased in 0.02 s.** So the first run's 19.6 s came from the omitted scan. All segments were ranked in 30 s, while few coordinators led most shards.
+- **The joins took 64 s:** 6.8 to 14.4 s for each block, against 10.5 to 17.8 s in the first run, which took 80 s, and 62 s in an attempt before it. Four times the concurrency gained at most a quarter, so we were wrong to blame only
+  the round trips. That run took no profile of the joins.
 
 ## Open
 

@@ -108,8 +108,24 @@ gave up every shard, and got all back 20 s later. On the full fleet, repair comm
 In the simulation, a member with half the capacity goes from 10 groups to between 4 and 6 within 25 s, and then stays. With three real coordinators of one core each, and two busy loops on the core of one,
 that one went from 11 shards to 8 and 6 in 24 s, and its delay from 17 to 26 ms to 3 to 13.
 
-Three alternating pairs of that setup, at 8,000 operations a second for 40 s and before the last rule, had 61,583, 24,055 and 0 failed operations without the limit, and 6,961, 6,703 and 4,093 with it.
-Compilers shared those cores, and demotions occurred in five of the six runs, so **the pairs establish no gain**. The first 10 s of an overload are not helped.
+**The first version shed too much.** On twelve machines, it limited exactly the seven coordinators that lost over 2 of their 8 cores to the host at some time, and none of the other five. But a host that withholds
+processor time delays an idle process too, so one went down to a single shard, and the limit of another that had recovered left it 3.4 idle cores. That run [completed less](coordinator-scale.md#the-second-run-at-these-sizes)
+than the one before it, with twice the steal time, so it shows neither a gain nor its size. The limit now stays at half of an even share or more, and no successor gets more than one and a half.
+A review also found that a limit stayed forever once only two coordinators ran. It now ends then. **This version has not run on separate machines.**
+
+These are three alternating pairs each on the three local coordinators, in windows of 10 s from the start of the busy loops. Other work shared those cores.
+
+| | Without a limit | With it |
+|---|---|---|
+| **6,000 operations a second:** p99 of the first window, ms | 1,720, 1,332, 310 | 1,258, 662, 878 |
+| Worst p99 of the next two | 300, 342, 2,179 | 127, 115, 31 |
+| Demotions; transfers by the slow coordinator | 1, 1, 1; 11 each | 0, 0, 1; 5, 5, 11 |
+| **8,000 a second:** failed operations in the first window | 1,025, 0, 195 | 1,803, 1,579, 144 |
+| Worst p99 of the next three | 967, 1,981, 1,028 | 103, 347, 199 |
+| Demotions; transfers by all | 2 each; 36, 37, 36 | 1 each; 23, 18, 22 |
+
+So the steps avoid a demotion in a moderate overload, and the halving avoids the second demotion in a severe one. The first 10 s are not helped, and at 8,000 more operations failed in them, perhaps
+because a step delays the demotion. While a coordinator is demoted, the p99 is lower than while it is limited: 11 and 16 ms against 115 and 127.
 
 ## One order for hand-overs
 

@@ -17,7 +17,11 @@ const minLimitedRequestRate load = 200
 // because its delay is not that of a leader.
 func (n *Node) updateLeaderLimit(previousState pb.FitnessState) {
 	localDelay, peerDelays := n.listLinkDelays()
-	if len(peerDelays) == 0 || fitness.IsDemoted(previousState) {
+	if len(peerDelays) == 0 { // With fewer than three running members, no comparison could raise a limit.
+		n.leaderLimit = fitness.LeaderLimit{}
+		return
+	}
+	if fitness.IsDemoted(previousState) {
 		return
 	}
 	shardCount, requestRate := n.measureLedShards()

@@ -116,3 +116,23 @@ func TestSlowerMemberWithoutRequestsKeepsItsShards(t *testing.T) {
 		s.expectNoElectionFor(time.Minute)
 	})
 }
+
+func TestRecoveredMemberSharesTheLoadOfALostMember(t *testing.T) {
+	runLoadScenario(t, 3, fitDelay, func(s *simulation, capacities map[*member]int) {
+		controlLeader := s.getControlLeader()
+		limited := s.chooseMemberExcept(controlLeader)
+		capacities[limited] = 3
+		s.advance(time.Minute)
+		capacities[limited] = 2 * len(s.histories)
+		for _, lost := range s.members {
+			if lost != limited && lost != controlLeader {
+				lost.crash()
+			}
+		}
+		s.advance(time.Minute)
+		if count := limited.countLedGroups(); count < 12 {
+			failf("%s leads %d groups and %s %d, expected about half",
+				limited.name, count, controlLeader.name, controlLeader.countLedGroups())
+		}
+	})
+}
