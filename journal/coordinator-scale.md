@@ -419,9 +419,9 @@ rebuilding selectors and assessors 17%, flushes and compactions 15%, mostly of t
 3. Do they lease the lowest health within 1 s when the step `scan` precedes the loss?
 4. Do 50,000 nodes join in 60 s when [the benchmark does not limit them](#joins)?
 
-**Twelve coordinators,** one run of fd4212c8. The hosts took 12 to 21 of the coordinators' 96 cores, up to 4.9 of one machine's 8, and starved some generators too.
+**Twelve coordinators,** one run of fd4212c8. The hosts took 19 to 23 of the coordinators' 96 cores, up to 4.9 of one machine's 8, and starved some generators too.
 
-- **Question 2 is not answered.** At 110,000 a second, 57,000 were completed and 18% refused. The five generators that kept their schedule completed 66%, against 68 to 73% in the first run.
+- **Question 2 is not answered.** At 110,000 a second, 57,000 were completed and 18% refused. The five generators that kept their schedule completed 66%, against 70 to 73% in the first run.
   160,000 was not offered. [The limit of shards](fitness-to-lead.md#a-limit-for-slower-coordinators) chose the right machines and went too far.
 - **Whether the gate's 1,024 permits or the processors were the limit is open.** The unaffected coordinators kept 1.5 to 2 idle cores. So did saturated ones [before the gate existed](#the-request-path), which speaks against
   the permits. But with both followers starved, 15,000 calls a second that each wait 70 ms would use all of them. The run did not record how long a permit was held.
