@@ -449,3 +449,8 @@ One run at fa84df88, with [leases divided by the workers' rates](repair-tail.md)
 has stalled cannot release its leases. So the first design, in which the slow worker acts, was not enough.
 
 **Question.** Does a takeover without the holder's help end that tail?
+
+One run at 8fda35be was safe, with empty queues, after **29.3 s**. All 8 faulty nodes were caught, and samples of the segments verified. Its timeline and the customers' samples
+were overwritten by mistake before they were read, and a fault in the script skipped the reading of the keys. So it has no latency, and does not count.
+
+**Question.** Does that time repeat, with a p99 below 300 ms and every key intact? The margin was 0.7 s.
