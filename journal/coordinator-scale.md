@@ -349,7 +349,7 @@ completed 103,000 of 110,000, and 102,000 of 160,000.
 replica, which no single machine here has. Only leaders rank, so the smallest cluster that answers it has one replica of each shard, on 43 machines of 4 cores.
 And do twelve coordinators of 8 cores carry 160,000 operations and 2,000 listings a second with 50,000 nodes? That needs their 96 cores, and as many for the load.
 
-**Answers.** [Sizing](../docs/sizing.md#one-billion-segments) has the figures of one run each. The lease meets its target, and the ranking misses it with 99 s.
+**Answers.** Each ran once. The lease meets its target, and the ranking misses it with 99 s.
 We had extrapolated 1,000 to 1,800 CPU-seconds for a scan from one shard in memory, and it took 2,600. The two sampled machines used about 3 cores and waited 1% for their disks. The iterator is 26% of the profile, and the upkeep of the health table 15%.
 An average coordinator therefore needs 20 s for its three shards, and the measured 61 s are those of the slowest, which we did not sample.
 Garbage collection did not finish in 280 s. Each coordinator scans its three shards one after another, and at least twice. One was idle for the first minute, perhaps while it waited for open audit rounds.
@@ -429,6 +429,24 @@ rebuilding selectors and assessors 17%, flushes and compactions 15%, mostly of t
 - **The joins took 64 s:** 6.8 to 14.4 s for each block, against 10.5 to 17.8 s in the first run, which took 80 s, and 62 s in an attempt before it. Four times the concurrency gained at most a quarter, so we were wrong to blame only
   the round trips. That run took no profile of the joins.
 
+**A billion rows,** one run of 621de909. The first run's columns are of e458fda0.
+
+| | 43 machines, 172 cores | 64 machines, 256 cores |
+|---|---|---|
+| All ranked after the loss | 99 s | 39 s |
+| Scan of all shards; rows per CPU-second | 61 s; 382,000 | 34 s; 517,000 |
+| Lowest health leased | 0.02 s | 0.01 s |
+| Garbage collection | Over 280 s | 187 s |
+| Joins | 84 s, 64 at a time | 55 s, 256 at a time |
+| Operations during the loss | p99 91 ms, no error | p50 8 s, and 48% timed out |
+
+**Question 1: no, 39 s.** The second core, the restart of outdated scans, half as many cores again and quieter hosts all contribute, and the run does not separate them. A scan takes 1,940 CPU-seconds, which is 10 s on three
+quarters of the cores. In 15 s from about the start of the detection, a machine used 2.0 to 2.9 cores and had 0.7 to 2.0 idle. Four lost 1.0 to 1.3 cores to their hosts, and we did not record which shard ended last.
+The remaining factor of three to four is probably those machines, the scans' pauses for requests, and the disk, since 11 GB of tables and a process of 5.5 GB exceed 16 GiB. It was not profiled.
+
+**Our mistake** was to halve the generator to 4 cores, while each listing went to 64 coordinators instead of 43. Its errors were its own timeouts and not refusals, its listings waited 70 s, and every coordinator had idle cores.
+So we attribute the collapse to it, but its CPU was not sampled. The latency of requests beside a scan with two cores is thus measured only on twelve coordinators, at a p99 of 100 to 162 ms against 121 to 253 ms before their loss.
+
 ## Open
 
 The fourth round left refusals after a kill, and 1,471 operations that timed out in 10 minutes without a fault.
@@ -436,6 +454,6 @@ The fourth round left refusals after a kill, and 1,471 operations that timed out
 
 - **Twelve coordinators complete 138,000 of 160,000** at becfe97, and their processes use at most 5 of 8 cores. Calls take 51% of that,
   apply 14%, gRPC 12%, Raft 6% and compactions 4%. The target needs a test on dedicated machines without a tunnel.
-- **The queue takes 18 s, not 15.** It took 16.3 and 19.0 s in the fourth round.
+- **A billion rows are ranked in 39 s, not 30.** The next step is to record when each shard ends, and to profile the last machine.
 - **The largest completion** still delays its shard by at least 0.25 s. Removing that needs a replicated bound on the health
   lost since a check outside the log, which is a format change.

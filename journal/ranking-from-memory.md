@@ -78,7 +78,7 @@ asks the scheduler for leases from the last offline node on, and counts the rema
 
 The first row is so low because the table is ranked during the 6 s over which the nodes are found offline, and because the region cap puts many segments at the lowest health. After a sudden loss it would
 be the assessor's build, a pass and the report to the scheduler, about 0.3 s by their sum. In the second column we suspect that the lagging background build looked like the end of the loss, so the one restart came too
-early; the third checks for that, but also has fewer nodes. [A billion rows](../docs/sizing.md#one-billion-segments) took 0.02 and 99 s. Open: twelve tables on each of 32 coordinators.
+early; the third checks for that, but also has fewer nodes. [A billion rows](../docs/sizing.md#one-billion-segments) took 0.01 and 39 s. Open: twelve tables on each of 32 coordinators.
 
 With the default 128 shards, 3 million segments and 10,000 nodes, one run leased the lowest health after 0.04 s and had the exact report after 4.4 s. After the kill of a coordinator, the lease from one chosen
 shard of it took **3.7 s**, which misses the target of 1 s. That includes about 43 elections on saturated cores, and the wait until a batch of 8 names that shard among 128 with the same lowest health. That wait was an error of the probe, which paused for 20 ms after each batch of another shard.
