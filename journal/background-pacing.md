@@ -113,6 +113,39 @@ With both changes, `storm --nodes 140 --segments 100 --size 32MiB --traffic-size
 protocol disabled took 282, 138 and 131 ms. The highest of each waited for the machine's host. The others differ by about 4%, where earlier runs on 4 saturated cores differed by 20 to 30%. The paced code without the changes did not run on
 32 cores, so part of that difference may be the machine's.
 
+## The storm needs spare cores
+
+On 6 cores, beside four other clusters, fd4212c8 raised the read p50 on `slow` 1.95 times, where fb0654f6 had measured 1.46 on 8 cores. I took the run for link-bound, and looked for a regression.
+There is none: the commits have about the same figures under the same conditions, and the figures follow the free CPU time. The nodes, the worker and the links' emulator share their cores with the gateway.
+
+These runs used a loaded machine. Those with a number of cores had a higher scheduling priority than its other processes. Each row is one run, and the commits of a group ran at the same time.
+
+| Cores | Commit | Read p50 | Write p50; p99 | Time over the links' | Listing p95 |
+|---|---|---|---|---|---|
+| Shared with other processes | fb0654f6 | 2.22 | 1.77; 2.32 | 1.52 | 15.8 |
+| | 44c2fd4f | 2.12 | 1.80; 2.36 | 1.57 | 12.4 |
+| | fd4212c8 | 2.29 | 1.81; 2.00 | 1.60 | 12.0 |
+| 3 | fb0654f6 | 1.82 | 1.62; 2.14 | 1.62 | 9.0 |
+| | fd4212c8 | 1.93 | 1.55; 2.78 | 1.54 | 8.9 |
+| 4 | fb0654f6 | 1.49 | 1.14; 1.63 | 1.35 | 5.2 |
+| | fd4212c8 | 1.45 | 1.13; 2.09 | 1.28 | 3.8 |
+| 8 | fd4212c8 | 1.37 | 0.89; 1.05 | 1.25 | 1.0 |
+
+A listing crosses no emulated link, so `storm_list` in `latency_over_baseline` shows whether a run lacked CPU time. The nodes need 0.7 s a segment on this machine, and needed about 2 s [on the other](#the-storm).
+That probably explains why 6 cores there resemble 3 here, but the run on 6 cores did not record the listings.
+
+| Three runs of 5ec31b77 on 8 cores | `slow` | `home` |
+|---|---|---|
+| Read p50 | 1.41, 1.39, 1.41 | 1.70, 1.62, 1.57 |
+| Read p95 | 0.75, 0.81, 1.25 | 1.59, 1.34, 1.57 |
+| Write p50 | 0.91, 0.97, 0.94 | 1.05, 1.03, 1.05 |
+| Write p99 | **1.58, 1.60**, 1.25 | **2.06**, 1.43, 1.27 |
+| Time over the links' | 1.25, 1.22, 1.26 | 3.21, 3.32, 3.27 |
+| Honest nodes contained | 0 | 0 |
+
+The write p99 missed its target in the marked runs. A repair on `slow` has about 80 writes, so it is their maximum. In a traced run, where it was 1.14, repair raised an upload's time to its quorum from about 44 ms to at most 70.
+The grace period is as long as that time, so a delay before the quorum counts twice. A shorter one was not tried, and would cost more uploads a second log entry.
+
 ## Wrong guesses
 
 - A queue confirmed by three samples instead of two was meant to resist noise. It lengthened every queue in the simulation, and lowered the utilization beside a slow peer from 0.88 to 0.62.
