@@ -25,7 +25,7 @@ const (
 	// maxAttempts calls that time out last longer than the cluster takes to mark a
 	// frozen node offline.
 	maxAttempts = 5
-	// An online node that failed all attempts is skipped for skipFactor retry delays.
+	// An online node that failed all attempts is skipped, or if it answers is not retried, for skipFactor retry delays.
 	skipFactor = 60
 )
 
@@ -38,6 +38,9 @@ type nodeState struct {
 	mutex sync.Mutex
 	// isFailing is set while the last batch failed. The next then gets one attempt.
 	isFailing bool
+	// retryAfter follows the last batch that failed all attempts. Until then each batch gets one attempt, so a node
+	// that serves only some batches does not cost the retry delays for each of the others.
+	retryAfter time.Time
 	// skipUntil is set while the last batch had no answer.
 	skipUntil time.Time
 	// lastError is the last failure that left a piece unread.
@@ -74,7 +77,7 @@ func (run *verifier) readNode(ctx context.Context, alias ids.NodeAlias, reads []
 			return nil
 		}
 		attemptLimit := maxAttempts
-		if state.isFailing {
+		if state.isFailing || time.Now().Before(state.retryAfter) {
 			attemptLimit = 1
 		}
 		count, byteCount := run.measureBatch(reads)
@@ -92,6 +95,9 @@ func (run *verifier) readNode(ctx context.Context, alias ids.NodeAlias, reads []
 			return fmt.Errorf("read from node %s: %w", node.ID, err)
 		}
 		state.isFailing = err != nil
+		if err != nil && attemptLimit > 1 {
+			state.retryAfter = time.Now().Add(skipFactor * run.config.RetryDelay)
+		}
 		state.skipUntil = time.Time{}
 		state.lastError = cmp.Or(err, state.lastError)
 		if err != nil && !errors.Is(err, errRefused) {

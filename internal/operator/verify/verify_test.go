@@ -214,6 +214,35 @@ func TestNodeThatFailedInAnEarlierPassGetsOneAttempt(t *testing.T) {
 	}
 }
 
+func TestServedBatchDoesNotRestoreTheRetriesOfARefusingNode(t *testing.T) {
+	t.Parallel()
+	const maxAttempts = 5
+	config := startCluster(t)
+	config.RetryDelay = 250 * time.Millisecond
+	config.NodeTimeout = time.Second
+	pageEnds := make(chan struct{}, 1)
+	config.ReportDefects = func(context.Context, []record.View, []verify.Defects) error {
+		pageEnds <- struct{}{}
+		return nil
+	}
+	page := []record.View{newRecord(t, config, refusedPiece+1)}
+	remainingRefusals := &config.Cluster.(*testCluster).servers[refusedPiece].UnavailableCount
+	source := func(_ context.Context, visit func([]record.View) error) error {
+		for _, refusalCount := range []int64{maxAttempts, 0, maxAttempts} {
+			remainingRefusals.Store(refusalCount)
+			if err := visit(page); err != nil {
+				return err
+			}
+			<-pageEnds
+		}
+		return nil
+	}
+	_, err := verify.VerifySegments(t.Context(), config, source)
+	if attemptCount := maxAttempts - remainingRefusals.Load(); err != nil || attemptCount != 1 {
+		t.Errorf("the last batch had %d attempts with error %v, expected 1", attemptCount, err)
+	}
+}
+
 func TestSkippedOnlineNodeIsReadAgain(t *testing.T) {
 	config := startCluster(t)
 	config.NodeTimeout = time.Second
