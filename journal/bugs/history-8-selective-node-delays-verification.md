@@ -7,5 +7,6 @@ in 130 s, in both runs. With three other kinds of cheater it took 64 s. No resul
 batch of small pieces, which restored the retries. Its batches are serial, so the delays added up.
 
 **Fix.** After a batch has failed all attempts, the node's batches get one attempt for 30 s, whether or not some succeed. Retry delays then take at most a fifth of the time.
+The same scenario took 72 s.
 
 **Test.** `TestServedBatchDoesNotRestoreTheRetriesOfARefusingNode`.
