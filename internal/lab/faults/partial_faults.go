@@ -31,6 +31,12 @@ const (
 
 const rejoinBytesPerSecond = 4e6 / 8
 
+// A coordinator must be demoted only if one in so many callers cannot reach it.
+const (
+	gatewaysPerCutLink = 8
+	workersPerCutLink  = 2
+)
+
 // partialFault describes one kind of partial fault, and what the cluster must do about it.
 type partialFault struct {
 	role devcluster.Role
@@ -66,15 +72,11 @@ var partialFaults = map[schedule.Kind]partialFault{
 		alertPattern: "coordinator_broken_link",
 	},
 	KindGatewayLink: {
-		role: devcluster.RoleCoordinator,
-		begin: newCut(func(r *run, _ partialTargets) []string {
-			return r.listNames(devcluster.RoleGateway)[:1]
-		}),
+		role: devcluster.RoleCoordinator, begin: newCallerCut(devcluster.RoleGateway, gatewaysPerCutLink),
 		alertPattern: "coordinator_caller_link", demotesTarget: true, makesTargetUnready: true,
 	},
 	KindWorkerLink: {
-		role:         devcluster.RoleCoordinator,
-		begin:        newCut(func(r *run, _ partialTargets) []string { return r.listNames(devcluster.RoleWorker)[:1] }),
+		role: devcluster.RoleCoordinator, begin: newCallerCut(devcluster.RoleWorker, workersPerCutLink),
 		alertPattern: "coordinator_caller_link", demotesTarget: true, makesTargetUnready: true,
 	},
 	KindNodeLinks:    {role: devcluster.RoleCoordinator, begin: newCut(listAllNodes)},
@@ -132,6 +134,14 @@ func newCut(listPeers func(*run, partialTargets) []string) func(*run, partialTar
 		}
 		return end, r.environment.holdFlows(flows)
 	}
+}
+
+// newCallerCut cuts the target off from one in callersPerCutLink processes of role, rounded up.
+func newCallerCut(role devcluster.Role, callersPerCutLink int) func(*run, partialTargets) (step, error) {
+	return newCut(func(r *run, _ partialTargets) []string {
+		callers := r.listNames(role)
+		return callers[:(len(callers)+callersPerCutLink-1)/callersPerCutLink]
+	})
 }
 
 func newSendImpairment(impairment host.Impairment) func(*run, partialTargets) (step, error) {
