@@ -454,3 +454,28 @@ One run at 8fda35be was safe, with empty queues, after **29.3 s**. All 8 faulty 
 were overwritten by mistake before they were read, and a fault in the script skipped the reading of the keys. So it has no latency, and does not count.
 
 **Question.** Does that time repeat, with a p99 below 300 ms and every key intact? The margin was 0.7 s.
+
+It did not repeat. One run at 78ba3378 was safe after **39.9 s**, at a p99 of **522 ms**. No request failed, and none of 1,252,791 keys was lost or wrong.
+
+The procedure was faulty. The commands started 25 s after the time that had been set for the loss, so the region was cut off as the traffic began:
+
+- The gateways had no baseline from before the loss. Their p99 in the first 2 s was 403 ms.
+- The observer's count of all segments ran during the first 27 s of the repair, and it took its own start for the detection. Its 12.8 s is therefore wrong.
+  The 39.9 s run from the first offline node in the coordinators' logs to the observer's confirming scan. The 941,292 injured segments that it counted are a lower bound.
+- The four nodes that serve only audits had run for too short a time to be found. The four that dropped pieces were suspended.
+
+| During the repair | fa84df88 | 78ba3378 |
+|---|---|---|
+| Time stolen from the median coordinator; gateway; node machine | 3 to 7%; 6 to 10%; 9 to 10% | 17 to 21%; 13 to 20%; 12 to 15% |
+| The median worker's machine, busy or stolen | 90 to 95% | 70 to 76% |
+| Background rate, in cores of the nodes' time | 62 to 144 | 29 to 50 from 23 to 32 s, then up to 136. Earlier values were not kept |
+| From 99% of the segments to the last | 15.8 s | under 3 s |
+| Shard leader transfers before the kill | not counted | 3, from two coordinators. One had lowered its limit of led shards |
+
+The tail was gone, and the workers had spare time. Repair yielded to customers, whose median latency was twice that of the earlier run. One run cannot separate the stolen time from the missing baseline.
+
+### Open
+
+1. No run has met both targets. The next needs a loss that waits for the observer's "Ready", instead of a time that is set beforehand.
+2. When the hosts are quiet, the workers' machines limit the rate. Their process has about 1.7 of 4 cores. The test network's tunnel, the kernel and steal take the rest.
+3. A coordinator can [give up shards](fitness-to-lead.md#a-limit-for-slower-coordinators) during a repair, which discards their queues. Its cost was not measured.
