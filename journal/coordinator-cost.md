@@ -343,6 +343,33 @@ The p99 stayed at 0.8 to 1 s, during Pebble's flush on the only processor.
 Profile-guided optimization adds 270 CPU-seconds to a cold build, and was not evaluated again. Tickets in advance, a transport without gRPC, a lazily updated third replica and a filter of object keys
 were not built: by the table, each saves 3 to 9%, and all together would not reach the target.
 
+## The difference from ad2f78fe
+
+On 32 idle cores, the benchmark with `--duration 20s` took 9.5 to 9.9 cores at ad2f78fe and 11.7 to 12.4 at c86c4c17, each with its own lab. **The cause was not found**, because no
+smaller run reproduces the difference. These are single runs of ad2f78fe and 3b869471 on 5 or 11 Intel cores of a loaded machine, with the profiler running. Parts that had not changed varied by up to a quarter.
+
+| Coordinators | Segments | Nodes | Uploads; downloads a second | Cores at ad2f78fe | Cores at 3b869471 |
+|---|---|---|---|---|---|
+| 3 | 600,000 | 20,000 | 1,500; 4,500 | 3.15 | 2.78, over 130 s |
+| 3 | 900,000 | 2,000 | 6,000; 6,000 | 5.74 | 5.59, 5.61 |
+| 3, with `GOMAXPROCS=32` | 600,000 | 2,000 | 3,000; 9,000 | 5.47 | 4.64 |
+| 1, with one replica | 3 million | 2,000 | 6,000; 6,000 | 3.32 | 2.38 |
+
+Periodic scans account for 0.3 to 0.5 cores of each saving. Without any scans, the profiles of the second row have 4.88 cores before, and 5.07 and 5.04 after, which is 4% more.
+
+| Candidate | Measurement |
+|---|---|
+| The listing index and the other new work of apply | At the full 6,000 uploads a second, apply rose from 0.95 to 1.03 cores on three replicas together |
+| Followers' scans for their health tables | 0.05 to 0.12 cores in the first 20 s, and under 0.01 afterwards |
+| Compactions that remain from the load | None during the traffic, 22 s after the start with 3 million segments and 2,000 nodes |
+| Traffic that starts soon after the joins | With 20,000 nodes, which joined in 16 s, and 750,000 segments in 32 shards, the first 18 s took 5.02 cores and the next 4.82. Flushes and compactions were 0.21 and 0.01 |
+
+So the new work and the earlier start explain roughly 0.2 cores each at these sizes, and the cheaper scans offset both. Compactions may take more with 3 million segments and 20,000 nodes together.
+4f7bc215, which has the fast joins but neither the index nor the health tables, [already took 11.1 to 11.3 cores](fleet-epochs.md) with `--churn 5`.
+
+Three coordinators with 3 million segments, the full rate and 32 idle AMD cores were not profiled. The next step is a profile of both commits there, and a run of the current one
+that waits 130 s after its joins. Until then, the 23% must count as a possible regression.
+
 ## Tried and reverted
 
 **Skipping the memtables** (041f591). Their skip lists have no Bloom filter, and took 5 to 14% of the profiles. A table of the last flush
