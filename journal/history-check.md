@@ -48,8 +48,8 @@ These differ from the defaults:
 | Coordinators, Region | `memory_limit` of two gateways and `memory_budget` of the workers at their minimum | The defaults of a large machine never use a spool |
 | All | `GOMAXPROCS` of 2, and 1 for nodes | 340 processes share 4 cores |
 
-A run also counts what it has exercised. 47 to 77 uploads went through a gateway's temporary files, a worker spooled 50 to 60 MB, and about 1,500 segments were repaired.
-Up to 62 listings in a scenario began and ended within 0.8 s of a coordinator's pause, which is before any election.
+A run also counts what it has exercised. 47 to 77 uploads went through a gateway's temporary files, a worker spooled 51 to 83 MB, and about 1,500 segments were repaired.
+Up to 101 listings in a scenario began and ended within 0.8 s of a coordinator's pause, which is before any election.
 
 ## The checks can fail
 
@@ -76,8 +76,9 @@ A seed fixes the order of the faults and each scenario's variant. Every row is o
 | 8fda35be | 12 | 197,220 | 0 | `admin verify` did not finish in Region |
 | edd301da | 7 | 186,967 | 0 | One timeout of the harness |
 | With the fix of `admin verify` | 8 | 177,274 | 0 | One failed request during a graceful restart |
+| 3b869471, on 8 cores | 22 | 223,250 | 0 | None |
 
-With the final checker, no search for a linearization times out, and one that does fails the run. A zone's replacement was complete 315 to 354 s after its loss.
+With the final checker, no search for a linearization times out, and one that does fails the run. A zone's replacement was complete 308 to 354 s after its loss.
 
 **One version had two IDs (seed 2).** A put was acknowledged with one version ID, and after an override the same content had another. Its first attempt had reached a leader
 that was cut off, and the majority committed the retry. The override then destroyed that majority and kept the first attempt. An override may lose the acknowledged write,
@@ -93,6 +94,9 @@ All answers were right. The failures stand as measured: a cluster without spare 
 
 **A timeout of the harness (seed 7).** A returned zone had its replicas after 130 s, at a steady four snapshots a second, and the harness allowed 120. That limit came from runs with
 a replacement after 5 s, and omitted the minute for which a replaced coordinator must stay connected. The 120 s now start after that minute.
+
+**An alert that was not investigated.** Three clusters ended with the warning that a worker or a gateway "has failed to read from" a region "which its peers reach".
+In seed 22 it named regions whose nodes had all been stopped, and were running again 50 s or more before. It may blame a reader for a region's outage.
 
 ## What failed in the harness
 
