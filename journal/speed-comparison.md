@@ -1,6 +1,6 @@
 # Speed comparison with the baseline
 
-**Decision.** A claim about speed compares two commits in alternating runs. [The last section](#at-835e103) is the latest.
+**Decision.** A claim about speed compares two commits in alternating runs. [The last section](#at-v040) is the latest.
 [Performance](../docs/performance.md) has the current figures.
 
 The baseline (`35f7ef13f0b16a0ed03a613476089535e402c8e0`) and a later commit ran alternately, baseline first, three times
@@ -600,3 +600,105 @@ At 840cb3c, seed 1 ran with `--variant two-regions,unequal`, and seeds 2 and 3 w
 
 A new node that drops its oldest or newest 1% takes 6.3 or 6.4 h. The variant `two-regions` loses no sampled segment, but its expected loss is 1,980.
 That estimate assumes that segments outside the sample have the lowest health that placement allows.
+
+## At v0.4.0
+
+[Performance](../docs/performance.md) has the commands. Five fresh machines ran them, each with one pair of commits in turn, ad2f78fe first and without warm-up runs. Cells list runs 1, 2 and 3.
+`load`, `coordinator` and the runs on emulated disks used each commit's own lab. In the others the newer lab drove ad2f78fe's programs with `--binaries`.
+No storm had a failed request, a lost or wrong object, or a penalised honest node. Ratios of latencies are from the loss to the end of the repair, unless a row says otherwise.
+
+| Commit | Runs | Wait for the host's CPUs, s: ad2f78fe; that commit |
+|---|---|---|
+| 44c2fd4f | Transfers, kb-upload, kb-download | 12, 8, 7; 12, 5, 7 |
+| fd4212c8 | hdd, random, loss30, cap, and ad2f78fe's slow and home | 7, 3, 17; 3, 4, 13 |
+| c86c4c17 | coordinator, churn, listing | 16, 7, 8; 23, 5, 5 |
+| d861027a | node, big, region, zone0, and the current slow and home | 40, 10, 21; 47, 16, **1,978** |
+| 6ea4e398 | small | 4, 3, 1; 9, 1, 1 |
+
+| Run | Figure | ad2f78fe | d861027a |
+|---|---|---|---|
+| big | Useful MB/s | 1,691, 1,886, 1,918 | 1,784, 1,771, 1,020 |
+| big | Worker's CPU-seconds per GB | 3.9, 3.4, 3.3 | 3.0, 3.1, 3.4 |
+| big | Worker's peak memory, GiB | 2.34, 2.34, 2.34 | 2.33, 2.34, 2.34 |
+| big | Share of the slowest sixth of the nodes, over the mean | 0.94, 0.91, 0.74 | 0.68, 0.91, 0.97 |
+
+| Run | Figure | ad2f78fe | d861027a |
+|---|---|---|---|
+| region | Time to safe with the region alone, s |  | 4.2, 4.9, 7.3 |
+| zone0 | Time to safe without zone 0 too, over that median |  | 0.93, 0.97, 1.48 |
+| zone0 | Groups without a quorum |  | 0, 0, 0 |
+| zone0 | Failed requests, % |  | 0.0, 0.0, 0.0 |
+| zone0 | From the loss to five voters in every group, less `coordinator.replace_after`, s |  | 5.3, 5.3, 5.4 |
+| zone0 | Customers' p99 before the loss, ms |  | 204, 203, 231 |
+| zone0 | The same in the worst 10 s |  | 420, 382, 963 |
+
+| Run | Figure | ad2f78fe | d861027a |
+|---|---|---|---|
+| slow | `slow`: read p50 | 3.14, 3.12, 3.15 | 1.41, 1.40, 1.41 |
+| slow | `slow`: read p99 | 2.42, 2.42, 2.43 | 1.09, 1.11, 1.17 |
+| slow | `slow`: write p50 | 2.15, 1.96, 2.11 | 0.96, 0.92, 1.03 |
+| slow | `slow`: write p99 | 2.26, 2.30, 2.20 | 1.13, 1.21, 1.24 |
+| slow | `slow`: repair time over what the links need | 1.21, 1.23, 1.21 | 1.26, 1.23, 1.22 |
+| loss30 | `slow`, 30% lost: read p95 until the detection | 1.11, 1.79, 1.10 | 1.05, 0.98, 1.43 |
+| loss30 | `slow`, 30% lost: write p95 until the detection | 10.96, 12.43, 11.52 | 1.20, 1.30, 1.28 |
+| home | `home`: read p95 | 6.61, 6.83, 7.91 | 1.33, 1.26, 1.53 |
+| home | `home`: honest nodes contained, with an `audit.timeout` of 4 s | 10, 9, 7 | 0, 0, 0 |
+| home | `home`: time to safe, s | 32, 31, 27 | 35, 33, 38 |
+| random | `random`: repair time over what the links need | 3.7, 3.8, 4.4 | 4.9, 4.7, 4.8 |
+| random | `random`: the same over [the least that any schedule needs](../journal/repair-worker.md#random-links) | 1.9, 1.7, 1.9 | 2.2, 2.2, 2.3 |
+| cap | Bandwidth limit: read p50 | 1.05, 1.00, 1.07 | 0.97, 1.06, 1.11 |
+| cap | Bandwidth limit: read p99 | 1.14, 0.95, 1.23 | 1.11, 1.17, 1.12 |
+
+| Run | Figure | ad2f78fe | 44c2fd4f |
+|---|---|---|---|
+| download-1GiBx1 | GET of 1 GiB, MB/s | 878, 1,027, 860 | 964, 902, 975 |
+| upload-1GiBx1 | PUT of 1 GiB, MB/s | 368, 443, 392 | 409, 428, 431 |
+| download-32MiBx16 | 16 parallel GETs of 32 MiB, MB/s | 1,704, 1,806, 1,822 | 1,702, 1,775, 1,819 |
+| upload-32MiBx16 | 16 parallel PUTs of 32 MiB, MB/s | 601, 778, 787 | 716, 708, 685 |
+| download-32MiBx1 | GET of 32 MiB, ms | 133, 134, 132 | 134, 133, 140 |
+| upload-32MiBx1 | PUT of 32 MiB, ms | 355, 358, 357 | 354, 353, 364 |
+| download-1MiBx1 | GET of 1 MiB, ms | 93, 93, 92 | 92, 92, 92 |
+| upload-1MiBx1 | PUT of 1 MiB, ms | 100, 100, 101 | 100, 100, 100 |
+
+| Run | Figure | 1c0216e0 | fd4212c8 |
+|---|---|---|---|
+| hdd-get | Seeks of a download | 377, 383, 376 | 37, 36, 36 |
+| hdd-get | Its bytes read, over the object's | 1.34, 1.34, 1.34 | 1.18, 1.18, 1.17 |
+| hdd-repair | Seeks to read for a repair | 291, 287, 284 | 32, 31, 31 |
+| hdd-repair | Its bytes read, over the object's | 1.24, 1.23, 1.22 | 1.11, 1.09, 1.09 |
+| hdd-repair | Disk-seconds of a repair, with its writes | 4.4, 4.2, 4.2 | 1.6, 1.6, 1.6 |
+
+| Run | Figure | ad2f78fe | 6ea4e398 |
+|---|---|---|---|
+| small | Segments repaired a second | 9,709, 12,423, 13,416 | 12,706, 13,026, 12,726 |
+| small | Customers' p99 before the loss, ms | 69, 58, 53 | 45, 34, 30 |
+| small | The same in the worst 10 s | 187, 217, 190 | 87, 76, 88 |
+| kb-upload | Uploads a second | 1,661, 1,984, 1,844 | 1,983, 2,057, 2,001 |
+| kb-upload | CPU time of all processes per upload, ms | 8.8, 7.4, 7.8 | 7.3, 7.1, 7.2 |
+| kb-download | Downloads a second | 9,175, 8,746, 8,595 | 8,754, 8,856, 8,764 |
+| kb-download | CPU time of all processes per download, ms | 1.51, 1.57, 1.60 | 1.55, 1.55, 1.58 |
+| node | A lightly loaded node's CPU time for a put, µs | 392, 339, 377 | 247, 255, 297 |
+| node | The same for a get | 155, 166, 166 | 147, 154, 178 |
+
+| Run | Figure | ad2f78fe | c86c4c17 |
+|---|---|---|---|
+| coordinator | Cores of all coordinators | 9.9, 9.7, 9.5 | 12.4, 11.9, 11.7 |
+| coordinator | p99, ms | 12.4, 10.4, 12.0 | 13.9, 12.3, 11.6 |
+| churn | p99 while 5 nodes a second change state, ms |  | 14.0, 13.7, 12.9 |
+| coordinator | Until all nodes have joined, s | 144, 134, 122 | 13, 12, 12 |
+| coordinator | Largest resident memory, GB | 5.6, 5.3, 5.5 | 5.9, 6.1, 6.0 |
+| listing | CPU time of a listing of 10 keys, in HEADs | 30.3, 30.4, 32.0 | 4.1, 4.0, 3.8 |
+| listing | The same for 1,000 keys | 71, 73, 76 | 21, 21, 20 |
+| listing | The same for 300 large prefixes | 276, 281, 262 | 10, 11, 10 |
+| listing | Listing capacity, per second | 299, 347, 337 | 5,246, 6,025, 5,782 |
+| listing | Goodput in the overload, % of the capacity | 1, 1, 1 | 72, 68, 67 |
+| listing | Another account's failed requests meanwhile, % | 100.0, 100.0, 100.0 | 0.0, 0.0, 0.0 |
+| listing | Repair meanwhile, over its rate alone | 0.96, 1.07, 1.01 | 0.44, 0.53, 0.57 |
+
+- **Five clusters on one machine were a mistake.** I took `slow` to be bound by its links, and gave it 6 cores. fd4212c8 then had a read p50 of 1.95, 1.92 and 1.96, a write p99 of 3.06, 3.27 and 2.19, and 1.50, 1.43 and 1.47 times
+  the links' time. That looked like a regression, but [was a shortage of CPU time](background-pacing.md#the-storm-needs-spare-cores). Its `home` had a read p95 of 1.36, 1.41 and 1.67. ad2f78fe, `random` and the loss of 30% were not repeated with more cores.
+- **The coordinators' 23% is [unexplained](coordinator-cost.md#the-difference-from-ad2f78fe).** Without traffic they took 1.43, 1.36 and 1.25 cores at ad2f78fe, and 3.97, 1.79 and 1.45 now. With `--churn 5` they took 12.3, 12.3 and 11.7.
+- **The 16 parallel PUTs** cost the gateway the same 340 ms each. In ad2f78fe's two faster runs, the coordinators took 38 ms for each instead of 85 to 92. Their load varies as much between the runs of a lone GET,
+  so periodic work inside a measurement of 4 s is the probable cause. It was not isolated.
+- **`random` finishes later:** safe after 9.7, 10.0 and 9.6 s and finished after 11.8, 11.7 and 11.6 s, where ad2f78fe did both in 8.7, 9.2 and 9.4 s. Its customers' read p50 rose 1.8 to 1.9 times, and ad2f78fe's 2.3 to 3.2 times.
+- 35f7ef1 was not run again, for lack of time.
