@@ -701,4 +701,6 @@ No storm had a failed request, a lost or wrong object, or a penalised honest nod
 - **The 16 parallel PUTs** cost the gateway the same 340 ms each. In ad2f78fe's two faster runs, the coordinators took 38 ms for each instead of 85 to 92. Their load varies as much between the runs of a lone GET,
   so periodic work inside a measurement of 4 s is the probable cause. It was not isolated.
 - **`random` finishes later:** safe after 9.7, 10.0 and 9.6 s and finished after 11.8, 11.7 and 11.6 s, where ad2f78fe did both in 8.7, 9.2 and 9.4 s. Its customers' read p50 rose 1.8 to 1.9 times, and ad2f78fe's 2.3 to 3.2 times.
-- 35f7ef1 was not run again, for lack of time.
+- **The kilobyte storm beside 35f7ef1 gave no comparison.** It ran with `--dir /dev/shm` and the default listings, on a contended host. All three runs of 35f7ef1 exceeded a timeout of 190 s, preload and
+  verification included. ff9dbe72 took 184, 96 and 118 s, and repaired 2,649, 8,919 and 5,534 segments a second while its CPUs waited 2,312, 146 and 723 s for the host. No request failed and nothing was lost.
+  The rate falls further than the stolen time alone explains, probably because repair yields to the slower customers. That was not isolated.
