@@ -58,6 +58,17 @@ entries that a restarted coordinator applied again.
 That log covers 1,459 basic blocks of the coordinator and the model. Of the logs of 48 end-to-end tests, `version3/scenarios` has the 12
 that added the most blocks per byte, which raises the count to 1,710.
 
+## Version 4
+
+`version4.txt` and `record.sh 4` are of 5da6c0df. The stored cluster adds versions, locks, a lifecycle rule, keys that the customer issued, and the archive of
+a continuous backup.
+
+End-to-end tests alone miss most rejections and rare branches, so the scenarios also come from that commit's unit tests, with the same hash after each
+entry of `replicationtest.Group`. Of 753 logs that replay from an empty store, `version4/scenarios` has the 101 that a greedy choice by new basic blocks per byte
+needed to cover all 2,767 blocks that any of them reaches. They have 6,708 entries, and include samples, deferred pay, rewraps and expiries.
+
+The replay also applies each entry on a state machine that has just loaded the store, which finds state that lives only in memory.
+
 ## For the next version
 
-Add `version4.txt` with the same three kinds of line, list it in `releasedSchemas`, raise `feature.Latest`, and record a new log.
+Add `version5.txt` with the same three kinds of line, list it in `releasedSchemas`, raise `feature.Latest`, and record a new log.

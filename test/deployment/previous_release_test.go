@@ -18,12 +18,17 @@ var releaseCommits = map[uint32]string{
 	feature.Version1: "a29922203358de88d596c34237d1b5d9c46741c5",
 	feature.Version2: "7556186ce9f1f27e1f448b7db23996c810ace0b7",
 	feature.Version3: "ad2f78fefe5a37de05db094456a4dbea5d018f59",
+	feature.Version4: "5da6c0dffa3ef1a7adec76dbaf6f87bde3b5ea9a",
 }
 
 // runForEachRelease runs test in parallel for each released feature version.
 func runForEachRelease(t *testing.T, test func(t *testing.T, version uint32)) {
+	runForEachReleaseFrom(t, feature.Version1, test)
+}
+
+func runForEachReleaseFrom(t *testing.T, firstVersion uint32, test func(t *testing.T, version uint32)) {
 	t.Parallel()
-	for version := feature.Version1; version < feature.Latest; version++ {
+	for version := firstVersion; version < feature.Latest; version++ {
 		t.Run(fmt.Sprint("version", version), func(t *testing.T) {
 			t.Parallel()
 			test(t, version)

@@ -81,16 +81,21 @@ func TestReleasedLogsProduceTheRecordedStates(t *testing.T) {
 		"version2/scenarios/*":       80,
 		"version3/log":               3,
 		"version3/scenarios/*":       60,
+		"version4/log":               3,
+		"version4/scenarios/*":       101,
 	} {
-		paths, err := filepath.Glob("testdata/" + pattern + ".jsonl.gz")
-		testcheck.RequireNoError(t, err)
-		groupCount := 0
-		for _, path := range paths {
-			t.Run(path, func(t *testing.T) { groupCount += replayLog(t, path) })
-		}
-		if groupCount != expectedGroupCount {
-			t.Errorf("%s has entries of %d groups, expected %d", pattern, groupCount, expectedGroupCount)
-		}
+		t.Run(pattern, func(t *testing.T) {
+			t.Parallel()
+			paths, err := filepath.Glob("testdata/" + pattern + ".jsonl.gz")
+			testcheck.RequireNoError(t, err)
+			groupCount := 0
+			for _, path := range paths {
+				t.Run(filepath.Base(path), func(t *testing.T) { groupCount += replayLog(t, path) })
+			}
+			if groupCount != expectedGroupCount {
+				t.Errorf("%s has entries of %d groups, expected %d", pattern, groupCount, expectedGroupCount)
+			}
+		})
 	}
 }
 
@@ -112,14 +117,30 @@ func replayLog(t *testing.T, path string) (groupCount int) {
 			stores[entry.Group] = kv.NewMemory()
 			testcheck.RequireNoError(t, machines[entry.Group].Load(stores[entry.Group]))
 		}
-		_, err := machines[entry.Group].Apply(stores[entry.Group], entry.Entry)
-		testcheck.RequireNoError(t, err)
-		if actual := hashStore(t, stores[entry.Group]); !bytes.Equal(actual, entry.StateHash) {
-			t.Fatalf("the state hash after entry %d of group %s is %x, expected %x; the command is %T{%.1000[5]v}",
-				entry.Index, entry.Group, actual, entry.StateHash, entry.decodeCommand(t))
+		if !testing.Short() {
+			// A replica that has just restarted or received a snapshot has only the store.
+			reloadedStore := stores[entry.Group].Clone()
+			reloadedMachine := coordinator.NewStateMachineFactory()(entry.Group)
+			testcheck.RequireNoError(t, reloadedMachine.Load(reloadedStore))
+			entry.requireRecordedState(t, "reloaded", reloadedMachine, reloadedStore)
 		}
+		entry.requireRecordedState(t, "running", machines[entry.Group], stores[entry.Group])
 	}
 	return len(machines)
+}
+
+// requireRecordedState applies entry to store.
+func (entry recordedEntry) requireRecordedState(
+	t *testing.T, machineName string, machine replication.StateMachine, store *kv.Memory,
+) {
+	applied := entry.Entry
+	applied.Command = bytes.Clone(entry.Command)
+	_, err := machine.Apply(store, applied)
+	testcheck.RequireNoError(t, err)
+	if actual := hashStore(t, store); !bytes.Equal(actual, entry.StateHash) {
+		t.Fatalf("the %s machine's state hash after entry %d of group %s is %x, expected %x; the command is %T{%.1000[6]v}",
+			machineName, entry.Index, entry.Group, actual, entry.StateHash, entry.decodeCommand(t))
+	}
 }
 
 // A renamed message would count as new, and its commands would be refused during an upgrade.

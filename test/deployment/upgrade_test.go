@@ -111,6 +111,7 @@ func checkServedCertificate(t *testing.T, configPath string) {
 // upgrade is a cluster of the previous release with customer traffic.
 type upgrade struct {
 	*site
+	previousVersion  uint32
 	previousBinaries string
 	hosts            map[string]string
 	store            *s3client.Client
@@ -148,10 +149,10 @@ func (cluster upgrade) runUnderTraffic(names []string, runStep func(name string)
 	}
 }
 
-// listNewSettingCommands returns a command for each setting that the release of feature.Minimum cannot apply.
-func listNewSettingCommands() (commands []string) {
+// listNewSettingCommands returns a command for each setting that the previous release cannot apply.
+func (cluster upgrade) listNewSettingCommands() (commands []string) {
 	for _, definition := range settings.ListDefinitions() {
-		if feature.GetSettingVersion(definition.Name) > feature.Minimum && definition.Default != "" {
+		if feature.GetSettingVersion(definition.Name) > cluster.previousVersion && definition.Default != "" {
 			commands = append(commands, fmt.Sprintf("nimbara admin set %s=%s", definition.Name, definition.Default))
 		}
 	}
@@ -183,13 +184,17 @@ var upgradeCoordinators = []string{"a", "b", "c"}
 
 func (cluster upgrade) upgradeCoordinator(name string) {
 	t := cluster.t
-	devtest.WaitUntil(t, func(context.Context) error { return cluster.checkFeatureVersion(feature.Minimum) })
-	for _, commandLine := range append(listNewSettingCommands(), listScopedKeyCommands()...) {
+	devtest.WaitUntil(t, func(context.Context) error { return cluster.checkFeatureVersion(cluster.previousVersion) })
+	refusedCommands := cluster.listNewSettingCommands()
+	if cluster.previousVersion < feature.Version4 {
+		refusedCommands = append(refusedCommands, listScopedKeyCommands()...)
+		requireRefusal(t, cluster.newCommand("nimbara admin secrets activate"), "needs feature version 4")
+	}
+	for _, commandLine := range refusedCommands {
 		if cluster.newCommand(commandLine).Run() == nil {
 			t.Errorf("%s succeeded before the upgrade of coordinator %s", commandLine, name)
 		}
 	}
-	requireRefusal(t, cluster.newCommand("nimbara admin secrets activate"), "needs feature version 4")
 	configPath := cluster.renewCertificate("coordinator", name)
 	cluster.runCommand("nimbara admin coordinator safe-to-stop %s", name)
 	cluster.stopService(name)
@@ -223,7 +228,7 @@ func (cluster upgrade) restartNodes(namePrefix string) {
 // startPreviousCluster stores some objects in a cluster of the release of version.
 func startPreviousCluster(t *testing.T, version uint32, nodeCount int) upgrade {
 	const preloadCount = 40
-	cluster := upgrade{previousBinaries: getPreviousBinaryDirectory(t, version)}
+	cluster := upgrade{previousVersion: version, previousBinaries: getPreviousBinaryDirectory(t, version)}
 	cluster.site = newFleetSite(t)
 	currentBinaries := cluster.binaryDirectory
 	cluster.binaryDirectory = cluster.previousBinaries
@@ -241,8 +246,11 @@ func startPreviousCluster(t *testing.T, version uint32, nodeCount int) upgrade {
 }
 
 func TestRollingUpgradeAndRenewalCauseNoClientError(t *testing.T) {
-	t.Parallel()
-	cluster := startPreviousCluster(t, feature.Minimum, 80)
+	runForEachReleaseFrom(t, feature.Minimum, checkRollingUpgrade)
+}
+
+func checkRollingUpgrade(t *testing.T, version uint32) {
+	cluster := startPreviousCluster(t, version, 80)
 	currentBinaries := cluster.binaryDirectory
 	previousBinaries := cluster.previousBinaries
 	cluster.renewCertificate("admin", "admin")
@@ -257,7 +265,7 @@ func TestRollingUpgradeAndRenewalCauseNoClientError(t *testing.T) {
 	})
 	cluster.runUnderTraffic(upgradeCoordinators, cluster.upgradeCoordinator)
 	devtest.WaitUntil(t, func(context.Context) error { return cluster.checkFeatureVersion(feature.Latest) })
-	for _, commandLine := range listNewSettingCommands() {
+	for _, commandLine := range cluster.listNewSettingCommands() {
 		cluster.runCommand("%s", commandLine)
 	}
 

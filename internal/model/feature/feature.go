@@ -9,11 +9,13 @@ const (
 	Version2 uint32 = 2
 	// Version3 is the version of release v0.3.0.
 	Version3 uint32 = 3
-	// Version4 is the version of release v0.4.0. CHANGELOG.md has the commit of each release.
+	// Version4 is the version of release v0.4.0.
 	Version4 uint32 = 4
+	// Version5 is not released. CHANGELOG.md has the commit of each release.
+	Version5 uint32 = 5
 	// Minimum is the lowest version of a program that may take part in a cluster, unless it is a storage node.
 	// A leader raises its group to it before it serves a request, so only stored data has a lower version.
 	Minimum = Version3
 	// Latest is the highest version that this program can apply.
-	Latest = Version4
+	Latest = Version5
 )

@@ -18,6 +18,8 @@ var (
 	version2Schema string
 	//go:embed version3.txt
 	version3Schema string
+	//go:embed version4.txt
+	version4Schema string
 )
 
 // releasedSchemas has one element for each version below Latest, in ascending order.
@@ -26,6 +28,7 @@ var releasedSchemas = []schema{
 	parseSchema(Version1, version1Schema),
 	parseSchema(Version2, version2Schema),
 	parseSchema(Version3, version3Schema),
+	parseSchema(Version4, version4Schema),
 }
 
 // schema lists what the commands of one version can contain.

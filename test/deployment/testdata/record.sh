@@ -4,7 +4,7 @@
 # The keys in the archive protect nothing.
 set -euo pipefail
 version="$1"
-commits=([1]=a299222 [2]=7556186 [3]=ad2f78fe)
+commits=([1]=a299222 [2]=7556186 [3]=ad2f78fe [4]=5da6c0df)
 testdata="$(realpath "$(dirname "$0")")"
 output="$testdata/version$version"
 host="127.163.0.$version"
@@ -66,6 +66,35 @@ run_version2_commands() {
   call_s3 GET kept/multipart >/dev/null
 }
 
+run_version4_commands() {
+  nimbara admin key create customer --allow all --json >manager.json
+  printf 'coordinators = ["%s"]\nauthority_file = "cluster/admin/authority.pem"\n' "$host:7100" >customer.toml
+  jq -r '"access_key = \(.access_key | @json)\nsecret_key = \(.secret_key | @json)"' manager.json >>customer.toml
+  local -x NIMBARA_CONFIG=customer.toml
+  nimbara key create --allow read,list --bucket vault --json >reader.json
+  nimbara key rotate "$(nimbara key create --allow read --prefix team/ --expires 90d --json | jq -r .access_key)" --grace 1s
+  nimbara key revoke "$(nimbara key create --allow manage-keys --json | jq -r .access_key)"
+
+  nimbara mb --object-lock nimbara://vault
+  for line_count in 100 200; do put_sequence vault/locked "$line_count"; done
+  nimbara retention nimbara://vault/locked compliance 2100-01-01T00:00:00Z
+  nimbara legal-hold nimbara://vault/locked on
+  nimbara rm nimbara://vault/locked
+  nimbara object-lock nimbara://vault governance 30d
+  nimbara lifecycle set nimbara://vault --id old --prefix logs/ --expiration-days 90
+}
+
+# The archive ends with one more object than the full backup has.
+record_continuous_backup() {
+  nimbara admin backup archive --continuous 2>../logs/backup &
+  pids[backup]=$!
+  wait_for_status '.backup.is_continuous'
+  put_sequence kept/archived 300
+  sleep 10
+  stop_process backup
+  call_s3 DELETE kept/archived
+}
+
 nimbara cluster init --dir cluster --shards 2 --coordinator "a=$host:7100"
 start_service coordinator a
 for role in worker gateway; do
@@ -109,6 +138,7 @@ call_s3 DELETE kept || true
 call_s3 DELETE deleted
 
 if ((version >= 2)); then run_version2_commands; fi
+if ((version >= 4)); then run_version4_commands; fi
 nimbara admin node rotate-key "$(get_node_id 4)"
 nimbara admin node suspend "${confirmation[@]}" "$(get_node_id 3)"
 nimbara admin node reinstate "$(get_node_id 3)"
@@ -128,6 +158,7 @@ wait_for_status '.nodes.exited == 1 and .nodes.online == 42 and .segments.below_
 nimbara admin ledger close
 nimbara admin gc run
 nimbara admin backup backup
+if ((version >= 4)); then record_continuous_backup; fi
 
 for name in worker gateway a $(seq -f 'node-%g' 0 43); do stop_process "$name"; done
 tar --sparse --owner=0 --group=0 --numeric-owner -czf "$output/cluster.tar.gz" .
