@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"encoding/xml"
 	"errors"
 	"io"
 	"slices"
@@ -28,7 +29,7 @@ func (*clusterBackend) CompleteMultipartUpload(
 	name := newUploadName(input.Bucket, input.Key, input.UploadId)
 	parts, partError := convertCompletedParts(input.MultipartUpload.Parts)
 	conditions, conditionError := request.getWriteConditions()
-	if err := cmp.Or(partError, conditionError); err != nil {
+	if err := cmp.Or(checkCompletionDocument(request.http.Request.Body()), partError, conditionError); err != nil {
 		return output, "", err
 	}
 	declared := client.Checksum{Type: string(input.ChecksumType)}
@@ -58,6 +59,18 @@ func (*clusterBackend) CompleteMultipartUpload(
 	}
 	request.reportExpiration(object.Expiration)
 	return output, getCreatedVersionID(object), nil
+}
+
+// checkCompletionDocument refuses a misspelled Part, which versitygw skips, so that the object would lack it.
+func checkCompletionDocument(body []byte) error {
+	var document struct {
+		Parts  []struct{} `xml:"Part"`
+		Others []struct{} `xml:",any"`
+	}
+	if xml.Unmarshal(body, &document) != nil || len(document.Others) > 0 {
+		return errMalformedXML
+	}
+	return nil
 }
 
 func convertCompletedParts(listed []types.CompletedPart) ([]client.CompletedPart, error) {

@@ -116,8 +116,10 @@ func parseDate(text string) *time.Time {
 
 // getWriteConditions returns the If-Match and If-None-Match headers of a write.
 func (request *request) getWriteConditions() (client.Conditions, error) {
-	ifMatch := request.getHeader("If-Match")
-	ifNoneMatch := request.getHeader("If-None-Match")
+	return parseWriteConditions(request.getHeader("If-Match"), request.getHeader("If-None-Match"))
+}
+
+func parseWriteConditions(ifMatch, ifNoneMatch string) (client.Conditions, error) {
 	switch {
 	case ifNoneMatch != "" && unquoteETag(ifNoneMatch) != "*":
 		return client.Conditions{}, s3err.GetNotImplementedErr("If-None-Match", s3err.NmpAdditionalMessageIfNoneMatch)
@@ -129,7 +131,7 @@ func (request *request) getWriteConditions() (client.Conditions, error) {
 	case ifMatch != "":
 		return newETagCondition(ifMatch)
 	default:
-		return client.Conditions{}, nil // checkWrite has refused an empty header.
+		return client.Conditions{}, nil // checkWriteHeaders has refused an empty header.
 	}
 }
 

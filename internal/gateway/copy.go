@@ -3,7 +3,6 @@ package gateway
 import (
 	"cmp"
 	"context"
-	"encoding/xml"
 	"errors"
 	"maps"
 	"strings"
@@ -77,29 +76,21 @@ func (cluster *clusterBackend) CopyObject(
 	if err != nil {
 		return output, request.convertError(err)
 	}
-	result, err := runWithKeepAlive(request, func() (copyResult, error) {
+	output, err = runWithKeepAlive(request, func() (s3response.CopyObjectOutput, error) {
 		if isUpdate {
 			updated, err := cluster.updateInPlace(request, source, changes)
 			if !errors.Is(err, client.ErrVersionImmutable) {
-				return copyResult{newCopyOutput(updated, updated.VersionID)}, err
+				return newCopyOutput(updated, updated.VersionID), err
 			}
 		}
-		return repeatAfterChange(func() (copyResult, error) {
-			output, err := cluster.copyContent(request, source, destination, changes, lock)
-			return copyResult{output}, err
+		return repeatAfterChange(func() (s3response.CopyObjectOutput, error) {
+			return cluster.copyContent(request, source, destination, changes, lock)
 		})
 	})
-	if result.output.CopyObjectResult == nil { // versitygw reads it even if a slowResponse sends the result.
-		result.output.CopyObjectResult = &s3response.CopyObjectResult{}
+	if output.CopyObjectResult == nil { // versitygw reads it even if a slowResponse sends the result.
+		output.CopyObjectResult = &s3response.CopyObjectResult{}
 	}
-	return result.output, err
-}
-
-// copyResult is encoded as the document of its output, whose other fields are headers.
-type copyResult struct{ output s3response.CopyObjectOutput }
-
-func (result copyResult) MarshalXML(encoder *xml.Encoder, _ xml.StartElement) error {
-	return encoder.Encode(result.output.CopyObjectResult)
+	return output, err
 }
 
 func newCopyOutput(object client.Object, sourceVersionID string) s3response.CopyObjectOutput {

@@ -85,6 +85,7 @@ func (*clusterBackend) DeleteObject(ctx context.Context, input *s3.DeleteObjectI
 type deleteDocument struct {
 	Quiet   bool
 	Entries []deleteEntry `xml:"Object"`
+	Others  []struct{}    `xml:",any"`
 }
 
 // deleteEntry has a slice for each element, so that an empty, an absent and a repeated one differ.
@@ -100,7 +101,7 @@ type deleteEntry struct {
 
 func parseDeleteDocument(body []byte) (document deleteDocument, err error) {
 	err = xml.Unmarshal(hideReferences(body), &document)
-	if err != nil || !utf8.Valid(body) || len(document.Entries) > objectlimit.MaxDeleteKeys ||
+	if err != nil || !utf8.Valid(body) || len(document.Others) > 0 || len(document.Entries) > objectlimit.MaxDeleteKeys ||
 		slices.ContainsFunc(document.Entries, func(entry deleteEntry) bool { return len(entry.Keys) != 1 }) {
 		return document, s3err.GetAPIError(s3err.ErrMalformedXML)
 	}

@@ -17,6 +17,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 	"github.com/gofiber/fiber/v3"
 	"github.com/versity/versitygw/auth"
 	"github.com/versity/versitygw/s3api/utils"
@@ -31,13 +32,20 @@ const (
 	maxFormSize = 20<<10 + 4096
 	// maxFormOverhead exceeds everything but the file in a usual form.
 	maxFormOverhead = 64 << 10
+
+	fileNameVariable = "${filename}"
 )
+
+var errFormTooLarge = newAPIError(http.StatusBadRequest, "MaxPostPreDataLengthExceededError",
+	"The fields before the file exceed 20 KiB.")
 
 // uploadForm is a form whose file has yet to be read.
 type uploadForm struct {
-	// fields has names in lower case, and "${filename}" replaced in the key.
+	// fields has names in lower case, and fileNameVariable replaced in the values.
 	fields map[string]string
 	file   io.Reader
+	// body, unless nil, is the rest of the request's body, whose end verifies the Content-MD5 header.
+	body   io.Reader
 	policy formPolicy
 }
 
@@ -54,8 +62,7 @@ func parseForm(contentType string, body io.Reader) (*uploadForm, error) {
 	}
 	switch {
 	case limited.N == 0:
-		return nil, newAPIError(http.StatusBadRequest, "MaxPostPreDataLengthExceededError",
-			"The fields before the file exceed 20 KiB.")
+		return nil, errFormTooLarge
 	case err != nil:
 		return nil, s3err.GetAPIError(s3err.ErrMalformedPOSTRequest)
 	}
@@ -74,8 +81,7 @@ func readFormFields(parts *multipart.Reader) (*uploadForm, error) {
 		}
 		name := strings.ToLower(part.FormName())
 		if name == "file" {
-			fields["key"] = strings.ReplaceAll(fields["key"], "${filename}", part.FileName())
-			return &uploadForm{fields: fields, file: decodedBody{part}}, nil
+			return &uploadForm{fields: fields, file: decodedBody{part}}, expandFileName(fields, part.FileName())
 		}
 		value, err := io.ReadAll(part)
 		if err != nil {
@@ -89,16 +95,38 @@ func readFormFields(parts *multipart.Reader) (*uploadForm, error) {
 	}
 }
 
+// expandFileName replaces fileNameVariable in fields with the text after the last slash or backslash of filePath.
+func expandFileName(fields map[string]string, filePath string) error {
+	fileName := filePath[strings.LastIndexAny(filePath, `/\`)+1:]
+	addedSize := 0
+	for name, value := range fields {
+		addedSize += strings.Count(value, fileNameVariable) * len(fileName)
+		if addedSize > maxFormSize {
+			return errFormTooLarge
+		}
+		fields[name] = strings.ReplaceAll(value, fileNameVariable, fileName)
+	}
+	return nil
+}
+
 // authenticateForm sets the account, the form and the key of the request.
 func (request *request) authenticateForm(ctx fiber.Ctx) error {
 	if request.body.declaredSize < 0 {
 		return s3err.GetAPIError(s3err.ErrMissingContentLength)
 	}
-	form, err := parseForm(request.getHeader("Content-Type"), deadlineReader{
+	bodyMD5 := request.getHeader("Content-MD5")
+	body, err := addMD5Verification(deadlineReader{
 		reader: request.body, deadline: time.Now().Add(documentTimeoutFactor * request.filter.stallTimeout), request: request,
-	})
+	}, bodyMD5)
 	if err != nil {
 		return err
+	}
+	form, err := parseForm(request.getHeader("Content-Type"), body)
+	if err != nil {
+		return err
+	}
+	if bodyMD5 != "" {
+		form.body = body
 	}
 	switch key := form.fields["key"]; {
 	case key == "":
@@ -207,4 +235,23 @@ func (request *request) verifyFormSignature(fields map[string]string) (auth.Acco
 	default:
 		return account, nil
 	}
+}
+
+// addMD5Verification returns a reader that ends with BadDigest unless source has contentMD5, or that is empty.
+func addMD5Verification(source io.Reader, contentMD5 string) (io.Reader, error) {
+	if contentMD5 == "" {
+		return source, nil
+	}
+	if !utils.IsValidChecksum(contentMD5, types.ChecksumAlgorithmMd5) {
+		return nil, s3err.GetInvalidDigestErr(contentMD5)
+	}
+	return utils.NewHashReader(source, contentMD5, utils.HashTypeContentMD5)
+}
+
+// verifyBody follows the end of the file.
+func (form *uploadForm) verifyBody() (err error) {
+	if form.body != nil {
+		_, err = io.Copy(io.Discard, decodedBody{form.body})
+	}
+	return err
 }

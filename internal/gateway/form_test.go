@@ -10,14 +10,16 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/aws/aws-sdk-go-v2/aws"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 
 	"github.com/nimbara/nimbara/internal/base/testcheck"
 )
 
-// sendForm posts the first len(body)-cutSize bytes of a form whose policy allows 10 bytes to 2 segments.
-func (f *fixture) sendForm(t *testing.T, extraFields map[string]string, content []byte, cutSize int, extraConditions ...any,
-) (status int) {
+// encodeForm returns a form for the file "name", whose policy allows 10 bytes to 2 segments.
+func (f *fixture) encodeForm(t *testing.T, extraFields map[string]string, content []byte, extraConditions ...any,
+) (encoded []byte, contentType string) {
 	presigned, err := s3.NewPresignClient(f.s3).PresignPostObject(t.Context(),
 		&s3.PutObjectInput{Bucket: f.bucket, Key: new("object")}, func(options *s3.PresignPostOptions) {
 			options.Conditions = []any{
@@ -33,15 +35,33 @@ func (f *fixture) sendForm(t *testing.T, extraFields map[string]string, content 
 	for name, value := range presigned.Values {
 		testcheck.RequireNoError(t, form.WriteField(name, value))
 	}
-	file, err := form.CreateFormFile("file", "name")
+	file, err := form.CreateFormFile("file", `C:\directory\name`)
 	testcheck.RequireNoError(t, err)
 	testcheck.RequireNoError(t, getError(file.Write(content)))
 	testcheck.RequireNoError(t, form.Close())
-	body.Truncate(body.Len() - cutSize)
-	request, err := http.NewRequestWithContext(t.Context(), http.MethodPost, f.URL+"/"+*f.bucket, &body)
+	return body.Bytes(), form.FormDataContentType()
+}
+
+// sendForm posts the result of encodeForm without its last cutSize bytes.
+func (f *fixture) sendForm(t *testing.T, extraFields map[string]string, content []byte, cutSize int, extraConditions ...any,
+) (status int) {
+	body, contentType := f.encodeForm(t, extraFields, content, extraConditions...)
+	return f.postForm(t, body[:len(body)-cutSize], http.Header{"Content-Type": {contentType}, "X-Amz-Meta-Unsigned": {"ignored"}})
+}
+
+// sendAllowedFields posts a form whose policy allows any value of each of fields.
+func (f *fixture) sendAllowedFields(t *testing.T, fields map[string]string, content []byte) (status int) {
+	var conditions []any
+	for name := range fields {
+		conditions = append(conditions, []any{"starts-with", "$" + name, ""})
+	}
+	return f.sendForm(t, fields, content, 0, conditions...)
+}
+
+func (f *fixture) postForm(t *testing.T, body []byte, headers http.Header) (status int) {
+	request, err := http.NewRequestWithContext(t.Context(), http.MethodPost, f.URL+"/"+*f.bucket, bytes.NewReader(body))
 	testcheck.RequireNoError(t, err)
-	request.Header.Set("Content-Type", form.FormDataContentType())
-	request.Header.Set("X-Amz-Meta-Unsigned", "ignored")
+	request.Header = headers
 	response, err := f.HTTP.Do(request)
 	testcheck.RequireNoError(t, err)
 	defer response.Body.Close()
@@ -91,4 +111,49 @@ func testFormConditionsMatchAsInS3(t *testing.T, f *fixture) {
 	output, _, err := f.tryGet(t, "object", s3.GetObjectInput{})
 	testcheck.RequireNoError(t, err)
 	checkEqual(t, "metadata", output.Metadata, map[string]string{"color": "red"})
+}
+
+func testFormAppliesOrRefusesEachField(t *testing.T, f *fixture) {
+	original, content := newContent(10), newContent(10_000)
+	f.put(t, "object", original)
+	for _, test := range []struct {
+		fields         map[string]string
+		expectedStatus int
+	}{
+		{map[string]string{"Content-MD5": computeMD5(original)}, http.StatusBadRequest},
+		{map[string]string{"Content-MD5": "malformed"}, http.StatusBadRequest},
+		{map[string]string{"If-None-Match": "*"}, http.StatusPreconditionFailed},
+		{map[string]string{"If-Match": computeETag(content)}, http.StatusPreconditionFailed},
+		{map[string]string{"If-Match": ""}, http.StatusBadRequest},
+		{map[string]string{"If-Unmodified-Since": "Mon, 1 Jan 2001 00:00:00 GMT"}, http.StatusNotImplemented},
+		{map[string]string{"x-amz-copy-source": "bucket/key"}, http.StatusNotImplemented},
+		{map[string]string{"x-amz-expected-bucket-owner": "0"}, http.StatusForbidden},
+		{map[string]string{"x-amz-checksum-algorithm": "SHA1", "x-amz-checksum-crc32": computeCRC32(content)}, http.StatusBadRequest},
+		{map[string]string{"x-amz-tagging": "a=b", "tagging": "<Tagging><TagSet/></Tagging>"}, http.StatusBadRequest},
+	} {
+		checkEqual(t, fmt.Sprint("status with ", test.fields), f.sendAllowedFields(t, test.fields, content), test.expectedStatus)
+	}
+	body, contentType := f.encodeForm(t, nil, content)
+	headers := http.Header{"Content-Type": {contentType}, "Content-Md5": {computeMD5(original)}}
+	checkEqual(t, "status with a wrong Content-MD5 header", f.postForm(t, body, headers), http.StatusBadRequest)
+	f.checkContent(t, "object", s3.GetObjectInput{}, original)
+
+	headers.Set("Content-Md5", computeMD5(body))
+	checkEqual(t, "status with the Content-MD5 header", f.postForm(t, body, headers), http.StatusNoContent)
+	fields := map[string]string{
+		"Content-MD5": computeMD5(original), "If-Match": computeETag(content), "x-amz-checksum-algorithm": "crc32", "if-unknown": "",
+	}
+	checkEqual(t, "status with matching fields", f.sendAllowedFields(t, fields, original), http.StatusNoContent)
+	output := f.checkContent(t, "object", s3.GetObjectInput{ChecksumMode: types.ChecksumModeEnabled}, original)
+	checkEqual(t, "ETag", *output.ETag, computeETag(original))
+	checkEqual(t, "checksum", aws.ToString(output.ChecksumCRC32), computeCRC32(original))
+}
+
+func testFormExpandsTheFileName(t *testing.T, f *fixture) {
+	content := newContent(10)
+	fields := map[string]string{"x-amz-meta-color": "${filename}", "Content-Disposition": "attachment; filename=${filename}"}
+	checkEqual(t, "status", f.sendAllowedFields(t, fields, content), http.StatusNoContent)
+	output := f.checkContent(t, "object", s3.GetObjectInput{}, content)
+	checkEqual(t, "metadata", output.Metadata, map[string]string{"color": "name"})
+	checkEqual(t, "Content-Disposition", aws.ToString(output.ContentDisposition), "attachment; filename=name")
 }

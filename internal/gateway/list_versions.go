@@ -50,7 +50,7 @@ type versionEntry struct {
 
 func newVersionEntry(object client.Object, encoding keyEncoding, owner s3response.Owner) versionEntry {
 	entry := versionEntry{
-		XMLName:      xml.Name{Local: "DeleteMarker"},
+		XMLName:      xml.Name{Space: s3Namespace, Local: "DeleteMarker"},
 		Key:          encoding.encode(object.Key),
 		VersionID:    object.VersionID,
 		IsLatest:     !object.IsNoncurrent,

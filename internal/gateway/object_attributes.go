@@ -57,7 +57,7 @@ func handleGetObjectAttributes(_ controller, ctx fiber.Ctx) (*controllers.Respon
 	}
 	document.GetObjectAttributesResponse = utils.FilterObjectAttributes(selectedNames, attributes)
 	headers := map[string]*string{"Last-Modified": new(getLastModified(object).Format(http.TimeFormat))}
-	return &controllers.Response{Headers: headers, Data: document}, nil
+	return &controllers.Response{Headers: headers, Data: namedDocument{"GetObjectAttributesResponse", document}}, nil
 }
 
 // listObjectParts returns the requested page of parts, and the version that has them. That is

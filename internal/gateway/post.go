@@ -7,18 +7,13 @@ import (
 	"io"
 	"net/http"
 	"net/url"
-	"slices"
 	"strings"
 
 	"github.com/gofiber/fiber/v3"
-	"github.com/valyala/fasthttp"
 	"github.com/versity/versitygw/s3api/controllers"
-	"github.com/versity/versitygw/s3api/utils"
 	"github.com/versity/versitygw/s3err"
-	"golang.org/x/net/http/httpguts"
 
 	"github.com/nimbara/nimbara/client"
-	"github.com/nimbara/nimbara/internal/model/objectlimit"
 )
 
 // handlePostObject uses only the fields of the form, because its policy covers no header.
@@ -88,12 +83,16 @@ func (request *request) storeForm() (client.Object, error) {
 		return client.Object{}, err
 	}
 	file := &countingReader{reader: form.file}
-	body, err := newDigestReader(file, options.Checksum, "")
+	verifiedFile, err := addMD5Verification(file, form.fields["content-md5"])
+	if err != nil {
+		return client.Object{}, err
+	}
+	body, err := newDigestReader(verifiedFile, options.Checksum, form.fields["content-md5"])
 	if err != nil {
 		return client.Object{}, err
 	}
 	options.Finalize = func(*client.PutOptions) error {
-		return cmp.Or(form.checkPolicy(name.bucket, file.readCount), checkBodySize(file.readCount))
+		return cmp.Or(form.checkPolicy(name.bucket, file.readCount), checkBodySize(file.readCount), form.verifyBody())
 	}
 	return request.putObject(name, body, client.UnknownSize, options)
 }
@@ -112,42 +111,4 @@ func (counter *countingReader) Read(destination []byte) (int, error) {
 	readCount, err := counter.reader.Read(destination)
 	counter.readCount += int64(readCount)
 	return readCount, err
-}
-
-// toHeaders returns the headers that the fields stand for.
-func (form *uploadForm) toHeaders() (*fasthttp.RequestHeader, error) {
-	headers := &fasthttp.RequestHeader{}
-	headers.SetNoDefaultContentType(true)
-	for name, value := range form.fields {
-		if name == "acl" {
-			name = "x-amz-acl"
-		}
-		isContentHeader := slices.Contains(contentHeaderNames, http.CanonicalHeaderKey(name))
-		if !isContentHeader && !strings.HasPrefix(name, amazonHeaderPrefix) {
-			continue
-		}
-		if !httpguts.ValidHeaderFieldName(name) || !httpguts.ValidHeaderFieldValue(value) {
-			return nil, newArgumentError("The field %.64q is not a valid header.", name)
-		}
-		headers.Add(name, value)
-	}
-	return headers, cmp.Or(
-		checkHeaders(headers.All()), utils.ValidateWebsiteRedirectLocation(string(headers.Peek(redirectHeader))),
-	)
-}
-
-func (request *request) parseFormOptions() (options client.PutOptions, err error) {
-	headers, err := request.form.toHeaders()
-	if err != nil {
-		return options, err
-	}
-	checksums, checksumError := utils.ParseCalculatedChecksumFields(request.form.fields)
-	for algorithm, value := range checksums {
-		options.Checksum = client.Checksum{Algorithm: string(algorithm), Value: value}
-	}
-	options.Attributes, options.Lock, err = request.parseNewVersion(headers)
-	if tagging := request.form.fields["tagging"]; err == nil && tagging != "" {
-		options.Attributes.Tags, err = parseTagDocument([]byte(tagging), objectlimit.MaxTagCount)
-	}
-	return options, cmp.Or(err, checksumError)
 }

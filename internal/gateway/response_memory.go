@@ -59,7 +59,7 @@ func (request *request) reserveResponseMemory(size int) error {
 // setDocument makes result the body of the response. versitygw would refuse one above 4 MiB.
 // A write cannot be refused after its effect, so it reserves any memory beforehand.
 func (request *request) setDocument(result any) error {
-	encoded, err := xml.Marshal(result)
+	encoded, err := encodeDocument(result)
 	if err != nil {
 		return err
 	}

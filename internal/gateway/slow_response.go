@@ -4,8 +4,9 @@ import (
 	"bytes"
 	"context"
 	"encoding/xml"
-	"io"
 	"time"
+
+	"github.com/versity/versitygw/s3response"
 )
 
 const (
@@ -86,9 +87,15 @@ func (response *slowResponse) Read(destination []byte) (int, error) {
 	return readCount, err
 }
 
-func (response *slowResponse) writeDocument(destination io.Writer) error {
+func (response *slowResponse) writeDocument(destination *bytes.Buffer) error {
 	if response.err == nil {
-		return xml.NewEncoder(destination).Encode(response.result)
+		document := response.result
+		if output, isCopy := document.(s3response.CopyObjectOutput); isCopy {
+			document = output.CopyObjectResult // The other fields are headers.
+		}
+		encoded, err := encodeDocument(document)
+		destination.Write(encoded)
+		return err
 	}
 	request := response.request
 	refusal := findS3Error(request.convertError(response.err))

@@ -1,7 +1,7 @@
 package gateway
 
 import (
-	"encoding/xml"
+	"cmp"
 	"maps"
 	"net/url"
 	"regexp"
@@ -66,12 +66,22 @@ func parseTagHeader(header string) (map[string]string, error) {
 	return convertTags(listed, objectlimit.MaxTagCount, malformed)
 }
 
-func parseTagDocument(body []byte, maxCount int) (map[string]string, error) {
-	var document s3response.Tagging
-	if xml.Unmarshal(body, &document) != nil {
-		return nil, errMalformedXML
+type tagDocument struct {
+	TagSet *struct {
+		Tags []tagElement `xml:"Tag"`
 	}
-	return convertTags(document.TagSet.Tags, maxCount, s3err.GetAPIError(s3err.ErrDuplicateTagKey))
+}
+
+func parseTagDocument(body []byte, maxCount int) (map[string]string, error) {
+	document, err := parseStrictly[tagDocument](body)
+	if err != nil || document.TagSet == nil {
+		return nil, cmp.Or[error](err, errMalformedXML)
+	}
+	var listed []s3response.Tag
+	for _, tag := range document.TagSet.Tags {
+		listed = append(listed, s3response.Tag{Key: getValue(tag.Key), Value: getValue(tag.Value)})
+	}
+	return convertTags(listed, maxCount, s3err.GetAPIError(s3err.ErrDuplicateTagKey))
 }
 
 func parseObjectTags(body []byte) (map[string]string, error) {

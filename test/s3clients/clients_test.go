@@ -62,6 +62,7 @@ func TestClients(t *testing.T) {
 
 			"versioning":       exerciseVersioning,
 			"protected-restic": exerciseProtectedRestic,
+			"response-schema":  checkResponseSchema,
 		} {
 			t.Run(name+"/"+scheme, func(t *testing.T) {
 				t.Parallel()
@@ -164,11 +165,17 @@ func exerciseAWS(session *session) {
 	session.checkBucketDeleted()
 }
 
-func exerciseBoto3(session *session) {
+func (session *session) runPythonScript(name string) {
 	session.environment = append(session.environment, "AWS_CA_BUNDLE="+session.certificatePath)
-	script, err := filepath.Abs("testdata/exercise_boto3.py")
+	script, err := filepath.Abs(filepath.Join("testdata", name))
 	testcheck.RequireNoError(session, err)
 	session.run("python", script, session.bucket)
+}
+
+func checkResponseSchema(session *session) { session.runPythonScript("check_response_schema.py") }
+
+func exerciseBoto3(session *session) {
+	session.runPythonScript("exercise_boto3.py")
 	session.checkEqualsSource("restored")
 	session.checkBucketDeleted()
 }
