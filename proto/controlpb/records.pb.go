@@ -550,9 +550,11 @@ func (x *NodeProfile) GetUnreachable() bool {
 
 // After the control time since until that of the next record, the wall clock is ahead by offset.
 type ClockOffset struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Since         int64                  `protobuf:"varint,1,opt,name=since,proto3" json:"since,omitempty"`
-	Offset        int64                  `protobuf:"varint,2,opt,name=offset,proto3" json:"offset,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Since  int64                  `protobuf:"varint,1,opt,name=since,proto3" json:"since,omitempty"`
+	Offset int64                  `protobuf:"varint,2,opt,name=offset,proto3" json:"offset,omitempty"`
+	// As in RecordWallTime.
+	IsStep        bool `protobuf:"varint,3,opt,name=is_step,json=isStep,proto3" json:"is_step,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -599,6 +601,13 @@ func (x *ClockOffset) GetOffset() int64 {
 		return x.Offset
 	}
 	return 0
+}
+
+func (x *ClockOffset) GetIsStep() bool {
+	if x != nil {
+		return x.IsStep
+	}
+	return false
 }
 
 // The highest counter that a node has reported from its piece store's manifest.
@@ -878,8 +887,10 @@ type Account struct {
 	DeletionGrace int64 `protobuf:"varint,71,opt,name=deletion_grace,json=deletionGrace,proto3" json:"deletion_grace,omitempty"`
 	// Set once locked versions have postponed purge_at.
 	HasLockedVersions bool `protobuf:"varint,72,opt,name=has_locked_versions,json=hasLockedVersions,proto3" json:"has_locked_versions,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// In order of time, from feature version 5. The first may include the time between several.
+	Suspensions   []*Suspension `protobuf:"bytes,73,rep,name=suspensions,proto3" json:"suspensions,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Account) Reset() {
@@ -1003,6 +1014,67 @@ func (x *Account) GetHasLockedVersions() bool {
 	return false
 }
 
+func (x *Account) GetSuspensions() []*Suspension {
+	if x != nil {
+		return x.Suspensions
+	}
+	return nil
+}
+
+// An interval of control time in which an account was suspended.
+type Suspension struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	StartedAt int64                  `protobuf:"varint,1,opt,name=started_at,json=startedAt,proto3" json:"started_at,omitempty"`
+	// 0 until the account is resumed.
+	EndedAt       int64 `protobuf:"varint,2,opt,name=ended_at,json=endedAt,proto3" json:"ended_at,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Suspension) Reset() {
+	*x = Suspension{}
+	mi := &file_controlpb_records_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Suspension) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Suspension) ProtoMessage() {}
+
+func (x *Suspension) ProtoReflect() protoreflect.Message {
+	mi := &file_controlpb_records_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Suspension.ProtoReflect.Descriptor instead.
+func (*Suspension) Descriptor() ([]byte, []int) {
+	return file_controlpb_records_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *Suspension) GetStartedAt() int64 {
+	if x != nil {
+		return x.StartedAt
+	}
+	return 0
+}
+
+func (x *Suspension) GetEndedAt() int64 {
+	if x != nil {
+		return x.EndedAt
+	}
+	return 0
+}
+
 // The secret is derived from id and the master key, and is not stored.
 type AccessKey struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -1034,7 +1106,7 @@ type AccessKey struct {
 
 func (x *AccessKey) Reset() {
 	*x = AccessKey{}
-	mi := &file_controlpb_records_proto_msgTypes[8]
+	mi := &file_controlpb_records_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1046,7 +1118,7 @@ func (x *AccessKey) String() string {
 func (*AccessKey) ProtoMessage() {}
 
 func (x *AccessKey) ProtoReflect() protoreflect.Message {
-	mi := &file_controlpb_records_proto_msgTypes[8]
+	mi := &file_controlpb_records_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1059,7 +1131,7 @@ func (x *AccessKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccessKey.ProtoReflect.Descriptor instead.
 func (*AccessKey) Descriptor() ([]byte, []int) {
-	return file_controlpb_records_proto_rawDescGZIP(), []int{8}
+	return file_controlpb_records_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *AccessKey) GetId() string {
@@ -1187,7 +1259,7 @@ type Bucket struct {
 
 func (x *Bucket) Reset() {
 	*x = Bucket{}
-	mi := &file_controlpb_records_proto_msgTypes[9]
+	mi := &file_controlpb_records_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1199,7 +1271,7 @@ func (x *Bucket) String() string {
 func (*Bucket) ProtoMessage() {}
 
 func (x *Bucket) ProtoReflect() protoreflect.Message {
-	mi := &file_controlpb_records_proto_msgTypes[9]
+	mi := &file_controlpb_records_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1212,7 +1284,7 @@ func (x *Bucket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Bucket.ProtoReflect.Descriptor instead.
 func (*Bucket) Descriptor() ([]byte, []int) {
-	return file_controlpb_records_proto_rawDescGZIP(), []int{9}
+	return file_controlpb_records_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Bucket) GetId() uint64 {
@@ -1317,7 +1389,7 @@ type Counters struct {
 
 func (x *Counters) Reset() {
 	*x = Counters{}
-	mi := &file_controlpb_records_proto_msgTypes[10]
+	mi := &file_controlpb_records_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1329,7 +1401,7 @@ func (x *Counters) String() string {
 func (*Counters) ProtoMessage() {}
 
 func (x *Counters) ProtoReflect() protoreflect.Message {
-	mi := &file_controlpb_records_proto_msgTypes[10]
+	mi := &file_controlpb_records_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1342,7 +1414,7 @@ func (x *Counters) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Counters.ProtoReflect.Descriptor instead.
 func (*Counters) Descriptor() ([]byte, []int) {
-	return file_controlpb_records_proto_rawDescGZIP(), []int{10}
+	return file_controlpb_records_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Counters) GetAppliedIndex() uint64 {
@@ -1404,7 +1476,7 @@ type SettingOverride struct {
 
 func (x *SettingOverride) Reset() {
 	*x = SettingOverride{}
-	mi := &file_controlpb_records_proto_msgTypes[11]
+	mi := &file_controlpb_records_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1416,7 +1488,7 @@ func (x *SettingOverride) String() string {
 func (*SettingOverride) ProtoMessage() {}
 
 func (x *SettingOverride) ProtoReflect() protoreflect.Message {
-	mi := &file_controlpb_records_proto_msgTypes[11]
+	mi := &file_controlpb_records_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1429,7 +1501,7 @@ func (x *SettingOverride) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SettingOverride.ProtoReflect.Descriptor instead.
 func (*SettingOverride) Descriptor() ([]byte, []int) {
-	return file_controlpb_records_proto_rawDescGZIP(), []int{11}
+	return file_controlpb_records_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *SettingOverride) GetName() string {
@@ -1466,7 +1538,7 @@ type RequestResult struct {
 
 func (x *RequestResult) Reset() {
 	*x = RequestResult{}
-	mi := &file_controlpb_records_proto_msgTypes[12]
+	mi := &file_controlpb_records_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1478,7 +1550,7 @@ func (x *RequestResult) String() string {
 func (*RequestResult) ProtoMessage() {}
 
 func (x *RequestResult) ProtoReflect() protoreflect.Message {
-	mi := &file_controlpb_records_proto_msgTypes[12]
+	mi := &file_controlpb_records_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1491,7 +1563,7 @@ func (x *RequestResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RequestResult.ProtoReflect.Descriptor instead.
 func (*RequestResult) Descriptor() ([]byte, []int) {
-	return file_controlpb_records_proto_rawDescGZIP(), []int{12}
+	return file_controlpb_records_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *RequestResult) GetRequestId() string {
@@ -1562,7 +1634,7 @@ type FleetPrecondition struct {
 
 func (x *FleetPrecondition) Reset() {
 	*x = FleetPrecondition{}
-	mi := &file_controlpb_records_proto_msgTypes[13]
+	mi := &file_controlpb_records_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1574,7 +1646,7 @@ func (x *FleetPrecondition) String() string {
 func (*FleetPrecondition) ProtoMessage() {}
 
 func (x *FleetPrecondition) ProtoReflect() protoreflect.Message {
-	mi := &file_controlpb_records_proto_msgTypes[13]
+	mi := &file_controlpb_records_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1587,7 +1659,7 @@ func (x *FleetPrecondition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FleetPrecondition.ProtoReflect.Descriptor instead.
 func (*FleetPrecondition) Descriptor() ([]byte, []int) {
-	return file_controlpb_records_proto_rawDescGZIP(), []int{13}
+	return file_controlpb_records_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *FleetPrecondition) GetReviewedRevision() uint64 {
@@ -1650,10 +1722,11 @@ const file_controlpb_records_proto_rawDesc = "" +
 	"\x0epayout_address\x18\x01 \x01(\tR\rpayoutAddress\x12\x18\n" +
 	"\acontact\x18\x02 \x01(\tR\acontact\x12\x18\n" +
 	"\aversion\x18\x03 \x01(\tR\aversion\x12 \n" +
-	"\vunreachable\x18\x04 \x01(\bR\vunreachable\";\n" +
+	"\vunreachable\x18\x04 \x01(\bR\vunreachable\"T\n" +
 	"\vClockOffset\x12\x14\n" +
 	"\x05since\x18\x01 \x01(\x03R\x05since\x12\x16\n" +
-	"\x06offset\x18\x02 \x01(\x03R\x06offset\":\n" +
+	"\x06offset\x18\x02 \x01(\x03R\x06offset\x12\x17\n" +
+	"\ais_step\x18\x03 \x01(\bR\x06isStep\":\n" +
 	"\fStoreCounter\x12\x14\n" +
 	"\x05alias\x18\x01 \x01(\rR\x05alias\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x10R\x05value\",\n" +
@@ -1673,7 +1746,7 @@ const file_controlpb_records_proto_rawDesc = "" +
 	"expires_at\x18\x05 \x01(\x03R\texpiresAt\x12\x1d\n" +
 	"\n" +
 	"created_at\x18\x06 \x01(\x03R\tcreatedAt\x12\x14\n" +
-	"\x05owner\x18\a \x01(\tR\x05owner\"\xcc\x03\n" +
+	"\x05owner\x18\a \x01(\tR\x05owner\"\x8e\x04\n" +
 	"\aAccount\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1c\n" +
@@ -1691,7 +1764,13 @@ const file_controlpb_records_proto_rawDesc = "" +
 	"\x05phase\x182 \x01(\x0e2 .nimbara.control.v1.AccountPhaseR\x05phase\x12\x19\n" +
 	"\bpurge_at\x18F \x01(\x03R\apurgeAt\x12%\n" +
 	"\x0edeletion_grace\x18G \x01(\x03R\rdeletionGrace\x12.\n" +
-	"\x13has_locked_versions\x18H \x01(\bR\x11hasLockedVersions\"\xe5\x03\n" +
+	"\x13has_locked_versions\x18H \x01(\bR\x11hasLockedVersions\x12@\n" +
+	"\vsuspensions\x18I \x03(\v2\x1e.nimbara.control.v1.SuspensionR\vsuspensions\"F\n" +
+	"\n" +
+	"Suspension\x12\x1d\n" +
+	"\n" +
+	"started_at\x18\x01 \x01(\x03R\tstartedAt\x12\x19\n" +
+	"\bended_at\x18\x02 \x01(\x03R\aendedAt\"\xe5\x03\n" +
 	"\tAccessKey\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1d\n" +
 	"\n" +
@@ -1794,7 +1873,7 @@ func file_controlpb_records_proto_rawDescGZIP() []byte {
 }
 
 var file_controlpb_records_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_controlpb_records_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_controlpb_records_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_controlpb_records_proto_goTypes = []any{
 	(AccountPhase)(0),                      // 0: nimbara.control.v1.AccountPhase
 	(Permission)(0),                        // 1: nimbara.control.v1.Permission
@@ -1807,34 +1886,36 @@ var file_controlpb_records_proto_goTypes = []any{
 	(*RegionRule)(nil),                     // 8: nimbara.control.v1.RegionRule
 	(*JoinToken)(nil),                      // 9: nimbara.control.v1.JoinToken
 	(*Account)(nil),                        // 10: nimbara.control.v1.Account
-	(*AccessKey)(nil),                      // 11: nimbara.control.v1.AccessKey
-	(*Bucket)(nil),                         // 12: nimbara.control.v1.Bucket
-	(*Counters)(nil),                       // 13: nimbara.control.v1.Counters
-	(*SettingOverride)(nil),                // 14: nimbara.control.v1.SettingOverride
-	(*RequestResult)(nil),                  // 15: nimbara.control.v1.RequestResult
-	(*FleetPrecondition)(nil),              // 16: nimbara.control.v1.FleetPrecondition
-	(*metadatapb.BucketConfiguration)(nil), // 17: nimbara.metadata.v1.BucketConfiguration
-	(metadatapb.Versioning)(0),             // 18: nimbara.metadata.v1.Versioning
-	(*metadatapb.ObjectLock)(nil),          // 19: nimbara.metadata.v1.ObjectLock
-	(*metadatapb.BucketProperties)(nil),    // 20: nimbara.metadata.v1.BucketProperties
+	(*Suspension)(nil),                     // 11: nimbara.control.v1.Suspension
+	(*AccessKey)(nil),                      // 12: nimbara.control.v1.AccessKey
+	(*Bucket)(nil),                         // 13: nimbara.control.v1.Bucket
+	(*Counters)(nil),                       // 14: nimbara.control.v1.Counters
+	(*SettingOverride)(nil),                // 15: nimbara.control.v1.SettingOverride
+	(*RequestResult)(nil),                  // 16: nimbara.control.v1.RequestResult
+	(*FleetPrecondition)(nil),              // 17: nimbara.control.v1.FleetPrecondition
+	(*metadatapb.BucketConfiguration)(nil), // 18: nimbara.metadata.v1.BucketConfiguration
+	(metadatapb.Versioning)(0),             // 19: nimbara.metadata.v1.Versioning
+	(*metadatapb.ObjectLock)(nil),          // 20: nimbara.metadata.v1.ObjectLock
+	(*metadatapb.BucketProperties)(nil),    // 21: nimbara.metadata.v1.BucketProperties
 }
 var file_controlpb_records_proto_depIdxs = []int32{
 	4,  // 0: nimbara.control.v1.NodeRecord.profile:type_name -> nimbara.control.v1.NodeProfile
 	0,  // 1: nimbara.control.v1.Account.phase:type_name -> nimbara.control.v1.AccountPhase
-	1,  // 2: nimbara.control.v1.AccessKey.permissions:type_name -> nimbara.control.v1.Permission
-	2,  // 3: nimbara.control.v1.Bucket.phase:type_name -> nimbara.control.v1.BucketPhase
-	17, // 4: nimbara.control.v1.Bucket.configuration:type_name -> nimbara.metadata.v1.BucketConfiguration
-	18, // 5: nimbara.control.v1.Bucket.reported_versioning:type_name -> nimbara.metadata.v1.Versioning
-	19, // 6: nimbara.control.v1.Bucket.reported_object_lock:type_name -> nimbara.metadata.v1.ObjectLock
-	20, // 7: nimbara.control.v1.Bucket.properties:type_name -> nimbara.metadata.v1.BucketProperties
-	10, // 8: nimbara.control.v1.RequestResult.account:type_name -> nimbara.control.v1.Account
-	11, // 9: nimbara.control.v1.RequestResult.key:type_name -> nimbara.control.v1.AccessKey
-	9,  // 10: nimbara.control.v1.RequestResult.join_token:type_name -> nimbara.control.v1.JoinToken
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	11, // 2: nimbara.control.v1.Account.suspensions:type_name -> nimbara.control.v1.Suspension
+	1,  // 3: nimbara.control.v1.AccessKey.permissions:type_name -> nimbara.control.v1.Permission
+	2,  // 4: nimbara.control.v1.Bucket.phase:type_name -> nimbara.control.v1.BucketPhase
+	18, // 5: nimbara.control.v1.Bucket.configuration:type_name -> nimbara.metadata.v1.BucketConfiguration
+	19, // 6: nimbara.control.v1.Bucket.reported_versioning:type_name -> nimbara.metadata.v1.Versioning
+	20, // 7: nimbara.control.v1.Bucket.reported_object_lock:type_name -> nimbara.metadata.v1.ObjectLock
+	21, // 8: nimbara.control.v1.Bucket.properties:type_name -> nimbara.metadata.v1.BucketProperties
+	10, // 9: nimbara.control.v1.RequestResult.account:type_name -> nimbara.control.v1.Account
+	12, // 10: nimbara.control.v1.RequestResult.key:type_name -> nimbara.control.v1.AccessKey
+	9,  // 11: nimbara.control.v1.RequestResult.join_token:type_name -> nimbara.control.v1.JoinToken
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_controlpb_records_proto_init() }
@@ -1848,7 +1929,7 @@ func file_controlpb_records_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_controlpb_records_proto_rawDesc), len(file_controlpb_records_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   14,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1208,6 +1208,8 @@ type CommitObjectRequest struct {
 	StartedUnixNanos int64 `protobuf:"varint,9,opt,name=started_unix_nanos,json=startedUnixNanos,proto3" json:"started_unix_nanos,omitempty"`
 	// If not 0, the same clock when the request was created, from which its error is derived.
 	SentUnixNanos int64 `protobuf:"varint,15,opt,name=sent_unix_nanos,json=sentUnixNanos,proto3" json:"sent_unix_nanos,omitempty"`
+	// Ignored below feature version 5.
+	Source        *SourceVersion `protobuf:"bytes,16,opt,name=source,proto3" json:"source,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1310,6 +1312,13 @@ func (x *CommitObjectRequest) GetSentUnixNanos() int64 {
 		return x.SentUnixNanos
 	}
 	return 0
+}
+
+func (x *CommitObjectRequest) GetSource() *SourceVersion {
+	if x != nil {
+		return x.Source
+	}
+	return nil
 }
 
 type CommitObjectResponse struct {
@@ -3981,7 +3990,7 @@ const file_metadatapb_metadata_proto_rawDesc = "" +
 	"\tbucket_id\x18\x01 \x01(\x04R\bbucketId\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x1b\n" +
 	"\tstream_id\x18\x03 \x01(\fR\bstreamId\"\x15\n" +
-	"\x13AbortStreamResponse\"\xca\x03\n" +
+	"\x13AbortStreamResponse\"\x86\x04\n" +
 	"\x13CommitObjectRequest\x12\x1b\n" +
 	"\tbucket_id\x18\x01 \x01(\x04R\bbucketId\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x126\n" +
@@ -3996,7 +4005,8 @@ const file_metadatapb_metadata_proto_rawDesc = "" +
 	"conditions\x12%\n" +
 	"\x0eapply_deadline\x18\b \x01(\x03R\rapplyDeadline\x12,\n" +
 	"\x12started_unix_nanos\x18\t \x01(\x03R\x10startedUnixNanos\x12&\n" +
-	"\x0fsent_unix_nanos\x18\x0f \x01(\x03R\rsentUnixNanos\"l\n" +
+	"\x0fsent_unix_nanos\x18\x0f \x01(\x03R\rsentUnixNanos\x12:\n" +
+	"\x06source\x18\x10 \x01(\v2\".nimbara.metadata.v1.SourceVersionR\x06source\"l\n" +
 	"\x14CommitObjectResponse\x123\n" +
 	"\x06object\x18\x01 \x01(\v2\x1b.nimbara.metadata.v1.ObjectR\x06object\x12\x1f\n" +
 	"\vpiece_count\x18\x02 \x01(\rR\n" +
@@ -4329,11 +4339,12 @@ var file_metadatapb_metadata_proto_goTypes = []any{
 	(*Checksum)(nil),                  // 55: nimbara.metadata.v1.Checksum
 	(*Attributes)(nil),                // 56: nimbara.metadata.v1.Attributes
 	(*Conditions)(nil),                // 57: nimbara.metadata.v1.Conditions
-	(*Object)(nil),                    // 58: nimbara.metadata.v1.Object
-	(*Part)(nil),                      // 59: nimbara.metadata.v1.Part
-	(*Lock)(nil),                      // 60: nimbara.metadata.v1.Lock
-	(*Upload)(nil),                    // 61: nimbara.metadata.v1.Upload
-	(*CompletedPart)(nil),             // 62: nimbara.metadata.v1.CompletedPart
+	(*SourceVersion)(nil),             // 58: nimbara.metadata.v1.SourceVersion
+	(*Object)(nil),                    // 59: nimbara.metadata.v1.Object
+	(*Part)(nil),                      // 60: nimbara.metadata.v1.Part
+	(*Lock)(nil),                      // 61: nimbara.metadata.v1.Lock
+	(*Upload)(nil),                    // 62: nimbara.metadata.v1.Upload
+	(*CompletedPart)(nil),             // 63: nimbara.metadata.v1.CompletedPart
 }
 var file_metadatapb_metadata_proto_depIdxs = []int32{
 	2,  // 0: nimbara.metadata.v1.BeginSegmentResponse.orders:type_name -> nimbara.metadata.v1.Orders
@@ -4346,92 +4357,93 @@ var file_metadatapb_metadata_proto_depIdxs = []int32{
 	55, // 7: nimbara.metadata.v1.CommitObjectRequest.checksum:type_name -> nimbara.metadata.v1.Checksum
 	56, // 8: nimbara.metadata.v1.CommitObjectRequest.attributes:type_name -> nimbara.metadata.v1.Attributes
 	57, // 9: nimbara.metadata.v1.CommitObjectRequest.conditions:type_name -> nimbara.metadata.v1.Conditions
-	58, // 10: nimbara.metadata.v1.CommitObjectResponse.object:type_name -> nimbara.metadata.v1.Object
-	10, // 11: nimbara.metadata.v1.AddReceiptsRequest.segment:type_name -> nimbara.metadata.v1.UploadedSegment
-	2,  // 12: nimbara.metadata.v1.Segment.orders:type_name -> nimbara.metadata.v1.Orders
-	58, // 13: nimbara.metadata.v1.GetObjectResponse.object:type_name -> nimbara.metadata.v1.Object
-	21, // 14: nimbara.metadata.v1.GetObjectResponse.segment:type_name -> nimbara.metadata.v1.Segment
-	59, // 15: nimbara.metadata.v1.GetObjectResponse.part:type_name -> nimbara.metadata.v1.Part
-	58, // 16: nimbara.metadata.v1.HeadObjectResponse.object:type_name -> nimbara.metadata.v1.Object
-	59, // 17: nimbara.metadata.v1.HeadObjectResponse.part:type_name -> nimbara.metadata.v1.Part
-	21, // 18: nimbara.metadata.v1.GetSegmentResponse.segment:type_name -> nimbara.metadata.v1.Segment
-	29, // 19: nimbara.metadata.v1.ListObjectsRequest.scope:type_name -> nimbara.metadata.v1.ListScope
-	58, // 20: nimbara.metadata.v1.ListObjectsResponse.objects:type_name -> nimbara.metadata.v1.Object
-	57, // 21: nimbara.metadata.v1.ObjectToDelete.conditions:type_name -> nimbara.metadata.v1.Conditions
-	31, // 22: nimbara.metadata.v1.DeleteObjectsRequest.objects:type_name -> nimbara.metadata.v1.ObjectToDelete
-	1,  // 23: nimbara.metadata.v1.DeleteObjectsResponse.outcomes:type_name -> nimbara.metadata.v1.DeleteOutcome
-	56, // 24: nimbara.metadata.v1.UpdateObjectRequest.attributes:type_name -> nimbara.metadata.v1.Attributes
-	57, // 25: nimbara.metadata.v1.UpdateObjectRequest.conditions:type_name -> nimbara.metadata.v1.Conditions
-	55, // 26: nimbara.metadata.v1.UpdateObjectRequest.checksum:type_name -> nimbara.metadata.v1.Checksum
-	58, // 27: nimbara.metadata.v1.UpdateObjectResponse.object:type_name -> nimbara.metadata.v1.Object
-	60, // 28: nimbara.metadata.v1.LockObjectRequest.lock:type_name -> nimbara.metadata.v1.Lock
-	58, // 29: nimbara.metadata.v1.LockObjectResponse.object:type_name -> nimbara.metadata.v1.Object
-	56, // 30: nimbara.metadata.v1.CreateUploadRequest.attributes:type_name -> nimbara.metadata.v1.Attributes
-	55, // 31: nimbara.metadata.v1.CreateUploadRequest.checksum:type_name -> nimbara.metadata.v1.Checksum
-	11, // 32: nimbara.metadata.v1.CommitPartRequest.content:type_name -> nimbara.metadata.v1.Content
-	55, // 33: nimbara.metadata.v1.CommitPartRequest.checksum:type_name -> nimbara.metadata.v1.Checksum
-	59, // 34: nimbara.metadata.v1.CommitPartResponse.part:type_name -> nimbara.metadata.v1.Part
-	61, // 35: nimbara.metadata.v1.ListPartsResponse.upload:type_name -> nimbara.metadata.v1.Upload
-	59, // 36: nimbara.metadata.v1.ListPartsResponse.parts:type_name -> nimbara.metadata.v1.Part
-	58, // 37: nimbara.metadata.v1.ListPartsResponse.object:type_name -> nimbara.metadata.v1.Object
-	29, // 38: nimbara.metadata.v1.ListUploadsRequest.scope:type_name -> nimbara.metadata.v1.ListScope
-	61, // 39: nimbara.metadata.v1.ListUploadsResponse.uploads:type_name -> nimbara.metadata.v1.Upload
-	62, // 40: nimbara.metadata.v1.CompleteUploadRequest.parts:type_name -> nimbara.metadata.v1.CompletedPart
-	55, // 41: nimbara.metadata.v1.CompleteUploadRequest.checksum:type_name -> nimbara.metadata.v1.Checksum
-	57, // 42: nimbara.metadata.v1.CompleteUploadRequest.conditions:type_name -> nimbara.metadata.v1.Conditions
-	58, // 43: nimbara.metadata.v1.CompleteUploadResponse.object:type_name -> nimbara.metadata.v1.Object
-	51, // 44: nimbara.metadata.v1.ResolveNodesResponse.nodes:type_name -> nimbara.metadata.v1.NodeAddress
-	4,  // 45: nimbara.metadata.v1.Metadata.BeginSegment:input_type -> nimbara.metadata.v1.BeginSegmentRequest
-	6,  // 46: nimbara.metadata.v1.Metadata.SelectMoreNodes:input_type -> nimbara.metadata.v1.SelectMoreNodesRequest
-	8,  // 47: nimbara.metadata.v1.Metadata.BeginMutation:input_type -> nimbara.metadata.v1.BeginMutationRequest
-	12, // 48: nimbara.metadata.v1.Metadata.CommitSegment:input_type -> nimbara.metadata.v1.CommitSegmentRequest
-	15, // 49: nimbara.metadata.v1.Metadata.AbortStream:input_type -> nimbara.metadata.v1.AbortStreamRequest
-	17, // 50: nimbara.metadata.v1.Metadata.CommitObject:input_type -> nimbara.metadata.v1.CommitObjectRequest
-	19, // 51: nimbara.metadata.v1.Metadata.AddReceipts:input_type -> nimbara.metadata.v1.AddReceiptsRequest
-	14, // 52: nimbara.metadata.v1.Metadata.GetRejectedSegment:input_type -> nimbara.metadata.v1.GetRejectedSegmentRequest
-	22, // 53: nimbara.metadata.v1.Metadata.GetObject:input_type -> nimbara.metadata.v1.GetObjectRequest
-	24, // 54: nimbara.metadata.v1.Metadata.HeadObject:input_type -> nimbara.metadata.v1.HeadObjectRequest
-	26, // 55: nimbara.metadata.v1.Metadata.GetSegment:input_type -> nimbara.metadata.v1.GetSegmentRequest
-	28, // 56: nimbara.metadata.v1.Metadata.ListObjects:input_type -> nimbara.metadata.v1.ListObjectsRequest
-	32, // 57: nimbara.metadata.v1.Metadata.DeleteObjects:input_type -> nimbara.metadata.v1.DeleteObjectsRequest
-	34, // 58: nimbara.metadata.v1.Metadata.UpdateObject:input_type -> nimbara.metadata.v1.UpdateObjectRequest
-	36, // 59: nimbara.metadata.v1.Metadata.LockObject:input_type -> nimbara.metadata.v1.LockObjectRequest
-	38, // 60: nimbara.metadata.v1.Metadata.CreateUpload:input_type -> nimbara.metadata.v1.CreateUploadRequest
-	40, // 61: nimbara.metadata.v1.Metadata.CommitPart:input_type -> nimbara.metadata.v1.CommitPartRequest
-	42, // 62: nimbara.metadata.v1.Metadata.ListParts:input_type -> nimbara.metadata.v1.ListPartsRequest
-	44, // 63: nimbara.metadata.v1.Metadata.ListUploads:input_type -> nimbara.metadata.v1.ListUploadsRequest
-	46, // 64: nimbara.metadata.v1.Metadata.CompleteUpload:input_type -> nimbara.metadata.v1.CompleteUploadRequest
-	48, // 65: nimbara.metadata.v1.Metadata.AbortUpload:input_type -> nimbara.metadata.v1.AbortUploadRequest
-	50, // 66: nimbara.metadata.v1.Metadata.ResolveNodes:input_type -> nimbara.metadata.v1.ResolveNodesRequest
-	53, // 67: nimbara.metadata.v1.Metadata.ReportPieces:input_type -> nimbara.metadata.v1.ReportPiecesRequest
-	5,  // 68: nimbara.metadata.v1.Metadata.BeginSegment:output_type -> nimbara.metadata.v1.BeginSegmentResponse
-	7,  // 69: nimbara.metadata.v1.Metadata.SelectMoreNodes:output_type -> nimbara.metadata.v1.SelectMoreNodesResponse
-	9,  // 70: nimbara.metadata.v1.Metadata.BeginMutation:output_type -> nimbara.metadata.v1.BeginMutationResponse
-	13, // 71: nimbara.metadata.v1.Metadata.CommitSegment:output_type -> nimbara.metadata.v1.CommitSegmentResponse
-	16, // 72: nimbara.metadata.v1.Metadata.AbortStream:output_type -> nimbara.metadata.v1.AbortStreamResponse
-	18, // 73: nimbara.metadata.v1.Metadata.CommitObject:output_type -> nimbara.metadata.v1.CommitObjectResponse
-	20, // 74: nimbara.metadata.v1.Metadata.AddReceipts:output_type -> nimbara.metadata.v1.AddReceiptsResponse
-	27, // 75: nimbara.metadata.v1.Metadata.GetRejectedSegment:output_type -> nimbara.metadata.v1.GetSegmentResponse
-	23, // 76: nimbara.metadata.v1.Metadata.GetObject:output_type -> nimbara.metadata.v1.GetObjectResponse
-	25, // 77: nimbara.metadata.v1.Metadata.HeadObject:output_type -> nimbara.metadata.v1.HeadObjectResponse
-	27, // 78: nimbara.metadata.v1.Metadata.GetSegment:output_type -> nimbara.metadata.v1.GetSegmentResponse
-	30, // 79: nimbara.metadata.v1.Metadata.ListObjects:output_type -> nimbara.metadata.v1.ListObjectsResponse
-	33, // 80: nimbara.metadata.v1.Metadata.DeleteObjects:output_type -> nimbara.metadata.v1.DeleteObjectsResponse
-	35, // 81: nimbara.metadata.v1.Metadata.UpdateObject:output_type -> nimbara.metadata.v1.UpdateObjectResponse
-	37, // 82: nimbara.metadata.v1.Metadata.LockObject:output_type -> nimbara.metadata.v1.LockObjectResponse
-	39, // 83: nimbara.metadata.v1.Metadata.CreateUpload:output_type -> nimbara.metadata.v1.CreateUploadResponse
-	41, // 84: nimbara.metadata.v1.Metadata.CommitPart:output_type -> nimbara.metadata.v1.CommitPartResponse
-	43, // 85: nimbara.metadata.v1.Metadata.ListParts:output_type -> nimbara.metadata.v1.ListPartsResponse
-	45, // 86: nimbara.metadata.v1.Metadata.ListUploads:output_type -> nimbara.metadata.v1.ListUploadsResponse
-	47, // 87: nimbara.metadata.v1.Metadata.CompleteUpload:output_type -> nimbara.metadata.v1.CompleteUploadResponse
-	49, // 88: nimbara.metadata.v1.Metadata.AbortUpload:output_type -> nimbara.metadata.v1.AbortUploadResponse
-	52, // 89: nimbara.metadata.v1.Metadata.ResolveNodes:output_type -> nimbara.metadata.v1.ResolveNodesResponse
-	54, // 90: nimbara.metadata.v1.Metadata.ReportPieces:output_type -> nimbara.metadata.v1.ReportPiecesResponse
-	68, // [68:91] is the sub-list for method output_type
-	45, // [45:68] is the sub-list for method input_type
-	45, // [45:45] is the sub-list for extension type_name
-	45, // [45:45] is the sub-list for extension extendee
-	0,  // [0:45] is the sub-list for field type_name
+	58, // 10: nimbara.metadata.v1.CommitObjectRequest.source:type_name -> nimbara.metadata.v1.SourceVersion
+	59, // 11: nimbara.metadata.v1.CommitObjectResponse.object:type_name -> nimbara.metadata.v1.Object
+	10, // 12: nimbara.metadata.v1.AddReceiptsRequest.segment:type_name -> nimbara.metadata.v1.UploadedSegment
+	2,  // 13: nimbara.metadata.v1.Segment.orders:type_name -> nimbara.metadata.v1.Orders
+	59, // 14: nimbara.metadata.v1.GetObjectResponse.object:type_name -> nimbara.metadata.v1.Object
+	21, // 15: nimbara.metadata.v1.GetObjectResponse.segment:type_name -> nimbara.metadata.v1.Segment
+	60, // 16: nimbara.metadata.v1.GetObjectResponse.part:type_name -> nimbara.metadata.v1.Part
+	59, // 17: nimbara.metadata.v1.HeadObjectResponse.object:type_name -> nimbara.metadata.v1.Object
+	60, // 18: nimbara.metadata.v1.HeadObjectResponse.part:type_name -> nimbara.metadata.v1.Part
+	21, // 19: nimbara.metadata.v1.GetSegmentResponse.segment:type_name -> nimbara.metadata.v1.Segment
+	29, // 20: nimbara.metadata.v1.ListObjectsRequest.scope:type_name -> nimbara.metadata.v1.ListScope
+	59, // 21: nimbara.metadata.v1.ListObjectsResponse.objects:type_name -> nimbara.metadata.v1.Object
+	57, // 22: nimbara.metadata.v1.ObjectToDelete.conditions:type_name -> nimbara.metadata.v1.Conditions
+	31, // 23: nimbara.metadata.v1.DeleteObjectsRequest.objects:type_name -> nimbara.metadata.v1.ObjectToDelete
+	1,  // 24: nimbara.metadata.v1.DeleteObjectsResponse.outcomes:type_name -> nimbara.metadata.v1.DeleteOutcome
+	56, // 25: nimbara.metadata.v1.UpdateObjectRequest.attributes:type_name -> nimbara.metadata.v1.Attributes
+	57, // 26: nimbara.metadata.v1.UpdateObjectRequest.conditions:type_name -> nimbara.metadata.v1.Conditions
+	55, // 27: nimbara.metadata.v1.UpdateObjectRequest.checksum:type_name -> nimbara.metadata.v1.Checksum
+	59, // 28: nimbara.metadata.v1.UpdateObjectResponse.object:type_name -> nimbara.metadata.v1.Object
+	61, // 29: nimbara.metadata.v1.LockObjectRequest.lock:type_name -> nimbara.metadata.v1.Lock
+	59, // 30: nimbara.metadata.v1.LockObjectResponse.object:type_name -> nimbara.metadata.v1.Object
+	56, // 31: nimbara.metadata.v1.CreateUploadRequest.attributes:type_name -> nimbara.metadata.v1.Attributes
+	55, // 32: nimbara.metadata.v1.CreateUploadRequest.checksum:type_name -> nimbara.metadata.v1.Checksum
+	11, // 33: nimbara.metadata.v1.CommitPartRequest.content:type_name -> nimbara.metadata.v1.Content
+	55, // 34: nimbara.metadata.v1.CommitPartRequest.checksum:type_name -> nimbara.metadata.v1.Checksum
+	60, // 35: nimbara.metadata.v1.CommitPartResponse.part:type_name -> nimbara.metadata.v1.Part
+	62, // 36: nimbara.metadata.v1.ListPartsResponse.upload:type_name -> nimbara.metadata.v1.Upload
+	60, // 37: nimbara.metadata.v1.ListPartsResponse.parts:type_name -> nimbara.metadata.v1.Part
+	59, // 38: nimbara.metadata.v1.ListPartsResponse.object:type_name -> nimbara.metadata.v1.Object
+	29, // 39: nimbara.metadata.v1.ListUploadsRequest.scope:type_name -> nimbara.metadata.v1.ListScope
+	62, // 40: nimbara.metadata.v1.ListUploadsResponse.uploads:type_name -> nimbara.metadata.v1.Upload
+	63, // 41: nimbara.metadata.v1.CompleteUploadRequest.parts:type_name -> nimbara.metadata.v1.CompletedPart
+	55, // 42: nimbara.metadata.v1.CompleteUploadRequest.checksum:type_name -> nimbara.metadata.v1.Checksum
+	57, // 43: nimbara.metadata.v1.CompleteUploadRequest.conditions:type_name -> nimbara.metadata.v1.Conditions
+	59, // 44: nimbara.metadata.v1.CompleteUploadResponse.object:type_name -> nimbara.metadata.v1.Object
+	51, // 45: nimbara.metadata.v1.ResolveNodesResponse.nodes:type_name -> nimbara.metadata.v1.NodeAddress
+	4,  // 46: nimbara.metadata.v1.Metadata.BeginSegment:input_type -> nimbara.metadata.v1.BeginSegmentRequest
+	6,  // 47: nimbara.metadata.v1.Metadata.SelectMoreNodes:input_type -> nimbara.metadata.v1.SelectMoreNodesRequest
+	8,  // 48: nimbara.metadata.v1.Metadata.BeginMutation:input_type -> nimbara.metadata.v1.BeginMutationRequest
+	12, // 49: nimbara.metadata.v1.Metadata.CommitSegment:input_type -> nimbara.metadata.v1.CommitSegmentRequest
+	15, // 50: nimbara.metadata.v1.Metadata.AbortStream:input_type -> nimbara.metadata.v1.AbortStreamRequest
+	17, // 51: nimbara.metadata.v1.Metadata.CommitObject:input_type -> nimbara.metadata.v1.CommitObjectRequest
+	19, // 52: nimbara.metadata.v1.Metadata.AddReceipts:input_type -> nimbara.metadata.v1.AddReceiptsRequest
+	14, // 53: nimbara.metadata.v1.Metadata.GetRejectedSegment:input_type -> nimbara.metadata.v1.GetRejectedSegmentRequest
+	22, // 54: nimbara.metadata.v1.Metadata.GetObject:input_type -> nimbara.metadata.v1.GetObjectRequest
+	24, // 55: nimbara.metadata.v1.Metadata.HeadObject:input_type -> nimbara.metadata.v1.HeadObjectRequest
+	26, // 56: nimbara.metadata.v1.Metadata.GetSegment:input_type -> nimbara.metadata.v1.GetSegmentRequest
+	28, // 57: nimbara.metadata.v1.Metadata.ListObjects:input_type -> nimbara.metadata.v1.ListObjectsRequest
+	32, // 58: nimbara.metadata.v1.Metadata.DeleteObjects:input_type -> nimbara.metadata.v1.DeleteObjectsRequest
+	34, // 59: nimbara.metadata.v1.Metadata.UpdateObject:input_type -> nimbara.metadata.v1.UpdateObjectRequest
+	36, // 60: nimbara.metadata.v1.Metadata.LockObject:input_type -> nimbara.metadata.v1.LockObjectRequest
+	38, // 61: nimbara.metadata.v1.Metadata.CreateUpload:input_type -> nimbara.metadata.v1.CreateUploadRequest
+	40, // 62: nimbara.metadata.v1.Metadata.CommitPart:input_type -> nimbara.metadata.v1.CommitPartRequest
+	42, // 63: nimbara.metadata.v1.Metadata.ListParts:input_type -> nimbara.metadata.v1.ListPartsRequest
+	44, // 64: nimbara.metadata.v1.Metadata.ListUploads:input_type -> nimbara.metadata.v1.ListUploadsRequest
+	46, // 65: nimbara.metadata.v1.Metadata.CompleteUpload:input_type -> nimbara.metadata.v1.CompleteUploadRequest
+	48, // 66: nimbara.metadata.v1.Metadata.AbortUpload:input_type -> nimbara.metadata.v1.AbortUploadRequest
+	50, // 67: nimbara.metadata.v1.Metadata.ResolveNodes:input_type -> nimbara.metadata.v1.ResolveNodesRequest
+	53, // 68: nimbara.metadata.v1.Metadata.ReportPieces:input_type -> nimbara.metadata.v1.ReportPiecesRequest
+	5,  // 69: nimbara.metadata.v1.Metadata.BeginSegment:output_type -> nimbara.metadata.v1.BeginSegmentResponse
+	7,  // 70: nimbara.metadata.v1.Metadata.SelectMoreNodes:output_type -> nimbara.metadata.v1.SelectMoreNodesResponse
+	9,  // 71: nimbara.metadata.v1.Metadata.BeginMutation:output_type -> nimbara.metadata.v1.BeginMutationResponse
+	13, // 72: nimbara.metadata.v1.Metadata.CommitSegment:output_type -> nimbara.metadata.v1.CommitSegmentResponse
+	16, // 73: nimbara.metadata.v1.Metadata.AbortStream:output_type -> nimbara.metadata.v1.AbortStreamResponse
+	18, // 74: nimbara.metadata.v1.Metadata.CommitObject:output_type -> nimbara.metadata.v1.CommitObjectResponse
+	20, // 75: nimbara.metadata.v1.Metadata.AddReceipts:output_type -> nimbara.metadata.v1.AddReceiptsResponse
+	27, // 76: nimbara.metadata.v1.Metadata.GetRejectedSegment:output_type -> nimbara.metadata.v1.GetSegmentResponse
+	23, // 77: nimbara.metadata.v1.Metadata.GetObject:output_type -> nimbara.metadata.v1.GetObjectResponse
+	25, // 78: nimbara.metadata.v1.Metadata.HeadObject:output_type -> nimbara.metadata.v1.HeadObjectResponse
+	27, // 79: nimbara.metadata.v1.Metadata.GetSegment:output_type -> nimbara.metadata.v1.GetSegmentResponse
+	30, // 80: nimbara.metadata.v1.Metadata.ListObjects:output_type -> nimbara.metadata.v1.ListObjectsResponse
+	33, // 81: nimbara.metadata.v1.Metadata.DeleteObjects:output_type -> nimbara.metadata.v1.DeleteObjectsResponse
+	35, // 82: nimbara.metadata.v1.Metadata.UpdateObject:output_type -> nimbara.metadata.v1.UpdateObjectResponse
+	37, // 83: nimbara.metadata.v1.Metadata.LockObject:output_type -> nimbara.metadata.v1.LockObjectResponse
+	39, // 84: nimbara.metadata.v1.Metadata.CreateUpload:output_type -> nimbara.metadata.v1.CreateUploadResponse
+	41, // 85: nimbara.metadata.v1.Metadata.CommitPart:output_type -> nimbara.metadata.v1.CommitPartResponse
+	43, // 86: nimbara.metadata.v1.Metadata.ListParts:output_type -> nimbara.metadata.v1.ListPartsResponse
+	45, // 87: nimbara.metadata.v1.Metadata.ListUploads:output_type -> nimbara.metadata.v1.ListUploadsResponse
+	47, // 88: nimbara.metadata.v1.Metadata.CompleteUpload:output_type -> nimbara.metadata.v1.CompleteUploadResponse
+	49, // 89: nimbara.metadata.v1.Metadata.AbortUpload:output_type -> nimbara.metadata.v1.AbortUploadResponse
+	52, // 90: nimbara.metadata.v1.Metadata.ResolveNodes:output_type -> nimbara.metadata.v1.ResolveNodesResponse
+	54, // 91: nimbara.metadata.v1.Metadata.ReportPieces:output_type -> nimbara.metadata.v1.ReportPiecesResponse
+	69, // [69:92] is the sub-list for method output_type
+	46, // [46:69] is the sub-list for method input_type
+	46, // [46:46] is the sub-list for extension type_name
+	46, // [46:46] is the sub-list for extension extendee
+	0,  // [0:46] is the sub-list for field type_name
 }
 
 func init() { file_metadatapb_metadata_proto_init() }

@@ -840,6 +840,68 @@ func (x *Conditions) GetIfDateUnixSeconds() int64 {
 	return 0
 }
 
+// The version from which a copy onto the same key was read. If that has been destroyed or updated since, the
+// commit gives OBJECT_CHANGED.
+type SourceVersion struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	VersionId     string                 `protobuf:"bytes,1,opt,name=version_id,json=versionId,proto3" json:"version_id,omitempty"`
+	Version       []byte                 `protobuf:"bytes,2,opt,name=version,proto3" json:"version,omitempty"`
+	UpdateCount   uint64                 `protobuf:"varint,3,opt,name=update_count,json=updateCount,proto3" json:"update_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SourceVersion) Reset() {
+	*x = SourceVersion{}
+	mi := &file_metadatapb_object_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SourceVersion) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SourceVersion) ProtoMessage() {}
+
+func (x *SourceVersion) ProtoReflect() protoreflect.Message {
+	mi := &file_metadatapb_object_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SourceVersion.ProtoReflect.Descriptor instead.
+func (*SourceVersion) Descriptor() ([]byte, []int) {
+	return file_metadatapb_object_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *SourceVersion) GetVersionId() string {
+	if x != nil {
+		return x.VersionId
+	}
+	return ""
+}
+
+func (x *SourceVersion) GetVersion() []byte {
+	if x != nil {
+		return x.Version
+	}
+	return nil
+}
+
+func (x *SourceVersion) GetUpdateCount() uint64 {
+	if x != nil {
+		return x.UpdateCount
+	}
+	return 0
+}
+
 type CompletedPart struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Number uint32                 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
@@ -852,7 +914,7 @@ type CompletedPart struct {
 
 func (x *CompletedPart) Reset() {
 	*x = CompletedPart{}
-	mi := &file_metadatapb_object_proto_msgTypes[9]
+	mi := &file_metadatapb_object_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -864,7 +926,7 @@ func (x *CompletedPart) String() string {
 func (*CompletedPart) ProtoMessage() {}
 
 func (x *CompletedPart) ProtoReflect() protoreflect.Message {
-	mi := &file_metadatapb_object_proto_msgTypes[9]
+	mi := &file_metadatapb_object_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -877,7 +939,7 @@ func (x *CompletedPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompletedPart.ProtoReflect.Descriptor instead.
 func (*CompletedPart) Descriptor() ([]byte, []int) {
-	return file_metadatapb_object_proto_rawDescGZIP(), []int{9}
+	return file_metadatapb_object_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *CompletedPart) GetNumber() uint32 {
@@ -986,7 +1048,12 @@ const file_metadatapb_object_proto_rawDesc = "" +
 	"\x10_if_update_countB\n" +
 	"\n" +
 	"\b_if_sizeB\x17\n" +
-	"\x15_if_date_unix_seconds\"b\n" +
+	"\x15_if_date_unix_seconds\"k\n" +
+	"\rSourceVersion\x12\x1d\n" +
+	"\n" +
+	"version_id\x18\x01 \x01(\tR\tversionId\x12\x18\n" +
+	"\aversion\x18\x02 \x01(\fR\aversion\x12!\n" +
+	"\fupdate_count\x18\x03 \x01(\x04R\vupdateCount\"b\n" +
 	"\rCompletedPart\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x12\x12\n" +
 	"\x04etag\x18\x02 \x01(\tR\x04etag\x12%\n" +
@@ -1013,7 +1080,7 @@ func file_metadatapb_object_proto_rawDescGZIP() []byte {
 }
 
 var file_metadatapb_object_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_metadatapb_object_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_metadatapb_object_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_metadatapb_object_proto_goTypes = []any{
 	(RetentionMode)(0),    // 0: nimbara.metadata.v1.RetentionMode
 	(LegalHold)(0),        // 1: nimbara.metadata.v1.LegalHold
@@ -1026,15 +1093,16 @@ var file_metadatapb_object_proto_goTypes = []any{
 	(*Part)(nil),          // 8: nimbara.metadata.v1.Part
 	(*Upload)(nil),        // 9: nimbara.metadata.v1.Upload
 	(*Conditions)(nil),    // 10: nimbara.metadata.v1.Conditions
-	(*CompletedPart)(nil), // 11: nimbara.metadata.v1.CompletedPart
-	nil,                   // 12: nimbara.metadata.v1.Attributes.ContentHeadersEntry
-	nil,                   // 13: nimbara.metadata.v1.Attributes.UserMetadataEntry
-	nil,                   // 14: nimbara.metadata.v1.Attributes.TagsEntry
+	(*SourceVersion)(nil), // 11: nimbara.metadata.v1.SourceVersion
+	(*CompletedPart)(nil), // 12: nimbara.metadata.v1.CompletedPart
+	nil,                   // 13: nimbara.metadata.v1.Attributes.ContentHeadersEntry
+	nil,                   // 14: nimbara.metadata.v1.Attributes.UserMetadataEntry
+	nil,                   // 15: nimbara.metadata.v1.Attributes.TagsEntry
 }
 var file_metadatapb_object_proto_depIdxs = []int32{
-	12, // 0: nimbara.metadata.v1.Attributes.content_headers:type_name -> nimbara.metadata.v1.Attributes.ContentHeadersEntry
-	13, // 1: nimbara.metadata.v1.Attributes.user_metadata:type_name -> nimbara.metadata.v1.Attributes.UserMetadataEntry
-	14, // 2: nimbara.metadata.v1.Attributes.tags:type_name -> nimbara.metadata.v1.Attributes.TagsEntry
+	13, // 0: nimbara.metadata.v1.Attributes.content_headers:type_name -> nimbara.metadata.v1.Attributes.ContentHeadersEntry
+	14, // 1: nimbara.metadata.v1.Attributes.user_metadata:type_name -> nimbara.metadata.v1.Attributes.UserMetadataEntry
+	15, // 2: nimbara.metadata.v1.Attributes.tags:type_name -> nimbara.metadata.v1.Attributes.TagsEntry
 	4,  // 3: nimbara.metadata.v1.Attributes.lock:type_name -> nimbara.metadata.v1.Lock
 	0,  // 4: nimbara.metadata.v1.Retention.mode:type_name -> nimbara.metadata.v1.RetentionMode
 	3,  // 5: nimbara.metadata.v1.Lock.retention:type_name -> nimbara.metadata.v1.Retention
@@ -1064,7 +1132,7 @@ func file_metadatapb_object_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_metadatapb_object_proto_rawDesc), len(file_metadatapb_object_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   13,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -402,8 +402,10 @@ type ProbeReply struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Probe         *Probe                 `protobuf:"bytes,1,opt,name=probe,proto3" json:"probe,omitempty"`
 	WallUnixNanos int64                  `protobuf:"varint,2,opt,name=wall_unix_nanos,json=wallUnixNanos,proto3" json:"wall_unix_nanos,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The time on which the sender has found most members' clocks to agree, or 0.
+	MajorityUnixNanos int64 `protobuf:"varint,3,opt,name=majority_unix_nanos,json=majorityUnixNanos,proto3" json:"majority_unix_nanos,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *ProbeReply) Reset() {
@@ -446,6 +448,13 @@ func (x *ProbeReply) GetProbe() *Probe {
 func (x *ProbeReply) GetWallUnixNanos() int64 {
 	if x != nil {
 		return x.WallUnixNanos
+	}
+	return 0
+}
+
+func (x *ProbeReply) GetMajorityUnixNanos() int64 {
+	if x != nil {
+		return x.MajorityUnixNanos
 	}
 	return 0
 }
@@ -530,11 +539,12 @@ const file_replicationpb_fitness_proto_rawDesc = "" +
 	"\x05Probe\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x1d\n" +
 	"\n" +
-	"sent_nanos\x18\x02 \x01(\x03R\tsentNanos\"i\n" +
+	"sent_nanos\x18\x02 \x01(\x03R\tsentNanos\"\x99\x01\n" +
 	"\n" +
 	"ProbeReply\x123\n" +
 	"\x05probe\x18\x01 \x01(\v2\x1d.nimbara.replication.v1.ProbeR\x05probe\x12&\n" +
-	"\x0fwall_unix_nanos\x18\x02 \x01(\x03R\rwallUnixNanos\"7\n" +
+	"\x0fwall_unix_nanos\x18\x02 \x01(\x03R\rwallUnixNanos\x12.\n" +
+	"\x13majority_unix_nanos\x18\x03 \x01(\x03R\x11majorityUnixNanos\"7\n" +
 	"\aProblem\x12\x14\n" +
 	"\x05cause\x18\x01 \x01(\tR\x05cause\x12\x16\n" +
 	"\x06detail\x18\x02 \x01(\tR\x06detail*v\n" +

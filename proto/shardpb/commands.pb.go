@@ -395,6 +395,9 @@ type Mutation struct {
 	BucketConfiguration *metadatapb.BucketConfiguration `protobuf:"bytes,17,opt,name=bucket_configuration,json=bucketConfiguration,proto3" json:"bucket_configuration,omitempty"`
 	// Set if the access key may not delete. An overwrite that would destroy a version is then rejected.
 	ForbidsDestruction bool `protobuf:"varint,32,opt,name=forbids_destruction,json=forbidsDestruction,proto3" json:"forbids_destruction,omitempty"`
+	// Present if most coordinators' clocks have reached only this earlier time than wall_unix_nanos. It then decides
+	// whether a retention has ended.
+	ConfirmedUnixNanos *int64 `protobuf:"varint,33,opt,name=confirmed_unix_nanos,json=confirmedUnixNanos,proto3,oneof" json:"confirmed_unix_nanos,omitempty"`
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
 }
@@ -594,6 +597,13 @@ func (x *Mutation) GetForbidsDestruction() bool {
 		return x.ForbidsDestruction
 	}
 	return false
+}
+
+func (x *Mutation) GetConfirmedUnixNanos() int64 {
+	if x != nil && x.ConfirmedUnixNanos != nil {
+		return *x.ConfirmedUnixNanos
+	}
+	return 0
 }
 
 type isMutation_Operation interface {
@@ -800,7 +810,8 @@ type CommitObject struct {
 	Attributes *metadatapb.Attributes `protobuf:"bytes,4,opt,name=attributes,proto3" json:"attributes,omitempty"`
 	Conditions *metadatapb.Conditions `protobuf:"bytes,5,opt,name=conditions,proto3" json:"conditions,omitempty"`
 	// If not 0, the uploader's wall clock at the start of the upload.
-	StartedUnixNanos int64 `protobuf:"varint,6,opt,name=started_unix_nanos,json=startedUnixNanos,proto3" json:"started_unix_nanos,omitempty"`
+	StartedUnixNanos int64                     `protobuf:"varint,6,opt,name=started_unix_nanos,json=startedUnixNanos,proto3" json:"started_unix_nanos,omitempty"`
+	Source           *metadatapb.SourceVersion `protobuf:"bytes,7,opt,name=source,proto3" json:"source,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -875,6 +886,13 @@ func (x *CommitObject) GetStartedUnixNanos() int64 {
 		return x.StartedUnixNanos
 	}
 	return 0
+}
+
+func (x *CommitObject) GetSource() *metadatapb.SourceVersion {
+	if x != nil {
+		return x.Source
+	}
+	return nil
 }
 
 type DeleteObjects struct {
@@ -2139,9 +2157,11 @@ type DeleteObjects_Target struct {
 	VersionId          string                 `protobuf:"bytes,3,opt,name=version_id,json=versionId,proto3" json:"version_id,omitempty"`
 	BypassesGovernance bool                   `protobuf:"varint,4,opt,name=bypasses_governance,json=bypassesGovernance,proto3" json:"bypasses_governance,omitempty"`
 	// The target has no effect but its outcome, which a repetition then gets too.
-	IsDenied      bool `protobuf:"varint,5,opt,name=is_denied,json=isDenied,proto3" json:"is_denied,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsDenied bool `protobuf:"varint,5,opt,name=is_denied,json=isDenied,proto3" json:"is_denied,omitempty"`
+	// A delete marker gets a generated ID also while versioning is suspended, so that it destroys no version.
+	KeepsNullVersion bool `protobuf:"varint,6,opt,name=keeps_null_version,json=keepsNullVersion,proto3" json:"keeps_null_version,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *DeleteObjects_Target) Reset() {
@@ -2205,6 +2225,13 @@ func (x *DeleteObjects_Target) GetBypassesGovernance() bool {
 func (x *DeleteObjects_Target) GetIsDenied() bool {
 	if x != nil {
 		return x.IsDenied
+	}
+	return false
+}
+
+func (x *DeleteObjects_Target) GetKeepsNullVersion() bool {
+	if x != nil {
+		return x.KeepsNullVersion
 	}
 	return false
 }
@@ -2392,7 +2419,7 @@ const file_shardpb_commands_proto_rawDesc = "" +
 	"\x10configure_bucket\x18\x1e \x01(\v2!.nimbara.shard.v1.ConfigureBucketH\x00R\x0fconfigureBucket\x12?\n" +
 	"\vrewrap_keys\x18- \x01(\v2\x1c.nimbara.shard.v1.RewrapKeysH\x00R\n" +
 	"rewrapKeysB\t\n" +
-	"\acommand\"\xf9\b\n" +
+	"\acommand\"\xc9\t\n" +
 	"\bMutation\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x1a\n" +
 	"\bdeadline\x18\x02 \x01(\x03R\bdeadline\x12\x1b\n" +
@@ -2416,8 +2443,10 @@ const file_shardpb_commands_proto_rawDesc = "" +
 	"\x11health_checked_at\x18\x0f \x01(\x03R\x0fhealthCheckedAt\x123\n" +
 	"\x16is_repeated_after_seal\x18\x10 \x01(\bR\x13isRepeatedAfterSeal\x12[\n" +
 	"\x14bucket_configuration\x18\x11 \x01(\v2(.nimbara.metadata.v1.BucketConfigurationR\x13bucketConfiguration\x12/\n" +
-	"\x13forbids_destruction\x18  \x01(\bR\x12forbidsDestructionB\v\n" +
-	"\toperation\"b\n" +
+	"\x13forbids_destruction\x18  \x01(\bR\x12forbidsDestruction\x125\n" +
+	"\x14confirmed_unix_nanos\x18! \x01(\x03H\x01R\x12confirmedUnixNanos\x88\x01\x01B\v\n" +
+	"\toperationB\x17\n" +
+	"\x15_confirmed_unix_nanos\"b\n" +
 	"\n" +
 	"NewContent\x12\x16\n" +
 	"\x06record\x18\x01 \x01(\fR\x06record\x12\x1b\n" +
@@ -2428,7 +2457,7 @@ const file_shardpb_commands_proto_rawDesc = "" +
 	"\x06record\x18\x01 \x01(\fR\x06record\x12\x1b\n" +
 	"\tstream_id\x18\x02 \x01(\fR\bstreamId\x12\x16\n" +
 	"\x06offset\x18\x03 \x01(\x04R\x06offset\x12,\n" +
-	"\x12idle_timeout_nanos\x18\x04 \x01(\x03R\x10idleTimeoutNanos\"\xc5\x02\n" +
+	"\x12idle_timeout_nanos\x18\x04 \x01(\x03R\x10idleTimeoutNanos\"\x81\x03\n" +
 	"\fCommitObject\x126\n" +
 	"\acontent\x18\x01 \x01(\v2\x1c.nimbara.shard.v1.NewContentR\acontent\x12\x12\n" +
 	"\x04etag\x18\x02 \x01(\tR\x04etag\x129\n" +
@@ -2439,9 +2468,10 @@ const file_shardpb_commands_proto_rawDesc = "" +
 	"\n" +
 	"conditions\x18\x05 \x01(\v2\x1f.nimbara.metadata.v1.ConditionsR\n" +
 	"conditions\x12,\n" +
-	"\x12started_unix_nanos\x18\x06 \x01(\x03R\x10startedUnixNanos\"\x9c\x02\n" +
+	"\x12started_unix_nanos\x18\x06 \x01(\x03R\x10startedUnixNanos\x12:\n" +
+	"\x06source\x18\a \x01(\v2\".nimbara.metadata.v1.SourceVersionR\x06source\"\xca\x02\n" +
 	"\rDeleteObjects\x12@\n" +
-	"\atargets\x18\x01 \x03(\v2&.nimbara.shard.v1.DeleteObjects.TargetR\atargets\x1a\xc8\x01\n" +
+	"\atargets\x18\x01 \x03(\v2&.nimbara.shard.v1.DeleteObjects.TargetR\atargets\x1a\xf6\x01\n" +
 	"\x06Target\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12?\n" +
 	"\n" +
@@ -2450,7 +2480,8 @@ const file_shardpb_commands_proto_rawDesc = "" +
 	"\n" +
 	"version_id\x18\x03 \x01(\tR\tversionId\x12/\n" +
 	"\x13bypasses_governance\x18\x04 \x01(\bR\x12bypassesGovernance\x12\x1b\n" +
-	"\tis_denied\x18\x05 \x01(\bR\bisDenied\"\x8b\x01\n" +
+	"\tis_denied\x18\x05 \x01(\bR\bisDenied\x12,\n" +
+	"\x12keeps_null_version\x18\x06 \x01(\bR\x10keepsNullVersion\"\x8b\x01\n" +
 	"\n" +
 	"LockObject\x12\x1d\n" +
 	"\n" +
@@ -2636,9 +2667,10 @@ var file_shardpb_commands_proto_goTypes = []any{
 	(*metadatapb.Checksum)(nil),            // 31: nimbara.metadata.v1.Checksum
 	(*metadatapb.Attributes)(nil),          // 32: nimbara.metadata.v1.Attributes
 	(*metadatapb.Conditions)(nil),          // 33: nimbara.metadata.v1.Conditions
-	(*metadatapb.Lock)(nil),                // 34: nimbara.metadata.v1.Lock
-	(*metadatapb.CompletedPart)(nil),       // 35: nimbara.metadata.v1.CompletedPart
-	(*FleetRow)(nil),                       // 36: nimbara.shard.v1.FleetRow
+	(*metadatapb.SourceVersion)(nil),       // 34: nimbara.metadata.v1.SourceVersion
+	(*metadatapb.Lock)(nil),                // 35: nimbara.metadata.v1.Lock
+	(*metadatapb.CompletedPart)(nil),       // 36: nimbara.metadata.v1.CompletedPart
+	(*FleetRow)(nil),                       // 37: nimbara.shard.v1.FleetRow
 }
 var file_shardpb_commands_proto_depIdxs = []int32{
 	3,  // 0: nimbara.shard.v1.Command.mutation:type_name -> nimbara.shard.v1.Mutation
@@ -2667,32 +2699,33 @@ var file_shardpb_commands_proto_depIdxs = []int32{
 	31, // 23: nimbara.shard.v1.CommitObject.checksum:type_name -> nimbara.metadata.v1.Checksum
 	32, // 24: nimbara.shard.v1.CommitObject.attributes:type_name -> nimbara.metadata.v1.Attributes
 	33, // 25: nimbara.shard.v1.CommitObject.conditions:type_name -> nimbara.metadata.v1.Conditions
-	27, // 26: nimbara.shard.v1.DeleteObjects.targets:type_name -> nimbara.shard.v1.DeleteObjects.Target
-	34, // 27: nimbara.shard.v1.LockObject.lock:type_name -> nimbara.metadata.v1.Lock
-	28, // 28: nimbara.shard.v1.ExpireVersions.targets:type_name -> nimbara.shard.v1.ExpireVersions.Target
-	32, // 29: nimbara.shard.v1.UpdateObject.attributes:type_name -> nimbara.metadata.v1.Attributes
-	33, // 30: nimbara.shard.v1.UpdateObject.conditions:type_name -> nimbara.metadata.v1.Conditions
-	31, // 31: nimbara.shard.v1.UpdateObject.checksum:type_name -> nimbara.metadata.v1.Checksum
-	32, // 32: nimbara.shard.v1.CreateUpload.attributes:type_name -> nimbara.metadata.v1.Attributes
-	31, // 33: nimbara.shard.v1.CreateUpload.checksum:type_name -> nimbara.metadata.v1.Checksum
-	4,  // 34: nimbara.shard.v1.CommitPart.content:type_name -> nimbara.shard.v1.NewContent
-	31, // 35: nimbara.shard.v1.CommitPart.checksum:type_name -> nimbara.metadata.v1.Checksum
-	35, // 36: nimbara.shard.v1.CompleteUpload.parts:type_name -> nimbara.metadata.v1.CompletedPart
-	31, // 37: nimbara.shard.v1.CompleteUpload.checksum:type_name -> nimbara.metadata.v1.Checksum
-	33, // 38: nimbara.shard.v1.CompleteUpload.conditions:type_name -> nimbara.metadata.v1.Conditions
-	29, // 39: nimbara.shard.v1.ChangeSegments.segments:type_name -> nimbara.shard.v1.ChangeSegments.Segment
-	36, // 40: nimbara.shard.v1.FleetDelta.fleet:type_name -> nimbara.shard.v1.FleetRow
-	1,  // 41: nimbara.shard.v1.SetSeal.action:type_name -> nimbara.shard.v1.SetSeal.Action
-	30, // 42: nimbara.shard.v1.ConfigureBucket.configuration:type_name -> nimbara.metadata.v1.BucketConfiguration
-	22, // 43: nimbara.shard.v1.AdoptPieces.adoptions:type_name -> nimbara.shard.v1.Adoption
-	26, // 44: nimbara.shard.v1.RewrapKeys.keys:type_name -> nimbara.shard.v1.RewrappedKey
-	33, // 45: nimbara.shard.v1.DeleteObjects.Target.conditions:type_name -> nimbara.metadata.v1.Conditions
-	0,  // 46: nimbara.shard.v1.ExpireVersions.Target.action:type_name -> nimbara.shard.v1.ExpireVersions.Action
-	47, // [47:47] is the sub-list for method output_type
-	47, // [47:47] is the sub-list for method input_type
-	47, // [47:47] is the sub-list for extension type_name
-	47, // [47:47] is the sub-list for extension extendee
-	0,  // [0:47] is the sub-list for field type_name
+	34, // 26: nimbara.shard.v1.CommitObject.source:type_name -> nimbara.metadata.v1.SourceVersion
+	27, // 27: nimbara.shard.v1.DeleteObjects.targets:type_name -> nimbara.shard.v1.DeleteObjects.Target
+	35, // 28: nimbara.shard.v1.LockObject.lock:type_name -> nimbara.metadata.v1.Lock
+	28, // 29: nimbara.shard.v1.ExpireVersions.targets:type_name -> nimbara.shard.v1.ExpireVersions.Target
+	32, // 30: nimbara.shard.v1.UpdateObject.attributes:type_name -> nimbara.metadata.v1.Attributes
+	33, // 31: nimbara.shard.v1.UpdateObject.conditions:type_name -> nimbara.metadata.v1.Conditions
+	31, // 32: nimbara.shard.v1.UpdateObject.checksum:type_name -> nimbara.metadata.v1.Checksum
+	32, // 33: nimbara.shard.v1.CreateUpload.attributes:type_name -> nimbara.metadata.v1.Attributes
+	31, // 34: nimbara.shard.v1.CreateUpload.checksum:type_name -> nimbara.metadata.v1.Checksum
+	4,  // 35: nimbara.shard.v1.CommitPart.content:type_name -> nimbara.shard.v1.NewContent
+	31, // 36: nimbara.shard.v1.CommitPart.checksum:type_name -> nimbara.metadata.v1.Checksum
+	36, // 37: nimbara.shard.v1.CompleteUpload.parts:type_name -> nimbara.metadata.v1.CompletedPart
+	31, // 38: nimbara.shard.v1.CompleteUpload.checksum:type_name -> nimbara.metadata.v1.Checksum
+	33, // 39: nimbara.shard.v1.CompleteUpload.conditions:type_name -> nimbara.metadata.v1.Conditions
+	29, // 40: nimbara.shard.v1.ChangeSegments.segments:type_name -> nimbara.shard.v1.ChangeSegments.Segment
+	37, // 41: nimbara.shard.v1.FleetDelta.fleet:type_name -> nimbara.shard.v1.FleetRow
+	1,  // 42: nimbara.shard.v1.SetSeal.action:type_name -> nimbara.shard.v1.SetSeal.Action
+	30, // 43: nimbara.shard.v1.ConfigureBucket.configuration:type_name -> nimbara.metadata.v1.BucketConfiguration
+	22, // 44: nimbara.shard.v1.AdoptPieces.adoptions:type_name -> nimbara.shard.v1.Adoption
+	26, // 45: nimbara.shard.v1.RewrapKeys.keys:type_name -> nimbara.shard.v1.RewrappedKey
+	33, // 46: nimbara.shard.v1.DeleteObjects.Target.conditions:type_name -> nimbara.metadata.v1.Conditions
+	0,  // 47: nimbara.shard.v1.ExpireVersions.Target.action:type_name -> nimbara.shard.v1.ExpireVersions.Action
+	48, // [48:48] is the sub-list for method output_type
+	48, // [48:48] is the sub-list for method input_type
+	48, // [48:48] is the sub-list for extension type_name
+	48, // [48:48] is the sub-list for extension extendee
+	0,  // [0:48] is the sub-list for field type_name
 }
 
 func init() { file_shardpb_commands_proto_init() }

@@ -49,6 +49,7 @@ const (
 	Rejection_REJECTION_OBJECT_LOCKED            Rejection = 30
 	Rejection_REJECTION_OBJECT_LOCK_DISABLED     Rejection = 31
 	Rejection_REJECTION_DESTRUCTION_FORBIDDEN    Rejection = 32
+	Rejection_REJECTION_SOURCE_CHANGED           Rejection = 33
 )
 
 // Enum value maps for Rejection.
@@ -77,6 +78,7 @@ var (
 		30: "REJECTION_OBJECT_LOCKED",
 		31: "REJECTION_OBJECT_LOCK_DISABLED",
 		32: "REJECTION_DESTRUCTION_FORBIDDEN",
+		33: "REJECTION_SOURCE_CHANGED",
 	}
 	Rejection_value = map[string]int32{
 		"REJECTION_NONE":                     0,
@@ -102,6 +104,7 @@ var (
 		"REJECTION_OBJECT_LOCKED":            30,
 		"REJECTION_OBJECT_LOCK_DISABLED":     31,
 		"REJECTION_DESTRUCTION_FORBIDDEN":    32,
+		"REJECTION_SOURCE_CHANGED":           33,
 	}
 )
 
@@ -204,8 +207,14 @@ type ObjectRow struct {
 	CompletionDigest []byte `protobuf:"bytes,3,opt,name=completion_digest,json=completionDigest,proto3" json:"completion_digest,omitempty"`
 	// The end of the object's retention in the shard's elapsed time.
 	RetentionEndMillis int64 `protobuf:"varint,4,opt,name=retention_end_millis,json=retentionEndMillis,proto3" json:"retention_end_millis,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The shard time of Object.modified_unix_nanos, if Object.version and Object.sequence show an earlier one.
+	// This and the following fields are absent before feature version 5.
+	ModifiedAt int64 `protobuf:"varint,5,opt,name=modified_at,json=modifiedAt,proto3" json:"modified_at,omitempty"`
+	// The time at which the version became noncurrent, by the wall clock and by the shard's. 0 in the latest version.
+	NoncurrentUnixNanos int64 `protobuf:"varint,6,opt,name=noncurrent_unix_nanos,json=noncurrentUnixNanos,proto3" json:"noncurrent_unix_nanos,omitempty"`
+	NoncurrentAt        int64 `protobuf:"varint,7,opt,name=noncurrent_at,json=noncurrentAt,proto3" json:"noncurrent_at,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *ObjectRow) Reset() {
@@ -262,6 +271,27 @@ func (x *ObjectRow) GetCompletionDigest() []byte {
 func (x *ObjectRow) GetRetentionEndMillis() int64 {
 	if x != nil {
 		return x.RetentionEndMillis
+	}
+	return 0
+}
+
+func (x *ObjectRow) GetModifiedAt() int64 {
+	if x != nil {
+		return x.ModifiedAt
+	}
+	return 0
+}
+
+func (x *ObjectRow) GetNoncurrentUnixNanos() int64 {
+	if x != nil {
+		return x.NoncurrentUnixNanos
+	}
+	return 0
+}
+
+func (x *ObjectRow) GetNoncurrentAt() int64 {
+	if x != nil {
+		return x.NoncurrentAt
 	}
 	return 0
 }
@@ -1446,12 +1476,16 @@ const file_shardpb_rows_proto_rawDesc = "" +
 	"\n" +
 	"segment_id\x18\x01 \x01(\fR\tsegmentId\x12\x1b\n" +
 	"\tstream_id\x18\x02 \x01(\fR\bstreamId\x12\x1b\n" +
-	"\tupload_id\x18\x03 \x01(\fR\buploadId\"\xd7\x01\n" +
+	"\tupload_id\x18\x03 \x01(\fR\buploadId\"\xd1\x02\n" +
 	"\tObjectRow\x123\n" +
 	"\x06object\x18\x01 \x01(\v2\x1b.nimbara.metadata.v1.ObjectR\x06object\x126\n" +
 	"\acontent\x18\x02 \x01(\v2\x1c.nimbara.shard.v1.ContentRefR\acontent\x12+\n" +
 	"\x11completion_digest\x18\x03 \x01(\fR\x10completionDigest\x120\n" +
-	"\x14retention_end_millis\x18\x04 \x01(\x03R\x12retentionEndMillis\"\x98\x01\n" +
+	"\x14retention_end_millis\x18\x04 \x01(\x03R\x12retentionEndMillis\x12\x1f\n" +
+	"\vmodified_at\x18\x05 \x01(\x03R\n" +
+	"modifiedAt\x122\n" +
+	"\x15noncurrent_unix_nanos\x18\x06 \x01(\x03R\x13noncurrentUnixNanos\x12#\n" +
+	"\rnoncurrent_at\x18\a \x01(\x03R\fnoncurrentAt\"\x98\x01\n" +
 	"\x0eLockSummaryRow\x12*\n" +
 	"\x11until_unix_millis\x18\x01 \x01(\x03R\x0funtilUnixMillis\x120\n" +
 	"\x14retention_end_millis\x18\x02 \x01(\x03R\x12retentionEndMillis\x12(\n" +
@@ -1559,7 +1593,7 @@ const file_shardpb_rows_proto_rawDesc = "" +
 	"\vis_complete\x18\x03 \x01(\bR\n" +
 	"isComplete\x12'\n" +
 	"\x0frewrapped_count\x18\x04 \x01(\x04R\x0erewrappedCount\x12#\n" +
-	"\rdamaged_count\x18\x05 \x01(\x04R\fdamagedCount*\xda\x05\n" +
+	"\rdamaged_count\x18\x05 \x01(\x04R\fdamagedCount*\xf8\x05\n" +
 	"\tRejection\x12\x12\n" +
 	"\x0eREJECTION_NONE\x10\x00\x12\x17\n" +
 	"\x13REJECTION_MALFORMED\x10\x01\x12\x1c\n" +
@@ -1584,7 +1618,8 @@ const file_shardpb_rows_proto_rawDesc = "" +
 	"\"REJECTION_VERSION_IS_DELETE_MARKER\x10\x13\x12\x1b\n" +
 	"\x17REJECTION_OBJECT_LOCKED\x10\x1e\x12\"\n" +
 	"\x1eREJECTION_OBJECT_LOCK_DISABLED\x10\x1f\x12#\n" +
-	"\x1fREJECTION_DESTRUCTION_FORBIDDEN\x10 B*Z(github.com/nimbara/nimbara/proto/shardpbb\x06proto3"
+	"\x1fREJECTION_DESTRUCTION_FORBIDDEN\x10 \x12\x1c\n" +
+	"\x18REJECTION_SOURCE_CHANGED\x10!B*Z(github.com/nimbara/nimbara/proto/shardpbb\x06proto3"
 
 var (
 	file_shardpb_rows_proto_rawDescOnce sync.Once
