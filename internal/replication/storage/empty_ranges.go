@@ -16,7 +16,7 @@ const (
 	maxEmptyRanges = 64
 )
 
-// emptyRange is a part of the index, lower <= key < upper, that has only deleted entries.
+// emptyRange is a part of the index or of a group's rows, lower <= key < upper, that has only deleted entries.
 type emptyRange struct {
 	lower, upper []byte
 	// deletedKeyCount is an estimate. Each split halves it, which bounds the splits.
@@ -152,7 +152,7 @@ func (s *State) confirmEmptyRange(candidate emptyRange) {
 	})
 }
 
-// entryIterator visits the entries of all generations, by their complete keys. It seeks past the known
+// entryIterator visits index entries or rows, by their complete keys. It seeks past the known
 // empty ranges, and collects the unknown ones that it crosses.
 type entryIterator struct {
 	iterator *pebble.Iterator
@@ -162,13 +162,15 @@ type entryIterator struct {
 	// end is the current upper bound of iterator: the start of the next skipped range, or upper.
 	end []byte
 	// origin is the lowest key that the last move could have reached.
-	origin     []byte
-	stepCount  int
-	candidates []emptyRange
+	origin    []byte
+	moveCount int
+	// candidates has the ranges whose crossing took at least minCandidateSize steps and seeks.
+	candidates       []emptyRange
+	minCandidateSize int
 }
 
 func newEntryIterator(reader pebble.Reader, known []emptyRange, lower, upper []byte) (*entryIterator, error) {
-	entries := &entryIterator{upper: upper, end: upper}
+	entries := &entryIterator{upper: upper, end: upper, minCandidateSize: minDeletedKeyCount}
 	for _, empty := range known {
 		if !empty.isPending && bytes.Compare(empty.lower, upper) < 0 && bytes.Compare(lower, empty.upper) < 0 {
 			entries.skipped = append(entries.skipped, empty)
@@ -218,9 +220,10 @@ func (entries *entryIterator) seekOutsideRanges(key []byte) bool {
 }
 
 func (entries *entryIterator) finishMove(isValid bool) bool {
-	previousCount := entries.stepCount
-	entries.stepCount = entries.iterator.Stats().ForwardStepCount[pebble.InternalIterCall]
-	if deletedKeyCount := entries.stepCount - previousCount; deletedKeyCount >= minDeletedKeyCount {
+	previousCount := entries.moveCount
+	stats := entries.iterator.Stats()
+	entries.moveCount = stats.ForwardStepCount[pebble.InternalIterCall] + stats.ForwardSeekCount[pebble.InternalIterCall]
+	if deletedKeyCount := entries.moveCount - previousCount; deletedKeyCount >= entries.minCandidateSize {
 		candidate := emptyRange{lower: bytes.Clone(entries.origin), upper: entries.upper, deletedKeyCount: deletedKeyCount}
 		if isValid {
 			candidate.upper = bytes.Clone(entries.iterator.Key())

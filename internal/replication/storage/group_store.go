@@ -30,6 +30,8 @@ type GroupStore struct {
 	generation atomic.Uint32
 	// shared is the snapshot of the last commit, or nil. Only its writers need mutex.
 	shared atomic.Pointer[sharedSnapshot]
+	// deletedRanges is nil while a transaction has it. Only a commit returns it, because it reflects the batch.
+	deletedRanges *deletedRanges
 }
 
 // GetRecord returns the current record. Its State is nil if there is no replica.
@@ -59,6 +61,10 @@ type Transaction struct {
 	writeError error
 	// pointIterator serves every Get, which spares the later ones its construction and the opening of tables.
 	pointIterator *pebble.Iterator
+	// pointStepCount is that of pointIterator after the last Get of an absent key.
+	pointStepCount int
+	deletedRanges  *deletedRanges
+	setCount       int
 
 	// index is nil if the rows are not indexed. indexValue is a buffer.
 	index          *kv.Index
@@ -73,43 +79,22 @@ func (s *GroupStore) Begin() *Transaction {
 	transaction := s.state.newTransaction(s.database.NewIndexedBatch(), record.Generation, s.state.getGroupIndex(s.group))
 	transaction.store = s
 	transaction.record = record
+	if s.deletedRanges != nil {
+		transaction.deletedRanges = s.deletedRanges
+		s.deletedRanges = nil
+	}
 	return transaction
 }
 
 // GetState returns the applied state at the start of the transaction.
 func (t *Transaction) GetState() *pb.AppliedState { return t.record.State }
 
-// Get implements kv.Reader. Most keys that a command reads do not exist yet, so unlike
-// pebble.Batch.Get it consults the filters of the lowest level before it reads a block.
-func (t *Transaction) Get(key []byte) (value []byte, found bool, err error) {
-	options := pebble.IterOptions{UseL6Filters: true}
-	if t.pointIterator != nil {
-		t.pointIterator.SetOptions(&options) // It then sees the writes since the last call.
-	} else if t.pointIterator, err = t.batch.NewIter(&options); err != nil {
-		return nil, false, fmt.Errorf("read key %x: %w", key, err)
-	}
-	found = t.pointIterator.SeekPrefixGE(t.encodeKey(key))
-	if found {
-		value = append([]byte{}, t.pointIterator.Value()...)
-	}
-	if err := t.pointIterator.Error(); err != nil {
-		return nil, false, fmt.Errorf("read key %x: %w", key, err)
-	}
-	return value, found, nil
-}
-
-func (t *Transaction) closePointIterator() {
-	if t.pointIterator != nil {
-		_ = t.pointIterator.Close() // Get has returned its errors.
-		t.pointIterator = nil
-	}
-}
-
 // Set implements kv.Transaction.
 func (t *Transaction) Set(key, value []byte) {
 	operation := t.batch.SetDeferred(prefixSize+len(key), len(value))
 	copy(operation.Value, value)
-	t.finishOperation(operation, key)
+	t.deletedRanges.recordSet(t.finishOperation(operation, key))
+	t.setCount++
 	if t.isIndexed(key) {
 		t.setIndexEntry(key, value)
 	}
@@ -117,17 +102,22 @@ func (t *Transaction) Set(key, value []byte) {
 
 // Delete implements kv.Transaction.
 func (t *Transaction) Delete(key []byte) {
-	t.finishOperation(t.batch.DeleteDeferred(prefixSize+len(key)), key)
+	t.deletedRanges.recordDeletion(t.finishOperation(t.batch.DeleteDeferred(prefixSize+len(key)), key))
+	if t.deletedRanges.deletionCount%deletionsPerProbe == 0 {
+		t.writeError = cmp.Or(t.writeError, t.probeDeletedRange(t.encodeKey(key)))
+	}
 	if t.isIndexed(key) {
 		t.deleteIndexEntry(key)
 	}
 }
 
-func (t *Transaction) finishOperation(operation *pebble.DeferredBatchOp, key []byte) {
-	t.appendKey(operation.Key[:0], key)
+// finishOperation returns the encoded key, which is valid until the next write.
+func (t *Transaction) finishOperation(operation *pebble.DeferredBatchOp, key []byte) []byte {
+	encodedKey := t.appendKey(operation.Key[:0], key)
 	if err := operation.Finish(); err != nil && t.writeError == nil {
 		t.writeError = err
 	}
+	return encodedKey
 }
 
 // Commit makes the writes and state visible together, without making them durable.
@@ -144,6 +134,7 @@ func (t *Transaction) Commit(state *pb.AppliedState) error {
 		return fmt.Errorf("commit state of group %s: %w", store.group, err)
 	}
 	store.record = record
+	store.deletedRanges = t.deletedRanges
 	store.renewSnapshot()
 	return nil
 }
@@ -190,16 +181,23 @@ func (r rowReader) Get(key []byte) ([]byte, bool, error) {
 	return owned, true, closer.Close()
 }
 
+// encodeBounds takes the bounds of kv.Reader.NewIterator. The results are ordered, and within the generation.
+func (r rowReader) encodeBounds(lower, upper []byte) (encodedLower, encodedUpper []byte) {
+	encodedLower = r.encodeKey(lower)
+	switch {
+	case upper == nil:
+		return encodedLower, encodePrefix(r.generation + 1)
+	case bytes.Compare(upper, lower) < 0:
+		return encodedLower, encodedLower
+	default:
+		return encodedLower, r.encodeKey(upper)
+	}
+}
+
 // NewIterator implements kv.Reader.
 func (r rowReader) NewIterator(lower, upper []byte) (kv.Iterator, error) {
-	options := &pebble.IterOptions{LowerBound: r.encodeKey(lower), UpperBound: encodePrefix(r.generation + 1)}
-	if upper != nil {
-		options.UpperBound = r.encodeKey(upper)
-		if bytes.Compare(upper, lower) < 0 {
-			options.UpperBound = options.LowerBound
-		}
-	}
-	iterator, err := r.reader.NewIter(options)
+	lower, upper = r.encodeBounds(lower, upper)
+	iterator, err := r.reader.NewIter(&pebble.IterOptions{LowerBound: lower, UpperBound: upper})
 	if err != nil {
 		return nil, fmt.Errorf("create iterator: %w", err)
 	}

@@ -83,7 +83,10 @@ func (t *Transaction) commitBatch() error {
 }
 
 func (s *State) newTransaction(batch *pebble.Batch, generation uint32, index *kv.Index) *Transaction {
-	return &Transaction{rowReader: s.newRowReader(batch, generation), batch: batch, index: index, emptyRanges: &s.emptyRanges}
+	return &Transaction{
+		rowReader: s.newRowReader(batch, generation), batch: batch, index: index, emptyRanges: &s.emptyRanges,
+		deletedRanges: &deletedRanges{},
+	}
 }
 
 // updateEntries calls update with each indexed row of generation from lower on, and commits its writes.

@@ -1,0 +1,162 @@
+package storage
+
+import (
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/nimbara/nimbara/internal/base/testcheck"
+	"github.com/nimbara/nimbara/internal/replication/kv"
+	pb "github.com/nimbara/nimbara/proto/replicationpb"
+)
+
+func formatVersionKey(index int) []byte { return fmt.Appendf(nil, "v%06d", index) }
+
+func openTestGroup(t *testing.T) *GroupStore {
+	state := openTestState(t, vfs.NewMem())
+	createReplicas(t, state)
+	return state.GetGroup(1)
+}
+
+func commitTransaction(t *testing.T, store *GroupStore, modify func(*Transaction)) {
+	transaction := store.Begin()
+	defer transaction.Close()
+	modify(transaction)
+	testcheck.RequireNoError(t, transaction.Commit(&pb.AppliedState{}))
+}
+
+// countStepsToEnd requires that the table of formatVersionKey has no row from lower on.
+func countStepsToEnd(t *testing.T, transaction *Transaction, lower []byte) int {
+	iterator, err := transaction.NewIterator(lower, []byte("w"))
+	testcheck.RequireNoError(t, err)
+	if iterator.First() {
+		t.Fatalf("the seek from %q found %q, expected no row", lower, iterator.Key())
+	}
+	stepCount := iterator.(*transactionIterator).entries.moveCount
+	testcheck.RequireNoError(t, iterator.Close())
+	return stepCount
+}
+
+// The sequence is that of a delete marker in a suspended bucket, after all versions of its key were removed.
+func TestSeekDoesNotStepOverRowsThatEarlierEntriesDeleted(t *testing.T) {
+	const rowCount = 20_000
+	for name, getDeletedIndex := range map[string]func(int) int{
+		"ascending":  func(step int) int { return 1 + step },
+		"descending": func(step int) int { return rowCount - step },
+	} {
+		t.Run(name, func(t *testing.T) {
+			store := openTestGroup(t)
+			commitTransaction(t, store, func(transaction *Transaction) {
+				for step := range rowCount {
+					transaction.Set(formatVersionKey(1+step), nil)
+				}
+			})
+			for first := 0; first < rowCount; first += 1000 {
+				commitTransaction(t, store, func(transaction *Transaction) {
+					for step := first; step < first+1000; step++ {
+						transaction.Delete(formatVersionKey(getDeletedIndex(step)))
+					}
+				})
+			}
+			commitTransaction(t, store, func(transaction *Transaction) {
+				stepCount := 0
+				for range 20 {
+					transaction.Set(formatVersionKey(0), nil)
+					transaction.Delete(formatVersionKey(0))
+					stepCount += countStepsToEnd(t, transaction, formatVersionKey(0))
+				}
+				if stepCount > 4*deletionsPerProbe {
+					t.Errorf("20 seeks took %d steps, expected at most %d", stepCount, 4*deletionsPerProbe)
+				}
+			})
+		})
+	}
+}
+
+func TestGetDoesNotStepOverEarlierValuesOfDeletedKey(t *testing.T) {
+	const cycleCount = 2000
+	commitTransaction(t, openTestGroup(t), func(transaction *Transaction) {
+		key := []byte("index")
+		for range cycleCount {
+			transaction.Set(key, nil)
+			transaction.Delete(key)
+			if _, found, err := transaction.Get(key); found || err != nil {
+				t.Fatalf("Get of a deleted key returned %v and %v, expected false and nil", found, err)
+			}
+		}
+		stepCount := transaction.pointIterator.Stats().ForwardStepCount[pebble.InternalIterCall]
+		if stepCount > cycleCount*minDeletedRowCount {
+			t.Errorf("%d calls took %d steps, expected at most %d each", cycleCount, stepCount, minDeletedRowCount)
+		}
+	})
+}
+
+func expectRowsInRange(t *testing.T, transaction *Transaction, rows map[string]bool, lower, upper []byte) {
+	var actualKeys []string
+	testcheck.RequireNoError(t, kv.ScanRange(transaction, lower, upper, func(key, _ []byte) error {
+		actualKeys = append(actualKeys, string(key))
+		return nil
+	}))
+	expectedKeys := slices.DeleteFunc(slices.Sorted(maps.Keys(rows)), func(key string) bool {
+		return key < string(lower) || key >= string(upper)
+	})
+	if !slices.Equal(actualKeys, expectedKeys) {
+		t.Fatalf("the keys from %q to %q are %q, expected %q", lower, upper, actualKeys, expectedKeys)
+	}
+}
+
+func TestDeletedRangesHideNoRow(t *testing.T) {
+	store := openTestGroup(t)
+	random := rand.New(rand.NewPCG(3, 4))
+	drawKey := func(index int) []byte { return append(formatVersionKey(index), make([]byte, random.IntN(2))...) }
+	committedRows := map[string]bool{}
+	for range 150 {
+		rows := maps.Clone(committedRows)
+		transaction := store.Begin()
+		for range 12 {
+			first := random.IntN(200)
+			key := drawKey(first)
+			switch random.IntN(4) {
+			case 0:
+				transaction.Set(key, nil)
+				rows[string(key)] = true
+			case 1:
+				stride := random.IntN(2)
+				for offset := range random.IntN(100) {
+					key = drawKey(first + offset*stride)
+					transaction.Delete(key)
+					delete(rows, string(key))
+				}
+			case 2:
+				expectRowsInRange(t, transaction, rows, key, drawKey(first+random.IntN(100)))
+			}
+			if _, found, err := transaction.Get(key); err != nil || found != rows[string(key)] {
+				t.Fatalf("Get(%q) returned %v and %v, expected %v", key, found, err, rows[string(key)])
+			}
+		}
+		if random.IntN(10) > 0 {
+			testcheck.RequireNoError(t, transaction.Commit(&pb.AppliedState{}))
+			committedRows = rows
+		}
+		transaction.Close()
+	}
+}
+
+func TestIteratorRecordsNoRangeAfterALaterSet(t *testing.T) {
+	commitTransaction(t, openTestGroup(t), func(transaction *Transaction) {
+		for index := range 2 * minDeletedRowCount {
+			transaction.Delete(formatVersionKey(index))
+		}
+		iterator, err := transaction.NewIterator(nil, nil)
+		testcheck.RequireNoError(t, err)
+		transaction.Set(formatVersionKey(1), nil)
+		iterator.First()
+		testcheck.RequireNoError(t, iterator.Close())
+		expectRowsInRange(t, transaction, map[string]bool{string(formatVersionKey(1)): true}, nil, []byte("w"))
+	})
+}
