@@ -66,3 +66,19 @@ them while it waits for one of the permits that let listings read the store on h
 
 The client's separate limit for the calls of listings and bulk deletions is gone, and its other call limits are a `fairshare.Semaphore` with their own share rule.
 [The measurements](listing-index.md#measurements) include the index.
+
+## Permits last until the work ends
+
+The lease of 1 s made the gate a rate limit for slow work, without a bound on what was in progress (overload-3, -4 and -7). Removing the lease would let one stalled shard
+take every permit again. So each resource now has its own bound, which a request holds for as long as it uses the resource:
+
+| Resource | Bound | Held until |
+|---|---|---|
+| Processors | The gate's permits, weighted by rows or bytes | The request ends, or exchanges them after 1 s |
+| Requests that wait | 16,384 long-running permits. Without room, the request keeps its first permits | The request ends |
+| A shard's apply | 16,384 rows for each shard | The entry is applied |
+| Responses above 8 KiB | 256 MiB, and encodings on half of the processors | gRPC frees the buffer |
+| A gateway's decoded properties, and its calls of a deletion | Two gates sized by `memory_limit`, as for listings | The request ends |
+
+Each is divided between accounts. Weights alone were rejected for the shard: one goroutine applies it, so a weight that protects it leaves the other 127 idle.
+gRPC cancels a stream's context before it has written the response, so the release is tied to the buffer. A connection that closes frees no buffer, so the collector releases those.

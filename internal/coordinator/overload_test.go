@@ -3,6 +3,7 @@ package coordinator
 import (
 	"context"
 	"errors"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -13,7 +14,9 @@ import (
 
 	"github.com/nimbara/nimbara/internal/base/testcheck"
 	"github.com/nimbara/nimbara/internal/model/ids"
+	"github.com/nimbara/nimbara/internal/rpc/overload"
 	"github.com/nimbara/nimbara/internal/rpc/router"
+	"github.com/nimbara/nimbara/proto/controlpb"
 	"github.com/nimbara/nimbara/proto/metadatapb"
 	"github.com/nimbara/nimbara/proto/nodepb"
 )
@@ -36,6 +39,8 @@ func TestOverloadRefusesOnlyNewCustomerOperations(t *testing.T) {
 		for method, expected := range map[string]error{
 			metadatapb.Metadata_BeginSegment_FullMethodName: router.ErrOverloaded,
 			metadatapb.Metadata_CommitObject_FullMethodName: context.DeadlineExceeded,
+			controlpb.Buckets_ResolveBucket_FullMethodName:  router.ErrOverloaded,
+			controlpb.Accounts_ListKeys_FullMethodName:      router.ErrOverloaded,
 			nodepb.NodeService_Heartbeat_FullMethodName:     nil,
 		} {
 			if err := callInterceptor(t, intercept, method, func() {}); !errors.Is(err, expected) {
@@ -95,4 +100,40 @@ func TestRequestsOfOneAccountDelayNoOtherAccount(t *testing.T) {
 			t.Errorf("the other account's request returned %v after %s, expected nil at once", err, time.Since(start))
 		}
 	})
+}
+
+func TestUnreadResponsesOfOneAccountHaveAMemoryLimit(t *testing.T) {
+	const responseSize = 16 << 20
+	var account ids.AccountID
+	intercept := newGateInterceptor(8, func(context.Context) (ids.AccountID, bool) { return account, true })
+	response := &controlpb.BucketInfo{Name: strings.Repeat("a", responseSize)}
+	resolveBucket := func(timeout time.Duration) (any, error) {
+		ctx, cancel := context.WithTimeout(t.Context(), timeout)
+		defer cancel()
+		info := &grpc.UnaryServerInfo{FullMethod: controlpb.Buckets_ResolveBucket_FullMethodName}
+		return intercept(ctx, nil, info, func(context.Context, any) (any, error) { return response, nil })
+	}
+	account = 1
+	var unreadResponses []any
+	for {
+		unread, err := resolveBucket(100 * time.Millisecond)
+		if errors.Is(err, context.DeadlineExceeded) {
+			break
+		}
+		testcheck.RequireNoError(t, err)
+		unreadResponses = append(unreadResponses, unread)
+		if len(unreadResponses)*responseSize > responseMemoryLimit {
+			t.Fatalf("%d responses of %d bytes are unread, expected at most %d bytes",
+				len(unreadResponses), responseSize, responseMemoryLimit)
+		}
+	}
+	account = 2
+	_, err := resolveBucket(time.Minute)
+	testcheck.RequireNoError(t, err)
+	for _, unread := range unreadResponses {
+		unread.(*overload.ReservedResponse).Release()
+	}
+	account = 1
+	_, err = resolveBucket(time.Minute)
+	testcheck.RequireNoError(t, err)
 }

@@ -20,6 +20,7 @@ import (
 	"github.com/nimbara/nimbara/internal/base/fairshare"
 	"github.com/nimbara/nimbara/internal/base/requesttrace"
 	"github.com/nimbara/nimbara/internal/rpc/overload"
+	"github.com/nimbara/nimbara/internal/rpc/router"
 )
 
 // requestFilter runs before an operation. It parses, validates and authenticates the request,
@@ -27,6 +28,7 @@ import (
 type requestFilter struct {
 	ctx            context.Context
 	cluster        *client.Client
+	getShardCount  func(context.Context) (int, error)
 	credentials    *credentialCache
 	corsRules      *corsCache
 	region         string
@@ -37,8 +39,9 @@ type requestFilter struct {
 	// busyConnections counts the connections that have an authenticated request in progress.
 	busyConnections *fairshare.Semaphore
 	idleConnections *idleConnections
-	gate            *overload.Gate
-	logger          *slog.Logger
+	// selectGate chooses the gate of a request.
+	gate, configurationGate, deletionGate *overload.Gate
+	logger                                *slog.Logger
 	// accessLog may be nil.
 	accessLog *slog.Logger
 	// logLimit keeps an outage from logging every request.
@@ -46,24 +49,28 @@ type requestFilter struct {
 }
 
 func newRequestFilter(ctx context.Context, cluster *client.Client, credentials *credentialCache,
-	corsRules *corsCache, settings Config,
+	coordinators *router.Router, settings Config,
 ) *requestFilter {
+	runtimeLimit := settings.Client.GetRuntimeMemoryLimit()
 	return &requestFilter{
-		ctx:             ctx,
-		cluster:         cluster,
-		credentials:     credentials,
-		corsRules:       corsRules,
-		region:          settings.Region,
-		domain:          settings.Domain,
-		stallTimeout:    settings.StallTimeout,
-		documentMemory:  fairshare.NewSemaphore(documentMemoryLimit),
-		responseMemory:  newResponseMemory(settings.Client.GetRuntimeMemoryLimit()),
-		busyConnections: fairshare.NewSemaphore(int64(settings.MaxConnections)),
-		idleConnections: newIdleConnections(),
-		gate:            newGate(settings.MaxActiveRequests),
-		logger:          settings.Logger,
-		accessLog:       settings.AccessLog,
-		logLimit:        rate.NewLimiter(5, 50),
+		ctx:               ctx,
+		cluster:           cluster,
+		credentials:       credentials,
+		getShardCount:     coordinators.GetShardCount,
+		corsRules:         newCORSCache(coordinators),
+		region:            settings.Region,
+		domain:            settings.Domain,
+		stallTimeout:      settings.StallTimeout,
+		documentMemory:    fairshare.NewSemaphore(documentMemoryLimit),
+		responseMemory:    newResponseMemory(runtimeLimit),
+		busyConnections:   fairshare.NewSemaphore(int64(settings.MaxConnections)),
+		idleConnections:   newIdleConnections(),
+		gate:              newGate(settings.MaxActiveRequests),
+		configurationGate: newMemoryGate(runtimeLimit, memoryPerConfiguration),
+		deletionGate:      newMemoryGate(runtimeLimit, memoryPerShardDeletion),
+		logger:            settings.Logger,
+		accessLog:         settings.AccessLog,
+		logLimit:          rate.NewLimiter(5, 50),
 	}
 }
 

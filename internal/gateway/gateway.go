@@ -132,7 +132,7 @@ func Run(ctx context.Context, settings Config) error {
 		tasks.Go(func() { monitorReadiness(requestContext, coordinators, cluster, &credentials.clock, settings) })
 	})
 	tasks.Go(func() { reachability.ReportLinks(requestContext, coordinators, reachability.FailedAndSlowLinks) })
-	return serve(ctx, newRequestFilter(requestContext, cluster, credentials, newCORSCache(coordinators), settings), settings)
+	return serve(ctx, newRequestFilter(requestContext, cluster, credentials, coordinators, settings), settings)
 }
 
 // startClientTasks maintains the node connections of cluster, and the memory limit that

@@ -32,9 +32,7 @@ func newResponseMemory(runtimeLimit int64) responseMemory {
 	return responseMemory{
 		documents:   fairshare.NewSemaphore(runtimeLimit / 16),
 		copyBuffers: fairshare.NewSemaphore(runtimeLimit / 32),
-		listings: overload.NewGate(overload.Limits{
-			PermitCount: int(runtimeLimit / memoryPerListing), Timeout: admissionTimeout, KeepsPermits: true,
-		}),
+		listings:    newMemoryGate(runtimeLimit, memoryPerListing),
 	}
 }
 

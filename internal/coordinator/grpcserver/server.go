@@ -19,6 +19,7 @@ import (
 	"github.com/nimbara/nimbara/internal/model/fleet"
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/rpc/callstream"
+	"github.com/nimbara/nimbara/internal/rpc/overload"
 	"github.com/nimbara/nimbara/internal/rpc/router"
 )
 
@@ -70,6 +71,7 @@ func (server *Server) newGRPCServer(limits profile) *grpc.Server {
 	return grpc.NewServer(append([]grpc.ServerOption{
 		grpc.Creds(identifiedCredentials{server.config.Credentials}),
 		grpc.InTapHandle(server.admitRequest),
+		grpc.ForceServerCodecV2(overload.NewServerCodec()),
 		grpc.MaxRecvMsgSize(limits.maxMessageSize),
 		grpc.MaxConcurrentStreams(limits.maxStreamCount),
 		grpc.MaxHeaderListSize(maxHeaderListSize),

@@ -80,6 +80,7 @@ type Server struct {
 	selectors    selectorCache
 	reportLimits *reportLimiter
 	scanPermits  *fairshare.Semaphore
+	applyBudgets []*fairshare.Semaphore
 
 	invalidReceiptLog rate.Sometimes
 	deletionLog       controlapi.DeletionLog
@@ -97,6 +98,7 @@ func NewServer(config Config) *Server {
 		selectors:    newSelectorCache(config.Fleet),
 		reportLimits: newReportLimiter(),
 		scanPermits:  newScanPermits(),
+		applyBudgets: newApplyBudgets(config.Groups.GetShardCount()),
 
 		invalidReceiptLog: rate.Sometimes{Interval: invalidReceiptLogInterval},
 	}
@@ -136,6 +138,8 @@ type scope struct {
 	keys  []string
 	shard ids.ShardID
 	group replication.Group
+	// applyBudget is that of shard, and is set for a customer's request.
+	applyBudget *fairshare.Semaphore
 	// authorizer is set for a customer's request on keys.
 	authorizer Authorizer
 	// configuration is that of the bucket in the local control replica, and is set with authorizer.
@@ -165,7 +169,7 @@ func (server *Server) authorizeShard(
 	identity, err := server.config.Authorizer.AuthorizeBucket(ctx, ids.BucketID(bucketID), access)
 	return scope{
 		account: identity.GetAccountID(), identity: identity, bucket: ids.BucketID(bucketID),
-		shard: ids.ShardID(shard), group: group,
+		shard: ids.ShardID(shard), group: group, applyBudget: server.applyBudgets[shard],
 	}, err
 }
 

@@ -7,7 +7,6 @@ import (
 
 	"github.com/nimbara/nimbara/internal/base/poll"
 	"github.com/nimbara/nimbara/internal/coordinator/controlapi"
-	"github.com/nimbara/nimbara/internal/coordinator/metadata"
 	"github.com/nimbara/nimbara/internal/model/controlerror"
 	"github.com/nimbara/nimbara/internal/model/objecterror"
 	"github.com/nimbara/nimbara/proto/shardpb"
@@ -27,11 +26,10 @@ const (
 // It returns ErrBucketSealed only from a proposal that stores it. The caller then repeats the write with
 // a new ticket, and a delayed request with the old one must not apply it a second time.
 func proposeUntilUnsealed(ctx context.Context, scope scope, mutation *shardpb.Mutation) (*shardpb.Result, error) {
-	command := &shardpb.Command{Command: &shardpb.Command_Mutation{Mutation: mutation}}
 	mutation.IsRepeatedAfterSeal = scope.authorizer != nil
 	deadline := time.Now().Add(deletionOutcomeTimeout)
 	for delay := minSealRetryDelay; ; delay = poll.DoubleDelay(delay, minSealRetryDelay, maxSealRetryDelay) {
-		result, err := metadata.Propose(ctx, scope.group, command)
+		result, err := proposeWithinBudget(ctx, scope, mutation)
 		if !mutation.GetIsRepeatedAfterSeal() || !errors.Is(err, objecterror.ErrBucketSealed) {
 			return result, err
 		}

@@ -28,7 +28,7 @@ const (
 func getCallSize(call *callpb.Call) int { return proto.Size(call) }
 
 // getReplySize omits a few bytes of framing.
-func getReplySize(reply *callpb.Reply) int { return len(reply.Response) + len(reply.Status) }
+func getReplySize(reply unsentReply) int { return len(reply.Response) + len(reply.Status) }
 
 // splitBySize yields consecutive batches of messages.
 func splitBySize[Message any](messages []Message, getSize func(Message) int) iter.Seq[[]Message] {
@@ -54,6 +54,11 @@ func encodeMessage(message any) ([]byte, error) {
 	if err != nil {
 		return nil, status.Errorf(codes.Internal, "encode %T: %v", message, err)
 	}
+	return limitMessageSize(message, encoded)
+}
+
+// limitMessageSize returns encoded, the encoding of message, unless it exceeds maxMessageSize.
+func limitMessageSize(message any, encoded []byte) ([]byte, error) {
 	if len(encoded) > maxMessageSize {
 		return nil, status.Errorf(codes.ResourceExhausted, "%T has %d bytes, expected at most %d",
 			message, len(encoded), maxMessageSize)

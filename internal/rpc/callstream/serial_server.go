@@ -82,16 +82,16 @@ func (session SerialSession) serveCall(ctx context.Context, reader *bufio.Reader
 	ctx, cancel := context.WithDeadline(grpc.NewContextWithServerTransportStream(ctx, transport), deadline)
 	defer cancel()
 
-	reply := &callpb.Reply{}
+	reply := unsentReply{Reply: &callpb.Reply{}}
 	ctx, err := session.Admit(ctx, &tap.Info{FullMethodName: call.Method})
 	if err == nil {
-		reply.Response, err = session.Server.executeCall(ctx, call)
-	}
-	if err != nil {
+		reply = session.Server.answerCall(ctx, call)
+		defer reply.releaseMemory()
+	} else {
 		reply.Status = encodeStatus(err)
 	}
 	reply.Trailer = encodeMetadata(transport.trailer)
-	return writeDelimited(session.Socket, reply)
+	return writeDelimited(session.Socket, reply.Reply)
 }
 
 // trailerTransport records the trailer of one call.

@@ -13,6 +13,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/nimbara/nimbara/internal/base/batchqueue"
+	"github.com/nimbara/nimbara/internal/rpc/overload"
 	"github.com/nimbara/nimbara/proto/callpb"
 )
 
@@ -25,7 +26,7 @@ const (
 	maxIdleWorkers = 2048
 )
 
-// Server executes the calls of one service. It does not meter their memory, so only
+// Server executes the calls of one service. It does not meter their requests, so only
 // the cluster's own processes may use it.
 type Server struct {
 	callpb.UnimplementedCallsServer
@@ -49,7 +50,35 @@ func NewServer(service *grpc.ServiceDesc, implementation any, interceptor grpc.U
 	return server
 }
 
-func (server *Server) executeCall(ctx context.Context, call *callpb.Call) ([]byte, error) {
+// unsentReply holds the memory of its response until it has been sent.
+type unsentReply struct {
+	*callpb.Reply
+	// reserved is nil unless the interceptor has returned one.
+	reserved *overload.ReservedResponse
+}
+
+func (reply unsentReply) releaseMemory() {
+	if reply.reserved != nil {
+		reply.reserved.Release()
+	}
+}
+
+func (server *Server) answerCall(ctx context.Context, call *callpb.Call) unsentReply {
+	reply := unsentReply{Reply: &callpb.Reply{Id: call.Id}}
+	response, err := server.executeCall(ctx, call)
+	reply.reserved, _ = response.(*overload.ReservedResponse)
+	if reply.reserved != nil {
+		reply.Response, err = limitMessageSize(reply.reserved.Message, reply.reserved.Encoded)
+	} else if err == nil {
+		reply.Response, err = encodeMessage(response)
+	}
+	if err != nil {
+		reply.Status = encodeStatus(err)
+	}
+	return reply
+}
+
+func (server *Server) executeCall(ctx context.Context, call *callpb.Call) (any, error) {
 	handler, found := server.handlers[call.Method]
 	if !found {
 		return nil, status.Errorf(codes.Unimplemented, "method %.200q is not available on a call stream", call.Method)
@@ -61,11 +90,7 @@ func (server *Server) executeCall(ctx context.Context, call *callpb.Call) ([]byt
 		return nil
 	}
 	ctx = metadata.NewIncomingContext(ctx, decodeMetadata(call.Metadata))
-	response, err := handler(server.implementation, ctx, decodeRequest, server.interceptor)
-	if err != nil {
-		return nil, err
-	}
-	return encodeMessage(response)
+	return handler(server.implementation, ctx, decodeRequest, server.interceptor)
 }
 
 // Exchange implements callpb.CallsServer. It cancels and awaits its calls before it returns.
@@ -77,7 +102,7 @@ func (server *Server) Exchange(exchange callpb.Calls_ExchangeServer) error {
 		ctx:      ctx,
 		values:   context.WithoutCancel(ctx),
 		permits:  make(chan struct{}, maxActiveCalls),
-		replies:  batchqueue.NewPaced[*callpb.Reply](batchInterval),
+		replies:  batchqueue.NewPaced[unsentReply](batchInterval),
 		cancels:  map[uint64]context.CancelFunc{},
 	}
 	defer stream.goroutines.Wait()
@@ -108,7 +133,7 @@ type serverStream struct {
 	goroutines sync.WaitGroup
 	// permits has one element per call whose reply is unsent.
 	permits chan struct{}
-	replies *batchqueue.Queue[*callpb.Reply]
+	replies *batchqueue.Queue[unsentReply]
 
 	// mutex guards the fields below.
 	mutex sync.Mutex
@@ -201,11 +226,7 @@ func (stream *serverStream) endCalls() {
 func (stream *serverStream) runWorker(worker chan activeCall) {
 	growStack(0)
 	for call := range worker {
-		response, err := stream.server.executeCall(call.ctx, call.Call)
-		reply := &callpb.Reply{Id: call.Id, Response: response}
-		if err != nil {
-			reply.Status = encodeStatus(err)
-		}
+		reply := stream.server.answerCall(call.ctx, call.Call)
 		call.cancel()
 		stream.finishCall(call.Id, worker)
 		stream.replies.Push(reply)
@@ -234,12 +255,17 @@ func (stream *serverStream) finishCall(id uint64, worker chan activeCall) {
 	stream.idleWorkers = append(stream.idleWorkers, worker)
 }
 
-func (stream *serverStream) sendReplies(replies []*callpb.Reply) error {
+func (stream *serverStream) sendReplies(replies []unsentReply) error {
 	for batch := range splitBySize(replies, getReplySize) {
-		if err := stream.exchange.Send(&callpb.ReplyBatch{Replies: batch}); err != nil {
+		message := &callpb.ReplyBatch{Replies: make([]*callpb.Reply, len(batch))}
+		for index, reply := range batch {
+			message.Replies[index] = reply.Reply
+		}
+		if err := stream.exchange.Send(message); err != nil {
 			return err
 		}
-		for range batch {
+		for _, reply := range batch {
+			reply.releaseMemory()
 			<-stream.permits
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -16,9 +17,12 @@ const (
 	// maxWaitingRequests is about the arrivals of 2 s at a saturated coordinator. It is divided between the
 	// waiting accounts.
 	maxWaitingRequests = 1 << 14
-	// permitLease is the longest time for which a request holds a permit. One that takes
-	// longer is a large or slow transfer, or waits for an outage, and uses little CPU.
+	// permitLease is the time after which a request exchanges its permits for long-running ones. It is then a
+	// large or slow transfer, or waits for an outage, and uses memory but little CPU.
 	permitLease = time.Second
+	// longRunningPermitCount bounds those requests. It exceeds the connections of a gateway, and takes about
+	// 512 MiB of stacks in a coordinator. A request beyond its account's share keeps its first permits.
+	longRunningPermitCount = 1 << 14
 	// minTimeoutFraction is the part of Limits.Timeout that a request of the lowest rank waits.
 	minTimeoutFraction = 2.0 / 3
 	// predictionDuration is the time after a refusal in which the gate predicts timeouts.
@@ -50,10 +54,11 @@ type Request struct {
 
 // Gate divides its permits between the accounts that fairshare.WithAccount names. It refuses only a request
 // that would wait beyond its timeout, so a past overload does not affect a load that the server can carry.
+// Invariant: each admitted request has a grant of permits or of longRunningPermits until its release.
 // It is safe for concurrent use.
 type Gate struct {
-	limits  Limits
-	permits *fairshare.Semaphore
+	limits                      Limits
+	permits, longRunningPermits *fairshare.Semaphore
 	// dequeuedCount counts the requests that were admitted after a wait.
 	dequeuedCount atomic.Int64
 	// dequeuedPerTimeout is its growth per Limits.Timeout, during the last long wait.
@@ -64,7 +69,10 @@ type Gate struct {
 
 // NewGate returns a gate whose permits are all free.
 func NewGate(limits Limits) *Gate {
-	return &Gate{limits: limits, permits: fairshare.NewSemaphore(int64(limits.PermitCount))}
+	return &Gate{
+		limits: limits, permits: fairshare.NewSemaphore(int64(limits.PermitCount)),
+		longRunningPermits: fairshare.NewSemaphore(longRunningPermitCount),
+	}
 }
 
 // AcquirePermit is AdmitRequest for one permit and the highest rank.
@@ -84,12 +92,42 @@ func (gate *Gate) AdmitRequest(ctx context.Context, request Request) (release fu
 	if gate.limits.KeepsPermits {
 		return grant.Release, nil
 	}
-	lease := time.AfterFunc(permitLease, grant.Release)
-	return func() {
-		if lease.Stop() {
-			grant.Release()
-		}
-	}, nil
+	admitted := &admittedRequest{grant: grant}
+	admitted.lease = time.AfterFunc(permitLease, func() {
+		admitted.replaceGrant(gate.longRunningPermits.TryAcquire(ctx, int64(request.PermitCount)))
+	})
+	return admitted.releaseGrant, nil
+}
+
+type admittedRequest struct {
+	lease *time.Timer
+	// mutex guards grant, which is nil after the release.
+	mutex sync.Mutex
+	grant *fairshare.Grant
+}
+
+// replaceGrant has no effect for a nil replacement.
+func (admitted *admittedRequest) replaceGrant(replacement *fairshare.Grant) {
+	admitted.mutex.Lock()
+	defer admitted.mutex.Unlock()
+	switch {
+	case replacement == nil:
+	case admitted.grant == nil:
+		replacement.Release()
+	default:
+		admitted.grant.Release()
+		admitted.grant = replacement
+	}
+}
+
+func (admitted *admittedRequest) releaseGrant() {
+	admitted.lease.Stop()
+	admitted.mutex.Lock()
+	defer admitted.mutex.Unlock()
+	if admitted.grant != nil {
+		admitted.grant.Release()
+		admitted.grant = nil
+	}
 }
 
 func (gate *Gate) waitForPermits(ctx context.Context, request Request) (*fairshare.Grant, error) {

@@ -1,0 +1,52 @@
+package objectapi
+
+import (
+	"context"
+	"time"
+
+	"github.com/nimbara/nimbara/internal/base/fairshare"
+	"github.com/nimbara/nimbara/internal/coordinator/metadata"
+	"github.com/nimbara/nimbara/proto/shardpb"
+)
+
+const (
+	// applyBudgetRows bounds the customers' mutations that one shard has yet to apply. A row is one target of a
+	// deletion or one part of a completion, so the budget is a few hundred milliseconds of the shard's time.
+	applyBudgetRows = 1 << 14
+	// rowsPerMutation is the cost of a mutation without those rows.
+	rowsPerMutation = 4
+	// bulkProposalTimeout exceeds the time in which a leader without a quorum fails its proposals.
+	bulkProposalTimeout = 30 * time.Second
+)
+
+// newApplyBudgets returns a semaphore of rows for each shard. A shard applies its entries in order, and its reads
+// wait for them. So the excess of an account must wait before the log, where other accounts can pass it.
+func newApplyBudgets(shardCount int) []*fairshare.Semaphore {
+	budgets := make([]*fairshare.Semaphore, shardCount)
+	for shard := range budgets {
+		budgets[shard] = fairshare.NewSemaphore(applyBudgetRows)
+	}
+	return budgets
+}
+
+// proposeWithinBudget is metadata.Propose that holds a part of scope.applyBudget, if there is one.
+func proposeWithinBudget(ctx context.Context, scope scope, mutation *shardpb.Mutation) (*shardpb.Result, error) {
+	command := &shardpb.Command{Command: &shardpb.Command_Mutation{Mutation: mutation}}
+	if scope.applyBudget == nil {
+		return metadata.Propose(ctx, scope.group, command)
+	}
+	rowCount := len(mutation.GetDeleteObjects().GetTargets()) + len(mutation.GetCompleteUpload().GetParts())
+	accountContext := fairshare.WithClass(ctx, uint64(scope.account))
+	grant, err := scope.applyBudget.Acquire(accountContext, int64(min(rowsPerMutation+rowCount, applyBudgetRows/4)))
+	if err != nil {
+		return nil, err
+	}
+	defer grant.Release()
+	if rowCount > rowsPerMutation && ctx.Err() == nil {
+		// The shard applies the entry even if its caller leaves, so the budget stays held.
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(context.WithoutCancel(ctx), bulkProposalTimeout)
+		defer cancel()
+	}
+	return metadata.Propose(ctx, scope.group, command)
+}
