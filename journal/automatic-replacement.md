@@ -15,7 +15,7 @@ All were judged by analysis, and each chosen rule has a scenario in `internal/re
 | Question | Rejected | Chosen |
 |---|---|---|
 | What changes? | Removing the member: its return needs a person. Rebalancing without it: unaffected replicas move too, and again at its return | Pairs of failed voter and substitute. Dropping them restores exactly the earlier voters |
-| Who decides? | The control leader alone: a failover restarts its timer, and a minority that leads control would take every replica when the partition ends | A majority of all members. A cluster that loses half of them replaces nobody |
+| Who decides? | The control leader alone: a failover restarts its timer, and a minority that leads control would take every replica when the partition ends | A majority of the members, without those that have failed and are unreachable. A cluster that loses half of them at once replaces nobody |
 | A crash loop? | A timer that each contact resets never expires | Outages add up until a connection lasts a minute. Ten crashes cause one replacement |
 | A hung disk? | Adding up its stalls, like disconnections: syncs of 5 s everywhere would fail every member | Each member gossips the age of its oldest log write or apply. One operation must last for the timeout, and at least 16 s |
 | Where? | Any free member: a zone with a majority acknowledges writes alone, which is worse than a missing voter | Within the zone limit, unless fewer than three zones remain |

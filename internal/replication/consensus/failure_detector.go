@@ -106,8 +106,11 @@ func (n *Node) buildFailureReport() *pb.FailureReport {
 
 // updateFailedMembers applies the changes that a majority of the staying members reports. So neither one
 // broken link nor the smaller side of a partition fails a member, even if that side leads the control group.
+// A member that has failed counts only while it is reachable.
 func (n *Node) updateFailedMembers(membership *pb.Membership) {
-	reporters := listStayingMembers(membership)
+	reporters := slices.DeleteFunc(listStayingMembers(membership), func(name string) bool {
+		return FindMember(membership, name).IsFailed && !n.IsReachable(name)
+	})
 	timeoutCounts := map[string]int{}
 	recoveryCounts := map[string]int{}
 	for _, reporter := range reporters {

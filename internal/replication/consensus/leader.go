@@ -48,6 +48,8 @@ type leadership struct {
 
 	// commitSamples has the commit index at the last two multiples of idleTickPeriod, oldest first.
 	commitSamples [2]uint64
+	// indexBeforeMembership is the end of the log when the leader first planned with membershipVersion.
+	membershipVersion, indexBeforeMembership uint64
 
 	// restarts is keyed by replica ID.
 	restarts map[uint64]*restart
@@ -128,6 +130,9 @@ func (l *leadership) rejectQueue() {
 func (g *group) tickLeader() {
 	if g.leadership == nil {
 		return
+	}
+	if g.node.tickCount == g.leadership.startTick+1 {
+		g.node.isGossipDue = true // The first report of the term lists all but the fastest quorum as lagging.
 	}
 	g.decayRequestRate()
 	g.checkReadQuorum() // The voters may have changed.

@@ -111,6 +111,9 @@ func RemoveMember(name string, allowFewerReplicas bool) MembershipChange {
 		if remainingCount == 0 {
 			return fmt.Errorf("coordinator %q is the last member", name)
 		}
+		if !member.IsFailed {
+			remainingCount = len(listStayingMembers(omitFailedMembers(membership)))
+		}
 		if remainingCount < int(membership.ReplicaCount) && !allowFewerReplicas {
 			return fmt.Errorf(
 				"removing %q would leave %d coordinators for %d replicas; add or replace one, or allow fewer replicas",
@@ -158,6 +161,10 @@ func SetReplicaCount(replicaCount int) MembershipChange {
 			return fmt.Errorf("replica count is %d, expected 1 to the number of coordinators, %d",
 				replicaCount, memberCount)
 		}
+		workingCount := len(listStayingMembers(omitFailedMembers(membership)))
+		if replicaCount > max(workingCount, int(membership.ReplicaCount)) {
+			return fmt.Errorf("replica count is %d, but only %d coordinators have not failed", replicaCount, workingCount)
+		}
 		membership.ReplicaCount = uint32(replicaCount)
 		return nil
 	}
@@ -189,6 +196,12 @@ func listStayingMembers(membership *pb.Membership) (names []string) {
 		}
 	}
 	return names
+}
+
+// omitFailedMembers returns the members that have not failed and the replica count, without assignments.
+func omitFailedMembers(membership *pb.Membership) *pb.Membership {
+	members := slices.DeleteFunc(slices.Clone(membership.Members), (*pb.Member).GetIsFailed)
+	return &pb.Membership{Members: members, ReplicaCount: membership.ReplicaCount}
 }
 
 // changeMembership returns the version that follows current. Its substitutions need Node.assignSubstitutes.

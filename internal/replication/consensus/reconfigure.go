@@ -55,13 +55,12 @@ func (n *Node) mayHaveShard(member string) bool {
 	})
 }
 
-// isHealthy reports whether the leader can count on replica to acknowledge entries.
+// isHealthy reports whether replica is working, and lacks so few entries that it can take a new role.
 func (g *group) isHealthy(replica *pb.Replica, progress map[uint64]tracker.Progress) bool {
 	if replica.Id == g.replicaID {
 		return true
 	}
-	report := g.node.getReport(replica.Member, g.id)
-	return report.GetReplicaId() == replica.Id && report.State != pb.ReplicaState_REPLICA_STATE_PASSIVE &&
+	return g.isWorking(replica, g.findLaggingMembers(progress)) &&
 		progress[replica.Id].State == tracker.StateReplicate && progress[replica.Id].Match+maxHealthyLag >= g.commitIndex
 }
 
@@ -82,6 +81,10 @@ func (g *group) isLost(replica *pb.Replica) bool {
 func (g *group) reconfigure() {
 	if g.node.membership == nil || !g.isLogOpen() {
 		return
+	}
+	if l := g.leadership; l.membershipVersion != g.node.membership.Version {
+		l.membershipVersion = g.node.membership.Version
+		l.indexBeforeMembership = g.log.getLast().index
 	}
 	next := g.planConfiguration()
 	if next == nil {
@@ -245,8 +248,12 @@ func (g *group) sortVoterChanges(
 	})
 }
 
+// hasHealthyQuorum counts only the voters that have worked since the last change of the membership. So none
+// that failed before an operator's command counts, however recently.
 func (g *group) hasHealthyQuorum(configuration *pb.Configuration, progress map[uint64]tracker.Progress) bool {
-	return hasQuorum(configuration, func(voter *pb.Replica) bool { return g.isHealthy(voter, progress) })
+	return hasQuorum(configuration, func(voter *pb.Replica) bool {
+		return g.isHealthy(voter, progress) && progress[voter.Id].Match > g.leadership.indexBeforeMembership
+	})
 }
 
 func removeReplica(configuration *pb.Configuration, index int) *pb.Configuration {

@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/tracker"
 
 	"github.com/nimbara/nimbara/internal/model/feature"
 	"github.com/nimbara/nimbara/internal/model/ids"
@@ -51,21 +52,32 @@ func (n *Node) ListCurrentVoters(id ids.GroupID) (members []string) {
 	g := n.groups[id]
 	lagging := g.listLaggingMembers()
 	for _, replica := range g.getKnownConfiguration().GetReplicas() {
-		isSuspected := n.peers[replica.Member] != nil && n.peers[replica.Member].isSuspected
-		if replica.IsVoter && g.isActive(replica) && !isSuspected && !slices.Contains(lagging, replica.Member) {
+		if replica.IsVoter && g.isWorking(replica, lagging) {
 			members = append(members, replica.Member)
 		}
 	}
 	return members
 }
 
+// isWorking reports whether replica has recovered and acknowledges entries. Every claim about a quorum, and every
+// plan that needs one, counts only such replicas. laggingMembers is the result of listLaggingMembers.
+func (g *group) isWorking(replica *pb.Replica, laggingMembers []string) bool {
+	known := g.node.peers[replica.Member]
+	isSuspected := known != nil && known.isSuspected
+	return g.isActive(replica) && !isSuspected && !slices.Contains(laggingMembers, replica.Member)
+}
+
 // listLaggingMembers returns the members that lack an entry which the leader had committed one to two seconds
 // ago. An idle group also commits an entry each second. Before its first commit, the leader vouches for none.
-func (g *group) listLaggingMembers() (members []string) {
+func (g *group) listLaggingMembers() []string {
 	if g.role != raft.StateLeader {
 		return g.announcement.report.GetLaggingMembers()
 	}
-	progress := g.getProgress()
+	return g.findLaggingMembers(g.getProgress())
+}
+
+// findLaggingMembers is listLaggingMembers on the leader.
+func (g *group) findLaggingMembers(progress map[uint64]tracker.Progress) (members []string) {
 	for _, replica := range g.applied.Configuration.Replicas {
 		if g.leadership == nil || progress[replica.Id].Match < g.leadership.commitSamples[0] {
 			members = append(members, replica.Member)

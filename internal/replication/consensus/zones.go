@@ -6,6 +6,8 @@ import (
 	"maps"
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	pb "github.com/nimbara/nimbara/proto/replicationpb"
 )
 
@@ -42,21 +44,29 @@ func SurvivesZoneLoss(membership *pb.Membership) bool {
 	return planner.zoneLimit == getLargestMinority(planner.voterCount)
 }
 
-// PreserveZoneSurvival refuses change if SurvivesZoneLoss holds before it and not after it.
+// PreserveZoneSurvival refuses change if SurvivesZoneLoss holds before it and not after it, either while the failed
+// members are absent or after their return.
 func PreserveZoneSurvival(change MembershipChange) MembershipChange {
 	return func(membership *pb.Membership) error {
-		survivedZoneLoss := SurvivesZoneLoss(membership)
+		previous := proto.CloneOf(membership)
 		if err := cmp.Or(change(membership), CheckZonesComplete(membership)); err != nil {
 			return err
 		}
-		if !survivedZoneLoss || SurvivesZoneLoss(membership) {
-			return nil
-		}
-		planner := newAssignmentPlanner(membership)
-		return fmt.Errorf("one zone would hold %d of a group's %d voters, so its loss would leave no quorum; "+
-			"add coordinators to other zones first, or confirm with --allow-zone-dependency",
-			planner.zoneLimit, planner.voterCount)
+		return cmp.Or(
+			checkZoneSurvival(previous, membership),
+			checkZoneSurvival(omitFailedMembers(previous), omitFailedMembers(membership)),
+		)
 	}
+}
+
+func checkZoneSurvival(previous, changed *pb.Membership) error {
+	if !SurvivesZoneLoss(previous) || SurvivesZoneLoss(changed) {
+		return nil
+	}
+	planner := newAssignmentPlanner(changed)
+	return fmt.Errorf("one zone would hold %d of a group's %d voters, so its loss would leave no quorum; "+
+		"add coordinators to other zones first, or confirm with --allow-zone-dependency",
+		planner.zoneLimit, planner.voterCount)
 }
 
 func (n *Node) getZone(member string) string { return FindMember(n.membership, member).GetZone() }
@@ -96,13 +106,34 @@ func (n *Node) ListZones() (zones []*pb.ZoneStatus) {
 		zones = append(zones, &pb.ZoneStatus{Name: name, Members: zoneMembers[name]})
 	}
 	for _, group := range n.groups {
-		configuration := group.getKnownConfiguration()
+		laggingMembers := group.listLaggingMembers()
 		for _, zone := range zones {
-			isSurvivor := func(voter *pb.Replica) bool { return group.isActive(voter) && n.getZone(voter.Member) != zone.Name }
-			if !hasQuorum(configuration, isSurvivor) {
+			if !group.hasQuorumWithoutZone(zone.Name, laggingMembers) {
 				zone.DependentGroupCount++
 			}
 		}
 	}
 	return zones
+}
+
+// hasQuorumWithoutZone reports whether a working voter outside lostZone is connected to a quorum of such voters.
+func (g *group) hasQuorumWithoutZone(lostZone string, laggingMembers []string) bool {
+	configuration := g.getKnownConfiguration()
+	isSurvivor := func(replica *pb.Replica) bool {
+		return replica.IsVoter && g.isWorking(replica, laggingMembers) && g.node.getZone(replica.Member) != lostZone
+	}
+	return slices.ContainsFunc(configuration.GetReplicas(), func(candidate *pb.Replica) bool {
+		return isSurvivor(candidate) && hasQuorum(configuration, func(voter *pb.Replica) bool {
+			return isSurvivor(voter) && g.node.reportsConnection(candidate.Member, voter.Member) &&
+				g.node.reportsConnection(voter.Member, candidate.Member)
+		})
+	})
+}
+
+// reportsConnection reports whether messages pass between reporter and member, according to reporter.
+func (n *Node) reportsConnection(reporter, member string) bool {
+	if reporter == n.name {
+		return member == n.name || n.isConnected(member)
+	}
+	return !slices.Contains(n.getGossip(reporter).GetFitness().GetDisconnectedMembers(), member)
 }

@@ -1,0 +1,99 @@
+package simulation
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/nimbara/nimbara/internal/model/ids"
+	"github.com/nimbara/nimbara/internal/replication/consensus"
+	pb "github.com/nimbara/nimbara/proto/replicationpb"
+)
+
+// silentFaults leave the gossip of their target running, although it acknowledges no entry.
+var silentFaults = map[string]func(s *simulation, target *member){
+	"no messages arrive": func(s *simulation, target *member) {
+		for _, other := range s.members {
+			s.network.blockedUntil[link{other, target}] = s.now + time.Hour
+		}
+	},
+	"hung disk": func(_ *simulation, target *member) { target.degradation.syncDelay = time.Hour },
+}
+
+func (s *simulation) stopWorkload() { s.parameters.requestInterval = time.Hour }
+
+func (s *simulation) expectReductionKeepsQuorums() {
+	s.changeMembership(consensus.SetReplicaCount(3))
+	s.advance(15 * time.Second)
+	s.waitUntilAllServed(10 * time.Second)
+}
+
+func TestReductionOfReplicasKeepsAQuorumOfWorkingVoters(t *testing.T) {
+	for name, injectFault := range silentFaults {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, 5, 5, 6, func(s *simulation) {
+				s.stopWorkload()
+				s.injectCrash(s.members[3], time.Hour)
+				s.advance(10 * time.Second)
+				injectFault(s, s.members[4])
+				s.advance(30 * time.Second)
+				s.expectReductionKeepsQuorums()
+			})
+		})
+	}
+}
+
+func TestReductionCountsNoVoterThatFailedJustBeforeIt(t *testing.T) {
+	runScenario(t, 5, 5, 10, func(s *simulation) {
+		controlLeader := s.listLeaders(ids.ControlGroup)[0].member
+		others := slices.DeleteFunc(slices.Clone(s.members), func(other *member) bool { return other == controlLeader })
+		s.injectCrash(others[0], time.Hour)
+		s.injectCrash(others[1], time.Hour)
+		s.expectReductionKeepsQuorums()
+	})
+}
+
+func (s *simulation) expectDependencyOnZone(zone int) {
+	for _, observer := range s.members {
+		zones := observer.process.node.ListZones()
+		index := slices.IndexFunc(zones, func(status *pb.ZoneStatus) bool {
+			return status.Name == s.listZoneMembers(zone)[0].getZoneName()
+		})
+		if zones[index].DependentGroupCount == 0 {
+			failf("%s reports the zones %v, expected groups that depend on zone %d", observer.name, zones, zone)
+		}
+	}
+}
+
+func TestZoneStatusCountsOnlyWorkingVoters(t *testing.T) {
+	for name, injectFault := range silentFaults {
+		t.Run(name, func(t *testing.T) {
+			runZoneScenario(t, 5, 5, func(s *simulation) {
+				injectFault(s, s.listZoneMembers(0)[0])
+				s.advance(10 * time.Second)
+				s.expectDependencyOnZone(1)
+			})
+		})
+	}
+}
+
+func TestZoneStatusRequiresLinksBetweenTheOtherZones(t *testing.T) {
+	runZoneScenario(t, 3, 3, func(s *simulation) {
+		s.listZoneMembers(0)[0].degradation.cutMember = s.listZoneMembers(1)[0]
+		s.advance(30 * time.Second)
+		s.expectDependencyOnZone(2)
+	})
+}
+
+func TestSpareReplacesAMemberAfterHalfHaveFailed(t *testing.T) {
+	runZoneScenario(t, 6, 3, func(s *simulation) {
+		lostZone := s.listZoneMembers(2)
+		for _, lost := range lostZone {
+			s.injectCrash(lost, time.Hour)
+		}
+		s.waitUntilReplaced(lostZone...)
+		third := s.listZoneMembers(0)[0]
+		s.injectCrash(third, time.Hour)
+		s.waitUntilReplaced(third)
+	})
+}
