@@ -27,6 +27,21 @@ type PutOptions struct {
 	// has returned io.EOF and before the commit. It may change the fields above.
 	// Its error aborts the upload and is returned wrapped.
 	Finalize func(options *PutOptions) error
+
+	// source is set by RequireUnchangedSource.
+	source *Object
+}
+
+// RequireUnchangedSource keeps a copy onto its own key from undoing a concurrent write. source is the result of
+// the Get with versionID. If that is empty, a change gives ErrPreconditionFailed or ErrObjectNotFound, and otherwise
+// ErrObjectChanged, from feature version 5.
+func (options *PutOptions) RequireUnchangedSource(source Object, versionID string) {
+	if versionID != "" {
+		options.source = &source
+		return
+	}
+	options.Conditions.IfVersion = source.Version
+	options.Conditions.IfUpdateCount = &source.UpdateCount
 }
 
 // PutResult describes an acknowledged upload.
@@ -51,6 +66,7 @@ func (client *Client) Put(
 	}
 	var conditions *metadatapb.Conditions
 	var attributes *metadatapb.Attributes
+	var source *metadatapb.SourceVersion
 	var response *metadatapb.CommitObjectResponse
 	pieceCount, err := client.uploadContent(ctx, uploadRequest{
 		bucket: bucket, key: key, body: body, size: size, maxSize: objectlimit.MaxObjectSize,
@@ -63,6 +79,9 @@ func (client *Client) Put(
 			if conditions, err = options.Conditions.toProto(); err != nil {
 				return err
 			}
+			if source, err = options.source.toSourceVersion(); err != nil {
+				return err
+			}
 			attributes, err = newAttributes(options.Attributes, options.Lock)
 			return err
 		},
@@ -73,7 +92,7 @@ func (client *Client) Put(
 					return &metadatapb.CommitObjectRequest{
 						BucketId: write.bucketID, Key: key, Content: content, ApplyDeadline: applyDeadline,
 						Etag: options.ETag, Checksum: options.Checksum.toProto(),
-						Attributes: attributes, Conditions: conditions,
+						Attributes: attributes, Conditions: conditions, Source: source,
 						StartedUnixNanos: now.Add(options.StartedAt.Sub(now)).UnixNano(), SentUnixNanos: now.UnixNano(),
 					}
 				})

@@ -1,11 +1,13 @@
 package client
 
 import (
+	"cmp"
 	"encoding/hex"
 	"fmt"
 	"time"
 
 	"github.com/nimbara/nimbara/internal/model/objectlimit"
+	"github.com/nimbara/nimbara/internal/model/versionid"
 	"github.com/nimbara/nimbara/proto/metadatapb"
 )
 
@@ -54,7 +56,7 @@ type Object struct {
 	UpdateCount uint64
 	// Lock is set only by Head and Get.
 	Lock Lock
-	// Expiration is set, if a lifecycle rule applies, by a write and by a read without a version ID.
+	// Expiration is set, if a lifecycle rule applies, by a write and by a read of the current version.
 	Expiration Expiration
 }
 
@@ -124,6 +126,17 @@ func (conditions Conditions) toProto() (*metadatapb.Conditions, error) {
 		IfVersion:     version,
 		IfUpdateCount: conditions.IfUpdateCount,
 	}, err
+}
+
+// toSourceVersion accepts a nil object.
+func (object *Object) toSourceVersion() (*metadatapb.SourceVersion, error) {
+	if object == nil {
+		return nil, nil
+	}
+	version, err := decodeIdentifier("the source's version", object.Version, ErrInvalidArgument)
+	return &metadatapb.SourceVersion{
+		VersionId: cmp.Or(object.VersionID, NullVersionID), Version: version, UpdateCount: object.UpdateCount,
+	}, cmp.Or(err, versionid.Validate(object.VersionID))
 }
 
 // identifierSize is the size of a version, an upload ID, a stream ID and a request ID in bytes.

@@ -68,6 +68,7 @@ func (cluster *clusterBackend) CopyObject(
 		var updated client.Object
 		updated, err = cluster.updateInPlace(request, source, changes)
 		if !errors.Is(err, client.ErrVersionImmutable) {
+			request.reportExpiration(updated.Expiration)
 			return newCopyOutput(updated, updated.VersionID), request.convertError(err)
 		}
 		isUpdate = false
@@ -87,7 +88,8 @@ func (cluster *clusterBackend) CopyObject(
 			return cluster.copyContent(request, source, destination, changes, lock)
 		})
 	})
-	if output.CopyObjectResult == nil { // versitygw reads it even if a slowResponse sends the result.
+	request.setExpirationHeader(getValue(output.Expiration)) // versitygw ignores the field.
+	if output.CopyObjectResult == nil {                      // versitygw reads it even if a slowResponse sends the result.
 		output.CopyObjectResult = &s3response.CopyObjectResult{}
 	}
 	return output, err
@@ -102,6 +104,7 @@ func newCopyOutput(object client.Object, sourceVersionID string) s3response.Copy
 	setChecksumField(result, object.Checksum)
 	return s3response.CopyObjectOutput{
 		CopyObjectResult: result, VersionId: new(getCreatedVersionID(object)), CopySourceVersionId: &sourceVersionID,
+		Expiration: omitZero(formatExpiration(object.Expiration)),
 	}
 }
 
@@ -132,15 +135,13 @@ func (cluster *clusterBackend) copyContent(
 		if err != nil {
 			return err
 		}
-		if source.objectName == destination && source.versionID == "" {
-			// The copy must not undo a concurrent overwrite or change of tags.
-			changes.Conditions.IfVersion = reader.Object.Version
-			changes.Conditions.IfUpdateCount = &reader.Object.UpdateCount
+		options := client.PutOptions{Attributes: attributes, Conditions: changes.Conditions, Lock: lock}
+		if source.objectName == destination {
+			options.RequireUnchangedSource(reader.Object, source.versionID)
 		}
-		object, err := request.putObject(destination, body, reader.Length,
-			client.PutOptions{Attributes: attributes, Conditions: changes.Conditions, Lock: lock})
+		object, err := request.putObject(destination, body, reader.Length, options)
 		output = newCopyOutput(object, reader.Object.VersionID)
-		return explainChangedSource(err, reader.Object, changes.Conditions)
+		return explainChangedSource(err, reader.Object, options.Conditions)
 	})
 	return output, err
 }

@@ -220,8 +220,19 @@ func formatLifecycleRule(rule client.LifecycleRule) lifecycleRule {
 }
 
 func (request *request) reportExpiration(expiration client.Expiration) {
-	if !expiration.Date.IsZero() {
-		request.http.Response.Header.Set("X-Amz-Expiration", fmt.Sprintf(`expiry-date="%s", rule-id="%s"`,
-			expiration.Date.Format(http.TimeFormat), url.PathEscape(expiration.RuleID)))
+	request.setExpirationHeader(formatExpiration(expiration))
+}
+
+func (request *request) setExpirationHeader(value string) {
+	if value != "" {
+		request.http.Response.Header.Set("X-Amz-Expiration", value)
 	}
+}
+
+// formatExpiration returns the empty string for an object that no rule expires.
+func formatExpiration(expiration client.Expiration) string {
+	if expiration.Date.IsZero() {
+		return ""
+	}
+	return fmt.Sprintf(`expiry-date="%s", rule-id="%s"`, expiration.Date.Format(http.TimeFormat), url.PathEscape(expiration.RuleID))
 }

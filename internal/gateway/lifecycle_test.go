@@ -45,3 +45,23 @@ func testLifecycleRulesAreStoredAndReported(t *testing.T, f *fixture) {
 		checkEqual(t, "x-amz-expiration", aws.ToString(output.Expiration), expected)
 	}
 }
+
+func testEveryWriteReportsItsExpiration(t *testing.T, f *fixture) {
+	const rules = "<LifecycleConfiguration><Rule><ID>rule</ID><Status>Enabled</Status><Filter><Tag><Key>a</Key><Value>b</Value></Tag>" +
+		"</Filter><Expiration><Date>2100-01-01T00:00:00Z</Date></Expiration></Rule></LifecycleConfiguration>"
+	const expected = `expiry-date="Fri, 01 Jan 2100 00:00:00 GMT", rule-id="rule"`
+	f.checkStatus(t, f.newRequest(t, http.MethodPut, "?lifecycle", []byte(rules)), http.StatusOK)
+	upload, err := f.s3.CreateMultipartUpload(t.Context(),
+		&s3.CreateMultipartUploadInput{Bucket: f.bucket, Key: new("object"), Tagging: new("a=b")})
+	testcheck.RequireNoError(t, err)
+	checkEqual(t, "the expiration of the completion", aws.ToString(f.completeEmptyUpload(t, upload.UploadId).Expiration), expected)
+	for _, path := range []string{"/object", "/copy"} {
+		response, err := f.HTTP.Do(f.newRequest(t, http.MethodPut, path, nil,
+			"X-Amz-Copy-Source", *f.bucket+"/object", "X-Amz-Metadata-Directive", "REPLACE"))
+		testcheck.RequireNoError(t, err)
+		testcheck.RequireNoError(t, response.Body.Close())
+		checkEqual(t, "the expiration of the copy to "+path, response.Header.Get("X-Amz-Expiration"), expected)
+	}
+	headers := f.fetchHeaders(t, http.MethodHead, "/object?versionId=null", http.StatusOK)
+	checkEqual(t, "the expiration of the named version", headers.Get("X-Amz-Expiration"), expected)
+}

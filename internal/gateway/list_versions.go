@@ -3,6 +3,7 @@ package gateway
 import (
 	"cmp"
 	"encoding/xml"
+	"time"
 
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 	"github.com/gofiber/fiber/v3"
@@ -48,13 +49,24 @@ type versionEntry struct {
 	Owner             s3response.Owner
 }
 
+// getListedDate rounds an upload's date up to a millisecond within its second. Before feature version 5, that date
+// could equal the one of the preceding delete marker, which clients then took for the newer of the two.
+func getListedDate(object client.Object) time.Time {
+	date := getLastModified(object)
+	rounded := date.Add(time.Millisecond - 1).Truncate(time.Millisecond)
+	if object.UploadDate.IsZero() || rounded.Unix() != date.Unix() || rounded.After(object.ModifiedAt) {
+		return date
+	}
+	return rounded
+}
+
 func newVersionEntry(object client.Object, encoding keyEncoding, owner s3response.Owner) versionEntry {
 	entry := versionEntry{
 		XMLName:      xml.Name{Space: s3Namespace, Local: "DeleteMarker"},
 		Key:          encoding.encode(object.Key),
 		VersionID:    object.VersionID,
 		IsLatest:     !object.IsNoncurrent,
-		LastModified: getLastModified(object).Format(versionDateLayout),
+		LastModified: getListedDate(object).Format(versionDateLayout),
 		Owner:        owner,
 	}
 	if !object.IsDeleteMarker {

@@ -120,6 +120,50 @@ func testVersionedSelfCopyUndoesNoOverwrite(t *testing.T, f *fixture) {
 	}
 }
 
+func testCopyOfTheNullVersionUndoesNoWrite(t *testing.T, f *fixture) {
+	f.setVersioning(t, types.BucketVersioningStatusSuspended)
+	for index := range 6 {
+		f.put(t, "object", newContent(testSegmentSize))
+		var tasks sync.WaitGroup
+		tasks.Go(func() {
+			_, err := f.s3.CopyObject(t.Context(), &s3.CopyObjectInput{
+				Bucket: f.bucket, Key: new("object"), CopySource: new(*f.bucket + "/object?versionId=null"),
+				MetadataDirective: types.MetadataDirectiveReplace,
+			})
+			checkEqual(t, "the error of the copy", err, nil)
+		})
+		content := newContent(index + 1)
+		err := f.tryPut(t, "object", content)
+		tasks.Wait()
+		testcheck.RequireNoError(t, err)
+		f.checkContent(t, "object", s3.GetObjectInput{}, content)
+	}
+}
+
+// completeEmptyUpload completes the upload of the key "object" with one empty part.
+func (f *fixture) completeEmptyUpload(t *testing.T, uploadID *string) *s3.CompleteMultipartUploadOutput {
+	f.checkStatus(t, f.newRequest(t, http.MethodPut, "/object?partNumber=1&uploadId="+*uploadID, nil), http.StatusOK)
+	parts := []types.CompletedPart{{PartNumber: new(int32(1)), ETag: new(computeETag(nil))}}
+	output, err := f.s3.CompleteMultipartUpload(t.Context(), &s3.CompleteMultipartUploadInput{
+		Bucket: f.bucket, Key: new("object"), UploadId: uploadID, MultipartUpload: &types.CompletedMultipartUpload{Parts: parts},
+	})
+	testcheck.RequireNoError(t, err)
+	return output
+}
+
+func testVersionIsListedAfterItsDeleteMarker(t *testing.T, f *fixture) {
+	f.setVersioning(t, types.BucketVersioningStatusEnabled)
+	upload, err := f.s3.CreateMultipartUpload(t.Context(), &s3.CreateMultipartUploadInput{Bucket: f.bucket, Key: new("object")})
+	testcheck.RequireNoError(t, err)
+	f.addDeleteMarker(t, "object")
+	f.completeEmptyUpload(t, upload.UploadId)
+	page, err := f.s3.ListObjectVersions(t.Context(), &s3.ListObjectVersionsInput{Bucket: f.bucket})
+	testcheck.RequireNoError(t, err)
+	if date, markerDate := *page.Versions[0].LastModified, *page.DeleteMarkers[0].LastModified; !date.After(markerDate) {
+		t.Errorf("the version has the date %s, expected one after its delete marker's %s", date, markerDate)
+	}
+}
+
 func testVersionedSelfCopyKeepsConcurrentTags(t *testing.T, f *fixture) {
 	f.setVersioning(t, types.BucketVersioningStatusEnabled)
 	key := new("object")

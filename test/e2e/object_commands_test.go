@@ -37,6 +37,7 @@ func TestObjectCommands(t *testing.T) {
 	t.Parallel()
 	cluster := devtest.Start(t, devtest.NewShape(42), nil)
 	t.Run("Versioning", func(t *testing.T) { testVersioningCommands(t, cluster) })
+	t.Run("CopyOntoItself", func(t *testing.T) { testCopyOntoItselfUndoesNoWrite(t, cluster) })
 	run := func(arguments ...string) []byte { return cluster.Run(t, "nimbara", arguments...) }
 	requireFailure := func(expectedMessage string, arguments ...string) {
 		t.Helper()

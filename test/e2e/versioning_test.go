@@ -1,10 +1,13 @@
 package e2e
 
 import (
+	"crypto/md5"
 	"encoding/json"
+	"fmt"
 	"strings"
 	"testing"
 
+	"github.com/nimbara/nimbara/client"
 	"github.com/nimbara/nimbara/internal/base/testcheck"
 	"github.com/nimbara/nimbara/internal/operator/devcluster/devtest"
 )
@@ -53,4 +56,35 @@ func testVersioningCommands(t *testing.T, cluster *devtest.Cluster) {
 	requireOutput("first", "cat", object)
 	requireOutput("", "rm", "-r", "--versions", bucket)
 	requireOutput("", "rb", bucket)
+}
+
+// Each put during the copy requires the ETag of the previous one, so it fails if the copy has restored older content.
+func testCopyOntoItselfUndoesNoWrite(t *testing.T, cluster *devtest.Cluster) {
+	const object = "nimbara://rewritten/key"
+	cluster.Run(t, "nimbara", "mb", "nimbara://rewritten")
+	options := client.PutOptions{Checksum: client.Checksum{Algorithm: "CRC32", Type: "FULL_OBJECT", Value: "AAAAAA=="}}
+	putNextContent := func() {
+		content := "after " + options.ETag
+		options.Conditions.IfMatch = options.ETag
+		options.ETag = fmt.Sprintf("%x", md5.Sum([]byte(content)))
+		_, err := cluster.Client.Put(t.Context(), "rewritten", "key", strings.NewReader(content), client.UnknownSize, options)
+		testcheck.RequireNoError(t, err)
+	}
+	putNextContent()
+	for _, arguments := range [][]string{{"cp", object, "nimbara://rewritten/"}, {"cp", "--version-id=null", object, object}} {
+		command := cluster.NewCommand(t, "nimbara", arguments...)
+		finished := make(chan error, 1)
+		go func() { finished <- command.Run() }() // It fails if the object changes during each attempt.
+		for len(finished) == 0 {
+			putNextContent()
+		}
+		putNextContent()
+		cluster.Run(t, "nimbara", arguments...)
+	}
+	copied, err := cluster.Client.Head(t.Context(), "rewritten", "key")
+	if err != nil || copied.Checksum != options.Checksum {
+		t.Errorf("the copy has the checksum %v with error %v, expected %v", copied.Checksum, err, options.Checksum)
+	}
+	cluster.Run(t, "nimbara", "rm", object)
+	cluster.Run(t, "nimbara", "rb", "nimbara://rewritten")
 }

@@ -64,7 +64,7 @@ func (writer *versionWriter) deleteTarget(target *shardpb.DeleteObjects_Target) 
 		return deletionResult{outcome: metadatapb.DeleteOutcome_DELETE_OUTCOME_NOT_FOUND}, nil
 	case !meetsConditions:
 		return deletionResult{outcome: metadatapb.DeleteOutcome_DELETE_OUTCOME_PRECONDITION_FAILED}, nil
-	case isLocked(row, writer.getNow(), target.GetBypassesGovernance()):
+	case isLocked(row, writer.getConfirmedNow(), target.GetBypassesGovernance()):
 		return deletionResult{outcome: metadatapb.DeleteOutcome_DELETE_OUTCOME_LOCKED}, nil
 	case row.GetObject().GetIsDeleteMarker():
 		return deletionResult{markerID: target.GetVersionId()}, writer.deleteVersion(row)
@@ -83,11 +83,14 @@ func (writer *versionWriter) addMarker(target *shardpb.DeleteObjects_Target) (de
 		}
 		return deletionResult{outcome: metadatapb.DeleteOutcome_DELETE_OUTCOME_PRECONDITION_FAILED}, err
 	}
-	overwritten, err := writer.findOverwritten()
-	if err != nil || isLocked(overwritten, writer.getNow(), target.GetBypassesGovernance()) {
-		return deletionResult{outcome: metadatapb.DeleteOutcome_DELETE_OUTCOME_LOCKED}, err
+	generatesID := writer.isVersioningEnabled() || target.GetKeepsNullVersion()
+	if !generatesID {
+		overwritten, err := writer.findOverwritten()
+		if err != nil || isLocked(overwritten, writer.getConfirmedNow(), target.GetBypassesGovernance()) {
+			return deletionResult{outcome: metadatapb.DeleteOutcome_DELETE_OUTCOME_LOCKED}, err
+		}
 	}
 	marker := &metadatapb.Object{IsDeleteMarker: true, ModifiedUnixNanos: writer.mutation.GetWallUnixNanos()}
-	err = writer.addVersion(&shardpb.ObjectRow{Object: marker})
+	err := writer.addVersion(&shardpb.ObjectRow{Object: marker}, generatesID)
 	return deletionResult{markerID: marker.GetVersionId()}, err
 }

@@ -47,6 +47,14 @@ func (writer *versionWriter) getNow() instant {
 	return newInstant(writer.apply.clock, writer.mutation.GetWallUnixNanos(), writer.apply.now)
 }
 
+// getConfirmedNow returns the time that decides whether a retention has ended.
+func (writer *versionWriter) getConfirmedNow() instant {
+	if writer.mutation.ConfirmedUnixNanos == nil {
+		return writer.getNow()
+	}
+	return newInstant(writer.apply.clock, writer.mutation.GetConfirmedUnixNanos(), writer.apply.now)
+}
+
 // findOverwritten returns the version that addVersion would destroy, or nil.
 func (writer *versionWriter) findOverwritten() (*shardpb.ObjectRow, error) {
 	switch writer.configuration.GetVersioning() {
@@ -64,7 +72,7 @@ func (writer *versionWriter) checkOverwrite(row *shardpb.ObjectRow) error {
 	switch {
 	case row == nil, row.GetObject().GetIsDeleteMarker():
 		return nil
-	case isLocked(row, writer.getNow(), false):
+	case isLocked(row, writer.getConfirmedNow(), false):
 		return reject(shardpb.Rejection_REJECTION_OBJECT_LOCKED, "the write would destroy a locked version")
 	case writer.mutation.GetForbidsDestruction():
 		return reject(shardpb.Rejection_REJECTION_DESTRUCTION_FORBIDDEN,
@@ -233,7 +241,7 @@ func (writer *versionWriter) findLockTarget(command *shardpb.LockObject) (*shard
 			shardpb.Rejection_REJECTION_VERSION_IS_DELETE_MARKER, "version ID %q", row.GetObject().GetVersionId(),
 		)
 	case requested != nil && !isExtension(present, requested) &&
-		isRetentionBinding(row, writer.getNow(), command.GetBypassesGovernance()):
+		isRetentionBinding(row, writer.getConfirmedNow(), command.GetBypassesGovernance()):
 		return nil, reject(shardpb.Rejection_REJECTION_OBJECT_LOCKED,
 			"the retention until %s can only be extended in its mode", formatRetentionEnd(present))
 	default:

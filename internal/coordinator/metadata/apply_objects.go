@@ -60,7 +60,7 @@ func checkConditions(conditions *metadatapb.Conditions, current *metadatapb.Obje
 }
 
 func getDateUnixSeconds(object *metadatapb.Object) int64 {
-	return time.Unix(0, cmp.Or(object.GetUploadDateUnixNanos(), object.GetModifiedUnixNanos())).Unix()
+	return time.Unix(0, getDateUnixNanos(object)).Unix()
 }
 
 // commitVersion adds row as the latest version and returns its summary. checkCommit precedes it.
@@ -68,7 +68,7 @@ func (writer *versionWriter) commitVersion(row *shardpb.ObjectRow) (*shardpb.Res
 	if err := writer.lockNewVersion(row); err != nil {
 		return nil, err
 	}
-	if err := writer.addVersion(row); err != nil {
+	if err := writer.addVersion(row, writer.isVersioningEnabled()); err != nil {
 		return nil, err
 	}
 	return summarizeObject(row), nil
@@ -80,9 +80,26 @@ func summarizeObject(row *shardpb.ObjectRow) *shardpb.Result {
 	return &shardpb.Result{Object: row.GetObject()}
 }
 
+// checkSource returns a rejection unless source is nil, or the key still has that version as it was read.
+func (writer *versionWriter) checkSource(source *metadatapb.SourceVersion) error {
+	if source == nil {
+		return nil
+	}
+	row, err := writer.findVersion(source.GetVersionId())
+	isUnchanged := row != nil && bytes.Equal(row.GetObject().GetVersion(), source.GetVersion()) &&
+		row.GetObject().GetUpdateCount() == source.GetUpdateCount()
+	if err != nil || isUnchanged {
+		return err
+	}
+	return reject(shardpb.Rejection_REJECTION_SOURCE_CHANGED, "the source with the version ID %q", source.GetVersionId())
+}
+
 func (apply *applier) commitObject(mutation *shardpb.Mutation, commit *shardpb.CommitObject) (*shardpb.Result, error) {
 	writer, err := apply.newVersionWriter(mutation, mutation.GetKey())
 	if err != nil {
+		return nil, err
+	}
+	if err := writer.checkSource(commit.GetSource()); err != nil {
 		return nil, err
 	}
 	previous := writer.current
@@ -166,6 +183,7 @@ func (apply *applier) updateObject(mutation *shardpb.Mutation, update *shardpb.U
 		}
 		row.Object.ModifiedUnixNanos = mutation.GetWallUnixNanos()
 		row.Object.UploadDateUnixNanos = 0
+		apply.recordModification(row)
 	}
 	if update.GetReplaceTags() {
 		attributes.Tags = update.GetAttributes().GetTags()

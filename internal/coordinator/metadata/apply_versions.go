@@ -34,31 +34,41 @@ func (writer *versionWriter) isVersioned() bool {
 	return writer.configuration.GetVersioning() != metadatapb.Versioning_VERSIONING_UNVERSIONED
 }
 
-// isDestroyedByOverwrite reports whether addVersion would destroy row.
-func (writer *versionWriter) isDestroyedByOverwrite(row *shardpb.ObjectRow) bool {
-	return writer.configuration.GetVersioning() != metadatapb.Versioning_VERSIONING_ENABLED && hasVersionID(row, versionid.Null)
+func (writer *versionWriter) isVersioningEnabled() bool {
+	return writer.configuration.GetVersioning() == metadatapb.Versioning_VERSIONING_ENABLED
 }
 
-// addVersion makes row, which may be a delete marker, the latest version. It assigns its ID and sequence number.
-func (writer *versionWriter) addVersion(row *shardpb.ObjectRow) error {
+// isDestroyedByOverwrite reports whether addVersion would destroy row.
+func (writer *versionWriter) isDestroyedByOverwrite(row *shardpb.ObjectRow) bool {
+	return !writer.isVersioningEnabled() && hasVersionID(row, versionid.Null)
+}
+
+// addVersion makes row, which may be a delete marker, the latest version. In a versioned bucket it assigns
+// a sequence number, and a generated ID or else that of the null version, which it then replaces.
+func (writer *versionWriter) addVersion(row *shardpb.ObjectRow, generatesID bool) error {
 	if !writer.isVersioned() {
+		writer.apply.recordModification(row)
 		if err := writer.apply.releaseContent(writer.bucket, writer.current); err != nil {
 			return err
 		}
 		return writer.writeCurrent(row)
 	}
-	if err := writer.assignID(row.GetObject()); err != nil {
+	latest, err := writer.findVersion("")
+	if err != nil {
 		return err
 	}
+	writer.assignID(row.GetObject(), latest.GetObject(), generatesID)
+	writer.apply.orderDate(row.GetObject(), latest.GetObject())
 	if hasVersionID(row, versionid.Null) {
 		if err := writer.destroyNullVersion(); err != nil {
 			return err
 		}
-	}
-	if writer.current != nil {
-		if err := writer.archiveRow(writer.current); err != nil {
+		if latest, err = writer.findVersion(""); err != nil {
 			return err
 		}
+	}
+	if err := writer.supersedeVersion(latest); err != nil {
+		return err
 	}
 	if !row.GetObject().GetIsDeleteMarker() {
 		return writer.writeCurrent(row)
@@ -69,16 +79,26 @@ func (writer *versionWriter) addVersion(row *shardpb.ObjectRow) error {
 	return writer.archiveRow(row)
 }
 
+// supersedeVersion stores the key's newest remaining version, which may be nil, as a noncurrent one.
+func (writer *versionWriter) supersedeVersion(row *shardpb.ObjectRow) error {
+	switch isChanged := writer.markNoncurrent(row); {
+	case writer.current != nil:
+		return writer.archiveRow(row)
+	case isChanged:
+		return writer.rewriteVersion(row)
+	default:
+		return nil
+	}
+}
+
 // assignID derives the sequence number from the shard's time, so that it does not fall after a deletion.
-func (writer *versionWriter) assignID(object *metadatapb.Object) error {
-	latest, err := writer.findVersion("")
-	object.Sequence = max(uint64(writer.apply.now), latest.GetObject().GetSequence()+1)
+func (writer *versionWriter) assignID(object, latest *metadatapb.Object, generatesID bool) {
+	object.Sequence = max(uint64(writer.apply.now), latest.GetSequence()+1)
 	object.VersionId = versionid.Null
-	if writer.configuration.GetVersioning() == metadatapb.Versioning_VERSIONING_ENABLED {
+	if generatesID {
 		randomBytes := writer.mutation.GetId()[idSize-8:]
 		object.VersionId = versionid.Format(object.GetSequence(), binary.BigEndian.Uint64(randomBytes))
 	}
-	return err
 }
 
 // deleteVersion destroys row, a result of findVersion. If it was the latest version, the next one takes its place.
@@ -90,8 +110,15 @@ func (writer *versionWriter) deleteVersion(row *shardpb.ObjectRow) error {
 		return err
 	}
 	latest, err := writer.findVersion("")
-	if err != nil || latest == nil || latest.GetObject().GetIsDeleteMarker() {
+	if err != nil || latest == nil {
 		return err
+	}
+	wasNoncurrent := markLatest(latest)
+	if latest.GetObject().GetIsDeleteMarker() {
+		if !wasNoncurrent {
+			return nil
+		}
+		return writer.rewriteVersion(latest)
 	}
 	if err := writer.removeArchived(latest); err != nil {
 		return err

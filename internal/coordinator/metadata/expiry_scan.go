@@ -25,7 +25,7 @@ type ExpiryScan struct {
 	// These describe the versions of archivedKey that are newer than the next row of tableArchive.
 	archivedKey string
 	scannedAt   clustertime.Time
-	successor   *metadatapb.Object
+	successor   *shardpb.ObjectRow
 	// newerCount counts the noncurrent ones that stay and are not delete markers.
 	newerCount uint32
 }
@@ -100,10 +100,16 @@ func (view expiryView) getAge(wallUnixNanos int64, shardTime clustertime.Time) l
 	return lifecycle.Age{Since: time.Unix(0, wallUnixNanos), Elapsed: time.Duration(elapsedMillis) * time.Millisecond}
 }
 
-// getVersionAge counts the elapsed time of a version without a sequence number from the ticket of its commit.
-func (view expiryView) getVersionAge(object *metadatapb.Object) lifecycle.Age {
-	createdAt := max(getIDTime(object.GetVersion()), clustertime.Time(object.GetSequence()))
-	return view.getAge(object.GetModifiedUnixNanos(), createdAt)
+func (view expiryView) getVersionAge(row *shardpb.ObjectRow) lifecycle.Age {
+	return view.getAge(row.GetObject().GetModifiedUnixNanos(), getModifiedAt(row))
+}
+
+// getNoncurrentAge takes the age of successor, the next newer version, for a row from before feature.Version5.
+func (view expiryView) getNoncurrentAge(row, successor *shardpb.ObjectRow) lifecycle.Age {
+	if row.GetNoncurrentAt() == 0 {
+		return view.getVersionAge(successor)
+	}
+	return view.getAge(row.GetNoncurrentUnixNanos(), clustertime.Time(row.GetNoncurrentAt()))
 }
 
 // evaluateRow returns nil for a row that stays.
@@ -128,14 +134,13 @@ func (scan *ExpiryScan) evaluateRow(view expiryView, raw rawRow) (*shardpb.Expir
 	if raw.key[0] == tableArchive {
 		return scan.evaluateArchived(view, row)
 	}
-	if !scan.policy.IsCurrentExpired(row.GetObject(), view.getVersionAge(row.GetObject())) {
+	if !scan.policy.IsCurrentExpired(row.GetObject(), view.getVersionAge(row)) {
 		return nil, nil
 	}
 	return newExpiryTarget(shardpb.ExpireVersions_ACTION_EXPIRE_CURRENT, row.GetObject()), nil
 }
 
-// evaluateArchived takes the rows of a key from the newest to the oldest. As in S3, a version is noncurrent
-// since the creation of its successor.
+// evaluateArchived takes the rows of a key from the newest to the oldest.
 func (scan *ExpiryScan) evaluateArchived(view expiryView, row *shardpb.ObjectRow,
 ) (*shardpb.ExpireVersions_Target, error) {
 	object := row.GetObject()
@@ -145,16 +150,16 @@ func (scan *ExpiryScan) evaluateArchived(view expiryView, row *shardpb.ObjectRow
 			return nil, err
 		}
 		scan.archivedKey = object.GetKey()
-		scan.successor = versions.current.GetObject()
+		scan.successor = versions.current
 		scan.scannedAt = view.shardTime
 		scan.newerCount = 0
 	}
 	successor := scan.successor
-	scan.successor = object
+	scan.successor = row
 	if successor == nil {
-		return scan.evaluateLatestMarker(view, object)
+		return scan.evaluateLatestMarker(view, row)
 	}
-	isExpired := scan.policy.IsNoncurrentExpired(object, view.getVersionAge(successor), scan.newerCount)
+	isExpired := scan.policy.IsNoncurrentExpired(object, view.getNoncurrentAge(row, successor), scan.newerCount)
 	if isExpired && !isLocked(row, view.now, false) {
 		target := newExpiryTarget(shardpb.ExpireVersions_ACTION_DELETE_NONCURRENT, object)
 		target.ScannedAt = int64(scan.scannedAt)
@@ -166,9 +171,10 @@ func (scan *ExpiryScan) evaluateArchived(view expiryView, row *shardpb.ObjectRow
 	return nil, nil
 }
 
-func (scan *ExpiryScan) evaluateLatestMarker(view expiryView, marker *metadatapb.Object,
+func (scan *ExpiryScan) evaluateLatestMarker(view expiryView, row *shardpb.ObjectRow,
 ) (*shardpb.ExpireVersions_Target, error) {
-	if !scan.policy.IsMarkerExpired(marker, view.getVersionAge(marker)) {
+	marker := row.GetObject()
+	if !scan.policy.IsMarkerExpired(marker, view.getVersionAge(row)) {
 		return nil, nil
 	}
 	versions := keyVersions{store: view.store, bucket: scan.bucket, key: marker.GetKey()}

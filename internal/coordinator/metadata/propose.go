@@ -39,6 +39,7 @@ var rejectionErrors = map[shardpb.Rejection]error{
 	shardpb.Rejection_REJECTION_OBJECT_LOCKED:            objecterror.ErrObjectLocked,
 	shardpb.Rejection_REJECTION_OBJECT_LOCK_DISABLED:     objecterror.ErrObjectLockDisabled,
 	shardpb.Rejection_REJECTION_DESTRUCTION_FORBIDDEN:    rpcerror.ErrPermissionDenied,
+	shardpb.Rejection_REJECTION_SOURCE_CHANGED:           objecterror.ErrObjectChanged,
 }
 
 // Propose replicates command in a shard's group. It returns a rejection as the

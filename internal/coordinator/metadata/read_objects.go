@@ -18,6 +18,8 @@ type Object struct {
 	Info   *metadatapb.Object
 	// IsRetained is set by ReadRetainedObject.
 	IsRetained bool
+	// IsCurrent is set by ReadVersion for the latest version of a key, unless that is a delete marker.
+	IsCurrent bool
 
 	store   kv.Reader
 	content *shardpb.ContentRef
@@ -40,7 +42,9 @@ func ReadVersion(store kv.Reader, bucket ids.BucketID, key, versionID string) (O
 		return Object{}, err
 	}
 	if row != nil {
-		return newObject(store, bucket, key, row), nil
+		object := newObject(store, bucket, key, row)
+		object.IsCurrent = row == versions.current
+		return object, nil
 	}
 	// A sealed bucket has no objects, so only a miss needs this read.
 	if err := checkUnsealed(store, bucket); err != nil {

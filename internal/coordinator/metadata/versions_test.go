@@ -333,3 +333,32 @@ func TestDeleteMarkersAreMeasuredAndPurged(t *testing.T) {
 	shard.sweepAfter(2 * tombstoneLifetime)
 	shard.expectNoDataRows()
 }
+
+func TestCopyOntoItsKeyNeedsTheVersionThatItRead(t *testing.T) {
+	retag := &shardpb.Mutation_UpdateObject{UpdateObject: &shardpb.UpdateObject{ReplaceTags: true, VersionId: versionid.Null}}
+	for name, newChange := range map[string]func(*testShard) *shardpb.Mutation{
+		"none":         nil,
+		"put":          func(shard *testShard) *shardpb.Mutation { return shard.newPut("key", nil) },
+		"delete":       func(shard *testShard) *shardpb.Mutation { return shard.newDelete("key") },
+		"delete by ID": func(shard *testShard) *shardpb.Mutation { return shard.newVersionDelete("key", versionid.Null) },
+		"tags": func(shard *testShard) *shardpb.Mutation {
+			return shard.newMutation("key", &shardpb.Mutation{Operation: retag})
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			shard := newTestShard(t)
+			source := shard.expectMutation(shard.newPut("key", nil), nil).GetObject()
+			shard.configureBucket(1, enabled)
+			shard.expectMutation(shard.newDelete("key"), nil)
+			shard.configureBucket(2, suspended)
+			var expected error
+			if newChange != nil {
+				shard.expectMutation(newChange(shard), nil)
+				expected = objecterror.ErrObjectChanged
+			}
+			commit := shard.newPut("key", nil)
+			commit.GetCommitObject().Source = &metadatapb.SourceVersion{VersionId: versionid.Null, Version: source.GetVersion()}
+			shard.expectMutation(commit, expected)
+		})
+	}
+}

@@ -1,9 +1,14 @@
 package objectapi
 
 import (
+	"bytes"
+	"context"
+
+	"github.com/nimbara/nimbara/internal/coordinator/metadata"
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/model/lifecycle"
 	"github.com/nimbara/nimbara/internal/model/settings"
+	"github.com/nimbara/nimbara/internal/replication/kv"
 	"github.com/nimbara/nimbara/proto/metadatapb"
 )
 
@@ -25,4 +30,20 @@ func (server *Server) describeExpiration(
 		Key: object.GetKey(), Size: object.GetSize(), ModifiedUnixNanos: object.GetModifiedUnixNanos(),
 		Attributes: attributes,
 	})
+}
+
+// describeResultExpiration is describeExpiration for the result of a write, which lacks the tags. If a rule needs
+// them, it reads them. The write has succeeded, so a failure of that read only omits the expiration.
+func (server *Server) describeResultExpiration(ctx context.Context, scope scope, object *metadatapb.Object) {
+	if !lifecycle.DependsOnTags(server.getLifecycleRules(scope.bucket)) {
+		server.describeExpiration(scope.bucket, object, nil)
+		return
+	}
+	current, err := readGroup(ctx, scope.group, func(store kv.Reader) (*metadatapb.Object, error) {
+		latest, err := metadata.ReadVersion(store, scope.bucket, object.GetKey(), "")
+		return latest.Info, err
+	})
+	if err == nil && bytes.Equal(current.GetVersion(), object.GetVersion()) {
+		server.describeExpiration(scope.bucket, object, current.GetAttributes())
+	}
 }

@@ -12,12 +12,14 @@ import (
 
 	"github.com/nimbara/nimbara/internal/coordinator/control"
 	"github.com/nimbara/nimbara/internal/coordinator/metadata"
+	"github.com/nimbara/nimbara/internal/model/clustertime"
 	"github.com/nimbara/nimbara/internal/model/feature"
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/model/objecterror"
 	"github.com/nimbara/nimbara/internal/model/record"
 	"github.com/nimbara/nimbara/internal/model/rpcerror"
 	"github.com/nimbara/nimbara/internal/model/versionid"
+	"github.com/nimbara/nimbara/internal/replication/kv"
 	"github.com/nimbara/nimbara/proto/metadatapb"
 	"github.com/nimbara/nimbara/proto/shardpb"
 )
@@ -63,11 +65,17 @@ func (service *lostObjectService) DeleteLostObject(
 // deleteVersion destroys the version of target's key that has versionID, if its Object.version is version.
 func (service *lostObjectService) deleteVersion(ctx context.Context, target scope, versionID string, version []byte,
 ) error {
+	keepsNullVersion := target.group.GetFeatureVersion() >= feature.Version5
+	if !keepsNullVersion {
+		if err := checkNullVersionSurvives(ctx, target, version); err != nil {
+			return err
+		}
+	}
 	// The condition keeps an object that the customer has uploaded again since the check. The first target adds
 	// a delete marker if the version is current, so that the second does not make an older one current.
 	conditions := &metadatapb.Conditions{IfVersion: version}
 	deletion := &shardpb.DeleteObjects{Targets: []*shardpb.DeleteObjects_Target{
-		{Key: target.keys[0], Conditions: conditions},
+		{Key: target.keys[0], Conditions: conditions, KeepsNullVersion: keepsNullVersion},
 		{
 			Key: target.keys[0], Conditions: conditions, VersionId: convertVersionID(versionID, target),
 			BypassesGovernance: target.group.GetFeatureVersion() >= feature.Version4,
@@ -87,6 +95,22 @@ func (service *lostObjectService) deleteVersion(ctx context.Context, target scop
 		return errObjectReplaced
 	}
 	return err
+}
+
+// checkNullVersionSurvives refuses to delete the current version of a key that has another, null version. Below
+// feature.Version5, the delete marker would destroy that one if versioning is suspended by then.
+func checkNullVersionSurvives(ctx context.Context, target scope, version []byte) error {
+	return target.group.Read(ctx, func(store kv.Reader, _ clustertime.Time) error {
+		null, err := metadata.ReadVersion(store, target.bucket, target.keys[0], versionid.Null)
+		if errors.Is(err, objecterror.ErrVersionNotFound) || null.IsCurrent || null.Info.GetIsDeleteMarker() {
+			return nil
+		}
+		latest, latestError := metadata.ReadVersion(store, target.bucket, target.keys[0], "")
+		if err := cmp.Or(err, latestError); err != nil || !bytes.Equal(latest.Info.GetVersion(), version) {
+			return err
+		}
+		return feature.Require("keeping the null version of the key", feature.Version5, feature.Version4)
+	})
 }
 
 // findLostVersion returns the version ID of the object of request, and the result of checkObjectLost.

@@ -6,7 +6,9 @@ import (
 
 	"github.com/nimbara/nimbara/internal/coordinator/control"
 	"github.com/nimbara/nimbara/internal/coordinator/controlapi"
+	"github.com/nimbara/nimbara/internal/model/feature"
 	"github.com/nimbara/nimbara/internal/model/objecterror"
+	"github.com/nimbara/nimbara/internal/replication"
 	"github.com/nimbara/nimbara/proto/metadatapb"
 	"github.com/nimbara/nimbara/proto/shardpb"
 )
@@ -53,3 +55,35 @@ func TestDeletionOfALostVersionMakesNoOlderOneCurrent(t *testing.T) {
 	_, err = f.HeadObject(t.Context(), &metadatapb.HeadObjectRequest{BucketId: 1, Key: "key"})
 	f.expectError(err, objecterror.ErrObjectNotFound)
 }
+
+func TestDeletionOfALostVersionKeepsTheNullVersion(t *testing.T) {
+	f := newFixture(t, 140)
+	setVersioning := func(revision uint64, versioning metadatapb.Versioning) {
+		configuration := &metadatapb.BucketConfiguration{Revision: revision, Versioning: versioning}
+		_, err := (&shardService{server: f.Server}).ConfigureBucket(t.Context(),
+			&shardpb.ConfigureBucketRequest{Command: &shardpb.ConfigureBucket{BucketId: 1, Configuration: configuration}})
+		f.expectError(err, nil)
+	}
+	f.commitObject(newCommit(f.storePieces(f.beginSegment(), 0, 80)))
+	setVersioning(1, metadatapb.Versioning_VERSIONING_ENABLED)
+	lost := f.commitObject(newCommit(f.storePieces(f.beginSegment(), 0, 80))).GetObject()
+	setVersioning(2, metadatapb.Versioning_VERSIONING_SUSPENDED)
+	target, err := f.authorizeKeys(t.Context(), 1, []string{"key"}, controlapi.AccessWrite)
+	f.expectError(err, nil)
+	service := &lostObjectService{server: f.Server}
+
+	upgrading := target
+	upgrading.group = version4Group{target.group}
+	f.expectError(service.deleteVersion(t.Context(), upgrading, lost.GetVersionId(), lost.GetVersion()), feature.ErrUnsupported)
+	f.expectError(service.deleteVersion(t.Context(), target, lost.GetVersionId(), lost.GetVersion()), nil)
+	for versionID, expected := range map[string]error{
+		"null": nil, "": objecterror.ErrObjectNotFound, lost.GetVersionId(): objecterror.ErrVersionNotFound,
+	} {
+		_, err = f.HeadObject(t.Context(), &metadatapb.HeadObjectRequest{BucketId: 1, Key: "key", VersionId: versionID})
+		f.expectError(err, expected)
+	}
+}
+
+type version4Group struct{ replication.Group }
+
+func (version4Group) GetFeatureVersion() uint32 { return feature.Version4 }

@@ -9,7 +9,6 @@ import (
 
 	"github.com/nimbara/nimbara/internal/coordinator/controlapi"
 	"github.com/nimbara/nimbara/internal/coordinator/metadata"
-	"github.com/nimbara/nimbara/internal/model/lifecycle"
 	"github.com/nimbara/nimbara/internal/model/objecterror"
 	"github.com/nimbara/nimbara/internal/model/objectlimit"
 	"github.com/nimbara/nimbara/internal/model/settings"
@@ -138,9 +137,7 @@ func (server *Server) CompleteUpload(
 	if err != nil {
 		return nil, err
 	}
-	if !lifecycle.DependsOnTags(server.getLifecycleRules(scope.bucket)) { // The result lacks the tags.
-		server.describeExpiration(scope.bucket, result.GetObject(), nil)
-	}
+	server.describeResultExpiration(ctx, scope, result.GetObject())
 	return &metadatapb.CompleteUploadResponse{Object: result.GetObject()}, nil
 }
 

@@ -11,6 +11,7 @@ import (
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/model/objecterror"
 	"github.com/nimbara/nimbara/internal/model/objectlimit"
+	"github.com/nimbara/nimbara/internal/model/versionid"
 	"github.com/nimbara/nimbara/proto/metadatapb"
 )
 
@@ -118,6 +119,12 @@ func validateConditions(conditions *metadatapb.Conditions) error {
 		validateDigests("condition",
 			conditions.GetIfMatch(), conditions.GetIfNoneMatch(), string(conditions.GetIfVersion())),
 		rejectUnknownFields(conditions),
+	)
+}
+
+func validateSource(source *metadatapb.SourceVersion) error {
+	return cmp.Or(
+		versionid.Validate(source.GetVersionId()), validateDigests("source", string(source.GetVersion())), rejectUnknownFields(source),
 	)
 }
 

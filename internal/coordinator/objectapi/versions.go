@@ -55,7 +55,7 @@ func (server *Server) readVersion(store kv.Reader, request versionRequest, optio
 	if server.isVersioned(bucket) {
 		object.Info.VersionId = cmp.Or(object.Info.GetVersionId(), versionid.Null)
 	}
-	if request.GetVersionId() == "" {
+	if object.IsCurrent {
 		server.describeExpiration(bucket, object.Info, object.Info.GetAttributes())
 	}
 	return object, nil

@@ -74,7 +74,8 @@ func (server *Server) CommitObject(
 		return nil, err
 	}
 	if err := cmp.Or(validateDigests("etag", request.GetEtag()), validateChecksum(request.GetChecksum()),
-		validateAttributes(request.GetAttributes()), validateConditions(request.GetConditions())); err != nil {
+		validateAttributes(request.GetAttributes()), validateConditions(request.GetConditions()),
+		validateSource(request.GetSource())); err != nil {
 		return nil, err
 	}
 	issued, content, err := server.verifyContent(ctx, request.GetContent(), objectlimit.MaxObjectSize, scope)
@@ -95,6 +96,9 @@ func (server *Server) CommitObject(
 
 		StartedUnixNanos: server.getUploadStart(request, scope),
 	}}
+	if scope.group.GetFeatureVersion() >= feature.Version5 {
+		operation.CommitObject.Source = request.GetSource()
+	}
 	mutation := &shardpb.Mutation{Operation: operation}
 	metadata.PrecheckHealth(ctx, scope.group, server.getView().Nodes, mutation)
 	result, err := proposeBeforeDeadline(ctx, scope, issued, request, mutation)
@@ -218,6 +222,9 @@ func (server *Server) UpdateObject(
 	result, err := proposeBeforeDeadline(ctx, scope, issued, request, &shardpb.Mutation{Operation: operation})
 	if err != nil {
 		return nil, err
+	}
+	if request.GetReplaceMetadata() || request.GetChecksum() != nil { // Only those change the age of a current version.
+		server.describeResultExpiration(ctx, scope, result.GetObject())
 	}
 	return &metadatapb.UpdateObjectResponse{Object: result.GetObject()}, nil
 }

@@ -44,7 +44,19 @@ func (copier *copier) uploadStream(ctx context.Context, body io.Reader, size int
 	return copier.putObject(ctx, body, size, destination, client.PutOptions{Attributes: attributes})
 }
 
-func (copier *copier) copyObject(ctx context.Context, source, destination remotePath) error {
+// copyObject starts again if the source has changed during the copy.
+func (copier *copier) copyObject(ctx context.Context, source, destination remotePath) (err error) {
+	const maxAttemptCount = 8
+	for range maxAttemptCount {
+		err = copier.attemptCopy(ctx, source, destination)
+		if !errors.Is(err, client.ErrObjectChanged) && !errors.Is(err, client.ErrPreconditionFailed) {
+			return err
+		}
+	}
+	return fmt.Errorf("%s changed during each of %d attempts to copy it: %w", source, maxAttemptCount, err)
+}
+
+func (copier *copier) attemptCopy(ctx context.Context, source, destination remotePath) error {
 	startedAt := time.Now()
 	reader, err := copier.cluster.Get(ctx, source.bucket, source.key, copier.getOptions)
 	if err != nil {
@@ -52,6 +64,12 @@ func (copier *copier) copyObject(ctx context.Context, source, destination remote
 	}
 	defer reader.Close()
 	options := client.PutOptions{Attributes: reader.Object.Attributes, StartedAt: startedAt}
+	if reader.Object.Checksum.Type != "COMPOSITE" { // The copy has no parts.
+		options.Checksum = reader.Object.Checksum
+	}
+	if source == destination {
+		options.RequireUnchangedSource(reader.Object, copier.getOptions.VersionID)
+	}
 	return copier.putObject(ctx, reader, reader.Length, destination, options)
 }
 
