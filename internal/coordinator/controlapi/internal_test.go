@@ -2,6 +2,7 @@ package controlapi
 
 import (
 	"errors"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -40,13 +41,17 @@ func FuzzParsePieceIDs(f *testing.F) {
 	f.Add([]byte("0123456789abcdefg"))
 	f.Fuzz(func(t *testing.T, encoded []byte) {
 		pieces, err := parsePieceIDs(encoded, 16)
-		if err == nil && len(pieces)*piecelist.PieceIDSize != len(encoded) {
-			t.Fatalf("%d bytes gave %d pieces", len(encoded), len(pieces))
+		if err != nil {
+			return
 		}
-		for _, piece := range pieces {
-			if piece.Number >= ids.TotalPieces || piece.Segment.Shard() >= 16 {
-				t.Fatalf("accepted piece %s", piece)
+		var expected []ids.PieceID
+		for _, piece := range piecelist.ParsePieceIDs(encoded) {
+			if piece.Number < ids.TotalPieces && piece.Segment.Shard() < 16 {
+				expected = append(expected, piece)
 			}
+		}
+		if len(encoded)%piecelist.PieceIDSize != 0 || !slices.Equal(pieces, expected) {
+			t.Fatalf("%d bytes gave pieces %v, expected the valid ones, %v", len(encoded), pieces, expected)
 		}
 	})
 }

@@ -3,6 +3,7 @@ package controlapi
 import (
 	"context"
 	"fmt"
+	"slices"
 
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/model/rpcerror"
@@ -48,17 +49,14 @@ func (service *nodeService) FindMissingPieces(
 	return service.NodeHooks.FindMissingPieces(ctx, ids.NodeAlias(node.Alias), request)
 }
 
+// parsePieceIDs omits the IDs that no piece can have. A node reads them from damaged files, and repeats a refused report.
 func parsePieceIDs(encoded []byte, shardCount int) ([]ids.PieceID, error) {
 	if len(encoded)%piecelist.PieceIDSize != 0 || len(encoded) > maxDamagedPieces*piecelist.PieceIDSize {
 		return nil, fmt.Errorf("piece_ids has %d bytes, expected at most %d entries of %d bytes: %w",
 			len(encoded), maxDamagedPieces, piecelist.PieceIDSize, rpcerror.ErrInvalidArgument)
 	}
-	pieces := piecelist.ParsePieceIDs(encoded)
-	for _, piece := range pieces {
-		if piece.Number >= ids.TotalPieces || int(piece.Segment.Shard()) >= shardCount {
-			return nil, fmt.Errorf("piece %s is outside %d pieces and %d shards: %w",
-				piece, ids.TotalPieces, shardCount, rpcerror.ErrInvalidArgument)
-		}
+	isInvalid := func(piece ids.PieceID) bool {
+		return piece.Number >= ids.TotalPieces || int(piece.Segment.Shard()) >= shardCount
 	}
-	return pieces, nil
+	return slices.DeleteFunc(piecelist.ParsePieceIDs(encoded), isInvalid), nil
 }

@@ -201,9 +201,9 @@ func TestWatcherFollowsOutageRotationAndExit(t *testing.T) {
 		t.Fatalf("heartbeat returned %d keys, expected the worker's version 2 and then version 1", len(keys))
 	}
 
-	controltest.Must(
-		node.ReportDamagedPieces(t.Context(), &nodepb.ReportDamagedPiecesRequest{PieceIds: make([]byte, 34)}),
-	)
+	// The third piece has an invalid number, as from a damaged file, which must not hide the others.
+	pieceIDs := append(make([]byte, 50), ids.TotalPieces)
+	controltest.Must(node.ReportDamagedPieces(t.Context(), &nodepb.ReportDamagedPiecesRequest{PieceIds: pieceIDs}))
 	controltest.Must(node.RequestExit(t.Context(), &nodepb.RequestExitRequest{}))
 	reply := controltest.Must(node.GetStatus(t.Context(), &nodepb.GetStatusRequest{}))
 	if reply.State != "exiting" || reply.Exit == nil || damagedCount.Load() != 2 {

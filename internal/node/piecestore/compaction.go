@@ -35,6 +35,10 @@ func (store *Store) compactWithPacer(ctx context.Context, pacer *maintenancePace
 	// A crash before these writes restarts the retention of the moved trash.
 	store.maintenanceMutex.Lock()
 	trashError := store.writeStaleTrashFiles()
+	// Without its saved time, the trash of a node that restarts is never purged.
+	if errors.Is(classifyWriteError(trashError), ErrFull) && store.reserveSize > 0 {
+		trashError = errors.Join(store.releaseReserveFile(), store.writeStaleTrashFiles())
+	}
 	store.maintenanceMutex.Unlock()
 
 	indexError := store.maintainLogs(ctx, pacer, "index", store.listUnindexedLogs(), store.writeIndexFile)

@@ -26,7 +26,10 @@ var ErrIncomplete = errors.New("the store is incomplete")
 // complete original outdated. Only recovery calls it.
 func (store *Store) checkCompleteness() error {
 	truncatedEntries := store.queueTruncatedEntries()
-	if store.manifest == nil || store.manifest.Logs == nil {
+	if err := store.checkSkippedBytes(); err != nil {
+		return err
+	}
+	if store.getLogSummary() == nil {
 		return store.checkEmptyLogs()
 	}
 	expectedSizes, err := store.loadExpectedSizes(store.manifest.Logs)
@@ -49,6 +52,38 @@ func (store *Store) checkCompleteness() error {
 			ErrIncomplete, lostCount, pieceCount, limit, store.faults.read)
 	}
 	return nil
+}
+
+// checkSkippedBytes limits what the scans have skipped within the logs, beyond what an earlier Open has accepted.
+func (store *Store) checkSkippedBytes() error {
+	accepted := cmp.Or(store.getLogSummary(), new(LogSummary))
+	var totalSize, unreadableSize, skippedCount int64
+	for _, log := range store.logs {
+		totalSize += log.fileSize
+		// A write that failed before a crash can be unreadable. Only the ID file shows whether later bytes were confirmed.
+		if store.mayBeInInventory(location{log: log.number, offset: uint32(log.unreadable.span.start)}) {
+			unreadableSize += log.unreadable.size
+		}
+		skippedCount += log.countSkippedPieces()
+	}
+	if limit := accepted.UnreadableSize + max(maxZeroedEndSize, totalSize/maxLossDivisor); unreadableSize > limit {
+		return fmt.Errorf("%w: %d of %d bytes are unreadable, the limit is %d: %w",
+			ErrIncomplete, unreadableSize, totalSize, limit, store.faults.read)
+	}
+	pieceCount := store.usage.PieceCount + skippedCount
+	if limit := accepted.SkippedPieceCount + max(1, pieceCount/maxLossDivisor); skippedCount > limit {
+		return fmt.Errorf("%w: %d of %d pieces are erased or unreadable within their logs, the limit is %d",
+			ErrIncomplete, skippedCount, pieceCount, limit)
+	}
+	return nil
+}
+
+// countSkippedPieces returns the missing pieces of log if more than a few bad sectors explain them.
+func (log *logFile) countSkippedPieces() int64 {
+	if max(log.skippedSize, log.unreadable.size) <= maxZeroedEndSize {
+		return 0
+	}
+	return log.missingIDCount
 }
 
 // queueTruncatedEntries returns the current records that an index file lists beyond the end of
@@ -121,7 +156,7 @@ func (store *Store) countUnindexedLoss(expectedSizes map[logNumber]int64, byteLi
 		}
 		if log == orphanedIDFiles[number] {
 			log.idFileSize = store.obsoleteFiles[log.getFileName(idFileSuffix)]
-			store.checkIDFile(log)
+			store.queueMissingPieces(log, store.readIDFile(log))
 		}
 		if presentSize := log.getPresentSize(); presentSize < expectedSize {
 			lostCount += log.missingIDCount

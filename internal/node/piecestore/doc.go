@@ -13,7 +13,8 @@
 //
 // Invariants:
 //
-//   - The index names only records that have been synced.
+//   - The index names only records that have been synced, or that Open has read from the disk itself.
+//   - A piece is not reported as absent while a page that Open could not read may hide it.
 //   - Only the log with the highest number is appended to, and it is never
 //     removed, so no location is used twice for a synced record.
 //   - Bytes of a log are removed only after every readable record that the index

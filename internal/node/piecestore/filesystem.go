@@ -53,6 +53,8 @@ type File interface {
 	WriteBack(offset, size int64) error
 	// SyncData makes the content and the size durable.
 	SyncData() error
+	// EvictCache drops the file's clean pages from the page cache. These include the pages of a failed write.
+	EvictCache() error
 }
 
 const (

@@ -46,6 +46,13 @@ func (f *osFile) WriteBack(offset, size int64) error {
 	return os.NewSyscallError("sync_file_range", err)
 }
 
+func (f *osFile) EvictCache() error {
+	if err := unix.Fadvise(int(f.Fd()), 0, 0, unix.FADV_DONTNEED); !errors.Is(err, errors.ErrUnsupported) {
+		return os.NewSyscallError("fadvise", err)
+	}
+	return nil
+}
+
 func (f *osFile) Prefetch(offset, size int64) {
 	_ = unix.Fadvise(int(f.Fd()), offset, size, unix.FADV_WILLNEED) // Reads work without it.
 }

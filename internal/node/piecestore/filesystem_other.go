@@ -12,6 +12,9 @@ func (f *osFile) SyncData() error { return f.Sync() }
 
 func (f *osFile) WriteBack(int64, int64) error { return f.Sync() }
 
+// EvictCache does nothing, because the BSD kernels discard the pages of a failed write, or keep them dirty.
+func (*osFile) EvictCache() error { return nil }
+
 func (*osFile) Prefetch(int64, int64) {}
 
 func (*osFile) PunchHole(int64, int64) error { return unix.ENOTSUP }

@@ -2,8 +2,9 @@ package piecestore
 
 import (
 	"fmt"
-	"io"
 	"slices"
+
+	"github.com/nimbara/nimbara/internal/model/ids"
 )
 
 // An ID file has the piece ID of each synced record of a log without an index file. It is the
@@ -34,16 +35,12 @@ func (store *Store) appendPieceIDs(records []*pendingRecord) error {
 	return err
 }
 
-// checkIDFile queues the pieces of the ID file of log that its scan has not found. Only recovery
+// queueMissingPieces queues those of listedPieces, from the ID file of log, that its scan has not found. Only recovery
 // calls it, before it applies the trash files.
-func (store *Store) checkIDFile(log *logFile) {
-	content, err := store.readIDFile(log)
-	if err != nil {
-		store.logger.Warn("ignoring an unreadable ID file", "error", err)
-	}
-	for row := range slices.Chunk(content, pieceIDSize) {
-		if len(row) == pieceIDSize && !isZero(row) && store.findEntry(parsePieceID(row)) == nil {
-			store.queueDamagedPiece(parsePieceID(row))
+func (store *Store) queueMissingPieces(log *logFile, listedPieces []ids.PieceID) {
+	for _, id := range listedPieces {
+		if store.findEntry(id) == nil {
+			store.queueDamagedPiece(id)
 			log.missingIDCount++
 			// A power loss can tear a row, so the log must confirm the damage.
 			if len(log.unparsedRanges) > 0 {
@@ -53,16 +50,18 @@ func (store *Store) checkIDFile(log *logFile) {
 	}
 }
 
-func (store *Store) readIDFile(log *logFile) ([]byte, error) {
-	if log.idFileSize == 0 {
-		return nil, nil
-	}
-	handle, err := store.directory.OpenFile(log.getFileName(idFileSuffix), false)
+// readIDFile returns nothing if the file is unreadable.
+func (store *Store) readIDFile(log *logFile) (pieces []ids.PieceID) {
+	content, err := store.readWholeFile(log.getFileName(idFileSuffix), log.idFileSize)
 	if err != nil {
-		return nil, err
+		store.logger.Warn("ignoring an unreadable ID file", "error", err)
 	}
-	defer handle.Close()
-	return io.ReadAll(io.NewSectionReader(handle, 0, log.idFileSize))
+	for row := range slices.Chunk(content, pieceIDSize) {
+		if len(row) == pieceIDSize && !isZero(row) {
+			pieces = append(pieces, parsePieceID(row))
+		}
+	}
+	return pieces
 }
 
 // removeIDFile requires that log is sealed.

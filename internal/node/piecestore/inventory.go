@@ -30,6 +30,27 @@ type LogSummary struct {
 	LastLogSize int64  `json:"last_log_size"`
 	// TotalSize includes the last log. It replaces a missing, damaged or outdated inventory file.
 	TotalSize int64 `json:"total_size"`
+	// UnreadableSize and SkippedPieceCount are the loss within logs without an index file that Open has accepted.
+	UnreadableSize    int64 `json:"unreadable_size,omitempty"`
+	SkippedPieceCount int64 `json:"skipped_piece_count,omitempty"`
+}
+
+// getLogSummary returns nil for a store without a usable inventory. Only recovery calls it.
+func (store *Store) getLogSummary() *LogSummary {
+	if store.manifest == nil {
+		return nil
+	}
+	return store.manifest.Logs
+}
+
+// mayBeInInventory is false for a location that was written after the saved inventory. Only recovery calls it.
+func (store *Store) mayBeInInventory(at location) bool {
+	summary := store.getLogSummary()
+	if summary == nil {
+		return true
+	}
+	number := uint32(at.log)
+	return number < summary.LastLog || number == summary.LastLog && int64(at.offset) < summary.LastLogSize
 }
 
 // takeInventory returns the summary and the inventory file's content. They omit the losses
@@ -43,6 +64,10 @@ func (store *Store) takeInventory() (*LogSummary, []byte) {
 	for index, log := range logs {
 		size := min(log.size, log.fileSize)
 		summary.TotalSize += size
+		if log.indexFileSize == 0 {
+			summary.UnreadableSize += log.unreadable.size
+			summary.SkippedPieceCount += log.countSkippedPieces()
+		}
 		if index == len(logs)-1 {
 			summary.LastLog = uint32(log.number)
 			summary.LastLogSize = size

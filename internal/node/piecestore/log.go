@@ -33,6 +33,8 @@ type logFile struct {
 	isRetained bool
 	// missingIDCount counts the pieces of the log's ID file that recovery has not found.
 	missingIDCount int64
+	// skippedSize counts the bytes before the last record in which recovery has found none.
+	skippedSize int64
 	// truncatedSize is the lowest offset at which bytes may have been freed. A reader of a
 	// record at or after it must check that the record is current.
 	truncatedSize atomic.Pointer[int64]
@@ -52,6 +54,8 @@ type logFile struct {
 	isInCheckpoint bool
 	// unindexedPieces includes every piece of the log while indexFileSize is 0.
 	unindexedPieces []ids.PieceID
+	// unreadable is written only by recovery and runRescans.
+	unreadable unreadablePages
 
 	// These fields are guarded by fileCache.mutex.
 	handle    File

@@ -3,45 +3,67 @@ package piecestore
 import (
 	"bufio"
 	"bytes"
-	"fmt"
 	"hash/crc32"
 	"io"
+
+	"github.com/nimbara/nimbara/internal/model/ids"
 )
 
 const scanBufferSize = 64 << 10
 
-// logScanner adds the records of a log without a usable index file to the index. It skips
-// damaged regions, since intact records may follow them.
-type logScanner struct {
-	store *Store
-	log   *logFile
-	input *bufio.Reader
-	// offset is that of the next byte of input. log.size is the end of the last record.
-	offset      int64
-	intactCount int
+// scannedRecord is a record with a valid header.
+type scannedRecord struct {
+	entry
+	isIntact bool
 }
 
-// scanLog sets the size and the unparsed ranges of log.
-func (store *Store) scanLog(log *logFile, handle File) error {
+// supersedes reports whether record replaces stored, which may be nil. A damaged record is kept for its intact shares
+// and for the scrub's report, but it may be a torn write, so it never supersedes another record.
+func (record *scannedRecord) supersedes(stored *entry) bool {
+	return stored == nil || record.isIntact && compareLocations(*stored, record.entry) < 0
+}
+
+// logScan is the content of a log.
+type logScan struct {
+	// records is in offset order, and the last one ends at size.
+	records []scannedRecord
+	size    int64
+	// damagedPieces are named by headers in unparsedRanges.
+	damagedPieces  []ids.PieceID
+	unparsedRanges []byteRange
+	unreadable     unreadablePages
+}
+
+// logScanner skips damaged regions, since intact records may follow them.
+type logScanner struct {
+	logScan
+	log   *logFile
+	input *bufio.Reader
+	pages *pageSkippingReader
+	// offset is that of the next byte of input.
+	offset      int64
+	intactCount int
+	isConfirmed func(*entry) bool
+}
+
+// scanLog reads the whole of log, whose size must not change. A record with a wrong body checksum counts as unparsed
+// bytes unless isConfirmed returns true for it.
+func scanLog(log *logFile, handle File, isConfirmed func(*entry) bool) (*logScan, error) {
 	pages := &pageSkippingReader{handle: handle}
 	input := bufio.NewReaderSize(io.NewSectionReader(pages, 0, log.fileSize), scanBufferSize)
-	scanner := logScanner{store: store, log: log, input: input}
+	scanner := logScanner{log: log, input: input, pages: pages, isConfirmed: isConfirmed}
 	version, err := scanner.peekFormatVersion()
 	for err == nil && scanner.offset < log.fileSize {
 		err = scanner.scanNext()
 	}
 	if err != nil {
-		return err
+		return nil, err
 	}
 	if version > formatVersion && scanner.intactCount == 0 {
-		return newFormatError(version)
+		return nil, newFormatError(version)
 	}
-	if pages.fault != nil {
-		store.retainLog(log, pages.fault)
-	} else if size := sumRangeSizes(log.unparsedRanges); size > maxUnparsedBytes {
-		store.retainLog(log, fmt.Errorf("%d bytes are not records: %w", size, ErrCorrupt))
-	}
-	return nil
+	scanner.unreadable = pages.unreadable
+	return &scanner.logScan, nil
 }
 
 // peekFormatVersion returns the version in the magic at the start of the log, or 0.
@@ -68,58 +90,54 @@ func (scanner *logScanner) scanNext() error {
 	if isValid && scanner.offset+int64(h.getRecordSize()) <= log.fileSize {
 		return scanner.scanRecord(&h)
 	}
-	if !isValid && scanner.offset == log.size && len(encoded) == headerSize && !isZero(encoded) {
+	if !isValid && scanner.offset == scanner.size && len(encoded) == headerSize && !isZero(encoded) {
 		h, isValid = correctHeader(encoded, log.salt, scanner.offset)
 	}
 	if isValid {
-		scanner.store.queueDamagedPiece(h.ID)
+		scanner.damagedPieces = append(scanner.damagedPieces, h.ID)
 	}
 	scanner.skipBytes()
 	return nil
 }
 
 func (scanner *logScanner) scanRecord(h *header) error {
-	store := scanner.store
 	checksum, err := readBodyChecksum(scanner.input, h.getRecordSize()-headerSize)
 	if err != nil {
 		return err
 	}
 	at := location{log: scanner.log.number, offset: uint32(scanner.offset)}
+	record := scannedRecord{
+		entry: newEntry(h.ID, at, h.getRecordSize(), h.CommitDeadline), isIntact: checksum == h.bodyChecksum,
+	}
 	scanner.offset += int64(h.getRecordSize())
-	scanner.log.size = scanner.offset
-	isIntact := checksum == h.bodyChecksum
-	if isIntact {
+	if record.isIntact {
 		scanner.intactCount++
+	} else if scanner.pages.unreadable.fault == nil && !scanner.isConfirmed(&record.entry) {
+		scanner.damagedPieces = append(scanner.damagedPieces, h.ID)
+		scanner.extendUnparsedRange(scanner.offset)
+		return nil
 	}
-	previous := store.findEntry(h.ID)
-	if isIntact && previous != nil {
-		store.recordSupersession(*previous, scanner.log)
-	}
-	// A damaged record is kept for its intact shares and for the scrub's report, but it
-	// may be a torn write, so it never supersedes another record.
-	if isIntact || previous == nil {
-		store.addUnindexedEntry(newEntry(h.ID, at, h.getRecordSize(), h.CommitDeadline))
-	} else {
-		store.queueDamagedPiece(h.ID) // The other record may have been purged.
-	}
+	scanner.records = append(scanner.records, record)
+	scanner.size = scanner.offset
 	return nil
 }
 
 // skipBytes advances to the next possible header. The bytes between two records form one
 // unparsed range, without the preallocated zeros at its end.
 func (scanner *logScanner) skipBytes() {
-	log := scanner.log
 	skipped := skipToMagic(scanner.input)
-	contentSize := len(bytes.TrimRight(skipped, "\x00"))
-	unparsed := byteRange{start: log.size, end: scanner.offset + int64(contentSize)}
+	if contentSize := len(bytes.TrimRight(skipped, "\x00")); contentSize > 0 {
+		scanner.extendUnparsedRange(scanner.offset + int64(contentSize))
+	}
 	scanner.offset += int64(len(skipped))
-	if contentSize == 0 {
-		return
+}
+
+// extendUnparsedRange adds the bytes from the last record up to end.
+func (scan *logScan) extendUnparsedRange(end int64) {
+	if last := len(scan.unparsedRanges) - 1; last >= 0 && scan.unparsedRanges[last].start == scan.size {
+		scan.unparsedRanges = scan.unparsedRanges[:last]
 	}
-	if last := len(log.unparsedRanges) - 1; last >= 0 && log.unparsedRanges[last].start == unparsed.start {
-		log.unparsedRanges = log.unparsedRanges[:last]
-	}
-	log.unparsedRanges = append(log.unparsedRanges, unparsed)
+	scan.unparsedRanges = append(scan.unparsedRanges, byteRange{start: scan.size, end: end})
 }
 
 // isZero requires that content is not longer than zeroBytes.
@@ -155,9 +173,8 @@ func readBodyChecksum(input *bufio.Reader, bodySize int) (checksum uint32, err e
 // pageSkippingReader reads unreadable pages as zeros, so that a bad sector costs
 // the records on it and does not prevent the start.
 type pageSkippingReader struct {
-	handle File
-	// fault is the error of the last unreadable page.
-	fault error
+	handle     File
+	unreadable unreadablePages
 }
 
 func (reader *pageSkippingReader) ReadAt(buffer []byte, offset int64) (int, error) {
@@ -166,7 +183,7 @@ func (reader *pageSkippingReader) ReadAt(buffer []byte, offset int64) (int, erro
 		position := offset + int64(count)
 		page := buffer[count:min(count+pageSize-int(position%pageSize), len(buffer))]
 		if _, err := reader.handle.ReadAt(page, position); err != nil {
-			reader.fault = err
+			reader.unreadable.addPage(byteRange{start: position, end: position + int64(len(page))}, err)
 			clear(page)
 		}
 		count += len(page)

@@ -26,11 +26,12 @@ func signalChannel(channel chan<- struct{}) {
 func (store *Store) requestMaintenance() { signalChannel(store.maintenanceNeeded) }
 
 // RunMaintenance does the work of Compact in a fifth of the disk's time whenever there may be any, and
-// tests a disk that has failed a write, until ctx ends.
+// tests a disk that has failed a write or a read of Open, until ctx ends.
 func (store *Store) RunMaintenance(ctx context.Context) {
 	var probes sync.WaitGroup
 	defer probes.Wait()
 	probes.Go(func() { store.runWriteProbes(ctx) })
+	probes.Go(func() { store.runRescans(ctx) })
 	ticker := time.NewTicker(maintenanceInterval)
 	defer ticker.Stop()
 	for {

@@ -11,8 +11,8 @@ const (
 	// Maintenance pauses pauseFactor times as long as it has worked, and so takes a fifth of the disk's time. Its work
 	// includes the wait for other requests, so it takes less of a busy disk.
 	pauseFactor = 4
-	// maxPause bounds the pause after a stall of the disk.
-	maxPause = 10 * time.Second
+	// maxPause bounds the pause after a stall of the disk. It covers a batch of maxBatchBytes on a disk of 1 MB/s.
+	maxPause = 5 * time.Minute
 	// minPause is not worth a timer.
 	minPause = 10 * time.Millisecond
 )

@@ -75,3 +75,17 @@ func TestFiltersAndRequestsRunInThePausesOfCompaction(t *testing.T) {
 		requireTrashCount(t, store, 2)
 	})
 }
+
+func TestPauseCoversBatchOnSlowDisk(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const bytesPerSecond = 1 << 20
+		const workTime = 2 * maxBatchBytes / bytesPerSecond * time.Second
+		startedAt := time.Now()
+		pacer := newMaintenancePacer()
+		time.Sleep(workTime)
+		pacer.pauseAfterStep(t.Context())
+		if elapsed := time.Since(startedAt); elapsed != 5*workTime {
+			t.Errorf("a batch and its pause took %s, expected %s", elapsed, 5*workTime)
+		}
+	})
+}

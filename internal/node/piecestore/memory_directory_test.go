@@ -44,6 +44,8 @@ type memoryFile struct {
 	unreadableByte int64
 	openError      error
 	holes          []byteRange
+	// failedSectors has the offsets of the sectors that are cached as clean although their write has failed.
+	failedSectors map[int]bool
 }
 
 func newMemoryDirectory() *memoryDirectory {
@@ -210,7 +212,11 @@ func (f *memoryFile) WriteAt(buffer []byte, offset int64) (count int, err error)
 	err = f.directory.runOperation("write", func() error {
 		growth := min(offset+int64(len(buffer)-len(f.content)), f.directory.capacity-f.directory.getUsedBytes())
 		f.content = append(f.content, make([]byte, max(growth, 0))...)
-		if count = copy(f.content[min(offset, int64(len(f.content))):], buffer); count < len(buffer) {
+		count = copy(f.content[min(offset, int64(len(f.content))):], buffer)
+		maps.DeleteFunc(f.failedSectors, func(start int, _ bool) bool {
+			return start < int(offset)+count && int(offset) < start+sectorSize
+		})
+		if count < len(buffer) {
 			return syscall.ENOSPC
 		}
 		return nil
@@ -221,13 +227,50 @@ func (f *memoryFile) WriteAt(buffer []byte, offset int64) (count int, err error)
 func (f *memoryFile) Truncate(size int64) error {
 	return f.directory.runOperation("truncate", func() error {
 		f.content = f.content[:size]
+		maps.DeleteFunc(f.failedSectors, func(start int, _ bool) bool { return start >= int(size) })
 		return nil
 	})
 }
 
 // WriteBack makes nothing durable, because the disk's cache is volatile.
 func (f *memoryFile) WriteBack(int64, int64) error {
-	return f.directory.runOperation("write back", func() error { return nil })
+	return f.markFailedSectors(f.directory.runOperation("write back", func() error { return nil }))
+}
+
+// markFailedSectors returns err. After an I/O error, no later sync writes the unsynced sectors, as on Linux.
+func (f *memoryFile) markFailedSectors(err error) error {
+	if !errors.Is(err, syscall.EIO) {
+		return err
+	}
+	f.directory.mutex.Lock()
+	defer f.directory.mutex.Unlock()
+	f.failedSectors = map[int]bool{}
+	for start := 0; start < len(f.content); start += sectorSize {
+		end := min(start+sectorSize, len(f.content))
+		if end > len(f.syncedContent) || !bytes.Equal(f.content[start:end], f.syncedContent[start:end]) {
+			f.failedSectors[start] = true
+		}
+	}
+	return err
+}
+
+// readBack returns the content as the disk has it after a sync.
+func (f *memoryFile) readBack() []byte {
+	content := bytes.Clone(f.content)
+	for start := range f.failedSectors {
+		sector := content[start:min(start+sectorSize, len(content))]
+		clear(sector)
+		copy(sector, f.syncedContent[min(start, len(f.syncedContent)):])
+	}
+	return content
+}
+
+func (f *memoryFile) EvictCache() error {
+	return f.directory.runOperation("evict", func() error {
+		f.content = f.readBack()
+		f.failedSectors = nil
+		return nil
+	})
 }
 
 func (*memoryFile) Prefetch(int64, int64) {}
@@ -245,11 +288,15 @@ func (f *memoryFile) PunchHole(offset, size int64) error {
 }
 
 func (f *memoryFile) SyncData() error {
-	return f.directory.runOperation("sync", func() error {
-		f.syncedContent = append(f.syncedContent[:0], f.content...)
+	return f.markFailedSectors(f.directory.runOperation("sync", func() error {
+		if len(f.failedSectors) > 0 {
+			f.syncedContent = f.readBack()
+		} else {
+			f.syncedContent = append(f.syncedContent[:0], f.content...)
+		}
 		f.directory.syncCount++
 		return nil
-	})
+	}))
 }
 
 func (f *memoryFile) Close() error {

@@ -74,7 +74,7 @@ func (store *Store) OpenRange(id ids.PieceID, start, end, plannedEnd int64) (*Re
 	for {
 		stored, log, found := store.findPiece(id)
 		if !found {
-			return nil, ErrNotFound
+			return nil, store.getAbsenceError()
 		}
 		reader, err := store.newReader(&stored, log, true)
 		if errors.Is(err, errRecordMoved) {

@@ -67,7 +67,7 @@ func (store *Store) openPiece(id ids.PieceID, mayBlock bool) (*Reader, error) {
 	for {
 		stored, log, found := store.findPiece(id)
 		if !found {
-			return nil, ErrNotFound
+			return nil, store.getAbsenceError()
 		}
 		reader, err := store.openRecord(&stored, log, mayBlock)
 		if !errors.Is(err, errRecordMoved) {

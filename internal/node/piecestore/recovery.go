@@ -30,9 +30,13 @@ func (store *Store) recoverState(options Options) error {
 	if err := store.checkIdentity(files, len(logs), options.RequiredContent); err != nil {
 		return err
 	}
-	if options.HasStaleInventory && store.manifest != nil && store.manifest.Logs != nil {
+	if options.HasStaleInventory && store.getLogSummary() != nil {
 		store.manifest.Logs = nil
 		store.hasStaleInventory = true
+	}
+	staleIndexFiles := store.listStaleIndexFiles(logs, files)
+	for _, name := range staleIndexFiles {
+		delete(files, name)
 	}
 	if err := store.recoverLogs(logs, files, options); err != nil {
 		return err
@@ -42,6 +46,10 @@ func (store *Store) recoverState(options Options) error {
 	}
 	if err := store.checkCompleteness(); err != nil && !options.AcceptsLoss {
 		return err
+	}
+	// The evidence that an index file is stale ends with the next inventory or ID file.
+	for _, name := range staleIndexFiles {
+		store.recordRecoverySync(store.directory.Remove(name))
 	}
 	// A process crash may have preceded the sync of a directory entry.
 	store.recordRecoverySync(store.directory.Sync())
@@ -63,11 +71,31 @@ func findLogs(files map[string]fileStatus) ([]*logFile, error) {
 		if other == nil || !hasContent(other) {
 			logs[log.number] = log
 		} else if other.salt != log.salt && hasContent(log) {
-			return nil, fmt.Errorf("logs %s and %s have the same number; the directory mixes the files of two stores",
+			return nil, fmt.Errorf("logs %s and %s have the same number; the directory mixes the files of two "+
+				"copies of a store, so copy the current one into an empty directory",
 				other.getFileName(logSuffix), log.getFileName(logSuffix))
 		}
 	}
 	return slices.SortedFunc(maps.Values(logs), compareLogs), nil
+}
+
+// listStaleIndexFiles returns the index files that may be those of another copy of the store, which has sealed a log
+// that this copy has continued or shortened. A log's own index file replaces its ID file, and its tombstone replaces both.
+func (store *Store) listStaleIndexFiles(logs []*logFile, files map[string]fileStatus) (names []string) {
+	for _, log := range logs {
+		hasFile := func(suffix string) bool {
+			_, found := files[log.getFileName(suffix)]
+			return found
+		}
+		summary := store.getLogSummary()
+		isLast := summary != nil && logNumber(summary.LastLog) == log.number
+		// Only the index file names the pieces of a missing log.
+		canScan := files[log.getFileName(logSuffix)].size > 0
+		if hasFile(indexSuffix) && canScan && (isLast || hasFile(idFileSuffix) || hasFile(tombstoneSuffix)) {
+			names = append(names, log.getFileName(indexSuffix))
+		}
+	}
+	return names
 }
 
 // indexReader returns the result of readIndexFile, and reads the file only once.
@@ -156,17 +184,52 @@ func (store *Store) recoverLog(log *logFile, fileSize int64, readIndex indexRead
 	if fileSize == unknownFileSize {
 		return errors.New("the file's size is unreadable")
 	}
-	// After a process crash, complete records may exist only in the page cache.
-	store.recordRecoverySync(handle.SyncData())
+	// After a process crash, complete records may exist only in the page cache. The sync omits those whose write has
+	// already failed, because the kernel keeps their pages as clean. So the scan must read the disk itself.
+	store.recordRecoverySync(errors.Join(handle.SyncData(), handle.EvictCache()))
 	store.insertStagedEntries()
-	if err := store.scanLog(log, handle); err != nil {
+	return store.indexRecords(log, handle)
+}
+
+// indexRecords scans log, and adds its records to the index.
+func (store *Store) indexRecords(log *logFile, handle File) error {
+	listedPieces := store.readIDFile(log)
+	scan, err := scanLog(log, handle, func(damaged *entry) bool {
+		return store.mayBeInInventory(damaged.location) || slices.Contains(listedPieces, damaged.getID())
+	})
+	if err != nil {
 		return err
 	}
-	store.checkIDFile(log)
+	log.size = scan.size
+	log.skippedSize = scan.size
+	log.unparsedRanges = scan.unparsedRanges
+	log.unreadable = scan.unreadable
+	for _, record := range scan.records {
+		log.skippedSize -= record.getRecordSize()
+		previous := store.findEntry(record.getID())
+		if !record.supersedes(previous) {
+			store.queueDamagedPiece(record.getID()) // The other record may have been purged.
+			continue
+		}
+		if previous != nil {
+			store.recordSupersession(*previous, log)
+		}
+		store.addUnindexedEntry(record.entry)
+	}
+	for _, id := range scan.damagedPieces {
+		store.queueDamagedPiece(id)
+	}
+	if fault := scan.unreadable.fault; fault != nil {
+		store.retainLog(log, fault)
+		store.unreadLogs = append(store.unreadLogs, log)
+	} else if size := sumRangeSizes(log.unparsedRanges); size > maxUnparsedBytes {
+		store.retainLog(log, fmt.Errorf("%d bytes are not records: %w", size, ErrCorrupt))
+	}
+	store.queueMissingPieces(log, listedPieces)
 	return nil
 }
 
-// recordRecoverySync makes the store read-only if err, the result of a sync, is not nil.
+// recordRecoverySync makes the store read-only if err, the result of a sync or a removal, is not nil.
 func (store *Store) recordRecoverySync(err error) {
 	if err != nil {
 		store.recoveryFault = fmt.Errorf("%w at the start; repair the disk and restart the node", err)

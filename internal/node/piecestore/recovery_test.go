@@ -182,7 +182,7 @@ func TestTransientReadErrorAtStartLosesNoPiece(t *testing.T) {
 	stored.unreadableByte = int64(offset)
 	store = openTestStore(t, store.directory, smallAllocation)
 	requireStored(t, store, pieces[2])
-	requireReadError(t, store, ErrNotFound, pieces[1])
+	requireReadError(t, store, syscall.EIO, pieces[1])
 	putEachPiece(t, store, newPiece(9, 100))
 	testcheck.RequireNoError(t, store.Compact(t.Context()))
 	requireStored(t, restartAfterPowerLoss(t, store), pieces...)

@@ -37,3 +37,19 @@ func TestPowerLossWhileTheReserveFileChangesCostsNoPieceAndNoSpace(t *testing.T)
 		}
 	}
 }
+
+func TestFullDiskReleasesTheReserveForTheTrashFile(t *testing.T) {
+	root := newMemoryDirectory()
+	store := openTestStore(t, root, largeAllocation)
+	pieces := newPieces(minDiskBytesForReserve>>20, 1<<20)
+	putEachPiece(t, store, pieces...)
+	testcheck.RequireNoError(t, store.Compact(t.Context()))
+	<-store.maintenanceNeeded
+	root.capacity = root.getUsedBytes()
+	root.reportedFreeBytes = 0
+	if _, err := store.ApplyFilter(newFilter(200)); err == nil || len(store.maintenanceNeeded) == 0 {
+		t.Fatalf("ApplyFilter returned %v, expected an error and a request for maintenance", err)
+	}
+	testcheck.RequireNoError(t, store.Compact(t.Context()))
+	requireTrashCount(t, restartAfterPowerLoss(t, store), int64(len(pieces)))
+}

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/nimbara/nimbara/internal/model/clustertime"
 	"github.com/nimbara/nimbara/internal/model/ids"
@@ -114,6 +115,7 @@ type Store struct {
 	recoveryFault error
 	// supersededEntries awaits restoreSupersededRecords during Open.
 	supersededEntries []entry
+	openedAt          time.Time
 
 	// compactionMutex serializes Compact, the only operation that removes logs.
 	compactionMutex sync.Mutex
@@ -150,6 +152,8 @@ type Store struct {
 	activeLog *logFile
 	usage     Usage
 	faults    diskFaults
+	// unreadLogs are the logs with unreadable pages.
+	unreadLogs []*logFile
 	// manifest is nil until the store has one.
 	manifest          *Manifest
 	manifestFileSize  int64
@@ -212,6 +216,7 @@ func openDirectory(root directory, options Options) (*Store, error) {
 	if err != nil {
 		return nil, errors.Join(err, store.Close())
 	}
+	store.openedAt = time.Now()
 	store.restoreSupersededRecords()
 	store.requestMaintenance()
 	return store, nil

@@ -104,11 +104,12 @@ func (store *Store) ApplyFilter(filter Filter) (result FilterResult, err error) 
 	if result == (FilterResult{}) && shard.trashFileSize == 0 {
 		return result, nil // Applying this filter again after a restart is harmless.
 	}
-	if result.PurgedCount > 0 {
+	shard.isTrashFileStale = true
+	err = store.writeTrashFile(filter.Shard, shard)
+	if result.PurgedCount > 0 || err != nil {
 		store.requestMaintenance()
 	}
-	shard.isTrashFileStale = true
-	return result, store.writeTrashFile(filter.Shard, shard)
+	return result, err
 }
 
 // purgeEntry removes an entry. The caller holds maintenanceMutex and mutex.
