@@ -106,7 +106,7 @@ func (service *Service) attributeAttempts(
 			conditions.urgentExemptions[attempt.node.Alias] = current.getUrgentExemption(policy, attempt)
 		}
 	}
-	conditions.breaker = current.breaker.GetState(policy, service.getTime(current))
+	conditions.breaker = service.getBreakerState(current, policy)
 
 	fallbacks := map[ids.NodeAlias][]fallbackAttempt{}
 	for index := range attempts {

@@ -105,7 +105,7 @@ func TestFindCause(t *testing.T) {
 		}},
 	} {
 		conditions := &roundConditions{
-			breaker:        schedule.BreakerState{ChallengedCount: testNodeCount},
+			breaker:        schedule.BreakerState{RecentCount: testNodeCount},
 			reachedAliases: map[ids.NodeAlias]bool{subject + 1: true},
 		}
 		attempt := &reportedAttempt{

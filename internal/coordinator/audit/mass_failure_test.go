@@ -64,6 +64,43 @@ func TestMajorityThatFailsAuditsLosesOnlyHealth(t *testing.T) {
 	}
 }
 
+// Each failing node has the maximum of pending challenges, so a round retries only a few of them.
+func TestCircuitBreakerStaysOpenWhileFailingNodesAwaitTheirRetry(t *testing.T) {
+	for name, interruptAudits := range map[string]func(h *harness){
+		"failover":     (*harness).failOver,
+		"no worker":    func(h *harness) { h.groups.AdvanceTime(time.Hour) },
+		"short budget": func(*harness) {},
+		"pause": func(h *harness) {
+			h.setSetting("audit.paused", "true")
+			h.runFor(time.Hour)
+			h.setSetting("audit.paused", "false")
+		},
+	} {
+		for _, outcome := range []reputation.Outcome{reputation.OutcomeInvalidProof, reputation.OutcomeUnanswered} {
+			t.Run(fmt.Sprint(name, "/", outcome), func(t *testing.T) {
+				h := newHarness(t, 100)
+				h.runFor(time.Minute)
+				h.setBehaviors(testNodeCount*6/10, outcome)
+				h.runUntil("the maximum of pending challenges", time.Hour, func() bool {
+					return len(h.getReputation().Pending) == reputation.MaxOpenChallenges
+				})
+				expectedFailureCount := h.countFailures()
+				h.setSetting("audit.bandwidth_limit", "100kB")
+				interruptAudits(h)
+				for range 30 * time.Minute / stepDuration {
+					h.runFor(stepDuration)
+					if status := h.getStatus(); !status.BreakerOpen || h.countFailures() != expectedFailureCount {
+						t.Fatalf("status is %v with %d failures, expected an open circuit breaker and %d",
+							status, h.countFailures(), expectedFailureCount)
+					}
+				}
+				clear(h.behaviors)
+				h.runUntil("a closed circuit breaker", time.Hour, h.service.AllowsDisqualification)
+			})
+		}
+	}
+}
+
 func TestWorkerThatRejectsEveryProofMakesNoNodeUnhealthy(t *testing.T) {
 	h := newHarness(t, 100)
 	worker := &testWorker{name: "only"}

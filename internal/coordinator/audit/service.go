@@ -32,6 +32,7 @@ import (
 	"github.com/nimbara/nimbara/internal/coordinator/audit/servicescore"
 	"github.com/nimbara/nimbara/internal/coordinator/control"
 	"github.com/nimbara/nimbara/internal/model/clustertime"
+	"github.com/nimbara/nimbara/internal/model/fleet"
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/model/reputation"
 	"github.com/nimbara/nimbara/internal/model/rpcerror"
@@ -157,7 +158,6 @@ func (service *Service) Run(ctx context.Context) error {
 	service.group.RunWhileLeader(ctx, func(ctx context.Context) {
 		now := service.group.GetTime()
 		current := newTerm(now)
-		service.inheritPasses(&current.breaker, now)
 		view, _ := service.config.Control.GetView()
 		current.scores.LoadCheckpoint(service.config.State.GetServiceCheckpoint(), view.Nodes, now)
 		service.term.Store(current)
@@ -187,16 +187,19 @@ func (service *Service) runServiceIntervals(ctx context.Context, current *term) 
 	})
 }
 
-// inheritPasses gives breaker the online nodes that the replicated state does not suspect.
-func (service *Service) inheritPasses(breaker *schedule.CircuitBreaker, now clustertime.Time) {
+// getBreakerState requires current.mutex.
+func (service *Service) getBreakerState(current *term, policy *reputation.Policy) schedule.BreakerState {
 	view, _ := service.config.Control.GetView()
-	for node := range view.Nodes.AllNodes() {
-		nodeReputation := service.config.State.GetReputation(node.Alias)
-		if node.Facts.IsHealthy() && nodeReputation.Passed > 0 && nodeReputation.Score == 0 &&
-			len(nodeReputation.Pending) == 0 {
-			breaker.InheritPass(node.Alias, now)
+	usage := current.usage.Load()
+	return current.breaker.GetState(policy, view.Nodes.AllNodes(), func(node *fleet.Node) schedule.Node {
+		pieceCount := usage.getPieceCount(node.Alias)
+		// A new leader has no piece counts yet, and would otherwise count only the failing nodes.
+		if len(usage.weights) == 0 {
+			pieceCount = 1
 		}
-	}
+		record := service.config.State.GetReputation(node.Alias)
+		return schedule.Node{Alias: node.Alias, Facts: node.Facts, Reputation: record, PieceCount: pieceCount}
+	}, service.getTime(current))
 }
 
 func (service *Service) getTerm() (*term, error) {

@@ -70,7 +70,7 @@ func (service *Service) closeServiceInterval(
 	changes := current.scores.CloseInterval(policy, servicescore.Fleet{
 		Nodes:         view.Nodes,
 		GetPieceCount: usage.getPieceCount,
-		IsBreakerOpen: current.breaker.GetState(auditPolicy, now).Open,
+		IsBreakerOpen: service.getBreakerState(current, auditPolicy).Open,
 		IsPaused:      settings.AuditPaused.Get(view.Settings),
 		HasLostPieces: service.findNodesWithDeferredVerdicts(auditPolicy, view.Nodes),
 	}, now)

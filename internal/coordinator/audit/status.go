@@ -28,7 +28,7 @@ func (service *Service) computeStatus(current *term) *auditpb.AuditStatus {
 		UnreachableRegions: uint32(len(regions)),
 	}
 	current.mutex.Lock()
-	breaker := current.breaker.GetState(policy, now)
+	breaker := service.getBreakerState(current, policy)
 	lastLeaseAt := current.lastLeaseAt
 	faults := current.scores.ListReporterFaults(servicescore.NewPolicy(view.Settings))
 	service.countNodes(current, policy, status, now)
@@ -69,7 +69,7 @@ func (service *Service) AllowsDisqualification() bool {
 	}
 	current.mutex.Lock()
 	defer current.mutex.Unlock()
-	return current.breaker.GetState(policy, service.getTime(current)).AllowsDeadlines()
+	return service.getBreakerState(current, policy).AllowsDeadlines()
 }
 
 // AnswersNoAudit reports, from the local replica, whether alias is contained and

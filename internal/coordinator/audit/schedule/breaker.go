@@ -1,9 +1,11 @@
 package schedule
 
 import (
+	"iter"
 	"time"
 
 	"github.com/nimbara/nimbara/internal/model/clustertime"
+	"github.com/nimbara/nimbara/internal/model/fleet"
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/model/reputation"
 )
@@ -19,15 +21,24 @@ const (
 
 // BreakerState says whether timeouts and failures can be blamed on nodes.
 type BreakerState struct {
-	// ChallengedCount and FailingCount count nodes by their latest result.
+	// ChallengedCount and FailingCount count nodes by their latest result, however old.
 	ChallengedCount, FailingCount int
 	// Open is set while over half of the challenged nodes fail or are unreachable.
 	Open bool
+	// RecentCount counts the nodes whose result is recent.
+	RecentCount int
 }
 
 // AllowsDeadlines reports whether pending challenge clocks advance and nodes are disqualified.
 func (state BreakerState) AllowsDeadlines() bool {
-	return !state.Open && state.ChallengedCount >= minimumBreakerNodes
+	return !state.Open && state.RecentCount >= minimumBreakerNodes
+}
+
+func (state *BreakerState) countNode(isFailing bool) {
+	state.ChallengedCount++
+	if isFailing {
+		state.FailingCount++
+	}
 }
 
 type observation struct {
@@ -43,20 +54,6 @@ type CircuitBreaker struct {
 	// Suspects are challenged more often, and would dominate it.
 	recent      [recentResultCount]observation
 	recentCount int
-	// inherited has the nodes of InheritPass that have had no attempt since inheritedAt.
-	inherited   map[ids.NodeAlias]bool
-	inheritedAt clustertime.Time
-}
-
-// InheritPass records, at a new leader, that the node passed its last challenge. Pending challenges
-// are retried at once after a failover, while other nodes are challenged over a coverage
-// interval, so the first results alone overstate the share of failing nodes.
-func (breaker *CircuitBreaker) InheritPass(alias ids.NodeAlias, now clustertime.Time) {
-	if breaker.inherited == nil {
-		breaker.inherited = map[ids.NodeAlias]bool{}
-	}
-	breaker.inherited[alias] = true
-	breaker.inheritedAt = now
 }
 
 // RecordOutcome records an attempt. wasSuspect is whether the node had a pending challenge or a
@@ -72,33 +69,52 @@ func (breaker *CircuitBreaker) RecordOutcome(
 	}
 	result := observation{time: now, failing: outcome != reputation.OutcomePassed}
 	breaker.latest[alias] = result
-	delete(breaker.inherited, alias)
 	if !wasSuspect {
 		breaker.recent[breaker.recentCount%recentResultCount] = result
 		breaker.recentCount++
 	}
 }
 
-// GetState evaluates the results that are recent at now.
-func (breaker *CircuitBreaker) GetState(policy *reputation.Policy, now clustertime.Time) (state BreakerState) {
-	// Every node that holds a piece has at least one attempt in this window.
+// GetState evaluates the results that are recent at now, and the replicated state of those of nodes that have none.
+// After a failover or a pause, or with a short budget, the recent results alone are a biased sample: a failing node
+// takes up to reputation.MaxOpenChallenges times the budget of a passing one, and is retried at once.
+func (breaker *CircuitBreaker) GetState(
+	policy *reputation.Policy, nodes iter.Seq[*fleet.Node], getNode func(*fleet.Node) Node, now clustertime.Time,
+) (state BreakerState) {
+	// With enough budget, every node that holds a piece has at least one attempt in this window.
 	window := 2 * (max(policy.CoverageInterval, policy.GetRetryInterval(false)) + policy.Timeout)
 	for alias, result := range breaker.latest {
 		if now.Sub(result.time) > window {
 			delete(breaker.latest, alias)
 			continue
 		}
-		state.ChallengedCount++
-		if result.failing {
-			state.FailingCount++
+		state.countNode(result.failing)
+	}
+	state.RecentCount = state.ChallengedCount
+	for member := range nodes {
+		if _, hasResult := breaker.latest[member.Alias]; hasResult || member.Facts.IsFinal() {
+			continue
+		}
+		node := getNode(member)
+		if isFailing, isKnown := node.getStoredResult(); isKnown {
+			state.countNode(isFailing)
 		}
 	}
-	if now.Sub(breaker.inheritedAt) > 2*(policy.CoverageInterval+policy.Timeout) {
-		breaker.inherited = nil
-	}
-	state.Open = isMajority(state.FailingCount, state.ChallengedCount+len(breaker.inherited)) ||
+	state.Open = isMajority(state.FailingCount, state.ChallengedCount) ||
 		breaker.isRecentMajorityFailing(policy.CoverageInterval, now)
 	return state
+}
+
+// getStoredResult returns the node's latest result, as far as its reputation shows it. A failure under an open circuit
+// breaker stays pending, so the node counts as failing until it is retried.
+func (node *Node) getStoredResult() (isFailing, isKnown bool) {
+	record := node.Reputation
+	for index := range record.Pending {
+		if pending := &record.Pending[index]; pending.MarkedLost || pending.PassedAtLastAttempt == record.Passed {
+			return true, true
+		}
+	}
+	return false, node.Facts.IsHealthy() && node.PieceCount > 0 && record.Passed > 0 && record.Score == 0
 }
 
 func (breaker *CircuitBreaker) isRecentMajorityFailing(window time.Duration, now clustertime.Time) bool {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/nimbara/nimbara/internal/model/clustertime"
+	"github.com/nimbara/nimbara/internal/model/fleet"
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/model/reputation"
 	"github.com/nimbara/nimbara/internal/model/settings"
@@ -80,7 +81,8 @@ func TestFailureRaisesTheRateToOneASecond(t *testing.T) {
 func TestCircuitBreakerNeedsAMajorityAndReleasesItself(t *testing.T) {
 	policy := reputation.NewPolicy(settings.Values{})
 	var breaker CircuitBreaker
-	if breaker.GetState(policy, 0).AllowsDeadlines() {
+	noNodes := func(func(*fleet.Node) bool) {}
+	if breaker.GetState(policy, noNodes, nil, 0).AllowsDeadlines() {
 		t.Fatal("deadlines are allowed without any observation")
 	}
 	for _, failingPercent := range []int{15, 40, 60, 90, 0} {
@@ -91,7 +93,7 @@ func TestCircuitBreakerNeedsAMajorityAndReleasesItself(t *testing.T) {
 			}
 			breaker.RecordOutcome(alias, outcome, false, 0)
 		}
-		if state := breaker.GetState(policy, 0); state.Open != (failingPercent > 50) ||
+		if state := breaker.GetState(policy, noNodes, nil, 0); state.Open != (failingPercent > 50) ||
 			state.AllowsDeadlines() == state.Open {
 			t.Errorf("state is %+v with %d%% of the nodes failing", state, failingPercent)
 		}
