@@ -1,8 +1,8 @@
 # One definition of health, and repair that makes progress
 
 **Decision.** `ranking.Assessor` is the only code that counts a segment's pieces. Health includes the limits of failure domains.
-Retrievable excludes every node that is not expected to serve. A segment below 29 retrievable pieces is a salvage attempt, with a
-twentieth of the bytes. A job reads nothing without enough targets.
+Retrievable excludes every node that is not expected to serve. A segment below 29 retrievable pieces is a salvage attempt, which is
+[urgent while such attempts succeed](bugs/scale-10-salvage-is-not-urgent.md), and otherwise has a twentieth of the bytes. A job reads nothing without enough targets.
 
 ## Problem
 
@@ -49,6 +49,17 @@ When most of a fleet returns over seconds, each segment passes through the urgen
 A grace for urgent segments would delay a real emergency. The checker instead postpones repair while the number of offline nodes is falling.
 An owner could fake that by cycling nodes, so a postponement is bounded and is followed by a cooldown of four times its length.
 
+That included urgent segments, and [lost objects](bugs/rebuild-1-returning-nodes-suspend-urgent-repair.md). They now never wait. Letting those from 35 to 40
+wait for one offline timeout was not built: it needs a second timer, and every segment passes through 29 to 34 anyway.
+
+The waste is the repair rate times the time in which segments are readable and urgent. On real processes, 80 of 98 frozen nodes resumed over 30 s, with
+1,500 segments of 100 kB and a limit of 5 MB/s. One run each:
+
+| Urgent repair | Segments rebuilt | Read | Written |
+|---|---|---|---|
+| Waits | 0 | 0 | 0 |
+| Does not wait | 345 | 34.6 MB | 10.5 MB |
+
 ## Leases across a failover
 
 Leases exist only in the memory of a shard's leader, so a new leader leased running jobs again. In one of 50 seeds of `faults`, a shard
@@ -70,7 +81,7 @@ Background repair handles at most 500 segments a second, also without a bandwidt
 A salvage attempt first asks for the pieces that are marked lost or are on suspended nodes, and reads the others only if enough
 of those verify. The order is approximate, because workers lease some work ahead.
 
-While offline nodes are returning, a repair waits if their return would make it unnecessary. Nodes count as returning while the
+While offline nodes are returning, a repair that is not urgent waits if their return would make it unnecessary. Nodes count as returning while the
 number of offline ones falls by 5%, and by at least 3, within `node.offline_timeout`. The wait ends after at most 10 such timeouts.
 
 ### What a repair writes

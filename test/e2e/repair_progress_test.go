@@ -92,19 +92,22 @@ func TestRepairReadsNothingUntilEnoughTargetsExist(t *testing.T) {
 	finishRepair(t, cluster, objectCount)
 }
 
-func TestReturningNodesCauseNoRepair(t *testing.T) {
+// Without 36 of 98 nodes, health is about 50: most segments are injured, and none is urgent.
+func TestReturningNodesCauseNoRepairThatIsNotUrgent(t *testing.T) {
 	t.Parallel()
-	const objectCount, pausedCount, returnDuration = 200, 80, 8 * time.Second
-	cluster := devtest.Start(t, devtest.NewShape(98), map[string]string{
-		"repair.offline_grace": "10m", "repair.paused": "true",
-	})
+	const objectCount, pausedCount, firstCount, returnDuration = 200, 44, 8, 8 * time.Second
+	cluster := devtest.Start(t, devtest.NewShape(98), map[string]string{"repair.paused": "true"})
 	newCheckedBucket(t, cluster, "paused", 29<<10, objectCount)
-	testcheck.RequireNoError(t, cluster.Pause(formatNodeNames(0, pausedCount)...))
+	names := formatNodeNames(0, pausedCount)
+	testcheck.RequireNoError(t, cluster.Pause(names...))
 	waitForOfflineCount(t, cluster, pausedCount)
+	testcheck.RequireNoError(t, cluster.Resume(names[:firstCount]...))
+	waitForOfflineCount(t, cluster, pausedCount-firstCount)
+	waitForScannedStatus(t, cluster, "an empty queue", isRepairIdle)
 	applyAssignments(t, cluster, "repair.paused=false")
 	ticker := time.NewTicker(returnDuration / pausedCount)
 	defer ticker.Stop()
-	for _, name := range formatNodeNames(0, pausedCount) {
+	for _, name := range names[firstCount:] {
 		<-ticker.C
 		testcheck.RequireNoError(t, cluster.Resume(name))
 	}

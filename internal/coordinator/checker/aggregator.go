@@ -145,6 +145,7 @@ func newItem(id ids.SegmentID, flags record.Flags, pieceSize uint32, assessment 
 		ByteCount: uint32(assessment.CountTransfers()) * pieceSize,
 		IsExpedited: (assessment.Rank == ranking.RankMove && assessment.Action == ranking.ActionRepair) ||
 			(assessment.Rank == ranking.RankSalvage && !isInconsistent),
-		IsInconsistent: isInconsistent,
+		IsInconsistent:  isInconsistent,
+		IsUrgentSalvage: assessment.Action == ranking.ActionSalvage && assessment.Rank != ranking.RankSalvage,
 	}
 }

@@ -106,6 +106,9 @@ func (entry *commitEntry) commit(ctx context.Context) error {
 		// The next job may store a newly lost piece on its holder again.
 		hasProgressed[changes[index].Segment] =
 			outcome.CountReplaced() > 0 || slices.Contains(outcome.MarkLost, metadata.SlotApplied)
+		if outcome.CountReplaced() > 0 && entry.request.IsRepair {
+			entry.queue.RecordSalvageResult(queue.LeaseID(entry.request.Lease.GetLeaseId()), changes[index].Segment, true)
+		}
 	}
 	if len(changes) > 0 {
 		entry.reportLosses(ctx, segments, changes, outcomes)
@@ -257,6 +260,7 @@ func (entry *commitEntry) updateQueue(ctx context.Context, hasProgressed map[ids
 	}
 	assessor := entry.service.config.Checker.GetAssessor()
 	_, err := visitSegments(ctx, entry.shard, entry.queue, finished, assessor, func(_ record.View, item queue.Item) {
+		entry.queue.RecordSalvageResult(leaseID, item.ID, false)
 		if hasProgressed[item.ID] {
 			entry.queue.Requeue(leaseID, item)
 		} else {

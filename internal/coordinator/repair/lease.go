@@ -87,7 +87,7 @@ func (service *Service) LeaseSegments(
 	// The queue may be as old as the last scan, so each entry is evaluated again.
 	var byteCount int64
 	now, err := visitSegments(ctx, term, repairQueue, segmentIDs, assessor, func(stored record.View, item queue.Item) {
-		isSelected := item.Rank.IsSelectedBy(limit.MaxRank) || (isTakeover && item.Rank != ranking.RankMove)
+		isSelected := item.IsSelectedBy(limit.MaxRank) || (isTakeover && item.Rank != ranking.RankMove)
 		if !isSelected {
 			repairQueue.Requeue(leaseID, item)
 			return

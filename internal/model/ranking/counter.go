@@ -94,7 +94,9 @@ func (counter *counter) sumRegions(counts *Counts, vettedCount int) {
 		counts.Health += min(onlineCount, goals.HealthCaps.Region)
 		graceHealth += min(graceCount, goals.HealthCaps.Region)
 		counts.goalHealth += min(onlineCount, goals.Caps.Region)
-		counts.backgroundHealth += min(graceCount+int(slotCounts[availableWithinBackgroundGrace]), goals.Caps.Region)
+		exitingCount := int(slotCounts[availableUntilMoved])
+		counts.keptForExit += exitingCount
+		counts.backgroundHealth += min(graceCount+int(slotCounts[availableWithinBackgroundGrace])+exitingCount, goals.Caps.Region)
 		secondLargest = max(secondLargest, min(largest, onlineCount))
 		largest = max(largest, onlineCount)
 	}
@@ -129,5 +131,6 @@ func (counter *counter) measureLayout(counts *Counts, aliases []ids.NodeAlias) {
 	addHolders(availableWithinGrace)
 	counts.WithinGrace = layout.GetHealth(goals.HealthCaps) - counts.Health
 	addHolders(availableWithinBackgroundGrace)
+	addHolders(availableUntilMoved)
 	counts.backgroundHealth = layout.GetHealth(goals.Caps)
 }

@@ -57,6 +57,7 @@ func countSlotBySlot(view fleet.View, goals placement.Goals, slots *record.Slots
 		add(&counts.Reachable, isOnline)
 		add(&counts.Exiting, facts.HasAny(fleet.Exiting))
 		add(&counts.Movable, facts.HasAny(fleet.Exiting) && facts != fleet.Exiting|fleet.Offline)
+		add(&counts.keptForExit, !slot.Lost && facts == fleet.Exiting|fleet.Offline)
 		add(&counts.Copyable, !slot.Lost && facts == fleet.Exiting)
 	}
 	layout := goals.NewLayout()
@@ -75,7 +76,9 @@ func countSlotBySlot(view fleet.View, goals placement.Goals, slots *record.Slots
 	survivorCount = layout.GetSurvival().CountSurvivors(goals.Failures)
 	addHolders(func(facts fleet.Facts) bool { return facts == fleet.Offline })
 	counts.WithinGrace = layout.GetHealth(goals.HealthCaps) - counts.Health
-	addHolders(func(facts fleet.Facts) bool { return facts == offlineBeyondGrace })
+	addHolders(func(facts fleet.Facts) bool {
+		return facts == offlineBeyondGrace || facts == fleet.Exiting|fleet.Offline
+	})
 	counts.backgroundHealth = layout.GetHealth(goals.Caps)
 	return counts, survivorCount
 }

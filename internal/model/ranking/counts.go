@@ -38,8 +38,11 @@ type Counts struct {
 
 	// goalHealth is Health under placement.Goals.Caps.
 	goalHealth int
-	// backgroundHealth is goalHealth with the nodes that have been offline for less than repair.background_grace.
+	// backgroundHealth is goalHealth with keptForExit, and with the nodes that have been offline for less than
+	// repair.background_grace.
 	backgroundHealth int
+	// keptForExit counts the slots of which isKeptForExit holds.
+	keptForExit int
 	// minSurvivors is at most the number of pieces that each of placement.Goals.Failures leaves.
 	minSurvivors int
 	// exceedsSharedDomain is set if the slots within a grace exceed the limit of a subnet or an owner.
@@ -56,6 +59,13 @@ func IsExitInProgress(facts fleet.Facts) bool {
 
 func isMovable(facts fleet.Facts) bool {
 	return IsExitInProgress(facts) && !facts.HasAny(fleet.AwaitsSample) && !(facts &^ fleet.Exiting).IsWithinGrace()
+}
+
+// isKeptForExit reports whether the node's pieces are not movable yet, but would count toward
+// repair.background_threshold without its exit. Any other piece that is not movable may never move.
+func isKeptForExit(facts fleet.Facts) bool {
+	withoutExit := facts &^ fleet.Exiting
+	return IsExitInProgress(facts) && !isMovable(facts) && (withoutExit.IsHealthy() || withoutExit.IsWithinBackgroundGrace())
 }
 
 func isWithinRetention(facts fleet.Facts) bool {

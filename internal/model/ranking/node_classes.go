@@ -15,6 +15,7 @@ const (
 	availableNow availability = iota
 	availableWithinGrace
 	availableWithinBackgroundGrace
+	availableUntilMoved
 	unavailable
 	availabilityCount
 )
@@ -27,6 +28,8 @@ func getAvailability(facts fleet.Facts) availability {
 		return availableWithinGrace
 	case facts.IsWithinBackgroundGrace():
 		return availableWithinBackgroundGrace
+	case isKeptForExit(facts):
+		return availableUntilMoved
 	default:
 		return unavailable
 	}

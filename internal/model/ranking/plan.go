@@ -73,6 +73,8 @@ func (assessor *Assessor) PlanSlots(slots *record.Slots, flags record.Flags) Pla
 	}
 	if plan.Action == ActionSalvage {
 		plan.FallbackSlots = assessor.listMovedSlots(slots, false)
+	}
+	if plan.Rank == RankSalvage {
 		plan.Priority = PriorityNormal // Such work must not delay urgent repairs.
 	}
 	return plan
@@ -158,7 +160,7 @@ func (assessor *Assessor) getReplacementOrder(slot record.Slot) replacementOrder
 		return replaceRewritable
 	case slot.Lost:
 		return replaceLost
-	case node.Facts.HasAny(fleet.Exiting) || isWithinRetention(node.Facts):
+	case isKeptForExit(node.Facts) || isWithinRetention(node.Facts):
 		if node.Facts.HasAny(fleet.Unvetted) {
 			return replaceKeptUnvetted
 		}

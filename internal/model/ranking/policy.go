@@ -52,7 +52,7 @@ type Policy struct {
 	MinRestoredHealth int
 	// MaxRestoredHealth is below ids.TotalPieces while space is scarce.
 	MaxRestoredHealth int
-	// AreNodesReturning postpones each repair that the return of offline nodes would make unnecessary.
+	// AreNodesReturning postpones each repair that is not urgent, if the return of offline nodes would make it unnecessary.
 	AreNodesReturning bool
 	// KeepsHealthySlots omits the moves that a shard below feature.Version4 rejects.
 	KeepsHealthySlots bool
@@ -74,19 +74,26 @@ func (policy *Policy) getSettledHealth() int {
 	return max(policy.Threshold, policy.BackgroundThreshold)
 }
 
-func (policy *Policy) getPriority(counts *Counts) Priority {
+// getPriority is the only decision whether a segment's repair waits for its holders. reason applies if a rebuildable
+// segment below Threshold has no queued work.
+//
+// Invariant: urgency has no exception, and every other wait is bounded, by a grace or by ReturnMonitor.
+func (policy *Policy) getPriority(counts *Counts) (priority Priority, reason WaitReason) {
+	awaitsReturns := policy.AreNodesReturning && counts.Health+counts.Offline >= policy.Threshold
+	isInjured := counts.Health+counts.WithinGrace < policy.Threshold
 	switch {
-	case policy.AreNodesReturning && counts.Health+counts.Offline >= policy.Threshold:
-		return PriorityNone
 	// A change of topology alone causes no urgency, because it destroys no piece.
 	case counts.Health < policy.UrgentThreshold && counts.Health+counts.Excess < policy.Threshold:
-		return PriorityUrgent
-	case counts.Health+counts.WithinGrace < policy.Threshold:
-		return PriorityNormal
-	case counts.backgroundHealth+counts.Exiting < policy.BackgroundThreshold:
-		return PriorityBackground
+		return PriorityUrgent, WaitForTargets
+	case isInjured && awaitsReturns:
+		return PriorityNone, WaitForReturningNodes
+	case isInjured:
+		return PriorityNormal, WaitForTargets
+	// The movable slots are queued as a move.
+	case !awaitsReturns && counts.backgroundHealth+counts.Movable < policy.BackgroundThreshold:
+		return PriorityBackground, WaitForGrace
 	default:
-		return PriorityNone
+		return PriorityNone, WaitForGrace
 	}
 }
 
@@ -151,8 +158,7 @@ func (policy *Policy) getMinHealthGain(priority Priority, counts *Counts) int {
 
 // countAdditions returns the number of slots on nodes that are not healthy which a repair should fill.
 func (policy *Policy) countAdditions(priority Priority, counts *Counts) int {
-	// Slots of exiting nodes within the offline grace also stay listed.
-	keptCount := counts.Kept + counts.Exiting - counts.Movable
+	keptCount := counts.Kept + counts.keptForExit
 	if priority != PriorityBackground {
 		keptCount += counts.KeptForRegion
 	}

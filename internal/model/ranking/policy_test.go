@@ -78,7 +78,7 @@ func TestWorkOfASegment(t *testing.T) {
 
 		"too few reachable holders": {segmentState{60, 32, fleet.Offline, 0, 0, 0}, wait},
 		"a lost slot":               {segmentState{29, 0, 0, 1, 0, 0}, work{ActionSalvage, RankSalvage, 52}},
-		"wiped nodes":               {segmentState{52, 24, fleet.Suspended, 0, 0, 0}, work{ActionSalvage, RankSalvage, 52}},
+		"wiped nodes":               {segmentState{52, 24, fleet.Suspended, 0, 0, 0}, work{ActionSalvage, 28, 52}},
 		"fewer wiped nodes":         {segmentState{52, 23, fleet.Suspended, 0, 0, 0}, work{ActionRepair, 29, 51}},
 
 		"no target":                    {segmentState{50, 0, 0, 0, 90, 0}, wait},

@@ -11,7 +11,8 @@ import "github.com/nimbara/nimbara/internal/model/ids"
 type Rank uint8
 
 const (
-	// RankSalvage is the rank of every ActionSalvage. The ranks below it are those of repairs.
+	// RankSalvage is the rank of an ActionSalvage that is unlikely to succeed. Any other has the rank of an urgent
+	// repair. The ranks below RankSalvage are those of repairs.
 	RankSalvage Rank = ids.TotalPieces
 	// RankRestoringMove is the rank of the moves that lower a deficit, which are the last background work.
 	RankRestoringMove = RankSalvage - 1

@@ -24,7 +24,7 @@ func (assessor *Assessor) assessSegment(segment *segmentInput) (assessment Asses
 	aliases := segment.holders.GetAliases()
 	assessment.Counts = assessor.countAliases(aliases, segment.holders.GetLostAliases())
 	counts := &assessment.Counts
-	assessment.Priority = assessor.getPriority(counts)
+	assessment.Priority, _ = assessor.getPriority(counts)
 	if assessment.Priority != PriorityNone || counts.Movable > 0 {
 		sources = assessor.chooseWork(&assessment, segment)
 		return assessment, sources
@@ -195,6 +195,21 @@ func (assessor *Assessor) setRepair(assessment *Assessment, repair *repairEstima
 	assessment.TargetCount = max(assessment.TargetCount, repair.AddCount+repair.moveCount)
 }
 
+// getSalvageRank returns the rank of an unrecoverable segment. It is that of an urgent repair unless the attempt
+// needs pieces that are known to be lost or inconsistent.
+func (assessor *Assessor) getSalvageRank(counts *Counts, segment *segmentInput) Rank {
+	sourceCount := counts.Reachable
+	for _, alias := range segment.holders.GetLostAliases() {
+		if assessor.view.Nodes.GetFacts(alias).IsReachable() {
+			sourceCount--
+		}
+	}
+	if sourceCount < ids.RequiredPieces || segment.flags&record.InconsistentCoding != 0 {
+		return RankSalvage
+	}
+	return assessor.getRank(PriorityUrgent, counts)
+}
+
 // chooseWork completes an assessment that has a Priority or movable slots, and returns the sources of its work.
 func (assessor *Assessor) chooseWork(assessment *Assessment, segment *segmentInput) (sources []ids.NodeAlias) {
 	counts := &assessment.Counts
@@ -224,7 +239,7 @@ func (assessor *Assessor) chooseWork(assessment *Assessment, segment *segmentInp
 		assessment.setWork(ActionMove, RankMove, counts.Movable)
 	// Salvage precedes a copy, which may fail for as long as its one source stays online. See Plan.FallbackSlots.
 	case isSalvageable && hasTarget:
-		assessment.setWork(ActionSalvage, RankSalvage, assessor.countAdditions(assessment.Priority, counts))
+		assessment.setWork(ActionSalvage, assessor.getSalvageRank(counts, segment), assessor.countAdditions(assessment.Priority, counts))
 	// The next two have record.InconsistentCoding, which a faulty worker can cause too.
 	case isRepairUseful:
 		assessment.setWork(ActionSalvage, RankSalvage, repair.slotCount+repair.moveCount)

@@ -77,11 +77,8 @@ func (policy *Policy) getWaitReason(assessment *Assessment, flags record.Flags) 
 		return WaitForUploader
 	case assessment.Action.IsQueued():
 		return WaitForWorker
-	case assessment.Priority >= PriorityNormal:
-		return WaitForTargets
-	case counts.Health+counts.WithinGrace >= policy.Threshold:
-		return WaitForGrace
 	default:
-		return WaitForReturningNodes
+		_, reason := policy.getPriority(counts)
+		return reason
 	}
 }

@@ -23,7 +23,7 @@ func classifyWork(assessment *ranking.Assessment) workClass {
 	switch {
 	case assessment.Rank == ranking.RankMove:
 		return classMove
-	case assessment.Action == ranking.ActionRepair && assessment.Priority == ranking.PriorityUrgent:
+	case assessment.Priority == ranking.PriorityUrgent:
 		return classUrgent
 	case assessment.Priority == ranking.PriorityBackground:
 		return classBackground

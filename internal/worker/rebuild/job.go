@@ -71,6 +71,9 @@ func newFirstJob(lease *lease, indexInLease int, stored record.View, assessor *r
 		job.slots[number] = stored.GetSlot(ids.PieceNumber(number))
 	}
 	job.setPlan(assessor.PlanSlots(&job.slots, job.flags), assessor)
+	if job.plan.Action == ranking.ActionSalvage && lease.maxRank == ranking.RankSalvage {
+		job.plan.Priority = ranking.PriorityNormal // The shard has demoted the attempt.
+	}
 	job.class = classifyWork(&job.plan.Assessment)
 	layout, err := segment.NewLayout(int(stored.GetPlaintextSize()))
 	if err != nil || layout.PieceLength != int(stored.GetPieceSize()) ||

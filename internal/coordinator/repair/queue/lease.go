@@ -100,7 +100,8 @@ func (queue *Queue) leaseEntry(id LeaseID, index entryIndex, item Item) {
 	queue.updateEntry(index, item, stateLeased)
 	leased := &queue.arena.entries[index]
 	leased.lease = id
-	leased.leasedRank = item.Rank
+	leased.leasedRank = item.getWorkRank()
+	leased.isSalvageLeased = item.IsUrgentSalvage
 	leased.leaseAge = 0
 	queue.leases[id].addItem(item)
 }
@@ -188,7 +189,7 @@ func (queue *Queue) RestoreLease(id LeaseID, limit Limit, items []Item, now time
 		index, found := queue.indexes[item.ID]
 		switch {
 		// Any job of a lease of ranking.RankRestoringMove may be a move. Revoking a repair costs only duplicate work.
-		case limit.MaxRank.IsSupersededBy(item.Rank):
+		case limit.MaxRank.IsSupersededBy(item.getWorkRank()):
 			restored.revoked = append(restored.revoked, item.ID)
 		case found && queue.arena.entries[index].state != stateLeased:
 			queue.leaseEntry(id, index, item)

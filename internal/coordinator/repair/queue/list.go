@@ -30,16 +30,19 @@ type entry struct {
 	byteCount      uint32
 	scanGeneration uint32
 	previous, next entryIndex
-	rank           ranking.Rank
-	state          state
-	// leasedRank is set in stateLeased, to the rank for which the worker has planned.
+	// rank is assessedRank, which is that of Item, unless the queue has demoted an urgent salvage attempt.
+	rank, assessedRank ranking.Rank
+	state              state
+	// leasedRank is set in stateLeased, to the Item.getWorkRank for which the worker has planned.
 	leasedRank ranking.Rank
 	// takeoverCount is the number of times that a worker has tried to take the segment from another.
 	takeoverCount uint8
 	// failureCount is the number of consecutive attempts without progress.
 	failureCount uint8
-	// isExpedited and isInconsistent are those of Item.
-	isExpedited, isInconsistent bool
+	// isExpedited, isInconsistent and isUrgentSalvage are those of Item.
+	isExpedited, isInconsistent, isUrgentSalvage bool
+	// isSalvageLeased is set in stateLeased, from the lease of an urgent salvage attempt until its result is counted.
+	isSalvageLeased bool
 	// isRetryEarly is set in stateDeferred once the fleet has improved.
 	isRetryEarly bool
 	// wasInconsistent is set once an attempt has found the segment's pieces inconsistent.
@@ -48,6 +51,11 @@ type entry struct {
 	wasReleased bool
 	// hasRecovered is set from RecordRecovery until the next Offer or change of state.
 	hasRecovered bool
+}
+
+// isFirstInRank reports whether the entry is expedited, or is a demoted salvage attempt that has not failed itself.
+func (member *entry) isFirstInRank() bool {
+	return member.isExpedited || (member.rank != member.assessedRank && member.failureCount == 0)
 }
 
 // list is a doubly linked list of entries of one arena.

@@ -22,6 +22,9 @@ type Item struct {
 	IsExpedited bool
 	// IsInconsistent is set for the retry of a segment whose rebuilt pieces did not match its root.
 	IsInconsistent bool
+	// IsUrgentSalvage is set for a salvage attempt whose Rank is that of an urgent repair. The queue gives it
+	// ranking.RankSalvage instead while such attempts fail.
+	IsUrgentSalvage bool
 }
 
 // Queue is safe for concurrent use. A segment is in at most one of the states
@@ -46,6 +49,8 @@ type Queue struct {
 	completedGeneration uint32
 	// Each flag is set if the capacity has discarded a segment since BeginScan.
 	hasDiscardedRepair, hasDiscardedMove bool
+	// salvageFailureCount is the number of failed urgent salvage attempts that no success has made up for.
+	salvageFailureCount int
 }
 
 // New returns an empty queue. now is any reading of the callers' monotonic clock.
@@ -73,10 +78,10 @@ func (queue *Queue) offerItem(item Item) (isDeferred bool) {
 		offered.hasRecovered = false
 		nextState := offered.state
 		needsMorePieces := item.IsInconsistent && item.ByteCount > offered.byteCount
-		if nextState == stateDeferred && (item.Rank < offered.rank || needsMorePieces) {
+		if nextState == stateDeferred && (queue.getEffectiveRank(item, offered.failureCount) < offered.rank || needsMorePieces) {
 			nextState = stateWaiting
 		}
-		if nextState == stateLeased && offered.leasedRank.IsSupersededBy(item.Rank) {
+		if nextState == stateLeased && offered.leasedRank.IsSupersededBy(item.getWorkRank()) {
 			queue.revokeEntry(index)
 			nextState = stateWaiting
 		}
@@ -84,16 +89,15 @@ func (queue *Queue) offerItem(item Item) (isDeferred bool) {
 			// The worker plans its job from a newer state than the rank in the queue, so the job may be this move.
 			offered.leasedRank = item.Rank
 		}
-		if queue.getItem(index) != item {
+		if queue.getItem(index) != item || nextState != offered.state {
 			queue.updateEntry(index, item, nextState)
 		}
 		return nextState == stateDeferred
 	}
-	if queue.makeRoom(item) {
-		index := queue.arena.allocateEntry(entry{
-			id: item.ID, rank: item.Rank, byteCount: item.ByteCount, scanGeneration: queue.scanGeneration,
-			isExpedited: item.IsExpedited, isInconsistent: item.IsInconsistent,
-		})
+	added := entry{id: item.ID, scanGeneration: queue.scanGeneration}
+	queue.assignItem(&added, item)
+	if queue.makeRoom(&added) {
+		index := queue.arena.allocateEntry(added)
 		queue.indexes[item.ID] = index
 		queue.linkEntry(index, stateWaiting)
 	}
@@ -181,15 +185,15 @@ func (queue *Queue) SumLoadBelow(end ranking.Rank) (sum ranking.Load) {
 	return sum
 }
 
-// makeRoom reports whether item may wait, and discards the highest-ranked repair, or a move that is not
+// makeRoom reports whether added may wait, and discards the highest-ranked repair, or a move that is not
 // expedited, if that is necessary.
-func (queue *Queue) makeRoom(item Item) bool {
-	rank := item.Rank
+func (queue *Queue) makeRoom(added *entry) bool {
+	rank := added.rank
 	if rank >= ranking.RankSalvage {
 		hasRoom := queue.waiting[rank].load.SegmentCount < queue.capacity
 		queue.hasDiscardedMove = queue.hasDiscardedMove || (!hasRoom && rank == ranking.RankMove)
 		last := queue.waiting[rank].tail
-		if hasRoom || !item.IsExpedited || queue.arena.entries[last].isExpedited {
+		if hasRoom || !added.isFirstInRank() || queue.arena.entries[last].isFirstInRank() {
 			return hasRoom
 		}
 		queue.unlinkEntry(last)
@@ -215,14 +219,11 @@ func (queue *Queue) makeRoom(item Item) bool {
 func (queue *Queue) updateEntry(index entryIndex, item Item, next state) {
 	queue.unlinkEntry(index)
 	entry := &queue.arena.entries[index]
-	if item.Rank < entry.rank {
+	if item.Rank < entry.assessedRank || item.getWorkRank() < queue.getItem(index).getWorkRank() {
 		entry.failureCount = min(entry.failureCount, 1) // Earlier failures were of less urgent work.
 	}
-	entry.rank = item.Rank
-	entry.byteCount = item.ByteCount
-	entry.isExpedited = item.IsExpedited
-	entry.isInconsistent = item.IsInconsistent
-	if (next == stateWaiting && !queue.makeRoom(item)) ||
+	queue.assignItem(entry, item)
+	if (next == stateWaiting && !queue.makeRoom(entry)) ||
 		(next == stateDeferred && queue.deferred.load.SegmentCount >= queue.capacity) {
 		queue.deleteEntry(index)
 		return
@@ -230,11 +231,21 @@ func (queue *Queue) updateEntry(index entryIndex, item Item, next state) {
 	queue.linkEntry(index, next)
 }
 
+// assignItem is the inverse of getItem, for an entry that is not linked.
+func (queue *Queue) assignItem(target *entry, item Item) {
+	target.rank = queue.getEffectiveRank(item, target.failureCount)
+	target.assessedRank = item.Rank
+	target.byteCount = item.ByteCount
+	target.isExpedited = item.IsExpedited
+	target.isInconsistent = item.IsInconsistent
+	target.isUrgentSalvage = item.IsUrgentSalvage
+}
+
 func (queue *Queue) getItem(index entryIndex) Item {
 	entry := &queue.arena.entries[index]
 	return Item{
-		ID: entry.id, Rank: entry.rank, ByteCount: entry.byteCount,
-		IsExpedited: entry.isExpedited, IsInconsistent: entry.isInconsistent,
+		ID: entry.id, Rank: entry.assessedRank, ByteCount: entry.byteCount,
+		IsExpedited: entry.isExpedited, IsInconsistent: entry.isInconsistent, IsUrgentSalvage: entry.isUrgentSalvage,
 	}
 }
 
@@ -255,7 +266,7 @@ func (queue *Queue) linkEntry(index entryIndex, next state) {
 	entry.hasRecovered = false
 	target := queue.getList(entry)
 	previous := target.tail
-	if entry.isExpedited {
+	if entry.isFirstInRank() {
 		previous = 0
 	}
 	queue.arena.insertEntry(target, index, previous)
