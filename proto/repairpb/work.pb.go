@@ -304,8 +304,10 @@ func (x *PlanBatchResponse) GetIsEmergency() bool {
 }
 
 type LeaseBytesRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	ByteCount     uint64                 `protobuf:"varint,1,opt,name=byte_count,json=byteCount,proto3" json:"byte_count,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	ByteCount uint64                 `protobuf:"varint,1,opt,name=byte_count,json=byteCount,proto3" json:"byte_count,omitempty"`
+	// The time that the caller adds to valid_for_us for its round trip. The lease counts against the limit for that much longer.
+	ExtensionUs   uint64 `protobuf:"varint,2,opt,name=extension_us,json=extensionUs,proto3" json:"extension_us,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -347,9 +349,16 @@ func (x *LeaseBytesRequest) GetByteCount() uint64 {
 	return 0
 }
 
+func (x *LeaseBytesRequest) GetExtensionUs() uint64 {
+	if x != nil {
+		return x.ExtensionUs
+	}
+	return 0
+}
+
 type LeaseBytesResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The lease expires this long after the caller sent the request.
+	// The lease expires this long, and extension_us, after the caller sent the request.
 	ValidForUs uint64 `protobuf:"varint,1,opt,name=valid_for_us,json=validForUs,proto3" json:"valid_for_us,omitempty"`
 	// As in PlanBatchResponse.
 	IsEmergency   bool `protobuf:"varint,2,opt,name=is_emergency,json=isEmergency,proto3" json:"is_emergency,omitempty"`
@@ -1197,10 +1206,11 @@ const file_repairpb_work_proto_rawDesc = "" +
 	"\x0ftakeover_age_ms\x18\a \x01(\x04R\rtakeoverAgeMs\"\x81\x01\n" +
 	"\x11PlanBatchResponse\x12I\n" +
 	"\vassignments\x18\x01 \x03(\v2'.nimbara.repair.v1.LeaseSegmentsRequestR\vassignments\x12!\n" +
-	"\fis_emergency\x18\x02 \x01(\bR\visEmergency\"2\n" +
+	"\fis_emergency\x18\x02 \x01(\bR\visEmergency\"U\n" +
 	"\x11LeaseBytesRequest\x12\x1d\n" +
 	"\n" +
-	"byte_count\x18\x01 \x01(\x04R\tbyteCount\"Y\n" +
+	"byte_count\x18\x01 \x01(\x04R\tbyteCount\x12!\n" +
+	"\fextension_us\x18\x02 \x01(\x04R\vextensionUs\"Y\n" +
 	"\x12LeaseBytesResponse\x12 \n" +
 	"\fvalid_for_us\x18\x01 \x01(\x04R\n" +
 	"validForUs\x12!\n" +

@@ -2,18 +2,23 @@
 // leader's Allocator spaces the leases, and a worker's Pacer starts no transfer
 // without one.
 //
-// The transfers that start in any Window were leased in an interval of at most
-// Window + LeasePeriod, in which the Allocator leases at most Window * limit bytes.
+// The transfers of a lease start within LeasePeriod and its extension. The Allocator counts each lease for a Window
+// beyond that, and admits at most Window * limit bytes, so no Window has more.
 // The only exception is a single piece that is larger than that.
 package bandwidth
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 const (
 	// Window is the interval over which the limit holds.
 	Window = 10 * time.Second
 	// LeasePeriod is the time within which the holder of a lease must start its transfers.
 	LeasePeriod = 250 * time.Millisecond
+	// MaxExtension bounds the time that a lease adds to LeasePeriod for the round trip of its request.
+	MaxExtension = Window
 	// leaseSpan is the size of a lease, as time at the limit.
 	leaseSpan = 50 * time.Millisecond
 	// maxCredit is the unused time that later leases may make up. It covers the
@@ -37,7 +42,7 @@ type Allocator struct {
 	// balance is in bytes at updatedAt.
 	balance   float64
 	updatedAt time.Time
-	// recent holds the leases of the last Window + LeasePeriod under recentLimit.
+	// recent holds the leases under recentLimit that are in the sliding window, in order of expiry.
 	recent          []grant
 	recentByteCount int64
 	recentLimit     int64
@@ -57,8 +62,8 @@ func NewAllocator(now time.Time) *Allocator {
 
 // TryLease leases byteCount bytes under limit, in bytes per second, and returns 0,
 // or leases nothing and returns the time to wait before the next attempt. limit
-// must be positive.
-func (allocator *Allocator) TryLease(byteCount, limit int64, now time.Time) time.Duration {
+// must be positive, and extension at most MaxExtension.
+func (allocator *Allocator) TryLease(byteCount, limit int64, extension time.Duration, now time.Time) time.Duration {
 	if now.Before(allocator.updatedAt) {
 		return allocator.updatedAt.Sub(now)
 	}
@@ -81,6 +86,10 @@ func (allocator *Allocator) TryLease(byteCount, limit int64, now time.Time) time
 	}
 	allocator.balance -= float64(byteCount)
 	allocator.recentByteCount += byteCount
-	allocator.recent = append(allocator.recent, grant{byteCount: byteCount, expiry: now.Add(Window + LeasePeriod)})
+	added := grant{byteCount: byteCount, expiry: now.Add(Window + LeasePeriod + extension)}
+	index, _ := slices.BinarySearchFunc(allocator.recent, added, func(left, right grant) int {
+		return left.expiry.Compare(right.expiry)
+	})
+	allocator.recent = slices.Insert(allocator.recent, index, added)
 	return 0
 }

@@ -22,7 +22,7 @@ func simulateLeases(
 		if now >= termEnd {
 			allocator, termEnd = NewAllocator(origin.Add(now)), now+termLength
 		}
-		delay := allocator.TryLease(leaseSize, limit, origin.Add(now))
+		delay := allocator.TryLease(leaseSize, limit, 0, origin.Add(now))
 		if delay == 0 {
 			times = append(times, now)
 		}
@@ -72,12 +72,33 @@ func TestLeasesUseMostOfTheLimit(t *testing.T) {
 	}
 }
 
+// The near worker takes over at the moment at which the distant one starts the transfers of its last leases.
+func TestExtendedLeasesCountUntilTheirTransfersLeaveTheWindow(t *testing.T) {
+	const limit, extension, switchTime = 1_000_000, 2 * time.Second, 15 * time.Second
+	origin := time.Unix(1_000_000, 0)
+	allocator := NewAllocator(origin)
+	var windowBytes int64
+	for now := time.Duration(0); now < switchTime+Window; now += time.Millisecond {
+		leaseExtension := time.Duration(0)
+		if now < switchTime {
+			leaseExtension = extension
+		}
+		isLeased := allocator.TryLease(GetLeaseSize(limit), limit, leaseExtension, origin.Add(now)) == 0
+		if isLeased && now+leaseExtension+LeasePeriod > switchTime {
+			windowBytes += GetLeaseSize(limit)
+		}
+	}
+	if windowBytes > 10*limit {
+		t.Errorf("%d bytes can start in 10 s, expected at most %d", windowBytes, 10*limit)
+	}
+}
+
 func isNeverUrgent() bool { return false }
 
 func TestPacerAdmitsATransferFirstOnceItIsUrgent(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const limit, transferCount = 1000, 10
-		pacer := NewPacer(func() int64 { return limit }, func(context.Context, int64) (time.Time, error) {
+		pacer := NewPacer(func() int64 { return limit }, func(context.Context, int64, time.Duration) (time.Time, error) {
 			time.Sleep(time.Second)
 			return time.Now().Add(LeasePeriod), nil
 		})
@@ -107,12 +128,12 @@ func TestPacerAdmitsOnlyUnderValidLeases(t *testing.T) {
 		var limitSetting, leasedBytes, admittedBytes atomic.Int64
 		var isLeaseValid atomic.Bool
 		limitSetting.Store(limit)
-		pacer := NewPacer(limitSetting.Load, func(_ context.Context, byteCount int64) (time.Time, error) {
+		pacer := NewPacer(limitSetting.Load, func(_ context.Context, byteCount int64, extension time.Duration) (time.Time, error) {
 			if byteCount > GetLeaseSize(limit) {
 				t.Errorf("lease has %d bytes, expected at most %d", byteCount, GetLeaseSize(limit))
 			}
 			if !isLeaseValid.Load() {
-				return time.Now(), nil
+				return time.Now().Add(-extension), nil
 			}
 			leasedBytes.Add(byteCount)
 			return time.Now().Add(LeasePeriod), nil
@@ -157,10 +178,10 @@ func TestPacerSpacesTransfersAndStopsAtLeaseExpiry(t *testing.T) {
 		const limit, transferSize, transferCount = 100_000, 1000, 20
 		const transferTime = time.Second * transferSize / limit
 		var expiry atomic.Value
-		pacer := NewPacer(func() int64 { return limit }, func(context.Context, int64) (time.Time, error) {
+		pacer := NewPacer(func() int64 { return limit }, func(_ context.Context, _ int64, extension time.Duration) (time.Time, error) {
 			time.Sleep(transferTime)
 			expiry.Store(time.Now().Add(2 * transferTime))
-			return expiry.Load().(time.Time), nil
+			return expiry.Load().(time.Time).Add(-extension), nil
 		})
 		admissions := make(chan time.Time, transferCount)
 		for range transferCount {

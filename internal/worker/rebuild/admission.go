@@ -19,6 +19,10 @@ const (
 	// cappedBatchSpan is the size of a batch under a bandwidth limit, as time at
 	// the limit. Work that is leased further ahead would weaken the order.
 	cappedBatchSpan = 250 * time.Millisecond
+	// Such a batch also covers the round trips of its plan, its lease and its first byte lease, up to maxCoveredRoundTrip
+	// each. The sum stays below oversizeFactor times cappedBatchSpan.
+	batchRoundTripCount = 3
+	maxCoveredRoundTrip = time.Second
 	// The background rate spaces the calls of a batch, and leaves its size. The next is leased pacedLeaseSpan before the
 	// last of them starts. smallSegmentByteCost is about the nodeload of one byte of a batch of kilobyte pieces.
 	pacedLeaseSpan       = 500 * time.Millisecond
@@ -162,7 +166,8 @@ func (worker *Worker) getBatchByteLimit() int64 {
 	view, _ := worker.Fleet.GetView()
 	byteLimit := min(max(baseBatchBytes, batchBytesPerNode*int64(view.Nodes.GetAliasLimit())), worker.memory.limits.group)
 	if limit := worker.getBandwidthLimit(); limit != 0 {
-		return min(byteLimit, int64(float64(limit)*cappedBatchSpan.Seconds()))
+		span := cappedBatchSpan + batchRoundTripCount*min(worker.pacer.GetRoundTrip(), maxCoveredRoundTrip)
+		return min(byteLimit, int64(float64(limit)*span.Seconds()))
 	}
 	return byteLimit
 }

@@ -129,9 +129,10 @@ func (worker *Worker) getBandwidthLimit() int64 {
 	return bandwidth.GetLimit(view.Settings, worker.isEmergency.Load())
 }
 
-func (worker *Worker) leaseBytes(ctx context.Context, byteCount int64) (time.Time, error) {
+func (worker *Worker) leaseBytes(ctx context.Context, byteCount int64, extension time.Duration) (time.Time, error) {
 	sentAt := time.Now()
-	response, err := worker.Coordinator.LeaseBytes(ctx, &repairpb.LeaseBytesRequest{ByteCount: uint64(byteCount)})
+	request := &repairpb.LeaseBytesRequest{ByteCount: uint64(byteCount), ExtensionUs: uint64(extension.Microseconds())}
+	response, err := worker.Coordinator.LeaseBytes(ctx, request)
 	if err == nil {
 		worker.isEmergency.Store(response.IsEmergency)
 	}

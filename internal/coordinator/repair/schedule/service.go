@@ -294,7 +294,8 @@ func (service *Service) LeaseBytes(
 	if err != nil {
 		return nil, err
 	}
-	if err := service.waitForBytes(ctx, term, clampCount(request.ByteCount)); err != nil {
+	extension := time.Duration(min(request.ExtensionUs, uint64(bandwidth.MaxExtension.Microseconds()))) * time.Microsecond
+	if err := service.waitForBytes(ctx, term, clampCount(request.ByteCount), extension); err != nil {
 		return nil, err
 	}
 	validFor := time.Since(receivedAt) + bandwidth.LeasePeriod
@@ -315,7 +316,7 @@ func (term *term) updateEmergency(values settings.Values) (isEmergency bool) {
 	return term.emergency.updateEmergency(values, time.Now())
 }
 
-func (service *Service) waitForBytes(ctx context.Context, term *term, byteCount int64) error {
+func (service *Service) waitForBytes(ctx context.Context, term *term, byteCount int64, extension time.Duration) error {
 	select {
 	case term.leaseLock <- struct{}{}:
 		defer func() { <-term.leaseLock }()
@@ -329,7 +330,7 @@ func (service *Service) waitForBytes(ctx context.Context, term *term, byteCount 
 		if limit == 0 {
 			return nil
 		}
-		delay := term.allocator.TryLease(byteCount, limit, time.Now())
+		delay := term.allocator.TryLease(byteCount, limit, extension, time.Now())
 		if delay == 0 {
 			return nil
 		}

@@ -1,0 +1,78 @@
+package repair_test
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"github.com/nimbara/nimbara/internal/base/poll"
+	"github.com/nimbara/nimbara/internal/base/testcheck"
+	"github.com/nimbara/nimbara/internal/worker/rebuild"
+	"github.com/nimbara/nimbara/proto/repairpb"
+)
+
+// distantCoordinator adds roundTrip to the calls on the path of a repair.
+type distantCoordinator struct {
+	rebuild.Coordinator
+	roundTrip time.Duration
+}
+
+func callWithDelay[Request, Response any](
+	ctx context.Context, roundTrip time.Duration, method func(context.Context, Request) (Response, error), request Request,
+) (response Response, err error) {
+	if roundTrip == 0 {
+		return method(ctx, request)
+	}
+	if err := poll.SleepFor(ctx, roundTrip/2); err != nil {
+		return response, err
+	}
+	if response, err = method(ctx, request); err != nil {
+		return response, err
+	}
+	return response, poll.SleepFor(ctx, roundTrip/2)
+}
+
+func (distant distantCoordinator) PlanBatch(ctx context.Context, request *repairpb.PlanBatchRequest,
+) (*repairpb.PlanBatchResponse, error) {
+	return callWithDelay(ctx, distant.roundTrip, distant.Coordinator.PlanBatch, request)
+}
+
+func (distant distantCoordinator) LeaseBytes(ctx context.Context, request *repairpb.LeaseBytesRequest,
+) (*repairpb.LeaseBytesResponse, error) {
+	return callWithDelay(ctx, distant.roundTrip, distant.Coordinator.LeaseBytes, request)
+}
+
+func (distant distantCoordinator) LeaseSegments(ctx context.Context, request *repairpb.LeaseSegmentsRequest,
+) (*repairpb.LeaseSegmentsResponse, error) {
+	return callWithDelay(ctx, distant.roundTrip, distant.Coordinator.LeaseSegments, request)
+}
+
+func (distant distantCoordinator) CommitResults(ctx context.Context, request *repairpb.CommitResultsRequest,
+) (*repairpb.CommitResultsResponse, error) {
+	return callWithDelay(ctx, distant.roundTrip, distant.Coordinator.CommitResults, request)
+}
+
+// The test runs in virtual time, so the load of the machine does not change its rates.
+func TestDistantWorkerReachesTheBandwidthLimit(t *testing.T) {
+	const limit, interval = 1_000_000, 10 * time.Second
+	for name, health := range map[string]int{"urgent": 36, "injured": 50} {
+		t.Run(name, func(t *testing.T) {
+			runInVirtualTime(t, func(t *testing.T, cluster *virtualCluster) {
+				cluster.publishView(nil, map[string]string{"repair.bandwidth_limit": "1MB"})
+				cluster.addSegments(400, smallSize, health)
+				cluster.coordinatorRoundTrip = 700 * time.Millisecond // The worker's 500 ms, and a quorum round of 200 ms.
+				cluster.startWorker()
+				time.Sleep(interval)
+				before, err := cluster.getTotals()
+				testcheck.RequireNoError(t, err)
+				time.Sleep(interval)
+				after, err := cluster.getTotals()
+				testcheck.RequireNoError(t, err)
+				rate := float64(after.bytesRead+after.bytesWritten-before.bytesRead-before.bytesWritten) / interval.Seconds()
+				if rate > limit || rate < 0.8*limit {
+					t.Errorf("the rate is %.0f bytes a second, expected 80%% to 100%% of %d", rate, limit)
+				}
+			})
+		})
+	}
+}

@@ -1,0 +1,15 @@
+# rebuild-3: under a bandwidth limit, a distant worker repaired nothing
+
+**Found by** a model that tested the product. With a round trip of 260 ms and the documented limits, repair read 0 bytes, and an object was lost.
+
+**Cause.** A byte lease expired 250 ms after its request was sent, the leader's quorum round included. The worker also asked for one lease of 50 ms at a time.
+
+**Fix.** The worker measures the round trip. It extends each lease by that time, and the allocator counts the lease in its window for as much longer, so
+the limit still holds. The round trip also sets the number of concurrent leases and the size of a batch. Counting a lease from its arrival was rejected,
+because a stalled link would then exceed the limit by every lease in flight.
+
+**Tests.** `TestDistantWorkerReachesTheBandwidthLimit` transfers nothing without the fix. `TestExtendedLeasesCountUntilTheirTransfersLeaveTheWindow`
+covers the limit.
+
+**Cost.** In virtual time, a worker 700 ms away reaches 91 to 92% of the limit, and a near one 96%. The distant one leases 2.4 s of work ahead instead of 0.25 s.
+A new control leader does not know the extended leases of the last, so a failover can add one round trip's bytes to a window.
