@@ -36,6 +36,22 @@ All predecessors name the latest successor, so that deleting an invalid record c
 between, which were still in their grace. The property test found that in its 30th case. It lets a thief make 20 random changes, enumerates each new key's rights
 without the production comparison, and revokes the stolen key.
 
+That test had neither the owner's rotations nor evictions, and missed a bug in each. A key now stores its *issuer* beside its parent. `TestRevocationsMatchTheModel`
+records only which request returned which secret, and requires each revocation to reach all of that.
+
+| For keys that a rotation has moved | Result |
+|---|---|
+| The replacement inherits the old key's links | The revocation of an old predecessor, as in a rotation of the secrets, ends the new key. |
+| Each moved key lists its former ancestors | One entry can write the product of children and ancestors. |
+| **One link to the issuer, whose record is kept** | Chosen. |
+
+| For the predecessors of a valid key | Result |
+|---|---|
+| Keep their records | A key that rotates itself hourly reaches the limit in 42 days. |
+| Keep them for a time | A leak that is noticed later cannot be revoked. |
+| Keep a row in the store only | One account can add 864,000 rows a day to the control group. |
+| **Their IDs share 12 characters** | Chosen. The revocation of an unknown ID finds the latest key with that start. Within a lineage, an ID has 40 random bits. |
+
 ## Secrets
 
 A secret is derived from its key's ID. A customer who chose IDs could therefore obtain the secret of a key that a restore has lost, so the coordinator

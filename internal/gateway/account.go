@@ -2,11 +2,12 @@ package gateway
 
 import (
 	"bytes"
-	"cmp"
 	"encoding/json"
 	"errors"
 	"io"
 	"net/http"
+	"slices"
+	"strings"
 
 	"github.com/gofiber/fiber/v3"
 	"github.com/valyala/fasthttp"
@@ -69,6 +70,33 @@ func decodeJSON(body []byte, document any) error {
 	if _, err := decoder.Token(); !errors.Is(err, io.EOF) {
 		return newArgumentError("The body continues after its JSON document.")
 	}
+	return checkJSONFields(body)
+}
+
+// checkJSONFields refuses the fields of a valid document that encoding/json ignores: one that is or contains null,
+// and one that a later field repeats in any case.
+func checkJSONFields(body []byte) error {
+	decoder := json.NewDecoder(bytes.NewReader(body))
+	if token, _ := decoder.Token(); token != json.Delim('{') {
+		return newArgumentError("The body is not a JSON object.")
+	}
+	var names []string
+	for decoder.More() {
+		token, _ := decoder.Token()
+		name, _ := token.(string)
+		if slices.ContainsFunc(names, func(earlier string) bool { return strings.EqualFold(earlier, name) }) {
+			return newArgumentError("The field %.64q is repeated.", name)
+		}
+		names = append(names, name)
+		var value any
+		if err := decoder.Decode(&value); err != nil {
+			return err
+		}
+		elements, _ := value.([]any)
+		if value == nil || slices.Contains(elements, nil) {
+			return newArgumentError("The field %.64q has null, expected a value. Omit the field for its default.", name)
+		}
+	}
 	return nil
 }
 
@@ -117,14 +145,14 @@ type keyReference struct {
 }
 
 func (request *request) rotateKey() (any, error) {
-	var document struct {
+	document := struct {
 		keyReference
 		Grace string `json:"grace"`
-	}
+	}{Grace: "24h"}
 	if err := decodeJSON(request.http.Request.Body(), &document); err != nil {
 		return nil, err
 	}
-	grace, err := settings.ParseDuration(cmp.Or(document.Grace, "24h"))
+	grace, err := settings.ParseDuration(document.Grace)
 	if err != nil {
 		return nil, newArgumentError("grace is %.64q, expected a duration such as 0s, 24h or 7d.", document.Grace)
 	}

@@ -1,6 +1,7 @@
 package gateway_test
 
 import (
+	"context"
 	"crypto/rand"
 	"encoding/json"
 	"errors"
@@ -10,6 +11,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 
@@ -75,12 +77,16 @@ func testCustomerManagesKeys(t *testing.T, base *fixture) {
 	host.put(t, "team/host/backup", nil)
 	checkErrorCode(t, host.tryPut(t, "team/other", nil), "AccessDenied")
 	for body, expected := range map[string]int{
-		`{"permissions": ["delete"]}`:                   http.StatusForbidden,
-		`{"permissions": ["read"], "prefix": "te"}`:     http.StatusForbidden,
-		`{"permissions": ["read"], "expires": "3h"}`:    http.StatusForbidden,
-		`{"permissions": ["read"], "prefx": "team/a/"}`: http.StatusBadRequest,
-		`{"permissions": ["read"], "prefix": ""}`:       http.StatusBadRequest,
-		`{"permissions": ["reed"]}`:                     http.StatusBadRequest,
+		`{"permissions": ["delete"]}`:                                       http.StatusForbidden,
+		`{"permissions": ["read"], "prefix": "te"}`:                         http.StatusForbidden,
+		`{"permissions": ["read"], "expires": "3h"}`:                        http.StatusForbidden,
+		`{"permissions": ["read"], "prefx": "team/a/"}`:                     http.StatusBadRequest,
+		`{"permissions": ["read"], "prefix": ""}`:                           http.StatusBadRequest,
+		`{"permissions": ["read"], "prefix": null}`:                         http.StatusBadRequest,
+		`{"permissions": ["read"], "buckets": null}`:                        http.StatusBadRequest,
+		`{"permissions": ["read"], "expires": null}`:                        http.StatusBadRequest,
+		`{"permissions": ["read"], "prefix": "team/a/", "Prefix": "team/"}`: http.StatusBadRequest,
+		`{"permissions": ["reed"]}`:                                         http.StatusBadRequest,
 	} {
 		status, _ := team.callAccount(t, "create-key", body)
 		checkEqual(t, "status of "+body, status, expected)
@@ -102,6 +108,30 @@ func testCustomerManagesKeys(t *testing.T, base *fixture) {
 		decodeCommand[client.Usage](t, owner, "usage"), decodeAccountCall[client.Usage](t, owner, "usage", ""),
 	} {
 		checkEqual(t, "account and quota", fmt.Sprint(usage.Account, usage.QuotaBytes), fmt.Sprint(account, int64(5e9)))
+	}
+}
+
+func testLeakedKeyCannotBlockItsRevocation(t *testing.T, base *fixture) {
+	account := strings.ToLower(rand.Text())
+	_, err := base.cluster.Admin.CreateAccount(t.Context(), account, admin.AccountLimits{})
+	testcheck.RequireNoError(t, err)
+	const scope = `{"permissions": ["read", "manage-keys"]}`
+	owner := base.withNewKey(t, account, admin.KeyScope{Permissions: accesskey.ListPermissionNames()})
+	manager := owner.withCreatedKey(decodeAccountCall[client.Key](t, owner, "create-key", scope))
+	leakedKeys := make([]client.Key, 20)
+	for index := range leakedKeys {
+		leakedKeys[index] = decodeAccountCall[client.Key](t, manager, "create-key", scope)
+	}
+	thief := owner.withCreatedKey(leakedKeys[len(leakedKeys)-1])
+	for _, key := range leakedKeys {
+		testcheck.WaitForSuccess(t, time.Minute, time.Millisecond, func(context.Context) error {
+			if status, _ := thief.callAccount(t, "revoke-key", `{"access_key": "unknown"}`); status != http.StatusServiceUnavailable {
+				return fmt.Errorf("the thief's call has status %d, expected the rate limit", status)
+			}
+			return nil
+		})
+		status, _ := manager.callAccount(t, "revoke-key", fmt.Sprintf(`{"access_key": %q}`, key.AccessKey))
+		checkEqual(t, "status of the revocation", status, http.StatusOK)
 	}
 }
 

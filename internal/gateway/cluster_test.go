@@ -125,6 +125,7 @@ func TestGateway(t *testing.T) {
 				"BlockedPublicACLIsDenied":              testBlockedPublicACLIsDenied,
 				"InvalidEncryptionHeadersAreRefused":    testInvalidEncryptionHeadersAreRefused,
 				"CustomerManagesKeys":                   testCustomerManagesKeys,
+				"LeakedKeyCannotBlockItsRevocation":     testLeakedKeyCannotBlockItsRevocation,
 				"AccountCallsNeedTheirPermission":       testAccountCallsNeedTheirPermission,
 				"DeletesCompareSizeAndDate":             testDeletesCompareSizeAndDate,
 				"TagsAreOrderedByName":                  testTagsAreOrderedByName,

@@ -1096,8 +1096,13 @@ type AccessKey struct {
 	ParentId string `protobuf:"bytes,11,opt,name=parent_id,json=parentId,proto3" json:"parent_id,omitempty"`
 	// The latest key that has replaced this one through rotations of a key by itself, or empty.
 	SuccessorId string `protobuf:"bytes,12,opt,name=successor_id,json=successorId,proto3" json:"successor_id,omitempty"`
-	// Such a key may be deleted once it is invalid.
+	// Such a key may be deleted once it is invalid, and no revocation needs it to reach a valid key.
 	IsCustomerIssued bool `protobuf:"varint,13,opt,name=is_customer_issued,json=isCustomerIssued,proto3" json:"is_customer_issued,omitempty"`
+	// From feature version 5: the key whose request returned this one's secret, or that key's successor. A successor
+	// has the issuer of its predecessor.
+	IssuerId string `protobuf:"bytes,14,opt,name=issuer_id,json=issuerId,proto3" json:"issuer_id,omitempty"`
+	// From feature version 5: the operator or another key has rotated this one.
+	IsReplaced bool `protobuf:"varint,15,opt,name=is_replaced,json=isReplaced,proto3" json:"is_replaced,omitempty"`
 	// The generation of the master key from which the secret is derived.
 	SecretsGeneration uint32 `protobuf:"varint,30,opt,name=secrets_generation,json=secretsGeneration,proto3" json:"secrets_generation,omitempty"`
 	unknownFields     protoimpl.UnknownFields
@@ -1221,6 +1226,20 @@ func (x *AccessKey) GetSuccessorId() string {
 func (x *AccessKey) GetIsCustomerIssued() bool {
 	if x != nil {
 		return x.IsCustomerIssued
+	}
+	return false
+}
+
+func (x *AccessKey) GetIssuerId() string {
+	if x != nil {
+		return x.IssuerId
+	}
+	return ""
+}
+
+func (x *AccessKey) GetIsReplaced() bool {
+	if x != nil {
+		return x.IsReplaced
 	}
 	return false
 }
@@ -1770,7 +1789,7 @@ const file_controlpb_records_proto_rawDesc = "" +
 	"Suspension\x12\x1d\n" +
 	"\n" +
 	"started_at\x18\x01 \x01(\x03R\tstartedAt\x12\x19\n" +
-	"\bended_at\x18\x02 \x01(\x03R\aendedAt\"\xe5\x03\n" +
+	"\bended_at\x18\x02 \x01(\x03R\aendedAt\"\xa3\x04\n" +
 	"\tAccessKey\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1d\n" +
 	"\n" +
@@ -1788,7 +1807,10 @@ const file_controlpb_records_proto_rawDesc = "" +
 	" \x01(\x03R\blifetime\x12\x1b\n" +
 	"\tparent_id\x18\v \x01(\tR\bparentId\x12!\n" +
 	"\fsuccessor_id\x18\f \x01(\tR\vsuccessorId\x12,\n" +
-	"\x12is_customer_issued\x18\r \x01(\bR\x10isCustomerIssued\x12-\n" +
+	"\x12is_customer_issued\x18\r \x01(\bR\x10isCustomerIssued\x12\x1b\n" +
+	"\tissuer_id\x18\x0e \x01(\tR\bissuerId\x12\x1f\n" +
+	"\vis_replaced\x18\x0f \x01(\bR\n" +
+	"isReplaced\x12-\n" +
 	"\x12secrets_generation\x18\x1e \x01(\rR\x11secretsGeneration\"\xef\x04\n" +
 	"\x06Bucket\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +

@@ -163,7 +163,7 @@ func (change *Change) rotateKey(command *controlpb.RotateKey) (uint64, error) {
 	if err := change.insertKey(newKey); err != nil {
 		return 0, err
 	}
-	change.retireKey(oldKey, newKey, command.Grace)
+	change.replaceKey(oldKey, newKey, command.Grace)
 	return oldKey.AccountId, nil
 }
 
@@ -181,13 +181,4 @@ func (change *Change) newRotatedKey(oldKey *controlpb.AccessKey, command *contro
 		Lifetime:    oldKey.Lifetime,
 		ParentId:    oldKey.ParentId,
 	}, validateDuration("rotation grace", command.Grace)
-}
-
-func (change *Change) revokeKey(command *controlpb.RevokeKey) (uint64, error) {
-	key, err := change.requireKey(command.Id)
-	if err != nil {
-		return 0, err
-	}
-	change.revokeSubtree(key, "")
-	return key.AccountId, nil
 }

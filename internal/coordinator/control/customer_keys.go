@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/nimbara/nimbara/internal/model/controlerror"
+	"github.com/nimbara/nimbara/internal/model/feature"
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/model/rpcerror"
 	"github.com/nimbara/nimbara/proto/controlpb"
@@ -59,23 +60,12 @@ func (change *Change) changeCustomerKey(command *controlpb.ChangeCustomerKey) er
 	case *controlpb.KeyOperation_RotateKey:
 		return change.rotateCustomerKey(caller, operation.RotateKey)
 	case *controlpb.KeyOperation_RevokeKey:
-		key, err := change.findManagedKey(caller, operation.RevokeKey.Id)
-		if err == nil {
-			change.revokeSubtree(key, caller.Id)
-		}
+		keys, err := change.state.ListKeysRevokedBy(caller, operation.RevokeKey.Id, change.Time, change.FeatureVersion)
+		change.markRevoked(keys)
 		return err
 	default:
 		return newInvalidArgument("key change has no known operation")
 	}
-}
-
-// findManagedKey does not reveal whether any other key exists.
-func (change *Change) findManagedKey(caller *controlpb.AccessKey, id string) (*controlpb.AccessKey, error) {
-	key := change.state.GetKey(id)
-	if key.GetAccountId() == caller.AccountId && change.state.newManagementCheck(caller)(key) {
-		return key, nil
-	}
-	return nil, fmt.Errorf("access key %s manages no key with that ID: %w", caller.Id, controlerror.ErrKeyNotFound)
 }
 
 // createCustomerKey gives the restrictions that command omits the values of caller.
@@ -105,11 +95,11 @@ func (change *Change) createCustomerKey(caller *controlpb.AccessKey, command *co
 			time.Duration(caller.ExpiresAt-int64(change.Time)).Truncate(time.Second))
 	}
 	key.ParentId = caller.Id
-	return change.insertCustomerKey(caller, key)
+	return change.insertCustomerKey(caller, key, caller.Id)
 }
 
 func (change *Change) rotateCustomerKey(caller *controlpb.AccessKey, command *controlpb.RotateKey) error {
-	oldKey, err := change.findManagedKey(caller, command.OldId)
+	oldKey, err := change.state.findManagedKey(caller, command.OldId, change.FeatureVersion)
 	if err != nil {
 		return err
 	}
@@ -119,6 +109,8 @@ func (change *Change) rotateCustomerKey(caller *controlpb.AccessKey, command *co
 	}
 	isSelfRotation := oldKey.Id == caller.Id
 	switch {
+	case isSelfRotation && oldKey.IsReplaced:
+		return newDenial("access key %s has already been rotated", oldKey.Id)
 	case isSelfRotation && time.Duration(command.Grace) < minSelfRotationGrace:
 		return newInvalidArgument("the grace of the calling key is %s, expected at least %s; revoke it with the new key",
 			time.Duration(command.Grace), minSelfRotationGrace)
@@ -127,20 +119,24 @@ func (change *Change) rotateCustomerKey(caller *controlpb.AccessKey, command *co
 	case !change.state.findDescendants(caller)[oldKey.Id]:
 		newKey.ParentId = caller.Id // A revocation of caller must reach each secret that it has learned.
 	}
-	if err := change.insertCustomerKey(caller, newKey); err != nil {
+	issuerID := caller.Id
+	retireKey := change.replaceKey
+	if isSelfRotation {
+		issuerID = oldKey.IssuerId
+		retireKey = change.succeedKey
+	}
+	if err := change.insertCustomerKey(caller, newKey, issuerID); err != nil {
 		return err
 	}
-	change.retireKey(oldKey, newKey, command.Grace)
-	if isSelfRotation {
-		change.updateKeys(caller.AccountId,
-			func(key *controlpb.AccessKey) bool { return key.Id == caller.Id || key.SuccessorId == caller.Id },
-			func(key *controlpb.AccessKey) { key.SuccessorId = newKey.Id })
-	}
+	retireKey(oldKey, newKey, command.Grace)
 	return nil
 }
 
 // insertCustomerKey adds key, which expires no later than caller.
-func (change *Change) insertCustomerKey(caller, key *controlpb.AccessKey) error {
+func (change *Change) insertCustomerKey(caller, key *controlpb.AccessKey, issuerID string) error {
+	if change.FeatureVersion >= feature.Version5 {
+		key.IssuerId = issuerID
+	}
 	evictedKeys, err := change.selectEvictedKeys(key)
 	if err != nil {
 		return err
@@ -157,19 +153,21 @@ func (change *Change) insertCustomerKey(caller, key *controlpb.AccessKey) error 
 	return nil
 }
 
-// selectEvictedKeys returns the oldest invalid keys whose deletion makes room for newKey. Coordinators choose the
-// IDs of customers' keys at random, so none is issued again.
+// selectEvictedKeys returns the oldest invalid keys that no revocation needs, and whose deletion makes room for newKey.
+// Coordinators choose the IDs of customers' keys at random, so none is issued again.
 func (change *Change) selectEvictedKeys(newKey *controlpb.AccessKey) ([]*controlpb.AccessKey, error) {
 	keyCount := 1
 	totalSize := proto.Size(newKey)
 	var invalidKeys []*controlpb.AccessKey
-	for _, key := range change.state.ListKeys(ids.AccountID(newKey.AccountId)) {
+	keys := change.state.ListKeys(ids.AccountID(newKey.AccountId))
+	requiredIDs := findRequiredIDs(keys, change.Time, change.FeatureVersion)
+	for _, key := range keys {
 		if !key.IsCustomerIssued {
 			continue
 		}
 		keyCount++
 		totalSize += proto.Size(key)
-		if !IsKeyValid(key, change.Time) {
+		if !requiredIDs[key.Id] {
 			invalidKeys = append(invalidKeys, key)
 		}
 	}

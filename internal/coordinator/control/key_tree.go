@@ -1,12 +1,15 @@
 package control
 
 import (
-	"maps"
+	"cmp"
+	"fmt"
 	"slices"
 	"strings"
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/nimbara/nimbara/internal/model/controlerror"
+	"github.com/nimbara/nimbara/internal/model/feature"
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/proto/controlpb"
 )
@@ -47,65 +50,98 @@ func (state *State) findDescendants(root *controlpb.AccessKey) map[string]bool {
 	for _, key := range state.ListKeys(ids.AccountID(root.AccountId)) {
 		childIDs[key.ParentId] = append(childIDs[key.ParentId], key.Id)
 	}
-	descendants := map[string]bool{}
-	for pendingIDs := []string{root.Id}; len(pendingIDs) > 0; pendingIDs = pendingIDs[1:] {
-		descendants[pendingIDs[0]] = true
-		pendingIDs = append(pendingIDs, childIDs[pendingIDs[0]]...)
+	return findReachableIDs(childIDs, root.Id)
+}
+
+// findReachableIDs returns startIDs and the IDs to which linkedIDs leads from them. An empty ID is no link.
+func findReachableIDs(linkedIDs map[string][]string, startIDs ...string) map[string]bool {
+	reachedIDs := map[string]bool{}
+	for pendingIDs := startIDs; len(pendingIDs) > 0; pendingIDs = pendingIDs[1:] {
+		if id := pendingIDs[0]; id != "" && !reachedIDs[id] {
+			reachedIDs[id] = true
+			pendingIDs = append(pendingIDs, linkedIDs[id]...)
+		}
 	}
-	return descendants
+	return reachedIDs
 }
 
 // newManagementCheck returns a function that reports whether manager may list, rotate and revoke a key of its account:
-// itself, a descendant, a key that it has replaced or, if the operator issued it, any key within its scope.
-func (state *State) newManagementCheck(manager *controlpb.AccessKey) func(*controlpb.AccessKey) bool {
+// itself, a descendant, its predecessor or, if the operator issued it, any key within its scope and its lifetime.
+func (state *State) newManagementCheck(manager *controlpb.AccessKey, featureVersion uint32) func(*controlpb.AccessKey) bool {
 	descendants := state.findDescendants(manager)
 	return func(key *controlpb.AccessKey) bool {
-		return descendants[key.Id] || key.SuccessorId == manager.Id || manager.ParentId == "" && isScopeWithin(key, manager)
+		outlivesManager := featureVersion >= feature.Version5 && expiresLater(key.ExpiresAt, manager.ExpiresAt)
+		return descendants[key.Id] || key.SuccessorId == manager.Id ||
+			manager.ParentId == "" && isScopeWithin(key, manager) && !outlivesManager
 	}
 }
 
+// findManagedKey does not reveal whether any other key exists.
+func (state *State) findManagedKey(caller *controlpb.AccessKey, id string, featureVersion uint32) (*controlpb.AccessKey, error) {
+	key := state.GetKey(id)
+	if key.GetAccountId() == caller.AccountId && state.newManagementCheck(caller, featureVersion)(key) {
+		return key, nil
+	}
+	return nil, fmt.Errorf("access key %s manages no key with that ID: %w", caller.Id, controlerror.ErrKeyNotFound)
+}
+
 // ListManagedKeys returns the keys that manager may list, rotate and revoke.
-func (state *State) ListManagedKeys(manager *controlpb.AccessKey) []*controlpb.AccessKey {
-	isManaged := state.newManagementCheck(manager)
+func (state *State) ListManagedKeys(manager *controlpb.AccessKey, featureVersion uint32) []*controlpb.AccessKey {
+	isManaged := state.newManagementCheck(manager, featureVersion)
 	return slices.DeleteFunc(state.ListKeys(ids.AccountID(manager.AccountId)), func(key *controlpb.AccessKey) bool {
 		return !isManaged(key)
 	})
 }
 
-// updateKeys applies update to a copy of each key of account that isSelected accepts.
-func (change *Change) updateKeys(
-	account uint64, isSelected func(*controlpb.AccessKey) bool, update func(*controlpb.AccessKey),
-) {
-	for _, key := range change.state.ListKeys(ids.AccountID(account)) {
-		if isSelected(key) {
-			key = proto.CloneOf(key)
-			update(key)
-			change.state.keys.put(change.Store, key)
+// updateKey stores a copy of key after update has changed it.
+func (change *Change) updateKey(key *controlpb.AccessKey, update func(*controlpb.AccessKey)) {
+	key = proto.CloneOf(key)
+	update(key)
+	change.state.keys.put(change.Store, key)
+}
+
+// replaceKey completes a rotation by the operator or by another key. oldKey expires after grace, but no later than
+// before. Its children move to newKey, which expires no earlier than they do, and keep their issuers.
+func (change *Change) replaceKey(oldKey, newKey *controlpb.AccessKey, grace int64) {
+	storesIssuers := change.FeatureVersion >= feature.Version5
+	change.updateKey(oldKey, func(key *controlpb.AccessKey) {
+		limitExpiry(key, int64(change.Time)+grace)
+		key.IsReplaced = storesIssuers
+	})
+	for _, key := range change.state.ListKeys(ids.AccountID(oldKey.AccountId)) {
+		if key.ParentId != oldKey.Id {
+			continue
 		}
+		change.updateKey(key, func(child *controlpb.AccessKey) {
+			child.ParentId = newKey.Id
+			if storesIssuers {
+				child.IssuerId = cmp.Or(child.IssuerId, oldKey.Id)
+			}
+		})
 	}
 }
 
-// revokeSubtree revokes root and the keys that its secret has given access to: its descendants, and its successor
-// with the keys below and before that. The successor stays valid if it is the revoker, which then only ends a grace period.
-func (change *Change) revokeSubtree(root *controlpb.AccessKey, revokerID string) {
-	revokedIDs := change.state.findDescendants(root)
-	if root.SuccessorId != "" && root.SuccessorId != revokerID {
-		maps.Copy(revokedIDs, change.state.findDescendants(&controlpb.AccessKey{Id: root.SuccessorId, AccountId: root.AccountId}))
+// succeedKey completes the rotation of oldKey by itself. Every link to oldKey moves to newKey, so the only link
+// of a predecessor is that to the latest successor.
+func (change *Change) succeedKey(oldKey, newKey *controlpb.AccessKey, grace int64) {
+	change.updateKey(oldKey, func(key *controlpb.AccessKey) {
+		limitExpiry(key, int64(change.Time)+grace)
+		key.SuccessorId = newKey.Id
+	})
+	moveLink := func(id string) string {
+		if id == oldKey.Id {
+			return newKey.Id
+		}
+		return id
 	}
-	change.updateKeys(root.AccountId,
-		func(key *controlpb.AccessKey) bool {
-			return !key.Revoked && (revokedIDs[key.Id] || revokedIDs[key.SuccessorId])
-		},
-		func(key *controlpb.AccessKey) { key.Revoked = true })
-}
-
-// retireKey lets oldKey expire after grace, but never extends its life. Its children move to newKey, which
-// expires no earlier than they do.
-func (change *Change) retireKey(oldKey, newKey *controlpb.AccessKey, grace int64) {
-	oldKey = proto.CloneOf(oldKey)
-	limitExpiry(oldKey, int64(change.Time)+grace)
-	change.state.keys.put(change.Store, oldKey)
-	change.updateKeys(oldKey.AccountId,
-		func(key *controlpb.AccessKey) bool { return key.ParentId == oldKey.Id },
-		func(key *controlpb.AccessKey) { key.ParentId = newKey.Id })
+	for _, key := range change.state.ListKeys(ids.AccountID(oldKey.AccountId)) {
+		if key.ParentId != oldKey.Id && key.IssuerId != oldKey.Id && key.SuccessorId != oldKey.Id {
+			continue
+		}
+		change.updateKey(key, func(key *controlpb.AccessKey) {
+			key.ParentId = moveLink(key.ParentId)
+			key.IssuerId = moveLink(key.IssuerId)
+			key.SuccessorId = moveLink(key.SuccessorId)
+		})
+	}
 }

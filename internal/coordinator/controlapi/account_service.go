@@ -24,11 +24,11 @@ var (
 	accountReadLimit = rateLimit{perSecond: 20, burst: 100}
 )
 
-// keyChangeSource separates the keys that the operator has issued from the others, so that a stolen
-// key cannot use up the tokens of the key that revokes it.
+// keyChangeSource selects the token bucket of a change. A revocation that will take effect has the bucket of its
+// target, which no other change can empty. Creations bound the rate of such revocations.
 type keyChangeSource struct {
 	accountID uint64
-	rootKeyID string
+	revokedID string
 }
 
 type accountService struct {
@@ -81,19 +81,26 @@ func (service *accountService) admitKeyChange(identity Identity, operation *cont
 			size, maxKeyOperationSize, rpcerror.ErrInvalidArgument)
 	}
 	source := keyChangeSource{accountID: identity.Account.Id}
-	if identity.Key.ParentId == "" {
-		source.rootKeyID = identity.Key.Id
-	}
-	if operation.GetRevokeKey() == nil {
-		source.rootKeyID = "" // Each rotation of a root key would otherwise bring new tokens.
+	if revocation := operation.GetRevokeKey(); revocation == nil {
 		if err := service.CheckFleetLease(); err != nil {
 			return err
 		}
+	} else if service.isRevocationEffective(identity.Key, revocation.Id) {
+		source.revokedID = revocation.Id
 	}
 	if !service.changeRates.takeToken(source, keyChangeLimit) {
 		return fmt.Errorf("an account may change %v keys a second: %w", keyChangeLimit.perSecond, controlerror.ErrRateLimited)
 	}
 	return nil
+}
+
+func (service *accountService) isRevocationEffective(caller *controlpb.AccessKey, id string) bool {
+	if control.CheckKeyManager(caller) != nil {
+		return false
+	}
+	group := service.replica.group
+	keys, err := service.replica.state.ListKeysRevokedBy(caller, id, group.GetTime(), group.GetFeatureVersion())
+	return err == nil && len(keys) > 0
 }
 
 // newKeyCommand replaces the ID of a new key. A secret is derived from its ID, so a caller that could choose one
@@ -114,6 +121,9 @@ func newKeyCommand(identity Identity, request *controlpb.ChangeKeyRequest) (*con
 	}
 	if rotation := operation.GetRotateKey(); rotation != nil {
 		rotation.NewId = accesskey.GenerateID()
+		if rotation.OldId == identity.Key.Id {
+			rotation.NewId = accesskey.GenerateSuccessorID(rotation.OldId)
+		}
 	}
 	return &controlpb.Command{
 		// With the key's ID, no other key of the account can fetch the result, which gives a secret.
@@ -166,7 +176,7 @@ func (service *accountService) ListKeys(ctx context.Context, _ *controlpb.ListKe
 	}
 	state := service.replica.state
 	response := &controlpb.ListKeysResponse{UnixNanos: state.ToWallTime(int64(service.replica.group.GetTime()))}
-	for _, key := range state.ListManagedKeys(identity.Key) {
+	for _, key := range state.ListManagedKeys(identity.Key, service.replica.group.GetFeatureVersion()) {
 		response.Keys = append(response.Keys, service.convertKeyTimes(key))
 	}
 	return response, nil

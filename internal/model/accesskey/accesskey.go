@@ -79,8 +79,28 @@ func ConvertNewRecord(record *controlpb.AccessKey, secretKey string) Key {
 	return key
 }
 
-// GenerateID returns 20 characters, like an AWS key ID, with 90 random bits.
-func GenerateID() string { return "NB" + rand.Text()[:18] }
+const (
+	// idLength is that of an AWS key ID.
+	idLength = 20
+	// lineageLength characters start the IDs of a key and of its successors. They have 50 random bits, and the others 40.
+	lineageLength = 12
+)
+
+// GenerateID returns an ID with 90 random bits.
+func GenerateID() string { return ("NB" + rand.Text())[:idLength] }
+
+// GenerateSuccessorID returns the ID for the rotation of the key id by itself.
+func GenerateSuccessorID(id string) string {
+	if len(id) != idLength {
+		return GenerateID()
+	}
+	return (id[:lineageLength] + rand.Text())[:idLength]
+}
+
+// IsSameLineage reports whether calls of GenerateSuccessorID can lead from one of the IDs to the other.
+func IsSameLineage(left, right string) bool {
+	return len(left) == idLength && len(right) == idLength && left[:lineageLength] == right[:lineageLength]
+}
 
 // ListPermissionNames returns the valid elements of Scope.Permissions.
 func ListPermissionNames() []string { return listNames(controlpb.AllPermissions) }
