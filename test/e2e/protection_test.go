@@ -140,6 +140,6 @@ func testRestorePausesLifecycle(t *testing.T, cluster *devtest.Cluster) {
 	putVersions()
 	time.Sleep(4 * time.Second) // An active rule would have added delete markers.
 	testcheck.RequireNoError(t, checkVersionCount(ctx, heldRowCount+5))
-	requireCommandResult(t, cluster, "admin set lifecycle.paused=false", true, "")
+	requireCommandResult(t, cluster, "admin set lifecycle.paused=false --yes", true, "")
 	devtest.WaitUntil(t, func(ctx context.Context) error { return checkVersionCount(ctx, heldRowCount) })
 }

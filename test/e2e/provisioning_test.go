@@ -132,7 +132,7 @@ func TestDeletedAccountKeepsItsObjectsUntilTheGraceEnds(t *testing.T) {
 		t.Fatalf("the undeleted account read %d bytes and %v, expected its object", len(content), err)
 	}
 
-	cluster.requireSuccess("set account.deletion_grace=1s")
+	cluster.requireSuccess("set account.deletion_grace=1s --yes")
 	cluster.requireSuccess(deleteCommand, undeleteCommand)
 	cluster.WaitForStatus(t, "no segment", func(status admin.Status) bool { return status.Segments.Total == 0 })
 	testcheck.RequireNoError(t, cluster.Admin.WaitForAccountDeletion(t.Context(), devcluster.AccountName))

@@ -36,6 +36,7 @@ var irreversibleDeadlines = []struct {
 	{settings.UploadMultipartTimeout, "every multipart upload that is idle for %s would lose its parts"},
 	{settings.UploadStreamTimeout, "every upload that is idle for %s would lose its segments"},
 	{settings.AccountingPeriod, "every ledger period would close after %s"},
+	{settings.AccountDeletionGrace, "every account that is deleted would lose its objects after %s"},
 }
 
 // PlanSettings describes Client.SetSettings. Its Members are the nodes that a shortened
@@ -98,6 +99,7 @@ func (snapshot *Fleet) planSettings(
 		change.addHazard("failed nodes would count as online for %s, so repair would wait and audits could disqualify them",
 			settings.NodeOfflineTimeout.Get(values))
 	}
+	change.addLifecycleHazards(snapshot.view.Settings, values)
 	change.addAccountingHazards(snapshot.view.Settings, values)
 	change.addVersionHazard(settings.NodeMinimumVersion.Get(values))
 	return change, nil
@@ -138,6 +140,15 @@ func (change *Change) addDurabilityHazards(before, after settings.Values) {
 	)
 	if len(names) > 0 {
 		change.addHazard("the new value of %s would let segments survive fewer failures", strings.Join(names, ", "))
+	}
+}
+
+func (change *Change) addLifecycleHazards(before, after settings.Values) {
+	if day := settings.LifecycleDay.Get(after); day < settings.LifecycleDay.Get(before) {
+		change.addHazard("every customer's lifecycle rules would count %s as a day, and delete objects before their dates", day)
+	}
+	if settings.LifecyclePaused.Get(before) && !settings.LifecyclePaused.Get(after) {
+		change.addHazard("lifecycle rules would delete objects, also those rules whose removal a restore or an override has undone")
 	}
 }
 

@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -19,6 +20,9 @@ func TestSettingsThatEndangerDataNeedConfirmation(t *testing.T) {
 		"upload.multipart_timeout=10s":           false,
 		"upload.multipart_timeout=3d":            true,
 		"upload.stream_timeout=10s":              false,
+		"lifecycle.day=23h":                      false,
+		"lifecycle.paused=true":                  true,
+		"account.deletion_grace=0s":              false,
 		"containment.deadline=24s":               false,
 		"reputation.disqualify_delay=24s":        false,
 		"repair.threshold=45":                    false,
@@ -46,6 +50,38 @@ func TestSettingsThatEndangerDataNeedConfirmation(t *testing.T) {
 		if isHarmless, err := change.IsHarmless(); err != nil || isHarmless != expectedHarmless {
 			t.Errorf("%s: harmless is %t with error %v, expected %t", assignment, isHarmless, err, expectedHarmless)
 		}
+	}
+}
+
+// A new duration setting fails this test until it needs confirmation, or is listed as one whose effects can be undone.
+func TestShortestValueOfEachDurationIsClassified(t *testing.T) {
+	reversibleNames := []string{
+		"accounting.deferred_pay_limit", "accounting.interval", "audit.escalated_interval", "audit.timeout",
+		"containment.overdue", "containment.retry_interval", "gc.interval", "node.offline_timeout",
+		"repair.background_grace", "repair.offline_grace", "repair.slot_retention", "service.challenge_interval",
+		"service.interval", "service.response_timeout", "upload.commit_timeout",
+	}
+	snapshot := &Fleet{Members: make([]Member, 140), view: fleettest.NewEvenView(7, 20)}
+	for _, definition := range settings.ListDefinitions() {
+		change, err := snapshot.planSettings(map[string]string{definition.Name: "1s"}, nil)
+		if _, parseError := settings.ParseDuration(definition.Default); parseError != nil || err != nil {
+			continue
+		}
+		if isHarmless, err := change.IsHarmless(); err != nil || isHarmless != slices.Contains(reversibleNames, definition.Name) {
+			t.Errorf("%s=1s: harmless is %t with error %v, expected the opposite", definition.Name, isHarmless, err)
+		}
+	}
+}
+
+func TestResumingLifecycleRulesNeedsConfirmation(t *testing.T) {
+	snapshot := &Fleet{view: fleettest.NewView(1)}
+	var err error
+	snapshot.view.Settings, err = settings.Values{}.WithOverrides(map[string]string{"lifecycle.paused": "true"})
+	testcheck.RequireNoError(t, err)
+	change, err := snapshot.planSettings(map[string]string{"lifecycle.paused": "false"}, nil)
+	testcheck.RequireNoError(t, err)
+	if hazards := change.GetNodeImpact().Hazards; len(hazards) != 1 {
+		t.Errorf("the hazards are %q, expected one", hazards)
 	}
 }
 
