@@ -25,7 +25,7 @@ const (
 // Checkpoint is the state of a continuous backup after one round. docs/formats.md describes the archive.
 type Checkpoint struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Unix nanoseconds on the backup's host.
+	// Unix nanoseconds by the majority of the coordinators, or with release v0.4.0 by the backup's host. It orders nothing.
 	WallTime int64 `protobuf:"varint,1,opt,name=wall_time,json=wallTime,proto3" json:"wall_time,omitempty"`
 	// The offset in the change stream up to which the checkpoint reaches.
 	ChangesEnd int64 `protobuf:"varint,2,opt,name=changes_end,json=changesEnd,proto3" json:"changes_end,omitempty"`
@@ -33,6 +33,8 @@ type Checkpoint struct {
 	IsRestorePoint  bool   `protobuf:"varint,3,opt,name=is_restore_point,json=isRestorePoint,proto3" json:"is_restore_point,omitempty"`
 	AuthorityDigest string `protobuf:"bytes,4,opt,name=authority_digest,json=authorityDigest,proto3" json:"authority_digest,omitempty"`
 	ClusterId       uint64 `protobuf:"fixed64,5,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	// The cluster incarnation that the coordinators announced. Release v0.4.0 omits it.
+	Incarnation *uint64 `protobuf:"varint,16,opt,name=incarnation,proto3,oneof" json:"incarnation,omitempty"`
 	// The last frame before changes_end.
 	LastFrameOffset int64  `protobuf:"varint,14,opt,name=last_frame_offset,json=lastFrameOffset,proto3" json:"last_frame_offset,omitempty"`
 	LastFrameId     uint64 `protobuf:"fixed64,15,opt,name=last_frame_id,json=lastFrameId,proto3" json:"last_frame_id,omitempty"`
@@ -119,6 +121,13 @@ func (x *Checkpoint) GetClusterId() uint64 {
 	return 0
 }
 
+func (x *Checkpoint) GetIncarnation() uint64 {
+	if x != nil && x.Incarnation != nil {
+		return *x.Incarnation
+	}
+	return 0
+}
+
 func (x *Checkpoint) GetLastFrameOffset() int64 {
 	if x != nil {
 		return x.LastFrameOffset
@@ -193,7 +202,7 @@ var File_backuppb_archive_proto protoreflect.FileDescriptor
 
 const file_backuppb_archive_proto_rawDesc = "" +
 	"\n" +
-	"\x16backuppb/archive.proto\x12\x11nimbara.backup.v1\x1a\x1freplicationpb/replication.proto\"\xb1\x05\n" +
+	"\x16backuppb/archive.proto\x12\x11nimbara.backup.v1\x1a\x1freplicationpb/replication.proto\"\xe8\x05\n" +
 	"\n" +
 	"Checkpoint\x12\x1b\n" +
 	"\twall_time\x18\x01 \x01(\x03R\bwallTime\x12\x1f\n" +
@@ -202,7 +211,8 @@ const file_backuppb_archive_proto_rawDesc = "" +
 	"\x10is_restore_point\x18\x03 \x01(\bR\x0eisRestorePoint\x12)\n" +
 	"\x10authority_digest\x18\x04 \x01(\tR\x0fauthorityDigest\x12\x1d\n" +
 	"\n" +
-	"cluster_id\x18\x05 \x01(\x06R\tclusterId\x12*\n" +
+	"cluster_id\x18\x05 \x01(\x06R\tclusterId\x12%\n" +
+	"\vincarnation\x18\x10 \x01(\x04H\x00R\vincarnation\x88\x01\x01\x12*\n" +
 	"\x11last_frame_offset\x18\x0e \x01(\x03R\x0flastFrameOffset\x12\"\n" +
 	"\rlast_frame_id\x18\x0f \x01(\x06R\vlastFrameId\x12!\n" +
 	"\fchain_starts\x18\x06 \x03(\x03R\vchainStarts\x12'\n" +
@@ -218,7 +228,8 @@ const file_backuppb_archive_proto_rawDesc = "" +
 	"\taddresses\x18\r \x03(\v2,.nimbara.backup.v1.Checkpoint.AddressesEntryR\taddresses\x1a<\n" +
 	"\x0eAddressesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B+Z)github.com/nimbara/nimbara/proto/backuppbb\x06proto3"
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B\x0e\n" +
+	"\f_incarnationB+Z)github.com/nimbara/nimbara/proto/backuppbb\x06proto3"
 
 var (
 	file_backuppb_archive_proto_rawDescOnce sync.Once
@@ -253,6 +264,7 @@ func file_backuppb_archive_proto_init() {
 	if File_backuppb_archive_proto != nil {
 		return
 	}
+	file_backuppb_archive_proto_msgTypes[0].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -30,7 +30,7 @@ const (
 // Manifest describes a backup. It is written last, so a directory without it is incomplete.
 type Manifest struct {
 	FormatVersion int `json:"format_version"`
-	// CreatedAt is the wall clock time before the first dump.
+	// CreatedAt is the coordinators' wall clock time before the first dump.
 	CreatedAt time.Time `json:"created_at"`
 	// AuthorityDigest identifies the cluster's secrets by the SHA-256 of its first CA certificate.
 	AuthorityDigest string `json:"authority_digest"`

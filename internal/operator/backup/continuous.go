@@ -5,8 +5,10 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"os"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"google.golang.org/grpc"
@@ -31,9 +33,15 @@ const (
 	sessionRetryDelay = time.Second
 	// behindLogInterval is the interval of the warnings while there is no new restore point.
 	behindLogInterval = 10 * time.Second
+	// The delay after a verification of the archive leaves nine tenths of the disk's time to the rounds.
+	verificationDelayFactor = 9
+	minVerificationDelay    = 30 * time.Second
 )
 
-var errOtherCluster = errors.New("the directory holds the continuous backup of another cluster")
+var (
+	errOtherCluster    = errors.New("the directory holds the continuous backup of another cluster")
+	errMaxSizeExceeded = errors.New("the changes after the last restore point exceed --max-size")
+)
 
 // ContinuousOptions configures RunContinuous.
 type ContinuousOptions struct {
@@ -57,6 +65,11 @@ type continuousBackup struct {
 	trashRetention atomic.Int64
 	// unreportedPoint has the newest restore point that the cluster has yet to learn of.
 	unreportedPoint chan *backuppb.Checkpoint
+	lock            *os.File
+	foundDamage     chan archive.Damage
+	// awaitsConsistentCut is set by a lack of space. The archive then ends at its last restore point, and nothing is
+	// appended until the cluster can give another.
+	awaitsConsistentCut bool
 	// dumpRetryDelay is 0 after a complete dump. No dump starts before nextDumpAt.
 	dumpRetryDelay time.Duration
 	nextDumpAt     time.Time
@@ -78,17 +91,15 @@ type clusterView struct {
 // RunContinuous adds a restore point to the archive in options.Directory every few seconds, until ctx ends, which
 // returns nil. It retries after every failure of the cluster or the destination.
 func RunContinuous(ctx context.Context, options ContinuousOptions) error {
-	lock, err := lockDestination(options.Directory, func(name string) bool {
-		return archive.IsArchiveFile(name) || isDumpFile(name) || name == manifestFileName
-	})
-	if err != nil {
-		return err
-	}
-	defer lock.Close()
 	backup := &continuousBackup{
 		ContinuousOptions: options, unreportedPoint: make(chan *backuppb.Checkpoint, 1), lastPointAt: time.Now(),
+		foundDamage: make(chan archive.Damage),
 	}
-	if _, err := backup.readLastCheckpoint(); err != nil {
+	if err := backup.lockDirectory(); err != nil {
+		return err
+	}
+	defer func() { backup.lock.Close() }()
+	if _, err := backup.readArchiveEnd(); err != nil {
 		return err
 	}
 	var tasks sync.WaitGroup
@@ -98,26 +109,70 @@ func RunContinuous(ctx context.Context, options ContinuousOptions) error {
 	tasks.Go(func() { poll.RunNowAndAtEachTick(ctx, topologyInterval, func() { backup.pollCoordinators(ctx) }) })
 	tasks.Go(func() { poll.RunNowAndAtEachTick(ctx, settingsInterval, func() { backup.fetchTrashRetention(ctx) }) })
 	tasks.Go(func() { backup.reportPoints(ctx) })
+	tasks.Go(func() { backup.verifyArchive(ctx) })
 	for backup.cluster.Load() == nil && ctx.Err() == nil {
 		_ = poll.SleepFor(ctx, topologyInterval/20) // The loop checks ctx.
 	}
 	for ctx.Err() == nil {
-		if err := backup.runSession(ctx); errors.Is(err, errOtherCluster) {
+		err := backup.runSession(ctx)
+		if errors.Is(err, errOtherCluster) || errors.Is(err, errDestinationLocked) {
 			return err
-		} else if ctx.Err() == nil {
+		}
+		if ctx.Err() == nil {
 			backup.logFailure(err)
 		}
+		backup.awaitsConsistentCut = backup.awaitsConsistentCut || isLackOfSpace(err)
 		_ = poll.SleepFor(ctx, sessionRetryDelay) // The loop checks ctx.
 	}
 	return nil
 }
 
-func (backup *continuousBackup) readLastCheckpoint() (*backuppb.Checkpoint, error) {
-	last, err := archive.ReadLastCheckpoint(backup.Directory)
-	if digest := digestAuthority(backup.AuthorityPEM); last != nil && last.AuthorityDigest != digest {
-		return nil, fmt.Errorf("%w: %s has authority %.12s, expected %.12s", errOtherCluster, backup.Directory, last.AuthorityDigest, digest)
+func isLackOfSpace(err error) bool {
+	return errors.Is(err, errMaxSizeExceeded) || errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
+}
+
+// lockDirectory also recreates a directory or a lock that has been removed.
+func (backup *continuousBackup) lockDirectory() error {
+	if backup.lock != nil && checkLock(backup.lock) == nil {
+		return nil
 	}
-	return last, err
+	lock, err := lockDestination(backup.Directory, func(name string) bool {
+		return archive.IsArchiveFile(name) || isDumpFile(name) || name == manifestFileName
+	})
+	if err != nil {
+		return err
+	}
+	if backup.lock != nil {
+		backup.lock.Close()
+	}
+	backup.lock = lock
+	return nil
+}
+
+func (backup *continuousBackup) readArchiveEnd() (archive.End, error) {
+	end, err := archive.ReadEnd(backup.Directory)
+	if last, digest := end.Checkpoint, digestAuthority(backup.AuthorityPEM); last != nil && last.AuthorityDigest != digest {
+		return end, fmt.Errorf("%w: %s has authority %.12s, expected %.12s", errOtherCluster, backup.Directory, last.AuthorityDigest, digest)
+	}
+	return end, err
+}
+
+// verifyArchive repeatedly reads the files on which the newest restore points depend.
+func (backup *continuousBackup) verifyArchive(ctx context.Context) {
+	for ctx.Err() == nil {
+		startedAt := time.Now()
+		damage, err := archive.FindDamage(ctx, backup.Directory)
+		delay := max(minVerificationDelay, verificationDelayFactor*time.Since(startedAt))
+		if err != nil {
+			backup.Logger.Debug("the archive could not be verified", "error", err)
+		} else if len(damage.Causes) > 0 {
+			select {
+			case backup.foundDamage <- damage:
+			case <-ctx.Done():
+			}
+		}
+		_ = poll.SleepFor(ctx, delay) // The loop checks ctx.
+	}
 }
 
 func (backup *continuousBackup) pollCoordinators(ctx context.Context) {

@@ -24,6 +24,7 @@ import (
 	"github.com/nimbara/nimbara/internal/base/poll"
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/model/rpcerror"
+	"github.com/nimbara/nimbara/internal/operator/admin"
 	"github.com/nimbara/nimbara/internal/replication"
 	"github.com/nimbara/nimbara/internal/rpc/router"
 )
@@ -98,9 +99,13 @@ func dumpCluster(ctx context.Context, coordinators *router.Router, options Creat
 	if err != nil {
 		return Manifest{}, err
 	}
+	createdAt, err := admin.New(coordinators).GetWallTime(ctx)
+	if err != nil {
+		return Manifest{}, err
+	}
 	manifest := Manifest{
 		FormatVersion:   formatVersion,
-		CreatedAt:       time.Now().UTC(),
+		CreatedAt:       createdAt,
 		AuthorityDigest: digestAuthority(options.AuthorityPEM),
 		IsConsistent:    true,
 		Addresses:       map[string]string{},

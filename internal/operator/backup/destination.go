@@ -12,6 +12,8 @@ import (
 
 const lockFileName = "backup.lock"
 
+var errDestinationLocked = errors.New("another backup is writing")
+
 var dumpNamePattern = regexp.MustCompile(`^(control|shard-[0-9]+)\.dump` + partialSuffix + `?$`)
 
 func isDumpFile(name string) bool { return dumpNamePattern.MatchString(name) }
@@ -35,7 +37,7 @@ func lockDestination(directory string, isExpected func(name string) bool) (*os.F
 	}
 	err = syscall.Flock(int(lock.Fd()), syscall.LOCK_EX|syscall.LOCK_NB)
 	if errors.Is(err, syscall.EWOULDBLOCK) {
-		err = fmt.Errorf("another backup is writing to directory %s", directory)
+		err = fmt.Errorf("%w to directory %s", errDestinationLocked, directory)
 	} else if err == nil {
 		err = checkFileNames(directory, isExpected) // Another backup may have completed since the first check.
 	}
@@ -43,6 +45,17 @@ func lockDestination(directory string, isExpected func(name string) bool) (*os.F
 		return nil, errors.Join(err, lock.Close())
 	}
 	return lock, nil
+}
+
+// checkLock returns an error if lock, from lockDestination, excludes nobody because its file was removed or replaced.
+func checkLock(lock *os.File) error {
+	lockedInfo, lockedError := lock.Stat()
+	namedInfo, namedError := os.Stat(lock.Name())
+	err := errors.Join(lockedError, namedError)
+	if err == nil && !os.SameFile(lockedInfo, namedInfo) {
+		err = fmt.Errorf("%s has been replaced", lock.Name())
+	}
+	return err
 }
 
 func checkFileNames(directory string, isExpected func(name string) bool) error {

@@ -30,10 +30,16 @@ const (
 	concurrentCoordinatorCount = 3
 )
 
+// Attempt is a restore that has begun. The zero value is none.
+type Attempt struct {
+	WallTime time.Time `json:"wall_time"`
+	PointID  string    `json:"point_id"`
+}
+
 // restoreProgress identifies a restore, whose coordinators must all get the same initial state.
 type restoreProgress struct {
-	WallTime time.Time `json:"wall_time"`
-	Digest   string    `json:"digest"`
+	Attempt
+	Digest string `json:"digest"`
 }
 
 // Output is the directory in which a restore writes its coordinators. An interrupted restore resumes there.
@@ -45,7 +51,7 @@ type Output struct {
 
 // OpenOutput reads the state of an interrupted restore in directory, which need not exist.
 func OpenOutput(directory string, now time.Time) (*Output, error) {
-	output := &Output{directory: directory, progress: restoreProgress{WallTime: now}}
+	output := &Output{directory: directory}
 	content, err := os.ReadFile(output.getStagingPath(progressFileName))
 	if errors.Is(err, fs.ErrNotExist) {
 		return output, nil
@@ -63,8 +69,8 @@ func OpenOutput(directory string, now time.Time) (*Output, error) {
 	return output, nil
 }
 
-// GetWallTime returns RestoreOptions.WallTime, which is that of the first attempt.
-func (output *Output) GetWallTime() time.Time { return output.progress.WallTime }
+// GetInterruptedAttempt returns RestoreOptions.Interrupted.
+func (output *Output) GetInterruptedAttempt() Attempt { return output.progress.Attempt }
 
 // FindExistingDirectory returns the output directory, or else its nearest ancestor that exists.
 func (output *Output) FindExistingDirectory() string {
@@ -109,14 +115,18 @@ func (output *Output) recordProgress(restorer *Restorer) error {
 	}
 	sum := sha256.Sum256(description)
 	digest := hex.EncodeToString(sum[:])
-	switch output.progress.Digest {
-	case digest:
+	switch {
+	case output.progress.Digest == "":
+	case !restorer.isResumed:
+		if err := output.discardProgress(); err != nil {
+			return err
+		}
+	case output.progress.Digest == digest:
 		return nil
-	case "":
 	default:
 		return fmt.Errorf("the interrupted restore in %s has another backup or other options: delete it", output.directory)
 	}
-	output.progress.Digest = digest
+	output.progress = restoreProgress{Attempt: restorer.attempt, Digest: digest}
 	content, err := json.Marshal(output.progress)
 	if err != nil {
 		return err
@@ -128,6 +138,14 @@ func (output *Output) recordProgress(restorer *Restorer) error {
 		return err
 	}
 	return atomicfile.Write(output.getStagingPath(progressFileName), content)
+}
+
+// discardProgress removes the progress file first, so that no partly removed data directory counts as complete.
+func (output *Output) discardProgress() error {
+	if err := os.Remove(output.getStagingPath(progressFileName)); err != nil {
+		return err
+	}
+	return os.RemoveAll(output.getStagingPath(""))
 }
 
 func (output *Output) stageCoordinator(ctx context.Context, restorer *Restorer, name string) error {

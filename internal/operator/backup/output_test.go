@@ -22,7 +22,7 @@ func TestInterruptedRestoreResumesWithTheMissingCoordinators(t *testing.T) {
 			return nil, nil, err
 		}
 		restorer, err := NewRestorer(t.Context(), backupDirectory, new(secrets), RestoreOptions{
-			WallTime: output.GetWallTime(), AliasGap: aliasGap,
+			WallTime: startedAt.Add(delay), Interrupted: output.GetInterruptedAttempt(), AliasGap: aliasGap,
 			Members: map[string]string{"a": "a:1", "b": "b:1", "c": "c:1"},
 		})
 		testcheck.RequireNoError(t, err)

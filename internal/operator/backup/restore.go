@@ -3,6 +3,8 @@ package backup
 import (
 	"cmp"
 	"context"
+	"crypto/sha256"
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"maps"
@@ -21,6 +23,7 @@ import (
 	"github.com/nimbara/nimbara/internal/coordinator/metadata"
 	"github.com/nimbara/nimbara/internal/model/clustertime"
 	"github.com/nimbara/nimbara/internal/model/ids"
+	"github.com/nimbara/nimbara/internal/operator/backup/archive"
 	"github.com/nimbara/nimbara/internal/operator/clustersetup"
 	"github.com/nimbara/nimbara/internal/replication"
 	"github.com/nimbara/nimbara/internal/replication/kv"
@@ -31,7 +34,7 @@ import (
 const (
 	// DefaultAliasGap is the default of RestoreOptions.AliasGap.
 	DefaultAliasGap = control.DefaultAliasGap
-	// startTimeMargin covers the skew between the wall clocks of the backup and the restore.
+	// startTimeMargin covers the skew between the wall clocks of the coordinators and the restore.
 	startTimeMargin = 10 * time.Second
 	// overrideAllowance covers four recovery overrides after the backup, each of which advances the shards by an
 	// hour. More would lengthen the listings of each later reconciliation, which start at control time.
@@ -44,6 +47,8 @@ const (
 // Restorer writes the data directories of the founders of one restored cluster.
 type Restorer struct {
 	source      *source
+	attempt     Attempt
+	isResumed   bool
 	bootstrap   replication.BootstrapConfig
 	aliasGap    uint32
 	incarnation *restorepb.Incarnation
@@ -75,6 +80,8 @@ type RestoreOptions struct {
 	PreviousIncarnation ids.Incarnation
 	// WallTime is the current time.
 	WallTime time.Time
+	// Interrupted, from Output.GetInterruptedAttempt, is resumed if it has the same restore point.
+	Interrupted Attempt
 	// Until, unless it is zero, selects the last restore point up to that time from a continuous backup.
 	Until time.Time
 	// TemporaryDirectory receives the sorted changes of a continuous backup. If it is empty, os.TempDir does.
@@ -84,9 +91,13 @@ type RestoreOptions struct {
 // NewRestorer verifies the backup in directory against authority, and changes
 // authority to describe the restored cluster. The caller must close the result.
 func NewRestorer(ctx context.Context, directory string, authority *clustersetup.Authority, options RestoreOptions) (*Restorer, error) {
+	calledAt := time.Now()
 	backup, err := openSource(ctx, directory, options)
 	if err != nil {
 		return nil, err
+	}
+	if backup.point != nil { // A running backup may have added the point during the call.
+		options.WallTime = options.WallTime.Add(time.Since(calledAt))
 	}
 	restorer, err := planRestore(backup, authority, options)
 	if err != nil {
@@ -103,9 +114,9 @@ func (restorer *Restorer) ListWarnings() []string { return restorer.source.warni
 
 func planRestore(backup *source, authority *clustersetup.Authority, options RestoreOptions) (*Restorer, error) {
 	manifest := backup.manifest
-	if digest := digestAuthority([]byte(authority.CertificatePEM)); digest != manifest.AuthorityDigest {
+	if digests := listAuthorityDigests(authority); !slices.Contains(digests, manifest.AuthorityDigest) {
 		return nil, fmt.Errorf("backup %s is of the cluster with authority %.12s, but the secrets are those of %.12s",
-			backup.directory, manifest.AuthorityDigest, digest)
+			backup.directory, manifest.AuthorityDigest, digests[0])
 	}
 	masterKeys, err := authority.GetMasterKeys()
 	if err == nil {
@@ -115,19 +126,26 @@ func planRestore(backup *source, authority *clustersetup.Authority, options Rest
 		return nil, fmt.Errorf("check master_key of %s: %w", clustersetup.AuthorityFileName, err)
 	}
 	if options.WallTime.Before(manifest.CreatedAt) {
-		return nil, newSlowClockError(options.WallTime, manifest.CreatedAt)
+		return nil, fmt.Errorf("the clock shows %s, before the backup at %s: correct it first, or else select an earlier point with --until",
+			archive.FormatTime(options.WallTime), archive.FormatTime(manifest.CreatedAt))
+	}
+	backupAge := options.WallTime.Sub(manifest.CreatedAt)
+	attempt := Attempt{WallTime: options.WallTime, PointID: identifyPoint(manifest)}
+	isResumed := options.Interrupted.PointID == attempt.PointID
+	if isResumed { // All coordinators need the same initial state.
+		attempt = options.Interrupted
+		options.WallTime = attempt.WallTime
 	}
 	authority.StartTime = chooseShardStartTime(manifest, authority, options.WallTime)
 	summary, err := readControlSummary(backup)
 	if err != nil {
 		return nil, err
 	}
-	backupAge := options.WallTime.Sub(manifest.CreatedAt)
 	expiryWarning := formatExpiryWarning(backupAge, summary.settings)
 	if expiryWarning != "" && backupAge > minExpiredBackupAge && !options.IsTrial && !options.AcceptsExpiredBackup {
 		return nil, fmt.Errorf("%s: use a newer backup, or pass --accept-expired-backup", expiryWarning)
 	}
-	authority.Incarnation = max(authority.Incarnation, summary.incarnation, options.PreviousIncarnation)
+	authority.Incarnation = max(authority.Incarnation, summary.incarnation, backup.newestIncarnation, options.PreviousIncarnation)
 	if max(authority.Incarnation, authority.Incarnation.GetNext(options.WallTime)) > control.MaxIncarnation {
 		return nil, fmt.Errorf("the incarnation after %d would exceed %d",
 			authority.Incarnation, control.MaxIncarnation)
@@ -160,6 +178,8 @@ func planRestore(backup *source, authority *clustersetup.Authority, options Rest
 	}
 	return &Restorer{
 		source:            backup,
+		attempt:           attempt,
+		isResumed:         isResumed,
 		bootstrap:         authority.GetBootstrapConfig(),
 		aliasGap:          options.AliasGap,
 		masterKeys:        masterKeys,
@@ -182,6 +202,24 @@ func planRestore(backup *source, authority *clustersetup.Authority, options Rest
 		},
 	}, nil
 }
+
+// listAuthorityDigests returns the values that Manifest.AuthorityDigest may have. Release v0.3.0 hashes the certificates
+// of all generations that its bundle has.
+func listAuthorityDigests(authority *clustersetup.Authority) (digests []string) {
+	hash := sha256.New()
+	for _, pair := range authority.ListKeyPairs() {
+		hash.Write(pair.CertificatePEM)
+		digests = append(digests, hex.EncodeToString(hash.Sum(nil)))
+	}
+	return digests
+}
+
+func identifyPoint(manifest Manifest) string {
+	return fmt.Sprintf("%x", sha256.Sum256(fmt.Appendf(nil, "%d %v", manifest.CreatedAt.UnixNano(), manifest.Dumps)))
+}
+
+// IsResumed reports whether the restore continues RestoreOptions.Interrupted.
+func (restorer *Restorer) IsResumed() bool { return restorer.isResumed }
 
 func formatExpiryWarning(backupAge time.Duration, values settings.Values) string {
 	retention := settings.GCTrashRetention.Get(values)

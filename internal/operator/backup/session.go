@@ -1,8 +1,8 @@
 package backup
 
 import (
+	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -39,10 +39,14 @@ type session struct {
 	cutter    *replication.Cutter
 	clusterID uint64
 	groups    []groupProgress
+	// archivedIncarnation is the highest at the opening. The router refuses those below the ones that it has seen since.
+	archivedIncarnation ids.Incarnation
 
 	callTimeout      time.Duration
 	failedRoundCount int
 	nextInspectionAt time.Time
+	// uninspectedBytes counts the changes and dumps since the last inspection.
+	uninspectedBytes int64
 
 	// runningDumps has the name of the coordinator that sends each.
 	runningDumps  map[ids.GroupID]string
@@ -73,33 +77,33 @@ func (backup *continuousBackup) runSession(ctx context.Context) error {
 	defer current.dumpTasks.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	for nextRoundAt := time.Now(); err == nil; {
-		if !time.Now().Before(nextRoundAt) {
-			nextRoundAt, err = current.runRound(ctx)
-		} else if group, isDue := current.findDueDump(); isDue {
-			err = current.startDump(ctx, group)
-		} else {
-			select {
-			case result := <-current.finishedDumps:
-				current.finishDump(result)
-			case <-time.After(time.Until(nextRoundAt)):
-			case <-ctx.Done():
-			}
+	for err == nil {
+		var nextRoundAt time.Time
+		if nextRoundAt, err = current.runRound(ctx); err == nil {
+			err = current.manageDumps(ctx, nextRoundAt)
 		}
-		err = errors.Join(err, ctx.Err())
 	}
 	return err
 }
 
 func (backup *continuousBackup) openSession() (*session, error) {
-	last, err := backup.readLastCheckpoint()
+	if err := backup.lockDirectory(); err != nil {
+		return nil, err
+	}
+	end, err := backup.readArchiveEnd()
+	if err == nil && backup.awaitsConsistentCut {
+		if err = archive.RemoveTail(backup.Directory, end.RestorePoint); err == nil {
+			end, err = backup.readArchiveEnd()
+		}
+	}
 	if err != nil {
 		return nil, err
 	}
+	last := end.Checkpoint
 	groupCount := backup.cluster.Load().groupCount
 	opened := &session{
 		continuousBackup: backup, cutter: replication.NewCutter(groupCount), clusterID: last.GetClusterId(),
-		groups: make([]groupProgress, groupCount), callTimeout: minCallTimeout,
+		groups: make([]groupProgress, groupCount), callTimeout: minCallTimeout, archivedIncarnation: end.Incarnation,
 		runningDumps: map[ids.GroupID]string{}, finishedDumps: make(chan dumpResult, groupCount),
 	}
 	if last != nil {
@@ -112,7 +116,7 @@ func (backup *continuousBackup) openSession() (*session, error) {
 			}
 		}
 		// On a full disk, the removal of expired files must precede the first write.
-		if err := opened.inspectArchive(last); err != nil {
+		if err := opened.inspectArchive(); err != nil {
 			return nil, err
 		}
 	}
@@ -121,17 +125,22 @@ func (backup *continuousBackup) openSession() (*session, error) {
 }
 
 // inspectArchive applies the limits, and forgets the dumps that a missing or truncated file has made unusable.
-func (current *session) inspectArchive(last *backuppb.Checkpoint) error {
+func (current *session) inspectArchive() error {
 	limits := current.getLimits()
 	current.nextInspectionAt = time.Now().Add(min(maxInspectionInterval, limits.GetSegmentDuration()))
+	current.uninspectedBytes = 0
 	size, err := archive.Prune(current.Directory, limits)
 	if err != nil {
 		return err
 	}
-	if limits.MaxSize != 0 && size > limits.MaxSize {
+	if limits.IsExceededBy(size) {
+		// Fewer failures are a failover, for which no dump in progress is discarded.
+		if current.failedRoundCount >= failureCountPerTimeout {
+			return fmt.Errorf("%w: the archive has %d bytes, expected at most %d", errMaxSizeExceeded, size, limits.MaxSize)
+		}
 		current.Logger.Warn("the newest restore points alone exceed --max-size", "size_bytes", size, "max_size_bytes", limits.MaxSize)
 	}
-	dumps, err := archive.ListDumps(current.Directory, last)
+	dumps, err := archive.ListDumps(current.Directory)
 	for group, dump := range dumps {
 		current.groups[group].dump = dump
 	}
@@ -141,32 +150,9 @@ func (current *session) inspectArchive(last *backuppb.Checkpoint) error {
 // runRound returns an error only if the archive has failed.
 func (current *session) runRound(ctx context.Context) (nextRoundAt time.Time, err error) {
 	startedAt := time.Now()
-	cluster := current.cluster.Load()
-	cut := current.cutter.TakeCut(ctx, cluster.connections, current.callTimeout)
-	clusterError, err := current.appendChanges(ctx, cluster, cut)
-	if err != nil {
-		return time.Time{}, err
-	}
-	if clusterError == nil {
-		clusterError = cut.CheckConsistent()
-	}
-	current.adaptCallTimeout(clusterError)
-	failure := clusterError
-	if failure == nil {
-		failure = current.checkChains(cut)
-	}
-	checkpoint := current.newCheckpoint(cut)
-	if failure == nil {
-		describeRestorePoint(checkpoint, cut, cluster)
-	}
-	if slices.Max(checkpoint.ChainStarts) != 0 && len(cut.Responders) > 0 {
-		if err := current.storeCheckpoint(checkpoint); err != nil {
-			return time.Time{}, err
-		}
-	}
-	if failure == nil {
-		current.recordPoint(checkpoint)
-		return startedAt.Add(roundInterval), nil
+	failure, err := current.addCheckpoint(ctx)
+	if err != nil || failure == nil {
+		return startedAt.Add(roundInterval), err
 	}
 	if ctx.Err() == nil {
 		current.logFailure(failure)
@@ -174,17 +160,72 @@ func (current *session) runRound(ctx context.Context) (nextRoundAt time.Time, er
 	return time.Now().Add(current.callTimeout / retryDelayDivisor), nil
 }
 
+// addCheckpoint returns a failure unless it has added a restore point.
+func (current *session) addCheckpoint(ctx context.Context) (failure, archiveError error) {
+	cluster := current.cluster.Load()
+	incarnation := current.Coordinators.GetIncarnation()
+	cut := current.cutter.TakeCut(ctx, cluster.connections, current.callTimeout)
+	if err := current.checkIncarnation(incarnation, cut); err != nil {
+		return err, nil
+	}
+	cutError := cut.CheckConsistent()
+	if current.awaitsConsistentCut && cutError != nil {
+		current.adaptCallTimeout(cutError)
+		return cutError, nil
+	}
+	current.awaitsConsistentCut = false
+	fetchError, err := current.appendChanges(ctx, cluster, cut)
+	if err != nil {
+		return nil, err
+	}
+	failure = cmp.Or(fetchError, cutError)
+	current.adaptCallTimeout(failure)
+	if failure == nil {
+		failure = current.checkChains(cut)
+	}
+	checkpoint := current.newCheckpoint(cut, incarnation)
+	if failure == nil {
+		describeRestorePoint(checkpoint, cut, cluster)
+	}
+	if slices.Max(checkpoint.ChainStarts) != 0 && len(cut.Responders) > 0 {
+		if err := current.storeCheckpoint(checkpoint); err != nil {
+			return nil, err
+		}
+	}
+	if failure == nil {
+		current.recordPoint(checkpoint)
+	}
+	return failure, nil
+}
+
+// checkIncarnation returns nil if cut is of incarnation, which the router had before it, and the archive has no later history.
+func (current *session) checkIncarnation(incarnation ids.Incarnation, cut replication.Cut) error {
+	if later := current.Coordinators.GetIncarnation(); later != incarnation {
+		return fmt.Errorf("the cluster incarnation has changed from %d to %d during a cut", incarnation, later)
+	}
+	control := cut.Marks[ids.ControlGroup]
+	// The control group has the epoch of an override before the incarnation that follows it.
+	incarnation = max(incarnation, ids.Incarnation(control.GetState().GetConfiguration().GetEpoch()))
+	if incarnation < current.archivedIncarnation && len(cut.Responders) > 0 {
+		return fmt.Errorf("the coordinators have cluster incarnation %d, which %d in the archive has superseded: "+
+			"give the backup the addresses of the new ones", incarnation, current.archivedIncarnation)
+	}
+	return nil
+}
+
 func (current *session) storeCheckpoint(checkpoint *backuppb.Checkpoint) error {
-	if err := current.writer.CheckFiles(); err != nil {
+	if err := cmp.Or(checkLock(current.lock), current.writer.CheckFiles()); err != nil {
 		return err
 	}
-	if err := current.writer.AppendCheckpoint(checkpoint, current.getLimits()); err != nil {
+	limits := current.getLimits()
+	if err := current.writer.AppendCheckpoint(checkpoint, limits); err != nil {
 		return err
 	}
-	if time.Now().Before(current.nextInspectionAt) {
+	mayExceedMaxSize := limits.MaxSize != 0 && current.uninspectedBytes >= limits.GetSegmentSize()
+	if time.Now().Before(current.nextInspectionAt) && !mayExceedMaxSize {
 		return nil
 	}
-	return current.inspectArchive(checkpoint)
+	return current.inspectArchive()
 }
 
 func (current *session) adaptCallTimeout(clusterError error) {
@@ -225,6 +266,7 @@ func (current *session) appendChanges(ctx context.Context, cluster *clusterView,
 	}
 	fetcher := replication.ChangeFetcher{Coordinators: cluster.connections, Timeout: current.callTimeout}
 	fetcher.Store = func(group ids.GroupID, rows []byte) error {
+		current.uninspectedBytes += int64(len(rows))
 		archiveError = current.writer.AppendChanges(group, rows)
 		return archiveError
 	}
@@ -253,12 +295,13 @@ func (current *session) checkChains(cut replication.Cut) error {
 	return nil
 }
 
-func (current *session) newCheckpoint(cut replication.Cut) *backuppb.Checkpoint {
+func (current *session) newCheckpoint(cut replication.Cut, incarnation ids.Incarnation) *backuppb.Checkpoint {
 	checkpoint := &backuppb.Checkpoint{
 		// Rounded up, so that no write in the cut begins after its stated time.
 		WallTime:        cut.WallTime.Truncate(time.Millisecond).Add(time.Millisecond).UnixNano(),
 		AuthorityDigest: digestAuthority(current.AuthorityPEM),
 		ClusterId:       current.clusterID,
+		Incarnation:     new(uint64(incarnation)),
 	}
 	for _, group := range current.groups {
 		checkpoint.ChainStarts = append(checkpoint.ChainStarts, group.chainStart)

@@ -8,7 +8,6 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"time"
 
 	"github.com/nimbara/nimbara/internal/model/clustertime"
 	"github.com/nimbara/nimbara/internal/model/ids"
@@ -23,6 +22,10 @@ type source struct {
 	// manifest has no row counts if the source is a restore point.
 	manifest Manifest
 	warnings []string
+	// point is nil for a full backup.
+	point *archive.Point
+	// newestIncarnation is the highest of any restore point.
+	newestIncarnation ids.Incarnation
 	// openDump is safe for concurrent use.
 	openDump func(ids.GroupID) (io.ReadCloser, error)
 	close    func() error
@@ -59,41 +62,21 @@ func openSource(ctx context.Context, directory string, options RestoreOptions) (
 }
 
 func openRestorePoint(ctx context.Context, directory string, options RestoreOptions) (*source, error) {
-	// Up to WallTime, so that a resumed restore selects the same point although the backup has continued.
-	loadOptions := archive.LoadOptions{Until: options.WallTime, TemporaryDirectory: options.TemporaryDirectory}
-	if !options.Until.IsZero() {
-		loadOptions.Until = options.Until
-		loadOptions.RefusesLaterTime = true
-	} else if err := checkClock(directory); err != nil {
+	end, err := archive.ReadEnd(directory)
+	if err != nil {
 		return nil, err
 	}
-	point, err := archive.Load(ctx, directory, loadOptions)
+	point, err := archive.Load(ctx, directory, archive.LoadOptions{Until: options.Until, TemporaryDirectory: options.TemporaryDirectory})
 	if err != nil {
 		return nil, fmt.Errorf("backup %s: %w", directory, err)
 	}
 	return &source{
-		directory: directory, manifest: newPointManifest(point.Checkpoint), warnings: point.Warnings, close: point.Close,
+		directory: directory, manifest: newPointManifest(point.Checkpoint), warnings: point.Warnings, point: point,
+		newestIncarnation: end.Incarnation, close: point.Close,
 		openDump: func(group ids.GroupID) (io.ReadCloser, error) {
 			return openPipe(func(pipe io.Writer) error { return point.WriteDump(pipe, group) }), nil
 		},
 	}, nil
-}
-
-// checkClock keeps a slow clock from hiding the newest restore points.
-func checkClock(directory string) error {
-	last, err := archive.ReadLastCheckpoint(directory)
-	if err != nil || last == nil {
-		return err
-	}
-	if now := time.Now(); now.Add(time.Second).Before(archive.GetWallTime(last)) {
-		return newSlowClockError(now, archive.GetWallTime(last))
-	}
-	return nil
-}
-
-func newSlowClockError(now, backupTime time.Time) error {
-	return fmt.Errorf("the clock shows %s, before the backup at %s: correct it first",
-		now.UTC().Format(time.RFC3339), backupTime.Format(time.RFC3339))
 }
 
 func newPointManifest(point *backuppb.Checkpoint) Manifest {

@@ -80,6 +80,22 @@ func appendRecord(buffer []byte, tag byte, key, value []byte) []byte {
 	return append(append(buffer, key...), value...)
 }
 
+// CheckDumpEnd returns ErrCorruptDump unless the dump of size bytes in source ends with an end record. It detects a
+// truncation without reading the rows.
+func CheckDumpEnd(source io.ReaderAt, size int64) error {
+	expected := appendRecord(nil, tagEnd, nil, make([]byte, crc32.Size))
+	actual := make([]byte, recordHeaderSize)
+	if position := size - int64(len(expected)); position >= 0 {
+		if _, err := source.ReadAt(actual, position); err != nil {
+			return fmt.Errorf("read dump: %w", err)
+		}
+	}
+	if !bytes.HasPrefix(expected, actual) {
+		return fmt.Errorf("%w: its %d bytes end without an end record", ErrCorruptDump, size)
+	}
+	return nil
+}
+
 // DumpReader iterates over the rows of a dump. The header and the rows are verified
 // only once Next has returned false and GetError returns nil.
 type DumpReader struct {

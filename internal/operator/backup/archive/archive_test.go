@@ -39,6 +39,12 @@ type modelBackup struct {
 	writer    *Writer
 	limits    Limits
 	now       time.Time
+	// clockError is that of the restore points' wall times.
+	clockError time.Duration
+	// omitsIncarnation gives the checkpoints of release v0.4.0.
+	omitsIncarnation bool
+
+	clusterID, incarnation, epoch uint64
 
 	rows clusterRows
 	// unfetchedRows has the changes since the last restore point.
@@ -65,9 +71,9 @@ func (model *modelBackup) reopen() {
 	if model.writer != nil {
 		testcheck.RequireNoError(model.t, model.writer.Close())
 	}
-	last, err := ReadLastCheckpoint(model.directory)
+	end, err := ReadEnd(model.directory)
 	testcheck.RequireNoError(model.t, err)
-	model.writer, err = OpenWriter(model.directory, last)
+	model.writer, err = OpenWriter(model.directory, end.Checkpoint)
 	testcheck.RequireNoError(model.t, err)
 }
 
@@ -90,7 +96,9 @@ func (model *modelBackup) addDump(group ids.GroupID) Dump {
 	for key, value := range model.rows[group] {
 		store.Set([]byte(key), []byte(value))
 	}
-	header := &replicationpb.SnapshotHeader{Group: uint32(group), State: &replicationpb.AppliedState{Index: model.indexes[group]}}
+	header := &replicationpb.SnapshotHeader{Group: uint32(group), State: &replicationpb.AppliedState{
+		Index: model.indexes[group], ClusterId: model.clusterID, Configuration: &replicationpb.Configuration{Epoch: model.epoch},
+	}}
 	dump, err := file.Finish(storage.WriteDump(file, header, store))
 	testcheck.RequireNoError(model.t, err)
 	return dump
@@ -109,13 +117,18 @@ func (model *modelBackup) addPoint() time.Time {
 		model.unfetchedRows[group] = nil
 		rows[group] = maps.Clone(model.rows[group])
 	}
-	model.points[model.now] = rows
-	testcheck.RequireNoError(model.t, model.writer.AppendCheckpoint(&backuppb.Checkpoint{
-		WallTime: model.now.UnixNano(), ControlTime: model.now.UnixNano(), IsRestorePoint: true,
+	pointTime := model.now.Add(model.clockError)
+	model.points[pointTime] = rows
+	checkpoint := &backuppb.Checkpoint{
+		ClusterId: model.clusterID, WallTime: pointTime.UnixNano(), ControlTime: model.now.UnixNano(), IsRestorePoint: true,
 		ChainStarts: model.chainStarts[:], Indexes: model.indexes[:],
-		RecoveryEpochs: make([]uint64, testGroupCount), TimeOffsets: make([]int64, testGroupCount),
-	}, model.limits))
-	return model.now
+		RecoveryEpochs: slices.Repeat([]uint64{model.epoch}, testGroupCount), TimeOffsets: make([]int64, testGroupCount),
+	}
+	if !model.omitsIncarnation {
+		checkpoint.Incarnation = new(model.incarnation)
+	}
+	testcheck.RequireNoError(model.t, model.writer.AppendCheckpoint(checkpoint, model.limits))
+	return pointTime
 }
 
 // crash leaves an incomplete frame in both files, and a complete dump, after the last checkpoint.
@@ -229,7 +242,7 @@ func TestDamageNeverGivesWrongRowsOrASilentLoss(t *testing.T) {
 			err = os.WriteFile(path, content, 0o600)
 		}
 		testcheck.RequireNoError(t, err)
-		pointTime, warnings, err := model.loadPoint(model.now)
+		pointTime, warnings, err := model.loadPoint(time.Time{})
 		if err != nil && !errors.Is(err, ErrNoRestorePoint) || err == nil && pointTime.Before(model.now) && len(warnings) == 0 {
 			source.Fatalf("Load returned the point of %s, %q and %v, expected that of %s or a warning", pointTime, warnings, err, model.now)
 		}
@@ -277,9 +290,7 @@ func TestWriterNeedsNewDumpsAfterATruncation(t *testing.T) {
 		t.Error("CheckFiles accepted a truncated file")
 	}
 	model.reopen()
-	last, err := ReadLastCheckpoint(model.directory)
-	testcheck.RequireNoError(t, err)
-	dumps, err := ListDumps(model.directory, last)
+	dumps, err := ListDumps(model.directory)
 	if err != nil || !slices.Equal(dumps, make([]Dump, testGroupCount)) {
 		t.Fatalf("ListDumps returned %v and %v, expected no usable dump", dumps, err)
 	}
@@ -301,7 +312,7 @@ func TestTimeOutsideTheArchiveIsRefusedWithItsRange(t *testing.T) {
 		firstTime.Add(-time.Millisecond): false, firstTime.Add(time.Minute): true,
 		lastTime.Add(MaxPointInterval): true, lastTime.Add(MaxPointInterval + time.Second): false,
 	} {
-		point, err := Load(t.Context(), model.directory, LoadOptions{Until: until, RefusesLaterTime: true, TemporaryDirectory: t.TempDir()})
+		point, err := Load(t.Context(), model.directory, LoadOptions{Until: until, TemporaryDirectory: t.TempDir()})
 		if err == nil {
 			point.Close()
 		}

@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 	"slices"
 	"testing"
+	"time"
 
 	"pgregory.net/rapid"
 
@@ -140,7 +141,7 @@ func TestAnyMixOfTwoContinuationsHasNoWrongRows(t *testing.T) {
 			}
 		}
 		model.writeFiles(commonFiles)
-		if _, _, err := model.loadPoint(model.now); err != nil {
+		if _, _, err := model.loadPoint(time.Time{}); err != nil {
 			source.Fatalf("Load returned %v, expected at least the common restore point", err)
 		}
 	})

@@ -3,11 +3,9 @@ package archive
 import (
 	"bytes"
 	"errors"
-	"math"
 	"os"
 	"path/filepath"
 	"testing"
-	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -57,7 +55,7 @@ func FuzzLoad(f *testing.F) {
 		_, listError := List(directory)
 		_, pruneError := Prune(directory, Limits{MaxSize: 1})
 		testcheck.RequireNoError(t, errors.Join(listError, pruneError))
-		point, err := Load(t.Context(), directory, LoadOptions{Until: time.Unix(0, math.MaxInt64), TemporaryDirectory: directory})
+		point, err := Load(t.Context(), directory, LoadOptions{TemporaryDirectory: directory})
 		if errors.Is(err, ErrNoRestorePoint) && !isSeed {
 			return
 		}

@@ -1,20 +1,17 @@
 // Package archive stores a continuous backup in a directory. docs/formats.md specifies its files.
 //
-// The changed rows of all groups form one stream, in which no offset before a checkpoint is reused. Each dump of a
+// The changed rows of all groups form one stream, in which no offset before a restore point is reused. Each dump of a
 // group has the offset at which it began. A group's state at a restore point is any dump in its chain from before the
 // point, followed by the group's rows from that dump's offset to the point's. Rows hold whole values, so it does not
 // matter that a dump already has some of them. Dumps and checkpoints name their frames by a frameReference, so no mix of
-// files from different states of the directory gives wrong rows.
+// files from different states of the directory gives wrong rows. Only pointOrder decides which restore point is newer.
 package archive
 
 import (
-	"bufio"
 	"cmp"
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
-	"math"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -23,7 +20,6 @@ import (
 	"time"
 
 	"github.com/nimbara/nimbara/internal/model/ids"
-	"github.com/nimbara/nimbara/proto/backuppb"
 )
 
 const (
@@ -65,10 +61,10 @@ func (file storedFile) getEnd() int64 { return file.offset + file.size }
 type inventory struct {
 	changes, points, partialDumps []storedFile
 	dumps                         map[ids.GroupID][]storedFile
-	// damagedRanges has the parts of the change stream that are known to be unreadable.
-	damagedRanges []offsetRange
-	// missingFrames has the last frames of checkpoints that the stream is known to lack.
-	missingFrames map[frameReference]bool
+	// streams is keyed by the offset of their last segment.
+	streams map[int64]stream
+	// incarnations caches the results of findIncarnation by cluster ID.
+	incarnations map[uint64]*uint64
 }
 
 // offsetRange excludes end.
@@ -79,31 +75,28 @@ func readInventory(directory string) (*inventory, error) {
 	if err != nil {
 		return nil, err
 	}
-	files := &inventory{dumps: map[ids.GroupID][]storedFile{}, missingFrames: map[frameReference]bool{}}
+	files := &inventory{dumps: map[ids.GroupID][]storedFile{}, incarnations: map[uint64]*uint64{}}
 	for _, entry := range entries {
 		match := fileNamePattern.FindStringSubmatch(entry.Name())
 		if match == nil {
 			continue
 		}
-		info, err := entry.Info()
-		if errors.Is(err, fs.ErrNotExist) { // A running backup has removed or renamed it.
-			continue
-		} else if err != nil {
-			return nil, err
-		}
-		offset, _ := strconv.ParseInt(match[1], 16, 64) // The pattern admits only numbers.
+		file := storedFile{path: filepath.Join(directory, entry.Name())}
+		file.offset, _ = strconv.ParseInt(match[1], 16, 64) // The pattern admits only numbers.
+		file.startFrameID, _ = strconv.ParseUint(match[4], 16, 64)
 		group, _ := strconv.ParseUint(match[3], 10, 16)
-		startFrameID, _ := strconv.ParseUint(match[4], 16, 64)
-		files.addFile(storedFile{filepath.Join(directory, entry.Name()), offset, info.Size(), info.ModTime(), startFrameID}, ids.GroupID(group))
-	}
-	var end int64
-	for _, file := range files.changes {
-		if file.offset > end {
-			files.damagedRanges = append(files.damagedRanges, offsetRange{end, file.offset})
+		switch info, err := entry.Info(); {
+		case err == nil:
+			file.size = info.Size()
+			file.modifiedAt = info.ModTime()
+		case !errors.Is(err, fs.ErrNotExist):
+			return nil, err
+		case filepath.Ext(file.path) != partialSuffix: // A renamed partial dump stays listed, so that Prune keeps its changes.
+			continue
 		}
-		end = file.getEnd()
+		files.addFile(file, ids.GroupID(group))
 	}
-	files.damagedRanges = append(files.damagedRanges, offsetRange{end, math.MaxInt64})
+	files.streams = linkStreams(files.changes)
 	return files, nil
 }
 
@@ -128,84 +121,51 @@ func (files *inventory) listFiles() []storedFile {
 	return all
 }
 
-// findIntactStart returns the lowest offset from which the stream has no known damage before end.
-func (files *inventory) findIntactStart(end int64) (start int64) {
-	for _, damaged := range files.damagedRanges {
-		if damaged.start < end {
-			start = max(start, min(damaged.end, end))
-		}
+func sumSizes(files []storedFile) (size int64) {
+	for _, file := range files {
+		size += file.size
 	}
-	return start
+	return size
 }
 
-// findDump returns the newest dump of group in usable.
-func (files *inventory) findDump(group ids.GroupID, usable offsetRange) (dump storedFile, found bool) {
-	dumps := files.dumps[group]
-	count, _ := slices.BinarySearchFunc(dumps, usable.end, func(dump storedFile, end int64) int {
-		return cmp.Compare(dump.offset, end)
-	})
-	if count == 0 || dumps[count-1].offset < usable.start {
-		return storedFile{}, false
+// findFirstOffset returns the least of maxOffset and the offsets of dumps, whose zero values it ignores.
+func findFirstOffset(dumps []storedFile, maxOffset int64) int64 {
+	for _, dump := range dumps {
+		if dump != (storedFile{}) {
+			maxOffset = min(maxOffset, dump.offset)
+		}
 	}
-	return dumps[count-1], true
+	return maxOffset
 }
 
 // selectDumps returns the dump from which each group reaches checkpoint. A group without one has the zero value.
-func (files *inventory) selectDumps(checkpoint *backuppb.Checkpoint) []storedFile {
-	intactStart := files.findIntactStart(checkpoint.ChangesEnd)
-	dumps := make([]storedFile, len(checkpoint.ChainStarts))
+// skipped describes the newer dumps that are unusable.
+func (files *inventory) selectDumps(checkpoint storedCheckpoint) (dumps []storedFile, skipped []error) {
+	changes := files.streams[checkpoint.segmentOffset]
+	intactStart := changes.findIntactStart(checkpoint.ChangesEnd)
+	dumps = make([]storedFile, len(checkpoint.ChainStarts))
 	for group, chainStart := range checkpoint.ChainStarts {
-		if chainStart != 0 {
-			dumps[group], _ = files.findDump(ids.GroupID(group), offsetRange{max(chainStart, intactStart), checkpoint.ChangesEnd})
+		candidates := files.dumps[ids.GroupID(group)]
+		count, _ := slices.BinarySearchFunc(candidates, checkpoint.ChangesEnd, func(dump storedFile, end int64) int {
+			return cmp.Compare(dump.offset, end)
+		})
+		for _, dump := range slices.Backward(candidates[:count]) {
+			if chainStart == 0 || dump.offset < max(chainStart, intactStart) {
+				break
+			}
+			err := changes.findSegment(dump.offset).checkDump(dump)
+			if err == nil {
+				dumps[group] = dump
+				break
+			}
+			skipped = append(skipped, err)
 		}
 	}
-	return dumps
+	return dumps, skipped
 }
 
-func (files *inventory) isRestorable(checkpoint *backuppb.Checkpoint) bool {
-	return checkpoint.IsRestorePoint && !files.missingFrames[getLastFrame(checkpoint)] &&
-		!slices.Contains(files.selectDumps(checkpoint), storedFile{})
-}
-
-// readCheckpoints also returns the checkpoints that precede an errDamagedFrame.
-func readCheckpoints(stored storedFile) (checkpoints []*backuppb.Checkpoint, err error) {
-	file, err := os.Open(stored.path)
-	if err != nil {
-		return nil, err
-	}
-	defer file.Close()
-	checkpoints, err = parseCheckpoints(file, stored.offset)
-	if err != nil {
-		err = fmt.Errorf("%s: %w", stored.path, err)
-	}
-	return checkpoints, err
-}
-
-func parseCheckpoints(source io.Reader, offset int64) (checkpoints []*backuppb.Checkpoint, err error) {
-	frames := frameReader{source: bufio.NewReader(source), offset: offset + int64(len(pointsMagic))}
-	if _, err := frames.source.Discard(len(pointsMagic)); err != nil {
-		return nil, convertShortRead(err, io.EOF)
-	}
-	for {
-		payload, err := frames.readFrame()
-		if errors.Is(err, io.EOF) {
-			return checkpoints, nil
-		} else if err != nil {
-			return checkpoints, err
-		}
-		checkpoint, err := parseCheckpoint(payload)
-		if err != nil {
-			return checkpoints, err
-		}
-		checkpoints = append(checkpoints, checkpoint)
-	}
-}
-
-// readWholeCheckpoints ignores a damaged end of stored.
-func readWholeCheckpoints(stored storedFile) ([]*backuppb.Checkpoint, error) {
-	checkpoints, err := readCheckpoints(stored)
-	if errors.Is(err, errDamagedFrame) {
-		return checkpoints, nil
-	}
-	return checkpoints, err
+// hasFiles reports whether all groups reach checkpoint, as far as is known without their checksums.
+func (files *inventory) hasFiles(checkpoint storedCheckpoint) bool {
+	dumps, _ := files.selectDumps(checkpoint)
+	return !slices.Contains(dumps, storedFile{})
 }

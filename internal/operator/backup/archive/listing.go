@@ -1,7 +1,6 @@
 package archive
 
 import (
-	"errors"
 	"fmt"
 	"time"
 
@@ -45,50 +44,57 @@ func List(directory string) (Listing, error) {
 	if err != nil {
 		return Listing{}, err
 	}
-	return files.listPoints()
+	points, err := files.listPoints()
+	return files.newListing(points), err
 }
 
-func (files *inventory) listPoints() (Listing, error) {
-	listing := Listing{Spans: []Span{}, Warnings: []string{}}
-	for _, file := range files.listFiles() {
-		listing.SizeBytes += file.size
+func (files *inventory) newListing(points pointList) Listing {
+	listing := Listing{Spans: []Span{}, SizeBytes: sumSizes(files.listFiles()), Warnings: []string{}}
+	for _, damage := range points.damagedFiles {
+		listing.Warnings = append(listing.Warnings, damage.cause.Error())
 	}
-	var previous *backuppb.Checkpoint
-	incompleteCount := 0
-	for _, file := range files.points {
-		checkpoints, err := readCheckpoints(file)
-		if errors.Is(err, errDamagedFrame) {
-			listing.Warnings = append(listing.Warnings, err.Error())
-		} else if err != nil {
-			return Listing{}, err
+	var previous *listedPoint
+	var incomplete []listedPoint
+	for _, point := range points.points {
+		if point.hasFiles {
+			listing.addPoint(point, previous)
+			previous = &point
+		} else {
+			incomplete = append(incomplete, point)
 		}
-		for _, checkpoint := range checkpoints {
-			if files.isRestorable(checkpoint) {
-				listing.addPoint(checkpoint, previous)
-				previous = checkpoint
-			} else if checkpoint.IsRestorePoint {
-				incompleteCount++
+	}
+	if len(incomplete) > 0 {
+		listing.Warnings = append(listing.Warnings, formatIncompleteWarning(incomplete))
+		if checkpoint, err := incomplete[len(incomplete)-1].readCheckpoint(); err == nil {
+			if _, skippedDumps := files.selectDumps(checkpoint); len(skippedDumps) > 0 {
+				listing.Warnings = append(listing.Warnings, skippedDumps[0].Error())
 			}
 		}
 	}
-	if incompleteCount > 0 {
-		listing.Warnings = append(listing.Warnings, formatIncompleteWarning(incompleteCount))
-	}
-	return listing, nil
+	return listing
 }
 
-func formatIncompleteWarning(pointCount int) string {
-	return fmt.Sprintf("%d restore points need a file that is missing, truncated or damaged", pointCount)
+func formatIncompleteWarning(points []listedPoint) string {
+	return fmt.Sprintf("%d restore points from %s to %s need a file that is missing, truncated or damaged",
+		len(points), FormatTime(points[0].getTime()), FormatTime(points[len(points)-1].getTime()))
 }
 
 // addPoint accepts a nil previous.
-func (listing *Listing) addPoint(point, previous *backuppb.Checkpoint) {
-	interval := time.Duration(point.WallTime - previous.GetWallTime())
-	followsRestore := previous != nil && previous.ClusterId != point.ClusterId
-	if previous == nil || followsRestore || interval < 0 || interval > MaxPointInterval {
-		listing.Spans = append(listing.Spans, Span{First: GetWallTime(point), FollowsRestore: followsRestore})
+func (listing *Listing) addPoint(point listedPoint, previous *listedPoint) {
+	if previous == nil {
+		listing.Spans = append(listing.Spans, Span{First: point.getTime()})
+	} else {
+		interval := point.getTime().Sub(previous.getTime())
+		followsRestore := previous.clusterID != point.clusterID
+		if followsRestore || interval < 0 || interval > MaxPointInterval {
+			listing.Spans = append(listing.Spans, Span{First: point.getTime(), FollowsRestore: followsRestore})
+		}
+		if interval < 0 {
+			listing.Warnings = append(listing.Warnings, fmt.Sprintf("the restore point of %s is newer than that of %s, %s",
+				FormatTime(point.getTime()), FormatTime(previous.getTime()), unorderedTimesCause))
+		}
 	}
 	span := &listing.Spans[len(listing.Spans)-1]
-	span.Last = GetWallTime(point)
+	span.Last = point.getTime()
 	span.PointCount++
 }

@@ -1,13 +1,12 @@
 package archive
 
 import (
-	"bufio"
 	"cmp"
 	"context"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"os"
 	"runtime"
 	"slices"
@@ -24,32 +23,33 @@ import (
 	"github.com/nimbara/nimbara/proto/replicationpb"
 )
 
-// ErrNoRestorePoint reports an archive from which nothing can be restored.
-var ErrNoRestorePoint = errors.New("the continuous backup has no whole restore point")
-
-// errOtherStream reports files that were copied from the archive at different times, and do not belong together.
-var errOtherStream = errors.New("the changes are damaged or from another copy of the backup")
+// allGroups is a groupCount that excludes no group.
+const allGroups = math.MaxInt
 
 // LoadOptions configures Load.
 type LoadOptions struct {
-	// Until is the latest acceptable time of the restore point.
+	// Until, unless it is zero, is the latest acceptable time of the restore point. It may be at most MaxPointInterval
+	// after the newest one.
 	Until time.Time
-	// RefusesLaterTime makes it an error if Until is more than MaxPointInterval after the newest restore point.
-	RefusesLaterTime bool
 	// TemporaryDirectory needs room for the changes since the dumps, which are about their size at most.
 	TemporaryDirectory string
 }
 
-// Point is the verified state of all groups at one restore point. It is safe for concurrent use, and must be closed.
+// Point is the verified state of all groups at one restore point. WriteDump is safe for concurrent use. It must be closed.
 type Point struct {
 	Checkpoint *backuppb.Checkpoint
 	// Warnings describes the damage that was found in the search for the point.
 	Warnings []string
-	dumps    []storedFile
-	overlay  *Overlay
+
+	listed  listedPoint
+	search  *loader
+	dumps   []storedFile
+	overlay *Overlay
+	// laterPoints has the points that follow, whole or not.
+	laterPoints []listedPoint
 }
 
-// loader is one call of Load. It removes what it finds damaged from files, and searches again.
+// loader records in files what it finds damaged, and searches again.
 type loader struct {
 	LoadOptions
 	files    *inventory
@@ -58,159 +58,138 @@ type loader struct {
 	verifiedDumps map[string]bool
 }
 
-// Load returns the newest restore point up to options.Until whose files are all intact. A backup may be running.
+// Load returns the newest restore point up to options.Until whose files are all intact. It refuses to fall back to a
+// superseded history, or to guess between points whose times contradict their order. A backup may be running.
 func Load(ctx context.Context, directory string, options LoadOptions) (*Point, error) {
 	files, err := readInventory(directory)
 	if err != nil {
 		return nil, err
 	}
 	search := &loader{LoadOptions: options, files: files, verifiedDumps: map[string]bool{}}
-	for ctx.Err() == nil {
-		checkpoint, warnings, err := search.findPoint()
+	for {
+		list, err := files.listPoints()
 		if err != nil {
 			return nil, err
 		}
-		point := &Point{Checkpoint: checkpoint, dumps: files.selectDumps(checkpoint)}
-		if !search.verifyDumps(ctx, point) {
-			continue
-		}
-		if point.overlay, err = NewOverlay(options.TemporaryDirectory, len(point.dumps)); err != nil {
+		index, err := search.selectPoint(list)
+		if err != nil {
+			if damage := slices.Concat(search.warnings, files.newListing(list).Warnings); len(damage) > 0 {
+				err = fmt.Errorf("%w (%s)", err, strings.Join(removeDuplicates(damage), "; "))
+			}
 			return nil, err
 		}
-		if !search.readChanges(ctx, point) {
-			_ = point.Close() // The file is discarded.
+		point, err := search.loadPoint(ctx, list.points[index], allGroups)
+		if errors.Is(err, errIncompletePoint) {
 			continue
+		} else if err != nil {
+			return nil, err
 		}
-		if err := point.overlay.Seal(); err != nil {
-			return nil, errors.Join(err, point.Close())
-		}
-		point.Warnings = append(search.warnings, warnings...)
+		point.Warnings = removeDuplicates(slices.Concat(search.warnings, point.Warnings, files.describeSkippedPoints(list, index, options.Until)))
+		point.laterPoints = list.points[index+1:]
 		return point, nil
 	}
-	return nil, ctx.Err()
 }
 
-// findPoint also returns warnings about the later checkpoints up to Until.
-func (search *loader) findPoint() (point *backuppb.Checkpoint, warnings []string, err error) {
-	hasLaterPoint := false
-	incompleteCount := 0
-	var lastEnd int64
-	for _, file := range slices.Backward(search.files.points) {
-		checkpoints, err := readCheckpoints(file)
-		if err != nil && !errors.Is(err, errDamagedFrame) {
-			return nil, nil, err
-		} else if err != nil {
-			warnings = append(warnings, err.Error())
+// selectPoint also excludes from list the points whose checkpoints are of another copy than their changes. A file has
+// many of them, and each would otherwise cost a reading of the stream.
+func (search *loader) selectPoint(list pointList) (int, error) {
+	for {
+		index, err := list.selectPoint(search.Until)
+		if err != nil {
+			return 0, err
 		}
-		for _, checkpoint := range slices.Backward(checkpoints) {
-			lastEnd = max(lastEnd, checkpoint.ChangesEnd)
-			isRestorable := search.files.isRestorable(checkpoint)
-			switch {
-			case GetWallTime(checkpoint).After(search.Until):
-				hasLaterPoint = hasLaterPoint || isRestorable
-				warnings = nil // The damage so far is after Until.
-			case !isRestorable && checkpoint.IsRestorePoint:
-				incompleteCount++
-			case !isRestorable:
-			case search.files.checkFrame(getLastFrame(checkpoint)) != nil:
-				search.files.missingFrames[getLastFrame(checkpoint)] = true
-				incompleteCount++
-			case search.RefusesLaterTime && !hasLaterPoint && search.Until.Sub(GetWallTime(checkpoint)) > MaxPointInterval:
-				return nil, nil, search.newRangeError()
-			default:
-				if incompleteCount > 0 {
-					warnings = append(warnings, formatIncompleteWarning(incompleteCount))
-				}
-				if size := search.files.countBytesAfter(lastEnd); size > 0 && !hasLaterPoint {
-					warnings = append(warnings, fmt.Sprintf("%d bytes of changes belong to no restore point, "+
-						"because the backup was interrupted or its copy is truncated", size))
-				}
-				return checkpoint, warnings, nil
-			}
+		checkpoint, err := list.points[index].readCheckpoint()
+		if err != nil {
+			return 0, err
+		}
+		changes := search.files.streams[checkpoint.segmentOffset]
+		lastFrame := getLastFrame(checkpoint.Checkpoint)
+		if lastFrame.offset >= changes[0].offset && changes.findSegment(lastFrame.offset).checkFrame(lastFrame) == nil {
+			return index, nil
+		}
+		list.points[index].hasFiles = false
+	}
+}
+
+func removeDuplicates(texts []string) (unique []string) {
+	for _, text := range texts {
+		if !slices.Contains(unique, text) {
+			unique = append(unique, text)
 		}
 	}
-	return nil, nil, search.newRangeError()
+	return unique
 }
 
-func (files *inventory) countBytesAfter(offset int64) (size int64) {
-	for _, file := range files.changes {
-		size += max(file.getEnd()-max(offset, file.offset+int64(len(changesMagic))), 0)
-	}
-	return size
-}
+var errIncompletePoint = errors.New("the restore point needs a damaged file")
 
-func (search *loader) newRangeError() error {
-	listing, err := search.files.listPoints()
+// loadPoint loads the first groupCount groups. After errIncompletePoint, search.files knows of more damage than before,
+// unless it already excluded listed.
+func (search *loader) loadPoint(ctx context.Context, listed listedPoint, groupCount int) (*Point, error) {
+	checkpoint, err := listed.readCheckpoint()
 	if err != nil {
-		return err
+		return nil, err
 	}
-	damage := ""
-	if warnings := slices.Concat(search.warnings, listing.Warnings); len(warnings) > 0 {
-		damage = " (" + strings.Join(warnings, "; ") + ")"
+	dumps, skippedDumps := search.files.selectDumps(checkpoint)
+	point := &Point{Checkpoint: checkpoint.Checkpoint, listed: listed, search: search, dumps: dumps[:min(groupCount, len(dumps))]}
+	for _, err := range skippedDumps {
+		point.Warnings = append(point.Warnings, err.Error())
 	}
-	if len(listing.Spans) == 0 {
-		return fmt.Errorf("%w%s", ErrNoRestorePoint, damage)
+	if slices.Contains(point.dumps, storedFile{}) || !search.verifyDumps(ctx, checkpoint, point.dumps, runtime.GOMAXPROCS(0)) {
+		return nil, cmp.Or(ctx.Err(), errIncompletePoint)
 	}
-	return fmt.Errorf("%s is outside the backup, whose restore points are from %s to %s%s", FormatTime(search.Until),
-		FormatTime(listing.Spans[0].First), FormatTime(listing.Spans[len(listing.Spans)-1].Last), damage)
+	if point.overlay, err = NewOverlay(search.TemporaryDirectory, len(point.dumps)); err != nil {
+		return nil, err
+	}
+	if !search.readChanges(ctx, checkpoint, point.dumps, point.overlay) {
+		_ = point.Close() // The file is discarded.
+		return nil, cmp.Or(ctx.Err(), errIncompletePoint)
+	}
+	if err := point.overlay.Seal(); err != nil {
+		return nil, errors.Join(err, point.Close())
+	}
+	return point, nil
 }
 
-func (search *loader) verifyDumps(ctx context.Context, point *Point) (areIntact bool) {
-	errs := make([]error, len(point.dumps))
+// verifyDumps ignores the zero values in dumps.
+func (search *loader) verifyDumps(ctx context.Context, checkpoint storedCheckpoint, dumps []storedFile, concurrency int) (areIntact bool) {
+	errs := make([]error, len(dumps))
 	var reads errgroup.Group
-	reads.SetLimit(runtime.GOMAXPROCS(0))
-	for group, dump := range point.dumps {
-		if !search.verifiedDumps[dump.path] {
+	reads.SetLimit(concurrency)
+	for group, dump := range dumps {
+		if dump != (storedFile{}) && !search.verifiedDumps[dump.path] {
 			reads.Go(func() error {
-				errs[group] = point.readDump(ids.GroupID(group), func(rows *storage.DumpReader) error {
-					if err := search.files.checkFrame(frameReference{dump.offset, dump.startFrameID}); err != nil {
-						return err
-					}
+				errs[group] = readDump(dump, func(rows *storage.DumpReader) error {
 					for ctx.Err() == nil && rows.Next() { //nolint:revive // Reading a row verifies it.
 					}
-					return rows.GetError()
+					return cmp.Or(rows.GetError(), checkDumpHeader(rows.Header, checkpoint.Checkpoint, ids.GroupID(group)))
 				})
 				return nil
 			})
 		}
 	}
 	_ = reads.Wait() // Each group has its own error.
-	for group, dump := range point.dumps {
+	for group, dump := range dumps {
 		search.verifiedDumps[dump.path] = errs[group] == nil
-		if id := ids.GroupID(group); errs[group] != nil {
-			search.warnings = append(search.warnings, fmt.Sprintf("%s: %v", dump.path, errs[group]))
-			search.files.dumps[id] = slices.DeleteFunc(search.files.dumps[id], func(file storedFile) bool { return file == dump })
+		if errs[group] != nil {
+			part := search.files.streams[checkpoint.segmentOffset].findSegment(dump.offset)
+			search.warnings = append(search.warnings, part.recordDumpResult(dump, errs[group]).Error())
 		}
 	}
 	return cmp.Or(errs...) == nil && ctx.Err() == nil
 }
 
-// checkFrame returns nil if the stream has the ID of expected at its offset.
-func (files *inventory) checkFrame(expected frameReference) error {
-	var id [frameIDSize]byte
-	for _, stored := range slices.Backward(files.changes) {
-		if stored.offset > expected.offset {
-			continue
-		}
-		file, err := os.Open(stored.path)
-		if err != nil {
-			return err
-		}
-		_, err = file.ReadAt(id[:], expected.offset-stored.offset+frameHeaderSize)
-		if err := errors.Join(err, file.Close()); err != nil {
-			return err
-		}
-		break
+// readChanges accepts a nil overlay.
+func (search *loader) readChanges(ctx context.Context, checkpoint storedCheckpoint, dumps []storedFile, overlay *Overlay) (areIntact bool) {
+	reader := &streamReader{checkpoint: checkpoint, dumps: dumps, overlay: overlay}
+	err := reader.readChanges(ctx, search.files.streams[checkpoint.segmentOffset])
+	if err != nil {
+		search.warnings = append(search.warnings, err.Error())
 	}
-	if actual := binary.BigEndian.Uint64(id[:]); actual != expected.id {
-		return fmt.Errorf("%w: the frame at offset %d has ID %016x, expected %016x", errOtherStream, expected.offset, actual, expected.id)
-	}
-	return nil
+	return err == nil
 }
 
-// readDump calls read if the header of the dump of group precedes the point in its history.
-func (point *Point) readDump(group ids.GroupID, read func(*storage.DumpReader) error) error {
-	file, err := os.Open(point.dumps[group].path)
+func readDump(dump storedFile, read func(*storage.DumpReader) error) error {
+	file, err := os.Open(dump.path)
 	if err != nil {
 		return err
 	}
@@ -219,12 +198,18 @@ func (point *Point) readDump(group ids.GroupID, read func(*storage.DumpReader) e
 	if err != nil {
 		return err
 	}
-	expected := GetPosition(point.Checkpoint, group)
-	header := rows.Header
-	if header.Group != expected.Group || !replication.IsSameHistory(expected, header.State) || header.State.Index > expected.Index {
+	return read(rows)
+}
+
+// checkDumpHeader returns nil if header precedes checkpoint in the history of group.
+func checkDumpHeader(header *replicationpb.SnapshotHeader, checkpoint *backuppb.Checkpoint, group ids.GroupID) error {
+	expected := GetPosition(checkpoint, group)
+	// Only a restore point is certain to have reached a dump that began before it.
+	isAhead := checkpoint.IsRestorePoint && header.State.Index > expected.Index
+	if header.Group != expected.Group || !replication.IsSameHistory(expected, header.State) || isAhead {
 		return fmt.Errorf("it is at {%v}, expected a position up to {%v}", replication.NewViewPosition(header.Group, header.State), expected)
 	}
-	return read(rows)
+	return nil
 }
 
 // GetPosition returns the last entry of group that checkpoint has.
@@ -235,80 +220,13 @@ func GetPosition(checkpoint *backuppb.Checkpoint, group ids.GroupID) *replicatio
 	}
 }
 
-// streamReader passes the frames from a point's first dump to its checkpoint to its overlay.
-type streamReader struct {
-	*Point
-	// lastFrame is zero before the first frame.
-	lastFrame frameReference
-	// dumpStartCount is the number of the point's dumps whose frame has been read.
-	dumpStartCount int
-}
-
-func (search *loader) readChanges(ctx context.Context, point *Point) (areIntact bool) {
-	start := slices.MinFunc(point.dumps, func(left, right storedFile) int { return cmp.Compare(left.offset, right.offset) }).offset
-	stream := &streamReader{Point: point}
-	for index, file := range search.files.changes {
-		end := min(file.getEnd(), point.Checkpoint.ChangesEnd)
-		if index+1 < len(search.files.changes) {
-			end = min(end, search.files.changes[index+1].offset)
-		}
-		frames := &frameReader{offset: max(start, file.offset+int64(len(changesMagic)))}
-		if frames.offset >= end {
-			continue
-		}
-		if damaged, err := stream.readFile(ctx, file, frames, end); err != nil {
-			search.recordDamage(damaged, fmt.Errorf("%s at byte %d: %w", file.path, damaged.start-file.offset, err))
-			return false
-		}
-	}
-	// The calls of checkFrame do not suffice, because a file may have been replaced since.
-	if end := point.Checkpoint.ChangesEnd; stream.lastFrame != getLastFrame(point.Checkpoint) || stream.dumpStartCount != len(point.dumps) {
-		search.recordDamage(offsetRange{end - 1, end}, fmt.Errorf("offsets %d to %d: %w", start, end, errOtherStream))
-		return false
-	}
-	return true
-}
-
-func (search *loader) recordDamage(damaged offsetRange, cause error) {
-	search.warnings = append(search.warnings, cause.Error())
-	search.files.damagedRanges = append(search.files.damagedRanges, damaged)
-}
-
-// readFile reads the frames of stored up to end. The damaged range between two intact frames of different streams is empty.
-func (stream *streamReader) readFile(ctx context.Context, stored storedFile, frames *frameReader, end int64) (damaged offsetRange, err error) {
-	file, err := os.Open(stored.path)
-	if err != nil {
-		return offsetRange{frames.offset, frames.offset + 1}, err
-	}
-	defer file.Close()
-	frames.source = bufio.NewReaderSize(io.NewSectionReader(file, frames.offset-stored.offset, end-frames.offset), readBufferSize)
-	for frames.offset < end {
-		offset := frames.offset
-		payload, err := frames.readFrame()
-		if err = cmp.Or(err, ctx.Err()); err != nil {
-			return offsetRange{offset, offset + 1}, err
-		}
-		frame, err := parseChangeFrame(payload, len(stream.dumps))
-		if err != nil {
-			return offsetRange{offset, offset + 1}, err
-		}
-		if stream.lastFrame != (frameReference{}) && frame.previousID != stream.lastFrame.id {
-			return offsetRange{offset, offset}, errOtherStream
-		}
-		stream.lastFrame = frameReference{offset, frame.id}
-		if dump := stream.dumps[frame.group]; offset > dump.offset {
-			stream.overlay.AddRows(frame.group, frame.rows)
-		} else if stream.lastFrame == (frameReference{dump.offset, dump.startFrameID}) {
-			stream.dumpStartCount++
-		}
-	}
-	return offsetRange{}, nil
-}
-
 // WriteDump writes the dump of group at the point.
 func (point *Point) WriteDump(destination io.Writer, group ids.GroupID) error {
-	return point.readDump(group, func(base *storage.DumpReader) error {
+	return readDump(point.dumps[group], func(base *storage.DumpReader) error {
 		checkpoint := point.Checkpoint
+		if err := checkDumpHeader(base.Header, checkpoint, group); err != nil {
+			return err
+		}
 		state := base.Header.State
 		state.Index = checkpoint.Indexes[group]
 		state.Time = checkpoint.ControlTime + checkpoint.TimeOffsets[group]
@@ -324,3 +242,36 @@ func (point *Point) WriteDump(destination io.Writer, group ids.GroupID) error {
 
 // Close releases the temporary file.
 func (point *Point) Close() error { return point.overlay.Close() }
+
+// VisitLaterControlStates calls visit with the last whole state of the control group in each of its logs that has a
+// later restore point. Such a Point has only that group, and is valid during the call.
+func (point *Point) VisitLaterControlStates(ctx context.Context, visit func(later *Point, hasSameLog bool) error) error {
+	var visited []listedPoint
+	for _, listed := range slices.Backward(point.laterPoints) {
+		if slices.ContainsFunc(visited, listed.hasSameControlLog) {
+			continue
+		}
+		later, err := point.search.loadControlState(ctx, listed)
+		if errors.Is(err, errIncompletePoint) {
+			continue
+		} else if err != nil {
+			return err
+		}
+		if err := errors.Join(visit(later, listed.hasSameControlLog(point.listed)), later.Close()); err != nil {
+			return err
+		}
+		visited = append(visited, listed)
+	}
+	return nil
+}
+
+// loadControlState replaces a damaged dump by an earlier one.
+func (search *loader) loadControlState(ctx context.Context, listed listedPoint) (*Point, error) {
+	for {
+		warningCount := len(search.warnings)
+		point, err := search.loadPoint(ctx, listed, 1)
+		if !errors.Is(err, errIncompletePoint) || len(search.warnings) == warningCount {
+			return point, err
+		}
+	}
+}

@@ -1,11 +1,13 @@
 package archive
 
 import (
+	"cmp"
+	"math"
 	"os"
+	"path/filepath"
 	"slices"
 	"time"
 
-	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/proto/backuppb"
 )
 
@@ -25,7 +27,8 @@ type Limits struct {
 	MaxSize int64
 }
 
-func (limits Limits) getSegmentSize() int64 {
+// GetSegmentSize returns the size of the changes after which a Writer starts a new segment.
+func (limits Limits) GetSegmentSize() int64 {
 	if limits.MaxSize == 0 {
 		return maxSegmentSize
 	}
@@ -49,73 +52,108 @@ func (limits Limits) isExpired(point, newest *backuppb.Checkpoint) bool {
 // Prune removes the oldest restore points beyond limits, and the files that only they need. It returns the remaining
 // size in bytes. The caller must exclude other writers.
 func Prune(directory string, limits Limits) (size int64, err error) {
-	files, err := readInventory(directory)
+	files, summaries, err := readSummaries(directory)
 	if err != nil {
 		return 0, err
 	}
-	for _, file := range files.listFiles() {
-		size += file.size
-	}
-	newest, err := files.findNewestPoint()
+	size = sumSizes(files.listFiles())
+	lastCheckpoint := findLastCheckpoint(summaries)
+	summaries = slices.DeleteFunc(summaries, func(summary pointsSummary) bool { return summary.lastPoint.Checkpoint == nil })
+	slices.SortFunc(summaries, func(left, right pointsSummary) int {
+		return files.getOrder(left.lastPoint.Checkpoint).compare(files.getOrder(right.lastPoint.Checkpoint))
+	})
+	newestIndex, newest, err := files.findNewestWholePoint(summaries)
 	if err != nil || newest == nil {
 		return size, err
 	}
-	for index := 1; index < len(files.points); index++ {
-		checkpoints, err := readWholeCheckpoints(files.points[index])
-		if err != nil {
-			return size, err
-		}
-		firstIndex := slices.IndexFunc(checkpoints, files.isRestorable)
-		if firstIndex < 0 {
-			continue
-		}
-		oldest := checkpoints[firstIndex]
-		if isTooLarge := limits.MaxSize != 0 && size > limits.MaxSize; !isTooLarge && !limits.isExpired(oldest, newest) {
+	firstIndex := 0
+	for firstIndex < newestIndex && limits.isExpired(summaries[firstIndex].lastPoint.Checkpoint, newest) &&
+		limits.isExpired(summaries[firstIndex+1].firstPoint.Checkpoint, newest) {
+		firstIndex++
+	}
+	if firstIndex == 0 && !limits.IsExceededBy(size) {
+		return size, nil
+	}
+	neededRanges := files.listNeededRanges(summaries, lastCheckpoint)
+	remaining := files.listFiles()
+	for ; firstIndex <= newestIndex; firstIndex++ {
+		remaining, err = removeUnneededFiles(remaining, summaries[:firstIndex], neededRanges[firstIndex:])
+		size = sumSizes(remaining)
+		if err != nil || !limits.IsExceededBy(size) {
 			break
 		}
-		for _, file := range files.takeFilesBefore(index, oldest) {
-			if err := os.Remove(file.path); err != nil {
-				return size, err
-			}
-			size -= file.size
-		}
-		index = 0
 	}
-	return size, nil
+	return size, err
 }
 
-func (files *inventory) findNewestPoint() (*backuppb.Checkpoint, error) {
-	for _, file := range slices.Backward(files.points) {
-		checkpoints, err := readWholeCheckpoints(file)
-		if err != nil {
-			return nil, err
-		}
-		for _, checkpoint := range slices.Backward(checkpoints) {
-			if files.isRestorable(checkpoint) {
-				return checkpoint, nil
-			}
-		}
-	}
-	return nil, nil
+// IsExceededBy reports whether size is above MaxSize.
+func (limits Limits) IsExceededBy(size int64) bool {
+	return limits.MaxSize != 0 && size > limits.MaxSize
 }
 
-// takeFilesBefore removes from files those that neither oldest, which is in points[pointsIndex], nor any later
-// restore point needs. The checkpoints are first, so that an interrupted removal leaves none without its files.
-func (files *inventory) takeFilesBefore(pointsIndex int, oldest *backuppb.Checkpoint) (unneeded []storedFile) {
-	takeWhile := func(list []storedFile, isUnneeded func(storedFile) bool) []storedFile {
-		for len(list) > 0 && isUnneeded(list[0]) {
-			unneeded = append(unneeded, list[0])
-			list = list[1:]
+// findNewestWholePoint returns nil if none of summaries, which are in ascending order, has a whole restore point.
+func (files *inventory) findNewestWholePoint(summaries []pointsSummary) (index int, newest *backuppb.Checkpoint, err error) {
+	for index, summary := range slices.Backward(summaries) {
+		if files.hasFiles(summary.lastPoint) {
+			return index, summary.lastPoint.Checkpoint, nil
 		}
-		return list
+		err := scanCheckpoints(summary.file, firstCheckpointPosition, func(checkpoint storedCheckpoint) bool {
+			if checkpoint.IsRestorePoint && files.hasFiles(checkpoint) {
+				newest = checkpoint.Checkpoint
+			}
+			return true
+		})
+		if err = ignoreDamage(err); err != nil || newest != nil {
+			return index, newest, err
+		}
 	}
-	keptOffset := files.points[pointsIndex].offset
-	files.points = takeWhile(files.points, func(file storedFile) bool { return file.offset < keptOffset })
-	for group, kept := range files.selectDumps(oldest) {
-		id := ids.GroupID(group)
-		files.dumps[id] = takeWhile(files.dumps[id], func(file storedFile) bool { return file.offset < kept.offset })
-		keptOffset = min(keptOffset, kept.offset)
+	return 0, nil, nil
+}
+
+// listNeededRanges returns the offsets that the restore points of each summary need, followed by those that a Writer
+// needs to continue after lastCheckpoint.
+func (files *inventory) listNeededRanges(summaries []pointsSummary, lastCheckpoint storedCheckpoint) (ranges []offsetRange) {
+	findStart := func(checkpoint storedCheckpoint, otherDumps ...storedFile) int64 {
+		dumps, _ := files.selectDumps(checkpoint)
+		return findFirstOffset(slices.Concat(dumps, otherDumps), checkpoint.segmentOffset)
 	}
-	files.changes = takeWhile(files.changes, func(file storedFile) bool { return file.getEnd() <= keptOffset })
-	return unneeded
+	for _, summary := range summaries {
+		ranges = append(ranges, offsetRange{findStart(summary.firstPoint), summary.lastPoint.ChangesEnd})
+	}
+	return append(ranges, offsetRange{findStart(lastCheckpoint, files.partialDumps...), math.MaxInt64})
+}
+
+// removeUnneededFiles removes the checkpoints of discarded, and the files outside neededRanges. files has the
+// checkpoints first, so that an interrupted removal leaves none without its files.
+func removeUnneededFiles(files []storedFile, discarded []pointsSummary, neededRanges []offsetRange) (remaining []storedFile, err error) {
+	isDiscarded := map[string]bool{}
+	for _, summary := range discarded {
+		isDiscarded[summary.file.path] = true
+	}
+	neededRanges = mergeRanges(neededRanges)
+	for _, file := range files {
+		end := file.offset + 1
+		if filepath.Ext(file.path) == changesSuffix {
+			end = max(end, file.getEnd())
+		}
+		isNeeded := slices.ContainsFunc(neededRanges, func(needed offsetRange) bool { return file.offset < needed.end && needed.start < end })
+		if isNeeded && !isDiscarded[file.path] {
+			remaining = append(remaining, file)
+		} else if err := os.Remove(file.path); err != nil {
+			return files, err
+		}
+	}
+	return remaining, nil
+}
+
+func mergeRanges(ranges []offsetRange) (merged []offsetRange) {
+	compareStarts := func(left, right offsetRange) int { return cmp.Compare(left.start, right.start) }
+	for _, added := range slices.SortedFunc(slices.Values(ranges), compareStarts) {
+		if last := len(merged) - 1; last >= 0 && added.start <= merged[last].end {
+			merged[last].end = max(merged[last].end, added.end)
+		} else {
+			merged = append(merged, added)
+		}
+	}
+	return merged
 }

@@ -6,7 +6,6 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
-	"slices"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -30,32 +29,45 @@ type appendFile struct {
 	start, end int64
 }
 
-// ReadLastCheckpoint returns nil if directory has none.
-func ReadLastCheckpoint(directory string) (*backuppb.Checkpoint, error) {
-	files, err := readInventory(directory)
-	if err != nil {
-		return nil, err
-	}
-	for _, file := range slices.Backward(files.points) {
-		checkpoints, err := readWholeCheckpoints(file)
-		if err != nil {
-			return nil, err
-		}
-		if len(checkpoints) > 0 {
-			return checkpoints[len(checkpoints)-1], nil
-		}
-	}
-	return nil, nil
+// End describes the end of an archive. Its checkpoints are those with the highest offsets, or nil.
+type End struct {
+	Checkpoint, RestorePoint *backuppb.Checkpoint
+	// Incarnation is the highest one that the archive is known to have.
+	Incarnation ids.Incarnation
 }
 
-// OpenWriter continues after last, the result of ReadLastCheckpoint. It removes what follows that, which no
-// restore can reach.
-func OpenWriter(directory string, last *backuppb.Checkpoint) (*Writer, error) {
-	files, err := readInventory(directory)
+// ReadEnd reads only a few checkpoints of each file in directory.
+func ReadEnd(directory string) (end End, err error) {
+	files, summaries, err := readSummaries(directory)
 	if err != nil {
-		return nil, err
+		return End{}, err
+	}
+	end.Checkpoint = findLastCheckpoint(summaries).Checkpoint
+	for _, summary := range summaries {
+		if summary.lastPoint.GetChangesEnd() > end.RestorePoint.GetChangesEnd() {
+			end.RestorePoint = summary.lastPoint.Checkpoint
+		}
+		incarnation, _ := files.getIncarnation(summary.lastCheckpoint.Checkpoint)
+		end.Incarnation = max(end.Incarnation, incarnation)
+	}
+	return end, nil
+}
+
+// RemoveTail removes what follows last, which is from ReadEnd. No restore can reach that. The checkpoints are first,
+// so that an interrupted removal leaves none without its files.
+func RemoveTail(directory string, last *backuppb.Checkpoint) error {
+	files, summaries, err := readSummaries(directory)
+	if err != nil {
+		return err
 	}
 	end := last.GetChangesEnd()
+	for _, summary := range summaries {
+		if summary.file.offset < end && summary.lastCheckpoint.ChangesEnd > end {
+			if err := truncateCheckpoints(summary.file, end); err != nil {
+				return err
+			}
+		}
+	}
 	for _, file := range files.listFiles() {
 		suffix := filepath.Ext(file.path)
 		if file.offset >= end || suffix == partialSuffix {
@@ -64,11 +76,37 @@ func OpenWriter(directory string, last *backuppb.Checkpoint) (*Writer, error) {
 			err = os.Truncate(file.path, end-file.offset)
 		}
 		if err != nil {
-			return nil, err
+			return err
 		}
 	}
+	return nil
+}
+
+// truncateCheckpoints durably removes the checkpoints of stored that reach beyond changesEnd.
+func truncateCheckpoints(stored storedFile, changesEnd int64) error {
+	var size int64
+	err := scanCheckpoints(stored, firstCheckpointPosition, func(checkpoint storedCheckpoint) bool {
+		size = checkpoint.filePosition
+		return checkpoint.ChangesEnd <= changesEnd
+	})
+	if err != nil {
+		return ignoreDamage(err)
+	}
+	file, err := os.OpenFile(stored.path, os.O_WRONLY, 0)
+	if err != nil {
+		return err
+	}
+	return errors.Join(file.Truncate(size), file.Sync(), file.Close())
+}
+
+// OpenWriter removes what follows last, which is End.Checkpoint, and continues after it.
+func OpenWriter(directory string, last *backuppb.Checkpoint) (*Writer, error) {
+	if err := RemoveTail(directory, last); err != nil {
+		return nil, err
+	}
+	end := last.GetChangesEnd()
 	if last == nil {
-		// The stream grows by less than a byte per nanosecond, so it follows any that the directory held before.
+		// The stream grows by less than a byte per nanosecond, so its files replace none in an earlier copy of the directory.
 		end = max(time.Now().UnixNano(), 0)
 	}
 	writer := &Writer{directory: directory, lastFrame: getLastFrame(last)}
@@ -149,7 +187,7 @@ func (writer *Writer) AppendCheckpoint(checkpoint *backuppb.Checkpoint, limits L
 		return err
 	}
 	segmentSize := writer.changes.end - writer.changes.start
-	if segmentSize < limits.getSegmentSize() && time.Since(writer.segmentStartAt) < limits.GetSegmentDuration() {
+	if segmentSize < limits.GetSegmentSize() && time.Since(writer.segmentStartAt) < limits.GetSegmentDuration() {
 		return nil
 	}
 	if err := writer.Close(); err != nil {
@@ -176,14 +214,15 @@ type Dump struct {
 	CompletedAt  time.Time
 }
 
-// ListDumps returns the dump from which each group reaches checkpoint, as far as the names and sizes of the files show.
-func ListDumps(directory string, checkpoint *backuppb.Checkpoint) ([]Dump, error) {
-	files, err := readInventory(directory)
-	if err != nil {
+// ListDumps returns the dump from which each group reaches End.Checkpoint. It verifies no checksum.
+func ListDumps(directory string) ([]Dump, error) {
+	files, summaries, err := readSummaries(directory)
+	if err != nil || len(summaries) == 0 {
 		return nil, err
 	}
+	selected, _ := files.selectDumps(findLastCheckpoint(summaries))
 	var dumps []Dump
-	for _, file := range files.selectDumps(checkpoint) {
+	for _, file := range selected {
 		dumps = append(dumps, Dump{Offset: file.offset, Size: file.size, CompletedAt: file.modifiedAt})
 	}
 	return dumps, nil

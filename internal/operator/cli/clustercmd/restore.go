@@ -95,11 +95,12 @@ func (options *restoreOptions) restoreCluster(command *cobra.Command, directory 
 	if err != nil {
 		return err
 	}
-	output, err := backup.OpenOutput(options.outputDirectory, time.Now())
+	options.WallTime = time.Now()
+	output, err := backup.OpenOutput(options.outputDirectory, options.WallTime)
 	if err != nil {
 		return err
 	}
-	options.WallTime = output.GetWallTime()
+	options.Interrupted = output.GetInterruptedAttempt()
 	if command.Flags().Changed("until") {
 		if options.Until, err = backup.ParseTime(options.until, options.WallTime.Local()); err != nil { //nolint:gosmopolitan // The operator types local time.
 			return fmt.Errorf("--until: %w", err)
@@ -153,9 +154,14 @@ func (options *restoreOptions) printRestorePoint(command *cobra.Command, restore
 		kind = "last whole restore point"
 	}
 	pointTime := restorer.GetBackupTime()
-	distance := fmt.Sprintf("%s ago", options.WallTime.Sub(pointTime).Round(time.Second))
+	distance := fmt.Sprintf("%s ago", time.Since(pointTime).Round(time.Second))
 	if !options.Until.IsZero() {
 		distance = fmt.Sprintf("%s before %s", options.Until.Sub(pointTime).Round(time.Millisecond), archive.FormatTime(options.Until))
 	}
 	command.Printf("Restoring the %s of %s, %s.\n", kind, archive.FormatTime(pointTime), distance)
+	if startedAt := options.Interrupted.WallTime; restorer.IsResumed() {
+		command.Printf("This resumes the restore that began at %s.\n", archive.FormatTime(startedAt))
+	} else if !startedAt.IsZero() {
+		command.Printf("This discards the restore that began at %s, which has another restore point.\n", archive.FormatTime(startedAt))
+	}
 }
