@@ -53,6 +53,7 @@ var adminMethods = map[string]adminAccess{
 	"/nimbara.replication.v1.CoordinatorAdmin/SnapshotGroups": accessPrivateRead,
 	"/nimbara.replication.v1.CoordinatorAdmin/PrepareCut":     accessPrivateRead,
 	"/nimbara.replication.v1.CoordinatorAdmin/MarkCut":        accessPrivateRead,
+	"/nimbara.replication.v1.CoordinatorAdmin/TakeCut":        accessPrivateRead,
 	"/nimbara.replication.v1.CoordinatorAdmin/ReadChanges":    accessPrivateRead,
 	// It is a change, but one every few seconds would displace the operators' commands from the admin log.
 	"/nimbara.restore.v1.Reconciliation/RecordRestorePoint": accessPrivateRead,

@@ -58,6 +58,7 @@ var audiences = map[string]audience{
 	"nimbara.cluster.v1.Fencing":         forRoles(pki.RoleCoordinator),
 	"nimbara.control.v1.ControlPeer":     forRoles(pki.RoleCoordinator),
 	"nimbara.replication.v1.Replication": forRoles(pki.RoleCoordinator),
+	"nimbara.replication.v1.CutPeer":     forRoles(pki.RoleCoordinator),
 	"nimbara.gc.v1.FilterBuilder":        forRoles(pki.RoleCoordinator),
 	"nimbara.security.v1.ChangeLog":      forRoles(pki.RoleCoordinator),
 	"nimbara.security.v1.SecretsPeer":    forRoles(pki.RoleCoordinator),

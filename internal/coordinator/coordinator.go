@@ -96,6 +96,7 @@ func Run(ctx context.Context, settings *config.Coordinator, logger *slog.Logger)
 		DialOptions:     []grpc.DialOption{guardOption},
 		IsRevoked:       func(name string) bool { return machines.control.IsRevoked(pki.RoleCoordinator, name) },
 
+		GetPeerConnection:     peers.GetConnection,
 		GetReplacementTimeout: machines.getReplacementTimeout,
 	})
 	if err != nil {

@@ -15,6 +15,9 @@ import (
 	pb "github.com/nimbara/nimbara/proto/replicationpb"
 )
 
+// changeCallsPerCoordinator concurrent pages carry 2,000 writes a second from one coordinator at a round trip of 1 s.
+const changeCallsPerCoordinator = 4
+
 // ChangeRange asks for the rows that a group's entries after a position have written.
 type ChangeRange struct {
 	// After is advanced by ChangeFetcher.FetchChanges.
@@ -40,14 +43,21 @@ type ChangeFetcher struct {
 // FetchChanges passes ranges to Store. It returns the groups whose next entries no coordinator that answers has in
 // its buffer. If the error is nil, all other ranges are complete.
 func (fetcher *ChangeFetcher) FetchChanges(ctx context.Context, ranges []ChangeRange) (lostGroups []ids.GroupID, err error) {
-	bySource := map[string][]ChangeRange{}
+	type sequenceKey struct {
+		source string
+		index  int
+	}
+	sequences := map[sequenceKey][]ChangeRange{}
+	rangeCounts := map[string]int{}
 	for _, requested := range ranges {
-		bySource[requested.Source] = append(bySource[requested.Source], requested)
+		key := sequenceKey{requested.Source, rangeCounts[requested.Source] % changeCallsPerCoordinator}
+		rangeCounts[requested.Source]++
+		sequences[key] = append(sequences[key], requested)
 	}
 	var fetches sync.WaitGroup
-	for source, sourceRanges := range bySource {
+	for key, sourceRanges := range sequences {
 		fetches.Go(func() {
-			sourceLostGroups, sourceError := fetcher.fetchFromAny(ctx, source, sourceRanges)
+			sourceLostGroups, sourceError := fetcher.fetchFromAny(ctx, key.source, sourceRanges)
 			fetcher.mutex.Lock()
 			defer fetcher.mutex.Unlock()
 			lostGroups = append(lostGroups, sourceLostGroups...)

@@ -64,6 +64,8 @@ type testCluster struct {
 	stateMachine      replication.StateMachine
 	retainedLogBytes  int
 	changeBufferBytes int
+	// getPeerConnection may be nil.
+	getPeerConnection func(context.Context, string) (grpc.ClientConnInterface, error)
 }
 
 type testMember struct {
@@ -196,6 +198,7 @@ func (c *testCluster) newConfig(member *testMember) replication.Config {
 		TLS: c.clientTLS, Logger: logger, FeatureVersion: member.featureVersion, RetainedLogBytes: c.retainedLogBytes,
 		ShardIndex:        listedIndex,
 		ChangeBufferBytes: c.changeBufferBytes,
+		GetPeerConnection: c.getPeerConnection,
 		IsRevoked:         func(name string) bool { return name == "stolen" },
 		NewStateMachine:   func(ids.GroupID) replication.StateMachine { return c.stateMachine },
 	}

@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"context"
 	"crypto/tls"
 	"errors"
 	"fmt"
@@ -84,6 +85,8 @@ type Config struct {
 	TLS *tls.Config
 	// DialOptions override the defaults of those connections.
 	DialOptions []grpc.DialOption
+	// GetPeerConnection, if it is not nil, lets the host take cuts for a backup. name may be Name.
+	GetPeerConnection func(ctx context.Context, name string) (grpc.ClientConnInterface, error)
 	// IsRevoked, if it is not nil, reports a coordinator that may not become a member.
 	IsRevoked func(name string) bool
 	// GetReplacementTimeout, if it is not nil, returns the argument of consensus.Node.SetReplacementTimeout.

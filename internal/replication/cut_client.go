@@ -33,7 +33,7 @@ const (
 	delayDecrease    = 1.0 / 64
 )
 
-// Cutter takes cuts of a running cluster. It is not safe for concurrent use.
+// Cutter takes cuts of a running cluster. It is safe for concurrent use.
 //
 // A cut is a position in each group's log, as of one instant T on the Cutter's monotonic clock. A round trip
 // bounds each coordinator's clock at T to a window. A leader marks the end of its log at the start of the window, so
@@ -42,9 +42,12 @@ const (
 // outside it became visible.
 //
 // Marks are exact without any waiting if commits take longer than the window. Otherwise the leader delays the
-// proposals at the start of the window by the difference. See journal/continuous-backup.md.
+// proposals at the start of the window by the difference. An inexact cut is repeated with a delay that covers the whole
+// window. A coordinator's Cutter serves the backup, whose distance would widen the windows. See journal/continuous-backup.md.
 type Cutter struct {
 	groupCount int
+
+	mutex sync.Mutex
 	// delayFractions is keyed by coordinator name, and is relative to minDelayFraction.
 	delayFractions map[string]float64
 }
@@ -56,7 +59,7 @@ func NewCutter(groupCount int) *Cutter {
 
 // Cut is the result of Cutter.TakeCut.
 type Cut struct {
-	// WallTime is the instant T.
+	// WallTime is the instant T by the majority of the coordinators, or below feature.Version5 by the local clock.
 	WallTime time.Time
 	// Marks and Leaders are indexed by group. A group without a confirmed leader has zero values. Every mark is
 	// committed, exact or not.
@@ -93,7 +96,7 @@ type clockSample struct {
 	sentAt, receivedAt time.Time
 }
 
-func sampleClock(ctx context.Context, client pb.CoordinatorAdminClient) (sample clockSample, err error) {
+func sampleClock(ctx context.Context, client pb.CutPeerClient) (sample clockSample, err error) {
 	sample.sentAt = time.Now()
 	sample.reading, err = client.PrepareCut(ctx, &pb.PrepareCutRequest{})
 	sample.receivedAt = time.Now()
@@ -111,10 +114,12 @@ func (sample clockSample) boundClock(instant time.Time) elapsedInterval {
 
 // cutCall is the part of one coordinator in a cut.
 type cutCall struct {
-	client pb.CoordinatorAdminClient
+	client pb.CutPeerClient
 	sample clockSample
-	marks  []*pb.CutMark
-	err    error
+	// longestRoundTrip is that of any sample.
+	longestRoundTrip time.Duration
+	response         *pb.MarkCutResponse
+	err              error
 }
 
 func (call *cutCall) prepare(ctx context.Context, timeout time.Duration) error {
@@ -130,11 +135,12 @@ func (call *cutCall) prepare(ctx context.Context, timeout time.Duration) error {
 		if index == 0 || sample.getRoundTrip() < call.sample.getRoundTrip() {
 			call.sample = sample
 		}
+		call.longestRoundTrip = max(call.longestRoundTrip, sample.getRoundTrip())
 	}
 	return nil
 }
 
-func (call *cutCall) mark(ctx context.Context, instant time.Time, delayFraction float64, timeout time.Duration) error {
+func (call *cutCall) mark(ctx context.Context, instant time.Time, delayFraction float64, isRepetition bool, timeout time.Duration) error {
 	ctx, cancel := context.WithDeadline(ctx, instant.Add(timeout))
 	defer cancel()
 	window := call.sample.boundClock(instant)
@@ -144,6 +150,8 @@ func (call *cutCall) mark(ctx context.Context, instant time.Time, delayFraction 
 		EndNanos:     int64(window.end),
 		DelayNanos:   int64(float64(window.end-window.start) * delayFraction),
 		TimeoutNanos: int64(timeout / 2),
+
+		DelaysUntilConfirmed: isRepetition,
 	})
 	if err != nil {
 		return err
@@ -157,7 +165,7 @@ func (call *cutCall) mark(ctx context.Context, instant time.Time, delayFraction 
 	if actual := time.Duration(later.reading.ElapsedNanos); actual < expected.start || actual > expected.end {
 		return fmt.Errorf("its monotonic clock shows %s, expected %s to %s", actual, expected.start, expected.end)
 	}
-	call.marks = response.Marks
+	call.response = response
 	return nil
 }
 
@@ -172,50 +180,106 @@ func runCalls(calls map[string]*cutCall, step func(name string, call *cutCall) e
 	steps.Wait()
 }
 
-// TakeCut returns within about twice timeout. coordinators is keyed by name, and has connections with the admin role.
-func (cutter *Cutter) TakeCut(ctx context.Context, coordinators map[string]grpc.ClientConnInterface, timeout time.Duration) Cut {
-	calls := map[string]*cutCall{}
-	for name, connection := range coordinators {
-		calls[name] = &cutCall{client: pb.NewCoordinatorAdminClient(connection)}
+// TakeCut asks the coordinator cutterName for a cut, and returns within twice timeout. Below feature.Version5 it takes
+// the cut itself. coordinators is keyed by name, and has connections with the admin role.
+func (cutter *Cutter) TakeCut(
+	ctx context.Context, coordinators map[string]grpc.ClientConnInterface, cutterName string, timeout time.Duration,
+) Cut {
+	cut := Cut{Marks: make([]*pb.CutMark, cutter.groupCount), Leaders: make([]string, cutter.groupCount)}
+	if coordinators[cutterName] == nil {
+		cut.callError = errors.New("no coordinator is reachable")
+		return cut
 	}
-	runCalls(calls, func(_ string, call *cutCall) error { return call.prepare(ctx, timeout) })
-	var longestRoundTrip time.Duration
-	for _, call := range calls {
-		if call.err == nil {
-			longestRoundTrip = max(longestRoundTrip, call.sample.getRoundTrip())
+	callContext, cancel := context.WithTimeout(ctx, 2*timeout)
+	defer cancel()
+	response, err := pb.NewCoordinatorAdminClient(coordinators[cutterName]).TakeCut(callContext,
+		&pb.TakeCutRequest{Coordinators: slices.Sorted(maps.Keys(coordinators)), TimeoutNanos: int64(timeout)})
+	if status.Code(err) == codes.Unimplemented {
+		clients := map[string]pb.CutPeerClient{}
+		for name, connection := range coordinators {
+			clients[name] = pb.NewCoordinatorAdminClient(connection)
 		}
+		response = cutter.collectMarks(ctx, clients, timeout, func(instant time.Time) time.Time { return instant })
+	} else if err != nil {
+		cut.callError = fmt.Errorf("coordinator %s: %w", cutterName, err)
+		return cut
 	}
-	// A window starts up to one round trip before the instant, and its request takes up to another.
-	cut := Cut{
-		WallTime: time.Now().Add(2*longestRoundTrip + timeout/cutLeadDivisor),
-		Marks:    make([]*pb.CutMark, cutter.groupCount),
-		Leaders:  make([]string, cutter.groupCount),
+	cut.WallTime = time.Unix(0, response.WallTime)
+	cut.Responders = slices.Sorted(maps.Keys(response.Marks))
+	if response.CallError != "" {
+		cut.callError = errors.New(response.CallError)
 	}
-	runCalls(calls, func(name string, call *cutCall) error {
-		return call.mark(ctx, cut.WallTime, max(minDelayFraction+cutter.delayFractions[name], 0), timeout)
-	})
-	for _, name := range slices.Sorted(maps.Keys(calls)) {
-		if call := calls[name]; call.err == nil {
-			cutter.addMarks(&cut, name, call.marks, len(calls))
-		} else if cut.callError == nil {
-			cut.callError = fmt.Errorf("coordinator %s: %w", name, call.err)
+	for _, name := range cut.Responders {
+		for _, mark := range response.Marks[name].GetMarks() {
+			if int(mark.Group) < cutter.groupCount && mark.State != nil && coordinators[name] != nil {
+				cut.Marks[mark.Group] = mark
+				cut.Leaders[mark.Group] = name
+			}
 		}
 	}
 	return cut
 }
 
-func (cutter *Cutter) addMarks(cut *Cut, name string, marks []*pb.CutMark, coordinatorCount int) {
-	cut.Responders = append(cut.Responders, name)
-	adjustment := -delayDecrease / float64(coordinatorCount)
-	for _, mark := range marks {
-		if int(mark.Group) >= cutter.groupCount || mark.State == nil {
-			continue
-		}
-		cut.Marks[mark.Group] = mark
-		cut.Leaders[mark.Group] = name
-		if !mark.IsExact {
-			adjustment = delayIncrease
+// collectMarks repeats a cut that fails only because a mark is inexact.
+func (cutter *Cutter) collectMarks(
+	ctx context.Context, clients map[string]pb.CutPeerClient, timeout time.Duration, getWallTime func(time.Time) time.Time,
+) *pb.TakeCutResponse {
+	calls := map[string]*cutCall{}
+	for name, client := range clients {
+		calls[name] = &cutCall{client: client}
+	}
+	runCalls(calls, func(_ string, call *cutCall) error { return call.prepare(ctx, timeout) })
+	response := cutter.markGroups(ctx, calls, false, timeout, getWallTime)
+	var marks []*pb.CutMark
+	for name, answer := range response.Marks {
+		cutter.adaptDelay(name, answer.Marks, len(calls))
+		marks = append(marks, answer.Marks...)
+	}
+	if len(marks) >= cutter.groupCount && slices.ContainsFunc(marks, isInexact) {
+		return cutter.markGroups(ctx, calls, true, timeout, getWallTime)
+	}
+	return response
+}
+
+func isInexact(mark *pb.CutMark) bool { return !mark.IsExact }
+
+func (cutter *Cutter) markGroups(
+	ctx context.Context, calls map[string]*cutCall, isRepetition bool, timeout time.Duration, getWallTime func(time.Time) time.Time,
+) *pb.TakeCutResponse {
+	var longestRoundTrip time.Duration
+	for _, call := range calls {
+		if call.err == nil {
+			longestRoundTrip = max(longestRoundTrip, call.longestRoundTrip)
 		}
 	}
+	// A window starts up to one round trip before the instant, and its request takes up to another.
+	instant := time.Now().Add(2*longestRoundTrip + timeout/cutLeadDivisor)
+	response := &pb.TakeCutResponse{WallTime: getWallTime(instant).UnixNano(), Marks: map[string]*pb.MarkCutResponse{}}
+	runCalls(calls, func(name string, call *cutCall) error {
+		return call.mark(ctx, instant, cutter.getDelayFraction(name), isRepetition, timeout)
+	})
+	for _, name := range slices.Sorted(maps.Keys(calls)) {
+		if call := calls[name]; call.err == nil {
+			response.Marks[name] = call.response
+		} else if response.CallError == "" {
+			response.CallError = fmt.Sprintf("coordinator %s: %v", name, call.err)
+		}
+	}
+	return response
+}
+
+func (cutter *Cutter) getDelayFraction(name string) float64 {
+	cutter.mutex.Lock()
+	defer cutter.mutex.Unlock()
+	return max(minDelayFraction+cutter.delayFractions[name], 0)
+}
+
+func (cutter *Cutter) adaptDelay(name string, marks []*pb.CutMark, coordinatorCount int) {
+	adjustment := -delayDecrease / float64(coordinatorCount)
+	if slices.ContainsFunc(marks, isInexact) {
+		adjustment = delayIncrease
+	}
+	cutter.mutex.Lock()
+	defer cutter.mutex.Unlock()
 	cutter.delayFractions[name] = min(max(cutter.delayFractions[name]+adjustment, 0), 1-minDelayFraction)
 }

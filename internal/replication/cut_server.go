@@ -7,7 +7,11 @@ import (
 	"sync"
 	"time"
 
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
 	"github.com/nimbara/nimbara/internal/base/poll"
+	"github.com/nimbara/nimbara/internal/model/feature"
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/model/rpcerror"
 	"github.com/nimbara/nimbara/internal/replication/consensus"
@@ -17,8 +21,8 @@ import (
 const (
 	// maxProposalDelay is a round trip between continents.
 	maxProposalDelay = 250 * time.Millisecond
-	// proposalDelayMargin starts a delay early, because a proposal reaches the log after up to one requestInterval.
-	proposalDelayMargin = 2 * requestInterval
+	// maxConfirmationDelay replaces it for MarkCutRequest.DelaysUntilConfirmed. Only overloaded coordinators need that long.
+	maxConfirmationDelay = 2 * time.Second
 	// maxCutLeadTime bounds the time for which a call of MarkCut waits for the end of its window.
 	maxCutLeadTime   = time.Minute
 	markPollInterval = 5 * time.Millisecond
@@ -30,8 +34,10 @@ type elapsedInterval struct{ start, end time.Duration }
 // cutWindow is one call of MarkCut. Cutter has the safety argument. Host.mutex guards it.
 type cutWindow struct {
 	elapsedInterval
-	hasStarted bool
-	marks      []*pb.CutMark
+	// Proposals wait from start to delayEnd.
+	delayEnd             time.Duration
+	hasStarted, hasEnded bool
+	marks                []*pb.CutMark
 }
 
 // advanceCutWindows requires h.mutex, and precedes each update of the node. Logs and commit indexes change only
@@ -41,17 +47,26 @@ func (h *Host) advanceCutWindows() {
 		return
 	}
 	now := time.Since(h.startTime)
+	h.delaysProposals = false
 	for _, window := range h.cutWindows {
 		if !window.hasStarted && now >= window.start {
 			window.markLogEnds(h.node, len(h.groups))
 		}
-		if now >= window.end {
+		if !window.hasEnded && now >= window.end {
+			window.hasEnded = true
 			for _, mark := range window.marks {
 				mark.IsExact = h.node.IsLastCommittedCommand(ids.GroupID(mark.Group), mark.State)
 			}
 		}
+		h.delaysProposals = h.delaysProposals || window.hasStarted && now < window.delayEnd
 	}
-	h.cutWindows = slices.DeleteFunc(h.cutWindows, func(window *cutWindow) bool { return now >= window.end })
+	h.cutWindows = slices.DeleteFunc(h.cutWindows, func(window *cutWindow) bool { return now >= max(window.end, window.delayEnd) })
+	if !h.delaysProposals {
+		for _, propose := range h.delayedProposals {
+			propose(h.node)
+		}
+		h.delayedProposals = nil
+	}
 }
 
 func (window *cutWindow) markLogEnds(node *consensus.Node, groupCount int) {
@@ -63,13 +78,29 @@ func (window *cutWindow) markLogEnds(node *consensus.Node, groupCount int) {
 	}
 }
 
-// waitForProposalDelay returns within maxProposalDelay plus proposalDelayMargin.
-func (h *Host) waitForProposalDelay() {
-	if delay := h.proposalDelay.Load(); delay != nil {
-		if now := time.Since(h.startTime); now >= delay.start {
-			time.Sleep(delay.end - now)
+// cutPeerServer implements pb.CutPeerServer.
+type cutPeerServer struct {
+	pb.UnsafeCutPeerServer
+	adminServer
+}
+
+func (server adminServer) TakeCut(ctx context.Context, request *pb.TakeCutRequest) (*pb.TakeCutResponse, error) {
+	host := server.host
+	control := host.groups[ids.ControlGroup]
+	if version := control.GetFeatureVersion(); version < feature.Version5 || host.config.GetPeerConnection == nil {
+		return nil, status.Errorf(codes.Unimplemented, "the feature version is %d, and TakeCut needs %d", version, feature.Version5)
+	}
+	timeout := time.Duration(request.TimeoutNanos)
+	if timeout <= 0 || timeout > maxCutLeadTime {
+		return nil, fmt.Errorf("%w: the timeout is %s, expected up to %s", rpcerror.ErrInvalidArgument, timeout, maxCutLeadTime)
+	}
+	clients := map[string]pb.CutPeerClient{}
+	for _, name := range request.Coordinators {
+		if connection, err := host.config.GetPeerConnection(ctx, name); err == nil { // Otherwise its groups have no marks.
+			clients[name] = pb.NewCutPeerClient(connection)
 		}
 	}
+	return host.cutter.collectMarks(ctx, clients, timeout, host.convertToMajorityTime), nil
 }
 
 func (server adminServer) PrepareCut(context.Context, *pb.PrepareCutRequest) (*pb.ClockReading, error) {
@@ -88,7 +119,12 @@ func (server adminServer) MarkCut(ctx context.Context, request *pb.MarkCutReques
 		return nil, fmt.Errorf("%w: the window is from %s to %s, expected an end between its start and %s",
 			rpcerror.ErrInvalidArgument, window.start, window.end, latestEnd)
 	}
-	if err := host.observeCutWindow(ctx, window, time.Duration(request.DelayNanos)); err != nil {
+	window.delayEnd = window.start + min(max(time.Duration(request.DelayNanos), 0), maxProposalDelay)
+	if request.DelaysUntilConfirmed {
+		window.delayEnd = window.start + maxConfirmationDelay
+	}
+	defer host.endProposalDelay(window)
+	if err := host.observeCutWindow(ctx, window); err != nil {
 		return nil, err
 	}
 	ctx, cancel := context.WithTimeout(MarkBackgroundWork(ctx), time.Duration(request.TimeoutNanos))
@@ -111,8 +147,8 @@ func (server adminServer) MarkCut(ctx context.Context, request *pb.MarkCutReques
 	return &pb.MarkCutResponse{Marks: marks}, nil
 }
 
-// observeCutWindow returns nil once window has ended, after which the host does not refer to it.
-func (h *Host) observeCutWindow(ctx context.Context, window *cutWindow, delay time.Duration) error {
+// observeCutWindow returns nil once window has ended, after which the host does not refer to its marks.
+func (h *Host) observeCutWindow(ctx context.Context, window *cutWindow) error {
 	isScheduled := false
 	h.updateNode(func(*consensus.Node) {
 		isScheduled = time.Since(h.startTime) < window.start
@@ -123,20 +159,24 @@ func (h *Host) observeCutWindow(ctx context.Context, window *cutWindow, delay ti
 	if !isScheduled {
 		return fmt.Errorf("the request arrived after the start of its window: %w", rpcerror.ErrUnavailable)
 	}
-	if delay > 0 {
-		interval := &elapsedInterval{window.start - proposalDelayMargin, window.start + min(delay, maxProposalDelay)}
-		h.proposalDelay.Store(interval)
-		defer h.proposalDelay.CompareAndSwap(interval, nil)
-	}
-	if err := poll.SleepFor(ctx, window.end-time.Since(h.startTime)); err != nil {
-		return err
-	}
 	hasEnded := false
-	h.updateNode(func(*consensus.Node) { hasEnded = !slices.Contains(h.cutWindows, window) })
+	for _, instant := range []time.Duration{min(window.delayEnd, window.end), window.end} {
+		if err := poll.SleepFor(ctx, instant-time.Since(h.startTime)); err != nil {
+			return err
+		}
+		h.updateNode(func(*consensus.Node) { hasEnded = window.hasEnded })
+	}
 	if !hasEnded {
 		return fmt.Errorf("the coordinator is stopping: %w", rpcerror.ErrUnavailable)
 	}
 	return nil
+}
+
+func (h *Host) endProposalDelay(window *cutWindow) {
+	h.updateNode(func(*consensus.Node) {
+		window.delayEnd = 0
+		h.advanceCutWindows()
+	})
 }
 
 // confirmMark returns nil once logEnd is applied, and a quorum has confirmed that no later leader had been

@@ -20,7 +20,10 @@ import (
 	pb "github.com/nimbara/nimbara/proto/replicationpb"
 )
 
-const cutTimeout = 2 * time.Second
+const (
+	cutTimeout    = 2 * time.Second
+	cutGroupCount = 6
+)
 
 // distantConnection delays requests and replies by different times, which its user cannot tell apart.
 type distantConnection struct {
@@ -76,7 +79,7 @@ func (follower *changeFollower) storeRows(group ids.GroupID, rows []byte) error 
 
 func (follower *changeFollower) takeConsistentCut() (cut replication.Cut) {
 	testcheck.WaitForSuccess(follower.cluster.t, testTimeout, time.Millisecond, func(ctx context.Context) error {
-		cut = follower.cutter.TakeCut(ctx, follower.fetcher.Coordinators, cutTimeout)
+		cut = follower.cutter.TakeCut(ctx, follower.fetcher.Coordinators, follower.cluster.members[0].Name, cutTimeout)
 		return cut.CheckConsistent()
 	})
 	return cut
@@ -98,9 +101,25 @@ func (follower *changeFollower) advanceToCut() []ids.GroupID {
 
 func TestCutIsConsistentDespiteUnequalDelays(t *testing.T) {
 	t.Parallel()
-	const groupCount = 6
-	const delay = 40 * time.Millisecond
-	cluster := startCluster(t, 3, groupCount-1, 3)
+	requireConsistentCuts(startCluster(t, 3, cutGroupCount-1, 3), 40*time.Millisecond)
+}
+
+// No proposal may wait as long as this round trip, so only a coordinator can take the cut.
+func TestDistantBackupGetsCutsDuringWrites(t *testing.T) {
+	t.Parallel()
+	cluster := newEmptyCluster(t, 3, cutGroupCount-1, 3)
+	peers := map[string]grpc.ClientConnInterface{}
+	for _, member := range cluster.members {
+		peers[member.Name] = distantConnection{ClientConnInterface: cluster.connect(member), replyDelay: 20 * time.Millisecond}
+	}
+	cluster.getPeerConnection = func(_ context.Context, name string) (grpc.ClientConnInterface, error) { return peers[name], nil }
+	cluster.bootstrapMembers(feature.Latest)
+	requireConsistentCuts(cluster, time.Second)
+}
+
+// requireConsistentCuts gives each coordinator the round trip delay, which it divides differently between the directions.
+func requireConsistentCuts(cluster *testCluster, delay time.Duration) {
+	t := cluster.t
 	follower := newChangeFollower(cluster)
 	connections := follower.fetcher.Coordinators
 	for index, member := range cluster.members {
@@ -113,7 +132,7 @@ func TestCutIsConsistentDespiteUnequalDelays(t *testing.T) {
 	defer cancel()
 	writer.Go(func() { cluster.writeSequence(ctx) })
 
-	var numbers [groupCount]int
+	var numbers [cutGroupCount]int
 	for range 4 {
 		if lostGroups := follower.advanceToCut(); len(lostGroups) > 0 {
 			t.Fatalf("the changes of the groups %v are lost", lostGroups)
@@ -121,7 +140,7 @@ func TestCutIsConsistentDespiteUnequalDelays(t *testing.T) {
 		for group, store := range follower.stores {
 			numbers[group], _ = strconv.Atoi(store["number"])
 		}
-		if slices.Max(numbers[:])-slices.Min(numbers[:]) >= groupCount {
+		if slices.Max(numbers[:])-slices.Min(numbers[:]) >= cutGroupCount {
 			t.Fatalf("the cut has the numbers %v, expected consecutive ones", numbers)
 		}
 	}

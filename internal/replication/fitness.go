@@ -87,9 +87,10 @@ func MarkBackgroundWork(ctx context.Context) context.Context {
 }
 
 // GetWallTime implements Group.
-func (g *hostedGroup) GetWallTime() time.Time {
-	localTime := time.Now()
-	majorityTime := fitness.ClockOrigin(g.host.majorityClock.Load()).GetTime(localTime.Sub(g.host.startTime))
+func (g *hostedGroup) GetWallTime() time.Time { return g.host.convertToMajorityTime(time.Now()) }
+
+func (h *Host) convertToMajorityTime(localTime time.Time) time.Time {
+	majorityTime := fitness.ClockOrigin(h.majorityClock.Load()).GetTime(localTime.Sub(h.startTime))
 	if majorityTime.Sub(localTime).Abs() <= fitness.MaxClockSkew {
 		return localTime
 	}

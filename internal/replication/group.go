@@ -129,14 +129,23 @@ func (g *hostedGroup) Propose(ctx context.Context, command []byte) (any, error) 
 	if err := CheckCommandSize(command); err != nil {
 		return nil, err
 	}
-	g.host.waitForProposalDelay()
 	if err := g.proposalPermits.Acquire(ctx, 1); err != nil {
 		return nil, err
 	}
 	defer g.proposalPermits.Release(1)
 	proposal := consensus.NewProposal(command)
 	return g.submitWrite(ctx, func(node *consensus.Node, complete consensus.Completion) {
-		node.Propose(g.id, proposal, complete)
+		if !g.host.delaysProposals {
+			node.Propose(g.id, proposal, complete)
+			return
+		}
+		g.host.delayedProposals = append(g.host.delayedProposals, func(node *consensus.Node) {
+			if err := ctx.Err(); err != nil {
+				complete(nil, err)
+			} else {
+				node.Propose(g.id, proposal, complete)
+			}
+		})
 	})
 }
 

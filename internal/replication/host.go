@@ -49,8 +49,7 @@ type Host struct {
 	// majorityClock is a fitness.ClockOrigin.
 	majorityClock atomic.Int64
 	changes       *changeBuffer
-	// proposalDelay may be nil.
-	proposalDelay atomic.Pointer[elapsedInterval]
+	cutter        *Cutter
 
 	requests        *batchqueue.Queue[func(*consensus.Node)]
 	logWrites       *batchqueue.Queue[consensus.LogWrite]
@@ -74,8 +73,11 @@ type Host struct {
 	// newApplies collects the tasks of one updateNode for which requests may wait.
 	newApplies []consensus.ApplyTask
 	diskSpace  DiskSpace
-	// cutWindows has the calls of MarkCut whose window has not ended.
+	// cutWindows has the calls of MarkCut whose window or delay has not ended.
 	cutWindows []*cutWindow
+	// delayedProposals waits while delaysProposals is set.
+	delayedProposals []func(*consensus.Node)
+	delaysProposals  bool
 	// membership is the version that the transport's peers were taken from.
 	membership *pb.Membership
 	// resolvedAddresses has the arguments of ResolveAddressConflict.
@@ -100,7 +102,7 @@ func Open(config Config) (*Host, error) {
 		return nil, err
 	}
 	h := &Host{
-		config: config, disk: disk, startTime: time.Now(), changes: newChangeBuffer(config),
+		config: config, disk: disk, startTime: time.Now(), changes: newChangeBuffer(config), cutter: NewCutter(config.ShardCount + 1),
 		requests:        batchqueue.NewPaced[func(*consensus.Node)](requestInterval),
 		logWrites:       batchqueue.New[consensus.LogWrite](),
 		followerApplies: batchqueue.NewPaced[consensus.ApplyTask](followerApplyInterval),
@@ -159,11 +161,12 @@ func (h *Host) loadNode() error {
 	return nil
 }
 
-// Register adds nimbara.replication.v1.Replication (coordinator role) and
+// Register adds nimbara.replication.v1.Replication and CutPeer (coordinator role) and
 // nimbara.replication.v1.CoordinatorAdmin (admin role) to registrar.
 func (h *Host) Register(registrar grpc.ServiceRegistrar) {
 	pb.RegisterReplicationServer(registrar, h.transport)
 	pb.RegisterCoordinatorAdminServer(registrar, adminServer{host: h})
+	pb.RegisterCutPeerServer(registrar, cutPeerServer{adminServer: adminServer{host: h}})
 }
 
 // Run replicates until ctx is canceled, which returns nil, or until storage or a

@@ -1084,9 +1084,11 @@ type MarkCutRequest struct {
 	// Proposals from start_nanos on wait until this long after it. The coordinator clamps it to its own limit.
 	DelayNanos int64 `protobuf:"varint,4,opt,name=delay_nanos,json=delayNanos,proto3" json:"delay_nanos,omitempty"`
 	// A group is omitted unless its mark is committed within this time after end_nanos.
-	TimeoutNanos  int64 `protobuf:"varint,5,opt,name=timeout_nanos,json=timeoutNanos,proto3" json:"timeout_nanos,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	TimeoutNanos int64 `protobuf:"varint,5,opt,name=timeout_nanos,json=timeoutNanos,proto3" json:"timeout_nanos,omitempty"`
+	// Replaces delay_nanos: proposals wait until the marks are confirmed, within a longer limit.
+	DelaysUntilConfirmed bool `protobuf:"varint,6,opt,name=delays_until_confirmed,json=delaysUntilConfirmed,proto3" json:"delays_until_confirmed,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *MarkCutRequest) Reset() {
@@ -1152,6 +1154,13 @@ func (x *MarkCutRequest) GetTimeoutNanos() int64 {
 		return x.TimeoutNanos
 	}
 	return 0
+}
+
+func (x *MarkCutRequest) GetDelaysUntilConfirmed() bool {
+	if x != nil {
+		return x.DelaysUntilConfirmed
+	}
+	return false
 }
 
 type MarkCutResponse struct {
@@ -1260,6 +1269,123 @@ func (x *CutMark) GetIsExact() bool {
 	return false
 }
 
+type TakeCutRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The coordinators whose groups are marked.
+	Coordinators []string `protobuf:"bytes,1,rep,name=coordinators,proto3" json:"coordinators,omitempty"`
+	// Bounds each step.
+	TimeoutNanos  int64 `protobuf:"varint,2,opt,name=timeout_nanos,json=timeoutNanos,proto3" json:"timeout_nanos,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TakeCutRequest) Reset() {
+	*x = TakeCutRequest{}
+	mi := &file_replicationpb_admin_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TakeCutRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TakeCutRequest) ProtoMessage() {}
+
+func (x *TakeCutRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_replicationpb_admin_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TakeCutRequest.ProtoReflect.Descriptor instead.
+func (*TakeCutRequest) Descriptor() ([]byte, []int) {
+	return file_replicationpb_admin_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *TakeCutRequest) GetCoordinators() []string {
+	if x != nil {
+		return x.Coordinators
+	}
+	return nil
+}
+
+func (x *TakeCutRequest) GetTimeoutNanos() int64 {
+	if x != nil {
+		return x.TimeoutNanos
+	}
+	return 0
+}
+
+type TakeCutResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The instant of the cut by the majority of the coordinators, in Unix nanoseconds.
+	WallTime int64 `protobuf:"varint,1,opt,name=wall_time,json=wallTime,proto3" json:"wall_time,omitempty"`
+	// Keyed by the coordinators that answered.
+	Marks map[string]*MarkCutResponse `protobuf:"bytes,2,rep,name=marks,proto3" json:"marks,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// The failure of the first other one.
+	CallError     string `protobuf:"bytes,3,opt,name=call_error,json=callError,proto3" json:"call_error,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TakeCutResponse) Reset() {
+	*x = TakeCutResponse{}
+	mi := &file_replicationpb_admin_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TakeCutResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TakeCutResponse) ProtoMessage() {}
+
+func (x *TakeCutResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_replicationpb_admin_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TakeCutResponse.ProtoReflect.Descriptor instead.
+func (*TakeCutResponse) Descriptor() ([]byte, []int) {
+	return file_replicationpb_admin_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *TakeCutResponse) GetWallTime() int64 {
+	if x != nil {
+		return x.WallTime
+	}
+	return 0
+}
+
+func (x *TakeCutResponse) GetMarks() map[string]*MarkCutResponse {
+	if x != nil {
+		return x.Marks
+	}
+	return nil
+}
+
+func (x *TakeCutResponse) GetCallError() string {
+	if x != nil {
+		return x.CallError
+	}
+	return ""
+}
+
 type ReadChangesRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Ranges        []*ChangeRange         `protobuf:"bytes,1,rep,name=ranges,proto3" json:"ranges,omitempty"`
@@ -1269,7 +1395,7 @@ type ReadChangesRequest struct {
 
 func (x *ReadChangesRequest) Reset() {
 	*x = ReadChangesRequest{}
-	mi := &file_replicationpb_admin_proto_msgTypes[17]
+	mi := &file_replicationpb_admin_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1281,7 +1407,7 @@ func (x *ReadChangesRequest) String() string {
 func (*ReadChangesRequest) ProtoMessage() {}
 
 func (x *ReadChangesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_replicationpb_admin_proto_msgTypes[17]
+	mi := &file_replicationpb_admin_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1294,7 +1420,7 @@ func (x *ReadChangesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadChangesRequest.ProtoReflect.Descriptor instead.
 func (*ReadChangesRequest) Descriptor() ([]byte, []int) {
-	return file_replicationpb_admin_proto_rawDescGZIP(), []int{17}
+	return file_replicationpb_admin_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ReadChangesRequest) GetRanges() []*ChangeRange {
@@ -1315,7 +1441,7 @@ type ChangeRange struct {
 
 func (x *ChangeRange) Reset() {
 	*x = ChangeRange{}
-	mi := &file_replicationpb_admin_proto_msgTypes[18]
+	mi := &file_replicationpb_admin_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1327,7 +1453,7 @@ func (x *ChangeRange) String() string {
 func (*ChangeRange) ProtoMessage() {}
 
 func (x *ChangeRange) ProtoReflect() protoreflect.Message {
-	mi := &file_replicationpb_admin_proto_msgTypes[18]
+	mi := &file_replicationpb_admin_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1340,7 +1466,7 @@ func (x *ChangeRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeRange.ProtoReflect.Descriptor instead.
 func (*ChangeRange) Descriptor() ([]byte, []int) {
-	return file_replicationpb_admin_proto_rawDescGZIP(), []int{18}
+	return file_replicationpb_admin_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ChangeRange) GetAfter() *ViewPosition {
@@ -1367,7 +1493,7 @@ type ReadChangesResponse struct {
 
 func (x *ReadChangesResponse) Reset() {
 	*x = ReadChangesResponse{}
-	mi := &file_replicationpb_admin_proto_msgTypes[19]
+	mi := &file_replicationpb_admin_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1379,7 +1505,7 @@ func (x *ReadChangesResponse) String() string {
 func (*ReadChangesResponse) ProtoMessage() {}
 
 func (x *ReadChangesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_replicationpb_admin_proto_msgTypes[19]
+	mi := &file_replicationpb_admin_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1392,7 +1518,7 @@ func (x *ReadChangesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadChangesResponse.ProtoReflect.Descriptor instead.
 func (*ReadChangesResponse) Descriptor() ([]byte, []int) {
-	return file_replicationpb_admin_proto_rawDescGZIP(), []int{19}
+	return file_replicationpb_admin_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ReadChangesResponse) GetChanges() []*GroupChanges {
@@ -1415,7 +1541,7 @@ type GroupChanges struct {
 
 func (x *GroupChanges) Reset() {
 	*x = GroupChanges{}
-	mi := &file_replicationpb_admin_proto_msgTypes[20]
+	mi := &file_replicationpb_admin_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1427,7 +1553,7 @@ func (x *GroupChanges) String() string {
 func (*GroupChanges) ProtoMessage() {}
 
 func (x *GroupChanges) ProtoReflect() protoreflect.Message {
-	mi := &file_replicationpb_admin_proto_msgTypes[20]
+	mi := &file_replicationpb_admin_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1440,7 +1566,7 @@ func (x *GroupChanges) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupChanges.ProtoReflect.Descriptor instead.
 func (*GroupChanges) Descriptor() ([]byte, []int) {
-	return file_replicationpb_admin_proto_rawDescGZIP(), []int{20}
+	return file_replicationpb_admin_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *GroupChanges) GetGroup() uint32 {
@@ -1475,7 +1601,7 @@ type ChangeMembershipRequest_Add struct {
 
 func (x *ChangeMembershipRequest_Add) Reset() {
 	*x = ChangeMembershipRequest_Add{}
-	mi := &file_replicationpb_admin_proto_msgTypes[21]
+	mi := &file_replicationpb_admin_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1487,7 +1613,7 @@ func (x *ChangeMembershipRequest_Add) String() string {
 func (*ChangeMembershipRequest_Add) ProtoMessage() {}
 
 func (x *ChangeMembershipRequest_Add) ProtoReflect() protoreflect.Message {
-	mi := &file_replicationpb_admin_proto_msgTypes[21]
+	mi := &file_replicationpb_admin_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1534,7 +1660,7 @@ type ChangeMembershipRequest_Remove struct {
 
 func (x *ChangeMembershipRequest_Remove) Reset() {
 	*x = ChangeMembershipRequest_Remove{}
-	mi := &file_replicationpb_admin_proto_msgTypes[22]
+	mi := &file_replicationpb_admin_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1546,7 +1672,7 @@ func (x *ChangeMembershipRequest_Remove) String() string {
 func (*ChangeMembershipRequest_Remove) ProtoMessage() {}
 
 func (x *ChangeMembershipRequest_Remove) ProtoReflect() protoreflect.Message {
-	mi := &file_replicationpb_admin_proto_msgTypes[22]
+	mi := &file_replicationpb_admin_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1589,7 +1715,7 @@ type ChangeMembershipRequest_Replace struct {
 
 func (x *ChangeMembershipRequest_Replace) Reset() {
 	*x = ChangeMembershipRequest_Replace{}
-	mi := &file_replicationpb_admin_proto_msgTypes[23]
+	mi := &file_replicationpb_admin_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1601,7 +1727,7 @@ func (x *ChangeMembershipRequest_Replace) String() string {
 func (*ChangeMembershipRequest_Replace) ProtoMessage() {}
 
 func (x *ChangeMembershipRequest_Replace) ProtoReflect() protoreflect.Message {
-	mi := &file_replicationpb_admin_proto_msgTypes[23]
+	mi := &file_replicationpb_admin_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1655,7 +1781,7 @@ type ChangeMembershipRequest_SetZones struct {
 
 func (x *ChangeMembershipRequest_SetZones) Reset() {
 	*x = ChangeMembershipRequest_SetZones{}
-	mi := &file_replicationpb_admin_proto_msgTypes[24]
+	mi := &file_replicationpb_admin_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1667,7 +1793,7 @@ func (x *ChangeMembershipRequest_SetZones) String() string {
 func (*ChangeMembershipRequest_SetZones) ProtoMessage() {}
 
 func (x *ChangeMembershipRequest_SetZones) ProtoReflect() protoreflect.Message {
-	mi := &file_replicationpb_admin_proto_msgTypes[24]
+	mi := &file_replicationpb_admin_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1699,7 +1825,7 @@ type SnapshotStep_Select struct {
 
 func (x *SnapshotStep_Select) Reset() {
 	*x = SnapshotStep_Select{}
-	mi := &file_replicationpb_admin_proto_msgTypes[26]
+	mi := &file_replicationpb_admin_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1711,7 +1837,7 @@ func (x *SnapshotStep_Select) String() string {
 func (*SnapshotStep_Select) ProtoMessage() {}
 
 func (x *SnapshotStep_Select) ProtoReflect() protoreflect.Message {
-	mi := &file_replicationpb_admin_proto_msgTypes[26]
+	mi := &file_replicationpb_admin_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1744,7 +1870,7 @@ type SnapshotStep_Pause struct {
 
 func (x *SnapshotStep_Pause) Reset() {
 	*x = SnapshotStep_Pause{}
-	mi := &file_replicationpb_admin_proto_msgTypes[27]
+	mi := &file_replicationpb_admin_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1756,7 +1882,7 @@ func (x *SnapshotStep_Pause) String() string {
 func (*SnapshotStep_Pause) ProtoMessage() {}
 
 func (x *SnapshotStep_Pause) ProtoReflect() protoreflect.Message {
-	mi := &file_replicationpb_admin_proto_msgTypes[27]
+	mi := &file_replicationpb_admin_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1787,7 +1913,7 @@ type SnapshotStep_Resume struct {
 
 func (x *SnapshotStep_Resume) Reset() {
 	*x = SnapshotStep_Resume{}
-	mi := &file_replicationpb_admin_proto_msgTypes[28]
+	mi := &file_replicationpb_admin_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1799,7 +1925,7 @@ func (x *SnapshotStep_Resume) String() string {
 func (*SnapshotStep_Resume) ProtoMessage() {}
 
 func (x *SnapshotStep_Resume) ProtoReflect() protoreflect.Message {
-	mi := &file_replicationpb_admin_proto_msgTypes[28]
+	mi := &file_replicationpb_admin_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1824,7 +1950,7 @@ type SnapshotStep_Hold struct {
 
 func (x *SnapshotStep_Hold) Reset() {
 	*x = SnapshotStep_Hold{}
-	mi := &file_replicationpb_admin_proto_msgTypes[29]
+	mi := &file_replicationpb_admin_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1836,7 +1962,7 @@ func (x *SnapshotStep_Hold) String() string {
 func (*SnapshotStep_Hold) ProtoMessage() {}
 
 func (x *SnapshotStep_Hold) ProtoReflect() protoreflect.Message {
-	mi := &file_replicationpb_admin_proto_msgTypes[29]
+	mi := &file_replicationpb_admin_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1964,7 +2090,7 @@ const file_replicationpb_admin_proto_rawDesc = "" +
 	"\x11PrepareCutRequest\"N\n" +
 	"\fClockReading\x12\x19\n" +
 	"\bclock_id\x18\x01 \x01(\x03R\aclockId\x12#\n" +
-	"\relapsed_nanos\x18\x02 \x01(\x03R\felapsedNanos\"\xaf\x01\n" +
+	"\relapsed_nanos\x18\x02 \x01(\x03R\felapsedNanos\"\xe5\x01\n" +
 	"\x0eMarkCutRequest\x12\x19\n" +
 	"\bclock_id\x18\x01 \x01(\x03R\aclockId\x12\x1f\n" +
 	"\vstart_nanos\x18\x02 \x01(\x03R\n" +
@@ -1972,13 +2098,26 @@ const file_replicationpb_admin_proto_rawDesc = "" +
 	"\tend_nanos\x18\x03 \x01(\x03R\bendNanos\x12\x1f\n" +
 	"\vdelay_nanos\x18\x04 \x01(\x03R\n" +
 	"delayNanos\x12#\n" +
-	"\rtimeout_nanos\x18\x05 \x01(\x03R\ftimeoutNanos\"H\n" +
+	"\rtimeout_nanos\x18\x05 \x01(\x03R\ftimeoutNanos\x124\n" +
+	"\x16delays_until_confirmed\x18\x06 \x01(\bR\x14delaysUntilConfirmed\"H\n" +
 	"\x0fMarkCutResponse\x125\n" +
 	"\x05marks\x18\x01 \x03(\v2\x1f.nimbara.replication.v1.CutMarkR\x05marks\"v\n" +
 	"\aCutMark\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12:\n" +
 	"\x05state\x18\x02 \x01(\v2$.nimbara.replication.v1.AppliedStateR\x05state\x12\x19\n" +
-	"\bis_exact\x18\x03 \x01(\bR\aisExact\"Q\n" +
+	"\bis_exact\x18\x03 \x01(\bR\aisExact\"Y\n" +
+	"\x0eTakeCutRequest\x12\"\n" +
+	"\fcoordinators\x18\x01 \x03(\tR\fcoordinators\x12#\n" +
+	"\rtimeout_nanos\x18\x02 \x01(\x03R\ftimeoutNanos\"\xfa\x01\n" +
+	"\x0fTakeCutResponse\x12\x1b\n" +
+	"\twall_time\x18\x01 \x01(\x03R\bwallTime\x12H\n" +
+	"\x05marks\x18\x02 \x03(\v22.nimbara.replication.v1.TakeCutResponse.MarksEntryR\x05marks\x12\x1d\n" +
+	"\n" +
+	"call_error\x18\x03 \x01(\tR\tcallError\x1aa\n" +
+	"\n" +
+	"MarksEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12=\n" +
+	"\x05value\x18\x02 \x01(\v2'.nimbara.replication.v1.MarkCutResponseR\x05value:\x028\x01\"Q\n" +
 	"\x12ReadChangesRequest\x12;\n" +
 	"\x06ranges\x18\x01 \x03(\v2#.nimbara.replication.v1.ChangeRangeR\x06ranges\"n\n" +
 	"\vChangeRange\x12:\n" +
@@ -1989,7 +2128,7 @@ const file_replicationpb_admin_proto_rawDesc = "" +
 	"\fGroupChanges\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12#\n" +
 	"\rthrough_index\x18\x02 \x01(\x04R\fthroughIndex\x12\x12\n" +
-	"\x04rows\x18\x03 \x01(\fR\x04rows2\xd6\x06\n" +
+	"\x04rows\x18\x03 \x01(\fR\x04rows2\xb2\a\n" +
 	"\x10CoordinatorAdmin\x12v\n" +
 	"\x14GetReplicationStatus\x123.nimbara.replication.v1.GetReplicationStatusRequest\x1a).nimbara.replication.v1.ReplicationStatus\x12u\n" +
 	"\x10ChangeMembership\x12/.nimbara.replication.v1.ChangeMembershipRequest\x1a0.nimbara.replication.v1.ChangeMembershipResponse\x12u\n" +
@@ -1998,8 +2137,13 @@ const file_replicationpb_admin_proto_rawDesc = "" +
 	"\x0eSnapshotGroups\x12$.nimbara.replication.v1.SnapshotStep\x1a!.nimbara.replication.v1.DumpChunk(\x010\x01\x12]\n" +
 	"\n" +
 	"PrepareCut\x12).nimbara.replication.v1.PrepareCutRequest\x1a$.nimbara.replication.v1.ClockReading\x12Z\n" +
-	"\aMarkCut\x12&.nimbara.replication.v1.MarkCutRequest\x1a'.nimbara.replication.v1.MarkCutResponse\x12f\n" +
-	"\vReadChanges\x12*.nimbara.replication.v1.ReadChangesRequest\x1a+.nimbara.replication.v1.ReadChangesResponseB0Z.github.com/nimbara/nimbara/proto/replicationpbb\x06proto3"
+	"\aMarkCut\x12&.nimbara.replication.v1.MarkCutRequest\x1a'.nimbara.replication.v1.MarkCutResponse\x12Z\n" +
+	"\aTakeCut\x12&.nimbara.replication.v1.TakeCutRequest\x1a'.nimbara.replication.v1.TakeCutResponse\x12f\n" +
+	"\vReadChanges\x12*.nimbara.replication.v1.ReadChangesRequest\x1a+.nimbara.replication.v1.ReadChangesResponse2\xc4\x01\n" +
+	"\aCutPeer\x12]\n" +
+	"\n" +
+	"PrepareCut\x12).nimbara.replication.v1.PrepareCutRequest\x1a$.nimbara.replication.v1.ClockReading\x12Z\n" +
+	"\aMarkCut\x12&.nimbara.replication.v1.MarkCutRequest\x1a'.nimbara.replication.v1.MarkCutResponseB0Z.github.com/nimbara/nimbara/proto/replicationpbb\x06proto3"
 
 var (
 	file_replicationpb_admin_proto_rawDescOnce sync.Once
@@ -2013,7 +2157,7 @@ func file_replicationpb_admin_proto_rawDescGZIP() []byte {
 	return file_replicationpb_admin_proto_rawDescData
 }
 
-var file_replicationpb_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
+var file_replicationpb_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
 var file_replicationpb_admin_proto_goTypes = []any{
 	(*GetReplicationStatusRequest)(nil),      // 0: nimbara.replication.v1.GetReplicationStatusRequest
 	(*ReplicationStatus)(nil),                // 1: nimbara.replication.v1.ReplicationStatus
@@ -2032,70 +2176,81 @@ var file_replicationpb_admin_proto_goTypes = []any{
 	(*MarkCutRequest)(nil),                   // 14: nimbara.replication.v1.MarkCutRequest
 	(*MarkCutResponse)(nil),                  // 15: nimbara.replication.v1.MarkCutResponse
 	(*CutMark)(nil),                          // 16: nimbara.replication.v1.CutMark
-	(*ReadChangesRequest)(nil),               // 17: nimbara.replication.v1.ReadChangesRequest
-	(*ChangeRange)(nil),                      // 18: nimbara.replication.v1.ChangeRange
-	(*ReadChangesResponse)(nil),              // 19: nimbara.replication.v1.ReadChangesResponse
-	(*GroupChanges)(nil),                     // 20: nimbara.replication.v1.GroupChanges
-	(*ChangeMembershipRequest_Add)(nil),      // 21: nimbara.replication.v1.ChangeMembershipRequest.Add
-	(*ChangeMembershipRequest_Remove)(nil),   // 22: nimbara.replication.v1.ChangeMembershipRequest.Remove
-	(*ChangeMembershipRequest_Replace)(nil),  // 23: nimbara.replication.v1.ChangeMembershipRequest.Replace
-	(*ChangeMembershipRequest_SetZones)(nil), // 24: nimbara.replication.v1.ChangeMembershipRequest.SetZones
-	nil,                                      // 25: nimbara.replication.v1.ChangeMembershipRequest.SetZones.ZonesEntry
-	(*SnapshotStep_Select)(nil),              // 26: nimbara.replication.v1.SnapshotStep.Select
-	(*SnapshotStep_Pause)(nil),               // 27: nimbara.replication.v1.SnapshotStep.Pause
-	(*SnapshotStep_Resume)(nil),              // 28: nimbara.replication.v1.SnapshotStep.Resume
-	(*SnapshotStep_Hold)(nil),                // 29: nimbara.replication.v1.SnapshotStep.Hold
-	(*Membership)(nil),                       // 30: nimbara.replication.v1.Membership
-	(FitnessState)(0),                        // 31: nimbara.replication.v1.FitnessState
-	(*Problem)(nil),                          // 32: nimbara.replication.v1.Problem
-	(ReplicaState)(0),                        // 33: nimbara.replication.v1.ReplicaState
-	(*AppliedState)(nil),                     // 34: nimbara.replication.v1.AppliedState
+	(*TakeCutRequest)(nil),                   // 17: nimbara.replication.v1.TakeCutRequest
+	(*TakeCutResponse)(nil),                  // 18: nimbara.replication.v1.TakeCutResponse
+	(*ReadChangesRequest)(nil),               // 19: nimbara.replication.v1.ReadChangesRequest
+	(*ChangeRange)(nil),                      // 20: nimbara.replication.v1.ChangeRange
+	(*ReadChangesResponse)(nil),              // 21: nimbara.replication.v1.ReadChangesResponse
+	(*GroupChanges)(nil),                     // 22: nimbara.replication.v1.GroupChanges
+	(*ChangeMembershipRequest_Add)(nil),      // 23: nimbara.replication.v1.ChangeMembershipRequest.Add
+	(*ChangeMembershipRequest_Remove)(nil),   // 24: nimbara.replication.v1.ChangeMembershipRequest.Remove
+	(*ChangeMembershipRequest_Replace)(nil),  // 25: nimbara.replication.v1.ChangeMembershipRequest.Replace
+	(*ChangeMembershipRequest_SetZones)(nil), // 26: nimbara.replication.v1.ChangeMembershipRequest.SetZones
+	nil,                                      // 27: nimbara.replication.v1.ChangeMembershipRequest.SetZones.ZonesEntry
+	(*SnapshotStep_Select)(nil),              // 28: nimbara.replication.v1.SnapshotStep.Select
+	(*SnapshotStep_Pause)(nil),               // 29: nimbara.replication.v1.SnapshotStep.Pause
+	(*SnapshotStep_Resume)(nil),              // 30: nimbara.replication.v1.SnapshotStep.Resume
+	(*SnapshotStep_Hold)(nil),                // 31: nimbara.replication.v1.SnapshotStep.Hold
+	nil,                                      // 32: nimbara.replication.v1.TakeCutResponse.MarksEntry
+	(*Membership)(nil),                       // 33: nimbara.replication.v1.Membership
+	(FitnessState)(0),                        // 34: nimbara.replication.v1.FitnessState
+	(*Problem)(nil),                          // 35: nimbara.replication.v1.Problem
+	(ReplicaState)(0),                        // 36: nimbara.replication.v1.ReplicaState
+	(*AppliedState)(nil),                     // 37: nimbara.replication.v1.AppliedState
 }
 var file_replicationpb_admin_proto_depIdxs = []int32{
-	30, // 0: nimbara.replication.v1.ReplicationStatus.membership:type_name -> nimbara.replication.v1.Membership
+	33, // 0: nimbara.replication.v1.ReplicationStatus.membership:type_name -> nimbara.replication.v1.Membership
 	3,  // 1: nimbara.replication.v1.ReplicationStatus.groups:type_name -> nimbara.replication.v1.GroupStatus
-	31, // 2: nimbara.replication.v1.ReplicationStatus.fitness:type_name -> nimbara.replication.v1.FitnessState
-	32, // 3: nimbara.replication.v1.ReplicationStatus.problems:type_name -> nimbara.replication.v1.Problem
+	34, // 2: nimbara.replication.v1.ReplicationStatus.fitness:type_name -> nimbara.replication.v1.FitnessState
+	35, // 3: nimbara.replication.v1.ReplicationStatus.problems:type_name -> nimbara.replication.v1.Problem
 	2,  // 4: nimbara.replication.v1.ReplicationStatus.zones:type_name -> nimbara.replication.v1.ZoneStatus
-	33, // 5: nimbara.replication.v1.GroupStatus.state:type_name -> nimbara.replication.v1.ReplicaState
-	21, // 6: nimbara.replication.v1.ChangeMembershipRequest.add:type_name -> nimbara.replication.v1.ChangeMembershipRequest.Add
-	22, // 7: nimbara.replication.v1.ChangeMembershipRequest.remove:type_name -> nimbara.replication.v1.ChangeMembershipRequest.Remove
-	23, // 8: nimbara.replication.v1.ChangeMembershipRequest.replace:type_name -> nimbara.replication.v1.ChangeMembershipRequest.Replace
-	24, // 9: nimbara.replication.v1.ChangeMembershipRequest.set_zones:type_name -> nimbara.replication.v1.ChangeMembershipRequest.SetZones
+	36, // 5: nimbara.replication.v1.GroupStatus.state:type_name -> nimbara.replication.v1.ReplicaState
+	23, // 6: nimbara.replication.v1.ChangeMembershipRequest.add:type_name -> nimbara.replication.v1.ChangeMembershipRequest.Add
+	24, // 7: nimbara.replication.v1.ChangeMembershipRequest.remove:type_name -> nimbara.replication.v1.ChangeMembershipRequest.Remove
+	25, // 8: nimbara.replication.v1.ChangeMembershipRequest.replace:type_name -> nimbara.replication.v1.ChangeMembershipRequest.Replace
+	26, // 9: nimbara.replication.v1.ChangeMembershipRequest.set_zones:type_name -> nimbara.replication.v1.ChangeMembershipRequest.SetZones
 	10, // 10: nimbara.replication.v1.DumpChunk.positions:type_name -> nimbara.replication.v1.ViewPosition
-	34, // 11: nimbara.replication.v1.DumpChunk.states:type_name -> nimbara.replication.v1.AppliedState
-	26, // 12: nimbara.replication.v1.SnapshotStep.select:type_name -> nimbara.replication.v1.SnapshotStep.Select
-	27, // 13: nimbara.replication.v1.SnapshotStep.pause:type_name -> nimbara.replication.v1.SnapshotStep.Pause
-	28, // 14: nimbara.replication.v1.SnapshotStep.resume:type_name -> nimbara.replication.v1.SnapshotStep.Resume
-	29, // 15: nimbara.replication.v1.SnapshotStep.hold:type_name -> nimbara.replication.v1.SnapshotStep.Hold
+	37, // 11: nimbara.replication.v1.DumpChunk.states:type_name -> nimbara.replication.v1.AppliedState
+	28, // 12: nimbara.replication.v1.SnapshotStep.select:type_name -> nimbara.replication.v1.SnapshotStep.Select
+	29, // 13: nimbara.replication.v1.SnapshotStep.pause:type_name -> nimbara.replication.v1.SnapshotStep.Pause
+	30, // 14: nimbara.replication.v1.SnapshotStep.resume:type_name -> nimbara.replication.v1.SnapshotStep.Resume
+	31, // 15: nimbara.replication.v1.SnapshotStep.hold:type_name -> nimbara.replication.v1.SnapshotStep.Hold
 	16, // 16: nimbara.replication.v1.MarkCutResponse.marks:type_name -> nimbara.replication.v1.CutMark
-	34, // 17: nimbara.replication.v1.CutMark.state:type_name -> nimbara.replication.v1.AppliedState
-	18, // 18: nimbara.replication.v1.ReadChangesRequest.ranges:type_name -> nimbara.replication.v1.ChangeRange
-	10, // 19: nimbara.replication.v1.ChangeRange.after:type_name -> nimbara.replication.v1.ViewPosition
-	20, // 20: nimbara.replication.v1.ReadChangesResponse.changes:type_name -> nimbara.replication.v1.GroupChanges
-	25, // 21: nimbara.replication.v1.ChangeMembershipRequest.SetZones.zones:type_name -> nimbara.replication.v1.ChangeMembershipRequest.SetZones.ZonesEntry
-	10, // 22: nimbara.replication.v1.SnapshotStep.Hold.positions:type_name -> nimbara.replication.v1.ViewPosition
-	0,  // 23: nimbara.replication.v1.CoordinatorAdmin.GetReplicationStatus:input_type -> nimbara.replication.v1.GetReplicationStatusRequest
-	4,  // 24: nimbara.replication.v1.CoordinatorAdmin.ChangeMembership:input_type -> nimbara.replication.v1.ChangeMembershipRequest
-	6,  // 25: nimbara.replication.v1.CoordinatorAdmin.OverrideRecovery:input_type -> nimbara.replication.v1.OverrideRecoveryRequest
-	8,  // 26: nimbara.replication.v1.CoordinatorAdmin.DumpGroup:input_type -> nimbara.replication.v1.DumpGroupRequest
-	11, // 27: nimbara.replication.v1.CoordinatorAdmin.SnapshotGroups:input_type -> nimbara.replication.v1.SnapshotStep
-	12, // 28: nimbara.replication.v1.CoordinatorAdmin.PrepareCut:input_type -> nimbara.replication.v1.PrepareCutRequest
-	14, // 29: nimbara.replication.v1.CoordinatorAdmin.MarkCut:input_type -> nimbara.replication.v1.MarkCutRequest
-	17, // 30: nimbara.replication.v1.CoordinatorAdmin.ReadChanges:input_type -> nimbara.replication.v1.ReadChangesRequest
-	1,  // 31: nimbara.replication.v1.CoordinatorAdmin.GetReplicationStatus:output_type -> nimbara.replication.v1.ReplicationStatus
-	5,  // 32: nimbara.replication.v1.CoordinatorAdmin.ChangeMembership:output_type -> nimbara.replication.v1.ChangeMembershipResponse
-	7,  // 33: nimbara.replication.v1.CoordinatorAdmin.OverrideRecovery:output_type -> nimbara.replication.v1.OverrideRecoveryResponse
-	9,  // 34: nimbara.replication.v1.CoordinatorAdmin.DumpGroup:output_type -> nimbara.replication.v1.DumpChunk
-	9,  // 35: nimbara.replication.v1.CoordinatorAdmin.SnapshotGroups:output_type -> nimbara.replication.v1.DumpChunk
-	13, // 36: nimbara.replication.v1.CoordinatorAdmin.PrepareCut:output_type -> nimbara.replication.v1.ClockReading
-	15, // 37: nimbara.replication.v1.CoordinatorAdmin.MarkCut:output_type -> nimbara.replication.v1.MarkCutResponse
-	19, // 38: nimbara.replication.v1.CoordinatorAdmin.ReadChanges:output_type -> nimbara.replication.v1.ReadChangesResponse
-	31, // [31:39] is the sub-list for method output_type
-	23, // [23:31] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	37, // 17: nimbara.replication.v1.CutMark.state:type_name -> nimbara.replication.v1.AppliedState
+	32, // 18: nimbara.replication.v1.TakeCutResponse.marks:type_name -> nimbara.replication.v1.TakeCutResponse.MarksEntry
+	20, // 19: nimbara.replication.v1.ReadChangesRequest.ranges:type_name -> nimbara.replication.v1.ChangeRange
+	10, // 20: nimbara.replication.v1.ChangeRange.after:type_name -> nimbara.replication.v1.ViewPosition
+	22, // 21: nimbara.replication.v1.ReadChangesResponse.changes:type_name -> nimbara.replication.v1.GroupChanges
+	27, // 22: nimbara.replication.v1.ChangeMembershipRequest.SetZones.zones:type_name -> nimbara.replication.v1.ChangeMembershipRequest.SetZones.ZonesEntry
+	10, // 23: nimbara.replication.v1.SnapshotStep.Hold.positions:type_name -> nimbara.replication.v1.ViewPosition
+	15, // 24: nimbara.replication.v1.TakeCutResponse.MarksEntry.value:type_name -> nimbara.replication.v1.MarkCutResponse
+	0,  // 25: nimbara.replication.v1.CoordinatorAdmin.GetReplicationStatus:input_type -> nimbara.replication.v1.GetReplicationStatusRequest
+	4,  // 26: nimbara.replication.v1.CoordinatorAdmin.ChangeMembership:input_type -> nimbara.replication.v1.ChangeMembershipRequest
+	6,  // 27: nimbara.replication.v1.CoordinatorAdmin.OverrideRecovery:input_type -> nimbara.replication.v1.OverrideRecoveryRequest
+	8,  // 28: nimbara.replication.v1.CoordinatorAdmin.DumpGroup:input_type -> nimbara.replication.v1.DumpGroupRequest
+	11, // 29: nimbara.replication.v1.CoordinatorAdmin.SnapshotGroups:input_type -> nimbara.replication.v1.SnapshotStep
+	12, // 30: nimbara.replication.v1.CoordinatorAdmin.PrepareCut:input_type -> nimbara.replication.v1.PrepareCutRequest
+	14, // 31: nimbara.replication.v1.CoordinatorAdmin.MarkCut:input_type -> nimbara.replication.v1.MarkCutRequest
+	17, // 32: nimbara.replication.v1.CoordinatorAdmin.TakeCut:input_type -> nimbara.replication.v1.TakeCutRequest
+	19, // 33: nimbara.replication.v1.CoordinatorAdmin.ReadChanges:input_type -> nimbara.replication.v1.ReadChangesRequest
+	12, // 34: nimbara.replication.v1.CutPeer.PrepareCut:input_type -> nimbara.replication.v1.PrepareCutRequest
+	14, // 35: nimbara.replication.v1.CutPeer.MarkCut:input_type -> nimbara.replication.v1.MarkCutRequest
+	1,  // 36: nimbara.replication.v1.CoordinatorAdmin.GetReplicationStatus:output_type -> nimbara.replication.v1.ReplicationStatus
+	5,  // 37: nimbara.replication.v1.CoordinatorAdmin.ChangeMembership:output_type -> nimbara.replication.v1.ChangeMembershipResponse
+	7,  // 38: nimbara.replication.v1.CoordinatorAdmin.OverrideRecovery:output_type -> nimbara.replication.v1.OverrideRecoveryResponse
+	9,  // 39: nimbara.replication.v1.CoordinatorAdmin.DumpGroup:output_type -> nimbara.replication.v1.DumpChunk
+	9,  // 40: nimbara.replication.v1.CoordinatorAdmin.SnapshotGroups:output_type -> nimbara.replication.v1.DumpChunk
+	13, // 41: nimbara.replication.v1.CoordinatorAdmin.PrepareCut:output_type -> nimbara.replication.v1.ClockReading
+	15, // 42: nimbara.replication.v1.CoordinatorAdmin.MarkCut:output_type -> nimbara.replication.v1.MarkCutResponse
+	18, // 43: nimbara.replication.v1.CoordinatorAdmin.TakeCut:output_type -> nimbara.replication.v1.TakeCutResponse
+	21, // 44: nimbara.replication.v1.CoordinatorAdmin.ReadChanges:output_type -> nimbara.replication.v1.ReadChangesResponse
+	13, // 45: nimbara.replication.v1.CutPeer.PrepareCut:output_type -> nimbara.replication.v1.ClockReading
+	15, // 46: nimbara.replication.v1.CutPeer.MarkCut:output_type -> nimbara.replication.v1.MarkCutResponse
+	36, // [36:47] is the sub-list for method output_type
+	25, // [25:36] is the sub-list for method input_type
+	25, // [25:25] is the sub-list for extension type_name
+	25, // [25:25] is the sub-list for extension extendee
+	0,  // [0:25] is the sub-list for field type_name
 }
 
 func init() { file_replicationpb_admin_proto_init() }
@@ -2125,9 +2280,9 @@ func file_replicationpb_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_replicationpb_admin_proto_rawDesc), len(file_replicationpb_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   30,
+			NumMessages:   33,
 			NumExtensions: 0,
-			NumServices:   1,
+			NumServices:   2,
 		},
 		GoTypes:           file_replicationpb_admin_proto_goTypes,
 		DependencyIndexes: file_replicationpb_admin_proto_depIdxs,

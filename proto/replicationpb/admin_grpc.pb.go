@@ -26,6 +26,7 @@ const (
 	CoordinatorAdmin_SnapshotGroups_FullMethodName       = "/nimbara.replication.v1.CoordinatorAdmin/SnapshotGroups"
 	CoordinatorAdmin_PrepareCut_FullMethodName           = "/nimbara.replication.v1.CoordinatorAdmin/PrepareCut"
 	CoordinatorAdmin_MarkCut_FullMethodName              = "/nimbara.replication.v1.CoordinatorAdmin/MarkCut"
+	CoordinatorAdmin_TakeCut_FullMethodName              = "/nimbara.replication.v1.CoordinatorAdmin/TakeCut"
 	CoordinatorAdmin_ReadChanges_FullMethodName          = "/nimbara.replication.v1.CoordinatorAdmin/ReadChanges"
 )
 
@@ -51,6 +52,9 @@ type CoordinatorAdminClient interface {
 	PrepareCut(ctx context.Context, in *PrepareCutRequest, opts ...grpc.CallOption) (*ClockReading, error)
 	// MarkCut returns the position, at a given time, of each group that the coordinator leads.
 	MarkCut(ctx context.Context, in *MarkCutRequest, opts ...grpc.CallOption) (*MarkCutResponse, error)
+	// TakeCut makes the coordinator call CutPeer on the others, so that the caller's distance does not matter.
+	// It is unimplemented below feature version 5.
+	TakeCut(ctx context.Context, in *TakeCutRequest, opts ...grpc.CallOption) (*TakeCutResponse, error)
 	// ReadChanges returns buffered rows. Any replica may answer it.
 	ReadChanges(ctx context.Context, in *ReadChangesRequest, opts ...grpc.CallOption) (*ReadChangesResponse, error)
 }
@@ -145,6 +149,16 @@ func (c *coordinatorAdminClient) MarkCut(ctx context.Context, in *MarkCutRequest
 	return out, nil
 }
 
+func (c *coordinatorAdminClient) TakeCut(ctx context.Context, in *TakeCutRequest, opts ...grpc.CallOption) (*TakeCutResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(TakeCutResponse)
+	err := c.cc.Invoke(ctx, CoordinatorAdmin_TakeCut_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *coordinatorAdminClient) ReadChanges(ctx context.Context, in *ReadChangesRequest, opts ...grpc.CallOption) (*ReadChangesResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(ReadChangesResponse)
@@ -177,6 +191,9 @@ type CoordinatorAdminServer interface {
 	PrepareCut(context.Context, *PrepareCutRequest) (*ClockReading, error)
 	// MarkCut returns the position, at a given time, of each group that the coordinator leads.
 	MarkCut(context.Context, *MarkCutRequest) (*MarkCutResponse, error)
+	// TakeCut makes the coordinator call CutPeer on the others, so that the caller's distance does not matter.
+	// It is unimplemented below feature version 5.
+	TakeCut(context.Context, *TakeCutRequest) (*TakeCutResponse, error)
 	// ReadChanges returns buffered rows. Any replica may answer it.
 	ReadChanges(context.Context, *ReadChangesRequest) (*ReadChangesResponse, error)
 	mustEmbedUnimplementedCoordinatorAdminServer()
@@ -209,6 +226,9 @@ func (UnimplementedCoordinatorAdminServer) PrepareCut(context.Context, *PrepareC
 }
 func (UnimplementedCoordinatorAdminServer) MarkCut(context.Context, *MarkCutRequest) (*MarkCutResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method MarkCut not implemented")
+}
+func (UnimplementedCoordinatorAdminServer) TakeCut(context.Context, *TakeCutRequest) (*TakeCutResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method TakeCut not implemented")
 }
 func (UnimplementedCoordinatorAdminServer) ReadChanges(context.Context, *ReadChangesRequest) (*ReadChangesResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ReadChanges not implemented")
@@ -342,6 +362,24 @@ func _CoordinatorAdmin_MarkCut_Handler(srv interface{}, ctx context.Context, dec
 	return interceptor(ctx, in, info, handler)
 }
 
+func _CoordinatorAdmin_TakeCut_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(TakeCutRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(CoordinatorAdminServer).TakeCut(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: CoordinatorAdmin_TakeCut_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(CoordinatorAdminServer).TakeCut(ctx, req.(*TakeCutRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _CoordinatorAdmin_ReadChanges_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(ReadChangesRequest)
 	if err := dec(in); err != nil {
@@ -388,6 +426,10 @@ var CoordinatorAdmin_ServiceDesc = grpc.ServiceDesc{
 			Handler:    _CoordinatorAdmin_MarkCut_Handler,
 		},
 		{
+			MethodName: "TakeCut",
+			Handler:    _CoordinatorAdmin_TakeCut_Handler,
+		},
+		{
 			MethodName: "ReadChanges",
 			Handler:    _CoordinatorAdmin_ReadChanges_Handler,
 		},
@@ -405,5 +447,149 @@ var CoordinatorAdmin_ServiceDesc = grpc.ServiceDesc{
 			ClientStreams: true,
 		},
 	},
+	Metadata: "replicationpb/admin.proto",
+}
+
+const (
+	CutPeer_PrepareCut_FullMethodName = "/nimbara.replication.v1.CutPeer/PrepareCut"
+	CutPeer_MarkCut_FullMethodName    = "/nimbara.replication.v1.CutPeer/MarkCut"
+)
+
+// CutPeerClient is the client API for CutPeer service.
+//
+// For semantics around ctx use and closing/ending streaming RPCs, please refer to https://pkg.go.dev/google.golang.org/grpc/?tab=doc#ClientConn.NewStream.
+//
+// CutPeer has the methods of CoordinatorAdmin with the same names, for the coordinator role.
+type CutPeerClient interface {
+	PrepareCut(ctx context.Context, in *PrepareCutRequest, opts ...grpc.CallOption) (*ClockReading, error)
+	MarkCut(ctx context.Context, in *MarkCutRequest, opts ...grpc.CallOption) (*MarkCutResponse, error)
+}
+
+type cutPeerClient struct {
+	cc grpc.ClientConnInterface
+}
+
+func NewCutPeerClient(cc grpc.ClientConnInterface) CutPeerClient {
+	return &cutPeerClient{cc}
+}
+
+func (c *cutPeerClient) PrepareCut(ctx context.Context, in *PrepareCutRequest, opts ...grpc.CallOption) (*ClockReading, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ClockReading)
+	err := c.cc.Invoke(ctx, CutPeer_PrepareCut_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *cutPeerClient) MarkCut(ctx context.Context, in *MarkCutRequest, opts ...grpc.CallOption) (*MarkCutResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(MarkCutResponse)
+	err := c.cc.Invoke(ctx, CutPeer_MarkCut_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+// CutPeerServer is the server API for CutPeer service.
+// All implementations must embed UnimplementedCutPeerServer
+// for forward compatibility.
+//
+// CutPeer has the methods of CoordinatorAdmin with the same names, for the coordinator role.
+type CutPeerServer interface {
+	PrepareCut(context.Context, *PrepareCutRequest) (*ClockReading, error)
+	MarkCut(context.Context, *MarkCutRequest) (*MarkCutResponse, error)
+	mustEmbedUnimplementedCutPeerServer()
+}
+
+// UnimplementedCutPeerServer must be embedded to have
+// forward compatible implementations.
+//
+// NOTE: this should be embedded by value instead of pointer to avoid a nil
+// pointer dereference when methods are called.
+type UnimplementedCutPeerServer struct{}
+
+func (UnimplementedCutPeerServer) PrepareCut(context.Context, *PrepareCutRequest) (*ClockReading, error) {
+	return nil, status.Error(codes.Unimplemented, "method PrepareCut not implemented")
+}
+func (UnimplementedCutPeerServer) MarkCut(context.Context, *MarkCutRequest) (*MarkCutResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method MarkCut not implemented")
+}
+func (UnimplementedCutPeerServer) mustEmbedUnimplementedCutPeerServer() {}
+func (UnimplementedCutPeerServer) testEmbeddedByValue()                 {}
+
+// UnsafeCutPeerServer may be embedded to opt out of forward compatibility for this service.
+// Use of this interface is not recommended, as added methods to CutPeerServer will
+// result in compilation errors.
+type UnsafeCutPeerServer interface {
+	mustEmbedUnimplementedCutPeerServer()
+}
+
+func RegisterCutPeerServer(s grpc.ServiceRegistrar, srv CutPeerServer) {
+	// If the following call panics, it indicates UnimplementedCutPeerServer was
+	// embedded by pointer and is nil.  This will cause panics if an
+	// unimplemented method is ever invoked, so we test this at initialization
+	// time to prevent it from happening at runtime later due to I/O.
+	if t, ok := srv.(interface{ testEmbeddedByValue() }); ok {
+		t.testEmbeddedByValue()
+	}
+	s.RegisterService(&CutPeer_ServiceDesc, srv)
+}
+
+func _CutPeer_PrepareCut_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(PrepareCutRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(CutPeerServer).PrepareCut(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: CutPeer_PrepareCut_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(CutPeerServer).PrepareCut(ctx, req.(*PrepareCutRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _CutPeer_MarkCut_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(MarkCutRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(CutPeerServer).MarkCut(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: CutPeer_MarkCut_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(CutPeerServer).MarkCut(ctx, req.(*MarkCutRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+// CutPeer_ServiceDesc is the grpc.ServiceDesc for CutPeer service.
+// It's only intended for direct use with grpc.RegisterService,
+// and not to be introspected or modified (even as a copy)
+var CutPeer_ServiceDesc = grpc.ServiceDesc{
+	ServiceName: "nimbara.replication.v1.CutPeer",
+	HandlerType: (*CutPeerServer)(nil),
+	Methods: []grpc.MethodDesc{
+		{
+			MethodName: "PrepareCut",
+			Handler:    _CutPeer_PrepareCut_Handler,
+		},
+		{
+			MethodName: "MarkCut",
+			Handler:    _CutPeer_MarkCut_Handler,
+		},
+	},
+	Streams:  []grpc.StreamDesc{},
 	Metadata: "replicationpb/admin.proto",
 }

@@ -5,7 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"maps"
 	"os"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -83,9 +85,24 @@ type continuousBackup struct {
 // clusterView is the result of one poll of the coordinators. Its maps are keyed by coordinator name.
 type clusterView struct {
 	groupCount int
-	addresses  map[string]string
+	// controlLeader may be empty.
+	controlLeader string
+	addresses     map[string]string
 	// connections omits the coordinators that do not answer.
 	connections map[string]grpc.ClientConnInterface
+}
+
+// selectCutter returns the coordinator to ask for a cut, or "". The control leader is usually in the central zone,
+// where the round trips to the others are shortest. After a failure of failedName, they take turns.
+func (view *clusterView) selectCutter(failedName string) string {
+	names := slices.Sorted(maps.Keys(view.connections))
+	if len(names) == 0 {
+		return ""
+	}
+	if failedName == "" && view.connections[view.controlLeader] != nil {
+		return view.controlLeader
+	}
+	return names[(slices.Index(names, failedName)+1)%len(names)]
 }
 
 // RunContinuous adds a restore point to the archive in options.Directory every few seconds, until ctx ends, which
@@ -186,7 +203,8 @@ func (backup *continuousBackup) pollCoordinators(ctx context.Context) {
 		return
 	}
 	view := &clusterView{
-		groupCount: len(topology.Leaders), addresses: map[string]string{}, connections: map[string]grpc.ClientConnInterface{},
+		groupCount: len(topology.Leaders), controlLeader: topology.Leaders[ids.ControlGroup],
+		addresses: map[string]string{}, connections: map[string]grpc.ClientConnInterface{},
 	}
 	for _, coordinator := range topology.Coordinators {
 		view.addresses[coordinator.Name] = coordinator.Address

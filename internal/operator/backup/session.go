@@ -44,6 +44,8 @@ type session struct {
 
 	callTimeout      time.Duration
 	failedRoundCount int
+	// failedCutterName is the coordinator that was asked for the last cut, unless that was consistent.
+	failedCutterName string
 	nextInspectionAt time.Time
 	// uninspectedBytes counts the changes and dumps since the last inspection.
 	uninspectedBytes int64
@@ -164,11 +166,16 @@ func (current *session) runRound(ctx context.Context) (nextRoundAt time.Time, er
 func (current *session) addCheckpoint(ctx context.Context) (failure, archiveError error) {
 	cluster := current.cluster.Load()
 	incarnation := current.Coordinators.GetIncarnation()
-	cut := current.cutter.TakeCut(ctx, cluster.connections, current.callTimeout)
+	cutterName := cluster.selectCutter(current.failedCutterName)
+	cut := current.cutter.TakeCut(ctx, cluster.connections, cutterName, current.callTimeout)
 	if err := current.checkIncarnation(incarnation, cut); err != nil {
 		return err, nil
 	}
 	cutError := cut.CheckConsistent()
+	current.failedCutterName = ""
+	if cutError != nil {
+		current.failedCutterName = cutterName
+	}
 	if current.awaitsConsistentCut && cutError != nil {
 		current.adaptCallTimeout(cutError)
 		return cutError, nil
