@@ -164,6 +164,9 @@ func Restore(ctx context.Context, directory, name string, config RestoreConfig) 
 					)
 				}
 			}
+			if err := markRestored(directory, replicas[0].State.ClusterId); err != nil {
+				return err
+			}
 			return state.Install(replicas...)
 		},
 	)

@@ -101,6 +101,9 @@ func Open(config Config) (*Host, error) {
 	if err != nil {
 		return nil, err
 	}
+	if err := disk.checkRestored(config.Directory, config.ShardCount+1); err != nil {
+		return nil, errors.Join(err, disk.close())
+	}
 	h := &Host{
 		config: config, disk: disk, startTime: time.Now(), changes: newChangeBuffer(config), cutter: NewCutter(config.ShardCount + 1),
 		requests:        batchqueue.NewPaced[func(*consensus.Node)](requestInterval),

@@ -1794,9 +1794,11 @@ type JoinNode struct {
 	// The node states that lost entries have admitted it, so its token may have expired since the loss.
 	IsRejoin bool `protobuf:"varint,22,opt,name=is_rejoin,json=isRejoin,proto3" json:"is_rejoin,omitempty"`
 	// The content of the node's verified rejoin ticket. It admits the node if token_digest does not.
-	Admission     *NodeAdmission `protobuf:"bytes,23,opt,name=admission,proto3" json:"admission,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Admission *NodeAdmission `protobuf:"bytes,23,opt,name=admission,proto3" json:"admission,omitempty"`
+	// That ticket is of a generation that a restore has retired, so a thief may have made it. The node joins suspended.
+	HasOutdatedTicket bool `protobuf:"varint,24,opt,name=has_outdated_ticket,json=hasOutdatedTicket,proto3" json:"has_outdated_ticket,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *JoinNode) Reset() {
@@ -1897,6 +1899,13 @@ func (x *JoinNode) GetAdmission() *NodeAdmission {
 		return x.Admission
 	}
 	return nil
+}
+
+func (x *JoinNode) GetHasOutdatedTicket() bool {
+	if x != nil {
+		return x.HasOutdatedTicket
+	}
+	return false
 }
 
 // NodeAdmission has the fields of a NodeRecord that its join token determines.
@@ -2846,7 +2855,7 @@ const file_controlpb_commands_proto_rawDesc = "" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\"F\n" +
 	"\x0eSetMaintenance\x12\x18\n" +
 	"\aaliases\x18\x01 \x03(\rR\aaliases\x12\x1a\n" +
-	"\bduration\x18\x02 \x01(\x03R\bduration\"\x82\x03\n" +
+	"\bduration\x18\x02 \x01(\x03R\bduration\"\xb2\x03\n" +
 	"\bJoinNode\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\fR\x06nodeId\x12!\n" +
 	"\ftoken_digest\x18\x02 \x01(\tR\vtokenDigest\x12\x18\n" +
@@ -2858,7 +2867,8 @@ const file_controlpb_commands_proto_rawDesc = "" +
 	"\aprofile\x18< \x01(\v2\x1f.nimbara.control.v1.NodeProfileR\aprofile\x12#\n" +
 	"\rneeds_listing\x18\x15 \x01(\bR\fneedsListing\x12\x1b\n" +
 	"\tis_rejoin\x18\x16 \x01(\bR\bisRejoin\x12?\n" +
-	"\tadmission\x18\x17 \x01(\v2!.nimbara.control.v1.NodeAdmissionR\tadmission\"k\n" +
+	"\tadmission\x18\x17 \x01(\v2!.nimbara.control.v1.NodeAdmissionR\tadmission\x12.\n" +
+	"\x13has_outdated_ticket\x18\x18 \x01(\bR\x11hasOutdatedTicket\"k\n" +
 	"\rNodeAdmission\x12!\n" +
 	"\ftoken_digest\x18\x01 \x01(\tR\vtokenDigest\x12!\n" +
 	"\ftoken_region\x18\x02 \x01(\tR\vtokenRegion\x12\x14\n" +

@@ -50,8 +50,12 @@ type Incarnation struct {
 	// Set by an override until its command has seen nodes follow. Until then only a wall clock orders
 	// this history before or after that of another override.
 	IsUnconfirmed bool `protobuf:"varint,12,opt,name=is_unconfirmed,json=isUnconfirmed,proto3" json:"is_unconfirmed,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The generation of the secrets that was active in the restored backup. From feature version 5 on.
+	BackupGeneration uint32 `protobuf:"varint,20,opt,name=backup_generation,json=backupGeneration,proto3" json:"backup_generation,omitempty"`
+	// The number of nodes that may still join by JoinNode.has_outdated_ticket.
+	OutdatedTicketLimit uint32 `protobuf:"varint,21,opt,name=outdated_ticket_limit,json=outdatedTicketLimit,proto3" json:"outdated_ticket_limit,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *Incarnation) Reset() {
@@ -166,6 +170,20 @@ func (x *Incarnation) GetIsUnconfirmed() bool {
 		return x.IsUnconfirmed
 	}
 	return false
+}
+
+func (x *Incarnation) GetBackupGeneration() uint32 {
+	if x != nil {
+		return x.BackupGeneration
+	}
+	return 0
+}
+
+func (x *Incarnation) GetOutdatedTicketLimit() uint32 {
+	if x != nil {
+		return x.OutdatedTicketLimit
+	}
+	return 0
 }
 
 // Command is a log entry of the control group's incarnation module.
@@ -517,7 +535,7 @@ var File_restorepb_incarnation_proto protoreflect.FileDescriptor
 
 const file_restorepb_incarnation_proto_rawDesc = "" +
 	"\n" +
-	"\x1brestorepb/incarnation.proto\x12\x12nimbara.restore.v1\"\xd6\x03\n" +
+	"\x1brestorepb/incarnation.proto\x12\x12nimbara.restore.v1\"\xb7\x04\n" +
 	"\vIncarnation\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x1d\n" +
 	"\n" +
@@ -533,7 +551,9 @@ const file_restorepb_incarnation_proto_rawDesc = "" +
 	"\bis_trial\x18\n" +
 	" \x01(\bR\aisTrial\x12)\n" +
 	"\x10keeps_challenges\x18\v \x01(\bR\x0fkeepsChallenges\x12%\n" +
-	"\x0eis_unconfirmed\x18\f \x01(\bR\risUnconfirmed\"\x89\x04\n" +
+	"\x0eis_unconfirmed\x18\f \x01(\bR\risUnconfirmed\x12+\n" +
+	"\x11backup_generation\x18\x14 \x01(\rR\x10backupGeneration\x122\n" +
+	"\x15outdated_ticket_limit\x18\x15 \x01(\rR\x13outdatedTicketLimit\"\x89\x04\n" +
 	"\aCommand\x12N\n" +
 	"\x11start_incarnation\x18\x01 \x01(\v2\x1f.nimbara.restore.v1.IncarnationH\x00R\x10startIncarnation\x12W\n" +
 	"\x13record_listed_nodes\x18\x02 \x01(\v2%.nimbara.restore.v1.RecordListedNodesH\x00R\x11recordListedNodes\x12W\n" +

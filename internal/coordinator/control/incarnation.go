@@ -66,6 +66,8 @@ func (module *incarnationModule) Apply(change *Change, command *restorepb.Comman
 			record.IsTrial = previous.IsTrial
 			record.AwaitsJoinToken = previous.AwaitsJoinToken
 			record.PreviousAddresses = previous.PreviousAddresses
+			record.BackupGeneration = previous.BackupGeneration
+			record.OutdatedTicketLimit = previous.OutdatedTicketLimit
 			record.UnconfirmedAddresses = previous.UnconfirmedAddresses
 		}
 		// A control group that has lost entries has already skipped aliases.

@@ -7,8 +7,11 @@ import (
 	"fmt"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/nimbara/nimbara/internal/model/clustertime"
 	"github.com/nimbara/nimbara/internal/model/controlerror"
+	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/model/rpcerror"
 	"github.com/nimbara/nimbara/proto/controlpb"
 )
@@ -31,6 +34,22 @@ func (state *State) GetTokenCheckTime(now clustertime.Time, isRejoin bool) clust
 		return now
 	}
 	return min(now, clustertime.Time(cmp.Or(incarnation.TokenCheckTime, incarnation.LostSince)))
+}
+
+// GetOldestTicketGeneration returns the lowest generation of the secrets whose rejoin tickets admit a node at now.
+// A restore activates the newest secrets, of which the nodes that it has lost have no ticket.
+func (state *State) GetOldestTicketGeneration(now clustertime.Time) ids.SecretsGeneration {
+	incarnation := state.GetIncarnationRecord()
+	if incarnation.GetOutdatedTicketLimit() == 0 || now.Sub(clustertime.Time(incarnation.StartedAt)) > rejoinPeriod {
+		return state.GetSecretsGeneration()
+	}
+	return ids.SecretsGeneration(incarnation.BackupGeneration)
+}
+
+func (change *Change) countOutdatedTicket() {
+	incarnation := proto.CloneOf(change.state.GetIncarnationRecord())
+	incarnation.OutdatedTicketLimit--
+	change.state.incarnation.storeRecord(change, incarnation)
 }
 
 // CheckJoinToken returns nil if token, which may be nil, admits another node at now.

@@ -35,7 +35,8 @@ func (change *Change) joinNode(command *controlpb.JoinNode) (uint64, error) {
 	if tokenError == nil {
 		admission = &controlpb.NodeAdmission{TokenDigest: token.Digest, TokenRegion: token.Region, Owner: token.Owner}
 	}
-	if admission == nil {
+	isUnproven := tokenError != nil && command.HasOutdatedTicket
+	if admission == nil || isUnproven && state.GetOldestTicketGeneration(change.Time) == state.GetSecretsGeneration() {
 		return 0, tokenError
 	}
 	node := &controlpb.NodeRecord{
@@ -65,6 +66,10 @@ func (change *Change) joinNode(command *controlpb.JoinNode) (uint64, error) {
 		token = proto.CloneOf(token)
 		token.UseCount++
 		state.joinTokens.put(change.Store, token)
+	}
+	if isUnproven {
+		node.Facts |= uint32(fleet.Suspended)
+		change.countOutdatedTicket()
 	}
 	state.counters.LastAlias++
 	change.putNode(node)

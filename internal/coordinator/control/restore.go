@@ -79,6 +79,8 @@ type Restoration struct {
 	AccessLock *securitypb.AccessLock
 	// MasterKeys are those of the restored coordinators.
 	MasterKeys masterkey.Keys
+	// LaterStates has the newest first.
+	LaterStates []LaterState
 }
 
 // ApplyRestoration loads the state from store, a backup of the control group, and
@@ -97,13 +99,20 @@ func (state *State) ApplyRestoration(store kv.Transaction, restoration Restorati
 	if err != nil {
 		return err
 	}
+	state.ApplyLaterRevocations(store, restoration.LaterStates, restoration.Time)
+	incarnation := proto.CloneOf(restoration.Incarnation)
+	incarnation.BackupGeneration = uint32(state.GetSecretsGeneration())
+	// A thief's nodes then are never so many that the known ones lack the fleet's lease.
+	incarnation.OutdatedTicketLimit = uint32(len(state.nodes.listMatching(func(node *controlpb.NodeRecord) bool {
+		return !fleet.Facts(node.Facts).IsFinal()
+	})))
 	if err := change.restoreSecrets(restoration.MasterKeys); err != nil {
 		return err
 	}
 	change.lockAccess(restoration.AccessLock)
 	state.counters.RecoveryEpoch = 0
 	state.counters.LastAlias += restoration.AliasGap
-	if err := change.startIncarnation(restoration.Incarnation); err != nil {
+	if err := change.startIncarnation(incarnation); err != nil {
 		return err
 	}
 	change.recordRestoredBackup(restoration.BackupTime)

@@ -1,7 +1,6 @@
 package control
 
 import (
-	"bytes"
 	"fmt"
 	"slices"
 	"sync/atomic"
@@ -34,11 +33,6 @@ func newSecurityModule() *securityModule {
 	module.revocationChanges.publish(struct{}{})
 	module.orderKeys.publish(&securitypb.OrderKeys{})
 	return module
-}
-
-// IsRevocationKey reports whether the store keeps a revocation under key.
-func IsRevocationKey(key []byte) bool {
-	return bytes.HasPrefix(key, []byte{byte(TagCore), revocationKeyType})
 }
 
 func makeRevocationKey(role pki.Role, name string) string { return string(role) + "/" + name }

@@ -9,6 +9,7 @@ import (
 	"github.com/nimbara/nimbara/internal/coordinator/control"
 	"github.com/nimbara/nimbara/internal/model/feature"
 	"github.com/nimbara/nimbara/internal/model/fleet"
+	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/model/rpcerror"
 	"github.com/nimbara/nimbara/internal/model/settings"
 	"github.com/nimbara/nimbara/proto/controlpb"
@@ -34,7 +35,7 @@ func (service *nodeService) Join(ctx context.Context, request *nodepb.JoinReques
 		if err := state.CheckUnlocked(); err != nil {
 			return err
 		}
-		if service.rejoinKeys.verifyTicket(caller.NodeID, request.RejoinTicket) != nil {
+		if admission, _ := service.verifyRejoinTicket(caller.NodeID, request.RejoinTicket); admission != nil {
 			return nil
 		}
 		checkTime := state.GetTokenCheckTime(service.replica.group.GetTime(), request.HasJoined || mayHavePieces(ctx, request))
@@ -57,6 +58,10 @@ func (service *nodeService) Join(ctx context.Context, request *nodepb.JoinReques
 	return &nodepb.JoinResponse{Alias: node.Alias, Region: state.GetRegionName(fleet.RegionID(node.Region))}, nil
 }
 
+func (service *nodeService) verifyRejoinTicket(id ids.NodeID, ticket []byte) (admission *controlpb.NodeAdmission, isOutdated bool) {
+	return service.rejoinKeys.verifyTicket(id, ticket, service.replica.state.GetOldestTicketGeneration(service.replica.group.GetTime()))
+}
+
 // mayHavePieces holds for every node of feature.Version1, which does not state whether it has any.
 func mayHavePieces(ctx context.Context, request *nodepb.JoinRequest) bool {
 	return request.HasPieces || feature.GetCallerVersion(ctx) < feature.Version2
@@ -75,6 +80,7 @@ func (service *nodeService) admitNode(
 	}
 	view, _ := service.replica.state.GetView()
 	profile := newNodeProfile(&nodepb.HeartbeatRequest{Version: request.Version})
+	admission, hasOutdatedTicket := service.verifyRejoinTicket(caller.NodeID, request.RejoinTicket)
 	return service.replica.proposeCommand(
 		ctx,
 		&controlpb.Command{Operation: &controlpb.Command_JoinNode{JoinNode: &controlpb.JoinNode{
@@ -84,7 +90,7 @@ func (service *nodeService) admitNode(
 			Full:         clampByteCount(request.FreeBytes) < settings.NodeMinimumFreeSpace.Get(view.Settings),
 			NeedsListing: mayHavePieces(ctx, request) && service.replica.state.GetIncarnation() != 0,
 			IsRejoin:     request.HasJoined || mayHavePieces(ctx, request),
-			Admission:    service.rejoinKeys.verifyTicket(caller.NodeID, request.RejoinTicket),
+			Admission:    admission, HasOutdatedTicket: hasOutdatedTicket,
 		}}},
 	)
 }

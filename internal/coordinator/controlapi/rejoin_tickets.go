@@ -44,19 +44,22 @@ func (key rejoinTicketKey) verifyTicket(id ids.NodeID, ticket []byte) *controlpb
 	return admission
 }
 
-// rejoinTicketKeys refuses the tickets of earlier generations, with which a thief could admit any node.
+// rejoinTicketKeys has a key for each generation. A thief of an earlier one can make a ticket for any node.
 type rejoinTicketKeys struct{ masterkey.Derived[[32]byte] }
 
 func (keys rejoinTicketKeys) issueTicket(node *controlpb.NodeRecord) []byte {
 	return rejoinTicketKey(keys.GetActiveValue()).issueTicket(node)
 }
 
-// verifyTicket accepts a later generation, whose activation an override may have lost.
-func (keys rejoinTicketKeys) verifyTicket(id ids.NodeID, ticket []byte) *controlpb.NodeAdmission {
-	for generation := keys.GetUsage().Active; generation <= keys.GetNewestGeneration(); generation++ {
+// verifyTicket accepts the generations from oldest on, also a later one whose activation an override may have lost.
+func (keys rejoinTicketKeys) verifyTicket(
+	id ids.NodeID, ticket []byte, oldest ids.SecretsGeneration,
+) (admission *controlpb.NodeAdmission, isOutdated bool) {
+	active := keys.GetUsage().Active
+	for generation := min(oldest, active); generation <= keys.GetNewestGeneration(); generation++ {
 		if admission := rejoinTicketKey(keys.GetValue(generation)).verifyTicket(id, ticket); admission != nil {
-			return admission
+			return admission, generation < active
 		}
 	}
-	return nil
+	return nil, false
 }

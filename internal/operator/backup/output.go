@@ -108,7 +108,7 @@ func (output *Output) StageCoordinators(ctx context.Context, restorer *Restorer)
 func (output *Output) recordProgress(restorer *Restorer) error {
 	description, err := json.Marshal([]any{
 		restorer.bootstrap, restorer.aliasGap, restorer.incarnation, restorer.accessLock, restorer.backupTime,
-		restorer.controlStartTime, restorer.controlBackupTime,
+		restorer.controlStartTime, restorer.controlBackupTime, restorer.laterRevocations,
 	})
 	if err != nil {
 		return err

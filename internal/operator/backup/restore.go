@@ -62,6 +62,7 @@ type Restorer struct {
 	expiryWarning string
 	// backupGeneration is the generation of the secrets that was active at the time of the backup.
 	backupGeneration ids.SecretsGeneration
+	laterRevocations []string
 }
 
 // RestoreOptions configures NewRestorer.
@@ -96,7 +97,7 @@ func NewRestorer(ctx context.Context, directory string, authority *clustersetup.
 	if err != nil {
 		return nil, err
 	}
-	if backup.point != nil { // A running backup may have added the point during the call.
+	if backup.isContinuous { // A running backup may have added the point during the call.
 		options.WallTime = options.WallTime.Add(time.Since(calledAt))
 	}
 	restorer, err := planRestore(backup, authority, options)
@@ -111,6 +112,9 @@ func (restorer *Restorer) Close() error { return restorer.source.close() }
 
 // ListWarnings describes the damage of the backup that the restore has avoided.
 func (restorer *Restorer) ListWarnings() []string { return restorer.source.warnings }
+
+// ListLaterRevocations describes the access that the restore withdraws because a later restore point lacks it.
+func (restorer *Restorer) ListLaterRevocations() []string { return restorer.laterRevocations }
 
 func planRestore(backup *source, authority *clustersetup.Authority, options RestoreOptions) (*Restorer, error) {
 	manifest := backup.manifest
@@ -137,7 +141,8 @@ func planRestore(backup *source, authority *clustersetup.Authority, options Rest
 		options.WallTime = attempt.WallTime
 	}
 	authority.StartTime = chooseShardStartTime(manifest, authority, options.WallTime)
-	summary, err := readControlSummary(backup)
+	controlStartTime := chooseControlStartTime(manifest, options.WallTime)
+	summary, err := readControlSummary(backup, controlStartTime)
 	if err != nil {
 		return nil, err
 	}
@@ -184,7 +189,8 @@ func planRestore(backup *source, authority *clustersetup.Authority, options Rest
 		aliasGap:          options.AliasGap,
 		masterKeys:        masterKeys,
 		backupTime:        manifest.CreatedAt,
-		controlStartTime:  chooseControlStartTime(manifest, options.WallTime),
+		controlStartTime:  controlStartTime,
+		laterRevocations:  summary.laterRevocations,
 		controlBackupTime: manifest.Dumps[ids.ControlGroup].Time,
 		expiryWarning:     expiryWarning,
 		backupGeneration:  summary.generation,
@@ -241,7 +247,9 @@ func (restorer *Restorer) GetGenerationWarning() string {
 		return ""
 	}
 	return fmt.Sprintf(`the restore activates generation %d of the secrets, and the backup has %d: run "nimbara cluster renew" `+
-		`for each gateway, worker and other bundle that lacks it, and check "nimbara admin secrets list-keys" before the unlock`,
+		`for each gateway, worker and other bundle that lacks it, and check "nimbara admin secrets list-keys" before the unlock. `+
+		`Nodes that joined after the backup rejoin suspended, because a thief could pose as one: `+
+		`check them in "nimbara admin nodes --state suspended", and reinstate them`,
 		generation, restorer.backupGeneration)
 }
 
@@ -310,6 +318,6 @@ func (restorer *Restorer) amendControl(store kv.Transaction, now clustertime.Tim
 	accounting.Register(core)
 	return core.ApplyRestoration(store, control.Restoration{
 		Time: now, AliasGap: restorer.aliasGap, Incarnation: restorer.incarnation, AccessLock: restorer.accessLock,
-		BackupTime: restorer.controlBackupTime, MasterKeys: restorer.masterKeys,
+		BackupTime: restorer.controlBackupTime, MasterKeys: restorer.masterKeys, LaterStates: restorer.source.laterStates,
 	})
 }

@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"slices"
 
+	"github.com/nimbara/nimbara/internal/coordinator/control"
 	"github.com/nimbara/nimbara/internal/model/clustertime"
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/operator/backup/archive"
@@ -20,10 +21,11 @@ import (
 type source struct {
 	directory string
 	// manifest has no row counts if the source is a restore point.
-	manifest Manifest
-	warnings []string
-	// point is nil for a full backup.
-	point *archive.Point
+	manifest     Manifest
+	warnings     []string
+	isContinuous bool
+	// laterStates has the newest first.
+	laterStates []control.LaterState
 	// newestIncarnation is the highest of any restore point.
 	newestIncarnation ids.Incarnation
 	// openDump is safe for concurrent use.
@@ -70,8 +72,12 @@ func openRestorePoint(ctx context.Context, directory string, options RestoreOpti
 	if err != nil {
 		return nil, fmt.Errorf("backup %s: %w", directory, err)
 	}
+	laterStates, err := readLaterStates(ctx, point)
+	if err != nil {
+		return nil, errors.Join(fmt.Errorf("read the later revocations in backup %s: %w", directory, err), point.Close())
+	}
 	return &source{
-		directory: directory, manifest: newPointManifest(point.Checkpoint), warnings: point.Warnings, point: point,
+		directory: directory, manifest: newPointManifest(point.Checkpoint), warnings: point.Warnings, isContinuous: true, laterStates: laterStates,
 		newestIncarnation: end.Incarnation, close: point.Close,
 		openDump: func(group ids.GroupID) (io.ReadCloser, error) {
 			return openPipe(func(pipe io.Writer) error { return point.WriteDump(pipe, group) }), nil

@@ -3,11 +3,15 @@ package backup
 import (
 	"bytes"
 	"cmp"
+	"context"
+	"io"
 
 	"github.com/nimbara/nimbara/internal/model/settings"
 
 	"github.com/nimbara/nimbara/internal/coordinator/control"
+	"github.com/nimbara/nimbara/internal/model/clustertime"
 	"github.com/nimbara/nimbara/internal/model/ids"
+	"github.com/nimbara/nimbara/internal/operator/backup/archive"
 	"github.com/nimbara/nimbara/internal/replication/kv"
 	"github.com/nimbara/nimbara/internal/replication/storage"
 	"github.com/nimbara/nimbara/proto/replicationpb"
@@ -21,40 +25,64 @@ type controlSummary struct {
 	settings    settings.Values
 	revocations []*securitypb.Revocation
 	generation  ids.SecretsGeneration
+	// laterRevocations describes the changes from source.laterStates, which revocations includes.
+	laterRevocations []string
 }
 
-func readControlSummary(backup *source) (controlSummary, error) {
+// readControlSummary applies backup.laterStates at now.
+func readControlSummary(backup *source, now clustertime.Time) (controlSummary, error) {
 	file, err := backup.openDump(ids.ControlGroup)
 	if err != nil {
 		return controlSummary{}, err
 	}
 	defer file.Close()
-	dump, err := storage.NewDumpReader(file)
+	state, header, err := readPartialControlState(file)
 	if err != nil {
 		return controlSummary{}, err
 	}
-	state := control.NewState()
-	summaryRows := kv.NewMemory()
-	for dump.Next() {
-		if bytes.HasPrefix(dump.Key(), []byte{byte(control.TagIncarnation)}) ||
-			control.IsRevocationKey(dump.Key()) || control.IsActiveSecretsKey(dump.Key()) || state.IsSettingKey(dump.Key()) {
-			summaryRows.Set(bytes.Clone(dump.Key()), bytes.Clone(dump.Value()))
-		}
-	}
-	if err := dump.GetError(); err != nil {
-		return controlSummary{}, err
-	}
-	if err := state.Load(summaryRows); err != nil {
-		return controlSummary{}, err
-	}
+	laterRevocations := state.ApplyLaterRevocations(kv.NewMemory(), backup.laterStates, now)
 	view, _ := state.GetView()
 	return controlSummary{
 		settings:    view.Settings,
-		membership:  dump.Header.State.GetMembership(),
+		membership:  header.State.GetMembership(),
 		incarnation: state.GetAnnouncedIncarnation(),
 		revocations: state.ListRevocations(),
 		generation:  state.GetSecretsGeneration(),
+
+		laterRevocations: laterRevocations,
 	}, nil
+}
+
+// readPartialControlState loads only the rows that a controlSummary depends on.
+func readPartialControlState(source io.Reader) (*control.State, *replicationpb.SnapshotHeader, error) {
+	dump, err := storage.NewDumpReader(source)
+	if err != nil {
+		return nil, nil, err
+	}
+	state := control.NewState()
+	rows := kv.NewMemory()
+	for dump.Next() {
+		if bytes.HasPrefix(dump.Key(), []byte{byte(control.TagIncarnation)}) ||
+			state.IsCredentialKey(dump.Key()) || control.IsActiveSecretsKey(dump.Key()) || state.IsSettingKey(dump.Key()) {
+			rows.Set(bytes.Clone(dump.Key()), bytes.Clone(dump.Value()))
+		}
+	}
+	if err := dump.GetError(); err != nil {
+		return nil, nil, err
+	}
+	return state, dump.Header, state.Load(rows)
+}
+
+// readLaterStates returns what the archive knows of the credentials after point.
+func readLaterStates(ctx context.Context, point *archive.Point) (laterStates []control.LaterState, err error) {
+	err = point.VisitLaterControlStates(ctx, func(later *archive.Point, hasSameLog bool) error {
+		dump := openPipe(func(pipe io.Writer) error { return later.WriteDump(pipe, ids.ControlGroup) })
+		defer dump.Close()
+		state, _, err := readPartialControlState(dump)
+		laterStates = append(laterStates, control.LaterState{State: state, HasSameLog: hasSameLog})
+		return err
+	})
+	return laterStates, err
 }
 
 // listMembers returns the address of each coordinator that had not been removed at the time

@@ -121,6 +121,9 @@ func (state *State) ObserveFacts(change *control.Change, alias ids.NodeAlias, be
 	case after.HasAny(fleet.Disqualified) && state.GetReputation(alias).Status != reputation.StatusDisqualified:
 		reason := cmp.Or(change.RetirementReason, "the node was offline for too long")
 		update.editReputation(alias).Disqualify(change.Time, reason)
+	case after.HasAny(fleet.Suspended) && before == 0 && !state.GetReputation(alias).IsSuspended() &&
+		change.FeatureVersion >= feature.Version5: // See controlpb.JoinNode.HasOutdatedTicket.
+		update.editReputation(alias).Suspend(change.Time, "rejoined after a restore with a ticket of retired secrets, which a thief can forge")
 	case isExiting(after) && !before.HasAny(fleet.Exiting) && change.FeatureVersion >= feature.Version4:
 		update.editReputation(alias).UpdateSampleRequest(true, change.Time)
 	default:

@@ -23,7 +23,8 @@ Its directory contains the master key of the live cluster. Delete it after the t
 `
 
 const replaceInstructions = `Access is locked, except for the admin bundle %s. Once the coordinators run, use it to repeat
-each revocation, key rotation, suspension and account deletion since %s. Then:
+each revocation, key rotation, suspension and account deletion since %s
+that is not listed above. Then:
   nimbara admin access unlock --yes
 Garbage collection, audits and accounting stay paused. Once the nodes are online:
   nimbara admin reconcile
@@ -113,6 +114,9 @@ func (options *restoreOptions) restoreCluster(command *cobra.Command, directory 
 	}
 	defer restorer.Close()
 	options.printRestorePoint(command, restorer)
+	for _, revocation := range restorer.ListLaterRevocations() {
+		command.Printf("As in the later restore points, %s.\n", revocation)
+	}
 	printZoneWarning(command, authority)
 	for _, warning := range []string{restorer.GetExpiryWarning(), restorer.GetGenerationWarning()} {
 		if warning != "" {

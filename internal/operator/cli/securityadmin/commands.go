@@ -96,6 +96,9 @@ func newUnlockCommand() *cobra.Command {
 					"that the restore or override has lost is undone, unless you have repeated it",
 			)
 		}
+		if lock, err := run.Client.FetchAccessLock(ctx); lock == nil {
+			return "Access was not locked, so nothing has changed. A restored cluster is locked until its first unlock.", err
+		}
 		return "Access is unlocked.", run.Client.UnlockAccess(ctx, options)
 	})
 	adminaction.SetDefaultTimeout(command, unlockTimeout)
