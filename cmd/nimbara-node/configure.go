@@ -8,6 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/nimbara/nimbara/internal/model/settings"
 	"github.com/nimbara/nimbara/internal/node/storagenode"
 )
 
@@ -50,6 +51,13 @@ func applyConfigFlags(command *cobra.Command, config *storagenode.Config) (flagC
 		if parsed := command.Flags().Lookup(flag.name); parsed.Changed {
 			*flag.field = parsed.Value.String()
 			flagCount++
+		}
+	}
+	for _, name := range []string{"allocation", "send-limit"} {
+		if text := command.Flags().Lookup(name).Value.String(); text != "" {
+			if _, err := settings.ParseBytes(text); err != nil {
+				return 0, fmt.Errorf("--%s: %w", name, err)
+			}
 		}
 	}
 	if config.JoinToken == "-" {

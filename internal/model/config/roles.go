@@ -155,7 +155,7 @@ func parseMemorySize(key, value string, minSize int64) (int64, error) {
 	if value == "" {
 		return 0, nil
 	}
-	size, err := settings.ParseBytes(value)
+	size, err := settings.ParseStoredBytes(value)
 	if err != nil {
 		return 0, fmt.Errorf("%s: %w", key, err)
 	}

@@ -25,7 +25,7 @@ var (
 		Name:    "gc.memory_budget",
 		Default: "256MiB",
 		Help:    "Bytes of filters that a coordinator builds at once. A shard that needs more is scanned once per range of nodes.",
-	}, restrictRange(ParseBytes, 1<<10, 1<<40))
+	}, restrictRange(ParseStoredBytes, 1<<10, 1<<40))
 	GCFalsePositiveRate = defineFloat(Definition{
 		Name: "gc.false_positive_rate", Default: "0.03",
 		Help: "Fraction of a node's garbage that one filter misses. A lower rate makes filters larger.",

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"math"
+	"regexp"
 	"strconv"
 	"strings"
 	"time"
@@ -38,7 +39,7 @@ func defineDuration(definition Definition, minimum time.Duration) Setting[time.D
 	return define(definition, restrictRange(ParseDuration, minimum, maxDuration))
 }
 
-func defineBytes(definition Definition) Setting[int64] { return define(definition, ParseBytes) }
+func defineBytes(definition Definition) Setting[int64] { return define(definition, ParseStoredBytes) }
 
 const (
 	day = 24 * time.Hour
@@ -61,8 +62,34 @@ func ParseDuration(text string) (time.Duration, error) {
 	return time.ParseDuration(text)
 }
 
-// ParseBytes accepts a byte count with an optional unit ("50MB", "29KiB").
+var (
+	thousandsSeparatorPattern = regexp.MustCompile(`^[1-9][0-9]{0,2}\.[0-9]{3}([^0-9]|$)`)
+	bitUnitPattern            = regexp.MustCompile(`[KMGTPE]i?b$`)
+	fractionalBytePattern     = regexp.MustCompile(`\.[0-9]*[1-9][0-9]*\s*[bB]?$`)
+	nonzeroPattern            = regexp.MustCompile(`[1-9]`)
+)
+
+// ParseBytes accepts a byte count with an optional unit ("50MB", "29KiB"), unless it has two plausible meanings.
 func ParseBytes(text string) (int64, error) {
+	count, err := ParseStoredBytes(text)
+	text = strings.TrimSpace(text)
+	switch {
+	case err != nil:
+		return 0, err
+	case thousandsSeparatorPattern.MatchString(text):
+		return 0, fmt.Errorf("byte count %q may have a thousands separator, expected a form such as 1500MB or 1.5GB", text)
+	case bitUnitPattern.MatchString(text):
+		return 0, fmt.Errorf("byte count %q has a unit of bits, expected one that ends in B, such as MB", text)
+	case fractionalBytePattern.MatchString(text), count == 0 && nonzeroPattern.MatchString(text):
+		return 0, fmt.Errorf("byte count %q is a fraction of a byte, expected a form such as 0.5TB", text)
+	default:
+		return count, nil
+	}
+}
+
+// ParseStoredBytes is ParseBytes for the text of a log entry or a configuration file, whose meaning never changes.
+// It rounds down, takes a period for a decimal point, and ignores the case of the unit.
+func ParseStoredBytes(text string) (int64, error) {
 	// humanize drops commas, which would read "1,5MB" as 15 MB.
 	if strings.Contains(text, ",") {
 		return 0, fmt.Errorf("byte count %q contains a comma, expected a form such as 1.5MB", text)

@@ -19,5 +19,5 @@ var (
 	ServiceMinimumRate = define(Definition{
 		Name: "service.minimum_rate", Default: "64kB",
 		Help: "Timeouts do not count, but errors do, while a node delivers this many bytes per second to all readers.",
-	}, restrictRange(ParseBytes, 1000, 1<<40))
+	}, restrictRange(ParseStoredBytes, 1000, 1<<40))
 )

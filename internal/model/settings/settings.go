@@ -119,7 +119,23 @@ func ParseAssignments(assignments []string) (map[string]string, error) {
 		if !found {
 			return nil, fmt.Errorf("setting %q has no value, expected KEY=VALUE", assignment)
 		}
-		overrides[strings.ToLower(strings.TrimSpace(name))] = strings.TrimSpace(value)
+		name = strings.ToLower(strings.TrimSpace(name))
+		overrides[name] = strings.TrimSpace(value)
+		if err := checkByteCount(name, overrides[name]); err != nil {
+			return nil, err
+		}
 	}
 	return overrides, nil
+}
+
+// checkByteCount applies ParseBytes to text if the setting name takes it for a byte count, which alone has the type int64.
+func checkByteCount(name, text string) error {
+	value, _ := parseOverride(name, text) // WithOverrides reports an invalid value.
+	if _, isByteCount := value.(int64); !isByteCount {
+		return nil
+	}
+	if _, err := ParseBytes(text); err != nil {
+		return fmt.Errorf("setting %s: %w", name, err)
+	}
+	return nil
 }

@@ -1,6 +1,7 @@
 package settings
 
 import (
+	"strings"
 	"testing"
 	"time"
 )
@@ -52,4 +53,19 @@ func FuzzAssignment(f *testing.F) {
 			t.Errorf("%q set a negative value", assignment)
 		}
 	})
+}
+
+func TestAmbiguousByteCountIsRefusedOnlyAsInput(t *testing.T) {
+	for text, expectedCause := range map[string]string{
+		"0.5": "fraction", "2.5B": "fraction", "0.0001kB": "fraction", "1.000GB": "thousands separator", "20Mb": "bits",
+		"0": "", "0.5TB": "", "0.125GB": "", "1.25GiB": "", "20mb": "", "1500 MB": "",
+	} {
+		_, err := ParseAssignments([]string{"repair.bandwidth_limit=" + text})
+		if (err == nil) != (expectedCause == "") || err != nil && !strings.Contains(err.Error(), expectedCause) {
+			t.Errorf("the assignment of %q returned %v, expected the cause %q", text, err, expectedCause)
+		}
+		if _, err := (Values{}).WithOverrides(map[string]string{"repair.bandwidth_limit": text}); err != nil {
+			t.Errorf("the stored value %q returned %v, expected no error", text, err)
+		}
+	}
 }

@@ -97,7 +97,7 @@ func (config Config) Validate() error {
 
 // parseSendLimit returns 0 for no limit.
 func (config Config) parseSendLimit() (int64, error) {
-	limit, err := settings.ParseBytes(cmp.Or(config.SendLimit, "0"))
+	limit, err := settings.ParseStoredBytes(cmp.Or(config.SendLimit, "0"))
 	if err != nil {
 		return 0, fmt.Errorf("send_limit: %w", err)
 	}
@@ -109,7 +109,7 @@ func (config Config) parseSendLimit() (int64, error) {
 }
 
 func (config Config) parseAllocation() (int64, error) {
-	allocation, err := settings.ParseBytes(config.Allocation)
+	allocation, err := settings.ParseStoredBytes(config.Allocation)
 	if err != nil {
 		return 0, fmt.Errorf("allocation: %w", err)
 	}

@@ -33,6 +33,7 @@ func Execute(root *cobra.Command) {
 	root.SilenceErrors = true
 	root.SetOut(os.Stdout)
 	explainUsageErrors(root)
+	wrapFlagValues(root)
 	err := addLogFlags(root)
 	if err == nil {
 		err = root.ExecuteContext(ctx)
