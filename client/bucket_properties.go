@@ -148,15 +148,23 @@ func (client *Client) configureBucket(ctx context.Context, operation, bucket str
 	}
 	info, err := client.fetchBucket(ctx, bucket)
 	if err == nil {
-		requestID := newIdentifier()
-		_, err = commitBucketChange(ctx, client, controlpb.BucketsClient.ConfigureBucket,
-			func(applyDeadline int64) *controlpb.ConfigureBucketRequest {
-				return &controlpb.ConfigureBucketRequest{
-					BucketId: info.GetId(), Change: change, RequestId: requestID, ApplyDeadline: applyDeadline,
-				}
-			})
+		err = client.commitConfiguration(ctx, info, change)
 	}
 	return wrapError(operation, bucket, "", explainUnimplemented(err))
+}
+
+// commitConfiguration returns ErrPreconditionFailed if info has a revision that is no longer the bucket's.
+func (client *Client) commitConfiguration(ctx context.Context, info *controlpb.BucketInfo, change *metadatapb.BucketChange,
+) error {
+	requestID := newIdentifier()
+	_, err := commitBucketChange(ctx, client, controlpb.BucketsClient.ConfigureBucket,
+		func(applyDeadline int64) *controlpb.ConfigureBucketRequest {
+			return &controlpb.ConfigureBucketRequest{
+				BucketId: info.GetId(), Change: change, RequestId: requestID, ApplyDeadline: applyDeadline,
+				ExpectedRevision: info.ConfigurationRevision,
+			}
+		})
+	return err
 }
 
 // validateChange refuses text that is not UTF-8, and a size that no coordinator receives.

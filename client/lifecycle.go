@@ -3,11 +3,17 @@ package client
 import (
 	"context"
 	"crypto/rand"
+	"errors"
 	"fmt"
 	"time"
 
+	"github.com/nimbara/nimbara/internal/rpc/admission"
+	"github.com/nimbara/nimbara/proto/controlpb"
 	"github.com/nimbara/nimbara/proto/metadatapb"
 )
+
+// maxLifecycleAttempts lets that many concurrent updates succeed, because one of them does in each attempt.
+const maxLifecycleAttempts = 64
 
 // Tag is a tag that a lifecycle rule requires.
 type Tag struct{ Name, Value string }
@@ -45,16 +51,53 @@ type Expiration struct {
 
 // SetLifecycle replaces the lifecycle rules of a bucket. Once it has returned nil, no earlier rule deletes anything.
 func (client *Client) SetLifecycle(ctx context.Context, bucket string, rules []LifecycleRule) error {
+	change, err := newLifecycleChange(rules)
+	if err != nil {
+		return wrapError("set lifecycle of", bucket, "", err)
+	}
+	return client.configureBucket(ctx, "set lifecycle of", bucket, change)
+}
+
+// UpdateLifecycle is SetLifecycle for the rules that update derives from the current ones, and undoes no
+// concurrent change. After one it calls update again, and finally returns ErrPreconditionFailed. An error of
+// update is returned unchanged.
+func (client *Client) UpdateLifecycle(ctx context.Context, bucket string,
+	update func([]LifecycleRule) ([]LifecycleRule, error),
+) error {
+	const operation = "update lifecycle of"
+	ctx = admission.WithOperation(ctx)
+	for attemptCount := 1; ; attemptCount++ {
+		info, err := client.sendResolution(ctx, &controlpb.ResolveBucketRequest{Name: bucket, IncludesProperties: true})
+		if err != nil {
+			return wrapError(operation, bucket, "", err)
+		}
+		rules, err := update(convertAll(info.GetProperties().GetLifecycle().GetRules(), convertLifecycleRule))
+		if err != nil {
+			return err
+		}
+		change, err := newLifecycleChange(rules)
+		if err == nil {
+			err = validateChange(change)
+		}
+		if err == nil {
+			err = client.commitConfiguration(ctx, info, change)
+		}
+		if !errors.Is(err, ErrPreconditionFailed) || attemptCount == maxLifecycleAttempts {
+			return wrapError(operation, bucket, "", explainUnimplemented(err))
+		}
+	}
+}
+
+func newLifecycleChange(rules []LifecycleRule) (*metadatapb.BucketChange, error) {
 	lifecycle := &metadatapb.Lifecycle{}
 	for _, rule := range rules {
 		message, err := rule.toProto()
 		if err != nil {
-			return wrapError("set lifecycle of", bucket, "", err)
+			return nil, err
 		}
 		lifecycle.Rules = append(lifecycle.Rules, message)
 	}
-	change := &metadatapb.BucketChange{Part: &metadatapb.BucketChange_Lifecycle{Lifecycle: lifecycle}}
-	return client.configureBucket(ctx, "set lifecycle of", bucket, change)
+	return &metadatapb.BucketChange{Part: &metadatapb.BucketChange_Lifecycle{Lifecycle: lifecycle}}, nil
 }
 
 func (rule LifecycleRule) toProto() (*metadatapb.LifecycleRule, error) {

@@ -141,6 +141,7 @@ func registerComponents(registrar grpc.ServiceRegistrar, with dependencies) []fu
 	})
 	reconciler := &reconciliation.Server{
 		Groups: host, Control: state, SynchronizeControl: controlServer.Synchronize, Logger: logger,
+		ProposeControl:            controlServer.ProposeCommand,
 		GetSupersedingIncarnation: with.fence.GetSupersedingIncarnation, ListMembers: host.ListMembers,
 	}
 	lifecycles := &expiry.Service{

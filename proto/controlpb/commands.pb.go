@@ -105,6 +105,7 @@ type Command struct {
 	//	*Command_AdvanceBucketDeletion
 	//	*Command_ConfigureBucket
 	//	*Command_ConfirmBucketConfiguration
+	//	*Command_AdoptBucketConfiguration
 	//	*Command_RaiseStoreCounters
 	//	*Command_SetNodeProfiles
 	//	*Command_RecordWallTime
@@ -256,6 +257,15 @@ func (x *Command) GetConfirmBucketConfiguration() *ConfirmBucketConfiguration {
 	return nil
 }
 
+func (x *Command) GetAdoptBucketConfiguration() *AdoptBucketConfiguration {
+	if x != nil {
+		if x, ok := x.Operation.(*Command_AdoptBucketConfiguration); ok {
+			return x.AdoptBucketConfiguration
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetRaiseStoreCounters() *RaiseStoreCounters {
 	if x != nil {
 		if x, ok := x.Operation.(*Command_RaiseStoreCounters); ok {
@@ -345,6 +355,10 @@ type Command_ConfirmBucketConfiguration struct {
 	ConfirmBucketConfiguration *ConfirmBucketConfiguration `protobuf:"bytes,11,opt,name=confirm_bucket_configuration,json=confirmBucketConfiguration,proto3,oneof"`
 }
 
+type Command_AdoptBucketConfiguration struct {
+	AdoptBucketConfiguration *AdoptBucketConfiguration `protobuf:"bytes,12,opt,name=adopt_bucket_configuration,json=adoptBucketConfiguration,proto3,oneof"`
+}
+
 type Command_RaiseStoreCounters struct {
 	RaiseStoreCounters *RaiseStoreCounters `protobuf:"bytes,20,opt,name=raise_store_counters,json=raiseStoreCounters,proto3,oneof"`
 }
@@ -384,6 +398,8 @@ func (*Command_AdvanceBucketDeletion) isCommand_Operation() {}
 func (*Command_ConfigureBucket) isCommand_Operation() {}
 
 func (*Command_ConfirmBucketConfiguration) isCommand_Operation() {}
+
+func (*Command_AdoptBucketConfiguration) isCommand_Operation() {}
 
 func (*Command_RaiseStoreCounters) isCommand_Operation() {}
 
@@ -2615,8 +2631,10 @@ type ConfigureBucket struct {
 	BucketId      uint64                   `protobuf:"varint,1,opt,name=bucket_id,json=bucketId,proto3" json:"bucket_id,omitempty"`
 	Change        *metadatapb.BucketChange `protobuf:"bytes,2,opt,name=change,proto3" json:"change,omitempty"`
 	ApplyDeadline int64                    `protobuf:"varint,3,opt,name=apply_deadline,json=applyDeadline,proto3" json:"apply_deadline,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// If set, the command is rejected unless the bucket's configuration has this revision.
+	ExpectedRevision *uint64 `protobuf:"varint,4,opt,name=expected_revision,json=expectedRevision,proto3,oneof" json:"expected_revision,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ConfigureBucket) Reset() {
@@ -2670,6 +2688,66 @@ func (x *ConfigureBucket) GetApplyDeadline() int64 {
 	return 0
 }
 
+func (x *ConfigureBucket) GetExpectedRevision() uint64 {
+	if x != nil && x.ExpectedRevision != nil {
+		return *x.ExpectedRevision
+	}
+	return 0
+}
+
+// AdoptBucketConfiguration merges a shard's configuration, which the control group may have lost, into the bucket's.
+type AdoptBucketConfiguration struct {
+	state         protoimpl.MessageState          `protogen:"open.v1"`
+	BucketId      uint64                          `protobuf:"varint,1,opt,name=bucket_id,json=bucketId,proto3" json:"bucket_id,omitempty"`
+	Configuration *metadatapb.BucketConfiguration `protobuf:"bytes,2,opt,name=configuration,proto3" json:"configuration,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AdoptBucketConfiguration) Reset() {
+	*x = AdoptBucketConfiguration{}
+	mi := &file_controlpb_commands_proto_msgTypes[33]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AdoptBucketConfiguration) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AdoptBucketConfiguration) ProtoMessage() {}
+
+func (x *AdoptBucketConfiguration) ProtoReflect() protoreflect.Message {
+	mi := &file_controlpb_commands_proto_msgTypes[33]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AdoptBucketConfiguration.ProtoReflect.Descriptor instead.
+func (*AdoptBucketConfiguration) Descriptor() ([]byte, []int) {
+	return file_controlpb_commands_proto_rawDescGZIP(), []int{33}
+}
+
+func (x *AdoptBucketConfiguration) GetBucketId() uint64 {
+	if x != nil {
+		return x.BucketId
+	}
+	return 0
+}
+
+func (x *AdoptBucketConfiguration) GetConfiguration() *metadatapb.BucketConfiguration {
+	if x != nil {
+		return x.Configuration
+	}
+	return nil
+}
+
 // ConfirmBucketConfiguration states that every shard has applied a revision.
 type ConfirmBucketConfiguration struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2681,7 +2759,7 @@ type ConfirmBucketConfiguration struct {
 
 func (x *ConfirmBucketConfiguration) Reset() {
 	*x = ConfirmBucketConfiguration{}
-	mi := &file_controlpb_commands_proto_msgTypes[33]
+	mi := &file_controlpb_commands_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2693,7 +2771,7 @@ func (x *ConfirmBucketConfiguration) String() string {
 func (*ConfirmBucketConfiguration) ProtoMessage() {}
 
 func (x *ConfirmBucketConfiguration) ProtoReflect() protoreflect.Message {
-	mi := &file_controlpb_commands_proto_msgTypes[33]
+	mi := &file_controlpb_commands_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2706,7 +2784,7 @@ func (x *ConfirmBucketConfiguration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmBucketConfiguration.ProtoReflect.Descriptor instead.
 func (*ConfirmBucketConfiguration) Descriptor() ([]byte, []int) {
-	return file_controlpb_commands_proto_rawDescGZIP(), []int{33}
+	return file_controlpb_commands_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *ConfirmBucketConfiguration) GetBucketId() uint64 {
@@ -2727,8 +2805,7 @@ var File_controlpb_commands_proto protoreflect.FileDescriptor
 
 const file_controlpb_commands_proto_rawDesc = "" +
 	"\n" +
-	"\x18controlpb/commands.proto\x12\x12nimbara.control.v1\x1a\x17controlpb/records.proto\x1a\x17metadatapb/bucket.proto\"\xa2\n" +
-	"\n" +
+	"\x18controlpb/commands.proto\x12\x12nimbara.control.v1\x1a\x17controlpb/records.proto\x1a\x17metadatapb/bucket.proto\"\x90\v\n" +
 	"\aCommand\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x12%\n" +
@@ -2744,7 +2821,8 @@ const file_controlpb_commands_proto_rawDesc = "" +
 	"\x17advance_bucket_deletion\x18\t \x01(\v2).nimbara.control.v1.AdvanceBucketDeletionH\x00R\x15advanceBucketDeletion\x12P\n" +
 	"\x10configure_bucket\x18\n" +
 	" \x01(\v2#.nimbara.control.v1.ConfigureBucketH\x00R\x0fconfigureBucket\x12r\n" +
-	"\x1cconfirm_bucket_configuration\x18\v \x01(\v2..nimbara.control.v1.ConfirmBucketConfigurationH\x00R\x1aconfirmBucketConfiguration\x12Z\n" +
+	"\x1cconfirm_bucket_configuration\x18\v \x01(\v2..nimbara.control.v1.ConfirmBucketConfigurationH\x00R\x1aconfirmBucketConfiguration\x12l\n" +
+	"\x1aadopt_bucket_configuration\x18\f \x01(\v2,.nimbara.control.v1.AdoptBucketConfigurationH\x00R\x18adoptBucketConfiguration\x12Z\n" +
 	"\x14raise_store_counters\x18\x14 \x01(\v2&.nimbara.control.v1.RaiseStoreCountersH\x00R\x12raiseStoreCounters\x12Q\n" +
 	"\x11set_node_profiles\x182 \x01(\v2#.nimbara.control.v1.SetNodeProfilesH\x00R\x0fsetNodeProfiles\x12N\n" +
 	"\x10record_wall_time\x183 \x01(\v2\".nimbara.control.v1.RecordWallTimeH\x00R\x0erecordWallTime\x12G\n" +
@@ -2923,11 +3001,16 @@ const file_controlpb_commands_proto_rawDesc = "" +
 	"\tbucket_id\x18\x01 \x01(\x04R\bbucketId\x12)\n" +
 	"\x10expected_attempt\x18\x02 \x01(\x04R\x0fexpectedAttempt\x124\n" +
 	"\x04step\x18\x03 \x01(\x0e2 .nimbara.control.v1.DeletionStepR\x04step\x12%\n" +
-	"\x0eapply_deadline\x18\x04 \x01(\x03R\rapplyDeadline\"\x90\x01\n" +
+	"\x0eapply_deadline\x18\x04 \x01(\x03R\rapplyDeadline\"\xd8\x01\n" +
 	"\x0fConfigureBucket\x12\x1b\n" +
 	"\tbucket_id\x18\x01 \x01(\x04R\bbucketId\x129\n" +
 	"\x06change\x18\x02 \x01(\v2!.nimbara.metadata.v1.BucketChangeR\x06change\x12%\n" +
-	"\x0eapply_deadline\x18\x03 \x01(\x03R\rapplyDeadline\"U\n" +
+	"\x0eapply_deadline\x18\x03 \x01(\x03R\rapplyDeadline\x120\n" +
+	"\x11expected_revision\x18\x04 \x01(\x04H\x00R\x10expectedRevision\x88\x01\x01B\x14\n" +
+	"\x12_expected_revision\"\x87\x01\n" +
+	"\x18AdoptBucketConfiguration\x12\x1b\n" +
+	"\tbucket_id\x18\x01 \x01(\x04R\bbucketId\x12N\n" +
+	"\rconfiguration\x18\x02 \x01(\v2(.nimbara.metadata.v1.BucketConfigurationR\rconfiguration\"U\n" +
 	"\x1aConfirmBucketConfiguration\x12\x1b\n" +
 	"\tbucket_id\x18\x01 \x01(\x04R\bbucketId\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision*\xae\x01\n" +
@@ -2952,51 +3035,53 @@ func file_controlpb_commands_proto_rawDescGZIP() []byte {
 }
 
 var file_controlpb_commands_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_controlpb_commands_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
+var file_controlpb_commands_proto_msgTypes = make([]protoimpl.MessageInfo, 37)
 var file_controlpb_commands_proto_goTypes = []any{
-	(DeletionStep)(0),                  // 0: nimbara.control.v1.DeletionStep
-	(*Command)(nil),                    // 1: nimbara.control.v1.Command
-	(*OperatorCommand)(nil),            // 2: nimbara.control.v1.OperatorCommand
-	(*SetSettings)(nil),                // 3: nimbara.control.v1.SetSettings
-	(*CreateAccount)(nil),              // 4: nimbara.control.v1.CreateAccount
-	(*UpdateAccount)(nil),              // 5: nimbara.control.v1.UpdateAccount
-	(*DeleteAccount)(nil),              // 6: nimbara.control.v1.DeleteAccount
-	(*UndeleteAccount)(nil),            // 7: nimbara.control.v1.UndeleteAccount
-	(*PurgeAccount)(nil),               // 8: nimbara.control.v1.PurgeAccount
-	(*CreateKey)(nil),                  // 9: nimbara.control.v1.CreateKey
-	(*RotateKey)(nil),                  // 10: nimbara.control.v1.RotateKey
-	(*RevokeKey)(nil),                  // 11: nimbara.control.v1.RevokeKey
-	(*ChangeCustomerKey)(nil),          // 12: nimbara.control.v1.ChangeCustomerKey
-	(*KeyOperation)(nil),               // 13: nimbara.control.v1.KeyOperation
-	(*CreateJoinToken)(nil),            // 14: nimbara.control.v1.CreateJoinToken
-	(*RevokeJoinToken)(nil),            // 15: nimbara.control.v1.RevokeJoinToken
-	(*RotateNodeKey)(nil),              // 16: nimbara.control.v1.RotateNodeKey
-	(*AssignNodes)(nil),                // 17: nimbara.control.v1.AssignNodes
-	(*DrainNodes)(nil),                 // 18: nimbara.control.v1.DrainNodes
-	(*RetireNodes)(nil),                // 19: nimbara.control.v1.RetireNodes
-	(*SetMaintenance)(nil),             // 20: nimbara.control.v1.SetMaintenance
-	(*JoinNode)(nil),                   // 21: nimbara.control.v1.JoinNode
-	(*NodeAdmission)(nil),              // 22: nimbara.control.v1.NodeAdmission
-	(*ChangeNodeAddress)(nil),          // 23: nimbara.control.v1.ChangeNodeAddress
-	(*UpdateLiveness)(nil),             // 24: nimbara.control.v1.UpdateLiveness
-	(*NodeSpace)(nil),                  // 25: nimbara.control.v1.NodeSpace
-	(*RaiseStoreCounters)(nil),         // 26: nimbara.control.v1.RaiseStoreCounters
-	(*SetNodeProfiles)(nil),            // 27: nimbara.control.v1.SetNodeProfiles
-	(*RecordWallTime)(nil),             // 28: nimbara.control.v1.RecordWallTime
-	(*RequestExit)(nil),                // 29: nimbara.control.v1.RequestExit
-	(*MarkExited)(nil),                 // 30: nimbara.control.v1.MarkExited
-	(*CreateBucket)(nil),               // 31: nimbara.control.v1.CreateBucket
-	(*AdvanceBucketDeletion)(nil),      // 32: nimbara.control.v1.AdvanceBucketDeletion
-	(*ConfigureBucket)(nil),            // 33: nimbara.control.v1.ConfigureBucket
-	(*ConfirmBucketConfiguration)(nil), // 34: nimbara.control.v1.ConfirmBucketConfiguration
-	nil,                                // 35: nimbara.control.v1.SetSettings.OverridesEntry
-	nil,                                // 36: nimbara.control.v1.SetNodeProfiles.ProfilesEntry
-	(*RegionRule)(nil),                 // 37: nimbara.control.v1.RegionRule
-	(*FleetPrecondition)(nil),          // 38: nimbara.control.v1.FleetPrecondition
-	(Permission)(0),                    // 39: nimbara.control.v1.Permission
-	(*NodeProfile)(nil),                // 40: nimbara.control.v1.NodeProfile
-	(*StoreCounter)(nil),               // 41: nimbara.control.v1.StoreCounter
-	(*metadatapb.BucketChange)(nil),    // 42: nimbara.metadata.v1.BucketChange
+	(DeletionStep)(0),                      // 0: nimbara.control.v1.DeletionStep
+	(*Command)(nil),                        // 1: nimbara.control.v1.Command
+	(*OperatorCommand)(nil),                // 2: nimbara.control.v1.OperatorCommand
+	(*SetSettings)(nil),                    // 3: nimbara.control.v1.SetSettings
+	(*CreateAccount)(nil),                  // 4: nimbara.control.v1.CreateAccount
+	(*UpdateAccount)(nil),                  // 5: nimbara.control.v1.UpdateAccount
+	(*DeleteAccount)(nil),                  // 6: nimbara.control.v1.DeleteAccount
+	(*UndeleteAccount)(nil),                // 7: nimbara.control.v1.UndeleteAccount
+	(*PurgeAccount)(nil),                   // 8: nimbara.control.v1.PurgeAccount
+	(*CreateKey)(nil),                      // 9: nimbara.control.v1.CreateKey
+	(*RotateKey)(nil),                      // 10: nimbara.control.v1.RotateKey
+	(*RevokeKey)(nil),                      // 11: nimbara.control.v1.RevokeKey
+	(*ChangeCustomerKey)(nil),              // 12: nimbara.control.v1.ChangeCustomerKey
+	(*KeyOperation)(nil),                   // 13: nimbara.control.v1.KeyOperation
+	(*CreateJoinToken)(nil),                // 14: nimbara.control.v1.CreateJoinToken
+	(*RevokeJoinToken)(nil),                // 15: nimbara.control.v1.RevokeJoinToken
+	(*RotateNodeKey)(nil),                  // 16: nimbara.control.v1.RotateNodeKey
+	(*AssignNodes)(nil),                    // 17: nimbara.control.v1.AssignNodes
+	(*DrainNodes)(nil),                     // 18: nimbara.control.v1.DrainNodes
+	(*RetireNodes)(nil),                    // 19: nimbara.control.v1.RetireNodes
+	(*SetMaintenance)(nil),                 // 20: nimbara.control.v1.SetMaintenance
+	(*JoinNode)(nil),                       // 21: nimbara.control.v1.JoinNode
+	(*NodeAdmission)(nil),                  // 22: nimbara.control.v1.NodeAdmission
+	(*ChangeNodeAddress)(nil),              // 23: nimbara.control.v1.ChangeNodeAddress
+	(*UpdateLiveness)(nil),                 // 24: nimbara.control.v1.UpdateLiveness
+	(*NodeSpace)(nil),                      // 25: nimbara.control.v1.NodeSpace
+	(*RaiseStoreCounters)(nil),             // 26: nimbara.control.v1.RaiseStoreCounters
+	(*SetNodeProfiles)(nil),                // 27: nimbara.control.v1.SetNodeProfiles
+	(*RecordWallTime)(nil),                 // 28: nimbara.control.v1.RecordWallTime
+	(*RequestExit)(nil),                    // 29: nimbara.control.v1.RequestExit
+	(*MarkExited)(nil),                     // 30: nimbara.control.v1.MarkExited
+	(*CreateBucket)(nil),                   // 31: nimbara.control.v1.CreateBucket
+	(*AdvanceBucketDeletion)(nil),          // 32: nimbara.control.v1.AdvanceBucketDeletion
+	(*ConfigureBucket)(nil),                // 33: nimbara.control.v1.ConfigureBucket
+	(*AdoptBucketConfiguration)(nil),       // 34: nimbara.control.v1.AdoptBucketConfiguration
+	(*ConfirmBucketConfiguration)(nil),     // 35: nimbara.control.v1.ConfirmBucketConfiguration
+	nil,                                    // 36: nimbara.control.v1.SetSettings.OverridesEntry
+	nil,                                    // 37: nimbara.control.v1.SetNodeProfiles.ProfilesEntry
+	(*RegionRule)(nil),                     // 38: nimbara.control.v1.RegionRule
+	(*FleetPrecondition)(nil),              // 39: nimbara.control.v1.FleetPrecondition
+	(Permission)(0),                        // 40: nimbara.control.v1.Permission
+	(*NodeProfile)(nil),                    // 41: nimbara.control.v1.NodeProfile
+	(*StoreCounter)(nil),                   // 42: nimbara.control.v1.StoreCounter
+	(*metadatapb.BucketChange)(nil),        // 43: nimbara.metadata.v1.BucketChange
+	(*metadatapb.BucketConfiguration)(nil), // 44: nimbara.metadata.v1.BucketConfiguration
 }
 var file_controlpb_commands_proto_depIdxs = []int32{
 	2,  // 0: nimbara.control.v1.Command.operator:type_name -> nimbara.control.v1.OperatorCommand
@@ -3008,49 +3093,51 @@ var file_controlpb_commands_proto_depIdxs = []int32{
 	31, // 6: nimbara.control.v1.Command.create_bucket:type_name -> nimbara.control.v1.CreateBucket
 	32, // 7: nimbara.control.v1.Command.advance_bucket_deletion:type_name -> nimbara.control.v1.AdvanceBucketDeletion
 	33, // 8: nimbara.control.v1.Command.configure_bucket:type_name -> nimbara.control.v1.ConfigureBucket
-	34, // 9: nimbara.control.v1.Command.confirm_bucket_configuration:type_name -> nimbara.control.v1.ConfirmBucketConfiguration
-	26, // 10: nimbara.control.v1.Command.raise_store_counters:type_name -> nimbara.control.v1.RaiseStoreCounters
-	27, // 11: nimbara.control.v1.Command.set_node_profiles:type_name -> nimbara.control.v1.SetNodeProfiles
-	28, // 12: nimbara.control.v1.Command.record_wall_time:type_name -> nimbara.control.v1.RecordWallTime
-	8,  // 13: nimbara.control.v1.Command.purge_account:type_name -> nimbara.control.v1.PurgeAccount
-	12, // 14: nimbara.control.v1.Command.change_customer_key:type_name -> nimbara.control.v1.ChangeCustomerKey
-	3,  // 15: nimbara.control.v1.OperatorCommand.set_settings:type_name -> nimbara.control.v1.SetSettings
-	4,  // 16: nimbara.control.v1.OperatorCommand.create_account:type_name -> nimbara.control.v1.CreateAccount
-	5,  // 17: nimbara.control.v1.OperatorCommand.update_account:type_name -> nimbara.control.v1.UpdateAccount
-	9,  // 18: nimbara.control.v1.OperatorCommand.create_key:type_name -> nimbara.control.v1.CreateKey
-	10, // 19: nimbara.control.v1.OperatorCommand.rotate_key:type_name -> nimbara.control.v1.RotateKey
-	11, // 20: nimbara.control.v1.OperatorCommand.revoke_key:type_name -> nimbara.control.v1.RevokeKey
-	14, // 21: nimbara.control.v1.OperatorCommand.create_join_token:type_name -> nimbara.control.v1.CreateJoinToken
-	15, // 22: nimbara.control.v1.OperatorCommand.revoke_join_token:type_name -> nimbara.control.v1.RevokeJoinToken
-	37, // 23: nimbara.control.v1.OperatorCommand.set_region_rule:type_name -> nimbara.control.v1.RegionRule
-	16, // 24: nimbara.control.v1.OperatorCommand.rotate_node_key:type_name -> nimbara.control.v1.RotateNodeKey
-	17, // 25: nimbara.control.v1.OperatorCommand.assign_nodes:type_name -> nimbara.control.v1.AssignNodes
-	18, // 26: nimbara.control.v1.OperatorCommand.drain_nodes:type_name -> nimbara.control.v1.DrainNodes
-	19, // 27: nimbara.control.v1.OperatorCommand.retire_nodes:type_name -> nimbara.control.v1.RetireNodes
-	20, // 28: nimbara.control.v1.OperatorCommand.set_maintenance:type_name -> nimbara.control.v1.SetMaintenance
-	6,  // 29: nimbara.control.v1.OperatorCommand.delete_account:type_name -> nimbara.control.v1.DeleteAccount
-	7,  // 30: nimbara.control.v1.OperatorCommand.undelete_account:type_name -> nimbara.control.v1.UndeleteAccount
-	38, // 31: nimbara.control.v1.OperatorCommand.precondition:type_name -> nimbara.control.v1.FleetPrecondition
-	35, // 32: nimbara.control.v1.SetSettings.overrides:type_name -> nimbara.control.v1.SetSettings.OverridesEntry
-	39, // 33: nimbara.control.v1.CreateKey.permissions:type_name -> nimbara.control.v1.Permission
-	13, // 34: nimbara.control.v1.ChangeCustomerKey.operation:type_name -> nimbara.control.v1.KeyOperation
-	9,  // 35: nimbara.control.v1.KeyOperation.create_key:type_name -> nimbara.control.v1.CreateKey
-	10, // 36: nimbara.control.v1.KeyOperation.rotate_key:type_name -> nimbara.control.v1.RotateKey
-	11, // 37: nimbara.control.v1.KeyOperation.revoke_key:type_name -> nimbara.control.v1.RevokeKey
-	40, // 38: nimbara.control.v1.JoinNode.profile:type_name -> nimbara.control.v1.NodeProfile
-	22, // 39: nimbara.control.v1.JoinNode.admission:type_name -> nimbara.control.v1.NodeAdmission
-	25, // 40: nimbara.control.v1.UpdateLiveness.spaces:type_name -> nimbara.control.v1.NodeSpace
-	41, // 41: nimbara.control.v1.RaiseStoreCounters.counters:type_name -> nimbara.control.v1.StoreCounter
-	36, // 42: nimbara.control.v1.SetNodeProfiles.profiles:type_name -> nimbara.control.v1.SetNodeProfiles.ProfilesEntry
-	42, // 43: nimbara.control.v1.CreateBucket.changes:type_name -> nimbara.metadata.v1.BucketChange
-	0,  // 44: nimbara.control.v1.AdvanceBucketDeletion.step:type_name -> nimbara.control.v1.DeletionStep
-	42, // 45: nimbara.control.v1.ConfigureBucket.change:type_name -> nimbara.metadata.v1.BucketChange
-	40, // 46: nimbara.control.v1.SetNodeProfiles.ProfilesEntry.value:type_name -> nimbara.control.v1.NodeProfile
-	47, // [47:47] is the sub-list for method output_type
-	47, // [47:47] is the sub-list for method input_type
-	47, // [47:47] is the sub-list for extension type_name
-	47, // [47:47] is the sub-list for extension extendee
-	0,  // [0:47] is the sub-list for field type_name
+	35, // 9: nimbara.control.v1.Command.confirm_bucket_configuration:type_name -> nimbara.control.v1.ConfirmBucketConfiguration
+	34, // 10: nimbara.control.v1.Command.adopt_bucket_configuration:type_name -> nimbara.control.v1.AdoptBucketConfiguration
+	26, // 11: nimbara.control.v1.Command.raise_store_counters:type_name -> nimbara.control.v1.RaiseStoreCounters
+	27, // 12: nimbara.control.v1.Command.set_node_profiles:type_name -> nimbara.control.v1.SetNodeProfiles
+	28, // 13: nimbara.control.v1.Command.record_wall_time:type_name -> nimbara.control.v1.RecordWallTime
+	8,  // 14: nimbara.control.v1.Command.purge_account:type_name -> nimbara.control.v1.PurgeAccount
+	12, // 15: nimbara.control.v1.Command.change_customer_key:type_name -> nimbara.control.v1.ChangeCustomerKey
+	3,  // 16: nimbara.control.v1.OperatorCommand.set_settings:type_name -> nimbara.control.v1.SetSettings
+	4,  // 17: nimbara.control.v1.OperatorCommand.create_account:type_name -> nimbara.control.v1.CreateAccount
+	5,  // 18: nimbara.control.v1.OperatorCommand.update_account:type_name -> nimbara.control.v1.UpdateAccount
+	9,  // 19: nimbara.control.v1.OperatorCommand.create_key:type_name -> nimbara.control.v1.CreateKey
+	10, // 20: nimbara.control.v1.OperatorCommand.rotate_key:type_name -> nimbara.control.v1.RotateKey
+	11, // 21: nimbara.control.v1.OperatorCommand.revoke_key:type_name -> nimbara.control.v1.RevokeKey
+	14, // 22: nimbara.control.v1.OperatorCommand.create_join_token:type_name -> nimbara.control.v1.CreateJoinToken
+	15, // 23: nimbara.control.v1.OperatorCommand.revoke_join_token:type_name -> nimbara.control.v1.RevokeJoinToken
+	38, // 24: nimbara.control.v1.OperatorCommand.set_region_rule:type_name -> nimbara.control.v1.RegionRule
+	16, // 25: nimbara.control.v1.OperatorCommand.rotate_node_key:type_name -> nimbara.control.v1.RotateNodeKey
+	17, // 26: nimbara.control.v1.OperatorCommand.assign_nodes:type_name -> nimbara.control.v1.AssignNodes
+	18, // 27: nimbara.control.v1.OperatorCommand.drain_nodes:type_name -> nimbara.control.v1.DrainNodes
+	19, // 28: nimbara.control.v1.OperatorCommand.retire_nodes:type_name -> nimbara.control.v1.RetireNodes
+	20, // 29: nimbara.control.v1.OperatorCommand.set_maintenance:type_name -> nimbara.control.v1.SetMaintenance
+	6,  // 30: nimbara.control.v1.OperatorCommand.delete_account:type_name -> nimbara.control.v1.DeleteAccount
+	7,  // 31: nimbara.control.v1.OperatorCommand.undelete_account:type_name -> nimbara.control.v1.UndeleteAccount
+	39, // 32: nimbara.control.v1.OperatorCommand.precondition:type_name -> nimbara.control.v1.FleetPrecondition
+	36, // 33: nimbara.control.v1.SetSettings.overrides:type_name -> nimbara.control.v1.SetSettings.OverridesEntry
+	40, // 34: nimbara.control.v1.CreateKey.permissions:type_name -> nimbara.control.v1.Permission
+	13, // 35: nimbara.control.v1.ChangeCustomerKey.operation:type_name -> nimbara.control.v1.KeyOperation
+	9,  // 36: nimbara.control.v1.KeyOperation.create_key:type_name -> nimbara.control.v1.CreateKey
+	10, // 37: nimbara.control.v1.KeyOperation.rotate_key:type_name -> nimbara.control.v1.RotateKey
+	11, // 38: nimbara.control.v1.KeyOperation.revoke_key:type_name -> nimbara.control.v1.RevokeKey
+	41, // 39: nimbara.control.v1.JoinNode.profile:type_name -> nimbara.control.v1.NodeProfile
+	22, // 40: nimbara.control.v1.JoinNode.admission:type_name -> nimbara.control.v1.NodeAdmission
+	25, // 41: nimbara.control.v1.UpdateLiveness.spaces:type_name -> nimbara.control.v1.NodeSpace
+	42, // 42: nimbara.control.v1.RaiseStoreCounters.counters:type_name -> nimbara.control.v1.StoreCounter
+	37, // 43: nimbara.control.v1.SetNodeProfiles.profiles:type_name -> nimbara.control.v1.SetNodeProfiles.ProfilesEntry
+	43, // 44: nimbara.control.v1.CreateBucket.changes:type_name -> nimbara.metadata.v1.BucketChange
+	0,  // 45: nimbara.control.v1.AdvanceBucketDeletion.step:type_name -> nimbara.control.v1.DeletionStep
+	43, // 46: nimbara.control.v1.ConfigureBucket.change:type_name -> nimbara.metadata.v1.BucketChange
+	44, // 47: nimbara.control.v1.AdoptBucketConfiguration.configuration:type_name -> nimbara.metadata.v1.BucketConfiguration
+	41, // 48: nimbara.control.v1.SetNodeProfiles.ProfilesEntry.value:type_name -> nimbara.control.v1.NodeProfile
+	49, // [49:49] is the sub-list for method output_type
+	49, // [49:49] is the sub-list for method input_type
+	49, // [49:49] is the sub-list for extension type_name
+	49, // [49:49] is the sub-list for extension extendee
+	0,  // [0:49] is the sub-list for field type_name
 }
 
 func init() { file_controlpb_commands_proto_init() }
@@ -3070,6 +3157,7 @@ func file_controlpb_commands_proto_init() {
 		(*Command_AdvanceBucketDeletion)(nil),
 		(*Command_ConfigureBucket)(nil),
 		(*Command_ConfirmBucketConfiguration)(nil),
+		(*Command_AdoptBucketConfiguration)(nil),
 		(*Command_RaiseStoreCounters)(nil),
 		(*Command_SetNodeProfiles)(nil),
 		(*Command_RecordWallTime)(nil),
@@ -3101,13 +3189,14 @@ func file_controlpb_commands_proto_init() {
 		(*KeyOperation_RevokeKey)(nil),
 	}
 	file_controlpb_commands_proto_msgTypes[16].OneofWrappers = []any{}
+	file_controlpb_commands_proto_msgTypes[32].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_controlpb_commands_proto_rawDesc), len(file_controlpb_commands_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   36,
+			NumMessages:   37,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

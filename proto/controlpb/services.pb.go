@@ -31,9 +31,11 @@ type BucketInfo struct {
 	Versioning metadatapb.Versioning  `protobuf:"varint,4,opt,name=versioning,proto3,enum=nimbara.metadata.v1.Versioning" json:"versioning,omitempty"`
 	ObjectLock *metadatapb.ObjectLock `protobuf:"bytes,5,opt,name=object_lock,json=objectLock,proto3" json:"object_lock,omitempty"`
 	// Set only for ResolveBucketRequest.includes_properties.
-	Properties    *metadatapb.BucketProperties `protobuf:"bytes,6,opt,name=properties,proto3" json:"properties,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Properties *metadatapb.BucketProperties `protobuf:"bytes,6,opt,name=properties,proto3" json:"properties,omitempty"`
+	// Set with properties, from feature version 5 on. It changes with the lifecycle rules.
+	ConfigurationRevision *uint64 `protobuf:"varint,7,opt,name=configuration_revision,json=configurationRevision,proto3,oneof" json:"configuration_revision,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *BucketInfo) Reset() {
@@ -108,6 +110,13 @@ func (x *BucketInfo) GetProperties() *metadatapb.BucketProperties {
 	return nil
 }
 
+func (x *BucketInfo) GetConfigurationRevision() uint64 {
+	if x != nil && x.ConfigurationRevision != nil {
+		return *x.ConfigurationRevision
+	}
+	return 0
+}
+
 type ConfigureBucketRequest struct {
 	state    protoimpl.MessageState   `protogen:"open.v1"`
 	BucketId uint64                   `protobuf:"varint,1,opt,name=bucket_id,json=bucketId,proto3" json:"bucket_id,omitempty"`
@@ -115,8 +124,10 @@ type ConfigureBucketRequest struct {
 	// These two are as in CreateBucketRequest.
 	RequestId     []byte `protobuf:"bytes,3,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	ApplyDeadline int64  `protobuf:"varint,4,opt,name=apply_deadline,json=applyDeadline,proto3" json:"apply_deadline,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// If set, the request fails unless it equals BucketInfo.configuration_revision.
+	ExpectedRevision *uint64 `protobuf:"varint,5,opt,name=expected_revision,json=expectedRevision,proto3,oneof" json:"expected_revision,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ConfigureBucketRequest) Reset() {
@@ -173,6 +184,13 @@ func (x *ConfigureBucketRequest) GetRequestId() []byte {
 func (x *ConfigureBucketRequest) GetApplyDeadline() int64 {
 	if x != nil {
 		return x.ApplyDeadline
+	}
+	return 0
+}
+
+func (x *ConfigureBucketRequest) GetExpectedRevision() uint64 {
+	if x != nil && x.ExpectedRevision != nil {
+		return *x.ExpectedRevision
 	}
 	return 0
 }
@@ -1439,7 +1457,7 @@ var File_controlpb_services_proto protoreflect.FileDescriptor
 
 const file_controlpb_services_proto_rawDesc = "" +
 	"\n" +
-	"\x18controlpb/services.proto\x12\x12nimbara.control.v1\x1a\x18controlpb/commands.proto\x1a\x17controlpb/records.proto\x1a\x17metadatapb/bucket.proto\"\x99\x02\n" +
+	"\x18controlpb/services.proto\x12\x12nimbara.control.v1\x1a\x18controlpb/commands.proto\x1a\x17controlpb/records.proto\x1a\x17metadatapb/bucket.proto\"\xf0\x02\n" +
 	"\n" +
 	"BucketInfo\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
@@ -1453,13 +1471,17 @@ const file_controlpb_services_proto_rawDesc = "" +
 	"objectLock\x12E\n" +
 	"\n" +
 	"properties\x18\x06 \x01(\v2%.nimbara.metadata.v1.BucketPropertiesR\n" +
-	"properties\"\xb6\x01\n" +
+	"properties\x12:\n" +
+	"\x16configuration_revision\x18\a \x01(\x04H\x00R\x15configurationRevision\x88\x01\x01B\x19\n" +
+	"\x17_configuration_revision\"\xfe\x01\n" +
 	"\x16ConfigureBucketRequest\x12\x1b\n" +
 	"\tbucket_id\x18\x01 \x01(\x04R\bbucketId\x129\n" +
 	"\x06change\x18\x02 \x01(\v2!.nimbara.metadata.v1.BucketChangeR\x06change\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x03 \x01(\fR\trequestId\x12%\n" +
-	"\x0eapply_deadline\x18\x04 \x01(\x03R\rapplyDeadline\"\x19\n" +
+	"\x0eapply_deadline\x18\x04 \x01(\x03R\rapplyDeadline\x120\n" +
+	"\x11expected_revision\x18\x05 \x01(\x04H\x00R\x10expectedRevision\x88\x01\x01B\x14\n" +
+	"\x12_expected_revision\"\x19\n" +
 	"\x17ConfigureBucketResponse\"\x1c\n" +
 	"\x1aBeginBucketCreationRequest\"m\n" +
 	"\x1bBeginBucketCreationResponse\x12%\n" +
@@ -1678,6 +1700,8 @@ func file_controlpb_services_proto_init() {
 	}
 	file_controlpb_commands_proto_init()
 	file_controlpb_records_proto_init()
+	file_controlpb_services_proto_msgTypes[0].OneofWrappers = []any{}
+	file_controlpb_services_proto_msgTypes[1].OneofWrappers = []any{}
 	file_controlpb_services_proto_msgTypes[24].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

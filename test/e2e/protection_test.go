@@ -23,6 +23,7 @@ func TestLocksAndLifecycle(t *testing.T) {
 	shape.CoordinatorCount = 1
 	cluster := devtest.Start(t, shape, map[string]string{"lifecycle.day": "1s", "accounting.interval": "200ms"})
 	t.Run("Commands", func(t *testing.T) { testLockCommands(t, cluster) })
+	t.Run("UpdateRevivesNoRule", func(t *testing.T) { testLifecycleUpdateRevivesNoRule(t, cluster.Client) })
 	t.Run("LockedAccountAtItsQuota", func(t *testing.T) { testLockedAccountAtItsQuota(t, cluster) })
 	t.Run("RestorePausesLifecycle", func(t *testing.T) { testRestorePausesLifecycle(t, cluster) })
 }
@@ -71,6 +72,27 @@ func testLockCommands(t *testing.T, cluster *devtest.Cluster) {
 	} {
 		commandLine := strings.Replace(step.commandLine, " dev ", " "+devcluster.AccountName+" ", 1)
 		requireCommandResult(t, cluster, commandLine, step.isSuccess, step.expected)
+	}
+}
+
+func testLifecycleUpdateRevivesNoRule(t *testing.T, cluster *client.Client) {
+	const bucket = "concurrent-rules"
+	ctx := t.Context()
+	_, err := cluster.CreateBucket(ctx, bucket)
+	testcheck.RequireNoError(t, err)
+	testcheck.RequireNoError(t, cluster.SetLifecycle(ctx, bucket, []client.LifecycleRule{{ID: "removed", ExpirationDays: 1}}))
+	isRemoved := false
+	testcheck.RequireNoError(t, cluster.UpdateLifecycle(ctx, bucket, func(rules []client.LifecycleRule) ([]client.LifecycleRule, error) {
+		if !isRemoved {
+			isRemoved = true
+			testcheck.RequireNoError(t, cluster.SetLifecycle(ctx, bucket, nil))
+		}
+		return append(rules, client.LifecycleRule{ID: "added", AbortUploadDays: 7}), nil
+	}))
+	properties, err := cluster.GetBucketProperties(ctx, bucket)
+	testcheck.RequireNoError(t, err)
+	if rules := properties.LifecycleRules; len(rules) != 1 || rules[0].ID != "added" {
+		t.Errorf("the rules are %+v, expected only the added one", rules)
 	}
 }
 

@@ -7,15 +7,23 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/nimbara/nimbara/internal/model/bucketconfig"
 	"github.com/nimbara/nimbara/internal/model/controlerror"
+	"github.com/nimbara/nimbara/internal/model/feature"
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/model/objecterror"
 	"github.com/nimbara/nimbara/proto/controlpb"
 	"github.com/nimbara/nimbara/proto/metadatapb"
 )
 
-// maxPropertiesSize bounds the memory that the properties of one account's buckets use on every coordinator.
-const maxPropertiesSize = 2 << 20
+const (
+	// maxPropertiesSize bounds the memory that the properties of one account's buckets use on every coordinator.
+	maxPropertiesSize = 2 << 20
+	// firstCountedRevision exceeds the revisions before feature.Version5, which are control times.
+	firstCountedRevision = 1 << 63
+	// revisionsPerCommand exceeds the revisions of one bucket in one command.
+	revisionsPerCommand = 16
+)
 
 func (change *Change) configureBucket(command *controlpb.ConfigureBucket) error {
 	bucket := change.state.buckets.get(command.BucketId)
@@ -24,6 +32,9 @@ func (change *Change) configureBucket(command *controlpb.ConfigureBucket) error 
 		return fmt.Errorf("bucket ID %d: %w", command.BucketId, controlerror.ErrBucketNotFound)
 	case IsDeadlineExceeded(command.ApplyDeadline, change.Time):
 		return fmt.Errorf("configure bucket %q: %w", bucket.Name, objecterror.ErrApplyDeadlineExceeded)
+	case command.ExpectedRevision != nil && command.GetExpectedRevision() != bucket.GetConfiguration().GetRevision():
+		return fmt.Errorf("the configuration of bucket %q has revision %d, expected %d: %w", bucket.Name,
+			bucket.GetConfiguration().GetRevision(), command.GetExpectedRevision(), objecterror.ErrPreconditionFailed)
 	}
 	bucket = proto.CloneOf(bucket)
 	if err := change.applyBucketChange(bucket, command.Change); err != nil {
@@ -42,17 +53,14 @@ func (change *Change) applyBucketChange(bucket *controlpb.Bucket, requested *met
 			return controlerror.ErrInvalidBucketState
 		}
 		change.reviseConfiguration(bucket).Versioning = part.Versioning
-		// The bucket is reported as enabled only while every shard keeps its versions: from the
-		// confirmation of an enabling to the start of a suspension.
-		if part.Versioning != enabled {
-			bucket.ReportedVersioning = part.Versioning
-		}
+		change.lowerReports(bucket)
 		return nil
 	case *metadatapb.BucketChange_ObjectLock:
 		if bucket.GetConfiguration().GetVersioning() != enabled {
 			return controlerror.ErrInvalidBucketState
 		}
 		change.reviseConfiguration(bucket).ObjectLock = part.ObjectLock
+		change.lowerReports(bucket)
 		return nil
 	case *metadatapb.BucketChange_Lifecycle:
 		change.reviseConfiguration(bucket) // The shards then ignore the expiries of the earlier rules.
@@ -66,10 +74,38 @@ func (change *Change) applyBucketChange(bucket *controlpb.Bucket, requested *met
 // reviseConfiguration starts the publication of the configuration of bucket, which the caller then modifies.
 func (change *Change) reviseConfiguration(bucket *controlpb.Bucket) *metadatapb.BucketConfiguration {
 	bucket.Configuration = cmp.Or(bucket.Configuration, &metadatapb.BucketConfiguration{})
-	// After a restore or an override, the control time exceeds the revisions of the lost entries too.
-	bucket.Configuration.Revision = max(bucket.Configuration.Revision+1, uint64(change.Time))
+	// Revisions grow across all buckets. After a loss of entries the applied index exceeds theirs, but the time may not.
+	minRevision := firstCountedRevision + revisionsPerCommand*change.state.counters.AppliedIndex
+	if change.FeatureVersion < feature.Version5 {
+		minRevision = uint64(change.Time)
+	}
+	bucket.Configuration.Revision = max(bucket.Configuration.Revision+1, minRevision)
 	bucket.IsConfigurationPending = true
 	return bucket.Configuration
+}
+
+// lowerReports follows a revision. The reports promise only what holds in every shard, so a protection is
+// reported from the confirmation of its addition to the start of its removal.
+func (change *Change) lowerReports(bucket *controlpb.Bucket) {
+	if versioning := bucket.Configuration.Versioning; versioning != metadatapb.Versioning_VERSIONING_ENABLED {
+		bucket.ReportedVersioning = versioning
+	}
+	if change.FeatureVersion >= feature.Version5 && !proto.Equal(bucket.ReportedObjectLock, bucket.Configuration.ObjectLock) {
+		bucket.ReportedObjectLock = bucketconfig.GetCommonLock(bucket.ReportedObjectLock, bucket.Configuration.ObjectLock)
+	}
+}
+
+// adoptBucketConfiguration has no effect if the bucket has been deleted, or its configuration covers the shard's.
+func (change *Change) adoptBucketConfiguration(command *controlpb.AdoptBucketConfiguration) {
+	bucket := change.state.buckets.get(command.BucketId)
+	if bucket == nil || bucketconfig.IsCovered(bucket.Configuration, command.Configuration) {
+		return
+	}
+	bucket = proto.CloneOf(bucket)
+	bucket.Configuration = bucketconfig.Merge(bucket.Configuration, command.Configuration)
+	change.reviseConfiguration(bucket)
+	change.lowerReports(bucket)
+	change.state.buckets.put(change.Store, bucket)
 }
 
 func setProperty(properties *metadatapb.BucketProperties, requested *metadatapb.BucketChange) {
@@ -91,10 +127,7 @@ func setProperty(properties *metadatapb.BucketProperties, requested *metadatapb.
 
 // checkPropertiesSize takes a changed bucket whose stored properties have previousSize.
 func (change *Change) checkPropertiesSize(bucket *controlpb.Bucket, previousSize int) error {
-	totalSize := proto.Size(bucket.Properties) - previousSize
-	for _, stored := range change.state.ListBuckets(ids.AccountID(bucket.AccountId)) {
-		totalSize += proto.Size(stored.Properties)
-	}
+	totalSize := change.state.buckets.getOwnedSize(bucket.AccountId) + proto.Size(bucket.Properties) - previousSize
 	if totalSize > maxPropertiesSize {
 		return newInvalidArgument("the rules and tags of the account's buckets have %d bytes, expected at most %d",
 			totalSize, maxPropertiesSize)

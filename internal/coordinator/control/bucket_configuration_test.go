@@ -42,3 +42,34 @@ func TestPropertiesOfOneAccountHaveASizeLimit(t *testing.T) {
 	control.expectResult(nil, &pb.ConfigureBucket{BucketId: bucketID, Change: newChange(0)})
 	control.expectResult(nil, &pb.ConfigureBucket{BucketId: otherID, Change: largeChange})
 }
+
+func TestChangeOfABucketMeasuresNoOtherBucket(t *testing.T) {
+	control := newFixture(t, 0)
+	accountID := control.expectResult(nil, &pb.CreateAccount{Name: "acme"})
+	tags := &metadatapb.BucketChange{Part: &metadatapb.BucketChange_Tags{
+		Tags: &metadatapb.BucketTags{Tags: map[string]string{"name": "value"}},
+	}}
+	var bucketID uint64
+	for index := range 100 {
+		creation := &pb.CreateBucket{AccountId: accountID, Name: fmt.Sprint("bucket-", index), Changes: []*metadatapb.BucketChange{tags}}
+		bucketID = control.expectResult(nil, creation)
+	}
+	buckets := &control.state.buckets
+	getSize := buckets.getSize
+	buckets.getSize = func(bucket *pb.Bucket) int {
+		if bucket.Id != bucketID {
+			t.Errorf("bucket %d was measured, expected only bucket %d", bucket.Id, bucketID)
+		}
+		return getSize(bucket)
+	}
+	control.expectResult(nil, &pb.ConfigureBucket{BucketId: bucketID, Change: tags})
+	bucketSize := getSize(buckets.get(bucketID))
+	buckets.remove(control.group.CloneStore(), buckets.get(bucketID))
+	if size := buckets.getOwnedSize(accountID); size != 99*bucketSize {
+		t.Errorf("the account has %d bytes after a removal, expected %d", size, 99*bucketSize)
+	}
+	control.reloadState()
+	if size := control.state.buckets.getOwnedSize(accountID); size != 100*bucketSize {
+		t.Errorf("the account has %d bytes after a load, expected %d", size, 100*bucketSize)
+	}
+}

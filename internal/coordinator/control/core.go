@@ -116,6 +116,9 @@ func (change *Change) executeCommand(command *controlpb.Command) (uint64, error)
 	case *controlpb.Command_ConfirmBucketConfiguration:
 		change.confirmBucketConfiguration(operation.ConfirmBucketConfiguration)
 		return 0, nil
+	case *controlpb.Command_AdoptBucketConfiguration:
+		change.adoptBucketConfiguration(operation.AdoptBucketConfiguration)
+		return 0, nil
 	default:
 		return 0, newInvalidArgument("control command has no known operation")
 	}

@@ -22,11 +22,15 @@ type recordTable[Key cmp.Ordered, Record proto.Message] struct {
 	getName func(Record) string
 	// getOwner, if set, returns the ID of the owning account, which never changes.
 	getOwner func(Record) uint64
+	// getSize, if set, returns the part of a record in the total of its owner. It requires getOwner.
+	getSize func(Record) int
 
 	mutex   sync.RWMutex
 	byKey   map[Key]Record
 	byName  map[string]Record
 	byOwner map[uint64][]Key
+	// sizeByOwner has no zeros.
+	sizeByOwner map[uint64]int
 }
 
 var deterministicEncoding = proto.MarshalOptions{Deterministic: true}
@@ -51,6 +55,7 @@ func (table *recordTable[Key, Record]) load(store kv.Reader) error {
 	table.byKey = map[Key]Record{}
 	table.byName = map[string]Record{}
 	table.byOwner = map[uint64][]Key{}
+	table.sizeByOwner = map[uint64]int{}
 	return kv.ScanPrefix(store, []byte{byte(TagCore), table.keyType}, func(key, value []byte) error {
 		var record Record
 		record = record.ProtoReflect().New().Interface().(Record)
@@ -68,10 +73,32 @@ func (table *recordTable[Key, Record]) indexRecord(record Record) {
 		owner := table.getOwner(record)
 		table.byOwner[owner] = append(table.byOwner[owner], key)
 	}
+	table.addSize(key, -1)
 	table.byKey[key] = record
+	table.addSize(key, 1)
 	if table.getName != nil {
 		table.byName[table.getName(record)] = record
 	}
+}
+
+// addSize adds the size of the record with key, if it exists, times factor to the total of its owner.
+func (table *recordTable[Key, Record]) addSize(key Key, factor int) {
+	if table.getSize == nil {
+		return
+	}
+	if record, exists := table.byKey[key]; exists {
+		owner := table.getOwner(record)
+		table.sizeByOwner[owner] += factor * table.getSize(record)
+		if table.sizeByOwner[owner] == 0 {
+			delete(table.sizeByOwner, owner)
+		}
+	}
+}
+
+func (table *recordTable[Key, Record]) getOwnedSize(owner uint64) int {
+	table.mutex.RLock()
+	defer table.mutex.RUnlock()
+	return table.sizeByOwner[owner]
 }
 
 func (table *recordTable[Key, Record]) put(store kv.Transaction, record Record) {
@@ -86,6 +113,7 @@ func (table *recordTable[Key, Record]) remove(store kv.Transaction, record Recor
 	store.Delete(table.encodeKey(key))
 	table.mutex.Lock()
 	defer table.mutex.Unlock()
+	table.addSize(key, -1)
 	delete(table.byKey, key)
 	if table.getName != nil {
 		delete(table.byName, table.getName(record))

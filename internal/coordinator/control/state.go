@@ -85,6 +85,7 @@ func NewState() *State {
 	state.buckets.getKey = (*controlpb.Bucket).GetId
 	state.buckets.getName = (*controlpb.Bucket).GetName
 	state.buckets.getOwner = (*controlpb.Bucket).GetAccountId
+	state.buckets.getSize = func(bucket *controlpb.Bucket) int { return proto.Size(bucket.Properties) }
 	state.overrides.keyType = 's'
 	state.overrides.getKey = (*controlpb.SettingOverride).GetName
 	state.storeCounters.keyType = 'o'

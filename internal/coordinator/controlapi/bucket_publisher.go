@@ -55,8 +55,7 @@ func (publisher *bucketPublisher) publishConfiguration(ctx context.Context, id i
 			return nil
 		}
 		if err := publisher.configureShards(ctx, bucket); err != nil {
-			// Whatever the cause, the configuration takes effect later.
-			return fmt.Errorf("%w: configure bucket %q: %s", rpcerror.ErrUnavailable, bucket.Name, err.Error())
+			return err // The configuration takes effect later.
 		}
 		confirmation := &controlpb.ConfirmBucketConfiguration{BucketId: bucket.Id, Revision: bucket.Configuration.Revision}
 		_, err := control.ProposeCore(ctx, publisher.replica.group, &controlpb.Command{
@@ -68,6 +67,7 @@ func (publisher *bucketPublisher) publishConfiguration(ctx context.Context, id i
 	}
 }
 
+// configureShards returns rpcerror.ErrUnavailable, whatever the cause, unless every shard has applied the configuration.
 func (publisher *bucketPublisher) configureShards(ctx context.Context, bucket *controlpb.Bucket) error {
 	ctx, cancel := context.WithTimeout(ctx, shardCallTimeout)
 	defer cancel()
@@ -76,7 +76,10 @@ func (publisher *bucketPublisher) configureShards(ctx context.Context, bucket *c
 	for shard := range ids.ShardID(publisher.shardCount) {
 		calls.Go(func() error { return publisher.configureShard(ctx, shard, command) })
 	}
-	return calls.Wait()
+	if err := calls.Wait(); err != nil {
+		return fmt.Errorf("%w: configure bucket %q: %s", rpcerror.ErrUnavailable, bucket.Name, err.Error())
+	}
+	return nil
 }
 
 // resumePublications completes the publications whose request or leader has ended.

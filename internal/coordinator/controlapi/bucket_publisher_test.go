@@ -5,6 +5,8 @@ import (
 	"sync"
 	"testing"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/nimbara/nimbara/internal/base/testcheck"
 	"github.com/nimbara/nimbara/internal/coordinator/control/controltest"
 	"github.com/nimbara/nimbara/internal/model/ids"
@@ -103,4 +105,37 @@ func TestVersioningIsReportedOnlyWhileEveryShardHasIt(t *testing.T) {
 	key = f.createCustomer("other")
 	sendRequest(newRequest(6, suspended), rpcerror.ErrPermissionDenied)
 	shards.expectVersioning(t, enabled)
+}
+
+func TestReportedDefaultRetentionHoldsDuringTheOutageOfAShard(t *testing.T) {
+	shards := &configuredShards{}
+	f := newFixture(t, controltest.Options{ConfigureShard: shards.configureShard})
+	key := f.createCustomer("acme")
+	id := f.createBucket(key, "vault", nil)
+	var requestNumber byte
+	sendChange := func(change *metadatapb.BucketChange, expected error) {
+		t.Helper()
+		requestNumber++
+		request := &controlpb.ConfigureBucketRequest{BucketId: id, RequestId: []byte{15: requestNumber}, Change: change}
+		_, err := f.buckets.ConfigureBucket(f.newContext(key), request)
+		expectError(t, "ConfigureBucket", err, expected)
+	}
+	setDefault := func(lock *metadatapb.ObjectLock, expected error) {
+		t.Helper()
+		sendChange(&metadatapb.BucketChange{Part: &metadatapb.BucketChange_ObjectLock{ObjectLock: lock}}, expected)
+		request := &controlpb.ResolveBucketRequest{Name: "vault"}
+		reported := controltest.Must(f.buckets.ResolveBucket(f.newContext(key), request)).GetObjectLock()
+		shards.mutex.Lock()
+		defer shards.mutex.Unlock()
+		if applied := shards.configurations[1].GetObjectLock(); !proto.Equal(reported, applied) {
+			t.Fatalf("the default is reported as %v, expected %v, which a working shard applies", reported, applied)
+		}
+	}
+	compliance := &metadatapb.ObjectLock{DefaultMode: metadatapb.RetentionMode_RETENTION_MODE_COMPLIANCE, DefaultYears: 10}
+	enabling := &metadatapb.BucketChange_Versioning{Versioning: metadatapb.Versioning_VERSIONING_ENABLED}
+	sendChange(&metadatapb.BucketChange{Part: enabling}, nil)
+	setDefault(compliance, nil)
+	shards.setFirstUnavailable(true)
+	setDefault(&metadatapb.ObjectLock{}, rpcerror.ErrUnavailable)
+	setDefault(compliance, rpcerror.ErrUnavailable)
 }

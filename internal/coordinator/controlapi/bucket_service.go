@@ -9,9 +9,11 @@ import (
 
 	"github.com/nimbara/nimbara/internal/coordinator/control"
 	"github.com/nimbara/nimbara/internal/model/controlerror"
+	"github.com/nimbara/nimbara/internal/model/feature"
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/model/objectlimit"
 	"github.com/nimbara/nimbara/proto/controlpb"
+	"github.com/nimbara/nimbara/proto/metadatapb"
 )
 
 const maxSettleWait = time.Second
@@ -172,6 +174,9 @@ func (service *bucketService) ResolveBucket(
 	info := service.newBucketInfo(bucket)
 	if request.IncludesProperties {
 		info.Properties = bucket.Properties
+		if service.replica.group.GetFeatureVersion() >= feature.Version5 {
+			info.ConfigurationRevision = new(bucket.GetConfiguration().GetRevision())
+		}
 	}
 	return info, nil
 }
@@ -227,10 +232,18 @@ func (service *bucketService) ConfigureBucket(
 	if err := service.prepareChanges(identity, request.Change); err != nil {
 		return nil, err
 	}
+	// A retention cannot be undone, so a default is not started during an outage that would leave it unreported.
+	hasDefault := request.Change.GetObjectLock().GetDefaultMode() != metadatapb.RetentionMode_RETENTION_MODE_NONE
+	if hasDefault && service.replica.state.GetRequestResult(requestID) == nil {
+		if err := service.publisher.configureShards(ctx, bucket); err != nil {
+			return nil, err
+		}
+	}
 	_, err = control.ProposeCore(ctx, service.replica.group, &controlpb.Command{
 		RequestId: requestID,
 		Operation: &controlpb.Command_ConfigureBucket{ConfigureBucket: &controlpb.ConfigureBucket{
 			BucketId: request.BucketId, Change: request.Change, ApplyDeadline: request.ApplyDeadline,
+			ExpectedRevision: request.ExpectedRevision,
 		}},
 	})
 	LogCustomerChange(ctx, service.config.Logger, identity, "ConfigureBucket", err,

@@ -164,6 +164,12 @@ func (server *Server) GetAuthorizer() *Authorizer { return server.authorizer }
 // acknowledged before the call. It works on any coordinator.
 func (server *Server) Synchronize(ctx context.Context) error { return server.replica.synchronize(ctx) }
 
+// ProposeCommand replicates an idempotent command, and returns once the local control state has it. It works
+// on any coordinator.
+func (server *Server) ProposeCommand(ctx context.Context, command *controlpb.Command) error {
+	return server.replica.proposeCommand(ctx, command)
+}
+
 // ListNodes returns every node with its last heartbeat. It fails unless this coordinator
 // leads the control group.
 func (server *Server) ListNodes(ctx context.Context) (*adminpb.ListNodesResponse, error) {

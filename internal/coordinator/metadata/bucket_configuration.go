@@ -26,6 +26,17 @@ func (apply *applier) readConfiguration(bucket ids.BucketID) (*metadatapb.Bucket
 	return readRow[metadatapb.BucketConfiguration](apply.store, makeConfigurationKey(bucket))
 }
 
+// ScanConfigurations calls visit with each configuration in store.
+func ScanConfigurations(store kv.Reader, visit func(ids.BucketID, *metadatapb.BucketConfiguration)) error {
+	return kv.ScanPrefix(store, []byte{tableConfiguration}, func(key, value []byte) error {
+		configuration, err := decodeRow[metadatapb.BucketConfiguration](key, value)
+		if err == nil {
+			visit(decodeBucketID(key[1:]), configuration)
+		}
+		return err
+	})
+}
+
 // bucketFilterWords gives a bit to each of 65,536 consecutive bucket IDs.
 const bucketFilterWords = 1024
 

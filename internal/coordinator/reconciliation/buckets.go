@@ -46,7 +46,16 @@ func (server *Server) runTerm(ctx context.Context, shard ids.ShardID, objectPass
 	group := server.Groups.GetGroup(shard.Group())
 	var sealsScannedAt time.Time
 	var reconciledIncarnation *ids.Incarnation
+	var configuredHistory controlHistory
 	runDuePasses := func() error {
+		history := server.getControlHistory()
+		canAdopt := server.Groups.GetGroup(ids.ControlGroup).GetFeatureVersion() >= feature.Version5
+		if canAdopt && history != configuredHistory {
+			if err := server.reconcileConfigurations(ctx, group); err != nil {
+				return err
+			}
+			configuredHistory = history
+		}
 		if time.Since(sealsScannedAt) >= sealScanInterval {
 			if err := server.reconcileSeals(ctx, group); err != nil {
 				return err

@@ -18,6 +18,7 @@ import (
 	"github.com/nimbara/nimbara/internal/model/rpcerror"
 	"github.com/nimbara/nimbara/internal/model/settings"
 	"github.com/nimbara/nimbara/internal/replication"
+	"github.com/nimbara/nimbara/proto/controlpb"
 	"github.com/nimbara/nimbara/proto/restorepb"
 	"github.com/nimbara/nimbara/proto/shardpb"
 )
@@ -35,6 +36,8 @@ type Server struct {
 	Control *control.State
 	// SynchronizeControl returns once Control has every command that was acknowledged before the call.
 	SynchronizeControl func(ctx context.Context) error
+	// ProposeControl replicates an idempotent command through the control leader.
+	ProposeControl func(ctx context.Context, command *controlpb.Command) error
 	// ListMembers is that of replication.Host.
 	ListMembers func() []replication.Member
 	// GetSupersedingIncarnation is that of fence.Fence.

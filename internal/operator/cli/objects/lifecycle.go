@@ -42,11 +42,9 @@ func newRuleSetCommand() *cobra.Command {
 			if removesMarkers {
 				rule.RemovesDeleteMarkers = &removesMarkers
 			}
-			otherRules, _, err := readOtherRules(ctx, cluster, bucket, rule.ID)
-			if err != nil {
-				return err
-			}
-			return cluster.SetLifecycle(ctx, bucket, append(otherRules, rule))
+			return cluster.UpdateLifecycle(ctx, bucket, func(rules []client.LifecycleRule) ([]client.LifecycleRule, error) {
+				return append(removeRule(rules, rule.ID), rule), nil
+			})
 		})
 	flags := command.Flags()
 	addRuleIDFlag(command, &rule.ID)
@@ -63,14 +61,13 @@ func newRuleSetCommand() *cobra.Command {
 func newRuleRemoveCommand() *cobra.Command {
 	var id string
 	command := newBucketCommand("rm", "Remove a rule", func(ctx context.Context, cluster *client.Client, bucket string) error {
-		otherRules, found, err := readOtherRules(ctx, cluster, bucket, id)
-		if err != nil {
-			return err
-		}
-		if !found {
-			return fmt.Errorf("bucket %q has no rule with the ID %q", bucket, id)
-		}
-		return cluster.SetLifecycle(ctx, bucket, otherRules)
+		return cluster.UpdateLifecycle(ctx, bucket, func(rules []client.LifecycleRule) ([]client.LifecycleRule, error) {
+			otherRules := removeRule(rules, id)
+			if len(otherRules) == len(rules) {
+				return nil, fmt.Errorf("bucket %q has no rule with the ID %q", bucket, id)
+			}
+			return otherRules, nil
+		})
 	})
 	addRuleIDFlag(command, &id)
 	return command
@@ -81,12 +78,8 @@ func addRuleIDFlag(command *cobra.Command, id *string) {
 	command.MarkFlagsOneRequired("id")
 }
 
-func readOtherRules(ctx context.Context, cluster *client.Client, bucket, id string,
-) (otherRules []client.LifecycleRule, found bool, err error) {
-	properties, err := cluster.GetBucketProperties(ctx, bucket)
-	ruleCount := len(properties.LifecycleRules)
-	otherRules = slices.DeleteFunc(properties.LifecycleRules, func(rule client.LifecycleRule) bool { return rule.ID == id })
-	return otherRules, len(otherRules) < ruleCount, err
+func removeRule(rules []client.LifecycleRule, id string) []client.LifecycleRule {
+	return slices.DeleteFunc(rules, func(rule client.LifecycleRule) bool { return rule.ID == id })
 }
 
 func writeRules(output io.Writer, rules []client.LifecycleRule) error {
