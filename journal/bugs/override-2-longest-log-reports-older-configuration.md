@@ -14,4 +14,4 @@ is needed for the old disk of a sole voter, whose later entries belong to anothe
 
 **Cost.** One field in the poll reply. The case was not reproduced on separate processes.
 
-**Test.** `TestOverrideAfterACrashDuringAReconfiguration` replays the seed, and fails without the fix.
+**Test.** `TestOverrideChoosesTheLongestLogAlthoughItsCommitIndexIsLost` scripts the scenario, and fails without the fix. An earlier test replayed the seed, which stopped reaching the bug at 4af948b6.

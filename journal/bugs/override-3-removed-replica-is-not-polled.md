@@ -13,4 +13,4 @@ Before that version is active the case remains, as seed 1102948 shows in a simul
 
 **Cost.** A cold start between the two changes waits for that member, as one before or after them does. The case was not reproduced on separate processes.
 
-**Test.** `TestOverrideAfterACrashDuringAReconfiguration` replays the seed, and fails without the fix.
+**Test.** `TestExcludedMembersPollTheMemberWhoseLostReplicaTheyHaveRemoved` scripts the scenario, and fails without the fix. An earlier test replayed the seed, which stopped reaching the bug at 4af948b6.

@@ -16,4 +16,4 @@ would lose acknowledged entries.
 
 **Cost.** One optional field in the log's header, which earlier releases ignore. A header that they wrote is assumed to fit the store.
 
-**Test.** `TestStoreOfASupersededHistoryIsNotContinuedByTheLog` replays the seed, and fails without the fix.
+**Test.** `TestStoreOfASupersededHistoryIsNotContinuedByTheLog` scripts the scenario, and fails without the fix. It first replayed the seed, which stopped reaching the bug at 4af948b6.

@@ -6,4 +6,5 @@
 Its log was then rolled back, so it reported the old epoch. For the next override, the checker looked up its applied entries in the history of that epoch,
 which never had the version entry.
 
-**Fix.** A simulated store records the history whose entries it has applied. No check changed. `TestOverrideContinuesAStoreThatIsBetweenTwoHistories` has the seed.
+**Fix.** A simulated store records the history whose entries it has applied. No check changed. `TestOverrideContinuesAStoreThatIsBetweenTwoHistories` scripts the scenario, and fails without the fix.
+It showed the same mistake for a shard's time, whose permitted lead now also comes from the history that the store has applied.

@@ -107,12 +107,13 @@ func (p *process) forkHistory(group ids.GroupID, epoch uint64) {
 	parent := p.getHistory(group)
 	log := p.member.disk.logs[group]
 	fork := s.addHistory(historyID{group, epoch}, parent.initialState)
-	fork.maxTimeLead = parent.maxTimeLead
+	appliedHistory := cmp.Or(p.stores[group].history, parent)
+	fork.maxTimeLead = max(parent.maxTimeLead, appliedHistory.maxTimeLead)
 	request := s.overrides[epoch]
 	for index := parent.initialState.Index + 1; index <= log.header.LastIndex; index++ {
 		entry := log.entries[index]
 		if index <= p.stores[group].state.Index {
-			entry = cmp.Or(p.stores[group].history, parent).entries[index]
+			entry = appliedHistory.entries[index]
 		}
 		fork.appendEntry(entry, startTime.Add(s.now))
 	}

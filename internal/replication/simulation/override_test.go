@@ -139,30 +139,6 @@ func TestGuaranteesHoldAcrossOverridesAndReplacements(t *testing.T) {
 	})
 }
 
-func TestOverrideAfterACrashDuringAReconfiguration(t *testing.T) {
-	for name, seed := range map[string]uint64{
-		"the longest log reports an older configuration": 902603,
-		"the survivor's lost replica was just removed":   901849,
-	} {
-		t.Run(name, func(t *testing.T) {
-			_, err := runRandomOverrides(Config{Seed: seed, Workload: ChecksumWorkload{}})
-			testcheck.RequireNoError(t, err)
-		})
-	}
-}
-
-// In this seed, a store is rolled back to a superseded history whose last position the log also contains.
-func TestStoreOfASupersededHistoryIsNotContinuedByTheLog(t *testing.T) {
-	_, err := runRandomOverrides(Config{Seed: 1003226, Workload: ChecksumWorkload{}})
-	testcheck.RequireNoError(t, err)
-}
-
-// In this seed, a store has some entries of an override but not its configuration, and the log is rolled back.
-func TestOverrideContinuesAStoreThatIsBetweenTwoHistories(t *testing.T) {
-	_, err := runRandomOverrides(Config{Seed: 7310084, Workload: ChecksumWorkload{}})
-	testcheck.RequireNoError(t, err)
-}
-
 // A restore starts with the same replica IDs, epoch and positions as the cluster before it.
 func TestLogOfAnotherClusterIsDiscarded(t *testing.T) {
 	var foreignLogs []storedLog
