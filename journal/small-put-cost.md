@@ -1,7 +1,7 @@
 # The CPU cost of a kilobyte put
 
-**Decision.** A node's handlers yield once before the sync and once before the socket write, so that all runnable puts share both. While its disk is fast and mostly idle, it writes and
-syncs small appends with [raw system calls](#raw-calls-within-a-budget). [A later entry](small-call-cost.md#the-node) has the current figures.
+**Decision.** A node's handlers yield once before the sync and once before the socket write, so that all runnable puts share both. [Raw system calls](#raw-calls-within-a-budget) for small appends were removed again, because
+a blocked write paused the node ([piecestore-1](bugs/piecestore-1-blocked-write-pauses-node.md)). [A later entry](small-call-cost.md#the-node) has the current figures.
 
 ## Problem
 

@@ -3,7 +3,9 @@ package piecestore
 import (
 	"errors"
 	"fmt"
+	"math"
 	"runtime"
+	"time"
 
 	"github.com/nimbara/nimbara/internal/base/bufferpool"
 	"github.com/nimbara/nimbara/internal/model/ids"
@@ -76,15 +78,14 @@ func (store *Store) commitRecords(records []pendingRecord) {
 	for index := range records {
 		request.size += int64(records[index].header.getRecordSize())
 	}
+	if store.isDiskBlocked() {
+		request.failRecords(errDiskBlocked)
+		return
+	}
 	store.queueMutex.Lock()
 	store.queue = append(store.queue, request)
 	store.queueMutex.Unlock()
-	for {
-		select {
-		case <-request.done:
-			return
-		case store.commitToken <- struct{}{}:
-		}
+	for store.waitForToken(request) {
 		// The previous holder may have committed the request. A caller that is done
 		// must not be delayed by another sync.
 		select {
@@ -97,6 +98,44 @@ func (store *Store) commitRecords(records []pendingRecord) {
 		}
 		<-store.commitToken
 	}
+}
+
+// waitForToken returns true with the commit token, or false once request is done. If no group ends within
+// blockedDiskTimeout, it fails the queued requests, whose memory would otherwise be missing for reads.
+func (store *Store) waitForToken(request *commitRequest) bool {
+	select {
+	case <-request.done:
+		return false
+	case store.commitToken <- struct{}{}:
+		return true
+	default:
+	}
+	timeouts := time.NewTicker(blockedDiskTimeout)
+	defer timeouts.Stop()
+	for {
+		commitCount := store.commitCount.Load()
+		select {
+		case <-request.done:
+			return false
+		case store.commitToken <- struct{}{}:
+			return true
+		case <-timeouts.C:
+		}
+		if store.commitCount.Load() == commitCount {
+			store.recordWriteFault(errDiskBlocked)
+			for _, queued := range store.dequeueGroup(math.MaxInt64, 0) {
+				queued.failRecords(errDiskBlocked)
+			}
+		}
+	}
+}
+
+// failRecords ends request, which is not queued.
+func (request *commitRequest) failRecords(err error) {
+	for index := range request.records {
+		request.records[index].err = err
+	}
+	close(request.done)
 }
 
 // dequeueGroup takes the requests that fit in maxSize bytes, and at least minCount.
@@ -116,6 +155,10 @@ func (store *Store) dequeueGroup(maxSize int64, minCount int) []*commitRequest {
 
 // commitGroup writes, syncs and publishes a group. The caller holds the commit token.
 func (store *Store) commitGroup(group []*commitRequest) {
+	if len(group) == 0 {
+		return
+	}
+	defer store.commitCount.Add(1)
 	admitted, size := store.admitGroup(group)
 	if len(admitted) > 0 {
 		if err := classifyWriteError(store.appendRecords(admitted, size)); err != nil {

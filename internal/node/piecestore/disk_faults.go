@@ -21,7 +21,12 @@ const (
 	// and fails appends offers space ever more rarely.
 	minProbeDelay = time.Second
 	maxProbeDelay = 5 * time.Minute
+	// blockedDiskTimeout exceeds the spin-up of a hard disk, and the write of the largest piece at 1 MB/s.
+	blockedDiskTimeout = 20 * time.Second
 )
+
+// errDiskBlocked is the write fault of a commit that makes no progress. Puts fail at once while it is the last one.
+var errDiskBlocked = fmt.Errorf("a write has been blocked for over %s", blockedDiskTimeout)
 
 // readFaults are the errors that concern a file's stored bytes. Others, such as a lack
 // of descriptors or permissions, say nothing about them.
@@ -73,6 +78,12 @@ func (store *Store) GetDiskFault() error {
 	default:
 		return nil
 	}
+}
+
+func (store *Store) isDiskBlocked() bool {
+	store.mutex.RLock()
+	defer store.mutex.RUnlock()
+	return errors.Is(store.faults.write, errDiskBlocked)
 }
 
 func (store *Store) recordWriteFault(err error) {

@@ -89,6 +89,58 @@ func TestStoreOffersNoSpaceWhileWritesFail(t *testing.T) {
 	}
 }
 
+// blockableFile waits in each sync for as long as isBlocked is set.
+type blockableFile struct {
+	File
+	isBlocked *atomic.Bool
+}
+
+func (file blockableFile) SyncData() error {
+	for file.isBlocked.Load() {
+		time.Sleep(time.Second)
+	}
+	return file.File.SyncData()
+}
+
+func TestPutsDoNotAccumulateBehindBlockedWrite(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var isBlocked atomic.Bool
+		store, err := openDirectory(newMemoryDirectory(), Options{
+			Allocation: smallAllocation,
+			WrapFile:   func(_ string, opened File) File { return blockableFile{opened, &isBlocked} },
+		})
+		testcheck.RequireNoError(t, err)
+		go store.RunMaintenance(t.Context())
+		pieces := newPieces(12, 100)
+		putEachPiece(t, store, pieces[0])
+		isBlocked.Store(true)
+		defer isBlocked.Store(false)
+		results := make(chan error, len(pieces))
+		for _, piece := range pieces[1:] {
+			go func() { results <- putPiece(store, piece) }()
+			time.Sleep(5 * time.Second)
+		}
+		if expected := len(pieces) - 2; len(results) != expected {
+			t.Errorf("%d puts have ended, expected %d", len(results), expected)
+		}
+		for range len(results) {
+			if err := <-results; err == nil {
+				t.Error("a put succeeded on a blocked disk, expected an error")
+			}
+		}
+		if usage := store.GetUsage(); usage.FreeBytes != 0 || store.GetDiskFault() == nil {
+			t.Errorf("store offers %d bytes with fault %v, expected 0 and a fault", usage.FreeBytes, store.GetDiskFault())
+		}
+		requireStored(t, store, pieces[0])
+
+		isBlocked.Store(false)
+		testcheck.RequireNoError(t, <-results)
+		time.Sleep(2 * maxProbeDelay)
+		requireDiskFault(t, store, nil)
+		putEachPiece(t, store, pieces...)
+	})
+}
+
 func TestStoreThatCannotSyncAtOpenOnlyServesReads(t *testing.T) {
 	root := newMemoryDirectory()
 	pieces := newPieces(2, 100)

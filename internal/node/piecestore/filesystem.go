@@ -6,7 +6,6 @@ import (
 	"io"
 	"os"
 	"path/filepath"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -70,8 +69,6 @@ const (
 type osDirectory struct {
 	path   string
 	handle *os.File
-	// rawCalls may be nil.
-	rawCalls *rawCallBudget
 }
 
 func lockDirectory(path string) (*osDirectory, error) {
@@ -128,7 +125,7 @@ func (d *osDirectory) openWithFlags(name string, flags int) (File, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &osFile{File: os.NewFile(uintptr(descriptor), filepath.Join(d.path, name)), rawCalls: d.rawCalls}, nil
+	return &osFile{File: os.NewFile(uintptr(descriptor), filepath.Join(d.path, name))}, nil
 }
 
 // runSystemCall repeats call after EINTR, and adds the path of name to its error.
@@ -208,9 +205,4 @@ func (d wrappedDirectory) OpenFile(name string, create bool) (File, error) {
 	return d.wrapFile(name, opened), nil
 }
 
-type osFile struct {
-	*os.File
-	rawCalls *rawCallBudget
-	// unsyncedSize counts the bytes written since the last sync.
-	unsyncedSize atomic.Int64
-}
+type osFile struct{ *os.File }

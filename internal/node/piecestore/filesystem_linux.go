@@ -4,36 +4,16 @@ import (
 	"errors"
 	"os"
 	"syscall"
-	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
 
-// WriteAt repeats a raw call that has failed or was short as an ordinary one, which returns the error.
-func (f *osFile) WriteAt(buffer []byte, offset int64) (int, error) {
-	size := int64(len(buffer))
-	f.unsyncedSize.Add(size)
-	if f.rawCalls.permitsCall(size) && f.transferWithRawCall(unix.SYS_PWRITEV2, buffer, offset, 0) {
-		return len(buffer), nil
-	}
-	return f.File.WriteAt(buffer, offset)
-}
-
+// SyncData releases its scheduler processor, as every call that can block must: the node may have only one.
 func (f *osFile) SyncData() error {
-	size := f.unsyncedSize.Swap(0)
-	defer f.rawCalls.recordSync(size, time.Now())
-	call := syscall.Syscall
-	if f.rawCalls.permitsCall(size) {
-		call = syscall.RawSyscall
-	}
 	for {
-		switch _, _, errno := call(unix.SYS_FDATASYNC, f.Fd(), 0, 0); errno {
-		case 0:
-			return nil
-		case unix.EINTR:
-		default:
-			return os.NewSyscallError("fdatasync", errno)
+		if err := unix.Fdatasync(int(f.Fd())); !errors.Is(err, unix.EINTR) {
+			return os.NewSyscallError("fdatasync", err)
 		}
 	}
 }
@@ -65,22 +45,17 @@ func (f *osFile) PunchHole(offset, size int64) error {
 // TryReadAt does not notify the scheduler, which would wake its monitor thread:
 // with RWF_NOWAIT the call cannot block.
 func (f *osFile) TryReadAt(buffer []byte, offset int64) bool {
-	return f.transferWithRawCall(unix.SYS_PREADV2, buffer, offset, unix.RWF_NOWAIT)
-}
-
-// transferWithRawCall reports whether the system call number, preadv2 or pwritev2, has transferred all of buffer.
-func (f *osFile) transferWithRawCall(number uintptr, buffer []byte, offset int64, flags uintptr) bool {
 	vector := unix.Iovec{Base: unsafe.SliceData(buffer)}
 	vector.SetLen(len(buffer))
 	// A 64-bit kernel ignores the high half of the offset.
 	count, _, errno := syscall.RawSyscall6(
-		number,
+		unix.SYS_PREADV2,
 		f.Fd(),
 		uintptr(unsafe.Pointer(&vector)),
 		1,
 		uintptr(offset),
 		uintptr(offset>>32),
-		flags,
+		unix.RWF_NOWAIT,
 	)
 	return errno == 0 && int(count) == len(buffer)
 }

@@ -52,9 +52,6 @@ type Options struct {
 	// Allocation is the number of bytes that the store's files may occupy.
 	Allocation int64
 	Logger     *slog.Logger
-	// OwnsProcess lets small writes to a fast disk block a scheduler processor, which saves CPU time (rawCallBudget).
-	// It is off by default because it would delay the other stores of a process.
-	OwnsProcess bool
 	// WrapFile, if set, decorates every file that the store opens.
 	WrapFile func(name string, opened File) File
 	// Owner must be the owner in the store's manifest, if it has one.
@@ -142,6 +139,8 @@ type Store struct {
 	commitToken chan struct{}
 	writer      logWriter
 	putCount    atomic.Int64
+	// commitCount counts the commit groups that have ended.
+	commitCount atomic.Int64
 	// hasRequests is set by each put and each read of a client, and cleared by each read of compaction.
 	hasRequests atomic.Bool
 
@@ -175,9 +174,6 @@ func Open(path string, options Options) (*Store, error) {
 	locked, err := lockDirectory(path)
 	if err != nil {
 		return nil, fmt.Errorf("open piece store %s: %w", path, err)
-	}
-	if options.OwnsProcess {
-		locked.rawCalls = newRawCallBudget()
 	}
 	store, err := openDirectory(locked, options)
 	if err != nil {

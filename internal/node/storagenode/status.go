@@ -19,6 +19,8 @@ import (
 const (
 	statusTimeout = 5 * time.Second
 	exitTimeout   = 20 * time.Second
+	// writeProbeTimeout exceeds the spin-up of a hard disk.
+	writeProbeTimeout = 15 * time.Second
 )
 
 // Status is what a node's owner sees.
@@ -111,10 +113,22 @@ func GetStatus(ctx context.Context, dataDirectory string) (Status, error) {
 		return Status{}, err
 	}
 	// A node cannot record a fault of the disk that holds its snapshot.
-	if err := checkWritable(dataDirectory); err != nil && !errors.Is(err, fs.ErrPermission) {
+	if err := checkWritableWithTimeout(dataDirectory); err != nil && !errors.Is(err, fs.ErrPermission) {
 		local.DiskProblem = fmt.Sprintf("the disk fails writes, so these figures may be outdated: %v", err)
 	}
 	return loaded.buildStatus(ctx, saved, local, isRunning), nil
+}
+
+// checkWritableWithTimeout leaves a blocked probe running, because no call can interrupt it.
+func checkWritableWithTimeout(directory string) error {
+	result := make(chan error, 1)
+	go func() { result <- checkWritable(directory) }()
+	select {
+	case err := <-result:
+		return err
+	case <-time.After(writeProbeTimeout):
+		return fmt.Errorf("a write to %s has been blocked for %s", directory, writeProbeTimeout)
+	}
 }
 
 func checkWritable(directory string) error {

@@ -62,7 +62,6 @@ func addStoreRemedy(err error) error {
 func (n *node) openStoreWithStatus() (*piecestore.Store, error) {
 	store, err := n.openStore(piecestore.Options{
 		Logger: n.logger, WrapFile: n.options.WrapFile, RequiredContent: n.getRequiredContent(),
-		OwnsProcess: n.options.TuneRuntime,
 		ReportProgress: func(completedLogCount, logCount int) {
 			n.logger.Info("opening the piece store", "completed_logs", completedLogCount, "total_logs", logCount)
 			n.saveStartProblem(fmt.Sprintf("starting: %d of %d logs read", completedLogCount, logCount))
