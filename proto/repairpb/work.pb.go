@@ -1055,8 +1055,10 @@ type SegmentResult struct {
 	IsPartial bool `protobuf:"varint,5,opt,name=is_partial,json=isPartial,proto3" json:"is_partial,omitempty"`
 	// Parallel to lost_slots, or empty: the first stripe of the range whose read failed.
 	LostFirstStripes []uint32 `protobuf:"varint,6,rep,packed,name=lost_first_stripes,json=lostFirstStripes,proto3" json:"lost_first_stripes,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The lost slots whose pieces were sent to their holders, in the layout of lost_slots.
+	ResentSlots   []byte `protobuf:"bytes,7,opt,name=resent_slots,json=resentSlots,proto3" json:"resent_slots,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SegmentResult) Reset() {
@@ -1127,6 +1129,13 @@ func (x *SegmentResult) GetIsPartial() bool {
 func (x *SegmentResult) GetLostFirstStripes() []uint32 {
 	if x != nil {
 		return x.LostFirstStripes
+	}
+	return nil
+}
+
+func (x *SegmentResult) GetResentSlots() []byte {
+	if x != nil {
+		return x.ResentSlots
 	}
 	return nil
 }
@@ -1273,7 +1282,7 @@ const file_repairpb_work_proto_rawDesc = "" +
 	"\vfleet_epoch\x18\x04 \x01(\x04R\n" +
 	"fleetEpoch\x12:\n" +
 	"\aresults\x18\x05 \x03(\v2 .nimbara.repair.v1.SegmentResultR\aresults\x12\x1b\n" +
-	"\tis_repair\x18\x06 \x01(\bR\bisRepair\"\xe7\x01\n" +
+	"\tis_repair\x18\x06 \x01(\bR\bisRepair\"\x8a\x02\n" +
 	"\rSegmentResult\x12\x1d\n" +
 	"\n" +
 	"segment_id\x18\x01 \x01(\fR\tsegmentId\x12\x1d\n" +
@@ -1283,7 +1292,8 @@ const file_repairpb_work_proto_rawDesc = "" +
 	"\x0fis_inconsistent\x18\x04 \x01(\bR\x0eisInconsistent\x12\x1d\n" +
 	"\n" +
 	"is_partial\x18\x05 \x01(\bR\tisPartial\x12,\n" +
-	"\x12lost_first_stripes\x18\x06 \x03(\rR\x10lostFirstStripes\"G\n" +
+	"\x12lost_first_stripes\x18\x06 \x03(\rR\x10lostFirstStripes\x12!\n" +
+	"\fresent_slots\x18\a \x01(\fR\vresentSlots\"G\n" +
 	"\x15CommitResultsResponse\x12.\n" +
 	"\x13deleted_segment_ids\x18\x01 \x01(\fR\x11deletedSegmentIds2\xa2\x02\n" +
 	"\x0fScheduleService\x12\\\n" +

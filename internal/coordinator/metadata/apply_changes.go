@@ -41,7 +41,11 @@ func (apply *applier) addRepairCounters(added RepairCounters) error {
 	})
 }
 
-func validateSegmentChange(change *shardpb.ChangeSegments_Segment) error {
+func (apply *applier) validateSegmentChange(change *shardpb.ChangeSegments_Segment) error {
+	lastAction := actionReplace
+	if apply.featureVersion >= feature.Version5 {
+		lastAction = actionMarkResent
+	}
 	if len(change.GetSlotChanges())%slotChangeSize != 0 {
 		return reject(
 			shardpb.Rejection_REJECTION_MALFORMED,
@@ -52,7 +56,7 @@ func validateSegmentChange(change *shardpb.ChangeSegments_Segment) error {
 	}
 	for encoded := range slices.Chunk(change.GetSlotChanges(), slotChangeSize) {
 		action, slot := decodeSlotChange(encoded)
-		if action < actionMarkLost || action > actionReplace || slot.Number >= ids.TotalPieces {
+		if action < actionMarkLost || action > lastAction || slot.Number >= ids.TotalPieces {
 			return reject(
 				shardpb.Rejection_REJECTION_MALFORMED, "invalid action %d on piece number %d", action, slot.Number,
 			)
@@ -63,7 +67,7 @@ func validateSegmentChange(change *shardpb.ChangeSegments_Segment) error {
 
 func (apply *applier) changeSegments(command *shardpb.ChangeSegments) (*shardpb.Result, error) {
 	for _, change := range command.GetSegments() {
-		if err := validateSegmentChange(change); err != nil {
+		if err := apply.validateSegmentChange(change); err != nil {
 			return nil, err
 		}
 	}
@@ -119,10 +123,13 @@ func (editor *slotEditor) changeSegment(change *shardpb.ChangeSegments_Segment, 
 	}
 	for encoded := range slices.Chunk(change.GetSlotChanges(), slotChangeSize) {
 		var outcome SlotOutcome
-		if action, slot := decodeSlotChange(encoded); action == actionReplace {
-			outcome = editor.replaceHolder(slot)
-		} else {
+		switch action, slot := decodeSlotChange(encoded); action {
+		case actionMarkLost, actionClearLost:
 			outcome = editor.setLost(slot.SlotRef, action == actionMarkLost)
+		case actionReplace:
+			outcome = editor.replaceHolder(slot)
+		case actionMarkResent:
+			outcome = editor.markResent(slot.SlotRef)
 		}
 		isModified = isModified || outcome == SlotApplied
 		outcomes = append(outcomes, byte(outcome))
@@ -158,6 +165,20 @@ func (editor *slotEditor) setLost(reference SlotRef, isLost bool) SlotOutcome {
 	editor.occupancy = nil
 	editor.hasMarkedLost = editor.hasMarkedLost || isLost
 	return SlotApplied
+}
+
+func (editor *slotEditor) markResent(reference SlotRef) SlotOutcome {
+	slot := &editor.segment.Slots[reference.Number]
+	switch {
+	case !slot.Lost || reference != NewSlotRef(editor.segment, reference.Number):
+		return SlotChanged
+	case slot.Generation >= record.MaxGeneration/2:
+		// A holder that refuses every write must not make its slot irreplaceable.
+		return SlotGenerationExhausted
+	default:
+		slot.Generation++
+		return SlotApplied
+	}
 }
 
 func (editor *slotEditor) replaceHolder(change Replacement) SlotOutcome {

@@ -38,7 +38,7 @@ type Replacement struct {
 }
 
 // SegmentChange lists changes to one segment. They are evaluated one by one, in the
-// order of the fields. Marking and clearing leave the generation unchanged.
+// order of the fields. MarkLost and ClearLost leave the generation unchanged.
 type SegmentChange struct {
 	Segment  ids.SegmentID
 	MarkLost []SlotRef
@@ -46,6 +46,9 @@ type SegmentChange struct {
 	// They get SlotChanged under record.ClearingDisabled.
 	ClearLost    []SlotRef
 	Replacements []Replacement
+	// MarkResent lists lost slots whose holder may have received the piece again. One that no replacement has changed stays
+	// lost in a new generation, so that a proof of that piece clears no earlier failure. It needs feature.Version5.
+	MarkResent []SlotRef
 	// Deadline is the earliest commit deadline of the replacements' receipts.
 	Deadline clustertime.Time
 	// FlagInconsistent sets record.InconsistentCoding.
@@ -86,7 +89,7 @@ func (outcome SlotOutcome) IsApplied() bool {
 
 // SegmentOutcome has one outcome per element of the same field of a SegmentChange.
 type SegmentOutcome struct {
-	MarkLost, ClearLost, Replacements []SlotOutcome
+	MarkLost, ClearLost, Replacements, MarkResent []SlotOutcome
 }
 
 // CountReplaced returns the number of replacements that are in effect.
@@ -119,6 +122,7 @@ const (
 	actionMarkLost slotAction = iota + 1
 	actionClearLost
 	actionReplace
+	actionMarkResent
 )
 
 // slotChangeSize is the size of the action, piece number, generation (2 bytes),
@@ -162,6 +166,9 @@ func (batch ChangeBatch) toCommand() *shardpb.Command {
 		for _, replacement := range change.Replacements {
 			encoded = appendSlotChange(encoded, actionReplace, replacement)
 		}
+		for _, slot := range change.MarkResent {
+			encoded = appendSlotChange(encoded, actionMarkResent, Replacement{SlotRef: slot})
+		}
 		command.Segments = append(command.Segments, &shardpb.ChangeSegments_Segment{
 			SegmentId:        change.Segment[:],
 			Deadline:         int64(change.Deadline),
@@ -187,6 +194,7 @@ func (batch ChangeBatch) splitOutcomes(encoded []byte) []SegmentOutcome {
 		outcomes[index].MarkLost = takeOutcomes(len(change.MarkLost))
 		outcomes[index].ClearLost = takeOutcomes(len(change.ClearLost))
 		outcomes[index].Replacements = takeOutcomes(len(change.Replacements))
+		outcomes[index].MarkResent = takeOutcomes(len(change.MarkResent))
 	}
 	return outcomes
 }

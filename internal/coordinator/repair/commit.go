@@ -11,6 +11,7 @@ import (
 	"github.com/nimbara/nimbara/internal/coordinator/repair/queue"
 	"github.com/nimbara/nimbara/internal/coordinator/repair/schedule"
 	"github.com/nimbara/nimbara/internal/model/clustertime"
+	"github.com/nimbara/nimbara/internal/model/feature"
 	"github.com/nimbara/nimbara/internal/model/fleet"
 	"github.com/nimbara/nimbara/internal/model/fleetwait"
 	"github.com/nimbara/nimbara/internal/model/ids"
@@ -158,7 +159,7 @@ func (entry *commitEntry) verifyResults(segments []*record.Segment) (metadata.Ch
 		if err != nil {
 			return batch, fmt.Errorf("%w: result of segment %s: %w", rpcerror.ErrInvalidArgument, entry.segmentIDs[index], err)
 		}
-		if len(change.MarkLost) > 0 || len(change.Replacements) > 0 || change.FlagInconsistent {
+		if len(change.MarkLost)+len(change.Replacements)+len(change.MarkResent) > 0 || change.FlagInconsistent {
 			batch.Segments = append(batch.Segments, change)
 		}
 	}
@@ -188,6 +189,9 @@ func (entry *commitEntry) verifyResult(
 	if entry.replacements, err = workwire.ParseReplacements(entry.replacements[:0], result.Replacements); err != nil {
 		return change, err
 	}
+	if change.MarkResent, err = entry.listResentSlots(result); err != nil {
+		return change, err
+	}
 	if err := entry.buildReceipts(segment); err != nil {
 		return change, err
 	}
@@ -205,6 +209,26 @@ func (entry *commitEntry) verifyResult(
 		}
 	}
 	return change, nil
+}
+
+// listResentSlots returns the slots of result whose holders were sent their own pieces, with or without a receipt.
+func (entry *commitEntry) listResentSlots(result *repairpb.SegmentResult) (resent []metadata.SlotRef, err error) {
+	slots, err := workwire.ParseSlots(nil, result.ResentSlots)
+	if err != nil {
+		return nil, err
+	}
+	for _, replacement := range entry.replacements {
+		if replacement.Target == replacement.Slot.Alias {
+			slots = append(slots, replacement.Slot)
+		}
+	}
+	if len(slots) == 0 || entry.shard.group.GetFeatureVersion() < feature.Version5 {
+		return nil, nil
+	}
+	for _, slot := range slots {
+		resent = append(resent, convertSlot(slot))
+	}
+	return resent, nil
 }
 
 // buildReceipts sets targets and receipts from replacements.

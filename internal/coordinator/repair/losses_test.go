@@ -6,9 +6,14 @@ import (
 	"sync"
 	"testing"
 
+	"github.com/nimbara/nimbara/internal/base/testcheck"
+	"github.com/nimbara/nimbara/internal/coordinator/metadata"
+	"github.com/nimbara/nimbara/internal/model/fleet"
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/model/reputation"
+	"github.com/nimbara/nimbara/internal/rpc/piecerpc/piecetest"
 	"github.com/nimbara/nimbara/internal/rpc/transfer"
+	"github.com/nimbara/nimbara/proto/repairpb"
 )
 
 // lossRecorder implements repair.LossReporter.
@@ -66,4 +71,41 @@ func TestWrongRangeIsReportedBeforeItsPieceIsStoredAgain(t *testing.T) {
 	cluster.waitUntil("the piece is stored again", func(totals) bool {
 		return !cluster.readSegment(uploaded.id).Slots[challenge.Piece.Number].Lost
 	})
+}
+
+// A proof clears an audit failure only in the generation that has failed.
+func TestLostSlotChangesGenerationOnceItsHolderWasSentThePiece(t *testing.T) {
+	const holderCount = 35
+	for name, preventReplacement := range map[string]func(*testCluster){
+		"suspension before the commit": func(cluster *testCluster) {
+			cluster.setCommitHook(func(_ context.Context, request *repairpb.CommitResultsRequest) error {
+				if cluster.nodes[1].PutCount.Load() > 0 {
+					cluster.setFacts(1, fleet.Suspended)
+					view, _ := cluster.GetView()
+					request.FleetEpoch = uint64(view.Nodes.GetEpoch())
+				}
+				return nil
+			})
+		},
+		"no receipt": func(cluster *testCluster) { cluster.setBehavior(1, 1, piecetest.Failing) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			cluster := startCluster(t, holderCount, 0)
+			cluster.addSegments(1, 1000, holderCount)
+			stored := cluster.readSegment(cluster.uploads[0].id)
+			number, _ := stored.FindSlot(1)
+			loss := metadata.SegmentChange{Segment: stored.ID, MarkLost: []metadata.SlotRef{metadata.NewSlotRef(stored, number)}}
+			group := cluster.groups.GetGroup(stored.ID.Shard().Group())
+			_, err := metadata.ChangeSegments(t.Context(), group, metadata.ChangeBatch{Segments: []metadata.SegmentChange{loss}})
+			testcheck.RequireNoError(t, err)
+			preventReplacement(cluster)
+			cluster.startWorker()
+			cluster.waitUntil("a new generation", func(totals) bool {
+				return cluster.readSegment(stored.ID).Slots[number].Generation > 0
+			})
+			if slot := cluster.readSegment(stored.ID).Slots[number]; !slot.Lost || slot.Alias != 1 {
+				t.Fatalf("slot is %+v, expected a lost one of node 1", slot)
+			}
+		})
+	}
 }

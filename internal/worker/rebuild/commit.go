@@ -65,6 +65,31 @@ func (delivery *delivery) recordReceipt(write *pieceWrite) {
 	}
 }
 
+// recordResentSlot precedes each write of piece. The holder can keep the piece without a receipt, and then prove it.
+func (task *segmentTask) recordResentSlot(piece *piece) {
+	if slot := task.getExpectedSlot(piece.number); slot.Alias == piece.target.Alias && !slices.Contains(task.resentSlots, slot) {
+		task.resentSlots = append(task.resentSlots, slot)
+	}
+}
+
+// takeResentSlots encodes the resent slots that no receipt of their holder can follow. The shard gives each
+// a new generation, which a later replacement must name.
+func (task *segmentTask) takeResentSlots(isPartial bool) (encoded []byte) {
+	var remaining []workwire.Slot
+	for _, slot := range task.resentSlots {
+		if isPartial && !slices.Contains(task.failedTargets, slot.Alias) {
+			remaining = append(remaining, slot)
+			continue
+		}
+		encoded = workwire.AppendSlot(encoded, slot)
+		if task.getExpectedSlot(slot.Number) == slot {
+			task.slots[slot.Number].Generation++
+		}
+	}
+	task.resentSlots = remaining
+	return encoded
+}
+
 // getPacedDelay returns the time for which the background rate delays the writes that could share a commit with task.
 func (delivery *delivery) getPacedDelay(task *segmentTask) time.Duration {
 	if task.isUrgent || task.isLarge() {
@@ -193,6 +218,7 @@ func (delivery *delivery) buildCommitRequests(
 			delivery.scheduleCommit(task, 0)
 		}
 		result.IsPartial = !task.isFinished || hasFurtherReceipts
+		result.ResentSlots = task.takeResentSlots(result.IsPartial)
 		result.IsInconsistent = !result.IsPartial && task.failure == resultInconsistent
 		lease.isCommitted[task.indexInLease].Store(!result.IsPartial)
 		if requests[key] == nil {

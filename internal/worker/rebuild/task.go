@@ -16,7 +16,7 @@ import (
 
 const (
 	// taskOverhead and pendingPieceOverhead are the memory that remains while the data is in the spool.
-	taskOverhead         = 1792
+	taskOverhead         = 1856
 	pendingPieceOverhead = 576
 	// minLargePieceLength is the length from which sharing a call with other pieces saves little.
 	minLargePieceLength = 128 << 10
@@ -87,6 +87,8 @@ type segmentTask struct {
 	olderReceipts []receiptList
 	// losses have not been committed.
 	losses []foundLoss
+	// resentSlots are the lost slots whose pieces have been sent to their holders, until a commit reports them.
+	resentSlots []workwire.Slot
 	// hasCommittedPiece is set once a commit has included a receipt.
 	hasCommittedPiece bool
 
