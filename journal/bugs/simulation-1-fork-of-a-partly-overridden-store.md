@@ -7,4 +7,4 @@ Its log was then rolled back, so it reported the old epoch. For the next overrid
 which never had the version entry.
 
 **Fix.** A simulated store records the history whose entries it has applied. No check changed. `TestOverrideContinuesAStoreThatIsBetweenTwoHistories` scripts the scenario, and fails without the fix.
-It showed the same mistake for a shard's time, whose permitted lead now also comes from the history that the store has applied.
+It showed the same mistake for a shard's permitted time and for the entries that a store holds. Both now come from the history that the store has applied.

@@ -140,7 +140,8 @@ func (p *process) expectEntriesIn(fork *history) {
 	isLogUsable := replica.state != nil
 	for index := parent.initialState.Index + 1; index <= parent.current.state.Index; index++ {
 		committed := parent.entries[index]
-		isHeld := index <= replica.state.GetIndex() || isLogUsable && isSameEntry(log.entries[index], committed)
+		isApplied := index <= replica.state.GetIndex() && isSameEntry(cmp.Or(replica.history, parent).entries[index], committed)
+		isHeld := isApplied || isLogUsable && isSameEntry(log.entries[index], committed)
 		if isHeld && !isSameEntry(fork.entries[index], committed) {
 			failf("epoch %d of group %s lacks committed entry %d, which %s has and was not excluded",
 				fork.epoch, fork.group, index, p.member.name)
