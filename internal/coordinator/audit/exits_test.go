@@ -55,6 +55,53 @@ func TestExitNeedsPiecesThatTheNodeWasNotAskedFor(t *testing.T) {
 	}
 }
 
+func TestReinstatedExitMustProveItsSample(t *testing.T) {
+	suspendNode := func(h *harness) {
+		_, err := h.service.SetSuspension(h.t.Context(), &auditpb.ChangeSuspension{Alias: uint32(subject), Suspend: true})
+		testcheck.RequireNoError(h.t, err)
+	}
+	retireNode := func(h *harness) {
+		h.setOffline(true)
+		h.proposeOperator(&controlpb.OperatorCommand{Operation: &controlpb.OperatorCommand_RetireNodes{
+			RetireNodes: &controlpb.RetireNodes{Aliases: []uint32{uint32(subject)}},
+		}})
+		h.setOffline(false)
+	}
+	discloseSample := func(h *harness) {
+		testcheck.RequireNoError(h.t, h.service.DiscloseExitSamples(h.t.Context(), []ids.NodeAlias{subject}))
+	}
+	for name, steps := range map[string][]func(*harness){
+		"suspended before the disclosure": {suspendNode, discloseSample},
+		"suspended after the disclosure":  {discloseSample, suspendNode},
+		"retired before the disclosure":   {retireNode, discloseSample},
+		"retired after the disclosure":    {discloseSample, retireNode},
+	} {
+		for _, hasDroppedPieces := range []bool{false, true} {
+			t.Run(fmt.Sprint(name, "/dropped=", hasDroppedPieces), func(t *testing.T) {
+				h := newHarness(t, 200)
+				h.requestExit()
+				h.removePieces()
+				for _, runStep := range steps {
+					runStep(h)
+				}
+				if hasDroppedPieces {
+					h.behaviors[subject] = keepPieces(nil)
+				}
+				h.failOver()
+				h.runFor(time.Minute)
+				if h.state.AllowsGarbageCollection(subject) {
+					t.Error("garbage collection is allowed, expected the sample to prevent it")
+				}
+				_, err := h.service.SetSuspension(t.Context(), &auditpb.ChangeSuspension{Alias: uint32(subject)})
+				testcheck.RequireNoError(t, err)
+				if hasExited := h.finishExit(); hasExited == hasDroppedPieces {
+					t.Fatalf("exited is %t (%s), expected %t", hasExited, h.getReputation().StatusReason, !hasExited)
+				}
+			})
+		}
+	}
+}
+
 func (h *harness) countSampleRows() (rowCount int) {
 	store := h.groups.GetTestGroup(ids.ControlGroup).CloneStore()
 	testcheck.RequireNoError(h.t, kv.ScanPrefix(store, []byte{byte(control.TagAudit), 'b'}, func(_, _ []byte) error {

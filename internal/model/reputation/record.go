@@ -214,7 +214,7 @@ func (record *Record) advancePending(policy *Policy, pending *PendingChallenge, 
 		}
 	}
 	if pending.Age >= policy.AbsenceLimit {
-		record.Disqualify(attempt.Time, "a challenge was unanswered for "+policy.AbsenceLimit.String())
+		record.DisqualifyWithoutVerdict(policy, attempt.Time, "a challenge was unanswered for "+policy.AbsenceLimit.String())
 	}
 }
 

@@ -132,7 +132,7 @@ func TestDisqualificationIsFinal(t *testing.T) {
 	node := &testNode{}
 	node.Disqualify(0, "test")
 	node.Suspend(0, "test")
-	node.Reinstate(0, "test")
+	node.Reinstate(policy, 0, "test")
 	if node.Status != StatusDisqualified {
 		t.Fatalf("status is %d, expected %d", node.Status, StatusDisqualified)
 	}

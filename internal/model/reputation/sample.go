@@ -47,7 +47,7 @@ type Sample struct {
 	PieceCount int64
 	// Invariant: len(Unproven) <= DisclosedCount <= Size <= min(SampleSize, PieceCount).
 	Size, DisclosedCount int
-	// RepetitionCount is the number of times that the node has failed the sample before its verdict was due.
+	// RepetitionCount is the number of times that the node has failed the sample without a disqualification.
 	RepetitionCount int
 	// UnansweredDuration is the time for which the node, while online, has left challenges of this repetition
 	// unanswered. It is the sum over all batches, so a node that stalls each of them postpones its verdict only once.
@@ -79,11 +79,12 @@ func (sample *Sample) AllowsMoves() bool {
 }
 
 // UpdateSampleRequest establishes the invariant of feature.Version4: a node has a sample exactly while
-// it has StatusSuspended or is exiting.
+// it has StatusSuspended or is exiting, unless DisqualifyWithoutVerdict has kept one.
 func (record *Record) UpdateSampleRequest(isExiting bool, now clustertime.Time) {
 	isSuspended := record.Status == StatusSuspended
 	switch {
-	case record.Status == StatusDisqualified, !isSuspended && !isExiting:
+	case record.Status == StatusDisqualified:
+	case !isSuspended && !isExiting:
 		record.Sample = Sample{}
 	case record.Sample.Stage == SampleAbsent, isSuspended && record.Sample.Stage == SampleExitPassed:
 		startedAt := now
@@ -133,7 +134,8 @@ func (record *Record) DiscloseSample(policy *Policy, isVacated bool, now cluster
 }
 
 func (record *Record) isProvingSample() bool {
-	return record.Sample.Stage == SampleDisclosed && record.Status != StatusSuspendedByOperator
+	return record.Sample.Stage == SampleDisclosed && record.Status != StatusSuspendedByOperator &&
+		record.Status != StatusDisqualified
 }
 
 // ListVerdictChallenges returns the failures and the disclosed challenges that the node is to be asked

@@ -223,7 +223,7 @@ func TestLateSampleDisqualifiesNoNode(t *testing.T) {
 		if node.Status != expected {
 			t.Errorf("status is %d with ExitPieceCount %d, expected %d", node.Status, exitPieceCount, expected)
 		}
-		node.Reinstate(node.now, "test")
+		node.Reinstate(policy, node.now, "test")
 		if node.Sample.Stage != SampleExitPassed {
 			t.Errorf("stage is %d after Reinstate, expected %d", node.Sample.Stage, SampleExitPassed)
 		}

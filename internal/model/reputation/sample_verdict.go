@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	"github.com/nimbara/nimbara/internal/model/clustertime"
+	"github.com/nimbara/nimbara/internal/model/feature"
 )
 
 const (
@@ -107,6 +108,9 @@ func (record *Record) rejectSample(policy *Policy, now clustertime.Time, reason 
 			sample.Unproven[index].AttemptCount = 0
 		}
 	case sample.IsLate:
+		if policy.FeatureVersion >= feature.Version5 {
+			sample.RepetitionCount++
+		}
 		record.Suspend(now, reason+", but its exit preceded the sample, so the operator must decide")
 	default:
 		for _, unproven := range sample.Unproven {

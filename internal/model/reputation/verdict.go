@@ -99,6 +99,16 @@ func (record *Record) Disqualify(now clustertime.Time, reason string) {
 	}
 }
 
+// DisqualifyWithoutVerdict is Disqualify for an absent or retired node. From feature.Version5 an exit keeps its drawn
+// sample, because no later draw has the pieces that have moved. The node must prove it after Overturn.
+func (record *Record) DisqualifyWithoutVerdict(policy *Policy, now clustertime.Time, reason string) {
+	sample := record.Sample
+	record.Disqualify(now, reason)
+	if policy.FeatureVersion >= feature.Version5 && record.ExitPieceCount > 0 && sample.Size > 0 {
+		record.Sample = sample
+	}
+}
+
 // Suspend suspends the node until Reinstate. It also holds a suspension by verdict,
 // which then no longer leads to disqualification. It has no effect on a disqualified
 // node.
@@ -113,11 +123,17 @@ func (record *Record) IsSuspended() bool {
 	return record.Status == StatusSuspended || record.Status == StatusSuspendedByOperator
 }
 
-// Reinstate ends a suspension and resets the score. Pending and evidence remain. It
-// has no effect on a node that is not suspended.
-func (record *Record) Reinstate(now clustertime.Time, reason string) {
-	if record.IsSuspended() {
-		record.clearVerdict(now, reason)
+// Reinstate ends a suspension and resets the score. Pending and evidence remain. It accepts the final sample of an exit
+// only if the node has failed it, which the operator has then judged. It has no effect on a node that is not suspended.
+func (record *Record) Reinstate(policy *Policy, now clustertime.Time, reason string) {
+	if !record.IsSuspended() {
+		return
+	}
+	record.clearVerdict(now, reason)
+	sample := &record.Sample
+	needsProof := policy.FeatureVersion >= feature.Version5 && sample.IsVacated && sample.RepetitionCount == 0
+	if sample.Stage == SampleDisclosed && !needsProof {
+		record.acceptSample()
 	}
 }
 
@@ -131,9 +147,6 @@ func (record *Record) Overturn(now clustertime.Time, reason string) {
 func (record *Record) clearVerdict(now clustertime.Time, reason string) {
 	record.setStatus(StatusGood, now, reason)
 	record.Score = 0
-	if record.Sample.Stage == SampleDisclosed {
-		record.acceptSample()
-	}
 	for index := range record.Failures {
 		record.Failures[index].Cleared = true
 	}

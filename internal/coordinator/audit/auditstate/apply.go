@@ -120,7 +120,7 @@ func (state *State) ObserveFacts(change *control.Change, alias ids.NodeAlias, be
 	switch {
 	case after.HasAny(fleet.Disqualified) && state.GetReputation(alias).Status != reputation.StatusDisqualified:
 		reason := cmp.Or(change.RetirementReason, "the node was offline for too long")
-		update.editReputation(alias).Disqualify(change.Time, reason)
+		update.editReputation(alias).DisqualifyWithoutVerdict(update.getPolicy(), change.Time, reason)
 	case after.HasAny(fleet.Suspended) && before == 0 && !state.GetReputation(alias).IsSuspended() &&
 		change.FeatureVersion >= feature.Version5: // See controlpb.JoinNode.HasOutdatedTicket.
 		update.editReputation(alias).Suspend(change.Time, "rejoined after a restore with a ticket of retired secrets, which a thief can forge")
@@ -309,7 +309,7 @@ func (update *update) changeSuspension(command *auditpb.ChangeSuspension) error 
 	case command.Suspend:
 		update.editReputation(alias).Suspend(update.change.Time, command.Reason)
 	default:
-		update.editReputation(alias).Reinstate(update.change.Time, command.Reason)
+		update.editReputation(alias).Reinstate(update.getPolicy(), update.change.Time, command.Reason)
 	}
 	return nil
 }
