@@ -124,7 +124,7 @@ func (record *Record) IsSuspended() bool {
 }
 
 // Reinstate ends a suspension and resets the score. Pending and evidence remain. It accepts the final sample of an exit
-// only if the node has failed it, which the operator has then judged. It has no effect on a node that is not suspended.
+// only if the node has failed it, which the operator then overrides. It has no effect on a node that is not suspended.
 func (record *Record) Reinstate(policy *Policy, now clustertime.Time, reason string) {
 	if !record.IsSuspended() {
 		return
