@@ -94,6 +94,9 @@ func testEachCallNeedsExactlyItsPermissions(t *testing.T, plain *fixture) {
 		{"configure", func(scoped *client.Client) error {
 			return errors.Join(getError(scoped.CreateBucket(ctx, bucket+"2")), scoped.DeleteBucket(ctx, bucket+"2"))
 		}},
+		{"configure,delete-versions", func(scoped *client.Client) error {
+			return scoped.SetVersioning(ctx, *plain.bucket, client.VersioningSuspended)
+		}},
 		{"configure,write,delete-versions", func(scoped *client.Client) error {
 			return scoped.SetLifecycle(ctx, bucket, []client.LifecycleRule{{AbortUploadDays: 9, RemovesDeleteMarkers: new(true)}})
 		}},

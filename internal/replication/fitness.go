@@ -65,6 +65,7 @@ func (h *Host) tickNode(node *consensus.Node) {
 	}
 	node.Tick()
 	h.majorityClock.Store(int64(node.GetMajorityClock()))
+	h.confirmedClock.Store(int64(node.GetConfirmedClock()))
 }
 
 // RecordCallerReport replaces the list of members to which caller, a gateway or a worker, has a bad
@@ -88,6 +89,16 @@ func MarkBackgroundWork(ctx context.Context) context.Context {
 
 // GetWallTime implements Group.
 func (g *hostedGroup) GetWallTime() time.Time { return g.host.convertToMajorityTime(time.Now()) }
+
+// GetConfirmedWallTime implements Group.
+func (g *hostedGroup) GetConfirmedWallTime() time.Time {
+	wallTime := g.GetWallTime()
+	confirmedTime := fitness.ClockOrigin(g.host.confirmedClock.Load()).GetTime(time.Since(g.host.startTime))
+	if wallTime.Sub(confirmedTime) <= fitness.MaxClockSkew {
+		return wallTime
+	}
+	return confirmedTime
+}
 
 func (h *Host) convertToMajorityTime(localTime time.Time) time.Time {
 	majorityTime := fitness.ClockOrigin(h.majorityClock.Load()).GetTime(localTime.Sub(h.startTime))

@@ -46,10 +46,10 @@ type Host struct {
 	groups    []*hostedGroup
 	startTime time.Time
 	clusterID atomic.Uint64
-	// majorityClock is a fitness.ClockOrigin.
-	majorityClock atomic.Int64
-	changes       *changeBuffer
-	cutter        *Cutter
+	// majorityClock and confirmedClock are each a fitness.ClockOrigin.
+	majorityClock, confirmedClock atomic.Int64
+	changes                       *changeBuffer
+	cutter                        *Cutter
 
 	requests        *batchqueue.Queue[func(*consensus.Node)]
 	logWrites       *batchqueue.Queue[consensus.LogWrite]

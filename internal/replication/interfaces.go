@@ -66,6 +66,9 @@ type Group interface {
 	GetTime() clustertime.Time
 	// GetWallTime returns the local wall clock, or that of the majority of the coordinators if it differs.
 	GetWallTime() time.Time
+	// GetConfirmedWallTime returns GetWallTime, or the earlier time that the clocks of most coordinators are known
+	// to have reached. Only this time permits a destruction.
+	GetConfirmedWallTime() time.Time
 	// GetFeatureVersion returns the feature version of the last applied entry. A command
 	// that needs a higher version must not be proposed.
 	GetFeatureVersion() uint32

@@ -7,3 +7,6 @@ Two models that tested the product found it. In a suspended bucket, deleting a l
 **Fix.** From feature version 5 the marker has a generated ID. Below it, the command refuses such a key.
 
 **Test.** `TestDeletionOfALostVersionKeepsTheNullVersion`.
+
+**Sibling.** A key with `configure` and `delete` could suspend versioning, and then destroy `null` versions. Suspending now needs `delete-versions`
+(`TestGateway/*/EachCallNeedsExactlyItsPermissions`).

@@ -92,7 +92,7 @@ func (change *Change) startDeletionGrace(account *controlpb.Account, grace time.
 	account = cloneWithPhase(account, controlpb.AccountPhase_ACCOUNT_PHASE_DELETION_PENDING)
 	account.PurgeAt = int64(change.Time.Add(grace))
 	account.DeletionGrace = int64(grace)
-	change.state.accounts.put(change.Store, account)
+	change.putAccount(account)
 }
 
 // ObserveLoss implements LossObserver. Every grace period starts again, because a recovery takes
@@ -116,7 +116,7 @@ func (change *Change) undeleteAccount(command *controlpb.UndeleteAccount) (uint6
 	if !IsAccountActive(account) && !isDeletionPending(account) {
 		return 0, fmt.Errorf("the deletion grace of account %q has ended: %w", command.Name, controlerror.ErrNotFound)
 	}
-	change.state.accounts.put(change.Store, cloneWithPhase(account, controlpb.AccountPhase_ACCOUNT_PHASE_ACTIVE))
+	change.putAccount(cloneWithPhase(account, controlpb.AccountPhase_ACCOUNT_PHASE_ACTIVE))
 	return account.Id, nil
 }
 

@@ -75,7 +75,7 @@ func (change *Change) updateAccount(command *controlpb.UpdateAccount) (uint64, e
 	if command.RequestsPerSecond != nil {
 		account.RequestsPerSecond = *command.RequestsPerSecond
 	}
-	change.state.accounts.put(change.Store, account)
+	change.putAccount(account)
 	return account.Id, nil
 }
 

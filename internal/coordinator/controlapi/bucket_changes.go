@@ -7,7 +7,6 @@ import (
 	"net/http"
 	"slices"
 	"strings"
-	"time"
 
 	"golang.org/x/net/http/httpguts"
 	"google.golang.org/protobuf/proto"
@@ -34,23 +33,30 @@ func newArgumentError(format string, arguments ...any) error {
 	return fmt.Errorf("%s: %w", fmt.Sprintf(format, arguments...), rpcerror.ErrInvalidArgument)
 }
 
-// prepareChanges validates changes, and completes their lifecycle rules.
-func (service *bucketService) prepareChanges(identity Identity, changes ...*metadatapb.BucketChange) error {
+// prepareChanges validates changes, and completes their lifecycle rules. bucket is nil for a new one.
+func (service *bucketService) prepareChanges(
+	identity Identity, bucket *controlpb.Bucket, changes ...*metadatapb.BucketChange,
+) error {
 	if len(changes) > maxChangeCount {
 		return newArgumentError("request has %d changes, expected at most %d", len(changes), maxChangeCount)
 	}
-	group := service.replica.group
-	controlOffset := time.Duration(int64(group.GetTime()) - group.GetWallTime().UnixNano())
+	clockOffset := service.replica.state.GetTrustedClockOffset(service.replica.group.GetTime())
 	for _, change := range changes {
 		if err := validateBucketChange(change); err != nil {
 			return err
+		}
+		// A suspension of versioning lets each write and each deletion destroy its key's null version.
+		if change.GetVersioning() == metadatapb.Versioning_VERSIONING_SUSPENDED {
+			if err := identity.CheckPermission(controlpb.Permission_PERMISSION_DELETE_VERSIONS); err != nil {
+				return err
+			}
 		}
 		for _, rule := range change.GetLifecycle().GetRules() {
 			if err := checkRulePermissions(identity, rule); err != nil {
 				return err
 			}
-			rule.ExpirationControlSeconds = rule.GetExpirationUnixSeconds() + int64(controlOffset/time.Second)
 		}
+		lifecycle.SetControlDates(change.GetLifecycle().GetRules(), bucket.GetProperties().GetLifecycle().GetRules(), clockOffset)
 	}
 	return nil
 }

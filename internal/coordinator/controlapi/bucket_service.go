@@ -83,7 +83,7 @@ func (service *bucketService) CreateBucket(
 	if err != nil {
 		return nil, err
 	}
-	if err := service.prepareChanges(identity, request.Changes...); err != nil {
+	if err := service.prepareChanges(identity, nil, request.Changes...); err != nil {
 		return nil, err
 	}
 	creation := &controlpb.CreateBucket{
@@ -229,7 +229,7 @@ func (service *bucketService) ConfigureBucket(
 	if err := cmp.Or(err, service.admitConfiguration(identity, bucket)); err != nil {
 		return nil, err
 	}
-	if err := service.prepareChanges(identity, request.Change); err != nil {
+	if err := service.prepareChanges(identity, bucket, request.Change); err != nil {
 		return nil, err
 	}
 	// A retention cannot be undone, so a default is not started during an outage that would leave it unreported.

@@ -9,6 +9,7 @@ import (
 
 	"github.com/nimbara/nimbara/internal/base/poll"
 	"github.com/nimbara/nimbara/internal/coordinator/control"
+	"github.com/nimbara/nimbara/internal/model/feature"
 	"github.com/nimbara/nimbara/proto/controlpb"
 	"github.com/nimbara/nimbara/proto/nodepb"
 )
@@ -23,11 +24,12 @@ const (
 // the control time, and whenever the dates have drifted.
 func (server *Server) trackWallClock(ctx context.Context) {
 	group := server.replica.group
-	isRecorded := false
+	var isRecorded, hasRecordedInTerm bool
 	poll.RunNowAndAtEachTick(ctx, wallClockCheckInterval, func() {
 		record := &controlpb.RecordWallTime{
 			Since:         int64(group.GetTime()),
 			WallUnixNanos: group.GetWallTime().UnixNano(),
+			IsStep:        hasRecordedInTerm && group.GetFeatureVersion() >= feature.Version5,
 		}
 		dateError := time.Duration(record.WallUnixNanos - server.replica.state.ToWallTime(record.Since))
 		if isRecorded && dateError.Abs() < maxDateError {
@@ -36,6 +38,7 @@ func (server *Server) trackWallClock(ctx context.Context) {
 		command := &controlpb.Command{Operation: &controlpb.Command_RecordWallTime{RecordWallTime: record}}
 		_, err := control.ProposeCore(ctx, group, command)
 		isRecorded = err == nil
+		hasRecordedInTerm = hasRecordedInTerm || isRecorded
 	})
 }
 

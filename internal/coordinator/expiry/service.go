@@ -2,9 +2,11 @@
 package expiry
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
+	"maps"
 	"slices"
 	"time"
 
@@ -12,6 +14,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/nimbara/nimbara/internal/base/poll"
+	"github.com/nimbara/nimbara/internal/coordinator/control"
 	"github.com/nimbara/nimbara/internal/coordinator/metadata"
 	"github.com/nimbara/nimbara/internal/model/clustertime"
 	"github.com/nimbara/nimbara/internal/model/fleet"
@@ -47,9 +50,10 @@ var (
 type Control interface {
 	fleet.Source
 	ListBucketsWithLifecycle() []*controlpb.Bucket
+	GetAccount(ids.AccountID) *controlpb.Account
 }
 
-// Service passes over each shard once a day, and over a bucket whenever its configuration changes.
+// Service passes over each shard once a day, and over a bucket whenever its configuration changes or a date passes.
 // It stores nothing, so a new leader repeats the pass.
 type Service struct {
 	Groups  replication.Groups
@@ -66,6 +70,8 @@ type progress struct {
 	day int64
 	// revision is the highest one of the buckets that those of day have covered.
 	revision uint64
+	// passedDateCounts has the buckets in which dates had passed. The control time can reach one after its midnight.
+	passedDateCounts map[uint64]int
 }
 
 // Run returns when ctx is canceled.
@@ -89,21 +95,29 @@ func (service *Service) checkEnabled() error {
 
 func (service *Service) runDuePasses(ctx context.Context, completed []progress) {
 	controlGroup := service.Groups.GetGroup(ids.ControlGroup)
-	due := progress{day: controlGroup.GetWallTime().UnixNano() / int64(settings.LifecycleDay.Get(service.getSettings()))}
+	due := progress{
+		day:              controlGroup.GetConfirmedWallTime().UnixNano() / int64(settings.LifecycleDay.Get(service.getSettings())),
+		passedDateCounts: map[uint64]int{},
+	}
 	buckets := service.Control.ListBucketsWithLifecycle()
 	for _, bucket := range buckets {
 		due.revision = max(due.revision, bucket.GetConfiguration().GetRevision())
+		if count := service.newPolicy(bucket).CountPassedDates(); count > 0 {
+			due.passedDateCounts[bucket.Id] = count
+		}
 	}
 	for shard := range ids.ShardID(len(completed)) {
 		if completed[shard].day != due.day {
 			completed[shard] = progress{day: due.day}
 		}
 		isLeader := service.Groups.GetGroup(shard.Group()).CheckLeader() == nil
-		if completed[shard].revision >= due.revision || !isLeader || service.checkEnabled() != nil {
+		if !isLeader || service.checkEnabled() != nil ||
+			completed[shard].revision >= due.revision && maps.Equal(completed[shard].passedDateCounts, due.passedDateCounts) {
 			continue
 		}
 		dueBuckets := slices.DeleteFunc(slices.Clone(buckets), func(bucket *controlpb.Bucket) bool {
-			return bucket.GetConfiguration().GetRevision() <= completed[shard].revision
+			return bucket.GetConfiguration().GetRevision() <= completed[shard].revision &&
+				due.passedDateCounts[bucket.Id] <= completed[shard].passedDateCounts[bucket.Id]
 		})
 		err := service.runPass(ctx, shard, dueBuckets)
 		switch {
@@ -158,6 +172,10 @@ func (pass *shardPass) runStep(ctx context.Context) error {
 		return err
 	}
 	for batch := range slices.Chunk(targets, maxTargetCount) {
+		// The rules may have been paused, or the account suspended, since the scan.
+		if err := cmp.Or(pass.SynchronizeControl(ctx), pass.checkEnabled()); err != nil || !pass.isAccountUsable(bucket) {
+			return err
+		}
 		if err := pass.proposeExpiry(ctx, bucket, batch); err != nil {
 			return err
 		}
@@ -179,7 +197,7 @@ func (pass *shardPass) findTargets(store kv.Reader, now clustertime.Time,
 		var rowCount int
 		targets, rowCount, err = pass.scan.ScanPage(store, now, rowBudget)
 		rowBudget -= rowCount + seekCost
-		if pass.scan.IsDone() {
+		if pass.scan.IsDone() || !pass.isAccountUsable(bucket) {
 			pass.buckets = pass.buckets[1:]
 			pass.scan = nil
 		}
@@ -187,12 +205,21 @@ func (pass *shardPass) findTargets(store kv.Reader, now clustertime.Time,
 	return bucket, targets, err
 }
 
-func (pass *shardPass) newPolicy(bucket *controlpb.Bucket) lifecycle.Policy {
+// isAccountUsable reports whether the owner of bucket could change its rules and its objects.
+func (service *Service) isAccountUsable(bucket *controlpb.Bucket) bool {
+	return control.IsAccountServed(service.Control.GetAccount(ids.AccountID(bucket.AccountId)))
+}
+
+func (service *Service) newPolicy(bucket *controlpb.Bucket) lifecycle.Policy {
+	controlGroup := service.Groups.GetGroup(ids.ControlGroup)
 	return lifecycle.Policy{
 		Rules:       bucket.GetProperties().GetLifecycle().GetRules(),
-		Day:         settings.LifecycleDay.Get(pass.getSettings()),
-		WallTime:    pass.group.GetWallTime(),
-		ControlTime: pass.Groups.GetGroup(ids.ControlGroup).GetTime(),
+		Day:         settings.LifecycleDay.Get(service.getSettings()),
+		WallTime:    controlGroup.GetConfirmedWallTime(),
+		ControlTime: controlGroup.GetTime(),
+		Suspensions: service.Control.GetAccount(ids.AccountID(bucket.AccountId)).GetSuspensions(),
+		// A revision is the control time of its change.
+		ConfiguredAt: clustertime.Time(bucket.GetConfiguration().GetRevision()),
 	}
 }
 
@@ -202,10 +229,11 @@ func (pass *shardPass) proposeExpiry(
 	now := pass.group.GetTime()
 	id := ids.NewSegmentID(pass.shard, now)
 	mutation := &shardpb.Mutation{
-		Id: id[:], Deadline: int64(now.Add(objectlimit.ApplyTimeout)), WallUnixNanos: pass.group.GetWallTime().UnixNano(),
+		Id: id[:], Deadline: int64(now.Add(objectlimit.ApplyTimeout)),
 		BucketId: bucket.Id, BucketConfiguration: bucket.Configuration,
 		Operation: &shardpb.Mutation_ExpireVersions{ExpireVersions: &shardpb.ExpireVersions{Targets: targets}},
 	}
+	metadata.SetWallTime(mutation, pass.group)
 	result, err := metadata.Propose(ctx, pass.group, &shardpb.Command{Command: &shardpb.Command_Mutation{Mutation: mutation}})
 	expiredTotal.Add(float64(result.GetExpiredCount()))
 	return err

@@ -178,6 +178,23 @@ func TestRetentionNeedsBothClocks(t *testing.T) {
 	shard.expectDeletion(second, true, outcomeLocked)
 }
 
+func TestRetentionNeedsTheConfirmedWallTime(t *testing.T) {
+	shard := newLockShard(t)
+	confirmedUnixNanos := shard.wallTime.UnixNano()
+	versionID := shard.putLocked(shard.newRetention(modeCompliance, day))
+	shard.advanceBothClocks(2 * day)
+	deletion := shard.addContext(shard.newVersionDelete("key", versionID))
+	deletion.ConfirmedUnixNanos = &confirmedUnixNanos
+	if outcome := metadatapb.DeleteOutcome(shard.expectMutation(deletion, nil).GetOutcomes()[0]); outcome != outcomeLocked {
+		t.Errorf("the deletion has %s, expected %s", outcome, outcomeLocked)
+	}
+	removal := &shardpb.LockObject{VersionId: versionID, Lock: &metadatapb.Lock{Retention: &metadatapb.Retention{}}}
+	change := shard.addContext(shard.newMutation("key", &shardpb.Mutation{Operation: &shardpb.Mutation_LockObject{LockObject: removal}}))
+	change.ConfirmedUnixNanos = &confirmedUnixNanos
+	shard.expectMutation(change, objecterror.ErrObjectLocked)
+	shard.expectDeletion(versionID, false, outcomeDeleted)
+}
+
 func TestTimeThatARecoverySkipsEndsNoRetention(t *testing.T) {
 	for name, recoveryEpoch := range map[string]uint64{"restore": 0, "override": 1} {
 		t.Run(name, func(t *testing.T) {

@@ -61,6 +61,16 @@ func Propose(ctx context.Context, group replication.Group, command *shardpb.Comm
 	return unpackResult(result)
 }
 
+// SetWallTime gives mutation the present times of group's wall clocks.
+func SetWallTime(mutation *shardpb.Mutation, group replication.Group) {
+	mutation.WallUnixNanos = group.GetWallTime().UnixNano()
+	mutation.ConfirmedUnixNanos = nil
+	confirmedUnixNanos := group.GetConfirmedWallTime().UnixNano()
+	if confirmedUnixNanos < mutation.WallUnixNanos && group.GetFeatureVersion() >= feature.Version5 {
+		mutation.ConfirmedUnixNanos = &confirmedUnixNanos
+	}
+}
+
 // ReadStoredResult returns the result of the mutation with a ticket's id and deadline, or nil if there is none.
 func ReadStoredResult(store kv.Reader, id ids.SegmentID, deadline clustertime.Time) (*shardpb.Result, error) {
 	return readRow[shardpb.Result](store, makeTimerKey(deadline, timerResult, id[:]))

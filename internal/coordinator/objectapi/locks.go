@@ -59,7 +59,7 @@ func (service *shardService) GetLockDuration(
 	response := &shardpb.GetLockDurationResponse{}
 	err = group.Read(ctx, func(store kv.Reader, now clustertime.Time) error {
 		for _, bucket := range request.GetBucketIds() {
-			duration, err := metadata.ReadLockDuration(store, ids.BucketID(bucket), group.GetWallTime().UnixNano(), now)
+			duration, err := metadata.ReadLockDuration(store, ids.BucketID(bucket), group.GetConfirmedWallTime().UnixNano(), now)
 			if err != nil {
 				return err
 			}

@@ -30,7 +30,7 @@ func (service *shardService) SetBucketSeal(
 	}
 	isRemoval := request.GetSeal().GetAction() == shardpb.SetSeal_ACTION_REMOVE
 	if isRemoval && group.GetFeatureVersion() >= feature.Version4 {
-		request.Seal.WallUnixNanos = group.GetWallTime().UnixNano()
+		request.Seal.WallUnixNanos = group.GetConfirmedWallTime().UnixNano()
 	}
 	_, err = metadata.Propose(
 		ctx, group, &shardpb.Command{Command: &shardpb.Command_SetSeal{SetSeal: request.GetSeal()}},

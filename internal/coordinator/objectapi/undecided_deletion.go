@@ -7,6 +7,7 @@ import (
 
 	"github.com/nimbara/nimbara/internal/base/poll"
 	"github.com/nimbara/nimbara/internal/coordinator/controlapi"
+	"github.com/nimbara/nimbara/internal/coordinator/metadata"
 	"github.com/nimbara/nimbara/internal/model/controlerror"
 	"github.com/nimbara/nimbara/internal/model/objecterror"
 	"github.com/nimbara/nimbara/proto/shardpb"
@@ -41,7 +42,7 @@ func proposeUntilUnsealed(ctx context.Context, scope scope, mutation *shardpb.Mu
 		if err != nil && !errors.Is(err, controlerror.ErrRateLimited) {
 			return nil, err
 		}
-		mutation.WallUnixNanos = scope.group.GetWallTime().UnixNano() // It may replace a write from the pause.
+		metadata.SetWallTime(mutation, scope.group) // It may replace a write from the pause.
 		mutation.IsRepeatedAfterSeal = time.Now().Before(deadline)
 	}
 }

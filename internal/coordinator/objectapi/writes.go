@@ -24,7 +24,7 @@ func proposeMutation(
 	mutation.Id = issued.ID[:]
 	mutation.Deadline = int64(issued.Deadline)
 	mutation.BucketId = uint64(scope.bucket)
-	mutation.WallUnixNanos = scope.group.GetWallTime().UnixNano()
+	metadata.SetWallTime(mutation, scope.group)
 	if mutation.GetDeleteObjects() == nil {
 		mutation.Key = scope.keys[0]
 	}

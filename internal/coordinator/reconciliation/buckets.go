@@ -148,7 +148,7 @@ func (server *Server) correctBuckets(ctx context.Context, group replication.Grou
 	}
 	for _, command := range commands {
 		if removal := command.GetRemoveBucket(); removal != nil && group.GetFeatureVersion() >= feature.Version4 {
-			removal.WallUnixNanos = group.GetWallTime().UnixNano()
+			removal.WallUnixNanos = group.GetConfirmedWallTime().UnixNano()
 		}
 		if _, err := metadata.Propose(ctx, group, command); err != nil {
 			return err

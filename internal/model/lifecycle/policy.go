@@ -2,11 +2,13 @@
 package lifecycle
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 	"time"
 
 	"github.com/nimbara/nimbara/internal/model/clustertime"
+	"github.com/nimbara/nimbara/proto/controlpb"
 	"github.com/nimbara/nimbara/proto/metadatapb"
 )
 
@@ -15,9 +17,23 @@ type Policy struct {
 	Rules []*metadatapb.LifecycleRule
 	// Day is the unit of the rules' ages. Its multiples in Unix time are the midnights.
 	Day time.Duration
-	// WallTime is that of the majority of the coordinators.
+	// WallTime is one that the majority of the coordinators have reached.
 	WallTime    time.Time
 	ControlTime clustertime.Time
+	// Suspensions are those of the bucket's account. Its owner can then change nothing, so they count toward no age,
+	// and those after ConfiguredAt postpone the rules' dates.
+	Suspensions  []*controlpb.Suspension
+	ConfiguredAt clustertime.Time
+}
+
+// getUnsuspendedTime returns the part of the last elapsed time in which the account was not suspended.
+func (policy Policy) getUnsuspendedTime(elapsed time.Duration) time.Duration {
+	now := int64(policy.ControlTime)
+	since := now - int64(elapsed)
+	for _, suspension := range policy.Suspensions {
+		elapsed -= time.Duration(max(0, min(cmp.Or(suspension.GetEndedAt(), now), now)-max(suspension.GetStartedAt(), since)))
+	}
+	return elapsed
 }
 
 // Age is the time since an event, by the wall clock and by the shard's elapsed time. Both must reach a rule's limit.
@@ -34,13 +50,26 @@ func (policy Policy) getDueTime(since time.Time, days uint32) time.Time {
 
 // hasReached treats 0 days as never.
 func (policy Policy) hasReached(age Age, days uint32) bool {
-	return days > 0 && int64(age.Elapsed/policy.Day) >= int64(days) &&
+	return days > 0 && int64(policy.getUnsuspendedTime(age.Elapsed)/policy.Day) >= int64(days) &&
 		!policy.WallTime.Before(policy.getDueTime(age.Since, days))
 }
 
 func (policy Policy) hasPassedDate(rule *metadatapb.LifecycleRule) bool {
-	return rule.GetExpirationUnixSeconds() != 0 && policy.WallTime.Unix() >= rule.GetExpirationUnixSeconds() &&
-		policy.ControlTime.Milliseconds()/1000 >= rule.GetExpirationControlSeconds()
+	if rule.GetExpirationUnixSeconds() == 0 || policy.WallTime.Unix() < rule.GetExpirationUnixSeconds() {
+		return false
+	}
+	controlTime := policy.ConfiguredAt.Add(policy.getUnsuspendedTime(policy.ControlTime.Sub(policy.ConfiguredAt)))
+	return controlTime.Milliseconds()/1000 >= rule.GetExpirationControlSeconds()
+}
+
+// CountPassedDates returns the number of rules whose date has passed by both clocks.
+func (policy Policy) CountPassedDates() (count int) {
+	for _, rule := range policy.Rules {
+		if policy.hasPassedDate(rule) {
+			count++
+		}
+	}
+	return count
 }
 
 func matchesKey(rule *metadatapb.LifecycleRule, key string) bool {
@@ -69,7 +98,7 @@ func (policy Policy) IsCurrentExpired(object *metadatapb.Object, age Age) bool {
 	})
 }
 
-// IsNoncurrentExpired takes the age of the successor of object, and the number of newer noncurrent versions.
+// IsNoncurrentExpired takes the time since object became noncurrent, and the number of newer noncurrent versions.
 func (policy Policy) IsNoncurrentExpired(object *metadatapb.Object, age Age, newerCount uint32) bool {
 	return slices.ContainsFunc(policy.Rules, func(rule *metadatapb.LifecycleRule) bool {
 		return matchesObject(rule, object) && newerCount >= rule.GetKeptNoncurrentCount() &&

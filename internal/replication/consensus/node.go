@@ -88,7 +88,9 @@ type Node struct {
 	callerReports map[string]callerReport
 	syncLatency   latency.Monitor
 	applyLatency  latency.Monitor
-	majorityClock fitness.ClockOrigin
+	// These three are set by updateMajorityClock.
+	majorityClock, confirmedClock fitness.ClockOrigin
+	isMajorityClockAgreed         bool
 	// acceptsLoadTick ends the pause of loadPauseTicks.
 	acceptsLoadTick int64
 	// rateBudgetFullTick is the tick from which the node may again make rateTransferBurst transfers.

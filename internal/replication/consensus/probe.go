@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/nimbara/nimbara/internal/base/latency"
-	"github.com/nimbara/nimbara/internal/replication/fitness"
 	pb "github.com/nimbara/nimbara/proto/replicationpb"
 )
 
@@ -22,8 +21,7 @@ type link struct {
 	// pendingProbes holds the send times of the unanswered probes, oldest first.
 	pendingProbes []time.Duration
 	meanRoundTrip time.Duration
-	// clock is zero until the peer has answered quickly.
-	clock fitness.ClockOrigin
+	clock         clockReading
 }
 
 // reopenLink resumes the probes after a restart or a timeout of member. The samples of a silent
@@ -69,7 +67,7 @@ func (n *Node) sendProbe(member string) {
 }
 
 func (n *Node) answerProbe(member string, probe *pb.Probe) {
-	reply := &pb.ProbeReply{Probe: probe, WallUnixNanos: n.environment.GetWallTime().UnixNano()}
+	reply := n.newProbeReply(probe)
 	n.environment.Send(member, Message{Signal: &pb.Signal{Kind: &pb.Signal_ProbeReply{ProbeReply: reply}}})
 }
 
@@ -88,9 +86,7 @@ func (n *Node) receiveProbeReply(member string, reply *pb.ProbeReply) {
 	probed.meanRoundTrip += (now - sentAt - probed.meanRoundTrip) / roundTripSampleCount
 	isAnswered := func(pendingSince time.Duration) bool { return pendingSince <= sentAt }
 	probed.pendingProbes = slices.DeleteFunc(probed.pendingProbes, isAnswered)
-	if roundTrip := now - sentAt; roundTrip < fitness.MaxClockSkew/2 {
-		probed.clock = fitness.NewClockOrigin(time.Unix(0, reply.WallUnixNanos), now-roundTrip/2)
-	}
+	probed.clock.recordReply(reply, now, now-sentAt)
 }
 
 // estimateRoundTrip requires a member that has sent gossip.
@@ -153,21 +149,3 @@ func (n *Node) GetOwnDelay() time.Duration {
 	delay, _ := n.getLinkDelays((*latency.Link).GetBaselineDelay).findTypicalDelay("")
 	return delay
 }
-
-func (n *Node) getLocalClock() fitness.ClockOrigin {
-	return fitness.NewClockOrigin(n.environment.GetWallTime(), n.environment.GetElapsed())
-}
-
-// updateMajorityClock includes the last reading of an unreachable peer, which breaks ties.
-func (n *Node) updateMajorityClock() {
-	clocks := []fitness.ClockOrigin{n.getLocalClock()}
-	for _, member := range n.peerNames {
-		if probed := n.links[member]; probed != nil && probed.clock != 0 {
-			clocks = append(clocks, probed.clock)
-		}
-	}
-	n.majorityClock = fitness.FindMajorityClock(clocks, n.majorityClock)
-}
-
-// GetMajorityClock returns the median of the members' wall clocks as of the last Tick.
-func (n *Node) GetMajorityClock() fitness.ClockOrigin { return n.majorityClock }

@@ -1,6 +1,7 @@
 package fitness
 
 import (
+	"slices"
 	"time"
 
 	"github.com/nimbara/nimbara/internal/base/latency"
@@ -33,4 +34,24 @@ func FindMajorityClock(origins []ClockOrigin, previous ClockOrigin) ClockOrigin 
 		return lower
 	}
 	return upper
+}
+
+// CountAgreeing returns the number of origins that agree with the clock.
+func (o ClockOrigin) CountAgreeing(origins []ClockOrigin) (count int) {
+	for _, other := range origins {
+		if o.GetSkew(other).Abs() <= MaxClockSkew {
+			count++
+		}
+	}
+	return count
+}
+
+// FindConfirmedClock sorts origins and returns the latest clock that majorityCount of them have reached. With
+// fewer origins it returns 0, a clock that shows 1970.
+func FindConfirmedClock(origins []ClockOrigin, majorityCount int) ClockOrigin {
+	if len(origins) < majorityCount {
+		return 0
+	}
+	slices.Sort(origins)
+	return origins[len(origins)-majorityCount]
 }

@@ -206,3 +206,6 @@ func (g *Group) GetFeatureVersion() uint32 { return feature.Latest }
 
 // GetWallTime implements replication.Group.
 func (g *Group) GetWallTime() time.Time { return time.Now() }
+
+// GetConfirmedWallTime implements replication.Group.
+func (g *Group) GetConfirmedWallTime() time.Time { return g.GetWallTime() }

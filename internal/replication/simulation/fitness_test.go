@@ -345,6 +345,35 @@ func TestHoldDownGrowsWithEachRecurrence(t *testing.T) {
 	})
 }
 
+func TestRestartedMemberOfAMinorityWithWrongClocksConfirmsNoLaterTime(t *testing.T) {
+	runFitnessScenario(t, 5, 5, func(s *simulation) {
+		for _, wrong := range s.members[:2] {
+			wrong.degradation = degradations["clock_skew"](s)
+		}
+		s.advance(time.Second)
+		s.members[4].crash()
+		s.members[0].crash()
+		s.members[0].start()
+		getError := func(p *process, clock fitness.ClockOrigin) time.Duration {
+			return clock.GetTime(p.GetElapsed()).Sub(s.getWallTime())
+		}
+		for range adaptationTimeout / consensus.TickInterval {
+			s.advance(consensus.TickInterval)
+			for _, p := range s.listProcesses() {
+				if lead := getError(p, p.node.GetConfirmedClock()); lead > time.Second {
+					failf("the confirmed time of %s is ahead by %s", p.member.name, lead)
+				}
+			}
+		}
+		for _, p := range s.listProcesses() {
+			estimateError, confirmedError := getError(p, p.node.GetMajorityClock()), getError(p, p.node.GetConfirmedClock())
+			if max(estimateError.Abs(), confirmedError.Abs()) > time.Second {
+				failf("the time of %s is wrong by %s, and its confirmed time by %s", p.member.name, estimateError, confirmedError)
+			}
+		}
+	})
+}
+
 func TestMemberWithAWrongClockKnowsTheTimeOfTheMajority(t *testing.T) {
 	runFitnessScenario(t, 3, 3, func(s *simulation) {
 		s.members[2].crash()

@@ -1,0 +1,13 @@
+# retention-3: lifecycle rules emptied a suspended account
+
+A model that tested the product found it. The customer could neither remove the rule nor renew an object.
+
+**Cause.** The passes skipped only accounts that were being deleted, and only at their start.
+
+**Fix.** Each batch of expiries first checks that the account is served and that the rules are not paused. Skipping alone would have deleted everything at the
+resumption. So from feature version 5, an account records its suspensions and canceled deletions, which count toward no age and postpone the dates.
+`upload.multipart_timeout` still runs, since no object depends on it.
+
+**Cost.** One read of the control group for each batch of 128 expiries.
+
+**Test.** `TestSuspensionStopsAPassThatHasBegun`, `TestSuspendedTimeCountsTowardNoRule`, `TestAccountRecordsEveryTimeInWhichItWasNotServed`.
