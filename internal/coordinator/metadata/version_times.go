@@ -44,18 +44,18 @@ func markLatest(row *shardpb.ObjectRow) (isChanged bool) {
 	return isChanged
 }
 
-// maxDateCorrection is the largest difference between the clocks of two leaders that agree with the majority.
-// A version that was dated by a wrong clock thus does not pass that error on.
-const maxDateCorrection = 4 * time.Second
+// maxDateCorrection exceeds the delay of a proposal plus the difference between the clocks of two leaders that agree
+// with the majority. A version that was dated by a wrong clock does not pass a larger error on.
+const maxDateCorrection = 10 * time.Second
 
-// orderDate raises the date of object to that of previous, its key's latest version, which may be nil. Clients
-// merge the lists of versions and of delete markers by their milliseconds, so those differ between the two kinds.
+// orderDate raises the date of object above that of previous, its key's latest version, which may be nil. Clients
+// order and name versions by their milliseconds. Two delete markers may share one, so that a batch adds no drift.
 func (apply *applier) orderDate(object, previous *metadatapb.Object) {
 	if apply.featureVersion < feature.Version5 || previous == nil {
 		return
 	}
 	earliestUnixNanos := getDateUnixNanos(previous)
-	if object.GetIsDeleteMarker() != previous.GetIsDeleteMarker() {
+	if !object.GetIsDeleteMarker() || !previous.GetIsDeleteMarker() {
 		earliestUnixNanos = time.Unix(0, earliestUnixNanos).Truncate(time.Millisecond).Add(time.Millisecond).UnixNano()
 	}
 	switch correction := time.Duration(earliestUnixNanos - getDateUnixNanos(object)); {

@@ -80,7 +80,8 @@ func TestDatesOrderVersionsAndDeleteMarkers(t *testing.T) {
 		{now + time.Minute, shard.newStartedPut("key", now-time.Minute), time.Hour + time.Millisecond},
 		{2 * now, shard.newDelete("key"), 2 * now},
 		{2 * now, shard.newPut("key", nil), 2*time.Hour + time.Millisecond},
-		{2*now - time.Second, shard.newDelete("key"), 2*time.Hour + 2*time.Millisecond}, // The next leader's clock is behind.
+		{2 * now, shard.newPut("key", nil), 2*time.Hour + 2*time.Millisecond},
+		{2*now - time.Second, shard.newDelete("key"), 2*time.Hour + 3*time.Millisecond}, // The next leader's clock is behind.
 		{now, shard.newPut("key", nil), now},                                            // The clocks were wrong.
 	} {
 		shard.applyAt(step.wallTime, step.mutation)
