@@ -6,6 +6,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -218,6 +220,28 @@ func TestRestoredClusterContinuesFromDumps(t *testing.T) {
 			actual.ClusterID == dumped.ClusterID {
 			t.Errorf("restored group is %+v, expected 2 rows and a new cluster that continues from %+v", actual, dumped)
 		}
+	}
+}
+
+func TestRestoredFilesAmongThoseOfTheOldClusterAreRefused(t *testing.T) {
+	t.Parallel()
+	original := startCluster(t, 1, 1, 1)
+	dumps, _ := original.downloadDumps()
+	original.stop(original.members...)
+	restored := newEmptyCluster(t, 1, 1, 1)
+	member := restored.members[0]
+	testcheck.RequireNoError(t, replication.Restore(t.Context(), member.directory, member.Name, newRestoreConfig(restored, dumps)))
+	// A database follows the files with the highest numbers, which are the old ones.
+	for _, database := range []string{"state", "log"} {
+		path := filepath.Join(member.directory, database)
+		testcheck.RequireNoError(t, errors.Join(os.RemoveAll(path), os.Rename(filepath.Join(original.members[0].directory, database), path)))
+	}
+	host, err := replication.Open(restored.newConfig(member))
+	if err == nil {
+		testcheck.RequireNoError(t, host.Close())
+	}
+	if err == nil || !strings.Contains(err.Error(), "mixes restored files") {
+		t.Errorf("Open returned %v, expected a refusal of the mixed directory", err)
 	}
 }
 

@@ -50,16 +50,18 @@ type Server struct {
 	serialService                             *callstream.Server
 
 	handshakes, publicConnections, nodeConnections, requestMemory *pool
+	handshakeScheduler                                            *handshakeScheduler
 }
 
 // NewServer returns a server that is started with Serve.
 func NewServer(config Config) *Server {
 	server := &Server{
-		config:            config,
-		handshakes:        newConnectionPool("handshakes", config.Limits.HandshakeCount),
-		publicConnections: newConnectionPool("public_connections", config.Limits.PublicConnectionCount),
-		nodeConnections:   newConnectionPool("node_connections", config.Limits.NodeConnectionCount),
-		requestMemory:     newPool("request_memory", config.Limits.RequestMemory, (*connection).getChargedSize),
+		config:             config,
+		handshakeScheduler: newHandshakeScheduler(),
+		handshakes:         newConnectionPool("handshakes", config.Limits.HandshakeCount),
+		publicConnections:  newConnectionPool("public_connections", config.Limits.PublicConnectionCount),
+		nodeConnections:    newConnectionPool("node_connections", config.Limits.NodeConnectionCount),
+		requestMemory:      newPool("request_memory", config.Limits.RequestMemory, (*connection).getChargedSize),
 	}
 	server.clusterServer = server.newGRPCServer(clusterProfile)
 	server.nodeServer = server.newGRPCServer(nodeProfile)
@@ -168,10 +170,11 @@ func getSubnetSource(accepted net.Conn) source {
 // identifyClient runs the TLS handshake, and returns the gRPC server for a client that
 // uses gRPC. It closes pending after an error.
 func (server *Server) identifyClient(pending *connection) (*grpc.Server, identifiedStream, error) {
-	_ = pending.SetDeadline(
-		time.Now().Add(server.config.Limits.HandshakeTimeout),
-	) // The handshake reports a closed connection.
+	deadline := time.Now().Add(server.config.Limits.HandshakeTimeout)
+	_ = pending.SetDeadline(deadline) // The handshake reports a closed connection.
+	pending.handshake = scheduledHandshake{scheduler: server.handshakeScheduler, deadline: deadline}
 	plaintext, info, err := server.config.Credentials.ServerHandshake(pending)
+	pending.handshake.releasePermit()
 	if err != nil {
 		_ = pending.Close()
 		return nil, identifiedStream{}, err

@@ -108,7 +108,7 @@ func (output *Output) StageCoordinators(ctx context.Context, restorer *Restorer)
 func (output *Output) recordProgress(restorer *Restorer) error {
 	description, err := json.Marshal([]any{
 		restorer.bootstrap, restorer.aliasGap, restorer.incarnation, restorer.accessLock, restorer.backupTime,
-		restorer.controlStartTime, restorer.controlBackupTime, restorer.laterRevocations,
+		restorer.controlStartTime, restorer.controlBackupTime, restorer.laterRevocations, restorer.masterKeys.ListFingerprints(),
 	})
 	if err != nil {
 		return err
@@ -124,7 +124,7 @@ func (output *Output) recordProgress(restorer *Restorer) error {
 	case output.progress.Digest == digest:
 		return nil
 	default:
-		return fmt.Errorf("the interrupted restore in %s has another backup or other options: delete it", output.directory)
+		return fmt.Errorf("the interrupted restore in %s has other secrets or other options: delete it", output.directory)
 	}
 	output.progress = restoreProgress{Attempt: restorer.attempt, Digest: digest}
 	content, err := json.Marshal(output.progress)

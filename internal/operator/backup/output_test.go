@@ -37,6 +37,11 @@ func TestInterruptedRestoreResumesWithTheMissingCoordinators(t *testing.T) {
 	if _, _, err := stage(time.Minute, DefaultAliasGap+1); err == nil || !strings.Contains(err.Error(), "other options") {
 		t.Errorf("a restore with another alias gap returned %v, expected a refusal", err)
 	}
+	secrets.Rotations = []clustersetup.Rotation{{MasterKey: strings.Repeat("1", 64)}}
+	if _, _, err := stage(time.Minute, DefaultAliasGap); err == nil || !strings.Contains(err.Error(), "other secrets") {
+		t.Errorf("a restore after a rotation returned %v, expected a refusal", err)
+	}
+	secrets.Rotations = nil
 	if _, _, err := stage(maxResumeAge+time.Second, DefaultAliasGap); err == nil || !strings.Contains(err.Error(), "ago") {
 		t.Errorf("a late restore returned %v, expected a refusal", err)
 	}
@@ -52,5 +57,25 @@ func TestInterruptedRestoreResumesWithTheMissingCoordinators(t *testing.T) {
 	}
 	if _, _, err := stage(time.Minute, DefaultAliasGap); err == nil {
 		t.Error("a restore into a complete output succeeded")
+	}
+}
+
+func TestInterruptedRestoreOfAnotherPointIsDiscarded(t *testing.T) {
+	startedAt := time.Unix(1_900_000_000, 0)
+	secrets := clustersetup.Authority{CertificatePEM: "first", MasterKey: strings.Repeat("0", 64), ShardCount: 1}
+	outputDirectory := filepath.Join(t.TempDir(), "output")
+	for _, now := range []time.Time{startedAt, startedAt.Add(time.Hour)} {
+		output, err := OpenOutput(outputDirectory, now)
+		testcheck.RequireNoError(t, err)
+		restorer, err := NewRestorer(t.Context(), writeEmptyBackup(t, &secrets, now), new(secrets), RestoreOptions{
+			WallTime: now, Interrupted: output.GetInterruptedAttempt(), Members: map[string]string{"a": "a:1"},
+		})
+		testcheck.RequireNoError(t, err)
+		testcheck.RequireNoError(t, output.StageCoordinators(t.Context(), restorer))
+		if restorer.IsResumed() || restorer.incarnation.Number != uint64(now.Unix()) {
+			t.Errorf("the restore has incarnation %d, expected a new attempt with %d", restorer.incarnation.Number, now.Unix())
+		}
+		// This fails if the directory of the first attempt remains.
+		testcheck.RequireNoError(t, os.Mkdir(output.getStagingPath("a/marker"), 0o700))
 	}
 }

@@ -283,3 +283,14 @@ func TestRestoreWarnsWhenItActivatesAGeneration(t *testing.T) {
 		}
 	}
 }
+
+// Release v0.3.0 hashes the certificates of all generations.
+func TestBackupByAnEarlierReleaseIsRestoredAfterARotation(t *testing.T) {
+	createdAt := time.Unix(1_900_000_000, 0)
+	authority := &clustersetup.Authority{CertificatePEM: "first", MasterKey: strings.Repeat("0", 64), Rotations: []clustersetup.Rotation{
+		{CertificatePEM: "second", MasterKey: strings.Repeat("1", 64)}, {CertificatePEM: "third", MasterKey: strings.Repeat("2", 64)},
+	}}
+	directory := writeEmptyBackup(t, &clustersetup.Authority{CertificatePEM: "first" + "second"}, createdAt)
+	_, err := NewRestorer(t.Context(), directory, authority, RestoreOptions{WallTime: createdAt})
+	testcheck.RequireNoError(t, err)
+}

@@ -3,7 +3,9 @@ package backup
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -31,6 +33,8 @@ const (
 	maxInspectionInterval  = time.Minute
 )
 
+var errBacklogTooLarge = errors.New("the buffered changes exceed the backlog limit")
+
 // session is a continuous backup from the opening of its archive to the first failure of that. One goroutine
 // alternates between rounds and the starts of dumps, so every dump precedes the later cuts.
 type session struct {
@@ -44,6 +48,8 @@ type session struct {
 
 	callTimeout      time.Duration
 	failedRoundCount int
+	// hasCaughtUp holds if the last round has fetched the changes of all groups.
+	hasCaughtUp bool
 	// failedCutterName is the coordinator that was asked for the last cut, unless that was consistent.
 	failedCutterName string
 	nextInspectionAt time.Time
@@ -180,12 +186,13 @@ func (current *session) addCheckpoint(ctx context.Context) (failure, archiveErro
 		current.adaptCallTimeout(cutError)
 		return cutError, nil
 	}
-	current.awaitsConsistentCut = false
 	fetchError, err := current.appendChanges(ctx, cluster, cut)
 	if err != nil {
 		return nil, err
 	}
 	failure = cmp.Or(fetchError, cutError)
+	current.hasCaughtUp = failure == nil
+	current.awaitsConsistentCut = false
 	current.adaptCallTimeout(failure)
 	if failure == nil {
 		failure = current.checkChains(cut)
@@ -272,20 +279,46 @@ func (current *session) appendChanges(ctx context.Context, cluster *clusterView,
 		}
 	}
 	fetcher := replication.ChangeFetcher{Coordinators: cluster.connections, Timeout: current.callTimeout}
+	remainingBytes := current.getBacklogLimit()
 	fetcher.Store = func(group ids.GroupID, rows []byte) error {
+		remainingBytes -= int64(len(rows))
+		if remainingBytes < 0 {
+			return errBacklogTooLarge
+		}
 		current.uninspectedBytes += int64(len(rows))
 		archiveError = current.writer.AppendChanges(group, rows)
 		return archiveError
 	}
 	lostGroups, clusterError := fetcher.FetchChanges(ctx, ranges)
+	if errors.Is(clusterError, errBacklogTooLarge) {
+		for _, requested := range ranges {
+			if requested.After.Index < requested.ThroughIndex {
+				lostGroups = append(lostGroups, ids.GroupID(requested.After.Group))
+			}
+		}
+		clusterError = nil
+	}
 	for _, group := range lostGroups {
 		current.groups[group].endChain()
 	}
 	if len(lostGroups) > 0 {
-		current.Logger.Info("the coordinators no longer have the next changes of some groups, which are dumped again",
+		current.Logger.Info("the next changes of some groups are too large or no longer buffered, so they are dumped again",
 			"group_count", len(lostGroups))
 	}
 	return clusterError, archiveError
+}
+
+// getBacklogLimit returns the bytes of changes that a round may append. The coordinators buffer more than a small
+// archive holds, and new dumps are then the smaller way to catch up.
+func (current *session) getBacklogLimit() int64 {
+	switch {
+	case current.awaitsConsistentCut:
+		return current.getRenewalBytes()
+	case !current.hasCaughtUp && current.Limits.MaxSize != 0:
+		return max(current.getRenewalBytes(), current.Limits.MaxSize/2)
+	default:
+		return math.MaxInt64
+	}
 }
 
 // checkChains returns nil if each group has a dump, and the changes from that to its mark.

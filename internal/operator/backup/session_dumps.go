@@ -88,20 +88,24 @@ func (current *session) startDueDumps(ctx context.Context) error {
 	return nil
 }
 
+// getRenewalBytes returns the growth of the stream after which a group is dumped again.
+func (current *session) getRenewalBytes() int64 {
+	var totalSize int64
+	for _, progress := range current.groups {
+		totalSize += progress.dump.Size
+	}
+	if maxSize := current.Limits.MaxSize; maxSize != 0 {
+		return max(totalSize, min(minRenewalBytes, maxSize/renewalsPerMaxSize))
+	}
+	return max(totalSize, minRenewalBytes)
+}
+
 // findDueDump returns the group with the oldest dump, or none, among those whose dump is due and can start now.
 func (current *session) findDueDump() (group ids.GroupID, isDue bool) {
 	if len(current.runningDumps) >= maxRunningDumps || time.Now().Before(current.nextDumpAt) {
 		return 0, false
 	}
-	var totalSize int64
-	for _, progress := range current.groups {
-		totalSize += progress.dump.Size
-	}
-	minChangeBytes := int64(minRenewalBytes)
-	if maxSize := current.Limits.MaxSize; maxSize != 0 {
-		minChangeBytes = min(minChangeBytes, maxSize/renewalsPerMaxSize)
-	}
-	renewalOffset := current.writer.GetEnd() - max(totalSize, minChangeBytes)
+	renewalOffset := current.writer.GetEnd() - current.getRenewalBytes()
 	busyCoordinators := slices.Collect(maps.Values(current.runningDumps))
 	for index, progress := range current.groups {
 		candidate := ids.GroupID(index)
