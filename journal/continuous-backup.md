@@ -40,19 +40,30 @@ coordinators cannot track them.
 | Hold the acknowledgements until all leaders have answered | Overlaps with replication, but reads and the control group's followers would see a held write, and a frozen coordinator delays all others |
 | **Mark at an announced instant, and verify** | Chosen |
 
-The backup chooses an instant on its own monotonic clock. A round trip to each coordinator bounds that coordinator's clock at the instant to a window as long as the round trip.
+One coordinator, usually the control leader, chooses an instant on its own monotonic clock. A round trip to each coordinator bounds that coordinator's clock at the instant to a window as long as the round trip.
 A leader notes the end of each log at the window's start, and at its end checks that no later command has been committed. Then everything in the cut was proposed before the
 instant, and everything outside it became visible after it. A quorum confirms the leadership afterwards, and reports the entries that [followers may have read](follower-reads.md) before the leader committed them. The only assumption is that monotonic clocks agree in rate within
 0.1% for that moment, and a second reading detects one that stood still.
 
 No timer has to be punctual. Logs and commit indexes change only under one mutex, so the first update after either end of the window takes the note before it runs.
 
-If a commit takes longer than the window, the check passes and no write waits. Between zones that holds for a backup in the central zone, because each leader's nearest quorum is then at least as far away as the backup. If the backup is farther, some
+If a commit takes longer than the window, the check passes and no write waits. Between zones that holds for a coordinator in the central zone, because each leader's nearest quorum is then at least as far away. If it is farther, some
 write always falls into the window. That leader then delays the proposals at the window's start, by a fraction of the window that rises with failures.
 The proof does not rely on that delay. With the check removed, `TestCutIsConsistentDespiteUnequalDelays` got a cut with the sequence numbers 798 to 896 in six groups, where six consecutive ones are right.
 
 The first controller lowered each coordinator's fraction by a constant after a success. Each then fails one cut in 17, so with 32 coordinators only 14% of the cuts would have succeeded. That was found by
 calculation, and the step is now divided by their number.
+
+At first the backup itself chose the instant, so the window was its own round trip, and no point was added under load beyond 250 ms ([archive-2](bugs/archive-2-distant-backup-adds-no-point.md)).
+
+| Option | Result |
+|---|---|
+| A longer proposal delay | Stops all writes for half of the time at a round trip of 1 s |
+| Keep the best clock sample for minutes | Narrows the window only under jitter, and a pause of the machine between two samples could go unnoticed |
+| **A coordinator takes the cut** | Chosen. At 1 s, points were 2.2 s apart, and 1 s of uploads was lost. Below feature version 5 the backup still takes it |
+
+The delay was also only probable: a proposal slept before it was queued, and the controller needed six failed rounds. Now the host holds proposals under the node's mutex, and an inexact cut is repeated at once with
+a delay until its marks are confirmed, which fails only if a leader changes.
 
 A group without a leader stops all restore points. It cannot be proved to commit nothing. The other groups are still fetched meanwhile, so their buffers do not overflow.
 
@@ -83,8 +94,27 @@ directory was emptied and refilled, the old files had the higher offsets, so the
 | **A random ID in each frame, with that of its predecessor** | Chosen. 16 bytes a frame. A dump's name and a checkpoint each name one frame, and the reader requires an unbroken chain between them |
 
 A new stream also starts at the Unix time in nanoseconds instead of 0, so it follows an earlier one in a copy. That adds at most 0.8 kB to a checkpoint of 129 groups, by calculation. `copy_test.go` has
-the three cases, and a property test that mixes the files of two continuations of one archive. One case remains: if a backup is continued from an older copy, and then merged into a newer one without deletions,
-a restore can select the last point of the abandoned continuation. That point is whole, and the restore prints its time.
+the three cases, and a property test that mixes the files of two continuations of one archive.
+
+## The order of restore points
+
+Offsets and the backup host's clock ordered the points, and a restore selected an outdated one in five ways. `pointOrder` now compares the incarnation, then the sums of the groups' recovery epochs and
+log indexes. Restore, list and prune share it. A checkpoint of v0.4.0 has no incarnation, which is read from a control dump of its cluster ID instead.
+
+| Option | Result |
+|---|---|
+| Control time between clusters | A superseded cluster's time keeps running, and passes that of the restored one |
+| The order in which cluster IDs first appear | Pruning removes the evidence, and a merged copy has no first |
+| A new stream at each start of the backup, so that none forks | Dumps 670 GB at each restart |
+| **Incarnation and positions; each file of changes continues the one that ends at its offset** | Chosen. Overlapping continuations are separate streams, and both stay restorable |
+
+Times only serve `--until`. The first rule took the point after which the times pass the given one. A test showed that it skips the last correct point before a slow clock, so each ascending run now has a candidate.
+One candidate within 10 s is taken, and otherwise the restore names them and refuses. A search must now read every checkpoint, about 1 GB for a week of 128 shards by calculation.
+
+## The bound on the size
+
+Without restore points nothing expired, so an outage filled the disk for ever. The first fix dropped what follows the last point, and waited for a consistent cut. It failed on separate processes: the coordinators then
+offered 90 MB of buffered changes in one round, which filled the disk again in every attempt. A round that catches up now stops at the size at which a dump is cheaper.
 
 The format version was first a digit in each file's header. One flipped bit would then have made the reader refuse the whole archive as too new, so the names carry the version.
 

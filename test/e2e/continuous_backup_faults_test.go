@@ -26,6 +26,7 @@ import (
 	"github.com/nimbara/nimbara/internal/operator/backup/archive"
 	"github.com/nimbara/nimbara/internal/operator/devcluster/devtest"
 	"github.com/nimbara/nimbara/internal/rpc/router"
+	"github.com/nimbara/nimbara/proto/controlpb"
 	"github.com/nimbara/nimbara/proto/replicationpb"
 )
 
@@ -43,7 +44,10 @@ type faultyBackup struct {
 	blockedAddress atomic.Pointer[string]
 	// fetchDelay is a time.Duration that each call of ReadChanges waits.
 	fetchDelay atomic.Int64
-	stop       func()
+	// clockLead is a time.Duration by which the coordinators' replies are ahead of the backup's clock.
+	clockLead    atomic.Int64
+	coordinators *router.Router
+	stop         func()
 }
 
 func startFaultyBackup(t *testing.T, cluster *devtest.Cluster) *faultyBackup {
@@ -63,7 +67,14 @@ func (run *faultyBackup) interceptCall(
 	if method == replicationpb.CoordinatorAdmin_ReadChanges_FullMethodName {
 		_ = poll.SleepFor(ctx, time.Duration(run.fetchDelay.Load())) // The call reports the end of ctx.
 	}
-	return invoke(ctx, method, request, reply, connection, options...)
+	err := invoke(ctx, method, request, reply, connection, options...)
+	switch reply := reply.(type) {
+	case *replicationpb.TakeCutResponse:
+		reply.WallTime += run.clockLead.Load()
+	case *controlpb.GatewayList:
+		reply.WallUnixNanos += run.clockLead.Load()
+	}
+	return err
 }
 
 func (run *faultyBackup) start() {
@@ -73,6 +84,7 @@ func (run *faultyBackup) start() {
 	coordinators, routerError := router.New(routerConfig)
 	log, logError := os.Create(run.logPath)
 	testcheck.RequireNoError(run.t, errors.Join(routerError, logError))
+	run.coordinators = coordinators
 	ctx, cancel := context.WithCancel(run.t.Context())
 	var process errgroup.Group
 	process.Go(func() error {
@@ -187,6 +199,21 @@ func (run *faultyBackup) checkFlippedBit() {
 	run.requireRestorablePoint()
 }
 
+func (run *faultyBackup) checkCoordinatorsClock() {
+	earliest := time.Now().Add(time.Hour)
+	run.clockLead.Store(int64(time.Hour))
+	options := backup.CreateOptions{Directory: run.t.TempDir(), AuthorityPEM: run.cluster.Config.AuthorityPEM}
+	if manifest, err := backup.Create(run.t.Context(), run.coordinators, options); err != nil || manifest.CreatedAt.Before(earliest) {
+		run.t.Errorf("the full backup is of %s (%v), expected the coordinators' time after %s", manifest.CreatedAt, err, earliest)
+	}
+	devtest.WaitUntil(run.t, func(context.Context) error {
+		if pointTime := run.waitForRestorePoint(); pointTime.Before(earliest) {
+			return fmt.Errorf("the last restore point is of %s, expected the coordinators' time after %s", pointTime, earliest)
+		}
+		return nil
+	})
+}
+
 func (run *faultyBackup) checkSupersededCluster() {
 	run.stop()
 	end, err := archive.ReadEnd(run.directory)
@@ -214,6 +241,7 @@ func TestContinuousBackupOutlastsFaults(t *testing.T) {
 	}{
 		{"RemovedDirectory", (*faultyBackup).checkRemovedDirectory},
 		{"FlippedBit", (*faultyBackup).checkFlippedBit},
+		{"CoordinatorsClock", (*faultyBackup).checkCoordinatorsClock},
 		{"SupersededCluster", (*faultyBackup).checkSupersededCluster},
 		{"UnreachableLeader", (*faultyBackup).checkUnreachableLeader},
 		{"SlowRounds", (*faultyBackup).checkSlowRounds},
