@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/nimbara/nimbara/internal/model/ids"
+	"github.com/nimbara/nimbara/internal/rpc/handshake"
 )
 
 var (
@@ -17,11 +18,10 @@ var (
 
 // connection is an accepted TCP connection and its share of the limits.
 type connection struct {
-	net.Conn
+	handshake.Conn
 	// handshakeAllowance is the number of bytes that the handshake may still read, and
 	// negative after the handshake.
 	handshakeAllowance int
-	handshake          scheduledHandshake
 
 	// mutex guards the fields below.
 	mutex         sync.Mutex
@@ -54,24 +54,9 @@ func (c *connection) Read(buffer []byte) (int, error) {
 	if c.handshakeAllowance == 0 {
 		return 0, errHandshakeTooLarge
 	}
-	c.handshake.releasePermit()
 	readCount, err := c.Conn.Read(buffer[:min(len(buffer), c.handshakeAllowance)])
 	c.handshakeAllowance -= readCount
-	if err != nil {
-		return readCount, err
-	}
-	if err := c.handshake.acquirePermit(); err != nil {
-		return 0, err
-	}
-	return readCount, nil
-}
-
-func (c *connection) Write(data []byte) (int, error) {
-	if c.handshakeAllowance >= 0 {
-		c.handshake.releasePermit()
-		c.handshake.hasAnswered = true
-	}
-	return c.Conn.Write(data)
+	return readCount, err
 }
 
 // Close releases the connection's share of every limit. It is idempotent.

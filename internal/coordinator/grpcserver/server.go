@@ -19,6 +19,7 @@ import (
 	"github.com/nimbara/nimbara/internal/model/fleet"
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/rpc/callstream"
+	"github.com/nimbara/nimbara/internal/rpc/handshake"
 	"github.com/nimbara/nimbara/internal/rpc/overload"
 	"github.com/nimbara/nimbara/internal/rpc/router"
 )
@@ -50,14 +51,14 @@ type Server struct {
 	serialService                             *callstream.Server
 
 	handshakes, publicConnections, nodeConnections, requestMemory *pool
-	handshakeScheduler                                            *handshakeScheduler
+	handshakeScheduler                                            *handshake.Scheduler
 }
 
 // NewServer returns a server that is started with Serve.
 func NewServer(config Config) *Server {
 	server := &Server{
 		config:             config,
-		handshakeScheduler: newHandshakeScheduler(),
+		handshakeScheduler: handshake.NewScheduler(),
 		handshakes:         newConnectionPool("handshakes", config.Limits.HandshakeCount),
 		publicConnections:  newConnectionPool("public_connections", config.Limits.PublicConnectionCount),
 		nodeConnections:    newConnectionPool("node_connections", config.Limits.NodeConnectionCount),
@@ -136,7 +137,7 @@ func (server *Server) Serve(ctx context.Context, listener net.Listener) error {
 		accepted, err := listener.Accept()
 		switch {
 		case err == nil:
-			pending := &connection{Conn: accepted, handshakeAllowance: maxHandshakeSize}
+			pending := &connection{Conn: handshake.Conn{Conn: accepted}, handshakeAllowance: maxHandshakeSize}
 			pending.moveToPool(server.handshakes, getSubnetSource(accepted))
 			goroutines.Go(func() {
 				target, stream, err := server.identifyClient(pending)
@@ -172,9 +173,12 @@ func getSubnetSource(accepted net.Conn) source {
 func (server *Server) identifyClient(pending *connection) (*grpc.Server, identifiedStream, error) {
 	deadline := time.Now().Add(server.config.Limits.HandshakeTimeout)
 	_ = pending.SetDeadline(deadline) // The handshake reports a closed connection.
-	pending.handshake = scheduledHandshake{scheduler: server.handshakeScheduler, deadline: deadline}
-	plaintext, info, err := server.config.Credentials.ServerHandshake(pending)
-	pending.handshake.releasePermit()
+	var plaintext net.Conn
+	var info credentials.AuthInfo
+	err := pending.RunServer(server.handshakeScheduler, deadline, func() (err error) {
+		plaintext, info, err = server.config.Credentials.ServerHandshake(pending)
+		return err
+	})
 	if err != nil {
 		_ = pending.Close()
 		return nil, identifiedStream{}, err

@@ -19,6 +19,7 @@ import (
 	"github.com/nimbara/nimbara/internal/model/fleet"
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/model/settings"
+	"github.com/nimbara/nimbara/internal/rpc/handshake"
 )
 
 // ErrAddressRefused is returned, without a connection attempt, for an address that
@@ -85,6 +86,9 @@ func NewDialer(allowPrivate bool) *net.Dialer {
 	return &net.Dialer{Control: checkDestination}
 }
 
+// handshakeScheduler is not that of a server, so that no dial times out behind the connections of clients.
+var handshakeScheduler = handshake.NewScheduler()
+
 // Func is the signature of Dial.
 type Func func(ctx context.Context, id ids.NodeID, address string, allowPrivate bool) error
 
@@ -94,12 +98,17 @@ func Dial(ctx context.Context, id ids.NodeID, address string, allowPrivate bool)
 	if err := CheckSyntax(address); err != nil {
 		return err
 	}
-	dialer := tls.Dialer{NetDialer: NewDialer(allowPrivate), Config: pki.NewNodeDialTLS(id)}
-	connection, err := dialer.DialContext(ctx, "tcp", address)
+	connection, err := NewDialer(allowPrivate).DialContext(ctx, "tcp", address)
+	if err == nil {
+		transport := &handshake.Conn{Conn: connection}
+		stream := tls.Client(transport, pki.NewNodeDialTLS(id))
+		deadline, _ := ctx.Deadline()
+		err = transport.RunClient(handshakeScheduler, deadline, func() error { return stream.HandshakeContext(ctx) })
+		_ = stream.Close() // The completed handshake is the result.
+	}
 	if err != nil {
 		return fmt.Errorf("dial back %s: %w", address, err)
 	}
-	_ = connection.Close() // The completed handshake is the result.
 	return nil
 }
 
