@@ -97,3 +97,26 @@ func TestSpareReplacesAMemberAfterHalfHaveFailed(t *testing.T) {
 		s.waitUntilReplaced(third)
 	})
 }
+
+func TestRestartIgnoresAReplacedMemberThatBrieflyRanWithAnEmptyDisk(t *testing.T) {
+	runZoneScenario(t, 6, 3, func(s *simulation) {
+		failed := s.listZoneMembers(0)[0]
+		for _, other := range s.members {
+			other.degradation.shardSnapshotDelay = 5 * time.Second
+		}
+		failed.crash()
+		s.waitUntil("the member is marked as failed", 2*replacementTimeout, func() bool {
+			return consensus.FindMember(s.getMembership(), failed.name).IsFailed
+		})
+		failed.disk = newDisk(zoneGroupCount)
+		failed.start()
+		s.advance(2 * time.Second)
+		failed.crash()
+		s.waitUntilReplaced(failed)
+		s.advance(5 * time.Second)
+		for _, survivor := range s.listProcesses() {
+			s.injectCrash(survivor.member, 0)
+		}
+		s.waitUntilAllServed(10 * time.Second)
+	})
+}
