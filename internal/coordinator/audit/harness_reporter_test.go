@@ -23,6 +23,8 @@ type testWorker struct {
 	// those that serve it only single shares.
 	isUnrouted    func(ids.NodeAlias) bool
 	refusesPieces func(ids.NodeAlias) bool
+	// cannotDial, if set, selects the nodes at which its attempts are void.
+	cannotDial func(ids.NodeAlias) bool
 	// hasErrorStatus is set if the nodes of refusesPieces answer with an error, and not "busy".
 	hasErrorStatus bool
 	// droppedPieceSize, if set, is the size of the pieces for which subject answers it with an error.
@@ -70,6 +72,9 @@ func (h *harness) runWorkerTurn(worker *testWorker) {
 	for index, alias := range report.Aliases {
 		if !worker.reachesNode(alias) {
 			report.Outcomes[index] = uint32(reputation.OutcomeUnanswered)
+		}
+		if worker.cannotDial != nil && worker.cannotDial(ids.NodeAlias(alias)) {
+			report.Outcomes[index] = uint32(reputation.OutcomeVoid)
 		}
 	}
 	_, err = h.service.ReportRound(ctx, report)

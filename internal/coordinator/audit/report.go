@@ -50,9 +50,10 @@ func (service *Service) ReportRound(
 	if !isPaused {
 		attempts = service.resolveAttempts(request, policy, current)
 	}
+	worker := peerauth.GetPeer(ctx).Name
 	command := &auditpb.RecordAttempts{
 		RoundId:     request.RoundId,
-		BreakerOpen: service.attributeAttempts(current, policy, peerauth.GetPeer(ctx).Name, attempts),
+		BreakerOpen: service.attributeAttempts(current, policy, worker, attempts),
 	}
 	service.rejectRestoredPieces(ctx, attempts)
 	// A crash after this step leaves the challenge open and the slot lost. The next
@@ -77,9 +78,11 @@ func (service *Service) ReportRound(
 	}
 	current.mutex.Lock()
 	for index, id := range request.ChallengeIds {
+		alias, outcome := ids.NodeAlias(request.Aliases[index]), reputation.Outcome(request.Outcomes[index])
+		current.workers.recordOutcome(worker, alias, outcome)
 		if uint64(auditstate.GetRoundID(reputation.ChallengeID(id))) != request.RoundId {
-			delete(current.repeatExpiries, ids.NodeAlias(request.Aliases[index]))
-			current.planner.SettleRepeat(reputation.Outcome(request.Outcomes[index]))
+			delete(current.repeatExpiries, alias)
+			current.planner.SettleRepeat(outcome)
 		}
 	}
 	current.mutex.Unlock()

@@ -178,3 +178,24 @@ func TestPayOfANodeThatNoWorkerReachesIsDeferred(t *testing.T) {
 		})
 	}
 }
+
+func TestWorkerThatCannotDialDoesNotPreventContainment(t *testing.T) {
+	h := newHarness(t, 50)
+	faulty := &testWorker{name: "faulty"}
+	workers := []*testWorker{{name: "working"}, faulty}
+	h.runWorkers(time.Minute, h.requireEveryNodeEligible, workers...)
+	h.behaviors[subject] = answerAlways(reputation.OutcomeUnanswered)
+	faulty.cannotDial = isSubject
+	// A new challenge goes to either worker.
+	for minute := 0; minute < 60 && !h.hasPending(); minute++ {
+		h.runWorkers(time.Minute, func() {}, workers...)
+	}
+	h.runWorkers(3*time.Minute, func() {}, workers...)
+	if facts := h.getFacts(subject); !facts.HasAny(fleet.Contained) {
+		t.Fatalf("facts are %b with %d pending challenges, expected containment", facts, len(h.getReputation().Pending))
+	}
+	h.runWorkers(15*time.Minute, func() {}, workers...)
+	if facts := h.getFacts(subject); !facts.HasAny(fleet.ContainmentOverdue) {
+		t.Fatalf("facts are %b with the pending challenges %+v, expected an overdue one", facts, h.getReputation().Pending)
+	}
+}

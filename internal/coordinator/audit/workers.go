@@ -19,9 +19,16 @@ type workerSet struct {
 	// leasedAt has the time of the last lease of each running worker, by name.
 	leasedAt map[string]clustertime.Time
 	// lastTimeouts names, for each node with an unanswered challenge, the worker that
-	// timed out last.
+	// last timed out or could not make its attempt.
 	lastTimeouts map[ids.NodeAlias]string
 	timeouts     map[reputation.ChallengeID]challengeTimeout
+	// voidAttempts has the workers that could not make their last attempt at a node with an unanswered challenge.
+	voidAttempts map[workerAttempt]bool
+}
+
+type workerAttempt struct {
+	worker string
+	alias  ids.NodeAlias
 }
 
 type challengeTimeout struct {
@@ -46,6 +53,7 @@ func newWorkerSet(reporters *servicescore.Tracker) *workerSet {
 		leasedAt:     map[string]clustertime.Time{},
 		lastTimeouts: map[ids.NodeAlias]string{},
 		timeouts:     map[reputation.ChallengeID]challengeTimeout{},
+		voidAttempts: map[workerAttempt]bool{},
 	}
 }
 
@@ -60,25 +68,37 @@ func (workers *workerSet) recordLease(policy *reputation.Policy, worker string, 
 	})
 }
 
-// hasAlternative reports whether a running worker other than worker has a route to region.
-func (workers *workerSet) hasAlternative(worker string, region fleet.RegionID) bool {
+// hasAlternative reports whether a running worker other than worker has a route to region. If alias is not 0, that
+// worker must also have been able to make its last attempt at the node.
+func (workers *workerSet) hasAlternative(worker string, region fleet.RegionID, alias ids.NodeAlias) bool {
 	for other := range workers.leasedAt {
-		if other != worker && workers.reporters.HasRoute(newWorkerReporter(other), region) {
+		hasRoute := other != worker && workers.reporters.HasRoute(newWorkerReporter(other), region)
+		if hasRoute && !workers.voidAttempts[workerAttempt{other, alias}] {
 			return true
 		}
 	}
 	return false
 }
 
+// recordOutcome takes each attempt of worker at alias.
+func (workers *workerSet) recordOutcome(worker string, alias ids.NodeAlias, outcome reputation.Outcome) {
+	if _, hasTimeout := workers.lastTimeouts[alias]; hasTimeout && outcome == reputation.OutcomeVoid {
+		workers.voidAttempts[workerAttempt{worker, alias}] = true
+		workers.lastTimeouts[alias] = worker
+	} else {
+		delete(workers.voidAttempts, workerAttempt{worker, alias})
+	}
+}
+
 // isExcluded reports whether another worker audits region instead of worker.
 func (workers *workerSet) isExcluded(worker string, region fleet.RegionID) bool {
-	return !workers.reporters.HasRoute(newWorkerReporter(worker), region) && workers.hasAlternative(worker, region)
+	return !workers.reporters.HasRoute(newWorkerReporter(worker), region) && workers.hasAlternative(worker, region, 0)
 }
 
 // defersRetries reports whether the next retries of node are left to another worker.
 func (workers *workerSet) defersRetries(worker string, node *fleet.Node) bool {
 	lastWorker, found := workers.lastTimeouts[node.Alias]
-	return found && lastWorker == worker && workers.hasAlternative(worker, node.Region)
+	return found && lastWorker == worker && workers.hasAlternative(worker, node.Region, node.Alias)
 }
 
 // recordTimeout records that the online node left the challenge id of worker unanswered. A
@@ -98,7 +118,7 @@ func (workers *workerSet) recordTimeout(
 	switch {
 	case timeout.isConfirmed:
 		result = alreadyConfirmed
-	case timeout.firstWorker != worker || !workers.hasAlternative(worker, node.Region):
+	case timeout.firstWorker != worker || !workers.hasAlternative(worker, node.Region, node.Alias):
 		result = newlyConfirmed
 		timeout.isConfirmed = true
 	}
@@ -126,6 +146,7 @@ func (workers *workerSet) dropOldTimeouts(
 		}
 	}
 	maps.DeleteFunc(workers.lastTimeouts, func(alias ids.NodeAlias, _ string) bool { return !hasTimeout[alias] })
+	maps.DeleteFunc(workers.voidAttempts, func(attempt workerAttempt, _ bool) bool { return !hasTimeout[attempt.alias] })
 }
 
 // auditedRegions says for each region whether one worker audits it.
