@@ -35,13 +35,24 @@ func (state *State) advanceDeferral(change *control.Change, alias ids.NodeAlias,
 	})
 }
 
+func isRecovered(facts fleet.Facts) bool { return facts.IsPaid() && !facts.HasAny(fleet.Unserving) }
+
+// settleEndedRecovery settles the deferral of a node whose recovery no interval has seen, before that recovery ends. An
+// interval in progress may have settled the node's statement already.
+func (state *State) settleEndedRecovery(change *control.Change, alias ids.NodeAlias, before, after fleet.Facts) {
+	canAccrue := state.period != nil && state.period.Pending == nil
+	if change.FeatureVersion >= feature.Version5 && canAccrue && isRecovered(before) && !isRecovered(after) {
+		state.settleDeferral(change, alias, before, 0)
+	}
+}
+
 // settleDeferral follows an interval with paidMilliseconds. If the node has recovered, its deferred pay is
 // released to the open period, or forfeited if its time exceeds what remains of accounting.deferred_pay_limit.
 func (state *State) settleDeferral(
 	change *control.Change, alias ids.NodeAlias, facts fleet.Facts, paidMilliseconds int64,
 ) {
 	deferral := state.meters[alias].GetDeferral()
-	hasRecovered := deferral != nil && facts.IsPaid() && !facts.HasAny(fleet.Unserving)
+	hasRecovered := deferral != nil && isRecovered(facts)
 	if !hasRecovered && state.meters[alias].GetReleasedMilliseconds() == 0 {
 		return
 	}

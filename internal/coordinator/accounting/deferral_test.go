@@ -11,6 +11,7 @@ import (
 	"github.com/nimbara/nimbara/internal/coordinator/control"
 	"github.com/nimbara/nimbara/internal/model/fleet"
 	"github.com/nimbara/nimbara/internal/replication/kv"
+	"github.com/nimbara/nimbara/proto/ledgerpb"
 )
 
 const day = 24 * time.Hour
@@ -110,4 +111,30 @@ func TestAlternatingForAYearEarnsLittleMoreThanTheServedTime(t *testing.T) {
 			t.Errorf("%.1f%% of the year is paid, expected at most %.1f%%", paidPercent, limit)
 		}
 	}
+}
+
+func TestRecoveryBetweenTwoIntervalsReleasesDeferredPay(t *testing.T) {
+	for _, laterFacts := range []fleet.Facts{fleet.Exited, fleet.Offline, fleet.Suspended, fleet.Unserving} {
+		f := newFixture(t, 1, 0)
+		f.recordAfter(time.Hour)
+		f.setFacts(fleet.Unserving)
+		f.recordAfter(time.Hour)
+		f.setFacts(0)
+		f.setFacts(laterFacts)
+		f.recordAfter(2 * day)
+		f.requireMeteredTime(getNodeParty(1), 2*MillisecondsPerHour)
+	}
+}
+
+func TestRestoredDeferralIsNotPaidAfterALaterStatement(t *testing.T) {
+	f := newFixture(t, 1, 0)
+	f.recordAfter(time.Hour)
+	f.setFacts(fleet.Unserving)
+	f.recordAfter(10 * time.Hour)
+	f.restoreBackup()
+	f.resumeLedger(&ledgerpb.CloseInterruptedPeriodRequest{LastPaidPeriod: f.config.State.getOpenPeriod().Number})
+	f.recordAfter(time.Hour)
+	f.setFacts(0)
+	f.recordAfter(time.Hour)
+	f.requireMeteredTime(getNodeParty(1), 2*MillisecondsPerHour)
 }

@@ -118,6 +118,10 @@ func (state *State) replaceBalances(
 			if change.FeatureVersion >= feature.Version3 {
 				meter.PeakBytes = max(meter.PeakBytes, inferPeakBytes(paid.GetHeld(), change.GetSettings()))
 			}
+			// The paid statements may include this pay, and do not say so.
+			if change.FeatureVersion >= feature.Version5 && meter.Deferral != nil {
+				meter.Deferral = &ledgerpb.Deferral{UpdatedAt: meter.Deferral.UpdatedAt}
+			}
 		})
 	}
 }

@@ -135,6 +135,7 @@ func (state *State) updateMeter(change *control.Change, alias ids.NodeAlias, mod
 func (state *State) ObserveFacts(change *control.Change, alias ids.NodeAlias, before, after fleet.Facts) error {
 	state.mutex.Lock()
 	defer state.mutex.Unlock()
+	state.settleEndedRecovery(change, alias, before, after)
 	state.advanceDeferral(change, alias, before, after)
 	startsExit := (after &^ before).HasAny(fleet.Exiting)
 	if before.IsPaid() == after.IsPaid() && !startsExit {
